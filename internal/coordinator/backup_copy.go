@@ -201,6 +201,9 @@ func (r *backupRun) call(ctx context.Context, call *copyCall, news chan<- copyNe
 		Cut: b.Cut, Piece: call.Piece, Url: b.Request.Url, Id: backupjob.WriterID(b), FileSize: call.fileSize, Existing: backupjob.MountProof(b),
 		Point: b.Request.Repository, Key: r.key().ObjectKey(),
 	}
+	if r.work.changes != nil && r.standing.next.onlyWritten[call.Piece] {
+		order.Since = r.standing.last.positions[call.Node].WritePosition
+	}
 	stream, err := node.Copy(watched)
 	if err == nil {
 		if err := r.work.sendEarlier(call.Piece, stream.Send); err != nil {

@@ -35,6 +35,8 @@ type baseline struct {
 	plan      *backupjob.Plan
 	positions map[string]position // by node, from before the marks
 	changed   *catalog.Changes    // since the plan's layout, but for those that are still in standing.recorded
+	// onlyWritten says, by piece, that nothing but writes can have changed it since the last point.
+	onlyWritten []bool
 	// find is what the store must have before the point's root is stored, or nil for all that the root names.
 	find []backup.Extent
 }
@@ -140,6 +142,9 @@ func (c *standingCut) take(ctx context.Context) (_ *takenCut, err error) {
 	}
 	if err := taken.StandsAfter(layout, changed, func(node string) bool { return c.vouching[node] != nil }); err != nil {
 		return nil, err
+	}
+	if c.last != nil {
+		c.next.onlyWritten = taken.OnlyWritten(c.last.changed)
 	}
 	c.next.plan, c.next.changed, c.standing.next = taken.Plan, changed, c.next
 	return taken, nil

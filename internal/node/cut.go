@@ -26,8 +26,10 @@ func (n *node) replicaToCut(shard uint64) upload.Replica {
 	return cutReplica{r}
 }
 
-// noteWrite tells standing backups that the pairs in a state's span are about to change.
-func (r *replica) noteWrite(state *shard.State) { r.n.writes.Note(&r.noted, &state.Span) }
+// noteWrite tells standing backups that the pair with a key is about to change, or with nil any in the state's span.
+func (r *replica) noteWrite(state *shard.State, key []byte) {
+	r.n.writes.Note(&r.noted, &state.Span, key)
+}
 
 func (r cutReplica) Watch(mark uint64) (<-chan *engine.View, func()) {
 	return r.watches.add(mark), func() { r.watches.drop(mark) }

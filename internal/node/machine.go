@@ -62,7 +62,7 @@ func (r *replica) applyWrite(w *pb.ShardWrite) (refusal, err error) {
 		r.written = true
 		r.deleteMark()
 	}
-	r.noteWrite(r.state.Load())
+	r.noteWrite(r.state.Load(), w.Key)
 	err = writeTo(r.lease, w) // first, or a measurement could clear its count without seeing it
 	if r.sizes.wrote(len(w.Key) + len(w.Value)) {
 		r.n.work.kick(r.shard)

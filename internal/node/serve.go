@@ -122,7 +122,7 @@ func (t target) write(ctx context.Context, write *pb.ShardWrite) error {
 	ctx, cancel := context.WithTimeout(ctx, writeTimeout)
 	defer cancel()
 	t.replica.n.writes.Wait()
-	t.replica.noteWrite(t.replica.state.Load()) // so that a cut holds the shard, and waits for this write
+	t.replica.noteWrite(t.replica.state.Load(), t.key) // so that a cut holds the shard, and waits for this write
 	t.replica.gate.enter()
 	defer t.replica.gate.leave()
 	// The log would refuse the write too, but the merge may remove the replica before it has said so.

@@ -157,7 +157,7 @@ func (s *staged) Install(uint64) error {
 			return err
 		}
 	}
-	r.noteWrite(s.state)
+	r.noteWrite(s.state, nil)
 	if err := s.installIn(lease); err != nil {
 		return err
 	}

@@ -1331,7 +1331,9 @@ type CopyOrder struct {
 	// The copy is for a recovery point.
 	Point bool `protobuf:"varint,490,opt,name=point,proto3" json:"point,omitempty"`
 	// As in ManifestPart.
-	Key           []byte `protobuf:"bytes,491,opt,name=key,proto3" json:"key,omitempty"`
+	Key []byte `protobuf:"bytes,491,opt,name=key,proto3" json:"key,omitempty"`
+	// If set, the earlier entries differ from the piece only by the writes that the node has applied since.
+	Since         *WritePosition `protobuf:"bytes,492,opt,name=since,proto3" json:"since,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1418,6 +1420,13 @@ func (x *CopyOrder) GetPoint() bool {
 func (x *CopyOrder) GetKey() []byte {
 	if x != nil {
 		return x.Key
+	}
+	return nil
+}
+
+func (x *CopyOrder) GetSince() *WritePosition {
+	if x != nil {
+		return x.Since
 	}
 	return nil
 }
@@ -2009,7 +2018,7 @@ const file_internal_pb_backup_proto_rawDesc = "" +
 	"\x06paused\x18\x02 \x01(\bR\x06paused\x12\x1d\n" +
 	"\n" +
 	"rate_limit\x18\x03 \x01(\x03R\trateLimit\x12:\n" +
-	"\aearlier\x18\xea\x03 \x03(\v2\x1f.longshore.internal.CopiedTableR\aearlier\"\xb8\x01\n" +
+	"\aearlier\x18\xea\x03 \x03(\v2\x1f.longshore.internal.CopiedTableR\aearlier\"\xf2\x01\n" +
 	"\tCopyOrder\x12\x10\n" +
 	"\x03cut\x18\x01 \x01(\x06R\x03cut\x12\x14\n" +
 	"\x05piece\x18\x02 \x01(\x03R\x05piece\x12\x10\n" +
@@ -2018,7 +2027,8 @@ const file_internal_pb_backup_proto_rawDesc = "" +
 	"\tfile_size\x18\x05 \x01(\x03R\bfileSize\x12\x1a\n" +
 	"\bexisting\x18\x06 \x01(\tR\bexisting\x12\x15\n" +
 	"\x05point\x18\xea\x03 \x01(\bR\x05point\x12\x11\n" +
-	"\x03key\x18\xeb\x03 \x01(\fR\x03key\"\xee\x01\n" +
+	"\x03key\x18\xeb\x03 \x01(\fR\x03key\x128\n" +
+	"\x05since\x18\xec\x03 \x01(\v2!.longshore.internal.WritePositionR\x05since\"\xee\x01\n" +
 	"\fCopyResponse\x12/\n" +
 	"\atraffic\x18\x01 \x01(\v2\x15.longshore.v1.TrafficR\atraffic\x12\x18\n" +
 	"\atrouble\x18\x02 \x01(\tR\atrouble\x127\n" +
@@ -2100,29 +2110,30 @@ var file_internal_pb_backup_proto_depIdxs = []int32{
 	6,  // 13: longshore.internal.HeldPiece.piece:type_name -> longshore.internal.Piece
 	15, // 14: longshore.internal.CopyRequest.order:type_name -> longshore.internal.CopyOrder
 	17, // 15: longshore.internal.CopyRequest.earlier:type_name -> longshore.internal.CopiedTable
-	22, // 16: longshore.internal.CopyResponse.traffic:type_name -> longshore.v1.Traffic
-	17, // 17: longshore.internal.CopyResponse.tables:type_name -> longshore.internal.CopiedTable
-	23, // 18: longshore.internal.CopiedTable.totals:type_name -> longshore.internal.Totals
-	18, // 19: longshore.internal.CopiedTable.files:type_name -> longshore.internal.CopiedFile
-	24, // 20: longshore.internal.CopiedFile.file:type_name -> longshore.internal.File
-	23, // 21: longshore.internal.CopiedFile.totals:type_name -> longshore.internal.Totals
-	23, // 22: longshore.internal.StepBackup.Commit.totals:type_name -> longshore.internal.Totals
-	22, // 23: longshore.internal.StepBackup.Commit.traffic:type_name -> longshore.v1.Traffic
-	9,  // 24: longshore.internal.Backups.Cut:input_type -> longshore.internal.CutRequest
-	10, // 25: longshore.internal.Backups.Written:input_type -> longshore.internal.WritePosition
-	8,  // 26: longshore.internal.Backups.Pieces:input_type -> longshore.internal.CutName
-	14, // 27: longshore.internal.Backups.Copy:input_type -> longshore.internal.CopyRequest
-	8,  // 28: longshore.internal.Backups.Release:input_type -> longshore.internal.CutName
-	12, // 29: longshore.internal.Backups.Cut:output_type -> longshore.internal.CutResponse
-	11, // 30: longshore.internal.Backups.Written:output_type -> longshore.internal.WrittenSpans
-	13, // 31: longshore.internal.Backups.Pieces:output_type -> longshore.internal.HeldPiece
-	16, // 32: longshore.internal.Backups.Copy:output_type -> longshore.internal.CopyResponse
-	12, // 33: longshore.internal.Backups.Release:output_type -> longshore.internal.CutResponse
-	29, // [29:34] is the sub-list for method output_type
-	24, // [24:29] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	10, // 16: longshore.internal.CopyOrder.since:type_name -> longshore.internal.WritePosition
+	22, // 17: longshore.internal.CopyResponse.traffic:type_name -> longshore.v1.Traffic
+	17, // 18: longshore.internal.CopyResponse.tables:type_name -> longshore.internal.CopiedTable
+	23, // 19: longshore.internal.CopiedTable.totals:type_name -> longshore.internal.Totals
+	18, // 20: longshore.internal.CopiedTable.files:type_name -> longshore.internal.CopiedFile
+	24, // 21: longshore.internal.CopiedFile.file:type_name -> longshore.internal.File
+	23, // 22: longshore.internal.CopiedFile.totals:type_name -> longshore.internal.Totals
+	23, // 23: longshore.internal.StepBackup.Commit.totals:type_name -> longshore.internal.Totals
+	22, // 24: longshore.internal.StepBackup.Commit.traffic:type_name -> longshore.v1.Traffic
+	9,  // 25: longshore.internal.Backups.Cut:input_type -> longshore.internal.CutRequest
+	10, // 26: longshore.internal.Backups.Written:input_type -> longshore.internal.WritePosition
+	8,  // 27: longshore.internal.Backups.Pieces:input_type -> longshore.internal.CutName
+	14, // 28: longshore.internal.Backups.Copy:input_type -> longshore.internal.CopyRequest
+	8,  // 29: longshore.internal.Backups.Release:input_type -> longshore.internal.CutName
+	12, // 30: longshore.internal.Backups.Cut:output_type -> longshore.internal.CutResponse
+	11, // 31: longshore.internal.Backups.Written:output_type -> longshore.internal.WrittenSpans
+	13, // 32: longshore.internal.Backups.Pieces:output_type -> longshore.internal.HeldPiece
+	16, // 33: longshore.internal.Backups.Copy:output_type -> longshore.internal.CopyResponse
+	12, // 34: longshore.internal.Backups.Release:output_type -> longshore.internal.CutResponse
+	30, // [30:35] is the sub-list for method output_type
+	25, // [25:30] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_internal_pb_backup_proto_init() }

@@ -84,6 +84,20 @@ func (p *Plan) AddWritten(written *pb.WrittenSpans) {
 	}
 }
 
+// OnlyWritten says for each piece whether nothing but writes can have changed it, given the catalog's changes since
+// the last point. A replica that has reached the mark has applied all of those, so it knows which files to read.
+func (p *Plan) OnlyWritten(changed *catalog.Changes) []bool {
+	only := make([]bool, len(p.Pieces))
+	for i, piece := range p.Pieces {
+		_, reshaped := changed.Shards[piece.Shard]
+		only[i] = !reshaped && !slices.ContainsFunc(piece.Tables, func(t *pb.PieceTable) bool {
+			_, found := changed.Tables[t.Id]
+			return found
+		})
+	}
+	return only
+}
+
 // StandsAfter is [Plan.Stands], given the changes between the two layouts. It also fails if a shard that
 // the plan leaves out has since had a member that does not vouch.
 func (p *Plan) StandsAfter(layout *catalog.Catalog, changed *catalog.Changes, vouches func(node string) bool) error {

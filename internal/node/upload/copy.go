@@ -14,6 +14,7 @@ import (
 
 	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/backup"
+	"github.com/longshore-db/longshore/internal/base/keys"
 	"github.com/longshore-db/longshore/internal/pace/budget"
 	"github.com/longshore-db/longshore/internal/pb"
 	"github.com/longshore-db/longshore/internal/storage/increment"
@@ -109,6 +110,9 @@ func (s *Server) copy(c *cut, p *piece, first *pb.CopyRequest, earlier map[uint6
 		pace: func(ctx context.Context, n int) error {
 			return meter.pulse.during(func() error { return cmp.Or(limit.Wait(ctx, int64(n)), s.config.Link.Wait(ctx, int64(n))) })
 		},
+	}
+	if since := first.Order.Since; since != nil {
+		maker.unwritten = s.config.Writes.unwritten(since, keys.Span{Start: p.Start, End: p.End})
 	}
 	var tables []*pb.CopiedTable
 	var err error

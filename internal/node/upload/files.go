@@ -38,6 +38,8 @@ type fileMaker struct {
 	pace    func(ctx context.Context, n int) error // returns once n more bytes may be written
 	window  *window
 	kept    func(n int64)
+	// unwritten, if set, tells the ranges of cluster keys that are as in earlier.
+	unwritten func(first, last []byte) bool
 }
 
 // writeFiles stores a piece, and returns the entries of its tables that have pairs. It fails with the code
@@ -55,6 +57,9 @@ func (m *fileMaker) writeFiles(ctx context.Context, from *engine.View, p *pb.Pie
 	for i, t := range p.Tables {
 		span := keys.TableSpan(t.Id).Intersect(keys.Span{Start: p.Start, End: p.End})
 		work[i] = increment.Table{Source: tableSource{ctx, from, t.Id, span, unchanged}, Earlier: m.earlier[t.Id]}
+		if m.unwritten != nil {
+			work[i].Unwritten = func(first, last []byte) bool { return m.unwritten(keys.Encode(t.Id, first), keys.Encode(t.Id, last)) }
+		}
 	}
 	uploads.Go(func() error { return w.Write(ctx, work) })
 	if err = uploads.Wait(); err != nil {

@@ -14,6 +14,8 @@ import (
 const (
 	// A log that passes maxLogged entries forgets its older half.
 	maxLogged = 1 << 17
+	// Only the newest keyedEntries say which keys of their spans were written.
+	keyedEntries = 4096
 	// maxListedBytes bounds one answer.
 	maxListedBytes = 3 << 20
 )
@@ -31,7 +33,7 @@ type WriteLog struct {
 	mu        sync.Mutex
 	id        uint64
 	forgotten uint64
-	spans     []keys.Span
+	entries   []*note
 }
 
 // Noted is what a WriteLog has last noted for one replica.
@@ -40,20 +42,55 @@ type Noted struct{ last atomic.Pointer[note] }
 type note struct {
 	span   *keys.Span
 	period uint64
+	keys   keySet
 }
 
-// Note must be called before a replica changes any pair in span, which must never change.
-func (l *WriteLog) Note(noted *Noted, span *keys.Span) {
-	if last := noted.last.Load(); last != nil && *last == (note{span, l.period.Load()}) {
-		return
+// Note must be called before a replica changes the pair with a key, or with nil any pair in span. span must never change.
+func (l *WriteLog) Note(noted *Noted, span *keys.Span, key []byte) {
+	last := noted.last.Load()
+	if last == nil || last.span != span || last.period != l.period.Load() {
+		last = l.add(span)
+		noted.last.Store(last)
 	}
+	if last.period > 0 { // nobody can ask about the time before the first position
+		last.keys.add(key)
+	}
+}
+
+func (l *WriteLog) add(span *keys.Span) *note {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if len(l.spans) == maxLogged {
-		l.spans, l.forgotten = slices.Delete(l.spans, 0, maxLogged/2), l.forgotten+maxLogged/2
+	if len(l.entries) == maxLogged {
+		l.entries, l.forgotten = slices.Delete(l.entries, 0, maxLogged/2), l.forgotten+maxLogged/2
 	}
-	l.spans = append(l.spans, *span)
-	noted.last.Store(&note{span, l.period.Load()})
+	if old := len(l.entries) - keyedEntries; old >= 0 {
+		l.entries[old].keys.add(nil)
+	}
+	l.entries = append(l.entries, &note{span: span, period: l.period.Load()})
+	return l.entries[len(l.entries)-1]
+}
+
+// from returns the entries from a position on, or false if it does not know them. The caller holds the lock.
+func (l *WriteLog) from(p *pb.WritePosition) ([]*note, bool) {
+	if p.GetLog() == 0 || p.Log != l.id || p.Entries < l.forgotten || p.Entries-l.forgotten > uint64(len(l.entries)) {
+		return nil, false
+	}
+	return l.entries[p.Entries-l.forgotten:], true
+}
+
+// unwritten returns a test of whether no key from first to last, within span, has been written since a position that
+// Written has returned. It returns nil if it cannot tell.
+func (l *WriteLog) unwritten(since *pb.WritePosition, span keys.Span) func(first, last []byte) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	entries, known := l.from(since)
+	if !known {
+		return nil
+	}
+	entries = slices.DeleteFunc(slices.Clone(entries), func(n *note) bool { return !n.span.Overlaps(span) })
+	return func(first, last []byte) bool {
+		return !slices.ContainsFunc(entries, func(n *note) bool { return n.keys.mayHave(first, last) })
+	}
 }
 
 // Wait keeps a new write waiting while a cut is being taken. That only makes the cut likely to succeed.
@@ -81,12 +118,14 @@ func (l *WriteLog) since(from *pb.WritePosition, beginPeriod bool) *pb.WrittenSp
 	if beginPeriod {
 		l.period.Add(1)
 	}
-	written := &pb.WrittenSpans{End: &pb.WritePosition{Log: l.id, Entries: l.forgotten + uint64(len(l.spans))}}
-	if from.Log != l.id || from.Entries < l.forgotten || from.Entries > written.End.Entries {
+	written := &pb.WrittenSpans{End: &pb.WritePosition{Log: l.id, Entries: l.forgotten + uint64(len(l.entries))}}
+	entries, known := l.from(from)
+	if !known {
 		return written
 	}
 	listed, size := map[[2]string]bool{}, 0
-	for _, span := range l.spans[from.Entries-l.forgotten:] {
+	for _, n := range entries {
+		span := n.span
 		if name := [2]string{string(span.Start), string(span.End)}; !listed[name] {
 			listed[name], written.Bounds = true, append(written.Bounds, span.Start, span.End)
 			if size += len(span.Start) + len(span.End); size > maxListedBytes {

@@ -39,14 +39,16 @@ func (m *memory) reader() backup.DataReader { return backup.DataReader{Source: m
 
 // pairs is a model of a table.
 type pairs struct {
-	values map[string]string
-	sorted []string
-	local  []LocalFile
+	values  map[string]string
+	sorted  []string
+	local   []LocalFile
+	visited int
 }
 
 func (p *pairs) Each(start, end []byte, visit func(key, value []byte) error) error {
 	i, _ := slices.BinarySearch(p.sorted, string(start))
 	for ; i < len(p.sorted) && (end == nil || p.sorted[i] < string(end)); i++ {
+		p.visited++
 		if err := visit([]byte(p.sorted[i]), []byte(p.values[p.sorted[i]])); err != nil {
 			return err
 		}
@@ -60,9 +62,10 @@ type world struct {
 	*testing.T
 	*rand.Rand
 	pairs
-	store    memory
-	fileSize int64
-	files    []backup.File // of the last point
+	store     memory
+	fileSize  int64
+	files     []backup.File // of the last point
+	unwritten func(first, last []byte) bool
 }
 
 func newWorld(t *testing.T, seed uint64, keys int, fileSize int64) *world {
@@ -97,7 +100,7 @@ func (w *world) point() {
 			return nil
 		},
 	}
-	tables := []Table{{Source: &w.pairs, Earlier: w.files}}
+	tables := []Table{{Source: &w.pairs, Earlier: w.files, Unwritten: w.unwritten}}
 	if err := writer.Write(w.Context(), tables); err != nil {
 		w.Fatal(err)
 	}
@@ -115,6 +118,17 @@ func (w *world) point() {
 	}
 	if w.files = files; !maps.Equal(got, w.values) || sum != totals {
 		w.Fatalf("the point has %d pairs with totals %v, which differ from the table's %d with %v", len(got), sum, len(w.values), totals)
+	}
+}
+
+func TestFilesThatAreKnownToBeUnwrittenAreNotRead(t *testing.T) {
+	w := newWorld(t, 1, 4000, 32<<10)
+	w.point()
+	inside, between := keyAt(15), string(w.files[5].LastKey)+"+"
+	w.values[inside], w.values[between], w.visited = "new", "new", 0
+	w.unwritten = func(first, last []byte) bool { return inside < string(first) || inside > string(last) }
+	if w.point(); w.visited > len(w.values)/4 {
+		t.Errorf("it read %d pairs of %d", w.visited, len(w.values))
 	}
 }
 

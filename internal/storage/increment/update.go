@@ -87,11 +87,17 @@ func (t *table) large(start, end []byte) (bool, error) {
 	return false, err
 }
 
-func (s *step) count() error {
-	err := s.Source.Each(s.start, s.end, func(key, value []byte) error {
+func (s *step) count() (err error) {
+	add := func(key, value []byte) error {
 		s.now.AddPair(key, value)
 		return nil
-	})
+	}
+	if old := s.old; s.Unwritten != nil && s.Unwritten(old.FirstKey, old.LastKey) {
+		s.now = old.Totals
+		err = errors.Join(s.Source.Each(s.start, old.FirstKey, add), s.Source.Each(after(old.LastKey), s.end, add))
+	} else {
+		err = s.Source.Each(s.start, s.end, add)
+	}
 	if err == nil && s.Kept != nil && (s.now == s.old.Totals || s.worthComparing()) {
 		s.Kept(s.old.Size)
 	}

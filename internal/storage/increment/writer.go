@@ -82,6 +82,8 @@ type Table struct {
 	Source Source
 	// Earlier holds entries of an earlier point, in key order, that lie within the source's part of the table.
 	Earlier []backup.File
+	// Unwritten, if set, says that the pairs from first to last are known to be the earlier point's, which spares reading them.
+	Unwritten func(first, last []byte) bool
 
 	// [Writer.Write] sets the table's entries, and the totals of its pairs as they left the source.
 	Files  []backup.File
