@@ -21,7 +21,7 @@ import (
 
 // editing changes a manifest and a model of it alike.
 type editing struct {
-	*testing.T
+	testing.TB
 	*backup.Editor
 	store  *backuptest.Memory
 	key    *backup.Key
@@ -49,8 +49,8 @@ func sumOf(files []backup.File) (totals backup.Totals) {
 	return totals
 }
 
-func newEditing(t *testing.T, key *backup.Key, tables, files int) *editing {
-	e := &editing{T: t, store: new(backuptest.Memory), key: key, tables: map[string][]backup.File{}, folder: backup.NewID()}
+func newEditing(t testing.TB, key *backup.Key, tables, files int) *editing {
+	e := &editing{TB: t, store: new(backuptest.Memory), key: key, tables: map[string][]backup.File{}, folder: backup.NewID()}
 	w := must(backup.CreateWith(t.Context(), e.store, e.folder, backup.Options{Key: key, Point: new(backup.Point)}))
 	for i := range tables {
 		name := fmt.Sprintf("table%05d", i)
@@ -66,7 +66,7 @@ func newEditing(t *testing.T, key *backup.Key, tables, files int) *editing {
 
 func (e *editing) load(b *backup.Backup) {
 	spool := must(os.Create(filepath.Join(e.TempDir(), "spool")))
-	e.Cleanup(func() { check(e.T, spool.Close()) })
+	e.Cleanup(func() { check(e.TB, spool.Close()) })
 	e.Editor, e.folder = must(backup.Edit(e.Context(), b, e.key, spool)), backup.NewID()
 }
 
@@ -91,23 +91,23 @@ func (e *editing) rewrite(table string, from, to int, choose func(slot int, old 
 		}
 	}
 	_, _, err := e.Replace(table, 0, slotKey(from), slotKey(to), files, sumOf(files))
-	check(e.T, err)
+	check(e.TB, err)
 	e.tables[table] = slices.Replace(e.tables[table], i, j, files...)
 }
 
 // commit writes the next point, and opens it from the store.
 func (e *editing) commit() (*backup.Backup, []backup.Extent) {
 	b, find, err := e.Commit(e.Context(), e.store, e.folder, backup.Point{}, backup.Missing{})
-	check(e.T, err)
-	check(e.T, e.store.Put(e.Context(), backup.RootName, bytes.NewReader(b.Root())))
+	check(e.TB, err)
+	check(e.TB, e.store.Put(e.Context(), backup.RootName, bytes.NewReader(b.Root())))
 	e.folder = backup.NewID()
 	return must(backup.OpenWithKey(e.Context(), e.store, e.key)), find
 }
 
 func (e *editing) compare(b *backup.Backup) {
 	tables, got, named := must(b.Tables(e.Context(), backup.Selection{})), map[string][]backup.File{}, map[string]bool{}
-	check(e.T, b.Extents(e.Context(), map[string]bool{}, func(x backup.Extent) { named[x.Name] = true }))
-	check(e.T, b.Files(e.Context(), tables, func(i int, f backup.File) error {
+	check(e.TB, b.Extents(e.Context(), map[string]bool{}, func(x backup.Extent) { named[x.Name] = true }))
+	check(e.TB, b.Files(e.Context(), tables, func(i int, f backup.File) error {
 		if got[tables[i].Name] = append(got[tables[i].Name], f); !named[f.Name] {
 			e.Fatalf("a prune would delete %s", f.Name)
 		}
@@ -206,5 +206,26 @@ func TestAnEditorRefusesFilesThatDoNotFit(t *testing.T) {
 	}
 	if _, _, err := e.Replace("table00000", 7, slotKey(3), slotKey(4), files, sumOf(files)); err == nil {
 		t.Error("it took another table's file")
+	}
+}
+
+// BenchmarkAnEditedPoint changes one file in each of 1,400 shards of a manifest with 1.1 million files.
+func BenchmarkAnEditedPoint(b *testing.B) {
+	const slots, changed = 1_100_000, 1400
+	for _, name := range []string{"same", "random"} {
+		b.Run(name, func(b *testing.B) {
+			random, e := rand.New(rand.NewPCG(1, 2)), newEditing(b, nil, 1, slots)
+			manifest, added := e.Last().Point.AddedBytes-100*slots, int64(0)
+			for b.Loop() {
+				for i := range changed {
+					slot := map[string]int{"same": i * (slots / changed), "random": random.IntN(slots)}[name]
+					e.rewrite("table00000", slot, slot+1, func(int, *backup.File) *backup.File { return new(e.file(slot)) })
+				}
+				point, _ := e.commit()
+				added += point.Point.AddedBytes - 100*changed
+			}
+			b.ReportMetric(float64(added)/float64(b.N)/float64(manifest), "manifests/op")
+			b.ReportMetric(float64(len(e.Last().Root())), "root-bytes")
+		})
 	}
 }

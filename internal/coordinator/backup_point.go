@@ -6,9 +6,12 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
 	"time"
 
-	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/longshore-db/longshore/api"
@@ -207,18 +210,42 @@ func (l *leader) checkKeysAgree(ctx context.Context, r *api.BackupRequest) error
 	if r.Plaintext {
 		return nil
 	}
-	members := l.quorum.Members(ctx)
-	ctx, cancel := context.WithTimeout(ctx, keyCheckTimeout)
+	var addresses []string
+	for _, m := range l.quorum.Members(ctx) {
+		addresses = append(addresses, m.Address)
+	}
+	if keys := l.unequalKeys(ctx, addresses, keyCheckTimeout); keys != nil {
+		var each []string
+		for _, name := range slices.Sorted(maps.Keys(keys)) {
+			each = append(each, fmt.Sprintf("the key of %s is %s", name, keys[name]))
+		}
+		return fmt.Errorf("%w: %s; start all coordinators with the same --backup-key", backup.ErrKey, strings.Join(each, ", "))
+	}
+	return nil
+}
+
+// unequalKeys asks coordinators for the ids of their backup keys. If any that answers in time has another key than
+// the leader, it returns those ids and the leader's, by name.
+func (l *leader) unequalKeys(ctx context.Context, addresses []string, timeout time.Duration) map[string]string {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	var asking errgroup.Group
-	for _, m := range members {
-		asking.Go(func() error {
-			if other, err := l.pool.Identify(ctx, m.Address); err == nil && other.Coordinator && other.BackupKey != l.BackupKey.ID() {
-				return fmt.Errorf("%w: the key of coordinator %s is %s, and that of %s is %s; start them all with the same --backup-key",
-					backup.ErrKey, l.Name, cmp.Or(l.BackupKey.ID(), "missing"), other.Name, cmp.Or(other.BackupKey, "missing"))
+	keys := map[string]string{l.Name: cmp.Or(l.BackupKey.ID(), "missing")}
+	var mu sync.Mutex
+	var asking sync.WaitGroup
+	for _, address := range addresses {
+		if address == l.Advertise {
+			continue
+		}
+		asking.Go(func() {
+			if other, err := l.pool.Identify(ctx, address); err == nil && other.Coordinator && other.BackupKey != l.BackupKey.ID() {
+				mu.Lock()
+				defer mu.Unlock()
+				keys[other.Name] = cmp.Or(other.BackupKey, "missing")
 			}
-			return nil
 		})
 	}
-	return asking.Wait()
+	if asking.Wait(); len(keys) == 1 {
+		return nil
+	}
+	return keys
 }

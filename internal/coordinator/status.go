@@ -35,6 +35,13 @@ func (l *leader) status(ctx context.Context) (*api.StatusResponse, error) {
 	if err != nil {
 		return nil, err
 	}
+	var live []string
+	for _, m := range members.Nodes {
+		if m.Role == api.RoleCoordinator && m.Live {
+			live = append(live, m.Address)
+		}
+	}
+	keys := l.unequalKeys(ctx, live, keyCheckTimeout/8) // status must not wait long for one that has just stopped
 	l.refresh()
 	defer l.rlock()()
 	if l.ctx.Err() != nil {
@@ -44,6 +51,7 @@ func (l *leader) status(ctx context.Context) (*api.StatusResponse, error) {
 	facts := problems.Facts{View: l.view, Network: l.networkFacts(), Keepers: l.keeperFacts(), MissingWitnesses: l.missingWitnesses()}
 	facts.Coordinators = slices.DeleteFunc(slices.Clone(members.Nodes), func(n *api.Node) bool { return n.Role != api.RoleCoordinator })
 	facts.ListedCoordinators, facts.Unwitnessed, facts.Progress = len(l.Folder.Coordinators), unwitnessed(l.view, facts.Coordinators), l.progress
+	facts.UnequalKeys = keys
 	facts.CoordinatorWitnesses = l.coordinatorsReliance()
 	status.Jobs, facts.Jobs, status.LastBackup = l.notableJobs()
 	facts.Jobs = append(facts.Jobs, status.Jobs...)

@@ -440,6 +440,10 @@ func TestEncryptedBackupsNeedTheirKeyAndNeverStoreIt(t *testing.T) {
 		c := h.start("backup", "--to", at("single")) // which is taken, so that it cannot succeed
 		return unless(c.status() == 1 && strings.Contains(c.stderr.String(), "the same --backup-key"), "%v", c)
 	})
+	h.eventually(func() error {
+		c := h.start("status")
+		return unless(c.status() == 1 && strings.Contains(c.String(), "its key is missing"), "%v", c)
+	})
 	h.kill("coordinator-1")
 	h.up(3)
 

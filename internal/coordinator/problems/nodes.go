@@ -37,6 +37,11 @@ var nodeChecks = []check{{
 	next:  "Free space on those disks, or repair them. Or replace the coordinator with `longshore node remove NAME` and a new one.",
 	find:  eachCoordinator(func(c *api.Node) (string, bool) { return strings.CutPrefix(c.Note, DiskNotePrefix) }),
 }, {
+	kind:  "coordinator_key",
+	title: "Coordinators whose backup keys differ",
+	next:  "Start them all with the same --backup-key. Until then new backups are refused, and a change of leader can pause jobs.",
+	find:  eachCoordinatorKey,
+}, {
 	kind:  "node_away",
 	title: "Nodes that are away",
 	next:  "Start them; meanwhile the cluster replaces their replicas. For one that will never return, run `longshore node remove NAME`.",
@@ -151,4 +156,11 @@ func eachCoordinator(test func(*api.Node) (detail string, found bool)) func(Fact
 		}
 		return subjects
 	}
+}
+
+func eachCoordinatorKey(f Facts) (subjects []subject) {
+	for _, name := range slices.Sorted(maps.Keys(f.UnequalKeys)) {
+		subjects = append(subjects, subject{name, "its key is " + f.UnequalKeys[name]})
+	}
+	return subjects
 }

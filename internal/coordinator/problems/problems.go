@@ -22,6 +22,8 @@ type Facts struct {
 	Coordinators []*api.Node
 	// ListedCoordinators counts the coordinators' addresses in the cluster folder.
 	ListedCoordinators int
+	// UnequalKeys gives the ids of coordinators' backup keys, by name, if they differ.
+	UnequalKeys map[string]string
 	// Jobs are those that have not ended, and those that have failed and still matter.
 	Jobs     []*api.Job
 	Progress Progress

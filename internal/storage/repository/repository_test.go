@@ -279,3 +279,19 @@ func TestAHoldThatIsMarkedAsReleasedNoLongerStands(t *testing.T) {
 		t.Errorf("the holds are %v, and only the second should stand", must(repository.Holds(t.Context(), s)))
 	}
 }
+
+// BenchmarkADayOfPoints lists 1,440 points and prunes half of them, in a store that takes 20 ms for each request.
+func BenchmarkADayOfPoints(b *testing.B) {
+	for b.Loop() {
+		s := newStore()
+		for n := range 1440 {
+			must(add(b.Context(), s, nil, n))
+		}
+		slow, began := s.with(func(_, _ string) error { time.Sleep(20 * time.Millisecond); return nil }), time.Now()
+		must(0, repository.Each(b.Context(), slow, nil, func(_ *backup.Backup, err error) error { return err }))
+		listed := time.Now()
+		must(repository.Prune(b.Context(), slow, nil, keepLast(720)))
+		b.ReportMetric(listed.Sub(began).Seconds(), "s/list")
+		b.ReportMetric(time.Since(listed).Seconds(), "s/prune")
+	}
+}
