@@ -1,42 +1,73 @@
 # A recovery point every minute
 
-This continues [the entry on recovery points](recovery-points.md).
+This continues [the entry on recovery points](recovery-points.md). [Performance](../../docs/performance.md#recovery-points) has the latest figures.
 
-## Why it is not built
-Today each point costs all shards in five places:
-1. The cut adds, arms, holds and marks every shard (backup_cut.go, upload/steps.go); NewPlan and Stands walk every table.
-2. One Copy call per piece, which scans the whole piece (increment.count), and each changed file twice.
-3. The leader reads the parent's whole manifest, and encodes and compresses every page to find out that it is unchanged.
-4. finalize.Check lists all of data/.
-5. Pages hold about 1,024 files (128 shards). With 1% of shards changed uniformly, about 72% of pages change (arithmetic, not measured).
+**The problem.** A point cost all shards in five places, which no job can repeat each minute at 140,000 shards.
 
-## A design (reasoned; not modelled, not built)
-**Which shards.** A write is acknowledged or read only on a node that has applied it. So each node keeps, in memory, the spans of replicas whose
-`changes` counter has moved since the last *committed* point's mark (writes, orders, snapshots, freezes all bump it already), and of those with a write in the gate.
-1. ASK: every node shuts the gates of its clean shards, and returns its dirty spans. The leader maps them to shards D, and adds new or restored tables, and every shard that a
-   restarted or absent node holds or has held since the last point.
-2. Today's ADD, ARM, HOLD, MARK, on D only.
-3. With MARK, every node (not only D's leaders) returns its dirty spans again. Anything outside D voids the try. Safety rests on this check; the gates only make it likely to pass.
-A new leader, or a parent that this job did not write, takes one full cut. No change to replication; idle groups get no message.
-Model in test/simulation first: a proposal that commits after its caller timed out, leaderless reads, log-only members, a split or move between ASK and MARK, a restart between points.
+| Place | Before | Now |
+|---|---|---|
+| The cut | Armed, held and marked every shard, and walked every table | Only shards that were written or whose records changed, and tables whose records changed |
+| Nodes' reading | One call for each piece, which scanned it all | Only those pieces, and in them only the files that a write fell in |
+| The leader | Read the parent's manifest, and encoded every page | Keeps the entries in a spool, and looks up and replaces the changed ones |
+| The last check | Listed all of `data/` | Finds the new objects, and 1/1,440 of the rest |
+| Pages | About 72% would change with 1% of the shards, by arithmetic | Earlier pages, with edits |
 
-**Which keys.** Keep with each dirty span a bounded sorted set of written keys (overflow: the whole span). increment.plan then skips files with no written key, and patch reads only those keys.
-Totals follow from the hash list, but for `bytes`: old value lengths are not in it. Either scan the touched file as now, or add a length to hash records **before format 2 is released**.
-Audit with a rolling full comparison, since a lost dirty mark is invisible to the read-back.
+## Which shards
 
-**Manifest.** Keep the last point's entries in the leader's spool, with page boundaries, and re-encode only touched pages. Check only the new objects, with a rolling check of the rest.
-For (5), either pages of about 64 entries under one level of index pages, or a per-point page of overriding entries that is folded every hour. Both change the root, so decide **before release**.
+A lost "changed" mark would drop writes from every later point, and the read-back could not notice. So there are no marks to clear. A shard is left out only on
+positive evidence, and anything unknown means that it is cut. `backupjob/changes.go` states the rule.
 
-**The job.** BackupRequest.every; on Succeed, record the point and return to IDLE with a new folder (the marker proves the mount). LastBackup, status and LongshoreBackupIsOld use the newest
-point's time. balance/hold.go treats an IDLE backup as waiting for its cut, which must change. Add `layers/every` to the lab.
+| Option | Outcome |
+|---|---|
+| A majority of each idle shard's voters say that their logs have nothing new | Not built. It would spare an absent node's shards, but costs a question about every replica, and touches replication |
+| Each node keeps a set of dirty shards, which a point clears | Rejected by the model: clearing at the question or at the commit loses writes |
+| Nodes list shard ids | Not built. A shard that absorbs a clean neighbour during the cut would hide the neighbour's writes under its own id |
+| The first design: shut clean shards' gates at the question, and void the try if more are dirty at the mark | Not built. Writes would wait while all the changed shards are armed |
+| **An append-only list of written spans in each node's memory, read from a position; the catalog records its own changes** | Chosen. A restart or an overflow makes the position unknown. A failed try uses nothing up |
 
-## Other open work on recovery points
+Shards that are first written during the cut are added to it, in rounds, while one gate holds all of a node's writes. The last round holds nothing new, so its lists are read after
+every hold. Replication did not change.
+
+The model (`internal/replication/model/changed_cut.pml`) has one shard on three nodes, with restarts, silence, moves, `recover --shard`, late applies and lost copies. It holds with one write and one fault, in 1.3 million
+states, and catches seven planted bugs. Two writes with three faults did not finish in 16 GB. Splits and merges appear only as changes of the record, and tables not at all.
+Two of those bugs were also planted in the code. Without the later lists, the rising-numbers test failed three runs of three. With a restarted node believed as well, the seeded test restored an old value.
+
+## The manifest
+
+| Option, for 1.1 million files of which 1,400 change | Outcome |
+|---|---|
+| Pages of 32 entries under index pages | Not built. About 4% of the manifest a point, but a restore would make 35,000 reads, and a prune 2 million for a day's points |
+| A zstd patch for each page | Not built. Each point would still compress most of the manifest |
+| **One list of edits for the point; a page is stored anew once its edits have cost as much** | Chosen. Over 100 points, each stored 0.2% of the manifest if the same files change, and 5.8% if random ones do, in 0.5 to 0.7 s on a busy machine (`BenchmarkAnEditedPoint`) |
+
+Edits are cumulative, so no chain is walked. A prune keeps what a removed line names until its page is stored anew.
+
+## Decisions for operators
+
+- **A restore does not stop the points.** They become partial. Refusing, as a single backup does, would leave the live tables unprotected for the hours that a restore takes.
+- **After its first point the job never fails,** except by a forced recovery. It pauses and tries again, and the alert watches the newest point's age.
+- **Balancing waits only while a try is under way,** and not between points or during an outage of the store.
+
+## Wrong guesses
+
+- The model first failed for the right design: its coordinator could start before the members were set up.
+- A seed of the seeded test saw no split for three minutes, which looked like starvation. The shard did not split with the job cancelled either. It had probably absorbed a new table's shard, whose size limit is the default.
+- The race test of repositories found an older fault: a copy whose hold another copy had released failed, and did not start again, when a prune deleted what it had just stored.
+
+## Open work
+
+- **A new leading coordinator cuts and scans every shard once,** so on a large cluster there is a gap of as long as a single `backup --repo` takes. The nodes' positions could go into the job's record, with the
+  catalog's changes recorded on every coordinator.
+- **The cost follows touched files, not keys.** Such a file is scanned twice, and its hash list is read from the store. Reading only the written keys needs their old lengths and hashes, from a view kept since the last point.
+- **Each changed shard stores at least one object,** so 1,400 shards make 2 million a day, which a prune lists. A node's pieces could share a bundle.
+- The root has about 200 bytes for each 1,024 entries, and goes through the catalog. The job lists the points' names twice for each point.
+- An absent node's shards are woken for each point until they are repaired.
 - Restore CPU (goal 1.3 x): what is left is the fold on each of three replicas (decompress, merge, write, re-read).
 - One GET per change list. Lists of one piece and point are adjacent in a bundle; coalescing needs an entry with several digests in load/download.go. Small files in a bundle are not coalesced either.
 - Full backup of untouched files (goal 3 CPU-s/GB): each is scanned for its totals and hashes. Keeping a restored file's entry on the node would remove the scan for `--to`.
 - Store reads: a hash list is 16% of the base with 32-character random keys, and with 20-byte values there is none, so touched files are read whole.
 - A split rewrites the one file that it cuts. Small files are never joined, except by --full.
-- Encryption: one key per cluster and repository; no rotation, wrapped keys or KMS command; no check without the key. `status` does not show unequal keys (only `backup` refuses).
+- Encryption: one key per cluster and repository; no rotation, wrapped keys or KMS command; no check without the key.
 - The parent is always the newest point, whatever its selection. A plain `restore` takes the newest even if it is a selection (it warns).
 - Mirrors that lag or are unreadable when a restore starts get no hold.
-- Not tested: over 3,000 files on a cluster, lab chaos with points. The root goes through the catalog, at about 250 bytes per 1,024 files.
+- Not tested: lab chaos with points.

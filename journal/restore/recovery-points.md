@@ -61,7 +61,4 @@ The seeded tests passed while an independent test found twelve faults in this wo
 - **The loader's tests cover damage to a point.** They gave it the job's order themselves. The real order lacked the point's id, so damage looked like an unreachable store.
 - **A prune may drop a hold once its job's point exists.** The race test then pruned a point before its backup had read it back.
 
-## Not built: a point every minute
-
-The cut marks every shard, nodes scan every piece, and the leader walks the whole manifest and lists every object. Pages are shared between points, but one covers about 128 shards, so changes to 1% of the
-shards would rewrite most of them. Each of those has to follow the changes before a standing job is fit for 140,000 shards.
+[A point every minute](a-point-every-minute.md) continues this.

@@ -67,8 +67,8 @@ fails changed_cut -DWRITES=1 -DFORGETS_AT_ASK
 fails changed_cut -DWRITES=1 -DFORGETS_AT_COMMIT
 '
 large='
-holds changed_cut -DFAULTS=2
-holds changed_cut -DWRITES=1 -DFAULTS=4
+holds changed_cut
+holds changed_cut -DWRITES=1 -DFAULTS=2
 holds keepers -DKEEPERS=6 -DLEADERS=2
 holds keepers -DCHANGE
 holds twins
