@@ -53,7 +53,7 @@ func noLeader(a *admin, cause error) *api.Problem {
 	return &api.Problem{
 		Kind: "no_leader", Count: 1, Subjects: []string{"cluster"}, NeedsOperator: true,
 		Summary: "No leading coordinator answers: " + describe(cause),
-		NextStep: "Check that at least two of the coordinators (" + strings.Join(a.coordinators, ", ") +
+		NextStep: "If that names a step, take it. Otherwise check that at least two of the coordinators (" + strings.Join(a.coordinators, ", ") +
 			") run, and can reach each other and this machine. Tables that are in use keep serving meanwhile.",
 	}
 }

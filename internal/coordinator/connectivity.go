@@ -184,8 +184,15 @@ func (l *leader) networkWarnings() []string {
 // networkFacts returns what `status` reports of the network. The caller holds the lock.
 func (l *leader) networkFacts() problems.Network {
 	facts := problems.Network{Refused: map[string]string{}, Cut: map[string]string{}, Relayed: map[string]string{}, Expiring: map[string]string{}}
+	for _, n := range l.view.Nodes() {
+		if n.State != pb.NodeRecord_GONE && l.network.isAhead(n.Disk) && !l.view.Status(n.Name).Live {
+			facts.Ahead = append(facts.Ahead, n.Name)
+		}
+	}
 	for _, r := range l.network.refusedNodes() {
-		facts.Refused[r.hello.Name] = r.cause
+		if h := r.hello; !slices.Contains(facts.Ahead, h.Name) || l.view.Node(h.Name).Disk != h.Disk {
+			facts.Refused[h.Name] = r.cause
+		}
 	}
 	for _, twin := range l.quorum.Twins() {
 		facts.Refused[twin.Name] = twin.Cause()

@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"errors"
 	"fmt"
 
 	"github.com/longshore-db/longshore/internal/coordinator/catalog"
@@ -8,6 +9,9 @@ import (
 )
 
 const keepDataAdvice = "its data folder may hold the only copy of some writes, so keep it: stop that process, and read the folder with `longshore export --from-disk`"
+
+// errAhead is part of the refusal of a disk that can never join.
+var errAhead = errors.New("recovery of the catalog has lost")
 
 // checkLineage refuses a node that has acted on anything that the catalog lacks, since its orders would delete or overrule that.
 func checkLineage(h *pb.Hello, c *catalog.Catalog) error {
@@ -21,12 +25,12 @@ func checkLineage(h *pb.Hello, c *catalog.Catalog) error {
 	case h.Cluster != c.Cluster():
 		return fmt.Errorf("the data of %s, at %s, belongs to another catalog; start it with that one's coordinators; if they are lost, `longshore recover --catalog` says how to bring it back; %s", h.Name, h.Address, advice)
 	case c.Overlooks(h.Copies):
-		return fmt.Errorf("%s, at %s, holds tables that a recovery of the catalog has lost; %s", h.Name, h.Address, advice)
+		return fmt.Errorf("%s, at %s, holds tables that a %w; %s", h.Name, h.Address, errAhead, advice)
 	case c.Includes(h.Lineage, h.SeenGen):
 		return nil
 	case len(c.Forks()) > 0 && h.SeenGen < c.Leap():
 		// This lineage began later than the node's, so the node must stop serving.
-		err := fmt.Errorf("%s, at %s, has acted on changes that a forced recovery of the catalog has lost; %s", h.Name, h.Address, advice)
+		err := fmt.Errorf("%s, at %s, has acted on changes that a forced %w; %s", h.Name, h.Address, errAhead, advice)
 		return &dismissal{err, &pb.Dismissal{Forked: true}}
 	}
 	return fmt.Errorf("%s, at %s, has followed a later catalog than these coordinators have; if other coordinators have that one, stop these; otherwise %s",

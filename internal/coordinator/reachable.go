@@ -59,7 +59,8 @@ type refusedNode struct {
 type network struct {
 	mu           sync.Mutex // taken after the leader's lock, never before
 	refused      map[run]refusedNode
-	coordinators []reporter // as last heard
+	ahead        map[uint64]bool // by disk: those refused with errAhead, which stay so when their processes stop
+	coordinators []reporter      // as last heard
 }
 
 // noteHello records that a node was refused for cause, or admitted if that is nil.
@@ -76,13 +77,23 @@ func (n *network) noteHello(h *pb.Hello, cause error) {
 		return
 	}
 	if n.refused == nil {
-		n.refused = map[run]refusedNode{}
+		n.refused, n.ahead = map[run]refusedNode{}, map[uint64]bool{}
+	}
+	if errors.Is(cause, errAhead) {
+		n.ahead[h.Disk] = true
 	}
 	memory := refusalMemory
 	if errors.As(cause, new(*dismissal)) {
 		memory = dismissalMemory
 	}
 	n.refused[runOf(h)] = refusedNode{hello: h, cause: sendable(cause.Error()), times: was.times + 1, until: time.Now().Add(memory)}
+}
+
+// isAhead reports whether a disk has been refused for holding changes that the catalog lacks.
+func (n *network) isAhead(disk uint64) bool {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.ahead[disk]
 }
 
 func (n *network) timesRefused(h *pb.Hello) int {

@@ -86,6 +86,8 @@ type dismissal struct {
 	why *pb.Dismissal
 }
 
+func (d *dismissal) Unwrap() error { return d.error }
+
 // checkHello returns the record that would register a run, or nil if it is the registered one.
 func (l *leader) checkHello(h *pb.Hello) (*pb.NodeRecord, error) {
 	defer l.rlock()()

@@ -61,8 +61,9 @@ func TestANodeThatIsAheadOfAForcedRecoveryIsRefusedAndItsDataCanBeExported(t *te
 	o.eventually(func() error {
 		log, err := os.ReadFile(cluster.LogFile("node-3"))
 		status := o.start("status").String()
-		return errors.Join(err, unless(strings.Contains(string(log), "--from-disk") && strings.Contains(status, "node-3, at"), "%s", status))
+		return errors.Join(err, unless(strings.Contains(string(log), "--from-disk") && strings.Contains(status, "a recovery of the catalog has lost: node-3"), "%s", status))
 	})
+	o.awaitStatus([]string{"node_ahead"}, "node_away", "node_refused")
 	o.fail(append([]string{"export"}, o.fromDisk("node-3")...)...).says("stop the process")
 	o.run("recover", "--gone", "node-3", "--yes")
 	o.checkExport(contents{"early": {"k": "before"}})

@@ -21,6 +21,17 @@ var keeperChecks = []check{{
 		return nil
 	},
 }, {
+	kind:  "node_ahead",
+	title: "Nodes that are refused, because they hold changes that a recovery of the catalog has lost",
+	next: "Their data folders may have the only copy of some writes. Stop each, save its tables with `longshore export --from-disk FOLDER`, " +
+		"move the folder away and start the node on an empty one. Starting it as it is does not help.",
+	find: func(f Facts) (subjects []subject) {
+		for _, name := range f.Network.Ahead {
+			subjects = append(subjects, subject{name: name})
+		}
+		return subjects
+	},
+}, {
 	kind:  "catalog_keepers_away",
 	title: "The catalog is unavailable, because too many of the processes that keep its log do not answer",
 	next:  "Start them. Until then no table or job can change, and this status may be out of date. If they will never return, run `longshore recover --gone NAME`, or if that fails, `longshore recover --catalog`.",

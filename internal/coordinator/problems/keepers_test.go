@@ -7,10 +7,10 @@ import (
 
 func TestKeepersAreNamedOnlyIfTheCatalogWaitsOrTheirDisksAreLost(t *testing.T) {
 	for want, keepers := range map[string]Keepers{
-		"[][][]":        {Late: []string{"n1"}},
-		"[][n1 n2][]":   {Late: []string{"n1", "n2"}, TooFew: true},
-		"[][][n1]":      {Lost: []string{"n1"}},
-		"[cluster][][]": {NoCatalog: true},
+		"[][][][]":        {Late: []string{"n1"}},
+		"[][][n1 n2][]":   {Late: []string{"n1", "n2"}, TooFew: true},
+		"[][][][n1]":      {Lost: []string{"n1"}},
+		"[cluster][][][]": {NoCatalog: true},
 	} {
 		got := ""
 		for _, c := range keeperChecks {

@@ -11,6 +11,8 @@ type Network struct {
 	Refused      map[string]string // by node
 	Cut, Relayed map[string]string // by path, written "FROM to TO"
 	Expiring     map[string]string // by node or coordinator
+	// Ahead names the nodes whose disks hold changes that a recovery of the catalog has lost. They are not in Refused.
+	Ahead []string
 }
 
 var networkChecks = []check{{

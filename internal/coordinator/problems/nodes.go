@@ -47,7 +47,7 @@ var nodeChecks = []check{{
 	next:  "Start them; meanwhile the cluster replaces their replicas. For one that will never return, run `longshore node remove NAME`.",
 	find: eachNode(func(f Facts, name string) (string, bool) {
 		away := f.Away(name)
-		return "for " + away.Round(time.Second).String(), away > 0 && !f.Status(name).Live && f.Maintenance(name) == 0
+		return "for " + away.Round(time.Second).String(), away > 0 && !f.Status(name).Live && f.Maintenance(name) == 0 && !slices.Contains(f.Network.Ahead, name)
 	}),
 }, {
 	kind:      "node_maintenance",
@@ -62,6 +62,8 @@ var nodeChecks = []check{{
 	kind:  "zone_away",
 	title: "Zones that are away",
 	next:  "Bring them back. Shards serve from the other zones, and their replicas are waited for much longer than one node's.",
+
+	needsNodes: true,
 	find: func(f Facts) (subjects []subject) {
 		outages := f.ZoneOutages()
 		for _, zone := range slices.Sorted(maps.Keys(outages)) {
@@ -123,6 +125,8 @@ var nodeChecks = []check{{
 	kind:  "too_few_nodes",
 	title: "Too few nodes can take replicas",
 	next:  "Start or add nodes. Until then no table can be created, restored or repaired.",
+
+	needsNodes: true,
 	find: func(f Facts) []subject {
 		if usable := len(f.Usable()); usable < catalog.Copies {
 			return []subject{{"cluster", fmt.Sprintf("it has %d and needs %d", usable, catalog.Copies)}}

@@ -52,6 +52,8 @@ type check struct {
 	automatic bool
 	// lacksRoom says that more disk space would end the problem.
 	lacksRoom bool
+	// needsNodes says that next asks for absent nodes to be started.
+	needsNodes bool
 	// A check has one of these. count is for subjects that may be too many to list, and gives the first maxSubjects.
 	find  func(Facts) []subject
 	count func(Facts) (int, []subject)
@@ -93,6 +95,9 @@ func (c check) run(f Facts) *api.Problem {
 		if held := f.SpaceHeldByBackups(); held != "" {
 			problem.NextStep += " Note that " + held + "."
 		}
+	}
+	if c.needsNodes && len(f.Network.Ahead) > 0 {
+		problem.NextStep += " But these can return only with empty data folders, so save their data first: " + units.Some(f.Network.Ahead) + "."
 	}
 	return problem
 }

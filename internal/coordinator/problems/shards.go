@@ -15,7 +15,9 @@ var shardChecks = []check{{
 	title: "Shards that are unavailable",
 	next: "Bring back the nodes that `longshore shards` names. For one that will never return, run `longshore recover --gone NAME`. " +
 		"If it names a job that loads another copy, keep that job running and its backup in place.",
-	count: shardsIn(health.IsStopped, nil),
+
+	needsNodes: true,
+	count:      shardsIn(health.IsStopped, nil),
 }, {
 	kind:  "shard_last_copy",
 	title: "Shards that have lost all but one copy, and are unavailable",

@@ -15,6 +15,8 @@ var waitingChecks = []check{{
 	kind:  "shard_waiting",
 	title: "Shards that wait for an absent node, because a restarted node cannot prove that its disk is not old",
 	next:  "Bring back the absent node. If it will never return, run `longshore recover --gone NAME`, which may lose writes that only it holds.",
+
+	needsNodes: true,
 	count: shardsIn(health.AwaitsAbsentNode, func(f Facts, s *pb.Shard) string {
 		if waiter, absent := f.AwaitedAbsentNode(s); waiter != "" {
 			return waiter + " waits for " + absent
@@ -25,6 +27,8 @@ var waitingChecks = []check{{
 	kind:  "witnesses_away",
 	title: "Processes whose disks have too few witnesses, so that their shards or the catalog serve only with every member present",
 	next:  "Bring back the nodes that are named. For one that will never return, run `longshore recover --gone NAME`.",
+
+	needsNodes: true,
 	find: func(f Facts) (subjects []subject) {
 		for _, name := range slices.Sorted(maps.Keys(f.MissingWitnesses)) {
 			subjects = append(subjects, subject{name, "cannot reach " + strings.Join(f.MissingWitnesses[name], ", ")})

@@ -36,6 +36,10 @@ type store struct {
 	known  atomic.Pointer[quorumpb.Greeting]
 }
 
+// FinishRebuildAdvice is for a catalog that an earlier release was still rebuilding. That release's `status` does not show when it has finished.
+const FinishRebuildAdvice = "no data was changed: stop every process, start them all with the third release (dc4270b), " +
+	"and upgrade again once its `longshore shards` shows every shard serving"
+
 func openStore(db *pebble.DB, fs vfs.FS, data string, onChange func()) (*store, error) {
 	s := &store{db: db, fs: fs, dir: fs.PathJoin(data, engine.CheckpointDir), onChange: onChange}
 	s.known.Store(&quorumpb.Greeting{})
@@ -44,7 +48,7 @@ func openStore(db *pebble.DB, fs vfs.FS, data string, onChange func()) (*store, 
 		return s, err
 	}
 	if displaced.Gen != 0 {
-		return s, errors.New("the third release began `recover --catalog` on this folder; stop every process, start them all with that release, and upgrade once `longshore status` lists no problem")
+		return s, errors.New("the third release began `recover --catalog` on this folder; " + FinishRebuildAdvice)
 	}
 	return s, nil
 }

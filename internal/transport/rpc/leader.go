@@ -170,8 +170,11 @@ func (c *searchCauses) err() error {
 			seen, causes = append(seen, cause), append(causes, addr+": "+cause)
 		}
 	}
-	return status.Errorf(codes.Unavailable,
-		"unavailable: no leading coordinator answered (%s); check that most coordinators are running and reachable", strings.Join(causes, "; "))
+	advice := "; check that most coordinators are running and reachable"
+	if c.answerer != "" && c.byAddr[c.answerer] != status.Convert(api.NotLeader("")).Message() {
+		advice = "" // the coordinator has said what it waits for
+	}
+	return status.Errorf(codes.Unavailable, "unavailable: no leading coordinator answered (%s)%s", strings.Join(causes, "; "), advice)
 }
 
 // expired reports whether time ran out. A long stream has no deadline, and is cancelled with that cause instead.
