@@ -54,11 +54,22 @@ Smaller decisions:
 |---|---|
 | `keepers.pml`: four keepers and three leaders; the same with a change of keepers; six keepers and two leaders | Hold in 1.9, 15.8 and 1.1 million states. Five broken rules each fail |
 | `founding.pml`: founding and upgrading | Hold. Four broken rules each fail |
-| The real leader's code against simulated keepers, with rival groups from any old state | Seeds 1,000,000 to 1,099,999 pass |
+| The real leader's code against simulated keepers, with rival groups from any old state | Seeds 1,000,000 to 1,099,999 pass. With the rule about most of the nodes, so do 2,000,000 to 2,099,999 |
 | `TestCatalogFaults` on real processes | Seeds 1, 2 and 100 to 111 pass, with six disasters each |
-| Seven bugs planted in the real code, 3,000 seeds each | Caught: a majority as quorum (seed 826), appending in an old epoch (23), ignoring a predecessor's record (1), unconfirmed reads (5). Not caught: keeping an epoch across a change of keepers, which only the model shows, and counting a record stored in an older epoch. The run that granted an epoch twice gave no result |
+| Eight bugs planted in the real code, 3,000 seeds each | Caught: a majority as quorum (seed 826), appending in an old epoch (23), ignoring a predecessor's record (1), unconfirmed reads (5), granting an epoch twice (29), and a quorum without most of the nodes (496). Not caught: keeping an epoch across a change of keepers, which only the model shows, and counting a record stored in an older epoch. |
 
 ## Cost
 
-`disk/iops` at half size, where all three nodes are keepers, takes 1.07 to 1.10 floors against the release's 1.03 to 1.05. It writes about 2.4 records a second. At three disk
-operations for each sync, that is 3.6% of a node's 200 a second, so keepers probably explain it; this was not bisected. Spacing records by 100 ms was considered, and would save nothing at that rate.
+Both releases with three ready copies, three runs each in turn, the rows side by side on an otherwise idle 32-core machine, with the volumes' images in RAM. Figures are multiples of the floor.
+
+| Row | Third release | With keepers | Median change |
+|---|---|---|---|
+| `disk/iops`, at half size | 1.035, 1.037, 1.038 | 1.053, 1.052, 1.052 | 1.4% slower |
+| `disk/busy/restore`, at half size | 1.108, 1.085, 1.107 | 1.091, 1.068, 1.083 | 2.2% faster |
+| `tallowmere`, at 0.3, until 91% was loaded | 103, 103 and 102 s | 104, 103 and 103 s | None, to the second. The runs were stopped before their end, by a time limit that was too short |
+
+The second column has every other change since the release too. In `disk/iops` all three nodes are keepers. Counted on one of them, in runs of each release on a busy machine:
+it stored 53 records in 39 s, and its device took 3 more flushes and 5 more writes a second than the release's 20 and 105. That is two flushes and four writes a record, as a sync on ext4 costs, so the keepers' syncs account for the extra operations.
+
+Two thirds of those records seal one shard each, a second apart. Batching them would take a delay of seconds, on the way to every table's opening, to gain at most 1% where all nodes are keepers. It was not built.
+Earlier runs gave 1.07 to 1.10 floors and 2.4 records a second. Most were on a busy machine, and what changed since was not bisected.

@@ -42,6 +42,9 @@ Disks of that release have no basis. Their hellos list their replicas instead, w
 The first version refused correctly, and left no way out: with the real binaries, the third release would not open the folders again. Every internal call marked the callee's folder with the new format.
 A folder is now marked when it first stores something new, and the leader checks before it writes.
 
+The advice was then wrong: "upgrade once `status` lists no problem". The third release's `status` lists none while it still surveys, so an operator who followed it was refused again, in both of two tries.
+Its `shards` does show the survey, and the advice now names that.
+
 ## What no design can do
 
 Nodes that reach neither the new catalog nor a client of it go on serving their old clients. They stop at the first hello or later signed name.
