@@ -65,7 +65,8 @@ type Config struct {
 	// its own writes may go to volumes that work. It must be quick.
 	Frozen func() bool
 	// Slow, if set, reports whether the disk takes long to sync even without other work. An Apply that waits
-	// then stalls the host as a log write would, since it may need dozens of syncs.
+	// then stalls the host as a log write would, since it may need dozens of syncs. Its leaders also do first
+	// whatever needs no sync.
 	Slow func() bool
 	// OnTooOld, if set, is called when a replica has stopped with version.ErrTooOld. The replica
 	// is not broken: a later release goes on from the entry that this one cannot read.

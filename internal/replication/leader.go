@@ -237,7 +237,8 @@ func (r *replica) handOver() {
 	if l.failedHandOver {
 		pause = handOverRepeat
 	}
-	if l.yielding || r.rings(&l.handOver, func() time.Duration { return r.host.span(pause) }) {
+	// On a slow disk the pause would let in another write, and so last for seconds.
+	if l.yielding || r.host.slow() && !l.failedHandOver || r.rings(&l.handOver, func() time.Duration { return r.host.span(pause) }) {
 		l.successor, l.handOver.due = next, r.host.env.now().Add(r.host.span(handOverLimit))
 		r.node.TransferLeader(next)
 	}

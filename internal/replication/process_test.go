@@ -24,6 +24,7 @@ import (
 // A process is one run of a host, with an owner that follows the cluster's records.
 type process struct {
 	full      atomic.Bool
+	slow      atomic.Bool
 	cramped   atomic.Bool // it has no room for a backlog, though it is not full
 	frozen    atomic.Bool // by its owner's verdict
 	roomTaken atomic.Int64
@@ -92,7 +93,7 @@ func (c *cluster) start(node string, fs *vfs.MemFS, lockID string) *process {
 			return c.resolve(other)
 		},
 		Format: func() uint32 { return piecesFormat },
-		Frozen: p.frozen.Load, Full: p.full.Load, Grows: func(command []byte) bool { return bytes.Contains(command, []byte(growing)) },
+		Frozen: p.frozen.Load, Slow: p.slow.Load, Full: p.full.Load, Grows: func(command []byte) bool { return bytes.Contains(command, []byte(growing)) },
 		SyncData: func() error {
 			p.dataStall.RLock()
 			defer p.dataStall.RUnlock()

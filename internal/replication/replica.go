@@ -201,8 +201,8 @@ func (r *replica) round(work mail) {
 		}
 		for again := true; again; {
 			r.review()
-			// Reads wait until all that is committed is applied, and a write to a full disk may never return.
-			if r.full(r.id) && r.flush() {
+			// Reads wait until all that is committed is applied, and a write to a full or slow disk may not return in time.
+			if (r.full(r.id) || r.leadership != nil && r.host.slow()) && r.flush() {
 				continue
 			}
 			r.startProposals()

@@ -138,12 +138,14 @@ func (w *waits) longest(now int64) (beats int64) {
 // of its own, or in a flush that does not fit, while the log still takes writes.
 func (h *Host) judgeDisk(now int64) {
 	waited := h.applies.longest(now)
-	slow := waited > stalledAfter && h.config.Slow != nil && h.config.Slow()
+	slow := waited > stalledAfter && h.slow()
 	h.stalled.Store(slow || h.writes.stalled(now) || h.config.Frozen != nil && h.config.Frozen())
 	if waited > probeAfter {
 		h.probe(waited > probeDataAfter)
 	}
 }
+
+func (h *Host) slow() bool { return h.config.Slow != nil && h.config.Slow() }
 
 // TestDisk starts a test write to the log, unless one is under way. If it does not return, the host
 // counts as stalled. It must not be called once Close has been.

@@ -167,13 +167,41 @@ func TestReadsGoOnWhenALeaderStallsTogetherWithOthers(t *testing.T) {
 	}
 }
 
-// The leader learns of a commit and gets a proposal in the same round, and its write of that proposal never returns.
 func TestAWriteThatWaitsForRoomHoldsUpNoRead(t *testing.T) {
 	c := three(t, 3, longBeat)
 	for _, p := range c.running() {
 		p.full.Store(true)
 		p.host.judgeRoom()
 	}
+	c.readBesideAStuckWrite()
+}
+
+func TestAWriteToASlowDiskHoldsUpNoRead(t *testing.T) {
+	c := three(t, 3, longBeat)
+	c.process("a").slow.Store(true)
+	c.readBesideAStuckWrite()
+}
+
+func TestASlowLeaderHandsOverBeforeItTakesAnotherWrite(t *testing.T) {
+	c, a, _, _ := asleepThree(t)
+	c.process("a").slow.Store(true)
+	release := c.hold(a)
+	c.edit(1, func(w *Want) { w.Leader = 3 })
+	outcome := proposeAside(a, putCommand(1, "second"))
+	c.eventually("a has the order and the write", func() bool {
+		a.mu.Lock()
+		defer a.mu.Unlock()
+		return a.mail.want != nil && a.mail.want.Leader == 3 && len(a.mail.proposals) > 0
+	})
+	release()
+	if err := <-outcome; !errors.As(err, new(*NotLeaderError)) {
+		t.Errorf("the write gave %v", err)
+	}
+	c.awaitLeader(1, "c")
+}
+
+// The leader learns of a commit and gets a proposal in the same round, and its write of that proposal never returns.
+func (c *cluster) readBesideAStuckWrite() {
 	a, b := c.replica("a", 1).handle, c.replica("b", 1).handle
 	c.hold(c.replica("c", 1).handle)
 	releaseFollower := c.hold(b)

@@ -99,3 +99,10 @@ Of seeds 460001 to 460200:
 - **460118, slow syncs.** Every table was open, but the job did not end within its minute. A late replica owed no order, so a failing node kept its whole second pass. It now owes one there, and is replaced.
   The seed then passed twice. A replay without the fix failed differently, on a busy machine: a key did not serve for 15 s, which is the limit for a slow leader.
 - **460074, zone outage.** For about 4 s a shard had two replicas in the zone that had been paused, one of them on the draining node. [Balancing had moved it there](../bugs/balancing-doubles-up-beside-a-drain.md).
+
+## Two leads that were no faults of the cluster
+
+- `TestFollowersServeReadsAfterTheirLeaderRestarts` failed once in 720 runs on a starved core. The lead had moved just before, and one follower was held before it had the new term's entry.
+  A follower whose log is behind a quorum's must serve nothing, so the test now lets both catch up first.
+- `verify` exited with 1 amid node faults and drops. In 1,201 runs beside kills, pauses, emptied disks and a drop each second, 139 did. Each said only `the table was dropped`, of a table that it had begun to verify.
+  That is intended, as such a table must not pass as empty. Its help now says so.
