@@ -250,7 +250,12 @@ func TestASurvivorThatMissedEveryKindOfChangeLosesNone(t *testing.T) {
 		}
 	}
 	o.checkData(want)
+	o.run("backup", "--to", o.store.url("later"))
 	o.restore(o.store.url("copy"), "--prefix", "copy/")
+	for _, table := range want.names() {
+		o.run("table", "drop", table)
+	}
+	o.restore(o.store.url("later"))
 	o.checkData(contents{}.add("", want).add("copy/", want))
 }
 
