@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/longshore-db/longshore/api"
+	"github.com/longshore-db/longshore/internal/base/slowtest"
 	"github.com/longshore-db/longshore/internal/coordinator/problems"
 	"github.com/longshore-db/longshore/internal/coordinator/restore"
 	"github.com/longshore-db/longshore/internal/pb"
@@ -293,6 +294,7 @@ func TestAJobEndsOrNamesANodeWhenHalfOfThemNeverFreeze(t *testing.T) {
 }
 
 func TestAJobEndsHoweverManyNodesAreSlowAndNamesThem(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	for _, c := range []struct{ nodes, slow int }{{3, 1}, {3, 3}, {4, 2}, {4, 3}, {4, 4}, {6, 3}, {6, 6}} {
 		for _, delay := range []time.Duration{time.Second, 10 * time.Second} {
@@ -321,7 +323,9 @@ func TestAJobEndsHoweverManyNodesAreSlowAndNamesThem(t *testing.T) {
 				for _, n := range w.nodes {
 					n.disk.syncDelay, n.disk.unresponsive, n.freezeTime = 0, false, 0
 				}
-				w.steps(int(11 * time.Minute / stepTime))
+				w.rest()
+				w.now = w.now.Add(11 * time.Minute)
+				w.step()
 				w.shrink(slices.Collect(w.catalog.ShardsFrom(nil))[1])
 				var freeze *pb.Freeze
 				w.until("another merge", func() bool {
