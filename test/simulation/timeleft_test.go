@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"maps"
 	"math"
 	"slices"
 	"testing"
@@ -53,5 +54,25 @@ func TestTimeLeftCountsFilesWhileTheStoreThrottles(t *testing.T) {
 			w.view.Take(n.record.Name, report)
 		}
 		w.commit(w.decide())
+	})
+}
+
+func TestTimeLeftIsTheStoresWhileNodesWaitForIt(t *testing.T) {
+	w := newWorld(t, 1, 6, 3)
+	job := w.submit("a", []int64{1600 << 20})
+	names := slices.Sorted(maps.Keys(w.nodes))
+	store := 6 * w.nodes[names[0]].speed
+	w.checkTimeLeft(job, func(int) {
+		shares, all := make([]int64, len(names)), int64(0) // half the nodes get far more of the store, until they end
+		for i, name := range names {
+			if w.view.Status(name).Left[job.Number] > 0 {
+				shares[i] = int64(1 + 4*(2*i/len(names)))
+				all += shares[i]
+			}
+		}
+		for i, name := range names {
+			w.nodes[name].speed, w.nodes[name].limit = store*max(shares[i], 1)/max(all, 1), pb.JobReport_STORE
+		}
+		w.step()
 	})
 }

@@ -69,6 +69,8 @@ func bottleneck(v *health.View, job *pb.JobRecord) string {
 		return "held to the job's rate limit"
 	case len(stalled) > 0 && !v.FirstPending(job.Number):
 		return "no progress on " + units.Some(stalled) + "; other nodes take the work where they can"
+	case usual == pb.JobReport_CLIENTS && flow.Left == flow.SecondPassLeft: // which yields whatever the job prefers
+		return fmt.Sprintf("yielding %.0f%% of its speed to clients", 100*yielded(v, job))
 	case usual == pb.JobReport_CLIENTS:
 		return fmt.Sprintf("yielding %.0f%% of its speed to clients; `longshore job prefer %s restore` takes that back", 100*yielded(v, job), job.Id)
 	case last != "":

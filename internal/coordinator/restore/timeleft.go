@@ -30,6 +30,10 @@ func timeLeft(v *health.View, job *pb.JobRecord) float64 {
 		}
 	}
 	left := lastFinish(v, job, span)
+	// Nodes that wait for the store have no speed of their own: when one ends, the others get its share.
+	if whole, _ := flow.Rate(span); whole > 0 && mostWait(v, job) {
+		left = float64(flow.Left)/whole + schedule.Delay
+	}
 	// A store that limits requests gives files at a steady rate, whatever their size.
 	if files, _ := flow.FileRate(span); files > 0 && v.Now.Sub(flow.Throttled) < time.Second {
 		left = float64(flow.FilesLeft)/files + schedule.Delay
@@ -38,6 +42,17 @@ func timeLeft(v *health.View, job *pb.JobRecord) float64 {
 		return -1
 	}
 	return left * work / jobs / float64(flow.Left)
+}
+
+// mostWait reports whether most of the nodes that are loading wait for the store or for their peers.
+func mostWait(v *health.View, job *pb.JobRecord) bool {
+	nodes, waiting := working(v, job), 0
+	for _, name := range nodes {
+		if waits(v.Status(name).Jobs[job.Number].GetLimit()) {
+			waiting++
+		}
+	}
+	return 2*waiting > len(nodes)
 }
 
 // lastFinish returns when the last node will end. Nodes that can take each other's work end together, give or
