@@ -33,6 +33,7 @@ Every eleventh test of `test/e2e` took 10.5 s on average, and about half a core.
 On two cores of that machine, `taskset -c 30,31 go test -short -count=1 ./...` took 104 s, and 175 CPU seconds. Linking the test binaries was 94 of those.
 The very first run, with only the program in the build cache, took 245 s and 340 CPU seconds, at a raised priority. That misses the goal of three minutes.
 The wrong guess was that the tests themselves would dominate: they are under a quarter of a first run, so skipping more gains little.
+A later first run, on a crowded machine, spent 151 CPU seconds on compiling, 100 on linking 66 test programs and 50 on `go test`'s own vet. Only fewer packages would lower those.
 
 ## CI
 
@@ -43,3 +44,18 @@ The wrong guess was that the tests themselves would dominate: they are under a q
 
 Pinning each check to its own cores was rejected on paper: a cluster's load comes in bursts, and could not use its neighbours' idle cores.
 The gain of each change by itself was not measured.
+
+## CI at 16 minutes, of which `test/e2e` took 13
+
+It also failed five full runs in a row, each in another test. These figures are from a machine at a load of 40 to 200, one run each.
+
+| Finding | Change | Gain |
+|---|---|---|
+| Seven tests with subtests were not parallel themselves. Go runs those one after another before it starts any parallel test, so only two or three of the eight clusters ran | They call `t.Parallel` | They had taken the first 260 s |
+| The race detector watched only the test's own program, since the product's binary is built without it. Two typical tests spent 45 CPU seconds there, most of it on generating a backup and parsing an export. That program also serves the store, so its stalls were faults that no test had ordered | Only the tests that run a node or concurrent clients in that program have the detector: 38 of about 200 | `TestSixtyFourThousandTables` takes 46 s, against 139 s in CI. With the first change, each part takes about 290 s |
+| Replication's 39 simulated tests ran under the detector, in one process with tests whose beat is 40 ms. Two of them start a worker for every core | They run without it, in the stage that only needs CPU | They take 90 CPU seconds. Under the detector, single ones had taken up to 200 s |
+| The parsers of `import` start no goroutines | Their package is listed as pure | 2 s, against 262 s |
+
+The tests are sorted by what their own text mentions, so a new one needs no entry in a list. One that is sorted wrongly still runs, once.
+
+Two options were not built. Sharing generated backups between tests would have saved under half of the detector's cost. Turning the detector off for single packages, with `-gcflags`, hides their atomic operations from it, and so can make it report races that are none.

@@ -138,6 +138,7 @@ func TestAZoneThatLosesTwoNodesAndGainsOneEndsWithNothingDoubledUp(t *testing.T)
 }
 
 func TestAfterNodesComeAndGoAJobEndsWithOnlyTheDoublingUpThatTheBoundForces(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	const zones = 3
 	for seed := range *seeds {

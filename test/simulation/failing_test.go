@@ -77,6 +77,7 @@ func (w *world) submitBesideFlaw(f flaw) (*node, *pb.JobRecord) {
 }
 
 func TestAJobEndsBesideAFailingNodeAndNamesIt(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	for _, f := range []flaw{neverLoads, neverStarts, neverReceives, neverFreezes, neverLeads, neverCommits, crashLoops} {
 		for _, size := range []struct{ nodes, zones int }{{4, 1}, {6, 3}} {
@@ -202,6 +203,7 @@ func TestAJobDoesNotAwaitAFailingNodesZone(t *testing.T) {
 }
 
 func TestHandoversToAFailingNodeBecomeRare(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	w := newWorld(t, 1, 6, 3)
 	w.finish(w.submit("a", []int64{200 << 20}))
@@ -230,6 +232,7 @@ func TestAFullNodeIsNotAskedToLead(t *testing.T) {
 }
 
 func TestNoNodeIsBlamedForASharedOrPassingCause(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	everyNode := func(change func(*node)) func(*world, int) {
 		return func(w *world, _ int) {

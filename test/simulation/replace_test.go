@@ -8,6 +8,7 @@ import (
 
 	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/internal/base/keys"
+	"github.com/longshore-db/longshore/internal/base/slowtest"
 	"github.com/longshore-db/longshore/internal/coordinator/restore"
 	"github.com/longshore-db/longshore/internal/pb"
 )
@@ -56,6 +57,7 @@ func (w *world) shake() {
 }
 
 func TestReplacingUnderFaults(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for _, seed := range firstSeeds(*seeds) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
@@ -182,6 +184,7 @@ func TestATableWhoseShardsAreLostCanBeReplaced(t *testing.T) {
 }
 
 func TestVerifyingUnderFaultsLeavesNothing(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for _, seed := range firstSeeds(*seeds) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
