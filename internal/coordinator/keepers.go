@@ -82,7 +82,7 @@ func (l *leader) keeperCandidates(late []*keeperpb.Keeper) (candidates []keptlog
 		if n.State != pb.NodeRecord_GONE {
 			status := l.view.Status(n.Name)
 			leaving := n.State == pb.NodeRecord_DRAINING || l.view.Maintenance(n.Name) > 0 || l.view.DiskTrouble(n.Name) != pb.DiskReport_OK
-			add(&keeperpb.Keeper{Disk: n.Disk, Name: n.Name, Address: n.Address, Zone: n.Zone}, status.Live, leaving)
+			add(nodeKeeper(n), status.Live, leaving)
 		}
 	}
 	for _, seat := range l.quorum.Seated() {
@@ -90,6 +90,10 @@ func (l *leader) keeperCandidates(late []*keeperpb.Keeper) (candidates []keptlog
 		add(coordinatorKeeper(seat), g.GetRunning() && g.Self.GetDisk() == seat.Disk, g.GetDiskTrouble() != "")
 	}
 	return candidates
+}
+
+func nodeKeeper(n *pb.NodeRecord) *keeperpb.Keeper {
+	return &keeperpb.Keeper{Disk: n.Disk, Name: n.Name, Address: n.Address, Zone: n.Zone}
 }
 
 // keeps reports whether a process is one of the catalog's keepers.
@@ -111,7 +115,19 @@ func (l *leader) keeperFacts() problems.Keepers {
 	lost := slices.DeleteFunc(slices.Clone(l.kept.State.Head().GetKeepers()), func(k *keeperpb.Keeper) bool {
 		return l.view.Node(k.Name).GetDisk() == k.Disk || slices.ContainsFunc(l.quorum.Seated(), func(s *quorumpb.Seat) bool { return s.Disk == k.Disk })
 	})
-	return problems.Keepers{Late: keptlog.Names(late), TooFew: lacking != nil, Lost: keptlog.Names(lost), NoCatalog: l.catalogMissing()}
+	var everyone []keptlog.Candidate
+	for _, n := range l.view.Nodes() {
+		if n.State != pb.NodeRecord_GONE && n.State != pb.NodeRecord_DRAINING {
+			everyone = append(everyone, keptlog.Candidate{Keeper: nodeKeeper(n)})
+		}
+	}
+	for _, seat := range l.quorum.Seated() {
+		everyone = append(everyone, keptlog.Candidate{Keeper: coordinatorKeeper(seat)})
+	}
+	return problems.Keepers{
+		Late: keptlog.Names(late), TooFew: lacking != nil, Lost: keptlog.Names(lost), NoCatalog: l.catalogMissing(),
+		NeededZones: keptlog.NeededZones(l.kept.State.Head().GetKeepers(), everyone),
+	}
 }
 
 // giveUpKeeper lets the catalog go on without a node that it waits for, and returns the risk in that.

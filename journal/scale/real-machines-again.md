@@ -40,3 +40,21 @@ The two were not timed apart. No row of the lab had a snapshot, small files and 
 
 What is left of the 1.12 is the 4% that the pacer leaves to clients, three nodes whose cores were full, and a tail in which five sealed replicas moved by snapshot, in 7 to 15 s each.
 At 55 MB/s the process took 42% of the core, clients' requests included, and the kernel and tunnel another 28%.
+
+## 150 machines
+
+The same set-up at 8a11d49, with 24 stores and coordinators of four cores. One replica of each shard now computed SHA-256. The backup had 64,000 tables, 1.1 million files and 462 GB, so the floor was again 160 s. This is one run.
+
+| | 821c24b | Now | Goal |
+|---|---|---|---|
+| Job ends | 1.36 | **1.15** (184 s) | 1.12 |
+| All serve | The same | 0.76 | 0.80 |
+| Puts: median, p99 | 282 ms, 1.4 s | 15, 184 ms; idle 10, 32; slowest 919 | p99 250 ms |
+| Failed requests | None | None of 100,000 | None |
+
+The median node wrote 52.9 MiB/s with 33% of its core, and 95% of them at least 49.7. The slowest wrote 42.5, while its host took 35% of the core. No node passed 211 MB, and the leading coordinator used half a core.
+
+The 24 s over the floor are 3.4 s of planning, about 7 that the pacer leaves to clients, and 11 in which the last hundred replicas loaded and the job settled. The first and last would not grow with a longer job. Two faults showed:
+
+- 1,452 replicas moved, or 21%, although the nodes were nearly equal.
+- Three nodes whose cores had been full began to share downloads beside a sound store, and never stopped. They ended at 20 MB/s with an idle core, and the job said that they made no progress.

@@ -1,6 +1,7 @@
 package keptlog
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/longshore-db/longshore/internal/keeper"
@@ -47,9 +48,19 @@ func Choose(current []*keeperpb.Keeper, candidates []Candidate) []*keeperpb.Keep
 	return chosen
 }
 
-// survivesAnyZone reports whether a quorum is left without any one zone of nodes. Coordinators that
+// NeededZones returns the zones that the current keepers cannot do without, if a better choice could do without any.
+func NeededZones(current []*keeperpb.Keeper, candidates []Candidate) []string {
+	if needed := neededZones(current); len(needed) > 0 && survivesAnyZone(Choose(current, candidates)) {
+		return needed
+	}
+	return nil
+}
+
+func survivesAnyZone(keepers []*keeperpb.Keeper) bool { return len(neededZones(keepers)) == 0 }
+
+// neededZones returns the zones of nodes without which no quorum is left. Coordinators that
 // are in none of those are taken to have been given no zone, and one of them may then stand in each.
-func survivesAnyZone(keepers []*keeperpb.Keeper) bool {
+func neededZones(keepers []*keeperpb.Keeper) (needed []string) {
 	zones := map[string]bool{}
 	for _, k := range keepers {
 		if !k.Coordinator {
@@ -57,13 +68,13 @@ func survivesAnyZone(keepers []*keeperpb.Keeper) bool {
 		}
 	}
 	unplaced := slices.IndexFunc(keepers, func(k *keeperpb.Keeper) bool { return !zones[k.Zone] })
-	for zone := range zones {
+	for _, zone := range slices.Sorted(maps.Keys(zones)) {
 		left := func(k *keeperpb.Keeper) bool { return k.Zone != zone && (unplaced < 0 || k != keepers[unplaced]) }
 		if Excuses(nil).shortfall(keepers, left) != nil {
-			return false
+			needed = append(needed, zone)
 		}
 	}
-	return true
+	return needed
 }
 
 func chooseByRank(current []*keeperpb.Keeper, candidates []Candidate) (chosen []*keeperpb.Keeper) {

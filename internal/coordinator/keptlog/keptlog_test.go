@@ -165,7 +165,6 @@ func TestForcingKeepsTheLastRecordAndClosesTheOldLineage(t *testing.T) {
 }
 
 func TestChoose(t *testing.T) {
-	// A name is a zone's letter and a number. A capital letter is a coordinator; ! marks one that is absent, and ? one that is leaving.
 	for _, c := range []struct{ why, current, candidates, want string }{
 		{"two a zone", "", "a1 a2 a3 a4 b1 b2 b3 c1 c2 A1", "a1 a2 b1 b2 c1 c2"},
 		{"coordinators fill up", "", "a1 a2 a3 a4 B1 B2 B3", "B1 B2 a1 a2 a3 a4"},
@@ -179,17 +178,35 @@ func TestChoose(t *testing.T) {
 		{"the absent stay for want of others", "a1 a2 a3 A1 A2 A3", "a1 a2! a3 a4! A1 A2 A3", "A1 A2 A3 a1 a2 a3"},
 		{"a draining node", "a1 a2 a3 a4 a5 a6", "a1? a2 a3 a4 a5 a6 A1", "A1 a2 a3 a4 a5 a6"},
 	} {
-		parse := func(names string) (keepers []*keeperpb.Keeper, candidates []Candidate) {
-			for name := range strings.FieldsSeq(names) {
-				k := &keeperpb.Keeper{Disk: uint64(name[0])<<8 | uint64(name[1]), Name: name[:2], Zone: strings.ToLower(name[:1]), Coordinator: name[0] < 'a'}
-				keepers, candidates = append(keepers, k), append(candidates, Candidate{k, map[string]Fitness{"!": Absent, "?": Leaving}[name[2:]]})
-			}
-			return keepers, candidates
-		}
-		current, _ := parse(c.current)
-		_, candidates := parse(c.candidates)
+		current, _ := parseKeepers(c.current)
+		_, candidates := parseKeepers(c.candidates)
 		if got := strings.Join(Names(Choose(current, candidates)), " "); got != c.want {
 			t.Errorf("%s: chose %s, not %s", c.why, got, c.want)
+		}
+	}
+}
+
+// In parseKeepers, a name is a zone's letter and a number. A capital letter is a coordinator; ! marks one that is absent, and ? one that is leaving.
+func parseKeepers(names string) (keepers []*keeperpb.Keeper, candidates []Candidate) {
+	for name := range strings.FieldsSeq(names) {
+		k := &keeperpb.Keeper{Disk: uint64(name[0])<<8 | uint64(name[1]), Name: name[:2], Zone: strings.ToLower(name[:1]), Coordinator: name[0] < 'a'}
+		keepers, candidates = append(keepers, k), append(candidates, Candidate{k, map[string]Fitness{"!": Absent, "?": Leaving}[name[2:]]})
+	}
+	return keepers, candidates
+}
+
+func TestAZoneIsNeededOnlyIfOtherKeepersWouldDoWithoutIt(t *testing.T) {
+	for _, c := range []struct{ why, current, candidates, want string }{
+		{"spread", "a1 a2 b1 b2 c1 c2", "a1 a2 a3 b1 b2 b3 c1 c2", ""},
+		{"chosen while a zone was away", "a1 a2 a3 b1 b2 b3", "a1 a2 a3 b1 b2 b3 c1 c2", "a b"},
+		{"or while it came back", "a1 a2 a3 b1 b2 c1", "a1 a2 a3 b1 b2 b3 c1 c2", "a"},
+		{"two zones", "a1 a2 a3 b1 b2 b3", "a1 a2 a3 b1 b2 b3", ""},
+		{"one zone", "a1 a2 a3 A1 A2 A3", "a1 a2 a3 A1 A2 A3", ""},
+	} {
+		current, _ := parseKeepers(c.current)
+		_, candidates := parseKeepers(c.candidates)
+		if got := strings.Join(NeededZones(current, candidates), " "); got != c.want {
+			t.Errorf("%s: the zones %q are needed, want %q", c.why, got, c.want)
 		}
 	}
 }

@@ -5,6 +5,8 @@ type Keepers struct {
 	Late   []string // those that do not answer
 	TooFew bool     // the others are not a quorum
 	Lost   []string // those whose disks have left the cluster
+	// NeededZones hold so many of them that the others are not a quorum, until better ones are appointed.
+	NeededZones []string
 	// NoCatalog says that there are none, since the catalog is blank, and that the cluster is not known to be new.
 	NoCatalog bool
 }

@@ -37,16 +37,23 @@ var waitingChecks = []check{{
 	},
 }, {
 	kind:  "zone_needed",
-	title: "Zones that cannot be lost now, because processes in other zones would have too few witnesses",
-	next: "Stop no zone yet. Witnesses are spread again by themselves, within seconds of a node's death or a zone's return. " +
+	title: "Zones that cannot be lost now, because processes in other zones would have too few witnesses, or the catalog too few keepers",
+	next: "Stop no zone yet. Both are spread again by themselves, within seconds of a node's death or a zone's return. " +
 		"If this lasts, bring absent nodes back, or add nodes to their zones.",
 	automatic: true,
 	find: func(f Facts) (subjects []subject) {
 		needed := f.ZonesNeededAsWitnesses(f.CoordinatorWitnesses)
-		for _, zone := range slices.Sorted(maps.Keys(needed)) {
-			if outside := slices.DeleteFunc(needed[zone], func(name string) bool { return f.zoneOf(name) == zone }); len(outside) > 0 {
-				subjects = append(subjects, subject{zone, "needed by " + units.Some(outside)})
+		by := map[string][]string{}
+		for _, zone := range f.Keepers.NeededZones {
+			by[zone] = []string{"the catalog"}
+		}
+		for zone, names := range needed {
+			if outside := slices.DeleteFunc(names, func(name string) bool { return f.zoneOf(name) == zone }); len(outside) > 0 {
+				by[zone] = append(by[zone], outside...)
 			}
+		}
+		for _, zone := range slices.Sorted(maps.Keys(by)) {
+			subjects = append(subjects, subject{zone, "needed by " + units.Some(by[zone])})
 		}
 		return subjects
 	},

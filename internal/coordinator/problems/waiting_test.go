@@ -41,3 +41,11 @@ func TestAZoneCannotBeLostUntilWitnessesAreSpreadAgain(t *testing.T) {
 		}
 	}
 }
+
+func TestAZoneThatTheCatalogNeedsIsListed(t *testing.T) {
+	all := List(Facts{View: newView(), Keepers: Keepers{NeededZones: []string{"c"}}})
+	p := all[slices.IndexFunc(all, func(p *api.Problem) bool { return p.Kind == "zone_needed" })]
+	if !slices.Equal(p.Subjects, []string{"c"}) || !strings.Contains(p.Summary, "needed by the catalog") {
+		t.Errorf("the problem is %v", p)
+	}
+}
