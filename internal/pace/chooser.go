@@ -50,6 +50,7 @@ type Chooser struct {
 	spent   time.Duration
 	gap     time.Duration
 	age     time.Duration // since a trial, or the store's refusals, last bore the verdict out
+	idle    time.Duration // spent reading nothing, with nothing to copy
 
 	store, peers tally
 	// The bytes since the mode last changed.
@@ -58,7 +59,7 @@ type Chooser struct {
 	backlog             time.Duration
 	starved             bool    // in this sample
 	alone               float64 // the store's rate without copying
-	fair                int
+	fair, gained        int     // samples of this trial; the latter in a row
 	most                float64 // what the node could take, when that was found to be the limit
 }
 
@@ -73,6 +74,7 @@ type Sample struct {
 	Backlog   bool  // a peer had more to send than had arrived
 	Throttled bool  // the store limits the request rate
 	Failing   bool  // the store has stopped serving this node
+	Unshared  bool  // no peer will send any of the next files
 	Left      int64 // bytes still to fetch
 }
 
@@ -84,10 +86,18 @@ func (c *Chooser) Sharing() bool { return c.sharing }
 
 // Tick advances by one sample.
 func (c *Chooser) Tick(s Sample) {
+	if c.idle += s.Time; s.Reading || !s.Unshared {
+		c.idle = 0
+	}
 	switch {
 	case s.Throttled || s.Failing:
-		c.sharing, c.gap, c.age = true, longTrial, 0
+		c.sharing, c.gap, c.age, c.idle = true, longTrial, 0, 0
 		c.enter(Shared)
+		return
+	case c.sharing && c.idle >= c.gap:
+		// The verdict keeps the node from the store, and peers have nothing for it. No trial can follow.
+		c.sharing = false
+		c.enter(Measuring)
 		return
 	case c.mode != Shared && c.sharing && !s.Reading:
 		// There is nothing to measure the store with. That lasts for ever once a node is behind its
@@ -159,8 +169,12 @@ func (c *Chooser) try(store, peers float64, fair bool) {
 	if fair {
 		c.fair++
 	}
-	switch {
-	case total > shareGain*c.alone && peers > (shareGain-1)*c.alone:
+	if c.gained++; total <= shareGain*c.alone || peers <= (shareGain-1)*c.alone {
+		c.gained = 0
+	}
+	switch overturns := c.gap > 0 && !c.sharing; {
+	case c.gained == 1 && overturns: // a busy processor makes single samples vary by more than that
+	case c.gained > 0:
 		c.most = 0
 		c.decide(true, true)
 	case c.fair >= 2:
@@ -188,5 +202,5 @@ func (c *Chooser) decide(share, sure bool) {
 }
 
 func (c *Chooser) enter(mode Mode) {
-	*c = Chooser{mode: mode, sharing: c.sharing, gap: c.gap, age: c.age, most: c.most}
+	*c = Chooser{mode: mode, sharing: c.sharing, gap: c.gap, age: c.age, idle: c.idle, most: c.most}
 }

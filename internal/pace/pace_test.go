@@ -294,3 +294,44 @@ func TestChooserTriesPeersAgainAfterTheyWereSlow(t *testing.T) {
 		t.Error("still not sharing, though the link has had room for two minutes")
 	}
 }
+
+func TestChooserReturnsToTheStoreWhenSharingLeavesItIdle(t *testing.T) {
+	var c Chooser
+	if choose(&c, 20e6, 1.7e6, 1200*time.Millisecond); !c.Sharing() {
+		t.Fatal("not sharing behind a full store")
+	}
+	for _, unshared := range []bool{false, true} { // it may wait for peers, but not for nobody
+		for range (longTrial + time.Second) / tick {
+			c.Tick(Sample{Time: tick, Unshared: unshared, Left: 1e12})
+		}
+		if c.Sharing() == unshared {
+			t.Errorf("idle, and with unshared files %t, sharing is %t", unshared, c.Sharing())
+		}
+	}
+}
+
+func TestChooserIsSeldomMisledByABusyProcessor(t *testing.T) {
+	// The processor is the limit, and gives each sample from 0.6 to 1.4 of its mean, whatever the source.
+	random := rand.New(rand.NewPCG(1, 2))
+	var c Chooser
+	var rate float64
+	trials, wrong := 0, 0
+	for at := time.Duration(0); at < 10*time.Hour; at += tick {
+		if at%sampleTime == 0 {
+			rate = 40e6 * (0.6 + 0.8*random.Float64())
+		}
+		s := Sample{Time: tick, Store: int64(rate * tick.Seconds()), Hungry: true, Reading: true, Left: 1e15}
+		if s.Backlog = c.Mode().Copies(); s.Backlog {
+			s.Store, s.Peers = s.Store/2, s.Store/2
+		}
+		trying := c.Mode() == Trying && !c.Sharing()
+		if c.Tick(s); trying && c.Mode() != Trying {
+			if trials++; c.Sharing() {
+				wrong++
+			}
+		}
+	}
+	if t.Logf("%d of %d trials ended in sharing", wrong, trials); wrong*8 > trials {
+		t.Error("that is too many")
+	}
+}

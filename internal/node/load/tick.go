@@ -1,6 +1,7 @@
 package load
 
 import (
+	"slices"
 	"time"
 
 	"github.com/longshore-db/longshore/api"
@@ -83,6 +84,7 @@ func (l *Loader) tickJob(j *job, dt time.Duration) pace.Sample {
 	j.throttle.Tick(dt)
 	s.Throttled = j.throttle.Rate() > 0
 	s.Failing, s.Backlog = j.failing(time.Now()), len(j.copies) > 0
+	s.Unshared = !slices.ContainsFunc(j.fetching, func(d *download) bool { return !d.replica.sealed() })
 	for _, d := range j.fetching {
 		s.Left += d.size - d.fetched.Load()
 	}
