@@ -10,7 +10,9 @@ import (
 	"time"
 
 	"github.com/longshore-db/longshore/api"
+	"github.com/longshore-db/longshore/internal/base/parallel"
 	"github.com/longshore-db/longshore/internal/coordinator/catalog"
+	"github.com/longshore-db/longshore/internal/coordinator/health"
 	"github.com/longshore-db/longshore/internal/coordinator/keptlog"
 	"github.com/longshore-db/longshore/internal/coordinator/raftgroup"
 	"github.com/longshore-db/longshore/internal/keeper"
@@ -51,7 +53,10 @@ type coordinator struct {
 
 	mu      sync.RWMutex
 	catalog *catalog.Catalog
-	applied chan struct{} // closed and replaced whenever the catalog changes
+	applied chan struct{}   // closed and replaced whenever the catalog changes
+	standby *health.Standby // nil while this process leads
+
+	standbyBegun parallel.Signal
 }
 
 // Run serves as a coordinator until ctx ends. If its disk is corrupt, it starts again with an empty
@@ -64,6 +69,8 @@ func serve(ctx context.Context, config process.Config) (err error) {
 		catalog: catalog.New(), applied: make(chan struct{}), opened: make(chan struct{}), contacts: newContacts(),
 	}
 	c.tables, c.readers = directory.ForLeader(c.fetchListing), make(chan struct{}, maxReaders)
+	c.standbyBegun = parallel.NewSignal()
+	c.standBy()
 	defer c.pool.Close()
 	server := rpc.NewServer(config.Folder, config.Log)
 	server.Introduce(rpc.Member{Name: config.Name, Address: config.Advertise, Coordinator: true, BackupKey: config.BackupKey.ID()}, c.pool)
@@ -96,6 +103,7 @@ func serve(ctx context.Context, config process.Config) (err error) {
 		err = server.Serve(config.Listener)
 	})
 	tasks.Go(func() { c.quorum.Lead(ctx, c.lead) })
+	tasks.Go(func() { c.completeStandbys(ctx) })
 	tasks.Go(func() { c.tables.Run(ctx) })
 	tasks.Go(func() { c.explainStalls(ctx) })
 	tasks.Go(func() { c.offerWitnesses(ctx) })
@@ -155,6 +163,7 @@ func (c *coordinator) Load(r io.Reader) error {
 	}
 	c.mu.Lock()
 	c.catalog = loaded
+	c.standBy()
 	c.mu.Unlock()
 	c.noteFounded()
 	return c.followVersion()

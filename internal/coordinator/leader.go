@@ -107,8 +107,11 @@ func (c *coordinator) leadOnce(writer *keptlog.Writer) {
 		return
 	}
 	l.clearSpools()
+	if c.completeStandby(l.ctx); l.ctx.Err() != nil {
+		return
+	}
 	c.mu.Lock()
-	l.view = health.New(c.catalog, time.Now())
+	l.view, c.standby = c.standby.Lead(time.Now(), l.absentCandidates), nil
 	l.decider = &decide.Decider{View: l.view, Balancer: l.balancer, Clock: time.Now}
 	c.catalog.Watch(l)
 	for _, job := range append(c.catalog.Running(), l.view.CancelledWithLate()...) {
@@ -135,6 +138,7 @@ func (c *coordinator) leadOnce(writer *keptlog.Writer) {
 	c.leader.Store(nil)
 	c.mu.Lock()
 	l.view.Watch(nil)
+	c.standBy()
 	c.mu.Unlock()
 	l.tasks.Wait()
 	c.Log.Info("no longer leading the cluster")
@@ -159,6 +163,15 @@ func (l *leader) refresh() {
 	if l.ctx.Err() == nil {
 		l.view.Refresh()
 	}
+}
+
+// lockClassified is lock for a caller that needs every shard's standing to be up to date. It is not, if l.ctx has ended.
+func (l *leader) lockClassified() (unlock func()) {
+	unlock = l.lock()
+	for l.ctx.Err() == nil && l.view.Classify(health.PieceShards) {
+		l.yield()
+	}
+	return unlock
 }
 
 // ryield is yield for a caller that holds the lock for reading. After an error, the caller must not use the view.
@@ -279,3 +292,6 @@ func (l *leader) await(ctx context.Context, done func() bool) error {
 
 // informed waits until a new leader has heard from the nodes that are live.
 func (l *leader) informed(ctx context.Context) error { return l.await(ctx, l.view.Informed) }
+
+// accounted is informed for a call that only describes the cluster. It does not wait for nodes that the last leader missed too.
+func (l *leader) accounted(ctx context.Context) error { return l.await(ctx, l.view.Accounted) }

@@ -87,7 +87,7 @@ func (c *coordinator) fetchListing(ctx context.Context, previous *directory.Snap
 	if err != nil {
 		return nil, err
 	}
-	if err := l.informed(ctx); err != nil {
+	if err := l.accounted(ctx); err != nil {
 		return nil, err
 	}
 	changes, err := c.lister.changes(l, previous.Feed())

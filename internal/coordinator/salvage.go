@@ -6,8 +6,10 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/longshore-db/longshore/api"
+	"github.com/longshore-db/longshore/internal/base/parallel"
 	"github.com/longshore-db/longshore/internal/coordinator/catalog"
 	"github.com/longshore-db/longshore/internal/coordinator/health"
 	"github.com/longshore-db/longshore/internal/pb"
@@ -26,8 +28,9 @@ func (c *coordinator) recoverShards(ctx context.Context, r *api.RecoverRequest) 
 	// A node that has just joined has yet to report its copies. If it takes longer, the plan names it.
 	limited, cancel := context.WithTimeout(ctx, silence)
 	defer cancel()
-	_ = l.await(limited, func() bool { return lastCopiesReported(l.view) })
-	unlock := l.rlock()
+	for !l.lastCopiesReported() && parallel.Sleep(limited, 100*time.Millisecond) {
+	}
+	unlock := l.lockClassified()
 	response, commands, err := planSalvage(l.view, r)
 	if unlock(); l.ctx.Err() != nil {
 		return nil, errDeposed
@@ -44,8 +47,10 @@ func (c *coordinator) recoverShards(ctx context.Context, r *api.RecoverRequest) 
 }
 
 // lastCopiesReported reports whether every live node that has a lost shard's last copy has mentioned it.
-func lastCopiesReported(v *health.View) bool {
-	for s := range v.ShardsFrom(nil) {
+func (l *leader) lastCopiesReported() bool {
+	defer l.lockClassified()()
+	v := l.view
+	for s := range v.In(health.IsLost) {
 		if !v.Lost(s) {
 			continue
 		}
@@ -60,7 +65,7 @@ func planSalvage(v *health.View, r *api.RecoverRequest) (response *api.RecoverRe
 	response = &api.RecoverResponse{}
 	ids := slices.Clone(r.Shards)
 	if r.AllShards {
-		for s := range v.ShardsFrom(nil) {
+		for s := range v.In(health.IsLost) {
 			if s.Published && v.Lost(s) && !v.Absorbing(s) {
 				ids = append(ids, s.Id)
 			}
@@ -105,7 +110,7 @@ func planSalvage(v *health.View, r *api.RecoverRequest) (response *api.RecoverRe
 // missed the splits between them. They can only be recovered together.
 func sharingCopies(v *health.View, ids []uint64) (more []uint64) {
 	holders := map[uint64]uint64{} // by lost shard: the shard whose replica has its keys
-	for s := range v.ShardsFrom(nil) {
+	for s := range v.In(health.IsLost) {
 		if !v.Lost(s) {
 			continue
 		}

@@ -14,7 +14,7 @@ func (c *coordinator) ListShards(_ *api.ListShardsRequest, stream grpc.ServerStr
 	if err != nil {
 		return err
 	}
-	if err := l.informed(stream.Context()); err != nil {
+	if err := l.accounted(stream.Context()); err != nil {
 		return err
 	}
 	for from := []byte(nil); ; {

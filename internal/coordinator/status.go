@@ -18,7 +18,7 @@ func (c *coordinator) Status(ctx context.Context, _ *api.StatusRequest) (*api.St
 	if err != nil {
 		return nil, err
 	}
-	if err := l.informed(ctx); err != nil {
+	if err := l.accounted(ctx); err != nil {
 		return nil, err
 	}
 	status, err := l.status(ctx)

@@ -22,6 +22,13 @@ func (s *Shard) Members() []*Replica {
 	return slices.Concat(s.Replicas, s.Leaving)
 }
 
+// SameMembers reports whether two records, either of which may be nil, are of one shard and name the same replicas in the same places.
+func (s *Shard) SameMembers(other *Shard) bool {
+	same := func(a, b *Replica) bool { return a.Id == b.Id && a.Node == b.Node && a.Disk == b.Disk }
+	return s != nil && other != nil && s.Id == other.Id &&
+		slices.EqualFunc(s.Replicas, other.Replicas, same) && slices.EqualFunc(s.Leaving, other.Leaving, same)
+}
+
 // Member returns the replica with the given id, leaving or not, or nil.
 func (s *Shard) Member(id uint64) *Replica {
 	for _, r := range s.Members() {

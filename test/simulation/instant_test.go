@@ -114,7 +114,11 @@ func (c *instantCluster) tellMembers(s *pb.Shard) {
 
 // elect starts a new leader, which knows only the catalog.
 func (c *instantCluster) elect() {
-	c.hold("starting", func() { c.view = health.New(c.Catalog, c.now) })
+	standby := health.NewStandby(c.Catalog)
+	for more := true; more; {
+		c.hold("standing by", func() { more = standby.Scan() })
+	}
+	c.hold("starting", func() { c.view = standby.Lead(c.now, nil) })
 	c.decider = &decide.Decider{View: c.view, Balancer: balance.New(), Clock: func() time.Time { return c.now }}
 	c.decider.Balancer.Yield = c.yield
 	c.changed, c.connected = map[string]map[uint64]struct{}{}, map[string]time.Time{}

@@ -105,14 +105,11 @@ func leaderStory(c *instantCluster) (stages []stage) {
 	run("a zone leaves", linear, func() { c.stop(zone("zone-1")); c.rest() })
 	run("a minute without it", constant, minute)
 	run("it returns", linear, func() { c.start(zone("zone-1")); c.rest() })
-	run(startStage, linear, c.elect)
+	run("a coordinator stands by, and leads", linear, c.elect)
 	run("it hears from every node", linear, func() { c.connect(c.Nodes()); c.rest() })
 	run("a last quiet minute", constant, minute)
 	return stages
 }
-
-// startStage alone may read every shard in one hold, as the leader answers nobody before it ends.
-const startStage = "a new leader starts"
 
 // TestTheLeadersWorkFollowsWhatChanged counts the shard records that a leader reads, at two sizes.
 func TestTheLeadersWorkFollowsWhatChanged(t *testing.T) {
@@ -128,7 +125,7 @@ func TestTheLeadersWorkFollowsWhatChanged(t *testing.T) {
 		if s.growth == linear && float64(s.reads)/many > 1.2*float64(small[i].reads)/few {
 			t.Errorf("%s: the work for each shard grows with their number", s.name)
 		}
-		if s.mostReads > many/2 && s.name != startStage {
+		if s.mostReads > many/2 {
 			t.Errorf("%s: one hold of the lock reads too many shards", s.name)
 		}
 	}

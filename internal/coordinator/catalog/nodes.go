@@ -146,9 +146,9 @@ func (c *Catalog) newReplica(node string) *pb.Replica {
 	return &pb.Replica{Id: c.header.LastReplica, Node: n.Name, Disk: n.Disk}
 }
 
-// hold adds a shard to its nodes' holdings, or with sign -1 takes it away.
-func (c *Catalog) hold(s *pb.Shard, sign int) {
-	for i, r := range s.Members() {
+// list adds a shard to the sets in its nodes' holdings, or with sign -1 takes it away.
+func (c *Catalog) list(s *pb.Shard, sign int) {
+	for _, r := range s.Members() {
 		h := c.holdings[r.Node]
 		if h == nil {
 			h = &Holding{Shards: map[uint64]struct{}{}, Moving: map[uint64]struct{}{}}
@@ -163,9 +163,13 @@ func (c *Catalog) hold(s *pb.Shard, sign int) {
 			delete(h.Shards, s.Id)
 			delete(h.Moving, s.Id)
 		}
-		if i >= len(s.Replicas) {
-			continue
-		}
+	}
+}
+
+// hold does the same for the sums in the holdings, which list has made.
+func (c *Catalog) hold(s *pb.Shard, sign int) {
+	for _, r := range s.Replicas {
+		h := c.holdings[r.Node]
 		h.Replicas += sign
 		h.Bytes += int64(sign) * s.StoredBytes
 		if r.Id == s.Leader {

@@ -122,6 +122,10 @@ func (c *Catalog) deleteShard(id uint64) {
 }
 
 func (c *Catalog) shardChanged(before, after *pb.Shard) {
+	if !before.SameMembers(after) {
+		c.list(before, -1)
+		c.list(after, 1)
+	}
 	if before != nil {
 		c.index(before, -1)
 	}

@@ -61,7 +61,7 @@ func (v *View) classify(s *pb.Shard) Standing {
 	set := &st.conditions
 	set.add(IsDoubledUp, v.DoubledUp(s))
 	if s.State != pb.Shard_SEALED {
-		delete(v.unserved, s.Id)
+		v.noteService(s, true)
 		return st
 	}
 	serves := v.Serves(s)

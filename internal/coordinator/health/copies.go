@@ -55,7 +55,7 @@ func (v *View) RepairLimitFor(node string) int64 {
 		ids = slices.Values(v.index.next(AwaitsCatchUp, 0, count))
 	}
 	for id := range ids {
-		if _, holds := held[id]; holds && v.index.shards[id].Has(AwaitsCatchUp) {
+		if _, holds := held[id]; holds && v.index.shards.get(id).Has(AwaitsCatchUp) {
 			return 0
 		}
 	}
@@ -177,7 +177,7 @@ func (v *View) partialCopy(s *pb.Shard) (best *pb.Replica, lacked []string) {
 // Unavailable reports whether a sealed shard cannot be read: it is Down, or has been without a
 // leader for longer than an election takes, for whatever reason.
 func (v *View) Unavailable(s *pb.Shard) bool {
-	since := v.unserved[s.Id]
+	since := v.unservedSince(s.Id)
 	return v.Down(s) || !since.IsZero() && v.Now.Sub(since) > electionTime && !v.Serves(s) && !v.ServedByLeft(s)
 }
 

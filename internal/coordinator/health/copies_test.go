@@ -9,6 +9,12 @@ import (
 	"github.com/longshore-db/longshore/internal/pb"
 )
 
+// plantReport gives a replica a report of its own, which the test may change. The catalog need not have the shard.
+func (v *View) plantReport(s *pb.Shard, r *pb.Replica, state pb.ReplicaReport_State) {
+	v.index.shards.add(s.Id)
+	v.setReport(s, heldReport{v.nodes[r.Node], r.Id, &pb.ReplicaReport{State: state}})
+}
+
 // A shard whose replicas all run, but cannot reach each other, is not Down: no node is away.
 func TestAShardThatStaysWithoutALeaderIsUnavailable(t *testing.T) {
 	v := New(catalog.New(), time.Unix(0, 0))
@@ -18,7 +24,7 @@ func TestAShardThatStaysWithoutALeaderIsUnavailable(t *testing.T) {
 		v.Apply(r.Id, &pb.Batch{Commands: []*pb.Command{{Kind: &pb.Command_Register{Register: &pb.NodeRecord{Name: name}}}}})
 		v.NodeChanged(name)
 		v.Connect(name)
-		v.nodes[name].reports[s.Id] = &pb.ReplicaReport{Replica: r.Id, State: pb.ReplicaReport_RUNNING}
+		v.plantReport(s, r, pb.ReplicaReport_RUNNING)
 		s.Replicas = append(s.Replicas, r)
 	}
 	v.noteService(s, v.Serves(s))
@@ -29,7 +35,7 @@ func TestAShardThatStaysWithoutALeaderIsUnavailable(t *testing.T) {
 	if !v.Unavailable(s) {
 		t.Error("a shard with no leader counts as available")
 	}
-	v.nodes["b"].reports[s.Id].Leading = true
+	v.Report(s, s.Replicas[1]).Leading = true
 	if v.Unavailable(s) {
 		t.Error("a shard with a leader counts as unavailable")
 	}
@@ -48,9 +54,10 @@ func TestAShardIsAvailableWhileTheOneThatAbsorbedItServes(t *testing.T) {
 	}
 	left.State, left.Absorb = pb.Shard_SEALED, &pb.Absorb{Right: right.Id, End: right.End}
 	for _, r := range left.Replicas {
-		v.nodes[r.Node].reports[left.Id] = &pb.ReplicaReport{Replica: r.Id, State: pb.ReplicaReport_RUNNING}
+		v.plantReport(left, r, pb.ReplicaReport_RUNNING)
 	}
-	leader := v.nodes["a"].reports[left.Id]
+	leader := v.Report(left, left.Replicas[0])
+	v.index.shards.add(right.Id)
 	leader.Leading = true
 	v.noteService(right, v.Serves(right))
 	v.Now = v.Now.Add(2 * electionTime)

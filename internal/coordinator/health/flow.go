@@ -57,6 +57,7 @@ func (v *View) Flow(job uint64) Flow {
 
 func (v *View) flow(job uint64) *Flow {
 	if v.jobs[job] == nil {
+		v.ForgetJobs() // which nothing else does in a Standby
 		v.jobs[job] = new(v.Flow(job))
 	}
 	return v.jobs[job]
@@ -108,6 +109,9 @@ func (v *View) count(s *pb.Shard, sign int64) {
 			delete(n.Left, s.Job)
 		}
 		f.StoreLeft += n.StoreLeft(s.Job)
+		if !n.met && n.Left[s.Job] == 0 {
+			delete(n.loads, s.Job) // no report may ever come to do this
+		}
 	}
 }
 

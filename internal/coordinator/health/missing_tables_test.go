@@ -21,7 +21,7 @@ func TestAdviceNamesOnlyTheTablesThatTheLastCopyLacks(t *testing.T) {
 	s := v.Home()
 	s.State, s.Published = pb.Shard_SEALED, true
 	for _, r := range s.Replicas {
-		v.nodes[r.Node].reports[s.Id] = &pb.ReplicaReport{Replica: r.Id, State: pb.ReplicaReport_BROKEN}
+		v.plantReport(s, r, pb.ReplicaReport_BROKEN)
 	}
 	if note := v.Note(s); !strings.Contains(note, "drop its tables") {
 		t.Fatalf("with no copy the note is %q", note)
@@ -29,7 +29,7 @@ func TestAdviceNamesOnlyTheTablesThatTheLastCopyLacks(t *testing.T) {
 
 	lacked := slices.Collect(v.TablesIn(s.Span()))[1]
 	gap := keys.TableSpan(lacked.Id)
-	last := v.nodes["c"].reports[s.Id]
+	last := v.Report(s, s.Replicas[2])
 	last.State, last.CoversSpan, last.Gaps = pb.ReplicaReport_RUNNING, true, []*pb.KeySpan{{Start: gap.Start, End: gap.End}}
 	if note := v.Note(s); !strings.Contains(note, `drop only "lacked"`) || strings.Contains(note, "drop its tables") {
 		t.Errorf("with a copy of one table the note is %q", note)

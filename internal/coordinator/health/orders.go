@@ -33,13 +33,13 @@ type order struct {
 
 // waitsFor reports whether a shard is waiting for a replica to carry out an order.
 func (v *View) waitsFor(s *pb.Shard, r *pb.Replica) bool {
-	return slices.ContainsFunc(v.owed[s.Id], func(o order) bool { return o.replica == r.Id })
+	return slices.ContainsFunc(v.owed(s.Id), func(o order) bool { return o.replica == r.Id })
 }
 
 // trackOrders brings the orders that a shard's replicas owe up to date. The shard may have been deleted.
 func (v *View) trackOrders(shard uint64) {
-	s := v.Shard(shard)
-	before, after := v.owed[shard], v.ordersOf(s)
+	s, t := v.Shard(shard), v.index.shards.get(shard)
+	before, after := t.owed, v.ordersOf(s)
 	for _, o := range before {
 		if slices.Contains(after, o) {
 			continue
@@ -59,15 +59,21 @@ func (v *View) trackOrders(shard uint64) {
 			account.queues[o.kind].add(o, 1)
 		}
 	}
-	if delete(v.owed, shard); len(after) > 0 {
-		v.owed[shard] = after
+	t.owed = after
+}
+
+// owed returns the orders that a shard's replicas owed when trackOrders last saw it.
+func (v *View) owed(shard uint64) []order {
+	if t := v.index.shards.get(shard); t != nil {
+		return t.owed
 	}
+	return nil
 }
 
 // retrackOrders is trackOrders for a shard that is waiting for a node. New orders can wait until Touched
 // gets to the shard, but finished ones cannot: the node would be charged for the leader's backlog.
 func (v *View) retrackOrders(shard uint64) {
-	if len(v.owed[shard]) > 0 {
+	if len(v.owed(shard)) > 0 {
 		v.trackOrders(shard)
 	}
 }

@@ -12,21 +12,6 @@ import (
 	"github.com/longshore-db/longshore/internal/pb"
 )
 
-// Report returns what a replica last said, or nil if it has not or its node is away.
-func (v *View) Report(s *pb.Shard, r *pb.Replica) *pb.ReplicaReport {
-	if !v.nodes[r.Node].present() {
-		return nil
-	}
-	return v.lastReport(s, r)
-}
-
-func (v *View) lastReport(s *pb.Shard, r *pb.Replica) *pb.ReplicaReport {
-	if report := v.nodes[r.Node].reports[s.Id]; report.GetReplica() == r.Id {
-		return report
-	}
-	return nil
-}
-
 // Runs reports whether a replica is a working member of its Raft group.
 func (v *View) Runs(s *pb.Shard, r *pb.Replica) bool {
 	return v.Report(s, r).GetState() == pb.ReplicaReport_RUNNING

@@ -36,13 +36,10 @@ func (n *Status) load(job uint64) *load {
 // noteProgress counts the difference between two reports on a replica. A first report holds
 // work of unknown age, so it counts only from a node that this leader was already measuring.
 func (v *View) noteProgress(n *Status, s *pb.Shard, was, now *pb.ReplicaReport) {
-	if !s.Loads(s.Member(now.Replica)) || was.GetReplica() != now.Replica && !n.measuring {
+	if !s.Loads(s.Member(now.Replica)) || was == nil && !n.measuring {
 		return
 	}
-	l, gained := n.load(s.Job), now.Fetched
-	if was.GetReplica() == now.Replica {
-		gained -= was.Fetched
-	}
+	l, gained := n.load(s.Job), now.Fetched-was.GetFetched()
 	l.gained, l.gainedFiles = l.gained+gained, l.gainedFiles+filesIn(s, gained)
 	l.finished = l.finished || now.State == pb.ReplicaReport_LOADED && was.GetState() != pb.ReplicaReport_LOADED
 }

@@ -41,6 +41,12 @@ type Standing struct {
 // Has reports whether the shard is in a condition.
 func (st Standing) Has(c Condition) bool { return st.conditions.has(c) }
 
+// sharesLike reports whether two standings of a shard have the same part in every Tally.
+func (st Standing) sharesLike(o Standing) bool {
+	return st.Shard == o.Shard && st.Stored == o.Stored && st.conditions == o.conditions &&
+		st.Leader == o.Leader && st.Lead == o.Lead && st.Due == o.Due && slices.Equal(st.holders, o.holders)
+}
+
 // Share is a node's part of some published shards.
 type Share struct {
 	Replicas int
@@ -114,17 +120,9 @@ func (t *Tally) add(other *Tally, sign int) {
 	}
 }
 
-// tracked is one shard in an index.
-type tracked struct {
-	Standing
-	unclassified, touched bool // it is in the queue of that name
-}
-
 // index holds the standings of all shards.
 type index struct {
-	shards       map[uint64]*tracked
-	unclassified []uint64 // for Classify, oldest first
-	touched      []uint64 // for Touched, oldest first
+	shards shardTable
 
 	in    [conditionCount]*btree.BTreeG[uint64]
 	total *Tally
@@ -140,8 +138,8 @@ type election struct {
 	deadline time.Time
 }
 
-func newIndex(shards int) index {
-	x := index{shards: make(map[uint64]*tracked, shards), total: newTally(), byJob: map[uint64]*Tally{}}
+func newIndex() index {
+	x := index{shards: shardTable{pages: map[uint64]*page{}}, total: newTally(), byJob: map[uint64]*Tally{}}
 	for c := range x.in {
 		x.in[c] = btree.NewOrderedG[uint64](64)
 	}
@@ -159,8 +157,10 @@ func (x *index) put(id uint64, t *tracked, now Standing) {
 			x.in[c].Delete(id)
 		}
 	}
-	x.tally(now, 1)
-	x.tally(was, -1)
+	if !now.sharesLike(was) {
+		x.tally(now, 1)
+		x.tally(was, -1)
+	}
 }
 
 func (x *index) tally(st Standing, sign int) {
@@ -179,35 +179,12 @@ func (x *index) tally(st Standing, sign int) {
 }
 
 func (x *index) delete(id uint64) {
-	if t := x.shards[id]; t != nil {
-		x.put(id, t, Standing{})
-		delete(x.shards, id)
-	}
-}
-
-func (x *index) queue(id uint64, t *tracked) {
-	if t != nil && !t.unclassified {
-		t.unclassified, x.unclassified = true, append(x.unclassified, id)
-	}
-}
-
-// pop removes and returns up to limit ids from the start of a queue.
-func pop(queue *[]uint64, limit int) []uint64 {
-	ids := (*queue)[:min(limit, len(*queue))]
-	if *queue = (*queue)[len(ids):]; len(*queue) == 0 {
-		*queue = nil // which frees a long one
-	}
-	return ids
+	x.put(id, x.shards.get(id), Standing{})
+	x.shards.delete(id)
 }
 
 // Touch marks a shard to be classified, and to be returned by Touched.
-func (v *View) Touch(shard uint64) {
-	x := &v.index
-	t := x.shards[shard]
-	if x.queue(shard, t); t != nil && !t.touched {
-		t.touched, x.touched = true, append(x.touched, shard)
-	}
-}
+func (v *View) Touch(shard uint64) { v.index.shards.mark(shard, unclassified, touched) }
 
 func (v *View) touchAll(node string) {
 	for shard := range v.Holding(node).Shards {
@@ -219,14 +196,11 @@ func (v *View) touchAll(node string) {
 func (v *View) Touched(limit int) (shards []*pb.Shard, more bool) {
 	x := &v.index
 	more = v.Classify(limit)
-	for _, id := range pop(&x.touched, limit) {
-		if t := x.shards[id]; t != nil && t.touched {
-			t.touched = false
-			v.trackOrders(id)
-			shards = append(shards, v.Shard(id))
-		}
+	for _, id := range x.shards.take(touched, limit) {
+		v.trackOrders(id)
+		shards = append(shards, v.Shard(id))
 	}
-	more = more || len(x.touched) > 0
+	more = more || x.shards.waiting(touched)
 	v.lag.note(v.Now, more)
 	return shards, more
 }
@@ -234,14 +208,12 @@ func (v *View) Touched(limit int) (shards []*pb.Shard, more bool) {
 // Classify brings up to limit standings up to date, and reports whether more remain.
 func (v *View) Classify(limit int) (more bool) {
 	x := &v.index
-	for _, id := range pop(&x.unclassified, limit) {
-		if t := x.shards[id]; t != nil {
-			t.unclassified = false
-			x.put(id, t, v.classify(v.Shard(id)))
-			v.touchUnits(t.Shard)
-		}
+	for _, id := range x.shards.take(unclassified, limit) {
+		s := v.Shard(id)
+		x.put(id, x.shards.get(id), v.classify(s))
+		v.touchUnits(s)
 	}
-	return len(x.unclassified) > 0
+	return x.shards.waiting(unclassified)
 }
 
 // ClassifyAll brings every standing up to date. It calls yield between pieces, and the view may change during that call.
@@ -262,8 +234,8 @@ func (v *View) Refresh() {
 func (v *View) review() {
 	x := &v.index
 	for ; len(x.elections) > 0 && v.Now.After(x.elections[0].deadline); x.elections = x.elections[1:] {
-		if id := x.elections[0].shard; !v.unserved[id].IsZero() {
-			x.queue(id, x.shards[id])
+		if id := x.elections[0].shard; !v.unservedSince(id).IsZero() {
+			x.shards.mark(id, unclassified)
 		}
 	}
 	if len(x.elections) == 0 {
@@ -271,7 +243,7 @@ func (v *View) review() {
 	}
 	ids := x.next(IsNotServing, x.reviewed, reviewShards)
 	for _, id := range ids {
-		x.queue(id, x.shards[id])
+		x.shards.mark(id, unclassified)
 	}
 	if x.reviewed = 0; len(ids) == reviewShards {
 		x.reviewed = ids[len(ids)-1] + 1
@@ -280,12 +252,20 @@ func (v *View) review() {
 
 // noteService keeps since when a sealed shard has not served.
 func (v *View) noteService(s *pb.Shard, serves bool) {
-	if serves {
-		delete(v.unserved, s.Id)
-	} else if v.unserved[s.Id].IsZero() {
-		v.unserved[s.Id] = v.Now
+	if t := v.index.shards.get(s.Id); serves {
+		t.unserved = time.Time{}
+	} else if t.unserved.IsZero() {
+		t.unserved = v.Now
 		v.index.elections = append(v.index.elections, election{s.Id, v.Now.Add(electionTime)})
 	}
+}
+
+// unservedSince returns what noteService has kept, or zero.
+func (v *View) unservedSince(shard uint64) time.Time {
+	if t := v.index.shards.get(shard); t != nil {
+		return t.unserved
+	}
+	return time.Time{}
 }
 
 // next returns up to limit of the ids in a condition, from the given one on.
@@ -319,7 +299,7 @@ func (v *View) InFrom(c Condition, from uint64) iter.Seq[*pb.Shard] {
 
 // Standing returns how a shard stood when it was last classified. Its Shard is nil if it never was, or s is nil.
 func (v *View) Standing(s *pb.Shard) Standing {
-	if t := v.index.shards[s.GetId()]; t != nil {
+	if t := v.index.shards.get(s.GetId()); t != nil {
 		return t.Standing
 	}
 	return Standing{}

@@ -7,6 +7,7 @@
 package health
 
 import (
+	"slices"
 	"time"
 
 	"github.com/longshore-db/longshore/api"
@@ -40,13 +41,11 @@ type View struct {
 	jobs   map[uint64]*Flow
 	lag    lag
 	index  index
-
-	unserved map[uint64]time.Time // by sealed shard: since when it has had no leader with a majority
+	pool   reportPool
 
 	touchedUnits map[uint64]struct{} // by first table: see Reportable
 
-	owed   map[uint64][]order // by shard that is waiting for a node
-	judged time.Time          // when Judge last ran
+	judged time.Time // when Judge last ran
 
 	touchedAbsent bool
 
@@ -70,9 +69,10 @@ type Status struct {
 	// Jobs holds the node's latest report on each job.
 	Jobs map[uint64]*pb.JobReport
 
-	zone    string                       // as zoning has it
-	since   time.Time                    // when Live last changed
-	reports map[uint64]*pb.ReplicaReport // nil until it first connects
+	zone      string    // as zoning has it
+	since     time.Time // when Live last changed
+	met       bool      // it has connected to this leader
+	wasAbsent bool      // the last leader could not count on it
 
 	missingWitnesses []string // as it last reported them
 
@@ -92,57 +92,33 @@ type Status struct {
 	measuring           bool          // it has had time to repeat the reports of its earlier sessions
 }
 
-// New returns the view of a leader that has heard from nobody yet. The owner
-// must pass on the catalog's changes to ShardChanged and NodeChanged.
-func New(c *catalog.Catalog, now time.Time) *View {
-	v := &View{
-		Catalog: c, Now: now, Unplaced: map[uint64]string{}, grace: now.Add(reconnect),
-		nodes: map[string]*Status{}, jobs: map[uint64]*Flow{}, index: newIndex(c.ShardCount()),
-		inherited: map[uint64]*api.Traffic{}, unserved: map[uint64]time.Time{}, owed: map[uint64][]order{}, judged: now,
-		lag: lag{caughtUp: now}, touchedUnits: map[uint64]struct{}{},
-	}
-	for u := range c.Unreported() {
-		v.touchedUnits[u.FirstTable] = struct{}{}
-	}
-	for _, job := range c.Jobs() {
-		v.inheritTraffic(job)
-	}
-	for _, n := range c.Nodes() {
-		v.addNode(n.Name)
-	}
-	v.zoning = zoning{several: v.severalZones(), sharing: map[uint64]struct{}{}}
-	for s := range c.ShardsFrom(nil) {
-		v.ShardChanged(nil, s)
-	}
-	return v
-}
-
 // Status returns the status of a node that the catalog has.
 func (v *View) Status(node string) *Status { return v.nodes[node] }
 
 // ShardChanged implements catalog.Watcher.
 func (v *View) ShardChanged(before, after *pb.Shard) {
 	v.count(before, -1)
-	for _, r := range before.Members() {
-		if after.ReplicaOn(r.Node, v.Node(r.Node).Disk) == nil {
-			delete(v.nodes[r.Node].reports, before.Id)
+	if after != nil {
+		v.index.shards.add(after.Id)
+	}
+	if !before.SameMembers(after) {
+		for _, r := range before.Members() {
+			if after.ReplicaOn(r.Node, v.Node(r.Node).Disk) == nil {
+				v.index.shards.get(before.Id).forgetReport(v.nodes[r.Node])
+			}
 		}
+		v.countPartners(before, -1)
+		v.countPartners(after, 1)
+		v.indexZones(before, after)
 	}
 	v.count(after, 1)
-	v.countPartners(before, -1)
-	v.countPartners(after, 1)
 	if before != nil && before.State == pb.Shard_LOADING && after.GetState() == pb.Shard_SEALED {
 		v.flow(after.Job).Sealed = v.Now
 	}
-	v.indexZones(before, after)
 	v.retrackOrders(before.GetId())
-	if after != nil && v.index.shards[after.Id] == nil {
-		v.index.shards[after.Id] = &tracked{}
-	}
 	if after != nil {
 		v.Touch(after.Id)
 	} else {
-		delete(v.unserved, before.Id)
 		v.index.delete(before.Id)
 		v.touchUnits(before)
 	}
@@ -170,16 +146,16 @@ func (v *View) NodeChanged(node string) {
 // Connect notes a new session with the node's registered run, which will repeat all its reports.
 func (v *View) Connect(node string) {
 	n := v.nodes[node]
-	if later := v.Now.Add(queueGap); n.reports == nil && v.Now.Before(v.grace) && later.After(v.grace) {
+	if later := v.Now.Add(queueGap); !n.met && v.Now.Before(v.grace) && later.After(v.grace) {
 		v.grace = later
 	}
 	if !n.Live {
 		n.since = v.Now
 	}
-	for shard := range n.reports {
-		v.setReport(n, v.Shard(shard), nil)
+	if n.met {
+		v.forgetReports(node)
 	}
-	n.reports = map[uint64]*pb.ReplicaReport{}
+	n.met = true
 	if incarnation := v.Node(node).Incarnation; n.Incarnation != incarnation {
 		n.Incarnation = incarnation
 		v.setJobs(n, nil)
@@ -203,8 +179,8 @@ func (v *View) Take(node string, report *pb.Report) {
 	n := v.nodes[node]
 	for _, r := range report.Replicas {
 		if s := v.Shard(r.Shard); s.Member(r.Replica).GetNode() == node {
-			v.noteProgress(n, s, n.reports[r.Shard], r)
-			v.setReport(n, s, r)
+			v.noteProgress(n, s, v.index.shards.get(s.Id).reportOf(r.Replica).report, r)
+			v.setReport(s, heldReport{n, r.Replica, v.pool.share(r)})
 			v.retrackOrders(r.Shard)
 			v.Touch(r.Shard)
 		}
@@ -221,12 +197,6 @@ func (v *View) Take(node string, report *pb.Report) {
 	v.takeJobs(n, report.Jobs)
 }
 
-func (v *View) setReport(n *Status, s *pb.Shard, r *pb.ReplicaReport) {
-	v.count(s, -1)
-	n.reports[s.GetId()] = r
-	v.count(s, 1)
-}
-
 // Away returns how long a node has been out of touch, or its disk frozen or read-only; zero or less if it is not, or may not be.
 func (v *View) Away(node string) time.Duration {
 	switch n := v.nodes[node]; {
@@ -234,7 +204,7 @@ func (v *View) Away(node string) time.Duration {
 		return max(v.Now.Sub(n.stuckSince), time.Nanosecond)
 	case n.Live:
 		return 0
-	case n.reports == nil && n.since.Before(v.grace):
+	case !n.met && !n.wasAbsent && n.since.Before(v.grace):
 		return v.Now.Sub(v.grace)
 	default:
 		return v.Now.Sub(n.since)
@@ -266,4 +236,10 @@ func (v *View) Absent() (nodes []string) {
 // Informed reports whether every node has connected to this leader, or has had time to.
 func (v *View) Informed() bool {
 	return v.Now.After(v.grace) || len(v.Absent()) == 0
+}
+
+// Accounted is Informed without a wait for the nodes that were absent under the last leader too. They count as away.
+// It is enough for describing the cluster, but not for deciding anything.
+func (v *View) Accounted() bool {
+	return v.Informed() || !slices.ContainsFunc(v.Absent(), func(node string) bool { return !v.nodes[node].met && !v.nodes[node].wasAbsent })
 }

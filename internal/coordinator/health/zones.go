@@ -16,10 +16,10 @@ type zoning struct {
 	sharing map[uint64]struct{}
 }
 
-// indexZones follows a change of a shard's record.
+// indexZones follows a change of a shard's record. It leaves out one that a Standby has yet to take in.
 func (v *View) indexZones(before, after *pb.Shard) {
 	delete(v.zoning.sharing, before.GetId())
-	if after != nil && v.zoning.several && v.shareZone(after.Members()) {
+	if after != nil && v.zoning.several && v.index.shards.get(after.Id) != nil && v.shareZone(after.Members()) {
 		v.zoning.sharing[after.Id] = struct{}{}
 	}
 }

@@ -1,0 +1,90 @@
+package health
+
+import (
+	"slices"
+
+	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/longshore-db/longshore/internal/coordinator/catalog"
+	"github.com/longshore-db/longshore/internal/pb"
+)
+
+// Report returns what a replica last said, or nil if it has not or its node is away. The report
+// may be shared with other replicas, so it must not be changed, and need not have their ids.
+func (v *View) Report(s *pb.Shard, r *pb.Replica) *pb.ReplicaReport {
+	if held := v.index.shards.get(s.Id).reportOf(r.Id); held.node != nil && held.node.present() {
+		return held.report
+	}
+	return nil
+}
+
+func (v *View) lastReport(s *pb.Shard, r *pb.Replica) *pb.ReplicaReport {
+	return v.index.shards.get(s.Id).reportOf(r.Id).report
+}
+
+// setReport replaces a node's report on a shard.
+func (v *View) setReport(s *pb.Shard, now heldReport) {
+	v.count(s, -1)
+	t := v.index.shards.get(s.Id)
+	if t.forgetReport(now.node); t.reports == nil {
+		t.reports = make([]heldReport, 0, catalog.Copies)
+	}
+	t.reports = append(t.reports, now)
+	v.count(s, 1)
+}
+
+// forgetReports drops all that a node has said of its shards.
+func (v *View) forgetReports(node string) {
+	for id := range v.Holding(node).Shards {
+		s := v.Shard(id)
+		v.count(s, -1)
+		v.index.shards.get(id).forgetReport(v.nodes[node])
+		v.count(s, 1)
+	}
+}
+
+func (t *tracked) forgetReport(n *Status) {
+	if t != nil { // as it may be in the view of a deposed leader
+		t.reports = slices.DeleteFunc(t.reports, func(held heldReport) bool { return held.node == n })
+	}
+}
+
+const (
+	// A report of more than pooledBytes, without its ids, has a digest, sizes or a note that no other is likely to have.
+	pooledBytes = 24
+	// The pool starts afresh once it has maxPooled reports.
+	maxPooled = 1 << 14
+)
+
+// A reportPool lets reports that differ only in their ids share one copy. Nearly all do, and they would take half the leader's memory.
+type reportPool struct {
+	reports map[string]*pb.ReplicaReport
+	encoded []byte
+}
+
+// share returns a report that says the same as r, apart from its ids.
+func (p *reportPool) share(r *pb.ReplicaReport) *pb.ReplicaReport {
+	var err error
+	if p.encoded, err = (proto.MarshalOptions{}).MarshalAppend(p.encoded[:0], r); err != nil {
+		return r
+	}
+	const lastIDField = 2
+	key := p.encoded
+	for field, _, size := protowire.ConsumeField(key); size > 0 && field <= lastIDField; field, _, size = protowire.ConsumeField(key) {
+		key = key[size:]
+	}
+	if len(key) > pooledBytes {
+		return r
+	}
+	shared := p.reports[string(key)]
+	if shared == nil {
+		if p.reports == nil || len(p.reports) == maxPooled {
+			p.reports = map[string]*pb.ReplicaReport{}
+		}
+		shared = proto.CloneOf(r)
+		shared.Shard, shared.Replica = 0, 0
+		p.reports[string(key)] = shared
+	}
+	return shared
+}
