@@ -50,10 +50,7 @@ func (c *coordinator) recoverShards(ctx context.Context, r *api.RecoverRequest) 
 func (l *leader) lastCopiesReported() bool {
 	defer l.lockClassified()()
 	v := l.view
-	for s := range v.In(health.IsLost) {
-		if !v.Lost(s) {
-			continue
-		}
+	for _, s := range v.LostShards() {
 		if _, err := survivorOf(v, s.Id); api.ReasonOf(err) == api.Reason_REASON_UNAVAILABLE {
 			return false
 		}
@@ -65,8 +62,8 @@ func planSalvage(v *health.View, r *api.RecoverRequest) (response *api.RecoverRe
 	response = &api.RecoverResponse{}
 	ids := slices.Clone(r.Shards)
 	if r.AllShards {
-		for s := range v.In(health.IsLost) {
-			if s.Published && v.Lost(s) && !v.Absorbing(s) {
+		for _, s := range v.LostShards() {
+			if s.Published && !v.Absorbing(s) {
 				ids = append(ids, s.Id)
 			}
 		}
@@ -110,10 +107,7 @@ func planSalvage(v *health.View, r *api.RecoverRequest) (response *api.RecoverRe
 // missed the splits between them. They can only be recovered together.
 func sharingCopies(v *health.View, ids []uint64) (more []uint64) {
 	holders := map[uint64]uint64{} // by lost shard: the shard whose replica has its keys
-	for s := range v.In(health.IsLost) {
-		if !v.Lost(s) {
-			continue
-		}
+	for _, s := range v.LostShards() {
 		if last := v.LastCopy(s); last != nil {
 			holders[s.Id] = cmp.Or(v.Report(s, last).GetParent(), s.Id)
 		}

@@ -297,6 +297,18 @@ func (v *View) InFrom(c Condition, from uint64) iter.Seq[*pb.Shard] {
 	}
 }
 
+// LostShards returns the shards that are Lost now. It first classifies all that have changed.
+func (v *View) LostShards() []*pb.Shard {
+	v.ClassifyAll(func() {})
+	shards := slices.Collect(v.In(IsLost))
+	for s := range v.In(IsNotServing) { // one may have been lost with the shard that it came from, and not be reviewed yet
+		if !v.Standing(s).Has(IsLost) {
+			shards = append(shards, s)
+		}
+	}
+	return slices.DeleteFunc(shards, func(s *pb.Shard) bool { return !v.Lost(s) })
+}
+
 // Standing returns how a shard stood when it was last classified. Its Shard is nil if it never was, or s is nil.
 func (v *View) Standing(s *pb.Shard) Standing {
 	if t := v.index.shards.get(s.GetId()); t != nil {
