@@ -198,6 +198,7 @@ func (l *leader) controlRestore(ctx context.Context, job *pb.JobRecord, r *api.C
 		err = l.changeOnce(r, func() ([]*pb.Command, error) { return l.control(job, r) })
 	}
 	if err == nil && r.Action == api.ControlJobRequest_ACTION_CANCEL {
+		err = l.await(ctx, func() bool { return job.State == pb.JobRecord_CANCELLED })
 		l.awaitReports(ctx, job)
 	}
 	defer l.lock()()
@@ -229,24 +230,38 @@ func (l *leader) awaitPlan(ctx context.Context, job *pb.JobRecord) error {
 }
 
 func (l *leader) control(job *pb.JobRecord, r *api.ControlJobRequest) ([]*pb.Command, error) {
-	defer l.rlock()()
 	switch r.Action {
 	case api.ControlJobRequest_ACTION_RESUME:
+		defer l.rlock()()
 		return l.resume(job, r.From)
 	case api.ControlJobRequest_ACTION_FIRST:
-		command, err := restore.First(l.view, job, r.First)
-		return []*pb.Command{command}, err
+		layout, job := l.snapshot(job)
+		return l.proposeAllButLast(restore.First(layout, job, r.First))
 	case api.ControlJobRequest_ACTION_UNDO_FIRST:
-		command, err := restore.UndoFirst(l.view, job, r.First)
-		return []*pb.Command{command}, err
+		layout, job := l.snapshot(job)
+		return l.proposeAllButLast(restore.UndoFirst(layout, job, r.First))
 	}
 	return plainControl(job, r)
+}
+
+// snapshot returns the catalog's layout and a copy of a job's record, for work that is too long to do under the lock.
+func (l *leader) snapshot(job *pb.JobRecord) (*catalog.Catalog, *pb.JobRecord) {
+	defer l.lock()()
+	return l.view.Layout(), proto.CloneOf(job)
+}
+
+// proposeAllButLast commits commands one by one, unless err is set, and returns the last for the caller to commit under its token.
+func (l *leader) proposeAllButLast(commands []*pb.Command, err error) ([]*pb.Command, error) {
+	for ; err == nil && len(commands) > 1; commands = commands[1:] {
+		err = l.propose(commands[0])
+	}
+	return commands, err
 }
 
 func plainControl(job *pb.JobRecord, r *api.ControlJobRequest) ([]*pb.Command, error) {
 	if r.RateLimit < 0 {
 		return nil, invalid(errors.New("a rate cannot be negative"))
 	}
-	control := &pb.ControlJob{Job: job.Number, Action: r.Action, RateLimit: r.RateLimit, Prefer: r.Prefer}
+	control := &pb.ControlJob{Job: job.Number, Action: r.Action, RateLimit: r.RateLimit, Prefer: r.Prefer, InPieces: true}
 	return []*pb.Command{{Kind: &pb.Command_ControlJob{ControlJob: control}}}, nil
 }

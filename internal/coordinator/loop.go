@@ -74,7 +74,7 @@ func (l *leader) decide(d *decide.Decider) (commands []*pb.Command, wait time.Du
 			run.notes.WaitsFor = next.WaitsFor[job]
 		}
 	}
-	return append(next.Commands, restore.CancelOutdated(l.view)...), next.Wait
+	return append(next.Commands, restore.Cancel(l.view)...), next.Wait
 }
 
 // updateOrders tells the nodes at once when a job starts, stops or changes.

@@ -162,11 +162,9 @@ func (l *leader) openJob(r *api.RestoreRequest, job *pb.JobRecord, m *manifest.M
 		return nil, err
 	}
 	job.ExemptNodes = p.absent
-	commands := catalog.OpenCommands(job, namesRevision)
-	for ; len(commands) > 1; commands = commands[1:] {
-		if err := l.propose(commands[0]); err != nil {
-			return nil, err
-		}
+	commands, err := l.proposeAllButLast(catalog.OpenCommands(job, namesRevision), nil)
+	if err != nil {
+		return nil, err
 	}
 	return p, l.proposeOnce(r, commands[0])
 }

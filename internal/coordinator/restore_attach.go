@@ -75,11 +75,11 @@ func (l *leader) attach(ctx context.Context, r *api.RestoreRequest, locate func(
 
 // checkStillRestored refuses to repeat a job whose tables no longer have the names that it gave them.
 func (l *leader) checkStillRestored(job *pb.JobRecord) error {
-	defer l.rlock()()
+	layout, job := l.snapshot(job)
 	if job.State != pb.JobRecord_RUNNING && job.State != pb.JobRecord_SUCCEEDED {
 		return nil
 	}
-	if gone := l.view.DroppedOrRenamed(job); gone > 0 {
+	if gone := layout.DroppedOrRenamed(job); gone > 0 {
 		return fmt.Errorf("%d of the %d tables of job %s have been dropped or renamed since it restored them; "+
 			"choose another --id to restore them again, or follow the job with `longshore job wait %[3]s`", gone, job.Tables, job.Id)
 	}

@@ -128,13 +128,11 @@ func (w *unservedWatch) deferTurn(ctx context.Context, round *manifest.Round, re
 	_, restErr := w.deferUnserved(ctx, round, w.looksIn(hit))
 	err = cmp.Or(err, restErr)
 	var ahead []uint64
-	unlock := w.rlock()
-	for _, s := range restore.LoadingShards(w.view, w.run.job) {
+	for _, s := range restore.LoadingShards(w.snapshot(w.run.job)) {
 		if !w.asked[s.Id] {
 			ahead = append(ahead, s.Id)
 		}
 	}
-	unlock()
 	for size := len(hit); len(ahead) > 0 && w.ready() != nil; size *= 2 {
 		size = min(size, len(ahead), maxShardsAsked)
 		hit, batchErr := w.deferUnserved(ctx, round, w.looksIn(ahead[:size]))
@@ -214,7 +212,7 @@ func (w *unservedWatch) deferredLooks() (looks []*look) {
 		w.served = nil
 		return nil
 	}
-	for t := range w.view.TablesOf(w.run.job) {
+	for t := range w.view.SetAside(w.run.job) {
 		if served := w.served[t.Id]; t.Deferred {
 			looks = append(looks, &look{table: t, first: t.FirstFile + served, left: t.Files - served})
 		}

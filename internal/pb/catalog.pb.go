@@ -1390,8 +1390,10 @@ type JobRecord struct {
 	Point string `protobuf:"bytes,490,opt,name=point,proto3" json:"point,omitempty"`
 	// The live tables that a restore has replaced.
 	TablesReplaced int64 `protobuf:"varint,500,opt,name=tables_replaced,json=tablesReplaced,proto3" json:"tables_replaced,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Set while a restore that has been told to cancel is still being removed. It is held meanwhile.
+	Cancelling    *Cancelling `protobuf:"bytes,520,opt,name=cancelling,proto3" json:"cancelling,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *JobRecord) Reset() {
@@ -1767,6 +1769,66 @@ func (x *JobRecord) GetTablesReplaced() int64 {
 	return 0
 }
 
+func (x *JobRecord) GetCancelling() *Cancelling {
+	if x != nil {
+		return x.Cancelling
+	}
+	return nil
+}
+
+// Cancelling says where the removal of a restore's shards and tables goes on.
+type Cancelling struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	NextKey       []byte                 `protobuf:"bytes,1,opt,name=next_key,json=nextKey,proto3" json:"next_key,omitempty"`
+	NextTable     uint64                 `protobuf:"varint,2,opt,name=next_table,json=nextTable,proto3" json:"next_table,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Cancelling) Reset() {
+	*x = Cancelling{}
+	mi := &file_internal_pb_catalog_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Cancelling) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Cancelling) ProtoMessage() {}
+
+func (x *Cancelling) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_pb_catalog_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Cancelling.ProtoReflect.Descriptor instead.
+func (*Cancelling) Descriptor() ([]byte, []int) {
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *Cancelling) GetNextKey() []byte {
+	if x != nil {
+		return x.NextKey
+	}
+	return nil
+}
+
+func (x *Cancelling) GetNextTable() uint64 {
+	if x != nil {
+		return x.NextTable
+	}
+	return 0
+}
+
 // Outcome is what the leading coordinator saw when a job ended.
 type Outcome struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1781,7 +1843,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[9]
+	mi := &file_internal_pb_catalog_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1793,7 +1855,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[9]
+	mi := &file_internal_pb_catalog_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1806,7 +1868,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{9}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Outcome) GetTraffic() *api.Traffic {
@@ -1860,7 +1922,7 @@ type Batch struct {
 
 func (x *Batch) Reset() {
 	*x = Batch{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[10]
+	mi := &file_internal_pb_catalog_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1872,7 +1934,7 @@ func (x *Batch) String() string {
 func (*Batch) ProtoMessage() {}
 
 func (x *Batch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[10]
+	mi := &file_internal_pb_catalog_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1885,7 +1947,7 @@ func (x *Batch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Batch.ProtoReflect.Descriptor instead.
 func (*Batch) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{10}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Batch) GetUnixMs() int64 {
@@ -1961,6 +2023,7 @@ type Command struct {
 	//	*Command_Salvage
 	//	*Command_FitSurvivor
 	//	*Command_UpdateLate
+	//	*Command_ExchangeLate
 	//	*Command_ChangeTable
 	//	*Command_Refuse
 	//	*Command_TraceTable
@@ -1979,7 +2042,7 @@ type Command struct {
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[11]
+	mi := &file_internal_pb_catalog_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1991,7 +2054,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[11]
+	mi := &file_internal_pb_catalog_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2004,7 +2067,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{11}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Command) GetKind() isCommand_Kind {
@@ -2383,6 +2446,15 @@ func (x *Command) GetUpdateLate() *UpdateLate {
 	return nil
 }
 
+func (x *Command) GetExchangeLate() *ExchangeLate {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_ExchangeLate); ok {
+			return x.ExchangeLate
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetChangeTable() *ChangeTable {
 	if x != nil {
 		if x, ok := x.Kind.(*Command_ChangeTable); ok {
@@ -2657,6 +2729,10 @@ type Command_UpdateLate struct {
 	UpdateLate *UpdateLate `protobuf:"bytes,480,opt,name=update_late,json=updateLate,proto3,oneof"`
 }
 
+type Command_ExchangeLate struct {
+	ExchangeLate *ExchangeLate `protobuf:"bytes,520,opt,name=exchange_late,json=exchangeLate,proto3,oneof"`
+}
+
 type Command_ChangeTable struct {
 	ChangeTable *ChangeTable `protobuf:"bytes,40,opt,name=change_table,json=changeTable,proto3,oneof"`
 }
@@ -2789,6 +2865,8 @@ func (*Command_FitSurvivor) isCommand_Kind() {}
 
 func (*Command_UpdateLate) isCommand_Kind() {}
 
+func (*Command_ExchangeLate) isCommand_Kind() {}
+
 func (*Command_ChangeTable) isCommand_Kind() {}
 
 func (*Command_Refuse) isCommand_Kind() {}
@@ -2826,7 +2904,7 @@ type BeginLineage struct {
 
 func (x *BeginLineage) Reset() {
 	*x = BeginLineage{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[12]
+	mi := &file_internal_pb_catalog_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2838,7 +2916,7 @@ func (x *BeginLineage) String() string {
 func (*BeginLineage) ProtoMessage() {}
 
 func (x *BeginLineage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[12]
+	mi := &file_internal_pb_catalog_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2851,7 +2929,7 @@ func (x *BeginLineage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginLineage.ProtoReflect.Descriptor instead.
 func (*BeginLineage) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{12}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *BeginLineage) GetId() uint64 {
@@ -2886,7 +2964,7 @@ type ShardAt struct {
 
 func (x *ShardAt) Reset() {
 	*x = ShardAt{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[13]
+	mi := &file_internal_pb_catalog_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2898,7 +2976,7 @@ func (x *ShardAt) String() string {
 func (*ShardAt) ProtoMessage() {}
 
 func (x *ShardAt) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[13]
+	mi := &file_internal_pb_catalog_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2911,7 +2989,7 @@ func (x *ShardAt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardAt.ProtoReflect.Descriptor instead.
 func (*ShardAt) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{13}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ShardAt) GetShard() uint64 {
@@ -2941,7 +3019,7 @@ type BeginSurvey struct {
 
 func (x *BeginSurvey) Reset() {
 	*x = BeginSurvey{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[14]
+	mi := &file_internal_pb_catalog_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2953,7 +3031,7 @@ func (x *BeginSurvey) String() string {
 func (*BeginSurvey) ProtoMessage() {}
 
 func (x *BeginSurvey) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[14]
+	mi := &file_internal_pb_catalog_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2966,7 +3044,7 @@ func (x *BeginSurvey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginSurvey.ProtoReflect.Descriptor instead.
 func (*BeginSurvey) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{14}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *BeginSurvey) GetRebuild() uint64 {
@@ -2998,7 +3076,7 @@ type FitSurvivor struct {
 
 func (x *FitSurvivor) Reset() {
 	*x = FitSurvivor{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[15]
+	mi := &file_internal_pb_catalog_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3010,7 +3088,7 @@ func (x *FitSurvivor) String() string {
 func (*FitSurvivor) ProtoMessage() {}
 
 func (x *FitSurvivor) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[15]
+	mi := &file_internal_pb_catalog_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3023,7 +3101,7 @@ func (x *FitSurvivor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FitSurvivor.ProtoReflect.Descriptor instead.
 func (*FitSurvivor) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{15}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *FitSurvivor) GetAt() *ShardAt {
@@ -3058,7 +3136,7 @@ type SetEnd struct {
 
 func (x *SetEnd) Reset() {
 	*x = SetEnd{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[16]
+	mi := &file_internal_pb_catalog_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3070,7 +3148,7 @@ func (x *SetEnd) String() string {
 func (*SetEnd) ProtoMessage() {}
 
 func (x *SetEnd) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[16]
+	mi := &file_internal_pb_catalog_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3083,7 +3161,7 @@ func (x *SetEnd) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetEnd.ProtoReflect.Descriptor instead.
 func (*SetEnd) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{16}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *SetEnd) GetAt() *ShardAt {
@@ -3110,7 +3188,7 @@ type SetNodeState struct {
 
 func (x *SetNodeState) Reset() {
 	*x = SetNodeState{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[17]
+	mi := &file_internal_pb_catalog_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3122,7 +3200,7 @@ func (x *SetNodeState) String() string {
 func (*SetNodeState) ProtoMessage() {}
 
 func (x *SetNodeState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[17]
+	mi := &file_internal_pb_catalog_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3135,7 +3213,7 @@ func (x *SetNodeState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetNodeState.ProtoReflect.Descriptor instead.
 func (*SetNodeState) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{17}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *SetNodeState) GetName() string {
@@ -3162,7 +3240,7 @@ type Maintain struct {
 
 func (x *Maintain) Reset() {
 	*x = Maintain{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[18]
+	mi := &file_internal_pb_catalog_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3174,7 +3252,7 @@ func (x *Maintain) String() string {
 func (*Maintain) ProtoMessage() {}
 
 func (x *Maintain) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[18]
+	mi := &file_internal_pb_catalog_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3187,7 +3265,7 @@ func (x *Maintain) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Maintain.ProtoReflect.Descriptor instead.
 func (*Maintain) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{18}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Maintain) GetName() string {
@@ -3217,7 +3295,7 @@ type OpenJob struct {
 
 func (x *OpenJob) Reset() {
 	*x = OpenJob{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[19]
+	mi := &file_internal_pb_catalog_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3229,7 +3307,7 @@ func (x *OpenJob) String() string {
 func (*OpenJob) ProtoMessage() {}
 
 func (x *OpenJob) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[19]
+	mi := &file_internal_pb_catalog_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3242,7 +3320,7 @@ func (x *OpenJob) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenJob.ProtoReflect.Descriptor instead.
 func (*OpenJob) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{19}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *OpenJob) GetJob() *JobRecord {
@@ -3277,7 +3355,7 @@ type StageClaims struct {
 
 func (x *StageClaims) Reset() {
 	*x = StageClaims{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[20]
+	mi := &file_internal_pb_catalog_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3289,7 +3367,7 @@ func (x *StageClaims) String() string {
 func (*StageClaims) ProtoMessage() {}
 
 func (x *StageClaims) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[20]
+	mi := &file_internal_pb_catalog_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3302,7 +3380,7 @@ func (x *StageClaims) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StageClaims.ProtoReflect.Descriptor instead.
 func (*StageClaims) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{20}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *StageClaims) GetPosition() int64 {
@@ -3331,7 +3409,7 @@ type AddTables struct {
 
 func (x *AddTables) Reset() {
 	*x = AddTables{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[21]
+	mi := &file_internal_pb_catalog_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3343,7 +3421,7 @@ func (x *AddTables) String() string {
 func (*AddTables) ProtoMessage() {}
 
 func (x *AddTables) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[21]
+	mi := &file_internal_pb_catalog_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3356,7 +3434,7 @@ func (x *AddTables) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddTables.ProtoReflect.Descriptor instead.
 func (*AddTables) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{21}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *AddTables) GetJob() uint64 {
@@ -3391,7 +3469,7 @@ type AddShards struct {
 
 func (x *AddShards) Reset() {
 	*x = AddShards{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[22]
+	mi := &file_internal_pb_catalog_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3403,7 +3481,7 @@ func (x *AddShards) String() string {
 func (*AddShards) ProtoMessage() {}
 
 func (x *AddShards) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[22]
+	mi := &file_internal_pb_catalog_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3416,7 +3494,7 @@ func (x *AddShards) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddShards.ProtoReflect.Descriptor instead.
 func (*AddShards) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{22}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *AddShards) GetJob() uint64 {
@@ -3457,7 +3535,7 @@ type NewShard struct {
 
 func (x *NewShard) Reset() {
 	*x = NewShard{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[23]
+	mi := &file_internal_pb_catalog_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3469,7 +3547,7 @@ func (x *NewShard) String() string {
 func (*NewShard) ProtoMessage() {}
 
 func (x *NewShard) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[23]
+	mi := &file_internal_pb_catalog_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3482,7 +3560,7 @@ func (x *NewShard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NewShard.ProtoReflect.Descriptor instead.
 func (*NewShard) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{23}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *NewShard) GetStart() []byte {
@@ -3549,7 +3627,7 @@ type Seal struct {
 
 func (x *Seal) Reset() {
 	*x = Seal{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[24]
+	mi := &file_internal_pb_catalog_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3561,7 +3639,7 @@ func (x *Seal) String() string {
 func (*Seal) ProtoMessage() {}
 
 func (x *Seal) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[24]
+	mi := &file_internal_pb_catalog_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3574,7 +3652,7 @@ func (x *Seal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seal.ProtoReflect.Descriptor instead.
 func (*Seal) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{24}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Seal) GetShard() uint64 {
@@ -3625,7 +3703,7 @@ type Exclude struct {
 
 func (x *Exclude) Reset() {
 	*x = Exclude{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[25]
+	mi := &file_internal_pb_catalog_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3637,7 +3715,7 @@ func (x *Exclude) String() string {
 func (*Exclude) ProtoMessage() {}
 
 func (x *Exclude) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[25]
+	mi := &file_internal_pb_catalog_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3650,7 +3728,7 @@ func (x *Exclude) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Exclude.ProtoReflect.Descriptor instead.
 func (*Exclude) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{25}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Exclude) GetShard() uint64 {
@@ -3693,7 +3771,7 @@ type Publish struct {
 
 func (x *Publish) Reset() {
 	*x = Publish{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[26]
+	mi := &file_internal_pb_catalog_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3705,7 +3783,7 @@ func (x *Publish) String() string {
 func (*Publish) ProtoMessage() {}
 
 func (x *Publish) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[26]
+	mi := &file_internal_pb_catalog_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3718,7 +3796,7 @@ func (x *Publish) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Publish.ProtoReflect.Descriptor instead.
 func (*Publish) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{26}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Publish) GetShards() []*ShardAt {
@@ -3745,7 +3823,7 @@ type ReportTables struct {
 
 func (x *ReportTables) Reset() {
 	*x = ReportTables{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[27]
+	mi := &file_internal_pb_catalog_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3757,7 +3835,7 @@ func (x *ReportTables) String() string {
 func (*ReportTables) ProtoMessage() {}
 
 func (x *ReportTables) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[27]
+	mi := &file_internal_pb_catalog_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3770,7 +3848,7 @@ func (x *ReportTables) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportTables.ProtoReflect.Descriptor instead.
 func (*ReportTables) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{27}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ReportTables) GetFirstTables() []uint64 {
@@ -3791,7 +3869,7 @@ type BeginSwaps struct {
 
 func (x *BeginSwaps) Reset() {
 	*x = BeginSwaps{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[28]
+	mi := &file_internal_pb_catalog_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3803,7 +3881,7 @@ func (x *BeginSwaps) String() string {
 func (*BeginSwaps) ProtoMessage() {}
 
 func (x *BeginSwaps) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[28]
+	mi := &file_internal_pb_catalog_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3816,7 +3894,7 @@ func (x *BeginSwaps) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginSwaps.ProtoReflect.Descriptor instead.
 func (*BeginSwaps) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{28}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *BeginSwaps) GetGroups() []*GroupSpan {
@@ -3837,7 +3915,7 @@ type Rebuild struct {
 
 func (x *Rebuild) Reset() {
 	*x = Rebuild{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[29]
+	mi := &file_internal_pb_catalog_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3849,7 +3927,7 @@ func (x *Rebuild) String() string {
 func (*Rebuild) ProtoMessage() {}
 
 func (x *Rebuild) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[29]
+	mi := &file_internal_pb_catalog_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3862,7 +3940,7 @@ func (x *Rebuild) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rebuild.ProtoReflect.Descriptor instead.
 func (*Rebuild) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{29}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Rebuild) GetAt() *ShardAt {
@@ -3891,7 +3969,7 @@ type Retry struct {
 
 func (x *Retry) Reset() {
 	*x = Retry{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[30]
+	mi := &file_internal_pb_catalog_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3903,7 +3981,7 @@ func (x *Retry) String() string {
 func (*Retry) ProtoMessage() {}
 
 func (x *Retry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[30]
+	mi := &file_internal_pb_catalog_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3916,7 +3994,7 @@ func (x *Retry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Retry.ProtoReflect.Descriptor instead.
 func (*Retry) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{30}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Retry) GetJob() uint64 {
@@ -3941,18 +4019,20 @@ func (x *Retry) GetNodes() []string {
 }
 
 type ControlJob struct {
-	state         protoimpl.MessageState       `protogen:"open.v1"`
-	Job           uint64                       `protobuf:"varint,1,opt,name=job,proto3" json:"job,omitempty"`
-	Action        api.ControlJobRequest_Action `protobuf:"varint,2,opt,name=action,proto3,enum=longshore.v1.ControlJobRequest_Action" json:"action,omitempty"`
-	RateLimit     int64                        `protobuf:"varint,3,opt,name=rate_limit,json=rateLimit,proto3" json:"rate_limit,omitempty"`
-	Prefer        api.Preference               `protobuf:"varint,50,opt,name=prefer,proto3,enum=longshore.v1.Preference" json:"prefer,omitempty"`
+	state     protoimpl.MessageState       `protogen:"open.v1"`
+	Job       uint64                       `protobuf:"varint,1,opt,name=job,proto3" json:"job,omitempty"`
+	Action    api.ControlJobRequest_Action `protobuf:"varint,2,opt,name=action,proto3,enum=longshore.v1.ControlJobRequest_Action" json:"action,omitempty"`
+	RateLimit int64                        `protobuf:"varint,3,opt,name=rate_limit,json=rateLimit,proto3" json:"rate_limit,omitempty"`
+	Prefer    api.Preference               `protobuf:"varint,50,opt,name=prefer,proto3,enum=longshore.v1.Preference" json:"prefer,omitempty"`
+	// A cancel of a restore may remove only a piece of it, and must then be repeated.
+	InPieces      bool `protobuf:"varint,520,opt,name=in_pieces,json=inPieces,proto3" json:"in_pieces,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ControlJob) Reset() {
 	*x = ControlJob{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[31]
+	mi := &file_internal_pb_catalog_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3964,7 +4044,7 @@ func (x *ControlJob) String() string {
 func (*ControlJob) ProtoMessage() {}
 
 func (x *ControlJob) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[31]
+	mi := &file_internal_pb_catalog_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3977,7 +4057,7 @@ func (x *ControlJob) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControlJob.ProtoReflect.Descriptor instead.
 func (*ControlJob) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{31}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ControlJob) GetJob() uint64 {
@@ -4008,6 +4088,13 @@ func (x *ControlJob) GetPrefer() api.Preference {
 	return api.Preference(0)
 }
 
+func (x *ControlJob) GetInPieces() bool {
+	if x != nil {
+		return x.InPieces
+	}
+	return false
+}
+
 // AddLocations has a restore try these URLs of its backup before its others.
 type AddLocations struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -4019,7 +4106,7 @@ type AddLocations struct {
 
 func (x *AddLocations) Reset() {
 	*x = AddLocations{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[32]
+	mi := &file_internal_pb_catalog_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4031,7 +4118,7 @@ func (x *AddLocations) String() string {
 func (*AddLocations) ProtoMessage() {}
 
 func (x *AddLocations) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[32]
+	mi := &file_internal_pb_catalog_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4044,7 +4131,7 @@ func (x *AddLocations) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddLocations.ProtoReflect.Descriptor instead.
 func (*AddLocations) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{32}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *AddLocations) GetJob() uint64 {
@@ -4071,7 +4158,7 @@ type FinishJob struct {
 
 func (x *FinishJob) Reset() {
 	*x = FinishJob{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[33]
+	mi := &file_internal_pb_catalog_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4083,7 +4170,7 @@ func (x *FinishJob) String() string {
 func (*FinishJob) ProtoMessage() {}
 
 func (x *FinishJob) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[33]
+	mi := &file_internal_pb_catalog_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4096,7 +4183,7 @@ func (x *FinishJob) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishJob.ProtoReflect.Descriptor instead.
 func (*FinishJob) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{33}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *FinishJob) GetJob() uint64 {
@@ -4123,7 +4210,7 @@ type Exempt struct {
 
 func (x *Exempt) Reset() {
 	*x = Exempt{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[34]
+	mi := &file_internal_pb_catalog_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4135,7 +4222,7 @@ func (x *Exempt) String() string {
 func (*Exempt) ProtoMessage() {}
 
 func (x *Exempt) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[34]
+	mi := &file_internal_pb_catalog_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4148,7 +4235,7 @@ func (x *Exempt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Exempt.ProtoReflect.Descriptor instead.
 func (*Exempt) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{34}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Exempt) GetJob() uint64 {
@@ -4181,7 +4268,7 @@ type Prioritize struct {
 
 func (x *Prioritize) Reset() {
 	*x = Prioritize{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[35]
+	mi := &file_internal_pb_catalog_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4193,7 +4280,7 @@ func (x *Prioritize) String() string {
 func (*Prioritize) ProtoMessage() {}
 
 func (x *Prioritize) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[35]
+	mi := &file_internal_pb_catalog_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4206,7 +4293,7 @@ func (x *Prioritize) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Prioritize.ProtoReflect.Descriptor instead.
 func (*Prioritize) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{35}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Prioritize) GetShards() []uint64 {
@@ -4256,7 +4343,7 @@ type Move struct {
 
 func (x *Move) Reset() {
 	*x = Move{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[36]
+	mi := &file_internal_pb_catalog_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4268,7 +4355,7 @@ func (x *Move) String() string {
 func (*Move) ProtoMessage() {}
 
 func (x *Move) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[36]
+	mi := &file_internal_pb_catalog_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4281,7 +4368,7 @@ func (x *Move) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Move.ProtoReflect.Descriptor instead.
 func (*Move) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{36}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Move) GetAt() *ShardAt {
@@ -4317,7 +4404,7 @@ type Abandon struct {
 
 func (x *Abandon) Reset() {
 	*x = Abandon{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[37]
+	mi := &file_internal_pb_catalog_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4329,7 +4416,7 @@ func (x *Abandon) String() string {
 func (*Abandon) ProtoMessage() {}
 
 func (x *Abandon) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[37]
+	mi := &file_internal_pb_catalog_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4342,7 +4429,7 @@ func (x *Abandon) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Abandon.ProtoReflect.Descriptor instead.
 func (*Abandon) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{37}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Abandon) GetAt() *ShardAt {
@@ -4372,7 +4459,7 @@ type Salvage struct {
 
 func (x *Salvage) Reset() {
 	*x = Salvage{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[38]
+	mi := &file_internal_pb_catalog_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4384,7 +4471,7 @@ func (x *Salvage) String() string {
 func (*Salvage) ProtoMessage() {}
 
 func (x *Salvage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[38]
+	mi := &file_internal_pb_catalog_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4397,7 +4484,7 @@ func (x *Salvage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Salvage.ProtoReflect.Descriptor instead.
 func (*Salvage) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{38}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Salvage) GetAt() *ShardAt {
@@ -4435,7 +4522,7 @@ type UpdateLate struct {
 
 func (x *UpdateLate) Reset() {
 	*x = UpdateLate{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[39]
+	mi := &file_internal_pb_catalog_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4447,7 +4534,7 @@ func (x *UpdateLate) String() string {
 func (*UpdateLate) ProtoMessage() {}
 
 func (x *UpdateLate) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[39]
+	mi := &file_internal_pb_catalog_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4460,7 +4547,7 @@ func (x *UpdateLate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateLate.ProtoReflect.Descriptor instead.
 func (*UpdateLate) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{39}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *UpdateLate) GetShard() uint64 {
@@ -4491,6 +4578,68 @@ func (x *UpdateLate) GetUrgency() Urgency {
 	return Urgency_URGENCY_LATER
 }
 
+// ExchangeLate has two replicas of a loading shard change passes.
+type ExchangeLate struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	At    *ShardAt               `protobuf:"bytes,1,opt,name=at,proto3" json:"at,omitempty"`
+	// The replica that is to be late, and the late one that the seal is to wait for in its place.
+	Postponed     uint64 `protobuf:"varint,2,opt,name=postponed,proto3" json:"postponed,omitempty"`
+	Advanced      uint64 `protobuf:"varint,3,opt,name=advanced,proto3" json:"advanced,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ExchangeLate) Reset() {
+	*x = ExchangeLate{}
+	mi := &file_internal_pb_catalog_proto_msgTypes[41]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ExchangeLate) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ExchangeLate) ProtoMessage() {}
+
+func (x *ExchangeLate) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_pb_catalog_proto_msgTypes[41]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ExchangeLate.ProtoReflect.Descriptor instead.
+func (*ExchangeLate) Descriptor() ([]byte, []int) {
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{41}
+}
+
+func (x *ExchangeLate) GetAt() *ShardAt {
+	if x != nil {
+		return x.At
+	}
+	return nil
+}
+
+func (x *ExchangeLate) GetPostponed() uint64 {
+	if x != nil {
+		return x.Postponed
+	}
+	return 0
+}
+
+func (x *ExchangeLate) GetAdvanced() uint64 {
+	if x != nil {
+		return x.Advanced
+	}
+	return 0
+}
+
 type Lead struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Shard         uint64                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
@@ -4501,7 +4650,7 @@ type Lead struct {
 
 func (x *Lead) Reset() {
 	*x = Lead{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[40]
+	mi := &file_internal_pb_catalog_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4513,7 +4662,7 @@ func (x *Lead) String() string {
 func (*Lead) ProtoMessage() {}
 
 func (x *Lead) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[40]
+	mi := &file_internal_pb_catalog_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4526,7 +4675,7 @@ func (x *Lead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lead.ProtoReflect.Descriptor instead.
 func (*Lead) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{40}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Lead) GetShard() uint64 {
@@ -4555,7 +4704,7 @@ type Settle struct {
 
 func (x *Settle) Reset() {
 	*x = Settle{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[41]
+	mi := &file_internal_pb_catalog_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4567,7 +4716,7 @@ func (x *Settle) String() string {
 func (*Settle) ProtoMessage() {}
 
 func (x *Settle) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[41]
+	mi := &file_internal_pb_catalog_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4580,7 +4729,7 @@ func (x *Settle) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settle.ProtoReflect.Descriptor instead.
 func (*Settle) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{41}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Settle) GetAt() *ShardAt {
@@ -4617,7 +4766,7 @@ type BeginSplit struct {
 
 func (x *BeginSplit) Reset() {
 	*x = BeginSplit{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[42]
+	mi := &file_internal_pb_catalog_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4629,7 +4778,7 @@ func (x *BeginSplit) String() string {
 func (*BeginSplit) ProtoMessage() {}
 
 func (x *BeginSplit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[42]
+	mi := &file_internal_pb_catalog_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4642,7 +4791,7 @@ func (x *BeginSplit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginSplit.ProtoReflect.Descriptor instead.
 func (*BeginSplit) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{42}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *BeginSplit) GetAt() *ShardAt {
@@ -4687,7 +4836,7 @@ type BeginMerge struct {
 
 func (x *BeginMerge) Reset() {
 	*x = BeginMerge{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[43]
+	mi := &file_internal_pb_catalog_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4699,7 +4848,7 @@ func (x *BeginMerge) String() string {
 func (*BeginMerge) ProtoMessage() {}
 
 func (x *BeginMerge) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[43]
+	mi := &file_internal_pb_catalog_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4712,7 +4861,7 @@ func (x *BeginMerge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginMerge.ProtoReflect.Descriptor instead.
 func (*BeginMerge) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{43}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *BeginMerge) GetLeft() *ShardAt {
@@ -4756,7 +4905,7 @@ type ChangeTable struct {
 
 func (x *ChangeTable) Reset() {
 	*x = ChangeTable{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[44]
+	mi := &file_internal_pb_catalog_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4768,7 +4917,7 @@ func (x *ChangeTable) String() string {
 func (*ChangeTable) ProtoMessage() {}
 
 func (x *ChangeTable) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[44]
+	mi := &file_internal_pb_catalog_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4781,7 +4930,7 @@ func (x *ChangeTable) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeTable.ProtoReflect.Descriptor instead.
 func (*ChangeTable) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{44}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *ChangeTable) GetRequest() *api.ChangeTableRequest {
@@ -4938,7 +5087,7 @@ const file_internal_pb_catalog_proto_rawDesc = "" +
 	"\x06FAILED\x10\x02\x12\f\n" +
 	"\bCREATING\x10\x03\x12\f\n" +
 	"\bDROPPING\x10\x04\x12\f\n" +
-	"\bRENAMING\x10\x05\"\xfd\r\n" +
+	"\bRENAMING\x10\x05\"\xbe\x0e\n" +
 	"\tJobRecord\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x129\n" +
@@ -4997,13 +5146,21 @@ const file_internal_pb_catalog_proto_rawDesc = "" +
 	"\x0eended_revision\x183 \x01(\x04R\rendedRevision\x12>\n" +
 	"\fbackup_lacks\x18< \x01(\v2\x1b.longshore.v1.MissingTablesR\vbackupLacks\x12\x15\n" +
 	"\x05point\x18\xea\x03 \x01(\tR\x05point\x12(\n" +
-	"\x0ftables_replaced\x18\xf4\x03 \x01(\x03R\x0etablesReplaced\">\n" +
+	"\x0ftables_replaced\x18\xf4\x03 \x01(\x03R\x0etablesReplaced\x12?\n" +
+	"\n" +
+	"cancelling\x18\x88\x04 \x01(\v2\x1e.longshore.internal.CancellingR\n" +
+	"cancelling\">\n" +
 	"\x05State\x12\v\n" +
 	"\aRUNNING\x10\x00\x12\r\n" +
 	"\tSUCCEEDED\x10\x01\x12\n" +
 	"\n" +
 	"\x06FAILED\x10\x02\x12\r\n" +
-	"\tCANCELLED\x10\x03\"\xce\x01\n" +
+	"\tCANCELLED\x10\x03\"F\n" +
+	"\n" +
+	"Cancelling\x12\x19\n" +
+	"\bnext_key\x18\x01 \x01(\fR\anextKey\x12\x1d\n" +
+	"\n" +
+	"next_table\x18\x02 \x01(\x04R\tnextTable\"\xce\x01\n" +
 	"\aOutcome\x12/\n" +
 	"\atraffic\x18\x01 \x01(\v2\x15.longshore.v1.TrafficR\atraffic\x12/\n" +
 	"\abalance\x18\x02 \x01(\v2\x15.longshore.v1.BalanceR\abalance\x12!\n" +
@@ -5018,7 +5175,7 @@ const file_internal_pb_catalog_proto_rawDesc = "" +
 	"\bcommands\x18\x02 \x03(\v2\x1b.longshore.internal.CommandR\bcommands\x12\x14\n" +
 	"\x05token\x18\n" +
 	" \x01(\x06R\x05token\x12\x14\n" +
-	"\x05since\x18\v \x01(\x04R\x05since\"\xb0\x17\n" +
+	"\x05since\x18\v \x01(\x04R\x05since\"\xfa\x17\n" +
 	"\aCommand\x12\x16\n" +
 	"\x05found\x18\x01 \x01(\x06H\x00R\x05found\x12<\n" +
 	"\bregister\x18\x02 \x01(\v2\x1e.longshore.internal.NodeRecordH\x00R\bregister\x12H\n" +
@@ -5071,7 +5228,8 @@ const file_internal_pb_catalog_proto_rawDesc = "" +
 	"\asalvage\x18F \x01(\v2\x1b.longshore.internal.SalvageH\x00R\asalvage\x12D\n" +
 	"\ffit_survivor\x18G \x01(\v2\x1f.longshore.internal.FitSurvivorH\x00R\vfitSurvivor\x12B\n" +
 	"\vupdate_late\x18\xe0\x03 \x01(\v2\x1e.longshore.internal.UpdateLateH\x00R\n" +
-	"updateLate\x12D\n" +
+	"updateLate\x12H\n" +
+	"\rexchange_late\x18\x88\x04 \x01(\v2 .longshore.internal.ExchangeLateH\x00R\fexchangeLate\x12D\n" +
 	"\fchange_table\x18( \x01(\v2\x1f.longshore.internal.ChangeTableH\x00R\vchangeTable\x125\n" +
 	"\x06refuse\x18) \x01(\v2\x1b.longshore.internal.RefusalH\x00R\x06refuse\x12!\n" +
 	"\vtrace_table\x18+ \x01(\x04H\x00R\n" +
@@ -5166,14 +5324,15 @@ const file_internal_pb_catalog_proto_rawDesc = "" +
 	"\x05Retry\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x16\n" +
 	"\x06tables\x18\x02 \x03(\x04R\x06tables\x12\x14\n" +
-	"\x05nodes\x18\x03 \x03(\tR\x05nodes\"\xaf\x01\n" +
+	"\x05nodes\x18\x03 \x03(\tR\x05nodes\"\xcd\x01\n" +
 	"\n" +
 	"ControlJob\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12>\n" +
 	"\x06action\x18\x02 \x01(\x0e2&.longshore.v1.ControlJobRequest.ActionR\x06action\x12\x1d\n" +
 	"\n" +
 	"rate_limit\x18\x03 \x01(\x03R\trateLimit\x120\n" +
-	"\x06prefer\x182 \x01(\x0e2\x18.longshore.v1.PreferenceR\x06prefer\"4\n" +
+	"\x06prefer\x182 \x01(\x0e2\x18.longshore.v1.PreferenceR\x06prefer\x12\x1c\n" +
+	"\tin_pieces\x18\x88\x04 \x01(\bR\binPieces\"4\n" +
 	"\fAddLocations\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x12\n" +
 	"\x04urls\x18\x02 \x03(\tR\x04urls\"T\n" +
@@ -5209,7 +5368,11 @@ const file_internal_pb_catalog_proto_rawDesc = "" +
 	"\x05shard\x18\x01 \x01(\x04R\x05shard\x12\x18\n" +
 	"\areplica\x18\x02 \x01(\x04R\areplica\x12\x16\n" +
 	"\x06filled\x18\x03 \x01(\bR\x06filled\x125\n" +
-	"\aurgency\x18\x04 \x01(\x0e2\x1b.longshore.internal.UrgencyR\aurgency\"6\n" +
+	"\aurgency\x18\x04 \x01(\x0e2\x1b.longshore.internal.UrgencyR\aurgency\"u\n" +
+	"\fExchangeLate\x12+\n" +
+	"\x02at\x18\x01 \x01(\v2\x1b.longshore.internal.ShardAtR\x02at\x12\x1c\n" +
+	"\tpostponed\x18\x02 \x01(\x04R\tpostponed\x12\x1a\n" +
+	"\badvanced\x18\x03 \x01(\x04R\badvanced\"6\n" +
 	"\x04Lead\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\x04R\x05shard\x12\x18\n" +
 	"\areplica\x18\x02 \x01(\x04R\areplica\"}\n" +
@@ -5248,7 +5411,7 @@ func file_internal_pb_catalog_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_pb_catalog_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_internal_pb_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 46)
+var file_internal_pb_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 48)
 var file_internal_pb_catalog_proto_goTypes = []any{
 	(NodeRecord_State)(0),             // 0: longshore.internal.NodeRecord.State
 	(TableRecord_State)(0),            // 1: longshore.internal.TableRecord.State
@@ -5262,178 +5425,183 @@ var file_internal_pb_catalog_proto_goTypes = []any{
 	(*NodeRecord)(nil),                // 9: longshore.internal.NodeRecord
 	(*TableRecord)(nil),               // 10: longshore.internal.TableRecord
 	(*JobRecord)(nil),                 // 11: longshore.internal.JobRecord
-	(*Outcome)(nil),                   // 12: longshore.internal.Outcome
-	(*Batch)(nil),                     // 13: longshore.internal.Batch
-	(*Command)(nil),                   // 14: longshore.internal.Command
-	(*BeginLineage)(nil),              // 15: longshore.internal.BeginLineage
-	(*ShardAt)(nil),                   // 16: longshore.internal.ShardAt
-	(*BeginSurvey)(nil),               // 17: longshore.internal.BeginSurvey
-	(*FitSurvivor)(nil),               // 18: longshore.internal.FitSurvivor
-	(*SetEnd)(nil),                    // 19: longshore.internal.SetEnd
-	(*SetNodeState)(nil),              // 20: longshore.internal.SetNodeState
-	(*Maintain)(nil),                  // 21: longshore.internal.Maintain
-	(*OpenJob)(nil),                   // 22: longshore.internal.OpenJob
-	(*StageClaims)(nil),               // 23: longshore.internal.StageClaims
-	(*AddTables)(nil),                 // 24: longshore.internal.AddTables
-	(*AddShards)(nil),                 // 25: longshore.internal.AddShards
-	(*NewShard)(nil),                  // 26: longshore.internal.NewShard
-	(*Seal)(nil),                      // 27: longshore.internal.Seal
-	(*Exclude)(nil),                   // 28: longshore.internal.Exclude
-	(*Publish)(nil),                   // 29: longshore.internal.Publish
-	(*ReportTables)(nil),              // 30: longshore.internal.ReportTables
-	(*BeginSwaps)(nil),                // 31: longshore.internal.BeginSwaps
-	(*Rebuild)(nil),                   // 32: longshore.internal.Rebuild
-	(*Retry)(nil),                     // 33: longshore.internal.Retry
-	(*ControlJob)(nil),                // 34: longshore.internal.ControlJob
-	(*AddLocations)(nil),              // 35: longshore.internal.AddLocations
-	(*FinishJob)(nil),                 // 36: longshore.internal.FinishJob
-	(*Exempt)(nil),                    // 37: longshore.internal.Exempt
-	(*Prioritize)(nil),                // 38: longshore.internal.Prioritize
-	(*Move)(nil),                      // 39: longshore.internal.Move
-	(*Abandon)(nil),                   // 40: longshore.internal.Abandon
-	(*Salvage)(nil),                   // 41: longshore.internal.Salvage
-	(*UpdateLate)(nil),                // 42: longshore.internal.UpdateLate
-	(*Lead)(nil),                      // 43: longshore.internal.Lead
-	(*Settle)(nil),                    // 44: longshore.internal.Settle
-	(*BeginSplit)(nil),                // 45: longshore.internal.BeginSplit
-	(*BeginMerge)(nil),                // 46: longshore.internal.BeginMerge
-	(*ChangeTable)(nil),               // 47: longshore.internal.ChangeTable
-	nil,                               // 48: longshore.internal.Exclude.ReasonsEntry
-	(*Shard)(nil),                     // 49: longshore.internal.Shard
-	(*Fork)(nil),                      // 50: longshore.internal.Fork
-	(*KeySpan)(nil),                   // 51: longshore.internal.KeySpan
-	(*ShardSet)(nil),                  // 52: longshore.internal.ShardSet
-	(*Totals)(nil),                    // 53: longshore.internal.Totals
-	(api.Reason)(0),                   // 54: longshore.v1.Reason
-	(*api.Versions)(nil),              // 55: longshore.v1.Versions
-	(*GroupSpan)(nil),                 // 56: longshore.internal.GroupSpan
-	(api.Preference)(0),               // 57: longshore.v1.Preference
-	(*api.RestoreRequest)(nil),        // 58: longshore.v1.RestoreRequest
-	(*api.Traffic)(nil),               // 59: longshore.v1.Traffic
-	(*api.Selection)(nil),             // 60: longshore.v1.Selection
-	(*api.Rank)(nil),                  // 61: longshore.v1.Rank
-	(*BackupRecord)(nil),              // 62: longshore.internal.BackupRecord
-	(*api.MissingTables)(nil),         // 63: longshore.v1.MissingTables
-	(*api.Balance)(nil),               // 64: longshore.v1.Balance
-	(*Copy)(nil),                      // 65: longshore.internal.Copy
-	(*StepBackup)(nil),                // 66: longshore.internal.StepBackup
-	(*Content)(nil),                   // 67: longshore.internal.Content
-	(*Replica)(nil),                   // 68: longshore.internal.Replica
-	(api.ControlJobRequest_Action)(0), // 69: longshore.v1.ControlJobRequest.Action
-	(Urgency)(0),                      // 70: longshore.internal.Urgency
-	(*api.ChangeTableRequest)(nil),    // 71: longshore.v1.ChangeTableRequest
+	(*Cancelling)(nil),                // 12: longshore.internal.Cancelling
+	(*Outcome)(nil),                   // 13: longshore.internal.Outcome
+	(*Batch)(nil),                     // 14: longshore.internal.Batch
+	(*Command)(nil),                   // 15: longshore.internal.Command
+	(*BeginLineage)(nil),              // 16: longshore.internal.BeginLineage
+	(*ShardAt)(nil),                   // 17: longshore.internal.ShardAt
+	(*BeginSurvey)(nil),               // 18: longshore.internal.BeginSurvey
+	(*FitSurvivor)(nil),               // 19: longshore.internal.FitSurvivor
+	(*SetEnd)(nil),                    // 20: longshore.internal.SetEnd
+	(*SetNodeState)(nil),              // 21: longshore.internal.SetNodeState
+	(*Maintain)(nil),                  // 22: longshore.internal.Maintain
+	(*OpenJob)(nil),                   // 23: longshore.internal.OpenJob
+	(*StageClaims)(nil),               // 24: longshore.internal.StageClaims
+	(*AddTables)(nil),                 // 25: longshore.internal.AddTables
+	(*AddShards)(nil),                 // 26: longshore.internal.AddShards
+	(*NewShard)(nil),                  // 27: longshore.internal.NewShard
+	(*Seal)(nil),                      // 28: longshore.internal.Seal
+	(*Exclude)(nil),                   // 29: longshore.internal.Exclude
+	(*Publish)(nil),                   // 30: longshore.internal.Publish
+	(*ReportTables)(nil),              // 31: longshore.internal.ReportTables
+	(*BeginSwaps)(nil),                // 32: longshore.internal.BeginSwaps
+	(*Rebuild)(nil),                   // 33: longshore.internal.Rebuild
+	(*Retry)(nil),                     // 34: longshore.internal.Retry
+	(*ControlJob)(nil),                // 35: longshore.internal.ControlJob
+	(*AddLocations)(nil),              // 36: longshore.internal.AddLocations
+	(*FinishJob)(nil),                 // 37: longshore.internal.FinishJob
+	(*Exempt)(nil),                    // 38: longshore.internal.Exempt
+	(*Prioritize)(nil),                // 39: longshore.internal.Prioritize
+	(*Move)(nil),                      // 40: longshore.internal.Move
+	(*Abandon)(nil),                   // 41: longshore.internal.Abandon
+	(*Salvage)(nil),                   // 42: longshore.internal.Salvage
+	(*UpdateLate)(nil),                // 43: longshore.internal.UpdateLate
+	(*ExchangeLate)(nil),              // 44: longshore.internal.ExchangeLate
+	(*Lead)(nil),                      // 45: longshore.internal.Lead
+	(*Settle)(nil),                    // 46: longshore.internal.Settle
+	(*BeginSplit)(nil),                // 47: longshore.internal.BeginSplit
+	(*BeginMerge)(nil),                // 48: longshore.internal.BeginMerge
+	(*ChangeTable)(nil),               // 49: longshore.internal.ChangeTable
+	nil,                               // 50: longshore.internal.Exclude.ReasonsEntry
+	(*Shard)(nil),                     // 51: longshore.internal.Shard
+	(*Fork)(nil),                      // 52: longshore.internal.Fork
+	(*KeySpan)(nil),                   // 53: longshore.internal.KeySpan
+	(*ShardSet)(nil),                  // 54: longshore.internal.ShardSet
+	(*Totals)(nil),                    // 55: longshore.internal.Totals
+	(api.Reason)(0),                   // 56: longshore.v1.Reason
+	(*api.Versions)(nil),              // 57: longshore.v1.Versions
+	(*GroupSpan)(nil),                 // 58: longshore.internal.GroupSpan
+	(api.Preference)(0),               // 59: longshore.v1.Preference
+	(*api.RestoreRequest)(nil),        // 60: longshore.v1.RestoreRequest
+	(*api.Traffic)(nil),               // 61: longshore.v1.Traffic
+	(*api.Selection)(nil),             // 62: longshore.v1.Selection
+	(*api.Rank)(nil),                  // 63: longshore.v1.Rank
+	(*BackupRecord)(nil),              // 64: longshore.internal.BackupRecord
+	(*api.MissingTables)(nil),         // 65: longshore.v1.MissingTables
+	(*api.Balance)(nil),               // 66: longshore.v1.Balance
+	(*Copy)(nil),                      // 67: longshore.internal.Copy
+	(*StepBackup)(nil),                // 68: longshore.internal.StepBackup
+	(*Content)(nil),                   // 69: longshore.internal.Content
+	(*Replica)(nil),                   // 70: longshore.internal.Replica
+	(api.ControlJobRequest_Action)(0), // 71: longshore.v1.ControlJobRequest.Action
+	(Urgency)(0),                      // 72: longshore.internal.Urgency
+	(*api.ChangeTableRequest)(nil),    // 73: longshore.v1.ChangeTableRequest
 }
 var file_internal_pb_catalog_proto_depIdxs = []int32{
 	4,   // 0: longshore.internal.Record.header:type_name -> longshore.internal.Header
 	9,   // 1: longshore.internal.Record.node:type_name -> longshore.internal.NodeRecord
 	11,  // 2: longshore.internal.Record.job:type_name -> longshore.internal.JobRecord
 	10,  // 3: longshore.internal.Record.table:type_name -> longshore.internal.TableRecord
-	49,  // 4: longshore.internal.Record.shard:type_name -> longshore.internal.Shard
+	51,  // 4: longshore.internal.Record.shard:type_name -> longshore.internal.Shard
 	10,  // 5: longshore.internal.Record.abandoned_table:type_name -> longshore.internal.TableRecord
 	5,   // 6: longshore.internal.Record.unreported:type_name -> longshore.internal.Unreported
-	50,  // 7: longshore.internal.Header.forks:type_name -> longshore.internal.Fork
+	52,  // 7: longshore.internal.Header.forks:type_name -> longshore.internal.Fork
 	7,   // 8: longshore.internal.Header.answers:type_name -> longshore.internal.Answer
-	51,  // 9: longshore.internal.Header.unknown:type_name -> longshore.internal.KeySpan
+	53,  // 9: longshore.internal.Header.unknown:type_name -> longshore.internal.KeySpan
 	6,   // 10: longshore.internal.Header.dismissed:type_name -> longshore.internal.Dismissed
-	51,  // 11: longshore.internal.Header.untraced:type_name -> longshore.internal.KeySpan
-	51,  // 12: longshore.internal.Header.passed_over:type_name -> longshore.internal.KeySpan
-	52,  // 13: longshore.internal.Header.published:type_name -> longshore.internal.ShardSet
-	53,  // 14: longshore.internal.Unreported.verified:type_name -> longshore.internal.Totals
+	53,  // 11: longshore.internal.Header.untraced:type_name -> longshore.internal.KeySpan
+	53,  // 12: longshore.internal.Header.passed_over:type_name -> longshore.internal.KeySpan
+	54,  // 13: longshore.internal.Header.published:type_name -> longshore.internal.ShardSet
+	55,  // 14: longshore.internal.Unreported.verified:type_name -> longshore.internal.Totals
 	8,   // 15: longshore.internal.Answer.refusal:type_name -> longshore.internal.Refusal
-	54,  // 16: longshore.internal.Refusal.reason:type_name -> longshore.v1.Reason
+	56,  // 16: longshore.internal.Refusal.reason:type_name -> longshore.v1.Reason
 	0,   // 17: longshore.internal.NodeRecord.state:type_name -> longshore.internal.NodeRecord.State
-	55,  // 18: longshore.internal.NodeRecord.versions:type_name -> longshore.v1.Versions
+	57,  // 18: longshore.internal.NodeRecord.versions:type_name -> longshore.v1.Versions
 	1,   // 19: longshore.internal.TableRecord.state:type_name -> longshore.internal.TableRecord.State
-	56,  // 20: longshore.internal.TableRecord.swap:type_name -> longshore.internal.GroupSpan
-	53,  // 21: longshore.internal.TableRecord.read_back:type_name -> longshore.internal.Totals
+	58,  // 20: longshore.internal.TableRecord.swap:type_name -> longshore.internal.GroupSpan
+	55,  // 21: longshore.internal.TableRecord.read_back:type_name -> longshore.internal.Totals
 	2,   // 22: longshore.internal.JobRecord.state:type_name -> longshore.internal.JobRecord.State
-	57,  // 23: longshore.internal.JobRecord.prefer:type_name -> longshore.v1.Preference
-	58,  // 24: longshore.internal.JobRecord.request:type_name -> longshore.v1.RestoreRequest
-	53,  // 25: longshore.internal.JobRecord.verified:type_name -> longshore.internal.Totals
-	59,  // 26: longshore.internal.JobRecord.traffic:type_name -> longshore.v1.Traffic
-	12,  // 27: longshore.internal.JobRecord.outcome:type_name -> longshore.internal.Outcome
-	60,  // 28: longshore.internal.JobRecord.selection:type_name -> longshore.v1.Selection
-	61,  // 29: longshore.internal.JobRecord.ranks:type_name -> longshore.v1.Rank
-	62,  // 30: longshore.internal.JobRecord.backup:type_name -> longshore.internal.BackupRecord
-	63,  // 31: longshore.internal.JobRecord.backup_lacks:type_name -> longshore.v1.MissingTables
-	59,  // 32: longshore.internal.Outcome.traffic:type_name -> longshore.v1.Traffic
-	64,  // 33: longshore.internal.Outcome.balance:type_name -> longshore.v1.Balance
-	14,  // 34: longshore.internal.Batch.commands:type_name -> longshore.internal.Command
-	9,   // 35: longshore.internal.Command.register:type_name -> longshore.internal.NodeRecord
-	20,  // 36: longshore.internal.Command.set_node_state:type_name -> longshore.internal.SetNodeState
-	15,  // 37: longshore.internal.Command.begin_lineage:type_name -> longshore.internal.BeginLineage
-	17,  // 38: longshore.internal.Command.begin_survey:type_name -> longshore.internal.BeginSurvey
-	65,  // 39: longshore.internal.Command.adopt:type_name -> longshore.internal.Copy
-	45,  // 40: longshore.internal.Command.split_unconfirmed:type_name -> longshore.internal.BeginSplit
-	23,  // 41: longshore.internal.Command.stage_claims:type_name -> longshore.internal.StageClaims
-	22,  // 42: longshore.internal.Command.open_job:type_name -> longshore.internal.OpenJob
-	24,  // 43: longshore.internal.Command.add_tables:type_name -> longshore.internal.AddTables
-	25,  // 44: longshore.internal.Command.add_shards:type_name -> longshore.internal.AddShards
-	27,  // 45: longshore.internal.Command.seal:type_name -> longshore.internal.Seal
-	28,  // 46: longshore.internal.Command.exclude:type_name -> longshore.internal.Exclude
-	29,  // 47: longshore.internal.Command.publish:type_name -> longshore.internal.Publish
-	32,  // 48: longshore.internal.Command.rebuild:type_name -> longshore.internal.Rebuild
-	33,  // 49: longshore.internal.Command.retry:type_name -> longshore.internal.Retry
-	34,  // 50: longshore.internal.Command.control_job:type_name -> longshore.internal.ControlJob
-	36,  // 51: longshore.internal.Command.finish_job:type_name -> longshore.internal.FinishJob
-	37,  // 52: longshore.internal.Command.exempt:type_name -> longshore.internal.Exempt
-	38,  // 53: longshore.internal.Command.prioritize:type_name -> longshore.internal.Prioritize
-	35,  // 54: longshore.internal.Command.add_locations:type_name -> longshore.internal.AddLocations
-	21,  // 55: longshore.internal.Command.maintain:type_name -> longshore.internal.Maintain
-	16,  // 56: longshore.internal.Command.settle_fences:type_name -> longshore.internal.ShardAt
-	39,  // 57: longshore.internal.Command.move:type_name -> longshore.internal.Move
-	43,  // 58: longshore.internal.Command.lead:type_name -> longshore.internal.Lead
-	44,  // 59: longshore.internal.Command.settle:type_name -> longshore.internal.Settle
-	45,  // 60: longshore.internal.Command.begin_split:type_name -> longshore.internal.BeginSplit
-	46,  // 61: longshore.internal.Command.begin_merge:type_name -> longshore.internal.BeginMerge
-	16,  // 62: longshore.internal.Command.commit_merge:type_name -> longshore.internal.ShardAt
-	16,  // 63: longshore.internal.Command.abort_merge:type_name -> longshore.internal.ShardAt
-	16,  // 64: longshore.internal.Command.revoke_merge:type_name -> longshore.internal.ShardAt
-	16,  // 65: longshore.internal.Command.waive:type_name -> longshore.internal.ShardAt
-	40,  // 66: longshore.internal.Command.abandon:type_name -> longshore.internal.Abandon
-	19,  // 67: longshore.internal.Command.set_end:type_name -> longshore.internal.SetEnd
-	41,  // 68: longshore.internal.Command.salvage:type_name -> longshore.internal.Salvage
-	18,  // 69: longshore.internal.Command.fit_survivor:type_name -> longshore.internal.FitSurvivor
-	42,  // 70: longshore.internal.Command.update_late:type_name -> longshore.internal.UpdateLate
-	47,  // 71: longshore.internal.Command.change_table:type_name -> longshore.internal.ChangeTable
-	8,   // 72: longshore.internal.Command.refuse:type_name -> longshore.internal.Refusal
-	30,  // 73: longshore.internal.Command.report_tables:type_name -> longshore.internal.ReportTables
-	31,  // 74: longshore.internal.Command.begin_swaps:type_name -> longshore.internal.BeginSwaps
-	11,  // 75: longshore.internal.Command.open_backup:type_name -> longshore.internal.JobRecord
-	66,  // 76: longshore.internal.Command.step_backup:type_name -> longshore.internal.StepBackup
-	16,  // 77: longshore.internal.FitSurvivor.at:type_name -> longshore.internal.ShardAt
-	16,  // 78: longshore.internal.FitSurvivor.neighbours:type_name -> longshore.internal.ShardAt
-	16,  // 79: longshore.internal.SetEnd.at:type_name -> longshore.internal.ShardAt
-	0,   // 80: longshore.internal.SetNodeState.state:type_name -> longshore.internal.NodeRecord.State
-	11,  // 81: longshore.internal.OpenJob.job:type_name -> longshore.internal.JobRecord
-	10,  // 82: longshore.internal.AddTables.tables:type_name -> longshore.internal.TableRecord
-	26,  // 83: longshore.internal.AddShards.shards:type_name -> longshore.internal.NewShard
-	67,  // 84: longshore.internal.NewShard.content:type_name -> longshore.internal.Content
-	68,  // 85: longshore.internal.Seal.replicas:type_name -> longshore.internal.Replica
-	53,  // 86: longshore.internal.Seal.read_back:type_name -> longshore.internal.Totals
-	59,  // 87: longshore.internal.Seal.traffic:type_name -> longshore.v1.Traffic
-	48,  // 88: longshore.internal.Exclude.reasons:type_name -> longshore.internal.Exclude.ReasonsEntry
-	16,  // 89: longshore.internal.Publish.shards:type_name -> longshore.internal.ShardAt
-	56,  // 90: longshore.internal.BeginSwaps.groups:type_name -> longshore.internal.GroupSpan
-	16,  // 91: longshore.internal.Rebuild.at:type_name -> longshore.internal.ShardAt
-	69,  // 92: longshore.internal.ControlJob.action:type_name -> longshore.v1.ControlJobRequest.Action
-	57,  // 93: longshore.internal.ControlJob.prefer:type_name -> longshore.v1.Preference
-	12,  // 94: longshore.internal.FinishJob.outcome:type_name -> longshore.internal.Outcome
-	61,  // 95: longshore.internal.Prioritize.ranks:type_name -> longshore.v1.Rank
-	16,  // 96: longshore.internal.Move.at:type_name -> longshore.internal.ShardAt
-	16,  // 97: longshore.internal.Abandon.at:type_name -> longshore.internal.ShardAt
-	16,  // 98: longshore.internal.Salvage.at:type_name -> longshore.internal.ShardAt
-	70,  // 99: longshore.internal.UpdateLate.urgency:type_name -> longshore.internal.Urgency
-	16,  // 100: longshore.internal.Settle.at:type_name -> longshore.internal.ShardAt
-	16,  // 101: longshore.internal.BeginSplit.at:type_name -> longshore.internal.ShardAt
-	16,  // 102: longshore.internal.BeginMerge.left:type_name -> longshore.internal.ShardAt
-	16,  // 103: longshore.internal.BeginMerge.right:type_name -> longshore.internal.ShardAt
-	71,  // 104: longshore.internal.ChangeTable.request:type_name -> longshore.v1.ChangeTableRequest
-	105, // [105:105] is the sub-list for method output_type
-	105, // [105:105] is the sub-list for method input_type
-	105, // [105:105] is the sub-list for extension type_name
-	105, // [105:105] is the sub-list for extension extendee
-	0,   // [0:105] is the sub-list for field type_name
+	59,  // 23: longshore.internal.JobRecord.prefer:type_name -> longshore.v1.Preference
+	60,  // 24: longshore.internal.JobRecord.request:type_name -> longshore.v1.RestoreRequest
+	55,  // 25: longshore.internal.JobRecord.verified:type_name -> longshore.internal.Totals
+	61,  // 26: longshore.internal.JobRecord.traffic:type_name -> longshore.v1.Traffic
+	13,  // 27: longshore.internal.JobRecord.outcome:type_name -> longshore.internal.Outcome
+	62,  // 28: longshore.internal.JobRecord.selection:type_name -> longshore.v1.Selection
+	63,  // 29: longshore.internal.JobRecord.ranks:type_name -> longshore.v1.Rank
+	64,  // 30: longshore.internal.JobRecord.backup:type_name -> longshore.internal.BackupRecord
+	65,  // 31: longshore.internal.JobRecord.backup_lacks:type_name -> longshore.v1.MissingTables
+	12,  // 32: longshore.internal.JobRecord.cancelling:type_name -> longshore.internal.Cancelling
+	61,  // 33: longshore.internal.Outcome.traffic:type_name -> longshore.v1.Traffic
+	66,  // 34: longshore.internal.Outcome.balance:type_name -> longshore.v1.Balance
+	15,  // 35: longshore.internal.Batch.commands:type_name -> longshore.internal.Command
+	9,   // 36: longshore.internal.Command.register:type_name -> longshore.internal.NodeRecord
+	21,  // 37: longshore.internal.Command.set_node_state:type_name -> longshore.internal.SetNodeState
+	16,  // 38: longshore.internal.Command.begin_lineage:type_name -> longshore.internal.BeginLineage
+	18,  // 39: longshore.internal.Command.begin_survey:type_name -> longshore.internal.BeginSurvey
+	67,  // 40: longshore.internal.Command.adopt:type_name -> longshore.internal.Copy
+	47,  // 41: longshore.internal.Command.split_unconfirmed:type_name -> longshore.internal.BeginSplit
+	24,  // 42: longshore.internal.Command.stage_claims:type_name -> longshore.internal.StageClaims
+	23,  // 43: longshore.internal.Command.open_job:type_name -> longshore.internal.OpenJob
+	25,  // 44: longshore.internal.Command.add_tables:type_name -> longshore.internal.AddTables
+	26,  // 45: longshore.internal.Command.add_shards:type_name -> longshore.internal.AddShards
+	28,  // 46: longshore.internal.Command.seal:type_name -> longshore.internal.Seal
+	29,  // 47: longshore.internal.Command.exclude:type_name -> longshore.internal.Exclude
+	30,  // 48: longshore.internal.Command.publish:type_name -> longshore.internal.Publish
+	33,  // 49: longshore.internal.Command.rebuild:type_name -> longshore.internal.Rebuild
+	34,  // 50: longshore.internal.Command.retry:type_name -> longshore.internal.Retry
+	35,  // 51: longshore.internal.Command.control_job:type_name -> longshore.internal.ControlJob
+	37,  // 52: longshore.internal.Command.finish_job:type_name -> longshore.internal.FinishJob
+	38,  // 53: longshore.internal.Command.exempt:type_name -> longshore.internal.Exempt
+	39,  // 54: longshore.internal.Command.prioritize:type_name -> longshore.internal.Prioritize
+	36,  // 55: longshore.internal.Command.add_locations:type_name -> longshore.internal.AddLocations
+	22,  // 56: longshore.internal.Command.maintain:type_name -> longshore.internal.Maintain
+	17,  // 57: longshore.internal.Command.settle_fences:type_name -> longshore.internal.ShardAt
+	40,  // 58: longshore.internal.Command.move:type_name -> longshore.internal.Move
+	45,  // 59: longshore.internal.Command.lead:type_name -> longshore.internal.Lead
+	46,  // 60: longshore.internal.Command.settle:type_name -> longshore.internal.Settle
+	47,  // 61: longshore.internal.Command.begin_split:type_name -> longshore.internal.BeginSplit
+	48,  // 62: longshore.internal.Command.begin_merge:type_name -> longshore.internal.BeginMerge
+	17,  // 63: longshore.internal.Command.commit_merge:type_name -> longshore.internal.ShardAt
+	17,  // 64: longshore.internal.Command.abort_merge:type_name -> longshore.internal.ShardAt
+	17,  // 65: longshore.internal.Command.revoke_merge:type_name -> longshore.internal.ShardAt
+	17,  // 66: longshore.internal.Command.waive:type_name -> longshore.internal.ShardAt
+	41,  // 67: longshore.internal.Command.abandon:type_name -> longshore.internal.Abandon
+	20,  // 68: longshore.internal.Command.set_end:type_name -> longshore.internal.SetEnd
+	42,  // 69: longshore.internal.Command.salvage:type_name -> longshore.internal.Salvage
+	19,  // 70: longshore.internal.Command.fit_survivor:type_name -> longshore.internal.FitSurvivor
+	43,  // 71: longshore.internal.Command.update_late:type_name -> longshore.internal.UpdateLate
+	44,  // 72: longshore.internal.Command.exchange_late:type_name -> longshore.internal.ExchangeLate
+	49,  // 73: longshore.internal.Command.change_table:type_name -> longshore.internal.ChangeTable
+	8,   // 74: longshore.internal.Command.refuse:type_name -> longshore.internal.Refusal
+	31,  // 75: longshore.internal.Command.report_tables:type_name -> longshore.internal.ReportTables
+	32,  // 76: longshore.internal.Command.begin_swaps:type_name -> longshore.internal.BeginSwaps
+	11,  // 77: longshore.internal.Command.open_backup:type_name -> longshore.internal.JobRecord
+	68,  // 78: longshore.internal.Command.step_backup:type_name -> longshore.internal.StepBackup
+	17,  // 79: longshore.internal.FitSurvivor.at:type_name -> longshore.internal.ShardAt
+	17,  // 80: longshore.internal.FitSurvivor.neighbours:type_name -> longshore.internal.ShardAt
+	17,  // 81: longshore.internal.SetEnd.at:type_name -> longshore.internal.ShardAt
+	0,   // 82: longshore.internal.SetNodeState.state:type_name -> longshore.internal.NodeRecord.State
+	11,  // 83: longshore.internal.OpenJob.job:type_name -> longshore.internal.JobRecord
+	10,  // 84: longshore.internal.AddTables.tables:type_name -> longshore.internal.TableRecord
+	27,  // 85: longshore.internal.AddShards.shards:type_name -> longshore.internal.NewShard
+	69,  // 86: longshore.internal.NewShard.content:type_name -> longshore.internal.Content
+	70,  // 87: longshore.internal.Seal.replicas:type_name -> longshore.internal.Replica
+	55,  // 88: longshore.internal.Seal.read_back:type_name -> longshore.internal.Totals
+	61,  // 89: longshore.internal.Seal.traffic:type_name -> longshore.v1.Traffic
+	50,  // 90: longshore.internal.Exclude.reasons:type_name -> longshore.internal.Exclude.ReasonsEntry
+	17,  // 91: longshore.internal.Publish.shards:type_name -> longshore.internal.ShardAt
+	58,  // 92: longshore.internal.BeginSwaps.groups:type_name -> longshore.internal.GroupSpan
+	17,  // 93: longshore.internal.Rebuild.at:type_name -> longshore.internal.ShardAt
+	71,  // 94: longshore.internal.ControlJob.action:type_name -> longshore.v1.ControlJobRequest.Action
+	59,  // 95: longshore.internal.ControlJob.prefer:type_name -> longshore.v1.Preference
+	13,  // 96: longshore.internal.FinishJob.outcome:type_name -> longshore.internal.Outcome
+	63,  // 97: longshore.internal.Prioritize.ranks:type_name -> longshore.v1.Rank
+	17,  // 98: longshore.internal.Move.at:type_name -> longshore.internal.ShardAt
+	17,  // 99: longshore.internal.Abandon.at:type_name -> longshore.internal.ShardAt
+	17,  // 100: longshore.internal.Salvage.at:type_name -> longshore.internal.ShardAt
+	72,  // 101: longshore.internal.UpdateLate.urgency:type_name -> longshore.internal.Urgency
+	17,  // 102: longshore.internal.ExchangeLate.at:type_name -> longshore.internal.ShardAt
+	17,  // 103: longshore.internal.Settle.at:type_name -> longshore.internal.ShardAt
+	17,  // 104: longshore.internal.BeginSplit.at:type_name -> longshore.internal.ShardAt
+	17,  // 105: longshore.internal.BeginMerge.left:type_name -> longshore.internal.ShardAt
+	17,  // 106: longshore.internal.BeginMerge.right:type_name -> longshore.internal.ShardAt
+	73,  // 107: longshore.internal.ChangeTable.request:type_name -> longshore.v1.ChangeTableRequest
+	108, // [108:108] is the sub-list for method output_type
+	108, // [108:108] is the sub-list for method input_type
+	108, // [108:108] is the sub-list for extension type_name
+	108, // [108:108] is the sub-list for extension extendee
+	0,   // [0:108] is the sub-list for field type_name
 }
 
 func init() { file_internal_pb_catalog_proto_init() }
@@ -5453,7 +5621,7 @@ func file_internal_pb_catalog_proto_init() {
 		(*Record_AbandonedTable)(nil),
 		(*Record_Unreported)(nil),
 	}
-	file_internal_pb_catalog_proto_msgTypes[11].OneofWrappers = []any{
+	file_internal_pb_catalog_proto_msgTypes[12].OneofWrappers = []any{
 		(*Command_Found)(nil),
 		(*Command_Register)(nil),
 		(*Command_SetNodeState)(nil),
@@ -5495,6 +5663,7 @@ func file_internal_pb_catalog_proto_init() {
 		(*Command_Salvage)(nil),
 		(*Command_FitSurvivor)(nil),
 		(*Command_UpdateLate)(nil),
+		(*Command_ExchangeLate)(nil),
 		(*Command_ChangeTable)(nil),
 		(*Command_Refuse)(nil),
 		(*Command_TraceTable)(nil),
@@ -5513,7 +5682,7 @@ func file_internal_pb_catalog_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_pb_catalog_proto_rawDesc), len(file_internal_pb_catalog_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   46,
+			NumMessages:   48,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

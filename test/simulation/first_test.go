@@ -15,8 +15,8 @@ func TestFirstTablesKeepTheStoreOnlyWhileTheyUseIt(t *testing.T) {
 			if w.step(); pending() {
 				t.Fatal("no table is wanted first, and yet the others wait")
 			}
-			command, _ := restore.First(w.view, job, []string{"a/0000000"})
-			w.must(command)
+			commands, _ := restore.First(w.catalog, job, []string{"a/0000000"})
+			w.must(commands...)
 			for range 6 {
 				if w.step(); !pending() {
 					t.Fatal("the others do not wait for the first table")

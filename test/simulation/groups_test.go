@@ -8,7 +8,7 @@ import (
 
 	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/internal/base/slowtest"
-	"github.com/longshore-db/longshore/internal/coordinator/health"
+	"github.com/longshore-db/longshore/internal/coordinator/catalog"
 	"github.com/longshore-db/longshore/internal/coordinator/restore"
 	"github.com/longshore-db/longshore/internal/pb"
 	"github.com/longshore-db/longshore/internal/plan"
@@ -107,22 +107,22 @@ func TestTheNewestPriorityWinsAndCanBeTakenBack(t *testing.T) {
 		return tables
 	}
 	for _, step := range []struct {
-		change  func(*health.View, *pb.JobRecord, []string) (*pb.Command, error)
+		change  func(*catalog.Catalog, *pb.JobRecord, []string) ([]*pb.Command, error)
 		pattern string
 		want    string
 	}{
 		{restore.First, "*[12]", "120"}, {restore.First, "*2", "210"}, {restore.First, "*0", "021"},
 		{restore.First, "*2", "201"}, {restore.UndoFirst, "*2", "012"}, {restore.UndoFirst, "*0", "120"}, {restore.UndoFirst, "*[12]", "012"},
 	} {
-		command, err := step.change(w.view, job, []string{step.pattern})
+		commands, err := step.change(w.catalog, job, []string{step.pattern})
 		if err != nil {
 			t.Fatal(err)
 		}
-		if w.must(command); order() != step.want || w.apply(command)[0] == nil {
+		if w.must(commands...); order() != step.want || w.apply(commands...)[0] == nil {
 			t.Fatalf("after %s the order is %s, want %s, and no repeat", step.pattern, order(), step.want)
 		}
 	}
-	if _, err := restore.UndoFirst(w.view, job, []string{"*2"}); err == nil || len(restore.Ranks(job)) > 0 {
+	if _, err := restore.UndoFirst(w.catalog, job, []string{"*2"}); err == nil || len(restore.Ranks(job)) > 0 {
 		t.Errorf("taking back a priority twice gave %v, and leaves %v", err, restore.Ranks(job))
 	}
 }

@@ -80,7 +80,7 @@ func TestAMemberThatLagsIsNotCountedOn(t *testing.T) {
 	followers := slices.DeleteFunc(slices.Clone(s.Replicas), func(r *pb.Replica) bool { return r == leader })
 	behind, other := followers[0].Node, followers[1].Node
 	report = proto.CloneOf(report)
-	report.Lagging = []string{behind}
+	report.Shard, report.Replica, report.Lagging = s.Id, leader.Id, []string{behind}
 	v.Take(leader.Node, &pb.Report{Replicas: []*pb.ReplicaReport{report}})
 	v.Touched(math.MaxInt)
 

@@ -98,7 +98,7 @@ func (c *census) tryToGive(from, to *member, size int64, allowed resort) *entry 
 }
 
 // choose returns the shard to move between two nodes: the one that does most
-// for zones, then one that need not change its leader, then the one nearest to
+// for zones, then for the limit on partners, then one that need not change its leader, then the one nearest to
 // size. It returns nil if none can go.
 func (c *census) choose(from, to *member, size int64, allowed resort, except ...*entry) (best *entry) {
 	const enough = 128
@@ -120,7 +120,7 @@ func (c *census) choose(from, to *member, size int64, allowed resort, except ...
 		if !c.Fits(e.Shard, r, to.Target) || harm > 0 && (allowed < doublingUp || allowed < intoOneZone && clashes == catalog.Copies-1) {
 			continue
 		}
-		if harm *= 2; e.lead == from {
+		if harm = 2 * (catalog.Copies*harm + c.excessPartners(e.Shard, r, to.Target)); e.lead == from {
 			harm++
 		}
 		if best == nil || cmp.Or(harm-bestHarm, cmp.Compare(abs(e.stored-size), abs(best.stored-size))) < 0 {

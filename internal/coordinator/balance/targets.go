@@ -41,13 +41,14 @@ type Round struct {
 	most      int     // replicas that MaxSkew allows one node
 	weighings int     // of targets, so far
 	busy      map[uint64]bool
-	putOff    map[string]int     // by zone: absent replicas whose best target was busy
-	speeds    map[string]float64 // how fast nodes load; Repair sets it while a job runs
+	putOff    map[string]int      // by zone: absent replicas whose best target was busy
+	gained    map[string][]string // by node: the partners that the round's moves give it
+	speeds    map[string]float64  // how fast nodes load; Repair sets it while a job runs
 }
 
 // NewRound starts a pass over the cluster as v has it.
 func NewRound(v *health.View) *Round {
-	r := &Round{View: v, busy: map[uint64]bool{}, putOff: map[string]int{}}
+	r := &Round{View: v, busy: map[uint64]bool{}, putOff: map[string]int{}, gained: map[string][]string{}}
 	for _, n := range v.Usable() {
 		h := v.Holding(n.Name)
 		r.Targets = append(r.Targets, &Target{
@@ -141,6 +142,7 @@ func (r *Round) AtMinimum(t *Target) bool { return t.Replicas <= int(r.mean/2) }
 func (r *Round) Move(s *pb.Shard, from *pb.Replica, t *Target) {
 	r.Add(&pb.Command{Kind: &pb.Command_Move{Move: &pb.Move{At: catalog.At(s), Replica: from.Id, To: t.Name}}}, s)
 	if t.Name != from.Node {
+		r.notePartners(s, from, t)
 		t.Replicas++
 		t.Bytes += s.StoredBytes
 	}
@@ -190,7 +192,7 @@ func (r *Round) Harm(s *pb.Shard, from *pb.Replica, t *Target) int {
 }
 
 // Best returns the target that should replace a replica, or nil if none fits.
-// It keeps the balance bound first, then zones apart, then cost low. An infinite cost rules a target out.
+// It keeps the balance bound first, then zones apart, then the limit on partners, then cost low. An infinite cost rules a target out.
 func (r *Round) Best(s *pb.Shard, from *pb.Replica, cost func(*Target) float64) *Target {
 	return r.BestOf(r.Targets, s, from, cost)
 }
@@ -219,7 +221,10 @@ func (r *Round) BestOf(targets []*Target, s *pb.Shard, from *pb.Replica, cost fu
 		if r.Crowded(t) && t.Name != from.Node {
 			rank += 5
 		}
-		if best != nil && rank > bestRank {
+		if rank *= catalog.Copies; best != nil && rank > bestRank {
+			continue
+		}
+		if rank += r.excessPartners(s, from, t); best != nil && rank > bestRank {
 			continue
 		}
 		if c := cost(t); !math.IsInf(c, 1) && (best == nil || rank < bestRank || c < bestCost) && r.Fits(s, from, t) {

@@ -62,7 +62,7 @@ func NeedsCleanup(job *pb.JobRecord) bool {
 // Layout returns a catalog with only the tables, names and shards, as they are now. It
 // copies none of them, and may be read while c changes.
 func (c *Catalog) Layout() *Catalog {
-	header := &pb.Header{Revision: c.header.Revision, Renames: c.header.Renames}
+	header := &pb.Header{Revision: c.header.Revision, Renames: c.header.Renames, LastTable: c.header.LastTable}
 	return &Catalog{header: header, tables: c.tables.Clone(), names: c.names.Clone(), shards: c.shards.Clone(), late: c.late.clone(), unlisted: c.jobsWithUnwrittenTables()}
 }
 

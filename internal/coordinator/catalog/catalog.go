@@ -63,7 +63,8 @@ type Catalog struct {
 	// Indexes, rebuilt from the records above.
 	nodeList    []*pb.NodeRecord // by name
 	names       *btree.BTreeG[name]
-	reserved    map[string]uint64 // the job of each name that a staged table reserves
+	setAside    *btree.BTreeG[uint64] // the ids of the tables that have failed or are deferred
+	reserved    map[string]uint64     // the job of each name that a staged table reserves
 	shardByID   map[uint64]*pb.Shard
 	jobByID     map[string]*pb.JobRecord
 	holdings    map[string]*Holding
@@ -105,6 +106,7 @@ func New() *Catalog {
 		tables:      btree.NewG(degree, func(a, b *pb.TableRecord) bool { return a.Id < b.Id }),
 		shards:      btree.NewG(degree, func(a, b *pb.Shard) bool { return bytes.Compare(a.Start, b.Start) < 0 }),
 		names:       btree.NewG(degree, func(a, b name) bool { return strings.Compare(a.text, b.text) < 0 }),
+		setAside:    btree.NewOrderedG[uint64](degree),
 		abandoned:   map[uint64][]*pb.TableRecord{},
 		reserved:    map[string]uint64{},
 		shardByID:   map[uint64]*pb.Shard{},
@@ -236,6 +238,8 @@ func (c *Catalog) apply(command *pb.Command) error {
 		return c.fitSurvivor(k.FitSurvivor)
 	case *pb.Command_UpdateLate:
 		return c.updateLate(k.UpdateLate)
+	case *pb.Command_ExchangeLate:
+		return c.exchangeLate(k.ExchangeLate)
 	case *pb.Command_Lead:
 		return c.lead(k.Lead)
 	case *pb.Command_Settle:

@@ -55,7 +55,19 @@ func (c *Catalog) laterSpan(job *pb.JobRecord) keys.Span {
 // TablesOf yields the tables that a job restores or has restored, in id order.
 func (c *Catalog) TablesOf(job *pb.JobRecord) iter.Seq[*pb.TableRecord] {
 	return func(yield func(*pb.TableRecord) bool) {
-		c.tables.AscendGreaterOrEqual(&pb.TableRecord{Id: job.FirstTable}, func(t *pb.TableRecord) bool {
+		c.tablesFrom(job.FirstTable)(func(t *pb.TableRecord) bool { return t.Job != job.Number || yield(t) })
+	}
+}
+
+func (c *Catalog) tablesFrom(id uint64) iter.Seq[*pb.TableRecord] {
+	return func(yield func(*pb.TableRecord) bool) { c.tables.AscendGreaterOrEqual(&pb.TableRecord{Id: id}, yield) }
+}
+
+// SetAside yields a job's tables that have failed or are deferred, in id order. It costs no time in the others.
+func (c *Catalog) SetAside(job *pb.JobRecord) iter.Seq[*pb.TableRecord] {
+	return func(yield func(*pb.TableRecord) bool) {
+		c.setAside.AscendGreaterOrEqual(job.FirstTable, func(id uint64) bool {
+			t := c.Table(id)
 			return t.Job != job.Number || yield(t)
 		})
 	}
@@ -78,11 +90,15 @@ func (c *Catalog) Abandoned(job *pb.JobRecord) []*pb.TableRecord { return c.aban
 // Unpublished returns a job's tables that are restoring or have failed, and its unpublished shards.
 func (c *Catalog) Unpublished(job *pb.JobRecord) (tables []*pb.TableRecord, shards []*pb.Shard) {
 	for t := range c.TablesOf(job) {
-		if t.State == pb.TableRecord_RESTORING || t.State == pb.TableRecord_FAILED {
+		if unpublished(t) {
 			tables = append(tables, t)
 		}
 	}
 	return tables, slices.Collect(c.UnpublishedShards(job))
+}
+
+func unpublished(t *pb.TableRecord) bool {
+	return t.State == pb.TableRecord_RESTORING || t.State == pb.TableRecord_FAILED
 }
 
 // UnpublishedShards yields a job's unpublished shards, in key order.
@@ -109,7 +125,7 @@ func (c *Catalog) putJob(job *pb.JobRecord) {
 }
 
 func (c *Catalog) running(number uint64) (*pb.JobRecord, error) {
-	if job := c.unfinished[number]; job != nil {
+	if job := c.unfinished[number]; job != nil && job.Cancelling == nil {
 		return job, nil
 	}
 	return nil, fmt.Errorf("job %d is not running: %w", number, ErrStale)
@@ -171,6 +187,8 @@ func (c *Catalog) controlJob(cmd *pb.ControlJob) error {
 		return fmt.Errorf("job %s has already succeeded", job.Id)
 	case job.State == pb.JobRecord_CANCELLED:
 		return fmt.Errorf("job %s was cancelled; start a new one", job.Id)
+	case job.Cancelling != nil && cmd.Action != api.ControlJobRequest_ACTION_CANCEL:
+		return fmt.Errorf("job %s is being cancelled; start a new one", job.Id)
 	}
 	switch cmd.Action {
 	case api.ControlJobRequest_ACTION_PAUSE:
@@ -197,36 +215,12 @@ func (c *Catalog) controlJob(cmd *pb.ControlJob) error {
 		if job.Backup != nil {
 			c.cancelBackup(job)
 		} else {
-			c.cancel(job)
+			c.cancel(job, cmd.InPieces)
 		}
 	default:
 		return fmt.Errorf("unknown job action %v", cmd.Action)
 	}
 	return nil
-}
-
-// cancel keeps the job's published tables and removes the rest. No shard
-// holds data of both kinds, because a shard's tables are published together.
-// The failed ones are remembered, since the operator must restore them from elsewhere.
-func (c *Catalog) cancel(job *pb.JobRecord) {
-	tables, shards := c.Unpublished(job)
-	for _, t := range tables {
-		c.deleteTable(t)
-		if t.State == pb.TableRecord_FAILED {
-			c.abandoned[t.Job] = append(c.abandoned[t.Job], t)
-		}
-	}
-	if Replaces(job) {
-		c.cancelSwaps(job)
-	} else {
-		c.keepUnreported(job)
-	}
-	job.Claims = nil
-	for _, s := range shards {
-		c.unseal(job, s)
-		c.deleteShard(s.Id)
-	}
-	c.end(job, pb.JobRecord_CANCELLED)
 }
 
 func (c *Catalog) exempt(cmd *pb.Exempt) error {

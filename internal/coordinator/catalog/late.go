@@ -15,7 +15,7 @@ import (
 )
 
 // A restore may seal a shard before its late replicas have loaded. Invariants:
-//  1. A replica never becomes late again.
+//  1. Once its shard is sealed, a replica never becomes late.
 //  2. The planned leader is not late.
 //  3. A shard with a late member keeps its Content, and neither splits nor merges.
 
@@ -30,6 +30,21 @@ func (c *Catalog) updateLate(cmd *pb.UpdateLate) error {
 	if job := c.unfinished[s.Job]; job != nil && cmd.Filled {
 		job.FilledMs = c.now
 	}
+	return nil
+}
+
+func (c *Catalog) exchangeLate(cmd *pb.ExchangeLate) error {
+	s, err := c.editAt(cmd.At)
+	if err != nil {
+		return err
+	}
+	postponed, advanced := s.Member(cmd.Postponed), s.Member(cmd.Advanced)
+	if s.State != pb.Shard_LOADING || postponed == nil || postponed.Late || postponed.Id == s.Leader || !advanced.GetLate() {
+		return fmt.Errorf("exchanging replicas %d and %d of shard %d: %w", cmd.Postponed, cmd.Advanced, s.Id, ErrStale)
+	}
+	postponed.Late, advanced.Late = true, false
+	c.spreadFirstPass(s)
+	c.putShard(s)
 	return nil
 }
 

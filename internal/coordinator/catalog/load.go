@@ -16,7 +16,7 @@ const wrongSum = "the data read back does not add up to the table's checksum"
 // editLoading returns a copy of a shard that is loading at the given epoch.
 func (c *Catalog) editLoading(id, epoch uint64) (*pb.Shard, error) {
 	s := c.shardByID[id]
-	if s == nil || s.State != pb.Shard_LOADING || s.Content.Epoch != epoch {
+	if s == nil || s.State != pb.Shard_LOADING || s.Content.Epoch != epoch || c.jobs[s.Job].GetCancelling() != nil {
 		return nil, fmt.Errorf("shard %d is not loading at epoch %d: %w", id, epoch, ErrStale)
 	}
 	return proto.CloneOf(s), nil
@@ -117,7 +117,7 @@ func (c *Catalog) publish(cmd *pb.Publish) error {
 	ready := slices.EqualFunc(unit, cmd.Shards, func(s *pb.Shard, at *pb.ShardAt) bool {
 		return s.Id == at.Shard && s.Gen == at.Gen && s.State == pb.Shard_SEALED && s.Settled && !s.Published
 	})
-	if !ready || job != nil && !Planned(job) {
+	if !ready || job != nil && (!Planned(job) || job.Cancelling != nil) {
 		return fmt.Errorf("publishing shard %d: %w", first.Id, ErrStale)
 	}
 	tables, readBack := c.unitTables(first), &pb.Totals{}

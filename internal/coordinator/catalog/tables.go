@@ -81,9 +81,17 @@ func (c *Catalog) tableChanged(t *pb.TableRecord) {
 	}
 }
 
+func (c *Catalog) putTable(t *pb.TableRecord) {
+	if c.tables.ReplaceOrInsert(t); setAside(t) {
+		c.setAside.ReplaceOrInsert(t.Id)
+	} else {
+		c.setAside.Delete(t.Id)
+	}
+}
+
 func (c *Catalog) addTable(t *pb.TableRecord) {
 	defer c.tableChanged(t)
-	c.tables.ReplaceOrInsert(t)
+	c.putTable(t)
 	if t.Staged {
 		for _, text := range reservedBy(t) {
 			c.reserved[text] = t.Job
@@ -100,7 +108,7 @@ func (c *Catalog) addTable(t *pb.TableRecord) {
 func (c *Catalog) editTable(t *pb.TableRecord, change func(*pb.TableRecord)) {
 	t = proto.CloneOf(t)
 	change(t)
-	c.tables.ReplaceOrInsert(t)
+	c.putTable(t)
 	c.tableChanged(t)
 }
 
@@ -109,6 +117,7 @@ func (c *Catalog) deleteTable(t *pb.TableRecord) {
 		c.header.DiscardedMs = c.now
 	}
 	c.tables.Delete(t)
+	c.setAside.Delete(t.Id)
 	c.tableChanged(t)
 	c.releaseNames(t)
 }

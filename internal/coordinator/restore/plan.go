@@ -95,11 +95,11 @@ func Outdated(job *pb.JobRecord) bool {
 	return job.Planner < plan.Version && job.TablesWritten < job.Tables
 }
 
-// CancelOutdated returns the commands that end the running jobs that are [Outdated].
-func CancelOutdated(v *health.View) (commands []*pb.Command) {
+// Cancel returns the commands that cancel the running jobs that are [Outdated], and that remove the next piece of those being cancelled.
+func Cancel(v *health.View) (commands []*pb.Command) {
 	for _, job := range v.Running() {
-		if Outdated(job) {
-			cancel := &pb.ControlJob{Job: job.Number, Action: api.ControlJobRequest_ACTION_CANCEL}
+		if Outdated(job) || job.Cancelling != nil {
+			cancel := &pb.ControlJob{Job: job.Number, Action: api.ControlJobRequest_ACTION_CANCEL, InPieces: true}
 			commands = append(commands, &pb.Command{Kind: &pb.Command_ControlJob{ControlJob: cancel}})
 		}
 	}

@@ -124,6 +124,8 @@ func deferralReason(job *pb.JobRecord, notes Notes) string {
 func pauseReason(v *health.View, job *pb.JobRecord, notes Notes) string {
 	usable := v.Usable()
 	switch {
+	case job.Cancelling != nil:
+		return "being cancelled"
 	case job.Held:
 		return fmt.Sprintf("paused by an operator; `longshore job resume %s` goes on", job.Id)
 	case v.Queued(job):

@@ -8,6 +8,7 @@ import (
 	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/backup"
 	"github.com/longshore-db/longshore/internal/base/keys"
+	"github.com/longshore-db/longshore/internal/coordinator/catalog"
 	"github.com/longshore-db/longshore/internal/coordinator/health"
 	"github.com/longshore-db/longshore/internal/pb"
 	"github.com/longshore-db/longshore/internal/plan"
@@ -38,15 +39,15 @@ func Urgent(job *pb.JobRecord) func(name string) bool {
 	}
 }
 
-// First returns the command that puts the tables that match ahead of all the job's others. A
+// First returns the commands that put the tables that match ahead of all the job's others. A
 // pattern may give a table's name with the job's prefix or without.
-func First(v *health.View, job *pb.JobRecord, patterns []string) (*pb.Command, error) {
+func First(c *catalog.Catalog, job *pb.JobRecord, patterns []string) ([]*pb.Command, error) {
 	ranking, err := plan.NewRanking([][]string{patterns})
 	if err != nil {
 		return nil, err
 	}
 	err = ranking.CheckMatched(func(yield func(string) bool) {
-		for t := range v.TablesOf(job) {
+		for t := range c.TablesOf(job) {
 			if !yield(t.Name) || !yield(backupName(job, t)) {
 				return
 			}
@@ -55,15 +56,15 @@ func First(v *health.View, job *pb.JobRecord, patterns []string) (*pb.Command, e
 	if err != nil {
 		return nil, fmt.Errorf("%w in job %s", err, job.Id)
 	}
-	tables, _ := v.Unpublished(job)
+	tables, _ := c.Unpublished(job)
 	if !slices.ContainsFunc(tables, func(t *pb.TableRecord) bool { return ranking.Match(t.Name) || ranking.Match(backupName(job, t)) }) {
 		return nil, fmt.Errorf("no table that job %s has yet to restore matches %q", job.Id, patterns)
 	}
-	return rerank(v, job, slices.Insert(without(Ranks(job), patterns), 0, &api.Rank{Patterns: patterns}))
+	return rerank(c, job, slices.Insert(without(Ranks(job), patterns), 0, &api.Rank{Patterns: patterns}))
 }
 
-// UndoFirst returns the command that takes back the priority of each of the patterns.
-func UndoFirst(v *health.View, job *pb.JobRecord, patterns []string) (*pb.Command, error) {
+// UndoFirst returns the commands that take back the priority of each of the patterns.
+func UndoFirst(c *catalog.Catalog, job *pb.JobRecord, patterns []string) ([]*pb.Command, error) {
 	if job.State == pb.JobRecord_SUCCEEDED || job.State == pb.JobRecord_CANCELLED {
 		return nil, fmt.Errorf("job %s has ended", job.Id)
 	}
@@ -73,7 +74,7 @@ func UndoFirst(v *health.View, job *pb.JobRecord, patterns []string) (*pb.Comman
 			return nil, fmt.Errorf("job %s has no priority for the pattern %q; `longshore job show %[1]s` lists them", job.Id, pattern)
 		}
 	}
-	return rerank(v, job, without(ranks, patterns))
+	return rerank(c, job, without(ranks, patterns))
 }
 
 // without returns a copy of ranks that lacks the patterns, and any rank that is then empty.
@@ -87,9 +88,9 @@ func without(ranks []*api.Rank, patterns []string) (rest []*api.Rank) {
 	return rest
 }
 
-// rerank returns the command that gives a job new ranks, and each loading shard the highest rank of
-// the tables that wait for it.
-func rerank(v *health.View, job *pb.JobRecord, ranks []*api.Rank) (*pb.Command, error) {
+// rerank returns the commands that give a job new ranks, and each loading shard the highest rank of
+// the tables that wait for it. Each is for a log entry of its own, and only the last changes the job's ranks.
+func rerank(c *catalog.Catalog, job *pb.JobRecord, ranks []*api.Rank) ([]*pb.Command, error) {
 	all, later := make([][]string, len(ranks)), make([][]string, len(ranks))
 	for i, r := range ranks {
 		if all[i] = r.Patterns; !r.FromStart {
@@ -104,21 +105,31 @@ func rerank(v *health.View, job *pb.JobRecord, ranks []*api.Rank) (*pb.Command, 
 	if err != nil {
 		return nil, err
 	}
-	command := &pb.Prioritize{Job: job.Number, Rerankings: job.Rerankings, Ranks: ranks}
+	var commands []*pb.Command
+	var command *pb.Prioritize
+	beginCommand := func() {
+		command = &pb.Prioritize{Job: job.Number, Rerankings: job.Rerankings + uint64(len(commands)), Ranks: Ranks(job)}
+		commands = append(commands, &pb.Command{Kind: &pb.Command_Prioritize{Prioritize: command}})
+	}
+	beginCommand()
 	var unit keys.Span
 	var rank uint32 // of the unit
-	for s := range v.UnpublishedShards(job) {
+	for s := range c.UnpublishedShards(job) {
 		if !unit.Contains(s.Start) {
 			unit, rank = s.UnitSpan(), 0
-			for t := range v.TablesIn(unit) {
+			for t := range c.TablesIn(unit) {
 				rank = max(rank, byBackupName.Rank(backupName(job, t)), byClusterName.Rank(t.Name))
 			}
 		}
 		if order := s.LoadOrder(); s.State == pb.Shard_LOADING && (order.Rank != rank || order.Wanted() != (rank > 0)) {
+			if len(command.Shards) == health.PieceShards {
+				beginCommand()
+			}
 			command.Shards, command.ShardRanks = append(command.Shards, s.Id), append(command.ShardRanks, rank)
 		}
 	}
-	return &pb.Command{Kind: &pb.Command_Prioritize{Prioritize: command}}, nil
+	command.Ranks = ranks
+	return commands, nil
 }
 
 func backupName(job *pb.JobRecord, t *pb.TableRecord) string {

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/longshore-db/longshore/api"
+	"github.com/longshore-db/longshore/internal/base/keys"
 	"github.com/longshore-db/longshore/internal/coordinator/balance"
 	"github.com/longshore-db/longshore/internal/coordinator/catalog"
 	"github.com/longshore-db/longshore/internal/coordinator/health"
@@ -27,8 +28,8 @@ func UnservedFiles(v *health.View, job *pb.JobRecord) (files []*pb.UnservedFile)
 }
 
 // LoadingShards returns a job's loading shards, in the order in which nodes load them.
-func LoadingShards(v *health.View, job *pb.JobRecord) []*pb.Shard {
-	shards := slices.DeleteFunc(slices.Collect(v.UnpublishedShards(job)), func(s *pb.Shard) bool { return s.State != pb.Shard_LOADING })
+func LoadingShards(c *catalog.Catalog, job *pb.JobRecord) []*pb.Shard {
+	shards := slices.DeleteFunc(slices.Collect(c.UnpublishedShards(job)), func(s *pb.Shard) bool { return s.State != pb.Shard_LOADING })
 	slices.SortFunc(shards, func(a, b *pb.Shard) int { return a.LoadOrder().Compare(b.LoadOrder()) })
 	return shards
 }
@@ -36,7 +37,7 @@ func LoadingShards(v *health.View, job *pb.JobRecord) []*pb.Shard {
 // Readmit returns the commands that load deferred tables again: those of each group in which all are readable.
 func Readmit(v *health.View, job *pb.JobRecord, readable map[uint64]bool) ([]*pb.Command, error) {
 	waiting := map[string]bool{} // by group
-	for t := range v.TablesOf(job) {
+	for t := range v.SetAside(job) {
 		if t.Deferred && !readable[t.Id] {
 			waiting[catalog.GroupOf(job, t)] = true
 		}
@@ -60,9 +61,9 @@ func tryAgain(r *balance.Round, job *pb.JobRecord, wanted func(*pb.TableRecord) 
 	v := r.View
 	resumed := &pb.JobRecord{State: pb.JobRecord_RUNNING, Request: job.Request} // only a running job has an emergency's room
 	errNoRoom := errors.New("fewer than three live nodes have room for the tables that were left out; start or add nodes, then resume")
-	tables, shards := v.Unpublished(job)
-	for _, s := range shards {
-		if s.State != pb.Shard_DAMAGED || !slices.ContainsFunc(v.Pending(s), wanted) {
+	tables := slices.Collect(v.SetAside(job))
+	for _, s := range damagedShards(v, tables) {
+		if !slices.ContainsFunc(v.Pending(s), wanted) {
 			continue
 		}
 		rebuild := &pb.Rebuild{At: catalog.At(s), Nodes: sameTeam(v, s)}
@@ -92,6 +93,18 @@ func tryAgain(r *balance.Round, job *pb.JobRecord, wanted func(*pb.TableRecord) 
 		r.Add(&pb.Command{Kind: &pb.Command_Retry{Retry: retry}})
 	}
 	return r.Commands, nil
+}
+
+// damagedShards returns, in key order, the damaged shards of tables that are in id order.
+func damagedShards(v *health.View, tables []*pb.TableRecord) (damaged []*pb.Shard) {
+	for _, t := range tables {
+		for s := range v.ShardsIn(keys.TableSpan(t.Id)) {
+			if s.State == pb.Shard_DAMAGED {
+				damaged = append(damaged, s)
+			}
+		}
+	}
+	return slices.Compact(damaged)
 }
 
 // sameTeam returns the nodes that s was planned on, leader first, if all are still usable.

@@ -16,9 +16,6 @@ import (
 // stallTimeout is the least time for which a node may have work and make no progress before it is stalled.
 const stallTimeout = 5 * time.Second
 
-// maxPartners is how many partners two nodes may both have before only an idle taker makes them partners.
-const maxPartners = 48
-
 // Steal moves unfinished replicas to nodes that will finish them sooner, by the rule of package
 // schedule, within the balance bound and the zones.
 func Steal(r *balance.Round) {
@@ -26,6 +23,7 @@ func Steal(r *balance.Round) {
 		if r.View.Active(job) && !job.Request.Policy.GetStayPut() && r.View.Flow(job.Number).Left > 0 {
 			s := newStealing(r, job)
 			s.steal()
+			s.evenFirstPass()
 			s.spreadSecondPass()
 		}
 	}
@@ -182,7 +180,7 @@ func (s *stealing) worthwhile(m schedule.Move, shard *pb.Shard, replica *pb.Repl
 	// which would exchange heartbeats for good.
 	partner := func(o *pb.Replica) bool { return o != replica && s.View.Partners(o.Node, m.To.Name) }
 	crowds := func(o *pb.Replica) bool {
-		return o != replica && !partner(o) && min(s.View.PartnerCount(o.Node), s.View.PartnerCount(m.To.Name)) >= maxPartners
+		return o != replica && !partner(o) && min(s.View.PartnerCount(o.Node), s.View.PartnerCount(m.To.Name)) >= balance.MaxPartners
 	}
 	return m.To.Idle() || slices.ContainsFunc(shard.Replicas, partner) && !slices.ContainsFunc(shard.Replicas, crowds)
 }
