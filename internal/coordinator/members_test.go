@@ -122,6 +122,7 @@ func TestRepairUsesTheNodeOfAReplicaThatItsGroupHasLetGo(t *testing.T) {
 			leading := &pb.ReplicaReport{State: pb.ReplicaReport_RUNNING, Leading: true}
 			if l.hearVoters(b, leading, a, b, voter); !storedOrder {
 				leading.MembersGen--
+				l.view.Take(b.Node, &pb.Report{Replicas: []*pb.ReplicaReport{leading}})
 			}
 			balancer, round := balance.New(), balance.NewRound(l.view)
 			balancer.Step(l.view, l.shards()[0])

@@ -154,6 +154,8 @@ func nameTaken(name, address string) error {
 
 // connect starts a session in place of any other, or returns nil if the node has since restarted.
 func (l *leader) connect(h *pb.Hello, end func()) *session {
+	l.hearing.Lock()
+	defer l.hearing.Unlock()
 	defer l.lock()()
 	if n := l.view.Node(h.Name); n.Incarnation != h.Incarnation || n.State == pb.NodeRecord_GONE {
 		return nil
@@ -198,6 +200,8 @@ func (l *leader) receive(s *session, stream sessionStream) {
 }
 
 func (l *leader) take(s *session, report *pb.Report) {
+	l.hearing.Lock()
+	defer l.hearing.Unlock()
 	defer l.lock()()
 	if l.sessions[s.node] != s || l.ctx.Err() != nil {
 		return

@@ -64,7 +64,7 @@ func TestBuffersDoNotDoubleTheHeap(t *testing.T) {
 	for _, c := range []struct {
 		live, scanned uint64
 		want          int
-	}{{0, 0, 100}, {leastGarbage, 1 << 20, 100}, {1 << 30, 512 << 20, 100}, {4 * leastGarbage, 1 << 20, 25}, {8 << 30, 1 << 20, 10}} {
+	}{{0, 0, 100}, {leastGarbage, 1 << 20, 100}, {1 << 30, 512 << 20, 100}, {4 * leastGarbage, 1 << 20, 25}, {8 << 30, 1 << 20, 10}, {4 << 30, 4 << 30, 50}} {
 		if got := growthPercent(c.live, c.scanned); got != c.want {
 			t.Errorf("%+v gives %d", c, got)
 		}

@@ -12,7 +12,7 @@ import (
 // plantReport gives a replica a report of its own, which the test may change. The catalog need not have the shard.
 func (v *View) plantReport(s *pb.Shard, r *pb.Replica, state pb.ReplicaReport_State) {
 	v.index.shards.add(s.Id)
-	v.setReport(s, heldReport{v.nodes[r.Node], r.Id, &pb.ReplicaReport{State: state}})
+	v.setReport(s, r.Node, r.Id, &pb.ReplicaReport{State: state})
 }
 
 // A shard whose replicas all run, but cannot reach each other, is not Down: no node is away.

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/longshore-db/longshore/api"
+	"github.com/longshore-db/longshore/internal/coordinator/catalog"
 	"github.com/longshore-db/longshore/internal/coordinator/schedule"
 	"github.com/longshore-db/longshore/internal/pb"
 )
@@ -72,46 +73,104 @@ func (v *View) Left(s *pb.Shard, r *pb.Replica) int64 {
 	return max(1, s.StoredBytes-report.GetFetched())
 }
 
-// count adds a shard that is loading or has late replicas to the totals, or with sign -1 takes it away.
-func (v *View) count(s *pb.Shard, sign int64) {
-	if s == nil || s.State != pb.Shard_LOADING && (s.State != pb.Shard_SEALED || !s.HasLate()) {
+// A loadPart is what one replica adds to the totals of its job and its node. It is zero unless its shard loads.
+type loadPart struct {
+	node                 *Status
+	job                  uint64
+	task                 schedule.Task
+	left, files, fetched int64
+	// first says that a table which is wanted first waits for it, and secondPass that no table does.
+	first, secondPass bool
+}
+
+// loads reports whether s, which may be nil, is loading or has late replicas.
+func loads(s *pb.Shard) bool {
+	return s != nil && (s.State == pb.Shard_LOADING || s.State == pb.Shard_SEALED && s.HasLate())
+}
+
+// loadParts returns the parts of the replicas of s, which may be nil.
+func (v *View) loadParts(s *pb.Shard) (parts [catalog.Copies]loadPart) {
+	if loads(s) {
+		for i, r := range s.Replicas {
+			parts[i] = v.loadPart(s, r)
+		}
+	}
+	return parts
+}
+
+// loadPartOn returns the part of a node's replica of s, if it has one that stays.
+func (v *View) loadPartOn(s *pb.Shard, node string) loadPart {
+	for _, r := range s.GetReplicas() {
+		if r.Node == node && loads(s) {
+			return v.loadPart(s, r)
+		}
+	}
+	return loadPart{}
+}
+
+func (v *View) loadPart(s *pb.Shard, r *pb.Replica) loadPart {
+	left, order := v.Left(s, r), v.LoadOrder(s, r)
+	return loadPart{
+		node: v.nodes[r.Node], job: s.Job, task: schedule.Task{Order: order, Size: float64(max(left, s.StoredBytes)), Left: float64(left)},
+		left: left, files: filesIn(s, left), fetched: max(0, s.StoredBytes-left), secondPass: s.State == pb.Shard_SEALED || order.SecondPass(),
+		first: r.Id == s.Leader && left > 1 && s.LoadOrder().Wanted(), // with one byte left, it is only being attached
+	}
+}
+
+// replacePart brings the totals and a node's queue up to date with a change to one replica's part.
+func (v *View) replacePart(was, now loadPart) {
+	if was == now {
 		return
 	}
-	f := v.flow(s.Job)
-	if s.State == pb.Shard_LOADING {
+	if was.left > 0 && (now.left == 0 || was.node != now.node || was.job != now.job || was.task.Order != now.task.Order) {
+		was.node.load(was.job).queue.Delete(was.task)
+	}
+	if now.left > 0 {
+		now.node.load(now.job).queue.ReplaceOrInsert(now.task)
+	}
+	v.countPart(now, 1)
+	v.countPart(was, -1)
+}
+
+// countPart adds a part to the totals, or with sign -1 takes it away.
+func (v *View) countPart(p loadPart, sign int64) {
+	n := p.node
+	if n == nil {
+		return
+	}
+	f, left := v.flow(p.job), sign*p.left
+	if f.Fetched += sign * p.fetched; left == 0 {
+		return
+	}
+	f.Left, f.FilesLeft = f.Left+left, f.FilesLeft+sign*p.files
+	if p.first {
+		f.first.left, f.first.heard = f.first.left+left, v.Now
+	}
+	if p.secondPass {
+		f.SecondPassLeft += left
+	}
+	if p.task.Order.SecondPass() {
+		n.load(p.job).secondPassLeft += left
+	}
+	f.StoreLeft -= n.StoreLeft(p.job)
+	if n.Left[p.job] += left; n.Left[p.job] == 0 {
+		if delete(n.Left, p.job); !n.met {
+			delete(n.loads, p.job) // no report may ever come to do this
+		}
+	}
+	f.StoreLeft += n.StoreLeft(p.job)
+}
+
+// countShard adds a shard that loads to its job's totals, or with sign -1 takes it away. Its replicas are counted apart.
+func (v *View) countShard(s *pb.Shard, sign int64) {
+	if !loads(s) {
+		return
+	}
+	if f := v.flow(s.Job); s.State == pb.Shard_LOADING {
 		f.Loading += int(sign)
 	} else {
 		f.Late += int(sign) * s.CountLate()
 		f.Fetched -= sign * s.StoredBytes * int64(len(s.Replicas)) // the job's record counts a sealed shard as done
-	}
-	for _, r := range s.Replicas {
-		n, left := v.nodes[r.Node], v.Left(s, r)
-		f.Left += sign * left
-		f.FilesLeft += sign * filesIn(s, left)
-		if r.Id == s.Leader && s.LoadOrder().Wanted() && left > 1 { // with one byte left, it is only being attached
-			f.first.left, f.first.heard = f.first.left+sign*left, v.Now
-		}
-		task := schedule.Task{Order: v.LoadOrder(s, r), Size: float64(max(left, s.StoredBytes)), Left: float64(left)}
-		if s.State == pb.Shard_SEALED || task.Order.SecondPass() {
-			f.SecondPassLeft += sign * left
-		}
-		if task.Order.SecondPass() {
-			n.load(s.Job).secondPassLeft += sign * left
-		}
-		if left > 0 && sign > 0 {
-			n.load(s.Job).queue.ReplaceOrInsert(task)
-		} else if left > 0 {
-			n.load(s.Job).queue.Delete(task)
-		}
-		f.Fetched += sign * max(0, s.StoredBytes-left)
-		f.StoreLeft -= n.StoreLeft(s.Job)
-		if n.Left[s.Job] += sign * left; n.Left[s.Job] == 0 {
-			delete(n.Left, s.Job)
-		}
-		f.StoreLeft += n.StoreLeft(s.Job)
-		if !n.met && n.Left[s.Job] == 0 {
-			delete(n.loads, s.Job) // no report may ever come to do this
-		}
 	}
 }
 

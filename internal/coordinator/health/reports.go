@@ -24,23 +24,22 @@ func (v *View) lastReport(s *pb.Shard, r *pb.Replica) *pb.ReplicaReport {
 }
 
 // setReport replaces a node's report on a shard.
-func (v *View) setReport(s *pb.Shard, now heldReport) {
-	v.count(s, -1)
-	t := v.index.shards.get(s.Id)
-	if t.forgetReport(now.node); t.reports == nil {
+func (v *View) setReport(s *pb.Shard, node string, replica uint64, report *pb.ReplicaReport) {
+	t, n, was := v.index.shards.get(s.Id), v.nodes[node], v.loadPartOn(s, node)
+	if t.forgetReport(n); t.reports == nil {
 		t.reports = make([]heldReport, 0, catalog.Copies)
 	}
-	t.reports = append(t.reports, now)
-	v.count(s, 1)
+	t.reports = append(t.reports, heldReport{n, replica, report})
+	v.replacePart(was, v.loadPartOn(s, node))
 }
 
 // forgetReports drops all that a node has said of its shards.
 func (v *View) forgetReports(node string) {
 	for id := range v.Holding(node).Shards {
 		s := v.Shard(id)
-		v.count(s, -1)
+		was := v.loadPartOn(s, node)
 		v.index.shards.get(id).forgetReport(v.nodes[node])
-		v.count(s, 1)
+		v.replacePart(was, v.loadPartOn(s, node))
 	}
 }
 

@@ -97,7 +97,7 @@ func (v *View) Status(node string) *Status { return v.nodes[node] }
 
 // ShardChanged implements catalog.Watcher.
 func (v *View) ShardChanged(before, after *pb.Shard) {
-	v.count(before, -1)
+	were := v.loadParts(before)
 	if after != nil {
 		v.index.shards.add(after.Id)
 	}
@@ -107,11 +107,19 @@ func (v *View) ShardChanged(before, after *pb.Shard) {
 				v.index.shards.get(before.Id).forgetReport(v.nodes[r.Node])
 			}
 		}
+		for i := range were {
+			v.replacePart(were[i], loadPart{}) // its node may have another place in after
+			were[i] = loadPart{}
+		}
 		v.countPartners(before, -1)
 		v.countPartners(after, 1)
 		v.indexZones(before, after)
 	}
-	v.count(after, 1)
+	for i, now := range v.loadParts(after) {
+		v.replacePart(were[i], now)
+	}
+	v.countShard(after, 1)
+	v.countShard(before, -1)
 	if before != nil && before.State == pb.Shard_LOADING && after.GetState() == pb.Shard_SEALED {
 		v.flow(after.Job).Sealed = v.Now
 	}
@@ -180,7 +188,7 @@ func (v *View) Take(node string, report *pb.Report) {
 	for _, r := range report.Replicas {
 		if s := v.Shard(r.Shard); s.Member(r.Replica).GetNode() == node {
 			v.noteProgress(n, s, v.index.shards.get(s.Id).reportOf(r.Replica).report, r)
-			v.setReport(s, heldReport{n, r.Replica, v.pool.share(r)})
+			v.setReport(s, node, r.Replica, v.pool.share(r))
 			v.retrackOrders(r.Shard)
 			v.Touch(r.Shard)
 		}
