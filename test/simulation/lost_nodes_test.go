@@ -43,7 +43,7 @@ func TestRepairAndBalancingKeepToFewPartners(t *testing.T) {
 		}
 		verdict := balance.New().Even(balance.NewRound(c.view), nil)
 		t.Logf("%s: %d partners on average, and at most %d; %v", when, sum/len(live), most, verdict.Balance)
-		if most > balance.MaxPartners*5/4 || verdict.Balance.ReplicaSkew > 1.2 {
+		if most > balance.MaxPartners+4 || verdict.Balance.ReplicaSkew > 1.2 {
 			t.Errorf("%s: too many partners, or uneven", when)
 		}
 	}

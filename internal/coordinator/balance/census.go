@@ -53,6 +53,7 @@ type census struct {
 	entries       map[uint64]*entry // those that have been looked at
 	surplus       *entry            // see resize
 	zones         int               // of the members; see countZones
+	otherZones    bool              // see usesOtherZones
 	listedDoubled bool              // see doubledOn
 
 	members []*member
@@ -99,7 +100,7 @@ func newCensus(r *Round, settling []*pb.JobRecord, yield func()) *census {
 			c.leaders = append(c.leaders, m)
 		}
 	}
-	c.draining = c.drainingHolders()
+	c.draining, c.otherZones = c.drainingHolders(), c.usesOtherZones()
 	c.unheard = first(c.in(health.IsUnheard))
 	c.moving = first(c.in(health.IsHandingOver)) != nil || find(c.in(health.IsUnsettled), c.progresses) != nil
 	return c

@@ -6,6 +6,7 @@ import (
 
 	"github.com/longshore-db/longshore/internal/coordinator/catalog"
 	"github.com/longshore-db/longshore/internal/coordinator/health"
+	"github.com/longshore-db/longshore/internal/pb"
 )
 
 // spreadReplicas moves replicas from full nodes to empty ones. It doubles shards up in a zone only to
@@ -134,9 +135,16 @@ func (c *census) choose(from, to *member, size int64, allowed resort, except ...
 }
 
 // onlyDoubled reports whether only a shard that is doubled up may move between two members. With as many zones as
-// replicas, any other has a replica in each zone, unless one is on a node that is no member and is being replaced.
+// replicas, any other that is healthy has a replica in each zone.
 func (c *census) onlyDoubled(from, to *member, allowed resort) bool {
-	return allowed < doublingUp && c.zones == catalog.Copies && from.Zone != to.Zone
+	return allowed < doublingUp && c.zones == catalog.Copies && !c.otherZones && from.Zone != to.Zone
+}
+
+// usesOtherZones reports whether healthy shards have replicas in a zone with no member, as on a node that is failing or draining.
+func (c *census) usesOtherZones() bool {
+	return slices.ContainsFunc(c.View.Nodes(), func(n *pb.NodeRecord) bool {
+		return c.byName[n.Name] == nil && c.tally.Share(n.Name).Healthy > 0 && !slices.ContainsFunc(c.members, func(m *member) bool { return m.Zone == n.Zone })
+	})
 }
 
 // doubledOn returns the entries that are doubled up and have a replica on a member.
