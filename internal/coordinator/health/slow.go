@@ -39,7 +39,7 @@ func (v *View) MissedFreeze(right *pb.Shard) {
 	if slices.ContainsFunc(right.Replicas, func(r *pb.Replica) bool { return v.nodes[r.Node].account.slowness.disk }) {
 		return
 	}
-	for _, o := range v.owed[right.Id] {
+	for _, o := range v.owed(right.Id) {
 		v.nodes[o.node].account.slowness.missedFreeze = v.Now
 	}
 }
