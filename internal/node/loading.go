@@ -98,6 +98,12 @@ func (r *replica) takeLoad(epoch uint64, stored []byte) error {
 	return nil
 }
 
+// seated reports whether a replica's log has made it a member. A joiner whose group no longer has
+// its whole log is sent a snapshot instead, so it does not load before then.
+func seated(status replication.Status, id uint64) bool {
+	return slices.ContainsFunc(slices.Concat(status.Voters, status.Learners), func(m replication.Member) bool { return m.ID == id })
+}
+
 // followLate has a replica that holds only the log loaded, and then filled. Such a replica has neither state nor lease,
 // so whatever a crash leaves of its data is the loader's, or is swept away.
 func (n *node) followLate(r *replica, record *pb.Shard) (late load.Late) {
@@ -105,7 +111,7 @@ func (n *node) followLate(r *replica, record *pb.Shard) (late load.Late) {
 	switch {
 	case status.LogOnly && !me.Late:
 		r.fail(errors.New("its disk is old: it no longer has the data that it had loaded"))
-	case status.LogOnly && status.Phase != replication.Broken && record.Loads(me):
+	case status.LogOnly && status.Phase != replication.Broken && record.Loads(me) && (!me.Joiner || seated(status, r.id)):
 		if late = n.loader.WantLate(record, r.id); late.Loaded {
 			r.group.Load().Fill(func(state []byte) error { return r.takeLoad(record.Content.Epoch, state) })
 		}

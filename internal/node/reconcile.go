@@ -120,6 +120,8 @@ func (n *node) create(record *pb.Shard, me *pb.Replica) (awaits *replica) {
 		err = errOutlived
 	case founder && founders != nil:
 		err = n.found(r, record, me, founders)
+	case me.Late && founders != nil && parent == nil && !kept && me.Incarnation == n.host.Incarnation():
+		err = n.found(r, record, me, founders) // a joiner that is to load from the backup
 	case founder || half || emptied || me.Incarnation == n.host.Incarnation():
 		var g *replication.Group
 		if g, err = n.host.Join(r.shard, r.id, r); err == nil {

@@ -4333,10 +4333,12 @@ func (x *Prioritize) GetRanks() []*api.Rank {
 
 // Move replaces one replica with a new one on `to`.
 type Move struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	At            *ShardAt               `protobuf:"bytes,1,opt,name=at,proto3" json:"at,omitempty"`
-	Replica       uint64                 `protobuf:"varint,2,opt,name=replica,proto3" json:"replica,omitempty"`
-	To            string                 `protobuf:"bytes,3,opt,name=to,proto3" json:"to,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	At      *ShardAt               `protobuf:"bytes,1,opt,name=at,proto3" json:"at,omitempty"`
+	Replica uint64                 `protobuf:"varint,2,opt,name=replica,proto3" json:"replica,omitempty"`
+	To      string                 `protobuf:"bytes,3,opt,name=to,proto3" json:"to,omitempty"`
+	// In a sealed shard, the new replica is to be late, and so to load from the backup, if the catalog finds that it can.
+	FromBackup    bool `protobuf:"varint,520,opt,name=from_backup,json=fromBackup,proto3" json:"from_backup,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4390,6 +4392,13 @@ func (x *Move) GetTo() string {
 		return x.To
 	}
 	return ""
+}
+
+func (x *Move) GetFromBackup() bool {
+	if x != nil {
+		return x.FromBackup
+	}
+	return false
 }
 
 // Abandon gives up one replica with no successor yet, so that the shard's
@@ -5351,11 +5360,13 @@ const file_internal_pb_catalog_proto_rawDesc = "" +
 	"\n" +
 	"rerankings\x18\x04 \x01(\x04R\n" +
 	"rerankings\x12(\n" +
-	"\x05ranks\x18\x05 \x03(\v2\x12.longshore.v1.RankR\x05ranks\"]\n" +
+	"\x05ranks\x18\x05 \x03(\v2\x12.longshore.v1.RankR\x05ranks\"\x7f\n" +
 	"\x04Move\x12+\n" +
 	"\x02at\x18\x01 \x01(\v2\x1b.longshore.internal.ShardAtR\x02at\x12\x18\n" +
 	"\areplica\x18\x02 \x01(\x04R\areplica\x12\x0e\n" +
-	"\x02to\x18\x03 \x01(\tR\x02to\"P\n" +
+	"\x02to\x18\x03 \x01(\tR\x02to\x12 \n" +
+	"\vfrom_backup\x18\x88\x04 \x01(\bR\n" +
+	"fromBackup\"P\n" +
 	"\aAbandon\x12+\n" +
 	"\x02at\x18\x01 \x01(\v2\x1b.longshore.internal.ShardAtR\x02at\x12\x18\n" +
 	"\areplica\x18\x02 \x01(\x04R\areplica\"f\n" +

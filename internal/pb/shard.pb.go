@@ -852,7 +852,8 @@ type Replica struct {
 	// voted: any other must recover first, or report it broken if it has none.
 	// Zero in the right half of a split.
 	Incarnation uint64 `protobuf:"fixed64,4,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
-	// Added after the seal: starts empty and is filled by a snapshot.
+	// Added after the seal: starts empty and is filled by a snapshot. One that is late loads from the backup
+	// instead, if its group still has its whole log. It does not vote until it has the data.
 	Joiner bool `protobuf:"varint,5,opt,name=joiner,proto3" json:"joiner,omitempty"`
 	// The group is to go on without it, until it is replaced. Once the shard has
 	// settled, it is no longer a member.

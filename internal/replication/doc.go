@@ -53,6 +53,8 @@
 // its log. Group.Fill gives it its data. So does a snapshot, which it asks for if
 // Want.Snapshot says so or its log grows long. Neither costs it an entry or its vote.
 // Until then it keeps its whole log, and the owner must not split or merge the group.
+// A later member may be founded in the same way, with the first members and not among them. It is then sent the log from its
+// beginning, or a snapshot if that is gone, and stays a learner until it has its data.
 // A Checkpointer that has lost its checkpoint goes on as such a member: see Host.ReopenLogOnly.
 //
 // # Old disks

@@ -213,12 +213,12 @@ func (h *Host) reopen(n name, how launch) (*Group, error) {
 	return g, nil
 }
 
-// Found starts a first member of a group.
+// Found starts a first member of a group, or a later one that begins with the log alone.
 func (h *Host) Found(f Founding) (*Group, error) {
 	if err := checkMembers(f.Members); err != nil {
 		return nil, fmt.Errorf("found group %d: %w", f.Group, err)
 	}
-	if !slices.Contains(f.Members, Member{f.Replica, h.config.Name}) {
+	if later := f.LogOnly && f.Replica != 0 && !hasMember(f.Members, f.Replica); !later && !slices.Contains(f.Members, Member{f.Replica, h.config.Name}) {
 		return nil, fmt.Errorf("found group %d: replica %d on %s is not among its members", f.Group, f.Replica, h.config.Name)
 	}
 	l := newLog(h.disk, &h.cache, name{f.Group, f.Replica})

@@ -193,6 +193,13 @@ func (r *replica) health(id uint64) health {
 	return health{up: up, caughtUp: up && near, run: f.run}
 }
 
+// healthWithData is health, except that a member which holds only the log is not caught up. So it replaces no voter.
+func (r *replica) healthWithData(id uint64) health {
+	h := r.health(id)
+	h.caughtUp = h.caughtUp && !r.leadership.of(id).logOnly
+	return h
+}
+
 // neededByLiveMembers returns the index after which entries are still to be sent.
 func (r *replica) neededByLiveMembers() uint64 {
 	index := r.log.last().index
@@ -210,7 +217,7 @@ func (r *replica) neededByLiveMembers() uint64 {
 // earlier terms, and moving those of this one.
 func (r *replica) reconfigure() {
 	if l := r.leadership; !l.moving && l.successor == raft.None && !r.logOnly() && r.canCommit() {
-		if m, ok := nextMove(r.roster(), r.want, r.id, r.health); ok {
+		if m, ok := nextMove(r.roster(), r.want, r.id, r.healthWithData); ok {
 			m.next = r.host.runs.describe(m.next)
 			// A full log drops the proposal; it is made again as entries commit.
 			l.moving = r.node.ProposeConfChange(m.confChange()) == nil

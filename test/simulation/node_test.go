@@ -128,7 +128,7 @@ func (w *world) newReplica(n *node, s *pb.Shard, member *pb.Replica) *replica {
 	switch {
 	case s.State == pb.Shard_LOADING:
 	case member.Joiner && member.Incarnation == n.record.Incarnation:
-		r.state = pb.ReplicaReport_JOINING
+		r.state, r.logOnly = pb.ReplicaReport_JOINING, member.Late
 	case member.Incarnation == 0: // the right half of a split
 		r.state = pb.ReplicaReport_RUNNING
 	default:
@@ -190,7 +190,7 @@ func (w *world) replicate(n *node, s *pb.Shard, r *replica, budget *int64) *pb.R
 	running := w.running(s)
 	full := w.withData(s, running)
 	quorum := len(running) >= 2 && len(full) > 0
-	if n.flaw == neverStarts && r.state != pb.ReplicaReport_RUNNING || n.flaw == neverReceives && r.state == pb.ReplicaReport_JOINING {
+	if n.flaw == neverStarts && r.state != pb.ReplicaReport_RUNNING || (n.flaw == neverReceives || r.logOnly) && r.state == pb.ReplicaReport_JOINING {
 		return &pb.ReplicaReport{}
 	}
 	if r.state == pb.ReplicaReport_JOINING && quorum && w.slowCopies {

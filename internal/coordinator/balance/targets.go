@@ -140,7 +140,8 @@ func (r *Round) AtMinimum(t *Target) bool { return t.Replicas <= int(r.mean/2) }
 
 // Move orders one of s's replicas to t.
 func (r *Round) Move(s *pb.Shard, from *pb.Replica, t *Target) {
-	r.Add(&pb.Command{Kind: &pb.Command_Move{Move: &pb.Move{At: catalog.At(s), Replica: from.Id, To: t.Name}}}, s)
+	move := &pb.Move{At: catalog.At(s), Replica: from.Id, To: t.Name, FromBackup: s.State == pb.Shard_SEALED && r.View.MayLoad(t.Name, s)}
+	r.Add(&pb.Command{Kind: &pb.Command_Move{Move: move}}, s)
 	if t.Name != from.Node {
 		r.notePartners(s, from, t)
 		t.Replicas++

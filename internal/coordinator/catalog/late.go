@@ -15,7 +15,7 @@ import (
 )
 
 // A restore may seal a shard before its late replicas have loaded. Invariants:
-//  1. Once its shard is sealed, a replica never becomes late.
+//  1. Once its shard is sealed, a replica never becomes late. A joiner may begin so.
 //  2. The planned leader is not late.
 //  3. A shard with a late member keeps its Content, and neither splits nor merges.
 
@@ -48,6 +48,15 @@ func (c *Catalog) exchangeLate(cmd *pb.ExchangeLate) error {
 	return nil
 }
 
+// canRefill reports whether a replica on a node, in place of old, could begin as the founders of s did: its job runs, and its record
+// still has its content and all those founders. Another replica must be left to plan as the leader.
+func (c *Catalog) canRefill(s *pb.Shard, old *pb.Replica, node string) bool {
+	founders := slices.DeleteFunc(slices.Clone(s.Members()), (*pb.Replica).GetJoiner)
+	return s.State == pb.Shard_SEALED && c.unfinished[s.Job] != nil && s.Content.GetReadBack() != nil && len(founders) == Copies &&
+		!slices.ContainsFunc(s.Members(), func(r *pb.Replica) bool { return r.Node == node }) &&
+		slices.ContainsFunc(s.Replicas, func(r *pb.Replica) bool { return r != old && !r.Late })
+}
+
 // spreadFirstPass has the seal of a loading shard wait for its third replica too, if the other two share a zone that it is not in.
 func (c *Catalog) spreadFirstPass(s *pb.Shard) {
 	var zones []string
@@ -70,7 +79,7 @@ func forgetContent(s *pb.Shard) {
 	}
 }
 
-// lateIndex holds by their ends the shards that have one late member, and those that have two.
+// lateIndex holds by their ends the shards that have one late founder, and those that have two.
 type lateIndex [Copies - 1]*btree.BTreeG[keys.Span]
 
 func newLateIndex() (x lateIndex) {
@@ -84,11 +93,13 @@ func (x lateIndex) clone() lateIndex { return lateIndex{x[0].Clone(), x[1].Clone
 
 // indexLate follows a change to a shard's record. One of the two may be nil.
 func (c *Catalog) indexLate(before, after *pb.Shard) {
-	was, now := before.CountLate(), after.CountLate()
+	if more := after.CountLate() - before.CountLate(); more != 0 {
+		count(c.lateMembers, cmp.Or(after, before).Job, more)
+	}
+	was, now := lateFounders(before), lateFounders(after)
 	if was == now {
 		return
 	}
-	count(c.lateMembers, cmp.Or(after, before).Job, now-was)
 	if was > 0 {
 		c.late[was-1].Delete(before.Span())
 	}
@@ -100,6 +111,15 @@ func (c *Catalog) indexLate(before, after *pb.Shard) {
 			c.tableWatcher(t.Name)
 		}
 	}
+}
+
+func lateFounders(s *pb.Shard) (count int) {
+	for _, r := range s.Members() {
+		if r.Late && !r.Joiner {
+			count++
+		}
+	}
+	return count
 }
 
 // FewerCopies returns how many copies all of a table has if it has late replicas, and otherwise zero.

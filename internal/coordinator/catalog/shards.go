@@ -174,6 +174,9 @@ func (c *Catalog) move(cmd *pb.Move) error {
 		return fmt.Errorf("moving replica %d of shard %d to %s: %w", cmd.Replica, s.Id, cmd.To, ErrStale)
 	}
 	old, replica := s.Replicas[i], c.newReplica(cmd.To)
+	if cmd.FromBackup && c.canRefill(s, old, cmd.To) {
+		replica.Late, replica.Urgency = true, pb.Urgency_URGENCY_SOON
+	}
 	s.Replicas[i] = replica
 	if s.State == pb.Shard_SEALED {
 		replica.Joiner, replica.Incarnation = true, c.nodes[cmd.To].Incarnation

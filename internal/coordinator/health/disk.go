@@ -90,7 +90,7 @@ func (v *View) Arriving(node string) int64 {
 	}
 	for id := range v.Holding(node).Moving {
 		s := v.Shard(id)
-		if r := s.ReplicaOn(node, disk); v.Unfilled(s, r) {
+		if r := s.ReplicaOn(node, disk); v.Unfilled(s, r) && !r.Late {
 			stored, _ := v.Sizes(s)
 			bytes += stored
 		}

@@ -28,9 +28,16 @@ func (v *View) mayHaveData(s *pb.Shard, r *pb.Replica) bool {
 	return (!r.Late || report.GetFilled()) && !v.Unrecoverable(s, r) && report.GetState() != pb.ReplicaReport_JOINING
 }
 
-// awaitsBackup reports whether a shard has a late replica that can be loaded from its backup.
+// awaitsBackup reports whether a shard has a late replica that can be loaded from its backup. A joiner may lack the log, and does not count.
 func (v *View) awaitsBackup(s *pb.Shard) bool {
-	return slices.ContainsFunc(s.Members(), func(r *pb.Replica) bool { return r.Late && !v.Unrecoverable(s, r) }) && v.Job(s.Job) != nil
+	return slices.ContainsFunc(s.Members(), func(r *pb.Replica) bool { return r.Late && !r.Joiner && !v.Unrecoverable(s, r) }) && v.Job(s.Job) != nil
+}
+
+// MayLoad reports whether a node would now get a shard sooner from its job's backup than from its leader, which sends it over one
+// connection. A node that finds otherwise asks for a snapshot by itself.
+func (v *View) MayLoad(node string, s *pb.Shard) bool {
+	report := v.nodes[node].Jobs[s.Job]
+	return v.Active(v.Job(s.Job)) && report.GetTrouble() == "" && report.GetLimit() != pb.JobReport_STORE
 }
 
 // NeedsBackup reports whether a restore may yet read its backup: it runs, or was cancelled and has left late replicas.

@@ -19,6 +19,8 @@ func stepLate(v *health.View, s *pb.Shard) (commands []*pb.Command) {
 			update.Filled, update.Urgency = true, pb.Urgency_URGENCY_LATER
 		} else if r == rescuer {
 			update.Urgency = pb.Urgency_URGENCY_NOW
+		} else if r.Joiner {
+			update.Urgency = pb.Urgency_URGENCY_SOON // its shard is unsettled until it has loaded
 		}
 		// A new leader has yet to hear what made a replica urgent.
 		if r.Late && (update.Filled || update.Urgency > r.Urgency || update.Urgency < r.Urgency && v.Informed() && v.Heard(s)) {
@@ -49,7 +51,7 @@ func rescuerOf(v *health.View, s *pb.Shard) *pb.Replica {
 	}
 	var able, untroubled []*pb.Replica
 	for _, r := range s.Members() {
-		if r.Late && v.Away(r.Node) <= 0 && !v.Unrecoverable(s, r) && v.Report(s, r).GetState() != pb.ReplicaReport_JOINING {
+		if r.Late && !r.Joiner && v.Away(r.Node) <= 0 && !v.Unrecoverable(s, r) && v.Report(s, r).GetState() != pb.ReplicaReport_JOINING {
 			if able = append(able, r); v.Status(r.Node).Jobs[s.Job].GetTrouble() == "" {
 				untroubled = append(untroubled, r)
 			}
