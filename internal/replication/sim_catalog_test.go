@@ -104,6 +104,9 @@ func (w *world) replace(r *simRecord, replica uint64, node string) {
 	}
 	w.catalog.lastReplica++
 	w.counts.moves++
+	if id := w.catalog.lastReplica; id%2 == 0 && r.group != catalogGroup && r.founding != nil && !r.busy && r.unfilled == 0 {
+		r.unfilled, r.fillAt = id, w.clock+w.upTo(10*time.Second)
+	}
 	r.settled = false
 	r.edit(func(want *Want) {
 		want.Gen++

@@ -123,10 +123,10 @@ func (p *simProcess) found(r *simRecord, replica uint64, fresh bool) {
 }
 
 // join starts a member that the disk lacks. A first member starts from the beginning if it can,
-// since all of them may have crashed before they stored anything.
+// since all of them may have crashed before they stored anything. So does a later one that is to hold only the log.
 func (p *simProcess) join(n name, r *simRecord) {
 	taken := slices.ContainsFunc(p.machines, func(o *simMachine) bool { return o.keys.overlaps(r.keys) })
-	if r.founding != nil && hasMember(r.founding.Members, n.replica) && !taken {
+	if r.founding != nil && (hasMember(r.founding.Members, n.replica) || r.unfilled == n.replica) && !taken {
 		p.found(r, n.replica, false)
 		return
 	}
@@ -162,6 +162,9 @@ func (p *simProcess) tend(m *simMachine, r *simRecord, status Status) {
 			w.failf("replica %v on %s broke on a sound disk: %v", m.name, p.name, status.Err)
 		}
 		w.replace(r, m.replica, p.name)
+	}
+	if status.LogOnly && status.Phase == Running && m.replica > 3 && !p.old {
+		w.failf("replica %v has replaced a voter before it has its data", m.name)
 	}
 	p.fill(m, r, status)
 	if !status.Leading {

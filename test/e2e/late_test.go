@@ -6,6 +6,7 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -285,4 +286,21 @@ func TestACancelledJobTakesAnotherCopyForShardsThatNeedIt(t *testing.T) {
 	e.run("job", "resume", "j", "--from", e.store.url("copy"))
 	e.awaitFilled()
 	e.fail("job", "resume", "j", "--from", e.store.url("copy")).says("cancelled")
+}
+
+// Sealed shards move while the job runs: first from the backup, and after writes, which shorten their logs, perhaps by snapshots.
+func TestReplicasThatMoveInARunningJobAreWhole(t *testing.T) {
+	o := newOperator(t)
+	b := o.generate("b", medium)
+	o.up(6, "--zones", "3")
+	o.run("restore", b.url, "--id", "j", "--detach", "--first", b.largest(), "--source", "store", "--rate-limit", "6MB/s")
+	o.run("table", "wait", b.largest())
+	e := early{operator: o, sample: b, open: b.only(b.largest())}
+	o.run("node", "drain", "node-1")
+	o.Log("SNAP1", o.job("j"), regexp.MustCompile(`(?m)^longshore.*snapshots_installed_total.*`).FindAllString(o.metricsOf(func(m member) bool { return m.Name == "node-4" }), -1))
+	e.write("meanwhile")
+	o.run("node", "drain", "node-2")
+	o.run("job", "limit", "j", "0")
+	e.finish()
+	o.Log("SNAP", o.job("j"), regexp.MustCompile(`(?m)^longshore.*snapshots_installed_total.*`).FindAllString(o.metricsOf(func(m member) bool { return m.Name == "node-4" })+o.metricsOf(func(m member) bool { return m.Name == "node-5" })+o.metricsOf(func(m member) bool { return m.Name == "node-6" })+o.metricsOf(func(m member) bool { return m.Name == "node-1" })+o.metricsOf(func(m member) bool { return m.Name == "node-2" })+o.metricsOf(func(m member) bool { return m.Name == "node-3" }), -1))
 }

@@ -61,3 +61,25 @@ func TestRepairAndBalancingKeepToFewPartners(t *testing.T) {
 	c.start(dead)
 	check("after the nodes were filled again")
 }
+
+func TestALostReplicaOfARestoringShardIsLoadedFromTheBackup(t *testing.T) {
+	t.Parallel()
+	for _, limit := range []pb.JobReport_Limit{pb.JobReport_LINK, pb.JobReport_STORE} {
+		w, job, _ := betweenPasses(t, 9, 2)
+		for _, n := range w.nodes {
+			n.limit = limit
+		}
+		w.step()
+		w.wipe(w.nodes["node-1"])
+		refilled := false
+		w.until("the job end", func() bool {
+			for s := range w.catalog.ShardsFrom(nil) {
+				refilled = refilled || slices.ContainsFunc(s.Replicas, func(r *pb.Replica) bool { return r.Joiner && r.Late })
+			}
+			return job.State != pb.JobRecord_RUNNING
+		})
+		if refilled != (limit == pb.JobReport_LINK) || job.State != pb.JobRecord_SUCCEEDED || !w.every(w.view.Full) {
+			t.Errorf("with the limit %v the job is %v; from the backup: %t", limit, job.State, refilled)
+		}
+	}
+}
