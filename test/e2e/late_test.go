@@ -6,10 +6,10 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
-	"regexp"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/longshore-db/longshore/internal/lab/emulator"
 )
@@ -296,11 +296,11 @@ func TestReplicasThatMoveInARunningJobAreWhole(t *testing.T) {
 	o.run("restore", b.url, "--id", "j", "--detach", "--first", b.largest(), "--source", "store", "--rate-limit", "6MB/s")
 	o.run("table", "wait", b.largest())
 	e := early{operator: o, sample: b, open: b.only(b.largest())}
+	o.store.SetFaults(emulator.Faults{Match: ".sst", Stalls: 1, StallFor: 2 * time.Second})
+	o.run("job", "limit", "j", "0")
 	o.run("node", "drain", "node-1")
-	o.Log("SNAP1", o.job("j"), regexp.MustCompile(`(?m)^longshore.*snapshots_installed_total.*`).FindAllString(o.metricsOf(func(m member) bool { return m.Name == "node-4" }), -1))
 	e.write("meanwhile")
 	o.run("node", "drain", "node-2")
-	o.run("job", "limit", "j", "0")
+	o.store.SetFaults(emulator.Faults{})
 	e.finish()
-	o.Log("SNAP", o.job("j"), regexp.MustCompile(`(?m)^longshore.*snapshots_installed_total.*`).FindAllString(o.metricsOf(func(m member) bool { return m.Name == "node-4" })+o.metricsOf(func(m member) bool { return m.Name == "node-5" })+o.metricsOf(func(m member) bool { return m.Name == "node-6" })+o.metricsOf(func(m member) bool { return m.Name == "node-1" })+o.metricsOf(func(m member) bool { return m.Name == "node-2" })+o.metricsOf(func(m member) bool { return m.Name == "node-3" }), -1))
 }

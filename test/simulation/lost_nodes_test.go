@@ -64,11 +64,9 @@ func TestRepairAndBalancingKeepToFewPartners(t *testing.T) {
 
 func TestALostReplicaOfARestoringShardIsLoadedFromTheBackup(t *testing.T) {
 	t.Parallel()
-	for _, limit := range []pb.JobReport_Limit{pb.JobReport_LINK, pb.JobReport_STORE} {
+	for _, limit := range []int64{0, 1 << 40} {
 		w, job, _ := betweenPasses(t, 9, 2)
-		for _, n := range w.nodes {
-			n.limit = limit
-		}
+		job.RateLimit = limit
 		w.step()
 		w.wipe(w.nodes["node-1"])
 		refilled := false
@@ -78,8 +76,8 @@ func TestALostReplicaOfARestoringShardIsLoadedFromTheBackup(t *testing.T) {
 			}
 			return job.State != pb.JobRecord_RUNNING
 		})
-		if refilled != (limit == pb.JobReport_LINK) || job.State != pb.JobRecord_SUCCEEDED || !w.every(w.view.Full) {
-			t.Errorf("with the limit %v the job is %v; from the backup: %t", limit, job.State, refilled)
+		if refilled != (limit == 0) || job.State != pb.JobRecord_SUCCEEDED || !w.every(w.view.Full) {
+			t.Errorf("with a rate limit of %d the job is %v; from the backup: %t", limit, job.State, refilled)
 		}
 	}
 }

@@ -33,11 +33,11 @@ func (v *View) awaitsBackup(s *pb.Shard) bool {
 	return slices.ContainsFunc(s.Members(), func(r *pb.Replica) bool { return r.Late && !r.Joiner && !v.Unrecoverable(s, r) }) && v.Job(s.Job) != nil
 }
 
-// MayLoad reports whether a node would now get a shard sooner from its job's backup than from its leader, which sends it over one
-// connection. A node that finds otherwise asks for a snapshot by itself.
+// MayLoad reports whether a node should get a shard from its job's backup, and not from its leader, which sends it over one connection.
+// Under a rate limit that could take as long as the job. A node that finds the store to be the limit asks for a snapshot by itself.
 func (v *View) MayLoad(node string, s *pb.Shard) bool {
-	report := v.nodes[node].Jobs[s.Job]
-	return v.Active(v.Job(s.Job)) && report.GetTrouble() == "" && report.GetLimit() != pb.JobReport_STORE
+	job := v.Job(s.Job)
+	return v.Active(job) && job.RateLimit == 0 && v.nodes[node].Jobs[s.Job].GetTrouble() == ""
 }
 
 // NeedsBackup reports whether a restore may yet read its backup: it runs, or was cancelled and has left late replicas.
