@@ -92,7 +92,7 @@ func (f *fleet) advance() {
 		if store -= used; f.store > 0 {
 			n.limit = pb.JobReport_STORE
 		}
-		if n.up && (loaded || (f.steps+i)%reportSteps == 0 || f.view.Status(n.record.Name).Backlog() == 0) {
+		if n.up && (loaded || (f.steps+i)%reportSteps == 0 || f.view.Status(n.record.Name).Backlog() == 0 || f.joinsWithData(n)) {
 			f.view.Take(n.record.Name, f.work(n))
 		}
 		f.takeOrders(n)
@@ -103,6 +103,16 @@ func (f *fleet) advance() {
 		f.ready = append(f.ready, f.seconds())
 	}
 	f.left = append(f.left, f.progress(f.job).SecondsLeft)
+}
+
+// joinsWithData reports whether a node has loaded a late joiner. Each further step of that is reported at once.
+func (f *fleet) joinsWithData(n *node) bool {
+	for id, r := range n.replicas {
+		if s := f.catalog.Shard(id); s.Member(r.id).GetLate() && s.Member(r.id).Joiner && r.fetched == s.StoredBytes {
+			return true
+		}
+	}
+	return false
 }
 
 // takeOrders gives a node the replicas that the last step's decisions moved to it.
