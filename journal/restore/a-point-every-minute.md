@@ -28,8 +28,8 @@ positive evidence, and anything unknown means that it is cut. `backupjob/changes
 Shards that are first written during the cut are added to it, in rounds, while one gate holds all of a node's writes. The last round holds nothing new, so its lists are read after
 every hold. Replication did not change.
 
-The model (`internal/replication/model/changed_cut.pml`) has one shard on three nodes, with restarts, silence, moves, `recover --shard`, late applies and lost copies. It holds with one write and one fault, in 1.3 million
-states, and catches seven planted bugs. Two writes with three faults did not finish in 16 GB. Splits and merges appear only as changes of the record, and tables not at all.
+The model (`internal/replication/model/changed_cut.pml`) has one shard on three nodes, with restarts, silence, moves, `recover --shard`, late applies and lost copies. It holds with one write and two faults, and with two writes and one fault
+(14 million states), and catches seven planted bugs. Two writes with three faults did not finish in 16 GB. Splits and merges appear only as changes of the record, and tables not at all.
 Two of those bugs were also planted in the code. Without the later lists, the rising-numbers test failed three runs of three. With a restarted node believed as well, the seeded test restored an old value.
 
 ## The manifest
@@ -56,6 +56,10 @@ Edits are cumulative, so no chain is walked. A prune keeps what a removed line n
 
 ## Open work
 
+- **The cut of every shard did not succeed at 140,000 shards,** with 150 nodes on 32 cores, so nothing was measured at that size. After 9 minutes, tries still failed with "this replica does not lead", and the
+  machine had averaged 28 busy cores. I take it that waking all the groups at once starved the nodes into elections; only the last lines of the log were seen. Marking busy shards first
+  ([patch](busy-shards-first.patch)) was in that run, showed no gain, and was dropped. The remedy is never to cut everything at once: note the nodes' positions, copy the shards a few thousand at a time
+  into a manifest that is no point, and let one cut of the changed shards make it one. A new leader could do the same.
 - **A new leading coordinator cuts and scans every shard once,** so on a large cluster there is a gap of as long as a single `backup --repo` takes. The nodes' positions could go into the job's record, with the
   catalog's changes recorded on every coordinator.
 - **The cost follows touched files, not keys.** Such a file is scanned twice, and its hash list is read from the store. Reading only the written keys needs their old lengths and hashes, from a view kept since the last point.
