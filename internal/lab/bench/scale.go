@@ -147,6 +147,7 @@ func (r *run) probeLeader(stage string, lasts time.Duration) {
 	probes.Wait()
 	r.note(clients.wrong)
 	slowest := func(l latencies) float64 { return slices.Max(append(l.all, 0)).Seconds() }
+	r.options.Logf("In the stage %s, look-ups had a p99 of %v, and the slowest status took %.3f s.", stage, lookups.p99(), slowest(statuses))
 	for figure, value := range map[string]float64{
 		lookupP99: lookups.p99().Seconds(), statusMax: slowest(statuses), "client_p99_seconds": clients.p99().Seconds(),
 		"failed_calls": float64(lookups.errors + statuses.errors + clients.errors),
