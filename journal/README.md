@@ -95,6 +95,7 @@ Before you change an area, read its page. Each rule links to the [bug reports](b
 - [Listing a million files to 150 nodes](scale/listing-files.md)
 - [The census and the coordinator's lock](scale/census-and-the-lock.md)
 - [The leader's work follows what changed](scale/work-follows-change.md)
+- [The leader at a million shards](scale/a-million-shards.md)
 - [Applications that ask whether their tables are back](scale/rush-of-clients.md)
 - [A thousand nodes on one machine](scale/thousand-nodes.md)
 - [Measuring on many machines](scale/many-machines.md)

@@ -32,8 +32,9 @@ These are single runs of 4 nodes and 3 coordinators on 4 cores of a heavily shar
 
 So replacing everything on saturated cores missed the goal of a second. One guess was that fences shared orders with earlier groups' tombstones, and they no longer do.
 With that and the cheaper decisions, three runs gave 1.10, 1.15 and 1.43 s. So neither was the main cause, which has not been found.
+Later, with 32 quiet cores and a pause of 10 ms in each writer, three replacements took 4.5 to 5.2 s, and the slowest puts 0.22 to 0.25 s. So a lack of processors is the likely cause.
 
-Dropping 1,000 tables that lie apart took 0.8 to 1.4 s, and 62,000 took 3.6 s. Each run of neighbouring tables costs each replica one durable excise.
+Dropping 1,000 tables that lie apart took 0.8 to 1.4 s, or 0.57 to 0.82 s on the quiet machine, and 62,000 took 3.6 s. Each run of neighbouring tables costs each replica one durable excise.
 
 ## Verifying
 

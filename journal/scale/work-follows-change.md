@@ -50,10 +50,8 @@ Wrong guesses:
 |---|---|---|
 | `many-shards` in 30 s | 68 s; two more runs were stopped at 70 s, with 98% and 75% of shards sealed | The processes use 22 cores, the coordinator 2.3 of them. A replica costs 2.2 ms at a tenth of the size, with no hot spot: loading 21%, Raft 16%, scheduling 10%, garbage collection 7%, syncs 6%, growing stacks 5%. No redesign was tried; the next would load and start tiny shards in batches. Writing the plan takes 5 to 6 s, in about 70 entries one after another |
 | An idle node under 1% or 2% of a core | 6.7% there; 8.5% with 33,000 replicas | In the second case the scrubber is over half of the profile. On 60 nodes, a node used 0.5% until the time of the scrubber's second pass, and then 4.2% |
-| `many-shards/uneven` | At full size the restore took about three minutes, and the run was stopped after eight with no figures | With 24 nodes on a busy machine it verified. A new leader answered in 1.9 s, look-ups had a p99 of 36 to 255 ms, and all served 27 s after the restart |
-| `status` in 200 ms | 4 s just after a change of leader | It waits for dead nodes to find the new leader |
-| `many-shards/1m` | Run only on 4 nodes of 33,000 replicas: 44 s, a node at 816 MB, failover in 4.7 s | The leader's live heap is 2.8 kB a shard, so we expect over 6 GB at full size |
-| No hold over 100 ms | 4.3 s as a leader starts, before it answers anyone | It then needs 31 s of CPU to hear of 1.1 million shards |
+
+[The next entry](a-million-shards.md) has the other rows of many shards, and a new leader's start.
 
 These still go through all of a job's shards, or all doubled-up ones: a settling job that waits for a split or cannot meet its bounds, and
-a census where unequal zones force many shards to double up, both in pieces; `job first`, `job resume`, `job cancel` and `recover --shard`, in one hold.
+a census where unequal zones force many shards to double up, both in pieces.
