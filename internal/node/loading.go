@@ -114,6 +114,8 @@ func (n *node) followLate(r *replica, record *pb.Shard) (late load.Late) {
 	case status.LogOnly && status.Phase != replication.Broken && record.Loads(me) && (!me.Joiner || seated(status, r.id)):
 		if late = n.loader.WantLate(record, r.id); late.Loaded {
 			r.group.Load().Fill(func(state []byte) error { return r.takeLoad(record.Content.Epoch, state) })
+		} else if status.LongLog {
+			n.loader.Hurry(r.shard)
 		}
 		return late
 	}

@@ -80,7 +80,7 @@ func (r *replica) stage(ctx context.Context, stored []byte, body io.Reader, limi
 	if _, err := r.inTheWay(state.Span, state); err != nil {
 		return nil, err
 	}
-	if !r.n.repairLimit.IsSet() {
+	if body = r.n.loader.CountFill(r.shard, body); !r.n.repairLimit.IsSet() {
 		var done func()
 		body, done = r.n.loader.YieldToSnapshot(body, r.status().LogOnly)
 		defer done()

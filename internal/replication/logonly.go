@@ -15,8 +15,8 @@ import (
 const (
 	// logOnlyDelay is how many beats later than the others such a replica stands for election.
 	logOnlyDelay = 3 * campaignGap
-	// It asks for a snapshot once its log passes longestWholeLog bytes, or is among the longest of a host on which
-	// all such logs together pass allWholeLogs.
+	// Its log is long once it passes longestWholeLog bytes, or is among the longest of a host on which all such logs
+	// together pass allWholeLogs. Its owner should then fill it soon. At half as much again it also asks for a snapshot.
 	longestWholeLog = 16 << 20
 	allWholeLogs    = 512 << 20
 )
@@ -71,7 +71,7 @@ func (r *replica) replaying() bool { return r.log.applied < r.replayEnd }
 
 // wantsSnapshot reports whether the replica asks its leader for a snapshot as its data.
 func (r *replica) wantsSnapshot() bool {
-	return r.logOnly() && (r.longLog || r.want != nil && r.want.Snapshot)
+	return r.logOnly() && (r.overlongLog || r.want != nil && r.want.Snapshot)
 }
 
 // sendWantedSnapshots answers the members that have asked. One that is not filled by that asks again.
@@ -97,16 +97,20 @@ func (r *replica) fillFrom(a *arrival) {
 	}
 }
 
-// limitWholeLogs has the members that hold only the log ask for snapshots, if their logs are too long: each by itself,
+// limitWholeLogs marks the members that hold only the log, if their logs are long or too long: each by itself,
 // or all together for the given bytes.
 func limitWholeLogs(groups []*Group, most int64) {
 	groups, sizes := wholeLogs(groups)
-	longest := min(longestWholeLog, fairLimit(sizes, min(most, allWholeLogs)))
+	most = min(most, allWholeLogs)
+	long, tooLong := min(longestWholeLog, fairLimit(sizes, most)), min(longestWholeLog*3/2, fairLimit(sizes, most*3/2))
 	for i, g := range groups {
-		if sizes[i] > longest {
+		if sizes[i] > long {
 			g.post(func() {
-				g.replica.longLog = true
-				g.replica.tellLeader()
+				r := g.replica
+				r.longLog, r.overlongLog = true, r.overlongLog || sizes[i] > tooLong
+				if r.overlongLog {
+					r.tellLeader()
+				}
 			})
 		}
 	}

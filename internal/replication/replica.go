@@ -97,8 +97,9 @@ type replica struct {
 	roomTaken int64
 	// unrecorded is whether a checkpoint is on its way.
 	unrecorded bool
-	// longLog is whether it holds only the log, and that has grown too long. replayEnd is the last entry that it skipped.
-	longLog   bool
+	// longLog and overlongLog are whether its log has grown long, and too long, while it held nothing else.
+	longLog, overlongLog bool
+	// replayEnd is the last entry that it skipped.
 	replayEnd uint64
 	// staging is the snapshot that is being received, if any, and arrived is that snapshot
 	// while it is offered to the Raft node.

@@ -42,6 +42,7 @@ func (r *replica) publish() {
 		Phase: Running, Leader: r.member(r.leader), Leading: r.leading(), Term: r.log.hard.term, Applied: r.log.applied,
 		Voters: r.voters, Learners: r.learners, Gen: r.roster().GetGen(), Settled: r.settled(), Lagging: r.lagging(),
 	}
+	status.LongLog = r.longLog && r.logOnly()
 	if status.LogOnly = r.logOnly(); status.LogOnly && r.leadership != nil {
 		status.Leader, status.Leading = Member{}, false
 	}

@@ -107,6 +107,8 @@ type Status struct {
 	Leading bool
 	// LogOnly is whether it waits for Group.Fill. Until then it never shows as the leader.
 	LogOnly bool
+	// LongLog is whether such a replica should be filled soon, before it has to ask for a snapshot.
+	LongLog bool
 	Term    uint64
 	// Applied is the index of the last applied entry. Changes to it alone are not
 	// announced.

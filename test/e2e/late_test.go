@@ -136,6 +136,10 @@ func TestOpenTablesGetTheirCopiesWithoutTheBackup(t *testing.T) {
 		}
 		e.run("job", "resume", "j")
 		e.awaitFilled()
+		e.eventually(func() error {
+			shown := e.run("job", "show", "j").stdout.String()
+			return unless(!strings.Contains(shown, " 0 B between nodes"), "the copies are not counted: %s", shown)
+		})
 	})
 }
 

@@ -61,6 +61,7 @@ type job struct {
 	ticked                            struct{ store, peers int64 } // the counters at the last tick
 
 	requests, storeBytes, peerBytes atomic.Int64
+	fillBytes                       atomic.Int64 // of snapshots for late replicas
 	retries, throttled, hedged      int64
 }
 
@@ -105,7 +106,7 @@ func (l *Loader) JobReports() []*pb.JobReport {
 				Job: id, Trouble: cmp.Or(l.lateTrouble(id), j.trouble(now)), StoreError: j.storeError(now), Limit: j.limit(), Yielded: l.yielded(j), CopyLeft: l.copyLeft(j),
 				Unserved: j.unserved(now), RepairBytes: l.repairBytes.Load(),
 				Traffic: &api.Traffic{
-					StoreBytes: j.storeBytes.Load(), PeerBytes: j.peerBytes.Load(),
+					StoreBytes: j.storeBytes.Load(), PeerBytes: j.peerBytes.Load() + j.fillBytes.Load(),
 					Requests: j.requests.Load(), Retries: j.retries, Throttled: j.throttled, Hedged: j.hedged,
 				},
 			})

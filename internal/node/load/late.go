@@ -46,6 +46,19 @@ func (l *Loader) WantLate(shard *pb.Shard, id uint64) Late {
 	return Late{Fetched: r.reported, Flaw: r.flaw, Loaded: r.loaded(), GivenUp: r.awaitsSnapshot() && !r.loaded()}
 }
 
+// Hurry says that a late replica's log has grown long. It is then loaded before the rest of both passes, like one that
+// the coordinator needs soon.
+func (l *Loader) Hurry(shard uint64) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if r := l.replicas[shard]; r != nil && r.sealed() && !r.hurried {
+		l.unlistLate(r)
+		r.hurried, r.job.unsorted = true, true
+		l.listLate(r)
+		l.poke()
+	}
+}
+
 // Demand says that a client has asked for a key that the node does not hold. If that is because the key's shard waits for
 // a late replica here, this replica goes before the others that are waited for.
 func (l *Loader) Demand(key []byte) {
@@ -77,8 +90,25 @@ func (l *Loader) YieldToSnapshot(body io.Reader, late bool) (_ io.Reader, done f
 	return body, func() { l.locked(func() { l.snapshots--; l.poke() }) }
 }
 
-func (r *replica) sealed() bool        { return r.shard.GetState() == pb.Shard_SEALED }
-func (r *replica) urgency() pb.Urgency { return r.shard.Member(r.id).GetUrgency() }
+// CountFill returns the body to read of a snapshot for a shard's late replica. Its bytes count as the job's traffic between nodes.
+func (l *Loader) CountFill(shard uint64, body io.Reader) io.Reader {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if r := l.replicas[shard]; r != nil && r.sealed() {
+		return new(watch).reader(body, &r.job.fillBytes)
+	}
+	return body
+}
+
+func (r *replica) sealed() bool { return r.shard.GetState() == pb.Shard_SEALED }
+
+func (r *replica) urgency() pb.Urgency {
+	urgency := r.shard.Member(r.id).GetUrgency()
+	if r.hurried {
+		return max(urgency, pb.Urgency_URGENCY_SOON)
+	}
+	return urgency
+}
 
 func (r *replica) awaitsSnapshot() bool { return r.givenUp && r.urgency() != pb.Urgency_URGENCY_NOW }
 

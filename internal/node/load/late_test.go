@@ -31,9 +31,10 @@ func wantLate(l *Loader, urgencies ...pb.Urgency) {
 	}
 }
 
-func TestLateReplicasThatClientsWaitForLoadFirst(t *testing.T) {
+func TestLateReplicasThatClientsWaitForOrWriteToLoadFirst(t *testing.T) {
 	l, j := idleLoader(&pb.JobOrder{})
-	wantLate(l, pb.Urgency_URGENCY_LATER, pb.Urgency_URGENCY_SOON, pb.Urgency_URGENCY_NOW, pb.Urgency_URGENCY_NOW)
+	wantLate(l, pb.Urgency_URGENCY_LATER, pb.Urgency_URGENCY_SOON, pb.Urgency_URGENCY_NOW, pb.Urgency_URGENCY_NOW, pb.Urgency_URGENCY_LATER)
+	l.Hurry(5)
 	l.Demand(keys.Encode(1, []byte("served elsewhere")))
 	l.Demand(keys.Encode(4, []byte("awaited")))
 	j.sort()
@@ -41,7 +42,7 @@ func TestLateReplicasThatClientsWaitForLoadFirst(t *testing.T) {
 	for _, r := range j.queue {
 		order = append(order, r.shardID)
 	}
-	if want := []uint64{4, 3, 2, 1}; !slices.Equal(order, want) || !slices.Equal(j.queue, l.late[1]) {
+	if want := []uint64{4, 3, 2, 5, 1}; !slices.Equal(order, want) || !slices.Equal(j.queue, l.late[1]) {
 		t.Errorf("shards load in the order %v, want %v", order, want)
 	}
 }

@@ -32,8 +32,8 @@ type replica struct {
 	needed bool
 	// givenUp says that the backup has not supplied this late replica.
 	givenUp bool
-	// demanded says that a client waits for it.
-	demanded bool
+	// demanded says that a client waits for it, and hurried that its log is long.
+	demanded, hurried bool
 	// flaw is the damage in the backup that last kept it from giving its shard any data, and flawed when that was.
 	flaw   string
 	flawed time.Time
@@ -57,7 +57,11 @@ type replica struct {
 
 func (r *replica) epoch() uint64 { return r.shard.GetContent().GetEpoch() }
 func (r *replica) order() pb.LoadOrder {
-	order := r.shard.LoadOrderOf(r.shard.Member(r.id), r.job != nil && r.job.onePass)
+	member := r.shard.Member(r.id)
+	if r.hurried {
+		member = &pb.Replica{Late: member.GetLate(), Urgency: r.urgency()}
+	}
+	order := r.shard.LoadOrderOf(member, r.job != nil && r.job.onePass)
 	if r.demanded && r.urgency() == pb.Urgency_URGENCY_NOW {
 		order.Rank = math.MaxUint32
 	}
