@@ -32,6 +32,12 @@ func (j *job) firstPass() []*download {
 	return j.fetching
 }
 
+// inFirstPass reports whether the second pass has something to wait for. That includes downloaded replicas that tables
+// still wait for, whose syncs would queue behind its writes.
+func (j *job) inFirstPass() bool {
+	return len(j.firstPass()) > 0 || len(j.queue) > 0 && !j.queue[0].sealed() && !j.queue[0].order().SecondPass()
+}
+
 // pressing returns the downloads that may be worked on. While tables that are wanted first arrive,
 // those are only theirs, even with all their bytes asked for, since later ones would compete for
 // whatever is the limit. If that is the store, it concerns all nodes, and the coordinator decides.
@@ -45,18 +51,18 @@ func (j *job) pressing() []*download {
 	if only {
 		return firsts
 	}
-	if pass := j.firstPass(); len(pass) > 0 && j.passing.still < firstTimeout {
-		return pass
+	if j.inFirstPass() && j.passing.still < firstTimeout {
+		return j.firstPass()
 	}
 	return j.fetching
 }
 
-func (p *precedence) tick(dt time.Duration, firsts []*download) {
+func (p *precedence) tick(dt time.Duration, firsts []*download, awaited bool) {
 	var fetched int64
 	for _, d := range firsts {
 		fetched += d.fetched.Load()
 	}
-	if p.still += dt; fetched != p.fetched || len(firsts) == 0 {
+	if p.still += dt; fetched != p.fetched || !awaited {
 		*p = precedence{fetched: fetched}
 	}
 }

@@ -24,7 +24,7 @@ func TestLaterShardsWaitWhileFirstOnesArrive(t *testing.T) {
 		pressing int
 	}{{0, 2}, {1, 2}, {0, 2}, {0, 4}, {1, 2}} {
 		j.fetching[1].fetched.Add(step.arrives)
-		if j.precedence.tick(firstTimeout/2+time.Millisecond, j.firsts()); len(j.pressing()) != step.pressing {
+		if j.precedence.tick(firstTimeout/2+time.Millisecond, j.firsts(), true); len(j.pressing()) != step.pressing {
 			t.Errorf("after step %d, %d downloads may go on, want %d", i, len(j.pressing()), step.pressing)
 		}
 	}

@@ -47,6 +47,20 @@ func TestLateReplicasThatClientsWaitForOrWriteToLoadFirst(t *testing.T) {
 	}
 }
 
+func TestTheSecondPassWaitsUntilTheFirstIsStored(t *testing.T) {
+	l, j := idleLoader(&pb.JobOrder{Source: api.Source_SOURCE_STORE})
+	wantLate(l, pb.Urgency_URGENCY_LATER)
+	j.fetching = []*download{{replica: l.replicas[1]}}
+	span := keys.TableSpan(2)
+	l.Want(&pb.Shard{Id: 2, Job: 1, Start: span.Start, End: span.End, State: pb.Shard_LOADING, Replicas: []*pb.Replica{{Id: 2}}}, 2)
+	if len(j.pressing()) != 0 {
+		t.Error("the second pass goes on beside the first")
+	}
+	if j.passing.tick(firstTimeout, j.firstPass(), j.inFirstPass()); len(j.pressing()) != 1 {
+		t.Error("the second pass waits for a first that stands still")
+	}
+}
+
 func TestATrialOfSharingKeepsBothPasses(t *testing.T) {
 	j := &job{order: &pb.JobOrder{}}
 	for j.mode() != pace.Trying {

@@ -79,8 +79,8 @@ func (l *Loader) tickJob(j *job, dt time.Duration) pace.Sample {
 	j.copySpeed = pace.Smooth(j.copySpeed, float64(s.Peers)/dt.Seconds(), dt, pace.Memory)
 	j.ticked.store, j.ticked.peers = store, peers
 
-	j.precedence.tick(dt, j.firsts())
-	j.passing.tick(dt, j.firstPass())
+	j.precedence.tick(dt, j.firsts(), len(j.firsts()) > 0)
+	j.passing.tick(dt, j.firstPass(), j.inFirstPass())
 	j.throttle.Tick(dt)
 	s.Throttled = j.throttle.Rate() > 0
 	s.Failing, s.Backlog = j.failing(time.Now()), len(j.copies) > 0
