@@ -50,9 +50,14 @@ func (r *run) saveProfile(p local.Process, kind, path string) error {
 	return os.WriteFile(path, data, 0o666)
 }
 
-// debug calls one of a process's /debug/ handlers, past its link's cap.
+// debug calls one of a process's /debug/ handlers.
 func (r *run) debug(ctx context.Context, method string, p local.Process, path string) ([]byte, error) {
-	request, err := http.NewRequestWithContext(ctx, method, "https://"+p.Listen+"/debug/"+path, nil)
+	return r.call(ctx, method, p, "/debug/"+path)
+}
+
+// call sends a process an HTTP request, past its link's cap.
+func (r *run) call(ctx context.Context, method string, p local.Process, path string) ([]byte, error) {
+	request, err := http.NewRequestWithContext(ctx, method, "https://"+p.Listen+path, nil)
 	if err != nil {
 		return nil, err
 	}
@@ -62,7 +67,7 @@ func (r *run) debug(ctx context.Context, method string, p local.Process, path st
 	}
 	defer response.Body.Close()
 	if response.StatusCode != http.StatusOK {
-		return nil, fmt.Errorf("%s answers /debug/%s with %s", p.Name, path, response.Status)
+		return nil, fmt.Errorf("%s answers %s with %s", p.Name, path, response.Status)
 	}
 	return io.ReadAll(response.Body)
 }

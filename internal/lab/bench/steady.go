@@ -2,9 +2,12 @@ package bench
 
 import (
 	"context"
+	"net/http"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
+	"strconv"
 	"sync/atomic"
 
 	"github.com/prometheus/procfs"
@@ -32,6 +35,7 @@ func writeToReadyTables(r *run, _ *api.RestoreRequest) func(context.Context) (ma
 		results := make(chan latencies)
 		go func() { results <- clients.run(r.ctx, ctx) }()
 		var memory, logs []float64
+		var lateLogs float64
 		for parallel.Sleep(ctx, diskInterval) {
 			for table, err := range r.Client.Tables(ctx, "table-*") {
 				if t, known := d.TableIndex(table.Name); err == nil && known && table.State == client.StateReady {
@@ -40,6 +44,7 @@ func writeToReadyTables(r *run, _ *api.RestoreRequest) func(context.Context) (ma
 			}
 			resident, logged := r.largestFootprints()
 			memory, logs = append(memory, resident), append(logs, logged)
+			lateLogs = max(lateLogs, r.largestLateLogs(ctx))
 		}
 		seen := <-results
 		r.note(seen.wrong)
@@ -52,8 +57,23 @@ func writeToReadyTables(r *run, _ *api.RestoreRequest) func(context.Context) (ma
 			}
 		}
 		figures["log_peak_mb"] = slices.Max(append(logs, 0)) / mb
+		figures["late_log_peak_mb"] = lateLogs / mb
 		return figures, nil
 	}
+}
+
+var lateLogMetric = regexp.MustCompile(`(?m)^longshore_node_late_log_bytes (\S+)$`)
+
+// largestLateLogs returns the most bytes that one node's late replicas now keep in their logs. A node that does not answer counts as none.
+func (r *run) largestLateLogs(ctx context.Context) (most float64) {
+	for _, node := range r.Cluster.Nodes() {
+		metrics, _ := r.call(ctx, http.MethodGet, node, "/metrics")
+		if found := lateLogMetric.FindSubmatch(metrics); found != nil {
+			bytes, _ := strconv.ParseFloat(string(found[1]), 64)
+			most = max(most, bytes)
+		}
+	}
+	return most
 }
 
 // largestFootprints returns the most bytes that a node now has in memory, and in its log folder.
