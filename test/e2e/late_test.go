@@ -6,7 +6,9 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -24,8 +26,14 @@ type early struct {
 // betweenPasses opens some tables with so many copies, and then writes to every shard of them.
 func betweenPasses(o *operator, nodes int, copies string, flags ...string) early {
 	o.Helper()
-	e := early{operator: o, sample: o.generate("b", medium)}
 	o.up(nodes, "--zones", "3")
+	return openEarly(o, copies, flags...)
+}
+
+// openEarly is betweenPasses on a cluster that is up.
+func openEarly(o *operator, copies string, flags ...string) early {
+	o.Helper()
+	e := early{operator: o, sample: o.generate("b", medium)}
 	flags = append(flags, "--ready-copies", copies, "--first", e.largest(), "--source", "store", "--rate-limit", "6MB/s")
 	o.run(append([]string{"restore", e.url, "--id", "j", "--detach"}, flags...)...)
 	o.run("table", "wait", e.largest())
@@ -192,6 +200,29 @@ func TestALongLogFillsItsLateReplica(t *testing.T) {
 		full := slices.DeleteFunc(e.shards(), func(s shard) bool { return s.State != "serving" || s.Note != "" })
 		return unless(len(full) > len(before), "no further shard has three copies")
 	})
+	e.finish()
+}
+
+var lateLogMetric = regexp.MustCompile(`(?m)^longshore_node_late_log_bytes (\S+)$`)
+
+func TestANodesLateReplicasKeepToTheirShareOfItsDisk(t *testing.T) {
+	const disk, share = 512 * mib, 8 * mib
+	o := newOperator(t)
+	o.upOnSmallDisks(disk, nodeNames(3)...)
+	e := openEarly(o, "1")
+	c, value, pairs := e.client(), noise(1, 256<<10), e.open[e.largest()]
+	for some := range slices.Chunk(slices.Sorted(maps.Keys(pairs)), len(pairs)/8+1) {
+		for range 10 { // 20 MiB in all, of which no shard gets enough to pass its own limit
+			e.eventually(func() error { return c.Put(e.ctx, e.largest(), []byte(some[0]), []byte(value)) })
+		}
+		pairs[some[0]] = value
+	}
+	for _, node := range nodeNames(3) {
+		e.eventually(func() error {
+			bytes, err := strconv.ParseFloat(lateLogMetric.FindStringSubmatch(e.metricsOf(func(m member) bool { return m.Name == node }))[1], 64)
+			return errors.Join(err, unless(bytes <= share, "%s keeps %.0f bytes of log for late replicas", node, bytes))
+		})
+	}
 	e.finish()
 }
 

@@ -19,6 +19,13 @@ fails group -DTERMS=3 -DREPEAT_VOTE
 fails group -DNO_PROOF
 fails group -DANY_RUN_CERTIFIES
 fails group -DSERVES -DLOG_ONLY -DLOG_ONLY_NEVER_LEADS
+holds fill
+fails fill -DNO_DATA_SYNC
+fails fill -DNO_RECORD_SYNC
+fails fill -DTRIMS_WITHOUT_DATA
+fails fill -DSNAPSHOT_PAST_COMMIT
+fails fill -DFILLS_TWICE
+fails fill -DKEEPS_LOADER_RECORD
 holds witnesses -DSERVES
 fails witnesses -DANY_THREE
 fails witnesses -DTWO_WITNESSES
