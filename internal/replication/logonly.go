@@ -19,6 +19,9 @@ const (
 	// together pass allWholeLogs. Its owner should then fill it soon. At half as much again it also asks for a snapshot.
 	longestWholeLog = 16 << 20
 	allWholeLogs    = 512 << 20
+	// replaySlice is how many bytes of its log it applies between messages once it has its data. Its group may need its
+	// acknowledgements meanwhile.
+	replaySlice = 128 << 10
 )
 
 // Fill gives a replica that holds only the log its data, without blocking. It calls attach, which

@@ -15,11 +15,15 @@ import (
 // raftConfig describes a node that is ticked only to make a leader send heartbeats, and so
 // never times out by itself.
 func (r *replica) raftConfig() *raft.Config {
+	applyAtOnce := uint64(4 << 20)
+	if r.replaying() {
+		applyAtOnce = replaySlice
+	}
 	return &raft.Config{
 		ID: r.id, Storage: r.log, Applied: r.log.applied, Logger: raftLogger{},
 		HeartbeatTick: 1, ElectionTick: math.MaxInt32 / 2,
 		PreVote: true, DisableProposalForwarding: true, StepDownOnRemoval: true,
-		MaxSizePerMsg: 1 << 20, MaxCommittedSizePerReady: 4 << 20, MaxUncommittedEntriesSize: 64 << 20,
+		MaxSizePerMsg: 1 << 20, MaxCommittedSizePerReady: applyAtOnce, MaxUncommittedEntriesSize: 64 << 20,
 		MaxInflightMsgs: 64, MaxInflightBytes: 8 << 20,
 		// reconfigure allows one change at a time. The library's check also counts a change that it
 		// dropped, and then silently turns the next try into an empty entry.
