@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 
@@ -65,9 +66,37 @@ func (l *raftLog) readEntry(index uint64) *raftpb.Entry {
 			must(fmt.Errorf("read log entry %d: %w", index, err))
 		}
 	}
+	return decodeEntry(index, stored)
+}
+
+func decodeEntry(index uint64, stored []byte) *raftpb.Entry {
 	return &raftpb.Entry{
 		Index: new(index), Term: new(bigEndian.Uint64(stored)), Type: raftpb.EntryType(stored[8]).Enum(), Data: stored[entryHeader:],
 	}
+}
+
+// readRun returns the entries from lo, and before hi, for as long as they are stored whole and not cached. It reads them in
+// one scan: the database has almost no cache, so a read for each would decompress the same blocks again and again.
+func (l *raftLog) readRun(lo, hi uint64) (entries []*raftpb.Entry) {
+	end := lo
+	for end < hi && l.slot(end).cached == nil && l.slot(end).pieces == 1 {
+		end++
+	}
+	if end == lo {
+		return nil
+	}
+	l.reading.acquire()
+	err := l.disk.scan(l.entryKey(lo), l.entryKey(end), func(key, value []byte) error {
+		// The caller reads a missing entry by itself, and fails there.
+		if index := lo + uint64(len(entries)); bytes.Equal(key, l.entryKey(index)) {
+			entries = append(entries, decodeEntry(index, slices.Clone(value)))
+		}
+		return nil
+	})
+	if err != nil {
+		must(fmt.Errorf("read log entries from %d: %w", lo, err))
+	}
+	return entries
 }
 
 // loadPiece adds a stored piece to the slots, and reports whether it is the next one. key begins at the index.

@@ -49,10 +49,11 @@ func (r *replica) showTailBeforeSync() {
 	}
 }
 
-// showTail tells the replica's readers of its tail.
+// showTail tells the replica's readers of its tail. One that replays has yet to show any: its tail is its whole log, and
+// would be read again for each slice.
 func (r *replica) showTail() {
 	machine, keyed := r.machine.(KeyedMachine)
-	if !keyed || !r.showsItsLog() || r.log.empty() || r.logOnly() {
+	if !keyed || !r.showsItsLog() || r.log.empty() || r.logOnly() || r.replaying() {
 		return
 	}
 	if r.tail != nil && r.tail.applied == r.log.applied && r.tail.end == r.log.last() {

@@ -163,13 +163,19 @@ func (l *raftLog) Entries(lo, hi, maxSize uint64) ([]*raftpb.Entry, error) {
 	if hi > l.last().index+1 {
 		return nil, raft.ErrUnavailable
 	}
-	var entries []*raftpb.Entry
 	var size uint64
 	for i := lo; i < hi; i++ {
 		if size += uint64(l.slot(i).size) + itemOverhead; size > maxSize && i > lo {
-			break
+			hi = i
 		}
-		entries = append(entries, l.entry(i))
+	}
+	var entries []*raftpb.Entry
+	for next := lo; next < hi; next = lo + uint64(len(entries)) {
+		if run := l.readRun(next, hi); len(run) > 0 {
+			entries = append(entries, run...)
+		} else {
+			entries = append(entries, l.entry(next))
+		}
 	}
 	return entries, nil
 }
