@@ -45,6 +45,7 @@ Before you change an area, read its page. Each rule links to the [bug reports](b
 - [Nodes that are up but get little done](restore/failing-nodes.md)
 - [First tables, rate limits and jobs side by side](restore/steering.md)
 - [Opening tables before every copy has loaded](restore/early-open.md)
+- [Keeping late replicas' logs short, and their replay out of clients' way](restore/late-logs.md)
 - [Tables that are wanted first](restore/first-tables.md)
 - [Groups, ranks and a time for each table](restore/groups-and-ranks.md)
 - [Replacing live tables, and verifying without keeping](restore/replace-and-verify.md)

@@ -31,6 +31,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A full disk filled itself to the last byte when another node crashed](catching-up-fills-a-disk.md)
 - [A change of witnesses that stayed unfinished was the wait after a reboot (a stated limit)](change-of-witnesses-stays-unfinished.md)
 - [`inspect --check` called a sound file damaged](check-blames-sound-files.md)
+- [With one ready copy, a node opened thousands of connections a second](choice-of-passes-undoes-itself.md)
 - [A clean stop beside paused peers failed, and blamed the disk](clean-stop-blames-the-disk.md)
 - [A clean stop cut off a write that arrived late](clean-stop-cuts-off-a-late-write.md)
 - [Clean-up removed a link to a directory](clean-up-removes-link.md)

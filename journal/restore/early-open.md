@@ -69,15 +69,26 @@ finds nothing to copy. Loading in one pass during such trials gave 1.04 and 1.05
 An independent test found that a cancel during a reload gave up shards that the backup and two logs still held, that `export --from-disk` ignored late logs, that damage
 in a reload was never named, and that a cancelled job took no other copy and could be forgotten. A job now counts as needing its backup for as long as it has late replicas.
 
+## The last tables on a full disk
+
+At full scale `disk/large` and `disk/many` served at 0.731 and 0.745, or 0.406 and 0.412 with one copy. The first pass's bytes arrived on time, but its last tables opened 2 s later:
+each of the syncs that store, seal and report a shard waited behind the second pass. That pass now also waits until the node's first-pass replicas are stored.
+At half scale on a busy machine, `disk/large` went from 0.725 to 0.712 and, at twice the load, 0.727. So the gain is not proven. Holding on until the shards are reported would idle nodes
+that finish early, to save a second that does not grow with the backup, and was not built.
+
+## Faults between the passes
+
+The chaos trial `between passes` pauses a job there, strikes, and cuts power while replicas fill. It needs a paused job to load shards that have lost their only copy, which it now does.
+`fill.pml` models a fill from the backup or a snapshot under power cuts, and catches six planted bugs. Neither found a fault in the product. Ordinary seeds with one copy [did](../bugs/choice-of-passes-undoes-itself.md).
+
+With 18 of 60 tables unavailable and the store limited, the last of them in load order took a write after 3.0 s, and all served after 23 s. [Long logs](late-logs.md) have their own entry.
+
 ## What remains
 
 | Gap | Design |
 |---|---|
-| A paused job does not reload a shard that has no copy | Order a paused job as a cancelled one is ordered: running, but only for such replicas |
-| Under `--prefer restore` the second pass does not yield to clients | Give the budget's class to each download, not to the job: `LoadOrder.SecondPass` says which |
 | A table waits for the whole snapshot that replaces a dead late member | Publish once two copies in different zones run. That changes P1's "the third votes" |
 | With one copy, a cancelled or store-less job sends each shard twice from one node | Let a filled follower send the second snapshot |
 | The time left was wrong by 43% in `dead-node`, against 27% in one pass | Count joiners' bytes in `Flow.Left` |
-| The Promela model has the log-only voter, but no data, so it cannot check a fill. Only the simulation of the real code does | Give each member an applied index |
-| `lab chaos` reaches the second pass by chance | A trial that pauses between the passes and then strikes, with power cuts |
-| Not measured | Full scale on a quiet machine (but for [`even` and `busy`, later](../testing/early-open-at-full-scale.md)), `weak/*`, `tallowmere`, `many-shards`, hours of writes, and the node-wide limit on logs |
+| A vote for a new leader waits for the rest of a replay | Flush once, not until nothing is left, in `admitBallot` |
+| Not measured | `weak/*` and `tallowmere` at each setting, and `dense/slow` at full size |
