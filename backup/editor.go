@@ -252,7 +252,7 @@ func (e *Editor) Commit(ctx context.Context, store Store, id string, point Point
 		return nil, nil, errors.New("the point has no table")
 	}
 	r := e.root(tableEdits, fileEdits)
-	r.Point, r.Missing, point.AddedBytes = &point, missing, 0
+	r.Point, r.Missing, point.Origin, point.AddedBytes = &point, missing, e.last.Origin(), 0
 	folder, _, _ := strings.Cut(id, "/")
 	for _, p := range r.pages() {
 		if uploads.parent[p.SHA256] == "" {

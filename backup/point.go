@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"strings"
@@ -23,8 +24,19 @@ type Point struct {
 	Exclude []string `json:"exclude,omitempty"`
 	// Parent is the point that it was compared with, if any. Reading a point never needs its parent.
 	Parent string `json:"parent,omitempty"`
+	// Origin is the point without a parent that it descends from, unless it has none itself. A [Writer] sets it.
+	Origin string `json:"origin,omitempty"`
 	// AddedBytes is the size of the pages and data that were stored for it. A [Writer] sets it.
 	AddedBytes int64 `json:"added_bytes"`
+}
+
+// Origin returns the id of the point without a parent that b is or descends from. It is empty unless b is a point.
+// None of b's objects was stored for a point of another origin.
+func (b *Backup) Origin() string {
+	if b == nil || b.Point == nil {
+		return ""
+	}
+	return cmp.Or(b.Point.Origin, b.Point.ID)
 }
 
 // RepositoryError is the error of [Open] at a URL that holds a repository, and not a single backup.

@@ -129,6 +129,7 @@ func CreateWith(ctx context.Context, store Store, id string, o Options) (*Writer
 	}
 	if o.Point != nil {
 		r.Point = new(*o.Point)
+		r.Point.Origin = o.Parent.Origin()
 	}
 	folder, _, _ := strings.Cut(id, "/")
 	return &Writer{

@@ -59,11 +59,24 @@ func (r *backupRun) prepareAttempt(ctx context.Context, store objstore.PatientSt
 	if err := r.checkTakeOver(ctx, store); err != nil {
 		return "", err
 	}
-	parent, err = r.addition(store, b.Attempt+1).Begin(ctx, time.Now(), b.Request.Full && !catalog.HasPoints(b))
+	addition := r.addition(store, b.Attempt+1)
+	addition.Origin = r.newestFullPoint()
+	parent, err = addition.Begin(ctx, time.Now(), b.Request.Full && !catalog.HasPoints(b))
 	if errors.Is(err, backup.ErrKey) || errors.Is(err, repository.ErrSingle) {
 		return "", fatal{err}
 	}
 	return parent, blameParent(parent, err)
+}
+
+// newestFullPoint returns the id of the newest point that `backup --full` has added to the job's repository, if any.
+func (r *backupRun) newestFullPoint() (id string) {
+	defer r.rlock()()
+	for _, job := range r.view.Jobs() {
+		if request := job.Backup.GetRequest(); job.State == pb.JobRecord_SUCCEEDED && request.GetFull() && request.Url == r.job.Backup.Request.Url {
+			id = max(id, job.Point)
+		}
+	}
+	return id
 }
 
 // blameParent makes an error fatal if it may come from damage to the parent point.

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/longshore-db/longshore/internal/lab/emulator"
@@ -89,5 +90,38 @@ func TestEveryKeptPointOfAStandingBackupRestoresExactly(t *testing.T) {
 	for i, p := range kept {
 		h.run("inspect", copied, "--point", p.ID, "--check")
 		h.checkRestore(p.ID, []string{h.repo.url, copied}[i%2], "--as-of", p.Time)
+	}
+}
+
+// A full point is dated at its cut, so the standing backup has newer ones by the time that it is stored.
+func TestAFullBackupKeepsDamageOutOfAStandingBackupsLaterPoints(t *testing.T) {
+	h := newHistory(newOperator(t), 1, 3)
+	h.run("backup", "--repo", h.repo.url, "--every", "1s", "--id", standingJob)
+	bundles, err := filepath.Glob(h.repo.path("data/*/*/*/*/*.bundle"))
+	h.must(err)
+	for _, name := range bundles {
+		data, err := os.ReadFile(name)
+		h.must(err)
+		h.must(os.WriteFile(name, make([]byte, len(data)), 0o600))
+	}
+	if h.start("inspect", h.repo.url, "--check").status() == 0 {
+		t.Fatal("the point is not damaged")
+	}
+
+	h.run("backup", "--repo", h.repo.url, "--full", "--id", "full", "--rate-limit", "100B/s", "--detach")
+	h.eventually(func() error {
+		job := decodeOne[struct {
+			AsOf int64 `json:"as_of_unix_ms"`
+		}](h.run("job", "show", "full", "--json"))
+		return unless(job.AsOf != 0, "the full backup has no cut")
+	})
+	h.awaitPoint()
+	h.run("job", "limit", "full", "0")
+	h.run("job", "wait", "full")
+	h.awaitPoint()
+	h.run("inspect", h.repo.url, "--check")
+	full := slices.DeleteFunc(h.list(), func(p recoveryPoint) bool { return p.AddedBytes < p.Bytes/2 })
+	if len(full) != 2 {
+		t.Errorf("these points were stored in full: %+v", full)
 	}
 }

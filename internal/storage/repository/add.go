@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"slices"
 	"time"
 
 	"github.com/longshore-db/longshore/backup"
@@ -17,14 +18,18 @@ type Addition struct {
 	// Folder is the job's, from [backup.NewID]. Its writers' ids are FOLDER/ATTEMPT/ID, each with a new ID.
 	Folder  string
 	Attempt uint64
+	// Origin, if set, is a point that was stored in full. The new one shares no object with a point of an earlier origin.
+	// A full point is dated at its cut, so others that were added while it was being stored are newer, and may be damaged.
+	Origin string
 	// Find, if set, is all that [Addition.Commit] looks for in the store: see [backup.Editor.Commit].
 	Find []backup.Extent
 }
 
 func (a Addition) hold() Hold { return Hold{Kind: BackupHold, Owner: a.Folder, Attempt: a.Attempt} }
 
-// Begin holds the job's folders and the newest point, and returns that point's id. It returns no
-// id, and holds no point, if there is none or full is set. It releases the holds of earlier attempts.
+// Begin holds the job's folders and the parent point, and returns that point's id. The parent is the newest point, or
+// [Addition.Origin] if the newest is of an earlier origin. It returns no id, and holds no point, if there is
+// no such point or full is set. It releases the holds of earlier attempts.
 //
 // It fails until now is past the newest point's time, so that points are in the order of their data with no time made up.
 func (a Addition) Begin(ctx context.Context, now time.Time, full bool) (parent string, _ error) {
@@ -38,8 +43,7 @@ func (a Addition) Begin(ctx context.Context, now time.Time, full bool) (parent s
 	}
 	var b *backup.Backup
 	if err == nil && !full && len(ids) > 0 {
-		parent = ids[len(ids)-1]
-		b, err = Open(ctx, a.Store, a.Key, parent)
+		parent, b, err = a.openParent(ctx, ids)
 	}
 	if err == nil {
 		err = a.hold().Take(ctx, a.Store, b)
@@ -48,6 +52,17 @@ func (a Addition) Begin(ctx context.Context, now time.Time, full bool) (parent s
 		_ = a.Release(ctx) // the job tries again when it ends
 	}
 	return parent, err
+}
+
+func (a Addition) openParent(ctx context.Context, ids []string) (id string, b *backup.Backup, err error) {
+	id = ids[len(ids)-1]
+	if b, err = Open(ctx, a.Store, a.Key, id); err != nil || b.Origin() >= a.Origin {
+		return id, b, err
+	} else if !slices.Contains(ids, a.Origin) { // it has been pruned
+		return "", nil, nil
+	}
+	b, err = Open(ctx, a.Store, a.Key, a.Origin)
+	return a.Origin, b, err
 }
 
 // Stamp gives a point its id, from its time.

@@ -295,3 +295,22 @@ func BenchmarkADayOfPoints(b *testing.B) {
 		b.ReportMetric(time.Since(listed).Seconds(), "s/prune")
 	}
 }
+
+func TestAFullPointThatWasOvertakenIsTheNextParent(t *testing.T) {
+	s, ids := filled(t, nil, 2)
+	elsewhere := newStore()
+	full := must(add(t.Context(), elsewhere, nil, 2))
+	newest := must(add(t.Context(), s, nil, 3))
+	check := func(origin, want string) {
+		t.Helper()
+		a := repository.Addition{Store: s, Folder: backup.NewID(), Attempt: 1, Origin: origin}
+		if parent := must(a.Begin(t.Context(), time.Now().Add(time.Hour), false)); parent != want {
+			t.Errorf("with the origin %q, the parent is %q, want %q", origin, parent, want)
+		}
+	}
+	check(full, "") // as after a prune
+	must(repository.Copy(t.Context(), elsewhere, s, nil))
+	check(full, full)
+	check(ids[0], newest)
+	check("", newest)
+}
