@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -23,7 +24,11 @@ func (r *backupRun) checkTakeOver(ctx context.Context, store objstore.PatientSto
 		return nil
 	}
 	ids, err := repository.IDs(ctx, store)
-	if err != nil || r.restoredAny(ids) || len(ids) > 0 && ids[len(ids)-1] == r.job.Backup.Standing.GetNewest().GetId() {
+	if err != nil {
+		return err
+	}
+	restored := r.restoredPoints(ids)
+	if err := r.checkSuperseded(ctx, store, ids, restored); err != nil || len(restored) > 0 || len(ids) > 0 && ids[len(ids)-1] == r.job.Backup.Standing.GetNewest().GetId() {
 		return err
 	}
 	for _, id := range slices.Backward(ids) {
@@ -31,7 +36,7 @@ func (r *backupRun) checkTakeOver(ctx context.Context, store objstore.PatientSto
 		var tables []backup.Table
 		switch {
 		case err != nil:
-		case b.Missing.Count > 0 || !slices.Equal(b.Point.Include, request.Tables) || !slices.Equal(b.Point.Exclude, request.Exclude):
+		case b.Missing.Count > 0 || !r.sameSelection(b.Point):
 			continue // the new point does not take this one's place
 		case b.Point.Cluster != r.clusterID():
 			tables, err = b.Tables(ctx, backup.Selection{})
@@ -50,11 +55,84 @@ func (r *backupRun) checkTakeOver(ctx context.Context, store objstore.PatientSto
 	return nil
 }
 
-// restoredAny reports whether the cluster has restored all of one of the points.
-func (l *leader) restoredAny(ids []string) bool {
+// checkSuperseded fails a backup if another cluster has added to the repository since this one did, unless this one was restored
+// from that one. A cluster that returns after it was replaced would otherwise put its stale data among its successor's points.
+func (r *backupRun) checkSuperseded(ctx context.Context, store objstore.PatientStore, ids, restored []string) error {
+	own, checked := r.lastAddition()
+	for _, id := range slices.Backward(ids) {
+		if own == "" || id <= checked {
+			break
+		} else if id == own {
+			continue
+		}
+		point, err := r.readPoint(ctx, store, id)
+		if err != nil {
+			return err
+		} else if point == nil || point.Cluster == r.clusterID() || !r.sameSelection(point) {
+			continue
+		}
+		if follows, err := r.anyIsFrom(ctx, store, restored, point.Cluster); err != nil {
+			return err
+		} else if !follows {
+			return fatal{fmt.Errorf("cluster %s has taken the repository over, with point %s, so this one's data may be out of date; use another repository, "+
+				"or end that cluster's backups and add a point with --take-over", point.Cluster, id)}
+		}
+	}
+	return nil
+}
+
+// lastAddition returns the newest point that the cluster has added to the job's repository, if any. Other clusters' points up to
+// checked were there before that one was begun.
+func (r *backupRun) lastAddition() (own, checked string) {
+	defer r.rlock()()
+	for _, job := range r.view.Jobs() {
+		if job.Backup.GetRequest().GetUrl() != r.job.Backup.Request.Url {
+			continue
+		}
+		point := job.Backup.Standing.GetNewest().GetId()
+		if job.State == pb.JobRecord_SUCCEEDED {
+			point = job.Point
+		}
+		if point != "" {
+			own, checked = max(own, point), max(checked, cmp.Or(job.Backup.Parent, point))
+		}
+	}
+	return own, checked
+}
+
+func (r *backupRun) anyIsFrom(ctx context.Context, store objstore.PatientStore, ids []string, cluster string) (bool, error) {
+	for _, id := range ids {
+		if point, err := r.readPoint(ctx, store, id); err != nil || point != nil && point.Cluster == cluster {
+			return err == nil, err
+		}
+	}
+	return false, nil
+}
+
+// readPoint returns nil for a point that is damaged or has been pruned.
+func (r *backupRun) readPoint(ctx context.Context, store objstore.PatientStore, id string) (*backup.Point, error) {
+	b, err := repository.Open(ctx, store, r.key(), id)
+	if errors.Is(err, backup.ErrInvalid) || errors.Is(err, backup.ErrKey) || errors.Is(err, repository.ErrNoPoint) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	return b.Point, nil
+}
+
+func (r *backupRun) sameSelection(p *backup.Point) bool {
+	request := r.job.Backup.Request
+	return slices.Equal(p.Include, request.Tables) && slices.Equal(p.Exclude, request.Exclude)
+}
+
+// restoredPoints returns those of the points that the cluster has restored all of.
+func (l *leader) restoredPoints(ids []string) (restored []string) {
 	defer l.rlock()()
-	return slices.ContainsFunc(l.view.Jobs(), func(job *pb.JobRecord) bool {
+	for _, job := range l.view.Jobs() {
 		_, found := slices.BinarySearch(ids, job.Point)
-		return found && job.Backup == nil && job.State == pb.JobRecord_SUCCEEDED && !job.Request.VerifyOnly && job.Tables == job.Selection.GetBackupTables()
-	})
+		if found && job.Backup == nil && job.State == pb.JobRecord_SUCCEEDED && !job.Request.VerifyOnly && job.Tables == job.Selection.GetBackupTables() {
+			restored = append(restored, job.Point)
+		}
+	}
+	return restored
 }

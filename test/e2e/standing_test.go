@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/longshore-db/longshore/internal/lab/emulator"
@@ -124,4 +125,29 @@ func TestAFullBackupKeepsDamageOutOfAStandingBackupsLaterPoints(t *testing.T) {
 	if len(full) != 2 {
 		t.Errorf("these points were stored in full: %+v", full)
 	}
+}
+
+func TestAReplacedClusterAddsNoMorePoints(t *testing.T) {
+	old := newHistory(newOperator(t), 1, 3)
+	standing := []string{"backup", "--repo", old.repo.url, "--every", "1s", "--id", standingJob}
+	old.run(standing...)
+	successor := *old
+	successor.operator = old.with()
+	successor.dir += "-new"
+	t.Cleanup(successor.stopCluster)
+	successor.up(3)
+	successor.restore(old.repo.url)
+
+	old.run("job", "pause", standingJob)
+	successor.run(standing...)
+	successor.run("job", "pause", standingJob)
+	old.fail("backup", "--repo", old.repo.url).says("taken the repository over", "--take-over")
+	old.run("job", "resume", standingJob)
+	old.awaitJob(standingJob, func(j job) bool { return strings.Contains(j.Reason, "taken the repository over") })
+	old.run("job", "cancel", standingJob)
+	old.run("backup", "--repo", old.repo.url, "--take-over")
+	old.run("backup", "--repo", old.repo.url)
+	// A cluster that was restored from the other goes on, even after a point of that one.
+	successor.run("job", "resume", standingJob)
+	successor.awaitPoint()
 }
