@@ -29,7 +29,7 @@ const (
 	// worthFingerprints is the fewest bytes of a shard that repay the request, and perhaps a new connection.
 	worthFingerprints = 4 << 20
 	// From noticeableRate bytes a second for each core, at which SHA-256 takes 2% of it, a shard is put off for its
-	// fingerprints. However slow its leader is, only mostPassing times its bytes then go before it.
+	// fingerprints. However slow its leader is, only mostPassing times its bytes then go before it, or a second's worth.
 	noticeableRate = 20e6
 	mostPassing    = 4
 )
@@ -190,6 +190,6 @@ func (l *Loader) putOff(d *download) bool {
 	if !d.lacksFingerprints || j.tokens() > 0 || l.window.Rate() < noticeableRate*float64(limits.Cores()) {
 		return false
 	}
-	d.putOffUntil = cmp.Or(d.putOffUntil, j.served+mostPassing*d.size)
+	d.putOffUntil = cmp.Or(d.putOffUntil, j.served+max(mostPassing*d.size, int64(l.window.Rate())))
 	return j.served < d.putOffUntil
 }

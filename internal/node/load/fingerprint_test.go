@@ -114,7 +114,7 @@ func TestAFollowerDoesWithoutUsefulFingerprints(t *testing.T) {
 }
 
 func TestAShardIsPutOffForItsFingerprintsOnlyAtSpeedAndNotForLong(t *testing.T) {
-	const size = 64 << 20
+	const size = 1e12 // a second's worth
 	var l Loader
 	j := &job{order: &pb.JobOrder{Source: api.Source_SOURCE_STORE}}
 	d := &download{content: &content{size: size}, job: j, lacksFingerprints: true}
