@@ -113,18 +113,58 @@ Backups, repair and the background check each had a limiter of their own, of two
 A node that shared and fell behind never read the store again, since its peers had every file, and so could not measure it. A verdict that no trial has borne out for a minute is
 now dropped. In a simulation of half an hour, that takes the node from 50% of the store's rate to over 96%. The opposite trap, never trying peers again after one slow trial, ends likewise.
 
-## The cost of a byte: not cut
+## The cost of a byte
 
-On two cores in RAM, writing takes 33% of a node's time, SHA-256 25% and the read-back 23%. Hashing on one replica in place of three would save 17% at most, and the others
-would need a second checksum, which the manifest lacks. Two interleaved streams of SHA-256 would save about 8%, in assembly. Neither was built.
+[One replica now computes the SHA-256](one-sha-256.md) for all three.
+
+## What the slow requests wait for
+
+Every request, log sync and step of the governor was logged, on a busy machine.
+
+**The measurement itself.** In `weak/small` it saturates all three disks from 1 s to 4.5 s. A sync then takes up to 176 ms, and puts take 200 ms at the median and up to 459. Once the rate is held, the slowest
+put of most seconds takes 110 to 260 ms, except in the second in which the capacity is checked again (427). So the p99 of a 34 s run is that of its measurement. In `disk/busy/repair`, each sync waited for
+one refill of the volume, 110 ms, and puts for up to six in a row. Longer jobs dilute this: on 150 real machines, puts' p99 was 184 ms.
+
+The capacity is now kept for later work, so a node measures once and not at the start of every backup and repair. That cannot help these rows, which are a node's first capped work. **A wrong guess:** that a dry run
+would do the measuring. After one, the p99 was 344 and 305 ms, against 383 and 297 without; probably its 2 s of writes are too few on a contested core.
+
+`weak/small` loses 4% to the governor's margin, 2% to planning, and about 1% to its ramp. The rest is turns that are lost while the core is away.
+
+**A leak in the processors' turns.** After each wait, background work ran free for a third as long, which was often microseconds. But passing takes no time, so every waiting goroutine passed, and a request then waited
+for a slice of each. The test for this failed in 20 to 39% of runs, at any priority. Free time now counts only if a slice fits in it, and the test failed in none of 180. Its effect on `cpu-bound/busy` has not been timed.
+
+## A busy processor, taken for something else
+
+| On real one-core machines | Now | Evidence |
+|---|---|---|
+| Late round trips made a link seem full at 47 MB/s | Nine in ten must be late, as they are behind a queue | A simulation |
+| One lucky sample of 300 ms made a node share downloads | Overturning a verdict takes two in a row | 77 false verdicts in ten simulated hours, against 334 |
+| Such a verdict kept a second pass from the store for a minute, with no peer to copy from | It is dropped after one gap between trials, 3 s for a new one | A simulation |
+
+## Time left
+
+One run of each row at a fifth of the size, on a machine at a load of about 150. A dry run cannot foresee a fault, so those rows have no figure for it.
+
+| Row | Worst error in the time left | Expected over real time |
+|---|---|---|
+| `even` | 6% | 0.98 |
+| `disk/large`, `/many`, `/iops` | 11, 27, 55% | 0.88, 0.85, 0.63 |
+| `request-bound` | 17% | 0.91 |
+| `store-bound` | 54% | 0.96 |
+| `weak/small`, `/large` | 16 to 41%; 22% | 0.90, 0.89 |
+| `dead-node`, `brownout`, `slow-node`, `throttle-burst` | 40, 45, 86, 149% | |
+
+`store-bound` said 2 to 4 s too much all through its second half, since it projected each node's own rate. While most nodes wait for the store, the job's whole rate is now used. That gave 24, 31 and 53%; in the first two,
+the last 8 s were within about 1 s. Without the half second for the tail it gave 13, 16 and 34%, but missed 15% in the simulation. A rate over twice as long gave 37 to 62%.
+
+`disk/iops` took 1.38 to 1.43 floors on this machine, before this work and after it, and the third release 1.26. About half of the capped operations were not bulk writes, probably the file system's journal, at some seven commits for each replica.
 
 ## What remains
 
-- Nothing here has run on real machines. Comparing `GOMAXPROCS=1`, which turns the spare threads off, with the default would test the guess about them. A node under a CPU quota gets no spares.
-- The governor saturates the disk for up to 3 s at first, and checks again each minute. No timed job was long enough to show what that check costs clients.
-- The number of pacing constants has hardly fallen. The window, the throttle, the chooser and the loader's scheduler keep theirs, and deletes keep a limiter of their own.
-- Compactions, the inspection of files and serving peers do not give way on the processors. Deleting a dropped table's files pays no budget.
-- The cluster's simulation models none of the three resources. Only the tests of `pace` and `budget` do.
-- A download's class is its job's, so under `--prefer restore` even late replicas go ahead of clients.
-- The dry run ignores decryption and a volume's burst credit.
-- Untried: smaller slices for the median of `cpu-bound/busy`, and small receive buffers for `busy/fifo`.
+- Comparing `GOMAXPROCS=1`, which turns the spare threads off, with the default on real machines would test the guess about them. A node under a CPU quota gets no spares.
+- A first measurement still saturates the disk for up to 3.5 s, and the capacity is not kept over a restart. Untried: measuring under a ceiling of 1.2 times the running mean, which should leave tokens for a log's syncs.
+- The pacing files have 96 named constants, against 106 before their scales of time were shared. No controller was removed.
+- Compactions do not give way on the processors, on purpose: starved, they would stall the clients' writes. Serving peers and deleting files give way there, but pay nothing at the disk or the link.
+- The cluster's simulation models none of the three resources, only a shared store. The tests of `pace` and `budget` model each alone.
+- The dry run ignores decryption, a volume's burst credit, and the operations that each replica's syncs take.
+- Untried: small receive buffers for `busy/fifo`.
