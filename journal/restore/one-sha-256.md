@@ -39,6 +39,19 @@ The first two rows are shares of a profile of 3.2 CPU-s/GB. So the best that thi
 A late replica always finds the fingerprints ready. The other follower loads beside its leader, and would begin each file too soon. So it lets other shards pass, its own
 among them, and each node gets a little ahead on the shards that it leads. That is bounded, since a replica that stands still at the head of its queue looks like a slow node.
 
+## What it gains
+
+`uncapped/ram` on the busy machine, in CPU-s/GB. No quiet machine was free.
+
+| Bytes that may pass a shard | Scale | Before | After |
+|---|---|---|---|
+| Any, while the processor is the limit | 0.2 | 3.20, just before this work | 2.60 |
+| Four times its own | 0.25 | 2.98, 3.14, 2.91, the third release | 2.70, 2.87, 2.67 |
+| **That, or a second's worth** | 0.4 | 2.86, 2.94, the third release | 2.43, 2.53 |
+
+With the second bound, a profile still had SHA-256 at 18%, as if over half of the replicas computed it: at a gigabyte a second, four shards are in flight anyway. **The goal of a fifth is missed.**
+`weak/small`, one run of each side by side, went from 5.45 to 5.05 CPU-s/GB and from 1.126 to 1.137 floors.
+
 ## The read-back: nothing gained
 
 It already decodes blocks itself, with only Pebble's block iterator. One file of 32 MB, best of 15, three times in turn:
