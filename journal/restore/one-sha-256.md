@@ -47,9 +47,9 @@ among them, and each node gets a little ahead on the shards that it leads. That 
 |---|---|---|---|
 | Any, while the processor is the limit | 0.2 | 3.20, just before this work | 2.60 |
 | Four times its own | 0.25 | 2.98, 3.14, 2.91, the third release | 2.70, 2.87, 2.67 |
-| **That, or a second's worth** | 0.4 | 2.86, 2.94, the third release | 2.43, 2.53 |
+| **That, or a second's worth** | 0.4 | 2.86, 2.94, 2.89, the third release | 2.43, 2.53, 2.29 |
 
-With the second bound, a profile still had SHA-256 at 18%, as if over half of the replicas computed it: at a gigabyte a second, four shards are in flight anyway. **The goal of a fifth is missed.**
+With the second bound, a profile still had SHA-256 at 18%, as if over half of the replicas computed it: at a gigabyte a second, four shards are in flight anyway. **The goal of a fifth is missed in two runs of three.**
 `weak/small`, one run of each side by side, went from 5.45 to 5.05 CPU-s/GB and from 1.126 to 1.137 floors.
 
 ## The read-back: nothing gained
