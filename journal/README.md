@@ -116,6 +116,7 @@ Before you change an area, read its page. Each rule links to the [bug reports](b
 - [The classic baseline](testing/classic-baseline.md)
 - [Where the command line was slower than the Go client](testing/client-speed.md)
 - [An independent check of the promises](testing/independent-check.md)
+- [An independent test of the standing backup, replacement and the runbook](testing/standing-backup-and-runbook.md)
 - [Link caps for the benchmarks](testing/link-caps.md)
 - [Benchmarks for machines that differ, and disks that queue](testing/unequal-benchmarks.md)
 - [Knowing which local processes are ours](testing/local-processes.md)

@@ -45,8 +45,11 @@ func summarizeJob(job *api.Job) facts {
 	if lacks := job.BackupLacks; lacks != nil {
 		f.add("Partial", "the backup lacks %v that had not been restored when it was taken", backup.Missing{Count: lacks.Count, Names: lacks.Names})
 	}
-	f.add("Data", "%s of %s, in %s and %s",
-		units.Size(job.BytesDone), units.Size(job.Bytes), counted(job.Files, "file"), counted(job.Shards, "shard"))
+	parts := counted(job.Files, "file")
+	if job.Points == 0 { // later cuts of a standing backup count only the shards that have changed
+		parts += " and " + counted(job.Shards, "shard")
+	}
+	f.add("Data", "%s of %s, in %s", units.Size(job.BytesDone), units.Size(job.Bytes), parts)
 	if job.Kind == "backup" && job.Point != "" {
 		f.add("Added", "%s to the repository", units.Size(job.AddedBytes))
 	}
