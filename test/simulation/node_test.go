@@ -20,6 +20,7 @@ type node struct {
 	flaw      flaw
 	expired   bool   // its certificate
 	trouble   string // with its store
+	misreads  bool   // every file looks damaged to it
 	limit     pb.JobReport_Limit
 	speed     int64 // bytes a step
 	received  int64
@@ -158,7 +159,7 @@ func (w *world) load(n *node, s *pb.Shard, r *replica, budget *int64) *pb.Replic
 		}
 		for file := first; file < first+count; file++ {
 			sum.Add(w.files[file])
-			if w.damaged[file] && r.state != pb.ReplicaReport_LOADED {
+			if (w.damaged[file] || n.misreads) && r.state != pb.ReplicaReport_LOADED {
 				said.Damage = append(said.Damage, &pb.Damage{Table: t.Id, Reason: "a file is missing"})
 			}
 		}

@@ -183,6 +183,19 @@ func TestATableWhoseShardsAreLostCanBeReplaced(t *testing.T) {
 	}
 }
 
+func TestVerifyingBelievesNoSingleNodeAboutDamage(t *testing.T) {
+	t.Parallel()
+	for damaged := range int64(2) {
+		w := newWorld(t, 1, 4, 1)
+		w.nodes["node-1"].misreads = true
+		job := w.submitRequest("a", slices.Repeat([]int64{50 << 20}, 12), &api.RestoreRequest{Id: "drill", VerifyOnly: true})
+		w.damaged[0] = damaged == 1
+		if w.finish(job); job.TablesFailed != damaged || job.TablesDone != 12-damaged {
+			t.Errorf("with %d damaged files: %v", damaged, job)
+		}
+	}
+}
+
 func TestVerifyingUnderFaultsLeavesNothing(t *testing.T) {
 	slowtest.SkipIfShort(t)
 	for _, seed := range firstSeeds(*seeds) {

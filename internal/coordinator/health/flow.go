@@ -29,6 +29,8 @@ type Flow struct {
 	measured     time.Time      // when they were last fed
 	limit        int64          // the job's rate limit then
 	first        first
+
+	findings map[uint64]*Findings // by shard
 }
 
 // Rate returns the bytes a second that the job's replicas have loaded over the last span, and false if that is not known.

@@ -3,9 +3,11 @@ package restore
 import (
 	"bytes"
 	"slices"
+	"sync"
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/longshore-db/longshore/internal/coordinator/balance"
 	"github.com/longshore-db/longshore/internal/coordinator/catalog"
 	"github.com/longshore-db/longshore/internal/coordinator/health"
 	"github.com/longshore-db/longshore/internal/pb"
@@ -15,10 +17,13 @@ import (
 func Step(v *health.View, shards []*pb.Shard) (commands []*pb.Command) {
 	tried := map[uint64]bool{}   // by unit
 	counted := map[uint64]bool{} // by job
+	round := sync.OnceValue(func() *balance.Round { return balance.NewRound(v) })
 	for _, s := range shards {
 		commands = append(commands, stepLate(v, s)...)
 		var command *pb.Command
-		switch {
+		switch damage := soleDamage(v, s); {
+		case len(damage) > 0:
+			command = confirm(round(), s, damage)
 		case s.State == pb.Shard_LOADING:
 			command = seal(v, s)
 			if seal := command.GetSeal(); seal != nil && !counted[s.Job] {
