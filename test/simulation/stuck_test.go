@@ -110,3 +110,18 @@ func TestWorkLeavesANodeThatCannotReadTheStore(t *testing.T) {
 		}
 	}
 }
+
+func TestWorkLeavesAStalledNodeAlthoughTheOthersEndedTooSoonToBeMeasured(t *testing.T) {
+	t.Parallel()
+	for _, verifyOnly := range []bool{false, true} {
+		w := newWorld(t, 1, 12, 1)
+		w.nodes["node-1"].speed, w.nodes["node-1"].trouble = 0, "access denied"
+		for _, n := range w.nodes {
+			n.speed *= 100
+		}
+		job := w.submitRequest("a", slices.Repeat([]int64{8 << 20}, 24), &api.RestoreRequest{Id: "a", VerifyOnly: verifyOnly})
+		if w.finish(job); job.State != pb.JobRecord_SUCCEEDED || job.Moved == 0 {
+			t.Errorf("only verifying: %t; %v", verifyOnly, job)
+		}
+	}
+}

@@ -63,6 +63,9 @@ func newStealing(r *balance.Round, job *pb.JobRecord) *stealing {
 			Name: t.Name, Speed: recent[t.Name], Usual: usual[t.Name], Backlog: float64(status.Left[job.Number]), Stalled: slices.Contains(s.stalled, t.Name),
 			Takes: !r.Crowded(t) && v.Steady(t.Name) && status.Jobs[job.Number].GetTrouble() == "", Lag: v.Lag().Seconds(),
 		}
+		if w.Backlog == 0 && len(s.stalled) > 0 {
+			w.Speed = max(w.Speed, 1) // it may have ended too soon to be measured, and any speed beats a stalled node's
+		}
 		if s.firstPass && !w.Stalled {
 			w.Backlog -= float64(status.SecondPassLeft(job.Number))
 		}
