@@ -192,8 +192,19 @@ func (n *node) revives(record *pb.Shard, replica uint64) bool {
 	return n.survives(record, replica) && n.remnants.cover(record.Span())
 }
 
+// isRetiring reports whether the node is about to delete a sound replica. Its log may have writes that followed
+// a merge, and a remnant gets those only when that log is deleted.
+func (n *node) isRetiring() bool {
+	n.mu.RLock()
+	defer n.mu.RUnlock()
+	return slices.ContainsFunc(n.holders, func(r *replica) bool { return r.fault.Load() == nil && n.disowned(r) && !n.awaitsAbsorb(r) })
+}
+
 // revive makes an empty replica the only member of its group, with the remnant of record's keys as its data.
 func (r *replica) revive(g *replication.Group, record *pb.Shard) error {
+	if r.n.isRetiring() {
+		return errors.New("the log of a replica that is being deleted may have writes for it")
+	}
 	m, err := r.n.remnants.take(record.Span())
 	if err != nil {
 		return err

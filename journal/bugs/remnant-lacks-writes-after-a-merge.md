@@ -15,3 +15,12 @@ Making both remnants in one write was rejected on paper: a snapshot can evict th
 **Cost.** One more kind of key in the log database. A replica that is deleted beside a frozen one or a remnant reads the end of its log first.
 
 **Test.** `TestARemnantHasTheWritesThatFollowedAMergeWhichWasOnlyLogged`.
+
+## The remnant could be revived too early
+
+- **How it showed.** `TestARemnantHasTheWritesThatFollowedAMergeWhichWasOnlyLogged` lost its write once, on starved cores. It passed 194 runs of 194 otherwise.
+- **Cause.** The two replicas are deleted independently. The frozen one became the remnant first, and `recover --shard` revived it while the left one's log, which held the write, had yet to be read.
+  That takes a recovery just after the node starts, or a deletion that is held up.
+- **Fix.** A remnant is not revived while the node is about to delete any sound replica.
+- **Check.** With `retire` made to put off the deletion of shard 1 for the first 3 s of each start, the test failed 6 runs of 6 before the fix and none of 6 after.
+  The test itself cannot order the two deletions, so it meets this case only by chance.
