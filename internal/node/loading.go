@@ -72,8 +72,8 @@ func (n *node) found(r *replica, record *pb.Shard, me *pb.Replica, founders []*p
 		r.loaded = true
 	}
 	g, err := n.host.Found(replication.Founding{
-		Group: r.shard, Replica: r.id, Members: members(founders), State: state.Marshal(), Machine: r,
-		Campaign: record.Leader == r.id, Fresh: me.Incarnation == n.host.Incarnation(), LogOnly: me.Late,
+		Group: r.shard, Replica: r.id, Gen: record.Content.FirstGen, Members: members(founders), State: state.Marshal(), Machine: r,
+		Appointed: record.Content.FirstLeader, Campaign: record.Leader == r.id, Fresh: me.Incarnation == n.host.Incarnation(), LogOnly: me.Late,
 	})
 	if err == nil {
 		r.start(g)

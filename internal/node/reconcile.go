@@ -156,8 +156,11 @@ func (n *node) reconcileReplica(r *replica, record *pb.Shard) (retry time.Durati
 		r.fail(status.Err)
 	}
 	r.followPublishing(record)
-	if r.loaded && status.Settled > 0 {
-		// The group has stored an entry, so its record is durable and replaces the loader's.
+	if status.Phase == replication.Running && !status.Stored() {
+		return retry // the shard must not be published before it is
+	}
+	if r.loaded && status.Stored() {
+		// The group's record is durable, and replaces the loader's.
 		r.loaded = false
 		n.dropLoad(r.shard)
 	}

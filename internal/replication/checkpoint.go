@@ -92,7 +92,7 @@ func (h *Host) checkpoint(groups []*Group) {
 		return
 	}
 	for i, g := range groups {
-		g.post(func() { g.replica.recordDurable(applied[i]) })
+		g.postQuietly(func() { g.replica.recordDurable(applied[i]) })
 	}
 }
 

@@ -122,6 +122,17 @@
 // A disk accounts for its own runs, and for all before its last repair. Any other run may have
 // had other witnesses, so a disk is not proven if a member knows of one.
 //
+// # Groups that begin asleep
+//
+// A restore founds thousands of groups on each host, so a group may begin with no election and no message. Nobody can
+// be elected in the term that every log starts in, since a candidate stands for a later one. The owner may therefore appoint
+// a founder to lead that term. Only a Fresh one takes it up, so at most one run ever does, and it has every committed entry.
+//
+// Fresh founders of such a group start asleep: they store their records, show the appointed leader, and have no Raft node.
+// Reads are confirmed as always, and wake nobody. Anything else does: a write, a message, a new order, or trouble with
+// the leader or the quorum. A follower that wakes checks on the leader, and a leader tells the followers, so from then on
+// the group is like any other.
+//
 // # Idle groups
 //
 // Groups do not tick. Hosts that share a group exchange small frames, and a group

@@ -69,7 +69,7 @@ func (g *Group) start(how launch) bool {
 	}
 	g.started = true
 	g.status = g.replica.firstStatus(how)
-	g.mail.tasks = append(g.mail.tasks, func() { g.replica.start(how) })
+	g.mail.tasks = append(g.mail.tasks, task{do: func() { g.replica.start(how) }})
 	g.wakeLocked()
 	return true
 }
@@ -239,7 +239,7 @@ func (g *Group) publish(status Status, w logSummary) {
 		g.advanceReads()
 	}
 	same := old.Phase == status.Phase && old.LogOnly == status.LogOnly && old.LongLog == status.LongLog && old.Leader == status.Leader && old.Leading == status.Leading &&
-		old.Term == status.Term && old.Gen == status.Gen && old.Settled == status.Settled &&
+		old.Stored() == status.Stored() && old.Term == status.Term && old.Gen == status.Gen && old.Settled == status.Settled &&
 		slices.Equal(old.WaitingFor, status.WaitingFor) && slices.Equal(old.Lagging, status.Lagging) &&
 		slices.Equal(old.Voters, status.Voters) && slices.Equal(old.Learners, status.Learners)
 	if !same {

@@ -221,12 +221,15 @@ func (h *Host) Found(f Founding) (*Group, error) {
 	if later := f.LogOnly && f.Replica != 0 && !hasMember(f.Members, f.Replica); !later && !slices.Contains(f.Members, Member{f.Replica, h.config.Name}) {
 		return nil, fmt.Errorf("found group %d: replica %d on %s is not among its members", f.Group, f.Replica, h.config.Name)
 	}
+	if f.Appointed != 0 && !hasMember(f.Members, f.Appointed) {
+		return nil, fmt.Errorf("found group %d: its appointed leader %d is not among its members", f.Group, f.Appointed)
+	}
 	l := newLog(h.disk, &h.cache, name{f.Group, f.Replica})
 	l.found(&wire.Roster{
 		Seats: seatsFor(f.Members, asFounder), Gen: f.Gen, Wanted: seatsFor(f.Members, asLearner), Settled: f.Gen,
 	}, f.State)
 	l.record.LogOnly = f.LogOnly
-	return h.create(l, launch{machine: f.Machine, fresh: f.Fresh, campaign: f.Campaign})
+	return h.create(l, launch{machine: f.Machine, fresh: f.Fresh, campaign: f.Campaign, appointed: f.Appointed})
 }
 
 // Join starts an empty replica.

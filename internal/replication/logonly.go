@@ -27,7 +27,9 @@ const (
 // Fill gives a replica that holds only the log its data, without blocking. It calls attach, which
 // must give the machine the data and State that the other founders began with, and then applies the log. It
 // does nothing if the replica has data already, as it has after a snapshot. After an error it goes on without data.
-func (g *Group) Fill(attach func(state []byte) error) { g.post(func() { g.replica.fill(attach) }) }
+func (g *Group) Fill(attach func(state []byte) error) {
+	g.postQuietly(func() { g.replica.fill(attach) })
+}
 
 // ReopenLogOnly starts a stored replica whose Checkpointer has lost its checkpoint. It holds only the log for this
 // run, unless it is sent a snapshot. The owner should replace it once the group can spare its vote.

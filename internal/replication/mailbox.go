@@ -9,13 +9,18 @@ const maxLetters = 4096
 // pile up while the replica waits for its disk.
 type mail struct {
 	any       bool
-	tasks     []func()
+	tasks     []task
 	want      *Want
 	resyncs   map[string]bool // by node: whether it has restarted
 	letters   []letter
 	overflow  bool // letters were dropped
 	heartbeat bool // a member has refused to confirm a read
 	proposals []*proposal
+}
+
+type task struct {
+	do    func()
+	quiet bool // it needs no Raft node, and so does not awaken the replica
 }
 
 type letter struct {
@@ -62,19 +67,24 @@ func (g *Group) receive(l letter) bool {
 }
 
 // post runs a task in the replica's next round. Tasks run even after it has stopped.
-func (g *Group) post(task func()) {
+func (g *Group) post(do func()) { g.postTask(task{do: do}) }
+
+// postQuietly is post for a task that leaves a replica asleep.
+func (g *Group) postQuietly(do func()) { g.postTask(task{do: do, quiet: true}) }
+
+func (g *Group) postTask(t task) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	g.mail.tasks = append(g.mail.tasks, task)
+	g.mail.tasks = append(g.mail.tasks, t)
 	g.wakeLocked()
 }
 
 // call posts a task and waits for it.
-func (g *Group) call(task func()) {
+func (g *Group) call(do func()) {
 	done := make(chan struct{})
 	g.post(func() {
 		defer close(done)
-		task()
+		do()
 	})
 	g.host.env.await(g.name, done)
 }

@@ -136,7 +136,7 @@ func (r *replica) receive(l letter) {
 		r.receiveCertified(l)
 		return
 	}
-	if r.node == nil {
+	if r.awaken(); r.node == nil {
 		l.from.turnAway(l.Envelope)
 		return
 	}
@@ -240,6 +240,9 @@ func (r *replica) resync(node string, restarted bool) {
 	}
 	if r.recovery != nil && slices.Contains(r.verdict.asked, node) {
 		r.ask(node)
+	}
+	if r.asleep && r.leader != r.id && r.nodes[r.leader] == node {
+		r.awaken()
 	}
 	switch {
 	case r.node == nil:

@@ -42,6 +42,8 @@ type launch struct {
 	stored   bool // its record is on disk
 	fresh    bool // it has certainly never run
 	campaign bool
+	// appointed is Founding.Appointed.
+	appointed uint64
 	// noCheckpoint is whether its Checkpointer has lost its checkpoint.
 	noCheckpoint bool
 }
@@ -55,12 +57,13 @@ type replica struct {
 	run     uint64 // names this start of the replica
 	log     *raftLog
 	machine Machine
-	node    *raft.RawNode // nil unless unvouched, belowFloor or trusted
+	node    *raft.RawNode // nil unless unvouched, belowFloor or trusted, and while asleep
 
 	ctx    context.Context // ends when it halts
 	cancel context.CancelFunc
 
 	standing standing
+	asleep   bool // see asleep.go
 	stopped  bool
 	broken   error
 	want     *Want
@@ -133,7 +136,7 @@ func (r *replica) start(how launch) {
 	if r.standing == halted {
 		return
 	}
-	r.standing, r.machine, r.eager = unvouched, how.machine, how.campaign
+	r.standing, r.machine, r.eager = unvouched, how.machine, how.campaign && (how.appointed == raft.None || !how.fresh || len(r.roster().Seats) == 1)
 	r.rosterChanged()
 	if reason := r.log.record.Broken; reason != "" {
 		must(errors.New(reason))
@@ -148,6 +151,9 @@ func (r *replica) start(how launch) {
 		r.write(pebble.Sync, r.log.putRecord)
 	}
 	switch voter := isVoter(r.seat(r.id)); {
+	case voter && how.fresh && how.appointed != raft.None && len(r.voters) > 1:
+		r.standing = trusted
+		r.beginAsleep(how.appointed)
 	case voter && how.fresh:
 		r.standing = trusted
 		r.startNode()
@@ -173,7 +179,10 @@ func (r *replica) resumeFrom(checkpoint uint64) {
 func (r *replica) round(work mail) {
 	defer r.returnRoom()
 	for _, task := range work.tasks {
-		r.guard(task)
+		if !task.quiet {
+			r.guard(r.awaken)
+		}
+		r.guard(task.do)
 		r.log.reading.release()
 	}
 	defer r.log.reading.release()
@@ -191,6 +200,9 @@ func (r *replica) round(work mail) {
 	defer r.host.inbound.give(received) // their entries stay in memory until the flush
 	r.requests.queued = work.proposals
 	r.guard(func() {
+		if r.asleep && (len(work.proposals) > 0 || work.heartbeat || work.overflow || !r.maySleepOn()) {
+			r.awaken()
+		}
 		r.stepHeartbeatAnswers()
 		if work.heartbeat && r.leadership != nil {
 			r.leadership.heartbeat = true
@@ -285,7 +297,7 @@ func (r *replica) member(id uint64) Member { return Member{ID: id, Node: r.nodes
 
 // leading reports whether it leads and has applied everything from earlier terms.
 func (r *replica) leading() bool {
-	return r.leadership != nil && r.log.at(r.log.applied).term == r.term
+	return (r.leadership != nil || r.asleep && r.leader == r.id) && r.log.at(r.log.applied).term == r.term
 }
 
 // breakForGood breaks the replica so that a restart does not mend it.
@@ -321,7 +333,7 @@ func (r *replica) stop() {
 }
 
 func (r *replica) halt() {
-	r.standing, r.node, r.recovery = halted, nil, nil
+	r.standing, r.node, r.recovery, r.asleep = halted, nil, nil, false
 	r.cancel()
 	r.observe()
 	r.watchPeers()

@@ -77,6 +77,9 @@ func (w *world) found(keys keyRange) {
 		r.unfilled, r.fillAt = 3, w.upTo(time.Minute)
 	}
 	r.founding = &Founding{Group: r.group, Gen: 1, Members: members, State: keys.state()}
+	if w.shape.appoints {
+		r.founding.Appointed = 1
+	}
 	for _, member := range members {
 		p := w.node(member.Node).process
 		p.execute(func() { p.found(r, member.ID, true) })

@@ -43,6 +43,8 @@ type worldShape struct {
 	keptLog      int64
 	// joinEarly makes a host join a split's new group without waiting for its own parent replica.
 	joinEarly bool
+	// appoints has groups begin asleep.
+	appoints bool
 }
 
 // simCounts says how much a seed exercised.
@@ -67,7 +69,7 @@ func newWorld(seed uint64, trace io.Writer) *world {
 	}
 	w.shape = worldShape{
 		nodes: pick(w, 3, 4, 6, 6, 6, 7, 9), zones: 3, latency: pick(w, time.Millisecond, 5*time.Millisecond, 40*time.Millisecond),
-		keptLog: pick[int64](w, 0, 1000, keptLog), joinEarly: w.chance(0.5),
+		keptLog: pick[int64](w, 0, 1000, keptLog), joinEarly: w.chance(0.5), appoints: seed%4 == 1 || *simAppoints,
 	}
 	for i := range w.shape.nodes {
 		w.nodes = append(w.nodes, &simNode{name: string(rune('a' + i)), zone: fmt.Sprint(i % w.shape.zones)})

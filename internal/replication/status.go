@@ -3,6 +3,7 @@ package replication
 import (
 	"errors"
 
+	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/tracker"
 )
 
@@ -45,6 +46,9 @@ func (r *replica) publish() {
 	status.LongLog = r.longLog && r.logOnly()
 	if status.LogOnly = r.logOnly(); status.LogOnly && r.leadership != nil {
 		status.Leader, status.Leading = Member{}, false
+	}
+	if r.leader == raft.None && status.Term == origin.term && r.log.last() == origin {
+		status.Term = 0
 	}
 	switch {
 	case r.stopped:

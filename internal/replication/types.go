@@ -50,7 +50,10 @@ type Founding struct {
 	Members []Member
 	State   []byte
 	Machine Machine
-	// Campaign makes this replica stand for election at once.
+	// Appointed, if set, is the member that leads first, with no election. No two founders may ever be
+	// given different ones. Those that are not Fresh may be given none.
+	Appointed uint64
+	// Campaign makes this replica stand for election at once, if no leader is appointed.
 	Campaign bool
 	// Fresh promises that this replica has never run, not even before a rollback
 	// of the disk. Without it the replica recovers like a reopened one.
@@ -109,7 +112,8 @@ type Status struct {
 	LogOnly bool
 	// LongLog is whether such a replica should be filled soon, before it has to ask for a snapshot.
 	LongLog bool
-	Term    uint64
+	// Term is 0 for a first member that knows of no leader, election or entry.
+	Term uint64
 	// Applied is the index of the last applied entry. Changes to it alone are not
 	// announced.
 	Applied uint64
@@ -122,6 +126,9 @@ type Status struct {
 	// newest one fully carried out.
 	Gen, Settled uint64
 }
+
+// Stored reports whether the replica is known to be on the disk, with a State. A founder is not at first.
+func (s Status) Stored() bool { return s.Applied > 0 && s.Phase != Broken && s.Phase != Stopped }
 
 // NotLeaderError says that a request certainly had no effect, and should be sent
 // to the leader. Replicas that are recovering, broken or stopped return it too.
