@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 
@@ -29,32 +30,55 @@ func (c *coordinator) Manifest(r *pb.ManifestRequest, stream grpc.ServerStreamin
 	if err != nil {
 		return err
 	}
-	var (
-		s      *pb.Shard
-		tables []*pb.TableRecord
-		m      *manifest.Manifest
-	)
-	err = l.await(stream.Context(), func() bool {
-		if s = l.view.Shard(r.Shard); s == nil || !slices.ContainsFunc(s.Members(), s.Loads) || s.Content.Epoch != r.Epoch {
-			s = nil
-			return true
-		}
-		if run := l.runs[s.Job]; run != nil && run.manifest != nil {
-			m, tables = run.manifest, l.view.Pending(s)
-		}
-		return m != nil || s.Job == 0
+	var lists []fileList
+	err = l.await(stream.Context(), func() (ready bool) {
+		lists, ready = l.fileLists(r.Epochs)
+		return ready
 	})
 	if err != nil {
 		return err
 	}
-	if s == nil {
-		return api.Errorf(api.Reason_REASON_REFUSED, "shard %d is not loading at epoch %d", r.Shard, r.Epoch)
+	slices.SortFunc(lists, func(a, b fileList) int { return cmp.Compare(a.shard.Id, b.shard.Id) })
+	for _, list := range lists {
+		if err := l.sendList(list, stream); err != nil {
+			return err
+		}
 	}
+	return nil
+}
+
+// A fileList is what it takes to list a shard's files without the lock.
+type fileList struct {
+	shard    *pb.Shard
+	tables   []*pb.TableRecord
+	manifest *manifest.Manifest // nil for a shard of no job
+}
+
+// fileLists returns the lists of those shards that load at the given epochs, once their manifests have been read.
+func (l *leader) fileLists(epochs map[uint64]uint64) (lists []fileList, ready bool) {
+	for id, epoch := range epochs {
+		s := l.view.Shard(id)
+		if s == nil || !slices.ContainsFunc(s.Members(), s.Loads) || s.Content.Epoch != epoch {
+			continue
+		}
+		list := fileList{shard: s}
+		if run := l.runs[s.Job]; run != nil && run.manifest != nil {
+			list.manifest, list.tables = run.manifest, l.view.Pending(s)
+		} else if s.Job != 0 {
+			return nil, false
+		}
+		lists = append(lists, list)
+	}
+	return lists, true
+}
+
+func (l *leader) sendList(list fileList, stream grpc.ServerStreamingServer[pb.ManifestPart]) error {
+	s, m := list.shard, list.manifest
 	l.listing <- struct{}{}
-	err = sendFiles(m, s, tables, func(part *pb.ManifestPart) error {
+	err := sendFiles(m, s, list.tables, func(part *pb.ManifestPart) error {
 		<-l.listing
 		defer func() { l.listing <- struct{}{} }()
-		if m != nil {
+		if part.Shard = s.Id; m != nil {
 			part.Key = m.ObjectKey()
 		}
 		return stream.Send(part)
@@ -103,6 +127,7 @@ func sendFiles(m *manifest.Manifest, s *pb.Shard, tables []*pb.TableRecord, send
 			}
 		}
 	}
+	part.Last = true
 	return send(part)
 }
 

@@ -2408,9 +2408,9 @@ func (x *AvailabilityResponse) GetAllServing() bool {
 }
 
 type ManifestRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Shard         uint64                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
-	Epoch         uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The epoch of each shard.
+	Epochs        map[uint64]uint64 `protobuf:"bytes,3,rep,name=epochs,proto3" json:"epochs,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2445,18 +2445,11 @@ func (*ManifestRequest) Descriptor() ([]byte, []int) {
 	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{22}
 }
 
-func (x *ManifestRequest) GetShard() uint64 {
+func (x *ManifestRequest) GetEpochs() map[uint64]uint64 {
 	if x != nil {
-		return x.Shard
+		return x.Epochs
 	}
-	return 0
-}
-
-func (x *ManifestRequest) GetEpoch() uint64 {
-	if x != nil {
-		return x.Epoch
-	}
-	return 0
+	return nil
 }
 
 // ManifestPart lists tables in id order. A table's files may go on in the
@@ -2464,6 +2457,9 @@ func (x *ManifestRequest) GetEpoch() uint64 {
 type ManifestPart struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Tables []*TableFiles          `protobuf:"bytes,1,rep,name=tables,proto3" json:"tables,omitempty"`
+	Shard  uint64                 `protobuf:"varint,2,opt,name=shard,proto3" json:"shard,omitempty"`
+	// This is the shard's last part.
+	Last bool `protobuf:"varint,3,opt,name=last,proto3" json:"last,omitempty"`
 	// A backup.ObjectKey, if the backup is encrypted. It must stay in memory.
 	Key           []byte `protobuf:"bytes,490,opt,name=key,proto3" json:"key,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -2505,6 +2501,20 @@ func (x *ManifestPart) GetTables() []*TableFiles {
 		return x.Tables
 	}
 	return nil
+}
+
+func (x *ManifestPart) GetShard() uint64 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *ManifestPart) GetLast() bool {
+	if x != nil {
+		return x.Last
+	}
+	return false
 }
 
 func (x *ManifestPart) GetKey() []byte {
@@ -3366,12 +3376,16 @@ const file_internal_pb_cluster_proto_rawDesc = "" +
 	"\x13AvailabilityRequest\"7\n" +
 	"\x14AvailabilityResponse\x12\x1f\n" +
 	"\vall_serving\x18\x01 \x01(\bR\n" +
-	"allServing\"=\n" +
-	"\x0fManifestRequest\x12\x14\n" +
-	"\x05shard\x18\x01 \x01(\x04R\x05shard\x12\x14\n" +
-	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"Y\n" +
+	"allServing\"\xa1\x01\n" +
+	"\x0fManifestRequest\x12G\n" +
+	"\x06epochs\x18\x03 \x03(\v2/.longshore.internal.ManifestRequest.EpochsEntryR\x06epochs\x1a9\n" +
+	"\vEpochsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01J\x04\b\x01\x10\x02J\x04\b\x02\x10\x03\"\x83\x01\n" +
 	"\fManifestPart\x126\n" +
-	"\x06tables\x18\x01 \x03(\v2\x1e.longshore.internal.TableFilesR\x06tables\x12\x11\n" +
+	"\x06tables\x18\x01 \x03(\v2\x1e.longshore.internal.TableFilesR\x06tables\x12\x14\n" +
+	"\x05shard\x18\x02 \x01(\x04R\x05shard\x12\x12\n" +
+	"\x04last\x18\x03 \x01(\bR\x04last\x12\x11\n" +
 	"\x03key\x18\xea\x03 \x01(\fR\x03key\"\x84\x01\n" +
 	"\n" +
 	"TableFiles\x12\x0e\n" +
@@ -3443,7 +3457,7 @@ func file_internal_pb_cluster_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_pb_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_internal_pb_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
+var file_internal_pb_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
 var file_internal_pb_cluster_proto_goTypes = []any{
 	(DiskReport_State)(0),        // 0: longshore.internal.DiskReport.State
 	(ReplicaReport_State)(0),     // 1: longshore.internal.ReplicaReport.State
@@ -3482,22 +3496,23 @@ var file_internal_pb_cluster_proto_goTypes = []any{
 	(*Loan)(nil),                 // 34: longshore.internal.Loan
 	(*LentShard)(nil),            // 35: longshore.internal.LentShard
 	nil,                          // 36: longshore.internal.ReplicaReport.StuckCopiesEntry
-	nil,                          // 37: longshore.internal.ReplicaSums.TablesEntry
-	(*Copy)(nil),                 // 38: longshore.internal.Copy
-	(*api.Versions)(nil),         // 39: longshore.v1.Versions
-	(*Totals)(nil),               // 40: longshore.internal.Totals
-	(*KeySpan)(nil),              // 41: longshore.internal.KeySpan
-	(*api.Traffic)(nil),          // 42: longshore.v1.Traffic
-	(*Fork)(nil),                 // 43: longshore.internal.Fork
-	(*Shard)(nil),                // 44: longshore.internal.Shard
-	(api.Source)(0),              // 45: longshore.v1.Source
-	(*api.Policy)(nil),           // 46: longshore.v1.Policy
-	(api.Preference)(0),          // 47: longshore.v1.Preference
+	nil,                          // 37: longshore.internal.ManifestRequest.EpochsEntry
+	nil,                          // 38: longshore.internal.ReplicaSums.TablesEntry
+	(*Copy)(nil),                 // 39: longshore.internal.Copy
+	(*api.Versions)(nil),         // 40: longshore.v1.Versions
+	(*Totals)(nil),               // 41: longshore.internal.Totals
+	(*KeySpan)(nil),              // 42: longshore.internal.KeySpan
+	(*api.Traffic)(nil),          // 43: longshore.v1.Traffic
+	(*Fork)(nil),                 // 44: longshore.internal.Fork
+	(*Shard)(nil),                // 45: longshore.internal.Shard
+	(api.Source)(0),              // 46: longshore.v1.Source
+	(*api.Policy)(nil),           // 47: longshore.v1.Policy
+	(api.Preference)(0),          // 48: longshore.v1.Preference
 }
 var file_internal_pb_cluster_proto_depIdxs = []int32{
-	38, // 0: longshore.internal.Hello.copies:type_name -> longshore.internal.Copy
+	39, // 0: longshore.internal.Hello.copies:type_name -> longshore.internal.Copy
 	4,  // 1: longshore.internal.Hello.suspected_stores:type_name -> longshore.internal.SuspectedStore
-	39, // 2: longshore.internal.Hello.versions:type_name -> longshore.v1.Versions
+	40, // 2: longshore.internal.Hello.versions:type_name -> longshore.v1.Versions
 	3,  // 3: longshore.internal.Report.hello:type_name -> longshore.internal.Hello
 	10, // 4: longshore.internal.Report.replicas:type_name -> longshore.internal.ReplicaReport
 	6,  // 5: longshore.internal.Report.disk:type_name -> longshore.internal.DiskReport
@@ -3507,16 +3522,16 @@ var file_internal_pb_cluster_proto_depIdxs = []int32{
 	0,  // 9: longshore.internal.DiskReport.state:type_name -> longshore.internal.DiskReport.State
 	9,  // 10: longshore.internal.Connectivity.broken:type_name -> longshore.internal.BrokenPath
 	1,  // 11: longshore.internal.ReplicaReport.state:type_name -> longshore.internal.ReplicaReport.State
-	40, // 12: longshore.internal.ReplicaReport.read_back:type_name -> longshore.internal.Totals
+	41, // 12: longshore.internal.ReplicaReport.read_back:type_name -> longshore.internal.Totals
 	12, // 13: longshore.internal.ReplicaReport.damage:type_name -> longshore.internal.Damage
 	11, // 14: longshore.internal.ReplicaReport.sizes:type_name -> longshore.internal.Sizes
 	36, // 15: longshore.internal.ReplicaReport.stuck_copies:type_name -> longshore.internal.ReplicaReport.StuckCopiesEntry
-	41, // 16: longshore.internal.ReplicaReport.gaps:type_name -> longshore.internal.KeySpan
-	42, // 17: longshore.internal.JobReport.traffic:type_name -> longshore.v1.Traffic
+	42, // 16: longshore.internal.ReplicaReport.gaps:type_name -> longshore.internal.KeySpan
+	43, // 17: longshore.internal.JobReport.traffic:type_name -> longshore.v1.Traffic
 	2,  // 18: longshore.internal.JobReport.limit:type_name -> longshore.internal.JobReport.Limit
 	14, // 19: longshore.internal.JobReport.unserved:type_name -> longshore.internal.UnservedFile
-	43, // 20: longshore.internal.Orders.forks:type_name -> longshore.internal.Fork
-	44, // 21: longshore.internal.Orders.shards:type_name -> longshore.internal.Shard
+	44, // 20: longshore.internal.Orders.forks:type_name -> longshore.internal.Fork
+	45, // 21: longshore.internal.Orders.shards:type_name -> longshore.internal.Shard
 	18, // 22: longshore.internal.Orders.peers:type_name -> longshore.internal.Peer
 	19, // 23: longshore.internal.Orders.jobs:type_name -> longshore.internal.JobOrder
 	20, // 24: longshore.internal.Orders.probes:type_name -> longshore.internal.Probe
@@ -3524,42 +3539,43 @@ var file_internal_pb_cluster_proto_depIdxs = []int32{
 	16, // 26: longshore.internal.Orders.dismissal:type_name -> longshore.internal.Dismissal
 	4,  // 27: longshore.internal.Orders.suspected_stores:type_name -> longshore.internal.SuspectedStore
 	18, // 28: longshore.internal.Witnesses.candidates:type_name -> longshore.internal.Peer
-	45, // 29: longshore.internal.JobOrder.source:type_name -> longshore.v1.Source
-	46, // 30: longshore.internal.JobOrder.policy:type_name -> longshore.v1.Policy
-	47, // 31: longshore.internal.JobOrder.prefer:type_name -> longshore.v1.Preference
+	46, // 29: longshore.internal.JobOrder.source:type_name -> longshore.v1.Source
+	47, // 30: longshore.internal.JobOrder.policy:type_name -> longshore.v1.Policy
+	48, // 31: longshore.internal.JobOrder.prefer:type_name -> longshore.v1.Preference
 	21, // 32: longshore.internal.Probe.sample:type_name -> longshore.internal.FileRange
-	27, // 33: longshore.internal.ManifestPart.tables:type_name -> longshore.internal.TableFiles
-	40, // 34: longshore.internal.TableFiles.expected:type_name -> longshore.internal.Totals
-	28, // 35: longshore.internal.TableFiles.files:type_name -> longshore.internal.File
-	29, // 36: longshore.internal.File.changes:type_name -> longshore.internal.Changes
-	28, // 37: longshore.internal.File.hashes:type_name -> longshore.internal.File
-	28, // 38: longshore.internal.Changes.lists:type_name -> longshore.internal.File
-	40, // 39: longshore.internal.Changes.base:type_name -> longshore.internal.Totals
-	40, // 40: longshore.internal.Changes.changed:type_name -> longshore.internal.Totals
-	32, // 41: longshore.internal.ChecksumResponse.replicas:type_name -> longshore.internal.ReplicaSums
-	37, // 42: longshore.internal.ReplicaSums.tables:type_name -> longshore.internal.ReplicaSums.TablesEntry
-	18, // 43: longshore.internal.Loan.borrower:type_name -> longshore.internal.Peer
-	18, // 44: longshore.internal.Loan.peers:type_name -> longshore.internal.Peer
-	35, // 45: longshore.internal.Loan.shards:type_name -> longshore.internal.LentShard
-	44, // 46: longshore.internal.LentShard.record:type_name -> longshore.internal.Shard
-	40, // 47: longshore.internal.ReplicaSums.TablesEntry.value:type_name -> longshore.internal.Totals
-	5,  // 48: longshore.internal.Control.Session:input_type -> longshore.internal.Report
-	25, // 49: longshore.internal.Control.Manifest:input_type -> longshore.internal.ManifestRequest
-	7,  // 50: longshore.internal.Control.GetConnectivity:input_type -> longshore.internal.ConnectivityRequest
-	23, // 51: longshore.internal.Control.Availability:input_type -> longshore.internal.AvailabilityRequest
-	30, // 52: longshore.internal.Replicas.Checksum:input_type -> longshore.internal.ChecksumRequest
-	33, // 53: longshore.internal.Loans.Borrow:input_type -> longshore.internal.LoanRequest
-	15, // 54: longshore.internal.Control.Session:output_type -> longshore.internal.Orders
-	26, // 55: longshore.internal.Control.Manifest:output_type -> longshore.internal.ManifestPart
-	8,  // 56: longshore.internal.Control.GetConnectivity:output_type -> longshore.internal.Connectivity
-	24, // 57: longshore.internal.Control.Availability:output_type -> longshore.internal.AvailabilityResponse
-	31, // 58: longshore.internal.Replicas.Checksum:output_type -> longshore.internal.ChecksumResponse
-	34, // 59: longshore.internal.Loans.Borrow:output_type -> longshore.internal.Loan
-	54, // [54:60] is the sub-list for method output_type
-	48, // [48:54] is the sub-list for method input_type
-	48, // [48:48] is the sub-list for extension type_name
-	48, // [48:48] is the sub-list for extension extendee
-	0,  // [0:48] is the sub-list for field type_name
+	37, // 33: longshore.internal.ManifestRequest.epochs:type_name -> longshore.internal.ManifestRequest.EpochsEntry
+	27, // 34: longshore.internal.ManifestPart.tables:type_name -> longshore.internal.TableFiles
+	41, // 35: longshore.internal.TableFiles.expected:type_name -> longshore.internal.Totals
+	28, // 36: longshore.internal.TableFiles.files:type_name -> longshore.internal.File
+	29, // 37: longshore.internal.File.changes:type_name -> longshore.internal.Changes
+	28, // 38: longshore.internal.File.hashes:type_name -> longshore.internal.File
+	28, // 39: longshore.internal.Changes.lists:type_name -> longshore.internal.File
+	41, // 40: longshore.internal.Changes.base:type_name -> longshore.internal.Totals
+	41, // 41: longshore.internal.Changes.changed:type_name -> longshore.internal.Totals
+	32, // 42: longshore.internal.ChecksumResponse.replicas:type_name -> longshore.internal.ReplicaSums
+	38, // 43: longshore.internal.ReplicaSums.tables:type_name -> longshore.internal.ReplicaSums.TablesEntry
+	18, // 44: longshore.internal.Loan.borrower:type_name -> longshore.internal.Peer
+	18, // 45: longshore.internal.Loan.peers:type_name -> longshore.internal.Peer
+	35, // 46: longshore.internal.Loan.shards:type_name -> longshore.internal.LentShard
+	45, // 47: longshore.internal.LentShard.record:type_name -> longshore.internal.Shard
+	41, // 48: longshore.internal.ReplicaSums.TablesEntry.value:type_name -> longshore.internal.Totals
+	5,  // 49: longshore.internal.Control.Session:input_type -> longshore.internal.Report
+	25, // 50: longshore.internal.Control.Manifest:input_type -> longshore.internal.ManifestRequest
+	7,  // 51: longshore.internal.Control.GetConnectivity:input_type -> longshore.internal.ConnectivityRequest
+	23, // 52: longshore.internal.Control.Availability:input_type -> longshore.internal.AvailabilityRequest
+	30, // 53: longshore.internal.Replicas.Checksum:input_type -> longshore.internal.ChecksumRequest
+	33, // 54: longshore.internal.Loans.Borrow:input_type -> longshore.internal.LoanRequest
+	15, // 55: longshore.internal.Control.Session:output_type -> longshore.internal.Orders
+	26, // 56: longshore.internal.Control.Manifest:output_type -> longshore.internal.ManifestPart
+	8,  // 57: longshore.internal.Control.GetConnectivity:output_type -> longshore.internal.Connectivity
+	24, // 58: longshore.internal.Control.Availability:output_type -> longshore.internal.AvailabilityResponse
+	31, // 59: longshore.internal.Replicas.Checksum:output_type -> longshore.internal.ChecksumResponse
+	34, // 60: longshore.internal.Loans.Borrow:output_type -> longshore.internal.Loan
+	55, // [55:61] is the sub-list for method output_type
+	49, // [49:55] is the sub-list for method input_type
+	49, // [49:49] is the sub-list for extension type_name
+	49, // [49:49] is the sub-list for extension extendee
+	0,  // [0:49] is the sub-list for field type_name
 }
 
 func init() { file_internal_pb_cluster_proto_init() }
@@ -3574,7 +3590,7 @@ func file_internal_pb_cluster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_pb_cluster_proto_rawDesc), len(file_internal_pb_cluster_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   35,
+			NumMessages:   36,
 			NumExtensions: 0,
 			NumServices:   3,
 		},

@@ -35,8 +35,8 @@ type ControlClient interface {
 	// that it has, then only changes, and something at least twice a second.
 	// Either side ends a session that has been silent for a few seconds.
 	Session(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[Report, Orders], error)
-	// Manifest streams the tables and file entries of one loading shard. It
-	// fails with REFUSED if the shard is no longer loading at that epoch.
+	// Manifest streams the tables and file entries of some loading shards, one after
+	// another. It leaves out any shard that is no longer loading at that epoch.
 	Manifest(ctx context.Context, in *ManifestRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ManifestPart], error)
 	// GetConnectivity is answered by any coordinator, about itself.
 	GetConnectivity(ctx context.Context, in *ConnectivityRequest, opts ...grpc.CallOption) (*Connectivity, error)
@@ -114,8 +114,8 @@ type ControlServer interface {
 	// that it has, then only changes, and something at least twice a second.
 	// Either side ends a session that has been silent for a few seconds.
 	Session(grpc.BidiStreamingServer[Report, Orders]) error
-	// Manifest streams the tables and file entries of one loading shard. It
-	// fails with REFUSED if the shard is no longer loading at that epoch.
+	// Manifest streams the tables and file entries of some loading shards, one after
+	// another. It leaves out any shard that is no longer loading at that epoch.
 	Manifest(*ManifestRequest, grpc.ServerStreamingServer[ManifestPart]) error
 	// GetConnectivity is answered by any coordinator, about itself.
 	GetConnectivity(context.Context, *ConnectivityRequest) (*Connectivity, error)

@@ -1,21 +1,13 @@
 package load
 
 import (
-	"context"
 	"crypto/sha256"
 	"encoding/binary"
-	"errors"
 	"fmt"
-	"io"
-	"time"
 
 	"github.com/longshore-db/longshore/backup"
-	"github.com/longshore-db/longshore/internal/base/parallel"
 	"github.com/longshore-db/longshore/internal/pb"
 )
-
-// listTimeout is how long the coordinator may take over one part of a shard's entries.
-const listTimeout = 30 * time.Second
 
 // content is what a shard holds at one epoch. It never changes.
 type content struct {
@@ -42,49 +34,6 @@ type entry struct {
 	owner, list int
 }
 
-// list returns the shard's content. It fails only when ctx ends.
-func (l *Loader) list(ctx context.Context, r *replica, o order) (*content, error) {
-	c := &content{epoch: o.shard.GetContent().GetEpoch()}
-	if r.download != nil && r.download.epoch == c.epoch {
-		return r.download.content, nil
-	}
-	for tries := 0; o.job.id != noJob; tries++ {
-		c = &content{epoch: c.epoch}
-		err := l.receive(ctx, r.shardID, c)
-		if err == nil {
-			break
-		}
-		// A refusal means that a newer order is on its way.
-		if !parallel.Sleep(ctx, min(backoff(tries), maxBackoff/4)) {
-			return nil, ctx.Err()
-		}
-		if tries%20 == 19 {
-			l.Log.Warn("cannot get a shard's files from the coordinator; will try again", "shard", r.shardID, "error", err)
-		}
-	}
-	c.addLists()
-	c.digest = c.sum()
-	return c, nil
-}
-
-func (l *Loader) receive(ctx context.Context, shard uint64, c *content) error {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	silence := time.AfterFunc(listTimeout, cancel)
-	defer silence.Stop()
-	stream, err := l.Control.Manifest(ctx, &pb.ManifestRequest{Shard: shard, Epoch: c.epoch})
-	for err == nil {
-		var part *pb.ManifestPart
-		if part, err = stream.Recv(); errors.Is(err, io.EOF) {
-			return nil
-		} else if err == nil {
-			silence.Reset(listTimeout)
-			err = c.add(part)
-		}
-	}
-	return err
-}
-
 func (c *content) add(part *pb.ManifestPart) error {
 	c.key = part.Key
 	for _, t := range part.Tables {
@@ -109,6 +58,13 @@ func (c *content) add(part *pb.ManifestPart) error {
 		last.end = len(c.entries)
 	}
 	return nil
+}
+
+// complete follows the last add, and returns c.
+func (c *content) complete() *content {
+	c.addLists()
+	c.digest = c.sum()
+	return c
 }
 
 // sum identifies what attaching the content makes visible.

@@ -4,7 +4,7 @@
 // ([Loader.SetJob]). Both are level-triggered: repeating an order changes nothing. Each replica
 // (replica.go) goes through the same steps (steps.go), in its job's order:
 //
-//  1. list: get the shard's file entries from the coordinator (content.go)
+//  1. list: get the shard's file entries from the coordinator (list.go, content.go)
 //  2. fetch: stream the files into one pack, checking size and SHA-256 (download.go, fetch.go),
 //     or the fingerprint that the leader took while it did so (fingerprint.go)
 //  3. attach the pack to the engine, and apply a recovery point's changes on top (changes.go)

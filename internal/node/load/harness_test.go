@@ -70,6 +70,7 @@ type world struct {
 	pairs     map[uint64]map[string]string
 	leaderOff bool
 	lists     int
+	listCalls int
 	addresses map[string]string
 }
 
@@ -208,16 +209,23 @@ func hang(ctx context.Context, body []byte) io.Reader {
 func (w *world) Manifest(_ context.Context, request *pb.ManifestRequest, _ ...grpc.CallOption) (grpc.ServerStreamingClient[pb.ManifestPart], error) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if w.leaderOff || w.shards[request.Shard].GetContent().GetEpoch() != request.Epoch {
+	if w.leaderOff {
 		return nil, api.Errorf(api.Reason_REASON_REFUSED, "not now")
 	}
-	w.lists++
+	w.listCalls++
 	stream := new(partStream)
-	for _, t := range w.tables[request.Shard] {
-		half := len(t.Files) / 2
-		for _, files := range [][]*pb.File{t.Files[:half], t.Files[half:]} {
-			stream.parts = append(stream.parts, &pb.ManifestPart{Tables: []*pb.TableFiles{{Id: t.Id, Expected: t.Expected, Files: files}}})
+	for shard, epoch := range request.Epochs {
+		if w.shards[shard].GetContent().GetEpoch() != epoch {
+			continue
 		}
+		w.lists++
+		for _, t := range w.tables[shard] {
+			half := len(t.Files) / 2
+			for _, files := range [][]*pb.File{t.Files[:half], t.Files[half:]} {
+				stream.parts = append(stream.parts, &pb.ManifestPart{Shard: shard, Tables: []*pb.TableFiles{{Id: t.Id, Expected: t.Expected, Files: files}}})
+			}
+		}
+		stream.parts = append(stream.parts, &pb.ManifestPart{Shard: shard, Last: true})
 	}
 	return stream, nil
 }

@@ -226,6 +226,9 @@ func TestListedShardsLoadWithoutTheCoordinator(t *testing.T) {
 		if w.leaderOff = true; w.lists != aheadShards {
 			t.Errorf("listed %d shards ahead, want %d", w.lists, aheadShards)
 		}
+		if w.listCalls != aheadShards/listShards {
+			t.Errorf("listed them in %d calls, want %d", w.listCalls, aheadShards/listShards)
+		}
 	})
 	close(release)
 	for i, s := range shards {

@@ -140,8 +140,8 @@ func (l *Loader) reconcile(r *replica) {
 	l.poke()
 }
 
-// work runs f as the replica's worker.
-func (l *Loader) work(r *replica, f func(context.Context)) {
+// work runs f as the replica's worker, and returns its context.
+func (l *Loader) work(r *replica, f func(context.Context)) context.Context {
 	ctx, stop := context.WithCancel(l.ctx)
 	r.stop = stop
 	l.spawn(func() {
@@ -152,6 +152,7 @@ func (l *Loader) work(r *replica, f func(context.Context)) {
 			l.reconcile(r)
 		})
 	})
+	return ctx
 }
 
 // spawn runs f in the background, unless the Loader is closing. The Loader is locked.

@@ -86,19 +86,35 @@ func (l *Loader) run() {
 
 // admit starts the replicas at the head of a job's queue.
 func (l *Loader) admit(j *job) {
-	var files, bounds int64
+	var files, bounds, batchFiles int64
+	var batch []*replica
+	first := 0 // the place of the batch's first replica
 	for i, r := range j.queue {
-		if i == aheadShards || i >= minAheadShards && files >= aheadFiles || bounds >= aheadBounds || !j.lists.Open() {
-			return
+		if i == aheadShards && first > aheadShards-listShards {
+			return // nothing needs the batch yet, and it will grow
 		}
-		files += r.shard.GetContent().GetFiles()
-		if r.download != nil {
+		if i == aheadShards || i >= minAheadShards && files >= aheadFiles || bounds >= aheadBounds {
+			break
+		}
+		own := r.shard.GetContent().GetFiles()
+		if files += own; r.download != nil {
 			bounds += r.download.bounds
 		}
-		if r.stop == nil {
-			l.start(r)
+		if r.stop != nil {
+			continue
 		}
+		if len(batch) == listShards || len(batch) > 0 && batchFiles+own > listFiles {
+			l.startAll(j, batch)
+			batch, batchFiles = nil, 0
+		}
+		if len(batch) == 0 {
+			if first = i; !j.lists.Open() {
+				return
+			}
+		}
+		batch, batchFiles = append(batch, r), batchFiles+own
 	}
+	l.startAll(j, batch)
 }
 
 // dispatch sends requests while the budget lasts, each for the job that has been served least.

@@ -50,18 +50,15 @@ func (o order) rewrites(c *content) bool {
 	return !o.policy.GetAttachTinyFiles() && files >= manyFiles && c.size < files*tinyFile
 }
 
-// start begins to load a pending replica.
-func (l *Loader) start(r *replica) {
+// start has a worker load a pending replica once it is listed, and returns the worker's context.
+func (l *Loader) start(r *replica, listed <-chan *content) context.Context {
 	o := order{r.shard, r.job, r.job.order.GetPolicy()}
-	o.job.lists.Take()
-	l.work(r, func(ctx context.Context) {
-		began := time.Now()
-		c, err := l.list(ctx, r, o)
-		l.locked(func() { o.job.lists.Give(time.Since(began)); l.poke() })
-		if err != nil {
-			return // interrupted
+	return l.work(r, func(ctx context.Context) {
+		select {
+		case c := <-listed:
+			l.retry(ctx, r, func() error { return l.load(ctx, r, o, c) })
+		case <-ctx.Done():
 		}
-		l.retry(ctx, r, func() error { return l.load(ctx, r, o, c) })
 	})
 }
 
