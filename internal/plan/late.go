@@ -9,6 +9,10 @@ import (
 // earlyShare is the part of a backup that gets two copies in the first pass even if one is asked for.
 const earlyShare = 0.02
 
+// leastLateBytes is the smallest shard that has late replicas. Loading a smaller one takes a single short request, which
+// costs less than what being late adds: a catalog write, three reports, and starting the replica a second time.
+const leastLateBytes = 8 << 10
+
 // lateTries bounds the work of evening out the first pass. The more shards there are, the fewer tries each needs.
 const lateTries = 2_000_000
 
@@ -18,6 +22,11 @@ const lateTries = 2_000_000
 func ChooseLate(shards []Shard, nodes []Node, placement Placement, readyCopies int) [][]uint32 {
 	followers := []uint32{1, 2}
 	late := slices.Repeat([][]uint32{followers[readyCopies-1:]}, len(shards))
+	for i, s := range shards {
+		if s.Stored < leastLateBytes {
+			late[i] = nil
+		}
+	}
 	if readyCopies == 1 {
 		secondCopiesFirst(shards, late)
 	}
@@ -28,6 +37,12 @@ func ChooseLate(shards []Shard, nodes []Node, placement Placement, readyCopies i
 	var free []int // the shards that have a choice
 	for i, s := range shards {
 		team := placement.Replicas[i]
+		if late[i] == nil {
+			for _, node := range team {
+				bytes[node] += s.Stored
+			}
+			continue
+		}
 		apart := func(position int) bool { return nodes[team[position]].Zone != nodes[team[0]].Zone }
 		if apart(1) == apart(2) {
 			free = append(free, i)
@@ -58,7 +73,7 @@ func secondCopiesFirst(shards []Shard, late [][]uint32) {
 	var room float64
 	var chosen []int
 	for i, s := range shards {
-		if room += earlyShare * float64(s.Stored); s.Rank > 0 || s.Tables > 1 {
+		if room += earlyShare * float64(s.Stored); late[i] != nil && (s.Rank > 0 || s.Tables > 1) {
 			chosen = append(chosen, i)
 		}
 	}
