@@ -20,6 +20,10 @@ import (
 const (
 	beat     = 400 * time.Millisecond
 	coalesce = 2 * time.Millisecond
+	// A message is followed by a rest for each of its reports but one, up to longestRest. So a lone change is sent at
+	// once, and a stream of them in few messages.
+	restPerReport = 4 * time.Millisecond
+	longestRest   = 40 * time.Millisecond
 	// silence ends a session whose coordinator is reachable but says nothing. It is long because
 	// a message may crawl over a full link; the transport notices a dead peer much sooner.
 	silence    = 20 * time.Second
@@ -163,6 +167,7 @@ func (s *session) send(ctx context.Context, suspected []*pb.SuspectedStore) {
 		var probes []*pb.ProbeResult
 		var changed *pb.Connectivity
 		if !more {
+			rested := time.Now().Add(min(time.Duration(len(report.Replicas)-1)*restPerReport, longestRest))
 			select {
 			case <-ctx.Done():
 				return
@@ -173,7 +178,7 @@ func (s *session) send(ctx context.Context, suspected []*pb.SuspectedStore) {
 			case result := <-s.probed:
 				probes = append(probes, result)
 			case <-s.Outbox.wake:
-				time.Sleep(coalesce)
+				time.Sleep(max(coalesce, time.Until(rested)))
 				select {
 				case <-s.Outbox.wake:
 				default:
