@@ -3,6 +3,8 @@ package node
 import (
 	"sync"
 	"time"
+
+	"github.com/longshore-db/longshore/internal/base/parallel"
 )
 
 // workers runs a function for a shard whenever it is kicked: one call at a time
@@ -47,6 +49,7 @@ func (w *workers) kick(shard uint64) {
 		delete(w.timers, shard)
 	}
 	w.running.Go(func() {
+		parallel.GrowStack()
 		for w.finish(shard, w.run(shard)) {
 		}
 	})

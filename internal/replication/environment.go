@@ -8,6 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/longshore-db/longshore/internal/base/parallel"
 	"github.com/longshore-db/longshore/internal/replication/wire"
 )
 
@@ -39,7 +40,12 @@ func (*system) random() uint64 { return rand.Uint64() }
 
 func (*system) after(d time.Duration, f func()) func() bool { return time.AfterFunc(d, f).Stop }
 
-func (*system) spawn(_ name, f func()) { go f() }
+func (*system) spawn(_ name, f func()) {
+	go func() {
+		parallel.GrowStack()
+		f()
+	}()
+}
 
 func (*system) await(_ name, done <-chan struct{}) { <-done }
 

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/longshore-db/longshore/internal/base/keys"
+	"github.com/longshore-db/longshore/internal/base/parallel"
 	"github.com/longshore-db/longshore/internal/pb"
 	"github.com/longshore-db/longshore/internal/storage/engine"
 )
@@ -158,7 +159,7 @@ func (l *Loader) work(r *replica, f func(context.Context)) context.Context {
 // spawn runs f in the background, unless the Loader is closing. The Loader is locked.
 func (l *Loader) spawn(f func()) {
 	if l.ctx.Err() == nil {
-		l.running.Go(f)
+		l.running.Go(func() { parallel.GrowStack(); f() })
 	}
 }
 
