@@ -22,6 +22,10 @@ const (
 	scrubRate = 10e6 // bytes a second
 	// scrubLeastRead is what a smaller read counts as, which bounds the operations a second on small files.
 	scrubLeastRead = 32 << 10
+	// scrubFileCost is what opening a file counts as, which bounds the processor time on small files.
+	scrubFileCost = 128 << 10
+	// It waits only once it owes scrubStep bytes, since waking up costs more than checking a small file.
+	scrubStep = 1 << 20
 	// After a pass, the scrubber rests scrubRestFactor times as long as its reads take at scrubRate, and at least
 	// scrubLeastRest. Time spent yielding to other work does not count, or a restore would put the next pass off.
 	scrubRestFactor = 9
@@ -36,6 +40,7 @@ type scrubber struct {
 	engine *engine.Engine
 	limit  *budget.Limit
 	paced  int64 // bytes that the present pass has been charged
+	owed   int64 // those of them that it has yet to wait for
 	read   prometheus.Counter
 	passes prometheus.Counter
 }
@@ -76,6 +81,7 @@ func (s *scrubber) pass(ctx context.Context) error {
 		if file.Number <= last {
 			continue
 		}
+		s.charge(scrubFileCost)
 		if err := s.engine.CheckFile(ctx, file, s.pace); ctx.Err() != nil {
 			return ctx.Err()
 		} else if err != nil {
@@ -93,12 +99,17 @@ func (s *scrubber) pass(ctx context.Context) error {
 
 func (s *scrubber) pace(ctx context.Context, bytes int) error {
 	s.read.Add(float64(bytes))
-	s.paced += int64(max(bytes, scrubLeastRead))
-	if err := s.limit.Wait(ctx, int64(max(bytes, scrubLeastRead))); err != nil {
-		return err
+	if s.charge(int64(max(bytes, scrubLeastRead))); s.owed >= scrubStep {
+		owed := s.owed
+		s.owed = 0
+		if err := s.limit.Wait(ctx, owed); err != nil {
+			return err
+		}
 	}
 	return s.engine.Budget().Wait(budget.WithClass(ctx, budget.Idle), int64(bytes))
 }
+
+func (s *scrubber) charge(bytes int64) { s.paced, s.owed = s.paced+bytes, s.owed+bytes }
 
 // position returns 0 if none is stored or it cannot be read, which only makes the pass start over.
 func (s *scrubber) position() (number uint64) {

@@ -163,6 +163,11 @@ func checkBlocks(ctx context.Context, db *pebble.DB, options sstable.ReaderOptio
 func validateBlocks(ctx context.Context, file objstorage.Readable, options sstable.ReaderOptions) (err error) {
 	defer catchMalformed(&err)
 	ahead := newScanReader(file)
+	if file.Size() <= scanWindow { // which makes one read of five
+		if err := ahead.fill(ctx, 0); err != nil {
+			return errors.Join(err, ahead.Close())
+		}
+	}
 	reader, err := sstable.NewReader(ctx, ahead, options)
 	if err != nil {
 		return errors.Join(err, ahead.Close())

@@ -87,17 +87,25 @@ func newScanReader(file objstorage.Readable) *scanReader {
 
 func (r *scanReader) ReadAt(ctx context.Context, p []byte, offset int64) error {
 	if end := offset + int64(len(p)); offset < r.start || end > r.end {
-		ahead := min(offset+scanWindow, r.Size())
-		if end >= ahead {
+		if end >= min(offset+scanWindow, r.Size()) {
 			return r.Readable.ReadAt(ctx, p, offset)
 		}
-		r.start, r.end = 0, 0
-		if err := r.Readable.ReadAt(ctx, r.buffer[:ahead-offset], offset); err != nil {
+		if err := r.fill(ctx, offset); err != nil {
 			return err
 		}
-		r.start, r.end = offset, ahead
 	}
 	copy(p, r.buffer[offset-r.start:])
+	return nil
+}
+
+// fill reads the window that begins at offset.
+func (r *scanReader) fill(ctx context.Context, offset int64) error {
+	end := min(offset+scanWindow, r.Size())
+	r.start, r.end = 0, 0
+	if err := r.Readable.ReadAt(ctx, r.buffer[:end-offset], offset); err != nil {
+		return err
+	}
+	r.start, r.end = offset, end
 	return nil
 }
 
