@@ -194,7 +194,7 @@ func (p *simProcess) fill(m *simMachine, r *simRecord, status Status) {
 	case !status.LogOnly:
 	case !marked:
 		m.handle.Break(errors.New("it has lost the data that it was given"))
-	case p.w.clock >= r.fillAt && (r.fillsBy() == byAttaching || r.fillsBy() == byEither && p.w.chance(0.5)):
+	case p.w.clock >= r.fillAt && (r.fillsBy() == byAttaching || r.fillsBy() == byEither && p.w.chance(0.5) || p.w.lacksData(r)):
 		m.handle.Fill(func([]byte) error {
 			p.w.logf("%s fills %v", p.name, m.name)
 			p.w.counts.fills++
@@ -203,6 +203,17 @@ func (p *simProcess) fill(m *simMachine, r *simRecord, status Status) {
 			return nil
 		})
 	}
+}
+
+// lacksData reports whether no member of a group could send a snapshot. The catalog then has a late replica load the backup.
+func (w *world) lacksData(r *simRecord) bool {
+	return !slices.ContainsFunc(slices.Concat(r.want.Members, r.want.Leaving), func(member Member) bool {
+		if w.node(member.Node).process == nil {
+			return true // it may return with the data
+		}
+		m := w.machineOf(r, member)
+		return m != nil && m.handle.Status().Stored() && !m.handle.Status().LogOnly
+	})
 }
 
 // The ways in which a member that holds only the log gets its data.
