@@ -60,6 +60,9 @@ var plantedBugs = []plantedBug{
 	{"absent members are never excused", "recovery.go", "if heard && slices", "if heard && false && slices"},
 	{"an emptied member does not tell what is committed", "commit.go", "needed := e.Emptied", "needed := false"},
 
+	{"any run of an appointed leader leads", "replica.go", "how.fresh && how.appointed != raft.None", "how.appointed != raft.None"},
+	{"a follower sleeps through its leader's death", "asleep.go", " && r.live(r.leader)", ""},
+
 	{"a member without data sends snapshots", "log.go", " || l.record.LogOnly {", " {"},
 	{"a member without data never stands", "election.go", "case voter && r.standing == trusted:", "case voter && r.standing == trusted && !r.logOnly():"},
 	{"a filled member skips its log", "logonly.go", "r.replayFrom(r.log.record.Applied,", "r.replayFrom(r.log.applied,"},

@@ -16,12 +16,13 @@
  *   -DMOVE              Member 3 replaces member 2 by joint consensus. As in the Raft library, a member
  *                       uses a new membership once it knows that the entry is committed.
  *   -DLOG_ONLY          Member 2 holds the log and no data. It may lead, but takes no writes and serves no reads.
+ *   -DASLEEP            Member 0 is appointed to lead the first term, and serves reads before it has made any entry.
  *   -DTERMS, -DENTRIES  The number of terms, and of entries in each.
  *   -DVICTIM            The only member whose disk may be rolled back. By default any one may.
  * Checks, besides those of safety:
  *   -DSERVES            While no disk is old, the group can elect a leader without any one member.
  * Planted bugs: -DNO_GATE, -DNO_VOTE_GATE, -DOWN_PROMISE_IS_FIRM, -DREPEAT_VOTE, -DNO_PROOF,
- * -DANY_RUN_CERTIFIES, -DLOG_ONLY_NEVER_LEADS.
+ * -DANY_RUN_CERTIFIES, -DLOG_ONLY_NEVER_LEADS, -DANY_RUN_IS_APPOINTED, -DASLEEP_READS_ALONE.
  *
  * A request and its answer are one step, and the sender acts on the answers in a later step or never.
  * That covers lost and late answers, and a leader that never learns of its successor covers late requests.
@@ -202,6 +203,7 @@ inline act() {
 	}
 	:: member[m].role == LEADER && !WAITING(m) && TERM(member[m].log + 1) == member[m].term ->
 		e = member[m].log + 1;
+		assert(entries[e] == 0);
 		if
 		:: d_step { HAS_DATA(m) -> append(e, 0) }
 #ifdef MOVE
@@ -209,6 +211,9 @@ inline act() {
 #endif
 		:: else
 		fi
+#ifdef ANY_RUN_IS_APPOINTED
+	:: d_step { m == 0 && member[m].role == ASKING && member[m].term == 1 && member[m].log == 0 -> member[m].role = LEADER }
+#endif
 #ifdef GROUP_WITNESSES
 	:: d_step { /* The witnesses vote as a voter does, and note a position that a follower holds. */
 		WAITING(m) && MAJORITY(m) && member[m].log >= witnessLog &&
@@ -257,8 +262,17 @@ inline exchange() {
 
 /* A leader that a quorum would confirm has every committed entry. */
 #define CONFIRMS(o)  (o < N && member[o % N].role != ASKING && member[o % N].term <= member[m].term -> BIT(o) : 0)
-#define MAY_READ     (member[m].role == LEADER && HAS_DATA(m) && TERM(member[m].commit) == member[m].term && \
-	QUORUM(MEMBERSHIP(m), CONFIRMS(0) | CONFIRMS(1) | CONFIRMS(2) | CONFIRMS(3)))
+#ifdef ASLEEP
+#define UP_TO_DATE   (TERM(member[m].commit) == member[m].term || member[m].term == 1)
+#else
+#define UP_TO_DATE   (TERM(member[m].commit) == member[m].term)
+#endif
+#ifdef ASLEEP_READS_ALONE
+#define CONFIRMED    (member[m].log == 0)
+#else
+#define CONFIRMED    QUORUM(MEMBERSHIP(m), CONFIRMS(0) | CONFIRMS(1) | CONFIRMS(2) | CONFIRMS(3))
+#endif
+#define MAY_READ     (member[m].role == LEADER && HAS_DATA(m) && UP_TO_DATE && CONFIRMED)
 
 /* Members m and o are the only two up, and can both finish recovering and elect m. */
 #define ELECTS(m, o) (MAY_LEAD(m) && member[m].log >= member[o].log && member[m].log >= witnessLog && \
@@ -280,7 +294,8 @@ inline check() {
 
 active proctype group() {
 	d_step { entries[0] = 1; member[0].term = 1; member[0].role = LEADER;
-#ifdef MOVE
+#if defined(ASLEEP)
+#elif defined(MOVE)
 		append(1, 1)
 #else
 		append(1, 0)
