@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -135,6 +136,25 @@ func TestBothPassesEndTogetherOnUnequalLinks(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+// The links are equal over the whole job, so whatever the second pass moves is for nothing.
+func TestTheSecondPassMovesLittleOnLinksThatJitter(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	t.Parallel()
+	jitter := func(node int, seconds float64) float64 {
+		return 0.4 + 0.6*rand.New(rand.NewPCG(uint64(node), uint64(seconds/2))).Float64()
+	}
+	moved := func(readyCopies uint32) float64 {
+		w := newWorld(t, 7, 30, 3)
+		w.readyCopies, w.slowCopies = readyCopies, true
+		f := planFleet(w, slices.Repeat([]int64{33_333_333}, 60), jitter)
+		f.run()
+		return float64(f.job.Moved)
+	}
+	if one, two := moved(3), moved(2); two > 1.25*one {
+		t.Errorf("one pass moved %v replicas, and two passes %v", one, two)
 	}
 }
 

@@ -18,6 +18,9 @@ const lateChoices = 16
 type secondPassShare struct {
 	*schedule.Worker
 	late, all float64
+	// untried is the share of its first pass's time that is still to come. Its speed so far may not last, and
+	// its last replicas can move until they are sealed. So it gives one away only to a worker that ends that much sooner.
+	untried float64
 }
 
 // seconds returns how long the worker's second pass would take with so many bytes more.
@@ -25,7 +28,7 @@ func (p *secondPassShare) seconds(more float64) float64 { return (p.late + more)
 
 // gains reports whether a move makes the second passes clearly more even, and the two workers end sooner.
 func (p *secondPassShare) gains(to *secondPassShare, size float64) bool {
-	return (1+schedule.SpeedError)*to.seconds(size) < p.seconds(0) && (to.all+size)/to.Usual < (p.all-size)/p.Usual
+	return (1+schedule.SpeedError)*to.seconds(size) < p.seconds(0) && (1+p.untried)*(to.all+size)/to.Usual < (p.all-size)/p.Usual
 }
 
 // spreadSecondPass moves late replicas of loading shards until each node's second pass takes about as long.
@@ -37,7 +40,11 @@ func (s *stealing) spreadSecondPass() {
 	for _, w := range s.workers {
 		status := s.View.Status(w.Name)
 		if w.Usual > 0 && !w.Stalled && status.Measured(s.job.Number) >= schedule.Recent && !waits(status.Jobs[s.job.Number].GetLimit()) {
-			shares = append(shares, &secondPassShare{w, float64(status.SecondPassLeft(s.job.Number)), float64(status.Left[s.job.Number])})
+			ahead := w.Backlog / w.Usual
+			shares = append(shares, &secondPassShare{
+				Worker: w, late: float64(status.SecondPassLeft(s.job.Number)), all: float64(status.Left[s.job.Number]),
+				untried: ahead / (ahead + status.Measured(s.job.Number).Seconds()),
+			})
 		}
 	}
 	// While most nodes wait for the store, one that seems slow by itself only gets less of it.
