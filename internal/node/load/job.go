@@ -26,6 +26,7 @@ type job struct {
 
 	// queue has the replicas with work left. Unless unsorted, it is in loading order.
 	queue    []*replica
+	retrying []*replica // those of the queue that have failures
 	unsorted bool
 	onePass  bool        // late replicas of loading shards keep their shards' places
 	oneCopy  bool        // some shard has had only one replica in the first pass

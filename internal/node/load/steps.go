@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/longshore-db/longshore/api"
@@ -272,7 +273,12 @@ func (l *Loader) retry(ctx context.Context, r *replica, step func() error) {
 			return
 		}
 		l.Log.Warn("cannot load a shard; will try again", "shard", r.shardID, "error", err)
-		l.locked(func() { r.failures.add(time.Now(), fmt.Errorf("load shard %d: %w", r.shardID, err)) })
+		l.locked(func() {
+			r.failures.add(time.Now(), fmt.Errorf("load shard %d: %w", r.shardID, err))
+			if j := r.queue; j != nil && !slices.Contains(j.retrying, r) {
+				j.retrying = append(j.retrying, r)
+			}
+		})
 		if !parallel.Sleep(ctx, backoff(tries)) {
 			return
 		}

@@ -62,7 +62,7 @@ func (j *job) trouble(now time.Time) string {
 	case j.failures.errors.lasts(now):
 		return j.failures.errors.last.Error()
 	}
-	for _, r := range j.queue {
+	for _, r := range j.retrying {
 		if r.failures.lasts(now) {
 			return r.failures.last.Error()
 		}
