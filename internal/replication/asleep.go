@@ -3,6 +3,8 @@ package replication
 import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/longshore-db/longshore/internal/replication/wire"
 )
 
 // This file is about a group that begins with an appointed leader. See "Groups that begin asleep" in doc.go.
@@ -14,6 +16,15 @@ import (
 // beginAsleep starts a fresh first member of a group with an appointed leader.
 func (r *replica) beginAsleep(leader uint64) {
 	r.asleep, r.term, r.leader = true, origin.term, leader
+}
+
+// hasMetQuorum reports whether this host has heard from enough of the members' hosts. A new peer counts as live at
+// first, so an appointed leader that is cut off would otherwise show as Leading, and its restore would succeed.
+func (r *replica) hasMetQuorum() bool {
+	return hasQuorum(r.roster(), raft.None, func(s *wire.Seat) bool {
+		p := r.peers[s.Node]
+		return p != nil && (p.local() || p.met.Load())
+	})
 }
 
 // maySleepOn reports whether a replica that is asleep would have nothing to do if it were awake.

@@ -38,6 +38,7 @@ type peer struct {
 	live atomic.Bool
 	// connected is whether each host hears the other, whatever its disk does.
 	connected atomic.Bool
+	met       atomic.Bool // a frame of its has arrived
 	full      atomic.Bool
 	stopping  atomic.Bool
 	wake      parallel.Signal
@@ -193,6 +194,11 @@ func (p *peer) heard(frame *wire.Frame, lost, restarted bool) {
 	p.setFullLocked(frame.Full)
 	p.stopping.Store(frame.Stopping)
 	p.judgeLocked(lost || frame.Lost, restarted)
+	if !p.met.Swap(true) {
+		for g := range p.watchers {
+			g.wake()
+		}
+	}
 }
 
 // beat counts silence, and tells the peer at once if it is no longer heard. It reports whether the

@@ -297,7 +297,10 @@ func (r *replica) member(id uint64) Member { return Member{ID: id, Node: r.nodes
 
 // leading reports whether it leads and has applied everything from earlier terms.
 func (r *replica) leading() bool {
-	return (r.leadership != nil || r.asleep && r.leader == r.id) && r.log.at(r.log.applied).term == r.term
+	if r.leadership == nil && (!r.asleep || r.leader != r.id) {
+		return false
+	}
+	return r.log.at(r.log.applied).term == r.term && (r.log.applied > origin.index || r.hasMetQuorum())
 }
 
 // breakForGood breaks the replica so that a restart does not mend it.
