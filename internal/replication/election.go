@@ -17,6 +17,32 @@ const (
 	maxDoublings  = 4   // retries settle at 16 beats and some jitter
 )
 
+// Thousands of groups seek leaders at once after a restart. Their messages then wait behind each other for longer than these delays,
+// and every voter would campaign again and again. So the delays grow by their own length for each crowd of such replicas on the host.
+const (
+	crowd       = 200
+	mostStretch = 16
+)
+
+// span is Host.span, stretched while the replica is one of many that seek a leader.
+func (r *replica) span(beats float64) time.Duration {
+	if !r.seeking {
+		return r.host.span(beats)
+	}
+	return r.host.span(beats * float64(min(1+r.host.seekers.Load()/crowd, mostStretch)))
+}
+
+// countSeeker keeps Host.seekers up to date.
+func (r *replica) countSeeker() {
+	seeking := r.recovery != nil || r.active() && r.leader == raft.None && hasQuorum(r.roster(), raft.None, r.seatLive) || r.leadership != nil && !r.leading()
+	if seeking && !r.seeking {
+		r.host.seekers.Add(1)
+	} else if r.seeking && !seeking {
+		r.host.seekers.Add(-1)
+	}
+	r.seeking = seeking
+}
+
 // An alarm repeats at growing intervals. The zero alarm is off.
 type alarm struct {
 	due   time.Time
@@ -40,7 +66,7 @@ func (r *replica) rings(a *alarm, first func() time.Duration) bool {
 // backoff is the pause after the nth try.
 func (r *replica) backoff(n int) time.Duration {
 	jitter := float64(r.host.env.random()%1024) / 2048
-	return r.host.span(float64(int(1)<<min(n-1, maxDoublings)) * (1 + jitter))
+	return r.span(float64(int(1)<<min(n-1, maxDoublings)) * (1 + jitter))
 }
 
 // nextAlarm returns the zero time if the replica may sleep.
@@ -103,7 +129,7 @@ func (r *replica) unwilling() bool { return r.logOnly() || r.host.stopping.Load(
 // preferred leader goes first, and the order of the rest differs between groups.
 func (r *replica) campaignDelay() time.Duration {
 	if r.unwilling() {
-		return r.host.span(firstCampaign + logOnlyDelay)
+		return r.span(firstCampaign + logOnlyDelay)
 	}
 	if r.eager {
 		return 0
@@ -118,7 +144,7 @@ func (r *replica) campaignDelay() time.Duration {
 		line[0], line[i] = line[i], line[0]
 	}
 	place := max(0, slices.Index(line, r.member(r.id)))
-	return r.host.span(firstCampaign + campaignGap*float64(place))
+	return r.host.span(firstCampaign) + r.span(campaignGap*float64(place))
 }
 
 // awaitFirstLeader starts a new group's election, or tells the planned leader that

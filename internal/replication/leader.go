@@ -141,7 +141,7 @@ func (r *replica) lead() {
 	}
 	if !r.needsNudge() {
 		l.nudge = alarm{}
-	} else if r.rings(&l.nudge, func() time.Duration { return r.host.span(firstNudge) }) {
+	} else if r.rings(&l.nudge, func() time.Duration { return r.span(firstNudge) }) {
 		l.heartbeat = true
 	}
 	if l.heartbeat {

@@ -90,6 +90,8 @@ type replica struct {
 	requests   requests
 	// eager makes it the first to campaign, until it has known a leader.
 	eager bool
+	// seeking is whether Host.seekers counts it.
+	seeking bool
 	// matchedByAll is how far every member's log is known to reach.
 	matchedByAll uint64
 	// unsynced is the last entry that a leader has sent and is still syncing, or zero.
@@ -189,8 +191,10 @@ func (r *replica) round(work mail) {
 	if work.want != nil {
 		r.order(work.want)
 	}
-	for _, node := range slices.Sorted(maps.Keys(work.resyncs)) {
-		r.guard(func() { r.resync(node, work.resyncs[node]) })
+	if len(work.resyncs) > 0 { // sorting allocates
+		for _, node := range slices.Sorted(maps.Keys(work.resyncs)) {
+			r.guard(func() { r.resync(node, work.resyncs[node]) })
+		}
 	}
 	var received int64
 	for _, l := range work.letters {
@@ -243,6 +247,7 @@ func (r *replica) guard(f func()) {
 // review acts on the replica's situation. It looks only at how things are, never at
 // what changed, so that calling it once too often is harmless.
 func (r *replica) review() {
+	r.countSeeker()
 	if r.recovery != nil {
 		r.reviewRecovery()
 	}
@@ -339,6 +344,7 @@ func (r *replica) halt() {
 	r.standing, r.node, r.recovery, r.asleep = halted, nil, nil, false
 	r.cancel()
 	r.observe()
+	r.countSeeker()
 	r.watchPeers()
 	r.log.evict(r.log.last().index)
 	r.setTail(nil)
