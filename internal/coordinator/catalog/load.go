@@ -73,7 +73,8 @@ func (c *Catalog) seal(cmd *pb.Seal) error {
 		}
 	}
 	s.State, s.Gen, s.Settled = pb.Shard_SEALED, c.header.Revision, true
-	s.Content.ReadBack, s.Content.FirstGen, s.Content.FirstLeader = cmd.ReadBack, s.Gen, s.Leader
+	s.Content.FirstGen, s.Content.FirstLeader = s.Gen, s.Leader
+	s.Content.ReadBack = cmd.ReadBack
 	s.Content.Tables = nil
 	for _, t := range c.Pending(s) {
 		s.Content.Tables = withFenceOf(s.Content.Tables, t)
