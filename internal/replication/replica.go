@@ -138,7 +138,7 @@ func (r *replica) start(how launch) {
 	if r.standing == halted {
 		return
 	}
-	r.standing, r.machine, r.eager = unvouched, how.machine, how.campaign && (how.appointed == raft.None || !how.fresh || len(r.roster().Seats) == 1)
+	r.standing, r.machine, r.eager = unvouched, how.machine, how.campaign
 	r.rosterChanged()
 	if reason := r.log.record.Broken; reason != "" {
 		must(errors.New(reason))
