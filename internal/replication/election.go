@@ -19,6 +19,7 @@ const (
 
 // Thousands of groups seek leaders at once after a restart. Their messages then wait behind each other for longer than these delays,
 // and every voter would campaign again and again. So the delays grow by their own length for each crowd of such replicas on the host.
+// A failover is left out: voters notice a death at different times, so a first campaign is often ignored, and must soon be repeated.
 const (
 	crowd       = 200
 	mostStretch = 16
@@ -34,7 +35,8 @@ func (r *replica) span(beats float64) time.Duration {
 
 // countSeeker keeps Host.seekers up to date.
 func (r *replica) countSeeker() {
-	seeking := r.recovery != nil || r.active() && r.leader == raft.None && hasQuorum(r.roster(), raft.None, r.seatLive) || r.leadership != nil && !r.leading()
+	unled := r.leader == raft.None || r.leadership != nil && !r.leading()
+	seeking := r.recovery != nil || r.seeking && r.active() && unled && hasQuorum(r.roster(), raft.None, r.seatLive)
 	if seeking && !r.seeking {
 		r.host.seekers.Add(1)
 	} else if r.seeking && !seeking {

@@ -103,7 +103,7 @@ type Host struct {
 	witnessed sync.Map // a *witnessedDisk for each name
 
 	beats           atomic.Int64
-	seekers         atomic.Int64 // replicas that are recovering, or in an election that can succeed
+	seekers         atomic.Int64 // replicas that are recovering, or then in an election that can succeed
 	writes, applies waits
 	probing         atomic.Bool
 	stopping        atomic.Bool  // StepAside has been called
