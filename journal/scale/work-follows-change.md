@@ -46,6 +46,8 @@ Wrong guesses:
 
 ## What is still missed
 
+[What a replica costs to start](cheap-replicas.md) later took up the first two rows.
+
 | Goal | Now | Why |
 |---|---|---|
 | `many-shards` in 30 s | 68 s; two more runs were stopped at 70 s, with 98% and 75% of shards sealed | The processes use 22 cores, the coordinator 2.3 of them. A replica costs 2.2 ms at a tenth of the size, with no hot spot: loading 21%, Raft 16%, scheduling 10%, garbage collection 7%, syncs 6%, growing stacks 5%. No redesign was tried; the next would load and start tiny shards in batches. Writing the plan takes 5 to 6 s, in about 70 entries one after another |
