@@ -87,6 +87,9 @@ func (*testMachine) KeyOf(command []byte) ([]byte, bool) {
 
 // Apply returns whether the command was in the machine's range.
 func (m *testMachine) Apply(_ uint64, command []byte) (any, *Effect, error) {
+	if hook := m.p.beforeApply.Load(); hook != nil {
+		(*hook)(command)
+	}
 	s, key := m.span(), command[1]
 	switch {
 	case command[0] == 'p' && s.has(key):

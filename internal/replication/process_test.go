@@ -23,15 +23,16 @@ import (
 
 // A process is one run of a host, with an owner that follows the cluster's records.
 type process struct {
-	full      atomic.Bool
-	slow      atomic.Bool
-	cramped   atomic.Bool // it has no room for a backlog, though it is not full
-	frozen    atomic.Bool // by its owner's verdict
-	roomTaken atomic.Int64
-	cluster   *cluster
-	node      string
-	addr      string
-	fs        *vfs.MemFS
+	full        atomic.Bool
+	slow        atomic.Bool
+	cramped     atomic.Bool // it has no room for a backlog, though it is not full
+	frozen      atomic.Bool // by its owner's verdict
+	roomTaken   atomic.Int64
+	beforeApply atomic.Pointer[func(command []byte)]
+	cluster     *cluster
+	node        string
+	addr        string
+	fs          *vfs.MemFS
 	// stall, while write-locked, blocks syncs.
 	stall sync.RWMutex
 	// dataStall does so for the machines' data alone.

@@ -90,5 +90,4 @@ With 18 of 60 tables unavailable and the store limited, the last of them in load
 | A table waits for the whole snapshot that replaces a dead late member | Publish once two copies in different zones run. That changes P1's "the third votes" |
 | With one copy, a cancelled or store-less job sends each shard twice from one node | Let a filled follower send the second snapshot |
 | The time left was wrong by 43% in `dead-node`, against 27% in one pass | Count joiners' bytes in `Flow.Left` |
-| A vote for a new leader waits for the rest of a replay | Flush once, not until nothing is left, in `admitBallot` |
 | Not measured | `weak/*` and `tallowmere` at each setting, and `dense/slow` at full size |

@@ -35,7 +35,10 @@ One shard took 85,000 puts of a few bytes, a log of 14 MB. Its other follower wa
 A replay starts a new Raft node, which knows no leader. Such a follower prepares to serve reads without one, by reading all that it has not applied: here the whole log.
 If a message then arrived with a later commit, all slices ran in one piece, no message named the leader, and each slice read the whole log again.
 
-We first blamed the size of the slices, and then the cost of reading an entry. Neither was the cause, and the gain of each alone is unknown. The simulation has short logs and no cost for reading, so it could not show this. No test guards it yet.
+We first blamed the size of the slices, and then the cost of reading an entry. Neither was the cause, and the gain of each alone is unknown. The simulation has short logs and no cost for reading, so it could not show this. The tests in `logonly_test.go` block a replay in its first and last slices instead.
+
+One of them showed that a vote still waited for the whole replay, because a replica did all its pending work before it took a request for one. It needs only to send its earlier answers and store its vote,
+which the first slice does, so it now stops there. By our reading, three cases still finish the replay in one piece: a handover to that replica, a snapshot that arrives for it, and a full disk.
 
 ## At a seventh of full density
 
