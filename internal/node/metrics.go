@@ -50,6 +50,7 @@ var (
 	leadersDesc  = prometheus.NewDesc("leaders", "Shards that this node leads.", nil, nil)
 	revisionDesc = prometheus.NewDesc("orders_revision", "The catalog revision that this node has followed.", nil, nil)
 	freeDesc     = prometheus.NewDesc("free_bytes", "Disk space left for restores and snapshots.", nil, nil)
+	cacheDesc    = prometheus.NewDesc("block_cache_bytes", "What the block cache holds.", nil, nil)
 
 	lateLogsDesc    = prometheus.NewDesc("late_log_bytes", "The logs that late replicas keep until they have their data.", nil, nil)
 	longestLateDesc = prometheus.NewDesc("longest_late_log_bytes", "The longest of those logs.", nil, nil)
@@ -59,7 +60,7 @@ var (
 type census struct{ n *node }
 
 func (c census) Describe(descs chan<- *prometheus.Desc) {
-	for _, desc := range []*prometheus.Desc{replicasDesc, leadersDesc, revisionDesc, freeDesc, lateLogsDesc, longestLateDesc} {
+	for _, desc := range []*prometheus.Desc{replicasDesc, leadersDesc, revisionDesc, freeDesc, cacheDesc, lateLogsDesc, longestLateDesc} {
 		descs <- desc
 	}
 }
@@ -87,6 +88,7 @@ func (c census) Collect(out chan<- prometheus.Metric) {
 	}
 	out <- prometheus.MustNewConstMetric(leadersDesc, prometheus.GaugeValue, leaders)
 	out <- prometheus.MustNewConstMetric(revisionDesc, prometheus.GaugeValue, float64(revision))
+	out <- prometheus.MustNewConstMetric(cacheDesc, prometheus.GaugeValue, float64(c.n.engine.CachedBytes()))
 	total, longest := c.n.host.WholeLogBytes()
 	out <- prometheus.MustNewConstMetric(lateLogsDesc, prometheus.GaugeValue, float64(total))
 	out <- prometheus.MustNewConstMetric(longestLateDesc, prometheus.GaugeValue, float64(longest))

@@ -44,4 +44,18 @@ which the first slice does, so it now stops there. By our reading, three cases s
 
 `lab bench dense/slow --scale 0.15` put 108 GB on each of six nodes in 864 s, beside 430,000 writes. It ran before the changes to the replay.
 Every table served at 0.686 of the floor and the job ended at 1.048, with no client error. A node's late logs peaked at 30 MB, and its log folder at 76 MB, in the first half.
-Memory was not flat: its peak of 1.2 GB was 3.2 times that of the first half. The block cache may grow to 1 GB there, which is our guess; it was not profiled.
+Memory was not flat: its peak of 1.2 GB was 3.2 times that of the first half. The block cache may grow to 1 GB there, and we guessed that it had.
+
+## Where the memory goes
+
+Nodes now report what their block cache holds, and the scenario gives memory outside it. Its goal still counts the cache, and is still missed. One run at scale 0.015 put 10.8 GB on each node,
+which allows a cache of 338 MB. It had four busy cores for everything, so its times mean nothing: it ended at 1.47, moved 115 replicas, and 21,075 writes failed.
+
+| One node, MB | Resident | Block cache | Outside it | Go's heap, with garbage | Goroutines |
+|---|---|---|---|---|---|
+| At 30% of the job | 121 | 0 | 121 | 25 | 439 |
+| At 45% | 125 | 6 | 119 | 20 | 406 |
+| At the end | 287 | 156 | 131 | 24 | 255 |
+
+No site in that node's last heap profile held more than 2 MB. Among all nodes, the fullest cache had 296 MB and the largest process 445 MB. So we found no leak: the cache fills towards its bound, and late,
+because loading does not go through it. We did not trace which reads fill it. `memory_growth` was 2.11, and 1.48 outside the cache, with a peak of 181 MB. That is not flat either, and the node that caused it was not the one profiled.

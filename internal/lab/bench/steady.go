@@ -1,11 +1,11 @@
 package bench
 
 import (
+	"bytes"
 	"context"
 	"net/http"
 	"os"
 	"path/filepath"
-	"regexp"
 	"slices"
 	"strconv"
 	"sync/atomic"
@@ -20,6 +20,8 @@ import (
 const (
 	memoryGrowth = "memory_growth"
 	logGrowth    = "log_growth"
+	// The block cache may grow with the data, so this one leaves it out.
+	uncachedGrowth = "memory_outside_cache_growth"
 	// An amount counts as flat if its peak in the second half of a job is at most flatGrowth times that in the first.
 	flatGrowth = 1.25
 	// leastFootprint is what a log database fills before it begins to reuse its files.
@@ -34,8 +36,8 @@ func writeToReadyTables(r *run, _ *api.RestoreRequest) func(context.Context) (ma
 		clients := workload{client: r.Client, dataset: d, rate: denseClientRate, writes: 1, usable: func(t int) bool { return ready[t].Load() }}
 		results := make(chan latencies)
 		go func() { results <- clients.run(r.ctx, ctx) }()
-		var memory, logs []float64
-		var lateLogs float64
+		var memory, uncached, logs []float64
+		var lateLogs, cache float64
 		for parallel.Sleep(ctx, diskInterval) {
 			for table, err := range r.Client.Tables(ctx, "table-*") {
 				if t, known := d.TableIndex(table.Name); err == nil && known && table.State == client.StateReady {
@@ -44,36 +46,48 @@ func writeToReadyTables(r *run, _ *api.RestoreRequest) func(context.Context) (ma
 			}
 			resident, logged := r.largestFootprints()
 			memory, logs = append(memory, resident), append(logs, logged)
-			lateLogs = max(lateLogs, r.largestLateLogs(ctx))
+			most := r.largestGauges(ctx)
+			lateLogs, cache, uncached = max(lateLogs, most.lateLogs), max(cache, most.cache), append(uncached, most.uncached)
 		}
 		seen := <-results
 		r.note(seen.wrong)
 		figures := map[string]float64{
 			"client_operations": float64(len(seen.all)), "client_p99_ms": milliseconds(seen.p99()), clientErrors: float64(seen.errors),
 		}
-		for figure, samples := range map[string][]float64{memoryGrowth: memory, logGrowth: logs} {
+		for figure, samples := range map[string][]float64{memoryGrowth: memory, uncachedGrowth: uncached, logGrowth: logs} {
 			if half := len(samples) / 2; half > 0 {
 				figures[figure] = slices.Max(samples[half:]) / max(leastFootprint, slices.Max(samples[:half]))
 			}
 		}
 		figures["log_peak_mb"] = slices.Max(append(logs, 0)) / mb
 		figures["late_log_peak_mb"] = lateLogs / mb
+		figures["block_cache_peak_mb"] = cache / mb
+		figures["memory_outside_cache_peak_mb"] = slices.Max(append(uncached, 0)) / mb
 		return figures, nil
 	}
 }
 
-var lateLogMetric = regexp.MustCompile(`(?m)^longshore_node_late_log_bytes (\S+)$`)
+// gauges are bytes that a node reports: of its late replicas' logs, in its block cache, and resident outside that cache.
+type gauges struct{ lateLogs, cache, uncached float64 }
 
-// largestLateLogs returns the most bytes that one node's late replicas now keep in their logs. A node that does not answer counts as none.
-func (r *run) largestLateLogs(ctx context.Context) (most float64) {
+// largestGauges returns the largest of each gauge among the nodes. A node that does not answer counts as none.
+func (r *run) largestGauges(ctx context.Context) (most gauges) {
 	for _, node := range r.Cluster.Nodes() {
 		metrics, _ := r.call(ctx, http.MethodGet, node, "/metrics")
-		if found := lateLogMetric.FindSubmatch(metrics); found != nil {
-			bytes, _ := strconv.ParseFloat(string(found[1]), 64)
-			most = max(most, bytes)
-		}
+		cache := gauge(metrics, "longshore_node_block_cache_bytes")
+		most.lateLogs = max(most.lateLogs, gauge(metrics, "longshore_node_late_log_bytes"))
+		most.cache = max(most.cache, cache)
+		most.uncached = max(most.uncached, gauge(metrics, "process_resident_memory_bytes")-cache)
 	}
 	return most
+}
+
+// gauge returns the value of a metric without labels, or 0 if it is missing.
+func gauge(metrics []byte, name string) float64 {
+	_, rest, _ := bytes.Cut(metrics, []byte("\n"+name+" "))
+	text, _, _ := bytes.Cut(rest, []byte("\n"))
+	value, _ := strconv.ParseFloat(string(text), 64)
+	return value
 }
 
 // largestFootprints returns the most bytes that a node now has in memory, and in its log folder.
@@ -85,14 +99,14 @@ func (r *run) largestFootprints() (resident, logged float64) {
 			status, _ := p.NewStatus()
 			resident = max(resident, float64(status.VmRSS))
 		}
-		var bytes int64
+		var size int64
 		files, _ := os.ReadDir(filepath.Join(r.Cluster.DataDir(node.Name), "log"))
 		for _, file := range files {
 			if info, err := file.Info(); err == nil {
-				bytes += info.Size()
+				size += info.Size()
 			}
 		}
-		logged = max(logged, float64(bytes))
+		logged = max(logged, float64(size))
 	}
 	return resident, logged
 }

@@ -59,6 +59,15 @@ func (c *blockCache) fit(stored int64) {
 	c.size, c.release = size, c.Reserve(int(c.MaxSize()-size))
 }
 
+// CachedBytes returns how much the block cache now holds, or 0 once the engine is closed.
+func (e *Engine) CachedBytes() int64 {
+	if e.enter() != nil {
+		return 0
+	}
+	defer e.leave()
+	return e.cache.Size()
+}
+
 // openFiles returns how many tables of each database, and how many packs, may be open for reading.
 // Together they take at most half of the process's descriptors. An attached file needs no
 // descriptor, but a get reads 32 KiB more if it is not among the data database's open tables.

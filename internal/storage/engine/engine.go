@@ -56,6 +56,7 @@ type Engine struct {
 	data          *pebble.DB
 	tables        tableListing
 	cacheSize     int64
+	cache         *blockCache
 	flushes       atomic.Int64 // that have ended
 	written       writtenKeys
 	tableOptions  sstable.WriterOptions
@@ -131,7 +132,7 @@ func (e *Engine) openData(fresh bool) error {
 	if err := e.syncManifestNote(); err != nil { // bindData has dropped the last run's
 		return errors.Join(err, data.Close(), packs.Close())
 	}
-	e.data, e.packs = data, packs
+	e.data, e.packs, e.cache = data, packs, cache
 	if err := e.coverEarlierPacks(); err != nil {
 		return errors.Join(err, data.Close(), packs.Close())
 	}
