@@ -117,6 +117,11 @@ And an acknowledgement that was still on its way ended the probing that it had s
 so that `b` lacked an entry that `c` had, and rightly served nothing. They and three like them now use the real beat, with the same demands, and passed 8 runs of 8 on those cores.
 Stopping the whole process for 0.3 s about once a second failed none of the tests with the short beat, in four runs: it takes uneven starvation.
 
+## `TestARequestDoesNotWaitForAllBackgroundWork`
+
+It failed once in a full run on a crowded machine, and then 18 runs of 9,307 at a load of 150. It judged the median of 21 requests, which one burst of contention can move. Stopping its process, or pinning it beside busy loops, never failed it.
+It now judges 201 by the same limit, and failed 0 runs of 2,716 beside those. The earlier bug, in which a moment of free time let the whole queue pass, fails a quarter of the runs either way.
+
 ## Fault tests that had been loosened, or that were wrong
 
 | Test | Now |
