@@ -48,14 +48,20 @@ Memory was not flat: its peak of 1.2 GB was 3.2 times that of the first half. Th
 
 ## Where the memory goes
 
-Nodes now report what their block cache holds, and the scenario gives memory outside it. Its goal still counts the cache, and is still missed. One run at scale 0.015 put 10.8 GB on each node,
-which allows a cache of 338 MB. It had four busy cores for everything, so its times mean nothing: it ended at 1.47, moved 115 replicas, and 21,075 writes failed.
+Nodes now report what their block cache holds, and the scenario gives memory outside it. Its goal still counts the cache, and is still missed. Two runs had four cores for everything.
+The first shared them at a load average of 180 and was starved: it ended at 1.47 times the floor, moved 115 replicas, and 21,075 writes failed. The second ended at 1.045, with no error.
 
-| One node, MB | Resident | Block cache | Outside it | Go's heap, with garbage | Goroutines |
+| Scale | The cache may hold, MB | The fullest, MB | Largest process, MB | `memory_growth` | Outside the cache: peak, MB | Its growth |
+|---|---|---|---|---|---|---|
+| 0.015, starved | 338 | 296 | 445 | 2.11 | 181 | **1.48** |
+| 0.03 | 675 | 126 | 263 | 1.76 | 153 | 1.21 |
+
+| One node of the second run, MB | Resident | Block cache | Outside it | Go's heap, with garbage | Goroutines |
 |---|---|---|---|---|---|
-| At 30% of the job | 121 | 0 | 121 | 25 | 439 |
-| At 45% | 125 | 6 | 119 | 20 | 406 |
-| At the end | 287 | 156 | 131 | 24 | 255 |
+| After 24 s | 102 | 0 | 102 | 10 | 256 |
+| After 80 s | 124 | 17 | 107 | 17 | 228 |
+| After 135 s | 183 | 57 | 126 | 19 | 203 |
+| At the end, after 172 s | 228 | 116 | 112 | 12 | 158 |
 
-No site in that node's last heap profile held more than 2 MB. Among all nodes, the fullest cache had 296 MB and the largest process 445 MB. So we found no leak: the cache fills towards its bound, and late,
-because loading does not go through it. We did not trace which reads fill it. `memory_growth` was 2.11, and 1.48 outside the cache, with a peak of 181 MB. That is not flat either, and the node that caused it was not the one profiled.
+So we found no leak. The cache is empty while the first tables load, and then fills towards its bound. We did not trace which reads fill it, or repeat the run at 0.15.
+The second run also missed `log_growth`, at 1.37: a log folder reached 49 MB, against the 32 MB that the figure takes as its least base.
