@@ -114,15 +114,15 @@ func (g *Group) submit(command []byte) (*proposal, error) {
 	if err := g.CheckLeader(); err != nil {
 		return nil, err
 	}
-	if g.host.stalled.Load() {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.host.stalled.Load() { // under the lock, so that refuseWaiting misses none
 		return nil, ErrStalled
 	}
 	p := &proposal{command: command, size: int64(len(command)) + itemOverhead, done: make(chan struct{})}
 	if !g.host.proposals.take(p.size) {
 		return nil, ErrBusy
 	}
-	g.mu.Lock()
-	defer g.mu.Unlock()
 	g.mail.proposals = append(g.mail.proposals, p)
 	g.wakeLocked()
 	return p, nil

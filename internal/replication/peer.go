@@ -135,7 +135,10 @@ func (p *peer) judgeLocked(lost, restarted bool) {
 		}
 		if p.local() || p.host.stalled.Load() {
 			// A stalled leader's Status follows liveness, and its replica may never get to say so.
-			p.host.env.spawn(g.name, g.announce)
+			p.host.env.spawn(g.name, func() {
+				g.refuseWaiting()
+				g.announce()
+			})
 		}
 	}
 }

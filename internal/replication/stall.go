@@ -15,7 +15,8 @@ import (
 //
 //   - A stalled leader refuses proposals and sends no Raft message, but does not step down. The election of
 //     the next may stall too, as when two disks have no free byte. Nor can it store a later term, so it stays in its own.
-//   - While the others are live enough to elect a leader, its Status shows none, which sends clients to them.
+//   - While the others are live enough to elect a leader, its Status shows none, which sends clients to them. So it
+//     does with the writes that still wait in its mailbox.
 //   - Otherwise it serves reads, as does a leader whose followers are stalled.
 //   - If the leader is lost and none can be elected, followers serve reads (leaderless.go).
 //
@@ -55,6 +56,22 @@ func (h *Host) othersCanElect(roster *wire.Roster) bool {
 		p := h.findPeer(s.Node)
 		return p != nil && !p.local() && p.live.Load()
 	})
+}
+
+// refuseWaiting refuses the proposals in the mailbox, unless Status shows that the replica leads. They are in no
+// log, so their clients can safely go to the next leader, and need not wait for a round that may never end.
+func (g *Group) refuseWaiting() {
+	err := g.CheckLeader()
+	if err == nil {
+		return
+	}
+	g.mu.Lock()
+	waiting := g.mail.proposals
+	g.mail.proposals = nil
+	g.mu.Unlock()
+	for _, p := range waiting {
+		g.replica.finish(p, nil, err)
+	}
 }
 
 // WritesStuck reports whether a write to the log or to a state machine has been waiting for 20 s, whatever the

@@ -249,3 +249,27 @@ func TestALeaderWhoseOwnerFindsTheDiskFrozenIsReplaced(t *testing.T) {
 	c.process("a").frozen.Store(false)
 	c.awaitValue("a", 1, 1, "second")
 }
+
+func TestAStalledLeaderTurnsAwayTheWritesThatWaitForIt(t *testing.T) {
+	c := three(t, 3, realBeat) // a false alarm could depose a
+	a := c.replica("a", 1).handle
+	release := c.hold(a)
+	p, err := a.submit(putCommand(2, "refused"))
+	c.check(err)
+	c.process("a").frozen.Store(true)
+	c.eventually("the write is answered", func() bool {
+		select {
+		case <-p.done:
+			return true
+		default:
+			return false
+		}
+	})
+	if !errors.As(p.err, new(*NotLeaderError)) {
+		t.Fatalf("the write gave %v", p.err)
+	}
+	c.put(2, "repeated")
+	c.process("a").frozen.Store(false)
+	release()
+	c.awaitValue("a", 1, 2, "repeated")
+}

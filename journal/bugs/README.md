@@ -240,6 +240,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A restore succeeded on what was planned, and not on what was so](success-judged-by-the-plan.md)
 - [A restore succeeded on a cluster that was neither compact nor balanced](success-past-the-bounds.md)
 - [A key did not serve for 15 s behind a leader with slow syncs](slow-leader-keeps-writing.md)
+- [A slow leader's writes waited for its node's attaches, and a client waited on after it was replaced](slow-leader-waits-for-attaches.md)
 - [Followers served no reads if their disks stalled without warning and the leader then failed](sudden-stall-stops-follower-reads.md)
 - [After `recover --shard`, a dropped or renamed table was served again](survivor-lacks-fences.md)
 - [`recover --shard` refused a last copy that had missed a split or merge](survivor-missed-a-split.md)

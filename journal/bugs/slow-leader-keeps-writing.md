@@ -7,5 +7,5 @@
 - **Fix.** A leader on a slow disk does first what needs no sync: it hands over without the pause, and applies before it stores.
 - **Gain.** On three nodes with 32 writers and 2 s syncs on one, the longest gap in a key's writes was 12.7, 10.1 and 12.3 s before, and 9.1, 8.5 and 8.3 s after, in runs side by side.
   Reads were not slow in that trial, before or after, so the second change is shown only by its test.
-- **Not explained.** That accounts for one round or two. The logs do not show where the rest of the 20 s went.
+- **Not explained.** That accounts for one round or two. The logs do not show where the rest of the 20 s went. [A later failure](slow-leader-waits-for-attaches.md) shows a likely place.
 - **Tests.** `TestASlowLeaderHandsOverBeforeItTakesAnotherWrite` and `TestAWriteToASlowDiskHoldsUpNoRead`.
