@@ -56,6 +56,8 @@ It also failed five full runs in a row, each in another test. These figures are 
 | Replication's 39 simulated tests ran under the detector, in one process with tests whose beat is 40 ms. Two of them start a worker for every core | They run without it, in the stage that only needs CPU | They take 90 CPU seconds. Under the detector, single ones had taken up to 200 s |
 | The parsers of `import` start no goroutines | Their package is listed as pure | 2 s, against 262 s |
 
+A whole run then passed in 783 s beside other work, at a load of 120 to 200. Its longest check was `race`, at 596 s. One before it took 954 s, and failed two tests.
+
 The tests are sorted by what their own text mentions, so a new one needs no entry in a list. One that is sorted wrongly still runs, once.
 
 Two options were not built. Sharing generated backups between tests would have saved under half of the detector's cost. Turning the detector off for single packages, with `-gcflags`, hides their atomic operations from it, and so can make it report races that are none.
