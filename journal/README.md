@@ -128,5 +128,6 @@ Before you change an area, read its page. Each rule links to the [bug reports](b
 - [Measuring it all again](testing/final-measurement.md)
 - [Opening tables early, measured at full scale](testing/early-open-at-full-scale.md)
 - [An independent test of file checks, the catalog and refills](testing/files-catalog-and-refills.md)
+- [An independent test of groups that begin asleep](testing/groups-that-begin-asleep.md)
 - [CPU regressions after the first release](testing/cpu-regressions.md)
 - [The web page](testing/web-page.md)
