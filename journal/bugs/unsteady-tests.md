@@ -120,7 +120,10 @@ Stopping the whole process for 0.3 s about once a second failed none of the test
 ## `TestARequestDoesNotWaitForAllBackgroundWork`
 
 It failed once in a full run on a crowded machine, and then 18 runs of 9,307 at a load of 150. It judged the median of 21 requests, which one burst of contention can move. Stopping its process, or pinning it beside busy loops, never failed it.
-It now judges 201 by the same limit, and failed 0 runs of 2,716 beside those. The earlier bug, in which a moment of free time let the whole queue pass, fails a quarter of the runs either way.
+Judging 201 failed 0 runs of 2,716, but it or `TestBackgroundWorkGoesOnBesideABusyProcessor` then failed once in 180. Both depended on free time, which is earned in wall time.
+
+They now run in fake time. The request's test has no free time, and takes the best of ten rounds; a round fails without turns, and with `runtime.Gosched` in their place.
+The least share has an exact test, which fails at half of it, where the old one passed at a twelfth. Another fails if a moment of free time lets the whole queue pass, which the old one noticed in a quarter of its runs.
 
 ## Fault tests that had been loosened, or that were wrong
 

@@ -43,14 +43,18 @@ type turns struct {
 }
 
 func (t *turns) pay(n int64) {
-	if t.paid.Add(n)%Slice >= n {
-		return
+	if t.paid.Add(n)%Slice < n {
+		t.take(t.awaitPoller)
 	}
+}
+
+// take calls await, unless background work has free time left. Each wait earns it some.
+func (t *turns) take(await func() error) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	// Free time that is too short for one slice would still let the whole queue through, since passing takes none.
 	if began := time.Now(); t.freeUntil.Sub(began) < sliceTime {
-		_ = t.awaitPoller() // with no descriptors to spare, the work just goes on
+		_ = await() // with no descriptors to spare, the work just goes on
 		t.freeUntil = time.Now().Add(time.Since(began) / (leastShare - 1))
 	}
 }

@@ -4,12 +4,15 @@ import (
 	"context"
 	"crypto/sha256"
 	"io"
+	"math"
 	"os"
 	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
+	"time"
 )
 
 // onOneCore runs f beside so many workers, which hash slices as fast as they may and count them.
@@ -34,45 +37,64 @@ func onOneCore(t *testing.T, workers int, f func(hashed *atomic.Int64)) {
 	f(&hashed)
 }
 
+// The bubble's clock stands still, so no wait earns free time. A busy machine can still take the asking thread
+// off its core for a while, so one good round is enough. Without turns, every request waits for thousands of slices.
 func TestARequestDoesNotWaitForAllBackgroundWork(t *testing.T) {
-	const workers = 32
-	requests, ask, err := os.Pipe()
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer requests.Close()
-	defer ask.Close()
-	answers, answer := io.Pipe()
-	go func() { _, _ = io.Copy(answer, requests) }()
-	onOneCore(t, workers, func(hashed *atomic.Int64) {
-		waits := make([]int64, 21) // in slices, which a busy machine does not stretch
-		for i := range waits {
-			runtime.Gosched() // so that the server waits for the poller again
-			before := hashed.Load()
-			_, _ = ask.Write([]byte{0})
-			_, _ = answers.Read([]byte{0})
-			waits[i] = hashed.Load() - before
+	const workers, rounds = 32, 10
+	processor.freeUntil = time.Time{}
+	synctest.Test(t, func(t *testing.T) {
+		requests, ask, err := os.Pipe()
+		if err != nil {
+			t.Fatal(err)
 		}
-		if slices.Sort(waits); waits[len(waits)/2] > workers/4 {
+		defer requests.Close()
+		defer ask.Close()
+		answers, answer := io.Pipe()
+		go func() { _, _ = io.Copy(answer, requests) }()
+		onOneCore(t, workers, func(hashed *atomic.Int64) {
+			waits := make([]int64, 21) // in slices
+			for range rounds {
+				for i := range waits {
+					runtime.Gosched() // so that the server waits for the poller again
+					before := hashed.Load()
+					_, _ = ask.Write([]byte{0})
+					_, _ = answers.Read([]byte{0})
+					waits[i] = hashed.Load() - before
+				}
+				if slices.Sort(waits); waits[len(waits)/2] <= workers/4 {
+					return
+				}
+			}
 			t.Errorf("requests waited for %v slices", waits)
+		})
+	})
+}
+
+func TestBackgroundWorkGetsItsShareOfABusyProcessor(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const count = 5000
+		var queue turns
+		began := time.Now()
+		for range count {
+			queue.take(func() error { time.Sleep(10 * time.Millisecond); return nil }) // as long as Go lets another goroutine run
+			time.Sleep(sliceTime)
+		}
+		if share := float64(count*sliceTime) / float64(time.Since(began)); math.Abs(share*leastShare-1) > 0.1 {
+			t.Errorf("background work got %.3f of the time", share)
 		}
 	})
 }
 
-// The least share is granted in wall time, so a busy machine can shrink any one turn. Without it no turn has many slices.
-func TestBackgroundWorkGoesOnBesideABusyProcessor(t *testing.T) {
-	const workers, wanted, tries = 4, 5000 / (8 * leastShare), 100_000
-	onOneCore(t, workers, func(hashed *atomic.Int64) {
-		data, inLongTurns := make([]byte, Slice), int64(0)
-		for i := 0; i < tries && inLongTurns < wanted; i++ {
-			before := hashed.Load()
-			sha256.Sum256(data)
-			if turn := hashed.Load() - before; turn > 2*workers {
-				inLongTurns += turn
-			}
+func TestAMomentOfFreeTimeLetsNoWorkPass(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const workers = 32
+		var queue turns
+		waited := 0
+		for range workers {
+			queue.take(func() error { waited++; time.Sleep(sliceTime); return nil })
 		}
-		if inLongTurns < wanted {
-			t.Errorf("background work hashed only %d slices in long turns", inLongTurns)
+		if waited != workers {
+			t.Errorf("only %d of %d workers waited for their turns", waited, workers)
 		}
 	})
 }
