@@ -30,7 +30,7 @@ func newBackupsCommand(env *environment) *cobra.Command {
 }
 
 // runWithRepository makes a command call run with the store that its first argument names, and with the key if there is one.
-func runWithRepository(command *cobra.Command, run func(ctx context.Context, store objstore.PatientStore, key *backup.Key, args []string) error) {
+func runWithRepository(command *cobra.Command, run func(ctx context.Context, store objstore.RetryingStore, key *backup.Key, args []string) error) {
 	var keys keyFlags
 	keys.add(command)
 	command.RunE = func(command *cobra.Command, args []string) error {
@@ -38,7 +38,7 @@ func runWithRepository(command *cobra.Command, run func(ctx context.Context, sto
 		if err != nil {
 			return err
 		}
-		return withBackupStore(command.Context(), args[0], func(store objstore.PatientStore, url string) error {
+		return withBackupStore(command.Context(), args[0], func(store objstore.RetryingStore, url string) error {
 			if err := run(command.Context(), store, key, args); err != nil {
 				return fmt.Errorf("%s: %w", url, err)
 			}
@@ -85,7 +85,7 @@ func newBackupsListCommand(env *environment) *cobra.Command {
 		Example: `  longshore backups list s3://backups/main --json`,
 		Args:    cobra.ExactArgs(1),
 	}
-	runWithRepository(command, func(ctx context.Context, store objstore.PatientStore, key *backup.Key, _ []string) error {
+	runWithRepository(command, func(ctx context.Context, store objstore.RetryingStore, key *backup.Key, _ []string) error {
 		if err := repository.Check(ctx, store, key); err != nil {
 			return err
 		}
@@ -140,7 +140,7 @@ backups, restores, copies and other prunes.`,
 	})
 	flags.StringArrayVar(&o.Release, "release", nil, "first delete this `hold` of a job or command that has gone for good (repeatable)")
 	flags.BoolVar(&o.DryRun, "dry-run", false, "print what would be deleted, changing nothing")
-	runWithRepository(command, func(ctx context.Context, store objstore.PatientStore, key *backup.Key, _ []string) error {
+	runWithRepository(command, func(ctx context.Context, store objstore.RetryingStore, key *backup.Key, _ []string) error {
 		pruned, err := repository.Prune(ctx, store, key, o)
 		if err != nil {
 			return err
@@ -195,8 +195,8 @@ interrupt a copy, and to repeat it. TO can then be a --mirror of FROM.`,
 		Example: `  longshore backups copy s3://backups/main gs://offsite/main`,
 		Args:    cobra.ExactArgs(2),
 	}
-	runWithRepository(command, func(ctx context.Context, from objstore.PatientStore, key *backup.Key, args []string) error {
-		return withBackupStore(ctx, args[1], func(to objstore.PatientStore, url string) error {
+	runWithRepository(command, func(ctx context.Context, from objstore.RetryingStore, key *backup.Key, args []string) error {
+		return withBackupStore(ctx, args[1], func(to objstore.RetryingStore, url string) error {
 			c, err := repository.Copy(ctx, from, to, key)
 			if err != nil {
 				return fmt.Errorf("copy to %s: %w", url, err)

@@ -11,7 +11,7 @@ import (
 
 // withBackupStore calls use with the store at a URL that the user gave, and with
 // that URL in its full form.
-func withBackupStore(ctx context.Context, given string, use func(store objstore.PatientStore, url string) error) error {
+func withBackupStore(ctx context.Context, given string, use func(store objstore.RetryingStore, url string) error) error {
 	url, err := objstore.NormalizeTyped(given)
 	if err != nil {
 		return usageError{err}
@@ -21,7 +21,7 @@ func withBackupStore(ctx context.Context, given string, use func(store objstore.
 		return err
 	}
 	defer store.Close()
-	return use(objstore.Patient(store), objstore.Typed(url))
+	return use(objstore.Retrying(store), objstore.Typed(url))
 }
 
 // totalsReport is the JSON form of what a backup or one of its tables holds.

@@ -56,7 +56,7 @@ An existing backup is never overwritten. Once it has succeeded, it deletes what 
 			if options.Key, err = keys.load(); err != nil {
 				return err
 			}
-			return withBackupStore(command.Context(), to, func(store objstore.PatientStore, url string) error {
+			return withBackupStore(command.Context(), to, func(store objstore.RetryingStore, url string) error {
 				store, release, err := store.HoldShare(command.Context())
 				if err != nil {
 					return err

@@ -35,7 +35,7 @@ its totals, and that it holds only pairs. Each damaged file is named, and the ex
 			if _, err := backup.CompileGlobs(i.selection.Include); err != nil {
 				return usageError{err}
 			}
-			return withBackupStore(command.Context(), args[0], func(store objstore.PatientStore, url string) error {
+			return withBackupStore(command.Context(), args[0], func(store objstore.RetryingStore, url string) error {
 				if err := i.run(command.Context(), env, store, url); err != nil {
 					return fmt.Errorf("%s: %w", url, err)
 				}

@@ -30,7 +30,7 @@ every node's machine at once, it shows how fast the store, network and disks let
 			if parallel < 1 {
 				return usagef("--parallel must be positive")
 			}
-			return withBackupStore(command.Context(), args[0], func(store objstore.PatientStore, url string) error {
+			return withBackupStore(command.Context(), args[0], func(store objstore.RetryingStore, url string) error {
 				done, err := rig.Fetch(command.Context(), store, rig.Part(part), parallel, dir)
 				if err != nil {
 					return fmt.Errorf("%s: %w", url, err)

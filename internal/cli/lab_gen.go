@@ -55,7 +55,7 @@ Machines can share that work: each stores one --part at the same URL, and --join
 			if least := dataset.MinBytes(); config.Bytes < least {
 				env.logf("The backup will be larger than --bytes: %s cannot take less than %s.", counted(config.Files, "file"), units.Size(least))
 			}
-			return withBackupStore(command.Context(), to, func(store objstore.PatientStore, url string) error {
+			return withBackupStore(command.Context(), to, func(store objstore.RetryingStore, url string) error {
 				var b *backup.Backup
 				switch ctx, progress := command.Context(), env.genProgress(config.Files); {
 				case manifestOnly:

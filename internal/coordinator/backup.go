@@ -90,7 +90,7 @@ func (l *leader) submitBackup(ctx context.Context, r *api.BackupRequest) (*pb.Jo
 	} else if err == nil {
 		job.Tables, job.Shards = plan.Tables, plan.Shards
 	}
-	if err := l.withStore(ctx, r.Url, func(store objstore.PatientStore) error { return tryStore(ctx, store, job.Backup, key) }); err != nil {
+	if err := l.withStore(ctx, r.Url, func(store objstore.RetryingStore) error { return tryStore(ctx, store, job.Backup, key) }); err != nil {
 		return nil, err
 	}
 
@@ -124,7 +124,7 @@ func (l *leader) checkKept(ctx context.Context, job *pb.JobRecord, r *api.Backup
 }
 
 // tryStore does once all that the job will need to do in the store, and makes its folder.
-func tryStore(ctx context.Context, store objstore.PatientStore, b *pb.BackupRecord, key *backup.Key) error {
+func tryStore(ctx context.Context, store objstore.RetryingStore, b *pb.BackupRecord, key *backup.Key) error {
 	if err := checkDestination(ctx, store, b, key); err != nil {
 		return err
 	}
@@ -202,11 +202,11 @@ func (l *leader) controlBackup(ctx context.Context, job *pb.JobRecord, r *api.Co
 		}
 	}
 	cancelling := r.Action == api.ControlJobRequest_ACTION_CANCEL
-	patience, stop := context.WithTimeout(ctx, cancelTimeout)
+	waiting, stop := context.WithTimeout(ctx, cancelTimeout)
 	defer stop()
 	// A job that is cancelled while it writes its root must leave its objects, so let it finish if it can.
 	settled := func() bool { return !cancelling || job.Backup.Phase != pb.BackupRecord_COMMITTING }
-	if err := l.await(patience, settled); err != nil && (patience.Err() == nil || ctx.Err() != nil) {
+	if err := l.await(waiting, settled); err != nil && (waiting.Err() == nil || ctx.Err() != nil) {
 		return nil, err
 	}
 	if err := l.changeOnce(r, func() ([]*pb.Command, error) { return plainControl(job, r) }); err != nil {
@@ -216,7 +216,7 @@ func (l *leader) controlBackup(ctx context.Context, job *pb.JobRecord, r *api.Co
 	l.startBackups()
 	unlock()
 	swept := func() bool { return !cancelling || !catalog.NeedsCleanup(job) }
-	if err := l.await(patience, swept); err != nil && patience.Err() == nil {
+	if err := l.await(waiting, swept); err != nil && waiting.Err() == nil {
 		return nil, err
 	}
 	defer l.rlock()()

@@ -45,7 +45,7 @@ func (k *rootKeeper) PutNew(_ context.Context, _ string, body io.ReadSeeker) (er
 }
 
 // writeManifest stores the pages of a copied cut, and records its root in the catalog.
-func (r *backupRun) writeManifest(ctx context.Context, store objstore.PatientStore) (err error) {
+func (r *backupRun) writeManifest(ctx context.Context, store objstore.RetryingStore) (err error) {
 	var step *pb.StepBackup_Commit
 	if r.work.changes != nil {
 		step, err = r.editPages(ctx, store)
@@ -88,7 +88,7 @@ func commitStep(b *backup.Backup, root []byte, pages string) *pb.StepBackup_Comm
 }
 
 // commit writes the root, which makes the backup whole, and deletes what it does not name.
-func (r *backupRun) commit(ctx context.Context, store objstore.PatientStore) error {
+func (r *backupRun) commit(ctx context.Context, store objstore.RetryingStore) error {
 	record := r.job.Backup
 	result, err := r.storeRoot(ctx, store)
 	if err != nil {
@@ -116,7 +116,7 @@ func (r *backupRun) commit(ctx context.Context, store objstore.PatientStore) err
 }
 
 // tidy deletes what failed copies, earlier attempts and earlier leaders left.
-func tidy(ctx context.Context, store objstore.PatientStore, record *pb.BackupRecord, strays []string) error {
+func tidy(ctx context.Context, store objstore.RetryingStore, record *pb.BackupRecord, strays []string) error {
 	err := store.Sweep(ctx, backupjob.PageFolder(record), func(name string) bool { return strings.HasPrefix(name, "pages/"+record.Pages+"/") })
 	if err != nil {
 		return err

@@ -88,7 +88,7 @@ func (r *backupRun) endWork() {
 }
 
 // copy has the nodes store the cut, and then writes its manifest. If the cut is lost, it gives the attempt up.
-func (r *backupRun) copy(ctx context.Context, store objstore.PatientStore) error {
+func (r *backupRun) copy(ctx context.Context, store objstore.RetryingStore) error {
 	if r.work == nil && r.job.Backup.Standing.GetChangesOnly() {
 		return r.abandon("only the coordinator that took it knew what it leaves out")
 	} else if r.work == nil {
@@ -138,7 +138,7 @@ func (r *backupRun) copyPieces(ctx context.Context) (orphan *backupjob.Held, err
 			if status.Code(n.err) == codes.OutOfRange { // every replica has that pair
 				return nil, fatal{fmt.Errorf("in shard %d, %s; leave its table out, or drop it", w.held[n.call.Piece].Shard, words(n.err))}
 			}
-			if w.board.Current(n.call.Copy) && w.doubtsStorePath(n) {
+			if w.board.Current(n.call.Copy) && w.suspectsStorePath(n) {
 				r.storePaths.suspect(n.call.Node, r.job.Backup.Request.Url, nil)
 			}
 			due = w.take(n, time.Now())
@@ -236,8 +236,8 @@ func (r *backupRun) call(ctx context.Context, call *copyCall, news chan<- copyNe
 	}
 }
 
-// doubtsStorePath notes how long a current copy has waited for the store, and reports whether its node may be cut off from it.
-func (w *copying) doubtsStorePath(n copyNews) bool {
+// suspectsStorePath notes how long a current copy has waited for the store, and reports whether its node may be cut off from it.
+func (w *copying) suspectsStorePath(n copyNews) bool {
 	return w.board.Waited(n.call.Copy, time.Duration(n.GetStoreSilentMs())*time.Millisecond) || status.Code(n.err) == codes.Unknown
 }
 

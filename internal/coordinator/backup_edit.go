@@ -39,7 +39,7 @@ func (r *backupRun) keepManifest(m *editedManifest) {
 }
 
 // editParent calls use with an editor of the parent point. It reads the point unless the run has just written it.
-func (r *backupRun) editParent(ctx context.Context, store objstore.PatientStore, use func(*backup.Editor) error) (err error) {
+func (r *backupRun) editParent(ctx context.Context, store objstore.RetryingStore, use func(*backup.Editor) error) (err error) {
 	if m := r.standing.manifest; m == nil || m.Last().Point.ID != r.job.Backup.Parent || m.Bloated() {
 		if err = r.loadParent(ctx, store); err != nil {
 			err = blameParent(r.job.Backup.Parent, fmt.Errorf("read recovery point %s: %w", r.job.Backup.Parent, err))
@@ -54,7 +54,7 @@ func (r *backupRun) editParent(ctx context.Context, store objstore.PatientStore,
 	return err
 }
 
-func (r *backupRun) loadParent(ctx context.Context, store objstore.PatientStore) error {
+func (r *backupRun) loadParent(ctx context.Context, store objstore.RetryingStore) error {
 	parent, err := backup.OpenWithKey(ctx, repository.Held(store, r.job.Backup.Parent), r.key())
 	if err == nil {
 		err = r.FS.MkdirAll(r.spools(), 0o700)
@@ -111,7 +111,7 @@ func (r *backupRun) spoolChanged(parent *backup.Editor, earlier *entrySpool) err
 }
 
 // editPages is [writePages] for a cut of the changed shards.
-func (r *backupRun) editPages(ctx context.Context, store objstore.PatientStore) (step *pb.StepBackup_Commit, err error) {
+func (r *backupRun) editPages(ctx context.Context, store objstore.RetryingStore) (step *pb.StepBackup_Commit, err error) {
 	record := r.job.Backup
 	err = r.editParent(ctx, store, func(e *backup.Editor) error {
 		id, keeper := backupjob.WriterID(record), &rootKeeper{Store: store}

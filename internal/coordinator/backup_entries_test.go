@@ -20,7 +20,7 @@ import (
 
 // inventedStore keeps pages on disk and the root in memory, and only lists its data files.
 type inventedStore struct {
-	objstore.PatientStore
+	objstore.RetryingStore
 	root []byte
 	list func(each func(objstore.Entry))
 }
@@ -29,7 +29,7 @@ func (s inventedStore) Get(ctx context.Context, name string) (io.ReadCloser, err
 	if name == backup.RootName {
 		return io.NopCloser(bytes.NewReader(s.root)), nil
 	}
-	return s.PatientStore.Get(ctx, name)
+	return s.RetryingStore.Get(ctx, name)
 }
 
 func (s inventedStore) List(_ context.Context, _ string, each func(objstore.Entry)) error {
@@ -75,11 +75,11 @@ func commitInvented(t testing.TB, shards int, shardBytes int64) (files, heap int
 	if err != nil {
 		t.Fatal(err)
 	}
-	commit, err := writePages(t.Context(), objstore.Patient(dir), record, work, backup.Options{})
+	commit, err := writePages(t.Context(), objstore.Retrying(dir), record, work, backup.Options{})
 	if err != nil {
 		t.Fatal(err)
 	}
-	store := inventedStore{objstore.Patient(dir), commit.Root, func(each func(objstore.Entry)) {
+	store := inventedStore{objstore.Retrying(dir), commit.Root, func(each func(objstore.Entry)) {
 		for _, writer := range writers {
 			for n := int64(0); n*size < shardBytes; n++ {
 				each(objstore.Entry{Name: backup.DataName(writer, n), Size: size})

@@ -35,12 +35,12 @@ const keyCheckTimeout = 2 * time.Second
 // key returns the job's key, or nil. Each step first checks that it is the one that the job began with.
 func (r *backupRun) key() *backup.Key { return r.backupKey(r.job.Backup.KeyId == "") }
 
-func (r *backupRun) addition(store objstore.PatientStore, attempt uint64) repository.Addition {
+func (r *backupRun) addition(store objstore.RetryingStore, attempt uint64) repository.Addition {
 	return repository.Addition{Store: store, Key: r.key(), Folder: r.job.Backup.Folder, Attempt: attempt}
 }
 
 // checkDestination fails if what the store holds rules the backup out.
-func checkDestination(ctx context.Context, store objstore.PatientStore, b *pb.BackupRecord, key *backup.Key) error {
+func checkDestination(ctx context.Context, store objstore.RetryingStore, b *pb.BackupRecord, key *backup.Key) error {
 	if !b.Request.Repository {
 		return backup.CheckAbsent(ctx, store)
 	}
@@ -51,7 +51,7 @@ func checkDestination(ctx context.Context, store objstore.PatientStore, b *pb.Ba
 }
 
 // prepareAttempt checks the destination before the next attempt. In a repository, it also chooses and holds the parent.
-func (r *backupRun) prepareAttempt(ctx context.Context, store objstore.PatientStore) (parent string, err error) {
+func (r *backupRun) prepareAttempt(ctx context.Context, store objstore.RetryingStore) (parent string, err error) {
 	b := r.job.Backup
 	if !b.Request.Repository {
 		return "", fatalIf(backup.CheckAbsent(ctx, store), backup.ErrExists)
@@ -94,7 +94,7 @@ func (r *backupRun) clusterID() string {
 }
 
 // readParent divides the parent point's file entries among the cut's pieces, unless that is done or there is no parent.
-func (r *backupRun) readParent(ctx context.Context, store objstore.PatientStore) error {
+func (r *backupRun) readParent(ctx context.Context, store objstore.RetryingStore) error {
 	w, id := r.work, r.job.Backup.Parent
 	if id == "" || w.earlier != nil {
 		return nil
@@ -181,7 +181,7 @@ func (w *copying) sendEarlier(piece int64, send func(*pb.CopyRequest) error) err
 }
 
 // manifestOptions describes the backup that the job writes.
-func (r *backupRun) manifestOptions(store objstore.PatientStore) backup.Options {
+func (r *backupRun) manifestOptions(store objstore.RetryingStore) backup.Options {
 	b, o := r.job.Backup, backup.Options{Key: r.key(), Parent: r.work.parent}
 	if !b.Request.Repository {
 		return o
@@ -192,7 +192,7 @@ func (r *backupRun) manifestOptions(store objstore.PatientStore) backup.Options 
 }
 
 // storeRoot makes the backup whole.
-func (r *backupRun) storeRoot(ctx context.Context, store objstore.PatientStore) (result finalize.Result, err error) {
+func (r *backupRun) storeRoot(ctx context.Context, store objstore.RetryingStore) (result finalize.Result, err error) {
 	b := r.job.Backup
 	if b.Request.Repository {
 		addition := r.addition(store, b.Attempt)
@@ -210,7 +210,7 @@ func (r *backupRun) storeRoot(ctx context.Context, store objstore.PatientStore) 
 }
 
 // releaseAttempts deletes the holds of the job's attempts, once none of them can store a root.
-func (r *backupRun) releaseAttempts(ctx context.Context, store objstore.PatientStore) error {
+func (r *backupRun) releaseAttempts(ctx context.Context, store objstore.RetryingStore) error {
 	if !r.job.Backup.Request.Repository {
 		return nil
 	}

@@ -128,7 +128,7 @@ func (r *backupRun) step() error {
 		r.rest(wait)
 		return nil
 	}
-	return r.withJobStore(ctx, func(store objstore.PatientStore) error {
+	return r.withJobStore(ctx, func(store objstore.RetryingStore) error {
 		switch {
 		case catalog.NeedsCleanup(r.job):
 			return r.sweep(ctx, store)
@@ -142,7 +142,7 @@ func (r *backupRun) step() error {
 }
 
 // begin starts an attempt, unless the job is paused.
-func (r *backupRun) begin(ctx context.Context, store objstore.PatientStore) error {
+func (r *backupRun) begin(ctx context.Context, store objstore.RetryingStore) error {
 	if r.job.Held {
 		r.rest(time.Hour)
 		return nil

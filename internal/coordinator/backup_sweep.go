@@ -27,7 +27,7 @@ var errStillWriting = errors.New("more may arrive")
 const releaseTimeout = 10 * time.Second
 
 // sweep deletes the objects of attempts that were given up.
-func (r *backupRun) sweep(ctx context.Context, store objstore.PatientStore) error {
+func (r *backupRun) sweep(ctx context.Context, store objstore.RetryingStore) error {
 	err := r.deleteObjects(ctx, store)
 	switch running := r.job.State == pb.JobRecord_RUNNING; {
 	case err == nil || errors.Is(err, objstore.ErrNoBucket) && !objstore.FolderGone(err):
@@ -50,7 +50,7 @@ func (r *backupRun) sweep(ctx context.Context, store objstore.PatientStore) erro
 }
 
 // deleteObjects stops the nodes' copies, and then empties the job's folders of all but later attempts.
-func (r *backupRun) deleteObjects(ctx context.Context, store objstore.PatientStore) error {
+func (r *backupRun) deleteObjects(ctx context.Context, store objstore.RetryingStore) error {
 	if r.job.Backup.Request.Repository { // only a prune can tell which objects no point needs
 		return r.releaseAttempts(ctx, store)
 	}
@@ -83,7 +83,7 @@ func (r *backupRun) deleteObjects(ctx context.Context, store objstore.PatientSto
 
 // sweepUnnamed empties one of the job's folders. It looks for the root again once it has seen objects,
 // since an earlier look may have been at a mount point without its share.
-func (r *backupRun) sweepUnnamed(ctx context.Context, store objstore.PatientStore, folder string) error {
+func (r *backupRun) sweepUnnamed(ctx context.Context, store objstore.RetryingStore, folder string) error {
 	var named error
 	look := sync.OnceFunc(func() { named = r.checkUnnamed(ctx, store) })
 	err := store.Sweep(ctx, folder, func(name string) bool {
@@ -94,7 +94,7 @@ func (r *backupRun) sweepUnnamed(ctx context.Context, store objstore.PatientStor
 }
 
 // checkUnnamed returns nil only on proof that no root names the job's objects.
-func (r *backupRun) checkUnnamed(ctx context.Context, store objstore.PatientStore) error {
+func (r *backupRun) checkUnnamed(ctx context.Context, store objstore.RetryingStore) error {
 	stored, err := finalize.Naming(ctx, store, r.key(), backupjob.PageFolder(r.job.Backup))
 	if stored == nil {
 		return err

@@ -18,7 +18,7 @@ import (
 
 // checkTakeOver fails a backup that would follow another cluster's points without having restored their tables. A
 // schedule that keeps running against a new cluster would otherwise add the point that restores choose and prunes keep.
-func (r *backupRun) checkTakeOver(ctx context.Context, store objstore.PatientStore) error {
+func (r *backupRun) checkTakeOver(ctx context.Context, store objstore.RetryingStore) error {
 	request := r.job.Backup.Request
 	if request.TakeOver && !catalog.HasPoints(r.job.Backup) {
 		return nil
@@ -57,7 +57,7 @@ func (r *backupRun) checkTakeOver(ctx context.Context, store objstore.PatientSto
 
 // checkSuperseded fails a backup if another cluster has added to the repository since this one did, unless this one was restored
 // from that one. A cluster that returns after it was replaced would otherwise put its stale data among its successor's points.
-func (r *backupRun) checkSuperseded(ctx context.Context, store objstore.PatientStore, ids, restored []string) error {
+func (r *backupRun) checkSuperseded(ctx context.Context, store objstore.RetryingStore, ids, restored []string) error {
 	own, checked := r.lastAddition()
 	for _, id := range slices.Backward(ids) {
 		if own == "" || id <= checked {
@@ -100,7 +100,7 @@ func (r *backupRun) lastAddition() (own, checked string) {
 	return own, checked
 }
 
-func (r *backupRun) anyIsFrom(ctx context.Context, store objstore.PatientStore, ids []string, cluster string) (bool, error) {
+func (r *backupRun) anyIsFrom(ctx context.Context, store objstore.RetryingStore, ids []string, cluster string) (bool, error) {
 	for _, id := range ids {
 		if point, err := r.readPoint(ctx, store, id); err != nil || point != nil && point.Cluster == cluster {
 			return err == nil, err
@@ -110,7 +110,7 @@ func (r *backupRun) anyIsFrom(ctx context.Context, store objstore.PatientStore, 
 }
 
 // readPoint returns nil for a point that is damaged or has been pruned.
-func (r *backupRun) readPoint(ctx context.Context, store objstore.PatientStore, id string) (*backup.Point, error) {
+func (r *backupRun) readPoint(ctx context.Context, store objstore.RetryingStore, id string) (*backup.Point, error) {
 	b, err := repository.Open(ctx, store, r.key(), id)
 	if errors.Is(err, backup.ErrInvalid) || errors.Is(err, backup.ErrKey) || errors.Is(err, repository.ErrNoPoint) {
 		return nil, nil

@@ -36,7 +36,7 @@ func TestAStoreWithoutConditionalWritesIsRefused(t *testing.T) {
 			t.Fatal(err)
 		}
 		defer store.Close()
-		err = tryStore(t.Context(), objstore.Patient(store), &pb.BackupRecord{Folder: "job", Request: &api.BackupRequest{}}, nil)
+		err = tryStore(t.Context(), objstore.Retrying(store), &pb.BackupRecord{Folder: "job", Request: &api.BackupRequest{}}, nil)
 		conditional := answers[1] == http.StatusPreconditionFailed
 		if conditional != (err == nil) || err != nil && (!objstore.Lasting(err) || !strings.Contains(err.Error(), "conditional writes")) {
 			t.Errorf("with the answers %v: %v", answers, err)

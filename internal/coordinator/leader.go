@@ -17,8 +17,8 @@ import (
 	"github.com/longshore-db/longshore/internal/pb"
 )
 
-// leader is one spell of leading. When anything is in doubt, such as whether a
-// proposal was applied, the spell ends, and the next starts from the catalog alone.
+// leader is one period of leadership. When anything is in doubt, such as whether a
+// proposal was applied, the leadership ends, and the next starts from the catalog alone.
 type leader struct {
 	*coordinator
 	ctx    context.Context
@@ -78,7 +78,7 @@ func (c *coordinator) lead(ctx context.Context) {
 	}
 }
 
-// tryToLead leads the catalog for one spell, if its keepers and nodes allow that.
+// tryToLead leads the catalog for one period, if its keepers and nodes allow that.
 func (c *coordinator) tryToLead(ctx context.Context) {
 	ctx, resign := context.WithCancel(ctx)
 	defer resign()

@@ -50,7 +50,7 @@ func restoreHold(r *api.RestoreRequest) repository.Hold {
 }
 
 // atEach calls use for all the stores at once, and returns their errors.
-func (l *leader) atEach(ctx context.Context, urls []string, use func(context.Context, objstore.PatientStore) error) []error {
+func (l *leader) atEach(ctx context.Context, urls []string, use func(context.Context, objstore.RetryingStore) error) []error {
 	ctx, cancel := context.WithTimeout(ctx, holdTimeout)
 	defer cancel()
 	errs := make([]error, len(urls))
@@ -58,7 +58,7 @@ func (l *leader) atEach(ctx context.Context, urls []string, use func(context.Con
 	for i, url := range urls {
 		calls.Go(func() {
 			options := objstore.Options{Dial: l.Dial, Existing: ".", Waiting: func(error) {}}
-			errs[i] = useStore(ctx, url, options, func(store objstore.PatientStore) error { return use(ctx, store) })
+			errs[i] = useStore(ctx, url, options, func(store objstore.RetryingStore) error { return use(ctx, store) })
 		})
 	}
 	calls.Wait()
@@ -75,7 +75,7 @@ func (l *leader) holdPoint(ctx context.Context, r *api.RestoreRequest, b *backup
 		warnings = append(warnings, scope)
 	}
 	pruned := 0
-	errs := l.atEach(ctx, urls, func(ctx context.Context, store objstore.PatientStore) error {
+	errs := l.atEach(ctx, urls, func(ctx context.Context, store objstore.RetryingStore) error {
 		return restoreHold(r).Take(ctx, store, b)
 	})
 	for i, err := range errs {
@@ -94,7 +94,7 @@ func (l *leader) holdPoint(ctx context.Context, r *api.RestoreRequest, b *backup
 
 // releaseHolds reports whether another try could release more.
 func (l *leader) releaseHolds(r *api.RestoreRequest, urls []string) (again bool) {
-	for _, err := range l.atEach(l.ctx, urls, func(ctx context.Context, store objstore.PatientStore) error {
+	for _, err := range l.atEach(l.ctx, urls, func(ctx context.Context, store objstore.RetryingStore) error {
 		return restoreHold(r).Release(ctx, store)
 	}) {
 		again = again || err != nil && !objstore.Lasting(err)

@@ -231,7 +231,7 @@ func (l *leader) send(ctx context.Context, s *session, stream sessionStream) {
 		}
 		unlock := l.rlock()
 		var orders *pb.Orders
-		// Once the spell ends the session hears of no changes, and must claim no revision.
+		// Once the leadership ends the session hears of no changes, and must claim no revision.
 		if l.ctx.Err() == nil && l.sessions[s.node] == s {
 			orders = s.collect(l.view, l.orders)
 			orders.Witnesses = s.collectWitnesses(l.view.Catalog, l.absentCandidates)

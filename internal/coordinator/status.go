@@ -59,7 +59,7 @@ func (l *leader) status(ctx context.Context) (*api.StatusResponse, error) {
 	return status, nil
 }
 
-// watchJobs samples the jobs' progress until the spell ends.
+// watchJobs samples the jobs' progress until the leadership ends.
 func (l *leader) watchJobs() {
 	for parallel.Sleep(l.ctx, problems.SampleEvery) {
 		unlock := l.lock()

@@ -10,12 +10,12 @@ import (
 	"github.com/longshore-db/longshore/internal/storage/repository"
 )
 
-func (l *leader) withStore(ctx context.Context, url string, use func(objstore.PatientStore) error) error {
+func (l *leader) withStore(ctx context.Context, url string, use func(objstore.RetryingStore) error) error {
 	return useStore(ctx, url, objstore.Options{Dial: l.Dial}, use)
 }
 
 // withJobStore is for the steps of a backup. Only an operator's command makes a backup's folder.
-func (r *backupRun) withJobStore(ctx context.Context, use func(objstore.PatientStore) error) error {
+func (r *backupRun) withJobStore(ctx context.Context, use func(objstore.RetryingStore) error) error {
 	waiting := func(why error) {
 		r.note(func(n *backupjob.Notes) {
 			if n.Trouble = ""; why != nil {
@@ -26,18 +26,18 @@ func (r *backupRun) withJobStore(ctx context.Context, use func(objstore.PatientS
 	return useStore(ctx, r.job.Backup.Request.Url, objstore.Options{Dial: r.Dial, Existing: backupjob.MountProof(r.job.Backup), Waiting: waiting}, use)
 }
 
-func useStore(ctx context.Context, url string, options objstore.Options, use func(objstore.PatientStore) error) error {
+func useStore(ctx context.Context, url string, options objstore.Options, use func(objstore.RetryingStore) error) error {
 	store, err := objstore.Open(ctx, url, options)
 	if err != nil {
 		return err
 	}
 	defer store.Close()
-	return use(objstore.Patient(store))
+	return use(objstore.Retrying(store))
 }
 
 // rootDigest returns the digest of the backup, or the recovery point, that is now at url.
 func (l *leader) rootDigest(ctx context.Context, url, point string) (digest []byte, err error) {
-	err = l.withStore(ctx, url, func(store objstore.PatientStore) error {
+	err = l.withStore(ctx, url, func(store objstore.RetryingStore) error {
 		digest, err = backup.ReadDigest(ctx, repository.At(store, point))
 		return err
 	})
@@ -52,5 +52,5 @@ func (l *leader) remakeFolder(ctx context.Context, job *pb.JobRecord) error {
 	if !failed {
 		return nil
 	}
-	return l.withStore(ctx, url, func(store objstore.PatientStore) error { return store.MakeFolder(ctx, folder) })
+	return l.withStore(ctx, url, func(store objstore.RetryingStore) error { return store.MakeFolder(ctx, folder) })
 }

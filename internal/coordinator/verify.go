@@ -22,7 +22,7 @@ import (
 const (
 	// verifyTimeout is how long a shard may fail to give every replica's sums.
 	verifyTimeout = 15 * time.Second
-	// longestTry is the most that one failed try counts for. A busy node may sum for longer than all the patience.
+	// longestTry is the most that one failed try counts for. A busy node may sum for longer than the whole timeout.
 	longestTry = 3 * time.Second
 	// maxSummed bounds the table ids in one span, whose sums from all replicas come in one message.
 	maxSummed = 50_000
@@ -182,7 +182,7 @@ type summed struct {
 	replicas []*pb.ReplicaSums
 	late     []string // the nodes of the replicas that have no data yet
 	problem  string
-	// hopeless says that the shard is gone, or that a replica's node has been away for all the patience already.
+	// hopeless says that the shard is gone, or that a replica's node has been away for the whole timeout already.
 	hopeless bool
 	// damage describes the damaged replicas that this try, or an earlier one, met.
 	damage []string
@@ -200,7 +200,7 @@ func (l *leader) sumSpan(ctx context.Context, rest keys.Span) (parts []summed, e
 	return parts, nil
 }
 
-// persist repeats a try until it has no problem, or patience runs out.
+// persist repeats a try until it has no problem, or the time runs out.
 func persist(ctx context.Context, try func() summed) summed {
 	var damage []string
 	for spent := time.Duration(0); ; {

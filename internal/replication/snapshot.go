@@ -180,7 +180,7 @@ func (s snapshotServer) receive(w http.ResponseWriter, request *http.Request) er
 	ctx, cancel := context.WithCancel(request.Context())
 	defer cancel()
 	control := http.NewResponseController(w)
-	body := bufio.NewReader(impatientReader{ctx, request.Body, control, h.span(snapshotSilence)})
+	body := bufio.NewReader(deadlineReader{ctx, request.Body, control, h.span(snapshotSilence)})
 	return h.receiveSnapshot(ctx, body, func() {
 		cancel()
 		_ = control.SetReadDeadline(time.Now())
@@ -252,15 +252,15 @@ func (g *Group) stageAndInstall(ctx context.Context, a *arrival, body io.Reader)
 	return a.failure
 }
 
-// impatientReader fails when a body pauses too long or ctx ends.
-type impatientReader struct {
+// deadlineReader fails when a body pauses too long or ctx ends.
+type deadlineReader struct {
 	ctx     context.Context
 	body    io.Reader
 	control *http.ResponseController
 	limit   time.Duration
 }
 
-func (r impatientReader) Read(p []byte) (int, error) {
+func (r deadlineReader) Read(p []byte) (int, error) {
 	if err := errors.Join(r.control.SetReadDeadline(time.Now().Add(r.limit)), r.ctx.Err()); err != nil {
 		return 0, err
 	}

@@ -140,7 +140,7 @@ func (o *operator) describe(prefix string, want contents) sample {
 	objects, err := objstore.Open(o.ctx, "file://"+s.dir, objstore.Options{})
 	o.must(err)
 	defer objects.Close()
-	b, err := backup.Open(o.ctx, objstore.Patient(objects))
+	b, err := backup.Open(o.ctx, objstore.Retrying(objects))
 	o.must(err)
 	tables, err := b.Tables(o.ctx, backup.Selection{})
 	o.must(err)

@@ -21,7 +21,7 @@ func (o *operator) writeSimplest(prefix string, data contents) sample {
 	folder, err := objstore.Open(o.ctx, "file://"+filepath.Join(o.store.dir, prefix), objstore.Options{})
 	o.must(err)
 	defer folder.Close()
-	store, id := objstore.Patient(folder), backup.NewID()
+	store, id := objstore.Retrying(folder), backup.NewID()
 	manifest, err := backup.Create(o.ctx, store, id)
 	o.must(err)
 	defer manifest.Abort()

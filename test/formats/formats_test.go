@@ -113,11 +113,11 @@ func (c *cluster) unpack(path string) (want contents) {
 	return want
 }
 
-func (c *cluster) openBackup(name string) objstore.PatientStore {
+func (c *cluster) openBackup(name string) objstore.RetryingStore {
 	store, err := objstore.Open(c.ctx, "file://"+filepath.Join(c.store.Dir, name), objstore.Options{})
 	c.must(err)
 	c.Cleanup(func() { _ = store.Close() })
-	return objstore.Patient(store)
+	return objstore.Retrying(store)
 }
 
 func (c *cluster) wantTables(what string, got, want tables) {

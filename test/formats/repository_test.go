@@ -48,7 +48,7 @@ func value[T any](v T, err error) T {
 
 func openRepository(t *testing.T, dir, name string) (repository.Store, *backup.Key) {
 	key, _ := backup.ParseKey([]byte(savedKeys[name])) // nil for the plain one
-	return objstore.Patient(value(objstore.Open(t.Context(), filepath.Join(dir, name), objstore.Options{}))), key
+	return objstore.Retrying(value(objstore.Open(t.Context(), filepath.Join(dir, name), objstore.Options{}))), key
 }
 
 func TestNewRepositories(t *testing.T) {

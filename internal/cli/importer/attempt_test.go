@@ -21,7 +21,7 @@ import (
 
 // An interrupted store asks before each change whether it may go ahead.
 type interrupted struct {
-	objstore.PatientStore
+	objstore.RetryingStore
 	before func(verb, name string) error
 }
 
@@ -29,44 +29,44 @@ func (s interrupted) Put(ctx context.Context, name string, body io.ReadSeeker) e
 	if err := s.before("put", name); err != nil {
 		return err
 	}
-	return s.PatientStore.Put(ctx, name, body)
+	return s.RetryingStore.Put(ctx, name, body)
 }
 
 func (s interrupted) PutNew(ctx context.Context, name string, body io.ReadSeeker) error {
 	if err := s.before("put", name); err != nil {
 		return err
 	}
-	return s.PatientStore.PutNew(ctx, name, body)
+	return s.RetryingStore.PutNew(ctx, name, body)
 }
 
 func (s interrupted) PutNewIf(ctx context.Context, name string, body io.ReadSeeker, check func() error) error {
 	if err := s.before("put", name); err != nil {
 		return err
 	}
-	return s.PatientStore.PutNewIf(ctx, name, body, check)
+	return s.RetryingStore.PutNewIf(ctx, name, body, check)
 }
 
 func (s interrupted) Delete(ctx context.Context, name string) error {
 	if err := s.before("delete", name); err != nil {
 		return err
 	}
-	return s.PatientStore.Delete(ctx, name)
+	return s.RetryingStore.Delete(ctx, name)
 }
 
 func (s interrupted) Sweep(ctx context.Context, folder string, keep func(string) bool) error {
 	if err := s.before("delete", folder); err != nil {
 		return err
 	}
-	return s.PatientStore.Sweep(ctx, folder, keep)
+	return s.RetryingStore.Sweep(ctx, folder, keep)
 }
 
-func openFolder(t *testing.T) (objstore.PatientStore, string) {
+func openFolder(t *testing.T) (objstore.RetryingStore, string) {
 	dir := t.TempDir()
 	store, err := objstore.Open(t.Context(), dir, objstore.Options{})
 	if err != nil {
 		t.Fatal(err)
 	}
-	return objstore.Patient(store), dir
+	return objstore.Retrying(store), dir
 }
 
 // attempts returns the folders of the attempts that have left anything in dir.
@@ -76,7 +76,7 @@ func attempts(dir string) []string {
 }
 
 // importUntil is an import that is killed at the first write of a name that contains at.
-func importUntil(t *testing.T, store objstore.PatientStore, text, at string) {
+func importUntil(t *testing.T, store objstore.RetryingStore, text, at string) {
 	t.Helper()
 	var dead atomic.Bool
 	errKilled := errors.New("killed")
@@ -268,10 +268,10 @@ func TestARerunDeletesWhatAFailedCheckLeft(t *testing.T) {
 }
 
 // A secretive store denies missing objects, as S3 does to a caller who may not list.
-type secretive struct{ objstore.PatientStore }
+type secretive struct{ objstore.RetryingStore }
 
 func (s secretive) Get(ctx context.Context, name string) (io.ReadCloser, error) {
-	body, err := s.PatientStore.Get(ctx, name)
+	body, err := s.RetryingStore.Get(ctx, name)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, objstore.ErrDenied
 	}

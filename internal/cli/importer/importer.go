@@ -26,7 +26,7 @@ const (
 	MaxFileSize     = 1 << 30
 )
 
-// A Store receives the backup. objstore.PatientStore is one.
+// A Store receives the backup. objstore.RetryingStore is one.
 type Store interface {
 	finalize.Store
 	Delete(ctx context.Context, name string) error

@@ -8,7 +8,7 @@ import (
 )
 
 // laggingList is a store whose listings come from a replica that has no object yet.
-type laggingList struct{ objstore.PatientStore }
+type laggingList struct{ objstore.RetryingStore }
 
 func (laggingList) List(context.Context, string, func(objstore.Entry)) error { return nil }
 

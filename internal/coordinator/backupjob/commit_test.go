@@ -114,7 +114,7 @@ func TestResumingAFailedBackupMakesItsFolderAgain(t *testing.T) {
 func (c *cluster) folder(dir string) backup.Store {
 	store, err := objstore.Open(c.ctx, dir, objstore.Options{})
 	c.must(err)
-	return objstore.Patient(store)
+	return objstore.Retrying(store)
 }
 
 // A deleted folder cannot be told from a share that is away, under whose mount point nothing may be made.

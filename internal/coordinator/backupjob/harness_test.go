@@ -158,7 +158,7 @@ func (c *cluster) read(name string) tables {
 	c.t.Helper()
 	store, err := objstore.Open(c.ctx, c.UploadDir(name), objstore.Options{})
 	c.must(err)
-	source := &recorder{Source: objstore.Patient(store)}
+	source := &recorder{Source: objstore.Retrying(store)}
 	pairs := backuptest.Read(c.t, source)
 	for _, object := range c.objects(name) {
 		if _, used := source.names.Load(object); !used {

@@ -41,7 +41,7 @@ func (c *cluster) nextPoint() *api.Job {
 func (c *cluster) repository() repository.Store {
 	store, err := objstore.Open(c.ctx, c.UploadDir("repo"), objstore.Options{})
 	c.must(err)
-	return objstore.Patient(store)
+	return objstore.Retrying(store)
 }
 
 func (c *cluster) readPoint(id string) tables {

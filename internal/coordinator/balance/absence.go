@@ -20,17 +20,17 @@ const (
 	AbsenceTimeout = 2 * time.Minute
 )
 
-// patience says how long an absent or failing node keeps each replica.
-type patience struct {
+// grace says how long an absent or failing node keeps each replica.
+type grace struct {
 	least  time.Duration
 	jobs   []*pb.JobRecord          // that are not paused
 	spare  map[uint64]time.Duration // by job: how long it can wait at no cost
 	hidden map[uint64]time.Duration // the same for its first pass, which its hidden tables wait for
 }
 
-func (r *Round) newPatience() patience {
+func (r *Round) newGrace() grace {
 	crowd := time.Duration(max(len(r.View.Absent())-1, 0)) * timeoutPerAbsentNode
-	p := patience{least: min(JobAbsenceTimeout+crowd+r.View.Lag(), AbsenceTimeout), spare: map[uint64]time.Duration{}, hidden: map[uint64]time.Duration{}}
+	p := grace{least: min(JobAbsenceTimeout+crowd+r.View.Lag(), AbsenceTimeout), spare: map[uint64]time.Duration{}, hidden: map[uint64]time.Duration{}}
 	for _, job := range r.View.Running() {
 		if job.Held {
 			continue
@@ -50,7 +50,7 @@ func (r *Round) newPatience() patience {
 }
 
 // with returns the wait for a replica of s.
-func (p patience) with(s *pb.Shard) time.Duration {
+func (p grace) with(s *pb.Shard) time.Duration {
 	if s.Job == 0 && !s.Published {
 		return p.least // a table is being created
 	}

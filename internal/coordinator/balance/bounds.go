@@ -51,7 +51,7 @@ func (c *census) holdToBounds(verdict *Verdict, breach string, settling []*pb.Jo
 // neither moved nor merged. This ends with the breach, so the node keeps the rest for as long as usual.
 // A failing node loses only the replicas that are in the way of a merge.
 func (b *Balancer) replaceAbsent(c *census) {
-	v, patience := c.View, c.newPatience().least
+	v, grace := c.View, c.newGrace().least
 	for _, n := range v.Nodes() {
 		failing := v.Failing(n.Name) && c.byName[n.Name] == nil
 		if v.Away(n.Name) <= 0 && !failing || b.awaited(v, n) || len(c.Targets) < catalog.Copies {
@@ -66,7 +66,7 @@ func (b *Balancer) replaceAbsent(c *census) {
 			if away <= 0 || !v.Serves(e.Shard) {
 				continue
 			}
-			if away > patience && !c.Full() && !c.Busy(e.Shard) && !e.Reshaping() {
+			if away > grace && !c.Full() && !c.Busy(e.Shard) && !e.Reshaping() {
 				c.replace(e.Shard, replicaOn(e, absent))
 			}
 			_, unplaced := v.Unplaced[e.Id]

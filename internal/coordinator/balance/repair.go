@@ -78,7 +78,7 @@ func (b *Balancer) replaceUnfit(r *Round) {
 	if b.refillSweep(v, noRoom); len(sweep.shards) > 0 {
 		r.speeds = loadSpeeds(v)
 	}
-	patience, exempted := r.newPatience(), map[string]bool{}
+	grace, exempted := r.newGrace(), map[string]bool{}
 	for ; len(sweep.shards) > 0 && r.weighings < maxWeighings && !r.Full(); sweep.shards = sweep.shards[1:] {
 		id := sweep.shards[0]
 		r.weighings += weighingsPerShard
@@ -90,7 +90,7 @@ func (b *Balancer) replaceUnfit(r *Round) {
 			continue
 		}
 		i := slices.IndexFunc(s.Replicas, func(replica *pb.Replica) bool {
-			return !s.Reshaping() && (noRoom[id] == replica.Id || b.unfit(v, s, replica, patience)) && r.replace(s, replica)
+			return !s.Reshaping() && (noRoom[id] == replica.Id || b.unfit(v, s, replica, grace)) && r.replace(s, replica)
 		})
 		if i < 0 {
 			continue
@@ -125,7 +125,7 @@ func loadSpeeds(v *health.View) map[string]float64 {
 // joinersWithoutRoom returns, by shard, the joiners whose nodes have long had too little room for their snapshots.
 func (b *Balancer) joinersWithoutRoom(r *Round) map[uint64]uint64 {
 	// A snapshot that fits takes up room as it arrives, so for a while it may seem not to.
-	const patience = 30 * time.Second
+	const grace = 30 * time.Second
 	v := r.View
 	noRoom, since := map[uint64]uint64{}, map[uint64]time.Time{}
 	for _, t := range r.Targets {
@@ -136,7 +136,7 @@ func (b *Balancer) joinersWithoutRoom(r *Round) map[uint64]uint64 {
 				v.Report(s, replica).GetState() != pb.ReplicaReport_JOINING || slices.Contains(s.Leaving, replica) {
 				continue
 			}
-			if since[replica.Id] = cmp.Or(b.noRoom[replica.Id], v.Now); v.Now.Sub(since[replica.Id]) > patience {
+			if since[replica.Id] = cmp.Or(b.noRoom[replica.Id], v.Now); v.Now.Sub(since[replica.Id]) > grace {
 				noRoom[id] = replica.Id
 			}
 		}
@@ -159,7 +159,7 @@ func Owns(job *pb.JobRecord, s *pb.Shard) bool {
 	return s.Job == job.Number || catalog.JobSpan(job).Overlaps(s.Span())
 }
 
-func (b *Balancer) unfit(v *health.View, s *pb.Shard, replica *pb.Replica, p patience) bool {
+func (b *Balancer) unfit(v *health.View, s *pb.Shard, replica *pb.Replica, p grace) bool {
 	if mayReplaceUnreadable(v, s, replica) || !s.Published && v.AllUnreadable(s) {
 		return true
 	}

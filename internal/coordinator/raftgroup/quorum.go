@@ -261,7 +261,7 @@ func (q *Quorum) Lead(ctx context.Context, work func(context.Context)) {
 	}
 }
 
-// reign names one spell of leading. It is zero off the leader.
+// reign names one period of leadership. It is zero off the leader.
 type reign struct{ replica, term uint64 }
 
 func (q *Quorum) reign() reign {

@@ -146,7 +146,7 @@ func openFolder(ctx context.Context, dir string) (*backup.Backup, []backup.Table
 	if err != nil {
 		return nil, nil, err
 	}
-	b, err := backup.Open(ctx, objstore.Patient(store))
+	b, err := backup.Open(ctx, objstore.Retrying(store))
 	if err != nil {
 		return nil, nil, err
 	}
@@ -169,7 +169,7 @@ func repeat(ctx context.Context, from, to string, copies int) error {
 		return err
 	}
 	id, linked := backup.NewID(), int64(0)
-	w, err := backup.Create(ctx, objstore.Patient(store), id)
+	w, err := backup.Create(ctx, objstore.Retrying(store), id)
 	if err != nil {
 		return err
 	}

@@ -144,7 +144,7 @@ func (c *counting) check(point string, least []int64) error {
 		return err
 	}
 	defer store.Close()
-	b, err := repository.Open(c.ctx, objstore.Patient(store), nil, point)
+	b, err := repository.Open(c.ctx, objstore.Retrying(store), nil, point)
 	if err != nil {
 		return err
 	}

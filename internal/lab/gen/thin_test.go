@@ -23,7 +23,7 @@ func TestAStoreMakesTheFilesThatAThinManifestLists(t *testing.T) {
 	if err := errors.Join(err, otherErr, mkdirErr, openErr); err != nil {
 		t.Fatal(err)
 	}
-	b, err := d.Write(t.Context(), objstore.Patient(folder), Whole, nil)
+	b, err := d.Write(t.Context(), objstore.Retrying(folder), Whole, nil)
 	if err != nil || b.Summary.StoredBytes < 11.8e6 || b.Summary.StoredBytes > 12.2e6 {
 		t.Fatalf("the backup is %+v (%v)", b, err)
 	}
@@ -51,12 +51,12 @@ func TestAStoreMakesTheFilesThatAThinManifestLists(t *testing.T) {
 
 func TestJoinedPartsAreTheWholeBackup(t *testing.T) {
 	d, err := New(Config{Tables: 5, Files: 7, Bytes: 2e6, Seed: 3, Thin: true})
-	folder := func() objstore.PatientStore {
+	folder := func() objstore.RetryingStore {
 		store, err := objstore.Open(t.Context(), t.TempDir(), objstore.Options{})
 		if err != nil {
 			t.Fatal(err)
 		}
-		return objstore.Patient(store)
+		return objstore.Retrying(store)
 	}
 	if err != nil {
 		t.Fatal(err)

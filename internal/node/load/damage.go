@@ -109,7 +109,7 @@ func (l *Loader) checkRoot(ctx context.Context, at *location, order *pb.JobOrder
 	if err != nil {
 		return err
 	}
-	body, err := repository.Held(objstore.Patient(store), order.Point).Get(ctx, backup.RootName)
+	body, err := repository.Held(objstore.Retrying(store), order.Point).Get(ctx, backup.RootName)
 	if err != nil {
 		return err
 	}

@@ -246,7 +246,7 @@ func (l *Loader) probe(ctx context.Context, probe *pb.Probe) error {
 		return err
 	}
 	defer func() { _ = store.Close() }()
-	digest, err := backup.ReadDigest(ctx, repository.Held(objstore.Patient(store), probe.Point))
+	digest, err := backup.ReadDigest(ctx, repository.Held(objstore.Retrying(store), probe.Point))
 	if err != nil {
 		return err
 	}

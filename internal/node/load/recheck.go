@@ -208,7 +208,7 @@ func (l *Loader) storedIntact(ctx context.Context, shard uint64, query url.Value
 }
 
 func hashStored(ctx context.Context, store objstore.Store, name string) (int64, string, error) {
-	body, err := objstore.Patient(store).Get(ctx, name)
+	body, err := objstore.Retrying(store).Get(ctx, name)
 	if err != nil {
 		return 0, "", err
 	}

@@ -13,7 +13,7 @@ import (
 )
 
 func TestAPeerThatCannotReachTheStoreConfirmsNoDamage(t *testing.T) {
-	checkPeersOutage(t, errors.New("connection refused"), 10) // as many as one patient read tries
+	checkPeersOutage(t, errors.New("connection refused"), 10) // as many as one retrying read tries
 }
 
 func TestAPeerWithoutItsShareConfirmsNoDamage(t *testing.T) { checkPeersOutage(t, fs.ErrNotExist, 4) }

@@ -104,7 +104,7 @@ func (s *Server) copy(c *cut, p *piece, first *pb.CopyRequest, earlier map[uint6
 
 	meter := &meter{pulse: &pulse{}, cut: c}
 	maker := &fileMaker{
-		order: first.Order, earlier: earlier, store: objstore.Patient(meter).Sharing(&c.uploadTimeout),
+		order: first.Order, earlier: earlier, store: objstore.Retrying(meter).Sharing(&c.uploadTimeout),
 		window: newWindow(max(first.Order.FileSize, increment.BundleSize), int(c.width.Load())),
 		kept:   func(n int64) { meter.kept.Add(n) },
 		pace: func(ctx context.Context, n int) error {
@@ -124,21 +124,21 @@ func (s *Server) copy(c *cut, p *piece, first *pb.CopyRequest, earlier map[uint6
 			c.width.Store(int64(maker.window.width))
 		}
 	})
-	patience := int64(s.patience)
+	maxSilence := int64(s.maxSilence)
 	for ticks := time.Tick(reportEvery); ; {
 		select {
 		case <-ticks:
 			_ = stream.Send(meter.report()) // a broken stream ends ctx
-			patience = max(patience, c.patience.Load(), int64(2*c.uploadTimeout.Get()/reportEvery))
+			maxSilence = max(maxSilence, c.maxSilence.Load(), int64(2*c.uploadTimeout.Get()/reportEvery))
 			silent := int64(meter.pulse.look())
 			if now := c.remounts(); silent == 0 {
 				remounts = now
-			} else if silent >= patience {
+			} else if silent >= maxSilence {
 				c.hungOn.Store(remounts)
 				c.hung.Add(1)
 				go func() {
 					<-written
-					c.patience.Store(2 * patience) // the call has returned, so the store may only be slow
+					c.maxSilence.Store(2 * maxSilence) // the call has returned, so the store may only be slow
 					c.hung.Add(-1)
 				}()
 				return nil, errHung

@@ -34,7 +34,7 @@ const maxUnchangedFile = 128 << 20
 type fileMaker struct {
 	order   *pb.CopyOrder
 	earlier map[uint64][]backup.File // the parent point's entries, by table
-	store   objstore.PatientStore
+	store   objstore.RetryingStore
 	pace    func(ctx context.Context, n int) error // returns once n more bytes may be written
 	window  *window
 	kept    func(n int64)

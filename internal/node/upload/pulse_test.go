@@ -68,7 +68,7 @@ func serverOn(t *testing.T, store objstore.Store) (*Server, *cut) {
 	close(pinned.settled)
 	s.mu.Lock()
 	c := s.begin(9, 1)
-	c.store, c.pins[1], s.patience = store, pinned, 2
+	c.store, c.pins[1], s.maxSilence = store, pinned, 2
 	c.pieces[0] = &piece{Piece: &pb.Piece{Start: span.Start, End: span.End, Tables: []*pb.PieceTable{{Id: 1}}}, pin: pinned}
 	s.mu.Unlock()
 	return s, c

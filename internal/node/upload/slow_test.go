@@ -29,7 +29,7 @@ func (slowLink) Close() error                         { return nil }
 func TestASecondCopyOverAVerySlowLinkSucceeds(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s, _ := serverOn(t, slowLink{})
-		s.patience = hangReports
+		s.maxSilence = hangReports
 		if first := s.Copy(&copyOrder{}); first != nil {
 			if err := s.Copy(&copyOrder{}); err != nil {
 				t.Errorf("the copies gave %v, and then %v", first, err)

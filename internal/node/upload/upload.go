@@ -58,9 +58,9 @@ type Config struct {
 // Server implements pb.BackupsServer.
 type Server struct {
 	pb.UnimplementedBackupsServer
-	config   Config
-	ending   sync.WaitGroup // cuts that are not yet closed
-	patience int            // reports, before a copy counts as hung
+	config     Config
+	ending     sync.WaitGroup // cuts that are not yet closed
+	maxSilence int            // reports, before a copy counts as hung
 
 	mu   sync.Mutex // also guards the cuts' pins and pieces
 	cuts map[uint64]*cut
@@ -68,16 +68,16 @@ type Server struct {
 
 // A cut is what the node has of one attempt at a backup.
 type cut struct {
-	revision uint64 // of a catalog that listed it
-	ctx      context.Context
-	end      context.CancelFunc // called under Server.mu, so that no user is added afterwards
-	users    sync.WaitGroup
-	closed   chan struct{}                  // once it can add no object to the store
-	writers  sync.WaitGroup                 // of copies; one that hangs outlasts its user
-	hung     atomic.Int32                   // such writers
-	hungOn   atomic.Int64                   // objstore.Remounts, when the last of them last moved
-	opened   atomic.Pointer[objstore.Store] // store, for those who must not wait while it opens
-	patience atomic.Int64                   // replaces the Server's, doubled, each time that one of them returns
+	revision   uint64 // of a catalog that listed it
+	ctx        context.Context
+	end        context.CancelFunc // called under Server.mu, so that no user is added afterwards
+	users      sync.WaitGroup
+	closed     chan struct{}                  // once it can add no object to the store
+	writers    sync.WaitGroup                 // of copies; one that hangs outlasts its user
+	hung       atomic.Int32                   // such writers
+	hungOn     atomic.Int64                   // objstore.Remounts, when the last of them last moved
+	opened     atomic.Pointer[objstore.Store] // store, for those who must not wait while it opens
+	maxSilence atomic.Int64                   // replaces the Server's, doubled, each time that one of them returns
 	// uploadTimeout outlasts a copy, so that the next try knows how slow the link is.
 	uploadTimeout objstore.UploadTimeout
 	// unanswered is when the store last took a whole file and gave no answer, or nil.
@@ -107,7 +107,7 @@ type piece struct {
 // New returns a Server that holds no cut.
 func New(config Config) *Server {
 	config.Link = cmp.Or(config.Link, new(budget.Budget))
-	return &Server{config: config, patience: hangReports, cuts: map[uint64]*cut{}}
+	return &Server{config: config, maxSilence: hangReports, cuts: map[uint64]*cut{}}
 }
 
 // Keep forgets the cuts that the catalog, at the given revision, no longer needs. It does not block.

@@ -82,7 +82,7 @@ func identify(ctx context.Context, urls []string, options objstore.Options, key 
 	var reads sync.WaitGroup
 	for i, store := range stores {
 		reads.Go(func() {
-			b, err := repository.Choose(ctx, objstore.Patient(store), key, choice)
+			b, err := repository.Choose(ctx, objstore.Retrying(store), key, choice)
 			if err == nil {
 				time.AfterFunc(laggardTimeout, func() { cancel(errLaggard) })
 			} else if ctx.Err() != nil {
@@ -105,7 +105,7 @@ func (m *Manifest) checkRoot(ctx context.Context, store objstore.Store) error {
 // and pages may also come from the other stores.
 func openPinned(ctx context.Context, stores []objstore.Store, r Request) (*backup.Backup, error) {
 	if len(r.Digest) == 0 {
-		return repository.Choose(ctx, objstore.Patient(stores[0]), r.Key, r.Point)
+		return repository.Choose(ctx, objstore.Retrying(stores[0]), r.Key, r.Point)
 	}
 	b, err := backup.OpenWithKey(ctx, fallbackSource{stores, r.Point.ID}, r.Key)
 	if err == nil && !bytes.Equal(r.Digest, b.Digest[:]) {
@@ -160,7 +160,7 @@ type fallbackSource struct {
 }
 
 func (s fallbackSource) Get(ctx context.Context, name string) (io.ReadCloser, error) {
-	body, err := repository.Held(objstore.Patient(s.stores[0]), s.point).Get(ctx, name)
+	body, err := repository.Held(objstore.Retrying(s.stores[0]), s.point).Get(ctx, name)
 	if err != nil && len(s.stores) > 1 && name != backup.RootName {
 		if body, otherErr := (fallbackSource{s.stores[1:], s.point}).Get(ctx, name); otherErr == nil {
 			return body, nil

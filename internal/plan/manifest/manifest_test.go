@@ -23,7 +23,7 @@ func write(t *testing.T) (Request, []*pb.File) {
 	dir := t.TempDir()
 	store, err := objstore.Open(t.Context(), dir, objstore.Options{})
 	must(t, err)
-	w, err := backup.Create(t.Context(), objstore.Patient(store), "id")
+	w, err := backup.Create(t.Context(), objstore.Retrying(store), "id")
 	must(t, err)
 	var all []*pb.File
 	for table, files := range []int{3 * blockFiles, 0, 1, blockFiles + 1, 7, 2} {

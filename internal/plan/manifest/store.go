@@ -46,7 +46,7 @@ var errEnough = errors.New("enough bad files have been found")
 func (m *Manifest) CheckStore(ctx context.Context, url string, options objstore.Options, mirrors ...string) error {
 	stores, closeAll := OpenAll(ctx, slices.Concat([]string{url}, mirrors), options)
 	defer closeAll()
-	listed, err := m.list(ctx, objstore.Patient(stores[0]))
+	listed, err := m.list(ctx, objstore.Retrying(stores[0]))
 	if err != nil {
 		return err
 	}
@@ -94,7 +94,7 @@ func (m *Manifest) CheckStore(ctx context.Context, url string, options objstore.
 // readFileAnywhere is readFile for the first store, unless another has nothing wrong with the file.
 func readFileAnywhere(ctx context.Context, stores []objstore.Store, f *pb.File) (problem string, err error) {
 	for i, store := range stores {
-		if found, failed := readFile(ctx, objstore.Patient(repository.AsObject(store, f, nil)), f); found == "" && failed == nil {
+		if found, failed := readFile(ctx, objstore.Retrying(repository.AsObject(store, f, nil)), f); found == "" && failed == nil {
 			return "", nil
 		} else if i == 0 {
 			problem, err = found, failed
@@ -104,7 +104,7 @@ func readFileAnywhere(ctx context.Context, stores []objstore.Store, f *pb.File) 
 }
 
 // readFile reads a file's last byte, and says what is wrong with the file. An error means that the store did not tell.
-func readFile(ctx context.Context, store objstore.PatientStore, f *pb.File) (problem string, err error) {
+func readFile(ctx context.Context, store objstore.RetryingStore, f *pb.File) (problem string, err error) {
 	size, err := store.ReadByteAt(ctx, f.Name, f.Size-1)
 	switch {
 	case errors.Is(err, objstore.ErrOutOfRange):
@@ -163,7 +163,7 @@ func (l *listing) has(f *pb.File) bool {
 }
 
 // list lists the range of names in which the selected files lie. What the store does not list is left out.
-func (m *Manifest) list(ctx context.Context, store objstore.PatientStore) (*listing, error) {
+func (m *Manifest) list(ctx context.Context, store objstore.RetryingStore) (*listing, error) {
 	l := &listing{seed: maphash.MakeSeed(), bundles: map[string]int64{}}
 	var first, last string
 	files := 0

@@ -27,10 +27,10 @@ func Reach(ctx context.Context, order *pb.Probe, dial func(ctx context.Context, 
 		return err
 	}
 	defer store.Close()
-	_, err = backup.ReadDigest(ctx, objstore.Patient(store))
+	_, err = backup.ReadDigest(ctx, objstore.Retrying(store))
 	unwritten := errors.Is(err, backup.ErrInvalid) || errors.Is(err, fs.ErrNotExist) && !errors.Is(err, objstore.ErrNoBucket)
 	if len(order.Digest) == 0 && (err == nil || unwritten) {
-		err = objstore.Patient(store).TryUpload(ctx, trialName)
+		err = objstore.Retrying(store).TryUpload(ctx, trialName)
 	}
 	switch {
 	case errors.Is(err, objstore.ErrThrottled):

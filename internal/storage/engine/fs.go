@@ -49,12 +49,12 @@ func (f databaseFS) Create(name string, category vfs.DiskWriteCategory) (vfs.Fil
 	if err := f.disk.unseal(name); err != nil {
 		return nil, err
 	}
-	file, err := f.disk.createPatiently(name, category)
+	file, err := f.disk.createRetrying(name, category)
 	if err != nil {
 		return nil, err
 	}
 	if switchedName.MatchString(f.PathBase(name)) {
-		if err := f.disk.syncDirPatiently(f.PathDir(name)); err != nil {
+		if err := f.disk.syncDirRetrying(f.PathDir(name)); err != nil {
 			return nil, errors.Join(err, file.Close())
 		}
 	}
@@ -101,7 +101,7 @@ func (f databaseFS) ReuseForWrite(oldName, newName string, category vfs.DiskWrit
 	if err := f.retire(oldName); err != nil {
 		return nil, err
 	}
-	file, err := f.disk.openPatiently(func() (vfs.File, error) {
+	file, err := f.disk.openRetrying(func() (vfs.File, error) {
 		file, err := f.FS.ReuseForWrite(oldName, newName, category)
 		if errors.Is(err, fs.ErrNotExist) { // an earlier try has renamed it, and then failed to open it
 			return f.FS.ReuseForWrite(newName, newName, category)
@@ -115,21 +115,21 @@ func (f databaseFS) ReuseForWrite(oldName, newName string, category vfs.DiskWrit
 }
 
 func (f databaseFS) journal(path string, file vfs.File) vfs.File {
-	file = patientFile{file, f.disk}
+	file = retryingFile{file, f.disk}
 	if name := f.PathBase(path); journalName.MatchString(name) {
 		return &journalFile{File: file, fs: f, dir: f.PathDir(path), written: journalNote{name: name}}
 	}
 	return file
 }
 
-type patientFile struct {
+type retryingFile struct {
 	vfs.File
 	disk *Disk
 }
 
-func (patientFile) Preallocate(_, _ int64) error { return nil }
+func (retryingFile) Preallocate(_, _ int64) error { return nil }
 
-func (f patientFile) Write(p []byte) (written int, err error) {
+func (f retryingFile) Write(p []byte) (written int, err error) {
 	for {
 		n, err := f.File.Write(p[written:])
 		written += n
@@ -139,19 +139,19 @@ func (f patientFile) Write(p []byte) (written int, err error) {
 	}
 }
 
-func (d *Disk) createPatiently(path string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	return d.openPatiently(func() (vfs.File, error) { return d.fs.Create(path, category) })
+func (d *Disk) createRetrying(path string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	return d.openRetrying(func() (vfs.File, error) { return d.fs.Create(path, category) })
 }
 
-func (d *Disk) syncDirPatiently(path string) error {
-	dir, err := d.openPatiently(func() (vfs.File, error) { return d.fs.OpenDir(path) })
+func (d *Disk) syncDirRetrying(path string) error {
+	dir, err := d.openRetrying(func() (vfs.File, error) { return d.fs.OpenDir(path) })
 	if err != nil {
 		return err
 	}
 	return errors.Join(dir.Sync(), dir.Close())
 }
 
-func (d *Disk) openPatiently(open func() (vfs.File, error)) (vfs.File, error) {
+func (d *Disk) openRetrying(open func() (vfs.File, error)) (vfs.File, error) {
 	for {
 		if file, err := open(); !d.waitForRoom(err) {
 			return file, err

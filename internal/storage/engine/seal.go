@@ -20,12 +20,12 @@ const sealFormat = "SEAL-%d-%d-%s"
 func (d *Disk) seal(dir string, note journalNote) error {
 	journal := d.fs.PathJoin(dir, note.name)
 	path := d.fs.PathJoin(dir, fmt.Sprintf(sealFormat, note.length, note.sum, strings.TrimSuffix(note.name, walSuffix)))
-	file, err := d.createPatiently(path, vfs.WriteCategoryUnspecified)
+	file, err := d.createRetrying(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
 	d.seals.Store(path, journal)
-	if err := errors.Join(file.Close(), d.syncDirPatiently(dir)); err != nil {
+	if err := errors.Join(file.Close(), d.syncDirRetrying(dir)); err != nil {
 		return err
 	}
 	_, err = d.removeSeals(journal, path)
@@ -45,7 +45,7 @@ func (d *Disk) sealed(journal string) bool {
 func (d *Disk) unseal(path string) error {
 	removed, err := d.removeSeals(path, "")
 	if removed && err == nil {
-		err = d.syncDirPatiently(d.fs.PathDir(path))
+		err = d.syncDirRetrying(d.fs.PathDir(path))
 	}
 	return err
 }

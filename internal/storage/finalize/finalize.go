@@ -32,7 +32,7 @@ var ErrIncomplete = errors.New("the backup is incomplete")
 // sizesAtOnce is how many objects are looked for at once.
 const sizesAtOnce = 32
 
-// A Store receives a backup. [objstore.PatientStore] is one.
+// A Store receives a backup. [objstore.RetryingStore] is one.
 type Store interface {
 	backup.Store
 	List(ctx context.Context, folder string, each func(objstore.Entry)) error

@@ -87,7 +87,7 @@ func TestRetriesReachTheOnlyAddressThatWorks(t *testing.T) {
 	denying := objstoretest.Emulator(t, emulator.Config{Faults: emulator.Faults{Denied: true}})
 	for range 10 { // each store starts at a random address
 		s, _ := openByName(t, failing.Endpoint, denying.Endpoint, good.Endpoint)
-		_, err := objstore.Patient(s).Size(t.Context(), "x")
+		_, err := objstore.Retrying(s).Size(t.Context(), "x")
 		wantError(t, err, nil)
 	}
 }
@@ -125,7 +125,7 @@ func TestANewAuthorityIsTrustedWithoutReopening(t *testing.T) {
 				t.Fatalf("an unknown authority gave %v", err)
 			}
 			wantError(t, os.Rename(next, bundle), nil)
-			wantError(t, objstore.Patient(s).Put(t.Context(), "x", strings.NewReader("x")), nil)
+			wantError(t, objstore.Retrying(s).Put(t.Context(), "x", strings.NewReader("x")), nil)
 		})
 	}
 }
@@ -141,7 +141,7 @@ func TestUploadsGoOnWithARotatedKey(t *testing.T) {
 	var uploads sync.WaitGroup
 	for i := range 8 {
 		uploads.Go(func() {
-			if err := objstore.Patient(s).Put(t.Context(), fmt.Sprint(i), strings.NewReader("x")); err != nil {
+			if err := objstore.Retrying(s).Put(t.Context(), fmt.Sprint(i), strings.NewReader("x")); err != nil {
 				t.Error(err)
 			}
 		})
@@ -168,7 +168,7 @@ func TestAnOutageOfTheCredentialEndpoint(t *testing.T) {
 	put(t, s, "x", []byte("x"))
 	up.Store(false)
 	e.SetFaults(emulator.Faults{Denied: true})
-	_, err := objstore.Patient(s).Size(t.Context(), "x")
+	_, err := objstore.Retrying(s).Size(t.Context(), "x")
 	wantError(t, err, objstore.ErrDenied)
 	e.SetFaults(emulator.Faults{})
 	read(t, s, "x", 0, -1)
@@ -180,7 +180,7 @@ func TestALostAnswerFromAWriteOnceStore(t *testing.T) {
 	put(t, direct, "p/foreign", []byte("another's"))
 	var first objstoretest.Answer
 	var writes atomic.Int32
-	p := objstore.Patient(open(t, e.Gateway(t, "p", func(r *http.Request) objstoretest.Answer {
+	p := objstore.Retrying(open(t, e.Gateway(t, "p", func(r *http.Request) objstoretest.Answer {
 		if r.Method != http.MethodPut {
 			return nil
 		} else if writes.Add(1) == 1 {

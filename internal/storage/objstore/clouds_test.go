@@ -160,7 +160,7 @@ func TestAListingGoesOnAfterAnEmptyPage(t *testing.T) {
 			_, _ = io.WriteString(w, pages[strings.Count(r.URL.RawQuery, "=second")])
 		})))
 		var got []objstore.Entry
-		err := objstore.Patient(s).List(t.Context(), "data", func(e objstore.Entry) { got = append(got, e) })
+		err := objstore.Retrying(s).List(t.Context(), "data", func(e objstore.Entry) { got = append(got, e) })
 		if want := (objstore.Entry{Name: "data/d/x", Size: 7, Cold: scheme == "azblob"}); err != nil || len(got) != 1 || got[0] != want {
 			t.Errorf("%s listed %v, %v", scheme, got, err)
 		}

@@ -60,7 +60,7 @@ func (d dirStore) checkMounted() error {
 }
 
 // MakeFolder creates a folder of a directory store, for others to open as Options.Existing. S3 has no folders.
-func (p PatientStore) MakeFolder(ctx context.Context, folder string) error {
+func (p RetryingStore) MakeFolder(ctx context.Context, folder string) error {
 	if d, ok := p.store.(dirStore); ok {
 		path := filepath.Join(d.root, filepath.FromSlash(folder))
 		if err := d.change(ctx, func(context.Context) error { return d.makeDirs(path) }); err != nil {
@@ -71,7 +71,7 @@ func (p PatientStore) MakeFolder(ctx context.Context, folder string) error {
 }
 
 // RemoveFolder removes a folder of a directory store, and then its parent, if they are empty.
-func (p PatientStore) RemoveFolder(ctx context.Context, folder string) error {
+func (p RetryingStore) RemoveFolder(ctx context.Context, folder string) error {
 	if d, ok := p.store.(dirStore); ok {
 		return d.removeEmpty(ctx, []string{filepath.Dir(folder), folder})
 	}

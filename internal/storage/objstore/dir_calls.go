@@ -74,7 +74,7 @@ func (d dirStore) change(ctx context.Context, call func(context.Context) error) 
 	defer cancel() // a call that was left must publish nothing
 	if d.waiting != nil {
 		reported := make(chan struct{})
-		timer := time.AfterFunc(stallPatience.First, func() { d.waiting(d.errSilent()); close(reported) })
+		timer := time.AfterFunc(stallTimeout.First, func() { d.waiting(d.errSilent()); close(reported) })
 		defer func() {
 			if !timer.Stop() {
 				<-reported

@@ -17,7 +17,7 @@ import (
 )
 
 func listed(t *testing.T, s objstore.Store, folder string) (names []string, err error) {
-	err = objstore.Patient(s).List(t.Context(), folder, func(e objstore.Entry) { names = append(names, e.Name) })
+	err = objstore.Retrying(s).List(t.Context(), folder, func(e objstore.Entry) { names = append(names, e.Name) })
 	return names, err
 }
 
@@ -64,7 +64,7 @@ func TestASweepLeavesALinkToADirectory(t *testing.T) {
 	s := open(t, dir)
 	put(t, s, "data/winner/0", nil)
 	put(t, s, "data/loser/0", nil)
-	wantError(t, objstore.Patient(s).Sweep(t.Context(), "data/loser", func(string) bool { return false }), nil)
+	wantError(t, objstore.Retrying(s).Sweep(t.Context(), "data/loser", func(string) bool { return false }), nil)
 	read(t, s, "data/winner/0", 0, -1)
 }
 
@@ -99,7 +99,7 @@ func TestAnObjectMayComeWithoutItsLength(t *testing.T) {
 				panic(http.ErrAbortHandler)
 			}
 		}))
-		body, err := objstore.Patient(s).Get(t.Context(), "x")
+		body, err := objstore.Retrying(s).Get(t.Context(), "x")
 		wantError(t, err, nil)
 		if got, err := io.ReadAll(body); err != nil || !slices.Equal(got, data) || breakAt < 0 && requests.Load() != 1 {
 			t.Errorf("with a break at %d, read %d bytes in %d requests: %v", breakAt, len(got), requests.Load(), err)

@@ -18,7 +18,7 @@ type heldFolder struct {
 
 // HoldShare is for a caller whose first write comes late. It returns p with a check that a directory is then still on
 // the file system that it is on now, and not under a bare mount point. It makes nothing. The caller calls release when done.
-func (p PatientStore) HoldShare(ctx context.Context) (_ PatientStore, release func(), err error) {
+func (p RetryingStore) HoldShare(ctx context.Context) (_ RetryingStore, release func(), err error) {
 	d, ok := p.store.(dirStore)
 	if !ok {
 		return p, func() {}, nil
@@ -28,7 +28,7 @@ func (p PatientStore) HoldShare(ctx context.Context) (_ PatientStore, release fu
 		d.held, err = detach(w.ctx, d, func() (*heldFolder, error) { return holdFolder(root), nil }, (*heldFolder).release)
 		return err
 	})
-	return PatientStore{d, p.uploads}, d.held.release, err
+	return RetryingStore{d, p.uploads}, d.held.release, err
 }
 
 // holdFolder returns nil if the folder cannot be opened, as when it may be written but not listed.

@@ -33,7 +33,7 @@ type lister interface {
 }
 
 // List calls each for every object under a folder, in any order.
-func (p PatientStore) List(ctx context.Context, folder string, each func(Entry)) error {
+func (p RetryingStore) List(ctx context.Context, folder string, each func(Entry)) error {
 	l, ok := p.store.(lister)
 	if !ok {
 		return fmt.Errorf("list %s: %w", folder, errors.ErrUnsupported)
@@ -47,7 +47,7 @@ func (p PatientStore) List(ctx context.Context, folder string, each func(Entry))
 
 // ListRange calls each for the objects whose names sort after the first and up to the last, so that
 // several callers can share a long listing. Only a bucket lists in order: a directory fails with errors.ErrUnsupported.
-func (p PatientStore) ListRange(ctx context.Context, after, last string, each func(Entry)) error {
+func (p RetryingStore) ListRange(ctx context.Context, after, last string, each func(Entry)) error {
 	s, ok := p.store.(*cloudStore)
 	if !ok {
 		return fmt.Errorf("list a range of names: %w", errors.ErrUnsupported)
@@ -87,7 +87,7 @@ func pages(ctx context.Context, list func(ctx context.Context, token string) ([]
 
 // Sweep deletes the objects under a folder that keep does not want. In a directory
 // it also removes half-written files, and the directories that it leaves empty.
-func (p PatientStore) Sweep(ctx context.Context, folder string, keep func(name string) bool) error {
+func (p RetryingStore) Sweep(ctx context.Context, folder string, keep func(name string) bool) error {
 	var unwanted []string
 	err := p.List(ctx, folder, func(e Entry) {
 		if !keep(e.Name) {
@@ -104,7 +104,7 @@ func (p PatientStore) Sweep(ctx context.Context, folder string, keep func(name s
 }
 
 // DeleteAll removes objects, several at once and in order, and stops at the first failure.
-func (p PatientStore) DeleteAll(ctx context.Context, names []string) error {
+func (p RetryingStore) DeleteAll(ctx context.Context, names []string) error {
 	deletes, live := errgroup.WithContext(ctx)
 	deletes.SetLimit(parallelDeletes)
 	for i := 0; i < len(names) && live.Err() == nil; i++ {

@@ -29,7 +29,7 @@ func TestSweepDeletesOnlyWhatIsUnwantedInItsFolder(t *testing.T) {
 				t.Fatal(err)
 			}
 			defer opened.Close()
-			store := objstore.Patient(opened)
+			store := objstore.Retrying(opened)
 			kept := []string{"data/a/kept", "data/ab/0"}
 			names := slices.Clone(kept)
 			for i := range objects {

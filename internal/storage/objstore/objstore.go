@@ -2,7 +2,7 @@
 //
 // A Store never repeats a request after passing trouble, so that a caller which paces its own downloads sees
 // every 503 and every stall. Such a caller marks its retries with [Retry].
-// Callers that only want the bytes wrap it with Patient.
+// Callers that only want the bytes wrap it with Retrying.
 //
 // Errors are sorted by what the caller does next. Those that match fs.ErrNotExist, fs.ErrExist,
 // fs.ErrInvalid or one of the sentinels below have a known cause; any other is passing trouble, worth
@@ -81,7 +81,7 @@ type Options struct {
 	// neither makes nor removes it. After its own first write, every directory store treats "." so.
 	Existing string
 	// Waiting is for a caller that must never be held by a hung directory. It is told why while the directory is
-	// slow to take a change, and nil when that wait ends. With it, PatientStore.Put too returns when its context ends.
+	// slow to take a change, and nil when that wait ends. With it, RetryingStore.Put too returns when its context ends.
 	Waiting func(error)
 }
 

@@ -8,7 +8,7 @@ import (
 )
 
 // ReadByteAt reads one byte of an object, to prove that it can be read there, and returns the object's size or UnknownSize.
-func (p PatientStore) ReadByteAt(ctx context.Context, name string, offset int64) (size int64, err error) {
+func (p RetryingStore) ReadByteAt(ctx context.Context, name string, offset int64) (size int64, err error) {
 	err = retry(ctx, func(w *watchdog) error {
 		object, err := p.store.Read(w.ctx, name, offset, 1)
 		if err != nil {
@@ -23,7 +23,7 @@ func (p PatientStore) ReadByteAt(ctx context.Context, name string, offset int64)
 }
 
 // GetRange returns length bytes of an object from offset, or as many of them as it has. It holds them in memory.
-func (p PatientStore) GetRange(ctx context.Context, name string, offset, length int64) (io.ReadCloser, error) {
+func (p RetryingStore) GetRange(ctx context.Context, name string, offset, length int64) (io.ReadCloser, error) {
 	var data bytes.Buffer
 	err := retry(ctx, func(w *watchdog) error {
 		have := int64(data.Len())

@@ -15,7 +15,7 @@ import (
 // those. Once the whole body is sent, Put waits for the answer. A caller that then deletes the
 // object therefore cannot be overtaken by its own upload, unless the store never answered. The exception is
 // a directory opened with Options.Waiting.
-func (p PatientStore) Put(ctx context.Context, name string, body io.ReadSeeker) error {
+func (p RetryingStore) Put(ctx context.Context, name string, body io.ReadSeeker) error {
 	if d, ok := p.store.(dirStore); ok && d.waiting != nil {
 		return retry(ctx, func(w *watchdog) error { return d.putDetached(w.ctx, name, body, os.Rename) })
 	}

@@ -36,7 +36,7 @@ func TestCancellingAnUploadWaitsOnlyIfItsBodyWasSent(t *testing.T) {
 			store := slowAnswers{read: read, answer: make(chan struct{})}
 			ctx, cancel := context.WithCancel(t.Context())
 			result := make(chan error, 1)
-			go func() { result <- Patient(store).Put(ctx, "name", strings.NewReader("body")) }()
+			go func() { result <- Retrying(store).Put(ctx, "name", strings.NewReader("body")) }()
 			synctest.Wait()
 			cancel()
 			synctest.Wait()
@@ -65,7 +65,7 @@ func (s limited) Put(_ context.Context, name string, _ io.ReadSeeker) error {
 func TestAnUploadIsRetriedLongerWhileTheStoreTakesOthers(t *testing.T) {
 	for _, others := range []bool{false, true} {
 		synctest.Test(t, func(t *testing.T) {
-			p, result := Patient(limited{failures: new(20)}), make(chan error, 1)
+			p, result := Retrying(limited{failures: new(20)}), make(chan error, 1)
 			go func() { result <- p.Put(t.Context(), "unlucky", strings.NewReader("")) }()
 			for ; others && len(result) == 0; time.Sleep(10 * time.Millisecond) {
 				_ = p.Put(t.Context(), "other", strings.NewReader(""))

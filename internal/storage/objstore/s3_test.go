@@ -116,10 +116,10 @@ func TestErrorsNeverEchoTheStore(t *testing.T) {
 	}
 }
 
-func TestPatientRidesOutErrorsAndCuts(t *testing.T) {
+func TestRetryingRidesOutErrorsAndCuts(t *testing.T) {
 	slowtest.SkipIfShort(t)
 	e, s := emulated(t, emulator.Config{Seed: 1, Latency: time.Millisecond, Faults: emulator.Faults{Errors: 0.2, Cuts: 0.6}})
-	p, data := objstore.Patient(s), string(randomBytes(1<<20))
+	p, data := objstore.Retrying(s), string(randomBytes(1<<20))
 	for i := range 10 {
 		name := fmt.Sprint(i)
 		wantError(t, p.PutNew(t.Context(), name, strings.NewReader(data)), nil)

@@ -97,7 +97,7 @@ func TestASilentSourceOfCredentialsIsAskedAgain(t *testing.T) {
 		w.Header().Set("Content-Type", "application/json")
 		_, _ = fmt.Fprintf(w, `{"AccessKeyId": %q, "SecretAccessKey": %q}`, emulator.AccessKeyID, emulator.SecretAccessKey)
 	}))
-	s := objstore.Patient(open(t, objstoretest.Emulator(t, emulator.Config{}).URL))
+	s := objstore.Retrying(open(t, objstoretest.Emulator(t, emulator.Config{}).URL))
 	wantError(t, s.Put(t.Context(), "x", strings.NewReader("x")), nil)
 }
 
@@ -130,7 +130,7 @@ func TestAWriteOfUnknownOutcomeIsNotCalledTaken(t *testing.T) {
 	s := open(t, "s3://b?endpoint="+serve(t, func(w http.ResponseWriter, _ *http.Request) {
 		w.WriteHeader(statuses[min(int(requests.Add(1)), len(statuses))-1])
 	}))
-	err := objstore.Patient(s).PutNew(t.Context(), "x", strings.NewReader("x"))
+	err := objstore.Retrying(s).PutNew(t.Context(), "x", strings.NewReader("x"))
 	if err == nil || errors.Is(err, fs.ErrExist) {
 		t.Errorf("got %v", err)
 	}

@@ -63,7 +63,7 @@ func TestADeniedTokenIsReplaced(t *testing.T) {
 					w.WriteHeader(http.StatusUnauthorized)
 				}
 			})))
-			_, err := objstore.Patient(s).Size(t.Context(), "x")
+			_, err := objstore.Retrying(s).Size(t.Context(), "x")
 			wantError(t, err, objstore.ErrOutOfRange) // it is empty
 			read(t, s, "x", 0, -1)
 		})

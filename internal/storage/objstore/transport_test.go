@@ -76,7 +76,7 @@ func (slowToAnswer) Read(ctx context.Context, _ string, _, _ int64) (Object, err
 
 func TestPatienceGrowsForAStoreThatIsSlowToAnswer(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		body, err := Patient(slowToAnswer{}).Get(t.Context(), "x")
+		body, err := Retrying(slowToAnswer{}).Get(t.Context(), "x")
 		if err != nil {
 			t.Fatal(err)
 		}

@@ -14,7 +14,7 @@ const trialBytes = 10_000
 
 // TryUpload fails if this process could not store an object, and leaves nothing behind. A bucket is sent a body with a wrong
 // checksum, which it has to authorize and read whole before it refuses. A directory is only asked for its permissions.
-func (p PatientStore) TryUpload(ctx context.Context, name string) error {
+func (p RetryingStore) TryUpload(ctx context.Context, name string) error {
 	return retry(ctx, func(w *watchdog) error {
 		switch store := p.store.(type) {
 		case dirStore:
@@ -29,7 +29,7 @@ func (p PatientStore) TryUpload(ctx context.Context, name string) error {
 func (s *cloudStore) tryUpload(ctx context.Context, name string) error {
 	err := s.put(ctx, name, bytes.NewReader(make([]byte, trialBytes)), putCorrupt)
 	if err == nil { // this store ignores the checksum
-		_ = Patient(s).Delete(context.WithoutCancel(ctx), name) // the path works, whatever becomes of this
+		_ = Retrying(s).Delete(context.WithoutCancel(ctx), name) // the path works, whatever becomes of this
 	} else if !errors.As(err, new(badRequestError)) {
 		return err
 	}

@@ -34,7 +34,7 @@ func TestUploadsLearnHowSlowTheirLinkIs(t *testing.T) {
 			link, timeout := &bufferedLink{drain: drain}, new(UploadTimeout)
 			stored := 0
 			for range 30 {
-				if Patient(link).Sharing(timeout).Put(t.Context(), "name", strings.NewReader("body")) == nil {
+				if Retrying(link).Sharing(timeout).Put(t.Context(), "name", strings.NewReader("body")) == nil {
 					stored++
 				}
 			}
@@ -48,14 +48,14 @@ func TestUploadsLearnHowSlowTheirLinkIs(t *testing.T) {
 func TestUploadsAreGivenUpSoonAgainOnceTheLinkIsFast(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		link := &bufferedLink{drain: 20 * time.Second}
-		store := Patient(link)
+		store := Retrying(link)
 		for range 30 {
 			if err := store.Put(t.Context(), "name", strings.NewReader("body")); err != nil {
 				t.Fatal(err)
 			}
 			link.drain = time.Millisecond
 		}
-		if got := store.uploads.Get(); got > stallPatience.First {
+		if got := store.uploads.Get(); got > stallTimeout.First {
 			t.Errorf("the timeout is still %v", got)
 		}
 	})

@@ -44,7 +44,7 @@ var ErrNoPoint = errors.New("the repository has no such recovery point")
 // ErrSingle means that a URL holds a backup that stands alone.
 var ErrSingle = errors.New("the URL holds a single backup, not a repository of recovery points")
 
-// A Store holds a repository or a single backup. [objstore.PatientStore] is one.
+// A Store holds a repository or a single backup. [objstore.RetryingStore] is one.
 type Store interface {
 	finalize.Store
 	backup.RangeSource

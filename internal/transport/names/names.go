@@ -27,8 +27,8 @@ import (
 )
 
 const (
-	capacity = 1 << 16
-	patience = 5 * time.Second
+	capacity      = 1 << 16
+	lookupTimeout = 5 * time.Second
 )
 
 var errNotFollowed = errors.New("this node does not follow it")
@@ -47,10 +47,10 @@ type answer struct {
 
 // A Cache is safe for concurrent use.
 type Cache struct {
-	directory route.Catalog
-	ready     *lru.Cache[string, answer]
-	doubted   sync.Map // the names that Revalidate is checking
-	checks    sync.WaitGroup
+	directory    route.Catalog
+	ready        *lru.Cache[string, answer]
+	revalidating sync.Map // the names that Revalidate is checking
+	checks       sync.WaitGroup
 
 	mu  sync.Mutex // keeps a signed answer from being added after its key has changed
 	key Key        // zero until Follow
@@ -116,7 +116,7 @@ func (c *Cache) Follow(key Key) {
 
 // Confirm is Get, but always asks the catalog.
 func (c *Cache) Confirm(ctx context.Context, name string) (Table, error) {
-	ctx, cancel := context.WithTimeout(ctx, patience)
+	ctx, cancel := context.WithTimeout(ctx, lookupTimeout)
 	defer cancel()
 	found, err := c.directory.Locate(ctx, &api.LocateRequest{Table: name})
 	if err == nil {
@@ -142,11 +142,11 @@ func (c *Cache) Forget(name string) { c.ready.Remove(name) }
 // Revalidate confirms a name in the background, for as long as ctx lasts. The name
 // stays usable meanwhile, and also if the catalog is down.
 func (c *Cache) Revalidate(ctx context.Context, name string) {
-	if _, running := c.doubted.LoadOrStore(name, nil); running {
+	if _, running := c.revalidating.LoadOrStore(name, nil); running {
 		return
 	}
 	c.checks.Go(func() {
-		defer c.doubted.Delete(name)
+		defer c.revalidating.Delete(name)
 		_, _ = c.Confirm(ctx, name) // the cache keeps the answer
 	})
 }

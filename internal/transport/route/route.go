@@ -131,7 +131,7 @@ func (r *Router) Boundaries(ctx context.Context, table string) (*Boundaries, err
 	if err := invalid(backup.CheckTableName(table)); err != nil {
 		return nil, err
 	}
-	ctx, cancel := patient(ctx)
+	ctx, cancel := withDefaultTimeout(ctx)
 	defer cancel()
 	found := new(Boundaries)
 	for c := (call{router: r, table: table, stale: true}); ; {
@@ -163,7 +163,7 @@ func send[Request, Response any](
 	ctx context.Context, c call,
 	method func(api.KVClient, context.Context, *Request, ...grpc.CallOption) (*Response, error), request *Request,
 ) (response *Response, err error) {
-	ctx, cancel := patient(ctx)
+	ctx, cancel := withDefaultTimeout(ctx)
 	defer cancel()
 	c.invoke = func(ctx context.Context, kv api.KVClient, options []grpc.CallOption) error {
 		response, err = method(kv, ctx, request, options...)
@@ -175,7 +175,7 @@ func send[Request, Response any](
 	return response, nil
 }
 
-func patient(ctx context.Context) (context.Context, context.CancelFunc) {
+func withDefaultTimeout(ctx context.Context) (context.Context, context.CancelFunc) {
 	if _, ok := ctx.Deadline(); ok {
 		return ctx, func() {}
 	}

@@ -61,7 +61,7 @@ type link struct {
 	dials    int                       // calls of connect in progress
 	dialed   time.Time                 // when the last of them ended
 	proven   time.Time                 // when a padded opening last succeeded
-	timeouts int                       // how many in a row ran out of patience
+	timeouts int                       // how many in a row timed out
 	route
 }
 

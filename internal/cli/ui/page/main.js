@@ -17,7 +17,7 @@ import { showTables } from "./tables.js";
  */
 
 const POLL_MS = 1000;
-const PATIENCE_MS = 10_000;
+const TIMEOUT_MS = 10_000;
 
 /** The job that the user picked. Without one, the page follows the newest, and unfinished jobs first. */
 let picked = "";
@@ -48,7 +48,7 @@ function poll(path, query, show) {
   async function ask() {
     const mine = ++latest;
     clearTimeout(timer);
-    const answer = await fetch(`${path}?${new URLSearchParams(query())}`, { signal: AbortSignal.timeout(PATIENCE_MS) })
+    const answer = await fetch(`${path}?${new URLSearchParams(query())}`, { signal: AbortSignal.timeout(TIMEOUT_MS) })
       .then((response) => response.json())
       .catch(() => null);
     if (mine !== latest) return;

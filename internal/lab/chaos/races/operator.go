@@ -180,7 +180,7 @@ func listBackup(ctx context.Context, dir string) (map[string]backup.Totals, erro
 		return nil, err
 	}
 	defer store.Close()
-	b, err := backup.Open(ctx, objstore.Patient(store))
+	b, err := backup.Open(ctx, objstore.Retrying(store))
 	if err != nil {
 		return nil, err
 	}

@@ -38,7 +38,7 @@ func (w *Workload) backUp(ctx context.Context, random *rand.Rand) error {
 	for _, t := range tables {
 		differs[t.name] = t.differ("", "")
 	}
-	err = w.withStore(ctx, name, func(store objstore.PatientStore) error {
+	err = w.withStore(ctx, name, func(store objstore.RetryingStore) error {
 		return eachFile(ctx, store, request.Tables, func(table string, f backup.File) error {
 			return backup.ReadFile(ctx, store, f, differs[table].add)
 		})

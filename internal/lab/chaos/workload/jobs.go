@@ -39,12 +39,12 @@ func (w *Workload) under(store, name string) string {
 	return u.JoinPath(w.prefix + name).String()
 }
 
-func (w *Workload) withStore(ctx context.Context, name string, use func(objstore.PatientStore) error) error {
+func (w *Workload) withStore(ctx context.Context, name string, use func(objstore.RetryingStore) error) error {
 	store, err := objstore.Open(ctx, w.under(w.config.LocalStore, name), objstore.Options{})
 	if err != nil {
 		return err
 	}
-	return errors.Join(use(objstore.Patient(store)), store.Close())
+	return errors.Join(use(objstore.Retrying(store)), store.Close())
 }
 
 func (w *Workload) generate(ctx context.Context) (err error) {
@@ -124,7 +124,7 @@ func (w *Workload) newJob(ctx context.Context, name string, config gen.Config, l
 	for i, t := range j.tables {
 		t.readOnly = i%4 == 3
 	}
-	return j, w.withStore(ctx, name, func(store objstore.PatientStore) (err error) {
+	return j, w.withStore(ctx, name, func(store objstore.RetryingStore) (err error) {
 		j.backup, err = data.Write(ctx, store, gen.Whole, nil)
 		return err
 	})
@@ -248,7 +248,7 @@ func (w *Workload) damage(ctx context.Context, random *rand.Rand) (repair func()
 	t := pick(random, slices.DeleteFunc(slices.Clone(w.main.tables), func(t *table) bool { return t.size() == 0 }))
 	var name string
 	var data []byte
-	err := w.withStore(ctx, "main", func(store objstore.PatientStore) error {
+	err := w.withStore(ctx, "main", func(store objstore.RetryingStore) error {
 		var files []string
 		err := eachFile(ctx, store, []string{t.data.TableName(t.index)}, func(_ string, f backup.File) error {
 			files = append(files, f.Name)
@@ -273,7 +273,7 @@ func (w *Workload) damage(ctx context.Context, random *rand.Rand) (repair func()
 	flip := func(op history.Op) error {
 		w.record.Add(history.Event{Op: op, Job: w.main.request.Id, Table: t.name, Key: name})
 		data[at] ^= 1
-		return w.withStore(ctx, "main", func(store objstore.PatientStore) error { return store.Put(ctx, name, bytes.NewReader(data)) })
+		return w.withStore(ctx, "main", func(store objstore.RetryingStore) error { return store.Put(ctx, name, bytes.NewReader(data)) })
 	}
 	return func() error { return flip(history.Repair) }, flip(history.Damage)
 }

@@ -46,11 +46,11 @@ func (s *stalling) PutNew(ctx context.Context, name string, body io.ReadSeeker) 
 	return err
 }
 
-func TestPatientWithStalls(t *testing.T) {
+func TestRetryingWithStalls(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const text = "0123456789"
 		s := &stalling{Store: open(t, t.TempDir()), after: 2}
-		p := objstore.Patient(s)
+		p := objstore.Retrying(s)
 		wantError(t, p.PutNew(t.Context(), "x", strings.NewReader(text)), nil)
 		s.puts = 0
 		wantError(t, p.PutNew(t.Context(), "x", strings.NewReader("other")), fs.ErrExist)
@@ -80,7 +80,7 @@ func TestAFirstStallIsLeftEarly(t *testing.T) {
 		s := &stalling{Store: open(t, t.TempDir()), after: 2}
 		wantError(t, s.Put(t.Context(), "x", strings.NewReader("012")), nil)
 		began := time.Now()
-		body, err := objstore.Patient(s).Get(t.Context(), "x")
+		body, err := objstore.Retrying(s).Get(t.Context(), "x")
 		wantError(t, err, nil)
 		if got, err := io.ReadAll(body); err != nil || string(got) != "012" || time.Since(began) != time.Second {
 			t.Errorf("read %q after %v: %v", got, time.Since(began), err)

@@ -20,38 +20,38 @@ const (
 	maxBackoff   = 2 * time.Second
 
 	// A call gives up once its failures in a row cost this much: after 10 errors, 3 stalls or 60 503s.
-	patience     = 60
-	stallCost    = 20
-	errorCost    = 6
-	throttleCost = 1
+	maxFailureCost = 60
+	stallCost      = 20
+	errorCost      = 6
+	throttleCost   = 1
 
 	// denialRetries is how often a denied call is repeated. The retries have reloaded credentials, and
 	// at least one of two goes to another address than the first try.
 	denialRetries = 2
 )
 
-// stallPatience is how long a request may go without a byte moving, after so many stalls in a row.
-var stallPatience = parallel.Backoff{First: 6 * time.Second, Most: 24 * time.Second}
+// stallTimeout is how long a request may go without a byte moving, after so many stalls in a row.
+var stallTimeout = parallel.Backoff{First: 6 * time.Second, Most: 24 * time.Second}
 
 var errStalled = errors.New("the store moved no data")
 
-// PatientStore is a backup.Source and backup.Sink that rides out passing trouble: it retries a bounded
+// RetryingStore is a backup.Source and backup.Sink that rides out passing trouble: it retries a bounded
 // number of times, abandons stalled requests, and resumes a broken body where it ended.
-type PatientStore struct {
+type RetryingStore struct {
 	store   Store
 	uploads *UploadTimeout
 }
 
-// Patient wraps s. The caller still closes s.
-func Patient(s Store) PatientStore { return PatientStore{s, new(UploadTimeout)} }
+// Retrying wraps s. The caller still closes s.
+func Retrying(s Store) RetryingStore { return RetryingStore{s, new(UploadTimeout)} }
 
 // Sharing returns p with the timeout of other uploads over the same link.
-func (p PatientStore) Sharing(uploads *UploadTimeout) PatientStore {
-	return PatientStore{p.store, uploads}
+func (p RetryingStore) Sharing(uploads *UploadTimeout) RetryingStore {
+	return RetryingStore{p.store, uploads}
 }
 
 // Get returns the whole of an object.
-func (p PatientStore) Get(ctx context.Context, name string) (io.ReadCloser, error) {
+func (p RetryingStore) Get(ctx context.Context, name string) (io.ReadCloser, error) {
 	r := &resumingReader{store: p.store, ctx: ctx, name: name}
 	if err := r.open(); err != nil {
 		return nil, err
@@ -60,7 +60,7 @@ func (p PatientStore) Get(ctx context.Context, name string) (io.ReadCloser, erro
 }
 
 // Size returns an object's size, or [UnknownSize]. It needs only the right to read.
-func (p PatientStore) Size(ctx context.Context, name string) (size int64, err error) {
+func (p RetryingStore) Size(ctx context.Context, name string) (size int64, err error) {
 	err = retry(ctx, func(w *watchdog) error {
 		object, err := p.store.Read(w.ctx, name, 0, 1)
 		if err == nil {
@@ -73,12 +73,12 @@ func (p PatientStore) Size(ctx context.Context, name string) (size int64, err er
 }
 
 // PutNew stores an object, or fails with fs.ErrExist if another write has taken the name.
-func (p PatientStore) PutNew(ctx context.Context, name string, body io.ReadSeeker) error {
+func (p RetryingStore) PutNew(ctx context.Context, name string, body io.ReadSeeker) error {
 	return p.PutNewIf(ctx, name, body, func() error { return nil })
 }
 
 // PutNewIf is like PutNew, but calls check before every attempt, and gives up with its first error.
-func (p PatientStore) PutNewIf(ctx context.Context, name string, body io.ReadSeeker, check func() error) error {
+func (p RetryingStore) PutNewIf(ctx context.Context, name string, body io.ReadSeeker, check func() error) error {
 	var (
 		uncertain bool // an attempt may have stored the object
 		refused   error
@@ -104,7 +104,7 @@ func (p PatientStore) PutNewIf(ctx context.Context, name string, body io.ReadSee
 
 // settle returns the outcome of a write that ended in err after an attempt whose answer was lost. That attempt may be
 // what took the name, and a write-once store denies a write to a name that is taken.
-func (p PatientStore) settle(ctx context.Context, name string, body io.ReadSeeker, err error) error {
+func (p RetryingStore) settle(ctx context.Context, name string, body io.ReadSeeker, err error) error {
 	taken := errors.Is(err, fs.ErrExist)
 	if !taken && !errors.Is(err, ErrDenied) && !errors.As(err, new(badRequestError)) {
 		return err
@@ -119,12 +119,12 @@ func (p PatientStore) settle(ctx context.Context, name string, body io.ReadSeeke
 }
 
 // Delete removes an object, if there is one.
-func (p PatientStore) Delete(ctx context.Context, name string) error {
+func (p RetryingStore) Delete(ctx context.Context, name string) error {
 	return retry(ctx, func(w *watchdog) error { return p.store.Delete(w.ctx, name) })
 }
 
 // holds reports whether the object equals body.
-func (p PatientStore) holds(ctx context.Context, name string, body io.ReadSeeker) (bool, error) {
+func (p RetryingStore) holds(ctx context.Context, name string, body io.ReadSeeker) (bool, error) {
 	stored, err := p.Get(ctx, name)
 	if err != nil {
 		return false, err
@@ -139,7 +139,7 @@ func (p PatientStore) holds(ctx context.Context, name string, body io.ReadSeeker
 func retry(ctx context.Context, attempt func(*watchdog) error) error {
 	var failures backoff
 	for {
-		w := watch(Retry(ctx, failures.attempts), stallPatience.After(failures.stalls))
+		w := watch(Retry(ctx, failures.attempts), stallTimeout.After(failures.stalls))
 		err := w.end(attempt(w))
 		if err == nil {
 			return nil
@@ -171,7 +171,7 @@ func (b *backoff) wait(ctx context.Context, err error) error {
 	default:
 		b.cost += errorCost
 	}
-	if b.cost >= patience {
+	if b.cost >= maxFailureCost {
 		return fmt.Errorf("%w (gave up after %d attempts; check that the store is running and reachable)", err, b.attempts)
 	}
 	delay := min(firstBackoff<<min(b.attempts-1, 10), maxBackoff)
@@ -244,7 +244,7 @@ type resumingReader struct {
 
 func (r *resumingReader) open() error {
 	for {
-		r.watchdog = watch(Retry(r.ctx, r.requests), stallPatience.After(r.failures.stalls))
+		r.watchdog = watch(Retry(r.ctx, r.requests), stallTimeout.After(r.failures.stalls))
 		r.requests++
 		object, err := r.store.Read(r.watchdog.ctx, r.name, r.offset, -1)
 		if r.size == UnknownSize && errors.Is(err, ErrOutOfRange) { // the last body broke just after the last byte
