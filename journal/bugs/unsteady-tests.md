@@ -125,6 +125,11 @@ Judging 201 failed 0 runs of 2,716, but it or `TestBackgroundWorkGoesOnBesideABu
 They now run in fake time. The request's test has no free time, and takes the best of ten rounds; a round fails without turns, and with `runtime.Gosched` in their place.
 The least share has an exact test, which fails at half of it, where the old one passed at a twelfth. Another fails if a moment of free time lets the whole queue pass, which the old one noticed in a quarter of its runs.
 
+## `TestADiskWithAMountedFolderCanBeSetAside`
+
+It failed 33 runs of 622 on two crowded cores. It counted the log's files, but that database is open before the disk is judged, and Pebble sometimes compacted three tables into fewer.
+The test now opens the log that was set aside, and reads a key from it. It passed 1,027 runs of 1,027 on those cores.
+
 ## Fault tests that had been loosened, or that were wrong
 
 | Test | Now |

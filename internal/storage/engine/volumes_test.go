@@ -8,6 +8,7 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/longshore-db/longshore/internal/base/keys"
@@ -198,8 +199,14 @@ func TestADiskWithAMountedFolderCanBeSetAside(t *testing.T) {
 		}
 		expect(t, must(e.Claim(everything)), contents{})
 		aside := filesIn(mixed, folder, "damaged-")
-		if len(aside) != 1 || len(must(mixed.List(aside[0]))) < stored {
+		if len(aside) != 1 || folder != logDir && len(must(mixed.List(aside[0]))) < stored {
 			t.Fatalf("the %d files of %s were not kept in %v", stored, folder, aside)
+		}
+		if folder == logDir { // it was open before the verdict, and may have been compacted into fewer files
+			kept := must(pebble.Open(aside[0], &pebble.Options{FS: mixed, ReadOnly: true}))
+			_, value, err := kept.Get([]byte("owner"))
+			check(t, err)
+			check(t, errors.Join(value.Close(), kept.Close()))
 		}
 		check(t, e.DeleteSetAside(func() error { return nil }))
 		if left := append(filesIn(mixed, folder, "damaged-"), filesIn(mixed, "", "damaged-")...); len(left) > 0 {
