@@ -220,6 +220,9 @@ func (r *replica) admitFromLeader(e *wire.Envelope, m *raftpb.Message) bool {
 		r.breakForGood(fmt.Errorf("its disk is old: it acknowledged entries up to %d, which it no longer has", e.Match))
 		return false
 	}
+	if r.log.contradicts(m) {
+		r.divergedIn = m.GetTerm()
+	}
 	if m.GetType() == raftpb.MsgHeartbeat {
 		// A heartbeat does not name the entry it commits. Only a log that ends in the
 		// leader's own term is surely a prefix of the leader's.

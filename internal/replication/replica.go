@@ -73,6 +73,8 @@ type replica struct {
 	// heard is the best position that recovery knew of. A later entry was made after
 	// this run began. It stays zero if the replica needs no recovery.
 	heard position
+	// divergedIn is the last term whose leader lacked an entry that is committed here, or zero.
+	divergedIn uint64
 
 	// The roster, split for Status.
 	voters, learners []Member

@@ -43,6 +43,7 @@ func (r *replica) publish() {
 		Phase: Running, Leader: r.member(r.leader), Leading: r.leading(), Term: r.log.hard.term, Applied: r.log.applied,
 		Voters: r.voters, Learners: r.learners, Gen: r.roster().GetGen(), Settled: r.settled(), Lagging: r.lagging(),
 	}
+	status.Diverged = r.divergedIn != 0 && r.divergedIn == status.Term && r.log.applied >= r.log.hard.commit
 	status.LongLog = r.longLog && r.logOnly()
 	if status.LogOnly = r.logOnly(); status.LogOnly && r.leadership != nil {
 		status.Leader, status.Leading = Member{}, false
@@ -59,6 +60,9 @@ func (r *replica) publish() {
 		status.Phase, status.WaitingFor = Recovering, r.verdict.waitingFor()
 	case !isVoter(r.seat(r.id)):
 		status.Phase = Joining
+	}
+	if status.Diverged {
+		status.WaitingFor = nil // no answer would help
 	}
 	r.g.publish(status, r.summary())
 }

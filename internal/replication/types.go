@@ -112,6 +112,10 @@ type Status struct {
 	LogOnly bool
 	// LongLog is whether such a replica should be filled soon, before it has to ask for a snapshot.
 	LongLog bool
+	// Diverged is whether this term's leader lacks an entry that is committed here, which takes several old disks.
+	// The replica cannot follow it, and may hold the only copy of that entry, so the owner decides what to do.
+	// It is set only once the machine has applied all that is committed.
+	Diverged bool
 	// Term is 0 for a first member that knows of no leader, election or entry.
 	Term uint64
 	// Applied is the index of the last applied entry. Changes to it alone are not

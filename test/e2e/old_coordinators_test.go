@@ -3,24 +3,23 @@ package e2e
 import (
 	"fmt"
 	"testing"
-	"time"
-
-	"github.com/longshore-db/longshore/internal/base/knownbug"
 )
 
-const coordinatorAheadNeverRejoins = "A coordinator may not rejoin after the other two went back to older disks"
-
+// The third has committed Raft entries that the other two have forgotten, and have since replaced.
 func TestACoordinatorRejoinsAfterTheOtherTwoWentOnFromOldDisks(t *testing.T) {
 	o, want := newOperator(t), contents{}
 	o.up(6)
 	o.createWithValue(want, "first")
-	time.Sleep(4 * time.Second) // for the disks to get witnesses, without which the bug does not show
+	cluster := o.processes()
+	for _, p := range cluster.Processes() {
+		o.eventually(func() error { return o.witnessed(cluster, p) })
+	}
+	o.awaitWhole()
 	var old []string
 	for _, name := range allCoordinators[:2] { // in mid-run, so that their witnesses will know of no later one
-		o.must(o.processes().Pause(name))
-		time.Sleep(200 * time.Millisecond) // for its threads to stop
+		o.must(cluster.Pause(name))
 		old = append(old, o.snapshot(name))
-		o.must(o.processes().Resume(name))
+		o.must(cluster.Resume(name))
 	}
 	for i := range 30 {
 		o.createWithValue(want, fmt.Sprint("later", i))
@@ -29,12 +28,16 @@ func TestACoordinatorRejoinsAfterTheOtherTwoWentOnFromOldDisks(t *testing.T) {
 	o.rollBack("coordinator-1", old[0])
 	o.rollBack("coordinator-2", old[1])
 	o.launch(allCoordinators[:2]...)
-	o.start("get", "later29", "absent").status() // they wait for the third if their witnesses do not prove their disks
+	// This ends once they lead. If their witnesses know of a later stamp, they wait for the third instead, and it times out.
+	t.Log(o.start("get", "later29", "absent").status())
 	o.launch("coordinator-3")
-	err := o.poll(10*time.Second, func() error {
+	o.eventually(func() error {
 		status := o.start("status")
 		return unless(status.status() == 0, "%s", status)
 	})
 	o.checkData(want)
-	knownbug.Expect(t, coordinatorAheadNeverRejoins, "coordinator-3", err)
+
+	o.kill("coordinator-1") // so that the next change needs the third
+	o.createWithValue(want, "last")
+	o.checkData(want)
 }

@@ -11,6 +11,7 @@
 // it by greeting. Later, a coordinator without a sound replica (its disk is empty, damaged or
 // rolled back) asks the leader for a seat under a new replica id, and is filled by a snapshot.
 // One that has lost only its checkpoint may hold the longest log, so it votes until the others can spare it.
+// One whose committed log the leader contradicts, because the others went on from old disks, first preserves its State.
 //
 // # Old disks
 //
@@ -67,7 +68,8 @@ type State interface {
 	Size() int64
 	// Load replaces the whole state with one that was captured.
 	Load(io.Reader) error
-	// Preserve durably stores the state outside the group, which is about to be disbanded. It may be called beside the other methods.
+	// Preserve durably stores the state outside the group, before it is emptied or replaced by one that may be older.
+	// It may be called beside the other methods.
 	Preserve(context.Context) error
 }
 
@@ -106,6 +108,8 @@ type replica struct {
 	machine *machine
 	damage  error       // of its checkpoint, if it was reopened with the log alone
 	wanted  atomic.Bool // it has been given a roster in this run
+
+	preserved uint64 // the applied index at which its State was last preserved; used only by reconcile
 }
 
 // Open loads the last checkpoint into state, which must be empty, and starts looking for the
@@ -282,6 +286,9 @@ func (q *Quorum) status() replication.Status {
 	status := r.Status()
 	if status.LogOnly && status.Phase == replication.Running {
 		status.Phase, status.Err = replication.Joining, r.damage
+	}
+	if status.Diverged && status.Phase == replication.Running {
+		status.Phase = replication.Joining
 	}
 	return status
 }
