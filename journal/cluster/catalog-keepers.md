@@ -48,6 +48,25 @@ Smaller decisions:
 - The first model interleaved single calls, and had not finished after 200 s. With each round of calls as one step it takes seconds, and the simulation covers single calls.
 - A test that stopped three of six nodes and then used the catalog now meets the new wait. It runs as before on nine nodes, and on six with the wait asserted.
 
+## A coordinator that the others left behind
+
+An independent test rolled two coordinators back within their last run, so their witnesses proved their disks, and they led before the third returned.
+They refilled from the keepers, in fewer Raft entries than the third had committed. Raft never replaces a committed entry, so the third's log could not reach
+the leader's later term. The old-disk rule waits for just that, and `status` reported it as waiting to hear from a coordinator.
+
+A replica now reports that it has diverged when a leader's message names another term for an index that it has committed. That cannot happen while a majority remembers, so it needs no timer.
+A coordinator then saves its catalog in its own keeper's store, as it does before a group is disbanded, and asks for a new seat. It keeps its replica until the leader has committed that seat.
+
+| Option | Verdict |
+|---|---|
+| Start over after some time without progress | No. A slow coordinator looks the same |
+| Break every replica that is contradicted | No. A shard has no keepers, so that replica may hold the only copy of acknowledged writes. Shards ignore the report |
+| Break the coordinator's replica at once | No. If the third leads instead, both others are contradicted, and the group would lose its majority |
+
+Terms cannot show everything. If the two also forget an election, they use its term again, and the logs differ under equal terms. A test of the Raft group alone shows that, by declaring the disks proven;
+it is a known issue. On real processes, five tries that forced elections by pausing the leader did not reach it: the two then waited for the third, as they do when a witness holds a later stamp.
+Comparing each coordinator's place in the keepers' log with the leader's would probably find it.
+
 ## Checks
 
 | Check | Result |

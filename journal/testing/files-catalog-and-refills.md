@@ -9,7 +9,7 @@ It found no lost write and no wrong read. The machine was overloaded throughout,
 |---|---|---|
 | `restore --verify-only` called a sound backup damaged when one node was given wrong bytes | A node has the shard's other replicas confirm damage, and such a shard has none | The shard moves, and a table fails once two nodes have found it damaged. A damaged shard is now read at least twice |
 | Such a job never ended while one node could not reach the store | The other nodes had finished before their speed was known, so the stalled node's zero was the median, and nobody could take its work. In the simulation it stopped an ordinary restore too | An idle node takes a stalled node's work whatever its speed |
-| A coordinator never rejoined after the other two had gone back to older disks and elected a leader without it | Not established. Probably its Raft log has committed entries that the others have replaced. The keepers' log is whole, and no answer was wrong | Open: a known issue with a marked test. Emptying its folder mends it, and a restart does not |
+| A coordinator never rejoined after the other two had gone back to older disks and elected a leader without it | Its Raft log has committed entries that the others have replaced. The keepers' log is whole, and no answer was wrong | It [saves its copy and takes a new seat](../cluster/catalog-keepers.md#a-coordinator-that-the-others-left-behind). A narrower case is a known issue |
 | Starting an empty catalog warned only of old nodes that the coordinators cannot reach | Refused nodes go on acknowledging writes too, on purpose, since theirs may be the real cluster | The warning says so |
 
 Having other nodes read the one file, as in a restore, would have been cheaper than the move. But a verifying node knows no peers, and could not copy the file from one that found it intact.

@@ -1,9 +1,28 @@
 package e2e
 
 import (
+	"bytes"
 	"fmt"
+	"os"
+	"path/filepath"
 	"testing"
 )
+
+// awaitPaused waits until every thread of a paused process has stopped.
+func (o *operator) awaitPaused(name string) {
+	o.Helper()
+	pid, err := o.processes().Pid(name)
+	o.must(err)
+	o.eventually(func() error {
+		threads, err := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/status", pid))
+		for _, thread := range threads {
+			if status, err := os.ReadFile(thread); !bytes.Contains(status, []byte("(stopped)")) {
+				return fmt.Errorf("%s has not stopped (%v)", thread, err)
+			}
+		}
+		return err
+	})
+}
 
 // The third has committed Raft entries that the other two have forgotten, and have since replaced.
 func TestACoordinatorRejoinsAfterTheOtherTwoWentOnFromOldDisks(t *testing.T) {
@@ -18,6 +37,7 @@ func TestACoordinatorRejoinsAfterTheOtherTwoWentOnFromOldDisks(t *testing.T) {
 	var old []string
 	for _, name := range allCoordinators[:2] { // in mid-run, so that their witnesses will know of no later one
 		o.must(cluster.Pause(name))
+		o.awaitPaused(name)
 		old = append(old, o.snapshot(name))
 		o.must(cluster.Resume(name))
 	}
@@ -29,7 +49,7 @@ func TestACoordinatorRejoinsAfterTheOtherTwoWentOnFromOldDisks(t *testing.T) {
 	o.rollBack("coordinator-2", old[1])
 	o.launch(allCoordinators[:2]...)
 	// This ends once they lead. If their witnesses know of a later stamp, they wait for the third instead, and it times out.
-	t.Log(o.start("get", "later29", "absent").status())
+	o.start("get", "later29", "absent").status()
 	o.launch("coordinator-3")
 	o.eventually(func() error {
 		status := o.start("status")

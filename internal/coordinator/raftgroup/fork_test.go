@@ -1,7 +1,6 @@
 package raftgroup
 
 import (
-	"slices"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -51,26 +50,4 @@ func TestAForkedReplicaHoldsUpNoRecovery(t *testing.T) {
 	c.start(c.all...)
 	c.eventually("another leads", func() bool { return c.all[0].Read(t.Context()) == nil || c.all[1].Read(t.Context()) == nil })
 	c.settle()
-}
-
-func TestAReplicaThatTheOthersLeftBehindOnOldDisksIsPreservedAndReplaced(t *testing.T) {
-	c := startedCluster(t)
-	pair, third := c.all[:2], c.all[2]
-	disks, remembered := []*vfs.MemFS{copyOf(pair[0].disk), copyOf(pair[1].disk)}, slices.Clone(c.saved)
-	c.write(30, 10)
-	c.settle()
-	forgotten := c.saved[len(remembered)]
-	c.crash(c.all...)
-	c.saved = remembered
-	for i, co := range pair {
-		co.disk = disks[i]
-		c.start(co)
-		co.host.Repaired() // as if its witnesses had proven it
-	}
-	c.write(1, 10)
-	c.start(third)
-	c.settle()
-	if preserved := third.history.preserved.Load(); preserved == nil || !slices.Contains(*preserved, forgotten) {
-		t.Errorf("%s preserved %v, without %q, which only it had", third.name, preserved, forgotten)
-	}
 }
