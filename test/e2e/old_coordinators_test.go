@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -17,7 +18,7 @@ func (o *operator) awaitPaused(name string) {
 		threads, err := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/status", pid))
 		for _, thread := range threads {
 			if status, err := os.ReadFile(thread); !bytes.Contains(status, []byte("(stopped)")) {
-				return fmt.Errorf("%s has not stopped (%v)", thread, err)
+				return errors.Join(fmt.Errorf("%s has not stopped", thread), err)
 			}
 		}
 		return err
