@@ -50,7 +50,7 @@ put them back. And the lock is given in turn, so by reading, the loop waited beh
 - One report at a time waits for the lock.
 - A heap of over 2 GB grows by half between collections, and does not double.
 
-**The row has not been run again since**, so none of its goals is shown to be met. The nodes used 23 cores throughout.
+The nodes used 23 cores throughout that run. In [a later one](../testing/against-the-third-release.md#a-million-shards), the job succeeded in about 370 s.
 
 `many-shards/uneven` ran once on that machine with all the changes. The restore and its checks took 226 s, and the quiet minute passed. After 45 s without a zone, the lab's one process
 for all links ran out of its 20,000 descriptors, and its errors crowded out the figures and profiles. At a tenth of the size, on a machine with ten times more work than cores, the row verified:
