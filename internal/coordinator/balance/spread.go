@@ -25,10 +25,17 @@ func (c *census) spreadReplicas() {
 }
 
 // mayDoubleUp reports whether a bound may be met at the cost of a zone. It may not while the counts are about to change by
-// themselves: as replicas leave absent or draining nodes or, unless a job waits, as absent nodes return.
+// themselves: as replicas leave absent or draining nodes or, unless a job waits, as absent nodes return and failing ones recover.
 func (c *census) mayDoubleUp() bool {
 	draining := len(c.draining) > 0 && len(c.View.Unplaced) == 0
-	return !c.repairing && !draining && (c.settling || !c.awaitsNodes())
+	return !c.repairing && !draining && (c.settling || !c.awaitsNodes() && !c.awaitsRecovery())
+}
+
+// awaitsRecovery reports whether a node has only lately begun to fail. It keeps its replicas, but they are
+// left out of the mean, so the nodes of other zones look fuller than they will once it has recovered.
+func (c *census) awaitsRecovery() bool {
+	v := c.View
+	return slices.ContainsFunc(v.Absent(), func(node string) bool { return v.Failing(node) && v.FailingFor(node) <= AbsenceTimeout })
 }
 
 // resort says which moves shift may make. Each allows those before it.
