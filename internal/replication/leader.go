@@ -19,7 +19,7 @@ const (
 	firstNudge     = 1
 	handOverPause  = 0.2 // before handing over, so that stale orders cannot bounce it fast
 	handOverLimit  = 4   // writes are refused for this long at most
-	handOverRepeat = 20  // after a handover has failed
+	handOverRepeat = 20  // from a handover's failure to the next try
 )
 
 // leadership is a leader's state for one term.
@@ -39,6 +39,8 @@ type leadership struct {
 	successor      uint64
 	handOver       alarm
 	failedHandOver bool
+	// nextHandOver is the earliest start after one has failed.
+	nextHandOver time.Time
 	// heir is whether reviewInheritance has done its work.
 	heir bool
 	// yielding is whether to hand over at once, to any member, because the host is stopping or it has no data.
@@ -231,6 +233,7 @@ func (r *replica) handOver() {
 		if !r.health(l.successor).up || !r.host.env.now().Before(l.handOver.due) {
 			r.node.TransferLeader(r.id) // which calls the transfer off
 			l.successor, l.failedHandOver, l.handOver = raft.None, true, alarm{}
+			l.nextHandOver = r.host.env.now().Add(r.host.span(handOverRepeat))
 			r.handOver()
 		}
 		return
@@ -240,12 +243,10 @@ func (r *replica) handOver() {
 		l.handOver = alarm{}
 		return
 	}
-	pause := handOverPause
-	if l.failedHandOver {
-		pause = handOverRepeat
-	}
+	// The wait runs from the failure, not from the order: an order that is kept waiting is blamed on the successor, and called off.
+	pause := max(r.host.span(handOverPause), l.nextHandOver.Sub(r.host.env.now()))
 	// On a slow disk the pause would let in another write, and so last for seconds.
-	if l.yielding || r.host.slow() && !l.failedHandOver || r.rings(&l.handOver, func() time.Duration { return r.host.span(pause) }) {
+	if l.yielding || r.host.slow() && !l.failedHandOver || r.rings(&l.handOver, func() time.Duration { return pause }) {
 		l.successor, l.handOver.due = next, r.host.env.now().Add(r.host.span(handOverLimit))
 		r.node.TransferLeader(next)
 	}

@@ -76,6 +76,32 @@ func TestALeaderHandsOverBeforeItChangesMembers(t *testing.T) {
 	})
 }
 
+func TestAFailedHandoverDelaysOnlyThoseThatSoonFollowIt(t *testing.T) {
+	c := three(t, 4)
+	leader := c.replica("a", 1).handle
+	c.eventually("b has caught up", func() (caughtUp bool) {
+		leader.call(func() { caughtUp = leader.replica.health(2).caughtUp })
+		return caughtUp
+	})
+	want := *c.want(1)
+	want.Leader = 2
+	leader.call(func() {
+		r, l, host := leader.replica, leader.replica.leadership, leader.replica.host
+		r.order(&want)
+		failed := host.env.now()
+		l.successor, l.handOver.due = 2, failed
+		// No try is set up if b has just lost touch.
+		if r.handOver(); l.successor != 0 || !l.handOver.due.IsZero() && l.handOver.due.Before(failed.Add(host.span(handOverRepeat))) {
+			t.Errorf("the next try comes %v after the failure", l.handOver.due.Sub(failed))
+		}
+		// The order is called off, and given again once the wait is over.
+		l.handOver, l.nextHandOver = alarm{}, failed
+		if r.handOver(); l.handOver.due.After(host.env.now().Add(host.span(handOverPause))) {
+			t.Errorf("a later order waits for %v", l.handOver.due.Sub(failed))
+		}
+	})
+}
+
 func TestAWriteThatWaitsForTwentySecondsIsStuck(t *testing.T) {
 	h := &Host{config: Config{Beat: time.Second}}
 	for _, w := range []*waits{&h.writes, &h.applies} {

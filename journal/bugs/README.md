@@ -23,6 +23,8 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A burst of table changes ended with `outcome unknown` on a healthy cluster](burst-of-table-changes-ends-unknown.md)
 - [Large puts can still fill a very small volume (open)](burst-outruns-compactions.md)
 - [A burst of large values took a node's memory far past its budget](bursts-of-large-values.md)
+- [One failed handover kept a mended node failing](failed-handover-keeps-a-node-failing.md)
+- [A node that failed briefly made shards double up in its zone](failing-node-doubles-up.md)
 - [Reports that misled](misleading-reports.md)
 - [A busy volume hid a frozen one](busy-volume-hides-frozen-one.md)
 - [With the coordinators down, cached routes did not always work](cached-routes-need-the-catalog.md)
