@@ -58,3 +58,37 @@ The 24 s over the floor are 3.4 s of planning, about 7 that the pacer leaves to 
 
 - 1,452 replicas moved, or 21%, although the nodes were nearly equal.
 - Three nodes whose cores had been full began to share downloads beside a sound store, and never stopped. They ended at 20 MB/s with an idle core, and the job said that they made no progress.
+
+The second has [since been changed](../restore/weak-machines.md). That change has not run on such machines.
+
+## The whole 36 TB
+
+This is one run at efab675, with default settings: 64,000 tables, 1.1 million files and 147,920 shards. The 150 nodes had two cores, a [thin disk](../testing/thin-disks.md) and a store of their own on loopback, so **its time says nothing about real links or disks**.
+Every table had its own values. The manifest's digests would have taken one machine 12 core-hours, so `lab gen` gained `--part` and `--join`; the 150 made them in four minutes. The run took about 190 core-hours.
+
+The leading coordinator was killed at 27% and started 30 s later. Two nodes of one zone were killed for good at 41%; the earlier run did that at 34%, and our script missed the moment.
+
+| | The third release | Now |
+|---|---|---|
+| The job ends | 29m55s | 23m19s |
+| All serve | The same | 16m37s |
+| Over the time at the nodes' steady rate (goal 1.10) | 1.24 | **1.18**, from 27.5 GB/s of backup in the first pass and 38 in the second. It is 1.07 by the first rate alone |
+| Replicas moved | 22% | **31%** |
+| Puts during the job: median, p99 | 60 to 95, 200 to 320 ms | 16, 59 ms; idle 10, 35. The slowest of 346,000 took 356 ms, and none failed |
+| `status` each second during the job | | Median 93 ms, p99 203. One call took 5.9 s, in the failover |
+| A quiet minute afterwards, with clients on all tables | Stalls of 6 s in every 11 | The slowest request took 200 ms, and `status` 176 |
+| A zone cut off for 45 s | Requests waited up to 4.9 s; 94 writes failed; each `status` took over 2.3 s | Up to 2.6 s; 56 requests failed, the two that we read with an unknown outcome; two calls of `status` took 2.1 s |
+| That zone's return | | **A put took 7.3 s**, and p99 was about 2 s for ten seconds |
+| Every process killed and started | All served after 37 s; 194 requests failed | **About 38 s** (goal 15); 23 failed |
+| A backup's cut of every shard | 13 s, with waits of up to 1.4 s | Under 7 s, with waits of up to 1.0 s. The copy was held to 50 MB/s, and not finished |
+| Memory | Leader 1.2 GB, nodes 2.2 GB | 0.9 and 2.6 GB |
+
+The job read 35.7 billion keys back, and all sums matched. None of 495,000 gets, each after a put, was wrong. At the end, 136 samples with 48 million keys equalled the seed. The other 14 stopped at a key that our clients had written.
+
+What is left:
+
+- **The zone that lost two nodes again finished three minutes after the others.** Other zones now take over part of its first pass, so tables no longer wait for it. But it has to hold a whole copy on 48 nodes.
+  That explains 4%, or one minute. The rest was not traced.
+- **More replicas moved, not fewer.** These machines are bound by their processors, which differ, so some moves pay. But the 150 machines above, whose equal disks were the limit, moved 21%. Handing a share of the first pass to other zones may count too. Not traced.
+- **The cut of every shard works on real machines.** On one machine with 150 nodes [it did not](../restore/a-point-every-minute.md).
+- For one report after the failover, the job gave a rate of 446 GB/s and 163 hours left, and then called a healthy node slow.
