@@ -115,7 +115,7 @@ func (c *cluster) start(name string) {
 	var running sync.WaitGroup
 	cfg := process.Config{
 		Name: name, Data: "/data", Advertise: m.address, Listener: m.power, Folder: c.folders.Node,
-		Dial: m.power.dial, FS: m.disk, Log: slog.New(slog.NewTextHandler(c.Output(), nil)).With("node", name),
+		Dial: m.power.dial, FS: liveDisk{m.disk}, Log: slog.New(slog.NewTextHandler(c.Output(), nil)).With("node", name),
 	}
 	if m.dir != "" {
 		cfg.Data, cfg.FS = m.dir, vfs.Default
@@ -135,7 +135,7 @@ func (c *cluster) start(name string) {
 
 // image returns what a power cut would leave of a node's disk.
 func (c *cluster) image(name string) *vfs.MemFS {
-	return c.machines[name].disk.CrashClone(vfs.CrashCloneCfg{})
+	return crashImage(c.machines[name].disk)
 }
 
 // cut stops nodes and drops what they had not synced. They fall silent first, since a

@@ -108,7 +108,7 @@ func (c *cluster) logWithoutApplying(text string) {
 	disk := m.disk
 	m.faults = errorfs.InjectorFunc(func(op errorfs.Op) error {
 		if image.Load() == nil && strings.HasPrefix(op.Path, "/data/data/") && (op.Kind == errorfs.OpFileSync || op.Kind == errorfs.OpFileSyncData) {
-			if now := disk.CrashClone(vfs.CrashCloneCfg{}); logHas(now, text) {
+			if now := crashImage(disk); logHas(now, text) {
 				image.CompareAndSwap(nil, now)
 			}
 		}

@@ -33,7 +33,7 @@ func TestACrashInAnInstallIsNoLostDisk(t *testing.T) {
 		mu.Lock()
 		defer mu.Unlock()
 		if images != nil && (op.Kind == errorfs.OpFileSync || op.Kind == errorfs.OpFileSyncData) {
-			images = append(images, disk.CrashClone(vfs.CrashCloneCfg{}))
+			images = append(images, crashImage(disk))
 		}
 		return nil
 	})
@@ -56,7 +56,7 @@ func TestACrashInAnInstallIsNoLostDisk(t *testing.T) {
 		c.machines["c"].disk = image
 		c.start("c")
 		for name, survivor := range survivors {
-			c.machines[name].disk = survivor.CrashClone(vfs.CrashCloneCfg{})
+			c.machines[name].disk = crashImage(survivor)
 			c.start(name)
 		}
 		c.expect("t1", want)

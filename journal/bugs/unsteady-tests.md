@@ -130,6 +130,13 @@ The least share has an exact test, which fails at half of it, where the old one 
 It failed 33 runs of 622 on two crowded cores. It counted the log's files, but that database is open before the disk is judged, and Pebble sometimes compacted three tables into fewer.
 The test now opens the log that was set aside, and reads a key from it. It passed 1,027 runs of 1,027 on those cores.
 
+## Two hangs in one run on a quiet machine
+
+- `TestACrashInAnInstallIsNoLostDisk` deadlocked in Pebble's disk in memory. Its `Link`, `ReuseForWrite` and `Lock` take a read lock twice, and a `CrashClone` came in between. The node's tests now keep them apart.
+  Tests in other packages that clone a disk in use could still meet it; none has.
+- `TestAFolderThatTheFirstPutIsMakingHasNotGone` spun on 29 cores for four minutes, and a signal found it outside Go's code. We infer that 64 readers of an atomic starved its writer in the race detector.
+  Four readers and 1,000 rounds caught the planted bug in 6 runs of 10, against 9, so only the run with the race detector uses four. The quick tier runs the test as it was.
+
 ## Fault tests that had been loosened, or that were wrong
 
 | Test | Now |
