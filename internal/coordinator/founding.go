@@ -34,10 +34,13 @@ func (c *coordinator) authoritative(ctx context.Context) (*leader, error) {
 
 // mayDenyTables fails for a blank catalog that is not known to be a new cluster's.
 func (l *leader) mayDenyTables(ctx context.Context) error {
-	if l.kept.State.Head() != nil {
+	// In this order, a catalog that was recovered since the call began is not mistaken for this leader's.
+	switch kept := l.kept.State.Head() != nil; {
+	case l.ctx.Err() != nil:
+		return errDeposed
+	case kept:
 		return nil
-	}
-	if l.catalogMissing() {
+	case l.catalogMissing():
 		return errNotNew
 	}
 	return l.needBlankNodes(ctx)

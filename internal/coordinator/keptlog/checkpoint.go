@@ -28,15 +28,20 @@ func (s *State) CopyTo(ctx context.Context, to keeper.Service, disk uint64) (*ke
 // Install stores a captured state with a keeper, as its checkpoint at head.
 func Install(ctx context.Context, to keeper.Service, disk uint64, head *keeperpb.Head, write func(io.Writer) error) (*keeperpb.Copy, error) {
 	return to.Install(ctx, &keeperpb.Target{Disk: disk, Lineage: head.Lineage}, func(yield func(*keeperpb.Part) error) error {
-		compressor, err := zstd.NewWriter(chunkWriter(yield), zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1))
-		if err != nil {
-			return err
-		}
-		if err := errors.Join(write(compressor), compressor.Close()); err != nil {
+		if err := writeCheckpoint(write, yield); err != nil {
 			return err
 		}
 		return yield(&keeperpb.Part{Kind: &keeperpb.Part_Head{Head: head}})
 	})
+}
+
+// writeCheckpoint yields a captured state as chunks.
+func writeCheckpoint(write func(io.Writer) error, yield func(*keeperpb.Part) error) error {
+	compressor, err := zstd.NewWriter(chunkWriter(yield), zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1))
+	if err != nil {
+		return err
+	}
+	return errors.Join(write(compressor), compressor.Close())
 }
 
 type chunkWriter func(*keeperpb.Part) error

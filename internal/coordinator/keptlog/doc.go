@@ -25,7 +25,8 @@
 // # Lineages
 //
 // A state has no keepers until Log.Begin, and until then its commands go through Raft alone. The owner calls Begin before
-// anything can be lost. A forced recovery calls it again, to go on without the consent of the former keepers.
+// anything can be lost, and every coordinator then takes the leader's state.
+// A forced recovery calls it again, to go on without the consent of the former keepers.
 //
 // Safety needs synced writes to last, and either at most one keeper of a list to be rolled back or cloned, or only coordinators:
 // see quorum.go. While the coordinators' Raft group is the only one and is sound, any number may be. No timer is part of either argument.

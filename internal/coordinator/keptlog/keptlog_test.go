@@ -65,6 +65,35 @@ func TestOldDisksCatchUpBeforeTheyLead(t *testing.T) {
 	})
 }
 
+func TestALogBeginsFromItsLeadersStateOnEveryCoordinatorOrNotAtAll(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t, 1, 6)
+		leader := w.newGroup(1)
+		for range 3 * messageBytes / 16 {
+			leader.History = append(leader.History, rand.Text())
+		}
+		inUse := &leader.History[0]
+		must(t, leader.Begin(t.Context(), w.keepers))
+		if len(w.steps) < 3 || inUse != &leader.History[0] {
+			t.Fatalf("the beginning took only %d steps, or replaced the leader's state", len(w.steps))
+		}
+		for missed := -1; missed < len(w.steps); missed++ {
+			follower := w.newGroup(1)
+			for i, step := range w.steps {
+				if i != missed {
+					_, err := follower.Log.State.Apply(0, step)
+					must(t, err)
+				}
+			}
+			if began := follower.Log.State.Head() != nil; began != (missed < 0) {
+				t.Errorf("without step %d, began is %v", missed, began)
+			} else if began {
+				follower.expect(leader.History...)
+			}
+		}
+	})
+}
+
 func TestAReplacedLeaderIsSilentEvenBesideARolledBackKeeper(t *testing.T) {
 	scenario(t, func(t *testing.T, w *world, g *group, writer *Writer) {
 		var oldDisk map[uint64]stored

@@ -63,9 +63,17 @@ func (l *Log) Settle(ctx context.Context) error {
 }
 
 // Begin starts a new lineage from the present state, with the given keepers.
+// A first lineage carries that state to the other coordinators, since no place in a log shows that theirs is the same.
 func (l *Log) Begin(ctx context.Context, keepers []*keeperpb.Keeper) error {
-	_, err := l.step(ctx, &keeperpb.Step{Begin: &keeperpb.Beginning{Lineage: newID(), Keepers: keepers, PreviousId: l.State.Head().GetId()}})
-	return err
+	out := l.newRelay(ctx)
+	head, write := l.State.offer(out.transit)
+	if head == nil {
+		if err := writeCheckpoint(write, out.add); err != nil {
+			return err
+		}
+	}
+	out.step.Begin = &keeperpb.Beginning{Lineage: newID(), Keepers: keepers, PreviousId: head.GetId()}
+	return out.flush()
 }
 
 // Fetch brings the coordinators up to the chosen records in a keeper's copy. A state of another lineage is replaced.
@@ -77,33 +85,48 @@ func (l *Log) fetch(ctx context.Context, from *keeperpb.Keeper, request *keeperp
 	if head := l.State.Head(); head.GetLineage() == request.Target.Lineage {
 		request.After = head.Index
 	}
-	transit, step, size := newID(), &keeperpb.Step{}, 0
-	flush := func() (err error) {
-		if size > 0 {
-			_, err = l.step(ctx, step)
-		}
-		step, size = &keeperpb.Step{}, 0
+	out := l.newRelay(ctx)
+	if err := l.Reach(from).Fetch(ctx, request, out.add); err != nil {
 		return err
 	}
-	err := l.Reach(from).Fetch(ctx, request, func(part *keeperpb.Part) error {
-		if size+proto.Size(part) > messageBytes {
-			if err := flush(); err != nil {
-				return err
-			}
+	return out.flush()
+}
+
+// A relay gathers the parts of a copy into steps of about one message each, and has the coordinators apply them.
+type relay struct {
+	log     *Log
+	ctx     context.Context
+	transit uint64 // the id of the checkpoint among the parts
+	step    *keeperpb.Step
+	size    int // of the parts in step
+}
+
+func (l *Log) newRelay(ctx context.Context) *relay {
+	return &relay{log: l, ctx: ctx, transit: newID(), step: &keeperpb.Step{}}
+}
+
+func (r *relay) add(part *keeperpb.Part) error {
+	if r.size+proto.Size(part) > messageBytes {
+		if err := r.flush(); err != nil {
+			return err
 		}
-		size += proto.Size(part)
-		if record := part.GetRecord(); record != nil {
-			step.Records = append(step.Records, record)
-			return nil
-		}
-		step.Transit = &keeperpb.Transit{Id: transit, Chunks: append(step.Transit.GetChunks(), part.GetChunk())}
-		if step.Load = part.GetHead(); step.Load != nil {
-			return flush()
-		}
+	}
+	r.size += proto.Size(part)
+	if record := part.GetRecord(); record != nil {
+		r.step.Records = append(r.step.Records, record)
 		return nil
-	})
-	if err != nil {
-		return err
 	}
-	return flush()
+	r.step.Transit = &keeperpb.Transit{Id: r.transit, Chunks: append(r.step.Transit.GetChunks(), part.GetChunk())}
+	if r.step.Load = part.GetHead(); r.step.Load != nil {
+		return r.flush()
+	}
+	return nil
+}
+
+func (r *relay) flush() (err error) {
+	if r.size > 0 || r.step.Begin != nil {
+		_, err = r.log.step(r.ctx, r.step)
+	}
+	r.step, r.size = &keeperpb.Step{}, 0
+	return err
 }

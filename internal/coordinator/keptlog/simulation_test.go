@@ -24,11 +24,40 @@ var (
 // The real leader's code meets the worst that coordinators' disks allow. A new group may start at any time from a copy of
 // any earlier one, however old, and no group stops. One keeper, or with an even seed three that are coordinators, are rolled back again and again.
 // Messages are lost and delayed.
-func TestSimulation(t *testing.T) {
+func TestSimulation(t *testing.T) { simulateSeeds(t, (*group).clone) }
+
+// As above, but each new group has followed a Raft log that mixes several histories, as it may once a term has been used twice.
+func TestSimulationWithMixedRaftLogs(t *testing.T) { simulateSeeds(t, (*group).diverge) }
+
+// diverge returns a clone of g, or of a state from before the log began, that has also applied any of the commands that any group has.
+// It may have saved the result with a keeper, as coordinators do for a recovery.
+func (g *group) diverge(id uint64) *group {
+	w, c := g.w, g.clone(id)
+	var steps [][]byte
+	w.change(func() { steps = w.steps })
+	if w.intn(3) == 0 {
+		c = w.newGroup(id)
+		c.Foreign = true
+	} else {
+		steps = steps[w.intn(len(steps)):]
+	}
+	for i, step := range steps {
+		if i == 0 || w.intn(len(steps)) > 0 {
+			_, err := c.Log.State.Apply(0, step)
+			must(w.t, err)
+		}
+	}
+	k := w.some(1)[0]
+	_, _ = c.Log.State.CopyTo(w.t.Context(), c.Reach(k), k.Disk)
+	return c.clone(id) // as by a Raft snapshot
+}
+
+// simulateSeeds makes each new group with derive.
+func simulateSeeds(t *testing.T, derive func(from *group, id uint64) *group) {
 	slowtest.SkipIfShort(t)
 	for seed := *firstSeed; seed < *firstSeed+*seeds && !t.Failed(); seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) { simulate(newWorld(t, seed, 8), seed%2 == 0) })
+			synctest.Test(t, func(t *testing.T) { simulate(newWorld(t, seed, 8), seed%2 == 0, derive) })
 		})
 	}
 }
@@ -39,7 +68,7 @@ func (w *world) some(n int) []*keeperpb.Keeper {
 	return list[:n]
 }
 
-func simulate(w *world, coordinatorsKeep bool) {
+func simulate(w *world, coordinatorsKeep bool, derive func(*group, uint64) *group) {
 	t, faulty := w.t, w.keepers[:1]
 	if coordinatorsKeep {
 		faulty = w.keepers[:3]
@@ -64,7 +93,7 @@ func simulate(w *world, coordinatorsKeep bool) {
 		case 1:
 			if len(running) < 4 {
 				from := []*group{g, saved[w.intn(len(saved))]}[w.intn(2)]
-				rival := from.clone(uint64(len(running) + 1))
+				rival := derive(from, uint64(len(running)+1))
 				running = append(running, rival)
 				leaders.Go(func() { rival.leadForever(ctx) })
 			}

@@ -33,6 +33,7 @@ type State struct {
 
 	mu      sync.Mutex        // held while inner and head may disagree; taken before the inner state's locks
 	transit *keeperpb.Transit // replaced, never changed
+	offered uint64            // the id of a checkpoint that was made here and still equals inner, or zero
 }
 
 // NewState wraps an empty state.
@@ -55,6 +56,7 @@ func (s *State) Apply(index uint64, command []byte) (any, error) {
 		if s.Head() != nil {
 			return outcome{err: errOutOfOrder}, nil
 		}
+		s.offered = 0
 		result, err := s.inner.Apply(index, command)
 		return outcome{results: []any{result}}, err
 	}
@@ -68,7 +70,7 @@ func (s *State) Apply(index uint64, command []byte) (any, error) {
 	}
 	switch {
 	case step.Begin != nil:
-		return outcome{err: s.begin(index, step.Begin)}, nil
+		return outcome{err: s.begin(index, step.Begin, step.Transit)}, nil
 	case step.Transit != nil:
 		return outcome{err: s.receive(step.Transit, step.Load)}, nil
 	}
@@ -96,11 +98,27 @@ func (s *State) applyRecords(records []*keeperpb.Record) (o outcome, _ error) {
 	return o, nil
 }
 
-func (s *State) begin(index uint64, b *keeperpb.Beginning) error {
+// offer captures the state as the checkpoint with the given id. A beginning that carries this
+// checkpoint leaves the inner state in place, since its leader is using it.
+func (s *State) offer(id uint64) (*keeperpb.Head, func(io.Writer) error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.offered = id
+	return s.Head(), s.inner.Capture()
+}
+
+// begin starts a lineage. If there are last chunks, it starts from the checkpoint that they end.
+func (s *State) begin(index uint64, b *keeperpb.Beginning, last *keeperpb.Transit) error {
 	old := s.Head()
 	if old.GetId() != b.PreviousId {
 		return errOutOfOrder
 	}
+	if last != nil && last.Id != s.offered {
+		if err := s.loadChunks(s.extended(last).Chunks); err != nil {
+			return err
+		}
+	}
+	s.transit = nil
 	head := &keeperpb.Head{Lineage: b.Lineage, Index: 1, Id: b.Lineage, Keepers: b.Keepers, LastEntry: index}
 	if old != nil {
 		head.Ancestors, head.LastEntry = append(slices.Clip(old.Ancestors), old.Lineage), old.LastEntry
@@ -110,20 +128,34 @@ func (s *State) begin(index uint64, b *keeperpb.Beginning) error {
 	return nil
 }
 
-// receive adds chunks to the checkpoint in transit. With a head, it then loads that checkpoint.
-func (s *State) receive(more *keeperpb.Transit, head *keeperpb.Head) error {
+// extended returns the checkpoint in transit with more chunks, or those alone if they begin another.
+func (s *State) extended(more *keeperpb.Transit) *keeperpb.Transit {
 	if s.transit.GetId() == more.Id {
 		more.Chunks = slices.Concat(s.transit.Chunks, more.Chunks)
 	}
-	if s.transit = more; head == nil {
+	return more
+}
+
+// loadChunks replaces the inner state. It changes nothing if a chunk is missing.
+func (s *State) loadChunks(chunks [][]byte) error {
+	if err := readCheckpoint(chunks, s.inner.Load); err != nil {
+		return fmt.Errorf("load a checkpoint of the catalog: %w", err)
+	}
+	return nil
+}
+
+// receive adds chunks to the checkpoint in transit. With a head, it then loads that checkpoint.
+func (s *State) receive(more *keeperpb.Transit, head *keeperpb.Head) error {
+	whole := s.extended(more)
+	if s.transit = whole; head == nil {
 		return nil
 	}
 	s.transit = nil
 	if old := s.Head(); old.GetLineage() == head.Lineage && old.Index >= head.Index {
 		return nil
 	}
-	if err := readCheckpoint(more.Chunks, s.inner.Load); err != nil {
-		return fmt.Errorf("load a keeper's checkpoint: %w", err)
+	if err := s.loadChunks(whole.Chunks); err != nil {
+		return err
 	}
 	s.recent.clear()
 	s.head.Store(head)
@@ -179,7 +211,7 @@ func (s *State) Load(from io.Reader) error {
 	if err := s.inner.Load(r); err != nil {
 		return err
 	}
-	s.transit = preamble.Transit
+	s.transit, s.offered = preamble.Transit, 0
 	s.recent.clear()
 	s.head.Store(preamble.Head)
 	return nil

@@ -32,6 +32,7 @@ type world struct {
 	lossy   bool
 	applied []string // the longest history that any group has applied
 	forked  bool     // some group has applied another
+	steps   [][]byte // every command that any group's Raft log has had
 }
 
 // stored is one copy. It is replaced, never changed.
@@ -100,7 +101,12 @@ type group struct {
 	*Log
 	w       *world
 	id      uint64
-	history []string // guarded by w.mu
+	content // guarded by w.mu
+}
+
+type content struct {
+	History []string
+	Foreign bool // it has changes from before the log began, which the log's first leader lacked
 }
 
 func (w *world) newGroup(id uint64) *group {
@@ -116,6 +122,7 @@ func (g *group) Propose(ctx context.Context, command []byte) (any, error) {
 	if !parallel.Sleep(ctx, g.w.delay()) || g.w.mishap(30) {
 		return nil, errors.New("not proposed")
 	}
+	g.w.change(func() { g.w.steps = append(g.w.steps, command) })
 	result, err := g.Log.State.Apply(0, command)
 	if g.w.mishap(30) {
 		return nil, errors.New("outcome unknown")
@@ -127,33 +134,34 @@ func (g *group) Apply(index uint64, entry []byte) (any, error) {
 	w := g.w
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	g.history = append(g.history, string(entry))
-	if index%keeper.MaxEntries != uint64(len(g.history))%keeper.MaxEntries {
-		w.t.Errorf("entry %d has the number %d", len(g.history), index)
+	g.History = append(g.History, string(entry))
+	if index%keeper.MaxEntries != uint64(len(g.History))%keeper.MaxEntries {
+		w.t.Errorf("entry %d has the number %d", len(g.History), index)
 	}
-	shared := min(len(g.history), len(w.applied))
-	if !slices.Equal(g.history[:shared], w.applied[:shared]) {
+	shared := min(len(g.History), len(w.applied))
+	if g.Foreign || !slices.Equal(g.History[:shared], w.applied[:shared]) {
 		w.forked = true
-	} else if len(g.history) > shared {
-		w.applied = slices.Clone(g.history)
+	} else if len(g.History) > shared {
+		w.applied = slices.Clone(g.History)
 	}
 	return string(entry), nil
 }
 
 func (g *group) entries() (list []string) {
-	g.w.change(func() { list = slices.Clone(g.history) })
+	g.w.change(func() { list = slices.Clone(g.History) })
 	return list
 }
 
 func (g *group) Capture() func(io.Writer) error {
-	history := g.entries()
-	return func(to io.Writer) error { return json.NewEncoder(to).Encode(history) }
+	var captured content
+	g.w.change(func() { captured = g.content })
+	return func(to io.Writer) error { return json.NewEncoder(to).Encode(captured) }
 }
 
 func (g *group) Load(from io.Reader) error {
-	var history []string
-	err := json.NewDecoder(from).Decode(&history)
-	g.w.change(func() { g.history = history })
+	var loaded content
+	err := json.NewDecoder(from).Decode(&loaded)
+	g.w.change(func() { g.content = loaded })
 	return err
 }
 

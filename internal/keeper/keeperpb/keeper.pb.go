@@ -1009,7 +1009,8 @@ type Step struct {
 	// Extends the checkpoint in transit, or begins another.
 	Transit *Transit `protobuf:"bytes,2,opt,name=transit,proto3" json:"transit,omitempty"`
 	// Ends that checkpoint, which then replaces the state.
-	Load          *Head      `protobuf:"bytes,3,opt,name=load,proto3" json:"load,omitempty"`
+	Load *Head `protobuf:"bytes,3,opt,name=load,proto3" json:"load,omitempty"`
+	// With transit, it also ends that checkpoint, and starts from it.
 	Begin         *Beginning `protobuf:"bytes,4,opt,name=begin,proto3" json:"begin,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1073,7 +1074,7 @@ func (x *Step) GetBegin() *Beginning {
 	return nil
 }
 
-// Transit is a checkpoint on its way from a keeper to the coordinators.
+// Transit is a checkpoint on its way to the coordinators.
 type Transit struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
