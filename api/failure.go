@@ -9,18 +9,19 @@ import (
 )
 
 var reasonCodes = map[Reason]codes.Code{
-	Reason_REASON_NO_SUCH_KEY:     codes.NotFound,
-	Reason_REASON_NO_SUCH_TABLE:   codes.NotFound,
-	Reason_REASON_NO_SUCH_JOB:     codes.NotFound,
-	Reason_REASON_BEING_RESTORED:  codes.FailedPrecondition,
-	Reason_REASON_RESTORE_FAILED:  codes.FailedPrecondition,
-	Reason_REASON_REFUSED:         codes.FailedPrecondition,
-	Reason_REASON_UNAVAILABLE:     codes.Unavailable,
-	Reason_REASON_NOT_LEADER:      codes.Unavailable,
-	Reason_REASON_WRONG_NODE:      codes.Unavailable,
-	Reason_REASON_OUTCOME_UNKNOWN: codes.Unknown,
-	Reason_REASON_INVALID:         codes.InvalidArgument,
-	Reason_REASON_DISK_FULL:       codes.ResourceExhausted,
+	Reason_REASON_NO_SUCH_KEY:      codes.NotFound,
+	Reason_REASON_NO_SUCH_TABLE:    codes.NotFound,
+	Reason_REASON_NO_SUCH_JOB:      codes.NotFound,
+	Reason_REASON_BEING_RESTORED:   codes.FailedPrecondition,
+	Reason_REASON_RESTORE_FAILED:   codes.FailedPrecondition,
+	Reason_REASON_REFUSED:          codes.FailedPrecondition,
+	Reason_REASON_UNAVAILABLE:      codes.Unavailable,
+	Reason_REASON_NOT_LEADER:       codes.Unavailable,
+	Reason_REASON_WRONG_NODE:       codes.Unavailable,
+	Reason_REASON_OUTCOME_UNKNOWN:  codes.Unknown,
+	Reason_REASON_INVALID:          codes.InvalidArgument,
+	Reason_REASON_DISK_FULL:        codes.ResourceExhausted,
+	Reason_REASON_CONDITION_FAILED: codes.Aborted,
 }
 
 // Errorf returns a gRPC status error that carries reason.
@@ -57,3 +58,17 @@ func FailureOf(err error) *Failure {
 
 // ReasonOf returns the reason that err carries.
 func ReasonOf(err error) Reason { return FailureOf(err).GetReason() }
+
+// NewFailedPart returns a part, as yet with no positions, that has failed with the gRPC status err.
+func NewFailedPart(err error) *FailedPart {
+	s := status.Convert(err)
+	return &FailedPart{Failure: FailureOf(err), Message: strings.ToValidUTF8(s.Message(), "?"), Code: uint32(s.Code())}
+}
+
+// Err returns the part's error as a gRPC status.
+func (p *FailedPart) Err() error {
+	if _, known := reasonCodes[p.Failure.GetReason()]; known {
+		return p.Failure.Errorf("%s", p.Message)
+	}
+	return status.Error(codes.Code(p.Code), p.Message)
+}

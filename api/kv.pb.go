@@ -45,6 +45,8 @@ const (
 	Reason_REASON_DISK_FULL Reason = 20
 	// A table that was waited for will not become ready without an operator.
 	Reason_REASON_RESTORE_FAILED Reason = 30
+	// Nothing was done: a condition did not hold. This is a linearizable read of its key.
+	Reason_REASON_CONDITION_FAILED Reason = 40
 )
 
 // Enum value maps for Reason.
@@ -63,21 +65,23 @@ var (
 		10: "REASON_NO_SUCH_JOB",
 		20: "REASON_DISK_FULL",
 		30: "REASON_RESTORE_FAILED",
+		40: "REASON_CONDITION_FAILED",
 	}
 	Reason_value = map[string]int32{
-		"REASON_UNSPECIFIED":     0,
-		"REASON_NO_SUCH_KEY":     1,
-		"REASON_NO_SUCH_TABLE":   2,
-		"REASON_BEING_RESTORED":  3,
-		"REASON_UNAVAILABLE":     4,
-		"REASON_NOT_LEADER":      5,
-		"REASON_WRONG_NODE":      6,
-		"REASON_OUTCOME_UNKNOWN": 7,
-		"REASON_INVALID":         8,
-		"REASON_REFUSED":         9,
-		"REASON_NO_SUCH_JOB":     10,
-		"REASON_DISK_FULL":       20,
-		"REASON_RESTORE_FAILED":  30,
+		"REASON_UNSPECIFIED":      0,
+		"REASON_NO_SUCH_KEY":      1,
+		"REASON_NO_SUCH_TABLE":    2,
+		"REASON_BEING_RESTORED":   3,
+		"REASON_UNAVAILABLE":      4,
+		"REASON_NOT_LEADER":       5,
+		"REASON_WRONG_NODE":       6,
+		"REASON_OUTCOME_UNKNOWN":  7,
+		"REASON_INVALID":          8,
+		"REASON_REFUSED":          9,
+		"REASON_NO_SUCH_JOB":      10,
+		"REASON_DISK_FULL":        20,
+		"REASON_RESTORE_FAILED":   30,
+		"REASON_CONDITION_FAILED": 40,
 	}
 )
 
@@ -108,6 +112,60 @@ func (Reason) EnumDescriptor() ([]byte, []int) {
 	return file_api_kv_proto_rawDescGZIP(), []int{0}
 }
 
+type Lookup_Outcome int32
+
+const (
+	// The response's `failed` says why.
+	Lookup_OUTCOME_FAILED Lookup_Outcome = 0
+	Lookup_OUTCOME_FOUND  Lookup_Outcome = 1
+	Lookup_OUTCOME_ABSENT Lookup_Outcome = 2
+	// The response had no room. Ask for the key again.
+	Lookup_OUTCOME_OMITTED Lookup_Outcome = 3
+)
+
+// Enum value maps for Lookup_Outcome.
+var (
+	Lookup_Outcome_name = map[int32]string{
+		0: "OUTCOME_FAILED",
+		1: "OUTCOME_FOUND",
+		2: "OUTCOME_ABSENT",
+		3: "OUTCOME_OMITTED",
+	}
+	Lookup_Outcome_value = map[string]int32{
+		"OUTCOME_FAILED":  0,
+		"OUTCOME_FOUND":   1,
+		"OUTCOME_ABSENT":  2,
+		"OUTCOME_OMITTED": 3,
+	}
+)
+
+func (x Lookup_Outcome) Enum() *Lookup_Outcome {
+	p := new(Lookup_Outcome)
+	*p = x
+	return p
+}
+
+func (x Lookup_Outcome) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Lookup_Outcome) Descriptor() protoreflect.EnumDescriptor {
+	return file_api_kv_proto_enumTypes[1].Descriptor()
+}
+
+func (Lookup_Outcome) Type() protoreflect.EnumType {
+	return &file_api_kv_proto_enumTypes[1]
+}
+
+func (x Lookup_Outcome) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Lookup_Outcome.Descriptor instead.
+func (Lookup_Outcome) EnumDescriptor() ([]byte, []int) {
+	return file_api_kv_proto_rawDescGZIP(), []int{16, 0}
+}
+
 // Failure is attached to a gRPC status, and says what the caller should do.
 type Failure struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -119,7 +177,9 @@ type Failure struct {
 	// With BEING_RESTORED, the id of that table.
 	TableId uint64 `protobuf:"varint,11,opt,name=table_id,json=tableId,proto3" json:"table_id,omitempty"`
 	// With UNAVAILABLE from a server that is too busy: do not call it again sooner than this.
-	RetryAfterMs  uint32 `protobuf:"varint,30,opt,name=retry_after_ms,json=retryAfterMs,proto3" json:"retry_after_ms,omitempty"`
+	RetryAfterMs uint32 `protobuf:"varint,30,opt,name=retry_after_ms,json=retryAfterMs,proto3" json:"retry_after_ms,omitempty"`
+	// With CONDITION_FAILED, the position in the request of a condition that did not hold, from 0.
+	Condition     uint32 `protobuf:"varint,40,opt,name=condition,proto3" json:"condition,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -185,6 +245,13 @@ func (x *Failure) GetTableId() uint64 {
 func (x *Failure) GetRetryAfterMs() uint32 {
 	if x != nil {
 		return x.RetryAfterMs
+	}
+	return 0
+}
+
+func (x *Failure) GetCondition() uint32 {
+	if x != nil {
+		return x.Condition
 	}
 	return 0
 }
@@ -493,6 +560,667 @@ func (*DeleteResponse) Descriptor() ([]byte, []int) {
 	return file_api_kv_proto_rawDescGZIP(), []int{6}
 }
 
+// Write is a put or a delete. Of several writes to one key in a request, the last counts.
+//
+// A request may have 10,000 writes, conditions or keys, with 16.25 MiB of keys and values.
+type Write struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Key   []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	// Must be empty in a delete.
+	Value         []byte `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"`
+	Delete        bool   `protobuf:"varint,3,opt,name=delete,proto3" json:"delete,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Write) Reset() {
+	*x = Write{}
+	mi := &file_api_kv_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Write) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Write) ProtoMessage() {}
+
+func (x *Write) ProtoReflect() protoreflect.Message {
+	mi := &file_api_kv_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Write.ProtoReflect.Descriptor instead.
+func (*Write) Descriptor() ([]byte, []int) {
+	return file_api_kv_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Write) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *Write) GetValue() []byte {
+	if x != nil {
+		return x.Value
+	}
+	return nil
+}
+
+func (x *Write) GetDelete() bool {
+	if x != nil {
+		return x.Delete
+	}
+	return false
+}
+
+// Condition says what a key must hold.
+type Condition struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Key   []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	// One must be set.
+	//
+	// Types that are valid to be assigned to Test:
+	//
+	//	*Condition_Absent
+	//	*Condition_Value
+	//	*Condition_ValueSha256
+	Test          isCondition_Test `protobuf_oneof:"test"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Condition) Reset() {
+	*x = Condition{}
+	mi := &file_api_kv_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Condition) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Condition) ProtoMessage() {}
+
+func (x *Condition) ProtoReflect() protoreflect.Message {
+	mi := &file_api_kv_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Condition.ProtoReflect.Descriptor instead.
+func (*Condition) Descriptor() ([]byte, []int) {
+	return file_api_kv_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Condition) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *Condition) GetTest() isCondition_Test {
+	if x != nil {
+		return x.Test
+	}
+	return nil
+}
+
+func (x *Condition) GetAbsent() bool {
+	if x != nil {
+		if x, ok := x.Test.(*Condition_Absent); ok {
+			return x.Absent
+		}
+	}
+	return false
+}
+
+func (x *Condition) GetValue() []byte {
+	if x != nil {
+		if x, ok := x.Test.(*Condition_Value); ok {
+			return x.Value
+		}
+	}
+	return nil
+}
+
+func (x *Condition) GetValueSha256() []byte {
+	if x != nil {
+		if x, ok := x.Test.(*Condition_ValueSha256); ok {
+			return x.ValueSha256
+		}
+	}
+	return nil
+}
+
+type isCondition_Test interface {
+	isCondition_Test()
+}
+
+type Condition_Absent struct {
+	// The key is not there. It must be true.
+	Absent bool `protobuf:"varint,2,opt,name=absent,proto3,oneof"`
+}
+
+type Condition_Value struct {
+	// The key is there with this value, which may be empty.
+	Value []byte `protobuf:"bytes,3,opt,name=value,proto3,oneof"`
+}
+
+type Condition_ValueSha256 struct {
+	// The same, for a value that is too large to send again.
+	ValueSha256 []byte `protobuf:"bytes,4,opt,name=value_sha256,json=valueSha256,proto3,oneof"`
+}
+
+func (*Condition_Absent) isCondition_Test() {}
+
+func (*Condition_Value) isCondition_Test() {}
+
+func (*Condition_ValueSha256) isCondition_Test() {}
+
+// The conditions and writes must all name one key, or keys of one key group: those that begin with
+// the same "{{NAME}}". Any other request fails with INVALID.
+type CommitRequest struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Table      string                 `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
+	Conditions []*Condition           `protobuf:"bytes,2,rep,name=conditions,proto3" json:"conditions,omitempty"`
+	// At least one.
+	Writes        []*Write `protobuf:"bytes,3,rep,name=writes,proto3" json:"writes,omitempty"`
+	Direct        bool     `protobuf:"varint,4,opt,name=direct,proto3" json:"direct,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CommitRequest) Reset() {
+	*x = CommitRequest{}
+	mi := &file_api_kv_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CommitRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CommitRequest) ProtoMessage() {}
+
+func (x *CommitRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_kv_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CommitRequest.ProtoReflect.Descriptor instead.
+func (*CommitRequest) Descriptor() ([]byte, []int) {
+	return file_api_kv_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *CommitRequest) GetTable() string {
+	if x != nil {
+		return x.Table
+	}
+	return ""
+}
+
+func (x *CommitRequest) GetConditions() []*Condition {
+	if x != nil {
+		return x.Conditions
+	}
+	return nil
+}
+
+func (x *CommitRequest) GetWrites() []*Write {
+	if x != nil {
+		return x.Writes
+	}
+	return nil
+}
+
+func (x *CommitRequest) GetDirect() bool {
+	if x != nil {
+		return x.Direct
+	}
+	return false
+}
+
+type CommitResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CommitResponse) Reset() {
+	*x = CommitResponse{}
+	mi := &file_api_kv_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CommitResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CommitResponse) ProtoMessage() {}
+
+func (x *CommitResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_kv_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CommitResponse.ProtoReflect.Descriptor instead.
+func (*CommitResponse) Descriptor() ([]byte, []int) {
+	return file_api_kv_proto_rawDescGZIP(), []int{10}
+}
+
+type WriteManyRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Table         string                 `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
+	Writes        []*Write               `protobuf:"bytes,2,rep,name=writes,proto3" json:"writes,omitempty"`
+	Direct        bool                   `protobuf:"varint,3,opt,name=direct,proto3" json:"direct,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WriteManyRequest) Reset() {
+	*x = WriteManyRequest{}
+	mi := &file_api_kv_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WriteManyRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WriteManyRequest) ProtoMessage() {}
+
+func (x *WriteManyRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_kv_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WriteManyRequest.ProtoReflect.Descriptor instead.
+func (*WriteManyRequest) Descriptor() ([]byte, []int) {
+	return file_api_kv_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *WriteManyRequest) GetTable() string {
+	if x != nil {
+		return x.Table
+	}
+	return ""
+}
+
+func (x *WriteManyRequest) GetWrites() []*Write {
+	if x != nil {
+		return x.Writes
+	}
+	return nil
+}
+
+func (x *WriteManyRequest) GetDirect() bool {
+	if x != nil {
+		return x.Direct
+	}
+	return false
+}
+
+type WriteManyResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Every write that is not listed here has taken effect.
+	Failed []*FailedPart `protobuf:"bytes,1,rep,name=failed,proto3" json:"failed,omitempty"`
+	// Only for a direct request, which ends before the first key of another shard: so many writes at its end were not tried.
+	Left          uint32 `protobuf:"varint,2,opt,name=left,proto3" json:"left,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WriteManyResponse) Reset() {
+	*x = WriteManyResponse{}
+	mi := &file_api_kv_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WriteManyResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WriteManyResponse) ProtoMessage() {}
+
+func (x *WriteManyResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_kv_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WriteManyResponse.ProtoReflect.Descriptor instead.
+func (*WriteManyResponse) Descriptor() ([]byte, []int) {
+	return file_api_kv_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *WriteManyResponse) GetFailed() []*FailedPart {
+	if x != nil {
+		return x.Failed
+	}
+	return nil
+}
+
+func (x *WriteManyResponse) GetLeft() uint32 {
+	if x != nil {
+		return x.Left
+	}
+	return 0
+}
+
+// FailedPart is some of a request's writes or keys, and the error that they would have had by themselves.
+type FailedPart struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Their positions in the request, from 0.
+	Positions []uint32 `protobuf:"varint,1,rep,packed,name=positions,proto3" json:"positions,omitempty"`
+	Failure   *Failure `protobuf:"bytes,2,opt,name=failure,proto3" json:"failure,omitempty"`
+	Message   string   `protobuf:"bytes,3,opt,name=message,proto3" json:"message,omitempty"`
+	// The gRPC status code.
+	Code          uint32 `protobuf:"varint,4,opt,name=code,proto3" json:"code,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FailedPart) Reset() {
+	*x = FailedPart{}
+	mi := &file_api_kv_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FailedPart) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FailedPart) ProtoMessage() {}
+
+func (x *FailedPart) ProtoReflect() protoreflect.Message {
+	mi := &file_api_kv_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FailedPart.ProtoReflect.Descriptor instead.
+func (*FailedPart) Descriptor() ([]byte, []int) {
+	return file_api_kv_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *FailedPart) GetPositions() []uint32 {
+	if x != nil {
+		return x.Positions
+	}
+	return nil
+}
+
+func (x *FailedPart) GetFailure() *Failure {
+	if x != nil {
+		return x.Failure
+	}
+	return nil
+}
+
+func (x *FailedPart) GetMessage() string {
+	if x != nil {
+		return x.Message
+	}
+	return ""
+}
+
+func (x *FailedPart) GetCode() uint32 {
+	if x != nil {
+		return x.Code
+	}
+	return 0
+}
+
+type GetManyRequest struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Table  string                 `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
+	Keys   [][]byte               `protobuf:"bytes,2,rep,name=keys,proto3" json:"keys,omitempty"`
+	Direct bool                   `protobuf:"varint,3,opt,name=direct,proto3" json:"direct,omitempty"`
+	// The most bytes of values to return, up to 2 MiB. Zero means that much.
+	MaxBytes uint32 `protobuf:"varint,4,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`
+	// Applies max_bytes to the first key too, whose value is otherwise returned whatever its size.
+	Small         bool `protobuf:"varint,5,opt,name=small,proto3" json:"small,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetManyRequest) Reset() {
+	*x = GetManyRequest{}
+	mi := &file_api_kv_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetManyRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetManyRequest) ProtoMessage() {}
+
+func (x *GetManyRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_kv_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetManyRequest.ProtoReflect.Descriptor instead.
+func (*GetManyRequest) Descriptor() ([]byte, []int) {
+	return file_api_kv_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *GetManyRequest) GetTable() string {
+	if x != nil {
+		return x.Table
+	}
+	return ""
+}
+
+func (x *GetManyRequest) GetKeys() [][]byte {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
+
+func (x *GetManyRequest) GetDirect() bool {
+	if x != nil {
+		return x.Direct
+	}
+	return false
+}
+
+func (x *GetManyRequest) GetMaxBytes() uint32 {
+	if x != nil {
+		return x.MaxBytes
+	}
+	return 0
+}
+
+func (x *GetManyRequest) GetSmall() bool {
+	if x != nil {
+		return x.Small
+	}
+	return false
+}
+
+// The values that one response has from one key group are of one moment.
+type GetManyResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// One for each key, in the request's order.
+	Results []*Lookup     `protobuf:"bytes,1,rep,name=results,proto3" json:"results,omitempty"`
+	Failed  []*FailedPart `protobuf:"bytes,2,rep,name=failed,proto3" json:"failed,omitempty"`
+	// Only for a direct request, which ends before the first key of another shard: so many keys at its end have no result.
+	Left          uint32 `protobuf:"varint,3,opt,name=left,proto3" json:"left,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetManyResponse) Reset() {
+	*x = GetManyResponse{}
+	mi := &file_api_kv_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetManyResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetManyResponse) ProtoMessage() {}
+
+func (x *GetManyResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_kv_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetManyResponse.ProtoReflect.Descriptor instead.
+func (*GetManyResponse) Descriptor() ([]byte, []int) {
+	return file_api_kv_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *GetManyResponse) GetResults() []*Lookup {
+	if x != nil {
+		return x.Results
+	}
+	return nil
+}
+
+func (x *GetManyResponse) GetFailed() []*FailedPart {
+	if x != nil {
+		return x.Failed
+	}
+	return nil
+}
+
+func (x *GetManyResponse) GetLeft() uint32 {
+	if x != nil {
+		return x.Left
+	}
+	return 0
+}
+
+type Lookup struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Outcome       Lookup_Outcome         `protobuf:"varint,1,opt,name=outcome,proto3,enum=longshore.v1.Lookup_Outcome" json:"outcome,omitempty"`
+	Value         []byte                 `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Lookup) Reset() {
+	*x = Lookup{}
+	mi := &file_api_kv_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Lookup) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Lookup) ProtoMessage() {}
+
+func (x *Lookup) ProtoReflect() protoreflect.Message {
+	mi := &file_api_kv_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Lookup.ProtoReflect.Descriptor instead.
+func (*Lookup) Descriptor() ([]byte, []int) {
+	return file_api_kv_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *Lookup) GetOutcome() Lookup_Outcome {
+	if x != nil {
+		return x.Outcome
+	}
+	return Lookup_OUTCOME_FAILED
+}
+
+func (x *Lookup) GetValue() []byte {
+	if x != nil {
+		return x.Value
+	}
+	return nil
+}
+
 type ScanRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Table string                 `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
@@ -514,7 +1242,7 @@ type ScanRequest struct {
 
 func (x *ScanRequest) Reset() {
 	*x = ScanRequest{}
-	mi := &file_api_kv_proto_msgTypes[7]
+	mi := &file_api_kv_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -526,7 +1254,7 @@ func (x *ScanRequest) String() string {
 func (*ScanRequest) ProtoMessage() {}
 
 func (x *ScanRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_kv_proto_msgTypes[7]
+	mi := &file_api_kv_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -539,7 +1267,7 @@ func (x *ScanRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanRequest.ProtoReflect.Descriptor instead.
 func (*ScanRequest) Descriptor() ([]byte, []int) {
-	return file_api_kv_proto_rawDescGZIP(), []int{7}
+	return file_api_kv_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ScanRequest) GetTable() string {
@@ -601,7 +1329,7 @@ type Pair struct {
 
 func (x *Pair) Reset() {
 	*x = Pair{}
-	mi := &file_api_kv_proto_msgTypes[8]
+	mi := &file_api_kv_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -613,7 +1341,7 @@ func (x *Pair) String() string {
 func (*Pair) ProtoMessage() {}
 
 func (x *Pair) ProtoReflect() protoreflect.Message {
-	mi := &file_api_kv_proto_msgTypes[8]
+	mi := &file_api_kv_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -626,7 +1354,7 @@ func (x *Pair) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pair.ProtoReflect.Descriptor instead.
 func (*Pair) Descriptor() ([]byte, []int) {
-	return file_api_kv_proto_rawDescGZIP(), []int{8}
+	return file_api_kv_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Pair) GetKey() []byte {
@@ -657,7 +1385,7 @@ type ScanResponse struct {
 
 func (x *ScanResponse) Reset() {
 	*x = ScanResponse{}
-	mi := &file_api_kv_proto_msgTypes[9]
+	mi := &file_api_kv_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -669,7 +1397,7 @@ func (x *ScanResponse) String() string {
 func (*ScanResponse) ProtoMessage() {}
 
 func (x *ScanResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_kv_proto_msgTypes[9]
+	mi := &file_api_kv_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -682,7 +1410,7 @@ func (x *ScanResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanResponse.ProtoReflect.Descriptor instead.
 func (*ScanResponse) Descriptor() ([]byte, []int) {
-	return file_api_kv_proto_rawDescGZIP(), []int{9}
+	return file_api_kv_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ScanResponse) GetPairs() []*Pair {
@@ -726,7 +1454,7 @@ type LocateRequest struct {
 
 func (x *LocateRequest) Reset() {
 	*x = LocateRequest{}
-	mi := &file_api_kv_proto_msgTypes[10]
+	mi := &file_api_kv_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -738,7 +1466,7 @@ func (x *LocateRequest) String() string {
 func (*LocateRequest) ProtoMessage() {}
 
 func (x *LocateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_kv_proto_msgTypes[10]
+	mi := &file_api_kv_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -751,7 +1479,7 @@ func (x *LocateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocateRequest.ProtoReflect.Descriptor instead.
 func (*LocateRequest) Descriptor() ([]byte, []int) {
-	return file_api_kv_proto_rawDescGZIP(), []int{10}
+	return file_api_kv_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *LocateRequest) GetTable() string {
@@ -793,7 +1521,7 @@ type LocateResponse struct {
 
 func (x *LocateResponse) Reset() {
 	*x = LocateResponse{}
-	mi := &file_api_kv_proto_msgTypes[11]
+	mi := &file_api_kv_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -805,7 +1533,7 @@ func (x *LocateResponse) String() string {
 func (*LocateResponse) ProtoMessage() {}
 
 func (x *LocateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_kv_proto_msgTypes[11]
+	mi := &file_api_kv_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -818,7 +1546,7 @@ func (x *LocateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocateResponse.ProtoReflect.Descriptor instead.
 func (*LocateResponse) Descriptor() ([]byte, []int) {
-	return file_api_kv_proto_rawDescGZIP(), []int{11}
+	return file_api_kv_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *LocateResponse) GetTableId() uint64 {
@@ -871,7 +1599,7 @@ type Route struct {
 
 func (x *Route) Reset() {
 	*x = Route{}
-	mi := &file_api_kv_proto_msgTypes[12]
+	mi := &file_api_kv_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -883,7 +1611,7 @@ func (x *Route) String() string {
 func (*Route) ProtoMessage() {}
 
 func (x *Route) ProtoReflect() protoreflect.Message {
-	mi := &file_api_kv_proto_msgTypes[12]
+	mi := &file_api_kv_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -896,7 +1624,7 @@ func (x *Route) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Route.ProtoReflect.Descriptor instead.
 func (*Route) Descriptor() ([]byte, []int) {
-	return file_api_kv_proto_rawDescGZIP(), []int{12}
+	return file_api_kv_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Route) GetShard() uint64 {
@@ -942,7 +1670,7 @@ type ListTablesRequest struct {
 
 func (x *ListTablesRequest) Reset() {
 	*x = ListTablesRequest{}
-	mi := &file_api_kv_proto_msgTypes[13]
+	mi := &file_api_kv_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -954,7 +1682,7 @@ func (x *ListTablesRequest) String() string {
 func (*ListTablesRequest) ProtoMessage() {}
 
 func (x *ListTablesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_kv_proto_msgTypes[13]
+	mi := &file_api_kv_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -967,7 +1695,7 @@ func (x *ListTablesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTablesRequest.ProtoReflect.Descriptor instead.
 func (*ListTablesRequest) Descriptor() ([]byte, []int) {
-	return file_api_kv_proto_rawDescGZIP(), []int{13}
+	return file_api_kv_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ListTablesRequest) GetPatterns() []string {
@@ -1004,7 +1732,7 @@ type ListTablesResponse struct {
 
 func (x *ListTablesResponse) Reset() {
 	*x = ListTablesResponse{}
-	mi := &file_api_kv_proto_msgTypes[14]
+	mi := &file_api_kv_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1016,7 +1744,7 @@ func (x *ListTablesResponse) String() string {
 func (*ListTablesResponse) ProtoMessage() {}
 
 func (x *ListTablesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_kv_proto_msgTypes[14]
+	mi := &file_api_kv_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1029,7 +1757,7 @@ func (x *ListTablesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTablesResponse.ProtoReflect.Descriptor instead.
 func (*ListTablesResponse) Descriptor() ([]byte, []int) {
-	return file_api_kv_proto_rawDescGZIP(), []int{14}
+	return file_api_kv_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ListTablesResponse) GetTables() []*Table {
@@ -1070,7 +1798,7 @@ type Table struct {
 
 func (x *Table) Reset() {
 	*x = Table{}
-	mi := &file_api_kv_proto_msgTypes[15]
+	mi := &file_api_kv_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1082,7 +1810,7 @@ func (x *Table) String() string {
 func (*Table) ProtoMessage() {}
 
 func (x *Table) ProtoReflect() protoreflect.Message {
-	mi := &file_api_kv_proto_msgTypes[15]
+	mi := &file_api_kv_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1095,7 +1823,7 @@ func (x *Table) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Table.ProtoReflect.Descriptor instead.
 func (*Table) Descriptor() ([]byte, []int) {
-	return file_api_kv_proto_rawDescGZIP(), []int{15}
+	return file_api_kv_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Table) GetName() string {
@@ -1181,7 +1909,7 @@ type WaitTablesRequest struct {
 
 func (x *WaitTablesRequest) Reset() {
 	*x = WaitTablesRequest{}
-	mi := &file_api_kv_proto_msgTypes[16]
+	mi := &file_api_kv_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1193,7 +1921,7 @@ func (x *WaitTablesRequest) String() string {
 func (*WaitTablesRequest) ProtoMessage() {}
 
 func (x *WaitTablesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_kv_proto_msgTypes[16]
+	mi := &file_api_kv_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1206,7 +1934,7 @@ func (x *WaitTablesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WaitTablesRequest.ProtoReflect.Descriptor instead.
 func (*WaitTablesRequest) Descriptor() ([]byte, []int) {
-	return file_api_kv_proto_rawDescGZIP(), []int{16}
+	return file_api_kv_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *WaitTablesRequest) GetPatterns() []string {
@@ -1236,7 +1964,7 @@ type WaitTablesResponse struct {
 
 func (x *WaitTablesResponse) Reset() {
 	*x = WaitTablesResponse{}
-	mi := &file_api_kv_proto_msgTypes[17]
+	mi := &file_api_kv_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1248,7 +1976,7 @@ func (x *WaitTablesResponse) String() string {
 func (*WaitTablesResponse) ProtoMessage() {}
 
 func (x *WaitTablesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_kv_proto_msgTypes[17]
+	mi := &file_api_kv_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1261,7 +1989,7 @@ func (x *WaitTablesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WaitTablesResponse.ProtoReflect.Descriptor instead.
 func (*WaitTablesResponse) Descriptor() ([]byte, []int) {
-	return file_api_kv_proto_rawDescGZIP(), []int{17}
+	return file_api_kv_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *WaitTablesResponse) GetTables() int64 {
@@ -1290,7 +2018,7 @@ type TableSet struct {
 
 func (x *TableSet) Reset() {
 	*x = TableSet{}
-	mi := &file_api_kv_proto_msgTypes[18]
+	mi := &file_api_kv_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1302,7 +2030,7 @@ func (x *TableSet) String() string {
 func (*TableSet) ProtoMessage() {}
 
 func (x *TableSet) ProtoReflect() protoreflect.Message {
-	mi := &file_api_kv_proto_msgTypes[18]
+	mi := &file_api_kv_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1315,7 +2043,7 @@ func (x *TableSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TableSet.ProtoReflect.Descriptor instead.
 func (*TableSet) Descriptor() ([]byte, []int) {
-	return file_api_kv_proto_rawDescGZIP(), []int{18}
+	return file_api_kv_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *TableSet) GetBounds() []uint64 {
@@ -1333,7 +2061,7 @@ type ListServersRequest struct {
 
 func (x *ListServersRequest) Reset() {
 	*x = ListServersRequest{}
-	mi := &file_api_kv_proto_msgTypes[19]
+	mi := &file_api_kv_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1345,7 +2073,7 @@ func (x *ListServersRequest) String() string {
 func (*ListServersRequest) ProtoMessage() {}
 
 func (x *ListServersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_kv_proto_msgTypes[19]
+	mi := &file_api_kv_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1358,7 +2086,7 @@ func (x *ListServersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListServersRequest.ProtoReflect.Descriptor instead.
 func (*ListServersRequest) Descriptor() ([]byte, []int) {
-	return file_api_kv_proto_rawDescGZIP(), []int{19}
+	return file_api_kv_proto_rawDescGZIP(), []int{29}
 }
 
 type ListServersResponse struct {
@@ -1371,7 +2099,7 @@ type ListServersResponse struct {
 
 func (x *ListServersResponse) Reset() {
 	*x = ListServersResponse{}
-	mi := &file_api_kv_proto_msgTypes[20]
+	mi := &file_api_kv_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1383,7 +2111,7 @@ func (x *ListServersResponse) String() string {
 func (*ListServersResponse) ProtoMessage() {}
 
 func (x *ListServersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_kv_proto_msgTypes[20]
+	mi := &file_api_kv_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1396,7 +2124,7 @@ func (x *ListServersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListServersResponse.ProtoReflect.Descriptor instead.
 func (*ListServersResponse) Descriptor() ([]byte, []int) {
-	return file_api_kv_proto_rawDescGZIP(), []int{20}
+	return file_api_kv_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ListServersResponse) GetAddresses() []string {
@@ -1410,14 +2138,15 @@ var File_api_kv_proto protoreflect.FileDescriptor
 
 const file_api_kv_proto_rawDesc = "" +
 	"\n" +
-	"\fapi/kv.proto\x12\flongshore.v1\"\xb3\x01\n" +
+	"\fapi/kv.proto\x12\flongshore.v1\"\xd1\x01\n" +
 	"\aFailure\x12,\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x14.longshore.v1.ReasonR\x06reason\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12!\n" +
 	"\fseconds_left\x18\n" +
 	" \x01(\x01R\vsecondsLeft\x12\x19\n" +
 	"\btable_id\x18\v \x01(\x04R\atableId\x12$\n" +
-	"\x0eretry_after_ms\x18\x1e \x01(\rR\fretryAfterMs\"L\n" +
+	"\x0eretry_after_ms\x18\x1e \x01(\rR\fretryAfterMs\x12\x1c\n" +
+	"\tcondition\x18( \x01(\rR\tcondition\"L\n" +
 	"\n" +
 	"GetRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x10\n" +
@@ -1436,7 +2165,56 @@ const file_api_kv_proto_rawDesc = "" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x16\n" +
 	"\x06direct\x18\x03 \x01(\bR\x06direct\"\x10\n" +
-	"\x0eDeleteResponse\"\xaa\x01\n" +
+	"\x0eDeleteResponse\"G\n" +
+	"\x05Write\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value\x12\x16\n" +
+	"\x06delete\x18\x03 \x01(\bR\x06delete\"|\n" +
+	"\tCondition\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\fR\x03key\x12\x18\n" +
+	"\x06absent\x18\x02 \x01(\bH\x00R\x06absent\x12\x16\n" +
+	"\x05value\x18\x03 \x01(\fH\x00R\x05value\x12#\n" +
+	"\fvalue_sha256\x18\x04 \x01(\fH\x00R\vvalueSha256B\x06\n" +
+	"\x04test\"\xa3\x01\n" +
+	"\rCommitRequest\x12\x14\n" +
+	"\x05table\x18\x01 \x01(\tR\x05table\x127\n" +
+	"\n" +
+	"conditions\x18\x02 \x03(\v2\x17.longshore.v1.ConditionR\n" +
+	"conditions\x12+\n" +
+	"\x06writes\x18\x03 \x03(\v2\x13.longshore.v1.WriteR\x06writes\x12\x16\n" +
+	"\x06direct\x18\x04 \x01(\bR\x06direct\"\x10\n" +
+	"\x0eCommitResponse\"m\n" +
+	"\x10WriteManyRequest\x12\x14\n" +
+	"\x05table\x18\x01 \x01(\tR\x05table\x12+\n" +
+	"\x06writes\x18\x02 \x03(\v2\x13.longshore.v1.WriteR\x06writes\x12\x16\n" +
+	"\x06direct\x18\x03 \x01(\bR\x06direct\"Y\n" +
+	"\x11WriteManyResponse\x120\n" +
+	"\x06failed\x18\x01 \x03(\v2\x18.longshore.v1.FailedPartR\x06failed\x12\x12\n" +
+	"\x04left\x18\x02 \x01(\rR\x04left\"\x89\x01\n" +
+	"\n" +
+	"FailedPart\x12\x1c\n" +
+	"\tpositions\x18\x01 \x03(\rR\tpositions\x12/\n" +
+	"\afailure\x18\x02 \x01(\v2\x15.longshore.v1.FailureR\afailure\x12\x18\n" +
+	"\amessage\x18\x03 \x01(\tR\amessage\x12\x12\n" +
+	"\x04code\x18\x04 \x01(\rR\x04code\"\x85\x01\n" +
+	"\x0eGetManyRequest\x12\x14\n" +
+	"\x05table\x18\x01 \x01(\tR\x05table\x12\x12\n" +
+	"\x04keys\x18\x02 \x03(\fR\x04keys\x12\x16\n" +
+	"\x06direct\x18\x03 \x01(\bR\x06direct\x12\x1b\n" +
+	"\tmax_bytes\x18\x04 \x01(\rR\bmaxBytes\x12\x14\n" +
+	"\x05small\x18\x05 \x01(\bR\x05small\"\x87\x01\n" +
+	"\x0fGetManyResponse\x12.\n" +
+	"\aresults\x18\x01 \x03(\v2\x14.longshore.v1.LookupR\aresults\x120\n" +
+	"\x06failed\x18\x02 \x03(\v2\x18.longshore.v1.FailedPartR\x06failed\x12\x12\n" +
+	"\x04left\x18\x03 \x01(\rR\x04left\"\xb1\x01\n" +
+	"\x06Lookup\x126\n" +
+	"\aoutcome\x18\x01 \x01(\x0e2\x1c.longshore.v1.Lookup.OutcomeR\aoutcome\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value\"Y\n" +
+	"\aOutcome\x12\x12\n" +
+	"\x0eOUTCOME_FAILED\x10\x00\x12\x11\n" +
+	"\rOUTCOME_FOUND\x10\x01\x12\x12\n" +
+	"\x0eOUTCOME_ABSENT\x10\x02\x12\x13\n" +
+	"\x0fOUTCOME_OMITTED\x10\x03\"\xaa\x01\n" +
 	"\vScanRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\fR\x05start\x12\x10\n" +
@@ -1497,7 +2275,7 @@ const file_api_kv_proto_rawDesc = "" +
 	"\x06bounds\x18\x01 \x03(\x04R\x06boundsJ\x04\b\x02\x10\x03\"\x14\n" +
 	"\x12ListServersRequest\"3\n" +
 	"\x13ListServersResponse\x12\x1c\n" +
-	"\taddresses\x18\x01 \x03(\tR\taddresses*\xc0\x02\n" +
+	"\taddresses\x18\x01 \x03(\tR\taddresses*\xdd\x02\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\x16\n" +
 	"\x12REASON_NO_SUCH_KEY\x10\x01\x12\x18\n" +
@@ -1512,12 +2290,16 @@ const file_api_kv_proto_rawDesc = "" +
 	"\x12REASON_NO_SUCH_JOB\x10\n" +
 	"\x12\x14\n" +
 	"\x10REASON_DISK_FULL\x10\x14\x12\x19\n" +
-	"\x15REASON_RESTORE_FAILED\x10\x1e2\x80\x02\n" +
+	"\x15REASON_RESTORE_FAILED\x10\x1e\x12\x1b\n" +
+	"\x17REASON_CONDITION_FAILED\x10(2\xdb\x03\n" +
 	"\x02KV\x12:\n" +
 	"\x03Get\x12\x18.longshore.v1.GetRequest\x1a\x19.longshore.v1.GetResponse\x12:\n" +
 	"\x03Put\x12\x18.longshore.v1.PutRequest\x1a\x19.longshore.v1.PutResponse\x12C\n" +
 	"\x06Delete\x12\x1b.longshore.v1.DeleteRequest\x1a\x1c.longshore.v1.DeleteResponse\x12=\n" +
-	"\x04Scan\x12\x19.longshore.v1.ScanRequest\x1a\x1a.longshore.v1.ScanResponse2\xc8\x02\n" +
+	"\x04Scan\x12\x19.longshore.v1.ScanRequest\x1a\x1a.longshore.v1.ScanResponse\x12C\n" +
+	"\x06Commit\x12\x1b.longshore.v1.CommitRequest\x1a\x1c.longshore.v1.CommitResponse\x12L\n" +
+	"\tWriteMany\x12\x1e.longshore.v1.WriteManyRequest\x1a\x1f.longshore.v1.WriteManyResponse\x12F\n" +
+	"\aGetMany\x12\x1c.longshore.v1.GetManyRequest\x1a\x1d.longshore.v1.GetManyResponse2\xc8\x02\n" +
 	"\tDirectory\x12C\n" +
 	"\x06Locate\x12\x1b.longshore.v1.LocateRequest\x1a\x1c.longshore.v1.LocateResponse\x12Q\n" +
 	"\n" +
@@ -1538,60 +2320,85 @@ func file_api_kv_proto_rawDescGZIP() []byte {
 	return file_api_kv_proto_rawDescData
 }
 
-var file_api_kv_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_api_kv_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_api_kv_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
+var file_api_kv_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
 var file_api_kv_proto_goTypes = []any{
 	(Reason)(0),                 // 0: longshore.v1.Reason
-	(*Failure)(nil),             // 1: longshore.v1.Failure
-	(*GetRequest)(nil),          // 2: longshore.v1.GetRequest
-	(*GetResponse)(nil),         // 3: longshore.v1.GetResponse
-	(*PutRequest)(nil),          // 4: longshore.v1.PutRequest
-	(*PutResponse)(nil),         // 5: longshore.v1.PutResponse
-	(*DeleteRequest)(nil),       // 6: longshore.v1.DeleteRequest
-	(*DeleteResponse)(nil),      // 7: longshore.v1.DeleteResponse
-	(*ScanRequest)(nil),         // 8: longshore.v1.ScanRequest
-	(*Pair)(nil),                // 9: longshore.v1.Pair
-	(*ScanResponse)(nil),        // 10: longshore.v1.ScanResponse
-	(*LocateRequest)(nil),       // 11: longshore.v1.LocateRequest
-	(*LocateResponse)(nil),      // 12: longshore.v1.LocateResponse
-	(*Route)(nil),               // 13: longshore.v1.Route
-	(*ListTablesRequest)(nil),   // 14: longshore.v1.ListTablesRequest
-	(*ListTablesResponse)(nil),  // 15: longshore.v1.ListTablesResponse
-	(*Table)(nil),               // 16: longshore.v1.Table
-	(*WaitTablesRequest)(nil),   // 17: longshore.v1.WaitTablesRequest
-	(*WaitTablesResponse)(nil),  // 18: longshore.v1.WaitTablesResponse
-	(*TableSet)(nil),            // 19: longshore.v1.TableSet
-	(*ListServersRequest)(nil),  // 20: longshore.v1.ListServersRequest
-	(*ListServersResponse)(nil), // 21: longshore.v1.ListServersResponse
+	(Lookup_Outcome)(0),         // 1: longshore.v1.Lookup.Outcome
+	(*Failure)(nil),             // 2: longshore.v1.Failure
+	(*GetRequest)(nil),          // 3: longshore.v1.GetRequest
+	(*GetResponse)(nil),         // 4: longshore.v1.GetResponse
+	(*PutRequest)(nil),          // 5: longshore.v1.PutRequest
+	(*PutResponse)(nil),         // 6: longshore.v1.PutResponse
+	(*DeleteRequest)(nil),       // 7: longshore.v1.DeleteRequest
+	(*DeleteResponse)(nil),      // 8: longshore.v1.DeleteResponse
+	(*Write)(nil),               // 9: longshore.v1.Write
+	(*Condition)(nil),           // 10: longshore.v1.Condition
+	(*CommitRequest)(nil),       // 11: longshore.v1.CommitRequest
+	(*CommitResponse)(nil),      // 12: longshore.v1.CommitResponse
+	(*WriteManyRequest)(nil),    // 13: longshore.v1.WriteManyRequest
+	(*WriteManyResponse)(nil),   // 14: longshore.v1.WriteManyResponse
+	(*FailedPart)(nil),          // 15: longshore.v1.FailedPart
+	(*GetManyRequest)(nil),      // 16: longshore.v1.GetManyRequest
+	(*GetManyResponse)(nil),     // 17: longshore.v1.GetManyResponse
+	(*Lookup)(nil),              // 18: longshore.v1.Lookup
+	(*ScanRequest)(nil),         // 19: longshore.v1.ScanRequest
+	(*Pair)(nil),                // 20: longshore.v1.Pair
+	(*ScanResponse)(nil),        // 21: longshore.v1.ScanResponse
+	(*LocateRequest)(nil),       // 22: longshore.v1.LocateRequest
+	(*LocateResponse)(nil),      // 23: longshore.v1.LocateResponse
+	(*Route)(nil),               // 24: longshore.v1.Route
+	(*ListTablesRequest)(nil),   // 25: longshore.v1.ListTablesRequest
+	(*ListTablesResponse)(nil),  // 26: longshore.v1.ListTablesResponse
+	(*Table)(nil),               // 27: longshore.v1.Table
+	(*WaitTablesRequest)(nil),   // 28: longshore.v1.WaitTablesRequest
+	(*WaitTablesResponse)(nil),  // 29: longshore.v1.WaitTablesResponse
+	(*TableSet)(nil),            // 30: longshore.v1.TableSet
+	(*ListServersRequest)(nil),  // 31: longshore.v1.ListServersRequest
+	(*ListServersResponse)(nil), // 32: longshore.v1.ListServersResponse
 }
 var file_api_kv_proto_depIdxs = []int32{
 	0,  // 0: longshore.v1.Failure.reason:type_name -> longshore.v1.Reason
-	9,  // 1: longshore.v1.ScanResponse.pairs:type_name -> longshore.v1.Pair
-	13, // 2: longshore.v1.LocateResponse.routes:type_name -> longshore.v1.Route
-	16, // 3: longshore.v1.ListTablesResponse.tables:type_name -> longshore.v1.Table
-	19, // 4: longshore.v1.WaitTablesRequest.awaited:type_name -> longshore.v1.TableSet
-	19, // 5: longshore.v1.WaitTablesResponse.awaited:type_name -> longshore.v1.TableSet
-	2,  // 6: longshore.v1.KV.Get:input_type -> longshore.v1.GetRequest
-	4,  // 7: longshore.v1.KV.Put:input_type -> longshore.v1.PutRequest
-	6,  // 8: longshore.v1.KV.Delete:input_type -> longshore.v1.DeleteRequest
-	8,  // 9: longshore.v1.KV.Scan:input_type -> longshore.v1.ScanRequest
-	11, // 10: longshore.v1.Directory.Locate:input_type -> longshore.v1.LocateRequest
-	14, // 11: longshore.v1.Directory.ListTables:input_type -> longshore.v1.ListTablesRequest
-	17, // 12: longshore.v1.Directory.WaitTables:input_type -> longshore.v1.WaitTablesRequest
-	20, // 13: longshore.v1.Directory.ListServers:input_type -> longshore.v1.ListServersRequest
-	3,  // 14: longshore.v1.KV.Get:output_type -> longshore.v1.GetResponse
-	5,  // 15: longshore.v1.KV.Put:output_type -> longshore.v1.PutResponse
-	7,  // 16: longshore.v1.KV.Delete:output_type -> longshore.v1.DeleteResponse
-	10, // 17: longshore.v1.KV.Scan:output_type -> longshore.v1.ScanResponse
-	12, // 18: longshore.v1.Directory.Locate:output_type -> longshore.v1.LocateResponse
-	15, // 19: longshore.v1.Directory.ListTables:output_type -> longshore.v1.ListTablesResponse
-	18, // 20: longshore.v1.Directory.WaitTables:output_type -> longshore.v1.WaitTablesResponse
-	21, // 21: longshore.v1.Directory.ListServers:output_type -> longshore.v1.ListServersResponse
-	14, // [14:22] is the sub-list for method output_type
-	6,  // [6:14] is the sub-list for method input_type
-	6,  // [6:6] is the sub-list for extension type_name
-	6,  // [6:6] is the sub-list for extension extendee
-	0,  // [0:6] is the sub-list for field type_name
+	10, // 1: longshore.v1.CommitRequest.conditions:type_name -> longshore.v1.Condition
+	9,  // 2: longshore.v1.CommitRequest.writes:type_name -> longshore.v1.Write
+	9,  // 3: longshore.v1.WriteManyRequest.writes:type_name -> longshore.v1.Write
+	15, // 4: longshore.v1.WriteManyResponse.failed:type_name -> longshore.v1.FailedPart
+	2,  // 5: longshore.v1.FailedPart.failure:type_name -> longshore.v1.Failure
+	18, // 6: longshore.v1.GetManyResponse.results:type_name -> longshore.v1.Lookup
+	15, // 7: longshore.v1.GetManyResponse.failed:type_name -> longshore.v1.FailedPart
+	1,  // 8: longshore.v1.Lookup.outcome:type_name -> longshore.v1.Lookup.Outcome
+	20, // 9: longshore.v1.ScanResponse.pairs:type_name -> longshore.v1.Pair
+	24, // 10: longshore.v1.LocateResponse.routes:type_name -> longshore.v1.Route
+	27, // 11: longshore.v1.ListTablesResponse.tables:type_name -> longshore.v1.Table
+	30, // 12: longshore.v1.WaitTablesRequest.awaited:type_name -> longshore.v1.TableSet
+	30, // 13: longshore.v1.WaitTablesResponse.awaited:type_name -> longshore.v1.TableSet
+	3,  // 14: longshore.v1.KV.Get:input_type -> longshore.v1.GetRequest
+	5,  // 15: longshore.v1.KV.Put:input_type -> longshore.v1.PutRequest
+	7,  // 16: longshore.v1.KV.Delete:input_type -> longshore.v1.DeleteRequest
+	19, // 17: longshore.v1.KV.Scan:input_type -> longshore.v1.ScanRequest
+	11, // 18: longshore.v1.KV.Commit:input_type -> longshore.v1.CommitRequest
+	13, // 19: longshore.v1.KV.WriteMany:input_type -> longshore.v1.WriteManyRequest
+	16, // 20: longshore.v1.KV.GetMany:input_type -> longshore.v1.GetManyRequest
+	22, // 21: longshore.v1.Directory.Locate:input_type -> longshore.v1.LocateRequest
+	25, // 22: longshore.v1.Directory.ListTables:input_type -> longshore.v1.ListTablesRequest
+	28, // 23: longshore.v1.Directory.WaitTables:input_type -> longshore.v1.WaitTablesRequest
+	31, // 24: longshore.v1.Directory.ListServers:input_type -> longshore.v1.ListServersRequest
+	4,  // 25: longshore.v1.KV.Get:output_type -> longshore.v1.GetResponse
+	6,  // 26: longshore.v1.KV.Put:output_type -> longshore.v1.PutResponse
+	8,  // 27: longshore.v1.KV.Delete:output_type -> longshore.v1.DeleteResponse
+	21, // 28: longshore.v1.KV.Scan:output_type -> longshore.v1.ScanResponse
+	12, // 29: longshore.v1.KV.Commit:output_type -> longshore.v1.CommitResponse
+	14, // 30: longshore.v1.KV.WriteMany:output_type -> longshore.v1.WriteManyResponse
+	17, // 31: longshore.v1.KV.GetMany:output_type -> longshore.v1.GetManyResponse
+	23, // 32: longshore.v1.Directory.Locate:output_type -> longshore.v1.LocateResponse
+	26, // 33: longshore.v1.Directory.ListTables:output_type -> longshore.v1.ListTablesResponse
+	29, // 34: longshore.v1.Directory.WaitTables:output_type -> longshore.v1.WaitTablesResponse
+	32, // 35: longshore.v1.Directory.ListServers:output_type -> longshore.v1.ListServersResponse
+	25, // [25:36] is the sub-list for method output_type
+	14, // [14:25] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_api_kv_proto_init() }
@@ -1599,13 +2406,18 @@ func file_api_kv_proto_init() {
 	if File_api_kv_proto != nil {
 		return
 	}
+	file_api_kv_proto_msgTypes[8].OneofWrappers = []any{
+		(*Condition_Absent)(nil),
+		(*Condition_Value)(nil),
+		(*Condition_ValueSha256)(nil),
+	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_kv_proto_rawDesc), len(file_api_kv_proto_rawDesc)),
-			NumEnums:      1,
-			NumMessages:   21,
+			NumEnums:      2,
+			NumMessages:   31,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

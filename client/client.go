@@ -1,6 +1,6 @@
 // Package client reads and writes the tables of a Longshore cluster.
 //
-// Reads and writes of one key are linearizable. A client finds each key's shard
+// Reads, writes, conditions and a [Batch] are linearizable. A client finds each key's shard
 // by itself and rides out elections, restarts and moves. It repeats a write only
 // when the write certainly was not applied: see [ErrOutcomeUnknown].
 package client
@@ -47,8 +47,8 @@ func WithDialer(dial func(ctx context.Context, network, address string) (net.Con
 	return func(o *options) { o.dial = dial }
 }
 
-// WithTimeout bounds each request with its retries: one Get, Put or Delete, or
-// one page of a scan or listing. An earlier deadline of the context wins.
+// WithTimeout bounds each request with its retries: one Get, Put, Delete or Commit, one page of
+// a scan or listing, or one part of a GetMany or of a Writer's writes. An earlier deadline of the context wins.
 func WithTimeout(timeout time.Duration) Option {
 	return func(o *options) { o.timeout = timeout }
 }

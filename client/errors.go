@@ -12,8 +12,8 @@ import (
 	"github.com/longshore-db/longshore/api"
 )
 
-// Test for these with [errors.Is]. An error matches at most one of them. One
-// that a deadline or a cancellation caused also matches the context's error.
+// Test for these with [errors.Is]. An error matches at most one of them, unless it is a [WriteError].
+// One that a deadline or a cancellation caused also matches the context's error.
 var (
 	// ErrNoSuchKey means that the table is ready and does not hold the key.
 	ErrNoSuchKey = errors.New("no such key")
@@ -32,7 +32,10 @@ var (
 	// taken effect, may do so later, or may never. Repeating it is safe only if
 	// applying it twice is harmless, even with other clients' writes in between.
 	ErrOutcomeUnknown = errors.New("unavailable: outcome unknown")
-	// ErrInvalid means that a name, key, value or pattern is malformed or too long.
+	// ErrConditionFailed means that a write changed nothing, because a key did not meet its condition.
+	// That is a linearizable read of the key. [FailedCondition] says which condition of a batch it was.
+	ErrConditionFailed = errors.New("condition failed")
+	// ErrInvalid means that a name, key, value or pattern is malformed or too long, or that a [Batch] cannot be atomic.
 	ErrInvalid = errors.New("invalid request")
 	// ErrDiskFull means that a put was refused, and changed nothing, because the
 	// disks that hold its key are nearly full. Gets and deletes still work.
@@ -42,21 +45,32 @@ var (
 )
 
 var sentinels = map[api.Reason]error{
-	api.Reason_REASON_NO_SUCH_KEY:     ErrNoSuchKey,
-	api.Reason_REASON_NO_SUCH_TABLE:   ErrNoSuchTable,
-	api.Reason_REASON_BEING_RESTORED:  ErrBeingRestored,
-	api.Reason_REASON_RESTORE_FAILED:  ErrRestoreFailed,
-	api.Reason_REASON_UNAVAILABLE:     ErrUnavailable,
-	api.Reason_REASON_OUTCOME_UNKNOWN: ErrOutcomeUnknown,
-	api.Reason_REASON_INVALID:         ErrInvalid,
-	api.Reason_REASON_DISK_FULL:       ErrDiskFull,
+	api.Reason_REASON_NO_SUCH_KEY:      ErrNoSuchKey,
+	api.Reason_REASON_NO_SUCH_TABLE:    ErrNoSuchTable,
+	api.Reason_REASON_BEING_RESTORED:   ErrBeingRestored,
+	api.Reason_REASON_RESTORE_FAILED:   ErrRestoreFailed,
+	api.Reason_REASON_UNAVAILABLE:      ErrUnavailable,
+	api.Reason_REASON_OUTCOME_UNKNOWN:  ErrOutcomeUnknown,
+	api.Reason_REASON_INVALID:          ErrInvalid,
+	api.Reason_REASON_DISK_FULL:        ErrDiskFull,
+	api.Reason_REASON_CONDITION_FAILED: ErrConditionFailed,
 }
 
 // failure is the cluster's message, matching the sentinel for its reason.
 type failure struct {
-	message string
-	causes  []error
-	opensIn time.Duration
+	message   string
+	causes    []error
+	opensIn   time.Duration
+	condition int
+}
+
+// FailedCondition returns the position of a condition that did not hold, counting a batch's calls of
+// [Batch.If] from 0. It returns false unless err is an [ErrConditionFailed].
+func FailedCondition(err error) (position int, failed bool) {
+	if f, ok := errors.AsType[*failure](err); ok && errors.Is(f, ErrConditionFailed) {
+		return f.condition, true
+	}
+	return 0, false
 }
 
 // OpensIn returns about how long the table of an [ErrBeingRestored] error will take to become ready.
@@ -83,6 +97,7 @@ func translate(ctx context.Context, err error) error {
 		return err
 	}
 	f := &failure{message: status.Convert(err).Message(), causes: []error{sentinel}, opensIn: duration(api.FailureOf(err).GetSecondsLeft())}
+	f.condition = int(api.FailureOf(err).GetCondition())
 	if !strings.Contains(f.message, strings.TrimPrefix(sentinel.Error(), "table is ")) {
 		f.message = sentinel.Error() + ": " + f.message
 	}

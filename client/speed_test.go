@@ -1,9 +1,12 @@
 package client_test
 
 import (
+	"errors"
 	"flag"
 	"fmt"
 	"math/rand/v2"
+	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/longshore-db/longshore/client"
@@ -57,5 +60,76 @@ func BenchmarkScan(b *testing.B) {
 				}
 			}
 		})
+	}
+}
+
+func benchmarkKey(i int) []byte { return fmt.Appendf(nil, "%016x", uint64(i)*0x9e3779b97f4a7c15) }
+
+func BenchmarkManyKeys(b *testing.B) {
+	c := openForBenchmark(b)
+	for _, load := range []struct{ pairs, size int }{{10, 100}, {1000, 100}, {100_000, 100}, {64, 1 << 20}} {
+		keys, value := make([][]byte, load.pairs), make([]byte, load.size)
+		_, _ = rand.NewChaCha8([32]byte{}).Read(value)
+		for i := range keys {
+			keys[i] = benchmarkKey(i)
+		}
+		b.Run(fmt.Sprintf("write/%dx%d", load.pairs, load.size), func(b *testing.B) {
+			for w := c.NewWriter(b.Context()); b.Loop(); {
+				for _, key := range keys {
+					check(b, w.Put("scratch", key, value))
+				}
+				check(b, w.Flush())
+			}
+		})
+		b.Run(fmt.Sprintf("get/%dx%d", load.pairs, load.size), func(b *testing.B) {
+			for b.Loop() {
+				_, err := c.GetMany(b.Context(), "scratch", keys)
+				check(b, err)
+			}
+		})
+	}
+}
+
+func BenchmarkConditions(b *testing.B) {
+	c, ctx := openForBenchmark(b), b.Context()
+	check(b, c.Put(ctx, "scratch", []byte("shared"), nil))
+	for name, write := range map[string]func(key []byte) error{
+		"plain":  func(key []byte) error { return c.Put(ctx, "scratch", key, key) },
+		"absent": func(key []byte) error { return c.PutIf(ctx, "scratch", key, key, client.Absent()) },
+		"batch of ten": func(key []byte) error {
+			batch := c.Batch("scratch").If(fmt.Appendf(nil, "{{%s}}0", key), client.Absent())
+			for i := range 10 {
+				batch.Put(fmt.Appendf(nil, "{{%s}}%d", key, i), key)
+			}
+			return batch.Commit(ctx)
+		},
+		"one shared key": func(value []byte) error {
+			for {
+				old, err := c.Get(ctx, "scratch", []byte("shared"))
+				if err == nil {
+					err = c.PutIf(ctx, "scratch", []byte("shared"), value, client.Equals(old))
+				}
+				if !errors.Is(err, client.ErrConditionFailed) {
+					return err
+				}
+			}
+		},
+	} {
+		for _, callers := range []int{1, 64} {
+			b.Run(fmt.Sprint(name, "/", callers), func(b *testing.B) {
+				var begun atomic.Int64
+				var running sync.WaitGroup
+				for range callers {
+					running.Go(func() {
+						for begun.Add(1) <= int64(b.N) {
+							if err := write(benchmarkKey(rand.Int())); err != nil {
+								b.Error(err)
+							}
+						}
+					})
+				}
+				running.Wait()
+			})
+		}
 	}
 }

@@ -53,3 +53,18 @@ func (f *dataFlags) withClient(env *environment, use func(*client.Client) error)
 	defer c.Close()
 	return use(c)
 }
+
+// addIfValue registers the flag that ifValue reads.
+func addIfValue(command *cobra.Command) {
+	command.Flags().String("if-value", "", "only if the key now has this `value`, which may be empty")
+}
+
+// ifValue returns the condition that --if-value gives, or nil without that flag.
+func (f *dataFlags) ifValue(command *cobra.Command) (*client.Condition, error) {
+	flag := command.Flag("if-value")
+	if !flag.Changed {
+		return nil, nil
+	}
+	value, err := f.decode("--if-value", flag.Value.String())
+	return new(client.Equals(value)), err
+}

@@ -132,8 +132,9 @@ func describeChaos(r chaos.Result) string {
 	if !r.Passed {
 		verdict = "FAILED"
 	}
-	text := fmt.Sprintf("seed %d %s in %.0f s: %d faults (%d mid-restore), %d reads, %d writes amid faults, %d of unknown outcome, %d unavailable",
-		r.Seed, verdict, r.Seconds, r.Faults, r.MidRestore, r.Reads, r.Writes, r.Unknown, r.Unavailable)
+	text := fmt.Sprintf("seed %d %s in %.0f s: %d faults (%d mid-restore), %d reads, %d writes amid faults, "+
+		"%d conditional writes, %d failed conditions, %d of unknown outcome, %d unavailable",
+		r.Seed, verdict, r.Seconds, r.Faults, r.MidRestore, r.Reads, r.Writes, r.Commits, r.FailedConditions, r.Unknown, r.Unavailable)
 	if c := r.Commands; c != nil {
 		text = fmt.Sprintf("seed %d %s in %.0f s: %d faults, %d commands: %d changes, %d refusals, %d of unknown outcome",
 			r.Seed, verdict, r.Seconds, c.Faults, c.Commands, c.Changed, c.Refused, c.Uncertain)

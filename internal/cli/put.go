@@ -15,14 +15,19 @@ import (
 func newPutCommand(env *environment) *cobra.Command {
 	var flags dataFlags
 	var file string
+	var ifAbsent bool
 	command := &cobra.Command{
 		Use:   "put TABLE KEY [VALUE]",
 		Short: "Set a key's value",
 		Long: `Set a key's value, given as an argument or with --file.
 
+With --if-value or --if-absent, the test and the write are one step, and the
+error says "condition failed" if the test fails.
+
 An error that says "outcome unknown" means that the write may still take effect.
 After any other error, nothing was changed.`,
 		Example: `  longshore put orders 1001 shipped
+  longshore put orders 1001 delivered --if-value shipped
   longshore put images logo --file logo.png
   longshore put balances alice -- -20`,
 		Args: cobra.RangeArgs(2, 3),
@@ -34,6 +39,13 @@ After any other error, nothing was changed.`,
 			if err != nil {
 				return err
 			}
+			condition, err := flags.ifValue(command)
+			if err != nil {
+				return err
+			}
+			if ifAbsent {
+				condition = new(client.Absent())
+			}
 			var value []byte
 			if file == "" {
 				value, err = flags.decode("VALUE", args[2])
@@ -43,11 +55,19 @@ After any other error, nothing was changed.`,
 			if err != nil {
 				return err
 			}
-			return flags.withClient(env, func(c *client.Client) error { return c.Put(command.Context(), args[0], key, value) })
+			return flags.withClient(env, func(c *client.Client) error {
+				if condition != nil {
+					return c.PutIf(command.Context(), args[0], key, value, *condition)
+				}
+				return c.Put(command.Context(), args[0], key, value)
+			})
 		},
 	}
 	flags.addTo(command)
 	command.Flags().StringVar(&file, "file", "", "take the value's exact bytes from this `file`; - is stdin")
+	addIfValue(command)
+	command.Flags().BoolVar(&ifAbsent, "if-absent", false, "only if the key is not there")
+	command.MarkFlagsMutuallyExclusive("if-value", "if-absent")
 	return command
 }
 

@@ -54,6 +54,8 @@ func newRootCommand(env *environment) *cobra.Command {
 		newGetCommand(env),
 		newPutCommand(env),
 		newDeleteCommand(env),
+		newBatchCommand(env),
+		newLoadCommand(env),
 		newScanCommand(env),
 		newExportCommand(env),
 	})

@@ -31,6 +31,13 @@ func (r *replica) noteWrite(state *shard.State, key []byte) {
 	r.n.writes.Note(&r.noted, &state.Span, key)
 }
 
+func (r *replica) noteBatch(batch shard.Batch) {
+	state := r.state.Load()
+	for _, w := range batch.Writes {
+		r.noteWrite(state, w.Key)
+	}
+}
+
 func (r cutReplica) Watch(mark uint64) (<-chan *engine.View, func()) {
 	return r.watches.add(mark), func() { r.watches.drop(mark) }
 }

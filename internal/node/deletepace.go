@@ -5,6 +5,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/longshore-db/longshore/internal/base/keys"
 	"github.com/longshore-db/longshore/internal/pace/budget"
 )
 
@@ -32,9 +33,15 @@ func newDeletePace(volume int64) deletePace {
 	return p
 }
 
-// wait returns when it is the turn of a key's delete. It fails at once if that would take too long.
-func (p deletePace) wait(ctx context.Context, key []byte) error {
-	if !p.bytes.Admit(ctx, int64(len(key)+deleteOverhead), deleteTimeout) {
+// wait returns when it is the turn of the deletes among writes. It fails at once if that would take too long.
+func (p deletePace) wait(ctx context.Context, writes []keys.Write) error {
+	size := 0
+	for _, w := range writes {
+		if w.Delete {
+			size += len(w.Key) - keys.PrefixLen + deleteOverhead
+		}
+	}
+	if size > 0 && !p.bytes.Admit(ctx, int64(size), deleteTimeout) {
 		return errDeletesTooFast
 	}
 	return nil

@@ -20,7 +20,7 @@ func TestOnlyTheOrderOfAMoveLeavesEveryKeyAlone(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		if key, single := new(replica).KeyOf(command); key != nil || single != (name == "move") {
+		if key, single := new(replica).KeysOf(command); key != nil || single != (name == "move") {
 			t.Errorf("the order of a %s: got %q, %v", name, key, single)
 		}
 	}

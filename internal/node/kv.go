@@ -3,13 +3,11 @@ package node
 import (
 	"bytes"
 	"context"
-	"slices"
 	"time"
 
 	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/internal/base/keys"
 	"github.com/longshore-db/longshore/internal/node/shard"
-	"github.com/longshore-db/longshore/internal/pb"
 	"github.com/longshore-db/longshore/internal/storage/engine"
 	"github.com/longshore-db/longshore/internal/transport/route"
 )
@@ -39,7 +37,7 @@ func (s *kv) Get(ctx context.Context, request *api.GetRequest) (_ *api.GetRespon
 	var value []byte
 	var found bool
 	err = s.n.serve(ctx, request.Table, request.Key, 0, func(t target) error {
-		return t.read(ctx, append(slices.Clip(t.key), 0), func(_ *shard.State, lease *engine.Lease) (err error) {
+		return t.read(ctx, keys.Around(t.key), func(_ *shard.State, lease *engine.Lease) (err error) {
 			value, found, err = lease.Get(t.key)
 			return err
 		})
@@ -62,11 +60,7 @@ func (s *kv) Put(ctx context.Context, request *api.PutRequest) (_ *api.PutRespon
 	}
 	defer s.observe("put", time.Now(), &err)
 	return &api.PutResponse{}, s.n.serve(ctx, request.Table, request.Key, 0, func(t target) error {
-		// Before room is set aside, since a follower's free space does not decide a put.
-		if err := t.replica.group.Load().CheckLeader(); err != nil {
-			return err
-		}
-		return t.write(ctx, &pb.ShardWrite{Value: request.Value})
+		return t.writeAsLeader(ctx, keys.Write{Key: t.key, Value: request.Value})
 	})
 }
 
@@ -79,13 +73,7 @@ func (s *kv) Delete(ctx context.Context, request *api.DeleteRequest) (_ *api.Del
 	}
 	defer s.observe("delete", time.Now(), &err)
 	return &api.DeleteResponse{}, s.n.serve(ctx, request.Table, request.Key, 0, func(t target) error {
-		if err := t.replica.group.Load().CheckLeader(); err != nil {
-			return err
-		}
-		if err := s.n.deletes.wait(ctx, request.Key); err != nil {
-			return err
-		}
-		return t.write(ctx, &pb.ShardWrite{Delete: true})
+		return t.writeAsLeader(ctx, keys.Write{Key: t.key, Delete: true})
 	})
 }
 
@@ -98,7 +86,7 @@ func (s *kv) Scan(ctx context.Context, request *api.ScanRequest) (page *api.Scan
 	}
 	defer s.observe("scan", time.Now(), &err)
 	err = s.n.serve(ctx, request.Table, request.Start, request.TableId, func(t target) error {
-		return t.read(ctx, scanSpan(t.table.ID, request).End, func(state *shard.State, lease *engine.Lease) (err error) {
+		return t.read(ctx, scanSpan(t.table.ID, request), func(state *shard.State, lease *engine.Lease) (err error) {
 			page, err = scanPage(lease, state.Span, t.table.ID, request)
 			return err
 		})

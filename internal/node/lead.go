@@ -83,11 +83,15 @@ func (n *node) commitCommand(r *replica, command *pb.ShardCommand) (retry time.D
 
 // propose commits a command. The error is the group's, or the machine's refusal.
 func (r *replica) propose(ctx context.Context, command *pb.ShardCommand) error {
+	return r.proposeIf(ctx, command, nil)
+}
+
+func (r *replica) proposeIf(ctx context.Context, command *pb.ShardCommand, premise *replication.Premise) error {
 	data, err := r.n.versions.Encode(command)
 	if err != nil {
 		return err
 	}
-	result, err := r.group.Load().Propose(ctx, data)
+	result, err := r.group.Load().ProposeIf(ctx, data, premise)
 	if refusal, ok := result.(error); ok {
 		return refusal
 	}

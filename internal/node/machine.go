@@ -24,12 +24,13 @@ func (r *replica) Apply(_ uint64, data []byte) (any, *replication.Effect, error)
 	if err != nil {
 		return nil, nil, err
 	}
-	switch c := command.Command.(type) {
-	case *pb.ShardCommand_Write:
+	if batch, ok := shard.BatchOf(command); ok {
 		r.n.noteClient() // a write waits for its followers too
-		refusal, err := r.applyWrite(c.Write)
+		refusal, err := r.applyBatch(batch)
 		r.changes.Add(1)
 		return refusal, nil, err
+	}
+	switch c := command.Command.(type) {
 	case *pb.ShardCommand_Order:
 		effect, err := r.applyOrder(c.Order)
 		r.changes.Add(1)
@@ -45,14 +46,14 @@ func (r *replica) Apply(_ uint64, data []byte) (any, *replication.Effect, error)
 	return nil, nil, errors.New("a log entry holds no command")
 }
 
-// KeyOf implements replication.KeyedMachine.
-func (*replica) KeyOf(command []byte) (key []byte, single bool) { return shard.KeyOf(command) }
+// KeysOf implements replication.KeyedMachine.
+func (*replica) KeysOf(command []byte) (changed [][]byte, only bool) { return shard.KeysOf(command) }
 
-// applyWrite checks the write again, because an order may have got into the log before it.
-func (r *replica) applyWrite(w *pb.ShardWrite) (refusal, err error) {
+// applyBatch checks the writes again, because an order may have got into the log before them.
+func (r *replica) applyBatch(batch shard.Batch) (refusal, err error) {
 	r.mu.RLock()
 	defer r.mu.RUnlock()
-	if refusal := r.state.Load().Admit(w.Key, w.Version); refusal != nil {
+	if refusal := r.state.Load().AdmitBatch(batch); refusal != nil {
 		return refusal, nil
 	}
 	if r.lease == nil {
@@ -62,19 +63,12 @@ func (r *replica) applyWrite(w *pb.ShardWrite) (refusal, err error) {
 		r.written = true
 		r.deleteMark()
 	}
-	r.noteWrite(r.state.Load(), w.Key)
-	err = writeTo(r.lease, w) // first, or a measurement could clear its count without seeing it
-	if r.sizes.wrote(len(w.Key) + len(w.Value)) {
+	r.noteBatch(batch)
+	err = r.lease.Write(batch.Writes...) // first, or a measurement could clear its count without seeing it
+	if r.sizes.wrote(batch.Size()) {
 		r.n.work.kick(r.shard)
 	}
 	return nil, err
-}
-
-func writeTo(lease *engine.Lease, w *pb.ShardWrite) error {
-	if w.Delete {
-		return lease.Delete(w.Key)
-	}
-	return lease.Put(w.Key, w.Value)
 }
 
 func (r *replica) applyOrder(order *pb.ShardOrder) (_ *replication.Effect, err error) {

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/longshore-db/longshore/internal/base/keys"
 	"github.com/longshore-db/longshore/internal/replication"
 	"github.com/longshore-db/longshore/internal/storage/space"
 )
@@ -77,13 +78,22 @@ func (p *putRoom) give(bytes int64) {
 
 func (p *putRoom) giveOnceFlushed(bytes int64) { time.AfterFunc(flushTime, func() { p.give(bytes) }) }
 
-// holdRoom sets room aside for a client's pair. The caller calls release once the put has ended.
-func (n *node) holdRoom(key, value []byte) (release func(), _ error) {
+// holdRoom sets room aside for the puts among a client's writes. The caller calls release once they have ended.
+func (n *node) holdRoom(writes []keys.Write) (release func(), _ error) {
+	size, values := 0, 0
+	for _, w := range writes {
+		if !w.Delete {
+			size, values = size+len(w.Key)+len(w.Value), values+len(w.Value)
+		}
+	}
+	if size == 0 {
+		return func() {}, nil
+	}
 	room := &n.putRoom
-	if len(value) <= smallValue {
+	if values <= smallValue {
 		room = &n.smallPuts
 	}
-	held, err := room.admit(int64(len(key)+len(value)), n.engine.DatabaseVolumes()...)
+	held, err := room.admit(int64(size), n.engine.DatabaseVolumes()...)
 	if errors.Is(err, errNoRoom) {
 		err = &replication.DiskFullError{Nodes: []string{n.cfg.Name}}
 	}

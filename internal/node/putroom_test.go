@@ -12,7 +12,6 @@ import (
 	"github.com/longshore-db/longshore/internal/base/keys"
 	"github.com/longshore-db/longshore/internal/base/knownbug"
 	"github.com/longshore-db/longshore/internal/node/shard"
-	"github.com/longshore-db/longshore/internal/pb"
 	"github.com/longshore-db/longshore/internal/storage/engine"
 	"github.com/longshore-db/longshore/internal/storage/space"
 )
@@ -86,7 +85,7 @@ func withFrozenReplica(t *testing.T, test func(t *testing.T, r *replica, write f
 		r.state.Store(&shard.State{Span: keys.TableSpan(1), Gen: 1, FrozenFor: 2})
 		test(t, r, func(bytes int) error {
 			key := keys.Encode(1, []byte("k"))
-			return target{replica: r, key: key}.write(t.Context(), &pb.ShardWrite{Value: make([]byte, bytes-len(key))})
+			return target{replica: r, key: key}.write(t.Context(), shard.Batch{Writes: []keys.Write{{Key: key, Value: make([]byte, bytes-len(key))}}}, nil)
 		})
 	})
 }

@@ -292,7 +292,7 @@ func (s *remnants) applyWrites(m *remnant) error {
 			if err := proto.Unmarshal(value, &w); err != nil {
 				return err
 			}
-			return writeTo(m.lease, &w)
+			return m.lease.Write(keys.Write{Key: w.Key, Value: w.Value, Delete: w.Delete})
 		})
 		if err != nil {
 			return err

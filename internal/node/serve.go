@@ -17,12 +17,8 @@ import (
 	"github.com/longshore-db/longshore/internal/transport/rpc"
 )
 
-const (
-	// readTimeout bounds waits after which a request can safely be sent again.
-	readTimeout = 3 * time.Second
-	// writeTimeout bounds the wait for a write to commit.
-	writeTimeout = 30 * time.Second
-)
+// readTimeout bounds waits after which a request can safely be sent again.
+const readTimeout = 3 * time.Second
 
 var (
 	errBehind     = errors.New("this node has not yet heard that the table is ready")
@@ -99,44 +95,22 @@ func (n *node) target(ctx context.Context, table names.Table, key []byte) (targe
 	return t, nil
 }
 
-// read runs f once the replica holds every write acknowledged before now, from the target's key up to end.
-func (t target) read(ctx context.Context, end []byte, f func(*shard.State, *engine.Lease) error) error {
+// read runs f once the replica holds every write acknowledged before now, in span, which has the target's key.
+func (t target) read(ctx context.Context, span keys.Span, f func(*shard.State, *engine.Lease) error) error {
 	ctx, cancel := context.WithTimeout(ctx, readTimeout)
 	defer cancel()
 	began := time.Now()
-	if err := t.replica.group.Load().ReadRange(ctx, t.key, end); err != nil {
+	if err := t.replica.group.Load().ReadRange(ctx, span.Start, span.End); err != nil {
 		return err
 	}
 	t.replica.n.link.Observe(began) // confirming a read takes one round trip, and no disk
 	return rpc.WithRoomForReply(ctx, func() error { return t.replica.read(t.key, t.table.Version, f) })
 }
 
-func (t target) write(ctx context.Context, write *pb.ShardWrite) error {
-	if !write.Delete {
-		release, err := t.replica.n.holdRoom(t.key, write.Value)
-		if err != nil {
-			return err
-		}
-		defer release()
-	}
-	ctx, cancel := context.WithTimeout(ctx, writeTimeout)
-	defer cancel()
-	t.replica.n.writes.Wait()
-	t.replica.noteWrite(t.replica.state.Load(), t.key) // so that a cut holds the shard, and waits for this write
-	t.replica.gate.enter()
-	defer t.replica.gate.leave()
-	// The log would refuse the write too, but the merge may remove the replica before it has said so.
-	if err := t.replica.state.Load().Admit(t.key, t.table.Version); errors.Is(err, shard.ErrFrozen) {
-		return err
-	}
-	write.Key, write.Version = t.key, t.table.Version
-	return t.replica.propose(ctx, &pb.ShardCommand{Command: &pb.ShardCommand_Write{Write: write}})
-}
-
 // failure tells a client what to do about err. Only replication.ErrUnknown
 // leaves open whether a write was applied.
 func (n *node) failure(err error) error {
-	if err == nil || errors.Is(err, rpc.ErrBusy) {
+	if err == nil || errors.Is(err, rpc.ErrBusy) || errors.Is(err, errGroupDivided) || api.ReasonOf(err) == api.Reason_REASON_CONDITION_FAILED {
 		return err
 	}
 	if errors.Is(err, replication.ErrUnknown) {

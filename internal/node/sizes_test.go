@@ -114,7 +114,7 @@ func TestAWriteIsCountedOnlyOnceItCanBeMeasured(t *testing.T) {
 	r.sizes.mu.Lock() // holds the count back
 	defer r.sizes.mu.Unlock()
 	writer.Go(func() {
-		if err := errors.Join(r.applyWrite(&pb.ShardWrite{Key: key, Value: key})); err != nil {
+		if err := errors.Join(r.applyBatch(shard.Batch{Writes: []keys.Write{{Key: key, Value: key}}})); err != nil {
 			t.Error(err)
 		}
 	})

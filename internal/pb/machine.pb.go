@@ -265,6 +265,7 @@ type ShardCommand struct {
 	//	*ShardCommand_Mark
 	//	*ShardCommand_RefuseMerge
 	//	*ShardCommand_Thaw
+	//	*ShardCommand_Batch
 	Command       isShardCommand_Command `protobuf_oneof:"command"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -352,6 +353,15 @@ func (x *ShardCommand) GetThaw() uint64 {
 	return 0
 }
 
+func (x *ShardCommand) GetBatch() *ShardBatch {
+	if x != nil {
+		if x, ok := x.Command.(*ShardCommand_Batch); ok {
+			return x.Batch
+		}
+	}
+	return nil
+}
+
 type isShardCommand_Command interface {
 	isShardCommand_Command()
 }
@@ -379,6 +389,10 @@ type ShardCommand_Thaw struct {
 	Thaw uint64 `protobuf:"varint,5,opt,name=thaw,proto3,oneof"`
 }
 
+type ShardCommand_Batch struct {
+	Batch *ShardBatch `protobuf:"bytes,6,opt,name=batch,proto3,oneof"`
+}
+
 func (*ShardCommand_Write) isShardCommand_Command() {}
 
 func (*ShardCommand_Order) isShardCommand_Command() {}
@@ -388,6 +402,8 @@ func (*ShardCommand_Mark) isShardCommand_Command() {}
 func (*ShardCommand_RefuseMerge) isShardCommand_Command() {}
 
 func (*ShardCommand_Thaw) isShardCommand_Command() {}
+
+func (*ShardCommand_Batch) isShardCommand_Command() {}
 
 type ShardWrite struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -459,6 +475,71 @@ func (x *ShardWrite) GetVersion() uint64 {
 	return 0
 }
 
+// ShardBatch is writes to one table, which a shard applies or refuses together. It has at least one,
+// and their keys strictly rise. They share one field so that decoding allocates nothing for each.
+type ShardBatch struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As in ShardWrite.
+	Version uint64 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	// Each write's cluster key and then its value.
+	Data []byte `protobuf:"bytes,2,opt,name=data,proto3" json:"data,omitempty"`
+	// Two for each write: the length of its key, and that of its value plus one, or 0 for a delete.
+	Lengths       []uint32 `protobuf:"varint,3,rep,packed,name=lengths,proto3" json:"lengths,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ShardBatch) Reset() {
+	*x = ShardBatch{}
+	mi := &file_internal_pb_machine_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ShardBatch) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ShardBatch) ProtoMessage() {}
+
+func (x *ShardBatch) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_pb_machine_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ShardBatch.ProtoReflect.Descriptor instead.
+func (*ShardBatch) Descriptor() ([]byte, []int) {
+	return file_internal_pb_machine_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *ShardBatch) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *ShardBatch) GetData() []byte {
+	if x != nil {
+		return x.Data
+	}
+	return nil
+}
+
+func (x *ShardBatch) GetLengths() []uint32 {
+	if x != nil {
+		return x.Lengths
+	}
+	return nil
+}
+
 // ShardOrder is the part of a Shard record that changes the replicas' state.
 type ShardOrder struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -475,7 +556,7 @@ type ShardOrder struct {
 
 func (x *ShardOrder) Reset() {
 	*x = ShardOrder{}
-	mi := &file_internal_pb_machine_proto_msgTypes[6]
+	mi := &file_internal_pb_machine_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -487,7 +568,7 @@ func (x *ShardOrder) String() string {
 func (*ShardOrder) ProtoMessage() {}
 
 func (x *ShardOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_machine_proto_msgTypes[6]
+	mi := &file_internal_pb_machine_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -500,7 +581,7 @@ func (x *ShardOrder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardOrder.ProtoReflect.Descriptor instead.
 func (*ShardOrder) Descriptor() ([]byte, []int) {
-	return file_internal_pb_machine_proto_rawDescGZIP(), []int{6}
+	return file_internal_pb_machine_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ShardOrder) GetGen() uint64 {
@@ -568,7 +649,7 @@ type ShardState struct {
 
 func (x *ShardState) Reset() {
 	*x = ShardState{}
-	mi := &file_internal_pb_machine_proto_msgTypes[7]
+	mi := &file_internal_pb_machine_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -580,7 +661,7 @@ func (x *ShardState) String() string {
 func (*ShardState) ProtoMessage() {}
 
 func (x *ShardState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_machine_proto_msgTypes[7]
+	mi := &file_internal_pb_machine_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -593,7 +674,7 @@ func (x *ShardState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardState.ProtoReflect.Descriptor instead.
 func (*ShardState) Descriptor() ([]byte, []int) {
-	return file_internal_pb_machine_proto_rawDescGZIP(), []int{7}
+	return file_internal_pb_machine_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ShardState) GetStart() []byte {
@@ -676,20 +757,26 @@ const file_internal_pb_machine_proto_rawDesc = "" +
 	"\x04late\x18\x02 \x01(\bR\x04late\x1aU\n" +
 	"\vTablesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x120\n" +
-	"\x05value\x18\x02 \x01(\v2\x1a.longshore.internal.TotalsR\x05value:\x028\x01\"\xda\x01\n" +
+	"\x05value\x18\x02 \x01(\v2\x1a.longshore.internal.TotalsR\x05value:\x028\x01\"\x92\x02\n" +
 	"\fShardCommand\x126\n" +
 	"\x05write\x18\x01 \x01(\v2\x1e.longshore.internal.ShardWriteH\x00R\x05write\x126\n" +
 	"\x05order\x18\x02 \x01(\v2\x1e.longshore.internal.ShardOrderH\x00R\x05order\x12\x14\n" +
 	"\x04mark\x18\x03 \x01(\x06H\x00R\x04mark\x12#\n" +
 	"\frefuse_merge\x18\x04 \x01(\x04H\x00R\vrefuseMerge\x12\x14\n" +
-	"\x04thaw\x18\x05 \x01(\x04H\x00R\x04thawB\t\n" +
+	"\x04thaw\x18\x05 \x01(\x04H\x00R\x04thaw\x126\n" +
+	"\x05batch\x18\x06 \x01(\v2\x1e.longshore.internal.ShardBatchH\x00R\x05batchB\t\n" +
 	"\acommand\"f\n" +
 	"\n" +
 	"ShardWrite\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x16\n" +
 	"\x06delete\x18\x03 \x01(\bR\x06delete\x12\x18\n" +
-	"\aversion\x18\x04 \x01(\x04R\aversion\"\xa1\x02\n" +
+	"\aversion\x18\x04 \x01(\x04R\aversion\"T\n" +
+	"\n" +
+	"ShardBatch\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x12\n" +
+	"\x04data\x18\x02 \x01(\fR\x04data\x12\x18\n" +
+	"\alengths\x18\x03 \x03(\rR\alengths\"\xa1\x02\n" +
 	"\n" +
 	"ShardOrder\x12\x10\n" +
 	"\x03gen\x18\x01 \x01(\x04R\x03gen\x121\n" +
@@ -727,7 +814,7 @@ func file_internal_pb_machine_proto_rawDescGZIP() []byte {
 	return file_internal_pb_machine_proto_rawDescData
 }
 
-var file_internal_pb_machine_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_internal_pb_machine_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_internal_pb_machine_proto_goTypes = []any{
 	(*RefuseRequest)(nil),  // 0: longshore.internal.RefuseRequest
 	(*RefuseResponse)(nil), // 1: longshore.internal.RefuseResponse
@@ -735,36 +822,38 @@ var file_internal_pb_machine_proto_goTypes = []any{
 	(*SumResponse)(nil),    // 3: longshore.internal.SumResponse
 	(*ShardCommand)(nil),   // 4: longshore.internal.ShardCommand
 	(*ShardWrite)(nil),     // 5: longshore.internal.ShardWrite
-	(*ShardOrder)(nil),     // 6: longshore.internal.ShardOrder
-	(*ShardState)(nil),     // 7: longshore.internal.ShardState
-	nil,                    // 8: longshore.internal.SumResponse.TablesEntry
-	(*Fence)(nil),          // 9: longshore.internal.Fence
-	(*Split)(nil),          // 10: longshore.internal.Split
-	(*Freeze)(nil),         // 11: longshore.internal.Freeze
-	(*Absorb)(nil),         // 12: longshore.internal.Absorb
-	(*KeySpan)(nil),        // 13: longshore.internal.KeySpan
-	(*Totals)(nil),         // 14: longshore.internal.Totals
+	(*ShardBatch)(nil),     // 6: longshore.internal.ShardBatch
+	(*ShardOrder)(nil),     // 7: longshore.internal.ShardOrder
+	(*ShardState)(nil),     // 8: longshore.internal.ShardState
+	nil,                    // 9: longshore.internal.SumResponse.TablesEntry
+	(*Fence)(nil),          // 10: longshore.internal.Fence
+	(*Split)(nil),          // 11: longshore.internal.Split
+	(*Freeze)(nil),         // 12: longshore.internal.Freeze
+	(*Absorb)(nil),         // 13: longshore.internal.Absorb
+	(*KeySpan)(nil),        // 14: longshore.internal.KeySpan
+	(*Totals)(nil),         // 15: longshore.internal.Totals
 }
 var file_internal_pb_machine_proto_depIdxs = []int32{
-	8,  // 0: longshore.internal.SumResponse.tables:type_name -> longshore.internal.SumResponse.TablesEntry
+	9,  // 0: longshore.internal.SumResponse.tables:type_name -> longshore.internal.SumResponse.TablesEntry
 	5,  // 1: longshore.internal.ShardCommand.write:type_name -> longshore.internal.ShardWrite
-	6,  // 2: longshore.internal.ShardCommand.order:type_name -> longshore.internal.ShardOrder
-	9,  // 3: longshore.internal.ShardOrder.fences:type_name -> longshore.internal.Fence
-	10, // 4: longshore.internal.ShardOrder.split:type_name -> longshore.internal.Split
-	11, // 5: longshore.internal.ShardOrder.freeze:type_name -> longshore.internal.Freeze
-	12, // 6: longshore.internal.ShardOrder.absorb:type_name -> longshore.internal.Absorb
-	13, // 7: longshore.internal.ShardOrder.unknown:type_name -> longshore.internal.KeySpan
-	13, // 8: longshore.internal.ShardState.unknown:type_name -> longshore.internal.KeySpan
-	14, // 9: longshore.internal.SumResponse.TablesEntry.value:type_name -> longshore.internal.Totals
-	2,  // 10: longshore.internal.Marks.Sum:input_type -> longshore.internal.SumRequest
-	0,  // 11: longshore.internal.Merges.Refuse:input_type -> longshore.internal.RefuseRequest
-	3,  // 12: longshore.internal.Marks.Sum:output_type -> longshore.internal.SumResponse
-	1,  // 13: longshore.internal.Merges.Refuse:output_type -> longshore.internal.RefuseResponse
-	12, // [12:14] is the sub-list for method output_type
-	10, // [10:12] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	7,  // 2: longshore.internal.ShardCommand.order:type_name -> longshore.internal.ShardOrder
+	6,  // 3: longshore.internal.ShardCommand.batch:type_name -> longshore.internal.ShardBatch
+	10, // 4: longshore.internal.ShardOrder.fences:type_name -> longshore.internal.Fence
+	11, // 5: longshore.internal.ShardOrder.split:type_name -> longshore.internal.Split
+	12, // 6: longshore.internal.ShardOrder.freeze:type_name -> longshore.internal.Freeze
+	13, // 7: longshore.internal.ShardOrder.absorb:type_name -> longshore.internal.Absorb
+	14, // 8: longshore.internal.ShardOrder.unknown:type_name -> longshore.internal.KeySpan
+	14, // 9: longshore.internal.ShardState.unknown:type_name -> longshore.internal.KeySpan
+	15, // 10: longshore.internal.SumResponse.TablesEntry.value:type_name -> longshore.internal.Totals
+	2,  // 11: longshore.internal.Marks.Sum:input_type -> longshore.internal.SumRequest
+	0,  // 12: longshore.internal.Merges.Refuse:input_type -> longshore.internal.RefuseRequest
+	3,  // 13: longshore.internal.Marks.Sum:output_type -> longshore.internal.SumResponse
+	1,  // 14: longshore.internal.Merges.Refuse:output_type -> longshore.internal.RefuseResponse
+	13, // [13:15] is the sub-list for method output_type
+	11, // [11:13] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_internal_pb_machine_proto_init() }
@@ -779,6 +868,7 @@ func file_internal_pb_machine_proto_init() {
 		(*ShardCommand_Mark)(nil),
 		(*ShardCommand_RefuseMerge)(nil),
 		(*ShardCommand_Thaw)(nil),
+		(*ShardCommand_Batch)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -786,7 +876,7 @@ func file_internal_pb_machine_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_pb_machine_proto_rawDesc), len(file_internal_pb_machine_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -67,9 +67,12 @@ func (c *cutter) add(item amount) (cut bool) {
 	if cut = full && c.enough(c.open) && c.enough(c.rest); cut {
 		c.begin()
 	}
-	c.open, c.rest = c.open.plus(item), c.rest.minus(item)
+	c.extend(item)
 	return cut
 }
+
+// extend takes the run's next item into the open shard, however full that is.
+func (c *cutter) extend(item amount) { c.open, c.rest = c.open.plus(item), c.rest.minus(item) }
 
 func ceilDiv[T int | int64](a, b T) T {
 	if a == 0 {

@@ -3,6 +3,8 @@ package plan
 import (
 	"cmp"
 	"slices"
+
+	"github.com/longshore-db/longshore/internal/base/keys"
 )
 
 const (
@@ -96,7 +98,9 @@ func (s *Splitter) Add(table int, f File) {
 		s.current = []Shard{{Tables: 1, Piece: true, FirstFile: t.FirstFile}}
 	}
 	piece := &s.current[len(s.current)-1]
-	if s.cutter.add(amount{stored: f.Stored, logical: f.Logical, files: 1}) {
+	if item := (amount{stored: f.Stored, logical: f.Logical, files: 1}); keys.Group(f.FirstKey) != nil && keys.Together(f.FirstKey, s.lastKey) {
+		s.cutter.extend(item) // no shard's edge may divide a key group
+	} else if s.cutter.add(item) {
 		piece.EndKey = separator(s.lastKey, f.FirstKey)
 		s.current = append(s.current, Shard{
 			Tables: 1, Piece: true, FirstFile: piece.FirstFile + piece.Files, StartKey: piece.EndKey,

@@ -211,3 +211,16 @@ func TestSeparatorLiesBetweenItsKeys(t *testing.T) {
 		}
 	})
 }
+
+func TestNoShardBeginsInsideAKeyGroup(t *testing.T) {
+	m := new(model)
+	m.add(false, 2, slices.Repeat([]int64{4 * mib}, 70)...)
+	for i := range m.files {
+		key := []byte{'{', '{', byte(i / 7), '}', '}', byte(i)}
+		m.files[i].FirstKey, m.files[i].LastKey = key, append(slices.Clip(key), 'z')
+	}
+	shards := m.split(Options{ShardSize: 8 * mib}).Shards
+	if len(shards) != 10 || slices.ContainsFunc(shards, func(s Shard) bool { return s.Files != 7 || len(s.StartKey) > len("{{g}}") }) {
+		t.Errorf("got %+v", shards)
+	}
+}

@@ -17,7 +17,7 @@ func TestAReadDoesNotWaitForASyncOfTheLog(t *testing.T) {
 	p.stall.Lock()
 	defer p.stall.Unlock()
 	syncs := p.syncs.Load()
-	if _, err := g.submit(putCommand(1, "new")); err != nil {
+	if _, err := g.submit(putCommand(1, "new"), nil); err != nil {
 		t.Fatal(err)
 	}
 	c.eventually("the leader is in a sync", func() bool { return p.syncs.Load() > syncs })

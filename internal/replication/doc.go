@@ -25,6 +25,7 @@
 // every write acknowledged before Read was called. Read waits for no disk (confirm.go),
 // even a stalled one (stall.go), and ReadRange seldom waits for a new leader's first commit (inherited.go).
 // While stalled disks prevent an election, followers serve ReadRange too (leaderless.go).
+// Group.ProposeIf makes a command depend on what the leader has read (premise.go).
 //
 // # Machines
 //

@@ -28,6 +28,9 @@ type access struct {
 	key   byte
 	write bool
 	value string
+	// A conditional write takes effect only on the expected value. If its outcome is unknown, it may find another.
+	conditional, unknown bool
+	expected             string
 }
 
 var registers = porcupine.Model{
@@ -42,6 +45,9 @@ var registers = porcupine.Model{
 	Init: func() any { return "" },
 	Step: func(state, input, _ any) (bool, any) {
 		a := input.(access)
+		if a.conditional && a.expected != state {
+			return a.unknown, state
+		}
 		return a.write || a.value == state, a.value
 	},
 }
@@ -96,6 +102,8 @@ func (h *history) judge() porcupine.CheckResult {
 	for _, op := range h.ops {
 		if a := op.Input.(access); !a.write {
 			seen[a.value] = true
+		} else if a.conditional {
+			seen[a.expected] = true
 		}
 	}
 	h.ops = slices.DeleteFunc(h.ops, func(op porcupine.Operation) bool {
@@ -233,7 +241,7 @@ func runFaults(t *testing.T, seed uint64) {
 		clients.Go(func() {
 			random := rand.New(rand.NewPCG(seed, client+1))
 			for i := 0; ctx.Err() == nil; i++ {
-				h.try(c, access{faultKeys[random.IntN(len(faultKeys))], random.IntN(3) == 0, fmt.Sprint(client, "-", i)})
+				h.try(c, access{key: faultKeys[random.IntN(len(faultKeys))], write: random.IntN(3) == 0, value: fmt.Sprint(client, "-", i)})
 				time.Sleep(time.Duration(random.IntN(6000)) * time.Microsecond)
 			}
 		})

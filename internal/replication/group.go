@@ -94,20 +94,11 @@ func (g *Group) Status() Status {
 // Propose replicates a command and returns the machine's result. The command must
 // not be changed afterwards.
 func (g *Group) Propose(ctx context.Context, command []byte) (any, error) {
-	p, err := g.submit(command)
-	if err != nil {
-		return nil, err
-	}
-	select {
-	case <-p.done:
-		return p.result, p.err
-	case <-ctx.Done():
-		return nil, unknown(ctx.Err())
-	}
+	return g.ProposeIf(ctx, command, nil)
 }
 
-// submit queues a proposal, without waiting for its outcome.
-func (g *Group) submit(command []byte) (*proposal, error) {
+// submit queues a proposal, without waiting for its outcome. premise may be nil.
+func (g *Group) submit(command []byte, premise *Premise) (*proposal, error) {
 	if len(command) == 0 || len(command) > MaxCommand {
 		return nil, ErrBadCommand
 	}
@@ -119,7 +110,7 @@ func (g *Group) submit(command []byte) (*proposal, error) {
 	if g.host.stalled.Load() { // under the lock, so that refuseWaiting misses none
 		return nil, ErrStalled
 	}
-	p := &proposal{command: command, size: int64(len(command)) + itemOverhead, done: make(chan struct{})}
+	p := &proposal{command: command, premise: premise, size: int64(len(command)) + itemOverhead, done: make(chan struct{})}
 	if !g.host.proposals.take(p.size) {
 		return nil, ErrBusy
 	}

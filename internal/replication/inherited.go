@@ -105,11 +105,13 @@ func keysOf(machine KeyedMachine, roster *wire.Roster, entries iter.Seq[*raftpb.
 				return nil, false // it may be committed, and then others would have to confirm the read
 			}
 		} else if len(entry.Data) > 0 {
-			key, single := machine.KeyOf(entry.Data)
-			if !single {
+			changed, only := machine.KeysOf(entry.Data)
+			if !only {
 				return nil, false
 			}
-			keys = append(keys, bytes.Clone(key))
+			for _, key := range changed {
+				keys = append(keys, bytes.Clone(key))
+			}
 		}
 	}
 	return keys, true

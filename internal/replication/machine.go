@@ -40,8 +40,8 @@ type Checkpointer interface {
 type KeyedMachine interface {
 	Machine
 
-	// KeyOf returns the key that a command may change, if it can change nothing else. It may be called at any time, from any goroutine.
-	KeyOf(command []byte) (key []byte, single bool)
+	// KeysOf returns the keys that a command may change, and whether it can change only those. It may be called at any time, from any goroutine.
+	KeysOf(command []byte) (keys [][]byte, only bool)
 }
 
 // An Image is a machine's data at one index.

@@ -77,12 +77,12 @@ func (m *testMachine) copyFrom(other *testMachine, s keyRange) (err error) {
 	return err
 }
 
-// KeyOf implements KeyedMachine.
-func (*testMachine) KeyOf(command []byte) ([]byte, bool) {
+// KeysOf implements KeyedMachine.
+func (*testMachine) KeysOf(command []byte) ([][]byte, bool) {
 	if command[0] != 'p' {
 		return nil, command[0] == 'r'
 	}
-	return command[1:2], true
+	return [][]byte{command[1:2]}, true
 }
 
 // Apply returns whether the command was in the machine's range.

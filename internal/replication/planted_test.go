@@ -14,7 +14,7 @@ import (
 var plantedSeeds = flag.String("planted-seeds", "", "run TestPlantedBugs, with this many seeds for each bug")
 
 // simulations matches the random simulation and the scripted ones.
-const simulations = "^TestSimulation$|^TestLeaderlessReads|^TestAnOriginal|^TestANewMemberRefuses|^TestADiskIsNotProvenBy|^TestAStampFrom|^TestAReplacedWitness|^TestAWitnessThatIsRolled|^TestACopyFromJust|^TestTwinsBeside|^TestAWitnessEnds"
+const simulations = "^TestSimulation$|^TestLeaderlessReads|^TestConditionalWrites|^TestAnOriginal|^TestANewMemberRefuses|^TestADiskIsNotProvenBy|^TestAStampFrom|^TestAReplacedWitness|^TestAWitnessThatIsRolled|^TestACopyFromJust|^TestTwinsBeside|^TestAWitnessEnds"
 
 // A plantedBug replaces one piece of a source file.
 type plantedBug struct{ name, file, right, wrong string }
@@ -31,6 +31,9 @@ var plantedBugs = []plantedBug{
 	{"a member confirms reads for any leader", "confirm.go", "g.summary.knowsItsVotes && g.summary.term <= l.Term", "true"},
 	{"a member confirms leaderless reads from any log", "confirm.go", " && !end.before(g.summary.end)", ""},
 	{"leaderless reads ignore unapplied entries", "leaderless.go", "single && !keys.anyIn(start, end)", "single || keys != nil"},
+	{"a premise ignores the stored entries", "premise.go", "index > from.applied;", "index > stored;"},
+	{"a premise ignores the proposals of its round", "premise.go", "stored + uint64(len(r.requests.accepted));", "stored;"},
+	{"a premise ignores the entries applied since its read", "premise.go", "from := p.premise.From", "from := ReadPoint{r.term, r.log.applied}"},
 
 	{"a member accepts an earlier run", "link.go", "p.host.runs.meet(p.node, frame.Lineage)", ""},
 	{"a witness accepts an earlier run", "witness.go", "!h.runs.meet(request.Disk, request.Lineage) {", "false {"},

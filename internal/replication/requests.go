@@ -13,12 +13,15 @@ const orphanTimeout = 10
 
 type proposal struct {
 	command []byte
-	size    int64 // taken from the host's budget
+	premise *Premise // may be nil
+	size    int64    // taken from the host's budget
 	term    uint64
 
 	result any
 	err    error
 	done   chan struct{}
+	// rivalDone is that of the proposal which outdated the premise, if one did.
+	rivalDone <-chan struct{}
 }
 
 // requests are the proposals that wait on a replica.
@@ -44,12 +47,13 @@ func (r *replica) notLeader() error {
 
 // startProposals must be the last thing to touch the Raft node before flush.
 func (r *replica) startProposals() {
+	decoded := changes{}
 	for q := &r.requests; len(q.queued) > 0; q.queued = q.queued[1:] {
 		switch p := q.queued[0]; {
 		case r.leadership == nil || r.leadership.successor != raft.None || r.logOnly():
 			r.finish(p, nil, r.notLeader())
 		default:
-			if err := r.accept(p); err != nil {
+			if err := r.accept(p, decoded); err != nil {
 				r.finish(p, nil, err)
 			}
 		}
@@ -58,18 +62,23 @@ func (r *replica) startProposals() {
 }
 
 // accept gives a proposal to a leader's Raft node.
-func (r *replica) accept(p *proposal) error {
+func (r *replica) accept(p *proposal, decoded changes) error {
 	if err := r.checkRoom(p.command); err != nil {
 		return err
 	}
 	if !r.canCommit() {
 		return ErrStalled
 	}
+	if p.premise != nil {
+		if err := r.checkPremise(p, decoded); err != nil {
+			return err
+		}
+	}
 	if r.node.Propose(p.command) != nil {
 		return ErrBusy
 	}
 	r.noteAccepted(p.command)
-	p.command, p.term = nil, r.term
+	p.term = r.term
 	r.requests.accepted = append(r.requests.accepted, p)
 	return nil
 }
@@ -85,7 +94,7 @@ func (r *replica) trackProposals(entries []*raftpb.Entry) {
 			// Another member may still hold the old entry, and commit it.
 			r.finish(old, nil, unknown(errors.New("a later leader overwrote it")))
 		}
-		q.logged[index] = p
+		q.logged[index], p.command, p.premise = p, nil, nil
 	}
 	q.accepted = nil
 }

@@ -23,6 +23,9 @@ type simClients struct {
 	// anywhere sends reads to followers too, as if no leader could be elected.
 	anywhere        bool
 	leaderlessReads int // that succeeded
+	// conditions makes half of the writes conditional.
+	conditions bool
+	outdated   int // of those
 	// served holds when the last write of each key that succeeded began.
 	served [simKeys]time.Duration
 }
@@ -72,7 +75,11 @@ func (c *simClients) start(key byte, write bool) {
 		var err error
 		if write {
 			op.value = string(bigEndian.AppendUint32(nil, uint32(op.call)))
-			op.proposal, err = op.m.handle.submit(append([]byte{simPut, key}, op.value...))
+			if c.conditions && w.chance(0.5) {
+				c.proposeIfUnchanged(op)
+				return
+			}
+			op.proposal, err = op.m.handle.submit(append([]byte{simPut, key}, op.value...), nil)
 		} else if c.anywhere && op.m.handle.CheckLeader() != nil {
 			op.leaderless = true
 			op.read, err = op.m.handle.joinLeaderlessRead([]byte{key}, []byte{key + 1})
@@ -101,6 +108,8 @@ func (c *simClients) collect(p *simProcess) {
 		case op.write && closed(op.proposal.done):
 			if errors.Is(op.proposal.err, ErrUnknown) {
 				c.giveUp(op)
+			} else if errors.Is(op.proposal.err, ErrOutdated) {
+				c.outdated++
 			} else if op.proposal.result == true { // any other is left out, so reading its value fails the check
 				c.w.counts.writes++
 				c.served[op.key] = max(c.served[op.key], op.began)
@@ -126,6 +135,7 @@ func (c *simClients) collect(p *simProcess) {
 
 func (c *simClients) giveUp(op *simOperation) {
 	if op.write {
+		op.unknown = true
 		c.record(op, math.MaxInt64)
 	}
 }

@@ -78,12 +78,12 @@ func (m *simMachine) store() {
 	m.durable = m.index
 }
 
-// KeyOf implements KeyedMachine.
-func (*simMachine) KeyOf(command []byte) ([]byte, bool) {
+// KeysOf implements KeyedMachine.
+func (*simMachine) KeysOf(command []byte) ([][]byte, bool) {
 	if command[0] != simPut {
 		return nil, false
 	}
-	return command[1:2], true
+	return [][]byte{command[1:2]}, true
 }
 
 // Apply returns whether a put was in the machine's range.

@@ -182,7 +182,7 @@ func (p *simProcess) tend(m *simMachine, r *simRecord, status Status) {
 		r.order, r.into.order = nil, append([]byte{simAbsorb, w.catalog.lastOrder, r.keys.hi, byte(r.group)}, m.values.of(r.keys)...)
 	}
 	if r.order != nil {
-		_, _ = m.handle.submit(r.order) // tried again at the next beat
+		_, _ = m.handle.submit(r.order, nil) // tried again at the next beat
 	}
 }
 

@@ -29,7 +29,7 @@ func TestALeaderWhoseAppliesTogetherTakeTooLongIsStalled(t *testing.T) {
 	releaseFollower, releaseLeader := c.hold(b), c.hold(a)
 	last := a.answer().LogIndex + writes
 	for range writes {
-		_, err := a.submit(putCommand(2, "value"))
+		_, err := a.submit(putCommand(2, "value"), nil)
 		c.check(err)
 	}
 	releaseLeader()

@@ -232,7 +232,7 @@ func (c *cluster) readBesideAStuckWrite() {
 	c.hold(c.replica("c", 1).handle)
 	releaseFollower := c.hold(b)
 	submit := func(value string) {
-		_, err := a.submit(putCommand(1, value))
+		_, err := a.submit(putCommand(1, value), nil)
 		c.check(err)
 	}
 	submit("committed")
@@ -257,7 +257,7 @@ func TestALeaderWhoseDataIsStuckIsReplaced(t *testing.T) {
 	defer a.dataStall.Unlock()
 	c.eventually("a waits for its data", func() bool {
 		for _, node := range c.nodes {
-			_, _ = c.replica(node, 1).handle.submit([]byte{'r', 1}) // only the leader takes it
+			_, _ = c.replica(node, 1).handle.submit([]byte{'r', 1}, nil) // only the leader takes it
 		}
 		return a.host.applies.longest(a.host.beats.Load()) > 0
 	})
@@ -280,7 +280,7 @@ func TestAStalledLeaderTurnsAwayTheWritesThatWaitForIt(t *testing.T) {
 	c := three(t, 3, realBeat) // a false alarm could depose a
 	a := c.replica("a", 1).handle
 	release := c.hold(a)
-	p, err := a.submit(putCommand(2, "refused"))
+	p, err := a.submit(putCommand(2, "refused"), nil)
 	c.check(err)
 	c.process("a").frozen.Store(true)
 	c.eventually("the write is answered", func() bool {

@@ -5,6 +5,7 @@ package keys
 import (
 	"bytes"
 	"encoding/binary"
+	"slices"
 )
 
 // PrefixLen is the length of the table id that begins every key.
@@ -20,6 +21,12 @@ func Decode(k []byte) (table uint64, key []byte) {
 	return binary.BigEndian.Uint64(k), k[PrefixLen:]
 }
 
+// Write is a put or a delete of a cluster key.
+type Write struct {
+	Key, Value []byte
+	Delete     bool
+}
+
 // Span is the cluster keys from Start up to, but not including, End. Both
 // begin with a whole table id.
 type Span struct{ Start, End []byte }
@@ -30,6 +37,11 @@ func TableSpan(table uint64) Span { return TablesSpan(table, 1) }
 // TablesSpan returns the span of count tables, from first on.
 func TablesSpan(first, count uint64) Span {
 	return Span{Encode(first, nil), Encode(first+count, nil)}
+}
+
+// Around returns the least span that contains some cluster keys, of which there is at least one.
+func Around(keys ...[]byte) Span {
+	return Span{slices.MinFunc(keys, bytes.Compare), append(slices.Clip(slices.MaxFunc(keys, bytes.Compare)), 0)}
 }
 
 // Contains reports whether key lies in s.

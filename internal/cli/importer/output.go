@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/longshore-db/longshore/backup"
+	"github.com/longshore-db/longshore/internal/base/keys"
 	"github.com/longshore-db/longshore/internal/base/limits"
 )
 
@@ -36,6 +37,7 @@ type output struct {
 	lastKey     []byte
 	lastRank    int64
 	batch       batch
+	aligner     keys.FileAligner
 
 	workers *errgroup.Group
 	memory  *semaphore.Weighted
@@ -85,7 +87,11 @@ func (o *output) add(ctx context.Context, r *record) error {
 		return nil
 	}
 	o.lastKey, o.lastRank = append(o.lastKey[:0], key...), r.rank
-	if o.batch.bytes+int64(len(key)+len(r.value)) > o.fileSize {
+	before := o.batch.bytes // the key, in its file
+	if before+int64(len(key)+len(r.value)) > o.fileSize {
+		before = 0
+	}
+	if o.aligner.EndsBefore(key, before, o.fileSize) || before == 0 {
 		if err := o.endFile(ctx); err != nil {
 			return err
 		}
@@ -104,7 +110,7 @@ func (o *output) endTable(ctx context.Context) error {
 	}
 	name, totals := tableName(o.table), o.tableTotals
 	o.totals.Add(totals)
-	o.tableTotals, o.lastKey = backup.Totals{}, o.lastKey[:0]
+	o.tableTotals, o.lastKey, o.aligner = backup.Totals{}, o.lastKey[:0], keys.FileAligner{}
 	return o.queue(ctx, func() error { return o.manifest.EndTable(name, totals) })
 }
 

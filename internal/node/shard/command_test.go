@@ -32,7 +32,7 @@ func TestEntriesOfALaterReleaseAreNeverMisread(t *testing.T) {
 		if !errors.Is(err, version.ErrTooOld) || writes > 0 {
 			t.Errorf("replaying %s gave %d writes and the error %v", what, writes, err)
 		}
-		if _, single := KeyOf(entry); single {
+		if _, single := KeysOf(entry); single {
 			t.Errorf("%s is said to change one key at most", what)
 		}
 	}

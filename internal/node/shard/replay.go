@@ -35,13 +35,16 @@ func (s *State) Replay(id uint64, commands iter.Seq[[]byte], use func(w *pb.Shar
 			s = s.Refusing(c.RefuseMerge)
 		case *pb.ShardCommand_Thaw:
 			s = s.Thawed(c.Thaw)
-		case *pb.ShardCommand_Write:
-			if s.Admit(c.Write.Key, c.Write.Version) != nil {
+		default:
+			batch, ok := BatchOf(command)
+			if !ok || s.AdmitBatch(batch) != nil {
 				continue
 			}
-			i := slices.IndexFunc(parts, func(part *State) bool { return part.Span.Contains(c.Write.Key) })
-			if err := use(c.Write, parts[i].Gen); err != nil {
-				return nil, nil, err
+			for _, w := range batch.Writes {
+				i := slices.IndexFunc(parts, func(part *State) bool { return part.Span.Contains(w.Key) })
+				if err := use(batch.message(w), parts[i].Gen); err != nil {
+					return nil, nil, err
+				}
 			}
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -42,48 +43,92 @@ func (l *Lease) Get(key []byte) (value []byte, found bool, err error) {
 	return value, found, err
 }
 
-// Put sets key's value. It is durable after SyncData.
-func (l *Lease) Put(key, value []byte) error {
-	l.engine.written.add(key)
-	return l.write(key, len(key)-keys.PrefixLen+len(value), func() error { return set(l.engine.data, key, value) })
+// GetMany calls visit with each key's position and value, as of one moment, until it returns false. visit must not keep the value.
+func (l *Lease) GetMany(wanted [][]byte, visit func(i int, value []byte, found bool) (more bool)) error {
+	return l.shared(func() error {
+		span := l.Span()
+		if slices.ContainsFunc(wanted, func(key []byte) bool { return !span.Contains(key) }) {
+			return fmt.Errorf("%w %x", ErrOutside, span)
+		}
+		l.swapping.RLock()
+		defer l.swapping.RUnlock()
+		iter, err := l.engine.data.NewIterWithContext(lookupContext, &pebble.IterOptions{LowerBound: span.Start, UpperBound: span.End})
+		if err != nil {
+			return err
+		}
+		for i, key := range wanted {
+			var value []byte
+			iter.SetBounds(key, successor(key))
+			found := iter.SeekPrefixGE(key)
+			if found {
+				value, _ = iter.ValueAndErr() // Close returns the error
+			}
+			if iter.Error() != nil || !visit(i, value, found) {
+				break
+			}
+		}
+		if err := iter.Close(); err != nil {
+			return l.engine.readError(span, err)
+		}
+		return nil
+	})
 }
 
-// set is db.Set without a sync. That rounds its batch up to a power of two, which would double the largest value.
-func set(db *pebble.DB, key, value []byte) error {
-	const framing = 64
-	b := db.NewBatchWithSize(len(key) + len(value) + framing)
-	if err := b.Set(key, value, nil); err != nil {
-		return err
-	}
-	if err := b.Commit(pebble.NoSync); err != nil {
-		return err // Pebble may still hold the batch
-	}
-	return b.Close()
-}
+// Put is Write for one pair.
+func (l *Lease) Put(key, value []byte) error { return l.Write(keys.Write{Key: key, Value: value}) }
 
-// Delete removes key, if it is there. It is durable after SyncData.
-func (l *Lease) Delete(key []byte) error {
-	old, found, err := l.Get(key) // a pair that cannot be read is deleted all the same
-	if !found && err == nil {
-		return nil // a tombstone would take space, even on a full disk, and free none
-	}
-	l.engine.written.remove(key) // Pebble's Get goes on past a deletion
-	err = l.write(key, 0, func() error { return l.engine.data.Delete(key, pebble.NoSync) })
-	if found && err == nil {
-		end := successor(key)
-		l.noteDeleted(deleted{bytes: int64(len(key) + len(old)), span: keys.Span{Start: end[:len(key)], End: end}, recent: true})
-	}
-	return err
-}
+// Delete is Write for one key, which need not be there.
+func (l *Lease) Delete(key []byte) error { return l.Write(keys.Write{Key: key, Delete: true}) }
 
-func (l *Lease) write(key []byte, size int, apply func() error) error {
-	return l.withKey(key, func() error {
+// Write makes writes to distinct keys. A reader or a crash sees all of them or none. They are durable after SyncData.
+func (l *Lease) Write(writes ...keys.Write) error {
+	// A batch that grows rounds its size up to a power of two, which would double the largest value.
+	const header, framing = 64, 16
+	size := header
+	for _, w := range writes {
+		size += len(w.Key) + len(w.Value) + framing
+	}
+	batch := l.engine.data.NewBatchWithSize(size)
+	var added int
+	var removed deletions
+	for _, w := range writes {
+		if !w.Delete {
+			l.engine.written.add(w.Key)
+			added += len(w.Key) - keys.PrefixLen + len(w.Value)
+			_ = batch.Set(w.Key, w.Value, nil) // only an indexed batch can fail
+			continue
+		}
+		old, found, err := l.Get(w.Key) // a pair that cannot be read is deleted all the same
+		if !found && err == nil {
+			continue // a tombstone would take space, even on a full disk, and free none
+		}
+		l.engine.written.remove(w.Key) // Pebble's Get goes on past a deletion
+		_ = batch.Delete(w.Key, nil)
+		if end := successor(w.Key); found {
+			removed.add(deleted{bytes: int64(len(w.Key) + len(old)), span: keys.Span{Start: end[:len(w.Key)], End: end}, recent: true})
+		}
+	}
+	if batch.Empty() {
+		return batch.Close()
+	}
+	err := l.shared(func() error {
+		if span := l.Span(); slices.ContainsFunc(writes, func(w keys.Write) bool { return !span.Contains(w.Key) }) {
+			return fmt.Errorf("%w %x", ErrOutside, span)
+		}
 		l.writing.RLock()
 		defer l.writing.RUnlock()
 		l.untouched.Store(false)
-		defer func() { l.recent.add(l.engine.flushes.Load(), int64(size), 1) }()
-		return apply()
+		count := int64(batch.Count())
+		defer func() { l.recent.add(l.engine.flushes.Load(), int64(added), count) }()
+		return batch.Commit(pebble.NoSync)
 	})
+	if err != nil {
+		return err // Pebble may still hold the batch
+	}
+	if gone := removed.take(); gone.bytes > 0 {
+		l.noteDeleted(gone)
+	}
+	return batch.Close()
 }
 
 // Scan returns one page of the pairs that lie in both span and the lease, as of one moment. The

@@ -66,8 +66,8 @@ type Measurement struct {
 	// Size has in Stored what the pairs take once compacted. That is exact up to 4 MiB, and scaled up
 	// from samples beyond.
 	Size
-	// Middle is a stored key with about half of the logical bytes before it, and at least one
-	// pair. It is nil if there are fewer than two pairs.
+	// Middle is a key with about half of the logical bytes before it, and at least one pair on each side.
+	// It divides no key group, and is nil if there is no such key.
 	Middle []byte
 }
 
@@ -112,6 +112,7 @@ func (v *View) Measure(ctx context.Context, span keys.Span) (Measurement, error)
 type middleFinder struct {
 	marks   []mark
 	spacing int64
+	group   []byte // the start of the last key group, as a cluster key
 }
 
 type mark struct {
@@ -121,6 +122,12 @@ type mark struct {
 
 func (f *middleFinder) add(key []byte, before int64) {
 	const maxMarks = 128
+	if group := keys.Group(key[keys.PrefixLen:]); group != nil {
+		if key = key[:keys.PrefixLen+len(group)]; bytes.Equal(key, f.group) {
+			return
+		}
+		f.group = append(f.group[:0], key...)
+	}
 	if before == 0 || len(f.marks) > 0 && before < f.marks[len(f.marks)-1].before+f.spacing {
 		return
 	}

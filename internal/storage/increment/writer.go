@@ -20,6 +20,7 @@ import (
 	"slices"
 
 	"github.com/longshore-db/longshore/backup"
+	"github.com/longshore-db/longshore/internal/base/keys"
 	"github.com/longshore-db/longshore/internal/base/parallel"
 )
 
@@ -207,17 +208,28 @@ func (t *table) noteHash(key, value []byte) {
 }
 
 func (t *table) writePairs(start, end []byte, fileSize int64) error {
+	var aligner keys.FileAligner
+	var size int64 // of the file being made
 	err := t.Source.Each(start, end, func(key, value []byte) error {
 		if err := checkPair(key, value); err != nil {
 			return err
+		}
+		if aligner.EndsBefore(key, size, fileSize) {
+			if err := t.endFile(); err != nil {
+				return err
+			}
 		}
 		t.Totals.AddPair(key, value)
 		if t.noteHash(key, value); t.file == nil {
 			t.file = backup.NewFileWriter(t)
 		}
-		if err := t.file.Add(key, value); err != nil || t.file.Size() < fileSize {
+		if err := t.file.Add(key, value); err != nil {
 			return err
 		}
+		if size = max(t.file.Size(), 1); size < fileSize {
+			return nil
+		}
+		size = 0
 		return t.endFile()
 	})
 	if err != nil || t.file == nil {

@@ -157,11 +157,12 @@ func (c *call) tryReplicas(ctx context.Context) error {
 			return err
 		})
 		reason := api.ReasonOf(err)
-		if err == nil || reason == api.Reason_REASON_NO_SUCH_KEY {
+		if err == nil || reason == api.Reason_REASON_NO_SUCH_KEY || reason == api.Reason_REASON_CONDITION_FAILED {
 			c.route.ledBy(address)
 			return err
 		}
-		if c.write && sent && (reason == api.Reason_REASON_UNSPECIFIED || reason == api.Reason_REASON_OUTCOME_UNKNOWN) {
+		unanswered := reason == api.Reason_REASON_UNSPECIFIED && status.Code(err) != codes.Unimplemented
+		if c.write && sent && (unanswered || reason == api.Reason_REASON_OUTCOME_UNKNOWN) {
 			c.blame(address, err)
 			return api.Errorf(api.Reason_REASON_OUTCOME_UNKNOWN,
 				"unavailable: outcome unknown: the write to table %q may have taken effect, or may yet (%s); read the key before repeating it", c.table, c.cause)

@@ -78,6 +78,15 @@ func (r *Router) Delete(ctx context.Context, request *api.DeleteRequest) (*api.D
 	return send(ctx, call{router: r, table: request.Table, key: request.Key, write: true}, api.KVClient.Delete, direct)
 }
 
+// Commit applies an atomic batch, at most once.
+func (r *Router) Commit(ctx context.Context, request *api.CommitRequest) (*api.CommitResponse, error) {
+	if err := CheckCommit(request); err != nil {
+		return nil, err
+	}
+	direct := &api.CommitRequest{Table: request.Table, Conditions: request.Conditions, Writes: request.Writes, Direct: true}
+	return send(ctx, call{router: r, table: request.Table, key: request.Writes[0].Key, write: true}, api.KVClient.Commit, direct)
+}
+
 // ErrLargePair ends a scan under [SmallPairs]. Nothing from that pair on has been returned.
 var ErrLargePair = errors.New("the next pair is larger than a page")
 
@@ -180,28 +189,4 @@ func withDefaultTimeout(ctx context.Context) (context.Context, context.CancelFun
 		return ctx, func() {}
 	}
 	return context.WithTimeout(ctx, Timeout)
-}
-
-// CheckPair refuses, as INVALID, a name, key or value that no table can hold.
-func CheckPair(table string, key, value []byte) error {
-	if err := backup.CheckTableName(table); err != nil {
-		return invalid(err)
-	}
-	return invalid(backup.CheckPair(key, value))
-}
-
-// CheckScan refuses, as INVALID, a scan with a bad name or bound.
-func CheckScan(request *api.ScanRequest) error {
-	// One byte more than a key lets a bound lie just after any key.
-	if max(len(request.Start), len(request.End)) > backup.MaxKey+1 {
-		return api.Errorf(api.Reason_REASON_INVALID, "a scan's start or end is longer than the longest key, of %d bytes", backup.MaxKey)
-	}
-	return invalid(backup.CheckTableName(request.Table))
-}
-
-func invalid(err error) error {
-	if err == nil {
-		return nil
-	}
-	return api.Errorf(api.Reason_REASON_INVALID, "%v", err)
 }

@@ -37,7 +37,7 @@ func (s *Server) admitting(desc *grpc.ServiceDesc) *grpc.ServiceDesc {
 	admitting.Methods = slices.Clone(desc.Methods)
 	for i, method := range desc.Methods {
 		m := &admittedMethod{server: s, name: kvPrefix + method.MethodName, handler: method.Handler}
-		if m.name == api.KV_Get_FullMethodName || m.name == api.KV_Scan_FullMethodName {
+		if m.name == api.KV_Get_FullMethodName || m.name == api.KV_GetMany_FullMethodName || m.name == api.KV_Scan_FullMethodName {
 			m.replies = newReplySizes()
 		}
 		admitting.Methods[i].Handler = m.serve
@@ -49,7 +49,7 @@ type admittedMethod struct {
 	server  *Server
 	name    string
 	handler grpc.MethodHandler
-	replies *replySizes // nil for a write, whose reply is empty
+	replies *replySizes // nil for a write, whose reply is small
 }
 
 func (m *admittedMethod) serve(impl any, ctx context.Context, _ func(any) error, next grpc.UnaryServerInterceptor) (any, error) {
@@ -168,6 +168,11 @@ func WithRoomToForward(ctx context.Context, forward func(...grpc.CallOption) err
 		room.least = MaxMessage
 	}
 	return ErrBusy
+}
+
+// WithoutReplyRoom returns a context for the calls that make up one forward of WithRoomToForward. They take no room of their own.
+func WithoutReplyRoom(ctx context.Context) context.Context {
+	return context.WithValue(ctx, replyRoomKey{}, nil)
 }
 
 // A heldReply keeps its call's ticket until it has left for the caller, or the connection has

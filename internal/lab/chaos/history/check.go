@@ -49,6 +49,8 @@ func Check(events []Event) []Violation {
 			c.events = append(c.events, e)
 		}
 	}
+	c.checkAtomic()
+	c.events = byKey(c.events)
 	c.checkKeys()
 	c.checkNames(churn, churned)
 	c.checkReports()
@@ -95,6 +97,9 @@ type Tally struct {
 	Unavailable int `json:"unavailable"`
 	Faults      int `json:"faults"`
 	MidRestore  int `json:"faults_mid_restore"` // after which a table was still being restored
+
+	Commits          int `json:"conditional_writes"` // that were acknowledged
+	FailedConditions int `json:"failed_conditions"`
 }
 
 // Count tallies a record.
@@ -113,7 +118,11 @@ func Count(events []Event) (t Tally) {
 			}
 		case e.Outcome == Unavailable:
 			t.Unavailable++
-		case e.writes() && e.Outcome == Unknown:
+		case e.Outcome == ConditionFailed:
+			t.FailedConditions++
+		case e.Op == Commit && e.Outcome == OK:
+			t.Commits++
+		case (e.writes() || e.Op == Commit) && e.Outcome == Unknown:
 			t.Unknown++
 		case e.writes() && e.Outcome == OK && len(faults) > 0 && !healed:
 			t.Writes++

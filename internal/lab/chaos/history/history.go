@@ -18,6 +18,10 @@ const (
 	Put    Op = "put"    // Table, Key, Value
 	Delete Op = "delete" // Table, Key, and the Value that a read then gives
 	Scan   Op = "scan"   // Table, Key to End, and Diff for the keys that are not Original
+	// Commit has Table, Conditions, its writes as Diff, and as Key that of the condition which failed, if one did.
+	// It writes each key that it tests. Two that share a key share all, and if those are several, nothing else writes them.
+	Commit   Op = "commit"
+	Snapshot Op = "snapshot" // Table, and as Diff all the keys of some Commit, read at one moment
 )
 
 // Requests of an operator.
@@ -52,12 +56,13 @@ type Outcome string
 
 // A Get of a missing key is OK, with the Value Absent or Original.
 const (
-	OK          Outcome = "ok"
-	NoTable     Outcome = "no such table"
-	Restoring   Outcome = "being restored"
-	Unavailable Outcome = "unavailable" // and nothing was done
-	Unknown     Outcome = "unknown"     // it may take effect at any later time
-	Unexpected  Outcome = "unexpected"  // an error that no fault excuses
+	OK              Outcome = "ok"
+	NoTable         Outcome = "no such table"
+	Restoring       Outcome = "being restored"
+	Unavailable     Outcome = "unavailable"      // and nothing was done
+	Unknown         Outcome = "unknown"          // it may take effect at any later time
+	ConditionFailed Outcome = "condition failed" // and nothing was done
+	Unexpected      Outcome = "unexpected"       // an error that no fault excuses
 )
 
 // Values are recorded as labels. Each Put has its own.
@@ -87,6 +92,8 @@ type Event struct {
 	Count  int64             `json:"count,omitempty"`
 	Shape  *rig.Shape        `json:"shape,omitempty"`
 	Detail string            `json:"detail,omitempty"`
+
+	Conditions map[string]string `json:"conditions,omitempty"` // the values that keys must have
 }
 
 func (e Event) String() string {
@@ -95,6 +102,9 @@ func (e Event) String() string {
 		if part != "" {
 			text += " " + part
 		}
+	}
+	if expected, ok := e.Conditions[e.Key]; ok {
+		text += " if " + expected
 	}
 	return "[" + text + "]"
 }
@@ -106,7 +116,7 @@ func (e Event) mayApply() bool { return e.writes() && (e.Outcome == OK || e.Outc
 
 // A Violation is a broken promise, or a reason why the run does not count.
 type Violation struct {
-	Promise string `json:"promise"` // P1 to P7, "backup", "names", "groups", "commands", "progress" or "run"
+	Promise string `json:"promise"` // P1 to P7, "backup", "batches", "names", "groups", "commands", "progress" or "run"
 	Text    string `json:"text"`
 }
 

@@ -13,15 +13,39 @@ import (
 // searchLimit bounds the search of one key's history. Running out of it fails the check.
 const searchLimit = time.Minute
 
-var register = porcupine.Model{
-	Init: func() any { return Original },
-	Step: func(state, input, _ any) (bool, any) {
-		e := input.(*Event)
-		if e.writes() {
-			return true, e.Value
+// register returns the model of the key that has these events.
+//
+// The search leaves out writes of unknown outcome whose values nobody read, as each would double its work. But one may be
+// why a condition failed. So the model lets a failed condition apply one of those that had begun by its return.
+func register(events []Event) porcupine.Model {
+	type state struct {
+		value  string
+		unread int // how many such writes have been applied
+	}
+	var unread []time.Duration // their calls
+	read := firstReads(events)
+	for _, e := range events {
+		if _, seen := read[e.Value]; e.Outcome == Unknown && !seen {
+			unread = append(unread, e.Call)
 		}
-		return state == e.Value, state
-	},
+	}
+	slices.Sort(unread)
+	return porcupine.Model{
+		Init: func() any { return state{value: Original} },
+		Step: func(before, input, _ any) (bool, any) {
+			e, s := input.(*Event), before.(state)
+			expected, conditional := e.Conditions[e.Key]
+			switch {
+			case conditional && s.value != expected:
+				return e.Outcome == ConditionFailed || e.Outcome == Unknown, s
+			case e.Outcome == ConditionFailed:
+				return s.unread < len(unread) && unread[s.unread] <= e.Return, state{"unread", s.unread + 1}
+			case e.writes():
+				return true, state{e.Value, s.unread}
+			}
+			return s.value == e.Value, s
+		},
+	}
 }
 
 // checkKeys checks each key as a register that starts with the backup's value (P1, P7). A scan is a
@@ -44,7 +68,7 @@ func (c *checker) checkKeys() {
 		e.Key, e.Value, e.Diff = key, value, nil
 		if events, ok := tables[e.Table][key]; ok {
 			tables[e.Table][key] = append(events, e)
-		} else if value != Original {
+		} else if e.Outcome == OK && value != Original || e.Conditions[key] == Original {
 			c.fail("P1", "a key that nobody wrote differs from the backup: %s", e)
 		}
 	}
@@ -52,6 +76,9 @@ func (c *checker) checkKeys() {
 	for _, e := range c.events {
 		if e.Op == Get && e.Outcome == OK {
 			read(e, e.Key, e.Value)
+		}
+		if e.Outcome == ConditionFailed {
+			read(e, e.Key, "")
 		}
 		if e.Op != Scan && e.Op != Backup || e.Outcome != OK {
 			continue
@@ -71,7 +98,7 @@ func (c *checker) checkKeys() {
 	}
 	for _, table := range slices.Sorted(maps.Keys(tables)) {
 		for _, key := range written[table] {
-			c.linearize("P7", register, tables[table][key])
+			c.linearize("P7", register(tables[table][key]), tables[table][key])
 		}
 	}
 }
@@ -118,14 +145,9 @@ func (c *checker) linearize(promise string, model porcupine.Model, events []Even
 // operations returns the history up to the reads that returned by a time. A Put of unknown outcome
 // has taken effect once it is read. If it never is, it is left out, as if it came after all the rest.
 func operations(events []Event, by time.Duration) (list []porcupine.Operation) {
-	firstRead := map[string]time.Duration{}
-	for _, e := range events {
-		if at, seen := firstRead[e.Value]; !e.writes() && (!seen || e.Return < at) {
-			firstRead[e.Value] = e.Return
-		}
-	}
+	firstRead := firstReads(events)
 	for i, e := range events {
-		if (e.Op == Get || e.Op == Scan || e.Op == Backup) && e.Return > by {
+		if (e.Op == Get || e.Op == Scan || e.Op == Backup || e.Outcome == ConditionFailed) && e.Return > by {
 			continue
 		}
 		if e.Outcome == Unknown {
@@ -139,6 +161,21 @@ func operations(events []Event, by time.Duration) (list []porcupine.Operation) {
 		list = append(list, porcupine.Operation{Input: &events[i], Call: int64(e.Call), Return: int64(e.Return)})
 	}
 	return list
+}
+
+// firstReads returns when the first read of each value returned.
+func firstReads(events []Event) map[string]time.Duration {
+	first := map[string]time.Duration{}
+	for _, e := range events {
+		value, read := e.Value, !e.writes()
+		if e.writes() && e.Outcome == OK {
+			value, read = e.Conditions[e.Key]
+		}
+		if at, seen := first[value]; read && (!seen || e.Return < at) {
+			first[value] = e.Return
+		}
+	}
+	return first
 }
 
 // ChurnedNames is how many names a Churn event has.

@@ -17,20 +17,28 @@ import (
 
 const (
 	zipfClients = 8
-	hotKeys     = 64 // per table, spread over all its shards
+	hotKeys     = 64   // per table, spread over all its shards
+	hotStride   = 7919 // a prime, so that hot keys lie far apart
 	fatValue    = 96 << 10
 	fatKeys     = 64
 )
 
 // startClients starts the clients, which run until stop ends. Each has its own stream of choices.
 func (w *Workload) startClients(ctx, stop context.Context) {
-	every := func(pause time.Duration, step func(context.Context, *rand.Rand)) {
-		random := rand.New(rand.NewPCG(w.random.Uint64(), 0))
+	run := func(seed, stream uint64, pause time.Duration, step func(context.Context, *rand.Rand)) {
+		random := rand.New(rand.NewPCG(seed, stream))
 		w.clientsDone.Go(func() {
 			for parallel.Sleep(stop, pause) {
 				step(ctx, random)
 			}
 		})
+	}
+	every := func(pause time.Duration, step func(context.Context, *rand.Rand)) {
+		run(w.random.Uint64(), 0, pause, step)
+	}
+	// Pairs of these share a stream, so that they compete for the same keys at about the same time.
+	for i, step := range []func(context.Context, *rand.Rand){w.swapHotKey, w.swapHotKey, w.updateKeyGroup, w.updateKeyGroup, w.useManyKeys} {
+		run(w.config.Seed, uint64(2+i/2), 25*time.Millisecond, step)
 	}
 	for range zipfClients {
 		every(15*time.Millisecond, w.useHotKey)
@@ -71,9 +79,9 @@ func (w *Workload) where(reported bool) []*table {
 	return slices.DeleteFunc(slices.Clone(w.tables), func(t *table) bool { return t.reported.Load() != reported })
 }
 
-// hot chooses a position in a table. The stride is a prime, so hot keys lie far apart.
+// hot chooses a position in a table.
 func hot(random *rand.Rand, t *table) int64 {
-	return zipf(random, hotKeys) * 7919 % max(t.size(), 1)
+	return zipf(random, hotKeys) * hotStride % max(t.size(), 1)
 }
 
 func (w *Workload) hotTable(random *rand.Rand) *table {

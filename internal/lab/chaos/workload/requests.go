@@ -61,6 +61,8 @@ func outcome(err error, write bool) history.Outcome {
 		return history.NoTable
 	case errors.Is(err, client.ErrBeingRestored), reason == api.Reason_REASON_BEING_RESTORED:
 		return history.Restoring
+	case errors.Is(err, client.ErrConditionFailed), reason == api.Reason_REASON_CONDITION_FAILED:
+		return history.ConditionFailed
 	case errors.Is(err, client.ErrOutcomeUnknown), reason == api.Reason_REASON_OUTCOME_UNKNOWN:
 		return history.Unknown
 	case errors.Is(err, client.ErrUnavailable), reason == api.Reason_REASON_UNAVAILABLE,
@@ -81,22 +83,29 @@ func outcome(err error, write bool) history.Outcome {
 
 // request records one request to a table.
 func (w *Workload) request(ctx context.Context, via kv, t *table, e history.Event, do func(context.Context, *history.Event) error) history.Outcome {
-	limit := shortTimeout
-	if rand.N(12) == 0 || w.healed.Load() {
-		limit = longTimeout
-	}
-	ctx, cancel := context.WithTimeout(ctx, limit)
+	ctx, cancel := context.WithTimeout(ctx, w.timeout())
 	defer cancel()
-	if node, ok := via.(nodeKV); ok {
-		e.Via = node.name
-	}
-	e.Table, e.Call = t.name, w.record.Now()
+	e.Table, e.Via, e.Call = t.name, nameOf(via), w.record.Now()
 	err := do(ctx, &e)
 	return w.finish(t, e, err)
 }
 
+// timeout chooses that of one request.
+func (w *Workload) timeout() time.Duration {
+	if rand.N(12) == 0 || w.healed.Load() {
+		return longTimeout
+	}
+	return shortTimeout
+}
+
+// nameOf returns the name of the node that is asked, or "" for the library.
+func nameOf(via kv) string {
+	node, _ := via.(nodeKV)
+	return node.name
+}
+
 func (w *Workload) finish(t *table, e history.Event, err error) history.Outcome {
-	if e.Outcome = outcome(err, e.Op == history.Put || e.Op == history.Delete); err == nil {
+	if e.Outcome = outcome(err, e.Op == history.Put || e.Op == history.Delete || e.Op == history.Commit); err == nil {
 		t.reported.Store(true)
 	} else if e.Outcome != history.NoTable && e.Outcome != history.Restoring {
 		e.Detail = err.Error()
@@ -116,12 +125,17 @@ func (w *Workload) get(ctx context.Context, via kv, t *table, key string) histor
 	})
 }
 
-// put writes the next of the run's rising numbers, followed by padding that does not compress.
-func (w *Workload) put(ctx context.Context, via kv, t *table, key string, padding int) history.Outcome {
+// nextValue returns the next of the run's rising numbers, followed by padding that does not compress.
+func (w *Workload) nextValue(padding int) []byte {
 	value := fmt.Appendf(nil, "%d;", w.writes.Add(1))
 	for range padding {
 		value = append(value, rand.N[byte](255))
 	}
+	return value
+}
+
+func (w *Workload) put(ctx context.Context, via kv, t *table, key string, padding int) history.Outcome {
+	value := w.nextValue(padding)
 	return w.request(ctx, via, t, history.Event{Op: history.Put, Key: key, Value: label(value, nil)},
 		func(ctx context.Context, _ *history.Event) error { return via.Put(ctx, t.name, []byte(key), value) })
 }

@@ -183,6 +183,18 @@ func (s *server) Delete(_ context.Context, r *api.DeleteRequest) (*api.DeleteRes
 	})
 }
 
+func (s *server) WriteMany(_ context.Context, r *api.WriteManyRequest) (*api.WriteManyResponse, error) {
+	return new(api.WriteManyResponse), s.serve(r, func(state *State, t *Table) error {
+		for _, w := range r.Writes {
+			if t.Pairs[string(w.Key)] = string(w.Value); w.Delete {
+				delete(t.Pairs, string(w.Key))
+			}
+		}
+		state.Writes += len(r.Writes)
+		return state.after(s.number, r)
+	})
+}
+
 func (s *State) after(server int, request any) error {
 	if s.After == nil {
 		return nil

@@ -1,0 +1,141 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"github.com/longshore-db/longshore/client"
+	"github.com/longshore-db/longshore/internal/storage/jsonl"
+)
+
+func newLoadCommand(env *environment) *cobra.Command {
+	var flags dataFlags
+	l := &loader{env: env}
+	command := &cobra.Command{
+		Use:   "load FILE",
+		Short: "Put many pairs into tables that exist",
+		Long: `Put the pairs of a file, in the form that export prints, into tables that exist.
+"-" is standard input. Of several lines with one key, the last counts.
+
+A load is not atomic. If it fails, it says how far it read, and prints the pairs
+up to there whose writes failed, in the same form. All the others were written.
+To make new tables, import and restore are faster.`,
+		Example: `  longshore load prices.jsonl > failed.jsonl
+  longshore export --cluster old --tables orders | longshore load -`,
+		Args: cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, args []string) error {
+			in := env.stdin
+			if args[0] != "-" {
+				file, err := os.Open(args[0])
+				if err != nil {
+					return err
+				}
+				defer file.Close()
+				in = file
+			}
+			return flags.withClient(env, func(c *client.Client) error { return l.load(command.Context(), c, in) })
+		},
+	}
+	flags.addTimeout(command, client.DefaultTimeout)
+	command.Flags().BoolVar(&l.repeatUnknown, "repeat-unknown", false,
+		"send a write of unknown outcome again; safe if no key is repeated in the file or written by others meanwhile")
+	return command
+}
+
+// A loader is one run of the load command.
+type loader struct {
+	env           *environment
+	repeatUnknown bool
+
+	writer *client.Writer
+	line   int64 // of the last pair that the writer has taken
+	pairs  int
+	failed []client.FailedWrite
+}
+
+func (l *loader) load(ctx context.Context, c *client.Client, in io.Reader) error {
+	l.writer = c.NewWriter(ctx)
+	err := l.read(jsonl.NewReader(in))
+	if l.flush(); err == nil && len(l.failed) == 0 {
+		l.env.logf("Loaded %s.", counted(l.pairs, "pair"))
+		return nil
+	}
+	if len(l.failed) == 0 {
+		return fmt.Errorf("%w\nThe pairs up to line %d were written, and no others", err, l.line)
+	}
+	if errors.Is(err, errWritesFailed) {
+		err = nil
+	}
+	return errors.Join(err, l.printFailed(), fmt.Errorf("%w\nThose are on standard output. The other pairs up to line %d were written, and no later ones",
+		&client.WriteError{Failed: l.failed}, l.line))
+}
+
+var errWritesFailed = errors.New("some writes have failed")
+
+func (l *loader) read(reader *jsonl.Reader) error {
+	for {
+		chunk, err := reader.Next(256 << 10)
+		if err == nil {
+			err = chunk.Records(l.put)
+		}
+		if errors.Is(err, io.EOF) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+	}
+}
+
+func (l *loader) put(line int64, record jsonl.Record) error {
+	if len(record.Key) == 0 {
+		return nil // it only declares a table
+	}
+	for {
+		err := l.writer.Put(record.Table, record.Key, record.Value)
+		if err == nil {
+			l.line, l.pairs = line, l.pairs+1
+			return nil
+		}
+		if errors.Is(err, client.ErrInvalid) {
+			return err
+		}
+		if l.flush(); len(l.failed) > 0 {
+			return errWritesFailed
+		}
+	}
+}
+
+// flush waits for the writes so far, and keeps those that fail.
+func (l *loader) flush() {
+	for {
+		failure, failed := errors.AsType[*client.WriteError](l.writer.Flush())
+		if !failed {
+			return
+		}
+		l.failed = slices.Concat(failure.Failed, l.failed)
+		if !l.repeatUnknown || !errors.Is(failure, client.ErrOutcomeUnknown) {
+			return
+		}
+		// The writer stops taking them if one fails again, and then the next Flush fails too.
+		for len(l.failed) > 0 && l.writer.Add(l.failed[0].Write) == nil {
+			l.failed = l.failed[1:]
+		}
+	}
+}
+
+func (l *loader) printFailed() (err error) {
+	var lines []byte
+	for _, f := range l.failed {
+		if lines, err = jsonl.Append(lines, jsonl.Record{Table: f.Table, Key: f.Key, Value: f.Value}); err != nil {
+			return err
+		}
+	}
+	_, err = l.env.stdout.Write(lines)
+	return err
+}

@@ -1,0 +1,96 @@
+package node
+
+import (
+	"bytes"
+	"context"
+	"slices"
+	"time"
+
+	"github.com/longshore-db/longshore/api"
+	"github.com/longshore-db/longshore/internal/base/keys"
+	"github.com/longshore-db/longshore/internal/node/shard"
+	"github.com/longshore-db/longshore/internal/storage/engine"
+	"github.com/longshore-db/longshore/internal/transport/route"
+)
+
+// A direct request for many keys is served as far as they lie in the shard of its first key. The router does the rest.
+
+func (s *kv) WriteMany(ctx context.Context, request *api.WriteManyRequest) (_ *api.WriteManyResponse, err error) {
+	if !request.Direct {
+		ctx, cancel := withTimeToReply(ctx)
+		defer cancel()
+		return s.router.WriteMany(ctx, request)
+	}
+	response := new(api.WriteManyResponse)
+	if err := route.CheckWriteMany(request); err != nil || len(request.Writes) == 0 {
+		return response, err
+	}
+	defer s.observe("write_many", time.Now(), &err)
+	return response, s.n.serve(ctx, request.Table, request.Writes[0].Key, 0, func(t target) error {
+		writes := within(t.replica.state.Load().Span, t.clusterWrites(request.Writes), func(w keys.Write) []byte { return w.Key })
+		if len(writes) == 0 {
+			return shard.ErrOutside
+		}
+		response.Left = uint32(len(request.Writes) - len(writes))
+		return t.writeAsLeader(ctx, writes...)
+	})
+}
+
+func (s *kv) GetMany(ctx context.Context, request *api.GetManyRequest) (_ *api.GetManyResponse, err error) {
+	if !request.Direct {
+		ctx, cancel := withTimeToReply(ctx)
+		defer cancel()
+		return s.router.GetMany(ctx, request)
+	}
+	response := new(api.GetManyResponse)
+	if err := route.CheckGetMany(request); err != nil || len(request.Keys) == 0 {
+		return response, err
+	}
+	defer s.observe("get_many", time.Now(), &err)
+	return response, s.n.serve(ctx, request.Table, request.Keys[0], 0, func(t target) error {
+		wanted := make([][]byte, len(request.Keys))
+		for i, key := range request.Keys {
+			wanted[i] = keys.Encode(t.table.ID, key)
+		}
+		return t.read(ctx, keys.Around(wanted...), func(state *shard.State, lease *engine.Lease) (err error) {
+			held := within(state.Span, wanted, func(key []byte) []byte { return key })
+			response.Left = uint32(len(wanted) - len(held))
+			response.Results, err = lookUp(lease, held, request)
+			return err
+		})
+	})
+}
+
+// within returns the items before the first whose key is outside span.
+func within[T any](span keys.Span, items []T, key func(T) []byte) []T {
+	if outside := slices.IndexFunc(items, func(item T) bool { return !span.Contains(key(item)) }); outside >= 0 {
+		return items[:outside]
+	}
+	return items
+}
+
+// lookUp reads keys at one moment, and omits those from the first on for whose value the request has no room.
+func lookUp(lease *engine.Lease, wanted [][]byte, request *api.GetManyRequest) ([]*api.Lookup, error) {
+	results := route.NewLookups(len(wanted), api.Lookup_OUTCOME_OMITTED)
+	room := route.MaxValueBytes(request)
+	return results, lease.GetMany(wanted, func(i int, value []byte, found bool) bool {
+		switch room -= len(value); {
+		case room < 0 && (i > 0 || request.Small):
+			return false
+		case found:
+			results[i].Outcome, results[i].Value = api.Lookup_OUTCOME_FOUND, bytes.Clone(value)
+		default:
+			results[i].Outcome = api.Lookup_OUTCOME_ABSENT
+		}
+		return room >= 0
+	})
+}
+
+// withTimeToReply brings a deadline forward. Otherwise one shard that is down would keep the caller from hearing about the others.
+func withTimeToReply(ctx context.Context) (context.Context, context.CancelFunc) {
+	deadline, ok := ctx.Deadline()
+	if !ok {
+		return ctx, func() {}
+	}
+	return context.WithDeadline(ctx, deadline.Add(-time.Until(deadline)/10))
+}

@@ -1,0 +1,62 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/longshore-db/longshore/api"
+	"github.com/longshore-db/longshore/internal/base/keys"
+	"github.com/longshore-db/longshore/internal/node/shard"
+	"github.com/longshore-db/longshore/internal/replication"
+)
+
+// writeTimeout bounds the wait for a write to commit.
+const writeTimeout = 30 * time.Second
+
+// writeAsLeader is write with no premise, which a follower refuses at once: its own disk does not decide a write.
+func (t target) writeAsLeader(ctx context.Context, writes ...keys.Write) error {
+	if err := t.replica.group.Load().CheckLeader(); err != nil {
+		return err
+	}
+	return t.write(ctx, shard.NewBatch(writes, t.table.Version), nil)
+}
+
+// write commits a batch as one entry of the shard's log. premise may be nil.
+func (t target) write(ctx context.Context, batch shard.Batch, premise *replication.Premise) error {
+	r := t.replica
+	if err := r.n.deletes.wait(ctx, batch.Writes); err != nil {
+		return err
+	}
+	release, err := r.n.holdRoom(batch.Writes)
+	if err != nil {
+		return err
+	}
+	defer release()
+	ctx, cancel := context.WithTimeout(ctx, writeTimeout)
+	defer cancel()
+	r.n.writes.Wait()
+	r.noteBatch(batch) // so that a cut holds the shard, and waits for this write
+	r.gate.enter()
+	defer r.gate.leave()
+	// The log would refuse the write too, but the merge may remove the replica before it has said so.
+	if err := r.state.Load().AdmitBatch(batch); errors.Is(err, shard.ErrFrozen) {
+		return err
+	}
+	return r.proposeIf(ctx, batch.Command(), premise)
+}
+
+// clusterWrites returns a request's writes with cluster keys.
+func (t target) clusterWrites(requested []*api.Write) []keys.Write {
+	size := 0
+	for _, w := range requested {
+		size += keys.PrefixLen + len(w.Key)
+	}
+	all, writes := make([]byte, 0, size), make([]keys.Write, len(requested))
+	for i, w := range requested {
+		start := len(all)
+		all = append(append(all, t.key[:keys.PrefixLen]...), w.Key...)
+		writes[i] = keys.Write{Key: all[start:len(all):len(all)], Value: w.Value, Delete: w.Delete}
+	}
+	return writes
+}

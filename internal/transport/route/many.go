@@ -1,0 +1,193 @@
+package route
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"slices"
+	"sort"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+
+	"github.com/longshore-db/longshore/api"
+	"github.com/longshore-db/longshore/internal/transport/rpc"
+)
+
+const (
+	// maxParts is how many shards one request calls at once.
+	maxParts = 64
+	// maxValueBytes is the most that api.GetManyRequest's max_bytes can allow.
+	maxValueBytes = 2 << 20
+)
+
+// WriteMany sends each shard its writes, at most once. An error means that none was sent.
+func (r *Router) WriteMany(ctx context.Context, request *api.WriteManyRequest) (*api.WriteManyResponse, error) {
+	if err := CheckWriteMany(request); err != nil {
+		return nil, err
+	}
+	items := make([]item, len(request.Writes))
+	for i, w := range request.Writes {
+		items[i] = item{w.Key, uint32(i)}
+	}
+	s := &scatter{router: r, table: request.Table, write: true}
+	s.invoke = func(ctx context.Context, kv api.KVClient, options []grpc.CallOption, part []item) (uint32, error) {
+		direct := &api.WriteManyRequest{Table: request.Table, Writes: pick(request.Writes, part), Direct: true}
+		response, err := kv.WriteMany(ctx, direct, options...)
+		return response.GetLeft(), err
+	}
+	return &api.WriteManyResponse{Failed: s.run(ctx, items)}, nil
+}
+
+// GetMany asks each shard for its keys. Each gets a share of the response's room, by its number of keys.
+func (r *Router) GetMany(ctx context.Context, request *api.GetManyRequest) (response *api.GetManyResponse, err error) {
+	if err := CheckGetMany(request); err != nil {
+		return nil, err
+	}
+	items := make([]item, len(request.Keys))
+	for i, key := range request.Keys {
+		items[i] = item{key, uint32(i)}
+	}
+	// A node that forwards takes room once for all the parts.
+	err = rpc.WithRoomToForward(ctx, func(limits ...grpc.CallOption) error {
+		response = &api.GetManyResponse{Results: NewLookups(len(items), api.Lookup_OUTCOME_FAILED)}
+		s := &scatter{router: r, table: request.Table}
+		s.invoke = func(ctx context.Context, kv api.KVClient, options []grpc.CallOption, part []item) (uint32, error) {
+			direct := &api.GetManyRequest{
+				Table: request.Table, Keys: pick(request.Keys, part), Direct: true, Small: request.Small || part[0].position != items[0].position,
+				MaxBytes: uint32(max(1, MaxValueBytes(request)*len(part)/len(items))),
+			}
+			found, err := kv.GetMany(ctx, direct, slices.Concat(options, limits)...)
+			for i, result := range found.GetResults() {
+				response.Results[part[i].position] = result
+			}
+			return found.GetLeft(), err
+		}
+		response.Failed = s.run(rpc.WithoutReplyRoom(ctx), items)
+		for _, part := range response.Failed {
+			if codes.Code(part.Code) == codes.ResourceExhausted {
+				return part.Err()
+			}
+		}
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	return response, nil
+}
+
+// MaxValueBytes returns the room for values in the response to a request.
+func MaxValueBytes(request *api.GetManyRequest) int {
+	return int(min(cmp.Or(request.MaxBytes, maxValueBytes), maxValueBytes))
+}
+
+// NewLookups returns count results that have one outcome.
+func NewLookups(count int, outcome api.Lookup_Outcome) []*api.Lookup {
+	messages, results := make([]api.Lookup, count), make([]*api.Lookup, count)
+	for i := range messages {
+		messages[i].Outcome, results[i] = outcome, &messages[i]
+	}
+	return results
+}
+
+// An item is one of a request's keys or writes.
+type item struct {
+	key      []byte
+	position uint32
+}
+
+func pick[T any](all []T, part []item) []T {
+	picked := make([]T, len(part))
+	for i, item := range part {
+		picked[i] = all[item.position]
+	}
+	return picked
+}
+
+// A scatter is one request on its way to the leaders of several shards.
+type scatter struct {
+	router *Router
+	table  string
+	write  bool
+	// invoke sends a node some items, and returns how many at their end lay beyond its shard.
+	invoke func(context.Context, api.KVClient, []grpc.CallOption, []item) (left uint32, _ error)
+
+	mu     sync.Mutex
+	failed []*api.FailedPart
+}
+
+// run sorts items by key, sends each shard its part, and returns the parts that failed. Items of one key stay in order, in one part.
+func (s *scatter) run(ctx context.Context, items []item) []*api.FailedPart {
+	ctx, cancel := withDefaultTimeout(ctx)
+	defer cancel()
+	slices.SortFunc(items, func(a, b item) int {
+		if order := bytes.Compare(a.key, b.key); order != 0 {
+			return order
+		}
+		return cmp.Compare(a.position, b.position)
+	})
+	var parts errgroup.Group
+	parts.SetLimit(maxParts)
+	start := func(r *route, from []item) (rest []item) {
+		part := r.leading(from)
+		parts.Go(func() error { s.send(ctx, part); return nil })
+		return from[len(part):]
+	}
+	// Keys with cached routes go first, so that they work while the catalog is down.
+	var unrouted []item
+	for len(items) > 0 {
+		if r := s.router.routes.find(s.table, items[0].key); r != nil && (unrouted == nil || !bytes.Equal(items[0].key, unrouted[len(unrouted)-1].key)) {
+			items = start(r, items)
+		} else {
+			unrouted, items = append(unrouted, items[0]), items[1:]
+		}
+	}
+	for len(unrouted) > 0 {
+		c := call{router: s.router, table: s.table, key: unrouted[0].key}
+		if err := c.retry(ctx, func(context.Context) error { return nil }); err != nil {
+			s.fail(unrouted, err)
+			break
+		}
+		unrouted = start(c.route, unrouted)
+	}
+	_ = parts.Wait() // they return no errors
+	return s.failed
+}
+
+// send delivers items that were last known to lie in one shard. If that has been split, it goes on with the next.
+func (s *scatter) send(ctx context.Context, items []item) {
+	for len(items) > 0 {
+		part, left := items, uint32(0)
+		c := call{router: s.router, table: s.table, key: items[0].key, write: s.write}
+		c.invoke = func(ctx context.Context, kv api.KVClient, options []grpc.CallOption) (err error) {
+			part = c.route.leading(items)
+			left, err = s.invoke(ctx, kv, options, part)
+			return err
+		}
+		if err := c.retry(ctx, c.tryReplicas); err != nil {
+			s.fail(part, err)
+		} else if left > 0 {
+			c.refreshLater()
+		}
+		items = items[len(part)-int(left):]
+	}
+}
+
+func (s *scatter) fail(part []item, err error) {
+	failed := api.NewFailedPart(err)
+	for _, item := range part {
+		failed.Positions = append(failed.Positions, item.position)
+	}
+	slices.Sort(failed.Positions)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.failed = append(s.failed, failed)
+}
+
+// leading returns those of some sorted items that come before r's end.
+func (r *route) leading(items []item) []item {
+	return items[:sort.Search(len(items), func(i int) bool { return !r.endsAfter(items[i].key) })]
+}
