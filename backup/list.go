@@ -42,16 +42,30 @@ const hashSize = 8
 func (l *List) Delete(key []byte) { l.addKey(key, 0) }
 
 func (l *List) addKey(key []byte, kind int) {
-	shared := 0
-	for shared < min(len(l.last), len(key)) && l.last[shared] == key[shared] {
-		shared++
-	}
-	for _, n := range [...]int{shared, len(key) - shared, kind} {
-		l.keys = binary.AppendUvarint(l.keys, uint64(n))
-	}
-	l.keys = append(l.keys, key[shared:]...)
-	l.last = append(l.last[:shared], key[shared:]...)
+	shared := sharedPrefix(l.last, key)
+	heads := binary.AppendUvarint(l.keys, uint64(shared))
+	heads = binary.AppendUvarint(heads, uint64(len(key)-shared))
+	heads = binary.AppendUvarint(heads, uint64(kind))
+	l.keys = append(heads, key[shared:]...)
+	l.last = append(l.last[:0], key...)
 }
+
+// sharedPrefix returns the number of leading bytes in which a and b agree.
+func sharedPrefix(a, b []byte) (n int) {
+	most := min(len(a), len(b))
+	for ; n+8 <= most; n += 8 {
+		if differing := binary.LittleEndian.Uint64(a[n:]) ^ binary.LittleEndian.Uint64(b[n:]); differing != 0 {
+			return n + bits.TrailingZeros64(differing)/8
+		}
+	}
+	for n < most && a[n] == b[n] {
+		n++
+	}
+	return n
+}
+
+// Reset empties the list, and keeps its memory.
+func (l *List) Reset() { *l = List{l.keys[:0], l.values[:0], l.last[:0]} }
 
 // Empty reports whether the list has no record.
 func (l *List) Empty() bool { return len(l.keys) == 0 }

@@ -73,6 +73,9 @@ func appendHead(b, key, value []byte) []byte {
 // A Summer adds up a run of pairs in ascending key order, faster than [Totals.AddPair] does.
 type Summer struct {
 	Totals
+	// Hashes, if set, gets each pair's record of a hash list.
+	Hashes *List
+
 	buffer  []byte // begins with the last pair's head
 	keySize int
 }
@@ -84,13 +87,15 @@ func (s *Summer) AddNext(key, value []byte) bool {
 		return false
 	}
 	s.buffer, s.keySize = appendHead(s.buffer[:0], key, value), len(key)
+	var hash uint64
 	if len(value) > mostCopied {
-		s.AddPair(key, value)
-		return true
+		hash = PairHash(key, value)
+	} else {
+		s.buffer = append(s.buffer, value...)
+		hash = xxh3.Hash(s.buffer)
 	}
-	s.buffer = append(s.buffer, value...)
-	s.Keys++
-	s.Bytes += uint64(len(key) + len(value))
-	s.Checksum += xxh3.Hash(s.buffer)
+	if s.Add(Totals{1, uint64(len(key) + len(value)), hash}); s.Hashes != nil {
+		s.Hashes.PutHash(key, hash)
+	}
 	return true
 }

@@ -2599,7 +2599,11 @@ type File struct {
 	// What applies on top of it. The fields above describe the data file alone.
 	Changes *Changes `protobuf:"bytes,7,opt,name=changes,proto3" json:"changes,omitempty"`
 	// Its hash list, which only a backup needs.
-	Hashes        *File `protobuf:"bytes,8,opt,name=hashes,proto3" json:"hashes,omitempty"`
+	Hashes *File `protobuf:"bytes,8,opt,name=hashes,proto3" json:"hashes,omitempty"`
+	// Of a data file in an encrypted backup, if its entry has one.
+	Fingerprint []byte `protobuf:"bytes,9,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
+	// Its entry's totals, in a shard's list of files.
+	Totals        *Totals `protobuf:"bytes,10,opt,name=totals,proto3" json:"totals,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2686,6 +2690,20 @@ func (x *File) GetChanges() *Changes {
 func (x *File) GetHashes() *File {
 	if x != nil {
 		return x.Hashes
+	}
+	return nil
+}
+
+func (x *File) GetFingerprint() []byte {
+	if x != nil {
+		return x.Fingerprint
+	}
+	return nil
+}
+
+func (x *File) GetTotals() *Totals {
+	if x != nil {
+		return x.Totals
 	}
 	return nil
 }
@@ -3391,7 +3409,7 @@ const file_internal_pb_cluster_proto_rawDesc = "" +
 	"TableFiles\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x126\n" +
 	"\bexpected\x18\x02 \x01(\v2\x1a.longshore.internal.TotalsR\bexpected\x12.\n" +
-	"\x05files\x18\x03 \x03(\v2\x18.longshore.internal.FileR\x05files\"\xff\x01\n" +
+	"\x05files\x18\x03 \x03(\v2\x18.longshore.internal.FileR\x05files\"\xd5\x02\n" +
 	"\x04File\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x03R\x04size\x12\x16\n" +
@@ -3400,7 +3418,10 @@ const file_internal_pb_cluster_proto_rawDesc = "" +
 	"\blast_key\x18\x05 \x01(\fR\alastKey\x12\x16\n" +
 	"\x06offset\x18\x06 \x01(\x03R\x06offset\x125\n" +
 	"\achanges\x18\a \x01(\v2\x1b.longshore.internal.ChangesR\achanges\x120\n" +
-	"\x06hashes\x18\b \x01(\v2\x18.longshore.internal.FileR\x06hashes\"\xd7\x01\n" +
+	"\x06hashes\x18\b \x01(\v2\x18.longshore.internal.FileR\x06hashes\x12 \n" +
+	"\vfingerprint\x18\t \x01(\fR\vfingerprint\x122\n" +
+	"\x06totals\x18\n" +
+	" \x01(\v2\x1a.longshore.internal.TotalsR\x06totals\"\xd7\x01\n" +
 	"\aChanges\x12.\n" +
 	"\x05lists\x18\x01 \x03(\v2\x18.longshore.internal.FileR\x05lists\x12.\n" +
 	"\x04base\x18\x02 \x01(\v2\x1a.longshore.internal.TotalsR\x04base\x124\n" +
@@ -3549,33 +3570,34 @@ var file_internal_pb_cluster_proto_depIdxs = []int32{
 	28, // 36: longshore.internal.TableFiles.files:type_name -> longshore.internal.File
 	29, // 37: longshore.internal.File.changes:type_name -> longshore.internal.Changes
 	28, // 38: longshore.internal.File.hashes:type_name -> longshore.internal.File
-	28, // 39: longshore.internal.Changes.lists:type_name -> longshore.internal.File
-	41, // 40: longshore.internal.Changes.base:type_name -> longshore.internal.Totals
-	41, // 41: longshore.internal.Changes.changed:type_name -> longshore.internal.Totals
-	32, // 42: longshore.internal.ChecksumResponse.replicas:type_name -> longshore.internal.ReplicaSums
-	38, // 43: longshore.internal.ReplicaSums.tables:type_name -> longshore.internal.ReplicaSums.TablesEntry
-	18, // 44: longshore.internal.Loan.borrower:type_name -> longshore.internal.Peer
-	18, // 45: longshore.internal.Loan.peers:type_name -> longshore.internal.Peer
-	35, // 46: longshore.internal.Loan.shards:type_name -> longshore.internal.LentShard
-	45, // 47: longshore.internal.LentShard.record:type_name -> longshore.internal.Shard
-	41, // 48: longshore.internal.ReplicaSums.TablesEntry.value:type_name -> longshore.internal.Totals
-	5,  // 49: longshore.internal.Control.Session:input_type -> longshore.internal.Report
-	25, // 50: longshore.internal.Control.Manifest:input_type -> longshore.internal.ManifestRequest
-	7,  // 51: longshore.internal.Control.GetConnectivity:input_type -> longshore.internal.ConnectivityRequest
-	23, // 52: longshore.internal.Control.Availability:input_type -> longshore.internal.AvailabilityRequest
-	30, // 53: longshore.internal.Replicas.Checksum:input_type -> longshore.internal.ChecksumRequest
-	33, // 54: longshore.internal.Loans.Borrow:input_type -> longshore.internal.LoanRequest
-	15, // 55: longshore.internal.Control.Session:output_type -> longshore.internal.Orders
-	26, // 56: longshore.internal.Control.Manifest:output_type -> longshore.internal.ManifestPart
-	8,  // 57: longshore.internal.Control.GetConnectivity:output_type -> longshore.internal.Connectivity
-	24, // 58: longshore.internal.Control.Availability:output_type -> longshore.internal.AvailabilityResponse
-	31, // 59: longshore.internal.Replicas.Checksum:output_type -> longshore.internal.ChecksumResponse
-	34, // 60: longshore.internal.Loans.Borrow:output_type -> longshore.internal.Loan
-	55, // [55:61] is the sub-list for method output_type
-	49, // [49:55] is the sub-list for method input_type
-	49, // [49:49] is the sub-list for extension type_name
-	49, // [49:49] is the sub-list for extension extendee
-	0,  // [0:49] is the sub-list for field type_name
+	41, // 39: longshore.internal.File.totals:type_name -> longshore.internal.Totals
+	28, // 40: longshore.internal.Changes.lists:type_name -> longshore.internal.File
+	41, // 41: longshore.internal.Changes.base:type_name -> longshore.internal.Totals
+	41, // 42: longshore.internal.Changes.changed:type_name -> longshore.internal.Totals
+	32, // 43: longshore.internal.ChecksumResponse.replicas:type_name -> longshore.internal.ReplicaSums
+	38, // 44: longshore.internal.ReplicaSums.tables:type_name -> longshore.internal.ReplicaSums.TablesEntry
+	18, // 45: longshore.internal.Loan.borrower:type_name -> longshore.internal.Peer
+	18, // 46: longshore.internal.Loan.peers:type_name -> longshore.internal.Peer
+	35, // 47: longshore.internal.Loan.shards:type_name -> longshore.internal.LentShard
+	45, // 48: longshore.internal.LentShard.record:type_name -> longshore.internal.Shard
+	41, // 49: longshore.internal.ReplicaSums.TablesEntry.value:type_name -> longshore.internal.Totals
+	5,  // 50: longshore.internal.Control.Session:input_type -> longshore.internal.Report
+	25, // 51: longshore.internal.Control.Manifest:input_type -> longshore.internal.ManifestRequest
+	7,  // 52: longshore.internal.Control.GetConnectivity:input_type -> longshore.internal.ConnectivityRequest
+	23, // 53: longshore.internal.Control.Availability:input_type -> longshore.internal.AvailabilityRequest
+	30, // 54: longshore.internal.Replicas.Checksum:input_type -> longshore.internal.ChecksumRequest
+	33, // 55: longshore.internal.Loans.Borrow:input_type -> longshore.internal.LoanRequest
+	15, // 56: longshore.internal.Control.Session:output_type -> longshore.internal.Orders
+	26, // 57: longshore.internal.Control.Manifest:output_type -> longshore.internal.ManifestPart
+	8,  // 58: longshore.internal.Control.GetConnectivity:output_type -> longshore.internal.Connectivity
+	24, // 59: longshore.internal.Control.Availability:output_type -> longshore.internal.AvailabilityResponse
+	31, // 60: longshore.internal.Replicas.Checksum:output_type -> longshore.internal.ChecksumResponse
+	34, // 61: longshore.internal.Loans.Borrow:output_type -> longshore.internal.Loan
+	56, // [56:62] is the sub-list for method output_type
+	50, // [50:56] is the sub-list for method input_type
+	50, // [50:50] is the sub-list for extension type_name
+	50, // [50:50] is the sub-list for extension extendee
+	0,  // [0:50] is the sub-list for field type_name
 }
 
 func init() { file_internal_pb_cluster_proto_init() }

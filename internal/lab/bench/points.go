@@ -14,10 +14,12 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/backup"
 	"github.com/longshore-db/longshore/client"
+	"github.com/longshore-db/longshore/internal/base/parallel"
 	"github.com/longshore-db/longshore/internal/lab/gen"
 	"github.com/longshore-db/longshore/internal/lab/rig"
 	"github.com/longshore-db/longshore/internal/process/local"
@@ -26,19 +28,24 @@ import (
 
 // The figures of the scenarios on recovery points and encryption.
 const (
-	cpuOverPlain      = "cpu_over_plain"
-	secondsOverPlain  = "seconds_over_plain"
-	readP99OverPlain  = "read_p99_over_plain"
-	rewrittenShare    = "rewritten_share"
-	addedOverChanged  = "added_over_changed"
-	fullPointCPUPerGB = "full_point_cpu_seconds_per_gb"
-	storeCopies       = "store_copies"
+	cpuOverPlain       = "cpu_over_plain"
+	secondsOverPlain   = "seconds_over_plain"
+	readP99OverPlain   = "read_p99_over_plain"
+	rewrittenShare     = "rewritten_share"
+	addedOverChanged   = "added_over_changed"
+	fullPointCPUPerGB  = "full_point_cpu_seconds_per_gb"
+	fullBackupCPUPerGB = "full_backup_cpu_seconds_per_gb"
+	plainCPUPerGB      = "plain_cpu_seconds_per_gb"
+	storeCopies        = "store_copies"
 )
 
 const (
 	repositoryName = "repository"
 	readingTime    = 10 * time.Second
 	parallelWrites = 256
+	plainPrefix    = "plain-"
+	// rounds is how often each of two restores is repeated, in turn, to compare their medians.
+	rounds = 5
 )
 
 // addPoints adds the scenarios on recovery points and encryption.
@@ -50,8 +57,8 @@ func addPoints(add adder, even, storeBound Scenario) {
 	}
 	add("layers/restore/even", "even, as the last of 100 points that change a tenth of the keys", with(even, (*run).restoreLayers), atMost(floorRatio, 1.10))
 	add("layers/restore/store-bound", "store-bound, likewise", with(storeBound, (*run).restoreLayers), atMost(floorRatio, 1.10))
-	add("layers/restore/uncapped", "large files with no caps, likewise", with(uncapped, (*run).restoreLayers), atMost(cpuOverPlain, 1.3))
-	add("layers/after", "uneven reads after that restore", with(uncapped, (*run).restoreLayers), atMost(readP99OverPlain, 1.5), atMost(rewrittenShare, 0.01))
+	add("layers/restore/uncapped", "large files with no caps, likewise", with(uncapped, (*run).compareLayers), atMost(cpuOverPlain, 1.3))
+	add("layers/after", "uneven reads after that restore", with(uncapped, (*run).compareLayers), atMost(readP99OverPlain, 1.5), atMost(rewrittenShare, 0.01))
 	s := with(Scenario{Nodes: 3, Cores: 8, ShareCores: true, Data: even.Data, Store: even.Store, Work: Backup}, (*run).addLayer)
 	add("layers/backup", "a point after 1% of the keys of even have changed", s,
 		atMost(addedOverChanged, 1.2), atMost(storeCopies, 0.1), atMost(fullPointCPUPerGB, 3))
@@ -89,18 +96,39 @@ func (r *run) submitPoint(ctx context.Context) (*api.Job, error) {
 
 func (r *run) addPoint() (*api.Job, error) { return r.follow(r.ctx, r.submitPoint, func(*api.Job) {}) }
 
-// beginRepository restores the scenario's data with no caps, and adds a first point. It returns that restore's CPU seconds a GB.
-func (r *run) beginRepository() (plainCPU float64, _ error) {
-	r.options.Logf("Restoring the tables and adding a full point, untimed.")
+// beginRepository restores the scenario's data with no caps, and measures a plain backup of it and a first point.
+func (r *run) beginRepository() error {
+	r.options.Logf("Restoring the tables, and taking a backup and a full point, untimed.")
 	r.Store.SetCaps(0, 0)
-	restoring, err := r.cpuOf(func() error { return r.restoreUntimed(&api.RestoreRequest{Url: r.backup.URL}) })
-	if err != nil {
-		return 0, err
+	if err := r.restoreUntimed(&api.RestoreRequest{Url: r.backup.URL}); err != nil {
+		return err
 	}
-	copying, err := r.cpuOf(func() error { _, err := r.addPoint(); return err })
+	const name = "plain"
+	copying, err := r.cpuOf(func() error { return r.backUpUntimed(&api.BackupRequest{Url: r.UploadURL(name)}) })
+	if err := cmp.Or(err, os.RemoveAll(r.UploadDir(name))); err != nil {
+		return err
+	}
+	r.set(fullBackupCPUPerGB, copying*gb/float64(r.Bytes))
+	copying, err = r.cpuOf(func() error { _, err := r.addPoint(); return err })
 	r.set(fullPointCPUPerGB, copying*gb/float64(r.Bytes))
-	return restoring * gb / float64(replicas*r.Bytes), err
+	return err
 }
+
+func (r *run) backUpUntimed(request *api.BackupRequest) error {
+	_, err := r.follow(r.ctx, func(ctx context.Context) (*api.Job, error) { return r.Admin.Backup(ctx, request) }, func(*api.Job) {})
+	return err
+}
+
+// dropCopy drops the tables that were restored with a prefix.
+func (r *run) dropCopy(prefix string) (err error) {
+	for t := 0; t < int(r.Tables) && err == nil; t++ {
+		_, err = r.Admin.ChangeTable(r.ctx, &api.ChangeTableRequest{Action: api.ChangeTableRequest_ACTION_DROP, Name: prefix + r.backup.Dataset.TableName(t)})
+	}
+	parallel.Sleep(r.ctx, 2*time.Second) // for the nodes to delete them
+	return err
+}
+
+func median(all []float64) float64 { return slices.Sorted(slices.Values(all))[len(all)/2] }
 
 // pairAt returns a function that finds a pair's table and number from its position among all, and their count.
 func pairAt(d *gen.Dataset) (func(position int64) (table int, n int64), int64) {
@@ -139,7 +167,7 @@ func (r *run) change(share float64, random *rand.Rand) error {
 // addLayer times one point after 1% of the keys have changed.
 func (r *run) addLayer(*api.RestoreRequest) error {
 	const share = 0.01
-	_, err := r.beginRepository()
+	err := r.beginRepository()
 	if err := cmp.Or(err, r.change(share, rand.New(rand.NewPCG(r.Seed, 2)))); err != nil {
 		return err
 	}
@@ -154,14 +182,10 @@ func (r *run) addLayer(*api.RestoreRequest) error {
 	return err
 }
 
-// restoreLayers times a restore of the last of 100 points, and compares it and reads after it with a plain restore.
+// restoreLayers times a restore of the last of 100 points.
 func (r *run) restoreLayers(request *api.RestoreRequest) error {
 	const points, share = 100, 0.1
-	plainCPU, err := r.beginRepository()
-	if err != nil {
-		return err
-	}
-	plainP99, err := r.readUnevenly("")
+	err := r.beginRepository()
 	r.options.Logf("Changing the tables and adding %d points, untimed.", points)
 	var last *api.Job
 	var added int64
@@ -184,35 +208,72 @@ func (r *run) restoreLayers(request *api.RestoreRequest) error {
 	if err := r.timeJob(r.task(request)); err != nil || len(r.Problems) > 0 {
 		return err
 	}
-	r.set(cpuOverPlain, r.CPUSecondsPerGB/plainCPU)
-	if err := r.liftCaps(); err != nil {
-		return err
+	if err = r.liftCaps(); err == nil {
+		r.note(r.compareCopy())
 	}
-	before := r.readUsage()
-	p99, err := r.readUnevenly(copyPrefix)
-	r.set(readP99OverPlain, p99/plainP99)
-	r.set(rewrittenShare, between(before, r.readUsage(), r.Cluster.Nodes()).written/float64(replicas*r.Bytes))
-	r.note(r.compareCopy())
 	return err
 }
 
-// readUnevenly gets keys by Zipf's law from the tables with a prefix, one at a time, and returns the p99 in seconds.
-func (r *run) readUnevenly(prefix string) (float64, error) {
+// compareLayers is restoreLayers, and then compares such restores, and reads after them, with plain ones.
+func (r *run) compareLayers(request *api.RestoreRequest) error {
+	sizes := map[string]int64{plainPrefix: r.Bytes}
+	if err := r.restoreLayers(request); err != nil || len(r.Problems) > 0 {
+		return err
+	}
+	r.options.Logf("Restoring the plain backup and the last point in turn.")
+	sizes[copyPrefix] = r.Bytes
+	requests := []*api.RestoreRequest{{Url: r.backup.URL, Prefix: plainPrefix}, {Url: request.Url, Prefix: copyPrefix}}
+	cpu := map[string][]float64{}
+	for n := range 2 * rounds {
+		next := requests[n%2]
+		if n > 0 {
+			if err := r.dropCopy(next.Prefix); err != nil {
+				return err
+			}
+		}
+		spent, err := r.cpuOf(func() error { return r.restoreUntimed(proto.CloneOf(next)) })
+		if err != nil {
+			return err
+		}
+		cpu[next.Prefix] = append(cpu[next.Prefix], spent*gb/float64(replicas*sizes[next.Prefix]))
+	}
+	r.set(plainCPUPerGB, median(cpu[plainPrefix]))
+	r.set(cpuOverPlain, median(cpu[copyPrefix])/median(cpu[plainPrefix]))
+
+	r.options.Logf("Reading from both.")
+	before := r.readUsage()
+	p99, err := r.readUnevenly(plainPrefix, copyPrefix)
+	if err == nil {
+		r.set("plain_read_p99_ms", 1000*p99[0])
+		r.set(readP99OverPlain, p99[1]/p99[0])
+		r.set(rewrittenShare, between(before, r.readUsage(), r.Cluster.Nodes()).written/float64(replicas*r.Bytes))
+	}
+	return err
+}
+
+// readUnevenly gets keys by Zipf's law, one at a time, and returns the p99 in seconds for the tables with each prefix.
+// The prefixes take turns, so that whatever else slows the machine slows them alike.
+func (r *run) readUnevenly(prefixes ...string) (p99 []float64, _ error) {
 	d := r.backup.Dataset
 	locate, pairs := pairAt(d)
 	ranks := rand.NewZipf(rand.New(rand.NewPCG(r.Seed, 3)), 1.01, 1, uint64(pairs-1))
-	var took []float64
+	took := make([][]float64, len(prefixes))
 	for start := time.Now(); time.Since(start) < readingTime; {
 		t, n := locate(rand.New(rand.NewPCG(ranks.Uint64(), 0)).Int64N(pairs))
 		key, _ := d.Pair(t, n)
-		began := time.Now()
-		if _, err := r.Client.Get(r.ctx, prefix+d.TableName(t), key); err != nil && !errors.Is(err, client.ErrNoSuchKey) {
-			return 0, err
+		for i, prefix := range prefixes {
+			began := time.Now()
+			if _, err := r.Client.Get(r.ctx, prefix+d.TableName(t), key); err != nil && !errors.Is(err, client.ErrNoSuchKey) {
+				return nil, err
+			}
+			took[i] = append(took[i], time.Since(began).Seconds())
 		}
-		took = append(took, time.Since(began).Seconds())
 	}
-	slices.Sort(took)
-	return took[len(took)*99/100], nil
+	for _, seconds := range took {
+		slices.Sort(seconds)
+		p99 = append(p99, seconds[len(seconds)*99/100])
+	}
+	return p99, nil
 }
 
 // compareCopy fails unless each table and its copy have the same totals, on every replica.
@@ -239,22 +300,18 @@ func (r *run) compareCopy() error {
 
 // restoreEncrypted backs the data up with and without the key, and compares the medians of five restores of each.
 func (r *run) restoreEncrypted(*api.RestoreRequest) error {
-	const rounds = 5
 	err := r.restoreUntimed(&api.RestoreRequest{Url: r.backup.URL, Plaintext: true})
 	seconds, cpu := map[bool][]float64{}, map[bool][]float64{}
 	for n := 0; n < 2*rounds && err == nil && len(r.Problems) == 0; n++ {
 		plain := n%2 == 0
 		url := r.UploadURL(fmt.Sprint("plain-", plain))
 		if n < 2 {
-			_, err = r.follow(r.ctx, func(ctx context.Context) (*api.Job, error) {
-				return r.Admin.Backup(ctx, &api.BackupRequest{Url: url, Tables: []string{"table-*"}, Plaintext: plain})
-			}, func(*api.Job) {})
+			err = r.backUpUntimed(&api.BackupRequest{Url: url, Tables: []string{"table-*"}, Plaintext: plain})
 		}
-		for t := 0; n > 0 && t < int(r.Tables) && err == nil; t++ {
-			_, err = r.Admin.ChangeTable(r.ctx, &api.ChangeTableRequest{Action: api.ChangeTableRequest_ACTION_DROP, Name: copyPrefix + r.backup.Dataset.TableName(t)})
+		if n > 0 && err == nil {
+			err = r.dropCopy(copyPrefix)
 		}
 		if err == nil {
-			time.Sleep(2 * time.Second) // for the nodes to delete the last copy
 			err = r.timeJob(r.task(&api.RestoreRequest{Url: url, Prefix: copyPrefix, Plaintext: plain}))
 			seconds[plain], cpu[plain] = append(seconds[plain], r.Seconds), append(cpu[plain], r.CPUSecondsPerGB)
 		}
@@ -262,7 +319,7 @@ func (r *run) restoreEncrypted(*api.RestoreRequest) error {
 	if err != nil || len(r.Problems) > 0 {
 		return err
 	}
-	median := func(all []float64) float64 { return slices.Sorted(slices.Values(all))[rounds/2] }
+	r.set(plainCPUPerGB, median(cpu[true]))
 	r.set(secondsOverPlain, median(seconds[false])/median(seconds[true]))
 	r.set(cpuOverPlain, median(cpu[false])/median(cpu[true]))
 	r.note(r.compareCopy())

@@ -3,9 +3,10 @@ package load
 import (
 	"bytes"
 	"context"
-	"crypto/sha256"
 	"fmt"
 	"slices"
+
+	"github.com/zeebo/xxh3"
 
 	"github.com/longshore-db/longshore/backup"
 	"github.com/longshore-db/longshore/internal/base/keys"
@@ -88,7 +89,7 @@ func (d *download) foldLists(owner int, add func(*backup.Record) error) error {
 		if _, err := d.pack.file.ReadAt(stored[i], f.offset); err != nil {
 			return fmt.Errorf("%w: %w", errLocalCopy, err)
 		}
-		if sum := sha256.Sum256(stored[i]); !bytes.Equal(sum[:], f.Sha256) {
+		if xxh3.Hash(stored[i]) != f.xxh3 {
 			return errLocalCopy
 		}
 	}

@@ -76,6 +76,7 @@ type file struct {
 	beginsPart bool // no earlier file is in the same part of the pack
 
 	checked bool   // the pack holds the right bytes, which never change again
+	xxh3    uint64 // of those bytes, for finding damage to the local copy later
 	damage  string // what is lastingly wrong in the store
 
 	heldBy, readBy peerSet // the peers that have the file, and that are reading it from the store
@@ -179,7 +180,7 @@ func (d *download) inherit(old *download) bool {
 		f := &d.files[i]
 		f.offset, f.beginsPart = was.offset, was.beginsPart
 		if was.checked {
-			f.checked, f.next = true, f.Size
+			f.checked, f.xxh3, f.next = true, was.xxh3, f.Size
 			d.fetched.Add(f.Size)
 			d.announce(eventChecked, f)
 			d.left--
@@ -301,7 +302,7 @@ func (d *download) settle(f *file) {
 }
 
 // sum returns the SHA-256 of a file whose bytes are all written. It finishes h, if there is one, reading from
-// the pack the bytes that arrived out of order.
+// the pack the bytes that arrived out of order. It also sets f.xxh3, until the file is checked.
 func (d *download) sum(f *file, h *fileHash, hashed int64) ([]byte, error) {
 	if h == nil {
 		h = &fileHash{sha: sha256.New()}
@@ -312,6 +313,9 @@ func (d *download) sum(f *file, h *fileHash, hashed int64) ([]byte, error) {
 		if _, err := io.CopyBuffer(h, io.NewSectionReader(d.pack.file, f.offset+hashed, f.Size-hashed), buffer[:]); err != nil {
 			return nil, fmt.Errorf("read the local copy of %s: %w", f.Name, err)
 		}
+	}
+	if !f.checked {
+		f.xxh3 = h.xxh3.Sum64()
 	}
 	switch {
 	case h.sha != nil:

@@ -11,21 +11,23 @@ import (
 	"net/http"
 	"time"
 
-	"github.com/minio/highwayhash"
+	"github.com/zeebo/xxh3"
 
+	"github.com/longshore-db/longshore/backup"
 	"github.com/longshore-db/longshore/internal/base/limits"
 )
 
 // SHA-256 is the largest cost of a download, and one replica can pay it for all. While the planned leader checks
 // a file, it takes a fingerprint of the same bytes: their HighwayHash, under a random key that never leaves the
 // cluster. That costs an eighth as much, and without the key not even the store can make other bytes match. A replica
-// that has the fingerprint when it begins the file compares only that.
+// that has the fingerprint when it begins the file compares only that. An encrypted backup has a secret key
+// already, so its manifest brings the fingerprints, and no replica computes SHA-256.
 //
 // Nothing depends on it. A replica without fingerprints does not wait for them, and one whose bytes do not match
 // computes their SHA-256 after all. So a fingerprint can accept a file, but never reject one.
 
 const (
-	fingerprintSize = highwayhash.Size128
+	fingerprintSize = len(backup.Fingerprint{})
 	// worthFingerprints is the fewest bytes of a shard that repay the request, and perhaps a new connection.
 	worthFingerprints = 4 << 20
 	// From noticeableRate bytes a second for each core, at which SHA-256 takes 2% of it, a shard is put off for its
@@ -38,20 +40,19 @@ const (
 type fingerprints []byte
 
 func emptyFingerprints(files int) fingerprints {
-	return make(fingerprints, highwayhash.Size+files*fingerprintSize)
+	return make(fingerprints, backup.FingerprintKeySize+files*fingerprintSize)
 }
 
 func (p fingerprints) of(f *file) []byte {
-	return p[highwayhash.Size+f.index*fingerprintSize:][:fingerprintSize]
+	return p[backup.FingerprintKeySize+f.index*fingerprintSize:][:fingerprintSize]
 }
 
 func (p fingerprints) has(f *file) bool {
 	return p != nil && [fingerprintSize]byte(p.of(f)) != [fingerprintSize]byte{}
 }
 
-func (p fingerprints) newHash() hash.Hash {
-	h, _ := highwayhash.New128(p[:highwayhash.Size]) // fails only for a key of another size
-	return h
+func (p fingerprints) newHash(f *file) hash.Hash {
+	return backup.NewFingerprinter(p[:backup.FingerprintKeySize], f.Sha256)
 }
 
 // offer holds the fingerprints of an ended download, which late replicas want long after it.
@@ -64,6 +65,7 @@ type offer struct {
 type fileHash struct {
 	sha, keyed hash.Hash
 	expected   []byte
+	xxh3       xxh3.Hasher
 }
 
 func (h *fileHash) Write(b []byte) (int, error) {
@@ -72,27 +74,33 @@ func (h *fileHash) Write(b []byte) (int, error) {
 			each.Write(b)
 		}
 	}
-	return len(b), nil
+	return h.xxh3.Write(b)
 }
 
 // newHash returns the cheapest hash that can check f.
 func (d *download) newHash(f *file) *fileHash {
 	switch {
 	case d.given.has(f) && f.hashTries == 0:
-		return &fileHash{keyed: d.given.newHash(), expected: d.given.of(f)}
+		return &fileHash{keyed: d.given.newHash(f), expected: d.given.of(f)}
 	case d.made != nil:
-		return &fileHash{sha: sha256.New(), keyed: d.made.newHash()}
+		return &fileHash{sha: sha256.New(), keyed: d.made.newHash(f)}
 	}
 	return &fileHash{sha: sha256.New()}
 }
 
-// planFingerprints decides whether a new download makes fingerprints or wants them.
+// planFingerprints decides whether a new download has fingerprints, makes them or wants them.
 func (d *download) planFingerprints(o order) {
 	switch {
+	case len(d.key) > 0 && len(d.files[0].Fingerprint) > 0:
+		d.given = emptyFingerprints(len(d.files))
+		copy(d.given, d.key.FingerprintKey())
+		for i := range d.files {
+			copy(d.given.of(&d.files[i]), d.files[i].Fingerprint)
+		}
 	case d.size < worthFingerprints || o.rewrites(d.content): // for tiny files they would take too much of the link
 	case d.replica.leads():
 		d.made = emptyFingerprints(len(d.files))
-		_, _ = rand.Read(d.made[:highwayhash.Size]) // it never fails
+		_, _ = rand.Read(d.made[:backup.FingerprintKeySize]) // it never fails
 	default:
 		d.lacksFingerprints = true
 	}

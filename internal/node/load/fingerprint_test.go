@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/longshore-db/longshore/api"
+	"github.com/longshore-db/longshore/backup"
 	"github.com/longshore-db/longshore/internal/pace"
 	"github.com/longshore-db/longshore/internal/pb"
 )
@@ -132,4 +133,40 @@ func TestAShardIsPutOffForItsFingerprintsOnlyAtSpeedAndNotForLong(t *testing.T) 
 	if l.putOff(d) {
 		t.Error("it is still put off")
 	}
+}
+
+func TestAnEncryptedBackupBringsItsFingerprints(t *testing.T) {
+	w := newWorld(t)
+	s := w.shard(1, 1, 4, 40)
+	w.key = backup.NewKey().ObjectKey()
+	files := w.tables[1][0].Files
+	for _, f := range files {
+		f.Fingerprint = new(w.key.Fingerprint([32]byte(f.Sha256), w.objects[f.Name]))[:]
+		w.key.Apply(f.Name, 0, w.objects[f.Name])
+	}
+	files[1].Fingerprint = nil
+	files[2].Fingerprint[0]++
+	w.setFault(func(_ context.Context, name string, nth int, body []byte) (io.Reader, error) {
+		if name == files[3].Name && nth == 1 {
+			body = bytes.Clone(body)
+			body[len(body)/2] ^= 1
+		}
+		return bytes.NewReader(body), nil
+	})
+	leader := w.node(1)
+	leader.load(s)
+	leader.outcome(s)
+	leader.locked(func() {
+		d := leader.replicas[s.Id].download
+		h := d.newHash(&d.files[0])
+		if _, err := io.Copy(h, d.local(&d.files[0])); err != nil || h.sha != nil || !bytes.Equal(h.keyed.Sum(nil), h.expected) {
+			t.Errorf("the first file is not accepted by its fingerprint alone: %v", err)
+		}
+		for i, want := range []int{0, 0, 0, 1} {
+			if got := d.files[i].hashTries; got != want {
+				t.Errorf("file %d was rejected %d times", i, got)
+			}
+		}
+	})
+	leader.seal(s)
 }

@@ -72,6 +72,7 @@ type world struct {
 	lists     int
 	listCalls int
 	addresses map[string]string
+	key       backup.ObjectKey
 }
 
 // fault may replace the answer to the nth read of an object, counting from 1.
@@ -130,7 +131,7 @@ func (w *world) shard(id uint64, tables, files, pairs int) *pb.Shard {
 			must(w.t, err)
 			totals.Add(f.Totals)
 			w.objects[f.Name] = data.Bytes()
-			listed.Files = append(listed.Files, &pb.File{Name: f.Name, Size: f.Size, Sha256: f.SHA256[:], FirstKey: f.FirstKey, LastKey: f.LastKey})
+			listed.Files = append(listed.Files, &pb.File{Name: f.Name, Size: f.Size, Sha256: f.SHA256[:], FirstKey: f.FirstKey, LastKey: f.LastKey, Totals: pb.TotalsOf(f.Totals)})
 			s.StoredBytes += f.Size
 		}
 		listed.Expected = &pb.Totals{Keys: totals.Keys, Bytes: totals.Bytes, Checksum: totals.Checksum}
@@ -222,10 +223,10 @@ func (w *world) Manifest(_ context.Context, request *pb.ManifestRequest, _ ...gr
 		for _, t := range w.tables[shard] {
 			half := len(t.Files) / 2
 			for _, files := range [][]*pb.File{t.Files[:half], t.Files[half:]} {
-				stream.parts = append(stream.parts, &pb.ManifestPart{Shard: shard, Tables: []*pb.TableFiles{{Id: t.Id, Expected: t.Expected, Files: files}}})
+				stream.parts = append(stream.parts, &pb.ManifestPart{Shard: shard, Key: w.key, Tables: []*pb.TableFiles{{Id: t.Id, Expected: t.Expected, Files: files}}})
 			}
 		}
-		stream.parts = append(stream.parts, &pb.ManifestPart{Shard: shard, Last: true})
+		stream.parts = append(stream.parts, &pb.ManifestPart{Shard: shard, Key: w.key, Last: true})
 	}
 	return stream, nil
 }

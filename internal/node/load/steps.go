@@ -104,7 +104,7 @@ func (l *Loader) load(ctx context.Context, r *replica, o order, c *content) erro
 	// No SHA-256 covers a rewritten file, so each replica reads its own back.
 	l.locked(func() { reads = r.active() && (r.readsBack() || rewritten) })
 	if reads {
-		totals, err := l.readBack(ctx, r.lease, c)
+		totals, err := l.readBack(ctx, r.lease, c, c.readsBackByFile(o))
 		if err != nil {
 			return l.handleVerifyFailure(ctx, r, err)
 		}
@@ -149,6 +149,9 @@ func (l *Loader) attach(ctx context.Context, r *replica, o order, d *download) e
 	for i := range files {
 		f := &d.files[i]
 		files[i] = engine.File{Table: f.table, Offset: f.offset, Size: f.Size, FirstKey: f.FirstKey, LastKey: f.LastKey}
+		if d.readsBackByFile(o) && !d.foreign {
+			files[i].Summary = &engine.Summary{SHA256: [32]byte(f.Sha256), Totals: f.Totals.Plain(), XXH3: f.xxh3}
+		}
 	}
 	if d.foreign {
 		return lease.Convert(d.pack.file, files, l.DiskLimit(d.job.id))

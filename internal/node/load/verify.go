@@ -31,20 +31,26 @@ type mismatch []*pb.Damage
 
 func (m mismatch) Error() string { return m[0].Reason }
 
+// readsBackByFile reports whether a read-back checks each file's totals too. No shard is sealed without
+// one, so every replica may then keep those totals for later backups.
+func (c *content) readsBackByFile(o order) bool {
+	return c.lists == 0 && len(c.entries) > 0 && c.entries[0].Totals != nil && !o.rewrites(c)
+}
+
 // readBack sums the whole span through the engine, and compares each table with the backup's totals.
-func (l *Loader) readBack(ctx context.Context, lease *engine.Lease, c *content) (sum backup.Totals, err error) {
+func (l *Loader) readBack(ctx context.Context, lease *engine.Lease, c *content, byFile bool) (sum backup.Totals, err error) {
 	l.locked(func() { l.unread += c.size })
 	defer l.locked(func() { l.unread -= c.size; l.poke() })
 	if c.size >= l.longReadBack {
 		l.locked(func() { l.behind.long++ })
 		defer l.locked(func() { l.behind.long--; l.poke() })
 	}
-	tables, err := l.sumSections(ctx, lease, c)
+	ranges, err := l.sumSections(ctx, lease, c, byFile)
 	if err != nil {
 		return sum, fmt.Errorf("read back: %w", err)
 	}
 	found := map[uint64]backup.Totals{}
-	for _, t := range tables {
+	for _, t := range slices.Concat(ranges...) {
 		sum.Add(t.Totals)
 		t.Add(found[t.Table])
 		found[t.Table] = t.Totals
@@ -53,6 +59,8 @@ func (l *Loader) readBack(ctx context.Context, lease *engine.Lease, c *content) 
 	for _, t := range c.tables {
 		if found[t.id] != t.expected {
 			wrong = append(wrong, &pb.Damage{Table: t.id, Reason: c.describeMismatch(t, found[t.id])})
+		} else if byFile {
+			wrong = append(wrong, c.firstWrongFile(t, ranges)...)
 		}
 		delete(found, t.id)
 	}
@@ -67,21 +75,38 @@ func (l *Loader) readBack(ctx context.Context, lease *engine.Lease, c *content) 
 	return sum, nil
 }
 
-// sumSections sums the lease on as many cores as are free. A table may appear more than once.
-func (l *Loader) sumSections(ctx context.Context, lease *engine.Lease, c *content) ([]engine.TableTotals, error) {
+// firstWrongFile compares a table's entries with what was read back for each of the shard's files.
+func (c *content) firstWrongFile(t table, files [][]engine.TableTotals) mismatch {
+	for i := t.first; i < t.end; i++ {
+		var found backup.Totals
+		for _, part := range files[i] {
+			found.Add(part.Totals)
+		}
+		if alone := (table{expected: c.entries[i].Totals.Plain(), first: i, end: i + 1}); found != alone.expected {
+			return mismatch{{Table: t.id, Reason: c.describeMismatch(alone, found)}}
+		}
+	}
+	return nil
+}
+
+// sumSections sums the lease on as many cores as are free, and returns the totals of each of the sections' ranges.
+func (l *Loader) sumSections(ctx context.Context, lease *engine.Lease, c *content, byFile bool) ([][]engine.TableTotals, error) {
 	view, err := lease.ReadBack(c.size)
 	if err != nil {
 		return nil, err
 	}
 	defer view.Close()
-	sections := c.sections(view.Span())
+	sections := c.sections(view.Span(), byFile)
 	l.Log.Debug("reading a shard back", "bytes", c.size, "sections", len(sections), "long", c.size >= l.longReadBack)
-	sums := make([][]engine.TableTotals, len(sections))
+	sums := make([][][]engine.TableTotals, len(sections))
 	group, ctx := errgroup.WithContext(ctx)
 	for i, section := range sections {
+		sums[i] = make([][]engine.TableTotals, len(section))
 		group.Go(func() error {
 			return l.reading.do(ctx, func() (err error) {
-				sums[i], err = view.Totals(ctx, section)
+				for n := 0; n < len(section) && err == nil; n++ {
+					sums[i][n], err = view.Totals(ctx, section[n])
+				}
 				return err
 			})
 		})
@@ -90,19 +115,23 @@ func (l *Loader) sumSections(ctx context.Context, lease *engine.Lease, c *conten
 	return slices.Concat(sums...), err
 }
 
-// sections cuts span at the start of a file after each sectionSize. They leave no key of span out,
-// so a pair that belongs to no file is read too.
-func (c *content) sections(span keys.Span) (sections []keys.Span) {
+// sections cuts span at the start of a file after each sectionSize. A section is one range, or with byFile a range
+// for each file. They leave no key of span out, so a pair that belongs to no file is read too.
+func (c *content) sections(span keys.Span, byFile bool) (sections [][]keys.Span) {
+	var ranges []keys.Span
 	var size int64
-	for _, e := range c.dataFiles() {
+	for i, e := range c.dataFiles() {
+		if size >= sectionSize || byFile && i > 0 {
+			start := keys.Encode(e.table, e.FirstKey)
+			ranges = append(ranges, keys.Span{Start: span.Start, End: start})
+			span.Start = start
+		}
 		if size >= sectionSize {
-			cut := keys.Encode(e.table, e.FirstKey)
-			sections = append(sections, keys.Span{Start: span.Start, End: cut})
-			span.Start, size = cut, 0
+			sections, ranges, size = append(sections, ranges), nil, 0
 		}
 		size += e.Size
 	}
-	return append(sections, span)
+	return append(sections, append(ranges, span))
 }
 
 func (c *content) describeMismatch(t table, found backup.Totals) string {

@@ -90,6 +90,7 @@ func (m *fileMaker) upload(ctx context.Context, uploads *errgroup.Group, name st
 		backup.ObjectKey(m.order.Key).Apply(name, 0, data)
 		began := time.Now()
 		defer func() { m.window.leave(size, time.Since(began)) }()
+		defer increment.Recycle(data)
 		return m.store.Put(ctx, name, bytes.NewReader(data))
 	})
 	return nil
@@ -138,10 +139,20 @@ func (s tableSource) Files(start, end []byte) (files []increment.LocalFile) {
 	i, _ := slices.BinarySearchFunc(all, span.Start, func(f engine.UnchangedFile, key []byte) int { return bytes.Compare(f.First, key) })
 	for ; i < len(all) && span.Contains(all[i].Last); i++ {
 		if f := all[i]; f.Size <= maxUnchangedFile {
-			files = append(files, increment.LocalFile{
-				FirstKey: f.First[keys.PrefixLen:], LastKey: f.Last[keys.PrefixLen:], Read: func() ([]byte, error) { return f.Read(s.ctx) },
-			})
+			files = append(files, s.localFile(f))
 		}
 	}
 	return files
+}
+
+func (s tableSource) localFile(f engine.UnchangedFile) increment.LocalFile {
+	local := increment.LocalFile{
+		File:       backup.File{Size: f.Size, FirstKey: f.First[keys.PrefixLen:], LastKey: f.Last[keys.PrefixLen:]},
+		Read:       func(data []byte) error { return f.Read(s.ctx, data) },
+		ListHashes: func(data []byte, to *backup.List) error { return f.ListHashes(s.ctx, data, to) },
+	}
+	if f.Summary != nil {
+		local.SHA256, local.Totals = f.Summary.SHA256, f.Summary.Totals
+	}
+	return local
 }

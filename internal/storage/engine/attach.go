@@ -16,6 +16,7 @@ type File struct {
 	Table             uint64
 	Offset, Size      int64
 	FirstKey, LastKey []byte
+	Summary           *Summary // may be nil
 }
 
 // Attach syncs the pack and makes files the lease's whole contents, without copying them.
@@ -109,9 +110,13 @@ func describe(pack *Pack, files []File) ([]pebble.ExternalFile, error) {
 		if len(f.FirstKey) == 0 || bytes.Compare(f.FirstKey, f.LastKey) > 0 {
 			return nil, fmt.Errorf("a file of table %d has the impossible bounds %q to %q", f.Table, f.FirstKey, f.LastKey)
 		}
+		name := extent{file.id, at, f.Size}.name()
+		if pack.engine.Format() >= summaryFormat {
+			name += f.summarySuffix()
+		}
 		external[i] = pebble.ExternalFile{
 			Locator:           packLocator,
-			ObjName:           extent{file.id, at, f.Size}.name(),
+			ObjName:           name,
 			Size:              uint64(f.Size),
 			StartKey:          keys.Encode(f.Table, f.FirstKey),
 			EndKey:            keys.Encode(f.Table, f.LastKey),

@@ -104,11 +104,10 @@ func (r *blockReader) find(ctx context.Context, start []byte) (index int, err er
 	return index, err
 }
 
-// sum adds up the pairs from the block with the given index on whose keys lie from start up to
+// sum has pairs, which is empty, add up those from the block with the given index on whose keys lie from start up to
 // end, and are not among the hidden cluster keys of the file's table.
 // before is called with the stored size of each block, and may end the walk.
-func (r *blockReader) sum(ctx context.Context, index int, start, end []byte, hidden [][]byte, before func(int64) error) (backup.Totals, error) {
-	var pairs backup.Summer
+func (r *blockReader) sum(ctx context.Context, pairs backup.Summer, index int, start, end []byte, hidden [][]byte, before func(int64) error) (backup.Totals, error) {
 	for ; index < len(r.handles); index++ {
 		if err := cmp.Or(before(int64(r.handles[index].Length)), r.load(ctx, index)); err != nil {
 			return backup.Totals{}, err

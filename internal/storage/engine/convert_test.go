@@ -47,7 +47,7 @@ func TestConvertingStaysWithinTheRoomOfARestore(t *testing.T) {
 			pack, lease := must(e.CreatePack(space.Loads, size)), must(e.Claim(keys.TableSpan(1)))
 			must(pack.WriteAt(c.file, 0))
 			disk.fill(c.percent)
-			files := []File{{1, 0, size, []byte(sorted[0]), []byte(sorted[len(sorted)-1])}}
+			files := []File{{1, 0, size, []byte(sorted[0]), []byte(sorted[len(sorted)-1]), nil}}
 			check(t, errors.Join(lease.Convert(pack, files, space.Loads), pack.Close()))
 			expect(t, lease, data)
 			if converted := !slices.ContainsFunc(e.data.ObjProvider().List(), func(o objstorage.ObjectMetadata) bool { return o.IsExternal() }); converted != c.converted {

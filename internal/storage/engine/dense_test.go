@@ -45,7 +45,7 @@ func BenchmarkDense(b *testing.B) {
 			var attached []File
 			for i, part := range pack.parts {
 				check(b, os.Symlink(path, e.packs.path(part.file.id)))
-				attached = append(attached, File{first + uint64(i), part.start, file.Size, file.FirstKey, file.LastKey})
+				attached = append(attached, File{first + uint64(i), part.start, file.Size, file.FirstKey, file.LastKey, nil})
 			}
 			leases[shard] = must(e.Claim(keys.TablesSpan(first, shardFiles)))
 			check(b, leases[shard].Attach(pack, attached))

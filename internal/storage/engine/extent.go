@@ -29,6 +29,7 @@ func (x extent) name() string { return fmt.Sprintf("%x-%x-%x", x.pack, x.offset,
 
 // parseExtent reads a name from Pebble's checksummed catalog. A bad one names a missing pack.
 func parseExtent(name string) (x extent) {
+	name, _, _ = strings.Cut(name, summaryMark)
 	pack, rest, _ := strings.Cut(name, "-")
 	offset, size, _ := strings.Cut(rest, "-")
 	x.pack, _ = strconv.ParseUint(pack, 16, 64)

@@ -24,7 +24,7 @@ func attachSimplest(t *testing.T, e *Engine, data contents) *Lease {
 	file := backuptest.ByHand{}.File(sorted, pairs)
 	pack, lease := must(e.CreatePack(space.Loads, int64(len(file)))), must(e.Claim(keys.TableSpan(1)))
 	must(pack.WriteAt(file, 0))
-	check(t, errors.Join(lease.Attach(pack, []File{{1, 0, int64(len(file)), []byte(sorted[0]), []byte(sorted[len(sorted)-1])}}), pack.Close()))
+	check(t, errors.Join(lease.Attach(pack, []File{{1, 0, int64(len(file)), []byte(sorted[0]), []byte(sorted[len(sorted)-1]), nil}}), pack.Close()))
 	return lease
 }
 

@@ -104,7 +104,7 @@ func backupFiles(data contents, perFile int) (packed []byte, files []File) {
 			sorted = sorted[1:]
 		}
 		file := must(writer.Finish("file"))
-		files = append(files, File{table, offset, file.Size, file.FirstKey, file.LastKey})
+		files = append(files, File{table, offset, file.Size, file.FirstKey, file.LastKey, nil})
 	}
 	return buffer.Bytes(), files
 }

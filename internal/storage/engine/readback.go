@@ -145,7 +145,7 @@ func (e *Engine) sumFile(ctx context.Context, file *pebble.ExternalFile, span ke
 	}
 	from, _ := slices.BinarySearchFunc(hidden, span.Start, bytes.Compare)
 	to, _ := slices.BinarySearchFunc(hidden, span.End, bytes.Compare)
-	totals, err := blocks.sum(ctx, first, start, end, hidden[from:to], func(stored int64) error {
+	totals, err := blocks.sum(ctx, backup.Summer{}, first, start, end, hidden[from:to], func(stored int64) error {
 		e.budget.Compute(ctx, stored)
 		return e.interrupted(ctx)
 	})

@@ -101,7 +101,7 @@ func TestReadBackOfOddFiles(t *testing.T) {
 				e, size := openSwept(t, vfs.NewMem()), int64(len(object.Data()))
 				lease, pack := must(e.Claim(keys.TableSpan(1))), must(e.CreatePack(space.Loads, size))
 				must(pack.WriteAt(object.Data(), 0))
-				check(t, errors.Join(lease.Attach(pack, []File{{1, 0, size, userKey(1), userKey(8)}}), pack.Close()))
+				check(t, errors.Join(lease.Attach(pack, []File{{1, 0, size, userKey(1), userKey(8), nil}}), pack.Close()))
 				readBackAgrees(t, lease, everything)
 			})
 		}

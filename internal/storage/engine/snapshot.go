@@ -28,6 +28,7 @@ const (
 	frameEnd
 	frameFile
 	frameFileBytes
+	frameFileSummary // may follow a frameFile
 
 	frameHeader  = 5
 	maxPayload   = 256 << 10
@@ -118,6 +119,8 @@ func (s *Staged) receive(ctx context.Context, in *frameReader, limit space.Limit
 			err, table = table.Finish(), nil
 		case kind == frameFile:
 			err = s.files.describe(payload)
+		case kind == frameFileSummary:
+			err = s.files.summarize(payload)
 		case kind == frameFileBytes:
 			err = s.files.write(e, payload, limit)
 		case kind == frameEnd && table == nil && !isEmpty(s.span):

@@ -35,6 +35,12 @@ func (v *View) sendFiles(ctx context.Context, out *frameWriter, files []*pebble.
 		if err := out.frame(frameFile, slices.Concat(binary.BigEndian.AppendUint32(header, uint32(len(first))), first, last)); err != nil {
 			return err
 		}
+		if summary := summaryOf(file); summary != nil { // then the whole cluster knows summaryFormat
+			payload, _ := binary.Append(nil, binary.BigEndian, summary) // its size is fixed
+			if err := out.frame(frameFileSummary, payload); err != nil {
+				return err
+			}
+		}
 	}
 	buffer := make([]byte, maxPayload)
 	for _, file := range files {
@@ -94,6 +100,16 @@ func (s *stagedFiles) describe(payload []byte) error {
 	}
 	s.files, s.size = append(s.files, file), s.size+file.Size
 	s.parts.Add(file.Size)
+	return nil
+}
+
+// summarize takes a frameFileSummary.
+func (s *stagedFiles) summarize(payload []byte) error {
+	summary := new(Summary)
+	if _, err := binary.Decode(payload, binary.BigEndian, summary); err != nil || len(s.files) == 0 {
+		return errors.New("a file's summary is misplaced or malformed")
+	}
+	s.files[len(s.files)-1].Summary = summary
 	return nil
 }
 

@@ -5,15 +5,19 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"slices"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/objstorage"
 	"github.com/cockroachdb/pebble/v2/rangekey"
 	"github.com/cockroachdb/pebble/v2/sstable/block"
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/zeebo/xxh3"
 
+	"github.com/longshore-db/longshore/backup"
 	"github.com/longshore-db/longshore/internal/base/keys"
 )
 
@@ -129,6 +133,8 @@ type UnchangedFile struct {
 	// First and Last are cluster keys of one table. The file may have more pairs beyond them, which are hidden.
 	First, Last []byte
 	Size        int64
+	// Summary may be nil. With one, no pair is hidden.
+	Summary *Summary
 
 	engine *Engine
 	extent extent
@@ -137,24 +143,66 @@ type UnchangedFile struct {
 // UnchangedFiles returns some of the view's unchanged files, in key order. They can be read until it is closed.
 func (v *View) UnchangedFiles(ctx context.Context) (files []UnchangedFile) {
 	for _, f := range v.unchangedFiles(ctx) {
-		files = append(files, UnchangedFile{f.StartKey, f.EndKey, int64(f.Size), v.engine, parseExtent(f.ObjName)})
+		if v.span.Contains(f.EndKey) { // Pebble does not cut a file whose last key is the span's end
+			files = append(files, UnchangedFile{f.StartKey, f.EndKey, int64(f.Size), summaryOf(f), v.engine, parseExtent(f.ObjName)})
+		}
 	}
 	return files
 }
 
-// Read returns the file's bytes, unchecked. It reads within the disk's budget.
-func (f UnchangedFile) Read(ctx context.Context) ([]byte, error) {
+// Read fills data, which has the file's size, within the disk's budget. It checks the bytes only if the file has a summary.
+func (f UnchangedFile) Read(ctx context.Context, data []byte) error {
 	e := f.engine
 	if err := e.enter(); err != nil {
-		return nil, err
+		return err
 	}
 	defer e.leave()
-	data := make([]byte, f.Size)
+	var sum xxh3.Hasher
 	for at := int64(0); at < f.Size; at += checkEvery {
 		chunk := data[at:min(at+checkEvery, f.Size)]
 		if err := cmp.Or(e.budget.Wait(ctx, int64(len(chunk))), e.interrupted(ctx), extentReader{e.packs, f.extent}.ReadAt(ctx, chunk, at)); err != nil {
-			return nil, err
+			return err
 		}
+		_, _ = sum.Write(chunk) // hashing cannot fail
 	}
-	return data, nil
+	if f.Summary != nil && sum.Sum64() != f.Summary.XXH3 {
+		return fmt.Errorf("%s has changed on the disk", f.extent.name())
+	}
+	return nil
+}
+
+// ListHashes appends the hash of each pair to a list, given the bytes of a file that has a summary. It fails unless they add up to its totals.
+func (f UnchangedFile) ListHashes(ctx context.Context, data []byte, to *backup.List) (err error) {
+	defer func() {
+		if cause := recover(); cause != nil { // as in sumFile
+			err = fmt.Errorf("%s is malformed: %v", f.extent.name(), cause)
+		}
+	}()
+	blocks := blockReaders.Get().(*blockReader)
+	defer blockReaders.Put(blocks)
+	if err := blocks.open(ctx, memoryFile{bytes.NewReader(data)}); err != nil {
+		return err
+	}
+	totals, err := blocks.sum(ctx, backup.Summer{Hashes: to}, 0, f.First[keys.PrefixLen:], successor(f.Last)[keys.PrefixLen:], nil, func(stored int64) error {
+		f.engine.budget.Compute(ctx, stored)
+		return ctx.Err()
+	})
+	if err == nil && totals != f.Summary.Totals {
+		return fmt.Errorf("%s does not have the totals that it was restored with", f.extent.name())
+	}
+	return err
+}
+
+// memoryFile is an objstorage.Readable.
+type memoryFile struct{ *bytes.Reader }
+
+func (f memoryFile) ReadAt(_ context.Context, p []byte, offset int64) error {
+	_, err := f.Reader.ReadAt(p, offset)
+	return err
+}
+
+func (memoryFile) Close() error { return nil }
+
+func (f memoryFile) NewReadHandle(objstorage.ReadBeforeSize) objstorage.ReadHandle {
+	return new(objstorage.MakeNoopReadHandle(f))
 }

@@ -222,10 +222,43 @@ func TestAnUntouchedFileIsStoredAsItIs(t *testing.T) {
 			delete(w.values, string(f.FirstKey))
 			f.FirstKey = after(f.FirstKey)
 		}
-		w.local = append(w.local, LocalFile{f.FirstKey, f.LastKey, func() ([]byte, error) { return data, err }})
+		w.local = append(w.local, LocalFile{
+			File: backup.File{Size: f.Size, FirstKey: f.FirstKey, LastKey: f.LastKey},
+			Read: func(to []byte) error { copy(to, data); return err },
+		})
 	}
 	w.files, w.fileSize = nil, 1<<20
 	if w.point(); len(w.files) < 3 || w.files[1].SHA256 != original[1].SHA256 || w.files[1].Hashes == nil {
 		t.Errorf("the sound file was not kept whole with its hashes: %+v", w.files)
+	}
+}
+
+func TestAFileWithKnownTotalsIsNeitherScannedNorHashed(t *testing.T) {
+	w := newWorld(t, 1, 1500, 32<<10)
+	w.point()
+	original, damaged := w.files, 2
+	for i, f := range original {
+		w.local = append(w.local, LocalFile{
+			File: backup.File{Size: f.Size, SHA256: f.SHA256, FirstKey: f.FirstKey, LastKey: f.LastKey, Totals: f.Totals},
+			Read: func(to []byte) error {
+				if i == damaged {
+					return backup.ErrDamaged
+				}
+				data, err := w.store.reader().ReadExtent(t.Context(), f.Extent())
+				copy(to, data)
+				return err
+			},
+			ListHashes: func(_ []byte, to *backup.List) error {
+				return w.store.reader().ReadFile(t.Context(), f, func(key, value []byte) { to.PutHash(key, backup.PairHash(key, value)) })
+			},
+		})
+	}
+	w.files, w.visited = nil, 0
+	if w.point(); w.visited != int(original[damaged].Keys) || w.files[0].Hashes.SHA256 != original[0].Hashes.SHA256 {
+		t.Errorf("a full point read %d pairs, or has the wrong hashes", w.visited)
+	}
+	w.values[string(original[0].LastKey)+"+"], w.visited = "between two files", 0
+	if w.point(); w.visited > 2*int(original[0].Keys) || w.files[0].Fingerprint == (backup.Fingerprint{}) {
+		t.Errorf("the next point read %d pairs, or has no fingerprint", w.visited)
 	}
 }

@@ -88,16 +88,13 @@ func (t *table) large(start, end []byte) (bool, error) {
 }
 
 func (s *step) count() (err error) {
-	add := func(key, value []byte) error {
-		s.now.AddPair(key, value)
-		return nil
+	var known []LocalFile
+	if s.Unwritten == nil {
+		known = s.Source.Files(s.start, s.end)
+	} else if s.Unwritten(s.old.FirstKey, s.old.LastKey) {
+		known = []LocalFile{{File: *s.old}}
 	}
-	if old := s.old; s.Unwritten != nil && s.Unwritten(old.FirstKey, old.LastKey) {
-		s.now = old.Totals
-		err = errors.Join(s.Source.Each(s.start, old.FirstKey, add), s.Source.Each(after(old.LastKey), s.end, add))
-	} else {
-		err = s.Source.Each(s.start, s.end, add)
-	}
+	s.now, err = s.sum(s.start, s.end, known)
 	if err == nil && s.Kept != nil && (s.now == s.old.Totals || s.worthComparing()) {
 		s.Kept(s.old.Size)
 	}

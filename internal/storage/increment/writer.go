@@ -12,7 +12,6 @@
 package increment
 
 import (
-	"bytes"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -49,12 +48,6 @@ type Source interface {
 	Files(start, end []byte) []LocalFile
 }
 
-// A LocalFile is a data file that can be stored as it is.
-type LocalFile struct {
-	FirstKey, LastKey []byte
-	Read              func() ([]byte, error)
-}
-
 // A Writer stores some tables, which share its bundles. It is for one call of [Writer.Write].
 type Writer struct {
 	// ID goes into the objects' names: see [backup.DataName].
@@ -63,7 +56,7 @@ type Writer struct {
 	FileSize int64
 	// Point allows bundles and lists, which only a recovery point may have.
 	Point bool
-	// Reader reads what the earlier point's entries name.
+	// Reader reads what the earlier point's entries name. Its key is the new backup's too.
 	Reader backup.DataReader
 	// Pace is told of bytes as they are made, and at least once for each file. It may block.
 	Pace func(n int) error
@@ -76,6 +69,7 @@ type Writer struct {
 	Names []string
 	// Change lists are soon merged or dropped, so they do not share a bundle with files.
 	files, changes bundle
+	hashes         backup.List // of the file that is being stored
 }
 
 // A Table is the work on one table, or on part of one.
@@ -129,8 +123,8 @@ func (w *Writer) add(b *bundle, data []byte, digest [32]byte) (backup.Extent, er
 		b.name = w.nextName(backup.BundleName)
 	}
 	e := backup.Extent{Name: b.name, Offset: int64(len(b.data)), Size: int64(len(data)), SHA256: digest}
-	if len(b.data) > BundleSize/16 { // it will probably fill, and growing in steps would copy it five times
-		b.data = slices.Grow(b.data, BundleSize+bundledFile-len(b.data))
+	if full := BundleSize + bundledFile; len(b.data) > BundleSize/16 && cap(b.data) < full { // it will probably fill, and growing in steps would copy it five times
+		b.data = append(newBuffer(full)[:0], b.data...)
 	}
 	if b.data = append(b.data, data...); len(b.data) < BundleSize {
 		return e, nil
@@ -160,7 +154,6 @@ type table struct {
 
 	file   *backup.FileWriter // nil between files
 	buffer []byte             // filled by a goroutine of the file's, until that is finished
-	hashes backup.List
 }
 
 // write stores the pairs in a range as new files.
@@ -180,25 +173,9 @@ func (t *table) write(ctx context.Context, start, end []byte, fileSize int64) er
 	return t.writePairs(start, end, fileSize)
 }
 
-// copyFile stores a file as it is, unless it finds anything unusual. Reading the pairs then shows whether that is damage.
-func (t *table) copyFile(ctx context.Context, local LocalFile) (copied bool, _ error) {
-	data, err := local.Read()
-	var f backup.File
-	if _, columnar := backup.CountRecords(ctx, bytes.NewReader(data), int64(len(data))); err == nil && columnar {
-		f, err = backup.ScanFile(ctx, bytes.NewReader(data), int64(len(data)), t.noteHash)
-	}
-	if copied = err == nil && bytes.Equal(f.FirstKey, local.FirstKey) && bytes.Equal(f.LastKey, local.LastKey); !copied {
-		t.hashes = backup.List{}
-		return false, ctx.Err()
-	}
-	for block := range slices.Chunk(data, 256<<10) {
-		if err := t.Pace(len(block)); err != nil {
-			return false, err
-		}
-	}
-	f.Size, f.SHA256 = int64(len(data)), sha256.Sum256(data)
-	t.Totals.Add(f.Totals)
-	return true, t.storeFile(f, data)
+// mayListHashes reports whether a file could get a hash list, in which each pair takes over eight bytes.
+func (w *Writer) mayListHashes(f *backup.File) bool {
+	return w.Point && f.Size >= hashedFile && 8*int64(f.Keys) <= min(f.Size/hashShare, backup.MaxListBytes)
 }
 
 func (t *table) noteHash(key, value []byte) {
@@ -266,21 +243,24 @@ func (t *table) endFile() error {
 
 // storeFile names and stores a data file, and the hashes that were noted for it.
 func (t *table) storeFile(f backup.File, data []byte) (err error) {
+	f.Fingerprint = t.Reader.Key.Fingerprint(f.SHA256, data)
 	if t.Point && f.Size < bundledFile {
 		var e backup.Extent
 		e, err = t.add(&t.files, data, f.SHA256)
 		f.Name, f.Offset = e.Name, e.Offset
+		Recycle(data)
 	} else {
 		f.Name = t.nextName(backup.DataName)
 		err = t.Store(f.Name, data)
 	}
-	if err == nil && t.Point && f.Size >= hashedFile && t.hashes.Size() <= backup.MaxListBytes {
+	if err == nil && t.mayListHashes(&f) && t.hashes.Size() <= backup.MaxListBytes {
 		if stored := t.hashes.Encode(); int64(len(stored)) <= f.Size/hashShare {
 			f.Hashes = new(backup.Extent)
 			*f.Hashes, err = t.addList(&t.files, stored)
 		}
 	}
-	t.Files, t.hashes = append(t.Files, f), backup.List{}
+	t.Files = append(t.Files, f)
+	t.hashes.Reset()
 	return err
 }
 
