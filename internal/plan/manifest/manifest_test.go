@@ -35,7 +35,7 @@ func write(t *testing.T) (Request, []*pb.File) {
 			}
 			must(t, w.AddFile(f))
 			totals.Add(f.Totals)
-			all = append(all, &pb.File{Name: f.Name, Size: f.Size, Sha256: f.SHA256[:], FirstKey: f.FirstKey, LastKey: f.LastKey})
+			all = append(all, &pb.File{Name: f.Name, Size: f.Size, Sha256: f.SHA256[:], FirstKey: f.FirstKey, LastKey: f.LastKey, Totals: pb.TotalsOf(f.Totals)})
 		}
 		must(t, w.EndTable(fmt.Sprint("t", table), totals))
 	}

@@ -52,3 +52,31 @@ func TestAnOverlayOutlastsAPowerCutAndACompaction(t *testing.T) {
 		expect(t, lease, want)
 	}
 }
+
+// BenchmarkOverlay folds eight change lists, of the sizes that merging leaves, as a restore does. It counts their stored bytes.
+func BenchmarkOverlay(b *testing.B) {
+	random, lists := rand.New(rand.NewPCG(1, 0)), make([]backup.List, 8)
+	for n := range 30_000 {
+		var value []byte
+		for range 2 + random.IntN(5) {
+			value = fmt.Appendf(value, "%016x; a label that is in every value: ", random.Uint64())
+		}
+		lists[min(random.IntN(8), random.IntN(8), random.IntN(8))].Put(keys.Encode(1, userKey(10*n)), value)
+	}
+	var stored [][]byte
+	for _, list := range lists {
+		stored = append(stored, list.Encode())
+	}
+	b.SetBytes(int64(len(slices.Concat(stored...))))
+	lease := must(open(b, Config{FS: vfs.Default, Dir: b.TempDir(), Log: testConfig(nil).Log}).Claim(keys.TableSpan(1)))
+	for b.Loop() {
+		changes := backup.Merge(must(backup.ParseLists(stored...))...)
+		check(b, lease.Overlay(func(add func(*backup.Record) error) (err error) {
+			for r := changes.Next(); r != nil && err == nil; r = changes.Next() {
+				err = add(r)
+			}
+			return err
+		}))
+		check(b, lease.Clear())
+	}
+}

@@ -56,7 +56,11 @@ func (p *pairs) Each(start, end []byte, visit func(key, value []byte) error) err
 	return nil
 }
 
-func (p *pairs) Files(_, _ []byte) []LocalFile { return p.local }
+func (p *pairs) Files(start, end []byte) []LocalFile {
+	return slices.DeleteFunc(slices.Clone(p.local), func(f LocalFile) bool {
+		return bytes.Compare(f.FirstKey, start) < 0 || end != nil && bytes.Compare(f.LastKey, end) >= 0
+	})
+}
 
 type world struct {
 	*testing.T
