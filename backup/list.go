@@ -95,14 +95,32 @@ func (l *List) Encode() []byte {
 
 // ParseLists decodes one file's change lists, or its hash list, and checks every record. With an error, it
 // returns the lists before the bad one.
-func ParseLists(stored ...[]byte) (lists []*List, _ error) {
-	size := 0
+func ParseLists(stored ...[]byte) ([]*List, error) { return new(ListParser).Parse(stored...) }
+
+// A ListParser is [ParseLists] for many files in turn. The zero value is ready for use.
+type ListParser struct {
+	buffer []byte
+	needed int // by the last file's lists
+}
+
+// Parse returns lists that last until its next call.
+func (p *ListParser) Parse(stored ...[]byte) (lists []*List, _ error) {
+	decoder := listDecoders.Get().(*zstd.Decoder)
+	defer listDecoders.Put(decoder)
+	if p.needed > len(p.buffer) {
+		p.buffer = make([]byte, p.needed+p.needed/4)
+	}
+	p.needed = 0
 	for _, data := range stored {
+		data, err := decoder.DecodeAll(data, p.buffer[min(p.needed, len(p.buffer)):][:0])
+		if err != nil {
+			return lists, fmt.Errorf("decompress: %w", err)
+		}
 		list, err := parseList(data)
 		if err != nil {
 			return lists, err
 		}
-		if size += list.Size(); size > MaxListBytes {
+		if p.needed += len(data); p.needed > MaxListBytes {
 			return lists, fmt.Errorf("a file's lists decompress to more than %d bytes", MaxListBytes)
 		}
 		lists = append(lists, list)
@@ -110,13 +128,7 @@ func ParseLists(stored ...[]byte) (lists []*List, _ error) {
 	return lists, nil
 }
 
-func parseList(stored []byte) (*List, error) {
-	decoder := listDecoders.Get().(*zstd.Decoder)
-	defer listDecoders.Put(decoder)
-	data, err := decoder.DecodeAll(stored, nil)
-	if err != nil {
-		return nil, fmt.Errorf("decompress: %w", err)
-	}
+func parseList(data []byte) (*List, error) {
 	size, n := binary.Uvarint(data)
 	if n <= 0 || size == 0 || size > uint64(len(data)-n) {
 		return nil, errors.New("the list is empty or cut short")
@@ -152,6 +164,7 @@ func (r *Record) Hash() uint64 {
 type listReader struct {
 	Record
 	keys, values []byte // unread
+	position     int    // of the list among a cursor's
 }
 
 // next reports false at the end of the list, and at a record that breaks the format.
@@ -176,43 +189,47 @@ func (r *listReader) next() bool {
 
 // A Cursor reads several lists as one. Of the records for one key, it gives that of the last list.
 type Cursor struct {
-	readers []*listReader // those that have a record left, in the lists' order
-	current *listReader
+	readers []*listReader // those that have a record left: by its key, and then from the newest list
+	given   bool          // the first reader's record has been returned
 }
 
 // Merge returns a cursor before the first record of lists, which go from the oldest to the newest.
 func Merge(lists ...*List) *Cursor {
 	c := new(Cursor)
-	for _, l := range lists {
-		if r := (&listReader{keys: l.keys, values: l.values}); r.next() {
-			c.readers = append(c.readers, r)
-		}
+	for i, l := range lists {
+		c.readers = slices.Insert(c.readers, 0, &listReader{keys: l.keys, values: l.values, position: i})
+		c.advance(0)
 	}
 	return c
 }
 
 // Next returns the next record, which lasts until the next call, or nil at the end.
 func (c *Cursor) Next() *Record {
-	if given := c.current; given != nil {
-		// The other readers at this key come before the given one, so its key is intact when they are compared.
-		c.readers = slices.DeleteFunc(c.readers, func(r *listReader) bool {
-			if given == nil || r != given && !bytes.Equal(r.Key, given.Key) {
-				return false
-			}
-			if r == given {
-				given = nil
-			}
-			return !r.next()
-		})
-	}
-	c.current = nil
-	for _, r := range c.readers {
-		if c.current == nil || bytes.Compare(r.Key, c.current.Key) <= 0 {
-			c.current = r
+	if c.given {
+		for len(c.readers) > 1 && bytes.Equal(c.readers[1].Key, c.readers[0].Key) {
+			c.advance(1)
 		}
+		c.advance(0)
 	}
-	if c.current == nil {
+	if c.given = len(c.readers) > 0; !c.given {
 		return nil
 	}
-	return &c.current.Record
+	return &c.readers[0].Record
+}
+
+// advance steps the ith reader, and moves it back to its place among the later ones.
+func (c *Cursor) advance(i int) {
+	r := c.readers[i]
+	if !r.next() {
+		c.readers = slices.Delete(c.readers, i, i+1)
+		return
+	}
+	for ; i+1 < len(c.readers); i++ {
+		later := c.readers[i+1]
+		if order := bytes.Compare(r.Key, later.Key); order < 0 || order == 0 && r.position > later.position {
+			break
+		}
+		c.readers[i] = later
+	}
+	c.readers[i] = r
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync"
 
 	"github.com/zeebo/xxh3"
 
@@ -79,6 +80,8 @@ func (l *Loader) applyChanges(ctx context.Context, lease *engine.Lease, d *downl
 	})
 }
 
+var listParsers = sync.Pool{New: func() any { return new(backup.ListParser) }}
+
 // foldLists passes the newest change of each key of one data file to add.
 func (d *download) foldLists(owner int, add func(*backup.Record) error) error {
 	e, files := d.entries[owner], d.listsOf(owner, owner+1)
@@ -96,7 +99,9 @@ func (d *download) foldLists(owner int, add func(*backup.Record) error) error {
 	invalid := func(why any) error {
 		return mismatch{&pb.Damage{Table: e.table, Reason: fmt.Sprintf("the changes to %s have the right hashes but are not valid: %v", e.Name, why)}}
 	}
-	lists, err := backup.ParseLists(stored...)
+	parser := listParsers.Get().(*backup.ListParser)
+	defer listParsers.Put(parser)
+	lists, err := parser.Parse(stored...)
 	if err != nil {
 		return invalid(err)
 	}

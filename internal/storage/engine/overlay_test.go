@@ -69,8 +69,9 @@ func BenchmarkOverlay(b *testing.B) {
 	}
 	b.SetBytes(int64(len(slices.Concat(stored...))))
 	lease := must(open(b, Config{FS: vfs.Default, Dir: b.TempDir(), Log: testConfig(nil).Log}).Claim(keys.TableSpan(1)))
+	var parser backup.ListParser
 	for b.Loop() {
-		changes := backup.Merge(must(backup.ParseLists(stored...))...)
+		changes := backup.Merge(must(parser.Parse(stored...))...)
 		check(b, lease.Overlay(func(add func(*backup.Record) error) (err error) {
 			for r := changes.Next(); r != nil && err == nil; r = changes.Next() {
 				err = add(r)
