@@ -9,5 +9,13 @@ func GrowStack() {
 	touch(frame[:])
 }
 
+// GrowStackForSDK is [GrowStack] to 64 KiB, which a call through the AWS SDK needs.
+//
+//go:noinline
+func GrowStackForSDK() {
+	var frame [40 << 10]byte
+	touch(frame[:])
+}
+
 //go:noinline
 func touch(frame []byte) { frame[0] = 1 }

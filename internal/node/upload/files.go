@@ -15,6 +15,7 @@ import (
 
 	"github.com/longshore-db/longshore/backup"
 	"github.com/longshore-db/longshore/internal/base/keys"
+	"github.com/longshore-db/longshore/internal/base/parallel"
 	"github.com/longshore-db/longshore/internal/pb"
 	"github.com/longshore-db/longshore/internal/storage/engine"
 	"github.com/longshore-db/longshore/internal/storage/increment"
@@ -50,7 +51,7 @@ func (m *fileMaker) writeFiles(ctx context.Context, from *engine.View, p *pb.Pie
 		ID: m.order.Id, FileSize: m.order.FileSize, Point: m.order.Point, Reader: backup.DataReader{Source: m.store, Key: m.order.Key},
 		Kept:  m.kept,
 		Pace:  func(n int) error { return m.pace(ctx, n) },
-		Store: func(name string, data []byte) error { return m.upload(ctx, uploads, name, data) },
+		Store: func(name string, data, sha256 []byte) error { return m.upload(ctx, uploads, name, data, sha256) },
 	}
 	unchanged := sync.OnceValue(func() []engine.UnchangedFile { return from.UnchangedFiles(ctx) })
 	work := make([]increment.Table, len(p.Tables))
@@ -81,12 +82,16 @@ func (m *fileMaker) writeFiles(ctx context.Context, from *engine.View, p *pb.Pie
 }
 
 // upload starts storing an object, once the window has room.
-func (m *fileMaker) upload(ctx context.Context, uploads *errgroup.Group, name string, data []byte) error {
+func (m *fileMaker) upload(ctx context.Context, uploads *errgroup.Group, name string, data, sha256 []byte) error {
+	if len(m.order.Key) == 0 {
+		ctx = objstore.WithSHA256(ctx, sha256)
+	}
 	size := int64(len(data))
 	if err := m.window.enter(ctx, size); err != nil {
 		return err
 	}
 	uploads.Go(func() error {
+		parallel.GrowStackForSDK()
 		backup.ObjectKey(m.order.Key).Apply(name, 0, data)
 		began := time.Now()
 		defer func() { m.window.leave(size, time.Since(began)) }()

@@ -30,6 +30,7 @@ func (l *Lease) Overlay(records func(add func(*backup.Record) error) error) erro
 	defer c.staging.discard()
 	defer func() { e.promised.Add(-c.unwritten.Load()) }()
 	tables := tableCutter{options: e.fastOptions, create: c.create}
+	tables.options.Compression = sstable.FastestCompression // every replica pays for it
 	var written, found recordSums
 	err := records(func(r *backup.Record) error {
 		if !span.Contains(r.Key) {

@@ -233,7 +233,7 @@ func (e *Engine) rewriteOptions(span keys.Span) sstable.WriterOptions {
 	levels, _ := e.tables.in(e.data, span) // without them, the smaller format is the safe one
 	var snappy, other uint64
 	for _, table := range slices.Concat(levels...) {
-		if table.TableStats.CompressionType == sstable.SnappyCompression {
+		if c := table.TableStats.CompressionType; c == sstable.SnappyCompression || c == sstable.FastestCompression {
 			snappy += table.Size
 		} else {
 			other += table.Size

@@ -98,7 +98,7 @@ func (w *world) point() {
 	w.store.read.Store(0)
 	writer := &Writer{
 		ID: backup.NewID(), FileSize: w.fileSize, Point: true, Reader: w.store.reader(), Pace: func(int) error { return nil },
-		Store: func(name string, data []byte) error {
+		Store: func(name string, data, _ []byte) error {
 			w.store.key.Apply(name, 0, data)
 			w.store.objects[name], w.store.written = data, w.store.written+len(data)
 			return nil

@@ -24,7 +24,8 @@ import (
 )
 
 const (
-	// BundleSize is the size at which a bundle ends. A recovery point's files of under bundledFile go into bundles.
+	// BundleSize is the size at which a bundle ends, unless two full files are less: those are sized so that a backup
+	// has enough objects to upload side by side. A recovery point's files of under bundledFile go into bundles.
 	BundleSize  = 4 << 20
 	bundledFile = 1 << 20
 	// A file of hashedFile or more gets a hash list, if that is at most 1/hashShare of its size.
@@ -62,8 +63,8 @@ type Writer struct {
 	Pace func(n int) error
 	// Kept, if set, is told the size of each earlier file that it expects to use again.
 	Kept func(n int64)
-	// Store takes a finished object, and may keep or change data.
-	Store func(name string, data []byte) error
+	// Store takes a finished object, and may keep or change data. Its SHA-256 is nil if it is not known.
+	Store func(name string, data, sha256 []byte) error
 
 	// Names lists the objects that have been begun.
 	Names []string
@@ -123,10 +124,11 @@ func (w *Writer) add(b *bundle, data []byte, digest [32]byte) (backup.Extent, er
 		b.name = w.nextName(backup.BundleName)
 	}
 	e := backup.Extent{Name: b.name, Offset: int64(len(b.data)), Size: int64(len(data)), SHA256: digest}
-	if full := BundleSize + bundledFile; len(b.data) > BundleSize/16 && cap(b.data) < full { // it will probably fill, and growing in steps would copy it five times
-		b.data = append(newBuffer(full)[:0], b.data...)
+	full := int(min(BundleSize, 2*w.FileSize))
+	if size := len(b.data) + len(data); size > cap(b.data) && size > full/16 { // it will probably fill, and growing in steps would copy it five times
+		b.data = append(newBuffer(max(size, full+min(full, bundledFile)))[:0], b.data...)
 	}
-	if b.data = append(b.data, data...); len(b.data) < BundleSize {
+	if b.data = append(b.data, data...); len(b.data) < full {
 		return e, nil
 	}
 	return e, w.flush(b)
@@ -144,7 +146,7 @@ func (w *Writer) flush(b *bundle) error {
 	if b.data = nil; len(data) == 0 {
 		return nil
 	}
-	return w.Store(b.name, data)
+	return w.Store(b.name, data, nil)
 }
 
 // table is a Table with the file that is being made of it.
@@ -251,7 +253,7 @@ func (t *table) storeFile(f backup.File, data []byte) (err error) {
 		Recycle(data)
 	} else {
 		f.Name = t.nextName(backup.DataName)
-		err = t.Store(f.Name, data)
+		err = t.Store(f.Name, data, slices.Clone(f.SHA256[:]))
 	}
 	if err == nil && t.mayListHashes(&f) && t.hashes.Size() <= backup.MaxListBytes {
 		if stored := t.hashes.Encode(); int64(len(stored)) <= f.Size/hashShare {

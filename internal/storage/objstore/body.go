@@ -66,9 +66,13 @@ func objectSize(resp *http.Response, offset int64) (int64, error) {
 	return 0, errors.New("the store answered with another range than was asked for")
 }
 
+var checksumBuffers = sync.Pool{New: func() any { return new([32 << 10]byte) }}
+
 // checksum returns the digest of body, and rewinds it.
 func checksum(sum hash.Hash, body io.ReadSeeker) ([]byte, error) {
-	_, readErr := io.Copy(sum, body)
+	buffer := checksumBuffers.Get().(*[32 << 10]byte)
+	defer checksumBuffers.Put(buffer)
+	_, readErr := io.CopyBuffer(sum, body, buffer[:])
 	_, seekErr := body.Seek(0, io.SeekStart)
 	return sum.Sum(nil), errors.Join(readErr, seekErr)
 }

@@ -6,6 +6,7 @@ import (
 	"crypto/md5"
 	"crypto/x509"
 	"encoding/base64"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"hash/crc32"
@@ -184,11 +185,31 @@ func (s *s3Bucket) put(ctx context.Context, key string, body io.ReadSeeker, mode
 		}
 		request.ChecksumCRC32 = new(base64.StdEncoding.EncodeToString(sum))
 	}
-	reply, err := s.client.PutObject(ctx, request)
+	reply, err := s.client.PutObject(ctx, request, knownPayloadHash(ctx)...)
 	if err == nil && hasBody(reply.ResultMetadata) {
 		err = errForeignAnswer
 	}
 	return sdkRefusal(err)
+}
+
+type sha256Key struct{}
+
+// WithSHA256 returns a context for a Put whose body has a known SHA-256. S3 then checks the body against it,
+// and without TLS the client is spared computing it.
+func WithSHA256(ctx context.Context, sum []byte) context.Context {
+	return context.WithValue(ctx, sha256Key{}, sum)
+}
+
+func knownPayloadHash(ctx context.Context) []func(*s3.Options) {
+	sum, _ := ctx.Value(sha256Key{}).([]byte)
+	if len(sum) == 0 {
+		return nil
+	}
+	set := middleware.InitializeMiddlewareFunc("KnownPayloadHash",
+		func(ctx context.Context, in middleware.InitializeInput, next middleware.InitializeHandler) (middleware.InitializeOutput, middleware.Metadata, error) {
+			return next.HandleInitialize(v4.SetPayloadHash(ctx, hex.EncodeToString(sum)), in)
+		})
+	return []func(*s3.Options){s3.WithAPIOptions(func(stack *middleware.Stack) error { return stack.Initialize.Add(set, middleware.Before) })}
 }
 
 // hasBody reports whether an answer came with a body, as S3's to a write or a deletion never does.

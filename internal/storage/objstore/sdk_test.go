@@ -135,3 +135,15 @@ func TestAWriteOfUnknownOutcomeIsNotCalledTaken(t *testing.T) {
 		t.Errorf("got %v", err)
 	}
 }
+
+func TestAKnownSHA256IsSentAsItIs(t *testing.T) {
+	objstoretest.SetEnv(t)
+	s := open(t, "s3://b?endpoint="+serve(t, func(_ http.ResponseWriter, r *http.Request) {
+		if got := r.Header.Get("X-Amz-Content-Sha256"); got != strings.Repeat("61", 32) {
+			t.Errorf("got the payload hash %q", got)
+		}
+	}))
+	if err := s.Put(WithSHA256(t.Context(), []byte(strings.Repeat("a", 32))), "x", strings.NewReader("x")); err != nil {
+		t.Error(err)
+	}
+}

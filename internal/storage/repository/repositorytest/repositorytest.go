@@ -52,7 +52,7 @@ func add(ctx context.Context, store repository.Store, key *backup.Key, tables Ta
 	defer manifest.Abort()
 	data := &increment.Writer{
 		ID: id, FileSize: fileSize, Point: true, Reader: backup.DataReader{Source: store, Key: key.ObjectKey()}, Pace: func(int) error { return nil },
-		Store: func(name string, data []byte) error {
+		Store: func(name string, data, _ []byte) error {
 			key.ObjectKey().Apply(name, 0, data)
 			return store.Put(ctx, name, bytes.NewReader(data))
 		},
