@@ -20,7 +20,7 @@ import (
 // blockReader reads the data blocks of a backup's file in turn, with Pebble's checksums and block
 // iterator. Unlike Pebble's table iterator it lets the engine choose the decompressor.
 type blockReader struct {
-	file     objstorage.Readable
+	file     peekable
 	checksum block.ChecksumType
 	handles  []block.HandleWithProperties
 
@@ -29,11 +29,18 @@ type blockReader struct {
 	iter          colblk.DataBlockIter
 }
 
+// A peekable file can spare its reader a copy.
+type peekable interface {
+	objstorage.Readable
+	// peek returns some bytes, which last until the next call, or nil if they have to be read with ReadAt.
+	peek(ctx context.Context, offset int64, size int) ([]byte, error)
+}
+
 var blockReaders = sync.Pool{New: func() any { return new(blockReader) }}
 
 // open prepares to read file. It fails with errNeedsMerging unless the database's iterator would
 // show every block of it, and find every value inside its block.
-func (r *blockReader) open(ctx context.Context, file objstorage.Readable) error {
+func (r *blockReader) open(ctx context.Context, file peekable) error {
 	table, err := sstable.NewReader(ctx, unclosed{file}, sstable.ReaderOptions{KeySchemas: backupKeySchemas})
 	if err != nil {
 		return err
@@ -64,15 +71,23 @@ func (r *blockReader) load(ctx context.Context, index int) error {
 	if handle.Length > uint64(r.file.Size()) {
 		return errNeedsMerging
 	}
-	r.stored = resized(r.stored, int(handle.Length)+block.TrailerLen)
-	if err := r.file.ReadAt(ctx, r.stored, int64(handle.Offset)); err != nil {
+	size := int(handle.Length) + block.TrailerLen
+	stored, err := r.file.peek(ctx, int64(handle.Offset), size)
+	if stored == nil && err == nil {
+		r.stored = resized(r.stored, size)
+		stored, err = r.stored, r.file.ReadAt(ctx, r.stored, int64(handle.Offset))
+	}
+	if err != nil {
 		return err
 	}
-	if err := block.ValidateChecksum(r.checksum, r.stored, handle); err != nil {
+	if err := block.ValidateChecksum(r.checksum, stored, handle); err != nil {
 		return err
 	}
-	data, compression := r.stored[:handle.Length], block.CompressionIndicator(r.stored[handle.Length])
-	if compression != block.NoCompressionIndicator {
+	data, compression := stored[:handle.Length], block.CompressionIndicator(stored[handle.Length])
+	if compression == block.NoCompressionIndicator {
+		r.plain = resized(r.plain, len(data))
+		copy(r.plain, data) // the decoder needs it aligned
+	} else {
 		length, err := block.DecompressedLen(compression, data)
 		if err != nil {
 			return err
@@ -81,9 +96,8 @@ func (r *blockReader) load(ctx context.Context, index int) error {
 		if err := decompress(compression, data, r.plain); err != nil {
 			return err
 		}
-		data = r.plain
 	}
-	r.decoder.Init(backupKeySchema, data)
+	r.decoder.Init(backupKeySchema, r.plain)
 	return r.iter.Init(&r.decoder, block.IterTransforms{HideObsoletePoints: true})
 }
 

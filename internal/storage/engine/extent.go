@@ -87,16 +87,25 @@ func newScanReader(file objstorage.Readable) *scanReader {
 }
 
 func (r *scanReader) ReadAt(ctx context.Context, p []byte, offset int64) error {
-	if end := offset + int64(len(p)); offset < r.start || end > r.end {
+	data, err := r.peek(ctx, offset, len(p))
+	if data == nil && err == nil {
+		return r.Readable.ReadAt(ctx, p, offset)
+	}
+	copy(p, data)
+	return err
+}
+
+// peek implements peekable.
+func (r *scanReader) peek(ctx context.Context, offset int64, size int) ([]byte, error) {
+	if end := offset + int64(size); offset < r.start || end > r.end {
 		if end >= min(offset+scanWindow, r.Size()) {
-			return r.Readable.ReadAt(ctx, p, offset)
+			return nil, nil
 		}
 		if err := r.fill(ctx, offset); err != nil {
-			return err
+			return nil, err
 		}
 	}
-	copy(p, r.buffer[offset-r.start:])
-	return nil
+	return r.buffer[offset-r.start:][:size], nil
 }
 
 // fill reads the window that begins at offset.

@@ -180,7 +180,7 @@ func (f UnchangedFile) ListHashes(ctx context.Context, data []byte, to *backup.L
 	}()
 	blocks := blockReaders.Get().(*blockReader)
 	defer blockReaders.Put(blocks)
-	if err := blocks.open(ctx, memoryFile{bytes.NewReader(data)}); err != nil {
+	if err := blocks.open(ctx, memoryFile{bytes.NewReader(data), data}); err != nil {
 		return err
 	}
 	totals, err := blocks.sum(ctx, backup.Summer{Hashes: to}, 0, f.First[keys.PrefixLen:], successor(f.Last)[keys.PrefixLen:], nil, func(stored int64) error {
@@ -193,8 +193,18 @@ func (f UnchangedFile) ListHashes(ctx context.Context, data []byte, to *backup.L
 	return err
 }
 
-// memoryFile is an objstorage.Readable.
-type memoryFile struct{ *bytes.Reader }
+// memoryFile is peekable.
+type memoryFile struct {
+	*bytes.Reader
+	data []byte
+}
+
+func (f memoryFile) peek(_ context.Context, offset int64, size int) ([]byte, error) {
+	if offset < 0 || offset > int64(len(f.data)-size) {
+		return nil, io.ErrUnexpectedEOF
+	}
+	return f.data[offset:][:size], nil
+}
 
 func (f memoryFile) ReadAt(_ context.Context, p []byte, offset int64) error {
 	_, err := f.Reader.ReadAt(p, offset)
