@@ -143,7 +143,7 @@ func TestAKnownSHA256IsSentAsItIs(t *testing.T) {
 			t.Errorf("got the payload hash %q", got)
 		}
 	}))
-	if err := s.Put(WithSHA256(t.Context(), []byte(strings.Repeat("a", 32))), "x", strings.NewReader("x")); err != nil {
+	if err := s.Put(objstore.WithSHA256(t.Context(), []byte(strings.Repeat("a", 32))), "x", strings.NewReader("x")); err != nil {
 		t.Error(err)
 	}
 }
