@@ -181,7 +181,7 @@ func (x ControlJobRequest_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ControlJobRequest_Action.Descriptor instead.
 func (ControlJobRequest_Action) EnumDescriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{19, 0}
+	return file_api_admin_proto_rawDescGZIP(), []int{20, 0}
 }
 
 type ChangeTableRequest_Action int32
@@ -233,7 +233,7 @@ func (x ChangeTableRequest_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ChangeTableRequest_Action.Descriptor instead.
 func (ChangeTableRequest_Action) EnumDescriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{26, 0}
+	return file_api_admin_proto_rawDescGZIP(), []int{27, 0}
 }
 
 type ChangeNodeRequest_Action int32
@@ -286,7 +286,7 @@ func (x ChangeNodeRequest_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ChangeNodeRequest_Action.Descriptor instead.
 func (ChangeNodeRequest_Action) EnumDescriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{29, 0}
+	return file_api_admin_proto_rawDescGZIP(), []int{30, 0}
 }
 
 type RestoreRequest struct {
@@ -1218,8 +1218,10 @@ type Job struct {
 	Yielded float64  `protobuf:"fixed64,51,opt,name=yielded,proto3" json:"yielded,omitempty"`
 	Phases  []*Phase `protobuf:"bytes,20,rep,name=phases,proto3" json:"phases,omitempty"`
 	Traffic *Traffic `protobuf:"bytes,21,opt,name=traffic,proto3" json:"traffic,omitempty"`
-	// Unfinished replicas moved to nodes that could load them sooner, with or without a fault.
+	// How often one of its replicas changed node, with or without a fault.
 	Moved int64 `protobuf:"varint,22,opt,name=moved,proto3" json:"moved,omitempty"`
+	// For a restore: those moves by cause, in the order in which the causes first arose.
+	Moves []*Moves `protobuf:"bytes,560,rep,name=moves,proto3" json:"moves,omitempty"`
 	// The whole cluster's, when the job ended.
 	Balance     *Balance `protobuf:"bytes,23,opt,name=balance,proto3" json:"balance,omitempty"`
 	SmallShards int64    `protobuf:"varint,24,opt,name=small_shards,json=smallShards,proto3" json:"small_shards,omitempty"`
@@ -1488,6 +1490,13 @@ func (x *Job) GetMoved() int64 {
 		return x.Moved
 	}
 	return 0
+}
+
+func (x *Job) GetMoves() []*Moves {
+	if x != nil {
+		return x.Moves
+	}
+	return nil
 }
 
 func (x *Job) GetBalance() *Balance {
@@ -2183,6 +2192,90 @@ func (x *Phase) GetSeconds() float64 {
 }
 
 // Traffic counts a job's downloads.
+// Moves counts the replicas that a restore moved for one cause, by what that cost.
+type Moves struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// `order` to open a table sooner, `idle` to a node that had begun all its own, `forecast` to even out the second pass,
+	// `stall` from a node that made no progress, `repair` from an absent, draining or damaged one, `room` from a full disk,
+	// or `balance` to keep zones apart and the cluster compact and even.
+	Cause string `protobuf:"bytes,1,opt,name=cause,proto3" json:"cause,omitempty"`
+	// Those that had loaded nothing, in shards that were not sealed. Each costs a write to the catalog.
+	Reassigned int64 `protobuf:"varint,2,opt,name=reassigned,proto3" json:"reassigned,omitempty"`
+	// Those that had loaded some or all of their data, in such shards.
+	Abandoned int64 `protobuf:"varint,3,opt,name=abandoned,proto3" json:"abandoned,omitempty"`
+	// Those of sealed shards. Each costs a change of its Raft group's members.
+	Sealed int64 `protobuf:"varint,4,opt,name=sealed,proto3" json:"sealed,omitempty"`
+	// What all of them had loaded, and their successors had to get again.
+	RepeatedBytes int64 `protobuf:"varint,5,opt,name=repeated_bytes,json=repeatedBytes,proto3" json:"repeated_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Moves) Reset() {
+	*x = Moves{}
+	mi := &file_api_admin_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Moves) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Moves) ProtoMessage() {}
+
+func (x *Moves) ProtoReflect() protoreflect.Message {
+	mi := &file_api_admin_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Moves.ProtoReflect.Descriptor instead.
+func (*Moves) Descriptor() ([]byte, []int) {
+	return file_api_admin_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *Moves) GetCause() string {
+	if x != nil {
+		return x.Cause
+	}
+	return ""
+}
+
+func (x *Moves) GetReassigned() int64 {
+	if x != nil {
+		return x.Reassigned
+	}
+	return 0
+}
+
+func (x *Moves) GetAbandoned() int64 {
+	if x != nil {
+		return x.Abandoned
+	}
+	return 0
+}
+
+func (x *Moves) GetSealed() int64 {
+	if x != nil {
+		return x.Sealed
+	}
+	return 0
+}
+
+func (x *Moves) GetRepeatedBytes() int64 {
+	if x != nil {
+		return x.RepeatedBytes
+	}
+	return 0
+}
+
 type Traffic struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	StoreBytes    int64                  `protobuf:"varint,1,opt,name=store_bytes,json=storeBytes,proto3" json:"store_bytes,omitempty"`
@@ -2197,7 +2290,7 @@ type Traffic struct {
 
 func (x *Traffic) Reset() {
 	*x = Traffic{}
-	mi := &file_api_admin_proto_msgTypes[15]
+	mi := &file_api_admin_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2209,7 +2302,7 @@ func (x *Traffic) String() string {
 func (*Traffic) ProtoMessage() {}
 
 func (x *Traffic) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[15]
+	mi := &file_api_admin_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2222,7 +2315,7 @@ func (x *Traffic) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Traffic.ProtoReflect.Descriptor instead.
 func (*Traffic) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{15}
+	return file_api_admin_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Traffic) GetStoreBytes() int64 {
@@ -2277,7 +2370,7 @@ type GetJobRequest struct {
 
 func (x *GetJobRequest) Reset() {
 	*x = GetJobRequest{}
-	mi := &file_api_admin_proto_msgTypes[16]
+	mi := &file_api_admin_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2289,7 +2382,7 @@ func (x *GetJobRequest) String() string {
 func (*GetJobRequest) ProtoMessage() {}
 
 func (x *GetJobRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[16]
+	mi := &file_api_admin_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2302,7 +2395,7 @@ func (x *GetJobRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetJobRequest.ProtoReflect.Descriptor instead.
 func (*GetJobRequest) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{16}
+	return file_api_admin_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *GetJobRequest) GetId() string {
@@ -2331,7 +2424,7 @@ type ListJobsRequest struct {
 
 func (x *ListJobsRequest) Reset() {
 	*x = ListJobsRequest{}
-	mi := &file_api_admin_proto_msgTypes[17]
+	mi := &file_api_admin_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2343,7 +2436,7 @@ func (x *ListJobsRequest) String() string {
 func (*ListJobsRequest) ProtoMessage() {}
 
 func (x *ListJobsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[17]
+	mi := &file_api_admin_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2356,7 +2449,7 @@ func (x *ListJobsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListJobsRequest.ProtoReflect.Descriptor instead.
 func (*ListJobsRequest) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{17}
+	return file_api_admin_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ListJobsRequest) GetFrom() uint64 {
@@ -2379,7 +2472,7 @@ type ListJobsResponse struct {
 
 func (x *ListJobsResponse) Reset() {
 	*x = ListJobsResponse{}
-	mi := &file_api_admin_proto_msgTypes[18]
+	mi := &file_api_admin_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2391,7 +2484,7 @@ func (x *ListJobsResponse) String() string {
 func (*ListJobsResponse) ProtoMessage() {}
 
 func (x *ListJobsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[18]
+	mi := &file_api_admin_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2404,7 +2497,7 @@ func (x *ListJobsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListJobsResponse.ProtoReflect.Descriptor instead.
 func (*ListJobsResponse) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{18}
+	return file_api_admin_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ListJobsResponse) GetJobs() []*Job {
@@ -2446,7 +2539,7 @@ type ControlJobRequest struct {
 
 func (x *ControlJobRequest) Reset() {
 	*x = ControlJobRequest{}
-	mi := &file_api_admin_proto_msgTypes[19]
+	mi := &file_api_admin_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2458,7 +2551,7 @@ func (x *ControlJobRequest) String() string {
 func (*ControlJobRequest) ProtoMessage() {}
 
 func (x *ControlJobRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[19]
+	mi := &file_api_admin_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2471,7 +2564,7 @@ func (x *ControlJobRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControlJobRequest.ProtoReflect.Descriptor instead.
 func (*ControlJobRequest) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{19}
+	return file_api_admin_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ControlJobRequest) GetId() string {
@@ -2538,7 +2631,7 @@ type ListShardsRequest struct {
 
 func (x *ListShardsRequest) Reset() {
 	*x = ListShardsRequest{}
-	mi := &file_api_admin_proto_msgTypes[20]
+	mi := &file_api_admin_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2550,7 +2643,7 @@ func (x *ListShardsRequest) String() string {
 func (*ListShardsRequest) ProtoMessage() {}
 
 func (x *ListShardsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[20]
+	mi := &file_api_admin_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2563,7 +2656,7 @@ func (x *ListShardsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListShardsRequest.ProtoReflect.Descriptor instead.
 func (*ListShardsRequest) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{20}
+	return file_api_admin_proto_rawDescGZIP(), []int{21}
 }
 
 type ListShardsResponse struct {
@@ -2575,7 +2668,7 @@ type ListShardsResponse struct {
 
 func (x *ListShardsResponse) Reset() {
 	*x = ListShardsResponse{}
-	mi := &file_api_admin_proto_msgTypes[21]
+	mi := &file_api_admin_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2587,7 +2680,7 @@ func (x *ListShardsResponse) String() string {
 func (*ListShardsResponse) ProtoMessage() {}
 
 func (x *ListShardsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[21]
+	mi := &file_api_admin_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2600,7 +2693,7 @@ func (x *ListShardsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListShardsResponse.ProtoReflect.Descriptor instead.
 func (*ListShardsResponse) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{21}
+	return file_api_admin_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ListShardsResponse) GetShards() []*Shard {
@@ -2630,7 +2723,7 @@ type Shard struct {
 
 func (x *Shard) Reset() {
 	*x = Shard{}
-	mi := &file_api_admin_proto_msgTypes[22]
+	mi := &file_api_admin_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2642,7 +2735,7 @@ func (x *Shard) String() string {
 func (*Shard) ProtoMessage() {}
 
 func (x *Shard) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[22]
+	mi := &file_api_admin_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2655,7 +2748,7 @@ func (x *Shard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shard.ProtoReflect.Descriptor instead.
 func (*Shard) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{22}
+	return file_api_admin_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Shard) GetId() uint64 {
@@ -2722,7 +2815,7 @@ type ListNodesRequest struct {
 
 func (x *ListNodesRequest) Reset() {
 	*x = ListNodesRequest{}
-	mi := &file_api_admin_proto_msgTypes[23]
+	mi := &file_api_admin_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2734,7 +2827,7 @@ func (x *ListNodesRequest) String() string {
 func (*ListNodesRequest) ProtoMessage() {}
 
 func (x *ListNodesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[23]
+	mi := &file_api_admin_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2747,7 +2840,7 @@ func (x *ListNodesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNodesRequest.ProtoReflect.Descriptor instead.
 func (*ListNodesRequest) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{23}
+	return file_api_admin_proto_rawDescGZIP(), []int{24}
 }
 
 type ListNodesResponse struct {
@@ -2765,7 +2858,7 @@ type ListNodesResponse struct {
 
 func (x *ListNodesResponse) Reset() {
 	*x = ListNodesResponse{}
-	mi := &file_api_admin_proto_msgTypes[24]
+	mi := &file_api_admin_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2777,7 +2870,7 @@ func (x *ListNodesResponse) String() string {
 func (*ListNodesResponse) ProtoMessage() {}
 
 func (x *ListNodesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[24]
+	mi := &file_api_admin_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2790,7 +2883,7 @@ func (x *ListNodesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNodesResponse.ProtoReflect.Descriptor instead.
 func (*ListNodesResponse) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{24}
+	return file_api_admin_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ListNodesResponse) GetNodes() []*Node {
@@ -2854,7 +2947,7 @@ type Node struct {
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_api_admin_proto_msgTypes[25]
+	mi := &file_api_admin_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2866,7 +2959,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[25]
+	mi := &file_api_admin_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2879,7 +2972,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{25}
+	return file_api_admin_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Node) GetKeepsCatalog() bool {
@@ -3020,7 +3113,7 @@ type ChangeTableRequest struct {
 
 func (x *ChangeTableRequest) Reset() {
 	*x = ChangeTableRequest{}
-	mi := &file_api_admin_proto_msgTypes[26]
+	mi := &file_api_admin_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3032,7 +3125,7 @@ func (x *ChangeTableRequest) String() string {
 func (*ChangeTableRequest) ProtoMessage() {}
 
 func (x *ChangeTableRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[26]
+	mi := &file_api_admin_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3045,7 +3138,7 @@ func (x *ChangeTableRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeTableRequest.ProtoReflect.Descriptor instead.
 func (*ChangeTableRequest) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{26}
+	return file_api_admin_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ChangeTableRequest) GetAction() ChangeTableRequest_Action {
@@ -3101,7 +3194,7 @@ type NamedTable struct {
 
 func (x *NamedTable) Reset() {
 	*x = NamedTable{}
-	mi := &file_api_admin_proto_msgTypes[27]
+	mi := &file_api_admin_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3113,7 +3206,7 @@ func (x *NamedTable) String() string {
 func (*NamedTable) ProtoMessage() {}
 
 func (x *NamedTable) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[27]
+	mi := &file_api_admin_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3126,7 +3219,7 @@ func (x *NamedTable) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NamedTable.ProtoReflect.Descriptor instead.
 func (*NamedTable) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{27}
+	return file_api_admin_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *NamedTable) GetId() uint64 {
@@ -3151,7 +3244,7 @@ type ChangeTableResponse struct {
 
 func (x *ChangeTableResponse) Reset() {
 	*x = ChangeTableResponse{}
-	mi := &file_api_admin_proto_msgTypes[28]
+	mi := &file_api_admin_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3163,7 +3256,7 @@ func (x *ChangeTableResponse) String() string {
 func (*ChangeTableResponse) ProtoMessage() {}
 
 func (x *ChangeTableResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[28]
+	mi := &file_api_admin_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3176,7 +3269,7 @@ func (x *ChangeTableResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeTableResponse.ProtoReflect.Descriptor instead.
 func (*ChangeTableResponse) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{28}
+	return file_api_admin_proto_rawDescGZIP(), []int{29}
 }
 
 type ChangeNodeRequest struct {
@@ -3193,7 +3286,7 @@ type ChangeNodeRequest struct {
 
 func (x *ChangeNodeRequest) Reset() {
 	*x = ChangeNodeRequest{}
-	mi := &file_api_admin_proto_msgTypes[29]
+	mi := &file_api_admin_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3205,7 +3298,7 @@ func (x *ChangeNodeRequest) String() string {
 func (*ChangeNodeRequest) ProtoMessage() {}
 
 func (x *ChangeNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[29]
+	mi := &file_api_admin_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3218,7 +3311,7 @@ func (x *ChangeNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeNodeRequest.ProtoReflect.Descriptor instead.
 func (*ChangeNodeRequest) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{29}
+	return file_api_admin_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ChangeNodeRequest) GetAction() ChangeNodeRequest_Action {
@@ -3273,7 +3366,7 @@ type ChangeNodeResponse struct {
 
 func (x *ChangeNodeResponse) Reset() {
 	*x = ChangeNodeResponse{}
-	mi := &file_api_admin_proto_msgTypes[30]
+	mi := &file_api_admin_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3285,7 +3378,7 @@ func (x *ChangeNodeResponse) String() string {
 func (*ChangeNodeResponse) ProtoMessage() {}
 
 func (x *ChangeNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[30]
+	mi := &file_api_admin_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3298,7 +3391,7 @@ func (x *ChangeNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeNodeResponse.ProtoReflect.Descriptor instead.
 func (*ChangeNodeResponse) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{30}
+	return file_api_admin_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ChangeNodeResponse) GetReplicasLeft() int64 {
@@ -3342,7 +3435,7 @@ type LimitRepairRequest struct {
 
 func (x *LimitRepairRequest) Reset() {
 	*x = LimitRepairRequest{}
-	mi := &file_api_admin_proto_msgTypes[31]
+	mi := &file_api_admin_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3354,7 +3447,7 @@ func (x *LimitRepairRequest) String() string {
 func (*LimitRepairRequest) ProtoMessage() {}
 
 func (x *LimitRepairRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[31]
+	mi := &file_api_admin_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3367,7 +3460,7 @@ func (x *LimitRepairRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LimitRepairRequest.ProtoReflect.Descriptor instead.
 func (*LimitRepairRequest) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{31}
+	return file_api_admin_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *LimitRepairRequest) GetRateLimit() int64 {
@@ -3400,7 +3493,7 @@ type LimitRepairResponse struct {
 
 func (x *LimitRepairResponse) Reset() {
 	*x = LimitRepairResponse{}
-	mi := &file_api_admin_proto_msgTypes[32]
+	mi := &file_api_admin_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3412,7 +3505,7 @@ func (x *LimitRepairResponse) String() string {
 func (*LimitRepairResponse) ProtoMessage() {}
 
 func (x *LimitRepairResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[32]
+	mi := &file_api_admin_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3425,7 +3518,7 @@ func (x *LimitRepairResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LimitRepairResponse.ProtoReflect.Descriptor instead.
 func (*LimitRepairResponse) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{32}
+	return file_api_admin_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *LimitRepairResponse) GetRateLimit() int64 {
@@ -3443,7 +3536,7 @@ type PlanCatalogRecoveryRequest struct {
 
 func (x *PlanCatalogRecoveryRequest) Reset() {
 	*x = PlanCatalogRecoveryRequest{}
-	mi := &file_api_admin_proto_msgTypes[33]
+	mi := &file_api_admin_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3455,7 +3548,7 @@ func (x *PlanCatalogRecoveryRequest) String() string {
 func (*PlanCatalogRecoveryRequest) ProtoMessage() {}
 
 func (x *PlanCatalogRecoveryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[33]
+	mi := &file_api_admin_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3468,7 +3561,7 @@ func (x *PlanCatalogRecoveryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanCatalogRecoveryRequest.ProtoReflect.Descriptor instead.
 func (*PlanCatalogRecoveryRequest) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{33}
+	return file_api_admin_proto_rawDescGZIP(), []int{34}
 }
 
 // CatalogRecovery describes the copy of the catalog that a recovery would go on from.
@@ -3497,7 +3590,7 @@ type CatalogRecovery struct {
 
 func (x *CatalogRecovery) Reset() {
 	*x = CatalogRecovery{}
-	mi := &file_api_admin_proto_msgTypes[34]
+	mi := &file_api_admin_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3509,7 +3602,7 @@ func (x *CatalogRecovery) String() string {
 func (*CatalogRecovery) ProtoMessage() {}
 
 func (x *CatalogRecovery) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[34]
+	mi := &file_api_admin_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3522,7 +3615,7 @@ func (x *CatalogRecovery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatalogRecovery.ProtoReflect.Descriptor instead.
 func (*CatalogRecovery) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{34}
+	return file_api_admin_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *CatalogRecovery) GetServing() bool {
@@ -3606,7 +3699,7 @@ type RecoverCatalogRequest struct {
 
 func (x *RecoverCatalogRequest) Reset() {
 	*x = RecoverCatalogRequest{}
-	mi := &file_api_admin_proto_msgTypes[35]
+	mi := &file_api_admin_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3618,7 +3711,7 @@ func (x *RecoverCatalogRequest) String() string {
 func (*RecoverCatalogRequest) ProtoMessage() {}
 
 func (x *RecoverCatalogRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[35]
+	mi := &file_api_admin_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3631,7 +3724,7 @@ func (x *RecoverCatalogRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverCatalogRequest.ProtoReflect.Descriptor instead.
 func (*RecoverCatalogRequest) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{35}
+	return file_api_admin_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *RecoverCatalogRequest) GetPlan() *CatalogRecovery {
@@ -3656,7 +3749,7 @@ type RecoverCatalogResponse struct {
 
 func (x *RecoverCatalogResponse) Reset() {
 	*x = RecoverCatalogResponse{}
-	mi := &file_api_admin_proto_msgTypes[36]
+	mi := &file_api_admin_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3668,7 +3761,7 @@ func (x *RecoverCatalogResponse) String() string {
 func (*RecoverCatalogResponse) ProtoMessage() {}
 
 func (x *RecoverCatalogResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[36]
+	mi := &file_api_admin_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3681,7 +3774,7 @@ func (x *RecoverCatalogResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverCatalogResponse.ProtoReflect.Descriptor instead.
 func (*RecoverCatalogResponse) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{36}
+	return file_api_admin_proto_rawDescGZIP(), []int{37}
 }
 
 type RecoverRequest struct {
@@ -3700,7 +3793,7 @@ type RecoverRequest struct {
 
 func (x *RecoverRequest) Reset() {
 	*x = RecoverRequest{}
-	mi := &file_api_admin_proto_msgTypes[37]
+	mi := &file_api_admin_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3712,7 +3805,7 @@ func (x *RecoverRequest) String() string {
 func (*RecoverRequest) ProtoMessage() {}
 
 func (x *RecoverRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[37]
+	mi := &file_api_admin_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3725,7 +3818,7 @@ func (x *RecoverRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverRequest.ProtoReflect.Descriptor instead.
 func (*RecoverRequest) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{37}
+	return file_api_admin_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *RecoverRequest) GetGone() string {
@@ -3768,7 +3861,7 @@ type RecoverResponse struct {
 
 func (x *RecoverResponse) Reset() {
 	*x = RecoverResponse{}
-	mi := &file_api_admin_proto_msgTypes[38]
+	mi := &file_api_admin_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3780,7 +3873,7 @@ func (x *RecoverResponse) String() string {
 func (*RecoverResponse) ProtoMessage() {}
 
 func (x *RecoverResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[38]
+	mi := &file_api_admin_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3793,7 +3886,7 @@ func (x *RecoverResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverResponse.ProtoReflect.Descriptor instead.
 func (*RecoverResponse) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{38}
+	return file_api_admin_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *RecoverResponse) GetRisks() []string {
@@ -3819,7 +3912,7 @@ type VerifyRequest struct {
 
 func (x *VerifyRequest) Reset() {
 	*x = VerifyRequest{}
-	mi := &file_api_admin_proto_msgTypes[39]
+	mi := &file_api_admin_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3831,7 +3924,7 @@ func (x *VerifyRequest) String() string {
 func (*VerifyRequest) ProtoMessage() {}
 
 func (x *VerifyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[39]
+	mi := &file_api_admin_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3844,7 +3937,7 @@ func (x *VerifyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyRequest.ProtoReflect.Descriptor instead.
 func (*VerifyRequest) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{39}
+	return file_api_admin_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *VerifyRequest) GetTables() []string {
@@ -3865,7 +3958,7 @@ type VerifyResponse struct {
 
 func (x *VerifyResponse) Reset() {
 	*x = VerifyResponse{}
-	mi := &file_api_admin_proto_msgTypes[40]
+	mi := &file_api_admin_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3877,7 +3970,7 @@ func (x *VerifyResponse) String() string {
 func (*VerifyResponse) ProtoMessage() {}
 
 func (x *VerifyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[40]
+	mi := &file_api_admin_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3890,7 +3983,7 @@ func (x *VerifyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyResponse.ProtoReflect.Descriptor instead.
 func (*VerifyResponse) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{40}
+	return file_api_admin_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *VerifyResponse) GetTables() []*VerifiedTable {
@@ -3927,7 +4020,7 @@ type VerifiedTable struct {
 
 func (x *VerifiedTable) Reset() {
 	*x = VerifiedTable{}
-	mi := &file_api_admin_proto_msgTypes[41]
+	mi := &file_api_admin_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3939,7 +4032,7 @@ func (x *VerifiedTable) String() string {
 func (*VerifiedTable) ProtoMessage() {}
 
 func (x *VerifiedTable) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[41]
+	mi := &file_api_admin_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3952,7 +4045,7 @@ func (x *VerifiedTable) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifiedTable.ProtoReflect.Descriptor instead.
 func (*VerifiedTable) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{41}
+	return file_api_admin_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *VerifiedTable) GetName() string {
@@ -4024,7 +4117,7 @@ type Versions struct {
 
 func (x *Versions) Reset() {
 	*x = Versions{}
-	mi := &file_api_admin_proto_msgTypes[42]
+	mi := &file_api_admin_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4036,7 +4129,7 @@ func (x *Versions) String() string {
 func (*Versions) ProtoMessage() {}
 
 func (x *Versions) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[42]
+	mi := &file_api_admin_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4049,7 +4142,7 @@ func (x *Versions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Versions.ProtoReflect.Descriptor instead.
 func (*Versions) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{42}
+	return file_api_admin_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Versions) GetOldest() uint32 {
@@ -4084,7 +4177,7 @@ type UpgradeRequest struct {
 
 func (x *UpgradeRequest) Reset() {
 	*x = UpgradeRequest{}
-	mi := &file_api_admin_proto_msgTypes[43]
+	mi := &file_api_admin_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4096,7 +4189,7 @@ func (x *UpgradeRequest) String() string {
 func (*UpgradeRequest) ProtoMessage() {}
 
 func (x *UpgradeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[43]
+	mi := &file_api_admin_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4109,7 +4202,7 @@ func (x *UpgradeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpgradeRequest.ProtoReflect.Descriptor instead.
 func (*UpgradeRequest) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{43}
+	return file_api_admin_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *UpgradeRequest) GetFinish() bool {
@@ -4137,7 +4230,7 @@ type UpgradeResponse struct {
 
 func (x *UpgradeResponse) Reset() {
 	*x = UpgradeResponse{}
-	mi := &file_api_admin_proto_msgTypes[44]
+	mi := &file_api_admin_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4149,7 +4242,7 @@ func (x *UpgradeResponse) String() string {
 func (*UpgradeResponse) ProtoMessage() {}
 
 func (x *UpgradeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[44]
+	mi := &file_api_admin_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4162,7 +4255,7 @@ func (x *UpgradeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpgradeResponse.ProtoReflect.Descriptor instead.
 func (*UpgradeResponse) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{44}
+	return file_api_admin_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *UpgradeResponse) GetClusterVersion() uint32 {
@@ -4215,7 +4308,7 @@ type ProcessVersions struct {
 
 func (x *ProcessVersions) Reset() {
 	*x = ProcessVersions{}
-	mi := &file_api_admin_proto_msgTypes[45]
+	mi := &file_api_admin_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4227,7 +4320,7 @@ func (x *ProcessVersions) String() string {
 func (*ProcessVersions) ProtoMessage() {}
 
 func (x *ProcessVersions) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[45]
+	mi := &file_api_admin_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4240,7 +4333,7 @@ func (x *ProcessVersions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProcessVersions.ProtoReflect.Descriptor instead.
 func (*ProcessVersions) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{45}
+	return file_api_admin_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *ProcessVersions) GetName() string {
@@ -4279,7 +4372,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_api_admin_proto_msgTypes[46]
+	mi := &file_api_admin_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4291,7 +4384,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[46]
+	mi := &file_api_admin_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4304,7 +4397,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{46}
+	return file_api_admin_proto_rawDescGZIP(), []int{47}
 }
 
 type StatusResponse struct {
@@ -4325,7 +4418,7 @@ type StatusResponse struct {
 
 func (x *StatusResponse) Reset() {
 	*x = StatusResponse{}
-	mi := &file_api_admin_proto_msgTypes[47]
+	mi := &file_api_admin_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4337,7 +4430,7 @@ func (x *StatusResponse) String() string {
 func (*StatusResponse) ProtoMessage() {}
 
 func (x *StatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[47]
+	mi := &file_api_admin_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4350,7 +4443,7 @@ func (x *StatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusResponse.ProtoReflect.Descriptor instead.
 func (*StatusResponse) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{47}
+	return file_api_admin_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *StatusResponse) GetProblems() []*Problem {
@@ -4414,7 +4507,7 @@ type Problem struct {
 
 func (x *Problem) Reset() {
 	*x = Problem{}
-	mi := &file_api_admin_proto_msgTypes[48]
+	mi := &file_api_admin_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4426,7 +4519,7 @@ func (x *Problem) String() string {
 func (*Problem) ProtoMessage() {}
 
 func (x *Problem) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[48]
+	mi := &file_api_admin_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4439,7 +4532,7 @@ func (x *Problem) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Problem.ProtoReflect.Descriptor instead.
 func (*Problem) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{48}
+	return file_api_admin_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *Problem) GetKind() string {
@@ -4584,7 +4677,7 @@ const file_api_admin_proto_rawDesc = "" +
 	"\bevery_ms\x18\xee\x03 \x01(\x03R\aeveryMs\";\n" +
 	"\rMissingTables\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\x03R\x05count\x12\x14\n" +
-	"\x05names\x18\x02 \x03(\tR\x05names\"\xf8\x0e\n" +
+	"\x05names\x18\x02 \x03(\tR\x05names\"\xa4\x0f\n" +
 	"\x03Job\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04kind\x18\x02 \x01(\tR\x04kind\x12\x14\n" +
@@ -4617,7 +4710,8 @@ const file_api_admin_proto_rawDesc = "" +
 	"\ayielded\x183 \x01(\x01R\ayielded\x12+\n" +
 	"\x06phases\x18\x14 \x03(\v2\x13.longshore.v1.PhaseR\x06phases\x12/\n" +
 	"\atraffic\x18\x15 \x01(\v2\x15.longshore.v1.TrafficR\atraffic\x12\x14\n" +
-	"\x05moved\x18\x16 \x01(\x03R\x05moved\x12/\n" +
+	"\x05moved\x18\x16 \x01(\x03R\x05moved\x12*\n" +
+	"\x05moves\x18\xb0\x04 \x03(\v2\x13.longshore.v1.MovesR\x05moves\x12/\n" +
 	"\abalance\x18\x17 \x01(\v2\x15.longshore.v1.BalanceR\abalance\x12!\n" +
 	"\fsmall_shards\x18\x18 \x01(\x03R\vsmallShards\x12!\n" +
 	"\fexempt_nodes\x18\x19 \x03(\tR\vexemptNodes\x12#\n" +
@@ -4688,7 +4782,15 @@ const file_api_admin_proto_rawDesc = "" +
 	"\x06reason\x18\b \x01(\tR\x06reason\"5\n" +
 	"\x05Phase\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
-	"\aseconds\x18\x02 \x01(\x01R\aseconds\"\xb5\x01\n" +
+	"\aseconds\x18\x02 \x01(\x01R\aseconds\"\x9a\x01\n" +
+	"\x05Moves\x12\x14\n" +
+	"\x05cause\x18\x01 \x01(\tR\x05cause\x12\x1e\n" +
+	"\n" +
+	"reassigned\x18\x02 \x01(\x03R\n" +
+	"reassigned\x12\x1c\n" +
+	"\tabandoned\x18\x03 \x01(\x03R\tabandoned\x12\x16\n" +
+	"\x06sealed\x18\x04 \x01(\x03R\x06sealed\x12%\n" +
+	"\x0erepeated_bytes\x18\x05 \x01(\x03R\rrepeatedBytes\"\xb5\x01\n" +
 	"\aTraffic\x12\x1f\n" +
 	"\vstore_bytes\x18\x01 \x01(\x03R\n" +
 	"storeBytes\x12\x1d\n" +
@@ -4930,7 +5032,7 @@ func file_api_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_api_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_api_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 49)
+var file_api_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 50)
 var file_api_admin_proto_goTypes = []any{
 	(Preference)(0),                    // 0: longshore.v1.Preference
 	(Source)(0),                        // 1: longshore.v1.Source
@@ -4952,40 +5054,41 @@ var file_api_admin_proto_goTypes = []any{
 	(*ListJobTablesResponse)(nil),      // 17: longshore.v1.ListJobTablesResponse
 	(*JobTable)(nil),                   // 18: longshore.v1.JobTable
 	(*Phase)(nil),                      // 19: longshore.v1.Phase
-	(*Traffic)(nil),                    // 20: longshore.v1.Traffic
-	(*GetJobRequest)(nil),              // 21: longshore.v1.GetJobRequest
-	(*ListJobsRequest)(nil),            // 22: longshore.v1.ListJobsRequest
-	(*ListJobsResponse)(nil),           // 23: longshore.v1.ListJobsResponse
-	(*ControlJobRequest)(nil),          // 24: longshore.v1.ControlJobRequest
-	(*ListShardsRequest)(nil),          // 25: longshore.v1.ListShardsRequest
-	(*ListShardsResponse)(nil),         // 26: longshore.v1.ListShardsResponse
-	(*Shard)(nil),                      // 27: longshore.v1.Shard
-	(*ListNodesRequest)(nil),           // 28: longshore.v1.ListNodesRequest
-	(*ListNodesResponse)(nil),          // 29: longshore.v1.ListNodesResponse
-	(*Node)(nil),                       // 30: longshore.v1.Node
-	(*ChangeTableRequest)(nil),         // 31: longshore.v1.ChangeTableRequest
-	(*NamedTable)(nil),                 // 32: longshore.v1.NamedTable
-	(*ChangeTableResponse)(nil),        // 33: longshore.v1.ChangeTableResponse
-	(*ChangeNodeRequest)(nil),          // 34: longshore.v1.ChangeNodeRequest
-	(*ChangeNodeResponse)(nil),         // 35: longshore.v1.ChangeNodeResponse
-	(*LimitRepairRequest)(nil),         // 36: longshore.v1.LimitRepairRequest
-	(*LimitRepairResponse)(nil),        // 37: longshore.v1.LimitRepairResponse
-	(*PlanCatalogRecoveryRequest)(nil), // 38: longshore.v1.PlanCatalogRecoveryRequest
-	(*CatalogRecovery)(nil),            // 39: longshore.v1.CatalogRecovery
-	(*RecoverCatalogRequest)(nil),      // 40: longshore.v1.RecoverCatalogRequest
-	(*RecoverCatalogResponse)(nil),     // 41: longshore.v1.RecoverCatalogResponse
-	(*RecoverRequest)(nil),             // 42: longshore.v1.RecoverRequest
-	(*RecoverResponse)(nil),            // 43: longshore.v1.RecoverResponse
-	(*VerifyRequest)(nil),              // 44: longshore.v1.VerifyRequest
-	(*VerifyResponse)(nil),             // 45: longshore.v1.VerifyResponse
-	(*VerifiedTable)(nil),              // 46: longshore.v1.VerifiedTable
-	(*Versions)(nil),                   // 47: longshore.v1.Versions
-	(*UpgradeRequest)(nil),             // 48: longshore.v1.UpgradeRequest
-	(*UpgradeResponse)(nil),            // 49: longshore.v1.UpgradeResponse
-	(*ProcessVersions)(nil),            // 50: longshore.v1.ProcessVersions
-	(*StatusRequest)(nil),              // 51: longshore.v1.StatusRequest
-	(*StatusResponse)(nil),             // 52: longshore.v1.StatusResponse
-	(*Problem)(nil),                    // 53: longshore.v1.Problem
+	(*Moves)(nil),                      // 20: longshore.v1.Moves
+	(*Traffic)(nil),                    // 21: longshore.v1.Traffic
+	(*GetJobRequest)(nil),              // 22: longshore.v1.GetJobRequest
+	(*ListJobsRequest)(nil),            // 23: longshore.v1.ListJobsRequest
+	(*ListJobsResponse)(nil),           // 24: longshore.v1.ListJobsResponse
+	(*ControlJobRequest)(nil),          // 25: longshore.v1.ControlJobRequest
+	(*ListShardsRequest)(nil),          // 26: longshore.v1.ListShardsRequest
+	(*ListShardsResponse)(nil),         // 27: longshore.v1.ListShardsResponse
+	(*Shard)(nil),                      // 28: longshore.v1.Shard
+	(*ListNodesRequest)(nil),           // 29: longshore.v1.ListNodesRequest
+	(*ListNodesResponse)(nil),          // 30: longshore.v1.ListNodesResponse
+	(*Node)(nil),                       // 31: longshore.v1.Node
+	(*ChangeTableRequest)(nil),         // 32: longshore.v1.ChangeTableRequest
+	(*NamedTable)(nil),                 // 33: longshore.v1.NamedTable
+	(*ChangeTableResponse)(nil),        // 34: longshore.v1.ChangeTableResponse
+	(*ChangeNodeRequest)(nil),          // 35: longshore.v1.ChangeNodeRequest
+	(*ChangeNodeResponse)(nil),         // 36: longshore.v1.ChangeNodeResponse
+	(*LimitRepairRequest)(nil),         // 37: longshore.v1.LimitRepairRequest
+	(*LimitRepairResponse)(nil),        // 38: longshore.v1.LimitRepairResponse
+	(*PlanCatalogRecoveryRequest)(nil), // 39: longshore.v1.PlanCatalogRecoveryRequest
+	(*CatalogRecovery)(nil),            // 40: longshore.v1.CatalogRecovery
+	(*RecoverCatalogRequest)(nil),      // 41: longshore.v1.RecoverCatalogRequest
+	(*RecoverCatalogResponse)(nil),     // 42: longshore.v1.RecoverCatalogResponse
+	(*RecoverRequest)(nil),             // 43: longshore.v1.RecoverRequest
+	(*RecoverResponse)(nil),            // 44: longshore.v1.RecoverResponse
+	(*VerifyRequest)(nil),              // 45: longshore.v1.VerifyRequest
+	(*VerifyResponse)(nil),             // 46: longshore.v1.VerifyResponse
+	(*VerifiedTable)(nil),              // 47: longshore.v1.VerifiedTable
+	(*Versions)(nil),                   // 48: longshore.v1.Versions
+	(*UpgradeRequest)(nil),             // 49: longshore.v1.UpgradeRequest
+	(*UpgradeResponse)(nil),            // 50: longshore.v1.UpgradeResponse
+	(*ProcessVersions)(nil),            // 51: longshore.v1.ProcessVersions
+	(*StatusRequest)(nil),              // 52: longshore.v1.StatusRequest
+	(*StatusResponse)(nil),             // 53: longshore.v1.StatusResponse
+	(*Problem)(nil),                    // 54: longshore.v1.Problem
 }
 var file_api_admin_proto_depIdxs = []int32{
 	1,  // 0: longshore.v1.RestoreRequest.source:type_name -> longshore.v1.Source
@@ -4997,69 +5100,70 @@ var file_api_admin_proto_depIdxs = []int32{
 	13, // 6: longshore.v1.Plan.reload:type_name -> longshore.v1.Reload
 	0,  // 7: longshore.v1.Job.prefer:type_name -> longshore.v1.Preference
 	19, // 8: longshore.v1.Job.phases:type_name -> longshore.v1.Phase
-	20, // 9: longshore.v1.Job.traffic:type_name -> longshore.v1.Traffic
-	9,  // 10: longshore.v1.Job.balance:type_name -> longshore.v1.Balance
-	15, // 11: longshore.v1.Job.selection:type_name -> longshore.v1.Selection
-	14, // 12: longshore.v1.Job.ranks:type_name -> longshore.v1.Rank
-	11, // 13: longshore.v1.Job.backup_lacks:type_name -> longshore.v1.MissingTables
-	13, // 14: longshore.v1.Job.reload:type_name -> longshore.v1.Reload
-	18, // 15: longshore.v1.ListJobTablesResponse.tables:type_name -> longshore.v1.JobTable
-	12, // 16: longshore.v1.ListJobsResponse.jobs:type_name -> longshore.v1.Job
-	2,  // 17: longshore.v1.ControlJobRequest.action:type_name -> longshore.v1.ControlJobRequest.Action
-	0,  // 18: longshore.v1.ControlJobRequest.prefer:type_name -> longshore.v1.Preference
-	27, // 19: longshore.v1.ListShardsResponse.shards:type_name -> longshore.v1.Shard
-	30, // 20: longshore.v1.ListNodesResponse.nodes:type_name -> longshore.v1.Node
-	47, // 21: longshore.v1.Node.versions:type_name -> longshore.v1.Versions
-	3,  // 22: longshore.v1.ChangeTableRequest.action:type_name -> longshore.v1.ChangeTableRequest.Action
-	32, // 23: longshore.v1.ChangeTableRequest.tables:type_name -> longshore.v1.NamedTable
-	4,  // 24: longshore.v1.ChangeNodeRequest.action:type_name -> longshore.v1.ChangeNodeRequest.Action
-	39, // 25: longshore.v1.RecoverCatalogRequest.plan:type_name -> longshore.v1.CatalogRecovery
-	46, // 26: longshore.v1.VerifyResponse.tables:type_name -> longshore.v1.VerifiedTable
-	50, // 27: longshore.v1.UpgradeResponse.processes:type_name -> longshore.v1.ProcessVersions
-	47, // 28: longshore.v1.ProcessVersions.versions:type_name -> longshore.v1.Versions
-	53, // 29: longshore.v1.StatusResponse.problems:type_name -> longshore.v1.Problem
-	30, // 30: longshore.v1.StatusResponse.nodes:type_name -> longshore.v1.Node
-	12, // 31: longshore.v1.StatusResponse.jobs:type_name -> longshore.v1.Job
-	12, // 32: longshore.v1.StatusResponse.last_backup:type_name -> longshore.v1.Job
-	5,  // 33: longshore.v1.Admin.Restore:input_type -> longshore.v1.RestoreRequest
-	10, // 34: longshore.v1.Admin.Backup:input_type -> longshore.v1.BackupRequest
-	21, // 35: longshore.v1.Admin.GetJob:input_type -> longshore.v1.GetJobRequest
-	16, // 36: longshore.v1.Admin.ListJobTables:input_type -> longshore.v1.ListJobTablesRequest
-	22, // 37: longshore.v1.Admin.ListJobs:input_type -> longshore.v1.ListJobsRequest
-	24, // 38: longshore.v1.Admin.ControlJob:input_type -> longshore.v1.ControlJobRequest
-	25, // 39: longshore.v1.Admin.ListShards:input_type -> longshore.v1.ListShardsRequest
-	28, // 40: longshore.v1.Admin.ListNodes:input_type -> longshore.v1.ListNodesRequest
-	31, // 41: longshore.v1.Admin.ChangeTable:input_type -> longshore.v1.ChangeTableRequest
-	34, // 42: longshore.v1.Admin.ChangeNode:input_type -> longshore.v1.ChangeNodeRequest
-	36, // 43: longshore.v1.Admin.LimitRepair:input_type -> longshore.v1.LimitRepairRequest
-	42, // 44: longshore.v1.Admin.Recover:input_type -> longshore.v1.RecoverRequest
-	38, // 45: longshore.v1.Admin.PlanCatalogRecovery:input_type -> longshore.v1.PlanCatalogRecoveryRequest
-	40, // 46: longshore.v1.Admin.RecoverCatalog:input_type -> longshore.v1.RecoverCatalogRequest
-	44, // 47: longshore.v1.Admin.Verify:input_type -> longshore.v1.VerifyRequest
-	51, // 48: longshore.v1.Admin.Status:input_type -> longshore.v1.StatusRequest
-	48, // 49: longshore.v1.Admin.Upgrade:input_type -> longshore.v1.UpgradeRequest
-	7,  // 50: longshore.v1.Admin.Restore:output_type -> longshore.v1.RestoreResponse
-	12, // 51: longshore.v1.Admin.Backup:output_type -> longshore.v1.Job
-	12, // 52: longshore.v1.Admin.GetJob:output_type -> longshore.v1.Job
-	17, // 53: longshore.v1.Admin.ListJobTables:output_type -> longshore.v1.ListJobTablesResponse
-	23, // 54: longshore.v1.Admin.ListJobs:output_type -> longshore.v1.ListJobsResponse
-	12, // 55: longshore.v1.Admin.ControlJob:output_type -> longshore.v1.Job
-	26, // 56: longshore.v1.Admin.ListShards:output_type -> longshore.v1.ListShardsResponse
-	29, // 57: longshore.v1.Admin.ListNodes:output_type -> longshore.v1.ListNodesResponse
-	33, // 58: longshore.v1.Admin.ChangeTable:output_type -> longshore.v1.ChangeTableResponse
-	35, // 59: longshore.v1.Admin.ChangeNode:output_type -> longshore.v1.ChangeNodeResponse
-	37, // 60: longshore.v1.Admin.LimitRepair:output_type -> longshore.v1.LimitRepairResponse
-	43, // 61: longshore.v1.Admin.Recover:output_type -> longshore.v1.RecoverResponse
-	39, // 62: longshore.v1.Admin.PlanCatalogRecovery:output_type -> longshore.v1.CatalogRecovery
-	41, // 63: longshore.v1.Admin.RecoverCatalog:output_type -> longshore.v1.RecoverCatalogResponse
-	45, // 64: longshore.v1.Admin.Verify:output_type -> longshore.v1.VerifyResponse
-	52, // 65: longshore.v1.Admin.Status:output_type -> longshore.v1.StatusResponse
-	49, // 66: longshore.v1.Admin.Upgrade:output_type -> longshore.v1.UpgradeResponse
-	50, // [50:67] is the sub-list for method output_type
-	33, // [33:50] is the sub-list for method input_type
-	33, // [33:33] is the sub-list for extension type_name
-	33, // [33:33] is the sub-list for extension extendee
-	0,  // [0:33] is the sub-list for field type_name
+	21, // 9: longshore.v1.Job.traffic:type_name -> longshore.v1.Traffic
+	20, // 10: longshore.v1.Job.moves:type_name -> longshore.v1.Moves
+	9,  // 11: longshore.v1.Job.balance:type_name -> longshore.v1.Balance
+	15, // 12: longshore.v1.Job.selection:type_name -> longshore.v1.Selection
+	14, // 13: longshore.v1.Job.ranks:type_name -> longshore.v1.Rank
+	11, // 14: longshore.v1.Job.backup_lacks:type_name -> longshore.v1.MissingTables
+	13, // 15: longshore.v1.Job.reload:type_name -> longshore.v1.Reload
+	18, // 16: longshore.v1.ListJobTablesResponse.tables:type_name -> longshore.v1.JobTable
+	12, // 17: longshore.v1.ListJobsResponse.jobs:type_name -> longshore.v1.Job
+	2,  // 18: longshore.v1.ControlJobRequest.action:type_name -> longshore.v1.ControlJobRequest.Action
+	0,  // 19: longshore.v1.ControlJobRequest.prefer:type_name -> longshore.v1.Preference
+	28, // 20: longshore.v1.ListShardsResponse.shards:type_name -> longshore.v1.Shard
+	31, // 21: longshore.v1.ListNodesResponse.nodes:type_name -> longshore.v1.Node
+	48, // 22: longshore.v1.Node.versions:type_name -> longshore.v1.Versions
+	3,  // 23: longshore.v1.ChangeTableRequest.action:type_name -> longshore.v1.ChangeTableRequest.Action
+	33, // 24: longshore.v1.ChangeTableRequest.tables:type_name -> longshore.v1.NamedTable
+	4,  // 25: longshore.v1.ChangeNodeRequest.action:type_name -> longshore.v1.ChangeNodeRequest.Action
+	40, // 26: longshore.v1.RecoverCatalogRequest.plan:type_name -> longshore.v1.CatalogRecovery
+	47, // 27: longshore.v1.VerifyResponse.tables:type_name -> longshore.v1.VerifiedTable
+	51, // 28: longshore.v1.UpgradeResponse.processes:type_name -> longshore.v1.ProcessVersions
+	48, // 29: longshore.v1.ProcessVersions.versions:type_name -> longshore.v1.Versions
+	54, // 30: longshore.v1.StatusResponse.problems:type_name -> longshore.v1.Problem
+	31, // 31: longshore.v1.StatusResponse.nodes:type_name -> longshore.v1.Node
+	12, // 32: longshore.v1.StatusResponse.jobs:type_name -> longshore.v1.Job
+	12, // 33: longshore.v1.StatusResponse.last_backup:type_name -> longshore.v1.Job
+	5,  // 34: longshore.v1.Admin.Restore:input_type -> longshore.v1.RestoreRequest
+	10, // 35: longshore.v1.Admin.Backup:input_type -> longshore.v1.BackupRequest
+	22, // 36: longshore.v1.Admin.GetJob:input_type -> longshore.v1.GetJobRequest
+	16, // 37: longshore.v1.Admin.ListJobTables:input_type -> longshore.v1.ListJobTablesRequest
+	23, // 38: longshore.v1.Admin.ListJobs:input_type -> longshore.v1.ListJobsRequest
+	25, // 39: longshore.v1.Admin.ControlJob:input_type -> longshore.v1.ControlJobRequest
+	26, // 40: longshore.v1.Admin.ListShards:input_type -> longshore.v1.ListShardsRequest
+	29, // 41: longshore.v1.Admin.ListNodes:input_type -> longshore.v1.ListNodesRequest
+	32, // 42: longshore.v1.Admin.ChangeTable:input_type -> longshore.v1.ChangeTableRequest
+	35, // 43: longshore.v1.Admin.ChangeNode:input_type -> longshore.v1.ChangeNodeRequest
+	37, // 44: longshore.v1.Admin.LimitRepair:input_type -> longshore.v1.LimitRepairRequest
+	43, // 45: longshore.v1.Admin.Recover:input_type -> longshore.v1.RecoverRequest
+	39, // 46: longshore.v1.Admin.PlanCatalogRecovery:input_type -> longshore.v1.PlanCatalogRecoveryRequest
+	41, // 47: longshore.v1.Admin.RecoverCatalog:input_type -> longshore.v1.RecoverCatalogRequest
+	45, // 48: longshore.v1.Admin.Verify:input_type -> longshore.v1.VerifyRequest
+	52, // 49: longshore.v1.Admin.Status:input_type -> longshore.v1.StatusRequest
+	49, // 50: longshore.v1.Admin.Upgrade:input_type -> longshore.v1.UpgradeRequest
+	7,  // 51: longshore.v1.Admin.Restore:output_type -> longshore.v1.RestoreResponse
+	12, // 52: longshore.v1.Admin.Backup:output_type -> longshore.v1.Job
+	12, // 53: longshore.v1.Admin.GetJob:output_type -> longshore.v1.Job
+	17, // 54: longshore.v1.Admin.ListJobTables:output_type -> longshore.v1.ListJobTablesResponse
+	24, // 55: longshore.v1.Admin.ListJobs:output_type -> longshore.v1.ListJobsResponse
+	12, // 56: longshore.v1.Admin.ControlJob:output_type -> longshore.v1.Job
+	27, // 57: longshore.v1.Admin.ListShards:output_type -> longshore.v1.ListShardsResponse
+	30, // 58: longshore.v1.Admin.ListNodes:output_type -> longshore.v1.ListNodesResponse
+	34, // 59: longshore.v1.Admin.ChangeTable:output_type -> longshore.v1.ChangeTableResponse
+	36, // 60: longshore.v1.Admin.ChangeNode:output_type -> longshore.v1.ChangeNodeResponse
+	38, // 61: longshore.v1.Admin.LimitRepair:output_type -> longshore.v1.LimitRepairResponse
+	44, // 62: longshore.v1.Admin.Recover:output_type -> longshore.v1.RecoverResponse
+	40, // 63: longshore.v1.Admin.PlanCatalogRecovery:output_type -> longshore.v1.CatalogRecovery
+	42, // 64: longshore.v1.Admin.RecoverCatalog:output_type -> longshore.v1.RecoverCatalogResponse
+	46, // 65: longshore.v1.Admin.Verify:output_type -> longshore.v1.VerifyResponse
+	53, // 66: longshore.v1.Admin.Status:output_type -> longshore.v1.StatusResponse
+	50, // 67: longshore.v1.Admin.Upgrade:output_type -> longshore.v1.UpgradeResponse
+	51, // [51:68] is the sub-list for method output_type
+	34, // [34:51] is the sub-list for method input_type
+	34, // [34:34] is the sub-list for extension type_name
+	34, // [34:34] is the sub-list for extension extendee
+	0,  // [0:34] is the sub-list for field type_name
 }
 
 func init() { file_api_admin_proto_init() }
@@ -5067,14 +5171,14 @@ func file_api_admin_proto_init() {
 	if File_api_admin_proto != nil {
 		return
 	}
-	file_api_admin_proto_msgTypes[31].OneofWrappers = []any{}
+	file_api_admin_proto_msgTypes[32].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_admin_proto_rawDesc), len(file_api_admin_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   49,
+			NumMessages:   50,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"fmt"
 	"strings"
 	"time"
@@ -70,7 +71,11 @@ func summarizeJob(job *api.Job) facts {
 			units.Count(t.Requests), units.Count(t.Retries), units.Count(t.Throttled), units.Count(t.Hedged))
 	}
 	if job.Moved > 0 {
-		f.add("Moved", "%s to nodes that could load them sooner", counted(job.Moved, "replica"))
+		f.add("Moved", "%s", counted(job.Moved, "replica"))
+	}
+	for _, m := range job.Moves {
+		f.add("", "%s: %s not begun, %s begun, %s sealed; %s loaded again",
+			cmp.Or(moveCauses[m.Cause], m.Cause), units.Count(m.Reassigned), units.Count(m.Abandoned), units.Count(m.Sealed), units.Size(m.RepeatedBytes))
 	}
 	if job.Balance != nil {
 		f.add("Balance", "%s; %s", describeBalance(job.Balance), counted(job.SmallShards, "small shard"))
@@ -144,4 +149,14 @@ func describePace(job *api.Job) string {
 		return fmt.Sprintf("%s, %s left, all tables open in %s", units.Rate(job.Rate), span(job.SecondsLeft), span(job.ReadySecondsLeft))
 	}
 	return fmt.Sprintf("%s, %s left", units.Rate(job.Rate), span(job.SecondsLeft))
+}
+
+var moveCauses = map[string]string{
+	"order":    "to open tables sooner",
+	"idle":     "to idle nodes",
+	"forecast": "to even out the second pass",
+	"stall":    "from stalled nodes",
+	"repair":   "for repair",
+	"room":     "for disk space",
+	"balance":  "for balance",
 }

@@ -182,6 +182,68 @@ func (JobRecord_State) EnumDescriptor() ([]byte, []int) {
 	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{8, 0}
 }
 
+// The rest only feeds the job's counts; see longshore.v1.Moves.
+type Move_Cause int32
+
+const (
+	Move_REPAIR   Move_Cause = 0
+	Move_ORDER    Move_Cause = 1
+	Move_IDLE     Move_Cause = 2
+	Move_FORECAST Move_Cause = 3
+	Move_STALL    Move_Cause = 4
+	Move_ROOM     Move_Cause = 5
+	Move_BALANCE  Move_Cause = 6
+)
+
+// Enum value maps for Move_Cause.
+var (
+	Move_Cause_name = map[int32]string{
+		0: "REPAIR",
+		1: "ORDER",
+		2: "IDLE",
+		3: "FORECAST",
+		4: "STALL",
+		5: "ROOM",
+		6: "BALANCE",
+	}
+	Move_Cause_value = map[string]int32{
+		"REPAIR":   0,
+		"ORDER":    1,
+		"IDLE":     2,
+		"FORECAST": 3,
+		"STALL":    4,
+		"ROOM":     5,
+		"BALANCE":  6,
+	}
+)
+
+func (x Move_Cause) Enum() *Move_Cause {
+	p := new(Move_Cause)
+	*p = x
+	return p
+}
+
+func (x Move_Cause) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Move_Cause) Descriptor() protoreflect.EnumDescriptor {
+	return file_internal_pb_catalog_proto_enumTypes[3].Descriptor()
+}
+
+func (Move_Cause) Type() protoreflect.EnumType {
+	return &file_internal_pb_catalog_proto_enumTypes[3]
+}
+
+func (x Move_Cause) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Move_Cause.Descriptor instead.
+func (Move_Cause) EnumDescriptor() ([]byte, []int) {
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{37, 0}
+}
+
 // Record is one entry of a catalog checkpoint. The header comes first, and
 // `end` last.
 type Record struct {
@@ -1351,8 +1413,9 @@ type JobRecord struct {
 	TablesDeferred int64 `protobuf:"varint,111,opt,name=tables_deferred,json=tablesDeferred,proto3" json:"tables_deferred,omitempty"`
 	BytesSealed    int64 `protobuf:"varint,21,opt,name=bytes_sealed,json=bytesSealed,proto3" json:"bytes_sealed,omitempty"`
 	// The first releases did not count these.
-	ShardsSealed int64 `protobuf:"varint,110,opt,name=shards_sealed,json=shardsSealed,proto3" json:"shards_sealed,omitempty"`
-	Moved        int64 `protobuf:"varint,22,opt,name=moved,proto3" json:"moved,omitempty"`
+	ShardsSealed int64        `protobuf:"varint,110,opt,name=shards_sealed,json=shardsSealed,proto3" json:"shards_sealed,omitempty"`
+	Moved        int64        `protobuf:"varint,22,opt,name=moved,proto3" json:"moved,omitempty"`
+	Moves        []*api.Moves `protobuf:"bytes,560,rep,name=moves,proto3" json:"moves,omitempty"`
 	// The sum over published tables.
 	Verified *Totals `protobuf:"bytes,23,opt,name=verified,proto3" json:"verified,omitempty"`
 	// The first few damaged files.
@@ -1606,6 +1669,13 @@ func (x *JobRecord) GetMoved() int64 {
 		return x.Moved
 	}
 	return 0
+}
+
+func (x *JobRecord) GetMoves() []*api.Moves {
+	if x != nil {
+		return x.Moves
+	}
+	return nil
 }
 
 func (x *JobRecord) GetVerified() *Totals {
@@ -4338,7 +4408,10 @@ type Move struct {
 	Replica uint64                 `protobuf:"varint,2,opt,name=replica,proto3" json:"replica,omitempty"`
 	To      string                 `protobuf:"bytes,3,opt,name=to,proto3" json:"to,omitempty"`
 	// In a sealed shard, the new replica is to be late, and so to load from the backup, if the catalog finds that it can.
-	FromBackup    bool `protobuf:"varint,520,opt,name=from_backup,json=fromBackup,proto3" json:"from_backup,omitempty"`
+	FromBackup bool       `protobuf:"varint,520,opt,name=from_backup,json=fromBackup,proto3" json:"from_backup,omitempty"`
+	Cause      Move_Cause `protobuf:"varint,560,opt,name=cause,proto3,enum=longshore.internal.Move_Cause" json:"cause,omitempty"`
+	// The bytes that the old replica had loaded.
+	Loaded        int64 `protobuf:"varint,561,opt,name=loaded,proto3" json:"loaded,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4399,6 +4472,20 @@ func (x *Move) GetFromBackup() bool {
 		return x.FromBackup
 	}
 	return false
+}
+
+func (x *Move) GetCause() Move_Cause {
+	if x != nil {
+		return x.Cause
+	}
+	return Move_REPAIR
+}
+
+func (x *Move) GetLoaded() int64 {
+	if x != nil {
+		return x.Loaded
+	}
+	return 0
 }
 
 // Abandon gives up one replica with no successor yet, so that the shard's
@@ -5096,7 +5183,7 @@ const file_internal_pb_catalog_proto_rawDesc = "" +
 	"\x06FAILED\x10\x02\x12\f\n" +
 	"\bCREATING\x10\x03\x12\f\n" +
 	"\bDROPPING\x10\x04\x12\f\n" +
-	"\bRENAMING\x10\x05\"\xbe\x0e\n" +
+	"\bRENAMING\x10\x05\"\xea\x0e\n" +
 	"\tJobRecord\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x129\n" +
@@ -5128,7 +5215,8 @@ const file_internal_pb_catalog_proto_rawDesc = "" +
 	"\x0ftables_deferred\x18o \x01(\x03R\x0etablesDeferred\x12!\n" +
 	"\fbytes_sealed\x18\x15 \x01(\x03R\vbytesSealed\x12#\n" +
 	"\rshards_sealed\x18n \x01(\x03R\fshardsSealed\x12\x14\n" +
-	"\x05moved\x18\x16 \x01(\x03R\x05moved\x126\n" +
+	"\x05moved\x18\x16 \x01(\x03R\x05moved\x12*\n" +
+	"\x05moves\x18\xb0\x04 \x03(\v2\x13.longshore.v1.MovesR\x05moves\x126\n" +
 	"\bverified\x18\x17 \x01(\v2\x1a.longshore.internal.TotalsR\bverified\x12\x16\n" +
 	"\x06damage\x18\x18 \x03(\tR\x06damage\x12!\n" +
 	"\fexempt_nodes\x18\x19 \x03(\tR\vexemptNodes\x12/\n" +
@@ -5360,13 +5448,24 @@ const file_internal_pb_catalog_proto_rawDesc = "" +
 	"\n" +
 	"rerankings\x18\x04 \x01(\x04R\n" +
 	"rerankings\x12(\n" +
-	"\x05ranks\x18\x05 \x03(\v2\x12.longshore.v1.RankR\x05ranks\"\x7f\n" +
+	"\x05ranks\x18\x05 \x03(\v2\x12.longshore.v1.RankR\x05ranks\"\xa9\x02\n" +
 	"\x04Move\x12+\n" +
 	"\x02at\x18\x01 \x01(\v2\x1b.longshore.internal.ShardAtR\x02at\x12\x18\n" +
 	"\areplica\x18\x02 \x01(\x04R\areplica\x12\x0e\n" +
 	"\x02to\x18\x03 \x01(\tR\x02to\x12 \n" +
 	"\vfrom_backup\x18\x88\x04 \x01(\bR\n" +
-	"fromBackup\"P\n" +
+	"fromBackup\x125\n" +
+	"\x05cause\x18\xb0\x04 \x01(\x0e2\x1e.longshore.internal.Move.CauseR\x05cause\x12\x17\n" +
+	"\x06loaded\x18\xb1\x04 \x01(\x03R\x06loaded\"X\n" +
+	"\x05Cause\x12\n" +
+	"\n" +
+	"\x06REPAIR\x10\x00\x12\t\n" +
+	"\x05ORDER\x10\x01\x12\b\n" +
+	"\x04IDLE\x10\x02\x12\f\n" +
+	"\bFORECAST\x10\x03\x12\t\n" +
+	"\x05STALL\x10\x04\x12\b\n" +
+	"\x04ROOM\x10\x05\x12\v\n" +
+	"\aBALANCE\x10\x06\"P\n" +
 	"\aAbandon\x12+\n" +
 	"\x02at\x18\x01 \x01(\v2\x1b.longshore.internal.ShardAtR\x02at\x12\x18\n" +
 	"\areplica\x18\x02 \x01(\x04R\areplica\"f\n" +
@@ -5421,198 +5520,202 @@ func file_internal_pb_catalog_proto_rawDescGZIP() []byte {
 	return file_internal_pb_catalog_proto_rawDescData
 }
 
-var file_internal_pb_catalog_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
+var file_internal_pb_catalog_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
 var file_internal_pb_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 48)
 var file_internal_pb_catalog_proto_goTypes = []any{
 	(NodeRecord_State)(0),             // 0: longshore.internal.NodeRecord.State
 	(TableRecord_State)(0),            // 1: longshore.internal.TableRecord.State
 	(JobRecord_State)(0),              // 2: longshore.internal.JobRecord.State
-	(*Record)(nil),                    // 3: longshore.internal.Record
-	(*Header)(nil),                    // 4: longshore.internal.Header
-	(*Unreported)(nil),                // 5: longshore.internal.Unreported
-	(*Dismissed)(nil),                 // 6: longshore.internal.Dismissed
-	(*Answer)(nil),                    // 7: longshore.internal.Answer
-	(*Refusal)(nil),                   // 8: longshore.internal.Refusal
-	(*NodeRecord)(nil),                // 9: longshore.internal.NodeRecord
-	(*TableRecord)(nil),               // 10: longshore.internal.TableRecord
-	(*JobRecord)(nil),                 // 11: longshore.internal.JobRecord
-	(*Cancelling)(nil),                // 12: longshore.internal.Cancelling
-	(*Outcome)(nil),                   // 13: longshore.internal.Outcome
-	(*Batch)(nil),                     // 14: longshore.internal.Batch
-	(*Command)(nil),                   // 15: longshore.internal.Command
-	(*BeginLineage)(nil),              // 16: longshore.internal.BeginLineage
-	(*ShardAt)(nil),                   // 17: longshore.internal.ShardAt
-	(*BeginSurvey)(nil),               // 18: longshore.internal.BeginSurvey
-	(*FitSurvivor)(nil),               // 19: longshore.internal.FitSurvivor
-	(*SetEnd)(nil),                    // 20: longshore.internal.SetEnd
-	(*SetNodeState)(nil),              // 21: longshore.internal.SetNodeState
-	(*Maintain)(nil),                  // 22: longshore.internal.Maintain
-	(*OpenJob)(nil),                   // 23: longshore.internal.OpenJob
-	(*StageClaims)(nil),               // 24: longshore.internal.StageClaims
-	(*AddTables)(nil),                 // 25: longshore.internal.AddTables
-	(*AddShards)(nil),                 // 26: longshore.internal.AddShards
-	(*NewShard)(nil),                  // 27: longshore.internal.NewShard
-	(*Seal)(nil),                      // 28: longshore.internal.Seal
-	(*Exclude)(nil),                   // 29: longshore.internal.Exclude
-	(*Publish)(nil),                   // 30: longshore.internal.Publish
-	(*ReportTables)(nil),              // 31: longshore.internal.ReportTables
-	(*BeginSwaps)(nil),                // 32: longshore.internal.BeginSwaps
-	(*Rebuild)(nil),                   // 33: longshore.internal.Rebuild
-	(*Retry)(nil),                     // 34: longshore.internal.Retry
-	(*ControlJob)(nil),                // 35: longshore.internal.ControlJob
-	(*AddLocations)(nil),              // 36: longshore.internal.AddLocations
-	(*FinishJob)(nil),                 // 37: longshore.internal.FinishJob
-	(*Exempt)(nil),                    // 38: longshore.internal.Exempt
-	(*Prioritize)(nil),                // 39: longshore.internal.Prioritize
-	(*Move)(nil),                      // 40: longshore.internal.Move
-	(*Abandon)(nil),                   // 41: longshore.internal.Abandon
-	(*Salvage)(nil),                   // 42: longshore.internal.Salvage
-	(*UpdateLate)(nil),                // 43: longshore.internal.UpdateLate
-	(*ExchangeLate)(nil),              // 44: longshore.internal.ExchangeLate
-	(*Lead)(nil),                      // 45: longshore.internal.Lead
-	(*Settle)(nil),                    // 46: longshore.internal.Settle
-	(*BeginSplit)(nil),                // 47: longshore.internal.BeginSplit
-	(*BeginMerge)(nil),                // 48: longshore.internal.BeginMerge
-	(*ChangeTable)(nil),               // 49: longshore.internal.ChangeTable
-	nil,                               // 50: longshore.internal.Exclude.ReasonsEntry
-	(*Shard)(nil),                     // 51: longshore.internal.Shard
-	(*Fork)(nil),                      // 52: longshore.internal.Fork
-	(*KeySpan)(nil),                   // 53: longshore.internal.KeySpan
-	(*ShardSet)(nil),                  // 54: longshore.internal.ShardSet
-	(*Totals)(nil),                    // 55: longshore.internal.Totals
-	(api.Reason)(0),                   // 56: longshore.v1.Reason
-	(*api.Versions)(nil),              // 57: longshore.v1.Versions
-	(*GroupSpan)(nil),                 // 58: longshore.internal.GroupSpan
-	(api.Preference)(0),               // 59: longshore.v1.Preference
-	(*api.RestoreRequest)(nil),        // 60: longshore.v1.RestoreRequest
-	(*api.Traffic)(nil),               // 61: longshore.v1.Traffic
-	(*api.Selection)(nil),             // 62: longshore.v1.Selection
-	(*api.Rank)(nil),                  // 63: longshore.v1.Rank
-	(*BackupRecord)(nil),              // 64: longshore.internal.BackupRecord
-	(*api.MissingTables)(nil),         // 65: longshore.v1.MissingTables
-	(*api.Balance)(nil),               // 66: longshore.v1.Balance
-	(*Copy)(nil),                      // 67: longshore.internal.Copy
-	(*StepBackup)(nil),                // 68: longshore.internal.StepBackup
-	(*Content)(nil),                   // 69: longshore.internal.Content
-	(*Replica)(nil),                   // 70: longshore.internal.Replica
-	(api.ControlJobRequest_Action)(0), // 71: longshore.v1.ControlJobRequest.Action
-	(Urgency)(0),                      // 72: longshore.internal.Urgency
-	(*api.ChangeTableRequest)(nil),    // 73: longshore.v1.ChangeTableRequest
+	(Move_Cause)(0),                   // 3: longshore.internal.Move.Cause
+	(*Record)(nil),                    // 4: longshore.internal.Record
+	(*Header)(nil),                    // 5: longshore.internal.Header
+	(*Unreported)(nil),                // 6: longshore.internal.Unreported
+	(*Dismissed)(nil),                 // 7: longshore.internal.Dismissed
+	(*Answer)(nil),                    // 8: longshore.internal.Answer
+	(*Refusal)(nil),                   // 9: longshore.internal.Refusal
+	(*NodeRecord)(nil),                // 10: longshore.internal.NodeRecord
+	(*TableRecord)(nil),               // 11: longshore.internal.TableRecord
+	(*JobRecord)(nil),                 // 12: longshore.internal.JobRecord
+	(*Cancelling)(nil),                // 13: longshore.internal.Cancelling
+	(*Outcome)(nil),                   // 14: longshore.internal.Outcome
+	(*Batch)(nil),                     // 15: longshore.internal.Batch
+	(*Command)(nil),                   // 16: longshore.internal.Command
+	(*BeginLineage)(nil),              // 17: longshore.internal.BeginLineage
+	(*ShardAt)(nil),                   // 18: longshore.internal.ShardAt
+	(*BeginSurvey)(nil),               // 19: longshore.internal.BeginSurvey
+	(*FitSurvivor)(nil),               // 20: longshore.internal.FitSurvivor
+	(*SetEnd)(nil),                    // 21: longshore.internal.SetEnd
+	(*SetNodeState)(nil),              // 22: longshore.internal.SetNodeState
+	(*Maintain)(nil),                  // 23: longshore.internal.Maintain
+	(*OpenJob)(nil),                   // 24: longshore.internal.OpenJob
+	(*StageClaims)(nil),               // 25: longshore.internal.StageClaims
+	(*AddTables)(nil),                 // 26: longshore.internal.AddTables
+	(*AddShards)(nil),                 // 27: longshore.internal.AddShards
+	(*NewShard)(nil),                  // 28: longshore.internal.NewShard
+	(*Seal)(nil),                      // 29: longshore.internal.Seal
+	(*Exclude)(nil),                   // 30: longshore.internal.Exclude
+	(*Publish)(nil),                   // 31: longshore.internal.Publish
+	(*ReportTables)(nil),              // 32: longshore.internal.ReportTables
+	(*BeginSwaps)(nil),                // 33: longshore.internal.BeginSwaps
+	(*Rebuild)(nil),                   // 34: longshore.internal.Rebuild
+	(*Retry)(nil),                     // 35: longshore.internal.Retry
+	(*ControlJob)(nil),                // 36: longshore.internal.ControlJob
+	(*AddLocations)(nil),              // 37: longshore.internal.AddLocations
+	(*FinishJob)(nil),                 // 38: longshore.internal.FinishJob
+	(*Exempt)(nil),                    // 39: longshore.internal.Exempt
+	(*Prioritize)(nil),                // 40: longshore.internal.Prioritize
+	(*Move)(nil),                      // 41: longshore.internal.Move
+	(*Abandon)(nil),                   // 42: longshore.internal.Abandon
+	(*Salvage)(nil),                   // 43: longshore.internal.Salvage
+	(*UpdateLate)(nil),                // 44: longshore.internal.UpdateLate
+	(*ExchangeLate)(nil),              // 45: longshore.internal.ExchangeLate
+	(*Lead)(nil),                      // 46: longshore.internal.Lead
+	(*Settle)(nil),                    // 47: longshore.internal.Settle
+	(*BeginSplit)(nil),                // 48: longshore.internal.BeginSplit
+	(*BeginMerge)(nil),                // 49: longshore.internal.BeginMerge
+	(*ChangeTable)(nil),               // 50: longshore.internal.ChangeTable
+	nil,                               // 51: longshore.internal.Exclude.ReasonsEntry
+	(*Shard)(nil),                     // 52: longshore.internal.Shard
+	(*Fork)(nil),                      // 53: longshore.internal.Fork
+	(*KeySpan)(nil),                   // 54: longshore.internal.KeySpan
+	(*ShardSet)(nil),                  // 55: longshore.internal.ShardSet
+	(*Totals)(nil),                    // 56: longshore.internal.Totals
+	(api.Reason)(0),                   // 57: longshore.v1.Reason
+	(*api.Versions)(nil),              // 58: longshore.v1.Versions
+	(*GroupSpan)(nil),                 // 59: longshore.internal.GroupSpan
+	(api.Preference)(0),               // 60: longshore.v1.Preference
+	(*api.RestoreRequest)(nil),        // 61: longshore.v1.RestoreRequest
+	(*api.Moves)(nil),                 // 62: longshore.v1.Moves
+	(*api.Traffic)(nil),               // 63: longshore.v1.Traffic
+	(*api.Selection)(nil),             // 64: longshore.v1.Selection
+	(*api.Rank)(nil),                  // 65: longshore.v1.Rank
+	(*BackupRecord)(nil),              // 66: longshore.internal.BackupRecord
+	(*api.MissingTables)(nil),         // 67: longshore.v1.MissingTables
+	(*api.Balance)(nil),               // 68: longshore.v1.Balance
+	(*Copy)(nil),                      // 69: longshore.internal.Copy
+	(*StepBackup)(nil),                // 70: longshore.internal.StepBackup
+	(*Content)(nil),                   // 71: longshore.internal.Content
+	(*Replica)(nil),                   // 72: longshore.internal.Replica
+	(api.ControlJobRequest_Action)(0), // 73: longshore.v1.ControlJobRequest.Action
+	(Urgency)(0),                      // 74: longshore.internal.Urgency
+	(*api.ChangeTableRequest)(nil),    // 75: longshore.v1.ChangeTableRequest
 }
 var file_internal_pb_catalog_proto_depIdxs = []int32{
-	4,   // 0: longshore.internal.Record.header:type_name -> longshore.internal.Header
-	9,   // 1: longshore.internal.Record.node:type_name -> longshore.internal.NodeRecord
-	11,  // 2: longshore.internal.Record.job:type_name -> longshore.internal.JobRecord
-	10,  // 3: longshore.internal.Record.table:type_name -> longshore.internal.TableRecord
-	51,  // 4: longshore.internal.Record.shard:type_name -> longshore.internal.Shard
-	10,  // 5: longshore.internal.Record.abandoned_table:type_name -> longshore.internal.TableRecord
-	5,   // 6: longshore.internal.Record.unreported:type_name -> longshore.internal.Unreported
-	52,  // 7: longshore.internal.Header.forks:type_name -> longshore.internal.Fork
-	7,   // 8: longshore.internal.Header.answers:type_name -> longshore.internal.Answer
-	53,  // 9: longshore.internal.Header.unknown:type_name -> longshore.internal.KeySpan
-	6,   // 10: longshore.internal.Header.dismissed:type_name -> longshore.internal.Dismissed
-	53,  // 11: longshore.internal.Header.untraced:type_name -> longshore.internal.KeySpan
-	53,  // 12: longshore.internal.Header.passed_over:type_name -> longshore.internal.KeySpan
-	54,  // 13: longshore.internal.Header.published:type_name -> longshore.internal.ShardSet
-	55,  // 14: longshore.internal.Unreported.verified:type_name -> longshore.internal.Totals
-	8,   // 15: longshore.internal.Answer.refusal:type_name -> longshore.internal.Refusal
-	56,  // 16: longshore.internal.Refusal.reason:type_name -> longshore.v1.Reason
+	5,   // 0: longshore.internal.Record.header:type_name -> longshore.internal.Header
+	10,  // 1: longshore.internal.Record.node:type_name -> longshore.internal.NodeRecord
+	12,  // 2: longshore.internal.Record.job:type_name -> longshore.internal.JobRecord
+	11,  // 3: longshore.internal.Record.table:type_name -> longshore.internal.TableRecord
+	52,  // 4: longshore.internal.Record.shard:type_name -> longshore.internal.Shard
+	11,  // 5: longshore.internal.Record.abandoned_table:type_name -> longshore.internal.TableRecord
+	6,   // 6: longshore.internal.Record.unreported:type_name -> longshore.internal.Unreported
+	53,  // 7: longshore.internal.Header.forks:type_name -> longshore.internal.Fork
+	8,   // 8: longshore.internal.Header.answers:type_name -> longshore.internal.Answer
+	54,  // 9: longshore.internal.Header.unknown:type_name -> longshore.internal.KeySpan
+	7,   // 10: longshore.internal.Header.dismissed:type_name -> longshore.internal.Dismissed
+	54,  // 11: longshore.internal.Header.untraced:type_name -> longshore.internal.KeySpan
+	54,  // 12: longshore.internal.Header.passed_over:type_name -> longshore.internal.KeySpan
+	55,  // 13: longshore.internal.Header.published:type_name -> longshore.internal.ShardSet
+	56,  // 14: longshore.internal.Unreported.verified:type_name -> longshore.internal.Totals
+	9,   // 15: longshore.internal.Answer.refusal:type_name -> longshore.internal.Refusal
+	57,  // 16: longshore.internal.Refusal.reason:type_name -> longshore.v1.Reason
 	0,   // 17: longshore.internal.NodeRecord.state:type_name -> longshore.internal.NodeRecord.State
-	57,  // 18: longshore.internal.NodeRecord.versions:type_name -> longshore.v1.Versions
+	58,  // 18: longshore.internal.NodeRecord.versions:type_name -> longshore.v1.Versions
 	1,   // 19: longshore.internal.TableRecord.state:type_name -> longshore.internal.TableRecord.State
-	58,  // 20: longshore.internal.TableRecord.swap:type_name -> longshore.internal.GroupSpan
-	55,  // 21: longshore.internal.TableRecord.read_back:type_name -> longshore.internal.Totals
+	59,  // 20: longshore.internal.TableRecord.swap:type_name -> longshore.internal.GroupSpan
+	56,  // 21: longshore.internal.TableRecord.read_back:type_name -> longshore.internal.Totals
 	2,   // 22: longshore.internal.JobRecord.state:type_name -> longshore.internal.JobRecord.State
-	59,  // 23: longshore.internal.JobRecord.prefer:type_name -> longshore.v1.Preference
-	60,  // 24: longshore.internal.JobRecord.request:type_name -> longshore.v1.RestoreRequest
-	55,  // 25: longshore.internal.JobRecord.verified:type_name -> longshore.internal.Totals
-	61,  // 26: longshore.internal.JobRecord.traffic:type_name -> longshore.v1.Traffic
-	13,  // 27: longshore.internal.JobRecord.outcome:type_name -> longshore.internal.Outcome
-	62,  // 28: longshore.internal.JobRecord.selection:type_name -> longshore.v1.Selection
-	63,  // 29: longshore.internal.JobRecord.ranks:type_name -> longshore.v1.Rank
-	64,  // 30: longshore.internal.JobRecord.backup:type_name -> longshore.internal.BackupRecord
-	65,  // 31: longshore.internal.JobRecord.backup_lacks:type_name -> longshore.v1.MissingTables
-	12,  // 32: longshore.internal.JobRecord.cancelling:type_name -> longshore.internal.Cancelling
-	61,  // 33: longshore.internal.Outcome.traffic:type_name -> longshore.v1.Traffic
-	66,  // 34: longshore.internal.Outcome.balance:type_name -> longshore.v1.Balance
-	15,  // 35: longshore.internal.Batch.commands:type_name -> longshore.internal.Command
-	9,   // 36: longshore.internal.Command.register:type_name -> longshore.internal.NodeRecord
-	21,  // 37: longshore.internal.Command.set_node_state:type_name -> longshore.internal.SetNodeState
-	16,  // 38: longshore.internal.Command.begin_lineage:type_name -> longshore.internal.BeginLineage
-	18,  // 39: longshore.internal.Command.begin_survey:type_name -> longshore.internal.BeginSurvey
-	67,  // 40: longshore.internal.Command.adopt:type_name -> longshore.internal.Copy
-	47,  // 41: longshore.internal.Command.split_unconfirmed:type_name -> longshore.internal.BeginSplit
-	24,  // 42: longshore.internal.Command.stage_claims:type_name -> longshore.internal.StageClaims
-	23,  // 43: longshore.internal.Command.open_job:type_name -> longshore.internal.OpenJob
-	25,  // 44: longshore.internal.Command.add_tables:type_name -> longshore.internal.AddTables
-	26,  // 45: longshore.internal.Command.add_shards:type_name -> longshore.internal.AddShards
-	28,  // 46: longshore.internal.Command.seal:type_name -> longshore.internal.Seal
-	29,  // 47: longshore.internal.Command.exclude:type_name -> longshore.internal.Exclude
-	30,  // 48: longshore.internal.Command.publish:type_name -> longshore.internal.Publish
-	33,  // 49: longshore.internal.Command.rebuild:type_name -> longshore.internal.Rebuild
-	34,  // 50: longshore.internal.Command.retry:type_name -> longshore.internal.Retry
-	35,  // 51: longshore.internal.Command.control_job:type_name -> longshore.internal.ControlJob
-	37,  // 52: longshore.internal.Command.finish_job:type_name -> longshore.internal.FinishJob
-	38,  // 53: longshore.internal.Command.exempt:type_name -> longshore.internal.Exempt
-	39,  // 54: longshore.internal.Command.prioritize:type_name -> longshore.internal.Prioritize
-	36,  // 55: longshore.internal.Command.add_locations:type_name -> longshore.internal.AddLocations
-	22,  // 56: longshore.internal.Command.maintain:type_name -> longshore.internal.Maintain
-	17,  // 57: longshore.internal.Command.settle_fences:type_name -> longshore.internal.ShardAt
-	40,  // 58: longshore.internal.Command.move:type_name -> longshore.internal.Move
-	45,  // 59: longshore.internal.Command.lead:type_name -> longshore.internal.Lead
-	46,  // 60: longshore.internal.Command.settle:type_name -> longshore.internal.Settle
-	47,  // 61: longshore.internal.Command.begin_split:type_name -> longshore.internal.BeginSplit
-	48,  // 62: longshore.internal.Command.begin_merge:type_name -> longshore.internal.BeginMerge
-	17,  // 63: longshore.internal.Command.commit_merge:type_name -> longshore.internal.ShardAt
-	17,  // 64: longshore.internal.Command.abort_merge:type_name -> longshore.internal.ShardAt
-	17,  // 65: longshore.internal.Command.revoke_merge:type_name -> longshore.internal.ShardAt
-	17,  // 66: longshore.internal.Command.waive:type_name -> longshore.internal.ShardAt
-	41,  // 67: longshore.internal.Command.abandon:type_name -> longshore.internal.Abandon
-	20,  // 68: longshore.internal.Command.set_end:type_name -> longshore.internal.SetEnd
-	42,  // 69: longshore.internal.Command.salvage:type_name -> longshore.internal.Salvage
-	19,  // 70: longshore.internal.Command.fit_survivor:type_name -> longshore.internal.FitSurvivor
-	43,  // 71: longshore.internal.Command.update_late:type_name -> longshore.internal.UpdateLate
-	44,  // 72: longshore.internal.Command.exchange_late:type_name -> longshore.internal.ExchangeLate
-	49,  // 73: longshore.internal.Command.change_table:type_name -> longshore.internal.ChangeTable
-	8,   // 74: longshore.internal.Command.refuse:type_name -> longshore.internal.Refusal
-	31,  // 75: longshore.internal.Command.report_tables:type_name -> longshore.internal.ReportTables
-	32,  // 76: longshore.internal.Command.begin_swaps:type_name -> longshore.internal.BeginSwaps
-	11,  // 77: longshore.internal.Command.open_backup:type_name -> longshore.internal.JobRecord
-	68,  // 78: longshore.internal.Command.step_backup:type_name -> longshore.internal.StepBackup
-	17,  // 79: longshore.internal.FitSurvivor.at:type_name -> longshore.internal.ShardAt
-	17,  // 80: longshore.internal.FitSurvivor.neighbours:type_name -> longshore.internal.ShardAt
-	17,  // 81: longshore.internal.SetEnd.at:type_name -> longshore.internal.ShardAt
-	0,   // 82: longshore.internal.SetNodeState.state:type_name -> longshore.internal.NodeRecord.State
-	11,  // 83: longshore.internal.OpenJob.job:type_name -> longshore.internal.JobRecord
-	10,  // 84: longshore.internal.AddTables.tables:type_name -> longshore.internal.TableRecord
-	27,  // 85: longshore.internal.AddShards.shards:type_name -> longshore.internal.NewShard
-	69,  // 86: longshore.internal.NewShard.content:type_name -> longshore.internal.Content
-	70,  // 87: longshore.internal.Seal.replicas:type_name -> longshore.internal.Replica
-	55,  // 88: longshore.internal.Seal.read_back:type_name -> longshore.internal.Totals
-	61,  // 89: longshore.internal.Seal.traffic:type_name -> longshore.v1.Traffic
-	50,  // 90: longshore.internal.Exclude.reasons:type_name -> longshore.internal.Exclude.ReasonsEntry
-	17,  // 91: longshore.internal.Publish.shards:type_name -> longshore.internal.ShardAt
-	58,  // 92: longshore.internal.BeginSwaps.groups:type_name -> longshore.internal.GroupSpan
-	17,  // 93: longshore.internal.Rebuild.at:type_name -> longshore.internal.ShardAt
-	71,  // 94: longshore.internal.ControlJob.action:type_name -> longshore.v1.ControlJobRequest.Action
-	59,  // 95: longshore.internal.ControlJob.prefer:type_name -> longshore.v1.Preference
-	13,  // 96: longshore.internal.FinishJob.outcome:type_name -> longshore.internal.Outcome
-	63,  // 97: longshore.internal.Prioritize.ranks:type_name -> longshore.v1.Rank
-	17,  // 98: longshore.internal.Move.at:type_name -> longshore.internal.ShardAt
-	17,  // 99: longshore.internal.Abandon.at:type_name -> longshore.internal.ShardAt
-	17,  // 100: longshore.internal.Salvage.at:type_name -> longshore.internal.ShardAt
-	72,  // 101: longshore.internal.UpdateLate.urgency:type_name -> longshore.internal.Urgency
-	17,  // 102: longshore.internal.ExchangeLate.at:type_name -> longshore.internal.ShardAt
-	17,  // 103: longshore.internal.Settle.at:type_name -> longshore.internal.ShardAt
-	17,  // 104: longshore.internal.BeginSplit.at:type_name -> longshore.internal.ShardAt
-	17,  // 105: longshore.internal.BeginMerge.left:type_name -> longshore.internal.ShardAt
-	17,  // 106: longshore.internal.BeginMerge.right:type_name -> longshore.internal.ShardAt
-	73,  // 107: longshore.internal.ChangeTable.request:type_name -> longshore.v1.ChangeTableRequest
-	108, // [108:108] is the sub-list for method output_type
-	108, // [108:108] is the sub-list for method input_type
-	108, // [108:108] is the sub-list for extension type_name
-	108, // [108:108] is the sub-list for extension extendee
-	0,   // [0:108] is the sub-list for field type_name
+	60,  // 23: longshore.internal.JobRecord.prefer:type_name -> longshore.v1.Preference
+	61,  // 24: longshore.internal.JobRecord.request:type_name -> longshore.v1.RestoreRequest
+	62,  // 25: longshore.internal.JobRecord.moves:type_name -> longshore.v1.Moves
+	56,  // 26: longshore.internal.JobRecord.verified:type_name -> longshore.internal.Totals
+	63,  // 27: longshore.internal.JobRecord.traffic:type_name -> longshore.v1.Traffic
+	14,  // 28: longshore.internal.JobRecord.outcome:type_name -> longshore.internal.Outcome
+	64,  // 29: longshore.internal.JobRecord.selection:type_name -> longshore.v1.Selection
+	65,  // 30: longshore.internal.JobRecord.ranks:type_name -> longshore.v1.Rank
+	66,  // 31: longshore.internal.JobRecord.backup:type_name -> longshore.internal.BackupRecord
+	67,  // 32: longshore.internal.JobRecord.backup_lacks:type_name -> longshore.v1.MissingTables
+	13,  // 33: longshore.internal.JobRecord.cancelling:type_name -> longshore.internal.Cancelling
+	63,  // 34: longshore.internal.Outcome.traffic:type_name -> longshore.v1.Traffic
+	68,  // 35: longshore.internal.Outcome.balance:type_name -> longshore.v1.Balance
+	16,  // 36: longshore.internal.Batch.commands:type_name -> longshore.internal.Command
+	10,  // 37: longshore.internal.Command.register:type_name -> longshore.internal.NodeRecord
+	22,  // 38: longshore.internal.Command.set_node_state:type_name -> longshore.internal.SetNodeState
+	17,  // 39: longshore.internal.Command.begin_lineage:type_name -> longshore.internal.BeginLineage
+	19,  // 40: longshore.internal.Command.begin_survey:type_name -> longshore.internal.BeginSurvey
+	69,  // 41: longshore.internal.Command.adopt:type_name -> longshore.internal.Copy
+	48,  // 42: longshore.internal.Command.split_unconfirmed:type_name -> longshore.internal.BeginSplit
+	25,  // 43: longshore.internal.Command.stage_claims:type_name -> longshore.internal.StageClaims
+	24,  // 44: longshore.internal.Command.open_job:type_name -> longshore.internal.OpenJob
+	26,  // 45: longshore.internal.Command.add_tables:type_name -> longshore.internal.AddTables
+	27,  // 46: longshore.internal.Command.add_shards:type_name -> longshore.internal.AddShards
+	29,  // 47: longshore.internal.Command.seal:type_name -> longshore.internal.Seal
+	30,  // 48: longshore.internal.Command.exclude:type_name -> longshore.internal.Exclude
+	31,  // 49: longshore.internal.Command.publish:type_name -> longshore.internal.Publish
+	34,  // 50: longshore.internal.Command.rebuild:type_name -> longshore.internal.Rebuild
+	35,  // 51: longshore.internal.Command.retry:type_name -> longshore.internal.Retry
+	36,  // 52: longshore.internal.Command.control_job:type_name -> longshore.internal.ControlJob
+	38,  // 53: longshore.internal.Command.finish_job:type_name -> longshore.internal.FinishJob
+	39,  // 54: longshore.internal.Command.exempt:type_name -> longshore.internal.Exempt
+	40,  // 55: longshore.internal.Command.prioritize:type_name -> longshore.internal.Prioritize
+	37,  // 56: longshore.internal.Command.add_locations:type_name -> longshore.internal.AddLocations
+	23,  // 57: longshore.internal.Command.maintain:type_name -> longshore.internal.Maintain
+	18,  // 58: longshore.internal.Command.settle_fences:type_name -> longshore.internal.ShardAt
+	41,  // 59: longshore.internal.Command.move:type_name -> longshore.internal.Move
+	46,  // 60: longshore.internal.Command.lead:type_name -> longshore.internal.Lead
+	47,  // 61: longshore.internal.Command.settle:type_name -> longshore.internal.Settle
+	48,  // 62: longshore.internal.Command.begin_split:type_name -> longshore.internal.BeginSplit
+	49,  // 63: longshore.internal.Command.begin_merge:type_name -> longshore.internal.BeginMerge
+	18,  // 64: longshore.internal.Command.commit_merge:type_name -> longshore.internal.ShardAt
+	18,  // 65: longshore.internal.Command.abort_merge:type_name -> longshore.internal.ShardAt
+	18,  // 66: longshore.internal.Command.revoke_merge:type_name -> longshore.internal.ShardAt
+	18,  // 67: longshore.internal.Command.waive:type_name -> longshore.internal.ShardAt
+	42,  // 68: longshore.internal.Command.abandon:type_name -> longshore.internal.Abandon
+	21,  // 69: longshore.internal.Command.set_end:type_name -> longshore.internal.SetEnd
+	43,  // 70: longshore.internal.Command.salvage:type_name -> longshore.internal.Salvage
+	20,  // 71: longshore.internal.Command.fit_survivor:type_name -> longshore.internal.FitSurvivor
+	44,  // 72: longshore.internal.Command.update_late:type_name -> longshore.internal.UpdateLate
+	45,  // 73: longshore.internal.Command.exchange_late:type_name -> longshore.internal.ExchangeLate
+	50,  // 74: longshore.internal.Command.change_table:type_name -> longshore.internal.ChangeTable
+	9,   // 75: longshore.internal.Command.refuse:type_name -> longshore.internal.Refusal
+	32,  // 76: longshore.internal.Command.report_tables:type_name -> longshore.internal.ReportTables
+	33,  // 77: longshore.internal.Command.begin_swaps:type_name -> longshore.internal.BeginSwaps
+	12,  // 78: longshore.internal.Command.open_backup:type_name -> longshore.internal.JobRecord
+	70,  // 79: longshore.internal.Command.step_backup:type_name -> longshore.internal.StepBackup
+	18,  // 80: longshore.internal.FitSurvivor.at:type_name -> longshore.internal.ShardAt
+	18,  // 81: longshore.internal.FitSurvivor.neighbours:type_name -> longshore.internal.ShardAt
+	18,  // 82: longshore.internal.SetEnd.at:type_name -> longshore.internal.ShardAt
+	0,   // 83: longshore.internal.SetNodeState.state:type_name -> longshore.internal.NodeRecord.State
+	12,  // 84: longshore.internal.OpenJob.job:type_name -> longshore.internal.JobRecord
+	11,  // 85: longshore.internal.AddTables.tables:type_name -> longshore.internal.TableRecord
+	28,  // 86: longshore.internal.AddShards.shards:type_name -> longshore.internal.NewShard
+	71,  // 87: longshore.internal.NewShard.content:type_name -> longshore.internal.Content
+	72,  // 88: longshore.internal.Seal.replicas:type_name -> longshore.internal.Replica
+	56,  // 89: longshore.internal.Seal.read_back:type_name -> longshore.internal.Totals
+	63,  // 90: longshore.internal.Seal.traffic:type_name -> longshore.v1.Traffic
+	51,  // 91: longshore.internal.Exclude.reasons:type_name -> longshore.internal.Exclude.ReasonsEntry
+	18,  // 92: longshore.internal.Publish.shards:type_name -> longshore.internal.ShardAt
+	59,  // 93: longshore.internal.BeginSwaps.groups:type_name -> longshore.internal.GroupSpan
+	18,  // 94: longshore.internal.Rebuild.at:type_name -> longshore.internal.ShardAt
+	73,  // 95: longshore.internal.ControlJob.action:type_name -> longshore.v1.ControlJobRequest.Action
+	60,  // 96: longshore.internal.ControlJob.prefer:type_name -> longshore.v1.Preference
+	14,  // 97: longshore.internal.FinishJob.outcome:type_name -> longshore.internal.Outcome
+	65,  // 98: longshore.internal.Prioritize.ranks:type_name -> longshore.v1.Rank
+	18,  // 99: longshore.internal.Move.at:type_name -> longshore.internal.ShardAt
+	3,   // 100: longshore.internal.Move.cause:type_name -> longshore.internal.Move.Cause
+	18,  // 101: longshore.internal.Abandon.at:type_name -> longshore.internal.ShardAt
+	18,  // 102: longshore.internal.Salvage.at:type_name -> longshore.internal.ShardAt
+	74,  // 103: longshore.internal.UpdateLate.urgency:type_name -> longshore.internal.Urgency
+	18,  // 104: longshore.internal.ExchangeLate.at:type_name -> longshore.internal.ShardAt
+	18,  // 105: longshore.internal.Settle.at:type_name -> longshore.internal.ShardAt
+	18,  // 106: longshore.internal.BeginSplit.at:type_name -> longshore.internal.ShardAt
+	18,  // 107: longshore.internal.BeginMerge.left:type_name -> longshore.internal.ShardAt
+	18,  // 108: longshore.internal.BeginMerge.right:type_name -> longshore.internal.ShardAt
+	75,  // 109: longshore.internal.ChangeTable.request:type_name -> longshore.v1.ChangeTableRequest
+	110, // [110:110] is the sub-list for method output_type
+	110, // [110:110] is the sub-list for method input_type
+	110, // [110:110] is the sub-list for extension type_name
+	110, // [110:110] is the sub-list for extension extendee
+	0,   // [0:110] is the sub-list for field type_name
 }
 
 func init() { file_internal_pb_catalog_proto_init() }
@@ -5692,7 +5795,7 @@ func file_internal_pb_catalog_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_pb_catalog_proto_rawDesc), len(file_internal_pb_catalog_proto_rawDesc)),
-			NumEnums:      3,
+			NumEnums:      4,
 			NumMessages:   48,
 			NumExtensions: 0,
 			NumServices:   0,

@@ -149,7 +149,7 @@ func (b *Balancer) join(c *census, pairs []pair) {
 			}
 			c.Add(&pb.Command{Kind: &pb.Command_BeginMerge{BeginMerge: merge}}, left.Shard, right.Shard)
 		} else if mover, from, to := c.approach(p.small, p.partner); mover != nil && c.mayCopyTo(to, maxFilling) {
-			c.Move(mover.Shard, from, to)
+			c.Move(mover.Shard, from, to, pb.Move_BALANCE)
 		}
 	}
 }

@@ -222,7 +222,7 @@ func (r *Round) replace(s *pb.Shard, from *pb.Replica) bool {
 	if s.State == pb.Shard_SEALED && t.Filling >= maxFilling || r.Harm(s, from, t) > 0 && r.mayWaitForZone(s, from) {
 		return false
 	}
-	r.Move(s, from, t)
+	r.Move(s, from, t, pb.Move_REPAIR)
 	return true
 }
 

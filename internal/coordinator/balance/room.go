@@ -97,7 +97,7 @@ func (r *Round) moveUnloaded(from *Target) {
 			continue
 		}
 		if to := r.Best(s, replica, func(t *Target) float64 { return float64(t.Replicas) }); to != nil {
-			r.Move(s, replica, to)
+			r.Move(s, replica, to, pb.Move_ROOM)
 			backlog -= v.Left(s, replica)
 		} else if v.Left(s, replica) > status.Disk.Room(limitOf(v.Job(s.Job))) {
 			v.Unplaced[s.Id] = from.Name
@@ -142,7 +142,7 @@ func (b *Balancer) shed(r *Round, from *Target) {
 			continue
 		}
 		if waiting = true; to.Filling < maxFilling {
-			r.Move(s, replica, to)
+			r.Move(s, replica, to, pb.Move_ROOM)
 			stored, _ := v.Sizes(s)
 			state.owed -= stored
 		}

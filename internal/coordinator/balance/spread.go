@@ -183,7 +183,7 @@ func (c *census) exemptFull() {
 }
 
 func (c *census) transfer(e *entry, from, to *member) {
-	c.Move(e.Shard, replicaOn(e, from), to.Target)
+	c.Move(e.Shard, replicaOn(e, from), to.Target, pb.Move_BALANCE)
 	from.count--
 	to.count++
 	from.bytes -= e.stored

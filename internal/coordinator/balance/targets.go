@@ -139,8 +139,11 @@ func (r *Round) Crowded(t *Target) bool { return t.Replicas >= r.most }
 func (r *Round) AtMinimum(t *Target) bool { return t.Replicas <= int(r.mean/2) }
 
 // Move orders one of s's replicas to t.
-func (r *Round) Move(s *pb.Shard, from *pb.Replica, t *Target) {
-	move := &pb.Move{At: catalog.At(s), Replica: from.Id, To: t.Name, FromBackup: s.State == pb.Shard_SEALED && r.View.MayLoad(t.Name, s)}
+func (r *Round) Move(s *pb.Shard, from *pb.Replica, t *Target, cause pb.Move_Cause) {
+	move := &pb.Move{
+		At: catalog.At(s), Replica: from.Id, To: t.Name, FromBackup: s.State == pb.Shard_SEALED && r.View.MayLoad(t.Name, s),
+		Cause: cause, Loaded: max(0, s.StoredBytes-r.View.Left(s, from)),
+	}
 	r.Add(&pb.Command{Kind: &pb.Command_Move{Move: move}}, s)
 	if t.Name != from.Node {
 		r.notePartners(s, from, t)

@@ -188,7 +188,7 @@ func (b *Balancer) spreadZonesWhileLoading(r *Round) {
 				return float64(t.Replicas)
 			})
 			if to != nil {
-				r.Move(s, from, to)
+				r.Move(s, from, to, pb.Move_BALANCE)
 			}
 		}
 	}

@@ -5,9 +5,11 @@ import (
 	"fmt"
 	"iter"
 	"slices"
+	"strings"
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/internal/base/keys"
 	"github.com/longshore-db/longshore/internal/pb"
 )
@@ -197,10 +199,28 @@ func (c *Catalog) move(cmd *pb.Move) error {
 		}).Id
 	}
 	if job := c.unfinished[s.Job]; job != nil {
-		job.Moved++
+		countMove(job, cmd, s.State == pb.Shard_SEALED)
 	}
 	c.putShard(s)
 	return nil
+}
+
+func countMove(job *pb.JobRecord, cmd *pb.Move, sealed bool) {
+	cause := strings.ToLower(cmd.Cause.String())
+	i := slices.IndexFunc(job.Moves, func(m *api.Moves) bool { return m.Cause == cause })
+	if i < 0 {
+		i, job.Moves = len(job.Moves), append(job.Moves, &api.Moves{Cause: cause})
+	}
+	job.Moved++
+	job.Moves[i].RepeatedBytes += cmd.Loaded
+	switch {
+	case sealed:
+		job.Moves[i].Sealed++
+	case cmd.Loaded > 0:
+		job.Moves[i].Abandoned++
+	default:
+		job.Moves[i].Reassigned++
+	}
 }
 
 // abandon orders a shard's group down to two of its replicas.

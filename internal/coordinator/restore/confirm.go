@@ -46,6 +46,6 @@ func confirm(r *balance.Round, s *pb.Shard, damage []*pb.Damage) *pb.Command {
 		return cmp.Or(findings.Asked[a.Name]-findings.Asked[b.Name], a.Replicas-b.Replicas)
 	})
 	findings.Asked[to.Name]++
-	r.Move(s, replica, to)
+	r.Move(s, replica, to, pb.Move_REPAIR)
 	return r.Commands[len(r.Commands)-1]
 }

@@ -45,6 +45,9 @@ func Progress(v *health.View, job *pb.JobRecord, notes Notes) *api.Job {
 		BackupLacks: job.BackupLacks, PastBounds: job.Outcome.GetPastBounds(),
 		KeysVerified: job.Verified.GetKeys(), Checksum: job.Verified.GetChecksum(), DoubledUp: job.Outcome.GetDoubledUp(),
 	}
+	for _, moves := range job.Moves {
+		p.Moves = append(p.Moves, proto.CloneOf(moves))
+	}
 	p.Groups, p.GroupsDone, p.GroupsFailed = job.Groups, job.GroupsDone, job.GroupsFailed
 	p.TablesReplaced, p.KeepOld = job.TablesReplaced, job.Request.KeepOld
 	omitUnreported(v, job, p)

@@ -61,7 +61,7 @@ func (s *stealing) spreadSecondPass() {
 				break
 			}
 			if to := s.lateTaker(shard, from, takers); to != nil {
-				s.move(shard, s.targets[from.Name], s.targets[to.Name])
+				s.move(shard, s.targets[from.Name], s.targets[to.Name], pb.Move_FORECAST)
 				from.late, from.all, to.late, to.all = from.late-task.Size, from.all-task.Size, to.late+task.Size, to.all+task.Size
 			}
 		}

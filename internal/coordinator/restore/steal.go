@@ -119,14 +119,20 @@ func replicaOf(s *pb.Shard, node string) *pb.Replica {
 func (s *stealing) steal() {
 	for m := range schedule.Moves(s.workers, s.allowed) {
 		shard, from, to := s.View.Shard(m.Task.Order.Shard), s.targets[m.From.Name], s.targets[m.To.Name]
-		if s.move(shard, from, to); s.Full() {
+		cause := pb.Move_ORDER
+		if m.From.Stalled {
+			cause = pb.Move_STALL
+		} else if m.To.Idle() {
+			cause = pb.Move_IDLE
+		}
+		if s.move(shard, from, to, cause); s.Full() {
 			return
 		}
 	}
 }
 
-func (s *stealing) move(shard *pb.Shard, from, to *balance.Target) {
-	s.Move(shard, replicaOf(shard, from.Name), to)
+func (s *stealing) move(shard *pb.Shard, from, to *balance.Target, cause pb.Move_Cause) {
+	s.Move(shard, replicaOf(shard, from.Name), to, cause)
 	s.named[to.Name].Takes = !s.Crowded(to)
 	if s.AtMinimum(from) {
 		s.Exempt(from.Name)

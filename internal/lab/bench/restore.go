@@ -241,6 +241,9 @@ func (r *run) recordTraffic(before, after counters, job *api.Job) {
 		r.recordUploads(before, after)
 	}
 	r.set("moved_replicas", float64(job.GetMoved()))
+	for _, m := range job.GetMoves() {
+		r.set("moved_for_"+m.Cause, float64(m.Reassigned+m.Abandoned+m.Sealed))
+	}
 	r.set(movedShare, float64(job.GetMoved())/float64(replicas*job.GetShards()))
 	r.Named = job.GetExemptNodes()
 	r.set(namedNodes, float64(len(r.Named)))
