@@ -7,6 +7,9 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
+	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/internal/base/slowtest"
 	"github.com/longshore-db/longshore/internal/coordinator/catalog"
 	"github.com/longshore-db/longshore/internal/pb"
@@ -92,5 +95,32 @@ func TestASlowLeaderBlamesNoNode(t *testing.T) {
 	}
 	if job := c.Job(1); job.Moved > 0 {
 		t.Errorf("%d replicas moved", job.Moved)
+	}
+}
+
+func TestAJobCountsItsMovesByCauseAndCost(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1, 9, 1)
+	job := w.submit("a", slices.Repeat([]int64{100 << 20}, 6))
+	w.until("half of the job", func() bool { return job.BytesSealed > job.Bytes/2 })
+	want := &api.Moves{Cause: "repair"}
+	for id, r := range w.nodes["node-1"].replicas {
+		switch want.RepeatedBytes += r.fetched; {
+		case w.catalog.Shard(id).State == pb.Shard_SEALED:
+			want.Sealed++
+		case r.fetched > 0:
+			want.Abandoned++
+		default:
+			want.Reassigned++
+		}
+	}
+	w.stop(w.nodes["node-1"])
+	w.finish(job)
+	p, sum := w.progress(job), int64(0)
+	for _, m := range p.Moves {
+		sum += m.Reassigned + m.Abandoned + m.Sealed
+	}
+	if !slices.ContainsFunc(p.Moves, func(m *api.Moves) bool { return proto.Equal(m, want) }) || sum != p.Moved || want.Abandoned == 0 {
+		t.Errorf("%d moves are counted as %v; want %v among them", p.Moved, p.Moves, want)
 	}
 }

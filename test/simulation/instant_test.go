@@ -41,6 +41,8 @@ type instantCluster struct {
 	speeds    map[string]int64 // by node: bytes a step, if not loadsPerStep shards
 	down      map[string]bool
 	changed   map[string]map[uint64]struct{} // by node: the shards that it has yet to report on
+	// work, if set, replaces the model of a node's step.
+	work func(*pb.NodeRecord) *pb.Report
 }
 
 // newInstantCluster returns a cluster in three zones, with a job that is planned and has loaded nothing.
@@ -197,7 +199,23 @@ func (c *instantCluster) sessionAge(node string) int64 {
 }
 
 func (c *instantCluster) report(n *pb.NodeRecord) {
-	report := &pb.Report{Disk: &pb.DiskReport{Total: 1 << 50}, SessionAgeUs: c.sessionAge(n.Name)}
+	work := c.work
+	if work == nil {
+		work = c.loadInOnePass
+	}
+	report := work(n)
+	report.Disk, report.SessionAgeUs = &pb.DiskReport{Total: 1 << 50}, c.sessionAge(n.Name)
+	c.hold("taking a report", func() { c.view.Take(n.Name, report) })
+}
+
+func (c *instantCluster) loadInOnePass(n *pb.NodeRecord) *pb.Report {
+	report := &pb.Report{}
+	for _, id := range slices.Sorted(maps.Keys(c.changed[n.Name])) {
+		s := c.Shard(id)
+		if r := s.ReplicaOn(n.Name, n.Disk); r != nil && s.State == pb.Shard_LOADING && c.view.Report(s, r) == nil {
+			report.Replicas = append(report.Replicas, &pb.ReplicaReport{Shard: id, Replica: r.Id})
+		}
+	}
 	budget := cmp.Or(c.speeds[n.Name], loadsPerStep*instantShardSize)
 	for task := range c.view.Status(n.Name).Queue(1) {
 		s, gained := c.Shard(task.Order.Shard), min(budget, int64(task.Left))
@@ -219,7 +237,7 @@ func (c *instantCluster) report(n *pb.NodeRecord) {
 		}
 	}
 	c.changed[n.Name] = map[uint64]struct{}{}
-	c.hold("taking a report", func() { c.view.Take(n.Name, report) })
+	return report
 }
 
 func (c *instantCluster) pass(d time.Duration) {

@@ -77,6 +77,7 @@ func (b *Balancer) replaceUnfit(r *Round) {
 	noRoom := b.joinersWithoutRoom(r)
 	if b.refillSweep(v, noRoom); len(sweep.shards) > 0 {
 		r.speeds = loadSpeeds(v)
+		r.zoneEnds = r.secondsByZone()
 	}
 	grace, exempted := r.newGrace(), map[string]bool{}
 	for ; len(sweep.shards) > 0 && r.weighings < maxWeighings && !r.Full(); sweep.shards = sweep.shards[1:] {
@@ -120,6 +121,18 @@ func loadSpeeds(v *health.View) map[string]float64 {
 		}
 	}
 	return total
+}
+
+// secondsByZone returns how long each zone's nodes need for their backlogs together.
+func (r *Round) secondsByZone() map[string]float64 {
+	seconds, speed := map[string]float64{}, map[string]float64{}
+	for _, t := range r.Targets {
+		speed[t.Zone] += r.speeds[t.Name]
+	}
+	for _, t := range r.Targets {
+		seconds[t.Zone] += float64(r.View.Status(t.Name).Backlog()) / max(1, speed[t.Zone])
+	}
+	return seconds
 }
 
 // joinersWithoutRoom returns, by shard, the joiners whose nodes have long had too little room for their snapshots.
@@ -190,7 +203,9 @@ func (r *Round) replace(s *pb.Shard, from *pb.Replica) bool {
 		// A job waits for the last copy, and the nodes with the fewest replicas may be the slowest.
 		if speed := r.speeds[t.Name]; speed > 0 {
 			given := t.Bytes - v.Holding(t.Name).Bytes // in this round
-			return float64(v.Status(t.Name).Backlog()+given+int64(t.Filling+1)*s.StoredBytes) / speed
+			backlog, copies := float64(v.Status(t.Name).Backlog()+given), float64(int64(t.Filling+1)*s.StoredBytes)
+			// Any node that will end before its zone does is as good as the first. Copies would otherwise all queue for that one.
+			return max(backlog/speed, r.zoneEnds[t.Zone]) + copies/speed
 		}
 		// Each node is given more as it finishes copies, so a slow one holds up no other.
 		if s.State == pb.Shard_SEALED && t.Filling >= maxFilling {

@@ -67,7 +67,7 @@ func (b *Balancer) relieve(r *Round) {
 		}
 		b.shortSince[t.Name] = cmp.Or(b.shortSince[t.Name], r.View.Now)
 		before := len(r.Commands)
-		if r.View.Now.Sub(b.shortSince[t.Name]) >= reportLag {
+		if r.View.Now.Sub(b.shortSince[t.Name]) >= reportLag && r.View.Status(t.Name).Reported() {
 			r.moveUnloaded(t)
 		}
 		b.shed(r, t)

@@ -44,6 +44,7 @@ type Round struct {
 	putOff    map[string]int      // by zone: absent replicas whose best target was busy
 	gained    map[string][]string // by node: the partners that the round's moves give it
 	speeds    map[string]float64  // how fast nodes load; Repair sets it while a job runs
+	zoneEnds  map[string]float64  // the seconds that each zone needs at those speeds
 }
 
 // NewRound starts a pass over the cluster as v has it.

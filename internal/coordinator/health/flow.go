@@ -83,6 +83,7 @@ type loadPart struct {
 	left, files, fetched int64
 	// first says that a table which is wanted first waits for it, and secondPass that no table does.
 	first, secondPass bool
+	sealed, reported  bool
 }
 
 // loads reports whether s, which may be nil, is loading or has late replicas.
@@ -115,7 +116,8 @@ func (v *View) loadPart(s *pb.Shard, r *pb.Replica) loadPart {
 	return loadPart{
 		node: v.nodes[r.Node], job: s.Job, task: schedule.Task{Order: order, Size: float64(max(left, s.StoredBytes)), Left: float64(left)},
 		left: left, files: filesIn(s, left), fetched: max(0, s.StoredBytes-left), secondPass: s.State == pb.Shard_SEALED || order.SecondPass(),
-		first: r.Id == s.Leader && left > 1 && s.LoadOrder().Wanted(), // with one byte left, it is only being attached
+		first:  r.Id == s.Leader && left > 1 && s.LoadOrder().Wanted(), // with one byte left, it is only being attached
+		sealed: s.State == pb.Shard_SEALED, reported: v.lastReport(s, r) != nil,
 	}
 }
 
@@ -152,7 +154,13 @@ func (v *View) countPart(p loadPart, sign int64) {
 		f.SecondPassLeft += left
 	}
 	if p.task.Order.SecondPass() {
-		n.load(p.job).secondPassLeft += left
+		l := n.load(p.job)
+		if l.secondPassLeft += left; !p.sealed {
+			l.secondPassUnsealed += left
+		}
+	}
+	if !p.reported {
+		n.unreported += int(sign)
 	}
 	f.StoreLeft -= n.StoreLeft(p.job)
 	if n.Left[p.job] += left; n.Left[p.job] == 0 {

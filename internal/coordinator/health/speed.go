@@ -14,9 +14,11 @@ import (
 
 // load is one node's part in one job. Its progress is the growth of what its replicas say that they have fetched.
 type load struct {
-	queue          *btree.BTreeG[schedule.Task] // its unfinished replicas
-	secondPassLeft int64                        // the bytes that those of the second pass still need
-	speed          schedule.Meter
+	queue              *btree.BTreeG[schedule.Task] // its unfinished replicas
+	secondPassLeft     int64                        // the bytes that those of the second pass still need
+	secondPassUnsealed int64                        // those of them in loading shards
+	onePass            bool                         // as in its last report on a late replica of such a shard
+	speed              schedule.Meter
 
 	// Since the node's last report: the bytes and files that it has gained, and whether it has finished a replica.
 	gained, gainedFiles int64
@@ -36,7 +38,11 @@ func (n *Status) load(job uint64) *load {
 // noteProgress counts the difference between two reports on a replica. A first report holds
 // work of unknown age, so it counts only from a node that this leader was already measuring.
 func (v *View) noteProgress(n *Status, s *pb.Shard, was, now *pb.ReplicaReport) {
-	if !s.Loads(s.Member(now.Replica)) || was == nil && !n.measuring {
+	member := s.Member(now.Replica)
+	if member.Late && s.State == pb.Shard_LOADING {
+		n.load(s.Job).onePass = now.OnePass
+	}
+	if !s.Loads(member) || was == nil && !n.measuring {
 		return
 	}
 	l, gained := n.load(s.Job), now.Fetched-was.GetFetched()
@@ -55,8 +61,10 @@ func (v *View) measure(n *Status, sessionAge time.Duration) {
 	if sessionAge > 0 {
 		interval, n.sessionAge = sessionAge-n.sessionAge, sessionAge
 	}
-	measuring := n.measuring
-	n.reported, n.measuring = v.Now, v.Now.Sub(n.connected).Seconds() >= schedule.Delay
+	// A session begins with a report on every replica, which may take seconds and shows nothing of the node's speed.
+	measuring, age := n.measuring, v.Now.Sub(n.connected)
+	n.reported, n.measuring = v.Now, measuring || age.Seconds() >= schedule.Delay && n.unreported == 0 || age >= schedule.Memory
+	n.measuredOnce = n.measuredOnce || measuring
 	working, progressed, lately := false, false, false
 	for number, l := range n.loads {
 		job := v.Job(number)
@@ -78,7 +86,7 @@ func (v *View) measure(n *Status, sessionAge time.Duration) {
 			lately = true
 		}
 		n.account.loaded += l.gained
-		v.flow(number).measure(v.Now, l.gained, l.gainedFiles, active && v.Informed(), job.RateLimit)
+		v.flow(number).measure(v.Now, l.gained, l.gainedFiles, active && v.Informed() && n.measuredOnce, job.RateLimit)
 		l.gained, l.gainedFiles, l.finished, l.working = 0, 0, false, active && n.Left[number] > 0
 	}
 	if progressed || !lately {
@@ -131,6 +139,20 @@ func (n *Status) SecondPassLeft(job uint64) int64 {
 	}
 	return 0
 }
+
+// SecondPassUnsealed returns the part of SecondPassLeft that is in shards which are not sealed.
+func (n *Status) SecondPassUnsealed(job uint64) int64 {
+	if l := n.loads[job]; l != nil {
+		return l.secondPassUnsealed
+	}
+	return 0
+}
+
+// OnePass reports whether a node loads a job's late replicas together with their shards' others.
+func (n *Status) OnePass(job uint64) bool { return n.loads[job] != nil && n.loads[job].onePass }
+
+// Reported reports whether a node has had its say, in this session, on the replicas that it is to load. Until then they seem to lack all their data.
+func (n *Status) Reported() bool { return n.measuring }
 
 // QueueBackward is Queue from the last replica to the first.
 func (n *Status) QueueBackward(job uint64) iter.Seq[schedule.Task] {

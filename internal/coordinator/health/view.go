@@ -90,6 +90,8 @@ type Status struct {
 	connected, reported time.Time     // when its session began, and when it last reported
 	sessionAge          time.Duration // as of that report, by its own clock
 	measuring           bool          // it has had time to repeat the reports of its earlier sessions
+	measuredOnce        bool          // it has been, in some session with this leader
+	unreported          int           // replicas that it is to load, and has not reported on
 }
 
 // Status returns the status of a node that the catalog has.

@@ -15,28 +15,17 @@ import (
 // zoneLag is the share by which a zone's first pass must be longer than another's for that one to take some of it.
 const zoneLag = 0.05
 
-// firstPassShare is one zone's part of the first pass.
-type firstPassShare struct{ bytes, speed float64 }
-
-// seconds returns how long the zone's first pass would take with so many bytes more.
-func (p *firstPassShare) seconds(more float64) float64 { return (p.bytes + more) / p.speed }
-
-// gains reports whether another zone would still end clearly sooner if it took so many bytes from this one.
-func (p *firstPassShare) gains(to *firstPassShare, size float64) bool {
-	return to != nil && (1+zoneLag)*to.seconds(size)+schedule.Delay < p.seconds(-size)
-}
-
 // firstPassByZone returns the zones' shares, or nil while speeds say little: early in the job, or when most nodes wait for the store.
-func (s *stealing) firstPassByZone() map[string]*firstPassShare {
-	zones, measured := map[string]*firstPassShare{}, 0
+func (s *stealing) firstPassByZone() map[string]*zoneShare {
+	zones, measured := map[string]*zoneShare{}, 0
 	for _, w := range s.workers {
 		status, zone := s.View.Status(w.Name), s.targets[w.Name].Zone
 		if zones[zone] == nil {
-			zones[zone] = &firstPassShare{}
+			zones[zone] = &zoneShare{}
 		}
 		zones[zone].bytes += float64(status.Left[s.job.Number] - status.SecondPassLeft(s.job.Number))
 		zones[zone].speed += w.Usual
-		if status.Measured(s.job.Number) >= schedule.Recent && !waits(status.Jobs[s.job.Number].GetLimit()) {
+		if s.hasOwnSpeed(w) {
 			measured++
 		}
 	}
@@ -55,7 +44,7 @@ func (s *stealing) evenFirstPass() {
 	for _, from := range s.workers {
 		own, behind := zones[s.targets[from.Name].Zone], false
 		for _, other := range zones {
-			behind = behind || own.gains(other, 0)
+			behind = behind || own.gains(other, 0, zoneLag)
 		}
 		if behind && !from.Stalled && !s.Full() {
 			s.postponeOne(from, zones)
@@ -64,7 +53,7 @@ func (s *stealing) evenFirstPass() {
 }
 
 // postponeOne postpones the first of a worker's replicas that it has not begun, and that the shard's late node has passed.
-func (s *stealing) postponeOne(from *schedule.Worker, zones map[string]*firstPassShare) {
+func (s *stealing) postponeOne(from *schedule.Worker, zones map[string]*zoneShare) {
 	own, ahead := zones[s.targets[from.Name].Zone], 0.0
 	for _, task := range from.Queue {
 		begun := task.Left < task.Size || ahead < (schedule.Delay+from.Lag)*from.Speed
@@ -79,7 +68,7 @@ func (s *stealing) postponeOne(from *schedule.Worker, zones map[string]*firstPas
 		}
 		zone := s.targets[to.Name].Zone
 		passed := len(to.Queue) == 0 || task.Order.Compare(to.Queue[0].Order) < 0
-		if passed && own.gains(zones[zone], task.Size) && zone != s.View.Node(shard.Member(shard.Leader).Node).Zone {
+		if passed && own.gains(zones[zone], task.Size, zoneLag) && zone != s.View.Node(shard.Member(shard.Leader).Node).Zone {
 			exchange := &pb.ExchangeLate{At: catalog.At(shard), Postponed: replica.Id, Advanced: late.Id}
 			s.Add(&pb.Command{Kind: &pb.Command_ExchangeLate{ExchangeLate: exchange}}, shard)
 			own.bytes, zones[zone].bytes, to.Queue = own.bytes-task.Size, zones[zone].bytes+task.Size, slices.Insert(to.Queue, 0, task)

@@ -7,6 +7,7 @@
 //	orders.go     tell each node what to load, and how fast
 //	steal.go      move unfinished replicas to nodes that will finish them sooner
 //	firstpass.go  have the other zones open the tables that one is behind with
+//	leads.go      have them check its shards too, if its processors are the limit
 //	secondpass.go share the late replicas out by the nodes' speeds
 //	step.go       seal each shard when it is loaded and verified; publish its tables
 //	late.go       hurry the replicas that load after the seal, and note when they have

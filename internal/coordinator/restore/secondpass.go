@@ -8,42 +8,41 @@ import (
 	"github.com/longshore-db/longshore/internal/pb"
 )
 
-// Before the seal, moving a late replica costs one catalog write. After it, that takes a change of members and a snapshot.
+// Before the seal, moving a late replica costs one catalog write. After it, that takes a change of members.
 // So the second pass is shared out on a forecast while the first runs, and stealing only corrects what is left.
 
 // lateChoices is how many of a node's last replicas, and how many takers for each, one round considers.
 const lateChoices = 16
 
-// secondPassShare is one worker's part of both passes, in bytes.
+// Forecasts improve as the first pass goes on, so a node keeps its excess until that is more than
+// waitingShare of what it can still give away before the seal.
+const waitingShare = 0.25
+
+// secondPassShare is one worker's part of both passes.
 type secondPassShare struct {
 	*schedule.Worker
-	late, all float64
-	// untried is the share of its first pass's time that is still to come. Its speed so far may not last, and
-	// its last replicas can move until they are sealed. So it gives one away only to a worker that ends that much sooner.
-	untried float64
-}
-
-// seconds returns how long the worker's second pass would take with so many bytes more.
-func (p *secondPassShare) seconds(more float64) float64 { return (p.late + more) / p.Usual }
-
-// gains reports whether a move makes the second passes clearly more even, and the two workers end sooner.
-func (p *secondPassShare) gains(to *secondPassShare, size float64) bool {
-	return (1+schedule.SpeedError)*to.seconds(size) < p.seconds(0) && (1+p.untried)*(to.all+size)/to.Usual < (p.all-size)/p.Usual
+	speed               float64
+	late, unsealed, all float64 // bytes left: in the second pass, in its loading shards, and in both passes
+	// excess is the bytes by which both late and all are above the worker's part of its pool's. It is negative if both are below.
+	excess float64
 }
 
 // spreadSecondPass moves late replicas of loading shards until each node's second pass takes about as long.
 func (s *stealing) spreadSecondPass() {
-	if !s.firstPass || s.View.Flow(s.job.Number).SecondPassLeft == 0 {
+	flow := s.View.Flow(s.job.Number)
+	rate, _ := flow.Rate(schedule.Memory)
+	if !s.firstPass || flow.SecondPassLeft == 0 || rate == 0 {
 		return
 	}
+	// The speeds go back as far as the forecast looks ahead.
+	speeds, _ := s.View.Speeds(s.job.Number, max(schedule.Memory, schedule.Span(float64(flow.Left)/rate)))
 	var shares []*secondPassShare
 	for _, w := range s.workers {
-		status := s.View.Status(w.Name)
-		if w.Usual > 0 && !w.Stalled && status.Measured(s.job.Number) >= schedule.Recent && !waits(status.Jobs[s.job.Number].GetLimit()) {
-			ahead := w.Backlog / w.Usual
+		// A node that loads in one pass would hold tables up with a late replica, and so lose it again.
+		if status := s.View.Status(w.Name); w.Usual > 0 && !w.Stalled && s.hasOwnSpeed(w) && !status.OnePass(s.job.Number) {
 			shares = append(shares, &secondPassShare{
-				Worker: w, late: float64(status.SecondPassLeft(s.job.Number)), all: float64(status.Left[s.job.Number]),
-				untried: ahead / (ahead + status.Measured(s.job.Number).Seconds()),
+				Worker: w, speed: speeds[w.Name], all: float64(status.Left[s.job.Number]),
+				late: float64(status.SecondPassLeft(s.job.Number)), unsealed: float64(status.SecondPassUnsealed(s.job.Number)),
 			})
 		}
 	}
@@ -51,40 +50,57 @@ func (s *stealing) spreadSecondPass() {
 	if 2*len(shares) <= len(s.workers) {
 		return
 	}
-	slices.SortStableFunc(shares, func(a, b *secondPassShare) int { return cmp.Compare(a.seconds(0), b.seconds(0)) })
-	takers := slices.DeleteFunc(slices.Clone(shares), func(p *secondPassShare) bool { return !p.Takes })
-	for _, from := range slices.Backward(shares) {
+	for _, pool := range pools(s.job, shares, func(p *secondPassShare) string { return s.targets[p.Name].Zone }) {
+		s.spreadWithin(pool)
+	}
+}
+
+// spreadWithin moves late replicas from the workers that have more than their part of a pool's work to those that have less.
+func (s *stealing) spreadWithin(pool []*secondPassShare) {
+	var late, all, speed float64
+	for _, p := range pool {
+		late, all, speed = late+p.late, all+p.all, speed+p.speed
+	}
+	for _, p := range pool {
+		ofLate, ofAll := p.late-late*p.speed/speed, p.all-all*p.speed/speed
+		p.excess = max(0, min(ofLate, ofAll)) + min(0, max(ofLate, ofAll))
+	}
+	slices.SortStableFunc(pool, func(a, b *secondPassShare) int { return cmp.Compare(a.delay(0), b.delay(0)) })
+	for _, from := range slices.Backward(pool) {
 		tried := 0
 		for task := range s.View.Status(from.Name).QueueBackward(s.job.Number) {
-			shard := s.View.Shard(task.Order.Shard)
-			if tried++; tried > lateChoices || !task.Order.SecondPass() || shard.State != pb.Shard_LOADING || task.Left < task.Size || s.Full() {
+			if tried++; tried > lateChoices || from.excess <= waitingShare*from.unsealed || !task.Order.SecondPass() || task.Left < task.Size || s.Full() {
 				break
 			}
-			if to := s.lateTaker(shard, from, takers); to != nil {
+			shard := s.View.Shard(task.Order.Shard)
+			if to := s.lateTaker(shard, from, pool); to != nil {
 				s.move(shard, s.targets[from.Name], s.targets[to.Name], pb.Move_FORECAST)
-				from.late, from.all, to.late, to.all = from.late-task.Size, from.all-task.Size, to.late+task.Size, to.all+task.Size
+				from.excess, from.unsealed, to.excess = from.excess-task.Size, from.unsealed-task.Size, to.excess+task.Size
 			}
 		}
 	}
 }
 
-// lateTaker returns the taker that should have a worker's late replica of a shard, or nil. The takers were in order of their times
-// when the round began.
-func (s *stealing) lateTaker(shard *pb.Shard, from *secondPassShare, takers []*secondPassShare) (best *secondPassShare) {
-	if s.Busy(shard) {
+// delay returns how many seconds after its pool the worker would end with so many bytes more.
+func (p *secondPassShare) delay(more float64) float64 { return (p.excess + more) / p.speed }
+
+// lateTaker returns the worker that should have another's late replica of a shard, or nil. The pool was in order of delay when the round began.
+func (s *stealing) lateTaker(shard *pb.Shard, from *secondPassShare, pool []*secondPassShare) (best *secondPassShare) {
+	if s.Busy(shard) || shard.State != pb.Shard_LOADING {
 		return nil
 	}
 	replica, size, tried := replicaOf(shard, from.Name), float64(shard.StoredBytes), 0
-	for _, to := range takers {
-		if tried == lateChoices || (1+schedule.SpeedError)*to.seconds(0) >= from.seconds(0) {
+	for _, to := range pool {
+		if tried == lateChoices {
 			break
 		}
-		if !from.gains(to, size) || !s.nearOthers(shard, replica, to.Worker) {
+		// The taker must still end first, so that no move calls for its reverse.
+		if !to.Takes || to.excess+size/2 > 0 || to.delay(size) >= from.delay(-size/2) || !s.nearOthers(shard, replica, to.Worker) {
 			continue
 		}
 		target := s.targets[to.Name]
 		if s.Harm(shard, replica, target) <= 0 && s.Fits(shard, replica, target) {
-			if tried++; best == nil || to.seconds(size) < best.seconds(size) {
+			if tried++; best == nil || to.delay(size) < best.delay(size) {
 				best = to
 			}
 		}

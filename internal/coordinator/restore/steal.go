@@ -23,6 +23,7 @@ func Steal(r *balance.Round) {
 		if r.View.Active(job) && !job.Request.Policy.GetStayPut() && r.View.Flow(job.Number).Left > 0 {
 			s := newStealing(r, job)
 			s.steal()
+			s.shiftLeads()
 			s.evenFirstPass()
 			s.spreadSecondPass()
 		}
@@ -192,6 +193,12 @@ func (s *stealing) worthwhile(m schedule.Move, shard *pb.Shard, replica *pb.Repl
 		return o != replica && !partner(o) && min(s.View.PartnerCount(o.Node), s.View.PartnerCount(m.To.Name)) >= balance.MaxPartners
 	}
 	return m.To.Idle() || slices.ContainsFunc(shard.Replicas, partner) && !slices.ContainsFunc(shard.Replicas, crowds)
+}
+
+// hasOwnSpeed reports whether a worker's speed has been measured, and is not set by the store or its peers.
+func (s *stealing) hasOwnSpeed(w *schedule.Worker) bool {
+	status := s.View.Status(w.Name)
+	return status.Measured(s.job.Number) >= schedule.Recent && !waits(status.Jobs[s.job.Number].GetLimit())
 }
 
 // waits reports whether a node's limit lies outside it.

@@ -6,7 +6,9 @@ import (
 )
 
 const (
-	// Memory is the longest span over which a Meter gives a rate.
+	// horizon is the longest span over which a Meter gives a rate.
+	horizon = 30 * time.Minute
+	// Memory is the span of a worker's usual speed.
 	Memory = 30 * time.Second
 	// Recent is the span of the speeds that move work. It covers several reports.
 	Recent = 3 * time.Second
@@ -16,6 +18,7 @@ const (
 // given, so time in which there was nothing to do does not lower the rate.
 type Meter struct {
 	samples []sample // all but the last are at least a hundredth of Memory apart
+	older   []sample // from before those, at least a third of Memory apart
 }
 
 type sample struct {
@@ -35,8 +38,19 @@ func (m *Meter) Add(interval time.Duration, amount int64) {
 	}
 	m.samples = append(m.samples, sample{last.at + interval, last.total + amount})
 	for len(m.samples) > 2 && last.at-m.samples[1].at >= Memory {
+		if len(m.older) == 0 || m.samples[0].at-m.older[len(m.older)-1].at >= Memory/3 {
+			m.older = append(m.older, m.samples[0])
+		}
 		m.samples = m.samples[1:]
 	}
+	for len(m.older) > 1 && last.at-m.older[1].at >= horizon {
+		m.older = m.older[1:]
+	}
+}
+
+// Span returns so many seconds as a span for Rate. They may be infinite.
+func Span(seconds float64) time.Duration {
+	return time.Duration(min(seconds, horizon.Seconds()) * float64(time.Second))
 }
 
 // Rate returns the amount a second over the last span, or over all that has been measured if that
@@ -46,8 +60,12 @@ func (m *Meter) Rate(span time.Duration) (rate float64, known bool) {
 		return 0, false
 	}
 	last := m.samples[len(m.samples)-1]
-	i := sort.Search(len(m.samples), func(i int) bool { return last.at-m.samples[i].at < span })
-	from := m.samples[max(0, i-1)]
+	samples := m.samples
+	if len(m.older) > 0 && last.at-samples[0].at < span {
+		samples = m.older
+	}
+	i := sort.Search(len(samples), func(i int) bool { return last.at-samples[i].at < span })
+	from := samples[max(0, i-1)]
 	if last.at-from.at < min(span, Recent/2) {
 		return 0, false
 	}

@@ -75,6 +75,9 @@ func (w *Worker) delay() float64 { return Delay + w.Lag }
 // Idle reports whether the worker has begun all its tasks. It is valid while Moves runs.
 func (w *Worker) Idle() bool { return w.next == nil }
 
+// Next returns the first task that the worker has not begun, or nil if it is idle. It is valid once Moves has run.
+func (w *Worker) Next() *Task { return w.next }
+
 func seconds(bytes, speed float64) float64 {
 	if bytes <= 0 {
 		return 0
