@@ -17,72 +17,50 @@ const (
 	maxDoublings  = 4   // retries settle at 16 beats and some jitter
 )
 
-// Thousands of groups seek leaders at once after a restart. Their messages then wait behind each other for longer than these delays,
-// and every voter would campaign again and again. So the delays grow by their own length for each crowd of such replicas on the host.
-// A failover is left out: voters notice a death at different times, so a first campaign is often ignored, and must soon be repeated.
-const (
-	crowd       = 200
-	mostStretch = 16
-)
-
-// span is Host.span, stretched while the replica is one of many that seek a leader.
-func (r *replica) span(beats float64) time.Duration {
-	if !r.seeking {
-		return r.host.span(beats)
-	}
-	return r.host.span(beats * float64(min(1+r.host.seekers.Load()/crowd, mostStretch)))
-}
-
-// countSeeker keeps Host.seekers up to date.
-func (r *replica) countSeeker() {
-	unled := r.leader == raft.None || r.leadership != nil && !r.leading()
-	seeking := r.recovery != nil || r.seeking && r.active() && unled && hasQuorum(r.roster(), raft.None, r.seatLive)
-	if seeking && !r.seeking {
-		r.host.seekers.Add(1)
-	} else if r.seeking && !seeking {
-		r.host.seekers.Add(-1)
-	}
-	r.seeking = seeking
-}
-
 // An alarm repeats at growing intervals. The zero alarm is off.
 type alarm struct {
 	due   time.Time
 	rings int
+	// queued is whether it is due and waits for a turn, and so needs no timer.
+	queued bool
 }
 
-// rings reports whether an alarm is due. One that is off is set to ring after first().
-func (r *replica) rings(a *alarm, first func() time.Duration) bool {
+// isDue reports whether an alarm is due. One that is off is set to ring after first().
+func (r *replica) isDue(a *alarm, first func() time.Duration) bool {
 	now := r.host.env.now()
 	if a.due.IsZero() {
 		a.due = now.Add(first())
 	}
-	if now.Before(a.due) {
+	return !now.Before(a.due)
+}
+
+// rings is isDue, and sets an alarm that is due to ring again.
+func (r *replica) rings(a *alarm, first func() time.Duration) bool {
+	if !r.isDue(a, first) {
 		return false
 	}
-	a.rings++
-	a.due = now.Add(r.backoff(a.rings))
+	*a = alarm{rings: a.rings + 1, due: r.host.env.now().Add(r.backoff(a.rings + 1))}
 	return true
 }
 
 // backoff is the pause after the nth try.
 func (r *replica) backoff(n int) time.Duration {
 	jitter := float64(r.host.env.random()%1024) / 2048
-	return r.span(float64(int(1)<<min(n-1, maxDoublings)) * (1 + jitter))
+	return r.host.span(float64(int(1)<<min(n-1, maxDoublings)) * (1 + jitter))
 }
 
 // nextAlarm returns the zero time if the replica may sleep.
 func (r *replica) nextAlarm() (next time.Time) {
-	dues := [7]time.Time{r.askAlarm.due, r.electAlarm.due, r.requests.giveUp.due}
+	alarms := [7]alarm{r.askAlarm, r.electAlarm, r.requests.giveUp}
 	if l := r.leadership; l != nil {
-		dues[3], dues[4], dues[6] = l.nudge.due, l.handOver.due, l.offer.due
+		alarms[3], alarms[4], alarms[5] = l.nudge, l.handOver, l.offer
 	}
 	if r.gate != nil {
-		dues[5] = r.gate.certify.due
+		alarms[6] = r.gate.certify
 	}
-	for _, due := range dues {
-		if !due.IsZero() && (next.IsZero() || due.Before(next)) {
-			next = due
+	for _, a := range alarms {
+		if !a.due.IsZero() && !a.queued && (next.IsZero() || a.due.Before(next)) {
+			next = a.due
 		}
 	}
 	return next
@@ -108,9 +86,10 @@ func (r *replica) follow() {
 	switch {
 	case r.leader != raft.None:
 		r.electAlarm, r.eager = alarm{}, false
+		r.g.requested.Store(false)
 	case !r.live(r.id), voter && !hasQuorum(r.roster(), raft.None, r.seatLive):
 		r.electAlarm = alarm{} // a change in liveness will wake it
-	case !r.rings(&r.electAlarm, r.campaignDelay):
+	case !r.ringsInTurn(&r.electAlarm, r.campaignPriority(), r.campaignDelay):
 	case voter && r.standing == trusted:
 		must(r.node.Campaign())
 		r.observe()
@@ -127,15 +106,29 @@ func (r *replica) forgetLeader() {
 // unwilling reports whether the replica leads only until another can: it has no data, or its host is stopping.
 func (r *replica) unwilling() bool { return r.logOnly() || r.host.stopping.Load() }
 
-// campaignDelay spaces the live voters out, so that they seldom split a vote. The
-// preferred leader goes first, and the order of the rest differs between groups.
+func (r *replica) campaignPriority() priority {
+	switch {
+	case r.g.requested.Load():
+		return requested
+	case r.electAlarm.rings == 0 && (r.eager || r.placeInLine() == 0):
+		return pressing
+	}
+	return routine
+}
+
+// campaignDelay spaces the live voters out, so that they seldom split a vote.
 func (r *replica) campaignDelay() time.Duration {
 	if r.unwilling() {
-		return r.span(firstCampaign + logOnlyDelay)
+		return r.host.span(firstCampaign + logOnlyDelay)
 	}
 	if r.eager {
 		return 0
 	}
+	return r.host.span(firstCampaign + campaignGap*float64(r.placeInLine()))
+}
+
+// placeInLine orders the live voters. The preferred leader goes first, and the order of the rest differs between groups.
+func (r *replica) placeInLine() int {
 	line := slices.DeleteFunc(slices.Clone(r.voters), func(m Member) bool { return !r.live(m.ID) || r.stopping(m.ID) })
 	slices.SortFunc(line, byID)
 	if n := uint64(len(line)); n > 0 {
@@ -145,8 +138,7 @@ func (r *replica) campaignDelay() time.Duration {
 	if i := slices.Index(line, r.member(r.preferred())); i > 0 {
 		line[0], line[i] = line[i], line[0]
 	}
-	place := max(0, slices.Index(line, r.member(r.id)))
-	return r.host.span(firstCampaign) + r.span(campaignGap*float64(place))
+	return max(0, slices.Index(line, r.member(r.id)))
 }
 
 // awaitFirstLeader starts a new group's election, or tells the planned leader that

@@ -187,7 +187,7 @@ func (r *replica) certify(g *gate, promised uint64) {
 		// It waits only for a member that has kept up so far.
 		for _, s := range r.roster().Seats {
 			if p := g.of(s.Id); isVoter(s) && r.live(s.Id) && p.index < promised && p.index >= g.decided {
-				return r.span(lastMemberWait)
+				return r.host.span(lastMemberWait)
 			}
 		}
 		return 0

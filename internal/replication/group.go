@@ -17,6 +17,8 @@ import (
 // work, hands all that has gathered to the replica in one round.
 type Group struct {
 	disowned atomic.Bool
+	// requested is whether a request has found no leader, and there has been none since.
+	requested atomic.Bool
 	name
 	host    *Host
 	replica *replica // only the mailbox's goroutine uses it, until stop returns
@@ -143,11 +145,16 @@ func (g *Group) joinRead() (*read, error) {
 }
 
 // CheckLeader fails with a NotLeaderError unless this replica takes itself for the leader.
+// If it knows of none, its election goes ahead of those that no request waits for.
 func (g *Group) CheckLeader() error {
-	if leader := g.Status().Leader; leader.ID != g.Replica() {
-		return &NotLeaderError{Leader: leader}
+	leader := g.Status().Leader
+	if leader.ID == g.Replica() {
+		return nil
 	}
-	return nil
+	if leader.ID == 0 && !g.requested.Swap(true) {
+		g.wake()
+	}
+	return &NotLeaderError{Leader: leader}
 }
 
 // Want gives the replica the owner's order, without blocking.

@@ -103,7 +103,7 @@ type Host struct {
 	witnessed sync.Map // a *witnessedDisk for each name
 
 	beats           atomic.Int64
-	seekers         atomic.Int64 // replicas that are recovering, or then in an election that can succeed
+	turns           *turns
 	writes, applies waits
 	probing         atomic.Bool
 	stopping        atomic.Bool  // StepAside has been called
@@ -146,7 +146,7 @@ func newHost(config Config, env environment, d disk) (*Host, error) {
 		config.SyncData = func() error { return nil }
 	}
 	h := &Host{
-		config: config, env: env, disk: d, keptLog: keptLog,
+		config: config, env: env, disk: d, keptLog: keptLog, turns: newTurns(),
 		cache:     budget{limit: config.scaled(cacheBytes)},
 		proposals: budget{limit: config.scaled(proposalBytes)},
 		inbound:   budget{limit: config.scaled(inboundBytes)},

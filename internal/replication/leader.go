@@ -99,6 +99,7 @@ func (r *replica) stepHeartbeatAnswers() {
 func (r *replica) beginLeadership() {
 	r.leadership = &leadership{followers: map[uint64]*follower{}, yielding: r.unwilling()}
 	r.electAlarm, r.requests.giveUp, r.eager = alarm{}, alarm{}, false
+	r.g.requested.Store(false)
 	r.setTail(nil)
 }
 
@@ -143,7 +144,7 @@ func (r *replica) lead() {
 	}
 	if !r.needsNudge() {
 		l.nudge = alarm{}
-	} else if r.rings(&l.nudge, func() time.Duration { return r.span(firstNudge) }) {
+	} else if r.nudgeRings() {
 		l.heartbeat = true
 	}
 	if l.heartbeat {
@@ -175,6 +176,16 @@ func (r *replica) needsNudge() bool {
 		}
 	}
 	return false
+}
+
+// nudgeRings reports whether to send heartbeats again. That waits for a turn if it would only bring a follower up to date.
+func (r *replica) nudgeRings() bool {
+	l, roster := r.leadership, r.roster()
+	first := func() time.Duration { return r.host.span(firstNudge) }
+	if r.log.hard.commit < r.log.last().index || roster.Settled != roster.Gen || l.yielding {
+		return r.rings(&l.nudge, first)
+	}
+	return r.ringsInTurn(&l.nudge, routine, first)
 }
 
 // lostTouch stops streaming entries to a member until it answers again.
@@ -246,8 +257,8 @@ func (r *replica) handOver() {
 	// The wait runs from the failure, not from the order: an order that is kept waiting is blamed on the successor, and called off.
 	pause := max(r.host.span(handOverPause), l.nextHandOver.Sub(r.host.env.now()))
 	// On a slow disk the pause would let in another write, and so last for seconds.
-	if l.yielding || r.host.slow() && !l.failedHandOver || r.rings(&l.handOver, func() time.Duration { return pause }) {
-		l.successor, l.handOver.due = next, r.host.env.now().Add(r.host.span(handOverLimit))
+	if l.yielding || r.host.slow() && !l.failedHandOver || r.ringsInTurn(&l.handOver, routine, func() time.Duration { return pause }) {
+		l.successor, l.handOver = next, alarm{due: r.host.env.now().Add(r.host.span(handOverLimit))}
 		r.node.TransferLeader(next)
 	}
 }

@@ -255,8 +255,7 @@ func (r *replica) resync(node string, restarted bool) {
 				r.lostTouch(s.Id)
 			}
 		}
-		r.leadership.nudge = alarm{}
-		r.leadership.heartbeat = r.leadership.heartbeat || r.needsNudge()
+		r.leadership.nudge = alarm{due: r.host.env.now()}
 	case r.leader == raft.None:
 		r.retrySoon()
 	case r.nodes[r.leader] != node:

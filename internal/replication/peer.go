@@ -304,6 +304,7 @@ func (h *Host) greet() {
 
 func (h *Host) beat() {
 	h.judgeRoom()
+	h.turns.beat()
 	h.stamps.update(func() {})
 	h.runs.storeSoon()
 	wasStalled := h.stalled.Load()

@@ -141,7 +141,7 @@ func (r *replica) observe() {
 	}
 	if newTerm && leader == raft.None && r.node != nil {
 		// An election is under way, and needs time for its syncs.
-		r.electAlarm.due = r.host.env.now().Add(r.backoff(max(r.electAlarm.rings, 1) + 1))
+		r.electAlarm.due, r.electAlarm.queued = r.host.env.now().Add(r.backoff(max(r.electAlarm.rings, 1)+1)), false
 	}
 }
 

@@ -92,8 +92,8 @@ type replica struct {
 	requests   requests
 	// eager makes it the first to campaign, until it has known a leader.
 	eager bool
-	// seeking is whether Host.seekers counts it.
-	seeking bool
+	// inTurns is whether it may have a turn, or wait for one.
+	inTurns bool
 	// matchedByAll is how far every member's log is known to reach.
 	matchedByAll uint64
 	// unsynced is the last entry that a leader has sent and is still syncing, or zero.
@@ -237,6 +237,7 @@ func (r *replica) round(work mail) {
 	}
 	r.log.evict(min(r.log.applied, r.neededByLiveMembers()))
 	r.publish()
+	r.reviewTurn()
 	r.setTimer()
 }
 
@@ -249,7 +250,6 @@ func (r *replica) guard(f func()) {
 // review acts on the replica's situation. It looks only at how things are, never at
 // what changed, so that calling it once too often is harmless.
 func (r *replica) review() {
-	r.countSeeker()
 	if r.recovery != nil {
 		r.reviewRecovery()
 	}
@@ -346,7 +346,7 @@ func (r *replica) halt() {
 	r.standing, r.node, r.recovery, r.asleep = halted, nil, nil, false
 	r.cancel()
 	r.observe()
-	r.countSeeker()
+	r.reviewTurn()
 	r.watchPeers()
 	r.log.evict(r.log.last().index)
 	r.setTail(nil)

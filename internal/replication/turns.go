@@ -1,0 +1,116 @@
+package replication
+
+import (
+	"maps"
+	"sync"
+	"time"
+
+	"go.etcd.io/raft/v3"
+)
+
+// A restart, or a zone that leaves or returns, gives thousands of a host's replicas something to do: campaign, bring a follower
+// up to date, or hand over. If all began at once, each message would wait behind all the others. Clients' requests would too, and
+// timeouts would add retries. So a replica waits for a turn before it begins such work. Answering another member needs no turn.
+//
+// A turn ends with its work, or after turnBeats, so work that cannot end holds nobody up for long. None of this affects safety.
+
+// A priority orders the replicas that wait for a turn.
+type priority int
+
+const (
+	requested priority = iota // a campaign that a request waits for
+	pressing                  // the first campaign of the first voter in line
+	routine
+	priorities
+)
+
+const turnBeats = 2
+
+// turnsAtOnce is how many turns a host may have under way before work of each priority waits.
+var turnsAtOnce = [priorities]int{requested: 512, pressing: 64, routine: 32}
+
+// turns is a host's queue. Invariant: no replica waits at a priority that has room.
+type turns struct {
+	mu      sync.Mutex
+	limits  [priorities]int
+	beats   int64
+	holders map[*Group]int64 // the beat in which each turn began
+	waiting map[*Group]priority
+	queues  [priorities][]*Group // an entry counts only if waiting agrees
+}
+
+func newTurns() *turns {
+	return &turns{limits: turnsAtOnce, holders: map[*Group]int64{}, waiting: map[*Group]priority{}}
+}
+
+// take reports whether g has a turn. If not, g is woken once it has.
+func (t *turns) take(g *Group, p priority) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if _, holds := t.holders[g]; holds || len(t.holders) < t.limits[p] {
+		t.grantLocked(g)
+		return true
+	}
+	if old, waits := t.waiting[g]; !waits || old != p {
+		t.waiting[g], t.queues[p] = p, append(t.queues[p], g)
+	}
+	return false
+}
+
+func (t *turns) grantLocked(g *Group) {
+	t.holders[g] = t.beats
+	delete(t.waiting, g)
+}
+
+// leave ends g's turn, or its wait for one.
+func (t *turns) leave(g *Group) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	delete(t.holders, g)
+	delete(t.waiting, g)
+	t.passOnLocked()
+}
+
+// beat ends the turns that have lasted too long.
+func (t *turns) beat() {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.beats++
+	maps.DeleteFunc(t.holders, func(_ *Group, began int64) bool { return t.beats >= began+turnBeats })
+	t.passOnLocked()
+}
+
+func (t *turns) passOnLocked() {
+	for p := range priorities {
+		for q := &t.queues[p]; len(*q) > 0 && len(t.holders) < t.limits[p]; (*q)[0], *q = nil, (*q)[1:] {
+			g := (*q)[0]
+			if at, waits := t.waiting[g]; waits && at == p {
+				t.grantLocked(g)
+				g.wake()
+			}
+		}
+	}
+}
+
+// ringsInTurn is rings for work that needs a turn. An alarm that is due stays queued until the replica has one.
+func (r *replica) ringsInTurn(a *alarm, p priority, first func() time.Duration) bool {
+	due := r.isDue(a, first)
+	r.inTurns = r.inTurns || due
+	a.queued = due && !r.host.turns.take(r.g, p)
+	return due && !a.queued && r.rings(a, first)
+}
+
+// reviewTurn gives up the replica's turn, or its place in the queue, once it has no use for it.
+func (r *replica) reviewTurn() {
+	if r.inTurns && !r.needsTurn() {
+		r.inTurns = false
+		r.host.turns.leave(r.g)
+	}
+}
+
+func (r *replica) needsTurn() bool {
+	if l := r.leadership; l != nil {
+		return !l.nudge.due.IsZero() || l.handOver.queued || l.successor != raft.None
+	}
+	return r.node != nil && !r.electAlarm.due.IsZero()
+}
