@@ -11,7 +11,7 @@ import (
 //
 // Invariants of a replica that is asleep:
 //  1. It is trusted and has no Raft node. Its log ends at the origin, and its term is the origin's.
-//  2. Its leader is the appointed one, and it has sent no message but answers to the questions of confirm.go.
+//  2. Its leader is the appointed one, and it has sent no message but hellos, and answers to the questions of confirm.go.
 
 // beginAsleep starts a fresh first member of a group with an appointed leader.
 func (r *replica) beginAsleep(leader uint64) {

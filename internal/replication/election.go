@@ -89,7 +89,7 @@ func (r *replica) follow() {
 		r.g.requested.Store(false)
 	case !r.live(r.id), voter && !hasQuorum(r.roster(), raft.None, r.seatLive):
 		r.electAlarm = alarm{} // a change in liveness will wake it
-	case !r.ringsInTurn(&r.electAlarm, r.campaignPriority(), r.campaignDelay):
+	case !r.ringsInTurn(&r.electAlarm, r.electionPriority(r.eager || r.placeInLine() == 0), r.campaignDelay):
 	case voter && r.standing == trusted:
 		must(r.node.Campaign())
 		r.observe()
@@ -105,16 +105,6 @@ func (r *replica) forgetLeader() {
 
 // unwilling reports whether the replica leads only until another can: it has no data, or its host is stopping.
 func (r *replica) unwilling() bool { return r.logOnly() || r.host.stopping.Load() }
-
-func (r *replica) campaignPriority() priority {
-	switch {
-	case r.g.requested.Load():
-		return requested
-	case r.electAlarm.rings == 0 && (r.eager || r.placeInLine() == 0):
-		return pressing
-	}
-	return routine
-}
 
 // campaignDelay spaces the live voters out, so that they seldom split a vote.
 func (r *replica) campaignDelay() time.Duration {

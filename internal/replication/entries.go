@@ -58,8 +58,14 @@ func (l *raftLog) putEntry(b *pebble.Batch, e *raftpb.Entry, pieces byte) {
 	}
 }
 
+// blank reports whether the slot says all that there is to its entry, as with the one that each new leader appends.
+func (s *slot) blank() bool { return s.size == entryHeader && !s.config }
+
 func (l *raftLog) readEntry(index uint64) *raftpb.Entry {
 	s := l.slot(index)
+	if s.blank() {
+		return &raftpb.Entry{Index: new(index), Term: new(s.term), Type: raftpb.EntryNormal.Enum()}
+	}
 	stored := make([]byte, 0, s.size)
 	for piece := range s.pieces {
 		if err := l.disk.read(l.pieceKey(index, piece, s.pieces), func(value []byte) { stored = append(stored, value...) }); err != nil {
@@ -82,7 +88,7 @@ func (l *raftLog) readRun(lo, hi uint64) (entries []*raftpb.Entry) {
 	for end < hi && l.slot(end).cached == nil && l.slot(end).pieces == 1 {
 		end++
 	}
-	if end == lo {
+	if first := l.record.BaseIndex + 1; !slices.ContainsFunc(l.slots[lo-first:end-first], func(s slot) bool { return !s.blank() }) {
 		return nil
 	}
 	l.reading.acquire()

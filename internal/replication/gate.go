@@ -14,6 +14,9 @@ import (
 // That costs a dozen syncs, so a follower whose sync is merely slow must not set it off.
 const lastMemberWait = 0.1
 
+// unhurriedMemberWait takes its place in a turn that no request waits for. Such turns come in crowds, which make every member late.
+const unhurriedMemberWait = 0.5
+
 // A gate holds votes and acknowledgements back from the Raft node until the decision that they
 // would make survives any one old disk. To the library that looks like a slow network.
 //
@@ -187,6 +190,9 @@ func (r *replica) certify(g *gate, promised uint64) {
 		// It waits only for a member that has kept up so far.
 		for _, s := range r.roster().Seats {
 			if p := g.of(s.Id); isVoter(s) && r.live(s.Id) && p.index < promised && p.index >= g.decided {
+				if r.inTurns && len(r.requests.logged) == 0 && !r.g.requested.Load() {
+					return r.host.span(unhurriedMemberWait)
+				}
 				return r.host.span(lastMemberWait)
 			}
 		}

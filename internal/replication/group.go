@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"reflect"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -19,6 +20,8 @@ type Group struct {
 	disowned atomic.Bool
 	// requested is whether a request has found no leader, and there has been none since.
 	requested atomic.Bool
+	// prompted is whether another member has asked about the group, or written to this replica.
+	prompted atomic.Bool
 	name
 	host    *Host
 	replica *replica // only the mailbox's goroutine uses it, until stop returns
@@ -33,6 +36,7 @@ type Group struct {
 	started    bool
 	draining   bool
 	mail       mail
+	lastWant   *Want
 	read       *read // the batch that new reads join
 	confirming confirmations
 	status     Status
@@ -166,6 +170,11 @@ func (g *Group) Want(want Want) {
 	want.Members, want.Leaving, want.Gone = slices.Clone(want.Members), slices.Clone(want.Leaving), slices.Clone(want.Gone)
 	g.mu.Lock()
 	defer g.mu.Unlock()
+	if reflect.DeepEqual(g.lastWant, &want) {
+		return // owners repeat their order at each change of Status
+	} else if g.started {
+		g.lastWant = &want
+	}
 	if g.mail.want == nil || want.Gen >= g.mail.want.Gen {
 		g.mail.want = &want
 	}

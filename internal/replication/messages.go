@@ -136,7 +136,11 @@ func (r *replica) receive(l letter) {
 		r.receiveCertified(l)
 		return
 	}
+	if r.asleep && r.leader == r.id && l.Kind == wire.Envelope_HELLO && l.Term == r.term {
+		return // the sender is right, and has missed nothing
+	}
 	if r.awaken(); r.node == nil {
+		r.g.prompted.Store(true)
 		l.from.turnAway(l.Envelope)
 		return
 	}
@@ -152,6 +156,8 @@ func (r *replica) receive(l letter) {
 		if r.leadership != nil && l.Kind == wire.Envelope_ABSENT {
 			r.leadership.of(l.From).absent = true
 			r.lostTouch(l.From)
+		} else if r.leadership != nil {
+			r.leadership.heartbeat = true // the sender may have proposals that wait for it to hear of this leader
 		}
 	case wire.Envelope_RAFT:
 		m := new(raftpb.Message)
@@ -244,10 +250,13 @@ func (r *replica) resync(node string, restarted bool) {
 	if r.recovery != nil && slices.Contains(r.verdict.asked, node) {
 		r.ask(node)
 	}
-	if r.asleep && r.leader != r.id && r.nodes[r.leader] == node {
+	follows := r.leader != r.id && r.nodes[r.leader] == node
+	if follows && restarted {
 		r.awaken()
 	}
 	switch {
+	case r.asleep && follows:
+		r.hello(r.leader, r.term)
 	case r.node == nil:
 	case r.leadership != nil:
 		for _, s := range r.roster().Seats {

@@ -39,7 +39,25 @@ func (r *replica) receiveAnswer(l letter) {
 	}
 }
 
+// awaitsTurnToRecover reports whether a reopened replica has yet to ask its questions. One member's turn serves the whole group.
+func (r *replica) awaitsTurnToRecover() bool {
+	if r.dormant && r.want != nil {
+		r.dormant = !r.g.prompted.Load() && !r.takeTurn(r.electionPriority(r.preferred() == r.id))
+	}
+	return r.dormant
+}
+
+// prompt tells a replica that another member is at work on its group.
+func (g *Group) prompt() {
+	if !g.prompted.Swap(true) {
+		g.wake()
+	}
+}
+
 func (r *replica) reviewRecovery() {
+	if r.awaitsTurnToRecover() {
+		return
+	}
 	old := r.verdict
 	r.recovery.excused, r.recovery.proven = nil, r.host.Proven()
 	if r.recovery.proven {
@@ -72,7 +90,7 @@ func (r *replica) reviewRecovery() {
 		r.watchPeers()
 		r.retrySoon()
 	case r.want == nil:
-	case slices.ContainsFunc(r.verdict.missing, func(node string) bool { return r.peers[node].live.Load() }):
+	case r.expectsAnswer():
 		r.askAlarm = alarm{} // the answer is on its way, or else a resync will ask again
 	case r.rings(&r.askAlarm, func() time.Duration { return r.backoff(2) }):
 		// Fresh answers may show that a silent member has since been removed.
@@ -80,6 +98,11 @@ func (r *replica) reviewRecovery() {
 			r.ask(node)
 		}
 	}
+}
+
+// expectsAnswer reports whether recovery waits for a live host.
+func (r *replica) expectsAnswer() bool {
+	return slices.ContainsFunc(r.verdict.missing, func(node string) bool { return r.peers[node].live.Load() })
 }
 
 func (r *replica) mayVoteFor(request *raftpb.Message) bool {

@@ -215,6 +215,11 @@ func (p *peer) beat() bool {
 		p.judgeLocked(false, false)
 		return true
 	}
+	select {
+	case <-p.host.runs.admitted:
+	default:
+		return true // the peer may be waiting to be admitted too, as after a restart of everything
+	}
 	wasHeard := p.silence.heard()
 	p.silence.beat()
 	if len(p.watchers) == 0 && !p.silence.heard() {

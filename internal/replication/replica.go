@@ -92,6 +92,8 @@ type replica struct {
 	requests   requests
 	// eager makes it the first to campaign, until it has known a leader.
 	eager bool
+	// dormant is whether it has started, and has yet to begin its recovery.
+	dormant bool
 	// inTurns is whether it may have a turn, or wait for one.
 	inTurns bool
 	// matchedByAll is how far every member's log is known to reach.
@@ -164,6 +166,7 @@ func (r *replica) start(how launch) {
 		r.awaitFirstLeader()
 	case voter || r.logPromotesEarlierRun():
 		r.beginRecovery()
+		r.dormant = true
 	default:
 		r.startNode()
 	}
@@ -343,7 +346,7 @@ func (r *replica) stop() {
 }
 
 func (r *replica) halt() {
-	r.standing, r.node, r.recovery, r.asleep = halted, nil, nil, false
+	r.standing, r.node, r.recovery, r.asleep, r.dormant = halted, nil, nil, false, false
 	r.cancel()
 	r.observe()
 	r.reviewTurn()

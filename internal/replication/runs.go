@@ -297,6 +297,7 @@ func (h *Host) answer(from *peer, question *wire.Envelope) {
 	answer := new(wire.Answer)
 	for _, g := range h.replicasOf(question.Group) {
 		answer = mergeAnswers(answer, g.answer())
+		g.prompt()
 	}
 	answer.Unaccounted = unaccounted
 	answer.Broken = slices.ContainsFunc(h.replicasOf(question.Group), func(g *Group) bool { return g.Status().Phase == Broken })

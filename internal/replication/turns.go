@@ -2,13 +2,16 @@ package replication
 
 import (
 	"maps"
+	"slices"
 	"sync"
 	"time"
 
 	"go.etcd.io/raft/v3"
+
+	"github.com/longshore-db/longshore/internal/replication/wire"
 )
 
-// A restart, or a zone that leaves or returns, gives thousands of a host's replicas something to do: campaign, bring a follower
+// A restart, or a zone that leaves or returns, gives thousands of a host's replicas something to do: recover, campaign, bring a follower
 // up to date, or hand over. If all began at once, each message would wait behind all the others. Clients' requests would too, and
 // timeouts would add retries. So a replica waits for a turn before it begins such work. Answering another member needs no turn.
 //
@@ -18,8 +21,9 @@ import (
 type priority int
 
 const (
-	requested priority = iota // a campaign that a request waits for
-	pressing                  // the first campaign of the first voter in line
+	requested   priority = iota // a request waits for the group to have a leader
+	campaigning                 // the campaign of the first voter in line
+	recovering                  // the recovery of the preferred leader
 	routine
 	priorities
 )
@@ -27,7 +31,7 @@ const (
 const turnBeats = 2
 
 // turnsAtOnce is how many turns a host may have under way before work of each priority waits.
-var turnsAtOnce = [priorities]int{requested: 512, pressing: 64, routine: 32}
+var turnsAtOnce = [priorities]int{requested: 512, campaigning: 64, recovering: 32, routine: 8}
 
 // turns is a host's queue. Invariant: no replica waits at a priority that has room.
 type turns struct {
@@ -92,11 +96,29 @@ func (t *turns) passOnLocked() {
 	}
 }
 
+func (r *replica) takeTurn(p priority) bool {
+	r.inTurns = true
+	return r.host.turns.take(r.g, p)
+}
+
+// electionPriority is that of a step towards a leader, by the member that should go first or by another.
+func (r *replica) electionPriority(first bool) priority {
+	switch {
+	case r.g.requested.Load() || len(r.requests.logged) > 0:
+		return requested
+	case first && r.standing != asking:
+		return campaigning
+	case first:
+		return recovering
+	}
+	return routine
+}
+
 // ringsInTurn is rings for work that needs a turn. An alarm that is due stays queued until the replica has one.
+// Retries need none: the first tries have spread them out, and work that never succeeds would take all the turns.
 func (r *replica) ringsInTurn(a *alarm, p priority, first func() time.Duration) bool {
 	due := r.isDue(a, first)
-	r.inTurns = r.inTurns || due
-	a.queued = due && !r.host.turns.take(r.g, p)
+	a.queued = due && a.rings == 0 && !r.takeTurn(p)
 	return due && !a.queued && r.rings(a, first)
 }
 
@@ -110,7 +132,11 @@ func (r *replica) reviewTurn() {
 
 func (r *replica) needsTurn() bool {
 	if l := r.leadership; l != nil {
-		return !l.nudge.due.IsZero() || l.handOver.queued || l.successor != raft.None
+		absent := slices.ContainsFunc(r.roster().Seats, func(s *wire.Seat) bool { return l.of(s.Id).absent })
+		return l.nudge.queued || l.nudge.rings > 0 && !absent || !r.leading() || l.handOver.queued || l.successor != raft.None
+	}
+	if r.standing == asking {
+		return r.dormant || r.expectsAnswer()
 	}
 	return r.node != nil && !r.electAlarm.due.IsZero()
 }
