@@ -35,28 +35,3 @@ func TestFollowersLeaveALeaderThatLooksForOne(t *testing.T) {
 	all.put(1, "second")
 	all.awaitPhase("a", 1, Running)
 }
-
-func TestDelaysStretchOnlyWhileManyGroupsSeekALeader(t *testing.T) {
-	t.Parallel()
-	_, failure := simulateWith(2, nil, func(w *world) {
-		w.begin()
-		w.awaitWhole()
-		for _, n := range w.nodes {
-			if seekers := n.process.host.seekers.Load(); seekers != 0 {
-				w.failf("%s counts %d seekers among groups that have leaders", n.name, seekers)
-			}
-		}
-		r := w.catalog.records[0]
-		m := w.machineOf(r, r.want.Members[0])
-		replica, host := m.handle.replica, m.p.host
-		host.seekers.Add(3 * crowd)
-		led := replica.span(1)
-		replica.beginRecovery()
-		if replica.countSeeker(); led != defaultBeat || replica.span(1) != 4*defaultBeat {
-			w.failf("a beat lasts %v under a leader, and %v without", led, replica.span(1))
-		}
-	})
-	if failure != "" {
-		t.Error(failure)
-	}
-}

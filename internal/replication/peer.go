@@ -215,9 +215,7 @@ func (p *peer) beat() bool {
 		p.judgeLocked(false, false)
 		return true
 	}
-	select {
-	case <-p.host.runs.admitted:
-	default:
+	if !p.host.Admitted() {
 		return true // the peer may be waiting to be admitted too, as after a restart of everything
 	}
 	wasHeard := p.silence.heard()

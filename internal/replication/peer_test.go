@@ -21,7 +21,9 @@ func TestHostsSendFramesAtTheSameInstants(t *testing.T) {
 
 // watchedPeer returns the one peer of a host that has no timers and no links.
 func watchedPeer() *peer {
-	h := &Host{config: Config{Name: "a", Log: slog.New(slog.DiscardHandler)}}
+	h := &Host{config: Config{Name: "a", Log: slog.New(slog.DiscardHandler)}, turns: newTurns()}
+	h.runs.admitted = make(chan struct{})
+	close(h.runs.admitted)
 	h.stamps.host = h
 	h.writes.began = map[int64]int{}
 	watcher := &Group{draining: true} // so that waking it starts nothing

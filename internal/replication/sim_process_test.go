@@ -86,6 +86,9 @@ func (w *world) boot(n *simNode) {
 		w.failf("%s does not start: %v", n.name, err)
 	}
 	p.host.keptLog = w.shape.keptLog
+	if w.shape.fewTurns {
+		p.host.turns.limits = [priorities]int{1, 1, 1, 1}
+	}
 	n.process = p
 	p.execute(p.reopenAll)
 	p.every(defaultBeat, func() {

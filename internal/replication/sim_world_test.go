@@ -45,6 +45,8 @@ type worldShape struct {
 	joinEarly bool
 	// appoints has groups begin asleep.
 	appoints bool
+	// fewTurns makes a host's few replicas wait for each other, as thousands do.
+	fewTurns bool
 }
 
 // simCounts says how much a seed exercised.
@@ -69,7 +71,7 @@ func newWorld(seed uint64, trace io.Writer) *world {
 	}
 	w.shape = worldShape{
 		nodes: pick(w, 3, 4, 6, 6, 6, 7, 9), zones: 3, latency: pick(w, time.Millisecond, 5*time.Millisecond, 40*time.Millisecond),
-		keptLog: pick[int64](w, 0, 1000, keptLog), joinEarly: w.chance(0.5), appoints: seed%4 == 1 || *simAppoints,
+		keptLog: pick[int64](w, 0, 1000, keptLog), joinEarly: w.chance(0.5), appoints: seed%4 == 1 || *simAppoints, fewTurns: seed%3 == 0,
 	}
 	for i := range w.shape.nodes {
 		w.nodes = append(w.nodes, &simNode{name: string(rune('a' + i)), zone: fmt.Sprint(i % w.shape.zones)})
