@@ -138,5 +138,6 @@
 //
 // Groups do not tick. Hosts that share a group exchange small frames, and a group
 // wakes only for a request, a lagging member, or a change in a peer's liveness.
+// When thousands wake at once they take turns, and those that requests wait for go first (turns.go).
 // Clocks decide when to act, never whether an action is safe.
 package replication

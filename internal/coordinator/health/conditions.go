@@ -79,11 +79,11 @@ func (v *View) classify(s *pb.Shard) Standing {
 	if len(s.Leaving) > 0 {
 		st.holders = v.Holders(s)
 	}
-	if planned := s.Member(s.Leader); leader != nil && planned != nil && planned != leader && v.nodes[planned.Node].present() && v.MayLead(planned.Node) {
+	if planned := s.Member(s.Leader); planned != nil && planned != leader && v.nodes[planned.Node].present() && v.MayLead(planned.Node) {
 		switch report := v.Report(s, planned); {
-		case report.GetState() == pb.ReplicaReport_RUNNING:
+		case report.GetState() == pb.ReplicaReport_RUNNING && leader != nil:
 			st.Lead = planned
-		case report.GetState() == pb.ReplicaReport_RECOVERING, report == nil && !v.DiskGone(planned):
+		case report.GetState() == pb.ReplicaReport_RUNNING, report.GetState() == pb.ReplicaReport_RECOVERING, report == nil && !v.DiskGone(planned):
 			st.Due = planned
 		}
 	}

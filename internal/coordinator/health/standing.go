@@ -31,7 +31,7 @@ type Standing struct {
 	Stored int64
 	// Leader is the replica that leads, or nil. Lead is the one that soon will: the planned one if that can take over, or else Leader.
 	Leader, Lead *pb.Replica
-	// Due is the planned leader if its node is back but it has yet to start, or else nil.
+	// Due is the planned leader if its node is back but it has yet to start or the shard has yet to elect, or else nil.
 	Due *pb.Replica
 
 	holders    []*pb.Replica
