@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"hash/maphash"
 	"maps"
 	"slices"
 	"sync"
@@ -40,7 +41,40 @@ type turns struct {
 	beats   int64
 	holders map[*Group]int64 // the beat in which each turn began
 	waiting map[*Group]priority
-	queues  [priorities][]*Group // an entry counts only if waiting agrees
+	queues  [priorities]turnQueue // an entry counts only if waiting agrees
+}
+
+// A turnQueue is first in, first out, except that groups on the same hosts leave together. Their messages then share
+// frames, which cost more than the messages in them.
+type turnQueue struct {
+	leaving []*Group
+	order   []uint64            // the keys of byHosts, oldest first
+	byHosts map[uint64][]*Group // see replica.hostsKey
+}
+
+func (q *turnQueue) push(g *Group, hosts uint64) {
+	if q.byHosts == nil {
+		q.byHosts = map[uint64][]*Group{}
+	}
+	if q.byHosts[hosts] == nil {
+		q.order = append(q.order, hosts)
+	}
+	q.byHosts[hosts] = append(q.byHosts[hosts], g)
+}
+
+// pop returns nil if the queue is empty.
+func (q *turnQueue) pop() (g *Group) {
+	if len(q.leaving) == 0 {
+		if len(q.order) == 0 {
+			*q = turnQueue{}
+			return nil
+		}
+		q.leaving = q.byHosts[q.order[0]]
+		delete(q.byHosts, q.order[0])
+		q.order = q.order[1:]
+	}
+	g, q.leaving = q.leaving[0], q.leaving[1:]
+	return g
 }
 
 func newTurns() *turns {
@@ -48,7 +82,7 @@ func newTurns() *turns {
 }
 
 // take reports whether g has a turn. If not, g is woken once it has.
-func (t *turns) take(g *Group, p priority) bool {
+func (t *turns) take(g *Group, p priority, hosts uint64) bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if _, holds := t.holders[g]; holds || len(t.holders) < t.limits[p] {
@@ -56,7 +90,8 @@ func (t *turns) take(g *Group, p priority) bool {
 		return true
 	}
 	if old, waits := t.waiting[g]; !waits || old != p {
-		t.waiting[g], t.queues[p] = p, append(t.queues[p], g)
+		t.waiting[g] = p
+		t.queues[p].push(g, hosts)
 	}
 	return false
 }
@@ -86,8 +121,11 @@ func (t *turns) beat() {
 
 func (t *turns) passOnLocked() {
 	for p := range priorities {
-		for q := &t.queues[p]; len(*q) > 0 && len(t.holders) < t.limits[p]; (*q)[0], *q = nil, (*q)[1:] {
-			g := (*q)[0]
+		for len(t.holders) < t.limits[p] {
+			g := t.queues[p].pop()
+			if g == nil {
+				break
+			}
 			if at, waits := t.waiting[g]; waits && at == p {
 				t.grantLocked(g)
 				g.wake()
@@ -98,8 +136,18 @@ func (t *turns) passOnLocked() {
 
 func (r *replica) takeTurn(p priority) bool {
 	r.inTurns = true
-	return r.host.turns.take(r.g, p)
+	return r.host.turns.take(r.g, p, r.hostsKey())
 }
+
+// hostsKey is the same for groups whose voters are on the same hosts.
+func (r *replica) hostsKey() (key uint64) {
+	for _, m := range r.voters {
+		key += maphash.String(hostsSeed, m.Node)
+	}
+	return key
+}
+
+var hostsSeed = maphash.MakeSeed()
 
 // electionPriority is that of a step towards a leader, by the member that should go first or by another.
 func (r *replica) electionPriority(first bool) priority {
