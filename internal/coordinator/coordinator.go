@@ -126,7 +126,7 @@ func serve(ctx context.Context, config process.Config) (err error) {
 	return errors.Join(err, broken)
 }
 
-// Apply implements raftgroup.State. Its result is a []error, one for each command.
+// Apply implements raftgroup.Content. Its result is a []error, one for each command.
 func (c *coordinator) Apply(index uint64, command []byte) (any, error) {
 	var batch pb.Batch
 	if err := version.Decode(command, &batch); err != nil {
@@ -141,21 +141,21 @@ func (c *coordinator) Apply(index uint64, command []byte) (any, error) {
 	return errs, c.followVersion()
 }
 
-// Capture implements raftgroup.State.
+// Capture implements raftgroup.Content.
 func (c *coordinator) Capture() func(io.Writer) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return c.catalog.Capture()
 }
 
-// Size implements raftgroup.State.
+// Size implements raftgroup.Content.
 func (c *coordinator) Size() int64 {
 	c.mu.RLock()
 	defer c.mu.RUnlock()
 	return c.catalog.Size()
 }
 
-// Load implements raftgroup.State.
+// Load implements raftgroup.Content.
 func (c *coordinator) Load(r io.Reader) error {
 	loaded, err := catalog.Read(r)
 	if err != nil {

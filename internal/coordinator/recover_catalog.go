@@ -239,7 +239,7 @@ func (c *coordinator) adoptCopy(ctx context.Context, request *api.RecoverCatalog
 	return c.kept.Force(ctx, r, holders, c.keepersAmong(holders, copied))
 }
 
-// Preserve implements raftgroup.State. It stores the catalog among this disk's copies, where a recovery can find it.
+// Preserve implements raftgroup.Content. It stores the catalog among this disk's copies, where a recovery can find it.
 func (c *coordinator) Preserve(ctx context.Context) (err error) {
 	select {
 	case <-c.opened:

@@ -13,7 +13,7 @@ import (
 	"github.com/longshore-db/longshore/internal/version"
 )
 
-// UseGate implements raftgroup.State.
+// UseGate implements raftgroup.Content.
 func (c *coordinator) UseGate(gate *version.Gate) { c.versions = gate }
 
 // followVersion passes the catalog's versions to the gate after each change. It fails with version.ErrTooOld

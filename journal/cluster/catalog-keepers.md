@@ -63,9 +63,32 @@ A coordinator then saves its catalog in its own keeper's store, as it does befor
 | Break every replica that is contradicted | No. A shard has no keepers, so that replica may hold the only copy of acknowledged writes. Shards ignore the report |
 | Break the coordinator's replica at once | No. If the third leads instead, both others are contradicted, and the group would lose its majority |
 
-Terms cannot show everything. If the two also forget an election, they use its term again, and the logs differ under equal terms. A test of the Raft group alone shows that, by declaring the disks proven;
-it is a known issue. On real processes, five tries that forced elections by pausing the leader did not reach it: the two then waited for the third, as they do when a witness holds a later stamp.
-Comparing each coordinator's place in the keepers' log with the leader's would probably find it.
+## A term that is used twice
+
+If the two also forget an election, they use its term again. The logs then differ under equal terms, and a coordinator can apply any mixture of two histories.
+We had claimed that the keepers make this harmless. The simulation now starts rival groups from such mixtures, passes each through a snapshot, and saves it where a recovery finds it.
+
+**The claim was wrong for the log's beginning** (seed 1). A lineage began from "the present state", whichever that was on each coordinator. Copies that differed before the first table, or
+before an upgrade, so got one place in the log, and the keepers would have confirmed either. With equal beginnings, 1,000 seeds passed: a record applies only after the one that it names.
+
+| Option | Verdict |
+|---|---|
+| The beginning names a checksum of the state | No. A later release that encodes the state otherwise would refuse the beginning when it replays the log |
+| **The first beginning carries the leader's state** | Chosen. It takes the way of a recovered checkpoint. A new cluster's has only its nodes; an upgrade sends its catalog through Raft once |
+
+That left a copy that stayed out of date, unnoticed. Now the leader's greeting gives its applied index and its place in the keepers' log. A follower that has applied as much, and is short of that place, rejoins as above.
+
+| Option | Verdict |
+|---|---|
+| Notice a record that leaves a gap | No. An idle catalog sends none, and a follower whose log is the longer is given none |
+| Each leader logs a random mark, and replicas compare the chain | No. That entry would keep the third release from starting again before an upgrade has begun |
+| The leader sends its state through Raft again | No. The follower with the longer log would not see that either |
+| **Compare places in the keepers' log** | Chosen. It stores nothing, and tests the outcome whatever its cause |
+
+If the third leads, both others are stale. They still store entries, so each votes until the rest can spare it, and they rejoin in turn.
+
+On real processes, five earlier tries had not reached this case, since the election leaves later stamps with the witnesses. Any pause of 50 ms can do the same, so the test of rejoining
+could pass without reaching its case. Both tests now take those stamps from the stopped nodes, and fail unless a coordinator rejoins.
 
 ## Checks
 

@@ -94,6 +94,23 @@ func TestALogBeginsFromItsLeadersStateOnEveryCoordinatorOrNotAtAll(t *testing.T)
 	})
 }
 
+func TestAStateIncludesOnlyTheChangesUpToItsPlaceInTheLog(t *testing.T) {
+	scenario(t, func(t *testing.T, w *world, g *group, writer *Writer) {
+		states := []*group{w.newGroup(1), g.clone(1)}
+		propose(t, writer, "b")
+		forced := g.clone(1)
+		must(t, forced.Begin(t.Context(), w.keepers))
+		states = append(states, g, forced)
+		for i, own := range states {
+			for j, other := range states {
+				if got := own.Log.State.Includes(other.Log.State.LastChange()); got != (i >= j) {
+					t.Errorf("state %d includes state %d: %v", i, j, got)
+				}
+			}
+		}
+	})
+}
+
 func TestAReplacedLeaderIsSilentEvenBesideARolledBackKeeper(t *testing.T) {
 	scenario(t, func(t *testing.T, w *world, g *group, writer *Writer) {
 		var oldDisk map[uint64]stored

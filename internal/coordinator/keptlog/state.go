@@ -3,6 +3,7 @@ package keptlog
 import (
 	"bufio"
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -26,7 +27,7 @@ var errOutOfOrder = errors.New("the catalog's log has moved on")
 
 // State wraps the catalog for the coordinators' Raft group, and tracks its place in the keepers' log.
 type State struct {
-	inner  raftgroup.State
+	inner  raftgroup.Content
 	head   atomic.Pointer[keeperpb.Head]
 	recent recent
 	gate   *version.Gate // nil until UseGate
@@ -37,10 +38,28 @@ type State struct {
 }
 
 // NewState wraps an empty state.
-func NewState(inner raftgroup.State) *State { return &State{inner: inner} }
+func NewState(inner raftgroup.Content) *State { return &State{inner: inner} }
 
 // Head returns the state's place in the log, or nil if it has no keepers yet.
 func (s *State) Head() *keeperpb.Head { return s.head.Load() }
+
+// LastChange implements raftgroup.State. It is the head's lineage and index, or empty if there are no keepers yet.
+func (s *State) LastChange() []byte {
+	head := s.Head()
+	if head == nil {
+		return nil
+	}
+	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, head.Lineage), head.Index)
+}
+
+// Includes implements raftgroup.State. Before there are keepers, no change counts: see Log.Begin.
+func (s *State) Includes(change []byte) bool {
+	if len(change) != 16 {
+		return true
+	}
+	head, lineage, index := s.Head(), binary.BigEndian.Uint64(change), binary.BigEndian.Uint64(change[8:])
+	return head.GetLineage() == lineage && head.GetIndex() >= index || slices.Contains(head.GetAncestors(), lineage)
+}
 
 // outcome is what Apply returns to the proposer.
 type outcome struct {

@@ -97,7 +97,7 @@ func (w *world) holders(group uint64) (holders []Holder) {
 
 // A group is coordinators with one state, a list of strings. It implements the inner state and Raft.
 type group struct {
-	raftgroup.State
+	raftgroup.Content
 	*Log
 	w       *world
 	id      uint64

@@ -1,10 +1,13 @@
 package raftgroup
 
 import (
+	"bytes"
 	"context"
+	"encoding/binary"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"io"
 	"log/slog"
 	"net"
@@ -44,6 +47,22 @@ func (*history) UseGate(*version.Gate) {}
 func (h *history) Preserve(context.Context) error {
 	h.preserved.Store(new(h.list()))
 	return nil
+}
+
+// identify names the last of some commands by their number and a checksum of all their beginnings.
+func identify(commands []string) []byte {
+	sum := crc32.NewIEEE()
+	for _, command := range commands {
+		_, _ = fmt.Fprintf(sum, "%.20q", command)
+	}
+	return sum.Sum(binary.BigEndian.AppendUint32(nil, uint32(len(commands))))
+}
+
+func (h *history) LastChange() []byte { return identify(h.list()) }
+
+func (h *history) Includes(change []byte) bool {
+	commands := h.list()
+	return bytes.Equal(change, identify(commands[:min(len(commands), int(binary.BigEndian.Uint32(change)))]))
 }
 
 func (h *history) Size() int64 { return h.size.Load() }

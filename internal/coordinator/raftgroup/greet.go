@@ -77,6 +77,8 @@ func (q *Quorum) greet(ctx context.Context, address string) *quorumpb.Greeting {
 	if err != nil || q.hear(answer) != nil {
 		answer = nil
 	}
+	q.compareWith(q.peers.outcome(address).answer) // under steady writes, a follower may never have reached the latest
+	q.compareWith(answer)
 	q.peers.setOutcome(address, outcome{answer, timedOut})
 	q.changes.raise()
 	return answer
@@ -103,7 +105,10 @@ func (q *Quorum) greeting() *quorumpb.Greeting {
 	if r := q.replica.Load(); r != nil && !r.wanted.Load() {
 		greeting.WaitingFor = q.unmet(known.Roster)
 	} else if r != nil {
-		greeting.LogOnly = status.LogOnly && r.Status().Phase == replication.Running
+		greeting.LogOnly = (status.LogOnly || r.stale()) && r.Status().Phase == replication.Running
+		if status.Leading {
+			greeting.Progress = r.progress()
+		}
 	}
 	return greeting
 }

@@ -35,9 +35,9 @@ type machine struct {
 	state          State
 	group, replica uint64
 
-	applying sync.Mutex // held to change the State or begin a checkpoint; guards the next two
-	applied  uint64     // the index of the last command applied in this run
-	logSize  int64      // since the last checkpoint began
+	applying sync.Mutex    // held to change the State or begin a checkpoint; guards the next two
+	applied  atomic.Uint64 // the index of the last command begun in this run; it may be read without the lock
+	logSize  int64         // since the last checkpoint began
 
 	mu      sync.Mutex // held to replace saved
 	saved   atomic.Pointer[quorumpb.Checkpoint]
@@ -93,7 +93,7 @@ func (m *machine) Durable() uint64 { return m.saved.Load().GetIndex() }
 func (m *machine) Apply(index uint64, command []byte) (result any, _ *replication.Effect, err error) {
 	m.applying.Lock()
 	defer m.applying.Unlock()
-	m.applied = index
+	m.applied.Store(index)
 	switch kind, body := command[0], command[1:]; kind {
 	case stateCommand:
 		result, err = m.state.Apply(index, body)

@@ -11,7 +11,7 @@
 // it by greeting. Later, a coordinator without a sound replica (its disk is empty, damaged or
 // rolled back) asks the leader for a seat under a new replica id, and is filled by a snapshot.
 // One that has lost only its checkpoint may hold the longest log, so it votes until the others can spare it.
-// One whose committed log the leader contradicts, because the others went on from old disks, first preserves its State.
+// One whose history differs from the leader's, because the others went on from old disks, first preserves its State: see diverged.go.
 //
 // # Old disks
 //
@@ -54,8 +54,17 @@ import (
 // silent one. Only a few hosts pay for it.
 const beat = 300 * time.Millisecond
 
-// State is what the group replicates. Its methods are called one at a time.
+// State is what the group replicates.
 type State interface {
+	Content
+	// LastChange identifies the state's latest change, and Includes reports whether the state has
+	// one that another copy has identified. Both may be called beside any other method.
+	LastChange() []byte
+	Includes(change []byte) bool
+}
+
+// Content is the part of a State that applies commands and is stored. Its methods are called one at a time.
+type Content interface {
 	// UseGate is called first, with the process's gate. The state keeps that informed of the cluster's version.
 	UseGate(*version.Gate)
 	// Apply carries out a command, deterministically. The result goes to the proposer.
@@ -109,7 +118,8 @@ type replica struct {
 	damage  error       // of its checkpoint, if it was reopened with the log alone
 	wanted  atomic.Bool // it has been given a roster in this run
 
-	preserved uint64 // the applied index at which its State was last preserved; used only by reconcile
+	missed    atomic.Pointer[quorumpb.Progress] // the leader's, as of the last time that the State fell short of it
+	preserved uint64                            // the applied index at which its State was last preserved; used only by reconcile
 }
 
 // Open loads the last checkpoint into state, which must be empty, and starts looking for the
@@ -287,7 +297,7 @@ func (q *Quorum) status() replication.Status {
 	if status.LogOnly && status.Phase == replication.Running {
 		status.Phase, status.Err = replication.Joining, r.damage
 	}
-	if status.Diverged && status.Phase == replication.Running {
+	if (status.Diverged || r.stale()) && status.Phase == replication.Running {
 		status.Phase = replication.Joining
 	}
 	return status

@@ -67,11 +67,8 @@ func (q *Quorum) reconcile() error {
 			return fmt.Errorf("it cannot be refilled until most of the others work: %w", r.damage)
 		}
 		return q.askForSeat(roster)
-	case sound && r.Replica() == seat.GetReplica() && r.Status().Diverged:
-		if err := errors.Join(q.follow(r, roster), q.preserve(r)); err != nil {
-			return err
-		}
-		return q.askForSeat(roster)
+	case sound && r.Replica() == seat.GetReplica() && (r.Status().Diverged || r.stale()):
+		return q.rejoin(r, roster)
 	case sound && r.Replica() == seat.GetReplica():
 		return q.follow(r, roster)
 	case withDisk(roster.Removed, q.self.Disk) != nil:
@@ -155,20 +152,6 @@ func (q *Quorum) dropReplica() error {
 	q.replica.Store(nil)
 	q.changes.raise()
 	return q.store.removeFilesBut("")
-}
-
-// preserve saves the State of a replica that has diverged, since it may be later than the one that will replace it.
-func (q *Quorum) preserve(r *replica) error {
-	applied := r.Status().Applied
-	if r.preserved == applied {
-		return nil
-	}
-	q.log.Warn("the other coordinators went on from older disks, so this one saves its copy of the catalog and joins them anew")
-	if err := q.state.Preserve(q.ctx); err != nil {
-		return fmt.Errorf("it cannot save its copy of the catalog: %w", err)
-	}
-	r.preserved = applied
-	return nil
 }
 
 // othersCanSpare reports whether the group would go on without this coordinator's vote.

@@ -36,7 +36,7 @@ func (m *machine) scrub() {
 		defer m.applying.Unlock()
 		if m.ctx.Err() == nil && !m.writing.Load() && m.saved.Load() == saved {
 			m.log.Error("the catalog's checkpoint is damaged, so a new one is written", "error", err)
-			m.startCheckpoint(max(m.applied, saved.Index))
+			m.startCheckpoint(max(m.applied.Load(), saved.Index))
 		}
 	}
 }

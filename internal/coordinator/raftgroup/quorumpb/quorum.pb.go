@@ -258,7 +258,7 @@ type Greeting struct {
 	Witnesses []string `protobuf:"bytes,8,rep,name=witnesses,proto3" json:"witnesses,omitempty"`
 	// What is wrong with its disk, such as "frozen".
 	DiskTrouble string `protobuf:"bytes,9,opt,name=disk_trouble,json=diskTrouble,proto3" json:"disk_trouble,omitempty"`
-	// Its replica votes, but is not running because its checkpoint is damaged.
+	// Its replica votes, but is not running because its checkpoint is damaged or its state is stale.
 	LogOnly bool `protobuf:"varint,10,opt,name=log_only,json=logOnly,proto3" json:"log_only,omitempty"`
 	// From the leader: the nodes that are away or have only just returned, so that the others look further for witnesses.
 	AbsentNodes []string `protobuf:"bytes,45,rep,name=absent_nodes,json=absentNodes,proto3" json:"absent_nodes,omitempty"`
@@ -269,7 +269,9 @@ type Greeting struct {
 	// Only stored, never sent: a replica on the roster whose copy on this disk, if any, has another history than the group's.
 	Forked uint64 `protobuf:"varint,32,opt,name=forked,proto3" json:"forked,omitempty"`
 	// The groups that have been disbanded.
-	Disbanded     []uint64 `protobuf:"fixed64,40,rep,packed,name=disbanded,proto3" json:"disbanded,omitempty"`
+	Disbanded []uint64 `protobuf:"fixed64,40,rep,packed,name=disbanded,proto3" json:"disbanded,omitempty"`
+	// From the leader: how far its state has come.
+	Progress      *Progress `protobuf:"bytes,41,opt,name=progress,proto3" json:"progress,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -409,6 +411,67 @@ func (x *Greeting) GetDisbanded() []uint64 {
 	return nil
 }
 
+func (x *Greeting) GetProgress() *Progress {
+	if x != nil {
+		return x.Progress
+	}
+	return nil
+}
+
+// Progress says that a replica which has applied the leader's log up to an index has a certain change.
+type Progress struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Index uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	// From State.LastChange.
+	Change        []byte `protobuf:"bytes,2,opt,name=change,proto3" json:"change,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Progress) Reset() {
+	*x = Progress{}
+	mi := &file_internal_coordinator_raftgroup_quorumpb_quorum_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Progress) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Progress) ProtoMessage() {}
+
+func (x *Progress) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_coordinator_raftgroup_quorumpb_quorum_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Progress.ProtoReflect.Descriptor instead.
+func (*Progress) Descriptor() ([]byte, []int) {
+	return file_internal_coordinator_raftgroup_quorumpb_quorum_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Progress) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *Progress) GetChange() []byte {
+	if x != nil {
+		return x.Change
+	}
+	return nil
+}
+
 type AdmitRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Seat  *Seat                  `protobuf:"bytes,1,opt,name=seat,proto3" json:"seat,omitempty"`
@@ -421,7 +484,7 @@ type AdmitRequest struct {
 
 func (x *AdmitRequest) Reset() {
 	*x = AdmitRequest{}
-	mi := &file_internal_coordinator_raftgroup_quorumpb_quorum_proto_msgTypes[3]
+	mi := &file_internal_coordinator_raftgroup_quorumpb_quorum_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -433,7 +496,7 @@ func (x *AdmitRequest) String() string {
 func (*AdmitRequest) ProtoMessage() {}
 
 func (x *AdmitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_coordinator_raftgroup_quorumpb_quorum_proto_msgTypes[3]
+	mi := &file_internal_coordinator_raftgroup_quorumpb_quorum_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -446,7 +509,7 @@ func (x *AdmitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdmitRequest.ProtoReflect.Descriptor instead.
 func (*AdmitRequest) Descriptor() ([]byte, []int) {
-	return file_internal_coordinator_raftgroup_quorumpb_quorum_proto_rawDescGZIP(), []int{3}
+	return file_internal_coordinator_raftgroup_quorumpb_quorum_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *AdmitRequest) GetSeat() *Seat {
@@ -478,7 +541,7 @@ type PreserveRequest struct {
 
 func (x *PreserveRequest) Reset() {
 	*x = PreserveRequest{}
-	mi := &file_internal_coordinator_raftgroup_quorumpb_quorum_proto_msgTypes[4]
+	mi := &file_internal_coordinator_raftgroup_quorumpb_quorum_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -490,7 +553,7 @@ func (x *PreserveRequest) String() string {
 func (*PreserveRequest) ProtoMessage() {}
 
 func (x *PreserveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_coordinator_raftgroup_quorumpb_quorum_proto_msgTypes[4]
+	mi := &file_internal_coordinator_raftgroup_quorumpb_quorum_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -503,7 +566,7 @@ func (x *PreserveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PreserveRequest.ProtoReflect.Descriptor instead.
 func (*PreserveRequest) Descriptor() ([]byte, []int) {
-	return file_internal_coordinator_raftgroup_quorumpb_quorum_proto_rawDescGZIP(), []int{4}
+	return file_internal_coordinator_raftgroup_quorumpb_quorum_proto_rawDescGZIP(), []int{5}
 }
 
 type PreserveReply struct {
@@ -514,7 +577,7 @@ type PreserveReply struct {
 
 func (x *PreserveReply) Reset() {
 	*x = PreserveReply{}
-	mi := &file_internal_coordinator_raftgroup_quorumpb_quorum_proto_msgTypes[5]
+	mi := &file_internal_coordinator_raftgroup_quorumpb_quorum_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -526,7 +589,7 @@ func (x *PreserveReply) String() string {
 func (*PreserveReply) ProtoMessage() {}
 
 func (x *PreserveReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_coordinator_raftgroup_quorumpb_quorum_proto_msgTypes[5]
+	mi := &file_internal_coordinator_raftgroup_quorumpb_quorum_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -539,7 +602,7 @@ func (x *PreserveReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PreserveReply.ProtoReflect.Descriptor instead.
 func (*PreserveReply) Descriptor() ([]byte, []int) {
-	return file_internal_coordinator_raftgroup_quorumpb_quorum_proto_rawDescGZIP(), []int{5}
+	return file_internal_coordinator_raftgroup_quorumpb_quorum_proto_rawDescGZIP(), []int{6}
 }
 
 // Checkpoint says which file holds a replica's state.
@@ -557,7 +620,7 @@ type Checkpoint struct {
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_internal_coordinator_raftgroup_quorumpb_quorum_proto_msgTypes[6]
+	mi := &file_internal_coordinator_raftgroup_quorumpb_quorum_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -569,7 +632,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_coordinator_raftgroup_quorumpb_quorum_proto_msgTypes[6]
+	mi := &file_internal_coordinator_raftgroup_quorumpb_quorum_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -582,7 +645,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_internal_coordinator_raftgroup_quorumpb_quorum_proto_rawDescGZIP(), []int{6}
+	return file_internal_coordinator_raftgroup_quorumpb_quorum_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Checkpoint) GetGroup() uint64 {
@@ -645,7 +708,7 @@ const file_internal_coordinator_raftgroup_quorumpb_quorum_proto_rawDesc = "" +
 	"\bfollowed\x18\b \x01(\bR\bfollowed\x12#\n" +
 	"\rdisplaced_gen\x18\t \x01(\x04R\fdisplacedGen\x12+\n" +
 	"\x11displaced_rebuilt\x18\n" +
-	" \x01(\x04R\x10displacedRebuilt\"\xf7\x03\n" +
+	" \x01(\x04R\x10displacedRebuilt\"\xb8\x04\n" +
 	"\bGreeting\x123\n" +
 	"\x04self\x18\x01 \x01(\v2\x1f.longshore.internal.quorum.SeatR\x04self\x129\n" +
 	"\x06roster\x18\x02 \x01(\v2!.longshore.internal.quorum.RosterR\x06roster\x12\x12\n" +
@@ -663,7 +726,11 @@ const file_internal_coordinator_raftgroup_quorumpb_quorum_proto_rawDesc = "" +
 	"\awaiting\x18\x1e \x01(\bR\awaiting\x12\x16\n" +
 	"\x06holder\x18\x1f \x01(\tR\x06holder\x12\x16\n" +
 	"\x06forked\x18  \x01(\x04R\x06forked\x12\x1c\n" +
-	"\tdisbanded\x18( \x03(\x06R\tdisbanded\"k\n" +
+	"\tdisbanded\x18( \x03(\x06R\tdisbanded\x12?\n" +
+	"\bprogress\x18) \x01(\v2#.longshore.internal.quorum.ProgressR\bprogress\"8\n" +
+	"\bProgress\x12\x14\n" +
+	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x16\n" +
+	"\x06change\x18\x02 \x01(\fR\x06change\"k\n" +
 	"\fAdmitRequest\x123\n" +
 	"\x04seat\x18\x01 \x01(\v2\x1f.longshore.internal.quorum.SeatR\x04seat\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\x06R\x05group\x12\x10\n" +
@@ -694,15 +761,16 @@ func file_internal_coordinator_raftgroup_quorumpb_quorum_proto_rawDescGZIP() []b
 	return file_internal_coordinator_raftgroup_quorumpb_quorum_proto_rawDescData
 }
 
-var file_internal_coordinator_raftgroup_quorumpb_quorum_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_internal_coordinator_raftgroup_quorumpb_quorum_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_internal_coordinator_raftgroup_quorumpb_quorum_proto_goTypes = []any{
 	(*Seat)(nil),            // 0: longshore.internal.quorum.Seat
 	(*Roster)(nil),          // 1: longshore.internal.quorum.Roster
 	(*Greeting)(nil),        // 2: longshore.internal.quorum.Greeting
-	(*AdmitRequest)(nil),    // 3: longshore.internal.quorum.AdmitRequest
-	(*PreserveRequest)(nil), // 4: longshore.internal.quorum.PreserveRequest
-	(*PreserveReply)(nil),   // 5: longshore.internal.quorum.PreserveReply
-	(*Checkpoint)(nil),      // 6: longshore.internal.quorum.Checkpoint
+	(*Progress)(nil),        // 3: longshore.internal.quorum.Progress
+	(*AdmitRequest)(nil),    // 4: longshore.internal.quorum.AdmitRequest
+	(*PreserveRequest)(nil), // 5: longshore.internal.quorum.PreserveRequest
+	(*PreserveReply)(nil),   // 6: longshore.internal.quorum.PreserveReply
+	(*Checkpoint)(nil),      // 7: longshore.internal.quorum.Checkpoint
 }
 var file_internal_coordinator_raftgroup_quorumpb_quorum_proto_depIdxs = []int32{
 	0,  // 0: longshore.internal.quorum.Roster.members:type_name -> longshore.internal.quorum.Seat
@@ -711,18 +779,19 @@ var file_internal_coordinator_raftgroup_quorumpb_quorum_proto_depIdxs = []int32{
 	0,  // 3: longshore.internal.quorum.Roster.removed:type_name -> longshore.internal.quorum.Seat
 	0,  // 4: longshore.internal.quorum.Greeting.self:type_name -> longshore.internal.quorum.Seat
 	1,  // 5: longshore.internal.quorum.Greeting.roster:type_name -> longshore.internal.quorum.Roster
-	0,  // 6: longshore.internal.quorum.AdmitRequest.seat:type_name -> longshore.internal.quorum.Seat
-	2,  // 7: longshore.internal.quorum.Quorum.Greet:input_type -> longshore.internal.quorum.Greeting
-	3,  // 8: longshore.internal.quorum.Quorum.Admit:input_type -> longshore.internal.quorum.AdmitRequest
-	4,  // 9: longshore.internal.quorum.Quorum.Preserve:input_type -> longshore.internal.quorum.PreserveRequest
-	2,  // 10: longshore.internal.quorum.Quorum.Greet:output_type -> longshore.internal.quorum.Greeting
-	1,  // 11: longshore.internal.quorum.Quorum.Admit:output_type -> longshore.internal.quorum.Roster
-	5,  // 12: longshore.internal.quorum.Quorum.Preserve:output_type -> longshore.internal.quorum.PreserveReply
-	10, // [10:13] is the sub-list for method output_type
-	7,  // [7:10] is the sub-list for method input_type
-	7,  // [7:7] is the sub-list for extension type_name
-	7,  // [7:7] is the sub-list for extension extendee
-	0,  // [0:7] is the sub-list for field type_name
+	3,  // 6: longshore.internal.quorum.Greeting.progress:type_name -> longshore.internal.quorum.Progress
+	0,  // 7: longshore.internal.quorum.AdmitRequest.seat:type_name -> longshore.internal.quorum.Seat
+	2,  // 8: longshore.internal.quorum.Quorum.Greet:input_type -> longshore.internal.quorum.Greeting
+	4,  // 9: longshore.internal.quorum.Quorum.Admit:input_type -> longshore.internal.quorum.AdmitRequest
+	5,  // 10: longshore.internal.quorum.Quorum.Preserve:input_type -> longshore.internal.quorum.PreserveRequest
+	2,  // 11: longshore.internal.quorum.Quorum.Greet:output_type -> longshore.internal.quorum.Greeting
+	1,  // 12: longshore.internal.quorum.Quorum.Admit:output_type -> longshore.internal.quorum.Roster
+	6,  // 13: longshore.internal.quorum.Quorum.Preserve:output_type -> longshore.internal.quorum.PreserveReply
+	11, // [11:14] is the sub-list for method output_type
+	8,  // [8:11] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_internal_coordinator_raftgroup_quorumpb_quorum_proto_init() }
@@ -736,7 +805,7 @@ func file_internal_coordinator_raftgroup_quorumpb_quorum_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_coordinator_raftgroup_quorumpb_quorum_proto_rawDesc), len(file_internal_coordinator_raftgroup_quorumpb_quorum_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
