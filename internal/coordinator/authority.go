@@ -33,6 +33,9 @@ func (c *coordinator) openLog(ctx context.Context) (_ *keptlog.Writer, err error
 	if r != nil {
 		defer func() { r.done <- err }()
 	}
+	if err := c.checkFoundedOnce(); err != nil {
+		return nil, err
+	}
 	// Until an upgrade can begin, nothing is stored that would keep the earlier release from starting again.
 	if r == nil && c.kept.State.Head() == nil && !c.blank() {
 		if _, err := c.firstKeepers(c.findHolders(ctx)); err != nil {
@@ -85,7 +88,7 @@ func outdates(h *pb.Hello, c *catalog.Catalog) bool {
 func (c *coordinator) heardFrom(h *pb.Hello) {
 	c.quorum.Relocate(h.GetName(), h.GetAddress())
 	c.contacts.note(h)
-	if l := c.leader.Load(); l != nil && h.GetCluster() != 0 && c.kept.State.Head() == nil {
+	if l := c.leader.Load(); l != nil && h.GetCluster() != 0 && (c.kept.State.Head() == nil || c.disputedBy(h)) {
 		l.resign()
 	}
 }

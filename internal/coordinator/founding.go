@@ -2,7 +2,6 @@ package coordinator
 
 import (
 	"context"
-	"math/rand/v2"
 	"time"
 
 	"github.com/longshore-db/longshore/api"
@@ -77,13 +76,13 @@ func founds(command *pb.Command) bool {
 func (l *leader) foundIfIdle() {
 	for l.kept.State.Head() == nil && parallel.Sleep(l.ctx, time.Second) {
 		if time.Now().After(l.Folder.FoundingEnds()) && l.mayDenyTables(l.ctx) == nil {
-			_ = l.found() // a failure ends this leader, and the next tries again
+			_ = l.found(onPermit) // a failure ends this leader, and the next tries again
 		}
 	}
 }
 
 // found gives a blank catalog its keepers and its identity.
-func (l *leader) found() error {
+func (l *leader) found(why grounds) error {
 	l.founding.Lock()
 	defer l.founding.Unlock()
 	if l.kept.State.Head() != nil {
@@ -96,7 +95,7 @@ func (l *leader) found() error {
 	if l.writer.Begin(keepers) != nil {
 		return l.notLeader()
 	}
-	if err := l.recordLineage(); err != nil {
+	if err := l.recordLineage(why); err != nil {
 		return err
 	}
 	l.raiseNewCluster()
@@ -105,7 +104,7 @@ func (l *leader) found() error {
 
 // recordLineage tells the catalog, and through it the nodes, which lineage its log has.
 // It is the first command of a new lineage, so the revision is still that of the copy which a forced recovery began from.
-func (l *leader) recordLineage() error {
+func (l *leader) recordLineage(why grounds) error {
 	head := l.kept.State.Head()
 	unlock := l.rlock()
 	recorded, revision := l.catalog.Lineage(), l.catalog.Revision()
@@ -114,7 +113,7 @@ func (l *leader) recordLineage() error {
 		return nil
 	}
 	begin := &pb.BeginLineage{Id: head.Lineage, Forced: len(head.Ancestors) > 0, CopyRevision: revision}
-	return l.propose(&pb.Command{Kind: &pb.Command_Found{Found: rand.Uint64() | 1}}, &pb.Command{Kind: &pb.Command_BeginLineage{BeginLineage: begin}})
+	return l.propose(&pb.Command{Kind: &pb.Command_Found{Found: newClusterID(l.Folder.PermitID(), why)}}, &pb.Command{Kind: &pb.Command_BeginLineage{BeginLineage: begin}})
 }
 
 // noteFounded ends the cluster folder's permit once this coordinator has a catalog. It is called after each change.

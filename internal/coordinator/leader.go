@@ -106,7 +106,7 @@ func (c *coordinator) leadOnce(writer *keptlog.Writer) {
 	l.absentCandidates = c.quorum.AbsentNodes() // so that a change of leader takes no substitute away
 	l.ctx, l.resign = context.WithCancel(writer.Context())
 	defer l.resign()
-	if l.recordLineage() != nil || l.setFirstVersion() != nil {
+	if l.recordLineage(onPermit) != nil || l.setFirstVersion() != nil {
 		return
 	}
 	l.clearSpools()
@@ -225,7 +225,7 @@ func (l *leader) commit(commands []*pb.Command) ([]error, error) {
 
 func (l *leader) commitBatch(batch *pb.Batch) ([]error, error) {
 	if slices.ContainsFunc(batch.Commands, founds) {
-		if err := l.found(); err != nil {
+		if err := l.found(onPermit); err != nil {
 			return nil, err
 		}
 	}

@@ -24,10 +24,12 @@ type recovery struct {
 
 // PlanCatalogRecovery implements api.AdminServer. The leader of the coordinators answers, or any one if they cannot have a leader.
 func (c *coordinator) PlanCatalogRecovery(ctx context.Context, _ *api.PlanCatalogRecoveryRequest) (*api.CatalogRecovery, error) {
+	if err := c.checkFoundedOnce(); err != nil {
+		return &api.CatalogRecovery{Obstacle: err.Error()}, nil
+	}
 	if _, err := c.authoritative(ctx); err == nil {
 		if names := c.strangers(ctx); len(names) > 0 {
-			return &api.CatalogRecovery{Obstacle: fmt.Sprintf("the coordinators serve another catalog than the one that these nodes belong to: %s. To bring that one back, "+
-				"export any tables that you need from this one, start the coordinators and their present nodes with empty data folders, and run this command again", units.Some(names))}, nil
+			return &api.CatalogRecovery{Obstacle: otherCatalog(names)}, nil
 		}
 		return &api.CatalogRecovery{Serving: true, Keepers: keptlog.Names(c.kept.State.Head().GetKeepers())}, nil
 	}
@@ -191,7 +193,7 @@ func (c *coordinator) foundOnOrder(l *leader, unconfirmed error) error {
 		return unconfirmed
 	}
 	c.Log.Warn("starting an empty catalog, on an operator's order")
-	return l.found()
+	return l.found(onOrder)
 }
 
 func (c *coordinator) recoverAsLeader(ctx context.Context, request *api.RecoverCatalogRequest) error {

@@ -37,6 +37,23 @@ A clock that is ahead costs the one command. One that is behind lengthens the ho
 In the first hour, with every folder read-only or copied afresh, a lost cluster and a new one have the same inputs, so no rule separates them. `founding -DLOST` shows it, and the manual lists it as a limit.
 The wait of 1.5 s would still narrow that case while old nodes run. It was deleted, since it closed nothing and every new cluster paid for it.
 
+The argument needs no model. Take a first start, and the same start after a catalog was founded and all those disks were lost, with the other nodes down. Every byte that the processes can read is the same,
+and the clock may be too, since a script can pause between `init` and `serve`. The first must answer `no such table`, so the second does.
+
+| Narrowing it | Verdict |
+|---|---|
+| A shorter period | Breaks the released steps for whoever takes longer, and the case stays |
+| Three empty nodes instead of two | A lost zone has as many, and a new cluster of two nodes would not answer |
+| `unavailable` until a first table exists | A program that creates its table on `no such table` would never start. And the create founds a second catalog anyway |
+
+## A second catalog
+
+A blank catalog stopped for an old node, but one that had been founded meanwhile only refused the node, and went on denying its tables. It now stops too, for as long as that is the last hello under the node's name.
+
+Stopping for any foreign node was rejected: one data folder from an unrelated cluster would stop a healthy one, and so would a leftover node after `recover --catalog --force`.
+So a cluster's id holds 16 bits of its authority's checksum, and whether an operator ordered it. Nodes already store and state that id, so no format changed. It keeps 46 random bits, and the key that signs names also has the lineage's 63.
+Neither catalog can tell which came first without trusting clocks, so a node of the second stops the first as well.
+
 ## What was wrong at first
 
 `table create` waited for ever instead of failing. A command first asks whether a leader serves, and then outlasts any outage; a blank catalog without a permit leads, so it passed that question.

@@ -70,6 +70,52 @@ func TestEmptyCoordinatorsAndEmptyNodesDenyNoTableBeforeAnOldNodeReachesThem(t *
 	o.checkExport(want)
 }
 
+func TestACatalogFoundedByMistakeStopsForAnOldNodeAndNeitherLosesData(t *testing.T) {
+	o, first, second := newOperator(t), contents{}, contents{}
+	o.up(9, "--zones", "3")
+	o.createWithValue(first, "orders")
+	o.eventually(func() error { // until any zone can be lost
+		status := o.start("status")
+		return unless(status.status() == 0, "%s", status)
+	})
+	var emptied, old []string
+	for _, m := range o.members() {
+		if m.Role == "node" && m.Zone == "zone-1" {
+			emptied = append(emptied, m.Name)
+		} else if m.Role == "node" {
+			old = append(old, m.Name)
+		}
+	}
+	lost := slices.Concat(allCoordinators, emptied)
+	o.kill()
+	o.loseDisks(lost...)
+	o.forgetFounding(o.dir, o.serversFolder())
+	o.launch(lost...)
+	o.run("nodes", "--wait", "3")
+	o.fail("get", "orders", "k").says("no such table") // the stated limit
+	o.createWithValue(second, "invoices")
+
+	o.launch(old...)
+	o.eventually(func() error {
+		_, err := o.getAfresh(o.dir, "orders", "k")
+		return unless(errors.Is(err, client.ErrUnavailable) && strings.Contains(err.Error(), "another catalog"), "a look-up gave %v", err)
+	})
+	o.fail("recover", "--catalog").says("another catalog", "leave their data as it is")
+
+	// These are the steps that the message advises.
+	o.kill(slices.Concat(old, allCoordinators)...)
+	o.launch(allCoordinators...)
+	o.run("nodes", "--wait", "3")
+	o.checkExport(second)
+	o.loseDisks(lost...)
+	o.launch(slices.Concat(lost, old)...)
+	o.eventually(func() error { // until the keepers have called
+		recovery := o.start("recover", "--catalog")
+		return unless(recovery.status() == 0, "%s", recovery)
+	})
+	o.checkExport(first)
+}
+
 func TestAClusterThatLostEveryDiskStartsAgainOnOneCommand(t *testing.T) {
 	o := newOperator(t)
 	o.up(3)

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/x509"
 	"fmt"
+	"hash/crc32"
 	"os"
 	"path/filepath"
 	"sync"
@@ -25,9 +26,10 @@ const FoundedFile = "founded"
 
 // permit is a folder's permit to found a catalog.
 type permit struct {
-	ends time.Time
-	path string
-	mark []byte // names the authority, so that a file which another has left behind does not count
+	authority string
+	ends      time.Time
+	path      string
+	mark      []byte // names the authority, so that a file which another has left behind does not count
 
 	spending sync.Once
 	spent    atomic.Bool
@@ -35,9 +37,10 @@ type permit struct {
 
 func loadPermit(dir string, authority *x509.Certificate) *permit {
 	p := &permit{
-		ends: authority.NotBefore.Add(backdate + FoundingPeriod),
-		path: filepath.Join(dir, FoundedFile),
-		mark: fmt.Appendf(nil, "%s has had a catalog. Because of this file, its processes do not pass for a new cluster after losing their disks.\n", authority.Subject.CommonName),
+		authority: authority.Subject.CommonName,
+		ends:      authority.NotBefore.Add(backdate + FoundingPeriod),
+		path:      filepath.Join(dir, FoundedFile),
+		mark:      fmt.Appendf(nil, "%s has had a catalog. Because of this file, its processes do not pass for a new cluster after losing their disks.\n", authority.Subject.CommonName),
 	}
 	found, _ := os.ReadFile(p.path)
 	p.spent.Store(bytes.Equal(found, p.mark))
@@ -46,6 +49,9 @@ func loadPermit(dir string, authority *x509.Certificate) *permit {
 
 // FoundingEnds returns the end of the authority's FoundingPeriod.
 func (f *Folder) FoundingEnds() time.Time { return f.permit.ends }
+
+// PermitID is the same for all the folders of one authority, and very likely differs for another.
+func (f *Folder) PermitID() uint16 { return uint16(crc32.ChecksumIEEE([]byte(f.permit.authority))) }
 
 // MayFound reports whether processes with empty disks are a new cluster, as far as the folder shows, if they started at the given time.
 func (f *Folder) MayFound(started time.Time) bool {
