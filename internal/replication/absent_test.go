@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/longshore-db/longshore/internal/base/knownbug"
 	"github.com/longshore-db/longshore/internal/base/slowtest"
 )
 
@@ -55,18 +54,23 @@ func stopInQuickSuccession(t *testing.T, restart func(*world, *simNode)) {
 }
 
 func TestACleanStopMakesARestartedWitnessSure(t *testing.T) {
-	if err := stopCleanlyAfterAWitness(t, (*cluster).restartProcess); err != nil {
-		t.Fatal(err)
+	if proven, _ := stopCleanlyAfterAWitness(t, (*cluster).restartProcess); !proven {
+		t.Error("a is not proven")
 	}
 }
 
-func TestACleanStopMakesARebootedWitnessSure(t *testing.T) {
-	t.Parallel() // the expected failure takes a whole timeout
-	knownbug.Expect(t, secondStop, "a is proven", stopCleanlyAfterAWitness(t, (*cluster).restart))
+// The witness may be a clone. Its original and the two that are absent could then hold a later stamp.
+func TestAfterAWitnessRebootedAsTwoWereLostEvenACleanStopWaitsForOneOfThem(t *testing.T) {
+	proven, awaitProofByFour := stopCleanlyAfterAWitness(t, (*cluster).restart)
+	if proven {
+		t.Fatal("a is proven by three witnesses, of which one may be a clone")
+	}
+	awaitProofByFour()
 }
 
-// stopCleanlyAfterAWitness restarts a witness and then the node that it vouches for, and returns an error unless that node is proven.
-func stopCleanlyAfterAWitness(t *testing.T, restart func(*cluster, string)) error {
+// stopCleanlyAfterAWitness loses two of a's witnesses, restarts a third and then a, and reports whether the three prove it.
+// Its function brings a fourth back, and waits for the proof.
+func stopCleanlyAfterAWitness(t *testing.T, restart func(*cluster, string)) (proven bool, awaitProofByFour func()) {
 	c := newCluster(t, 6, longBeat)
 	for _, node := range c.nodes {
 		c.process(node).host.Repaired()
@@ -84,23 +88,29 @@ func stopCleanlyAfterAWitness(t *testing.T, restart func(*cluster, string)) erro
 		})
 	}
 	a := c.process("a").host
-	c.powerOff("c")
+	lostDisk := c.powerOff("c")
 	c.powerOff("f")
 	restart(c, "d")
-	findD := func(due int64) {
-		a.stamps.update(func() {
-			d := a.stamps.contacts["d"]
-			d.due, d.address, d.home = due, c.resolve("d"), c.resolve("d")
+	find := func(h *Host, witness string, due int64) (answered bool) {
+		h.stamps.update(func() {
+			w := h.stamps.contacts[witness]
+			w.due, w.address, w.home = due, c.resolve(witness), c.resolve(witness)
+			answered = w.reply != nil && !w.reply.NotFirm
 		})
+		return answered
 	}
-	findD(math.MaxInt64)
+	find(a, "d", math.MaxInt64)
 	a.StepAside(t.Context())
 	restart(c, "a")
 	a = c.process("a").host
-	return c.await("a is proven", func() bool {
-		findD(0)
-		return a.Proven()
+	c.eventually("three witnesses have answered", func() bool {
+		find(c.process("d").host, "a", 0) // its answer is not firm without a
+		return find(a, "b", 0) && find(a, "d", 0) && find(a, "e", 0)
 	})
+	return a.Proven(), func() {
+		c.boot("c", lostDisk)
+		c.eventually("a is proven", func() bool { return find(a, "c", 0) && a.Proven() })
+	}
 }
 
 // The spell that loses a zone restarts a node once the hosts' own state says that it may. This holds that to the clock:

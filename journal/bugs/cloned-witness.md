@@ -41,7 +41,15 @@ They then name the absent coordinator, and `recover --gone` for it and for the z
 ### Two more waits that stay
 
 **A second stop before the proof.** A run that follows a power cut deletes the list before it does anything else, since it cannot yet know whether it will be proven or repaired by its members. Stopped in that second, it leaves a disk that needs four answers.
-Safety does not demand this wait, only that no copy both has the list and accounts for a run that ignored it. The run could keep the list, and start again without it if too few listed runs answer. That was not built.
+Safety does not demand this wait, only that no copy both has the list and accounts for a run that ignored it. It is a known issue, and none of these was built:
+
+| Option | Cost |
+|---|---|
+| Keep the list, as after a crash of the process | Tried. It ends this wait, but after a power cut from which a zone does not return, giving up a member is no longer enough. Two tests of that fail |
+| Keep it, and start again without it if too few listed runs answer | After every power cut the third witness answers before the fourth, so it needs a timer, or restarts everything twice |
+| Ask the listed runs before the epoch is stored, and keep the list if they answer | Probably the best. Opening a host would wait for the network, which the simulation cannot yet express |
+
+The known issue once also covered a clean reboot just after a witness's. Its test rebooted that witness in the moment in which two others were lost, which is the first history above. So that wait is needed, and the test now demands it.
 
 **Reads without a member and three witnesses of another.** Let A and B be present, and C and three of B's witnesses absent. Those four could have proven a clone of B and taken writes with it, as P11 demands of them. A and B see the same either way, so no read of theirs is safe without clocks.
 
