@@ -96,7 +96,8 @@ could pass without reaching its case. Both tests now take those stamps from the 
 |---|---|
 | `keepers.pml`: four keepers and three leaders; the same with a change of keepers; six keepers and two leaders | Hold in 1.9, 15.8 and 1.1 million states. Five broken rules each fail |
 | `founding.pml`: founding and upgrading | Hold. Four broken rules each fail |
-| The real leader's code against simulated keepers, with rival groups from any old state | Seeds 1,000,000 to 1,099,999 pass. With the rule about most of the nodes, so do 2,000,000 to 2,099,999 |
+| The real leader's code against simulated keepers, with rival groups from any old state | Seeds 1,000,000 to 1,099,999 pass. With the rule about most of the nodes, so do 2,000,000 to 2,099,999, and with a beginning that carries the state, 3,000,000 to 3,099,999 |
+| The same, with rivals whose Raft logs mix several histories | Seeds 4,000,000 to 4,019,999 pass |
 | `TestCatalogFaults` on real processes | Seeds 1, 2 and 100 to 111 pass, with six disasters each |
 | Eight bugs planted in the real code, 3,000 seeds each | Caught: a majority as quorum (seed 826), appending in an old epoch (23), ignoring a predecessor's record (1), unconfirmed reads (5), granting an epoch twice (29), and a quorum without most of the nodes (496). Not caught: keeping an epoch across a change of keepers, which only the model shows, and counting a record stored in an older epoch. |
 
