@@ -26,7 +26,9 @@ func (w *world) giveUp(nodes ...*simNode) {
 	left := slices.DeleteFunc(slices.Clone(w.nodes), func(n *simNode) bool { return slices.Contains(nodes, n) })
 	for _, n := range left {
 		if p := n.process; p != nil {
-			p.execute(func() { p.host.SetCandidates(n.zone, Shortlist(n.candidate(), mapped(left, (*simNode).candidate)), gone) })
+			p.execute(func() {
+				p.host.SetCandidates(n.zone, Shortlist(n.candidate(), mapped(left, (*simNode).candidate)), gone)
+			})
 		}
 	}
 }
