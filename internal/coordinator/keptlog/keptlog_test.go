@@ -81,11 +81,11 @@ func TestALogBeginsFromItsLeadersStateOnEveryCoordinatorOrNotAtAll(t *testing.T)
 			follower := w.newGroup(1)
 			for i, step := range w.steps {
 				if i != missed {
-					_, err := follower.Log.State.Apply(0, step)
+					_, err := follower.State.Apply(0, step)
 					must(t, err)
 				}
 			}
-			if began := follower.Log.State.Head() != nil; began != (missed < 0) {
+			if began := follower.State.Head() != nil; began != (missed < 0) {
 				t.Errorf("without step %d, began is %v", missed, began)
 			} else if began {
 				follower.expect(leader.History...)
@@ -103,7 +103,7 @@ func TestAStateIncludesOnlyTheChangesUpToItsPlaceInTheLog(t *testing.T) {
 		states = append(states, g, forced)
 		for i, own := range states {
 			for j, other := range states {
-				if got := own.Log.State.Includes(other.Log.State.LastChange()); got != (i >= j) {
+				if got := own.State.Includes(other.State.LastChange()); got != (i >= j) {
 					t.Errorf("state %d includes state %d: %v", i, j, got)
 				}
 			}
@@ -176,7 +176,7 @@ func TestALongLogBecomesACheckpointThatRecoversWhole(t *testing.T) {
 func TestNewKeepersSufficeOnceTheyAreAppointed(t *testing.T) {
 	scenario(t, func(t *testing.T, w *world, g *group, writer *Writer) {
 		w.cutOff(0, w.keepers[7:])
-		if failed, err := writer.Appoint(w.keepers[2:], time.Second); err != nil || !Same(failed, w.keepers[7:]) || !Same(g.Log.State.Head().Keepers, w.keepers[:6]) {
+		if failed, err := writer.Appoint(w.keepers[2:], time.Second); err != nil || !Same(failed, w.keepers[7:]) || !Same(g.State.Head().Keepers, w.keepers[:6]) {
 			t.Fatalf("appointing an absent keeper: %v, %v", failed, err)
 		}
 		w.cutOff(0, nil)
@@ -204,7 +204,7 @@ func TestForcingKeepsTheLastRecordAndClosesTheOldLineage(t *testing.T) {
 
 		time.Sleep(time.Second)
 		g.expectSilence(writer)
-		if again := PlanRecovery(g.Log.State.Head(), w.holders(1), nil); !again.Complete() || again.Copy.Last.Lineage != fresh.Log.State.Head().Lineage {
+		if again := PlanRecovery(g.State.Head(), w.holders(1), nil); !again.Complete() || again.Copy.Last.Lineage != fresh.State.Head().Lineage {
 			t.Errorf("the old coordinators would recover %v", again)
 		}
 	})

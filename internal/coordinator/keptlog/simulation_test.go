@@ -43,12 +43,12 @@ func (g *group) diverge(id uint64) *group {
 	}
 	for i, step := range steps {
 		if i == 0 || w.intn(len(steps)) > 0 {
-			_, err := c.Log.State.Apply(0, step)
+			_, err := c.State.Apply(0, step)
 			must(w.t, err)
 		}
 	}
 	k := w.some(1)[0]
-	_, _ = c.Log.State.CopyTo(w.t.Context(), c.Reach(k), k.Disk)
+	_, _ = c.State.CopyTo(w.t.Context(), c.Reach(k), k.Disk)
 	return c.clone(id) // as by a Raft snapshot
 }
 

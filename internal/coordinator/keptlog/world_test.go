@@ -123,7 +123,7 @@ func (g *group) Propose(ctx context.Context, command []byte) (any, error) {
 		return nil, errors.New("not proposed")
 	}
 	g.w.change(func() { g.w.steps = append(g.w.steps, command) })
-	result, err := g.Log.State.Apply(0, command)
+	result, err := g.State.Apply(0, command)
 	if g.w.mishap(30) {
 		return nil, errors.New("outcome unknown")
 	}
@@ -169,7 +169,7 @@ func (g *group) Load(from io.Reader) error {
 func (g *group) clone(id uint64) *group {
 	var image bytes.Buffer
 	c := g.w.newGroup(id)
-	if err := errors.Join(g.Log.State.Capture()(&image), c.Log.State.Load(&image)); err != nil {
+	if err := errors.Join(g.State.Capture()(&image), c.State.Load(&image)); err != nil {
 		g.w.t.Error(err)
 	}
 	return c
