@@ -103,6 +103,7 @@ Before you change an area, read its page. Each rule links to the [bug reports](b
 - [A thousand nodes on one machine](scale/thousand-nodes.md)
 - [Measuring on many machines](scale/many-machines.md)
 - [The new pacer, early opening and the new leader on real machines](scale/real-machines-again.md)
+- [Fewer moves, turns at recovery and the new cut on real machines](scale/real-machines-third-time.md)
 - [Loading on one core](scale/one-core.md)
 - [What 720 GB on a node broke](scale/full-density.md)
 - [Thin disks, and files made on request](testing/thin-disks.md)

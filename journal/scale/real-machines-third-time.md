@@ -1,0 +1,8 @@
+# Fewer moves, turns at recovery and the new cut on real machines
+
+## Questions, written before each run
+
+1. **150 one-core machines with 55 MiB/s disks.** [The last such run](real-machines-again.md#150-machines) took 1.15 floors and moved 21% of its replicas. Twelve machines showed neither, and the causes were
+   inferred from a model. Were they the right ones? Does the job now end within 1.12?
+2. **The same machines with about 140,000 small shards.** On one machine, 150 nodes share 32 cores, so a restart there measures the machine. How long do clients wait when a zone returns, and after everything restarts?
+   Does a point every minute hold writes for under 100 ms, and cost them under 15%? Small shards ask this at a fifth of the cost of 36 TB.
