@@ -1,15 +1,18 @@
 package client_test
 
 import (
+	"bytes"
 	"errors"
 	"flag"
 	"fmt"
 	"math/rand/v2"
+	"os"
 	"sync"
 	"sync/atomic"
 	"testing"
 
 	"github.com/longshore-db/longshore/client"
+	"github.com/longshore-db/longshore/internal/storage/jsonl"
 )
 
 var cluster = flag.String("cluster", "", "folder of a cluster for the benchmarks, which write to its table scratch and scan its table large")
@@ -131,5 +134,30 @@ func BenchmarkConditions(b *testing.B) {
 				running.Wait()
 			})
 		}
+	}
+}
+
+var pairsFile = flag.String("pairs", "", "file for BenchmarkLoad, as export prints; its tables must exist")
+
+func BenchmarkLoad(b *testing.B) {
+	if *pairsFile == "" {
+		b.Skip("needs -pairs")
+	}
+	file, err := os.Open(*pairsFile)
+	check(b, err)
+	defer file.Close()
+	var writes []client.Write
+	var size int64
+	check(b, jsonl.Read(file, func(r jsonl.Record) error {
+		writes = append(writes, client.Write{Table: r.Table, Key: bytes.Clone(r.Key), Value: bytes.Clone(r.Value)})
+		size += int64(len(r.Key) + len(r.Value))
+		return nil
+	}))
+	b.SetBytes(size)
+	for w := openForBenchmark(b).NewWriter(b.Context()); b.Loop(); {
+		for _, write := range writes {
+			check(b, w.Add(write))
+		}
+		check(b, w.Flush())
 	}
 }
