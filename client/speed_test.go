@@ -11,8 +11,11 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/client"
 	"github.com/longshore-db/longshore/internal/storage/jsonl"
+	"github.com/longshore-db/longshore/internal/transport/rpc"
+	"github.com/longshore-db/longshore/internal/transport/trust"
 )
 
 var cluster = flag.String("cluster", "", "folder of a cluster for the benchmarks, which write to its table scratch and scan its table large")
@@ -159,5 +162,48 @@ func BenchmarkLoad(b *testing.B) {
 			check(b, w.Add(write))
 		}
 		check(b, w.Flush())
+	}
+}
+
+// BenchmarkForwarded calls one node with plain gRPC, as programs in other languages do.
+func BenchmarkForwarded(b *testing.B) {
+	openForBenchmark(b)
+	folder, err := trust.Load(*cluster)
+	check(b, err)
+	ctx, pool := b.Context(), rpc.NewPool(folder, nil)
+	defer pool.Close()
+	servers, err := api.NewDirectoryClient(rpc.NewLeader(pool, folder.Coordinators)).ListServers(ctx, &api.ListServersRequest{})
+	check(b, err)
+	kv := api.NewKVClient(pool.Conn(servers.Addresses[0]))
+	for _, pairs := range []int{1, 10_000} {
+		var keys [][]byte
+		var writes []*api.Write
+		var conditions []*api.Condition
+		for i := range pairs {
+			key, value := append([]byte("{{g}}"), benchmarkKey(i)...), make([]byte, 100)
+			keys, writes = append(keys, key), append(writes, &api.Write{Key: key, Value: value})
+			conditions = append(conditions, &api.Condition{Key: key, Test: &api.Condition_Value{Value: value}})
+		}
+		run := func(name string, call func() (failed []*api.FailedPart, _ error)) {
+			b.Run(fmt.Sprint(name, "/", pairs), func(b *testing.B) {
+				for b.Loop() {
+					if failed, err := call(); err != nil || failed != nil {
+						b.Fatal(failed, err)
+					}
+				}
+			})
+		}
+		run("write", func() ([]*api.FailedPart, error) {
+			response, err := kv.WriteMany(ctx, &api.WriteManyRequest{Table: "scratch", Writes: writes})
+			return response.GetFailed(), err
+		})
+		run("get", func() ([]*api.FailedPart, error) {
+			response, err := kv.GetMany(ctx, &api.GetManyRequest{Table: "scratch", Keys: keys})
+			return response.GetFailed(), err
+		})
+		run("commit", func() ([]*api.FailedPart, error) {
+			_, err := kv.Commit(ctx, &api.CommitRequest{Table: "scratch", Conditions: conditions, Writes: writes})
+			return nil, err
+		})
 	}
 }

@@ -61,7 +61,7 @@ type loader struct {
 
 func (l *loader) load(ctx context.Context, c *client.Client, in io.Reader) error {
 	l.writer = c.NewWriter(ctx)
-	err := l.read(jsonl.NewReader(in))
+	err := jsonl.ReadAhead(in, l.put)
 	if l.flush(); err == nil && len(l.failed) == 0 {
 		l.env.logf("Loaded %s.", counted(l.pairs, "pair"))
 		return nil
@@ -77,20 +77,6 @@ func (l *loader) load(ctx context.Context, c *client.Client, in io.Reader) error
 }
 
 var errWritesFailed = errors.New("some writes have failed")
-
-func (l *loader) read(reader *jsonl.Reader) error {
-	for {
-		chunk, err := reader.Next(256 << 10)
-		if err == nil {
-			err = chunk.Records(l.put)
-		}
-		if errors.Is(err, io.EOF) {
-			return nil
-		} else if err != nil {
-			return err
-		}
-	}
-}
 
 func (l *loader) put(line int64, record jsonl.Record) error {
 	if len(record.Key) == 0 {

@@ -17,6 +17,7 @@ func TestALoadSaysWhatItWrote(t *testing.T) {
 		stdout, stderr              string
 	}{
 		"all of it":       {stdin: `{"table":"t"}` + "\n" + good, writes: 1, stderr: "1 pair"},
+		"many chunks":     {stdin: strings.Repeat(good, 50_000) + "{", writes: 50_000, status: 1, stderr: "up to line 50000 were"},
 		"a bad line":      {stdin: good + "{\n" + good, writes: 1, status: 1, stderr: "up to line 1 were written"},
 		"a missing table": {stdin: astray + good, writes: 1, status: 1, stdout: astray, stderr: "up to line 2 were written"},
 		"a lost answer":   {stdin: good, lostAnswers: 1, writes: 1, status: 1, stdout: good, stderr: "outcome unknown"},

@@ -1,0 +1,70 @@
+package jsonl
+
+import (
+	"errors"
+	"io"
+)
+
+// chunksAhead is how many chunks ReadAhead parses at once.
+const chunksAhead = 4
+
+// parsedChunk is a chunk's records, up to its error if it has one.
+type parsedChunk struct {
+	records []Record
+	lines   []int64
+	err     error
+}
+
+// ReadAhead is [Read] with line numbers, and parses on several cores. If it fails, a read of in may still be under way.
+func ReadAhead(in io.Reader, each func(line int64, record Record) error) error {
+	queue, stop := make(chan chan parsedChunk, chunksAhead), make(chan struct{})
+	defer close(stop)
+	go parseChunks(NewReader(in), queue, stop)
+	for next := range queue {
+		parsed := <-next
+		for i, record := range parsed.records {
+			if err := each(parsed.lines[i], record); err != nil {
+				return err
+			}
+		}
+		if parsed.err != nil {
+			return parsed.err
+		}
+	}
+	return nil
+}
+
+func parseChunks(r *Reader, queue chan<- chan parsedChunk, stop <-chan struct{}) {
+	defer close(queue)
+	for {
+		chunk, err := r.Next(256 << 10)
+		if errors.Is(err, io.EOF) {
+			return
+		}
+		result := make(chan parsedChunk, 1)
+		select {
+		case queue <- result:
+		case <-stop:
+			return
+		}
+		if err != nil {
+			result <- parsedChunk{err: err}
+			return
+		}
+		go func() { result <- chunk.parse() }()
+	}
+}
+
+func (c Chunk) parse() (parsed parsedChunk) {
+	kept := make([]byte, 0, c.Size())
+	keep := func(data []byte) []byte {
+		kept = append(kept, data...)
+		return kept[len(kept)-len(data):]
+	}
+	parsed.err = c.Records(func(line int64, r Record) error {
+		r.Key, r.Value = keep(r.Key), keep(r.Value)
+		parsed.records, parsed.lines = append(parsed.records, r), append(parsed.lines, line)
+		return nil
+	})
+	return parsed
+}
