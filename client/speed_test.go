@@ -175,7 +175,7 @@ func BenchmarkForwarded(b *testing.B) {
 	servers, err := api.NewDirectoryClient(rpc.NewLeader(pool, folder.Coordinators)).ListServers(ctx, &api.ListServersRequest{})
 	check(b, err)
 	kv := api.NewKVClient(pool.Conn(servers.Addresses[0]))
-	for _, pairs := range []int{1, 10_000} {
+	for _, pairs := range []int{1, 5000} {
 		var keys [][]byte
 		var writes []*api.Write
 		var conditions []*api.Condition

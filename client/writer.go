@@ -81,7 +81,7 @@ func (w *Writer) Add(write Write) error {
 		return fmt.Errorf("an earlier write has failed: %w", *err)
 	}
 	l := &w.lanes[(maphash.Bytes(w.seed, write.Key)+maphash.String(w.seed, write.Table))%lanes]
-	if l.open.writes == route.MaxItems || l.open.bytes+len(write.Key)+len(write.Value) > chunkBytes {
+	if l.open.writes == api.MaxItems || l.open.bytes+len(write.Key)+len(write.Value) > chunkBytes {
 		w.sendOpen(l)
 	}
 	if l.open.add(write); l.open.bytes >= chunkBytes {

@@ -2,6 +2,7 @@ package node
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -46,7 +47,7 @@ func (t target) commit(ctx context.Context, all conditions, batch shard.Batch) e
 			if state.AdmitBatch(batch) != nil || slices.ContainsFunc(all, func(c condition) bool { return !state.Span.Contains(c.key) }) {
 				return errGroupDivided
 			}
-			return all.test(lease)
+			return all.test(ctx, lease)
 		})
 		switch {
 		case err == nil && len(all) == 0:
@@ -94,10 +95,10 @@ func (all conditions) span(key []byte) keys.Span {
 }
 
 // test fails with CONDITION_FAILED unless all hold in lease.
-func (all conditions) test(lease *engine.Lease) error {
+func (all conditions) test(ctx context.Context, lease *engine.Lease) error {
 	for _, c := range all {
 		value, found, err := lease.Get(c.key)
-		if err != nil {
+		if err := cmp.Or(err, ctx.Err()); err != nil {
 			return err
 		}
 		if c.Holds(value, found) {

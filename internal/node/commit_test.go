@@ -70,6 +70,8 @@ func TestABatchIsAppliedWholeOrNotAtAll(t *testing.T) {
 		{nil, "a=5 b=5", invalid, 0},
 		{when("k"), "{{g}}a=5", invalid, 0},
 		{when("k"), "", invalid, 0},
+		{when("k"), strings.Repeat("k ", api.MaxItems-1), 0, 0},
+		{when("k"), strings.Repeat("k=5 ", api.MaxItems), invalid, 0},
 		{[]*api.Condition{{Key: []byte("k")}}, "k=5", invalid, 0},
 		{[]*api.Condition{{Key: []byte("k"), Test: &api.Condition_Absent{}}}, "k=5", invalid, 0},
 	} {
@@ -78,6 +80,8 @@ func TestABatchIsAppliedWholeOrNotAtAll(t *testing.T) {
 			t.Fatalf("step %d: got %v (%v)", i, err, api.FailureOf(err))
 		}
 	}
+
+	c.refused(c.commit(nil, slices.Repeat([]string{"k=5"}, 2*api.MaxItems)...), invalid, "has over") // before it is decoded
 
 	// The log is replayed, and then an earlier release's split divides the group.
 	c.cut("a", "b", "c")

@@ -199,6 +199,15 @@ func (c *cluster) write(table, key string, value ...string) {
 	c.must(err)
 }
 
+func (c *cluster) commit(batch *client.Batch) {
+	c.Helper()
+	err := client.ErrOutcomeUnknown
+	for errors.Is(err, client.ErrOutcomeUnknown) {
+		err = batch.Commit(c.ctx)
+	}
+	c.must(err)
+}
+
 // scan returns every pair of the tables that are not being restored.
 func (c *cluster) scan() tables {
 	c.Helper()

@@ -73,6 +73,8 @@ func (c *cluster) fill() contents {
 				delete(now[table], key)
 			}
 		}
+		c.commit(c.client.Batch("created").Put([]byte("{{batch}}"+value), []byte(value)).Delete([]byte("{{batch}}absent")))
+		now["created"]["{{batch}}"+value] = value
 	}
 
 	// All this ends up in the catalog's checkpoint, and in the engines' tables.

@@ -10,14 +10,6 @@ import (
 	"github.com/longshore-db/longshore/internal/base/keys"
 )
 
-// Limits of a request with several keys. It fits in one entry of a shard's log.
-const (
-	// MaxItems counts its writes, conditions or keys.
-	MaxItems = 10_000
-	// MaxBytes counts their keys and values. It has room for the largest pair with a condition on its digest.
-	MaxBytes = backup.MaxValue + 4*backup.MaxKey
-)
-
 // CheckWriteMany refuses, as INVALID, a request that is too large or has any bad write.
 func CheckWriteMany(request *api.WriteManyRequest) error {
 	size, err := checkWrites(request.Writes)
@@ -92,8 +84,8 @@ func checkWrites(writes []*api.Write) (size int, _ error) {
 }
 
 func checkTotals(table string, items, size int) error {
-	if items > MaxItems || size > MaxBytes {
-		return invalid(fmt.Errorf("the request has %d keys and %d bytes, and may have %d and %d", items, size, MaxItems, MaxBytes))
+	if items > api.MaxItems || size > api.MaxBytes {
+		return invalid(fmt.Errorf("the request has %d keys and %d bytes, and may have %d and %d", items, size, api.MaxItems, api.MaxBytes))
 	}
 	return invalid(backup.CheckTableName(table))
 }

@@ -97,6 +97,9 @@ func (m *admittedMethod) receive(ctx context.Context, t *ticket, request any) er
 		return ErrBusy
 	}
 	t.arrived()
+	if err := checkFieldCount(data); err != nil {
+		return err
+	}
 	return notReceived(proto.Unmarshal(data, request.(proto.Message)))
 }
 

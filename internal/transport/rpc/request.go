@@ -9,6 +9,9 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/mem"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"github.com/longshore-db/longshore/api"
 )
 
 // messageStream is how gRPC's own server reads a call's messages. Its usual way of receiving tells
@@ -46,6 +49,23 @@ func receiveRequest(ctx context.Context, admit func(size int64) bool) ([]byte, e
 		data.Free()
 	}
 	return request, nil
+}
+
+// maxFields is above what any valid request has, counting each element of a list.
+const maxFields = api.MaxItems + 100
+
+// checkFieldCount refuses a request with so many small elements that decoding would take many times its size.
+func checkFieldCount(request []byte) error {
+	for fields := 0; len(request) > 0; fields++ {
+		_, _, size := protowire.ConsumeField(request)
+		if size < 0 {
+			break // decoding reports it
+		}
+		if request = request[size:]; fields == maxFields {
+			return api.Errorf(api.Reason_REASON_INVALID, "the request has over %d keys", api.MaxItems)
+		}
+	}
+	return nil
 }
 
 // notReceived turns an error, if there is one, into a gRPC status.
