@@ -158,7 +158,11 @@ func operations(events []Event, by time.Duration) (list []porcupine.Operation) {
 				continue
 			}
 		}
-		list = append(list, porcupine.Operation{Input: &events[i], Call: int64(e.Call), Return: int64(e.Return)})
+		input := &events[i]
+		if input.Return > by && e.Conditions != nil {
+			e.Conditions, input = nil, &e // a condition is a read too
+		}
+		list = append(list, porcupine.Operation{Input: input, Call: int64(e.Call), Return: int64(e.Return)})
 	}
 	return list
 }
