@@ -85,6 +85,7 @@ Before you change an area, read its page. Each rule links to the [bug reports](b
 - [A node that restarts while the catalog is down](cluster/restart-without-catalog.md)
 - [Serving clients: hidden tables, fences and unknown outcomes](cluster/serving.md)
 - [When a client may repeat a write](cluster/client-retries.md)
+- [Conditions and batches](cluster/conditions-and-batches.md)
 - [Splitting and merging live shards](cluster/split-merge.md)
 - [One cut across many shards, without clocks](cluster/backup-cut.md)
 - [One port, and leaving a silent coordinator](cluster/transport.md)
