@@ -202,7 +202,7 @@ func (r *backupRun) call(ctx context.Context, call *copyCall, news chan<- copyNe
 		Point: b.Request.Repository, Key: r.key().ObjectKey(),
 	}
 	if r.work.changes != nil && r.standing.next.onlyWritten[call.Piece] {
-		order.Since = r.standing.last.positions[call.Node].WritePosition
+		order.Since = r.standing.next.since[call.Node].GetPosition()
 	}
 	stream, err := node.Copy(watched)
 	if err == nil {

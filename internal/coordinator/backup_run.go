@@ -43,6 +43,9 @@ func (l *leader) startBackups() {
 	for _, job := range l.view.Backups() {
 		if l.backups[job.Number] == nil && l.ctx.Err() == nil {
 			r := &backupRun{leader: l, record: job}
+			if job.Backup.Standing != nil {
+				r.standing = &standing{}
+			}
 			l.backups[job.Number] = r
 			l.tasks.Go(r.run)
 		}
@@ -51,7 +54,7 @@ func (l *leader) startBackups() {
 
 func (r *backupRun) run() {
 	defer r.endWork()
-	defer r.recordChanges()()
+	defer r.forgetPoints()
 	for failures := 0; r.refresh(); {
 		err := r.step()
 		if f, ok := errors.AsType[fatal](err); ok {

@@ -4,62 +4,40 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"sync"
 	"time"
 
 	"github.com/longshore-db/longshore/backup"
+	"github.com/longshore-db/longshore/internal/base/keys"
 	"github.com/longshore-db/longshore/internal/coordinator/backupjob"
 	"github.com/longshore-db/longshore/internal/coordinator/catalog"
 	"github.com/longshore-db/longshore/internal/pb"
 )
 
 // A standing backup adds one point after another. This file has how it cuts only the shards that have changed, which
-// backupjob/changes.go explains. All that it rests on is in memory, so a new leader begins with a cut of every shard.
+// backupjob/changes.go explains. Every coordinator keeps the [catalog.Baseline] that this rests on, so a new leader goes on from it.
 
 // writtenTimeout is how long a node has to list its writes. The shards of one that does not are all cut.
 const writtenTimeout = 2 * time.Second
 
 // standing is what a run of a standing backup keeps between points.
 type standing struct {
-	recorded *catalog.Changes // guarded by mu
-	// last is of the newest point that the run has added, and next of the latest cut. Either may be nil.
-	last, next *baseline
+	// last is the cut of the newest point that the run has added, and next its latest cut. Either may be nil.
+	last, next *pointCut
 	// manifest, unless it is nil, holds the entries of the point that it has read or written last.
 	manifest *editedManifest
 }
 
-// A baseline is what is needed to tell the changes since a cut.
-type baseline struct {
-	cut       uint64
-	point     string // once it is stored
-	plan      *backupjob.Plan
-	positions map[string]position // by node, from before the marks
-	changed   *catalog.Changes    // since the plan's layout, but for those that are still in standing.recorded
-	// onlyWritten says, by piece, that nothing but writes can have changed it since the last point.
+// A pointCut is what a run remembers of a cut that it has taken.
+type pointCut struct {
+	cut  uint64
+	plan *backupjob.Plan
+	// onlyWritten says, by piece, that nothing but writes can have changed it since the nodes' positions in since.
 	onlyWritten []bool
+	since       map[string]*pb.NodePosition
 	// find is what the store must have before the point's root is stored, or nil for all that the root names.
 	find []backup.Extent
-}
-
-// A position is a place in the list of a node's writes.
-type position struct {
-	*pb.WritePosition
-	incarnation uint64
-}
-
-// recordChanges prepares the run of a standing backup, and returns the function that ends that.
-func (r *backupRun) recordChanges() (end func()) {
-	defer r.lock()()
-	if r.record.Backup.Standing == nil {
-		return func() {}
-	}
-	recorded, stop := r.view.Record()
-	r.standing = &standing{recorded: recorded}
-	return func() {
-		r.forgetPoints()
-		defer r.lock()()
-		stop()
-	}
 }
 
 // untilDue returns how long a standing backup has to wait for its next point.
@@ -78,24 +56,18 @@ func (r *backupRun) untilDue() time.Duration {
 // A standingCut is one try at a standing backup's cut.
 type standingCut struct {
 	*backupRun
-	last *baseline // nil if every shard is to be cut
-	next *baseline
+	last      *catalog.Baseline           // nil if every shard is to be cut
+	positions map[string]*pb.NodePosition // by node, from before the cut
 	// vouching has what each node has written since the last point, if it can tell.
 	vouching map[string]*pb.WrittenSpans
 }
 
-// beginStandingCut starts an attempt, and asks the nodes what they have written.
+// beginStandingCut asks the nodes what they have written.
 func (r *backupRun) beginStandingCut(ctx context.Context, parent string) (*standingCut, error) {
-	s := r.standing
-	if s.next = nil; s.last != nil && s.last.point != parent {
-		s.last = nil
-	}
-	if err := r.beginAttempt(); err != nil {
-		return nil, err
-	}
-	c := &standingCut{
-		backupRun: r, last: s.last, vouching: map[string]*pb.WrittenSpans{},
-		next: &baseline{cut: r.job.Backup.Cut, positions: map[string]position{}},
+	r.standing.next = nil
+	c := &standingCut{backupRun: r, positions: map[string]*pb.NodePosition{}, vouching: map[string]*pb.WrittenSpans{}}
+	if last, _ := r.baselines(); last != nil && last.Point == parent {
+		c.last = last
 	}
 	var mu sync.Mutex
 	_, err := r.askNodes(ctx, func(ctx context.Context, name string, node pb.BackupsClient) error {
@@ -104,17 +76,17 @@ func (r *backupRun) beginStandingCut(ctx context.Context, parent string) (*stand
 		unlock := r.rlock()
 		incarnation := r.incarnation(name)
 		unlock()
-		var since position
-		if c.last != nil && c.last.positions[name].incarnation == incarnation {
-			since = c.last.positions[name]
+		var since *pb.WritePosition
+		if c.last != nil && c.last.Positions[name].GetIncarnation() == incarnation {
+			since = c.last.Positions[name].GetPosition()
 		}
-		written, err := node.Written(ctx, cmp.Or(since.WritePosition, &pb.WritePosition{}))
+		written, err := node.Written(ctx, cmp.Or(since, &pb.WritePosition{}))
 		if err != nil {
 			return err
 		}
 		mu.Lock()
 		defer mu.Unlock()
-		if c.next.positions[name] = (position{written.End, incarnation}); written.Complete {
+		if c.positions[name] = (&pb.NodePosition{Position: written.End, Incarnation: incarnation}); written.Complete {
 			c.vouching[name] = written
 		}
 		return nil
@@ -122,10 +94,22 @@ func (r *backupRun) beginStandingCut(ctx context.Context, parent string) (*stand
 	return c, err
 }
 
+func (r *backupRun) baselines() (point, attempt *catalog.Baseline) {
+	defer r.rlock()()
+	return r.view.Baselines(r.job.Number)
+}
+
 // take is [backupRun.takeCut] for a standing backup.
 func (c *standingCut) take(ctx context.Context) (_ *takenCut, err error) {
-	taken := &takenCut{}
-	if taken.Plan, err = c.plan(); err != nil {
+	if err := c.beginAttempt(); err != nil {
+		return nil, err
+	}
+	taken := &takenCut{positions: c.positions}
+	_, attempt := c.baselines()
+	if attempt == nil || attempt.Cut != c.job.Backup.Cut {
+		return nil, catalog.ErrStale
+	}
+	if taken.Plan, err = c.plan(attempt.Layout); err != nil {
 		return nil, err
 	}
 	if _, err := c.place(taken); err != nil {
@@ -134,69 +118,38 @@ func (c *standingCut) take(ctx context.Context) (_ *takenCut, err error) {
 	if err := c.pin(ctx, taken, c.vouching); err != nil {
 		return nil, err
 	}
-	layout, changed, restarted := c.changes()
-	for _, node := range restarted {
-		if c.vouching[node] != nil {
+	next := &pointCut{cut: attempt.Cut, plan: taken.Plan}
+	defer c.lock()()
+	for node := range c.vouching {
+		if c.positions[node].Incarnation != c.incarnation(node) {
 			return nil, fmt.Errorf("%s has restarted", node)
 		}
 	}
-	if err := taken.StandsAfter(layout, changed, func(node string) bool { return c.vouching[node] != nil }); err != nil {
+	if err := taken.StandsAfter(c.view.Layout(), attempt.Changed, func(node string) bool { return c.vouching[node] != nil }); err != nil {
 		return nil, err
 	}
 	if c.last != nil {
-		c.next.onlyWritten = taken.OnlyWritten(c.last.changed)
+		next.onlyWritten, next.since = taken.OnlyWritten(c.last.Changed), c.last.Positions
 	}
-	c.next.plan, c.next.changed, c.standing.next = taken.Plan, changed, c.next
+	c.standing.next = next
 	return taken, nil
 }
 
-// changes returns the present layout, the changes since the last call, and the nodes that have restarted since they were asked.
-func (c *standingCut) changes() (_ *catalog.Catalog, _ *catalog.Changes, restarted []string) {
-	defer c.lock()()
-	for node, p := range c.next.positions {
-		if p.incarnation != c.incarnation(node) {
-			restarted = append(restarted, node)
-		}
-	}
-	return c.view.Layout(), c.takeChanges(), restarted
-}
-
-// takeChanges returns the catalog's changes since the last call. The caller holds the lock.
-func (c *standingCut) takeChanges() *catalog.Changes {
-	changed := c.standing.recorded.Take()
-	if c.last != nil {
-		c.last.changed.Add(changed)
-	}
-	return changed
-}
-
-func (c *standingCut) plan() (*backupjob.Plan, error) {
-	unlock := c.lock()
-	layout, shards := c.view.Layout(), map[uint64]*pb.Shard{}
-	if c.takeChanges(); c.last != nil {
-		for id := range c.last.changed.Shards {
-			shards[id] = c.view.Shard(id)
-		}
-		for _, node := range c.view.Nodes() {
-			if c.vouching[node.Name] == nil {
-				for id := range c.view.Holding(node.Name).Shards {
-					shards[id] = c.view.Shard(id)
-				}
-			}
-		}
-	}
-	unlock()
+func (c *standingCut) plan(layout *catalog.Catalog) (*backupjob.Plan, error) {
 	if c.last == nil {
 		return backupjob.NewPlan(layout, c.job.Backup)
 	}
-	plan, err := c.last.plan.Next(layout, c.job.Backup, c.last.changed.Tables)
+	last, err := c.lastPlan()
 	if err != nil {
 		return nil, err
 	}
-	for _, s := range shards {
-		if s != nil { // the keys of one that has gone are in another that has changed
-			plan.AddShard(s)
-		}
+	tables, spans := c.unvouched()
+	plan, err := last.Next(layout, c.job.Backup, tables)
+	if err != nil {
+		return nil, err
+	}
+	for _, span := range spans {
+		plan.AddSpan(span)
 	}
 	for _, written := range c.vouching {
 		plan.AddWritten(written)
@@ -204,8 +157,38 @@ func (c *standingCut) plan() (*backupjob.Plan, error) {
 	return plan, nil
 }
 
-// present returns the baseline of the job's present cut, or nil if the run has not taken that. s may be nil.
-func (s *standing) present(b *pb.BackupRecord) *baseline {
+// lastPlan returns a plan with the last point's tables, which a new leader has to make again.
+func (c *standingCut) lastPlan() (*backupjob.Plan, error) {
+	if s := c.standing; s.last == nil || s.last.cut != c.last.Cut {
+		plan, err := backupjob.NewPlan(c.last.Layout, c.job.Backup)
+		if err != nil {
+			return nil, fatal{err}
+		}
+		plan.Forget()
+		s.last = &pointCut{cut: c.last.Cut, plan: plan}
+	}
+	return c.standing.last.plan, nil
+}
+
+// unvouched returns the tables whose records have changed since the last point, and the spans
+// of the shards whose records have changed or that have a member which does not vouch.
+func (c *standingCut) unvouched() (tables map[uint64]struct{}, spans []keys.Span) {
+	defer c.rlock()()
+	for _, change := range c.last.Changed.Shards {
+		spans = append(spans, change.Span)
+	}
+	for _, node := range c.view.Nodes() {
+		if c.vouching[node.Name] == nil {
+			for id := range c.view.Holding(node.Name).Shards {
+				spans = append(spans, c.view.Shard(id).Span())
+			}
+		}
+	}
+	return maps.Clone(c.last.Changed.Tables), spans
+}
+
+// present returns the job's present cut, or nil if the run has not taken that. s may be nil.
+func (s *standing) present(b *pb.BackupRecord) *pointCut {
 	if s == nil || s.next == nil || s.next.cut != b.Cut {
 		return nil
 	}
@@ -219,7 +202,7 @@ func (r *backupRun) addPoint() error {
 	}
 	s := r.standing
 	if s.last = s.present(r.job.Backup); s.last != nil {
-		s.last.point, s.last.find = r.job.Point, nil
+		s.last.find = nil
 		s.last.plan.Forget()
 	}
 	r.note(func(n *backupjob.Notes) { *n = backupjob.Notes{} })

@@ -1,15 +1,11 @@
 package node
 
 import (
-	"bytes"
 	"context"
-	"errors"
 
-	"github.com/longshore-db/longshore/internal/base/keys"
 	"github.com/longshore-db/longshore/internal/node/shard"
 	"github.com/longshore-db/longshore/internal/node/upload"
 	"github.com/longshore-db/longshore/internal/pb"
-	"github.com/longshore-db/longshore/internal/storage/engine"
 )
 
 // cutReplica is a replica as a backup uses it. It implements upload.Replica.
@@ -38,35 +34,57 @@ func (r *replica) noteBatch(batch shard.Batch) {
 	}
 }
 
-func (r cutReplica) Watch(mark uint64) (<-chan *engine.View, func()) {
+// pin returns the replica's pairs as they are now, or nil if it has none.
+func (r *replica) pin() *upload.Pairs {
+	change := r.lastChange.Load() // first, so that the view has it
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	if r.lease == nil || r.spoiled {
+		return nil
+	}
+	view, err := r.lease.View()
+	if err != nil {
+		return nil
+	}
+	return &upload.Pairs{View: view, Span: view.Span(), Change: change, Splits: r.splits, Frozen: r.state.Load().FrozenFor != 0}
+}
+
+func (r cutReplica) Pin() (_ *upload.Pairs, index uint64) {
+	status := r.status()
+	if !status.Stored() || status.LogOnly || status.Diverged {
+		return nil, 0
+	}
+	pairs := r.pin()
+	if pairs == nil {
+		return nil, 0
+	}
+	return pairs, max(status.Applied, pairs.Change) // the status may lag
+}
+
+func (r cutReplica) Watch(mark uint64) (<-chan *upload.Pairs, func()) {
 	return r.watches.add(mark), func() { r.watches.drop(mark) }
+}
+
+func (r cutReplica) Progress() (change, term uint64) {
+	if status := r.status(); status.Leading {
+		term = status.Term
+	}
+	return r.lastChange.Load(), term
 }
 
 func (r cutReplica) Confirm(ctx context.Context) error { return r.group.Load().Read(ctx) }
 
-func (r cutReplica) Hold(ctx context.Context, span keys.Span) (changes uint64, err error) {
-	if err := r.gate.hold(ctx); err != nil {
-		return 0, errors.New("a write took too long to commit")
-	}
-	// The count is read first, so a state that is newer than it fails at the mark.
-	changes = r.changes.Load()
-	switch state := r.state.Load(); {
-	case state.FrozenFor != 0: // its neighbour may be taking writes to these keys
-		return 0, shard.ErrFrozen
-	case !state.Span.Contains(span.Start) || bytes.Compare(span.End, state.Span.End) > 0:
-		return 0, errors.New("the shard has been split")
-	}
-	return changes, nil
-}
-
-func (r cutReplica) Mark(ctx context.Context, mark uint64) (changes uint64, err error) {
+func (r cutReplica) Mark(mark uint64) (applied func(context.Context) error) {
 	data, err := r.n.versions.Encode(&pb.ShardCommand{Command: &pb.ShardCommand_Mark{Mark: mark}})
-	if err != nil {
-		return 0, err
+	var await func(context.Context) (any, error)
+	if err == nil {
+		await, err = r.group.Load().Enqueue(data)
 	}
-	result, err := r.group.Load().Propose(ctx, data)
-	if err != nil {
-		return 0, err
+	return func(ctx context.Context) error {
+		if err != nil {
+			return err
+		}
+		_, err := await(ctx)
+		return err
 	}
-	return result.(uint64), nil
 }

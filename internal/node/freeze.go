@@ -122,7 +122,6 @@ func (r *replica) restate(next *shard.State) *replication.Effect {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.state.Store(next)
-	r.changes.Add(1)
 	return &replication.Effect{State: next.Marshal(), Done: func(*replication.Group) {
 		r.durable.Store(next)
 		r.n.work.kick(r.shard)

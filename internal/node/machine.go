@@ -17,31 +17,37 @@ import (
 // gapTimeout bounds a merge's wait for a dead shard's data to leave the gap.
 const gapTimeout = time.Minute
 
-// Apply implements replication.Machine. Its result is nil, the error that refuses a
-// write, or for a mark the count of changes before it.
-func (r *replica) Apply(_ uint64, data []byte) (any, *replication.Effect, error) {
+// Apply implements replication.Machine. Its result is nil, or the error that refuses a write.
+func (r *replica) Apply(index uint64, data []byte) (any, *replication.Effect, error) {
 	command, err := shard.DecodeCommand(data)
 	if err != nil {
 		return nil, nil, err
 	}
+	if c, ok := command.Command.(*pb.ShardCommand_Mark); ok {
+		r.applyMark(c.Mark)
+		return nil, nil, nil
+	}
+	result, effect, err := r.applyChange(command)
+	if err == nil {
+		r.lastChange.Store(index)
+	}
+	return result, effect, err
+}
+
+func (r *replica) applyChange(command *pb.ShardCommand) (any, *replication.Effect, error) {
 	if batch, ok := shard.BatchOf(command); ok {
 		r.n.noteClient() // a write waits for its followers too
 		refusal, err := r.applyBatch(batch)
-		r.changes.Add(1)
 		return refusal, nil, err
 	}
 	switch c := command.Command.(type) {
 	case *pb.ShardCommand_Order:
 		effect, err := r.applyOrder(c.Order)
-		r.changes.Add(1)
 		return nil, effect, err
 	case *pb.ShardCommand_RefuseMerge:
 		return nil, r.restate(r.state.Load().Refusing(c.RefuseMerge)), nil
 	case *pb.ShardCommand_Thaw:
 		return nil, r.restate(r.state.Load().Thawed(c.Thaw)), nil
-	case *pb.ShardCommand_Mark:
-		r.applyMark(c.Mark)
-		return r.changes.Load(), nil, nil
 	}
 	return nil, nil, errors.New("a log entry holds no command")
 }
@@ -158,6 +164,7 @@ func (r *replica) split(id uint64, state *shard.State) (*replication.Spawn, erro
 	if err != nil {
 		return nil, err
 	}
+	r.splits++
 	child := r.n.newReplica(id, r.id)
 	child.assume(state)
 	child.sizes.reshape()

@@ -13,6 +13,7 @@ import (
 	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/internal/base/keys"
 	"github.com/longshore-db/longshore/internal/base/limits"
+	"github.com/longshore-db/longshore/internal/node/upload"
 	"github.com/longshore-db/longshore/internal/pb"
 	"github.com/longshore-db/longshore/internal/replication"
 	"github.com/longshore-db/longshore/internal/storage/engine"
@@ -25,21 +26,21 @@ const markTimeout = 30 * time.Second
 // channel is closed, after at most one view, by whoever takes it from the map.
 type watches struct {
 	mu    sync.Mutex
-	marks map[uint64]chan *engine.View
+	marks map[uint64]chan *upload.Pairs
 }
 
-func (w *watches) add(mark uint64) <-chan *engine.View {
+func (w *watches) add(mark uint64) <-chan *upload.Pairs {
 	w.drop(mark)
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if w.marks == nil {
-		w.marks = map[uint64]chan *engine.View{}
+		w.marks = map[uint64]chan *upload.Pairs{}
 	}
-	w.marks[mark] = make(chan *engine.View, 1)
+	w.marks[mark] = make(chan *upload.Pairs, 1)
 	return w.marks[mark]
 }
 
-func (w *watches) take(mark uint64) chan<- *engine.View {
+func (w *watches) take(mark uint64) chan<- *upload.Pairs {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	watch := w.marks[mark]
@@ -66,8 +67,8 @@ func (w *watches) cancel() {
 func (r *replica) applyMark(mark uint64) {
 	if watch := r.watches.take(mark); watch != nil {
 		defer close(watch)
-		if view, err := r.view(); err == nil {
-			watch <- view
+		if pairs := r.pin(); pairs != nil {
+			watch <- pairs
 		}
 	}
 }
@@ -103,24 +104,24 @@ func (m *marks) Sum(request *pb.SumRequest, stream pb.Marks_SumServer) error {
 	watch := r.watches.add(request.Mark)
 	defer func() {
 		r.watches.drop(request.Mark)
-		for view := range watch {
-			view.Close()
+		for pairs := range watch {
+			pairs.Close()
 		}
 	}()
 	if err := stream.Send(&pb.SumResponse{}); err != nil {
 		return err
 	}
-	var view *engine.View
+	var pairs *upload.Pairs
 	select {
-	case view = <-watch:
+	case pairs = <-watch:
 	case <-time.After(markTimeout):
 	case <-stream.Context().Done():
 	}
-	if view == nil {
+	if pairs == nil {
 		return api.Errorf(api.Reason_REASON_UNAVAILABLE, "unavailable: the replica is catching up; try again")
 	}
-	defer view.Close()
-	response, err := m.sum(stream.Context(), view, keys.Span{Start: request.Start, End: request.End})
+	defer pairs.Close()
+	response, err := m.sum(stream.Context(), pairs.View, keys.Span{Start: request.Start, End: request.End})
 	if err != nil {
 		return err
 	}

@@ -55,6 +55,7 @@ type node struct {
 	loader       *load.Loader
 	uploads      *upload.Server
 	writes       upload.WriteLog
+	gate         upload.Gate
 	names        *names.Cache
 	outbox       *session.Outbox
 	work         *workers
@@ -93,7 +94,7 @@ func open(ctx context.Context, cfg process.Config) (_ *node, err error) {
 	n.server = rpc.NewServer(cfg.Folder, cfg.Log)
 	n.pool = rpc.NewPool(cfg.Folder, cfg.Dial)
 	n.metrics = newMetrics(n)
-	n.uploads = upload.New(upload.Config{Link: &n.link, Replica: n.replicaToCut, Writes: &n.writes, Dial: cfg.Dial})
+	n.uploads = upload.New(upload.Config{Link: &n.link, Replica: n.replicaToCut, Writes: &n.writes, Gate: &n.gate, Dial: cfg.Dial})
 	coordinator := rpc.NewLeader(n.pool, cfg.Folder.Coordinators)
 	control := pb.NewControlClient(coordinator)
 	tables := newTables(coordinator)

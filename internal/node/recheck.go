@@ -138,7 +138,6 @@ func (r *replica) finishDrop(tables keys.Span) error {
 		return fmt.Errorf("finish a drop: %w", err)
 	}
 	r.sizes.reshape()
-	r.changes.Add(1)
 	r.n.work.kick(r.shard)
 	return nil
 }

@@ -64,14 +64,16 @@ type replica struct {
 
 	// spoiled says that an order may have failed halfway, so the pairs may not be read.
 	spoiled bool
+	// splits counts those of this run. It is guarded by mu.
+	splits int
 
 	sizes        sizes
 	failedCopies failedCopies
 	watches      watches
-	gate         gate
 	noted        upload.Noted
-	// changes rises after anything that may have changed the pairs or the state.
-	changes atomic.Uint64
+	// lastChange is the log index of the last entry or snapshot in this run that may have changed the pairs or the state.
+	// It is set after they have changed.
+	lastChange atomic.Uint64
 }
 
 func (n *node) newReplica(shard, id uint64) *replica { return &replica{n: n, shard: shard, id: id} }

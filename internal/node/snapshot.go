@@ -140,7 +140,7 @@ func (s *staged) Keep(b *pebble.Batch, commands iter.Seq[[]byte]) error {
 
 // Install skips any splits on the way to the snapshot, so their right halves
 // start empty here, and their pairs become a remnant.
-func (s *staged) Install(uint64) error {
+func (s *staged) Install(index uint64) error {
 	defer s.Discard()
 	r := s.r
 	r.mu.Lock()
@@ -167,7 +167,7 @@ func (s *staged) Install(uint64) error {
 		r.hold(s.lease)
 		s.lease = nil
 	}
-	r.changes.Add(1)
+	r.lastChange.Store(index)
 	r.watches.cancel()
 	r.n.rechecks.add(r)
 	r.n.metrics.snapshots.Inc()

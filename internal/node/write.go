@@ -35,10 +35,7 @@ func (t target) write(ctx context.Context, batch shard.Batch, premise *replicati
 	defer release()
 	ctx, cancel := context.WithTimeout(ctx, writeTimeout)
 	defer cancel()
-	r.n.writes.Wait()
-	r.noteBatch(batch) // so that a cut holds the shard, and waits for this write
-	r.gate.enter()
-	defer r.gate.leave()
+	r.n.gate.Pass(r.shard, func() { r.noteBatch(batch) })
 	// The log would refuse the write too, but the merge may remove the replica before it has said so.
 	if err := r.state.Load().AdmitBatch(batch); errors.Is(err, shard.ErrFrozen) {
 		return err

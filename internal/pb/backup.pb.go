@@ -76,32 +76,41 @@ func (BackupRecord_Phase) EnumDescriptor() ([]byte, []int) {
 	return file_internal_pb_backup_proto_rawDescGZIP(), []int{0, 0}
 }
 
+// Steps come in this order. HOLD and CHECK may be repeated, and ADD may also come before a HOLD.
 type CutRequest_Step int32
 
 const (
-	// Be ready to pin the piece's shard at the mark. This has no answer.
+	// Pin the piece's shard as it is now, and be ready to pin it at its first mark. This has no answer.
 	CutRequest_ADD CutRequest_Step = 0
-	// Check that the node leads the shards that it is said to.
-	CutRequest_ARM CutRequest_Step = 1
-	// Hold back their writes, and wait for those under way. More shards may be added, and then held by another HOLD.
+	// Answer once that is done.
+	CutRequest_PIN CutRequest_Step = 1
+	// Hold back all new writes.
 	CutRequest_HOLD CutRequest_Step = 2
-	// Commit the mark in each, and check that nothing has changed since the hold.
-	CutRequest_MARK CutRequest_Step = 3
+	// Let them go on, each behind a mark in its shard.
+	CutRequest_RELEASE CutRequest_Step = 3
+	// As the leader of some shards, decide which of their two pins is right.
+	CutRequest_CHECK CutRequest_Step = 4
+	// Keep those pins, and drop the others.
+	CutRequest_KEEP CutRequest_Step = 5
 )
 
 // Enum value maps for CutRequest_Step.
 var (
 	CutRequest_Step_name = map[int32]string{
 		0: "ADD",
-		1: "ARM",
+		1: "PIN",
 		2: "HOLD",
-		3: "MARK",
+		3: "RELEASE",
+		4: "CHECK",
+		5: "KEEP",
 	}
 	CutRequest_Step_value = map[string]int32{
-		"ADD":  0,
-		"ARM":  1,
-		"HOLD": 2,
-		"MARK": 3,
+		"ADD":     0,
+		"PIN":     1,
+		"HOLD":    2,
+		"RELEASE": 3,
+		"CHECK":   4,
+		"KEEP":    5,
 	}
 )
 
@@ -946,9 +955,11 @@ type CutRequest struct {
 	// A catalog revision that lists the cut.
 	Revision uint64 `protobuf:"varint,3,opt,name=revision,proto3" json:"revision,omitempty"`
 	Piece    *Piece `protobuf:"bytes,4,opt,name=piece,proto3" json:"piece,omitempty"`
-	Lead     bool   `protobuf:"varint,5,opt,name=lead,proto3" json:"lead,omitempty"`
-	// With HOLD: also hold back all the node's other writes until MARK, and list what has been written since.
-	Since         *WritePosition `protobuf:"bytes,490,opt,name=since,proto3" json:"since,omitempty"`
+	// Up to RELEASE: list what has been written since.
+	Since *WritePosition `protobuf:"bytes,490,opt,name=since,proto3" json:"since,omitempty"`
+	// With CHECK: the shards to check, and whether each needs a mark even if it has not changed.
+	// With KEEP: the shards whose pins at the mark count.
+	Marked        map[uint64]bool `protobuf:"bytes,6,rep,name=marked,proto3" json:"marked,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1011,16 +1022,16 @@ func (x *CutRequest) GetPiece() *Piece {
 	return nil
 }
 
-func (x *CutRequest) GetLead() bool {
-	if x != nil {
-		return x.Lead
-	}
-	return false
-}
-
 func (x *CutRequest) GetSince() *WritePosition {
 	if x != nil {
 		return x.Since
+	}
+	return nil
+}
+
+func (x *CutRequest) GetMarked() map[uint64]bool {
+	if x != nil {
+		return x.Marked
 	}
 	return nil
 }
@@ -1079,6 +1090,59 @@ func (x *WritePosition) GetEntries() uint64 {
 	return 0
 }
 
+// NodePosition is a WritePosition, and the node's incarnation when it gave that.
+type NodePosition struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Position      *WritePosition         `protobuf:"bytes,1,opt,name=position,proto3" json:"position,omitempty"`
+	Incarnation   uint64                 `protobuf:"varint,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NodePosition) Reset() {
+	*x = NodePosition{}
+	mi := &file_internal_pb_backup_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NodePosition) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NodePosition) ProtoMessage() {}
+
+func (x *NodePosition) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_pb_backup_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NodePosition.ProtoReflect.Descriptor instead.
+func (*NodePosition) Descriptor() ([]byte, []int) {
+	return file_internal_pb_backup_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *NodePosition) GetPosition() *WritePosition {
+	if x != nil {
+		return x.Position
+	}
+	return nil
+}
+
+func (x *NodePosition) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
 type WrittenSpans struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Unless this is set, the node cannot tell, and any of its keys may have been written.
@@ -1092,7 +1156,7 @@ type WrittenSpans struct {
 
 func (x *WrittenSpans) Reset() {
 	*x = WrittenSpans{}
-	mi := &file_internal_pb_backup_proto_msgTypes[9]
+	mi := &file_internal_pb_backup_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1104,7 +1168,7 @@ func (x *WrittenSpans) String() string {
 func (*WrittenSpans) ProtoMessage() {}
 
 func (x *WrittenSpans) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_backup_proto_msgTypes[9]
+	mi := &file_internal_pb_backup_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1117,7 +1181,7 @@ func (x *WrittenSpans) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WrittenSpans.ProtoReflect.Descriptor instead.
 func (*WrittenSpans) Descriptor() ([]byte, []int) {
-	return file_internal_pb_backup_proto_rawDescGZIP(), []int{9}
+	return file_internal_pb_backup_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *WrittenSpans) GetComplete() bool {
@@ -1145,15 +1209,23 @@ type CutResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// From Release: a copy hangs, and may still write an object.
 	Writing bool `protobuf:"varint,1,opt,name=writing,proto3" json:"writing,omitempty"`
-	// From a HOLD with `since`.
-	Written       *WrittenSpans `protobuf:"bytes,490,opt,name=written,proto3" json:"written,omitempty"`
+	// From a step with `since`.
+	Written *WrittenSpans `protobuf:"bytes,490,opt,name=written,proto3" json:"written,omitempty"`
+	// The log index at which each shard was pinned that was added since the last answer, or 0 if it could not be.
+	Indexes map[uint64]uint64 `protobuf:"bytes,2,rep,name=indexes,proto3" json:"indexes,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// From RELEASE: how long the node held back writes.
+	HeldSeconds float64 `protobuf:"fixed64,3,opt,name=held_seconds,json=heldSeconds,proto3" json:"held_seconds,omitempty"`
+	// From CHECK: the shards that the node leads, and whether the pin at the mark counts.
+	Marked map[uint64]bool `protobuf:"bytes,4,rep,name=marked,proto3" json:"marked,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// From CHECK: why neither pin of some shard can be shown to be right.
+	Failure       string `protobuf:"bytes,5,opt,name=failure,proto3" json:"failure,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CutResponse) Reset() {
 	*x = CutResponse{}
-	mi := &file_internal_pb_backup_proto_msgTypes[10]
+	mi := &file_internal_pb_backup_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1165,7 +1237,7 @@ func (x *CutResponse) String() string {
 func (*CutResponse) ProtoMessage() {}
 
 func (x *CutResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_backup_proto_msgTypes[10]
+	mi := &file_internal_pb_backup_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1178,7 +1250,7 @@ func (x *CutResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CutResponse.ProtoReflect.Descriptor instead.
 func (*CutResponse) Descriptor() ([]byte, []int) {
-	return file_internal_pb_backup_proto_rawDescGZIP(), []int{10}
+	return file_internal_pb_backup_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *CutResponse) GetWriting() bool {
@@ -1195,6 +1267,34 @@ func (x *CutResponse) GetWritten() *WrittenSpans {
 	return nil
 }
 
+func (x *CutResponse) GetIndexes() map[uint64]uint64 {
+	if x != nil {
+		return x.Indexes
+	}
+	return nil
+}
+
+func (x *CutResponse) GetHeldSeconds() float64 {
+	if x != nil {
+		return x.HeldSeconds
+	}
+	return 0
+}
+
+func (x *CutResponse) GetMarked() map[uint64]bool {
+	if x != nil {
+		return x.Marked
+	}
+	return nil
+}
+
+func (x *CutResponse) GetFailure() string {
+	if x != nil {
+		return x.Failure
+	}
+	return ""
+}
+
 type HeldPiece struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Piece         *Piece                 `protobuf:"bytes,1,opt,name=piece,proto3" json:"piece,omitempty"`
@@ -1205,7 +1305,7 @@ type HeldPiece struct {
 
 func (x *HeldPiece) Reset() {
 	*x = HeldPiece{}
-	mi := &file_internal_pb_backup_proto_msgTypes[11]
+	mi := &file_internal_pb_backup_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1217,7 +1317,7 @@ func (x *HeldPiece) String() string {
 func (*HeldPiece) ProtoMessage() {}
 
 func (x *HeldPiece) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_backup_proto_msgTypes[11]
+	mi := &file_internal_pb_backup_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1230,7 +1330,7 @@ func (x *HeldPiece) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeldPiece.ProtoReflect.Descriptor instead.
 func (*HeldPiece) Descriptor() ([]byte, []int) {
-	return file_internal_pb_backup_proto_rawDescGZIP(), []int{11}
+	return file_internal_pb_backup_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *HeldPiece) GetPiece() *Piece {
@@ -1262,7 +1362,7 @@ type CopyRequest struct {
 
 func (x *CopyRequest) Reset() {
 	*x = CopyRequest{}
-	mi := &file_internal_pb_backup_proto_msgTypes[12]
+	mi := &file_internal_pb_backup_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1274,7 +1374,7 @@ func (x *CopyRequest) String() string {
 func (*CopyRequest) ProtoMessage() {}
 
 func (x *CopyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_backup_proto_msgTypes[12]
+	mi := &file_internal_pb_backup_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1287,7 +1387,7 @@ func (x *CopyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyRequest.ProtoReflect.Descriptor instead.
 func (*CopyRequest) Descriptor() ([]byte, []int) {
-	return file_internal_pb_backup_proto_rawDescGZIP(), []int{12}
+	return file_internal_pb_backup_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *CopyRequest) GetOrder() *CopyOrder {
@@ -1340,7 +1440,7 @@ type CopyOrder struct {
 
 func (x *CopyOrder) Reset() {
 	*x = CopyOrder{}
-	mi := &file_internal_pb_backup_proto_msgTypes[13]
+	mi := &file_internal_pb_backup_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1352,7 +1452,7 @@ func (x *CopyOrder) String() string {
 func (*CopyOrder) ProtoMessage() {}
 
 func (x *CopyOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_backup_proto_msgTypes[13]
+	mi := &file_internal_pb_backup_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1365,7 +1465,7 @@ func (x *CopyOrder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyOrder.ProtoReflect.Descriptor instead.
 func (*CopyOrder) Descriptor() ([]byte, []int) {
-	return file_internal_pb_backup_proto_rawDescGZIP(), []int{13}
+	return file_internal_pb_backup_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *CopyOrder) GetCut() uint64 {
@@ -1451,7 +1551,7 @@ type CopyResponse struct {
 
 func (x *CopyResponse) Reset() {
 	*x = CopyResponse{}
-	mi := &file_internal_pb_backup_proto_msgTypes[14]
+	mi := &file_internal_pb_backup_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1463,7 +1563,7 @@ func (x *CopyResponse) String() string {
 func (*CopyResponse) ProtoMessage() {}
 
 func (x *CopyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_backup_proto_msgTypes[14]
+	mi := &file_internal_pb_backup_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1476,7 +1576,7 @@ func (x *CopyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyResponse.ProtoReflect.Descriptor instead.
 func (*CopyResponse) Descriptor() ([]byte, []int) {
-	return file_internal_pb_backup_proto_rawDescGZIP(), []int{14}
+	return file_internal_pb_backup_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *CopyResponse) GetTraffic() *api.Traffic {
@@ -1533,7 +1633,7 @@ type CopiedTable struct {
 
 func (x *CopiedTable) Reset() {
 	*x = CopiedTable{}
-	mi := &file_internal_pb_backup_proto_msgTypes[15]
+	mi := &file_internal_pb_backup_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1545,7 +1645,7 @@ func (x *CopiedTable) String() string {
 func (*CopiedTable) ProtoMessage() {}
 
 func (x *CopiedTable) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_backup_proto_msgTypes[15]
+	mi := &file_internal_pb_backup_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1558,7 +1658,7 @@ func (x *CopiedTable) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopiedTable.ProtoReflect.Descriptor instead.
 func (*CopiedTable) Descriptor() ([]byte, []int) {
-	return file_internal_pb_backup_proto_rawDescGZIP(), []int{15}
+	return file_internal_pb_backup_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *CopiedTable) GetId() uint64 {
@@ -1592,7 +1692,7 @@ type CopiedFile struct {
 
 func (x *CopiedFile) Reset() {
 	*x = CopiedFile{}
-	mi := &file_internal_pb_backup_proto_msgTypes[16]
+	mi := &file_internal_pb_backup_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1604,7 +1704,7 @@ func (x *CopiedFile) String() string {
 func (*CopiedFile) ProtoMessage() {}
 
 func (x *CopiedFile) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_backup_proto_msgTypes[16]
+	mi := &file_internal_pb_backup_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1617,7 +1717,7 @@ func (x *CopiedFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopiedFile.ProtoReflect.Descriptor instead.
 func (*CopiedFile) Descriptor() ([]byte, []int) {
-	return file_internal_pb_backup_proto_rawDescGZIP(), []int{16}
+	return file_internal_pb_backup_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *CopiedFile) GetFile() *File {
@@ -1652,15 +1752,19 @@ type StepBackup_Taken struct {
 	ExcludedNames []string `protobuf:"bytes,501,rep,name=excluded_names,json=excludedNames,proto3" json:"excluded_names,omitempty"`
 	Parent        string   `protobuf:"bytes,490,opt,name=parent,proto3" json:"parent,omitempty"`
 	// As in Standing.
-	ChangesOnly   bool    `protobuf:"varint,491,opt,name=changes_only,json=changesOnly,proto3" json:"changes_only,omitempty"`
-	HeldSeconds   float64 `protobuf:"fixed64,492,opt,name=held_seconds,json=heldSeconds,proto3" json:"held_seconds,omitempty"`
+	ChangesOnly bool    `protobuf:"varint,491,opt,name=changes_only,json=changesOnly,proto3" json:"changes_only,omitempty"`
+	HeldSeconds float64 `protobuf:"fixed64,492,opt,name=held_seconds,json=heldSeconds,proto3" json:"held_seconds,omitempty"`
+	// How long ago the cut's moment was.
+	AgeMs int64 `protobuf:"varint,493,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`
+	// Of a standing backup, by node, from before the cut.
+	Positions     map[string]*NodePosition `protobuf:"bytes,494,rep,name=positions,proto3" json:"positions,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StepBackup_Taken) Reset() {
 	*x = StepBackup_Taken{}
-	mi := &file_internal_pb_backup_proto_msgTypes[17]
+	mi := &file_internal_pb_backup_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1672,7 +1776,7 @@ func (x *StepBackup_Taken) String() string {
 func (*StepBackup_Taken) ProtoMessage() {}
 
 func (x *StepBackup_Taken) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_backup_proto_msgTypes[17]
+	mi := &file_internal_pb_backup_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1779,6 +1883,20 @@ func (x *StepBackup_Taken) GetHeldSeconds() float64 {
 	return 0
 }
 
+func (x *StepBackup_Taken) GetAgeMs() int64 {
+	if x != nil {
+		return x.AgeMs
+	}
+	return 0
+}
+
+func (x *StepBackup_Taken) GetPositions() map[string]*NodePosition {
+	if x != nil {
+		return x.Positions
+	}
+	return nil
+}
+
 type StepBackup_Commit struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Root          []byte                 `protobuf:"bytes,1,opt,name=root,proto3" json:"root,omitempty"`
@@ -1795,7 +1913,7 @@ type StepBackup_Commit struct {
 
 func (x *StepBackup_Commit) Reset() {
 	*x = StepBackup_Commit{}
-	mi := &file_internal_pb_backup_proto_msgTypes[18]
+	mi := &file_internal_pb_backup_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1807,7 +1925,7 @@ func (x *StepBackup_Commit) String() string {
 func (*StepBackup_Commit) ProtoMessage() {}
 
 func (x *StepBackup_Commit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_backup_proto_msgTypes[18]
+	mi := &file_internal_pb_backup_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1933,7 +2051,7 @@ const file_internal_pb_backup_proto_rawDesc = "" +
 	"addedBytes\x12\x1f\n" +
 	"\vshards_read\x18\b \x01(\x03R\n" +
 	"shardsRead\x12!\n" +
-	"\fheld_seconds\x18\t \x01(\x01R\vheldSeconds\"\xa1\b\n" +
+	"\fheld_seconds\x18\t \x01(\x01R\vheldSeconds\"\xed\t\n" +
 	"\n" +
 	"StepBackup\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x18\n" +
@@ -1948,7 +2066,7 @@ const file_internal_pb_backup_proto_rawDesc = "" +
 	"\x05leave\x18\n" +
 	" \x01(\tH\x00R\x05leave\x12\"\n" +
 	"\vnext_folder\x18\xea\x03 \x01(\tH\x00R\n" +
-	"nextFolder\x1a\xa6\x03\n" +
+	"nextFolder\x1a\xf2\x04\n" +
 	"\x05Taken\x12\x16\n" +
 	"\x06tables\x18\x01 \x01(\x03R\x06tables\x12\x16\n" +
 	"\x06shards\x18\x02 \x01(\x03R\x06shards\x12\x16\n" +
@@ -1962,7 +2080,12 @@ const file_internal_pb_backup_proto_rawDesc = "" +
 	"\x0eexcluded_names\x18\xf5\x03 \x03(\tR\rexcludedNames\x12\x17\n" +
 	"\x06parent\x18\xea\x03 \x01(\tR\x06parent\x12\"\n" +
 	"\fchanges_only\x18\xeb\x03 \x01(\bR\vchangesOnly\x12\"\n" +
-	"\fheld_seconds\x18\xec\x03 \x01(\x01R\vheldSeconds\x1a\xfc\x01\n" +
+	"\fheld_seconds\x18\xec\x03 \x01(\x01R\vheldSeconds\x12\x16\n" +
+	"\x06age_ms\x18\xed\x03 \x01(\x03R\x05ageMs\x12R\n" +
+	"\tpositions\x18\xee\x03 \x03(\v23.longshore.internal.StepBackup.Taken.PositionsEntryR\tpositions\x1a^\n" +
+	"\x0ePositionsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x126\n" +
+	"\x05value\x18\x02 \x01(\v2 .longshore.internal.NodePositionR\x05value:\x028\x01\x1a\xfc\x01\n" +
 	"\x06Commit\x12\x12\n" +
 	"\x04root\x18\x01 \x01(\fR\x04root\x12\x14\n" +
 	"\x05pages\x18\x02 \x01(\tR\x05pages\x12\x14\n" +
@@ -1986,30 +2109,48 @@ const file_internal_pb_backup_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\"\x1b\n" +
 	"\aCutName\x12\x10\n" +
-	"\x03cut\x18\x01 \x01(\x06R\x03cut\"\xa0\x02\n" +
+	"\x03cut\x18\x01 \x01(\x06R\x03cut\"\xa9\x03\n" +
 	"\n" +
 	"CutRequest\x127\n" +
 	"\x04step\x18\x01 \x01(\x0e2#.longshore.internal.CutRequest.StepR\x04step\x12\x10\n" +
 	"\x03cut\x18\x02 \x01(\x06R\x03cut\x12\x1a\n" +
 	"\brevision\x18\x03 \x01(\x04R\brevision\x12/\n" +
-	"\x05piece\x18\x04 \x01(\v2\x19.longshore.internal.PieceR\x05piece\x12\x12\n" +
-	"\x04lead\x18\x05 \x01(\bR\x04lead\x128\n" +
-	"\x05since\x18\xea\x03 \x01(\v2!.longshore.internal.WritePositionR\x05since\",\n" +
+	"\x05piece\x18\x04 \x01(\v2\x19.longshore.internal.PieceR\x05piece\x128\n" +
+	"\x05since\x18\xea\x03 \x01(\v2!.longshore.internal.WritePositionR\x05since\x12B\n" +
+	"\x06marked\x18\x06 \x03(\v2*.longshore.internal.CutRequest.MarkedEntryR\x06marked\x1a9\n" +
+	"\vMarkedEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\bR\x05value:\x028\x01\"D\n" +
 	"\x04Step\x12\a\n" +
 	"\x03ADD\x10\x00\x12\a\n" +
-	"\x03ARM\x10\x01\x12\b\n" +
-	"\x04HOLD\x10\x02\x12\b\n" +
-	"\x04MARK\x10\x03\";\n" +
+	"\x03PIN\x10\x01\x12\b\n" +
+	"\x04HOLD\x10\x02\x12\v\n" +
+	"\aRELEASE\x10\x03\x12\t\n" +
+	"\x05CHECK\x10\x04\x12\b\n" +
+	"\x04KEEP\x10\x05J\x04\b\x05\x10\x06\";\n" +
 	"\rWritePosition\x12\x10\n" +
 	"\x03log\x18\x01 \x01(\x06R\x03log\x12\x18\n" +
-	"\aentries\x18\x02 \x01(\x04R\aentries\"w\n" +
+	"\aentries\x18\x02 \x01(\x04R\aentries\"o\n" +
+	"\fNodePosition\x12=\n" +
+	"\bposition\x18\x01 \x01(\v2!.longshore.internal.WritePositionR\bposition\x12 \n" +
+	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\"w\n" +
 	"\fWrittenSpans\x12\x1a\n" +
 	"\bcomplete\x18\x01 \x01(\bR\bcomplete\x12\x16\n" +
 	"\x06bounds\x18\x02 \x03(\fR\x06bounds\x123\n" +
-	"\x03end\x18\x03 \x01(\v2!.longshore.internal.WritePositionR\x03end\"d\n" +
+	"\x03end\x18\x03 \x01(\v2!.longshore.internal.WritePositionR\x03end\"\xa5\x03\n" +
 	"\vCutResponse\x12\x18\n" +
 	"\awriting\x18\x01 \x01(\bR\awriting\x12;\n" +
-	"\awritten\x18\xea\x03 \x01(\v2 .longshore.internal.WrittenSpansR\awritten\"T\n" +
+	"\awritten\x18\xea\x03 \x01(\v2 .longshore.internal.WrittenSpansR\awritten\x12F\n" +
+	"\aindexes\x18\x02 \x03(\v2,.longshore.internal.CutResponse.IndexesEntryR\aindexes\x12!\n" +
+	"\fheld_seconds\x18\x03 \x01(\x01R\vheldSeconds\x12C\n" +
+	"\x06marked\x18\x04 \x03(\v2+.longshore.internal.CutResponse.MarkedEntryR\x06marked\x12\x18\n" +
+	"\afailure\x18\x05 \x01(\tR\afailure\x1a:\n" +
+	"\fIndexesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1a9\n" +
+	"\vMarkedEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\bR\x05value:\x028\x01\"T\n" +
 	"\tHeldPiece\x12/\n" +
 	"\x05piece\x18\x01 \x01(\v2\x19.longshore.internal.PieceR\x05piece\x12\x16\n" +
 	"\x06copied\x18\x02 \x01(\bR\x06copied\"\xb5\x01\n" +
@@ -2065,7 +2206,7 @@ func file_internal_pb_backup_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_pb_backup_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_pb_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_internal_pb_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_internal_pb_backup_proto_goTypes = []any{
 	(BackupRecord_Phase)(0),   // 0: longshore.internal.BackupRecord.Phase
 	(CutRequest_Step)(0),      // 1: longshore.internal.CutRequest.Step
@@ -2078,62 +2219,73 @@ var file_internal_pb_backup_proto_goTypes = []any{
 	(*CutName)(nil),           // 8: longshore.internal.CutName
 	(*CutRequest)(nil),        // 9: longshore.internal.CutRequest
 	(*WritePosition)(nil),     // 10: longshore.internal.WritePosition
-	(*WrittenSpans)(nil),      // 11: longshore.internal.WrittenSpans
-	(*CutResponse)(nil),       // 12: longshore.internal.CutResponse
-	(*HeldPiece)(nil),         // 13: longshore.internal.HeldPiece
-	(*CopyRequest)(nil),       // 14: longshore.internal.CopyRequest
-	(*CopyOrder)(nil),         // 15: longshore.internal.CopyOrder
-	(*CopyResponse)(nil),      // 16: longshore.internal.CopyResponse
-	(*CopiedTable)(nil),       // 17: longshore.internal.CopiedTable
-	(*CopiedFile)(nil),        // 18: longshore.internal.CopiedFile
-	(*StepBackup_Taken)(nil),  // 19: longshore.internal.StepBackup.Taken
-	(*StepBackup_Commit)(nil), // 20: longshore.internal.StepBackup.Commit
-	(*api.BackupRequest)(nil), // 21: longshore.v1.BackupRequest
-	(*api.Traffic)(nil),       // 22: longshore.v1.Traffic
-	(*Totals)(nil),            // 23: longshore.internal.Totals
-	(*File)(nil),              // 24: longshore.internal.File
+	(*NodePosition)(nil),      // 11: longshore.internal.NodePosition
+	(*WrittenSpans)(nil),      // 12: longshore.internal.WrittenSpans
+	(*CutResponse)(nil),       // 13: longshore.internal.CutResponse
+	(*HeldPiece)(nil),         // 14: longshore.internal.HeldPiece
+	(*CopyRequest)(nil),       // 15: longshore.internal.CopyRequest
+	(*CopyOrder)(nil),         // 16: longshore.internal.CopyOrder
+	(*CopyResponse)(nil),      // 17: longshore.internal.CopyResponse
+	(*CopiedTable)(nil),       // 18: longshore.internal.CopiedTable
+	(*CopiedFile)(nil),        // 19: longshore.internal.CopiedFile
+	(*StepBackup_Taken)(nil),  // 20: longshore.internal.StepBackup.Taken
+	(*StepBackup_Commit)(nil), // 21: longshore.internal.StepBackup.Commit
+	nil,                       // 22: longshore.internal.StepBackup.Taken.PositionsEntry
+	nil,                       // 23: longshore.internal.CutRequest.MarkedEntry
+	nil,                       // 24: longshore.internal.CutResponse.IndexesEntry
+	nil,                       // 25: longshore.internal.CutResponse.MarkedEntry
+	(*api.BackupRequest)(nil), // 26: longshore.v1.BackupRequest
+	(*api.Traffic)(nil),       // 27: longshore.v1.Traffic
+	(*Totals)(nil),            // 28: longshore.internal.Totals
+	(*File)(nil),              // 29: longshore.internal.File
 }
 var file_internal_pb_backup_proto_depIdxs = []int32{
-	21, // 0: longshore.internal.BackupRecord.request:type_name -> longshore.v1.BackupRequest
+	26, // 0: longshore.internal.BackupRecord.request:type_name -> longshore.v1.BackupRequest
 	0,  // 1: longshore.internal.BackupRecord.phase:type_name -> longshore.internal.BackupRecord.Phase
 	3,  // 2: longshore.internal.BackupRecord.standing:type_name -> longshore.internal.Standing
 	4,  // 3: longshore.internal.Standing.newest:type_name -> longshore.internal.AddedPoint
 	4,  // 4: longshore.internal.Standing.whole:type_name -> longshore.internal.AddedPoint
-	19, // 5: longshore.internal.StepBackup.taken:type_name -> longshore.internal.StepBackup.Taken
-	20, // 6: longshore.internal.StepBackup.commit:type_name -> longshore.internal.StepBackup.Commit
+	20, // 5: longshore.internal.StepBackup.taken:type_name -> longshore.internal.StepBackup.Taken
+	21, // 6: longshore.internal.StepBackup.commit:type_name -> longshore.internal.StepBackup.Commit
 	7,  // 7: longshore.internal.Piece.tables:type_name -> longshore.internal.PieceTable
 	1,  // 8: longshore.internal.CutRequest.step:type_name -> longshore.internal.CutRequest.Step
 	6,  // 9: longshore.internal.CutRequest.piece:type_name -> longshore.internal.Piece
 	10, // 10: longshore.internal.CutRequest.since:type_name -> longshore.internal.WritePosition
-	10, // 11: longshore.internal.WrittenSpans.end:type_name -> longshore.internal.WritePosition
-	11, // 12: longshore.internal.CutResponse.written:type_name -> longshore.internal.WrittenSpans
-	6,  // 13: longshore.internal.HeldPiece.piece:type_name -> longshore.internal.Piece
-	15, // 14: longshore.internal.CopyRequest.order:type_name -> longshore.internal.CopyOrder
-	17, // 15: longshore.internal.CopyRequest.earlier:type_name -> longshore.internal.CopiedTable
-	10, // 16: longshore.internal.CopyOrder.since:type_name -> longshore.internal.WritePosition
-	22, // 17: longshore.internal.CopyResponse.traffic:type_name -> longshore.v1.Traffic
-	17, // 18: longshore.internal.CopyResponse.tables:type_name -> longshore.internal.CopiedTable
-	23, // 19: longshore.internal.CopiedTable.totals:type_name -> longshore.internal.Totals
-	18, // 20: longshore.internal.CopiedTable.files:type_name -> longshore.internal.CopiedFile
-	24, // 21: longshore.internal.CopiedFile.file:type_name -> longshore.internal.File
-	23, // 22: longshore.internal.CopiedFile.totals:type_name -> longshore.internal.Totals
-	23, // 23: longshore.internal.StepBackup.Commit.totals:type_name -> longshore.internal.Totals
-	22, // 24: longshore.internal.StepBackup.Commit.traffic:type_name -> longshore.v1.Traffic
-	9,  // 25: longshore.internal.Backups.Cut:input_type -> longshore.internal.CutRequest
-	10, // 26: longshore.internal.Backups.Written:input_type -> longshore.internal.WritePosition
-	8,  // 27: longshore.internal.Backups.Pieces:input_type -> longshore.internal.CutName
-	14, // 28: longshore.internal.Backups.Copy:input_type -> longshore.internal.CopyRequest
-	8,  // 29: longshore.internal.Backups.Release:input_type -> longshore.internal.CutName
-	12, // 30: longshore.internal.Backups.Cut:output_type -> longshore.internal.CutResponse
-	11, // 31: longshore.internal.Backups.Written:output_type -> longshore.internal.WrittenSpans
-	13, // 32: longshore.internal.Backups.Pieces:output_type -> longshore.internal.HeldPiece
-	16, // 33: longshore.internal.Backups.Copy:output_type -> longshore.internal.CopyResponse
-	12, // 34: longshore.internal.Backups.Release:output_type -> longshore.internal.CutResponse
-	30, // [30:35] is the sub-list for method output_type
-	25, // [25:30] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	23, // 11: longshore.internal.CutRequest.marked:type_name -> longshore.internal.CutRequest.MarkedEntry
+	10, // 12: longshore.internal.NodePosition.position:type_name -> longshore.internal.WritePosition
+	10, // 13: longshore.internal.WrittenSpans.end:type_name -> longshore.internal.WritePosition
+	12, // 14: longshore.internal.CutResponse.written:type_name -> longshore.internal.WrittenSpans
+	24, // 15: longshore.internal.CutResponse.indexes:type_name -> longshore.internal.CutResponse.IndexesEntry
+	25, // 16: longshore.internal.CutResponse.marked:type_name -> longshore.internal.CutResponse.MarkedEntry
+	6,  // 17: longshore.internal.HeldPiece.piece:type_name -> longshore.internal.Piece
+	16, // 18: longshore.internal.CopyRequest.order:type_name -> longshore.internal.CopyOrder
+	18, // 19: longshore.internal.CopyRequest.earlier:type_name -> longshore.internal.CopiedTable
+	10, // 20: longshore.internal.CopyOrder.since:type_name -> longshore.internal.WritePosition
+	27, // 21: longshore.internal.CopyResponse.traffic:type_name -> longshore.v1.Traffic
+	18, // 22: longshore.internal.CopyResponse.tables:type_name -> longshore.internal.CopiedTable
+	28, // 23: longshore.internal.CopiedTable.totals:type_name -> longshore.internal.Totals
+	19, // 24: longshore.internal.CopiedTable.files:type_name -> longshore.internal.CopiedFile
+	29, // 25: longshore.internal.CopiedFile.file:type_name -> longshore.internal.File
+	28, // 26: longshore.internal.CopiedFile.totals:type_name -> longshore.internal.Totals
+	22, // 27: longshore.internal.StepBackup.Taken.positions:type_name -> longshore.internal.StepBackup.Taken.PositionsEntry
+	28, // 28: longshore.internal.StepBackup.Commit.totals:type_name -> longshore.internal.Totals
+	27, // 29: longshore.internal.StepBackup.Commit.traffic:type_name -> longshore.v1.Traffic
+	11, // 30: longshore.internal.StepBackup.Taken.PositionsEntry.value:type_name -> longshore.internal.NodePosition
+	9,  // 31: longshore.internal.Backups.Cut:input_type -> longshore.internal.CutRequest
+	10, // 32: longshore.internal.Backups.Written:input_type -> longshore.internal.WritePosition
+	8,  // 33: longshore.internal.Backups.Pieces:input_type -> longshore.internal.CutName
+	15, // 34: longshore.internal.Backups.Copy:input_type -> longshore.internal.CopyRequest
+	8,  // 35: longshore.internal.Backups.Release:input_type -> longshore.internal.CutName
+	13, // 36: longshore.internal.Backups.Cut:output_type -> longshore.internal.CutResponse
+	12, // 37: longshore.internal.Backups.Written:output_type -> longshore.internal.WrittenSpans
+	14, // 38: longshore.internal.Backups.Pieces:output_type -> longshore.internal.HeldPiece
+	17, // 39: longshore.internal.Backups.Copy:output_type -> longshore.internal.CopyResponse
+	13, // 40: longshore.internal.Backups.Release:output_type -> longshore.internal.CutResponse
+	36, // [36:41] is the sub-list for method output_type
+	31, // [31:36] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_internal_pb_backup_proto_init() }
@@ -2160,7 +2312,7 @@ func file_internal_pb_backup_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_pb_backup_proto_rawDesc), len(file_internal_pb_backup_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   19,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

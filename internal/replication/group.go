@@ -103,6 +103,15 @@ func (g *Group) Propose(ctx context.Context, command []byte) (any, error) {
 	return g.ProposeIf(ctx, command, nil)
 }
 
+// Enqueue is Propose in two steps. If the command is applied, that is ahead of any that this replica is given after Enqueue has returned.
+func (g *Group) Enqueue(command []byte) (await func(context.Context) (any, error), _ error) {
+	p, err := g.submit(command, nil)
+	if err != nil {
+		return nil, err
+	}
+	return p.await, nil
+}
+
 // submit queues a proposal, without waiting for its outcome. premise may be nil.
 func (g *Group) submit(command []byte, premise *Premise) (*proposal, error) {
 	if len(command) == 0 || len(command) > MaxCommand {

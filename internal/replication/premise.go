@@ -50,6 +50,10 @@ func (g *Group) ProposeIf(ctx context.Context, command []byte, premise *Premise)
 	if err != nil {
 		return nil, err
 	}
+	return p.await(ctx)
+}
+
+func (p *proposal) await(ctx context.Context) (any, error) {
 	select {
 	case <-p.done:
 	case <-ctx.Done():

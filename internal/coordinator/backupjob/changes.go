@@ -15,7 +15,7 @@ import (
 // A standing backup cuts only the shards that may have changed since its last point. It leaves one out on this evidence:
 //
 //  1. Its record has not changed since that point was planned, and it holds no table that is new or renamed.
-//  2. Each of its members answered before that point's marks, and the same run of that node says now, after every
+//  2. Each of its members answered before that point's cut, and the same run of that node says now, after every
 //     hold has been answered, that it has written none of the shard's keys in between. Such a node is said to vouch.
 //  3. No other node has become a member during the cut.
 //
@@ -78,14 +78,19 @@ func (p *Plan) Next(layout *catalog.Catalog, b *pb.BackupRecord, changed map[uin
 // AddWritten adds the shards that have keys of the spans that a node has listed.
 func (p *Plan) AddWritten(written *pb.WrittenSpans) {
 	for bounds := range slices.Chunk(written.Bounds, 2) {
-		for s := range p.layout.ShardsIn(keys.Span{Start: bounds[0], End: bounds[len(bounds)-1]}) {
-			p.AddShard(s)
-		}
+		p.AddSpan(keys.Span{Start: bounds[0], End: bounds[len(bounds)-1]})
+	}
+}
+
+// AddSpan adds the shards that have keys of a span.
+func (p *Plan) AddSpan(span keys.Span) {
+	for s := range p.layout.ShardsIn(span) {
+		p.AddShard(s)
 	}
 }
 
 // OnlyWritten says for each piece whether nothing but writes can have changed it, given the catalog's changes since
-// the last point. A replica that has reached the mark has applied all of those, so it knows which files to read.
+// the last point. A replica that has pinned the piece has applied all of those, so it knows which files to read.
 func (p *Plan) OnlyWritten(changed *catalog.Changes) []bool {
 	only := make([]bool, len(p.Pieces))
 	for i, piece := range p.Pieces {

@@ -235,7 +235,7 @@ func shardWeight(layout *catalog.Catalog, s *pb.Shard) (all float64) {
 }
 
 // Stands fails if a table that matches has been made, dropped or renamed since the plan
-// was. Given a layout from after the marks, it proves that none was at the cut.
+// was. Given a layout from after the cut, it proves that none was at its moment.
 func (p *Plan) Stands(layout *catalog.Catalog) error {
 	for _, from := range []*catalog.Catalog{p.layout, layout} {
 		for t := range from.TablesIn(allTables) {
@@ -267,7 +267,7 @@ func (p *Plan) tableStands(was, now *pb.TableRecord) error {
 // Held is a piece and the nodes that pin it.
 type Held struct {
 	*pb.Piece
-	Nodes []string // the shard's leader first, when the cut is taken
+	Nodes []string
 	// CopiedBy is a node that has already copied it, if any.
 	CopiedBy string
 }
@@ -286,13 +286,13 @@ func (p *Plan) Place(v *health.View, from int, yield func() error) ([]*Held, err
 		if s == nil || s.Reshaping() {
 			return nil, fmt.Errorf("shard %d is splitting or merging", piece.Shard)
 		}
-		if !v.Serves(s) {
+		if !v.MayServe(s) {
 			return nil, fmt.Errorf("shard %d, which holds table %q, is unavailable: %s", s.Id, piece.Tables[0].Name, cmp.Or(v.Note(s), "it has no leader"))
 		}
 		leader, _ := v.Leader(s)
-		held[i] = &Held{Piece: piece, Nodes: []string{leader.Node}}
+		held[i] = &Held{Piece: piece}
 		for _, r := range s.Members() {
-			if v.Runs(s, r) && !r.Late && r.Node != leader.Node {
+			if (r == leader || v.Runs(s, r) && !r.Late) && !slices.Contains(held[i].Nodes, r.Node) {
 				held[i].Nodes = append(held[i].Nodes, r.Node)
 			}
 		}

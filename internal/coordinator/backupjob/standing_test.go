@@ -3,6 +3,8 @@ package backupjob_test
 import (
 	"context"
 	"fmt"
+	"os"
+	"regexp"
 	"runtime"
 	"slices"
 	"strconv"
@@ -51,6 +53,16 @@ func (c *cluster) readPoint(id string) tables {
 	return backuptest.Contents(c.t, b)
 }
 
+// logged returns what matches a pattern in the coordinators' logs.
+func (c *cluster) logged(pattern string) (matches []string) {
+	for _, p := range c.Cluster.Coordinators() {
+		log, err := os.ReadFile(c.Cluster.LogFile(p.Name))
+		c.must(err)
+		matches = append(matches, regexp.MustCompile(pattern).FindAllString(string(log), -1)...)
+	}
+	return matches
+}
+
 func TestAStandingBackupReadsOnlyWhatHasChanged(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 4, someBytes)
@@ -70,6 +82,19 @@ func TestAStandingBackupReadsOnlyWhatHasChanged(t *testing.T) {
 	c.until(standingID, idle)
 	if status, _, _ := c.try("status"); !strings.Contains(status, "the newest as of") || strings.Contains(status, "none that has every table") {
 		t.Errorf("the status is %s", status)
+	}
+
+	// A new leader goes on from the last point, with what changed under the old one.
+	const wholeCut = `"took a cut".*changes_only.{1,2}false`
+	wholeCuts := len(c.logged(wholeCut))
+	c.run("job", "pause", standingID)
+	c.must(c.Client.Put(c.ctx, "table-05", []byte("before a failover"), nil))
+	c.run("table", "rename", "table-06", "renamed")
+	c.killLeader()
+	c.run("job", "resume", standingID)
+	c.wantPairs(c.readPoint(c.nextPoint().Point), c.pairs())
+	if cuts := c.logged(wholeCut); len(cuts) != wholeCuts || wholeCuts == 0 {
+		t.Errorf("only the first cut should have had every shard: %q", cuts)
 	}
 
 	// Other jobs go on beside it, and tables that are being restored do not stop it.

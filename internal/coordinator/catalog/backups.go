@@ -67,6 +67,9 @@ func (c *Catalog) Layout() *Catalog {
 }
 
 func (c *Catalog) indexBackup(job *pb.JobRecord) {
+	if job.State != pb.JobRecord_RUNNING {
+		c.setBaselines(job.Number)
+	}
 	if job.State == pb.JobRecord_RUNNING || NeedsCleanup(job) {
 		c.backups[job.Number] = job
 	} else {
@@ -141,6 +144,9 @@ func (c *Catalog) stepBackup(cmd *pb.StepBackup) error {
 			c.dropCut(job)
 			c.end(job, pb.JobRecord_FAILED)
 		}
+	}
+	if b.Standing != nil {
+		c.stepBaselines(job, cmd)
 	}
 	c.indexBackup(job)
 	return nil

@@ -87,7 +87,7 @@ type Catalog struct {
 
 	watcher      Watcher
 	tableWatcher func(name string)
-	recorders    []*Changes
+	baselines    []*Baseline
 	now          int64 // the time of the batch being applied
 }
 

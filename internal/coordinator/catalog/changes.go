@@ -2,7 +2,6 @@ package catalog
 
 import (
 	"bytes"
-	"maps"
 	"slices"
 
 	"github.com/longshore-db/longshore/internal/base/keys"
@@ -19,19 +18,6 @@ type Changes struct {
 type ShardChange struct {
 	Span  keys.Span
 	Nodes []string
-}
-
-// NewChanges returns an empty list.
-func NewChanges() *Changes {
-	return &Changes{Shards: map[uint64]ShardChange{}, Tables: map[uint64]struct{}{}}
-}
-
-// Add adds other's changes.
-func (c *Changes) Add(other *Changes) {
-	maps.Copy(c.Tables, other.Tables)
-	for id, change := range other.Shards {
-		c.addShard(id, change)
-	}
 }
 
 func (c *Changes) addShard(id uint64, more ShardChange) {
@@ -60,18 +46,4 @@ func (c *Changes) noteShard(s *pb.Shard) {
 		change.Nodes = append(change.Nodes, r.Node)
 	}
 	c.addShard(s.Id, change)
-}
-
-// Take returns the changes, and leaves c empty.
-func (c *Changes) Take() *Changes {
-	taken := *c
-	*c = *NewChanges()
-	return &taken
-}
-
-// Record adds all later changes to a list, until stop is called. Using the list needs the same lock as changing the catalog.
-func (c *Catalog) Record() (_ *Changes, stop func()) {
-	changes := NewChanges()
-	c.recorders = append(c.recorders, changes)
-	return changes, func() { c.recorders = slices.DeleteFunc(c.recorders, func(o *Changes) bool { return o == changes }) }
 }

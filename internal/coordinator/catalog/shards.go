@@ -135,9 +135,9 @@ func (c *Catalog) shardChanged(before, after *pb.Shard) {
 		c.index(after, 1)
 	}
 	c.indexLate(before, after)
-	for _, changes := range c.recorders {
-		changes.noteShard(before)
-		changes.noteShard(after)
+	for _, b := range c.baselines {
+		b.Changed.noteShard(before)
+		b.Changed.noteShard(after)
 	}
 	if c.watcher != nil {
 		c.watcher.ShardChanged(before, after)

@@ -73,8 +73,8 @@ func (c *Catalog) Changed(token uint64) (table uint64, ok bool) {
 func (c *Catalog) WatchTables(changed func(name string)) { c.tableWatcher = changed }
 
 func (c *Catalog) tableChanged(t *pb.TableRecord) {
-	for _, changes := range c.recorders {
-		changes.Tables[t.Id] = struct{}{}
+	for _, b := range c.baselines {
+		b.Changed.Tables[t.Id] = struct{}{}
 	}
 	if c.tableWatcher != nil {
 		c.tableWatcher(t.Name)

@@ -154,9 +154,17 @@ func (v *View) lackedTables(report *pb.ReplicaReport) (names []string) {
 
 // Serves reports whether a sealed shard can answer clients, as far as is known.
 func (v *View) Serves(s *pb.Shard) bool {
-	if leader, report := v.Leader(s); leader == nil || missedSplitNote(s, report) != "" {
-		return false
-	}
+	leader, report := v.Leader(s)
+	return leader != nil && missedSplitNote(s, report) == "" && v.enoughRun(s)
+}
+
+// MayServe reports whether a sealed shard serves, or only lacks a leader.
+func (v *View) MayServe(s *pb.Shard) bool {
+	_, report := v.Leader(s)
+	return missedSplitNote(s, report) == "" && v.enoughRun(s)
+}
+
+func (v *View) enoughRun(s *pb.Shard) bool {
 	running := 0
 	for _, r := range s.Members() {
 		if v.Runs(s, r) {

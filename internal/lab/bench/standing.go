@@ -81,10 +81,13 @@ func (r *run) addPointsEveryMinute() error {
 
 	r.options.Logf("Adding a full point, and then one a minute.")
 	job, err := r.Admin.Backup(r.ctx, &api.BackupRequest{Url: r.UploadURL(repositoryName), Repository: true, EveryMs: time.Minute.Milliseconds()})
-	next := func() { job, err = r.awaitPoint(job, err) }
+	next := func() { job, err = c.awaitPoint(job, err) }
 	next()
 	r.set("first_point_seconds", job.GetSeconds())
 	r.set("first_held_seconds", job.GetHeldSeconds())
+	if err == nil {
+		err = r.restartLeadingCoordinator()
+	}
 	next()
 	least, usage := make([]int64, len(c.numbers)), r.readUsage()
 	beside := c.rateDuring(func() {
@@ -98,7 +101,6 @@ func (r *run) addPointsEveryMinute() error {
 		return err
 	}
 	r.set("coordinator_cpu_seconds_a_minute", between(usage, r.readUsage(), r.Cluster.Coordinators()).mostCPU/2)
-	r.set(readOverWritten, float64(job.ShardsRead)/float64(len(c.numbers)))
 	r.set("point_added_mb", float64(job.AddedBytes)/mb)
 	if _, err := r.Admin.ControlJob(r.ctx, &api.ControlJobRequest{Id: job.Id, Action: api.ControlJobRequest_ACTION_CANCEL}); err != nil {
 		return err
@@ -115,26 +117,39 @@ func (r *run) addPointsEveryMinute() error {
 	return err
 }
 
-// awaitPoint returns a standing job once it has one more point, and records the worst figures of all points but the first.
-func (r *run) awaitPoint(last *api.Job, err error) (*api.Job, error) {
-	ctx, cancel := context.WithTimeout(r.ctx, timeoutBase+time.Minute)
+func (r *run) restartLeadingCoordinator() error {
+	name, err := r.LeadingCoordinator(r.ctx)
+	if err != nil {
+		return err
+	}
+	return cmp.Or(r.Cluster.Kill(name), r.Cluster.Start(name))
+}
+
+// awaitPoint returns a standing job once it has one more point, and records the worst figures of its points.
+func (c *counting) awaitPoint(last *api.Job, err error) (*api.Job, error) {
+	ctx, cancel := context.WithTimeout(c.ctx, timeoutBase+time.Minute)
 	defer cancel()
 	job := last
 	for err == nil && job.Points == last.Points {
 		if parallel.Sleep(ctx, pollInterval); job.Ended() {
 			return job, fmt.Errorf("the standing backup has ended: %s", describe(job))
 		}
-		job, err = r.Admin.GetJob(ctx, &api.GetJobRequest{Id: last.Id})
+		job, err = c.Admin.GetJob(ctx, &api.GetJobRequest{Id: last.Id})
 	}
-	if err == nil && job.Points > 1 {
-		worst := func(figure string, value float64) { r.set(figure, max(r.Figures[figure], value)) }
-		worst(heldSeconds, job.HeldSeconds)
-		worst("point_seconds", time.Since(time.UnixMilli(job.AsOfUnixMs)).Seconds())
-		if job.Points > 2 {
-			worst(pointAge, time.Since(time.UnixMilli(last.AsOfUnixMs)).Seconds())
-		}
+	if err != nil {
+		return job, err
 	}
-	return job, err
+	age := time.Since(time.UnixMilli(job.AsOfUnixMs)).Seconds()
+	c.options.Logf("Point %d read %d shards, held writes for %.3f s, and was stored after %.1f s.", job.Points, job.ShardsRead, job.HeldSeconds, age)
+	worst := func(figure string, value float64) { c.set(figure, max(c.Figures[figure], value)) }
+	if worst(heldSeconds, job.HeldSeconds); job.Points > 1 {
+		worst("point_seconds", age)
+		worst(readOverWritten, float64(job.ShardsRead)/float64(len(c.numbers)))
+	}
+	if job.Points > 2 {
+		worst(pointAge, time.Since(time.UnixMilli(last.AsOfUnixMs)).Seconds())
+	}
+	return job, nil
 }
 
 // check reads a point's manifest, and fails unless each number in the point lies between least and the last one written.

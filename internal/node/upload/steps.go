@@ -5,7 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"time"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
@@ -15,39 +15,38 @@ import (
 	"github.com/longshore-db/longshore/internal/pb"
 )
 
-// longestHold bounds a write's wait, whatever becomes of the coordinator. A mark need only be proposed
-// within it: a write that comes later follows the mark in the log, however long that takes to commit.
-const longestHold = 750 * time.Millisecond
+// checksAtOnce bounds the shards that a node checks at a time, so that clients' requests do not queue behind thousands.
+const checksAtOnce = 32
 
-// A led is a shard that this node is to mark.
-type led struct {
-	Replica
-	shard   uint64
-	span    keys.Span
-	changes uint64 // at the hold
-	release func() // ends the hold
-}
+var errGivenUp = errors.New("the cut has been given up")
 
 // steps is the state of one Cut call.
 type steps struct {
-	mark    uint64
+	*Server
+	cut     *cut
 	last    pb.CutRequest_Step
-	leads   []*led
-	held    int             // of leads
-	holding context.Context // from the first hold on
-	release func()          // ends that
-	open    func()          // lets the writes to other shards go on, if they are held
+	pieces  []*pb.Piece
+	pins    map[uint64]*pinning // by shard, until the cut has taken them over
+	indexes map[uint64]uint64   // of the pins since the last answer
+	unheld  []*pinning          // since the last HOLD
+	hold    *hold               // from the first HOLD on
 }
 
 // Cut implements pb.BackupsServer.
 //
-// The coordinator asks for marks only when every hold has been answered. What a
-// shard had applied at its hold was committed before that moment, and its mark
-// is committed after it. So if nothing changed between the two, the pairs at the
-// mark are the shard's pairs at that moment, and so are every other shard's.
+// The cut's moment is when every node has answered HOLD. Each shard's pairs must have all the writes that were committed
+// by then, and none that began later. Every replica pins its pairs before that moment, and at any time after it the
+// shard's leader finds one of these:
+//
+//  1. Nothing has changed since it pinned. Then the early pins are right, if they were all at one index.
+//  2. Nothing changed between its hold and the shard's first mark, which was proposed after the moment.
+//  3. It has led since its hold. Then it admitted each write ahead of the first mark before that hold.
+//
+// In the last two cases the pairs at the first mark are right. So the hold waits for no write, disk or leader,
+// and no clock decides what is safe. The Promela model is internal/replication/model/pinned_cut.pml.
 func (s *Server) Cut(stream grpc.BidiStreamingServer[pb.CutRequest, pb.CutResponse]) error {
-	t := &steps{release: func() {}}
-	defer func() { t.release() }()
+	t := &steps{Server: s, pins: map[uint64]*pinning{}, indexes: map[uint64]uint64{}}
+	defer t.end()
 	for {
 		request, err := stream.Recv()
 		if errors.Is(err, io.EOF) {
@@ -56,9 +55,9 @@ func (s *Server) Cut(stream grpc.BidiStreamingServer[pb.CutRequest, pb.CutRespon
 			return err
 		}
 		var response *pb.CutResponse
-		if request.Step == pb.CutRequest_ADD {
-			err = s.add(t, request)
-		} else if response, err = s.take(stream.Context(), t, request); err == nil {
+		if request.Step == pb.CutRequest_ADD && t.last <= pb.CutRequest_HOLD {
+			err = t.add(request)
+		} else if response, err = t.take(stream.Context(), request); err == nil {
 			err = stream.Send(response)
 		}
 		if err != nil {
@@ -67,86 +66,144 @@ func (s *Server) Cut(stream grpc.BidiStreamingServer[pb.CutRequest, pb.CutRespon
 	}
 }
 
-// add watches for the mark before it can be proposed, so it is never one that is replayed over newer data.
-func (s *Server) add(t *steps, request *pb.CutRequest) error {
-	p := request.Piece
-	if p == nil {
+func (t *steps) end() {
+	if t.hold != nil {
+		t.config.Gate.remove(t.hold)
+	}
+	for _, p := range t.pins {
+		p.dropMark().Close()
+	}
+}
+
+// add pins a piece's shard. It watches for the mark before that can be proposed, so it is never one that is replayed over newer data.
+func (t *steps) add(request *pb.CutRequest) error {
+	piece := request.Piece
+	if piece == nil {
 		return errors.New("the request names no piece")
 	}
-	r := s.config.Replica(p.Shard)
-	if r == nil && request.Lead {
-		return fmt.Errorf("shard %d is not running here", p.Shard)
-	} else if r == nil {
-		return nil
+	t.mu.Lock()
+	t.cut = t.begin(request.Cut, request.Revision)
+	t.mu.Unlock()
+	if t.cut.ctx.Err() != nil {
+		return errGivenUp
 	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	c := s.begin(request.Cut, request.Revision)
-	if c.ctx.Err() != nil {
-		return errors.New("the cut has been given up")
+	p := t.pins[piece.Shard]
+	if _, tried := t.indexes[piece.Shard]; p == nil && !tried { // only at the first piece, or the node would lack some
+		p, t.indexes[piece.Shard] = t.pin(piece, request.Cut)
 	}
-	if c.pins[p.Shard] == nil {
-		c.pins[p.Shard] = c.watch(r, request.Cut)
-		if request.Lead {
-			t.leads = append(t.leads, &led{Replica: r, shard: p.Shard, span: keys.Span{Start: p.Start}})
-		}
-	}
-	c.pieces[p.Number] = &piece{Piece: p, pin: c.pins[p.Shard]}
-	if t.mark = request.Cut; request.Lead { // a shard's pieces come together, in order
-		t.leads[len(t.leads)-1].span.End = p.End
+	if p != nil { // a shard's pieces come together, in order
+		t.pieces, p.span.End = append(t.pieces, piece), piece.End
 	}
 	return nil
 }
 
-// take does a step in every led shard at once. None is ever repeated in a shard, so a mark has one place in a log.
-func (s *Server) take(ctx context.Context, t *steps, request *pb.CutRequest) (*pb.CutResponse, error) {
-	step, leads, response := request.Step, t.leads, &pb.CutResponse{}
-	if step != t.last+1 && (step != t.last || step != pb.CutRequest_HOLD) {
+// pin returns nil if the node has no pairs of the shard.
+func (t *steps) pin(first *pb.Piece, mark uint64) (_ *pinning, index uint64) {
+	r := t.config.Replica(first.Shard)
+	if r == nil {
+		return nil, 0
+	}
+	early, index := r.Pin()
+	if early == nil {
+		return nil, 0
+	}
+	watch, stop := r.Watch(mark)
+	p := &pinning{Replica: r, mark: mark, span: keys.Span{Start: first.Start}, early: early, stop: stop, atMark: sync.OnceValue(func() *Pairs { return <-watch })}
+	t.pins[first.Shard], t.unheld = p, append(t.unheld, p)
+	return p, index
+}
+
+func (t *steps) take(ctx context.Context, request *pb.CutRequest) (_ *pb.CutResponse, err error) {
+	step, response := request.Step, &pb.CutResponse{Indexes: t.indexes}
+	if step != t.last+1 && (step != t.last || step != pb.CutRequest_HOLD && step != pb.CutRequest_CHECK) {
 		return nil, fmt.Errorf("step %v is out of turn", step)
 	}
-	switch t.last = step; {
-	case step == pb.CutRequest_HOLD:
-		if t.holding == nil {
-			t.holding, t.release = context.WithTimeout(ctx, longestHold)
-		}
-		ctx, leads, t.held = t.holding, leads[t.held:], len(leads)
-		if request.Since != nil && t.open == nil {
-			t.open = s.config.Writes.hold(ctx)
-		}
-	case step == pb.CutRequest_MARK && t.held < len(leads):
-		return nil, errors.New("a shard has not been held")
-	case step == pb.CutRequest_MARK && t.open != nil:
-		t.open()
+	t.last, t.indexes = step, map[uint64]uint64{}
+	if step == pb.CutRequest_HOLD {
+		t.holdWrites(ctx)
 	}
-	var group errgroup.Group
-	for _, l := range leads {
-		group.Go(func() error {
-			if err := l.take(ctx, step, t.mark); err != nil {
-				return fmt.Errorf("shard %d: %w", l.shard, err)
-			}
-			return nil
-		})
+	if request.Since != nil { // while the gate is shut, so that it lists exactly the writes that were admitted
+		response.Written = t.config.Writes.since(request.Since, false)
 	}
-	err := group.Wait()
-	if request.Since != nil {
-		response.Written = s.config.Writes.since(request.Since, false)
+	switch step {
+	case pb.CutRequest_RELEASE:
+		response.HeldSeconds = t.release()
+	case pb.CutRequest_CHECK:
+		t.check(ctx, request.Marked, response)
+	case pb.CutRequest_KEEP:
+		err = t.keep(request.Marked)
 	}
 	return response, err
 }
 
-func (l *led) take(ctx context.Context, step pb.CutRequest_Step, mark uint64) (err error) {
-	switch step {
-	case pb.CutRequest_ARM:
-		return l.Confirm(ctx)
-	case pb.CutRequest_HOLD:
-		ctx, l.release = context.WithCancel(ctx)
-		l.changes, err = l.Hold(ctx, l.span)
-		return err
+func (t *steps) holdWrites(ctx context.Context) {
+	for _, p := range t.unheld {
+		p.heldChange, p.heldTerm = p.Progress()
 	}
-	defer l.release() // its writes need not wait for the marks of a thousand other shards
-	changes, err := l.Mark(ctx, mark)
-	if err == nil && changes != l.changes {
-		return errors.New("it changed before every shard was held")
+	if t.unheld = nil; t.hold == nil {
+		t.hold = t.config.Gate.hold(ctx)
 	}
-	return err
+}
+
+func (t *steps) release() (heldSeconds float64) {
+	held, lasted := t.config.Gate.release(t.hold, t.pins)
+	if !lasted {
+		for _, p := range t.pins {
+			p.heldTerm = 0
+		}
+	}
+	return held.Seconds()
+}
+
+// check checks shards, the changed ones first, since only they fail the cut if they lose their leaders meanwhile.
+func (t *steps) check(ctx context.Context, needsMark map[uint64]bool, response *pb.CutResponse) {
+	var changed, idle []uint64
+	for shard := range needsMark {
+		if p := t.pins[shard]; p != nil && p.changed() {
+			changed = append(changed, shard)
+		} else if p != nil {
+			idle = append(idle, shard)
+		}
+	}
+	var mu sync.Mutex
+	response.Marked = map[uint64]bool{}
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(checksAtOnce)
+	for _, shard := range append(changed, idle...) {
+		if ctx.Err() != nil {
+			break
+		}
+		group.Go(func() error {
+			marked, err := t.pins[shard].check(ctx, needsMark[shard])
+			if errors.Is(err, errNotLed) {
+				return nil
+			} else if err != nil {
+				return fmt.Errorf("shard %d: %w", shard, err)
+			}
+			mu.Lock()
+			defer mu.Unlock()
+			response.Marked[shard] = marked
+			return nil
+		})
+	}
+	if err := group.Wait(); err != nil {
+		response.Failure = err.Error()
+	}
+}
+
+func (t *steps) keep(marked map[uint64]bool) error {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	c := t.cut
+	if c != nil && c.ctx.Err() != nil {
+		return errGivenUp
+	}
+	for shard, p := range t.pins {
+		c.pins[shard] = p.keep(c, marked[shard])
+	}
+	for _, p := range t.pieces {
+		c.pieces[p.Number] = &piece{Piece: p, pin: c.pins[p.Shard]}
+	}
+	t.pins = nil
+	return nil
 }

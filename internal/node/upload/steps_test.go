@@ -2,6 +2,7 @@ package upload
 
 import (
 	"context"
+	"errors"
 	"io"
 	"strings"
 	"sync"
@@ -12,142 +13,214 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/longshore-db/longshore/internal/base/keys"
-	"github.com/longshore-db/longshore/internal/base/slowtest"
 	"github.com/longshore-db/longshore/internal/pb"
 	"github.com/longshore-db/longshore/internal/storage/engine"
 )
 
-// fakeReplica leads a shard that the test changes by hand.
+const testShard, testCut = 1, 9
+
+// fakeReplica applies at once whatever the test has it propose.
 type fakeReplica struct {
-	changes  uint64
-	held     context.Context
-	marks    int
-	watching chan *engine.View
+	now           Pairs
+	term          uint64 // 0 unless it leads
+	refuses       bool   // marks
+	marks         int
+	early, marked *Pairs
+	watch         chan *Pairs
+	stop          func()
 }
 
-func (r *fakeReplica) Watch(uint64) (<-chan *engine.View, func()) {
-	r.watching = make(chan *engine.View)
-	return r.watching, sync.OnceFunc(func() { close(r.watching) })
+func (r *fakeReplica) pin() *Pairs {
+	pairs := r.now
+	pairs.View = new(engine.View)
+	return &pairs
 }
 
-func (*fakeReplica) Confirm(context.Context) error { return nil }
-
-func (r *fakeReplica) Hold(ctx context.Context, _ keys.Span) (uint64, error) {
-	r.held = ctx
-	return r.changes, nil
+func (r *fakeReplica) Pin() (*Pairs, uint64) {
+	r.early = r.pin()
+	return r.early, 1
 }
 
-func (r *fakeReplica) Mark(context.Context, uint64) (uint64, error) {
-	r.marks++
-	return r.changes, nil
+func (r *fakeReplica) Watch(uint64) (<-chan *Pairs, func()) {
+	r.watch = make(chan *Pairs, 1)
+	r.stop = sync.OnceFunc(func() { close(r.watch) })
+	return r.watch, r.stop
 }
 
-// script plays a coordinator. It calls before, then asks for each step.
-type script struct {
-	grpc.ServerStream
-	steps  []pb.CutRequest_Step
-	before func(pb.CutRequest_Step)
-}
+func (r *fakeReplica) Progress() (change, term uint64) { return r.now.Change, r.term }
 
-func (*script) Context() context.Context   { return context.Background() }
-func (*script) Send(*pb.CutResponse) error { return nil }
-
-func (s *script) Recv() (*pb.CutRequest, error) {
-	if len(s.steps) == 0 {
-		return nil, io.EOF
+func (r *fakeReplica) Confirm(context.Context) error {
+	if r.term == 0 {
+		return errors.New("it does not lead")
 	}
-	step := s.steps[0]
-	s.steps = s.steps[1:]
-	s.before(step)
-	return &pb.CutRequest{Step: step, Cut: 9, Revision: 5, Piece: &pb.Piece{Shard: 1}, Lead: true}, nil
+	return nil
 }
 
-const add, arm, hold, mark = pb.CutRequest_ADD, pb.CutRequest_ARM, pb.CutRequest_HOLD, pb.CutRequest_MARK
-
-func play(t *testing.T, r *fakeReplica, before func(pb.CutRequest_Step), steps ...pb.CutRequest_Step) (*Server, error) {
-	s := New(Config{Replica: func(uint64) Replica { return r }})
-	t.Cleanup(s.Close)
-	return s, s.Cut(&script{steps: steps, before: before})
+func (r *fakeReplica) Mark(uint64) func(context.Context) error {
+	if r.term == 0 || r.refuses {
+		return func(context.Context) error { return errors.New("refused") }
+	}
+	if r.marks++; r.marks == 1 {
+		r.marked = r.pin()
+		r.watch <- r.marked
+	}
+	return func(context.Context) error { return nil }
 }
 
-func TestTheLogAndNotTheClockDecidesACut(t *testing.T) {
-	slowtest.SkipIfShort(t)
-	for _, written := range []bool{false, true} {
-		r := &fakeReplica{}
-		_, err := play(t, r, func(step pb.CutRequest_Step) {
-			if step == mark {
-				<-r.held.Done() // the coordinator stalls, and the hold ends by itself
-				if written {
-					r.changes++
+// testNode has one replica, and a Cut call that the test drives.
+type testNode struct {
+	grpc.ServerStream
+	*Server
+	*fakeReplica
+	requests chan *pb.CutRequest
+	answers  chan *pb.CutResponse // closed when the call has ended with err
+	err      error
+	hangUp   func()
+}
+
+func (*testNode) Context() context.Context { return context.Background() }
+
+func (n *testNode) Send(answer *pb.CutResponse) error {
+	n.answers <- answer
+	return nil
+}
+
+func (n *testNode) Recv() (*pb.CutRequest, error) {
+	if request, open := <-n.requests; open {
+		return request, nil
+	}
+	return nil, io.EOF
+}
+
+// newPinnedNode returns a node that has answered PIN.
+func newPinnedNode(t *testing.T) *testNode {
+	span := keys.TableSpan(1)
+	n := &testNode{fakeReplica: &fakeReplica{now: Pairs{Span: span}, term: 1}, requests: make(chan *pb.CutRequest, 1), answers: make(chan *pb.CutResponse)}
+	n.Server = New(Config{Replica: func(uint64) Replica { return n.fakeReplica }, Gate: new(Gate)})
+	n.hangUp = sync.OnceFunc(func() {
+		close(n.requests)
+		<-n.answers
+	})
+	go func() {
+		defer close(n.answers)
+		n.err = n.Cut(n)
+	}()
+	t.Cleanup(n.Close)
+	t.Cleanup(n.hangUp)
+	n.requests <- &pb.CutRequest{Cut: testCut, Revision: 5, Piece: &pb.Piece{Shard: testShard, Start: span.Start, End: span.End}}
+	n.take(pb.CutRequest_PIN, false)
+	return n
+}
+
+func (n *testNode) take(step pb.CutRequest_Step, marked bool) *pb.CutResponse {
+	n.requests <- &pb.CutRequest{Step: step, Marked: map[uint64]bool{testShard: marked}}
+	return <-n.answers
+}
+
+func (n *testNode) write() {
+	n.config.Gate.Pass(testShard, func() {})
+	n.now.Change++
+}
+
+func TestALeaderKeepsOnlyPairsThatItCanShowToBeRight(t *testing.T) {
+	for story, want := range map[string]string{
+		"hold release":                             "early",
+		"depose hold release unled elect":          "early",
+		"hold wait release":                        "early",
+		"hold release differ":                      "marked",
+		"write hold release write write":           "marked",
+		"hold apply release write":                 "marked",
+		"write depose hold release elect write":    "marked",
+		"write hold wait release write":            "marked",
+		"hold wait write release":                  "too early",
+		"hold depose release apply elect":          "leader changed",
+		"depose hold release apply elect":          "leader changed",
+		"hold release refuse write accept unled":   "too early",
+		"hold release freeze apply":                "merging",
+		"hold release split-and-merge-again apply": "split",
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			n, differ := newPinnedNode(t), false
+			events := map[string]func(){
+				"hold":                  func() { n.take(pb.CutRequest_HOLD, false) },
+				"release":               func() { n.take(pb.CutRequest_RELEASE, false) },
+				"wait":                  func() { time.Sleep(2 * longestHold) },
+				"write":                 n.write,
+				"apply":                 func() { n.now.Change++ }, // a change that was admitted earlier, or elsewhere
+				"depose":                func() { n.term = 0 },
+				"elect":                 func() { n.term = 3 },
+				"refuse":                func() { n.refuses = true },
+				"accept":                func() { n.refuses = false },
+				"differ":                func() { differ = true },
+				"freeze":                func() { n.now.Frozen = true },
+				"split-and-merge-again": func() { n.now.Splits++ },
+				"unled": func() {
+					if answer := n.take(pb.CutRequest_CHECK, false); len(answer.Marked) > 0 || answer.Failure != "" {
+						t.Errorf("%s: the first check gave %v", story, answer)
+					}
+				},
+			}
+			for event := range strings.FieldsSeq(story) {
+				events[event]()
+			}
+			answer := n.take(pb.CutRequest_CHECK, differ)
+			got := answer.Failure
+			if marked, checked := answer.Marked[testShard]; checked {
+				n.take(pb.CutRequest_KEEP, marked)
+				kept := n.cuts[testCut].pieces[0].pin
+				if <-kept.settled; n.marks == 0 && kept.view == n.early.View {
+					got = "early"
+				} else if n.marks == 1 && kept.view == n.marked.View && (n.marked.Change < n.now.Change) == strings.HasSuffix(story, "write") {
+					got = "marked"
 				}
 			}
-		}, add, arm, hold, mark)
-		if (err != nil) != written {
-			t.Errorf("with a write before the mark (%v), the cut gave %v", written, err)
-		}
-	}
-}
-
-// slowMarker's mark takes until commit returns.
-type slowMarker struct {
-	*fakeReplica
-	commit func()
-}
-
-func (r slowMarker) Mark(ctx context.Context, mark uint64) (uint64, error) {
-	r.commit()
-	if err := ctx.Err(); err != nil {
-		return 0, err
-	}
-	return r.fakeReplica.Mark(ctx, mark)
-}
-
-func TestASlowMarkHoldsNoOtherShardAndOutlastsItsHold(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		quick := &fakeReplica{}
-		slow := slowMarker{&fakeReplica{}, func() {
-			if time.Sleep(longestHold / 2); quick.held.Err() == nil {
-				t.Error("a shard is still held after its mark")
+			if !strings.Contains(got, want) || (want == "early") != (got == "early") {
+				t.Errorf("%s: got %q after %d marks; want %q", story, got, n.marks, want)
 			}
-			time.Sleep(10 * longestHold)
-		}}
-		cut := &steps{last: arm, leads: []*led{{Replica: quick}, {Replica: slow}}}
-		for _, step := range []pb.CutRequest_Step{hold, mark} {
-			if _, err := New(Config{}).take(t.Context(), cut, &pb.CutRequest{Step: step}); err != nil {
-				t.Error(err)
-			}
-		}
-	})
-}
-
-func TestAMarkIsNeverEarlyOrRepeated(t *testing.T) {
-	for marks, steps := range [][]pb.CutRequest_Step{{add, arm, mark}, {add, arm, hold, mark, mark}} {
-		r := &fakeReplica{}
-		if _, err := play(t, r, func(pb.CutRequest_Step) {}, steps...); err == nil || !strings.Contains(err.Error(), "out of turn") || r.marks != marks {
-			t.Errorf("%v made %d marks and gave %v", steps, r.marks, err)
-		}
+		})
 	}
 }
 
-func TestAHoldEndsWithItsCoordinator(t *testing.T) {
-	r := &fakeReplica{}
-	if _, err := play(t, r, func(pb.CutRequest_Step) {}, add, arm, hold); err != nil || r.held.Err() == nil {
-		t.Errorf("the call gave %v, and the hold %v", err, r.held.Err())
+func TestAWriteWaitsUntilTheReleaseOrTheEndOfTheCallOrOfTheLongestHold(t *testing.T) {
+	for want, end := range map[time.Duration]func(*testNode){
+		longestHold / 3: func(n *testNode) { n.take(pb.CutRequest_RELEASE, false) },
+		longestHold / 2: func(n *testNode) { n.hangUp() },
+		longestHold:     func(*testNode) {},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			n, began := newPinnedNode(t), time.Now()
+			n.take(pb.CutRequest_HOLD, false)
+			time.AfterFunc(want, func() { end(n) })
+			if n.write(); time.Since(began) != want {
+				t.Errorf("a write waited for %v; want %v", time.Since(began), want)
+			}
+			synctest.Wait()
+		})
+	}
+}
+
+func TestNoShardIsCheckedBeforeTheRelease(t *testing.T) {
+	n := newPinnedNode(t)
+	n.take(pb.CutRequest_HOLD, false)
+	if n.take(pb.CutRequest_CHECK, true) != nil || !strings.Contains(n.err.Error(), "out of turn") || n.marks > 0 {
+		t.Errorf("it made %d marks and gave %v", n.marks, n.err)
 	}
 }
 
 func TestACutLastsUntilNewerOrdersLeaveItOut(t *testing.T) {
-	r := &fakeReplica{}
-	s, _ := play(t, r, func(pb.CutRequest_Step) {}, add, arm)
-	c := s.cuts[9]
-	s.Keep(4, nil)
-	s.Keep(6, []uint64{9})
+	n := newPinnedNode(t)
+	for _, step := range []pb.CutRequest_Step{pb.CutRequest_HOLD, pb.CutRequest_RELEASE, pb.CutRequest_CHECK, pb.CutRequest_KEEP} {
+		n.take(step, step == pb.CutRequest_KEEP) // so it waits for a mark
+	}
+	c := n.cuts[testCut]
+	n.Keep(4, nil)
+	n.Keep(6, []uint64{testCut})
 	if c.ctx.Err() != nil {
 		t.Fatal("a cut that is needed was dropped")
 	}
-	s.Keep(7, []uint64{8})
+	n.Keep(7, []uint64{8})
 	<-c.closed
-	<-r.watching
+	<-n.watch
 }
 
 func TestAWindowWidensOnAQuickLinkAndNarrowsOnASlowOne(t *testing.T) {
@@ -172,7 +245,7 @@ func TestAWindowWidensOnAQuickLinkAndNarrowsOnASlowOne(t *testing.T) {
 	}
 }
 
-type emptyRequests struct{ script }
+type emptyRequests struct{ testNode }
 
 func (*emptyRequests) Recv() (*pb.CutRequest, error) { return &pb.CutRequest{}, nil }
 

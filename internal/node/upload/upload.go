@@ -1,5 +1,5 @@
 // Package upload is a node's part in a backup. It pins its replicas' pairs at a
-// cut (steps.go), and writes pieces of them to the store as sorted files
+// cut (steps.go, gate.go, pinning.go), and writes pieces of them to the store as sorted files
 // (copy.go, files.go) at a pace that the job's limit, the node's budgets
 // for background work and its link (window.go) allow. For a standing backup, it
 // also lists which keys have been written (written.go).
@@ -18,7 +18,6 @@ import (
 
 	"google.golang.org/grpc"
 
-	"github.com/longshore-db/longshore/internal/base/keys"
 	"github.com/longshore-db/longshore/internal/pace/budget"
 	"github.com/longshore-db/longshore/internal/pb"
 	"github.com/longshore-db/longshore/internal/storage/engine"
@@ -29,20 +28,6 @@ import (
 // lateObjectWindow is how long an upload that got no answer is assumed to be able to arrive all the same.
 const lateObjectWindow = 30 * time.Second
 
-// A Replica is the node's part of one shard.
-type Replica interface {
-	// Watch pins the pairs when the replica applies the mark. The channel gives
-	// at most one view, and is closed if the replica skips the mark or stop is called.
-	Watch(mark uint64) (views <-chan *engine.View, stop func())
-	// Confirm fails unless the replica leads a majority.
-	Confirm(ctx context.Context) error
-	// Hold keeps new writes waiting until ctx ends. Once those under way are
-	// answered, it checks that the shard serves span and returns a count of its changes.
-	Hold(ctx context.Context, span keys.Span) (changes uint64, err error)
-	// Mark commits the mark, and returns the count of changes at its place in the log.
-	Mark(ctx context.Context, mark uint64) (changes uint64, err error)
-}
-
 // Config connects a Server to its node.
 type Config struct {
 	// Link is the budget of the node's network link, or nil for one that no client shares.
@@ -51,6 +36,8 @@ type Config struct {
 	Replica func(shard uint64) Replica
 	// Writes is told of the node's writes.
 	Writes *WriteLog
+	// Gate admits them.
+	Gate *Gate
 	// Dial opens connections to stores.
 	Dial rpc.DialFunc
 }
@@ -83,6 +70,7 @@ type cut struct {
 	// unanswered is when the store last took a whole file and gave no answer, or nil.
 	unanswered atomic.Pointer[time.Time]
 
+	// These are empty until the cut has been taken.
 	pins   map[uint64]*pin // by shard
 	pieces map[int64]*piece
 
@@ -167,18 +155,6 @@ func (c *cut) close() {
 	if c.store != nil {
 		_ = c.store.Close() // it only drops idle connections
 	}
-}
-
-// watch pins a replica at the mark. The caller holds the lock.
-func (c *cut) watch(r Replica, mark uint64) *pin {
-	p := &pin{settled: make(chan struct{})}
-	views, stop := r.Watch(mark)
-	c.users.Go(func() {
-		defer close(p.settled)
-		defer context.AfterFunc(c.ctx, stop)()
-		p.view = <-views
-	})
-	return p
 }
 
 // Pieces implements pb.BackupsServer.

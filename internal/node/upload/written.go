@@ -28,7 +28,6 @@ const (
 type WriteLog struct {
 	// period rises with each call of Written. A span is listed once in each period in which it is written.
 	period atomic.Uint64
-	opens  atomic.Pointer[<-chan struct{}] // of the latest hold
 
 	mu        sync.Mutex
 	id        uint64
@@ -91,20 +90,6 @@ func (l *WriteLog) unwritten(since *pb.WritePosition, span keys.Span) func(first
 	return func(first, last []byte) bool {
 		return !slices.ContainsFunc(entries, func(n *note) bool { return n.keys.mayHave(first, last) })
 	}
-}
-
-// Wait keeps a new write waiting while a cut is being taken. That only makes the cut likely to succeed.
-func (l *WriteLog) Wait() {
-	if opens := l.opens.Load(); opens != nil {
-		<-*opens
-	}
-}
-
-// hold makes Wait block until ctx ends or open is called.
-func (l *WriteLog) hold(ctx context.Context) (open func()) {
-	ctx, open = context.WithCancel(ctx)
-	l.opens.Store(new(ctx.Done()))
-	return open
 }
 
 // since lists the spans that were noted from a position on. If it begins a period, every later write is noted

@@ -7,7 +7,9 @@
  * merge is a change of the record, as a move is, since nodes note keys and not shards.
  *
  * Any member may apply a committed write at any time, and then show it: as the leader, after its caller has
- * timed out, or in a read without a leader. Gates are left out, because safety must not rest on them.
+ * timed out, or in a read without a leader. Holds are left out, because leaving a shard out must not rest on them.
+ * pinned_cut.pml has how a shard is cut. A new leading coordinator goes on from the last point, or, if it has
+ * not applied that point's commands itself, knows nothing.
  *
  * Each option plants a bug:
  *   RESTART_VOUCHES      a restarted node's empty list is believed
@@ -16,7 +18,7 @@
  *   IGNORES_LATE_MEMBER  a member that joins during the cut is not looked at
  *   NO_LAST_ROUND        the lists come with the holds' answers, and are not read again
  *   FORGETS_AT_ASK       a try that fails has used the lists up
- *   FORGETS_AT_COMMIT    the next list begins when the point is stored, and not before its marks
+ *   FORGETS_AT_COMMIT    the next list begins when the point is stored, and not before its cut
  */
 #define N 3
 #ifndef WRITES
@@ -59,6 +61,7 @@ active proctype cluster() {
     :: faults < FAULTS && member[n] && !trying -> faults++; /* recover --shard: the log goes back to one member's */
       committed = applied[n]; seen = committed;
       member[0] = false; member[1] = false; member[2] = false; member[n] = true; changeRecord()
+    :: faults < FAULTS && !trying -> faults++; changeRecord() /* a new coordinator that knows nothing */
     :: true
     fi;
     n = 0
@@ -80,7 +83,7 @@ inline readLists() {
 
 active proctype coordinator() {
   bool vouches[N], cut, again;
-  byte i, held, seenThen, committedThen, content;
+  byte i, seenThen, committedThen, content;
 next:
   atomic { trying = true; cut = false; for (i : 0 .. N-1) { vouches[i] = false } }
   for (i : 0 .. N-1) { /* ask */
@@ -104,25 +107,16 @@ next:
     changedNow = false;
     for (i : 0 .. N-1) { cut = cut || member[i] && !vouches[i]; joinedNow[i] = false }
   }
-  do /* Rounds go on until one has neither held a shard nor found one. */
-  :: atomic { again = false; if :: cut -> held = 0; select (held : 0 .. WRITES); if :: held > committed -> held = committed :: else fi :: else fi }
-#ifdef NO_LAST_ROUND
-    readLists();
-    atomic { seenThen = seen; committedThen = committed }
-#else
-    atomic { seenThen = seen; committedThen = committed } /* the moment */
-    readLists();
-#endif
+  do /* The nodes hold writes, in rounds until one finds no new shard. */
+  :: again = false; readLists();
     if :: again :: else -> break fi
   od;
-  atomic { /* mark */
-    if
-    :: cut && held != committed -> goto failed
-    :: cut && held == committed -> content = committed
-    :: else -> content = point
-    fi
-  }
-  atomic { /* the catalog, after the marks */
+  atomic { seenThen = seen; committedThen = committed; content = (cut -> committed : point) } /* the moment */
+#ifndef NO_LAST_ROUND
+  readLists(); /* with the release */
+  if :: again -> goto failed :: else fi;
+#endif
+  atomic { /* the catalog, afterwards */
 #ifndef IGNORES_LATE_MEMBER
     for (i : 0 .. N-1) { if :: !cut && joinedNow[i] && !vouches[i] -> goto failed :: else fi }
 #endif
@@ -140,5 +134,5 @@ next:
     }
   }
 failed:
-  atomic { trying = false; again = false; held = 0; seenThen = 0; committedThen = 0; content = 0; i = 0; goto next }
+  atomic { trying = false; again = false; seenThen = 0; committedThen = 0; content = 0; i = 0; goto next }
 }

@@ -75,8 +75,17 @@ fails changed_cut -DWRITES=1 -DIGNORES_LATE_MEMBER
 fails changed_cut -DWRITES=1 -DNO_LAST_ROUND
 fails changed_cut -DWRITES=1 -DFORGETS_AT_ASK
 fails changed_cut -DWRITES=1 -DFORGETS_AT_COMMIT
+holds pinned_cut -DLOG=2
+fails pinned_cut -DLOG=2 -DUNCONFIRMED
+fails pinned_cut -DLOG=2 -DIGNORES_INDEXES
+fails pinned_cut -DLOG=2 -DNO_MARK_ON_WRITE
+fails pinned_cut -DLOG=2 -DIGNORES_LAPSE
+fails pinned_cut -DLOG=2 -DIGNORES_TERM
+fails pinned_cut -DLOG=2 -DIGNORES_REFUSAL
+fails pinned_cut -DLAST_MARK
 '
 large='
+holds pinned_cut
 holds changed_cut
 holds changed_cut -DWRITES=1 -DFAULTS=2
 holds keepers -DKEEPERS=6 -DLEADERS=2

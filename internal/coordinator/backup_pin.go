@@ -1,0 +1,283 @@
+package coordinator
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc"
+
+	"github.com/longshore-db/longshore/internal/base/parallel"
+	"github.com/longshore-db/longshore/internal/coordinator/backupjob"
+	"github.com/longshore-db/longshore/internal/coordinator/health"
+	"github.com/longshore-db/longshore/internal/pb"
+)
+
+// This file takes the nodes through the steps of a cut. upload.Server.Cut explains why the result is one.
+
+const (
+	// cutTimeout bounds one try at a cut. Nodes end their holds long before.
+	cutTimeout = 30 * time.Second
+	// holdRounds bounds how often a cut adds shards that have been written while it was being taken.
+	holdRounds = 8
+	// electionWait is how long a cut waits while none of its unchecked shards gets a leader. Table changes wait with it.
+	electionWait = 3 * time.Second
+)
+
+// pinning is one try at pinning a cut's pieces.
+type pinning struct {
+	*backupRun
+	cut      *takenCut
+	revision uint64
+	abort    context.CancelFunc
+	nodes    map[string]*cutNode
+	shards   map[uint64]*cutShard
+}
+
+// A cutNode is one node's part in a cut.
+type cutNode struct {
+	name string
+	// written, if the node vouches for shards that the cut leaves out, is its latest list of writes.
+	written *pb.WrittenSpans
+	adds    []*pb.CutRequest // to send before the next step
+	marked  map[uint64]bool  // to send with it
+	stream  grpc.BidiStreamingClient[pb.CutRequest, pb.CutResponse]
+	answer  *pb.CutResponse // to the last step, or nil
+	err     error           // once set, the node takes no more part
+}
+
+// mention names a shard in the node's next step.
+func (n *cutNode) mention(shard uint64, marked bool) {
+	if n.marked == nil {
+		n.marked = map[uint64]bool{}
+	}
+	n.marked[shard] = marked
+}
+
+// A cutShard is one shard's part in a cut.
+type cutShard struct {
+	nodes []string // that have pinned it
+	index uint64   // of their pins
+	// marked says that the cut has the shard as of its mark, because the pins differ or it has changed since.
+	marked bool
+}
+
+// pin has the replicas pin the cut's pieces as of one moment. Shards that the vouching nodes list meanwhile are added.
+// It returns once the catalog is known to be current.
+func (r *backupRun) pin(ctx context.Context, cut *takenCut, vouching map[string]*pb.WrittenSpans) error {
+	ctx, cancel := context.WithTimeout(ctx, cutTimeout)
+	defer cancel()
+	began, unlock := time.Now(), r.rlock()
+	p := &pinning{backupRun: r, cut: cut, revision: r.view.Revision(), abort: cancel, nodes: map[string]*cutNode{}, shards: map[uint64]*cutShard{}}
+	unlock()
+	for node, written := range vouching {
+		p.nodes[node] = &cutNode{name: node, written: written}
+	}
+	p.add(cut.held)
+	for _, phase := range []func(context.Context) error{p.holdWrites, p.check, p.keep} {
+		if err := phase(ctx); err != nil {
+			return err
+		}
+	}
+	r.Log.Info("took a cut", "job", r.job.Id, "pieces", len(cut.held), "changes_only", cut.Changes != nil, "marked_shards", cut.marked,
+		"held_seconds", cut.heldSeconds, "seconds", time.Since(began).Seconds())
+	if now, err := r.confirmed(ctx); now != r.leader {
+		return cmp.Or(err, r.notLeader())
+	}
+	return nil
+}
+
+// add has pieces pinned before the next step.
+func (p *pinning) add(pieces []*backupjob.Held) {
+	for _, h := range pieces {
+		p.shards[h.Shard] = &cutShard{}
+		request := &pb.CutRequest{Cut: p.job.Backup.Cut, Revision: p.revision, Piece: h.Piece}
+		for _, node := range h.Nodes {
+			if p.nodes[node] == nil {
+				p.nodes[node] = &cutNode{name: node}
+			}
+			p.nodes[node].adds = append(p.nodes[node].adds, request)
+		}
+	}
+}
+
+// holdWrites fixes the cut's moment, at which all the nodes have pinned their replicas and hold back new writes.
+func (p *pinning) holdWrites(ctx context.Context) error {
+	if _, err := p.listingStep(ctx, pb.CutRequest_PIN); err != nil {
+		return err
+	}
+	for range holdRounds {
+		if more, err := p.listingStep(ctx, pb.CutRequest_HOLD); err != nil {
+			return err
+		} else if more {
+			continue
+		}
+		p.cut.moment = time.Now()
+		// Only these lists are read after the moment, so they are the ones that vouch.
+		if more, err := p.listingStep(ctx, pb.CutRequest_RELEASE); err != nil || !more {
+			return err
+		}
+		break
+	}
+	return errors.New("more shards keep being written")
+}
+
+// listingStep takes a step, and reports whether the nodes have listed shards that the cut lacked. It adds those.
+func (p *pinning) listingStep(ctx context.Context, step pb.CutRequest_Step) (more bool, _ error) {
+	if err := p.step(ctx, step); err != nil {
+		return false, err
+	}
+	for _, n := range p.nodes {
+		if n.written != nil {
+			p.cut.AddWritten(n.written)
+		}
+	}
+	pieces, err := p.place(p.cut)
+	for _, h := range pieces {
+		if i := slices.IndexFunc(h.Nodes, func(node string) bool { return p.nodes[node] == nil || p.nodes[node].written == nil }); i >= 0 {
+			return false, fmt.Errorf("shard %d is moving to %s", h.Shard, h.Nodes[i])
+		}
+	}
+	p.add(pieces)
+	return len(pieces) > 0, err
+}
+
+// check has each shard checked by whichever replica leads it by then.
+func (p *pinning) check(ctx context.Context) error {
+	unchecked := maps.Clone(p.shards)
+	for progressed := time.Now(); len(unchecked) > 0; {
+		if err := p.askLeaders(unchecked); err != nil {
+			return err
+		} else if err := p.step(ctx, pb.CutRequest_CHECK); err != nil {
+			return err
+		}
+		for _, n := range p.nodes {
+			for id, marked := range n.answer.GetMarked() {
+				if s := unchecked[id]; s != nil {
+					s.marked, progressed = marked, time.Now()
+					delete(unchecked, id)
+				}
+			}
+		}
+		if len(unchecked) > 0 && (time.Since(progressed) > electionWait || !parallel.Sleep(ctx, tick)) {
+			return p.blameNodes(fmt.Errorf("shard %d has no leader that takes part", slices.Min(slices.Collect(maps.Keys(unchecked)))))
+		}
+	}
+	return nil
+}
+
+// askLeaders has the next step name each shard to its leader.
+func (p *pinning) askLeaders(shards map[uint64]*cutShard) error {
+	defer p.rlock()()
+	count := 0
+	for id, s := range shards {
+		if count++; count%health.PieceShards == 0 {
+			if err := p.ryield(); err != nil {
+				return err
+			}
+		}
+		record := p.view.Shard(id)
+		if record == nil {
+			return fmt.Errorf("shard %d has been merged or removed", id)
+		}
+		if leader, _ := p.view.Leader(record); slices.Contains(s.nodes, leader.GetNode()) {
+			p.nodes[leader.Node].mention(id, s.marked)
+		}
+	}
+	return nil
+}
+
+// keep tells the nodes which of their pins count, and leaves each piece with the nodes that have it.
+func (p *pinning) keep(ctx context.Context) error {
+	for id, s := range p.shards {
+		if !s.marked {
+			continue
+		}
+		p.cut.marked++
+		for _, node := range s.nodes {
+			p.nodes[node].mention(id, true)
+		}
+	}
+	if err := p.step(ctx, pb.CutRequest_KEEP); err != nil {
+		return err
+	}
+	for _, h := range p.cut.held {
+		h.Nodes = slices.DeleteFunc(h.Nodes, func(node string) bool {
+			return p.nodes[node].err != nil || !slices.Contains(p.shards[h.Shard].nodes, node)
+		})
+		if len(h.Nodes) == 0 {
+			return p.blameNodes(fmt.Errorf("no node has pinned shard %d", h.Shard))
+		}
+	}
+	return nil
+}
+
+// blameNodes adds to err why a node has dropped out, if one has.
+func (p *pinning) blameNodes(err error) error {
+	for _, name := range slices.Sorted(maps.Keys(p.nodes)) {
+		if cause := p.nodes[name].err; cause != nil {
+			return fmt.Errorf("%w; on %s: %s", err, name, words(cause))
+		}
+	}
+	return err
+}
+
+// step has all the nodes take a step at once. The cut goes on without one that fails, unless that has yet to vouch.
+func (p *pinning) step(ctx context.Context, step pb.CutRequest_Step) (first error) {
+	var calls sync.WaitGroup
+	var once sync.Once
+	for _, n := range p.nodes {
+		if n.answer = nil; n.err != nil || step == pb.CutRequest_CHECK && n.marked == nil {
+			continue
+		}
+		request := &pb.CutRequest{Step: step, Marked: n.marked}
+		if n.marked = nil; step <= pb.CutRequest_RELEASE {
+			request.Since = n.written.GetEnd()
+		}
+		calls.Go(func() {
+			if n.err = p.ask(ctx, n, request); n.err != nil && request.Since != nil || n.answer.GetFailure() != "" {
+				once.Do(func() { first = fmt.Errorf("on %s: %s", n.name, cmp.Or(n.answer.GetFailure(), words(n.err))) })
+				p.abort()
+			}
+		})
+	}
+	calls.Wait()
+	for _, n := range p.nodes {
+		p.cut.heldSeconds = max(p.cut.heldSeconds, n.answer.GetHeldSeconds())
+		for id, index := range n.answer.GetIndexes() {
+			if s := p.shards[id]; s != nil && index != 0 {
+				s.nodes, s.index, s.marked = append(s.nodes, n.name), index, s.marked || s.index != 0 && s.index != index
+			}
+		}
+	}
+	return first
+}
+
+// ask has one node take a step, after the pieces that are to be added.
+func (p *pinning) ask(ctx context.Context, n *cutNode, last *pb.CutRequest) (err error) {
+	if n.stream == nil {
+		watched, node, stop := p.reach(ctx, n.name)
+		context.AfterFunc(ctx, stop)
+		if n.stream, err = node.Cut(watched); err != nil {
+			return err
+		}
+	}
+	for _, request := range append(n.adds, last) {
+		if n.stream.Send(request) != nil {
+			break // Recv has the cause
+		}
+	}
+	n.answer, err = n.stream.Recv()
+	if n.adds = nil; err != nil || last.Since == nil {
+		return err
+	}
+	if n.written = n.answer.Written; !n.written.GetComplete() {
+		return errors.New("it can no longer tell what has been written")
+	}
+	return nil
+}
