@@ -144,6 +144,9 @@ func (c *standingCut) plan(layout *catalog.Catalog) (*backupjob.Plan, error) {
 		return nil, err
 	}
 	tables, spans := c.unvouched()
+	if len(spans) > 0 {
+		c.Log.Info("a point reads shards whose records have changed or whose nodes cannot vouch", "job", c.job.Id, "shards", len(spans), "vouching_nodes", len(c.vouching))
+	}
 	plan, err := last.Next(layout, c.job.Backup, tables)
 	if err != nil {
 		return nil, err

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/longshore-db/longshore/internal/base/keys"
 	"github.com/longshore-db/longshore/internal/pb"
 )
@@ -34,6 +36,18 @@ func (c *Changes) addShard(id uint64, more ShardChange) {
 		}
 	}
 	c.Shards[id] = change
+}
+
+// noteEdit takes a shard's old and new records, of which either may be nil. Another planned leader alone is no change.
+func (c *Changes) noteEdit(before, after *pb.Shard) {
+	if before != nil && after != nil && before.Leader != after.Leader {
+		led := proto.CloneOf(before)
+		if led.Leader = after.Leader; proto.Equal(led, after) {
+			return
+		}
+	}
+	c.noteShard(before)
+	c.noteShard(after)
 }
 
 // noteShard takes a record that is added or removed, or nil.

@@ -136,8 +136,7 @@ func (c *Catalog) shardChanged(before, after *pb.Shard) {
 	}
 	c.indexLate(before, after)
 	for _, b := range c.baselines {
-		b.Changed.noteShard(before)
-		b.Changed.noteShard(after)
+		b.Changed.noteEdit(before, after)
 	}
 	if c.watcher != nil {
 		c.watcher.ShardChanged(before, after)
