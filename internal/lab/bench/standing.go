@@ -134,7 +134,10 @@ func (c *counting) awaitPoint(last *api.Job, err error) (*api.Job, error) {
 		if parallel.Sleep(ctx, pollInterval); job.Ended() {
 			return job, fmt.Errorf("the standing backup has ended: %s", describe(job))
 		}
-		job, err = c.Admin.GetJob(ctx, &api.GetJobRequest{Id: last.Id})
+		phase := job.Phase
+		if job, err = c.Admin.GetJob(ctx, &api.GetJobRequest{Id: last.Id}); err == nil && job.Points == 0 && job.Phase != phase {
+			c.options.Logf("The first point is in its %s phase after %.1f s.", job.Phase, job.Seconds)
+		}
 	}
 	if err != nil {
 		return job, err

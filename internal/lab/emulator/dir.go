@@ -1,12 +1,14 @@
 package emulator
 
 import (
+	"cmp"
 	"errors"
 	"io"
 	"io/fs"
 	"os"
 	"path"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 )
@@ -66,25 +68,40 @@ func (d Dir) Buckets() ([]Entry, error) {
 // MakeBucket implements Buckets.
 func (d Dir) MakeBucket(bucket string) error { return os.MkdirAll(d.path(bucket, ""), 0o777) }
 
-// List implements Buckets.
-func (d Dir) List(bucket, prefix string) ([]Entry, error) {
+// List implements Buckets. It opens only the folders that may hold the next keys, so a page does not cost all objects.
+func (d Dir) List(bucket, prefix, after string, each func(Entry) bool) error {
 	if err := d.checkBucket(bucket); err != nil {
-		return nil, err
+		return err
 	}
-	var entries []Entry
 	files := os.DirFS(d.path(bucket, ""))
-	err := fs.WalkDir(files, path.Dir(prefix), func(key string, file fs.DirEntry, err error) error {
-		if isAbsent(err) || errors.Is(err, fs.ErrInvalid) {
-			return nil
+	folder, _ := path.Split(prefix)
+	for pending := []string{folder}; len(pending) > 0; { // in descending order; folders end in a slash
+		key := pending[len(pending)-1]
+		if pending = pending[:len(pending)-1]; key != "" && !strings.HasSuffix(key, "/") {
+			if info, err := fs.Stat(files, key); err == nil && !info.IsDir() && !each(entry(key, info)) {
+				break
+			}
+			continue
 		}
-		if err == nil && !file.IsDir() && strings.HasPrefix(key, prefix) {
-			if info, err := fs.Stat(files, key); err == nil && !info.IsDir() {
-				entries = append(entries, entry(key, info))
+		children, err := fs.ReadDir(files, cmp.Or(strings.TrimSuffix(key, "/"), "."))
+		if err != nil && !isAbsent(err) && !errors.Is(err, fs.ErrInvalid) {
+			return err
+		}
+		var keys []string
+		for _, child := range children {
+			key := key + child.Name()
+			if child.IsDir() {
+				key += "/"
+			}
+			if strings.HasPrefix(key, prefix) && (key > after || child.IsDir() && strings.HasPrefix(after, key)) {
+				keys = append(keys, key)
 			}
 		}
-		return err
-	})
-	return entries, err
+		slices.Sort(keys)
+		slices.Reverse(keys)
+		pending = append(pending, keys...)
+	}
+	return nil
 }
 
 // Put implements Buckets.

@@ -6,7 +6,6 @@ import (
 	"encoding/xml"
 	"net/http"
 	"net/url"
-	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -61,12 +60,6 @@ func listObjects(r *request, buckets Buckets, query url.Values) error {
 	if limitErr != nil || limit < 0 || tokenErr != nil {
 		return errBadArgument
 	}
-	entries, err := buckets.List(r.bucket, prefix)
-	if err != nil {
-		return err
-	}
-	slices.SortFunc(entries, func(a, b Entry) int { return strings.Compare(a.Name, b.Name) })
-
 	page := listing{Name: r.bucket, MaxKeys: min(limit, maxKeys), EncodingType: query.Get("encoding-type")}
 	encode := func(name string) string {
 		if page.EncodingType == "url" {
@@ -76,19 +69,19 @@ func listObjects(r *request, buckets Buckets, query url.Values) error {
 	}
 	page.Prefix = encode(prefix)
 	last := cmp.Or(string(token), query.Get("marker"), query.Get("start-after"))
-	for _, e := range entries {
+	err := buckets.List(r.bucket, prefix, last, func(e Entry) bool {
 		name := e.Name
 		head, _, grouped := strings.Cut(name[len(prefix):], delimiter)
 		if grouped = grouped && delimiter != ""; grouped {
 			name = prefix + head + delimiter
 		}
 		if name <= last {
-			continue
+			return true
 		}
 		if page.KeyCount == page.MaxKeys {
 			page.IsTruncated, page.NextMarker = true, encode(last)
 			page.NextContinuationToken = base64.RawURLEncoding.EncodeToString([]byte(last))
-			break
+			return false
 		}
 		if grouped {
 			page.CommonPrefixes = append(page.CommonPrefixes, listedPrefix{encode(name)})
@@ -97,6 +90,10 @@ func listObjects(r *request, buckets Buckets, query url.Values) error {
 		}
 		page.KeyCount++
 		last = name
+		return true
+	})
+	if err != nil {
+		return err
 	}
 	return r.reply(http.StatusOK, page)
 }

@@ -17,8 +17,8 @@ type Buckets interface {
 	Objects
 	Buckets() ([]Entry, error)
 	MakeBucket(bucket string) error
-	// List returns the objects whose keys start with prefix, in any order.
-	List(bucket, prefix string) ([]Entry, error)
+	// List passes each the objects whose keys start with prefix and are greater than after, in order, until it returns false.
+	List(bucket, prefix, after string, each func(Entry) bool) error
 	// Put stores an object atomically. With onlyNew, it fails with fs.ErrExist if there is one.
 	Put(bucket, key string, body io.Reader, onlyNew bool) error
 	Delete(bucket, key string) error
