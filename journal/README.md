@@ -88,6 +88,7 @@ Before you change an area, read its page. Each rule links to the [bug reports](b
 - [Conditions and batches](cluster/conditions-and-batches.md)
 - [Splitting and merging live shards](cluster/split-merge.md)
 - [One cut across many shards, without clocks](cluster/backup-cut.md)
+- [A cut that wakes no idle shard](cluster/a-cut-that-wakes-nobody.md)
 - [One port, and leaving a silent coordinator](cluster/transport.md)
 - [Broken paths](cluster/broken-paths.md)
 - [Admitting requests by bytes, and sharing out descriptors](cluster/admission.md)

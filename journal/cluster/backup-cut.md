@@ -1,5 +1,7 @@
 # One cut across many shards, without clocks
 
+The hold and marks described here were [later replaced](a-cut-that-wakes-nobody.md).
+
 **The problem.** Shards commit on their own and there are no timestamps. Yet if a write is in a backup, so must be every
 write that was acknowledged before it began. Writes may pause for under a second, and no clock may decide what is safe.
 

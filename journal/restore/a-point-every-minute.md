@@ -59,7 +59,7 @@ Edits are cumulative, so no chain is walked. A prune keeps what a removed line n
 - **The cut of every shard did not succeed at 140,000 shards,** with 150 nodes on 32 cores, so nothing was measured at that size. After 9 minutes, tries still failed with "this replica does not lead", and the
   machine had averaged 28 busy cores. I take it that waking all the groups at once starved the nodes into elections; only the last lines of the log were seen. Marking busy shards first
   ([patch](busy-shards-first.patch)) was in that run, showed no gain, and was dropped. The remedy is never to cut everything at once: note the nodes' positions, copy the shards a few thousand at a time
-  into a manifest that is no point, and let one cut of the changed shards make it one. A new leader could do the same.
+  into a manifest that is no point, and let one cut of the changed shards make it one. A new leader could do the same. [Another design](../cluster/a-cut-that-wakes-nobody.md) has since settled this and the next item.
 - **A new leading coordinator cuts and scans every shard once,** so on a large cluster there is a gap of as long as a single `backup --repo` takes. The nodes' positions could go into the job's record, with the
   catalog's changes recorded on every coordinator.
 - **The cost follows touched files, not keys.** Such a file is scanned twice, and its hash list is read from the store. Reading only the written keys needs their old lengths and hashes, from a view kept since the last point.
