@@ -28,6 +28,8 @@ type Flow struct {
 	bytes, files schedule.Meter // over all replicas
 	measured     time.Time      // when they were last fed
 	limit        int64          // the job's rate limit then
+	jobs         int            // how many were running then
+	jobsChanged  time.Time      // when that last changed
 	first        first
 
 	findings map[uint64]*Findings // by shard
@@ -36,11 +38,21 @@ type Flow struct {
 // Rate returns the bytes a second that the job's replicas have loaded over the last span, and false if that is not known.
 func (f Flow) Rate(span time.Duration) (float64, bool) { return f.bytes.Rate(span) }
 
-// FileRate is Rate in files.
-func (f Flow) FileRate(span time.Duration) (float64, bool) { return f.files.Rate(span) }
+// TypicalRates returns the bytes and the files a second, as by schedule.Meter.Typical. They are zero if not known.
+func (f Flow) TypicalRates(span time.Duration) (bytes, files float64) {
+	bytes, _ = f.bytes.Typical(span)
+	files, _ = f.files.Typical(span)
+	return bytes, files
+}
+
+// Steady returns for how long the job has been measured under its present rate limit, and beside as many other jobs as now.
+func (f Flow) Steady() time.Duration { return min(f.bytes.Measured(), f.measured.Sub(f.jobsChanged)) }
 
 // measure adds one node's progress. Rates from before a pause or a new limit predict nothing, so they are forgotten.
-func (f *Flow) measure(now time.Time, bytes, files int64, running bool, limit int64) {
+func (f *Flow) measure(now time.Time, bytes, files int64, running bool, limit int64, jobs int) {
+	if jobs != f.jobs {
+		f.jobs, f.jobsChanged = jobs, now
+	}
 	if running && limit == f.limit && !f.measured.IsZero() {
 		f.bytes.Add(now.Sub(f.measured), bytes)
 		f.files.Add(now.Sub(f.measured), files)

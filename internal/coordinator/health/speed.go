@@ -86,7 +86,7 @@ func (v *View) measure(n *Status, sessionAge time.Duration) {
 			lately = true
 		}
 		n.account.loaded += l.gained
-		v.flow(number).measure(v.Now, l.gained, l.gainedFiles, active && v.Informed() && n.measuredOnce, job.RateLimit)
+		v.flow(number).measure(v.Now, l.gained, l.gainedFiles, active && v.Informed() && n.measuredOnce, job.RateLimit, len(v.Running()))
 		l.gained, l.gainedFiles, l.finished, l.working = 0, 0, false, active && n.Left[number] > 0
 	}
 	if progressed || !lately {
@@ -172,12 +172,23 @@ func (n *Status) QueueSnapshot(job uint64) iter.Seq[schedule.Task] {
 // Speeds returns the speed of each usable node over the last span, for one job, and their median. The median
 // stands in for a node that has not been measured. All are zero if none has been.
 func (v *View) Speeds(job uint64, span time.Duration) (speeds map[string]float64, median float64) {
+	return v.speeds(job, span, (*schedule.Meter).Rate)
+}
+
+// TypicalSpeeds is Speeds, as by schedule.Meter.Typical.
+func (v *View) TypicalSpeeds(job uint64, span time.Duration) (speeds map[string]float64, median float64) {
+	return v.speeds(job, span, (*schedule.Meter).Typical)
+}
+
+func (v *View) speeds(job uint64, span time.Duration, rate func(*schedule.Meter, time.Duration) (float64, bool)) (speeds map[string]float64, median float64) {
 	usable := v.Usable()
 	speeds = make(map[string]float64, len(usable))
 	known := make([]float64, 0, len(usable))
 	for _, n := range usable {
-		if speed, ok := v.nodes[n.Name].Speed(job, span); ok {
-			speeds[n.Name], known = speed, append(known, speed)
+		if l := v.nodes[n.Name].loads[job]; l != nil {
+			if speed, ok := rate(&l.speed, span); ok {
+				speeds[n.Name], known = speed, append(known, speed)
+			}
 		}
 	}
 	if slices.Sort(known); len(known) > 0 {

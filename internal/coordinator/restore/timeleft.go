@@ -11,17 +11,26 @@ import (
 	"github.com/longshore-db/longshore/internal/pb"
 )
 
-// spanShare is the share of the time left over which speeds are taken, so that an estimate of hours does not jump about.
-const spanShare = 0.125
+const (
+	// Speeds go back as far as the estimate looks ahead, within these bounds. A lasting change shows after half of that.
+	shortestSpan, longestSpan = 10 * time.Second, 2 * time.Minute
+	// endDelay is the seconds from a job's last byte until that replica is attached and reported, and the job has ended.
+	endDelay = 0.3
+)
 
 // timeLeft returns the seconds that a loading job has left, or -1 if that is not known.
 func timeLeft(v *health.View, job *pb.JobRecord) float64 {
 	flow := v.Flow(job.Number)
-	rate, known := flow.Rate(schedule.Recent)
-	if _, median := v.Speeds(job.Number, schedule.Recent); !known || rate == 0 || median == 0 {
+	steady := max(schedule.Recent, flow.Steady())
+	rate, _ := flow.TypicalRates(min(steady, longestSpan))
+	if rate == 0 {
 		return timeLeftAtMeanRate(v, job)
 	}
-	span := max(schedule.Recent, time.Duration(min(spanShare*float64(flow.Left)/rate, schedule.Memory.Seconds())*float64(time.Second)))
+	span := min(steady, longestSpan, max(shortestSpan, schedule.Span(float64(flow.Left)/rate)))
+	speeds, median := v.TypicalSpeeds(job.Number, span)
+	if median == 0 {
+		return timeLeftAtMeanRate(v, job)
+	}
 	// Jobs share the nodes equally, so this one speeds up whenever a smaller one ends.
 	var work, jobs float64
 	for _, o := range v.Running() {
@@ -29,13 +38,14 @@ func timeLeft(v *health.View, job *pb.JobRecord) float64 {
 			work, jobs = work+float64(min(left, flow.Left)), jobs+1
 		}
 	}
-	left := lastFinish(v, job, span)
+	left := lastFinish(v, job, speeds, median) + endDelay
+	whole, files := flow.TypicalRates(span)
 	// Nodes that wait for the store have no speed of their own: when one ends, the others get its share.
-	if whole, _ := flow.Rate(span); whole > 0 && mostWait(v, job) {
+	if whole > 0 && mostWait(v, job) {
 		left = float64(flow.Left)/whole + schedule.Delay
 	}
 	// A store that limits requests gives files at a steady rate, whatever their size.
-	if files, _ := flow.FileRate(span); files > 0 && v.Now.Sub(flow.Throttled) < time.Second {
+	if files > 0 && v.Now.Sub(flow.Throttled) < time.Second {
 		left = float64(flow.FilesLeft)/files + schedule.Delay
 	}
 	if math.IsInf(left, 1) || jobs == 0 {
@@ -57,33 +67,27 @@ func mostWait(v *health.View, job *pb.JobRecord) bool {
 
 // lastFinish returns when the last node will end. Nodes that can take each other's work end together, give or
 // take half a shard, unless the balance bound holds the fast ones back.
-func lastFinish(v *health.View, job *pb.JobRecord, span time.Duration) (last float64) {
-	speeds, median := v.Speeds(job.Number, span)
+func lastFinish(v *health.View, job *pb.JobRecord, speeds map[string]float64, median float64) (last float64) {
 	shard, most := float64(job.Bytes)/float64(max(1, job.Shards)), balance.MostReplicas(v)
 	extra := func(w *schedule.Worker) float64 { return shard * float64(max(0, most-v.Holding(w.Name).Replicas)) }
 
-	// With as many zones as replicas, work stays in its zone.
-	pools := map[string][]*schedule.Worker{}
 	var all []*schedule.Worker
 	for _, n := range v.Usable() {
-		w := &schedule.Worker{Name: n.Name, Speed: speeds[n.Name], Backlog: float64(v.Status(n.Name).Left[job.Number])}
-		pools[n.Zone], all = append(pools[n.Zone], w), append(all, w)
+		all = append(all, &schedule.Worker{Name: n.Name, Speed: speeds[n.Name], Backlog: float64(v.Status(n.Name).Left[job.Number])})
 	}
-	zoned := len(pools) == catalog.CopiesOf(job)
-	if !zoned {
-		pools = map[string][]*schedule.Worker{"": all}
-	}
-	for zone, workers := range pools {
-		var orphaned, alone float64
-		for _, name := range v.Absent() {
-			if !zoned || v.Node(name).Zone == zone {
-				orphaned += float64(v.Status(name).Left[job.Number])
+	zone := func(w *schedule.Worker) string { return v.Node(w.Name).Zone }
+	groups, orphans := pools(job, all, zone), orphaned(v, job)
+	for _, workers := range groups {
+		var more, alone float64
+		for name, bytes := range orphans {
+			if len(groups) == 1 || name == zone(workers[0]) {
+				more += bytes
 			}
 		}
 		for _, w := range workers {
 			alone = max(alone, w.Finish())
 		}
-		together := schedule.Pool(workers, orphaned, extra)
+		together := schedule.Pool(workers, more, extra)
 		last = max(last, together, min(alone, together+shard/median/2))
 	}
 	return last

@@ -1,6 +1,7 @@
 package schedule
 
 import (
+	"slices"
 	"sort"
 	"time"
 )
@@ -60,16 +61,43 @@ func (m *Meter) Rate(span time.Duration) (rate float64, known bool) {
 		return 0, false
 	}
 	last := m.samples[len(m.samples)-1]
-	samples := m.samples
-	if len(m.older) > 0 && last.at-samples[0].at < span {
-		samples = m.older
-	}
-	i := sort.Search(len(samples), func(i int) bool { return last.at-samples[i].at < span })
-	from := samples[max(0, i-1)]
+	from := m.before(last.at - span)
 	if last.at-from.at < min(span, Recent/2) {
 		return 0, false
 	}
-	return max(0, float64(last.total-from.total)) / (last.at - from.at).Seconds(), true
+	return last.rateSince(from), true
+}
+
+// Typical is Rate, but as the median over five parts of the span. So a slow start or a short outage does not lower it.
+func (m *Meter) Typical(span time.Duration) (rate float64, known bool) {
+	var rates [5]float64
+	part := min(span, m.Measured()) / time.Duration(len(rates))
+	if part < Recent/3 {
+		return m.Rate(min(span, Recent))
+	}
+	to := m.before(m.Measured())
+	for i := range rates {
+		from := m.before(m.Measured() - time.Duration(i+1)*part)
+		if from.at == to.at {
+			return m.Rate(span) // its samples are too few
+		}
+		rates[i], to = to.rateSince(from), from
+	}
+	slices.Sort(rates[:])
+	return rates[len(rates)/2], true
+}
+
+// before returns the last sample up to a time, or else the first of all.
+func (m *Meter) before(at time.Duration) sample {
+	samples := m.samples
+	if len(m.older) > 0 && at < samples[0].at {
+		samples = m.older
+	}
+	return samples[max(0, sort.Search(len(samples), func(i int) bool { return samples[i].at > at })-1)]
+}
+
+func (s sample) rateSince(from sample) float64 {
+	return max(0, float64(s.total-from.total)) / (s.at - from.at).Seconds()
 }
 
 // Measured returns the sum of all the intervals.
