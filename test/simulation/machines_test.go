@@ -206,6 +206,7 @@ func (r *machinesRun) describe(s *pb.Shard, replica *pb.Replica) *pb.ReplicaRepo
 	said := &pb.ReplicaReport{Shard: s.Id, Replica: replica.Id}
 	if s.Loads(replica) {
 		said.Epoch, said.Fetched = s.Content.GetEpoch(), r.fetched[replica.Id]
+		said.OnePass = replica.Late && slices.Contains(r.inOnePass, replica.Node)
 	}
 	switch {
 	case s.State == pb.Shard_LOADING && r.has(s, replica):
@@ -220,7 +221,6 @@ func (r *machinesRun) describe(s *pb.Shard, replica *pb.Replica) *pb.ReplicaRepo
 			}
 		}
 	case s.State == pb.Shard_LOADING:
-		said.OnePass = replica.Late && slices.Contains(r.inOnePass, replica.Node)
 	case r.awaitsSnapshot(s, replica):
 		said.State = pb.ReplicaReport_JOINING
 	default:

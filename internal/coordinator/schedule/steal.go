@@ -209,13 +209,15 @@ func (w *Worker) gains(i int, to *Worker) bool {
 		return true
 	}
 	t := w.Queue[i]
-	done := seconds(to.busy+t.Size, to.Speed) + w.delay()
 	// A taker's time is free if it has nothing left of the same rank. Only then is it worth repeating work.
 	if !to.freeFor(t) {
 		// Equal workers pass each other by chance, so work goes only to one that will also end clearly sooner.
 		sooner := (1+SpeedError)*seconds(to.Backlog+t.Size, to.Usual) < seconds(w.Backlog-t.Size, w.Usual)
+		done := seconds(to.busy+t.Size, to.Speed) + w.delay()
 		return !w.begun[i] && done < w.finish[i] && sooner && w.farBehind(to)
 	}
+	// Of many free takers one always seems a little faster, and a long task would go from each to the next without end.
+	done := (1+SpeedError)*seconds(to.busy+t.Size, min(to.Speed, to.Usual)) + w.delay()
 	// The little that is left of a task may be only its check, and is not worth starting again.
 	return done < w.finish[i] && (t.Left == t.Size || seconds(t.Left, w.Speed) > w.delay() && t.Left > 1)
 }
