@@ -140,6 +140,7 @@ func (r *run) runStage(s stage, clients workload) error {
 	if err != nil {
 		return fmt.Errorf("the stage %q: %w", s.name, err)
 	}
+	r.options.Logf("%v", seen)
 	r.note(seen.wrong)
 	r.set(s.name+"_p50_ms", milliseconds(seen.percentile(50)))
 	r.set(s.name+"_longest_seconds", seen.longest().Seconds())

@@ -50,6 +50,7 @@ func writeToReadyTables(r *run, _ *api.RestoreRequest) func(context.Context) (ma
 			lateLogs, cache, uncached = max(lateLogs, most.lateLogs), max(cache, most.cache), append(uncached, most.uncached)
 		}
 		seen := <-results
+		r.options.Logf("%v", seen)
 		r.note(seen.wrong)
 		figures := map[string]float64{
 			"client_operations": float64(len(seen.all)), "client_p99_ms": milliseconds(seen.p99()), clientErrors: float64(seen.errors),

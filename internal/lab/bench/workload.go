@@ -49,7 +49,18 @@ type latencies struct {
 	all    []time.Duration // ascending
 	puts   []time.Duration // those of all that were writes
 	errors int
+	failed error // the first of the errors
 	wrong  error // the first wrong answer
+}
+
+// String sums the workload up for the run's log.
+func (l latencies) String() string {
+	text := fmt.Sprintf("Of %d requests, %d took over %v, the longest took %v, and %d failed.",
+		len(l.all), l.stalls(), stallTime, l.longest().Round(time.Millisecond), l.errors)
+	if l.failed != nil {
+		text += fmt.Sprintf(" The first failure: %v", l.failed)
+	}
+	return text
 }
 
 func (l latencies) p99() time.Duration { return l.percentile(99) }
@@ -108,6 +119,7 @@ func (w workload) run(ctx, stop context.Context) (seen latencies) {
 			}
 			if err != nil {
 				seen.errors++
+				seen.failed = cmp.Or(seen.failed, err)
 			}
 			if seen.wrong == nil {
 				seen.wrong = wrong
