@@ -158,7 +158,7 @@ func usedDisk(t *testing.T) (disk *vfs.MemFS, id uint64, data contents) {
 		check(t, lease.Put(key, []byte("written")))
 		check(t, e.SyncData())
 		if i == 10 {
-			check(t, errors.Join(e.data.Flush(), e.LogDB().Flush()))
+			check(t, errors.Join(e.flush(), e.LogDB().Flush()))
 		}
 	}
 	for table := range uint64(2) {
@@ -413,7 +413,7 @@ func TestDamageBeyondASoundEdgeStopsNoRemoval(t *testing.T) {
 		middle[string(key)] = "written"
 		check(t, lease.Put(key, []byte("written")))
 	}
-	check(t, errors.Join(e.data.Flush(), e.Close()))
+	check(t, errors.Join(e.flush(), e.Close()))
 	for _, path := range bad {
 		editFile(disk, path, flipAt(0.1))
 	}

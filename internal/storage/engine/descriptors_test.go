@@ -42,7 +42,7 @@ func TestWritesOutlastAShortageOfFileDescriptors(t *testing.T) {
 			short.Store(true)
 			for key, value := range data { // each flush switches to a new or a reused write-ahead log
 				check(t, lease.Put([]byte(key), []byte(value)))
-				check(t, e.data.Flush())
+				check(t, e.flush())
 				check(t, e.LogDB().Set([]byte("key"), nil, pebble.Sync))
 				check(t, e.LogDB().Flush())
 			}

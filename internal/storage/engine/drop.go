@@ -10,6 +10,7 @@ import (
 // Holds reports whether the lease may have any pair in span. It does if that cannot be read.
 func (l *Lease) Holds(span keys.Span) (holds bool) {
 	_ = l.shared(func() error { // a released lease holds nothing
+		l.drain()
 		part := l.Span().Intersect(span)
 		holds = !isEmpty(part) && l.engine.mayHoldData(part)
 		return nil

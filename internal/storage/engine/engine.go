@@ -54,6 +54,7 @@ type Engine struct {
 	*Disk
 	onDamage      func(keys.Span, error)
 	data          *pebble.DB
+	buffer        writeBuffer
 	tables        tableListing
 	cacheSize     int64
 	cache         *blockCache
@@ -90,7 +91,7 @@ type Engine struct {
 func Open(cfg Config) (*Engine, error) {
 	e := &Engine{onDamage: cfg.OnDamage, cacheSize: cfg.CacheSize}
 	e.ctx, e.cancel = context.WithCancel(context.Background())
-	e.janitor = newJanitor(e)
+	e.janitor, e.buffer.engine = newJanitor(e), e
 	e.externalIngests.run = func(files []pebble.ExternalFile) error {
 		_, err := e.data.IngestExternalFiles(context.Background(), files)
 		return err
@@ -162,6 +163,7 @@ func (e *Engine) Close() error {
 	}
 	e.janitor.stop()
 	e.busy.Wait()
+	e.buffer.drain()
 	for view := range e.views.Range {
 		view.(*View).Close()
 	}
@@ -188,6 +190,7 @@ func (e *Engine) SyncData() error {
 		return err
 	}
 	defer e.leave()
+	e.buffer.drain()
 	return e.data.LogData(nil, pebble.Sync)
 }
 
@@ -197,6 +200,7 @@ func (e *Engine) Compact(ctx context.Context) error {
 		return err
 	}
 	defer e.leave()
+	e.buffer.drain()
 	return e.data.Compact(ctx, everything.Start, everything.End, true)
 }
 

@@ -57,7 +57,7 @@ func TestTheEnginesOwnFiltersAreRead(t *testing.T) {
 	lease := must(e.Claim(keys.TableSpan(1)))
 	check(t, lease.Put(keys.Encode(1, userKey(0)), nil))
 	check(t, lease.Put(keys.Encode(1, userKey(2)), nil))
-	check(t, e.data.Flush())
+	check(t, e.flush())
 	if _, found, err := lease.Get(keys.Encode(1, userKey(1))); err != nil || found || e.data.Metrics().Filter.Hits == 0 {
 		t.Errorf("a missing key gave %v and %v, and the filters %+v", found, err, e.data.Metrics().Filter)
 	}

@@ -59,7 +59,7 @@ func TestAnAbsurdSizeMisleadsNothing(t *testing.T) {
 	for i := range 20 { // enough flushes for Pebble to compact by itself
 		key := keys.Encode(1, userKey(1990))
 		data[string(key)] = string(userKey(i))
-		check(t, errors.Join(lease.Put(key, userKey(i)), e.data.Flush()))
+		check(t, errors.Join(lease.Put(key, userKey(i)), e.flush()))
 	}
 	eventually(t, "level 0 is compacted", func() bool { return e.data.Metrics().Levels[0].Sublevels < 4 })
 	check(t, e.Compact(t.Context()))

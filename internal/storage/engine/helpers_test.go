@@ -225,3 +225,9 @@ func (c *powerCut) count(errorfs.Op) error {
 	}
 	return nil
 }
+
+// flush moves all writes so far into tables.
+func (e *Engine) flush() error {
+	e.buffer.drain()
+	return e.data.Flush()
+}

@@ -2,6 +2,7 @@ package engine
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -29,7 +30,11 @@ func (l *Lease) Get(key []byte) (value []byte, found bool, err error) {
 	err = l.withKey(key, func() error {
 		l.swapping.RLock()
 		defer l.swapping.RUnlock()
-		if l.engine.written.has(key) {
+		if w := l.lastBuffered(key); w != nil {
+			if found = !w.Delete; found {
+				value = append([]byte{}, w.Value...)
+			}
+		} else if l.engine.written.has(key) {
 			value, found, err = getNewest(l.engine.data, key)
 		} else {
 			value, found, err = lookUp(l.engine.data, key)
@@ -52,7 +57,7 @@ func (l *Lease) GetMany(wanted [][]byte, visit func(i int, value []byte, found b
 		}
 		l.swapping.RLock()
 		defer l.swapping.RUnlock()
-		iter, err := l.engine.data.NewIterWithContext(lookupContext, &pebble.IterOptions{LowerBound: span.Start, UpperBound: span.End})
+		iter, err := l.newIter(lookupContext, span)
 		if err != nil {
 			return err
 		}
@@ -82,20 +87,12 @@ func (l *Lease) Delete(key []byte) error { return l.Write(keys.Write{Key: key, D
 
 // Write makes writes to distinct keys. A reader or a crash sees all of them or none. They are durable after SyncData.
 func (l *Lease) Write(writes ...keys.Write) error {
-	// A batch that grows rounds its size up to a power of two, which would double the largest value.
-	const header, framing = 64, 16
-	size := header
-	for _, w := range writes {
-		size += len(w.Key) + len(w.Value) + framing
-	}
-	batch := l.engine.data.NewBatchWithSize(size)
-	var added int
+	batch := writeBatch{lease: l, writes: make([]keys.Write, 0, len(writes))}
 	var removed deletions
 	for _, w := range writes {
 		if !w.Delete {
 			l.engine.written.add(w.Key)
-			added += len(w.Key) - keys.PrefixLen + len(w.Value)
-			_ = batch.Set(w.Key, w.Value, nil) // only an indexed batch can fail
+			batch.add(w)
 			continue
 		}
 		old, found, err := l.Get(w.Key) // a pair that cannot be read is deleted all the same
@@ -103,13 +100,13 @@ func (l *Lease) Write(writes ...keys.Write) error {
 			continue // a tombstone would take space, even on a full disk, and free none
 		}
 		l.engine.written.remove(w.Key) // Pebble's Get goes on past a deletion
-		_ = batch.Delete(w.Key, nil)
+		batch.add(keys.Write{Key: w.Key, Delete: true})
 		if end := successor(w.Key); found {
 			removed.add(deleted{bytes: int64(len(w.Key) + len(old)), span: keys.Span{Start: end[:len(w.Key)], End: end}, recent: true})
 		}
 	}
-	if batch.Empty() {
-		return batch.Close()
+	if len(batch.writes) == 0 {
+		return nil
 	}
 	err := l.shared(func() error {
 		if span := l.Span(); slices.ContainsFunc(writes, func(w keys.Write) bool { return !span.Contains(w.Key) }) {
@@ -118,17 +115,17 @@ func (l *Lease) Write(writes ...keys.Write) error {
 		l.writing.RLock()
 		defer l.writing.RUnlock()
 		l.untouched.Store(false)
-		count := int64(batch.Count())
-		defer func() { l.recent.add(l.engine.flushes.Load(), int64(added), count) }()
-		return batch.Commit(pebble.NoSync)
+		if batch.size > largestBuffered {
+			l.drain()
+			return l.engine.commit([]writeBatch{batch}, batch.size)
+		}
+		l.engine.buffer.add(batch)
+		return nil
 	})
-	if err != nil {
-		return err // Pebble may still hold the batch
-	}
-	if gone := removed.take(); gone.bytes > 0 {
+	if gone := removed.take(); err == nil && gone.bytes > 0 {
 		l.noteDeleted(gone)
 	}
-	return batch.Close()
+	return err
 }
 
 // Scan returns one page of the pairs that lie in both span and the lease, as of one moment. The
@@ -139,7 +136,7 @@ func (l *Lease) Scan(span keys.Span, maxPairs, maxBytes int) (pairs []Pair, next
 		l.swapping.RLock()
 		defer l.swapping.RUnlock()
 		size := 0
-		return l.engine.read(span.Intersect(l.Span()), func(key, value []byte) error {
+		return l.read(span.Intersect(l.Span()), func(key, value []byte) error {
 			size += len(key) + len(value)
 			if len(pairs) > 0 && (len(pairs) >= maxPairs || size > maxBytes) {
 				next = bytes.Clone(key)
@@ -160,15 +157,15 @@ func (l *Lease) Scan(span keys.Span, maxPairs, maxBytes int) (pairs []Pair, next
 var errEnough = errors.New("enough pairs")
 
 // read walks the current pairs in span.
-func (e *Engine) read(span keys.Span, visit func(key, value []byte) error) error {
+func (l *Lease) read(span keys.Span, visit func(key, value []byte) error) error {
 	if isEmpty(span) {
 		return nil
 	}
-	iter, err := e.data.NewIter(&pebble.IterOptions{LowerBound: span.Start, UpperBound: span.End})
+	iter, err := l.newIter(context.Background(), span)
 	if err != nil {
 		return err
 	}
-	return e.walk(iter, span, visit)
+	return l.engine.walk(iter, span, visit)
 }
 
 // walk visits all of an iterator's pairs, which lie in span, and closes it.

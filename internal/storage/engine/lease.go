@@ -29,6 +29,8 @@ type Lease struct {
 	untouched atomic.Bool
 	// toRemove is the span of a call of remove that is yet to be done.
 	toRemove atomic.Pointer[keys.Span]
+	// buffered is the group with the lease's last write, or nil once that is in the database.
+	buffered atomic.Pointer[writeGroup]
 	// changes counts the operations that may have changed the span or replaced its contents.
 	changes   atomic.Int64
 	recent    recentWrites
@@ -59,6 +61,7 @@ func (l *Lease) exclusively(change func() error) error {
 	if l.released {
 		return ErrReleased
 	}
+	l.drain()
 	l.changes.Add(1)
 	return change()
 }

@@ -241,7 +241,7 @@ func (m *model) reorganize() {
 	case 1:
 		check(m, m.pick().rewrite(span))
 	default:
-		check(m, m.engine.data.Flush())
+		check(m, m.engine.flush())
 	}
 	check(m, m.engine.tidy(true))
 }

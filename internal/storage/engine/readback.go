@@ -36,7 +36,7 @@ type ReadBack struct {
 // The lease must not change until the result is closed.
 func (l *Lease) ReadBack(stored int64) (r *ReadBack, err error) {
 	err = l.exclusively(func() error {
-		view, err := l.engine.newView(l.Span())
+		view, err := l.newView()
 		if err != nil {
 			return err
 		}

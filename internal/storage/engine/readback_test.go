@@ -58,7 +58,7 @@ func TestReadBackSeesWhatAClientWould(t *testing.T) {
 		"a stray pair":        {func(l *Lease) error { return l.Put(keys.Encode(3, userKey(0)), nil) }, true},
 		"a deleted pair":      {func(l *Lease) error { return l.Delete(key(5)) }, true},
 		"a deleted range":     {func(l *Lease) error { return l.engine.data.DeleteRange(key(5), key(9), nil) }, false},
-		"a flushed write":     {func(l *Lease) error { return errors.Join(l.Put(key(5), nil), l.engine.data.Flush()) }, true},
+		"a flushed write":     {func(l *Lease) error { return errors.Join(l.Put(key(5), nil), l.engine.flush()) }, true},
 		"a rewritten part":    {func(l *Lease) error { return l.rewrite(keys.TableSpan(1)) }, true},
 	} {
 		t.Run(name, func(t *testing.T) {

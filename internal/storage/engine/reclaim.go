@@ -156,6 +156,7 @@ func (e *Engine) storedIn(span keys.Span) (int64, error) { return e.storedBeside
 // flushAndMeasure moves all writes into tables, and returns the bytes that the live pairs in span would take in new ones.
 func (l *Lease) flushAndMeasure(span keys.Span) (int64, error) {
 	e := l.engine
+	l.drain()
 	flushed, err := e.data.AsyncFlush()
 	if err != nil {
 		return 0, err

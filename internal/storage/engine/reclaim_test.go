@@ -157,7 +157,7 @@ func TestDeletingAbsentKeysTakesNoSpace(t *testing.T) {
 	for i := range 100 {
 		check(t, lease.Delete(keys.Encode(1, userKey(i+1000))))
 	}
-	check(t, e.data.Flush())
+	check(t, e.flush())
 	if after := tableBytes(disk); after != before {
 		t.Errorf("the tables have grown from %d to %d bytes", before, after)
 	}

@@ -8,7 +8,7 @@ import (
 
 // remove durably removes the data in span, which is part of the lease. It needs l.mu exclusively.
 //
-// Every write to the database waits while an excise flushes and syncs, and a large table has hundreds of
+// Every commit to the database waits while an excise flushes and syncs, and a large table has hundreds of
 // leases on a node. So removals take turns, and each takes along the adjoining ones that are waiting.
 func (l *Lease) remove(span keys.Span) error {
 	e := l.engine

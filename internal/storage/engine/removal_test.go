@@ -110,7 +110,7 @@ func TestAViewKeepsNoWrittenFilesOfOtherKeys(t *testing.T) {
 	disk := vfs.NewMem()
 	e := openSwept(t, disk)
 	copied, dropped := must(e.Claim(keys.TableSpan(1))), must(e.Claim(keys.TableSpan(2)))
-	check(t, errors.Join(dropped.Put(keys.Encode(2, userKey(0)), nil), e.data.Flush()))
+	check(t, errors.Join(dropped.Put(keys.Encode(2, userKey(0)), nil), e.flush()))
 	defer must(copied.View()).Close()
 	check(t, errors.Join(dropped.Release(), e.tidy(true)))
 	e.data.TestOnlyWaitForCleaning()

@@ -119,12 +119,13 @@ func (l *Lease) rewrite(span keys.Span) error {
 		policy := e.wastePolicy()
 		l.writing.Lock()
 		defer l.writing.Unlock()
+		l.drain()
 		staging := &staging{engine: e}
 		defer staging.discard()
 		tables := tableCutter{options: e.rewriteOptions(span), create: staging.create}
 		part := span
 		length = 0
-		err := e.read(span, func(key, value []byte) error {
+		err := l.read(span, func(key, value []byte) error {
 			if policy.full && !began.full {
 				return fmt.Errorf("%w: a rewrite has been put off", ErrDiskFull)
 			}

@@ -91,7 +91,7 @@ func TestHarmToTheRecordOfAFlushLeavesNoHole(t *testing.T) {
 	for i := range count {
 		check(t, errors.Join(lease.Put(keys.Encode(1, userKey(i)), make([]byte, 64<<10)), e.SyncData()))
 		if i == 1 {
-			check(t, e.data.Flush())
+			check(t, e.flush())
 		}
 	}
 	path := filesIn(original, dataDir, "MANIFEST-")[0]
@@ -143,7 +143,7 @@ func TestSealsSurvivePowerCuts(t *testing.T) {
 	mu.Unlock()
 	writeBoth(t, e, 12)
 	for range 3 {
-		check(t, errors.Join(e.data.Flush(), e.LogDB().Flush(), e.SyncData(), e.LogDB().Set([]byte("r"), nil, pebble.Sync)))
+		check(t, errors.Join(e.flush(), e.LogDB().Flush(), e.SyncData(), e.LogDB().Set([]byte("r"), nil, pebble.Sync)))
 	}
 	check(t, e.Close())
 	check(t, must(Open(testConfig(watched))).Close())

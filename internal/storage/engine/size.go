@@ -31,6 +31,7 @@ type Size struct {
 // deleted pairs until a compaction removes them. If Logical could really be under 4 MiB, Size
 // also reads up to that many bytes of pairs, and Logical is then exact.
 func (l *Lease) Size(ctx context.Context) (Size, error) {
+	l.drain()
 	view, err := l.View() // keeps most of the tables on disk
 	if err != nil {
 		return Size{}, err

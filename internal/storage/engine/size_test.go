@@ -122,7 +122,7 @@ func TestSizeNoticesThatLittleIsLeft(t *testing.T) {
 			if size := must(lease.Size(t.Context())); size.Logical != want {
 				t.Errorf("with all but one pair %s, and %d flushes, the size is %+v", name, flushes, size)
 			}
-			check(t, e.data.Flush())
+			check(t, e.flush())
 		}
 	}
 }
@@ -140,7 +140,7 @@ func TestSizeNoticesThatTheFewLargeValuesAreGone(t *testing.T) {
 		if size := must(lease.Size(t.Context())); size.Logical != 194*8 {
 			t.Errorf("after %d flushes the size is %+v", flushes, size)
 		}
-		check(t, e.data.Flush())
+		check(t, e.flush())
 	}
 }
 

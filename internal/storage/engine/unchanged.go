@@ -33,6 +33,7 @@ func (v *View) unchangedFiles(ctx context.Context) []*pebble.ExternalFile {
 		return nil
 	}
 	defer e.leave()
+	v.lease.drain()
 	failures := e.readFailures.Load() + e.packs.readFailures.Load()
 	var files, unchanged []*pebble.ExternalFile // files holds those that the scan has yet to pass
 	last, unpaid := slices.Clone(v.span.Start), 0

@@ -35,7 +35,7 @@ func (l *Lease) View() (view *View, err error) {
 	err = l.shared(func() error {
 		l.swapping.RLock()
 		defer l.swapping.RUnlock()
-		if view, err = l.engine.newView(l.Span()); err == nil {
+		if view, err = l.newView(); err == nil {
 			view.lease, view.changes = l, l.changes.Load()
 		}
 		return err
@@ -43,8 +43,9 @@ func (l *Lease) View() (view *View, err error) {
 	return view, err
 }
 
-func (e *Engine) newView(span keys.Span) (*View, error) {
-	origin, err := e.data.NewIter(nil)
+func (l *Lease) newView() (*View, error) {
+	e, span := l.engine, l.Span()
+	origin, err := l.newIter(context.Background(), span)
 	if err != nil {
 		return nil, err
 	}

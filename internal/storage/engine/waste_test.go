@@ -27,7 +27,7 @@ func TestADropDoesNotRewriteOtherTables(t *testing.T) {
 	for key, value := range randomTables(2, 2, 1, 100, 1000) {
 		check(t, dropped.Put([]byte(key), []byte(value)))
 	}
-	check(t, e.data.Flush())
+	check(t, e.flush())
 	check(t, dropped.DropTable(2))
 	check(t, e.tidy(true))
 	if now := filesIn(disk, packDir, packSuffix); !slices.Equal(now, packs) {

@@ -1,0 +1,213 @@
+package engine
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"slices"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/longshore-db/longshore/internal/base/keys"
+)
+
+// Pebble publishes commits in order. So even a write without a sync waits for the syncs of any ingest or excise
+// ahead of it, whichever keys that concerns, and for those that start a new write-ahead log. Writes
+// therefore go to a buffer, which another goroutine commits.
+//
+//   - Writes are committed in their order, so the database always holds a prefix of each lease's writes.
+//   - A write leaves the buffer only once the database shows it. Gets, scans and views read both.
+//   - Whatever else reads or replaces a lease's data first calls Lease.drain.
+
+const (
+	// commitSize is how much the buffer gathers before it commits unasked, and the size of its batches.
+	commitSize = 64 << 10
+	// bufferSize is how much may gather while an earlier commit waits. Writers then wait too.
+	bufferSize = 4 << 20
+	// largestBuffered bounds the batches that are worth a second copy in memory. Larger ones are committed by their writers.
+	largestBuffered = 1 << 20
+	// writeOverhead is about what a write takes beyond its key and value, in the buffer or in a batch.
+	writeOverhead = 128
+)
+
+// A writeBatch is the writes of one call of Lease.Write. They enter the buffer together, and the database too.
+type writeBatch struct {
+	lease  *Lease
+	writes []keys.Write
+	size   int
+}
+
+func (b *writeBatch) add(w keys.Write) {
+	b.writes = append(b.writes, w)
+	b.size += len(w.Key) + len(w.Value) + writeOverhead
+}
+
+func addWrite(b *pebble.Batch, w keys.Write) error {
+	if w.Delete {
+		return b.Delete(w.Key, nil)
+	}
+	return b.Set(w.Key, w.Value, nil)
+}
+
+// A writeGroup holds writes that leave the buffer together.
+type writeGroup struct {
+	batches   []writeBatch
+	newest    map[string]*keys.Write // by key
+	size      int
+	due       bool // it is committed as soon as the group before it has been
+	committed chan struct{}
+}
+
+type writeBuffer struct {
+	engine *Engine
+
+	mu               sync.RWMutex
+	committing, open *writeGroup // either may be nil
+}
+
+// add buffers a batch, with copies of its keys and values. It waits only if the buffer is full.
+func (b *writeBuffer) add(batch writeBatch) {
+	for i, w := range batch.writes {
+		batch.writes[i].Key, batch.writes[i].Value = bytes.Clone(w.Key), bytes.Clone(w.Value)
+	}
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	for b.open != nil && b.open.size >= bufferSize {
+		earlier := b.committing // without one, so large a group would not be open
+		b.mu.Unlock()
+		<-earlier.committed
+		b.mu.Lock()
+	}
+	if b.open == nil {
+		b.open = &writeGroup{newest: map[string]*keys.Write{}, committed: make(chan struct{})}
+	}
+	g := b.open
+	for i, w := range batch.writes {
+		g.newest[string(w.Key)] = &batch.writes[i]
+	}
+	g.batches = append(g.batches, batch)
+	batch.lease.buffered.Store(g)
+	if g.size += batch.size; g.size >= commitSize {
+		b.commitSoon(g)
+	}
+}
+
+// commitSoon has a group committed in the background. It needs mu.
+func (b *writeBuffer) commitSoon(g *writeGroup) {
+	if g.due = true; g == b.open && b.committing == nil {
+		b.committing, b.open = g, nil
+		go b.commit(g)
+	}
+}
+
+func (b *writeBuffer) commit(g *writeGroup) {
+	from, size := 0, 0
+	for i, batch := range g.batches {
+		if size += batch.size; size >= commitSize || i == len(g.batches)-1 {
+			if err := b.engine.commit(g.batches[from:i+1], size); err != nil {
+				// The writers have gone on. Pebble itself ends the process for any error but misuse.
+				pebbleLogger{b.engine.log}.Fatalf("commit buffered writes: %v", err)
+			}
+			from, size = i+1, 0
+		}
+	}
+	for _, batch := range g.batches {
+		batch.lease.buffered.CompareAndSwap(g, nil)
+	}
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	close(g.committed)
+	if b.committing = nil; b.open != nil && b.open.due {
+		b.commitSoon(b.open)
+	}
+}
+
+// commit gives batches of so many bytes to the database, as one and without a sync.
+func (e *Engine) commit(batches []writeBatch, size int) error {
+	all := e.data.NewBatchWithSize(size) // one that grows rounds up to a power of two, which would double the largest value
+	for _, batch := range batches {
+		for _, w := range batch.writes {
+			_ = addWrite(all, w) // only an indexed batch can fail
+		}
+	}
+	if err := all.Commit(pebble.NoSync); err != nil {
+		return err // Pebble may still hold the batch
+	}
+	for _, batch := range batches {
+		var added int
+		for _, w := range batch.writes {
+			if !w.Delete {
+				added += len(w.Key) - keys.PrefixLen + len(w.Value)
+			}
+		}
+		batch.lease.recent.add(e.flushes.Load(), int64(added), int64(len(batch.writes)))
+	}
+	return all.Close()
+}
+
+// await returns once a group, which may be nil, is in the database.
+func (b *writeBuffer) await(g *writeGroup) {
+	if g != nil {
+		b.mu.Lock()
+		b.commitSoon(g)
+		b.mu.Unlock()
+		<-g.committed
+	}
+}
+
+// drain returns once all writes so far are in the database.
+func (b *writeBuffer) drain() {
+	b.mu.RLock()
+	last := cmp.Or(b.open, b.committing)
+	b.mu.RUnlock()
+	b.await(last)
+}
+
+// drain returns once the lease's writes so far are in the database.
+func (l *Lease) drain() { l.engine.buffer.await(l.buffered.Load()) }
+
+// groups returns the groups in the buffer, oldest first. It needs mu.
+func (b *writeBuffer) groups() []*writeGroup {
+	return slices.DeleteFunc([]*writeGroup{b.committing, b.open}, func(g *writeGroup) bool { return g == nil })
+}
+
+// lastBuffered returns the newest write to a key, or nil if that is not in the buffer. The caller must not change it.
+func (l *Lease) lastBuffered(key []byte) (last *keys.Write) {
+	if l.buffered.Load() == nil {
+		return nil
+	}
+	b := &l.engine.buffer
+	b.mu.RLock()
+	defer b.mu.RUnlock()
+	for _, g := range b.groups() {
+		last = cmp.Or(g.newest[string(key)], last)
+	}
+	return last
+}
+
+// newIter returns an iterator over a span of the lease as it is now, buffered writes included.
+func (l *Lease) newIter(ctx context.Context, span keys.Span) (*pebble.Iterator, error) {
+	e, bounds := l.engine, &pebble.IterOptions{LowerBound: span.Start, UpperBound: span.End}
+	last := l.buffered.Load()
+	if last == nil {
+		return e.data.NewIterWithContext(ctx, bounds)
+	}
+	b := &e.buffer
+	b.mu.Lock() // until the iterator is open, or it could show a later write without an earlier one
+	defer b.mu.Unlock()
+	b.commitSoon(last) // so that the next scan need not copy them again
+	// This is never closed, since that would recycle it under the iterator's clones.
+	buffered := e.data.NewIndexedBatch()
+	for _, g := range b.groups() {
+		for _, w := range g.newest {
+			if !span.Contains(w.Key) {
+				continue
+			}
+			if err := addWrite(buffered, *w); err != nil {
+				return nil, err
+			}
+		}
+	}
+	return buffered.NewIterWithContext(ctx, bounds)
+}
