@@ -2,6 +2,7 @@ package engine
 
 import (
 	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -14,6 +15,10 @@ const (
 	// Within that it grows with the data. Scans fill whatever cache there is, so a node with little
 	// data would otherwise keep a second, decompressed copy of what the page cache holds.
 	dataPerCacheByte = 32
+	// And it grows only as clients read: by more than a get brings into it, for each get or page. Attaches, copies and
+	// backups read each block once, and would otherwise take the memory for nothing.
+	cachePerRead = 256 << 10
+	readsPerFit  = 64
 	// It starts at leastCacheSize, or at coreCacheSize for each core if that is more.
 	leastCacheSize = 32 << 20
 	coreCacheSize  = 4 << 20
@@ -24,13 +29,15 @@ const (
 type blockCache struct {
 	*pebble.Cache
 	least, most int64
+	// stored is the bytes that the node holds, and reads counts its clients' gets and pages.
+	stored, reads atomic.Int64
 
 	mu      sync.Mutex
 	size    int64
 	release func() // ends the reservation of the surplus
 }
 
-// newBlockCache returns a cache of the given size, or one that follows the data if that is 0.
+// newBlockCache returns a cache of the given size, or one that follows the data and its readers if that is 0.
 func newBlockCache(size int64) *blockCache {
 	cores := int64(limits.Cores())
 	c := &blockCache{least: size, most: size, release: func() {}}
@@ -42,15 +49,28 @@ func newBlockCache(size int64) *blockCache {
 	// cache this large. With its usual four in all, eight cores read no faster than two.
 	const largeForOneCore = 16 << 20
 	c.Cache = pebble.NewCache(max(c.most, cores*largeForOneCore))
-	c.fit(0)
+	c.fit()
 	return c
 }
 
-// fit sizes the cache for a node that stores so many bytes.
-func (c *blockCache) fit(stored int64) {
+// noteStored tells the cache how many bytes the node holds.
+func (c *blockCache) noteStored(bytes int64) {
+	c.stored.Store(bytes)
+	c.fit()
+}
+
+// noteRead tells the cache of a get, or of a page of a scan.
+func (c *blockCache) noteRead() {
+	// Counting stops once it can change nothing, so that readers do not contend for the counter.
+	if c.reads.Load()*cachePerRead < c.most && c.reads.Add(1)%readsPerFit == 0 {
+		c.fit()
+	}
+}
+
+func (c *blockCache) fit() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	size := min(max(stored/dataPerCacheByte, c.least), c.most)
+	size := min(max(c.stored.Load()/dataPerCacheByte, c.least), c.least+c.reads.Load()*cachePerRead, c.most)
 	if size == c.size {
 		return
 	}

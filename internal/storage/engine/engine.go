@@ -40,7 +40,7 @@ type Config struct {
 	FS  vfs.FS
 	Dir string
 	Log *slog.Logger
-	// CacheSize is the size of the block cache in bytes. With 0 it follows the data and the memory.
+	// CacheSize is the size of the block cache in bytes. With 0 it follows the data, the reads and the memory.
 	CacheSize int64
 	// OnDamage is called, on a goroutine of its own, with the span of each lease whose own part of
 	// a file cannot be read. It repeats every few seconds while the damage keeps being met.
@@ -142,7 +142,7 @@ func (e *Engine) openData(fresh bool) error {
 		if usage, err := e.Usage(); err == nil && (stored < 0 || stored > usage.Total) {
 			stored = usage.Used // Pebble gives a part of a file that lacks its size properties a size near 2^63
 		}
-		cache.fit(stored)
+		cache.noteStored(stored)
 		return stored
 	}
 	e.fastOptions = options.MakeWriterOptions(0, data.TableFormat())

@@ -27,6 +27,7 @@ func (l *Lease) withKey(key []byte, use func() error) error {
 
 // Get returns a copy of key's value.
 func (l *Lease) Get(key []byte) (value []byte, found bool, err error) {
+	l.engine.cache.noteRead()
 	err = l.withKey(key, func() error {
 		l.swapping.RLock()
 		defer l.swapping.RUnlock()
@@ -132,6 +133,7 @@ func (l *Lease) Write(writes ...keys.Write) error {
 // page ends at maxPairs, or before the pair that would pass maxBytes, but holds at least one pair
 // if there is any. next is the first key left out, or nil if there is none.
 func (l *Lease) Scan(span keys.Span, maxPairs, maxBytes int) (pairs []Pair, next []byte, err error) {
+	l.engine.cache.noteRead()
 	err = l.shared(func() error {
 		l.swapping.RLock()
 		defer l.swapping.RUnlock()

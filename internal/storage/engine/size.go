@@ -19,6 +19,10 @@ import (
 // exactSize is the number of logical bytes up to which Lease.Size counts the pairs themselves.
 const exactSize = 4 << 20
 
+// leastPerBlock is fewer logical bytes than a data block holds, unless it is its table's last. The smallest blocks
+// are a flush's, which end at about 16 KiB with their overhead.
+const leastPerBlock = 4 << 10
+
 // Size is how much a lease holds.
 type Size struct {
 	// Stored is its bytes on this disk. For restored data that is the size of the backup's files.
@@ -56,6 +60,10 @@ func (l *Lease) Size(ctx context.Context) (Size, error) {
 	if size.Stored > exactSize && size.Logical-(newer+writes)*(backup.MaxKey+backup.MaxValue) > exactSize {
 		return size, nil
 	}
+	// But it touches only one of that level's blocks.
+	if blocks := newer + writes + exactSize/leastPerBlock; size.Stored > exactSize && oldest > blocks && e.hasMoreBlocks(ctx, view.Span(), blocks) {
+		return size, nil
+	}
 	var live int64
 	err = view.Each(ctx, view.Span(), func(key, value []byte) error {
 		if live += int64(len(key) - keys.PrefixLen + len(value)); live > exactSize {
@@ -69,10 +77,37 @@ func (l *Lease) Size(ctx context.Context) (Size, error) {
 	return size, err
 }
 
+// hasMoreBlocks reports whether the lowest level that holds any of span is known to have more than so many full data blocks there.
+func (e *Engine) hasMoreBlocks(ctx context.Context, span keys.Span, than int64) bool {
+	if e.enter() != nil {
+		return false
+	}
+	defer e.leave()
+	levels, _ := e.tables.in(e.data, span) // without them nothing is known
+	var lowest []pebble.SSTableInfo
+	for _, tables := range levels {
+		if len(tables) > 0 {
+			lowest = tables
+		}
+	}
+	for _, table := range lowest {
+		file, err := e.fileOf(table)
+		if err != nil {
+			return false
+		}
+		part, err := e.readSizeIn(ctx, span, table, file)
+		if than -= part.blocks; err != nil || than < 0 {
+			return err == nil
+		}
+	}
+	return false
+}
+
 // tableSize describes the part of some tables that lies in a span.
 type tableSize struct {
 	Size
 	records int64
+	blocks  int64 // full data blocks; only readSizeIn counts them
 }
 
 // sizesByLevel measures what lies in span. It leaves out the parts of one file, unless except is zero.
@@ -122,24 +157,38 @@ func (e *Engine) backingsOf(tables []pebble.SSTableInfo) map[uint64]objstorage.O
 	return files
 }
 
-// sizeIn measures the part of a table that lies in span. Pebble's own estimate for part of an
-// attached file is wrong, because it looks keys up there with their table's prefix.
+// sizeIn measures the part of a table that lies in span.
 func (e *Engine) sizeIn(ctx context.Context, span keys.Span, table pebble.SSTableInfo, file objstorage.ObjectMetadata) (tableSize, error) {
-	const trailerLen = 8 // Pebble counts it as part of each key
-	overhead, whole := uint64(trailerLen+keys.PrefixLen), !table.Virtual
-	if file.IsExternal() {
-		overhead, whole = trailerLen, parseExtent(file.Remote.CustomObjectName).size == int64(table.Size)
+	if stats := table.TableStats; holdsWholeFile(span, table, file) && stats.RawKeySize > 0 { // Pebble loads them in the background
+		return shareOf(file, 1, table.Size, stats.RawKeySize+stats.RawValueSize, stats.NumEntries), nil
 	}
-	first, last := table.Smallest.UserKey, table.Largest.UserKey
-	whole = whole && span.Contains(first) && span.Contains(last)
-	scaled := func(share float64, stored, raw, records uint64) tableSize {
-		logical := raw - min(raw, records*overhead)
-		return tableSize{Size{int64(share * float64(stored)), int64(share * float64(logical))}, int64(share * float64(records))}
-	}
-	if stats := table.TableStats; whole && stats.RawKeySize > 0 { // Pebble loads them in the background
-		return scaled(1, table.Size, stats.RawKeySize+stats.RawValueSize, stats.NumEntries), nil
-	}
+	return e.readSizeIn(ctx, span, table, file)
+}
 
+// holdsWholeFile reports whether a table is all of its file, and lies in span.
+func holdsWholeFile(span keys.Span, table pebble.SSTableInfo, file objstorage.ObjectMetadata) bool {
+	whole := !table.Virtual
+	if file.IsExternal() {
+		whole = parseExtent(file.Remote.CustomObjectName).size == int64(table.Size)
+	}
+	return whole && span.Contains(table.Smallest.UserKey) && span.Contains(table.Largest.UserKey)
+}
+
+// shareOf returns the size of a share of a file, given the file's properties.
+func shareOf(file objstorage.ObjectMetadata, share float64, stored, raw, records uint64) tableSize {
+	const trailerLen = 8 // Pebble counts it as part of each key
+	overhead := uint64(trailerLen + keys.PrefixLen)
+	if file.IsExternal() {
+		overhead = trailerLen
+	}
+	logical := raw - min(raw, records*overhead)
+	return tableSize{Size: Size{int64(share * float64(stored)), int64(share * float64(logical))}, records: int64(share * float64(records))}
+}
+
+// readSizeIn is sizeIn from the file's own properties and index. Pebble's estimate for part of an
+// attached file is wrong, because it looks keys up there with their table's prefix.
+func (e *Engine) readSizeIn(ctx context.Context, span keys.Span, table pebble.SSTableInfo, file objstorage.ObjectMetadata) (tableSize, error) {
+	first, last, whole := table.Smallest.UserKey, table.Largest.UserKey, holdsWholeFile(span, table, file)
 	reader, err := e.openTable(ctx, file)
 	if err != nil {
 		return tableSize{}, err
@@ -166,7 +215,10 @@ func (e *Engine) sizeIn(ctx context.Context, span keys.Span, table pebble.SSTabl
 		share = min(float64(blocks)/float64(max(properties.DataSize, 1)), 1)
 	}
 	stored := reader.BlockReader().Readable().Size()
-	return scaled(share, uint64(stored), properties.RawKeySize+properties.RawValueSize, properties.NumEntries), nil
+	size := shareOf(file, share, uint64(stored), properties.RawKeySize+properties.RawValueSize, properties.NumEntries)
+	const partial = 2 // the blocks at its ends
+	size.blocks = max(int64(share*float64(properties.NumDataBlocks))-partial, 0)
+	return size, nil
 }
 
 // foreignSize measures part of an attached file of another program's, as earlier releases left them. It believes none

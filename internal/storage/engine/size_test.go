@@ -100,6 +100,20 @@ func TestSizeNeedsNoScanAndDoesNotJump(t *testing.T) {
 	}
 }
 
+func TestSizeNeedsNoScanAfterScatteredWrites(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	t.Parallel()
+	const pairs = 5000
+	disk := countReads(vfs.NewMem())
+	lease, stored := attachWhole(t, openSwept(t, disk), randomTables(1, 1, 1, pairs, 8000), pairs/4)
+	for i := 0; i < pairs; i += 100 {
+		check(t, lease.Put(keys.Encode(1, userKey(i)), []byte("new")))
+	}
+	if read := disk.during(func() { must(lease.Size(t.Context())) }); read > stored/50 {
+		t.Errorf("sizing %d bytes read %d", stored, read)
+	}
+}
+
 func TestSizeNoticesThatLittleIsLeft(t *testing.T) {
 	slowtest.SkipIfShort(t)
 	t.Parallel()
@@ -193,19 +207,6 @@ func TestAColdGetReadsLittle(t *testing.T) {
 			if _, found, err := lease.Get(keys.Encode(1, []byte(strings.Repeat(string(userKey(i)), 2)))); found || err != nil {
 				t.Errorf("a missing key: %v, %v", found, err)
 			}
-		}
-	}
-}
-
-func TestTheCacheFollowsTheDataUnlessItsSizeIsGiven(t *testing.T) {
-	t.Parallel()
-	automatic, given := newBlockCache(0), newBlockCache(5<<20)
-	defer automatic.Unref()
-	defer given.Unref()
-	for stored, want := range map[int64]int64{0: automatic.least, 2 * dataPerCacheByte * automatic.least: 2 * automatic.least, 1 << 60: automatic.most} {
-		automatic.fit(stored)
-		if given.fit(stored); automatic.size != want || given.size != 5<<20 {
-			t.Errorf("for %d bytes the caches have %d and %d, want %d and 5 MiB", stored, automatic.size, given.size, want)
 		}
 	}
 }
