@@ -115,6 +115,7 @@ func (c *coordinator) leadOnce(writer *keptlog.Writer) {
 	}
 	c.mu.Lock()
 	l.view, c.standby = c.standby.Lead(time.Now(), l.absentCandidates), nil
+	l.view.OnVerdict = l.logVerdict
 	l.decider = &decide.Decider{View: l.view, Balancer: l.balancer, Clock: time.Now}
 	c.catalog.Watch(l)
 	for _, job := range append(c.catalog.Running(), l.view.CancelledWithLate()...) {
@@ -215,6 +216,17 @@ func (l *leader) NodeChanged(name string) {
 	}
 	for _, s := range l.sessions {
 		s.peerChanged(name)
+	}
+}
+
+func (l *leader) logVerdict(node string, verdict health.Verdict, symptom string) {
+	switch verdict {
+	case health.Failing:
+		l.Log.Warn("a node is failing, and will be worked around", "node", node, "symptom", symptom)
+	case health.WritesLate:
+		l.Log.Warn("a node's disk is slow, so its leaders will move", "node", node)
+	case health.Working:
+		l.Log.Info("a node no longer counts as failing or slow", "node", node)
 	}
 }
 

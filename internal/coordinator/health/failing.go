@@ -102,7 +102,31 @@ type account struct {
 	probation    time.Duration // of its last verdict; zero once that is forgiven
 	excluded     bool          // it is failing, and enough other nodes can take replicas
 
-	mayLead, failing bool // as of the last Judge
+	// These are as of the last Judge.
+	mayLead bool
+	verdict Verdict
+}
+
+// A Verdict says how well a node gets its orders done.
+type Verdict int
+
+const (
+	// Working is the verdict on every node that has neither of the others.
+	Working Verdict = iota
+	// WritesLate is that on a node that is not yet failing, and whose leaders move because of its disk.
+	WritesLate
+	// Failing is that on a node that the cluster works around.
+	Failing
+)
+
+func (v *View) verdictOn(node string) Verdict {
+	switch {
+	case v.Failing(node):
+		return Failing
+	case v.nodes[node].writesLate():
+		return WritesLate
+	}
+	return Working
 }
 
 func (a *account) charge(cost time.Duration, symptom string) {
@@ -292,8 +316,12 @@ func (v *View) giveVerdicts(mostAreSound bool) {
 	for _, record := range v.Nodes() {
 		a := &v.nodes[record.Name].account
 		a.excluded = v.Failing(record.Name) && takers >= catalog.Copies
-		if mayLead, failing := v.MayLead(record.Name), v.Failing(record.Name); mayLead != a.mayLead || failing != a.failing {
-			a.mayLead, a.failing = mayLead, failing
+		mayLead, verdict := v.MayLead(record.Name), v.verdictOn(record.Name)
+		if verdict != a.verdict && v.OnVerdict != nil {
+			v.OnVerdict(record.Name, verdict, a.symptom)
+		}
+		if mayLead != a.mayLead || verdict != a.verdict {
+			a.mayLead, a.verdict = mayLead, verdict
 			v.touchAll(record.Name)
 		}
 	}

@@ -34,6 +34,8 @@ type View struct {
 	Unplaced map[uint64]string
 	// SwapBlockers holds, by unit, the shards that hold up all its swaps. Its tables need no new look until one of them is ready.
 	SwapBlockers map[uint64][]uint64
+	// OnVerdict, if set, is called by Judge when a node's Verdict has changed.
+	OnVerdict func(node string, verdict Verdict, symptom string)
 
 	grace  time.Time // until when nodes may still be finding this leader
 	nodes  map[string]*Status
