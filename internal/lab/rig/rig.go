@@ -88,7 +88,7 @@ type Rig struct {
 	Directory api.DirectoryClient
 	Client    *client.Client
 
-	// Network is nil in a small rig without Links.
+	// Network is nil in a small rig without Links or ThinDisks.
 	Network *links.Network
 	// Store is nil in a rig so large that relay processes serve the store. Meter counts for either.
 	Store *emulator.Server

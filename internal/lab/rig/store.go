@@ -48,14 +48,16 @@ func (r *Rig) startStore(context.Context) (err error) {
 		return err
 	}
 	var listener net.Listener
-	if c.Links || c.Nodes > soloNodes {
+	// A store that makes thin files on request keeps its process busy. Clients beside it would wait for their turns, and time out.
+	relayed := c.Nodes > soloNodes || c.ThinDisks > 0
+	if c.Links || relayed {
 		if r.Network, err = links.New(filepath.Join(r.Dir, networkFile), 1+coordinators+c.Nodes); err != nil {
 			return err
 		}
 		r.onClose(r.Network.Close)
 	}
 	switch {
-	case c.Nodes > soloNodes:
+	case relayed:
 		r.setEndpoint(r.StoreHost().Advertise)
 		return r.startRelays(min(maxRelays, (c.Nodes+nodesPerRelay-1)/nodesPerRelay))
 	case c.Queues: // only a proxy has queues, so the store gets one too
