@@ -10,6 +10,18 @@ import (
 	"github.com/longshore-db/longshore/internal/replication/wire"
 )
 
+// applyAll applies a run of committed entries, during which the replica answers nothing.
+func (r *replica) applyAll(entries []*raftpb.Entry) {
+	replaying := r.replaying()
+	r.applyingSince = r.host.beats.Load()
+	for _, entry := range entries {
+		r.apply(entry)
+	}
+	if replaying && !r.replaying() {
+		r.tellLeader()
+	}
+}
+
 func (r *replica) apply(entry *raftpb.Entry) {
 	newTerm := entry.GetTerm() > r.log.at(r.log.applied).term
 	var result any
@@ -61,7 +73,10 @@ func (r *replica) applyMove(entry *raftpb.Entry) {
 func (r *replica) applyCommand(entry *raftpb.Entry) (result any) {
 	var effect *Effect
 	var err error
-	r.host.watch(&r.host.applies, func() { result, effect, err = r.machine.Apply(entry.GetIndex(), entry.Data) })
+	if !r.host.slow() {
+		r.applyingSince = r.host.beats.Load()
+	}
+	r.host.watchSince(r.applyingSince, &r.host.applies, func() { result, effect, err = r.machine.Apply(entry.GetIndex(), entry.Data) })
 	if err != nil {
 		must(fmt.Errorf("apply entry %d: %w", entry.GetIndex(), err))
 	}

@@ -26,7 +26,7 @@ func (r *replica) describeCommit(e *wire.Envelope) {
 //   - There is no leader, and the entries change the members. A learner with the longest log refuses
 //     its vote to everyone, and does not stand until it knows of its promotion.
 //
-// The second waits for the end of a replay, which begins with no known leader and would otherwise be done here in one piece.
+// The second waits for the end of a replay, which begins with no known leader. Each message would otherwise wait for a slice.
 func (r *replica) learnCommit(e *wire.Envelope) {
 	if !e.Emptied && (r.leader != raft.None || r.replaying()) || e.Commit <= r.log.hard.commit {
 		return

@@ -108,7 +108,7 @@ func (r *replica) unwilling() bool { return r.logOnly() || r.host.stopping.Load(
 
 // campaignDelay spaces the live voters out, so that they seldom split a vote.
 func (r *replica) campaignDelay() time.Duration {
-	if r.unwilling() {
+	if r.unwilling() || r.replaying() {
 		return r.host.span(firstCampaign + logOnlyDelay)
 	}
 	if r.eager {

@@ -139,10 +139,8 @@ func (r *replica) admitVote(e *wire.Envelope, m *raftpb.Message) bool {
 // admitBallot lets a request for a vote through unless it repeats one. A candidate that has forgotten
 // that it led a term must not win it again.
 func (r *replica) admitBallot(e *wire.Envelope, m *raftpb.Message) bool {
-	// Every answer must name the run that asked for it, so earlier ones are sent now. The first flush sends them all
-	// and stores the vote, so the rest of a replay can wait.
-	for r.flush() && !r.replaying() {
-	}
+	// Every answer must name the run that asked for it, so earlier ones are sent now.
+	r.flushAll()
 	r.candidate = e.Run
 	return m.GetTerm() != r.log.hard.term || r.log.hard.vote != e.From
 }

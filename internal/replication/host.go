@@ -95,7 +95,8 @@ type Host struct {
 	readers                   chan struct{}
 	sendSlots, receiveSlots   chan struct{}
 	checkpoints               checkpoints
-	keptLog                   int64 // see the constant
+	keptLog                   int64  // see the constant
+	replaySlice               uint64 // likewise
 
 	runs      runs
 	basis     basis
@@ -111,6 +112,7 @@ type Host struct {
 	stalled         atomic.Bool  // some replica has waited too long for the disk
 	full            atomic.Bool  // what Config.Full last returned
 	appended        atomic.Int64 // bytes of entries since then
+	handOvers       handOverCounts
 
 	ctx     context.Context // ends at Close
 	cancel  context.CancelFunc
@@ -146,7 +148,7 @@ func newHost(config Config, env environment, d disk) (*Host, error) {
 		config.SyncData = func() error { return nil }
 	}
 	h := &Host{
-		config: config, env: env, disk: d, keptLog: keptLog, turns: newTurns(),
+		config: config, env: env, disk: d, keptLog: keptLog, replaySlice: replaySlice, turns: newTurns(),
 		cache:     budget{limit: config.scaled(cacheBytes)},
 		proposals: budget{limit: config.scaled(proposalBytes)},
 		inbound:   budget{limit: config.scaled(inboundBytes)},

@@ -58,6 +58,8 @@ type follower struct {
 	absent bool
 	// logOnly and damaged are whether it last said that it has no data, or cannot read all of it.
 	logOnly, damaged bool
+	// replaying is whether it last said that it is applying the entries that it had skipped.
+	replaying bool
 	// wantsSnapshot is whether it has asked for one as its data, since the last one ended.
 	wantsSnapshot bool
 	// skipped is whether replication to it has stopped because its disk is full.
@@ -76,6 +78,9 @@ func (l *leadership) of(id uint64) *follower {
 	}
 	return l.followers[id]
 }
+
+// couldServe reports whether the member's machine is ready for it to lead.
+func (f *follower) couldServe() bool { return !f.logOnly && !f.replaying }
 
 // keepHeartbeatAnswer merges an answer with the earlier ones of the round. The library builds an
 // append of up to 1 MiB for each answer from a follower that it is probing, and thousands can arrive
@@ -243,6 +248,7 @@ func (r *replica) handOver() {
 	if l.successor != raft.None {
 		if !r.health(l.successor).up || !r.host.env.now().Before(l.handOver.due) {
 			r.node.TransferLeader(r.id) // which calls the transfer off
+			r.host.handOvers.add(handOverKind{to: r.nodes[l.successor], failed: true}, r.log.group)
 			l.successor, l.failedHandOver, l.handOver = raft.None, true, alarm{}
 			l.nextHandOver = r.host.env.now().Add(r.host.span(handOverRepeat))
 			r.handOver()
@@ -260,5 +266,6 @@ func (r *replica) handOver() {
 	if l.yielding || r.host.slow() && !l.failedHandOver || r.ringsInTurn(&l.handOver, routine, func() time.Duration { return pause }) {
 		l.successor, l.handOver = next, alarm{due: r.host.env.now().Add(r.host.span(handOverLimit))}
 		r.node.TransferLeader(next)
+		r.host.handOvers.add(handOverKind{to: r.nodes[next]}, r.log.group)
 	}
 }

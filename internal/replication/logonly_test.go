@@ -8,7 +8,10 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/longshore-db/longshore/internal/replication/wire"
 )
 
 // A longReplay is a group whose member c holds only the log. That log is of several slices, and its replay blocks twice:
@@ -123,4 +126,57 @@ func TestAReplayShowsNoTailForLeaderlessReads(t *testing.T) {
 	if tail := c.late.confirming.tail; tail != nil {
 		t.Errorf("it shows the entries from %d to %d", tail.applied, tail.end.index)
 	}
+}
+
+// Each of these comes in the replay's first slice. A write that needs the replica follows, while the last is blocked.
+func TestNothingFinishesAReplayInOnePiece(t *testing.T) {
+	t.Parallel()
+	for name, happen := range map[string]func(c *longReplay, r *replica){
+		"a full disk": func(c *longReplay, r *replica) {
+			c.process("c").full.Store(true)
+			r.host.full.Store(true)
+		},
+		"an old order to take over": func(_ *longReplay, r *replica) {
+			r.admit(&wire.Envelope{}, &raftpb.Message{Type: raftpb.MsgTimeoutNow.Enum()})
+		},
+		"a snapshot": func(_ *longReplay, r *replica) { r.offer(&arrival{header: &wire.SnapshotHeader{Fills: true}}) },
+		"an emptied member's commit": func(_ *longReplay, r *replica) {
+			r.learnCommit(&wire.Envelope{Emptied: true, Commit: r.log.last().index + 100})
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newLongReplay(t)
+			c.fill()
+			c.eventually("the replay begins", c.begun.Load)
+			c.hold(c.b)
+			c.late.post(func() { happen(c, c.late.replica) })
+			outcome := c.propose(22, "during")
+			c.resume()
+			c.awaitCommit("a write commits before the replay's last slice ends", outcome)
+		})
+	}
+}
+
+func TestTheLeadIsHandedOverOnlyAfterAReplay(t *testing.T) {
+	c := newLongReplay(t)
+	c.fill()
+	c.eventually("the replay begins", c.begun.Load)
+	outcome := c.propose(22, "during")
+	c.resume()
+	c.awaitCommit("a write commits", outcome)
+	c.edit(1, func(w *Want) { w.Leader = c.late.Replica() })
+	var next uint64
+	c.eventually("a knows that c has its data, and should lead", func() (known bool) {
+		c.a.call(func() {
+			if r := c.a.replica; r.leadership != nil {
+				known, next = !r.leadership.of(c.late.Replica()).logOnly && r.preferred() == c.late.Replica(), r.nextLeader()
+			}
+		})
+		return known
+	})
+	if next != raft.None {
+		t.Error("a would hand over in the middle of the replay")
+	}
+	c.finish()
+	c.awaitLeader(1, "c")
 }

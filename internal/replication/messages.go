@@ -99,7 +99,7 @@ func (r *replica) wrap(m *raftpb.Message) *wire.Envelope {
 	m.Entries = nil
 	defer func() { m.Entries = entries }()
 	e := &wire.Envelope{Raft: encode(m), Run: r.run, LogOnly: r.logOnly(), Damaged: r.damaged(), Promoted: r.seat(m.GetTo()).GetPromoted()}
-	e.WantsSnapshot = r.wantsSnapshot()
+	e.WantsSnapshot, e.Replaying = r.wantsSnapshot(), r.replaying()
 	if kind := m.GetType(); kind == raftpb.MsgAppResp || kind == raftpb.MsgVoteResp {
 		e.Stamp = r.host.stamps.next()
 	}
@@ -200,7 +200,7 @@ func (r *replica) admit(e *wire.Envelope, m *raftpb.Message) bool {
 				f.cancelSnapshot() // it has its data
 			}
 			f.run, f.commit, f.logOnly, f.damaged, f.absent = e.Run, e.Commit, e.LogOnly, e.Damaged, false
-			f.wantsSnapshot = e.WantsSnapshot
+			f.wantsSnapshot, f.replaying = e.WantsSnapshot, e.Replaying
 			if m.GetType() == raftpb.MsgHeartbeatResp {
 				f.keepHeartbeatAnswer(m)
 				return false

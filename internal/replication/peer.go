@@ -312,9 +312,11 @@ func (h *Host) beat() {
 	h.runs.storeSoon()
 	wasStalled := h.stalled.Load()
 	h.judgeDisk(h.beats.Add(1))
-	if h.stalled.Load() != wasStalled {
+	if stalled := h.stalled.Load(); stalled != wasStalled {
 		h.greet()
+		h.config.Log.Warn("whether the disk counts as stalled has changed", "stalled", stalled)
 	}
+	h.handOvers.log(h.config.Log)
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	for node, p := range h.peers {

@@ -17,7 +17,7 @@ import (
 func (r *replica) raftConfig() *raft.Config {
 	applyAtOnce := uint64(4 << 20)
 	if r.replaying() {
-		applyAtOnce = replaySlice
+		applyAtOnce = r.host.replaySlice
 	}
 	return &raft.Config{
 		ID: r.id, Storage: r.log, Applied: r.log.applied, Logger: raftLogger{},
@@ -85,9 +85,7 @@ func (r *replica) flush() bool {
 		r.reviewTail() // the log may have grown, and applying may never return
 	}
 	r.log.reading.release()
-	for _, entry := range ready.CommittedEntries {
-		r.apply(entry)
-	}
+	r.applyAll(ready.CommittedEntries)
 	r.g.noteProgress(r.log.hard.commit, r.log.applied)
 	r.node.Advance(ready)
 	for _, id := range unreachable {
@@ -113,8 +111,10 @@ func (r *replica) sendBeforeSync(ready raft.Ready, commit uint64) (unreachable [
 	return unreachable
 }
 
+// flushAll flushes until nothing is left but the rest of a replay, which only rounds go on with. The first flush
+// has stored and sent all that the messages so far call for.
 func (r *replica) flushAll() {
-	for r.flush() {
+	for r.flush() && !r.replaying() {
 	}
 }
 

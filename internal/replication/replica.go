@@ -110,6 +110,9 @@ type replica struct {
 	longLog, overlongLog bool
 	// replayEnd is the last entry that it skipped.
 	replayEnd uint64
+	// applyingSince is the beat from which the wait for its machine counts. On a slow disk, the commands of a run count
+	// together, since each may wait a little. The count starts again after a write to the log, which is timed by itself.
+	applyingSince int64
 	// staging is the snapshot that is being received, if any, and arrived is that snapshot
 	// while it is offered to the Raft node.
 	staging *arrival
@@ -224,12 +227,12 @@ func (r *replica) round(work mail) {
 		for again := true; again; {
 			r.review()
 			// Reads wait until all that is committed is applied, and a write to a full or slow disk may not return in time.
-			if (r.full(r.id) || r.leadership != nil && r.host.slow()) && r.flush() {
+			if (r.full(r.id) || r.leadership != nil && r.host.slow()) && !r.replaying() && r.flush() {
 				continue
 			}
 			r.startProposals()
-			if again = r.flush(); again && r.replaying() {
-				r.g.post(func() {}) // messages are answered between the slices of a replay
+			if again = r.flush(); again && r.log.applied < r.log.hard.commit {
+				r.g.post(func() {}) // messages are answered between the slices of a replay, or of any long backlog
 				break
 			}
 		}
@@ -275,6 +278,7 @@ func (r *replica) write(options *pebble.WriteOptions, fill func(*pebble.Batch)) 
 		r.host.basis.write(r.log.disk)
 		commit(r.log.disk, options, fill)
 	})
+	r.applyingSince = r.host.beats.Load()
 }
 
 func (r *replica) order(want *Want) {

@@ -85,7 +85,7 @@ func (w *world) boot(n *simNode) {
 	if err != nil {
 		w.failf("%s does not start: %v", n.name, err)
 	}
-	p.host.keptLog = w.shape.keptLog
+	p.host.keptLog, p.host.replaySlice = w.shape.keptLog, w.shape.replaySlice
 	if w.shape.fewTurns {
 		p.host.turns.limits = [priorities]int{1, 1, 1, 1}
 	}

@@ -41,6 +41,7 @@ type worldShape struct {
 	nodes, zones int
 	latency      time.Duration // the most that a message or a round usually takes
 	keptLog      int64
+	replaySlice  uint64
 	// joinEarly makes a host join a split's new group without waiting for its own parent replica.
 	joinEarly bool
 	// appoints has groups begin asleep.
@@ -72,6 +73,7 @@ func newWorld(seed uint64, trace io.Writer) *world {
 	w.shape = worldShape{
 		nodes: pick(w, 3, 4, 6, 6, 6, 7, 9), zones: 3, latency: pick(w, time.Millisecond, 5*time.Millisecond, 40*time.Millisecond),
 		keptLog: pick[int64](w, 0, 1000, keptLog), joinEarly: w.chance(0.5), appoints: seed%4 == 1 || *simAppoints, fewTurns: seed%3 == 0,
+		replaySlice: []uint64{replaySlice, 1}[seed/4%2],
 	}
 	for i := range w.shape.nodes {
 		w.nodes = append(w.nodes, &simNode{name: string(rune('a' + i)), zone: fmt.Sprint(i % w.shape.zones)})

@@ -92,8 +92,10 @@ type waits struct {
 type slowCall struct{ took, ended int64 }
 
 // watch runs f, and lets the host notice if it does not return.
-func (h *Host) watch(w *waits, f func()) {
-	beat := h.beats.Load()
+func (h *Host) watch(w *waits, f func()) { h.watchSince(h.beats.Load(), w, f) }
+
+// watchSince is watch for a call that continues a wait from an earlier beat.
+func (h *Host) watchSince(beat int64, w *waits, f func()) {
 	w.add(beat, 1)
 	defer func() { w.end(beat, h.beats.Load()) }()
 	f()

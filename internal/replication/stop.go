@@ -77,13 +77,13 @@ func (r *replica) stopping(id uint64) bool {
 // mayTakeOver reports whether a leader could hand over to a member, once that has caught up.
 func (r *replica) mayTakeOver(s *wire.Seat) bool {
 	f := r.leadership.of(s.Id)
-	return s.Id != r.id && isVoter(s) && r.live(s.Id) && !f.absent && !f.skipped && !f.logOnly && !r.stopping(s.Id)
+	return s.Id != r.id && isVoter(s) && r.live(s.Id) && !f.absent && !f.skipped && f.couldServe() && !r.stopping(s.Id)
 }
 
 // nextLeader returns the member that a leader should hand over to now, or 0.
 func (r *replica) nextLeader() uint64 {
 	healthOf := func(id uint64) health {
-		if r.stopping(id) || r.leadership.of(id).logOnly {
+		if r.stopping(id) || !r.leadership.of(id).couldServe() {
 			return health{}
 		}
 		return r.health(id)

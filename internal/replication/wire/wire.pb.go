@@ -344,6 +344,8 @@ type Envelope struct {
 	Damaged bool `protobuf:"varint,35,opt,name=damaged,proto3" json:"damaged,omitempty"`
 	// The sender holds only the log, and asks for a snapshot as its data.
 	WantsSnapshot bool `protobuf:"varint,36,opt,name=wants_snapshot,json=wantsSnapshot,proto3" json:"wants_snapshot,omitempty"`
+	// The sender has got its data, and has yet to apply all of its log. No leadership is handed to it either.
+	Replaying bool `protobuf:"varint,37,opt,name=replaying,proto3" json:"replaying,omitempty"`
 	// With CONFIRM: an answer that is `unchecked` is to be followed by one that is not.
 	WantsFirm bool `protobuf:"varint,40,opt,name=wants_firm,json=wantsFirm,proto3" json:"wants_firm,omitempty"`
 	// With CONFIRMED: the sender has witnesses, and has not asked them whether its run is the latest.
@@ -518,6 +520,13 @@ func (x *Envelope) GetDamaged() bool {
 func (x *Envelope) GetWantsSnapshot() bool {
 	if x != nil {
 		return x.WantsSnapshot
+	}
+	return false
+}
+
+func (x *Envelope) GetReplaying() bool {
+	if x != nil {
+		return x.Replaying
 	}
 	return false
 }
@@ -1835,7 +1844,7 @@ const file_internal_replication_wire_wire_proto_rawDesc = "" +
 	"\x04lost\x18\a \x01(\bR\x04lost\x12\x12\n" +
 	"\x04data\x18\b \x01(\fR\x04data\x12\x1a\n" +
 	"\bstopping\x18\x1e \x01(\bR\bstopping\x12\x1a\n" +
-	"\brevision\x18\f \x01(\x04R\brevision\"\xad\x06\n" +
+	"\brevision\x18\f \x01(\x04R\brevision\"\xcb\x06\n" +
 	"\bEnvelope\x12:\n" +
 	"\x04kind\x18\x01 \x01(\x0e2&.longshore.internal.raft.Envelope.KindR\x04kind\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\x04R\x05group\x12\x12\n" +
@@ -1859,7 +1868,8 @@ const file_internal_replication_wire_wire_proto_rawDesc = "" +
 	"\tcandidate\x18! \x01(\x06R\tcandidate\x12\x19\n" +
 	"\blog_only\x18\" \x01(\bR\alogOnly\x12\x18\n" +
 	"\adamaged\x18# \x01(\bR\adamaged\x12%\n" +
-	"\x0ewants_snapshot\x18$ \x01(\bR\rwantsSnapshot\x12\x1d\n" +
+	"\x0ewants_snapshot\x18$ \x01(\bR\rwantsSnapshot\x12\x1c\n" +
+	"\treplaying\x18% \x01(\bR\treplaying\x12\x1d\n" +
 	"\n" +
 	"wants_firm\x18( \x01(\bR\twantsFirm\x12\x1c\n" +
 	"\tunchecked\x18) \x01(\bR\tunchecked\"\x80\x01\n" +

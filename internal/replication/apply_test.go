@@ -1,11 +1,8 @@
 package replication
 
 import (
-	"fmt"
 	"sync/atomic"
 	"testing"
-
-	"github.com/longshore-db/longshore/internal/base/knownbug"
 )
 
 // Each apply waits for less than the limit, as a put does behind one attach after another.
@@ -41,9 +38,7 @@ func TestALeaderWhoseAppliesTogetherTakeTooLongIsStalled(t *testing.T) {
 	releaseLeader()
 
 	c.eventually("a has applied them", func() bool { return applied.Load() == writes })
-	var err error
 	if !stalled.Load() {
-		err = fmt.Errorf("it was never stalled in %d beats of applying", writes*beatsEach)
+		t.Errorf("it was never stalled in %d beats of applying", writes*beatsEach)
 	}
-	knownbug.Expect(t, "A leader on a slow disk can hold its shards up while its node loads", "it was never stalled", err)
 }
