@@ -63,6 +63,7 @@ func (l *Lease) GetMany(wanted [][]byte, visit func(i int, value []byte, found b
 			return err
 		}
 		for i, key := range wanted {
+			l.engine.cache.noteRead()
 			var value []byte
 			iter.SetBounds(key, successor(key))
 			found := iter.SeekPrefixGE(key)
