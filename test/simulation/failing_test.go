@@ -10,6 +10,7 @@ import (
 
 	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/internal/base/slowtest"
+	"github.com/longshore-db/longshore/internal/coordinator/health"
 	"github.com/longshore-db/longshore/internal/coordinator/problems"
 	"github.com/longshore-db/longshore/internal/coordinator/restore"
 	"github.com/longshore-db/longshore/internal/pb"
@@ -112,6 +113,25 @@ func TestAJobEndsBesideAFailingNodeAndNamesIt(t *testing.T) {
 				w.checkEven()
 			})
 		}
+	}
+}
+
+func TestEachChangeOfAVerdictIsReportedOnce(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1, 6, 3)
+	w.finish(w.submit("a", []int64{200 << 20}))
+	var verdicts []health.Verdict
+	w.view.OnVerdict = func(node string, verdict health.Verdict, symptom string) {
+		if verdicts = append(verdicts, verdict); node != "node-2" || !strings.Contains(symptom, "disk") {
+			t.Errorf("a verdict on %s, because %s", node, symptom)
+		}
+	}
+	w.nodes["node-2"].disk.syncDelay = time.Second
+	w.until("the node is failing", func() bool { return w.view.Failing("node-2") })
+	w.nodes["node-2"].disk.syncDelay = 0
+	w.until("it is trusted again", func() bool { return !w.view.Failing("node-2") })
+	if want := []health.Verdict{health.WritesLate, health.Failing, health.Working}; !slices.Equal(verdicts, want) {
+		t.Errorf("the verdicts were %v, want %v", verdicts, want)
 	}
 }
 
