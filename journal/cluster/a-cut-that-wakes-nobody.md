@@ -27,6 +27,7 @@ The cost: `backup --tables` now holds the writes to other tables for that round 
 
 The model (`internal/replication/model/pinned_cut.pml`) has one shard on two nodes, three terms, holds that run out, refused marks and nodes that drop out. It holds with three log entries (40 million states),
 and catches seven planted bugs. Three nodes were not tried. Splits and merges are not in it; the code fails the try for either.
+In the code, the rising-numbers test failed with the hold removed, and with the mark before a write removed. It passed for 92 points of a standing backup while 30 nodes and coordinators were killed around its cuts.
 
 ## A new leading coordinator
 
@@ -40,4 +41,5 @@ and catches seven planted bugs. Three nodes were not tried. Splits and merges ar
 - **The point after a failover read 3,743 of 14,000 shards, with 140 written.** I suspected nodes that had not reconnected, but a change of the planned leader also counted as a change of the record. Without that, the next run read 140.
   That is one run each, and the first did not log its cause.
 - **I expected the scheduler of pieces to limit a full point at 140,000 shards.** By itself it takes 8 CPU-seconds for them.
-- **The first run at full size took 573 s for its full point,** of which the cut was 4.2 s. The lab's store walked all objects for each page of a listing.
+- **The first run at full size took 573 s for its full point,** of which the cut was 4.2 s. The likely cause is the lab's store, which walked all objects for each page of a listing.
+  A walk of 140,000 takes 2.8 s, so 140 pages would take 390 s. A page now takes 0.15 s. The row has not run at full size since.
