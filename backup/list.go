@@ -22,6 +22,7 @@ const MaxListBytes = 32 << 20
 type List struct {
 	keys, values []byte
 	last         []byte // the key that was added last
+	hashes       bool   // the values are hashes, which cannot be compressed
 }
 
 // Put appends a pair, whose key must be greater than all before it. It keeps neither slice.
@@ -33,7 +34,7 @@ func (l *List) Put(key, value []byte) {
 // PutHash appends a record of a hash list.
 func (l *List) PutHash(key []byte, hash uint64) {
 	l.addKey(key, hashSize+1)
-	l.values = binary.LittleEndian.AppendUint64(l.values, hash)
+	l.values, l.hashes = binary.LittleEndian.AppendUint64(l.values, hash), true
 }
 
 const hashSize = 8
@@ -65,7 +66,7 @@ func sharedPrefix(a, b []byte) (n int) {
 }
 
 // Reset empties the list, and keeps its memory.
-func (l *List) Reset() { *l = List{l.keys[:0], l.values[:0], l.last[:0]} }
+func (l *List) Reset() { *l = List{keys: l.keys[:0], values: l.values[:0], last: l.last[:0]} }
 
 // Empty reports whether the list has no record.
 func (l *List) Empty() bool { return len(l.keys) == 0 }
@@ -75,6 +76,10 @@ func (l *List) Size() int { return (bits.Len(uint(len(l.keys)|1))+6)/7 + len(l.k
 
 var listEncoders = sync.Pool{New: func() any {
 	return must(zstd.NewWriter(nil, zstd.WithEncoderConcurrency(1), zstd.WithEncoderCRC(false), zstd.WithWindowSize(1<<20), zstd.WithAllLitEntropyCompression(true)))
+}}
+
+var hashEncoders = sync.Pool{New: func() any {
+	return must(zstd.NewWriter(nil, zstd.WithEncoderConcurrency(1), zstd.WithEncoderCRC(false), zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithWindowSize(64<<10)))
 }}
 
 var listDecoders = sync.Pool{New: func() any {
@@ -89,6 +94,10 @@ func (l *List) Encode() []byte {
 	stored := encoder.EncodeAll(append(binary.AppendUvarint(nil, uint64(len(l.keys))), l.keys...), nil)
 	if len(l.values) == 0 {
 		return stored
+	}
+	if l.hashes {
+		encoder = hashEncoders.Get().(*zstd.Encoder)
+		defer hashEncoders.Put(encoder)
 	}
 	return encoder.EncodeAll(l.values, stored)
 }
