@@ -61,4 +61,4 @@ The seeded tests passed while an independent test found twelve faults in this wo
 - **The loader's tests cover damage to a point.** They gave it the job's order themselves. The real order lacked the point's id, so damage looked like an unreachable store.
 - **A prune may drop a hold once its job's point exists.** The race test then pruned a point before its backup had read it back.
 
-[A point every minute](a-point-every-minute.md) continues this.
+[A point every minute](a-point-every-minute.md) and [the CPU of backups](cpu-of-backups-and-points.md) continue this.

@@ -1,0 +1,79 @@
+# The CPU of backups, points and encryption
+
+## The problem
+
+A full point of untouched files cost 8.7 CPU-s/GB, or 24 with small files (goal 3). A restore of 100 points cost 1.7 times a plain one (goal 1.3),
+and an encrypted one 1.17 times (goal 1.05). [Performance](../../docs/performance.md#recovery-points) has the results. Figures here are single runs on four cores of a busy Xeon, most under `perf`.
+
+## The rooflines
+
+Estimated from profiles and from [the earlier table](one-sha-256.md), in CPU-s for each stored GB.
+
+| Work | Needs | Sum |
+|---|---|---|
+| A plain backup | Read 0.4, check and send 0.9 | 1.3 |
+| A full point | That, decoding and hashing every pair 2.3, and the hash list 0.6 | 4.2 |
+| Checking a plain file, for each replica | A third of SHA-256 0.29, HighwayHash 0.11 | 0.40 |
+| Checking an encrypted one | AES-CTR 0.25, HighwayHash 0.11 | 0.36 |
+
+So a point cannot meet its goal while it makes hash lists. The goal for 100 points leaves about 1.1 µs for each change on each replica; folding alone took 1.6 in a microbenchmark.
+
+## Untouched files
+
+They were already stored as they are, but only after Pebble's iterator had decoded them, each pair had been hashed twice, and SHA-256 had run once, or twice without TLS.
+Now a replica keeps a *summary* in the name by which Pebble knows the file: the SHA-256 and totals that the restore verified, and an XXH3 of the same bytes.
+A backup compares that XXH3, which covers every byte, and reads the pairs if it differs. It costs a restore 1% more CPU, and a node 87 bytes for each file.
+
+Two traps. A restore checked only each table's sum, so entries whose errors cancel would have passed into later backups; it now checks each file's totals.
+And Pebble keeps a file's name when it cuts the file, so the summary has a hash of its bounds.
+
+| Changes, in order; CPU-s/GB | Small files: point | Plain backup | 32 MB files: point | Plain backup |
+|---|---|---|---|---|
+| Before | 22.2 | | 11.1 | |
+| Summaries, the read-back's decoder for hash lists, reused buffers | 13.9 | 8.1 | | |
+| Bundles of two full files, a known SHA-256 in uploads, a large stack for the SDK | 9.9 | 8.2 | 7.6 | 3.0 |
+
+The changes within a row were not timed apart. The second row gained a plain backup of small files nothing that this noise shows, though a profile had SHA-256 at 11% and stack growth at 10%.
+Compressing hashes at Zstandard's fastest level, by itself, halves a hash list's encoding, from 43 to 22 µs for 1,500 pairs, at the same size.
+
+**A wrong guess:** that small files cost so much because of the work on each. The point took 31 s where a plain backup took 2.3, and much of its CPU was a cluster that waited. Each bundle of 4 MiB
+took over 3 s on the store's slow connections, which narrows the upload window. With smaller bundles it takes 3.3 s.
+
+**Not built:** leaving a hash list until its file first changes. The full point would cost what a plain backup does, but a later point would pay, and would download any file that had been compacted meanwhile.
+
+## Encryption
+
+| Option | Verdict |
+|---|---|
+| AES-GCM in place of the hash | Not built. Tags change sizes and offsets |
+| AES-CTR with VAES | Not built. It needs our own assembly |
+| **Fingerprints in the manifest**, under a key derived from the backup's | Chosen. Followers already accept files that way. It took the CPU from 1.13 to 0.90 of a plain restore's |
+
+The price: whoever has the nodes' key and can write to the store could forge a data file, which SHA-256 had prevented.
+
+## Folding change lists
+
+It was a third of the restore's profile. CPU-s for 50 rounds of `BenchmarkOverlay`, three runs in turn:
+
+| Build | CPU-s |
+|---|---|
+| Before | 3.29, 3.58, 2.97 |
+| The cursor keeps its lists sorted | 2.59, 3.28, 2.62 |
+| And one buffer for all lists, which gains little on so small a heap | 2.60, 3.02, 2.54 |
+| **And MinLZ for Snappy** | 2.50, 2.46, 1.97 |
+| That, with blocks of 32 KiB | 2.69, 2.54, 2.62 |
+| No compression, which takes more disk | 2.31, 2.19, 2.14 |
+
+**The goal is still missed.** The next step would be for the leader to fold and send its tables, as it does fingerprints. It was not built.
+
+The reads' p99 had ranged from 0.3 to 3.2 times a plain restore's, because the two were measured minutes apart. Taking turns, request by request, they differ by 1%.
+The restores now take turns too, so the ratio of CPU is not strictly comparable with the earlier 1.7.
+
+## A plain restore
+
+Blocks are now decoded where they were read, a saving too small to measure here. SHA-256 is 14% of the profile, and would be 10% if only leaders computed it.
+Writing is 19%, receiving 9% and the read-back 36%. We found nothing else to remove, and the gain over the third release stays near a tenth.
+
+## Open
+
+An incremental point costs 18 to 19 CPU-s for each GB of the base when every file has a change, since it reads each twice through Pebble's iterator. That is now twice a full point.
