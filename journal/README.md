@@ -43,6 +43,7 @@ Before you change an area, read its page. Each rule links to the [bug reports](b
 - [One rule for moving work](restore/one-scheduling-rule.md)
 - [Nodes that only looked slow](restore/false-slow-nodes.md)
 - [Moving less](restore/moving-less.md)
+- [Tracing moves, and a zone that ends late](restore/tracing-moves.md)
 - [Nodes that go away and come back](restore/absent-nodes.md)
 - [Nodes that are up but get little done](restore/failing-nodes.md)
 - [First tables, rate limits and jobs side by side](restore/steering.md)
