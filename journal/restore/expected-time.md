@@ -101,6 +101,24 @@ Counting files assumes that larger files will go on raising the bytes a second, 
 are trusted up to fourfold, so a backup whose later files are far larger is given too long while its tiny ones load. Trusting
 them fully would promise minutes for a restore of hours.
 
+### Typical speeds
+
+Speeds had come to be means over an eighth of the time left, which is 3 s in most of a lab run. So the estimate followed every wobble, and a slow start or an outage counted in full.
+They are now the median of five parts of a span as long as the time left, from 10 s to 2 minutes. The estimate also counts what absent nodes had loaded, and 0.3 s for the end. These were not timed apart.
+Each figure is one run on four cores of a shared machine, at 0.2 to 0.4 of the size except for `weak`. The earlier runs had the busier machine.
+
+| Worst error, percent | Before | After | The dry run, over the real time |
+|---|---|---|---|
+| `weak/small` | 41 | 12 | 0.89 |
+| `weak/large` | 19 | 12 | 0.92 |
+| `request-bound` | 20, in the third release | 12 | 0.97 |
+| `even`, `slow-node`, `dead-node` | | 11, 9, 12 | 0.97, 0.89, 0.88 |
+| `store-bound` | 37 | **35** | 0.96 |
+| `throttle-burst` | 191 | **101** | 0.92 |
+
+With four rows at once on those cores, `store-bound` gave 46 and `dead-node` 70. In the last two rows the estimate is too long, presumably because nodes that share downloads have no speeds of their own,
+and catch up faster than they had loaded. Dividing the store's bytes left by the store's rate was not tried again.
+
 ### A backup's
 
 It was the bytes left over the last 3 s of rate. That rate is noisy and holds the slow start, and nothing was allowed for the last
