@@ -110,6 +110,7 @@ Before you change an area, read its page. Each rule links to the [bug reports](b
 - [Fewer moves, turns at recovery and the new cut on real machines](scale/real-machines-third-time.md)
 - [Loading on one core](scale/one-core.md)
 - [What 720 GB on a node broke](scale/full-density.md)
+- [Keeping writes from waiting for other shards' attaches](cluster/write-buffer.md)
 - [Thin disks, and files made on request](testing/thin-disks.md)
 
 ## Tools and tests

@@ -13,7 +13,7 @@
   | 12.8 | Another replica leads, and takes other clients' writes |
   | 15 | The fourth write is still unanswered, and the trial fails |
 
-- **First cause, open.** Pebble publishes commits in order, so a put without a sync still waits for an ingest ahead of it, and that syncs the manifest and the log database. A replica has one goroutine,
+- **First cause,** since fixed by [a write buffer](../cluster/write-buffer.md). Pebble publishes commits in order, so a put without a sync still waits for an ingest ahead of it, and that syncs the manifest and the log database. A replica has one goroutine,
   so meanwhile it cannot hand over. The 4 s limit starts again with each entry, and one round applies many. The failed run has no stacks, so this is inferred for it.
   One of four traced replays had a leader's round of 10 s and a gap of 12.4 s. Its stacks show the node's puts in `commitPipeline.publish`, behind `Lease.Attach`.
   That round also waited for the log database to start a new file, which takes several syncs.
@@ -23,4 +23,4 @@
   - Timing a leader's whole round. With syncs of 3 s, an ordinary round passes 4 s.
   - Stalling a slow host that leaves an order to hand over unread. Balancing gives such orders too.
 - **Also seen.** The disk's test write comes after `Metrics`, which waits for the manifest's lock. That put it off by 1.0 and 4.3 s in two replays, both after the disk was known to be slow.
-- **Tests.** `TestAStalledLeaderTurnsAwayTheWritesThatWaitForIt`. `TestALeaderWhoseAppliesTogetherTakeTooLongIsStalled` is marked as expected to fail.
+- **Tests.** `TestAStalledLeaderTurnsAwayTheWritesThatWaitForIt`. For the first cause, `TestWritesDoNotWaitForAnotherLeasesAttach` and `TestALeaderWhoseAppliesTogetherTakeTooLongIsStalled`.

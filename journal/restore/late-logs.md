@@ -38,7 +38,11 @@ If a message then arrived with a later commit, all slices ran in one piece, no m
 We first blamed the size of the slices, and then the cost of reading an entry. Neither was the cause, and the gain of each alone is unknown. The simulation has short logs and no cost for reading, so it could not show this. The tests in `logonly_test.go` block a replay in its first and last slices instead.
 
 One of them showed that a vote still waited for the whole replay, because a replica did all its pending work before it took a request for one. It needs only to send its earlier answers and store its vote,
-which the first slice does, so it now stops there. By our reading, three cases still finish the replay in one piece: a handover to that replica, a snapshot that arrives for it, and a full disk.
+which the first slice does, so it now stops there.
+
+A handover, a snapshot, a full disk and an emptied member's commit each still finished the replay in one piece. The vote's rule now holds for all of them: only the end of a round goes on to the next slice.
+A leader that replays would serve nothing, so a replica says that it replays, is handed no lead meanwhile, and stands for election last. Half of the simulation's seeds replay one entry at a time.
+One that restarts in mid-replay has an ordinary backlog, and answers messages after each 4 MiB of it. That was not timed.
 
 ## At a seventh of full density
 
@@ -63,5 +67,37 @@ The first shared them at a load average of 180 and was starved: it ended at 1.47
 | After 135 s | 183 | 57 | 126 | 19 | 203 |
 | At the end, after 172 s | 228 | 116 | 112 | 12 | 158 |
 
-So we found no leak. The cache is empty while the first tables load, and then fills towards its bound. We did not trace which reads fill it, or repeat the run at 0.15.
+So we found no leak. The cache is empty while the first tables load, and then fills towards its bound.
 The second run also missed `log_growth`, at 1.37: a log folder reached 49 MB, against the 32 MB that the figure takes as its least base.
+
+## What filled the cache
+
+The scenario has no reads by clients. But a leader that sizes a shard must notice if it has become small, and took each write to hide a value of 16 MiB. After 16 writes it read 4 MiB of the shard at each measurement.
+A write touches only one block, so the count of blocks now shows that a shard is large. Attaches, copies and backups also read through the cache, so it now grows only as clients read. The two changes were not measured apart.
+
+| Scale 0.03 on four cores | Fullest cache, MB | Largest process, MB | `memory_growth` | Log folder, MB | `log_growth` | All serve | The job ends |
+|---|---|---|---|---|---|---|---|
+| Before | 126 | 263 | 1.76 | 49 | 1.37 | | 1.045 |
+| After | 17 | 166 | 1.22 | 51 | 0.71 | 0.696 | 1.055 |
+| After, beside tests on the same cores, which made it load in one pass | 30 | 194 | 1.06 | 26 | 0.78 | **1.59** | **1.60** |
+
+Nothing was changed for the logs. The folder's peak is as high as before, and came in the job's first half with this seed. By our reading it is the database's write-ahead logs and the hottest late log, so its time depends on when that shard's table opens.
+At full size we expect the many cool logs to grow until the second pass, to about 300 MB and a `log_growth` of up to 0.69 / 0.5. Loading each replica once its log has 1 MiB would flatten that at this scenario's 500 writes a second.
+At ten times as many it would load nearly all of them in the first pass, so it was not built.
+
+## The starved run's failed writes
+
+The store that makes thin files ran in the benchmark's process, with its clients. These runs at scale 0.015 shared four cores with busy loops, on a machine whose other load varied.
+
+| Store | Busy loops | Writes that failed |
+|---|---|---|
+| In the clients' process | 40 | 59,664 of 69,208 |
+| In its own process | 40, at a load average of 114 | **19,028** of 85,056 |
+| In its own process | 60 | None of about 105,000, in the 229 s before the run was stopped |
+
+In the first two runs no node logged a stall or a lost peer. In another run like the first, one node had received only 621 puts and answered each within 0.2 s, while `longshore put` took 0.04 to 0.11 s.
+So the writes timed out inside the starved client, and the store now has its own process. The first run's 115 moves were not explained.
+
+The second row was not traced. Its benchmark process also fell behind in printing progress, while the nodes went on. The clients need a tenth of a core, which is about all that they got.
+We suspect that retries prolong such an overload: a client that takes a node for silent asks the other replicas again for each waiting request, four times a second. A cap on concurrent retries was
+considered and not built, since requests to one stuck shard would then hold up the retries of all others.

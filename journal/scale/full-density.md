@@ -45,3 +45,15 @@ in the log. `TestASlowMarkHoldsNoOtherShardAndOutlastsItsHold` commits one ten t
 
 - An iterator that keeps only the files within its bounds. Pebble's own files still [stay for every view](../../docs/known-issues.md): it holds them open, so deleting them would free nothing.
 - A listing of one span's tables at the cost of that span, and an excise of several spans at once.
+
+## At two fifths of full density
+
+One run of `lab bench dense --scale 0.4`, on 27 cores of a quiet machine, put 288 GB on each node in 423 s. It had the [write buffer](../cluster/write-buffer.md).
+
+| Stage | Writes | Clients | Failover | Return | New node | Drop |
+|---|---|---|---|---|---|---|
+| Longest request, ms | 16 | 19 | 3,335 | 41 | 33 | 24 |
+| Peak resident size so far, MB | 421 | 726 | 961 | 1,128 | 1,439 | 1,560 |
+
+One request failed, in the failover. The backup's cut held 1,785 pieces for 0.08 s. The machine's time ran out 91 s into that backup, so its memory and requests are unknown, and the keys were not read back.
+`dense/slow` at 0.08 ran on the other five cores, and had not ended after about 650 s, against a floor of 440 s. We took it to be short of CPU, and did not check.
