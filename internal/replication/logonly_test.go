@@ -131,16 +131,12 @@ func TestAReplayShowsNoTailForLeaderlessReads(t *testing.T) {
 // Each of these comes in the replay's first slice. A write that needs the replica follows, while the last is blocked.
 func TestNothingFinishesAReplayInOnePiece(t *testing.T) {
 	t.Parallel()
-	for name, happen := range map[string]func(c *longReplay, r *replica){
-		"a full disk": func(c *longReplay, r *replica) {
-			c.process("c").full.Store(true)
-			r.host.full.Store(true)
-		},
-		"an old order to take over": func(_ *longReplay, r *replica) {
+	for name, happen := range map[string]func(*replica){
+		"an old order to take over": func(r *replica) {
 			r.admit(&wire.Envelope{}, &raftpb.Message{Type: raftpb.MsgTimeoutNow.Enum()})
 		},
-		"a snapshot": func(_ *longReplay, r *replica) { r.offer(&arrival{header: &wire.SnapshotHeader{Fills: true}}) },
-		"an emptied member's commit": func(_ *longReplay, r *replica) {
+		"a snapshot": func(r *replica) { r.offer(&arrival{header: &wire.SnapshotHeader{Fills: true}}) },
+		"an emptied member's commit": func(r *replica) {
 			r.learnCommit(&wire.Envelope{Emptied: true, Commit: r.log.last().index + 100})
 		},
 	} {
@@ -149,12 +145,24 @@ func TestNothingFinishesAReplayInOnePiece(t *testing.T) {
 			c.fill()
 			c.eventually("the replay begins", c.begun.Load)
 			c.hold(c.b)
-			c.late.post(func() { happen(c, c.late.replica) })
+			c.late.post(func() { happen(c.late.replica) })
 			outcome := c.propose(22, "during")
 			c.resume()
 			c.awaitCommit("a write commits before the replay's last slice ends", outcome)
 		})
 	}
+}
+
+func TestAFullDiskReplaysInSlices(t *testing.T) {
+	c := newLongReplay(t)
+	c.hold(c.b)
+	c.process("c").full.Store(true)
+	c.late.host.full.Store(true)
+	c.fill()
+	c.eventually("the replay begins", c.begun.Load)
+	outcome := c.propose(22, "during")
+	c.resume()
+	c.awaitCommit("a write commits before the replay's last slice ends", outcome)
 }
 
 func TestTheLeadIsHandedOverOnlyAfterAReplay(t *testing.T) {
