@@ -4577,6 +4577,245 @@ func (x *Problem) GetNeedsOperator() bool {
 	return false
 }
 
+type RevokeRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Token uint64                 `protobuf:"fixed64,2,opt,name=token,proto3" json:"token,omitempty"`
+	// As in ChangeTableRequest.
+	Since         uint64 `protobuf:"varint,100,opt,name=since,proto3" json:"since,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RevokeRequest) Reset() {
+	*x = RevokeRequest{}
+	mi := &file_api_admin_proto_msgTypes[50]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RevokeRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RevokeRequest) ProtoMessage() {}
+
+func (x *RevokeRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_admin_proto_msgTypes[50]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RevokeRequest.ProtoReflect.Descriptor instead.
+func (*RevokeRequest) Descriptor() ([]byte, []int) {
+	return file_api_admin_proto_rawDescGZIP(), []int{50}
+}
+
+func (x *RevokeRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *RevokeRequest) GetToken() uint64 {
+	if x != nil {
+		return x.Token
+	}
+	return 0
+}
+
+func (x *RevokeRequest) GetSince() uint64 {
+	if x != nil {
+		return x.Since
+	}
+	return 0
+}
+
+type RevokeResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RevokeResponse) Reset() {
+	*x = RevokeResponse{}
+	mi := &file_api_admin_proto_msgTypes[51]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RevokeResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RevokeResponse) ProtoMessage() {}
+
+func (x *RevokeResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_admin_proto_msgTypes[51]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RevokeResponse.ProtoReflect.Descriptor instead.
+func (*RevokeResponse) Descriptor() ([]byte, []int) {
+	return file_api_admin_proto_rawDescGZIP(), []int{51}
+}
+
+type ListRevocationsRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListRevocationsRequest) Reset() {
+	*x = ListRevocationsRequest{}
+	mi := &file_api_admin_proto_msgTypes[52]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListRevocationsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListRevocationsRequest) ProtoMessage() {}
+
+func (x *ListRevocationsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_admin_proto_msgTypes[52]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListRevocationsRequest.ProtoReflect.Descriptor instead.
+func (*ListRevocationsRequest) Descriptor() ([]byte, []int) {
+	return file_api_admin_proto_rawDescGZIP(), []int{52}
+}
+
+type ListRevocationsResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// In the order in which the catalog recorded them.
+	Revocations   []*Revocation `protobuf:"bytes,1,rep,name=revocations,proto3" json:"revocations,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListRevocationsResponse) Reset() {
+	*x = ListRevocationsResponse{}
+	mi := &file_api_admin_proto_msgTypes[53]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListRevocationsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListRevocationsResponse) ProtoMessage() {}
+
+func (x *ListRevocationsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_admin_proto_msgTypes[53]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListRevocationsResponse.ProtoReflect.Descriptor instead.
+func (*ListRevocationsResponse) Descriptor() ([]byte, []int) {
+	return file_api_admin_proto_rawDescGZIP(), []int{53}
+}
+
+func (x *ListRevocationsResponse) GetRevocations() []*Revocation {
+	if x != nil {
+		return x.Revocations
+	}
+	return nil
+}
+
+type Revocation struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// The name of the operator's credentials.
+	RevokedBy     string `protobuf:"bytes,2,opt,name=revoked_by,json=revokedBy,proto3" json:"revoked_by,omitempty"`
+	RevokedUnixMs int64  `protobuf:"varint,3,opt,name=revoked_unix_ms,json=revokedUnixMs,proto3" json:"revoked_unix_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Revocation) Reset() {
+	*x = Revocation{}
+	mi := &file_api_admin_proto_msgTypes[54]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Revocation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Revocation) ProtoMessage() {}
+
+func (x *Revocation) ProtoReflect() protoreflect.Message {
+	mi := &file_api_admin_proto_msgTypes[54]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Revocation.ProtoReflect.Descriptor instead.
+func (*Revocation) Descriptor() ([]byte, []int) {
+	return file_api_admin_proto_rawDescGZIP(), []int{54}
+}
+
+func (x *Revocation) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Revocation) GetRevokedBy() string {
+	if x != nil {
+		return x.RevokedBy
+	}
+	return ""
+}
+
+func (x *Revocation) GetRevokedUnixMs() int64 {
+	if x != nil {
+		return x.RevokedUnixMs
+	}
+	return 0
+}
+
 var File_api_admin_proto protoreflect.FileDescriptor
 
 const file_api_admin_proto_rawDesc = "" +
@@ -4987,7 +5226,21 @@ const file_api_admin_proto_rawDesc = "" +
 	"\bsubjects\x18\x03 \x03(\tR\bsubjects\x12\x18\n" +
 	"\asummary\x18\x04 \x01(\tR\asummary\x12\x1b\n" +
 	"\tnext_step\x18\x05 \x01(\tR\bnextStep\x12%\n" +
-	"\x0eneeds_operator\x18\x06 \x01(\bR\rneedsOperator*<\n" +
+	"\x0eneeds_operator\x18\x06 \x01(\bR\rneedsOperator\"O\n" +
+	"\rRevokeRequest\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
+	"\x05token\x18\x02 \x01(\x06R\x05token\x12\x14\n" +
+	"\x05since\x18d \x01(\x04R\x05since\"\x10\n" +
+	"\x0eRevokeResponse\"\x18\n" +
+	"\x16ListRevocationsRequest\"U\n" +
+	"\x17ListRevocationsResponse\x12:\n" +
+	"\vrevocations\x18\x01 \x03(\v2\x18.longshore.v1.RevocationR\vrevocations\"g\n" +
+	"\n" +
+	"Revocation\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
+	"\n" +
+	"revoked_by\x18\x02 \x01(\tR\trevokedBy\x12&\n" +
+	"\x0frevoked_unix_ms\x18\x03 \x01(\x03R\rrevokedUnixMs*<\n" +
 	"\n" +
 	"Preference\x12\x16\n" +
 	"\x12PREFERENCE_CLIENTS\x10\x00\x12\x16\n" +
@@ -4995,8 +5248,7 @@ const file_api_admin_proto_rawDesc = "" +
 	"\x06Source\x12\x0f\n" +
 	"\vSOURCE_AUTO\x10\x00\x12\x10\n" +
 	"\fSOURCE_STORE\x10\x01\x12\x10\n" +
-	"\fSOURCE_PEERS\x10\x022\x9f\n" +
-	"\n" +
+	"\fSOURCE_PEERS\x10\x022\xc4\v\n" +
 	"\x05Admin\x12F\n" +
 	"\aRestore\x12\x1c.longshore.v1.RestoreRequest\x1a\x1d.longshore.v1.RestoreResponse\x128\n" +
 	"\x06Backup\x12\x1b.longshore.v1.BackupRequest\x1a\x11.longshore.v1.Job\x128\n" +
@@ -5017,7 +5269,9 @@ const file_api_admin_proto_rawDesc = "" +
 	"\x0eRecoverCatalog\x12#.longshore.v1.RecoverCatalogRequest\x1a$.longshore.v1.RecoverCatalogResponse\x12E\n" +
 	"\x06Verify\x12\x1b.longshore.v1.VerifyRequest\x1a\x1c.longshore.v1.VerifyResponse0\x01\x12C\n" +
 	"\x06Status\x12\x1b.longshore.v1.StatusRequest\x1a\x1c.longshore.v1.StatusResponse\x12F\n" +
-	"\aUpgrade\x12\x1c.longshore.v1.UpgradeRequest\x1a\x1d.longshore.v1.UpgradeResponseB'Z%github.com/longshore-db/longshore/apib\x06proto3"
+	"\aUpgrade\x12\x1c.longshore.v1.UpgradeRequest\x1a\x1d.longshore.v1.UpgradeResponse\x12C\n" +
+	"\x06Revoke\x12\x1b.longshore.v1.RevokeRequest\x1a\x1c.longshore.v1.RevokeResponse\x12^\n" +
+	"\x0fListRevocations\x12$.longshore.v1.ListRevocationsRequest\x1a%.longshore.v1.ListRevocationsResponseB'Z%github.com/longshore-db/longshore/apib\x06proto3"
 
 var (
 	file_api_admin_proto_rawDescOnce sync.Once
@@ -5032,7 +5286,7 @@ func file_api_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_api_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_api_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 50)
+var file_api_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 55)
 var file_api_admin_proto_goTypes = []any{
 	(Preference)(0),                    // 0: longshore.v1.Preference
 	(Source)(0),                        // 1: longshore.v1.Source
@@ -5089,6 +5343,11 @@ var file_api_admin_proto_goTypes = []any{
 	(*StatusRequest)(nil),              // 52: longshore.v1.StatusRequest
 	(*StatusResponse)(nil),             // 53: longshore.v1.StatusResponse
 	(*Problem)(nil),                    // 54: longshore.v1.Problem
+	(*RevokeRequest)(nil),              // 55: longshore.v1.RevokeRequest
+	(*RevokeResponse)(nil),             // 56: longshore.v1.RevokeResponse
+	(*ListRevocationsRequest)(nil),     // 57: longshore.v1.ListRevocationsRequest
+	(*ListRevocationsResponse)(nil),    // 58: longshore.v1.ListRevocationsResponse
+	(*Revocation)(nil),                 // 59: longshore.v1.Revocation
 }
 var file_api_admin_proto_depIdxs = []int32{
 	1,  // 0: longshore.v1.RestoreRequest.source:type_name -> longshore.v1.Source
@@ -5125,45 +5384,50 @@ var file_api_admin_proto_depIdxs = []int32{
 	31, // 31: longshore.v1.StatusResponse.nodes:type_name -> longshore.v1.Node
 	12, // 32: longshore.v1.StatusResponse.jobs:type_name -> longshore.v1.Job
 	12, // 33: longshore.v1.StatusResponse.last_backup:type_name -> longshore.v1.Job
-	5,  // 34: longshore.v1.Admin.Restore:input_type -> longshore.v1.RestoreRequest
-	10, // 35: longshore.v1.Admin.Backup:input_type -> longshore.v1.BackupRequest
-	22, // 36: longshore.v1.Admin.GetJob:input_type -> longshore.v1.GetJobRequest
-	16, // 37: longshore.v1.Admin.ListJobTables:input_type -> longshore.v1.ListJobTablesRequest
-	23, // 38: longshore.v1.Admin.ListJobs:input_type -> longshore.v1.ListJobsRequest
-	25, // 39: longshore.v1.Admin.ControlJob:input_type -> longshore.v1.ControlJobRequest
-	26, // 40: longshore.v1.Admin.ListShards:input_type -> longshore.v1.ListShardsRequest
-	29, // 41: longshore.v1.Admin.ListNodes:input_type -> longshore.v1.ListNodesRequest
-	32, // 42: longshore.v1.Admin.ChangeTable:input_type -> longshore.v1.ChangeTableRequest
-	35, // 43: longshore.v1.Admin.ChangeNode:input_type -> longshore.v1.ChangeNodeRequest
-	37, // 44: longshore.v1.Admin.LimitRepair:input_type -> longshore.v1.LimitRepairRequest
-	43, // 45: longshore.v1.Admin.Recover:input_type -> longshore.v1.RecoverRequest
-	39, // 46: longshore.v1.Admin.PlanCatalogRecovery:input_type -> longshore.v1.PlanCatalogRecoveryRequest
-	41, // 47: longshore.v1.Admin.RecoverCatalog:input_type -> longshore.v1.RecoverCatalogRequest
-	45, // 48: longshore.v1.Admin.Verify:input_type -> longshore.v1.VerifyRequest
-	52, // 49: longshore.v1.Admin.Status:input_type -> longshore.v1.StatusRequest
-	49, // 50: longshore.v1.Admin.Upgrade:input_type -> longshore.v1.UpgradeRequest
-	7,  // 51: longshore.v1.Admin.Restore:output_type -> longshore.v1.RestoreResponse
-	12, // 52: longshore.v1.Admin.Backup:output_type -> longshore.v1.Job
-	12, // 53: longshore.v1.Admin.GetJob:output_type -> longshore.v1.Job
-	17, // 54: longshore.v1.Admin.ListJobTables:output_type -> longshore.v1.ListJobTablesResponse
-	24, // 55: longshore.v1.Admin.ListJobs:output_type -> longshore.v1.ListJobsResponse
-	12, // 56: longshore.v1.Admin.ControlJob:output_type -> longshore.v1.Job
-	27, // 57: longshore.v1.Admin.ListShards:output_type -> longshore.v1.ListShardsResponse
-	30, // 58: longshore.v1.Admin.ListNodes:output_type -> longshore.v1.ListNodesResponse
-	34, // 59: longshore.v1.Admin.ChangeTable:output_type -> longshore.v1.ChangeTableResponse
-	36, // 60: longshore.v1.Admin.ChangeNode:output_type -> longshore.v1.ChangeNodeResponse
-	38, // 61: longshore.v1.Admin.LimitRepair:output_type -> longshore.v1.LimitRepairResponse
-	44, // 62: longshore.v1.Admin.Recover:output_type -> longshore.v1.RecoverResponse
-	40, // 63: longshore.v1.Admin.PlanCatalogRecovery:output_type -> longshore.v1.CatalogRecovery
-	42, // 64: longshore.v1.Admin.RecoverCatalog:output_type -> longshore.v1.RecoverCatalogResponse
-	46, // 65: longshore.v1.Admin.Verify:output_type -> longshore.v1.VerifyResponse
-	53, // 66: longshore.v1.Admin.Status:output_type -> longshore.v1.StatusResponse
-	50, // 67: longshore.v1.Admin.Upgrade:output_type -> longshore.v1.UpgradeResponse
-	51, // [51:68] is the sub-list for method output_type
-	34, // [34:51] is the sub-list for method input_type
-	34, // [34:34] is the sub-list for extension type_name
-	34, // [34:34] is the sub-list for extension extendee
-	0,  // [0:34] is the sub-list for field type_name
+	59, // 34: longshore.v1.ListRevocationsResponse.revocations:type_name -> longshore.v1.Revocation
+	5,  // 35: longshore.v1.Admin.Restore:input_type -> longshore.v1.RestoreRequest
+	10, // 36: longshore.v1.Admin.Backup:input_type -> longshore.v1.BackupRequest
+	22, // 37: longshore.v1.Admin.GetJob:input_type -> longshore.v1.GetJobRequest
+	16, // 38: longshore.v1.Admin.ListJobTables:input_type -> longshore.v1.ListJobTablesRequest
+	23, // 39: longshore.v1.Admin.ListJobs:input_type -> longshore.v1.ListJobsRequest
+	25, // 40: longshore.v1.Admin.ControlJob:input_type -> longshore.v1.ControlJobRequest
+	26, // 41: longshore.v1.Admin.ListShards:input_type -> longshore.v1.ListShardsRequest
+	29, // 42: longshore.v1.Admin.ListNodes:input_type -> longshore.v1.ListNodesRequest
+	32, // 43: longshore.v1.Admin.ChangeTable:input_type -> longshore.v1.ChangeTableRequest
+	35, // 44: longshore.v1.Admin.ChangeNode:input_type -> longshore.v1.ChangeNodeRequest
+	37, // 45: longshore.v1.Admin.LimitRepair:input_type -> longshore.v1.LimitRepairRequest
+	43, // 46: longshore.v1.Admin.Recover:input_type -> longshore.v1.RecoverRequest
+	39, // 47: longshore.v1.Admin.PlanCatalogRecovery:input_type -> longshore.v1.PlanCatalogRecoveryRequest
+	41, // 48: longshore.v1.Admin.RecoverCatalog:input_type -> longshore.v1.RecoverCatalogRequest
+	45, // 49: longshore.v1.Admin.Verify:input_type -> longshore.v1.VerifyRequest
+	52, // 50: longshore.v1.Admin.Status:input_type -> longshore.v1.StatusRequest
+	49, // 51: longshore.v1.Admin.Upgrade:input_type -> longshore.v1.UpgradeRequest
+	55, // 52: longshore.v1.Admin.Revoke:input_type -> longshore.v1.RevokeRequest
+	57, // 53: longshore.v1.Admin.ListRevocations:input_type -> longshore.v1.ListRevocationsRequest
+	7,  // 54: longshore.v1.Admin.Restore:output_type -> longshore.v1.RestoreResponse
+	12, // 55: longshore.v1.Admin.Backup:output_type -> longshore.v1.Job
+	12, // 56: longshore.v1.Admin.GetJob:output_type -> longshore.v1.Job
+	17, // 57: longshore.v1.Admin.ListJobTables:output_type -> longshore.v1.ListJobTablesResponse
+	24, // 58: longshore.v1.Admin.ListJobs:output_type -> longshore.v1.ListJobsResponse
+	12, // 59: longshore.v1.Admin.ControlJob:output_type -> longshore.v1.Job
+	27, // 60: longshore.v1.Admin.ListShards:output_type -> longshore.v1.ListShardsResponse
+	30, // 61: longshore.v1.Admin.ListNodes:output_type -> longshore.v1.ListNodesResponse
+	34, // 62: longshore.v1.Admin.ChangeTable:output_type -> longshore.v1.ChangeTableResponse
+	36, // 63: longshore.v1.Admin.ChangeNode:output_type -> longshore.v1.ChangeNodeResponse
+	38, // 64: longshore.v1.Admin.LimitRepair:output_type -> longshore.v1.LimitRepairResponse
+	44, // 65: longshore.v1.Admin.Recover:output_type -> longshore.v1.RecoverResponse
+	40, // 66: longshore.v1.Admin.PlanCatalogRecovery:output_type -> longshore.v1.CatalogRecovery
+	42, // 67: longshore.v1.Admin.RecoverCatalog:output_type -> longshore.v1.RecoverCatalogResponse
+	46, // 68: longshore.v1.Admin.Verify:output_type -> longshore.v1.VerifyResponse
+	53, // 69: longshore.v1.Admin.Status:output_type -> longshore.v1.StatusResponse
+	50, // 70: longshore.v1.Admin.Upgrade:output_type -> longshore.v1.UpgradeResponse
+	56, // 71: longshore.v1.Admin.Revoke:output_type -> longshore.v1.RevokeResponse
+	58, // 72: longshore.v1.Admin.ListRevocations:output_type -> longshore.v1.ListRevocationsResponse
+	54, // [54:73] is the sub-list for method output_type
+	35, // [35:54] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_api_admin_proto_init() }
@@ -5178,7 +5442,7 @@ func file_api_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_admin_proto_rawDesc), len(file_api_admin_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   50,
+			NumMessages:   55,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

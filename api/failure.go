@@ -9,19 +9,20 @@ import (
 )
 
 var reasonCodes = map[Reason]codes.Code{
-	Reason_REASON_NO_SUCH_KEY:      codes.NotFound,
-	Reason_REASON_NO_SUCH_TABLE:    codes.NotFound,
-	Reason_REASON_NO_SUCH_JOB:      codes.NotFound,
-	Reason_REASON_BEING_RESTORED:   codes.FailedPrecondition,
-	Reason_REASON_RESTORE_FAILED:   codes.FailedPrecondition,
-	Reason_REASON_REFUSED:          codes.FailedPrecondition,
-	Reason_REASON_UNAVAILABLE:      codes.Unavailable,
-	Reason_REASON_NOT_LEADER:       codes.Unavailable,
-	Reason_REASON_WRONG_NODE:       codes.Unavailable,
-	Reason_REASON_OUTCOME_UNKNOWN:  codes.Unknown,
-	Reason_REASON_INVALID:          codes.InvalidArgument,
-	Reason_REASON_DISK_FULL:        codes.ResourceExhausted,
-	Reason_REASON_CONDITION_FAILED: codes.Aborted,
+	Reason_REASON_NO_SUCH_KEY:       codes.NotFound,
+	Reason_REASON_NO_SUCH_TABLE:     codes.NotFound,
+	Reason_REASON_NO_SUCH_JOB:       codes.NotFound,
+	Reason_REASON_BEING_RESTORED:    codes.FailedPrecondition,
+	Reason_REASON_RESTORE_FAILED:    codes.FailedPrecondition,
+	Reason_REASON_REFUSED:           codes.FailedPrecondition,
+	Reason_REASON_UNAVAILABLE:       codes.Unavailable,
+	Reason_REASON_NOT_LEADER:        codes.Unavailable,
+	Reason_REASON_WRONG_NODE:        codes.Unavailable,
+	Reason_REASON_OUTCOME_UNKNOWN:   codes.Unknown,
+	Reason_REASON_INVALID:           codes.InvalidArgument,
+	Reason_REASON_DISK_FULL:         codes.ResourceExhausted,
+	Reason_REASON_CONDITION_FAILED:  codes.Aborted,
+	Reason_REASON_PERMISSION_DENIED: codes.PermissionDenied,
 }
 
 // Errorf returns a gRPC status error that carries reason.

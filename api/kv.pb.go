@@ -47,6 +47,8 @@ const (
 	Reason_REASON_RESTORE_FAILED Reason = 30
 	// Nothing was done: a condition did not hold. This is a linearizable read of its key.
 	Reason_REASON_CONDITION_FAILED Reason = 40
+	// Nothing was done: the credentials do not allow the request, or have been revoked, or have expired.
+	Reason_REASON_PERMISSION_DENIED Reason = 50
 )
 
 // Enum value maps for Reason.
@@ -66,22 +68,24 @@ var (
 		20: "REASON_DISK_FULL",
 		30: "REASON_RESTORE_FAILED",
 		40: "REASON_CONDITION_FAILED",
+		50: "REASON_PERMISSION_DENIED",
 	}
 	Reason_value = map[string]int32{
-		"REASON_UNSPECIFIED":      0,
-		"REASON_NO_SUCH_KEY":      1,
-		"REASON_NO_SUCH_TABLE":    2,
-		"REASON_BEING_RESTORED":   3,
-		"REASON_UNAVAILABLE":      4,
-		"REASON_NOT_LEADER":       5,
-		"REASON_WRONG_NODE":       6,
-		"REASON_OUTCOME_UNKNOWN":  7,
-		"REASON_INVALID":          8,
-		"REASON_REFUSED":          9,
-		"REASON_NO_SUCH_JOB":      10,
-		"REASON_DISK_FULL":        20,
-		"REASON_RESTORE_FAILED":   30,
-		"REASON_CONDITION_FAILED": 40,
+		"REASON_UNSPECIFIED":       0,
+		"REASON_NO_SUCH_KEY":       1,
+		"REASON_NO_SUCH_TABLE":     2,
+		"REASON_BEING_RESTORED":    3,
+		"REASON_UNAVAILABLE":       4,
+		"REASON_NOT_LEADER":        5,
+		"REASON_WRONG_NODE":        6,
+		"REASON_OUTCOME_UNKNOWN":   7,
+		"REASON_INVALID":           8,
+		"REASON_REFUSED":           9,
+		"REASON_NO_SUCH_JOB":       10,
+		"REASON_DISK_FULL":         20,
+		"REASON_RESTORE_FAILED":    30,
+		"REASON_CONDITION_FAILED":  40,
+		"REASON_PERMISSION_DENIED": 50,
 	}
 )
 
@@ -1035,7 +1039,7 @@ type GetManyRequest struct {
 	Direct bool                   `protobuf:"varint,3,opt,name=direct,proto3" json:"direct,omitempty"`
 	// The most bytes of values to return, up to 2 MiB. Zero means that much.
 	MaxBytes uint32 `protobuf:"varint,4,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`
-	// Applies max_bytes to the first key too, whose value is otherwise returned whatever its size.
+	// Lets every key be omitted. Otherwise one is answered whatever its value's size, so that asking again makes progress.
 	Small         bool `protobuf:"varint,5,opt,name=small,proto3" json:"small,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2275,7 +2279,7 @@ const file_api_kv_proto_rawDesc = "" +
 	"\x06bounds\x18\x01 \x03(\x04R\x06boundsJ\x04\b\x02\x10\x03\"\x14\n" +
 	"\x12ListServersRequest\"3\n" +
 	"\x13ListServersResponse\x12\x1c\n" +
-	"\taddresses\x18\x01 \x03(\tR\taddresses*\xdd\x02\n" +
+	"\taddresses\x18\x01 \x03(\tR\taddresses*\xfb\x02\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\x16\n" +
 	"\x12REASON_NO_SUCH_KEY\x10\x01\x12\x18\n" +
@@ -2291,7 +2295,8 @@ const file_api_kv_proto_rawDesc = "" +
 	"\x12\x14\n" +
 	"\x10REASON_DISK_FULL\x10\x14\x12\x19\n" +
 	"\x15REASON_RESTORE_FAILED\x10\x1e\x12\x1b\n" +
-	"\x17REASON_CONDITION_FAILED\x10(2\xdb\x03\n" +
+	"\x17REASON_CONDITION_FAILED\x10(\x12\x1c\n" +
+	"\x18REASON_PERMISSION_DENIED\x1022\xdb\x03\n" +
 	"\x02KV\x12:\n" +
 	"\x03Get\x12\x18.longshore.v1.GetRequest\x1a\x19.longshore.v1.GetResponse\x12:\n" +
 	"\x03Put\x12\x18.longshore.v1.PutRequest\x1a\x19.longshore.v1.PutResponse\x12C\n" +

@@ -40,20 +40,24 @@ var (
 	// ErrDiskFull means that a put was refused, and changed nothing, because the
 	// disks that hold its key are nearly full. Gets and deletes still work.
 	ErrDiskFull = errors.New("disk full")
+	// ErrPermissionDenied means that the credentials do not allow the request, or have been revoked.
+	// Nothing was changed.
+	ErrPermissionDenied = errors.New("permission denied")
 	// ErrClosed means that the client was closed before the request.
 	ErrClosed = errors.New("the client is closed")
 )
 
 var sentinels = map[api.Reason]error{
-	api.Reason_REASON_NO_SUCH_KEY:      ErrNoSuchKey,
-	api.Reason_REASON_NO_SUCH_TABLE:    ErrNoSuchTable,
-	api.Reason_REASON_BEING_RESTORED:   ErrBeingRestored,
-	api.Reason_REASON_RESTORE_FAILED:   ErrRestoreFailed,
-	api.Reason_REASON_UNAVAILABLE:      ErrUnavailable,
-	api.Reason_REASON_OUTCOME_UNKNOWN:  ErrOutcomeUnknown,
-	api.Reason_REASON_INVALID:          ErrInvalid,
-	api.Reason_REASON_DISK_FULL:        ErrDiskFull,
-	api.Reason_REASON_CONDITION_FAILED: ErrConditionFailed,
+	api.Reason_REASON_NO_SUCH_KEY:       ErrNoSuchKey,
+	api.Reason_REASON_NO_SUCH_TABLE:     ErrNoSuchTable,
+	api.Reason_REASON_BEING_RESTORED:    ErrBeingRestored,
+	api.Reason_REASON_RESTORE_FAILED:    ErrRestoreFailed,
+	api.Reason_REASON_UNAVAILABLE:       ErrUnavailable,
+	api.Reason_REASON_OUTCOME_UNKNOWN:   ErrOutcomeUnknown,
+	api.Reason_REASON_INVALID:           ErrInvalid,
+	api.Reason_REASON_DISK_FULL:         ErrDiskFull,
+	api.Reason_REASON_CONDITION_FAILED:  ErrConditionFailed,
+	api.Reason_REASON_PERMISSION_DENIED: ErrPermissionDenied,
 }
 
 // failure is the cluster's message, matching the sentinel for its reason.

@@ -14,6 +14,7 @@ import (
 
 	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/internal/base/parallel"
+	"github.com/longshore-db/longshore/internal/transport/access"
 	"github.com/longshore-db/longshore/internal/transport/rpc"
 	"github.com/longshore-db/longshore/internal/transport/trust"
 )
@@ -41,7 +42,7 @@ func (env *environment) connect() (*admin, error) {
 	if err != nil {
 		return nil, err
 	}
-	if !folder.Role.May(trust.Operator) {
+	if access.GrantTo(folder.Holder).Require(access.Observe, "this command") != nil {
 		return nil, fmt.Errorf("permission denied: this command needs the operator role, and the cluster folder has the %s role; "+
 			"use the folder from `longshore up`, `init` or `cert issue --role operator`", folder.Role)
 	}
@@ -114,6 +115,9 @@ func change[Request api.Command, Reply any](ctx context.Context, a *admin, call 
 	if _, err := proto.Marshal(request); err != nil {
 		return none, usagef("names, patterns and ids must be valid UTF-8")
 	}
+	if err := access.GrantTo(a.folder.Holder).Require(access.Operate, "this command"); err != nil {
+		return none, err
+	}
 	revision, err := a.reach(ctx)
 	if err != nil {
 		return none, fmt.Errorf("%w; nothing was changed", err)
@@ -122,6 +126,7 @@ func change[Request api.Command, Reply any](ctx context.Context, a *admin, call 
 	api.SetSince(request, revision)
 	reply, err := call(ctx, request)
 	switch {
+	case status.Code(err) == codes.PermissionDenied: // revoked meanwhile, perhaps after an earlier try was accepted
 	case err == nil || api.FailureOf(err) != nil && status.Code(err) != codes.Unavailable:
 		return reply, err
 	case ctx.Err() != nil:

@@ -12,25 +12,27 @@ import (
 
 func newCertCommand(env *environment) *cobra.Command {
 	issue := newCertIssueCommand(env)
-	command := &cobra.Command{Use: "cert", Short: "Issue and renew credentials", Example: issue.Example}
-	command.AddCommand(issue)
+	command := &cobra.Command{Use: "cert", Short: "Issue, renew and revoke credentials", Example: issue.Example}
+	command.AddCommand(issue, newCertShowCommand(env), newCertRevokeCommand(env), newCertRevocationsCommand(env))
 	return command
 }
 
 func newCertIssueCommand(env *environment) *cobra.Command {
-	var roleName, to string
+	var roleName, to, ttl string
+	var holder trust.Holder
 	command := &cobra.Command{
 		Use:   "issue --role ROLE --to DIR",
-		Short: "Write a cluster folder for a client, an operator or a node",
+		Short: "Write a cluster folder for a client, a monitor, an operator or a node",
 		Long: `Write a cluster folder with a new certificate, signed by the authority in --cluster.
 
-A client can only read and write tables. An operator can also run jobs and manage the cluster.
-Nodes and coordinators both use the node role. Issuing into an existing folder of the same
-cluster renews its certificate, and keeps the folder's role and its cluster.json.`,
+A client can only read and write tables. A monitor sees status, jobs and metrics, but no keys or
+values. An operator can do both, run jobs and manage the cluster. Nodes and coordinators use the
+node role. Repeating the command renews the folder's certificate, and keeps its cluster.json.`,
 		Example: `  longshore cert issue --cluster authority --role node --to node-credentials
-  longshore cert issue --cluster authority --role client --to app-credentials`,
+  longshore cert issue --cluster authority --role client --to app-credentials
+  longshore cert issue --cluster authority --role client --name reports --tables 'billing/*' --read-only --ttl 30d --to reports`,
 		Args: cobra.NoArgs,
-		RunE: func(*cobra.Command, []string) error {
+		RunE: func(command *cobra.Command, _ []string) error {
 			role, err := trust.ParseRole(roleName)
 			if err != nil {
 				return usagef("--role: %w", err)
@@ -38,11 +40,23 @@ cluster renews its certificate, and keeps the folder's role and its cluster.json
 			if to == "" {
 				return usagef("no folder is named: pass --to DIR")
 			}
+			if holder.Role = role; command.Flags().Changed("name") && holder.Name == "" {
+				return usagef("--name is empty")
+			}
+			if err := holder.Check(); err != nil {
+				return usagef("%w", err)
+			}
+			lifetime := trust.DefaultLifetime
+			if command.Flags().Changed("ttl") {
+				if lifetime, err = parseAge(ttl); err != nil || lifetime < time.Second {
+					return usagef("--ttl: %q is not a time of a second or more, such as 12h or 30d", ttl)
+				}
+			}
 			dir, err := env.clusterDir()
 			if err != nil {
 				return err
 			}
-			if err := trust.Issue(dir, role, to); err != nil {
+			if err := trust.IssueTo(dir, holder, lifetime, to); err != nil {
 				return err
 			}
 			folder, err := trust.Load(to)
@@ -53,11 +67,40 @@ cluster renews its certificate, and keeps the folder's role and its cluster.json
 				env.logf("%s is kept, and lists other coordinators than %s. To take those, delete it and run this again.",
 					filepath.Join(to, trust.ConfigFile), filepath.Join(dir, trust.ConfigFile))
 			}
-			return env.result(map[string]any{"dir": to, "role": role, "expires": folder.Expires},
-				"Wrote %s credentials to %s, valid until %s.", role, shellWord(to), folder.Expires.Format(time.DateOnly))
+			return env.result(describeFolder(to, folder),
+				"Wrote %s to %s, valid until %s.", folder.Describe(), shellWord(to), folder.Expires.Format(time.RFC3339))
 		},
 	}
-	command.Flags().StringVar(&roleName, "role", "", "client, operator or node")
+	command.Flags().StringVar(&roleName, "role", "", "client, monitor, operator or node")
+	command.Flags().StringVar(&holder.Name, "name", "", "the `name` that logs show and that cert revoke takes (default: the role and a fingerprint)")
+	command.Flags().StringArrayVar(&holder.Tables, "tables", nil, "limit a client to the tables that match this `glob`; may be repeated")
+	command.Flags().BoolVar(&holder.ReadOnly, "read-only", false, "let a client read, but not write")
+	command.Flags().StringVar(&ttl, "ttl", "", "how long the certificate lasts, as a `duration` such as 12h or 30d (default: 5 years)")
 	command.Flags().StringVar(&to, "to", "", "`folder` to write")
 	return command
+}
+
+func newCertShowCommand(env *environment) *cobra.Command {
+	return &cobra.Command{
+		Use:     "show",
+		Short:   "Show the name, role and limits of a cluster folder, without asking the cluster",
+		Example: "  longshore cert show --cluster app-credentials",
+		Args:    cobra.NoArgs,
+		RunE: func(*cobra.Command, []string) error {
+			dir, err := env.clusterDir()
+			if err != nil {
+				return err
+			}
+			folder, err := trust.Load(dir)
+			if err != nil {
+				return err
+			}
+			return env.result(describeFolder(dir, folder),
+				"%s holds %s, valid until %s.", shellWord(dir), folder.Describe(), folder.Expires.Format(time.RFC3339))
+		},
+	}
+}
+
+func describeFolder(dir string, f *trust.Folder) map[string]any {
+	return map[string]any{"dir": dir, "role": f.Role, "name": f.Name, "tables": append([]string{}, f.Tables...), "read_only": f.ReadOnly, "expires": f.Expires}
 }

@@ -31,6 +31,7 @@ type coordinator struct {
 
 	process.Config
 	started time.Time
+	server  *rpc.Server
 	pool    *rpc.Pool
 	quorum  *raftgroup.Quorum
 	leader  atomic.Pointer[leader] // nil unless this process leads
@@ -74,6 +75,8 @@ func serve(ctx context.Context, config process.Config) (err error) {
 	defer c.pool.Close()
 	server := rpc.NewServer(config.Folder, config.Log)
 	server.Introduce(rpc.Member{Name: config.Name, Address: config.Advertise, Coordinator: true, BackupKey: config.BackupKey.ID()}, c.pool)
+	c.server = server
+	process.ShareRevocations(server)
 	state := keptlog.NewState(c)
 	if c.quorum, err = raftgroup.Open(config, server, c.pool, state); err != nil {
 		return err
@@ -133,7 +136,9 @@ func (c *coordinator) Apply(index uint64, command []byte) (any, error) {
 		return nil, fmt.Errorf("read an entry of the catalog's log: %w", err)
 	}
 	c.mu.Lock()
+	revoked := len(c.catalog.Revocations())
 	errs := c.catalog.Apply(index, &batch)
+	c.server.Revoke(c.catalog.Revocations()[revoked:])
 	close(c.applied)
 	c.applied = make(chan struct{})
 	c.mu.Unlock()
@@ -161,6 +166,7 @@ func (c *coordinator) Load(r io.Reader) error {
 	if err != nil {
 		return err
 	}
+	c.server.Revoke(loaded.Revocations())
 	c.mu.Lock()
 	c.catalog = loaded
 	c.standBy()

@@ -34,6 +34,8 @@ type session struct {
 	jobs   map[uint64]*pb.JobOrder // as last sent
 	probes []*pb.Probe
 
+	revocations int // how many of the catalog's have been sent
+
 	witnesses        *pb.Witnesses // as last sent
 	witnessesCurrent bool          // no node has changed since
 }
@@ -66,6 +68,7 @@ func (s *session) collect(v *health.View, jobs []*pb.JobOrder) *pb.Orders {
 	orders.Leap, orders.Lineage, orders.Forks = v.Leap(), v.Lineage(), v.Forks()
 	orders.DiskDoubted = len(v.Node(s.node).GetEpochs()) > 1
 	orders.Version, orders.RequiredVersion = v.Version(), v.RequiredVersion()
+	orders.Revocations, s.revocations = v.Revocations()[s.revocations:], len(v.Revocations())
 	tell := func(name string) {
 		if !s.peers[name] {
 			s.peers[name] = true

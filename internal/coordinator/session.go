@@ -29,10 +29,14 @@ func (c *coordinator) Session(stream sessionStream) error {
 	if err != nil {
 		return err
 	}
+	c.server.Revoke(first.Hello.GetRevocations()) // a coordinator that has lost the catalog still takes operators' calls
 	c.heardFrom(first.Hello)
 	l, err := c.confirmed(stream.Context())
 	if err != nil {
 		return err
+	}
+	if err := l.adoptRevocations(first.Hello); err != nil {
+		return refusal(err)
 	}
 	if err := l.admit(stream.Context(), first.Hello); err != nil {
 		if d := new(dismissal); errors.As(err, &d) {

@@ -72,7 +72,7 @@ func (n *node) borrow() {
 		addresses[p.Name] = p.Address
 	}
 	for parallel.Sleep(n.ctx, borrowPause) && !n.unwelcome.Load() {
-		request := &pb.LoanRequest{Node: n.cfg.Name, Disk: n.engine.DiskID()}
+		request := &pb.LoanRequest{Node: n.cfg.Name, Disk: n.engine.DiskID(), RevocationsDigest: n.server.Revoked().Digest()}
 		n.mu.RLock()
 		following := n.orders.revision > 0
 		for id := range n.replicas {
@@ -105,6 +105,7 @@ func (n *node) askForLoans(addresses map[string]string, request *pb.LoanRequest)
 	for _, address := range addresses {
 		calls.Go(func() {
 			if loan, err := pb.NewLoansClient(n.pool.Conn(address)).Borrow(ctx, request); err == nil {
+				n.revocations.add(loan.Revocations)
 				mu.Lock()
 				defer mu.Unlock()
 				loans = append(loans, loan)
@@ -200,6 +201,7 @@ func (l lender) Borrow(_ context.Context, request *pb.LoanRequest) (*pb.Loan, er
 	n.mu.RLock()
 	defer n.mu.RUnlock()
 	loan, size := &pb.Loan{Revision: o.revision, Borrower: o.peers[request.Node], Peers: slices.Collect(maps.Values(o.peers))}, 0
+	loan.Revocations = n.server.Revoked().Unless(request.RevocationsDigest)
 	for _, id := range request.Shards {
 		r, record := n.named(id), o.records[id]
 		if size < loanBytes && r != nil && r.status().Phase == replication.Running && record.ReplicaOn(request.Node, request.Disk) != nil {

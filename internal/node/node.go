@@ -25,10 +25,10 @@ import (
 	"github.com/longshore-db/longshore/internal/process"
 	"github.com/longshore-db/longshore/internal/replication"
 	"github.com/longshore-db/longshore/internal/storage/engine"
+	"github.com/longshore-db/longshore/internal/transport/access"
 	"github.com/longshore-db/longshore/internal/transport/names"
 	"github.com/longshore-db/longshore/internal/transport/route"
 	"github.com/longshore-db/longshore/internal/transport/rpc"
-	"github.com/longshore-db/longshore/internal/transport/trust"
 	"github.com/longshore-db/longshore/internal/version"
 )
 
@@ -68,6 +68,7 @@ type node struct {
 	backlog      putRoom                   // for missed commands. It is apart, so that a node's own puts cannot keep its followers from catching up
 	remnants     remnants
 	rechecks     *rechecks
+	revocations  *revocations
 	repairLimit  budget.Limit // the operator's, for all incoming snapshots together
 	loads        sync.Mutex   // keeps a stale Drop from following a newer Want to the loader
 
@@ -111,6 +112,9 @@ func open(ctx context.Context, cfg process.Config) (_ *node, err error) {
 		return nil, err
 	}
 	n.setBinding(bound)
+	if n.revocations, err = openRevocations(n); err != nil {
+		return nil, err
+	}
 	n.host, err = replication.Open(replication.Config{
 		Name: cfg.Name, DB: n.engine.LogDB(), LockID: n.engine.LockID(), Server: n.server, Pool: n.pool, Log: cfg.Log,
 		OnFailedRead: n.engine.ReadFailed, Resolve: n.address, Address: cfg.Advertise, SyncData: n.engine.SyncData, Full: n.full, Grows: shard.IsPut,
@@ -158,8 +162,8 @@ func open(ctx context.Context, cfg process.Config) (_ *node, err error) {
 	}
 	n.catalogCopies.Versions = n.versions
 	keeper.Register(n.server, n.catalogCopies)
-	n.server.Handle(load.PeerPattern, trust.Node, n.loader)
-	n.server.Handle("POST /debug/compact", trust.Operator, http.HandlerFunc(n.compact))
+	n.server.Handle(load.PeerPattern, access.Internal, n.loader)
+	n.server.Handle("POST /debug/compact", access.Operate, http.HandlerFunc(n.compact))
 	api.RegisterKVServer(n.server, &kv{n: n, router: route.New(n.pool, tables.locator)})
 	api.RegisterDirectoryServer(n.server, tables)
 	n.tasks.Go(func() { tables.Run(n.ctx) })
@@ -168,6 +172,7 @@ func open(ctx context.Context, cfg process.Config) (_ *node, err error) {
 	pb.RegisterMergesServer(n.server, &merges{n: n})
 	pb.RegisterLoansServer(n.server, lender{n: n})
 	pb.RegisterBackupsServer(n.server, n.uploads)
+	process.ShareRevocations(n.server)
 	close(n.opened)
 	n.work.start()
 	client := &session.Client{Control: control, Node: n, Outbox: n.outbox, Log: cfg.Log, Dismissed: n.dismissed}
@@ -177,6 +182,8 @@ func open(ctx context.Context, cfg process.Config) (_ *node, err error) {
 	n.tasks.Go(stores.keep)
 	n.tasks.Go(n.storePeers)
 	n.tasks.Go(n.borrow)
+	n.tasks.Go(n.revocations.keep)
+	n.tasks.Go(n.revocations.poll)
 	n.tasks.Go(func() { client.Run(n.ctx) })
 	scrubber := newScrubber(n)
 	n.tasks.Go(func() { n.scrub(scrubber) })

@@ -76,7 +76,7 @@ func (n *node) Hello() *pb.Hello {
 	return &pb.Hello{
 		Name: n.cfg.Name, Address: n.cfg.Advertise, Zone: n.cfg.Zone, Versions: version.Supported(),
 		Disk: n.engine.DiskID(), Incarnation: n.host.Incarnation(), Cluster: n.binding.cluster,
-		Lineage: n.binding.lineage.ID, SeenGen: seen, Copies: copies,
+		Lineage: n.binding.lineage.ID, SeenGen: seen, Copies: copies, Revocations: n.server.Revoked().List(),
 		Epoch: run.Epoch, RepairedEpoch: run.Repaired, EarlierEpochs: run.Earlier,
 	}
 }
@@ -140,6 +140,7 @@ func (n *node) Follow(batch *pb.Orders, first bool) error {
 		o.revision = 0
 		n.mu.Unlock()
 	}
+	n.revocations.follow(batch)
 	if err := n.bind(batch); err != nil {
 		return err
 	}

@@ -461,6 +461,8 @@ type Header struct {
 	LastRebuild uint64 `protobuf:"varint,22,opt,name=last_rebuild,json=lastRebuild,proto3" json:"last_rebuild,omitempty"`
 	// The bytes a second that each node may receive in snapshots. Zero is no limit.
 	RepairLimit int64 `protobuf:"varint,40,opt,name=repair_limit,json=repairLimit,proto3" json:"repair_limit,omitempty"`
+	// One for each name. The list only grows at its end.
+	Revocations []*api.Revocation `protobuf:"bytes,510,rep,name=revocations,proto3" json:"revocations,omitempty"`
 	// The disks of removed nodes whose names have been taken again.
 	RemovedDisks []uint64 `protobuf:"fixed64,70,rep,packed,name=removed_disks,json=removedDisks,proto3" json:"removed_disks,omitempty"`
 	// The first claims of a job that is about to open. They reserve nothing yet.
@@ -649,6 +651,13 @@ func (x *Header) GetRepairLimit() int64 {
 		return x.RepairLimit
 	}
 	return 0
+}
+
+func (x *Header) GetRevocations() []*api.Revocation {
+	if x != nil {
+		return x.Revocations
+	}
+	return nil
 }
 
 func (x *Header) GetRemovedDisks() []uint64 {
@@ -2078,6 +2087,7 @@ type Command struct {
 	//	*Command_AddLocations
 	//	*Command_Maintain
 	//	*Command_LimitRepair
+	//	*Command_Revoke
 	//	*Command_SettleFences
 	//	*Command_Move
 	//	*Command_Lead
@@ -2379,6 +2389,15 @@ func (x *Command) GetLimitRepair() int64 {
 		}
 	}
 	return 0
+}
+
+func (x *Command) GetRevoke() *RevocationList {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_Revoke); ok {
+			return x.Revoke
+		}
+	}
+	return nil
 }
 
 func (x *Command) GetSettleFences() *ShardAt {
@@ -2738,6 +2757,10 @@ type Command_LimitRepair struct {
 	LimitRepair int64 `protobuf:"varint,82,opt,name=limit_repair,json=limitRepair,proto3,oneof"`
 }
 
+type Command_Revoke struct {
+	Revoke *RevocationList `protobuf:"bytes,510,opt,name=revoke,proto3,oneof"`
+}
+
 type Command_SettleFences struct {
 	SettleFences *ShardAt `protobuf:"bytes,83,opt,name=settle_fences,json=settleFences,proto3,oneof"`
 }
@@ -2904,6 +2927,8 @@ func (*Command_AddLocations) isCommand_Kind() {}
 func (*Command_Maintain) isCommand_Kind() {}
 
 func (*Command_LimitRepair) isCommand_Kind() {}
+
+func (*Command_Revoke) isCommand_Kind() {}
 
 func (*Command_SettleFences) isCommand_Kind() {}
 
@@ -5054,7 +5079,7 @@ var File_internal_pb_catalog_proto protoreflect.FileDescriptor
 
 const file_internal_pb_catalog_proto_rawDesc = "" +
 	"\n" +
-	"\x19internal/pb/catalog.proto\x12\x12longshore.internal\x1a\x0fapi/admin.proto\x1a\fapi/kv.proto\x1a\x18internal/pb/backup.proto\x1a\x17internal/pb/shard.proto\"\xbd\x03\n" +
+	"\x19internal/pb/catalog.proto\x12\x12longshore.internal\x1a\x0fapi/admin.proto\x1a\fapi/kv.proto\x1a\x18internal/pb/backup.proto\x1a\x19internal/pb/cluster.proto\x1a\x17internal/pb/shard.proto\"\xbd\x03\n" +
 	"\x06Record\x124\n" +
 	"\x06header\x18\x01 \x01(\v2\x1a.longshore.internal.HeaderH\x00R\x06header\x124\n" +
 	"\x04node\x18\x02 \x01(\v2\x1e.longshore.internal.NodeRecordH\x00R\x04node\x121\n" +
@@ -5067,7 +5092,7 @@ const file_internal_pb_catalog_proto_rawDesc = "" +
 	"\n" +
 	"unreported\x18\v \x01(\v2\x1e.longshore.internal.UnreportedH\x00R\n" +
 	"unreportedB\x06\n" +
-	"\x04kind\"\xa0\t\n" +
+	"\x04kind\"\xdd\t\n" +
 	"\x06Header\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x19\n" +
 	"\alineage\x18\xb4\x01 \x01(\x06R\alineage\x12/\n" +
@@ -5092,7 +5117,8 @@ const file_internal_pb_catalog_proto_rawDesc = "" +
 	"\arenames\x18\x15 \x01(\x04R\arenames\x12\"\n" +
 	"\fdiscarded_ms\x18\xaa\x01 \x01(\x03R\vdiscardedMs\x12!\n" +
 	"\flast_rebuild\x18\x16 \x01(\x04R\vlastRebuild\x12!\n" +
-	"\frepair_limit\x18( \x01(\x03R\vrepairLimit\x12#\n" +
+	"\frepair_limit\x18( \x01(\x03R\vrepairLimit\x12;\n" +
+	"\vrevocations\x18\xfe\x03 \x03(\v2\x18.longshore.v1.RevocationR\vrevocations\x12#\n" +
 	"\rremoved_disks\x18F \x03(\x06R\fremovedDisks\x12#\n" +
 	"\rstaged_claims\x18G \x03(\x06R\fstagedClaims\x125\n" +
 	"\aunknown\x18P \x03(\v2\x1b.longshore.internal.KeySpanR\aunknown\x12;\n" +
@@ -5272,7 +5298,7 @@ const file_internal_pb_catalog_proto_rawDesc = "" +
 	"\bcommands\x18\x02 \x03(\v2\x1b.longshore.internal.CommandR\bcommands\x12\x14\n" +
 	"\x05token\x18\n" +
 	" \x01(\x06R\x05token\x12\x14\n" +
-	"\x05since\x18\v \x01(\x04R\x05since\"\xfa\x17\n" +
+	"\x05since\x18\v \x01(\x04R\x05since\"\xb9\x18\n" +
 	"\aCommand\x12\x16\n" +
 	"\x05found\x18\x01 \x01(\x06H\x00R\x05found\x12<\n" +
 	"\bregister\x18\x02 \x01(\v2\x1e.longshore.internal.NodeRecordH\x00R\bregister\x12H\n" +
@@ -5306,7 +5332,8 @@ const file_internal_pb_catalog_proto_rawDesc = "" +
 	"\x0fallow_emergency\x18P \x01(\x04H\x00R\x0eallowEmergency\x12H\n" +
 	"\radd_locations\x18\x8c\x01 \x01(\v2 .longshore.internal.AddLocationsH\x00R\faddLocations\x12:\n" +
 	"\bmaintain\x18Q \x01(\v2\x1c.longshore.internal.MaintainH\x00R\bmaintain\x12#\n" +
-	"\flimit_repair\x18R \x01(\x03H\x00R\vlimitRepair\x12B\n" +
+	"\flimit_repair\x18R \x01(\x03H\x00R\vlimitRepair\x12=\n" +
+	"\x06revoke\x18\xfe\x03 \x01(\v2\".longshore.internal.RevocationListH\x00R\x06revoke\x12B\n" +
 	"\rsettle_fences\x18S \x01(\v2\x1b.longshore.internal.ShardAtH\x00R\fsettleFences\x12.\n" +
 	"\x04move\x18\x1e \x01(\v2\x18.longshore.internal.MoveH\x00R\x04move\x12.\n" +
 	"\x04lead\x18\x1f \x01(\v2\x18.longshore.internal.LeadH\x00R\x04lead\x124\n" +
@@ -5577,28 +5604,30 @@ var file_internal_pb_catalog_proto_goTypes = []any{
 	nil,                               // 51: longshore.internal.Exclude.ReasonsEntry
 	(*Shard)(nil),                     // 52: longshore.internal.Shard
 	(*Fork)(nil),                      // 53: longshore.internal.Fork
-	(*KeySpan)(nil),                   // 54: longshore.internal.KeySpan
-	(*ShardSet)(nil),                  // 55: longshore.internal.ShardSet
-	(*Totals)(nil),                    // 56: longshore.internal.Totals
-	(api.Reason)(0),                   // 57: longshore.v1.Reason
-	(*api.Versions)(nil),              // 58: longshore.v1.Versions
-	(*GroupSpan)(nil),                 // 59: longshore.internal.GroupSpan
-	(api.Preference)(0),               // 60: longshore.v1.Preference
-	(*api.RestoreRequest)(nil),        // 61: longshore.v1.RestoreRequest
-	(*api.Moves)(nil),                 // 62: longshore.v1.Moves
-	(*api.Traffic)(nil),               // 63: longshore.v1.Traffic
-	(*api.Selection)(nil),             // 64: longshore.v1.Selection
-	(*api.Rank)(nil),                  // 65: longshore.v1.Rank
-	(*BackupRecord)(nil),              // 66: longshore.internal.BackupRecord
-	(*api.MissingTables)(nil),         // 67: longshore.v1.MissingTables
-	(*api.Balance)(nil),               // 68: longshore.v1.Balance
-	(*Copy)(nil),                      // 69: longshore.internal.Copy
-	(*StepBackup)(nil),                // 70: longshore.internal.StepBackup
-	(*Content)(nil),                   // 71: longshore.internal.Content
-	(*Replica)(nil),                   // 72: longshore.internal.Replica
-	(api.ControlJobRequest_Action)(0), // 73: longshore.v1.ControlJobRequest.Action
-	(Urgency)(0),                      // 74: longshore.internal.Urgency
-	(*api.ChangeTableRequest)(nil),    // 75: longshore.v1.ChangeTableRequest
+	(*api.Revocation)(nil),            // 54: longshore.v1.Revocation
+	(*KeySpan)(nil),                   // 55: longshore.internal.KeySpan
+	(*ShardSet)(nil),                  // 56: longshore.internal.ShardSet
+	(*Totals)(nil),                    // 57: longshore.internal.Totals
+	(api.Reason)(0),                   // 58: longshore.v1.Reason
+	(*api.Versions)(nil),              // 59: longshore.v1.Versions
+	(*GroupSpan)(nil),                 // 60: longshore.internal.GroupSpan
+	(api.Preference)(0),               // 61: longshore.v1.Preference
+	(*api.RestoreRequest)(nil),        // 62: longshore.v1.RestoreRequest
+	(*api.Moves)(nil),                 // 63: longshore.v1.Moves
+	(*api.Traffic)(nil),               // 64: longshore.v1.Traffic
+	(*api.Selection)(nil),             // 65: longshore.v1.Selection
+	(*api.Rank)(nil),                  // 66: longshore.v1.Rank
+	(*BackupRecord)(nil),              // 67: longshore.internal.BackupRecord
+	(*api.MissingTables)(nil),         // 68: longshore.v1.MissingTables
+	(*api.Balance)(nil),               // 69: longshore.v1.Balance
+	(*Copy)(nil),                      // 70: longshore.internal.Copy
+	(*RevocationList)(nil),            // 71: longshore.internal.RevocationList
+	(*StepBackup)(nil),                // 72: longshore.internal.StepBackup
+	(*Content)(nil),                   // 73: longshore.internal.Content
+	(*Replica)(nil),                   // 74: longshore.internal.Replica
+	(api.ControlJobRequest_Action)(0), // 75: longshore.v1.ControlJobRequest.Action
+	(Urgency)(0),                      // 76: longshore.internal.Urgency
+	(*api.ChangeTableRequest)(nil),    // 77: longshore.v1.ChangeTableRequest
 }
 var file_internal_pb_catalog_proto_depIdxs = []int32{
 	5,   // 0: longshore.internal.Record.header:type_name -> longshore.internal.Header
@@ -5610,112 +5639,114 @@ var file_internal_pb_catalog_proto_depIdxs = []int32{
 	6,   // 6: longshore.internal.Record.unreported:type_name -> longshore.internal.Unreported
 	53,  // 7: longshore.internal.Header.forks:type_name -> longshore.internal.Fork
 	8,   // 8: longshore.internal.Header.answers:type_name -> longshore.internal.Answer
-	54,  // 9: longshore.internal.Header.unknown:type_name -> longshore.internal.KeySpan
-	7,   // 10: longshore.internal.Header.dismissed:type_name -> longshore.internal.Dismissed
-	54,  // 11: longshore.internal.Header.untraced:type_name -> longshore.internal.KeySpan
-	54,  // 12: longshore.internal.Header.passed_over:type_name -> longshore.internal.KeySpan
-	55,  // 13: longshore.internal.Header.published:type_name -> longshore.internal.ShardSet
-	56,  // 14: longshore.internal.Unreported.verified:type_name -> longshore.internal.Totals
-	9,   // 15: longshore.internal.Answer.refusal:type_name -> longshore.internal.Refusal
-	57,  // 16: longshore.internal.Refusal.reason:type_name -> longshore.v1.Reason
-	0,   // 17: longshore.internal.NodeRecord.state:type_name -> longshore.internal.NodeRecord.State
-	58,  // 18: longshore.internal.NodeRecord.versions:type_name -> longshore.v1.Versions
-	1,   // 19: longshore.internal.TableRecord.state:type_name -> longshore.internal.TableRecord.State
-	59,  // 20: longshore.internal.TableRecord.swap:type_name -> longshore.internal.GroupSpan
-	56,  // 21: longshore.internal.TableRecord.read_back:type_name -> longshore.internal.Totals
-	2,   // 22: longshore.internal.JobRecord.state:type_name -> longshore.internal.JobRecord.State
-	60,  // 23: longshore.internal.JobRecord.prefer:type_name -> longshore.v1.Preference
-	61,  // 24: longshore.internal.JobRecord.request:type_name -> longshore.v1.RestoreRequest
-	62,  // 25: longshore.internal.JobRecord.moves:type_name -> longshore.v1.Moves
-	56,  // 26: longshore.internal.JobRecord.verified:type_name -> longshore.internal.Totals
-	63,  // 27: longshore.internal.JobRecord.traffic:type_name -> longshore.v1.Traffic
-	14,  // 28: longshore.internal.JobRecord.outcome:type_name -> longshore.internal.Outcome
-	64,  // 29: longshore.internal.JobRecord.selection:type_name -> longshore.v1.Selection
-	65,  // 30: longshore.internal.JobRecord.ranks:type_name -> longshore.v1.Rank
-	66,  // 31: longshore.internal.JobRecord.backup:type_name -> longshore.internal.BackupRecord
-	67,  // 32: longshore.internal.JobRecord.backup_lacks:type_name -> longshore.v1.MissingTables
-	13,  // 33: longshore.internal.JobRecord.cancelling:type_name -> longshore.internal.Cancelling
-	63,  // 34: longshore.internal.Outcome.traffic:type_name -> longshore.v1.Traffic
-	68,  // 35: longshore.internal.Outcome.balance:type_name -> longshore.v1.Balance
-	16,  // 36: longshore.internal.Batch.commands:type_name -> longshore.internal.Command
-	10,  // 37: longshore.internal.Command.register:type_name -> longshore.internal.NodeRecord
-	22,  // 38: longshore.internal.Command.set_node_state:type_name -> longshore.internal.SetNodeState
-	17,  // 39: longshore.internal.Command.begin_lineage:type_name -> longshore.internal.BeginLineage
-	19,  // 40: longshore.internal.Command.begin_survey:type_name -> longshore.internal.BeginSurvey
-	69,  // 41: longshore.internal.Command.adopt:type_name -> longshore.internal.Copy
-	48,  // 42: longshore.internal.Command.split_unconfirmed:type_name -> longshore.internal.BeginSplit
-	25,  // 43: longshore.internal.Command.stage_claims:type_name -> longshore.internal.StageClaims
-	24,  // 44: longshore.internal.Command.open_job:type_name -> longshore.internal.OpenJob
-	26,  // 45: longshore.internal.Command.add_tables:type_name -> longshore.internal.AddTables
-	27,  // 46: longshore.internal.Command.add_shards:type_name -> longshore.internal.AddShards
-	29,  // 47: longshore.internal.Command.seal:type_name -> longshore.internal.Seal
-	30,  // 48: longshore.internal.Command.exclude:type_name -> longshore.internal.Exclude
-	31,  // 49: longshore.internal.Command.publish:type_name -> longshore.internal.Publish
-	34,  // 50: longshore.internal.Command.rebuild:type_name -> longshore.internal.Rebuild
-	35,  // 51: longshore.internal.Command.retry:type_name -> longshore.internal.Retry
-	36,  // 52: longshore.internal.Command.control_job:type_name -> longshore.internal.ControlJob
-	38,  // 53: longshore.internal.Command.finish_job:type_name -> longshore.internal.FinishJob
-	39,  // 54: longshore.internal.Command.exempt:type_name -> longshore.internal.Exempt
-	40,  // 55: longshore.internal.Command.prioritize:type_name -> longshore.internal.Prioritize
-	37,  // 56: longshore.internal.Command.add_locations:type_name -> longshore.internal.AddLocations
-	23,  // 57: longshore.internal.Command.maintain:type_name -> longshore.internal.Maintain
-	18,  // 58: longshore.internal.Command.settle_fences:type_name -> longshore.internal.ShardAt
-	41,  // 59: longshore.internal.Command.move:type_name -> longshore.internal.Move
-	46,  // 60: longshore.internal.Command.lead:type_name -> longshore.internal.Lead
-	47,  // 61: longshore.internal.Command.settle:type_name -> longshore.internal.Settle
-	48,  // 62: longshore.internal.Command.begin_split:type_name -> longshore.internal.BeginSplit
-	49,  // 63: longshore.internal.Command.begin_merge:type_name -> longshore.internal.BeginMerge
-	18,  // 64: longshore.internal.Command.commit_merge:type_name -> longshore.internal.ShardAt
-	18,  // 65: longshore.internal.Command.abort_merge:type_name -> longshore.internal.ShardAt
-	18,  // 66: longshore.internal.Command.revoke_merge:type_name -> longshore.internal.ShardAt
-	18,  // 67: longshore.internal.Command.waive:type_name -> longshore.internal.ShardAt
-	42,  // 68: longshore.internal.Command.abandon:type_name -> longshore.internal.Abandon
-	21,  // 69: longshore.internal.Command.set_end:type_name -> longshore.internal.SetEnd
-	43,  // 70: longshore.internal.Command.salvage:type_name -> longshore.internal.Salvage
-	20,  // 71: longshore.internal.Command.fit_survivor:type_name -> longshore.internal.FitSurvivor
-	44,  // 72: longshore.internal.Command.update_late:type_name -> longshore.internal.UpdateLate
-	45,  // 73: longshore.internal.Command.exchange_late:type_name -> longshore.internal.ExchangeLate
-	50,  // 74: longshore.internal.Command.change_table:type_name -> longshore.internal.ChangeTable
-	9,   // 75: longshore.internal.Command.refuse:type_name -> longshore.internal.Refusal
-	32,  // 76: longshore.internal.Command.report_tables:type_name -> longshore.internal.ReportTables
-	33,  // 77: longshore.internal.Command.begin_swaps:type_name -> longshore.internal.BeginSwaps
-	12,  // 78: longshore.internal.Command.open_backup:type_name -> longshore.internal.JobRecord
-	70,  // 79: longshore.internal.Command.step_backup:type_name -> longshore.internal.StepBackup
-	18,  // 80: longshore.internal.FitSurvivor.at:type_name -> longshore.internal.ShardAt
-	18,  // 81: longshore.internal.FitSurvivor.neighbours:type_name -> longshore.internal.ShardAt
-	18,  // 82: longshore.internal.SetEnd.at:type_name -> longshore.internal.ShardAt
-	0,   // 83: longshore.internal.SetNodeState.state:type_name -> longshore.internal.NodeRecord.State
-	12,  // 84: longshore.internal.OpenJob.job:type_name -> longshore.internal.JobRecord
-	11,  // 85: longshore.internal.AddTables.tables:type_name -> longshore.internal.TableRecord
-	28,  // 86: longshore.internal.AddShards.shards:type_name -> longshore.internal.NewShard
-	71,  // 87: longshore.internal.NewShard.content:type_name -> longshore.internal.Content
-	72,  // 88: longshore.internal.Seal.replicas:type_name -> longshore.internal.Replica
-	56,  // 89: longshore.internal.Seal.read_back:type_name -> longshore.internal.Totals
-	63,  // 90: longshore.internal.Seal.traffic:type_name -> longshore.v1.Traffic
-	51,  // 91: longshore.internal.Exclude.reasons:type_name -> longshore.internal.Exclude.ReasonsEntry
-	18,  // 92: longshore.internal.Publish.shards:type_name -> longshore.internal.ShardAt
-	59,  // 93: longshore.internal.BeginSwaps.groups:type_name -> longshore.internal.GroupSpan
-	18,  // 94: longshore.internal.Rebuild.at:type_name -> longshore.internal.ShardAt
-	73,  // 95: longshore.internal.ControlJob.action:type_name -> longshore.v1.ControlJobRequest.Action
-	60,  // 96: longshore.internal.ControlJob.prefer:type_name -> longshore.v1.Preference
-	14,  // 97: longshore.internal.FinishJob.outcome:type_name -> longshore.internal.Outcome
-	65,  // 98: longshore.internal.Prioritize.ranks:type_name -> longshore.v1.Rank
-	18,  // 99: longshore.internal.Move.at:type_name -> longshore.internal.ShardAt
-	3,   // 100: longshore.internal.Move.cause:type_name -> longshore.internal.Move.Cause
-	18,  // 101: longshore.internal.Abandon.at:type_name -> longshore.internal.ShardAt
-	18,  // 102: longshore.internal.Salvage.at:type_name -> longshore.internal.ShardAt
-	74,  // 103: longshore.internal.UpdateLate.urgency:type_name -> longshore.internal.Urgency
-	18,  // 104: longshore.internal.ExchangeLate.at:type_name -> longshore.internal.ShardAt
-	18,  // 105: longshore.internal.Settle.at:type_name -> longshore.internal.ShardAt
-	18,  // 106: longshore.internal.BeginSplit.at:type_name -> longshore.internal.ShardAt
-	18,  // 107: longshore.internal.BeginMerge.left:type_name -> longshore.internal.ShardAt
-	18,  // 108: longshore.internal.BeginMerge.right:type_name -> longshore.internal.ShardAt
-	75,  // 109: longshore.internal.ChangeTable.request:type_name -> longshore.v1.ChangeTableRequest
-	110, // [110:110] is the sub-list for method output_type
-	110, // [110:110] is the sub-list for method input_type
-	110, // [110:110] is the sub-list for extension type_name
-	110, // [110:110] is the sub-list for extension extendee
-	0,   // [0:110] is the sub-list for field type_name
+	54,  // 9: longshore.internal.Header.revocations:type_name -> longshore.v1.Revocation
+	55,  // 10: longshore.internal.Header.unknown:type_name -> longshore.internal.KeySpan
+	7,   // 11: longshore.internal.Header.dismissed:type_name -> longshore.internal.Dismissed
+	55,  // 12: longshore.internal.Header.untraced:type_name -> longshore.internal.KeySpan
+	55,  // 13: longshore.internal.Header.passed_over:type_name -> longshore.internal.KeySpan
+	56,  // 14: longshore.internal.Header.published:type_name -> longshore.internal.ShardSet
+	57,  // 15: longshore.internal.Unreported.verified:type_name -> longshore.internal.Totals
+	9,   // 16: longshore.internal.Answer.refusal:type_name -> longshore.internal.Refusal
+	58,  // 17: longshore.internal.Refusal.reason:type_name -> longshore.v1.Reason
+	0,   // 18: longshore.internal.NodeRecord.state:type_name -> longshore.internal.NodeRecord.State
+	59,  // 19: longshore.internal.NodeRecord.versions:type_name -> longshore.v1.Versions
+	1,   // 20: longshore.internal.TableRecord.state:type_name -> longshore.internal.TableRecord.State
+	60,  // 21: longshore.internal.TableRecord.swap:type_name -> longshore.internal.GroupSpan
+	57,  // 22: longshore.internal.TableRecord.read_back:type_name -> longshore.internal.Totals
+	2,   // 23: longshore.internal.JobRecord.state:type_name -> longshore.internal.JobRecord.State
+	61,  // 24: longshore.internal.JobRecord.prefer:type_name -> longshore.v1.Preference
+	62,  // 25: longshore.internal.JobRecord.request:type_name -> longshore.v1.RestoreRequest
+	63,  // 26: longshore.internal.JobRecord.moves:type_name -> longshore.v1.Moves
+	57,  // 27: longshore.internal.JobRecord.verified:type_name -> longshore.internal.Totals
+	64,  // 28: longshore.internal.JobRecord.traffic:type_name -> longshore.v1.Traffic
+	14,  // 29: longshore.internal.JobRecord.outcome:type_name -> longshore.internal.Outcome
+	65,  // 30: longshore.internal.JobRecord.selection:type_name -> longshore.v1.Selection
+	66,  // 31: longshore.internal.JobRecord.ranks:type_name -> longshore.v1.Rank
+	67,  // 32: longshore.internal.JobRecord.backup:type_name -> longshore.internal.BackupRecord
+	68,  // 33: longshore.internal.JobRecord.backup_lacks:type_name -> longshore.v1.MissingTables
+	13,  // 34: longshore.internal.JobRecord.cancelling:type_name -> longshore.internal.Cancelling
+	64,  // 35: longshore.internal.Outcome.traffic:type_name -> longshore.v1.Traffic
+	69,  // 36: longshore.internal.Outcome.balance:type_name -> longshore.v1.Balance
+	16,  // 37: longshore.internal.Batch.commands:type_name -> longshore.internal.Command
+	10,  // 38: longshore.internal.Command.register:type_name -> longshore.internal.NodeRecord
+	22,  // 39: longshore.internal.Command.set_node_state:type_name -> longshore.internal.SetNodeState
+	17,  // 40: longshore.internal.Command.begin_lineage:type_name -> longshore.internal.BeginLineage
+	19,  // 41: longshore.internal.Command.begin_survey:type_name -> longshore.internal.BeginSurvey
+	70,  // 42: longshore.internal.Command.adopt:type_name -> longshore.internal.Copy
+	48,  // 43: longshore.internal.Command.split_unconfirmed:type_name -> longshore.internal.BeginSplit
+	25,  // 44: longshore.internal.Command.stage_claims:type_name -> longshore.internal.StageClaims
+	24,  // 45: longshore.internal.Command.open_job:type_name -> longshore.internal.OpenJob
+	26,  // 46: longshore.internal.Command.add_tables:type_name -> longshore.internal.AddTables
+	27,  // 47: longshore.internal.Command.add_shards:type_name -> longshore.internal.AddShards
+	29,  // 48: longshore.internal.Command.seal:type_name -> longshore.internal.Seal
+	30,  // 49: longshore.internal.Command.exclude:type_name -> longshore.internal.Exclude
+	31,  // 50: longshore.internal.Command.publish:type_name -> longshore.internal.Publish
+	34,  // 51: longshore.internal.Command.rebuild:type_name -> longshore.internal.Rebuild
+	35,  // 52: longshore.internal.Command.retry:type_name -> longshore.internal.Retry
+	36,  // 53: longshore.internal.Command.control_job:type_name -> longshore.internal.ControlJob
+	38,  // 54: longshore.internal.Command.finish_job:type_name -> longshore.internal.FinishJob
+	39,  // 55: longshore.internal.Command.exempt:type_name -> longshore.internal.Exempt
+	40,  // 56: longshore.internal.Command.prioritize:type_name -> longshore.internal.Prioritize
+	37,  // 57: longshore.internal.Command.add_locations:type_name -> longshore.internal.AddLocations
+	23,  // 58: longshore.internal.Command.maintain:type_name -> longshore.internal.Maintain
+	71,  // 59: longshore.internal.Command.revoke:type_name -> longshore.internal.RevocationList
+	18,  // 60: longshore.internal.Command.settle_fences:type_name -> longshore.internal.ShardAt
+	41,  // 61: longshore.internal.Command.move:type_name -> longshore.internal.Move
+	46,  // 62: longshore.internal.Command.lead:type_name -> longshore.internal.Lead
+	47,  // 63: longshore.internal.Command.settle:type_name -> longshore.internal.Settle
+	48,  // 64: longshore.internal.Command.begin_split:type_name -> longshore.internal.BeginSplit
+	49,  // 65: longshore.internal.Command.begin_merge:type_name -> longshore.internal.BeginMerge
+	18,  // 66: longshore.internal.Command.commit_merge:type_name -> longshore.internal.ShardAt
+	18,  // 67: longshore.internal.Command.abort_merge:type_name -> longshore.internal.ShardAt
+	18,  // 68: longshore.internal.Command.revoke_merge:type_name -> longshore.internal.ShardAt
+	18,  // 69: longshore.internal.Command.waive:type_name -> longshore.internal.ShardAt
+	42,  // 70: longshore.internal.Command.abandon:type_name -> longshore.internal.Abandon
+	21,  // 71: longshore.internal.Command.set_end:type_name -> longshore.internal.SetEnd
+	43,  // 72: longshore.internal.Command.salvage:type_name -> longshore.internal.Salvage
+	20,  // 73: longshore.internal.Command.fit_survivor:type_name -> longshore.internal.FitSurvivor
+	44,  // 74: longshore.internal.Command.update_late:type_name -> longshore.internal.UpdateLate
+	45,  // 75: longshore.internal.Command.exchange_late:type_name -> longshore.internal.ExchangeLate
+	50,  // 76: longshore.internal.Command.change_table:type_name -> longshore.internal.ChangeTable
+	9,   // 77: longshore.internal.Command.refuse:type_name -> longshore.internal.Refusal
+	32,  // 78: longshore.internal.Command.report_tables:type_name -> longshore.internal.ReportTables
+	33,  // 79: longshore.internal.Command.begin_swaps:type_name -> longshore.internal.BeginSwaps
+	12,  // 80: longshore.internal.Command.open_backup:type_name -> longshore.internal.JobRecord
+	72,  // 81: longshore.internal.Command.step_backup:type_name -> longshore.internal.StepBackup
+	18,  // 82: longshore.internal.FitSurvivor.at:type_name -> longshore.internal.ShardAt
+	18,  // 83: longshore.internal.FitSurvivor.neighbours:type_name -> longshore.internal.ShardAt
+	18,  // 84: longshore.internal.SetEnd.at:type_name -> longshore.internal.ShardAt
+	0,   // 85: longshore.internal.SetNodeState.state:type_name -> longshore.internal.NodeRecord.State
+	12,  // 86: longshore.internal.OpenJob.job:type_name -> longshore.internal.JobRecord
+	11,  // 87: longshore.internal.AddTables.tables:type_name -> longshore.internal.TableRecord
+	28,  // 88: longshore.internal.AddShards.shards:type_name -> longshore.internal.NewShard
+	73,  // 89: longshore.internal.NewShard.content:type_name -> longshore.internal.Content
+	74,  // 90: longshore.internal.Seal.replicas:type_name -> longshore.internal.Replica
+	57,  // 91: longshore.internal.Seal.read_back:type_name -> longshore.internal.Totals
+	64,  // 92: longshore.internal.Seal.traffic:type_name -> longshore.v1.Traffic
+	51,  // 93: longshore.internal.Exclude.reasons:type_name -> longshore.internal.Exclude.ReasonsEntry
+	18,  // 94: longshore.internal.Publish.shards:type_name -> longshore.internal.ShardAt
+	60,  // 95: longshore.internal.BeginSwaps.groups:type_name -> longshore.internal.GroupSpan
+	18,  // 96: longshore.internal.Rebuild.at:type_name -> longshore.internal.ShardAt
+	75,  // 97: longshore.internal.ControlJob.action:type_name -> longshore.v1.ControlJobRequest.Action
+	61,  // 98: longshore.internal.ControlJob.prefer:type_name -> longshore.v1.Preference
+	14,  // 99: longshore.internal.FinishJob.outcome:type_name -> longshore.internal.Outcome
+	66,  // 100: longshore.internal.Prioritize.ranks:type_name -> longshore.v1.Rank
+	18,  // 101: longshore.internal.Move.at:type_name -> longshore.internal.ShardAt
+	3,   // 102: longshore.internal.Move.cause:type_name -> longshore.internal.Move.Cause
+	18,  // 103: longshore.internal.Abandon.at:type_name -> longshore.internal.ShardAt
+	18,  // 104: longshore.internal.Salvage.at:type_name -> longshore.internal.ShardAt
+	76,  // 105: longshore.internal.UpdateLate.urgency:type_name -> longshore.internal.Urgency
+	18,  // 106: longshore.internal.ExchangeLate.at:type_name -> longshore.internal.ShardAt
+	18,  // 107: longshore.internal.Settle.at:type_name -> longshore.internal.ShardAt
+	18,  // 108: longshore.internal.BeginSplit.at:type_name -> longshore.internal.ShardAt
+	18,  // 109: longshore.internal.BeginMerge.left:type_name -> longshore.internal.ShardAt
+	18,  // 110: longshore.internal.BeginMerge.right:type_name -> longshore.internal.ShardAt
+	77,  // 111: longshore.internal.ChangeTable.request:type_name -> longshore.v1.ChangeTableRequest
+	112, // [112:112] is the sub-list for method output_type
+	112, // [112:112] is the sub-list for method input_type
+	112, // [112:112] is the sub-list for extension type_name
+	112, // [112:112] is the sub-list for extension extendee
+	0,   // [0:112] is the sub-list for field type_name
 }
 
 func init() { file_internal_pb_catalog_proto_init() }
@@ -5724,6 +5755,7 @@ func file_internal_pb_catalog_proto_init() {
 		return
 	}
 	file_internal_pb_backup_proto_init()
+	file_internal_pb_cluster_proto_init()
 	file_internal_pb_shard_proto_init()
 	file_internal_pb_catalog_proto_msgTypes[0].OneofWrappers = []any{
 		(*Record_Header)(nil),
@@ -5762,6 +5794,7 @@ func file_internal_pb_catalog_proto_init() {
 		(*Command_AddLocations)(nil),
 		(*Command_Maintain)(nil),
 		(*Command_LimitRepair)(nil),
+		(*Command_Revoke)(nil),
 		(*Command_SettleFences)(nil),
 		(*Command_Move)(nil),
 		(*Command_Lead)(nil),

@@ -226,7 +226,9 @@ type Hello struct {
 	// As in the last orders that this run had, from any leader.
 	SuspectedStores []*SuspectedStore `protobuf:"bytes,120,rep,name=suspected_stores,json=suspectedStores,proto3" json:"suspected_stores,omitempty"`
 	// What the node's program supports.
-	Versions      *api.Versions `protobuf:"bytes,150,opt,name=versions,proto3" json:"versions,omitempty"`
+	Versions *api.Versions `protobuf:"bytes,150,opt,name=versions,proto3" json:"versions,omitempty"`
+	// All that the node has heard of.
+	Revocations   []*api.Revocation `protobuf:"bytes,510,rep,name=revocations,proto3" json:"revocations,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -355,6 +357,13 @@ func (x *Hello) GetSuspectedStores() []*SuspectedStore {
 func (x *Hello) GetVersions() *api.Versions {
 	if x != nil {
 		return x.Versions
+	}
+	return nil
+}
+
+func (x *Hello) GetRevocations() []*api.Revocation {
+	if x != nil {
+		return x.Revocations
 	}
 	return nil
 }
@@ -1542,6 +1551,8 @@ type Orders struct {
 	Witnesses *Witnesses `protobuf:"bytes,60,opt,name=witnesses,proto3" json:"witnesses,omitempty"`
 	// The bytes a second that the node may receive in snapshots, at this revision. Zero is no limit.
 	RepairLimit int64 `protobuf:"varint,40,opt,name=repair_limit,json=repairLimit,proto3" json:"repair_limit,omitempty"`
+	// Those that this session has not sent yet.
+	Revocations []*api.Revocation `protobuf:"bytes,510,rep,name=revocations,proto3" json:"revocations,omitempty"`
 	// The catalog has admitted a run under the node's name that its disk did not account for when this run began.
 	DiskDoubted bool `protobuf:"varint,70,opt,name=disk_doubted,json=diskDoubted,proto3" json:"disk_doubted,omitempty"`
 	// Sent alone, just before the session is refused.
@@ -1676,6 +1687,13 @@ func (x *Orders) GetRepairLimit() int64 {
 		return x.RepairLimit
 	}
 	return 0
+}
+
+func (x *Orders) GetRevocations() []*api.Revocation {
+	if x != nil {
+		return x.Revocations
+	}
+	return nil
 }
 
 func (x *Orders) GetDiskDoubted() bool {
@@ -2978,9 +2996,11 @@ type LoanRequest struct {
 	Node  string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
 	Disk  uint64                 `protobuf:"fixed64,2,opt,name=disk,proto3" json:"disk,omitempty"`
 	// The shards of which it has a replica and no record.
-	Shards        []uint64 `protobuf:"varint,3,rep,packed,name=shards,proto3" json:"shards,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Shards []uint64 `protobuf:"varint,3,rep,packed,name=shards,proto3" json:"shards,omitempty"`
+	// As in KnownRevocationsRequest.
+	RevocationsDigest uint64 `protobuf:"fixed64,4,opt,name=revocations_digest,json=revocationsDigest,proto3" json:"revocations_digest,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *LoanRequest) Reset() {
@@ -3034,6 +3054,13 @@ func (x *LoanRequest) GetShards() []uint64 {
 	return nil
 }
 
+func (x *LoanRequest) GetRevocationsDigest() uint64 {
+	if x != nil {
+		return x.RevocationsDigest
+	}
+	return 0
+}
+
 type Loan struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Of the lender's orders; zero if it has only borrowed records itself.
@@ -3042,7 +3069,9 @@ type Loan struct {
 	Borrower *Peer   `protobuf:"bytes,2,opt,name=borrower,proto3" json:"borrower,omitempty"`
 	Peers    []*Peer `protobuf:"bytes,3,rep,name=peers,proto3" json:"peers,omitempty"`
 	// Those that were asked for, name the borrower's disk, and are running on the lender.
-	Shards        []*LentShard `protobuf:"bytes,4,rep,name=shards,proto3" json:"shards,omitempty"`
+	Shards []*LentShard `protobuf:"bytes,4,rep,name=shards,proto3" json:"shards,omitempty"`
+	// As Revocations.Known returns them.
+	Revocations   []*api.Revocation `protobuf:"bytes,5,rep,name=revocations,proto3" json:"revocations,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3105,6 +3134,13 @@ func (x *Loan) GetShards() []*LentShard {
 	return nil
 }
 
+func (x *Loan) GetRevocations() []*api.Revocation {
+	if x != nil {
+		return x.Revocations
+	}
+	return nil
+}
+
 type LentShard struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Record *Shard                 `protobuf:"bytes,1,opt,name=record,proto3" json:"record,omitempty"`
@@ -3158,11 +3194,100 @@ func (x *LentShard) GetRevision() uint64 {
 	return 0
 }
 
+type KnownRevocationsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Of the caller's own: see access.Revoked.
+	Digest        uint64 `protobuf:"fixed64,1,opt,name=digest,proto3" json:"digest,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *KnownRevocationsRequest) Reset() {
+	*x = KnownRevocationsRequest{}
+	mi := &file_internal_pb_cluster_proto_msgTypes[33]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KnownRevocationsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KnownRevocationsRequest) ProtoMessage() {}
+
+func (x *KnownRevocationsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_pb_cluster_proto_msgTypes[33]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KnownRevocationsRequest.ProtoReflect.Descriptor instead.
+func (*KnownRevocationsRequest) Descriptor() ([]byte, []int) {
+	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{33}
+}
+
+func (x *KnownRevocationsRequest) GetDigest() uint64 {
+	if x != nil {
+		return x.Digest
+	}
+	return 0
+}
+
+type RevocationList struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Revocations   []*api.Revocation      `protobuf:"bytes,1,rep,name=revocations,proto3" json:"revocations,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RevocationList) Reset() {
+	*x = RevocationList{}
+	mi := &file_internal_pb_cluster_proto_msgTypes[34]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RevocationList) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RevocationList) ProtoMessage() {}
+
+func (x *RevocationList) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_pb_cluster_proto_msgTypes[34]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RevocationList.ProtoReflect.Descriptor instead.
+func (*RevocationList) Descriptor() ([]byte, []int) {
+	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{34}
+}
+
+func (x *RevocationList) GetRevocations() []*api.Revocation {
+	if x != nil {
+		return x.Revocations
+	}
+	return nil
+}
+
 var File_internal_pb_cluster_proto protoreflect.FileDescriptor
 
 const file_internal_pb_cluster_proto_rawDesc = "" +
 	"\n" +
-	"\x19internal/pb/cluster.proto\x12\x12longshore.internal\x1a\x0fapi/admin.proto\x1a\x17internal/pb/shard.proto\"\xf6\x03\n" +
+	"\x19internal/pb/cluster.proto\x12\x12longshore.internal\x1a\x0fapi/admin.proto\x1a\x17internal/pb/shard.proto\"\xb3\x04\n" +
 	"\x05Hello\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
@@ -3177,7 +3302,8 @@ const file_internal_pb_cluster_proto_rawDesc = "" +
 	"\bseen_gen\x18d \x01(\x04R\aseenGen\x121\n" +
 	"\x06copies\x18\xb5\x01 \x03(\v2\x18.longshore.internal.CopyR\x06copies\x12M\n" +
 	"\x10suspected_stores\x18x \x03(\v2\".longshore.internal.SuspectedStoreR\x0fsuspectedStores\x123\n" +
-	"\bversions\x18\x96\x01 \x01(\v2\x16.longshore.v1.VersionsR\bversionsJ\x04\be\x10fJ\x04\bf\x10g\"v\n" +
+	"\bversions\x18\x96\x01 \x01(\v2\x16.longshore.v1.VersionsR\bversions\x12;\n" +
+	"\vrevocations\x18\xfe\x03 \x03(\v2\x18.longshore.v1.RevocationR\vrevocationsJ\x04\be\x10fJ\x04\bf\x10g\"v\n" +
 	"\x0eSuspectedStore\x12\x10\n" +
 	"\x03url\x18\x01 \x01(\tR\x03url\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\fR\x06digest\x12$\n" +
@@ -3316,7 +3442,7 @@ const file_internal_pb_cluster_proto_rawDesc = "" +
 	"\x02to\x18\x05 \x01(\x03R\x02to\x12\x1d\n" +
 	"\n" +
 	"wrong_hash\x18\x06 \x01(\bR\twrongHash\x12\x13\n" +
-	"\x04list\x18\xea\x03 \x01(\x03R\x04list\"\x8f\x06\n" +
+	"\x04list\x18\xea\x03 \x01(\x03R\x04list\"\xcc\x06\n" +
 	"\x06Orders\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12\x18\n" +
 	"\acluster\x18\x02 \x01(\x06R\acluster\x12\x19\n" +
@@ -3331,7 +3457,8 @@ const file_internal_pb_cluster_proto_rawDesc = "" +
 	"\x06probes\x18\b \x03(\v2\x19.longshore.internal.ProbeR\x06probes\x12\x12\n" +
 	"\x04cuts\x18\x14 \x03(\x06R\x04cuts\x12;\n" +
 	"\twitnesses\x18< \x01(\v2\x1d.longshore.internal.WitnessesR\twitnesses\x12!\n" +
-	"\frepair_limit\x18( \x01(\x03R\vrepairLimit\x12!\n" +
+	"\frepair_limit\x18( \x01(\x03R\vrepairLimit\x12;\n" +
+	"\vrevocations\x18\xfe\x03 \x03(\v2\x18.longshore.v1.RevocationR\vrevocations\x12!\n" +
 	"\fdisk_doubted\x18F \x01(\bR\vdiskDoubted\x12;\n" +
 	"\tdismissal\x18G \x01(\v2\x1d.longshore.internal.DismissalR\tdismissal\x12\x12\n" +
 	"\x04leap\x18d \x01(\x04R\x04leap\x12M\n" +
@@ -3442,19 +3569,25 @@ const file_internal_pb_cluster_proto_rawDesc = "" +
 	"\adamaged\x18\x04 \x01(\bR\adamaged\x1aU\n" +
 	"\vTablesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x120\n" +
-	"\x05value\x18\x02 \x01(\v2\x1a.longshore.internal.TotalsR\x05value:\x028\x01\"M\n" +
+	"\x05value\x18\x02 \x01(\v2\x1a.longshore.internal.TotalsR\x05value:\x028\x01\"|\n" +
 	"\vLoanRequest\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x12\n" +
 	"\x04disk\x18\x02 \x01(\x06R\x04disk\x12\x16\n" +
-	"\x06shards\x18\x03 \x03(\x04R\x06shards\"\xbf\x01\n" +
+	"\x06shards\x18\x03 \x03(\x04R\x06shards\x12-\n" +
+	"\x12revocations_digest\x18\x04 \x01(\x06R\x11revocationsDigest\"\xfb\x01\n" +
 	"\x04Loan\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x124\n" +
 	"\bborrower\x18\x02 \x01(\v2\x18.longshore.internal.PeerR\bborrower\x12.\n" +
 	"\x05peers\x18\x03 \x03(\v2\x18.longshore.internal.PeerR\x05peers\x125\n" +
-	"\x06shards\x18\x04 \x03(\v2\x1d.longshore.internal.LentShardR\x06shards\"Z\n" +
+	"\x06shards\x18\x04 \x03(\v2\x1d.longshore.internal.LentShardR\x06shards\x12:\n" +
+	"\vrevocations\x18\x05 \x03(\v2\x18.longshore.v1.RevocationR\vrevocations\"Z\n" +
 	"\tLentShard\x121\n" +
 	"\x06record\x18\x01 \x01(\v2\x19.longshore.internal.ShardR\x06record\x12\x1a\n" +
-	"\brevision\x18\x02 \x01(\x04R\brevision2\xe6\x02\n" +
+	"\brevision\x18\x02 \x01(\x04R\brevision\"1\n" +
+	"\x17KnownRevocationsRequest\x12\x16\n" +
+	"\x06digest\x18\x01 \x01(\x06R\x06digest\"L\n" +
+	"\x0eRevocationList\x12:\n" +
+	"\vrevocations\x18\x01 \x03(\v2\x18.longshore.v1.RevocationR\vrevocations2\xe6\x02\n" +
 	"\aControl\x12E\n" +
 	"\aSession\x12\x1a.longshore.internal.Report\x1a\x1a.longshore.internal.Orders(\x010\x01\x12S\n" +
 	"\bManifest\x12#.longshore.internal.ManifestRequest\x1a .longshore.internal.ManifestPart0\x01\x12\\\n" +
@@ -3463,7 +3596,9 @@ const file_internal_pb_cluster_proto_rawDesc = "" +
 	"\bReplicas\x12U\n" +
 	"\bChecksum\x12#.longshore.internal.ChecksumRequest\x1a$.longshore.internal.ChecksumResponse2L\n" +
 	"\x05Loans\x12C\n" +
-	"\x06Borrow\x12\x1f.longshore.internal.LoanRequest\x1a\x18.longshore.internal.LoanB/Z-github.com/longshore-db/longshore/internal/pbb\x06proto3"
+	"\x06Borrow\x12\x1f.longshore.internal.LoanRequest\x1a\x18.longshore.internal.Loan2g\n" +
+	"\vRevocations\x12X\n" +
+	"\x05Known\x12+.longshore.internal.KnownRevocationsRequest\x1a\".longshore.internal.RevocationListB/Z-github.com/longshore-db/longshore/internal/pbb\x06proto3"
 
 var (
 	file_internal_pb_cluster_proto_rawDescOnce sync.Once
@@ -3478,126 +3613,135 @@ func file_internal_pb_cluster_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_pb_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_internal_pb_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
+var file_internal_pb_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
 var file_internal_pb_cluster_proto_goTypes = []any{
-	(DiskReport_State)(0),        // 0: longshore.internal.DiskReport.State
-	(ReplicaReport_State)(0),     // 1: longshore.internal.ReplicaReport.State
-	(JobReport_Limit)(0),         // 2: longshore.internal.JobReport.Limit
-	(*Hello)(nil),                // 3: longshore.internal.Hello
-	(*SuspectedStore)(nil),       // 4: longshore.internal.SuspectedStore
-	(*Report)(nil),               // 5: longshore.internal.Report
-	(*DiskReport)(nil),           // 6: longshore.internal.DiskReport
-	(*ConnectivityRequest)(nil),  // 7: longshore.internal.ConnectivityRequest
-	(*Connectivity)(nil),         // 8: longshore.internal.Connectivity
-	(*BrokenPath)(nil),           // 9: longshore.internal.BrokenPath
-	(*ReplicaReport)(nil),        // 10: longshore.internal.ReplicaReport
-	(*Sizes)(nil),                // 11: longshore.internal.Sizes
-	(*Damage)(nil),               // 12: longshore.internal.Damage
-	(*JobReport)(nil),            // 13: longshore.internal.JobReport
-	(*UnservedFile)(nil),         // 14: longshore.internal.UnservedFile
-	(*Orders)(nil),               // 15: longshore.internal.Orders
-	(*Dismissal)(nil),            // 16: longshore.internal.Dismissal
-	(*Witnesses)(nil),            // 17: longshore.internal.Witnesses
-	(*Peer)(nil),                 // 18: longshore.internal.Peer
-	(*JobOrder)(nil),             // 19: longshore.internal.JobOrder
-	(*Probe)(nil),                // 20: longshore.internal.Probe
-	(*FileRange)(nil),            // 21: longshore.internal.FileRange
-	(*ProbeResult)(nil),          // 22: longshore.internal.ProbeResult
-	(*AvailabilityRequest)(nil),  // 23: longshore.internal.AvailabilityRequest
-	(*AvailabilityResponse)(nil), // 24: longshore.internal.AvailabilityResponse
-	(*ManifestRequest)(nil),      // 25: longshore.internal.ManifestRequest
-	(*ManifestPart)(nil),         // 26: longshore.internal.ManifestPart
-	(*TableFiles)(nil),           // 27: longshore.internal.TableFiles
-	(*File)(nil),                 // 28: longshore.internal.File
-	(*Changes)(nil),              // 29: longshore.internal.Changes
-	(*ChecksumRequest)(nil),      // 30: longshore.internal.ChecksumRequest
-	(*ChecksumResponse)(nil),     // 31: longshore.internal.ChecksumResponse
-	(*ReplicaSums)(nil),          // 32: longshore.internal.ReplicaSums
-	(*LoanRequest)(nil),          // 33: longshore.internal.LoanRequest
-	(*Loan)(nil),                 // 34: longshore.internal.Loan
-	(*LentShard)(nil),            // 35: longshore.internal.LentShard
-	nil,                          // 36: longshore.internal.ReplicaReport.StuckCopiesEntry
-	nil,                          // 37: longshore.internal.ManifestRequest.EpochsEntry
-	nil,                          // 38: longshore.internal.ReplicaSums.TablesEntry
-	(*Copy)(nil),                 // 39: longshore.internal.Copy
-	(*api.Versions)(nil),         // 40: longshore.v1.Versions
-	(*Totals)(nil),               // 41: longshore.internal.Totals
-	(*KeySpan)(nil),              // 42: longshore.internal.KeySpan
-	(*api.Traffic)(nil),          // 43: longshore.v1.Traffic
-	(*Fork)(nil),                 // 44: longshore.internal.Fork
-	(*Shard)(nil),                // 45: longshore.internal.Shard
-	(api.Source)(0),              // 46: longshore.v1.Source
-	(*api.Policy)(nil),           // 47: longshore.v1.Policy
-	(api.Preference)(0),          // 48: longshore.v1.Preference
+	(DiskReport_State)(0),           // 0: longshore.internal.DiskReport.State
+	(ReplicaReport_State)(0),        // 1: longshore.internal.ReplicaReport.State
+	(JobReport_Limit)(0),            // 2: longshore.internal.JobReport.Limit
+	(*Hello)(nil),                   // 3: longshore.internal.Hello
+	(*SuspectedStore)(nil),          // 4: longshore.internal.SuspectedStore
+	(*Report)(nil),                  // 5: longshore.internal.Report
+	(*DiskReport)(nil),              // 6: longshore.internal.DiskReport
+	(*ConnectivityRequest)(nil),     // 7: longshore.internal.ConnectivityRequest
+	(*Connectivity)(nil),            // 8: longshore.internal.Connectivity
+	(*BrokenPath)(nil),              // 9: longshore.internal.BrokenPath
+	(*ReplicaReport)(nil),           // 10: longshore.internal.ReplicaReport
+	(*Sizes)(nil),                   // 11: longshore.internal.Sizes
+	(*Damage)(nil),                  // 12: longshore.internal.Damage
+	(*JobReport)(nil),               // 13: longshore.internal.JobReport
+	(*UnservedFile)(nil),            // 14: longshore.internal.UnservedFile
+	(*Orders)(nil),                  // 15: longshore.internal.Orders
+	(*Dismissal)(nil),               // 16: longshore.internal.Dismissal
+	(*Witnesses)(nil),               // 17: longshore.internal.Witnesses
+	(*Peer)(nil),                    // 18: longshore.internal.Peer
+	(*JobOrder)(nil),                // 19: longshore.internal.JobOrder
+	(*Probe)(nil),                   // 20: longshore.internal.Probe
+	(*FileRange)(nil),               // 21: longshore.internal.FileRange
+	(*ProbeResult)(nil),             // 22: longshore.internal.ProbeResult
+	(*AvailabilityRequest)(nil),     // 23: longshore.internal.AvailabilityRequest
+	(*AvailabilityResponse)(nil),    // 24: longshore.internal.AvailabilityResponse
+	(*ManifestRequest)(nil),         // 25: longshore.internal.ManifestRequest
+	(*ManifestPart)(nil),            // 26: longshore.internal.ManifestPart
+	(*TableFiles)(nil),              // 27: longshore.internal.TableFiles
+	(*File)(nil),                    // 28: longshore.internal.File
+	(*Changes)(nil),                 // 29: longshore.internal.Changes
+	(*ChecksumRequest)(nil),         // 30: longshore.internal.ChecksumRequest
+	(*ChecksumResponse)(nil),        // 31: longshore.internal.ChecksumResponse
+	(*ReplicaSums)(nil),             // 32: longshore.internal.ReplicaSums
+	(*LoanRequest)(nil),             // 33: longshore.internal.LoanRequest
+	(*Loan)(nil),                    // 34: longshore.internal.Loan
+	(*LentShard)(nil),               // 35: longshore.internal.LentShard
+	(*KnownRevocationsRequest)(nil), // 36: longshore.internal.KnownRevocationsRequest
+	(*RevocationList)(nil),          // 37: longshore.internal.RevocationList
+	nil,                             // 38: longshore.internal.ReplicaReport.StuckCopiesEntry
+	nil,                             // 39: longshore.internal.ManifestRequest.EpochsEntry
+	nil,                             // 40: longshore.internal.ReplicaSums.TablesEntry
+	(*Copy)(nil),                    // 41: longshore.internal.Copy
+	(*api.Versions)(nil),            // 42: longshore.v1.Versions
+	(*api.Revocation)(nil),          // 43: longshore.v1.Revocation
+	(*Totals)(nil),                  // 44: longshore.internal.Totals
+	(*KeySpan)(nil),                 // 45: longshore.internal.KeySpan
+	(*api.Traffic)(nil),             // 46: longshore.v1.Traffic
+	(*Fork)(nil),                    // 47: longshore.internal.Fork
+	(*Shard)(nil),                   // 48: longshore.internal.Shard
+	(api.Source)(0),                 // 49: longshore.v1.Source
+	(*api.Policy)(nil),              // 50: longshore.v1.Policy
+	(api.Preference)(0),             // 51: longshore.v1.Preference
 }
 var file_internal_pb_cluster_proto_depIdxs = []int32{
-	39, // 0: longshore.internal.Hello.copies:type_name -> longshore.internal.Copy
+	41, // 0: longshore.internal.Hello.copies:type_name -> longshore.internal.Copy
 	4,  // 1: longshore.internal.Hello.suspected_stores:type_name -> longshore.internal.SuspectedStore
-	40, // 2: longshore.internal.Hello.versions:type_name -> longshore.v1.Versions
-	3,  // 3: longshore.internal.Report.hello:type_name -> longshore.internal.Hello
-	10, // 4: longshore.internal.Report.replicas:type_name -> longshore.internal.ReplicaReport
-	6,  // 5: longshore.internal.Report.disk:type_name -> longshore.internal.DiskReport
-	13, // 6: longshore.internal.Report.jobs:type_name -> longshore.internal.JobReport
-	22, // 7: longshore.internal.Report.probes:type_name -> longshore.internal.ProbeResult
-	8,  // 8: longshore.internal.Report.connectivity:type_name -> longshore.internal.Connectivity
-	0,  // 9: longshore.internal.DiskReport.state:type_name -> longshore.internal.DiskReport.State
-	9,  // 10: longshore.internal.Connectivity.broken:type_name -> longshore.internal.BrokenPath
-	1,  // 11: longshore.internal.ReplicaReport.state:type_name -> longshore.internal.ReplicaReport.State
-	41, // 12: longshore.internal.ReplicaReport.read_back:type_name -> longshore.internal.Totals
-	12, // 13: longshore.internal.ReplicaReport.damage:type_name -> longshore.internal.Damage
-	11, // 14: longshore.internal.ReplicaReport.sizes:type_name -> longshore.internal.Sizes
-	36, // 15: longshore.internal.ReplicaReport.stuck_copies:type_name -> longshore.internal.ReplicaReport.StuckCopiesEntry
-	42, // 16: longshore.internal.ReplicaReport.gaps:type_name -> longshore.internal.KeySpan
-	43, // 17: longshore.internal.JobReport.traffic:type_name -> longshore.v1.Traffic
-	2,  // 18: longshore.internal.JobReport.limit:type_name -> longshore.internal.JobReport.Limit
-	14, // 19: longshore.internal.JobReport.unserved:type_name -> longshore.internal.UnservedFile
-	44, // 20: longshore.internal.Orders.forks:type_name -> longshore.internal.Fork
-	45, // 21: longshore.internal.Orders.shards:type_name -> longshore.internal.Shard
-	18, // 22: longshore.internal.Orders.peers:type_name -> longshore.internal.Peer
-	19, // 23: longshore.internal.Orders.jobs:type_name -> longshore.internal.JobOrder
-	20, // 24: longshore.internal.Orders.probes:type_name -> longshore.internal.Probe
-	17, // 25: longshore.internal.Orders.witnesses:type_name -> longshore.internal.Witnesses
-	16, // 26: longshore.internal.Orders.dismissal:type_name -> longshore.internal.Dismissal
-	4,  // 27: longshore.internal.Orders.suspected_stores:type_name -> longshore.internal.SuspectedStore
-	18, // 28: longshore.internal.Witnesses.candidates:type_name -> longshore.internal.Peer
-	46, // 29: longshore.internal.JobOrder.source:type_name -> longshore.v1.Source
-	47, // 30: longshore.internal.JobOrder.policy:type_name -> longshore.v1.Policy
-	48, // 31: longshore.internal.JobOrder.prefer:type_name -> longshore.v1.Preference
-	21, // 32: longshore.internal.Probe.sample:type_name -> longshore.internal.FileRange
-	37, // 33: longshore.internal.ManifestRequest.epochs:type_name -> longshore.internal.ManifestRequest.EpochsEntry
-	27, // 34: longshore.internal.ManifestPart.tables:type_name -> longshore.internal.TableFiles
-	41, // 35: longshore.internal.TableFiles.expected:type_name -> longshore.internal.Totals
-	28, // 36: longshore.internal.TableFiles.files:type_name -> longshore.internal.File
-	29, // 37: longshore.internal.File.changes:type_name -> longshore.internal.Changes
-	28, // 38: longshore.internal.File.hashes:type_name -> longshore.internal.File
-	41, // 39: longshore.internal.File.totals:type_name -> longshore.internal.Totals
-	28, // 40: longshore.internal.Changes.lists:type_name -> longshore.internal.File
-	41, // 41: longshore.internal.Changes.base:type_name -> longshore.internal.Totals
-	41, // 42: longshore.internal.Changes.changed:type_name -> longshore.internal.Totals
-	32, // 43: longshore.internal.ChecksumResponse.replicas:type_name -> longshore.internal.ReplicaSums
-	38, // 44: longshore.internal.ReplicaSums.tables:type_name -> longshore.internal.ReplicaSums.TablesEntry
-	18, // 45: longshore.internal.Loan.borrower:type_name -> longshore.internal.Peer
-	18, // 46: longshore.internal.Loan.peers:type_name -> longshore.internal.Peer
-	35, // 47: longshore.internal.Loan.shards:type_name -> longshore.internal.LentShard
-	45, // 48: longshore.internal.LentShard.record:type_name -> longshore.internal.Shard
-	41, // 49: longshore.internal.ReplicaSums.TablesEntry.value:type_name -> longshore.internal.Totals
-	5,  // 50: longshore.internal.Control.Session:input_type -> longshore.internal.Report
-	25, // 51: longshore.internal.Control.Manifest:input_type -> longshore.internal.ManifestRequest
-	7,  // 52: longshore.internal.Control.GetConnectivity:input_type -> longshore.internal.ConnectivityRequest
-	23, // 53: longshore.internal.Control.Availability:input_type -> longshore.internal.AvailabilityRequest
-	30, // 54: longshore.internal.Replicas.Checksum:input_type -> longshore.internal.ChecksumRequest
-	33, // 55: longshore.internal.Loans.Borrow:input_type -> longshore.internal.LoanRequest
-	15, // 56: longshore.internal.Control.Session:output_type -> longshore.internal.Orders
-	26, // 57: longshore.internal.Control.Manifest:output_type -> longshore.internal.ManifestPart
-	8,  // 58: longshore.internal.Control.GetConnectivity:output_type -> longshore.internal.Connectivity
-	24, // 59: longshore.internal.Control.Availability:output_type -> longshore.internal.AvailabilityResponse
-	31, // 60: longshore.internal.Replicas.Checksum:output_type -> longshore.internal.ChecksumResponse
-	34, // 61: longshore.internal.Loans.Borrow:output_type -> longshore.internal.Loan
-	56, // [56:62] is the sub-list for method output_type
-	50, // [50:56] is the sub-list for method input_type
-	50, // [50:50] is the sub-list for extension type_name
-	50, // [50:50] is the sub-list for extension extendee
-	0,  // [0:50] is the sub-list for field type_name
+	42, // 2: longshore.internal.Hello.versions:type_name -> longshore.v1.Versions
+	43, // 3: longshore.internal.Hello.revocations:type_name -> longshore.v1.Revocation
+	3,  // 4: longshore.internal.Report.hello:type_name -> longshore.internal.Hello
+	10, // 5: longshore.internal.Report.replicas:type_name -> longshore.internal.ReplicaReport
+	6,  // 6: longshore.internal.Report.disk:type_name -> longshore.internal.DiskReport
+	13, // 7: longshore.internal.Report.jobs:type_name -> longshore.internal.JobReport
+	22, // 8: longshore.internal.Report.probes:type_name -> longshore.internal.ProbeResult
+	8,  // 9: longshore.internal.Report.connectivity:type_name -> longshore.internal.Connectivity
+	0,  // 10: longshore.internal.DiskReport.state:type_name -> longshore.internal.DiskReport.State
+	9,  // 11: longshore.internal.Connectivity.broken:type_name -> longshore.internal.BrokenPath
+	1,  // 12: longshore.internal.ReplicaReport.state:type_name -> longshore.internal.ReplicaReport.State
+	44, // 13: longshore.internal.ReplicaReport.read_back:type_name -> longshore.internal.Totals
+	12, // 14: longshore.internal.ReplicaReport.damage:type_name -> longshore.internal.Damage
+	11, // 15: longshore.internal.ReplicaReport.sizes:type_name -> longshore.internal.Sizes
+	38, // 16: longshore.internal.ReplicaReport.stuck_copies:type_name -> longshore.internal.ReplicaReport.StuckCopiesEntry
+	45, // 17: longshore.internal.ReplicaReport.gaps:type_name -> longshore.internal.KeySpan
+	46, // 18: longshore.internal.JobReport.traffic:type_name -> longshore.v1.Traffic
+	2,  // 19: longshore.internal.JobReport.limit:type_name -> longshore.internal.JobReport.Limit
+	14, // 20: longshore.internal.JobReport.unserved:type_name -> longshore.internal.UnservedFile
+	47, // 21: longshore.internal.Orders.forks:type_name -> longshore.internal.Fork
+	48, // 22: longshore.internal.Orders.shards:type_name -> longshore.internal.Shard
+	18, // 23: longshore.internal.Orders.peers:type_name -> longshore.internal.Peer
+	19, // 24: longshore.internal.Orders.jobs:type_name -> longshore.internal.JobOrder
+	20, // 25: longshore.internal.Orders.probes:type_name -> longshore.internal.Probe
+	17, // 26: longshore.internal.Orders.witnesses:type_name -> longshore.internal.Witnesses
+	43, // 27: longshore.internal.Orders.revocations:type_name -> longshore.v1.Revocation
+	16, // 28: longshore.internal.Orders.dismissal:type_name -> longshore.internal.Dismissal
+	4,  // 29: longshore.internal.Orders.suspected_stores:type_name -> longshore.internal.SuspectedStore
+	18, // 30: longshore.internal.Witnesses.candidates:type_name -> longshore.internal.Peer
+	49, // 31: longshore.internal.JobOrder.source:type_name -> longshore.v1.Source
+	50, // 32: longshore.internal.JobOrder.policy:type_name -> longshore.v1.Policy
+	51, // 33: longshore.internal.JobOrder.prefer:type_name -> longshore.v1.Preference
+	21, // 34: longshore.internal.Probe.sample:type_name -> longshore.internal.FileRange
+	39, // 35: longshore.internal.ManifestRequest.epochs:type_name -> longshore.internal.ManifestRequest.EpochsEntry
+	27, // 36: longshore.internal.ManifestPart.tables:type_name -> longshore.internal.TableFiles
+	44, // 37: longshore.internal.TableFiles.expected:type_name -> longshore.internal.Totals
+	28, // 38: longshore.internal.TableFiles.files:type_name -> longshore.internal.File
+	29, // 39: longshore.internal.File.changes:type_name -> longshore.internal.Changes
+	28, // 40: longshore.internal.File.hashes:type_name -> longshore.internal.File
+	44, // 41: longshore.internal.File.totals:type_name -> longshore.internal.Totals
+	28, // 42: longshore.internal.Changes.lists:type_name -> longshore.internal.File
+	44, // 43: longshore.internal.Changes.base:type_name -> longshore.internal.Totals
+	44, // 44: longshore.internal.Changes.changed:type_name -> longshore.internal.Totals
+	32, // 45: longshore.internal.ChecksumResponse.replicas:type_name -> longshore.internal.ReplicaSums
+	40, // 46: longshore.internal.ReplicaSums.tables:type_name -> longshore.internal.ReplicaSums.TablesEntry
+	18, // 47: longshore.internal.Loan.borrower:type_name -> longshore.internal.Peer
+	18, // 48: longshore.internal.Loan.peers:type_name -> longshore.internal.Peer
+	35, // 49: longshore.internal.Loan.shards:type_name -> longshore.internal.LentShard
+	43, // 50: longshore.internal.Loan.revocations:type_name -> longshore.v1.Revocation
+	48, // 51: longshore.internal.LentShard.record:type_name -> longshore.internal.Shard
+	43, // 52: longshore.internal.RevocationList.revocations:type_name -> longshore.v1.Revocation
+	44, // 53: longshore.internal.ReplicaSums.TablesEntry.value:type_name -> longshore.internal.Totals
+	5,  // 54: longshore.internal.Control.Session:input_type -> longshore.internal.Report
+	25, // 55: longshore.internal.Control.Manifest:input_type -> longshore.internal.ManifestRequest
+	7,  // 56: longshore.internal.Control.GetConnectivity:input_type -> longshore.internal.ConnectivityRequest
+	23, // 57: longshore.internal.Control.Availability:input_type -> longshore.internal.AvailabilityRequest
+	30, // 58: longshore.internal.Replicas.Checksum:input_type -> longshore.internal.ChecksumRequest
+	33, // 59: longshore.internal.Loans.Borrow:input_type -> longshore.internal.LoanRequest
+	36, // 60: longshore.internal.Revocations.Known:input_type -> longshore.internal.KnownRevocationsRequest
+	15, // 61: longshore.internal.Control.Session:output_type -> longshore.internal.Orders
+	26, // 62: longshore.internal.Control.Manifest:output_type -> longshore.internal.ManifestPart
+	8,  // 63: longshore.internal.Control.GetConnectivity:output_type -> longshore.internal.Connectivity
+	24, // 64: longshore.internal.Control.Availability:output_type -> longshore.internal.AvailabilityResponse
+	31, // 65: longshore.internal.Replicas.Checksum:output_type -> longshore.internal.ChecksumResponse
+	34, // 66: longshore.internal.Loans.Borrow:output_type -> longshore.internal.Loan
+	37, // 67: longshore.internal.Revocations.Known:output_type -> longshore.internal.RevocationList
+	61, // [61:68] is the sub-list for method output_type
+	54, // [54:61] is the sub-list for method input_type
+	54, // [54:54] is the sub-list for extension type_name
+	54, // [54:54] is the sub-list for extension extendee
+	0,  // [0:54] is the sub-list for field type_name
 }
 
 func init() { file_internal_pb_cluster_proto_init() }
@@ -3612,9 +3756,9 @@ func file_internal_pb_cluster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_pb_cluster_proto_rawDesc), len(file_internal_pb_cluster_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   36,
+			NumMessages:   38,
 			NumExtensions: 0,
-			NumServices:   3,
+			NumServices:   4,
 		},
 		GoTypes:           file_internal_pb_cluster_proto_goTypes,
 		DependencyIndexes: file_internal_pb_cluster_proto_depIdxs,

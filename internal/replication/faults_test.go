@@ -24,7 +24,7 @@ var (
 
 var faultKeys = []byte{10, 50, 90, 130, 170, 210}
 
-type access struct {
+type keyAccess struct {
 	key   byte
 	write bool
 	value string
@@ -37,14 +37,14 @@ var registers = porcupine.Model{
 	Partition: func(history []porcupine.Operation) [][]porcupine.Operation {
 		byKey := map[byte][]porcupine.Operation{}
 		for _, op := range history {
-			key := op.Input.(access).key
+			key := op.Input.(keyAccess).key
 			byKey[key] = append(byKey[key], op)
 		}
 		return slices.Collect(maps.Values(byKey))
 	},
 	Init: func() any { return "" },
 	Step: func(state, input, _ any) (bool, any) {
-		a := input.(access)
+		a := input.(keyAccess)
 		if a.conditional && a.expected != state {
 			return a.unknown, state
 		}
@@ -60,7 +60,7 @@ type history struct {
 
 // try makes one request and records it. A write that had no effect is left out, so
 // reading its value fails the check.
-func (h *history) try(c *cluster, a access) bool {
+func (h *history) try(c *cluster, a keyAccess) bool {
 	ctx, cancel := context.WithTimeout(context.Background(), 10*c.beat)
 	defer cancel()
 	op := porcupine.Operation{Call: int64(time.Since(h.began))}
@@ -86,7 +86,7 @@ func (h *history) try(c *cluster, a access) bool {
 func (h *history) check(t *testing.T) {
 	acknowledged := 0
 	for _, op := range h.ops {
-		if op.Input.(access).write && op.Return != math.MaxInt64 {
+		if op.Input.(keyAccess).write && op.Return != math.MaxInt64 {
 			acknowledged++
 		}
 	}
@@ -100,14 +100,14 @@ func (h *history) check(t *testing.T) {
 func (h *history) judge() porcupine.CheckResult {
 	seen := map[string]bool{}
 	for _, op := range h.ops {
-		if a := op.Input.(access); !a.write {
+		if a := op.Input.(keyAccess); !a.write {
 			seen[a.value] = true
 		} else if a.conditional {
 			seen[a.expected] = true
 		}
 	}
 	h.ops = slices.DeleteFunc(h.ops, func(op porcupine.Operation) bool {
-		return op.Return == math.MaxInt64 && !seen[op.Input.(access).value]
+		return op.Return == math.MaxInt64 && !seen[op.Input.(keyAccess).value]
 	})
 	return porcupine.CheckOperationsTimeout(registers, h.ops, patience)
 }
@@ -241,7 +241,7 @@ func runFaults(t *testing.T, seed uint64) {
 		clients.Go(func() {
 			random := rand.New(rand.NewPCG(seed, client+1))
 			for i := 0; ctx.Err() == nil; i++ {
-				h.try(c, access{key: faultKeys[random.IntN(len(faultKeys))], write: random.IntN(3) == 0, value: fmt.Sprint(client, "-", i)})
+				h.try(c, keyAccess{key: faultKeys[random.IntN(len(faultKeys))], write: random.IntN(3) == 0, value: fmt.Sprint(client, "-", i)})
 				time.Sleep(time.Duration(random.IntN(6000)) * time.Microsecond)
 			}
 		})
@@ -267,7 +267,7 @@ func runFaults(t *testing.T, seed uint64) {
 	cancel()
 	clients.Wait()
 	for _, key := range faultKeys {
-		c.eventually("a last read", func() bool { return h.try(c, access{key: key}) })
+		c.eventually("a last read", func() bool { return h.try(c, keyAccess{key: key}) })
 	}
 	h.check(t)
 	c.expectReplicasAgree()

@@ -17,8 +17,8 @@ import (
 	"github.com/longshore-db/longshore/internal/base/limits"
 	"github.com/longshore-db/longshore/internal/base/parallel"
 	"github.com/longshore-db/longshore/internal/replication/wire"
+	"github.com/longshore-db/longshore/internal/transport/access"
 	"github.com/longshore-db/longshore/internal/transport/rpc"
-	"github.com/longshore-db/longshore/internal/transport/trust"
 )
 
 const (
@@ -133,7 +133,7 @@ func Open(config Config) (*Host, error) {
 	}
 	env.host = h
 	wire.RegisterRaftServer(config.Server, linkServer{host: h})
-	config.Server.Handle("POST "+snapshotPath, trust.Node, snapshotServer{h})
+	config.Server.Handle("POST "+snapshotPath, access.Internal, snapshotServer{h})
 	h.running.Go(h.beatLoop)
 	h.running.Go(h.checkpointLoop)
 	return h, nil

@@ -43,7 +43,7 @@ func TestConditionalWritesAreLinearizable(t *testing.T) {
 		w.play()
 		outdated.Add(int64(w.clients.outdated))
 		for _, op := range w.clients.history.ops {
-			if op.Input.(access).conditional && !op.Input.(access).unknown {
+			if op.Input.(keyAccess).conditional && !op.Input.(keyAccess).unknown {
 				applied.Add(1)
 			}
 		}

@@ -31,7 +31,7 @@ type simClients struct {
 }
 
 type simOperation struct {
-	access
+	keyAccess
 	m        *simMachine
 	call     int64
 	began    time.Duration
@@ -65,7 +65,7 @@ func (c *simClients) start(key byte, write bool) {
 		return
 	}
 	c.step++
-	op := &simOperation{access: access{key: key, write: write}, m: pick(w, leaders...), call: c.step, began: w.clock}
+	op := &simOperation{keyAccess: keyAccess{key: key, write: write}, m: pick(w, leaders...), call: c.step, began: w.clock}
 	// One read more keeps a leader whose writes are stuck under watch.
 	if waiting := op.m.waiting[key]; waiting > maxWaiting || waiting == maxWaiting && write {
 		return
@@ -147,7 +147,7 @@ func (c *simClients) record(op *simOperation, returned int64) {
 	if c.w.trace != nil {
 		c.w.logf("%s %v: key %d, write %v, value %x, from %v, unknown %v", op.m.p.name, op.m.name, op.key, op.write, op.value, op.began, returned == math.MaxInt64)
 	}
-	c.history.ops = append(c.history.ops, porcupine.Operation{Input: op.access, Call: op.call, Return: returned})
+	c.history.ops = append(c.history.ops, porcupine.Operation{Input: op.keyAccess, Call: op.call, Return: returned})
 }
 
 // serveAll reports whether every key took a write within limit.

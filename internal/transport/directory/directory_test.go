@@ -20,6 +20,7 @@ import (
 	"github.com/longshore-db/longshore/internal/base/slowtest"
 	"github.com/longshore-db/longshore/internal/pb"
 	"github.com/longshore-db/longshore/internal/transport/rpc"
+	"github.com/longshore-db/longshore/internal/transport/trust"
 	"github.com/longshore-db/longshore/internal/transport/trust/trusttest"
 )
 
@@ -28,7 +29,8 @@ type rig struct {
 	*testing.T
 	node       *Server
 	atNode     api.DirectoryClient
-	fetches    atomic.Int64 // by the node
+	limitTo    func(tables ...string) // gives atNode other credentials
+	fetches    atomic.Int64           // by the node
 	mu         sync.Mutex
 	pending    []*pb.ListedTable
 	ids        map[string]uint64 // of the tables that exist
@@ -86,7 +88,13 @@ func newRig(t *testing.T) *rig {
 	t.Cleanup(clientPool.Close)
 	r.node = ForNode(countedFeed{pb.NewTableFeedClient(nodePool.Conn(serve(ForLeader(r.fetch)))), &r.fetches})
 	r.node.full.spacing, r.node.brief.spacing = leaderSpacing, leaderSpacing
-	r.atNode = api.NewDirectoryClient(clientPool.Conn(serve(r.node)))
+	address := serve(r.node)
+	r.atNode = api.NewDirectoryClient(clientPool.Conn(address))
+	r.limitTo = func(tables ...string) {
+		pool := rpc.NewPool(folders.Issue(t, trust.Holder{Role: trust.Client, Tables: tables}, time.Hour), nil)
+		t.Cleanup(pool.Close)
+		r.atNode = api.NewDirectoryClient(pool.Conn(address))
+	}
 	return r
 }
 

@@ -59,7 +59,7 @@ func ForNode(leader pb.TableFeedClient) *Server {
 
 func newServer(full, brief *source, listedRate float64) *Server {
 	s := &Server{full: full, brief: brief, calls: map[trust.Role]*budget{}, listed: map[trust.Role]*budget{}, wide: make(chan struct{}, 1)}
-	for role, listed := range map[trust.Role]float64{trust.Client: listedRate, trust.Operator: listedRate, trust.Node: copiedRate} {
+	for role, listed := range map[trust.Role]float64{trust.Client: listedRate, trust.Monitor: listedRate, trust.Operator: listedRate, trust.Node: copiedRate} {
 		s.calls[role] = &budget{rate: float64(callsPerCore * limits.Cores())}
 		s.listed[role] = &budget{rate: listed}
 	}
@@ -78,7 +78,7 @@ func (s *Server) Run(ctx context.Context) {
 
 // Admit counts one call against its caller's budget, or returns the error that refuses it.
 func (s *Server) Admit(ctx context.Context) error {
-	return s.calls[rpc.CallerRole(ctx)].spend(time.Now(), func() int { return 1 })
+	return s.calls[rpc.Caller(ctx).Role].spend(time.Now(), func() int { return 1 })
 }
 
 // Hidden returns the error for a table that is being restored or does not exist. It returns nil
@@ -91,13 +91,14 @@ func (s *Server) Hidden(ctx context.Context, name string) error {
 	return snapshot.hidden(name)
 }
 
-// begin admits a call, and compiles its patterns.
+// begin admits a call, and selects what its patterns match within the caller's scope.
 func (s *Server) begin(ctx context.Context, patterns []string) (selection, error) {
 	// Compiling a pattern costs about as much as a call.
-	if err := s.calls[rpc.CallerRole(ctx)].spend(time.Now(), func() int { return 1 + len(patterns)/16 }); err != nil {
+	if err := s.calls[rpc.Caller(ctx).Role].spend(time.Now(), func() int { return 1 + len(patterns)/16 }); err != nil {
 		return selection{}, err
 	}
-	return newSelection(patterns)
+	selected, err := newSelection(patterns)
+	return selected.limitedTo(rpc.Caller(ctx).Scope), err
 }
 
 // ListTables implements api.DirectoryServer. A listing is whole or fails, so that no caller takes a part for all.
@@ -122,12 +123,12 @@ func (s *Server) ListTables(r *api.ListTablesRequest, stream grpc.ServerStreamin
 			"`longshore jobs` shows what holds it up")
 	}
 	if snapshot.count(selected, r.After, fewTables) == fewTables {
-		if err := s.listed[rpc.CallerRole(ctx)].spend(time.Now(), func() int { return snapshot.count(selected, r.After, math.MaxInt) }); err != nil {
+		if err := s.listed[rpc.Caller(ctx).Role].spend(time.Now(), func() int { return snapshot.count(selected, r.After, math.MaxInt) }); err != nil {
 			return err
 		}
 	}
 	if !all {
-		exists := func(name string) bool { return snapshot.tables.Has(entry{name: name}) }
+		exists := func(name string) bool { return selected.scope.Has(name) && snapshot.tables.Has(entry{name: name}) }
 		if err := selected.globs.CheckUnambiguous(exists, snapshot.names(selected)); err != nil {
 			return invalid(err)
 		}
@@ -139,8 +140,8 @@ func (s *Server) ListTables(r *api.ListTablesRequest, stream grpc.ServerStreamin
 		return stream.Send(full)
 	}
 	for e := range snapshot.within(selected.ranges, r.After) {
-		if all || selected.globs.Match(e.name) {
-			page = append(page, snapshot.row(e.ListedTable))
+		if selected.scope.Has(e.name) && (all || selected.globs.Match(e.name)) {
+			page = append(page, selected.redact(snapshot.row(e.ListedTable)))
 		}
 		if len(page) == pageTables {
 			if err := flush(); err != nil {

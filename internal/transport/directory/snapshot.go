@@ -12,6 +12,7 @@ import (
 	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/backup"
 	"github.com/longshore-db/longshore/internal/pb"
+	"github.com/longshore-db/longshore/internal/transport/access"
 )
 
 // leastLog is the fewest changes that a leader remembers for copies that have fallen behind.
@@ -116,6 +117,7 @@ func (s *Snapshot) within(ranges []backup.NameRange, after string) iter.Seq[entr
 type selection struct {
 	globs  backup.Globs
 	ranges []backup.NameRange
+	scope  access.Scope // no other table may show in an answer
 }
 
 func newSelection(patterns []string) (selection, error) {
@@ -123,7 +125,20 @@ func newSelection(patterns []string) (selection, error) {
 	if err != nil {
 		return selection{}, invalid(err)
 	}
-	return selection{globs, globs.Ranges()}, nil
+	return selection{globs: globs, ranges: globs.Ranges()}, nil
+}
+
+func (s selection) limitedTo(scope access.Scope) selection {
+	return selection{s.globs, scope.Narrow(s.ranges), scope}
+}
+
+// redact returns a table without its reason if the scope is limited, since a reason may name other tables and their files.
+func (s selection) redact(t *api.Table) *api.Table {
+	if t.Reason != "" && !s.scope.All() {
+		t = proto.CloneOf(t)
+		t.Reason = "an operator can see why"
+	}
+	return t
 }
 
 func invalid(err error) error { return api.Errorf(api.Reason_REASON_INVALID, "%v", err) }
@@ -132,7 +147,7 @@ func invalid(err error) error { return api.Errorf(api.Reason_REASON_INVALID, "%v
 func (s *Snapshot) names(of selection) iter.Seq[string] {
 	return func(yield func(string) bool) {
 		for e := range s.within(of.ranges, "") {
-			if !yield(e.name) {
+			if of.scope.Has(e.name) && !yield(e.name) {
 				return
 			}
 		}

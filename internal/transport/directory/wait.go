@@ -48,7 +48,7 @@ func (s *Server) WaitTables(ctx context.Context, r *api.WaitTablesRequest) (*api
 		return nil, err
 	}
 	defer s.brief.watch()()
-	key := strings.Join(r.Patterns, "\xff") // patterns are UTF-8, which lacks that byte
+	key := strings.Join(r.Patterns, "\xff") + "\xfe" + selected.scope.Key() // patterns are UTF-8, which lacks those bytes
 	awaited, claimants := told, toldJobs
 	for snapshot, err := s.brief.fresh(ctx); ; snapshot, err = s.brief.after(ctx, snapshot) {
 		if err != nil {
@@ -110,7 +110,7 @@ func (s *Snapshot) judge(selected selection) verdict {
 	v := verdict{ready: true, claimants: jobIDs(s.claimants(selected)...)}
 	var matching, restoring []uint64
 	for e := range s.within(selected.ranges, "") {
-		if !selected.globs.Match(e.name) {
+		if !selected.globs.Match(e.name) || !selected.scope.Has(e.name) {
 			continue
 		}
 		v.tables++
@@ -121,7 +121,7 @@ func (s *Snapshot) judge(selected selection) verdict {
 		v.ready = v.ready && e.Table.State == api.TableReady
 		switch e.Table.State {
 		case api.TableFailed:
-			v.err = api.Errorf(api.Reason_REASON_RESTORE_FAILED, "table %q has failed in job %s: %s", e.name, e.Job, e.Table.Reason)
+			v.err = api.Errorf(api.Reason_REASON_RESTORE_FAILED, "table %q has failed in job %s: %s", e.name, e.Job, selected.redact(e.Table).Reason)
 			return v
 		case api.TableRestoring:
 			restoring = append(restoring, id)

@@ -19,7 +19,7 @@ import (
 const (
 	strangerShare = 16 // connections that have yet to show a certificate
 	clientShare   = 8
-	operatorShare = 16 // apart from clients, so that an operator can look at a process that they crowd
+	operatorShare = 16 // and as many for monitors: apart from clients, so that both can look at a process that those crowd
 
 	// maxStrangers bounds the memory of handshakes where descriptors are plenty.
 	maxStrangers = 4096
@@ -49,6 +49,7 @@ type accepted struct {
 	share    share         // of the budget for requests
 	versions *api.Versions // as stated in the Opening
 	run      uint64        // likewise
+	pass     *pass         // set once it has shown a certificate
 
 	// Guarded by the slots' lock. At most one is set.
 	stranger *list.Element
@@ -75,9 +76,9 @@ func (s *slots) accept(raw net.Conn) *accepted {
 
 // promote moves a connection to its role's slots. Nodes and coordinators are never refused.
 func (c *accepted) promote(role trust.Role) error {
-	s, share := c.slots, clientShare
-	if role == trust.Operator {
-		share = operatorShare
+	s, share := c.slots, operatorShare
+	if role == trust.Client {
+		share = clientShare
 	}
 	most := min(s.descriptors()/share, int(s.memory/memoryPerConnection))
 	s.mu.Lock()
@@ -130,7 +131,8 @@ func (s *Server) welcome(raw *accepted, grpcQueue, httpQueue *queue) {
 	}
 	raw.share = s.fromClients.newShare()
 	state := conn.ConnectionState()
-	err := raw.promote(trust.PeerRole(&state))
+	raw.pass = s.passes.issue(raw, state.VerifiedChains[0][0])
+	err := raw.promote(raw.pass.grant.Role)
 	use := rpcpb.Opening_HTTP
 	var target net.Conn
 	switch state.NegotiatedProtocol {

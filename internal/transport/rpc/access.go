@@ -2,57 +2,83 @@ package rpc
 
 import (
 	"context"
-	"fmt"
-	"strings"
+	"net/http"
 
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"github.com/longshore-db/longshore/internal/transport/trust"
+	"github.com/longshore-db/longshore/internal/transport/access"
 )
 
-// roleFor returns the role that a method, written /service/method, needs. A service that is not
-// listed is internal, so a new one is closed to clients and operators until it is named here.
-func roleFor(method string) trust.Role {
-	service, _, _ := strings.Cut(strings.TrimPrefix(method, "/"), "/")
-	switch service {
-	case "longshore.v1.KV", "longshore.v1.Directory", "longshore.transport.Paths", "grpc.health.v1.Health",
-		"grpc.reflection.v1.ServerReflection", "grpc.reflection.v1alpha.ServerReflection":
-		return trust.Client
-	case "longshore.v1.Admin":
-		return trust.Operator
+// authorize fails if the caller's credentials have been withdrawn, or if decide refuses their grant.
+func (s *Server) authorize(ctx context.Context, right access.Right, decide func(*access.Grant) error) error {
+	from := callerOf(ctx).pass
+	err := from.check()
+	if err == nil {
+		err = decide(from.grant)
 	}
-	return trust.Node
+	if err != nil {
+		s.logDenial(ctx, err)
+		return err
+	}
+	return s.checkCaller(ctx, right)
 }
 
-func (s *Server) authorize(ctx context.Context, method string) error {
-	have, need := callerOf(ctx).role, roleFor(method)
-	if !have.May(need) {
-		return status.Error(codes.PermissionDenied, refusal(method, have, need))
+// admitRequest decides on one request of a gRPC call.
+func (s *Server) admitRequest(ctx context.Context, right access.Right, method string, request any) error {
+	if err := s.authorize(ctx, right, func(g *access.Grant) error { return g.Check(right, method, request) }); err != nil {
+		return err
 	}
-	return s.checkCaller(ctx, need)
-}
-
-func refusal(what string, have, need trust.Role) string {
-	return fmt.Sprintf("permission denied: %s needs the %s role, and these credentials have the %s role", what, need, have)
+	if right == access.Operate {
+		s.logAction(ctx, method, describeRequest(request))
+	}
+	return checkRequest(method, request)
 }
 
 func (s *Server) guardCall(ctx context.Context, request any, info *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (reply any, err error) {
-	if err = s.authorize(ctx, info.FullMethod); err == nil {
-		err = checkRequest(info.FullMethod, request)
-	}
-	if err == nil {
+	right := access.Needs(info.FullMethod, request)
+	if err = s.admitRequest(ctx, right, info.FullMethod, request); err == nil {
 		reply, err = handler(ctx, request)
+		s.logOutcome(ctx, right, info.FullMethod, err)
 	}
 	s.calls.WithLabelValues(info.FullMethod, status.Code(err).String()).Inc()
 	return reply, err
 }
 
 func (s *Server) guardStream(service any, stream grpc.ServerStream, info *grpc.StreamServerInfo, handler grpc.StreamHandler) (err error) {
-	if err = s.authorize(stream.Context(), info.FullMethod); err == nil {
-		err = handler(service, checkedStream{stream, info.FullMethod})
+	ctx, method := stream.Context(), info.FullMethod
+	right := access.Needs(method, nil)
+	if err = s.authorize(ctx, right, func(g *access.Grant) error { return g.Require(right, method) }); err == nil {
+		if right != access.Internal {
+			stream = guardedStream{stream, s, right, method}
+		}
+		err = handler(service, stream)
+		s.logOutcome(ctx, right, method, err)
 	}
-	s.calls.WithLabelValues(info.FullMethod, status.Code(err).String()).Inc()
+	s.calls.WithLabelValues(method, status.Code(err).String()).Inc()
+	return err
+}
+
+// A guardedStream applies admitRequest to each message that it receives.
+type guardedStream struct {
+	grpc.ServerStream
+	server *Server
+	right  access.Right
+	method string
+}
+
+func (s guardedStream) RecvMsg(request any) error {
+	if err := s.ServerStream.RecvMsg(request); err != nil {
+		return err
+	}
+	return s.server.admitRequest(s.Context(), s.right, s.method, request)
+}
+
+// admitHTTP decides on an HTTP request.
+func (s *Server) admitHTTP(r *http.Request, right access.Right) error {
+	err := s.authorize(r.Context(), right, func(g *access.Grant) error { return g.Require(right, r.URL.Path) })
+	if err == nil && right == access.Operate {
+		s.logAction(r.Context(), r.URL.Path, r.Method)
+	}
 	return err
 }

@@ -56,7 +56,7 @@ func (m *admittedMethod) serve(impl any, ctx context.Context, _ func(any) error,
 	m.server.serving.Add(1)
 	defer m.server.serving.Add(-1)
 	from, b := callerOf(ctx), m.server.fromClients
-	if from.role == trust.Node {
+	if from.pass.grant.Role == trust.Node {
 		b = m.server.fromNodes
 	}
 	t := b.newTicket(from.share)

@@ -3,8 +3,8 @@ package rpc
 import (
 	"context"
 
-	"github.com/longshore-db/longshore/internal/transport/trust"
+	"github.com/longshore-db/longshore/internal/transport/access"
 )
 
-// CallerRole returns the role of whoever made the call that a Server gave ctx to.
-func CallerRole(ctx context.Context) trust.Role { return callerOf(ctx).role }
+// Caller returns the grant of whoever made the call that a Server gave ctx to.
+func Caller(ctx context.Context) *access.Grant { return callerOf(ctx).pass.grant }

@@ -12,7 +12,6 @@ import (
 	"google.golang.org/grpc/peer"
 
 	"github.com/longshore-db/longshore/api"
-	"github.com/longshore-db/longshore/internal/transport/trust"
 )
 
 // queue is a listener that yields connections whose TLS handshake is done.
@@ -57,7 +56,7 @@ func (q *queue) Addr() net.Addr { return q.addr }
 // A caller is who is at the other end of an accepted connection.
 type caller struct {
 	credentials.TLSInfo
-	role     trust.Role
+	pass     *pass
 	open     context.Context // ends when the connection closes
 	received *atomic.Int64   // bytes, on the connection
 	share    share           // the connection's, of the budget for requests
@@ -68,7 +67,7 @@ type caller struct {
 func (c handedOver) caller() caller {
 	info := tlsInfo(c.Conn)
 	raw := c.NetConn().(*accepted)
-	return caller{info, trust.PeerRole(&info.State), raw.open, &raw.received, raw.share, raw.versions, raw.run}
+	return caller{info, raw.pass, raw.open, &raw.received, raw.share, raw.versions, raw.run}
 }
 
 // withCaller does for an HTTP connection's context what gRPC does for its own.

@@ -12,6 +12,7 @@ import (
 
 	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/internal/base/parallel"
+	"github.com/longshore-db/longshore/internal/transport/access"
 	"github.com/longshore-db/longshore/internal/transport/rpc"
 	"github.com/longshore-db/longshore/internal/transport/trust"
 	"github.com/longshore-db/longshore/internal/transport/trust/trusttest"
@@ -57,7 +58,7 @@ func newNetwork(t *testing.T, nodes []string, coordinators ...string) *network {
 		_, addr := serve(t, n.folders.Node, func(s *rpc.Server) {
 			s.Introduce(rpc.Member{Name: name, Address: name, Coordinator: i >= len(nodes)}, pool)
 			api.RegisterKVServer(s, named{name: name})
-			s.Handle("/upload", trust.Node, named{name: name})
+			s.Handle("/upload", access.Internal, named{name: name})
 		})
 		n.resolves[name] = addr
 	}

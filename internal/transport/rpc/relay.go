@@ -134,7 +134,7 @@ type paths struct {
 // Reach dials a new address only for a node or coordinator. Other roles may ask about addresses
 // that this process uses already, so that they cannot explore its network.
 func (s paths) Reach(ctx context.Context, request *rpcpb.ReachRequest) (*rpcpb.ReachResponse, error) {
-	if callerOf(ctx).role != trust.Node && s.pool.existing(request.Address) == nil {
+	if Caller(ctx).Role != trust.Node && s.pool.existing(request.Address) == nil {
 		return nil, status.Error(codes.FailedPrecondition, "it does not know that address")
 	}
 	l := s.pool.link(request.Address)

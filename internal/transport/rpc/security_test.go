@@ -22,6 +22,7 @@ import (
 
 	"github.com/longshore-db/longshore/api"
 	_ "github.com/longshore-db/longshore/internal/pb" // Registers the internal services.
+	"github.com/longshore-db/longshore/internal/transport/access"
 	"github.com/longshore-db/longshore/internal/transport/rpc"
 	"github.com/longshore-db/longshore/internal/transport/trust"
 	"github.com/longshore-db/longshore/internal/transport/trust/trusttest"
@@ -30,7 +31,7 @@ import (
 // everything serves every method of the protocol with a handler that succeeds, and returns their names.
 func everything(t *testing.T, folder *trust.Folder) (addr string, methods []string) {
 	_, addr = serve(t, folder, func(s *rpc.Server) {
-		s.Handle("/files/", trust.Node, http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}))
+		s.Handle("/files/", access.Internal, http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}))
 		protoregistry.GlobalFiles.RangeFiles(func(file protoreflect.FileDescriptor) bool {
 			for i := range file.Services().Len() {
 				if service := file.Services().Get(i); strings.HasPrefix(string(service.FullName()), "longshore.") {

@@ -27,10 +27,12 @@ import (
 	"google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/keepalive"
 	"google.golang.org/grpc/reflection"
+	"google.golang.org/grpc/status"
 
 	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/internal/base/limits"
 	"github.com/longshore-db/longshore/internal/base/parallel"
+	"github.com/longshore-db/longshore/internal/transport/access"
 	"github.com/longshore-db/longshore/internal/transport/rpc/rpcpb"
 	"github.com/longshore-db/longshore/internal/transport/trust"
 	"github.com/longshore-db/longshore/internal/version"
@@ -70,6 +72,7 @@ type Server struct {
 	refused  prometheus.Counter
 	crowded  prometheus.Counter
 	slots    slots
+	passes   passes
 	serving  atomic.Int64 // KV calls in progress
 	// takingCalls counts the gRPC connections on which a new call may yet arrive. Drain waits hearLimit for them.
 	takingCalls atomic.Int64
@@ -84,6 +87,7 @@ type Server struct {
 	gate        *version.Gate // nil until CheckVersions
 	run         uint64        // that of the process's own pool
 	logMismatch rate.Sometimes
+	logDenied   rate.Sometimes
 
 	ctx    context.Context // ends at Close
 	cancel context.CancelFunc
@@ -97,6 +101,7 @@ func NewServer(folder *trust.Folder, log *slog.Logger) *Server {
 	s := &Server{folder: folder, tls: folder.ServerTLS(), expires: folder.Expires, log: log, mux: http.NewServeMux(), registry: prometheus.NewRegistry()}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	s.hearLimit = hearLimit
+	s.passes.open, s.logDenied.Interval = map[*pass]struct{}{}, 10*time.Second
 	s.slots.descriptors, s.slots.memory = limits.Descriptors, limits.Memory()
 	s.fromClients, s.fromNodes = newBudget(s.slots.memory), newBudget(s.slots.memory)
 	// curl and Prometheus offer both protocols and want the handlers; gRPC clients offer only h2.
@@ -149,17 +154,17 @@ func (s *Server) registerMetrics(folder *trust.Folder) {
 }
 
 func (s *Server) registerOperations() {
-	s.Handle("GET /healthz", trust.Client, http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+	s.Handle("GET /healthz", access.Connect, http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
 		_, _ = io.WriteString(w, "ok\n")
 	}))
-	s.Handle("GET /metrics", trust.Operator, promhttp.HandlerFor(s.registry, promhttp.HandlerOpts{}))
-	s.Handle("/debug/pprof/", trust.Operator, http.HandlerFunc(pprof.Index))
-	s.Handle("/debug/pprof/profile", trust.Operator, http.HandlerFunc(pprof.Profile))
-	s.Handle("/debug/pprof/symbol", trust.Operator, http.HandlerFunc(pprof.Symbol))
-	s.Handle("/debug/pprof/trace", trust.Operator, http.HandlerFunc(pprof.Trace))
+	s.Handle("GET /metrics", access.Observe, promhttp.HandlerFor(s.registry, promhttp.HandlerOpts{}))
+	s.Handle("/debug/pprof/", access.Operate, http.HandlerFunc(pprof.Index))
+	s.Handle("/debug/pprof/profile", access.Operate, http.HandlerFunc(pprof.Profile))
+	s.Handle("/debug/pprof/symbol", access.Operate, http.HandlerFunc(pprof.Symbol))
+	s.Handle("/debug/pprof/trace", access.Operate, http.HandlerFunc(pprof.Trace))
 }
 
-// RegisterService implements grpc.ServiceRegistrar. A service's name decides which role may call it.
+// RegisterService implements grpc.ServiceRegistrar. Package access decides who may call it.
 func (s *Server) RegisterService(desc *grpc.ServiceDesc, impl any) {
 	if desc.ServiceName == api.KV_ServiceDesc.ServiceName {
 		desc = s.admitting(desc)
@@ -177,15 +182,11 @@ func (s *Server) Introduce(self Member, pool *Pool) {
 	pool.self, pool.log = self, s.log
 }
 
-// Handle serves an http.ServeMux pattern to callers that may act as role.
-func (s *Server) Handle(pattern string, role trust.Role, handler http.Handler) {
+// Handle serves an http.ServeMux pattern to callers that have a right.
+func (s *Server) Handle(pattern string, right access.Right, handler http.Handler) {
 	s.mux.HandleFunc(pattern, func(w http.ResponseWriter, r *http.Request) {
-		if have := callerOf(r.Context()).role; !have.May(role) {
-			http.Error(w, refusal(r.URL.Path, have, role), http.StatusForbidden)
-			return
-		}
-		if err := s.checkCaller(r.Context(), role); err != nil {
-			http.Error(w, err.Error(), http.StatusForbidden)
+		if err := s.admitHTTP(r, right); err != nil {
+			http.Error(w, status.Convert(err).Message(), http.StatusForbidden)
 			return
 		}
 		if !s.enter() {

@@ -6,12 +6,11 @@ import (
 	"strings"
 	"time"
 
-	"google.golang.org/grpc"
 	"google.golang.org/grpc/peer"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/longshore-db/longshore/api"
-	"github.com/longshore-db/longshore/internal/transport/trust"
+	"github.com/longshore-db/longshore/internal/transport/access"
 	"github.com/longshore-db/longshore/internal/version"
 )
 
@@ -42,8 +41,8 @@ func statedBy(gate *version.Gate) *api.Versions {
 }
 
 // checkCaller refuses an internal call from a process that shares no version with this one.
-func (s *Server) checkCaller(ctx context.Context, need trust.Role) error {
-	if need != trust.Node || s.gate == nil || callerOf(ctx).run == s.run {
+func (s *Server) checkCaller(ctx context.Context, right access.Right) error {
+	if right != access.Internal || s.gate == nil || callerOf(ctx).run == s.run {
 		return nil
 	}
 	err := version.CheckOverlap(callerOf(ctx).versions, s.gate.Versions())
@@ -64,19 +63,6 @@ func checkRequest(method string, request any) error {
 		return version.CheckRequest(message)
 	}
 	return nil
-}
-
-// A checkedStream applies checkRequest to each message that it receives.
-type checkedStream struct {
-	grpc.ServerStream
-	method string
-}
-
-func (s checkedStream) RecvMsg(request any) error {
-	if err := s.ServerStream.RecvMsg(request); err != nil {
-		return err
-	}
-	return checkRequest(s.method, request)
 }
 
 // checkServer fails if the pool's process shares no version with a server.

@@ -12,8 +12,8 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/longshore-db/longshore/api"
+	"github.com/longshore-db/longshore/internal/transport/access"
 	"github.com/longshore-db/longshore/internal/transport/rpc"
-	"github.com/longshore-db/longshore/internal/transport/trust"
 	"github.com/longshore-db/longshore/internal/transport/trust/trusttest"
 	"github.com/longshore-db/longshore/internal/version"
 )
@@ -48,7 +48,7 @@ func TestProcessesWithNoCommonVersionRefuseEachOther(t *testing.T) {
 	folder := trusttest.Folders(t).Node
 	_, addr := serve(t, folder, func(s *rpc.Server) {
 		s.CheckVersions(version.NewGate(markedFolder(version.Newest+1)), newPool(t, folder, nil))
-		s.Handle("GET /internal", trust.Node, http.NotFoundHandler())
+		s.Handle("GET /internal", access.Internal, http.NotFoundHandler())
 	})
 	process, client := newPool(t, folder, nil), newPool(t, folder, nil)
 	serve(t, folder, func(s *rpc.Server) { s.CheckVersions(version.NewGate(markedFolder(version.Oldest)), process) })

@@ -8,7 +8,7 @@ import (
 // ExpiryNotice is how long before a certificate expires the warnings begin.
 const ExpiryNotice = 30 * 24 * time.Hour
 
-// DescribeExpiry completes a sentence that begins with a certificate. Open connections outlive
+// DescribeExpiry completes a sentence that begins with a certificate. Connections between processes outlive
 // their certificates, so an expiry can go unnoticed until one has to be replaced.
 func DescribeExpiry(expires, now time.Time) string {
 	verb := "expires"

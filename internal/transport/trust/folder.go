@@ -1,5 +1,5 @@
 // Package trust makes and reads cluster folders: the coordinators' addresses, the certificate of
-// the cluster's own authority, and one role's certificate and key.
+// the cluster's own authority, and one holder's certificate and key.
 //
 // Init makes the only folder that also holds the authority's key, and Issue makes the others from
 // it. A server is trusted because it holds a node certificate of the cluster, whatever its address.
@@ -35,8 +35,8 @@ const ServerName = "longshore"
 
 // Folder is a loaded cluster folder.
 type Folder struct {
+	Holder
 	Coordinators []string
-	Role         Role
 	Expires      time.Time
 
 	authority   *x509.CertPool
@@ -73,7 +73,7 @@ func Load(dir string) (*Folder, error) {
 	}
 	return &Folder{
 		Coordinators: cfg.Coordinators,
-		Role:         roleOf(pair.Leaf),
+		Holder:       HolderOf(pair.Leaf),
 		Expires:      pair.Leaf.NotAfter,
 		authority:    authority,
 		certificate:  pair,

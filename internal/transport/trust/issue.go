@@ -24,7 +24,8 @@ import (
 const (
 	year              = 365 * 24 * time.Hour
 	authorityLifetime = 30 * year
-	holderLifetime    = 5 * year
+	// DefaultLifetime is how long a certificate lasts unless its issuer says otherwise.
+	DefaultLifetime = 5 * year
 	// backdate lets a machine whose clock is behind accept a new certificate.
 	backdate = 24 * time.Hour
 )
@@ -55,14 +56,19 @@ func Init(dir string, coordinators []string) error {
 	if err := writeKey(dir, AuthorityKeyFile, authority); err != nil {
 		return err
 	}
-	return writeFolder(dir, authority, Operator, config{Coordinators: coordinators})
+	return writeFolder(dir, authority, Holder{Role: Operator}, DefaultLifetime, config{Coordinators: coordinators})
 }
 
-// Issue writes a cluster folder for role into to, signed by the authority in dir. Issuing again into
-// a folder of the same cluster renews its certificate, and keeps its role and its addresses. Anyone
-// else's credentials are never replaced.
+// Issue is IssueTo with no name, no limits and the default lifetime.
 func Issue(dir string, role Role, to string) error {
-	if _, err := ParseRole(string(role)); err != nil {
+	return IssueTo(dir, Holder{Role: role}, DefaultLifetime, to)
+}
+
+// IssueTo writes a cluster folder for a holder into to, signed by the authority in dir. Issuing again into
+// a folder of the same cluster renews its certificate, and keeps its addresses and the authorities that it trusts.
+// Anyone else's credentials are never replaced, though those without a name or limits may be given some.
+func IssueTo(dir string, h Holder, lifetime time.Duration, to string) error {
+	if err := h.Check(); err != nil {
 		return err
 	}
 	cfg, err := readConfig(dir)
@@ -76,26 +82,29 @@ func Issue(dir string, role Role, to string) error {
 	if err != nil {
 		return fmt.Errorf("read the authority in %s: %w", dir, err)
 	}
-	if role != Operator && exists(to, AuthorityKeyFile) {
-		return fmt.Errorf("%s holds the authority's key, which a %s must not have; choose another folder", to, role)
+	if h.Role != Operator && exists(to, AuthorityKeyFile) {
+		return fmt.Errorf("%s holds the authority's key, which a %s must not have; choose another folder", to, h.Role)
 	}
 	present, err := os.ReadFile(filepath.Join(to, AuthorityFile))
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	if !bytes.Equal(present, certificatePEM(&authority)) {
+	if !bytes.Contains(present, certificatePEM(&authority)) {
 		if err := refuseCredentials(to); err != nil {
 			return err
 		}
 	}
-	if had := roleIn(to); had != "" && had != role {
-		return fmt.Errorf("%s holds %s credentials, and renewing keeps the role; pass --role %[2]s, or choose another folder", to, had)
+	switch had := holderIn(to); {
+	case had.Role != "" && had.Role != h.Role:
+		return fmt.Errorf("%s holds %s credentials, and renewing keeps the role; pass --role %[2]s, or choose another folder", to, had.Role)
+	case (had.Name != "" || had.limited()) && (had.Name != h.Name || *had.limits() != *h.limits()):
+		return fmt.Errorf("%s holds %s, and renewing keeps the name and limits; pass the same ones, or choose another folder", to, had.Describe())
 	}
 	switch _, err = readConfig(to); {
 	case err == nil:
-		err = writeCredentials(to, &authority, role)
+		err = writeCredentials(to, &authority, h, lifetime)
 	case errors.Is(err, fs.ErrNotExist):
-		err = writeFolder(to, &authority, role, cfg)
+		err = writeFolder(to, &authority, h, lifetime, cfg)
 	default:
 		return fmt.Errorf("%w; correct it, or delete it to get the authority's", err)
 	}
@@ -105,15 +114,15 @@ func Issue(dir string, role Role, to string) error {
 	return err
 }
 
-// roleIn returns the role of a folder's certificate, even an expired one, or "" if there is none to read.
-func roleIn(dir string) Role {
+// holderIn returns whom a folder's certificate, even an expired one, was issued to. It is zero if there is none to read.
+func holderIn(dir string) Holder {
 	text, _ := os.ReadFile(filepath.Join(dir, CertificateFile))
 	if block, _ := pem.Decode(text); block != nil {
 		if cert, err := x509.ParseCertificate(block.Bytes); err == nil {
-			return roleOf(cert)
+			return issuedTo(cert)
 		}
 	}
-	return ""
+	return Holder{}
 }
 
 // refuseCredentials fails if writing a cluster folder into dir would replace a file.
@@ -126,25 +135,25 @@ func refuseCredentials(dir string) error {
 	return nil
 }
 
-func writeFolder(dir string, authority *tls.Certificate, role Role, cfg config) error {
+func writeFolder(dir string, authority *tls.Certificate, h Holder, lifetime time.Duration, cfg config) error {
 	configJSON, err := json.MarshalIndent(cfg, "", "  ")
 	if err != nil {
 		return err
 	}
-	if err := writeCredentials(dir, authority, role); err != nil {
+	if err := writeFile(dir, AuthorityFile, certificatePEM(authority), 0o644); err != nil {
+		return err
+	}
+	if err := writeCredentials(dir, authority, h, lifetime); err != nil {
 		return err
 	}
 	return writeFile(dir, ConfigFile, append(configJSON, '\n'), 0o644)
 }
 
-func writeCredentials(dir string, authority *tls.Certificate, role Role) error {
-	template := &x509.Certificate{
-		Subject:     pkix.Name{CommonName: "Longshore " + string(role), OrganizationalUnit: []string{string(role)}},
-		NotAfter:    time.Now().Add(holderLifetime),
-		KeyUsage:    x509.KeyUsageDigitalSignature,
-		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth},
-	}
-	if role == Node {
+func writeCredentials(dir string, authority *tls.Certificate, h Holder, lifetime time.Duration) error {
+	template := h.template()
+	template.KeyUsage, template.ExtKeyUsage = x509.KeyUsageDigitalSignature, []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth}
+	template.NotAfter = time.Now().Add(min(lifetime, time.Until(authority.Leaf.NotAfter)))
+	if h.Role == Node {
 		template.ExtKeyUsage = append(template.ExtKeyUsage, x509.ExtKeyUsageServerAuth)
 		// The loopback names let standard tools reach a local process with no override.
 		template.DNSNames = []string{ServerName, "localhost"}
@@ -152,9 +161,6 @@ func writeCredentials(dir string, authority *tls.Certificate, role Role) error {
 	}
 	holder, err := sign(template, authority)
 	if err != nil {
-		return err
-	}
-	if err := writeFile(dir, AuthorityFile, certificatePEM(authority), 0o644); err != nil {
 		return err
 	}
 	if err := writeKey(dir, KeyFile, holder); err != nil {

@@ -18,6 +18,22 @@ import (
 type Set struct {
 	Client, Operator, Node          *trust.Folder
 	ClientDir, OperatorDir, NodeDir string
+
+	authority string
+}
+
+// Issue returns more credentials of the set's authority.
+func (s Set) Issue(t testing.TB, h trust.Holder, lifetime time.Duration) *trust.Folder {
+	t.Helper()
+	dir := t.TempDir()
+	if err := trust.IssueTo(s.authority, h, lifetime, dir); err != nil {
+		t.Fatal(err)
+	}
+	folder, err := trust.Load(dir)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return folder
 }
 
 // Folders makes a new authority and a folder for each role. A test that dials no coordinator may
@@ -43,7 +59,7 @@ func Folders(t testing.TB, coordinators ...string) Set {
 		}
 		return folder, dir
 	}
-	var set Set
+	set := Set{authority: authority}
 	set.Client, set.ClientDir = issue(trust.Client)
 	set.Operator, set.OperatorDir = issue(trust.Operator)
 	set.Node, set.NodeDir = issue(trust.Node)

@@ -1,0 +1,58 @@
+package cli
+
+import (
+	"context"
+	"math/rand/v2"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/longshore-db/longshore/api"
+	"github.com/longshore-db/longshore/internal/transport/trust"
+)
+
+func newCertRevokeCommand(env *environment) *cobra.Command {
+	return &cobra.Command{
+		Use:   "revoke NAME",
+		Short: "Shut out all credentials with a name, for good",
+		Long: `Shut out all credentials with a name, within seconds and on open connections too.
+
+This cannot be undone, and also covers credentials that are issued under the name later.
+The cluster does not know which names have been issued, so it accepts any: take the name from
+"longshore cert show" or from the logs.`,
+		Example: "  longshore cert revoke billing",
+		Args:    cobra.ExactArgs(1),
+		PreRunE: func(_ *cobra.Command, args []string) error { return trust.CheckName(args[0]) },
+		RunE: env.withAdmin(func(ctx context.Context, a *admin, args []string) error {
+			request := &api.RevokeRequest{Name: args[0], Token: rand.Uint64()}
+			if _, err := change(ctx, a, a.Revoke, request, "it is safe to repeat the command"); err != nil {
+				return err
+			}
+			return env.result(map[string]any{"name": request.Name, "revoked": true},
+				"Revoked all credentials named %q. New ones need another name.", request.Name)
+		}),
+	}
+}
+
+func newCertRevocationsCommand(env *environment) *cobra.Command {
+	return &cobra.Command{
+		Use:     "revocations",
+		Short:   "List the names that have been revoked",
+		Example: "  longshore cert revocations",
+		Args:    cobra.NoArgs,
+		RunE: env.withAdmin(func(ctx context.Context, a *admin, _ []string) error {
+			reply, err := ask(ctx, reachTimeout, a.ListRevocations, &api.ListRevocationsRequest{})
+			if err != nil {
+				return err
+			}
+			list := env.list("NAME", "TIME", "BY")
+			for _, r := range reply.Revocations {
+				at := time.UnixMilli(r.RevokedUnixMs).UTC().Format(time.RFC3339)
+				if err := list.row(objectOf(r), r.Name, at, r.RevokedBy); err != nil {
+					return err
+				}
+			}
+			return list.flush()
+		}),
+	}
+}

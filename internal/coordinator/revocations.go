@@ -1,0 +1,67 @@
+package coordinator
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/longshore-db/longshore/api"
+	"github.com/longshore-db/longshore/internal/pb"
+	"github.com/longshore-db/longshore/internal/transport/rpc"
+	"github.com/longshore-db/longshore/internal/transport/trust"
+)
+
+// maxRevocations keeps the whole list, at under 150 bytes each, within a message that any gRPC client accepts.
+const maxRevocations = 20_000
+
+// Revoke implements api.AdminServer.
+func (c *coordinator) Revoke(ctx context.Context, r *api.RevokeRequest) (*api.RevokeResponse, error) {
+	if err := trust.CheckName(r.Name); err != nil {
+		return nil, invalid(err)
+	}
+	by := rpc.Caller(ctx).Name
+	if r.Name == by {
+		return nil, refusal(fmt.Errorf("%q are the credentials in use; revoke them with another operator's, so that one is left", by))
+	}
+	r.Token = tokenOrNew(r.Token)
+	l, err := c.confirmed(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return once(ctx, l, r, func() (*api.RevokeResponse, error) {
+		return &api.RevokeResponse{}, l.changeOnce(r, func() ([]*pb.Command, error) {
+			defer l.rlock()()
+			added := l.view.NewRevocations([]*api.Revocation{{Name: r.Name, RevokedBy: by, RevokedUnixMs: time.Now().UnixMilli()}})
+			if len(added) > 0 && len(l.view.Revocations()) >= maxRevocations {
+				return nil, fmt.Errorf("a cluster can revoke %d names; change the authority to shut out more", maxRevocations)
+			}
+			return []*pb.Command{revokeCommand(added)}, nil
+		})
+	})
+}
+
+func revokeCommand(revocations []*api.Revocation) *pb.Command {
+	return &pb.Command{Kind: &pb.Command_Revoke{Revoke: &pb.RevocationList{Revocations: revocations}}}
+}
+
+// ListRevocations implements api.AdminServer.
+func (c *coordinator) ListRevocations(ctx context.Context, _ *api.ListRevocationsRequest) (*api.ListRevocationsResponse, error) {
+	l, err := c.confirmed(ctx)
+	if err != nil {
+		return nil, err
+	}
+	defer l.rlock()()
+	return &api.ListRevocationsResponse{Revocations: l.view.Revocations()}, nil
+}
+
+// adoptRevocations commits those that a node has stored and the catalog lacks, as it may after a forced recovery.
+// The node need not be admitted: those that such a recovery shuts out are the likeliest to know more.
+func (l *leader) adoptRevocations(h *pb.Hello) error {
+	unlock := l.rlock()
+	lost := l.view.NewRevocations(h.GetRevocations())
+	unlock()
+	if len(lost) == 0 {
+		return nil
+	}
+	return l.propose(revokeCommand(lost))
+}

@@ -1,0 +1,112 @@
+package rpc
+
+import (
+	"context"
+	"crypto/x509"
+	"io"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/longshore-db/longshore/api"
+	"github.com/longshore-db/longshore/internal/transport/access"
+	"github.com/longshore-db/longshore/internal/transport/trust"
+)
+
+// closeDelay is how long a connection stays open once its pass is withdrawn. Short calls finish meanwhile,
+// and new ones are told why they are refused. Closing then ends whatever still runs: streams, waits and relays.
+const closeDelay = 2 * time.Second
+
+// A pass is one connection's grant, until its certificate is revoked or expires. A node's is never withdrawn.
+type pass struct {
+	grant     *access.Grant
+	conn      io.Closer
+	withdrawn atomic.Pointer[error]
+}
+
+func (p *pass) check() error {
+	if why := p.withdrawn.Load(); why != nil {
+		return *why
+	}
+	return nil
+}
+
+func (p *pass) withdraw(why error) {
+	if p.withdrawn.CompareAndSwap(nil, &why) {
+		time.AfterFunc(closeDelay, func() { _ = p.conn.Close() })
+	}
+}
+
+func (p *pass) withdrawIfIn(revoked access.Revoked) {
+	if revoked.Has(p.grant.Name) {
+		p.withdraw(access.Denied("the credentials %q have been revoked; new ones need another name", p.grant.Name))
+	}
+}
+
+// passes holds those of a server's open connections that can be withdrawn.
+type passes struct {
+	informed chan struct{} // if not nil, none is issued until it is closed
+
+	mu      sync.Mutex
+	open    map[*pass]struct{}
+	revoked access.Revoked
+}
+
+// issue returns the pass of a connection that has shown a valid certificate.
+func (ps *passes) issue(conn *accepted, cert *x509.Certificate) *pass {
+	p := &pass{grant: access.GrantTo(trust.HolderOf(cert)), conn: conn}
+	if p.grant.Role == trust.Node {
+		return p
+	}
+	if ps.informed != nil {
+		select {
+		case <-ps.informed:
+		case <-conn.open.Done():
+		}
+	}
+	expiry := time.AfterFunc(time.Until(cert.NotAfter), func() {
+		p.withdraw(access.Denied("the caller's own certificate %s", trust.DescribeExpiry(cert.NotAfter, cert.NotAfter)))
+	})
+	ps.mu.Lock()
+	defer ps.mu.Unlock()
+	ps.open[p] = struct{}{}
+	p.withdrawIfIn(ps.revoked)
+	context.AfterFunc(conn.open, func() {
+		expiry.Stop()
+		ps.mu.Lock()
+		defer ps.mu.Unlock()
+		delete(ps.open, p)
+	})
+	return p
+}
+
+// AwaitRevocations keeps all connections but those of nodes waiting until informed is called. Call it before Serve.
+func (s *Server) AwaitRevocations() (informed func()) {
+	s.passes.informed = make(chan struct{})
+	return sync.OnceFunc(func() { close(s.passes.informed) })
+}
+
+// Revoke refuses some credentials from now on, on open connections too. It reports whether any was news.
+func (s *Server) Revoke(revocations []*api.Revocation) bool {
+	if len(revocations) == 0 {
+		return false
+	}
+	ps := &s.passes
+	ps.mu.Lock()
+	defer ps.mu.Unlock()
+	if len(ps.revoked.Lacks(revocations)) == 0 {
+		return false
+	}
+	ps.revoked = ps.revoked.With(revocations)
+	for p := range ps.open {
+		p.withdrawIfIn(ps.revoked)
+	}
+	return true
+}
+
+// Revoked returns all that Revoke has been given.
+func (s *Server) Revoked() access.Revoked {
+	s.passes.mu.Lock()
+	defer s.passes.mu.Unlock()
+	return s.passes.revoked
+}

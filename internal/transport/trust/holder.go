@@ -1,0 +1,134 @@
+package trust
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"crypto/x509"
+	"crypto/x509/pkix"
+	"errors"
+	"fmt"
+	"net/url"
+	"regexp"
+	"slices"
+
+	"github.com/longshore-db/longshore/backup"
+)
+
+// A Holder is who a certificate was issued to, and with what limits.
+//
+// The name is the certificate's common name, and the role its organizational unit. A client with limits has the
+// unit limitedUnit instead, and one URI that lists them. Releases that know no limits do not know that unit
+// either, so they allow it nothing. In the same way, a limit that this release does not know leaves no role.
+type Holder struct {
+	// Name is what logs show and revocations match. A certificate that was given none goes by its role and fingerprint.
+	Name     string
+	Role     Role
+	Tables   []string // globs; none means every table
+	ReadOnly bool
+}
+
+const (
+	limitedUnit = "limited-client"
+	// These keep a certificate well within a TLS handshake, and the check of a request short.
+	maxGlobs     = 64
+	maxGlobBytes = 8 << 10
+)
+
+var validName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._@-]{0,63}$`)
+
+// CheckName refuses a name that no revocable credentials can have.
+func CheckName(name string) error {
+	if _, err := ParseRole(name); err == nil {
+		return fmt.Errorf("%q is a role, and cannot be the name of credentials", name)
+	}
+	if !validName.MatchString(name) {
+		return fmt.Errorf("%.80q cannot be the name of credentials: use up to 64 of A-Z, a-z, 0-9 and . _ @ -, beginning with a letter or digit", name)
+	}
+	return nil
+}
+
+// Check refuses a holder that no certificate can be issued to.
+func (h Holder) Check() error {
+	if _, err := ParseRole(string(h.Role)); err != nil {
+		return err
+	}
+	size := 0
+	for _, glob := range h.Tables {
+		size += len(glob)
+	}
+	switch {
+	case h.limited() && h.Role != Client:
+		return fmt.Errorf("only the client role can be read-only or limited to some tables, and this is the %s role", h.Role)
+	case len(h.Tables) > maxGlobs || size > maxGlobBytes:
+		return fmt.Errorf("credentials may have %d table patterns, of %d bytes in all", maxGlobs, maxGlobBytes)
+	case h.Name != "" && h.Role == Node:
+		return errors.New("node credentials take no name, since only a change of the authority revokes them")
+	}
+	if _, err := backup.CompileGlobs(h.Tables); err != nil || h.Name == "" {
+		return err
+	}
+	return CheckName(h.Name)
+}
+
+// Describe returns a phrase such as `read-only client credentials "billing" for the tables ["billing/*"]`.
+func (h Holder) Describe() string {
+	text := string(h.Role) + " credentials"
+	if h.ReadOnly {
+		text = "read-only " + text
+	}
+	if h.Name != "" {
+		text += fmt.Sprintf(" %q", h.Name)
+	}
+	if len(h.Tables) > 0 {
+		text += fmt.Sprintf(" for the tables %q", h.Tables)
+	}
+	return text
+}
+
+func (h Holder) limited() bool { return h.ReadOnly || len(h.Tables) > 0 }
+
+// limits returns the same URI for the same limits.
+func (h Holder) limits() *url.URL {
+	query := url.Values{"tables": slices.Compact(slices.Sorted(slices.Values(h.Tables)))}
+	if h.ReadOnly {
+		query.Set("read-only", "true")
+	}
+	return &url.URL{Scheme: "longshore", Opaque: "limits", RawQuery: query.Encode()}
+}
+
+// template returns a certificate with only the fields that describe h.
+func (h Holder) template() *x509.Certificate {
+	cert := &x509.Certificate{Subject: pkix.Name{CommonName: cmp.Or(h.Name, "Longshore "+string(h.Role)), OrganizationalUnit: []string{string(h.Role)}}}
+	if h.limited() {
+		cert.Subject.OrganizationalUnit, cert.URIs = []string{limitedUnit}, []*url.URL{h.limits()}
+	}
+	return cert
+}
+
+// HolderOf returns a certificate's holder. It is zero, and may do nothing, if this release cannot read all of it.
+func HolderOf(cert *x509.Certificate) Holder {
+	h := issuedTo(cert)
+	if h.Name == "" && h.Role != "" && h.Role != Node {
+		h.Name = fmt.Sprintf("%s-%.6x", h.Role, sha256.Sum256(cert.Raw))
+	}
+	return h
+}
+
+// issuedTo is the inverse of template.
+func issuedTo(cert *x509.Certificate) (h Holder) {
+	units := cert.Subject.OrganizationalUnit
+	switch {
+	case len(units) != 1:
+	case units[0] != limitedUnit:
+		h.Role, _ = ParseRole(units[0])
+	case len(cert.URIs) == 1:
+		query := cert.URIs[0].Query()
+		if read := (Holder{Role: Client, Tables: query["tables"], ReadOnly: query.Has("read-only")}); read.limited() && read.limits().String() == cert.URIs[0].String() {
+			h = read
+		}
+	}
+	if h.Role != "" && CheckName(cert.Subject.CommonName) == nil {
+		h.Name = cert.Subject.CommonName
+	}
+	return h
+}

@@ -1,0 +1,55 @@
+package trust
+
+import (
+	"path/filepath"
+	"reflect"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+)
+
+func TestLimitsSurviveTheCertificateAndItsRenewal(t *testing.T) {
+	authority := filepath.Join(t.TempDir(), "authority")
+	must(t, Init(authority, []string{"127.0.0.1:1"}))
+	h, dir := Holder{Name: "a@b", Role: Client, Tables: []string{"a&read-only=1,#% é/*", "b"}}, t.TempDir()
+	must(t, IssueTo(authority, h, time.Minute, dir))
+	must(t, IssueTo(authority, h, time.Hour, dir))
+	for _, other := range []Holder{{Role: Client}, {Name: h.Name, Role: Client}, {Name: "other", Role: Client, Tables: h.Tables}} {
+		if IssueTo(authority, other, time.Hour, dir) == nil {
+			t.Errorf("the folder was renewed as %s", other.Describe())
+		}
+	}
+	folder, err := Load(dir)
+	must(t, err)
+	if !reflect.DeepEqual(folder.Holder, h) || time.Until(folder.Expires).Round(time.Hour) != time.Hour {
+		t.Errorf("got %s until %v", folder.Describe(), folder.Expires)
+	}
+}
+
+func TestNoReleaseOverlooksALimit(t *testing.T) {
+	for _, h := range []Holder{{Role: Monitor}, {Role: Client, ReadOnly: true}, {Role: Client, Tables: []string{"*"}}} {
+		cert := h.template()
+		if unit := cert.Subject.OrganizationalUnit[0]; slices.Contains([]string{"client", "operator", "node"}, unit) {
+			t.Errorf("the third release takes %s for any %s", h.Describe(), unit)
+		}
+		if h.limited() {
+			cert.URIs[0].RawQuery += "&zones=a"
+			if got := HolderOf(cert); got.Role != "" {
+				t.Errorf("with an unknown limit, got %s", got.Describe())
+			}
+		}
+	}
+}
+
+func TestBadHoldersAreRefused(t *testing.T) {
+	for _, h := range []Holder{
+		{Role: Operator, ReadOnly: true}, {Role: Monitor, Tables: []string{"a"}}, {Role: Node, Name: "n"},
+		{Role: Client, Name: "client"}, {Role: Client, Name: "a b"}, {Role: Client, Name: "a\n"}, {Role: Client, Name: strings.Repeat("a", 65)},
+		{Role: Client, Tables: []string{""}}, {Role: Client, Tables: slices.Repeat([]string{"a"}, maxGlobs+1)},
+	} {
+		if h.Check() == nil {
+			t.Errorf("%s pass", h.Describe())
+		}
+	}
+}
