@@ -50,6 +50,11 @@ func (env *environment) connect() (*admin, error) {
 	return &admin{api.NewAdminClient(persistent{rpc.NewLeader(pool, folder.Coordinators)}), pool, folder.Coordinators, folder}, nil
 }
 
+// requireOperator refuses a monitor before it asks for a change, so that the outcome is not in doubt.
+func (a *admin) requireOperator() error {
+	return access.GrantTo(a.folder.Holder).Require(access.Operate, "this command")
+}
+
 // withAdmin makes a command's RunE from a function that uses the cluster.
 func (env *environment) withAdmin(run func(ctx context.Context, a *admin, args []string) error) func(*cobra.Command, []string) error {
 	return func(command *cobra.Command, args []string) error {
@@ -115,7 +120,7 @@ func change[Request api.Command, Reply any](ctx context.Context, a *admin, call 
 	if _, err := proto.Marshal(request); err != nil {
 		return none, usagef("names, patterns and ids must be valid UTF-8")
 	}
-	if err := access.GrantTo(a.folder.Holder).Require(access.Operate, "this command"); err != nil {
+	if err := a.requireOperator(); err != nil {
 		return none, err
 	}
 	revision, err := a.reach(ctx)

@@ -29,8 +29,13 @@ With no limit, copies run as fast as links and disks allow, and still make room 
 			request.RateLimit = &rate
 			return err
 		},
-		RunE: env.withAdmin(func(ctx context.Context, a *admin, _ []string) error {
-			reply, err := change(ctx, a, a.LimitRepair, request, "`longshore repair limit` shows the limit")
+		RunE: env.withAdmin(func(ctx context.Context, a *admin, _ []string) (err error) {
+			var reply *api.LimitRepairResponse
+			if request.RateLimit == nil {
+				reply, err = await(ctx, a, a.LimitRepair, request)
+			} else {
+				reply, err = change(ctx, a, a.LimitRepair, request, "`longshore repair limit` shows the limit")
+			}
 			if err != nil {
 				return err
 			}

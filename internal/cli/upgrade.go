@@ -63,6 +63,9 @@ func (env *environment) listVersions(processes []*api.ProcessVersions) error {
 
 // finishUpgrade repeats its call until the processes have marked their data folders, and the cluster uses the new version.
 func (env *environment) finishUpgrade(ctx context.Context, a *admin, _ []string) error {
+	if err := a.requireOperator(); err != nil {
+		return err
+	}
 	if _, err := a.reach(ctx); err != nil {
 		return err
 	}

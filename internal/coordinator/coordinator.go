@@ -31,7 +31,6 @@ type coordinator struct {
 
 	process.Config
 	started time.Time
-	server  *rpc.Server
 	pool    *rpc.Pool
 	quorum  *raftgroup.Quorum
 	leader  atomic.Pointer[leader] // nil unless this process leads
@@ -47,6 +46,7 @@ type coordinator struct {
 	resignAttempt atomic.Pointer[context.CancelFunc] // ends the present try to lead, or the leading that came of it
 
 	versions *version.Gate
+	shutOut  func([]*api.Revocation) bool // the server's Revoke
 
 	tables  *directory.Server
 	lister  lister
@@ -75,7 +75,7 @@ func serve(ctx context.Context, config process.Config) (err error) {
 	defer c.pool.Close()
 	server := rpc.NewServer(config.Folder, config.Log)
 	server.Introduce(rpc.Member{Name: config.Name, Address: config.Advertise, Coordinator: true, BackupKey: config.BackupKey.ID()}, c.pool)
-	c.server = server
+	c.shutOut = server.Revoke
 	process.ShareRevocations(server)
 	state := keptlog.NewState(c)
 	if c.quorum, err = raftgroup.Open(config, server, c.pool, state); err != nil {
@@ -138,7 +138,7 @@ func (c *coordinator) Apply(index uint64, command []byte) (any, error) {
 	c.mu.Lock()
 	revoked := len(c.catalog.Revocations())
 	errs := c.catalog.Apply(index, &batch)
-	c.server.Revoke(c.catalog.Revocations()[revoked:])
+	c.shutOut(c.catalog.Revocations()[revoked:])
 	close(c.applied)
 	c.applied = make(chan struct{})
 	c.mu.Unlock()
@@ -166,7 +166,7 @@ func (c *coordinator) Load(r io.Reader) error {
 	if err != nil {
 		return err
 	}
-	c.server.Revoke(loaded.Revocations())
+	c.shutOut(loaded.Revocations())
 	c.mu.Lock()
 	c.catalog = loaded
 	c.standBy()

@@ -29,7 +29,7 @@ func (c *coordinator) Session(stream sessionStream) error {
 	if err != nil {
 		return err
 	}
-	c.server.Revoke(first.Hello.GetRevocations()) // a coordinator that has lost the catalog still takes operators' calls
+	c.shutOut(first.Hello.GetRevocations()) // a coordinator that has lost the catalog still takes operators' calls
 	c.heardFrom(first.Hello)
 	l, err := c.confirmed(stream.Context())
 	if err != nil {

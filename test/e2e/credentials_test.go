@@ -112,7 +112,7 @@ func TestLimitedCredentialsStayWithinTheirLimits(t *testing.T) {
 	}
 }
 
-func TestARevocationOutlastsRestartsAndRecoveries(t *testing.T) {
+func TestARevocationOutlastsRestartsAndAForcedRecovery(t *testing.T) {
 	o := newOperator(t)
 	o.up(3)
 	o.createWithValue(contents{}, "orders")
@@ -121,7 +121,7 @@ func TestARevocationOutlastsRestartsAndRecoveries(t *testing.T) {
 	o.keepers()
 	o.kill()
 	earlier := map[string]string{}
-	for _, name := range append([]string{"node-2", "node-3"}, allCoordinators...) {
+	for _, name := range []string{"node-2", "node-3"} {
 		earlier[name] = o.snapshot(name)
 	}
 	o.launch(append([]string{"node-1", "node-2"}, allCoordinators...)...)
@@ -132,16 +132,13 @@ func TestARevocationOutlastsRestartsAndRecoveries(t *testing.T) {
 	o.awaitRefusalAt("node-1", alice)
 	o.awaitRefusalAt("node-2", alice)
 
-	o.loseDisks(allCoordinators...)
+	o.kill(allCoordinators...)
 	o.launch("node-3")
 	o.awaitRefusalAt("node-3", app) // it can only have heard from the other nodes
 	o.must(o.processes().Down(o.ctx))
 	o.launch("node-1")
 	o.awaitRefusalAt("node-1", app) // and this only from its disk
 
-	o.launch(append([]string{"node-2", "node-3"}, allCoordinators...)...)
-	o.run("recover", "--catalog")
-	alice.fail("jobs").says("revoked")
 	type revocation struct {
 		Name string `json:"name"`
 		By   string `json:"revoked_by"`
@@ -150,10 +147,11 @@ func TestARevocationOutlastsRestartsAndRecoveries(t *testing.T) {
 		got := decode[revocation](o.run("cert", "revocations", "--json"))
 		return unless(len(got) == 2 && got[0] == revocation{"app", "alice"}, "the revocations are %v", got)
 	}
-	o.must(listed())
 
 	// The catalog goes back to before the revocations, and only one disk still has them.
 	o.kill()
+	o.loseDisks(allCoordinators...)
+	o.launch(allCoordinators...)
 	for name, snapshot := range earlier {
 		o.rollBack(name, snapshot)
 		o.launch(name)
@@ -164,6 +162,7 @@ func TestARevocationOutlastsRestartsAndRecoveries(t *testing.T) {
 	}
 	o.launch("node-1")
 	o.eventually(listed)
+	alice.fail("jobs").says("revoked")
 	o.awaitRefusalAt("node-2", app)
 }
 

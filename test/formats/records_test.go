@@ -25,6 +25,7 @@ type records struct {
 	Paused      map[string]pausedJob // by id
 	Refusals    map[uint64]string    // by token, a table whose rename was refused because it did not exist
 	RepairLimit int64
+	Revoked     []string // names of credentials
 	// Absent is a node under maintenance. The cluster serves without it only if it can read its witnesses' records.
 	Absent string
 	// StoppedUnixMs is later than the opening of every ready table.
@@ -61,10 +62,13 @@ func (c *cluster) addRecords(r *records, id string) {
 	c.control(&api.ControlJobRequest{Id: id, Action: api.ControlJobRequest_ACTION_PAUSE})
 }
 
-// addSettings leaves a limit on repair, and a node under maintenance.
+// addSettings leaves a limit on repair, a revocation, and a node under maintenance.
 func (c *cluster) addSettings(r *records) {
 	r.RepairLimit, r.Absent = 123<<20, c.nodes[0]
 	_, err := c.admin.LimitRepair(c.ctx, &api.LimitRepairRequest{RateLimit: proto.Int64(r.RepairLimit)})
+	c.must(err)
+	r.Revoked = []string{"former-app"}
+	_, err = c.admin.Revoke(c.ctx, &api.RevokeRequest{Name: r.Revoked[0]})
 	c.must(err)
 	maintain := &api.ChangeNodeRequest{
 		Action: api.ChangeNodeRequest_ACTION_MAINTAIN, Name: r.Absent, MaintenanceMs: time.Hour.Milliseconds(), Token: rand.Uint64(),
@@ -90,6 +94,10 @@ func (c *cluster) checkRecords(want contents) {
 	c.must(err)
 	if reply, err := c.admin.LimitRepair(c.ctx, &api.LimitRepairRequest{}); reply.GetRateLimit() != r.RepairLimit {
 		c.Errorf("the limit on repair is %v, with the error %v; want %d", reply, err, r.RepairLimit)
+	}
+	revoked, err := c.admin.ListRevocations(c.ctx, &api.ListRevocationsRequest{})
+	if !slices.EqualFunc(revoked.GetRevocations(), r.Revoked, func(got *api.Revocation, name string) bool { return got.Name == name }) {
+		c.Errorf("the revocations are %v, with the error %v; want %v", revoked, err, r.Revoked)
 	}
 	for token, table := range r.Refusals {
 		c.change(want.Cluster, api.ChangeTableRequest_ACTION_CREATE, table, "")

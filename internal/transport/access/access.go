@@ -10,7 +10,6 @@ package access
 import (
 	"fmt"
 	"slices"
-	"strings"
 
 	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/internal/transport/trust"
@@ -64,19 +63,11 @@ func (g *Grant) Require(right Right, what string) error {
 	case g.Role == "":
 		return Denied("these credentials have a role or a limit that this release does not know")
 	case !slices.Contains(roles, g.Role):
-		return Denied("%s needs the %s role, and these credentials have the %s role", what, either(roles), g.Role)
+		return Denied("%s needs the %s role, and these credentials have the %s role", what, roles[0], g.Role)
 	case right == Write && g.ReadOnly:
 		return Denied("the credentials %q are read-only", g.Name)
 	}
 	return nil
-}
-
-func either(roles []trust.Role) string {
-	names := make([]string, len(roles))
-	for i, role := range roles {
-		names[i] = string(role)
-	}
-	return strings.Join(names, " or ")
 }
 
 // Check fails unless the holder may make a gRPC call, whose right is as [Needs] gives it.

@@ -42,8 +42,13 @@ func TestARevocationReachesOpenConnections(t *testing.T) {
 	}
 	want := func(pool *rpc.Pool, code codes.Code, httpCode int) {
 		t.Helper()
-		got := call(t, pool.Conn(addr), grpc_health_v1.Health_Check_FullMethodName)
-		if gotHTTP, _ := get(t, pool.HTTP(), "https://"+addr+"/metrics"); got != code || gotHTTP != httpCode {
+		got, gotHTTP := codes.Unavailable, 0
+		// A revoked connection may be closed before it gets its answer.
+		for ctx := patience(t); (got == codes.Unavailable || gotHTTP == 0) && ctx.Err() == nil; {
+			got = call(t, pool.Conn(addr), grpc_health_v1.Health_Check_FullMethodName)
+			gotHTTP, _ = get(t, pool.HTTP(), "https://"+addr+"/metrics")
+		}
+		if got != code || gotHTTP != httpCode {
 			t.Errorf("got %v and %d, want %v and %d", got, gotHTTP, code, httpCode)
 		}
 	}
