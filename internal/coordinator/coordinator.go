@@ -160,6 +160,13 @@ func (c *coordinator) Size() int64 {
 	return c.catalog.Size()
 }
 
+// Rewritten implements raftgroup.Content.
+func (c *coordinator) Rewritten() int64 {
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	return c.catalog.Rewritten()
+}
+
 // Load implements raftgroup.Content.
 func (c *coordinator) Load(r io.Reader) error {
 	loaded, err := catalog.Read(r)

@@ -77,7 +77,8 @@ type Catalog struct {
 
 	unreportedSums map[uint64]UnreportedSum // by job
 
-	shardReads atomic.Int64
+	shardReads    atomic.Int64
+	shardRewrites int64
 
 	unconfirmed int // shards
 

@@ -17,11 +17,16 @@ import (
 // maxRecord bounds a checkpoint's records. The largest is a job that claims its names, at 8 bytes each.
 const maxRecord = 1 << 30
 
+// Low estimates of a record's size.
+const tableBytes, shardBytes = 32, 128
+
 // Size is a low estimate of the bytes that a capture writes.
 func (c *Catalog) Size() int64 {
-	const tableBytes, shardBytes = 32, 128
 	return int64(tableBytes*c.tables.Len() + shardBytes*c.shards.Len())
 }
+
+// Rewritten is the size, by the measure of Size, of all the shard records that commands have replaced or deleted.
+func (c *Catalog) Rewritten() int64 { return shardBytes * c.shardRewrites }
 
 // Capture returns a function that writes the catalog as it is now. Capturing
 // copies no table or shard, and the function may run while the catalog changes.

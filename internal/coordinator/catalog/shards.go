@@ -130,6 +130,7 @@ func (c *Catalog) shardChanged(before, after *pb.Shard) {
 	}
 	if before != nil {
 		c.index(before, -1)
+		c.shardRewrites++
 	}
 	if after != nil {
 		c.index(after, 1)

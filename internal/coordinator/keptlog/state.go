@@ -216,6 +216,9 @@ func (s *State) Preserve(ctx context.Context) error { return s.inner.Preserve(ct
 // Size implements raftgroup.State.
 func (s *State) Size() int64 { return s.inner.Size() }
 
+// Rewritten implements raftgroup.State.
+func (s *State) Rewritten() int64 { return s.inner.Rewritten() }
+
 // Load implements raftgroup.State.
 func (s *State) Load(from io.Reader) error {
 	s.mu.Lock()

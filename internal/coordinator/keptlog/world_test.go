@@ -115,8 +115,9 @@ func (w *world) newGroup(id uint64) *group {
 	return g
 }
 
-func (g *group) Group() uint64 { return g.id }
-func (g *group) Size() int64   { return 0 }
+func (g *group) Group() uint64    { return g.id }
+func (g *group) Size() int64      { return 0 }
+func (g *group) Rewritten() int64 { return 0 }
 
 func (g *group) Propose(ctx context.Context, command []byte) (any, error) {
 	if !parallel.Sleep(ctx, g.w.delay()) || g.w.mishap(30) {

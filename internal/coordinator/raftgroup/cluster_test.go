@@ -39,6 +39,7 @@ type history struct {
 	captures  int
 	preserved atomic.Pointer[[]string]
 	size      atomic.Int64 // what it says of itself
+	rewrites  atomic.Int64 // what it says that each command rewrites
 	tooOld    atomic.Bool  // it knows no further command
 }
 
@@ -66,6 +67,12 @@ func (h *history) Includes(change []byte) bool {
 }
 
 func (h *history) Size() int64 { return h.size.Load() }
+
+func (h *history) Rewritten() int64 {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return int64(len(h.commands)) * h.rewrites.Load()
+}
 
 func (h *history) Apply(_ uint64, command []byte) (any, error) {
 	if h.tooOld.Load() {

@@ -20,10 +20,11 @@ const (
 )
 
 const (
-	// A checkpoint is written once the log since the last one outweighs minLogSize, that checkpoint
+	// A checkpoint is written once the log since the last one outweighs minLogWeight, that checkpoint
 	// and twice the State. A log that only adds to the State is as quick to read as a checkpoint of
-	// it, so it gets none. However low the State's estimate, checkpoints cost at most twice the log.
-	minLogSize = 1 << 20
+	// it, so it gets none. A command also weighs what it rewrites, since a restart must do that again.
+	// However low the State's estimate, checkpoints cost at most twice that weight.
+	minLogWeight = 1 << 20
 	// entryWeight is roughly what the log spends on an entry besides its command.
 	entryWeight = 64
 )
@@ -35,9 +36,9 @@ type machine struct {
 	state          State
 	group, replica uint64
 
-	applying sync.Mutex    // held to change the State or begin a checkpoint; guards the next two
-	applied  atomic.Uint64 // the index of the last command begun in this run; it may be read without the lock
-	logSize  int64         // since the last checkpoint began
+	applying  sync.Mutex    // held to change the State or begin a checkpoint; guards the next two
+	applied   atomic.Uint64 // the index of the last command begun in this run; it may be read without the lock
+	logWeight int64         // since the last checkpoint began
 
 	mu      sync.Mutex // held to replace saved
 	saved   atomic.Pointer[quorumpb.Checkpoint]
@@ -96,7 +97,9 @@ func (m *machine) Apply(index uint64, command []byte) (result any, _ *replicatio
 	m.applied.Store(index)
 	switch kind, body := command[0], command[1:]; kind {
 	case stateCommand:
+		before := m.state.Rewritten()
 		result, err = m.state.Apply(index, body)
+		m.logWeight += max(0, m.state.Rewritten()-before) // a command may load a new state, which counts from 0
 	case rosterCommand:
 		roster := &quorumpb.Roster{}
 		if err = version.Decode(body, roster); err == nil {
@@ -109,9 +112,9 @@ func (m *machine) Apply(index uint64, command []byte) (result any, _ *replicatio
 		return nil, nil, err
 	}
 	m.store.written.Add(int64(len(command)))
-	m.logSize += int64(len(command)) + entryWeight
+	m.logWeight += int64(len(command)) + entryWeight
 	// In this order, so that the size is not that of a checkpoint which has just been replaced.
-	if !m.writing.Load() && m.logSize > max(minLogSize, m.saved.Load().GetSize(), 2*m.state.Size()) {
+	if !m.writing.Load() && m.logWeight > max(minLogWeight, m.saved.Load().GetSize(), 2*m.state.Size()) {
 		m.startCheckpoint(index)
 	}
 	return result, nil, nil
@@ -123,7 +126,7 @@ func (m *machine) Capture() (replication.Image, error) { return m.capture(), nil
 
 func (m *machine) startCheckpoint(index uint64) {
 	captured := m.capture()
-	m.logSize = 0
+	m.logWeight = 0
 	m.writing.Store(true)
 	m.writer.Go(func() {
 		defer m.writing.Store(false)
@@ -185,7 +188,7 @@ type staged struct {
 func (s *staged) Install(index uint64) error {
 	s.machine.applying.Lock()
 	defer s.machine.applying.Unlock()
-	s.machine.logSize = 0
+	s.machine.logWeight = 0
 	if err := s.machine.load(s.file); err != nil {
 		s.Discard()
 		return err

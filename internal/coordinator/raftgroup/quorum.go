@@ -75,6 +75,8 @@ type Content interface {
 	Capture() func(io.Writer) error
 	// Size is a cheap, low estimate of the bytes that a capture would write.
 	Size() int64
+	// Rewritten grows, by the measure of Size, with each part of the state that Apply replaces or deletes.
+	Rewritten() int64
 	// Load replaces the whole state with one that was captured.
 	Load(io.Reader) error
 	// Preserve durably stores the state outside the group, before it is emptied or replaced by one that may be older.

@@ -201,6 +201,18 @@ func TestALogThatIsAllStateGetsNoCheckpoint(t *testing.T) {
 	}
 }
 
+func TestSmallCommandsThatRewriteTheStateGetACheckpoint(t *testing.T) {
+	c := startedCluster(t)
+	for _, co := range c.all {
+		co.history.size.Store(2_000_000)
+		co.history.rewrites.Store(1_000_000)
+	}
+	c.write(5, 100)
+	for _, co := range c.all {
+		c.eventually("a checkpoint is saved", func() bool { return co.replica.Load().machine.Durable() > 0 })
+	}
+}
+
 func TestLostDisksRejoin(t *testing.T) {
 	harms := map[string]func(c *cluster, now, old *vfs.MemFS) *vfs.MemFS{
 		"empty":       func(*cluster, *vfs.MemFS, *vfs.MemFS) *vfs.MemFS { return vfs.NewCrashableMem() },
