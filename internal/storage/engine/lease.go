@@ -29,7 +29,7 @@ type Lease struct {
 	untouched atomic.Bool
 	// toRemove is the span of a call of remove that is yet to be done.
 	toRemove atomic.Pointer[keys.Span]
-	// buffered is the group with the lease's last write, or nil once that is in the database.
+	// buffered is the group with the lease's last write, or nil once that has left the buffer. It changes only with the buffer's mu held.
 	buffered atomic.Pointer[writeGroup]
 	// changes counts the operations that may have changed the span or replaced its contents.
 	changes   atomic.Int64

@@ -18,7 +18,8 @@ import (
 //
 //   - Writes are committed in their order, so the database always holds a prefix of each lease's writes.
 //   - A write leaves the buffer only once the database shows it. Gets, scans and views read both.
-//   - Whatever else reads or replaces a lease's data first calls Lease.drain.
+//   - Whatever else reads or replaces a lease's data first calls Lease.drain. Once that returns, no reader
+//     finds the lease's writes in the buffer, where they would hide later changes to the database.
 
 const (
 	// commitSize is how much the buffer gathers before it commits unasked, and the size of its batches.
@@ -112,11 +113,11 @@ func (b *writeBuffer) commit(g *writeGroup) {
 			from, size = i+1, 0
 		}
 	}
+	b.mu.Lock()
+	defer b.mu.Unlock()
 	for _, batch := range g.batches {
 		batch.lease.buffered.CompareAndSwap(g, nil)
 	}
-	b.mu.Lock()
-	defer b.mu.Unlock()
 	close(g.committed)
 	if b.committing = nil; b.open != nil && b.open.due {
 		b.commitSoon(b.open)
@@ -164,7 +165,7 @@ func (b *writeBuffer) drain() {
 	b.await(last)
 }
 
-// drain returns once the lease's writes so far are in the database.
+// drain returns once the lease's writes so far are in the database, and out of the buffer.
 func (l *Lease) drain() { l.engine.buffer.await(l.buffered.Load()) }
 
 // groups returns the groups in the buffer, oldest first. It needs mu.

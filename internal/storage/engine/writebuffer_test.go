@@ -112,6 +112,26 @@ func TestWritersWaitOnceTheBufferIsFull(t *testing.T) {
 	expect(t, lease, want)
 }
 
+// A large write bypasses the buffer once its lease has drained. An older write that was still there would hide it.
+func TestALeaseHasNotDrainedWhileReadersFindItsWritesInTheBuffer(t *testing.T) {
+	lease, release := openWithStuckAttach(t, vfs.NewMem(), randomTables(1, 1, 1, 1, 10))
+	check(t, lease.Put(keys.Encode(1, userKey(0)), make([]byte, commitSize)))
+	b := &lease.engine.buffer
+	b.mu.RLock() // as a reader does
+	defer b.mu.RUnlock()
+	release()
+	eventually(t, "the committed group waits to leave the buffer", func() bool {
+		free := b.mu.TryRLock()
+		if free {
+			b.mu.RUnlock()
+		}
+		return !free
+	})
+	if lease.buffered.Load() == nil {
+		t.Error("the lease counts as drained")
+	}
+}
+
 // The writer gives its keys one count after another. Now and then a value is too large for the buffer.
 func TestReadersSeeWritesInTheirOrder(t *testing.T) {
 	const rounds, pairs = 600, 4
