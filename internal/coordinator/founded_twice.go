@@ -1,9 +1,11 @@
 package coordinator
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"github.com/longshore-db/longshore/internal/base/units"
 	"github.com/longshore-db/longshore/internal/pb"
@@ -24,6 +26,16 @@ const (
 // newClusterID returns 46 random bits, one that is set, the grounds and the permit.
 func newClusterID(permit uint16, why grounds) uint64 {
 	return (rand.Uint64()|1)<<17 | uint64(why) | uint64(permit)
+}
+
+// chooseClusterID returns the id of a catalog that is founded now. One that is ordered after the permit's end came later than any
+// that relied on the permit, and so does not dispute those. Its id names another permit.
+func (c *coordinator) chooseClusterID(why grounds) uint64 {
+	permit := c.Folder.PermitID()
+	if why == onOrder && time.Now().After(c.Folder.FoundingEnds()) {
+		permit = ^permit
+	}
+	return newClusterID(permit, why)
 }
 
 // foundedTwice reports whether the cluster own relies on a permit under which another was founded.
@@ -49,11 +61,13 @@ func (c *coordinator) checkFoundedOnce() error {
 	if slices.Sort(names); len(names) == 0 {
 		return nil
 	}
-	return wait{fmt.Errorf("%s. This one answers again, for an export or for good, once those nodes are stopped and the coordinators restarted", otherCatalog(names))}
+	return wait{errors.New(otherCatalog(names, "stop those nodes and restart the coordinators"))}
 }
 
-// otherCatalog says how to go back to the catalog of the named nodes.
-func otherCatalog(names []string) string {
-	return fmt.Sprintf("the coordinators hold another catalog than the one that these nodes belong to: %s. To bring that one back, leave their data as it is, "+
-		"export any tables that you need from this one, start the coordinators and their present nodes with empty data folders, and %s", units.Some(names), recoverAdvice)
+// otherCatalog gives the steps that keep this catalog, and then those that go back to the named nodes'. Only an operator knows which is wanted.
+func otherCatalog(names []string, toKeep string) string {
+	return fmt.Sprintf("the coordinators hold another catalog than the one that these nodes belong to: %s. To keep the coordinators' catalog, or to export from it, %s. "+
+		"Only if its tables can be deleted, go back to the other: keep that one's nodes and leave their data as it is, "+
+		"start the coordinators and their present nodes with empty data folders, and %s",
+		units.Some(names), toKeep, recoverAdvice)
 }

@@ -113,7 +113,7 @@ func (l *leader) recordLineage(why grounds) error {
 		return nil
 	}
 	begin := &pb.BeginLineage{Id: head.Lineage, Forced: len(head.Ancestors) > 0, CopyRevision: revision}
-	return l.propose(&pb.Command{Kind: &pb.Command_Found{Found: newClusterID(l.Folder.PermitID(), why)}}, &pb.Command{Kind: &pb.Command_BeginLineage{BeginLineage: begin}})
+	return l.propose(&pb.Command{Kind: &pb.Command_Found{Found: l.chooseClusterID(why)}}, &pb.Command{Kind: &pb.Command_BeginLineage{BeginLineage: begin}})
 }
 
 // noteFounded ends the cluster folder's permit once this coordinator has a catalog. It is called after each change.

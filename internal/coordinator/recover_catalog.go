@@ -29,7 +29,7 @@ func (c *coordinator) PlanCatalogRecovery(ctx context.Context, _ *api.PlanCatalo
 	}
 	if _, err := c.authoritative(ctx); err == nil {
 		if names := c.strangers(ctx); len(names) > 0 {
-			return &api.CatalogRecovery{Obstacle: otherCatalog(names)}, nil
+			return &api.CatalogRecovery{Obstacle: otherCatalog(names, "stop those nodes")}, nil
 		}
 		return &api.CatalogRecovery{Serving: true, Keepers: keptlog.Names(c.kept.State.Head().GetKeepers())}, nil
 	}

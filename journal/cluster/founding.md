@@ -54,6 +54,9 @@ Stopping for any foreign node was rejected: one data folder from an unrelated cl
 So a cluster's id holds 16 bits of its authority's checksum, and whether an operator ordered it. Nodes already store and state that id, so no format changed. It keeps 46 random bits, and the key that signs names also has the lineage's 63.
 Neither catalog can tell which came first without trusting clocks, so a node of the second stops the first as well.
 
+An independent test found that this reached far beyond the hour. A drill that used the same credentials, at any later time, left nodes of which one hello stopped the real catalog, and the error began with the steps that empty it.
+A catalog that is ordered after the hour now names another permit. That trusts the clock only as the permit does. The error now gives first the steps that delete nothing.
+
 ## What was wrong at first
 
 `table create` waited for ever instead of failing. A command first asks whether a leader serves, and then outlasts any outage; a blank catalog without a permit leads, so it passed that question.

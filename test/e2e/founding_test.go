@@ -116,6 +116,35 @@ func TestACatalogFoundedByMistakeStopsForAnOldNodeAndNeitherLosesData(t *testing
 	o.checkExport(first)
 }
 
+// A drill uses the cluster's credentials, and one of its machines then joins the cluster without being emptied.
+func TestANodeOfACatalogThatWasOrderedLaterDoesNotStopTheFirst(t *testing.T) {
+	o := newOperator(t)
+	o.up(3)
+	o.createWithValue(contents{}, "orders")
+	all := slices.Concat(allCoordinators, nodeNames(3))
+	o.kill()
+	first := map[string]string{}
+	for _, name := range all[:len(all)-1] {
+		first[name] = o.snapshot(name)
+	}
+	o.loseDisks(all...)
+	trusttest.Age(t, trust.FoundingPeriod, o.dir, o.serversFolder())
+	o.up(3)
+	o.createWithValue(contents{}, "drill")
+	o.kill()
+
+	for name, disk := range first {
+		o.rollBack(name, disk)
+	}
+	o.launch(all...)
+	o.eventually(func() error {
+		status := o.start("status")
+		return unless(status.status() == 1 && strings.Contains(status.stdout.String(), "another catalog"), "%s", status)
+	})
+	tables := o.run("tables")
+	o.must(unless(strings.Contains(tables.stdout.String(), "orders"), "%s", tables))
+}
+
 func TestAClusterThatLostEveryDiskStartsAgainOnOneCommand(t *testing.T) {
 	o := newOperator(t)
 	o.up(3)
