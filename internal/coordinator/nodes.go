@@ -25,7 +25,7 @@ func (c *coordinator) ListNodes(ctx context.Context, _ *api.ListNodesRequest) (*
 	for _, m := range c.quorum.Members(ctx) {
 		response.Nodes = append(response.Nodes, &api.Node{
 			Name: m.Name, Role: api.RoleCoordinator, Zone: m.Zone, Address: m.Address, State: api.NodeActive,
-			Live: m.Live && m.Running, Leader: m.Leader, Note: cmp.Or(waitNote(m), diskNote(m)), Versions: c.pool.Versions(m.Address),
+			Live: m.Live && m.Running, Leader: m.Leader, Note: cmp.Or(removedNote(m), waitNote(m), diskNote(m)), Versions: c.pool.Versions(m.Address),
 		})
 	}
 	defer l.rlock()()
@@ -63,6 +63,13 @@ func diskNote(m raftgroup.Member) string {
 		return ""
 	}
 	return problems.DiskNotePrefix + m.DiskTrouble
+}
+
+func removedNote(m raftgroup.Member) string {
+	if !m.OnRemovedDisk {
+		return ""
+	}
+	return m.Name + " runs on a data folder that was removed from the cluster; start it with its latest folder, or an empty one"
 }
 
 func waitNote(m raftgroup.Member) string {

@@ -15,3 +15,12 @@ func TestACatalogThatWaitsForWitnessesAdvisesARestartBeforeARebuild(t *testing.T
 		t.Errorf("the note is %q", note)
 	}
 }
+
+func TestACoordinatorOnARemovedDiskIsNamedBeforeThoseThatWaitForIt(t *testing.T) {
+	note := *stallNote([]raftgroup.Member{
+		{Name: "c1", Live: true, WaitingFor: []string{"c3"}}, {Name: "c2", Live: true, OnRemovedDisk: true}, {Name: "c3", Live: true, WaitingFor: []string{"c2"}},
+	})
+	if !strings.HasPrefix(note, "c2 runs on a data folder that was removed") {
+		t.Errorf("the note is %q", note)
+	}
+}

@@ -120,6 +120,11 @@ func (c *coordinator) explainStalls(ctx context.Context) {
 
 // stallNote says why these coordinators elect no leader, if it is plain.
 func stallNote(members []raftgroup.Member) *string {
+	for _, m := range members {
+		if m.OnRemovedDisk { // first, since the others may be waiting for it
+			return new(removedNote(m))
+		}
+	}
 	var empty []string
 	for _, m := range members {
 		if len(m.WaitingFor) > 0 {

@@ -24,6 +24,7 @@ type Member struct {
 	Name, Address, Zone string
 	Live                bool // it answers
 	Running             bool // it has caught up in its present seat, and votes
+	OnRemovedDisk       bool // what answers under its name runs on a disk that was removed, and will never take part
 	Leader              bool
 	WaitingFor          []string // whom it must hear from after a restart
 	MissingWitnesses    []string // the silent witnesses of its disk, if too few are left
@@ -43,6 +44,7 @@ func (q *Quorum) Members(ctx context.Context) []Member {
 				m.Live, m.Zone, m.WaitingFor = true, answer.Self.Zone, answer.WaitingFor
 				m.MissingWitnesses, m.DiskTrouble = answer.MissingWitnesses, answer.DiskTrouble
 				m.Running = answer.Running && answer.Self.Disk == seat.Disk
+				m.OnRemovedDisk = withDisk(q.store.Roster().GetRemoved(), answer.Self.Disk) != nil
 				m.Leader = answer.Leading && m.Address == q.Leader()
 			}
 		})

@@ -1,6 +1,9 @@
 package raftgroup
 
-import "testing"
+import (
+	"slices"
+	"testing"
+)
 
 // clone starts a copy of a coordinator's disk under its name, at a new address.
 func (c *cluster) clone(original *coordinator) *coordinator {
@@ -64,4 +67,10 @@ func TestARemovedCoordinatorThatStillRunsLetsASuccessorTakeItsName(t *testing.T)
 	successor.name = removed.name
 	c.start(successor)
 	c.settle(removed)
+
+	c.crash(removed)
+	c.restartOn(successor, removed.disk)
+	c.eventually("the successor alone is listed as running on the removed disk", func() bool {
+		return !slices.ContainsFunc(c.others(successor)[0].Members(t.Context()), func(m Member) bool { return m.OnRemovedDisk != (m.Name == removed.name) })
+	})
 }
