@@ -3,6 +3,7 @@ package replication
 import (
 	"fmt"
 	"testing"
+	"time"
 )
 
 // waiter returns a group that only notes that it was woken.
@@ -102,4 +103,16 @@ func TestARequestedGroupElectsAheadOfTheQueue(t *testing.T) {
 		p.host.turns.setLimits(turnsAtOnce)
 	}
 	c.awaitLeader(2, "abc")
+}
+
+func TestReplicasGiveUpTheirTurnsOnceTheirGroupsAreWhole(t *testing.T) {
+	playScript(t, 3, func(w *world, r *simRecord) {
+		w.powerCut()
+		w.awaitWhole()
+		for _, member := range r.want.Members {
+			if !w.runUntil(time.Minute, func() bool { return !w.machineOf(r, member).handle.replica.inTurns }) {
+				w.failf("%s still has a turn, or waits for one", member.Node)
+			}
+		}
+	})
 }
