@@ -36,6 +36,7 @@ func newServeCommand(env *environment) *cobra.Command {
 	command.AddCommand(
 		newServeRoleCommand(env, "node", "Run a node, which holds shards and serves clients", func(ctx context.Context, config process.Config) error {
 			limits.AddSpareThreads()
+			limits.CollectSooner()
 			return node.Run(ctx, config)
 		}),
 		newServeRoleCommand(env, "coordinator", "Run a coordinator, which holds the catalog and runs jobs", coordinator.Run),

@@ -76,7 +76,9 @@ func (n *node) recheckReplicas() {
 				n.rechecks.addAt(r, recheckTime{time.Now().Add(max(wait, recheckFactor*time.Since(began))), wait})
 			}
 		}
-		if len(due) > 0 {
+		if len(due) > 0 || !next.IsZero() && time.Until(next) <= firstReread {
+			// Each take goes through all that wait, and a restore adds a thousand a second.
+			parallel.Sleep(n.ctx, firstReread/10)
 			continue
 		}
 		var timer <-chan time.Time

@@ -7,8 +7,11 @@ import (
 	"github.com/longshore-db/longshore/internal/base/parallel"
 )
 
+// mostWorkers is enough for syncs to be shared. Each has a stack of 16 KiB or more, and a new session kicks every shard.
+const mostWorkers = 1024
+
 // workers runs a function for a shard whenever it is kicked: one call at a time
-// for each shard, and all shards side by side, so that their syncs are shared.
+// for each shard, and many shards side by side, so that their syncs are shared.
 // An idle shard has no goroutine.
 type workers struct {
 	// run returns how soon it wants to run again unasked, or 0.
@@ -16,7 +19,9 @@ type workers struct {
 
 	mu               sync.Mutex
 	started, stopped bool
-	again            map[uint64]bool // holds the running shards; true if kicked since the call began
+	again            map[uint64]bool // holds the running and the queued shards; true if kicked since the call began
+	queue            []uint64        // the shards that wait for a goroutine
+	goroutines       int
 	timers           map[uint64]*time.Timer
 	running          sync.WaitGroup
 }
@@ -48,25 +53,45 @@ func (w *workers) kick(shard uint64) {
 		timer.Stop()
 		delete(w.timers, shard)
 	}
-	w.running.Go(func() {
-		parallel.GrowStack()
-		for w.finish(shard, w.run(shard)) {
-		}
-	})
+	w.queue = append(w.queue, shard)
+	if w.goroutines < mostWorkers {
+		w.goroutines++
+		w.running.Go(w.work)
+	}
 }
 
-func (w *workers) finish(shard uint64, retry time.Duration) (again bool) {
+func (w *workers) work() {
+	for shard, ok := w.next(); ok; shard, ok = w.next() {
+		parallel.GrowStack()
+		w.finish(shard, w.run(shard))
+	}
+}
+
+// next takes a shard from the queue. If there is none, the calling goroutine must end.
+func (w *workers) next() (shard uint64, ok bool) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if len(w.queue) == 0 || w.stopped {
+		w.queue = nil
+		w.goroutines--
+		return 0, false
+	}
+	shard, w.queue = w.queue[0], w.queue[1:]
+	w.again[shard] = false
+	return shard, true
+}
+
+func (w *workers) finish(shard uint64, retry time.Duration) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if w.again[shard] && !w.stopped {
-		w.again[shard] = false
-		return true
+		w.queue = append(w.queue, shard)
+		return
 	}
 	delete(w.again, shard)
 	if retry > 0 && !w.stopped {
 		w.timers[shard] = time.AfterFunc(retry, func() { w.kick(shard) })
 	}
-	return false
 }
 
 // stop waits for the calls in progress, and starts no more.

@@ -248,6 +248,9 @@ func (g *Group) answer() *wire.Answer {
 func (g *Group) publish(status Status, w logSummary) {
 	g.mu.Lock()
 	old := g.status
+	if w.entryBytes != g.summary.entryBytes || status.Applied != old.Applied || status.LogOnly != old.LogOnly {
+		g.host.logsChanged.Store(true)
+	}
 	g.status, g.summary = status, w
 	reading := g.read != nil || g.confirming.early != nil || len(g.confirming.rounds) > 0
 	g.mu.Unlock()

@@ -106,6 +106,7 @@ type Host struct {
 	beats           atomic.Int64
 	turns           *turns
 	writes, applies waits
+	logsChanged     atomic.Bool // some log has changed since trimLogs last ran
 	probing         atomic.Bool
 	stopping        atomic.Bool  // StepAside has been called
 	retired         atomic.Bool  // Retire has been called

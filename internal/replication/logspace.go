@@ -58,11 +58,16 @@ func (h *Host) limitLogs(ctx context.Context, diskSize func() int64, compact fun
 			}
 		}
 	})
-	for ctx.Err() == nil {
-		h.trimLogs(diskSize())
+	for lastDisk := int64(-1); ctx.Err() == nil; {
+		// Trimming looks at every replica, which an idle host must not.
+		if disk := diskSize(); h.logsChanged.Swap(false) || disk != lastDisk {
+			lastDisk = disk
+			h.trimLogs(disk)
+		}
 		trimmed.Send()
 		select {
 		case <-h.checkpoints.ended: // fast writes fill a small disk within seconds
+			h.logsChanged.Store(true)
 		case <-time.After(h.span(checkpointBeats)):
 		case <-ctx.Done():
 		}

@@ -4,13 +4,24 @@ import (
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
+	"sync/atomic"
 )
 
 // leastGarbage is how far a heap of that size or more may always grow between two collections.
 const leastGarbage = 64 << 20
 
-// ampleGarbage is how far a heap may grow, or by half if that is more. Doubling a large catalog costs more than collecting it twice as often.
-const ampleGarbage = 1 << 30
+// A heap may grow by ampleGarbage, or by half if that is more. Doubling a large catalog costs more than collecting it twice as often.
+// After CollectSooner, sparingGarbage takes its place.
+const (
+	ampleGarbage   = 1 << 30
+	sparingGarbage = 128 << 20
+)
+
+var sparing atomic.Bool
+
+// CollectSooner spends some processor time to keep a heap of a few hundred MB from doubling. It is for a process
+// that has better use for the memory, such as the page cache.
+func CollectSooner() { sparing.Store(true) }
 
 // paceCollector sets the garbage collector's target now, and again after each collection. before is what it last set.
 //
@@ -29,6 +40,10 @@ func paceCollector(before int) {
 // growthPercent returns how far the heap may grow before the next collection. It is never above Go's default.
 func growthPercent(live, scanned uint64) int {
 	const least, most = 10, 100
-	garbage := min(max(2*scanned, leastGarbage), max(ampleGarbage, live/2))
+	ample := uint64(ampleGarbage)
+	if sparing.Load() {
+		ample = sparingGarbage
+	}
+	garbage := min(max(2*scanned, leastGarbage), max(ample, live/2))
 	return int(min(max(100*garbage/max(live, 1), least), most))
 }

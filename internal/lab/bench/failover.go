@@ -18,7 +18,7 @@ import (
 
 const (
 	settleTime = 5 * time.Second
-	locators   = 64
+	locators   = 1024 // look-ups that wait together share one confirmation by the keepers
 )
 
 // idleAndFailOver measures what an idle node costs, and how long a dead node's shards stop serving.

@@ -9,6 +9,8 @@ import (
 	"path/filepath"
 	"testing"
 	"time"
+
+	"github.com/longshore-db/longshore/internal/base/slowtest"
 )
 
 func must[T any](v T, err error) T {
@@ -61,6 +63,16 @@ func TestBytesArriveAndAreChargedToBothEnds(t *testing.T) {
 	a, b, size := n.Host(0), n.Host(1), int64(len(data))
 	if got := [4]int64{a.Out.Passed(), b.In.Passed(), b.Out.Passed(), a.In.Passed()}; got != [4]int64{size, size, 6, 6} {
 		t.Errorf("charged %v", got)
+	}
+}
+
+func TestACallerThatGivesUpOnASilentHostIsLetGo(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	_, caller, _ := connect(t)
+	check(caller.(*net.TCPConn).CloseWrite())
+	check(caller.SetReadDeadline(time.Now().Add(time.Minute)))
+	if _, err := io.ReadAll(caller); err != nil {
+		t.Errorf("the proxy kept the connection: %v", err)
 	}
 }
 

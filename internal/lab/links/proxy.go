@@ -7,10 +7,13 @@ import (
 	"log/slog"
 	"net"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/longshore-db/longshore/internal/base/parallel"
 )
 
 const (
@@ -20,6 +23,9 @@ const (
 	segmentSize  = 16 << 10
 
 	firstBuffer = 2 << 10 // most connections only ever carry small messages
+
+	// answerWait is how long a connection outlasts its caller's end if the host has never answered.
+	answerWait = 2 * time.Second
 )
 
 func dialOptions(_, _ string, c syscall.RawConn) error {
@@ -84,9 +90,27 @@ func (n *Network) relay(caller *conn, target string) {
 		}
 	}
 	var wg sync.WaitGroup
-	wg.Go(func() { forward(host, caller, caller.read, host, caller.Conn) })
-	forward(caller, host, caller.write, caller.Conn, host)
+	answers := &notedConn{Conn: host}
+	wg.Go(func() {
+		forward(host, caller, caller.read, host, caller.Conn)
+		// The kernel accepts connections for a paused host, which never ends them. Each redial would keep two descriptors.
+		if !answers.spoke.Load() && parallel.Sleep(ctx, answerWait) && !answers.spoke.Load() {
+			end()
+		}
+	})
+	forward(caller, answers, caller.write, caller.Conn, answers)
 	wg.Wait()
+}
+
+// A notedConn notes whether any read has returned.
+type notedConn struct {
+	net.Conn
+	spoke atomic.Bool
+}
+
+func (c *notedConn) Read(p []byte) (int, error) {
+	defer c.spoke.Store(true)
+	return c.Conn.Read(p)
 }
 
 // pump copies until an error or io.EOF, through a buffer that grows to one chunk as it is filled.

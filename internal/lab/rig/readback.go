@@ -23,6 +23,10 @@ const (
 	pairsPerScan = 50_000 // so that a huge table is read by many scans at once
 	scansPerCore = 4
 	tableGlob    = "table-*"
+
+	// The scan of a table of under tinyTable bytes is mostly a wait for round trips.
+	tinyTable        = 32 << 10
+	tinyScansPerCore = 32
 )
 
 // ReadBack reads, through the client, every table of a backup that was restored with the prefix. It
@@ -57,7 +61,11 @@ func ReadBack(ctx context.Context, c *client.Client, d *gen.Dataset, prefix stri
 		total += d.Keys(t) + max(1, (d.Keys(t)+pairsPerScan-1)/pairsPerScan)
 	}
 	scans, scanCtx := errgroup.WithContext(ctx)
-	scans.SetLimit(scansPerCore * runtime.GOMAXPROCS(0))
+	perCore := scansPerCore
+	if d.Bytes/int64(max(d.Tables, 1)) < tinyTable {
+		perCore = tinyScansPerCore
+	}
+	scans.SetLimit(perCore * runtime.GOMAXPROCS(0))
 	for t := 0; t < d.Tables && scanCtx.Err() == nil; t++ {
 		for start := int64(0); start == 0 || start < d.Keys(t); start += pairsPerScan {
 			end := min(start+pairsPerScan, d.Keys(t))

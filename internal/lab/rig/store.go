@@ -28,7 +28,7 @@ const (
 	// A node's connections take up to some 500 of a process's 20,000 descriptors. Beyond soloNodes,
 	// relay processes share them. Nodes of the largest rigs have slow links and far fewer connections.
 	soloNodes     = 36
-	nodesPerRelay = 25
+	nodesPerRelay = 12
 	maxRelays     = 16
 )
 

@@ -168,3 +168,10 @@ func insert[T any](list []T, item T, compare func(a, b T) int) []T {
 	i, _ := slices.BinarySearchFunc(list, item, compare)
 	return slices.Insert(list, i, item)
 }
+
+// deleteNearFront removes an item by moving those before it.
+func deleteNearFront[T any](list []T, i int) []T {
+	copy(list[1:], list[:i])
+	clear(list[:1])
+	return list[1:]
+}

@@ -129,7 +129,7 @@ func (l *Loader) reconcile(r *replica) {
 	if r.queue != nil && (r.queue != r.job || !r.pending()) {
 		i := slices.Index(r.queue.queue, r)
 		r.queue.retrying = slices.DeleteFunc(r.queue.retrying, func(o *replica) bool { return o == r })
-		r.queue.queue, r.queue = slices.Delete(r.queue.queue, i, i+1), nil
+		r.queue.queue, r.queue = deleteNearFront(r.queue.queue, i), nil
 		r.failures = streak{}
 	}
 	if r.queue == nil && r.pending() {
