@@ -36,6 +36,8 @@ const (
 	// No trial is worth making with less than a shortTrial left, nor while the store alone gives
 	// nearFull of the most that the node could take.
 	nearFull = 0.8
+	// Nor is one whose connections would cost over connectShare of the bytes that are left.
+	connectShare = 0.03
 	// Replicas that share read a third each. One that reads under thinShare has a poor path to the store.
 	thinShare = 0.2
 )
@@ -76,6 +78,7 @@ type Sample struct {
 	Failing   bool  // the store has stopped serving this node
 	Unshared  bool  // no peer will send any of the next files
 	Left      int64 // bytes still to fetch
+	TrialCost int64 // bytes that it may take to connect to the peers
 }
 
 // Mode returns what to do now.
@@ -125,7 +128,7 @@ func (c *Chooser) Tick(s Sample) {
 	fair := c.backlog.Seconds() >= fairTrial*c.store.time.Seconds() && peers > 0
 	busy := c.local > c.store.time/2 // then more bytes would not help, wherever they came from
 	c.store, c.peers, c.backlog, c.local, c.starved = tally{}, tally{}, 0, 0, false
-	worth := float64(s.Left) > (store+peers)*shortTrial.Seconds()
+	worth := float64(s.Left) > (store+peers)*shortTrial.Seconds() && (c.sharing || float64(s.TrialCost) <= connectShare*float64(s.Left))
 	switch c.mode {
 	case Measuring:
 		if busy {

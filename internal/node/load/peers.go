@@ -32,6 +32,9 @@ const (
 	// sharedShards is how many of a job's downloads are shared at once. A node that is that far ahead of its
 	// peers reads their files for them.
 	sharedShards = 10
+	// Sharing a shard takes a connection to watch each peer, and one to copy. Opening one takes about handshakeBytes.
+	connectionsPerShard = 3
+	handshakeBytes      = 24 << 10
 
 	// A peer is dead after peerGrace without a byte. It also waits that long for its orders to catch up with a watcher's.
 	peerGrace = 2 * time.Second

@@ -113,6 +113,7 @@ func (l *Loader) tickJob(j *job, dt time.Duration) pace.Sample {
 	if len(j.queue) > len(j.fetching) { // guess that the rest are alike
 		s.Left += s.Left / int64(len(j.fetching)) * int64(len(j.queue)-len(j.fetching))
 	}
+	s.TrialCost = int64(min(len(j.fetching), sharedShards)) * connectionsPerShard * handshakeBytes
 	shared := j.chooser.Sharing()
 	if j.chooser.Tick(s); j.chooser.Sharing() != shared && j.order.Source == api.Source_SOURCE_AUTO {
 		l.Log.Info("changed whether replicas share downloads", "job", j.id, "sharing", !shared, "throttled", s.Throttled)
