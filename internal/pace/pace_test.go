@@ -253,8 +253,9 @@ func TestChooserIsNotMisledByLumpsOnASlowLink(t *testing.T) {
 
 func TestChooserMakesNoUselessTrial(t *testing.T) {
 	for why, s := range map[string]Sample{
-		"with a second's work left": {Time: tick, Store: 50e3, Hungry: true, Reading: true, Left: 1e6},
-		"with its disk behind":      {Time: tick, Store: 50e3, Hungry: true, Reading: true, Left: 1e12, Local: 0.8},
+		"with a second's work left":   {Time: tick, Store: 50e3, Hungry: true, Reading: true, Left: 1e6},
+		"whose connections cost much": {Time: tick, Store: 50e3, Hungry: true, Reading: true, Left: 1e7, TrialCost: 1e6},
+		"with its disk behind":        {Time: tick, Store: 50e3, Hungry: true, Reading: true, Left: 1e12, Local: 0.8},
 	} {
 		var c Chooser
 		for range 200 {
