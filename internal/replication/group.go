@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"reflect"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -36,7 +35,6 @@ type Group struct {
 	started    bool
 	draining   bool
 	mail       mail
-	lastWant   *Want
 	read       *read // the batch that new reads join
 	confirming confirmations
 	status     Status
@@ -179,11 +177,6 @@ func (g *Group) Want(want Want) {
 	want.Members, want.Leaving, want.Gone = slices.Clone(want.Members), slices.Clone(want.Leaving), slices.Clone(want.Gone)
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if reflect.DeepEqual(g.lastWant, &want) {
-		return // owners repeat their order at each change of Status
-	} else if g.started {
-		g.lastWant = &want
-	}
 	if g.mail.want == nil || want.Gen >= g.mail.want.Gen {
 		g.mail.want = &want
 	}

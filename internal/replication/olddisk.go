@@ -90,8 +90,6 @@ func (r *replica) reviewRecovery() {
 		r.watchPeers()
 		r.retrySoon()
 	case r.want == nil:
-	case r.expectsAnswer():
-		r.askAlarm = alarm{} // the answer is on its way, or else a resync will ask again
 	case r.rings(&r.askAlarm, func() time.Duration { return r.backoff(2) }):
 		// Fresh answers may show that a silent member has since been removed.
 		for _, node := range r.verdict.asked {

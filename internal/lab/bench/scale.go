@@ -105,10 +105,19 @@ func (r *run) restart(processes []local.Process) error {
 	if err := each(processes, r.Cluster.Start); err != nil {
 		return err
 	}
-	return r.timeUntil(allServeSeconds, start, func(ctx context.Context) bool {
+	var left []*api.Shard
+	err := r.timeUntil(allServeSeconds, start, func(ctx context.Context) bool {
 		shape, err := r.Shape(ctx)
-		return err == nil && !slices.ContainsFunc(shape.Shards, func(s *api.Shard) bool { return s.State != "serving" })
+		if err != nil {
+			return false
+		}
+		left = slices.DeleteFunc(shape.Shards, func(s *api.Shard) bool { return s.State == "serving" })
+		return len(left) == 0
 	})
+	if err != nil && len(left) > 0 {
+		return fmt.Errorf("%d shards do not serve, such as %v: %w", len(left), left[0], err)
+	}
+	return err
 }
 
 // timeUntil records how long after start a test first passed.
