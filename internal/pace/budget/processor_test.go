@@ -70,6 +70,35 @@ func TestARequestDoesNotWaitForAllBackgroundWork(t *testing.T) {
 	})
 }
 
+// This runs on the real scheduler, which asks the poller only every 10 ms while a goroutine is ready. One slice each time
+// would be 2% of a core. The slices here take no time, so that their count does not depend on the machine's speed.
+func TestBackgroundWorkGetsOnBesideAGoroutineThatNeverWaits(t *testing.T) {
+	const turns, manySlices = 200, 20
+	onOneCore(t, 0, func(*atomic.Int64) {
+		var spins atomic.Int64
+		var rival sync.WaitGroup
+		defer rival.Wait()
+		ctx, stop := context.WithCancel(t.Context())
+		defer stop()
+		rival.Go(func() {
+			for ctx.Err() == nil {
+				spins.Add(1)
+			}
+		})
+		var b Budget
+		for range turns {
+			b.NoteClient()
+			slices := 0
+			for before := spins.Load(); spins.Load() == before; slices++ {
+				if b.Compute(ctx, Slice); before > 0 && slices == manySlices {
+					return
+				}
+			}
+		}
+		t.Errorf("in none of %d turns did background work get %d slices", turns, manySlices)
+	})
+}
+
 func TestBackgroundWorkGetsItsShareOfABusyProcessor(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const count = 5000

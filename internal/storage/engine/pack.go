@@ -57,7 +57,7 @@ func (e *Engine) CreatePack(limit space.Limit, parts ...int64) (*Pack, error) {
 		if size < 0 {
 			return nil, fmt.Errorf("a pack cannot have %d bytes", size)
 		}
-		p.parts[i] = packPart{start: p.size, end: p.size + size, chunks: new(chunks)}
+		p.parts[i] = packPart{start: p.size, end: p.size + size, chunks: e.newChunks()}
 		p.size += size
 	}
 	if err := e.promise(p.size, limit); err != nil {

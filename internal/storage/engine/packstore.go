@@ -35,6 +35,8 @@ type packStore struct {
 	budget   *budget.Budget
 	dirSyncs batcher[struct{}]
 	creating sync.Mutex
+	// Syncs of dir are numbered from 1. These are the last to have begun, and the last to have succeeded.
+	dirSyncsBegun, lastDirSync atomic.Int64
 
 	readFailures atomic.Int64 // counts the reads of attached files that have failed
 	bytes        atomic.Int64 // the sum of the files' lengths
@@ -69,7 +71,14 @@ func openPackStore(fsys vfs.FS, dir string, budget *budget.Budget) (*packStore, 
 	}
 	s := &packStore{fs: fsys, dir: dir, budget: budget, files: make(map[uint64]*packFile, len(names))}
 	_, _, s.mostIdle = openFiles()
-	s.dirSyncs.run = func([]struct{}) error { return SyncDir(fsys, dir) }
+	s.dirSyncs.run = func([]struct{}) error {
+		number := s.dirSyncsBegun.Add(1)
+		err := SyncDir(fsys, dir)
+		if err == nil {
+			s.lastDirSync.Store(number)
+		}
+		return err
+	}
 	for _, name := range names {
 		if id, err := strconv.ParseUint(strings.TrimSuffix(name, packSuffix), 16, 64); err == nil {
 			s.files[id] = &packFile{id: id, attached: true}

@@ -20,8 +20,9 @@ type packWriter struct {
 	// direct bypasses the page cache. It is set only while file is, whose sync covers its writes too.
 	direct vfs.File
 
-	syncs  batcher[struct{}]
-	listed bool // the directory entry is durable; guarded by syncs
+	syncs batcher[struct{}]
+	// listedBy is the number of the first sync of the folder that begins after the file was created. It is set once, before file.
+	listedBy int64
 	// failure is the first failed sync. It is final, since the kernel may have dropped the writes.
 	failure atomic.Pointer[error]
 }
@@ -86,6 +87,9 @@ func (w *packWriter) open(direct bool) error {
 		if err != nil {
 			return err
 		}
+		if w.listedBy == 0 {
+			w.listedBy = w.store.dirSyncsBegun.Load() + 1
+		}
 		w.file = file
 	}
 	if direct && w.direct == nil {
@@ -119,8 +123,8 @@ func (w *packWriter) Sync() error { return w.syncs.do() }
 func (w *packWriter) syncNow() error {
 	if file := w.take(); file != nil {
 		err := errors.Join(file.SyncData(), file.Close())
-		if err == nil && !w.listed {
-			err, w.listed = w.store.dirSyncs.do(), true
+		if err == nil && w.store.lastDirSync.Load() < w.listedBy {
+			err = w.store.dirSyncs.do()
 		}
 		if err != nil {
 			w.fail(err)

@@ -29,8 +29,18 @@ func deviceReads() int64 {
 // chunks counts the bytes written to each chunk of a pack's part, in whatever order they come. Only whole
 // chunks are written back, so that small files and interleaved ranges still reach the disk as large writes.
 type chunks struct {
+	size int64 // of each
+
 	mu      sync.Mutex
 	partial map[int64]int64 // bytes written, by offset
+}
+
+// newChunks returns the chunks of a new part. With no client to hold up they are twice as large, which halves the operations.
+func (d *Disk) newChunks() *chunks {
+	if d.budget.HasClients() {
+		return &chunks{size: chunkSize}
+	}
+	return &chunks{size: 2 * chunkSize}
 }
 
 // add notes a write to a part of the given size, and returns the offsets of the chunks that it completes.
@@ -40,8 +50,8 @@ func (c *chunks) add(offset, length, size int64) (complete []int64) {
 	if c.partial == nil {
 		c.partial = map[int64]int64{}
 	}
-	for start := offset - offset%chunkSize; start < offset+length; start += chunkSize {
-		end := min(start+chunkSize, size)
+	for start := offset - offset%c.size; start < offset+length; start += c.size {
+		end := min(start+c.size, size)
 		if c.partial[start] += min(end, offset+length) - max(start, offset); c.partial[start] >= end-start {
 			delete(c.partial, start)
 			complete = append(complete, start)
@@ -59,7 +69,7 @@ func (p *Pack) writeBack(part *packPart, offset, length int64) {
 		return
 	}
 	for _, start := range part.chunks.add(offset-part.start, length, size) {
-		length := min(chunkSize, size-start)
+		length := min(part.chunks.size, size-start)
 		end := p.engine.budget.Begin(p.context(), length)
 		p.flushing.Go(func() {
 			defer end()

@@ -16,7 +16,7 @@ func TestEachChunkIsWrittenBackOnceItsLastByteIsWritten(t *testing.T) {
 			writes, at = append(writes, [2]int64{at, length}), at+length
 		}
 		random.Shuffle(len(writes), func(i, j int) { writes[i], writes[j] = writes[j], writes[i] })
-		var c chunks
+		c := chunks{size: chunkSize}
 		var flushed []int64
 		for i, w := range writes {
 			for _, start := range c.add(w[0], w[1], size) {
