@@ -57,7 +57,8 @@ func (r *backupRun) cut(ctx context.Context, parent string) error {
 		Tables: cut.Tables, Shards: cut.Shards, Pieces: int64(len(cut.held)), Bytes: cut.Bytes, Parent: parent,
 		NotRestored: cut.NotRestored.Count, NotRestoredNames: cut.NotRestored.Names,
 		NotSelected: cut.NotSelected, ClusterTables: cut.Tables + cut.NotRestored.Count + cut.NotSelected + cut.Excluded.Count,
-		Excluded: cut.Excluded.Count, ExcludedNames: cut.Excluded.Names, AgeMs: time.Since(cut.moment).Milliseconds(),
+		Excluded: cut.Excluded.Count, ExcludedNames: cut.Excluded.Names,
+		AgeMs: max(time.Since(cut.moment).Milliseconds()-1, 0), // so that rounding never dates the backup before a write that it has
 	}
 	if r.standing != nil {
 		taken.ChangesOnly, taken.HeldSeconds, taken.Positions = cut.Changes != nil, cut.heldSeconds, cut.positions

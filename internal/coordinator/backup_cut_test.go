@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"testing"
+	"time"
 
 	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/internal/coordinator/backupjob"
@@ -30,5 +31,15 @@ func TestACutIsVoidIfItsTablesHaveChanged(t *testing.T) {
 		if err := plan.Stands(l.layout()); (err == nil) != c.stands {
 			t.Errorf("when %s, checking the plan gives %v", c.name, err)
 		}
+	}
+}
+
+// Checking a cut can take seconds, and the backup lacks the writes of that time.
+func TestABackupIsDatedAtItsCutsMoment(t *testing.T) {
+	l := newTestLeader(t)
+	const age = time.Hour
+	job := l.openBackup("slow", begin, &pb.StepBackup{Step: &pb.StepBackup_Taken_{Taken: &pb.StepBackup_Taken{AgeMs: age.Milliseconds()}}}, commit)
+	if recorded := job.PlannedMs + age.Milliseconds(); recorded < job.OpenedMs || recorded > job.LoadedMs {
+		t.Errorf("a cut that was %v old between %d and %d is dated %d", age, job.OpenedMs, job.LoadedMs, job.PlannedMs)
 	}
 }

@@ -115,7 +115,7 @@ func (c *Catalog) stepBackup(cmd *pb.StepBackup) error {
 			Tables: b.Request.Tables, BackupTables: step.Taken.ClusterTables, NotSelected: step.Taken.NotSelected,
 			Exclude: b.Request.Exclude, Excluded: step.Taken.Excluded, ExcludedNames: step.Taken.ExcludedNames,
 		}
-		job.Tables, job.Shards, job.Bytes, job.PlannedMs = step.Taken.Tables, step.Taken.Shards, step.Taken.Bytes, c.now
+		job.Tables, job.Shards, job.Bytes, job.PlannedMs = step.Taken.Tables, step.Taken.Shards, step.Taken.Bytes, c.now-step.Taken.AgeMs
 	case *pb.StepBackup_Abandon:
 		b.Restarts++
 		c.dropCut(job)
