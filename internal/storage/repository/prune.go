@@ -138,10 +138,11 @@ func (m *marker) add(e objstore.Entry) {
 }
 
 // mark takes out of the garbage all that points and holds need. A job's hold may give way to its point between two
-// listings, so it goes on until two in a row agree.
+// listings, and a point that another prune deletes to a hold. So it goes on until it has read two listings in a row, with
+// no point gone in between. Points and holds may keep coming, as they need only new objects and those of a listed point.
 func (m *marker) mark(ctx context.Context) error {
 	var lastIDs []string
-	var lastHolds []Hold
+	var lastFailed string
 	for first := true; ; first = false {
 		holds, err := Holds(ctx, m.store)
 		if err != nil {
@@ -151,30 +152,24 @@ func (m *marker) mark(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		// A failure may only mean that a point or hold has gone since it was listed.
-		if err = m.markListed(ctx, ids, holds); !first && slices.Equal(ids, lastIDs) && slices.Equal(holds, lastHolds) {
+		lost := slices.ContainsFunc(lastIDs, func(id string) bool {
+			_, found := slices.BinarySearch(ids, id)
+			return !found
+		})
+		// A failure may only mean that a point or hold has gone since it was listed, so it counts once it is repeated.
+		failed, err := m.markListed(ctx, ids, holds)
+		if !first && !lost && failed == lastFailed {
 			return err
 		}
-		lastIDs, lastHolds = ids, holds
+		lastIDs, lastFailed = ids, failed
 	}
 }
 
-func (m *marker) markListed(ctx context.Context, ids []string, holds []Hold) error {
-	for _, h := range holds {
-		if m.ignored[h.object()] || m.read[h.object()] {
-			continue
-		}
-		switch h.Kind {
-		case copyHold:
-			return fmt.Errorf("a copy into the repository has not finished; let it finish or repeat it, or if it has stopped for good, pass --release %s", h)
-		case BackupHold:
-			maps.DeleteFunc(m.garbage, func(name string, _ int64) bool { return strings.Contains(name, "/"+h.Owner+"/") })
-		}
-		if h.Point != "" {
-			if err := m.markRoot(ctx, h.object(), true); err != nil {
-				return err
-			}
-		}
+// markListed returns, with an error, the name of the root or hold that caused it.
+func (m *marker) markListed(ctx context.Context, ids []string, holds []Hold) (failed string, _ error) {
+	holds = slices.DeleteFunc(holds, func(h Hold) bool { return m.ignored[h.object()] || m.read[h.object()] })
+	if i := slices.IndexFunc(holds, func(h Hold) bool { return h.Kind == copyHold }); i >= 0 {
+		return holds[i].object(), fmt.Errorf("a copy into the repository has not finished; let it finish or repeat it, or if it has stopped for good, pass --release %s", holds[i])
 	}
 	unread := slices.DeleteFunc(slices.Clone(ids), func(id string) bool { return m.ignored[rootName(id)] || m.read[rootName(id)] })
 	for batch := range slices.Chunk(unread, markedAtOnce) {
@@ -182,10 +177,21 @@ func (m *marker) markListed(ctx context.Context, ids []string, holds []Hold) err
 	}
 	for _, id := range unread { // those of a batch that failed, to find the one at fault
 		if err := m.markRoot(ctx, rootName(id), false); err != nil {
-			return err
+			return rootName(id), err
 		}
 	}
-	return nil
+	for _, h := range holds {
+		if h.Kind == BackupHold {
+			maps.DeleteFunc(m.garbage, func(name string, _ int64) bool { return strings.Contains(name, "/"+h.Owner+"/") })
+		}
+		if h.Point == "" || m.read[rootName(h.Point)] { // the hold may be gone by now, and has only a copy of that root
+			continue
+		}
+		if err := m.markRoot(ctx, h.object(), true); err != nil {
+			return h.object(), err
+		}
+	}
+	return "", nil
 }
 
 // markTogether is [marker.markRoot] for many points. If any cannot be read, none counts as read.

@@ -138,3 +138,27 @@ func TestACopyThatLosesItsHoldAndAnObjectStartsAgain(t *testing.T) {
 		t.Errorf("the copy has the versions %v", held)
 	}
 }
+
+// A standing backup can add a point, and change its hold, in the time that one listing takes.
+func TestAPruneEndsAlthoughNoTwoListingsAgree(t *testing.T) {
+	for _, damaged := range []bool{false, true} {
+		ctx, added := t.Context(), 0
+		s, ids := filled(t, nil, 4)
+		if damaged {
+			s.memory.Remove(must(repository.Open(ctx, s, nil, ids[2])).Pages()[1])
+		}
+		hold := repository.Hold{Kind: repository.BackupHold, Owner: backup.NewID()}
+		_, err := repository.Prune(ctx, s.with(func(verb, name string) error {
+			if verb != "list" || name != "points" {
+				return nil
+			} else if added++; added > 30 {
+				return errors.New("the prune keeps listing")
+			}
+			newest := must(repository.Open(ctx, s, nil, must(add(ctx, s, nil, 3+added))))
+			return errors.Join(hold.Release(ctx, s), hold.Take(ctx, s, newest))
+		}), nil, keepLast(3))
+		if damaged && !errors.Is(err, backup.ErrInvalid) || !damaged && (err != nil || versions(t, s, nil)[0] != 2) {
+			t.Errorf("with damage (%v), the prune gave %v", damaged, err)
+		}
+	}
+}
