@@ -31,8 +31,8 @@ func ScanFile(ctx context.Context, data io.ReaderAt, size int64, each func(key, 
 		var lost []byte // the first key that the index does not lead to
 		for pair := pairs.First(); pair != nil; pair = pairs.Next() {
 			key := pair.K.UserKey
-			if pair.Kind() != sstable.InternalKeyKindSet || pair.SeqNum() != 0 {
-				return fmt.Errorf("key %.64q is a %s at sequence number %d, not a SET at 0", key, pair.Kind(), uint64(pair.SeqNum()))
+			if err := checkRecord(pair.K); err != nil {
+				return err
 			}
 			value, _, err := pair.Value(nil)
 			if err == nil {
@@ -59,6 +59,38 @@ func ScanFile(ctx context.Context, data io.ReaderAt, size int64, each func(key, 
 		return fmt.Errorf("its index does not lead to key %.64q", lost)
 	})
 	return found, err
+}
+
+func checkRecord(key sstable.InternalKey) error {
+	if key.Kind() != sstable.InternalKeyKindSet || key.SeqNum() != 0 {
+		return fmt.Errorf("key %.64q is a %s at sequence number %d, not a SET at 0", key.UserKey, key.Kind(), uint64(key.SeqNum()))
+	}
+	return nil
+}
+
+// ScanEnds returns a data file's first and last key. It checks the file's layout and those two records, and decodes no other.
+func ScanEnds(ctx context.Context, data io.ReaderAt, size int64) (first, last []byte, err error) {
+	err = withTable(ctx, data, size, func(table *sstable.Reader, format sstable.TableFormat) error {
+		if err := checkLayout(table, format); err != nil {
+			return err
+		}
+		pairs, err := table.NewIter(sstable.NoTransforms, nil, nil, sstable.AssertNoBlobHandles)
+		if err != nil {
+			return err
+		}
+		defer pairs.Close()
+		if pair := pairs.First(); pair != nil {
+			first, err = bytes.Clone(pair.K.UserKey), checkRecord(pair.K)
+		}
+		if err = errors.Join(err, pairs.Error()); err != nil {
+			return err
+		}
+		if pair := pairs.Last(); pair != nil {
+			last, err = bytes.Clone(pair.K.UserKey), checkRecord(pair.K)
+		}
+		return errors.Join(err, pairs.Error())
+	})
+	return first, last, err
 }
 
 // CountRecords reads only a data file's properties, and returns how many records it

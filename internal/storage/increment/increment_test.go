@@ -266,3 +266,25 @@ func TestAFileWithKnownTotalsIsNeitherScannedNorHashed(t *testing.T) {
 		t.Errorf("the next point read %d pairs, or has no fingerprint", w.visited)
 	}
 }
+
+// A restore accepts bounds that are too wide, since they hide no pair.
+func TestAFileWithKnownTotalsDoesNotPassOnWrongBounds(t *testing.T) {
+	w := newWorld(t, 1, 1500, 4<<10)
+	w.point()
+	for _, f := range w.files {
+		w.local = append(w.local, LocalFile{
+			File: backup.File{Size: f.Size, SHA256: f.SHA256, FirstKey: f.FirstKey, LastKey: f.LastKey, Totals: f.Totals},
+			Read: func(to []byte) error {
+				data, err := w.store.reader().ReadExtent(t.Context(), f.Extent())
+				copy(to, data)
+				return err
+			},
+			ListHashes: func(_ []byte, to *backup.List) error {
+				return w.store.reader().ReadFile(t.Context(), f, func(key, value []byte) { to.PutHash(key, backup.PairHash(key, value)) })
+			},
+		})
+	}
+	w.local[0].FirstKey, w.local[2].LastKey = w.local[0].FirstKey[:1], after(w.local[2].LastKey)
+	w.files = nil
+	w.point()
+}

@@ -42,7 +42,10 @@ func (t *table) readLocal(ctx context.Context, local LocalFile, data []byte) (f 
 		return f, false
 	}
 	if local.Keys > 0 {
-		return local.File, !t.mayListHashes(&local.File) || local.ListHashes(data, &t.hashes) == nil
+		// A restore verifies the pairs, but not that their bounds are exact.
+		first, last, err := backup.ScanEnds(ctx, bytes.NewReader(data), local.Size)
+		sound = err == nil && bytes.Equal(first, local.FirstKey) && bytes.Equal(last, local.LastKey)
+		return local.File, sound && (!t.mayListHashes(&local.File) || local.ListHashes(data, &t.hashes) == nil)
 	}
 	if _, columnar := backup.CountRecords(ctx, bytes.NewReader(data), local.Size); !columnar {
 		return f, false
