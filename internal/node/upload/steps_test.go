@@ -25,6 +25,7 @@ type fakeReplica struct {
 	term          uint64 // 0 unless it leads
 	refuses       bool   // marks
 	marks         int
+	unapplied     uint64 // committed changes, which Confirm waits for
 	early, marked *Pairs
 	watch         chan *Pairs
 	stop          func()
@@ -53,6 +54,7 @@ func (r *fakeReplica) Confirm(context.Context) error {
 	if r.term == 0 {
 		return errors.New("it does not lead")
 	}
+	r.now.Change, r.unapplied = r.now.Change+r.unapplied, 0
 	return nil
 }
 
@@ -132,11 +134,13 @@ func TestALeaderKeepsOnlyPairsThatItCanShowToBeRight(t *testing.T) {
 		"hold apply release write":                 "marked",
 		"write depose hold release elect write":    "marked",
 		"write hold wait release write":            "marked",
+		"commit hold release":                      "marked",
 		"hold wait write release":                  "too early",
 		"hold depose release apply elect":          "leader changed",
 		"depose hold release apply elect":          "leader changed",
 		"hold release refuse write accept unled":   "too early",
 		"hold release freeze apply":                "merging",
+		"hold release shrink apply":                "split",
 		"hold release split-and-merge-again apply": "split",
 	} {
 		synctest.Test(t, func(t *testing.T) {
@@ -147,6 +151,8 @@ func TestALeaderKeepsOnlyPairsThatItCanShowToBeRight(t *testing.T) {
 				"wait":                  func() { time.Sleep(2 * longestHold) },
 				"write":                 n.write,
 				"apply":                 func() { n.now.Change++ }, // a change that was admitted earlier, or elsewhere
+				"commit":                func() { n.unapplied++ },
+				"shrink":                func() { n.now.Span.End = keys.Encode(1, []byte("m")) },
 				"depose":                func() { n.term = 0 },
 				"elect":                 func() { n.term = 3 },
 				"refuse":                func() { n.refuses = true },
