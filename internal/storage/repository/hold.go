@@ -124,8 +124,13 @@ func (s held) Get(ctx context.Context, name string) (io.ReadCloser, error) {
 		return body, err
 	}
 	holds, _ := Holds(ctx, s.Store) // without them, the root is simply missing
-	if i := slices.IndexFunc(holds, func(h Hold) bool { return h.Point == s.id }); i >= 0 {
-		return s.Store.Get(ctx, holds[i].object())
+	for _, h := range holds {
+		if h.Point != s.id {
+			continue
+		}
+		if body, err := s.Store.Get(ctx, h.object()); !absent(err) { // another job's may have been released since
+			return body, err
+		}
 	}
 	return nil, err
 }

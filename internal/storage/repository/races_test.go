@@ -162,3 +162,15 @@ func TestAPruneEndsAlthoughNoTwoListingsAgree(t *testing.T) {
 		}
 	}
 }
+
+func TestAPrunedRootIsReadFromAHoldThatRemains(t *testing.T) {
+	ctx := t.Context()
+	s, ids := filled(t, nil, 1)
+	other := repository.Hold{Kind: repository.RestoreHold, Owner: strings.Repeat("0", 16)}
+	own := repository.Hold{Kind: repository.RestoreHold, Owner: strings.Repeat("f", 16)}
+	point := must(repository.Open(ctx, s, nil, ids[0]))
+	must(0, errors.Join(other.Take(ctx, s, point), own.Take(ctx, s, point)))
+	s.memory.Remove("points/" + ids[0] + ".json")
+	releasing := before(s, "get", "holds/", func() { must(0, other.Release(ctx, s)) })
+	checkPoint(t, must(backup.Open(ctx, repository.Held(releasing, ids[0]))))
+}
