@@ -31,6 +31,7 @@ func paceCollector(before int) {
 	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/total:bytes"}}
 	metrics.Read(samples)
 	percent := growthPercent(samples[0].Value.Uint64(), samples[1].Value.Uint64())
+	percent = max(percent, expectedPercent(samples[0].Value.Uint64(), expectedGarbage.Swap(0)))
 	if percent != before { // setting it stops every goroutine
 		debug.SetGCPercent(percent)
 	}
