@@ -4,10 +4,13 @@ import (
 	"cmp"
 	"context"
 	"io"
+	"iter"
 
 	"github.com/spf13/cobra"
 
 	"github.com/longshore-db/longshore/client"
+	"github.com/longshore-db/longshore/internal/base/limits"
+	"github.com/longshore-db/longshore/internal/base/parallel"
 	"github.com/longshore-db/longshore/internal/storage/jsonl"
 )
 
@@ -60,19 +63,25 @@ pairs as export does.`,
 }
 
 func (env *environment) printScan(ctx context.Context, c *client.Client, out io.Writer, table string, keys client.Range) error {
-	var lines []byte
-	for page, err := range c.ScanPages(ctx, table, keys) {
-		if err == nil {
-			lines, err = appendPage(env, lines[:0], table, page)
-		}
-		if err == nil {
-			_, err = out.Write(lines)
-		}
-		if err != nil {
+	const mostPages, largestLines = 4, 128 << 20 // of a page that is one value of control characters
+	window := int(limits.Buffer(mostPages*largestLines) / largestLines)
+	return parallel.Pipeline(ctx, window,
+		func(ctx context.Context) iter.Seq2[[]client.Pair, error] { return c.ScanPages(ctx, table, keys) },
+		func(page []client.Pair) ([]byte, error) { return env.formatPage(table, page) },
+		func(lines []byte) error {
+			_, err := out.Write(lines)
 			return err
-		}
+		})
+}
+
+func (env *environment) formatPage(table string, page []client.Pair) ([]byte, error) {
+	limits.ExpectGarbage()
+	const lineFrame = 40
+	size := 0
+	for _, pair := range page {
+		size += len(pair.Key) + len(pair.Value) + lineFrame
 	}
-	return nil
+	return appendPage(env, make([]byte, 0, size+size/8), table, page) // with room for some escapes
 }
 
 func appendPage(env *environment, lines []byte, table string, page []client.Pair) (_ []byte, err error) {

@@ -5,6 +5,7 @@ import (
 	"unicode/utf8"
 
 	"github.com/longshore-db/longshore/client"
+	"github.com/longshore-db/longshore/internal/base/parallel"
 	"github.com/longshore-db/longshore/internal/storage/jsonl"
 )
 
@@ -24,6 +25,17 @@ type batch struct {
 	pairs   []client.Pair
 	size    int64 // in memory
 	printed int   // about the length of its lines, so that they need not grow by copying
+	// pending, if set, waits for the batch that is being made in the background. size is then an upper bound.
+	pending func() (batch, error)
+}
+
+// startBatch is newBatch in the background, so that its caller can read the next page meanwhile.
+func startBatch(table string, page []client.Pair) batch {
+	b := batch{pending: parallel.Start(func() (batch, error) { return newBatch(table, page) })}
+	for _, pair := range page {
+		b.size += 2 * int64(len(pair.Key)+len(pair.Value)+pairFrame)
+	}
+	return b
 }
 
 func newBatch(table string, page []client.Pair) (batch, error) {
@@ -42,6 +54,11 @@ func newBatch(table string, page []client.Pair) (batch, error) {
 }
 
 func (b batch) writeTo(out io.Writer, table string) (err error) {
+	if b.pending != nil {
+		if b, err = b.pending(); err != nil {
+			return err
+		}
+	}
 	if b.pairs != nil {
 		if b.lines, err = b.encode(table); err != nil {
 			return err
@@ -67,13 +84,18 @@ func escapeBytes(data []byte) (n int) {
 		return 0
 	}
 	for _, b := range data {
-		switch {
-		case b >= ' ' && b != '"' && b != '\\':
-		case b >= ' ', b == '\b', b == '\f', b == '\n', b == '\r', b == '\t':
-			n++
-		default:
-			n += len(`\u0000`) - 1
-		}
+		n += int(escapeGrowth[b])
 	}
 	return n
 }
+
+// escapeGrowth says how many bytes JSON's escape adds to each byte of text.
+var escapeGrowth = func() (growth [256]uint8) {
+	for b := range ' ' {
+		growth[b] = uint8(len(`\u0000`) - 1)
+	}
+	for _, b := range "\"\\\b\f\n\r\t" {
+		growth[b] = 1
+	}
+	return growth
+}()

@@ -33,6 +33,8 @@ const (
 	partUnknown = 2 << 20
 	// A table under this size is read without asking where its shards end.
 	oneShard = 2 << 20
+	// pagesEncoding is how many pages the part that is being printed may hold, however small it was listed.
+	pagesEncoding = 4
 	// largestPage is about the size of a page that is one pair of the largest size.
 	largestPage = backup.MaxKey + backup.MaxValue
 )
@@ -197,7 +199,7 @@ func (e *exporter) read(ctx context.Context, p *part, scan scanFunc) error {
 		if len(page) > 0 {
 			p.keys.Start = slices.Concat(page[len(page)-1].Key, []byte{0})
 		}
-		lines, err := newBatch(p.table, page)
+		lines, err := e.prepare(p, page)
 		if err != nil {
 			return err
 		}
@@ -211,6 +213,15 @@ func (e *exporter) read(ctx context.Context, p *part, scan scanFunc) error {
 	}
 	e.gate.unused(turn)
 	return nil
+}
+
+// prepare makes a batch of a page. The output waits for the part that is being printed, so its reader does not stop to encode.
+func (e *exporter) prepare(p *part, page []client.Pair) (batch, error) {
+	limits.ExpectGarbage()
+	if !p.large && e.gate.isPrinting(p.number) {
+		return startBatch(p.table, page), nil
+	}
+	return newBatch(p.table, page)
 }
 
 // queue hands lines to the output, once the part has room for them.
@@ -229,7 +240,12 @@ func (p *part) queue(ctx context.Context, lines batch) error {
 	}
 }
 
-func (p *part) cost(lines batch) int64 { return min(lines.size, p.weight) }
+func (p *part) cost(lines batch) int64 {
+	if lines.pending != nil {
+		return min(lines.size, p.weight/pagesEncoding)
+	}
+	return min(lines.size, p.weight)
+}
 
 // print writes the parts in order, and declares each table that has no pairs.
 func (e *exporter) print(ctx context.Context, out io.Writer) error {

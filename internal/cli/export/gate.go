@@ -86,6 +86,12 @@ func (g *gate) timedOut(t *turn) (again bool) {
 
 func (g *gate) printed(size int64) { g.change(func() { g.held -= size }) }
 
+func (g *gate) isPrinting(part int) bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return part == g.printing
+}
+
 // nextPart notes that the output has come to the end of a part.
 func (g *gate) nextPart() { g.change(func() { g.printing++ }) }
 
