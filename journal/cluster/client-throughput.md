@@ -11,6 +11,8 @@ Two write-ahead logs on three nodes write each byte six times, before any table.
 
 ## What each change gains
 
+The changes to servers in this table are [a patch](client-throughput-servers.patch) that is not yet applied. It passed tests of memory, full disks and power cuts, but has not had the whole suite.
+
 Each row adds to the one above. Each is one run of `lab compare Packages --bytes 250MB --duration 2s`, on four cores that fault tests also used.
 The last row had them more to itself, which flatters its CPU. Bytes written are the steadiest figure. CPU is the servers'.
 
@@ -24,6 +26,14 @@ The last row had them more to itself, which flatters its CPU. Bytes written are 
 
 The last two changes were not measured apart. Growing stacks was 13% of the CPU of gets before them.
 Encoding pages while the next are read took `export` from 36 to 86 MB/s in those runs, and `scan` from 63 to 97.
+
+All changes together, in three alternating runs with no fault tests beside them (two for etcd):
+
+| | Load, MB/s | Puts of 1 MiB a second | YCSB A | YCSB C | `export`, MB/s | `scan` |
+|---|---|---|---|---|---|---|
+| Before | 26-29 | 33-36 | 6,900-7,700 | 12,800-13,600 | 60-65 | 75-94 |
+| After | 56-58 | 63-71 | 10,600-12,600 | 15,700-18,300 | 123-129 | 125-141 |
+| etcd | 32-33 | 73-77 | 4,900 | 4,700-4,800 | | |
 
 ## Choices
 
