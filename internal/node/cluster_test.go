@@ -43,6 +43,7 @@ type cluster struct {
 
 type machine struct {
 	address string
+	cache   int64 // its size, or 0 for the default
 	disk    *vfs.MemFS
 	dir     string           // a real folder to use instead, which loses nothing when the power goes
 	faults  errorfs.Injector // may be nil
@@ -114,7 +115,7 @@ func (c *cluster) start(name string) {
 	ctx, cancel := context.WithCancel(context.Background())
 	var running sync.WaitGroup
 	cfg := process.Config{
-		Name: name, Data: "/data", Advertise: m.address, Listener: m.power, Folder: c.folders.Node,
+		Name: name, Data: "/data", Advertise: m.address, Listener: m.power, Folder: c.folders.Node, CacheSize: m.cache,
 		Dial: m.power.dial, FS: liveDisk{m.disk}, Log: slog.New(slog.NewTextHandler(c.Output(), nil)).With("node", name),
 	}
 	if m.dir != "" {

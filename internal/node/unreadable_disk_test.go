@@ -76,6 +76,7 @@ func TestAFailedReadOfTheLogBreaksNoReplica(t *testing.T) {
 	var failing atomic.Bool
 	for _, name := range []string{"a", "b"} {
 		c.cut(name)
+		c.machines[name].cache = 16 << 20 // which keeps the memtables small on any machine
 		c.machines[name].faults = errorfs.InjectorFunc(func(op errorfs.Op) error {
 			if op.Kind == errorfs.OpLock {
 				failing.Store(false) // the outage ends when a node opens its disk again

@@ -13,8 +13,9 @@ import (
 
 const (
 	// A checkpoint follows the first applied command by this many beats, or this many bytes, or the logs' share of a small disk.
+	// The bytes are few, so that most entries are deleted while they are still in the log database's memtable.
 	checkpointBeats = 10
-	checkpointBytes = 64 << 20
+	checkpointBytes = 4 << 20
 
 	// keptLog is how much log is kept for a member that is away, and keptLogCatchingUp
 	// for one that is catching up. Beyond that the member needs a snapshot. LimitLogs may keep less.

@@ -11,8 +11,6 @@ Two write-ahead logs on three nodes write each byte six times, before any table.
 
 ## What each change gains
 
-The changes to servers in this table are [a patch](client-throughput-servers.patch) that is not yet applied. It passed tests of memory, full disks and power cuts, but has not had the whole suite.
-
 Each row adds to the one above. Each is one run of `lab compare Packages --bytes 250MB --duration 2s`, on four cores that fault tests also used.
 The last row had them more to itself, which flatters its CPU. Bytes written are the steadiest figure. CPU is the servers'.
 

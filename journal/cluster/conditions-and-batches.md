@@ -53,7 +53,7 @@ three such clusters ran at once on one disk. The ranges cover three alternating 
 | Shuffled | 63-65 | 81-86 | 8.6-8.7 | 480 |
 
 The goal of 150 MB/s allows 40 s of CPU in all, and is not met. Flushes and compactions take 54% of the leader's processor time, and receiving and packing the requests 10%.
-The patch is not applied, because memtables must follow a node's memory. After it, the two write-ahead logs on three nodes account for 6 of the 7.9 GB.
+The patch is not applied, because memtables must follow a node's memory, as they [now do](client-throughput.md). After it, the two write-ahead logs on three nodes account for 6 of the 7.9 GB.
 
 A wrong guess: that lanes, by interleaving sorted keys, add compactions. With the patch, on four busy cores, one lane took 81 and 81 s of CPU and 30 s; eight took 75 and 81 s of CPU, and 24 and 26 s.
 

@@ -31,6 +31,8 @@ type blockCache struct {
 	least, most int64
 	// stored is the bytes that the node holds, and reads counts its clients' gets and pages.
 	stored, reads atomic.Int64
+	// memTables is added to the size, to make up for what large memtables take out of the cache.
+	memTables atomic.Int64
 
 	mu      sync.Mutex
 	size    int64
@@ -70,7 +72,8 @@ func (c *blockCache) noteRead() {
 func (c *blockCache) fit() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	size := min(max(c.stored.Load()/dataPerCacheByte, c.least), c.least+c.reads.Load()*cachePerRead, c.most)
+	size := min(max(c.stored.Load()/dataPerCacheByte, c.least), c.least+c.reads.Load()*cachePerRead)
+	size = min(size+c.memTables.Load(), c.most)
 	if size == c.size {
 		return
 	}

@@ -23,6 +23,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/longshore-db/longshore/internal/base/keys"
+	"github.com/longshore-db/longshore/internal/base/limits"
 )
 
 // Errors that a caller can act on.
@@ -59,6 +60,7 @@ type Engine struct {
 	cacheSize     int64
 	cache         *blockCache
 	flushes       atomic.Int64 // that have ended
+	putBytes      atomic.Int64 // about those of all writes since the engine was opened
 	written       writtenKeys
 	tableOptions  sstable.WriterOptions
 	fastOptions   sstable.WriterOptions // with a flush's compression
@@ -100,6 +102,7 @@ func Open(cfg Config) (*Engine, error) {
 		return e.data.Ingest(context.Background(), paths)
 	}
 	e.Disk = newDisk(cfg)
+	e.memTableMemory = memTableMemory(limits.Memory(), cfg.CacheSize)
 	if err := e.open([]string{packDir, dataDir, logDir}, CheckpointDir, e.openData); err != nil {
 		e.cancel()
 		return nil, err
@@ -142,6 +145,7 @@ func (e *Engine) openData(fresh bool) error {
 		if usage, err := e.Usage(); err == nil && (stored < 0 || stored > usage.Total) {
 			stored = usage.Used // Pebble gives a part of a file that lacks its size properties a size near 2^63
 		}
+		cache.memTables.Store(e.memTableGrowth(e.putBytes.Load()))
 		cache.noteStored(stored)
 		return stored
 	}

@@ -133,6 +133,7 @@ func (f retryingFile) Write(p []byte) (written int, err error) {
 	for {
 		n, err := f.File.Write(p[written:])
 		written += n
+		f.disk.journaled.Add(int64(n))
 		if !f.disk.waitForRoom(err) {
 			return written, err
 		}

@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/longshore-db/longshore/internal/base/keys"
+	"github.com/longshore-db/longshore/internal/base/limits"
 )
 
 // Pair is an engine key and its value.
@@ -27,6 +28,7 @@ func (l *Lease) withKey(key []byte, use func() error) error {
 
 // Get returns a copy of key's value.
 func (l *Lease) Get(key []byte) (value []byte, found bool, err error) {
+	limits.ExpectGarbage()
 	l.engine.cache.noteRead()
 	err = l.withKey(key, func() error {
 		l.swapping.RLock()
@@ -51,6 +53,7 @@ func (l *Lease) Get(key []byte) (value []byte, found bool, err error) {
 
 // GetMany calls visit with each key's position and value, as of one moment, until it returns false. visit must not keep the value.
 func (l *Lease) GetMany(wanted [][]byte, visit func(i int, value []byte, found bool) (more bool)) error {
+	limits.ExpectGarbage()
 	return l.shared(func() error {
 		span := l.Span()
 		if slices.ContainsFunc(wanted, func(key []byte) bool { return !span.Contains(key) }) {
@@ -89,6 +92,7 @@ func (l *Lease) Delete(key []byte) error { return l.Write(keys.Write{Key: key, D
 
 // Write makes writes to distinct keys. A reader or a crash sees all of them or none. They are durable after SyncData.
 func (l *Lease) Write(writes ...keys.Write) error {
+	limits.ExpectGarbage()
 	batch := writeBatch{lease: l, writes: make([]keys.Write, 0, len(writes))}
 	var removed deletions
 	for _, w := range writes {
@@ -124,6 +128,7 @@ func (l *Lease) Write(writes ...keys.Write) error {
 		l.engine.buffer.add(batch)
 		return nil
 	})
+	l.engine.putBytes.Add(int64(batch.size))
 	if gone := removed.take(); err == nil && gone.bytes > 0 {
 		l.noteDeleted(gone)
 	}
@@ -134,6 +139,7 @@ func (l *Lease) Write(writes ...keys.Write) error {
 // page ends at maxPairs, or before the pair that would pass maxBytes, but holds at least one pair
 // if there is any. next is the first key left out, or nil if there is none.
 func (l *Lease) Scan(span keys.Span, maxPairs, maxBytes int) (pairs []Pair, next []byte, err error) {
+	limits.ExpectGarbage()
 	l.engine.cache.noteRead()
 	err = l.shared(func() error {
 		l.swapping.RLock()

@@ -21,10 +21,11 @@ const (
 	// older release would then refuse the disk.
 	diskFormat = pebble.FormatValueSeparation
 
-	// Caches and memtables start small and grow to these sizes with use.
-	dataMemTableSize = 8 << 20
-	logCacheSize     = 4 << 20
-	logMemTableSize  = 4 << 20
+	logCacheSize = 4 << 20
+	// baseLevelMemTables is how many memtables' worth the first level below level 0 holds.
+	baseLevelMemTables = 8
+	// lateCompactionThreshold lets twice as many flushes as Pebble's default share one rewrite of that level.
+	lateCompactionThreshold = 8
 )
 
 // baseOptions returns what the two databases have in common.
@@ -47,17 +48,10 @@ func (d *Disk) baseOptions(v *volume, noted bool) *pebble.Options {
 	return options
 }
 
-// memTableSize limits a memtable to a share of a small disk, so that it can still be flushed
-// once client writes have stopped at space.Writes.
-func (d *Disk) memTableSize(usual int64) uint64 {
-	const diskPerMemTable, least = 200, 256 << 10
-	return uint64(min(usual, max(d.size/diskPerMemTable, least)))
-}
-
 func (d *Disk) logOptions() *pebble.Options {
 	options := d.baseOptions(d.logVolume, false)
 	options.CacheSize = logCacheSize
-	options.MemTableSize = d.memTableSize(logMemTableSize)
+	options.MemTableSize = uint64(d.memTableLimit(logMemTableSize))
 	_, options.MaxOpenFiles, _ = openFiles()
 	options.EventListener.DataCorruption = d.logDamaged
 	options.AddEventListener(pebble.EventListener{BackgroundError: func(err error) {
@@ -71,7 +65,11 @@ func (d *Disk) logOptions() *pebble.Options {
 
 func (e *Engine) dataOptions(packs *packStore) *pebble.Options {
 	options := e.baseOptions(e.dataVolume, true)
-	options.MemTableSize = e.memTableSize(dataMemTableSize)
+	options.MemTableSize = uint64(e.memTableLimit(dataMemTableSize))
+	options.LBaseMaxBytes = baseLevelMemTables * max(e.memTableLimit(dataMemTableSize), dataMemTableSize)
+	if options.MemTableSize > dataMemTableSize {
+		options.L0CompactionThreshold = lateCompactionThreshold
+	}
 	options.MaxOpenFiles, _, _ = openFiles()
 	options.CompactionConcurrencyRange = func() (int, int) { return 1, max(limits.Cores()/2, 1) }
 	options.Levels[0].FilterPolicy = ownFilter{bloom.FilterPolicy(10)} // lower levels inherit it

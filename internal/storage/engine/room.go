@@ -158,7 +158,7 @@ func (e *Engine) promise(size int64, limit space.Limit) error {
 }
 
 func (d *Disk) reserveSize(usage space.Usage) int64 {
-	return min(baseReserve+d.dataBytes.Load()/dataPerReserveByte, usage.Total/diskPerReserveByte)
+	return min(baseReserve+d.memTableGrowth(d.journaled.Load())+d.dataBytes.Load()/dataPerReserveByte, usage.Total/diskPerReserveByte)
 }
 
 // adjustReserve gives a volume's reserve up if it needs it, and takes it back once there is room to spare.

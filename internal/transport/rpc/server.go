@@ -47,6 +47,8 @@ const (
 	// Fixed windows bound what a stream may have in flight and spare gRPC its bandwidth probes.
 	streamWindow     = 1 << 20
 	connectionWindow = 4 << 20
+	// streamWorkers goroutines are reused for calls, so that each call need not grow a new stack. Further calls get their own.
+	streamWorkers = 96
 
 	handshakeTimeout = 20 * time.Second
 	acceptPause      = 50 * time.Millisecond
@@ -120,6 +122,7 @@ func NewServer(folder *trust.Folder, log *slog.Logger) *Server {
 		grpc.KeepaliveParams(keepalive.ServerParameters{Time: 3 * keepaliveTime, Timeout: 2 * keepaliveTime}),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: keepaliveTime / 2, PermitWithoutStream: true}),
 		grpc.WaitForHandlers(true),
+		grpc.NumStreamWorkers(streamWorkers),
 	)
 	reflection.Register(s.grpc)
 	grpc_health_v1.RegisterHealthServer(s.grpc, health.NewServer())
