@@ -52,6 +52,11 @@ In one run at full size, the restore took 95 s (floor 38), of which 10 s wrote t
 The profiles of those stages were lost. **Two minutes after the restart some shards still did not serve**, although the nodes had been idle for 45 s.
 The run did not record which or why. Runs with 15 to 36 nodes did not repeat it, with or without late sessions, borrowed records and moves under way.
 
+We suspected lost questions and restored their repeats, which was a wrong guess: a second run failed alike. In it look-ups had a p99 of 95 ms when quiet and 6.6 s with the zone paused, and `status` took up to 3.1 s.
+The nodes were busy until about 70 s after the restart. The leader listed 115,000 shards as not serving at 60 s, 104,000 at 75 s and 93,000 at 90 s. Yet two of those tables that we tried answered a get, and the first three such shards had leaders.
+So the leader's view seems to lag, by a queue that drains at 700 shards a second while it uses 1.4 cores. We have no profile of that. Our guess is that [one report at a time](a-million-shards.md#on-real-processes) gets the lock,
+between pieces of decisions and of the lab's unbroken listing of shards.
+
 ## `thousand`
 
 The product was a limit before the machine was: 40 such nodes on under two cores took 1.43 and 1.50 floors, and the third release 1.38.
@@ -78,3 +83,6 @@ Its live heap was 277 MB of a peak of 616. Replication held about 100 MB of that
 - At most 1,024 goroutines reconcile shards. A new session had started one for each, with a stack of 16 KiB.
 - Logs are trimmed only if one has changed. That walk was a third of an idle node's few samples, and the scrubber another third.
 - The queues of loads and of rechecks had cost their length for each replica, which was 7% of the restore's CPU.
+
+At `many-shards/1m --scale 0.1` on a quiet machine, a node then peaked at 561 MB during the restore, against 651 at scale 0.04 before. It reached 642 MB after a failover. It idled at 1.4% of a core, against 0.9%, so no gain shows there.
+The full size was not run again, and the plan is still written one entry after another.
