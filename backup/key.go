@@ -26,7 +26,7 @@ const (
 //
 // It seals the root with AES-GCM. Every other object is encrypted with AES-CTR, and is authenticated by the chain of
 // SHA-256 digests that starts in the root. So any byte range can be decrypted by itself, and nothing decrypted may be
-// used before its digest, or a [Fingerprint] from that chain, is checked.
+// used before its digest is checked.
 type Key struct{ secret []byte }
 
 // NewKey returns a random key.

@@ -20,8 +20,7 @@ import (
 // SHA-256 is the largest cost of a download, and one replica can pay it for all. While the planned leader checks
 // a file, it takes a fingerprint of the same bytes: their HighwayHash, under a random key that never leaves the
 // cluster. That costs an eighth as much, and without the key not even the store can make other bytes match. A replica
-// that has the fingerprint when it begins the file compares only that. An encrypted backup has a secret key
-// already, so its manifest brings the fingerprints, and no replica computes SHA-256.
+// that has the fingerprint when it begins the file compares only that.
 //
 // Nothing depends on it. A replica without fingerprints does not wait for them, and one whose bytes do not match
 // computes their SHA-256 after all. So a fingerprint can accept a file, but never reject one.
@@ -91,12 +90,6 @@ func (d *download) newHash(f *file) *fileHash {
 // planFingerprints decides whether a new download has fingerprints, makes them or wants them.
 func (d *download) planFingerprints(o order) {
 	switch {
-	case len(d.key) > 0 && len(d.files[0].Fingerprint) > 0:
-		d.given = emptyFingerprints(len(d.files))
-		copy(d.given, d.key.FingerprintKey())
-		for i := range d.files {
-			copy(d.given.of(&d.files[i]), d.files[i].Fingerprint)
-		}
 	case d.size < worthFingerprints || o.rewrites(d.content): // for tiny files they would take too much of the link
 	case d.replica.leads():
 		d.made = emptyFingerprints(len(d.files))

@@ -135,7 +135,7 @@ func TestAShardIsPutOffForItsFingerprintsOnlyAtSpeedAndNotForLong(t *testing.T) 
 	}
 }
 
-func TestAnEncryptedBackupBringsItsFingerprints(t *testing.T) {
+func TestAnEncryptedFileIsCheckedByItsSHA256(t *testing.T) {
 	w := newWorld(t)
 	s := w.shard(1, 1, 4, 40)
 	w.key = backup.NewKey().ObjectKey()
@@ -144,8 +144,11 @@ func TestAnEncryptedBackupBringsItsFingerprints(t *testing.T) {
 		f.Fingerprint = new(w.key.Fingerprint([32]byte(f.Sha256), w.objects[f.Name]))[:]
 		w.key.Apply(f.Name, 0, w.objects[f.Name])
 	}
-	files[1].Fingerprint = nil
-	files[2].Fingerprint[0]++
+	// Whoever has the key can make other bytes match the manifest's fingerprint.
+	forged := bytes.Clone(w.objects[files[3].Name])
+	w.key.Apply(files[3].Name, 0, forged)
+	forged[len(forged)/2] ^= 1
+	files[3].Fingerprint = new(w.key.Fingerprint([32]byte(files[3].Sha256), forged))[:]
 	w.setFault(func(_ context.Context, name string, nth int, body []byte) (io.Reader, error) {
 		if name == files[3].Name && nth == 1 {
 			body = bytes.Clone(body)
@@ -158,10 +161,6 @@ func TestAnEncryptedBackupBringsItsFingerprints(t *testing.T) {
 	leader.outcome(s)
 	leader.locked(func() {
 		d := leader.replicas[s.Id].download
-		h := d.newHash(&d.files[0])
-		if _, err := io.Copy(h, d.local(&d.files[0])); err != nil || h.sha != nil || !bytes.Equal(h.keyed.Sum(nil), h.expected) {
-			t.Errorf("the first file is not accepted by its fingerprint alone: %v", err)
-		}
 		for i, want := range []int{0, 0, 0, 1} {
 			if got := d.files[i].hashTries; got != want {
 				t.Errorf("file %d was rejected %d times", i, got)
