@@ -56,12 +56,16 @@ node role. Repeating the command renews the folder's certificate, and keeps its 
 			if err != nil {
 				return err
 			}
+			former := trust.NameIn(to)
 			if err := trust.IssueTo(dir, holder, lifetime, to); err != nil {
 				return err
 			}
 			folder, err := trust.Load(to)
 			if err != nil {
 				return err
+			}
+			if former != "" && former != folder.Name {
+				env.logf("Copies of the folder's former certificate still work, with no limits. Once none is in use, run: longshore cert revoke %s", former)
 			}
 			if authority, err := trust.Load(dir); err == nil && !slices.Equal(authority.Coordinators, folder.Coordinators) {
 				env.logf("%s is kept, and lists other coordinators than %s. To take those, delete it and run this again.",

@@ -10,8 +10,8 @@ import (
 
 func newInitCommand(env *environment) *cobra.Command {
 	var (
-		dir          string
-		coordinators []string
+		dir, replaces string
+		coordinators  []string
 	)
 	command := &cobra.Command{
 		Use:   "init --dir DIR --coordinators A,B,C",
@@ -22,14 +22,21 @@ DIR holds the authority's key. Keep it safe, and off the cluster's machines: the
 their own from "longshore cert issue".
 
 Start the coordinators within an hour. Later, empty processes may as well have lost their disks,
-so they wait for "longshore recover --catalog --force".`,
+so they wait for "longshore recover --catalog --force".
+
+For a cluster that exists already, pass --replaces instead of --coordinators. Its processes then
+cannot pass for a new cluster in that hour.`,
 		Example: `  longshore init --dir authority --coordinators c1.example:7400,c2.example:7400,c3.example:7400
-  longshore cert issue --cluster authority --role node --to node-credentials`,
+  longshore cert issue --cluster authority --role node --to node-credentials
+  longshore init --dir new-authority --replaces authority`,
 		Args: cobra.NoArgs,
 		RunE: func(*cobra.Command, []string) error {
 			dir, err := env.dirOrCluster(dir)
 			if err != nil {
 				return err
+			}
+			if replaces != "" {
+				return initReplacement(env, dir, replaces, coordinators)
 			}
 			for i, address := range coordinators {
 				coordinators[i] = strings.TrimSpace(address)
@@ -43,11 +50,30 @@ so they wait for "longshore recover --catalog --force".`,
 			if err := trust.Init(dir, coordinators); err != nil {
 				return err
 			}
-			return env.result(map[string]any{"dir": dir, "coordinators": coordinators},
-				"Made the authority. Next: longshore cert issue --cluster %s --role node --to DIR", shellWord(dir))
+			return reportAuthority(env, dir, coordinators)
 		},
 	}
 	command.Flags().StringVar(&dir, "dir", "", "`folder` for the authority and the operator's credentials")
 	command.Flags().StringSliceVar(&coordinators, "coordinators", nil, "the three coordinators' `addresses`, each HOST:PORT")
+	command.Flags().StringVar(&replaces, "replaces", "", "a `folder` of the cluster whose authority this one replaces")
 	return command
+}
+
+func initReplacement(env *environment, dir, old string, coordinators []string) error {
+	if len(coordinators) > 0 {
+		return usagef("--replaces takes the coordinators from that folder; leave out --coordinators")
+	}
+	if err := trust.InitReplacement(dir, old); err != nil {
+		return err
+	}
+	folder, err := trust.Load(dir)
+	if err != nil {
+		return err
+	}
+	return reportAuthority(env, dir, folder.Coordinators)
+}
+
+func reportAuthority(env *environment, dir string, coordinators []string) error {
+	return env.result(map[string]any{"dir": dir, "coordinators": coordinators},
+		"Made the authority. Next: longshore cert issue --cluster %s --role node --to DIR", shellWord(dir))
 }

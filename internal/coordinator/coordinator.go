@@ -46,7 +46,7 @@ type coordinator struct {
 	resignAttempt atomic.Pointer[context.CancelFunc] // ends the present try to lead, or the leading that came of it
 
 	versions *version.Gate
-	shutOut  func([]*api.Revocation) bool // the server's Revoke
+	shutOut  func([]*api.Revocation) // adds to the names that this process refuses
 
 	tables  *directory.Server
 	lister  lister
@@ -75,13 +75,17 @@ func serve(ctx context.Context, config process.Config) (err error) {
 	defer c.pool.Close()
 	server := rpc.NewServer(config.Folder, config.Log)
 	server.Introduce(rpc.Member{Name: config.Name, Address: config.Advertise, Coordinator: true, BackupKey: config.BackupKey.ID()}, c.pool)
-	c.shutOut = server.Revoke
-	process.ShareRevocations(server)
+	revocations := process.NewRevocations(server, c.pool)
+	c.shutOut = revocations.Add
 	state := keptlog.NewState(c)
 	if c.quorum, err = raftgroup.Open(config, server, c.pool, state); err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, c.quorum.Close()) }()
+	// The catalog has the list too, but its log is not replayed until the other coordinators answer.
+	if err = revocations.Load(c.quorum.Disk().LogDB()); err != nil {
+		return err
+	}
 	if c.copies, err = keeper.Open(c.quorum.Disk()); err != nil {
 		return err
 	}
@@ -110,6 +114,8 @@ func serve(ctx context.Context, config process.Config) (err error) {
 	tasks.Go(func() { c.tables.Run(ctx) })
 	tasks.Go(func() { c.explainStalls(ctx) })
 	tasks.Go(func() { c.offerWitnesses(ctx) })
+	tasks.Go(func() { revocations.Keep(ctx, c.quorum.Disk().LogDB(), func() bool { return false }) })
+	tasks.Go(func() { revocations.Poll(ctx, c.otherCoordinators, c.followsCatalog) })
 	tasks.Go(func() { config.StepAsideOnceExpired(ctx, c.quorum.StepAside) })
 	var broken error
 	select {

@@ -113,7 +113,7 @@ func (c *coordinator) readCopy(ctx context.Context, r *keptlog.Recovery) (*catal
 
 func fetchCopy(ctx context.Context, r *keptlog.Recovery, reach func(*keeperpb.Keeper) keeper.Service) (*catalog.Catalog, error) {
 	scratch := &coordinator{catalog: catalog.New(), applied: make(chan struct{}), versions: version.NewGate(noFolder{})}
-	scratch.shutOut = func([]*api.Revocation) bool { return false }
+	scratch.shutOut = func([]*api.Revocation) {}
 	state := keptlog.NewState(scratch)
 	err := (&keptlog.Log{State: state, Raft: keptlog.Unreplicated{State: state}, Reach: reach}).FetchAll(ctx, r)
 	return scratch.catalog, err

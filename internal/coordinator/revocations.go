@@ -3,6 +3,7 @@ package coordinator
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/longshore-db/longshore/api"
@@ -64,4 +65,13 @@ func (l *leader) adoptRevocations(h *pb.Hello) error {
 		return nil
 	}
 	return l.propose(revokeCommand(lost))
+}
+
+// followsCatalog reports whether revocations reach this coordinator through the catalog's log. Otherwise it asks for them.
+func (c *coordinator) followsCatalog() bool {
+	return c.quorum.Leader() != "" && c.kept.State.Head() != nil
+}
+
+func (c *coordinator) otherCoordinators() []string {
+	return slices.DeleteFunc(slices.Clone(c.Folder.Coordinators), func(address string) bool { return address == c.Advertise })
 }

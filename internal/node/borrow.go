@@ -105,7 +105,7 @@ func (n *node) askForLoans(addresses map[string]string, request *pb.LoanRequest)
 	for _, address := range addresses {
 		calls.Go(func() {
 			if loan, err := pb.NewLoansClient(n.pool.Conn(address)).Borrow(ctx, request); err == nil {
-				n.revocations.add(loan.Revocations)
+				n.revocations.Add(loan.Revocations)
 				mu.Lock()
 				defer mu.Unlock()
 				loans = append(loans, loan)

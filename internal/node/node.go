@@ -68,7 +68,7 @@ type node struct {
 	backlog      putRoom                   // for missed commands. It is apart, so that a node's own puts cannot keep its followers from catching up
 	remnants     remnants
 	rechecks     *rechecks
-	revocations  *revocations
+	revocations  revocations
 	repairLimit  budget.Limit // the operator's, for all incoming snapshots together
 	loads        sync.Mutex   // keeps a stale Drop from following a newer Want to the loader
 
@@ -112,7 +112,8 @@ func open(ctx context.Context, cfg process.Config) (_ *node, err error) {
 		return nil, err
 	}
 	n.setBinding(bound)
-	if n.revocations, err = openRevocations(n); err != nil {
+	n.revocations.Revocations = process.NewRevocations(n.server, n.pool)
+	if err = n.revocations.Load(n.engine.LogDB()); err != nil {
 		return nil, err
 	}
 	n.host, err = replication.Open(replication.Config{
@@ -172,7 +173,6 @@ func open(ctx context.Context, cfg process.Config) (_ *node, err error) {
 	pb.RegisterMergesServer(n.server, &merges{n: n})
 	pb.RegisterLoansServer(n.server, lender{n: n})
 	pb.RegisterBackupsServer(n.server, n.uploads)
-	process.ShareRevocations(n.server)
 	close(n.opened)
 	n.work.start()
 	client := &session.Client{Control: control, Node: n, Outbox: n.outbox, Log: cfg.Log, Dismissed: n.dismissed}
@@ -182,8 +182,8 @@ func open(ctx context.Context, cfg process.Config) (_ *node, err error) {
 	n.tasks.Go(stores.keep)
 	n.tasks.Go(n.storePeers)
 	n.tasks.Go(n.borrow)
-	n.tasks.Go(n.revocations.keep)
-	n.tasks.Go(n.revocations.poll)
+	n.tasks.Go(func() { n.revocations.Keep(n.ctx, n.engine.LogDB(), n.full) })
+	n.tasks.Go(n.pollRevocations)
 	n.tasks.Go(func() { client.Run(n.ctx) })
 	scrubber := newScrubber(n)
 	n.tasks.Go(func() { n.scrub(scrubber) })

@@ -2,21 +2,109 @@ package process
 
 import (
 	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
 
+	"github.com/cockroachdb/pebble/v2"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/longshore-db/longshore/api"
+	"github.com/longshore-db/longshore/internal/base/parallel"
 	"github.com/longshore-db/longshore/internal/pb"
 	"github.com/longshore-db/longshore/internal/transport/rpc"
 )
 
-// ShareRevocations lets other processes ask a server which credentials it refuses.
-func ShareRevocations(server *rpc.Server) {
-	pb.RegisterRevocationsServer(server, revocations{server: server})
-}
+// revocationsPause is how often a process that does not hear from the catalog asks others, and how long it waits for the answers.
+const revocationsPause = time.Second
 
-type revocations struct {
+// revocationsKey is where the log database holds a pb.RevocationList. Keys that begin with "nr" are a node's remnants.
+var revocationsKey = []byte("ndenied")
+
+// Revocations makes a process refuse every name that it has ever heard to be revoked. It keeps the list on the
+// process's disk, and shares it with other processes. It is safe for concurrent use.
+type Revocations struct {
 	pb.UnimplementedRevocationsServer
-	server *rpc.Server
+	// MarkInformed lets clients and operators in, once this run has heard from the catalog or has asked for what it missed.
+	MarkInformed func()
+
+	server  *rpc.Server
+	pool    *rpc.Pool
+	changed parallel.Signal
 }
 
-func (r revocations) Known(_ context.Context, request *pb.KnownRevocationsRequest) (*pb.RevocationList, error) {
+// NewRevocations returns an empty list for a server that does not serve yet.
+func NewRevocations(server *rpc.Server, pool *rpc.Pool) *Revocations {
+	r := &Revocations{MarkInformed: server.AwaitRevocations(), server: server, pool: pool, changed: parallel.NewSignal()}
+	pb.RegisterRevocationsServer(server, r)
+	return r
+}
+
+// Load refuses the names that Keep has stored.
+func (r *Revocations) Load(db pebble.Reader) error {
+	var stored pb.RevocationList
+	value, closer, err := db.Get(revocationsKey)
+	if err == nil {
+		err = errors.Join(proto.Unmarshal(value, &stored), closer.Close())
+	}
+	if err != nil && !errors.Is(err, pebble.ErrNotFound) {
+		return fmt.Errorf("read which credentials are revoked: %w", err)
+	}
+	r.server.Revoke(stored.Revocations)
+	return nil
+}
+
+// Add refuses more names at once, and leaves storing them to Keep. A slow or full disk thus delays no refusal.
+func (r *Revocations) Add(heard []*api.Revocation) {
+	if r.server.Revoke(heard) {
+		r.changed.Send()
+	}
+}
+
+// Keep stores the list whenever it grows and the disk is not full, until ctx ends. Call Load first.
+func (r *Revocations) Keep(ctx context.Context, db pebble.Writer, full func() bool) {
+	for {
+		select {
+		case <-r.changed:
+		case <-ctx.Done():
+			return
+		}
+		value, err := proto.Marshal(&pb.RevocationList{Revocations: r.server.Revoked().List()})
+		if err != nil || full() || db.Set(revocationsKey, value, pebble.Sync) != nil {
+			parallel.Sleep(ctx, revocationsPause)
+			r.changed.Send()
+		}
+	}
+}
+
+// Poll asks the processes at the addresses that sources returns for their lists. Until ctx ends, it asks again
+// after each pause at whose end hearsCatalog reports false.
+func (r *Revocations) Poll(ctx context.Context, sources func() []string, hearsCatalog func() bool) {
+	r.ask(ctx, sources())
+	r.MarkInformed()
+	for parallel.Sleep(ctx, revocationsPause) {
+		if !hearsCatalog() {
+			r.ask(ctx, sources())
+		}
+	}
+}
+
+func (r *Revocations) ask(ctx context.Context, addresses []string) {
+	ctx, cancel := context.WithTimeout(ctx, revocationsPause)
+	defer cancel()
+	request := &pb.KnownRevocationsRequest{Digest: r.server.Revoked().Digest()}
+	var calls sync.WaitGroup
+	for _, address := range addresses {
+		calls.Go(func() {
+			known, _ := pb.NewRevocationsClient(r.pool.Conn(address)).Known(ctx, request) // the next round asks again
+			r.Add(known.GetRevocations())
+		})
+	}
+	calls.Wait()
+}
+
+// Known implements pb.RevocationsServer.
+func (r *Revocations) Known(_ context.Context, request *pb.KnownRevocationsRequest) (*pb.RevocationList, error) {
 	return &pb.RevocationList{Revocations: r.server.Revoked().Unless(request.Digest)}, nil
 }

@@ -29,7 +29,7 @@ The certificate is parsed once for each connection. A request's check (`Benchmar
 | By name, up to the time of revoking | The name could be used again, but an issuer whose clock is ahead would make a certificate that escapes |
 | **By name, for good** | Chosen. The set only grows, so copies join without versions, lineages or clocks. The price is a new name after a leak |
 
-The catalog, orders, loans, hellos and each node's disk all carry the same set. The leader adopts names even from a node that it refuses, since after a forced recovery that node is the likeliest to know more.
+The catalog, orders, loans, hellos and each process's disk all carry the same set. The leader adopts names even from a node that it refuses, since after a forced recovery that node is the likeliest to know more.
 So two clusters under one authority share their revocations if a node's folder is moved between them, as they share their certificates.
 
 A revocation sets a flag on each of the name's connections, and closes them 2 s later. Cancelling each call's context was the alternative: it costs every request, and does not end a handler that is blocked in a send, or a relay.
@@ -39,3 +39,4 @@ A revocation sets a flag on each of the name's connections, and closes them 2 s 
 - That sending revocations with orders and loans was enough. A node forwards without either, so one that gets no orders now asks for them.
 - That it was enough to hold back a restarted node's look-ups. A direct request is admitted first, and waits for orders afterwards. Clients' connections now wait, for at most a second.
 - The list was first stored under `nrevocations`, which lies in the remnants' prefix `nr`, so the node did not start again. And the scratch coordinator of a recovery had no server to tell, and crashed. The test of restarts and recoveries found both before the change was merged.
+- That a coordinator needed no list besides the catalog, and that a plain `init` could make the next authority. [An independent test](../testing/credentials.md) disproved both.

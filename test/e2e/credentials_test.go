@@ -10,6 +10,8 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/grpc"
+
 	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/client"
 	"github.com/longshore-db/longshore/internal/transport/rpc"
@@ -27,13 +29,17 @@ func (o *operator) issue(role, name string, flags ...string) *operator {
 
 // kvAt connects to one node with a holder's credentials.
 func (o *operator) kvAt(node string, holder *operator) api.KVClient {
+	return api.NewKVClient(o.connectAs(holder, node))
+}
+
+func (o *operator) connectAs(holder *operator, process string) grpc.ClientConnInterface {
 	folder, err := trust.Load(holder.dir)
 	o.must(err)
 	pool := rpc.NewPool(folder, nil)
 	o.Cleanup(pool.Close)
-	for _, p := range o.processes().Nodes() {
-		if p.Name == node {
-			return api.NewKVClient(pool.Conn(p.Advertise))
+	for _, p := range o.processes().Processes() {
+		if p.Name == process {
+			return pool.Conn(p.Advertise)
 		}
 	}
 	return nil
@@ -131,6 +137,15 @@ func TestARevocationOutlastsRestartsAndAForcedRecovery(t *testing.T) {
 	waiting.exits(1).says("revoked")
 	o.awaitRefusalAt("node-1", alice)
 	o.awaitRefusalAt("node-2", alice)
+	awaitCoordinatorsRefusal := func(name string) {
+		admin := api.NewAdminClient(o.connectAs(alice, name))
+		o.eventually(func() error {
+			_, err := admin.ListRevocations(o.ctx, &api.ListRevocationsRequest{})
+			return unless(api.ReasonOf(err) == api.Reason_REASON_PERMISSION_DENIED, "%s answers %v", name, err)
+		})
+	}
+	awaitCoordinatorsRefusal("coordinator-1")
+	o.must(o.processes().Stop(o.ctx, "coordinator-1")) // it stores the list just after it begins to refuse
 
 	o.kill(allCoordinators...)
 	o.launch("node-3")
@@ -138,6 +153,13 @@ func TestARevocationOutlastsRestartsAndAForcedRecovery(t *testing.T) {
 	o.must(o.processes().Down(o.ctx))
 	o.launch("node-1")
 	o.awaitRefusalAt("node-1", app) // and this only from its disk
+
+	o.kill()
+	o.launch("coordinator-1")
+	awaitCoordinatorsRefusal("coordinator-1") // likewise
+	o.loseDisks("coordinator-2")
+	o.launch("coordinator-2")
+	awaitCoordinatorsRefusal("coordinator-2") // it can only have heard from the other
 
 	type revocation struct {
 		Name string `json:"name"`
@@ -171,10 +193,8 @@ func TestTheAuthorityChangesWithoutAStop(t *testing.T) {
 	o.up(3)
 	o.createWithValue(want, "orders")
 	app, leaked := o.issue("operator", "app"), o.issue("client", "leaked")
-	old, err := trust.Load(o.dir)
-	o.must(err)
 	next, nodes := filepath.Join(o.work, "next"), filepath.Join(o.dir, "credentials")
-	o.must(trust.Init(next, old.Coordinators))
+	o.run("init", "--dir", next, "--replaces", o.dir)
 	o.run("cert", "issue", "--cluster", next, "--role", "node", "--to", next+"-node")
 	o.run("cert", "issue", "--cluster", next, "--role", "operator", "--to", next+"-app")
 	replace := func(file, in string, from ...string) {

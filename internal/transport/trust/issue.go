@@ -2,6 +2,7 @@ package trust
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/ecdsa"
 	"crypto/elliptic"
 	"crypto/rand"
@@ -33,6 +34,20 @@ const (
 // Init makes a new authority in dir, with operator credentials. It refuses, with fs.ErrExist, a
 // folder that already belongs to a cluster.
 func Init(dir string, coordinators []string) error {
+	return makeAuthority(dir, coordinators, time.Now())
+}
+
+// InitReplacement is Init for an authority that takes over the cluster to which the folder old belongs.
+// It is dated so far back that it never permits founding a catalog, on any machine whose clock accepts its certificates.
+func InitReplacement(dir, old string) error {
+	cfg, err := readConfig(old)
+	if err != nil {
+		return err
+	}
+	return makeAuthority(dir, cfg.Coordinators, time.Now().Add(-FoundingPeriod-backdate))
+}
+
+func makeAuthority(dir string, coordinators []string, dated time.Time) error {
 	if err := CheckCoordinators(coordinators); err != nil {
 		return err
 	}
@@ -44,6 +59,7 @@ func Init(dir string, coordinators []string) error {
 	}
 	authority, err := sign(&x509.Certificate{
 		Subject:               pkix.Name{CommonName: "Longshore cluster " + rand.Text()[:8]},
+		NotBefore:             dated.Add(-backdate),
 		NotAfter:              time.Now().Add(authorityLifetime),
 		KeyUsage:              x509.KeyUsageCertSign,
 		BasicConstraintsValid: true,
@@ -78,7 +94,7 @@ func IssueTo(dir string, h Holder, lifetime time.Duration, to string) error {
 	if !exists(dir, AuthorityKeyFile) {
 		return fmt.Errorf("%s does not hold the authority's key; use the folder that `longshore init` or `up` made", dir)
 	}
-	authority, err := tls.LoadX509KeyPair(filepath.Join(dir, AuthorityFile), filepath.Join(dir, AuthorityKeyFile))
+	authority, err := loadAuthority(dir)
 	if err != nil {
 		return fmt.Errorf("read the authority in %s: %w", dir, err)
 	}
@@ -94,7 +110,7 @@ func IssueTo(dir string, h Holder, lifetime time.Duration, to string) error {
 			return err
 		}
 	}
-	switch had := holderIn(to); {
+	switch had := holderIn(to, issuedTo); {
 	case had.Role != "" && had.Role != h.Role:
 		return fmt.Errorf("%s holds %s credentials, and renewing keeps the role; pass --role %[2]s, or choose another folder", to, had.Role)
 	case (had.Name != "" || had.limited()) && (had.Name != h.Name || *had.limits() != *h.limits()):
@@ -114,12 +130,33 @@ func IssueTo(dir string, h Holder, lifetime time.Duration, to string) error {
 	return err
 }
 
+// loadAuthority returns the authority whose key is in dir. While authorities change, the folder trusts several.
+func loadAuthority(dir string) (authority tls.Certificate, err error) {
+	key, err := os.ReadFile(filepath.Join(dir, AuthorityKeyFile))
+	if err != nil {
+		return authority, err
+	}
+	trusted, err := os.ReadFile(filepath.Join(dir, AuthorityFile))
+	if err != nil {
+		return authority, err
+	}
+	for block, rest := pem.Decode(trusted); block != nil; block, rest = pem.Decode(rest) {
+		if authority, err = tls.X509KeyPair(pem.EncodeToMemory(block), key); err == nil {
+			return authority, nil
+		}
+	}
+	return authority, fmt.Errorf("%s is not the key of any certificate in %s; if the authority has been changed, use the new one's folder", AuthorityKeyFile, AuthorityFile)
+}
+
+// NameIn returns the name that revokes a folder's certificate, even an expired one, or "" if there is none.
+func NameIn(dir string) string { return holderIn(dir, HolderOf).Name }
+
 // holderIn returns whom a folder's certificate, even an expired one, was issued to. It is zero if there is none to read.
-func holderIn(dir string) Holder {
+func holderIn(dir string, read func(*x509.Certificate) Holder) Holder {
 	text, _ := os.ReadFile(filepath.Join(dir, CertificateFile))
 	if block, _ := pem.Decode(text); block != nil {
 		if cert, err := x509.ParseCertificate(block.Bytes); err == nil {
-			return issuedTo(cert)
+			return read(cert)
 		}
 	}
 	return Holder{}
@@ -178,7 +215,7 @@ func sign(template *x509.Certificate, authority *tls.Certificate) (*tls.Certific
 	if authority == nil {
 		authority = &tls.Certificate{Leaf: template, PrivateKey: key}
 	}
-	template.NotBefore = time.Now().Add(-backdate)
+	template.NotBefore = cmp.Or(template.NotBefore, time.Now().Add(-backdate))
 	der, err := x509.CreateCertificate(rand.Reader, template, authority.Leaf, key.Public(), authority.PrivateKey)
 	if err != nil {
 		return nil, err

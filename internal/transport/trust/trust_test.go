@@ -152,3 +152,31 @@ func TestBadInput(t *testing.T) {
 		t.Errorf("Load of an empty folder: %v", err)
 	}
 }
+
+func TestAReplacementAuthorityNeverPermitsFounding(t *testing.T) {
+	next, node := t.TempDir(), t.TempDir()
+	must(t, InitReplacement(next, newAuthority(t)))
+	must(t, Issue(next, Node, node))
+	folder, err := Load(node)
+	must(t, err)
+	if slowestClock := time.Now().Add(-backdate); folder.MayFound(slowestClock) || !slices.Equal(folder.Coordinators, addresses) {
+		t.Errorf("%v may found a catalog until %v", folder.Coordinators, folder.FoundingEnds())
+	}
+}
+
+func TestAnAuthorityThatTrustsAnotherStillIssues(t *testing.T) {
+	dirs := []string{newAuthority(t), newAuthority(t)}
+	var both []byte
+	for _, dir := range dirs {
+		own, err := os.ReadFile(filepath.Join(dir, AuthorityFile))
+		must(t, err)
+		both = append(both, own...)
+	}
+	for _, dir := range dirs {
+		must(t, os.WriteFile(filepath.Join(dir, AuthorityFile), both, 0o600))
+		to := t.TempDir()
+		must(t, Issue(dir, Client, to))
+		_, err := Load(to)
+		must(t, err)
+	}
+}
