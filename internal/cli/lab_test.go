@@ -4,12 +4,16 @@ import (
 	"bufio"
 	"context"
 	"encoding/json"
+	"errors"
+	"flag"
 	"io"
 	"os"
 	"path/filepath"
 	"runtime"
+	"strings"
 	"testing"
 
+	"github.com/longshore-db/longshore/internal/base/knownbug"
 	"github.com/longshore-db/longshore/internal/base/slowtest"
 	"github.com/longshore-db/longshore/internal/storage/objstore/objstoretest"
 )
@@ -74,4 +78,19 @@ func TestLabBenchIsHeldToItsFloor(t *testing.T) {
 	if seconds, floor := result["seconds"].(float64), result["floor_seconds"].(float64); copies < 3 || floor < 1 || seconds < floor-0.1 {
 		t.Errorf("%v copies arrived in %v s, with a floor of %v s", copies, seconds, floor)
 	}
+}
+
+var restartScale = flag.String("restart-scale", "", "restart a cluster of this share of 150 nodes and 140,000 shards; 1 takes 32 cores for a quarter of an hour")
+
+func TestEveryShardOfAVeryLargeClusterServesAfterARestart(t *testing.T) {
+	if *restartScale == "" {
+		t.Skip("needs -restart-scale")
+	}
+	var output strings.Builder
+	var err error
+	if Run(t.Context(), []string{"lab", "bench", "many-shards/uneven", "--scale", *restartScale, "--dir", t.TempDir()}, nil, t.Output(), &output) != 0 {
+		err = errors.New(output.String())
+	}
+	knownbug.Expect(t, "After every process of a very large cluster restarts, some shards can be listed as unavailable for minutes",
+		`restarted: \d+ shards do not serve`, err)
 }

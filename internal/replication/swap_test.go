@@ -46,31 +46,7 @@ func TestAGroupInMidSwapOutlivesAnyZone(t *testing.T) {
 	for _, lost := range []string{"a", "b", "cd"} {
 		t.Run(lost, func(t *testing.T) {
 			t.Parallel()
-			c := newCluster(t, 4)
-			c.found(1, allKeys, "abc")
-			c.put(1, "before")
-			c.awaitLeader(1, "a")
-			a := c.replica("a", 1).handle
-			// A leader makes no moves of its own during a handover, so this one is given a handover that does not end.
-			a.call(func() {
-				l := a.replica.leadership
-				l.successor, l.handOver.due = a.Replica(), time.Now().Add(time.Hour)
-			})
-			c.replace(1, 3, "d")
-			c.eventually("the swap begins", func() (begun bool) {
-				a.call(func() {
-					r := a.replica
-					if begun = replaced(r.roster()) != nil; !begun && r.leadership != nil && r.log.applied == r.log.last().index {
-						if m, ok := nextMove(r.roster(), r.want, r.id, r.health); ok {
-							must(r.node.ProposeConfChange(m.confChange()))
-						}
-					}
-				})
-				return begun
-			})
-			c.eventually("all know of it", func() bool {
-				return !slices.ContainsFunc(c.nodes, func(node string) bool { return len(c.status(node, 1).Voters) != 4 })
-			})
+			c, a := clusterInMidSwap(t)
 			for _, node := range lost {
 				c.powerOff(string(node))
 			}
@@ -85,6 +61,44 @@ func TestAGroupInMidSwapOutlivesAnyZone(t *testing.T) {
 			c.expect(1, "before")
 		})
 	}
+}
+
+// clusterInMidSwap returns a cluster whose group 1 is held between replacing c by d and removing c, and its leader on a.
+// An election lifts the hold, and a starved machine can cause one. The swap then ends, and another cluster is set up.
+func clusterInMidSwap(t *testing.T) (*cluster, *Group) {
+	for range 5 {
+		c := newCluster(t, 4)
+		c.found(1, allKeys, "abc")
+		c.put(1, "before")
+		c.awaitLeader(1, "a")
+		a := c.replica("a", 1).handle
+		// A leader makes no moves of its own during a handover, so this one is given a handover that does not end.
+		a.call(func() {
+			l := a.replica.leadership
+			l.successor, l.handOver.due = a.Replica(), time.Now().Add(time.Hour)
+		})
+		c.replace(1, 3, "d")
+		ended := func() bool { return c.status("a", 1).Settled == 2 }
+		c.eventually("the swap begins", func() (begun bool) {
+			a.call(func() {
+				r := a.replica
+				if begun = replaced(r.roster()) != nil; !begun && r.leadership != nil && r.log.applied == r.log.last().index {
+					if m, ok := nextMove(r.roster(), r.want, r.id, r.health); ok {
+						must(r.node.ProposeConfChange(m.confChange()))
+					}
+				}
+			})
+			return begun || ended()
+		})
+		c.eventually("all know of it", func() bool {
+			return ended() || !slices.ContainsFunc(c.nodes, func(node string) bool { return len(c.status(node, 1).Voters) != 4 })
+		})
+		if !ended() {
+			return c, a
+		}
+	}
+	t.Fatal("the swap ended each time")
+	return nil, nil
 }
 
 // While a's zone is away, e has been filled and d has not. Were e to replace a, the group would have two voters in one zone when a returns.
