@@ -22,7 +22,7 @@ This is one run at 1ab4a98, with [the earlier set-up](real-machines-again.md#150
 | Failed requests | None | None of 77,000 | None |
 
 The earlier medians and p99 are not strictly comparable: this run counted only requests during the job. A 1% sample, 45 million keys, equalled the seed.
-The time left was within 3 s in the 17 reports that we read. So [the loop that the model found](../restore/tracing-moves.md) and the trap of shared downloads were the causes; they were not timed apart.
+The time left was within 3 s in the reports that we read. Between the two runs, [the loop that the model found](../restore/tracing-moves.md) and the trap of shared downloads were fixed; they were not timed apart.
 
 ## The same machines with 140,000 small shards
 
@@ -58,3 +58,30 @@ A checkpoint waited until the log had twice the catalog's bytes. But a command o
 | A command also weighs the shard records that it replaces or deletes | Chosen. A restart redoes at most two rewrites of the catalog, and a log that only adds still gets no checkpoint |
 
 A first try, with `--shard-size 12KiB` and without that policy, made 1,324 shards and merged them to 662 as it settled. That moved 2,688 sealed replicas. It was not looked into.
+
+## The whole 36 TB
+
+This is one run at 476895a with that change to checkpoints, [set up as before](real-machines-again.md#the-whole-36-tb), but with thin disks of 1.2 TB. Those of 1 TB had probably capped the fast nodes, so some of the gain may come from that.
+The leading coordinator was killed at 27%, and two nodes of one zone at 34%. The run took 170 core-hours, and the two above 103.
+
+| | Before | Now |
+|---|---|---|
+| The job ends; all serve | 23m19s; 16m37s | 19m52s; 15m28s |
+| Over the time at the nodes' steady rate (goal 1.10) | 1.18 | 1.085, from 28.2 GB/s of backup between 2 and 6 minutes, and 48.7 in the second pass |
+| Replicas moved | 31% | 18%: 73,299 that had not begun, 855 begun and 5,042 sealed. 469 GB were loaded again, all but 2.5 for repair |
+| Puts during the job: median, p99, slowest | 16, 59, 356 ms | **23, 92**, 356 ms; idle 7, 18. None of 350,000 failed |
+| A zone cut off | Up to 2.6 s; 56 failed | The same; 64 failed |
+| Its return | 7.3 s | 0.75 s |
+| Every process killed and started | About 38 s | A coordinator led after 6 s, and clients were served after 14. 36 requests failed at the kill, and none later |
+
+No get was wrong, and eight samples with 2.9 million keys equalled the seed. No backup was taken.
+
+What is left:
+
+- **`status` listed some shards as unavailable for 43 s after the restart,** though no request of the clients waited over 0.6 s after the first 14. It then called a healthy node failing, since it "does not take over as leader".
+  We profiled the coordinators meanwhile, but gave the machines back without noticing that the leader's files had not been fetched.
+- **After a zone is cut off, puts fail for 20 s,** each after 2.5 s and with an unknown outcome. The client seems to find each silent node by losing a write to it. Not traced.
+- The rate fell from 28 to 23 GB/s for five minutes after the two nodes died, while 467 GB were repaired. Two nodes are 1.3% of the cluster.
+- Puts during the job got slower. Not traced.
+- One report after the failover gave 6.9 TB as loaded, between 9.3 and 10.3.
+- The time left in the first pass was too long, by a fifth at 4 minutes and by over half at 14, since the second pass is cheaper for these processors.
