@@ -1,6 +1,6 @@
 # Pacing from just above the capacity
 
-**Built, but not adopted:** the whole design has not been timed on a quiet machine. [Its code](pacing-from-above.patch) includes a simulation of a node's disk, link and processor.
+**Built, but not adopted:** it gains on disks, but `busy/fifo` is slower and `busy` has had no fair timing. [Its code](pacing-from-above.patch) includes a simulation of a node's disk, link and processor.
 The last section is about two changes that were adopted.
 
 ## The problem
@@ -32,12 +32,50 @@ So the measurement is nearly the whole miss, and a rate 9% too high costs little
 |---|---|
 | Simulated volume that refills every 100 ms | All of its capacity, with waits of 35 ms at p99, or about 45 on a contested core; 98 with no pacing |
 | Simulated link | 93%, and 34 ms against 132. Backing off to 0.9 of the delivered rate, without standing back, gave 91% and 56 to 96 ms |
-| Simulated disk with no burst, on a contested core | 63%, against 79% with no pacing. **Open** |
+| Simulated disk with no burst, on a contested core | 63%, against 79% with no pacing. See [what remains](#what-remains) |
 | Other delay makes the rate fall without end | Lifting the limit after a fall of a tenth, with more headroom, keeps a stalling volume at 96% or more. Extra headroom for the first 2 s gained little and cost 8 ms |
 | `weak/small`, once, at a load of 80 | 1.077; 303 ms |
 | `disk/busy/repair` at half size, once, beside the present governor on four overloaded cores | Puts' p99 of 179 ms against 384, but **5.4 floors against 3.2**. Busy peers made uncapped links seem full at 7 MB/s, and rare late round trips then kept the rate from growing |
 
-The patch ignores such rare delay on a link, and grows faster. That has not been checked on the row, and one simulated test now fails narrowly (53.5 ms against 50). Ignoring it on disks too raised the contested waits to 54 to 68 ms.
+The patch ignores such rare delay on a link, and grows faster. The overloaded repair then took 3.6 floors against 3.1, with a p99 of 172 ms against 301 (once). Ignoring it on disks too raised the contested waits to 54 to 68 ms.
+
+Faster growth failed a simulated test, in which a volume's capacity quadruples: clients waited 53.5 ms, and 50 are allowed. Growth ran on through the volume's saved tokens, to 18% over its capacity.
+The way back down looked like other delay, so the governor tripled its headroom. It now measures afresh when growth meets a queue, which by itself brings the wait to 31 ms.
+
+## Against the present governor
+
+69fb5dd (before) and the patch on top of it took turns, in that order, with no warm-up, on a 32-vCPU EPYC machine that ran nothing else. Six rows ran side by side under `taskset`, each as
+`longshore lab bench ROW --program P --dir /dev/shm/D --json` with a new seed. Cells list the runs by turn, and every run was verified.
+The vCPUs waited 16, 2 and 1 s for their host before, and 4, 1 and 1 s with the patch, so the very first turn is no fair comparison.
+
+| Row and cores | Code | Over the floor | Puts' p99, ms | All requests' p99, ms | Replicas moved | Error in the time left, % |
+|---|---|---|---|---|---|---|
+| `weak/small`, six | Before | 1.440, 1.129, 1.101 | 285, 274, 310 | 261, 252, 261 | 0 | 13, 11, 10 |
+| | Patch | 1.094, 1.057, 1.070 | 291, 215, 244 | 260, 188, 222 | 0 | 12, 13, 12 |
+| `weak/large`, six | Before | 1.224, 1.107, 1.119 | 341, 278, 324 | 302, 229, 270 | 0 | 11, 10, 29 |
+| | Patch | 1.052, 1.044, 1.043 | 231, 204, 166 | 206, 179, 157 | 0 | 17, 16, 17 |
+| `disk/busy/restore --scale 0.5`, four | Before | 1.234, 1.189, 1.253 | 217, 168, 206 | 76, 13, 11 | 0 | 15, 17, 40 |
+| | Patch | 1.051, 1.049, 1.049 | 55, 63, 48 | 40, 39, 33 | 0 | 9, 12, 12 |
+| `disk/busy/repair --scale 0.5`, four | Before | 3.45, 2.51, 1.93 | 356, 221, 261 | 289, 206, 170 | 0 | |
+| | Patch | 2.12, 1.77, 2.05 | 148, 125, 170 | 134, 103, 110 | 0 | |
+| `busy/fifo --scale 0.2`, sharing twelve with `busy` | Before | 1.185, 1.158, 1.160 | 625, 656, 527 | 674, 684, 496 | 4, 3, 0 | 10, 12, 12 |
+| | Patch | 1.218, 1.196, 1.244 | 493, 353, 449 | 517, 385, 487 | 2, 17, 25 | 59, 38, 33 |
+| `busy`, **overloaded** | Before | 1.54, 1.77, 1.21 | 23,065, 21,203, 1,595 | 23,236, 21,223, 1,748 | 526, 382, 108 | 76, 57, 6 |
+| | Patch | 1.34, 1.12, 1.13 | 20,925, 307, 915 | 20,946, 319, 935 | 300, 113, 167 | 61, 18, 25 |
+
+Twelve cores for the last two rows were a wrong guess: [with the whole machine](../testing/against-the-third-release.md), `busy` has a p99 of 35 to 50 ms, and `busy/fifo` of 225 to 350.
+Here the clients of `busy` had 92,020, 74,798 and 0 errors before, and 89,454, 0 and 0 with the patch. Overload is the likely cause, but was not confirmed. No other row had errors.
+
+## What remains
+
+1. **Time `busy` and `busy/fifo` with the whole machine.** `busy/fifo` took 3 to 7% longer in each turn, its tables served at 0.88 to 0.91 floors against 0.80 to 0.82, and the error in its time left tripled.
+   The simulated link, at 93%, predicts such a loss. If clients gain too little for it, adopt the design for disks alone.
+2. Puts' p99 in the `weak` rows is 1.15 to 2.1 times that with no restore, against 1.9 to 2.6 before. The goal is 1.3, and fixed rates did better.
+3. In `disk/busy/restore`, puts gain but the p99 of all requests rises to 28 to 35 ms over idle, from 5 to 7 in the fair turns. The goal is 40.
+4. On overloaded cores, uncapped links still seem full. In a trace of the repair, three nodes of five were held to 9 to 20 MB/s for about 5 s.
+5. A simulated disk of 200 MB/s with no burst, on a contested core, reaches 65 to 67% with waits of 37 ms, against 82% and 52 ms unpaced. One of 50 MB/s reaches 78%.
+   About half of the gap is the price of any short queue, which runs dry while the process has no core: unpaced, a window of 35 ms gives 68% and 30 ms, and one of 25 ms gives 55% and 16 ms.
+   The headroom also takes about 40 s to widen, and the disk meanwhile runs at 40 to 65%.
 
 ## Fewer operations
 
