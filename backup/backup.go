@@ -89,7 +89,6 @@ type File struct {
 	SHA256            [32]byte
 	FirstKey, LastKey []byte // both inclusive
 	Totals
-	Fingerprint Fingerprint // optional, and only in an encrypted backup: see [ObjectKey.Fingerprint]
 
 	// The rest is only in recovery points.
 	Offset  int64    // of the data file, if Name is a bundle

@@ -45,9 +45,6 @@ func (r DataReader) ReadFile(ctx context.Context, f File, each func(key, value [
 	if err != nil {
 		return err
 	}
-	if f.Fingerprint != (Fingerprint{}) && f.Fingerprint != r.Key.Fingerprint(f.SHA256, data) {
-		return damaged(f.Name, errors.New("the manifest gives it the wrong fingerprint"))
-	}
 	found, err := ScanFile(ctx, bytes.NewReader(data), f.Size, each)
 	if err != nil {
 		return damaged(f.Name, err)

@@ -77,9 +77,6 @@ func (b *Backup) walkFiles(ctx context.Context, tables []Table, each func(table 
 			if b.Point == nil && files[next].needsPoint() {
 				return invalid("file %s: %w", files[next].Name, errOnlyInPoints)
 			}
-			if len(b.key) == 0 && files[next].Fingerprint != (Fingerprint{}) {
-				return invalid("file %s: %w", files[next].Name, errOnlyEncrypted)
-			}
 			if err := run.add(&files[next]); err != nil {
 				return invalid("table %q: %w", t.Name, err)
 			}

@@ -174,9 +174,6 @@ func (w *Writer) addFile(f *File) error {
 	if w.root.Point == nil && f.needsPoint() {
 		return fmt.Errorf("file %s: %w", f.Name, errOnlyInPoints)
 	}
-	if w.key == nil && f.Fingerprint != (Fingerprint{}) {
-		return fmt.Errorf("file %s: %w", f.Name, errOnlyEncrypted)
-	}
 	for _, e := range f.Extents() {
 		if strings.HasPrefix(e.Name, w.folder) {
 			w.added += e.Size

@@ -2618,8 +2618,6 @@ type File struct {
 	Changes *Changes `protobuf:"bytes,7,opt,name=changes,proto3" json:"changes,omitempty"`
 	// Its hash list, which only a backup needs.
 	Hashes *File `protobuf:"bytes,8,opt,name=hashes,proto3" json:"hashes,omitempty"`
-	// Of a data file in an encrypted backup, if its entry has one.
-	Fingerprint []byte `protobuf:"bytes,9,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
 	// Its entry's totals, in a shard's list of files.
 	Totals        *Totals `protobuf:"bytes,10,opt,name=totals,proto3" json:"totals,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -2708,13 +2706,6 @@ func (x *File) GetChanges() *Changes {
 func (x *File) GetHashes() *File {
 	if x != nil {
 		return x.Hashes
-	}
-	return nil
-}
-
-func (x *File) GetFingerprint() []byte {
-	if x != nil {
-		return x.Fingerprint
 	}
 	return nil
 }
@@ -3536,7 +3527,7 @@ const file_internal_pb_cluster_proto_rawDesc = "" +
 	"TableFiles\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x126\n" +
 	"\bexpected\x18\x02 \x01(\v2\x1a.longshore.internal.TotalsR\bexpected\x12.\n" +
-	"\x05files\x18\x03 \x03(\v2\x18.longshore.internal.FileR\x05files\"\xd5\x02\n" +
+	"\x05files\x18\x03 \x03(\v2\x18.longshore.internal.FileR\x05files\"\xb9\x02\n" +
 	"\x04File\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x03R\x04size\x12\x16\n" +
@@ -3545,10 +3536,10 @@ const file_internal_pb_cluster_proto_rawDesc = "" +
 	"\blast_key\x18\x05 \x01(\fR\alastKey\x12\x16\n" +
 	"\x06offset\x18\x06 \x01(\x03R\x06offset\x125\n" +
 	"\achanges\x18\a \x01(\v2\x1b.longshore.internal.ChangesR\achanges\x120\n" +
-	"\x06hashes\x18\b \x01(\v2\x18.longshore.internal.FileR\x06hashes\x12 \n" +
-	"\vfingerprint\x18\t \x01(\fR\vfingerprint\x122\n" +
+	"\x06hashes\x18\b \x01(\v2\x18.longshore.internal.FileR\x06hashes\x122\n" +
 	"\x06totals\x18\n" +
-	" \x01(\v2\x1a.longshore.internal.TotalsR\x06totals\"\xd7\x01\n" +
+	" \x01(\v2\x1a.longshore.internal.TotalsR\x06totalsJ\x04\b\t\x10\n" +
+	"\"\xd7\x01\n" +
 	"\aChanges\x12.\n" +
 	"\x05lists\x18\x01 \x03(\v2\x18.longshore.internal.FileR\x05lists\x12.\n" +
 	"\x04base\x18\x02 \x01(\v2\x1a.longshore.internal.TotalsR\x04base\x124\n" +

@@ -23,7 +23,6 @@ import (
 	"testing"
 
 	"github.com/klauspost/compress/zstd"
-	"github.com/minio/highwayhash"
 
 	"github.com/longshore-db/longshore/backup"
 	"github.com/longshore-db/longshore/backup/backuptest"
@@ -138,7 +137,6 @@ func checkRepositories(t *testing.T, dir string) {
 func readAsDocumented(t *testing.T, dir fs.FS, keyFile, id string) repositorytest.Tables {
 	type extent struct {
 		Name, SHA256 string
-		Fingerprint  string
 		Offset, Size int64
 		Files        int
 		Changes      struct{ Lists []extent }
@@ -163,12 +161,6 @@ func readAsDocumented(t *testing.T, dir fs.FS, keyFile, id string) repositorytes
 		}
 		if data = data[e.Offset:][:e.Size]; fmt.Sprintf("%x", sha256.Sum256(data)) != e.SHA256 {
 			t.Fatalf("%+v has another digest", e)
-		}
-		if e.Fingerprint != "" {
-			key := derive(derive(secret, "objects"), ":fingerprints")
-			if fmt.Sprintf("%x", highwayhash.Sum128(append(value(hex.DecodeString(e.SHA256)), data...), key)) != e.Fingerprint {
-				t.Fatalf("%+v has another fingerprint", e)
-			}
 		}
 		return data
 	}

@@ -193,7 +193,6 @@ func (b *batch) store(ctx context.Context, sink backup.Sink, key backup.ObjectKe
 	if err != nil {
 		return backup.File{}, err
 	}
-	f.Fingerprint = key.Fingerprint(f.SHA256, data.Bytes())
 	key.Apply(name, 0, data.Bytes())
 	return f, sink.Put(ctx, name, bytes.NewReader(data.Bytes()))
 }

@@ -11,9 +11,9 @@ import (
 	"net/http"
 	"time"
 
+	"github.com/minio/highwayhash"
 	"github.com/zeebo/xxh3"
 
-	"github.com/longshore-db/longshore/backup"
 	"github.com/longshore-db/longshore/internal/base/limits"
 )
 
@@ -26,7 +26,7 @@ import (
 // computes their SHA-256 after all. So a fingerprint can accept a file, but never reject one.
 
 const (
-	fingerprintSize = len(backup.Fingerprint{})
+	fingerprintSize = highwayhash.Size128
 	// worthFingerprints is the fewest bytes of a shard that repay the request, and perhaps a new connection.
 	worthFingerprints = 4 << 20
 	// From noticeableRate bytes a second for each core, at which SHA-256 takes 2% of it, a shard is put off for its
@@ -39,11 +39,11 @@ const (
 type fingerprints []byte
 
 func emptyFingerprints(files int) fingerprints {
-	return make(fingerprints, backup.FingerprintKeySize+files*fingerprintSize)
+	return make(fingerprints, highwayhash.Size+files*fingerprintSize)
 }
 
 func (p fingerprints) of(f *file) []byte {
-	return p[backup.FingerprintKeySize+f.index*fingerprintSize:][:fingerprintSize]
+	return p[highwayhash.Size+f.index*fingerprintSize:][:fingerprintSize]
 }
 
 func (p fingerprints) has(f *file) bool {
@@ -51,7 +51,9 @@ func (p fingerprints) has(f *file) bool {
 }
 
 func (p fingerprints) newHash(f *file) hash.Hash {
-	return backup.NewFingerprinter(p[:backup.FingerprintKeySize], f.Sha256)
+	h, _ := highwayhash.New128(p[:highwayhash.Size]) // fails only for a key of another size
+	h.Write(f.Sha256)
+	return h
 }
 
 // offer holds the fingerprints of an ended download, which late replicas want long after it.
@@ -93,7 +95,7 @@ func (d *download) planFingerprints(o order) {
 	case d.size < worthFingerprints || o.rewrites(d.content): // for tiny files they would take too much of the link
 	case d.replica.leads():
 		d.made = emptyFingerprints(len(d.files))
-		_, _ = rand.Read(d.made[:backup.FingerprintKeySize]) // it never fails
+		_, _ = rand.Read(d.made[:highwayhash.Size]) // it never fails
 	default:
 		d.lacksFingerprints = true
 	}

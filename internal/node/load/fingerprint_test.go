@@ -141,14 +141,8 @@ func TestAnEncryptedFileIsCheckedByItsSHA256(t *testing.T) {
 	w.key = backup.NewKey().ObjectKey()
 	files := w.tables[1][0].Files
 	for _, f := range files {
-		f.Fingerprint = new(w.key.Fingerprint([32]byte(f.Sha256), w.objects[f.Name]))[:]
 		w.key.Apply(f.Name, 0, w.objects[f.Name])
 	}
-	// Whoever has the key can make other bytes match the manifest's fingerprint.
-	forged := bytes.Clone(w.objects[files[3].Name])
-	w.key.Apply(files[3].Name, 0, forged)
-	forged[len(forged)/2] ^= 1
-	files[3].Fingerprint = new(w.key.Fingerprint([32]byte(files[3].Sha256), forged))[:]
 	w.setFault(func(_ context.Context, name string, nth int, body []byte) (io.Reader, error) {
 		if name == files[3].Name && nth == 1 {
 			body = bytes.Clone(body)

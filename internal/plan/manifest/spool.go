@@ -29,7 +29,7 @@ var ErrSpool = errors.New("cannot use the local copy of the manifest")
 // spool keeps file entries in a local file, so that they cost no memory. It is
 // never synced, because a restarted coordinator reads the manifest again.
 //
-// An entry is its size and offset, its totals, its SHA-256 and fingerprint, its changes as a message, and its name and keys, each written as
+// An entry is its size and offset, its totals, its SHA-256, its changes as a message, and its name and keys, each written as
 // the number of bytes shared with the one before it in the block, and the rest.
 type spool struct {
 	fs     vfs.FS
@@ -80,9 +80,7 @@ func (s *spool) add(f *backup.File) error {
 		entry = binary.AppendUvarint(entry, number)
 	}
 	entry = append(entry, f.SHA256[:]...)
-	for _, field := range [][]byte{repository.FingerprintBytes(f), changes} {
-		entry = append(binary.AppendUvarint(entry, uint64(len(field))), field...)
-	}
+	entry = append(binary.AppendUvarint(entry, uint64(len(changes))), changes...)
 	entry = appendAfter(entry, s.name, name)
 	entry = appendAfter(entry, s.lastKey, base.FirstKey)
 	entry = appendAfter(entry, base.FirstKey, base.LastKey)
@@ -141,7 +139,7 @@ func (s *spool) read(position, n int64) ([]*pb.File, *pb.Totals, error) {
 			d.next(&e)
 			f := &pb.File{
 				Name: string(e.name), Offset: e.offset, Size: e.size, Sha256: slices.Clone(e.sha256), FirstKey: slices.Clone(e.firstKey), LastKey: slices.Clone(e.lastKey),
-				Fingerprint: append([]byte(nil), e.fingerprint...), Totals: pb.TotalsOf(e.Totals),
+				Totals: pb.TotalsOf(e.Totals),
 			}
 			if files = append(files, f); len(e.changes) > 0 {
 				f.Changes = new(pb.Changes)
@@ -160,7 +158,7 @@ func (s *spool) read(position, n int64) ([]*pb.File, *pb.Totals, error) {
 type spooled struct {
 	size, offset int64
 	backup.Totals
-	sha256, fingerprint, changes, name, firstKey, lastKey []byte
+	sha256, changes, name, firstKey, lastKey []byte
 }
 
 func (s *spool) readBlock(i int) (decoder, error) {
@@ -201,7 +199,6 @@ func (d *decoder) next(e *spooled) {
 	e.size, e.offset = int64(d.number()), int64(d.number())
 	e.Totals = backup.Totals{Keys: d.number(), Bytes: d.number(), Checksum: d.number()}
 	e.sha256 = d.take(32)
-	e.fingerprint = d.take(d.number())
 	e.changes = d.take(d.number())
 	e.name = d.after(e.name, e.name)
 	e.firstKey = d.after(e.firstKey, e.lastKey)

@@ -262,8 +262,8 @@ func TestAFileWithKnownTotalsIsNeitherScannedNorHashed(t *testing.T) {
 		t.Errorf("a full point read %d pairs, or has the wrong hashes", w.visited)
 	}
 	w.values[string(original[0].LastKey)+"+"], w.visited = "between two files", 0
-	if w.point(); w.visited > 2*int(original[0].Keys) || w.files[0].Fingerprint == (backup.Fingerprint{}) {
-		t.Errorf("the next point read %d pairs, or has no fingerprint", w.visited)
+	if w.point(); w.visited > 2*int(original[0].Keys) {
+		t.Errorf("the next point read %d pairs", w.visited)
 	}
 }
 

@@ -57,7 +57,7 @@ type Writer struct {
 	FileSize int64
 	// Point allows bundles and lists, which only a recovery point may have.
 	Point bool
-	// Reader reads what the earlier point's entries name. Its key is the new backup's too.
+	// Reader reads what the earlier point's entries name.
 	Reader backup.DataReader
 	// Pace is told of bytes as they are made, and at least once for each file. It may block.
 	Pace func(n int) error
@@ -245,7 +245,6 @@ func (t *table) endFile() error {
 
 // storeFile names and stores a data file, and the hashes that were noted for it.
 func (t *table) storeFile(f backup.File, data []byte) (err error) {
-	f.Fingerprint = t.Reader.Key.Fingerprint(f.SHA256, data)
 	if t.Point && f.Size < bundledFile {
 		var e backup.Extent
 		e, err = t.add(&t.files, data, f.SHA256)

@@ -9,19 +9,10 @@ import (
 func Message(f *backup.File) *pb.CopiedFile {
 	base, m := f.Base(), extentMessage(f.Extent())
 	m.FirstKey, m.LastKey, m.Changes = base.FirstKey, base.LastKey, ChangesMessage(f)
-	m.Fingerprint = FingerprintBytes(f)
 	if f.Hashes != nil {
 		m.Hashes = extentMessage(*f.Hashes)
 	}
 	return &pb.CopiedFile{File: m, Totals: pb.TotalsOf(f.Totals)}
-}
-
-// FingerprintBytes returns a copy of the file's fingerprint, or nil if it has none.
-func FingerprintBytes(f *backup.File) []byte {
-	if f.Fingerprint == (backup.Fingerprint{}) {
-		return nil
-	}
-	return new(f.Fingerprint)[:]
 }
 
 // ChangesMessage returns the part of [Message] that describes the file's changes, or nil if it has none.
@@ -44,7 +35,6 @@ func extentMessage(e backup.Extent) *pb.File {
 func Entry(m *pb.CopiedFile) backup.File {
 	e := ExtentOf(m.File)
 	f := backup.File{Name: e.Name, Offset: e.Offset, Size: e.Size, SHA256: e.SHA256, FirstKey: m.File.FirstKey, LastKey: m.File.LastKey, Totals: m.Totals.Plain()}
-	copy(f.Fingerprint[:], m.File.Fingerprint)
 	if m.File.Hashes != nil {
 		f.Hashes = new(ExtentOf(m.File.Hashes))
 	}
