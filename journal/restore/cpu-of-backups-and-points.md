@@ -14,7 +14,7 @@ Estimated from profiles and from [the earlier table](one-sha-256.md), in CPU-s f
 | A plain backup | Read 0.4, check and send 0.9 | 1.3 |
 | A full point | That, decoding and hashing every pair 2.3, and the hash list 0.6 | 4.2 |
 | Checking a plain file, for each replica | A third of SHA-256 0.29, HighwayHash 0.11 | 0.40 |
-| Checking an encrypted one | AES-CTR 0.25, HighwayHash 0.11 | 0.36 |
+| Checking an encrypted one | That, and AES-CTR 0.25 | 0.65 |
 
 So a point cannot meet its goal while it makes hash lists. The goal for 100 points leaves about 1.1 µs for each change on each replica; folding alone took 1.6 in a microbenchmark.
 
@@ -47,9 +47,13 @@ took over 3 s on the store's slow connections, which narrows the upload window. 
 |---|---|
 | AES-GCM in place of the hash | Not built. Tags change sizes and offsets |
 | AES-CTR with VAES | Not built. It needs our own assembly |
-| **Fingerprints in the manifest**, under a key derived from the backup's | Chosen. Followers already accept files that way. It took the CPU from 1.13 to 0.90 of a plain restore's |
+| Fingerprints in the manifest, under a key derived from the backup's ([patch](manifest-fingerprints.patch)) | Built in 4da33ae8, then rejected. No replica computed SHA-256, so a restore took 0.89 to 0.94 times a plain one's time, and 0.90 to 0.94 times its CPU |
+| **SHA-256, as for a plain file** | Chosen. 1.06 and 1.12 times the time, and 1.11 and 1.08 times the CPU, so **the goal of 1.05 is missed** |
 
-The price: whoever has the nodes' key and can write to the store could forge a data file, which SHA-256 had prevented.
+HighwayHash resists forgery only while its key is secret, and every node can derive that key. So whoever held the nodes' key and could write to the store could replace a data file,
+and a restore would accept it. The [leader's fingerprints](one-sha-256.md) differ: their key is random, and new for each download. The manifest's field was removed before any release had it.
+
+The chosen design's figures are two runs of `lab bench encrypted --scale 0.25` on four cores of a busy machine. The rejected one's are three runs at full scale on eight cores, so they compare only roughly.
 
 ## Folding change lists
 
