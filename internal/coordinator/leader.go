@@ -32,9 +32,10 @@ type leader struct {
 	founding sync.Mutex
 	// stepping is held by the loop from a decision until its commands are applied. It is taken before the leader's lock.
 	stepping sync.Mutex
-	// hearing is held, before the lock, to take a report or start a session. The lock is given in turn, so the loop
+	// hearing is held, before the lock, to take reports or start a session. The lock is given in turn, so the loop
 	// and clients would otherwise wait behind every node.
 	hearing sync.Mutex
+	reports reportQueue
 	// planning is held while a job is placed and its plan written, so that the next sees it whole.
 	planning sync.Mutex
 	listing  chan struct{} // holds a token for each stream that is reading file entries

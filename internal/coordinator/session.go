@@ -203,25 +203,6 @@ func (l *leader) receive(s *session, stream sessionStream) {
 	}
 }
 
-func (l *leader) take(s *session, report *pb.Report) {
-	l.hearing.Lock()
-	defer l.hearing.Unlock()
-	defer l.lock()()
-	if l.sessions[s.node] != s || l.ctx.Err() != nil {
-		return
-	}
-	l.view.Take(s.node, report)
-	if report.Connectivity != nil {
-		s.connectivity = report.Connectivity
-	}
-	for _, result := range report.Probes {
-		l.probes[result.Id].answer(s.node, result)
-	}
-	if len(report.Replicas) > 0 {
-		l.wake.Send()
-	}
-}
-
 func (l *leader) send(ctx context.Context, s *session, stream sessionStream) {
 	defer s.end()
 	timer := time.NewTimer(0)

@@ -1,0 +1,73 @@
+package coordinator
+
+import (
+	"slices"
+	"sync"
+
+	"github.com/longshore-db/longshore/internal/coordinator/health"
+	"github.com/longshore-db/longshore/internal/pb"
+)
+
+// reportQueue holds the nodes' reports that wait for the leader's lock: at most one for each session, oldest first.
+type reportQueue struct {
+	mu      sync.Mutex
+	waiting []*queuedReport
+}
+
+type queuedReport struct {
+	session *session
+	report  *pb.Report
+	taken   bool // guarded by leader.hearing
+}
+
+func (q *reportQueue) push(r *queuedReport) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	q.waiting = append(q.waiting, r)
+}
+
+// popPiece removes the oldest reports, as many as one hold of the leader's lock has time for.
+func (q *reportQueue) popPiece() []*queuedReport {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	n := 0
+	for work := 0; n < len(q.waiting) && work < health.PieceShards; n++ {
+		work += 1 + len(q.waiting[n].report.Replicas)
+	}
+	piece := slices.Clone(q.waiting[:n])
+	q.waiting = slices.Delete(q.waiting, 0, n)
+	return piece
+}
+
+// take returns once the view has a report. Reports that wait together share a turn at the lock: a busy leader
+// gives out fewer turns a second than many nodes send reports.
+func (l *leader) take(s *session, report *pb.Report) {
+	own := &queuedReport{session: s, report: report}
+	l.reports.push(own)
+	l.hearing.Lock()
+	defer l.hearing.Unlock()
+	for !own.taken {
+		unlock := l.lock()
+		for _, r := range l.reports.popPiece() {
+			l.takeLocked(r.session, r.report)
+			r.taken = true
+		}
+		unlock()
+	}
+}
+
+func (l *leader) takeLocked(s *session, report *pb.Report) {
+	if l.sessions[s.node] != s || l.ctx.Err() != nil {
+		return
+	}
+	l.view.Take(s.node, report)
+	if report.Connectivity != nil {
+		s.connectivity = report.Connectivity
+	}
+	for _, result := range report.Probes {
+		l.probes[result.Id].answer(s.node, result)
+	}
+	if len(report.Replicas) > 0 {
+		l.wake.Send()
+	}
+}

@@ -1,0 +1,51 @@
+package coordinator
+
+import (
+	"runtime"
+	"sync"
+	"testing"
+
+	"github.com/longshore-db/longshore/internal/coordinator/health"
+	"github.com/longshore-db/longshore/internal/pb"
+)
+
+func TestReportsThatWaitTogetherShareATurnAtTheLock(t *testing.T) {
+	for replicas, want := range map[int]int{1: 3, health.PieceShards: 1} {
+		l := newTestLeader(t)
+		l.sessions = map[string]*session{}
+		nodes := l.view.Nodes()
+		for _, n := range nodes {
+			l.sessions[n.Name] = &session{node: n.Name}
+		}
+		heard := func() (n int) {
+			for _, node := range nodes {
+				if l.view.Status(node.Name).Free == 7 {
+					n++
+				}
+			}
+			return n
+		}
+		report := &pb.Report{FreeBytes: 7}
+		for range replicas {
+			report.Replicas = append(report.Replicas, &pb.ReplicaReport{})
+		}
+		l.hearing.Lock()
+		var takes sync.WaitGroup
+		for _, s := range l.sessions {
+			takes.Go(func() { l.take(s, report) })
+		}
+		for waiting := 0; waiting < len(nodes); runtime.Gosched() {
+			l.reports.mu.Lock()
+			waiting = len(l.reports.waiting)
+			l.reports.mu.Unlock()
+		}
+		copied := reportQueue{waiting: append([]*queuedReport(nil), l.reports.waiting...)}
+		if got := len(copied.popPiece()); got != want {
+			t.Errorf("a turn takes %d reports of %d replicas, want %d", got, replicas, want)
+		}
+		l.hearing.Unlock()
+		if takes.Wait(); heard() != len(nodes) || len(l.reports.waiting) > 0 {
+			t.Errorf("the view has %d of %d reports, and %d wait", heard(), len(nodes), len(l.reports.waiting))
+		}
+	}
+}
