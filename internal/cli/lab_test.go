@@ -4,13 +4,12 @@ import (
 	"bufio"
 	"context"
 	"encoding/json"
-	"errors"
 	"flag"
+	"fmt"
 	"io"
 	"os"
 	"path/filepath"
 	"runtime"
-	"strings"
 	"testing"
 
 	"github.com/longshore-db/longshore/internal/base/knownbug"
@@ -80,17 +79,16 @@ func TestLabBenchIsHeldToItsFloor(t *testing.T) {
 	}
 }
 
-var restartScale = flag.String("restart-scale", "", "restart a cluster of this share of 150 nodes and 140,000 shards; 1 takes 32 cores for a quarter of an hour")
+var restartScale = flag.String("restart-scale", "", "restart a cluster of this share of 150 nodes and 140,000 shards; 1 takes 32 cores for eight minutes")
 
 func TestEveryShardOfAVeryLargeClusterServesAfterARestart(t *testing.T) {
 	if *restartScale == "" {
 		t.Skip("needs -restart-scale")
 	}
-	var output strings.Builder
+	run := transcribe(t.Context(), t, "lab", "bench", "many-shards/uneven", "--scale", *restartScale, "--json", "--dir", t.TempDir()).want(0)
 	var err error
-	if Run(t.Context(), []string{"lab", "bench", "many-shards/uneven", "--scale", *restartScale, "--dir", t.TempDir()}, nil, t.Output(), &output) != 0 {
-		err = errors.New(output.String())
+	if seconds := run.objects()[0]["figures"].(map[string]any)["all_serve_seconds"].(float64); seconds > 15 {
+		err = fmt.Errorf("all shards served after %.0f s", seconds)
 	}
-	knownbug.Expect(t, "After every process of a very large cluster restarts, some shards can be listed as unavailable for minutes",
-		`restarted: \d+ shards do not serve`, err)
+	knownbug.Expect(t, "After every process of a very large cluster restarts, some shards are listed as unavailable for about a minute", "all shards served after", err)
 }

@@ -57,6 +57,10 @@ The nodes were busy until about 70 s after the restart. The leader listed 115,00
 So the leader's view seems to lag, by a queue that drains at 700 shards a second while it uses 1.4 cores. We have no profile of that. Our guess is that [one report at a time](a-million-shards.md#on-real-processes) gets the lock,
 between pieces of decisions and of the lab's unbroken listing of shards.
 
+A node sends 25 or more messages a second while its replicas change, and each took a turn at the lock. Reports that wait together now share one, up to a piece's worth of replicas. With that, the row finished and was verified for the first time, in one run:
+all shards served 61 s after the restart, which is about as long as the nodes had kept the 32 cores busy before. That run also had the [earlier checkpoints](real-machines-third-time.md). The look-ups' p99 with a zone paused was still 3.0 s.
+Real machines have not run this change.
+
 ## `thousand`
 
 The product was a limit before the machine was: 40 such nodes on under two cores took 1.43 and 1.50 floors, and the third release 1.38.
