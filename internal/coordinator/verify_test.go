@@ -89,7 +89,7 @@ func TestVerifyDoesNotWaitForAShardThatADropHasRemoved(t *testing.T) {
 	}
 }
 
-func TestSlowTriesDoNotUseUpVerifysPatience(t *testing.T) {
+func TestSlowTriesDoNotUseUpVerifysTimeout(t *testing.T) {
 	for took, want := range map[time.Duration]bool{20 * time.Second: true, time.Millisecond: false} {
 		synctest.Test(t, func(t *testing.T) {
 			began := time.Now()

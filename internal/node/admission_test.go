@@ -59,7 +59,7 @@ func TestANodeThatRestartsWhileTheCatalogIsDownTakesPart(t *testing.T) {
 	for _, name := range []string{"b", "a"} {
 		c.cut(name)
 		c.put("t1", "without "+name, "v")
-		if c.start(name); !c.lendsWithin(patience, name, 1) {
+		if c.start(name); !c.lendsWithin(testTimeout, name, 1) {
 			t.Fatalf("%s does not recover", name)
 		}
 	}

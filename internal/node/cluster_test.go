@@ -27,7 +27,7 @@ import (
 	"github.com/longshore-db/longshore/internal/transport/trust/trusttest"
 )
 
-const patience = time.Minute
+const testTimeout = time.Minute
 
 // A cluster is whole nodes, on disks in memory, around a fake catalog.
 type cluster struct {
@@ -156,7 +156,7 @@ func (c *cluster) cut(names ...string) {
 // await polls done with the catalog locked.
 func (c *cluster) await(what string, done func() bool) {
 	c.Helper()
-	for deadline := time.Now().Add(patience); ; time.Sleep(5 * time.Millisecond) {
+	for deadline := time.Now().Add(testTimeout); ; time.Sleep(5 * time.Millisecond) {
 		c.mu.Lock()
 		ok, late := done(), time.Now().After(deadline)
 		if !ok && late {
@@ -320,7 +320,7 @@ func (c *cluster) kv(name string) api.KVClient {
 // put repeats a write until it is acknowledged.
 func (c *cluster) put(table, key, value string) {
 	c.Helper()
-	ctx, cancel := context.WithTimeout(c.Context(), patience)
+	ctx, cancel := context.WithTimeout(c.Context(), testTimeout)
 	defer cancel()
 	for {
 		_, err := c.router.Put(ctx, &api.PutRequest{Table: table, Key: []byte(key), Value: []byte(value)})
@@ -335,7 +335,7 @@ func (c *cluster) put(table, key, value string) {
 
 // scan returns a table's pairs, in order, as "key=value".
 func (c *cluster) scan(table string) (pairs []string, err error) {
-	ctx, cancel := context.WithTimeout(c.Context(), patience)
+	ctx, cancel := context.WithTimeout(c.Context(), testTimeout)
 	defer cancel()
 	for request := (&api.ScanRequest{Table: table, Limit: 7}); ; {
 		page, err := c.router.Scan(ctx, request)
@@ -376,7 +376,7 @@ func (c *cluster) agree(id uint64, pairs uint64) {
 	c.mu.Unlock()
 	var response *pb.ChecksumResponse
 	var err error
-	for i, deadline := 0, time.Now().Add(patience); ; i++ {
+	for i, deadline := 0, time.Now().Add(testTimeout); ; i++ {
 		conn := c.pool.Conn(c.machines[s.Replicas[i%len(s.Replicas)].Node].address)
 		response, err = pb.NewReplicasClient(conn).Checksum(c.Context(), &pb.ChecksumRequest{Shard: id, Start: s.Start, End: s.End})
 		if err == nil && !slices.ContainsFunc(response.Replicas, func(r *pb.ReplicaSums) bool { return r.Error != "" }) {

@@ -40,7 +40,7 @@ func when(tests ...string) (all []*api.Condition) {
 
 // commit sends a batch for t1 to node c, which forwards it.
 func (c *cluster) commit(conditions []*api.Condition, steps ...string) error {
-	ctx, cancel := context.WithTimeout(c.Context(), patience)
+	ctx, cancel := context.WithTimeout(c.Context(), testTimeout)
 	defer cancel()
 	return second(c.kv("c").Commit(ctx, &api.CommitRequest{Table: "t1", Conditions: conditions, Writes: writes(steps...)}))
 }
@@ -155,21 +155,21 @@ func TestRequestsForManyKeysSayWhichPartsFailed(t *testing.T) {
 	}
 	expect := func(wanted string, maxBytes uint32, want ...string) {
 		t.Helper()
-		ctx, cancel := context.WithTimeout(t.Context(), patience)
+		ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
 		defer cancel()
 		response := must(c.kv("c").GetMany(ctx, &api.GetManyRequest{Table: "t1", Keys: bytes.Fields([]byte(wanted)), MaxBytes: maxBytes}))
 		if !slices.Equal(outcomes(response), want) {
 			t.Fatalf("%s: got %v, want %q", wanted, response, want)
 		}
 	}
-	write(patience, "z=0 m=0 b=long a=long")
+	write(testTimeout, "z=0 m=0 b=long a=long")
 	expect("b a", 1, "OMITTED", "long")
 
 	// Both routers take the table for one shard, and cannot ask.
 	c.split(1, keys.Encode(1, []byte("h")), 2)
 	c.split(2, keys.Encode(1, []byte("t")), 3)
 	c.change(func() { c.mute = true })
-	if failed := write(patience, "z=0 m=1 b a=1 z=2"); failed != nil {
+	if failed := write(testTimeout, "z=0 m=1 b a=1 z=2"); failed != nil {
 		t.Fatal(failed)
 	}
 	expect("z b m a z", 0, "2", "ABSENT", "1", "1", "2")
@@ -182,7 +182,7 @@ func TestRequestsForManyKeysSayWhichPartsFailed(t *testing.T) {
 		failed := write(limit, "z=3 m=3 a=3 n=3")
 		if len(failed) == 1 && slices.Equal(failed[0].Positions, []uint32{1, 3}) {
 			break
-		} else if limit > patience {
+		} else if limit > testTimeout {
 			t.Fatal(failed)
 		}
 	}

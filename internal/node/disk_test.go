@@ -68,7 +68,7 @@ func (c *cluster) awaitLeader(table string, names ...string) string {
 // awaitAnswer returns the first of the nodes that answers a put as only a leader does.
 func (c *cluster) awaitAnswer(table string, wanted func(error) bool, names []string) string {
 	c.Helper()
-	for deadline := time.Now().Add(patience); time.Now().Before(deadline); time.Sleep(5 * time.Millisecond) {
+	for deadline := time.Now().Add(testTimeout); time.Now().Before(deadline); time.Sleep(5 * time.Millisecond) {
 		for _, name := range names {
 			if wanted(c.putAt(name, table, nil)) {
 				return name

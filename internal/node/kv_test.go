@@ -29,7 +29,7 @@ func second[T any](_ T, err error) error { return err }
 func TestReadsAndWritesThroughAnyNode(t *testing.T) {
 	c := newClusterOnRealDisks(t, "a", "b", "c", "d")
 	c.serve(1, 1, 2)
-	ctx, cancel := context.WithTimeout(t.Context(), patience)
+	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
 	defer cancel()
 	outsider := c.kv("d")
 	big := bytes.Repeat([]byte{0xff}, 2<<20) // more than a page

@@ -82,7 +82,7 @@ func TestADropThatMetAFailedReadIsFinishedLater(t *testing.T) {
 			}
 			failing.Store(false)
 			then(c)
-			for deadline := time.Now().Add(patience); stored(); time.Sleep(100 * time.Millisecond) {
+			for deadline := time.Now().Add(testTimeout); stored(); time.Sleep(100 * time.Millisecond) {
 				if time.Now().After(deadline) {
 					t.Fatal("b keeps the pair")
 				}

@@ -53,7 +53,7 @@ func TestReplicasMove(t *testing.T) {
 	c.agree(1, 20)
 	// Nothing above waits for b's orders. Until they arrive it has a replica that does not lead.
 	err := second(c.get("b", "t1", "k00"))
-	for deadline := time.Now().Add(patience); api.ReasonOf(err) == api.Reason_REASON_NOT_LEADER && time.Now().Before(deadline); {
+	for deadline := time.Now().Add(testTimeout); api.ReasonOf(err) == api.Reason_REASON_NOT_LEADER && time.Now().Before(deadline); {
 		time.Sleep(5 * time.Millisecond)
 		err = second(c.get("b", "t1", "k00"))
 	}

@@ -116,7 +116,7 @@ func (c *cluster) outrun() {
 	for range writes {
 		c.put("t1", "a", strings.Repeat("x", size))
 	}
-	for deadline := time.Now().Add(patience); ; time.Sleep(3 * time.Second) {
+	for deadline := time.Now().Add(testTimeout); ; time.Sleep(3 * time.Second) {
 		must(c.router.Delete(c.Context(), &api.DeleteRequest{Table: "t1", Key: []byte("a")}))
 		if logBytes(c.image("a")) < (writes-1)*size {
 			return

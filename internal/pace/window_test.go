@@ -170,7 +170,7 @@ func TestPiecesShrinkTowardsTheEnd(t *testing.T) {
 	}
 }
 
-func TestPatienceGrowsOnACrowdedLink(t *testing.T) {
+func TestTheTimeoutGrowsOnACrowdedLink(t *testing.T) {
 	fast := Window{rate: 50e6, latency: 40 * time.Millisecond, requests: 8}
 	slow := Window{rate: 0.1e6, latency: 40 * time.Millisecond, requests: 8}
 	if fast.StallTimeout() != 400*time.Millisecond || slow.StallTimeout() < 5*time.Second {

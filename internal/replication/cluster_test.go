@@ -20,7 +20,7 @@ import (
 	"github.com/longshore-db/longshore/internal/transport/trust/trusttest"
 )
 
-const patience = 60 * time.Second
+const testTimeout = 60 * time.Second
 
 // A cluster is real hosts on loopback, and a stand-in for the catalog.
 type cluster struct {
@@ -300,7 +300,7 @@ func (c *cluster) eventually(what string, done func() bool) {
 
 // await waits until done returns true, and returns an error if it never does.
 func (c *cluster) await(what string, done func() bool) error {
-	for deadline := time.Now().Add(patience); !done(); time.Sleep(2 * time.Millisecond) {
+	for deadline := time.Now().Add(testTimeout); !done(); time.Sleep(2 * time.Millisecond) {
 		if time.Now().After(deadline) {
 			return fmt.Errorf("never happened: %s%s", what, c.describe())
 		}
@@ -427,7 +427,7 @@ func (c *cluster) put(key byte, value string) {
 // putLong waits for each attempt's outcome, since a second copy would only queue behind the first.
 func (c *cluster) putLong(key byte, value string) {
 	c.t.Helper()
-	ctx, cancel := context.WithTimeout(context.Background(), patience)
+	ctx, cancel := context.WithTimeout(context.Background(), testTimeout)
 	defer cancel()
 	command := putCommand(key, value)
 	c.eventually("a long write", func() bool { return c.tryPropose(ctx, command, key) == nil })

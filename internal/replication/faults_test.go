@@ -109,7 +109,7 @@ func (h *history) judge() porcupine.CheckResult {
 	h.ops = slices.DeleteFunc(h.ops, func(op porcupine.Operation) bool {
 		return op.Return == math.MaxInt64 && !seen[op.Input.(keyAccess).value]
 	})
-	return porcupine.CheckOperationsTimeout(registers, h.ops, patience)
+	return porcupine.CheckOperationsTimeout(registers, h.ops, testTimeout)
 }
 
 // A nemesis injects any mix of faults, with at most one disk old at a time.

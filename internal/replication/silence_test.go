@@ -2,7 +2,7 @@ package replication
 
 import "testing"
 
-func TestPatienceFollowsRepeatedFalseAlarms(t *testing.T) {
+func TestTheTimeoutFollowsRepeatedFalseAlarms(t *testing.T) {
 	const late, restart = deadAfter + 1, -1
 	onTime := func(beats int) (gaps []int) {
 		for range beats / frameEvery {

@@ -32,7 +32,7 @@ func TestASlowDiskIsStalledOnlyUntilItsPaceIsKnown(t *testing.T) {
 		{"one far slower", 60, 100, true},
 		{"another far slower", 160, 100, true},
 		{"a third of those", 260, 100, false},
-		{"one past all patience", 360, maxStallTimeout + 1, true},
+		{"one past the longest timeout", 360, maxStallTimeout + 1, true},
 		{"a slow one long afterwards", 1000, 12, true},
 	} {
 		if got := stalledAt(step.began, step.took); got != step.want {

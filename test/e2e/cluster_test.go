@@ -174,7 +174,7 @@ func (o *operator) saveStatus() {
 
 func (o *operator) client() *client.Client {
 	o.Helper()
-	c, err := client.Open(o.dir, client.WithTimeout(patience))
+	c, err := client.Open(o.dir, client.WithTimeout(testTimeout))
 	o.must(err)
 	o.Cleanup(func() { o.must(c.Close()) })
 	return c

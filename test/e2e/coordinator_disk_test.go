@@ -21,7 +21,7 @@ func (o *operator) upOnLabDisks() {
 		}
 	}})
 	o.must(err)
-	ctx, cancel := context.WithTimeout(o.ctx, patience)
+	ctx, cancel := context.WithTimeout(o.ctx, testTimeout)
 	defer cancel()
 	o.must(cluster.Up(ctx))
 }

@@ -93,7 +93,7 @@ func (o *operator) upCramped(nodes int, room int64, cramped ...string) (setRoom 
 		}
 	}})
 	o.must(err)
-	ctx, cancel := context.WithTimeout(o.ctx, patience)
+	ctx, cancel := context.WithTimeout(o.ctx, testTimeout)
 	defer cancel()
 	o.must(cluster.Up(ctx))
 	return setRoom

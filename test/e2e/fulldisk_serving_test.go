@@ -42,7 +42,7 @@ func (o *operator) upOnSmallDisks(size int64, names ...string) {
 	for _, name := range names {
 		o.must(powercut.SetSize(filepath.Join(o.dir, name), size, 0))
 	}
-	ctx, cancel := context.WithTimeout(o.ctx, patience)
+	ctx, cancel := context.WithTimeout(o.ctx, testTimeout)
 	defer cancel()
 	o.must(cluster.Up(ctx))
 }
@@ -58,7 +58,7 @@ func (o *operator) awaitFullNode() {
 	time.Sleep(time.Second)
 }
 
-// soon is eventually with little patience.
+// soon is eventually with a short timeout.
 func (o *operator) soon(check func() error) {
 	o.Helper()
 	hurried := *o

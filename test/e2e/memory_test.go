@@ -101,7 +101,7 @@ func TestLargeWritesStayWithinASmallNodesMemory(t *testing.T) {
 	o := newMeasuringOperator(t)
 	cluster, err := local.Open(o.dir, local.Options{Nodes: 3, Binary: binary, Launch: func(_ local.Process, cmd *exec.Cmd) { o.limitMemory(cmd, limit) }})
 	o.must(err)
-	ctx, cancel := context.WithTimeout(o.ctx, patience)
+	ctx, cancel := context.WithTimeout(o.ctx, testTimeout)
 	defer cancel()
 	o.must(cluster.Up(ctx))
 	o.checkLargeWrites(4, limit)

@@ -18,8 +18,8 @@ import (
 	"github.com/longshore-db/longshore/internal/base/slowtest"
 )
 
-// patience is how long any one command or condition may take. It only turns a hang into a failure.
-const patience = 3 * time.Minute
+// testTimeout is how long any one command or condition may take. It only turns a hang into a failure.
+const testTimeout = 3 * time.Minute
 
 // operator runs commands against one cluster folder and one store.
 type operator struct {
@@ -89,7 +89,7 @@ func (o *operator) must(err error) {
 // eventually waits until check returns nil.
 func (o *operator) eventually(check func() error) {
 	o.Helper()
-	if err := o.poll(patience, check); err != nil {
+	if err := o.poll(testTimeout, check); err != nil {
 		o.Fatalf("gave up waiting: %v", err)
 	}
 }
@@ -149,7 +149,7 @@ func (t *transcript) String() string {
 // start runs a command in the background.
 func (o *operator) start(args ...string) *command {
 	o.Helper()
-	ctx, cancel := context.WithTimeout(o.ctx, 2*patience)
+	ctx, cancel := context.WithTimeout(o.ctx, 2*testTimeout)
 	c := &command{o: o, cmd: exec.CommandContext(ctx, binary, args...), done: make(chan struct{})}
 	c.cmd.Dir, c.cmd.Stdout, c.cmd.Stderr = o.work, &c.stdout, &c.stderr
 	c.cmd.Env = slices.Concat(os.Environ(), []string{"LONGSHORE_CLUSTER=" + o.dir}, o.env)
@@ -186,7 +186,7 @@ func (c *command) running() bool {
 func (c *command) status() int {
 	select {
 	case <-c.done:
-	case <-time.After(patience):
+	case <-time.After(testTimeout):
 		_ = c.cmd.Process.Kill() // the status then shows it
 		<-c.done
 	}

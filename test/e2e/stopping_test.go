@@ -49,7 +49,7 @@ func TestMaintenanceLeavesEnoughWitnesses(t *testing.T) {
 		o.run("node", "maintain", name)
 		o.kill(name)
 	}
-	o.run("put", "t", "k", "v", "--timeout", patience.String()) // needs the witnesses of the other two members
+	o.run("put", "t", "k", "v", "--timeout", testTimeout.String()) // needs the witnesses of the other two members
 	third := o.start("node", "maintain", idle[1])
 	third.warns(idle[0])
 	o.must(o.processes().Start(idle[0]))
@@ -61,7 +61,7 @@ func TestADrainWaitsForAnAbsentNodeThatItWitnesses(t *testing.T) {
 	o := newOperator(t)
 	members, idle := o.upWitnessed()
 	o.kill(members[0])
-	o.run("put", "t", "k", "v", "--timeout", patience.String())
+	o.run("put", "t", "k", "v", "--timeout", testTimeout.String())
 	drain := o.start("node", "drain", idle[0])
 	drain.warns(members[0])
 	o.must(o.processes().Start(members[0]))

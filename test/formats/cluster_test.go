@@ -46,8 +46,8 @@ func urlOf(backup string) string {
 	return "s3://" + objstoretest.Bucket + "/" + backup + "?endpoint=http://" + storeAddress
 }
 
-// patience only turns a hang into a failure.
-const patience = 3 * time.Minute
+// testTimeout only turns a hang into a failure.
+const testTimeout = 3 * time.Minute
 
 // tables maps names to keys to values.
 type tables = map[string]map[string]string
@@ -71,7 +71,7 @@ type cluster struct {
 func newCluster(t *testing.T) *cluster {
 	slowtest.SkipIfShort(t)
 	objstoretest.SetEnv(t)
-	ctx, cancel := context.WithTimeout(t.Context(), patience)
+	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
 	t.Cleanup(cancel)
 	c := &cluster{T: t, ctx: ctx, dir: t.TempDir(), store: objstoretest.Emulator(t, emulator.Config{})}
 	c.listCoordinators(coordinators)
@@ -139,7 +139,7 @@ func (c *cluster) start(absent ...string) {
 	serve(nodes, node.Run)
 	pool := rpc.NewPool(c.folders.Operator, c.dial)
 	c.admin = api.NewAdminClient(rpc.NewLeader(pool, c.folders.Operator.Coordinators))
-	data, err := client.Open(c.folders.ClientDir, client.WithDialer(c.dial), client.WithTimeout(patience))
+	data, err := client.Open(c.folders.ClientDir, client.WithDialer(c.dial), client.WithTimeout(testTimeout))
 	c.client, c.stop = data, sync.OnceFunc(func() {
 		cancel()
 		running.Wait()
@@ -179,7 +179,7 @@ func (c *cluster) restore(r *api.RestoreRequest) {
 
 func (c *cluster) succeeds(id string) {
 	c.Helper()
-	job, err := c.admin.GetJob(c.ctx, &api.GetJobRequest{Id: id, WaitMs: uint32(patience.Milliseconds())})
+	job, err := c.admin.GetJob(c.ctx, &api.GetJobRequest{Id: id, WaitMs: uint32(testTimeout.Milliseconds())})
 	if err != nil || job.State != "succeeded" {
 		c.Fatalf("job %s is %v, with the error %v", id, job, err)
 	}

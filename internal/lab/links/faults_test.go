@@ -10,9 +10,9 @@ import (
 )
 
 // passes reports whether n bytes that one end writes reach the other soon.
-func passes(from, to net.Conn, n int, patience time.Duration) bool {
+func passes(from, to net.Conn, n int, timeout time.Duration) bool {
 	must(from.Write(make([]byte, n)))
-	check(to.SetReadDeadline(time.Now().Add(patience)))
+	check(to.SetReadDeadline(time.Now().Add(timeout)))
 	_, err := io.ReadFull(to, make([]byte, n))
 	if !errors.Is(err, os.ErrDeadlineExceeded) {
 		check(err)

@@ -74,7 +74,7 @@ func (slowToAnswer) Read(ctx context.Context, _ string, _, _ int64) (Object, err
 	return Object{io.NopCloser(strings.NewReader("x")), 1}, nil
 }
 
-func TestPatienceGrowsForAStoreThatIsSlowToAnswer(t *testing.T) {
+func TestTheTimeoutGrowsForAStoreThatIsSlowToAnswer(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		body, err := Retrying(slowToAnswer{}).Get(t.Context(), "x")
 		if err != nil {

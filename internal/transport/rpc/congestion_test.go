@@ -27,7 +27,7 @@ func TestSlowHandshakesEverywhereCauseFewMore(t *testing.T) {
 		parallel.Sleep(ctx, 2*time.Second)
 		return new(net.Dialer).DialContext(ctx, network, n.resolves[memberA])
 	})
-	if _, err := pool.Identify(patience(t), memberA); err != nil {
+	if _, err := pool.Identify(testContext(t), memberA); err != nil {
 		t.Fatal(err)
 	}
 	ctx, cancel := context.WithTimeout(t.Context(), 4*time.Second) // the first test of each is due after 3 s

@@ -18,7 +18,7 @@ func TestOneUnansweredCallGetsAForgottenConnectionReplaced(t *testing.T) {
 	slowtest.SkipIfShort(t)
 	n := newNetwork(t, []string{memberA, memberB})
 	n.epoch.Add(1)
-	_, err := api.NewKVClient(n.pools[memberA].Conn(memberB)).Get(patience(t), &api.GetRequest{})
+	_, err := api.NewKVClient(n.pools[memberA].Conn(memberB)).Get(testContext(t), &api.GetRequest{})
 	if err == nil || strings.Contains(err.Error(), "keepalive") {
 		t.Errorf("the call ended with %v", err)
 	}
@@ -67,7 +67,7 @@ func TestAnUploadMayTakeLong(t *testing.T) {
 	n := newNetwork(t, []string{memberA, memberB})
 	body, w := io.Pipe()
 	time.AfterFunc(10*time.Second, func() { _ = w.Close() }) // longer than a server may be silent
-	request, _ := http.NewRequestWithContext(patience(t), http.MethodPost, "https://"+memberB+"/upload", body)
+	request, _ := http.NewRequestWithContext(testContext(t), http.MethodPost, "https://"+memberB+"/upload", body)
 	response, err := n.pools[memberA].HTTP().Do(request)
 	if err != nil {
 		t.Fatal(err)

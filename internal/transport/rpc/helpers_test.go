@@ -37,8 +37,8 @@ func newPool(t *testing.T, folder *trust.Folder, dial rpc.DialFunc) *rpc.Pool {
 	return pool
 }
 
-// patience bounds a test that would otherwise hang.
-func patience(t *testing.T) context.Context {
+// testContext bounds a test that would otherwise hang.
+func testContext(t *testing.T) context.Context {
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	t.Cleanup(cancel)
 	return ctx

@@ -112,7 +112,7 @@ func newTrio(t *testing.T) *trio {
 
 func wantLeader(t *testing.T, leader *rpc.Leader, table string, want uint64) {
 	t.Helper()
-	reply, err := api.NewDirectoryClient(leader).Locate(patience(t), &api.LocateRequest{Table: table})
+	reply, err := api.NewDirectoryClient(leader).Locate(testContext(t), &api.LocateRequest{Table: table})
 	if err != nil || reply.TableId != want {
 		t.Fatalf("got %v, %v; want an answer from coordinator %d", reply, err, want)
 	}
@@ -122,7 +122,7 @@ func TestLeaderFollowsHintsBeyondItsList(t *testing.T) {
 	c := newTrio(t)
 	leader := rpc.NewLeader(c.pool, c.addrs[:1])
 	wantLeader(t, leader, "t", 2)
-	_, err := api.NewDirectoryClient(leader).Locate(patience(t), &api.LocateRequest{Table: "missing"})
+	_, err := api.NewDirectoryClient(leader).Locate(testContext(t), &api.LocateRequest{Table: "missing"})
 	if api.ReasonOf(err) != api.Reason_REASON_NO_SUCH_TABLE {
 		t.Fatalf("the leader's own error became %v", err)
 	}
@@ -162,7 +162,7 @@ func TestServerStreamFindsTheLeader(t *testing.T) {
 	c := newTrio(t)
 	for _, names := range [][]string{nil, {"a"}, {"a", "b", "c"}} {
 		client := api.NewDirectoryClient(rpc.NewLeader(c.pool, c.addrs[:]))
-		stream, err := client.ListTables(patience(t), &api.ListTablesRequest{Patterns: names})
+		stream, err := client.ListTables(testContext(t), &api.ListTablesRequest{Patterns: names})
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -180,7 +180,7 @@ func TestServerStreamFindsTheLeader(t *testing.T) {
 func TestSessionLeavesASilentCoordinator(t *testing.T) {
 	slowtest.SkipIfShort(t)
 	c := newTrio(t)
-	client, ctx := pb.NewControlClient(rpc.NewLeader(c.pool, c.addrs[:])), patience(t)
+	client, ctx := pb.NewControlClient(rpc.NewLeader(c.pool, c.addrs[:])), testContext(t)
 	connect := func(want uint64) pb.Control_SessionClient {
 		for {
 			session, err := client.Session(ctx)

@@ -116,7 +116,7 @@ func (c *lossyConn) Write(data []byte) (int, error) {
 
 // ask makes one watched call, and returns the name of the member that answered.
 func (n *network) ask(from, to string, key []byte) (string, error) {
-	ctx, cancel := n.pools[from].Watch(patience(n.t), to)
+	ctx, cancel := n.pools[from].Watch(testContext(n.t), to)
 	defer cancel()
 	reply, err := api.NewKVClient(n.pools[from].Conn(to)).Get(ctx, &api.GetRequest{Key: key})
 	return string(reply.GetValue()), err
@@ -126,7 +126,7 @@ func (n *network) ask(from, to string, key []byte) (string, error) {
 func (n *network) reach(from, to string) (silences int) {
 	n.t.Helper()
 	n.eventually(from+" reaches "+to, func() bool {
-		ctx, cancel := n.pools[from].Watch(patience(n.t), to)
+		ctx, cancel := n.pools[from].Watch(testContext(n.t), to)
 		defer cancel()
 		reply, err := api.NewKVClient(n.pools[from].Conn(to)).Get(ctx, &api.GetRequest{Key: make([]byte, 64<<10)})
 		if errors.Is(context.Cause(ctx), rpc.ErrSilent) {
@@ -142,7 +142,7 @@ func (n *network) reach(from, to string) (silences int) {
 
 func (n *network) eventually(what string, done func() bool) {
 	n.t.Helper()
-	for ctx := patience(n.t); !done(); {
+	for ctx := testContext(n.t); !done(); {
 		if !parallel.Sleep(ctx, poll) {
 			n.t.Fatalf("it never came about that %s", what)
 		}

@@ -18,7 +18,7 @@ import (
 
 // openStream starts a stream that the server's handler never ends, and returns a check that it is cut off.
 func openStream(t *testing.T, pool *rpc.Pool, addr string) (awaitCut func()) {
-	stream, err := grpc_health_v1.NewHealthClient(pool.Conn(addr)).Watch(patience(t), &grpc_health_v1.HealthCheckRequest{})
+	stream, err := grpc_health_v1.NewHealthClient(pool.Conn(addr)).Watch(testContext(t), &grpc_health_v1.HealthCheckRequest{})
 	if err == nil {
 		_, err = stream.Recv()
 	}
@@ -44,7 +44,7 @@ func TestARevocationReachesOpenConnections(t *testing.T) {
 		t.Helper()
 		got, gotHTTP := codes.Unavailable, 0
 		// A revoked connection may be closed before it gets its answer.
-		for ctx := patience(t); (got == codes.Unavailable || gotHTTP == 0) && ctx.Err() == nil; {
+		for ctx := testContext(t); (got == codes.Unavailable || gotHTTP == 0) && ctx.Err() == nil; {
 			got = call(t, pool.Conn(addr), grpc_health_v1.Health_Check_FullMethodName)
 			gotHTTP, _ = get(t, pool.HTTP(), "https://"+addr+"/metrics")
 		}

@@ -74,7 +74,7 @@ func TestABrokenPathIsRelayedAndNamedUntilItHeals(t *testing.T) {
 
 // upload returns the answer to a large HTTP request, or the error's text.
 func (n *network) upload(from, to string) string {
-	request, _ := http.NewRequestWithContext(patience(n.t), http.MethodPost, "https://"+to+"/upload", bytes.NewReader(make([]byte, 1<<20)))
+	request, _ := http.NewRequestWithContext(testContext(n.t), http.MethodPost, "https://"+to+"/upload", bytes.NewReader(make([]byte, 1<<20)))
 	response, err := n.pools[from].HTTP().Do(request)
 	if err != nil {
 		return err.Error()
@@ -119,7 +119,7 @@ func TestAClientCannotMakeAMemberDialANewAddress(t *testing.T) {
 	}
 	defer listener.Close()
 	n.change(func() { n.resolves["other"] = listener.Addr().String() })
-	err = n.pool("client", n.folders.Client).Reach(patience(t), memberA, "other")
+	err = n.pool("client", n.folders.Client).Reach(testContext(t), memberA, "other")
 	if status.Code(err) != codes.FailedPrecondition || !strings.Contains(err.Error(), "does not know that address") {
 		t.Errorf("got %v", err)
 	}
@@ -166,7 +166,7 @@ func TestADialOutlastsAResolversFailover(t *testing.T) {
 		parallel.Sleep(ctx, 5200*time.Millisecond)
 		return new(net.Dialer).DialContext(ctx, network, addr)
 	})
-	if _, err := api.NewKVClient(pool.Conn(addr)).Get(patience(t), &api.GetRequest{}); err != nil {
+	if _, err := api.NewKVClient(pool.Conn(addr)).Get(testContext(t), &api.GetRequest{}); err != nil {
 		t.Errorf("after %d dials: %v", dials.Load(), err)
 	}
 }

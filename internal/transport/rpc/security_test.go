@@ -70,12 +70,12 @@ func registerEmpty(s *rpc.Server, service protoreflect.ServiceDescriptor) (metho
 }
 
 func call(t *testing.T, conn grpc.ClientConnInterface, method string) codes.Code {
-	return status.Code(conn.Invoke(patience(t), method, &emptypb.Empty{}, &emptypb.Empty{}))
+	return status.Code(conn.Invoke(testContext(t), method, &emptypb.Empty{}, &emptypb.Empty{}))
 }
 
 // get returns a zero status if no answer came.
 func get(t *testing.T, client *http.Client, url string) (code int, body string) {
-	request, err := http.NewRequestWithContext(patience(t), http.MethodGet, url, nil)
+	request, err := http.NewRequestWithContext(testContext(t), http.MethodGet, url, nil)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -161,7 +161,7 @@ func TestOnlyANodeOfTheClusterPassesForAServer(t *testing.T) {
 		"client": folders.Client, "operator": folders.Operator, "foreign node": trusttest.Folders(t).Node,
 	} {
 		addr, _ := everything(t, folder)
-		err := pool.Conn(addr).Invoke(patience(t), api.KV_Get_FullMethodName, &emptypb.Empty{}, &emptypb.Empty{})
+		err := pool.Conn(addr).Invoke(testContext(t), api.KV_Get_FullMethodName, &emptypb.Empty{}, &emptypb.Empty{})
 		_, body := get(t, pool.HTTP(), "https://"+addr+"/healthz")
 		for _, got := range []string{status.Convert(err).Message(), body} {
 			if !strings.Contains(got, "failed to verify certificate") {
@@ -183,15 +183,15 @@ func TestMessageLimitReflectionAndMetrics(t *testing.T) {
 	conn := newPool(t, folders.Client, nil).Conn(addr)
 
 	large := bytes.Repeat([]byte("x"), 17<<20)
-	if reply, err := api.NewKVClient(conn).Get(patience(t), &api.GetRequest{Key: large}); !bytes.Equal(reply.GetValue(), large) {
+	if reply, err := api.NewKVClient(conn).Get(testContext(t), &api.GetRequest{Key: large}); !bytes.Equal(reply.GetValue(), large) {
 		t.Errorf("17 MiB did not come back: %v", err)
 	}
-	_, err := api.NewKVClient(conn).Get(patience(t), &api.GetRequest{Key: make([]byte, rpc.MaxMessage)})
+	_, err := api.NewKVClient(conn).Get(testContext(t), &api.GetRequest{Key: make([]byte, rpc.MaxMessage)})
 	if status.Code(err) != codes.ResourceExhausted {
 		t.Errorf("a message past the limit: %v", err)
 	}
 
-	stream, err := grpc_reflection_v1.NewServerReflectionClient(conn).ServerReflectionInfo(patience(t))
+	stream, err := grpc_reflection_v1.NewServerReflectionClient(conn).ServerReflectionInfo(testContext(t))
 	if err != nil {
 		t.Fatal(err)
 	}

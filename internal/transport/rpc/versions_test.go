@@ -67,11 +67,11 @@ func TestAPublicRequestWithAnUnknownOptionIsRefused(t *testing.T) {
 	folder := trusttest.Folders(t).Node
 	_, addr := serve(t, folder, func(s *rpc.Server) { api.RegisterKVServer(s, api.UnimplementedKVServer{}) })
 	kv, request := api.NewKVClient(newPool(t, folder, nil).Conn(addr)), &api.PutRequest{Key: []byte("k")}
-	if _, err := kv.Put(patience(t), request); status.Code(err) != codes.Unimplemented {
+	if _, err := kv.Put(testContext(t), request); status.Code(err) != codes.Unimplemented {
 		t.Errorf("a plain request did not reach the handler: %v", err)
 	}
 	request.ProtoReflect().SetUnknown(protowire.AppendVarint(protowire.AppendTag(nil, 5000, protowire.VarintType), 1))
-	if _, err := kv.Put(patience(t), request); api.ReasonOf(err) != api.Reason_REASON_INVALID || !strings.Contains(err.Error(), "field 5000 of PutRequest") {
+	if _, err := kv.Put(testContext(t), request); api.ReasonOf(err) != api.Reason_REASON_INVALID || !strings.Contains(err.Error(), "field 5000 of PutRequest") {
 		t.Errorf("a request with an unknown field gave %v", err)
 	}
 }
