@@ -113,7 +113,7 @@ func stopCleanlyAfterAWitness(t *testing.T, restart func(*cluster, string)) (pro
 	}
 }
 
-// The spell that loses a zone restarts a node once the hosts' own state says that it may. This holds that to the clock:
+// The episode that loses a zone restarts a node once the hosts' own state says that it may. This holds that to the clock:
 // the promised second, and another for the proof after a reboot. Requests have the witnesses called sooner than on idle
 // nodes, but they also keep a call under way, which hangs if it meets the crash.
 func TestNodesMayCrashSoonAfterEachOtherWhileAZoneIsAway(t *testing.T) {

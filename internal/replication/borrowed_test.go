@@ -31,9 +31,9 @@ func (p *simProcess) borrow() {
 	}
 }
 
-// staleLenderSpell moves a group away from a member that hears nothing of it. Another member is rolled back to
+// staleLenderEpisode moves a group away from a member that hears nothing of it. Another member is rolled back to
 // before the move, and finds that one.
-func (w *world) staleLenderSpell() {
+func (w *world) staleLenderEpisode() {
 	r := w.anyRecord()
 	members := w.shuffledMembers(r)
 	victim, lender, third := members[0], members[1], members[2]
@@ -64,7 +64,7 @@ func TestSimulationWithBorrowedRecords(t *testing.T) {
 		w.runFor(w.upTo(2 * time.Second))
 		for range 2 {
 			w.borrowing = true
-			pick(w, w.staleLenderSpell, w.anySpell())()
+			pick(w, w.staleLenderEpisode, w.anyEpisode())()
 			w.borrowing = false
 			w.awaitWhole()
 		}

@@ -87,16 +87,16 @@ func TestTwinsBesideAForgetfulWitnessLoseNothing(t *testing.T) {
 		t.Run("", func(t *testing.T) {
 			playScript(t, nodes, func(w *world, _ *simRecord) {
 				for range 2 {
-					w.forgetfulWitnessSpell()
+					w.forgetfulWitnessEpisode()
 				}
 			})
 		})
 	}
 }
 
-// forgetfulWitnessSpell has a member's clone proven by three witnesses, while the original is with the other two. One of the three
+// forgetfulWitnessEpisode has a member's clone proven by three witnesses, while the original is with the other two. One of the three
 // is then rolled back in place, so that it seems only to have crashed, and joins the original.
-func (w *world) forgetfulWitnessSpell() {
+func (w *world) forgetfulWitnessEpisode() {
 	if !w.hasWitnesses() {
 		return
 	}

@@ -49,8 +49,8 @@ func (w *world) stopping() bool {
 	return slices.ContainsFunc(w.nodes, func(n *simNode) bool { return n.process != nil && n.process.host.stopping.Load() })
 }
 
-// absentSpell keeps one machine or one zone away, and demands that every key serves without it.
-func (w *world) absentSpell() {
+// absentEpisode keeps one machine or one zone away, and demands that every key serves without it.
+func (w *world) absentEpisode() {
 	if !w.hasWitnesses() {
 		return
 	}

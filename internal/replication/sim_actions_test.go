@@ -2,7 +2,7 @@ package replication
 
 import "slices"
 
-// This file has the single faults and changes that spells are made of.
+// This file has the single faults and changes that episodes are made of.
 
 func stopClock(p *simProcess)      { p.clockStopped = true }
 func crashInInstall(p *simProcess) { p.crashInInstall = true }

@@ -5,21 +5,21 @@ import (
 	"time"
 )
 
-// play runs one seed: a few spells of faults, after each of which every group must become whole.
-// In one spell at most one disk is old or empty, as the promises assume.
+// play runs one seed: a few episodes of faults, after each of which every group must become whole.
+// In one episode at most one disk is old or empty, as the promises assume.
 func (w *world) play() {
 	w.begin()
 	w.runFor(w.upTo(2 * time.Second))
 	for range 2 {
-		w.anySpell()()
+		w.anyEpisode()()
 		w.awaitWhole()
 	}
 	w.clients.finish()
 }
 
-func (w *world) anySpell() func() {
-	return pick(w, w.randomSpell, w.forgetfulSpell, w.forgetfulSpell, w.splitSpell, w.installSpell, w.absentSpell, w.twinSpell, w.twinSpell, w.forkSpell,
-		w.witnessTwinSpell, w.forgetfulWitnessSpell)
+func (w *world) anyEpisode() func() {
+	return pick(w, w.randomEpisode, w.forgetfulEpisode, w.forgetfulEpisode, w.splitEpisode, w.installEpisode, w.absentEpisode, w.twinEpisode, w.twinEpisode, w.forkEpisode,
+		w.witnessTwinEpisode, w.forgetfulWitnessEpisode)
 }
 
 // begin starts the nodes, three groups and the clients.
@@ -63,8 +63,8 @@ func (w *world) maybe(p float64, fault func()) {
 	}
 }
 
-// randomSpell mixes faults freely. Each spell uses only some kinds, which makes rare ones frequent.
-func (w *world) randomSpell() {
+// randomEpisode mixes faults freely. Each episode uses only some kinds, which makes rare ones frequent.
+func (w *world) randomEpisode() {
 	victim := pick(w, w.nodes...)
 	kinds := append(w.harmlessFaults(), func() { w.rollBack(victim) }, func() { w.copyDisk(victim) })
 	w.strike(12, kinds)
@@ -108,9 +108,9 @@ func (w *world) harmlessFaults() []func() {
 	}
 }
 
-// forgetfulSpell aims at the rule for old disks. The victim and one other member make decisions
+// forgetfulEpisode aims at the rule for old disks. The victim and one other member make decisions
 // that the third misses. The victim then forgets them, and is left with that third member.
-func (w *world) forgetfulSpell() {
+func (w *world) forgetfulEpisode() {
 	r := pick(w, w.anyRecord(), w.catalog.records[1]) // which is the most likely to split
 	members := w.shuffledMembers(r)
 	victim, behind, holder := members[0], members[1], members[2]
@@ -145,9 +145,9 @@ func (w *world) forgetfulSpell() {
 	w.maybe(0.3, func() { w.strike(4, append(w.harmlessFaults(), func() { w.rollBack(victim) })) })
 }
 
-// splitSpell rolls a disk back to before a split, so that it starts the new group a second time. The only
+// splitEpisode rolls a disk back to before a split, so that it starts the new group a second time. The only
 // other member that holds that group's writes crashes at that moment.
-func (w *world) splitSpell() {
+func (w *world) splitEpisode() {
 	r := w.catalog.records[1]
 	members := w.shuffledMembers(r)
 	victim, behind, holder := members[0], members[1], members[2]
@@ -168,8 +168,8 @@ func (w *world) splitSpell() {
 	w.runFor(w.upTo(10 * time.Second))
 }
 
-// installSpell makes a member crash while it catches up by a snapshot, and then loses another's disk.
-func (w *world) installSpell() {
+// installEpisode makes a member crash while it catches up by a snapshot, and then loses another's disk.
+func (w *world) installEpisode() {
 	r := w.anyRecord()
 	members := w.shuffledMembers(r)
 	w.crash(members[0])

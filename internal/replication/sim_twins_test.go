@@ -98,8 +98,8 @@ func (w *world) outrun(n *simNode) bool {
 	})
 }
 
-// twinSpell has two runs of one member work in turn or at once, each with one of the other members.
-func (w *world) twinSpell() {
+// twinEpisode has two runs of one member work in turn or at once, each with one of the other members.
+func (w *world) twinEpisode() {
 	r := w.anyRecord()
 	members := w.shuffledMembers(r)
 	reshape := func() { pick(w, w.orderSplit, w.orderMerge, w.move, w.move, w.preferLeader)(r) }
@@ -162,9 +162,9 @@ func (w *world) workApart(twins, others []*simNode) {
 	}
 }
 
-// forkSpell runs a member from an empty disk while few others hear of it, and then from a copy of its first disk,
+// forkEpisode runs a member from an empty disk while few others hear of it, and then from a copy of its first disk,
 // whose witnesses may have missed that whole run.
-func (w *world) forkSpell() {
+func (w *world) forkEpisode() {
 	members := w.shuffledMembers(w.anyRecord())
 	victim, behind, holder := members[0], members[1], members[2]
 	w.runFor(w.upTo(4 * time.Second))
@@ -193,9 +193,9 @@ func (w *world) forkSpell() {
 	w.runFor(w.upTo(10 * time.Second))
 }
 
-// witnessTwinSpell has a member's stamps taken by a clone of one of its witnesses, while the original is cut off with
+// witnessTwinEpisode has a member's stamps taken by a clone of one of its witnesses, while the original is cut off with
 // two more. The member then returns with an older disk, and only those three are left to judge it.
-func (w *world) witnessTwinSpell() {
+func (w *world) witnessTwinEpisode() {
 	if !w.hasWitnesses() {
 		return
 	}

@@ -76,7 +76,7 @@ type stage struct {
 	cost
 }
 
-// leaderStory takes a leader through a restore, faults and quiet spells, with a call of status in every step.
+// leaderStory takes a leader through a restore, faults and quiet periods, with a call of status in every step.
 func leaderStory(c *instantCluster) (stages []stage) {
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()

@@ -11,7 +11,7 @@ import (
 
 func TestTimeLeftGoesByThePresentPace(t *testing.T) {
 	tally, now := NewTally([]*Held{{Piece: &pb.Piece{Bytes: 1000 * link}}}), time.Unix(1, 0)
-	for _, spell := range []struct {
+	for _, period := range []struct {
 		name        string
 		lasts       time.Duration
 		rate, limit int64
@@ -25,14 +25,14 @@ func TestTimeLeftGoesByThePresentPace(t *testing.T) {
 		{"an outage", time.Minute, 0, link / 10, 1, false},
 		{"after the outage", 2 * time.Second, link / 10, link / 10, 1, true},
 	} {
-		for i := range int(spell.lasts / beat) {
-			if now = now.Add(beat); (i+1)%spell.every == 0 {
-				tally.Count(0, &api.Traffic{StoreBytes: int64(float64(spell.rate) * beat.Seconds() * float64(spell.every))})
+		for i := range int(period.lasts / beat) {
+			if now = now.Add(beat); (i+1)%period.every == 0 {
+				tally.Count(0, &api.Traffic{StoreBytes: int64(float64(period.rate) * beat.Seconds() * float64(period.every))})
 			}
-			tally.Measure(now, spell.limit)
+			tally.Measure(now, period.limit)
 		}
-		if want := float64(tally.BytesLeft) / float64(spell.rate); spell.checked && math.Abs(tally.SecondsLeft/want-1) > 0.05 {
-			t.Errorf("%s: %.0f s are left, not %.0f", spell.name, want, tally.SecondsLeft)
+		if want := float64(tally.BytesLeft) / float64(period.rate); period.checked && math.Abs(tally.SecondsLeft/want-1) > 0.05 {
+			t.Errorf("%s: %.0f s are left, not %.0f", period.name, want, tally.SecondsLeft)
 		}
 	}
 }

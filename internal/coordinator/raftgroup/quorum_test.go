@@ -128,11 +128,11 @@ func TestLeadFollowsTheLeader(t *testing.T) {
 		return highest
 	}
 	firstTerm := c.leader().status().Term
-	var spells atomic.Uint64
+	var starts atomic.Uint64
 	var atWork sync.Map // by coordinator, how many commands it had when its work began
 	for _, co := range c.all {
 		go co.Lead(t.Context(), func(ctx context.Context) {
-			spells.Add(1)
+			starts.Add(1)
 			atWork.Store(co, len(co.history.list()))
 			<-ctx.Done()
 			atWork.Delete(co)
@@ -159,8 +159,8 @@ func TestLeadFollowsTheLeader(t *testing.T) {
 	if next == first || commands.(int) < len(c.saved) {
 		t.Fatalf("%s began to lead with %d of %d commands", next.name, commands, len(c.saved))
 	}
-	if spells, terms := spells.Load(), term()-firstTerm+1; spells > terms {
-		t.Fatalf("work began %d times in %d terms", spells, terms)
+	if starts, terms := starts.Load(), term()-firstTerm+1; starts > terms {
+		t.Fatalf("work began %d times in %d terms", starts, terms)
 	}
 }
 
