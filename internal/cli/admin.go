@@ -50,7 +50,7 @@ func (env *environment) connect() (*admin, error) {
 	return &admin{api.NewAdminClient(persistent{rpc.NewLeader(pool, folder.Coordinators)}), pool, folder.Coordinators, folder}, nil
 }
 
-// requireOperator refuses a monitor before it asks for a change, so that the outcome is not in doubt.
+// requireOperator refuses a monitor before it asks for a change, so that the outcome is known.
 func (a *admin) requireOperator() error {
 	return access.GrantTo(a.folder.Holder).Require(access.Operate, "this command")
 }

@@ -17,7 +17,7 @@ import (
 	"github.com/longshore-db/longshore/internal/pb"
 )
 
-// leader is one period of leadership. When anything is in doubt, such as whether a
+// leader is one period of leadership. When an outcome is unknown, such as whether a
 // proposal was applied, the leadership ends, and the next starts from the catalog alone.
 type leader struct {
 	*coordinator

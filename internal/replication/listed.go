@@ -93,7 +93,7 @@ func (s *stamps) quorumLocked(set []*wire.Witness, count func(*contact) uint64, 
 //
 // After a power cut, or with too few of them left, the list may hold this run up for good, so it starts afresh. That is safe
 // for copies from before this run: it is proven by witnesses that would disprove them, or else asks every member, and the
-// members then doubt them. Later copies account for this run, so the list must first be gone from the disk.
+// members then find that they missed a run. Later copies account for this run, so the list must first be gone from the disk.
 func (s *stamps) inheritList(record *wire.StampRecord) {
 	s.provers, s.listed = map[string]uint64{}, map[string]listedRun{}
 	for _, l := range record.Listed {

@@ -41,10 +41,10 @@ type stamps struct {
 	reviewedAt        int64         // the beat at which they were last chosen
 	durable           []*wire.Stamp // held, as last stored
 
-	// doubted is set once a run is known that the disk does not account for. Only Repaired can prove it then.
-	doubted bool
-	provers map[string]uint64 // by witness, the run that was sure when the disk was opened
-	checks  checks
+	// missedRun is set once a run is known that the disk does not account for. Only Repaired can prove it then.
+	missedRun bool
+	provers   map[string]uint64 // by witness, the run that was sure when the disk was opened
+	checks    checks
 	// mayBeClone is set unless the last run is known to have ended.
 	mayBeClone bool
 	audit      audit
@@ -116,7 +116,7 @@ func (h *Host) DistrustWitnesses() {
 	s := &h.stamps
 	s.update(func() {
 		if s.repaired != h.runs.own.Epoch {
-			s.doubted = true
+			s.missedRun = true
 			s.proven.Store(false)
 		}
 	})
@@ -216,7 +216,7 @@ func (s *stamps) accountsFor(held []*wire.Stamp, stamp *wire.Stamp) bool {
 
 // provesLocked reports whether the replies so far show that the disk holds every witnessed stamp.
 func (s *stamps) provesLocked() bool {
-	if s.proven.Load() || s.doubted || len(s.witnesses) == 0 {
+	if s.proven.Load() || s.missedRun || len(s.witnesses) == 0 {
 		return false
 	}
 	for _, c := range s.contacts {

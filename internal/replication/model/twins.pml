@@ -47,7 +47,7 @@ typedef Machine {
 	/* Members 1 and 2: the runs that they have met. A twin: those that its disk accounts for. */
 	unsigned runs : 4;
 	/* Twins only. */
-	unsigned epoch : 2; unsigned heard : 3; bit proven; bit doubted;
+	unsigned epoch : 2; unsigned heard : 3; bit proven; bit missedRun;
 	bit service;                                   /* the witnesses that its disk names */
 	unsigned lacks : 4                             /* the runs of which they hold a stamp that its disk lacks */
 }
@@ -84,7 +84,7 @@ inline become(n, newRole, newTerm) {
 }
 
 inline start() {
-	become(p, ASKING, at[p].term); at[p].floor = 0; at[p].heard = 0; at[p].proven = 0; at[p].doubted = 0;
+	become(p, ASKING, at[p].term); at[p].floor = 0; at[p].heard = 0; at[p].proven = 0; at[p].missedRun = 0;
 	used = used | BIT(e); at[p].epoch = e; at[p].runs = at[p].runs | BIT(e)
 }
 
@@ -119,8 +119,8 @@ inline alone() {
 		noted[at[p].service] = noted[at[p].service] | BIT(at[p].epoch); at[p].proven = (at[p].lacks == 0)
 	}
 #endif
-	:: d_step { at[p].role == ASKING && (at[p].heard == 6 || at[p].heard != 0 && at[p].proven && !at[p].doubted) ->
-		at[p].role = FOLLOWER; at[p].heard = 0; at[p].proven = 0; at[p].doubted = 0
+	:: d_step { at[p].role == ASKING && (at[p].heard == 6 || at[p].heard != 0 && at[p].proven && !at[p].missedRun) ->
+		at[p].role = FOLLOWER; at[p].heard = 0; at[p].proven = 0; at[p].missedRun = 0
 	}
 	:: d_step { UP(p) && at[p].floor == 0 -> /* It is repaired, which makes up for every earlier run. */
 		e = BIT(at[p].epoch) - 1; at[p].runs = at[p].runs | e; at[p].lacks = at[p].lacks & ~e
@@ -153,7 +153,7 @@ inline exchange() {
 	:: d_step { at[p].role == ASKING && LINKED(p, o) ->
 		meet();
 #ifndef NO_ACCOUNTING
-		at[p].doubted = at[p].doubted || (at[o].runs & ~at[p].runs) != 0;
+		at[p].missedRun = at[p].missedRun || (at[o].runs & ~at[p].runs) != 0;
 #endif
 		at[p].term = MAX(at[p].term, at[o].term); at[p].floor = MAX(at[p].floor, at[o].log); at[p].heard = at[p].heard | BIT(o)
 	}

@@ -80,12 +80,12 @@ func (r *Remote) address(ctx context.Context) (string, error) {
 	}
 }
 
-// current returns the first node that the pool has no doubt about, or "".
+// current returns the first node that the pool does not suspect, or "".
 func (r *Remote) current() string {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for ; len(r.addresses) > 0; r.addresses = r.addresses[1:] {
-		if !r.pool.InDoubt(r.addresses[0]) {
+		if !r.pool.IsSuspect(r.addresses[0]) {
 			return r.addresses[0]
 		}
 	}
@@ -115,7 +115,7 @@ func (r *Remote) ask() (string, error) {
 	r.mu.Lock()
 	r.addresses = slices.Clone(servers.Addresses)
 	r.mu.Unlock()
-	return cmp.Or(r.current(), servers.Addresses[0]), nil // a doubt ends only if someone tries again
+	return cmp.Or(r.current(), servers.Addresses[0]), nil // a suspicion ends only if someone tries again
 }
 
 // Hidden is [Server.Hidden], asked of a node.

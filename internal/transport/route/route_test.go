@@ -113,9 +113,9 @@ func TestUnsentWriteGoesToAnotherReplica(t *testing.T) {
 
 func TestUnansweredWriteIsNeverRepeated(t *testing.T) {
 	for name, answer := range map[string]error{
-		"a broken stream":  status.Error(codes.Unavailable, "connection reset"),
-		"a doubtful node":  api.Errorf(api.Reason_REASON_OUTCOME_UNKNOWN, "lost the lead"),
-		"an unknown error": errors.New("disk error"),
+		"a broken stream":    status.Error(codes.Unavailable, "connection reset"),
+		"an unknown outcome": api.Errorf(api.Reason_REASON_OUTCOME_UNKNOWN, "lost the lead"),
+		"an unknown error":   errors.New("disk error"),
 	} {
 		t.Run(name, func(t *testing.T) {
 			r := newRig(t)

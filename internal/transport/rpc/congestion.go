@@ -13,7 +13,7 @@ const handshakeWindow = 15 * time.Second
 // load.
 //
 // A broken path makes the connections to one member fail, while the others open at once. If even the handshakes
-// that succeed are slow, this process or most of its peers are short of CPU. Every route is then in doubt, and
+// that succeed are slow, this process or most of its peers are short of CPU. Every route is then suspect, and
 // testing them all would add several handshakes for each. So a pool spaces its path tests and relay searches by
 // the time that its successful handshakes take beyond slowDial, which in a healthy cluster is zero.
 type congestion struct {

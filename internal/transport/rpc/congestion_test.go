@@ -13,7 +13,7 @@ import (
 	"github.com/longshore-db/longshore/internal/base/slowtest"
 )
 
-// With every handshake slow, 30 routes come into doubt together. Testing each would add 30 handshakes every few seconds.
+// With every handshake slow, 30 routes become suspect together. Testing each would add 30 handshakes every few seconds.
 func TestSlowHandshakesEverywhereCauseFewMore(t *testing.T) {
 	slowtest.SkipIfShort(t)
 	const routes = 30

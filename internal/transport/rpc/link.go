@@ -29,7 +29,7 @@ import (
 const (
 	// keepaliveTime is the least that gRPC allows. Watch notices a silent peer sooner.
 	keepaliveTime = 10 * time.Second
-	// A dial puts its route in doubt after slowDial if nothing has come from the address meanwhile, and
+	// A dial makes its route suspect after slowDial if nothing has come from the address meanwhile, and
 	// otherwise after stalledDial. A busy peer is slow to answer, and more handshakes would not help it.
 	slowDial    = 500 * time.Millisecond
 	stalledDial = 3 * time.Second
@@ -206,7 +206,7 @@ func (l *link) dial(ctx context.Context, via string, use rpcpb.Opening_Use) dial
 	p, result := l.pool, dialResult{via: via}
 	opening := &rpcpb.Opening{Use: use}
 	l.mu.Lock()
-	if l.doubted || via != l.via || use == rpcpb.Opening_CHECK || time.Since(l.proven) > provenFor {
+	if l.suspect || via != l.via || use == rpcpb.Opening_CHECK || time.Since(l.proven) > provenFor {
 		opening.Padding = padding
 	}
 	l.mu.Unlock()

@@ -22,11 +22,11 @@ import (
 // other, about half of those that a node still hears are in the third.
 const nodesAsked = 6
 
-// searchRelays looks for a relay whenever the route is in doubt, until ctx ends. The first pause
+// searchRelays looks for a relay whenever the route is suspect, until ctx ends. The first pause
 // gives the direct path a head start.
 func (l *link) searchRelays(ctx context.Context) {
 	for searches := 0; parallel.Sleep(ctx, searchPauses.After(searches)); {
-		if !l.inDoubt() {
+		if !l.isSuspect() {
 			searches = 0
 		} else if candidates := l.pool.relayCandidates(l); len(candidates) > 0 && l.pool.congestion.takeTurn(time.Now()) {
 			go l.search(ctx, candidates, checkTimeouts.After(searches))
@@ -51,7 +51,7 @@ func (l *link) search(ctx context.Context, candidates []string, timeout time.Dur
 	for {
 		select {
 		case via := <-willing:
-			if !l.inDoubt() {
+			if !l.isSuspect() {
 				return
 			}
 			result := l.dial(ctx, via, rpcpb.Opening_CHECK)
@@ -65,19 +65,19 @@ func (l *link) search(ctx context.Context, candidates []string, timeout time.Dur
 	}
 }
 
-// inDoubt reports whether no route is known to work.
-func (l *link) inDoubt() bool {
+// isSuspect reports whether no route is known to work.
+func (l *link) isSuspect() bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return l.inDoubtLocked()
+	return l.isSuspectLocked()
 }
 
-// inDoubtLocked first ends a doubt if the silent connection has been heard again.
-func (l *link) inDoubtLocked() bool {
+// isSuspectLocked first ends a suspicion if the silent connection has been heard again.
+func (l *link) isSuspectLocked() bool {
 	if l.silent != nil && l.reads.Load() != l.silentReads {
-		l.doubted, l.silent = false, nil
+		l.suspect, l.silent = false, nil
 	}
-	return l.doubted
+	return l.suspect
 }
 
 // relayCandidates returns some members that this process reaches directly, at random so that relaying
@@ -90,7 +90,7 @@ func (p *Pool) relayCandidates(target *link) (candidates []string) {
 	coordinators, toCoordinator := slices.Clone(listed), slices.Contains(listed, target.addr)
 	for _, l := range p.allLinks() {
 		l.mu.Lock()
-		sound, coordinator := l.met && !l.doubted && l.via == "", l.coordinator
+		sound, coordinator := l.met && !l.suspect && l.via == "", l.coordinator
 		l.mu.Unlock()
 		switch {
 		case l == target:
@@ -152,7 +152,7 @@ func (s paths) Reach(ctx context.Context, request *rpcpb.ReachRequest) (*rpcpb.R
 // reachDirectly tests the direct path, over the gRPC connection if there is one, which spares both ends a handshake.
 func (l *link) reachDirectly() error {
 	l.mu.Lock()
-	open := !l.inDoubtLocked() && l.via == "" && slices.ContainsFunc(l.openLocked(), func(c *trackedConn) bool { return c.grpc && c.via == "" })
+	open := !l.isSuspectLocked() && l.via == "" && slices.ContainsFunc(l.openLocked(), func(c *trackedConn) bool { return c.grpc && c.via == "" })
 	l.mu.Unlock()
 	if !open {
 		return l.checkDirect(l.pool.ctx, dialTimeouts.First)

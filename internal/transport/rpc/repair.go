@@ -35,14 +35,14 @@ var (
 
 // route is how a link reaches its address. The link's lock guards it.
 //
-// A route is in doubt from when a dial is slow or fails, or the gRPC connection goes silent, until
-// a new connection has been made or the silent one is heard again. While it is in doubt or goes
+// A route is suspect from when a dial is slow or fails, or the gRPC connection goes silent, until
+// a new connection has been made or the silent one is heard again. While it is suspect or goes
 // through a relay, repair runs. Silent connections are closed only once a new one has been made:
 // a peer that is paused or overloaded is not helped by new handshakes.
 type route struct {
 	via     string // the member that relays, or "" for the direct path
-	doubted bool
-	found   chan struct{} // closed and replaced whenever a doubt ends or via changes
+	suspect bool
+	found   chan struct{} // closed and replaced whenever a suspicion ends or via changes
 	changes int           // how often that has happened
 
 	silent      []*trackedConn // those that were open when gRPC went silent
@@ -58,7 +58,7 @@ type route struct {
 func (l *link) routes() ([]string, <-chan struct{}) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.doubted && l.via != "" {
+	if l.suspect && l.via != "" {
 		return []string{"", l.via}, l.found
 	}
 	return []string{l.via}, l.found
@@ -69,7 +69,7 @@ func (l *link) routes() ([]string, <-chan struct{}) {
 func (l *link) noteDialTrouble(testNow bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.doubted = true
+	l.suspect = true
 	l.startRepairLocked(testNow)
 }
 
@@ -84,7 +84,7 @@ func (l *link) fellSilent(reads uint64) {
 				c.heard.Store(false)
 			}
 		}
-		l.doubted = true
+		l.suspect = true
 		l.startRepairLocked(true)
 	}
 }
@@ -97,7 +97,7 @@ func (l *link) startRepairLocked(testNow bool) {
 }
 
 // works notes that a connection has just been made by a route, and makes that the link's route
-// if it is the direct one or the present one is in doubt.
+// if it is the direct one or the present one is suspect.
 func (l *link) works(via string, member Member) {
 	l.versions.Store(member.Versions)
 	l.mu.Lock()
@@ -105,14 +105,14 @@ func (l *link) works(via string, member Member) {
 	if via == "" {
 		l.met, l.coordinator, l.cause = true, member.Coordinator, nil
 	}
-	if l.doubted || via == "" && l.via != "" {
+	if l.suspect || via == "" && l.via != "" {
 		if l.reads.Load() == l.silentReads {
 			l.closeLocked(slices.DeleteFunc(l.silent, func(c *trackedConn) bool { return c.heard.Load() })...)
 		}
 		if via == "" {
 			l.drainRelayedLocked()
 		}
-		l.via, l.doubted, l.silent = via, false, nil
+		l.via, l.suspect, l.silent = via, false, nil
 		l.changes++
 		close(l.found)
 		l.found = make(chan struct{})
@@ -185,11 +185,11 @@ func (l *link) needsRepair() (relayed bool, found <-chan struct{}, needed bool) 
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	wanted := len(l.conns) > 0 || l.dials > 0 || time.Since(l.dialed) < lingerAfterDial
-	if l.repairing = wanted && (l.inDoubtLocked() || l.via != "") && l.pool.ctx.Err() == nil; !l.repairing {
+	if l.repairing = wanted && (l.isSuspectLocked() || l.via != "") && l.pool.ctx.Err() == nil; !l.repairing {
 		l.cause = nil
 		l.publishLocked()
 	}
-	return l.via != "" && !l.doubted, l.found, l.repairing
+	return l.via != "" && !l.suspect, l.found, l.repairing
 }
 
 // checkDirect tests the direct path with a new connection, and notes the outcome.
@@ -223,13 +223,13 @@ func (l *link) publishLocked() {
 	defer p.mu.Unlock()
 	was, listed := p.faults[l.addr]
 	if l.cause == nil {
-		if delete(p.faults, l.addr); listed && !l.doubted && l.via == "" {
+		if delete(p.faults, l.addr); listed && !l.suspect && l.via == "" {
 			p.log.Info("the direct path works again", "to", l.addr)
 		}
 		return
 	}
 	fault := Fault{Address: l.addr, Cause: l.cause.Error()}
-	if !l.doubted {
+	if !l.suspect {
 		fault.Via = l.via
 	}
 	switch p.faults[l.addr] = fault; {

@@ -88,10 +88,10 @@ func (l *link) probe(ctx context.Context) {
 // is for a caller that expects no answers, such as the sender of a one-way stream.
 func (p *Pool) Check(addr string) { p.link(addr).check(nil) }
 
-// InDoubt reports whether addr has been silent or refused connections, and nothing has reached it since.
-func (p *Pool) InDoubt(addr string) bool {
+// IsSuspect reports whether addr has been silent or refused connections, and nothing has reached it since.
+func (p *Pool) IsSuspect(addr string) bool {
 	l := p.existing(addr)
-	return l != nil && l.inDoubt()
+	return l != nil && l.isSuspect()
 }
 
 // checkSoon tests the connection after one tick, unless the timer is stopped. Every call starts one, and
