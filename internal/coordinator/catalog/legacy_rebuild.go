@@ -66,7 +66,7 @@ func (c *Catalog) beginSurvey(cmd *pb.BeginSurvey) {
 	if cmd.Rebuild == c.header.LastRebuild && cmd.SeenGen <= c.header.Revision {
 		return
 	}
-	c.leapPast(cmd.Rebuild, cmd.SeenGen)
+	c.skipLostIDs(cmd.Rebuild, cmd.SeenGen)
 	// No shard serves again before it has every fence, so these need wait for none.
 	for _, t := range slices.Collect(c.TablesIn(keys.TablesSpan(0, c.header.LastTable))) {
 		if t.State == pb.TableRecord_DROPPING || t.State == pb.TableRecord_RENAMING {
@@ -95,8 +95,8 @@ func (c *Catalog) beginSurvey(cmd *pb.BeginSurvey) {
 	}
 }
 
-// leapPast skips ids, and marks as unknown the table ids that the lost catalog may have used.
-func (c *Catalog) leapPast(rebuild, seen uint64) {
+// skipLostIDs skips ids, and marks as unknown the table ids that the lost catalog may have used.
+func (c *Catalog) skipLostIDs(rebuild, seen uint64) {
 	h := c.header
 	if h.CreateNext < h.CreateEnd {
 		c.markUnknown(keys.TablesSpan(h.CreateNext, h.CreateEnd-h.CreateNext))

@@ -133,7 +133,7 @@ func (c *Catalog) finishSwaps(groups []*pb.GroupSpan) {
 		}
 		c.reportPart(job, tables)
 	}
-	c.bury(discarded)
+	c.freeTables(discarded)
 }
 
 // reportPart takes whole groups out of their unreported unit.
@@ -172,11 +172,11 @@ func (c *Catalog) cancelSwaps(job *pb.JobRecord) {
 			discarded = append(discarded, t)
 		}
 	}
-	c.bury(discarded)
+	c.freeTables(discarded)
 }
 
-// bury frees the data of deleted tables that no client can reach, so nothing need wait for their tombstones.
-func (c *Catalog) bury(tables []*pb.TableRecord) {
+// freeTables frees the data of deleted tables that no client can reach, so nothing need wait for their tombstones.
+func (c *Catalog) freeTables(tables []*pb.TableRecord) {
 	for s, held := range c.byShard(tables) {
 		fences := make([]*pb.Fence, len(held))
 		for i, t := range held {

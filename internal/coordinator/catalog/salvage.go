@@ -85,26 +85,26 @@ func (c *Catalog) fenceAgain(s *pb.Shard) {
 // impliedFences returns the fences that the catalog's tables call for in a published shard: each table's
 // version, and a tombstone for each id that has no table and never will. No change waits for them.
 func (c *Catalog) impliedFences(span keys.Span) (fences []*pb.Fence) {
-	bury := func(first, end uint64) {
+	tombstone := func(first, end uint64) {
 		if first < end {
 			fences = append(fences, &pb.Fence{Table: first, More: end - first - 1, Version: pb.Tombstone, Waived: true})
 		}
 	}
-	buryUsed := func(first, end uint64) {
+	tombstoneUsed := func(first, end uint64) {
 		if h := c.header; h.CreateNext < h.CreateEnd {
-			bury(first, min(end, h.CreateNext))
+			tombstone(first, min(end, h.CreateNext))
 			first = max(first, h.CreateEnd)
 		}
-		bury(first, end)
+		tombstone(first, end)
 	}
 	next, last := span.Tables()
 	for t := range c.TablesIn(span) {
-		buryUsed(next, t.Id)
+		tombstoneUsed(next, t.Id)
 		if next = t.Id + 1; !setAside(t) {
 			fences = withFenceOf(fences, t)
 		}
 	}
-	buryUsed(next, last+1)
+	tombstoneUsed(next, last+1)
 	return fences
 }
 

@@ -331,7 +331,7 @@ func (c *Catalog) deleteIfUnused(s *pb.Shard) {
 	}
 	c.deleteShard(s.Id)
 	c.dismiss(s)
-	// A merge across the gap buries its ids, so no table may be created there.
+	// A merge across the gap gives its ids tombstones, so no table may be created there.
 	if s.Span().Overlaps(keys.TableSpan(c.header.CreateNext)) {
 		c.header.CreateEnd = 0
 	}

@@ -29,8 +29,8 @@ func (f fences) runOf(table uint64) run {
 	return run{}
 }
 
-// buries reports whether every table of r has a tombstone.
-func (f fences) buries(r run) bool {
+// allTombstoned reports whether every table of r has a tombstone.
+func (f fences) allTombstoned(r run) bool {
 	found := f.runOf(r.first)
 	return found.version == pb.Tombstone && r.end <= found.end
 }

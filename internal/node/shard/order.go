@@ -98,12 +98,12 @@ func (s *State) Apply(id uint64, order *pb.ShardOrder, right *State) (*Change, e
 	}
 	for _, f := range order.Fences {
 		r := runFor(f)
-		if raised = append(raised, r); f.Version == pb.Tombstone && (change.Absorbed || !s.fences.buries(r)) {
+		if raised = append(raised, r); f.Version == pb.Tombstone && (change.Absorbed || !s.fences.allTombstoned(r)) {
 			dead = append(dead, r)
 		}
 	}
 	next.fences = s.fences.raise(raised)
-	dead = slices.DeleteFunc(dead, func(r run) bool { return !next.fences.buries(r) })
+	dead = slices.DeleteFunc(dead, func(r run) bool { return !next.fences.allTombstoned(r) })
 	for _, r := range (fences{}).raise(dead).within(next.Span) {
 		change.Drop = append(change.Drop, keys.TablesSpan(r.first, r.end-r.first))
 	}

@@ -5,7 +5,7 @@ import (
 	"slices"
 )
 
-// maxPerPromise keeps one bug from burying the others.
+// maxPerPromise keeps one bug from hiding the others.
 const maxPerPromise = 5
 
 type checker struct {
