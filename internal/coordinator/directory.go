@@ -28,7 +28,7 @@ const (
 	maxServers = 16
 )
 
-// Locate implements api.DirectoryServer. Nodes rely on it to keep unreported tables unreadable (P2).
+// Locate implements api.DirectoryServer. Nodes rely on it to keep unreported tables unreadable.
 func (c *coordinator) Locate(ctx context.Context, r *api.LocateRequest) (*api.LocateResponse, error) {
 	l, err := c.authoritative(ctx)
 	if err != nil {

@@ -15,7 +15,7 @@ import (
 // Stuck begins a verdict's Pending if the bounds are broken and nothing can be done about that now.
 const Stuck = "the cluster cannot be made compact and even: "
 
-// holdToBounds says what the jobs wait for when P4 or P5 is breached and the balancer waits for nothing.
+// holdToBounds says what the jobs wait for when compactness or the balance bound is breached and the balancer waits for nothing.
 func (c *census) holdToBounds(verdict *Verdict, breach string, settling []*pb.JobRecord) {
 	v := c.View
 	absent, barred, expired := c.absentHolders(), c.barredByMaintenance(), c.expired()
@@ -75,13 +75,13 @@ func (b *Balancer) replaceAbsent(c *census) {
 	}
 }
 
-// standingCounts are the counts that P5 bounds: what nodes have now, whatever is planned for them.
+// standingCounts are the counts that the balance bound limits: what nodes have now, whatever is planned for them.
 var standingCounts = []struct {
 	words string
 	metric
 }{{"holds %d replicas", holding}, {"leads %d shards", leading}}
 
-// breach says, with the numbers, how the census breaks P4 or P5, or is empty. A node under the minimum
+// breach says, with the numbers, how the census breaks compactness or the balance bound, or is empty. A node under the minimum
 // counts only if an absent node may be the reason: otherwise the balancer has given it all that it can take.
 func (c *census) breach(small int64) string {
 	if most := int64(max(1, c.View.TableCount()/50)); small > most && c.smallHaveNeighbours() {

@@ -42,7 +42,7 @@ type member struct {
 }
 
 // census is the published shards that no loading job owns, which are the ones
-// that P4 and P5 are about.
+// that compactness and the balance bound are about.
 type census struct {
 	*Round
 	yield         func()
@@ -64,7 +64,7 @@ type census struct {
 	// settling means that a job waits for the bounds, so only moves that they need are made.
 	settling bool
 	// quiet means that a job has just ended. Only what cannot wait is done, and no leader's replica is moved by choice:
-	// its leadership would fall to a node that may be at P5's maximum.
+	// its leadership would fall to a node that may be at the balance bound's maximum.
 	quiet bool
 	// moving means that an earlier order that changes the counts is still being carried out.
 	moving bool
@@ -153,7 +153,7 @@ func (count metric) mean(members []*member) float64 {
 
 func (c *census) mean(count metric) float64 { return count.mean(c.members) }
 
-// required returns the bounds that P5 sets on a count. A member that may not lead counts towards the mean like any other,
+// required returns the balance bound's limits on a count. A member that may not lead counts towards the mean like any other,
 // unless it is failing.
 func (c *census) required(count metric) bounds {
 	mean := c.mean(count)
@@ -192,7 +192,7 @@ func (c *census) within(count metric) bool {
 	return !c.exceeds(count) && !slices.ContainsFunc(c.sharing(count), func(m *member) bool { return b.under(m, count.of(m)) })
 }
 
-// exceeds reports whether some member is over P5's maximum.
+// exceeds reports whether some member is over the balance bound's maximum.
 func (c *census) exceeds(count metric) bool {
 	most := c.required(count).most
 	return slices.ContainsFunc(c.members, func(m *member) bool { return count.of(m) > most })
@@ -219,7 +219,7 @@ type Verdict struct {
 	Small   int64
 	// DoubledUp counts the shards with more than one replica in a zone.
 	DoubledUp int64
-	// Pending says what P4 or P5 still waits for; empty if they hold.
+	// Pending says what compactness or the balance bound still waits for; empty if they hold.
 	Pending string
 	// NoRoom says how they are broken, if only a lack of room keeps them so. An emergency may end despite that.
 	NoRoom string
@@ -283,7 +283,7 @@ func (b *Balancer) order(c *census, settling []*pb.JobRecord) (pending string) {
 	if c.settling {
 		b.quietUntil = now.Add(afterJob)
 	}
-	// Within P5 there is no hurry: a job may end on this verdict, and its tables' first users come first.
+	// Within the balance bound there is no hurry: a job may end on this verdict, and its tables' first users come first.
 	if c.settling && even || c.quiet {
 		if c.exceeds(leads) { // as after a repair or a drain
 			c.spreadLeaders()

@@ -6,7 +6,7 @@ import (
 	"github.com/longshore-db/longshore/internal/pb"
 )
 
-// A draining node takes no replicas, so it is no member of a census. But it serves what it still has, so P5's maximum holds for it too.
+// A draining node takes no replicas, so it is no member of a census. But it serves what it still has, so the balance bound's maximum holds for it too.
 
 // drainingHolders returns, by name, the counts of the live draining nodes that still have replicas.
 func (c *census) drainingHolders() map[string]*member {
@@ -31,7 +31,7 @@ func (c *census) busiestDraining(count metric) (busiest *member, mean float64) {
 	return busiest, float64(sum) / float64(max(1, len(c.members)+len(c.draining)))
 }
 
-// drainingBreach says, with the numbers, which draining node is over P5's maximum, or is empty.
+// drainingBreach says, with the numbers, which draining node is over the balance bound's maximum, or is empty.
 func (c *census) drainingBreach() string {
 	for _, count := range standingCounts {
 		if m, mean := c.busiestDraining(count.metric); m != nil && count.of(m) > Most(mean, MaxSkew) {
