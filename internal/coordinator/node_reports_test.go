@@ -49,3 +49,17 @@ func TestReportsThatWaitTogetherShareATurnAtTheLock(t *testing.T) {
 		}
 	}
 }
+
+func TestAFormerLeaderTurnsAwayANodeThatRegisteredAsItResigned(t *testing.T) {
+	l := newTestLeader(t)
+	l.sessions = map[string]*session{}
+	l.resign()
+	l.catalog.Watch(nil)
+	l.apply(&pb.Command{Kind: &pb.Command_Register{Register: &pb.NodeRecord{Name: "late", Address: "a:1", Disk: 9}}})
+	if _, err := l.checkHello(&pb.Hello{Name: "late", Address: "b:1", Disk: 9}); err == nil {
+		t.Error("its hello was accepted")
+	}
+	if l.connect(&pb.Hello{Name: "late", Address: "a:1", Disk: 9}, func() {}) != nil {
+		t.Error("it got a session")
+	}
+}

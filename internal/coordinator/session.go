@@ -47,7 +47,9 @@ func (c *coordinator) Session(stream sessionStream) error {
 	ctx, end := context.WithCancel(l.ctx)
 	defer end()
 	s := l.connect(first.Hello, end)
-	if s == nil {
+	if s == nil && l.ctx.Err() != nil {
+		return l.notLeader()
+	} else if s == nil {
 		return api.Errorf(api.Reason_REASON_UNAVAILABLE, "unavailable: another run of %s has joined", first.Hello.Name)
 	}
 	defer l.disconnect(s)
@@ -95,6 +97,9 @@ func (d *dismissal) Unwrap() error { return d.error }
 // checkHello returns the record that would register a run, or nil if it is the registered one.
 func (l *leader) checkHello(h *pb.Hello) (*pb.NodeRecord, error) {
 	defer l.rlock()()
+	if err := l.ctx.Err(); err != nil { // the view no longer follows the catalog
+		return nil, err
+	}
 	old := l.view.Node(h.Name)
 	// Advice to empty a folder must not be mistaken for the folder of the node that has the name now.
 	advise := func(err error) error {
@@ -156,12 +161,12 @@ func nameTaken(name, address string) error {
 	return fmt.Errorf("a node named %s is already running at %s; choose another --name", name, address)
 }
 
-// connect starts a session in place of any other, or returns nil if the node has since restarted.
+// connect starts a session in place of any other, or returns nil if the node has since restarted or the leadership has ended.
 func (l *leader) connect(h *pb.Hello, end func()) *session {
 	l.hearing.Lock()
 	defer l.hearing.Unlock()
 	defer l.lock()()
-	if n := l.view.Node(h.Name); n.Incarnation != h.Incarnation || n.State == pb.NodeRecord_GONE {
+	if n := l.view.Node(h.Name); l.ctx.Err() != nil || n.Incarnation != h.Incarnation || n.State == pb.NodeRecord_GONE {
 		return nil
 	}
 	if old := l.sessions[h.Name]; old != nil {
