@@ -138,6 +138,7 @@ Before you change an area, read its page. Each rule links to the [bug reports](b
 - [Measuring it all again](testing/final-measurement.md)
 - [Opening tables early, measured at full scale](testing/early-open-at-full-scale.md)
 - [Thirty nodes, many shards and weak machines, against the third release](testing/against-the-third-release.md)
+- [Three releases compared](testing/three-releases-compared.md)
 - [An independent test of file checks, the catalog and refills](testing/files-catalog-and-refills.md)
 - [An independent test of the catalog, and of restarts and outages](testing/catalog-and-outages.md)
 - [An independent test of groups that begin asleep](testing/groups-that-begin-asleep.md)

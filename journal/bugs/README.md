@@ -272,3 +272,5 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`table wait` said that a restore had failed, after a rebuild that it outlived](wait-fails-after-a-rebuild.md)
 - [When another program kept two disks full to the last byte, one delete stopped all reads](waiting-delete-stops-reads.md)
 - [The Go client applied a put twice with some dialers](write-sent-twice.md)
+- [A coordinator crashed when a node joined just as its leadership ended](former-leader-starts-a-session.md)
+- [A chaos run in which no write passed amid the faults](no-write-after-a-power-cut.md), which is open
