@@ -4581,6 +4581,8 @@ type RevokeRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	Token uint64                 `protobuf:"fixed64,2,opt,name=token,proto3" json:"token,omitempty"`
+	// Accept a name under which nobody has connected to a running process. Otherwise it is refused as a likely misspelling.
+	Force bool `protobuf:"varint,3,opt,name=force,proto3" json:"force,omitempty"`
 	// As in ChangeTableRequest.
 	Since         uint64 `protobuf:"varint,100,opt,name=since,proto3" json:"since,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -4629,6 +4631,13 @@ func (x *RevokeRequest) GetToken() uint64 {
 		return x.Token
 	}
 	return 0
+}
+
+func (x *RevokeRequest) GetForce() bool {
+	if x != nil {
+		return x.Force
+	}
+	return false
 }
 
 func (x *RevokeRequest) GetSince() uint64 {
@@ -5226,10 +5235,11 @@ const file_api_admin_proto_rawDesc = "" +
 	"\bsubjects\x18\x03 \x03(\tR\bsubjects\x12\x18\n" +
 	"\asummary\x18\x04 \x01(\tR\asummary\x12\x1b\n" +
 	"\tnext_step\x18\x05 \x01(\tR\bnextStep\x12%\n" +
-	"\x0eneeds_operator\x18\x06 \x01(\bR\rneedsOperator\"O\n" +
+	"\x0eneeds_operator\x18\x06 \x01(\bR\rneedsOperator\"e\n" +
 	"\rRevokeRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\x06R\x05token\x12\x14\n" +
+	"\x05force\x18\x03 \x01(\bR\x05force\x12\x14\n" +
 	"\x05since\x18d \x01(\x04R\x05since\"\x10\n" +
 	"\x0eRevokeResponse\"\x18\n" +
 	"\x16ListRevocationsRequest\"U\n" +

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"path/filepath"
 	"slices"
 	"time"
@@ -63,6 +64,9 @@ node role. Repeating the command renews the folder's certificate, and keeps its 
 			folder, err := trust.Load(to)
 			if err != nil {
 				return err
+			}
+			if err := cmp.Or(trust.RecordIssued(dir, former), trust.RecordIssued(dir, folder.Name)); err != nil {
+				env.logf("The name was not recorded (%v), so `longshore cert revoke` needs --force while the credentials are not in use.", err)
 			}
 			if former != "" && former != folder.Name {
 				env.logf("Copies of the folder's former certificate still work, with no limits. Once none is in use, run: longshore cert revoke %s", former)

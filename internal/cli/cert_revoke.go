@@ -12,19 +12,24 @@ import (
 )
 
 func newCertRevokeCommand(env *environment) *cobra.Command {
-	return &cobra.Command{
+	var force bool
+	command := &cobra.Command{
 		Use:   "revoke NAME",
 		Short: "Shut out all credentials with a name, for good",
 		Long: `Shut out all credentials with a name, within seconds and on open connections too.
 
 This cannot be undone, and also covers credentials that are issued under the name later.
-The cluster does not know which names have been issued, so it accepts any: take the name from
-"longshore cert show" or from the logs.`,
+To catch a misspelling, the name must have been issued from the folder in --cluster, or have
+connected to a process that is still running. Any other is refused, unless --force is given.`,
 		Example: "  longshore cert revoke billing",
 		Args:    cobra.ExactArgs(1),
 		PreRunE: func(_ *cobra.Command, args []string) error { return trust.CheckName(args[0]) },
 		RunE: env.withAdmin(func(ctx context.Context, a *admin, args []string) error {
-			request := &api.RevokeRequest{Name: args[0], Token: rand.Uint64()}
+			dir, err := env.clusterDir()
+			if err != nil {
+				return err
+			}
+			request := &api.RevokeRequest{Name: args[0], Token: rand.Uint64(), Force: force || trust.WasIssued(dir, args[0])}
 			if _, err := change(ctx, a, a.Revoke, request, "it is safe to repeat the command"); err != nil {
 				return err
 			}
@@ -32,6 +37,8 @@ The cluster does not know which names have been issued, so it accepts any: take 
 				"Revoked all credentials named %q. New ones need another name.", request.Name)
 		}),
 	}
+	command.Flags().BoolVar(&force, "force", false, "revoke the name even if nothing shows that credentials have it")
+	return command
 }
 
 func newCertRevocationsCommand(env *environment) *cobra.Command {

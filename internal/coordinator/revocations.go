@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/longshore-db/longshore/api"
@@ -31,14 +33,45 @@ func (c *coordinator) Revoke(ctx context.Context, r *api.RevokeRequest) (*api.Re
 	}
 	return once(ctx, l, r, func() (*api.RevokeResponse, error) {
 		return &api.RevokeResponse{}, l.changeOnce(r, func() ([]*pb.Command, error) {
+			known := r.Force || l.anyProcessHasSeen(ctx, r.Name)
 			defer l.rlock()()
 			added := l.view.NewRevocations([]*api.Revocation{{Name: r.Name, RevokedBy: by, RevokedUnixMs: time.Now().UnixMilli()}})
+			if len(added) > 0 && !known {
+				return nil, fmt.Errorf("nothing was revoked, since no running process has seen credentials named %q; "+
+					"check the name with `longshore cert show --cluster THEIR-FOLDER`, and if it is right, pass --force", r.Name)
+			}
 			if len(added) > 0 && len(l.view.Revocations()) >= maxRevocations {
 				return nil, fmt.Errorf("a cluster can revoke %d names; change the authority to shut out more", maxRevocations)
 			}
 			return []*pb.Command{revokeCommand(added)}, nil
 		})
 	})
+}
+
+// anyProcessHasSeen reports whether a live process says that credentials with a name have connected to it.
+func (l *leader) anyProcessHasSeen(ctx context.Context, name string) bool {
+	addresses := l.otherCoordinators()
+	unlock := l.rlock()
+	for _, n := range l.view.Nodes() {
+		if n.State != pb.NodeRecord_GONE {
+			addresses = append(addresses, n.Address)
+		}
+	}
+	unlock()
+	ctx, cancel := context.WithTimeout(ctx, silence)
+	defer cancel()
+	var seen atomic.Bool
+	var calls sync.WaitGroup
+	for _, address := range append(addresses, l.Advertise) {
+		calls.Go(func() {
+			if reply, _ := pb.NewRevocationsClient(l.pool.Conn(address)).Seen(ctx, &pb.SeenNameRequest{Name: name}); reply.GetSeen() {
+				seen.Store(true)
+				cancel()
+			}
+		})
+	}
+	calls.Wait()
+	return seen.Load()
 }
 
 func revokeCommand(revocations []*api.Revocation) *pb.Command {

@@ -3185,6 +3185,94 @@ func (x *LentShard) GetRevision() uint64 {
 	return 0
 }
 
+type SeenNameRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SeenNameRequest) Reset() {
+	*x = SeenNameRequest{}
+	mi := &file_internal_pb_cluster_proto_msgTypes[33]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SeenNameRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SeenNameRequest) ProtoMessage() {}
+
+func (x *SeenNameRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_pb_cluster_proto_msgTypes[33]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SeenNameRequest.ProtoReflect.Descriptor instead.
+func (*SeenNameRequest) Descriptor() ([]byte, []int) {
+	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{33}
+}
+
+func (x *SeenNameRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+type SeenNameResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Seen          bool                   `protobuf:"varint,1,opt,name=seen,proto3" json:"seen,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SeenNameResponse) Reset() {
+	*x = SeenNameResponse{}
+	mi := &file_internal_pb_cluster_proto_msgTypes[34]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SeenNameResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SeenNameResponse) ProtoMessage() {}
+
+func (x *SeenNameResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_pb_cluster_proto_msgTypes[34]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SeenNameResponse.ProtoReflect.Descriptor instead.
+func (*SeenNameResponse) Descriptor() ([]byte, []int) {
+	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{34}
+}
+
+func (x *SeenNameResponse) GetSeen() bool {
+	if x != nil {
+		return x.Seen
+	}
+	return false
+}
+
 type KnownRevocationsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Of the caller's own: see access.Revoked.
@@ -3195,7 +3283,7 @@ type KnownRevocationsRequest struct {
 
 func (x *KnownRevocationsRequest) Reset() {
 	*x = KnownRevocationsRequest{}
-	mi := &file_internal_pb_cluster_proto_msgTypes[33]
+	mi := &file_internal_pb_cluster_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3207,7 +3295,7 @@ func (x *KnownRevocationsRequest) String() string {
 func (*KnownRevocationsRequest) ProtoMessage() {}
 
 func (x *KnownRevocationsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_cluster_proto_msgTypes[33]
+	mi := &file_internal_pb_cluster_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3220,7 +3308,7 @@ func (x *KnownRevocationsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KnownRevocationsRequest.ProtoReflect.Descriptor instead.
 func (*KnownRevocationsRequest) Descriptor() ([]byte, []int) {
-	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{33}
+	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *KnownRevocationsRequest) GetDigest() uint64 {
@@ -3239,7 +3327,7 @@ type RevocationList struct {
 
 func (x *RevocationList) Reset() {
 	*x = RevocationList{}
-	mi := &file_internal_pb_cluster_proto_msgTypes[34]
+	mi := &file_internal_pb_cluster_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3251,7 +3339,7 @@ func (x *RevocationList) String() string {
 func (*RevocationList) ProtoMessage() {}
 
 func (x *RevocationList) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_cluster_proto_msgTypes[34]
+	mi := &file_internal_pb_cluster_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3264,7 +3352,7 @@ func (x *RevocationList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevocationList.ProtoReflect.Descriptor instead.
 func (*RevocationList) Descriptor() ([]byte, []int) {
-	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{34}
+	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *RevocationList) GetRevocations() []*api.Revocation {
@@ -3574,7 +3662,11 @@ const file_internal_pb_cluster_proto_rawDesc = "" +
 	"\vrevocations\x18\x05 \x03(\v2\x18.longshore.v1.RevocationR\vrevocations\"Z\n" +
 	"\tLentShard\x121\n" +
 	"\x06record\x18\x01 \x01(\v2\x19.longshore.internal.ShardR\x06record\x12\x1a\n" +
-	"\brevision\x18\x02 \x01(\x04R\brevision\"1\n" +
+	"\brevision\x18\x02 \x01(\x04R\brevision\"%\n" +
+	"\x0fSeenNameRequest\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\"&\n" +
+	"\x10SeenNameResponse\x12\x12\n" +
+	"\x04seen\x18\x01 \x01(\bR\x04seen\"1\n" +
 	"\x17KnownRevocationsRequest\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\x06R\x06digest\"L\n" +
 	"\x0eRevocationList\x12:\n" +
@@ -3587,9 +3679,10 @@ const file_internal_pb_cluster_proto_rawDesc = "" +
 	"\bReplicas\x12U\n" +
 	"\bChecksum\x12#.longshore.internal.ChecksumRequest\x1a$.longshore.internal.ChecksumResponse2L\n" +
 	"\x05Loans\x12C\n" +
-	"\x06Borrow\x12\x1f.longshore.internal.LoanRequest\x1a\x18.longshore.internal.Loan2g\n" +
+	"\x06Borrow\x12\x1f.longshore.internal.LoanRequest\x1a\x18.longshore.internal.Loan2\xba\x01\n" +
 	"\vRevocations\x12X\n" +
-	"\x05Known\x12+.longshore.internal.KnownRevocationsRequest\x1a\".longshore.internal.RevocationListB/Z-github.com/longshore-db/longshore/internal/pbb\x06proto3"
+	"\x05Known\x12+.longshore.internal.KnownRevocationsRequest\x1a\".longshore.internal.RevocationList\x12Q\n" +
+	"\x04Seen\x12#.longshore.internal.SeenNameRequest\x1a$.longshore.internal.SeenNameResponseB/Z-github.com/longshore-db/longshore/internal/pbb\x06proto3"
 
 var (
 	file_internal_pb_cluster_proto_rawDescOnce sync.Once
@@ -3604,7 +3697,7 @@ func file_internal_pb_cluster_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_pb_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_internal_pb_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
+var file_internal_pb_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
 var file_internal_pb_cluster_proto_goTypes = []any{
 	(DiskReport_State)(0),           // 0: longshore.internal.DiskReport.State
 	(ReplicaReport_State)(0),        // 1: longshore.internal.ReplicaReport.State
@@ -3642,28 +3735,30 @@ var file_internal_pb_cluster_proto_goTypes = []any{
 	(*LoanRequest)(nil),             // 33: longshore.internal.LoanRequest
 	(*Loan)(nil),                    // 34: longshore.internal.Loan
 	(*LentShard)(nil),               // 35: longshore.internal.LentShard
-	(*KnownRevocationsRequest)(nil), // 36: longshore.internal.KnownRevocationsRequest
-	(*RevocationList)(nil),          // 37: longshore.internal.RevocationList
-	nil,                             // 38: longshore.internal.ReplicaReport.StuckCopiesEntry
-	nil,                             // 39: longshore.internal.ManifestRequest.EpochsEntry
-	nil,                             // 40: longshore.internal.ReplicaSums.TablesEntry
-	(*Copy)(nil),                    // 41: longshore.internal.Copy
-	(*api.Versions)(nil),            // 42: longshore.v1.Versions
-	(*api.Revocation)(nil),          // 43: longshore.v1.Revocation
-	(*Totals)(nil),                  // 44: longshore.internal.Totals
-	(*KeySpan)(nil),                 // 45: longshore.internal.KeySpan
-	(*api.Traffic)(nil),             // 46: longshore.v1.Traffic
-	(*Fork)(nil),                    // 47: longshore.internal.Fork
-	(*Shard)(nil),                   // 48: longshore.internal.Shard
-	(api.Source)(0),                 // 49: longshore.v1.Source
-	(*api.Policy)(nil),              // 50: longshore.v1.Policy
-	(api.Preference)(0),             // 51: longshore.v1.Preference
+	(*SeenNameRequest)(nil),         // 36: longshore.internal.SeenNameRequest
+	(*SeenNameResponse)(nil),        // 37: longshore.internal.SeenNameResponse
+	(*KnownRevocationsRequest)(nil), // 38: longshore.internal.KnownRevocationsRequest
+	(*RevocationList)(nil),          // 39: longshore.internal.RevocationList
+	nil,                             // 40: longshore.internal.ReplicaReport.StuckCopiesEntry
+	nil,                             // 41: longshore.internal.ManifestRequest.EpochsEntry
+	nil,                             // 42: longshore.internal.ReplicaSums.TablesEntry
+	(*Copy)(nil),                    // 43: longshore.internal.Copy
+	(*api.Versions)(nil),            // 44: longshore.v1.Versions
+	(*api.Revocation)(nil),          // 45: longshore.v1.Revocation
+	(*Totals)(nil),                  // 46: longshore.internal.Totals
+	(*KeySpan)(nil),                 // 47: longshore.internal.KeySpan
+	(*api.Traffic)(nil),             // 48: longshore.v1.Traffic
+	(*Fork)(nil),                    // 49: longshore.internal.Fork
+	(*Shard)(nil),                   // 50: longshore.internal.Shard
+	(api.Source)(0),                 // 51: longshore.v1.Source
+	(*api.Policy)(nil),              // 52: longshore.v1.Policy
+	(api.Preference)(0),             // 53: longshore.v1.Preference
 }
 var file_internal_pb_cluster_proto_depIdxs = []int32{
-	41, // 0: longshore.internal.Hello.copies:type_name -> longshore.internal.Copy
+	43, // 0: longshore.internal.Hello.copies:type_name -> longshore.internal.Copy
 	4,  // 1: longshore.internal.Hello.suspected_stores:type_name -> longshore.internal.SuspectedStore
-	42, // 2: longshore.internal.Hello.versions:type_name -> longshore.v1.Versions
-	43, // 3: longshore.internal.Hello.revocations:type_name -> longshore.v1.Revocation
+	44, // 2: longshore.internal.Hello.versions:type_name -> longshore.v1.Versions
+	45, // 3: longshore.internal.Hello.revocations:type_name -> longshore.v1.Revocation
 	3,  // 4: longshore.internal.Report.hello:type_name -> longshore.internal.Hello
 	10, // 5: longshore.internal.Report.replicas:type_name -> longshore.internal.ReplicaReport
 	6,  // 6: longshore.internal.Report.disk:type_name -> longshore.internal.DiskReport
@@ -3673,63 +3768,65 @@ var file_internal_pb_cluster_proto_depIdxs = []int32{
 	0,  // 10: longshore.internal.DiskReport.state:type_name -> longshore.internal.DiskReport.State
 	9,  // 11: longshore.internal.Connectivity.broken:type_name -> longshore.internal.BrokenPath
 	1,  // 12: longshore.internal.ReplicaReport.state:type_name -> longshore.internal.ReplicaReport.State
-	44, // 13: longshore.internal.ReplicaReport.read_back:type_name -> longshore.internal.Totals
+	46, // 13: longshore.internal.ReplicaReport.read_back:type_name -> longshore.internal.Totals
 	12, // 14: longshore.internal.ReplicaReport.damage:type_name -> longshore.internal.Damage
 	11, // 15: longshore.internal.ReplicaReport.sizes:type_name -> longshore.internal.Sizes
-	38, // 16: longshore.internal.ReplicaReport.stuck_copies:type_name -> longshore.internal.ReplicaReport.StuckCopiesEntry
-	45, // 17: longshore.internal.ReplicaReport.gaps:type_name -> longshore.internal.KeySpan
-	46, // 18: longshore.internal.JobReport.traffic:type_name -> longshore.v1.Traffic
+	40, // 16: longshore.internal.ReplicaReport.stuck_copies:type_name -> longshore.internal.ReplicaReport.StuckCopiesEntry
+	47, // 17: longshore.internal.ReplicaReport.gaps:type_name -> longshore.internal.KeySpan
+	48, // 18: longshore.internal.JobReport.traffic:type_name -> longshore.v1.Traffic
 	2,  // 19: longshore.internal.JobReport.limit:type_name -> longshore.internal.JobReport.Limit
 	14, // 20: longshore.internal.JobReport.unserved:type_name -> longshore.internal.UnservedFile
-	47, // 21: longshore.internal.Orders.forks:type_name -> longshore.internal.Fork
-	48, // 22: longshore.internal.Orders.shards:type_name -> longshore.internal.Shard
+	49, // 21: longshore.internal.Orders.forks:type_name -> longshore.internal.Fork
+	50, // 22: longshore.internal.Orders.shards:type_name -> longshore.internal.Shard
 	18, // 23: longshore.internal.Orders.peers:type_name -> longshore.internal.Peer
 	19, // 24: longshore.internal.Orders.jobs:type_name -> longshore.internal.JobOrder
 	20, // 25: longshore.internal.Orders.probes:type_name -> longshore.internal.Probe
 	17, // 26: longshore.internal.Orders.witnesses:type_name -> longshore.internal.Witnesses
-	43, // 27: longshore.internal.Orders.revocations:type_name -> longshore.v1.Revocation
+	45, // 27: longshore.internal.Orders.revocations:type_name -> longshore.v1.Revocation
 	16, // 28: longshore.internal.Orders.dismissal:type_name -> longshore.internal.Dismissal
 	4,  // 29: longshore.internal.Orders.suspected_stores:type_name -> longshore.internal.SuspectedStore
 	18, // 30: longshore.internal.Witnesses.candidates:type_name -> longshore.internal.Peer
-	49, // 31: longshore.internal.JobOrder.source:type_name -> longshore.v1.Source
-	50, // 32: longshore.internal.JobOrder.policy:type_name -> longshore.v1.Policy
-	51, // 33: longshore.internal.JobOrder.prefer:type_name -> longshore.v1.Preference
+	51, // 31: longshore.internal.JobOrder.source:type_name -> longshore.v1.Source
+	52, // 32: longshore.internal.JobOrder.policy:type_name -> longshore.v1.Policy
+	53, // 33: longshore.internal.JobOrder.prefer:type_name -> longshore.v1.Preference
 	21, // 34: longshore.internal.Probe.sample:type_name -> longshore.internal.FileRange
-	39, // 35: longshore.internal.ManifestRequest.epochs:type_name -> longshore.internal.ManifestRequest.EpochsEntry
+	41, // 35: longshore.internal.ManifestRequest.epochs:type_name -> longshore.internal.ManifestRequest.EpochsEntry
 	27, // 36: longshore.internal.ManifestPart.tables:type_name -> longshore.internal.TableFiles
-	44, // 37: longshore.internal.TableFiles.expected:type_name -> longshore.internal.Totals
+	46, // 37: longshore.internal.TableFiles.expected:type_name -> longshore.internal.Totals
 	28, // 38: longshore.internal.TableFiles.files:type_name -> longshore.internal.File
 	29, // 39: longshore.internal.File.changes:type_name -> longshore.internal.Changes
 	28, // 40: longshore.internal.File.hashes:type_name -> longshore.internal.File
-	44, // 41: longshore.internal.File.totals:type_name -> longshore.internal.Totals
+	46, // 41: longshore.internal.File.totals:type_name -> longshore.internal.Totals
 	28, // 42: longshore.internal.Changes.lists:type_name -> longshore.internal.File
-	44, // 43: longshore.internal.Changes.base:type_name -> longshore.internal.Totals
-	44, // 44: longshore.internal.Changes.changed:type_name -> longshore.internal.Totals
+	46, // 43: longshore.internal.Changes.base:type_name -> longshore.internal.Totals
+	46, // 44: longshore.internal.Changes.changed:type_name -> longshore.internal.Totals
 	32, // 45: longshore.internal.ChecksumResponse.replicas:type_name -> longshore.internal.ReplicaSums
-	40, // 46: longshore.internal.ReplicaSums.tables:type_name -> longshore.internal.ReplicaSums.TablesEntry
+	42, // 46: longshore.internal.ReplicaSums.tables:type_name -> longshore.internal.ReplicaSums.TablesEntry
 	18, // 47: longshore.internal.Loan.borrower:type_name -> longshore.internal.Peer
 	18, // 48: longshore.internal.Loan.peers:type_name -> longshore.internal.Peer
 	35, // 49: longshore.internal.Loan.shards:type_name -> longshore.internal.LentShard
-	43, // 50: longshore.internal.Loan.revocations:type_name -> longshore.v1.Revocation
-	48, // 51: longshore.internal.LentShard.record:type_name -> longshore.internal.Shard
-	43, // 52: longshore.internal.RevocationList.revocations:type_name -> longshore.v1.Revocation
-	44, // 53: longshore.internal.ReplicaSums.TablesEntry.value:type_name -> longshore.internal.Totals
+	45, // 50: longshore.internal.Loan.revocations:type_name -> longshore.v1.Revocation
+	50, // 51: longshore.internal.LentShard.record:type_name -> longshore.internal.Shard
+	45, // 52: longshore.internal.RevocationList.revocations:type_name -> longshore.v1.Revocation
+	46, // 53: longshore.internal.ReplicaSums.TablesEntry.value:type_name -> longshore.internal.Totals
 	5,  // 54: longshore.internal.Control.Session:input_type -> longshore.internal.Report
 	25, // 55: longshore.internal.Control.Manifest:input_type -> longshore.internal.ManifestRequest
 	7,  // 56: longshore.internal.Control.GetConnectivity:input_type -> longshore.internal.ConnectivityRequest
 	23, // 57: longshore.internal.Control.Availability:input_type -> longshore.internal.AvailabilityRequest
 	30, // 58: longshore.internal.Replicas.Checksum:input_type -> longshore.internal.ChecksumRequest
 	33, // 59: longshore.internal.Loans.Borrow:input_type -> longshore.internal.LoanRequest
-	36, // 60: longshore.internal.Revocations.Known:input_type -> longshore.internal.KnownRevocationsRequest
-	15, // 61: longshore.internal.Control.Session:output_type -> longshore.internal.Orders
-	26, // 62: longshore.internal.Control.Manifest:output_type -> longshore.internal.ManifestPart
-	8,  // 63: longshore.internal.Control.GetConnectivity:output_type -> longshore.internal.Connectivity
-	24, // 64: longshore.internal.Control.Availability:output_type -> longshore.internal.AvailabilityResponse
-	31, // 65: longshore.internal.Replicas.Checksum:output_type -> longshore.internal.ChecksumResponse
-	34, // 66: longshore.internal.Loans.Borrow:output_type -> longshore.internal.Loan
-	37, // 67: longshore.internal.Revocations.Known:output_type -> longshore.internal.RevocationList
-	61, // [61:68] is the sub-list for method output_type
-	54, // [54:61] is the sub-list for method input_type
+	38, // 60: longshore.internal.Revocations.Known:input_type -> longshore.internal.KnownRevocationsRequest
+	36, // 61: longshore.internal.Revocations.Seen:input_type -> longshore.internal.SeenNameRequest
+	15, // 62: longshore.internal.Control.Session:output_type -> longshore.internal.Orders
+	26, // 63: longshore.internal.Control.Manifest:output_type -> longshore.internal.ManifestPart
+	8,  // 64: longshore.internal.Control.GetConnectivity:output_type -> longshore.internal.Connectivity
+	24, // 65: longshore.internal.Control.Availability:output_type -> longshore.internal.AvailabilityResponse
+	31, // 66: longshore.internal.Replicas.Checksum:output_type -> longshore.internal.ChecksumResponse
+	34, // 67: longshore.internal.Loans.Borrow:output_type -> longshore.internal.Loan
+	39, // 68: longshore.internal.Revocations.Known:output_type -> longshore.internal.RevocationList
+	37, // 69: longshore.internal.Revocations.Seen:output_type -> longshore.internal.SeenNameResponse
+	62, // [62:70] is the sub-list for method output_type
+	54, // [54:62] is the sub-list for method input_type
 	54, // [54:54] is the sub-list for extension type_name
 	54, // [54:54] is the sub-list for extension extendee
 	0,  // [0:54] is the sub-list for field type_name
@@ -3747,7 +3844,7 @@ func file_internal_pb_cluster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_pb_cluster_proto_rawDesc), len(file_internal_pb_cluster_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   38,
+			NumMessages:   40,
 			NumExtensions: 0,
 			NumServices:   4,
 		},

@@ -466,16 +466,19 @@ var Loans_ServiceDesc = grpc.ServiceDesc{
 
 const (
 	Revocations_Known_FullMethodName = "/longshore.internal.Revocations/Known"
+	Revocations_Seen_FullMethodName  = "/longshore.internal.Revocations/Seen"
 )
 
 // RevocationsClient is the client API for Revocations service.
 //
 // For semantics around ctx use and closing/ending streaming RPCs, please refer to https://pkg.go.dev/google.golang.org/grpc/?tab=doc#ClientConn.NewStream.
 //
-// Revocations is served by every process, for nodes that get no orders.
+// Revocations is served by every process.
 type RevocationsClient interface {
-	// Known returns all that the process has heard of, or none if the caller has the same.
+	// Known returns all that the process has heard of, or none if the caller has the same. It is for nodes that get no orders.
 	Known(ctx context.Context, in *KnownRevocationsRequest, opts ...grpc.CallOption) (*RevocationList, error)
+	// Seen says whether credentials with a name have connected to the process since it started.
+	Seen(ctx context.Context, in *SeenNameRequest, opts ...grpc.CallOption) (*SeenNameResponse, error)
 }
 
 type revocationsClient struct {
@@ -496,14 +499,26 @@ func (c *revocationsClient) Known(ctx context.Context, in *KnownRevocationsReque
 	return out, nil
 }
 
+func (c *revocationsClient) Seen(ctx context.Context, in *SeenNameRequest, opts ...grpc.CallOption) (*SeenNameResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(SeenNameResponse)
+	err := c.cc.Invoke(ctx, Revocations_Seen_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // RevocationsServer is the server API for Revocations service.
 // All implementations must embed UnimplementedRevocationsServer
 // for forward compatibility.
 //
-// Revocations is served by every process, for nodes that get no orders.
+// Revocations is served by every process.
 type RevocationsServer interface {
-	// Known returns all that the process has heard of, or none if the caller has the same.
+	// Known returns all that the process has heard of, or none if the caller has the same. It is for nodes that get no orders.
 	Known(context.Context, *KnownRevocationsRequest) (*RevocationList, error)
+	// Seen says whether credentials with a name have connected to the process since it started.
+	Seen(context.Context, *SeenNameRequest) (*SeenNameResponse, error)
 	mustEmbedUnimplementedRevocationsServer()
 }
 
@@ -516,6 +531,9 @@ type UnimplementedRevocationsServer struct{}
 
 func (UnimplementedRevocationsServer) Known(context.Context, *KnownRevocationsRequest) (*RevocationList, error) {
 	return nil, status.Error(codes.Unimplemented, "method Known not implemented")
+}
+func (UnimplementedRevocationsServer) Seen(context.Context, *SeenNameRequest) (*SeenNameResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method Seen not implemented")
 }
 func (UnimplementedRevocationsServer) mustEmbedUnimplementedRevocationsServer() {}
 func (UnimplementedRevocationsServer) testEmbeddedByValue()                     {}
@@ -556,6 +574,24 @@ func _Revocations_Known_Handler(srv interface{}, ctx context.Context, dec func(i
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Revocations_Seen_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(SeenNameRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(RevocationsServer).Seen(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Revocations_Seen_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(RevocationsServer).Seen(ctx, req.(*SeenNameRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Revocations_ServiceDesc is the grpc.ServiceDesc for Revocations service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -566,6 +602,10 @@ var Revocations_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Known",
 			Handler:    _Revocations_Known_Handler,
+		},
+		{
+			MethodName: "Seen",
+			Handler:    _Revocations_Seen_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

@@ -108,3 +108,8 @@ func (r *Revocations) ask(ctx context.Context, addresses []string) {
 func (r *Revocations) Known(_ context.Context, request *pb.KnownRevocationsRequest) (*pb.RevocationList, error) {
 	return &pb.RevocationList{Revocations: r.server.Revoked().Unless(request.Digest)}, nil
 }
+
+// Seen implements pb.RevocationsServer.
+func (r *Revocations) Seen(_ context.Context, request *pb.SeenNameRequest) (*pb.SeenNameResponse, error) {
+	return &pb.SeenNameResponse{Seen: r.server.HasSeen(request.Name)}, nil
+}

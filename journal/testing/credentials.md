@@ -31,6 +31,8 @@ three coordinators and three to six nodes, through the commands, the Go client, 
 3. **Renewing unnamed credentials hid the name that revokes them.** Their name is a fingerprint. After a folder was given `--name app --read-only` and `app` was revoked, a copy of the earlier folder still wrote.
    `cert issue` now prints the former name.
 4. **An authority that trusted both could not issue.** With the old certificate first in its `ca.pem`, it failed with `private key does not match public key`. It now finds its own.
+5. **`cert revoke` reported success for a misspelt name,** since issuing needs no cluster and so the catalog knows no names. It now needs evidence that the name exists, or `--force`.
+   A list in the authority's folder alone would make every other operator pass `--force` by habit. The names that running processes have seen would alone miss unused credentials. Either now counts.
 
 ## Left as it is
 

@@ -116,6 +116,16 @@ func TestLimitedCredentialsStayWithinTheirLimits(t *testing.T) {
 	}) {
 		t.Error("no coordinator has logged who renamed the table")
 	}
+
+	o.issue("client", "unused")
+	o.fail("cert", "revoke", "raeder").says("nothing was revoked")
+	alice.fail("cert", "revoke", "unused").says("--force")
+	o.run("cert", "revoke", "unused")     // the authority's folder lists it
+	alice.run("cert", "revoke", "unused") // a repeat
+	alice.run("cert", "revoke", "reader") // it has connected
+	if got := decode[struct{}](o.run("cert", "revocations", "--json")); len(got) != 2 {
+		t.Errorf("the revocations are %v", got)
+	}
 }
 
 func TestARevocationOutlastsRestartsAndAForcedRecovery(t *testing.T) {
@@ -132,7 +142,7 @@ func TestARevocationOutlastsRestartsAndAForcedRecovery(t *testing.T) {
 	}
 	o.launch(append([]string{"node-1", "node-2"}, allCoordinators...)...)
 	waiting := app.start("table", "wait", "never")
-	alice.run("cert", "revoke", "app")
+	alice.run("cert", "revoke", "app", "--force") // the wait may not have connected yet
 	o.run("cert", "revoke", "alice")
 	waiting.exits(1).says("revoked")
 	o.awaitRefusalAt("node-1", alice)

@@ -68,7 +68,7 @@ func (c *cluster) addSettings(r *records) {
 	_, err := c.admin.LimitRepair(c.ctx, &api.LimitRepairRequest{RateLimit: proto.Int64(r.RepairLimit)})
 	c.must(err)
 	r.Revoked = []string{"former-app"}
-	_, err = c.admin.Revoke(c.ctx, &api.RevokeRequest{Name: r.Revoked[0]})
+	_, err = c.admin.Revoke(c.ctx, &api.RevokeRequest{Name: r.Revoked[0], Force: true})
 	c.must(err)
 	maintain := &api.ChangeNodeRequest{
 		Action: api.ChangeNodeRequest_ACTION_MAINTAIN, Name: r.Absent, MaintenanceMs: time.Hour.Milliseconds(), Token: rand.Uint64(),

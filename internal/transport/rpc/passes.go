@@ -49,6 +49,7 @@ type passes struct {
 
 	mu      sync.Mutex
 	open    map[*pass]struct{}
+	seen    map[string]bool // the names of all passes so far
 	revoked access.Revoked
 }
 
@@ -69,7 +70,7 @@ func (ps *passes) issue(conn *accepted, cert *x509.Certificate) *pass {
 	})
 	ps.mu.Lock()
 	defer ps.mu.Unlock()
-	ps.open[p] = struct{}{}
+	ps.open[p], ps.seen[p.grant.Name] = struct{}{}, true
 	p.withdrawIfIn(ps.revoked)
 	context.AfterFunc(conn.open, func() {
 		expiry.Stop()
@@ -109,4 +110,11 @@ func (s *Server) Revoked() access.Revoked {
 	s.passes.mu.Lock()
 	defer s.passes.mu.Unlock()
 	return s.passes.revoked
+}
+
+// HasSeen reports whether credentials with a name have ever connected to the server.
+func (s *Server) HasSeen(name string) bool {
+	s.passes.mu.Lock()
+	defer s.passes.mu.Unlock()
+	return s.passes.seen[name]
 }
