@@ -4,7 +4,9 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -29,6 +31,27 @@ func (o *operator) awaitMissingCatalog() {
 	o.eventually(func() error {
 		status := o.start("status", "--json")
 		return unless(status.status() == 1 && strings.Contains(status.stdout.String(), "catalog_missing"), "%s", status)
+	})
+}
+
+var followedRevision = regexp.MustCompile(`(?m)^longshore_node_orders_revision (\d+)$`)
+
+// awaitNodesBound waits until every node has followed the catalog as far as any has.
+// A node that is stopped before it hears of the founding belongs to no catalog, and may join any.
+func (o *operator) awaitNodesBound(count int) {
+	o.Helper()
+	revisions := func() (all []int) {
+		for _, name := range nodeNames(count) {
+			revision, err := strconv.Atoi(followedRevision.FindStringSubmatch(o.metricsOf(func(m member) bool { return m.Name == name }))[1])
+			o.must(err)
+			all = append(all, revision)
+		}
+		return all
+	}
+	founded := slices.Max(revisions())
+	o.eventually(func() error {
+		now := revisions()
+		return unless(slices.Min(now) >= founded, "the nodes have followed the revisions %v", now)
 	})
 }
 
@@ -74,6 +97,7 @@ func TestACatalogFoundedByMistakeStopsForAnOldNodeAndNeitherLosesData(t *testing
 	o, first, second := newOperator(t), contents{}, contents{}
 	o.up(9, "--zones", "3")
 	o.createWithValue(first, "orders")
+	o.awaitNodesBound(9)
 	o.eventually(func() error { // until any zone can be lost
 		status := o.start("status")
 		return unless(status.status() == 0, "%s", status)
@@ -121,6 +145,7 @@ func TestANodeOfACatalogThatWasOrderedLaterDoesNotStopTheFirst(t *testing.T) {
 	o := newOperator(t)
 	o.up(3)
 	o.createWithValue(contents{}, "orders")
+	o.awaitNodesBound(3)
 	all := slices.Concat(allCoordinators, nodeNames(3))
 	o.kill()
 	first := map[string]string{}
@@ -131,6 +156,7 @@ func TestANodeOfACatalogThatWasOrderedLaterDoesNotStopTheFirst(t *testing.T) {
 	trusttest.Age(t, trust.FoundingPeriod, o.dir, o.serversFolder())
 	o.up(3)
 	o.createWithValue(contents{}, "drill")
+	o.awaitNodesBound(3)
 	o.kill()
 
 	for name, disk := range first {
