@@ -65,3 +65,11 @@ A catalog that is ordered after the hour now names another permit. That trusts t
 
 `founding.pml` holds with a writable folder and with a late start, while any nodes lose their disks. It fails if the permit is spent after the first table is acknowledged, or never expires.
 On real processes, the servers' folder, the caller's folder and the authority's age are each tested as the only evidence.
+
+## A node that never heard of the founding
+
+`TestACatalogFoundedByMistake...` failed once in CI: after the first catalog was recovered, one of its own old nodes disputed it.
+A node with no replica hears of the founding with its next orders, up to 500 ms later, and the test killed everything 170 ms after the first table.
+That node belonged to no catalog, so it joined the second in the moment before another old node stopped that one.
+Keeping a node down through the first founding, and starting it first, gave the same message.
+The product was right: it named the node, and stopping that node is the step that it advises. The test now waits until every node has followed the catalog.
