@@ -1,8 +1,6 @@
 package e2e
 
 import (
-	"bytes"
-	"context"
 	"fmt"
 	"io/fs"
 	"os"
@@ -11,7 +9,6 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"time"
 
 	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/client"
@@ -145,7 +142,7 @@ func (o *operator) stopCluster() {
 		return
 	}
 	if o.Failed() {
-		o.saveStatus()
+		o.explainFailure(cluster)
 	}
 	o.kill()
 	for _, p := range cluster.Processes() {
@@ -153,22 +150,6 @@ func (o *operator) stopCluster() {
 		if found := crash.Find(log); found != nil {
 			o.Errorf("%s crashed: %s", p.Name, found)
 		}
-	}
-}
-
-// saveStatus keeps the cluster's own account of itself beside its logs.
-func (o *operator) saveStatus() {
-	last := *o
-	var cancel func()
-	last.ctx, cancel = context.WithTimeout(context.Background(), 5*time.Second)
-	defer cancel()
-	var status bytes.Buffer
-	for _, c := range []*command{last.start("nodes"), last.start("jobs", "--json"), last.start("shards")} {
-		c.status()
-		status.WriteString(c.stdout.String() + c.stderr.String())
-	}
-	if err := os.WriteFile(filepath.Join(o.work, "status.txt"), status.Bytes(), 0o600); err != nil {
-		o.Log(err)
 	}
 }
 
