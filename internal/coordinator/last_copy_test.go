@@ -120,3 +120,25 @@ func TestAHalfThatHasGrownIsTakenBackOnlyWithAllItsTables(t *testing.T) {
 		}
 	}
 }
+
+func TestARebuiltShardIsNotLostAgainWhenItsLeaderReportsANewVoterFirst(t *testing.T) {
+	l := newTestLeader(t)
+	s := l.create("t")
+	for _, r := range s.Replicas[1:] {
+		l.join(r.Node, 2)
+	}
+	l.hear(s, 0, wholeCopy())
+	l.salvageAll()
+	s = l.view.Shard(s.Id)
+	l.apply(&pb.Command{Kind: &pb.Command_Move{Move: &pb.Move{At: catalog.At(s), Replica: s.Replicas[1].Id, To: s.Replicas[1].Node}}})
+	s = l.view.Shard(s.Id)
+	l.hear(s, 1, &pb.ReplicaReport{State: pb.ReplicaReport_JOINING})
+	l.hear(s, 0, &pb.ReplicaReport{State: pb.ReplicaReport_RUNNING, Leading: true, CoversSpan: true, Voters: []uint64{s.Replicas[0].Id, s.Replicas[1].Id}})
+	l.hear(s, 2, &pb.ReplicaReport{State: pb.ReplicaReport_JOINING})
+	if v := l.view; v.Lost(s) || v.Unavailable(s) || !v.Serves(s) {
+		t.Errorf("lost: %v, unavailable: %v, serves: %v", v.Lost(s), v.Unavailable(s), v.Serves(s))
+	}
+	if l.join(s.Replicas[1].Node, 3); !l.view.Lost(s) {
+		t.Error("the shard is not lost with the new voter's disk")
+	}
+}

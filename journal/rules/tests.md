@@ -5,6 +5,7 @@ Each rule is followed by the bugs that taught it.
 - **Treat an occasional failure as a bug in the product.** Many were. Force the suspected trigger before blaming the test.
   - [A clean stop cut off a write that arrived late](../bugs/clean-stop-cuts-off-a-late-write.md)
   - [A moment's silence hid why the store refused a restore](../bugs/stall-hid-denial.md)
+  - [A rebuilt shard was called lost again for a moment](../bugs/rebuilt-shard-lost-again.md)
   - [A write to a new folder could say that the folder had gone](../bugs/first-put-finds-its-folder-gone.md)
 - **Replace a wrong test with one as strict.** Put the bug back, and see the new test fail. A longer limit is only looser.
   - [Tests that failed now and then](../bugs/unsteady-tests.md)

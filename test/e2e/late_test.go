@@ -176,8 +176,10 @@ func TestALateReplicaAndTheBackupOutliveTwoDisks(t *testing.T) {
 	e.run("verify") // by now every member has the writes
 	e.loseDisks(others...)
 	e.launch(others...)
+	e.retry("recover", "--shard", "all", "--yes") // it is refused until both nodes have shown their empty disks
 	e.eventually(func() error {
-		return unless(e.start("recover", "--shard", "all", "--yes").status() == 0 && len(e.tablesIn("unavailable")) == 0, "some shards are still lost")
+		lost := e.tablesIn("unavailable")
+		return unless(len(lost) == 0, "these tables are still unavailable: %v", lost)
 	})
 	e.checkOpen()
 	e.finish()
@@ -278,9 +280,7 @@ func TestATableWithNeitherACopyNorItsBackupCanBeDropped(t *testing.T) {
 	e.loseDisks("node-1")
 	e.up(3)
 	e.run("job", "cancel", "j")
-	e.eventually(func() error {
-		return unless(e.start("table", "drop", e.largest(), "--yes").status() == 0, "the drop fails")
-	})
+	e.retry("table", "drop", e.largest(), "--yes")
 }
 
 func TestExportFromDisksReadsALateReplicasLog(t *testing.T) {

@@ -168,6 +168,15 @@ func (o *operator) run(args ...string) *command {
 	return o.start(args...).exits(0)
 }
 
+// retry repeats a command until it succeeds.
+func (o *operator) retry(args ...string) {
+	o.Helper()
+	o.eventually(func() error {
+		c := o.start(args...)
+		return unless(c.status() == 0, "%s", c)
+	})
+}
+
 // fail runs a command that must exit with 1.
 func (o *operator) fail(args ...string) *command {
 	o.Helper()

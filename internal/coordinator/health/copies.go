@@ -104,10 +104,18 @@ func (v *View) UnreadableWithout(s *pb.Shard, node string) bool {
 	return damaged
 }
 
-// ledAlone reports whether a shard's leader is its only voter, and so needs no other to commit.
+// ledAlone reports whether a shard's leader can commit though no other member is known to run. It is the only voter,
+// or the others have just been promoted, which it reports before they do.
 func (v *View) ledAlone(s *pb.Shard) bool {
-	_, report := v.Leader(s)
-	return report.GetOnlyVoter()
+	leader, report := v.Leader(s)
+	if len(report.GetVoters()) < 2 {
+		return report.GetOnlyVoter()
+	}
+	return !slices.ContainsFunc(slices.Concat(report.Voters, report.OutgoingVoters), func(id uint64) bool {
+		r := s.Member(id)
+		promoted := r.GetJoiner() && !r.Abandoned && !v.Unrecoverable(s, r) && v.Report(s, r).GetState() == pb.ReplicaReport_JOINING
+		return r != leader && !promoted
+	})
 }
 
 // LastCopy returns the member of a lost shard that has its data, or nil. Of several it is the one with the latest log. One that has not
