@@ -174,6 +174,10 @@ func (r *replica) preferredWithRoom() uint64 {
 	case isVoter(r.seat(preferred)) && r.hasRoom(r.seat(preferred)):
 		return preferred
 	}
-	seats := r.roster().Seats
-	return seats[slices.IndexFunc(seats, func(s *wire.Seat) bool { return isVoter(s) && r.hasRoom(s) })].Id
+	for _, s := range r.roster().Seats {
+		if isVoter(s) && r.hasRoom(s) {
+			return s.Id
+		}
+	}
+	return raft.None // other goroutines set the peers' flags, and have done so just now
 }

@@ -9,6 +9,8 @@ import (
 	"testing"
 
 	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/longshore-db/longshore/internal/replication/wire"
 )
 
 // growing marks the values that the test hosts take for commands that need room.
@@ -139,4 +141,24 @@ func TestACommandCommitsThoughItsFollowersHaveNoRoomToSetAside(t *testing.T) {
 	}
 	c.putLong(2, growing+strings.Repeat("x", 2*smallBacklog))
 	c.put(3, "later")
+}
+
+func TestAFullLeaderChoosesASuccessorWhileTheOthersFillUp(t *testing.T) {
+	r := &replica{id: 1, host: new(Host), log: new(raftLog), leadership: &leadership{followers: map[uint64]*follower{}},
+		nodes: map[uint64]string{2: "b", 3: "c"}, peers: map[string]*peer{"b": {}, "c": {}}}
+	r.log.record = &wire.Record{Roster: &wire.Roster{Seats: []*wire.Seat{{Id: 1, Promoted: 1}, {Id: 2, Promoted: 1}, {Id: 3, Promoted: 1}}}}
+	r.host.full.Store(true)
+	go func() {
+		for full := true; t.Context().Err() == nil; full = !full {
+			for _, p := range r.peers {
+				p.live.Store(true)
+				p.full.Store(full)
+			}
+		}
+	}()
+	for range 200_000 {
+		if r.preferredWithRoom() == r.id {
+			t.Fatal("the full leader chose itself")
+		}
+	}
 }
