@@ -116,9 +116,6 @@ func ExtentsOf(ctx context.Context, points []*Backup, seen map[string]bool, each
 		}
 		return unread
 	}
-	for _, p := range unseen(func(r *root) []*page { return append(r.tablePages(), pointers(r.TableEdits)...) }) {
-		seen[p.Name] = true
-	}
 	read := func(pages []*page, parse func([]byte, *File) error) error {
 		return readPages(ctx, b, pages, parse, func(i int, files []File) error {
 			for _, f := range files {
@@ -136,7 +133,12 @@ func ExtentsOf(ctx context.Context, points []*Backup, seen map[string]bool, each
 	if err := read(unseen(func(r *root) []*page { return pointers(r.FilePages) }), parseFile); err != nil {
 		return err
 	}
-	return read(unseen(func(r *root) []*page { return pointers(r.FileEdits) }), parseInsertedFile)
+	if err := read(unseen(func(r *root) []*page { return pointers(r.FileEdits) }), parseInsertedFile); err != nil {
+		return err
+	}
+	// Table pages name no data, but a point that has lost one cannot be restored, and must not pass for whole.
+	ignore := func([]byte, *File) error { return nil }
+	return read(unseen(func(r *root) []*page { return append(r.tablePages(), pointers(r.TableEdits)...) }), ignore)
 }
 
 func (r *root) summary() Summary {

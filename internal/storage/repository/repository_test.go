@@ -103,11 +103,19 @@ func TestABackupWhoseHoldOrParentIsGoneAddsNoPoint(t *testing.T) {
 }
 
 func TestAPruneDeletesNothingIfAKeptPointCannotBeRead(t *testing.T) {
-	s, ids := filled(t, nil, 3)
-	s.memory.Remove(must(repository.Open(t.Context(), s, nil, ids[2])).Pages()[1])
-	objects := len(s.memory.Objects())
-	if _, err := repository.Prune(t.Context(), s, nil, keepLast(1)); !errors.Is(err, backup.ErrInvalid) || len(s.memory.Objects()) != objects {
-		t.Errorf("the prune gave %v and left %d of %d objects", err, len(s.memory.Objects()), objects)
+	sound, ids := filled(t, nil, 3)
+	for _, page := range must(repository.Open(t.Context(), sound, nil, ids[2])).Pages() {
+		for _, harm := range []string{"missing", "altered"} {
+			s := newStore()
+			must(repository.Copy(t.Context(), sound, s, nil))
+			if s.memory.Objects()[page][5]++; harm == "missing" {
+				s.memory.Remove(page)
+			}
+			objects := len(s.memory.Objects())
+			if _, err := repository.Prune(t.Context(), s, nil, keepLast(1)); !errors.Is(err, backup.ErrInvalid) || len(s.memory.Objects()) != objects {
+				t.Errorf("with %s %s, the prune gave %v and left %d of %d objects", page, harm, err, len(s.memory.Objects()), objects)
+			}
+		}
 	}
 }
 
