@@ -2,6 +2,7 @@ package backupjob
 
 import (
 	"bytes"
+	"iter"
 	"sort"
 
 	"github.com/longshore-db/longshore/backup"
@@ -83,10 +84,15 @@ func PieceWith(held []*Held, table uint64, f *backup.File) *Held {
 }
 
 // NotRestored returns the names of a point's tables that have pairs, and whose name and totals no restored table has.
-func NotRestored(point []backup.Table, layout *catalog.Catalog) (lacking []string) {
+// A table that is still hidden does not count, since a cancel would remove it.
+func NotRestored(point []backup.Table, layout *catalog.Catalog) []string {
+	return notRestoredAmong(point, layout.TablesIn(allTables))
+}
+
+func notRestoredAmong(point []backup.Table, tables iter.Seq[*pb.TableRecord]) (lacking []string) {
 	names, totals := map[string]bool{}, map[backup.Totals]bool{}
-	for t := range layout.TablesIn(allTables) {
-		if t.Job != 0 {
+	for t := range tables {
+		if t.Job != 0 && t.Shown() != pb.TableRecord_RESTORING && t.State != pb.TableRecord_FAILED {
 			names[t.Name], totals[t.Totals().Plain()] = true, true
 		}
 	}
