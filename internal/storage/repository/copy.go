@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"unique"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
@@ -52,11 +53,20 @@ type copier struct {
 	key      *backup.Key
 	doomed   map[string]Hold // objects that a prune of to has announced
 	seen     map[string]bool // pages that to has with all that they name
+	sound    map[part]bool   // the parts of bundles that are known to be right in to
 
 	mu     sync.Mutex
 	sizes  map[string]int64 // of the objects in to
 	copied Copied
 }
+
+// A part is an extent of a bundle.
+type part struct {
+	bundle unique.Handle[string]
+	offset int64
+}
+
+func partOf(e backup.Extent) part { return part{unique.Make(e.Name), e.Offset} }
 
 func (c *copier) copySingle(ctx context.Context, b *backup.Backup) error {
 	digest, err := backup.ReadDigest(ctx, c.to)
@@ -68,7 +78,7 @@ func (c *copier) copySingle(ctx context.Context, b *backup.Backup) error {
 	if err := c.survey(ctx); err != nil {
 		return err
 	}
-	if err := c.copyObjects(ctx, b); err != nil || digest != nil {
+	if err := c.copyObjects(ctx, b, digest != nil); err != nil || digest != nil {
 		return err
 	}
 	return c.copyRoot(ctx, b, c.to)
@@ -126,7 +136,7 @@ func (c *copier) copyPoints(ctx context.Context, own Hold) error {
 
 // copyPoint copies a point's objects, and then its root unless that is present.
 func (c *copier) copyPoint(ctx context.Context, b *backup.Backup, own Hold, present bool) error {
-	if err := c.copyObjects(ctx, b); err != nil {
+	if err := c.copyObjects(ctx, b, present); err != nil {
 		clear(c.seen)
 		if errors.Is(err, finalize.ErrIncomplete) { // without the hold, a prune may have deleted what was just stored
 			if stands, err := own.Stands(ctx, c.to); err != nil || !stands {
@@ -190,30 +200,34 @@ func (c *copier) readNotices(ctx context.Context, holds []Hold) error {
 
 // survey finds out which objects the destination has.
 func (c *copier) survey(ctx context.Context) error {
-	c.sizes, c.seen = map[string]int64{}, map[string]bool{}
+	c.sizes, c.seen, c.sound = map[string]int64{}, map[string]bool{}, map[part]bool{}
 	note := func(e objstore.Entry) { c.sizes[e.Name] = e.Size }
 	return cmp.Or(c.to.List(ctx, "pages", note), c.to.List(ctx, "data", note))
 }
 
 // copyObjects copies all that b's root leads to, unless the destination has it at a size that fits.
-func (c *copier) copyObjects(ctx context.Context, b *backup.Backup) error {
+// present says that the destination has the root.
+func (c *copier) copyObjects(ctx context.Context, b *backup.Backup, present bool) error {
 	objects := map[string][]backup.Extent{}
 	if err := b.Extents(ctx, c.seen, func(e backup.Extent) { objects[e.Name] = append(objects[e.Name], e) }); err != nil {
 		return err
 	}
+	steps := map[string]func(context.Context, *backup.Backup, []backup.Extent) error{}
 	for name, extents := range objects {
 		if h, found := c.doomed[name]; found {
 			return fmt.Errorf("a prune of the destination is deleting %s, which point %s needs; repeat the copy once it has finished, "+
 				"or if it has stopped for good, run `longshore backups prune` there with --release %s", name, b.Point.ID, h)
 		}
-		if !slices.ContainsFunc(extents, func(e backup.Extent) bool { return !e.Fits(c.sizes[name]) }) {
-			delete(objects, name)
+		if slices.ContainsFunc(extents, func(e backup.Extent) bool { return !e.Fits(c.sizes[name]) }) {
+			steps[name] = c.copyObject
+		} else if !present && backup.IsBundle(name) && slices.ContainsFunc(extents, func(e backup.Extent) bool { return !c.sound[partOf(e)] }) {
+			steps[name] = c.checkBundle
 		}
 	}
 	copies, live := errgroup.WithContext(ctx)
 	budget := semaphore.NewWeighted(copyBudget)
-	for _, extents := range objects {
-		cost := int64(copyBudget / parallelCopies)
+	for name, step := range steps {
+		extents, cost := objects[name], int64(copyBudget/parallelCopies)
 		for _, e := range extents {
 			cost = min(max(cost, e.Offset+e.Size), copyBudget)
 		}
@@ -222,10 +236,29 @@ func (c *copier) copyObjects(ctx context.Context, b *backup.Backup) error {
 		}
 		copies.Go(func() error {
 			defer budget.Release(cost)
-			return c.copyObject(live, b, extents)
+			return step(live, b, extents)
 		})
 	}
-	return cmp.Or(copies.Wait(), ctx.Err())
+	if err := cmp.Or(copies.Wait(), ctx.Err()); err != nil {
+		return err
+	}
+	for name, extents := range objects {
+		if backup.IsBundle(name) {
+			for _, e := range extents {
+				c.sound[partOf(e)] = true
+			}
+		}
+	}
+	return nil
+}
+
+// checkBundle checks parts of a bundle in the destination. It was copied for another point, which may not have needed them.
+func (c *copier) checkBundle(ctx context.Context, _ *backup.Backup, extents []backup.Extent) error {
+	_, err := backup.DataReader{Source: c.to, Key: c.key.ObjectKey()}.ReadObject(ctx, extents)
+	if errors.Is(err, backup.ErrDamaged) {
+		return fmt.Errorf("%w: at the destination: %w; delete it there, and repeat the copy", finalize.ErrIncomplete, err)
+	}
+	return err
 }
 
 func (c *copier) copyObject(ctx context.Context, b *backup.Backup, extents []backup.Extent) error {

@@ -233,6 +233,29 @@ func TestADamagedPointHoldsUpNoOthersCopy(t *testing.T) {
 	}
 }
 
+func TestACopyStoresNoPointOverAnUncheckedPartOfABundle(t *testing.T) {
+	from, ids := filled(t, nil, 2)
+	onlyFirst := map[backup.Extent]bool{}
+	for i, id := range ids {
+		must(0, must(repository.Open(t.Context(), from, nil, id)).Extents(t.Context(), map[string]bool{}, func(e backup.Extent) {
+			onlyFirst[e] = i == 0 && backup.IsBundle(e.Name)
+		}))
+	}
+	maps.DeleteFunc(onlyFirst, func(_ backup.Extent, only bool) bool { return !only })
+	e, to := slices.Collect(maps.Keys(onlyFirst))[0], newStore()
+	for _, source := range []string{"damaged", "mended"} {
+		from.memory.Objects()[e.Name][e.Offset] ^= 1
+		if _, err := repository.Copy(t.Context(), from, to, nil); !errors.Is(err, backup.ErrDamaged) || !slices.Equal(must(repository.IDs(t.Context(), to)), ids[1:]) {
+			t.Fatalf("the copy of the %s source gave %v, and has the points %v", source, err, must(repository.IDs(t.Context(), to)))
+		}
+	}
+	to.memory.Remove(e.Name)
+	must(repository.Copy(t.Context(), from, to, nil))
+	if held := versions(t, to, nil); len(held) != 2 {
+		t.Errorf("the last copy has the versions %v", held)
+	}
+}
+
 func TestPointsAreInTheOrderOfTheirData(t *testing.T) {
 	s, ids := filled(t, nil, 1)
 	must(add(t.Context(), before(s, "get", "pages/", func() { must(add(t.Context(), s, nil, 2)) }), nil, 1))
