@@ -27,6 +27,9 @@ const (
 	parallelCopies = 64
 )
 
+// rootTries bounds how often a copy stores a point's root. Each prune that had already chosen the point may delete it once.
+const rootTries = 4
+
 // errHoldLost means that another copy or an operator has released a copy's hold, so a prune may have run since.
 var errHoldLost = errors.New("the copy's hold was released")
 
@@ -168,7 +171,12 @@ func (c *copier) commitPoint(ctx context.Context, b *backup.Backup, own Hold) er
 		}
 	}
 	if err == nil {
-		if err := c.copyRoot(ctx, b, At(c.to, b.Point.ID)); err != nil {
+		for range rootTries {
+			if err = c.copyRoot(ctx, b, At(c.to, b.Point.ID)); !absent(err) {
+				break
+			}
+		}
+		if err != nil {
 			return err // the root may still arrive, so the hold stays
 		}
 	}

@@ -22,6 +22,7 @@ const (
 	copyHold    = "copy"
 	commitHold  = "commit"
 	pruneHold   = "prune"
+	scanHold    = "scan"
 	// A releaseMark stands for the deletion of its owner's holds, if the owner may not delete.
 	releaseMark = "released"
 )

@@ -1,6 +1,7 @@
 package repository
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -64,8 +65,11 @@ func Prune(ctx context.Context, store Store, key *backup.Key, o PruneOptions) (r
 		}
 	}
 	// This first pass changes nothing, so a kept point that cannot be read costs no other.
-	if err = m.mark(ctx); err == nil && !o.DryRun {
-		if err = store.DeleteAll(ctx, slices.Sorted(maps.Keys(gone))); err == nil {
+	if err = m.refuseCopies(ctx); err == nil {
+		err = m.mark(ctx)
+	}
+	if err == nil && !o.DryRun {
+		if err = deleteChosen(ctx, store, gone); err == nil {
 			m.ignored = nil
 			err = m.sweep(ctx)
 		}
@@ -102,6 +106,11 @@ func choosePruned(ctx context.Context, store Store, key *backup.Key, o PruneOpti
 		}
 		gone[result.Holds[i].object()] = true
 	}
+	for _, h := range result.Holds {
+		if h.Kind == scanHold {
+			gone[h.object()] = true
+		}
+	}
 	for _, mark := range result.Holds {
 		if mark.Kind != releaseMark {
 			continue
@@ -122,6 +131,16 @@ func choosePruned(ctx context.Context, store Store, key *backup.Key, o PruneOpti
 	return result, gone, nil
 }
 
+// deleteChosen deletes the holds, and only then the roots: see [marker.scan].
+func deleteChosen(ctx context.Context, store Store, gone map[string]bool) error {
+	names := slices.Sorted(maps.Keys(gone))
+	firstRoot, _ := slices.BinarySearch(names, "points/")
+	if err := store.DeleteAll(ctx, names[:firstRoot]); err != nil {
+		return err
+	}
+	return store.DeleteAll(ctx, names[firstRoot:])
+}
+
 // A marker finds out which objects nothing needs.
 type marker struct {
 	store   Store
@@ -137,61 +156,93 @@ func (m *marker) add(e objstore.Entry) {
 	}
 }
 
-// mark takes out of the garbage all that points and holds need. A job's hold may give way to its point between two
-// listings, and a point that another prune deletes to a hold. So it goes on until it has read two listings in a row, with
-// no point gone in between. Points and holds may keep coming, as they need only new objects and those of a listed point.
+// mark takes out of the garbage all that the holds need, and then all that the points need.
 func (m *marker) mark(ctx context.Context) error {
-	var lastIDs []string
-	var lastFailed string
-	for first := true; ; first = false {
-		holds, err := Holds(ctx, m.store)
+	holds, err := Holds(ctx, m.store)
+	if err == nil {
+		err = markEach(ctx, m.store, holds, Holds, m.markHold)
+	}
+	if err != nil {
+		return err
+	}
+	ids, err := IDs(ctx, m.store)
+	if err != nil {
+		return err
+	}
+	ids = slices.DeleteFunc(ids, func(id string) bool { return m.ignored[rootName(id)] || m.read[rootName(id)] })
+	for batch := range slices.Chunk(ids, markedAtOnce) {
+		m.markTogether(ctx, batch)
+	}
+	// This reads only the points of a batch that failed, to find the one at fault.
+	return markEach(ctx, m.store, ids, IDs, func(ctx context.Context, id string) error { return m.markRoot(ctx, rootName(id), false) })
+}
+
+// markEach marks the listed points or holds, except those that have been deleted since. After a failure, it lists them again to find out.
+func markEach[T comparable](ctx context.Context, store Store, listed []T, list func(context.Context, Store) ([]T, error), mark func(context.Context, T) error) error {
+	gone := func(T) bool { return false }
+	for _, next := range listed {
+		if gone(next) || mark(ctx, next) == nil {
+			continue
+		}
+		left, err := list(ctx, store)
+		gone = func(item T) bool { return !slices.Contains(left, item) }
+		if err == nil && !gone(next) {
+			err = mark(ctx, next)
+		}
 		if err != nil {
 			return err
 		}
-		ids, err := IDs(ctx, m.store)
-		if err != nil {
+	}
+	return nil
+}
+
+func (m *marker) markHold(ctx context.Context, h Hold) error {
+	if m.ignored[h.object()] {
+		return nil
+	}
+	if h.Kind == BackupHold {
+		maps.DeleteFunc(m.garbage, func(name string, _ int64) bool { return strings.Contains(name, "/"+h.Owner+"/") })
+	}
+	if h.Point == "" || m.read[rootName(h.Point)] { // the hold has only a copy of that root
+		return nil
+	}
+	return m.markRoot(ctx, h.object(), true)
+}
+
+// scan marks all that any point or job needs, now or later. The need for an object passes from a point to a hold, and
+// on to the next point, so listings could miss it any number of times if other prunes deleted those points.
+//
+// But a prune deletes the scans' holds between choosing roots and deleting them. So if this one's hold stands at the end,
+// no root that was stored after it has been deleted. Then:
+//
+//   - A job that was running at the start is in the first listing of holds, or its point is there for the listings that follow.
+//   - A point that the first listing of points lacks is new, or can get no more holds.
+//   - Any hold that it has is in the second listing of holds, or has given way to a new point, which is in the last listing.
+//
+// Every later job takes its hold on a point that is covered in one of these ways, and stores only unlisted objects.
+func (m *marker) scan(ctx context.Context) error {
+	for {
+		own, stands := Hold{Kind: scanHold, Owner: backup.NewID()}, false
+		err := own.Take(ctx, m.store, nil)
+		for pass := 0; pass < 2 && err == nil; pass++ {
+			err = m.mark(ctx)
+		}
+		if err == nil {
+			stands, err = own.Stands(ctx, m.store)
+		}
+		if err = cmp.Or(err, release(ctx, m.store, own)); err != nil || stands {
 			return err
 		}
-		lost := slices.ContainsFunc(lastIDs, func(id string) bool {
-			_, found := slices.BinarySearch(ids, id)
-			return !found
-		})
-		// A failure may only mean that a point or hold has gone since it was listed, so it counts once it is repeated.
-		failed, err := m.markListed(ctx, ids, holds)
-		if !first && !lost && failed == lastFailed {
-			return err
-		}
-		lastIDs, lastFailed = ids, failed
 	}
 }
 
-// markListed returns, with an error, the name of the root or hold that caused it.
-func (m *marker) markListed(ctx context.Context, ids []string, holds []Hold) (failed string, _ error) {
-	holds = slices.DeleteFunc(holds, func(h Hold) bool { return m.ignored[h.object()] || m.read[h.object()] })
-	if i := slices.IndexFunc(holds, func(h Hold) bool { return h.Kind == copyHold }); i >= 0 {
-		return holds[i].object(), fmt.Errorf("a copy into the repository has not finished; let it finish or repeat it, or if it has stopped for good, pass --release %s", holds[i])
+// refuseCopies fails if a copy into the repository has a hold, unless that counts as deleted.
+func (m *marker) refuseCopies(ctx context.Context) error {
+	holds, err := Holds(ctx, m.store)
+	if i := slices.IndexFunc(holds, func(h Hold) bool { return h.Kind == copyHold && !m.ignored[h.object()] }); i >= 0 {
+		return fmt.Errorf("a copy into the repository has not finished; let it finish or repeat it, or if it has stopped for good, pass --release %s", holds[i])
 	}
-	unread := slices.DeleteFunc(slices.Clone(ids), func(id string) bool { return m.ignored[rootName(id)] || m.read[rootName(id)] })
-	for batch := range slices.Chunk(unread, markedAtOnce) {
-		m.markTogether(ctx, batch)
-	}
-	for _, id := range unread { // those of a batch that failed, to find the one at fault
-		if err := m.markRoot(ctx, rootName(id), false); err != nil {
-			return rootName(id), err
-		}
-	}
-	for _, h := range holds {
-		if h.Kind == BackupHold {
-			maps.DeleteFunc(m.garbage, func(name string, _ int64) bool { return strings.Contains(name, "/"+h.Owner+"/") })
-		}
-		if h.Point == "" || m.read[rootName(h.Point)] { // the hold may be gone by now, and has only a copy of that root
-			continue
-		}
-		if err := m.markRoot(ctx, h.object(), true); err != nil {
-			return h.object(), err
-		}
-	}
-	return "", nil
+	return err
 }
 
 // markTogether is [marker.markRoot] for many points. If any cannot be read, none counts as read.
@@ -236,7 +287,10 @@ func (m *marker) sweep(ctx context.Context) error {
 	notice := Hold{Kind: pruneHold, Owner: backup.NewID()}
 	err := m.store.Put(ctx, notice.object(), strings.NewReader(strings.Join(slices.Sorted(maps.Keys(m.garbage)), "\n")+"\n"))
 	if err == nil {
-		err = m.mark(ctx)
+		err = m.refuseCopies(ctx)
+	}
+	if err == nil {
+		err = m.scan(ctx)
 	}
 	if err != nil {
 		return errors.Join(err, release(ctx, m.store, notice))

@@ -1,6 +1,7 @@
 package repository_test
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -11,6 +12,7 @@ import (
 	"time"
 
 	"github.com/longshore-db/longshore/backup"
+	"github.com/longshore-db/longshore/backup/backuptest"
 	"github.com/longshore-db/longshore/internal/base/slowtest"
 	"github.com/longshore-db/longshore/internal/storage/repository"
 )
@@ -173,4 +175,81 @@ func TestAPrunedRootIsReadFromAHoldThatRemains(t *testing.T) {
 	s.memory.Remove("points/" + ids[0] + ".json")
 	releasing := before(s, "get", "holds/", func() { must(0, other.Release(ctx, s)) })
 	checkPoint(t, must(backup.Open(ctx, repository.Held(releasing, ids[0]))))
+}
+
+// Each listing of holds comes while only a point needs the first point's objects, and each listing of points while only a hold does.
+func TestAPruneKeepsWhatOtherPrunesHideFromItsListings(t *testing.T) {
+	for races := 1; races <= 5; races++ {
+		ctx, s := t.Context(), newStore()
+		must(addTable(ctx, s, "orders"))
+		stopped, resume := make(chan struct{}), make(chan struct{})
+		proceed := func() {
+			resume <- struct{}{}
+			<-stopped
+		}
+		// overtake leaves a backup about to hold a parent that is no longer the newest point. It stops again before its root.
+		overtake := func() {
+			go func() {
+				must(addTable(ctx, s.with(func(verb, name string) error {
+					if verb == "put" && (strings.HasPrefix(name, "holds/") || strings.HasPrefix(name, "points/")) {
+						stopped <- struct{}{}
+						<-resume
+					}
+					return nil
+				}), "orders"))
+				stopped <- struct{}{}
+			}()
+			<-stopped
+			newer := must(repository.Open(ctx, s, nil, must(addTable(ctx, s, "users"))))
+			must(0, repository.Hold{Kind: repository.RestoreHold, Owner: backup.NewID()}.Take(ctx, s, newer)) // so no listed point goes
+		}
+		left, holding := races, false
+		holdJustInTime := func(verb, name string) error {
+			if verb == "delete" && strings.HasPrefix(name, "points/") && !holding {
+				proceed()
+				left, holding = left-1, true
+			}
+			return nil
+		}
+		overtake()
+		var mu sync.Mutex
+		must(repository.Prune(ctx, s.with(func(verb, name string) error {
+			mu.Lock()
+			defer mu.Unlock()
+			if verb == "list" && name != "points" && holding {
+				proceed()
+				holding = false
+			} else if verb == "list" && name == "points" && 0 < left && left < races {
+				overtake()
+				must(repository.Prune(ctx, s.with(holdJustInTime), nil, keepLast(1)))
+			}
+			return holdJustInTime(verb, name)
+		}), nil, keepLast(1)))
+		if err := newAudit(s).check(ctx); err != nil {
+			t.Errorf("after %d races: %v", races-left, err)
+		}
+	}
+}
+
+// The other prune chose the point before this one's scan began, so it leaves the scan's hold.
+func TestAPruneSeesAHoldThatIsTakenAsAnEarlierPruneDeletesItsPoint(t *testing.T) {
+	ctx, s := t.Context(), newStore()
+	point := must(repository.Open(ctx, s, nil, must(addTable(ctx, s, "orders"))))
+	must(addTable(ctx, s, "users"))
+	root := "points/" + point.Point.ID + ".json"
+	scanning := before(s, "list", "points", func() {
+		must(0, repository.Hold{Kind: repository.RestoreHold, Owner: backup.NewID()}.Take(ctx, s, point))
+		s.memory.Remove(root)
+	})
+	view := s
+	must(repository.Prune(ctx, s.with(func(verb, name string) error {
+		if verb == "put" && strings.HasPrefix(name, "holds/prune") { // a copy has just brought the point back
+			must(0, s.Put(ctx, root, bytes.NewReader(point.Root())))
+			view = scanning
+		}
+		return view.before(verb, name)
+	}), nil, keepLast(1)))
+	if got := backuptest.Contents(t, must(backup.Open(ctx, repository.Held(s, point.Point.ID)))); got["orders"]["key"] != "value" {
+		t.Errorf("the held point has %v", got)
+	}
 }

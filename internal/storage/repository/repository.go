@@ -15,6 +15,8 @@
 //     the remaining roots and holds. So either the job sees that the point is gone, or the prune sees the hold.
 //  4. Only a copy stores an object under a name that may have been deleted. A prune announces its deletions in a hold
 //     and then looks for copies, and a copy stores its hold and then looks for such announcements.
+//  5. A prune makes its last reading of the roots and holds under a hold of its own, which any other prune deletes before
+//     it deletes a root. A prune that has lost that hold reads them again.
 package repository
 
 import (
