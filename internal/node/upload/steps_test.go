@@ -17,7 +17,7 @@ import (
 	"github.com/longshore-db/longshore/internal/storage/engine"
 )
 
-const testShard, testCut = 1, 9
+const testShard, otherShard, testCut = 1, 2, 9
 
 // fakeReplica applies at once whatever the test has it propose.
 type fakeReplica struct {
@@ -25,7 +25,8 @@ type fakeReplica struct {
 	term          uint64 // 0 unless it leads
 	refuses       bool   // marks
 	marks         int
-	unapplied     uint64 // committed changes, which Confirm waits for
+	markTakes     time.Duration // until it is known to be applied
+	unapplied     uint64        // committed changes, which Confirm waits for
 	early, marked *Pairs
 	watch         chan *Pairs
 	stop          func()
@@ -66,14 +67,18 @@ func (r *fakeReplica) Mark(uint64) func(context.Context) error {
 		r.marked = r.pin()
 		r.watch <- r.marked
 	}
-	return func(context.Context) error { return nil }
+	return func(ctx context.Context) error {
+		time.Sleep(r.markTakes)
+		return ctx.Err()
+	}
 }
 
-// testNode has one replica, and a Cut call that the test drives.
+// testNode has replicas of two shards, and a Cut call that the test drives.
 type testNode struct {
 	grpc.ServerStream
 	*Server
 	*fakeReplica
+	other    *fakeReplica
 	requests chan *pb.CutRequest
 	answers  chan *pb.CutResponse // closed when the call has ended with err
 	err      error
@@ -98,7 +103,9 @@ func (n *testNode) Recv() (*pb.CutRequest, error) {
 func newPinnedNode(t *testing.T) *testNode {
 	span := keys.TableSpan(1)
 	n := &testNode{fakeReplica: &fakeReplica{now: Pairs{Span: span}, term: 1}, requests: make(chan *pb.CutRequest, 1), answers: make(chan *pb.CutResponse)}
-	n.Server = New(Config{Replica: func(uint64) Replica { return n.fakeReplica }, Gate: new(Gate)})
+	n.other = &fakeReplica{now: Pairs{Span: keys.TableSpan(2)}, term: 1}
+	replicas := map[uint64]*fakeReplica{testShard: n.fakeReplica, otherShard: n.other}
+	n.Server = New(Config{Replica: func(shard uint64) Replica { return replicas[shard] }, Gate: new(Gate)})
 	n.hangUp = sync.OnceFunc(func() {
 		close(n.requests)
 		<-n.answers
@@ -109,7 +116,10 @@ func newPinnedNode(t *testing.T) *testNode {
 	}()
 	t.Cleanup(n.Close)
 	t.Cleanup(n.hangUp)
-	n.requests <- &pb.CutRequest{Cut: testCut, Revision: 5, Piece: &pb.Piece{Shard: testShard, Start: span.Start, End: span.End}}
+	for number, shard := range []uint64{testShard, otherShard} {
+		span := replicas[shard].now.Span
+		n.requests <- &pb.CutRequest{Cut: testCut, Revision: 5, Piece: &pb.Piece{Number: int64(number), Shard: shard, Start: span.Start, End: span.End}}
+	}
 	n.take(pb.CutRequest_PIN, false)
 	return n
 }
@@ -210,6 +220,70 @@ func TestNoShardIsCheckedBeforeTheRelease(t *testing.T) {
 	n.take(pb.CutRequest_HOLD, false)
 	if n.take(pb.CutRequest_CHECK, true) != nil || !strings.Contains(n.err.Error(), "out of turn") || n.marks > 0 {
 		t.Errorf("it made %d marks and gave %v", n.marks, n.err)
+	}
+}
+
+func TestAStepOutOfTurnEndsTheCallAndNoStepRepeatsAMark(t *testing.T) {
+	for steps, marks := range map[string]int{
+		"PIN":                          0,
+		"RELEASE":                      0,
+		"HOLD HOLD PIN":                0,
+		"HOLD RELEASE RELEASE":         0,
+		"HOLD RELEASE HOLD":            0,
+		"HOLD RELEASE ADD":             0,
+		"HOLD RELEASE KEEP":            0,
+		"HOLD RELEASE CHECK CHECK PIN": 1,
+		"HOLD RELEASE CHECK KEEP KEEP": 1,
+	} {
+		n, names := newPinnedNode(t), strings.Fields(steps)
+		for i, name := range names {
+			if answer := n.take(pb.CutRequest_Step(pb.CutRequest_Step_value[name]), true); (answer == nil) != (i == len(names)-1) {
+				t.Fatalf("%s: only the last step should be refused, but step %d gave %v", steps, i+1, answer)
+			}
+		}
+		if !strings.Contains(n.err.Error(), "out of turn") || n.marks != marks {
+			t.Errorf("%s: it made %d marks and gave %v", steps, n.marks, n.err)
+		}
+	}
+}
+
+func TestASlowMarkHoldsNoWriteAndOutlastsTheHold(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n, began := newPinnedNode(t), time.Now()
+		n.markTakes = 10 * longestHold
+		n.take(pb.CutRequest_HOLD, false)
+		n.take(pb.CutRequest_RELEASE, false)
+		n.write()
+		n.requests <- &pb.CutRequest{Step: pb.CutRequest_CHECK, Marked: map[uint64]bool{testShard: true, otherShard: true}}
+		if synctest.Wait(); n.other.marks != 1 {
+			t.Error("the other shard's check waits for the slow mark")
+		}
+		n.config.Gate.Pass(testShard, func() {})
+		n.config.Gate.Pass(otherShard, func() {})
+		if waited := time.Since(began); waited > 0 {
+			t.Errorf("writes waited for %v", waited)
+		}
+		if answer := <-n.answers; !answer.Marked[testShard] || !answer.Marked[otherShard] || answer.Failure != "" {
+			t.Errorf("the check gave %v", answer)
+		}
+	})
+}
+
+func TestAHangUpLeavesNoHoldOrWatch(t *testing.T) {
+	steps := []pb.CutRequest_Step{pb.CutRequest_HOLD, pb.CutRequest_RELEASE, pb.CutRequest_CHECK}
+	for taken := range len(steps) + 1 {
+		synctest.Test(t, func(t *testing.T) {
+			n, began := newPinnedNode(t), time.Now()
+			for _, step := range steps[:taken] {
+				n.take(step, false)
+			}
+			n.hangUp()
+			if n.write(); n.err != nil || n.marks > 0 || time.Since(began) > 0 {
+				t.Errorf("after %v, the call gave %v, and a write made %d marks and waited for %v", steps[:taken], n.err, n.marks, time.Since(began))
+			}
+			<-n.watch
+			<-n.other.watch
+		})
 	}
 }
 
