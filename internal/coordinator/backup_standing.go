@@ -125,7 +125,7 @@ func (c *standingCut) take(ctx context.Context) (_ *takenCut, err error) {
 			return nil, fmt.Errorf("%s has restarted", node)
 		}
 	}
-	if err := taken.StandsAfter(c.view.Layout(), attempt.Changed, func(node string) bool { return c.vouching[node] != nil }); err != nil {
+	if err := taken.StandsAfter(c.view.Layout(), attempt.Changed, c.vouches); err != nil {
 		return nil, err
 	}
 	if c.last != nil {
@@ -173,15 +173,19 @@ func (c *standingCut) lastPlan() (*backupjob.Plan, error) {
 	return c.standing.last.plan, nil
 }
 
+func (c *standingCut) vouches(node string) bool { return c.vouching[node] != nil }
+
 // unvouched returns the tables whose records have changed since the last point, and the spans
-// of the shards whose records have changed or that have a member which does not vouch.
+// of the shards whose records have changed by more than moves, or that have had a member which does not vouch.
 func (c *standingCut) unvouched() (tables map[uint64]struct{}, spans []keys.Span) {
 	defer c.rlock()()
 	for _, change := range c.last.Changed.Shards {
-		spans = append(spans, change.Span)
+		if change.MayHideWrites(c.vouches) {
+			spans = append(spans, change.Span)
+		}
 	}
 	for _, node := range c.view.Nodes() {
-		if c.vouching[node.Name] == nil {
+		if !c.vouches(node.Name) {
 			for id := range c.view.Holding(node.Name).Shards {
 				spans = append(spans, c.view.Shard(id).Span())
 			}

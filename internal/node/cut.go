@@ -22,15 +22,11 @@ func (n *node) replicaToCut(shard uint64) upload.Replica {
 	return cutReplica{r}
 }
 
-// noteWrite tells standing backups that the pair with a key is about to change, or with nil any in the state's span.
-func (r *replica) noteWrite(state *shard.State, key []byte) {
-	r.n.writes.Note(&r.noted, &state.Span, key)
-}
-
+// noteBatch tells standing backups that a batch's pairs are about to change.
 func (r *replica) noteBatch(batch shard.Batch) {
 	state := r.state.Load()
 	for _, w := range batch.Writes {
-		r.noteWrite(state, w.Key)
+		r.n.writes.Note(&r.noted, &state.Span, w.Key)
 	}
 }
 

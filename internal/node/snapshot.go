@@ -157,7 +157,7 @@ func (s *staged) Install(index uint64) error {
 			return err
 		}
 	}
-	r.noteWrite(s.state, nil)
+	r.n.writes.NoteSnapshot(&s.state.Span)
 	if err := s.installIn(lease); err != nil {
 		return err
 	}

@@ -14,12 +14,13 @@ import (
 
 // A standing backup cuts only the shards that may have changed since its last point. It leaves one out on this evidence:
 //
-//  1. Its record has not changed since that point was planned, and it holds no table that is new or renamed.
-//  2. Each of its members answered before that point's cut, and the same run of that node says now, after every
-//     hold has been answered, that it has written none of the shard's keys in between. Such a node is said to vouch.
+//  1. Only moves have changed its record since that point was planned, and it holds no table that is new or renamed.
+//  2. Each node that has been a member since answered before that point's cut, and the same run of that node says now, after
+//     every hold has been answered, that it has written none of the shard's keys in between. Such a node is said to vouch.
 //  3. No other node has become a member during the cut.
 //
-// A client learns of a write only from a member that has applied it, so none has learnt of one that the last point lacks.
+// A client learns of a write only from a member that has applied it, or has a snapshot from one that had.
+// So none has learnt of one that the last point lacks.
 // The Promela model is internal/replication/model/changed_cut.pml.
 
 // TableChanges is how a plan's tables differ from those of the last point.

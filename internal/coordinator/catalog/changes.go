@@ -20,6 +20,13 @@ type Changes struct {
 type ShardChange struct {
 	Span  keys.Span
 	Nodes []string
+	// onlyMoved says that each change was a step in moving a replica, which changes no pair.
+	onlyMoved bool
+}
+
+// MayHideWrites reports whether the shard's pairs may have changed in a way that no node which vouches has noted.
+func (c ShardChange) MayHideWrites(vouches func(node string) bool) bool {
+	return !c.onlyMoved || slices.ContainsFunc(c.Nodes, func(node string) bool { return !vouches(node) })
 }
 
 func (c *Changes) addShard(id uint64, more ShardChange) {
@@ -35,6 +42,7 @@ func (c *Changes) addShard(id uint64, more ShardChange) {
 			change.Nodes = append(change.Nodes, node)
 		}
 	}
+	change.onlyMoved = more.onlyMoved && (change.onlyMoved || !found)
 	c.Shards[id] = change
 }
 
@@ -46,16 +54,29 @@ func (c *Changes) noteEdit(before, after *pb.Shard) {
 			return
 		}
 	}
-	c.noteShard(before)
-	c.noteShard(after)
+	moved := onlyMoves(before, after)
+	c.noteShard(before, moved)
+	c.noteShard(after, moved)
+}
+
+// onlyMoves reports whether two records differ only in what a move through the shard's Raft group changes.
+func onlyMoves(before, after *pb.Shard) bool {
+	if !before.GetPublished() || after == nil || before.Survivor != nil || before.Unconfirmed != nil || before.Lost || before.Reshaping() {
+		return false
+	}
+	moved := proto.CloneOf(before)
+	moved.Replicas, moved.Leaving, moved.Leader = after.Replicas, after.Leaving, after.Leader
+	moved.Gen, moved.Settled = after.Gen, after.Settled
+	moved.StoredBytes, moved.LogicalBytes = after.StoredBytes, after.LogicalBytes
+	return proto.Equal(moved, after)
 }
 
 // noteShard takes a record that is added or removed, or nil.
-func (c *Changes) noteShard(s *pb.Shard) {
+func (c *Changes) noteShard(s *pb.Shard, onlyMoved bool) {
 	if s == nil {
 		return
 	}
-	change := ShardChange{Span: s.Span()}
+	change := ShardChange{Span: s.Span(), onlyMoved: onlyMoved}
 	for _, r := range s.Members() {
 		change.Nodes = append(change.Nodes, r.Node)
 	}

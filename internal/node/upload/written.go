@@ -42,13 +42,15 @@ type note struct {
 	span   *keys.Span
 	period uint64
 	keys   keySet
+	// snapshot says that the pairs came from another member.
+	snapshot bool
 }
 
-// Note must be called before a replica changes the pair with a key, or with nil any pair in span. span must never change.
+// Note must be called before a replica writes the pair with a key, or with nil any pair in span. span must never change.
 func (l *WriteLog) Note(noted *Noted, span *keys.Span, key []byte) {
 	last := noted.last.Load()
 	if last == nil || last.span != span || last.period != l.period.Load() {
-		last = l.add(span)
+		last = l.add(&note{span: span})
 		noted.last.Store(last)
 	}
 	if last.period > 0 { // nobody can ask about the time before the first position
@@ -56,7 +58,13 @@ func (l *WriteLog) Note(noted *Noted, span *keys.Span, key []byte) {
 	}
 }
 
-func (l *WriteLog) add(span *keys.Span) *note {
+// NoteSnapshot must be called before a replica installs a snapshot. Any of this node's pairs in span may then change.
+// But the span is not listed as written, since each write in the snapshot is in the log of the member that first applied it.
+func (l *WriteLog) NoteSnapshot(span *keys.Span) {
+	l.add(&note{span: span, snapshot: true}).keys.add(nil)
+}
+
+func (l *WriteLog) add(n *note) *note {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if len(l.entries) == maxLogged {
@@ -65,8 +73,9 @@ func (l *WriteLog) add(span *keys.Span) *note {
 	if old := len(l.entries) - keyedEntries; old >= 0 {
 		l.entries[old].keys.add(nil)
 	}
-	l.entries = append(l.entries, &note{span: span, period: l.period.Load()})
-	return l.entries[len(l.entries)-1]
+	n.period = l.period.Load()
+	l.entries = append(l.entries, n)
+	return n
 }
 
 // from returns the entries from a position on, or false if it does not know them. The caller holds the lock.
@@ -111,7 +120,7 @@ func (l *WriteLog) since(from *pb.WritePosition, beginPeriod bool) *pb.WrittenSp
 	listed, size := map[[2]string]bool{}, 0
 	for _, n := range entries {
 		span := n.span
-		if name := [2]string{string(span.Start), string(span.End)}; !listed[name] {
+		if name := [2]string{string(span.Start), string(span.End)}; !n.snapshot && !listed[name] {
 			listed[name], written.Bounds = true, append(written.Bounds, span.Start, span.End)
 			if size += len(span.Start) + len(span.End); size > maxListedBytes {
 				return &pb.WrittenSpans{End: written.End}

@@ -68,3 +68,20 @@ func TestAWriteLogCallsNoWrittenKeyUnwritten(t *testing.T) {
 		}
 	}
 }
+
+func TestASnapshotIsNoWriteAndHidesNone(t *testing.T) {
+	var log WriteLog
+	span, key := keys.TableSpan(1), keys.Encode(1, []byte("key"))
+	since := log.since(&pb.WritePosition{}, true).End
+	log.NoteSnapshot(&span)
+	if listed := log.since(since, false); len(listed.Bounds) > 0 || !listed.Complete {
+		t.Errorf("after a snapshot, the log lists %v", listed)
+	}
+	if log.unwritten(since, span)(key, key) {
+		t.Error("the log says that a snapshot has not changed a key")
+	}
+	log.Note(new(Noted), &span, key)
+	if listed := log.since(since, false); len(listed.Bounds) != 2 {
+		t.Errorf("after a snapshot and a write, the log lists %v", listed)
+	}
+}

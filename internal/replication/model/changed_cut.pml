@@ -4,7 +4,7 @@
  * A point is one consistent cut if there is a moment at which, for every shard, it has all the writes that
  * a client could have seen, and only writes that were committed. The coordinator's steps fix that moment for all
  * shards at once, so one shard is enough here. Its content is the number of writes in its log. A split or
- * merge is a change of the record, as a move is, since nodes note keys and not shards.
+ * merge is a change of the record, since nodes note keys and not shards. A move is not, and nodes list no snapshot.
  *
  * Any member may apply a committed write at any time, and then show it: as the leader, after its caller has
  * timed out, or in a read without a leader. Holds are left out, because leaving a shard out must not rest on them.
@@ -16,6 +16,7 @@
  *   ABSENT_VOUCHES       a node that does not answer is taken to have applied nothing
  *   IGNORES_RECORDS      a shard is not cut for a change of its record
  *   IGNORES_LATE_MEMBER  a member that joins during the cut is not looked at
+ *   IGNORES_FORMER_MEMBER  nor is one that has left since the last point
  *   NO_LAST_ROUND        the lists come with the holds' answers, and are not read again
  *   FORGETS_AT_ASK       a try that fails has used the lists up
  *   FORGETS_AT_COMMIT    the next list begins when the point is stored, and not before its cut
@@ -36,6 +37,8 @@ bool listed[N], listedNow[N];
 bool known[N], knownNow[N];
 /* The record has changed since the last point's plan, and since this try's. */
 bool changed = true, changedNow, joinedNow[N];
+/* A node has stopped being a member since the last point's plan, and since this try's. */
+bool departed[N], departedNow[N];
 byte point; /* the shard's content in the last point */
 bool trying;
 
@@ -51,13 +54,15 @@ active proctype cluster() {
     :: member[n] && applied[n] < committed ->
       listed[n] = true; listedNow[n] = true; applied[n]++;
       if :: applied[n] > seen -> seen = applied[n] :: else fi
+    :: member[n] && member[(n+1)%N] && applied[n] < applied[(n+1)%N] -> applied[n] = applied[(n+1)%N] /* a snapshot */
+    :: member[n] && member[(n+2)%N] && applied[n] < applied[(n+2)%N] -> applied[n] = applied[(n+2)%N]
     :: faults < FAULTS -> faults++; /* restart */
       listed[n] = false; listedNow[n] = false;
 #ifndef RESTART_VOUCHES
       known[n] = false; knownNow[n] = false
 #endif
-    :: faults < FAULTS && !member[n] -> faults++; member[n] = true; joinedNow[n] = true; applied[n] = 0; changeRecord()
-    :: faults < FAULTS && member[n] && member[0] + member[1] + member[2] > 1 -> faults++; member[n] = false; changeRecord()
+    :: faults < FAULTS && !member[n] -> faults++; member[n] = true; joinedNow[n] = true; applied[n] = 0
+    :: faults < FAULTS && member[n] && member[0] + member[1] + member[2] > 1 -> faults++; member[n] = false; departed[n] = true; departedNow[n] = true
     :: faults < FAULTS && member[n] && !trying -> faults++; /* recover --shard: the log goes back to one member's */
       committed = applied[n]; seen = committed;
       member[0] = false; member[1] = false; member[2] = false; member[n] = true; changeRecord()
@@ -104,8 +109,11 @@ next:
 #ifndef IGNORES_RECORDS
     cut = cut || changed;
 #endif
+#ifndef IGNORES_FORMER_MEMBER
+    for (i : 0 .. N-1) { cut = cut || departed[i] && !vouches[i] }
+#endif
     changedNow = false;
-    for (i : 0 .. N-1) { cut = cut || member[i] && !vouches[i]; joinedNow[i] = false }
+    for (i : 0 .. N-1) { cut = cut || member[i] && !vouches[i]; joinedNow[i] = false; departedNow[i] = false }
   }
   do /* The nodes hold writes, in rounds until one finds no new shard. */
   :: again = false; readLists();
@@ -130,7 +138,7 @@ next:
 #ifdef FORGETS_AT_COMMIT
       listedNow[i] = false;
 #endif
-      listed[i] = listedNow[i]; known[i] = knownNow[i]
+      listed[i] = listedNow[i]; known[i] = knownNow[i]; departed[i] = departedNow[i]
     }
   }
 failed:

@@ -72,6 +72,7 @@ fails changed_cut -DWRITES=1 -DRESTART_VOUCHES
 fails changed_cut -DWRITES=1 -DABSENT_VOUCHES
 fails changed_cut -DWRITES=1 -DIGNORES_RECORDS
 fails changed_cut -DWRITES=1 -DIGNORES_LATE_MEMBER
+fails changed_cut -DWRITES=1 -DIGNORES_FORMER_MEMBER
 fails changed_cut -DWRITES=1 -DNO_LAST_ROUND
 fails changed_cut -DWRITES=1 -DFORGETS_AT_ASK
 fails changed_cut -DWRITES=1 -DFORGETS_AT_COMMIT
