@@ -28,8 +28,13 @@ func (r *backupRun) checkTakeOver(ctx context.Context, store objstore.RetryingSt
 		return err
 	}
 	restored := r.restoredPoints(ids)
-	if err := r.checkSuperseded(ctx, store, ids, restored); err != nil || len(restored) > 0 || len(ids) > 0 && ids[len(ids)-1] == r.job.Backup.Standing.GetNewest().GetId() {
+	if err := r.checkSuperseded(ctx, store, ids, restored); err != nil || len(ids) > 0 && ids[len(ids)-1] == r.job.Backup.Standing.GetNewest().GetId() {
 		return err
+	}
+	for _, id := range restored { // a point of some other selection may lack the tables that this backup is for
+		if point, err := r.readPoint(ctx, store, id); err != nil || point != nil && (point.Scope() == "" || r.sameSelection(point)) {
+			return err
+		}
 	}
 	for _, id := range slices.Backward(ids) {
 		b, err := repository.Open(ctx, store, r.key(), id)

@@ -250,18 +250,23 @@ func TestAPointStoresLittleAfterARenameOrARestore(t *testing.T) {
 	h.changeTables(1)
 	last := checkSmall("renames")
 
+	other := filepath.Join(h.work, "other")
+	h.run("backups", "copy", h.repo.url, other)
+	h.run("table", "create", "spare")
+	h.run("backup", "--repo", other, "--tables", "spare")
+
 	h.stopCluster()
 	h.dir += "-new"
 	h.up(3)
 	h.client = h.operator.client()
-	other := filepath.Join(h.work, "other")
-	h.run("backups", "copy", h.repo.url, other)
 	for name := range h.now { // as applications might
 		h.run("table", "create", name)
 	}
 	h.run("restore", h.repo.url, "--verify-only")
 	h.fail("backup", "--repo", h.repo.url).says("another cluster", "--take-over")
 	h.fail("backup", "--repo", h.repo.url, "--full").says("another cluster")
+	h.run("restore", other) // its newest point has only the spare table
+	h.fail("backup", "--repo", other).says("another cluster")
 	h.run("backup", "--repo", other, "--take-over")
 	h.run("backup", "--repo", other)
 	h.run("table", "drop", "--tables", "*", "--yes")
