@@ -217,7 +217,9 @@ func (c *call) try(ctx context.Context, address string, options []grpc.CallOptio
 		case errors.Is(cause, rpc.ErrSilent):
 			err = status.Error(codes.Unavailable, cause.Error())
 		}
-		c.router.suspects.add(address)
+		c.router.suspects.noteFailure(address, tryCtx.Err() != nil || status.Code(err) == codes.DeadlineExceeded)
+	} else {
+		c.router.suspects.noteAnswer(address)
 	}
 	return reached.AuthInfo != nil, err
 }

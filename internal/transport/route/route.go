@@ -47,7 +47,7 @@ func New(pool *rpc.Pool, directory Catalog) *Router {
 		pool:      pool,
 		directory: directory,
 		routes:    newCache(cacheBytes),
-		suspects:  suspects{pool: pool},
+		suspects:  suspects{check: healthCheck(pool)},
 	}
 }
 

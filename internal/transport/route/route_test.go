@@ -171,6 +171,18 @@ func TestOnlyOneWriteIsLostToAPausedLeader(t *testing.T) {
 	r.wantPut(success, 1)
 }
 
+func TestOnlyOneWriteIsLostToNodesThatFallSilentTogether(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	r := newRig(t)
+	r.With(func(s *routetest.State) { s.Leader = 1 })
+	r.wantValue("old")
+	r.Freeze(t, 0)
+	r.Freeze(t, 1)
+	r.With(func(s *routetest.State) { s.Leader = 2 })
+	r.wantPut(api.Reason_REASON_OUTCOME_UNKNOWN, 0)
+	r.wantPut(success, 1)
+}
+
 func TestAnswersAreNotRetried(t *testing.T) {
 	r := newRig(t)
 	r.With(func(s *routetest.State) { s.Tables["t"].State = "restoring" })
