@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"strings"
 	"time"
 	"unicode"
@@ -118,8 +119,22 @@ func (c *coordinator) GetJob(ctx context.Context, r *api.GetJobRequest) (*api.Jo
 	if err := l.await(wait, func() bool { return job.State != pb.JobRecord_RUNNING }); err != nil && wait.Err() == nil {
 		return nil, err
 	}
+	if err := l.awaitProgress(ctx); err != nil {
+		return nil, err
+	}
 	defer l.rlock()()
 	return l.describe(job), nil
+}
+
+// awaitProgress gives a new leader a moment to hear what the nodes have loaded, so that no job seems to go back.
+func (l *leader) awaitProgress(ctx context.Context) error {
+	wait, cancel := context.WithTimeout(ctx, reportTimeout)
+	defer cancel()
+	unknown := func(job *pb.JobRecord) bool { return !l.view.KnowsProgress(job) }
+	if err := l.await(wait, func() bool { return !slices.ContainsFunc(l.view.Running(), unknown) }); wait.Err() == nil {
+		return err
+	}
+	return nil // a low figure is better than none
 }
 
 // ListJobs implements api.AdminServer.
@@ -135,6 +150,11 @@ func (c *coordinator) ListJobs(ctx context.Context, r *api.ListJobsRequest) (*ap
 	}
 	if l.catalogMissing() {
 		return nil, errNotNew
+	}
+	if r.From != math.MaxUint64 {
+		if err := l.awaitProgress(ctx); err != nil {
+			return nil, err
+		}
 	}
 	return l.describeJobs(r.From), nil
 }

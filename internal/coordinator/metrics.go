@@ -57,7 +57,9 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 		for _, record := range append(l.view.Running(), l.view.RunningBackups()...) {
 			job := l.describe(record)
 			gauge(jobBytesMetric, job.Bytes, job.Id)
-			gauge(jobBytesDoneMetric, job.BytesDone, job.Id)
+			if l.view.KnowsProgress(record) {
+				gauge(jobBytesDoneMetric, job.BytesDone, job.Id)
+			}
 			gauge(jobTablesMetric, job.Tables, job.Id)
 			gauge(jobTablesDoneMetric, job.TablesDone, job.Id)
 			gauge(jobSecondsLeftMetric, int64(job.SecondsLeft), job.Id)

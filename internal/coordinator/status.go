@@ -18,6 +18,9 @@ func (c *coordinator) Status(ctx context.Context, _ *api.StatusRequest) (*api.St
 	if err != nil {
 		return nil, err
 	}
+	if err := l.awaitProgress(ctx); err != nil {
+		return nil, err
+	}
 	if err := l.accounted(ctx); err != nil {
 		return nil, err
 	}

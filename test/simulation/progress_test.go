@@ -41,3 +41,19 @@ func TestDiscardedShardsDoNotCountAsDone(t *testing.T) {
 		t.Errorf("a job that left nothing has %d tables and %d shards done", p.TablesDone, p.ShardsDone)
 	}
 }
+
+func TestANewLeaderGivesNoProgressUntilItHasHeardTheNodes(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1, 6, 3)
+	job := w.submit("a", []int64{4 << 30})
+	done := func() int64 { return restore.Progress(w.view, job, restore.Notes{}).BytesDone }
+	w.until("a quarter loaded", func() bool { return done() > job.Bytes/4 })
+	before := done()
+	if w.elect(); done() >= before {
+		t.Fatal("the new leader lacks nothing, so this test shows nothing")
+	}
+	w.until("the progress known", func() bool { return w.view.KnowsProgress(job) })
+	if after := done(); after < before || job.State != pb.JobRecord_RUNNING {
+		t.Errorf("the job had %d bytes done, and is next said to be %v with %d", before, job.State, after)
+	}
+}

@@ -114,7 +114,7 @@ func (v *View) addTrouble(set *conditions, s *pb.Shard, serves bool) {
 	set.add(IsUnreadable, unavailable || damaged)
 	set.add(HasOneCopy, lost && (v.LastCopy(s) != nil || v.Reloading(s)))
 	set.add(HasNoWholeCopy, lost && !set.has(HasOneCopy) || damaged)
-	set.add(IsShortOfCopy, serves && !damaged && v.soundCopies(s) < catalog.Copies)
+	set.add(IsShortOfCopy, serves && !damaged && v.soundCopies(s) < catalog.Copies && !v.endsMove(s))
 	if unavailable {
 		waiter, _ := v.AwaitedAbsentNode(s)
 		set.add(AwaitsAbsentNode, waiter != "" && v.Down(s))
@@ -130,6 +130,16 @@ func (v *View) soundCopies(s *pb.Shard) (count int) {
 		}
 	}
 	return count
+}
+
+// endsMove reports whether s lacks nothing but a new voter's report of its promotion. The member that it replaced
+// may report the loss of its vote first, and the leader the end of the move.
+func (v *View) endsMove(s *pb.Shard) bool {
+	voteless := func(r *pb.Replica) bool { return v.Report(s, r).GetState() == pb.ReplicaReport_JOINING }
+	whole := func(r *pb.Replica) bool { return voteless(r) && v.Report(s, r).CoversSpan }
+	missing := func(r *pb.Replica) bool { return r.Late || v.Unreadable(s, r) || !v.Runs(s, r) && !voteless(r) }
+	replaced := len(s.Leaving) == 1 && whole(s.Leaving[0]) || s.Settled && slices.ContainsFunc(s.Replicas, whole)
+	return replaced && !v.Lags(s) && !slices.ContainsFunc(s.Members(), missing)
 }
 
 // AwaitedAbsentNode names a node whose replica of s waits to hear from an absent node, and that node. Both are empty if none does.

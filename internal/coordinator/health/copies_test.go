@@ -71,3 +71,36 @@ func TestAShardIsAvailableWhileTheOneThatAbsorbedItServes(t *testing.T) {
 		t.Error("they count as available although the left shard has no leader")
 	}
 }
+
+func TestTheEndOfAMoveLeavesNoShardShortOfACopy(t *testing.T) {
+	// A letter for each member, the leaving one last: r runs as a voter, d has the data and no vote, e is empty, and - is silent.
+	for _, c := range []struct {
+		members        string
+		settled, short bool
+	}{
+		{members: "rrer"}, {members: "rrdd"}, {members: "rred"}, {members: "rrd", settled: true},
+		{members: "rrd-", short: true}, {members: "rrd", short: true}, {members: "rr-d", short: true}, {members: "rre", settled: true, short: true},
+	} {
+		v := New(catalog.New(), time.Unix(0, 0))
+		s := &pb.Shard{Id: 1, State: pb.Shard_SEALED, Published: true, Settled: c.settled}
+		var members []*pb.Replica
+		for i, letter := range c.members {
+			r := &pb.Replica{Id: uint64(i + 1), Node: "abcd"[i : i+1]}
+			v.Apply(r.Id, &pb.Batch{Commands: []*pb.Command{{Kind: &pb.Command_Register{Register: &pb.NodeRecord{Name: r.Node}}}}})
+			v.NodeChanged(r.Node)
+			v.Connect(r.Node)
+			switch members = append(members, r); letter {
+			case 'r':
+				v.plantReport(s, r, pb.ReplicaReport_RUNNING)
+			case 'd', 'e':
+				v.plantReport(s, r, pb.ReplicaReport_JOINING)
+				v.Report(s, r).CoversSpan = letter == 'd'
+			}
+		}
+		s.Replicas, s.Leaving = members[:catalog.Copies], members[catalog.Copies:]
+		var set conditions
+		if v.addTrouble(&set, s, true); set.has(IsShortOfCopy) != c.short {
+			t.Errorf("%+v: being short of a copy is %v", c, !c.short)
+		}
+	}
+}

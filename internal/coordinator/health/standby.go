@@ -87,6 +87,7 @@ func (b *Standby) Lead(now time.Time, absent []string) *View {
 	}
 	for _, job := range v.Jobs() {
 		v.inheritTraffic(job)
+		v.lastInherited = max(v.lastInherited, job.Number)
 	}
 	return v
 }

@@ -37,6 +37,8 @@ type View struct {
 	// OnVerdict, if set, is called by Judge when a node's Verdict has changed.
 	OnVerdict func(node string, verdict Verdict, symptom string)
 
+	lastInherited uint64 // the number of the last job that began under an earlier leader
+
 	grace  time.Time // until when nodes may still be finding this leader
 	nodes  map[string]*Status
 	zoning zoning
@@ -254,4 +256,17 @@ func (v *View) Informed() bool {
 // It is enough for describing the cluster, but not for deciding anything.
 func (v *View) Accounted() bool {
 	return v.Informed() || !slices.ContainsFunc(v.Absent(), func(node string) bool { return !v.nodes[node].met && !v.nodes[node].wasAbsent })
+}
+
+// KnowsProgress is false while a new leader still expects to hear how much of a running restore the nodes have loaded.
+func (v *View) KnowsProgress(job *pb.JobRecord) bool {
+	if job.Number > v.lastInherited || job.State != pb.JobRecord_RUNNING || v.Now.After(v.grace) {
+		return true
+	}
+	for _, n := range v.nodes {
+		if n.Left[job.Number] > 0 && n.unreported > 0 && (n.Live || !n.met && !n.wasAbsent) {
+			return false
+		}
+	}
+	return true
 }
