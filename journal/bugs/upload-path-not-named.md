@@ -13,8 +13,9 @@
 - **A regression, found by an independent test of the fix.** At first only `BadDigest` and `InvalidDigest` passed. Behind a gateway with error pages of its own, or a store without the header, the trial failed on every node,
   so the store counted as down and a silent path was never named. Now any 400 but `RequestTimeout` passes, and 501. A gateway that turns a 400 into another status would still hide a broken path.
 - **Still open.** A path that takes the trial but refuses large bodies, as one node's gateway with a limit on size does, is not named. A trial as large as a file would cost that much on every node for every cut.
-  Nor, as a second independent test showed, is one that answers 400 or 501 to every upload, since those now pass. That is how it was before the trial, and milder than hiding every path. Comparing each node's answer with a sound node's would close it.
+- **A gateway that answers 400 or 501 to every upload** passed too, as a second independent test showed. Now a refusal that does not name the checksum is followed by a sound upload and a delete, and the path fails only if that too is a bad request.
+  Comparing the answer with another node's was rejected: it would blame a sound gateway that has its own error pages. Behind such a gateway, a store that forbids deleting keeps `data/probe`.
 - **A fix that was undone.** Each node remembered the size and answer of its refused uploads, and repeated such a trial until the answer changed. An independent test showed that nodes behind one shared gateway were then blamed,
   because the node that they were compared with had uploaded nothing and took an easier trial. `status` named sound paths for an hour after the gateway was mended, and file-sized trials went on after a cancel. A false report is worse than a missing one.
   Both nodes would have to send the same trial.
-- **Tests.** `TestAPathThatTakesNoUploadsFailsABackupsTest` and `TestAPathPassesHoweverTheTrialIsCalledABadRequest` in `probe`, where `TestAPathThatRefusesRealUploadsFailsABackupsTest` is expected to fail; the stores' contract and `TestATrialUploadIsDeletedOnlyWhereTheStoreKeepsIt` in `objstore`; `TestACutIsKeptWhileItsLastHolderStoresFiles` in `cut`.
+- **Tests.** `TestAPathThatTakesNoUploadsFailsABackupsTest`, `TestAPathThatCallsEveryUploadABadRequestFailsABackupsTest` and `TestAPathPassesHoweverTheTrialIsCalledABadRequest` in `probe`, where `TestAPathThatRefusesLargeUploadsFailsABackupsTest` is expected to fail; the stores' contract and `TestATrialUploadIsDeletedOnlyWhereTheStoreKeepsIt` in `objstore`; `TestACutIsKeptWhileItsLastHolderStoresFiles` in `cut`.

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/longshore-db/longshore/internal/base/knownbug"
+	"github.com/longshore-db/longshore/internal/base/slowtest"
 	"github.com/longshore-db/longshore/internal/lab/emulator"
 	"github.com/longshore-db/longshore/internal/pb"
 	"github.com/longshore-db/longshore/internal/plan/probe"
@@ -48,13 +49,19 @@ func TestAPathPassesHoweverTheTrialIsCalledABadRequest(t *testing.T) {
 	}
 }
 
-func TestAPathThatRefusesRealUploadsFailsABackupsTest(t *testing.T) {
+func TestAPathThatCallsEveryUploadABadRequestFailsABackupsTest(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	for _, status := range []int{http.StatusBadRequest, http.StatusNotImplemented} {
+		if reachThrough(t, status, func(*http.Request) bool { return true }) == nil {
+			t.Errorf("a path that answers every upload with %d passes", status)
+		}
+	}
+}
+
+func TestAPathThatRefusesLargeUploadsFailsABackupsTest(t *testing.T) {
 	var missed error
 	if reachThrough(t, http.StatusRequestEntityTooLarge, func(r *http.Request) bool { return r.ContentLength > 64<<10 }) == nil {
 		missed = errors.New("a path that takes only small uploads passes")
 	}
-	if reachThrough(t, http.StatusBadRequest, func(*http.Request) bool { return true }) == nil {
-		missed = errors.Join(missed, errors.New("a path that calls every upload a bad request passes"))
-	}
-	knownbug.Expect(t, "A node whose gateway refuses its uploads may not be named, and can pause a backup", "a path that .* passes", missed)
+	knownbug.Expect(t, "A node whose gateway refuses only large uploads is not named, and can pause a backup", "a path that .* passes", missed)
 }

@@ -104,7 +104,7 @@ func statusRefusal(status int, code, advice string) error {
 	case http.StatusPreconditionFailed:
 		return errConditionFailed
 	case http.StatusNotImplemented:
-		return badRequestError{fmt.Errorf("%w: the store does not implement this request", fs.ErrInvalid)}
+		return badRequestError{fmt.Errorf("%w: the store does not implement this request", fs.ErrInvalid), code}
 	case http.StatusRequestedRangeNotSatisfiable:
 		return ErrOutOfRange
 	case http.StatusTooManyRequests, http.StatusServiceUnavailable:
@@ -115,7 +115,7 @@ func statusRefusal(status int, code, advice string) error {
 	}
 	err := fmt.Errorf("the store answered %d %s", status, code)
 	if status == http.StatusBadRequest && code != "RequestTimeout" { // S3's word for a body that did not arrive
-		return badRequestError{err}
+		return badRequestError{err, code}
 	}
 	return err
 }
@@ -132,6 +132,9 @@ func (e throttledError) Error() string      { return string(e) }
 func (throttledError) Is(target error) bool { return target == ErrThrottled }
 
 // badRequestError marks an answer that finds fault with what was asked, and not with the caller, the path or the store.
-type badRequestError struct{ error }
+type badRequestError struct {
+	error
+	code string
+}
 
 func (e badRequestError) Unwrap() error { return e.error }

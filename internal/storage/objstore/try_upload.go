@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"io/fs"
+	"slices"
 
 	"golang.org/x/sys/unix"
 )
@@ -26,14 +27,26 @@ func (p RetryingStore) TryUpload(ctx context.Context, name string) error {
 	})
 }
 
+// wrongChecksumCodes are those with which S3, Azure and Google refuse an upload whose checksum is wrong.
+var wrongChecksumCodes = []string{"BadDigest", "InvalidDigest", "Md5Mismatch", "invalid"}
+
 func (s *cloudStore) tryUpload(ctx context.Context, name string) error {
-	err := s.put(ctx, name, bytes.NewReader(make([]byte, trialBytes)), putCorrupt)
-	if err == nil { // this store ignores the checksum
-		_ = Retrying(s).Delete(context.WithoutCancel(ctx), name) // the path works, whatever becomes of this
-	} else if !errors.As(err, new(badRequestError)) {
-		return err
+	put := func(mode putMode) error { return s.put(ctx, name, bytes.NewReader(make([]byte, trialBytes)), mode) }
+	err := put(putCorrupt)
+	var refusal badRequestError
+	if errors.As(err, &refusal) {
+		if slices.Contains(wrongChecksumCodes, refusal.code) {
+			return nil
+		}
+		// A gateway may have reworded that refusal, or may refuse every upload. A sound one tells which.
+		if err = put(putAlways); err != nil && !errors.As(err, &refusal) {
+			return nil // a write-once store, say, has kept an earlier trial
+		}
 	}
-	return nil
+	if err == nil {
+		_ = Retrying(s).Delete(context.WithoutCancel(ctx), name) // the path works, whatever becomes of this
+	}
+	return err
 }
 
 func (d dirStore) tryUpload(ctx context.Context) error {
