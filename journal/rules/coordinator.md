@@ -16,6 +16,8 @@ Each rule is followed by the bugs that taught it.
 - **Watch outcomes as well as causes.** A list of known causes misses the next one. "No progress" catches them all.
   - [`status` said that nothing was wrong with a cluster that needed an operator](../bugs/status-missed-outcomes.md)
   - [`status` listed shards that waited for witnesses as serving](../bugs/status-says-waiting-shards-serve.md)
+- **Reports describe different moments.** One that has yet to arrive is no bad news.
+  - [`shard_short_of_copy` flickered, and a job's progress dipped after a failover](../bugs/reports-arrive-in-any-order.md)
 - **Running does not mean useful.** A member may lag, be damaged, or have a full or frozen disk.
   - [`node maintain` called nodes safe to stop that were not](../bugs/safe-to-stop-was-not.md)
   - [A member that needed a snapshot counted as running](../bugs/lagging-member-counted-as-running.md)

@@ -7,6 +7,8 @@ Each rule is followed by the bugs that taught it.
 - **Detect failures apart from any caller's deadline.** Otherwise callers with short deadlines never learn of them.
   - [Callers with short deadlines kept a dead connection for 20 s](../bugs/dead-connection-kept.md)
   - [Clients with short deadlines never learned that a node had gone](../bugs/short-deadlines-never-learn.md)
+- **Failures come together.** When one node is silent, test the idle ones before trusting them with a write.
+  - [After a zone was cut off, a client's puts kept failing for 20 s](../bugs/a-write-lost-to-each-silent-node.md)
 - **Time out on silence.** A long transfer may be healthy, and a dead connection may accept writes. Have the receiver signal progress.
   - [Requests were given up while their bytes were still moving](../bugs/slow-links.md)
   - [A snapshot on a forgotten connection waited for ever](../bugs/snapshot-on-a-dead-connection.md)

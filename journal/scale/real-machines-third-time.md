@@ -80,8 +80,8 @@ What is left:
 
 - **`status` listed some shards as unavailable for 43 s after the restart,** though no request of the clients waited over 0.6 s after the first 14. It then called a healthy node failing, since it "does not take over as leader".
   We profiled the coordinators meanwhile, but gave the machines back without noticing that the leader's files had not been fetched.
-- **After a zone is cut off, puts fail for 20 s,** each after 2.5 s and with an unknown outcome. The client seems to find each silent node by losing a write to it. Not traced.
+- **After a zone is cut off, puts fail for 20 s,** each after 2.5 s and with an unknown outcome. The client found each silent node by losing a write to it, which is [now fixed](../bugs/a-write-lost-to-each-silent-node.md).
 - The rate fell from 28 to 23 GB/s for five minutes after the two nodes died, while 467 GB were repaired. Two nodes are 1.3% of the cluster.
 - Puts during the job got slower. Not traced.
-- One report after the failover gave 6.9 TB as loaded, between 9.3 and 10.3.
+- One report after the failover gave 6.9 TB as loaded, between 9.3 and 10.3. The leader [had not heard every node yet](../bugs/reports-arrive-in-any-order.md).
 - The time left in the first pass was too long, by a fifth at 4 minutes and by over half at 14, since the second pass is cheaper for these processors.

@@ -1,9 +1,13 @@
 package chaos
 
 import (
+	"errors"
 	"reflect"
 	"slices"
 	"testing"
+	"time"
+
+	"github.com/longshore-db/longshore/internal/base/knownbug"
 )
 
 func TestTrialsOnlyAddToASeedsFaults(t *testing.T) {
@@ -34,4 +38,14 @@ func TestSeedsChooseEveryTrialAndNone(t *testing.T) {
 	if len(chosen) != len(trials)+1 {
 		t.Errorf("100 seeds choose only %v", chosen)
 	}
+}
+
+func TestARunWithABrokenPathLeavesTimeForAWrite(t *testing.T) {
+	const seed, leastWaitForRelay = 930107, 3 * time.Second
+	s := withExtraFaults(Options{Seed: seed, Trial: largePackets}.trial().adapt(newSchedule(seed, DefaultDuration, nil), seed), seed)
+	var err error
+	if !slices.ContainsFunc(s.rounds, func(r round) bool { return r.calm > leastWaitForRelay }) {
+		err = errors.New("no calm outlasts the wait for a relay")
+	}
+	knownbug.Expect(t, "`lab chaos` can fail a sound cluster if a path breaks just as its nodes restart", "no calm", err)
 }

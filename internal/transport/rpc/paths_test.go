@@ -94,6 +94,25 @@ func TestAnUploadLeavesAPathThatBeginsToLoseLargePackets(t *testing.T) {
 	n.eventually("an upload gets through", func() bool { return n.upload(memberA, memberB) == memberB })
 }
 
+// The leading coordinator identifies a node before it admits it, and may be calling it as a keeper meanwhile.
+func TestAMemberIsIdentifiedThoughOnlySmallCallsReachIt(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	n := newNetwork(t, abc)
+	n.change(func() { n.largest[path{memberA, memberB}] = 4000 })
+	identified := make(chan error, 1)
+	go func() {
+		_, err := n.pools[memberA].Identify(testContext(t), memberB)
+		identified <- err
+	}()
+	n.eventually("the new connection is made or fails", func() bool {
+		_, _ = n.ask(memberA, memberB, nil) // so that the member seems only busy
+		return len(identified) > 0
+	})
+	if err := <-identified; err != nil {
+		t.Error(err)
+	}
+}
+
 func TestAClientReachesACoordinatorThroughAnother(t *testing.T) {
 	n := newNetwork(t, nil, abc...)
 	n.pool("client", n.folders.Client)
