@@ -99,7 +99,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [With one full disk, a merge that could not finish paused a shard again and again](full-disk-repeats-a-freeze.md)
 - [A full follower refused a large put for good](full-follower-refuses-a-put.md)
 - [`recover --gone` said that nothing was at risk, and gave up the only copy](gone-says-nothing-is-at-risk.md)
-- [A stuck restore of over 1.5 million tables held every name (partly open)](huge-stuck-job-holds-all-names.md)
+- [A stuck restore of over 1.5 million tables held every name (partly a stated limit)](huge-stuck-job-holds-all-names.md)
 - [A hung backup folder stopped coordinators, restores and shutdowns](hung-backup-folder.md)
 - [An import deleted an earlier backup](import-sweeps-earlier-backup.md)
 - [An import succeeded onto the local disk if its share went away while it read](import-under-an-unmounted-share.md)
@@ -215,7 +215,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [One node's silent path to the store paused a backup, and `status` did not name it](silent-path-to-the-store.md)
 - [A reboot within 10 s after a zone fell silent stopped shards until the zone returned](silent-witnesses-listed-again.md)
 - [Requests were given up while their bytes were still moving](slow-links.md)
-- [A restore beside a frozen disk can take over a minute to end (open)](slow-settling-beside-frozen-disk.md)
+- [A restore beside a frozen disk could take over a minute to end](slow-settling-beside-frozen-disk.md)
 - [A node that missed a split deleted the right half's last copy](snapshot-deletes-right-halfs-last-copy.md)
 - [A snapshot on a forgotten connection waited for ever](snapshot-on-a-dead-connection.md)
 - [A shard that split at a restored file's last key could never be copied](split-at-a-files-last-key.md)

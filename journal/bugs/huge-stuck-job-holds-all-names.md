@@ -1,4 +1,4 @@
-# A stuck restore of over 1.5 million tables held every name (partly open)
+# A stuck restore of over 1.5 million tables held every name (partly a stated limit)
 
 **Known since** jobs first reserved their names by hashes (final-refusals.md).
 
