@@ -18,6 +18,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/longshore-db/longshore/api"
+	"github.com/longshore-db/longshore/backup"
 	"github.com/longshore-db/longshore/client"
 	"github.com/longshore-db/longshore/internal/base/parallel"
 	"github.com/longshore-db/longshore/internal/base/slowtest"
@@ -62,6 +63,7 @@ type cluster struct {
 	folders             trusttest.Set
 	ports               sync.Map    // by stored address, the real one
 	cutOff              atomic.Bool // cutOffNode cannot reach the store
+	key                 *backup.Key // the coordinators', from their next start
 	admin               api.AdminClient
 	client              *client.Client
 	stop                func()
@@ -113,7 +115,7 @@ func (c *cluster) configure(name string) process.Config {
 	c.ports.Store(addressOf(name), listener.Addr().String())
 	return process.Config{
 		Name: name, Data: filepath.Join(c.dir, name), Advertise: addressOf(name), Zone: "zone" + name[len(name)-2:],
-		Listener: listener, Folder: c.folders.Node, Dial: c.dialAs(name), FS: vfs.Default,
+		Listener: listener, Folder: c.folders.Node, Dial: c.dialAs(name), FS: vfs.Default, BackupKey: c.key,
 		Log: slog.New(slog.NewTextHandler(c.Output(), &slog.HandlerOptions{Level: slog.LevelWarn})).With("process", name),
 	}
 }
@@ -121,6 +123,22 @@ func (c *cluster) configure(name string) process.Config {
 // start runs every process but the absent nodes, with new credentials, until stop is called or the test ends.
 func (c *cluster) start(absent ...string) {
 	nodes := slices.DeleteFunc(slices.Clone(c.nodes), func(name string) bool { return slices.Contains(absent, name) })
+	ctx := c.launch(nodes)
+	c.until("every process is live", func() bool {
+		reply, err := c.admin.ListNodes(ctx, &api.ListNodesRequest{})
+		c.must(err)
+		live := 0
+		for _, n := range reply.Nodes {
+			if n.Live {
+				live++
+			}
+		}
+		return live == len(c.coordinators)+len(nodes)
+	})
+}
+
+// launch runs the coordinators and some nodes, and does not wait for them. The context ends when they are to stop.
+func (c *cluster) launch(nodes []string) context.Context {
 	ctx, cancel := context.WithCancel(c.ctx)
 	var running sync.WaitGroup
 	serve := func(names []string, run runner) {
@@ -148,17 +166,7 @@ func (c *cluster) start(absent ...string) {
 	})
 	c.must(err)
 	c.Cleanup(c.stop)
-	c.until("every process is live", func() bool {
-		reply, err := c.admin.ListNodes(ctx, &api.ListNodesRequest{})
-		c.must(err)
-		live := 0
-		for _, n := range reply.Nodes {
-			if n.Live {
-				live++
-			}
-		}
-		return live == len(c.coordinators)+len(nodes)
-	})
+	return ctx
 }
 
 func (c *cluster) until(what string, done func() bool) {

@@ -32,6 +32,8 @@ type contents struct {
 	Jobs    map[string]string // by id, the state
 	Records *records          // nil in format 1
 	Held    *pausedJob        // nil in format-3 and before
+	JobSets []jobSet          // nil before format 4
+	Late    tables            // what lateJob has yet to open, if the set has it
 }
 
 func TestEverySavedSetOpens(t *testing.T) {
@@ -56,15 +58,26 @@ func checkSet(t *testing.T, path string) {
 	if want.Held != nil {
 		c.checkMarks()
 	}
+	if want.JobSets != nil {
+		c.checkStoredRevocations(want.Records.Revoked[0])
+		c.wantTables("the encrypted point", c.newestPoint(encryptedRepository, savedKey()), want.Backups["large"])
+	}
 	if want.Records != nil {
 		c.checkRecords(want)
 	} else {
 		c.start()
 	}
 	c.checkFolders(stopped, stored)
+	if want.Late != nil {
+		c.resume(lateJob, "")
+		maps.Copy(want.Cluster, want.Late)
+	}
 	if want.Held != nil {
 		c.finish(heldJob, *want.Held)
 		maps.Copy(want.Cluster, want.Held.Tables)
+	}
+	for _, jobs := range want.JobSets {
+		c.checkJobs(want.Cluster, jobs)
 	}
 	c.wantTables("the cluster", c.read(), want.Cluster)
 	for id, state := range want.Jobs {

@@ -19,7 +19,7 @@ import (
 	"github.com/longshore-db/longshore/internal/storage/engine"
 )
 
-// This file writes and checks the optional records of format 3, which its first set lacks.
+// This file writes and checks the optional records of a process's own disk, which the first set of format 3 lacks.
 
 const (
 	heldJob    = "held"   // has sealed shards, and has published none
@@ -66,7 +66,7 @@ func (c *cluster) addHeldJob() *pausedJob {
 func (c *cluster) checkMarks() {
 	unpublished := false
 	for _, name := range c.nodes {
-		held := c.nodeRecords(name)
+		held := c.ownRecords(name)
 		if name == cutOffNode && !strings.Contains(held["nstores"], urlOf(heldJob)) {
 			c.Errorf("%s suspects the stores %q", name, held["nstores"])
 		}
@@ -79,11 +79,29 @@ func (c *cluster) checkMarks() {
 	}
 }
 
-// nodeRecords returns what a node keeps in its log database besides the logs. It opens only a copy of the disk.
-func (c *cluster) nodeRecords(name string) map[string]string {
+// checkStoredRevocations fails unless each stopped process would refuse a name without hearing from the catalog.
+func (c *cluster) checkStoredRevocations(revoked string) {
+	for _, name := range slices.Concat(c.coordinators, c.nodes) {
+		if stored := c.ownRecords(name)["ndenied"]; !strings.Contains(stored, revoked) {
+			c.Errorf("%s has stored the revocations %q, which lack %s", name, stored, revoked)
+		}
+	}
+}
+
+// ownRecords returns what a process keeps in its log database besides the logs. It opens only a copy of the disk.
+func (c *cluster) ownRecords(name string) map[string]string {
 	dir := c.TempDir()
 	c.must(os.CopyFS(dir, os.DirFS(filepath.Join(c.dir, name))))
-	disk, err := engine.Open(engine.Config{FS: vfs.Default, Dir: dir, Log: slog.New(slog.DiscardHandler)})
+	var disk interface {
+		LogDB() *pebble.DB
+		Close() error
+	}
+	var err error
+	if config := (engine.Config{FS: vfs.Default, Dir: dir, Log: slog.New(slog.DiscardHandler)}); slices.Contains(c.nodes, name) {
+		disk, err = engine.Open(config)
+	} else {
+		disk, err = engine.OpenDisk(config)
+	}
 	c.must(err)
 	records, err := disk.LogDB().NewIter(&pebble.IterOptions{LowerBound: []byte("n"), UpperBound: []byte("o")})
 	c.must(err)

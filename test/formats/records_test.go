@@ -52,14 +52,8 @@ func (c *cluster) addRecords(r *records, id string) {
 	}
 	r.Paused[id] = job
 	c.importTables(id, tenants, 4<<10)
-	_, err := c.admin.Restore(c.ctx, &api.RestoreRequest{
-		Url: urlOf(id), Id: id, Prefix: id + "-", GroupBy: "/", First: []string{"b/*"}, Prefer: api.Preference_PREFERENCE_RESTORE,
-		RateLimit: 1, // so that no file arrives before the pause
-	})
-	c.must(err)
-	c.until("the job loads", func() bool { return c.job(id).Phase == "load" })
+	c.hold(&api.RestoreRequest{Url: urlOf(id), Id: id, Prefix: id + "-", GroupBy: "/", First: []string{"b/*"}, Prefer: api.Preference_PREFERENCE_RESTORE})
 	c.control(&api.ControlJobRequest{Id: id, Action: api.ControlJobRequest_ACTION_FIRST, First: []string{"c/*"}})
-	c.control(&api.ControlJobRequest{Id: id, Action: api.ControlJobRequest_ACTION_PAUSE})
 }
 
 // addSettings leaves a limit on repair, a revocation, and a node under maintenance.
@@ -67,9 +61,7 @@ func (c *cluster) addSettings(r *records) {
 	r.RepairLimit, r.Absent = 123<<20, c.nodes[0]
 	_, err := c.admin.LimitRepair(c.ctx, &api.LimitRepairRequest{RateLimit: proto.Int64(r.RepairLimit)})
 	c.must(err)
-	r.Revoked = []string{"former-app"}
-	_, err = c.admin.Revoke(c.ctx, &api.RevokeRequest{Name: r.Revoked[0], Force: true})
-	c.must(err)
+	c.revoke(r, "former-app")
 	maintain := &api.ChangeNodeRequest{
 		Action: api.ChangeNodeRequest_ACTION_MAINTAIN, Name: r.Absent, MaintenanceMs: time.Hour.Milliseconds(), Token: rand.Uint64(),
 	}
@@ -79,6 +71,12 @@ func (c *cluster) addSettings(r *records) {
 		return reply.ShardsAtRisk == 0
 	})
 	r.StoppedUnixMs = time.Now().UnixMilli()
+}
+
+func (c *cluster) revoke(r *records, name string) {
+	r.Revoked = append(r.Revoked, name)
+	_, err := c.admin.Revoke(c.ctx, &api.RevokeRequest{Name: name, Force: true})
+	c.must(err)
 }
 
 // checkRecords starts the cluster and finishes its paused jobs, whose tables it adds to want.
@@ -130,9 +128,7 @@ func (c *cluster) finish(id string, want pausedJob) {
 	if job.State != "paused" || job.Groups != want.Groups || !slices.Equal(ranks, want.Ranks) || job.Prefer != api.Preference_PREFERENCE_RESTORE {
 		c.Errorf("job %s is %v; want it paused, with %d groups and the ranks %q, and preferred to clients", id, job, want.Groups, want.Ranks)
 	}
-	c.control(&api.ControlJobRequest{Id: id, Action: api.ControlJobRequest_ACTION_LIMIT})
-	c.control(&api.ControlJobRequest{Id: id, Action: api.ControlJobRequest_ACTION_RESUME})
-	c.succeeds(id)
+	c.resume(id, "")
 }
 
 func (c *cluster) wantRefusal(token uint64, table string) {

@@ -60,7 +60,7 @@ func (c *cluster) fill() contents {
 	maps.Copy(now, clone(small))
 	want := contents{
 		Backups: map[string]tables{"large": large, "small": small}, Cluster: now,
-		Jobs: map[string]string{"large": "succeeded", "small": "succeeded", "logged": "succeeded", "live": "succeeded"},
+		Jobs: map[string]string{"large": "succeeded", "small": "succeeded", "logged": "succeeded", "live": "succeeded", encryptedRepository: "succeeded"},
 	}
 	edit := func(value string, n int) {
 		for _, table := range []string{"attached", "rewritten", "created"} {
@@ -78,15 +78,23 @@ func (c *cluster) fill() contents {
 	}
 
 	// All this ends up in the catalog's checkpoint, and in the engines' tables.
+	c.key = savedKey()
 	c.start()
-	c.restore(&api.RestoreRequest{Url: urlOf("large"), Id: "large", ShardSize: 8 << 10, Policy: &api.Policy{AllowSmallShards: true}})
-	c.stop() // so that the two share no pack, which would be mostly dead and so be rewritten
+	want.Records = &records{Paused: map[string]pausedJob{}, Refusals: map[uint64]string{}}
+	c.revoke(want.Records, "early-app")
+	c.restore(&api.RestoreRequest{Url: urlOf("large"), Id: "large", Plaintext: true, ShardSize: 8 << 10, Policy: &api.Policy{AllowSmallShards: true}})
+	c.backUp(&api.BackupRequest{Url: urlOf(encryptedRepository), Id: encryptedRepository, Repository: true})
+	c.stop() // so that the two restores share no pack, which would be mostly dead and so be rewritten
+	c.key = nil
+	if *save != "" { // other runs leave recoveries to test/e2e
+		c.forceRecovery()
+	}
 	c.start()
 	c.restore(&api.RestoreRequest{Url: urlOf("small"), Id: "small"})
 	c.change(now, api.ChangeTableRequest_ACTION_CREATE, "créée", "")
 	c.change(now, api.ChangeTableRequest_ACTION_RENAME, "créée", "created")
 	edit(flushedValue, 3)
-	want.Records = &records{Paused: map[string]pausedJob{}, Refusals: map[uint64]string{}}
+	want.JobSets = append(want.JobSets, c.addJobs(now, "early"))
 	c.addRecords(want.Records, "checkpointed")
 	c.forceCheckpoint()
 
@@ -97,8 +105,9 @@ func (c *cluster) fill() contents {
 	now["logged/attached"] = maps.Clone(large["attached"])
 	c.change(now, api.ChangeTableRequest_ACTION_DROP, "dropped", "")
 	c.change(now, api.ChangeTableRequest_ACTION_CREATE, "never written", "")
+	want.JobSets = append(want.JobSets, c.addJobs(now, "late"))
 	c.addRecords(want.Records, "uncheckpointed")
-	c.backUp(&api.BackupRequest{Url: urlOf("live"), Id: "live", Tables: []string{"attached", "created", "empty", "logged/*", "never*", "rewritten"}})
+	c.backUp(&api.BackupRequest{Url: urlOf("live"), Id: "live", Tables: []string{"attached", "created", "early/*", "empty", "late/*", "logged/*", "never*", "rewritten"}})
 	c.backUp(&api.BackupRequest{Url: urlOf(partialBackup), Id: partialBackup, AllowPartial: true})
 	want.Backups["live"], want.Backups[partialBackup] = clone(now), clone(now)
 	edit(loggedValue, 1) // deletes a key that was written before the restart
@@ -106,8 +115,14 @@ func (c *cluster) fill() contents {
 	c.write("created", "in pieces", now["created"]["in pieces"])
 	c.change(now, api.ChangeTableRequest_ACTION_RENAME, "rewritten", "rewritten, renamed")
 	c.wantTables("the cluster", c.scan(), now)
+	if *save != "" { // the pause races with the last replica
+		want.Late = c.addLateJob(now)
+	}
 	want.Held = c.addHeldJob()
 	c.addSettings(want.Records)
+	if want.Late != nil && c.job(lateJob).LateReplicas == 0 {
+		c.Error("no replica has stayed late; save the set again")
+	}
 	c.stop()
 	return want
 }

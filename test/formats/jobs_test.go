@@ -1,0 +1,157 @@
+package formats
+
+import (
+	"maps"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+
+	"github.com/longshore-db/longshore/api"
+	"github.com/longshore-db/longshore/backup"
+	"github.com/longshore-db/longshore/backup/backuptest"
+	"github.com/longshore-db/longshore/internal/storage/repository"
+)
+
+// This file writes and checks what data folders hold since format 4, most of it about new kinds of jobs.
+
+const (
+	encryptedRepository = "encrypted" // also the id of its job
+	lateJob             = "two-passes"
+)
+
+// jobSet is a part of contents: jobs whose ids begin with its Name. Its fields are never renamed.
+type jobSet struct {
+	Name      string
+	Replacing tables // what the paused replacement is to swap in
+	Point     tables // what each recovery point of the paused standing backup holds
+}
+
+// addJobs leaves a finished and a paused job of each kind, a cancelled restore, and a drop of several tables.
+func (c *cluster) addJobs(model tables, name string) jobSet {
+	source := tables{"a": numbered(30), "b": numbered(20), "c": numbered(10)}
+	c.importTables(name+"-source", source, 4<<10)
+	c.must(os.CopyFS(filepath.Join(c.store.Dir, name+"-mirror"), os.DirFS(filepath.Join(c.store.Dir, name+"-source"))))
+	url, mirror, prefix := urlOf(name+"-source"), urlOf(name+"-mirror"), name+"/"
+	for table := range source {
+		c.change(model, api.ChangeTableRequest_ACTION_CREATE, prefix+table, "")
+		c.write(prefix+table, "old", table)
+		model[prefix+table]["old"] = table
+	}
+
+	c.restore(&api.RestoreRequest{Url: url, Id: name + "-verified", VerifyOnly: true, Mirrors: []string{mirror}})
+	c.hold(&api.RestoreRequest{Url: url, Id: name + "-replaced", Prefix: prefix, Exclude: []string{"c"}, Replace: true, KeepOld: "old/", ReadyCopies: 1})
+	c.resume(name+"-replaced", mirror)
+	model[prefix+"a"], model[prefix+"b"] = maps.Clone(source["a"]), maps.Clone(source["b"])
+	drop := &api.ChangeTableRequest{Action: api.ChangeTableRequest_ACTION_DROP, Token: rand.Uint64()}
+	for table, err := range c.client.Tables(c.ctx) {
+		if c.must(err); table.Name == "old/"+prefix+"a" || table.Name == "old/"+prefix+"b" {
+			drop.Tables = append(drop.Tables, &api.NamedTable{Id: table.ID, Name: table.Name})
+		}
+	}
+	_, err := c.admin.ChangeTable(c.ctx, drop)
+	c.must(err)
+
+	standing := name + "-standing"
+	_, err = c.admin.Backup(c.ctx, &api.BackupRequest{
+		Url: urlOf(standing), Id: standing, Repository: true, EveryMs: 1000, Tables: []string{prefix + "*"}, Exclude: []string{prefix + "c"},
+	})
+	c.must(err)
+	c.until("there are two points", func() bool { return c.job(standing).Points >= 2 })
+	c.control(&api.ControlJobRequest{Id: standing, Action: api.ControlJobRequest_ACTION_PAUSE})
+
+	c.hold(&api.RestoreRequest{Url: url, Id: name + "-cancelled", Prefix: "cancelled/" + prefix})
+	c.control(&api.ControlJobRequest{Id: name + "-cancelled", Action: api.ControlJobRequest_ACTION_CANCEL})
+	c.hold(&api.RestoreRequest{Url: url, Id: name + "-verifying", VerifyOnly: true})
+	c.hold(&api.RestoreRequest{Url: url, Id: name + "-replacing", Prefix: prefix, Tables: []string{"c"}, Replace: true, KeepOld: "old/"})
+	return jobSet{Name: name, Replacing: tables{prefix + "c": source["c"]}, Point: tables{prefix + "a": source["a"], prefix + "b": source["b"]}}
+}
+
+// checkJobs finishes the paused jobs of a set, and applies them to the model.
+func (c *cluster) checkJobs(model tables, s jobSet) {
+	if job := c.job(s.Name + "-replaced"); job.TablesReplaced != 2 || job.KeepOld != "old/" || len(job.Locations) != 2 {
+		c.Errorf("job %v should have replaced and kept two tables, from two locations", job)
+	}
+	if job := c.job(s.Name + "-verified"); job.Kind != "verify" || job.State != "succeeded" || len(job.Locations) != 2 {
+		c.Errorf("job %v should have verified a backup at two locations", job)
+	}
+	c.until("the restore is cancelled", func() bool { return c.job(s.Name+"-cancelled").State == "cancelled" })
+
+	standing := s.Name + "-standing"
+	points := c.job(standing).Points
+	if points < 2 {
+		c.Errorf("job %s has added %d points, want two or more", standing, points)
+	}
+	c.control(&api.ControlJobRequest{Id: standing, Action: api.ControlJobRequest_ACTION_RESUME})
+	c.until("there is another point", func() bool { return c.job(standing).Points > points })
+	c.control(&api.ControlJobRequest{Id: standing, Action: api.ControlJobRequest_ACTION_CANCEL})
+	c.wantTables("the newest point", c.newestPoint(standing, nil), s.Point)
+
+	c.resume(s.Name+"-verifying", "")
+	c.resume(s.Name+"-replacing", "")
+	for table, pairs := range s.Replacing {
+		model["old/"+table], model[table] = model[table], pairs
+	}
+}
+
+// addLateJob leaves a paused restore with one table that is open and written to, although a replica holds only its log.
+// It returns the tables that have yet to open.
+func (c *cluster) addLateJob(model tables) tables {
+	const open, closed = "opened early", "opened later"
+	model[open] = numbered(1000)
+	rest := numbered(15_000) // which holds up the late replicas
+	c.importTables(lateJob, tables{open: model[open], closed: rest}, 16<<10)
+	_, err := c.admin.Restore(c.ctx, &api.RestoreRequest{
+		Url: urlOf(lateJob), Id: lateJob, First: []string{open}, Source: api.Source_SOURCE_STORE, RateLimit: 20 << 10,
+		ShardSize: 24 << 10, Policy: &api.Policy{AllowSmallShards: true},
+	})
+	c.must(err)
+	c.until("the table opens", func() bool { return c.job(lateJob).TablesDone > 0 })
+	c.control(&api.ControlJobRequest{Id: lateJob, Action: api.ControlJobRequest_ACTION_PAUSE})
+	c.write(open, keyOf(0), loggedValue)
+	model[open][keyOf(0)] = loggedValue
+	return tables{closed: rest}
+}
+
+// hold starts a restore, and pauses it before any file has arrived.
+func (c *cluster) hold(r *api.RestoreRequest) {
+	c.Helper()
+	r.RateLimit = 1
+	_, err := c.admin.Restore(c.ctx, r)
+	c.must(err)
+	c.until("the job loads", func() bool { return c.job(r.Id).Phase == "load" })
+	c.control(&api.ControlJobRequest{Id: r.Id, Action: api.ControlJobRequest_ACTION_PAUSE})
+}
+
+// resume lets a held restore succeed. from is another URL of its backup, or empty.
+func (c *cluster) resume(id, from string) {
+	c.Helper()
+	c.control(&api.ControlJobRequest{Id: id, Action: api.ControlJobRequest_ACTION_LIMIT})
+	c.control(&api.ControlJobRequest{Id: id, Action: api.ControlJobRequest_ACTION_RESUME, From: from})
+	c.succeeds(id)
+}
+
+func savedKey() *backup.Key { return value(backup.ParseKey([]byte(savedKeys["encrypted"]))) }
+
+func (c *cluster) newestPoint(name string, key *backup.Key) tables {
+	point, err := repository.Choose(c.ctx, c.openBackup(name), key, repository.Choice{})
+	c.must(err)
+	return backuptest.Contents(c.T, point)
+}
+
+// forceRecovery has the stopped cluster's catalog go on from three of its keepers, which leaves a fork in its history.
+func (c *cluster) forceRecovery() {
+	for _, name := range coordinators {
+		c.must(os.RemoveAll(filepath.Join(c.dir, name)))
+	}
+	c.launch(c.nodes[:3])
+	var plan *api.CatalogRecovery
+	c.until("a copy of the catalog is found", func() bool {
+		plan, _ = c.admin.PlanCatalogRecovery(c.ctx, &api.PlanCatalogRecoveryRequest{})
+		return plan.GetLineage() != 0
+	})
+	c.until("the catalog is recovered", func() bool {
+		_, err := c.admin.RecoverCatalog(c.ctx, &api.RecoverCatalogRequest{Plan: plan, Force: true})
+		return err == nil
+	})
+	c.stop()
+}
