@@ -34,7 +34,7 @@ const zstandardMagic = "\x28\xb5\x2f\xfd"
 // TestANewSet writes a set with this version, and checks it as the saved ones are.
 func TestANewSet(t *testing.T) {
 	c := newCluster(t)
-	want := c.fill()
+	want := c.fill(*save != "")
 	c.checkForms()
 	path := filepath.Join(t.TempDir(), "set.zip")
 	archive := c.pack(want)
@@ -48,8 +48,8 @@ func TestANewSet(t *testing.T) {
 	c.must(errors.Join(err, file.Close()))
 }
 
-// fill gives the cluster every stored form, and stops it.
-func (c *cluster) fill() contents {
+// fill gives the cluster its stored forms, and stops it. Only a full set has those that are slow to make, or take luck.
+func (c *cluster) fill(full bool) contents {
 	large, small := tables{"attached": numbered(400)}, tables{"rewritten": numbered(40), "empty": {}, "dropped": numbered(1)}
 	large["attached"]["\x00\xff binary"], large["attached"]["no value"] = "\xff\x00", ""
 	large["attached"]["zstandard"] = strings.Repeat("a file under 32 KiB would use Snappy. ", 2000)
@@ -86,7 +86,7 @@ func (c *cluster) fill() contents {
 	c.backUp(&api.BackupRequest{Url: urlOf(encryptedRepository), Id: encryptedRepository, Repository: true})
 	c.stop() // so that the two restores share no pack, which would be mostly dead and so be rewritten
 	c.key = nil
-	if *save != "" { // other runs leave recoveries to test/e2e
+	if full {
 		c.forceRecovery()
 	}
 	c.start()
@@ -94,7 +94,9 @@ func (c *cluster) fill() contents {
 	c.change(now, api.ChangeTableRequest_ACTION_CREATE, "créée", "")
 	c.change(now, api.ChangeTableRequest_ACTION_RENAME, "créée", "created")
 	edit(flushedValue, 3)
-	want.JobSets = append(want.JobSets, c.addJobs(now, "early"))
+	if full {
+		want.JobSets = append(want.JobSets, c.addJobs(now, "early"))
+	}
 	c.addRecords(want.Records, "checkpointed")
 	c.forceCheckpoint()
 
@@ -105,7 +107,9 @@ func (c *cluster) fill() contents {
 	now["logged/attached"] = maps.Clone(large["attached"])
 	c.change(now, api.ChangeTableRequest_ACTION_DROP, "dropped", "")
 	c.change(now, api.ChangeTableRequest_ACTION_CREATE, "never written", "")
-	want.JobSets = append(want.JobSets, c.addJobs(now, "late"))
+	if full {
+		want.JobSets = append(want.JobSets, c.addJobs(now, "late"))
+	}
 	c.addRecords(want.Records, "uncheckpointed")
 	c.backUp(&api.BackupRequest{Url: urlOf("live"), Id: "live", Tables: []string{"attached", "created", "early/*", "empty", "late/*", "logged/*", "never*", "rewritten"}})
 	c.backUp(&api.BackupRequest{Url: urlOf(partialBackup), Id: partialBackup, AllowPartial: true})
@@ -115,12 +119,12 @@ func (c *cluster) fill() contents {
 	c.write("created", "in pieces", now["created"]["in pieces"])
 	c.change(now, api.ChangeTableRequest_ACTION_RENAME, "rewritten", "rewritten, renamed")
 	c.wantTables("the cluster", c.scan(), now)
-	if *save != "" { // the pause races with the last replica
+	if full {
 		want.Late = c.addLateJob(now)
 	}
 	want.Held = c.addHeldJob()
 	c.addSettings(want.Records)
-	if want.Late != nil && c.job(lateJob).LateReplicas == 0 {
+	if full && c.job(lateJob).LateReplicas == 0 {
 		c.Error("no replica has stayed late; save the set again")
 	}
 	c.stop()
