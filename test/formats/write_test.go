@@ -111,7 +111,7 @@ func (c *cluster) fill(full bool) contents {
 		want.JobSets = append(want.JobSets, c.addJobs(now, "late"))
 	}
 	c.addRecords(want.Records, "uncheckpointed")
-	c.backUp(&api.BackupRequest{Url: urlOf("live"), Id: "live", Tables: []string{"attached", "created", "early/*", "empty", "late/*", "logged/*", "never*", "rewritten"}})
+	c.backUp(&api.BackupRequest{Url: urlOf("live"), Id: "live", Tables: slices.Sorted(maps.Keys(now))})
 	c.backUp(&api.BackupRequest{Url: urlOf(partialBackup), Id: partialBackup, AllowPartial: true})
 	want.Backups["live"], want.Backups[partialBackup] = clone(now), clone(now)
 	edit(loggedValue, 1) // deletes a key that was written before the restart
