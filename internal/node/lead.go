@@ -43,7 +43,7 @@ func (n *node) lead(r *replica, record *pb.Shard, status replication.Status, rep
 	if report.StuckCopies = r.failedCopies.stuck(time.Now()); report.StuckCopies != nil && (retry <= 0 || retry > time.Second) {
 		retry = time.Second // to withdraw it
 	}
-	report.Lagging = status.Lagging
+	report.Lagging, report.HandoverQueued = status.Lagging, status.HandOverQueued
 	settled := status.Settled >= record.Gen
 	ahead := max(state.Gen, status.Gen) > record.Gen // a newer record is on its way
 	applied := order == nil && !misfit && !ahead

@@ -884,8 +884,10 @@ type ReplicaReport struct {
 	Filled bool `protobuf:"varint,481,opt,name=filled,proto3" json:"filled,omitempty"`
 	// It waits for a snapshot, in place of the backup's files.
 	WantsSnapshot bool `protobuf:"varint,482,opt,name=wants_snapshot,json=wantsSnapshot,proto3" json:"wants_snapshot,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// From the leader: its first try at handing over waits behind other work of its own node.
+	HandoverQueued bool `protobuf:"varint,483,opt,name=handover_queued,json=handoverQueued,proto3" json:"handover_queued,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ReplicaReport) Reset() {
@@ -1187,6 +1189,13 @@ func (x *ReplicaReport) GetFilled() bool {
 func (x *ReplicaReport) GetWantsSnapshot() bool {
 	if x != nil {
 		return x.WantsSnapshot
+	}
+	return false
+}
+
+func (x *ReplicaReport) GetHandoverQueued() bool {
+	if x != nil {
+		return x.HandoverQueued
 	}
 	return false
 }
@@ -3422,7 +3431,7 @@ const file_internal_pb_cluster_proto_rawDesc = "" +
 	"BrokenPath\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x14\n" +
 	"\x05cause\x18\x02 \x01(\tR\x05cause\x12\x10\n" +
-	"\x03via\x18\x03 \x01(\tR\x03via\"\xc6\v\n" +
+	"\x03via\x18\x03 \x01(\tR\x03via\"\xf0\v\n" +
 	"\rReplicaReport\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\x04R\x05shard\x12\x18\n" +
 	"\areplica\x18\x02 \x01(\x04R\areplica\x12=\n" +
@@ -3472,7 +3481,8 @@ const file_internal_pb_cluster_proto_rawDesc = "" +
 	"\vunpublished\x18{ \x01(\bR\vunpublished\x12\x1a\n" +
 	"\bone_pass\x18\xe0\x03 \x01(\bR\aonePass\x12\x17\n" +
 	"\x06filled\x18\xe1\x03 \x01(\bR\x06filled\x12&\n" +
-	"\x0ewants_snapshot\x18\xe2\x03 \x01(\bR\rwantsSnapshot\x1a>\n" +
+	"\x0ewants_snapshot\x18\xe2\x03 \x01(\bR\rwantsSnapshot\x12(\n" +
+	"\x0fhandover_queued\x18\xe3\x03 \x01(\bR\x0ehandoverQueued\x1a>\n" +
 	"\x10StuckCopiesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"V\n" +

@@ -26,7 +26,7 @@ type group struct {
 
 // gather returns the groups in order of their first tables, and each table's position among them.
 func gather(tables []Table) (groups []group, groupOf []int) {
-	groupOf = make([]int, len(tables))
+	groups, groupOf = make([]group, 0, len(tables)), make([]int, len(tables))
 	named := map[string]int{}
 	for i, t := range tables {
 		position, known := named[t.Group]

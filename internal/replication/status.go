@@ -44,6 +44,7 @@ func (r *replica) publish() {
 		Voters: r.voters, Learners: r.learners, Gen: r.roster().GetGen(), Settled: r.settled(), Lagging: r.lagging(),
 	}
 	status.Diverged = r.divergedIn != 0 && r.divergedIn == status.Term && r.log.applied >= r.log.hard.commit
+	status.HandOverQueued = r.handOverQueued()
 	status.LongLog = r.longLog && r.logOnly()
 	if status.LogOnly = r.logOnly(); status.LogOnly && r.leadership != nil {
 		status.Leader, status.Leading = Member{}, false
@@ -65,6 +66,15 @@ func (r *replica) publish() {
 		status.WaitingFor = nil // no answer would help
 	}
 	r.g.publish(status, r.summary())
+}
+
+// handOverQueued returns Status.HandOverQueued. The successor may first need a nudge to catch up.
+func (r *replica) handOverQueued() bool {
+	l := r.leadership
+	if l == nil || l.failedHandOver {
+		return false
+	}
+	return l.handOver.queued || l.nudge.queued && r.preferred() != raft.None && r.preferred() != r.id
 }
 
 // lagging returns Status.Lagging.

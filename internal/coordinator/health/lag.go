@@ -28,3 +28,10 @@ func (l *lag) note(now time.Time, behind bool) {
 func (v *View) Lag() time.Duration {
 	return max(0, v.lag.longest-time.Duration(schedule.Delay*float64(time.Second)))
 }
+
+// nextReportDelay returns how long a node's report was queued, given that of the one before, and how far apart the two were
+// taken and sent. A busy leader leaves reports in their streams, for longer the more a node sends. The sum leaks
+// a hundredth of the time, so that a node's slow clock does not add up to a delay.
+func nextReportDelay(before, takenApart, sentApart time.Duration) time.Duration {
+	return max(0, before+takenApart-sentApart-sentApart/100)
+}

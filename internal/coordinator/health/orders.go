@@ -131,7 +131,7 @@ func (v *View) owedWhileServing(s *pb.Shard, r *pb.Replica) (kind orderKind, byt
 		return orderCommit, bytes, (!s.Settled || report.Measuring) && len(s.Leaving) == 0 && s.Survivor == nil && !v.Unreadable(s, r) &&
 			allOthers(s, r, func(o *pb.Replica) bool { return v.CaughtUp(s, o) && v.TakesWrites(o.Node) })
 	default:
-		return orderLead, 0, r.Id == s.Leader && len(s.Leaving) == 0 && v.MayLead(r.Node) && !v.Unreadable(s, r)
+		return orderLead, 0, r.Id == s.Leader && len(s.Leaving) == 0 && v.MayLead(r.Node) && !v.Unreadable(s, r) && !leading.HandoverQueued
 	}
 }
 
@@ -157,7 +157,10 @@ func (v *View) carriedOut(s *pb.Shard, o order) bool {
 		return report.GetState() == pb.ReplicaReport_LOADED
 	case orderFreeze:
 		return report.GetFrozenGen() == s.Gen
-	case orderLead, orderCommit:
+	case orderLead: // one that the leader has queued is not the successor's to carry out yet
+		_, leading := v.Leader(s)
+		return report.GetLeading() || leading.GetHandoverQueued()
+	case orderCommit:
 		return report.GetLeading()
 	default:
 		return v.CaughtUp(s, r)

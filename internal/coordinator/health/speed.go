@@ -59,6 +59,7 @@ func filesIn(s *pb.Shard, bytes int64) int64 {
 func (v *View) measure(n *Status, sessionAge time.Duration) {
 	interval := v.Now.Sub(n.reported)
 	if sessionAge > 0 {
+		n.reportDelay = nextReportDelay(n.reportDelay, interval, sessionAge-n.sessionAge)
 		interval, n.sessionAge = sessionAge-n.sessionAge, sessionAge
 	}
 	// A session begins with a report on every replica, which may take seconds and shows nothing of the node's speed.

@@ -93,6 +93,7 @@ type Status struct {
 
 	connected, reported time.Time     // when its session began, and when it last reported
 	sessionAge          time.Duration // as of that report, by its own clock
+	reportDelay         time.Duration // how long that report was queued on its way
 	measuring           bool          // it has had time to repeat the reports of its earlier sessions
 	measuredOnce        bool          // it has been, in some session with this leader
 	unreported          int           // replicas that it is to load, and has not reported on
@@ -175,7 +176,7 @@ func (v *View) Connect(node string) {
 		v.setJobs(n, nil)
 	}
 	n.Live = true
-	n.connected, n.reported, n.sessionAge, n.measuring = v.Now, v.Now, 0, false
+	n.connected, n.reported, n.sessionAge, n.reportDelay, n.measuring = v.Now, v.Now, 0, 0, false
 	v.touchAll(node)
 }
 
