@@ -152,11 +152,7 @@ func (s *Splitter) Finish() Split {
 	s.endTable()
 	s.keepOneWhole()
 
-	var class [classes][]group
-	for _, g := range s.groups {
-		c := s.classOf(g)
-		class[c] = append(class[c], g)
-	}
+	class := s.groupsByClass()
 	var tables [classes]int
 	for c, groups := range class {
 		slices.SortStableFunc(groups, compareGroups)
@@ -167,6 +163,8 @@ func (s *Splitter) Finish() Split {
 		ShardSize: s.size,
 		Sections:  []int{tables[firstCut] + tables[firstWhole], tables[laterWhole], tables[laterCut]},
 		Groups:    len(s.groups),
+		Order:     make([]int, 0, len(s.tables)),
+		Shards:    make([]Shard, 0, s.expectedShards()),
 	}
 	s.appendCut(&split, class[firstCut])
 	if s.enough(sum(class[firstWhole])) && s.enough(sum(class[laterWhole])) {
@@ -181,6 +179,32 @@ func (s *Splitter) Finish() Split {
 		split.Shards = mergeToEvenCount(joined, s.nodes, s.bound)
 	}
 	return split
+}
+
+// groupsByClass divides the groups among the classes, in order.
+func (s *Splitter) groupsByClass() (class [classes][]group) {
+	var counts [classes]int
+	for _, g := range s.groups {
+		counts[s.classOf(g)]++
+	}
+	for c, count := range counts {
+		class[c] = make([]group, 0, count)
+	}
+	for _, g := range s.groups {
+		c := s.classOf(g)
+		class[c] = append(class[c], g)
+	}
+	return class
+}
+
+// expectedShards is a generous estimate of the number of shards. The splitter's long lists are allocated once, because Go
+// cannot interrupt the copying of one that grows. A garbage collection then stops the whole process until the copy ends.
+func (s *Splitter) expectedShards() int {
+	count := int(min(int64(len(s.tables)), 2*(s.weight(sum(s.groups))/s.size)+1))
+	for _, pieces := range s.pieces {
+		count += len(pieces)
+	}
+	return count
 }
 
 func (s *Splitter) classOf(g group) int {
