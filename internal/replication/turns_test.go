@@ -116,3 +116,22 @@ func TestReplicasGiveUpTheirTurnsOnceTheirGroupsAreWhole(t *testing.T) {
 		}
 	})
 }
+
+func TestALeaderSaysThatItsHandoverWaitsForATurn(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3)
+	c.found(1, keyRange{0, 1}, "abc")
+	c.put(0, "first")
+	c.awaitLeader(1, "a")
+	withoutRoutine := turnsAtOnce
+	withoutRoutine[routine] = 0
+	c.process("a").host.turns.setLimits(withoutRoutine)
+	c.edit(1, func(w *Want) { w.Leader = w.Members[1].ID })
+	c.eventually("the handover is queued, or the lead was lost", func() bool {
+		status := c.status("a", 1)
+		return status.HandOverQueued || !status.Leading
+	})
+	c.process("a").host.turns.setLimits(turnsAtOnce)
+	c.awaitLeader(1, "b")
+	c.eventually("no handover is queued", func() bool { return !c.status("a", 1).HandOverQueued })
+}
