@@ -133,7 +133,7 @@ func (o *operator) kill(names ...string) {
 	}
 }
 
-var crash = regexp.MustCompile(`(?m)^(panic: |fatal error: |WARNING: DATA RACE)(?s:.{0,1000})`)
+var crash = regexp.MustCompile(`(?m)^(panic: |fatal error: |WARNING: DATA RACE)(?s:.*)`)
 
 // stopCluster kills the cluster, if there is one, and fails the test if any process ever crashed.
 func (o *operator) stopCluster() {
@@ -148,7 +148,7 @@ func (o *operator) stopCluster() {
 	for _, p := range cluster.Processes() {
 		log, _ := os.ReadFile(cluster.LogFile(p.Name)) // it may never have started
 		if found := crash.Find(log); found != nil {
-			o.Errorf("%s crashed: %s", p.Name, found)
+			o.Errorf("%s crashed: %.4000s", p.Name, found)
 		}
 	}
 }
