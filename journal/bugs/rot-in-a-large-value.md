@@ -8,3 +8,14 @@
   Checking only in our own readers: a get that is stuck in Pebble would still hold its replica for minutes.
 - **Cost.** Large blocks are summed twice, and a file's index is read once more when it first has a read of 128 KiB. A block under 256 KiB that arrives in two short reads can still be searched, for some seconds.
 - **Test.** `TestRotInALargeValueIsFoundWithoutASearch` in `internal/storage/engine`.
+
+## Ordinary blocks too
+
+Leaving blocks under 128 KiB to Pebble was a wrong guess. One search of a 40 KB block takes only 0.75 CPU-s, but the readers of a block take turns, and a scan holds its replica's lock meanwhile.
+An independent check of the promises saw one node's rot stop its shards' writes for 18, 27 and 82 s on busy cores.
+
+| Option | Cost |
+|---|---|
+| Check every block of every file | A second checksum for each read, and 16 bytes of memory a block: 360 MB for 720 GB |
+| Do so for a minute after any damage | The same in that minute, and a timer |
+| Do so in the files that Pebble has reported (chosen) | One search for each damaged file, and a map look-up for each read |

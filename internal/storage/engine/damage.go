@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"slices"
+	"strings"
 	"syscall"
 	"time"
 
@@ -59,6 +60,11 @@ func (e *Engine) readError(span keys.Span, err error) error {
 func (e *Engine) dataDamaged(info pebble.DataCorruptionInfo) {
 	guardExcise(info.Details)
 	e.readFailures.Add(1)
+	if info.IsRemote {
+		e.packs.damaged.add(parseExtent(strings.TrimPrefix(info.Path, "remote-"+string(info.Locator)+"://")).name())
+	} else {
+		e.damagedFiles.add(info.Path)
+	}
 	span := keys.Span{Start: bytes.Clone(info.Bounds.Start), End: bytes.Clone(info.Bounds.End.Key)}
 	if info.Bounds.End.IsUpperBoundFor(bytes.Compare, span.End) {
 		span.End = successor(span.End)

@@ -53,7 +53,8 @@ type Disk struct {
 	db   *pebble.DB
 	id   uint64
 
-	onlyRead bool // it belongs to a Stopped
+	onlyRead     bool // it belongs to a Stopped
+	damagedFiles damagedFiles
 
 	folders    []string  // that hold its files; the log folder comes last
 	mounted    []string  // those of them that are on other volumes

@@ -108,7 +108,7 @@ func (e *Engine) seekIn(table pebble.SSTableInfo, edge []byte, before bool) (pat
 // openTable opens one of the data database's files past Pebble's caches.
 func (e *Engine) openTable(ctx context.Context, file objstorage.ObjectMetadata) (*sstable.Reader, error) {
 	if file.IsExternal() {
-		return e.newReader(ctx, &attachedReader{extentReader: extentReader{e.packs, parseExtent(file.Remote.CustomObjectName)}})
+		return e.newReader(ctx, e.packs.attached(parseExtent(file.Remote.CustomObjectName)))
 	}
 	return e.openAsPebble(ctx, file)
 }

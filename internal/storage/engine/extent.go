@@ -130,7 +130,7 @@ func (r *scanReader) Close() error {
 
 func (s *packStore) ReadObject(_ context.Context, name string) (remote.ObjectReader, int64, error) {
 	x := parseExtent(name)
-	return &attachedReader{extentReader: extentReader{s, x}}, x.size, nil
+	return s.attached(x), x.size, nil
 }
 
 func (*packStore) Size(name string) (int64, error) { return parseExtent(name).size, nil }

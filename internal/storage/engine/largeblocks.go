@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"io"
 	"slices"
+	"sync"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/objstorage"
@@ -16,6 +17,7 @@ import (
 // of the first 40 KiB in turn, and sums the whole block again. For a 16 MiB value that takes minutes, in
 // every reader, and cannot be cancelled. So a large block is checked on its way to Pebble. If it is damaged,
 // it is given the checksum that would be right with its first bit flipped, and Pebble fails it at the first try.
+// For an ordinary block the search takes up to a second, and its readers take turns. So once Pebble has reported a file, all its blocks count as large.
 //
 // The read itself cannot fail instead, since it may be Pebble's reading ahead for a sound neighbour.
 
@@ -23,22 +25,43 @@ import (
 const largeBlock = 128 << 10
 
 // largeBlocks knows where one open file's large blocks are, once a read has been long enough to hold one.
-type largeBlocks struct{ known atomic.Pointer[blockList] }
+type largeBlocks struct {
+	name    string
+	damaged *damagedFiles
+	known   atomic.Pointer[blockList]
+}
+
+// damagedFiles holds the names of the files that Pebble has reported in this run.
+type damagedFiles struct{ names sync.Map }
+
+func (d *damagedFiles) add(name string) { d.names.Store(name, nil) }
+
+// least returns the size from which the file's blocks are checked.
+func (l *largeBlocks) least() int {
+	if _, damaged := l.damaged.names.Load(l.name); damaged {
+		return 1
+	}
+	return largeBlock
+}
 
 type blockList struct {
 	checksum block.ChecksumType
 	handles  []block.Handle
+	least    int // the size from which blocks are listed
 }
 
 // failQuickly is given the bytes that a read of file returned, and changes the checksums of damaged large blocks in them.
 func (l *largeBlocks) failQuickly(file func() (*io.SectionReader, error), p []byte, offset int64) {
-	list := l.known.Load()
-	if list == nil && len(p) < largeBlock || list != nil && len(list.handles) == 0 {
+	list, least := l.known.Load(), l.least()
+	if list != nil && list.least != least {
+		list = nil
+	}
+	if list == nil && len(p) < least || list != nil && len(list.handles) == 0 {
 		return
 	}
 	source, err := file()
 	if err == nil && list == nil {
-		if list, err = findLargeBlocks(source); err == nil || isDamage(err) {
+		if list, err = findLargeBlocks(source, least); err == nil || isDamage(err) {
 			l.known.Store(list)
 		}
 	}
@@ -82,9 +105,9 @@ func sumToFailAtOnce(kind block.ChecksumType, whole []byte) (sum []byte, damaged
 }
 
 // findLargeBlocks reads a table's index. With an error, the list is empty.
-func findLargeBlocks(source *io.SectionReader) (list *blockList, err error) {
+func findLargeBlocks(source *io.SectionReader, least int) (list *blockList, err error) {
 	defer catchMalformed(&err)
-	list = new(blockList)
+	list = &blockList{least: least}
 	reader, err := sstable.NewReader(context.Background(), sectionReadable{source}, sstable.ReaderOptions{KeySchemas: backupKeySchemas})
 	if err != nil {
 		return list, err
@@ -103,7 +126,7 @@ func findLargeBlocks(source *io.SectionReader) (list *blockList, err error) {
 	}
 	list.checksum = reader.BlockReader().ChecksumType()
 	for _, h := range all {
-		if size := uint64(source.Size()); h.Length >= largeBlock && h.Length < size && h.Offset < size-h.Length {
+		if size := uint64(source.Size()); h.Length >= uint64(least) && h.Length < size && h.Offset < size-h.Length {
 			list.handles = append(list.handles, h)
 		}
 	}

@@ -62,3 +62,36 @@ func TestRotInALargeValueIsFoundWithoutASearch(t *testing.T) {
 		})
 	}
 }
+
+func TestOnlyTheFirstReaderOfARottenBlockWaitsForASearch(t *testing.T) {
+	const pairs = 2000
+	span, data := keys.TableSpan(1), randomTables(1, 1, 1, pairs, 500)
+	for _, rewritten := range []bool{false, true} {
+		disk := vfs.NewMem()
+		e := openSwept(t, disk)
+		lease := load(t, e, span, data)
+		path := filesIn(disk, packDir, packSuffix)[0]
+		if rewritten {
+			check(t, lease.rewrite(span))
+			path = filesIn(disk, dataDir, ".sst")[0]
+		}
+		check(t, e.Close())
+		editFile(disk, path, flipAt(0.3))
+		e = open(t, testConfig(disk))
+
+		failures := 0
+		for i := range pairs {
+			key := keys.Encode(1, userKey(i))
+			value, _, err := lookUp(e.data, key)
+			if err != nil {
+				failures++
+			}
+			if err == nil && string(value) != data[string(key)] || err != nil && failures > 1 && !endedAtOnce(err) {
+				t.Fatalf("rewritten: %v; pair %d: %+v", rewritten, i, err)
+			}
+		}
+		if failures < 2 || failures > pairs/4 {
+			t.Errorf("rewritten: %v; %d gets failed", rewritten, failures)
+		}
+	}
+}

@@ -87,6 +87,10 @@ type attachedReader struct {
 	large   largeBlocks
 }
 
+func (s *packStore) attached(x extent) *attachedReader {
+	return &attachedReader{extentReader: extentReader{s, x}, large: largeBlocks{name: x.name(), damaged: &s.damaged}}
+}
+
 func (r *attachedReader) ReadAt(ctx context.Context, p []byte, offset int64) error {
 	mayReadBefore := len(p) == objstorage.ReadBeforeForIndexAndFilter || offset == 0 && len(p) > objstorage.ReadBeforeForNewReader
 	if mayReadBefore && ctx.Value(lookupKey{}) != nil {

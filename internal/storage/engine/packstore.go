@@ -40,7 +40,8 @@ type packStore struct {
 
 	readFailures atomic.Int64 // counts the reads of attached files that have failed
 	bytes        atomic.Int64 // the sum of the files' lengths
-	mostIdle     int          // descriptors that stay open with no reader
+	damaged      damagedFiles
+	mostIdle     int // descriptors that stay open with no reader
 
 	mu     sync.Mutex
 	shared *packFile // where the next small pack goes, if anywhere yet

@@ -91,7 +91,7 @@ func (f databaseFS) Open(name string, options ...vfs.OpenOption) (vfs.File, erro
 		f.disk.readFailures.Add(1)
 		return nil, err
 	}
-	return f.wholeRecords(name, watchedFile{file, &f.disk.readFailures, new(largeBlocks)})
+	return f.wholeRecords(name, watchedFile{file, &f.disk.readFailures, &largeBlocks{name: name, damaged: &f.disk.damagedFiles}})
 }
 
 type watchedFile struct {
