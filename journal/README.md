@@ -145,5 +145,6 @@ Before you change an area, read its page. Each rule links to the [bug reports](b
 - [An independent test of cuts, points and prunes](testing/cuts-points-and-prunes.md)
 - [An independent test of reads, writes and batches](testing/reads-writes-and-batches.md)
 - [An independent test of credentials](testing/credentials.md)
+- [An independent check of the promises, with the new features together](testing/promises-together.md)
 - [CPU regressions after the first release](testing/cpu-regressions.md)
 - [The web page](testing/web-page.md)
