@@ -58,7 +58,7 @@ func (l *leader) findOutages() map[uint64]outage {
 	}
 	for s := range v.In(health.IsUnreadable) {
 		outages[s.Id] = outage{s.Span(), fmt.Sprintf("shard %d: %s", s.Id, cmp.Or(v.Note(s), "it has no leader"))}
-		if len(outages)%listChunk == 0 && l.ryield() != nil {
+		if len(outages)%shardsChunk == 0 && l.ryield() != nil {
 			break
 		}
 	}

@@ -75,8 +75,9 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 		unlock()
 		ctx, cancel := context.WithTimeout(l.ctx, silence)
 		defer cancel()
+		observed, _ := c.observing(ctx) // nil if this coordinator no longer leads
 		// Until it has heard from the nodes, a new leader would take every shard for unhealthy.
-		if status, err := l.status(ctx); informed && err == nil {
+		if status, err := l.status(ctx); observed == l && informed && err == nil {
 			for _, p := range status.Problems {
 				gauge(problemsMetric, p.Count, p.Kind, strconv.FormatBool(p.NeedsOperator))
 			}

@@ -21,11 +21,15 @@ func (c *coordinator) ListNodes(ctx context.Context, _ *api.ListNodesRequest) (*
 	if err != nil {
 		return nil, err
 	}
-	response := &api.ListNodesResponse{CatalogBytes: c.quorum.BytesWritten()}
-	for _, m := range c.quorum.Members(ctx) {
+	return l.listNodes(ctx), nil
+}
+
+func (l *leader) listNodes(ctx context.Context) *api.ListNodesResponse {
+	response := &api.ListNodesResponse{CatalogBytes: l.quorum.BytesWritten()}
+	for _, m := range l.quorum.Members(ctx) {
 		response.Nodes = append(response.Nodes, &api.Node{
 			Name: m.Name, Role: api.RoleCoordinator, Zone: m.Zone, Address: m.Address, State: api.NodeActive,
-			Live: m.Live && m.Running, Leader: m.Leader, Note: cmp.Or(removedNote(m), waitNote(m), diskNote(m)), Versions: c.pool.Versions(m.Address),
+			Live: m.Live && m.Running, Leader: m.Leader, Note: cmp.Or(removedNote(m), waitNote(m), diskNote(m)), Versions: l.pool.Versions(m.Address),
 		})
 	}
 	defer l.rlock()()
@@ -52,10 +56,10 @@ func (c *coordinator) ListNodes(ctx context.Context, _ *api.ListNodesRequest) (*
 		response.Nodes = append(response.Nodes, node)
 	}
 	for _, n := range response.Nodes {
-		n.KeepsCatalog = c.keeps(n.Name, n.Role == api.RoleCoordinator)
+		n.KeepsCatalog = l.keeps(n.Name, n.Role == api.RoleCoordinator)
 	}
 	response.Nodes = l.withNetworkNotes(response.Nodes)
-	return response, nil
+	return response
 }
 
 func diskNote(m raftgroup.Member) string {

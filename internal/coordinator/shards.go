@@ -8,6 +8,10 @@ import (
 	"github.com/longshore-db/longshore/internal/pb"
 )
 
+// shardsChunk bounds the shards that a listing describes under one hold of the lock. Describing an unhealthy one costs more
+// than taking a report, and a reader gets the lock after every writer. So a larger chunk would slow the reports that mend it.
+const shardsChunk = listChunk / 8
+
 // ListShards implements api.AdminServer.
 func (c *coordinator) ListShards(_ *api.ListShardsRequest, stream grpc.ServerStreamingServer[api.ListShardsResponse]) error {
 	l, err := c.describing(stream.Context())
@@ -22,7 +26,7 @@ func (c *coordinator) ListShards(_ *api.ListShardsRequest, stream grpc.ServerStr
 		if response.Shards, from, err = l.describeShards(from); err != nil {
 			return err
 		}
-		if err := stream.Send(response); err != nil || len(response.Shards) < listChunk {
+		if err := stream.Send(response); err != nil || len(response.Shards) < shardsChunk {
 			return err
 		}
 	}
@@ -35,7 +39,7 @@ func (l *leader) describeShards(from []byte) (shards []*api.Shard, next []byte, 
 		return nil, nil, errDeposed
 	}
 	for s := range l.view.ShardsFrom(from) {
-		if len(shards) == listChunk {
+		if len(shards) == shardsChunk {
 			break
 		}
 		shards, next = append(shards, l.describeShard(s)), s.End

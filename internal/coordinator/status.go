@@ -32,12 +32,9 @@ func (c *coordinator) Status(ctx context.Context, _ *api.StatusRequest) (*api.St
 	return status, nil
 }
 
-// status describes the cluster. Its problems include the kinds that nothing has.
+// status describes the cluster. Its problems include the kinds that nothing has. The caller got l from observing.
 func (l *leader) status(ctx context.Context) (*api.StatusResponse, error) {
-	members, err := l.ListNodes(ctx, &api.ListNodesRequest{})
-	if err != nil {
-		return nil, err
-	}
+	members := l.listNodes(ctx)
 	var live []string
 	for _, m := range members.Nodes {
 		if m.Role == api.RoleCoordinator && m.Live {

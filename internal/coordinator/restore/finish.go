@@ -53,19 +53,8 @@ func finish(v *health.View, job *pb.JobRecord, verdict balance.Verdict) (command
 	if catalog.Verifies(job) { // it leaves nothing to balance
 		return finishWith(job, &pb.Outcome{Traffic: proto.CloneOf(v.Flow(job.Number).Traffic)}), ""
 	}
-	for u := range v.Unreported() {
-		if u.Job != job.Number {
-			continue
-		}
-		if s := v.AwaitedBy(u); s != nil {
-			return nil, fmt.Sprintf("shard %d: %s", s.Id, cmp.Or(v.Note(s), catalog.UnreportedNote))
-		}
-		if obstacle := swapObstacle(v, u); obstacle != "" {
-			return nil, obstacle
-		}
-	}
 	if v.Reporting(job) {
-		return nil, "its last tables are being reported"
+		return nil, reportingNote(v, job)
 	}
 	var pastBounds string
 	if job.TablesFailed == 0 {
@@ -87,6 +76,27 @@ func finish(v *health.View, job *pb.JobRecord, verdict balance.Verdict) (command
 		Traffic: proto.CloneOf(v.Flow(job.Number).Traffic), Balance: verdict.Balance, SmallShards: verdict.Small, DoubledUp: verdict.DoubledUp, PastBounds: pastBounds,
 	}
 	return finishWith(job, outcome), ""
+}
+
+// reportingNote says what the first few of a job's unreported units wait for. There may be very many that wait only for this leader.
+func reportingNote(v *health.View, job *pb.JobRecord) string {
+	const few = 256
+	seen := 0
+	for u := range v.Unreported() {
+		if u.Job != job.Number {
+			continue
+		}
+		if s := v.AwaitedBy(u); s != nil {
+			return fmt.Sprintf("shard %d: %s", s.Id, cmp.Or(v.Note(s), catalog.UnreportedNote))
+		}
+		if obstacle := swapObstacle(v, u); obstacle != "" {
+			return obstacle
+		}
+		if seen++; seen == few {
+			break
+		}
+	}
+	return "its last tables are being reported"
 }
 
 func finishWith(job *pb.JobRecord, outcome *pb.Outcome) *pb.Command {
