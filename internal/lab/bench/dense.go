@@ -4,14 +4,12 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"os/exec"
 	"slices"
 	"time"
 
 	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/internal/base/parallel"
 	"github.com/longshore-db/longshore/internal/lab/gen"
-	"github.com/longshore-db/longshore/internal/process/local"
 )
 
 const (
@@ -27,7 +25,7 @@ const (
 // addDense adds the scenarios in which each node holds as much as one of 150 does of 36 TB.
 func addDense(add adder) {
 	s := capped(6, 0, gen.Config{Bytes: 1440 * gb, Tables: 2560, Files: 44_000, Thin: true})
-	s.Zones = 3
+	s.Zones, s.Memory = 3, denseMemory
 	slow := s
 	s.after = (*run).liveDensely
 	add("dense", "720 GB on each node, on thin disks; then clients, a restart, a new node, a huge drop and a backup", s,
@@ -45,13 +43,6 @@ func (s Scenario) thinDiskSize() int64 {
 		return 0
 	}
 	return max(4*gb, replicas*s.Data.Bytes/int64(s.Nodes)*100/72)
-}
-
-// denseNode turns a node's `serve` into `lab serve`, which can be told its memory.
-func (r *run) denseNode(p local.Process, command *exec.Cmd) {
-	if r.slowDisk(p, command); p.Role == local.Node {
-		command.Args = append(command.Args, "--memory", fmt.Sprint(denseMemory, "B"))
-	}
 }
 
 // A stage is something that happens to a cluster while clients use it.

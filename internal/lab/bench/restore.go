@@ -127,6 +127,7 @@ func (r *run) timeJob(work task) error {
 	if r.note(err); err != nil {
 		return nil
 	}
+	r.options.Logf("The job took %.1f s.", r.Seconds)
 	r.set(nodeGBPerSecond, s.copies()*float64(r.Bytes)/gb/float64(r.Nodes)/r.Seconds)
 	if job != nil {
 		r.recordTimeLeft(polls)

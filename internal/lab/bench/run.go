@@ -142,12 +142,10 @@ func (r *run) start() (err error) {
 			config.Launch = r.shareCores
 		}
 	}
-	if s.DiskRate > 0 {
-		config.Launch = r.slowDisk
+	if s.DiskRate > 0 || s.Memory > 0 {
+		config.Launch = r.limitNode
 	}
-	if s.Data.Thin {
-		config.ThinDisks, config.Launch = s.thinDiskSize(), r.denseNode
-	}
+	config.ThinDisks = s.thinDiskSize()
 	if s.Encrypted {
 		remove, err := giveKey(&config)
 		defer remove()
@@ -185,10 +183,11 @@ func (r *run) start() (err error) {
 	return nil
 }
 
-// slowDisk turns a node's `serve` into `lab serve`, whose disk can be capped.
-func (r *run) slowDisk(p local.Process, command *exec.Cmd) {
+// limitNode turns a node's `serve` into `lab serve`, which can have its disk capped and be told its memory.
+func (r *run) limitNode(p local.Process, command *exec.Cmd) {
 	if p.Role == local.Node {
-		command.Args = append(slices.Insert(command.Args, 1, "lab"), "--disk-rate", fmt.Sprint(r.scenario.DiskRate, "B/s"))
+		command.Args = append(slices.Insert(command.Args, 1, "lab"),
+			"--disk-rate", fmt.Sprint(r.scenario.DiskRate, "B/s"), "--memory", fmt.Sprint(r.scenario.Memory, "B"))
 	}
 }
 

@@ -31,6 +31,7 @@ type Scenario struct {
 	Speeds   Speeds      // of links that differ; nil is all at NodeRate
 	Queues   bool        // links queue first in, first out
 	DiskRate int64       // each node's writes, capped inside its process, which needs no root
+	Memory   int64       // that each node is told it has; zero is the machine's
 	Volume   volume.Caps // each node's disk, capped in the kernel
 	Data     gen.Config
 	Input    Input

@@ -170,8 +170,9 @@ func Scenarios() (all []Scenario) {
 
 	addManyShards(add)
 
-	add("thousand", "1,000 nodes", capped(1000, mb/5, gen.Config{Bytes: 6 * gb, Tables: 64_000, Files: 100_000}),
-		append(nearFloor(1.08), atMost(coordinatorCores, 2))...)
+	thousand := capped(1000, mb/5, gen.Config{Bytes: 6 * gb, Tables: 64_000, Files: 100_000})
+	thousand.Memory = gb / 2 // nodes that each size their heaps for the whole machine would exhaust it
+	add("thousand", "1,000 nodes", thousand, append(nearFloor(1.08), atMost(coordinatorCores, 2))...)
 
 	exact := []Goal{atMost(smallShards, 0), atMost(replicaSkew, 1.02), atMost(leaderSkew, 1.02), atMost(byteSkew, 1.02)}
 	add("plan/36tb", "only plan 36 TB on 150 nodes",
