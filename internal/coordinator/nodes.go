@@ -21,10 +21,10 @@ func (c *coordinator) ListNodes(ctx context.Context, _ *api.ListNodesRequest) (*
 	if err != nil {
 		return nil, err
 	}
-	return l.listNodes(ctx), nil
+	return l.listNodes(ctx)
 }
 
-func (l *leader) listNodes(ctx context.Context) *api.ListNodesResponse {
+func (l *leader) listNodes(ctx context.Context) (*api.ListNodesResponse, error) {
 	response := &api.ListNodesResponse{CatalogBytes: l.quorum.BytesWritten()}
 	for _, m := range l.quorum.Members(ctx) {
 		response.Nodes = append(response.Nodes, &api.Node{
@@ -33,6 +33,9 @@ func (l *leader) listNodes(ctx context.Context) *api.ListNodesResponse {
 		})
 	}
 	defer l.rlock()()
+	if l.ctx.Err() != nil {
+		return nil, errDeposed
+	}
 	response.Revision, response.ClusterVersion = l.view.Revision(), l.view.Version()
 	for _, n := range l.view.Nodes() {
 		h, status := l.view.Holding(n.Name), l.view.Status(n.Name)
@@ -59,7 +62,7 @@ func (l *leader) listNodes(ctx context.Context) *api.ListNodesResponse {
 		n.KeepsCatalog = l.keeps(n.Name, n.Role == api.RoleCoordinator)
 	}
 	response.Nodes = l.withNetworkNotes(response.Nodes)
-	return response
+	return response, nil
 }
 
 func diskNote(m raftgroup.Member) string {

@@ -32,9 +32,12 @@ func (c *coordinator) Status(ctx context.Context, _ *api.StatusRequest) (*api.St
 	return status, nil
 }
 
-// status describes the cluster. Its problems include the kinds that nothing has. The caller got l from observing.
+// status describes the cluster. Its problems include the kinds that nothing has. The caller checks with observing that l still leads.
 func (l *leader) status(ctx context.Context) (*api.StatusResponse, error) {
-	members := l.listNodes(ctx)
+	members, err := l.listNodes(ctx)
+	if err != nil {
+		return nil, err
+	}
 	var live []string
 	for _, m := range members.Nodes {
 		if m.Role == api.RoleCoordinator && m.Live {
