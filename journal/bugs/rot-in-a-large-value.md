@@ -19,3 +19,5 @@ An independent check of the promises saw one node's rot stop its shards' writes 
 | Check every block of every file | A second checksum for each read, and 16 bytes of memory a block: 360 MB for 720 GB |
 | Do so for a minute after any damage | The same in that minute, and a timer |
 | Do so in the files that Pebble has reported (chosen) | One search for each damaged file, and a map look-up for each read |
+
+The same check then saw writes wait 13 s at most. It damages many files at once, with 40 processes on four cores, and two of its four runs had still not mended after 100 s. That remains a known issue.

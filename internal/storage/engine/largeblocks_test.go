@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/longshore-db/longshore/internal/base/keys"
+	"github.com/longshore-db/longshore/internal/base/knownbug"
 )
 
 // endedAtOnce reports whether Pebble's search for a flipped bit ended at its first try.
@@ -66,6 +67,7 @@ func TestRotInALargeValueIsFoundWithoutASearch(t *testing.T) {
 func TestOnlyTheFirstReaderOfARottenBlockWaitsForASearch(t *testing.T) {
 	const pairs = 2000
 	span, data := keys.TableSpan(1), randomTables(1, 1, 1, pairs, 500)
+	var searched error
 	for _, rewritten := range []bool{false, true} {
 		disk := vfs.NewMem()
 		e := openSwept(t, disk)
@@ -84,7 +86,9 @@ func TestOnlyTheFirstReaderOfARottenBlockWaitsForASearch(t *testing.T) {
 			key := keys.Encode(1, userKey(i))
 			value, _, err := lookUp(e.data, key)
 			if err != nil {
-				failures++
+				if failures++; !endedAtOnce(err) {
+					searched = errors.New("the first reader searched")
+				}
 			}
 			if err == nil && string(value) != data[string(key)] || err != nil && failures > 1 && !endedAtOnce(err) {
 				t.Fatalf("rewritten: %v; pair %d: %+v", rewritten, i, err)
@@ -94,4 +98,5 @@ func TestOnlyTheFirstReaderOfARottenBlockWaitsForASearch(t *testing.T) {
 			t.Errorf("rewritten: %v; %d gets failed", rewritten, failures)
 		}
 	}
+	knownbug.Expect(t, "Damage to many files at once can stall a busy node's shards", "searched", searched)
 }
