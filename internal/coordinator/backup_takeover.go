@@ -130,12 +130,13 @@ func (r *backupRun) sameSelection(p *backup.Point) bool {
 	return slices.Equal(p.Include, request.Tables) && slices.Equal(p.Exclude, request.Exclude)
 }
 
-// restoredPoints returns those of the points that the cluster has restored all of.
+// restoredPoints returns those of the points that the cluster has restored all of, except partial ones.
 func (l *leader) restoredPoints(ids []string) (restored []string) {
 	defer l.rlock()()
 	for _, job := range l.view.Jobs() {
 		_, found := slices.BinarySearch(ids, job.Point)
-		if found && job.Backup == nil && job.State == pb.JobRecord_SUCCEEDED && !job.Request.VerifyOnly && job.Tables == job.Selection.GetBackupTables() {
+		whole := job.Tables == job.Selection.GetBackupTables() && job.BackupLacks == nil
+		if found && whole && job.Backup == nil && job.State == pb.JobRecord_SUCCEEDED && !job.Request.VerifyOnly {
 			restored = append(restored, job.Point)
 		}
 	}
