@@ -136,22 +136,32 @@ func (c *coordinator) ListServers(ctx context.Context, _ *api.ListServersRequest
 	return response, nil
 }
 
-// rlockForClient takes the lock for reading, for a call that its caller's budget admits. All the readers
-// that wait for the lock go before the next writer, so only a few are let near it.
+// rlockForClient takes the lock for reading, for a call that its caller's budget admits.
 func (l *leader) rlockForClient(ctx context.Context) (unlock func(), _ error) {
 	if err := l.tables.Admit(ctx); err != nil {
 		return nil, err
 	}
+	return l.rlockInTurn(ctx)
+}
+
+// rlockInTurn takes the lock for reading, unless the leadership has ended meanwhile. All the readers
+// that wait for the lock go before the next writer, so only a few are let near it.
+func (l *leader) rlockInTurn(ctx context.Context) (unlock func(), _ error) {
 	select {
 	case l.readers <- struct{}{}:
 	case <-ctx.Done():
 		return nil, status.FromContextError(ctx.Err()).Err()
 	}
 	l.mu.RLock()
-	return func() {
+	unlock = func() {
 		l.mu.RUnlock()
 		<-l.readers
-	}, nil
+	}
+	if l.ctx.Err() != nil {
+		unlock()
+		return nil, errDeposed
+	}
+	return unlock, nil
 }
 
 // selectTables yields the tables that match, in name order and in chunks. It

@@ -81,6 +81,19 @@ func TestListingsEndWithTheirLeader(t *testing.T) {
 	}
 }
 
+// A former leader's view has no status for the nodes that joined later.
+func TestAClientsCallEndsWithItsLeader(t *testing.T) {
+	l := newTestLeader(t)
+	l.readers = make(chan struct{}, 1)
+	l.resign()
+	if _, err := l.rlockInTurn(t.Context()); !errors.Is(err, errDeposed) {
+		t.Errorf("taking the lock gave %v", err)
+	}
+	if len(l.readers) > 0 || !l.mu.TryLock() {
+		t.Error("the call has kept its turn or the lock")
+	}
+}
+
 func TestNoTableIsCreatedInALostShard(t *testing.T) {
 	l := newTestLeader(t)
 	home := l.create("second")
