@@ -15,8 +15,8 @@ Reading found it. A 15 s stress of the engine alternated small and large batches
 
 One 25 s run of a cluster without the fix did not show it. The existing test has one reader; several that queue for the lock widen the gap.
 
-**Scans and multi-gets copy the buffer.** With 3.5 MB waiting behind an attach, reading two keys took 11 to 12 ms and allocated 8.7 MB, against 4 to 5 µs with
-an empty buffer. The copy holds the lock that every write of the node needs. It is a known issue; its cost to a cluster was not measured. A buffer in key order would need no copy.
+**Scans and multi-gets copied the buffer.** With 3.5 MB waiting behind an attach, reading two keys took 11 to 12 ms and allocated 8.7 MB, against 4 to 5 µs with
+an empty buffer. The copy held the lock that every write of the node needs. Each group is now a copy-on-write B-tree, which a reader clones in constant time and merges with the database's iterator.
 
 ## Promises and checks
 

@@ -3,11 +3,8 @@ package engine
 import (
 	"bytes"
 	"context"
-	"errors"
 	"fmt"
 	"slices"
-
-	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/longshore-db/longshore/internal/base/keys"
 	"github.com/longshore-db/longshore/internal/base/limits"
@@ -61,16 +58,18 @@ func (l *Lease) GetMany(wanted [][]byte, visit func(i int, value []byte, found b
 		}
 		l.swapping.RLock()
 		defer l.swapping.RUnlock()
-		iter, err := l.newIter(lookupContext, span)
+		iter, buffered, err := l.newIter(lookupContext, span)
 		if err != nil {
 			return err
 		}
 		for i, key := range wanted {
 			l.engine.cache.noteRead()
 			var value []byte
+			var found bool
 			iter.SetBounds(key, successor(key))
-			found := iter.SeekPrefixGE(key)
-			if found {
+			if w := buffered.get(key); w != nil {
+				value, found = w.Value, !w.Delete
+			} else if found = iter.SeekPrefixGE(key); found {
 				value, _ = iter.ValueAndErr() // Close returns the error
 			}
 			if iter.Error() != nil || !visit(i, value, found) {
@@ -162,38 +161,14 @@ func (l *Lease) Scan(span keys.Span, maxPairs, maxBytes int) (pairs []Pair, next
 	return pairs, next, nil
 }
 
-// errEnough ends a walk early and without failure.
-var errEnough = errors.New("enough pairs")
-
 // read walks the current pairs in span.
 func (l *Lease) read(span keys.Span, visit func(key, value []byte) error) error {
 	if isEmpty(span) {
 		return nil
 	}
-	iter, err := l.newIter(context.Background(), span)
+	iter, buffered, err := l.newIter(context.Background(), span)
 	if err != nil {
 		return err
 	}
-	return l.engine.walk(iter, span, visit)
-}
-
-// walk visits all of an iterator's pairs, which lie in span, and closes it.
-func (e *Engine) walk(iter *pebble.Iterator, span keys.Span, visit func(key, value []byte) error) error {
-	var stopped error
-	for valid := iter.First(); valid; valid = iter.Next() {
-		value, err := iter.ValueAndErr()
-		if err != nil {
-			break // Close returns it
-		}
-		if stopped = visit(iter.Key(), value); stopped != nil {
-			break
-		}
-	}
-	if err := iter.Close(); err != nil {
-		return e.readError(span, err)
-	}
-	if errors.Is(stopped, errEnough) {
-		return nil
-	}
-	return stopped
+	return l.engine.walk(iter, buffered, span, visit)
 }

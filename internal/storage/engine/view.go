@@ -19,6 +19,8 @@ import (
 type View struct {
 	engine *Engine
 	span   keys.Span
+	// buffered are the writes that the database may not have had yet.
+	buffered bufferedWrites
 	// lease, which may be nil, is where the view came from, and changes its count of them at the time.
 	lease   *Lease
 	changes int64
@@ -45,11 +47,11 @@ func (l *Lease) View() (view *View, err error) {
 
 func (l *Lease) newView() (*View, error) {
 	e, span := l.engine, l.Span()
-	origin, err := l.newIter(context.Background(), span)
+	origin, buffered, err := l.newIter(context.Background(), span)
 	if err != nil {
 		return nil, err
 	}
-	view := &View{engine: e, span: span, origin: origin}
+	view := &View{engine: e, span: span, origin: origin, buffered: buffered.within(span)}
 	e.views.Store(view, nil)
 	return view, nil
 }
@@ -106,7 +108,7 @@ func (v *View) Each(ctx context.Context, span keys.Span, visit func(key, value [
 		return errors.Join(err, iter.Close())
 	}
 	var unchecked int
-	return e.walk(iter, span, func(key, value []byte) error {
+	return e.walk(iter, v.buffered, span, func(key, value []byte) error {
 		if unchecked += len(key) + len(value); unchecked >= checkEvery {
 			if err := cmp.Or(e.budget.Wait(ctx, int64(unchecked)), e.interrupted(ctx)); err != nil {
 				return err

@@ -3,8 +3,6 @@ package engine
 import (
 	"bytes"
 	"cmp"
-	"context"
-	"slices"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -54,7 +52,7 @@ func addWrite(b *pebble.Batch, w keys.Write) error {
 // A writeGroup holds writes that leave the buffer together.
 type writeGroup struct {
 	batches   []writeBatch
-	newest    map[string]*keys.Write // by key
+	newest    *writeTree
 	size      int
 	due       bool // it is committed as soon as the group before it has been
 	committed chan struct{}
@@ -81,11 +79,11 @@ func (b *writeBuffer) add(batch writeBatch) {
 		b.mu.Lock()
 	}
 	if b.open == nil {
-		b.open = &writeGroup{newest: map[string]*keys.Write{}, committed: make(chan struct{})}
+		b.open = &writeGroup{newest: newWriteTree(), committed: make(chan struct{})}
 	}
 	g := b.open
-	for i, w := range batch.writes {
-		g.newest[string(w.Key)] = &batch.writes[i]
+	for i := range batch.writes {
+		g.newest.ReplaceOrInsert(&batch.writes[i])
 	}
 	g.batches = append(g.batches, batch)
 	batch.lease.buffered.Store(g)
@@ -168,47 +166,24 @@ func (b *writeBuffer) drain() {
 // drain returns once the lease's writes so far are in the database, and out of the buffer.
 func (l *Lease) drain() { l.engine.buffer.await(l.buffered.Load()) }
 
-// groups returns the groups in the buffer, oldest first. It needs mu.
-func (b *writeBuffer) groups() []*writeGroup {
-	return slices.DeleteFunc([]*writeGroup{b.committing, b.open}, func(g *writeGroup) bool { return g == nil })
+// trees returns the writes in the buffer. It needs mu for as long as they are used.
+func (b *writeBuffer) trees() bufferedWrites {
+	trees := make(bufferedWrites, 0, 2)
+	for _, g := range [...]*writeGroup{b.committing, b.open} {
+		if g != nil {
+			trees = append(trees, g.newest)
+		}
+	}
+	return trees
 }
 
 // lastBuffered returns the newest write to a key, or nil if that is not in the buffer. The caller must not change it.
-func (l *Lease) lastBuffered(key []byte) (last *keys.Write) {
+func (l *Lease) lastBuffered(key []byte) *keys.Write {
 	if l.buffered.Load() == nil {
 		return nil
 	}
 	b := &l.engine.buffer
 	b.mu.RLock()
 	defer b.mu.RUnlock()
-	for _, g := range b.groups() {
-		last = cmp.Or(g.newest[string(key)], last)
-	}
-	return last
-}
-
-// newIter returns an iterator over a span of the lease as it is now, buffered writes included.
-func (l *Lease) newIter(ctx context.Context, span keys.Span) (*pebble.Iterator, error) {
-	e, bounds := l.engine, &pebble.IterOptions{LowerBound: span.Start, UpperBound: span.End}
-	last := l.buffered.Load()
-	if last == nil {
-		return e.data.NewIterWithContext(ctx, bounds)
-	}
-	b := &e.buffer
-	b.mu.Lock() // until the iterator is open, or it could show a later write without an earlier one
-	defer b.mu.Unlock()
-	b.commitSoon(last) // so that the next scan need not copy them again
-	// This is never closed, since that would recycle it under the iterator's clones.
-	buffered := e.data.NewIndexedBatch()
-	for _, g := range b.groups() {
-		for _, w := range g.newest {
-			if !span.Contains(w.Key) {
-				continue
-			}
-			if err := addWrite(buffered, *w); err != nil {
-				return nil, err
-			}
-		}
-	}
-	return buffered.NewIterWithContext(ctx, bounds)
+	return b.trees().get(key)
 }

@@ -189,7 +189,7 @@ func TestTheDatabaseNeverHoldsPartOfABatch(t *testing.T) {
 	}()
 	for !done.Load() {
 		lengths := map[int]int{}
-		check(t, e.walk(must(e.data.NewIter(nil)), everything, func(_, value []byte) error { lengths[len(value)]++; return nil }))
+		check(t, e.walk(must(e.data.NewIter(nil)), nil, everything, func(_, value []byte) error { lengths[len(value)]++; return nil }))
 		for _, count := range lengths {
 			if count != pairs {
 				t.Errorf("the values' lengths occur so often: %v", lengths)
