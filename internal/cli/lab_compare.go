@@ -19,7 +19,8 @@ func newLabCompareCommand(env *environment) *cobra.Command {
 		Use:   "compare FILE",
 		Short: "Time loads, gets and puts, beside etcd",
 		Long: `Start three nodes, and load the paragraphs of a text file, repeated as needed. Then time export, scan,
-YCSB's workloads C and A, and values of 1 MiB. With --etcd, do the same with three members of etcd.`,
+YCSB's workloads C and A, values of 1 MiB, and dropping 1,000 tables. With --etcd, repeat the loads,
+gets and puts on three members of etcd.`,
 		Example: "  longshore lab compare Packages --etcd /usr/bin/etcd",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, args []string) (err error) {

@@ -88,7 +88,7 @@ func Run(ctx context.Context, o Options) (err error) {
 	defer func() { err = errors.Join(err, os.RemoveAll(dir)) }()
 	ours := filepath.Join(dir, "longshore")
 	err = withLongshore(ctx, o.Program, ours, func(s *longshore) error {
-		return o.measure(ctx, s, slices.Insert(workloads(s, data, o.Duration), 1,
+		return o.measure(ctx, s, slices.Insert(append(workloads(s, data, o.Duration), s.dropping()), 1,
 			s.printing(data, "export"), s.printing(data, "scan", table)))
 	})
 	if err != nil || o.Etcd == "" {
@@ -101,6 +101,11 @@ func Run(ctx context.Context, o Options) (err error) {
 
 func (o Options) measure(ctx context.Context, s store, all []workload) error {
 	for _, w := range all {
+		if w.prepare != nil {
+			if err := w.prepare(ctx); err != nil {
+				return fmt.Errorf("before %s on %s: %w", w.name, s.name(), err)
+			}
+		}
 		before, began := used(s.pids()), time.Now()
 		amount, err := w.run(ctx)
 		if err != nil {

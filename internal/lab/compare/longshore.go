@@ -67,7 +67,7 @@ func (s *longshore) load(ctx context.Context, data dataset) (err error) {
 
 // printing is the workload of a command that prints a line for each pair.
 func (s *longshore) printing(data dataset, args ...string) workload {
-	return workload{args[0], "MB/s", func(ctx context.Context) (float64, error) {
+	return workload{name: args[0], unit: "MB/s", run: func(ctx context.Context) (float64, error) {
 		lines, err := s.command(ctx, args...)
 		if err == nil && int(lines) != data.pairs {
 			err = fmt.Errorf("%d lines for %d pairs", lines, data.pairs)

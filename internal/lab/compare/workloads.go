@@ -14,6 +14,7 @@ import (
 // A workload's run returns how much it did. That, per second, is its rate.
 type workload struct {
 	name, unit string
+	prepare    func(context.Context) error // if not nil, it comes first and is not timed
 	run        func(context.Context) (float64, error)
 }
 
@@ -25,15 +26,15 @@ func workloads(s store, data dataset, length time.Duration) []workload {
 	_, _ = rand.NewChaCha8([32]byte{}).Read(noise) // never fails
 	largeKey := func(i int) []byte { return fmt.Appendf(nil, "large/%06d", i) }
 	return []workload{
-		{"load", "MB/s", func(ctx context.Context) (float64, error) { return float64(data.bytes) / 1e6, s.load(ctx, data) }},
-		{"ycsb-c", "calls/s", func(ctx context.Context) (float64, error) { return ycsb(ctx, s, data, length, 0) }},
-		{"ycsb-a", "calls/s", func(ctx context.Context) (float64, error) { return ycsb(ctx, s, data, length, 0.5) }},
-		{"put-1MiB", "calls/s", func(ctx context.Context) (float64, error) {
+		{name: "load", unit: "MB/s", run: func(ctx context.Context) (float64, error) { return float64(data.bytes) / 1e6, s.load(ctx, data) }},
+		{name: "ycsb-c", unit: "calls/s", run: func(ctx context.Context) (float64, error) { return ycsb(ctx, s, data, length, 0) }},
+		{name: "ycsb-a", unit: "calls/s", run: func(ctx context.Context) (float64, error) { return ycsb(ctx, s, data, length, 0.5) }},
+		{name: "put-1MiB", unit: "calls/s", run: func(ctx context.Context) (float64, error) {
 			return float64(count), each(ctx, count, largeCallers, func(ctx context.Context, i int) error {
 				return s.put(ctx, largeKey(i), noise[i:i+largeSize])
 			})
 		}},
-		{"get-1MiB", "calls/s", func(ctx context.Context) (float64, error) {
+		{name: "get-1MiB", unit: "calls/s", run: func(ctx context.Context) (float64, error) {
 			return float64(count), each(ctx, count, largeCallers, func(ctx context.Context, i int) error {
 				return expect(ctx, s, largeKey(i), noise[i:i+largeSize])
 			})
