@@ -6,11 +6,8 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"strconv"
 	"strings"
 	"text/tabwriter"
-	"unicode"
-	"unicode/utf8"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
@@ -140,34 +137,6 @@ func (l *listing) flush() error {
 		return err
 	}
 	return l.columns.Flush()
-}
-
-// printable escapes what a terminal would act on and not show: control characters, changes of
-// direction, and bytes that are not UTF-8.
-func printable(text string) string {
-	return string(appendPrintable(nil, []byte(text)))
-}
-
-func appendPrintable(out, text []byte) []byte {
-	for len(text) > 0 {
-		size := 0
-		for size < len(text) && ' ' <= text[size] && text[size] <= '~' {
-			size++
-		}
-		if out, text = append(out, text[:size]...), text[size:]; len(text) == 0 {
-			break
-		}
-		r, size := utf8.DecodeRune(text)
-		if (r == utf8.RuneError && size == 1) || unicode.In(r, unicode.Cc, unicode.Bidi_Control, unicode.Zl, unicode.Zp) {
-			var scratch [16]byte
-			quoted := strconv.AppendQuoteToASCII(scratch[:0], string(text[:size]))
-			out = append(out, quoted[1:len(quoted)-1]...)
-		} else {
-			out = append(out, text[:size]...)
-		}
-		text = text[size:]
-	}
-	return out
 }
 
 // isTerminal reports whether a stream is a terminal.

@@ -2,7 +2,6 @@ package export
 
 import (
 	"io"
-	"unicode/utf8"
 
 	"github.com/longshore-db/longshore/client"
 	"github.com/longshore-db/longshore/internal/base/parallel"
@@ -40,10 +39,10 @@ func startBatch(table string, page []client.Pair) batch {
 
 func newBatch(table string, page []client.Pair) (batch, error) {
 	var size, printed int
-	frame := len(table) + escapeBytes([]byte(table)) + lineFrame
+	frame := len(table) + jsonl.EscapeBytes([]byte(table)) + lineFrame
 	for _, pair := range page {
 		size += len(pair.Key) + len(pair.Value) + pairFrame
-		printed += frame + len(pair.Key) + len(pair.Value)*4/3 + escapeBytes(pair.Key) + escapeBytes(pair.Value)
+		printed += frame + len(pair.Key) + len(pair.Value)*4/3 + jsonl.EscapeBytes(pair.Key) + jsonl.EscapeBytes(pair.Value)
 	}
 	b := batch{pairs: page, size: int64(size), printed: printed}
 	if printed > 2*size || len(page) == 1 && len(page[0].Value) > largeValue {
@@ -77,25 +76,3 @@ func (b batch) encode(table string) (lines []byte, err error) {
 	}
 	return lines, nil
 }
-
-// escapeBytes returns how much longer JSON's escapes make data. What is not text is printed in base64, and has none.
-func escapeBytes(data []byte) (n int) {
-	if !utf8.Valid(data) {
-		return 0
-	}
-	for _, b := range data {
-		n += int(escapeGrowth[b])
-	}
-	return n
-}
-
-// escapeGrowth says how many bytes JSON's escape adds to each byte of text.
-var escapeGrowth = func() (growth [256]uint8) {
-	for b := range ' ' {
-		growth[b] = uint8(len(`\u0000`) - 1)
-	}
-	for _, b := range "\"\\\b\f\n\r\t" {
-		growth[b] = 1
-	}
-	return growth
-}()

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"unicode/utf8"
 
 	"github.com/longshore-db/longshore/client"
 	"github.com/longshore-db/longshore/internal/storage/jsonl"
@@ -51,18 +50,6 @@ func TestAWindowOfPagesOfALongNamedTableFitsTheReadAhead(t *testing.T) {
 	for _, table := range []string{strings.Repeat("t", 500), strings.Repeat(`"`, 40)} {
 		if b, err := newBatch(table, page); err != nil || max(b.size, int64(cap(b.lines)))*widestWindow > readAhead {
 			t.Errorf("a page of %q counts %d bytes, and holds %d of lines: %v", table, b.size, cap(b.lines), err)
-		}
-	}
-}
-
-func TestEscapesAreCountedAsTheyArePrinted(t *testing.T) {
-	length := func(value byte) int {
-		line, _ := jsonl.Append(nil, jsonl.Record{Table: "t", Key: []byte("k"), Value: []byte{value}})
-		return len(line)
-	}
-	for b := range byte(utf8.RuneSelf) {
-		if got, want := escapeBytes([]byte{b}), length(b)-length('x'); got != want {
-			t.Errorf("%q counts %d more bytes, and prints %d more", b, got, want)
 		}
 	}
 }

@@ -25,8 +25,7 @@ func Append(dst []byte, record Record) ([]byte, error) {
 func appendField(dst []byte, opening string, data []byte) []byte {
 	dst = append(dst, opening...)
 	if utf8.Valid(data) {
-		dst, _ = jsontext.AppendQuote(append(dst, `":`...), data) // fails only for invalid UTF-8
-		return dst
+		return append(appendEscaped(append(dst, `":"`...), data), '"')
 	}
 	dst = base64.StdEncoding.AppendEncode(append(dst, `_base64":"`...), data)
 	return append(dst, '"')
