@@ -1239,7 +1239,9 @@ type ScanRequest struct {
 	// table, so that pages never mix a dropped table with its successor.
 	TableId uint64 `protobuf:"varint,6,opt,name=table_id,json=tableId,proto3" json:"table_id,omitempty"`
 	// Leaves out a pair that is larger than a page, for a caller that reads ahead in bounded memory.
-	Small         bool `protobuf:"varint,7,opt,name=small,proto3" json:"small,omitempty"`
+	Small bool `protobuf:"varint,7,opt,name=small,proto3" json:"small,omitempty"`
+	// Asks for `divisions`, which cost about as much as a few pages.
+	Divide        bool `protobuf:"varint,8,opt,name=divide,proto3" json:"divide,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1323,6 +1325,13 @@ func (x *ScanRequest) GetSmall() bool {
 	return false
 }
 
+func (x *ScanRequest) GetDivide() bool {
+	if x != nil {
+		return x.Divide
+	}
+	return false
+}
+
 type Pair struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Key           []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
@@ -1382,7 +1391,10 @@ type ScanResponse struct {
 	Next    []byte `protobuf:"bytes,2,opt,name=next,proto3" json:"next,omitempty"`
 	TableId uint64 `protobuf:"varint,3,opt,name=table_id,json=tableId,proto3" json:"table_id,omitempty"`
 	// The request was `small`, and the pair at `next` is not. There are no pairs.
-	Large         bool `protobuf:"varint,4,opt,name=large,proto3" json:"large,omitempty"`
+	Large bool `protobuf:"varint,4,opt,name=large,proto3" json:"large,omitempty"`
+	// Ascending keys, after `next` and before the request's `end`, which divide some of what follows into parts of a few
+	// pages each. A caller may read those at once. The sizes are estimates, and the keys need not exist.
+	Divisions     [][]byte `protobuf:"bytes,5,rep,name=divisions,proto3" json:"divisions,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1443,6 +1455,13 @@ func (x *ScanResponse) GetLarge() bool {
 		return x.Large
 	}
 	return false
+}
+
+func (x *ScanResponse) GetDivisions() [][]byte {
+	if x != nil {
+		return x.Divisions
+	}
+	return nil
 }
 
 type LocateRequest struct {
@@ -2218,7 +2237,7 @@ const file_api_kv_proto_rawDesc = "" +
 	"\x0eOUTCOME_FAILED\x10\x00\x12\x11\n" +
 	"\rOUTCOME_FOUND\x10\x01\x12\x12\n" +
 	"\x0eOUTCOME_ABSENT\x10\x02\x12\x13\n" +
-	"\x0fOUTCOME_OMITTED\x10\x03\"\xaa\x01\n" +
+	"\x0fOUTCOME_OMITTED\x10\x03\"\xc2\x01\n" +
 	"\vScanRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\fR\x05start\x12\x10\n" +
@@ -2226,15 +2245,17 @@ const file_api_kv_proto_rawDesc = "" +
 	"\x05limit\x18\x04 \x01(\rR\x05limit\x12\x16\n" +
 	"\x06direct\x18\x05 \x01(\bR\x06direct\x12\x19\n" +
 	"\btable_id\x18\x06 \x01(\x04R\atableId\x12\x14\n" +
-	"\x05small\x18\a \x01(\bR\x05small\".\n" +
+	"\x05small\x18\a \x01(\bR\x05small\x12\x16\n" +
+	"\x06divide\x18\b \x01(\bR\x06divide\".\n" +
 	"\x04Pair\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value\"}\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value\"\x9b\x01\n" +
 	"\fScanResponse\x12(\n" +
 	"\x05pairs\x18\x01 \x03(\v2\x12.longshore.v1.PairR\x05pairs\x12\x12\n" +
 	"\x04next\x18\x02 \x01(\fR\x04next\x12\x19\n" +
 	"\btable_id\x18\x03 \x01(\x04R\atableId\x12\x14\n" +
-	"\x05large\x18\x04 \x01(\bR\x05large\"M\n" +
+	"\x05large\x18\x04 \x01(\bR\x05large\x12\x1c\n" +
+	"\tdivisions\x18\x05 \x03(\fR\tdivisions\"M\n" +
 	"\rLocateRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x14\n" +

@@ -20,6 +20,9 @@ type Range struct {
 	// TableID, if set, makes the scan fail with ErrNoSuchTable unless the name
 	// still means the table that had this [Table.ID].
 	TableID uint64
+	// ReadAhead makes a long scan several times as fast, by reading up to about 25 MiB ahead of the caller, in
+	// parallel. A page may then be older than the one before it. A scan with a Limit never reads ahead.
+	ReadAhead bool
 }
 
 // Prefix returns the range of the keys that begin with prefix.
@@ -59,10 +62,12 @@ func (c *Client) Scan(ctx context.Context, table string, r Range) iter.Seq2[Pair
 // arrives. A page may be empty.
 func (c *Client) ScanPages(ctx context.Context, table string, r Range) iter.Seq2[[]Pair, error] {
 	return func(yield func([]Pair, error) bool) {
-		next := &api.ScanRequest{Table: table, Start: r.Start, End: r.End, TableId: r.TableID}
-		for left := r.Limit; ; {
-			next.Limit = uint32(min(max(left, 0), math.MaxInt32))
-			response, err := request(ctx, c, c.router.Scan, next)
+		whole := &api.ScanRequest{Table: table, Start: r.Start, End: r.End, TableId: r.TableID}
+		responses := c.pages(ctx, whole, r.Limit)
+		if r.ReadAhead && r.Limit <= 0 {
+			responses = c.pagesAhead(ctx, whole)
+		}
+		for response, err := range responses {
 			if err != nil {
 				yield(nil, err)
 				return
@@ -71,11 +76,25 @@ func (c *Client) ScanPages(ctx context.Context, table string, r Range) iter.Seq2
 			for i, pair := range response.Pairs {
 				page[i] = Pair{Key: pair.Key, Value: pair.Value}
 			}
-			left -= len(page)
-			if !yield(page, nil) || len(response.Next) == 0 || r.Limit > 0 && left <= 0 {
+			if !yield(page, nil) {
 				return
 			}
-			next.Start, next.TableId = response.Next, response.TableId
+		}
+	}
+}
+
+// pages sends a request again and again, moving its start past each page. It ends after
+// an error, before a pair that a small request leaves out, and after limit pairs if that is positive.
+func (c *Client) pages(ctx context.Context, next *api.ScanRequest, limit int) iter.Seq2[*api.ScanResponse, error] {
+	return func(yield func(*api.ScanResponse, error) bool) {
+		for left := limit; ; {
+			next.Limit = uint32(min(max(left, 0), math.MaxInt32))
+			page, err := request(ctx, c, c.router.Scan, next)
+			left -= len(page.GetPairs())
+			if !yield(page, err) || err != nil || page.Large || len(page.Next) == 0 || limit > 0 && left <= 0 {
+				return
+			}
+			next.Start, next.TableId = page.Next, page.TableId
 		}
 	}
 }

@@ -41,7 +41,7 @@ pairs as export does.`,
 			if len(common) > 0 {
 				keys = client.Prefix(common)
 			}
-			keys.Limit = limit
+			keys.Limit, keys.ReadAhead = limit, true
 			scan := func(out io.Writer) error {
 				return flags.withClient(env, func(c *client.Client) error { return env.printScan(command.Context(), c, out, args[0], keys) })
 			}

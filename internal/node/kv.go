@@ -18,6 +18,9 @@ const (
 	pagePairs = 1 << 14
 )
 
+// divideTimeout is how long a page waits for its divisions. A slow disk yields fewer.
+const divideTimeout = 100 * time.Millisecond
+
 // kv serves api.KV. A request that is not direct goes through the router, which
 // sends it, as a direct one, to the shard's leader, even if that is this node.
 type kv struct {
@@ -87,7 +90,7 @@ func (s *kv) Scan(ctx context.Context, request *api.ScanRequest) (page *api.Scan
 	defer s.observe("scan", time.Now(), &err)
 	err = s.n.serve(ctx, request.Table, request.Start, request.TableId, func(t target) error {
 		return t.read(ctx, scanSpan(t.table.ID, request), func(state *shard.State, lease *engine.Lease) (err error) {
-			page, err = scanPage(lease, state.Span, t.table.ID, request)
+			page, err = scanPage(ctx, lease, state.Span, t.table.ID, request)
 			return err
 		})
 	})
@@ -104,7 +107,7 @@ func scanSpan(table uint64, request *api.ScanRequest) keys.Span {
 
 // scanPage reads from the request's start, which lies in held, to the end of
 // the page, the request or the shard.
-func scanPage(lease *engine.Lease, held keys.Span, table uint64, request *api.ScanRequest) (*api.ScanResponse, error) {
+func scanPage(ctx context.Context, lease *engine.Lease, held keys.Span, table uint64, request *api.ScanRequest) (*api.ScanResponse, error) {
 	page := &api.ScanResponse{TableId: table}
 	span := scanSpan(table, request)
 	if bytes.Compare(span.Start, span.End) >= 0 {
@@ -123,6 +126,9 @@ func scanPage(lease *engine.Lease, held keys.Span, table uint64, request *api.Sc
 		page.Next, page.Large = pairs[0].Key[keys.PrefixLen:], true
 		return page, nil
 	}
+	if next != nil && request.Divide {
+		page.Divisions = divideScan(ctx, lease, held, keys.Span{Start: next, End: span.End})
+	}
 	if next == nil && bytes.Compare(held.End, span.End) < 0 {
 		next = held.End
 	}
@@ -136,6 +142,23 @@ func scanPage(lease *engine.Lease, held keys.Span, table uint64, request *api.Sc
 		page.Pairs[i] = &messages[i]
 	}
 	return page, nil
+}
+
+// divideScan returns a page's divisions. rest is what its request has after the page, and begins in held.
+func divideScan(ctx context.Context, lease *engine.Lease, held, rest keys.Span) (divisions [][]byte) {
+	const parts, partBytes = 64, pageBytes * 15 / 4 // a little under four pages, so that few need a fifth
+	ctx, cancel := context.WithTimeout(ctx, divideTimeout)
+	defer cancel()
+	edges := lease.Divide(ctx, rest.Intersect(held), parts, partBytes)
+	if len(edges) < parts && ctx.Err() == nil && bytes.Compare(held.End, rest.End) < 0 {
+		edges = append(edges, held.End)
+	}
+	for _, edge := range edges {
+		if key := edge[keys.PrefixLen:]; len(key) <= pageBytes/parts { // so that all fit in a page's bytes
+			divisions = append(divisions, key)
+		}
+	}
+	return divisions
 }
 
 // observe counts a request.

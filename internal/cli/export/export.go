@@ -35,6 +35,8 @@ const (
 	oneShard = 2 << 20
 	// pagesEncoding is how many pages the part that is being printed may hold, however small it was listed.
 	pagesEncoding = 4
+	// A page that takes longPart bytes to encode is probably not the last of its part.
+	longPart = 1 << 20
 	// largestPage is about the size of a page that is one pair of the largest size.
 	largestPage = backup.MaxKey + backup.MaxValue
 )
@@ -192,6 +194,7 @@ func (e *exporter) read(ctx context.Context, p *part, scan scanFunc) error {
 			e.gate.unused(turn)
 			return e.read(ctx, p, scan)
 		} else if errors.Is(err, client.ErrUnavailable) && ctx.Err() == nil && e.gate.timedOut(turn) {
+			p.keys.ReadAhead = false
 			return e.read(ctx, p, scan)
 		} else if err != nil {
 			return err
@@ -206,6 +209,11 @@ func (e *exporter) read(ctx context.Context, p *part, scan scanFunc) error {
 		e.gate.arrived(turn, lines.size)
 		if err := p.queue(ctx, lines); err != nil {
 			return err
+		}
+		// The output waits for this part, and no other can be far ahead of it.
+		if lines.pending != nil && lines.size >= longPart && !p.keys.ReadAhead && !turn.narrow {
+			p.keys.ReadAhead = true
+			return e.read(ctx, p, scan)
 		}
 		if turn, err = e.gate.await(ctx, p.number, least); err != nil {
 			return err

@@ -105,7 +105,7 @@ func (r *Router) Scan(ctx context.Context, request *api.ScanRequest) (*api.ScanR
 	onlySmall := ctx.Value(smallPairsKey{}) != nil
 	direct := &api.ScanRequest{
 		Table: request.Table, Start: request.Start, End: request.End, Limit: request.Limit, TableId: request.TableId, Direct: true,
-		Small: request.Small || onlySmall,
+		Small: request.Small || onlySmall, Divide: request.Divide,
 	}
 	page, err := send(ctx, call{router: r, table: request.Table, key: request.Start}, api.KVClient.Scan, direct)
 	if RestoringAnother(err, request.TableId) {

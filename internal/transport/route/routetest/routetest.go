@@ -27,6 +27,9 @@ const Catalog = 4
 // pagePairs and pageTables are small, so that small tests take several pages.
 const pagePairs, pageTables = 3, 2
 
+// partPairs is how far apart a scan's divisions are.
+const partPairs = 17
+
 // Table is a table's contents and the keys at which its later shards begin.
 type Table struct {
 	ID    uint64
@@ -221,7 +224,8 @@ func (s *server) Scan(_ context.Context, r *api.ScanRequest) (*api.ScanResponse,
 		if _, edge := t.shard(string(r.Start)); edge != "" && (end == "" || edge < end) {
 			end, response.Next = edge, []byte(edge)
 		}
-		for _, key := range slices.Sorted(maps.Keys(t.Pairs)) {
+		all := slices.Sorted(maps.Keys(t.Pairs))
+		for _, key := range all {
 			if key < string(r.Start) || end != "" && key >= end {
 				continue
 			}
@@ -234,6 +238,11 @@ func (s *server) Scan(_ context.Context, r *api.ScanRequest) (*api.ScanResponse,
 				break
 			}
 			response.Pairs = append(response.Pairs, &api.Pair{Key: []byte(key), Value: []byte(t.Pairs[key])})
+		}
+		for i, key := range all {
+			if r.Divide && len(response.Next) > 0 && i%partPairs == 0 && key > string(response.Next) && (end == "" || key < end) {
+				response.Divisions = append(response.Divisions, []byte(key))
+			}
 		}
 		return nil
 	})
