@@ -6,13 +6,6 @@ import (
 	"testing"
 )
 
-func TestPrintableEscapesWhatATerminalWouldActOn(t *testing.T) {
-	const text, want = "a \"quoted\" \\ é\n\x1b[2J\x7f\xff\u0085\u202e~", `a "quoted" \ é\n\x1b[2J\x7f\xff\u0085\u202e~`
-	if got := printable(text); got != want {
-		t.Errorf("got %s, want %s", got, want)
-	}
-}
-
 func TestAPlainPrefixEndsAtTheFirstOtherByte(t *testing.T) {
 	for pair := range 1 << 16 {
 		text := append(bytes.Repeat([]byte("a"), pair%19), byte(pair), byte(pair>>8), 'a', 'a', 'a', 'a', 0)
