@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/longshore-db/longshore/api"
+	"github.com/longshore-db/longshore/internal/base/limits"
 )
 
 // A scan that reads ahead is a queue of parts, in key order, each with its own reader. A node divides its shard into
@@ -18,6 +19,8 @@ const (
 	partsAhead = 4
 	partPages  = 4
 	pageBytes  = 1 << 20
+	// partMemory is more than a part's pages take, even with tiny pairs. A process with little memory has fewer parts.
+	partMemory = 16 << 20
 )
 
 // A scanPart is closed after its last page or its first error.
@@ -35,7 +38,7 @@ func (c *Client) pagesAhead(ctx context.Context, whole *api.ScanRequest) iter.Se
 		defer readers.Wait()
 		reading, stop := context.WithCancel(ctx)
 		defer stop()
-		parts := make(chan scanPart, partsAhead)
+		parts := make(chan scanPart, limits.Buffer(partsAhead*partMemory)/partMemory)
 		readers.Go(func() {
 			defer close(parts)
 			c.startParts(reading, whole, parts, &readers)
@@ -50,7 +53,11 @@ func (c *Client) pagesAhead(ctx context.Context, whole *api.ScanRequest) iter.Se
 					stop()
 					c.pages(ctx, &api.ScanRequest{Table: whole.Table, TableId: result.page.TableId, Start: result.page.Next, End: whole.End}, 0)(yield)
 					return
-				case !yield(result.page, result.err) || result.err != nil:
+				case result.err != nil:
+					stop() // first, since the caller may try again before it returns
+					yield(nil, result.err)
+					return
+				case !yield(result.page, nil):
 					return
 				}
 			}

@@ -38,18 +38,47 @@ func startBatch(table string, page []client.Pair) batch {
 }
 
 func newBatch(table string, page []client.Pair) (batch, error) {
-	var size, printed int
+	b := batch{pairs: page}
 	frame := len(table) + jsonl.EscapeBytes([]byte(table)) + lineFrame
 	for _, pair := range page {
-		size += len(pair.Key) + len(pair.Value) + pairFrame
-		printed += frame + len(pair.Key) + len(pair.Value)*4/3 + jsonl.EscapeBytes(pair.Key) + jsonl.EscapeBytes(pair.Value)
+		b.size += int64(len(pair.Key) + len(pair.Value) + pairFrame)
+		b.printed += frame + len(pair.Key) + len(pair.Value)*4/3
 	}
-	b := batch{pairs: page, size: int64(size), printed: printed}
-	if printed > 2*size || len(page) == 1 && len(page[0].Value) > largeValue {
+	staysPairs := func() bool { return int64(b.printed) > 2*b.size || len(page) == 1 && len(page[0].Value) > largeValue }
+	// Counting escapes costs as much as encoding them, and the room for base64 holds those of most text.
+	if !staysPairs() {
+		if lines, err := b.encodeIfRoom(table, frame); lines != nil || err != nil {
+			return batch{lines: lines, size: int64(cap(lines))}, err
+		}
+	}
+	for _, pair := range page {
+		b.printed += escapeBytes(pair)
+	}
+	if staysPairs() {
 		return b, nil
 	}
 	lines, err := b.encode(table)
 	return batch{lines: lines, size: int64(cap(lines))}, err
+}
+
+func escapeBytes(pair client.Pair) int {
+	return jsonl.EscapeBytes(pair.Key) + jsonl.EscapeBytes(pair.Value)
+}
+
+// encodeIfRoom is encode, but returns nil if escapes would take the lines past b.printed.
+func (b batch) encodeIfRoom(table string, frame int) (lines []byte, err error) {
+	const longestEscape = len(`\u0000`)
+	lines = make([]byte, 0, b.printed)
+	for _, pair := range b.pairs {
+		size, room := len(pair.Key)+len(pair.Value), b.printed-len(lines)-frame
+		if size*longestEscape > room && size+escapeBytes(pair) > room {
+			return nil, nil
+		}
+		if lines, err = jsonl.Append(lines, jsonl.Record{Table: table, Key: pair.Key, Value: pair.Value}); err != nil {
+			return nil, err
+		}
+	}
+	return lines, nil
 }
 
 func (b batch) writeTo(out io.Writer, table string) (err error) {
