@@ -142,3 +142,15 @@ func TestARebuiltShardIsNotLostAgainWhenItsLeaderReportsANewVoterFirst(t *testin
 		t.Error("the shard is not lost with the new voter's disk")
 	}
 }
+
+func TestAnAppointedLeaderThatCannotStartIsReplaced(t *testing.T) {
+	l := newTestLeader(t)
+	_, shards := l.planTables(false)
+	s := shards[0]
+	l.seal(s)
+	l.hear(s, 0, &pb.ReplicaReport{State: pb.ReplicaReport_BROKEN})
+	l.turn()
+	if s = l.view.Shard(s.Id); s.Leader == s.Replicas[0].Id {
+		t.Error("nothing wakes the other replicas")
+	}
+}

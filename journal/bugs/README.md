@@ -226,6 +226,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A restore kept blaming credentials that had been mended](stale-store-error.md)
 - [A moment's silence hid why the store refused a restore](stall-hid-denial.md)
 - [A rebuilt shard was called lost again for a moment](rebuilt-shard-lost-again.md)
+- [A restore hung on a shard whose appointed leader never began](sleeping-under-a-leader-that-never-began.md)
 - [A node crashed when three disks filled at the same moment](full-leader-finds-no-successor.md)
 - [A stamp from before a repair disproved a sound disk](stamp-outlives-repair.md)
 - [With a coordinator and three witnesses down, `status` did not name them](status-hides-absent-witnesses.md)

@@ -14,6 +14,7 @@ Each rule is followed by the bugs that taught it.
   - [One `node remove` removed a node and then its replacement](../bugs/removal-takes-the-successor.md)
   - [A command's try could outlive the record of its answer](../bugs/try-outlives-its-answer.md)
 - **Watch outcomes as well as causes.** A list of known causes misses the next one. "No progress" catches them all.
+  - [A restore hung on a shard whose appointed leader never began](../bugs/sleeping-under-a-leader-that-never-began.md)
   - [`status` said that nothing was wrong with a cluster that needed an operator](../bugs/status-missed-outcomes.md)
   - [`status` listed shards that waited for witnesses as serving](../bugs/status-says-waiting-shards-serve.md)
 - **Reports describe different moments.** One that has yet to arrive is no bad news.

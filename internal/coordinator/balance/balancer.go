@@ -74,8 +74,11 @@ func (b *Balancer) Step(v *health.View, s *pb.Shard) *pb.Command {
 	}
 	delete(b.frozen, s.Id)
 	_, report := v.Leader(s)
-	if s.State != pb.Shard_SEALED || report == nil {
+	if s.State != pb.Shard_SEALED {
 		return nil
+	}
+	if report == nil {
+		return replaceAppointedLeader(v, s)
 	}
 	if s.Absorb != nil && report.RefusedGen == s.Gen {
 		b.raiseFreezeLimit(v, v.Shard(s.Absorb.Right).GetFreeze())

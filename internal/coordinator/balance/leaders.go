@@ -59,6 +59,20 @@ func replaceLeader(v *health.View, s *pb.Shard) *pb.Command {
 	return &pb.Command{Kind: &pb.Command_Lead{Lead: &pb.Lead{Shard: s.Id, Replica: next.Id}}}
 }
 
+// replaceAppointedLeader returns the command that plans another leader for a restore's leaderless shard, if the planned one's replica is lost.
+// That wakes the others. If it was lost before it began, on a node that runs, they would sleep under it for ever.
+func replaceAppointedLeader(v *health.View, s *pb.Shard) *pb.Command {
+	if s.Published || !v.Unrecoverable(s, s.Member(s.Leader)) {
+		return nil
+	}
+	for _, r := range s.Replicas {
+		if !r.Late && v.Runs(s, r) && !v.Unrecoverable(s, r) {
+			return &pb.Command{Kind: &pb.Command_Lead{Lead: &pb.Lead{Shard: s.Id, Replica: r.Id}}}
+		}
+	}
+	return nil
+}
+
 // handoff is the shards whose lead one member can pass to another, so that a search costs
 // what the nodes do and not what the shards do. Some may have changed leader since.
 type handoff struct {
