@@ -49,7 +49,7 @@ func (l testLeader) apply(commands ...*pb.Command) {
 }
 
 func (l testLeader) try(commands ...*pb.Command) error {
-	return errors.Join(l.catalog.Apply(l.catalog.Revision()-l.catalog.Leap()+1, &pb.Batch{Commands: commands})...)
+	return errors.Join(l.catalog.Apply(l.catalog.Revision()-l.catalog.IDFloor()+1, &pb.Batch{Commands: commands})...)
 }
 
 func (l testLeader) join(node string, disk uint64) {

@@ -22,8 +22,8 @@ func TestRebuildsFromOneCopyUseNoNumberTwice(t *testing.T) {
 			l.beginSurvey(earlier, 0)
 			before := l.catalog.Revision()
 			l.beginSurvey(rebuild, 0)
-			if l.catalog.Leap() < before+1<<30 || l.catalog.Leap() >= 1<<53 {
-				t.Fatalf("leapt from %d to %d", before, l.catalog.Leap())
+			if l.catalog.IDFloor() < before+1<<30 || l.catalog.IDFloor() >= 1<<53 {
+				t.Fatalf("skipped from %d to %d", before, l.catalog.IDFloor())
 			}
 			ids[i] = [3]uint64{l.create("new").Id, l.view.Named("new").Id, l.catalog.Revision()}
 		}
@@ -35,14 +35,14 @@ func TestRebuildsFromOneCopyUseNoNumberTwice(t *testing.T) {
 	}
 }
 
-func TestACatalogLeapsAgainOnlyForANodeThatIsAheadOfIt(t *testing.T) {
+func TestACatalogSkipsIDsAgainOnlyForANodeThatIsAheadOfIt(t *testing.T) {
 	l := newTestLeader(t)
 	l.beginSurvey(someRebuild, 0)
-	leap := l.catalog.Leap()
-	if l.beginSurvey(someRebuild, l.catalog.Revision()); l.catalog.Leap() != leap {
-		t.Fatal("it leapt twice for one rebuild")
+	floor := l.catalog.IDFloor()
+	if l.beginSurvey(someRebuild, l.catalog.Revision()); l.catalog.IDFloor() != floor {
+		t.Fatal("it skipped ids twice for one rebuild")
 	}
-	if l.beginSurvey(someRebuild, leap+1<<40); l.catalog.Leap() <= leap+1<<40 {
+	if l.beginSurvey(someRebuild, floor+1<<40); l.catalog.IDFloor() <= floor+1<<40 {
 		t.Fatal("it stays behind the node")
 	}
 }
@@ -60,17 +60,17 @@ func TestWaitersKnowARestoringTableByItsFirstIDAfterEveryRebuild(t *testing.T) {
 	}
 }
 
-func TestTheCatalogLeapsOnceForEachRebuild(t *testing.T) {
+func TestTheCatalogSkipsIDsOnceForEachRebuild(t *testing.T) {
 	l := newTestLeader(t)
 	for i, step := range []struct {
 		rebuild uint64
-		leaps   bool
+		skips   bool
 	}{{5, true}, {5, false}, {9, true}, {9, false}} {
 		before := l.catalog.Revision()
-		if err := l.catalog.Apply(uint64(100+i), &pb.Batch{Commands: []*pb.Command{{Kind: &pb.Command_Leap{Leap: step.rebuild}}}})[0]; err != nil {
+		if err := l.catalog.Apply(uint64(100+i), &pb.Batch{Commands: []*pb.Command{{Kind: &pb.Command_SkipIds{SkipIds: step.rebuild}}}})[0]; err != nil {
 			t.Fatal(err)
 		}
-		if rise := l.catalog.Revision() - before; (rise > 1<<30) != step.leaps {
+		if rise := l.catalog.Revision() - before; (rise > 1<<30) != step.skips {
 			t.Errorf("at step %d, for rebuild %d, the revision rose by %d", i, step.rebuild, rise)
 		}
 	}

@@ -28,7 +28,7 @@ func checkLineage(h *pb.Hello, c *catalog.Catalog) error {
 		return fmt.Errorf("%s, at %s, holds tables that a %w; %s", h.Name, h.Address, errAhead, advice)
 	case c.Includes(h.Lineage, h.SeenGen):
 		return nil
-	case len(c.Forks()) > 0 && h.SeenGen < c.Leap():
+	case len(c.Forks()) > 0 && h.SeenGen < c.IDFloor():
 		// This lineage began later than the node's, so the node must stop serving.
 		err := fmt.Errorf("%s, at %s, has acted on changes that a forced %w; %s", h.Name, h.Address, errAhead, advice)
 		return &dismissal{err, &pb.Dismissal{Forked: true}}

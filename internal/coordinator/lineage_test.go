@@ -56,7 +56,7 @@ func TestANodeIsAdmittedOnlyIfTheCatalogHasAllThatItActedOn(t *testing.T) {
 	expect("at the second fork", 7, 2, second, admitted)
 	expect("past the second fork", 7, 2, second+1, stopped)
 	expect("an earlier recovery that this catalog never knew", 7, 9, second, stopped)
-	expect("a later recovery", 7, 9, 2*c.Leap(), refused)
+	expect("a later recovery", 7, 9, 2*c.IDFloor(), refused)
 }
 
 func TestAForcedCatalogSweepsNoBackupAndReusesNoID(t *testing.T) {

@@ -65,8 +65,8 @@ func (s *session) peerChanged(name string) {
 // collect returns all that has changed for the node, and counts it as sent.
 func (s *session) collect(v *health.View, jobs []*pb.JobOrder) *pb.Orders {
 	orders := &pb.Orders{Revision: v.Revision(), Cluster: v.Cluster(), Probes: s.probes, Cuts: v.Cuts(), RepairLimit: v.RepairLimitFor(s.node)}
-	orders.Leap, orders.Lineage, orders.Forks = v.Leap(), v.Lineage(), v.Forks()
-	orders.DiskDoubted = len(v.Node(s.node).GetEpochs()) > 1
+	orders.IdFloor, orders.Lineage, orders.Forks = v.IDFloor(), v.Lineage(), v.Forks()
+	orders.DiskMayBeOld = len(v.Node(s.node).GetEpochs()) > 1
 	orders.Version, orders.RequiredVersion = v.Version(), v.RequiredVersion()
 	orders.Revocations, s.revocations = v.Revocations()[s.revocations:], len(v.Revocations())
 	tell := func(name string) {

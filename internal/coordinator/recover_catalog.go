@@ -257,7 +257,7 @@ func (c *coordinator) Preserve(ctx context.Context) (err error) {
 	// A catalog from a release without keepers becomes a log that has none, from which only a forced recovery goes on.
 	c.mu.Lock()
 	cluster, revision, write := c.catalog.Cluster(), c.catalog.Revision(), c.catalog.Capture()
-	head := &keeperpb.Head{Lineage: cluster, Id: cluster, Index: revision, LastEntry: revision - c.catalog.Leap()}
+	head := &keeperpb.Head{Lineage: cluster, Id: cluster, Index: revision, LastEntry: revision - c.catalog.IDFloor()}
 	unfinished := c.catalog.AwaitsSurvey(c.quorum.LastRebuild())
 	c.mu.Unlock()
 	if unfinished {

@@ -48,13 +48,13 @@ func TestASupersededRunIsNeverAdmittedAgain(t *testing.T) {
 	}
 }
 
-func TestADiskIsDoubtedUntilItAccountsForEveryRun(t *testing.T) {
+func TestADiskMayBeOldUntilItAccountsForEveryRun(t *testing.T) {
 	l := newTestLeader(t)
 	for i, run := range []struct {
 		what     string
 		repaired uint64
 		earlier  []uint64
-		doubted  bool
+		mayBeOld bool
 	}{
 		{"the first run", 0, nil, false},
 		{"a restart", 0, []uint64{1}, false},
@@ -65,8 +65,8 @@ func TestADiskIsDoubtedUntilItAccountsForEveryRun(t *testing.T) {
 		epoch := uint64(i + 1)
 		h := &pb.Hello{Name: "n", Disk: 7, Incarnation: epoch, Epoch: epoch, RepairedEpoch: run.repaired, EarlierEpochs: run.earlier}
 		l.register(h)
-		if got := newSession(l.view, h, nil).collect(l.view, nil).DiskDoubted; got != run.doubted {
-			t.Errorf("%s: doubted is %v", run.what, got)
+		if got := newSession(l.view, h, nil).collect(l.view, nil).DiskMayBeOld; got != run.mayBeOld {
+			t.Errorf("%s: DiskMayBeOld is %v", run.what, got)
 		}
 	}
 }

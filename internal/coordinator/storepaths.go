@@ -182,7 +182,7 @@ func (l *leader) suspectReportedPaths() {
 func (l *leader) testStorePaths(url string, digest []byte, suspects map[string]string) storeRound {
 	// try returns the result of each node that kept its session for long enough to give one.
 	try := func(timeout time.Duration, nodes ...string) map[string]string {
-		order := &pb.Probe{Url: url, Digest: digest, PatienceMs: timeout.Milliseconds()}
+		order := &pb.Probe{Url: url, Digest: digest, TimeoutMs: timeout.Milliseconds()}
 		p := newSurvey(order, func(node string) bool { return slices.Contains(nodes, node) })
 		_, _ = l.runSurvey(l.ctx, p) // its error only sums up the answers
 		results := map[string]string{}

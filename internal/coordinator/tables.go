@@ -47,7 +47,7 @@ func (l *leader) changeTable(ctx context.Context, r *api.ChangeTableRequest) err
 		commands, done, stuck := l.nextChange(r)
 		switch obstacle := cmp.Or(stuck, busy); {
 		case done && r.Action == api.ChangeTableRequest_ACTION_CREATE:
-			return l.traceTable(ctx, r)
+			return l.markTable(ctx, r)
 		case done:
 			return nil
 		case obstacle != nil && time.Since(began) > changeTimeout:
@@ -80,16 +80,16 @@ func (l *leader) changeTable(ctx context.Context, r *api.ChangeTableRequest) err
 	return context.Canceled
 }
 
-// traceTable ends a create by waiting until the table's shard has stored that it exists.
-func (l *leader) traceTable(ctx context.Context, r *api.ChangeTableRequest) error {
+// markTable ends a create by waiting until the table's shard has stored that it exists.
+func (l *leader) markTable(ctx context.Context, r *api.ChangeTableRequest) error {
 	id := l.answer(r.Token).GetTable()
-	trace := []*pb.Command{{Kind: &pb.Command_TraceTable{TraceTable: id}}}
-	if err := l.proposeInRound(l.ctx, func() []*pb.Command { return trace }); err != nil { // even if the caller has left
+	mark := []*pb.Command{{Kind: &pb.Command_MarkTable{MarkTable: id}}}
+	if err := l.proposeInRound(l.ctx, func() []*pb.Command { return mark }); err != nil { // even if the caller has left
 		return err
 	}
 	wait, cancel := context.WithTimeout(ctx, changeTimeout)
 	defer cancel()
-	if l.awaitChange(wait, time.Now(), func() bool { return !l.view.Tracing(id) }) == nil {
+	if l.awaitChange(wait, time.Now(), func() bool { return !l.view.AwaitsMarker(id) }) == nil {
 		return nil
 	}
 	if ctx.Err() != nil || l.ctx.Err() != nil {

@@ -30,13 +30,13 @@ type binding struct {
 
 // A lineage is one history of the catalog: see catalog/lineage.go. It is stored as it is declared, big-endian.
 type lineage struct {
-	ID     uint64
-	Leap   uint64 // as in pb.Orders
-	Forced bool
+	ID      uint64
+	IDFloor uint64 // as in pb.Orders
+	Forced  bool
 }
 
 func bindingOf(batch *pb.Orders) binding {
-	return binding{batch.Cluster, lineage{ID: batch.Lineage, Leap: batch.Leap, Forced: len(batch.Forks) > 0}}
+	return binding{batch.Cluster, lineage{ID: batch.Lineage, IDFloor: batch.IdFloor, Forced: len(batch.Forks) > 0}}
 }
 
 // branch returns the disk's rpc.Member.Branch. An empty disk shares that of a first lineage, and so joins one without a restart.
@@ -154,7 +154,7 @@ func readBinding(db *pebble.DB) (b binding, _ error) {
 // so the replicas' own states count too.
 func (n *node) seenGen() uint64 {
 	n.mu.RLock()
-	seen, all := max(n.host.Basis(), n.binding.lineage.Leap), slices.Clone(n.holders)
+	seen, all := max(n.host.Basis(), n.binding.lineage.IDFloor), slices.Clone(n.holders)
 	n.mu.RUnlock()
 	for _, r := range all {
 		seen = max(seen, r.state.Load().Gen, r.status().Gen)

@@ -116,7 +116,7 @@ func (n *node) Probe(ctx context.Context, order *pb.Probe) *pb.ProbeResult {
 	switch {
 	case len(order.Sample) > 0:
 		result, err = probe.Node(ctx, order, n.cfg.Dial, n.engine)
-	case order.PatienceMs > 0:
+	case order.TimeoutMs > 0:
 		err = probe.Reach(ctx, order, n.cfg.Dial)
 	default:
 		return n.loader.Probe(ctx, order)
@@ -186,7 +186,7 @@ func (n *node) Follow(batch *pb.Orders, first bool) error {
 	if len(batch.Peers) > 0 {
 		n.peersChanged.Send()
 	}
-	if batch.DiskDoubted {
+	if batch.DiskMayBeOld {
 		n.host.DistrustWitnesses()
 	}
 	n.host.Admit()

@@ -435,7 +435,7 @@ type Header struct {
 	Forks []*Fork `protobuf:"bytes,181,rep,name=forks,proto3" json:"forks,omitempty"`
 	// The last revision from before the first lineage, such as those of an earlier release.
 	BeforeLineages uint64 `protobuf:"varint,182,opt,name=before_lineages,json=beforeLineages,proto3" json:"before_lineages,omitempty"`
-	// The log index of the last batch applied, plus `leap`.
+	// The log index of the last batch applied, plus `id_floor`.
 	Revision uint64 `protobuf:"varint,2,opt,name=revision,proto3" json:"revision,omitempty"`
 	// The highest ids given out. None is ever reused.
 	LastTable   uint64 `protobuf:"varint,3,opt,name=last_table,json=lastTable,proto3" json:"last_table,omitempty"`
@@ -449,15 +449,15 @@ type Header struct {
 	NamesRevision uint64 `protobuf:"varint,9,opt,name=names_revision,json=namesRevision,proto3" json:"names_revision,omitempty"`
 	// The answers to the latest commands of operators, oldest first, so that a repeat has no effect.
 	Answers []*Answer `protobuf:"bytes,10,rep,name=answers,proto3" json:"answers,omitempty"`
-	// Raised each time the catalog skips ids.
-	Leap uint64 `protobuf:"varint,11,opt,name=leap,proto3" json:"leap,omitempty"`
+	// Above every id and revision from before the catalog last skipped ids; zero if it never has.
+	IdFloor uint64 `protobuf:"varint,11,opt,name=id_floor,json=idFloor,proto3" json:"id_floor,omitempty"`
 	// The revision of the newest answer that has left `answers`.
 	ForgottenRevision uint64 `protobuf:"varint,20,opt,name=forgotten_revision,json=forgottenRevision,proto3" json:"forgotten_revision,omitempty"`
 	// How many renames have finished.
 	Renames uint64 `protobuf:"varint,21,opt,name=renames,proto3" json:"renames,omitempty"`
 	// The Unix time at which a table's data was last given up, by a drop or a cancel. Nodes free its space afterwards.
 	DiscardedMs int64 `protobuf:"varint,170,opt,name=discarded_ms,json=discardedMs,proto3" json:"discarded_ms,omitempty"`
-	// The rebuild that the last leap followed.
+	// The rebuild that the last skip_ids followed.
 	LastRebuild uint64 `protobuf:"varint,22,opt,name=last_rebuild,json=lastRebuild,proto3" json:"last_rebuild,omitempty"`
 	// The bytes a second that each node may receive in snapshots. Zero is no limit.
 	RepairLimit int64 `protobuf:"varint,40,opt,name=repair_limit,json=repairLimit,proto3" json:"repair_limit,omitempty"`
@@ -611,9 +611,9 @@ func (x *Header) GetAnswers() []*Answer {
 	return nil
 }
 
-func (x *Header) GetLeap() uint64 {
+func (x *Header) GetIdFloor() uint64 {
 	if x != nil {
-		return x.Leap
+		return x.IdFloor
 	}
 	return 0
 }
@@ -2065,8 +2065,8 @@ type Command struct {
 	//	*Command_Register
 	//	*Command_SetNodeState
 	//	*Command_BeginLineage
-	//	*Command_Leap
-	//	*Command_LeapJobs
+	//	*Command_SkipIds
+	//	*Command_SkipJobIds
 	//	*Command_BeginSurvey
 	//	*Command_Adopt
 	//	*Command_SplitUnconfirmed
@@ -2106,7 +2106,7 @@ type Command struct {
 	//	*Command_ExchangeLate
 	//	*Command_ChangeTable
 	//	*Command_Refuse
-	//	*Command_TraceTable
+	//	*Command_MarkTable
 	//	*Command_BeginTracing
 	//	*Command_TraceBefore
 	//	*Command_ReportTables
@@ -2193,19 +2193,19 @@ func (x *Command) GetBeginLineage() *BeginLineage {
 	return nil
 }
 
-func (x *Command) GetLeap() uint64 {
+func (x *Command) GetSkipIds() uint64 {
 	if x != nil {
-		if x, ok := x.Kind.(*Command_Leap); ok {
-			return x.Leap
+		if x, ok := x.Kind.(*Command_SkipIds); ok {
+			return x.SkipIds
 		}
 	}
 	return 0
 }
 
-func (x *Command) GetLeapJobs() bool {
+func (x *Command) GetSkipJobIds() bool {
 	if x != nil {
-		if x, ok := x.Kind.(*Command_LeapJobs); ok {
-			return x.LeapJobs
+		if x, ok := x.Kind.(*Command_SkipJobIds); ok {
+			return x.SkipJobIds
 		}
 	}
 	return false
@@ -2562,10 +2562,10 @@ func (x *Command) GetRefuse() *Refusal {
 	return nil
 }
 
-func (x *Command) GetTraceTable() uint64 {
+func (x *Command) GetMarkTable() uint64 {
 	if x != nil {
-		if x, ok := x.Kind.(*Command_TraceTable); ok {
-			return x.TraceTable
+		if x, ok := x.Kind.(*Command_MarkTable); ok {
+			return x.MarkTable
 		}
 	}
 	return 0
@@ -2663,15 +2663,15 @@ type Command_BeginLineage struct {
 	BeginLineage *BeginLineage `protobuf:"bytes,180,opt,name=begin_lineage,json=beginLineage,proto3,oneof"`
 }
 
-type Command_Leap struct {
+type Command_SkipIds struct {
 	// These five are only in the logs of earlier releases: see catalog/legacy_rebuild.go.
 	// The first follows the rebuild with this identity.
-	Leap uint64 `protobuf:"varint,4,opt,name=leap,proto3,oneof"`
+	SkipIds uint64 `protobuf:"varint,4,opt,name=skip_ids,json=skipIds,proto3,oneof"`
 }
 
-type Command_LeapJobs struct {
-	// Follows a leap, and moves job numbers too. Logs with a leap alone must replay as they did.
-	LeapJobs bool `protobuf:"varint,5,opt,name=leap_jobs,json=leapJobs,proto3,oneof"`
+type Command_SkipJobIds struct {
+	// Follows skip_ids, and skips job numbers too. Logs with skip_ids alone must replay as they did.
+	SkipJobIds bool `protobuf:"varint,5,opt,name=skip_job_ids,json=skipJobIds,proto3,oneof"`
 }
 
 type Command_BeginSurvey struct {
@@ -2835,9 +2835,9 @@ type Command_Refuse struct {
 	Refuse *Refusal `protobuf:"bytes,41,opt,name=refuse,proto3,oneof"`
 }
 
-type Command_TraceTable struct {
+type Command_MarkTable struct {
 	// Orders the shard of the created table with this id to store that the table exists.
-	TraceTable uint64 `protobuf:"varint,43,opt,name=trace_table,json=traceTable,proto3,oneof"`
+	MarkTable uint64 `protobuf:"varint,43,opt,name=mark_table,json=markTable,proto3,oneof"`
 }
 
 type Command_BeginTracing struct {
@@ -2847,7 +2847,7 @@ type Command_BeginTracing struct {
 }
 
 type Command_TraceBefore struct {
-	// Does as trace_table for all the tables of the untraced keys before this one.
+	// Does as mark_table for all the tables of the untraced keys before this one.
 	TraceBefore []byte `protobuf:"bytes,45,opt,name=trace_before,json=traceBefore,proto3,oneof"`
 }
 
@@ -2884,9 +2884,9 @@ func (*Command_SetNodeState) isCommand_Kind() {}
 
 func (*Command_BeginLineage) isCommand_Kind() {}
 
-func (*Command_Leap) isCommand_Kind() {}
+func (*Command_SkipIds) isCommand_Kind() {}
 
-func (*Command_LeapJobs) isCommand_Kind() {}
+func (*Command_SkipJobIds) isCommand_Kind() {}
 
 func (*Command_BeginSurvey) isCommand_Kind() {}
 
@@ -2966,7 +2966,7 @@ func (*Command_ChangeTable) isCommand_Kind() {}
 
 func (*Command_Refuse) isCommand_Kind() {}
 
-func (*Command_TraceTable) isCommand_Kind() {}
+func (*Command_MarkTable) isCommand_Kind() {}
 
 func (*Command_BeginTracing) isCommand_Kind() {}
 
@@ -5092,7 +5092,7 @@ const file_internal_pb_catalog_proto_rawDesc = "" +
 	"\n" +
 	"unreported\x18\v \x01(\v2\x1e.longshore.internal.UnreportedH\x00R\n" +
 	"unreportedB\x06\n" +
-	"\x04kind\"\xdd\t\n" +
+	"\x04kind\"\xe4\t\n" +
 	"\x06Header\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x19\n" +
 	"\alineage\x18\xb4\x01 \x01(\x06R\alineage\x12/\n" +
@@ -5111,8 +5111,8 @@ const file_internal_pb_catalog_proto_rawDesc = "" +
 	"create_end\x18\b \x01(\x04R\tcreateEnd\x12%\n" +
 	"\x0enames_revision\x18\t \x01(\x04R\rnamesRevision\x124\n" +
 	"\aanswers\x18\n" +
-	" \x03(\v2\x1a.longshore.internal.AnswerR\aanswers\x12\x12\n" +
-	"\x04leap\x18\v \x01(\x04R\x04leap\x12-\n" +
+	" \x03(\v2\x1a.longshore.internal.AnswerR\aanswers\x12\x19\n" +
+	"\bid_floor\x18\v \x01(\x04R\aidFloor\x12-\n" +
 	"\x12forgotten_revision\x18\x14 \x01(\x04R\x11forgottenRevision\x12\x18\n" +
 	"\arenames\x18\x15 \x01(\x04R\arenames\x12\"\n" +
 	"\fdiscarded_ms\x18\xaa\x01 \x01(\x03R\vdiscardedMs\x12!\n" +
@@ -5298,14 +5298,15 @@ const file_internal_pb_catalog_proto_rawDesc = "" +
 	"\bcommands\x18\x02 \x03(\v2\x1b.longshore.internal.CommandR\bcommands\x12\x14\n" +
 	"\x05token\x18\n" +
 	" \x01(\x06R\x05token\x12\x14\n" +
-	"\x05since\x18\v \x01(\x04R\x05since\"\xb9\x18\n" +
+	"\x05since\x18\v \x01(\x04R\x05since\"\xc3\x18\n" +
 	"\aCommand\x12\x16\n" +
 	"\x05found\x18\x01 \x01(\x06H\x00R\x05found\x12<\n" +
 	"\bregister\x18\x02 \x01(\v2\x1e.longshore.internal.NodeRecordH\x00R\bregister\x12H\n" +
 	"\x0eset_node_state\x18\x03 \x01(\v2 .longshore.internal.SetNodeStateH\x00R\fsetNodeState\x12H\n" +
-	"\rbegin_lineage\x18\xb4\x01 \x01(\v2 .longshore.internal.BeginLineageH\x00R\fbeginLineage\x12\x14\n" +
-	"\x04leap\x18\x04 \x01(\x04H\x00R\x04leap\x12\x1d\n" +
-	"\tleap_jobs\x18\x05 \x01(\bH\x00R\bleapJobs\x12D\n" +
+	"\rbegin_lineage\x18\xb4\x01 \x01(\v2 .longshore.internal.BeginLineageH\x00R\fbeginLineage\x12\x1b\n" +
+	"\bskip_ids\x18\x04 \x01(\x04H\x00R\askipIds\x12\"\n" +
+	"\fskip_job_ids\x18\x05 \x01(\bH\x00R\n" +
+	"skipJobIds\x12D\n" +
 	"\fbegin_survey\x18\x06 \x01(\v2\x1f.longshore.internal.BeginSurveyH\x00R\vbeginSurvey\x120\n" +
 	"\x05adopt\x18\a \x01(\v2\x18.longshore.internal.CopyH\x00R\x05adopt\x12M\n" +
 	"\x11split_unconfirmed\x18\b \x01(\v2\x1e.longshore.internal.BeginSplitH\x00R\x10splitUnconfirmed\x12D\n" +
@@ -5355,9 +5356,9 @@ const file_internal_pb_catalog_proto_rawDesc = "" +
 	"updateLate\x12H\n" +
 	"\rexchange_late\x18\x88\x04 \x01(\v2 .longshore.internal.ExchangeLateH\x00R\fexchangeLate\x12D\n" +
 	"\fchange_table\x18( \x01(\v2\x1f.longshore.internal.ChangeTableH\x00R\vchangeTable\x125\n" +
-	"\x06refuse\x18) \x01(\v2\x1b.longshore.internal.RefusalH\x00R\x06refuse\x12!\n" +
-	"\vtrace_table\x18+ \x01(\x04H\x00R\n" +
-	"traceTable\x12%\n" +
+	"\x06refuse\x18) \x01(\v2\x1b.longshore.internal.RefusalH\x00R\x06refuse\x12\x1f\n" +
+	"\n" +
+	"mark_table\x18+ \x01(\x04H\x00R\tmarkTable\x12%\n" +
 	"\rbegin_tracing\x18, \x01(\bH\x00R\fbeginTracing\x12#\n" +
 	"\ftrace_before\x18- \x01(\fH\x00R\vtraceBefore\x12G\n" +
 	"\rreport_tables\x18Z \x01(\v2 .longshore.internal.ReportTablesH\x00R\freportTables\x12B\n" +
@@ -5772,8 +5773,8 @@ func file_internal_pb_catalog_proto_init() {
 		(*Command_Register)(nil),
 		(*Command_SetNodeState)(nil),
 		(*Command_BeginLineage)(nil),
-		(*Command_Leap)(nil),
-		(*Command_LeapJobs)(nil),
+		(*Command_SkipIds)(nil),
+		(*Command_SkipJobIds)(nil),
 		(*Command_BeginSurvey)(nil),
 		(*Command_Adopt)(nil),
 		(*Command_SplitUnconfirmed)(nil),
@@ -5813,7 +5814,7 @@ func file_internal_pb_catalog_proto_init() {
 		(*Command_ExchangeLate)(nil),
 		(*Command_ChangeTable)(nil),
 		(*Command_Refuse)(nil),
-		(*Command_TraceTable)(nil),
+		(*Command_MarkTable)(nil),
 		(*Command_BeginTracing)(nil),
 		(*Command_TraceBefore)(nil),
 		(*Command_ReportTables)(nil),

@@ -1563,11 +1563,11 @@ type Orders struct {
 	// Those that this session has not sent yet.
 	Revocations []*api.Revocation `protobuf:"bytes,510,rep,name=revocations,proto3" json:"revocations,omitempty"`
 	// The catalog has admitted a run under the node's name that its disk did not account for when this run began.
-	DiskDoubted bool `protobuf:"varint,70,opt,name=disk_doubted,json=diskDoubted,proto3" json:"disk_doubted,omitempty"`
+	DiskMayBeOld bool `protobuf:"varint,70,opt,name=disk_may_be_old,json=diskMayBeOld,proto3" json:"disk_may_be_old,omitempty"`
 	// Sent alone, just before the session is refused.
 	Dismissal *Dismissal `protobuf:"bytes,71,opt,name=dismissal,proto3" json:"dismissal,omitempty"`
 	// Above every id and gen from before the catalog last skipped ids; zero if it never has.
-	Leap uint64 `protobuf:"varint,100,opt,name=leap,proto3" json:"leap,omitempty"`
+	IdFloor uint64 `protobuf:"varint,100,opt,name=id_floor,json=idFloor,proto3" json:"id_floor,omitempty"`
 	// All that the node is suspected of being unable to reach.
 	SuspectedStores []*SuspectedStore `protobuf:"bytes,120,rep,name=suspected_stores,json=suspectedStores,proto3" json:"suspected_stores,omitempty"`
 	// As in the catalog's header.
@@ -1705,9 +1705,9 @@ func (x *Orders) GetRevocations() []*api.Revocation {
 	return nil
 }
 
-func (x *Orders) GetDiskDoubted() bool {
+func (x *Orders) GetDiskMayBeOld() bool {
 	if x != nil {
-		return x.DiskDoubted
+		return x.DiskMayBeOld
 	}
 	return false
 }
@@ -1719,9 +1719,9 @@ func (x *Orders) GetDismissal() *Dismissal {
 	return nil
 }
 
-func (x *Orders) GetLeap() uint64 {
+func (x *Orders) GetIdFloor() uint64 {
 	if x != nil {
-		return x.Leap
+		return x.IdFloor
 	}
 	return 0
 }
@@ -2120,7 +2120,7 @@ type Probe struct {
 	Sample    []*FileRange `protobuf:"bytes,4,rep,name=sample,proto3" json:"sample,omitempty"`
 	MostBytes int64        `protobuf:"varint,5,opt,name=most_bytes,json=mostBytes,proto3" json:"most_bytes,omitempty"`
 	// If set, the node only checks that the store answers within this time. Without a digest, no backup need be there.
-	PatienceMs int64 `protobuf:"varint,6,opt,name=patience_ms,json=patienceMs,proto3" json:"patience_ms,omitempty"`
+	TimeoutMs int64 `protobuf:"varint,6,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
 	// With a sample, the node also times its disk and its processors.
 	Intake bool `protobuf:"varint,7,opt,name=intake,proto3" json:"intake,omitempty"`
 	// As in JobOrder.
@@ -2194,9 +2194,9 @@ func (x *Probe) GetMostBytes() int64 {
 	return 0
 }
 
-func (x *Probe) GetPatienceMs() int64 {
+func (x *Probe) GetTimeoutMs() int64 {
 	if x != nil {
-		return x.PatienceMs
+		return x.TimeoutMs
 	}
 	return 0
 }
@@ -3531,7 +3531,7 @@ const file_internal_pb_cluster_proto_rawDesc = "" +
 	"\x02to\x18\x05 \x01(\x03R\x02to\x12\x1d\n" +
 	"\n" +
 	"wrong_hash\x18\x06 \x01(\bR\twrongHash\x12\x13\n" +
-	"\x04list\x18\xea\x03 \x01(\x03R\x04list\"\xcc\x06\n" +
+	"\x04list\x18\xea\x03 \x01(\x03R\x04list\"\xd7\x06\n" +
 	"\x06Orders\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12\x18\n" +
 	"\acluster\x18\x02 \x01(\x06R\acluster\x12\x19\n" +
@@ -3547,10 +3547,10 @@ const file_internal_pb_cluster_proto_rawDesc = "" +
 	"\x04cuts\x18\x14 \x03(\x06R\x04cuts\x12;\n" +
 	"\twitnesses\x18< \x01(\v2\x1d.longshore.internal.WitnessesR\twitnesses\x12!\n" +
 	"\frepair_limit\x18( \x01(\x03R\vrepairLimit\x12;\n" +
-	"\vrevocations\x18\xfe\x03 \x03(\v2\x18.longshore.v1.RevocationR\vrevocations\x12!\n" +
-	"\fdisk_doubted\x18F \x01(\bR\vdiskDoubted\x12;\n" +
-	"\tdismissal\x18G \x01(\v2\x1d.longshore.internal.DismissalR\tdismissal\x12\x12\n" +
-	"\x04leap\x18d \x01(\x04R\x04leap\x12M\n" +
+	"\vrevocations\x18\xfe\x03 \x03(\v2\x18.longshore.v1.RevocationR\vrevocations\x12%\n" +
+	"\x0fdisk_may_be_old\x18F \x01(\bR\fdiskMayBeOld\x12;\n" +
+	"\tdismissal\x18G \x01(\v2\x1d.longshore.internal.DismissalR\tdismissal\x12\x19\n" +
+	"\bid_floor\x18d \x01(\x04R\aidFloor\x12M\n" +
 	"\x10suspected_stores\x18x \x03(\v2\".longshore.internal.SuspectedStoreR\x0fsuspectedStores\x12\x19\n" +
 	"\aversion\x18\x96\x01 \x01(\rR\aversion\x12*\n" +
 	"\x10required_version\x18\x97\x01 \x01(\rR\x0frequiredVersionJ\x04\be\x10i\"c\n" +
@@ -3585,16 +3585,16 @@ const file_internal_pb_cluster_proto_rawDesc = "" +
 	"\x06prefer\x182 \x01(\x0e2\x18.longshore.v1.PreferenceR\x06prefer\x12\x1c\n" +
 	"\temergency\x18\x1e \x01(\bR\temergency\x12\x15\n" +
 	"\x05point\x18\xea\x03 \x01(\tR\x05point\x12\x1d\n" +
-	"\tcancelled\x18\xe0\x03 \x01(\bR\tcancelled\"\xe7\x01\n" +
+	"\tcancelled\x18\xe0\x03 \x01(\bR\tcancelled\"\xe5\x01\n" +
 	"\x05Probe\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x10\n" +
 	"\x03url\x18\x02 \x01(\tR\x03url\x12\x16\n" +
 	"\x06digest\x18\x03 \x01(\fR\x06digest\x125\n" +
 	"\x06sample\x18\x04 \x03(\v2\x1d.longshore.internal.FileRangeR\x06sample\x12\x1d\n" +
 	"\n" +
-	"most_bytes\x18\x05 \x01(\x03R\tmostBytes\x12\x1f\n" +
-	"\vpatience_ms\x18\x06 \x01(\x03R\n" +
-	"patienceMs\x12\x16\n" +
+	"most_bytes\x18\x05 \x01(\x03R\tmostBytes\x12\x1d\n" +
+	"\n" +
+	"timeout_ms\x18\x06 \x01(\x03R\ttimeoutMs\x12\x16\n" +
 	"\x06intake\x18\a \x01(\bR\x06intake\x12\x15\n" +
 	"\x05point\x18\xea\x03 \x01(\tR\x05point\"O\n" +
 	"\tFileRange\x12\x12\n" +

@@ -14,7 +14,7 @@ import (
 func TestAShardThatEndsEarlyIsMergedOnlyOnceItsLostTablesAreDropped(t *testing.T) {
 	w := newWorld(t, 1, 3, 3)
 	w.finish(w.submit("a", slices.Repeat([]int64{300 << 10}, 24)))
-	w.must(&pb.Command{Kind: &pb.Command_Leap{Leap: 1}})
+	w.must(&pb.Command{Kind: &pb.Command_SkipIds{SkipIds: 1}})
 	s := slices.Collect(w.catalog.ShardsFrom(nil))[1]
 	tables := slices.Collect(w.catalog.TablesIn(s.Span()))
 	lost := tables[len(tables)-1]

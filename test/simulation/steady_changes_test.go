@@ -113,7 +113,7 @@ func (f *flow) advance(r *api.ChangeTableRequest) bool {
 	f.done++
 	switch r.Action {
 	case create:
-		f.waiting = append(f.waiting, &pb.Command{Kind: &pb.Command_TraceTable{TraceTable: f.catalog.Named(r.Name).Id}})
+		f.waiting = append(f.waiting, &pb.Command{Kind: &pb.Command_MarkTable{MarkTable: f.catalog.Named(r.Name).Id}})
 		f.idle = append(f.idle, r.Name)
 	case rename:
 		f.idle = append(f.idle, r.NewName)

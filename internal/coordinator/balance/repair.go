@@ -27,7 +27,7 @@ type sweep struct {
 	unplaced map[uint64]string
 }
 
-// Repair replaces replicas that are ruined, or whose nodes are draining, stay away or have no room for them.
+// Repair replaces replicas that are unrecoverable, or whose nodes are draining, stay away or have no room for them.
 func (b *Balancer) Repair(r *Round) {
 	b.awaitZones(r.View)
 	if len(r.Targets) < catalog.Copies {

@@ -140,7 +140,7 @@ func (c *Catalog) NamesRevision() uint64 { return c.header.NamesRevision }
 
 // Apply carries out a batch, and returns for each command why it was refused, or nil.
 func (c *Catalog) Apply(index uint64, batch *pb.Batch) []error {
-	c.header.Revision, c.now = c.header.Leap+index, batch.UnixMs
+	c.header.Revision, c.now = c.header.IdFloor+index, batch.UnixMs
 	if batch.Token != 0 {
 		return c.applyOnce(batch)
 	}
@@ -164,11 +164,11 @@ func (c *Catalog) apply(command *pb.Command) error {
 		return nil
 	case *pb.Command_BeginLineage:
 		return c.beginLineage(k.BeginLineage)
-	case *pb.Command_Leap:
-		c.replayLeap(k.Leap)
+	case *pb.Command_SkipIds:
+		c.replaySkipIDs(k.SkipIds)
 		return nil
-	case *pb.Command_LeapJobs:
-		c.header.LastJob = max(c.header.LastJob, c.header.Leap)
+	case *pb.Command_SkipJobIds:
+		c.header.LastJob = max(c.header.LastJob, c.header.IdFloor)
 		return nil
 	case *pb.Command_BeginSurvey:
 		c.beginSurvey(k.BeginSurvey)
@@ -267,8 +267,8 @@ func (c *Catalog) apply(command *pb.Command) error {
 
 	case *pb.Command_ChangeTable:
 		return c.changeTable(k.ChangeTable)
-	case *pb.Command_TraceTable:
-		c.traceTable(k.TraceTable)
+	case *pb.Command_MarkTable:
+		c.markTable(k.MarkTable)
 		return nil
 	case *pb.Command_BeginTracing:
 		c.beginTracing()

@@ -39,14 +39,14 @@ const (
 // An adoption is what a copy changes in the catalog.
 type adoption struct{ bounds, members, tables, confirm bool }
 
-// replayLeap applies the command with which the first two releases followed a rebuild.
-func (c *Catalog) replayLeap(rebuild uint64) {
+// replaySkipIDs applies the command with which the first two releases followed a rebuild.
+func (c *Catalog) replaySkipIDs(rebuild uint64) {
 	h := c.header
 	if rebuild == h.LastRebuild {
 		return
 	}
 	h.LastRebuild = rebuild
-	for _, counter := range []*uint64{&h.Leap, &h.Revision, &h.LastTable, &h.LastShard, &h.LastReplica} {
+	for _, counter := range []*uint64{&h.IdFloor, &h.Revision, &h.LastTable, &h.LastShard, &h.LastReplica} {
 		*counter += minSkip
 	}
 	h.CreateEnd = 0
@@ -83,7 +83,7 @@ func (c *Catalog) beginSurvey(cmd *pb.BeginSurvey) {
 	for _, s := range slices.Collect(c.ShardsFrom(nil)) {
 		if s.Published {
 			c.markUnconfirmed(s)
-		} else if s.Id < c.header.Leap && c.shardByID[s.Id] != nil {
+		} else if s.Id < c.header.IdFloor && c.shardByID[s.Id] != nil {
 			c.renumber(s.UnitSpan())
 		}
 	}
@@ -101,12 +101,12 @@ func (c *Catalog) skipLostIDs(rebuild, seen uint64) {
 	if h.CreateNext < h.CreateEnd {
 		c.markUnknown(keys.TablesSpan(h.CreateNext, h.CreateEnd-h.CreateNext))
 	}
-	if rebuild != h.LastRebuild && h.Leap > 0 {
+	if rebuild != h.LastRebuild && h.IdFloor > 0 {
 		h.EarlierRebuilds = append(slices.Clip(h.EarlierRebuilds), h.LastRebuild)
 	}
 	lastTable := h.LastTable
 	c.SkipIDs(rebuild, seen)
-	c.markUnknown(keys.TablesSpan(lastTable+1, h.Leap-lastTable))
+	c.markUnknown(keys.TablesSpan(lastTable+1, h.IdFloor-lastTable))
 	h.LastRebuild = rebuild
 }
 
@@ -217,7 +217,7 @@ func (c *Catalog) adoptionOf(from *pb.Copy) (a adoption) {
 		a.bounds = c.lacks(from) && len(c.reaching(from.Span())) == 0
 		for s := range c.ShardsIn(from.Span()) {
 			// A split or merge leaves a gen. Without one, a copy takes only the place of records that await a copy.
-			if a.bounds = s.Unconfirmed != nil && s.Unconfirmed.Gen <= from.Gen && (from.Gen > 0 || s.Id > c.header.Leap); !a.bounds {
+			if a.bounds = s.Unconfirmed != nil && s.Unconfirmed.Gen <= from.Gen && (from.Gen > 0 || s.Id > c.header.IdFloor); !a.bounds {
 				break
 			}
 		}
@@ -337,7 +337,7 @@ func (c *Catalog) learnFences(fences []*pb.Fence) {
 }
 
 // splitUnconfirmed orders a split past the end of an unconfirmed record. The right half gets an id from just below
-// the leap, which no catalog has used, so that nodes keep it until it has been surveyed.
+// the id floor, which no catalog has used, so that nodes keep it until it has been surveyed.
 func (c *Catalog) splitUnconfirmed(cmd *pb.BeginSplit) error {
 	s, err := c.editAt(cmd.At)
 	if err != nil {
@@ -348,7 +348,7 @@ func (c *Catalog) splitUnconfirmed(cmd *pb.BeginSplit) error {
 	}
 	h := c.header
 	h.LastShard++
-	s.Unconfirmed.Split = &pb.Split{Key: cmd.Key, Right: h.Leap - (h.LastShard - h.Leap)}
+	s.Unconfirmed.Split = &pb.Split{Key: cmd.Key, Right: h.IdFloor - (h.LastShard - h.IdFloor)}
 	c.order(s)
 	c.putShard(s)
 	return nil

@@ -42,7 +42,7 @@ func (c *Catalog) beginLineage(cmd *pb.BeginLineage) error {
 		h.Forks = append(slices.Clip(h.Forks), &pb.Fork{Parent: h.Lineage, Revision: cmd.CopyRevision})
 		lastTable := h.LastTable
 		if c.SkipIDs(uint64(c.now), 0); h.Lineage == 0 {
-			c.markUnknown(keys.TablesSpan(lastTable+1, h.Leap-lastTable)) // for Overlooks
+			c.markUnknown(keys.TablesSpan(lastTable+1, h.IdFloor-lastTable)) // for Overlooks
 		}
 		c.leaveBackups()
 	}

@@ -18,11 +18,11 @@ func (c *Catalog) SkipIDs(unixMs, seen uint64) {
 	if least := max(seen, h.Revision, h.LastTable, h.LastShard, h.LastReplica, h.LastJob) + minSkip; floor < least {
 		floor = least + floor%minSkip
 	}
-	h.Leap, h.Revision = floor, h.Revision-h.Leap+floor
+	h.IdFloor, h.Revision = floor, h.Revision-h.IdFloor+floor
 	h.LastTable, h.LastShard, h.LastReplica, h.LastJob = floor, floor, floor, floor
 	h.CreateEnd = 0
 }
 
-// Leap returns a number above every id and revision from before the last SkipIDs, and below every later one.
+// IDFloor returns a number above every id and revision from before the last SkipIDs, and below every later one.
 // It is zero if ids were never skipped.
-func (c *Catalog) Leap() uint64 { return c.header.Leap }
+func (c *Catalog) IDFloor() uint64 { return c.header.IdFloor }

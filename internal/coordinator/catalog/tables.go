@@ -371,9 +371,9 @@ func (c *Catalog) finishChange(t *pb.TableRecord) {
 	}
 }
 
-// traceTable orders a created table's shard to store that the table exists. The shard's disks then show the create
+// markTable orders a created table's shard to store that the table exists. The shard's disks then show the create
 // by themselves, so a forced recovery from an older copy of the catalog cannot overlook it.
-func (c *Catalog) traceTable(id uint64) {
+func (c *Catalog) markTable(id uint64) {
 	if c.Table(id).GetState() == pb.TableRecord_READY {
 		for _, s := range slices.Collect(c.ShardsIn(keys.TableSpan(id))) {
 			c.fence(s, &pb.Fence{Table: id, Waived: true})
@@ -381,8 +381,8 @@ func (c *Catalog) traceTable(id uint64) {
 	}
 }
 
-// Tracing reports whether a shard that is not lost has yet to store that a table exists.
-func (c *Catalog) Tracing(id uint64) bool {
+// AwaitsMarker reports whether a shard that is not lost has yet to store that a table exists.
+func (c *Catalog) AwaitsMarker(id uint64) bool {
 	span := keys.TableSpan(id)
 	for s := range c.ShardsIn(span) {
 		if !s.Lost && slices.ContainsFunc(s.Fences, func(f *pb.Fence) bool { return f.Version == 0 && f.Span().Overlaps(span) }) {

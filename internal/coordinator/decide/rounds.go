@@ -32,7 +32,7 @@ type round struct {
 func (d *Decider) BeginRound(commands []*pb.Command) {
 	d.round = &round{began: d.View.Now}
 	for _, command := range commands {
-		table := command.GetTraceTable()
+		table := command.GetMarkTable()
 		if change := command.GetChangeTable(); change != nil {
 			table, _ = d.View.Changed(change.Request.Token)
 			for _, listed := range change.Request.Tables {

@@ -19,7 +19,7 @@ const trialName = "data/probe"
 // Reach fails unless the order's store answers this process in time, over a new connection. It asks for the
 // backup's root. If the order has no digest, a backup is being written, so none need exist yet, but the store must take uploads.
 func Reach(ctx context.Context, order *pb.Probe, dial func(ctx context.Context, network, address string) (net.Conn, error)) error {
-	timeout := time.Duration(order.PatienceMs) * time.Millisecond
+	timeout := time.Duration(order.TimeoutMs) * time.Millisecond
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	store, err := objstore.Open(ctx, order.Url, objstore.Options{Dial: dial})

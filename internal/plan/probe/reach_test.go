@@ -18,7 +18,7 @@ import (
 func TestAPathThatTakesNoUploadsFailsABackupsTest(t *testing.T) {
 	objstoretest.SetEnv(t)
 	store := objstoretest.Emulator(t, emulator.Config{})
-	order := &pb.Probe{Url: store.URL, PatienceMs: 30_000}
+	order := &pb.Probe{Url: store.URL, TimeoutMs: 30_000}
 	if err := probe.Reach(t.Context(), order, nil); err != nil {
 		t.Fatalf("a sound path gives %v", err)
 	}
@@ -37,7 +37,7 @@ func reachThrough(t *testing.T, status int, refuses func(*http.Request) bool) er
 		}
 		return nil
 	})
-	return probe.Reach(t.Context(), &pb.Probe{Url: url, PatienceMs: 30_000}, nil)
+	return probe.Reach(t.Context(), &pb.Probe{Url: url, TimeoutMs: 30_000}, nil)
 }
 
 // If the trial failed on every node, the store would count as down, and no broken path would be named.

@@ -22,7 +22,7 @@ import (
 )
 
 // unchangedFiles returns, in key order, attached files within whose bounds the view holds just what the
-// file does. It may leave out any of them, and returns none if it is in doubt.
+// file does. It may leave out any of them, and returns none if it cannot tell.
 //
 // It asks about the database as it is now, which is later than the view. That is sound because a write
 // within a file's bounds stays above the file until a compaction replaces both. So a file with nothing
