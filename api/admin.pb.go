@@ -3280,6 +3280,8 @@ type ChangeNodeRequest struct {
 	// As in ChangeTableRequest.
 	Since         uint64 `protobuf:"varint,100,opt,name=since,proto3" json:"since,omitempty"`
 	MaintenanceMs int64  `protobuf:"varint,40,opt,name=maintenance_ms,json=maintenanceMs,proto3" json:"maintenance_ms,omitempty"`
+	// With ACTION_MAINTAIN: announce nothing, and only say whether a node under maintenance can be stopped yet.
+	CheckOnly     bool `protobuf:"varint,41,opt,name=check_only,json=checkOnly,proto3" json:"check_only,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3349,13 +3351,20 @@ func (x *ChangeNodeRequest) GetMaintenanceMs() int64 {
 	return 0
 }
 
+func (x *ChangeNodeRequest) GetCheckOnly() bool {
+	if x != nil {
+		return x.CheckOnly
+	}
+	return false
+}
+
 type ChangeNodeResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Replicas still on the node, or once it has none, the processes that may still rely on it as a witness, which
 	// waiting_for then names. A drain is complete at zero; repeat the call until then.
 	ReplicasLeft int64 `protobuf:"varint,1,opt,name=replicas_left,json=replicasLeft,proto3" json:"replicas_left,omitempty"`
 	// For maintenance: the shards that could stop serving without the node, with the catalog as one more, and the other
-	// nodes that they wait for, as members or as witnesses. The node can be stopped at zero; repeat the call until then.
+	// nodes that they wait for, as members or as witnesses. The node can be stopped at zero; until then, repeat the call with `check_only`.
 	ShardsAtRisk int64    `protobuf:"varint,40,opt,name=shards_at_risk,json=shardsAtRisk,proto3" json:"shards_at_risk,omitempty"`
 	WaitingFor   []string `protobuf:"bytes,41,rep,name=waiting_for,json=waitingFor,proto3" json:"waiting_for,omitempty"`
 	// The running backups that would have to start again without the node. Each counts as one in `replicas_left` or `shards_at_risk`.
@@ -5133,14 +5142,16 @@ const file_api_admin_proto_rawDesc = "" +
 	"NamedTable\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\"\x15\n" +
-	"\x13ChangeTableResponse\"\x96\x02\n" +
+	"\x13ChangeTableResponse\"\xb5\x02\n" +
 	"\x11ChangeNodeRequest\x12>\n" +
 	"\x06action\x18\x01 \x01(\x0e2&.longshore.v1.ChangeNodeRequest.ActionR\x06action\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x14\n" +
 	"\x05token\x18\n" +
 	" \x01(\x06R\x05token\x12\x14\n" +
 	"\x05since\x18d \x01(\x04R\x05since\x12%\n" +
-	"\x0emaintenance_ms\x18( \x01(\x03R\rmaintenanceMs\"Z\n" +
+	"\x0emaintenance_ms\x18( \x01(\x03R\rmaintenanceMs\x12\x1d\n" +
+	"\n" +
+	"check_only\x18) \x01(\bR\tcheckOnly\"Z\n" +
 	"\x06Action\x12\x16\n" +
 	"\x12ACTION_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fACTION_DRAIN\x10\x01\x12\x11\n" +

@@ -125,6 +125,17 @@ func TestWaitingForNodesAndDrains(t *testing.T) {
 	f.run(t, "node", "drain", "n").want(0, "still holds 3 replicas", "n is drained")
 }
 
+func TestMaintainAnnouncesOnceAndThenOnlyChecks(t *testing.T) {
+	wait := &api.ChangeNodeResponse{ShardsAtRisk: 2, WaitingFor: []string{"m"}}
+	f := newFakeAdmin(t, wait, wait, &api.ChangeNodeResponse{})
+	f.run(t, "node", "maintain", "n").want(0, "Do not stop n yet", "n is safe to stop")
+	for i, want := range []bool{false, true, true} {
+		if got := f.requests[i].(*api.ChangeNodeRequest); got.CheckOnly != want {
+			t.Errorf("request %d is %v", i, got)
+		}
+	}
+}
+
 func TestRecoverSaysWhatMayBeLostFirst(t *testing.T) {
 	risk := &api.RecoverResponse{Risks: []string{"recent writes to shard 4"}}
 	f := newFakeAdmin(t, risk, risk, &api.RecoverResponse{})

@@ -42,6 +42,7 @@ start again without it. If the node is still away when the time is up, its repli
 			request.MaintenanceMs = length.Milliseconds()
 		}
 		reply, err := change(ctx, a, a.ChangeNode, request, "`longshore nodes` shows the maintenance of "+name)
+		request.CheckOnly = true
 		for said := (time.Time{}); err == nil && reply.ShardsAtRisk > 0; {
 			if time.Since(said) > pollTimeout {
 				env.logf("%s", maintainProgress(name, reply))

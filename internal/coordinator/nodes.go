@@ -97,6 +97,9 @@ func (c *coordinator) ChangeNode(ctx context.Context, r *api.ChangeNodeRequest) 
 	if r.Action == api.ChangeNodeRequest_ACTION_MAINTAIN {
 		return l.maintain(ctx, r)
 	}
+	if r.CheckOnly {
+		return nil, invalid(errors.New("check_only is only for maintenance"))
+	}
 	remove := r.Action == api.ChangeNodeRequest_ACTION_REMOVE
 	var role string
 	if remove {

@@ -15,6 +15,9 @@ const longestMaintenance = 7 * 24 * time.Hour
 
 // maintain announces or ends a node's maintenance, and says whether the node can be stopped yet.
 func (l *leader) maintain(ctx context.Context, r *api.ChangeNodeRequest) (*api.ChangeNodeResponse, error) {
+	if r.CheckOnly {
+		return l.checkMaintenance(ctx, r.Name)
+	}
 	if r.MaintenanceMs < 0 || r.MaintenanceMs > longestMaintenance.Milliseconds() {
 		return nil, invalid(errors.New("maintenance can last up to 168h; drain a node that will be away for longer"))
 	}
@@ -28,10 +31,15 @@ func (l *leader) maintain(ctx context.Context, r *api.ChangeNodeRequest) (*api.C
 	if r.MaintenanceMs == 0 {
 		return &api.ChangeNodeResponse{}, nil
 	}
+	return l.checkMaintenance(ctx, r.Name)
+}
+
+// checkMaintenance waits until this leader has heard from the nodes, and then answers as judgeStop does.
+func (l *leader) checkMaintenance(ctx context.Context, node string) (*api.ChangeNodeResponse, error) {
 	if err := l.informed(ctx); err != nil {
 		return nil, err
 	}
-	return l.judgeStop(r.Name, l.coordinatorsReliance())
+	return l.judgeStop(node, l.coordinatorsReliance())
 }
 
 // judgeStop says whether a node under maintenance can be stopped. Repair counts on the node only while it cannot.

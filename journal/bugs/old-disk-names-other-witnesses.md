@@ -6,5 +6,5 @@
 - **Fix.** The members that a run must ask, and the catalog that admits it, remember the runs of each name. A disk accounts for the runs that it has seen itself, and for all those before its last repair. If anyone knows
   another, the disk is not proven, whatever its witnesses say. The run from the early copy had to ask every member, so whichever of them the second copy hears from knows of it.
 - **Rejected.** Having witnesses store the set that a disk is changing to, so that the run between must reach that set too. A copy from before the first witnesses has nobody to ask.
-- **Tests.** `TestADiskIsNotProvenByWitnessesThatARunNeverReached` and the simulation's forked disks (10 of 200 seeds fail without the fix), `TestADiskIsDoubtedUntilItAccountsForEveryRun`, and `model/twins.pml`.
+- **Tests.** `TestADiskIsNotProvenByWitnessesThatARunNeverReached` and the simulation's forked disks (10 of 200 seeds fail without the fix), `TestADiskMayBeOldUntilItAccountsForEveryRun`, and `model/twins.pml`.
 - **Cost.** One small record for each peer, and a list of epochs in each node's record in the catalog.

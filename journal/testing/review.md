@@ -72,7 +72,7 @@ searches for warnings, limits and "not fixed" found in the comments and this jou
 | `backup` and `verify` left out tables that were not restored yet, without a word | Both count them | `TestTablesThatAreNotRestoredAreNotLeftOutInSilence` |
 | A credential helper inherited a local process's lock, so a dead process's pid passed for live | The lock is closed on exec | `TestACredentialHelperDoesNotKeepADeadProcessAlive` |
 | After a power loss the summary gave too little traffic as the total | It says "at least" when the bytes fall short of three copies. The counts are still lost | `TestTrafficThatFallsShortIsNotGivenAsWhole` |
-| After `recover --catalog`, only a file on the survivor's disk said that ids must leap past those of the lost catalog. A crash before that file was written, or another coordinator leading first, would have reused table ids. Found by reading, and not reproduced | The rebuilt roster says so, in the same write, and every member has it | `TestRebuild`, `TestTheCatalogLeapsOnceForEachRebuild` |
+| After `recover --catalog`, only a file on the survivor's disk said that ids must leap past those of the lost catalog. A crash before that file was written, or another coordinator leading first, would have reused table ids. Found by reading, and not reproduced | The rebuilt roster says so, in the same write, and every member has it | `TestRebuild`, `TestTheCatalogSkipsIDsOnceForEachRebuild` |
 | `job cancel` did not say that objects were left | It does | `TestCancelSaysWhatIsLeft` |
 
 The tests of the later format, tokens, old jobs, resuming, renames and the lock were also run with their fixes taken out, and failed.

@@ -1,6 +1,8 @@
 package e2e
 
 import (
+	"bytes"
+	"os"
 	"os/exec"
 	"slices"
 	"strings"
@@ -92,6 +94,35 @@ func TestADrainIsRefusedIfMaintenanceCountsOnItsWitness(t *testing.T) {
 	o.fail("node", "drain", idle[1]).says(members[0], idle[0], "end that maintenance")
 	o.run("node", "maintain", idle[0], "--end")
 	o.run("node", "drain", idle[1])
+}
+
+func TestCheckingMaintenanceChangesNothingAndIsNotAudited(t *testing.T) {
+	o := newOperator(t)
+	o.up(3)
+	admin := o.adminAPI()
+	check := func(action api.ChangeNodeRequest_Action) error {
+		_, err := admin.ChangeNode(o.ctx, &api.ChangeNodeRequest{Action: action, Name: "node-1", MaintenanceMs: time.Hour.Milliseconds(), CheckOnly: true})
+		return err
+	}
+	if err := check(api.ChangeNodeRequest_ACTION_MAINTAIN); api.ReasonOf(err) != api.Reason_REASON_REFUSED {
+		t.Errorf("checking a node that is not under maintenance gave %v", err)
+	}
+	if err := check(api.ChangeNodeRequest_ACTION_DRAIN); api.ReasonOf(err) != api.Reason_REASON_INVALID {
+		t.Errorf("a drain that would not be audited gave %v", err)
+	}
+	o.run("node", "maintain", "node-1")
+	o.must(check(api.ChangeNodeRequest_ACTION_MAINTAIN))
+
+	var logs []byte
+	for _, name := range allCoordinators {
+		text, err := os.ReadFile(o.processes().LogFile(name))
+		o.must(err)
+		logs = append(logs, text...)
+	}
+	announced, checked := bytes.Contains(logs, []byte("ACTION_MAINTAIN")), bytes.Contains(logs, []byte("check_only"))
+	if !announced || checked {
+		t.Errorf("the announcement was logged: %v; a check was logged: %v", announced, checked)
+	}
 }
 
 func TestMaintenanceWaitsForAPlanThatIsBeingWritten(t *testing.T) {

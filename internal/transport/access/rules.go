@@ -63,6 +63,13 @@ func Needs(method string, request any) Right {
 	return Internal
 }
 
+// IsAction reports whether a request that needs this right is an operator's action, which the audit log records.
+// Asking whether a node can be stopped yet is not. It still needs an operator, because repair relies on the last answer given.
+func IsAction(right Right, request any) bool {
+	node, _ := request.(*api.ChangeNodeRequest)
+	return right == Operate && !node.GetCheckOnly()
+}
+
 // onlyAsks reports whether a request reads a setting that its method can also change.
 func onlyAsks(request any) bool {
 	switch r := request.(type) {

@@ -29,7 +29,7 @@ func (s *Server) admitRequest(ctx context.Context, right access.Right, method st
 	if err := s.authorize(ctx, right, func(g *access.Grant) error { return g.Check(right, method, request) }); err != nil {
 		return err
 	}
-	if right == access.Operate {
+	if access.IsAction(right, request) {
 		s.logAction(ctx, method, describeRequest(request))
 	}
 	return checkRequest(method, request)
@@ -39,7 +39,7 @@ func (s *Server) guardCall(ctx context.Context, request any, info *grpc.UnarySer
 	right := access.Needs(info.FullMethod, request)
 	if err = s.admitRequest(ctx, right, info.FullMethod, request); err == nil {
 		reply, err = handler(ctx, request)
-		s.logOutcome(ctx, right, info.FullMethod, err)
+		s.logOutcome(ctx, right, info.FullMethod, request, err)
 	}
 	s.calls.WithLabelValues(info.FullMethod, status.Code(err).String()).Inc()
 	return reply, err
@@ -53,7 +53,7 @@ func (s *Server) guardStream(service any, stream grpc.ServerStream, info *grpc.S
 			stream = guardedStream{stream, s, right, method}
 		}
 		err = handler(service, stream)
-		s.logOutcome(ctx, right, method, err)
+		s.logOutcome(ctx, right, method, nil, err)
 	}
 	s.calls.WithLabelValues(method, status.Code(err).String()).Inc()
 	return err

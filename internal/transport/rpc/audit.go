@@ -24,8 +24,8 @@ func (s *Server) logAction(ctx context.Context, action, request string) {
 }
 
 // logOutcome records how a call ended, if it was an operator's action.
-func (s *Server) logOutcome(ctx context.Context, right access.Right, action string, err error) {
-	if right == access.Operate {
+func (s *Server) logOutcome(ctx context.Context, right access.Right, action string, request any, err error) {
+	if access.IsAction(right, request) {
 		s.callerLog(ctx).Info("operator action answered", "action", action, "code", status.Code(err).String())
 	}
 }
