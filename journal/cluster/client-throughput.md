@@ -40,10 +40,49 @@ All changes together, in three alternating runs with no fault tests beside them 
 - The disk's reserve must have room to flush the memtables, and Pebble takes them out of the block cache. Both grow only with the bytes written, since a thousand idle nodes on one machine would otherwise reserve 100 GB.
 - Only the part that `export` is printing encodes in the background. The others already overlap, and their exact sizes keep its memory bounded.
 
+## Reading one shard in parallel
+
+On six idle cores with 1 GB, `export` and `scan` had the worst gap. Each page's request needs the key at which the page before it ended, so reading, sending and decoding took turns.
+
+| Option | Outcome |
+|---|---|
+| The node warms its cache for the next page | Not built. By the profile it takes 1.5 s out of a serial 5 s for each GB |
+| The node sends the next key before the pairs | Not built. Its own reading, 2.4 s for each GB, would stay serial |
+| The client guesses keys between those that it has seen | Not built. It fails on uneven keys |
+| A separate call for split keys | Not built. `export` cannot tell which tables have grown, so it would cost every table a call |
+| **A page brings keys from the tables' indexes, if asked** | Chosen. Only a scan that outlasts its first page asks, and only if that came quickly. Wrong estimates cost time and never an answer, since any ascending keys cover the range |
+
+Three alternating runs of `lab compare Packages` on those cores, in MB/s:
+
+| | `export` | `scan` |
+|---|---|---|
+| Before | 166, 170, 134 | 167, 153, 132 |
+| Parallel parts, and escapes found eight bytes at a time | 438, 297, 332 | 515, 359, 348 |
+
+Those two changes were not timed apart. By itself, encoding a GB as JSON took 3.2-3.7 s of CPU before, 2.2-2.5 s with the faster search, and 1.2-1.4 s once escapes were counted only
+when a buffer runs out. That last change came after the runs above. On restored shards of 4 and 256 MiB, before and after writes, the old and new commands printed the same bytes.
+
+Large puts were slower in all three later runs (85-103 a second against 105-120), though their path had not changed. Three more pairs of runs, on four busy cores, did not repeat that: 23-29 s of CPU against 23-36.
+
+## The goals that are missed
+
+CPU limits all of them. The shares are from `perf record` of all processes on four busy cores, where a load cost about as much CPU as on the idle machine.
+
+| Goal | CPU that six cores allow | Roofline | Measured | Where it goes |
+|---|---|---|---|---|
+| Load, 150 MB/s | 40 s for each GB | 21 | 41-54, and 3 in the client | Flushes 23%, mostly Snappy; copying and clearing memory 19%; system calls 15%; memtable inserts 8%; collection 6% |
+| Puts of 1 MiB, about 200 a second | 29 s for each GB | 9 | 43-61 | Copying and clearing memory 27%, spread over about twenty places; system calls 20%, as each byte is written 10 times; flushes 14% |
+| YCSB A, about 13,400 a second | 450 µs a call | Not computed | 305-370 µs in the servers, and the client has the remaining two cores | Not profiled. In YCSB C the client takes 38%, and the engine 20% |
+| `export` and `scan`, 500 MB/s | 12 s for each GB | 2.6 | 13 before the last change | The node's read 2.9, half of it Snappy; JSON 3.0; system calls 2.1; decoding replies 1.2 |
+
+- MinLZ in place of Snappy, for flushes and the log, was tried with `Levels[0].Compression = sstable.FastestCompression`. Compressing a load took 10.0 s with either, so it was dropped.
+- Dropping the data database's write-ahead log was expected to be the next large gain. It would save three of 7.8 writes, but both logs together take under a tenth of a load's CPU.
+  A checkpoint would also have to wait for a flush, and the notes that expose a rolled-back disk rest on that log.
+- Flushing without compression would save 17%. It was not tried: a sorted load's files move down the levels without being rewritten, so they would stay uncompressed.
+
 ## Next steps
 
-1. Drop the data database's write-ahead log, which repeats Raft's. That saves three of the remaining 7.6 writes, but a checkpoint must then wait for a flush, and the notes that expose a rolled-back disk rest on that log.
-2. Use Zstandard only in the last level. Before level 0 was compacted later, it took 23% of a load's CPU and Snappy 14%. It also took 20% of the CPU of large puts, whose values did not compress.
-3. Read one shard in several ranges at once. Pages of a range are still fetched one after another, so 500 MB/s needs the node to offer split keys. `export` also reads a table that began empty as one range, and `scan` every table.
-4. Let the block cache pass a 32nd of the data where memory is ample. Reading blocks was 23% of the CPU of Zipf gets.
-5. Measure on an idle machine, with 1 GB and six cores. Run `lab soak` and `dense/slow`, whose memory may now level off later.
+1. Decode frames, envelopes, Raft messages and commands without copying their bytes. Each now makes a copy on every follower.
+2. Let the block cache pass a 32nd of the data where memory is ample. Reading blocks takes 12% of all the CPU of Zipf gets.
+3. Reuse the buffers of pages, in the node and in the client.
+4. Run `lab soak` and `dense/slow`, whose memory may level off later with large memtables.
