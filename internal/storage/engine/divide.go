@@ -42,7 +42,8 @@ func (l *Lease) Divide(ctx context.Context, span keys.Span, count int, size int6
 	for left := int64(count) * size * 5 / 4; left > 0 && len(tables) > 0 && ctx.Err() == nil; tables = tables[1:] {
 		some, _ := e.sampleTable(ctx, tables[0])
 		for _, sample := range some {
-			if span.Contains(sample.key) && !bytes.Equal(sample.key, span.Start) {
+			// Between two tables' pairs, an index may have a key that is shorter than a table id.
+			if len(sample.key) > keys.PrefixLen && span.Contains(sample.key) && !bytes.Equal(sample.key, span.Start) {
 				samples, left = append(samples, sample), left-sample.bytes
 			}
 		}

@@ -33,3 +33,23 @@ func TestDivideMakesPartsOfAboutTheSize(t *testing.T) {
 		}
 	}
 }
+
+// The index's key between tables 255 and 256 is only the first seven bytes of the second id.
+func TestDivideReturnsNoKeyThatIsShorterThanATableID(t *testing.T) {
+	e := openSwept(t, vfs.NewMem())
+	lease := must(e.Claim(keys.TablesSpan(255, 2)))
+	for key, value := range randomTables(1, 255, 2, 4, 200_000) {
+		check(t, lease.Put([]byte(key), []byte(value)))
+	}
+	lease.drain()
+	check(t, e.flush())
+	edges := lease.Divide(t.Context(), keys.TableSpan(255), 100, 1)
+	if len(edges) == 0 {
+		t.Error("there are no edges")
+	}
+	for _, edge := range edges {
+		if len(edge) <= keys.PrefixLen {
+			t.Errorf("the edge %x is no key of a table", edge)
+		}
+	}
+}
