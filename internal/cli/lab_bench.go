@@ -25,7 +25,7 @@ func newLabBenchCommand(env *environment) *cobra.Command {
 	var catalogue strings.Builder
 	for _, s := range bench.Scenarios() {
 		names = append(names, s.Name)
-		fmt.Fprintf(&catalogue, "\n  %-24s%s", s.Name, s.About)
+		fmt.Fprintf(&catalogue, "\n  %-27s %s", s.Name, s.About)
 	}
 	command := &cobra.Command{
 		Use:   "bench SCENARIO",

@@ -1,6 +1,6 @@
 # A restore that maintenance kept uneven blamed the disks
 
-**Found by** an independent test of this round's fixes, two of which caused it together. No release has it.
+**Found by** an independent test of the fixes for the third release, two of which caused it together. No release has it.
 
 **How it showed.** With two of four nodes under maintenance, a restore paused and asked for disk space, on nearly empty disks. With `--emergency` it ended past the bound "for lack of disk space".
 

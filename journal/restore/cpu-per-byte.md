@@ -76,7 +76,7 @@ Full scale, quiet machine, timed only, three runs each in turn. Each row adds to
 | g | e, with eight malloc arenas | 1.91 to 2.02 | 3.34 to 3.56 |
 | h | g, with no block cache | 2.06 to 2.26 | 3.13 to 3.39 |
 | i | e, without cgo, as released | 1.60 to 1.72 | 3.88 to 4.06 |
-| j | a, in a later session | 1.84 to 1.94 | 3.45 to 3.61 |
+| j | a, measured again later | 1.84 to 1.94 | 3.45 to 3.61 |
 | k | j, on four cores with fewer streams while behind: **the default** | 1.82 to 2.01 | 3.15 to 3.45 |
 | l | k, with no block cache | 1.94 to 2.14 | 3.13 to 3.36 |
 

@@ -106,7 +106,7 @@ The first cure for that went too far: any node with a request in flight, or with
 the coordinator's lists. Three runs moved 877 to 5,700 replicas and named up to nine nodes, and one broke P5. Our checks of the change had
 all been on 30 nodes. It now applies only to a node's last nine shards, and that row moves nothing again.
 
-One later run of three still failed P5 there. The fault was older than that cure: the code from before this round (546b725) also failed it on the
+One later run of three still failed P5 there. The fault was older than that cure: earlier code (546b725) also failed it on the
 same machine, with 1,323 moves. A node that had fetched all it knew of, and was waiting for the coordinator to list more, did not say that it was
 waiting. It does since 1435db0, and the next three runs moved nothing.
 

@@ -5,8 +5,8 @@
 1. **Twelve one-core machines with 55 MiB/s disks.** The pacer was tuned on one machine, beside a program that stands in for a virtual machine's host and tunnel. That set-up never
    reproduced the real machines' slowness without clients, and cannot say whether spare threads help on a machine that truly has one core. Does the restore reach 1.12 floors there,
    with every table serving at 0.80, and puts' p99 under 250 ms? If not, what do the nodes wait for? Twelve nodes are the fewest with four in each zone.
-2. **150 such machines, with the brief's counts.** Twelve met the goals. But the job ends with its slowest node, and the slowest of 150 shared hosts is slower than that of twelve.
-   Planning 1.1 million files, and moving work among 50 nodes in a zone, also grow with the count. Do the goals hold at the brief's 150, where the last run took 1.36?
+2. **150 such machines, with the runbook's counts.** Twelve met the goals. But the job ends with its slowest node, and the slowest of 150 shared hosts is slower than that of twelve.
+   Planning 1.1 million files, and moving work among 50 nodes in a zone, also grow with the count. Do the goals hold at the runbook's 150, where the last run took 1.36?
 3. **The whole 36 TB on thin disks, with the earlier run's faults.** One machine cannot hash 108 TB in an afternoon. Does the job end within 1.10 of the nodes' steady rate, and is the leader's stall gone?
 
 ## Twelve machines

@@ -185,3 +185,7 @@ A replica whose process died while it installed a snapshot also counted as a los
 The check for unexplained damage then failed seed 2129 in CI. A wiped node had lost power while Pebble made its first database, and on restarting called
 its disk damaged and set it aside. Nothing was in it, but an operator would have been told to distrust a sound disk. Excusing that message after a wipe would also have
 hidden real damage. So a file now marks the folder until the databases are made, and a start that finds it makes them again. `TestACrashInTheFirstOpenIsNoDamage` cuts the power at each sync.
+
+## Two hundred seeds after the third release
+
+Of seeds 510001 to 510200, 198 passed on 0503b3c. The other two found [a handover's delay](../bugs/failed-handover-keeps-a-node-failing.md) and [needless doubling up](../bugs/failing-node-doubles-up.md).

@@ -9,9 +9,9 @@ The benchmarks were run again after the audit, and each round found something to
 | da395f8, which differs only where the store throttles | The other rows of 30 nodes, `after`, `first`, `limit`, `eight-jobs`, `memory`, `many-shards` |
 | 5bae17a, before [the seals](../cluster/holes.md) | `even` beside the baseline, and `uncapped/ram`. At da395f8, beside other benchmarks, `even` took 41.2 to 42.0 s |
 | 06f38d3 | `classic` on 30 nodes except `busy`, on a machine that also ran `many-shards`; `uncapped/own-disk` |
-| c7adcff to c4b968c, a round earlier | The single runs of `takeover`, `backup/busy`, and `classic` in `busy` and `tallowmere` |
+| c7adcff to c4b968c, which are earlier | The single runs of `takeover`, `backup/busy`, and `classic` in `busy` and `tallowmere` |
 
-The last round's fault tests, in order:
+The last fault tests, in order:
 
 | Code | `lab chaos` | Result |
 |---|---|---|

@@ -457,7 +457,7 @@ a destroyed coordinator's machine; and the rest of the ninth pass's list. The de
 ## Twelfth pass
 
 At bd769f8, **no run lost an acknowledged write, gave a wrong answer or a false exit status, or showed part of a table or group**. One hang and three smaller
-faults remain, and are listed below. Earlier commits of this round broke three promises.
+faults remain, and are listed below. Earlier commits that it checked broke three promises.
 Another model wrote a fourth harness from the requirements, the manual, `--help`, the client's `go doc` and this page. It wrote none of Longshore and read none of its
 product source. Once the harness ran, it also reviewed the tests that had changed since the first release.
 

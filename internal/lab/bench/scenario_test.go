@@ -6,7 +6,7 @@ import (
 )
 
 func TestFloors(t *testing.T) {
-	// Worked by hand from the nominal sizes.
+	// These follow from the nominal sizes.
 	for name, want := range map[string]float64{
 		"even":          40,                       // 6 GB over 150 MB/s
 		"store-bound":   40,                       // 2 GB over 50 MB/s
