@@ -18,8 +18,13 @@ Each rule is followed by the bugs that taught it.
 - **Say what a command is waiting for.** Wait for an absent node once, however many shards it has.
   - [With one node down, `verify` was silent for minutes](../bugs/verify-waits-for-each-shard.md)
   - [A rename or drop that waited for full disks hung in silence](../bugs/table-change-hangs-on-full-disks.md)
+  - [With an expired certificate, `restore` waited for ever](../bugs/misleading-reports.md)
 - **An answer at an address may be another process's.** A copied folder has the same addresses and credentials.
   - [`up` on a copy of a cluster's folder said "ready"](../bugs/up-on-a-copy.md)
 - **Change only what was asked for.** Leave other files alone, even if their content would be the same.
   - [Renewing a certificate reverted `cluster.json`, and could change the role](../bugs/renewal-reverts-a-folder.md)
   - [`up` started nothing on a full disk](../bugs/up-on-a-full-disk.md)
+- **A part must not pass for the whole.** A report on some tables says what it left out, and renews no alert for all of them.
+  - [Reports that misled](../bugs/misleading-reports.md)
+- **A misspelt name must fail.** Report success only with evidence that the target exists.
+  - [`cert revoke` succeeded for a name that nobody had](../testing/credentials.md#findings)

@@ -19,6 +19,7 @@ Each rule is followed by the bugs that taught it.
   - [`status` listed shards that waited for witnesses as serving](../bugs/status-says-waiting-shards-serve.md)
 - **Reports describe different moments.** One that has yet to arrive is no bad news.
   - [`shard_short_of_copy` flickered, and a job's progress dipped after a failover](../bugs/reports-arrive-in-any-order.md)
+  - [A rebuilt shard was called lost again for a moment](../bugs/rebuilt-shard-lost-again.md)
 - **Running does not mean useful.** A member may lag, be damaged, or have a full or frozen disk.
   - [`node maintain` called nodes safe to stop that were not](../bugs/safe-to-stop-was-not.md)
   - [A member that needed a snapshot counted as running](../bugs/lagging-member-counted-as-running.md)
@@ -37,3 +38,13 @@ Each rule is followed by the bugs that taught it.
   - [`status` advised dropping a table that the last disk had whole](../bugs/advice-drops-a-whole-table.md)
   - [`status` advised emptying the data folder of a node that had been replaced](../bugs/stale-advice-names-a-successor.md)
   - [A backup whose folder was emptied gave advice that could not work](../bugs/emptied-backup-folder.md)
+- **Judge a node by the orders that it gets done.** A verdict for each cause misses the next one. The rule must also end a job when half or all of the nodes are slow.
+  - [One live node kept a restore from ever ending](../restore/failing-nodes.md)
+  - [One failed handover kept a mended node failing](../bugs/failed-handover-keeps-a-node-failing.md)
+- **Give up no zone for counts that are about to change.** Returning, draining and failing nodes skew the mean for a moment.
+  - [A shard had two replicas in one zone after that zone's outage](../bugs/balancing-doubles-up-beside-a-drain.md)
+  - [A node that failed briefly made shards double up in its zone](../bugs/failing-node-doubles-up.md)
+- **Nothing that repeats may cost all shards.** Classify a shard when it changes, and test by counting reads at two sizes.
+  - [After a large restore, the leader froze for 6 s in every 11](../scale/work-follows-change.md)
+- **A call can outlive its leadership.** Check again under the lock before using the leader's view.
+  - [A coordinator crashed when a node joined just as its leadership ended](../bugs/former-leader-starts-a-session.md)

@@ -10,7 +10,8 @@ Each rule is followed by the bugs that taught it.
   - [Repair deleted a copy that it could not replace](../bugs/repair-deleted-good-copies.md)
   - [Beside a full disk, repair deleted a voter that the shard needed](../bugs/repair-deleted-a-needed-voter.md)
   - [A node that missed a split deleted the right half's last copy](../bugs/snapshot-deletes-right-halfs-last-copy.md)
-- **Data that a recovered catalog does not know is not garbage.** The catalog may have missed its creation, and its node may start late.
+- **Never infer what a recovered catalog has missed.** Store each change on keepers before acting on it. Refuse a node that knows more, however late it starts, and leave its data alone.
+  - [Inferring it from the nodes' data caused 39 bugs](../cluster/catalog-keepers.md)
   - [A rebuilt catalog deleted the tables that it had never heard of](../bugs/rebuilt-catalog-deletes-unknown-tables.md)
   - [A rebuilt catalog deleted tables on nodes that started late](../bugs/late-nodes-tables-lost.md)
 - **Recovery must fence what it replaces.** The old side may return, and the recovery may be repeated or interrupted. Ids must stay unique through all of that.
@@ -30,3 +31,15 @@ Each rule is followed by the bugs that taught it.
   - [When another program kept two disks full to the last byte, one delete stopped all reads](../bugs/waiting-delete-stops-reads.md)
 - **A replica with damaged data still has a vote.** Its log may be the longest.
   - [After a power cut, a damaged coordinator with the longest log kept the catalog down](../bugs/broken-replica-blocks-election.md)
+- **Empty disks do not prove that a cluster is new.** Only the time, the cluster folders or an operator can tell it from a lost one.
+  - [Emptied processes said `no such table`, and founded a second catalog](../cluster/founding.md)
+  - [A change of authority let that happen again](../testing/credentials.md#findings)
+- **Check each quorum against faults that come together.** A zone is lost at once, and so are the coordinators' disks. Replace a dead member before the next fault.
+  - [Three rolled-back coordinators and one lagging node were a quorum of keepers](../cluster/catalog-keepers.md#what-was-wrong-at-first)
+  - [Losing a zone after a node had died left shards unavailable](../bugs/dead-witness-kept.md)
+- **On a slow disk, do first what needs no sync.** Hand over, apply committed writes, and refuse queued ones.
+  - [A key did not serve for 15 s behind a leader with slow syncs](../bugs/slow-leader-keeps-writing.md)
+- **Thousands of groups must not begin at once.** Queue them, with those that a client waits for first.
+  - [A zone's return held puts up for 7 s](../scale/taking-turns.md)
+- **A shared flag can change between two readings.** The second must not rely on the first.
+  - [A node crashed when three disks filled at the same moment](../bugs/full-leader-finds-no-successor.md)

@@ -30,3 +30,10 @@ Each rule is followed by the bugs that taught it.
   - [A moment without file descriptors crashed a node, with no legible reason](../bugs/no-file-descriptor-crashes-a-node.md)
 - **A lost marker must fail safe.** Mark what may be deleted, so that data without a marker is kept.
   - [A rebuilt catalog deleted a restored table that nobody had written to](../bugs/published-mark-lost.md)
+- **All of a node's shards share one database.** One shard's attach or drop holds up every commit, and its iterator keeps every file. Test each operation beside other shards, on a full-sized node.
+  - [A slow leader's writes waited for its node's attaches](../bugs/slow-leader-waits-for-attaches.md)
+  - [A drop rewrote and stalled other tables, and one slow copy kept its data on disk](../scale/full-density.md)
+- **A path around a buffer must keep the order of writes.** Empty the buffer and say so in one step, and test with several readers.
+  - [A committed group could hide a later large write](../testing/reads-writes-and-batches.md#findings)
+- **Memory is more than the live heap.** Count the engine's copies, the collector's slack and a file's unwritten pages, and test in a real cgroup.
+  - [Eight large puts took a node past 1 GB, and the kernel killed `import`](../cluster/large-writes.md)
