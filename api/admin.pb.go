@@ -3363,7 +3363,7 @@ type ChangeNodeResponse struct {
 	// Replicas still on the node, or once it has none, the processes that may still rely on it as a witness, which
 	// waiting_for then names. A drain is complete at zero; repeat the call until then.
 	ReplicasLeft int64 `protobuf:"varint,1,opt,name=replicas_left,json=replicasLeft,proto3" json:"replicas_left,omitempty"`
-	// For maintenance: the shards that could stop serving without the node, with the catalog as one more, and the other
+	// For maintenance: the shards that could stop serving without the node, plus one if the catalog could, and the other
 	// nodes that they wait for, as members or as witnesses. The node can be stopped at zero; until then, repeat the call with `check_only`.
 	ShardsAtRisk int64    `protobuf:"varint,40,opt,name=shards_at_risk,json=shardsAtRisk,proto3" json:"shards_at_risk,omitempty"`
 	WaitingFor   []string `protobuf:"bytes,41,rep,name=waiting_for,json=waitingFor,proto3" json:"waiting_for,omitempty"`

@@ -1,4 +1,4 @@
-// Package plan decides, before any data moves, where a restore cuts the key
+// Package plan decides, before any data moves, where a restore splits the key
 // space and which nodes get each shard. It does no I/O, and equal inputs give
 // equal plans, so a new coordinator can finish a plan that another began.
 //
@@ -48,12 +48,12 @@ type File struct {
 	FirstKey, LastKey []byte
 }
 
-// Split is a job's tables in plan order, cut into shards.
+// Split is a job's tables in plan order, divided into shards.
 //
 // Shards are in key order and tile the tables with no gap. A table or group
 // that spans shards shares none of them.
 type Split struct {
-	// ShardSize is the size that the cuts aimed to stay within.
+	// ShardSize is the size that the shards are meant to stay within.
 	ShardSize int64
 	// Order lists the splitter's input tables in plan order.
 	Order []int

@@ -39,7 +39,7 @@ type Splitter struct {
 
 	// The table whose files are arriving.
 	table   int
-	cutter  cutter
+	divider divider
 	current []Shard
 	lastKey []byte
 }
@@ -94,13 +94,13 @@ func (s *Splitter) Add(table int, f File) {
 	}
 	if table != s.table {
 		s.endTable()
-		s.table, s.cutter = table, newCutter(l, total)
+		s.table, s.divider = table, newDivider(l, total)
 		s.current = []Shard{{Tables: 1, Piece: true, FirstFile: t.FirstFile}}
 	}
 	piece := &s.current[len(s.current)-1]
 	if item := (amount{stored: f.Stored, logical: f.Logical, files: 1}); keys.Group(f.FirstKey) != nil && keys.Together(f.FirstKey, s.lastKey) {
-		s.cutter.extend(item) // no shard's edge may divide a key group
-	} else if s.cutter.add(item) {
+		s.divider.extend(item) // no shard's edge may divide a key group
+	} else if s.divider.add(item) {
 		piece.EndKey = separator(s.lastKey, f.FirstKey)
 		s.current = append(s.current, Shard{
 			Tables: 1, Piece: true, FirstFile: piece.FirstFile + piece.Files, StartKey: piece.EndKey,
@@ -137,13 +137,13 @@ func separator(last, next []byte) []byte {
 	return slices.Clone(next[:min(n+1, len(next))])
 }
 
-// The classes of groups, in plan order. A cut group spans shards. The two classes of whole
+// The classes of groups, in plan order. A divided group spans shards. The two classes of whole
 // groups are neighbours, so that either can lend bytes to a shard of the other.
 const (
-	firstCut = iota
+	firstDivided = iota
 	firstWhole
 	laterWhole
-	laterCut
+	laterDivided
 	classes
 )
 
@@ -161,19 +161,19 @@ func (s *Splitter) Finish() Split {
 
 	split := Split{
 		ShardSize: s.size,
-		Sections:  []int{tables[firstCut] + tables[firstWhole], tables[laterWhole], tables[laterCut]},
+		Sections:  []int{tables[firstDivided] + tables[firstWhole], tables[laterWhole], tables[laterDivided]},
 		Groups:    len(s.groups),
 		Order:     make([]int, 0, len(s.tables)),
 		Shards:    make([]Shard, 0, s.expectedShards()),
 	}
-	s.appendCut(&split, class[firstCut])
+	s.appendDivided(&split, class[firstDivided])
 	if s.enough(sum(class[firstWhole])) && s.enough(sum(class[laterWhole])) {
 		split.appendWhole(class[firstWhole], s.first)
 		s.appendGrowing(&split, class[laterWhole])
 	} else {
 		s.appendGrowing(&split, slices.Concat(class[firstWhole], class[laterWhole]))
 	}
-	s.appendCut(&split, class[laterCut])
+	s.appendDivided(&split, class[laterDivided])
 	split.Shards = mergeToEvenCount(split.Shards, s.nodes, s.bound)
 	if joined, ok := joinSmall(split.Shards); ok && !s.allowSmall {
 		split.Shards = mergeToEvenCount(joined, s.nodes, s.bound)
@@ -209,33 +209,33 @@ func (s *Splitter) expectedShards() int {
 
 func (s *Splitter) classOf(g group) int {
 	l := s.limitsFor(g)
-	cut := len(g.tables) > 1 && l.weight(g.total) > l.size && s.enough(g.total) ||
+	divided := len(g.tables) > 1 && l.weight(g.total) > l.size && s.enough(g.total) ||
 		slices.ContainsFunc(g.tables, func(table int) bool { return s.pieces[table] != nil })
 	switch first := g.rank > 0; {
-	case first && cut:
-		return firstCut
+	case first && divided:
+		return firstDivided
 	case first:
 		return firstWhole
-	case cut:
-		return laterCut
+	case divided:
+		return laterDivided
 	default:
 		return laterWhole
 	}
 }
 
-// keepOneWhole takes back the cuts of the smallest table that has any, when the
+// keepOneWhole takes back the splits of the smallest table that has any, when the
 // whole tables alone would make a small shard. It leaves a table that is too
 // large, or whose pieces are needed to give the nodes leaders.
 func (s *Splitter) keepOneWhole() {
 	var whole amount
 	smallest, pieces := -1, 0
 	for i, t := range s.tables {
-		cut, ok := s.pieces[i]
+		parts, ok := s.pieces[i]
 		if !ok {
 			whole = whole.plus(t.amount())
 			continue
 		}
-		pieces += len(cut)
+		pieces += len(parts)
 		if smallest < 0 || t.Stored < s.tables[smallest].Stored {
 			smallest = i
 		}
@@ -249,8 +249,8 @@ func (s *Splitter) keepOneWhole() {
 	}
 }
 
-// appendCut adds groups that span shards: first a group's whole tables, and then the pieces of its others.
-func (s *Splitter) appendCut(split *Split, groups []group) {
+// appendDivided adds groups that span shards: first a group's whole tables, and then the pieces of its others.
+func (s *Splitter) appendDivided(split *Split, groups []group) {
 	for _, g := range groups {
 		firstShard, span := len(split.Shards), Range{len(split.Order), len(g.tables)}
 		var whole []group
@@ -279,9 +279,9 @@ func (s *Splitter) appendCut(split *Split, groups []group) {
 
 // appendWhole packs groups into shared shards, and divides none.
 func (s *Split) appendWhole(groups []group, l limits) {
-	c := newCutter(l, sum(groups))
+	c := newDivider(l, sum(groups))
 	for i, g := range groups {
-		if cut := c.add(g.total); cut || i == 0 {
+		if starts := c.add(g.total); starts || i == 0 {
 			s.Shards = append(s.Shards, Shard{FirstTable: len(s.Order)})
 		}
 		shard := &s.Shards[len(s.Shards)-1]

@@ -26,7 +26,7 @@ At da395f8, `tallowmere` took 123.0 to 128.8 s and [failed P5 once](../restore/f
 `busy` and `many-shards` first ran on a machine whose vCPUs waited 217 to 758 s for their host in each run, against 4 to 37 s on a quiet one. Three of those six runs missed a goal. We ran
 both rows again elsewhere for that reason, and both sets are reported.
 
-`first` with a small table missed 1.5 in two runs of six, by 0.1 to 0.2 s. They ran five at a time, beside others' set-up; a round earlier the same rows gave 1.25 to 1.39. We did not repeat them alone.
+`first` with a small table missed 1.5 in two runs of six, by 0.1 to 0.2 s. They ran five at a time, beside others' set-up; on earlier code the same rows gave 1.25 to 1.39. We did not repeat them alone.
 
 ## A run that failed its check
 

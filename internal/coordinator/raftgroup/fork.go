@@ -7,7 +7,8 @@ import "github.com/longshore-db/longshore/internal/coordinator/raftgroup/quorump
 // a log of its own, under the replica id and in the terms that the original has used. Raft would not tell the two logs apart.
 
 // forkedSeat returns the replica whose copy on a disk that knew own is not part of heard's history, although heard seats it; or zero.
-// That is so if they are of different rebuilds, or if own has one member, who would have been the first to know of any later roster.
+// That is so if they are of different rebuilds, or if own has one member. A sole member makes every change of membership itself,
+// so a later roster that it does not know means that its disk is old.
 func forkedSeat(own, heard *quorumpb.Roster) uint64 {
 	alone := len(own.GetMembers()) == 1 && len(own.Leaving) == 0
 	if own.GetRebuilt() == heard.Rebuilt && (!alone || heard.Gen <= own.Gen) {

@@ -48,7 +48,7 @@ func (l *Lease) Attach(pack *Pack, files []File) error {
 }
 
 // attachCopy has tables, which must write to staging, rewrite the files.
-func (l *Lease) attachCopy(pack *Pack, files []File, staging *staging, tables tableCutter) error {
+func (l *Lease) attachCopy(pack *Pack, files []File, staging *staging, tables rollingWriter) error {
 	e := l.engine
 	external, err := describe(pack, files)
 	if err != nil {

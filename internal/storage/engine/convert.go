@@ -44,7 +44,7 @@ func (l *Lease) Convert(pack *Pack, files []File, limit space.Limit) error {
 }
 
 func (l *Lease) copyOrAttach(pack *Pack, files []File, c *conversion, options sstable.WriterOptions) error {
-	err := l.attachCopy(pack, files, &c.staging, tableCutter{options: options, create: c.create})
+	err := l.attachCopy(pack, files, &c.staging, rollingWriter{options: options, create: c.create})
 	l.engine.promised.Add(-c.unwritten.Load())
 	if c.outgrown.Load() {
 		return l.Attach(pack, files)

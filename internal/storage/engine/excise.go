@@ -36,7 +36,7 @@ func (e *Engine) ingestOver(span keys.Span, local []string, external []pebble.Ex
 }
 
 // checkEdges fails if a table that lies across an end of span may be unreadable just outside it.
-// Pebble seeks there to cut the table, takes an error for "no keys", and drops the neighbour's part.
+// Pebble seeks there to divide the table, takes an error for "no keys", and drops the neighbour's part.
 func (e *Engine) checkEdges(span keys.Span) error {
 	return errors.Join(e.checkEdge(span.Start, true), e.checkEdge(span.End, false))
 }
@@ -60,7 +60,7 @@ func (e *Engine) checkEdge(edge []byte, before bool) error {
 	if iter.Close() == nil {
 		return nil
 	}
-	// The trouble may be in a table further off, which the cut leaves alone.
+	// The trouble may be in a table further off, which the excise leaves alone.
 	tables, err := e.tablesIn(keys.Span{Start: edge, End: successor(edge)})
 	if err != nil {
 		return err
@@ -80,7 +80,7 @@ func (e *Engine) checkEdge(edge []byte, before bool) error {
 	return nil
 }
 
-// seekIn reads what Pebble must to cut a table at edge. It returns the name of the table's file.
+// seekIn reads what Pebble must read to divide a table at edge. It returns the name of the table's file.
 func (e *Engine) seekIn(table pebble.SSTableInfo, edge []byte, before bool) (path string, _ error) {
 	file, ok := e.backingsOf([]pebble.SSTableInfo{table})[uint64(table.BackingSSTNum)]
 	if !ok {

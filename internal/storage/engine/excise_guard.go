@@ -7,16 +7,16 @@ import (
 	"time"
 )
 
-// To cut a table, Pebble seeks to the keys on either side of the cut. It takes a failed seek for "no keys",
-// and drops that side for good. checkEdges avoids that for damage that is there beforehand, but the cut
+// To excise part of a table, Pebble seeks to the keys on either side of that part. It takes a failed seek for "no keys",
+// and drops that side for good. checkEdges avoids that for damage that is there beforehand, but the excise
 // reads again, and may meet a table that is newer than the check. Once such a read has failed, nothing
-// can make Pebble give the cut up. So the process ends there, before anything is recorded. At its next
+// can make Pebble give the excise up. So the process ends there, before anything is recorded. At its next
 // start the table is whole, and checkEdges sees it. See journal/bugs/failed-read-in-a-cut.md.
 
 const (
-	// A read for a cut is worth repeating for a while, although the whole database waits for it.
-	cutRetries    = 30
-	cutRetryPause = 100 * time.Millisecond
+	// A read for an excise is worth repeating for a while, although the whole database waits for it.
+	exciseRetries    = 30
+	exciseRetryPause = 100 * time.Millisecond
 )
 
 // calledFromExcise reports whether Pebble has called the caller from one of those seeks. It gives no other sign
@@ -34,10 +34,10 @@ func calledFromExcise() bool {
 	return false
 }
 
-// guardExcise is called with each failure to read a table, and does not return if a cut would take it for "no keys".
+// guardExcise is called with each failure to read a table, and does not return if an excise would take it for "no keys".
 func guardExcise(err error) {
 	if calledFromExcise() {
-		panic(fatalError{fmt.Sprintf("stopping, since a read failed while a table was being cut; no data is lost, so start again: %v", err), err})
+		panic(fatalError{fmt.Sprintf("stopping, since a read failed while a table was being divided; no data is lost, so start again: %v", err), err})
 	}
 }
 
@@ -47,8 +47,8 @@ func readTable(read func() error) error {
 	if err == nil || !calledFromExcise() {
 		return err
 	}
-	for range cutRetries {
-		time.Sleep(cutRetryPause)
+	for range exciseRetries {
+		time.Sleep(exciseRetryPause)
 		if err = read(); err == nil {
 			return nil
 		}

@@ -29,7 +29,7 @@ func (l *Lease) Overlay(records func(add func(*backup.Record) error) error) erro
 	c := &conversion{staging: staging{engine: e}, grows: true}
 	defer c.staging.discard()
 	defer func() { e.promised.Add(-c.unwritten.Load()) }()
-	tables := tableCutter{options: e.fastOptions, create: c.create}
+	tables := rollingWriter{options: e.fastOptions, create: c.create}
 	tables.options.Compression = sstable.FastestCompression // every replica pays for it
 	var written, found recordSums
 	err := records(func(r *backup.Record) error {

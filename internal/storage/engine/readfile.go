@@ -29,7 +29,7 @@ func (b BadFiles) Error() string {
 func (BadFiles) Unwrap() error { return ErrDamaged }
 
 // readFiles opens each file, and adds its pairs to tables unless that is nil.
-func (e *Engine) readFiles(files []pebble.ExternalFile, tables *tableCutter) error {
+func (e *Engine) readFiles(files []pebble.ExternalFile, tables *rollingWriter) error {
 	var bad BadFiles
 	for _, file := range files {
 		if err := e.readFile(file, tables); isDamage(err) {
@@ -46,7 +46,7 @@ func (e *Engine) readFiles(files []pebble.ExternalFile, tables *tableCutter) err
 	return nil
 }
 
-func (e *Engine) readFile(file pebble.ExternalFile, tables *tableCutter) (err error) {
+func (e *Engine) readFile(file pebble.ExternalFile, tables *rollingWriter) (err error) {
 	// Pebble panics on a sound table with another program's key schema. Once attached, such a
 	// file would do that on one of Pebble's own goroutines, after every restart.
 	defer func() {
@@ -74,7 +74,7 @@ func (e *Engine) readFile(file pebble.ExternalFile, tables *tableCutter) (err er
 }
 
 // copyPairs adds the pairs that attaching file would show.
-func copyPairs(iter sstable.Iterator, file pebble.ExternalFile, tables *tableCutter) error {
+func copyPairs(iter sstable.Iterator, file pebble.ExternalFile, tables *rollingWriter) error {
 	key := bytes.Clone(file.SyntheticPrefix)
 	for kv := iter.First(); kv != nil; kv = iter.Next() {
 		key = append(key[:keys.PrefixLen], kv.K.UserKey...)

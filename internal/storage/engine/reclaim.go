@@ -147,7 +147,7 @@ func (l *Lease) reclaim(d *deleted, policy wastePolicy) error {
 	if *d = (deleted{}); live == 0 {
 		return nil
 	}
-	return e.rewriteWasteful() // the files that it has only cut
+	return e.rewriteWasteful() // the files that it has only excised in part
 }
 
 // storedIn returns the bytes of tables in span, dead or alive.

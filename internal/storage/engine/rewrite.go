@@ -122,7 +122,7 @@ func (l *Lease) rewrite(span keys.Span) error {
 		l.drain()
 		staging := &staging{engine: e}
 		defer staging.discard()
-		tables := tableCutter{options: e.rewriteOptions(span), create: staging.create}
+		tables := rollingWriter{options: e.rewriteOptions(span), create: staging.create}
 		part := span
 		length = 0
 		err := l.read(span, func(key, value []byte) error {

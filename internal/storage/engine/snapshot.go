@@ -59,7 +59,7 @@ func (v *View) stream(ctx context.Context, w io.Writer, files []*pebble.External
 		gaps[i].End = file.StartKey
 		gaps = append(gaps, keys.Span{Start: successor(file.EndKey), End: v.span.End})
 	}
-	tables := tableCutter{options: v.engine.rewriteOptions(v.span), create: func() (objstorage.Writable, error) { return out, nil }}
+	tables := rollingWriter{options: v.engine.rewriteOptions(v.span), create: func() (objstorage.Writable, error) { return out, nil }}
 	for _, gap := range gaps { // no table may reach over a file, since all go to one level
 		if err := errors.Join(v.Each(ctx, gap, tables.add), tables.finish()); err != nil {
 			return err

@@ -105,7 +105,7 @@ func TestAFailedReadHidesNoWriteFromACopy(t *testing.T) {
 		lease, data := changedLease(t, e)
 		// The other writes are in memory. This one is in a table that has not been read yet.
 		staging := &staging{engine: e}
-		tables := tableCutter{options: e.tableOptions, create: staging.create}
+		tables := rollingWriter{options: e.tableOptions, create: staging.create}
 		key := keys.Encode(1, userKey(500))
 		check(t, errors.Join(tables.add(key, []byte("in a table")), tables.finish()))
 		check(t, e.data.Ingest(t.Context(), staging.paths))

@@ -49,17 +49,17 @@ func (s *staging) discard() {
 	s.paths = nil
 }
 
-// tableCutter writes sorted pairs as a series of tables of bounded size.
-type tableCutter struct {
+// rollingWriter writes sorted pairs as a series of tables of bounded size.
+type rollingWriter struct {
 	options sstable.WriterOptions
 	create  func() (objstorage.Writable, error)
 	current *sstable.Writer
 	length  int // bytes of pairs in current
 }
 
-func (c *tableCutter) add(key, value []byte) error { return c.addRecord(key, value, false) }
+func (c *rollingWriter) add(key, value []byte) error { return c.addRecord(key, value, false) }
 
-func (c *tableCutter) addRecord(key, value []byte, deleted bool) (err error) {
+func (c *rollingWriter) addRecord(key, value []byte, deleted bool) (err error) {
 	const maxLength = 64 << 20
 	if c.current == nil {
 		destination, err := c.create()
@@ -83,7 +83,7 @@ func (c *tableCutter) addRecord(key, value []byte, deleted bool) (err error) {
 }
 
 // finish ends the current table, if there is one.
-func (c *tableCutter) finish() error {
+func (c *rollingWriter) finish() error {
 	current := c.current
 	if current == nil {
 		return nil

@@ -25,7 +25,7 @@ type Summary struct {
 	XXH3 uint64
 }
 
-// storedSummary has a hash of the file's first and last key too, since Pebble keeps the name when it cuts a file.
+// storedSummary has a hash of the file's first and last key too, since Pebble keeps the name when it divides a file.
 type storedSummary struct {
 	Summary
 	Bounds uint64

@@ -58,7 +58,7 @@ func (v *View) unchangedFiles(ctx context.Context) []*pebble.ExternalFile {
 		func(_, _ []byte, _ []rangekey.Key) error { return errNeedsMerging },
 		nil,
 		func(file *pebble.ExternalFile) error { // Pebble names all the files before any key
-			if file.EndKeyIsInclusive && int64(file.Size) == parseExtent(file.ObjName).size { // or else it has been cut
+			if file.EndKeyIsInclusive && int64(file.Size) == parseExtent(file.ObjName).size { // or else it has been divided
 				files = append(files, file)
 			}
 			return nil
@@ -144,7 +144,7 @@ type UnchangedFile struct {
 // UnchangedFiles returns some of the view's unchanged files, in key order. They can be read until it is closed.
 func (v *View) UnchangedFiles(ctx context.Context) (files []UnchangedFile) {
 	for _, f := range v.unchangedFiles(ctx) {
-		if v.span.Contains(f.EndKey) { // Pebble does not cut a file whose last key is the span's end
+		if v.span.Contains(f.EndKey) { // Pebble does not divide a file whose last key is the span's end
 			files = append(files, UnchangedFile{f.StartKey, f.EndKey, int64(f.Size), summaryOf(f), v.engine, parseExtent(f.ObjName)})
 		}
 	}

@@ -12,7 +12,7 @@ import (
 
 // mayTravel reports whether an attached file can be attached elsewhere as it is: Pebble wrote it, and
 // every key of it is shown and lies in span. Only the file can tell. Pebble gives a file that span
-// cuts its whole size, and does not cut one at all whose last key is span's end.
+// divides its whole size, and does not divide one at all whose last key is span's end.
 func (e *Engine) mayTravel(ctx context.Context, file *pebble.ExternalFile, span keys.Span) bool {
 	if !span.Contains(file.EndKey) {
 		return false

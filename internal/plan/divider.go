@@ -40,39 +40,39 @@ func (l limits) enough(a amount) bool {
 	return !Small(a.stored, a.logical)
 }
 
-// cutter cuts a run of files or tables, seen once, into shards of even weight.
+// divider divides a run of files or tables, seen once, into shards of even weight.
 // It knows the run's total beforehand, so it never leaves a small remainder.
-type cutter struct {
+type divider struct {
 	limits
 	open   amount // the shard being filled
 	rest   amount // everything after it
 	target int64  // the weight at which the open shard and those after it come out even
 }
 
-func newCutter(l limits, total amount) cutter {
-	c := cutter{limits: l, rest: total}
+func newDivider(l limits, total amount) divider {
+	c := divider{limits: l, rest: total}
 	c.begin()
 	return c
 }
 
-func (c *cutter) begin() {
+func (c *divider) begin() {
 	weight := c.weight(c.rest)
 	c.open, c.target = amount{}, weight/max(1, ceilDiv(weight, c.size))
 }
 
 // add takes the run's next item and reports whether it starts a new shard.
-func (c *cutter) add(item amount) (cut bool) {
+func (c *divider) add(item amount) (starts bool) {
 	before, after := c.weight(c.open), c.weight(c.open.plus(item))
 	full := after > c.size || after-c.target > c.target-before
-	if cut = full && c.enough(c.open) && c.enough(c.rest); cut {
+	if starts = full && c.enough(c.open) && c.enough(c.rest); starts {
 		c.begin()
 	}
 	c.extend(item)
-	return cut
+	return starts
 }
 
 // extend takes the run's next item into the open shard, however full that is.
-func (c *cutter) extend(item amount) { c.open, c.rest = c.open.plus(item), c.rest.minus(item) }
+func (c *divider) extend(item amount) { c.open, c.rest = c.open.plus(item), c.rest.minus(item) }
 
 func ceilDiv[T int | int64](a, b T) T {
 	if a == 0 {
