@@ -9,13 +9,15 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/objstorage"
 	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/sstable/block"
+	"github.com/cockroachdb/pebble/v2/sstable/block/blockkind"
 )
 
 // ScanFile checks every rule of a data file's format, and returns the bounds and
 // totals of its pairs. If each is not nil, it receives them as in [ReadFile].
 func ScanFile(ctx context.Context, data io.ReaderAt, size int64, each func(key, value []byte)) (found File, err error) {
 	err = withTable(ctx, data, size, func(table *sstable.Reader, format sstable.TableFormat) error {
-		if err := checkLayout(table, format); err != nil {
+		if err := checkLayout(ctx, table, format); err != nil {
 			return err
 		}
 		pairs, err := table.NewIter(sstable.NoTransforms, nil, nil, sstable.AssertNoBlobHandles)
@@ -71,7 +73,7 @@ func checkRecord(key sstable.InternalKey) error {
 // ScanEnds returns a data file's first and last key. It checks the file's layout and those two records, and decodes no other.
 func ScanEnds(ctx context.Context, data io.ReaderAt, size int64) (first, last []byte, err error) {
 	err = withTable(ctx, data, size, func(table *sstable.Reader, format sstable.TableFormat) error {
-		if err := checkLayout(table, format); err != nil {
+		if err := checkLayout(ctx, table, format); err != nil {
 			return err
 		}
 		pairs, err := table.NewIter(sstable.NoTransforms, nil, nil, sstable.AssertNoBlobHandles)
@@ -129,7 +131,7 @@ var keySchemas = sstable.MakeKeySchemas(&keySchema)
 
 // checkLayout refuses a file that a node cannot attach, or that would reach
 // beyond its own pairs.
-func checkLayout(table *sstable.Reader, format sstable.TableFormat) error {
+func checkLayout(ctx context.Context, table *sstable.Reader, format sstable.TableFormat) error {
 	if format < sstable.TableFormatPebblev1 || format > sstable.TableFormatPebblev7 {
 		return fmt.Errorf("its table format is %s, not one of Pebble's v1 to v7", format)
 	}
@@ -142,10 +144,17 @@ func checkLayout(table *sstable.Reader, format sstable.TableFormat) error {
 	if layout.RangeDel.Length > 0 || layout.RangeKey.Length > 0 || table.Attributes.Intersects(notPairs) {
 		return errors.New("it holds range deletions, range keys or blob references, and not only pairs")
 	}
-	if format.BlockColumnar() && len(layout.Filter)+len(layout.ValueBlock) == 0 {
-		return nil // reading the pairs checks every block that is left
+	if !format.BlockColumnar() || len(layout.ValueBlock) > 0 {
+		return table.ValidateBlockChecksums()
 	}
-	return table.ValidateBlockChecksums()
+	for _, filter := range layout.Filter { // reading the pairs checks every other block that is left
+		read, err := table.BlockReader().Read(ctx, block.NoReadEnv, nil, filter.Handle, blockkind.Filter, func(*block.Metadata, []byte) error { return nil })
+		if err != nil {
+			return err
+		}
+		read.Release()
+	}
+	return nil
 }
 
 // readable is an objstorage.Readable.
