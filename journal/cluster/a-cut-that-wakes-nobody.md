@@ -42,4 +42,4 @@ In the code, the rising-numbers test failed with the hold removed, and with the 
   That is one run each, and the first did not log its cause.
 - **I expected the scheduler of pieces to limit a full point at 140,000 shards.** By itself it takes 8 CPU-seconds for them.
 - **The first run at full size took 573 s for its full point,** of which the cut was 4.2 s. The likely cause is the lab's store, which walked all objects for each page of a listing.
-  A walk of 140,000 takes 2.8 s, so 140 pages would take 390 s. A page now takes 0.15 s. The row has not run at full size since.
+  A walk of 140,000 takes 2.8 s, so 140 pages would take 390 s. A page now takes 0.15 s. The next run's full point took 100 s.

@@ -32,6 +32,22 @@ The model (`internal/replication/model/changed_cut.pml`) has one shard on three 
 (14 million states), and catches seven planted bugs. Two writes with three faults did not finish in 16 GB. Splits and merges appear only as changes of the record, and tables not at all.
 Two of those bugs were also planted in the code. Without the later lists, the rising-numbers test failed three runs of three. With a restarted node believed as well, the seeded test restored an old value.
 
+## Shards that only moved
+
+On [150 machines](../scale/real-machines-third-time.md#the-same-machines-with-140000-small-shards), three points read 13,106, 4,706 and 8,126 shards, with 1,400 written. The leader's log showed that all nodes had vouched,
+and that 11,788, 3,338 and 6,815 records had changed. It does not say which fields, but the balancer was at work. A move made a point read its shard for two reasons: the record changed, and the new member listed its snapshot as a write.
+
+Neither is needed. Some member applies each write first, and lists it. So a shard that has only moved is left out if every node that has been a member since the last point vouches.
+
+| Three of six nodes are drained beside a point a second, with 240 idle shards; one run each | Shards read |
+|---|---|
+| Only snapshots are ignored | 552 |
+| Only the records' changes are ignored | 445 |
+| Both | 0 |
+
+The model now has snapshots, and moves that change no record. It holds in the same cases (12 million states), and fails if former members are not looked at.
+A shard that is both moved and written is still scanned whole. The runs on 150 machines were not repeated.
+
 ## The manifest
 
 | Option, for 1.1 million files of which 1,400 change | Outcome |

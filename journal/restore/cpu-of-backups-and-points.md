@@ -78,6 +78,26 @@ The restores now take turns too, so the ratio of CPU is not strictly comparable 
 Blocks are now decoded where they were read, a saving too small to measure here. SHA-256 is 14% of the profile, and would be 10% if only leaders computed it.
 Writing is 19%, receiving 9% and the read-back 36%. We found nothing else to remove, and the gain over the third release stays near a tenth.
 
+## A second look at the misses
+
+**The check of a file's bounds decoded the whole file** if it had a filter, as those of the first release and of the lab do. Pebble's `ValidateBlockChecksums` decompresses every block. Now only the filter is read:
+the restore has decoded the other blocks, and the XXH3 covers them. Three runs of each build in turn, in CPU-s/GB:
+
+| | Small files: point | Plain backup | 32 MB files: point | Plain backup |
+|---|---|---|---|---|
+| Before | 11.3, 11.5, 12.0 | 8.0, 8.3, 9.4 | 7.3, 7.0, 7.6 | 3.6, 3.7, 4.0 |
+| After | 9.8, 10.1, 10.4 | 6.8, 7.2, 7.9 | 5.7, 6.0, 6.2 | 2.3, 2.4, 2.4 |
+
+All three goals are still missed. These figures are from one profile of each.
+
+| Miss | Goal allows | Roofline | Cause |
+|---|---|---|---|
+| A full point | 3 CPU-s/GB | 4.2 | The hash lists: decoding and hashing the pairs alone took 2.7. With small files the rest is flat, over the SDK's requests, the collector and the scheduler |
+| Encryption, at 1.09 | 0.13 CPU-s/GB more on each replica | 0.25, or 1.10 | AES-256-CTR took 0.31, of which 0.25 was in the standard library's assembly. Nothing else showed |
+| 100 points, at 1.67 | 1.2 CPU-s more for 444 MB on three replicas | 1.8 while each replica folds, or 1.45 | Folding 1.8: writing tables 0.6, decoding lists 0.5, reading the tables back 0.3, merging and sums 0.4. Then the read-back's walk of them 0.25, and the collector 0.2 |
+
+Folding once for three replicas would save at most 1.2 of the extra 2.5 CPU-s, and so barely reach the goal. Followers would then wait for their leader's tables, which no digest covers. It was not built.
+
 ## Open
 
 An incremental point costs 18 to 19 CPU-s for each GB of the base when every file has a change, since it reads each twice through Pebble's iterator. That is now twice a full point.

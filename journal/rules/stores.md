@@ -8,6 +8,8 @@ Each rule is followed by the bugs that taught it.
   - [Clean-up deleted the files of a backup that had a root](../bugs/clean-up-without-proof.md)
   - [An import deleted an earlier backup](../bugs/import-sweeps-earlier-backup.md)
   - [A truncated listing was taken for a whole one](../bugs/listing-without-token.md)
+- **Listings that agree prove nothing.** What moves between two folders can be missed in both, any number of times. Have whoever could hide it leave evidence.
+  - [A prune deleted objects of a kept point](../restore/prunes-that-race.md)
 - **One wrong answer is not damage.** Confirm it from another node, while the store serves the backup's root.
   - [A file that only one node lacked failed its table](../bugs/one-nodes-view-fails-table.md)
   - [`inspect --check` called a sound file damaged](../bugs/check-blames-sound-files.md)

@@ -38,7 +38,7 @@ Each shard was one table of 10 kB, restored with the lab's policy that keeps sma
 | 30 s after | 2,580 | | |
 
 So later points cost 7% against the mean of before and after, or 15% against the better of the two. No request failed.
-**They read three to nine times the written shards.** The balancer was refilling two nodes meanwhile, and a shard whose record changes is read again. That is the likely cause; it was not traced.
+**They read three to nine times the written shards.** The balancer was refilling two nodes meanwhile, and a shard whose record changes is read again. [The log later confirmed the changed records](../restore/a-point-every-minute.md#shards-that-only-moved), and moves no longer count.
 
 **Outages,** with 24 loops on all tables:
 

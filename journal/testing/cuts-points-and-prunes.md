@@ -26,7 +26,7 @@ That takes 0.2 ms a file, against 2.3 ms to decode one of 256 KiB: about 0.75 CP
 
 **A prune never ended beside a standing backup** once listing the points and holds took about one interval, because it waited for two equal listings. It now waits for two that it has read whole, with no point gone in between.
 The test's prune, which had not ended after 50 s, took 10 s. Neither rule sees a point that is both stored and deleted by another prune between two listings; that matters only if a job
-also takes a hold on it just as it is deleted, and the same has happened to its parent. The old rule would more often have gone on by chance.
+also takes a hold on it just as it is deleted, and the same has happened to its parent. The old rule would more often have gone on by chance. [A third rule](../restore/prunes-that-race.md) has closed that gap.
 
 **A job could miss a root that only holds still had.** It read the first hold on its point, which might be another job's and just released, and then found no backup.
 The repository's race test met this in one of five runs under load. A job now tries each such hold.

@@ -106,6 +106,7 @@ func (r *run) addPointsEveryMinute() error {
 		return err
 	}
 	after := c.rateDuring(func() { parallel.Sleep(r.ctx, alone) })
+	r.options.Logf("The writers made %.0f puts a second before the points, %.0f beside them and %.0f after.", before, beside, after)
 	r.set("writes_a_second", beside)
 	r.set(writesLost, 1-2*beside/(before+after))
 	stop()
