@@ -20,7 +20,7 @@ type Flow struct {
 	FilesLeft      int64 // Left in files, of which one may count in part
 
 	Traffic *api.Traffic
-	// When a node last said that the store throttled it, or that it had to repeat a request.
+	// When the store is last known to have throttled a node, and when a node last had to repeat a request.
 	Throttled, Retried time.Time
 	// Sealed is when a shard last finished loading, or else when this leader learnt of the job.
 	Sealed time.Time
@@ -218,7 +218,7 @@ func (v *View) takeJobs(n *Status, reports []*pb.JobReport) {
 		}
 		if more := now.GetThrottled() - was.GetThrottled(); more > 0 {
 			f.Traffic.Throttled += more
-			f.Throttled = v.Now
+			f.Throttled = f.Retried // a refusal is counted once its file is served, which may be long afterwards
 		}
 		if store+peer > 0 {
 			f.followFirst()
