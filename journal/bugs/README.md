@@ -41,6 +41,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [The original of a cloned witness could prove an old disk](cloned-witness.md)
 - [A cloned or woken process voted with an old disk](clones-vote.md)
 - [A large cluster on starved machines never started](connection-storm.md)
+- [Retries kept an outage going after its cause had gone](retry-storm.md)
 - [Rewriting another program's files filled the disks](conversion-filled-disks.md)
 - [A crash during start-up emptied an intact disk](crash-in-start-up.md)
 - [An export that was cut at a line's end imported as a whole](cut-export-imports.md)

@@ -99,5 +99,4 @@ In the first two runs no node logged a stall or a lost peer. In another run like
 So the writes timed out inside the starved client, and the store now has its own process. The first run's 115 moves were not explained.
 
 The second row was not traced. Its benchmark process also fell behind in printing progress, while the nodes went on. The clients need a tenth of a core, which is about all that they got.
-We suspect that retries prolong such an overload: a client that takes a node for silent asks the other replicas again for each waiting request, four times a second. A cap on concurrent retries was
-considered and not built, since requests to one stuck shard would then hold up the retries of all others.
+We suspected that retries prolong such an overload, and [they did](../bugs/retry-storm.md).

@@ -12,8 +12,9 @@ Each rule is followed by the bugs that taught it.
 - **Time out on silence.** A long transfer may be healthy, and a dead connection may accept writes. Have the receiver signal progress.
   - [Requests were given up while their bytes were still moving](../bugs/slow-links.md)
   - [A snapshot on a forgotten connection waited for ever](../bugs/snapshot-on-a-dead-connection.md)
-- **Failure detection must not add to an overload.** Probe less often when every path is slow.
+- **Failure detection and retries must not add to an overload.** Probe less often when every path is slow. Bound retries for the whole process, since calls pile up.
   - [A large cluster on starved machines never started](../bugs/connection-storm.md)
+  - [Retries kept an outage going after its cause had gone](../bugs/retry-storm.md)
 - **No client may hold all of a shared budget.** Count bytes that wait for a client apart from the node's own work.
   - [One client could hold a node's whole budget](../bugs/one-client-holds-the-budget.md)
   - [One paused client with thousands of reads in flight could stop all requests to a node](../bugs/paused-client-holds-every-call.md)

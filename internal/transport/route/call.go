@@ -66,11 +66,19 @@ type call struct {
 // retry runs round, with a route, until it returns anything but errAgain.
 func (c *call) retry(ctx context.Context, round func(context.Context) error) error {
 	c.route = c.router.routes.find(c.table, c.key)
+	routed := func() error {
+		if err := c.locate(ctx); err != nil {
+			return err
+		}
+		return round(ctx)
+	}
 	pause := firstPause
 	for rounds := 1; ; rounds++ {
-		err := c.locate(ctx)
-		if err == nil {
-			err = round(ctx)
+		var err error
+		if rounds <= freeRounds {
+			err = routed()
+		} else {
+			err = c.router.retries.run(ctx, c.router.retries.lane(c.table, c.route), routed)
 		}
 		if !errors.Is(err, errAgain) {
 			if err != nil && api.ReasonOf(err) == api.Reason_REASON_NO_SUCH_TABLE {

@@ -34,6 +34,7 @@ type Router struct {
 	directory Catalog
 	routes    *cache
 	suspects  suspects
+	retries   *retryLimit
 }
 
 // Catalog is the part of api.DirectoryClient that looks tables up.
@@ -48,6 +49,7 @@ func New(pool *rpc.Pool, directory Catalog) *Router {
 		directory: directory,
 		routes:    newCache(cacheBytes),
 		suspects:  suspects{check: healthCheck(pool)},
+		retries:   newRetryLimit(),
 	}
 }
 

@@ -1,0 +1,86 @@
+package route
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/longshore-db/longshore/api"
+	"github.com/longshore-db/longshore/internal/transport/route/routetest"
+)
+
+func TestRetriesAtOneShardAreBoundedAndHoldUpNoOthers(t *testing.T) {
+	const calls, outage = 3000, time.Second
+	for name, hangs := range map[string]bool{"refused": false, "hanging": true} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				limit, over := newRetryLimit(), time.Now().Add(outage)
+				var failed atomic.Int64
+				round := func() error {
+					if !time.Now().Before(over) {
+						return nil
+					}
+					if failed.Add(1); hangs {
+						time.Sleep(time.Until(over))
+					}
+					return errAgain
+				}
+				var all sync.WaitGroup
+				for range calls {
+					all.Go(func() {
+						for err := errAgain; errors.Is(err, errAgain); {
+							err = limit.run(t.Context(), limit.lanes[0], round)
+						}
+					})
+				}
+				time.Sleep(outage / 2)
+				began := time.Now()
+				if err := limit.run(t.Context(), limit.lanes[1], func() error { return nil }); err != nil || time.Since(began) > slotTime {
+					t.Errorf("another shard's retry returned %v after %v", err, time.Since(began))
+				}
+				if all.Wait(); time.Since(over) > slotTime {
+					t.Errorf("the last call ended %v after the outage", time.Since(over))
+				}
+				if most := int64(retrySlots * outage / slotTime); failed.Load() > most {
+					t.Errorf("%d rounds failed, want at most %d", failed.Load(), most)
+				}
+			})
+		})
+	}
+}
+
+func TestAWriteThatGetsNoTurnToRetryChangesNothing(t *testing.T) {
+	r := newRig(t)
+	for range retrySlots {
+		r.router.retries.slots <- struct{}{}
+	}
+	puts := 0
+	r.With(func(s *routetest.State) {
+		s.Before = func(_ int, request any) error {
+			if _, ok := request.(*api.PutRequest); !ok {
+				return nil
+			}
+			puts++
+			return api.Errorf(api.Reason_REASON_UNAVAILABLE, "electing")
+		}
+	})
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	lane := r.router.retries.lane("t", r.router.routes.find("t", []byte("k")))
+	go func() {
+		defer cancel()
+		for len(lane) == 0 && ctx.Err() == nil {
+			time.Sleep(time.Millisecond)
+		}
+	}()
+	_, err := r.router.Put(ctx, &api.PutRequest{Table: "t", Key: []byte("k"), Value: []byte("new")})
+	r.With(func(s *routetest.State) {
+		if api.ReasonOf(err) != api.Reason_REASON_UNAVAILABLE || puts > freeRounds*len(s.Replicas) {
+			t.Errorf("got %v after %d tries", err, puts)
+		}
+	})
+}
