@@ -99,11 +99,12 @@ func (n *node) target(ctx context.Context, table names.Table, key []byte) (targe
 func (t target) read(ctx context.Context, span keys.Span, f func(*shard.State, *engine.Lease) error) error {
 	ctx, cancel := context.WithTimeout(ctx, readTimeout)
 	defer cancel()
-	began := time.Now()
+	trip := t.replica.n.link.Watch() // confirming a read takes one round trip, and no disk
 	if err := t.replica.group.Load().ReadRange(ctx, span.Start, span.End); err != nil {
+		trip.Abandon()
 		return err
 	}
-	t.replica.n.link.Observe(began) // confirming a read takes one round trip, and no disk
+	trip.End()
 	return rpc.WithRoomForReply(ctx, func() error { return t.replica.read(t.key, t.table.Version, f) })
 }
 

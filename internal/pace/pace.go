@@ -3,7 +3,7 @@
 //
 //   - [Window]: how much may be in flight, how large a request should be, and when one has stalled
 //   - [Throttle]: how many requests a second a store will bear
-//   - [Governor]: the rate at which a disk or a link makes no client wait
+//   - [DiskGovernor] and [LinkGovernor]: the rate at which the queue of a disk or a link can be kept short
 //   - [Chooser]: whether replicas should share one download
 //   - [Lists]: how many shards' file entries to ask the coordinator for at once
 //

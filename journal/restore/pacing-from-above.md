@@ -1,11 +1,11 @@
 # Pacing from just above the capacity
 
-**Built, but not adopted:** it gains on disks, but `busy/fifo` is slower and `busy` has had no fair timing. [Its code](pacing-from-above.patch) includes a simulation of a node's disk, link and processor.
-The last section is about two changes that were adopted.
+**Adopted for disks. Links keep [the earlier governor](weak-machines.md),** for [a reason](#why-it-fails-on-links) that the simulation of one node could not show.
+[The first version](pacing-from-above.patch) paced both. The last section is about two other changes.
 
 ## The problem
 
-[The governor](weak-machines.md) holds work under the capacity, so it must know that exactly, and saturates the disk for seconds to measure it. Puts' p99 in the `weak` rows is that of the measurement.
+[The earlier governor](weak-machines.md) holds work under the capacity, so it must know that exactly, and saturates the disk for seconds to measure it. Puts' p99 in the `weak` rows is that of the measurement.
 
 ## The design
 
@@ -35,14 +35,14 @@ So the measurement is nearly the whole miss, and a rate 9% too high costs little
 | Simulated disk with no burst, on a contested core | 63%, against 79% with no pacing. See [what remains](#what-remains) |
 | Other delay makes the rate fall without end | Lifting the limit after a fall of a tenth, with more headroom, keeps a stalling volume at 96% or more. Extra headroom for the first 2 s gained little and cost 8 ms |
 | `weak/small`, once, at a load of 80 | 1.077; 303 ms |
-| `disk/busy/repair` at half size, once, beside the present governor on four overloaded cores | Puts' p99 of 179 ms against 384, but **5.4 floors against 3.2**. Busy peers made uncapped links seem full at 7 MB/s, and rare late round trips then kept the rate from growing |
+| `disk/busy/repair` at half size, once, beside the earlier governor on four overloaded cores | Puts' p99 of 179 ms against 384, but **5.4 floors against 3.2**. Busy peers made uncapped links seem full at 7 MB/s, and rare late round trips then kept the rate from growing |
 
 The patch ignores such rare delay on a link, and grows faster. The overloaded repair then took 3.6 floors against 3.1, with a p99 of 172 ms against 301 (once). Ignoring it on disks too raised the contested waits to 54 to 68 ms.
 
 Faster growth failed a simulated test, in which a volume's capacity quadruples: clients waited 53.5 ms, and 50 are allowed. Growth ran on through the volume's saved tokens, to 18% over its capacity.
 The way back down looked like other delay, so the governor tripled its headroom. It now measures afresh when growth meets a queue, which by itself brings the wait to 31 ms.
 
-## Against the present governor
+## The first version, against the earlier governor
 
 69fb5dd (before) and the patch on top of it took turns, in that order, with no warm-up, on a 32-vCPU EPYC machine that ran nothing else. Six rows ran side by side under `taskset`, each as
 `longshore lab bench ROW --program P --dir /dev/shm/D --json` with a new seed. Cells list the runs by turn, and every run was verified.
@@ -64,15 +64,55 @@ The vCPUs waited 16, 2 and 1 s for their host before, and 4, 1 and 1 s with the 
 | | Patch | 1.34, 1.12, 1.13 | 20,925, 307, 915 | 20,946, 319, 935 | 300, 113, 167 | 61, 18, 25 |
 
 Twelve cores for the last two rows were a wrong guess: [with the whole machine](../testing/against-the-third-release.md), `busy` has a p99 of 35 to 50 ms, and `busy/fifo` of 225 to 350.
-Here the clients of `busy` had 92,020, 74,798 and 0 errors before, and 89,454, 0 and 0 with the patch. Overload is the likely cause, but was not confirmed. No other row had errors.
+Here the clients of `busy` had 92,020, 74,798 and 0 errors before, and 89,454, 0 and 0 with the patch. The likely cause is overload, which [retries kept going](../bugs/retry-storm.md). No other row had errors.
+
+## Why it fails on links
+
+A link's signal is a round trip, which also crosses a peer's link. In two traces of `busy/fifo`, nodes stood back for their peers' queues, delivered less, took that for delay with another cause, and lifted their limits.
+That filled their own links, and so made others do the same. Within 5 and 13 s no node was paced, and the median request took 226 ms. Uneven rates then moved over 40 replicas.
+
+So one `Budget` has two governors. Three versions for links were tried, each at 89% of a measured capacity. Cells give the time over the floor, and the p99 in ms.
+
+| Link's governor | Row | It | The earlier one |
+|---|---|---|---|
+| [A quicker measurement](quick-link-measurement.patch): round trips are late after 10 ms, and three steps must agree | `busy/fifo --scale 0.2`, six runs | 1.13 to 1.20; 291 to 449 | 1.17 to 1.21; 260 to 382 |
+| | `busy` | 1.043, 1.051, 1.098; 123, 128, 313 | 1.045, 1.054, 1.040; 193, 116, 80 |
+| The earlier measurement, with small requests during it | `busy/fifo --scale 0.2` | 1.186, 1.234, 1.203; 240, 270, 254 | 1.174, 1.197, 1.165; 252, 295, 253 |
+| **Adopted:** the earlier one, with lateness counted in polls | `busy/fifo --scale 0.2` | 1.200, 1.188, 1.206; 247, 234, 264 | 1.200, 1.197, 1.191; 268, 309, 271 |
+| | `busy --scale 0.2` | 1.028, 1.024; 43, 42 | 1.040, 1.030; 44, 43 |
+
+The first two rows took turns on the 32-vCPU machine, beside five other runs. That was too many: they kept it 75% busy, and the idle p99 was 10 to 28 ms. The others ran side by side on four cores of a busy machine.
+In those turns `even --scale 0.4` took 1.022 to 1.032 floors, against 1.025 to 1.041. The third release's `busy/fifo` had a p99 of 210 to 240 ms, but took 1.54 to 1.64 floors.
+
+## Disks, as adopted
+
+The method is that of the first version's comparison, with eight rows side by side, and 1fa2426 as the earlier code. The links had the quicker measurement. Every run was verified, with no errors and no moves.
+
+| Row | Code | Over the floor | Puts' p99, ms | All requests' p99, ms |
+|---|---|---|---|---|
+| `weak/small` | Before | 1.197, 1.098, 1.087 | 289, 367, 339 | 248, 333, 290 |
+| | Now | 1.066, 1.055, 1.056 | 217, 210, 209 | 196, 186, 197 |
+| `weak/large` | Before | 1.114, 1.124, 1.087 | 331, 242, 281 | 278, 194, 222 |
+| | Now | 1.048, 1.048, 1.050 | 179, 198, 214 | 169, 173, 191 |
+| `disk/busy/restore --scale 0.4` | Before | 1.159, 1.214, 1.160 | 260, 201, 277 | 43, 17, 22 |
+| | Now | 1.051, 1.041, 1.043 | 39, 60, 47 | 27, 32, 30 |
+| `disk/busy/repair --scale 0.4` | Before | 3.06, 2.60, 2.01 | 272, 324, 301 | 203, 206, 200 |
+| | Now | 2.30, 2.64, 2.79 | 186, 189, 194 | 149, 148, 163 |
+| `disk/busy/backup --scale 0.4` | Before | 1.416, 1.221, 1.196 | 49, 58, 22 | 42, 46, 45 |
+| | Now | 1.189, 1.112, 1.194 | 30, 19, 26 | 31, 33, 26 |
+| `disk/busy/verify --scale 0.35` | Before | 1.152, 1.123, 1.206 | 16, 12, 11 | 46, 43, 17 |
+| | Now | 1.131, 1.087, 1.121 | 10, 9, 10 | 27, 28, 28 |
+| `disk/iops --scale 0.4` | Before | 1.037, 1.041, 1.047 | | |
+| | Now | 1.043, 1.042, 1.044 | | |
+| `cpu-bound/busy --scale 0.6` | Before | 5.19, 5.24, 5.03 s | 32, 41, 15 | 27, 31, 20 |
+| | Now | 4.79, 4.90, 5.15 s | 46, 21, 24 | 29, 22, 17 |
 
 ## What remains
 
-1. **Time `busy` and `busy/fifo` with the whole machine.** `busy/fifo` took 3 to 7% longer in each turn, its tables served at 0.88 to 0.91 floors against 0.80 to 0.82, and the error in its time left tripled.
-   The simulated link, at 93%, predicts such a loss. If clients gain too little for it, adopt the design for disks alone.
-2. Puts' p99 in the `weak` rows is 1.15 to 2.1 times that with no restore, against 1.9 to 2.6 before. The goal is 1.3, and fixed rates did better.
-3. In `disk/busy/restore`, puts gain but the p99 of all requests rises to 28 to 35 ms over idle, from 5 to 7 in the fair turns. The goal is 40.
-4. On overloaded cores, uncapped links still seem full. In a trace of the repair, three nodes of five were held to 9 to 20 MB/s for about 5 s.
+1. The p99 of `busy/fifo` is that of the first measurement. Even the quicker one filled the links for 0.9 s, or 2% of the run. Afterwards the slowest request of most seconds took 60 to 100 ms.
+2. Puts' p99 in the `weak` rows is 1.5 to 1.9 times that with no restore, against 2.0 to 3.0 before. The goal is 1.3, and fixed rates did better.
+3. In `disk/busy/restore`, puts gain but the p99 of all requests rises from about 20 ms to 30. The goal is 40 over idle.
+4. It has not run on real machines.
 5. A simulated disk of 200 MB/s with no burst, on a contested core, reaches 65 to 67% with waits of 37 ms, against 82% and 52 ms unpaced. One of 50 MB/s reaches 78%.
    About half of the gap is the price of any short queue, which runs dry while the process has no core: unpaced, a window of 35 ms gives 68% and 30 ms, and one of 25 ms gives 55% and 16 ms.
    The headroom also takes about 40 s to widen, and the disk meanwhile runs at 40 to 65%.

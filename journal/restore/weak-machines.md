@@ -12,6 +12,8 @@ Figures are single runs unless several are given. "Quiet" means a 32-core machin
 
 ## The governor
 
+Links still use this one. Disks are now [paced from above](pacing-from-above.md).
+
 [The earlier one](disk-queue.md) took a late goroutine for a late disk: timers woke up to 96 ms late while the disks were under half busy. It then measured under its own
 limit and took 95% of that again. One node found 69, 55, 52, 26, 44 and 41 MB/s on a disk of 57.7.
 
@@ -156,6 +158,13 @@ One run of each row at a fifth of the size, on a machine at a load of about 150.
 
 `store-bound` said 2 to 4 s too much all through its second half, since it projected each node's own rate. While most nodes wait for the store, the job's whole rate is now used. That gave 24, 31 and 53%; in the first two,
 the last 8 s were within about 1 s. Without the half second for the tail it gave 13, 16 and 34%, but missed 15% in the simulation. A rate over twice as long gave 37 to 62%.
+
+Its error has two sources, each worth a few seconds however long the job. At the start, bytes that one replica has read are not yet copied, so the job's rate is up to a third too low. At the end those copies come faster than the store's rate.
+The store's own rate would serve better, but the leader does not know how many bytes no replica has read.
+
+In `throttle-burst`, a refusal is counted only once its file is served. So the job said until its end that the store was throttling, and went by files and not bytes. Throttling is now dated by the last failed request.
+In turns, at a fifth of the size, the error fell from 48, 66 and 81% to 34, 34 and 33%. Nodes share downloads after the outage, which probably explains the rest.
+One run of `many-shards --scale 0.03` was within 0.4 s in its second half, but gave no estimate for its first 3 s or while it settled, which counts as 100%.
 
 `disk/iops` took 1.38 to 1.43 floors on this machine, before this work and after it, and the third release 1.26. About half of the capped operations were not bulk writes, probably the file system's journal, at some seven commits for each replica.
 

@@ -35,10 +35,10 @@ func (j *job) limit() pb.JobReport_Limit {
 // limitOf returns what held a job up in one tick.
 func (l *Loader) limitOf(j *job, s pace.Sample) pb.JobReport_Limit {
 	switch {
-	case l.yielded(j) > 0:
-		return pb.JobReport_CLIENTS
 	case l.Engine.Budget().Busy():
 		return pb.JobReport_DISK
+	case l.yielded(j) > 0:
+		return pb.JobReport_CLIENTS
 	case s.Local > 0.5 || l.readingBack() || slices.ContainsFunc(j.fetching, func(d *download) bool { return !l.mayStart(d) }):
 		return pb.JobReport_PROCESSOR
 	case j.shares() && len(j.copies) == copiesAtOnce:

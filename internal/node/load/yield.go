@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/longshore-db/longshore/api"
+	"github.com/longshore-db/longshore/internal/pace"
 	"github.com/longshore-db/longshore/internal/pace/budget"
 )
 
@@ -53,16 +54,16 @@ func (l *Loader) limited(d *download, size, rateLimit int64) int64 {
 	if rateLimit > 0 {
 		size = min(size, max(int64(float64(rateLimit)*limitedPiece), minLimitedPiece))
 	}
-	if rate := l.Link.Limit(); rate > 0 && d.replica.class() != budget.Urgent {
+	if rate := l.Link.Limit(); rate > 0 && d.replica.class() != budget.Urgent && d.job.throttle.Rate() == 0 {
 		size = min(size, max(int64(rate*yieldingPiece), minLimitedPiece))
 	}
 	return size
 }
 
-// yielded returns the share of the node's speed that a job is giving up for clients.
+// yielded returns the share of the node's speed that a job is giving up for clients. A paced disk stays full, so only the link counts.
 func (l *Loader) yielded(j *job) float64 {
-	if len(j.fetching) == 0 || j.fetching[0].replica.class() == budget.Urgent {
+	if len(j.fetching) == 0 || j.fetching[0].replica.class() == budget.Urgent || !l.Link.Holding() {
 		return 0
 	}
-	return max(l.Engine.Budget().Yielded(), l.Link.Yielded())
+	return 1 - pace.LinkShare
 }

@@ -3,8 +3,8 @@
 //
 //   - A window, always. At most queueTime of bulk writes is at the disk at once, which keeps the disk
 //     busy and bounds the wait of a log's sync.
-//   - A rate, while clients are using the node. A [pace.Governor] holds it just under what the resource
-//     delivers when it is saturated.
+//   - A rate, while clients are using the node. A [pace.Governor] holds it just under what a link delivers. At
+//     a disk it is just over that, and the work stands back for as long as an [Operation] shows a queue.
 //   - Turns on the processors, likewise. The work goes on in short slices, and only when nothing else is ready to run.
 //
 // A rate that is given, and not found, is a [Limit].
@@ -16,7 +16,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/longshore-db/longshore/internal/base/parallel"
 	"github.com/longshore-db/longshore/internal/pace"
 )
 
@@ -25,9 +24,9 @@ const (
 	minWindow = 2 << 20
 	// backlogWindows of writes that wait are enough to keep the disk busy through a pause in their source.
 	backlogWindows = 4
-
-	// An operation is overdue once it has taken overdueAfter longer than the quickest bulk write.
-	overdueAfter = 20 * time.Millisecond
+	// Work that has missed its turns at a disk, as it does on a busy processor, may make up for this much time.
+	// At a link, nothing would stop the burst.
+	catchUpTime = 2 * queueTime
 
 	// However busy clients keep a resource, background work gets one part in leastShare, so that no load can stop a repair.
 	leastShare = 4
@@ -62,100 +61,74 @@ func classOf(ctx context.Context) Class {
 	return class
 }
 
-// Budget paces the background work at one resource. The zero Budget is ready, and is safe for concurrent use.
+// Budget paces the background work at one resource. The zero Budget is a link's. It is safe for concurrent use.
 type Budget struct {
-	// DeviceReads, if set before the first use, returns how many bytes have ever been read from the device itself.
-	// Wait then pays for those, since a reader's own count says little: it is of cached and decompressed bytes too.
+	// DeviceReads makes this a disk's budget, if it is set before the first use. It returns how many bytes have ever been read from
+	// the device itself. Wait pays for those, since a reader's own count says little: it is of cached and decompressed bytes too.
 	DeviceReads func() int64
 
-	clientAt atomic.Int64 // the time of the last client request, counted from processStart
-	prompt   atomic.Int64 // operations in this step that were never overdue
+	// afterFunc replaces time.AfterFunc in simulations, whose timers wait for a processor.
+	afterFunc func(time.Duration, func()) *time.Timer
 
-	mu                  sync.Mutex
-	forWrites, forReads pace.Governor
-	reading             bool // which of them applies
-	meter, preempting   pace.Meter
-	overtaking          pace.Meter // of the reads that go ahead of writes
+	clientAt, workedAt moment       // of the last client request, and of the last work that was not Idle
+	prompt, late       atomic.Int64 // the step's counts of operations
+	quickest           atomic.Int64 // the shortest time that a disk's bulk write, or a link's round trip, has taken
 
-	inFlight     int64
-	waiting      []*waiter // for the window, oldest first
-	waitingBytes int64
-	rate         float64       // recent bytes a second, which size the window
-	quickest     time.Duration // of all bulk writes
+	mu                sync.Mutex
+	disk              pace.DiskGovernor
+	link              pace.LinkGovernor
+	meter, preempting pace.Meter
 
-	step         pace.Load
-	read         int64 // bytes of background reads, which are not yet in step
-	paidReads    int64 // of DeviceReads
-	stepBegan    time.Time
-	countedAt    time.Time // when work last ended
-	overdueUntil time.Time // the end of the last overdue operation
-	workedAt     time.Time // when work that is not Idle last ran
-	heldAt       time.Time // when the rate last held work back
+	writes, reads queue
+	readsAhead    int64       // bytes by which reads have lately been served more than writes
+	inFlight      int64       // bytes of bulk writes
+	rate          float64     // recent bytes a second, which size the window
+	alarm         *time.Timer // calls admit
+	trickleDue    time.Time   // when work may next start however congested the resource is
+	heldAt        time.Time   // when the rate last held work back
+
+	// When the latest operation began that has become overdue, and the latest that has passed through the resource.
+	lastOverdue, lastPassed time.Time
+	countedAt               time.Time // up to when the step's congested time is counted
+
+	step      pace.Load
+	stepBegan time.Time
+	paidReads int64 // of DeviceReads
 }
 
-type waiter struct {
-	bytes    int64
-	admitted chan struct{}
-}
+// A moment is a time that is read and set without a lock.
+type moment struct{ sinceStart atomic.Int64 }
 
 var processStart = time.Now()
 
+func (m *moment) set() { m.sinceStart.Store(int64(time.Since(processStart)) + 1) }
+
+func (m *moment) within(d time.Duration) bool {
+	at := m.sinceStart.Load()
+	return at != 0 && time.Since(processStart)-time.Duration(at) < d
+}
+
+func (b *Budget) isDisk() bool { return b.DeviceReads != nil }
+
 // NoteClient records that a client is using the node.
-func (b *Budget) NoteClient() { b.clientAt.Store(int64(time.Since(processStart)) + 1) }
+func (b *Budget) NoteClient() { b.clientAt.set() }
 
 // HasClients reports whether a client has used the node lately.
-func (b *Budget) HasClients() bool {
-	at := b.clientAt.Load()
-	return at != 0 && time.Since(processStart)-time.Duration(at) < clientMemory
-}
-
-// Observe notes that an operation at the resource, such as a log's sync, has just ended.
-func (b *Budget) Observe(began time.Time) {
-	if now := time.Now(); now.Sub(began) > overdueAfter {
-		b.mu.Lock()
-		defer b.mu.Unlock()
-		b.step.Late++
-		b.observe(began, now)
-	} else {
-		b.prompt.Add(1)
-	}
-}
-
-func (b *Budget) observe(began, now time.Time) {
-	from := began.Add(overdueAfter + b.quickest)
-	if from.Before(b.overdueUntil) {
-		from = b.overdueUntil
-	}
-	if now.After(from) {
-		b.step.Overdue += now.Sub(from)
-		b.overdueUntil = now
-	}
-}
+func (b *Budget) HasClients() bool { return b.clientAt.within(clientMemory) }
 
 // Begin waits until a bulk write of n bytes may start. The caller calls end once the disk has the bytes.
 func (b *Budget) Begin(ctx context.Context, n int64) (end func()) {
-	b.enter(n)
-	b.pace(ctx, n, false)
-	began := time.Now()
+	b.await(ctx, &b.writes, n)
+	began, op := time.Now(), b.Watch()
 	return func() {
+		b.noteTime(began)
+		op.End()
 		b.mu.Lock()
 		defer b.mu.Unlock()
-		now := time.Now()
-		if took := now.Sub(began); b.quickest == 0 || took < b.quickest {
-			b.quickest = took
-		}
-		b.observe(began, now)
-		if len(b.waiting) > 0 {
-			b.step.Backlog, b.step.Even = true, true
-		}
-		b.count(now, n)
+		b.step.Backlog = b.step.Backlog || len(b.writes.waiting) > 0
 		b.inFlight -= n
-		for len(b.waiting) > 0 && b.fits(b.waiting[0].bytes) {
-			b.inFlight += b.waiting[0].bytes
-			b.waitingBytes -= b.waiting[0].bytes
-			close(b.waiting[0].admitted)
-			b.waiting = b.waiting[1:]
-		}
+		b.count(time.Now(), n)
+		b.admit()
 	}
 }
 
@@ -164,19 +137,19 @@ func (b *Budget) Begin(ctx context.Context, n int64) (end func()) {
 func (b *Budget) Wait(ctx context.Context, n int64) error {
 	b.Compute(ctx, n)
 	b.mu.Lock()
-	if n = b.cost(n); classOf(ctx) != Idle { // a trickle would teach the governor nothing, and keep it from forgetting
-		b.count(time.Now(), 0)
-		b.read += n
+	if n = b.cost(n); classOf(ctx) != Idle { // a trickle would teach the governor nothing
+		b.count(time.Now(), n)
+		b.step.Backlog = true
 	}
 	b.mu.Unlock()
-	b.pace(ctx, n, true)
+	b.await(ctx, &b.reads, n)
 	return ctx.Err()
 }
 
 // cost returns what a read of n bytes pays. That includes what clients have read from the device, who thus go
 // first, but no more than leaves background work its least share.
 func (b *Budget) cost(n int64) int64 {
-	if b.DeviceReads == nil {
+	if !b.isDisk() {
 		return n
 	}
 	total, window := b.DeviceReads(), b.window()
@@ -192,9 +165,9 @@ func (b *Budget) Preempt(n int64) {
 	b.mu.Lock()
 	now := time.Now()
 	var wait time.Duration
-	if now.Sub(b.workedAt) < idleGap {
+	if b.workedAt.within(idleGap) {
 		b.count(now, n)
-		b.meter.CatchUp(now, float64(n), b.limit(), queueTime)
+		b.meter.CatchUp(now, float64(n), b.limit(), catchUpTime)
 		b.preempting.Spend(now, float64(n), b.limit())
 		wait = b.preempting.Due().Sub(now)
 	}
@@ -208,7 +181,7 @@ func (b *Budget) Reserve(class Class, n int64) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if class != Urgent {
-		b.meter.Spend(time.Now(), float64(n), b.limit())
+		b.spend(time.Now(), n)
 	}
 }
 
@@ -216,11 +189,10 @@ func (b *Budget) Reserve(class Class, n int64) {
 func (b *Budget) Due(class Class) time.Time {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if now := time.Now(); class != Urgent && b.meter.Due().After(now) {
-		b.heldAt = now
-		return b.meter.Due()
+	if class == Urgent {
+		return time.Time{}
 	}
-	return time.Time{}
+	return b.turn(time.Now())
 }
 
 // Count notes that n bytes have arrived for work that pays with Reserve. Backlog says that the work would
@@ -228,6 +200,7 @@ func (b *Budget) Due(class Class) time.Time {
 func (b *Budget) Count(n int64, backlog bool) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
+	b.workedAt.set()
 	b.step.Bytes += n
 	b.step.Backlog = b.step.Backlog || backlog
 	b.count(time.Now(), 0)
@@ -237,24 +210,21 @@ func (b *Budget) Count(n int64, backlog bool) {
 func (b *Budget) Backlogged(coming int64) bool {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	return len(b.waiting) > 0 && b.waitingBytes+coming > backlogWindows*b.window() || time.Until(b.meter.Due()) > backlogWindows*queueTime
+	return len(b.writes.waiting) > 0 && b.writes.bytes+coming > backlogWindows*b.window() || time.Until(b.meter.Due()) > backlogWindows*queueTime
 }
 
 // Busy reports whether writes are waiting for their turn.
 func (b *Budget) Busy() bool {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	return len(b.waiting) > 0
+	return len(b.writes.waiting) > 0
 }
 
-// Yielded returns the share of the resource's capacity that background work is giving up for clients.
-func (b *Budget) Yielded() float64 {
+// Holding reports whether the rate has held work back lately.
+func (b *Budget) Holding() bool {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if time.Since(b.heldAt) > idleGap {
-		return 0
-	}
-	return b.governor().Spare()
+	return time.Since(b.heldAt) <= idleGap && b.limit() > 0
 }
 
 // Limit returns the bytes a second to which Normal work is held, or zero if there is no limit.
@@ -264,6 +234,13 @@ func (b *Budget) Limit() float64 {
 	return b.limit()
 }
 
+func (b *Budget) governor() pace.Governor {
+	if b.isDisk() {
+		return &b.disk
+	}
+	return &b.link
+}
+
 func (b *Budget) limit() float64 {
 	if !b.HasClients() {
 		return 0
@@ -271,87 +248,32 @@ func (b *Budget) limit() float64 {
 	return b.governor().Rate()
 }
 
-func (b *Budget) governor() *pace.Governor {
-	if b.reading {
-		return &b.forReads
-	}
-	return &b.forWrites
-}
-
 func (b *Budget) window() int64 {
-	return max(minWindow, int64(b.rate*max(queueTime, 2*b.quickest).Seconds()))
-}
-
-func (b *Budget) fits(n int64) bool { return b.inFlight == 0 || b.inFlight+n <= b.window() }
-
-// enter takes n bytes of the window. The wait ends with a write that is in flight, so it needs no context.
-func (b *Budget) enter(n int64) {
-	b.mu.Lock()
-	if b.inFlight == 0 {
-		b.step.Idle += min(time.Since(b.countedAt), idleGap)
-	}
-	if len(b.waiting) == 0 && b.fits(n) {
-		b.inFlight += n
-		b.mu.Unlock()
-		return
-	}
-	w := &waiter{n, make(chan struct{})}
-	b.waiting, b.waitingBytes = append(b.waiting, w), b.waitingBytes+n
-	b.mu.Unlock()
-	<-w.admitted
-}
-
-// pace waits until the rate has room for n more bytes, or until ctx ends.
-//
-// Writes book a whole window ahead, and a reader one small operation. In turn with them it would get a fiftieth of the
-// rate, so reads go ahead of writes for up to half of it.
-func (b *Budget) pace(ctx context.Context, n int64, read bool) {
-	class := classOf(ctx)
-	b.mu.Lock()
-	now := time.Now()
-	wait := b.meter.Due().Sub(now)
-	b.meter.CatchUp(now, float64(n), b.limit(), queueTime)
-	if sooner := b.overtaking.Due().Sub(now); read && b.inFlight > 0 && sooner < wait {
-		wait = sooner
-		b.overtaking.CatchUp(now, float64(n), b.limit()/2, queueTime)
-	}
-	switch {
-	case class == Idle && now.Sub(b.workedAt) < idleGap:
-		wait = 2 * idleGap
-	case class == Urgent:
-		b.meter, wait = pace.Meter{}, 0 // a debt would otherwise grow without end
-	case wait > 0:
-		b.heldAt = now
-	}
-	if class != Idle {
-		b.workedAt = now
-	}
-	b.mu.Unlock()
-	if wait > 0 {
-		parallel.Sleep(ctx, wait)
-	}
+	return max(minWindow, int64(b.rate*max(queueTime, 2*time.Duration(b.quickest.Load())).Seconds()))
 }
 
 // count adds n bytes to the step, and ends the step if it is long enough. Steps thus end when operations do,
 // which at a token bucket is when it is refilled, so they measure whole periods of it.
 func (b *Budget) count(now time.Time, n int64) {
-	if b.step.Time = now.Sub(b.stepBegan); b.step.Time > idleGap+b.step.Overdue { // there was no work
-		b.forWrites.Resume()
-		b.forReads.Resume()
-		b.prompt.Store(0)
-		b.step, b.read, b.stepBegan = pace.Load{}, 0, now
-	} else if b.step.Time >= pace.GovernorStep {
-		// Reads may have come from the page cache, or have a cap of their own, so they say nothing about why writes wait.
-		if b.step.Backlog {
-			b.reading = false
-		} else if b.read > 0 {
-			b.step.Bytes, b.step.Backlog, b.reading = b.step.Bytes+b.read, true, true
-			b.step.Even = b.DeviceReads != nil
+	b.countCongestion(now)
+	if b.step.Time = now.Sub(b.stepBegan); b.step.Time >= pace.GovernorStep {
+		if b.step.Time < idleGap+b.step.Congested { // or else there was no work
+			b.endStep()
 		}
-		b.rate = pace.Smooth(b.rate, float64(b.step.Bytes)/b.step.Time.Seconds(), b.step.Time, pace.GovernorStep)
-		b.step.Prompt = b.prompt.Swap(0)
-		b.governor().Tick(b.step)
-		b.step, b.read, b.stepBegan = pace.Load{}, 0, now
+		b.step, b.stepBegan = pace.Load{}, now
 	}
-	b.step.Bytes, b.countedAt = b.step.Bytes+n, now
+	b.step.Bytes += n
+}
+
+func (b *Budget) endStep() {
+	b.rate = pace.Smooth(b.rate, float64(b.step.Bytes)/b.step.Time.Seconds(), b.step.Time, pace.GovernorStep)
+	b.step.Prompt, b.step.Late, b.step.Held = b.prompt.Swap(0), b.late.Swap(0), b.heldAt.After(b.stepBegan)
+	b.governor().Tick(b.step)
+}
+
+func (b *Budget) after(d time.Duration, f func()) *time.Timer {
+	if b.afterFunc != nil {
+		return b.afterFunc(d, f)
+	}
+	return time.AfterFunc(d, f)
 }

@@ -2,113 +2,139 @@ package budget
 
 import (
 	"context"
-	"slices"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 )
 
-const (
-	chunk    = 512 << 10
-	capacity = 50e6
-)
+const ms = time.Millisecond
 
-// disk serves operations one at a time, first in and first out, at capacity bytes a second.
-type disk struct {
-	mu    sync.Mutex
-	until time.Time
+// The kinds of work.
+var write, scan, download work = (*machine).write, (*machine).scan, (*machine).download
+
+func cloudVolume() *machine {
+	return withDisk(&resource{capacity: 50e6, latency: ms / 2, refill: 100 * ms})
 }
 
-func (d *disk) do(bytes int64) {
-	d.mu.Lock()
-	if now := time.Now(); d.until.Before(now) {
-		d.until = now
-	}
-	d.until = d.until.Add(time.Duration(float64(bytes) / capacity * float64(time.Second)))
-	until := d.until
-	d.mu.Unlock()
-	time.Sleep(time.Until(until))
+func plainDisk() *machine { return withDisk(&resource{capacity: 50e6}) }
+
+func slowLink() *machine { return withLink(&resource{capacity: 5e6, latency: ms}) }
+
+// simulate runs a subtest in fake time.
+func simulate(t *testing.T, name string, f func(*testing.T)) {
+	t.Run(name, func(t *testing.T) {
+		t.Parallel()
+		synctest.Test(t, f)
+	})
 }
 
-// write has 32 writers use a disk for a minute of simulated time, beside a log's syncs. It returns
-// the share of the capacity that they got, and the 90th percentile of the syncs' waits.
-func write(ctx context.Context, b *Budget, clients bool) (used float64, p90 time.Duration) {
-	const length = time.Minute
-	var d disk
-	var writers sync.WaitGroup
-	var mu sync.Mutex
-	end := time.Now().Add(length)
-	for range 32 {
-		writers.Go(func() {
-			for time.Now().Before(end) {
-				done := b.Begin(ctx, chunk)
-				d.do(chunk)
-				done()
-				mu.Lock()
-				used += chunk / capacity / length.Seconds()
-				mu.Unlock()
-			}
-		})
+// expect runs work beside clients, and checks the share of the capacity that it uses and the clients' p99.
+func (m *machine) expect(t *testing.T, w work, length time.Duration, leastUsed float64, longestWait time.Duration) {
+	t.Helper()
+	used, wait := m.run(t.Context(), w, length, true)
+	if t.Logf("used %.3f, and clients waited %v", used, wait); used < leastUsed || wait > longestWait {
+		t.Errorf("want at least %.3f, and at most %v", leastUsed, longestWait)
 	}
-	var waits []time.Duration
-	for ; time.Now().Before(end); time.Sleep(37 * time.Millisecond) {
-		if clients {
-			b.NoteClient()
-		}
-		began := time.Now()
-		d.do(4096)
-		b.Observe(began)
-		waits = append(waits, time.Since(began))
-	}
-	writers.Wait()
-	slices.Sort(waits)
-	return used, waits[len(waits)*9/10]
 }
 
-func TestTheDiskStaysBusyAndItsQueueShort(t *testing.T) {
+// Each run includes the first measurement.
+func TestTheResourceStaysBusyAndItsQueueShort(t *testing.T) {
 	for name, c := range map[string]struct {
-		class   Class
-		clients bool
+		machine func() *machine
+		work    work
 		used    float64
 		wait    time.Duration
 	}{
-		"with no clients":   {Normal, false, 0.99, 60 * time.Millisecond},
-		"beside clients":    {Normal, true, 0.9, 15 * time.Millisecond},
-		"ahead of a client": {Urgent, true, 0.99, 60 * time.Millisecond},
+		"writing a cloud volume":           {cloudVolume, write, 0.98, 50 * ms},
+		"reading a cloud volume":           {cloudVolume, scan, 0.98, 50 * ms},
+		"writing it from a busy processor": {func() *machine { return cloudVolume().contested() }, write, 0.97, 85 * ms},
+		"reading it from a busy processor": {func() *machine { return cloudVolume().contested() }, scan, 0.97, 85 * ms},
+		"writing a plain disk":             {plainDisk, write, 0.98, 35 * ms},
+		"reading a plain disk":             {plainDisk, scan, 0.98, 25 * ms},
 	} {
-		synctest.Test(t, func(t *testing.T) {
-			var b Budget
-			used, wait := write(WithClass(t.Context(), c.class), &b, c.clients)
-			if used < c.used || wait > c.wait {
-				t.Errorf("%s, writers used %.2f of the disk and syncs waited %v", name, used, wait)
-			}
-			if yields := b.Yielded() > 0; yields && (!c.clients || c.class == Urgent) {
-				t.Errorf("%s, %.2f is said to be yielded", name, b.Yielded())
+		simulate(t, name, func(t *testing.T) { c.machine().expect(t, c.work, time.Minute, c.used, c.wait) })
+	}
+}
+
+func TestALinksQueueIsShortOnceItHasBeenMeasured(t *testing.T) {
+	for name, change := range map[string]func(*machine){
+		"near peers":                 func(*machine) {},
+		"distant peers":              func(m *machine) { m.latency = 30 * ms },
+		"peers whose links are full": func(m *machine) { m.peerQueue = 100 * ms },
+	} {
+		simulate(t, name, func(t *testing.T) {
+			m := slowLink()
+			change(m)
+			m.warmUp = 5 * time.Second
+			m.expect(t, download, 30*time.Second, 0.85, 60*ms)
+		})
+	}
+}
+
+func TestDelayWithAnotherCauseCostsLittle(t *testing.T) {
+	for name, c := range map[string]struct {
+		machine func() *machine
+		work    work
+		share   float64 // of what the work gets with no clients
+	}{
+		"a disk that stalls at times": {func() *machine { return withDisk(&resource{capacity: 100e6, stall: 40 * ms, stallEvery: 270 * ms}) }, write, 0.9},
+		"a disk that stalls often":    {func() *machine { return withDisk(&resource{capacity: 100e6, stall: 40 * ms, stallEvery: 100 * ms}) }, write, 0.9},
+		"a volume that stalls":        {func() *machine { m := cloudVolume(); m.stall, m.stallEvery = 35*ms, 71*ms; return m.contested() }, write, 0.9},
+		"a disk whose reads are slow": {func() *machine { return withDisk(&resource{capacity: 10e6, latency: 20 * ms}) }, scan, 0.9},
+		"busy peers":                  {func() *machine { m := slowLink(); m.peerDelay = 20 * ms; return m }, download, 0.75},
+	} {
+		simulate(t, name, func(t *testing.T) {
+			alone, _ := c.machine().run(t.Context(), c.work, time.Minute, false)
+			c.machine().expect(t, c.work, 3*time.Minute, c.share*alone, time.Second)
+		})
+	}
+}
+
+func TestOnlyTheWindowHoldsWorkThatNoClientGoesAheadOf(t *testing.T) {
+	for name, class := range map[string]Class{"no clients": Normal, "urgent": Urgent} {
+		simulate(t, name, func(t *testing.T) {
+			m := plainDisk()
+			used, wait := m.run(WithClass(t.Context(), class), write, 10*time.Second, class == Urgent)
+			if used < 0.99 || wait < 30*ms || wait > 60*ms {
+				t.Errorf("writers used %.2f of the disk, and others waited %v", used, wait)
 			}
 		})
 	}
+}
+
+// The first change is that of a volume that runs out of burst credit.
+func TestTheRateFollowsTheCapacity(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m := cloudVolume()
+		for _, capacity := range []float64{200e6, 50e6, 200e6} {
+			m.setCapacity(capacity)
+			m.run(t.Context(), write, 8*time.Second, true)
+			m.expect(t, write, 20*time.Second, 0.98, 50*ms)
+		}
+	})
+}
+
+func TestWorkAfterAPauseStartsAtTheRateThatWasFound(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m := cloudVolume()
+		_, first := m.run(t.Context(), write, 3*time.Second, true)
+		time.Sleep(time.Hour)
+		m.expect(t, write, 3*time.Second, 0.98, first/2)
+	})
 }
 
 func TestAReaderAndPacedWritersShareTheRate(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		const piece = 64 << 10
-		var b Budget
-		var read float64
-		var reader sync.WaitGroup
-		ctx, stop := context.WithCancel(t.Context())
-		reader.Go(func() {
-			time.Sleep(10 * time.Second) // by when the writes are paced
-			for end := time.Now().Add(40 * time.Second); time.Now().Before(end) && b.Wait(ctx, piece) == nil; time.Sleep(piece * time.Second / (4 * capacity)) {
-				read += piece / capacity / 40
-			}
-		})
-		written, _ := write(t.Context(), &b, true)
-		stop()
-		reader.Wait()
-		if read < 0.4 || read > 0.55 || written < 0.55 {
-			t.Errorf("the reader got %.2f of the disk for 40 s, and the writers %.2f over a minute", read, written)
+		m := cloudVolume()
+		m.expect(t, func(m *machine, ctx context.Context) {
+			var writers sync.WaitGroup
+			defer writers.Wait()
+			writers.Go(func() { m.write(ctx) })
+			m.scanWith(ctx, 1)
+		}, time.Minute, 0.98, 50*ms)
+		if share := float64(m.read.Load()) / float64(m.done.Load()); share < 0.35 || share > 0.55 {
+			t.Errorf("the reader got %.2f of the bytes", share)
 		}
 	})
 }
@@ -128,78 +154,37 @@ func TestIdleWorkStandsBackForOtherWork(t *testing.T) {
 	})
 }
 
-func TestReadersPayForWhatTheDeviceReads(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		const length, piece = 50 * time.Second, 128 << 10
-		var d disk
-		var read atomic.Int64
-		b := Budget{DeviceReads: read.Load}
-		fromDisk := func(n int64) time.Duration {
-			began := time.Now()
-			read.Add(n)
-			d.do(n)
-			b.Observe(began)
-			return time.Since(began)
-		}
-		var readers sync.WaitGroup
-		start := time.Now()
-		for range 32 {
-			readers.Go(func() {
-				for time.Since(start) < length {
-					fromDisk(piece)
-					walked := int64(piece)
-					if time.Since(start)%(4*time.Second) < 2*time.Second { // these tables compress well
-						walked *= 3
-					}
-					_ = b.Wait(t.Context(), walked)
-				}
-			})
-		}
-		var waits []time.Duration
-		for ; time.Since(start) < length; time.Sleep(37 * time.Millisecond) {
-			b.NoteClient()
-			waits = append(waits, fromDisk(16<<10))
-		}
-		readers.Wait()
-		slices.Sort(waits)
-		if used, wait := float64(read.Load())/capacity/length.Seconds(), waits[len(waits)*9/10]; used < 0.85 || wait > 10*time.Millisecond {
-			t.Errorf("readers used %.2f of the disk, and a client's reads waited %v", used, wait)
-		}
-	})
-}
-
-func TestWorkAfterAPauseStartsAtTheRateThatWasFound(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		var b Budget
-		write(t.Context(), &b, true)
-		found := b.Limit()
-		time.Sleep(time.Hour)
-		b.NoteClient()
-		if b.Begin(t.Context(), chunk)(); found == 0 || b.Limit() != found {
-			t.Errorf("the limit was %.0f B/s, and is %.0f", found, b.Limit())
-		}
-	})
-}
-
-func TestABusyProcessorIsNotTakenForAFullLink(t *testing.T) {
+func TestOnlyAQueueAtTheResourceCountsAsCongestion(t *testing.T) {
 	for name, c := range map[string]struct {
-		took []time.Duration // of the clients' round trips, in turn
-		full bool
+		meanwhile func(*machine)
+		congested bool
 	}{
-		"a queue":          {[]time.Duration{90 * time.Millisecond}, true},
-		"a busy processor": {[]time.Duration{90 * time.Millisecond, time.Millisecond}, false},
+		"an operation waits":          {func(*machine) {}, true},
+		"a cache answers a later one": {func(m *machine) { time.Sleep(20 * ms); m.budget.Watch().Abandon() }, true},
+		"a later one passes it":       {func(m *machine) { time.Sleep(20 * ms); m.budget.Watch().End() }, false},
+		"the process is not running":  {nil, false},
 	} {
-		synctest.Test(t, func(t *testing.T) {
-			var b Budget
-			for i := range 100 {
-				began, took := time.Now(), c.took[i%len(c.took)]
-				b.NoteClient()
-				time.Sleep(took)
-				b.Observe(began)
-				b.Count(int64(capacity*took.Seconds()), true)
+		simulate(t, name, func(t *testing.T) {
+			m := slowLink()
+			if c.meanwhile == nil {
+				m.bursts = []burst{{time.Now(), time.Now().Add(98 * ms)}}
 			}
-			if b.Limit() > 0 != c.full {
-				t.Errorf("with %s, the limit is %.0f B/s", name, b.Limit())
+			congested := func() bool {
+				m.budget.mu.Lock()
+				defer m.budget.mu.Unlock()
+				return m.budget.congested()
+			}
+			m.budget.NoteClient()
+			m.budget.Count(1, true)
+			op := m.budget.Watch()
+			if c.meanwhile != nil {
+				c.meanwhile(m)
+			}
+			if time.Sleep(100 * ms); congested() != c.congested {
+				t.Errorf("congested is %v", congested())
+			}
+			if op.Abandon(); congested() {
+				t.Error("the resource is congested with no operation in flight")
 			}
 		})
 	}

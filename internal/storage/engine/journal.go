@@ -9,7 +9,6 @@ import (
 	"regexp"
 	"slices"
 	"strconv"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -77,8 +76,8 @@ func (f *journalFile) sync(sync func() error) error {
 	if f.fs.noted {
 		f.fs.disk.markLogPosition()
 	}
-	began, err := time.Now(), sync()
-	if f.fs.disk.budget.Observe(began); err != nil {
+	err := sync()
+	if err != nil {
 		return err
 	}
 	f.synced = f.written

@@ -10,7 +10,6 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/objstorage"
@@ -241,7 +240,7 @@ func (s *packStore) readAt(id uint64, b []byte, offset int64) (int, error) {
 		return 0, err
 	}
 	defer s.endRead(file)
-	defer s.budget.Observe(time.Now())
+	defer s.budget.Watch().Abandon() // the page cache may answer
 	return reader.ReadAt(b, offset)
 }
 

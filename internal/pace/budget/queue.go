@@ -1,0 +1,132 @@
+package budget
+
+import (
+	"context"
+	"time"
+
+	"github.com/longshore-db/longshore/internal/base/parallel"
+)
+
+// A queue holds the work of one kind that waits for its turn, oldest first.
+type queue struct {
+	waiting []waiter
+	bytes   int64
+	urgent  int // of the waiters
+}
+
+type waiter struct {
+	ctx      context.Context
+	bytes    int64
+	admitted chan struct{}
+}
+
+func (q *queue) push(w waiter) {
+	q.waiting, q.bytes = append(q.waiting, w), q.bytes+w.bytes
+	if classOf(w.ctx) == Urgent {
+		q.urgent++
+	}
+}
+
+// pop lets the oldest waiter go on.
+func (q *queue) pop() {
+	w := q.waiting[0]
+	q.waiting, q.bytes = q.waiting[1:], q.bytes-w.bytes
+	if classOf(w.ctx) == Urgent {
+		q.urgent--
+	}
+	close(w.admitted)
+}
+
+// await returns when n bytes have had their turn in q. Once ctx has ended, they no longer wait for the rate.
+func (b *Budget) await(ctx context.Context, q *queue, n int64) {
+	if classOf(ctx) != Idle {
+		b.workedAt.set()
+	} else if b.workedAt.within(idleGap) {
+		parallel.Sleep(ctx, 2*idleGap)
+	}
+	if n == 0 {
+		return
+	}
+	w := waiter{ctx, n, make(chan struct{})}
+	b.mu.Lock()
+	q.push(w)
+	b.admit()
+	b.mu.Unlock()
+	<-w.admitted
+}
+
+// admit starts all the work whose turn has come. Whatever it leaves waits for the end of a write in flight, or for the alarm.
+// The caller holds b.mu.
+func (b *Budget) admit() {
+	for q := b.next(); q != nil; q = b.next() {
+		w, now := q.waiting[0], time.Now()
+		if b.writes.urgent+b.reads.urgent == 0 && w.ctx.Err() == nil {
+			if due := b.turn(now); due.After(now) {
+				b.admitAfter(due.Sub(now))
+				return
+			}
+			b.spend(now, w.bytes)
+		}
+		if q == &b.writes {
+			b.inFlight += w.bytes
+			b.readsAhead -= w.bytes
+		} else {
+			b.readsAhead += w.bytes
+		}
+		b.readsAhead = min(max(b.readsAhead, -minWindow), minWindow)
+		q.pop()
+	}
+}
+
+// next returns the queue whose turn it is, or nil. Reads and writes get equal bytes while both wait.
+func (b *Budget) next() *queue {
+	fits := len(b.writes.waiting) > 0 && (b.inFlight == 0 || b.inFlight+b.writes.waiting[0].bytes <= b.window())
+	switch {
+	case len(b.reads.waiting) > 0 && (!fits || b.readsAhead < 0):
+		return &b.reads
+	case fits:
+		return &b.writes
+	}
+	return nil
+}
+
+// turn returns when the rate lets more work start, for a caller that will wait until then. Work that stands back
+// gets just its least share.
+func (b *Budget) turn(now time.Time) time.Time {
+	if b.limit() == 0 {
+		return time.Time{}
+	}
+	due := b.meter.Due()
+	if b.standsBack() && b.trickleDue.After(due) {
+		due = b.trickleDue
+	}
+	if due.After(now) {
+		b.heldAt = now
+	}
+	return due
+}
+
+// spend pays for n bytes of work, or refunds them if negative.
+func (b *Budget) spend(now time.Time, n int64) {
+	rate := b.limit()
+	if b.isDisk() {
+		b.meter.CatchUp(now, float64(n), rate, catchUpTime)
+	} else {
+		b.meter.Spend(now, float64(n), rate)
+	}
+	if rate > 0 && n > 0 {
+		b.trickleDue = now.Add(time.Duration(leastShare * float64(n) / rate * float64(time.Second)))
+	}
+}
+
+func (b *Budget) admitAfter(wait time.Duration) {
+	if b.alarm != nil {
+		b.alarm.Reset(wait)
+		return
+	}
+	b.alarm = b.after(wait, func() {
+		b.mu.Lock()
+		defer b.mu.Unlock()
+		b.admit()
+	})
+}
