@@ -25,3 +25,5 @@ Each rule is followed by the bugs that taught it.
 - **A table's name can change hands.** Tie an operation of several requests to the table's id.
   - [`Ranges` answered for a table that was gone, and its ranges could mix two tables](../bugs/ranges-of-another-table.md)
   - [A scan of a table that was dropped and restored again said "being restored"](../bugs/replaced-scan.md)
+- **Access checks must work without the catalog.** Each process stores the revoked names itself, and enforces them from its start.
+  - [A restarted coordinator forgot revocations](../testing/credentials.md#findings)
