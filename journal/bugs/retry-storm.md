@@ -15,3 +15,5 @@
   Shards take turns at the slots, or one stuck shard's calls would hold up all others.
 - **Test.** `TestRetriesAtOneShardAreBoundedAndHoldUpNoOthers` in `internal/transport/route`.
 - **Cost.** With thousands of calls failing, one may wait seconds for its retry although its shard is back. First tries are not limited, and they were most of the client's work at 6,000 calls a second.
+- **What remains.** A client with little CPU to spare can still fail to recover. With other work on its cores, one run at 4,000 calls a second caught up after 10 s, and another had not after 18 s.
+  At 6,000, which that client could hardly sustain before the pause, it was still failing after 30 s. A bound on all calls in flight was not tried.

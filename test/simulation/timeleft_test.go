@@ -57,6 +57,26 @@ func TestTimeLeftCountsFilesWhileTheStoreThrottles(t *testing.T) {
 	})
 }
 
+// A node counts a refusal only once the store has served the same file.
+func TestOldRefusalsAreNotTakenForThrottling(t *testing.T) {
+	const refused = 100
+	w := newWorld(t, 1, 3, 3)
+	job := w.submit("a", []int64{1600 << 20})
+	began := w.now
+	for served := range int64(refused) {
+		w.now = w.now.Add(stepTime)
+		w.view.Now, w.orders = w.now, restore.Orders(w.view)
+		for _, n := range w.nodes {
+			report := w.work(n)
+			report.Jobs[0].Traffic.Retries, report.Jobs[0].Traffic.Throttled = refused, served
+			w.view.Take(n.record.Name, report)
+		}
+	}
+	if at := w.view.Flow(job.Number).Throttled.Sub(began); at != stepTime {
+		t.Errorf("refusals after %v are dated %v", stepTime, at)
+	}
+}
+
 func TestTimeLeftIsTheStoresWhileNodesWaitForIt(t *testing.T) {
 	w := newWorld(t, 1, 6, 3)
 	job := w.submit("a", []int64{1600 << 20})
