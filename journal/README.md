@@ -144,6 +144,7 @@ Before you change an area, read its page. Each rule links to the [bug reports](b
 - [An independent test of the catalog, and of restarts and outages](testing/catalog-and-outages.md)
 - [An independent test of groups that begin asleep](testing/groups-that-begin-asleep.md)
 - [An independent test of cuts, points and prunes](testing/cuts-points-and-prunes.md)
+- [An independent test of prunes and copies beside damage and other clusters](testing/last-sound-point.md)
 - [An independent test of reads, writes and batches](testing/reads-writes-and-batches.md)
 - [An independent test of credentials](testing/credentials.md)
 - [An independent check of the promises, with the new features together](testing/promises-together.md)

@@ -186,6 +186,7 @@ func (env *environment) printPruned(p repository.Pruned, dryRun bool) error {
 }
 
 func newBackupsCopyCommand(env *environment) *cobra.Command {
+	var takeOver bool
 	command := &cobra.Command{
 		Use:   "copy FROM TO",
 		Short: "Copy a backup or repository",
@@ -195,8 +196,14 @@ interrupt a copy, and to repeat it. TO can then be a --mirror of FROM.`,
 		Example: `  longshore backups copy s3://backups/main gs://offsite/main`,
 		Args:    cobra.ExactArgs(2),
 	}
+	command.Flags().BoolVar(&takeOver, "take-over", false, "copy even if TO's newest point is from a cluster that has none in FROM")
 	runWithRepository(command, func(ctx context.Context, from objstore.RetryingStore, key *backup.Key, args []string) error {
 		return withBackupStore(ctx, args[1], func(to objstore.RetryingStore, url string) error {
+			if !takeOver {
+				if err := repository.CheckTakeOver(ctx, from, to, key); err != nil {
+					return fmt.Errorf("copy to %s: %w", url, err)
+				}
+			}
 			c, err := repository.Copy(ctx, from, to, key)
 			if err != nil {
 				return fmt.Errorf("copy to %s: %w", url, err)

@@ -64,6 +64,16 @@ func (r *backupRun) checkTakeOver(ctx context.Context, store objstore.RetryingSt
 // from that one. A cluster that returns after it was replaced would otherwise put its stale data among its successor's points.
 func (r *backupRun) checkSuperseded(ctx context.Context, store objstore.RetryingStore, ids, restored []string) error {
 	own, checked := r.lastAddition()
+	if cluster := r.clusterID(); own == "" { // the job that added it may be forgotten, or have used another URL
+		err := repository.EachReadable(ctx, store, r.key(), func(b *backup.Backup) {
+			if b.Point.Cluster == cluster {
+				own, checked = b.Point.ID, max(checked, cmp.Or(b.Point.Parent, b.Point.ID))
+			}
+		})
+		if err != nil {
+			return err
+		}
+	}
 	for _, id := range slices.Backward(ids) {
 		if own == "" || id <= checked {
 			break

@@ -10,6 +10,8 @@ Each rule is followed by the bugs that taught it.
   - [A truncated listing was taken for a whole one](../bugs/listing-without-token.md)
 - **Listings that agree prove nothing.** What moves between two folders can be missed in both, any number of times. Have whoever could hide it leave evidence.
   - [A prune deleted objects of a kept point](../restore/prunes-that-race.md)
+- **A point replaces another only on proof.** It must have its objects, and come from the same data, by whichever command it arrives.
+  - [Prunes and copies that lost the last sound point](../testing/last-sound-point.md)
 - **One wrong answer is not damage.** Confirm it from another node, while the store serves the backup's root.
   - [A file that only one node lacked failed its table](../bugs/one-nodes-view-fails-table.md)
   - [`inspect --check` called a sound file damaged](../bugs/check-blames-sound-files.md)

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
@@ -33,6 +34,9 @@ const rootTries = 4
 // errHoldLost means that another copy or an operator has released a copy's hold, so a prune may have run since.
 var errHoldLost = errors.New("the copy's hold was released")
 
+// errOutrun means that the source's newest point was pruned before a copy had it, so the source has newer ones.
+var errOutrun = errors.New("the newest point was pruned during the copy")
+
 // Copied counts what a copy has stored. Backups counts points, or the single backup.
 type Copied struct{ Backups, Objects, Bytes int64 }
 
@@ -51,12 +55,35 @@ func Copy(ctx context.Context, from, to Store, key *backup.Key) (Copied, error) 
 	return c.copied, err
 }
 
+// CheckTakeOver fails if the newest point in to is of a cluster that has none in from. A copy would then put unrelated
+// points where restores choose them and prunes keep them. It leaves stores that are not repositories with this key to [Copy].
+func CheckTakeOver(ctx context.Context, from, to Store, key *backup.Key) error {
+	if _, err := ReadMarker(ctx, to); absent(err) { // its folder may not exist yet
+		return nil
+	}
+	var newest *backup.Point
+	err := EachReadable(ctx, to, key, func(b *backup.Backup) { newest = b.Point })
+	if err != nil || newest == nil {
+		return err
+	}
+	clusters := map[string]bool{}
+	err = EachReadable(ctx, from, key, func(b *backup.Backup) { clusters[b.Point.Cluster] = true })
+	if err != nil || len(clusters) == 0 || clusters[newest.Cluster] {
+		return err
+	}
+	return fmt.Errorf("its newest point, %s, is from cluster %s, and none of the source's is; "+
+		"copy to another URL, or pass --take-over to have the source's points replace that cluster's", newest.ID, newest.Cluster)
+}
+
 type copier struct {
 	from, to Store
 	key      *backup.Key
-	doomed   map[string]Hold // objects that a prune of to has announced
-	seen     map[string]bool // pages that to has with all that they name
-	sound    map[part]bool   // the parts of bundles that are known to be right in to
+	doomed   map[string]Hold              // objects that a prune of to has announced
+	seen     map[string]bool              // pages that to has with all that they name
+	sound    map[part]bool                // the parts of bundles that are known to be right in to
+	roots    map[string][sha256.Size]byte // the digests of the points that to had at the start, by id
+	newest   string                       // the last point whose objects are all in to
+	missed   string                       // the point whose loss last made the copy start again
 
 	mu     sync.Mutex
 	sizes  map[string]int64 // of the objects in to
@@ -97,7 +124,7 @@ func (c *copier) copyRepository(ctx context.Context) error {
 		if err == nil {
 			err = c.copyPoints(ctx, own)
 		}
-		if err = cmp.Or(err, release(ctx, c.to, own)); !errors.Is(err, errHoldLost) {
+		if err = cmp.Or(err, release(ctx, c.to, own)); !errors.Is(err, errHoldLost) && !errors.Is(err, errOutrun) {
 			return err
 		}
 	}
@@ -112,7 +139,12 @@ func (c *copier) copyPoints(ctx context.Context, own Hold) error {
 		err = c.survey(ctx)
 	}
 	present, listErr := IDs(ctx, c.to)
-	if err := cmp.Or(err, listErr); err != nil {
+	wanted, sourceErr := IDs(ctx, c.from)
+	if err := cmp.Or(err, listErr, sourceErr); err != nil {
+		return err
+	}
+	c.roots, c.newest = map[string][sha256.Size]byte{}, ""
+	if err := EachReadable(ctx, c.to, c.key, func(b *backup.Backup) { c.roots[b.Point.ID] = b.Digest }); err != nil {
 		return err
 	}
 	var damage []error // one bad point must not hold up the others
@@ -133,8 +165,19 @@ func (c *copier) copyPoints(ctx context.Context, own Hold) error {
 	}
 	if err == nil && len(damage) > 0 {
 		return fmt.Errorf("%d of the points cannot be read, and the others are copied; the newest of those: %w", len(damage), damage[len(damage)-1])
+	} else if err == nil && len(wanted) > 0 && c.newest < wanted[len(wanted)-1] {
+		return c.outrun(wanted[len(wanted)-1])
 	}
 	return err
+}
+
+// outrun returns [errOutrun] for a newest point that was not copied, unless it was also the newest the last time.
+func (c *copier) outrun(id string) error {
+	if id == c.missed {
+		return fmt.Errorf("%w: the source lists %s, but does not serve it", ErrNoPoint, rootName(id))
+	}
+	c.missed = id
+	return errOutrun
 }
 
 // copyPoint copies a point's objects, and then its root unless that is present.
@@ -153,10 +196,24 @@ func (c *copier) copyPoint(ctx context.Context, b *backup.Backup, own Hold, pres
 		}
 		return fmt.Errorf("point %s: %w", b.Point.ID, err)
 	}
-	if present {
-		return nil
+	if c.newest = b.Point.ID; present {
+		return c.checkRoot(ctx, b)
 	}
 	return c.commitPoint(ctx, b, own)
+}
+
+// checkRoot fails if the destination's root of a point differs from the source's. One wrong answer is not damage, so it reads that again.
+func (c *copier) checkRoot(ctx context.Context, b *backup.Backup) error {
+	if c.roots[b.Point.ID] == b.Digest {
+		return nil
+	}
+	digest, err := backup.ReadDigest(ctx, At(c.to, b.Point.ID))
+	if errors.Is(err, backup.ErrInvalid) || err == nil && !bytes.Equal(digest, b.Digest[:]) {
+		return fmt.Errorf("%w: at the destination, %s differs from the source's; delete it there, and repeat the copy", backup.ErrInvalid, rootName(b.Point.ID))
+	} else if absent(err) { // a prune had already chosen it
+		return nil
+	}
+	return err
 }
 
 // commitPoint stores the root of a point whose objects are all there. A second hold, which no other copy releases,

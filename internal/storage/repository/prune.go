@@ -53,7 +53,7 @@ func Prune(ctx context.Context, store Store, key *backup.Key, o PruneOptions) (r
 	if err := Check(ctx, store, key); err != nil {
 		return result, err
 	}
-	result, gone, err := choosePruned(ctx, store, key, o)
+	result, gone, newest, err := choosePruned(ctx, store, key, o)
 	if err != nil {
 		return result, err
 	}
@@ -66,6 +66,9 @@ func Prune(ctx context.Context, store Store, key *backup.Key, o PruneOptions) (r
 	}
 	// This first pass changes nothing, so a kept point that cannot be read costs no other.
 	if err = m.refuseCopies(ctx); err == nil {
+		err = markEach(ctx, store, newest, IDs, m.findObjects)
+	}
+	if err == nil {
 		err = m.mark(ctx)
 	}
 	if err == nil && !o.DryRun {
@@ -81,7 +84,8 @@ func Prune(ctx context.Context, store Store, key *backup.Key, o PruneOptions) (r
 }
 
 // choosePruned decides which points go, and also returns the names of their roots and of the holds to release.
-func choosePruned(ctx context.Context, store Store, key *backup.Key, o PruneOptions) (result Pruned, gone map[string]bool, _ error) {
+// newest has the points that any rules would keep.
+func choosePruned(ctx context.Context, store Store, key *backup.Key, o PruneOptions) (result Pruned, gone map[string]bool, newest []string, _ error) {
 	var points []*backup.Point
 	partial := map[string]bool{}
 	err := Each(ctx, store, key, func(b *backup.Backup, err error) error {
@@ -96,13 +100,19 @@ func choosePruned(ctx context.Context, store Store, key *backup.Key, o PruneOpti
 		result.Holds, err = Holds(ctx, store)
 	}
 	if err != nil {
-		return result, nil, err
+		return result, nil, nil, err
+	}
+	older := Retention{}.expired(points, partial)
+	for _, p := range points {
+		if _, found := slices.BinarySearch(older, p.ID); !found {
+			newest = append(newest, p.ID)
+		}
 	}
 	gone = map[string]bool{}
 	for _, name := range o.Release {
 		i := slices.IndexFunc(result.Holds, func(h Hold) bool { return h.String() == name })
 		if i < 0 {
-			return result, nil, fmt.Errorf("the repository has no hold %q; --dry-run lists those that it has", name)
+			return result, nil, nil, fmt.Errorf("the repository has no hold %q; --dry-run lists those that it has", name)
 		}
 		gone[result.Holds[i].object()] = true
 	}
@@ -128,7 +138,7 @@ func choosePruned(ctx context.Context, store Store, key *backup.Key, o PruneOpti
 		}
 	}
 	result.Kept = len(points) - len(result.Points)
-	return result, gone, nil
+	return result, gone, newest, nil
 }
 
 // deleteChosen deletes the holds, and only then the roots: see [marker.scan].
@@ -154,6 +164,37 @@ func (m *marker) add(e objstore.Entry) {
 	if jobObject.MatchString(e.Name) {
 		m.garbage[e.Name] = e.Size
 	}
+}
+
+// findObjects fails unless the store has all of a point's objects, at sizes that fit. It must come before any marking,
+// while the garbage is still the whole listing.
+func (m *marker) findObjects(ctx context.Context, id string) error {
+	b, err := Open(ctx, m.store, m.key, id)
+	if err != nil {
+		return err
+	}
+	var unlisted []backup.Extent
+	err = b.Extents(ctx, map[string]bool{}, func(e backup.Extent) {
+		if !e.Fits(m.garbage[e.Name]) {
+			unlisted = append(unlisted, e)
+		}
+	})
+	if err != nil {
+		return unreadable(rootName(id), err)
+	}
+	for _, e := range unlisted {
+		if size, err := m.store.Size(ctx, e.Name); absent(err) || errors.Is(err, objstore.ErrOutOfRange) || err == nil && !e.Fits(size) {
+			return fmt.Errorf("%w: %s is missing or has the wrong size, so point %s cannot replace older ones and nothing was deleted; "+
+				"put it back with `longshore backups copy`, or add a point with `longshore backup --full`", backup.ErrDamaged, e.Name, id)
+		} else if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func unreadable(root string, err error) error {
+	return fmt.Errorf("cannot tell what %s needs, so no data was deleted (if it is damaged for good, delete it): %w", root, err)
 }
 
 // mark takes out of the garbage all that the holds need, and then all that the points need.
@@ -274,7 +315,7 @@ func (m *marker) markRoot(ctx context.Context, name string, isHold bool) error {
 		}
 	}
 	if m.read[name] = err == nil; err != nil {
-		return fmt.Errorf("cannot tell what %s needs, so no data was deleted (if it is damaged for good, delete it): %w", name, err)
+		return unreadable(name, err)
 	}
 	return nil
 }

@@ -177,6 +177,7 @@ func Open(ctx context.Context, store Store, key *backup.Key, id string) (*backup
 	case b.Point == nil || b.Point.ID != id:
 		return nil, fmt.Errorf("%w: %s is the root of another backup", backup.ErrInvalid, rootName(id))
 	}
+	b.Point.Time = TimeOf(id) // nothing would show damage to a plain root's own field
 	return b, nil
 }
 
@@ -198,6 +199,18 @@ func Each(ctx context.Context, store Store, key *backup.Key, visit func(*backup.
 			return nil
 		}
 		return visit(o.backup, o.err)
+	})
+}
+
+// EachReadable is [Each] for the points whose roots are sound.
+func EachReadable(ctx context.Context, store Store, key *backup.Key, visit func(*backup.Backup)) error {
+	return Each(ctx, store, key, func(b *backup.Backup, err error) error {
+		if err == nil {
+			visit(b)
+		} else if errors.Is(err, backup.ErrInvalid) || errors.Is(err, backup.ErrKey) || errors.Is(err, objstore.ErrArchived) {
+			return nil
+		}
+		return err
 	})
 }
 

@@ -119,6 +119,63 @@ func TestAPruneDeletesNothingIfAKeptPointCannotBeRead(t *testing.T) {
 	}
 }
 
+func TestAPruneDeletesNothingIfTheNewestPointLacksAnObject(t *testing.T) {
+	s, ids := filled(t, nil, 8)
+	must(0, must(repository.Open(t.Context(), s, nil, ids[7])).Extents(t.Context(), map[string]bool{}, func(e backup.Extent) {
+		if !strings.HasPrefix(e.Name, "data/") {
+			return
+		}
+		sound := s.memory.Objects()[e.Name]
+		for _, harm := range []string{"cut short", "missing"} {
+			if must(0, s.Put(t.Context(), e.Name, bytes.NewReader(sound[:e.Offset+e.Size-1]))); harm == "missing" {
+				s.memory.Remove(e.Name)
+			}
+			objects := len(s.memory.Objects())
+			if _, err := repository.Prune(t.Context(), s, nil, keepLast(1)); !errors.Is(err, backup.ErrDamaged) || len(s.memory.Objects()) != objects {
+				t.Errorf("with %s %s, the prune gave %v and left %d of %d objects", e.Name, harm, err, len(s.memory.Objects()), objects)
+			}
+		}
+		must(0, s.Put(t.Context(), e.Name, bytes.NewReader(sound)))
+	}))
+}
+
+func TestADamagedTimeExpiresNoPoint(t *testing.T) {
+	s, ids := filled(t, nil, 3)
+	root := s.memory.Objects()["points/"+ids[2]+".json"]
+	root[bytes.Index(root, []byte(repository.TimeOf(ids[2]).Format(time.DateOnly)))]++ // a thousand years
+	if pruned := must(repository.Prune(t.Context(), s, nil, repository.PruneOptions{Retention: repository.Retention{Within: time.Hour}})); pruned.Kept != 3 {
+		t.Errorf("the prune gave %+v", pruned)
+	}
+}
+
+func TestACopyNamesADamagedRootInTheDestination(t *testing.T) {
+	from, ids := filled(t, nil, 2)
+	name := "points/" + ids[0] + ".json"
+	for _, damaged := range [][]byte{nil, append(bytes.Clone(from.memory.Objects()[name]), ' ')} {
+		to := newStore()
+		must(0, to.Put(t.Context(), name, bytes.NewReader(damaged)))
+		if _, err := repository.Copy(t.Context(), from, to, nil); !errors.Is(err, backup.ErrInvalid) || !strings.Contains(err.Error(), name) {
+			t.Errorf("beside a root of %d bytes, the copy gave %v", len(damaged), err)
+		}
+		to.memory.Remove(name)
+		if again := must(repository.Copy(t.Context(), from, to, nil)); again.Backups != 1 || len(versions(t, to, nil)) != 2 {
+			t.Errorf("the second copy stored %+v", again)
+		}
+	}
+}
+
+func TestACopyWhosePointsArePrunedCopiesTheNewerOnes(t *testing.T) {
+	from, _ := filled(t, nil, 1)
+	to := newStore()
+	must(repository.Copy(t.Context(), before(from, "get", "pages/", func() {
+		must(add(t.Context(), from, nil, 7))
+		must(repository.Prune(t.Context(), from, nil, keepLast(1)))
+	}), to, nil))
+	if held := versions(t, to, nil); !slices.Equal(held, []int{7}) {
+		t.Errorf("the copy has the versions %v", held)
+	}
+}
+
 func TestACopyDoesNotCountOnWhatAPruneIsDeleting(t *testing.T) {
 	from, _ := filled(t, nil, 8)
 	to := newStore()

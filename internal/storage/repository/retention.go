@@ -1,6 +1,7 @@
 package repository
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -11,6 +12,7 @@ import (
 // Retention says which points to keep: those that any of its rules keeps, and always the newest. Points that were
 // made with different patterns for their tables cannot stand in for each other, so each such series is counted apart.
 // Nor can a partial point stand in for a whole one, so the rules also apply to the whole points alone.
+// The newest point of the latest origin is kept too: a full backup is the cure for damage, which points that overtook it may share.
 type Retention struct {
 	// Last keeps so many of the newest points.
 	Last int
@@ -39,6 +41,8 @@ func (r Retention) keep(points []*backup.Point, kept map[string]bool) {
 		newest       time.Time
 		points, days int
 		day          string
+		// freshest is the newest point of the latest origin.
+		freshest, origin string
 	}
 	all := map[string]*series{}
 	for _, p := range slices.Backward(points) {
@@ -54,5 +58,11 @@ func (r Retention) keep(points []*backup.Point, kept map[string]bool) {
 			keep = keep || s.days <= r.Daily
 		}
 		kept[p.ID] = kept[p.ID] || keep
+		if origin := cmp.Or(p.Origin, p.ID); origin > s.origin {
+			s.freshest, s.origin = p.ID, origin
+		}
+	}
+	for _, s := range all {
+		kept[s.freshest] = true
 	}
 }

@@ -25,3 +25,12 @@ func TestRetention(t *testing.T) {
 		t.Errorf("with the last three partial, the points %s expire", got)
 	}
 }
+
+func TestAFullPointThatWasOvertakenIsKeptUntilOneDescendsFromIt(t *testing.T) {
+	points := []*backup.Point{{ID: "0"}, {ID: "1"}, {ID: "2", Origin: "0"}, {ID: "3", Origin: "0"}, {ID: "4", Origin: "1"}}
+	for n, want := range map[int]string{4: "02", 5: "0123"} {
+		if got := strings.Join(Retention{}.expired(points[:n], nil), ""); got != want {
+			t.Errorf("of %d points, %s expire, want %s", n, got, want)
+		}
+	}
+}
