@@ -10,8 +10,8 @@ Before you change an area, read its page. Each rule links to the [bug reports](b
 | Page | Code |
 |---|---|
 | [Disks and the storage engine](rules/storage.md) | `storage/engine`, `storage/space`, `process` |
-| [Replication and recovery](rules/replication.md) | `replication`, `node`, `coordinator/catalog` |
-| [Object stores and backups](rules/stores.md) | `storage/objstore`, `storage/finalize`, `node/load`, `node/upload` |
+| [Replication and recovery](rules/replication.md) | `replication`, `node`, `keeper`, `coordinator/catalog`, `coordinator/keptlog` |
+| [Object stores and backups](rules/stores.md) | `storage/objstore`, `storage/finalize`, `storage/repository`, `node/load`, `node/upload` |
 | [Jobs, balancing and status](rules/coordinator.md) | `coordinator` |
 | [Connections and clients](rules/network.md) | `transport`, `client` |
 | [Commands](rules/commands.md) | `cli` |
@@ -75,6 +75,7 @@ Before you change an area, read its page. Each rule links to the [bug reports](b
 - [Simulating replication](cluster/replication-simulation.md)
 - [Raft's memory](cluster/raft-memory.md)
 - [Holding every process to its memory](cluster/large-writes.md)
+- [Keeping writes from waiting for other shards' attaches](cluster/write-buffer.md)
 - [Full, frozen and damaged disks](cluster/full-disks.md)
 - [Holes in a database](cluster/holes.md)
 - [Finding and repairing damage that nobody reads](cluster/damage-at-rest.md)
@@ -115,7 +116,6 @@ Before you change an area, read its page. Each rule links to the [bug reports](b
 - [Fewer moves, turns at recovery and the new cut on real machines](scale/real-machines-third-time.md)
 - [Loading on one core](scale/one-core.md)
 - [What 720 GB on a node broke](scale/full-density.md)
-- [Keeping writes from waiting for other shards' attaches](cluster/write-buffer.md)
 - [Thin disks, and files made on request](testing/thin-disks.md)
 
 ## Tools and tests

@@ -16,7 +16,8 @@ Each rule is followed by the bugs that taught it.
   - [A file that only one node lacked failed its table](../bugs/one-nodes-view-fails-table.md)
   - [`inspect --check` called a sound file damaged](../bugs/check-blames-sound-files.md)
   - [Without the right to list, a denied file failed its table](../bugs/denial-without-the-right-to-list.md)
-- **A bad file holds up only its own table.** Keep the rest of the job moving.
+- **A bad file holds up only its own table.** Keep the rest of the job moving. A status code does not tell a bad file from a bad store, so compare with a file that was served.
+  - [Ten objects that always got 503 or 400 stopped a whole job](../restore/failing-stores.md)
   - [Many archived or denied files held up other tables](../bugs/archived-files-hold-up-other-tables.md)
   - [A served table waited behind archived shards](../bugs/served-table-waits-behind-archived-shards.md)
 - **A folder is a remote store.** It can hang, or be unmounted and look empty. Never wait for it without a way out, and never create it again in mid-job.
@@ -34,3 +35,8 @@ Each rule is followed by the bugs that taught it.
 - **Report the current cause.** Silence must not hide an error, and progress must clear one.
   - [A moment's silence hid why the store refused a restore](../bugs/stall-hid-denial.md)
   - [A restore kept blaming credentials that had been mended](../bugs/stale-store-error.md)
+- **A store can change during a job.** On a retry, look its address up again, and read certificate authorities and credentials again.
+  - [A job missed a store's failover, and a rotation of its keys](../restore/failing-stores.md)
+- **Each point can be right while the repository goes wrong.** Test jobs, clusters and prunes beside each other, and then check which point a restore would choose.
+  - [`--full` mended nothing beside a standing backup, and a lost cluster added stale points](../testing/standing-backup-and-runbook.md#what-did-not)
+  - [A prune kept a point that could not be restored, and deleted the sound ones](../testing/promises-together.md#findings)
