@@ -56,12 +56,12 @@ func (e *Engine) readError(span keys.Span, err error) error {
 	return fmt.Errorf("%w: %w", ErrDamaged, err)
 }
 
-// dataDamaged is Pebble's corruption hook. It may be called with any lock held.
-func (e *Engine) dataDamaged(info pebble.DataCorruptionInfo) {
+// dataDamaged is Pebble's corruption hook. It may be called with any lock held, and before openData has set e.data and e.packs.
+func (e *Engine) dataDamaged(packs *packStore, info pebble.DataCorruptionInfo) {
 	guardExcise(info.Details)
 	e.readFailures.Add(1)
 	if info.IsRemote {
-		e.packs.damaged.add(parseExtent(strings.TrimPrefix(info.Path, "remote-"+string(info.Locator)+"://")).name())
+		packs.damaged.add(parseExtent(strings.TrimPrefix(info.Path, "remote-"+string(info.Locator)+"://")).name())
 	} else {
 		e.damagedFiles.add(info.Path)
 	}

@@ -79,7 +79,7 @@ func (e *Engine) dataOptions(packs *packStore) *pebble.Options {
 	options.Levels[0].BlockSize, options.Levels[1].BlockSize = asBackup.BlockSize/2, asBackup.BlockSize
 	options.Levels[0].IndexBlockSize = asBackup.IndexBlockSize
 	options.Levels[1].Compression = func() *sstable.CompressionProfile { return asBackup.Compression }
-	options.EventListener.DataCorruption = e.dataDamaged
+	options.EventListener.DataCorruption = func(info pebble.DataCorruptionInfo) { e.dataDamaged(packs, info) }
 	options.EventListener.FlushEnd = func(info pebble.FlushInfo) {
 		if e.tables.outdate(); info.Err == nil {
 			e.flushes.Add(1)
