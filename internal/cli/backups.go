@@ -196,7 +196,7 @@ interrupt a copy, and to repeat it. TO can then be a --mirror of FROM.`,
 		Example: `  longshore backups copy s3://backups/main gs://offsite/main`,
 		Args:    cobra.ExactArgs(2),
 	}
-	command.Flags().BoolVar(&takeOver, "take-over", false, "copy even if TO's newest point is from a cluster that has none in FROM")
+	command.Flags().BoolVar(&takeOver, "take-over", false, "copy even if TO's newest points are from a cluster that has none in FROM")
 	runWithRepository(command, func(ctx context.Context, from objstore.RetryingStore, key *backup.Key, args []string) error {
 		return withBackupStore(ctx, args[1], func(to objstore.RetryingStore, url string) error {
 			if !takeOver {

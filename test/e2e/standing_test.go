@@ -148,6 +148,8 @@ func TestAReplacedClusterAddsNoMorePoints(t *testing.T) {
 	old.run("backup", "--repo", stale)
 	successor.run("backup", "--repo", fresh)
 	old.fail("backups", "copy", stale, fresh).says("--take-over")
+	old.run("backup", "--repo", fresh, "--tables", "*") // another selection, which replaces none of the successor's points
+	old.fail("backups", "copy", stale, fresh).says("--take-over")
 	old.run("backups", "copy", stale, fresh, "--take-over")
 	old.run("job", "resume", standingJob)
 	old.awaitJob(standingJob, func(j job) bool { return strings.Contains(j.Reason, "taken the repository over") })

@@ -55,24 +55,35 @@ func Copy(ctx context.Context, from, to Store, key *backup.Key) (Copied, error) 
 	return c.copied, err
 }
 
-// CheckTakeOver fails if the newest point in to is of a cluster that has none in from. A copy would then put unrelated
-// points where restores choose them and prunes keep them. It leaves stores that are not repositories with this key to [Copy].
+// CheckTakeOver fails if a copy would replace a point of a cluster that has none in from: the newest in to, which restores choose,
+// or the newest whole one of a selection, which prunes keep. It leaves stores that are not repositories with this key to [Copy].
 func CheckTakeOver(ctx context.Context, from, to Store, key *backup.Key) error {
 	if _, err := ReadMarker(ctx, to); absent(err) { // its folder may not exist yet
 		return nil
 	}
 	var newest *backup.Point
-	err := EachReadable(ctx, to, key, func(b *backup.Backup) { newest = b.Point })
+	newestWhole := map[string]*backup.Point{} // by selection
+	err := EachReadable(ctx, to, key, func(b *backup.Backup) {
+		if newest = b.Point; b.Missing.Count == 0 {
+			newestWhole[selectionOf(b.Point)] = b.Point
+		}
+	})
 	if err != nil || newest == nil {
 		return err
 	}
-	clusters := map[string]bool{}
-	err = EachReadable(ctx, from, key, func(b *backup.Backup) { clusters[b.Point.Cluster] = true })
-	if err != nil || len(clusters) == 0 || clusters[newest.Cluster] {
+	clusters, replaced := map[string]bool{}, []*backup.Point{newest}
+	err = EachReadable(ctx, from, key, func(b *backup.Backup) {
+		clusters[b.Point.Cluster] = true
+		if p := newestWhole[selectionOf(b.Point)]; p != nil && b.Missing.Count == 0 {
+			replaced = append(replaced, p)
+		}
+	})
+	i := slices.IndexFunc(replaced, func(p *backup.Point) bool { return !clusters[p.Cluster] })
+	if err != nil || len(clusters) == 0 || i < 0 {
 		return err
 	}
-	return fmt.Errorf("its newest point, %s, is from cluster %s, and none of the source's is; "+
-		"copy to another URL, or pass --take-over to have the source's points replace that cluster's", newest.ID, newest.Cluster)
+	return fmt.Errorf("its point %s is from cluster %s, and none of the source's is; "+
+		"copy to another URL, or pass --take-over to have the source's points replace that cluster's", replaced[i].ID, replaced[i].Cluster)
 }
 
 type copier struct {

@@ -35,6 +35,9 @@ func (r Retention) expired(points []*backup.Point, partial map[string]bool) (ids
 	return ids
 }
 
+// selectionOf identifies the patterns that chose a point's tables.
+func selectionOf(p *backup.Point) string { return fmt.Sprintf("%q %q", p.Include, p.Exclude) }
+
 // keep adds to kept the ids of the points that a rule keeps.
 func (r Retention) keep(points []*backup.Point, kept map[string]bool) {
 	type series struct {
@@ -46,7 +49,7 @@ func (r Retention) keep(points []*backup.Point, kept map[string]bool) {
 	}
 	all := map[string]*series{}
 	for _, p := range slices.Backward(points) {
-		selection := fmt.Sprintf("%q %q", p.Include, p.Exclude)
+		selection := selectionOf(p)
 		if all[selection] == nil {
 			all[selection] = &series{newest: p.Time}
 		}
