@@ -18,6 +18,7 @@ import (
 	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/backup"
 	"github.com/longshore-db/longshore/client"
+	"github.com/longshore-db/longshore/internal/base/parallel"
 	"github.com/longshore-db/longshore/internal/base/units"
 	"github.com/longshore-db/longshore/internal/lab/emulator"
 	"github.com/longshore-db/longshore/internal/lab/gen"
@@ -31,6 +32,10 @@ import (
 const (
 	upTimeout = 5 * time.Minute
 	dirPrefix = "longshore-lab-"
+
+	// A rig with more than startedAtOnce nodes starts its processes startGap apart.
+	startedAtOnce = 200
+	startGap      = 30 * time.Millisecond
 
 	// What a rig keeps in its folder.
 	clusterDir  = "cluster"
@@ -191,7 +196,26 @@ func (r *Rig) startNodes(ctx context.Context, firstNew int) error {
 	r.onClose(r.killAll)
 	ctx, cancel := context.WithTimeout(ctx, upTimeout)
 	defer cancel()
+	if firstNew == 0 && r.config.Nodes > startedAtOnce {
+		if err := r.startInTurn(ctx); err != nil {
+			return err
+		}
+	}
 	return r.Cluster.Up(ctx)
+}
+
+// startInTurn spaces out the starts of very many processes. Together they would fill the machine, and
+// connections that time out would set off more attempts than it could ever finish.
+func (r *Rig) startInTurn(ctx context.Context) error {
+	for _, p := range r.Cluster.Processes() {
+		if err := r.Cluster.Start(p.Name); err != nil {
+			return err
+		}
+		if !parallel.Sleep(ctx, startGap) {
+			return ctx.Err()
+		}
+	}
+	return nil
 }
 
 func (r *Rig) place(p *local.Process) error {
