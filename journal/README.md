@@ -110,6 +110,7 @@ Before you change an area, read its page. Each rule links to the [bug reports](b
 - [Applications that ask whether their tables are back](scale/rush-of-clients.md)
 - [What a replica costs to start](scale/cheap-replicas.md)
 - [When every group wakes at once](scale/taking-turns.md)
+- [Queues that look like failing nodes](scale/queues-and-blame.md)
 - [A thousand nodes on one machine](scale/thousand-nodes.md)
 - [Measuring on many machines](scale/many-machines.md)
 - [The new pacer, early opening and the new leader on real machines](scale/real-machines-again.md)

@@ -34,6 +34,8 @@ Each rule is followed by the bugs that taught it.
 - **The observer may be the one that paused.** Count a timeout in several ticks, and ask again before declaring a process gone.
   - [A leader that had been paused called live nodes away](../bugs/paused-leader-blames-nodes.md)
   - [After a pause, a live coordinator could be declared gone](../bugs/live-coordinator-declared-gone.md)
+- **Charge a node only for its own delay.** An order or a report may be waiting in another process's queue.
+  - [Healthy nodes were called failing during a very large restore](../scale/queues-and-blame.md)
 - **Advice is part of the product.** Operators follow it, so test that doing so works and loses nothing.
   - [`status` advised dropping a table that the last disk had whole](../bugs/advice-drops-a-whole-table.md)
   - [`status` advised emptying the data folder of a node that had been replaced](../bugs/stale-advice-names-a-successor.md)

@@ -27,7 +27,7 @@ By reading, a successor was charged for two queues that are not its own. The old
 | **The leader's report says that a first try is queued, and the order begins after that** | Chosen |
 | **An order may also take as long as the node's reports are queued** | Chosen. Reports already carry the age of their session |
 
-One run of `many-shards/uneven` with both logged at most two verdicts, since none was among its ten most frequent messages. Reports were up to 3.5 s old as the zone returned. `many-shards/1m` was not run again.
+One run of `many-shards/uneven` with both logged at most three verdicts, since none was among its ten most frequent messages. Reports were up to 3.5 s old as the zone returned. `many-shards/1m` was not run again.
 
 ## The leader that was lost while planning
 
