@@ -204,6 +204,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`node maintain` and `node drain` let a needed witness stop](safe-to-stop-ignored-witnesses.md)
 - [`node maintain` called nodes safe to stop that were not](safe-to-stop-was-not.md)
 - [A scan with a restoring table's own id said "no such table"](scan-by-id-denies-hidden-table.md)
+- [A scan crashed each leader of its shard in turn](scan-meets-a-short-index-key.md)
 - [The page's search missed a name in the other case](search-misses-other-case.md)
 - [On four nodes, a second failure during a repair left a shard short of a copy](second-failure-stalls-repair.md)
 - [A second rebuild deleted the tables of nodes that started late](second-rebuild-deletes-late-tables.md)

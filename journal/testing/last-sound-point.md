@@ -13,6 +13,13 @@ clusters of three nodes. It looked for a deleted last sound copy, and for a succ
 | The source's points are pruned while they are copied | Success, with no point in the destination | The copy starts again if it has missed the newest |
 | A replaced cluster, itself once restored, backs up to a copy of its repository that its successor now uses | A stale point became the newest | A cluster with no job for the URL finds its own last point in the repository |
 
+A second tester then found two more ways past the take-over checks.
+
+| Sequence | Result | Now |
+|---|---|---|
+| A new cluster restores a partial point, and backs up to the same repository; a prune | The only copy of the missing table was deleted | A restored partial point gives no right to take over |
+| A new cluster adds a `--tables` point to the offsite repository, and its own repository is then copied there; a prune | The old cluster's last point was deleted | A copy also checks the newest whole point of each selection that it brings |
+
 ## Options not taken
 
 - **Refusing a prune if any kept point lacks an object.** Points share most objects, so one loss would stop all prunes until the damaged points
