@@ -27,3 +27,25 @@ func TestGivingUpTheLastWholeCopyIsARisk(t *testing.T) {
 	l.hear(s, 1, &pb.ReplicaReport{State: pb.ReplicaReport_RUNNING, Unreadable: "rot"})
 	l.checkRisk("beside two damaged copies", away, "damage in every copy but that of "+away)
 }
+
+func TestGivingUpTheOnlyCopyBesideLateReplicasIsARisk(t *testing.T) {
+	l := newTestLeader(t)
+	s := l.shards()[0]
+	away := s.Replicas[2].Node
+	onlyCopy := away + " has the only copy of 1 shards"
+	l.view.Disconnect(away)
+	s.Replicas[0].Late = true
+	l.hear(s, 0, &pb.ReplicaReport{State: pb.ReplicaReport_RUNNING})
+	l.hear(s, 1, &pb.ReplicaReport{State: pb.ReplicaReport_RUNNING, Leading: true})
+	l.checkRisk("beside a copy and a late replica", away, "")
+
+	l.hear(s, 1, &pb.ReplicaReport{State: pb.ReplicaReport_BROKEN})
+	l.checkRisk("beside a lost copy and a late replica", away, onlyCopy)
+
+	s.Replicas[1].Late = true
+	l.hear(s, 1, &pb.ReplicaReport{State: pb.ReplicaReport_RUNNING})
+	l.checkRisk("beside two late replicas", away, onlyCopy)
+
+	l.hear(s, 1, &pb.ReplicaReport{State: pb.ReplicaReport_RUNNING, Leading: true, Filled: true})
+	l.checkRisk("once one of them has loaded", away, "")
+}

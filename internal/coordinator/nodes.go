@@ -212,13 +212,17 @@ func (l *leader) risksWithout(name string) (risks []string, err error) {
 	if v.Status(name).Live {
 		return nil, fmt.Errorf("%s is live; to retire it, run `longshore node remove %s`", name, name)
 	}
-	var waiting, frail, doomed, last, lastWhole int
+	var waiting, frail, doomed, last, lastWhole, onlyLoaded int
 	for id := range v.Holding(name).Shards {
 		s := v.Shard(id)
 		if s.Published && v.UnreadableWithout(s, name) && !v.AllUnreadable(s) {
 			lastWhole++
 		}
-		switch others := v.Voters(s, name); {
+		others := v.Voters(s, name)
+		if s.Published && others > 0 && v.OnlyLoadedOn(s, name) {
+			onlyLoaded++
+		}
+		switch {
 		case !s.Published || v.Serves(s):
 		case others == 0:
 			last++
@@ -229,6 +233,10 @@ func (l *leader) risksWithout(name string) (risks []string, err error) {
 		default:
 			waiting++
 		}
+	}
+	if onlyLoaded > 0 {
+		risks = append(risks, fmt.Sprintf("%s has the only copy of %d shards, whose other replicas have yet to load. "+
+			"Their data will be lost unless the restore can still read its backup. If the node's disk can be read, start it instead.", name, onlyLoaded))
 	}
 	if waiting > 0 {
 		risks = append(risks, fmt.Sprintf("%d shards will stop waiting for %s. If another of their disks was rolled back, writes that only it and %s held are lost.", waiting, name, name))

@@ -23,6 +23,13 @@ func (v *View) LacksData(s *pb.Shard) bool {
 	})
 }
 
+// OnlyLoadedOn reports whether a shard has late replicas, and no copy of its data but the one on a node.
+func (v *View) OnlyLoadedOn(s *pb.Shard, node string) bool {
+	here := func(r *pb.Replica) bool { return r.Node == node && v.mayHaveData(s, r) }
+	elsewhere := func(r *pb.Replica) bool { return r.Node != node && v.mayHaveData(s, r) }
+	return s.HasLate() && slices.ContainsFunc(s.Members(), here) && !slices.ContainsFunc(s.Members(), elsewhere)
+}
+
 func (v *View) mayHaveData(s *pb.Shard, r *pb.Replica) bool {
 	report := v.Report(s, r)
 	return (!r.Late || report.GetFilled()) && !v.Unrecoverable(s, r) && report.GetState() != pb.ReplicaReport_JOINING
