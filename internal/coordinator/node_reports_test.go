@@ -63,3 +63,13 @@ func TestAFormerLeaderTurnsAwayANodeThatRegisteredAsItResigned(t *testing.T) {
 		t.Error("it got a session")
 	}
 }
+
+func TestAFormerLeaderTakesALaterNodeForAbsent(t *testing.T) {
+	l := newTestLeader(t)
+	l.resign()
+	l.catalog.Watch(nil)
+	l.apply(&pb.Command{Kind: &pb.Command_Register{Register: &pb.NodeRecord{Name: "late", Address: "a:1", Disk: 9}}})
+	if absent := l.view.Absent(); l.view.Status("late").Live || l.view.Staying("late") || len(absent) != 1 || absent[0] != "late" {
+		t.Errorf("the absent nodes are %v", absent)
+	}
+}

@@ -29,12 +29,12 @@ func (v *View) Sound(s *pb.Shard, r *pb.Replica) bool {
 // MayLead reports whether a node should lead shards. One with an expired certificate or a full disk would refuse to.
 // A draining node hands its leads over at once, since its replicas may take hours to leave.
 func (v *View) MayLead(node string) bool {
-	n := v.nodes[node]
+	n := v.Status(node)
 	return !v.Expired(node) && n.diskState != pb.DiskReport_FULL && !v.Failing(node) && !n.writesLate() && v.Node(node).State != pb.NodeRecord_DRAINING
 }
 
 // Expired reports whether a node's certificate has expired.
-func (v *View) Expired(node string) bool { return v.nodes[node].expired(v.Now) }
+func (v *View) Expired(node string) bool { return v.Status(node).expired(v.Now) }
 
 // CaughtUp reports whether a replica runs, and its leader does not say that it is too far behind to help a commit.
 func (v *View) CaughtUp(s *pb.Shard, r *pb.Replica) bool {
@@ -55,7 +55,7 @@ func (v *View) RepairLimitFor(node string) int64 {
 		ids = slices.Values(v.index.next(AwaitsCatchUp, 0, count))
 	}
 	for id := range ids {
-		if _, holds := held[id]; holds && v.index.shards.get(id).Has(AwaitsCatchUp) {
+		if _, holds := held[id]; holds && v.Standing(v.Shard(id)).Has(AwaitsCatchUp) {
 			return 0
 		}
 	}
@@ -161,7 +161,7 @@ func (v *View) lostNote(s *pb.Shard) string {
 			lost, partial.Node, strings.Join(lacked, ", "), s.Id)
 	case last == nil:
 		return lost + ", and no whole copy is left; drop its tables and restore them again"
-	case !v.nodes[last.Node].Live:
+	case !v.Status(last.Node).Live:
 		return fmt.Sprintf("%s; start %s, which has its last copy, and run `longshore recover --shard %d`", lost, last.Node, s.Id)
 	default:
 		return fmt.Sprintf("%s; run `longshore recover --shard %d` to rebuild it from its last copy, on %s", lost, s.Id, last.Node)
@@ -201,5 +201,5 @@ func (v *View) ServedByLeft(s *pb.Shard) bool {
 
 // StoredBytes returns the bytes of a node's replicas, without what a restore has yet to load.
 func (v *View) StoredBytes(node string) int64 {
-	return max(0, v.Holding(node).Bytes-v.nodes[node].Backlog())
+	return max(0, v.Holding(node).Bytes-v.Status(node).Backlog())
 }

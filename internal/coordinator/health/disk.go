@@ -14,7 +14,7 @@ func (v *View) takeDisk(node string, report *pb.DiskReport) {
 	if report == nil {
 		return
 	}
-	n := v.nodes[node]
+	n := v.Status(node)
 	was := n.stuck()
 	if !was && !n.writeWaiting() {
 		n.stuckSince = v.Now // at the earliest
@@ -46,7 +46,7 @@ func (n *Status) present() bool { return n.Live && !n.stuck() }
 
 // DiskTrouble returns what a live node says is wrong with its disk, or pb.DiskReport_OK.
 func (v *View) DiskTrouble(node string) pb.DiskReport_State {
-	if n := v.nodes[node]; n.Live {
+	if n := v.Status(node); n.Live {
 		return n.diskState
 	}
 	return pb.DiskReport_OK
@@ -56,7 +56,7 @@ func (v *View) DiskTrouble(node string) pb.DiskReport_State {
 func (v *View) DiskNote(node string) string {
 	switch v.DiskTrouble(node) {
 	case pb.DiskReport_FULL:
-		return fmt.Sprintf("the disk of %s is full (%d%%)", node, v.nodes[node].Disk.Percent())
+		return fmt.Sprintf("the disk of %s is full (%d%%)", node, v.Status(node).Disk.Percent())
 	case pb.DiskReport_FROZEN:
 		return fmt.Sprintf("the disk of %s is frozen", node)
 	case pb.DiskReport_READ_ONLY:
@@ -70,7 +70,7 @@ func (v *View) DiskNote(node string) string {
 func (v *View) LacksRoomForOrders(s *pb.Shard) bool {
 	able, spent := 0, false
 	for _, r := range s.Members() {
-		if n := v.nodes[r.Node]; n.Live && n.Disk.Free() < n.Disk.OrderRoom() {
+		if n := v.Status(r.Node); n.Live && n.Disk.Free() < n.Disk.OrderRoom() {
 			spent = true
 		} else if v.Away(r.Node) <= 0 && !v.Unrecoverable(s, r) {
 			able++
@@ -83,7 +83,7 @@ func (v *View) LacksRoomForOrders(s *pb.Shard) bool {
 // the replicas that it loads, and the whole of those that are being copied to it.
 func (v *View) Arriving(node string) int64 {
 	bytes, disk := int64(0), v.Node(node).Disk
-	for job, left := range v.nodes[node].Left {
+	for job, left := range v.Status(node).Left {
 		if !v.Job(job).GetRequest().GetVerifyOnly() { // which frees each shard's space as it goes
 			bytes += left
 		}

@@ -123,7 +123,7 @@ func (v *View) verdictOn(node string) Verdict {
 	switch {
 	case v.Failing(node):
 		return Failing
-	case v.nodes[node].writesLate():
+	case v.Status(node).writesLate():
 		return WritesLate
 	}
 	return Working
@@ -208,7 +208,7 @@ func (v *View) Judge() {
 	v.review()
 	var present []*Status
 	for _, record := range v.Nodes() {
-		if n := v.nodes[record.Name]; n.present() {
+		if n := v.Status(record.Name); n.present() {
 			present = append(present, n)
 		}
 	}
@@ -299,7 +299,7 @@ func (v *View) loadHeldBack(n *Status, job uint64) bool {
 func (v *View) giveVerdicts(mostAreSound bool) {
 	takers := 0
 	for _, record := range v.Nodes() {
-		n := v.nodes[record.Name]
+		n := v.Status(record.Name)
 		a := &n.account
 		switch failing := v.Failing(record.Name); {
 		case a.excused(mostAreSound) || record.State == pb.NodeRecord_GONE || failing && a.clean >= a.probation:
@@ -314,7 +314,7 @@ func (v *View) giveVerdicts(mostAreSound bool) {
 		}
 	}
 	for _, record := range v.Nodes() {
-		a := &v.nodes[record.Name].account
+		a := &v.Status(record.Name).account
 		a.excluded = v.Failing(record.Name) && takers >= catalog.Copies
 		mayLead, verdict := v.MayLead(record.Name), v.verdictOn(record.Name)
 		if verdict != a.verdict && v.OnVerdict != nil {
@@ -328,22 +328,22 @@ func (v *View) giveVerdicts(mostAreSound bool) {
 }
 
 // Failing reports whether a node has lately not got its orders done. It may be present or not.
-func (v *View) Failing(node string) bool { return !v.nodes[node].account.failingSince.IsZero() }
+func (v *View) Failing(node string) bool { return !v.Status(node).account.failingSince.IsZero() }
 
 // FailingFor returns for how long a failing node has held the cluster up, or zero for any other.
 func (v *View) FailingFor(node string) time.Duration {
 	if !v.Failing(node) {
 		return 0
 	}
-	return debtLimit + v.Now.Sub(v.nodes[node].account.failingSince)
+	return debtLimit + v.Now.Sub(v.Status(node).account.failingSince)
 }
 
 // Symptom says what a failing node does not get done. It is empty for any other, and for one that has since stayed away.
 func (v *View) Symptom(node string) string {
-	if !v.Failing(node) || v.Away(node) > schedule.Memory || v.nodes[node].stuck() {
+	if !v.Failing(node) || v.Away(node) > schedule.Memory || v.Status(node).stuck() {
 		return ""
 	}
-	return v.nodes[node].account.symptom
+	return v.Status(node).account.symptom
 }
 
 // FailingNotes describes each node that has a Symptom.
@@ -359,7 +359,7 @@ func (v *View) FailingNotes() (notes []string) {
 // Overdue reports whether a node's disk does not answer, or it is late with an order and not yet failing.
 // That may be a passing delay, so it only puts off work that can wait. A disk that is known to be slow is not waited for.
 func (v *View) Overdue(node string) bool {
-	n := v.nodes[node]
+	n := v.Status(node)
 	return n.writeWaiting() && !n.account.slowness.disk || n.account.firstOverdue() >= 0 && !v.Failing(node)
 }
 
@@ -371,14 +371,14 @@ func (n *Status) writesLate() bool {
 
 // Steady reports whether a node is present, and has lately had no more against it than a single restart.
 func (v *View) Steady(node string) bool {
-	n := v.nodes[node]
+	n := v.Status(node)
 	return n.present() && !v.Failing(node) && (n.account.debt <= lapseCost || n.account.clean >= minProbation)
 }
 
 // HeldUp returns for how long a replica has been of no use to its shard: for its node's absence or, if that is
 // failing and the shard lacks something from it, since its trouble began. Restarts do not reset the latter.
 func (v *View) HeldUp(s *pb.Shard, r *pb.Replica) time.Duration {
-	if v.Failing(r.Node) && (!v.nodes[r.Node].present() || s.State == pb.Shard_LOADING && v.Left(s, r) > 0 || v.waitsFor(s, r)) {
+	if v.Failing(r.Node) && (!v.Status(r.Node).present() || s.State == pb.Shard_LOADING && v.Left(s, r) > 0 || v.waitsFor(s, r)) {
 		return max(v.Away(r.Node), v.FailingFor(r.Node))
 	}
 	return v.Away(r.Node)
@@ -386,7 +386,7 @@ func (v *View) HeldUp(s *pb.Shard, r *pb.Replica) time.Duration {
 
 // AddHeldUp adds to shards those that an absent or failing node may hold up. While it is present, that leaves out those that lack nothing from it.
 func (v *View) AddHeldUp(shards map[uint64]struct{}, node string) {
-	n := v.nodes[node]
+	n := v.Status(node)
 	if !n.present() {
 		maps.Copy(shards, v.Holding(node).Shards)
 		return

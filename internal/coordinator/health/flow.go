@@ -126,7 +126,7 @@ func (v *View) loadPartOn(s *pb.Shard, node string) loadPart {
 func (v *View) loadPart(s *pb.Shard, r *pb.Replica) loadPart {
 	left, order := v.Left(s, r), v.LoadOrder(s, r)
 	return loadPart{
-		node: v.nodes[r.Node], job: s.Job, task: schedule.Task{Order: order, Size: float64(max(left, s.StoredBytes)), Left: float64(left)},
+		node: v.Status(r.Node), job: s.Job, task: schedule.Task{Order: order, Size: float64(max(left, s.StoredBytes)), Left: float64(left)},
 		left: left, files: filesIn(s, left), fetched: max(0, s.StoredBytes-left), secondPass: s.State == pb.Shard_SEALED || order.SecondPass(),
 		first:  r.Id == s.Leader && left > 1 && s.LoadOrder().Wanted(), // with one byte left, it is only being attached
 		sealed: s.State == pb.Shard_SEALED, reported: v.lastReport(s, r) != nil,

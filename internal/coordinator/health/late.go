@@ -44,7 +44,7 @@ func (v *View) awaitsBackup(s *pb.Shard) bool {
 // Under a rate limit that could take as long as the job. A node that finds the store to be the limit asks for a snapshot by itself.
 func (v *View) MayLoad(node string, s *pb.Shard) bool {
 	job := v.Job(s.Job)
-	return v.Active(job) && job.RateLimit == 0 && v.nodes[node].Jobs[s.Job].GetTrouble() == ""
+	return v.Active(job) && job.RateLimit == 0 && v.Status(node).Jobs[s.Job].GetTrouble() == ""
 }
 
 // NeedsBackup reports whether a restore may yet read its backup: it runs, or was cancelled and has left late replicas.

@@ -28,18 +28,20 @@ func (v *View) Maintenance(node string) time.Duration {
 
 // Staying reports whether a node is present, and nobody has been told that it may be stopped.
 func (v *View) Staying(node string) bool {
-	return v.Node(node) != nil && v.nodes[node].present() && v.Maintenance(node) == 0 && !v.Retired(node)
+	return v.Node(node) != nil && v.Status(node).present() && v.Maintenance(node) == 0 && !v.Retired(node)
 }
 
 // Dependable reports whether a node is staying, and gets its orders done.
 func (v *View) Dependable(node string) bool { return v.Staying(node) && v.responsive(node) }
 
-func (v *View) responsive(node string) bool { return !v.nodes[node].writeWaiting() && !v.Failing(node) }
+func (v *View) responsive(node string) bool {
+	return !v.Status(node).writeWaiting() && !v.Failing(node)
+}
 
 // MayRepairBeside reports whether repair may count on a node's vote for now. That includes one whose maintenance
 // has yet to be called safe, since it may be waiting for that very repair.
 func (v *View) MayRepairBeside(node string) bool {
-	n := v.nodes[node]
+	n := v.Status(node)
 	return v.Dependable(node) || v.Maintenance(node) > 0 && n.ToldToStay && n.present() && v.responsive(node)
 }
 
@@ -74,7 +76,7 @@ func (v *View) riskWitnesses(node string, coordinators map[string]Reliance, risk
 	}
 	for _, n := range v.Nodes() {
 		held := v.Holding(n.Name).Shards
-		if n.Name != node && v.Staying(n.Name) && lacksWitnesses(v.nodes[n.Name].reliance) {
+		if n.Name != node && v.Staying(n.Name) && lacksWitnesses(v.Status(n.Name).reliance) {
 			if maps.Copy(risked, held); len(held) == 0 {
 				risked[0] = struct{}{} // it may be given shards at any time
 			}
@@ -131,7 +133,7 @@ func (v *View) lackingAbilities(s *pb.Shard, node string) (names []string) {
 		has   func(*pb.Replica) bool
 	}{
 		{1, func(r *pb.Replica) bool { return !v.Unreadable(s, r) }},                      // to read every key
-		{1, func(r *pb.Replica) bool { return !v.nodes[r.Node].expired(v.Now) }},          // to take new connections
+		{1, func(r *pb.Replica) bool { return !v.Status(r.Node).expired(v.Now) }},         // to take new connections
 		{catalog.Copies/2 + 1, func(r *pb.Replica) bool { return v.TakesWrites(r.Node) }}, // to commit puts
 	} {
 		var unable []string
@@ -174,7 +176,7 @@ func (v *View) RelyingOn(node string, coordinators map[string]Reliance) (names [
 			continue
 		}
 		if known++; n.Name != node && !v.Retired(n.Name) {
-			processes[n.Name] = v.nodes[n.Name].reliance
+			processes[n.Name] = v.Status(n.Name).reliance
 		}
 	}
 	for name, r := range processes {

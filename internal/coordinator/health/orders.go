@@ -44,7 +44,7 @@ func (v *View) trackOrders(shard uint64) {
 		if slices.Contains(after, o) {
 			continue
 		}
-		account := &v.nodes[o.node].account
+		account := &v.Status(o.node).account
 		account.queues[o.kind].add(o, -1)
 		delete(account.waiting, shard)
 		resized := slices.ContainsFunc(after, func(a order) bool { return a.kind == o.kind && a.replica == o.replica })
@@ -53,7 +53,7 @@ func (v *View) trackOrders(shard uint64) {
 		}
 	}
 	for _, o := range after {
-		account := &v.nodes[o.node].account
+		account := &v.Status(o.node).account
 		account.waiting[shard] = struct{}{}
 		if !slices.Contains(before, o) {
 			account.queues[o.kind].add(o, 1)
@@ -87,7 +87,7 @@ func (v *View) ordersOf(s *pb.Shard) (orders []order) {
 		return nil
 	}
 	for _, r := range s.GetReplicas() {
-		if kind, bytes, owed := owes(s, r); owed && v.nodes[r.Node].present() && !r.Abandoned && !v.Unrecoverable(s, r) {
+		if kind, bytes, owed := owes(s, r); owed && v.Status(r.Node).present() && !r.Abandoned && !v.Unrecoverable(s, r) {
 			orders = append(orders, order{kind, r.Node, r.Id, bytes})
 		}
 	}

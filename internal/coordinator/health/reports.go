@@ -25,7 +25,7 @@ func (v *View) lastReport(s *pb.Shard, r *pb.Replica) *pb.ReplicaReport {
 
 // setReport replaces a node's report on a shard.
 func (v *View) setReport(s *pb.Shard, node string, replica uint64, report *pb.ReplicaReport) {
-	t, n, was := v.index.shards.get(s.Id), v.nodes[node], v.loadPartOn(s, node)
+	t, n, was := v.index.shards.get(s.Id), v.Status(node), v.loadPartOn(s, node)
 	if t.forgetReport(n); t.reports == nil {
 		t.reports = make([]heldReport, 0, catalog.Copies)
 	}
@@ -38,7 +38,7 @@ func (v *View) forgetReports(node string) {
 	for id := range v.Holding(node).Shards {
 		s := v.Shard(id)
 		was := v.loadPartOn(s, node)
-		v.index.shards.get(id).forgetReport(v.nodes[node])
+		v.index.shards.get(id).forgetReport(v.Status(node))
 		v.replacePart(was, v.loadPartOn(s, node))
 	}
 }

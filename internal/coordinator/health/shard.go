@@ -215,7 +215,7 @@ func (v *View) Note(s *pb.Shard) string {
 		switch report := v.Report(s, r); {
 		case v.Unrecoverable(s, r):
 			notes = append(notes, strings.TrimSuffix(fmt.Sprintf("the replica on %s is lost: %s", r.Node, report.GetNote()), ": "))
-		case !v.nodes[r.Node].Live:
+		case !v.Status(r.Node).Live:
 			notes = append(notes, r.Node+" is away")
 		case v.DiskNote(r.Node) != "":
 			notes = append(notes, v.DiskNote(r.Node))
@@ -261,7 +261,7 @@ func (v *View) Note(s *pb.Shard) string {
 func (v *View) StuckCopies(s *pb.Shard) (notes []string) {
 	_, report := v.Leader(s)
 	for _, r := range s.Replicas {
-		if cause, ok := report.GetStuckCopies()[r.Node]; ok && v.nodes[r.Node].present() {
+		if cause, ok := report.GetStuckCopies()[r.Node]; ok && v.Status(r.Node).present() {
 			notes = append(notes, fmt.Sprintf("the copy to %s keeps failing: %s", r.Node, cause))
 		}
 	}
@@ -274,7 +274,7 @@ func (v *View) Down(s *pb.Shard) bool {
 	able := 0
 	for _, r := range s.Members() {
 		report := v.Report(s, r)
-		waits := slices.ContainsFunc(report.GetWaitingFor(), func(node string) bool { return v.nodes[node] != nil && v.Away(node) > 0 })
+		waits := slices.ContainsFunc(report.GetWaitingFor(), func(node string) bool { return v.Status(node) != nil && v.Away(node) > 0 })
 		if v.Away(r.Node) <= 0 && !v.Unrecoverable(s, r) && !waits && report.GetState() != pb.ReplicaReport_JOINING {
 			able++
 		}

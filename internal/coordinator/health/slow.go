@@ -36,17 +36,17 @@ func (s *slowness) noteSync(delay, step time.Duration) {
 // MissedFreeze notes that a merge has run out of time, against the nodes for which its right shard is waiting.
 // A slow disk explains it well enough, as the others may only have waited for that one's vote.
 func (v *View) MissedFreeze(right *pb.Shard) {
-	if slices.ContainsFunc(right.Replicas, func(r *pb.Replica) bool { return v.nodes[r.Node].account.slowness.disk }) {
+	if slices.ContainsFunc(right.Replicas, func(r *pb.Replica) bool { return v.Status(r.Node).account.slowness.disk }) {
 		return
 	}
 	for _, o := range v.owed(right.Id) {
-		v.nodes[o.node].account.slowness.missedFreeze = v.Now
+		v.Status(o.node).account.slowness.missedFreeze = v.Now
 	}
 }
 
 // Slowness says what a node that is present and not failing is slow at. It is empty for any other.
 func (v *View) Slowness(node string) string {
-	switch n := v.nodes[node]; {
+	switch n := v.Status(node); {
 	case !n.present() || v.Failing(node):
 		return ""
 	case n.account.slowness.disk && n.account.syncDelay > slowDiskSync:

@@ -186,7 +186,7 @@ func (v *View) speeds(job uint64, span time.Duration, rate func(*schedule.Meter,
 	speeds = make(map[string]float64, len(usable))
 	known := make([]float64, 0, len(usable))
 	for _, n := range usable {
-		if l := v.nodes[n.Name].loads[job]; l != nil {
+		if l := v.Status(n.Name).loads[job]; l != nil {
 			if speed, ok := rate(&l.speed, span); ok {
 				speeds[n.Name], known = speed, append(known, speed)
 			}
@@ -206,7 +206,7 @@ func (v *View) speeds(job uint64, span time.Duration, rate func(*schedule.Meter,
 // countPartners adds the pairs of nodes that share a shard, or with sign -1 takes them away.
 func (v *View) countPartners(s *pb.Shard, sign int) {
 	for _, r := range s.GetReplicas() {
-		partners := v.nodes[r.Node].partners
+		partners := v.Status(r.Node).partners
 		for _, o := range s.Replicas {
 			if o == r {
 				continue
@@ -219,10 +219,10 @@ func (v *View) countPartners(s *pb.Shard, sign int) {
 }
 
 // Partners reports whether two nodes share a shard, and so already keep a connection and exchange heartbeats.
-func (v *View) Partners(a, b string) bool { return v.nodes[a].partners[b] > 0 }
+func (v *View) Partners(a, b string) bool { return v.Status(a).partners[b] > 0 }
 
 // Partners yields the nodes that share a shard with this one.
 func (n *Status) Partners() iter.Seq[string] { return maps.Keys(n.partners) }
 
 // PartnerCount returns the number of nodes that share a shard with a node.
-func (v *View) PartnerCount(node string) int { return len(v.nodes[node].partners) }
+func (v *View) PartnerCount(node string) int { return len(v.Status(node).partners) }

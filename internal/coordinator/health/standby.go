@@ -75,7 +75,7 @@ func (b *Standby) Lead(now time.Time, absent []string) *View {
 		n.since = v.grace
 	}
 	for _, name := range absent {
-		if n := v.nodes[name]; n != nil {
+		if n := v.Status(name); n != nil {
 			n.since, n.wasAbsent = now, true
 		}
 	}

@@ -99,8 +99,14 @@ type Status struct {
 	unreported          int           // replicas that it is to load, and has not reported on
 }
 
-// Status returns the status of a node that the catalog has.
-func (v *View) Status(node string) *Status { return v.nodes[node] }
+// Status returns the status of a node that the catalog has. A former leader's view hears of no changes while its last
+// calls end, so to it a later node is away, and a later shard has no reports.
+func (v *View) Status(node string) *Status {
+	if n := v.nodes[node]; n != nil || v.Node(node) == nil {
+		return n
+	}
+	return v.newStatus(node)
+}
 
 // ShardChanged implements catalog.Watcher.
 func (v *View) ShardChanged(before, after *pb.Shard) {
@@ -111,7 +117,7 @@ func (v *View) ShardChanged(before, after *pb.Shard) {
 	if !before.SameMembers(after) {
 		for _, r := range before.Members() {
 			if after.ReplicaOn(r.Node, v.Node(r.Node).Disk) == nil {
-				v.index.shards.get(before.Id).forgetReport(v.nodes[r.Node])
+				v.index.shards.get(before.Id).forgetReport(v.Status(r.Node))
 			}
 		}
 		for i := range were {
@@ -139,8 +145,10 @@ func (v *View) ShardChanged(before, after *pb.Shard) {
 	}
 }
 
-func (v *View) addNode(node string) {
-	v.nodes[node] = &Status{
+func (v *View) addNode(node string) { v.nodes[node] = v.newStatus(node) }
+
+func (v *View) newStatus(node string) *Status {
+	return &Status{
 		since: v.Now.Add(reconnect), Left: map[uint64]int64{}, loads: map[uint64]*load{}, partners: map[string]int{},
 		zone: v.Node(node).Zone, account: account{mayLead: true, waiting: map[uint64]struct{}{}},
 	}
@@ -151,7 +159,7 @@ func (v *View) NodeChanged(node string) {
 	if v.nodes[node] == nil {
 		v.addNode(node)
 	}
-	if n := v.Node(node); n.Incarnation != v.nodes[node].Incarnation || n.State == pb.NodeRecord_GONE {
+	if n := v.Node(node); n.Incarnation != v.Status(node).Incarnation || n.State == pb.NodeRecord_GONE {
 		v.Disconnect(node)
 	}
 	v.reindexZones(node)
@@ -160,7 +168,7 @@ func (v *View) NodeChanged(node string) {
 
 // Connect notes a new session with the node's registered run, which will repeat all its reports.
 func (v *View) Connect(node string) {
-	n := v.nodes[node]
+	n := v.Status(node)
 	if later := v.Now.Add(queueGap); !n.met && v.Now.Before(v.grace) && later.After(v.grace) {
 		v.grace = later
 	}
@@ -182,7 +190,7 @@ func (v *View) Connect(node string) {
 
 // Disconnect notes that a node's session has ended. Its reports stop counting.
 func (v *View) Disconnect(node string) {
-	if n := v.nodes[node]; n.Live {
+	if n := v.Status(node); n.Live {
 		n.account.charge(lapseCost, sessionSymptom)
 		n.Live, n.since = false, v.Now
 		v.touchAll(node)
@@ -191,7 +199,7 @@ func (v *View) Disconnect(node string) {
 
 // Take records a report from a connected node.
 func (v *View) Take(node string, report *pb.Report) {
-	n := v.nodes[node]
+	n := v.Status(node)
 	for _, r := range report.Replicas {
 		if s := v.Shard(r.Shard); s.Member(r.Replica).GetNode() == node {
 			v.noteProgress(n, s, v.index.shards.get(s.Id).reportOf(r.Replica).report, r)
@@ -214,7 +222,7 @@ func (v *View) Take(node string, report *pb.Report) {
 
 // Away returns how long a node has been out of touch, or its disk frozen or read-only; zero or less if it is not, or may not be.
 func (v *View) Away(node string) time.Duration {
-	switch n := v.nodes[node]; {
+	switch n := v.Status(node); {
 	case n.stuck():
 		return max(v.Now.Sub(n.stuckSince), time.Nanosecond)
 	case n.Live:
@@ -231,7 +239,7 @@ func (n *Status) usable() bool { return n.present() && !n.account.excluded }
 // Usable returns the live nodes that may take replicas, by name.
 func (v *View) Usable() (nodes []*pb.NodeRecord) {
 	for _, n := range v.Nodes() {
-		if n.State == pb.NodeRecord_ACTIVE && v.nodes[n.Name].usable() {
+		if n.State == pb.NodeRecord_ACTIVE && v.Status(n.Name).usable() {
 			nodes = append(nodes, n)
 		}
 	}
@@ -241,7 +249,7 @@ func (v *View) Usable() (nodes []*pb.NodeRecord) {
 // Absent returns the names of the active nodes that are not Usable: they are not live, are failing, or have frozen or read-only disks.
 func (v *View) Absent() (nodes []string) {
 	for _, n := range v.Nodes() {
-		if n.State == pb.NodeRecord_ACTIVE && !v.nodes[n.Name].usable() {
+		if n.State == pb.NodeRecord_ACTIVE && !v.Status(n.Name).usable() {
 			nodes = append(nodes, n.Name)
 		}
 	}
@@ -256,7 +264,7 @@ func (v *View) Informed() bool {
 // Accounted is Informed without a wait for the nodes that were absent under the last leader too. They count as away.
 // It is enough for describing the cluster, but not for deciding anything.
 func (v *View) Accounted() bool {
-	return v.Informed() || !slices.ContainsFunc(v.Absent(), func(node string) bool { return !v.nodes[node].met && !v.nodes[node].wasAbsent })
+	return v.Informed() || !slices.ContainsFunc(v.Absent(), func(node string) bool { return !v.Status(node).met && !v.Status(node).wasAbsent })
 }
 
 // KnowsProgress is false while a new leader still expects to hear how much of a running restore the nodes have loaded.

@@ -13,14 +13,14 @@ import (
 
 // MissingWitnesses names the silent witnesses of a node that is present and has too few left.
 func (v *View) MissingWitnesses(node string) []string {
-	if n := v.nodes[node]; n.present() {
+	if n := v.Status(node); n.present() {
 		return n.missingWitnesses
 	}
 	return nil
 }
 
 func (v *View) takeMissingWitnesses(node string, missing []string) {
-	if n := v.nodes[node]; !slices.Equal(n.missingWitnesses, missing) {
+	if n := v.Status(node); !slices.Equal(n.missingWitnesses, missing) {
 		n.missingWitnesses = missing
 		v.touchAll(node)
 	}
@@ -77,8 +77,8 @@ func (v *View) ZonesNeededAsWitnesses(coordinators map[string]Reliance) map[stri
 		if v.Retired(n.Name) {
 			continue
 		}
-		if zones[n.Zone] = true; v.nodes[n.Name].present() {
-			processes[n.Name] = v.nodes[n.Name].reliance
+		if zones[n.Zone] = true; v.Status(n.Name).present() {
+			processes[n.Name] = v.Status(n.Name).reliance
 		}
 	}
 	if len(zones) < catalog.Copies {
@@ -95,7 +95,7 @@ func (v *View) ZonesNeededAsWitnesses(coordinators map[string]Reliance) map[stri
 
 // zonesNeededBy returns the zones that hold a present witness of a disk, and without which it would have too few.
 func (v *View) zonesNeededBy(witnesses []string) map[string]bool {
-	present := func(name string) bool { return v.Node(name) != nil && v.nodes[name].present() }
+	present := func(name string) bool { return v.Node(name) != nil && v.Status(name).present() }
 	gone := func(name string) bool { return v.Node(name).GetState() == pb.NodeRecord_GONE }
 	zones := map[string]bool{}
 	for _, witness := range witnesses {

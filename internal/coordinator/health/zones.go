@@ -32,7 +32,7 @@ func (v *View) severalZones() bool {
 
 // reindexZones follows a change of a node's record, which may have moved it to another zone.
 func (v *View) reindexZones(node string) {
-	n := v.nodes[node]
+	n := v.Status(node)
 	moved := n.zone != v.Node(node).Zone
 	n.zone = v.Node(node).Zone
 	if several := v.severalZones(); several != v.zoning.several {
