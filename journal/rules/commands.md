@@ -12,7 +12,7 @@ Each rule is followed by the bugs that taught it.
   - [A URL that one command printed was refused by another](../bugs/printed-url-is-refused.md)
 - **Truncated output must not look complete.** Mark its start and its end.
   - [An export that was cut at a line's end imported as a whole](../bugs/cut-export-imports.md)
-- **A dry run makes real checks.** So does a statement of what is at risk.
+- **A dry run makes real checks.** So does a statement of what is at risk. It counts copies of the data, which a late replica is not.
   - [`recover --catalog --dry-run` accepted any folder](../bugs/catalog-dry-run-checks-nothing.md)
   - [`recover --gone` said that nothing was at risk, and gave up the only copy](../bugs/gone-says-nothing-is-at-risk.md)
 - **Say what a command is waiting for.** Wait for an absent node once, however many shards it has.

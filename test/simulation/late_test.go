@@ -25,7 +25,7 @@ func (w *world) fill(n *node, s *pb.Shard, member *pb.Replica, r *replica, budge
 	}
 	running := w.running(s)
 	cancelled := w.catalog.Job(s.Job).State == pb.JobRecord_CANCELLED
-	fromBackup := n.trouble == "" && (w.ordered(s.Job) && !cancelled || member.Urgency == pb.Urgency_URGENCY_NOW)
+	fromBackup := n.trouble == "" && s.Job != w.backupGone && (w.ordered(s.Job) && !cancelled || member.Urgency == pb.Urgency_URGENCY_NOW)
 	mayWait := w.catalog.Job(s.Job).GetHeld() && member.Urgency == pb.Urgency_URGENCY_LATER
 	if r.logOnly && s.Loads(member) && (fromBackup || !mayWait && len(running) >= 2 && len(w.withData(s, running)) > 0) {
 		take := max(0, min(*budget, s.StoredBytes-r.fetched, w.roomOn(n, s)))

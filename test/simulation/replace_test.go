@@ -8,6 +8,7 @@ import (
 
 	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/internal/base/keys"
+	"github.com/longshore-db/longshore/internal/base/knownbug"
 	"github.com/longshore-db/longshore/internal/base/slowtest"
 	"github.com/longshore-db/longshore/internal/coordinator/restore"
 	"github.com/longshore-db/longshore/internal/pb"
@@ -181,6 +182,27 @@ func TestATableWhoseShardsAreLostCanBeReplaced(t *testing.T) {
 	if w.finish(job); job.TablesReplaced != 2 {
 		t.Fatal(job)
 	}
+}
+
+func TestATableThatHasLostItsOnlyCopyAndItsBackupCanBeReplaced(t *testing.T) {
+	w := newWorld(t, 1, 3, 3)
+	w.readyCopies = 1
+	sizes := slices.Repeat([]int64{50 << 20}, 12)
+	first := w.submit("a", sizes)
+	w.open(first)
+	w.backupGone = first.Number
+	w.must(&pb.Command{Kind: &pb.Command_ControlJob{ControlJob: &pb.ControlJob{Job: first.Number, Action: api.ControlJobRequest_ACTION_CANCEL}}})
+	w.wipe(w.nodes["node-1"])
+	w.start(w.nodes["node-1"])
+	job := w.replace(slices.Repeat([]int64{1 << 20}, len(sizes)), "")
+	for range 60 {
+		w.step()
+	}
+	var err error
+	if job.State != pb.JobRecord_SUCCEEDED {
+		err = fmt.Errorf("the job is %v, and has replaced %d tables", job.State, job.TablesReplaced)
+	}
+	knownbug.Expect(t, "`restore --replace` waits for a shard that has lost its only copy and its backup", "the job is RUNNING", err)
 }
 
 func TestVerifyingBelievesNoSingleNodeAboutDamage(t *testing.T) {

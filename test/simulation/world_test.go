@@ -55,6 +55,8 @@ type world struct {
 	ends       map[uint64][]byte // by shard, where it really ends, if not as the catalog says
 	deaf       uint64            // a shard that serves, but carries out no order
 	slowCopies bool              // a snapshot arrives at its node's speed
+
+	backupGone uint64 // the job whose backup late replicas cannot read
 }
 
 func newWorld(t testing.TB, seed uint64, nodes, zones int) *world {
