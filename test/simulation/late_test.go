@@ -1,14 +1,17 @@
 package simulation
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/longshore-db/longshore/api"
+	"github.com/longshore-db/longshore/internal/base/knownbug"
 	"github.com/longshore-db/longshore/internal/base/slowtest"
 	"github.com/longshore-db/longshore/internal/coordinator/catalog"
+	"github.com/longshore-db/longshore/internal/coordinator/restore"
 	"github.com/longshore-db/longshore/internal/pb"
 )
 
@@ -112,6 +115,32 @@ func TestALateReplicaIsNoLastCopyUntilItHasLoaded(t *testing.T) {
 		t.Fatal("no shard waits for the backup, or one offers a late replica as its last copy")
 	}
 	w.until("the survivors load", func() bool { return w.every(func(s *pb.Shard) bool { return !w.view.Reloading(s) }) })
+}
+
+func TestALeavingReplicaThatMustLoadGetsAShareOfTheRateLimit(t *testing.T) {
+	w, job, _ := betweenPasses(t, 6, 2)
+	w.must(&pb.Command{Kind: &pb.Command_SetNodeState{SetNodeState: &pb.SetNodeState{Name: "node-1", State: pb.NodeRecord_DRAINING}}})
+	var last *pb.Shard
+	w.until("a late replica begin to leave", func() bool {
+		return !w.every(func(s *pb.Shard) bool { last = s; return len(s.Leaving) == 0 || !s.Leaving[0].Late })
+	})
+	for _, r := range last.Replicas {
+		if !r.Joiner {
+			w.wipe(w.nodes[r.Node])
+			w.start(w.nodes[r.Node])
+		}
+	}
+	w.backupGone = job.Number // so that it does not finish meanwhile
+	w.until("only that kind be left on its node", func() bool {
+		stays := func(r *pb.Replica) bool { return r.Late && r.Node == "node-1" }
+		return w.catalog.Shard(last.Id).Member(last.Leaving[0].Id).GetUrgency() == pb.Urgency_URGENCY_NOW &&
+			w.every(func(s *pb.Shard) bool { return !slices.ContainsFunc(s.Replicas, stays) })
+	})
+	var err error
+	if share := restore.Share(w.view, &pb.JobOrder{Job: job.Number, RateLimit: 1e9}, "node-1"); share < 1e6 {
+		err = fmt.Errorf("its node may read %d B/s", share)
+	}
+	knownbug.Expect(t, "Under a job's rate limit, `recover --shard` can wait for ever for a late replica that was being moved", "may read 1 B/s", err)
 }
 
 func TestBothPassesEndTogetherOnUnequalLinks(t *testing.T) {
