@@ -25,3 +25,9 @@
 | Leave the check, and list a known issue | Chosen |
 
 **Tests.** `TestAMemberIsIdentifiedThoughOnlySmallCallsReachIt` in `rpc` plays the wait. `TestARunWithABrokenPathLeavesTimeForAWrite` in `chaos` is expected to fail.
+
+## Seed 720128
+
+With `--ready-copies 3`, on an overloaded machine, this seed had the same complaint and no other. It was not run again.
+Its logs show no gap of more than 1.3 s between faults: four processes lost power for 7 s while the other five were killed, a zone was killed next,
+and an ambush then killed five of the six nodes as they rejoined. The first writes were acknowledged just after the healing.
