@@ -189,3 +189,9 @@ hidden real damage. So a file now marks the folder until the databases are made,
 ## Two hundred seeds after the third release
 
 Of seeds 510001 to 510200, 198 passed on 0503b3c. The other two found [a handover's delay](../bugs/failed-handover-keeps-a-node-failing.md) and [needless doubling up](../bugs/failing-node-doubles-up.md).
+
+## A job that ended before the trial resumed it
+
+Seed 730004 failed through a fault of the test. All its tables were open at the pause, so while the store was down the late replicas were filled by peers, and the job succeeded.
+The trial then set the job's rate limit, and repeated that for ten minutes although it was rightly refused. Every other command to a job already allowed for its having succeeded; this one now does too.
+The trial still demands the job's success, three copies and every write.

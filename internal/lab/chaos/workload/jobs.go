@@ -195,9 +195,13 @@ func (w *Workload) await(ctx context.Context, id string, states ...string) error
 }
 
 func (w *Workload) control(ctx context.Context, j *job, action api.ControlJobRequest_Action) error {
+	return w.controlAtRate(ctx, j, action, 0)
+}
+
+func (w *Workload) controlAtRate(ctx context.Context, j *job, action api.ControlJobRequest_Action, limit int64) error {
 	defer w.record.Addf(history.Note, "%v %s", action, j.request.Id)
 	return Retry(ctx, func() error {
-		_, err := w.Admin.ControlJob(ctx, &api.ControlJobRequest{Id: j.request.Id, Action: action})
+		_, err := w.Admin.ControlJob(ctx, &api.ControlJobRequest{Id: j.request.Id, Action: action, RateLimit: limit})
 		if api.ReasonOf(err) == api.Reason_REASON_REFUSED {
 			status, _ := w.Admin.GetJob(ctx, &api.GetJobRequest{Id: j.request.Id})
 			if status.GetState() == "succeeded" || status.GetState() == "failed" && action != api.ControlJobRequest_ACTION_RESUME {

@@ -48,10 +48,7 @@ func (w *Workload) WriteLate(ctx context.Context) error {
 
 // ResumeLate lets the restore go on, at the pace at which it began.
 func (w *Workload) ResumeLate(ctx context.Context) error {
-	return cmp.Or(Retry(ctx, func() error {
-		_, err := w.Admin.ControlJob(ctx, &api.ControlJobRequest{Id: w.late.request.Id, Action: api.ControlJobRequest_ACTION_LIMIT, RateLimit: w.late.request.RateLimit})
-		return err
-	}), w.control(ctx, w.late, api.ControlJobRequest_ACTION_RESUME))
+	return cmp.Or(w.controlAtRate(ctx, w.late, api.ControlJobRequest_ACTION_LIMIT, w.late.request.RateLimit), w.control(ctx, w.late, api.ControlJobRequest_ACTION_RESUME))
 }
 
 // CancelLate cancels the restore.
