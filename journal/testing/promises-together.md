@@ -38,3 +38,9 @@ Wrong guesses: one flipped bit in a root misleads neither a prune nor a copy, si
 Memory bounds, disk limits, `recover --shard` and `--gone`, cloned coordinators, upgrades, other clouds, clock skew and large clusters. Balance was checked exactly only without faults.
 
 Seen in the code and not run: a prune does not look for the kept points' data objects, a restored partial point passes the check on taking over, and a copy trusts by size the objects of points that the destination already has.
+[A later test](last-sound-point.md) ran those.
+
+## Repeated after the last fix
+
+On 648ead0c, with a new seed, four clusters gave 302,000 reads and 3,539 conditional writes, and broke no promise. The aimed cases held too.
+The script still exited with an error: its first history had no replacement, so one violation could not be planted there. Planted in another of the four, it was caught.
