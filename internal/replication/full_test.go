@@ -25,6 +25,11 @@ func TestAGroupGoesOnWithoutOneFullMember(t *testing.T) {
 	c.awaitValue("a", 1, 'k', "frees room")
 	c.put('k', growing)
 	c.expect('k', growing)
+	c.eventually("a status shows the put, which is answered first", func() bool {
+		_, last := c.logOf("b", 1)
+		_, other := c.logOf("c", 1)
+		return max(c.status("b", 1).Applied, c.status("c", 1).Applied) >= max(last, other)
+	})
 	c.always("the full member is sent nothing that needs room, and does not lead", func() bool {
 		return c.status("a", 1).Applied < max(c.status("b", 1).Applied, c.status("c", 1).Applied) && !c.status("a", 1).Leading
 	})

@@ -64,6 +64,7 @@ func TestReadBackSeesWhatAClientWould(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			lease := load(t, openSwept(t, vfs.NewMem()), keys.TablesSpan(1, 3), randomTables(1, 1, 2, 1500, 200))
+			lease.engine.janitor.stop() // or on a slow machine it would rewrite what is left of a half-dead pack
 			check(t, c.change(lease))
 			if direct := readBackAgrees(t, lease, everything, keys.Span{Start: key(7), End: key(1000)}); direct != c.direct {
 				t.Errorf("the files were read directly: %v", direct)
