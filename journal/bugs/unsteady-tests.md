@@ -185,3 +185,8 @@ These verdicts are by an independent reading of the tests, of every change to an
   At first it allowed 3 s and 4 s where the promises say about a second, which hid [a bug](restarted-witness-found-late.md).
 - New spells give `TestSeedsThatOnceFailed` other histories, so its older seeds no longer replay what they name.
 - One run of the trials found [a bug in writing to a folder](first-put-finds-its-folder-gone.md).
+
+## Two tests that assumed a fast machine
+
+- `TestReadBackSeesWhatAClientWould` expects attached files to be read directly. After 2 s the janitor rewrites what is left of a half-dead pack, and then none are attached. A pause of 4 s failed two of its cases; the test now stops the janitor. With the janitor's delay at 1 ms, no other test of the engine failed.
+- `TestAGroupGoesOnWithoutOneFullMember` compared applied indexes just after a put, which is answered before a status shows it. The full member had not been sent the put. The test now waits for that status first.

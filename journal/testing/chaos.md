@@ -195,3 +195,13 @@ Of seeds 510001 to 510200, 198 passed on 0503b3c. The other two found [a handove
 Seed 730004 failed through a fault of the test. All its tables were open at the pause, so while the store was down the late replicas were filled by peers, and the job succeeded.
 The trial then set the job's rate limit, and repeated that for ten minutes although it was rightly refused. Every other command to a job already allowed for its having succeeded; this one now does too.
 The trial still demands the job's success, three copies and every write.
+
+## Two hundred seeds for each setting
+
+Each batch ran on an overloaded machine, with none left out.
+
+| Seeds | Commit | `--ready-copies` | Passed | Failed |
+|---|---|---|---|---|
+| 710001 to 710200 | aa279954 | 1 | 200 | |
+| 720001 to 720200 | 25e17fe1 | 3 | 198 | 720140 as above; 720128 had [no gap for a write](../bugs/no-write-after-a-power-cut.md#seed-720128) |
+| 730001 to 730200 | 648ead0c | The seed's choice | 199 | 730004, which passed once the trial was mended |
