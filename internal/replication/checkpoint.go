@@ -79,13 +79,14 @@ func (h *Host) checkpointLoop() {
 	}
 }
 
+// checkpoint records how far each group's data had been written before it synced them.
 func (h *Host) checkpoint(groups []*Group) {
 	if len(groups) == 0 {
 		return
 	}
 	applied := make([]uint64, len(groups))
 	for i, g := range groups {
-		applied[i] = g.Status().Applied
+		applied[i] = g.Status().Written()
 	}
 	if err := h.config.SyncData(); err != nil {
 		h.config.Log.Error("cannot sync applied data, so Raft logs will grow", "error", err)

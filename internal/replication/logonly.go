@@ -93,7 +93,7 @@ func (r *replica) sendWantedSnapshots() {
 func (r *replica) fillFrom(a *arrival) {
 	index, staged := a.message.GetSnapshot().GetMetadata().GetIndex(), a.staged
 	r.flushAll()
-	if !a.header.Fills || !r.logOnly() || index > r.log.hard.commit {
+	if !a.header.Fills || !r.logOnly() || index > r.log.hard.commit || index < r.log.record.BaseIndex {
 		return
 	}
 	r.log.reading.release()

@@ -188,3 +188,23 @@ func TestTheLeadIsHandedOverOnlyAfterAReplay(t *testing.T) {
 	c.finish()
 	c.awaitLeader(1, "c")
 }
+
+func TestACheckpointBesideAFillRecordsNothingThatIsStillToBeReplayed(t *testing.T) {
+	c := newLongReplay(t)
+	recorded := make(chan uint64, 1)
+	c.late.Fill(func([]byte) error {
+		c.late.host.checkpoint([]*Group{c.late})
+		c.late.post(func() { recorded <- c.late.replica.log.record.Applied })
+		return nil
+	})
+	c.eventually("the replay begins", c.begun.Load)
+	stall := &c.process("c").dataStall
+	stall.Lock() // so that no later checkpoint ends
+	c.resume()
+	c.finish()
+	index := <-recorded
+	stall.Unlock()
+	if index != origin.index {
+		t.Errorf("entry %d is recorded as durable, though nothing was synced since the replay began", index)
+	}
+}

@@ -188,6 +188,7 @@ func (s *simStaged) Install(index uint64) error {
 	m.values, m.index = s.values, index
 	m.setState(s.state)
 	m.store()
+	m.checkpointBesideFill()
 	return nil
 }
 

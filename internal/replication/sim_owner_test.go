@@ -200,8 +200,16 @@ func (p *simProcess) fill(m *simMachine, r *simRecord, status Status) {
 			p.w.counts.fills++
 			m.values = simValues{}
 			m.store()
+			m.checkpointBesideFill()
 			return nil
 		})
+	}
+}
+
+// checkpointBesideFill runs a checkpoint in the middle of the round in which a member that holds only the log gets its data.
+func (m *simMachine) checkpointBesideFill() {
+	if m.handle.Status().LogOnly {
+		m.p.host.checkpoint([]*Group{m.handle})
 	}
 }
 

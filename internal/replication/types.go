@@ -118,8 +118,8 @@ type Status struct {
 	Diverged bool
 	// Term is 0 for a first member that knows of no leader, election or entry.
 	Term uint64
-	// Applied is the index of the last applied entry. Changes to it alone are not
-	// announced.
+	// Applied is the index of the last entry that was applied, or skipped while LogOnly. It goes back
+	// when such a replica gets its data: see Written. Changes to it alone are not announced.
 	Applied uint64
 	// Voters and Learners are the committed membership.
 	Voters, Learners []Member
@@ -135,6 +135,14 @@ type Status struct {
 
 // Stored reports whether the replica is known to be on the disk, with a State. A founder is not at first.
 func (s Status) Stored() bool { return s.Applied > 0 && s.Phase != Broken && s.Phase != Stopped }
+
+// Written returns the index up to which the machine has been given every command. It never goes back.
+func (s Status) Written() uint64 {
+	if s.LogOnly {
+		return 0
+	}
+	return s.Applied
+}
 
 // NotLeaderError says that a request certainly had no effect, and should be sent
 // to the leader. Replicas that are recovering, broken or stopped return it too.
