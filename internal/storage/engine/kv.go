@@ -2,6 +2,7 @@ package engine
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -58,25 +59,19 @@ func (l *Lease) GetMany(wanted [][]byte, visit func(i int, value []byte, found b
 		}
 		l.swapping.RLock()
 		defer l.swapping.RUnlock()
-		iter, buffered, err := l.newIter(lookupContext, span)
+		moment, buffered, err := l.newIter(context.Background(), span)
 		if err != nil {
 			return err
 		}
-		for i, key := range wanted {
+		for i, more := 0, true; i < len(wanted) && more && err == nil; i++ {
 			l.engine.cache.noteRead()
-			var value []byte
-			var found bool
-			iter.SetBounds(key, successor(key))
-			if w := buffered.get(key); w != nil {
-				value, found = w.Value, !w.Delete
-			} else if found = iter.SeekPrefixGE(key); found {
-				value, _ = iter.ValueAndErr() // Close returns the error
-			}
-			if iter.Error() != nil || !visit(i, value, found) {
-				break
+			if w := buffered.get(wanted[i]); w != nil {
+				more = visit(i, w.Value, !w.Delete)
+			} else {
+				err = lookUpAt(moment, wanted[i], func(value []byte, found bool) { more = visit(i, value, found) })
 			}
 		}
-		if err := iter.Close(); err != nil {
+		if err := cmp.Or(err, moment.Close()); err != nil {
 			return l.engine.readError(span, err)
 		}
 		return nil

@@ -20,7 +20,8 @@ import (
 // never takes from this buffer. A get therefore marks its context, and its reads leave them out.
 //
 // A scan cannot do the same: its read-ahead may have the same length and place, and needs the data
-// blocks. A get reads at most two of those from a file, and so never reads ahead.
+// blocks. A get reads at most two of those from a file, and so never reads ahead. An iterator that
+// seeks several keys does, so a marked iterator seeks only one.
 
 type lookupKey struct{}
 
@@ -30,15 +31,42 @@ var lookupContext = context.WithValue(context.Background(), lookupKey{}, true)
 // lookUp reads a key with marked reads. That takes an iterator, since Pebble's Get takes no context, and an
 // iterator reads a block from every level even when a newer level has the key.
 func lookUp(db *pebble.DB, key []byte) (value []byte, found bool, err error) {
-	iter, err := db.NewIterWithContext(lookupContext, &pebble.IterOptions{LowerBound: key, UpperBound: successor(key)})
+	iter, err := db.NewIterWithContext(lookupContext, onlyKey(key))
 	if err != nil {
 		return nil, false, err
 	}
-	if iter.SeekPrefixGE(key) {
-		stored, _ := iter.ValueAndErr() // Close returns the error
-		value, found = append([]byte{}, stored...), true
+	err = seekOnce(iter, key, func(stored []byte, present bool) {
+		if found = present; found {
+			value = append([]byte{}, stored...)
+		}
+	})
+	return value, found, err
+}
+
+// lookUpAt is lookUp as of the moment that an iterator shows. use must not keep the value.
+func lookUpAt(moment *pebble.Iterator, key []byte, use func(value []byte, found bool)) error {
+	iter, err := moment.CloneWithContext(lookupContext, pebble.CloneOptions{IterOptions: onlyKey(key)})
+	if err != nil {
+		return err
 	}
-	return value, found, iter.Close()
+	return seekOnce(iter, key, use)
+}
+
+func onlyKey(key []byte) *pebble.IterOptions {
+	return &pebble.IterOptions{LowerBound: key, UpperBound: successor(key)}
+}
+
+// seekOnce reads a key, calls use unless that fails, and closes iter.
+func seekOnce(iter *pebble.Iterator, key []byte, use func(value []byte, found bool)) error {
+	var value []byte
+	found := iter.SeekPrefixGE(key)
+	if found {
+		value, _ = iter.ValueAndErr() // Close returns the error
+	}
+	if iter.Error() == nil {
+		use(value, found)
+	}
+	return iter.Close()
 }
 
 // getNewest is lookUp for a key that has been put. It stops at the newest level that has the key,

@@ -13,6 +13,7 @@ import (
 	"google.golang.org/grpc/codes"
 
 	"github.com/longshore-db/longshore/api"
+	"github.com/longshore-db/longshore/internal/base/keys"
 	"github.com/longshore-db/longshore/internal/transport/rpc"
 )
 
@@ -119,7 +120,7 @@ type scatter struct {
 	failed []*api.FailedPart
 }
 
-// run sorts items by key, sends each shard its part, and returns the parts that failed. Items of one key stay in order, in one part.
+// run sorts items by key, sends each shard its part, and returns the parts that failed. Items of one key or key group stay in order, in one part.
 func (s *scatter) run(ctx context.Context, items []item) []*api.FailedPart {
 	ctx, cancel := withDefaultTimeout(ctx)
 	defer cancel()
@@ -131,19 +132,11 @@ func (s *scatter) run(ctx context.Context, items []item) []*api.FailedPart {
 	})
 	var parts errgroup.Group
 	parts.SetLimit(maxParts)
-	start := func(r *route, from []item) (rest []item) {
-		part := r.leading(from)
-		parts.Go(func() error { s.send(ctx, part); return nil })
-		return from[len(part):]
-	}
+	start := func(part []item) { parts.Go(func() error { s.send(ctx, part); return nil }) }
 	// Keys with cached routes go first, so that they work while the catalog is down.
-	var unrouted []item
-	for len(items) > 0 {
-		if r := s.router.routes.find(s.table, items[0].key); r != nil && (unrouted == nil || !bytes.Equal(items[0].key, unrouted[len(unrouted)-1].key)) {
-			items = start(r, items)
-		} else {
-			unrouted, items = append(unrouted, items[0]), items[1:]
-		}
+	routed, unrouted := divide(items, func(key []byte) *route { return s.router.routes.find(s.table, key) })
+	for _, part := range routed {
+		start(part)
 	}
 	for len(unrouted) > 0 {
 		c := call{router: s.router, table: s.table, key: unrouted[0].key}
@@ -151,10 +144,30 @@ func (s *scatter) run(ctx context.Context, items []item) []*api.FailedPart {
 			s.fail(unrouted, err)
 			break
 		}
-		unrouted = start(c.route, unrouted)
+		part := c.route.leading(unrouted)
+		start(part)
+		unrouted = unrouted[len(part):]
 	}
 	_ = parts.Wait() // they return no errors
 	return s.failed
+}
+
+// divide returns the parts of sorted items that find has routes for, and the other items. Another call may
+// add a route at any moment, so find is not asked about a key once an earlier one of its group has had none.
+func divide(items []item, find func(key []byte) *route) (routed [][]item, unrouted []item) {
+	for len(items) > 0 {
+		var r *route
+		if unrouted == nil || !keys.Together(items[0].key, unrouted[len(unrouted)-1].key) {
+			r = find(items[0].key)
+		}
+		if r == nil {
+			unrouted, items = append(unrouted, items[0]), items[1:]
+			continue
+		}
+		part := r.leading(items)
+		routed, items = append(routed, part), items[len(part):]
+	}
+	return routed, unrouted
 }
 
 // send delivers items that were last known to lie in one shard. If that has been split, it goes on with the next.
