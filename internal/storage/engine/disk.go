@@ -53,7 +53,8 @@ type Disk struct {
 	db   *pebble.DB
 	id   uint64
 
-	onlyRead     bool // it belongs to a Stopped
+	onlyRead     bool        // it belongs to a Stopped
+	opened       atomic.Bool // open has succeeded
 	damagedFiles damagedFiles
 
 	folders    []string  // that hold its files; the log folder comes last

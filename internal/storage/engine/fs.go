@@ -23,7 +23,7 @@ const (
 var switchedName = regexp.MustCompile(`^(MANIFEST-|REMOTE-OBJ-CATALOG-|marker\.)`)
 
 // databaseFS adapts a file system for Pebble's journals: its write-ahead logs, MANIFEST and
-// catalog. Pebble treats a failed write to one as fatal, so on a full or read-only disk, or with no
+// catalog. A failed write to one ends the process, so on a full or read-only disk, or with no
 // file descriptor to be had, they wait instead. They are not preallocated either, which would cost an idle node 13 MB.
 type databaseFS struct {
 	vfs.FS
@@ -118,6 +118,8 @@ func (f databaseFS) journal(path string, file vfs.File) vfs.File {
 	file = retryingFile{file, f.disk}
 	if name := f.PathBase(path); journalName.MatchString(name) {
 		return &journalFile{File: file, fs: f, dir: f.PathDir(path), written: journalNote{name: name}}
+	} else if strings.HasPrefix(name, catalogPrefix) {
+		return failStopFile{file, f.disk}
 	}
 	return file
 }

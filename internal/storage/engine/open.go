@@ -47,6 +47,7 @@ func (d *Disk) open(folders []string, foreign string, openRest func(fresh bool) 
 	if err != nil {
 		return errors.Join(fmt.Errorf("open %s: %w", d.dir, err), d.lock.Close())
 	}
+	d.opened.Store(true)
 	return nil
 }
 

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"sync"
 	"sync/atomic"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -23,7 +24,7 @@ type packWriter struct {
 	syncs batcher[struct{}]
 	// listedBy is the number of the first sync of the folder that begins after the file was created. It is set once, before file.
 	listedBy int64
-	// failure is the first failed sync. It is final, since the kernel may have dropped the writes.
+	// failure is the first failed sync, or I/O error of a write. It is final, since the kernel may have dropped the writes.
 	failure atomic.Pointer[error]
 }
 
@@ -38,7 +39,7 @@ func (w *packWriter) WriteAt(b []byte, offset int64) (int, error) {
 		w.mu.RLock()
 		if w.file != nil {
 			defer w.mu.RUnlock()
-			return w.file.WriteAt(b, offset)
+			return w.wrote(w.file.WriteAt(b, offset))
 		}
 		w.mu.RUnlock()
 		if err := w.open(false); err != nil {
@@ -53,13 +54,21 @@ func (w *packWriter) writeDirect(b []byte, offset int64) (int, error) {
 		w.mu.RLock()
 		if w.direct != nil {
 			defer w.mu.RUnlock()
-			return w.direct.WriteAt(b, offset)
+			return w.wrote(w.direct.WriteAt(b, offset))
 		}
 		w.mu.RUnlock()
 		if err := w.open(true); err != nil {
 			return 0, err
 		}
 	}
+}
+
+// wrote passes on the result of a write. A network file system may use that to report that it has lost earlier ones.
+func (w *packWriter) wrote(n int, err error) (int, error) {
+	if errors.Is(err, syscall.EIO) {
+		w.fail(err)
+	}
+	return n, err
 }
 
 // flush writes a range to the disk and waits for it, unless a sync has taken that over.
