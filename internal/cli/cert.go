@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"cmp"
 	"path/filepath"
 	"slices"
 	"time"
@@ -57,7 +56,6 @@ node role. Repeating the command renews the folder's certificate, and keeps its 
 			if err != nil {
 				return err
 			}
-			former := trust.NameIn(to)
 			if err := trust.IssueTo(dir, holder, lifetime, to); err != nil {
 				return err
 			}
@@ -65,11 +63,8 @@ node role. Repeating the command renews the folder's certificate, and keeps its 
 			if err != nil {
 				return err
 			}
-			if err := cmp.Or(trust.RecordIssued(dir, former), trust.RecordIssued(dir, folder.Name)); err != nil {
+			if err := trust.RecordIssued(dir, folder.Name); err != nil {
 				env.logf("The name was not recorded (%v), so `longshore cert revoke` needs --force while the credentials are not in use.", err)
-			}
-			if former != "" && former != folder.Name {
-				env.logf("Copies of the folder's former certificate still work, with no limits. Once none is in use, run: longshore cert revoke %s", former)
 			}
 			if authority, err := trust.Load(dir); err == nil && !slices.Equal(authority.Coordinators, folder.Coordinators) {
 				env.logf("%s is kept, and lists other coordinators than %s. To take those, delete it and run this again.",
@@ -80,7 +75,7 @@ node role. Repeating the command renews the folder's certificate, and keeps its 
 		},
 	}
 	command.Flags().StringVar(&roleName, "role", "", "client, monitor, operator or node")
-	command.Flags().StringVar(&holder.Name, "name", "", "the `name` that logs show and that cert revoke takes (default: the role and a fingerprint)")
+	command.Flags().StringVar(&holder.Name, "name", "", "the `name` that logs show and that cert revoke takes (default: the role and a random number, kept at each renewal)")
 	command.Flags().StringArrayVar(&holder.Tables, "tables", nil, "limit a client to the tables that match this `glob`; may be repeated")
 	command.Flags().BoolVar(&holder.ReadOnly, "read-only", false, "let a client read, but not write")
 	command.Flags().StringVar(&ttl, "ttl", "", "how long the certificate lasts, as a `duration` such as 12h or 30d (default: 5 years)")

@@ -6,16 +6,17 @@ import (
 	"github.com/longshore-db/longshore/internal/transport/trust"
 )
 
-func TestRenewingUnnamedCredentialsSaysHowToRevokeTheFormerOnes(t *testing.T) {
+func TestRenewingUnnamedCredentialsKeepsTheirNameAndLimits(t *testing.T) {
 	authority, app := t.TempDir(), t.TempDir()
 	transcribe(t.Context(), t, "init", "--dir", authority, "--coordinators", "a:1,b:1,c:1").want(0)
 	issue := []string{"cert", "issue", "--cluster", authority, "--role", "client", "--to", app}
 	transcribe(t.Context(), t, issue...).want(0)
-	for _, options := range [][]string{nil, {"--name", "app", "--read-only"}} {
-		former, err := trust.Load(app)
-		if err != nil {
-			t.Fatal(err)
-		}
-		transcribe(t.Context(), t, append(issue, options...)...).want(0, "cert revoke "+former.Name)
+	first, err := trust.Load(app)
+	if err != nil {
+		t.Fatal(err)
+	}
+	transcribe(t.Context(), t, issue...).want(0, first.Name)
+	for _, option := range []string{"--name=app", "--read-only"} {
+		transcribe(t.Context(), t, append(issue, option)...).want(1, "renewing keeps the name and limits")
 	}
 }

@@ -23,7 +23,7 @@ func (c *coordinator) Revoke(ctx context.Context, r *api.RevokeRequest) (*api.Re
 		return nil, invalid(err)
 	}
 	by := rpc.Caller(ctx).Name
-	if r.Name == by {
+	if slices.Contains(rpc.Caller(ctx).Names(), r.Name) {
 		return nil, refusal(fmt.Errorf("%q are the credentials in use; revoke them with another operator's, so that one is left", by))
 	}
 	r.Token = tokenOrNew(r.Token)

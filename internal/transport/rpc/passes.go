@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/x509"
 	"io"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -38,7 +39,7 @@ func (p *pass) withdraw(why error) {
 }
 
 func (p *pass) withdrawIfIn(revoked access.Revoked) {
-	if revoked.Has(p.grant.Name) {
+	if slices.ContainsFunc(p.grant.Names(), revoked.Has) {
 		p.withdraw(access.Denied("the credentials %q have been revoked; new ones need another name", p.grant.Name))
 	}
 }
@@ -70,7 +71,10 @@ func (ps *passes) issue(conn *accepted, cert *x509.Certificate) *pass {
 	})
 	ps.mu.Lock()
 	defer ps.mu.Unlock()
-	ps.open[p], ps.seen[p.grant.Name] = struct{}{}, true
+	ps.open[p] = struct{}{}
+	for _, name := range p.grant.Names() {
+		ps.seen[name] = true
+	}
 	p.withdrawIfIn(ps.revoked)
 	context.AfterFunc(conn.open, func() {
 		expiry.Stop()

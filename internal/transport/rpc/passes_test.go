@@ -70,3 +70,17 @@ func TestAStreamEndsWithItsCertificate(t *testing.T) {
 	_, addr := serve(t, folders.Node, func(*rpc.Server) {})
 	openStream(t, newPool(t, folders.Issue(t, trust.Holder{Role: trust.Client}, 10*time.Second), nil), addr)()
 }
+
+func TestARevocationOfAFormerNameHolds(t *testing.T) {
+	folders := trusttest.Folders(t)
+	server, addr := serve(t, folders.Node, func(*rpc.Server) {})
+	server.Revoke([]*api.Revocation{{Name: "former"}})
+	pool := newPool(t, folders.Issue(t, trust.Holder{Role: trust.Monitor, FormerNames: []string{"other", "former"}}, time.Hour), nil)
+	got := codes.Unavailable
+	for ctx := testContext(t); got == codes.Unavailable && ctx.Err() == nil; {
+		got = call(t, pool.Conn(addr), grpc_health_v1.Health_Check_FullMethodName)
+	}
+	if got != codes.PermissionDenied {
+		t.Errorf("got %v", got)
+	}
+}

@@ -2,7 +2,6 @@ package trust
 
 import (
 	"cmp"
-	"crypto/sha256"
 	"crypto/x509"
 	"crypto/x509/pkix"
 	"errors"
@@ -20,11 +19,13 @@ import (
 // unit limitedUnit instead, and one URI that lists them. Releases that know no limits do not know that unit
 // either, so they allow it nothing. In the same way, a limit that this release does not know leaves no role.
 type Holder struct {
-	// Name is what logs show and revocations match. A certificate that was given none goes by its role and fingerprint.
-	Name     string
-	Role     Role
-	Tables   []string // globs; none means every table
-	ReadOnly bool
+	// Name is what logs show and revocations match. A certificate that stores none goes by its role and a hash of its signed part.
+	Name string
+	// FormerNames are also matched by revocations: see formerNames. A renewal stores them as the certificate's organizations.
+	FormerNames []string
+	Role        Role
+	Tables      []string // globs; none means every table
+	ReadOnly    bool
 }
 
 const (
@@ -85,6 +86,9 @@ func (h Holder) Describe() string {
 	return text
 }
 
+// Names returns every name that revokes the holder's credentials.
+func (h Holder) Names() []string { return append([]string{h.Name}, h.FormerNames...) }
+
 func (h Holder) limited() bool { return h.ReadOnly || len(h.Tables) > 0 }
 
 // limits returns the same URI for the same limits.
@@ -99,6 +103,7 @@ func (h Holder) limits() *url.URL {
 // template returns a certificate with only the fields that describe h.
 func (h Holder) template() *x509.Certificate {
 	cert := &x509.Certificate{Subject: pkix.Name{CommonName: cmp.Or(h.Name, "Longshore "+string(h.Role)), OrganizationalUnit: []string{string(h.Role)}}}
+	cert.Subject.Organization = h.FormerNames
 	if h.limited() {
 		cert.Subject.OrganizationalUnit, cert.URIs = []string{limitedUnit}, []*url.URL{h.limits()}
 	}
@@ -109,7 +114,11 @@ func (h Holder) template() *x509.Certificate {
 func HolderOf(cert *x509.Certificate) Holder {
 	h := issuedTo(cert)
 	if h.Name == "" && h.Role != "" && h.Role != Node {
-		h.Name = fmt.Sprintf("%s-%.6x", h.Role, sha256.Sum256(cert.Raw))
+		former, err := formerNames(h.Role, cert)
+		if err != nil {
+			return Holder{}
+		}
+		h.Name, h.FormerNames = fingerprintName(h.Role, cert.RawTBSCertificate), former
 	}
 	return h
 }
@@ -128,7 +137,7 @@ func issuedTo(cert *x509.Certificate) (h Holder) {
 		}
 	}
 	if h.Role != "" && CheckName(cert.Subject.CommonName) == nil {
-		h.Name = cert.Subject.CommonName
+		h.Name, h.FormerNames = cert.Subject.CommonName, cert.Subject.Organization
 	}
 	return h
 }

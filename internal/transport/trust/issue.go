@@ -72,17 +72,17 @@ func makeAuthority(dir string, coordinators []string, dated time.Time) error {
 	if err := writeKey(dir, AuthorityKeyFile, authority); err != nil {
 		return err
 	}
-	return writeFolder(dir, authority, Holder{Role: Operator}, DefaultLifetime, config{Coordinators: coordinators})
+	return writeFolder(dir, authority, Holder{Role: Operator, Name: randomName(Operator)}, DefaultLifetime, config{Coordinators: coordinators})
 }
 
-// Issue is IssueTo with no name, no limits and the default lifetime.
+// Issue is IssueTo with a generated name, no limits and the default lifetime.
 func Issue(dir string, role Role, to string) error {
 	return IssueTo(dir, Holder{Role: role}, DefaultLifetime, to)
 }
 
 // IssueTo writes a cluster folder for a holder into to, signed by the authority in dir. Issuing again into
 // a folder of the same cluster renews its certificate, and keeps its addresses and the authorities that it trusts.
-// Anyone else's credentials are never replaced, though those without a name or limits may be given some.
+// Anyone else's credentials are never replaced. A new holder without a name gets a random one.
 func IssueTo(dir string, h Holder, lifetime time.Duration, to string) error {
 	if err := h.Check(); err != nil {
 		return err
@@ -110,11 +110,8 @@ func IssueTo(dir string, h Holder, lifetime time.Duration, to string) error {
 			return err
 		}
 	}
-	switch had := holderIn(to, issuedTo); {
-	case had.Role != "" && had.Role != h.Role:
-		return fmt.Errorf("%s holds %s credentials, and renewing keeps the role; pass --role %[2]s, or choose another folder", to, had.Role)
-	case (had.Name != "" || had.limited()) && (had.Name != h.Name || *had.limits() != *h.limits()):
-		return fmt.Errorf("%s holds %s, and renewing keeps the name and limits; pass the same ones, or choose another folder", to, had.Describe())
+	if h, err = holderFor(to, h); err != nil {
+		return err
 	}
 	switch _, err = readConfig(to); {
 	case err == nil:
@@ -148,18 +145,34 @@ func loadAuthority(dir string) (authority tls.Certificate, err error) {
 	return authority, fmt.Errorf("%s is not the key of any certificate in %s; if the authority has been changed, use the new one's folder", AuthorityKeyFile, AuthorityFile)
 }
 
-// NameIn returns the name that revokes a folder's certificate, even an expired one, or "" if there is none.
-func NameIn(dir string) string { return holderIn(dir, HolderOf).Name }
-
-// holderIn returns whom a folder's certificate, even an expired one, was issued to. It is zero if there is none to read.
-func holderIn(dir string, read func(*x509.Certificate) Holder) Holder {
+// certificateIn returns a folder's certificate, even an expired one. It is empty if there is none to read.
+func certificateIn(dir string) *x509.Certificate {
 	text, _ := os.ReadFile(filepath.Join(dir, CertificateFile))
 	if block, _ := pem.Decode(text); block != nil {
 		if cert, err := x509.ParseCertificate(block.Bytes); err == nil {
-			return read(cert)
+			return cert
 		}
 	}
-	return Holder{}
+	return &x509.Certificate{}
+}
+
+// holderFor returns whom to issue a folder's next certificate to. A renewal keeps the names and limits,
+// so that one revocation covers every copy that the folder has had.
+func holderFor(dir string, h Holder) (Holder, error) {
+	had := HolderOf(certificateIn(dir))
+	sameName := h.Name == had.Name || h.Name == "" && generatedName.MatchString(had.Name)
+	switch {
+	case had.Role == "":
+		if h.Name == "" && h.Role != Node {
+			h.Name = randomName(h.Role)
+		}
+		return h, nil
+	case had.Role != h.Role:
+		return h, fmt.Errorf("%s holds %s credentials, and renewing keeps the role; pass --role %[2]s, or choose another folder", dir, had.Role)
+	case !sameName || *had.limits() != *h.limits():
+		return h, fmt.Errorf("%s holds %s, and renewing keeps the name and limits; pass the same ones, or choose another folder", dir, had.Describe())
+	}
+	return had, nil
 }
 
 // refuseCredentials fails if writing a cluster folder into dir would replace a file.
