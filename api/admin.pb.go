@@ -3786,6 +3786,96 @@ func (*RecoverCatalogResponse) Descriptor() ([]byte, []int) {
 	return file_api_admin_proto_rawDescGZIP(), []int{37}
 }
 
+type BootstrapRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BootstrapRequest) Reset() {
+	*x = BootstrapRequest{}
+	mi := &file_api_admin_proto_msgTypes[38]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BootstrapRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BootstrapRequest) ProtoMessage() {}
+
+func (x *BootstrapRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_admin_proto_msgTypes[38]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BootstrapRequest.ProtoReflect.Descriptor instead.
+func (*BootstrapRequest) Descriptor() ([]byte, []int) {
+	return file_api_admin_proto_rawDescGZIP(), []int{38}
+}
+
+type BootstrapResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// This call founded the cluster.
+	Founded bool `protobuf:"varint,1,opt,name=founded,proto3" json:"founded,omitempty"`
+	// Nodes that have joined, and have not stored the cluster's id in time.
+	WaitingFor    []string `protobuf:"bytes,2,rep,name=waiting_for,json=waitingFor,proto3" json:"waiting_for,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BootstrapResponse) Reset() {
+	*x = BootstrapResponse{}
+	mi := &file_api_admin_proto_msgTypes[39]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BootstrapResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BootstrapResponse) ProtoMessage() {}
+
+func (x *BootstrapResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_admin_proto_msgTypes[39]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BootstrapResponse.ProtoReflect.Descriptor instead.
+func (*BootstrapResponse) Descriptor() ([]byte, []int) {
+	return file_api_admin_proto_rawDescGZIP(), []int{39}
+}
+
+func (x *BootstrapResponse) GetFounded() bool {
+	if x != nil {
+		return x.Founded
+	}
+	return false
+}
+
+func (x *BootstrapResponse) GetWaitingFor() []string {
+	if x != nil {
+		return x.WaitingFor
+	}
+	return nil
+}
+
 type RecoverRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The node or coordinator that will never return.
@@ -3802,7 +3892,7 @@ type RecoverRequest struct {
 
 func (x *RecoverRequest) Reset() {
 	*x = RecoverRequest{}
-	mi := &file_api_admin_proto_msgTypes[38]
+	mi := &file_api_admin_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3814,7 +3904,7 @@ func (x *RecoverRequest) String() string {
 func (*RecoverRequest) ProtoMessage() {}
 
 func (x *RecoverRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[38]
+	mi := &file_api_admin_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3827,7 +3917,7 @@ func (x *RecoverRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverRequest.ProtoReflect.Descriptor instead.
 func (*RecoverRequest) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{38}
+	return file_api_admin_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *RecoverRequest) GetGone() string {
@@ -3870,7 +3960,7 @@ type RecoverResponse struct {
 
 func (x *RecoverResponse) Reset() {
 	*x = RecoverResponse{}
-	mi := &file_api_admin_proto_msgTypes[39]
+	mi := &file_api_admin_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3882,7 +3972,7 @@ func (x *RecoverResponse) String() string {
 func (*RecoverResponse) ProtoMessage() {}
 
 func (x *RecoverResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[39]
+	mi := &file_api_admin_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3895,7 +3985,7 @@ func (x *RecoverResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverResponse.ProtoReflect.Descriptor instead.
 func (*RecoverResponse) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{39}
+	return file_api_admin_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *RecoverResponse) GetRisks() []string {
@@ -3921,7 +4011,7 @@ type VerifyRequest struct {
 
 func (x *VerifyRequest) Reset() {
 	*x = VerifyRequest{}
-	mi := &file_api_admin_proto_msgTypes[40]
+	mi := &file_api_admin_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3933,7 +4023,7 @@ func (x *VerifyRequest) String() string {
 func (*VerifyRequest) ProtoMessage() {}
 
 func (x *VerifyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[40]
+	mi := &file_api_admin_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3946,7 +4036,7 @@ func (x *VerifyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyRequest.ProtoReflect.Descriptor instead.
 func (*VerifyRequest) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{40}
+	return file_api_admin_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *VerifyRequest) GetTables() []string {
@@ -3967,7 +4057,7 @@ type VerifyResponse struct {
 
 func (x *VerifyResponse) Reset() {
 	*x = VerifyResponse{}
-	mi := &file_api_admin_proto_msgTypes[41]
+	mi := &file_api_admin_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3979,7 +4069,7 @@ func (x *VerifyResponse) String() string {
 func (*VerifyResponse) ProtoMessage() {}
 
 func (x *VerifyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[41]
+	mi := &file_api_admin_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3992,7 +4082,7 @@ func (x *VerifyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyResponse.ProtoReflect.Descriptor instead.
 func (*VerifyResponse) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{41}
+	return file_api_admin_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *VerifyResponse) GetTables() []*VerifiedTable {
@@ -4029,7 +4119,7 @@ type VerifiedTable struct {
 
 func (x *VerifiedTable) Reset() {
 	*x = VerifiedTable{}
-	mi := &file_api_admin_proto_msgTypes[42]
+	mi := &file_api_admin_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4041,7 +4131,7 @@ func (x *VerifiedTable) String() string {
 func (*VerifiedTable) ProtoMessage() {}
 
 func (x *VerifiedTable) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[42]
+	mi := &file_api_admin_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4054,7 +4144,7 @@ func (x *VerifiedTable) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifiedTable.ProtoReflect.Descriptor instead.
 func (*VerifiedTable) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{42}
+	return file_api_admin_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *VerifiedTable) GetName() string {
@@ -4126,7 +4216,7 @@ type Versions struct {
 
 func (x *Versions) Reset() {
 	*x = Versions{}
-	mi := &file_api_admin_proto_msgTypes[43]
+	mi := &file_api_admin_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4138,7 +4228,7 @@ func (x *Versions) String() string {
 func (*Versions) ProtoMessage() {}
 
 func (x *Versions) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[43]
+	mi := &file_api_admin_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4151,7 +4241,7 @@ func (x *Versions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Versions.ProtoReflect.Descriptor instead.
 func (*Versions) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{43}
+	return file_api_admin_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Versions) GetOldest() uint32 {
@@ -4186,7 +4276,7 @@ type UpgradeRequest struct {
 
 func (x *UpgradeRequest) Reset() {
 	*x = UpgradeRequest{}
-	mi := &file_api_admin_proto_msgTypes[44]
+	mi := &file_api_admin_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4198,7 +4288,7 @@ func (x *UpgradeRequest) String() string {
 func (*UpgradeRequest) ProtoMessage() {}
 
 func (x *UpgradeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[44]
+	mi := &file_api_admin_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4211,7 +4301,7 @@ func (x *UpgradeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpgradeRequest.ProtoReflect.Descriptor instead.
 func (*UpgradeRequest) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{44}
+	return file_api_admin_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *UpgradeRequest) GetFinish() bool {
@@ -4239,7 +4329,7 @@ type UpgradeResponse struct {
 
 func (x *UpgradeResponse) Reset() {
 	*x = UpgradeResponse{}
-	mi := &file_api_admin_proto_msgTypes[45]
+	mi := &file_api_admin_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4251,7 +4341,7 @@ func (x *UpgradeResponse) String() string {
 func (*UpgradeResponse) ProtoMessage() {}
 
 func (x *UpgradeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[45]
+	mi := &file_api_admin_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4264,7 +4354,7 @@ func (x *UpgradeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpgradeResponse.ProtoReflect.Descriptor instead.
 func (*UpgradeResponse) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{45}
+	return file_api_admin_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *UpgradeResponse) GetClusterVersion() uint32 {
@@ -4317,7 +4407,7 @@ type ProcessVersions struct {
 
 func (x *ProcessVersions) Reset() {
 	*x = ProcessVersions{}
-	mi := &file_api_admin_proto_msgTypes[46]
+	mi := &file_api_admin_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4329,7 +4419,7 @@ func (x *ProcessVersions) String() string {
 func (*ProcessVersions) ProtoMessage() {}
 
 func (x *ProcessVersions) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[46]
+	mi := &file_api_admin_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4342,7 +4432,7 @@ func (x *ProcessVersions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProcessVersions.ProtoReflect.Descriptor instead.
 func (*ProcessVersions) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{46}
+	return file_api_admin_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *ProcessVersions) GetName() string {
@@ -4381,7 +4471,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_api_admin_proto_msgTypes[47]
+	mi := &file_api_admin_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4393,7 +4483,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[47]
+	mi := &file_api_admin_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4406,7 +4496,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{47}
+	return file_api_admin_proto_rawDescGZIP(), []int{49}
 }
 
 type StatusResponse struct {
@@ -4427,7 +4517,7 @@ type StatusResponse struct {
 
 func (x *StatusResponse) Reset() {
 	*x = StatusResponse{}
-	mi := &file_api_admin_proto_msgTypes[48]
+	mi := &file_api_admin_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4439,7 +4529,7 @@ func (x *StatusResponse) String() string {
 func (*StatusResponse) ProtoMessage() {}
 
 func (x *StatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[48]
+	mi := &file_api_admin_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4452,7 +4542,7 @@ func (x *StatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusResponse.ProtoReflect.Descriptor instead.
 func (*StatusResponse) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{48}
+	return file_api_admin_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *StatusResponse) GetProblems() []*Problem {
@@ -4516,7 +4606,7 @@ type Problem struct {
 
 func (x *Problem) Reset() {
 	*x = Problem{}
-	mi := &file_api_admin_proto_msgTypes[49]
+	mi := &file_api_admin_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4528,7 +4618,7 @@ func (x *Problem) String() string {
 func (*Problem) ProtoMessage() {}
 
 func (x *Problem) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[49]
+	mi := &file_api_admin_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4541,7 +4631,7 @@ func (x *Problem) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Problem.ProtoReflect.Descriptor instead.
 func (*Problem) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{49}
+	return file_api_admin_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *Problem) GetKind() string {
@@ -4600,7 +4690,7 @@ type RevokeRequest struct {
 
 func (x *RevokeRequest) Reset() {
 	*x = RevokeRequest{}
-	mi := &file_api_admin_proto_msgTypes[50]
+	mi := &file_api_admin_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4612,7 +4702,7 @@ func (x *RevokeRequest) String() string {
 func (*RevokeRequest) ProtoMessage() {}
 
 func (x *RevokeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[50]
+	mi := &file_api_admin_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4625,7 +4715,7 @@ func (x *RevokeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeRequest.ProtoReflect.Descriptor instead.
 func (*RevokeRequest) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{50}
+	return file_api_admin_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *RevokeRequest) GetName() string {
@@ -4664,7 +4754,7 @@ type RevokeResponse struct {
 
 func (x *RevokeResponse) Reset() {
 	*x = RevokeResponse{}
-	mi := &file_api_admin_proto_msgTypes[51]
+	mi := &file_api_admin_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4676,7 +4766,7 @@ func (x *RevokeResponse) String() string {
 func (*RevokeResponse) ProtoMessage() {}
 
 func (x *RevokeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[51]
+	mi := &file_api_admin_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4689,7 +4779,7 @@ func (x *RevokeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeResponse.ProtoReflect.Descriptor instead.
 func (*RevokeResponse) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{51}
+	return file_api_admin_proto_rawDescGZIP(), []int{53}
 }
 
 type ListRevocationsRequest struct {
@@ -4700,7 +4790,7 @@ type ListRevocationsRequest struct {
 
 func (x *ListRevocationsRequest) Reset() {
 	*x = ListRevocationsRequest{}
-	mi := &file_api_admin_proto_msgTypes[52]
+	mi := &file_api_admin_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4712,7 +4802,7 @@ func (x *ListRevocationsRequest) String() string {
 func (*ListRevocationsRequest) ProtoMessage() {}
 
 func (x *ListRevocationsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[52]
+	mi := &file_api_admin_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4725,7 +4815,7 @@ func (x *ListRevocationsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRevocationsRequest.ProtoReflect.Descriptor instead.
 func (*ListRevocationsRequest) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{52}
+	return file_api_admin_proto_rawDescGZIP(), []int{54}
 }
 
 type ListRevocationsResponse struct {
@@ -4738,7 +4828,7 @@ type ListRevocationsResponse struct {
 
 func (x *ListRevocationsResponse) Reset() {
 	*x = ListRevocationsResponse{}
-	mi := &file_api_admin_proto_msgTypes[53]
+	mi := &file_api_admin_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4750,7 +4840,7 @@ func (x *ListRevocationsResponse) String() string {
 func (*ListRevocationsResponse) ProtoMessage() {}
 
 func (x *ListRevocationsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[53]
+	mi := &file_api_admin_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4763,7 +4853,7 @@ func (x *ListRevocationsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRevocationsResponse.ProtoReflect.Descriptor instead.
 func (*ListRevocationsResponse) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{53}
+	return file_api_admin_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *ListRevocationsResponse) GetRevocations() []*Revocation {
@@ -4785,7 +4875,7 @@ type Revocation struct {
 
 func (x *Revocation) Reset() {
 	*x = Revocation{}
-	mi := &file_api_admin_proto_msgTypes[54]
+	mi := &file_api_admin_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4797,7 +4887,7 @@ func (x *Revocation) String() string {
 func (*Revocation) ProtoMessage() {}
 
 func (x *Revocation) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[54]
+	mi := &file_api_admin_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4810,7 +4900,7 @@ func (x *Revocation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Revocation.ProtoReflect.Descriptor instead.
 func (*Revocation) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{54}
+	return file_api_admin_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *Revocation) GetName() string {
@@ -5188,7 +5278,12 @@ const file_api_admin_proto_rawDesc = "" +
 	"\x15RecoverCatalogRequest\x121\n" +
 	"\x04plan\x18\x01 \x01(\v2\x1d.longshore.v1.CatalogRecoveryR\x04plan\x12\x14\n" +
 	"\x05force\x18\x02 \x01(\bR\x05force\"\x18\n" +
-	"\x16RecoverCatalogResponse\"t\n" +
+	"\x16RecoverCatalogResponse\"\x12\n" +
+	"\x10BootstrapRequest\"N\n" +
+	"\x11BootstrapResponse\x12\x18\n" +
+	"\afounded\x18\x01 \x01(\bR\afounded\x12\x1f\n" +
+	"\vwaiting_for\x18\x02 \x03(\tR\n" +
+	"waitingFor\"t\n" +
 	"\x0eRecoverRequest\x12\x12\n" +
 	"\x04gone\x18\x01 \x01(\tR\x04gone\x12\x17\n" +
 	"\adry_run\x18\x02 \x01(\bR\x06dryRun\x12\x16\n" +
@@ -5269,7 +5364,7 @@ const file_api_admin_proto_rawDesc = "" +
 	"\x06Source\x12\x0f\n" +
 	"\vSOURCE_AUTO\x10\x00\x12\x10\n" +
 	"\fSOURCE_STORE\x10\x01\x12\x10\n" +
-	"\fSOURCE_PEERS\x10\x022\xc4\v\n" +
+	"\fSOURCE_PEERS\x10\x022\x92\f\n" +
 	"\x05Admin\x12F\n" +
 	"\aRestore\x12\x1c.longshore.v1.RestoreRequest\x1a\x1d.longshore.v1.RestoreResponse\x128\n" +
 	"\x06Backup\x12\x1b.longshore.v1.BackupRequest\x1a\x11.longshore.v1.Job\x128\n" +
@@ -5284,7 +5379,8 @@ const file_api_admin_proto_rawDesc = "" +
 	"\vChangeTable\x12 .longshore.v1.ChangeTableRequest\x1a!.longshore.v1.ChangeTableResponse\x12O\n" +
 	"\n" +
 	"ChangeNode\x12\x1f.longshore.v1.ChangeNodeRequest\x1a .longshore.v1.ChangeNodeResponse\x12R\n" +
-	"\vLimitRepair\x12 .longshore.v1.LimitRepairRequest\x1a!.longshore.v1.LimitRepairResponse\x12F\n" +
+	"\vLimitRepair\x12 .longshore.v1.LimitRepairRequest\x1a!.longshore.v1.LimitRepairResponse\x12L\n" +
+	"\tBootstrap\x12\x1e.longshore.v1.BootstrapRequest\x1a\x1f.longshore.v1.BootstrapResponse\x12F\n" +
 	"\aRecover\x12\x1c.longshore.v1.RecoverRequest\x1a\x1d.longshore.v1.RecoverResponse\x12^\n" +
 	"\x13PlanCatalogRecovery\x12(.longshore.v1.PlanCatalogRecoveryRequest\x1a\x1d.longshore.v1.CatalogRecovery\x12[\n" +
 	"\x0eRecoverCatalog\x12#.longshore.v1.RecoverCatalogRequest\x1a$.longshore.v1.RecoverCatalogResponse\x12E\n" +
@@ -5307,7 +5403,7 @@ func file_api_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_api_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_api_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 55)
+var file_api_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 57)
 var file_api_admin_proto_goTypes = []any{
 	(Preference)(0),                    // 0: longshore.v1.Preference
 	(Source)(0),                        // 1: longshore.v1.Source
@@ -5352,23 +5448,25 @@ var file_api_admin_proto_goTypes = []any{
 	(*CatalogRecovery)(nil),            // 40: longshore.v1.CatalogRecovery
 	(*RecoverCatalogRequest)(nil),      // 41: longshore.v1.RecoverCatalogRequest
 	(*RecoverCatalogResponse)(nil),     // 42: longshore.v1.RecoverCatalogResponse
-	(*RecoverRequest)(nil),             // 43: longshore.v1.RecoverRequest
-	(*RecoverResponse)(nil),            // 44: longshore.v1.RecoverResponse
-	(*VerifyRequest)(nil),              // 45: longshore.v1.VerifyRequest
-	(*VerifyResponse)(nil),             // 46: longshore.v1.VerifyResponse
-	(*VerifiedTable)(nil),              // 47: longshore.v1.VerifiedTable
-	(*Versions)(nil),                   // 48: longshore.v1.Versions
-	(*UpgradeRequest)(nil),             // 49: longshore.v1.UpgradeRequest
-	(*UpgradeResponse)(nil),            // 50: longshore.v1.UpgradeResponse
-	(*ProcessVersions)(nil),            // 51: longshore.v1.ProcessVersions
-	(*StatusRequest)(nil),              // 52: longshore.v1.StatusRequest
-	(*StatusResponse)(nil),             // 53: longshore.v1.StatusResponse
-	(*Problem)(nil),                    // 54: longshore.v1.Problem
-	(*RevokeRequest)(nil),              // 55: longshore.v1.RevokeRequest
-	(*RevokeResponse)(nil),             // 56: longshore.v1.RevokeResponse
-	(*ListRevocationsRequest)(nil),     // 57: longshore.v1.ListRevocationsRequest
-	(*ListRevocationsResponse)(nil),    // 58: longshore.v1.ListRevocationsResponse
-	(*Revocation)(nil),                 // 59: longshore.v1.Revocation
+	(*BootstrapRequest)(nil),           // 43: longshore.v1.BootstrapRequest
+	(*BootstrapResponse)(nil),          // 44: longshore.v1.BootstrapResponse
+	(*RecoverRequest)(nil),             // 45: longshore.v1.RecoverRequest
+	(*RecoverResponse)(nil),            // 46: longshore.v1.RecoverResponse
+	(*VerifyRequest)(nil),              // 47: longshore.v1.VerifyRequest
+	(*VerifyResponse)(nil),             // 48: longshore.v1.VerifyResponse
+	(*VerifiedTable)(nil),              // 49: longshore.v1.VerifiedTable
+	(*Versions)(nil),                   // 50: longshore.v1.Versions
+	(*UpgradeRequest)(nil),             // 51: longshore.v1.UpgradeRequest
+	(*UpgradeResponse)(nil),            // 52: longshore.v1.UpgradeResponse
+	(*ProcessVersions)(nil),            // 53: longshore.v1.ProcessVersions
+	(*StatusRequest)(nil),              // 54: longshore.v1.StatusRequest
+	(*StatusResponse)(nil),             // 55: longshore.v1.StatusResponse
+	(*Problem)(nil),                    // 56: longshore.v1.Problem
+	(*RevokeRequest)(nil),              // 57: longshore.v1.RevokeRequest
+	(*RevokeResponse)(nil),             // 58: longshore.v1.RevokeResponse
+	(*ListRevocationsRequest)(nil),     // 59: longshore.v1.ListRevocationsRequest
+	(*ListRevocationsResponse)(nil),    // 60: longshore.v1.ListRevocationsResponse
+	(*Revocation)(nil),                 // 61: longshore.v1.Revocation
 }
 var file_api_admin_proto_depIdxs = []int32{
 	1,  // 0: longshore.v1.RestoreRequest.source:type_name -> longshore.v1.Source
@@ -5393,19 +5491,19 @@ var file_api_admin_proto_depIdxs = []int32{
 	0,  // 19: longshore.v1.ControlJobRequest.prefer:type_name -> longshore.v1.Preference
 	28, // 20: longshore.v1.ListShardsResponse.shards:type_name -> longshore.v1.Shard
 	31, // 21: longshore.v1.ListNodesResponse.nodes:type_name -> longshore.v1.Node
-	48, // 22: longshore.v1.Node.versions:type_name -> longshore.v1.Versions
+	50, // 22: longshore.v1.Node.versions:type_name -> longshore.v1.Versions
 	3,  // 23: longshore.v1.ChangeTableRequest.action:type_name -> longshore.v1.ChangeTableRequest.Action
 	33, // 24: longshore.v1.ChangeTableRequest.tables:type_name -> longshore.v1.NamedTable
 	4,  // 25: longshore.v1.ChangeNodeRequest.action:type_name -> longshore.v1.ChangeNodeRequest.Action
 	40, // 26: longshore.v1.RecoverCatalogRequest.plan:type_name -> longshore.v1.CatalogRecovery
-	47, // 27: longshore.v1.VerifyResponse.tables:type_name -> longshore.v1.VerifiedTable
-	51, // 28: longshore.v1.UpgradeResponse.processes:type_name -> longshore.v1.ProcessVersions
-	48, // 29: longshore.v1.ProcessVersions.versions:type_name -> longshore.v1.Versions
-	54, // 30: longshore.v1.StatusResponse.problems:type_name -> longshore.v1.Problem
+	49, // 27: longshore.v1.VerifyResponse.tables:type_name -> longshore.v1.VerifiedTable
+	53, // 28: longshore.v1.UpgradeResponse.processes:type_name -> longshore.v1.ProcessVersions
+	50, // 29: longshore.v1.ProcessVersions.versions:type_name -> longshore.v1.Versions
+	56, // 30: longshore.v1.StatusResponse.problems:type_name -> longshore.v1.Problem
 	31, // 31: longshore.v1.StatusResponse.nodes:type_name -> longshore.v1.Node
 	12, // 32: longshore.v1.StatusResponse.jobs:type_name -> longshore.v1.Job
 	12, // 33: longshore.v1.StatusResponse.last_backup:type_name -> longshore.v1.Job
-	59, // 34: longshore.v1.ListRevocationsResponse.revocations:type_name -> longshore.v1.Revocation
+	61, // 34: longshore.v1.ListRevocationsResponse.revocations:type_name -> longshore.v1.Revocation
 	5,  // 35: longshore.v1.Admin.Restore:input_type -> longshore.v1.RestoreRequest
 	10, // 36: longshore.v1.Admin.Backup:input_type -> longshore.v1.BackupRequest
 	22, // 37: longshore.v1.Admin.GetJob:input_type -> longshore.v1.GetJobRequest
@@ -5417,35 +5515,37 @@ var file_api_admin_proto_depIdxs = []int32{
 	32, // 43: longshore.v1.Admin.ChangeTable:input_type -> longshore.v1.ChangeTableRequest
 	35, // 44: longshore.v1.Admin.ChangeNode:input_type -> longshore.v1.ChangeNodeRequest
 	37, // 45: longshore.v1.Admin.LimitRepair:input_type -> longshore.v1.LimitRepairRequest
-	43, // 46: longshore.v1.Admin.Recover:input_type -> longshore.v1.RecoverRequest
-	39, // 47: longshore.v1.Admin.PlanCatalogRecovery:input_type -> longshore.v1.PlanCatalogRecoveryRequest
-	41, // 48: longshore.v1.Admin.RecoverCatalog:input_type -> longshore.v1.RecoverCatalogRequest
-	45, // 49: longshore.v1.Admin.Verify:input_type -> longshore.v1.VerifyRequest
-	52, // 50: longshore.v1.Admin.Status:input_type -> longshore.v1.StatusRequest
-	49, // 51: longshore.v1.Admin.Upgrade:input_type -> longshore.v1.UpgradeRequest
-	55, // 52: longshore.v1.Admin.Revoke:input_type -> longshore.v1.RevokeRequest
-	57, // 53: longshore.v1.Admin.ListRevocations:input_type -> longshore.v1.ListRevocationsRequest
-	7,  // 54: longshore.v1.Admin.Restore:output_type -> longshore.v1.RestoreResponse
-	12, // 55: longshore.v1.Admin.Backup:output_type -> longshore.v1.Job
-	12, // 56: longshore.v1.Admin.GetJob:output_type -> longshore.v1.Job
-	17, // 57: longshore.v1.Admin.ListJobTables:output_type -> longshore.v1.ListJobTablesResponse
-	24, // 58: longshore.v1.Admin.ListJobs:output_type -> longshore.v1.ListJobsResponse
-	12, // 59: longshore.v1.Admin.ControlJob:output_type -> longshore.v1.Job
-	27, // 60: longshore.v1.Admin.ListShards:output_type -> longshore.v1.ListShardsResponse
-	30, // 61: longshore.v1.Admin.ListNodes:output_type -> longshore.v1.ListNodesResponse
-	34, // 62: longshore.v1.Admin.ChangeTable:output_type -> longshore.v1.ChangeTableResponse
-	36, // 63: longshore.v1.Admin.ChangeNode:output_type -> longshore.v1.ChangeNodeResponse
-	38, // 64: longshore.v1.Admin.LimitRepair:output_type -> longshore.v1.LimitRepairResponse
-	44, // 65: longshore.v1.Admin.Recover:output_type -> longshore.v1.RecoverResponse
-	40, // 66: longshore.v1.Admin.PlanCatalogRecovery:output_type -> longshore.v1.CatalogRecovery
-	42, // 67: longshore.v1.Admin.RecoverCatalog:output_type -> longshore.v1.RecoverCatalogResponse
-	46, // 68: longshore.v1.Admin.Verify:output_type -> longshore.v1.VerifyResponse
-	53, // 69: longshore.v1.Admin.Status:output_type -> longshore.v1.StatusResponse
-	50, // 70: longshore.v1.Admin.Upgrade:output_type -> longshore.v1.UpgradeResponse
-	56, // 71: longshore.v1.Admin.Revoke:output_type -> longshore.v1.RevokeResponse
-	58, // 72: longshore.v1.Admin.ListRevocations:output_type -> longshore.v1.ListRevocationsResponse
-	54, // [54:73] is the sub-list for method output_type
-	35, // [35:54] is the sub-list for method input_type
+	43, // 46: longshore.v1.Admin.Bootstrap:input_type -> longshore.v1.BootstrapRequest
+	45, // 47: longshore.v1.Admin.Recover:input_type -> longshore.v1.RecoverRequest
+	39, // 48: longshore.v1.Admin.PlanCatalogRecovery:input_type -> longshore.v1.PlanCatalogRecoveryRequest
+	41, // 49: longshore.v1.Admin.RecoverCatalog:input_type -> longshore.v1.RecoverCatalogRequest
+	47, // 50: longshore.v1.Admin.Verify:input_type -> longshore.v1.VerifyRequest
+	54, // 51: longshore.v1.Admin.Status:input_type -> longshore.v1.StatusRequest
+	51, // 52: longshore.v1.Admin.Upgrade:input_type -> longshore.v1.UpgradeRequest
+	57, // 53: longshore.v1.Admin.Revoke:input_type -> longshore.v1.RevokeRequest
+	59, // 54: longshore.v1.Admin.ListRevocations:input_type -> longshore.v1.ListRevocationsRequest
+	7,  // 55: longshore.v1.Admin.Restore:output_type -> longshore.v1.RestoreResponse
+	12, // 56: longshore.v1.Admin.Backup:output_type -> longshore.v1.Job
+	12, // 57: longshore.v1.Admin.GetJob:output_type -> longshore.v1.Job
+	17, // 58: longshore.v1.Admin.ListJobTables:output_type -> longshore.v1.ListJobTablesResponse
+	24, // 59: longshore.v1.Admin.ListJobs:output_type -> longshore.v1.ListJobsResponse
+	12, // 60: longshore.v1.Admin.ControlJob:output_type -> longshore.v1.Job
+	27, // 61: longshore.v1.Admin.ListShards:output_type -> longshore.v1.ListShardsResponse
+	30, // 62: longshore.v1.Admin.ListNodes:output_type -> longshore.v1.ListNodesResponse
+	34, // 63: longshore.v1.Admin.ChangeTable:output_type -> longshore.v1.ChangeTableResponse
+	36, // 64: longshore.v1.Admin.ChangeNode:output_type -> longshore.v1.ChangeNodeResponse
+	38, // 65: longshore.v1.Admin.LimitRepair:output_type -> longshore.v1.LimitRepairResponse
+	44, // 66: longshore.v1.Admin.Bootstrap:output_type -> longshore.v1.BootstrapResponse
+	46, // 67: longshore.v1.Admin.Recover:output_type -> longshore.v1.RecoverResponse
+	40, // 68: longshore.v1.Admin.PlanCatalogRecovery:output_type -> longshore.v1.CatalogRecovery
+	42, // 69: longshore.v1.Admin.RecoverCatalog:output_type -> longshore.v1.RecoverCatalogResponse
+	48, // 70: longshore.v1.Admin.Verify:output_type -> longshore.v1.VerifyResponse
+	55, // 71: longshore.v1.Admin.Status:output_type -> longshore.v1.StatusResponse
+	52, // 72: longshore.v1.Admin.Upgrade:output_type -> longshore.v1.UpgradeResponse
+	58, // 73: longshore.v1.Admin.Revoke:output_type -> longshore.v1.RevokeResponse
+	60, // 74: longshore.v1.Admin.ListRevocations:output_type -> longshore.v1.ListRevocationsResponse
+	55, // [55:75] is the sub-list for method output_type
+	35, // [35:55] is the sub-list for method input_type
 	35, // [35:35] is the sub-list for extension type_name
 	35, // [35:35] is the sub-list for extension extendee
 	0,  // [0:35] is the sub-list for field type_name
@@ -5463,7 +5563,7 @@ func file_api_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_admin_proto_rawDesc), len(file_api_admin_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   55,
+			NumMessages:   57,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

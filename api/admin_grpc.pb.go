@@ -30,6 +30,7 @@ const (
 	Admin_ChangeTable_FullMethodName         = "/longshore.v1.Admin/ChangeTable"
 	Admin_ChangeNode_FullMethodName          = "/longshore.v1.Admin/ChangeNode"
 	Admin_LimitRepair_FullMethodName         = "/longshore.v1.Admin/LimitRepair"
+	Admin_Bootstrap_FullMethodName           = "/longshore.v1.Admin/Bootstrap"
 	Admin_Recover_FullMethodName             = "/longshore.v1.Admin/Recover"
 	Admin_PlanCatalogRecovery_FullMethodName = "/longshore.v1.Admin/PlanCatalogRecovery"
 	Admin_RecoverCatalog_FullMethodName      = "/longshore.v1.Admin/RecoverCatalog"
@@ -67,6 +68,9 @@ type AdminClient interface {
 	ChangeNode(ctx context.Context, in *ChangeNodeRequest, opts ...grpc.CallOption) (*ChangeNodeResponse, error)
 	// LimitRepair sets or reads the limit on copying replicas between nodes.
 	LimitRepair(ctx context.Context, in *LimitRepairRequest, opts ...grpc.CallOption) (*LimitRepairResponse, error)
+	// Bootstrap founds a new cluster. It is refused if a running process has belonged to one, and changes nothing in one that serves.
+	// Until then, calls fail as unavailable, apart from ListNodes, Status and those that recover.
+	Bootstrap(ctx context.Context, in *BootstrapRequest, opts ...grpc.CallOption) (*BootstrapResponse, error)
 	// Recover is served by every coordinator, since it may be needed to get a leader.
 	Recover(ctx context.Context, in *RecoverRequest, opts ...grpc.CallOption) (*RecoverResponse, error)
 	// PlanCatalogRecovery looks for the latest copy of the catalog, and changes nothing that is in use.
@@ -219,6 +223,16 @@ func (c *adminClient) LimitRepair(ctx context.Context, in *LimitRepairRequest, o
 	return out, nil
 }
 
+func (c *adminClient) Bootstrap(ctx context.Context, in *BootstrapRequest, opts ...grpc.CallOption) (*BootstrapResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(BootstrapResponse)
+	err := c.cc.Invoke(ctx, Admin_Bootstrap_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *adminClient) Recover(ctx context.Context, in *RecoverRequest, opts ...grpc.CallOption) (*RecoverResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(RecoverResponse)
@@ -335,6 +349,9 @@ type AdminServer interface {
 	ChangeNode(context.Context, *ChangeNodeRequest) (*ChangeNodeResponse, error)
 	// LimitRepair sets or reads the limit on copying replicas between nodes.
 	LimitRepair(context.Context, *LimitRepairRequest) (*LimitRepairResponse, error)
+	// Bootstrap founds a new cluster. It is refused if a running process has belonged to one, and changes nothing in one that serves.
+	// Until then, calls fail as unavailable, apart from ListNodes, Status and those that recover.
+	Bootstrap(context.Context, *BootstrapRequest) (*BootstrapResponse, error)
 	// Recover is served by every coordinator, since it may be needed to get a leader.
 	Recover(context.Context, *RecoverRequest) (*RecoverResponse, error)
 	// PlanCatalogRecovery looks for the latest copy of the catalog, and changes nothing that is in use.
@@ -391,6 +408,9 @@ func (UnimplementedAdminServer) ChangeNode(context.Context, *ChangeNodeRequest) 
 }
 func (UnimplementedAdminServer) LimitRepair(context.Context, *LimitRepairRequest) (*LimitRepairResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method LimitRepair not implemented")
+}
+func (UnimplementedAdminServer) Bootstrap(context.Context, *BootstrapRequest) (*BootstrapResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method Bootstrap not implemented")
 }
 func (UnimplementedAdminServer) Recover(context.Context, *RecoverRequest) (*RecoverResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Recover not implemented")
@@ -621,6 +641,24 @@ func _Admin_LimitRepair_Handler(srv interface{}, ctx context.Context, dec func(i
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Admin_Bootstrap_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(BootstrapRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).Bootstrap(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_Bootstrap_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).Bootstrap(ctx, req.(*BootstrapRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Admin_Recover_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(RecoverRequest)
 	if err := dec(in); err != nil {
@@ -800,6 +838,10 @@ var Admin_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "LimitRepair",
 			Handler:    _Admin_LimitRepair_Handler,
+		},
+		{
+			MethodName: "Bootstrap",
+			Handler:    _Admin_Bootstrap_Handler,
 		},
 		{
 			MethodName: "Recover",

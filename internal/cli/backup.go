@@ -72,7 +72,6 @@ With --every, the job keeps adding points until it is cancelled. The command ret
 		if err != nil {
 			return err
 		}
-		a.folder.NoteFounded()
 		if job.Repeated {
 			env.logf("Job %s ended at %s. This command backed up nothing, and that backup lacks any later writes.", printable(job.Id), date(job.EndedUnixMs))
 		} else {

@@ -21,11 +21,9 @@ func newInitCommand(env *environment) *cobra.Command {
 DIR holds the authority's key. Keep it safe, and off the cluster's machines: they get folders of
 their own from "longshore cert issue".
 
-Start the coordinators within an hour. Later, empty processes may as well have lost their disks,
-so they wait for "longshore recover --catalog --force".
+Once the coordinators and nodes are started, found the cluster with "longshore bootstrap".
 
-For a cluster that exists already, pass --replaces instead of --coordinators. Its processes then
-cannot pass for a new cluster in that hour.`,
+For a cluster that exists already, --replaces takes the coordinators from one of its folders.`,
 		Example: `  longshore init --dir authority --coordinators c1.example:7400,c2.example:7400,c3.example:7400
   longshore cert issue --cluster authority --role node --to node-credentials
   longshore init --dir new-authority --replaces authority`,

@@ -33,7 +33,7 @@ func (env *environment) recoverCatalog(ctx context.Context, a *admin, force, dry
 	case plan.Serving:
 		return env.result(result, "The catalog is serving, so there is nothing to recover.")
 	case plan.Empty && !force:
-		return fmt.Errorf("nothing was changed: %s. Only if the cluster never had a table, or every disk is lost, add --force to start an empty catalog", plan.Obstacle)
+		return fmt.Errorf("nothing was changed: %s. Only if the cluster is new, or every disk is lost, run `longshore bootstrap`", plan.Obstacle)
 	case plan.Empty:
 		report = "No running process has a copy of the catalog.\nStarting an empty one may lose data:" + listRisks(plan.Risks)
 	case plan.Lineage == 0:
@@ -59,7 +59,6 @@ func (env *environment) recoverCatalog(ctx context.Context, a *admin, force, dry
 	} else if err != nil {
 		return fmt.Errorf("outcome unknown: %w; it is safe to run the command again", err)
 	}
-	a.folder.NoteFounded()
 	if plan.Empty {
 		return env.result(result, "The cluster has a new, empty catalog. %s", report)
 	}

@@ -118,7 +118,6 @@ func (env *environment) restore(ctx context.Context, a *admin, request *api.Rest
 	if err != nil {
 		return err
 	}
-	a.folder.NoteFounded()
 	job := reply.Job
 	switch id, tables, size := printable(job.Id), counted(job.Tables, "table"), units.Size(job.Bytes); {
 	case job.Repeated:

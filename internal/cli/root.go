@@ -73,6 +73,7 @@ func newRootCommand(env *environment) *cobra.Command {
 		newInitCommand(env),
 		newCertCommand(env),
 		newServeCommand(env),
+		newBootstrapCommand(env),
 	})
 	root.AddCommand(newLabCommand(env), newVersionCommand(env))
 	return root

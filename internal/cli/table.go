@@ -42,7 +42,6 @@ func (env *environment) changesTable(action api.ChangeTableRequest_Action, done 
 		if _, err := change(ctx, a, a.ChangeTable, request, "`longshore tables` shows whether the change was made"); err != nil {
 			return err
 		}
-		a.folder.NoteFounded()
 		return env.result(result, "%s %s.", done, printable(subject))
 	})
 }

@@ -18,9 +18,8 @@ import (
 // A catalog is in one of three states:
 //
 //   - Kept. Its keepers approve each leader, store each change and confirm each read: see package keptlog.
-//   - Blank. It has never had a table or a job, so it has nothing to lose, and has no keepers and no cluster id.
-//     Its first table or job founds it. Coordinators whose disks were all lost start with one, so it stops as soon as
-//     a node shows that it has followed a founded catalog. founding.go says what it may do until then.
+//   - Blank. It has no keepers and no cluster id, and only lists its processes until an operator founds it: see founding.go.
+//     Coordinators whose disks were all lost start with one, so it stops while a node runs that has followed a founded catalog.
 //   - From a release without keepers. It serves nothing until it has appointed them, which it does once most of its
 //     nodes have shown that they know of nothing later. Most must then store the news before it accepts a change, so that
 //     a copy of the same disks cannot do likewise afterwards.
@@ -32,9 +31,6 @@ func (c *coordinator) openLog(ctx context.Context) (_ *keptlog.Writer, err error
 	r := c.recovery.Swap(nil)
 	if r != nil {
 		defer func() { r.done <- err }()
-	}
-	if err := c.checkFoundedOnce(); err != nil {
-		return nil, err
 	}
 	// Until an upgrade can begin, nothing is stored that would keep the earlier release from starting again.
 	if r == nil && c.kept.State.Head() == nil && !c.blank() {
@@ -88,7 +84,7 @@ func outdates(h *pb.Hello, c *catalog.Catalog) bool {
 func (c *coordinator) heardFrom(h *pb.Hello) {
 	c.quorum.Relocate(h.GetName(), h.GetAddress())
 	c.contacts.note(h)
-	if l := c.leader.Load(); l != nil && h.GetCluster() != 0 && (c.kept.State.Head() == nil || c.disputedBy(h)) {
+	if l := c.leader.Load(); l != nil && h.GetCluster() != 0 && c.kept.State.Head() == nil {
 		l.resign()
 	}
 }
@@ -101,16 +97,21 @@ func (c *coordinator) blank() bool {
 
 // checkUnkept fails unless a catalog without keepers may lead, and appoints them if it is not blank.
 func (c *coordinator) checkUnkept(ctx context.Context) error {
-	var holders []keptlog.Holder
-	blank := c.blank()
-	if !blank {
-		holders = c.findHolders(ctx)
+	if c.blank() {
+		return c.checkNew(ctx)
 	}
-	keepers, err := c.firstKeepers(holders)
-	if err != nil || blank {
+	keepers, err := c.firstKeepers(c.findHolders(ctx))
+	if err != nil {
 		return err
 	}
 	return c.kept.Begin(ctx, keepers)
+}
+
+// lacksCatalog says that the named processes know of a catalog which the coordinators do not have.
+func lacksCatalog(names []string) error {
+	slices.Sort(names)
+	return wait{fmt.Errorf("the coordinators' disks do not hold the catalog that nodes have followed (%s); leave the nodes' data as it is, and %s",
+		units.Some(slices.Compact(names)), recoverAdvice)}
 }
 
 // firstKeepers chooses keepers for a catalog that has none. It fails if any process knows of a later catalog.
@@ -130,12 +131,8 @@ func (c *coordinator) firstKeepers(holders []keptlog.Holder) ([]*keeperpb.Keeper
 			}
 		}
 	}
-	if slices.Sort(later); len(later) > 0 {
-		return nil, wait{fmt.Errorf("the coordinators' disks do not hold the catalog that nodes have followed (%s); leave the nodes' data as it is, and %s",
-			units.Some(slices.Compact(later)), recoverAdvice)}
-	}
-	if c.catalog.Cluster() == 0 {
-		return nil, nil
+	if len(later) > 0 {
+		return nil, lacksCatalog(later)
 	}
 	if err := checkRebuilt(c.catalog, c.quorum.LastRebuild(), c.contacts.all()); err != nil {
 		return nil, wait{err}

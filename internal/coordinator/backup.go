@@ -30,7 +30,7 @@ func (c *coordinator) Backup(ctx context.Context, r *api.BackupRequest) (*api.Jo
 	if err := checkBackup(r); err != nil {
 		return nil, invalid(err)
 	}
-	l, err := c.authoritative(ctx)
+	l, err := c.confirmed(ctx)
 	if err != nil {
 		return nil, err
 	}

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"time"
 
 	"google.golang.org/grpc"
 
@@ -19,19 +20,20 @@ import (
 type contacts struct {
 	mu      sync.Mutex
 	hellos  map[string]*pb.Hello // the last from each name in this run, admitted or not
+	called  map[string]time.Time // when that came
 	keepers map[uint64]string    // by disk: the address to try next
 	givenUp map[uint64]bool      // by disk: keepers that an operator has given up in this run
 }
 
 func newContacts() *contacts {
-	return &contacts{hellos: map[string]*pb.Hello{}, keepers: map[uint64]string{}, givenUp: map[uint64]bool{}}
+	return &contacts{hellos: map[string]*pb.Hello{}, called: map[string]time.Time{}, keepers: map[uint64]string{}, givenUp: map[uint64]bool{}}
 }
 
 func (k *contacts) note(h *pb.Hello) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	if h.GetAddress() != "" {
-		k.hellos[h.Name] = h
+		k.hellos[h.Name], k.called[h.Name] = h, time.Now()
 	}
 }
 
@@ -39,6 +41,18 @@ func (k *contacts) all() map[string]*pb.Hello {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	return maps.Clone(k.hellos)
+}
+
+// boundCallers names the nodes that have followed a catalog and have just called, as a node without a session keeps doing.
+func (k *contacts) boundCallers() (names []string) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	for name, h := range k.hellos {
+		if h.Cluster != 0 && time.Since(k.called[name]) < silence {
+			names = append(names, name)
+		}
+	}
+	return names
 }
 
 func (k *contacts) giveUp(disk uint64) {

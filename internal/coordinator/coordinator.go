@@ -7,7 +7,6 @@ import (
 	"io"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/internal/base/parallel"
@@ -30,7 +29,6 @@ type coordinator struct {
 	pb.UnimplementedControlServer
 
 	process.Config
-	started time.Time
 	pool    *rpc.Pool
 	quorum  *raftgroup.Quorum
 	leader  atomic.Pointer[leader] // nil unless this process leads
@@ -66,7 +64,7 @@ func Run(ctx context.Context, config process.Config) error { return process.Run(
 
 func serve(ctx context.Context, config process.Config) (err error) {
 	c := &coordinator{
-		Config: config, started: time.Now(), pool: rpc.NewPool(config.Folder, config.Dial),
+		Config: config, pool: rpc.NewPool(config.Folder, config.Dial),
 		catalog: catalog.New(), applied: make(chan struct{}), opened: make(chan struct{}), contacts: newContacts(),
 	}
 	c.tables, c.readers = directory.ForLeader(c.fetchListing), make(chan struct{}, maxReaders)
@@ -148,7 +146,6 @@ func (c *coordinator) Apply(index uint64, command []byte) (any, error) {
 	close(c.applied)
 	c.applied = make(chan struct{})
 	c.mu.Unlock()
-	c.noteFounded()
 	return errs, c.followVersion()
 }
 
@@ -184,7 +181,6 @@ func (c *coordinator) Load(r io.Reader) error {
 	c.catalog = loaded
 	c.standBy()
 	c.mu.Unlock()
-	c.noteFounded()
 	return c.followVersion()
 }
 

@@ -30,7 +30,7 @@ const (
 
 // Locate implements api.DirectoryServer. Nodes rely on it to keep unreported tables unreadable.
 func (c *coordinator) Locate(ctx context.Context, r *api.LocateRequest) (*api.LocateResponse, error) {
-	l, err := c.authoritative(ctx)
+	l, err := c.confirmed(ctx)
 	if err != nil {
 		return nil, err
 	}

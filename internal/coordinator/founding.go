@@ -2,109 +2,170 @@ package coordinator
 
 import (
 	"context"
+	"fmt"
+	"math/rand/v2"
+	"slices"
 	"time"
+
+	"google.golang.org/grpc/status"
 
 	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/internal/base/parallel"
 	"github.com/longshore-db/longshore/internal/coordinator/keptlog"
+	"github.com/longshore-db/longshore/internal/keeper/keeperpb"
 	"github.com/longshore-db/longshore/internal/pb"
 )
 
-// A blank catalog is a new cluster's, or stands in for one that its coordinators have lost, and nothing on their disks says which.
-// So it denies a table, or is founded by a first table or job, only while its cluster folder permits that (see trust.Folder.MayFound)
-// and two nodes show that they have followed no catalog. Otherwise it only lists its processes, until an operator
-// recovers the lost catalog or orders a new one.
+// A blank catalog is a new cluster's, or stands in for one that its coordinators have lost, and no server can tell which.
+// So only an operator's order founds it. The timers here decide how long that order waits, and nothing is founded without it.
 
-var (
-	errNotNew = api.Errorf(api.Reason_REASON_UNAVAILABLE, "unavailable: the coordinators have no catalog, and their cluster is not new; "+
-		"if it ever had tables, start the nodes, leave the nodes' data as it is, and %s; to start with no tables, add --force", recoverAdvice)
-	errFewNodes = api.Errorf(api.Reason_REASON_UNAVAILABLE, "unavailable: the coordinators have no tables, and fewer than two nodes "+
-		"are there to confirm that the cluster is new; start the nodes")
+const (
+	// foundingNodes is how many nodes a new catalog needs among its keepers, so that the coordinators are never a quorum.
+	foundingNodes = 2
+	// tableNodes is how many nodes a table needs. A founding waits for stragglerWait if it has fewer.
+	tableNodes    = 3
+	stragglerWait = 3 * time.Second
+	// startWait is how long an order waits for a cluster that has had a catalog to serve, since it may have just been started.
+	startWait = 15 * time.Second
+	// bindWait is how long it waits for the nodes to store the cluster's id.
+	bindWait = 30 * time.Second
+	// reportsCluster is the first version whose nodes set pb.Report.Cluster.
+	reportsCluster = 5
 )
 
-// authoritative is confirmed, for a call that may deny that a table exists.
-func (c *coordinator) authoritative(ctx context.Context) (*leader, error) {
-	l, err := c.confirmed(ctx)
+var errFewNodes = api.Errorf(api.Reason_REASON_UNAVAILABLE, "unavailable: a new cluster needs two nodes, and three for a table; start the nodes")
+
+// Bootstrap implements api.AdminServer.
+func (c *coordinator) Bootstrap(ctx context.Context, _ *api.BootstrapRequest) (*api.BootstrapResponse, error) {
+	l, err := c.leaderToFound(ctx)
 	if err != nil {
 		return nil, err
 	}
-	return l, l.mayDenyTables(ctx)
-}
-
-// mayDenyTables fails for a blank catalog that is not known to be a new cluster's.
-func (l *leader) mayDenyTables(ctx context.Context) error {
-	// In this order, a catalog that was recovered since the call began is not mistaken for this leader's.
-	switch kept := l.kept.State.Head() != nil; {
-	case l.ctx.Err() != nil:
-		return errDeposed
-	case kept:
-		return nil
-	case l.catalogMissing():
-		return errNotNew
+	founded, err := l.found(ctx)
+	if err != nil {
+		return nil, err
 	}
-	return l.needBlankNodes(ctx)
+	unbound, err := l.awaitBindings(ctx, founded)
+	return &api.BootstrapResponse{Founded: founded, WaitingFor: unbound}, err
 }
 
-// catalogMissing reports whether the catalog is blank, and needs an operator's order to be founded.
-func (l *leader) catalogMissing() bool {
-	// In this order, a founding between the two checks is not mistaken for an earlier one.
-	return !l.Folder.MayFound(l.started) && l.kept.State.Head() == nil
-}
-
-// needBlankNodes fails unless two nodes have joined a blank catalog, which admits none that has followed another.
-func (l *leader) needBlankNodes(ctx context.Context) error {
-	if err := l.informed(ctx); err != nil {
-		return err
+// leaderToFound is confirmedOrBlank, but refuses for good if the cluster has had a catalog and does not come to serve.
+func (c *coordinator) leaderToFound(ctx context.Context) (*leader, error) {
+	l, err := c.confirmedOrBlank(ctx)
+	if err == nil || c.anotherLeads() {
+		return l, err
 	}
-	defer l.rlock()()
-	if len(l.sessions) < 2 {
-		return errFewNodes
+	notNew := c.checkNew(ctx)
+	if notNew == nil && c.blank() {
+		return nil, err
 	}
-	return nil
-}
-
-// founds reports whether a command would give a blank catalog something to lose.
-func founds(command *pb.Command) bool {
-	switch command.Kind.(type) {
-	case *pb.Command_ChangeTable, *pb.Command_StageClaims, *pb.Command_OpenJob, *pb.Command_OpenBackup:
-		return true
-	}
-	return false
-}
-
-// foundIfIdle founds a new cluster that still has no table at the end of the founding period, so that it can be restarted.
-func (l *leader) foundIfIdle() {
-	for l.kept.State.Head() == nil && parallel.Sleep(l.ctx, time.Second) {
-		if time.Now().After(l.Folder.FoundingEnds()) && l.mayDenyTables(l.ctx) == nil {
-			_ = l.found(onPermit) // a failure ends this leader, and the next tries again
+	for began := time.Now(); time.Since(began) < startWait && parallel.Sleep(ctx, keeperReview); {
+		if l, err = c.confirmed(ctx); err == nil || c.anotherLeads() {
+			return l, err
 		}
 	}
+	if !c.blank() || notNew == nil {
+		notNew = fmt.Errorf("the cluster has a catalog already, which does not serve (%s)", status.Convert(err).Message())
+	}
+	return nil, refusal(notNew)
 }
 
-// found gives a blank catalog its keepers and its identity.
-func (l *leader) found(why grounds) error {
+func (c *coordinator) anotherLeads() bool { return c.quorum.Leader() != "" && !c.quorum.Leading() }
+
+// checkNew fails if a running process has followed a catalog, or holds a copy of one.
+// A node runs if it answers, or if it has just called: the path to it may be broken.
+func (c *coordinator) checkNew(ctx context.Context) error {
+	names := c.contacts.boundCallers()
+	if len(names) == 0 {
+		holders := c.findHolders(ctx)
+		hellos := c.contacts.all()
+		names = c.contacts.boundCallers()
+		for _, h := range holders {
+			if len(h.Copies) > 0 || !h.Coordinator && hellos[h.Name].GetCluster() != 0 {
+				names = append(names, h.Name)
+			}
+		}
+	}
+	if len(names) > 0 {
+		return lacksCatalog(names)
+	}
+	return ctx.Err() // a search that was cut short shows nothing
+}
+
+// foundingKeepers returns the keepers with which a blank catalog can be founded now.
+func (l *leader) foundingKeepers(ctx context.Context) ([]*keeperpb.Keeper, error) {
+	if err := l.informed(ctx); err != nil {
+		return nil, err
+	}
+	if err := l.checkNew(ctx); err != nil {
+		return nil, l.explain(ctx, err)
+	}
+	candidates := slices.DeleteFunc(l.keeperCandidates(nil), func(c keptlog.Candidate) bool { return !c.Coordinator && c.Fitness == keptlog.Absent })
+	keepers := keptlog.Choose(nil, append(candidates, keptlog.Candidate{Keeper: coordinatorKeeper(l.quorum.Self())}))
+	if nodes := slices.DeleteFunc(slices.Clone(keepers), (*keeperpb.Keeper).GetCoordinator); len(nodes) < foundingNodes {
+		return nil, errFewNodes
+	}
+	return keepers, nil
+}
+
+// found gives a blank catalog its keepers and its identity. It reports false if the catalog has them already.
+func (l *leader) found(ctx context.Context) (bool, error) {
 	l.founding.Lock()
 	defer l.founding.Unlock()
 	if l.kept.State.Head() != nil {
-		return nil
+		return false, nil
 	}
-	if err := l.informed(l.ctx); err != nil {
-		return err
+	stragglers, cancel := context.WithTimeout(ctx, stragglerWait)
+	defer cancel()
+	_ = l.await(stragglers, func() bool { return len(l.sessions) >= tableNodes }) // fewer may do
+	keepers, err := l.foundingKeepers(ctx)
+	if err != nil {
+		return false, err
 	}
-	keepers := keptlog.Choose(nil, append(l.keeperCandidates(nil), keptlog.Candidate{Keeper: coordinatorKeeper(l.quorum.Self())}))
+	l.Log.Info("founding a new cluster, on an operator's order")
 	if l.writer.Begin(keepers) != nil {
-		return l.notLeader()
+		return false, l.notLeader()
 	}
-	if err := l.recordLineage(why); err != nil {
-		return err
+	if err := l.recordLineage(); err != nil {
+		return false, err
 	}
+	l.founded.Store(true)
 	l.raiseNewCluster()
-	return nil
+	l.wakeSessions()
+	return true, nil
+}
+
+// wakeSessions sends every node its orders now, rather than at the next beat.
+func (l *leader) wakeSessions() {
+	defer l.rlock()()
+	for _, s := range l.sessions {
+		s.wake.Send()
+	}
+}
+
+// awaitBindings waits until the nodes have stored the cluster's id, and names those that have not after bindWait.
+// It passes over nodes without a session, unless absentToo is set.
+func (l *leader) awaitBindings(ctx context.Context, absentToo bool) (unbound []string, _ error) {
+	bound, began := map[uint64]bool{}, time.Now() // by disk
+	err := l.await(ctx, func() bool {
+		unbound = nil
+		for _, n := range l.view.Nodes() {
+			s := l.sessions[n.Name]
+			if s != nil && (s.cluster == l.view.Cluster() || s.hello.Versions.GetNewest() < reportsCluster) {
+				bound[s.disk] = true
+			}
+			if !bound[n.Disk] && n.State != pb.NodeRecord_GONE && (s != nil || absentToo) {
+				unbound = append(unbound, n.Name)
+			}
+		}
+		return l.ctx.Err() == nil && (len(unbound) == 0 || time.Since(began) > bindWait)
+	})
+	return unbound, err
 }
 
 // recordLineage tells the catalog, and through it the nodes, which lineage its log has.
 // It is the first command of a new lineage, so the revision is still that of the copy which a forced recovery began from.
-func (l *leader) recordLineage(why grounds) error {
+func (l *leader) recordLineage() error {
 	head := l.kept.State.Head()
 	unlock := l.rlock()
 	recorded, revision := l.catalog.Lineage(), l.catalog.Revision()
@@ -113,13 +174,6 @@ func (l *leader) recordLineage(why grounds) error {
 		return nil
 	}
 	begin := &pb.BeginLineage{Id: head.Lineage, Forced: len(head.Ancestors) > 0, CopyRevision: revision}
-	return l.propose(&pb.Command{Kind: &pb.Command_Found{Found: l.chooseClusterID(why)}}, &pb.Command{Kind: &pb.Command_BeginLineage{BeginLineage: begin}})
-}
-
-// noteFounded ends the cluster folder's permit once this coordinator has a catalog. It is called after each change.
-// A catalog that is only looked at has no folder.
-func (c *coordinator) noteFounded() {
-	if c.Folder != nil && !c.blank() {
-		c.Folder.NoteFounded()
-	}
+	// A catalog that has an id keeps it.
+	return l.propose(&pb.Command{Kind: &pb.Command_Found{Found: rand.Uint64() | 1}}, &pb.Command{Kind: &pb.Command_BeginLineage{BeginLineage: begin}})
 }

@@ -91,7 +91,7 @@ func (l *leader) describeRestore(job *pb.JobRecord) *api.Job {
 
 // job returns the confirmed leader and one of its jobs.
 func (c *coordinator) job(ctx context.Context, id string) (*leader, *pb.JobRecord, error) {
-	l, err := c.describing(ctx)
+	l, err := c.confirmedWithFewNodes(ctx)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -139,7 +139,7 @@ func (l *leader) awaitProgress(ctx context.Context) error {
 
 // ListJobs implements api.AdminServer.
 func (c *coordinator) ListJobs(ctx context.Context, r *api.ListJobsRequest) (*api.ListJobsResponse, error) {
-	confirm := c.describing
+	confirm := c.confirmedWithFewNodes
 	if r.From == math.MaxUint64 {
 		// A command asks for the revision alone before it begins, and must fail here if the catalog could not accept it.
 		confirm = c.confirmed
@@ -147,9 +147,6 @@ func (c *coordinator) ListJobs(ctx context.Context, r *api.ListJobsRequest) (*ap
 	l, err := confirm(ctx)
 	if err != nil {
 		return nil, err
-	}
-	if l.catalogMissing() {
-		return nil, errNotNew
 	}
 	if r.From != math.MaxUint64 {
 		if err := l.awaitProgress(ctx); err != nil {
@@ -178,7 +175,7 @@ func (l *leader) describeJobs(from uint64) *api.ListJobsResponse {
 
 // ControlJob implements api.AdminServer.
 func (c *coordinator) ControlJob(ctx context.Context, r *api.ControlJobRequest) (*api.Job, error) {
-	l, err := c.authoritative(ctx)
+	l, err := c.confirmed(ctx)
 	if err != nil {
 		return nil, err
 	}

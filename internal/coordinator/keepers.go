@@ -125,7 +125,7 @@ func (l *leader) keeperFacts() problems.Keepers {
 		everyone = append(everyone, keptlog.Candidate{Keeper: coordinatorKeeper(seat)})
 	}
 	return problems.Keepers{
-		Late: keptlog.Names(late), TooFew: lacking != nil, Lost: keptlog.Names(lost), NoCatalog: l.catalogMissing(),
+		Late: keptlog.Names(late), TooFew: lacking != nil, Lost: keptlog.Names(lost), NoCatalog: !l.founded.Load(),
 		NeededZones: keptlog.NeededZones(l.kept.State.Head().GetKeepers(), everyone),
 	}
 }

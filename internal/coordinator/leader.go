@@ -3,8 +3,8 @@ package coordinator
 import (
 	"context"
 	"errors"
-	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/longshore-db/longshore/api"
@@ -30,6 +30,7 @@ type leader struct {
 
 	// founding is held while a blank catalog gets its keepers.
 	founding sync.Mutex
+	founded  atomic.Bool // the catalog is not blank
 	// stepping is held by the loop from a decision until its commands are applied. It is taken before the leader's lock.
 	stepping sync.Mutex
 	// hearing is held, before the lock, to take reports or start a session. The lock is given in turn, so the loop
@@ -107,9 +108,10 @@ func (c *coordinator) leadOnce(writer *keptlog.Writer) {
 	l.absentCandidates = c.quorum.AbsentNodes() // so that a change of leader takes no substitute away
 	l.ctx, l.resign = context.WithCancel(writer.Context())
 	defer l.resign()
-	if l.recordLineage(onPermit) != nil || l.setFirstVersion() != nil {
+	if l.recordLineage() != nil || l.setFirstVersion() != nil {
 		return
 	}
+	l.founded.Store(!c.blank())
 	l.clearSpools()
 	if c.completeStandby(l.ctx); l.ctx.Err() != nil {
 		return
@@ -132,7 +134,6 @@ func (c *coordinator) leadOnce(writer *keptlog.Writer) {
 	c.leader.Store(l)
 	c.Log.Info("leading the cluster")
 
-	l.tasks.Go(l.foundIfIdle)
 	l.tasks.Go(l.tendKeepers)
 	l.tasks.Go(l.watchNetwork)
 	l.tasks.Go(l.watchStorePaths)
@@ -237,11 +238,6 @@ func (l *leader) commit(commands []*pb.Command) ([]error, error) {
 }
 
 func (l *leader) commitBatch(batch *pb.Batch) ([]error, error) {
-	if slices.ContainsFunc(batch.Commands, founds) {
-		if err := l.found(onPermit); err != nil {
-			return nil, err
-		}
-	}
 	batch.UnixMs = time.Now().UnixMilli()
 	entry, err := l.versions.Encode(batch)
 	if err != nil {

@@ -83,7 +83,7 @@ func (l *leader) openings(now time.Time) *pb.Openings {
 
 // fetchListing implements directory.Fetch.
 func (c *coordinator) fetchListing(ctx context.Context, previous *directory.Snapshot) (*directory.Snapshot, error) {
-	l, err := c.describing(ctx)
+	l, err := c.confirmedWithFewNodes(ctx)
 	if err != nil {
 		return nil, err
 	}

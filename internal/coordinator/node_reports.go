@@ -61,6 +61,7 @@ func (l *leader) takeLocked(s *session, report *pb.Report) {
 		return
 	}
 	l.view.Take(s.node, report)
+	s.cluster = report.Cluster
 	if report.Connectivity != nil {
 		s.connectivity = report.Connectivity
 	}

@@ -27,6 +27,7 @@ type session struct {
 	hello        *pb.Hello
 	began        time.Time
 	connectivity *pb.Connectivity // as the node last reported it
+	cluster      uint64           // likewise
 
 	shards map[uint64]struct{}     // changed since the last orders
 	peers  map[string]bool         // those it needs, and whether it has their present record

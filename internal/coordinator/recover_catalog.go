@@ -24,12 +24,9 @@ type recovery struct {
 
 // PlanCatalogRecovery implements api.AdminServer. The leader of the coordinators answers, or any one if they cannot have a leader.
 func (c *coordinator) PlanCatalogRecovery(ctx context.Context, _ *api.PlanCatalogRecoveryRequest) (*api.CatalogRecovery, error) {
-	if err := c.checkFoundedOnce(); err != nil {
-		return &api.CatalogRecovery{Obstacle: err.Error()}, nil
-	}
-	if _, err := c.authoritative(ctx); err == nil {
+	if _, err := c.confirmed(ctx); err == nil {
 		if names := c.strangers(ctx); len(names) > 0 {
-			return &api.CatalogRecovery{Obstacle: otherCatalog(names, "stop those nodes")}, nil
+			return &api.CatalogRecovery{Obstacle: otherCatalog(names)}, nil
 		}
 		return &api.CatalogRecovery{Serving: true, Keepers: keptlog.Names(c.kept.State.Head().GetKeepers())}, nil
 	}
@@ -67,7 +64,11 @@ func (c *coordinator) PlanCatalogRecovery(ctx context.Context, _ *api.PlanCatalo
 // planWithoutCopy offers an empty catalog if two nodes run, and none has followed a catalog.
 func (c *coordinator) planWithoutCopy(ctx context.Context) *api.CatalogRecovery {
 	plan := &api.CatalogRecovery{Obstacle: "no running process has a copy of the catalog; start the nodes, and leave their data as it is"}
-	if l, err := c.confirmed(ctx); err == nil && l.catalogMissing() && l.needBlankNodes(ctx) == nil {
+	l, err := c.confirmedOrBlank(ctx)
+	if err != nil || l.founded.Load() {
+		return plan
+	}
+	if _, err := l.foundingKeepers(ctx); err == nil {
 		plan.Empty, plan.Risks = true, []string{
 			"If the cluster had tables or jobs, the new catalog has none of them.",
 			"A node that returns with data is refused, and keeps it. To go back to its catalog then, every process of the new one must be emptied.",
@@ -88,6 +89,14 @@ func (c *coordinator) strangers(ctx context.Context) (names []string) {
 		}
 	}
 	return names
+}
+
+// otherCatalog gives the steps that keep this catalog, and then those that go back to the named nodes'. Only an operator knows which is wanted.
+func otherCatalog(names []string) string {
+	return fmt.Sprintf("the coordinators hold another catalog than the one that these nodes belong to: %s. To keep the coordinators' catalog, stop those nodes. "+
+		"Only if its tables can be deleted, go back to the other: keep that one's nodes and leave their data as it is, "+
+		"start the coordinators and their present nodes with empty data folders, and %s",
+		units.Some(names), recoverAdvice)
 }
 
 func obstacle(r *keptlog.Recovery) string {
@@ -163,14 +172,14 @@ func (c *coordinator) forcingRisks(copied *catalog.Catalog, holders []keptlog.Ho
 
 // RecoverCatalog implements api.AdminServer. Each call takes the next step, and the caller repeats it until the catalog serves.
 func (c *coordinator) RecoverCatalog(ctx context.Context, request *api.RecoverCatalogRequest) (*api.RecoverCatalogResponse, error) {
-	l, unconfirmed := c.confirmed(ctx)
-	if unconfirmed == nil && c.kept.State.Head() != nil {
+	if _, err := c.confirmed(ctx); err == nil {
 		return &api.RecoverCatalogResponse{}, nil
 	}
 	err := errors.New("the catalog is being recovered")
 	switch plan := request.GetPlan(); {
 	case plan.GetEmpty() && request.Force:
-		return &api.RecoverCatalogResponse{}, c.foundOnOrder(l, unconfirmed)
+		_, err := c.Bootstrap(ctx, &api.BootstrapRequest{})
+		return &api.RecoverCatalogResponse{}, err
 	case plan.GetLineage() == 0:
 		return nil, invalid(errors.New("a recovery needs a plan that has found a copy"))
 	case plan.Disband != 0 && plan.Disband == c.quorum.Group():
@@ -181,20 +190,6 @@ func (c *coordinator) RecoverCatalog(ctx context.Context, request *api.RecoverCa
 		err = errors.Join(err, c.recoverAsLeader(ctx, request))
 	}
 	return nil, api.Errorf(api.Reason_REASON_UNAVAILABLE, "unavailable: %v", err)
-}
-
-// foundOnOrder starts an empty catalog. Its arguments are the results of confirmed.
-func (c *coordinator) foundOnOrder(l *leader, unconfirmed error) error {
-	if c.blank() {
-		if _, err := c.firstKeepers(nil); err != nil {
-			return refusal(err) // an old node has come back since the plan
-		}
-	}
-	if unconfirmed != nil {
-		return unconfirmed
-	}
-	c.Log.Warn("starting an empty catalog, on an operator's order")
-	return l.found(onOrder)
 }
 
 func (c *coordinator) recoverAsLeader(ctx context.Context, request *api.RecoverCatalogRequest) error {

@@ -30,7 +30,7 @@ func (c *coordinator) Restore(ctx context.Context, r *api.RestoreRequest) (*api.
 	if err := checkRestore(r); err != nil {
 		return nil, invalid(err)
 	}
-	l, err := c.authoritative(ctx)
+	l, err := c.confirmed(ctx)
 	if err != nil {
 		return nil, err
 	}

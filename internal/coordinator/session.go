@@ -31,7 +31,7 @@ func (c *coordinator) Session(stream sessionStream) error {
 	}
 	c.shutOut(first.Hello.GetRevocations()) // a coordinator that has lost the catalog still takes operators' calls
 	c.heardFrom(first.Hello)
-	l, err := c.confirmed(stream.Context())
+	l, err := c.confirmedOrBlank(stream.Context())
 	if err != nil {
 		return err
 	}

@@ -14,7 +14,7 @@ const shardsChunk = listChunk / 8
 
 // ListShards implements api.AdminServer.
 func (c *coordinator) ListShards(_ *api.ListShardsRequest, stream grpc.ServerStreamingServer[api.ListShardsResponse]) error {
-	l, err := c.describing(stream.Context())
+	l, err := c.confirmedWithFewNodes(stream.Context())
 	if err != nil {
 		return err
 	}

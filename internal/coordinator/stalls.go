@@ -13,67 +13,10 @@ import (
 	"github.com/longshore-db/longshore/internal/coordinator/raftgroup"
 )
 
-// This file confirms that a coordinator leads the catalog, and explains to callers why none does.
+// This file explains to callers why no coordinator leads the catalog.
 
 // stallCheck is how often a coordinator looks for a reason why the catalog does not serve.
 const stallCheck = time.Second
-
-// leading returns the present leader, without proof that it still leads.
-func (c *coordinator) leading() (*leader, error) {
-	l := c.leader.Load()
-	if l == nil {
-		return nil, c.notLeader()
-	}
-	return l, nil
-}
-
-// confirmed returns the leader, once its catalog has every change made before the call.
-func (c *coordinator) confirmed(ctx context.Context) (*leader, error) {
-	l, err := c.leading()
-	if err != nil {
-		return nil, err
-	}
-	if c.unlessStalled(ctx, c.quorum.Read) != nil || c.unlessStalled(ctx, l.writer.Confirm) != nil || l.ctx.Err() != nil {
-		return nil, c.notLeader()
-	}
-	return l, nil
-}
-
-// describing is authoritative for a call that only lists tables, shards or jobs.
-func (c *coordinator) describing(ctx context.Context) (*leader, error) {
-	l, err := c.confirmedWithFewNodes(ctx)
-	if err != nil {
-		return nil, err
-	}
-	return l, l.mayDenyTables(ctx)
-}
-
-// confirmedWithFewNodes is confirmed, but where coordinators are keepers it goes on working when most of
-// the nodes among those have stopped answering, since an operator must then see what is affected.
-func (c *coordinator) confirmedWithFewNodes(ctx context.Context) (*leader, error) {
-	l, err := c.confirmed(ctx)
-	if err == nil {
-		return l, nil
-	}
-	if l = c.leader.Load(); l == nil || l.keepersNote() == nil || c.unlessStalled(ctx, c.quorum.Read) != nil ||
-		c.unlessStalled(ctx, l.writer.ConfirmWithFewNodes) != nil {
-		return nil, err
-	}
-	return l, nil
-}
-
-// observing is confirmed for a call that describes the cluster's processes. It also returns a leader that too few
-// keepers answer, since an operator needs the description most then. The status says so.
-func (c *coordinator) observing(ctx context.Context) (*leader, error) {
-	l, err := c.confirmed(ctx)
-	if err == nil {
-		return l, nil
-	}
-	if l = c.leader.Load(); l == nil || l.keepersNote() == nil || c.unlessStalled(ctx, c.quorum.Read) != nil {
-		return nil, err
-	}
-	return l, nil
-}
 
 // unlessStalled waits for a confirmation. It gives up once that is late and the reason is known.
 func (c *coordinator) unlessStalled(ctx context.Context, confirm func(context.Context) error) error {

@@ -27,7 +27,7 @@ func (c *coordinator) ChangeTable(ctx context.Context, r *api.ChangeTableRequest
 	if err := checkChange(r); err != nil {
 		return nil, invalid(err)
 	}
-	l, err := c.authoritative(ctx)
+	l, err := c.confirmed(ctx)
 	if err != nil {
 		return nil, err
 	}

@@ -83,7 +83,7 @@ func (l *leader) beginVerification(ctx context.Context, patterns []string) (*ver
 // one position of its log, so writes may go on meanwhile.
 func (c *coordinator) Verify(r *api.VerifyRequest, stream grpc.ServerStreamingServer[api.VerifyResponse]) error {
 	ctx := stream.Context()
-	l, err := c.authoritative(ctx)
+	l, err := c.confirmed(ctx)
 	if err != nil {
 		return err
 	}

@@ -58,6 +58,7 @@ func (l *leader) raiseNewCluster() {
 		if err != nil || state.ClusterVersion == state.RequiredVersion {
 			return
 		}
+		l.wakeSessions()
 		parallel.Sleep(ctx, 100*time.Millisecond)
 	}
 }

@@ -77,9 +77,6 @@ func (n *node) bind(batch *pb.Orders) error {
 }
 
 func (n *node) setBinding(b binding) {
-	if b.cluster != 0 {
-		n.cfg.Folder.NoteFounded()
-	}
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	n.binding = b

@@ -103,8 +103,11 @@ func (n *node) dismissed(why *pb.Dismissal) {
 // Vitals implements session.Node.
 func (n *node) Vitals() *pb.Report {
 	usage := n.measureDisk(n.engine.Committed)
+	n.mu.RLock()
+	cluster := n.binding.cluster
+	n.mu.RUnlock()
 	return &pb.Report{
-		FreeBytes: usage.Room(space.Loads), Disk: n.diskReport(usage), Jobs: n.loader.JobReports(),
+		Cluster: cluster, FreeBytes: usage.Room(space.Loads), Disk: n.diskReport(usage), Jobs: n.loader.JobReports(),
 		MissingWitnesses: n.host.MissingWitnesses(), Witnesses: n.host.Witnesses(), WritesStuck: n.host.WritesStuck(),
 	}
 }

@@ -464,7 +464,9 @@ type Report struct {
 	Witnesses []string `protobuf:"bytes,63,rep,name=witnesses,proto3" json:"witnesses,omitempty"`
 	// In every report but the first: the time since that one, by the node's clock. Speeds are measured by it, as
 	// a busy leader reads reports late and in bursts.
-	SessionAgeUs  int64 `protobuf:"varint,210,opt,name=session_age_us,json=sessionAgeUs,proto3" json:"session_age_us,omitempty"`
+	SessionAgeUs int64 `protobuf:"varint,210,opt,name=session_age_us,json=sessionAgeUs,proto3" json:"session_age_us,omitempty"`
+	// In every report: the cluster whose id the disk has stored, or zero.
+	Cluster       uint64 `protobuf:"fixed64,590,opt,name=cluster,proto3" json:"cluster,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -572,6 +574,13 @@ func (x *Report) GetWitnesses() []string {
 func (x *Report) GetSessionAgeUs() int64 {
 	if x != nil {
 		return x.SessionAgeUs
+	}
+	return 0
+}
+
+func (x *Report) GetCluster() uint64 {
+	if x != nil {
+		return x.Cluster
 	}
 	return 0
 }
@@ -3396,7 +3405,7 @@ const file_internal_pb_cluster_proto_rawDesc = "" +
 	"\x03url\x18\x01 \x01(\tR\x03url\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\fR\x06digest\x12$\n" +
 	"\x0eneeded_unix_ms\x18\x03 \x01(\x03R\fneededUnixMs\x12\x14\n" +
-	"\x05cause\x18\x04 \x01(\tR\x05cause\"\x9e\x04\n" +
+	"\x05cause\x18\x04 \x01(\tR\x05cause\"\xb9\x04\n" +
 	"\x06Report\x12/\n" +
 	"\x05hello\x18\x01 \x01(\v2\x19.longshore.internal.HelloR\x05hello\x12=\n" +
 	"\breplicas\x18\x02 \x03(\v2!.longshore.internal.ReplicaReportR\breplicas\x12\x1d\n" +
@@ -3409,7 +3418,8 @@ const file_internal_pb_cluster_proto_rawDesc = "" +
 	"\x11missing_witnesses\x18< \x03(\tR\x10missingWitnesses\x12!\n" +
 	"\fwrites_stuck\x18n \x01(\bR\vwritesStuck\x12\x1c\n" +
 	"\twitnesses\x18? \x03(\tR\twitnesses\x12%\n" +
-	"\x0esession_age_us\x18\xd2\x01 \x01(\x03R\fsessionAgeUsJ\x04\bd\x10eJ\x04\be\x10f\"\xf0\x01\n" +
+	"\x0esession_age_us\x18\xd2\x01 \x01(\x03R\fsessionAgeUs\x12\x19\n" +
+	"\acluster\x18\xce\x04 \x01(\x06R\aclusterJ\x04\bd\x10eJ\x04\be\x10f\"\xf0\x01\n" +
 	"\n" +
 	"DiskReport\x12\x14\n" +
 	"\x05total\x18\x01 \x01(\x03R\x05total\x12\x12\n" +

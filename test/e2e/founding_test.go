@@ -2,29 +2,21 @@ package e2e
 
 import (
 	"errors"
-	"os"
-	"path/filepath"
-	"regexp"
 	"slices"
-	"strconv"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/longshore-db/longshore/client"
-	"github.com/longshore-db/longshore/internal/transport/trust"
-	"github.com/longshore-db/longshore/internal/transport/trust/trusttest"
 )
 
-// forgetFounding makes folders what they would be if they were read-only, or copied again from the originals.
-func (o *operator) forgetFounding(folders ...string) {
+// blankCluster lays out a cluster whose processes are stopped and have no data, and returns their names.
+func (o *operator) blankCluster(nodes int) []string {
 	o.Helper()
-	for _, dir := range folders {
-		o.must(os.Remove(filepath.Join(dir, trust.FoundedFile)))
-	}
+	o.up(nodes)
+	all := slices.Concat(allCoordinators, nodeNames(nodes))
+	o.loseDisks(all...)
+	return all
 }
-
-func (o *operator) serversFolder() string { return filepath.Join(o.dir, "credentials") }
 
 func (o *operator) awaitMissingCatalog() {
 	o.Helper()
@@ -34,57 +26,23 @@ func (o *operator) awaitMissingCatalog() {
 	})
 }
 
-var followedRevision = regexp.MustCompile(`(?m)^longshore_node_orders_revision (\d+)$`)
-
-// awaitNodesBound waits until every node has followed the catalog as far as any has.
-// A node that is stopped before it hears of the founding belongs to no catalog, and may join any.
-func (o *operator) awaitNodesBound(count int) {
-	o.Helper()
-	revisions := func() (all []int) {
-		for _, name := range nodeNames(count) {
-			revision, err := strconv.Atoi(followedRevision.FindStringSubmatch(o.metricsOf(func(m member) bool { return m.Name == name }))[1])
-			o.must(err)
-			all = append(all, revision)
-		}
-		return all
-	}
-	founded := slices.Max(revisions())
-	o.eventually(func() error {
-		now := revisions()
-		return unless(slices.Min(now) >= founded, "the nodes have followed the revisions %v", now)
-	})
-}
-
-// In each case one thing alone shows that the cluster is not new.
+// Nothing on these processes' disks or in their folders tells them from a new cluster's.
 func TestEmptyCoordinatorsAndEmptyNodesDenyNoTableBeforeAnOldNodeReachesThem(t *testing.T) {
 	o, want := newOperator(t), contents{}
 	o.up(6)
 	o.createWithValue(want, "orders")
 	lost := append([]string{"node-1", "node-2"}, allCoordinators...)
-	for _, c := range []struct {
-		evidence string
-		prepare  func()
-	}{
-		{"the servers' folder", func() { o.forgetFounding(o.dir) }},
-		{"the caller's folder", func() { o.forgetFounding(o.serversFolder()) }},
-		{"the authority's age", func() {
-			o.forgetFounding(o.dir, o.serversFolder())
-			trusttest.Age(t, trust.FoundingPeriod, o.dir, o.serversFolder())
-		}},
-	} {
-		o.kill()
-		o.loseDisks(lost...)
-		c.prepare()
-		o.launch(lost...)
-		o.run("nodes", "--wait", "2")
-		if _, err := o.getAfresh(o.dir, "orders", "k"); !errors.Is(err, client.ErrUnavailable) {
-			t.Fatalf("with %s, a look-up gave %v", c.evidence, err)
-		}
-		o.awaitMissingCatalog()
+	o.kill()
+	o.loseDisks(lost...)
+	o.launch(lost...)
+	o.run("nodes", "--wait", "2")
+	if _, err := o.getAfresh(o.dir, "orders", "k"); !errors.Is(err, client.ErrUnavailable) {
+		t.Fatalf("a look-up gave %v", err)
 	}
+	o.awaitMissingCatalog()
 	create := o.start("table", "create", "orders")
-	o.fail("recover", "--catalog").says("nothing was changed", "start the nodes", "--force")
-	o.fail("get", "orders", "k").says("unavailable", "recover --catalog")
+	o.fail("recover", "--catalog").says("nothing was changed", "start the nodes", "longshore bootstrap")
+	o.fail("get", "orders", "k").says("unavailable", "longshore bootstrap", "recover --catalog")
 	create.exits(1).says("unavailable", "recover --catalog")
 
 	o.launch("node-3", "node-4", "node-5", "node-6")
@@ -93,11 +51,67 @@ func TestEmptyCoordinatorsAndEmptyNodesDenyNoTableBeforeAnOldNodeReachesThem(t *
 	o.checkExport(want)
 }
 
-func TestACatalogFoundedByMistakeStopsForAnOldNodeAndNeitherLosesData(t *testing.T) {
+func TestBootstrapWaitsForNodesAndThenChangesNothing(t *testing.T) {
+	o, want := newOperator(t), contents{}
+	o.blankCluster(3)
+	o.launch(append([]string{"node-1"}, allCoordinators...)...)
+	o.run("nodes", "--wait", "1")
+	o.eventually(func() error {
+		early := o.fail("bootstrap", "--timeout", "8s")
+		return unless(strings.Contains(early.stderr.String(), "start the nodes"), "%s", early)
+	})
+	o.awaitMissingCatalog()
+
+	bootstrap := o.start("bootstrap")
+	o.launch("node-2", "node-3")
+	bootstrap.exits(0).prints("Founded a new cluster.\n")
+	o.run("nodes", "--wait", "3")
+	o.createWithValue(want, "orders")
+	o.run("bootstrap").prints("The cluster is founded already, and serves.\n")
+	o.checkExport(want)
+}
+
+// Everything is killed as the command returns. A node that is neither a keeper nor a replica must know its cluster by then.
+func TestBootstrapIsRefusedWhileAnyNodeOfAnEarlierClusterRuns(t *testing.T) {
+	o := newOperator(t)
+	o.launch(o.blankCluster(9)...)
+	o.run("nodes", "--wait", "9")
+	o.run("bootstrap")
+	keepers, others := o.keepers()
+	o.kill()
+	emptied := slices.Concat(allCoordinators, keepers[len(keepers)-3:])
+	o.loseDisks(emptied...)
+	o.launch(append(emptied, others[0])...)
+	o.eventually(func() error {
+		_, err := o.getAfresh(o.dir, "orders", "k")
+		return unless(errors.Is(err, client.ErrUnavailable) && strings.Contains(err.Error(), others[0]), "a look-up gave %v", err)
+	})
+	o.fail("bootstrap").says("no cluster was founded", others[0], "recover --catalog")
+
+	o.kill(others[0])
+	o.awaitMissingCatalog()
+	o.run("nodes", "--wait", "3")
+	o.run("bootstrap")
+	o.createWithValue(contents{}, "orders")
+}
+
+func TestBootstrapNeverOverrulesACatalogThatLacksItsKeepers(t *testing.T) {
+	o, want := newOperator(t), contents{}
+	o.up(3)
+	o.createWithValue(want, "orders")
+	o.kill(nodeNames(3)...)
+	o.eventually(func() error {
+		bootstrap := o.fail("bootstrap")
+		return unless(strings.Contains(bootstrap.stderr.String(), "has a catalog already"), "%s", bootstrap)
+	})
+	o.up(3)
+	o.checkExport(want)
+}
+
+func TestAClusterFoundedByMistakeRefusesTheOldNodesAndNeitherLosesData(t *testing.T) {
 	o, first, second := newOperator(t), contents{}, contents{}
 	o.up(9, "--zones", "3")
 	o.createWithValue(first, "orders")
-	o.awaitNodesBound(9)
 	o.eventually(func() error { // until any zone can be lost
 		status := o.start("status")
 		return unless(status.status() == 0, "%s", status)
@@ -113,23 +127,17 @@ func TestACatalogFoundedByMistakeStopsForAnOldNodeAndNeitherLosesData(t *testing
 	lost := slices.Concat(allCoordinators, emptied)
 	o.kill()
 	o.loseDisks(lost...)
-	o.forgetFounding(o.dir, o.serversFolder())
 	o.launch(lost...)
 	o.run("nodes", "--wait", "3")
-	o.fail("get", "orders", "k").says("no such table") // the stated limit
+	o.run("bootstrap")
 	o.createWithValue(second, "invoices")
 
 	o.launch(old...)
-	o.eventually(func() error {
-		_, err := o.getAfresh(o.dir, "orders", "k")
-		return unless(errors.Is(err, client.ErrUnavailable) && strings.Contains(err.Error(), "another catalog"), "a look-up gave %v", err)
-	})
+	o.awaitStranger()
 	o.fail("recover", "--catalog").says("another catalog", "leave their data as it is")
 
 	// These are the steps that the message advises.
-	o.kill(slices.Concat(old, allCoordinators)...)
-	o.launch(allCoordinators...)
-	o.run("nodes", "--wait", "3")
+	o.kill(old...)
 	o.checkExport(second)
 	o.loseDisks(lost...)
 	o.launch(slices.Concat(lost, old)...)
@@ -140,12 +148,19 @@ func TestACatalogFoundedByMistakeStopsForAnOldNodeAndNeitherLosesData(t *testing
 	o.checkExport(first)
 }
 
+func (o *operator) awaitStranger() {
+	o.Helper()
+	o.eventually(func() error {
+		status := o.start("status")
+		return unless(status.status() == 1 && strings.Contains(status.stdout.String(), "another catalog"), "%s", status)
+	})
+}
+
 // A drill uses the cluster's credentials, and one of its machines then joins the cluster without being emptied.
 func TestANodeOfACatalogThatWasOrderedLaterDoesNotStopTheFirst(t *testing.T) {
 	o := newOperator(t)
 	o.up(3)
 	o.createWithValue(contents{}, "orders")
-	o.awaitNodesBound(3)
 	all := slices.Concat(allCoordinators, nodeNames(3))
 	o.kill()
 	first := map[string]string{}
@@ -153,20 +168,14 @@ func TestANodeOfACatalogThatWasOrderedLaterDoesNotStopTheFirst(t *testing.T) {
 		first[name] = o.snapshot(name)
 	}
 	o.loseDisks(all...)
-	trusttest.Age(t, trust.FoundingPeriod, o.dir, o.serversFolder())
 	o.up(3)
-	o.createWithValue(contents{}, "drill")
-	o.awaitNodesBound(3)
 	o.kill()
 
 	for name, disk := range first {
 		o.rollBack(name, disk)
 	}
 	o.launch(all...)
-	o.eventually(func() error {
-		status := o.start("status")
-		return unless(status.status() == 1 && strings.Contains(status.stdout.String(), "another catalog"), "%s", status)
-	})
+	o.awaitStranger()
 	tables := o.run("tables")
 	o.must(unless(strings.Contains(tables.stdout.String(), "orders"), "%s", tables))
 }
@@ -175,12 +184,19 @@ func TestAClusterThatLostEveryDiskStartsAgainOnOneCommand(t *testing.T) {
 	o := newOperator(t)
 	o.up(3)
 	all := slices.Concat(allCoordinators, nodeNames(3))
+	launch := func() {
+		o.launch(all...)
+		o.awaitMissingCatalog()
+		o.run("nodes", "--wait", "3")
+	}
 	for _, startAgain := range []func(){
 		func() { o.up(3) },
 		func() {
-			o.launch(all...)
-			o.awaitMissingCatalog()
-			o.run("nodes", "--wait", "3")
+			launch()
+			o.run("bootstrap")
+		},
+		func() {
+			launch()
 			o.run("recover", "--catalog", "--force", "--yes").says("the new catalog has none of them")
 		},
 	} {
@@ -192,19 +208,4 @@ func TestAClusterThatLostEveryDiskStartsAgainOnOneCommand(t *testing.T) {
 	want := contents{}
 	o.createWithValue(want, "orders")
 	o.checkData(want)
-}
-
-// On a machine so slow that the period ends before the second `up` does, that command founds the catalog.
-func TestAClusterThatIsIdleUntilItsFoundingPeriodEndsCanBeRestarted(t *testing.T) {
-	o := newOperator(t)
-	o.up(3)
-	o.kill()
-	folder, err := trust.Load(o.dir)
-	o.must(err)
-	trusttest.Age(t, time.Until(folder.FoundingEnds())-5*time.Second, o.dir, o.serversFolder())
-	o.up(3)
-	o.keepers()
-	o.kill()
-	o.launch(slices.Concat(allCoordinators, nodeNames(3))...)
-	o.createWithValue(contents{}, "orders")
 }

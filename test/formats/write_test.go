@@ -80,6 +80,10 @@ func (c *cluster) fill(full bool) contents {
 	// All this ends up in the catalog's checkpoint, and in the engines' tables.
 	c.key = savedKey()
 	c.start()
+	c.until("the cluster is founded", func() bool {
+		_, err := c.admin.Bootstrap(c.ctx, &api.BootstrapRequest{})
+		return err == nil
+	})
 	want.Records = &records{Paused: map[string]pausedJob{}, Refusals: map[uint64]string{}}
 	c.revoke(want.Records, "early-app")
 	c.restore(&api.RestoreRequest{Url: urlOf("large"), Id: "large", Plaintext: true, ShardSize: 8 << 10, Policy: &api.Policy{AllowSmallShards: true}})

@@ -7,15 +7,15 @@ type Keepers struct {
 	Lost   []string // those whose disks have left the cluster
 	// NeededZones hold so many of them that the others are not a quorum, until better ones are appointed.
 	NeededZones []string
-	// NoCatalog says that there are none, since the catalog is blank, and that the cluster is not known to be new.
+	// NoCatalog says that there are none, since the catalog is blank.
 	NoCatalog bool
 }
 
 var keeperChecks = []check{{
 	kind:  "catalog_missing",
-	title: "No table can be used, because the coordinators have no catalog and the cluster is not new",
-	next: "If it ever had tables, start the nodes, leave their data as it is, and run `longshore recover --catalog`. " +
-		"If it never had any, or every disk is lost, `longshore recover --catalog --force` starts an empty catalog.",
+	title: "No table can be used, because the coordinators have no catalog",
+	next: "If the cluster is new, or every disk is lost, run `longshore bootstrap`. " +
+		"If any node may still have its tables, start the nodes, leave their data as it is, and run `longshore recover --catalog`.",
 	find: func(f Facts) []subject {
 		if f.Keepers.NoCatalog {
 			return []subject{{name: "cluster"}}

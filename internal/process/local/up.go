@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	"github.com/longshore-db/longshore/api"
@@ -39,7 +40,6 @@ type member struct {
 	answers bool // this run of it has answered a health check
 	failed  bool // it exited after every start
 	removed bool // the cluster has retired it
-	keeps   bool // it is one of the catalog's keepers
 }
 
 // retired reports whether the leading coordinator's list, which is nil if none leads, shows that m has left the cluster.
@@ -86,11 +86,16 @@ func (c *Cluster) UpAloud(ctx context.Context, tell func(waitsFor string)) (remo
 			return nil, err
 		}
 		waiting, err := c.look(ctx, members, admin, pool.HTTP())
+		if err == nil && waiting == "" {
+			if err = c.foundIfBlank(ctx, members, admin); status.Code(err) == codes.Unavailable {
+				waiting, err = fmt.Sprintf("the cluster to be founded (%s)", status.Convert(err).Message()), nil
+			}
+		}
 		switch {
 		case err != nil:
 			return nil, err
 		case waiting == "":
-			return removedOf(members), c.foundIfBlank(ctx, members, folder, admin)
+			return removedOf(members), nil
 		case ctx.Err() == nil: // a look that was cut short knows less than the one before
 			waitsFor = waiting
 		}
@@ -110,20 +115,31 @@ func (c *Cluster) hasNoData(p Process) bool {
 	return len(files) == 0
 }
 
-// foundIfBlank starts an empty catalog if the cluster has none, and its folder no longer permits one. Coordinators cannot know
+// foundIfBlank founds the cluster if it has no catalog, and enough nodes for one. Coordinators cannot know
 // that no node with data is left, but Up can: every process has joined the blank catalog, or has no data.
-func (c *Cluster) foundIfBlank(ctx context.Context, members []*member, folder *trust.Folder, admin api.AdminClient) error {
-	if folder.MayFound(time.Now()) || slices.ContainsFunc(members, func(m *member) bool { return m.keeps || m.removed }) {
-		return nil
-	}
-	l, err := readLayout(c.dir)
-	if err != nil || slices.ContainsFunc(l.Processes[len(members):], func(p Process) bool { return !c.hasNoData(p) }) {
+func (c *Cluster) foundIfBlank(ctx context.Context, members []*member, admin api.AdminClient) error {
+	listed, err := admin.ListNodes(ctx, &api.ListNodesRequest{})
+	if err != nil || len(c.Nodes()) < 2 || slices.ContainsFunc(listed.Nodes, (*api.Node).GetKeepsCatalog) {
 		return err
 	}
-	if _, err := admin.RecoverCatalog(ctx, &api.RecoverCatalogRequest{Plan: &api.CatalogRecovery{Empty: true}, Force: true}); err != nil {
-		return fmt.Errorf("start an empty catalog: %w", err)
+	l, err := readLayout(c.dir)
+	if err != nil {
+		return err
 	}
-	return nil
+	for _, p := range l.Processes[len(members):] {
+		if !c.hasNoData(p) {
+			return fmt.Errorf("the coordinators have no catalog, and %s has data but was not started; "+
+				"start every node, and run `longshore recover --catalog`", p.Name)
+		}
+	}
+	reply, err := admin.Bootstrap(ctx, &api.BootstrapRequest{})
+	switch {
+	case status.Code(err) == codes.Unimplemented: // an earlier release's coordinators need no order
+		return nil
+	case len(reply.GetWaitingFor()) > 0:
+		return api.Errorf(api.Reason_REASON_UNAVAILABLE, "%s must store its id", units.Some(reply.WaitingFor))
+	}
+	return err
 }
 
 // look says what Up still waits for, if anything, or fails if waiting is useless.
@@ -218,7 +234,6 @@ func healthStatus(ctx context.Context, client *http.Client, address string) int 
 func (c *Cluster) unready(members []*member, listed map[string]*api.Node) (waiting []string, err error) {
 	for _, m := range members {
 		node := listed[m.Advertise]
-		m.keeps = node.GetKeepsCatalog()
 		switch m.removed = m.taken || m.retired(listed) && (!m.empty || m.failed); {
 		case m.removed:
 		case m.failed && (listed != nil || m.Role == Coordinator):

@@ -166,9 +166,6 @@ func (s *Server) answerOpening(ctx context.Context, conn *tls.Conn, refusal erro
 	}
 	conn.NetConn().(*accepted).versions = opening.Versions
 	conn.NetConn().(*accepted).run = opening.Run
-	if opening.Founded {
-		s.folder.NoteFounded()
-	}
 	if refusal == nil {
 		refusal = s.self.checkBranch(opening)
 	}
@@ -181,7 +178,6 @@ func (s *Server) answerOpening(ctx context.Context, conn *tls.Conn, refusal erro
 		Name: s.self.Name, Address: s.self.Address, Coordinator: s.self.Coordinator, Incarnation: s.self.Incarnation, Padding: opening.Padding,
 		BackupKey: s.self.BackupKey,
 		Versions:  statedBy(s.gate),
-		Founded:   s.folder.Founded(),
 	}
 	if refusal != nil {
 		welcome.Refusal = refusal.Error()

@@ -76,7 +76,7 @@ func (p *Pool) open(ctx context.Context, raw net.Conn, opening *rpcpb.Opening) (
 	if conn.ConnectionState().NegotiatedProtocol != protocolOpening {
 		return conn, Member{}, p.checkServer(nil)
 	}
-	opening.Versions, opening.Run, opening.Founded = statedBy(p.gate), p.run, p.folder.Founded()
+	opening.Versions, opening.Run = statedBy(p.gate), p.run
 	p.mu.RLock()
 	opening.Branch = p.self.branch()
 	p.mu.RUnlock()
@@ -85,9 +85,6 @@ func (p *Pool) open(ctx context.Context, raw net.Conn, opening *rpcpb.Opening) (
 	sent := writeMessage(conn, opening)
 	if err := readMessage(conn, welcome); err != nil {
 		return nil, Member{}, err
-	}
-	if welcome.Founded {
-		p.folder.NoteFounded()
 	}
 	if welcome.Refusal != "" {
 		return nil, Member{}, errors.New(welcome.Refusal)

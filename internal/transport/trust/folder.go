@@ -41,7 +41,6 @@ type Folder struct {
 
 	authority   *x509.CertPool
 	certificate tls.Certificate
-	permit      *permit
 }
 
 type config struct {
@@ -67,8 +66,7 @@ func Load(dir string) (*Folder, error) {
 		return nil, fmt.Errorf("read the credentials in %s: %w; %s", dir, err, reissue)
 	}
 	options := x509.VerifyOptions{Roots: authority, KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth}}
-	chains, err := pair.Leaf.Verify(options)
-	if err != nil {
+	if _, err := pair.Leaf.Verify(options); err != nil {
 		return nil, fmt.Errorf("the certificate in %s is not valid: %w; %s", dir, err, reissue)
 	}
 	return &Folder{
@@ -77,7 +75,6 @@ func Load(dir string) (*Folder, error) {
 		Expires:      pair.Leaf.NotAfter,
 		authority:    authority,
 		certificate:  pair,
-		permit:       loadPermit(dir, chains[0][len(chains[0])-1]),
 	}, nil
 }
 

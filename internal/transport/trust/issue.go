@@ -34,20 +34,6 @@ const (
 // Init makes a new authority in dir, with operator credentials. It refuses, with fs.ErrExist, a
 // folder that already belongs to a cluster.
 func Init(dir string, coordinators []string) error {
-	return makeAuthority(dir, coordinators, time.Now())
-}
-
-// InitReplacement is Init for an authority that takes over the cluster to which the folder old belongs.
-// It is dated so far back that it never permits founding a catalog, on any machine whose clock accepts its certificates.
-func InitReplacement(dir, old string) error {
-	cfg, err := readConfig(old)
-	if err != nil {
-		return err
-	}
-	return makeAuthority(dir, cfg.Coordinators, time.Now().Add(-FoundingPeriod-backdate))
-}
-
-func makeAuthority(dir string, coordinators []string, dated time.Time) error {
 	if err := CheckCoordinators(coordinators); err != nil {
 		return err
 	}
@@ -59,7 +45,7 @@ func makeAuthority(dir string, coordinators []string, dated time.Time) error {
 	}
 	authority, err := sign(&x509.Certificate{
 		Subject:               pkix.Name{CommonName: "Longshore cluster " + rand.Text()[:8]},
-		NotBefore:             dated.Add(-backdate),
+		NotBefore:             time.Now().Add(-backdate),
 		NotAfter:              time.Now().Add(authorityLifetime),
 		KeyUsage:              x509.KeyUsageCertSign,
 		BasicConstraintsValid: true,
@@ -73,6 +59,15 @@ func makeAuthority(dir string, coordinators []string, dated time.Time) error {
 		return err
 	}
 	return writeFolder(dir, authority, Holder{Role: Operator, Name: randomName(Operator)}, DefaultLifetime, config{Coordinators: coordinators})
+}
+
+// InitReplacement is Init for an authority that takes over the cluster to which the folder old belongs.
+func InitReplacement(dir, old string) error {
+	cfg, err := readConfig(old)
+	if err != nil {
+		return err
+	}
+	return Init(dir, cfg.Coordinators)
 }
 
 // Issue is IssueTo with a generated name, no limits and the default lifetime.
@@ -120,9 +115,6 @@ func IssueTo(dir string, h Holder, lifetime time.Duration, to string) error {
 		err = writeFolder(to, &authority, h, lifetime, cfg)
 	default:
 		return fmt.Errorf("%w; correct it, or delete it to get the authority's", err)
-	}
-	if err == nil && loadPermit(dir, authority.Leaf).spent.Load() {
-		loadPermit(to, authority.Leaf).spend()
 	}
 	return err
 }

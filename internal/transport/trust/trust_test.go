@@ -153,14 +153,14 @@ func TestBadInput(t *testing.T) {
 	}
 }
 
-func TestAReplacementAuthorityNeverPermitsFounding(t *testing.T) {
+func TestAReplacementAuthorityKeepsTheCoordinators(t *testing.T) {
 	next, node := t.TempDir(), t.TempDir()
 	must(t, InitReplacement(next, newAuthority(t)))
 	must(t, Issue(next, Node, node))
 	folder, err := Load(node)
 	must(t, err)
-	if slowestClock := time.Now().Add(-backdate); folder.MayFound(slowestClock) || !slices.Equal(folder.Coordinators, addresses) {
-		t.Errorf("%v may found a catalog until %v", folder.Coordinators, folder.FoundingEnds())
+	if !slices.Equal(folder.Coordinators, addresses) {
+		t.Errorf("the coordinators are %v", folder.Coordinators)
 	}
 }
 

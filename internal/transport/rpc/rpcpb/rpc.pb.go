@@ -213,9 +213,7 @@ type Opening struct {
 	// Set by nodes: see Member.Branch.
 	Branch *uint64 `protobuf:"fixed64,12,opt,name=branch,proto3,oneof" json:"branch,omitempty"`
 	// Random for each run of a node or coordinator, so that it recognises its own calls.
-	Run uint64 `protobuf:"fixed64,5,opt,name=run,proto3" json:"run,omitempty"`
-	// The caller has heard of a catalog under this authority: see trust.Folder.Founded.
-	Founded       bool `protobuf:"varint,13,opt,name=founded,proto3" json:"founded,omitempty"`
+	Run           uint64 `protobuf:"fixed64,5,opt,name=run,proto3" json:"run,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -292,13 +290,6 @@ func (x *Opening) GetRun() uint64 {
 	return 0
 }
 
-func (x *Opening) GetFounded() bool {
-	if x != nil {
-		return x.Founded
-	}
-	return false
-}
-
 // Welcome says who answers at an address.
 type Welcome struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -314,9 +305,7 @@ type Welcome struct {
 	// Set from cluster version 4 on.
 	Versions *api.Versions `protobuf:"bytes,7,opt,name=versions,proto3" json:"versions,omitempty"`
 	// The id of a coordinator's backup key, if it has one.
-	BackupKey string `protobuf:"bytes,490,opt,name=backup_key,json=backupKey,proto3" json:"backup_key,omitempty"`
-	// As in the Opening.
-	Founded       bool `protobuf:"varint,8,opt,name=founded,proto3" json:"founded,omitempty"`
+	BackupKey     string `protobuf:"bytes,490,opt,name=backup_key,json=backupKey,proto3" json:"backup_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -407,13 +396,6 @@ func (x *Welcome) GetBackupKey() string {
 	return ""
 }
 
-func (x *Welcome) GetFounded() bool {
-	if x != nil {
-		return x.Founded
-	}
-	return false
-}
-
 var File_internal_transport_rpc_rpcpb_rpc_proto protoreflect.FileDescriptor
 
 const file_internal_transport_rpc_rpcpb_rpc_proto_rawDesc = "" +
@@ -423,21 +405,20 @@ const file_internal_transport_rpc_rpcpb_rpc_proto_rawDesc = "" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\"\x0f\n" +
 	"\rReachResponse\"#\n" +
 	"\aPadding\x12\x18\n" +
-	"\apadding\x18\x01 \x01(\fR\apadding\"\xab\x02\n" +
+	"\apadding\x18\x01 \x01(\fR\apadding\"\x97\x02\n" +
 	"\aOpening\x122\n" +
 	"\x03use\x18\x01 \x01(\x0e2 .longshore.transport.Opening.UseR\x03use\x12\x19\n" +
 	"\brelay_to\x18\x02 \x01(\tR\arelayTo\x12\x18\n" +
 	"\apadding\x18\x03 \x01(\fR\apadding\x122\n" +
 	"\bversions\x18\x04 \x01(\v2\x16.longshore.v1.VersionsR\bversions\x12\x1b\n" +
 	"\x06branch\x18\f \x01(\x06H\x00R\x06branch\x88\x01\x01\x12\x10\n" +
-	"\x03run\x18\x05 \x01(\x06R\x03run\x12\x18\n" +
-	"\afounded\x18\r \x01(\bR\afounded\"/\n" +
+	"\x03run\x18\x05 \x01(\x06R\x03run\"/\n" +
 	"\x03Use\x12\t\n" +
 	"\x05CHECK\x10\x00\x12\b\n" +
 	"\x04GRPC\x10\x01\x12\b\n" +
 	"\x04HTTP\x10\x02\x12\t\n" +
 	"\x05RELAY\x10\x03B\t\n" +
-	"\a_branch\"\x9d\x02\n" +
+	"\a_branchJ\x04\b\r\x10\x0e\"\x89\x02\n" +
 	"\aWelcome\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12 \n" +
@@ -447,8 +428,7 @@ const file_internal_transport_rpc_rpcpb_rpc_proto_rawDesc = "" +
 	"\apadding\x18\x06 \x01(\fR\apadding\x122\n" +
 	"\bversions\x18\a \x01(\v2\x16.longshore.v1.VersionsR\bversions\x12\x1e\n" +
 	"\n" +
-	"backup_key\x18\xea\x03 \x01(\tR\tbackupKey\x12\x18\n" +
-	"\afounded\x18\b \x01(\bR\afounded2\xe2\x01\n" +
+	"backup_key\x18\xea\x03 \x01(\tR\tbackupKeyJ\x04\b\b\x10\t2\xe2\x01\n" +
 	"\x05Paths\x12N\n" +
 	"\x05Reach\x12!.longshore.transport.ReachRequest\x1a\".longshore.transport.ReachResponse\x12B\n" +
 	"\x04Echo\x12\x1c.longshore.transport.Padding\x1a\x1c.longshore.transport.Padding\x12E\n" +

@@ -2,11 +2,6 @@
 package trusttest
 
 import (
-	"crypto/rand"
-	"crypto/tls"
-	"crypto/x509"
-	"encoding/pem"
-	"os"
 	"path/filepath"
 	"testing"
 	"time"
@@ -64,24 +59,4 @@ func Folders(t testing.TB, coordinators ...string) Set {
 	set.Operator, set.OperatorDir = issue(trust.Operator)
 	set.Node, set.NodeDir = issue(trust.Node)
 	return set
-}
-
-// Age makes the authority in dir older, there and in the other folders. The certificates that it has signed stay valid.
-func Age(t testing.TB, by time.Duration, dir string, others ...string) {
-	t.Helper()
-	authority, err := tls.LoadX509KeyPair(filepath.Join(dir, trust.AuthorityFile), filepath.Join(dir, trust.AuthorityKeyFile))
-	if err != nil {
-		t.Fatal(err)
-	}
-	older := authority.Leaf
-	older.NotBefore = older.NotBefore.Add(-by)
-	der, err := x509.CreateCertificate(rand.Reader, older, older, older.PublicKey, authority.PrivateKey)
-	if err != nil {
-		t.Fatal(err)
-	}
-	for _, to := range append(others, dir) {
-		if err := os.WriteFile(filepath.Join(to, trust.AuthorityFile), pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: der}), 0o600); err != nil {
-			t.Fatal(err)
-		}
-	}
 }
