@@ -1,5 +1,7 @@
 # Telling a new cluster from one that has lost its disks
 
+Only an operator founds a cluster, with `longshore bootstrap`. [The last section](#an-order-replaces-the-permit) gives that design. Those before it record the permit that it replaced.
+
 ## The problem
 
 Three empty coordinators and two empty nodes acted as a new cluster until an old node reached them. They said `no such table`, and a create founded a second catalog.
@@ -20,7 +22,7 @@ None was measured; each is decided by a counter-example.
 | A permit that only expires | Leaves the first hour open, which is when a restore onto a new cluster runs, and when people rehearse faults |
 | Store the permit in the blank catalog's log | A snapshot of the coordinators from before the first table would then be a permit for ever |
 | Found the catalog as soon as two nodes have joined | Wherever the permit is wrong, a passing `no such table` would become a second catalog with no one asking |
-| **A permit that expires, and that ends for whoever hears of a catalog** | Chosen |
+| **A permit that expires, and that ends for whoever hears of a catalog** | Chosen at first |
 
 ## The rules
 
@@ -73,3 +75,24 @@ A node with no replica hears of the founding with its next orders, up to 500 ms 
 That node belonged to no catalog, so it joined the second in the moment before another old node stopped that one.
 Keeping a node down through the first founding, and starting it first, gave the same message.
 The product was right: it named the node, and stopping that node is the step that it advises. The test now waits until every node has followed the catalog.
+
+## An order replaces the permit
+
+The hole under "What is left" was called narrow, and that was the wrong guess. Independent tests reached it in three ways, each 3 times of 3:
+[fresh copies of the folders](../bugs/lost-cluster-passes-for-new.md), [a new authority](../bugs/new-authority-reopens-founding.md), and [nodes that had missed the founding](../bugs/node-misses-the-founding.md).
+The last is the CI failure above, so the product had not been right, and the wait added to the test had hidden that.
+
+| Design | Verdict |
+|---|---|
+| A one-time right in the operator's folder, spent by the first command | Keeps scripts working. But a snapshot of that machine, a spare copy or a new authority revives it, so it only narrows the hole again |
+| `recover --catalog --force` as the order | It exists, but makes routine the command that discards changes to a catalog |
+| **A command that can do nothing else** | Chosen. It costs deployment scripts one line |
+
+- The hour, the file `founded`, the bit on connections and the permit's bits in a cluster's id are gone. So is the rule by which two catalogs stopped each other: each was now ordered, and a stranger's hello must not stop a healthy cluster.
+- The check for earlier catalogs and the count of nodes are made where the keepers are chosen, and not when the order is planned.
+- It counts a process that answers, or has called within 4 s. One that is silent cannot hold up a new cluster for ever, and is refused with its data intact if it returns.
+- It needs two nodes, so that coordinators are never a quorum, and waits up to 3 s for a third, so that a script can create a table next.
+- Nodes report which cluster's id they have stored, and the command waits for that.
+
+`founding.pml` now holds whatever disks are lost, with no assumption about folders or clocks, and fails if a group needs no order.
+What is left is an operator who founds a cluster while every process with the old one's data is down.

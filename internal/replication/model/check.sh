@@ -58,11 +58,8 @@ fails keepers -DUNCONFIRMED_READS
 fails keepers -DLEADERS=2 -DCHANGE -DKEEPS_EPOCH
 holds founding
 holds founding -DUPGRADE
-holds founding -DLOST -DWRITABLE
-holds founding -DLOST -DLATE
-fails founding -DLOST
-fails founding -DLOST -DWRITABLE -DSPENDS_LAST
-fails founding -DLOST -DLATE -DNO_PERIOD
+holds founding -DLOST
+fails founding -DLOST -DNO_ORDER
 fails founding -DONE_NODE_SUFFICES
 fails founding -DACTS_FIRST
 fails founding -DUPGRADE -DHALF_SUFFICES

@@ -7,18 +7,14 @@
  *
  * Checked without: once a cluster has acknowledged its first table, no group that starts later denies it, and no two groups both
  * acknowledge one. A table is acknowledged when two of the three nodes have its shard. That holds by the nodes' word alone while they
- * keep their disks. With LOST, any of them lose their disks after that table, and then the other groups start. Only the cluster
- * folder's permit can stop those, so one of these must be given too:
- *   WRITABLE  the groups share a folder that can be written
- *   LATE      the founding period ends before the other groups start
- * LOST alone fails, and docs/catalog.md gives that as a limit.
+ * keep their disks. With LOST, any of them lose their disks after that table, and then the other groups start. Nothing
+ * but the lack of an operator's order stops those.
  *
  * Each of these breaks a rule, and must fail:
- *   ONE_NODE_SUFFICES  a blank catalog denies tables on one node's word
+ *   ONE_NODE_SUFFICES  a catalog is founded on one node's word
  *   HALF_SUFFICES      an upgrade goes on with half of the nodes
  *   ACTS_FIRST         a change is acknowledged before nodes have stored the lineage
- *   SPENDS_LAST        the permit is spent only after the first table is acknowledged
- *   NO_PERIOD          the permit outlasts the founding period
+ *   NO_ORDER           a group founds a catalog without an order; an order given by mistake does the same, which docs/catalog.md gives as a limit
  */
 #define GROUPS 3
 #ifdef UPGRADE
@@ -39,7 +35,7 @@
 
 byte lineage[NODES];
 byte acknowledged; /* the lineage that has acknowledged a change, or zero */
-bool spent, ended; /* the permit in the folder, and the founding period */
+bool ordered = true; /* an operator's order to found the cluster is under way */
 
 #define poll(call) \
 	votes = 0; \
@@ -62,22 +58,13 @@ inline store() {
 	fi
 }
 
-inline spend() {
-#ifdef WRITABLE
-	spent = true
-#else
-	skip
-#endif
-}
-
 proctype group(byte self) {
 	byte n, votes, before;
 	before = acknowledged;
 #ifndef UPGRADE
-#ifndef NO_PERIOD
-	!ended;
+#ifndef NO_ORDER
+	ordered;
 #endif
-	!spent;
 #endif
 	poll(vouch());
 	votes >= NEEDED;
@@ -86,14 +73,10 @@ proctype group(byte self) {
 	atomic { assert(acknowledged == 0); acknowledged = self };
 	poll(store());
 #else
-#ifndef SPENDS_LAST
-	spend();
-#endif
 	poll(store());
 	votes >= NEEDED;
 	atomic { assert(acknowledged == 0); acknowledged = self };
 #endif
-	spend();
 stop:
 	skip
 }
@@ -104,9 +87,7 @@ init {
 	run group(1);
 	acknowledged != 0;
 	for (i : 0 .. NODES - 1) { if :: lineage[i] = 0 :: skip fi };
-#ifdef LATE
-	ended = true;
-#endif
+	ordered = false;
 	atomic { for (i : 2 .. GROUPS) { run group(i) } }
 #else
 	atomic { for (i : 1 .. GROUPS) { run group(i) } }
