@@ -387,6 +387,7 @@ func TestADiskFromWhenItsCoordinatorWasTheOnlyOneDoesNotAnswerAlone(t *testing.T
 	early := append([]string{"coordinator-1"}, nodeNames(3)...)
 	o.launch(early...)
 	o.run("nodes", "--wait", "3")
+	o.run("bootstrap")
 	o.createWithValue(want, "first")
 	o.must(unless(len(o.members()) == len(early), "the members are %v", o.members()))
 	o.kill()

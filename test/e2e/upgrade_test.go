@@ -108,13 +108,15 @@ func TestANewClusterTakesTheNewestVersionThatAllSupport(t *testing.T) {
 	o := newOperator(t)
 	next := o.buildNextRelease()
 	for oneNodeRuns, want := range map[string]uint32{binary: version.Newest, next: version.Newest + 1} {
-		o.up(3)
-		for _, p := range o.processes().Processes() {
-			o.restartWith(next, p.Name)
-			o.awaitRejoined(p.Name)
+		for _, name := range o.blankCluster(3) {
+			if name == "node-1" {
+				o.restartWith(oneNodeRuns, name)
+			} else {
+				o.restartWith(next, name)
+			}
 		}
-		o.restartWith(oneNodeRuns, "node-1")
-		o.awaitRejoined("node-1")
+		o.run("nodes", "--wait", "3")
+		o.run("bootstrap")
 		o.run("table", "create", "t")
 		o.run("put", "t", "k", "v")
 		o.run("upgrade").shows(fmt.Sprint("is at version ", want))
