@@ -115,6 +115,9 @@ func (l *leader) found(ctx context.Context) (bool, error) {
 	if l.kept.State.Head() != nil {
 		return false, nil
 	}
+	if _, err := l.foundingKeepers(ctx); err != nil {
+		return false, err
+	}
 	stragglers, cancel := context.WithTimeout(ctx, stragglerWait)
 	defer cancel()
 	_ = l.await(stragglers, func() bool { return len(l.sessions) >= tableNodes }) // fewer may do

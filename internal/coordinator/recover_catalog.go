@@ -179,6 +179,9 @@ func (c *coordinator) RecoverCatalog(ctx context.Context, request *api.RecoverCa
 	switch plan := request.GetPlan(); {
 	case plan.GetEmpty() && request.Force:
 		_, err := c.Bootstrap(ctx, &api.BootstrapRequest{})
+		if errors.Is(err, errFewNodes) {
+			err = refusal(errors.New("the nodes have stopped since the plan was made; start them"))
+		}
 		return &api.RecoverCatalogResponse{}, err
 	case plan.GetLineage() == 0:
 		return nil, invalid(errors.New("a recovery needs a plan that has found a copy"))
