@@ -2,8 +2,10 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"hash/maphash"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -206,7 +208,13 @@ type WriteError struct {
 	Failed []FailedWrite
 }
 
+// Error describes a write of unknown outcome if there is one, since any other error would say that nothing was changed.
 func (e *WriteError) Error() string {
+	unknown := slices.DeleteFunc(slices.Clone(e.Failed), func(f FailedWrite) bool { return !errors.Is(f.Err, ErrOutcomeUnknown) })
+	if len(unknown) > 0 {
+		return fmt.Sprintf("%d of the writes failed, of which %d may have taken effect, such as that of %.100q: %v",
+			len(e.Failed), len(unknown), unknown[0].Key, unknown[0].Err)
+	}
 	return fmt.Sprintf("%d of the writes failed, such as that of %.100q: %v", len(e.Failed), e.Failed[0].Key, e.Failed[0].Err)
 }
 

@@ -35,7 +35,7 @@ func TestDataCommands(t *testing.T) {
 		{args: "get t k", status: 1, stderr: "no such key"},
 		{args: "get absent k", status: 1, stderr: "no such table"},
 		{args: "get loading k", status: 1, stderr: "being restored"},
-		{args: "export --tables loading", status: 1, stderr: "being restored"},
+		{args: "export --tables loading", status: 1, stdout: `{"export_failed":"the lines above are not all of the data"}` + "\n", stderr: "being restored"},
 		{args: "put t k --file -", stdin: strings.Repeat("x", backup.MaxValue+1), status: 1, stderr: "16.0 MiB"},
 		{args: "put t k", status: 2, stderr: "--file"},
 		{args: "put t k v --if-absent --if-value v", status: 2, stderr: "if-absent"},

@@ -36,9 +36,14 @@ table, unless --allow-partial is given.`,
   longshore export --from-disk /var/lib/longshore/node --list`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
+			out := jsonl.NewGuard(env.stdout)
 			if len(disk.dirs) > 0 {
 				disk.globs, disk.allowPartial = options.Tables, allowPartial
-				return disk.run(command.Context(), env)
+				err := disk.run(command.Context(), env, out)
+				if disk.list {
+					return err
+				}
+				return out.Finish(err)
 			}
 			if disk.list || disk.namesFile != "" {
 				return usagef("--list and --names need --from-disk")
@@ -47,7 +52,6 @@ table, unless --allow-partial is given.`,
 			if allowPartial {
 				options.Skipped = func(t client.Table) { skipped, example = skipped+1, t.Name }
 			}
-			out := jsonl.NewGuard(env.stdout)
 			err := flags.withClient(env, func(c *client.Client) error { return export.Write(command.Context(), c, out, options) })
 			err = out.Finish(err)
 			if skipped > 0 {

@@ -27,7 +27,7 @@ type diskExport struct {
 	list, allowPartial bool
 }
 
-func (e diskExport) run(ctx context.Context, env *environment) (err error) {
+func (e diskExport) run(ctx context.Context, env *environment, out io.Writer) (err error) {
 	globs, err := backup.CompileGlobs(e.globs)
 	if err != nil {
 		return err
@@ -67,8 +67,7 @@ func (e diskExport) run(ctx context.Context, env *environment) (err error) {
 		env.logf("Some or all keys are missing from %s.", units.Some(lacking))
 	}
 	env.logf("The pairs are as these nodes last stored them. Writes that they missed are not there, and their last writes may never have been acknowledged.")
-	out := jsonl.NewGuard(env.stdout)
-	return out.Finish(printDiskTables(ctx, out, folders, tables))
+	return printDiskTables(ctx, out, folders, tables)
 }
 
 // keptCatalog returns the latest copy of the catalog that the folders have, or an empty one.

@@ -48,7 +48,7 @@ func TestImportRefusesAnExportThatNeverBeganAndAScanThatFailed(t *testing.T) {
 	cluster := routetest.Start(t, map[string]*routetest.Table{
 		"a": {ID: 1, State: "ready", Pairs: map[string]string{"1": "", "2": "", "3": "", "4": ""}},
 	})
-	for refusal, args := range map[string][]string{"no records": {"export", "--tables", "typo"}, "export_failed": {"scan", "a", "--json"}} {
+	for refusal, args := range map[string][]string{"did not finish": {"export", "--tables", "typo"}, "export_failed": {"scan", "a", "--json"}} {
 		var printed, stderr bytes.Buffer
 		out := writerFunc(func(p []byte) (int, error) {
 			cluster.With(func(s *routetest.State) { delete(s.Tables, "a") })

@@ -4,12 +4,14 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 
 	"github.com/spf13/cobra"
 
 	"github.com/longshore-db/longshore/backup"
 	"github.com/longshore-db/longshore/internal/base/units"
 	"github.com/longshore-db/longshore/internal/cli/importer"
+	"github.com/longshore-db/longshore/internal/cli/importer/records"
 	"github.com/longshore-db/longshore/internal/storage/jsonl"
 	"github.com/longshore-db/longshore/internal/storage/objstore"
 )
@@ -80,6 +82,7 @@ An existing backup is never overwritten. Once it has succeeded, it deletes what 
 	flags.StringVar(&options.Table, "table", "", "`table` that receives CSV, TSV or JSON records")
 	flags.StringVar(&options.Columns.Key, "key", "", "`column` or JSON field that holds each record's key")
 	flags.StringVar(&options.Columns.Value, "value", "", "`column` or JSON field that holds its value (default: the whole record as JSON)")
+	flags.StringVar((*string)(&options.Columns.Quoting), "quoting", "", "`form` of the cells: csv, none or backslash (default: csv, or between tabs and bars what the file shows)")
 	flags.StringVar(&onDuplicate, "on-duplicate", "fail", "`rule` for a repeated key: fail, or keep the first or last")
 	flags.Var((*units.SizeFlag)(&options.FileSize), "file-size", "most key and value bytes in a data file")
 	flags.StringVar(&options.TempDir, "temp-dir", "", "`folder` for sorting, with room for the compressed input (default $TMPDIR)")
@@ -90,13 +93,15 @@ An existing backup is never overwritten. Once it has succeeded, it deletes what 
 
 var duplicateRules = map[string]importer.OnDuplicate{"fail": importer.Fail, "first": importer.KeepFirst, "last": importer.KeepLast}
 
-// checkRecordFlags refuses --table, --key and --value unless together they describe a pair.
+// checkRecordFlags refuses --table, --key, --value and --quoting unless together they describe a pair.
 func checkRecordFlags(command *cobra.Command, o importer.Options) error {
 	switch given := command.Flags().Changed; {
-	case !given("table") && !given("key") && !given("value"):
+	case !given("table") && !given("key") && !given("value") && !given("quoting"):
 		return nil
 	case o.Table == "" || o.Columns.Key == "":
 		return usagef("records need both --table and --key")
+	case given("quoting") && !slices.Contains([]records.Quoting{records.CSV, records.None, records.Backslash}, o.Columns.Quoting):
+		return usagef("--quoting must be csv, none or backslash")
 	case given("value") && o.Columns.Value == "":
 		return usagef("--value needs a column's name; leave it out to store whole records")
 	}

@@ -5,12 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os"
 	"slices"
 
 	"github.com/spf13/cobra"
 
 	"github.com/longshore-db/longshore/client"
+	"github.com/longshore-db/longshore/internal/cli/importer"
 	"github.com/longshore-db/longshore/internal/storage/jsonl"
 )
 
@@ -21,7 +21,7 @@ func newLoadCommand(env *environment) *cobra.Command {
 		Use:   "load FILE",
 		Short: "Put many pairs into tables that exist",
 		Long: `Put the pairs of a file, in the form that export prints, into tables that exist.
-"-" is standard input. Of several lines with one key, the last counts.
+"-" is standard input, and .gz and .zst files are decompressed. Of several lines with one key, the last counts.
 
 A load is not atomic. If it fails, it says how far it read, and prints the pairs
 up to there whose writes failed, in the same form. All the others were written.
@@ -30,16 +30,11 @@ To make new tables, import and restore are faster.`,
   longshore export --cluster old --tables orders | longshore load -`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, args []string) error {
-			in := env.stdin
-			if args[0] != "-" {
-				file, err := os.Open(args[0])
-				if err != nil {
-					return err
-				}
-				defer file.Close()
-				in = file
+			inputs, err := importInputs(env, args)
+			if err != nil {
+				return err
 			}
-			return flags.withClient(env, func(c *client.Client) error { return l.load(command.Context(), c, in) })
+			return flags.withClient(env, func(c *client.Client) error { return l.load(command.Context(), c, inputs[0]) })
 		},
 	}
 	flags.addTimeout(command, client.DefaultTimeout)
@@ -59,10 +54,17 @@ type loader struct {
 	failed []client.FailedWrite
 }
 
-func (l *loader) load(ctx context.Context, c *client.Client, in io.Reader) error {
+func (l *loader) load(ctx context.Context, c *client.Client, in importer.Input) error {
 	l.writer = c.NewWriter(ctx)
-	err := jsonl.ReadAhead(in, l.put)
-	if l.flush(); err == nil && len(l.failed) == 0 {
+	err := in.Read(func(text io.Reader) error {
+		return jsonl.ReadAhead(ctx, text, func(line int64, record jsonl.Record) error {
+			if len(record.Key) == 0 {
+				return checkTableExists(ctx, c, record.Table)
+			}
+			return l.put(ctx, line, record)
+		})
+	})
+	if l.flush(ctx); err == nil && len(l.failed) == 0 {
 		l.env.logf("Loaded %s.", counted(l.pairs, "pair"))
 		return nil
 	}
@@ -78,10 +80,15 @@ func (l *loader) load(ctx context.Context, c *client.Client, in io.Reader) error
 
 var errWritesFailed = errors.New("some writes have failed")
 
-func (l *loader) put(line int64, record jsonl.Record) error {
-	if len(record.Key) == 0 {
-		return nil // it only declares a table
+// checkTableExists is all that a line which only declares a table asks for.
+func checkTableExists(ctx context.Context, c *client.Client, table string) error {
+	if _, err := c.Get(ctx, table, []byte{0}); !errors.Is(err, client.ErrNoSuchKey) {
+		return err
 	}
+	return nil
+}
+
+func (l *loader) put(ctx context.Context, line int64, record jsonl.Record) error {
 	for {
 		err := l.writer.Put(record.Table, record.Key, record.Value)
 		if err == nil {
@@ -91,21 +98,29 @@ func (l *loader) put(line int64, record jsonl.Record) error {
 		if errors.Is(err, client.ErrInvalid) {
 			return err
 		}
-		if l.flush(); len(l.failed) > 0 {
+		if l.flush(ctx); len(l.failed) > 0 {
 			return errWritesFailed
 		}
 	}
 }
 
-// flush waits for the writes so far, and keeps those that fail.
-func (l *loader) flush() {
+// flush waits for the writes so far, and keeps those that fail. An unknown outcome stays so until a repeat succeeds.
+func (l *loader) flush(ctx context.Context) {
+	unknown := map[[2]string]error{} // by table and key
 	for {
 		failure, failed := errors.AsType[*client.WriteError](l.writer.Flush())
 		if !failed {
 			return
 		}
 		l.failed = slices.Concat(failure.Failed, l.failed)
-		if !l.repeatUnknown || !errors.Is(failure, client.ErrOutcomeUnknown) {
+		for i, f := range l.failed {
+			if pair := [2]string{f.Table, string(f.Key)}; errors.Is(f.Err, client.ErrOutcomeUnknown) {
+				unknown[pair] = f.Err
+			} else if earlier := unknown[pair]; earlier != nil {
+				l.failed[i].Err = fmt.Errorf("%w; its repeat failed too", earlier)
+			}
+		}
+		if !l.repeatUnknown || ctx.Err() != nil || !errors.Is(failure, client.ErrOutcomeUnknown) {
 			return
 		}
 		// The writer stops taking them if one fails again, and then the next Flush fails too.

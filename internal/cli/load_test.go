@@ -3,6 +3,8 @@ package cli
 import (
 	"bytes"
 	"errors"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -16,12 +18,14 @@ func TestALoadSaysWhatItWrote(t *testing.T) {
 		lostAnswers, writes, status int
 		stdout, stderr              string
 	}{
-		"all of it":       {stdin: `{"table":"t"}` + "\n" + good, writes: 1, stderr: "1 pair"},
-		"many chunks":     {stdin: strings.Repeat(good, 50_000) + "{", writes: 50_000, status: 1, stderr: "up to line 50000 were"},
-		"a bad line":      {stdin: good + "{\n" + good, writes: 1, status: 1, stderr: "up to line 1 were written"},
-		"a missing table": {stdin: astray + good, writes: 1, status: 1, stdout: astray, stderr: "up to line 2 were written"},
-		"a lost answer":   {stdin: good, lostAnswers: 1, writes: 1, status: 1, stdout: good, stderr: "outcome unknown"},
-		"repeats":         {flag: "--repeat-unknown", stdin: good, lostAnswers: 2, writes: 3, stderr: "1 pair"},
+		"all of it":             {stdin: `{"table":"t"}` + "\n" + good, writes: 1, stderr: "1 pair"},
+		"many chunks":           {stdin: strings.Repeat(good, 50_000) + "{", writes: 50_000, status: 1, stderr: "up to line 50000 were"},
+		"a bad line":            {stdin: good + "{\n" + good, writes: 1, status: 1, stderr: "up to line 1 were written"},
+		"a missing table":       {stdin: astray + good, writes: 1, status: 1, stdout: astray, stderr: "up to line 2 were written"},
+		"a lost answer":         {stdin: good, lostAnswers: 1, writes: 1, status: 1, stdout: good, stderr: "outcome unknown"},
+		"no input":              {status: 1, stderr: "may have failed"},
+		"a missing empty table": {stdin: `{"table":"absent"}`, status: 1, stderr: "no such table"},
+		"repeats":               {flag: "--repeat-unknown", stdin: good, lostAnswers: 2, writes: 3, stderr: "1 pair"},
 	} {
 		cluster := routetest.Start(t, map[string]*routetest.Table{"t": {ID: 1, State: "ready", Pairs: map[string]string{}}})
 		cluster.With(func(s *routetest.State) {
@@ -40,5 +44,35 @@ func TestALoadSaysWhatItWrote(t *testing.T) {
 				t.Errorf("%s: status %d, %d writes, stdout %q, stderr %q", name, status, s.Writes, &stdout, &stderr)
 			}
 		})
+	}
+}
+
+func TestAnOutcomeStaysUnknownIfItsRepeatIsRefused(t *testing.T) {
+	cluster := routetest.Start(t, map[string]*routetest.Table{"t": {ID: 1, State: "ready", Pairs: map[string]string{}}})
+	cluster.With(func(s *routetest.State) {
+		s.After = func(int, any) error {
+			delete(s.Tables, "t")
+			return errors.New("the answer is lost")
+		}
+	})
+	var stdout, stderr bytes.Buffer
+	args := []string{"load", "-", "--repeat-unknown", "--cluster", cluster.Folders.ClientDir}
+	status := Run(t.Context(), args, strings.NewReader(`{"table":"t","key":"k","value":"v"}`), &stdout, &stderr)
+	if status != 1 || !strings.Contains(stderr.String(), "1 may have taken effect") || !strings.Contains(stderr.String(), "outcome unknown") {
+		t.Errorf("status %d, stderr %q", status, &stderr)
+	}
+}
+
+func TestImportRefusesAnEmptyPartBesideAWholeOne(t *testing.T) {
+	dir := t.TempDir()
+	write := func(name, text string) string {
+		if err := os.WriteFile(filepath.Join(dir, name), []byte(text), 0o600); err != nil {
+			t.Fatal(err)
+		}
+		return filepath.Join(dir, name)
+	}
+	whole := write("whole.jsonl", `{"table":"t","key":"k","value":"v"}`)
+	for _, name := range []string{"part.jsonl", "part.jsonl.zst", "part.jsonl.gz"} {
+		transcribe(t.Context(), t, "import", whole, write(name, ""), "--to", t.TempDir()).want(1, name)
 	}
 }

@@ -49,7 +49,11 @@ pairs as export does.`,
 				return scan(env.stdout)
 			}
 			out := jsonl.NewGuard(env.stdout)
-			return out.Finish(scan(out))
+			err := scan(out)
+			if !out.Begun() {
+				return err
+			}
+			return out.Finish(err)
 		},
 	}
 	flags.addTo(command)

@@ -101,7 +101,7 @@ func TestACrashedClusterIsExportedFromItsFolders(t *testing.T) {
 	before := o.describeFolder("node-2")
 	o.checkExport(want, o.fromDisk("node-1", "node-2", "node-3", "node-4", "node-5", "node-6")...)
 	one := append([]string{"export", "--tables", large}, o.fromDisk("node-2")...)
-	o.fail(one...).says("lack keys of "+large, "--allow-partial").prints("")
+	o.fail(one...).says("lack keys of "+large, "--allow-partial").prints(`{"export_failed":"the lines above are not all of the data"}` + "\n")
 	o.run(append(one, "--allow-partial")...).says("missing from " + large)
 	type listed struct {
 		Held    string `json:"held"`

@@ -1,6 +1,7 @@
 package importer
 
 import (
+	"bufio"
 	"compress/gzip" // klauspost's takes a cut in a later part's header for the end
 	"errors"
 	"fmt"
@@ -20,8 +21,11 @@ type Input struct {
 	Reader io.Reader
 }
 
-// read calls use with the decompressed contents, and names the input in any error.
-func (in Input) read(use func(io.Reader) error) error {
+// errEmpty refuses an input with no bytes. It is what a failed or killed export, copy or download leaves.
+var errEmpty = errors.New("the input has no records, nor any other bytes, so whatever wrote it may have failed; if it is meant to be empty, leave it out")
+
+// Read calls use with the decompressed contents, and names the input in any error.
+func (in Input) Read(use func(io.Reader) error) error {
 	if in.Reader == nil {
 		file, err := os.Open(in.Name)
 		if err != nil {
@@ -35,7 +39,13 @@ func (in Input) read(use func(io.Reader) error) error {
 		return err
 	}
 	defer text.Close()
-	if err := use(text); err != nil {
+	buffered := bufio.NewReader(text)
+	if _, err = buffered.Peek(1); errors.Is(err, io.EOF) {
+		err = errEmpty
+	} else if err == nil {
+		err = use(buffered)
+	}
+	if err != nil {
 		return fmt.Errorf("%s: %w", in.Name, err)
 	}
 	return nil

@@ -26,7 +26,7 @@ func (s *sorter) readPairs(ctx context.Context, inputs []Input, o Options) error
 			}
 			return c, nil
 		}
-		if err := input.read(func(in io.Reader) error {
+		if err := input.Read(func(in io.Reader) error {
 			for reader := jsonl.NewReader(in); ; {
 				lines, err := reader.Next(s.chunkSize)
 				if errors.Is(err, io.EOF) {
@@ -74,7 +74,7 @@ func (s *sorter) readRecords(ctx context.Context, inputs []Input, o Options) err
 			size += cost
 			return nil
 		}
-		if err := input.read(func(in io.Reader) error { return records.Read(in, input.extension(), o.Columns, add) }); err != nil {
+		if err := input.Read(func(in io.Reader) error { return records.Read(in, input.extension(), o.Columns, add) }); err != nil {
 			return err
 		}
 	}

@@ -1,6 +1,7 @@
 package jsonl
 
 import (
+	"context"
 	"errors"
 	"io"
 )
@@ -16,12 +17,21 @@ type parsedChunk struct {
 }
 
 // ReadAhead is [Read] with line numbers, and parses on several cores. If it fails, a read of in may still be under way.
-func ReadAhead(in io.Reader, each func(line int64, record Record) error) error {
+func ReadAhead(ctx context.Context, in io.Reader, each func(line int64, record Record) error) error {
 	queue, stop := make(chan chan parsedChunk, chunksAhead), make(chan struct{})
 	defer close(stop)
 	go parseChunks(NewReader(in), queue, stop)
-	for next := range queue {
-		parsed := <-next
+	for {
+		var parsed parsedChunk
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case next, more := <-queue:
+			if !more {
+				return nil
+			}
+			parsed = <-next
+		}
 		for i, record := range parsed.records {
 			if err := each(parsed.lines[i], record); err != nil {
 				return err
@@ -31,7 +41,6 @@ func ReadAhead(in io.Reader, each func(line int64, record Record) error) error {
 			return parsed.err
 		}
 	}
-	return nil
 }
 
 func parseChunks(r *Reader, queue chan<- chan parsedChunk, stop <-chan struct{}) {

@@ -19,6 +19,24 @@ const (
 	failure = `{"export_failed":"the lines above are not all of the data"}` + "\n"
 )
 
+// Marks counts opening marks less closing ones, so that exports may be joined or sorted.
+type Marks int
+
+// Add counts the marks in some whole records.
+func (m *Marks) Add(text []byte) {
+	if bytes.IndexByte(text, '\t') >= 0 {
+		*m += Marks(bytes.Count(text, []byte(openingMark+"}")) - bytes.Count(text, []byte(closingMark+"}")))
+	}
+}
+
+// CheckWhole returns [ErrCut] if an export lacks its first or last line.
+func (m *Marks) CheckWhole() error {
+	if *m != 0 {
+		return ErrCut
+	}
+	return nil
+}
+
 // A Guard passes lines on so that a part of them does not read as the whole. Until
 // [Guard.Finish], what it has written ends inside a record, even if the process is killed.
 // Something further on may yet cut the output at a line's end, as a full disk or a broken connection
@@ -64,12 +82,12 @@ func (g *Guard) add(p []byte) {
 	}
 }
 
+// Begun reports whether there is any output to finish.
+func (g *Guard) Begun() bool { return len(g.pending) > 0 }
+
 // Finish ends the output, with a line that a Reader refuses if cause is not nil.
-// It returns cause, or else its own error. Output that is empty stays so.
+// It returns cause, or else its own error.
 func (g *Guard) Finish(cause error) error {
-	if len(g.pending) == 0 {
-		return cause
-	}
 	if cause != nil {
 		g.add([]byte(failure))
 		_, _ = g.out.Write(g.pending) // it may be the output that failed

@@ -2,8 +2,10 @@ package jsonl
 
 import (
 	"bytes"
+	"context"
 	"encoding/json"
 	"errors"
+	"io"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -95,5 +97,22 @@ func TestWholeExportsMayBeJoinedSortedAndReadAsJSON(t *testing.T) {
 	}
 	if err := Read(bytes.NewReader(slices.Concat(lines[0], whole)), ignore); !errors.Is(err, ErrCut) {
 		t.Errorf("a cut export before a whole one gave %v", err)
+	}
+}
+
+func TestAnExportWithoutItsBeginningIsRefused(t *testing.T) {
+	_, rest, _ := bytes.Cut(guarded(t, 3, nil), []byte("\n"))
+	if err := Read(bytes.NewReader(rest), ignore); !errors.Is(err, ErrCut) {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestACancelEndsTheWaitForIdleInput(t *testing.T) {
+	idle, writer := io.Pipe()
+	defer writer.Close()
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	if err := ReadAhead(ctx, idle, nil); !errors.Is(err, context.Canceled) {
+		t.Errorf("got %v", err)
 	}
 }

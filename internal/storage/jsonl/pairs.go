@@ -110,6 +110,8 @@ func (p *parser) readField() error {
 		f, name, encoded = &p.key, "key", true
 	case "value_base64":
 		f, name, encoded = &p.value, "value", true
+	case "export_failed":
+		return errors.New("export_failed: the export that wrote this did not finish; export again")
 	default:
 		return fmt.Errorf("unknown field %.40q; the fields are table, key or key_base64, and value or value_base64", p.scratch)
 	}

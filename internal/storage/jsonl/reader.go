@@ -3,6 +3,7 @@ package jsonl
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -19,8 +20,8 @@ const (
 	byteOrderMark = "\ufeff"
 )
 
-// ErrCut means that the input has the first line of a [Guard]'s output, and not its last.
-var ErrCut = errors.New("it has the first line of an export and not its last, so it has been cut short; " +
+// ErrCut means that the input has only one of the first and last lines of a [Guard]'s output.
+var ErrCut = errors.New("it lacks the first or the last line of an export, so it has been cut short; " +
 	"export again, or to import a part on purpose, pass it through `jq -c .`")
 
 // A LineError is a mistake in the input.
@@ -39,7 +40,7 @@ type Reader struct {
 	in       *bufio.Reader // the decoded source; nil before the first chunk
 	encoding Encoding
 	lines    int64 // in the chunks so far
-	open     int   // opening marks less closing ones, so that exports may be joined or sorted
+	marks    Marks
 }
 
 // A Chunk is a run of whole lines.
@@ -90,15 +91,13 @@ func (r *Reader) Next(size int) (Chunk, error) {
 			return Chunk{}, &LineError{r.lines, fmt.Errorf("the line passes %d bytes, more than any record with a value within the limit of 16 MiB", MaxLine)}
 		}
 	}
-	if errors.Is(err, io.EOF) && len(text) == 0 && r.open > 0 {
-		return Chunk{}, ErrCut
+	if errors.Is(err, io.EOF) && len(text) == 0 {
+		return Chunk{}, cmp.Or(r.marks.CheckWhole(), err)
 	}
 	if err != nil && (len(text) == 0 || !errors.Is(err, io.EOF)) {
 		return Chunk{}, err
 	}
-	if bytes.IndexByte(text, '\t') >= 0 {
-		r.open += bytes.Count(text, []byte(openingMark+"}")) - bytes.Count(text, []byte(closingMark+"}"))
-	}
+	r.marks.Add(text)
 	chunk.text = text
 	return chunk, nil
 }

@@ -16,6 +16,7 @@ func readObjects(in io.Reader, encoding jsonl.Encoding, columns Columns, each fu
 	lines := &lineCounter{in: in}
 	decoder := jsontext.NewDecoder(lines)
 	parser := objectParser{columns: columns, encoding: encoding}
+	var marks jsonl.Marks
 	for {
 		object, err := nextRecord(decoder)
 		if syntax, ok := errors.AsType[*jsontext.SyntacticError](err); ok {
@@ -27,7 +28,7 @@ func readObjects(in io.Reader, encoding jsonl.Encoding, columns Columns, each fu
 		}
 		switch {
 		case errors.Is(err, io.EOF):
-			return nil
+			return marks.CheckWhole()
 		case errors.Is(err, errTooLong):
 			return lineError(lines.lineAfter(decoder.InputOffset()), errTooLong)
 		case err != nil:
@@ -35,6 +36,7 @@ func readObjects(in io.Reader, encoding jsonl.Encoding, columns Columns, each fu
 		}
 		line := lines.lineAt(decoder.InputOffset() - int64(len(object)))
 		lines.lineAt(decoder.InputOffset())
+		marks.Add(object)
 		if err := parser.parse(object); err != nil {
 			return lineError(line, err)
 		}

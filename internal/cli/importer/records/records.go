@@ -27,6 +27,8 @@ var (
 type Columns struct {
 	Key   string
 	Value string // if empty, the value is the whole record as a JSON object
+	// Quoting is the form of cells in CSV and TSV.
+	Quoting Quoting
 }
 
 // A Pair is the key and value of one record.

@@ -15,9 +15,10 @@ import (
 const (
 	maxColumns     = 1 << 16
 	maxHeaderLines = 10_000
+	maxRow         = jsonl.MaxLine
 )
 
-var errOpenQuote = errors.New("a quote is never closed, or the file is cut short")
+var errOpenQuote = errors.New("a quote is never closed, or the file is cut short; if quotes are text, pass --quoting none")
 
 // A rowReader splits text into rows of cells. Unlike encoding/csv, it keeps CRLF inside a quoted
 // cell, ends lines at a lone CR too, bounds a row's size, and takes a quote inside an unquoted cell
@@ -26,16 +27,21 @@ type rowReader struct {
 	scanner   *bufio.Scanner
 	encoding  jsonl.Encoding
 	separator byte
+	quoting   Quoting
 	padded    bool  // a space after a separator is part of it
 	searched  int   // bytes of the scanner's unfinished line that hold no line end
 	lines     int64 // read so far
-	// kept holds every line scanned while keeping is set, so that lowering lines reads them again.
-	kept    [][]byte
-	keeping bool
+	lastLine  int64 // if not zero, the last that may be read
+	// kept holds the lines after keptFrom that were scanned while keeping was set, so that lowering lines reads them again.
+	kept     [][]byte
+	keptFrom int64
+	keeping  bool
 
-	line int64  // on which the current row begins
-	text []byte // its cells, joined
-	ends []int  // of each cell in text
+	line            int64  // on which the current row begins
+	text            []byte // its cells, joined
+	ends            []int  // of each cell in text
+	nulls           []int  // the cells that have no value, in order
+	quoted, doubled bool   // one of its cells began with a quote, or had a doubled one inside
 }
 
 func newRowReader(in io.Reader, encoding jsonl.Encoding) *rowReader {
@@ -62,10 +68,22 @@ func (r *rowReader) splitLine(data []byte, atEOF bool) (int, []byte, error) {
 	return end, data[:end], nil
 }
 
+// keep makes it possible to go back to the present line, which it returns, and no further.
+func (r *rowReader) keep() int64 {
+	r.kept = r.kept[min(r.lines-r.keptFrom, int64(len(r.kept))):]
+	r.keptFrom, r.keeping = r.lines, true
+	return r.lines
+}
+
+func (r *rowReader) stopKeeping() { r.keeping = false }
+
 // nextLine returns a line that lasts until the next call, or io.EOF.
 func (r *rowReader) nextLine() (line []byte, err error) {
-	if r.lines < int64(len(r.kept)) {
-		line = r.kept[r.lines]
+	if r.lastLine > 0 && r.lines == r.lastLine {
+		return nil, lineError(1, fmt.Errorf("no header ends within %d lines; look for a quote that is never closed", r.lastLine))
+	}
+	if i := r.lines - r.keptFrom; i < int64(len(r.kept)) {
+		line = r.kept[i]
 	} else {
 		more := r.scanner.Scan()
 		switch err := r.scanner.Err(); {
@@ -75,8 +93,6 @@ func (r *rowReader) nextLine() (line []byte, err error) {
 			return nil, err
 		case !more:
 			return nil, io.EOF
-		case r.keeping && r.lines == maxHeaderLines:
-			return nil, lineError(1, fmt.Errorf("no header ends within %d lines; look for a quote that is never closed", maxHeaderLines))
 		}
 		if line = r.scanner.Bytes(); r.keeping {
 			r.kept = append(r.kept, bytes.Clone(line))
@@ -95,23 +111,36 @@ func (r *rowReader) nextLine() (line []byte, err error) {
 // next moves to the next row that is not blank, or returns io.EOF.
 func (r *rowReader) next() error {
 	for {
-		if err := r.readRow(); err != nil || len(bytes.TrimSpace(r.text)) > 0 {
+		if err := r.readRow(); err != nil || !r.blank() {
 			return err
 		}
 	}
 }
 
+// blank reports whether the current row holds nothing but white space that nobody has put in quotes or escapes.
+func (r *rowReader) blank() bool {
+	if r.quoted || r.quoting == Backslash {
+		return len(r.text) == 0 && len(r.nulls) == 0
+	}
+	return len(bytes.TrimSpace(r.text)) == 0
+}
+
 func (r *rowReader) readRow() error {
+	r.nulls, r.quoted, r.doubled = r.nulls[:0], false, false
 	rest, err := r.nextLine()
 	if err != nil {
 		return err
 	}
 	r.line, r.text, r.ends = r.lines, r.text[:0], r.ends[:0]
 	for len(r.ends) < maxColumns {
-		if len(rest) > 0 && rest[0] == '"' {
-			if rest, err = r.readQuoted(rest); err != nil {
-				return err
-			}
+		switch {
+		case r.quoting == Backslash:
+			rest, err = r.readEscaped(rest)
+		case r.quoting == CSV && len(rest) > 0 && rest[0] == '"':
+			rest, err = r.readQuoted(rest)
+		}
+		if err != nil {
+			return err
 		}
 		cell, after, more := bytes.Cut(rest, []byte{r.separator})
 		if !more {
@@ -128,11 +157,11 @@ func (r *rowReader) readRow() error {
 	return lineError(r.line, fmt.Errorf("the row has more than %d cells", maxColumns))
 }
 
-// readQuoted adds the quoted cell that leads start to the row, and returns what follows it on its
-// last line. Many writers of TSV never quote, so there a cell such as `"Big" Joe` is returned unread.
+// readQuoted adds the quoted cell that leads start to the row, and returns what follows it on its last line.
 func (r *rowReader) readQuoted(start []byte) ([]byte, error) {
-	opened, size := r.lines, len(r.text)
-	for rest := start[1:]; len(r.text) <= jsonl.MaxLine; {
+	opened := r.lines
+	r.quoted = true
+	for rest := start[1:]; len(r.text) <= maxRow; {
 		part, after, found := bytes.Cut(rest, []byte{'"'})
 		r.text = append(r.text, part...)
 		switch {
@@ -143,18 +172,26 @@ func (r *rowReader) readQuoted(start []byte) ([]byte, error) {
 			} else if err != nil {
 				return nil, err
 			}
-		case len(after) == 0 || after[0] == r.separator || after[0] == '\r' || after[0] == '\n':
+		case r.endsCell(after):
 			return after, nil
 		case after[0] == '"':
-			r.text, rest = append(r.text, '"'), after[1:]
-		case r.separator == '\t' && r.lines == opened:
-			r.text = r.text[:size]
-			return start, nil
+			r.text, rest, r.doubled = append(r.text, '"'), after[1:], true
 		default:
-			return nil, lineError(opened, fmt.Errorf("%.20q follows a cell's closing quote, on line %d; write a quote inside quotes as two", bytes.TrimRight(after, "\r\n"), r.lines))
+			return nil, lineError(opened, fmt.Errorf("%.20q follows a cell's closing quote, on line %d; write a quote inside quotes as two, or pass --quoting none if quotes are text", bytes.TrimRight(after, "\r\n"), r.lines))
 		}
 	}
 	return nil, lineError(opened, errTooLong)
+}
+
+// endsCell reports whether a cell ends where rest begins.
+func (r *rowReader) endsCell(rest []byte) bool {
+	return len(rest) == 0 || rest[0] == r.separator || rest[0] == '\r' || rest[0] == '\n'
+}
+
+// isNull reports whether a cell of the current row has no value.
+func (r *rowReader) isNull(i int) bool {
+	_, found := slices.BinarySearch(r.nulls, i)
+	return found
 }
 
 // cell returns a cell of the current row.

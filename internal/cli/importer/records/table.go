@@ -1,6 +1,7 @@
 package records
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -17,7 +18,7 @@ var separatorLine = regexp.MustCompile(`^"?sep=([\t !#-~])"?[\r\n]`)
 
 // readTable reads a header and the rows under it.
 func readTable(rows *rowReader, separators string, columns Columns, each func(Pair) error) error {
-	names, err := readHeader(rows, separators, columns.Key)
+	names, err := readHeader(rows, separators, columns)
 	if errors.Is(err, io.EOF) {
 		return nil
 	} else if err != nil {
@@ -27,8 +28,12 @@ func readTable(rows *rowReader, separators string, columns Columns, each func(Pa
 	if err != nil {
 		return lineError(rows.line, err)
 	}
+	next := rows.next
+	if columns.Quoting == Unstated && hasManyForms(rows.separator) && !rows.quoted {
+		next = (&formFinder{rows: rows, columns: len(names), settled: rows.quoting == None}).next
+	}
 	for {
-		if err := rows.next(); errors.Is(err, io.EOF) {
+		if err := next(); errors.Is(err, io.EOF) {
 			return nil
 		} else if err != nil {
 			return err
@@ -43,22 +48,33 @@ func readTable(rows *rowReader, separators string, columns Columns, each func(Pa
 	}
 }
 
+// hasManyForms reports whether programs disagree on how to quote between a separator.
+func hasManyForms(separator byte) bool { return separator == '\t' || separator == '|' }
+
 // readHeader returns the first row, and sets the separator of rows: the one that gives a column
 // named key, then the one that gives most columns, then the earliest.
-func readHeader(rows *rowReader, separators, key string) ([]string, error) {
-	rows.keeping = true
-	defer func() { rows.keeping = false }()
+func readHeader(rows *rowReader, separators string, columns Columns) ([]string, error) {
+	rows.keep()
+	defer rows.stopKeeping()
+	rows.lastLine = maxHeaderLines
+	defer func() { rows.lastLine = 0 }()
 	first, err := rows.nextLine()
 	if err != nil {
 		return nil, err
 	}
+	first = bytes.Clone(first)
 	var skip int64
 	if match := separatorLine.FindSubmatch(first); match != nil {
 		separators, skip = string(match[1]), 1
 	}
 	read := func(separator byte) (names []string, err error) {
-		rows.lines, rows.separator = skip, separator
-		if err := rows.next(); err != nil {
+		rows.lines, rows.separator, rows.quoting = skip, separator, cmp.Or(columns.Quoting, CSV)
+		err = rows.next()
+		if err != nil && columns.Quoting == Unstated && hasManyForms(separator) && bytes.IndexByte(first, separator) >= 0 {
+			rows.lines, rows.quoting = skip, None
+			err = rows.next()
+		}
+		if err != nil {
 			return nil, err
 		}
 		for i := range rows.ends {
@@ -70,7 +86,7 @@ func readHeader(rows *rowReader, separators, key string) ([]string, error) {
 	for _, separator := range []byte(separators) {
 		names, _ := read(separator) // if none fits, the last read reports the error
 		score := len(names)
-		if indexOf(names, key) >= 0 {
+		if indexOf(names, columns.Key) >= 0 {
 			score += maxColumns
 		}
 		if score > bestScore {
@@ -136,15 +152,21 @@ func (h *header) valueOf(row *rowReader) ([]byte, error) {
 	if len(row.ends) != len(h.labels) {
 		return nil, fmt.Errorf("the header has %d columns and this row has %d; every row needs them all, with quotes around a cell that holds %q or a line break", len(h.labels), len(row.ends), row.separator)
 	}
+	if h.value >= 0 && row.isNull(h.value) {
+		return []byte("null"), nil // as for a JSON record
+	}
 	if h.value >= 0 {
 		return row.cell(h.value), nil
 	}
 	h.object = append(h.object[:0], '{')
 	for i, label := range h.labels {
-		if label != nil {
+		switch {
+		case label != nil && row.isNull(i):
+			h.object = append(append(h.object, label...), "null,"...)
+		case label != nil:
 			h.object, _ = jsontext.AppendQuote(append(h.object, label...), row.cell(i)) // fails only for invalid UTF-8
 			h.object = append(h.object, ',')
-		} else if len(row.cell(i)) > 0 {
+		case len(row.cell(i)) > 0:
 			return nil, fmt.Errorf("column %d holds %.40q and has no name; name it in the header", i+1, row.cell(i))
 		}
 	}

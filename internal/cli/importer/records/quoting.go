@@ -1,0 +1,168 @@
+package records
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+)
+
+// Quoting says how a file's cells hold separators and line breaks.
+type Quoting string
+
+const (
+	// Unstated leaves the form to the file. Between commas and semicolons it is CSV.
+	Unstated Quoting = ""
+	// CSV puts quotes around such a cell, and doubles those inside it, as spreadsheets do.
+	CSV Quoting = "csv"
+	// None has no such cells, so every character is text.
+	None Quoting = "none"
+	// Backslash writes \t, \n and \\, and \N for no value, as PostgreSQL and MySQL do.
+	Backslash Quoting = "backslash"
+)
+
+// escapes gives the byte that a letter after a backslash stands for.
+var escapes = map[byte]byte{'\\': '\\', 't': '\t', 'n': '\n', 'r': '\r', 'b': '\b', 'f': '\f', 'v': '\v', '0': 0}
+
+const nullCell = `\N`
+
+// A formFinder reads rows between tabs or bars, which programs write in all three forms. A row that only one form
+// can explain settles the file's. Until then, rows that read in two ways are noted, and the file is refused if it ends so.
+type formFinder struct {
+	rows    *rowReader
+	columns int
+	settled bool // as rows.quoting
+
+	unquoted int64 // the first line of a row that has lost quotes which may be text
+	joined   int64 // the first line of a row that has taken in lines which may be rows
+	doubled  bool  // a quoted cell had a doubled quote, which hardly occurs in text
+
+	escaped    int64 // the first line with \\ or \N
+	notEscaped bool  // some backslash begins no escape
+}
+
+// next is rowReader.next. In place of io.EOF it fails if the rows may have been misread.
+func (f *formFinder) next() error {
+	err := f.readRow()
+	for err == nil && f.rows.blank() {
+		err = f.readRow()
+	}
+	switch quoted := f.settled && f.rows.quoting == CSV; {
+	case quoted:
+	case err == nil:
+		f.noteBackslashes()
+	case !errors.Is(err, io.EOF):
+	case f.joined > 0 || f.unquoted > 0 && !f.doubled:
+		return f.ambiguous()
+	case f.escaped > 0 && !f.notEscaped && !f.doubled:
+		return lineError(f.escaped, errors.New(`\\ or \N may be text, or an escape as PostgreSQL and MySQL write them; pass --quoting none for text, or --quoting backslash`))
+	}
+	return err
+}
+
+func (f *formFinder) ambiguous() error {
+	return lineError(cmp.Or(f.joined, f.unquoted), errors.New("a cell begins with a quote, which may be text or may enclose the cell; "+
+		"pass --quoting csv for a spreadsheet's file, --quoting backslash for PostgreSQL's or MySQL's, or --quoting none if every character is text"))
+}
+
+func (f *formFinder) readRow() error {
+	r := f.rows
+	if f.settled {
+		return r.readRow()
+	}
+	start := r.keep()
+	defer r.stopKeeping()
+	readAs := func(quoting Quoting) error {
+		r.lines, r.quoting = start, quoting
+		return r.readRow()
+	}
+	fits := func(err error) bool { return err == nil && (len(r.ends) == f.columns || r.blank()) }
+
+	err := readAs(CSV)
+	if !r.quoted {
+		return err
+	}
+	asCSV, end := fits(err), r.lines
+	asText := fits(readAs(None))
+	for asCSV && asText && r.lines < end {
+		asText = fits(r.readRow())
+	}
+	switch {
+	case !asText:
+		f.settled = true
+	case !asCSV && f.unquoted > 0:
+		return f.ambiguous()
+	case !asCSV:
+		f.settled = true
+		return readAs(None)
+	case end > start+1:
+		f.joined = cmp.Or(f.joined, start+1)
+	}
+	f.unquoted = cmp.Or(f.unquoted, start+1)
+	err = readAs(CSV)
+	f.doubled = f.doubled || r.doubled
+	return err
+}
+
+func (f *formFinder) noteBackslashes() {
+	if f.notEscaped || bytes.IndexByte(f.rows.text, '\\') < 0 {
+		return
+	}
+	for i := range f.rows.ends {
+		cell := f.rows.cell(i)
+		if string(cell) == nullCell || bytes.Contains(cell, []byte(`\\`)) {
+			f.escaped = cmp.Or(f.escaped, f.rows.line)
+		}
+		f.notEscaped = f.notEscaped || string(cell) != nullCell && !onlyEscapes(cell)
+	}
+}
+
+// onlyEscapes reports whether each backslash in a cell begins one of escapes.
+func onlyEscapes(cell []byte) bool {
+	for {
+		_, after, found := bytes.Cut(cell, []byte{'\\'})
+		if len(after) == 0 {
+			return !found
+		}
+		if _, known := escapes[after[0]]; !known {
+			return false
+		}
+		cell = after[1:]
+	}
+}
+
+// readEscaped adds the cell that leads rest to the row, and returns what follows it on its last line.
+func (r *rowReader) readEscaped(rest []byte) (_ []byte, err error) {
+	if after, found := bytes.CutPrefix(rest, []byte(nullCell)); found && r.endsCell(after) {
+		r.nulls = append(r.nulls, len(r.ends))
+		return after, nil
+	}
+	for !r.endsCell(rest) {
+		if rest[0] != '\\' {
+			r.text, rest = append(r.text, rest[0]), rest[1:]
+			continue
+		}
+		if len(rest) == 1 {
+			return nil, lineError(r.lines, errors.New("the file ends with a backslash, so it is cut short"))
+		}
+		c := rest[1]
+		meant, known := escapes[c]
+		switch {
+		case known:
+		case r.endsCell(rest[1:]): // MySQL escapes a separator or line break with a backslash alone
+			meant = c
+		default:
+			return nil, lineError(r.lines, fmt.Errorf("%.2q is no escape; if backslashes are text, pass --quoting none", rest))
+		}
+		if r.text, rest = append(r.text, meant), rest[2:]; len(r.text) > maxRow {
+			return nil, lineError(r.line, errTooLong)
+		}
+		if len(rest) == 0 && (c == '\n' || c == '\r') {
+			if rest, err = r.nextLine(); err != nil && !errors.Is(err, io.EOF) {
+				return nil, err
+			}
+		}
+	}
+	return rest, nil
+}

@@ -1,0 +1,92 @@
+package records
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/longshore-db/longshore/internal/storage/jsonl"
+)
+
+func readValues(text string, quoting Quoting) (values []string, err error) {
+	err = Read(strings.NewReader(text), "", Columns{Key: "id", Value: "v", Quoting: quoting}, func(p Pair) error {
+		values = append(values, string(p.Value))
+		return nil
+	})
+	return values, err
+}
+
+func TestAFileIsReadInTheOnlyFormThatFitsOrRefused(t *testing.T) {
+	for _, c := range []struct {
+		text    string
+		quoting Quoting
+		want    []string // nil for a refusal that names the option
+	}{
+		{"id|v\n1|\"Best\n2|fine\n3|27\"\n", Unstated, nil},
+		{"id|v\n0|\"a\"\"b\"\n1|\"Best\n2|27\"\n", Unstated, nil},
+		{"id|v\n1|\"Best\n2|fine\n3|27\"\n", None, []string{`"Best`, "fine", `27"`}},
+		{"id|v\n1|\"Best\n2|fine\n", Unstated, []string{`"Best`, "fine"}},
+		{"id|v\n1|\"Weird Al\" Y\n2|\"Heroes\"\n", Unstated, []string{`"Weird Al" Y`, `"Heroes"`}},
+		{"id|v\n1|\"Heroes\"\n2|\"Weird Al\" Y\n", Unstated, nil},
+		{"id|v\n1|\"Heroes\"\n", Unstated, nil},
+		{"id|v\n1|\"Heroes\"\n", CSV, []string{"Heroes"}},
+		{"\"id\"|\"v\"\n1|\"Heroes\"\n", Unstated, []string{"Heroes"}},
+		{"id|v\n1|\"Doe, J\"\n2|\"two\nlines\"\n", Unstated, []string{"Doe, J", "two\nlines"}},
+		{"id|v\n1|\"27\"\"\"\n", Unstated, []string{`27"`}},
+		{"id|v\n1|C:\\\\temp\n", Unstated, nil},
+		{"id|v\n1|\\N\n", Unstated, nil},
+		{"id|v\n1|C:\\temp\n2|\\\\server\\share\n", Unstated, []string{`C:\temp`, `\\server\share`}},
+		{"id|v\n1|C:\\\\temp\\n\"\n2|\\N\n3|\\\\N\n4|a\\\nb\n", Backslash, []string{"C:\\temp\n\"", "null", `\N`, "a\nb"}},
+		{"id|v\n1|C:\\dos\n", Backslash, nil},
+		{"id,v\n\" \",\"  \"\n\"\",\"\"\n", Unstated, []string{"  "}},
+	} {
+		for _, separator := range []string{"|", "\t"} {
+			text := strings.ReplaceAll(c.text, "|", separator)
+			got, err := readValues(text, c.quoting)
+			if c.want == nil && !strings.Contains(fmt.Sprint(err), "--quoting") || c.want != nil && (err != nil || !slices.Equal(got, c.want)) {
+				t.Errorf("%q as %q gave %q, %v; want %q", text, c.quoting, got, err, c.want)
+			}
+		}
+	}
+}
+
+func TestAnUnquotedFileIsNeverMisread(t *testing.T) {
+	random, cells := rand.New(rand.NewPCG(1, 2)), []string{"a", "", `"`, `""`, `"a`, `a"`, `"a"`, `"a" b`, `a "b"`, `"a" or "b"`}
+	for range 3000 {
+		text, want := "id\tv\tother\n", []string(nil)
+		for i := range 1 + random.IntN(5) {
+			want = append(want, cells[random.IntN(len(cells))])
+			text += fmt.Sprintf("%d\t%s\t%s\n", i, want[i], cells[random.IntN(len(cells))])
+		}
+		if got, err := readValues(text, Unstated); err == nil && !slices.Equal(got, want) || err != nil && !strings.Contains(err.Error(), "--quoting") {
+			t.Fatalf("%q gave %q, %v", text, got, err)
+		}
+		if got, err := readValues(text, None); err != nil || !slices.Equal(got, want) {
+			t.Fatalf("as text, %q gave %q, %v", text, got, err)
+		}
+	}
+}
+
+func TestTheSearchForASeparatorLosesNoLine(t *testing.T) {
+	const rows = maxHeaderLines + 5
+	if got, err := readValues("id,\"size, colour;\",v\n"+strings.Repeat("1,M red,9\n", rows), Unstated); err != nil || len(got) != rows {
+		t.Errorf("got %d of %d rows, and %v", len(got), rows, err)
+	}
+}
+
+func TestACutExportIsRefusedAsRecordsToo(t *testing.T) {
+	var whole strings.Builder
+	guard := jsonl.NewGuard(&whole)
+	_, err := guard.Write([]byte(strings.Repeat(`{"id":1,"v":2}`+"\n", 2)))
+	if err = guard.Finish(err); err != nil {
+		t.Fatal(err)
+	}
+	first, _, _ := strings.Cut(whole.String(), "\n")
+	_, err = readValues(whole.String(), Unstated)
+	if _, cut := readValues(first, Unstated); err != nil || !errors.Is(cut, jsonl.ErrCut) {
+		t.Errorf("the whole gave %v, and its first line %v", err, cut)
+	}
+}
