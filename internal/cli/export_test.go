@@ -45,10 +45,10 @@ func TestImportRefusesAnExportThatFailed(t *testing.T) {
 }
 
 func TestImportRefusesAnExportThatNeverBeganAndAScanThatFailed(t *testing.T) {
-	cluster := routetest.Start(t, map[string]*routetest.Table{
-		"a": {ID: 1, State: "ready", Pairs: map[string]string{"1": "", "2": "", "3": "", "4": ""}},
-	})
 	for refusal, args := range map[string][]string{"did not finish": {"export", "--tables", "typo"}, "export_failed": {"scan", "a", "--json"}} {
+		cluster := routetest.Start(t, map[string]*routetest.Table{
+			"a": {ID: 1, State: "ready", Pairs: map[string]string{"1": "", "2": "", "3": "", "4": ""}},
+		})
 		var printed, stderr bytes.Buffer
 		out := writerFunc(func(p []byte) (int, error) {
 			cluster.With(func(s *routetest.State) { delete(s.Tables, "a") })
