@@ -1232,6 +1232,7 @@ type Job struct {
 	Checksum      uint64 `protobuf:"fixed64,27,opt,name=checksum,proto3" json:"checksum,omitempty"`
 	StartedUnixMs int64  `protobuf:"varint,28,opt,name=started_unix_ms,json=startedUnixMs,proto3" json:"started_unix_ms,omitempty"`
 	// While the job runs: broken network paths, refused nodes and expiring certificates, in words.
+	// Once a restore has ended: the warnings with which it began.
 	Warnings []string `protobuf:"bytes,90,rep,name=warnings,proto3" json:"warnings,omitempty"`
 	// Zero until the job ends.
 	EndedUnixMs int64 `protobuf:"varint,64,opt,name=ended_unix_ms,json=endedUnixMs,proto3" json:"ended_unix_ms,omitempty"`

@@ -77,6 +77,9 @@ func (env *environment) follow(ctx context.Context, a *admin, job *api.Job, flag
 	if err != nil {
 		return err
 	}
+	if job.EveryMs > 0 && job.State == api.JobPaused {
+		return fmt.Errorf("job %s adds no points, since it is paused: %s; see `%s`", job.Id, printable(job.Reason), env.jobCommand("show", job))
+	}
 	if !job.Ended() {
 		if job.EveryMs > 0 {
 			env.logf("The job goes on adding a point every %s; end it with `%s`.", interval(job), env.jobCommand("cancel", job))

@@ -123,7 +123,7 @@ func (env *environment) restore(ctx context.Context, a *admin, request *api.Rest
 	case job.Repeated:
 		env.logf("Job %s ended at %s. This command restored nothing, and any writes made since are still in the tables.", id, date(job.EndedUnixMs))
 	case reply.Attached:
-		env.logf("Attached to job %s: %s, %s. It keeps its own limit and order.", id, tables, size)
+		env.logf("Attached to job %s: %s, %s. It keeps its own limit, order, source and preference.", id, tables, size)
 	default:
 		env.logf("Started job %s: %s, %s.", id, tables, size)
 	}

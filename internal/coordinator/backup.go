@@ -109,12 +109,16 @@ func (l *leader) submitBackup(ctx context.Context, r *api.BackupRequest) (*pb.Jo
 }
 
 // checkKept refuses to answer a new request with an earlier job's success, unless its backup is still there.
+// A request to a repository always asks for a new point.
 func (l *leader) checkKept(ctx context.Context, job *pb.JobRecord, r *api.BackupRequest) error {
 	unlock := l.rlock()
 	earlier, want, point := job.State == pb.JobRecord_SUCCEEDED && job.Backup.Request.Token != r.Token, job.Digest, job.Point
 	unlock()
 	if !earlier {
 		return nil
+	}
+	if r.Repository {
+		return fmt.Errorf("job %s has ended, and its point %s lacks later writes; to add a point, choose another --id or leave it out", job.Id, point)
 	}
 	digest, err := l.rootDigest(ctx, r.Url, point)
 	if errors.Is(err, fs.ErrNotExist) || err == nil && !bytes.Equal(digest, want) {
@@ -156,7 +160,7 @@ func (l *leader) findBackup(r *api.BackupRequest) (*pb.JobRecord, error) {
 	same := func(job *pb.JobRecord) bool {
 		o := job.Backup.GetRequest()
 		return o.GetUrl() == r.Url && slices.Equal(o.Tables, r.Tables) && slices.Equal(o.Exclude, r.Exclude) && o.AllowPartial == r.AllowPartial &&
-			o.Repository == r.Repository && o.Full == r.Full && o.Plaintext == r.Plaintext && o.EveryMs == r.EveryMs
+			o.Repository == r.Repository && o.Full == r.Full && o.Plaintext == r.Plaintext && o.EveryMs == r.EveryMs && (o.TakeOver || !r.TakeOver)
 	}
 	if job := l.view.JobNamed(r.Id); job != nil {
 		if !same(job) {

@@ -63,6 +63,11 @@ func (l *leader) describe(job *pb.JobRecord) *api.Job {
 			status.Warnings = append(status.Warnings, held)
 		}
 	}
+	if status.Ended() { // until then, Warnings has only what is so now
+		for _, warning := range slices.Concat(job.Warnings, job.Unreadable) {
+			status.Warnings = append(status.Warnings, "when the job began: "+warning)
+		}
+	}
 	return status
 }
 

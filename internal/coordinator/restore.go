@@ -22,6 +22,9 @@ import (
 // defaultReadyCopies is how many replicas hold a table when it opens, unless the request says.
 const defaultReadyCopies = 2
 
+// warningsVersion is the cluster version from which a job's record keeps its warnings.
+const warningsVersion = 5
+
 // Restore implements api.AdminServer. It changes nothing until the whole
 // manifest has been checked, every node can read the backup, the names are
 // free and the shards fit.
@@ -115,6 +118,9 @@ func (l *leader) submit(ctx context.Context, r *api.RestoreRequest, submitted ti
 		job.Claims = catalog.Claims(r.Prefix, m.Tables)
 	}
 	job.Selection, job.Point = describeSelection(r, m), m.Point
+	if l.versions.InUse() >= warningsVersion {
+		job.Warnings, job.Unreadable = warnings, found.unreadable
+	}
 	if m.Missing.Count > 0 {
 		job.BackupLacks = &api.MissingTables{Count: m.Missing.Count, Names: m.Missing.Names}
 	}
@@ -153,7 +159,7 @@ func describeSelection(r *api.RestoreRequest, m *manifest.Manifest) *api.Selecti
 func (l *leader) openJob(r *api.RestoreRequest, job *pb.JobRecord, m *manifest.Manifest) (*scattered, error) {
 	l.naming.Lock()
 	defer l.naming.Unlock()
-	namesRevision, _, err := l.checkNames(r, m.Tables)
+	namesRevision, _, err := l.checkNames(r, job.Digest, m.Tables)
 	if err != nil {
 		return nil, err
 	}

@@ -34,7 +34,13 @@ func (l *leader) attach(ctx context.Context, r *api.RestoreRequest, locate func(
 	}
 	if job.Request.Token == r.Token {
 		defer l.rlock()()
-		return &api.RestoreResponse{Job: l.describe(job)}, nil
+		return &api.RestoreResponse{Job: l.describe(job), Warnings: job.Warnings, Unreadable: job.Unreadable}, nil
+	}
+	unlock = l.rlock()
+	err = checkStandsFor(job, r)
+	unlock()
+	if err != nil {
+		return nil, err
 	}
 	found, err := locate()
 	unlock = l.rlock()
@@ -70,13 +76,32 @@ func (l *leader) attach(ctx context.Context, r *api.RestoreRequest, locate func(
 	defer l.rlock()()
 	described := l.describe(job)
 	described.Repeated = described.Ended()
-	return &api.RestoreResponse{Job: described, Attached: true, Warnings: warnings}, nil
+	warnings = slices.Concat(job.Warnings, slices.DeleteFunc(warnings, func(w string) bool { return slices.Contains(job.Warnings, w) }))
+	return &api.RestoreResponse{Job: described, Attached: true, Warnings: warnings, Unreadable: found.unreadable}, nil
+}
+
+// checkStandsFor refuses another command's job, of the same selection, whose success would mean less than r asks for.
+// The caller holds the lock.
+func checkStandsFor(job *pb.JobRecord, r *api.RestoreRequest) error {
+	const advice = "follow it with `longshore job wait %[1]s`, or cancel it and restore what is left"
+	switch {
+	case r.VerifyOnly && !sameSet(job.URLs(), requestURLs(r)):
+		return fmt.Errorf("job %s verifies other copies of the backup; choose another --id", job.Id)
+	case r.VerifyOnly && job.State != pb.JobRecord_RUNNING:
+		return fmt.Errorf("job %s has ended, and says nothing of the backup as it is now; choose another --id to verify it again, "+
+			"or see the result with `longshore job show %[1]s`", job.Id)
+	case int(r.ReadyCopies) > job.ReadyCopies() && job.State != pb.JobRecord_SUCCEEDED:
+		return fmt.Errorf("job %s already restores this, with --ready-copies %d; "+advice, job.Id, job.ReadyCopies())
+	case r.ShardSize != 0 && r.ShardSize != job.Request.ShardSize && r.ShardSize != job.ShardSize:
+		return fmt.Errorf("job %s already restores this, with another --shard-size; "+advice, job.Id)
+	}
+	return nil
 }
 
 // checkStillRestored refuses to repeat a job whose tables no longer have the names that it gave them.
 func (l *leader) checkStillRestored(job *pb.JobRecord) error {
 	layout, job := l.snapshot(job)
-	if job.State != pb.JobRecord_RUNNING && job.State != pb.JobRecord_SUCCEEDED {
+	if job.Request.VerifyOnly || job.State != pb.JobRecord_RUNNING && job.State != pb.JobRecord_SUCCEEDED {
 		return nil
 	}
 	if gone := layout.DroppedOrRenamed(job); gone > 0 {
@@ -86,8 +111,8 @@ func (l *leader) checkStillRestored(job *pb.JobRecord) error {
 	return nil
 }
 
-// findJob returns the job with the request's token or id or, if it has no id,
-// an unfinished job for the same tables that reads the request's URL, or a backup with the given digest.
+// findJob returns the job with the request's token or id or, if it has no id, an unfinished job for the same tables
+// that reads the request's URL, or a backup with the given digest. A job that verifies speaks only for its own copies.
 func (l *leader) findJob(r *api.RestoreRequest, digest []byte) (*pb.JobRecord, error) {
 	if job := l.view.JobNamed(r.Id); job != nil {
 		if !sameSelection(job.Request, r) {
@@ -100,18 +125,33 @@ func (l *leader) findJob(r *api.RestoreRequest, digest []byte) (*pb.JobRecord, e
 		if job.Request.GetToken() == r.Token {
 			return job, nil
 		}
-		unfinished := job.State == pb.JobRecord_RUNNING || job.State == pb.JobRecord_FAILED
-		if r.Id == "" && unfinished && sameSelection(job.Request, r) && (slices.Contains(job.URLs(), r.Url) || digest != nil && bytes.Equal(job.Digest, digest)) {
+		switch {
+		case r.VerifyOnly:
+			if r.Id == "" && job.State == pb.JobRecord_RUNNING && sameSelection(job.Request, r) && sameSet(job.URLs(), requestURLs(r)) && sameChoice(job.Request, r) {
+				same = job
+			}
+		case mayRepeat(job, r) && (slices.Contains(job.URLs(), r.Url) || digest != nil && bytes.Equal(job.Digest, digest)):
 			same = job
 		}
 	}
 	return same, nil
 }
 
+// mayRepeat reports whether r, which names no job, repeats an unfinished restore if it names a copy of that job's backup.
+func mayRepeat(job *pb.JobRecord, r *api.RestoreRequest) bool {
+	unfinished := job.State == pb.JobRecord_RUNNING || job.State == pb.JobRecord_FAILED
+	return r.Id == "" && !r.VerifyOnly && unfinished && sameSelection(job.Request, r)
+}
+
+func sameChoice(a, b *api.RestoreRequest) bool {
+	return a.Point == b.Point && a.AsOfUnixMs == b.AsOfUnixMs
+}
+
+func sameSet(a, b []string) bool {
+	return slices.Equal(slices.Compact(slices.Sorted(slices.Values(a))), slices.Compact(slices.Sorted(slices.Values(b))))
+}
+
 func sameSelection(a, b *api.RestoreRequest) bool {
-	same := func(a, b []string) bool {
-		return slices.Equal(slices.Compact(slices.Sorted(slices.Values(a))), slices.Compact(slices.Sorted(slices.Values(b))))
-	}
 	return a != nil && a.Prefix == b.Prefix && a.GroupBy == b.GroupBy && a.Replace == b.Replace && a.KeepOld == b.KeepOld && a.VerifyOnly == b.VerifyOnly &&
-		same(a.Tables, b.Tables) && same(a.Exclude, b.Exclude)
+		sameSet(a.Tables, b.Tables) && sameSet(a.Exclude, b.Exclude)
 }

@@ -46,10 +46,31 @@ type located struct {
 	unreadable []string       // a sentence for each location that is left out of urls
 }
 
-// locateBackup finds which of a request's locations can be read. It fails if none can, or if two hold different backups.
-func (l *leader) locateBackup(ctx context.Context, r *api.RestoreRequest) (found located, _ error) {
+// locateBackup finds the backup that a request means. If its locations are copies that have the point of an
+// unfinished job which it repeats, that is the point, though they may have newer ones.
+func (l *leader) locateBackup(ctx context.Context, r *api.RestoreRequest) (located, error) {
+	found, err := l.locateChoice(ctx, r, l.choosePoint(r))
+	if err != nil || found.point == "" {
+		return found, err
+	}
+	unlock := l.rlock()
+	repeated, _ := l.findJob(r, found.digest)
+	candidates := slices.DeleteFunc(l.view.Jobs(), func(job *pb.JobRecord) bool {
+		return repeated != nil || job.Point == "" || !mayRepeat(job, r) || !sameChoice(job.Request, r)
+	})
+	unlock()
+	for _, job := range candidates {
+		if older, err := l.locateChoice(ctx, r, repository.Choice{ID: job.Point}); err == nil && bytes.Equal(older.digest, job.Digest) {
+			return older, nil
+		}
+	}
+	return found, nil
+}
+
+// locateChoice finds which of a request's locations can be read. It fails if none can, or if two hold different backups.
+func (l *leader) locateChoice(ctx context.Context, r *api.RestoreRequest, choice repository.Choice) (found located, _ error) {
 	var firstErr error
-	for _, at := range manifest.Identify(ctx, requestURLs(r), objstore.Options{Dial: l.Dial}, l.backupKey(r.Plaintext), l.choosePoint(r)) {
+	for _, at := range manifest.Identify(ctx, requestURLs(r), objstore.Options{Dial: l.Dial}, l.backupKey(r.Plaintext), choice) {
 		switch {
 		case at.Err != nil:
 			firstErr = cmp.Or(firstErr, at.Err)

@@ -3,6 +3,7 @@ package coordinator
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/longshore-db/longshore/api"
@@ -11,9 +12,9 @@ import (
 	"github.com/longshore-db/longshore/internal/pb"
 )
 
-// checkNames refuses names that are taken, reserved or too long. Opening the job fails
+// checkNames refuses names that are taken, reserved or too long, and the repeat of a replacement. Opening the job fails
 // if any name is claimed after the revision that it returns. It also counts the live tables that the job would replace.
-func (l *leader) checkNames(r *api.RestoreRequest, tables []backup.Table) (revision uint64, replaced int, err error) {
+func (l *leader) checkNames(r *api.RestoreRequest, digest []byte, tables []backup.Table) (revision uint64, replaced int, err error) {
 	unlock := l.rlock()
 	revision = l.view.NamesRevision()
 	unlock()
@@ -32,7 +33,31 @@ func (l *leader) checkNames(r *api.RestoreRequest, tables []backup.Table) (revis
 	case r.KeepOld != "":
 		err = l.checkKeptNames(r.KeepOld, taken, names)
 	}
+	if err == nil && len(taken) > 0 {
+		err = l.checkNotRepeated(r, digest, taken)
+	}
 	return revision, len(taken), err
+}
+
+// checkNotRepeated refuses to replace live tables if r may only be the repeat of a command whose job has ended.
+func (l *leader) checkNotRepeated(r *api.RestoreRequest, digest []byte, live []string) error {
+	jobs := map[uint64]bool{}
+	for chunk := range slices.Chunk(live, listChunk) {
+		unlock := l.rlock()
+		for _, name := range chunk {
+			jobs[l.view.Named(name).GetJob()] = true
+		}
+		unlock()
+	}
+	defer l.rlock()()
+	const advice = "nothing was changed, since replacing them again would discard every later write. If that is what you want, pass a new --id"
+	switch earlier, repeated := l.view.RepeatedReplacement(&pb.JobRecord{Id: r.Id, Request: r, Digest: digest}, slices.Collect(maps.Keys(jobs))); {
+	case earlier != nil:
+		return fmt.Errorf("job %s has already replaced tables from this backup or URL, and `longshore job wait %[1]s` gives its result; %s", earlier.Id, advice)
+	case repeated:
+		return fmt.Errorf("a job that is too old to be listed may have been given the same command for these tables; %s", advice)
+	}
+	return nil
 }
 
 // checkKeptNames refuses a prefix under which the old tables would collide with others, or with those that are restored.

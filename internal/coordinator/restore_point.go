@@ -35,7 +35,7 @@ func (l *leader) backupKey(plaintext bool) *backup.Key {
 // newer ones may have been added since.
 func (l *leader) choosePoint(r *api.RestoreRequest) repository.Choice {
 	defer l.rlock()()
-	if job, _ := l.findJob(r, nil); job.GetPoint() != "" && r.Point == job.Request.Point && r.AsOfUnixMs == job.Request.AsOfUnixMs {
+	if job, _ := l.findJob(r, nil); job.GetPoint() != "" && sameChoice(job.Request, r) {
 		return repository.Choice{ID: job.Point}
 	}
 	choice := repository.Choice{ID: r.Point}

@@ -463,6 +463,8 @@ type Header struct {
 	RepairLimit int64 `protobuf:"varint,40,opt,name=repair_limit,json=repairLimit,proto3" json:"repair_limit,omitempty"`
 	// One for each name. The list only grows at its end.
 	Revocations []*api.Revocation `protobuf:"bytes,510,rep,name=revocations,proto3" json:"revocations,omitempty"`
+	// Identify the commands of forgotten jobs that replaced tables: see catalog/repeats.go.
+	ReplacementMarks []uint64 `protobuf:"fixed64,590,rep,packed,name=replacement_marks,json=replacementMarks,proto3" json:"replacement_marks,omitempty"`
 	// The disks of removed nodes whose names have been taken again.
 	RemovedDisks []uint64 `protobuf:"fixed64,70,rep,packed,name=removed_disks,json=removedDisks,proto3" json:"removed_disks,omitempty"`
 	// The first claims of a job that is about to open. They reserve nothing yet.
@@ -656,6 +658,13 @@ func (x *Header) GetRepairLimit() int64 {
 func (x *Header) GetRevocations() []*api.Revocation {
 	if x != nil {
 		return x.Revocations
+	}
+	return nil
+}
+
+func (x *Header) GetReplacementMarks() []uint64 {
+	if x != nil {
+		return x.ReplacementMarks
 	}
 	return nil
 }
@@ -1462,6 +1471,9 @@ type JobRecord struct {
 	Point string `protobuf:"bytes,490,opt,name=point,proto3" json:"point,omitempty"`
 	// The live tables that a restore has replaced.
 	TablesReplaced int64 `protobuf:"varint,500,opt,name=tables_replaced,json=tablesReplaced,proto3" json:"tables_replaced,omitempty"`
+	// What the command that began a restore was told, as in RestoreResponse.
+	Warnings   []string `protobuf:"bytes,590,rep,name=warnings,proto3" json:"warnings,omitempty"`
+	Unreadable []string `protobuf:"bytes,591,rep,name=unreadable,proto3" json:"unreadable,omitempty"`
 	// Set while a restore that has been told to cancel is still being removed. It is held meanwhile.
 	Cancelling    *Cancelling `protobuf:"bytes,520,opt,name=cancelling,proto3" json:"cancelling,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1846,6 +1858,20 @@ func (x *JobRecord) GetTablesReplaced() int64 {
 		return x.TablesReplaced
 	}
 	return 0
+}
+
+func (x *JobRecord) GetWarnings() []string {
+	if x != nil {
+		return x.Warnings
+	}
+	return nil
+}
+
+func (x *JobRecord) GetUnreadable() []string {
+	if x != nil {
+		return x.Unreadable
+	}
+	return nil
 }
 
 func (x *JobRecord) GetCancelling() *Cancelling {
@@ -5092,7 +5118,8 @@ const file_internal_pb_catalog_proto_rawDesc = "" +
 	"\n" +
 	"unreported\x18\v \x01(\v2\x1e.longshore.internal.UnreportedH\x00R\n" +
 	"unreportedB\x06\n" +
-	"\x04kind\"\xe4\t\n" +
+	"\x04kind\"\x92\n" +
+	"\n" +
 	"\x06Header\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x19\n" +
 	"\alineage\x18\xb4\x01 \x01(\x06R\alineage\x12/\n" +
@@ -5118,7 +5145,8 @@ const file_internal_pb_catalog_proto_rawDesc = "" +
 	"\fdiscarded_ms\x18\xaa\x01 \x01(\x03R\vdiscardedMs\x12!\n" +
 	"\flast_rebuild\x18\x16 \x01(\x04R\vlastRebuild\x12!\n" +
 	"\frepair_limit\x18( \x01(\x03R\vrepairLimit\x12;\n" +
-	"\vrevocations\x18\xfe\x03 \x03(\v2\x18.longshore.v1.RevocationR\vrevocations\x12#\n" +
+	"\vrevocations\x18\xfe\x03 \x03(\v2\x18.longshore.v1.RevocationR\vrevocations\x12,\n" +
+	"\x11replacement_marks\x18\xce\x04 \x03(\x06R\x10replacementMarks\x12#\n" +
 	"\rremoved_disks\x18F \x03(\x06R\fremovedDisks\x12#\n" +
 	"\rstaged_claims\x18G \x03(\x06R\fstagedClaims\x125\n" +
 	"\aunknown\x18P \x03(\v2\x1b.longshore.internal.KeySpanR\aunknown\x12;\n" +
@@ -5209,7 +5237,7 @@ const file_internal_pb_catalog_proto_rawDesc = "" +
 	"\x06FAILED\x10\x02\x12\f\n" +
 	"\bCREATING\x10\x03\x12\f\n" +
 	"\bDROPPING\x10\x04\x12\f\n" +
-	"\bRENAMING\x10\x05\"\xea\x0e\n" +
+	"\bRENAMING\x10\x05\"\xa8\x0f\n" +
 	"\tJobRecord\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x129\n" +
@@ -5269,7 +5297,11 @@ const file_internal_pb_catalog_proto_rawDesc = "" +
 	"\x0eended_revision\x183 \x01(\x04R\rendedRevision\x12>\n" +
 	"\fbackup_lacks\x18< \x01(\v2\x1b.longshore.v1.MissingTablesR\vbackupLacks\x12\x15\n" +
 	"\x05point\x18\xea\x03 \x01(\tR\x05point\x12(\n" +
-	"\x0ftables_replaced\x18\xf4\x03 \x01(\x03R\x0etablesReplaced\x12?\n" +
+	"\x0ftables_replaced\x18\xf4\x03 \x01(\x03R\x0etablesReplaced\x12\x1b\n" +
+	"\bwarnings\x18\xce\x04 \x03(\tR\bwarnings\x12\x1f\n" +
+	"\n" +
+	"unreadable\x18\xcf\x04 \x03(\tR\n" +
+	"unreadable\x12?\n" +
 	"\n" +
 	"cancelling\x18\x88\x04 \x01(\v2\x1e.longshore.internal.CancellingR\n" +
 	"cancelling\">\n" +

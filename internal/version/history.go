@@ -7,4 +7,7 @@ const latest uint32 = 5
 
 // introduced gives the version that added each command, field or enum value of a log entry, such as
 // "longshore.internal.ShardCommand.batch". It needs no entries for [Oldest] and earlier versions.
-var introduced = map[protoreflect.FullName]uint32{}
+var introduced = map[protoreflect.FullName]uint32{
+	"longshore.internal.JobRecord.warnings":   5,
+	"longshore.internal.JobRecord.unreadable": 5,
+}

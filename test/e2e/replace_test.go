@@ -190,7 +190,7 @@ func TestAReplacementThatFailsOrIsCancelledLeavesTheOldTables(t *testing.T) {
 	o.run("job", "cancel", "j")
 	o.checkData(want)
 	repair()
-	o.restore(fresh.url, "--replace")
+	o.restore(fresh.url, "--replace", "--id", "again")
 	o.checkData(generation(1).add("old/", kept))
 	o.restore(repo, "--replace")
 	o.checkData(want)

@@ -149,6 +149,7 @@ func (c *Catalog) forgetJobs() {
 	})
 	slices.SortStableFunc(done, func(a, b *pb.JobRecord) int { return cmp.Compare(a.EndedRevision, b.EndedRevision) })
 	for _, job := range done[:max(0, len(done)-KeptJobs)] {
+		c.keepMarks(job)
 		delete(c.jobs, job.Number)
 		delete(c.jobByID, job.Id)
 		delete(c.abandoned, job.Number)

@@ -1,0 +1,75 @@
+package catalog
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
+	"slices"
+
+	"github.com/longshore-db/longshore/internal/pb"
+)
+
+// A restore that replaces tables discards every write that they have taken, so the catalog must be able to tell a
+// repeat of such a command however late it comes. A mark is a hash of one way to ask for a job again, and
+// outlives the job's record.
+
+// marksVersion is the cluster version from which the header keeps marks.
+const marksVersion = 5
+
+// mark hashes strings, lists of strings and numbers. Its results are stored, so it must never change.
+func mark(parts ...any) uint64 {
+	sum := sha256.Sum256(fmt.Appendf(nil, "%x", parts))
+	return binary.BigEndian.Uint64(sum[:])
+}
+
+// sourceMarks covers a restore's backup, and each URL with the choice of a point, where a repeat may find a newer one.
+func sourceMarks(job *pb.JobRecord) []uint64 {
+	marks := []uint64{mark("digest", string(job.Digest))}
+	for _, url := range job.URLs() {
+		marks = append(marks, mark("url", url, job.Request.Point, job.Request.AsOfUnixMs))
+	}
+	return marks
+}
+
+// commandMarks covers a restore's sources together with its selection.
+func commandMarks(job *pb.JobRecord) []uint64 {
+	r, marks := job.Request, sourceMarks(job)
+	selection := mark(r.Prefix, slices.Compact(slices.Sorted(slices.Values(r.Tables))), slices.Compact(slices.Sorted(slices.Values(r.Exclude))))
+	for i, source := range marks {
+		marks[i] = mark(source, selection)
+	}
+	return marks
+}
+
+func idMark(id string) uint64 { return mark("id", id) }
+
+func shareAMark(some, others []uint64) bool {
+	return slices.ContainsFunc(some, func(one uint64) bool { return slices.Contains(others, one) })
+}
+
+func hasReplaced(job *pb.JobRecord) bool { return job.Request.GetReplace() && job.TablesDone > 0 }
+
+// keepMarks is called for a job that is about to be forgotten.
+func (c *Catalog) keepMarks(job *pb.JobRecord) {
+	if h := c.header; hasReplaced(job) && h.Version >= marksVersion {
+		h.ReplacementMarks = append(append(h.ReplacementMarks, idMark(job.Id)), commandMarks(job)...)
+	}
+}
+
+// RepeatedReplacement reports whether next, a job that has yet to open and would replace live tables that
+// the given jobs restored, may repeat an earlier one. It returns that job if it is still remembered.
+// An id that no such job has had always means a new job.
+func (c *Catalog) RepeatedReplacement(next *pb.JobRecord, tablesJobs []uint64) (earlier *pb.JobRecord, repeated bool) {
+	if next.Id != "" {
+		return nil, slices.Contains(c.header.ReplacementMarks, idMark(next.Id))
+	}
+	sources, commands := sourceMarks(next), commandMarks(next)
+	for _, job := range slices.Backward(c.Jobs()) {
+		if hasReplaced(job) && shareAMark(sources, sourceMarks(job)) &&
+			(slices.Contains(tablesJobs, job.Number) || shareAMark(commands, commandMarks(job))) {
+			return job, true
+		}
+	}
+	forgotten := func(number uint64) bool { return number != 0 && c.jobs[number] == nil }
+	return nil, slices.ContainsFunc(tablesJobs, forgotten) || shareAMark(commands, c.header.ReplacementMarks)
+}

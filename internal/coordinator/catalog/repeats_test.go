@@ -1,0 +1,48 @@
+package catalog
+
+import (
+	"bytes"
+	"fmt"
+	"testing"
+
+	"github.com/longshore-db/longshore/api"
+	"github.com/longshore-db/longshore/internal/pb"
+)
+
+func TestARepeatedReplacementIsKnownOnceItsJobIsForgotten(t *testing.T) {
+	replacing := func(id, url, digest string) *pb.JobRecord {
+		return &pb.JobRecord{Id: id, Digest: []byte(digest), Request: &api.RestoreRequest{Url: url, Replace: true}}
+	}
+	c := New()
+	c.useVersion(marksVersion)
+	for n := range uint64(KeptJobs + 1) {
+		job := replacing(fmt.Sprint("job", n), fmt.Sprint("url", n), fmt.Sprint("digest", n))
+		job.Number, job.TablesDone = n+1, 1
+		c.end(job, pb.JobRecord_SUCCEEDED)
+	}
+	var checkpoint bytes.Buffer
+	if err := c.Capture()(&checkpoint); err != nil {
+		t.Fatal(err)
+	}
+	c, err := Read(&checkpoint)
+	if err != nil || c.Job(1) != nil {
+		t.Fatalf("got %v, and the first job %v", err, c.Job(1))
+	}
+	for _, test := range []struct {
+		next      *pb.JobRecord
+		tablesJob uint64
+		want      bool
+	}{
+		{replacing("job0", "url0", "digest0"), 2, true},
+		{replacing("", "url0", "a newer point"), 2, true},
+		{replacing("", "a copy", "digest0"), 2, true},
+		{replacing("", "other", "other"), 1, true},
+		{replacing("", "other", "other"), 2, false},
+		{replacing("", "other", "other"), 0, false},
+		{replacing("new", "url0", "digest0"), 1, false},
+	} {
+		if _, got := c.RepeatedReplacement(test.next, []uint64{test.tablesJob}); got != test.want {
+			t.Errorf("%v over a table of job %d: got %v", test.next, test.tablesJob, got)
+		}
+	}
+}
