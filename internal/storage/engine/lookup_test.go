@@ -2,13 +2,13 @@ package engine
 
 import (
 	"bytes"
-	"maps"
-	"slices"
+	"errors"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/longshore-db/longshore/internal/base/keys"
+	"github.com/longshore-db/longshore/internal/base/slowtest"
 )
 
 func TestAGetOfAWrittenKeyReadsNoOlderLevel(t *testing.T) {
@@ -29,26 +29,29 @@ func TestAGetOfAWrittenKeyReadsNoOlderLevel(t *testing.T) {
 	})
 }
 
-// Pebble reads ahead for an iterator that visits neighbouring blocks. Each run of keys ends nearer to the file's index.
+// One iterator would read 512 KiB ahead at the sixth key. For some length of the file, that ends within its index.
 func TestAGetOfManyNeighbouringKeysMeetsNoDamage(t *testing.T) {
-	const pairs, stride, count = 1000, 30, 40
-	data := randomTables(1, 1, 1, pairs, 1000)
-	sorted := slices.Sorted(maps.Keys(data))
-	for first := 0; first < len(sorted); first += 100 {
-		lease := load(t, openSwept(t, vfs.NewMem()), keys.TableSpan(1), data)
+	slowtest.SkipIfShort(t)
+	const pairs, stride, count = 30000, 1960, 6
+	data := randomTables(1, 1, 1, pairs, 250)
+	for end := pairs; end > pairs-130; end -= 13 {
+		e := openSwept(t, vfs.NewMem())
+		lease := must(e.Claim(keys.TableSpan(1)))
+		pack, files := newPack(e, data.within(keys.Span{End: keys.Encode(1, userKey(end))}), pairs)
+		check(t, errors.Join(lease.Attach(pack, files), pack.Close()))
 		var wanted [][]byte
-		for i := first; i < len(sorted) && len(wanted) < count; i += stride {
-			wanted = append(wanted, []byte(sorted[i]))
+		for i := range count {
+			wanted = append(wanted, keys.Encode(1, userKey(end-(count-i)*stride)))
 		}
-		seen := 0
-		check(t, lease.GetMany(wanted, func(i int, value []byte, found bool) bool {
-			if seen++; !found || string(value) != data[string(wanted[i])] {
-				t.Errorf("key %q has the wrong value", wanted[i])
+		right := 0
+		check(t, lease.GetMany(wanted, func(i int, value []byte, _ bool) bool {
+			if string(value) == data[string(wanted[i])] {
+				right++
 			}
 			return true
 		}))
-		if seen != len(wanted) {
-			t.Errorf("%d of %d keys were read", seen, len(wanted))
+		if right != count {
+			t.Errorf("in a file of %d pairs, %d of %d values are right", end, right, count)
 		}
 	}
 }
