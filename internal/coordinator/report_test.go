@@ -37,7 +37,8 @@ func (l testLeader) planGroup() (*pb.JobRecord, []*pb.Shard) {
 // planTables opens a restore of the groupTables, as one group or each by itself.
 func (l testLeader) planTables(grouped bool) (*pb.JobRecord, []*pb.Shard) {
 	l.t.Helper()
-	job := &pb.JobRecord{Id: "j", Tables: 2, Shards: 2, Request: &api.RestoreRequest{}}
+	replace := l.view.Named(groupTables[0]) != nil
+	job := &pb.JobRecord{Id: "j", Tables: 2, Shards: 2, Request: &api.RestoreRequest{Replace: replace}}
 	if grouped {
 		job.Groups, job.Request.GroupBy = 1, "-"
 	}

@@ -161,6 +161,9 @@ func (l *leader) nextChange(r *api.ChangeTableRequest) (commands []*pb.Command, 
 	var shards []*pb.Shard
 	names := map[uint64]string{} // by shard: one of the tables that it holds
 	for _, t := range l.changing(r) {
+		if !begun {
+			stuck = cmp.Or(stuck, v.CheckFreeable(t))
+		}
 		for s := range v.ShardsIn(keys.TableSpan(t.Id)) {
 			if names[s.Id] == "" {
 				shards, names[s.Id] = append(shards, s), t.Name
@@ -173,12 +176,18 @@ func (l *leader) nextChange(r *api.ChangeTableRequest) (commands []*pb.Command, 
 	}
 	for _, s := range shards {
 		name := cmp.Or(r.Name, names[s.Id])
-		if s.Published && v.MayNeverCommit(s) && !s.Lost {
-			commands = append(commands, &pb.Command{Kind: &pb.Command_Waive{Waive: catalog.At(s)}})
-		} else if v.Down(s) && !s.Lost {
+		review := v.ReviewWaiver(s)
+		if review != nil {
+			commands = append(commands, review)
+		}
+		switch {
+		case review.GetWaive() != nil || v.Waived(s):
+		case v.Down(s):
 			stuck = fmt.Errorf("shard %d of table %q cannot commit (%s); bring its nodes back, "+
 				"or give them up with `longshore recover --gone NODE`", s.Id, name, v.Note(s))
-		} else if !begun && r.Action == api.ChangeTableRequest_ACTION_RENAME && !s.Lost && v.LacksRoomForOrders(s) { // a drop may free that room
+		case s.Lost:
+			stuck = fmt.Errorf("shard %d of table %q was lost, and has yet to be repaired (%s)", s.Id, name, v.Note(s))
+		case !begun && r.Action == api.ChangeTableRequest_ACTION_RENAME && v.LacksRoomForOrders(s): // a drop may free that room
 			stuck = fmt.Errorf("shard %d of table %q may have no room to commit (%s); free some space", s.Id, name, v.Note(s))
 		}
 	}

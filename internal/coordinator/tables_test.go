@@ -32,7 +32,9 @@ func (l testLeader) mustChange(action api.ChangeTableRequest_Action, name, newNa
 // settle finishes the drops and renames that have begun.
 func (l testLeader) settle() {
 	for s := range l.catalog.Layout().ShardsFrom(nil) {
-		l.apply(&pb.Command{Kind: &pb.Command_Settle{Settle: &pb.Settle{At: catalog.At(s)}}})
+		if !s.Settled {
+			l.apply(&pb.Command{Kind: &pb.Command_Settle{Settle: &pb.Settle{At: catalog.At(s)}}})
+		}
 	}
 }
 

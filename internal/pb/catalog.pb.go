@@ -2124,6 +2124,7 @@ type Command struct {
 	//	*Command_AbortMerge
 	//	*Command_RevokeMerge
 	//	*Command_Waive
+	//	*Command_EndWaiver
 	//	*Command_Abandon
 	//	*Command_SetEnd
 	//	*Command_Salvage
@@ -2516,6 +2517,15 @@ func (x *Command) GetWaive() *ShardAt {
 	return nil
 }
 
+func (x *Command) GetEndWaiver() *ShardAt {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_EndWaiver); ok {
+			return x.EndWaiver
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetAbandon() *Abandon {
 	if x != nil {
 		if x, ok := x.Kind.(*Command_Abandon); ok {
@@ -2828,6 +2838,11 @@ type Command_Waive struct {
 	Waive *ShardAt `protobuf:"bytes,37,opt,name=waive,proto3,oneof"`
 }
 
+type Command_EndWaiver struct {
+	// Undoes `waive` for later fences, since the shard may serve again.
+	EndWaiver *ShardAt `protobuf:"bytes,570,opt,name=end_waiver,json=endWaiver,proto3,oneof"`
+}
+
 type Command_Abandon struct {
 	Abandon *Abandon `protobuf:"bytes,38,opt,name=abandon,proto3,oneof"`
 }
@@ -2975,6 +2990,8 @@ func (*Command_AbortMerge) isCommand_Kind() {}
 func (*Command_RevokeMerge) isCommand_Kind() {}
 
 func (*Command_Waive) isCommand_Kind() {}
+
+func (*Command_EndWaiver) isCommand_Kind() {}
 
 func (*Command_Abandon) isCommand_Kind() {}
 
@@ -5330,7 +5347,7 @@ const file_internal_pb_catalog_proto_rawDesc = "" +
 	"\bcommands\x18\x02 \x03(\v2\x1b.longshore.internal.CommandR\bcommands\x12\x14\n" +
 	"\x05token\x18\n" +
 	" \x01(\x06R\x05token\x12\x14\n" +
-	"\x05since\x18\v \x01(\x04R\x05since\"\xc3\x18\n" +
+	"\x05since\x18\v \x01(\x04R\x05since\"\x82\x19\n" +
 	"\aCommand\x12\x16\n" +
 	"\x05found\x18\x01 \x01(\x06H\x00R\x05found\x12<\n" +
 	"\bregister\x18\x02 \x01(\v2\x1e.longshore.internal.NodeRecordH\x00R\bregister\x12H\n" +
@@ -5379,7 +5396,9 @@ const file_internal_pb_catalog_proto_rawDesc = "" +
 	"\vabort_merge\x18$ \x01(\v2\x1b.longshore.internal.ShardAtH\x00R\n" +
 	"abortMerge\x12@\n" +
 	"\frevoke_merge\x18* \x01(\v2\x1b.longshore.internal.ShardAtH\x00R\vrevokeMerge\x123\n" +
-	"\x05waive\x18% \x01(\v2\x1b.longshore.internal.ShardAtH\x00R\x05waive\x127\n" +
+	"\x05waive\x18% \x01(\v2\x1b.longshore.internal.ShardAtH\x00R\x05waive\x12=\n" +
+	"\n" +
+	"end_waiver\x18\xba\x04 \x01(\v2\x1b.longshore.internal.ShardAtH\x00R\tendWaiver\x127\n" +
 	"\aabandon\x18& \x01(\v2\x1b.longshore.internal.AbandonH\x00R\aabandon\x125\n" +
 	"\aset_end\x18' \x01(\v2\x1a.longshore.internal.SetEndH\x00R\x06setEnd\x127\n" +
 	"\asalvage\x18F \x01(\v2\x1b.longshore.internal.SalvageH\x00R\asalvage\x12D\n" +
@@ -5733,53 +5752,54 @@ var file_internal_pb_catalog_proto_depIdxs = []int32{
 	18,  // 67: longshore.internal.Command.abort_merge:type_name -> longshore.internal.ShardAt
 	18,  // 68: longshore.internal.Command.revoke_merge:type_name -> longshore.internal.ShardAt
 	18,  // 69: longshore.internal.Command.waive:type_name -> longshore.internal.ShardAt
-	42,  // 70: longshore.internal.Command.abandon:type_name -> longshore.internal.Abandon
-	21,  // 71: longshore.internal.Command.set_end:type_name -> longshore.internal.SetEnd
-	43,  // 72: longshore.internal.Command.salvage:type_name -> longshore.internal.Salvage
-	20,  // 73: longshore.internal.Command.fit_survivor:type_name -> longshore.internal.FitSurvivor
-	44,  // 74: longshore.internal.Command.update_late:type_name -> longshore.internal.UpdateLate
-	45,  // 75: longshore.internal.Command.exchange_late:type_name -> longshore.internal.ExchangeLate
-	50,  // 76: longshore.internal.Command.change_table:type_name -> longshore.internal.ChangeTable
-	9,   // 77: longshore.internal.Command.refuse:type_name -> longshore.internal.Refusal
-	32,  // 78: longshore.internal.Command.report_tables:type_name -> longshore.internal.ReportTables
-	33,  // 79: longshore.internal.Command.begin_swaps:type_name -> longshore.internal.BeginSwaps
-	12,  // 80: longshore.internal.Command.open_backup:type_name -> longshore.internal.JobRecord
-	72,  // 81: longshore.internal.Command.step_backup:type_name -> longshore.internal.StepBackup
-	18,  // 82: longshore.internal.FitSurvivor.at:type_name -> longshore.internal.ShardAt
-	18,  // 83: longshore.internal.FitSurvivor.neighbours:type_name -> longshore.internal.ShardAt
-	18,  // 84: longshore.internal.SetEnd.at:type_name -> longshore.internal.ShardAt
-	0,   // 85: longshore.internal.SetNodeState.state:type_name -> longshore.internal.NodeRecord.State
-	12,  // 86: longshore.internal.OpenJob.job:type_name -> longshore.internal.JobRecord
-	11,  // 87: longshore.internal.AddTables.tables:type_name -> longshore.internal.TableRecord
-	28,  // 88: longshore.internal.AddShards.shards:type_name -> longshore.internal.NewShard
-	73,  // 89: longshore.internal.NewShard.content:type_name -> longshore.internal.Content
-	74,  // 90: longshore.internal.Seal.replicas:type_name -> longshore.internal.Replica
-	57,  // 91: longshore.internal.Seal.read_back:type_name -> longshore.internal.Totals
-	64,  // 92: longshore.internal.Seal.traffic:type_name -> longshore.v1.Traffic
-	51,  // 93: longshore.internal.Exclude.reasons:type_name -> longshore.internal.Exclude.ReasonsEntry
-	18,  // 94: longshore.internal.Publish.shards:type_name -> longshore.internal.ShardAt
-	60,  // 95: longshore.internal.BeginSwaps.groups:type_name -> longshore.internal.GroupSpan
-	18,  // 96: longshore.internal.Rebuild.at:type_name -> longshore.internal.ShardAt
-	75,  // 97: longshore.internal.ControlJob.action:type_name -> longshore.v1.ControlJobRequest.Action
-	61,  // 98: longshore.internal.ControlJob.prefer:type_name -> longshore.v1.Preference
-	14,  // 99: longshore.internal.FinishJob.outcome:type_name -> longshore.internal.Outcome
-	66,  // 100: longshore.internal.Prioritize.ranks:type_name -> longshore.v1.Rank
-	18,  // 101: longshore.internal.Move.at:type_name -> longshore.internal.ShardAt
-	3,   // 102: longshore.internal.Move.cause:type_name -> longshore.internal.Move.Cause
-	18,  // 103: longshore.internal.Abandon.at:type_name -> longshore.internal.ShardAt
-	18,  // 104: longshore.internal.Salvage.at:type_name -> longshore.internal.ShardAt
-	76,  // 105: longshore.internal.UpdateLate.urgency:type_name -> longshore.internal.Urgency
-	18,  // 106: longshore.internal.ExchangeLate.at:type_name -> longshore.internal.ShardAt
-	18,  // 107: longshore.internal.Settle.at:type_name -> longshore.internal.ShardAt
-	18,  // 108: longshore.internal.BeginSplit.at:type_name -> longshore.internal.ShardAt
-	18,  // 109: longshore.internal.BeginMerge.left:type_name -> longshore.internal.ShardAt
-	18,  // 110: longshore.internal.BeginMerge.right:type_name -> longshore.internal.ShardAt
-	77,  // 111: longshore.internal.ChangeTable.request:type_name -> longshore.v1.ChangeTableRequest
-	112, // [112:112] is the sub-list for method output_type
-	112, // [112:112] is the sub-list for method input_type
-	112, // [112:112] is the sub-list for extension type_name
-	112, // [112:112] is the sub-list for extension extendee
-	0,   // [0:112] is the sub-list for field type_name
+	18,  // 70: longshore.internal.Command.end_waiver:type_name -> longshore.internal.ShardAt
+	42,  // 71: longshore.internal.Command.abandon:type_name -> longshore.internal.Abandon
+	21,  // 72: longshore.internal.Command.set_end:type_name -> longshore.internal.SetEnd
+	43,  // 73: longshore.internal.Command.salvage:type_name -> longshore.internal.Salvage
+	20,  // 74: longshore.internal.Command.fit_survivor:type_name -> longshore.internal.FitSurvivor
+	44,  // 75: longshore.internal.Command.update_late:type_name -> longshore.internal.UpdateLate
+	45,  // 76: longshore.internal.Command.exchange_late:type_name -> longshore.internal.ExchangeLate
+	50,  // 77: longshore.internal.Command.change_table:type_name -> longshore.internal.ChangeTable
+	9,   // 78: longshore.internal.Command.refuse:type_name -> longshore.internal.Refusal
+	32,  // 79: longshore.internal.Command.report_tables:type_name -> longshore.internal.ReportTables
+	33,  // 80: longshore.internal.Command.begin_swaps:type_name -> longshore.internal.BeginSwaps
+	12,  // 81: longshore.internal.Command.open_backup:type_name -> longshore.internal.JobRecord
+	72,  // 82: longshore.internal.Command.step_backup:type_name -> longshore.internal.StepBackup
+	18,  // 83: longshore.internal.FitSurvivor.at:type_name -> longshore.internal.ShardAt
+	18,  // 84: longshore.internal.FitSurvivor.neighbours:type_name -> longshore.internal.ShardAt
+	18,  // 85: longshore.internal.SetEnd.at:type_name -> longshore.internal.ShardAt
+	0,   // 86: longshore.internal.SetNodeState.state:type_name -> longshore.internal.NodeRecord.State
+	12,  // 87: longshore.internal.OpenJob.job:type_name -> longshore.internal.JobRecord
+	11,  // 88: longshore.internal.AddTables.tables:type_name -> longshore.internal.TableRecord
+	28,  // 89: longshore.internal.AddShards.shards:type_name -> longshore.internal.NewShard
+	73,  // 90: longshore.internal.NewShard.content:type_name -> longshore.internal.Content
+	74,  // 91: longshore.internal.Seal.replicas:type_name -> longshore.internal.Replica
+	57,  // 92: longshore.internal.Seal.read_back:type_name -> longshore.internal.Totals
+	64,  // 93: longshore.internal.Seal.traffic:type_name -> longshore.v1.Traffic
+	51,  // 94: longshore.internal.Exclude.reasons:type_name -> longshore.internal.Exclude.ReasonsEntry
+	18,  // 95: longshore.internal.Publish.shards:type_name -> longshore.internal.ShardAt
+	60,  // 96: longshore.internal.BeginSwaps.groups:type_name -> longshore.internal.GroupSpan
+	18,  // 97: longshore.internal.Rebuild.at:type_name -> longshore.internal.ShardAt
+	75,  // 98: longshore.internal.ControlJob.action:type_name -> longshore.v1.ControlJobRequest.Action
+	61,  // 99: longshore.internal.ControlJob.prefer:type_name -> longshore.v1.Preference
+	14,  // 100: longshore.internal.FinishJob.outcome:type_name -> longshore.internal.Outcome
+	66,  // 101: longshore.internal.Prioritize.ranks:type_name -> longshore.v1.Rank
+	18,  // 102: longshore.internal.Move.at:type_name -> longshore.internal.ShardAt
+	3,   // 103: longshore.internal.Move.cause:type_name -> longshore.internal.Move.Cause
+	18,  // 104: longshore.internal.Abandon.at:type_name -> longshore.internal.ShardAt
+	18,  // 105: longshore.internal.Salvage.at:type_name -> longshore.internal.ShardAt
+	76,  // 106: longshore.internal.UpdateLate.urgency:type_name -> longshore.internal.Urgency
+	18,  // 107: longshore.internal.ExchangeLate.at:type_name -> longshore.internal.ShardAt
+	18,  // 108: longshore.internal.Settle.at:type_name -> longshore.internal.ShardAt
+	18,  // 109: longshore.internal.BeginSplit.at:type_name -> longshore.internal.ShardAt
+	18,  // 110: longshore.internal.BeginMerge.left:type_name -> longshore.internal.ShardAt
+	18,  // 111: longshore.internal.BeginMerge.right:type_name -> longshore.internal.ShardAt
+	77,  // 112: longshore.internal.ChangeTable.request:type_name -> longshore.v1.ChangeTableRequest
+	113, // [113:113] is the sub-list for method output_type
+	113, // [113:113] is the sub-list for method input_type
+	113, // [113:113] is the sub-list for extension type_name
+	113, // [113:113] is the sub-list for extension extendee
+	0,   // [0:113] is the sub-list for field type_name
 }
 
 func init() { file_internal_pb_catalog_proto_init() }
@@ -5838,6 +5858,7 @@ func file_internal_pb_catalog_proto_init() {
 		(*Command_AbortMerge)(nil),
 		(*Command_RevokeMerge)(nil),
 		(*Command_Waive)(nil),
+		(*Command_EndWaiver)(nil),
 		(*Command_Abandon)(nil),
 		(*Command_SetEnd)(nil),
 		(*Command_Salvage)(nil),

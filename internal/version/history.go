@@ -10,4 +10,5 @@ const latest uint32 = 5
 var introduced = map[protoreflect.FullName]uint32{
 	"longshore.internal.JobRecord.warnings":   5,
 	"longshore.internal.JobRecord.unreadable": 5,
+	"longshore.internal.Command.end_waiver":   5,
 }

@@ -6,6 +6,7 @@
 - **Cause.** A rebuilt shard counted as working while its leader was the only voter, or once two members reported that they ran. The leader reports a promotion before the new voter does.
   In between the shard counted as lost: `status` advised another recovery, and a drop would not have waited for it. A trace showed that state 137 times in 36 runs.
 - **Fix.** A voter that the leader names, and that still reports itself as joining, takes nothing from the leader's majority.
-- **Left.** A leader names its voters only while members change. If both new members' reports come later than the end of that, the shard is still called lost until one arrives.
+- **That fix was incomplete.** A leader names its voters only while members change. An independent test delayed both new members' reports past the end of that, and the shard was called lost again.
+  The record now decides: all members of a settled shard are voters, whatever their last reports say. That costs nothing.
 - **Wrong guesses.** That `recover` never brought some shard back, and that the listing's cache of outages was stale.
-- **Tests.** `TestARebuiltShardIsNotLostAgainWhenItsLeaderReportsANewVoterFirst`. The test that failed now allows only one successful `recover`, and then waits for the listing.
+- **Tests.** `TestARebuiltShardIsNotLostAgainWhenItsLeaderReportsANewVoterFirst`, `TestARebuiltShardIsNotLostAgainWhileItsNewVotersReportsAreLate`. The test that failed now allows only one successful `recover`, and then waits for the listing.

@@ -64,7 +64,7 @@ type Catalog struct {
 	nodeList    []*pb.NodeRecord // by name
 	names       *btree.BTreeG[name]
 	setAside    *btree.BTreeG[uint64] // the ids of the tables that have failed or are deferred
-	reserved    map[string]uint64     // the job of each name that a staged table reserves
+	reserved    map[string]uint64     // the id of the staged table that reserves each name
 	shardByID   map[uint64]*pb.Shard
 	jobByID     map[string]*pb.JobRecord
 	holdings    map[string]*Holding
@@ -264,6 +264,8 @@ func (c *Catalog) apply(command *pb.Command) error {
 		return c.setEnd(k.SetEnd)
 	case *pb.Command_Waive:
 		return c.waive(k.Waive)
+	case *pb.Command_EndWaiver:
+		return c.endWaiver(k.EndWaiver)
 
 	case *pb.Command_ChangeTable:
 		return c.changeTable(k.ChangeTable)

@@ -133,7 +133,7 @@ func (c *Catalog) reserver(text string) *pb.JobRecord {
 			return job
 		}
 	}
-	return c.jobs[c.reserved[text]]
+	return c.jobs[c.Table(c.reserved[text]).GetJob()]
 }
 
 // unwritten describes a job that has yet to write its tables.

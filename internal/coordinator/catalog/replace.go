@@ -21,6 +21,12 @@ import (
 // So the old tables have stopped serving before any new one starts, and hold every write that they acknowledged.
 // Until the second step nothing is given up: a cancel opens the old tables again, at their new version.
 
+// The cluster versions from which these hold. Entries from before them must replay as they did.
+const (
+	passesNamesOn     = 5 // see passNameOn
+	cancelOpensAtOnce = 5 // a cancel waits for no fence
+)
+
 // Replaces reports whether a job swaps its tables in, and does not just report them.
 func Replaces(job *pb.JobRecord) bool { return job.GetRequest().GetReplace() }
 
@@ -30,6 +36,27 @@ func (c *Catalog) Replaced(t *pb.TableRecord) *pb.TableRecord {
 		return nil
 	}
 	return c.Named(t.Name)
+}
+
+// passNameOn gives a name that a drop or rename has freed to the staged table that waits for it, if any. From then on
+// that table shows as being restored, like one that never had an old table.
+func (c *Catalog) passNameOn(text string) {
+	t := c.Table(c.reserved[text])
+	if t.GetName() != text || t.Swap != nil || c.Named(text) != nil || c.Version() < passesNamesOn {
+		return
+	}
+	c.releaseNames(t)
+	t = proto.CloneOf(t)
+	t.Staged, t.KeepOldAs = false, ""
+	c.addTable(t)
+}
+
+// CheckFreeable fails if dropping or renaming t now would leave its replacement without a name.
+func (c *Catalog) CheckFreeable(t *pb.TableRecord) error {
+	if staged := c.Table(c.reserved[t.Name]); staged != nil && c.Version() < passesNamesOn {
+		return fmt.Errorf("job %s is replacing table %q; wait for the job, cancel it, or run `longshore upgrade finish`", c.jobs[staged.Job].Id, t.Name)
+	}
+	return nil
 }
 
 // AwaitingSwap yields the tables of each group of a unit that has yet to be swapped in.
@@ -165,6 +192,9 @@ func (c *Catalog) cancelSwaps(job *pb.JobRecord) {
 			case old.GetSwap() == nil:
 			case old.Fences == 0:
 				c.finishChange(old)
+			case c.Version() >= cancelOpensAtOnce:
+				c.stopAwaitingFences(old)
+				c.finishChange(old)
 			default:
 				c.editTable(old, func(t *pb.TableRecord) { t.Swap = nil }) // its last fence opens it
 			}
@@ -173,6 +203,17 @@ func (c *Catalog) cancelSwaps(job *pb.JobRecord) {
 		}
 	}
 	c.freeTables(discarded)
+}
+
+// stopAwaitingFences waives the fences of a table that keeps its name after all, so that any shard may go on serving it.
+func (c *Catalog) stopAwaitingFences(t *pb.TableRecord) {
+	for s := range c.byShard([]*pb.TableRecord{t}) {
+		s = proto.CloneOf(s)
+		for _, f := range s.Fences {
+			f.Waived = f.Waived || f.Table == t.Id
+		}
+		c.putShard(s)
+	}
 }
 
 // freeTables frees the data of deleted tables that no client can reach, so nothing need wait for their tombstones.

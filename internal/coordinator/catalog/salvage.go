@@ -30,6 +30,9 @@ func (c *Catalog) salvage(cmd *pb.Salvage) error {
 		}
 	}
 	s.Replicas, s.Leaving, s.Leader = replicas, nil, survivor.Id
+	if c.CanEndWaivers() {
+		s.Lost = false
+	}
 	if cmd.Fence {
 		c.fenceAgain(s)
 	}

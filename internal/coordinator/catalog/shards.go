@@ -321,6 +321,20 @@ func (c *Catalog) waive(at *pb.ShardAt) error {
 	return nil
 }
 
+// CanEndWaivers reports whether the cluster version lets a waiver end before its shard has settled.
+func (c *Catalog) CanEndWaivers() bool { return c.Version() >= 5 }
+
+// endWaiver makes later fences wait for a shard again.
+func (c *Catalog) endWaiver(at *pb.ShardAt) error {
+	s, err := c.editAt(at)
+	if err != nil {
+		return err
+	}
+	s.Lost = false
+	c.putShard(s)
+	return nil
+}
+
 // deleteIfUnused deletes s if all its tables are being dropped. Their
 // tombstones in s must be committed or waived.
 func (c *Catalog) deleteIfUnused(s *pb.Shard) {

@@ -94,7 +94,7 @@ func (c *Catalog) addTable(t *pb.TableRecord) {
 	c.putTable(t)
 	if t.Staged {
 		for _, text := range reservedBy(t) {
-			c.reserved[text] = t.Job
+			c.reserved[text] = t.Id
 		}
 		return
 	}
@@ -362,6 +362,7 @@ func (c *Catalog) countFences(fences []*pb.Fence) {
 
 // finishChange ends the drop or rename of t.
 func (c *Catalog) finishChange(t *pb.TableRecord) {
+	defer c.passNameOn(t.Name)
 	c.deleteTable(t)
 	if t.State == pb.TableRecord_RENAMING {
 		t = proto.CloneOf(t)

@@ -108,14 +108,17 @@ func (v *View) UnreadableWithout(s *pb.Shard, node string) bool {
 // or the others have just been promoted, which it reports before they do.
 func (v *View) ledAlone(s *pb.Shard) bool {
 	leader, report := v.Leader(s)
-	if len(report.GetVoters()) < 2 {
-		return report.GetOnlyVoter()
+	if leader == nil || report.OnlyVoter && len(report.Voters) < 2 {
+		return leader != nil
 	}
-	return !slices.ContainsFunc(slices.Concat(report.Voters, report.OutgoingVoters), func(id uint64) bool {
-		r := s.Member(id)
-		promoted := r.GetJoiner() && !r.Abandoned && !v.Unrecoverable(s, r) && v.Report(s, r).GetState() == pb.ReplicaReport_JOINING
-		return r != leader && !promoted
-	})
+	other := func(r *pb.Replica) bool {
+		joining := r.GetJoiner() && !r.Abandoned && !v.Unrecoverable(s, r) && v.Report(s, r).GetState() == pb.ReplicaReport_JOINING
+		return r != leader && (!joining || slices.Contains(report.Lagging, r.Node))
+	}
+	if len(report.Voters) < 2 { // it names them only while members change
+		return len(s.Leaving) == 0 && !slices.ContainsFunc(s.Replicas, other)
+	}
+	return !slices.ContainsFunc(slices.Concat(report.Voters, report.OutgoingVoters), func(id uint64) bool { return other(s.Member(id)) })
 }
 
 // LastCopy returns the member of a lost shard that has its data, or nil. Of several it is the one with the latest log. One that has not

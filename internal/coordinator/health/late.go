@@ -62,11 +62,6 @@ func (v *View) CancelledWithLate() (jobs []*pb.JobRecord) {
 	return jobs
 }
 
-// MayNeverCommit reports whether a drop should not wait for a shard: it is lost, or depends on the backup of a job that was cancelled.
-func (v *View) MayNeverCommit(s *pb.Shard) bool {
-	return v.Lost(s) || v.onlyLateLeft(s) && v.Job(s.Job).GetState() == pb.JobRecord_CANCELLED
-}
-
 // onlyLateLeft reports whether no member that had a shard's data can ever work again.
 func (v *View) onlyLateLeft(s *pb.Shard) bool {
 	unheard := func(r *pb.Replica) bool { return v.Report(s, r) == nil && !v.Unrecoverable(s, r) }

@@ -83,13 +83,20 @@ func (v *View) stranded(s *pb.Shard, r *pb.Replica) bool {
 func (v *View) Lost(s *pb.Shard) bool {
 	voters := v.Voters(s, "")
 	for _, r := range s.Members() {
-		// One that missed its group's beginning has no data yet, but votes for a member that has.
-		if voters > 0 && !r.Joiner && !v.Unrecoverable(s, r) && v.Report(s, r).GetState() == pb.ReplicaReport_JOINING {
+		// A voter may report as joining: it has no data yet, but votes for a member that has, or its report is old.
+		if voters > 0 && v.Report(s, r).GetState() == pb.ReplicaReport_JOINING && !v.Unrecoverable(s, r) && v.knownVoter(s, r) {
 			voters++
 		}
 	}
 	few := voters <= catalog.Copies/2 || v.noQuorumLeft(s) || v.onlyLateLeft(s) && !v.awaitsBackup(s)
-	return s.State == pb.Shard_SEALED && few && !v.ledAlone(s)
+	return s.State == pb.Shard_SEALED && few && !v.ledAlone(s) && (awaitsSurvivor(s) || !v.mayBeAlone(s))
+}
+
+// knownVoter reports whether the record or any member's report shows that r has been given a vote.
+func (v *View) knownVoter(s *pb.Shard, r *pb.Replica) bool {
+	return !r.Joiner || hadVote(s, r) || slices.ContainsFunc(s.Members(), func(other *pb.Replica) bool {
+		return slices.Contains(v.Report(s, other).GetVoters(), r.Id)
+	})
 }
 
 // noQuorumLeft reports whether each member that is left has said who votes, and too few of those are left.

@@ -50,8 +50,10 @@ func (w *swapping) isReady(id uint64) bool {
 	if !known {
 		s := w.Shard(id)
 		ready = s == nil || canFence(w.View, s)
-		if w.ready[id] = ready; !ready && s.Published && w.Lost(s) {
-			w.commands = append(w.commands, &pb.Command{Kind: &pb.Command_Waive{Waive: catalog.At(s)}})
+		if w.ready[id] = ready; !ready {
+			if review := w.ReviewWaiver(s); review != nil {
+				w.commands = append(w.commands, review)
+			}
 		}
 	}
 	return ready
@@ -106,7 +108,10 @@ func oldShards(v *health.View, group []*pb.TableRecord) (shards []*pb.Shard) {
 // canFence reports whether a fence in s would count soon. It must not share an order with earlier fences: clients
 // may be waiting for those, and tombstones take time to carry out.
 func canFence(v *health.View, s *pb.Shard) bool {
-	return s.Lost || len(s.Fences) == 0 && !s.Reshaping() && v.Serves(s) && !v.LacksRoomForOrders(s)
+	if s.Lost {
+		return v.Waived(s)
+	}
+	return len(s.Fences) == 0 && !s.Reshaping() && v.Serves(s) && !v.LacksRoomForOrders(s)
 }
 
 // swapObstacle says what keeps a group of a unit from being swapped in, or is empty.
