@@ -15,8 +15,13 @@ import (
 	"github.com/longshore-db/longshore/internal/transport/rpc"
 )
 
-// searchTimeout is how long a new leader waits for absent nodes that may have a cut's pieces.
-const searchTimeout = 20 * time.Second
+const (
+	// searchTimeout is how long a new leader waits for absent nodes that may have a cut's pieces.
+	searchTimeout = 20 * time.Second
+	// openingsHold is the longest that an attempt keeps restored tables from opening, and swapWait how long it waits for swaps that have begun.
+	openingsHold = 10 * time.Second
+	swapWait     = 2 * time.Second
+)
 
 var errNoCut = errors.New("cannot take a cut yet")
 
@@ -47,7 +52,9 @@ func (r *backupRun) cut(ctx context.Context, parent string) error {
 	}
 	r.naming.Lock()
 	defer r.naming.Unlock()
+	release := r.holdOpenings(ctx)
 	cut, err := take(ctx)
+	release()
 	if backupjob.Refused(err) {
 		return fatal{err}
 	} else if err != nil {
@@ -72,6 +79,22 @@ func (r *backupRun) cut(ctx context.Context, parent string) error {
 	r.beginWork(cut.held)
 	r.work.changes = cut.Changes
 	return nil
+}
+
+// holdOpenings keeps restored tables from opening. One that opens fails the attempt, so a large restore would fail them all.
+func (l *leader) holdOpenings(ctx context.Context) (release func()) {
+	holdUntil := func(until time.Time) {
+		defer l.lock()()
+		l.decider.OpeningsHeldUntil = until
+		l.wake.Send()
+	}
+	l.stepping.Lock() // so that none is on its way to the catalog
+	holdUntil(time.Now().Add(openingsHold))
+	l.stepping.Unlock()
+	ctx, cancel := context.WithTimeout(ctx, swapWait)
+	defer cancel()
+	_ = l.await(ctx, func() bool { return !l.view.Swapping() }) // the plan names a table that is stuck
+	return func() { holdUntil(time.Time{}) }
 }
 
 func (r *backupRun) takeCut(ctx context.Context) (_ *takenCut, err error) {

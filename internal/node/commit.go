@@ -61,6 +61,9 @@ func (t target) commit(ctx context.Context, all conditions, batch shard.Batch) e
 			return err
 		}
 		span := all.span(t.key)
+		if err := t.replica.n.gate.PassRead(reading, t.replica.shard, span); err != nil {
+			return err
+		}
 		if err := group.ReadRange(reading, span.Start, span.End); err != nil {
 			return err
 		}

@@ -71,16 +71,5 @@ func (r cutReplica) Progress() (change, term uint64) {
 func (r cutReplica) Confirm(ctx context.Context) error { return r.group.Load().Read(ctx) }
 
 func (r cutReplica) Mark(mark uint64) (applied func(context.Context) error) {
-	data, err := r.n.versions.Encode(&pb.ShardCommand{Command: &pb.ShardCommand_Mark{Mark: mark}})
-	var await func(context.Context) (any, error)
-	if err == nil {
-		await, err = r.group.Load().Enqueue(data)
-	}
-	return func(ctx context.Context) error {
-		if err != nil {
-			return err
-		}
-		_, err := await(ctx)
-		return err
-	}
+	return r.enqueue(&pb.ShardCommand{Command: &pb.ShardCommand_Mark{Mark: mark}}, nil)
 }

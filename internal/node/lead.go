@@ -83,17 +83,24 @@ func (n *node) commitCommand(r *replica, command *pb.ShardCommand) (retry time.D
 
 // propose commits a command. The error is the group's, or the machine's refusal.
 func (r *replica) propose(ctx context.Context, command *pb.ShardCommand) error {
-	return r.proposeIf(ctx, command, nil)
+	return r.enqueue(command, nil)(ctx)
 }
 
-func (r *replica) proposeIf(ctx context.Context, command *pb.ShardCommand, premise *replication.Premise) error {
+// enqueue is propose in two steps, as in [replication.Group.Enqueue]. premise may be nil, and outcome may be called again.
+func (r *replica) enqueue(command *pb.ShardCommand, premise *replication.Premise) (outcome func(context.Context) error) {
 	data, err := r.n.versions.Encode(command)
-	if err != nil {
+	var await func(context.Context) (any, error)
+	if err == nil {
+		await, err = r.group.Load().Enqueue(data, premise)
+	}
+	return func(ctx context.Context) error {
+		if err != nil {
+			return err
+		}
+		result, err := await(ctx)
+		if refusal, ok := result.(error); ok {
+			return refusal
+		}
 		return err
 	}
-	result, err := r.group.Load().ProposeIf(ctx, data, premise)
-	if refusal, ok := result.(error); ok {
-		return refusal
-	}
-	return err
 }

@@ -99,6 +99,9 @@ func (n *node) target(ctx context.Context, table names.Table, key []byte) (targe
 func (t target) read(ctx context.Context, span keys.Span, f func(*shard.State, *engine.Lease) error) error {
 	ctx, cancel := context.WithTimeout(ctx, readTimeout)
 	defer cancel()
+	if err := t.replica.n.gate.PassRead(ctx, t.replica.shard, span); err != nil {
+		return err
+	}
 	trip := t.replica.n.link.Watch() // confirming a read takes one round trip, and no disk
 	if err := t.replica.group.Load().ReadRange(ctx, span.Start, span.End); err != nil {
 		trip.Abandon()

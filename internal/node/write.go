@@ -1,8 +1,10 @@
 package node
 
 import (
+	"bytes"
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/longshore-db/longshore/api"
@@ -35,12 +37,27 @@ func (t target) write(ctx context.Context, batch shard.Batch, premise *replicati
 	defer release()
 	ctx, cancel := context.WithTimeout(ctx, writeTimeout)
 	defer cancel()
-	r.n.gate.Pass(r.shard, func() { r.noteBatch(batch) })
+	end := r.n.gate.Pass(r.shard, spanOf(batch.Writes), func() { r.noteBatch(batch) })
 	// The log would refuse the write too, but the merge may remove the replica before it has said so.
 	if err := r.state.Load().AdmitBatch(batch); errors.Is(err, shard.ErrFrozen) {
+		end()
 		return err
 	}
-	return r.proposeIf(ctx, batch.Command(), premise)
+	outcome := r.enqueue(batch.Command(), premise)
+	if err = outcome(ctx); ctx.Err() == nil {
+		end()
+		return err
+	}
+	go func() { // the write may commit although its sender has left
+		defer end()
+		_ = outcome(context.WithoutCancel(ctx))
+	}()
+	return err
+}
+
+func spanOf(writes []keys.Write) keys.Span {
+	byKey := func(a, b keys.Write) int { return bytes.Compare(a.Key, b.Key) }
+	return keys.Around(slices.MinFunc(writes, byKey).Key, slices.MaxFunc(writes, byKey).Key)
 }
 
 // clusterWrites returns a request's writes with cluster keys.

@@ -101,9 +101,9 @@ func (g *Group) Propose(ctx context.Context, command []byte) (any, error) {
 	return g.ProposeIf(ctx, command, nil)
 }
 
-// Enqueue is Propose in two steps. If the command is applied, that is ahead of any that this replica is given after Enqueue has returned.
-func (g *Group) Enqueue(command []byte) (await func(context.Context) (any, error), _ error) {
-	p, err := g.submit(command, nil)
+// Enqueue is ProposeIf in two steps. If the command is applied, that is ahead of any that this replica is given after Enqueue has returned.
+func (g *Group) Enqueue(command []byte, premise *Premise) (await func(context.Context) (any, error), _ error) {
+	p, err := g.submit(command, premise)
 	if err != nil {
 		return nil, err
 	}

@@ -16,7 +16,7 @@ no try succeeded in 9 minutes. At 14,000 shards, the hold and marks took 1.01 s.
 | Wait for a shard's mark to commit before its next write | Not built. Queueing the mark first gives the same order and adds no wait |
 | **Pin early, hold each node once, and let leaders check afterwards** | Chosen |
 
-A cut needs all writes that were committed by its moment, and none that *began* later. A write under way may fall on either side, so the hold need not wait for it.
+A cut needs all writes that were committed by its moment, and none that *began* later. A write under way may fall on either side, so the hold need not wait for it. [Reads of its keys must](../bugs/backup-holds-a-state-that-never-was.md).
 It is one gate for each node, shut for one round trip, or two if a standing backup finds another written shard. The first write to each shard after the release queues a mark ahead of itself.
 
 A leader's confirmation, as for any read, shows that a shard has not changed since its pin. It wakes nothing, and any leader can give it at any later time. So nodes check 32 shards at a time, and

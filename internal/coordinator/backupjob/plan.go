@@ -234,7 +234,7 @@ func shardWeight(layout *catalog.Catalog, s *pb.Shard) (all float64) {
 	return all
 }
 
-// Stands fails if a table that matches has been made, dropped or renamed since the plan
+// Stands fails if a table that matches has been made, opened, dropped or renamed since the plan
 // was. Given a layout from after the cut, it proves that none was at its moment.
 func (p *Plan) Stands(layout *catalog.Catalog) error {
 	for _, from := range []*catalog.Catalog{p.layout, layout} {
@@ -255,7 +255,10 @@ func (p *Plan) tableStands(was, now *pb.TableRecord) error {
 	if p.selects(was) && (now == nil || now.State != pb.TableRecord_READY || now.Version != was.Version) {
 		return fmt.Errorf("table %q was dropped or renamed", was.Name)
 	}
-	// One that was still being restored is already in NotRestored.
+	if p.selects(now) && !p.selects(was) {
+		return fmt.Errorf("table %q is new", now.Name)
+	}
+	// One that is still being restored is already in NotRestored.
 	isNew := was.GetName() != now.GetName() || was.GetState() == pb.TableRecord_CREATING || was.GetStaged()
 	exists := now != nil && (now.State == pb.TableRecord_READY || now.State == pb.TableRecord_RESTORING || now.State == pb.TableRecord_FAILED)
 	if isNew && exists && !now.Staged && p.match(now.Name) {

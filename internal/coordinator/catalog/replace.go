@@ -82,6 +82,21 @@ func (c *Catalog) AwaitingSwap(u *pb.Unreported) iter.Seq[[]*pb.TableRecord] {
 	}
 }
 
+// Swapping reports whether any swap has begun and not finished.
+func (c *Catalog) Swapping() bool {
+	for u := range c.Unreported() {
+		if !Replaces(c.jobs[u.Job]) {
+			continue
+		}
+		for group := range c.AwaitingSwap(u) {
+			if group[0].Swap != nil {
+				return true
+			}
+		}
+	}
+	return false
+}
+
 func (c *Catalog) groupTables(group *pb.GroupSpan) []*pb.TableRecord {
 	return slices.Collect(c.TablesIn(keys.TablesSpan(group.FirstTable, group.Tables)))
 }

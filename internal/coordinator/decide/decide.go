@@ -27,6 +27,9 @@ const (
 
 // Decider holds what one leader remembers between decisions.
 type Decider struct {
+	// OpeningsHeldUntil keeps restored tables from being reported or swapped in before then.
+	OpeningsHeldUntil time.Time
+
 	View     *health.View
 	Balancer *balance.Balancer
 	// Clock tells how long a decision took. View.Now is the time at which it began.
@@ -61,18 +64,25 @@ func (d *Decider) Next() Decision {
 	return d.next()
 }
 
+func (d *Decider) openTables() []*pb.Command {
+	if d.View.Now.Before(d.OpeningsHeldUntil) {
+		return nil
+	}
+	return restore.Report(d.View)
+}
+
 func (d *Decider) next() (next Decision) {
 	v := d.View
 	// A large job may always have a next step, which must not keep a small one from ending.
 	if v.Now.Sub(d.lastIdle) > censusDelay && restore.NeedsCensus(v, false) {
 		next.Commands, next.WaitsFor = d.takeCensus()
-		next.Commands = append(restore.Report(v), next.Commands...) // which the job's end waits for
+		next.Commands = append(d.openTables(), next.Commands...) // which the job's end waits for
 		return next
 	}
 
 	shards, more := v.Touched(StepShards)
 	slices.SortFunc(shards, func(a, b *pb.Shard) int { return cmp.Compare(a.Id, b.Id) })
-	next.Shards, next.Commands = len(shards), append(restore.Report(v), restore.Step(v, shards)...)
+	next.Shards, next.Commands = len(shards), append(d.openTables(), restore.Step(v, shards)...)
 	for _, shard := range shards {
 		if command := d.Balancer.Step(v, shard); command != nil {
 			next.Commands = append(next.Commands, command)

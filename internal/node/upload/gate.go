@@ -5,6 +5,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/longshore-db/longshore/internal/base/keys"
 )
 
 // longestHold bounds a write's wait, whatever becomes of the coordinator.
@@ -12,8 +14,9 @@ const longestHold = 750 * time.Millisecond
 
 // A Gate lets a cut hold back all of a node's new writes for a moment. The zero value is open.
 type Gate struct {
-	mu    sync.RWMutex
-	holds []*hold // of the cuts that are being taken
+	mu       sync.RWMutex
+	holds    []*hold // of the cuts that are being taken
+	underway underway
 }
 
 // A hold is one cut's use of the gate.
@@ -22,11 +25,14 @@ type hold struct {
 	open  context.CancelFunc
 	began time.Time
 	pins  map[uint64]*pinning // by shard, from the release on
+	// awaited has, by shard, the writes to pinned shards that were under way once the gate was shut.
+	awaited map[uint64][]awaitedWrite
 }
 
-// Pass admits a write to a shard, which may be proposed once it returns. It calls admit while no hold can begin.
+// Pass admits a write to some of a shard's keys in span, which may be proposed once it returns. It calls admit while no hold can begin.
 // After a cut's release, it first proposes that cut's mark, so that the write follows the mark in the log.
-func (g *Gate) Pass(shard uint64, admit func()) {
+// The caller calls end once the write has been applied, or this node's present leadership can no longer apply it.
+func (g *Gate) Pass(shard uint64, span keys.Span, admit func()) (end func()) {
 	g.mu.RLock()
 	defer g.mu.RUnlock()
 	for h := g.holding(); h != nil; h = g.holding() {
@@ -40,6 +46,7 @@ func (g *Gate) Pass(shard uint64, admit func()) {
 			p.proposeMark()
 		}
 	}
+	return g.underway.add(shard, span)
 }
 
 // holding returns a hold that has not ended, or nil. The caller holds the lock.

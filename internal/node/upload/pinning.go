@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"sync/atomic"
 
 	"github.com/longshore-db/longshore/internal/base/keys"
 	"github.com/longshore-db/longshore/internal/storage/engine"
@@ -58,6 +59,8 @@ type pinning struct {
 	// heldChange and heldTerm are the replica's Progress at the hold. heldTerm is cleared
 	// if the node may have proposed a write after the hold, and ahead of any mark.
 	heldChange, heldTerm uint64
+	// overtaken is set before a read goes on without a write that was under way at the hold.
+	overtaken atomic.Bool
 
 	mu      sync.Mutex
 	applied func(context.Context) error // of the node's own mark, once that is proposed
@@ -88,6 +91,9 @@ func (p *pinning) check(ctx context.Context, needsMark bool) (marked bool, _ err
 	}
 	if _, term := p.Progress(); pairs.Change != p.heldChange && (term == 0 || term != p.heldTerm) {
 		return true, errors.New("it was written, and its leader changed or stopped holding writes too early")
+	}
+	if pairs.Change != p.heldChange && p.overtaken.Load() {
+		return true, errors.New("a write took so long to commit that reads went on without it")
 	}
 	return true, p.checkServed(pairs)
 }

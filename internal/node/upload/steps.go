@@ -35,12 +35,13 @@ type steps struct {
 // Cut implements pb.BackupsServer.
 //
 // The cut's moment is when every node has answered HOLD. Each shard's pairs must have all the writes that were committed
-// by then, and none that began later. Every replica pins its pairs before that moment, and at any time after it the
+// by then, and none that began later or that a later read missed. Every replica pins its pairs before that moment, and at any time after it the
 // shard's leader finds one of these:
 //
 //  1. Nothing has changed since it pinned. Then the early pins are right, if they were all at one index.
 //  2. Nothing changed between its hold and the shard's first mark, which was proposed after the moment.
-//  3. It has led since its hold. Then it admitted each write ahead of the first mark before that hold.
+//  3. It has led since its hold. Then it admitted each write ahead of the first mark before that hold, and
+//     every read since has waited for those of its keys (underway.go).
 //
 // In the last two cases the pairs at the first mark are right. So the hold waits for no write, disk or leader,
 // and no clock decides what is safe. The Promela model is internal/replication/model/pinned_cut.pml.
@@ -143,6 +144,7 @@ func (t *steps) holdWrites(ctx context.Context) {
 	if t.unheld = nil; t.hold == nil {
 		t.hold = t.config.Gate.hold(ctx)
 	}
+	t.config.Gate.holdReads(t.hold, t.pins)
 }
 
 func (t *steps) release() (heldSeconds float64) {

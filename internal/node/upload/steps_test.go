@@ -130,7 +130,7 @@ func (n *testNode) take(step pb.CutRequest_Step, marked bool) *pb.CutResponse {
 }
 
 func (n *testNode) write() {
-	n.config.Gate.Pass(testShard, func() {})
+	n.config.Gate.Pass(testShard, keys.Span{}, func() {})()
 	n.now.Change++
 }
 
@@ -258,8 +258,8 @@ func TestASlowMarkHoldsNoWriteAndOutlastsTheHold(t *testing.T) {
 		if synctest.Wait(); n.other.marks != 1 {
 			t.Error("the other shard's check waits for the slow mark")
 		}
-		n.config.Gate.Pass(testShard, func() {})
-		n.config.Gate.Pass(otherShard, func() {})
+		n.config.Gate.Pass(testShard, keys.Span{}, func() {})()
+		n.config.Gate.Pass(otherShard, keys.Span{}, func() {})()
 		if waited := time.Since(began); waited > 0 {
 			t.Errorf("writes waited for %v", waited)
 		}
@@ -334,5 +334,30 @@ func TestARequestWithoutAPieceIsRefused(t *testing.T) {
 	t.Cleanup(s.Close)
 	if err := s.Cut(&emptyRequests{}); err == nil {
 		t.Error("it was accepted")
+	}
+}
+
+func TestAReadWaitsForAWriteThatWasUnderWayAtTheHoldOrFailsTheCut(t *testing.T) {
+	written, other := keys.Around([]byte("a")), keys.Around([]byte("b"))
+	for _, commitTakes := range []time.Duration{longestReadWait / 2, 2 * longestReadWait} {
+		synctest.Test(t, func(t *testing.T) {
+			n, began := newPinnedNode(t), time.Now()
+			gate := n.config.Gate
+			time.AfterFunc(commitTakes, gate.Pass(testShard, written, func() {}))
+			n.take(pb.CutRequest_HOLD, false)
+			n.take(pb.CutRequest_RELEASE, false)
+			defer gate.Pass(testShard, other, func() {})()
+			if err := errors.Join(gate.PassRead(t.Context(), testShard, other), gate.PassRead(t.Context(), otherShard, written)); err != nil || time.Since(began) > 0 {
+				t.Errorf("reads of other keys waited for %v: %v", time.Since(began), err)
+			}
+			if err := gate.PassRead(t.Context(), testShard, written); err != nil || time.Since(began) != min(commitTakes, longestReadWait) {
+				t.Errorf("the read waited %v for a commit of %v: %v", time.Since(began), commitTakes, err)
+			}
+			time.Sleep(commitTakes)
+			n.marked.Change++
+			if failure := n.take(pb.CutRequest_CHECK, true).Failure; (failure != "") != (commitTakes > longestReadWait) {
+				t.Errorf("after a commit of %v, the check's failure is %q", commitTakes, failure)
+			}
+		})
 	}
 }
