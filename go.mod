@@ -43,6 +43,7 @@ require (
 require (
 	github.com/hanwen/go-fuse/v2 v2.12.1
 	github.com/minio/highwayhash v1.0.4
+	github.com/moby/sys/mountinfo v0.8.0
 	golang.org/x/net v0.60.0
 )
 

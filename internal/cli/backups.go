@@ -198,7 +198,7 @@ interrupt a copy, and to repeat it. TO can then be a --mirror of FROM.`,
 	}
 	command.Flags().BoolVar(&takeOver, "take-over", false, "copy even if TO's newest points are from a cluster that has none in FROM")
 	runWithRepository(command, func(ctx context.Context, from objstore.RetryingStore, key *backup.Key, args []string) error {
-		return withBackupStore(ctx, args[1], func(to objstore.RetryingStore, url string) error {
+		return withDestination(ctx, args[1], func(to objstore.RetryingStore, url string) error {
 			if !takeOver {
 				if err := repository.CheckTakeOver(ctx, from, to, key); err != nil {
 					return fmt.Errorf("copy to %s: %w", url, err)

@@ -10,7 +10,7 @@ import (
 )
 
 // withBackupStore calls use with the store at a URL that the user gave, and with
-// that URL in its full form.
+// that URL in its full form. A folder stays the same one throughout, or calls to it fail.
 func withBackupStore(ctx context.Context, given string, use func(store objstore.RetryingStore, url string) error) error {
 	url, err := objstore.NormalizeTyped(given)
 	if err != nil {
@@ -21,7 +21,22 @@ func withBackupStore(ctx context.Context, given string, use func(store objstore.
 		return err
 	}
 	defer store.Close()
-	return use(objstore.Retrying(store), objstore.Typed(url))
+	held, release, err := objstore.Retrying(store).HoldShare(ctx)
+	if err != nil {
+		return err
+	}
+	defer release()
+	return use(held, objstore.Typed(url))
+}
+
+// withDestination is [withBackupStore] for a command that may create a backup at the URL.
+func withDestination(ctx context.Context, given string, use func(store objstore.RetryingStore, url string) error) error {
+	return withBackupStore(ctx, given, func(store objstore.RetryingStore, url string) error {
+		if err := store.CheckShare(ctx); err != nil {
+			return err
+		}
+		return use(store, url)
+	})
 }
 
 // totalsReport is the JSON form of what a backup or one of its tables holds.

@@ -58,12 +58,7 @@ An existing backup is never overwritten. Once it has succeeded, it deletes what 
 			if options.Key, err = keys.load(); err != nil {
 				return err
 			}
-			return withBackupStore(command.Context(), to, func(store objstore.RetryingStore, url string) error {
-				store, release, err := store.HoldShare(command.Context())
-				if err != nil {
-					return err
-				}
-				defer release()
+			return withDestination(command.Context(), to, func(store objstore.RetryingStore, url string) error {
 				b, err := importer.Import(command.Context(), inputs, store, options)
 				if bad, ok := errors.AsType[*jsonl.LineError](err); ok {
 					if bad.Line == 1 && options.Table == "" {

@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -79,7 +80,7 @@ func (l *leader) submitBackup(ctx context.Context, r *api.BackupRequest) (*pb.Jo
 	key := l.backupKey(r.Plaintext)
 	job := &pb.JobRecord{
 		Id: r.Id, RateLimit: r.RateLimit, SubmittedMs: time.Now().UnixMilli(),
-		Backup: &pb.BackupRecord{Request: r, Folder: backup.NewID(), FolderMade: true, KeyId: key.ID()},
+		Backup: &pb.BackupRecord{Request: r, Folder: backup.NewID(), FolderMade: !r.Repository, KeyId: key.ID()},
 	}
 	if r.EveryMs > 0 {
 		job.Backup.Standing = &pb.Standing{}
@@ -90,7 +91,7 @@ func (l *leader) submitBackup(ctx context.Context, r *api.BackupRequest) (*pb.Jo
 	} else if err == nil {
 		job.Tables, job.Shards = plan.Tables, plan.Shards
 	}
-	if err := l.withStore(ctx, r.Url, func(store objstore.RetryingStore) error { return tryStore(ctx, store, job.Backup, key) }); err != nil {
+	if err := l.withDestination(ctx, r, func(store objstore.RetryingStore) error { return tryStore(ctx, store, job.Backup, key) }); err != nil {
 		return nil, err
 	}
 
@@ -145,9 +146,7 @@ func tryStore(ctx context.Context, store objstore.RetryingStore, b *pb.BackupRec
 		return err
 	}
 	if b.Request.Repository {
-		if err := repository.Create(ctx, store, key); err != nil {
-			return err
-		}
+		return repository.Create(ctx, store, key)
 	}
 	return store.MakeFolder(ctx, backupjob.MountProof(b))
 }
@@ -179,7 +178,7 @@ func (l *leader) findBackup(r *api.BackupRequest) (*pb.JobRecord, error) {
 			return job, nil
 		}
 	}
-	return nil, l.view.AdmitBackup(r)
+	return nil, cmp.Or(l.view.AdmitBackup(r), l.admitRespelled(r, nil))
 }
 
 func (l *leader) layout() *catalog.Catalog {
@@ -201,7 +200,7 @@ func (l *leader) controlBackup(ctx context.Context, job *pb.JobRecord, r *api.Co
 		return nil, refusal(fmt.Errorf("job %s is a backup, which finishes all its tables at once", r.Id))
 	}
 	if r.Action == api.ControlJobRequest_ACTION_RESUME {
-		if err := l.remakeFolder(ctx, job); err != nil {
+		if err := l.prepareResume(ctx, job); err != nil {
 			return nil, err
 		}
 	}

@@ -107,12 +107,7 @@ func (r *backupRun) commit(ctx context.Context, store objstore.RetryingStore) er
 	if r.standing != nil {
 		return r.addPoint()
 	}
-	if err := r.advance(&pb.StepBackup{Step: &pb.StepBackup_Succeed{Succeed: true}}); err != nil || !record.Request.Repository {
-		return err
-	}
-	ctx, cancel := context.WithTimeout(r.ctx, holdTimeout) // the step's own has ended with the job
-	defer cancel()
-	return store.RemoveFolder(ctx, backupjob.DataFolder(record)) // if the point has stored no data
+	return r.advance(&pb.StepBackup{Step: &pb.StepBackup_Succeed{Succeed: true}})
 }
 
 // tidy deletes what failed copies, earlier attempts and earlier leaders left.

@@ -5,7 +5,6 @@ import (
 
 	"github.com/longshore-db/longshore/backup"
 	"github.com/longshore-db/longshore/internal/coordinator/backupjob"
-	"github.com/longshore-db/longshore/internal/pb"
 	"github.com/longshore-db/longshore/internal/storage/objstore"
 	"github.com/longshore-db/longshore/internal/storage/repository"
 )
@@ -42,15 +41,4 @@ func (l *leader) rootDigest(ctx context.Context, url, point string) (digest []by
 		return err
 	})
 	return digest, err
-}
-
-// remakeFolder creates the folder of a failed backup, which an operator may have removed before resuming it.
-func (l *leader) remakeFolder(ctx context.Context, job *pb.JobRecord) error {
-	unlock := l.rlock()
-	failed, url, folder := job.State == pb.JobRecord_FAILED, job.Backup.Request.Url, backupjob.MountProof(job.Backup)
-	unlock()
-	if !failed {
-		return nil
-	}
-	return l.withStore(ctx, url, func(store objstore.RetryingStore) error { return store.MakeFolder(ctx, folder) })
 }

@@ -18,14 +18,14 @@ import (
 // DataFolder returns the folder of a job's data files.
 func DataFolder(b *pb.BackupRecord) string { return "data/" + b.Folder }
 
-// MountProof returns the folder that shows a process that a job's share is mounted. A mount point is there
-// without its share, but the job's data folder is not: only an operator's command makes it.
+// MountProof names what shows a process that a job's share is mounted. A mount point is there without its share, but a
+// repository's marker is not, and nor is a single backup's data folder. Only an operator's command makes those, and no prune removes them.
 func MountProof(b *pb.BackupRecord) string {
 	switch {
+	case b.Request.GetRepository():
+		return backup.RootName
 	case !b.FolderMade:
 		return "."
-	case b.Standing != nil: // each of its points has a new folder
-		return "data"
 	}
 	return DataFolder(b)
 }

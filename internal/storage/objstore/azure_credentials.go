@@ -8,6 +8,7 @@ import (
 	"net"
 	"net/url"
 	"os"
+	"regexp"
 	"strings"
 	"time"
 
@@ -25,41 +26,81 @@ type azureSettings struct {
 	key, signature    string // secret; at most one is used
 }
 
-// loadAzureSettings reads the variables that the Azure CLI reads. The URL's options override them.
-// The SDK's own parser of connection strings is private, and allows no other endpoint.
-func loadAzureSettings(at location) azureSettings {
-	connection := map[string]string{}
-	for field := range strings.SplitSeq(os.Getenv("AZURE_STORAGE_CONNECTION_STRING"), ";") {
+// loadAzureSettings reads the variables that the Azure CLI reads. The URL's options override them. Nothing is taken from
+// the connection string, or from the other variables, if they are for another account.
+func loadAzureSettings(at location) (s azureSettings, _ error) {
+	connection, suffix := parseAzureConnection(os.Getenv("AZURE_STORAGE_CONNECTION_STRING"))
+	variables := azureSettings{account: os.Getenv("AZURE_STORAGE_ACCOUNT"), key: os.Getenv("AZURE_STORAGE_KEY"), signature: os.Getenv("AZURE_STORAGE_SAS_TOKEN")}
+	named := at.options["account"]
+	s.endpoint = at.options["endpoint"]
+	s.account = cmp.Or(named, azureAccountAt(s.endpoint), connection.account, variables.account)
+	if named != "" && s.endpoint == "" && connection.endpoint != "" && connection.account == "" {
+		return s, fmt.Errorf("%w: this process's Azure connection string does not say whether it is for the account %s: add AccountName to it, or endpoint= to the URL", ErrDenied, named)
+	}
+	for _, from := range []azureSettings{connection, variables} {
+		if from.account != "" && from.account != s.account {
+			continue
+		}
+		if s.endpoint = cmp.Or(s.endpoint, from.endpoint); s.key == "" && s.signature == "" {
+			s.key, s.signature = from.key, strings.TrimPrefix(from.signature, "?")
+		}
+	}
+	if reached := azureAccountAt(s.endpoint); reached != "" && reached != s.account {
+		return s, fmt.Errorf("%w: the Azure endpoint belongs to another account than %s: correct the URL, or this process's connection string", ErrDenied, s.account)
+	}
+	if s.endpoint == "" && s.account != "" {
+		s.endpoint = "https://" + s.account + ".blob." + cmp.Or(suffix, "core.windows.net")
+	}
+	return s, nil
+}
+
+// parseAzureConnection also returns the EndpointSuffix. The SDK's own parser is private, and allows no other endpoint.
+func parseAzureConnection(text string) (_ azureSettings, suffix string) {
+	fields := map[string]string{}
+	for field := range strings.SplitSeq(text, ";") {
 		name, value, _ := strings.Cut(strings.TrimSpace(field), "=")
-		connection[name] = value
+		fields[name] = value
 	}
-	s := azureSettings{
-		account:   cmp.Or(connection["AccountName"], os.Getenv("AZURE_STORAGE_ACCOUNT")),
-		endpoint:  strings.TrimRight(connection["BlobEndpoint"], "/"),
-		key:       cmp.Or(connection["AccountKey"], os.Getenv("AZURE_STORAGE_KEY")),
-		signature: strings.TrimPrefix(cmp.Or(connection["SharedAccessSignature"], os.Getenv("AZURE_STORAGE_SAS_TOKEN")), "?"),
+	endpoint := strings.TrimRight(fields["BlobEndpoint"], "/")
+	return azureSettings{cmp.Or(fields["AccountName"], azureAccountAt(endpoint)), endpoint, fields["AccountKey"], fields["SharedAccessSignature"]}, fields["EndpointSuffix"]
+}
+
+// azureHost matches the names that Azure's clouds give to an account, with those of private links, DNS zones and secondary regions.
+var azureHost = regexp.MustCompile(`^([a-z0-9]+)(-[a-z]+)?\.([a-z0-9]+\.)?blob\.(core|storage)\.`)
+
+// azureAccountAt returns the account that an endpoint belongs to, or "" if it does not say.
+func azureAccountAt(endpoint string) string {
+	u, err := url.Parse(endpoint)
+	if err != nil {
+		return ""
 	}
-	account := cmp.Or(at.options["account"], s.account)
-	if s.account != "" && s.account != account {
-		s = azureSettings{} // they belong to another account
+	if account := strings.Trim(u.Path, "/"); accountInPath(u) && !strings.Contains(account, "/") {
+		return account
 	}
-	s.account, s.endpoint = account, cmp.Or(at.options["endpoint"], s.endpoint)
-	if s.endpoint == "" && account != "" {
-		s.endpoint = "https://" + account + ".blob." + cmp.Or(connection["EndpointSuffix"], "core.windows.net")
+	if parts := azureHost.FindStringSubmatch(strings.ToLower(u.Hostname())); parts != nil {
+		return parts[1]
 	}
-	return s
+	return ""
+}
+
+// accountInPath reports whether an endpoint's host cannot name the account, so that emulators expect it in the path.
+func accountInPath(u *url.URL) bool {
+	return u.Hostname() == "localhost" || net.ParseIP(u.Hostname()) != nil
 }
 
 // newAzureClient returns a client for the URL's container, and whether its requests still need a token.
 // Its errors never quote the settings.
 func newAzureClient(at location, options *container.ClientOptions) (_ *container.Client, needsToken bool, _ error) {
-	s := loadAzureSettings(at)
+	s, err := loadAzureSettings(at)
+	if err != nil {
+		return nil, false, err
+	}
 	u, err := url.Parse(s.endpoint)
 	if err != nil || u.Host == "" || s.key != "" && s.account == "" {
 		return nil, false, fmt.Errorf("%w: the Azure storage account is not known: add account=NAME to the URL, or set AZURE_STORAGE_ACCOUNT for this process", ErrDenied)
 	}
-	if u.Path == "" && (u.Hostname() == "localhost" || net.ParseIP(u.Hostname()) != nil) {
-		u = u.JoinPath(s.account) // such a host cannot name the account, so emulators expect it here
+	if u.Path == "" && accountInPath(u) {
+		u = u.JoinPath(s.account)
 	}
 	u = u.JoinPath(at.bucket)
 	if s.key != "" {

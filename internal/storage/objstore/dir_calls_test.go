@@ -35,9 +35,9 @@ func TestASlowWriteIsReportedAndAwaited(t *testing.T) {
 		reports := make(chan error, 2)
 		d := newDirStore(t.TempDir(), Options{Waiting: func(why error) { reports <- why }})
 		err := retry(t.Context(), func(w *watchdog) error {
-			return d.putDetached(w.ctx, "file", strings.NewReader("x"), func(from, to string) error {
+			return d.putDetached(w.ctx, "file", strings.NewReader("x"), func(f folder, from, to string) error {
 				time.Sleep(time.Hour)
-				return os.Rename(from, to)
+				return f.rename(from, to)
 			})
 		})
 		if err != nil {

@@ -7,7 +7,7 @@ import (
 
 // Like some SMB and FUSE mounts, /proc answers EINVAL.
 func TestAFileSystemThatCannotSyncADirectoryIsNamed(t *testing.T) {
-	if err := fileError("write", "x", syncDir("/proc")); !Lasting(err) || !strings.Contains(err.Error(), "cannot sync a directory") {
+	if err := fileError("write", "x", anywhere.syncDir("/proc")); !Lasting(err) || !strings.Contains(err.Error(), "cannot sync a directory") {
 		t.Errorf("got %v", err)
 	}
 }

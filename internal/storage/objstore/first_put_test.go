@@ -27,7 +27,7 @@ func TestAFolderThatTheFirstPutIsMakingHasNotGone(t *testing.T) {
 		for range width {
 			checkers.Go(func() (err error) {
 				for err == nil && !done.Load() {
-					err = d.checkMounted()
+					err = unlessMissing(d.within(false, func(folder) error { return nil }))
 				}
 				return err
 			})

@@ -5,13 +5,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
-	"os"
 	"path/filepath"
 	"slices"
-	"syscall"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
 )
 
 const parallelDeletes = 32
@@ -103,12 +101,12 @@ func (p RetryingStore) Sweep(ctx context.Context, folder string, keep func(name 
 	return err
 }
 
-// DeleteAll removes objects, several at once and in order, and stops at the first failure.
+// DeleteAll removes objects, several at once and in order, and begins no more after a failure.
 func (p RetryingStore) DeleteAll(ctx context.Context, names []string) error {
 	deletes, live := errgroup.WithContext(ctx)
 	deletes.SetLimit(parallelDeletes)
 	for i := 0; i < len(names) && live.Err() == nil; i++ {
-		deletes.Go(func() error { return p.Delete(live, names[i]) })
+		deletes.Go(func() error { return p.Delete(ctx, names[i]) })
 	}
 	return cmp.Or(deletes.Wait(), ctx.Err())
 }
@@ -119,51 +117,47 @@ func (d dirStore) list(ctx context.Context, folder, _ string) ([]Entry, string, 
 	return page, "", err
 }
 
-func (d dirStore) walk(folder string) (page []Entry, err error) {
-	err = fs.WalkDir(os.DirFS(d.root), folder, func(name string, entry fs.DirEntry, err error) error {
-		if err == nil && !entry.IsDir() {
-			var info fs.FileInfo
-			if info, err = entry.Info(); err == nil {
-				page = append(page, Entry{Name: name, Size: info.Size()})
+func (d dirStore) walk(dir string) (page []Entry, _ error) {
+	err := d.within(false, func(root folder) error {
+		return root.walk(dir, func(e Entry, isDir bool) {
+			if !isDir {
+				page = append(page, e)
 			}
-		}
-		if errors.Is(err, fs.ErrNotExist) {
-			return d.checkMounted()
-		}
-		return err
+		})
 	})
-	if err != nil {
-		return nil, fileError("list", filepath.Join(d.root, folder), err)
+	if err == nil { // a directory that was deleted meanwhile has looked empty
+		err = d.within(false, func(folder) error { return nil })
 	}
-	return page, nil
+	return page, fileError("list", filepath.Join(d.root, dir), unlessMissing(err))
 }
 
 // prune removes the empty directories that keep does not want, from a folder's parent down.
-func (d dirStore) prune(ctx context.Context, folder string, keep func(name string) bool) error {
-	dirs, err := detach(ctx, d, func() (dirs []string, err error) {
-		err = fs.WalkDir(os.DirFS(d.root), folder, func(name string, entry fs.DirEntry, err error) error {
-			if err == nil && entry.IsDir() {
-				dirs = append(dirs, name)
-			}
-			return nil
+func (d dirStore) prune(ctx context.Context, top string, keep func(name string) bool) error {
+	dirs, err := detach(ctx, d, func() (dirs []string, _ error) {
+		_ = d.within(false, func(root folder) error { // an empty directory that stays does no harm
+			return root.walk(top, func(e Entry, isDir bool) {
+				if isDir {
+					dirs = append(dirs, e.Name)
+				}
+			})
 		})
-		return dirs, err
+		return dirs, nil
 	}, nil)
 	if err != nil {
 		return err
 	}
-	dirs = slices.DeleteFunc(dirs, func(dir string) bool { return keep(dir) || filepath.Join(d.root, dir) == d.existing })
-	return d.removeEmpty(ctx, slices.Insert(dirs, 0, filepath.Dir(folder)))
+	dirs = slices.DeleteFunc(dirs, func(dir string) bool { return keep(dir) || dir == d.existing })
+	return d.removeEmpty(ctx, slices.Insert(dirs, 0, filepath.Dir(top)))
 }
 
 // removeEmpty removes those of the directories that are empty, from the last to the first.
 func (d dirStore) removeEmpty(ctx context.Context, dirs []string) error {
 	return d.change(ctx, func(context.Context) error {
-		for _, dir := range slices.Backward(dirs) {
-			if dir != "." {
-				_ = syscall.Rmdir(filepath.Join(d.root, dir)) // unlike os.Remove, it leaves a link to a directory
+		return unlessMissing(d.within(false, func(root folder) error {
+			for _, dir := range slices.Backward(dirs) {
+				_ = root.unlink(dir, unix.AT_REMOVEDIR) // which refuses ".", and a link to a directory
 			}
-		}
-		return nil
+			return nil
+		}))
 	})
 }

@@ -11,8 +11,8 @@ import (
 // A call on a dead mount may never return, even once that has been detached and a working one has taken its
 // place. So hung calls count against a directory only until a look at it shows that it was mounted again.
 
-// mounts maps each directory's path to its *mount, for the whole process, since a store is opened anew for each try.
-var mounts sync.Map
+// knownMounts maps each directory's path to its *mount, for the whole process, since a store is opened anew for each try.
+var knownMounts sync.Map
 
 // mount is what a process knows of the file system at one path.
 type mount struct {
@@ -27,7 +27,7 @@ type mount struct {
 }
 
 func mountAt(root string) *mount {
-	known, _ := mounts.LoadOrStore(root, newMount(func() (fs.FileInfo, error) { return os.Stat(root) }))
+	known, _ := knownMounts.LoadOrStore(root, newMount(func() (fs.FileInfo, error) { return os.Stat(root) }))
 	m := known.(*mount)
 	m.look()
 	return m

@@ -17,6 +17,8 @@ import (
 	"io"
 	"io/fs"
 	"net"
+
+	"github.com/longshore-db/longshore/internal/base/mounts"
 )
 
 var (
@@ -31,7 +33,7 @@ var (
 	// ErrOutOfRange means that a read starts at or beyond the object's end.
 	ErrOutOfRange = errors.New("the object is shorter than the requested offset")
 	// ErrNoBucket means that the bucket does not exist, or that a directory which was in use has gone.
-	// It also matches fs.ErrNotExist.
+	// For a bucket, the error also matches fs.ErrNotExist.
 	ErrNoBucket error = absent("no such bucket")
 
 	errNoObject error = absent("no such object")
@@ -76,9 +78,9 @@ type Options struct {
 	Dial func(ctx context.Context, network, addr string) (net.Conn, error)
 	// LookupHost returns the addresses of a store's or proxy's name. Nil means the system's resolver.
 	LookupHost func(ctx context.Context, host string) ([]string, error)
-	// Existing names a folder under the URL's directory, or "." for that one, which has been made already. If it
-	// is missing, its share is probably not mounted, so changes and listings fail with ErrNoBucket. The store
-	// neither makes nor removes it. After its own first write, every directory store treats "." so.
+	// Existing names a file or folder under the URL's directory, or "." for that one, which has been made already. If it
+	// is missing, its share is probably not mounted, so every call fails with ErrNoBucket. The store neither makes nor
+	// removes such a folder. Once it has seen its directory, every directory store treats "." so.
 	Existing string
 	// Waiting is for a caller that must never be held by a hung directory. It is told why while the directory is
 	// slow to take a change, and nil when that wait ends. With it, RetryingStore.Put too returns when its context ends.
@@ -99,7 +101,7 @@ func Open(ctx context.Context, url string, o Options) (Store, error) {
 
 // Lasting reports whether err has a cause that an immediate retry cannot cure.
 func Lasting(err error) bool {
-	for _, cause := range []error{fs.ErrNotExist, fs.ErrExist, fs.ErrInvalid, ErrDenied, ErrExpired, ErrArchived, ErrOutOfRange} {
+	for _, cause := range []error{fs.ErrNotExist, fs.ErrExist, fs.ErrInvalid, ErrNoBucket, mounts.ErrUnmounted, ErrDenied, ErrExpired, ErrArchived, ErrOutOfRange} {
 		if errors.Is(err, cause) {
 			return true
 		}

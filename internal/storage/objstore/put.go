@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"io"
-	"os"
 	"sync"
 	"time"
 )
@@ -17,7 +16,9 @@ import (
 // a directory opened with Options.Waiting.
 func (p RetryingStore) Put(ctx context.Context, name string, body io.ReadSeeker) error {
 	if d, ok := p.store.(dirStore); ok && d.waiting != nil {
-		return retry(ctx, func(w *watchdog) error { return d.putDetached(w.ctx, name, body, os.Rename) })
+		return retry(ctx, func(w *watchdog) error {
+			return noteOutcome(ctx, name, d.putDetached(w.ctx, name, body, folder.rename))
+		})
 	}
 	size, err := body.Seek(0, io.SeekEnd)
 	if err != nil {
@@ -37,7 +38,7 @@ func (p RetryingStore) Put(ctx context.Context, name string, body io.ReadSeeker)
 				w.cancel(nil)
 			}
 		})()
-		err := w.end(p.store.Put(w.ctx, name, upload))
+		err := noteOutcome(ctx, name, w.end(p.store.Put(w.ctx, name, upload)))
 		if err == nil {
 			p.uploads.succeeded(upload.longestSilence())
 		} else if errors.Is(err, errStalled) {

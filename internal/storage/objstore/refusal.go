@@ -17,7 +17,7 @@ import (
 const maxErrorBody = 16 << 10
 
 var (
-	codePattern    = regexp.MustCompile(`^[A-Za-z.]{1,48}$`)
+	codePattern    = regexp.MustCompile(`^([A-Za-z.]|Md5|MD5|SHA256|Crc64|CRC32|S3){1,48}$`) // other digits may be part of a secret
 	errCheckBucket = fmt.Errorf("%w: check the bucket's name and the endpoint", ErrNoBucket)
 	// errConditionFailed means that a name is taken only as the answer to putIfAbsent.
 	errConditionFailed = errors.New("the store answered that a precondition failed")

@@ -89,7 +89,7 @@ func (p RetryingStore) PutNewIf(ctx context.Context, name string, body io.ReadSe
 			return nil
 		}
 		w := watch(unwatched(outer.ctx), outer.limit)
-		err := w.end(p.store.PutNew(w.ctx, name, watchedBody{body, w}))
+		err := noteOutcome(ctx, name, w.end(p.store.PutNew(w.ctx, name, watchedBody{body, w})))
 		uncertain = uncertain || !Lasting(err)
 		return err
 	})
@@ -120,7 +120,7 @@ func (p RetryingStore) settle(ctx context.Context, name string, body io.ReadSeek
 
 // Delete removes an object, if there is one.
 func (p RetryingStore) Delete(ctx context.Context, name string) error {
-	return retry(ctx, func(w *watchdog) error { return p.store.Delete(w.ctx, name) })
+	return retry(ctx, func(w *watchdog) error { return noteOutcome(ctx, name, p.store.Delete(w.ctx, name)) })
 }
 
 // holds reports whether the object equals body.

@@ -4,6 +4,8 @@ import (
 	"errors"
 	"strings"
 	"testing"
+
+	"github.com/Azure/azure-sdk-for-go/sdk/azcore"
 )
 
 // These tests only work out addresses. They send no request.
@@ -36,6 +38,12 @@ func TestAzureSettingsChooseTheAddressAndTheCredentials(t *testing.T) {
 		{"?endpoint=http://127.0.0.1:1", "ACCOUNT=one", "", false},
 		{"", "ACCOUNT=one KEY=hunter2!", "", false},
 		{"", "", "", false},
+		{"?account=one", "CONNECTION_STRING=BlobEndpoint=https://one.blob.core.windows.net/;SharedAccessSignature=sig=x", "https://one.blob.core.windows.net/c?sig=x", false},
+		{"?account=two", "CONNECTION_STRING=BlobEndpoint=https://one.blob.core.windows.net/;SharedAccessSignature=sig=x", "https://two.blob.core.windows.net/c", true},
+		{"?account=two", "CONNECTION_STRING=BlobEndpoint=http://127.0.0.1:1/one;SharedAccessSignature=sig=x ACCOUNT=two SAS_TOKEN=sig=y", "https://two.blob.core.windows.net/c?sig=y", false},
+		{"?account=two", "CONNECTION_STRING=BlobEndpoint=https://store.invalid/;SharedAccessSignature=sig=x", "", false},
+		{"?account=two&endpoint=https://one.privatelink.blob.core.windows.net", "", "", false},
+		{"", "CONNECTION_STRING=AccountName=one;SharedAccessSignature=sig=x ACCOUNT=two KEY=eA==", "https://one.blob.core.windows.net/c?sig=x", false},
 	} {
 		for setting := range strings.FieldsSeq("ACCOUNT= KEY= SAS_TOKEN= CONNECTION_STRING= " + c.settings) {
 			name, value, _ := strings.Cut(setting, "=")
@@ -52,6 +60,25 @@ func TestAzureSettingsChooseTheAddressAndTheCredentials(t *testing.T) {
 			}
 		} else if client.URL() != c.want || token != c.token {
 			t.Errorf("%+v gave %s, with a token: %t", c, client.URL(), token)
+		}
+	}
+}
+
+func TestEveryCodeForAWrongChecksumIsRecognised(t *testing.T) {
+	for _, code := range wrongChecksumCodes {
+		if refusal, _ := errors.AsType[badRequestError](azureRefusal(&azcore.ResponseError{StatusCode: 400, ErrorCode: code})); refusal.code != code {
+			t.Errorf("%s became %q", code, refusal.code)
+		}
+	}
+}
+
+func TestOnlySomeOptionsChangeAPlace(t *testing.T) {
+	for other, want := range map[string]bool{
+		"s3://b/main?region=r&storage_class=STANDARD_IA": true, "s3://b/main?endpoint=https://store.invalid": false,
+		"s3://b/other": false, "gs://b/main": false, "file:///b/main": false,
+	} {
+		if SamePlace("s3://b/main", other) != want {
+			t.Errorf("%s is the same place: %t", other, !want)
 		}
 	}
 }
