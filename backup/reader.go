@@ -104,13 +104,15 @@ func (b *Backup) Extents(ctx context.Context, seen map[string]bool, each func(Ex
 // ExtentsOf is [Backup.Extents] for one or more points of a repository, whose pages it reads many at once.
 func ExtentsOf(ctx context.Context, points []*Backup, seen map[string]bool, each func(Extent)) error {
 	b, listed := points[0], map[string]bool{}
+	// A damaged root may describe a page otherwise than the one for which it was read.
+	identify := func(p *page) string { return fmt.Sprintf("%s %d %d %x", p.Name, p.Size, p.Entries, p.SHA256[:]) }
 	unseen := func(pagesOf func(*root) []*page) (unread []*page) {
 		for _, point := range points {
 			for _, p := range pagesOf(point.root) {
-				if !seen[p.Name] && !listed[p.Name] {
+				stored := &page{Name: p.Name, Size: p.Size, SHA256: p.SHA256, Entries: cmp.Or(p.StoredEntries, p.Entries)}
+				if id := identify(stored); !seen[id] && !listed[id] {
 					each(p.extent())
-					listed[p.Name] = true
-					unread = append(unread, &page{Name: p.Name, Size: p.Size, SHA256: p.SHA256, Entries: cmp.Or(p.StoredEntries, p.Entries)})
+					listed[id], unread = true, append(unread, stored)
 				}
 			}
 		}
@@ -126,7 +128,7 @@ func ExtentsOf(ctx context.Context, points []*Backup, seen map[string]bool, each
 					each(e)
 				}
 			}
-			seen[pages[i].Name] = true
+			seen[identify(pages[i])] = true
 			return nil
 		})
 	}

@@ -8,6 +8,7 @@ import (
 	"strconv"
 	"strings"
 	"time"
+	"unicode"
 
 	"github.com/spf13/cobra"
 
@@ -118,6 +119,7 @@ func newBackupsPruneCommand(env *environment) *cobra.Command {
 		Short: "Delete old recovery points",
 		Long: `Delete the recovery points that no --keep flag keeps, and every object that no other point needs.
 
+A point goes only if the kept one that replaces it is as sound, so a prune reads the data in which they differ.
 The newest point always stays, and so does any that a running backup or restore holds. Points that were
 made with different --tables are counted apart. It is safe to interrupt a prune, and to run it beside
 backups, restores, copies and other prunes.`,
@@ -135,7 +137,7 @@ backups, restores, copies and other prunes.`,
 	flags.IntVar(&o.Last, "keep-last", 0, "keep the newest `N` points")
 	flags.IntVar(&o.Daily, "keep-daily", 0, "keep the newest point of each of the last `N` days (UTC) that have one")
 	flags.Func("keep-within", "keep the points that are at most this `duration` older than the newest, such as 36h or 7d", func(text string) (err error) {
-		o.Within, err = parseAge(text)
+		o.Within, err = parseRetention(text)
 		return err
 	})
 	flags.StringArrayVar(&o.Release, "release", nil, "first delete this `hold` of a job or command that has gone for good (repeatable)")
@@ -148,6 +150,14 @@ backups, restores, copies and other prunes.`,
 		return env.printPruned(pruned, o.DryRun)
 	})
 	return command
+}
+
+// parseRetention is [parseAge], but refuses minutes alone, which other backup tools take for months.
+func parseRetention(text string) (time.Duration, error) {
+	if number, found := strings.CutSuffix(text, "m"); found && !strings.ContainsFunc(number, unicode.IsLetter) {
+		return 0, fmt.Errorf("m can mean minutes or months: write 0h%s for minutes, or a number of days such as 180d", text)
+	}
+	return parseAge(text)
 }
 
 // parseAge reads a duration that may begin with a number of days.
@@ -163,7 +173,7 @@ func parseAge(text string) (time.Duration, error) {
 	if sum := age + time.Duration(days)*24*time.Hour; badDays == nil && err == nil && age >= 0 && sum >= 0 {
 		return sum, nil
 	}
-	return 0, errors.New("write a duration such as 90m, 36h or 7d")
+	return 0, errors.New("write a duration such as 1h30m, 36h or 7d")
 }
 
 func (env *environment) printPruned(p repository.Pruned, dryRun bool) error {
@@ -174,6 +184,9 @@ func (env *environment) printPruned(p repository.Pruned, dryRun bool) error {
 	var text strings.Builder
 	for _, id := range p.Points {
 		fmt.Fprintf(&text, "%s %s\n", verb, id)
+	}
+	for _, id := range p.Future {
+		fmt.Fprintf(&text, "Left %s, which is dated after this machine's clock. No rule has counted it.\n", id)
 	}
 	holds := []string{}
 	for _, h := range p.Holds {
@@ -186,17 +199,19 @@ func (env *environment) printPruned(p repository.Pruned, dryRun bool) error {
 }
 
 func newBackupsCopyCommand(env *environment) *cobra.Command {
-	var takeOver bool
+	var takeOver, skipCheck bool
 	command := &cobra.Command{
 		Use:   "copy FROM TO",
 		Short: "Copy a backup or repository",
 		Long: `Copy to TO whatever it lacks of the backup or repository at FROM, through this machine. Every byte is
-checked on the way, and each root goes last, so TO only ever shows whole backups. It is safe to
-interrupt a copy, and to repeat it. TO can then be a --mirror of FROM.`,
+checked on the way, and each root goes last, so TO only ever shows whole backups. What TO already has is
+read too, and mended if it is damaged. It is safe to interrupt a copy, and to repeat it.
+TO can then be a --mirror of FROM.`,
 		Example: `  longshore backups copy s3://backups/main gs://offsite/main`,
 		Args:    cobra.ExactArgs(2),
 	}
 	command.Flags().BoolVar(&takeOver, "take-over", false, "copy even if TO's newest points are from a cluster that has none in FROM")
+	command.Flags().BoolVar(&skipCheck, "skip-existing", false, "do not read the data of the backups that TO already has, and so miss damage to it")
 	runWithRepository(command, func(ctx context.Context, from objstore.RetryingStore, key *backup.Key, args []string) error {
 		return withDestination(ctx, args[1], func(to objstore.RetryingStore, url string) error {
 			if !takeOver {
@@ -204,12 +219,16 @@ interrupt a copy, and to repeat it. TO can then be a --mirror of FROM.`,
 					return fmt.Errorf("copy to %s: %w", url, err)
 				}
 			}
-			c, err := repository.Copy(ctx, from, to, key)
+			run, caveat := repository.Copy, ""
+			if skipCheck {
+				run, caveat = repository.CopyNew, " What it already had was not checked."
+			}
+			c, err := run(ctx, from, to, key)
 			if err != nil {
 				return fmt.Errorf("copy to %s: %w", url, err)
 			}
 			return env.result(map[string]int64{"backups": c.Backups, "objects": c.Objects, "bytes": c.Bytes},
-				"Copied %s and %s (%s) to %s.", counted(c.Backups, "backup"), counted(c.Objects, "object"), units.Size(c.Bytes), printable(url))
+				"Copied %s and %s (%s) to %s.%s", counted(c.Backups, "backup"), counted(c.Objects, "object"), units.Size(c.Bytes), printable(url), caveat)
 		})
 	})
 	return command

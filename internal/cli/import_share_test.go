@@ -22,7 +22,7 @@ func (u unmountingInput) Read([]byte) (int, error) {
 func TestAnImportFailsIfItsShareGoesWhileItReads(t *testing.T) {
 	for _, folder := range []string{".", "weekly/monday"} {
 		share := filepath.Join(t.TempDir(), "share")
-		if err := os.Mkdir(share, 0o700); err != nil {
+		if err := os.MkdirAll(filepath.Join(share, "other"), 0o700); err != nil {
 			t.Fatal(err)
 		}
 		in := io.MultiReader(strings.NewReader(`{"table":"t","key":"k","value":"v"}`+"\n"), unmountingInput{share})

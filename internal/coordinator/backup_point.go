@@ -60,7 +60,7 @@ func (r *backupRun) prepareAttempt(ctx context.Context, store objstore.RetryingS
 		return "", err
 	}
 	addition := r.addition(store, b.Attempt+1)
-	addition.Origin = r.newestFullPoint()
+	addition.Origin = r.lastFullPoint
 	parent, err = addition.Begin(ctx, time.Now(), b.Request.Full && !catalog.HasPoints(b))
 	if errors.Is(err, backup.ErrKey) || errors.Is(err, repository.ErrSingle) {
 		return "", fatal{err}
@@ -68,15 +68,12 @@ func (r *backupRun) prepareAttempt(ctx context.Context, store objstore.RetryingS
 	return parent, blameParent(parent, err)
 }
 
-// newestFullPoint returns the id of the newest point that `backup --full` has added to the job's repository, if any.
-func (r *backupRun) newestFullPoint() (id string) {
+// lastFullPoint returns the last point that the cluster has stored in full in the job's repository, by whichever URL.
+func (r *backupRun) lastFullPoint(listed []string) string {
 	defer r.rlock()()
-	for _, job := range r.view.Jobs() {
-		if request := job.Backup.GetRequest(); job.State == pb.JobRecord_SUCCEEDED && request.GetFull() && request.Url == r.job.Backup.Request.Url {
-			id = max(id, job.Point)
-		}
-	}
-	return id
+	return r.view.LastFullPoint(func(url, id string) bool {
+		return objstore.SamePlace(url, r.job.Backup.Request.Url) || slices.Contains(listed, id)
+	})
 }
 
 // blameParent makes an error fatal if it may come from damage to the parent point.
@@ -214,7 +211,26 @@ func (r *backupRun) releaseAttempts(ctx context.Context, store objstore.Retrying
 	if !r.job.Backup.Request.Repository {
 		return nil
 	}
-	return r.addition(store, r.job.Backup.Attempt).Release(ctx)
+	addition := r.addition(store, r.job.Backup.Attempt)
+	if late := r.late.Load(); late != nil && late.folder == addition.Folder {
+		if err := addition.MarkLate(ctx); err != nil {
+			return err
+		} else if late.attempt <= addition.Attempt {
+			r.late.Store(nil)
+		}
+	}
+	return addition.Release(ctx)
+}
+
+// lateRequests says that a hold or root of a folder's attempts, up to the given one, may arrive at any later time.
+type lateRequests struct {
+	folder  string
+	attempt uint64
+}
+
+// expectLate is for a job of which a request got no answer, or that a former leader has run. An attempt takes its hold before it is counted.
+func (r *backupRun) expectLate(b *pb.BackupRecord) {
+	r.late.Store(&lateRequests{b.Folder, b.Attempt + 1})
 }
 
 // checkKeysAgree refuses a backup while another coordinator is known to have another key. Otherwise one that was

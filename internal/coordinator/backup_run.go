@@ -6,7 +6,9 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc/status"
@@ -33,6 +35,8 @@ type backupRun struct {
 	job      *pb.JobRecord // a copy, from the start of the step
 	work     *copying      // of the present cut, if it is known
 	standing *standing     // nil unless the job adds one point after another
+
+	late atomic.Pointer[lateRequests] // may be nil
 }
 
 // fatal marks an error that ends the job.
@@ -49,6 +53,14 @@ func (l *leader) startBackups() {
 			l.backups[job.Number] = r
 			l.tasks.Go(r.run)
 		}
+	}
+}
+
+// inheritBackups is startBackups for a new leader.
+func (l *leader) inheritBackups() {
+	l.startBackups()
+	for _, r := range l.backups {
+		r.expectLate(r.record.Backup)
 	}
 }
 
@@ -115,11 +127,16 @@ func (r *backupRun) step() error {
 	if err := r.key().Match(r.job.Backup.KeyId); err != nil {
 		return fmt.Errorf("coordinator %s cannot go on with the backup: %w", r.Name, err)
 	}
+	state, b := r.job.State, r.job.Backup
 	ctx, cancel := context.WithCancel(r.ctx)
+	ctx = objstore.OnUnanswered(ctx, func(name string) {
+		if !strings.HasPrefix(name, "pages/") { // a prune deletes those whenever they arrive
+			r.expectLate(b)
+		}
+	})
 	var watching sync.WaitGroup
 	defer watching.Wait()
 	defer cancel()
-	state, b := r.job.State, r.job.Backup
 	watching.Go(func() {
 		_ = r.await(ctx, func() bool { return r.record.State != state })
 		cancel()

@@ -127,7 +127,7 @@ func (c *coordinator) leadOnce(writer *keptlog.Writer) {
 	for _, job := range c.catalog.Jobs() {
 		l.releaseWhenDone(job)
 	}
-	l.startBackups()
+	l.inheritBackups()
 	c.mu.Unlock()
 	l.began = time.Now()
 	c.stalled.Store(nil)

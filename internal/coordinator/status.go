@@ -3,6 +3,7 @@ package coordinator
 import (
 	"context"
 	"slices"
+	"time"
 
 	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/internal/base/parallel"
@@ -91,7 +92,8 @@ func (l *leader) notableJobs() (running, failed []*api.Job, lastBackup *api.Job)
 		}
 	}
 	slices.Reverse(running)
-	if last := l.view.LastBackup(); last != nil {
+	// A backup that is dated in the future has no known age. The minute allows for an earlier leader's clock.
+	if last := l.view.LastBackupUntil(time.Now().Add(time.Minute).UnixMilli()); last != nil {
 		lastBackup = l.describe(last)
 		if whole := last.Backup.Standing.GetWhole(); whole != nil {
 			backupjob.DescribePoint(lastBackup, whole)

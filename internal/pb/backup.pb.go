@@ -175,7 +175,9 @@ type BackupRecord struct {
 	Parent     string `protobuf:"bytes,491,opt,name=parent,proto3" json:"parent,omitempty"`
 	AddedBytes int64  `protobuf:"varint,492,opt,name=added_bytes,json=addedBytes,proto3" json:"added_bytes,omitempty"`
 	// Set if the request has `every_ms`.
-	Standing      *Standing `protobuf:"bytes,493,opt,name=standing,proto3" json:"standing,omitempty"`
+	Standing *Standing `protobuf:"bytes,493,opt,name=standing,proto3" json:"standing,omitempty"`
+	// The catalog's revision when the latest cut was taken, which orders cuts whatever the clocks said. Zero before cluster version 5.
+	CutRevision   uint64 `protobuf:"varint,580,opt,name=cut_revision,json=cutRevision,proto3" json:"cut_revision,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -343,6 +345,13 @@ func (x *BackupRecord) GetStanding() *Standing {
 	return nil
 }
 
+func (x *BackupRecord) GetCutRevision() uint64 {
+	if x != nil {
+		return x.CutRevision
+	}
+	return 0
+}
+
 // Standing is the state of a backup that adds one point after another. Each has its own folder.
 type Standing struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -354,8 +363,10 @@ type Standing struct {
 	DueMs   int64 `protobuf:"varint,4,opt,name=due_ms,json=dueMs,proto3" json:"due_ms,omitempty"`
 	TriedMs int64 `protobuf:"varint,5,opt,name=tried_ms,json=triedMs,proto3" json:"tried_ms,omitempty"`
 	// The present cut has only the shards that may have changed since its parent.
-	ChangesOnly   bool    `protobuf:"varint,6,opt,name=changes_only,json=changesOnly,proto3" json:"changes_only,omitempty"`
-	HeldSeconds   float64 `protobuf:"fixed64,7,opt,name=held_seconds,json=heldSeconds,proto3" json:"held_seconds,omitempty"`
+	ChangesOnly bool    `protobuf:"varint,6,opt,name=changes_only,json=changesOnly,proto3" json:"changes_only,omitempty"`
+	HeldSeconds float64 `protobuf:"fixed64,7,opt,name=held_seconds,json=heldSeconds,proto3" json:"held_seconds,omitempty"`
+	// The newest point that had no parent. Unset before cluster version 5.
+	Full          *AddedPoint `protobuf:"bytes,580,opt,name=full,proto3" json:"full,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -439,17 +450,26 @@ func (x *Standing) GetHeldSeconds() float64 {
 	return 0
 }
 
+func (x *Standing) GetFull() *AddedPoint {
+	if x != nil {
+		return x.Full
+	}
+	return nil
+}
+
 type AddedPoint struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
-	TimeMs        int64                  `protobuf:"varint,2,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
-	Digest        []byte                 `protobuf:"bytes,3,opt,name=digest,proto3" json:"digest,omitempty"`
-	Tables        int64                  `protobuf:"varint,4,opt,name=tables,proto3" json:"tables,omitempty"`
-	Files         int64                  `protobuf:"varint,5,opt,name=files,proto3" json:"files,omitempty"`
-	Bytes         int64                  `protobuf:"varint,6,opt,name=bytes,proto3" json:"bytes,omitempty"`
-	AddedBytes    int64                  `protobuf:"varint,7,opt,name=added_bytes,json=addedBytes,proto3" json:"added_bytes,omitempty"`
-	ShardsRead    int64                  `protobuf:"varint,8,opt,name=shards_read,json=shardsRead,proto3" json:"shards_read,omitempty"`
-	HeldSeconds   float64                `protobuf:"fixed64,9,opt,name=held_seconds,json=heldSeconds,proto3" json:"held_seconds,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Id          string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	TimeMs      int64                  `protobuf:"varint,2,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
+	Digest      []byte                 `protobuf:"bytes,3,opt,name=digest,proto3" json:"digest,omitempty"`
+	Tables      int64                  `protobuf:"varint,4,opt,name=tables,proto3" json:"tables,omitempty"`
+	Files       int64                  `protobuf:"varint,5,opt,name=files,proto3" json:"files,omitempty"`
+	Bytes       int64                  `protobuf:"varint,6,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	AddedBytes  int64                  `protobuf:"varint,7,opt,name=added_bytes,json=addedBytes,proto3" json:"added_bytes,omitempty"`
+	ShardsRead  int64                  `protobuf:"varint,8,opt,name=shards_read,json=shardsRead,proto3" json:"shards_read,omitempty"`
+	HeldSeconds float64                `protobuf:"fixed64,9,opt,name=held_seconds,json=heldSeconds,proto3" json:"held_seconds,omitempty"`
+	// As in BackupRecord.
+	CutRevision   uint64 `protobuf:"varint,580,opt,name=cut_revision,json=cutRevision,proto3" json:"cut_revision,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -543,6 +563,13 @@ func (x *AddedPoint) GetShardsRead() int64 {
 func (x *AddedPoint) GetHeldSeconds() float64 {
 	if x != nil {
 		return x.HeldSeconds
+	}
+	return 0
+}
+
+func (x *AddedPoint) GetCutRevision() uint64 {
+	if x != nil {
+		return x.CutRevision
 	}
 	return 0
 }
@@ -2001,7 +2028,7 @@ var File_internal_pb_backup_proto protoreflect.FileDescriptor
 
 const file_internal_pb_backup_proto_rawDesc = "" +
 	"\n" +
-	"\x18internal/pb/backup.proto\x12\x12longshore.internal\x1a\x0fapi/admin.proto\x1a\x19internal/pb/cluster.proto\x1a\x17internal/pb/shard.proto\"\xaa\x05\n" +
+	"\x18internal/pb/backup.proto\x12\x12longshore.internal\x1a\x0fapi/admin.proto\x1a\x19internal/pb/cluster.proto\x1a\x17internal/pb/shard.proto\"\xce\x05\n" +
 	"\fBackupRecord\x125\n" +
 	"\arequest\x18\x01 \x01(\v2\x1b.longshore.v1.BackupRequestR\arequest\x12\x16\n" +
 	"\x06folder\x18\x02 \x01(\tR\x06folder\x12<\n" +
@@ -2024,13 +2051,14 @@ const file_internal_pb_backup_proto_rawDesc = "" +
 	"\x06parent\x18\xeb\x03 \x01(\tR\x06parent\x12 \n" +
 	"\vadded_bytes\x18\xec\x03 \x01(\x03R\n" +
 	"addedBytes\x129\n" +
-	"\bstanding\x18\xed\x03 \x01(\v2\x1c.longshore.internal.StandingR\bstanding\";\n" +
+	"\bstanding\x18\xed\x03 \x01(\v2\x1c.longshore.internal.StandingR\bstanding\x12\"\n" +
+	"\fcut_revision\x18\xc4\x04 \x01(\x04R\vcutRevision\";\n" +
 	"\x05Phase\x12\b\n" +
 	"\x04IDLE\x10\x00\x12\v\n" +
 	"\aCUTTING\x10\x01\x12\v\n" +
 	"\aCOPYING\x10\x02\x12\x0e\n" +
 	"\n" +
-	"COMMITTING\x10\x03\"\x88\x02\n" +
+	"COMMITTING\x10\x03\"\xbd\x02\n" +
 	"\bStanding\x12\x16\n" +
 	"\x06points\x18\x01 \x01(\x03R\x06points\x126\n" +
 	"\x06newest\x18\x02 \x01(\v2\x1e.longshore.internal.AddedPointR\x06newest\x124\n" +
@@ -2038,7 +2066,8 @@ const file_internal_pb_backup_proto_rawDesc = "" +
 	"\x06due_ms\x18\x04 \x01(\x03R\x05dueMs\x12\x19\n" +
 	"\btried_ms\x18\x05 \x01(\x03R\atriedMs\x12!\n" +
 	"\fchanges_only\x18\x06 \x01(\bR\vchangesOnly\x12!\n" +
-	"\fheld_seconds\x18\a \x01(\x01R\vheldSeconds\"\xf6\x01\n" +
+	"\fheld_seconds\x18\a \x01(\x01R\vheldSeconds\x123\n" +
+	"\x04full\x18\xc4\x04 \x01(\v2\x1e.longshore.internal.AddedPointR\x04full\"\x9a\x02\n" +
 	"\n" +
 	"AddedPoint\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x17\n" +
@@ -2051,7 +2080,8 @@ const file_internal_pb_backup_proto_rawDesc = "" +
 	"addedBytes\x12\x1f\n" +
 	"\vshards_read\x18\b \x01(\x03R\n" +
 	"shardsRead\x12!\n" +
-	"\fheld_seconds\x18\t \x01(\x01R\vheldSeconds\"\xed\t\n" +
+	"\fheld_seconds\x18\t \x01(\x01R\vheldSeconds\x12\"\n" +
+	"\fcut_revision\x18\xc4\x04 \x01(\x04R\vcutRevision\"\xed\t\n" +
 	"\n" +
 	"StepBackup\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x18\n" +
@@ -2245,47 +2275,48 @@ var file_internal_pb_backup_proto_depIdxs = []int32{
 	3,  // 2: longshore.internal.BackupRecord.standing:type_name -> longshore.internal.Standing
 	4,  // 3: longshore.internal.Standing.newest:type_name -> longshore.internal.AddedPoint
 	4,  // 4: longshore.internal.Standing.whole:type_name -> longshore.internal.AddedPoint
-	20, // 5: longshore.internal.StepBackup.taken:type_name -> longshore.internal.StepBackup.Taken
-	21, // 6: longshore.internal.StepBackup.commit:type_name -> longshore.internal.StepBackup.Commit
-	7,  // 7: longshore.internal.Piece.tables:type_name -> longshore.internal.PieceTable
-	1,  // 8: longshore.internal.CutRequest.step:type_name -> longshore.internal.CutRequest.Step
-	6,  // 9: longshore.internal.CutRequest.piece:type_name -> longshore.internal.Piece
-	10, // 10: longshore.internal.CutRequest.since:type_name -> longshore.internal.WritePosition
-	23, // 11: longshore.internal.CutRequest.marked:type_name -> longshore.internal.CutRequest.MarkedEntry
-	10, // 12: longshore.internal.NodePosition.position:type_name -> longshore.internal.WritePosition
-	10, // 13: longshore.internal.WrittenSpans.end:type_name -> longshore.internal.WritePosition
-	12, // 14: longshore.internal.CutResponse.written:type_name -> longshore.internal.WrittenSpans
-	24, // 15: longshore.internal.CutResponse.indexes:type_name -> longshore.internal.CutResponse.IndexesEntry
-	25, // 16: longshore.internal.CutResponse.marked:type_name -> longshore.internal.CutResponse.MarkedEntry
-	6,  // 17: longshore.internal.HeldPiece.piece:type_name -> longshore.internal.Piece
-	16, // 18: longshore.internal.CopyRequest.order:type_name -> longshore.internal.CopyOrder
-	18, // 19: longshore.internal.CopyRequest.earlier:type_name -> longshore.internal.CopiedTable
-	10, // 20: longshore.internal.CopyOrder.since:type_name -> longshore.internal.WritePosition
-	27, // 21: longshore.internal.CopyResponse.traffic:type_name -> longshore.v1.Traffic
-	18, // 22: longshore.internal.CopyResponse.tables:type_name -> longshore.internal.CopiedTable
-	28, // 23: longshore.internal.CopiedTable.totals:type_name -> longshore.internal.Totals
-	19, // 24: longshore.internal.CopiedTable.files:type_name -> longshore.internal.CopiedFile
-	29, // 25: longshore.internal.CopiedFile.file:type_name -> longshore.internal.File
-	28, // 26: longshore.internal.CopiedFile.totals:type_name -> longshore.internal.Totals
-	22, // 27: longshore.internal.StepBackup.Taken.positions:type_name -> longshore.internal.StepBackup.Taken.PositionsEntry
-	28, // 28: longshore.internal.StepBackup.Commit.totals:type_name -> longshore.internal.Totals
-	27, // 29: longshore.internal.StepBackup.Commit.traffic:type_name -> longshore.v1.Traffic
-	11, // 30: longshore.internal.StepBackup.Taken.PositionsEntry.value:type_name -> longshore.internal.NodePosition
-	9,  // 31: longshore.internal.Backups.Cut:input_type -> longshore.internal.CutRequest
-	10, // 32: longshore.internal.Backups.Written:input_type -> longshore.internal.WritePosition
-	8,  // 33: longshore.internal.Backups.Pieces:input_type -> longshore.internal.CutName
-	15, // 34: longshore.internal.Backups.Copy:input_type -> longshore.internal.CopyRequest
-	8,  // 35: longshore.internal.Backups.Release:input_type -> longshore.internal.CutName
-	13, // 36: longshore.internal.Backups.Cut:output_type -> longshore.internal.CutResponse
-	12, // 37: longshore.internal.Backups.Written:output_type -> longshore.internal.WrittenSpans
-	14, // 38: longshore.internal.Backups.Pieces:output_type -> longshore.internal.HeldPiece
-	17, // 39: longshore.internal.Backups.Copy:output_type -> longshore.internal.CopyResponse
-	13, // 40: longshore.internal.Backups.Release:output_type -> longshore.internal.CutResponse
-	36, // [36:41] is the sub-list for method output_type
-	31, // [31:36] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	4,  // 5: longshore.internal.Standing.full:type_name -> longshore.internal.AddedPoint
+	20, // 6: longshore.internal.StepBackup.taken:type_name -> longshore.internal.StepBackup.Taken
+	21, // 7: longshore.internal.StepBackup.commit:type_name -> longshore.internal.StepBackup.Commit
+	7,  // 8: longshore.internal.Piece.tables:type_name -> longshore.internal.PieceTable
+	1,  // 9: longshore.internal.CutRequest.step:type_name -> longshore.internal.CutRequest.Step
+	6,  // 10: longshore.internal.CutRequest.piece:type_name -> longshore.internal.Piece
+	10, // 11: longshore.internal.CutRequest.since:type_name -> longshore.internal.WritePosition
+	23, // 12: longshore.internal.CutRequest.marked:type_name -> longshore.internal.CutRequest.MarkedEntry
+	10, // 13: longshore.internal.NodePosition.position:type_name -> longshore.internal.WritePosition
+	10, // 14: longshore.internal.WrittenSpans.end:type_name -> longshore.internal.WritePosition
+	12, // 15: longshore.internal.CutResponse.written:type_name -> longshore.internal.WrittenSpans
+	24, // 16: longshore.internal.CutResponse.indexes:type_name -> longshore.internal.CutResponse.IndexesEntry
+	25, // 17: longshore.internal.CutResponse.marked:type_name -> longshore.internal.CutResponse.MarkedEntry
+	6,  // 18: longshore.internal.HeldPiece.piece:type_name -> longshore.internal.Piece
+	16, // 19: longshore.internal.CopyRequest.order:type_name -> longshore.internal.CopyOrder
+	18, // 20: longshore.internal.CopyRequest.earlier:type_name -> longshore.internal.CopiedTable
+	10, // 21: longshore.internal.CopyOrder.since:type_name -> longshore.internal.WritePosition
+	27, // 22: longshore.internal.CopyResponse.traffic:type_name -> longshore.v1.Traffic
+	18, // 23: longshore.internal.CopyResponse.tables:type_name -> longshore.internal.CopiedTable
+	28, // 24: longshore.internal.CopiedTable.totals:type_name -> longshore.internal.Totals
+	19, // 25: longshore.internal.CopiedTable.files:type_name -> longshore.internal.CopiedFile
+	29, // 26: longshore.internal.CopiedFile.file:type_name -> longshore.internal.File
+	28, // 27: longshore.internal.CopiedFile.totals:type_name -> longshore.internal.Totals
+	22, // 28: longshore.internal.StepBackup.Taken.positions:type_name -> longshore.internal.StepBackup.Taken.PositionsEntry
+	28, // 29: longshore.internal.StepBackup.Commit.totals:type_name -> longshore.internal.Totals
+	27, // 30: longshore.internal.StepBackup.Commit.traffic:type_name -> longshore.v1.Traffic
+	11, // 31: longshore.internal.StepBackup.Taken.PositionsEntry.value:type_name -> longshore.internal.NodePosition
+	9,  // 32: longshore.internal.Backups.Cut:input_type -> longshore.internal.CutRequest
+	10, // 33: longshore.internal.Backups.Written:input_type -> longshore.internal.WritePosition
+	8,  // 34: longshore.internal.Backups.Pieces:input_type -> longshore.internal.CutName
+	15, // 35: longshore.internal.Backups.Copy:input_type -> longshore.internal.CopyRequest
+	8,  // 36: longshore.internal.Backups.Release:input_type -> longshore.internal.CutName
+	13, // 37: longshore.internal.Backups.Cut:output_type -> longshore.internal.CutResponse
+	12, // 38: longshore.internal.Backups.Written:output_type -> longshore.internal.WrittenSpans
+	14, // 39: longshore.internal.Backups.Pieces:output_type -> longshore.internal.HeldPiece
+	17, // 40: longshore.internal.Backups.Copy:output_type -> longshore.internal.CopyResponse
+	13, // 41: longshore.internal.Backups.Release:output_type -> longshore.internal.CutResponse
+	37, // [37:42] is the sub-list for method output_type
+	32, // [32:37] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_internal_pb_backup_proto_init() }

@@ -110,6 +110,9 @@ func (c *Catalog) stepBackup(cmd *pb.StepBackup) error {
 		if b.Parent = step.Taken.Parent; b.Standing != nil {
 			b.Standing.ChangesOnly, b.Standing.HeldSeconds = step.Taken.ChangesOnly, step.Taken.HeldSeconds
 		}
+		if c.header.Version >= cutOrderVersion {
+			b.CutRevision = c.header.Revision
+		}
 		b.NotRestored, b.NotRestoredNames = step.Taken.NotRestored, step.Taken.NotRestoredNames
 		job.Selection = &api.Selection{
 			Tables: b.Request.Tables, BackupTables: step.Taken.ClusterTables, NotSelected: step.Taken.NotSelected,

@@ -1,25 +1,61 @@
 package catalog
 
 import (
+	"cmp"
+	"math"
 	"slices"
 
 	"github.com/longshore-db/longshore/internal/pb"
 )
 
+// cutOrderVersion is the cluster version from which the catalog records the order of cuts, and standing backups' full points.
+const cutOrderVersion = 5
+
+// cutBefore reports whether a was cut before b. Only cuts from before [cutOrderVersion] are ordered by a clock. Either may be nil.
+func cutBefore(a, b *pb.AddedPoint) bool {
+	return cmp.Or(cmp.Compare(a.GetCutRevision(), b.GetCutRevision()), cmp.Compare(a.GetTimeMs(), b.GetTimeMs())) < 0
+}
+
+// succeededCut describes the cut of a single backup that has succeeded, and is nil for any other job.
+func succeededCut(job *pb.JobRecord) *pb.AddedPoint {
+	if job.Backup == nil || job.State != pb.JobRecord_SUCCEEDED {
+		return nil
+	}
+	return &pb.AddedPoint{Id: job.Point, TimeMs: job.PlannedMs, CutRevision: job.Backup.CutRevision}
+}
+
 // LastBackup returns, of the backups that have stored every table that the cluster had, the one
 // with the newest data, or nil. Its record is never forgotten.
-func (c *Catalog) LastBackup() (last *pb.JobRecord) {
-	var newest int64
+func (c *Catalog) LastBackup() *pb.JobRecord { return c.LastBackupUntil(math.MaxInt64) }
+
+// LastBackupUntil is [Catalog.LastBackup] for the backups that are not dated after a time.
+func (c *Catalog) LastBackupUntil(unixMs int64) (last *pb.JobRecord) {
+	var newest *pb.AddedPoint
 	for _, job := range c.Jobs() {
-		at, whole := job.PlannedMs, job.State == pb.JobRecord_SUCCEEDED && selectedAll(job) && job.Backup.NotRestored == 0
-		if point := job.Backup.GetStanding().GetWhole(); point != nil {
-			at, whole = point.TimeMs, true
+		whole := job.Backup.GetStanding().GetWhole()
+		if whole == nil && selectedAll(job) && job.Backup.NotRestored == 0 {
+			whole = succeededCut(job)
 		}
-		if whole && at >= newest {
-			last, newest = job, at
+		if whole != nil && whole.TimeMs <= unixMs && !cutBefore(whole, newest) {
+			last, newest = job, whole
 		}
 	}
 	return last
+}
+
+// LastFullPoint returns the id of the last recovery point that the cluster has stored with no parent, of those that count.
+func (c *Catalog) LastFullPoint(counts func(url, id string) bool) string {
+	var last *pb.AddedPoint
+	for _, job := range c.Jobs() {
+		full := job.Backup.GetStanding().GetFull()
+		if full == nil && job.Backup.GetParent() == "" {
+			full = succeededCut(job)
+		}
+		if full.GetId() != "" && !cutBefore(full, last) && counts(job.Backup.Request.Url, full.Id) {
+			last = full
+		}
+	}
+	return last.GetId()
 }
 
 // selectedAll reports whether job is a backup whose patterns left no table out.

@@ -16,7 +16,10 @@ func (c *Catalog) addPoint(job *pb.JobRecord, nextFolder string) {
 	b, s, digest := job.Backup, job.Backup.Standing, sha256.Sum256(job.Backup.Root)
 	s.Points, s.Newest = s.Points+1, &pb.AddedPoint{
 		Id: job.Point, TimeMs: job.PlannedMs, Digest: digest[:], Tables: job.Tables, Files: job.Files, Bytes: job.Bytes,
-		AddedBytes: b.AddedBytes, ShardsRead: job.Shards, HeldSeconds: s.HeldSeconds,
+		AddedBytes: b.AddedBytes, ShardsRead: job.Shards, HeldSeconds: s.HeldSeconds, CutRevision: b.CutRevision,
+	}
+	if b.Parent == "" && c.header.Version >= cutOrderVersion {
+		s.Full = s.Newest
 	}
 	if selectedAll(job) && b.NotRestored == 0 {
 		s.Whole = s.Newest

@@ -1,9 +1,11 @@
 package repository
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
+	"io/fs"
 	"slices"
 	"time"
 
@@ -18,9 +20,10 @@ type Addition struct {
 	// Folder is the job's, from [backup.NewID]. Its writers' ids are FOLDER/ATTEMPT/ID, each with a new ID.
 	Folder  string
 	Attempt uint64
-	// Origin, if set, is a point that was stored in full. The new one shares no object with a point of an earlier origin.
+	// Origin, if set, takes the repository's points, and returns one that was stored in full, which may have been pruned, or "".
+	// The new one shares no object with a point of an earlier origin.
 	// A full point is dated at its cut, so others that were added while it was being stored are newer, and may be damaged.
-	Origin string
+	Origin func(ids []string) string
 	// Find, if set, is all that [Addition.Commit] looks for in the store: see [backup.Editor.Commit].
 	Find []backup.Extent
 }
@@ -55,14 +58,17 @@ func (a Addition) Begin(ctx context.Context, now time.Time, full bool) (parent s
 }
 
 func (a Addition) openParent(ctx context.Context, ids []string) (id string, b *backup.Backup, err error) {
-	id = ids[len(ids)-1]
-	if b, err = Open(ctx, a.Store, a.Key, id); err != nil || b.Origin() >= a.Origin {
+	id, origin := ids[len(ids)-1], ""
+	if a.Origin != nil {
+		origin = a.Origin(ids)
+	}
+	if b, err = Open(ctx, a.Store, a.Key, id); err != nil || b.Origin() == origin || originRank(b.Point) >= origin {
 		return id, b, err
-	} else if !slices.Contains(ids, a.Origin) { // it has been pruned
+	} else if !slices.Contains(ids, origin) { // it has been pruned
 		return "", nil, nil
 	}
-	b, err = Open(ctx, a.Store, a.Key, a.Origin)
-	return a.Origin, b, err
+	b, err = Open(ctx, a.Store, a.Key, origin)
+	return origin, b, err
 }
 
 // Stamp gives a point its id, from its time.
@@ -81,7 +87,7 @@ func (a Addition) Commit(ctx context.Context, id, parent string, root []byte) (f
 			return err
 		}
 		if _, err := a.Store.Size(ctx, rootName(id)); !absent(err) { // an earlier call has stored the root
-			return err
+			return cmp.Or(err, fs.ErrExist) // to send it again could bring it back after a prune
 		}
 		return fmt.Errorf("%w: its hold %s was released, so a prune may have deleted its files", finalize.ErrIncomplete, hold)
 	}

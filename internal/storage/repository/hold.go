@@ -1,7 +1,6 @@
 package repository
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -37,7 +36,7 @@ type Hold struct {
 	Point   string // may be empty
 }
 
-var holdPattern = regexp.MustCompile(`^holds/([a-z]+)-([0-9a-f]{16})-(0|[1-9]\d{0,17})(?:-of-([0-9a-f.-]+))?$`)
+var holdPattern = regexp.MustCompile(`^[a-z]+/([a-z]+)-([0-9a-f]{16})-(0|[1-9]\d{0,17})(?:-of-([0-9a-f.-]+))?$`)
 
 // String returns the name by which operators know the hold.
 func (h Hold) String() string {
@@ -47,8 +46,10 @@ func (h Hold) String() string {
 func (h Hold) object() string { return "holds/" + h.String() }
 
 // Holds lists the repository's holds, in order of name.
-func Holds(ctx context.Context, store Store) (holds []Hold, _ error) {
-	err := store.List(ctx, "holds", func(e objstore.Entry) {
+func Holds(ctx context.Context, store Store) ([]Hold, error) { return listHolds(ctx, store, "holds") }
+
+func listHolds(ctx context.Context, store Store, folder string) (holds []Hold, _ error) {
+	err := store.List(ctx, folder, func(e objstore.Entry) {
 		if parts := holdPattern.FindStringSubmatch(e.Name); parts != nil {
 			attempt, _ := strconv.ParseUint(parts[3], 10, 64) // the pattern has checked it
 			holds = append(holds, Hold{parts[1], parts[2], attempt, parts[4]})
@@ -62,10 +63,10 @@ func Holds(ctx context.Context, store Store) (holds []Hold, _ error) {
 // is released. It fails with [ErrNoPoint] if a prune came first. Even a hold that failed must be released.
 func (h Hold) Take(ctx context.Context, store Store, point *backup.Backup) error {
 	if point == nil {
-		return store.Put(ctx, h.object(), strings.NewReader("\n"))
+		return putOnce(ctx, store, h.object(), []byte("\n"))
 	}
 	h.Point = point.Point.ID
-	if err := store.Put(ctx, h.object(), bytes.NewReader(point.Root())); err != nil {
+	if err := putOnce(ctx, store, h.object(), point.Root()); err != nil {
 		return err
 	}
 	_, err := store.Size(ctx, rootName(h.Point))
@@ -78,19 +79,35 @@ func (h Hold) Take(ctx context.Context, store Store, point *backup.Backup) error
 // Stands reports whether the hold is in the store, and has not been marked as released.
 func (h Hold) Stands(ctx context.Context, store Store) (bool, error) {
 	holds, err := Holds(ctx, store)
-	return slices.Contains(holds, h) && !slices.ContainsFunc(holds, func(mark Hold) bool { return mark.Kind == releaseMark && mark.covers(h) }), err
+	return slices.Contains(holds, h) && holdList{holds: holds}.stands(h), err
+}
+
+// errHoldLost means that another command or an operator has released a command's hold, so that it must start again.
+var errHoldLost = errors.New("the command's hold was released")
+
+func (h Hold) check(ctx context.Context, store Store) error {
+	if stands, err := h.Stands(ctx, store); err != nil || stands {
+		return err
+	}
+	return errHoldLost
 }
 
 // Release deletes the owner's holds of h's attempt and of earlier ones, whatever their points.
 func (h Hold) Release(ctx context.Context, store Store) error {
 	holds, err := Holds(ctx, store)
 	for _, other := range holds {
-		if err != nil || !h.covers(other) {
-			continue
+		if err == nil && h.covers(other) && (other.Attempt == h.Attempt || holdList{holds: holds}.stands(other)) {
+			err = other.drop(ctx, store)
 		}
-		if err = store.Delete(ctx, other.object()); errors.Is(err, objstore.ErrDenied) {
-			return Hold{Kind: releaseMark, Owner: h.Owner, Attempt: h.Attempt}.Take(ctx, store, nil)
-		}
+	}
+	return err
+}
+
+// drop deletes the hold, or marks it as released if the store does not allow that.
+func (h Hold) drop(ctx context.Context, store Store) error {
+	err := store.Delete(ctx, h.object())
+	if errors.Is(err, objstore.ErrDenied) {
+		return Hold{Kind: releaseMark, Owner: h.Owner, Attempt: h.Attempt}.Take(ctx, store, nil)
 	}
 	return err
 }

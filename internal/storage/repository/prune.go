@@ -3,32 +3,12 @@ package repository
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
-	"maps"
-	"path"
-	"regexp"
 	"slices"
-	"strings"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/longshore-db/longshore/backup"
-	"github.com/longshore-db/longshore/internal/base/parallel"
-	"github.com/longshore-db/longshore/internal/storage/objstore"
 )
-
-const (
-	parallelSweeps = 32
-	// markedAtOnce is how many points have their pages read together.
-	markedAtOnce = 128
-	// releaseTimeout bounds an interrupted command's try at releasing its hold.
-	releaseTimeout = 10 * time.Second
-)
-
-// jobObject matches what a backup's writers store, and gives the job's folder. A prune deletes nothing else.
-var jobObject = regexp.MustCompile(`^((?:data|pages)/([0-9a-f]{16}))/\d+/[0-9a-f]{16}/`)
 
 // PruneOptions say what a prune deletes.
 type PruneOptions struct {
@@ -45,323 +25,166 @@ type Pruned struct {
 	Kept           int
 	// Holds are those that remain. They may keep points that would have expired, and objects.
 	Holds []Hold
+	// Future are the points that are dated after this machine's clock. They stay, and no rule counts them.
+	Future []string
 }
 
-// Prune deletes the points that have expired, and then every object that no point or hold needs. It may be interrupted
-// at any moment, and repeated.
-func Prune(ctx context.Context, store Store, key *backup.Key, o PruneOptions) (result Pruned, err error) {
+// A pruner is one prune: first its choices, and then, in sweep.go, its deletions.
+type pruner struct {
+	marker
+	requests *unanswered
+	result   Pruned
+
+	listed   pointList
+	holdList holdList
+	released []Hold   // the holds to delete
+	expired  []string // the ids of the roots to delete
+	// unsound is why the last of the kept points that cannot replace older ones cannot.
+	unsound error
+}
+
+// Prune deletes the points that have expired, if the kept points that replace them are as sound, and then every object
+// that no point or hold needs. It may be interrupted at any moment, and repeated.
+func Prune(ctx context.Context, store Store, key *backup.Key, o PruneOptions) (Pruned, error) {
 	if err := Check(ctx, store, key); err != nil {
-		return result, err
+		return Pruned{}, err
 	}
-	result, gone, newest, err := choosePruned(ctx, store, key, o)
-	if err != nil {
-		return result, err
+	p := &pruner{marker: marker{store: store, key: key, ignored: map[string]bool{}, garbage: map[string]int64{}, read: map[string]bool{}}}
+	ctx, p.requests = watchRequests(ctx)
+	err := p.choose(ctx, o)
+	if err == nil && !o.DryRun {
+		err = p.deleteChosen(ctx)
+	}
+	for _, size := range p.garbage {
+		p.result.Objects, p.result.Bytes = p.result.Objects+1, p.result.Bytes+size
+	}
+	return p.result, cmp.Or(err, p.unsound)
+}
+
+// choose decides what goes. It changes nothing, so a kept point that cannot be read costs no other.
+func (p *pruner) choose(ctx context.Context, o PruneOptions) error {
+	var points []*backup.Backup
+	err := Each(ctx, p.store, p.key, func(b *backup.Backup, err error) error {
+		points = append(points, b)
+		return err
+	})
+	if err == nil {
+		p.listed, err = p.points(ctx)
+	}
+	if err == nil {
+		err = p.chooseHolds(ctx, o.Release)
 	}
 	// The objects are listed before the roots and holds that may need them are read.
-	m := &marker{store: store, key: key, ignored: gone, garbage: map[string]int64{}, read: map[string]bool{}}
 	for _, folder := range []string{"pages", "data"} {
-		if err := store.List(ctx, folder, m.add); err != nil {
-			return result, err
+		if err == nil {
+			err = p.store.List(ctx, folder, p.add)
 		}
-	}
-	// This first pass changes nothing, so a kept point that cannot be read costs no other.
-	if err = m.refuseCopies(ctx); err == nil {
-		err = markEach(ctx, store, newest, IDs, m.findObjects)
 	}
 	if err == nil {
-		err = m.mark(ctx)
+		err = p.refuseCopies(ctx)
 	}
-	if err == nil && !o.DryRun {
-		if err = deleteChosen(ctx, store, gone); err == nil {
-			m.ignored = nil
-			err = m.sweep(ctx)
-		}
+	if err == nil {
+		err = p.choosePoints(ctx, o.Retention, points)
 	}
-	for _, size := range m.garbage {
-		result.Objects, result.Bytes = result.Objects+1, result.Bytes+size
-	}
-	return result, err
-}
-
-// choosePruned decides which points go, and also returns the names of their roots and of the holds to release.
-// newest has the points that any rules would keep.
-func choosePruned(ctx context.Context, store Store, key *backup.Key, o PruneOptions) (result Pruned, gone map[string]bool, newest []string, _ error) {
-	var points []*backup.Point
-	partial := map[string]bool{}
-	err := Each(ctx, store, key, func(b *backup.Backup, err error) error {
-		if err == nil {
-			points, partial[b.Point.ID] = append(points, b.Point), b.Missing.Count > 0
-		}
-		return err
-	})
-	if err == nil && len(points) == 0 { // their folder may only be away, and then everything would look unneeded
-		err = errors.New("the repository shows no recovery point, so nothing was deleted")
-	} else if err == nil {
-		result.Holds, err = Holds(ctx, store)
-	}
-	if err != nil {
-		return result, nil, nil, err
-	}
-	older := Retention{}.expired(points, partial)
-	for _, p := range points {
-		if _, found := slices.BinarySearch(older, p.ID); !found {
-			newest = append(newest, p.ID)
-		}
-	}
-	gone = map[string]bool{}
-	for _, name := range o.Release {
-		i := slices.IndexFunc(result.Holds, func(h Hold) bool { return h.String() == name })
-		if i < 0 {
-			return result, nil, nil, fmt.Errorf("the repository has no hold %q; --dry-run lists those that it has", name)
-		}
-		gone[result.Holds[i].object()] = true
-	}
-	for _, h := range result.Holds {
-		if h.Kind == scanHold {
-			gone[h.object()] = true
-		}
-	}
-	for _, mark := range result.Holds {
-		if mark.Kind != releaseMark {
-			continue
-		}
-		gone[mark.object()] = !slices.ContainsFunc(result.Holds, mark.covers) // it outlasts its holds by one prune
-		for _, h := range result.Holds {
-			gone[h.object()] = gone[h.object()] || mark.covers(h)
-		}
-	}
-	maps.DeleteFunc(gone, func(_ string, goes bool) bool { return !goes })
-	result.Holds = slices.DeleteFunc(result.Holds, func(h Hold) bool { return gone[h.object()] || h.Kind == releaseMark })
-	for _, id := range o.expired(points, partial) {
-		if !slices.ContainsFunc(result.Holds, func(h Hold) bool { return h.keeps(id) }) {
-			result.Points, gone[rootName(id)] = append(result.Points, id), true
-		}
-	}
-	result.Kept = len(points) - len(result.Points)
-	return result, gone, newest, nil
-}
-
-// deleteChosen deletes the holds, and only then the roots: see [marker.scan].
-func deleteChosen(ctx context.Context, store Store, gone map[string]bool) error {
-	names := slices.Sorted(maps.Keys(gone))
-	firstRoot, _ := slices.BinarySearch(names, "points/")
-	if err := store.DeleteAll(ctx, names[:firstRoot]); err != nil {
-		return err
-	}
-	return store.DeleteAll(ctx, names[firstRoot:])
-}
-
-// A marker finds out which objects nothing needs.
-type marker struct {
-	store   Store
-	key     *backup.Key
-	ignored map[string]bool  // roots and holds that count as deleted
-	garbage map[string]int64 // the sizes of the objects that are not known to be needed
-	read    map[string]bool  // the roots, holds and pages whose needs have been taken out of garbage
-}
-
-func (m *marker) add(e objstore.Entry) {
-	if jobObject.MatchString(e.Name) {
-		m.garbage[e.Name] = e.Size
-	}
-}
-
-// findObjects fails unless the store has all of a point's objects, at sizes that fit. It must come before any marking,
-// while the garbage is still the whole listing.
-func (m *marker) findObjects(ctx context.Context, id string) error {
-	b, err := Open(ctx, m.store, m.key, id)
 	if err != nil {
 		return err
 	}
-	var unlisted []backup.Extent
-	err = b.Extents(ctx, map[string]bool{}, func(e backup.Extent) {
-		if !e.Fits(m.garbage[e.Name]) {
-			unlisted = append(unlisted, e)
+	var ids []string
+	for _, b := range points {
+		if ids = append(ids, b.Point.ID); p.ignored[rootName(b.Point.ID)] {
+			p.result.Points = append(p.result.Points, b.Point.ID)
 		}
-	})
-	if err != nil {
-		return unreadable(rootName(id), err)
 	}
-	for _, e := range unlisted {
-		if size, err := m.store.Size(ctx, e.Name); absent(err) || errors.Is(err, objstore.ErrOutOfRange) || err == nil && !e.Fits(size) {
-			return fmt.Errorf("%w: %s is missing or has the wrong size, so point %s cannot replace older ones and nothing was deleted; "+
-				"put it back with `longshore backups copy`, or add a point with `longshore backup --full`", backup.ErrDamaged, e.Name, id)
-		} else if err != nil {
-			return err
+	p.result.Kept = len(points) - len(p.result.Points)
+	p.expired = append(slices.DeleteFunc(p.listed.hidden, p.held), p.result.Points...)
+	return p.mark(ctx, ids...)
+}
+
+// chooseHolds picks the holds to delete: the named ones, those that were released, and those of other prunes' scans.
+func (p *pruner) chooseHolds(ctx context.Context, named []string) (err error) {
+	if p.holdList, err = readHolds(ctx, p.store); err != nil {
+		return err
+	}
+	all := p.holdList.holds
+	for _, name := range named {
+		if !slices.ContainsFunc(all, func(h Hold) bool { return h.String() == name }) {
+			return fmt.Errorf("the repository has no hold %q; --dry-run lists those that it has", name)
+		}
+	}
+	for _, h := range all {
+		switch {
+		case h.Kind == releaseMark && slices.ContainsFunc(all, h.covers): // it outlasts its holds by one prune
+		case h.Kind == scanHold || !p.holdList.stands(h) || slices.Contains(named, h.String()):
+			p.released, p.ignored[h.object()] = append(p.released, h), true
+		default:
+			p.result.Holds = append(p.result.Holds, h)
 		}
 	}
 	return nil
 }
 
-func unreadable(root string, err error) error {
-	return fmt.Errorf("cannot tell what %s needs, so no data was deleted (if it is damaged for good, delete it): %w", root, err)
-}
-
-// mark takes out of the garbage all that the holds need, and then all that the points need.
-func (m *marker) mark(ctx context.Context) error {
-	holds, err := Holds(ctx, m.store)
-	if err == nil {
-		err = markEach(ctx, m.store, holds, Holds, m.markHold)
-	}
-	if err != nil {
-		return err
-	}
-	ids, err := IDs(ctx, m.store)
-	if err != nil {
-		return err
-	}
-	ids = slices.DeleteFunc(ids, func(id string) bool { return m.ignored[rootName(id)] || m.read[rootName(id)] })
-	for batch := range slices.Chunk(ids, markedAtOnce) {
-		m.markTogether(ctx, batch)
-	}
-	// This reads only the points of a batch that failed, to find the one at fault.
-	return markEach(ctx, m.store, ids, IDs, func(ctx context.Context, id string) error { return m.markRoot(ctx, rootName(id), false) })
-}
-
-// markEach marks the listed points or holds, except those that have been deleted since. After a failure, it lists them again to find out.
-func markEach[T comparable](ctx context.Context, store Store, listed []T, list func(context.Context, Store) ([]T, error), mark func(context.Context, T) error) error {
-	gone := func(T) bool { return false }
-	for _, next := range listed {
-		if gone(next) || mark(ctx, next) == nil {
-			continue
-		}
-		left, err := list(ctx, store)
-		gone = func(item T) bool { return !slices.Contains(left, item) }
-		if err == nil && !gone(next) {
-			err = mark(ctx, next)
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-func (m *marker) markHold(ctx context.Context, h Hold) error {
-	if m.ignored[h.object()] {
-		return nil
-	}
-	if h.Kind == BackupHold {
-		maps.DeleteFunc(m.garbage, func(name string, _ int64) bool { return strings.Contains(name, "/"+h.Owner+"/") })
-	}
-	if h.Point == "" || m.read[rootName(h.Point)] { // the hold has only a copy of that root
-		return nil
-	}
-	return m.markRoot(ctx, h.object(), true)
-}
-
-// scan marks all that any point or job needs, now or later. The need for an object passes from a point to a hold, and
-// on to the next point, so listings could miss it any number of times if other prunes deleted those points.
-//
-// But a prune deletes the scans' holds between choosing roots and deleting them. So if this one's hold stands at the end,
-// no root that was stored after it has been deleted. Then:
-//
-//   - A job that was running at the start is in the first listing of holds, or its point is there for the listings that follow.
-//   - A point that the first listing of points lacks is new, or can get no more holds.
-//   - Any hold that it has is in the second listing of holds, or has given way to a new point, which is in the last listing.
-//
-// Every later job takes its hold on a point that is covered in one of these ways, and stores only unlisted objects.
-func (m *marker) scan(ctx context.Context) error {
-	for {
-		own, stands := Hold{Kind: scanHold, Owner: backup.NewID()}, false
-		err := own.Take(ctx, m.store, nil)
-		for pass := 0; pass < 2 && err == nil; pass++ {
-			err = m.mark(ctx)
-		}
-		if err == nil {
-			stands, err = own.Stands(ctx, m.store)
-		}
-		if err = cmp.Or(err, release(ctx, m.store, own)); err != nil || stands {
-			return err
-		}
-	}
+func (p *pruner) held(id string) bool {
+	return slices.ContainsFunc(p.result.Holds, func(h Hold) bool { return h.keeps(id) })
 }
 
 // refuseCopies fails if a copy into the repository has a hold, unless that counts as deleted.
-func (m *marker) refuseCopies(ctx context.Context) error {
-	holds, err := Holds(ctx, m.store)
-	if i := slices.IndexFunc(holds, func(h Hold) bool { return h.Kind == copyHold && !m.ignored[h.object()] }); i >= 0 {
+func (p *pruner) refuseCopies(ctx context.Context) error {
+	holds, err := p.holds(ctx)
+	if i := slices.IndexFunc(holds, func(h Hold) bool { return h.Kind == copyHold }); i >= 0 {
 		return fmt.Errorf("a copy into the repository has not finished; let it finish or repeat it, or if it has stopped for good, pass --release %s", holds[i])
 	}
 	return err
 }
 
-// markTogether is [marker.markRoot] for many points. If any cannot be read, none counts as read.
-func (m *marker) markTogether(ctx context.Context, ids []string) {
-	var points []*backup.Backup
-	err := parallel.Ordered(ctx, len(ids), parallelReads,
-		func(ctx context.Context, i int) (*backup.Backup, error) { return Open(ctx, m.store, m.key, ids[i]) },
-		func(_ int, b *backup.Backup) error {
-			points = append(points, b)
-			return nil
-		})
-	if err == nil && backup.ExtentsOf(ctx, points, m.read, func(e backup.Extent) { delete(m.garbage, e.Name) }) == nil {
-		for _, id := range ids {
-			m.read[rootName(id)] = true
+// choosePoints has the roots of the points that go count as deleted. It must come before any marking, while the garbage is
+// still the whole listing.
+func (p *pruner) choosePoints(ctx context.Context, rules Retention, all []*backup.Backup) error {
+	var points []*backup.Point
+	opened, partial, now := map[string]*backup.Backup{}, map[string]bool{}, time.Now()
+	for _, b := range all {
+		if id := b.Point.ID; b.Point.Time.After(now) {
+			p.result.Future = append(p.result.Future, id)
+		} else {
+			points, opened[id], partial[id] = append(points, b.Point), b, b.Missing.Count > 0
 		}
 	}
-}
-
-func (m *marker) markRoot(ctx context.Context, name string, isHold bool) error {
-	if m.ignored[name] || m.read[name] {
-		return nil
-	}
-	b, err := backup.OpenWithKey(ctx, rootedAt{m.store, name}, m.key)
-	if err == nil {
-		err = b.Extents(ctx, m.read, func(e backup.Extent) { delete(m.garbage, e.Name) })
-		// A hold that came too late names pages that are gone. Its owner finds that out, and needs nothing.
-		if isHold && errors.Is(err, backup.ErrInvalid) {
-			return nil
+	replaced, newest := rules.replaced(points, partial), Retention{}.replaced(points, partial)
+	for _, point := range points {
+		var older []*backup.Backup
+		for _, id := range replaced[point.ID] {
+			if !p.held(id) {
+				older = append(older, opened[id])
+			}
 		}
-	}
-	if m.read[name] = err == nil; err != nil {
-		return unreadable(name, err)
+		if _, isNewest := newest[point.ID]; isNewest || len(older) > 0 {
+			if err := p.replace(ctx, opened[point.ID], older, isNewest); err != nil {
+				return err
+			}
+		}
 	}
 	return nil
 }
 
-// sweep announces the garbage, checks once more that nothing needs it, and deletes it.
-func (m *marker) sweep(ctx context.Context) error {
-	if len(m.garbage) == 0 {
+// replace has the older points count as deleted if kept is as sound. Damage to a point that any rules would keep stops the prune.
+func (p *pruner) replace(ctx context.Context, kept *backup.Backup, older []*backup.Backup, newest bool) error {
+	id := kept.Point.ID
+	err := checkReplaces(ctx, p.store, p.garbage, kept, older)
+	if err == nil {
+		for _, b := range older {
+			p.ignored[rootName(b.Point.ID)] = true
+		}
 		return nil
 	}
-	notice := Hold{Kind: pruneHold, Owner: backup.NewID()}
-	err := m.store.Put(ctx, notice.object(), strings.NewReader(strings.Join(slices.Sorted(maps.Keys(m.garbage)), "\n")+"\n"))
-	if err == nil {
-		err = m.refuseCopies(ctx)
-	}
-	if err == nil {
-		err = m.scan(ctx)
-	}
-	if err != nil {
-		return errors.Join(err, release(ctx, m.store, notice))
-	}
-	// After a failure the notice stays, since a deletion that got no answer may still take effect.
-	if err := m.deleteGarbage(ctx); err != nil {
+	if found, err := exists(ctx, p.store, rootName(id)); !found { // another prune has replaced it in turn
 		return err
 	}
-	return release(ctx, m.store, notice)
-}
-
-func (m *marker) deleteGarbage(ctx context.Context) error {
-	folders, unwanted := map[string]bool{}, map[string]bool{}
-	for name := range m.garbage {
-		folder := jobObject.FindStringSubmatch(name)[1]
-		for folders[folder] = true; len(name) >= len(folder); name = path.Dir(name) { // directories go once they are empty
-			unwanted[name] = true
-		}
+	if !isDamage(err) {
+		return err
+	} else if newest {
+		return fmt.Errorf("%w, so point %s cannot replace older ones and nothing was deleted; "+
+			"mend it with `longshore backups copy`, or add a point with `longshore backup --full`", err, id)
 	}
-	sweeps, ctx := errgroup.WithContext(ctx)
-	sweeps.SetLimit(parallelSweeps)
-	for folder := range folders {
-		sweeps.Go(func() error { return m.store.Sweep(ctx, folder, func(name string) bool { return !unwanted[name] }) })
-	}
-	return sweeps.Wait()
-}
-
-// release deletes a command's own hold, even if the command has been interrupted.
-func release(ctx context.Context, store Store, h Hold) error {
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), releaseTimeout)
-	defer cancel()
-	return store.Delete(ctx, h.object())
+	p.unsound = fmt.Errorf("%w, so point %s cannot replace those before it, which stay while the other expired points go; "+
+		"mend it with `longshore backups copy`, or to give it up, delete %s", err, id, rootName(id))
+	return nil
 }

@@ -3,6 +3,7 @@
 //	manifest.json    a marker, which names the key
 //	points/ID.json   each point's root
 //	holds/NAME       what running jobs and commands need
+//	late/NAME        holds that have ended, but whose requests may still arrive
 //	pages/, data/    objects, in a folder for each backup job
 //
 // No lock or clock keeps backups, restores, prunes and copies from harming each other. They rely on these rules, and
@@ -28,7 +29,6 @@ import (
 	"io/fs"
 	"regexp"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/longshore-db/longshore/backup"
@@ -51,7 +51,6 @@ type Store interface {
 	finalize.Store
 	backup.RangeSource
 	Delete(ctx context.Context, name string) error
-	DeleteAll(ctx context.Context, names []string) error
 	Sweep(ctx context.Context, folder string, keep func(name string) bool) error
 }
 
@@ -154,14 +153,9 @@ func absent(err error) bool {
 }
 
 // IDs lists the repository's points, oldest first.
-func IDs(ctx context.Context, store Store) (ids []string, _ error) {
-	err := store.List(ctx, "points", func(e objstore.Entry) {
-		if id := strings.TrimSuffix(strings.TrimPrefix(e.Name, "points/"), ".json"); CheckID(id) == nil && rootName(id) == e.Name {
-			ids = append(ids, id)
-		}
-	})
-	slices.Sort(ids)
-	return ids, err
+func IDs(ctx context.Context, store Store) ([]string, error) {
+	l, err := listPoints(ctx, store)
+	return l.ids, err
 }
 
 // Open opens a point, or with no id a single backup.
@@ -183,22 +177,27 @@ func Open(ctx context.Context, store Store, key *backup.Key, id string) (*backup
 
 // Each opens every point, oldest first, and passes it or its error to visit.
 func Each(ctx context.Context, store Store, key *backup.Key, visit func(*backup.Backup, error) error) error {
-	type opened struct {
-		backup *backup.Backup
-		err    error
-	}
 	ids, err := IDs(ctx, store)
 	if err != nil {
 		return err
 	}
+	return eachOf(ctx, store, key, ids, func(_ string, b *backup.Backup, err error) error { return visit(b, err) })
+}
+
+// eachOf is [Each] for the given points.
+func eachOf(ctx context.Context, store Store, key *backup.Key, ids []string, visit func(id string, b *backup.Backup, err error) error) error {
+	type opened struct {
+		backup *backup.Backup
+		err    error
+	}
 	return parallel.Ordered(ctx, len(ids), parallelReads, func(ctx context.Context, i int) (opened, error) {
 		b, err := Open(ctx, store, key, ids[i])
 		return opened{b, err}, nil
-	}, func(_ int, o opened) error {
+	}, func(i int, o opened) error {
 		if errors.Is(o.err, ErrNoPoint) { // it has just been pruned
 			return nil
 		}
-		return visit(o.backup, o.err)
+		return visit(ids[i], o.backup, o.err)
 	})
 }
 

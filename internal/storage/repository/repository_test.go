@@ -300,13 +300,11 @@ func TestACopyStoresNoPointOverAnUncheckedPartOfABundle(t *testing.T) {
 	}
 	maps.DeleteFunc(onlyFirst, func(_ backup.Extent, only bool) bool { return !only })
 	e, to := slices.Collect(maps.Keys(onlyFirst))[0], newStore()
-	for _, source := range []string{"damaged", "mended"} {
-		from.memory.Objects()[e.Name][e.Offset] ^= 1
-		if _, err := repository.Copy(t.Context(), from, to, nil); !errors.Is(err, backup.ErrDamaged) || !slices.Equal(must(repository.IDs(t.Context(), to)), ids[1:]) {
-			t.Fatalf("the copy of the %s source gave %v, and has the points %v", source, err, must(repository.IDs(t.Context(), to)))
-		}
+	from.memory.Objects()[e.Name][e.Offset] ^= 1
+	if _, err := repository.Copy(t.Context(), from, to, nil); !errors.Is(err, backup.ErrDamaged) || !slices.Equal(must(repository.IDs(t.Context(), to)), ids[1:]) {
+		t.Fatalf("the copy of the damaged source gave %v, and has the points %v", err, must(repository.IDs(t.Context(), to)))
 	}
-	to.memory.Remove(e.Name)
+	from.memory.Objects()[e.Name][e.Offset] ^= 1 // the destination's is still damaged
 	must(repository.Copy(t.Context(), from, to, nil))
 	if held := versions(t, to, nil); len(held) != 2 {
 		t.Errorf("the last copy has the versions %v", held)
@@ -391,7 +389,7 @@ func TestAFullPointThatWasOvertakenIsTheNextParent(t *testing.T) {
 	newest := must(add(t.Context(), s, nil, 3))
 	check := func(origin, want string) {
 		t.Helper()
-		a := repository.Addition{Store: s, Folder: backup.NewID(), Attempt: 1, Origin: origin}
+		a := repository.Addition{Store: s, Folder: backup.NewID(), Attempt: 1, Origin: func([]string) string { return origin }}
 		if parent := must(a.Begin(t.Context(), time.Now().Add(time.Hour), false)); parent != want {
 			t.Errorf("with the origin %q, the parent is %q, want %q", origin, parent, want)
 		}

@@ -3,6 +3,7 @@ package repository
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -38,34 +39,58 @@ func (r Retention) expired(points []*backup.Point, partial map[string]bool) (ids
 // selectionOf identifies the patterns that chose a point's tables.
 func selectionOf(p *backup.Point) string { return fmt.Sprintf("%q %q", p.Include, p.Exclude) }
 
+// replaced has an entry for each kept point, with the expired points whose place it takes, from the oldest.
+// That is the next kept point of their series, or for a whole point the next whole one.
+func (r Retention) replaced(points []*backup.Point, partial map[string]bool) map[string][]string {
+	type kind struct {
+		selection string
+		partial   bool
+	}
+	expired, next, replaced := r.expired(points, partial), map[kind]string{}, map[string][]string{}
+	for _, p := range slices.Backward(points) {
+		own := kind{selectionOf(p), partial[p.ID]}
+		if last := len(expired) - 1; last >= 0 && expired[last] == p.ID {
+			expired, replaced[next[own]] = expired[:last], append(replaced[next[own]], p.ID)
+		} else {
+			next[own], next[kind{own.selection, true}], replaced[p.ID] = p.ID, p.ID, nil
+		}
+	}
+	for _, ids := range replaced {
+		slices.Reverse(ids)
+	}
+	return replaced
+}
+
 // keep adds to kept the ids of the points that a rule keeps.
 func (r Retention) keep(points []*backup.Point, kept map[string]bool) {
-	type series struct {
-		newest       time.Time
-		points, days int
-		day          string
-		// freshest is the newest point of the latest origin.
-		freshest, origin string
+	all := map[string][]*backup.Point{}
+	for _, p := range points {
+		all[selectionOf(p)] = append(all[selectionOf(p)], p)
 	}
-	all := map[string]*series{}
-	for _, p := range slices.Backward(points) {
-		selection := selectionOf(p)
-		if all[selection] == nil {
-			all[selection] = &series{newest: p.Time}
+	for _, series := range all {
+		newest, freshest, lastOfDay := series[len(series)-1], series[0], map[string]string{}
+		for i, p := range series {
+			if len(series)-i <= max(r.Last, 1) || r.Within > 0 && newest.Time.Sub(p.Time) <= r.Within {
+				kept[p.ID] = true
+			}
+			if originRank(p) >= originRank(freshest) {
+				freshest = p
+			}
+			lastOfDay[p.Time.UTC().Format(time.DateOnly)] = p.ID
 		}
-		s := all[selection]
-		s.points++
-		keep := s.points <= max(r.Last, 1) || r.Within > 0 && s.newest.Sub(p.Time) <= r.Within
-		if day := p.Time.UTC().Format(time.DateOnly); day != s.day {
-			s.day, s.days = day, s.days+1
-			keep = keep || s.days <= r.Daily
-		}
-		kept[p.ID] = kept[p.ID] || keep
-		if origin := cmp.Or(p.Origin, p.ID); origin > s.origin {
-			s.freshest, s.origin = p.ID, origin
+		kept[freshest.ID] = true
+		days := slices.Sorted(maps.Keys(lastOfDay))
+		for _, day := range days[max(len(days)-r.Daily, 0):] {
+			kept[lastOfDay[day]] = true
 		}
 	}
-	for _, s := range all {
-		kept[s.freshest] = true
+}
+
+// originRank orders points by when the full point that they descend from was taken. One that is dated after its
+// descendant had a wrong clock, and counts as the earliest, so that any other full point takes its place.
+func originRank(p *backup.Point) string {
+	if p.Origin > p.ID {
+		return ""
 	}
+	return cmp.Or(p.Origin, p.ID)
 }

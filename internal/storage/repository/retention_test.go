@@ -34,3 +34,10 @@ func TestAFullPointThatWasOvertakenIsKeptUntilOneDescendsFromIt(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyAWholePointOfItsSeriesReplacesAWholeOne(t *testing.T) {
+	points := []*backup.Point{{ID: "0"}, {ID: "1"}, {ID: "2", Include: []string{"some"}}, {ID: "3"}, {ID: "4"}, {ID: "5"}}
+	if got := fmt.Sprint(Retention{}.replaced(points, map[string]bool{"1": true, "4": true, "5": true})); got != "map[2:[] 3:[0 1] 5:[4]]" {
+		t.Errorf("the points replace %s", got)
+	}
+}

@@ -97,7 +97,9 @@ func newAudit(s store) *audit { return &audit{store: s, needs: map[string][]stri
 
 func (a *audit) check(ctx context.Context) error {
 	objects := a.store.memory.Objects()
-	roots := slices.DeleteFunc(slices.Collect(maps.Keys(objects)), func(name string) bool { return !strings.HasPrefix(name, "points/") })
+	roots := slices.DeleteFunc(slices.Collect(maps.Keys(objects)), func(name string) bool {
+		return !strings.HasPrefix(name, "points/") || !strings.HasSuffix(name, ".json")
+	})
 	for _, root := range a.restores.Range {
 		roots = append(roots, root.(string))
 	}

@@ -1,0 +1,42 @@
+package repository
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io"
+
+	"github.com/longshore-db/longshore/internal/storage/objstore"
+)
+
+// exists asks the store for an object. It returns false with any error.
+func exists(ctx context.Context, store Store, name string) (bool, error) {
+	switch _, err := store.Size(ctx, name); {
+	case err == nil || errors.Is(err, objstore.ErrOutOfRange): // it may be empty
+		return true, nil
+	case absent(err):
+		return false, nil
+	default:
+		return false, err
+	}
+}
+
+// putOnce stores an object whose name fixes its contents. It needs no right to replace one.
+func putOnce(ctx context.Context, store Store, name string, content []byte) error {
+	err := store.Put(ctx, name, bytes.NewReader(content))
+	if errors.Is(err, objstore.ErrDenied) {
+		if found, _ := exists(ctx, store, name); found {
+			return nil
+		}
+	}
+	return err
+}
+
+func readAll(ctx context.Context, store Store, name string) ([]byte, error) {
+	body, err := store.Get(ctx, name)
+	if err != nil {
+		return nil, err
+	}
+	content, err := io.ReadAll(body)
+	return content, errors.Join(err, body.Close())
+}

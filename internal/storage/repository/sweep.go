@@ -1,0 +1,156 @@
+package repository
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"path"
+	"slices"
+	"strings"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/longshore-db/longshore/backup"
+	"github.com/longshore-db/longshore/internal/storage/objstore"
+)
+
+const parallelSweeps = 32
+
+// A sweep makes the deletions of a prune.
+type sweep struct {
+	*pruner
+	notice    Hold
+	announced bool
+
+	denial sync.Once
+	denied error // of the first deletion that the store refused
+}
+
+// deleteChosen deletes the holds, only then the roots (see [marker.scan]), and last the objects.
+func (p *pruner) deleteChosen(ctx context.Context) error {
+	s := &sweep{pruner: p, notice: Hold{Kind: pruneHold, Owner: backup.NewID()}}
+	err := s.deleteHolds(ctx)
+	if err == nil {
+		err = s.deleteEach(ctx, p.expired, s.deleteRoot)
+	}
+	if clear(p.ignored); err == nil && s.denied != nil {
+		err = p.mark(ctx)
+	}
+	if err == nil && len(p.garbage) > 0 {
+		err = s.deleteGarbage(ctx)
+	}
+	if err = cmp.Or(err, s.endNotice(ctx)); err == nil && s.denied != nil {
+		return fmt.Errorf("the store refused some deletions, which a later prune tries again; the others are done: %w", s.denied)
+	}
+	return err
+}
+
+// deleteEach calls remove for several names at once. It goes on after a denial, as a retention policy gives for young objects.
+func (s *sweep) deleteEach(ctx context.Context, names []string, remove func(context.Context, string) error) error {
+	return inParallel(ctx, names, func(name string) error {
+		err := remove(ctx, name)
+		if errors.Is(err, objstore.ErrDenied) {
+			s.denial.Do(func() { s.denied = err })
+			return nil
+		}
+		return err
+	})
+}
+
+// inParallel begins no more calls after a failure, but lets those end that have begun, so that their outcomes are known.
+func inParallel[T any](ctx context.Context, items []T, call func(T) error) error {
+	calls, live := errgroup.WithContext(ctx)
+	calls.SetLimit(parallelSweeps)
+	for i := 0; i < len(items) && live.Err() == nil; i++ {
+		calls.Go(func() error { return call(items[i]) })
+	}
+	return cmp.Or(calls.Wait(), ctx.Err())
+}
+
+func (s *sweep) deleteHolds(ctx context.Context) error {
+	tidy := func(name string) error {
+		if err := s.store.Delete(ctx, name); !errors.Is(err, objstore.ErrDenied) {
+			return err
+		}
+		return nil // it does no harm meanwhile
+	}
+	err := inParallel(ctx, s.released, func(h Hold) error {
+		if s.holdList.stands(h) {
+			return h.drop(ctx, s.store)
+		}
+		return tidy(h.object())
+	})
+	if err != nil {
+		return err
+	}
+	return inParallel(ctx, s.listed.scans, tidy)
+}
+
+func (s *sweep) deleteRoot(ctx context.Context, id string) error {
+	if slices.ContainsFunc(s.holdList.late, func(mark Hold) bool { return mark.keeps(id) }) {
+		if err := putOnce(ctx, s.store, tombstoneName(id), nil); err != nil {
+			return err
+		}
+	}
+	return s.store.Delete(ctx, rootName(id))
+}
+
+// deleteGarbage announces the garbage, checks once more that nothing needs it, and deletes it.
+func (s *sweep) deleteGarbage(ctx context.Context) error {
+	s.announced = true
+	err := s.announce(ctx, slices.AppendSeq(s.pending(), maps.Keys(s.garbage)))
+	if err != nil { // the store may be full, and an empty notice stands for every object
+		err = s.announce(ctx, nil)
+	}
+	if err == nil {
+		err = s.refuseCopies(ctx)
+	}
+	if err == nil {
+		err = s.scan(ctx, s.requests)
+	}
+	if err != nil {
+		return err
+	}
+	folders, unwanted := map[string]bool{}, map[string]bool{}
+	for name := range s.garbage {
+		folder := jobObject.FindStringSubmatch(name)[1]
+		for folders[folder] = true; len(name) >= len(folder); name = path.Dir(name) { // directories go once they are empty
+			unwanted[name] = true
+		}
+	}
+	return s.deleteEach(ctx, slices.Collect(maps.Keys(folders)), func(ctx context.Context, folder string) error {
+		return s.store.Sweep(ctx, folder, func(name string) bool { return !unwanted[name] })
+	})
+}
+
+func (s *sweep) announce(ctx context.Context, names []string) error {
+	slices.Sort(names)
+	return s.store.Put(ctx, s.notice.object(), strings.NewReader(strings.Join(append(names, ""), "\n")))
+}
+
+// pending returns the roots and objects whose deletions got no answer, and so may yet take effect.
+func (s *sweep) pending() []string {
+	names := slices.Collect(maps.Keys(s.garbage))
+	for _, id := range s.expired {
+		names = append(names, rootName(id))
+	}
+	return slices.DeleteFunc(names, func(name string) bool { return !s.requests.has(name) })
+}
+
+// endNotice leaves only the pending deletions announced, even if the prune has failed or been interrupted.
+func (s *sweep) endNotice(ctx context.Context) error {
+	if pending := s.pending(); len(pending) > 0 {
+		ctx, cancel := afterInterrupt(ctx)
+		defer cancel()
+		s.result.Holds = append(s.result.Holds, s.notice)
+		if err := s.announce(ctx, pending); !s.announced { // or else the first notice covers them
+			return err
+		}
+	} else if s.announced {
+		return s.requests.release(ctx, s.store, s.notice)
+	}
+	return nil
+}
