@@ -54,7 +54,7 @@ func (c *coordinator) openLog(ctx context.Context) (_ *keptlog.Writer, err error
 	}
 	writer, err := c.kept.Open(ctx, r != nil)
 	if err != nil {
-		return nil, advise(err)
+		return nil, c.lookFurther(ctx, err)
 	}
 	return writer, c.announceUpgrade(ctx)
 }
@@ -65,7 +65,7 @@ type wait struct{ error }
 // advise adds the next step to an error of package keptlog.
 func advise(err error) error {
 	if lacking, ok := errors.AsType[*keptlog.Shortfall](err); ok && lacking.OnlyNodes {
-		return wait{fmt.Errorf("%w; start them, or for one that will never return, run `longshore recover --gone NAME`", err)}
+		return wait{fmt.Errorf("%w; start them; if their disks are lost, %s; for one that will never return, run `longshore recover --gone NAME`", err, recoverAdvice)}
 	} else if ok {
 		return wait{fmt.Errorf("%w; start them, or if their disks are lost, %s", err, recoverAdvice)}
 	}
@@ -85,6 +85,9 @@ func (c *coordinator) heardFrom(h *pb.Hello) {
 	c.quorum.Relocate(h.GetName(), h.GetAddress())
 	c.contacts.note(h)
 	if l := c.leader.Load(); l != nil && h.GetCluster() != 0 && c.kept.State.Head() == nil {
+		l.resign()
+	}
+	if l := c.leader.Load(); l != nil && c.outdatedBy(h) {
 		l.resign()
 	}
 }
@@ -170,11 +173,13 @@ func (c *coordinator) announceUpgrade(ctx context.Context) error {
 	return needMostNodes(c.catalog, informed)
 }
 
-// keepersAmong chooses a catalog's first keepers among those of the holders that belong to it.
+// keepersAmong chooses a catalog's first keepers among those of the holders that belong to it, or that have followed no catalog.
 func (c *coordinator) keepersAmong(holders []keptlog.Holder, of *catalog.Catalog) []*keeperpb.Keeper {
-	candidates, hellos := []keptlog.Candidate{{Keeper: coordinatorKeeper(c.quorum.Self())}}, c.contacts.all()
+	candidates, hellos := []keptlog.Candidate{{Keeper: coordinatorKeeper(c.quorum.Self())}}, c.contacts.byAddress()
 	for _, h := range holders {
-		if n := of.Node(h.Name); h.Coordinator || n.GetDisk() == h.Disk && n.State != pb.NodeRecord_GONE && !ahead(hellos[h.Name], of) {
+		n, hello := of.Node(h.Name), hellos[h.Address]
+		belongs := n.GetDisk() == h.Disk && n.State != pb.NodeRecord_GONE && !ahead(hello, of)
+		if h.Coordinator || belongs || hello.GetCluster() == 0 {
 			candidates = append(candidates, keptlog.Candidate{Keeper: h.Keeper})
 		}
 	}

@@ -21,18 +21,23 @@ type contacts struct {
 	mu      sync.Mutex
 	hellos  map[string]*pb.Hello // the last from each name in this run, admitted or not
 	called  map[string]time.Time // when that came
+	callers map[string]*pb.Hello // the same from each address, so that namesakes do not hide each other
 	keepers map[uint64]string    // by disk: the address to try next
 	givenUp map[uint64]bool      // by disk: keepers that an operator has given up in this run
 }
 
 func newContacts() *contacts {
-	return &contacts{hellos: map[string]*pb.Hello{}, called: map[string]time.Time{}, keepers: map[uint64]string{}, givenUp: map[uint64]bool{}}
+	return &contacts{hellos: map[string]*pb.Hello{}, called: map[string]time.Time{}, callers: map[string]*pb.Hello{}, keepers: map[uint64]string{}, givenUp: map[uint64]bool{}}
 }
 
 func (k *contacts) note(h *pb.Hello) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	if h.GetAddress() != "" {
+		if old := k.hellos[h.Name]; old.GetDisk() == h.Disk && k.callers[old.GetAddress()] == old {
+			delete(k.callers, old.GetAddress()) // it may have moved
+		}
+		k.callers[h.Address] = h
 		k.hellos[h.Name], k.called[h.Name] = h, time.Now()
 	}
 }
@@ -53,6 +58,12 @@ func (k *contacts) boundCallers() (names []string) {
 		}
 	}
 	return names
+}
+
+func (k *contacts) byAddress() map[string]*pb.Hello {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	return maps.Clone(k.callers)
 }
 
 func (k *contacts) giveUp(disk uint64) {
@@ -129,9 +140,9 @@ func (c *coordinator) findHolders(ctx context.Context) []keptlog.Holder {
 	for _, seat := range c.quorum.Answering() {
 		holders = append(holders, keptlog.Holder{Keeper: coordinatorKeeper(seat)})
 	}
-	hellos := c.contacts.all()
-	for _, name := range slices.Sorted(maps.Keys(hellos)) {
-		h := hellos[name]
+	hellos := c.contacts.byAddress()
+	for _, address := range slices.Sorted(maps.Keys(hellos)) {
+		h := hellos[address]
 		holders = append(holders, keptlog.Holder{Keeper: &keeperpb.Keeper{Disk: h.Disk, Name: h.Name, Address: h.Address, Zone: h.Zone}, Follows: h.Lineage})
 	}
 	var calls sync.WaitGroup

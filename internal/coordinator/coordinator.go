@@ -7,6 +7,7 @@ import (
 	"io"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/internal/base/parallel"
@@ -38,6 +39,7 @@ type coordinator struct {
 	kept     *keptlog.Log
 	copies   *keeper.Store // of the catalog's log, on this disk
 	contacts *contacts
+	searched time.Time // see lookFurther
 	// obstacle is why the last try to lead the catalog failed, if an operator may have to act.
 	obstacle      atomic.Pointer[string]
 	recovery      atomic.Pointer[recovery]
@@ -89,7 +91,7 @@ func serve(ctx context.Context, config process.Config) (err error) {
 	}
 	c.copies.Versions = c.versions
 	keeper.Register(server, c.copies)
-	c.kept = &keptlog.Log{State: state, Raft: c.quorum, Reach: c.reach, Excuses: c.contacts.excuse}
+	c.kept = &keptlog.Log{State: state, Raft: c.quorum, Reach: c.reach, Excuses: c.contacts.excuse, Outdated: c.checkNotOutdated}
 	close(c.opened)
 	calls := &leaderCalls{server: server, c: c}
 	defer calls.handlers.Wait()

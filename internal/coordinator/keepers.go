@@ -135,7 +135,7 @@ func (l *leader) keeperFacts() problems.Keepers {
 func (c *coordinator) giveUpKeeper(ctx context.Context, name string, dryRun bool) (risks []string) {
 	keepers := c.kept.State.Head().GetKeepers()
 	i := slices.IndexFunc(keepers, func(k *keeperpb.Keeper) bool { return k.Name == name && !k.Coordinator })
-	if i < 0 || !c.quorum.Leading() {
+	if i < 0 || !c.quorum.Leading() || c.checkNotOutdated() != nil {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, keeperLate)
@@ -146,5 +146,6 @@ func (c *coordinator) giveUpKeeper(ctx context.Context, name string, dryRun bool
 	if !dryRun {
 		c.contacts.giveUp(keepers[i].Disk)
 	}
-	return []string{fmt.Sprintf("The catalog will stop waiting for %s. If the coordinators' disks were rolled back, changes to tables that only the absent nodes held are lost.", name)}
+	return []string{fmt.Sprintf("The catalog will stop waiting for %s. If the coordinators' disks were rolled back, it goes on without the tables and changes "+
+		"that only absent nodes know of, among them nodes that it does not list. First start every node that can be started.", name)}
 }

@@ -3,6 +3,7 @@ package coordinator
 import (
 	"context"
 	"errors"
+	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/internal/base/parallel"
 	"github.com/longshore-db/longshore/internal/coordinator/balance"
+	"github.com/longshore-db/longshore/internal/coordinator/catalog"
 	"github.com/longshore-db/longshore/internal/coordinator/decide"
 	"github.com/longshore-db/longshore/internal/coordinator/health"
 	"github.com/longshore-db/longshore/internal/coordinator/keptlog"
@@ -24,6 +26,7 @@ type leader struct {
 	ctx    context.Context
 	resign context.CancelFunc
 	writer *keptlog.Writer
+	term   uint64 // marks its changes: see catalog/terms.go
 	began  time.Time
 	tasks  sync.WaitGroup
 	wake   parallel.Signal // of the loop
@@ -100,7 +103,7 @@ func (c *coordinator) tryToLead(ctx context.Context) {
 
 func (c *coordinator) leadOnce(writer *keptlog.Writer) {
 	l := &leader{
-		coordinator: c, writer: writer, wake: parallel.NewSignal(), listing: make(chan struct{}, listers), balancer: balance.New(),
+		coordinator: c, writer: writer, term: rand.Uint64() | 1, wake: parallel.NewSignal(), listing: make(chan struct{}, listers), balancer: balance.New(),
 		sessions: map[string]*session{}, runs: map[uint64]*restoreRun{}, probes: map[uint64]*survey{},
 		backups: map[uint64]*backupRun{}, roundRequests: make(chan roundRequest), roundEnded: parallel.NewSignal(),
 	}
@@ -239,6 +242,9 @@ func (l *leader) commit(commands []*pb.Command) ([]error, error) {
 
 func (l *leader) commitBatch(batch *pb.Batch) ([]error, error) {
 	batch.UnixMs = time.Now().UnixMilli()
+	if l.versions.InUse() >= catalog.TermsVersion && l.kept.State.Head() != nil {
+		batch.Term = l.term
+	}
 	entry, err := l.versions.Encode(batch)
 	if err != nil {
 		return nil, err

@@ -3,6 +3,7 @@ package coordinator
 import (
 	"errors"
 	"fmt"
+	"math"
 
 	"github.com/longshore-db/longshore/internal/coordinator/catalog"
 	"github.com/longshore-db/longshore/internal/pb"
@@ -26,13 +27,27 @@ func checkLineage(h *pb.Hello, c *catalog.Catalog) error {
 		return fmt.Errorf("the data of %s, at %s, belongs to another catalog; start it with that one's coordinators; if they are lost, `longshore recover --catalog` says how to bring it back; %s", h.Name, h.Address, advice)
 	case c.Overlooks(h.Copies):
 		return fmt.Errorf("%s, at %s, holds tables that a %w; %s", h.Name, h.Address, errAhead, advice)
-	case c.Includes(h.Lineage, h.SeenGen):
+	case includesActs(c, h, math.MaxUint64):
 		return nil
-	case len(c.Forks()) > 0 && h.SeenGen < c.IDFloor():
-		// This lineage began later than the node's, so the node must stop serving.
+	case leftBehind(h, c):
+		// The node must stop serving.
 		err := fmt.Errorf("%s, at %s, has acted on changes that a forced %w; %s", h.Name, h.Address, errAhead, advice)
 		return &dismissal{err, &pb.Dismissal{Forked: true}}
 	}
 	return fmt.Errorf("%s, at %s, has followed a later catalog than these coordinators have; if other coordinators have that one, stop these; otherwise %s",
 		h.Name, h.Address, advice)
+}
+
+// includesActs reports whether a catalog has all that a node has acted on, and is of the history that the node has heard of.
+// What the node has only heard after a fork does not count. forkAt is the revision at which the catalog's own lineage is about to be left.
+func includesActs(c *catalog.Catalog, h *pb.Hello, forkAt uint64) bool {
+	if fork := pb.ForkFrom(c.Forks(), h.Lineage); fork != nil {
+		forkAt = fork.Revision
+	}
+	return c.Includes(h.Lineage, h.SeenGen) && (h.HeardRevision > forkAt || c.IncludesTerm(h.HeardTerm, h.HeardRevision))
+}
+
+// leftBehind reports whether a forced recovery began the catalog's lineage later than a node's.
+func leftBehind(h *pb.Hello, c *catalog.Catalog) bool {
+	return h.Lineage != c.Lineage() && len(c.Forks()) > 0 && h.SeenGen < c.IDFloor()
 }

@@ -55,7 +55,9 @@ func (c *coordinator) PlanCatalogRecovery(ctx context.Context, _ *api.PlanCatalo
 	}
 	plan.Lineage, plan.Index, plan.Keepers = r.Copy.Last.Lineage, r.Copy.Last.Index, keptlog.Names(r.Copy.Last.Keepers)
 	plan.Revision, plan.Tables = copied.Revision(), int64(copied.TableCount())
-	if !r.Complete() {
+	if !r.Complete() && !keptlog.HasNode(c.keepersAmong(holders, copied)) {
+		return &api.CatalogRecovery{Obstacle: keptlog.ErrNoNode.Error()}, nil
+	} else if !r.Complete() {
 		plan.Obstacle, plan.Risks = obstacle(r), c.forcingRisks(copied, holders)
 	}
 	return plan, nil
@@ -80,11 +82,11 @@ func (c *coordinator) planWithoutCopy(ctx context.Context) *api.CatalogRecovery 
 
 // strangers names the running nodes that belong to another cluster.
 func (c *coordinator) strangers(ctx context.Context) (names []string) {
-	holders, hellos := c.findHolders(ctx), c.contacts.all()
+	holders, hellos := c.findHolders(ctx), c.contacts.byAddress()
 	c.mu.RLock()
 	defer c.mu.RUnlock()
 	for _, h := range holders {
-		if cluster := hellos[h.Name].GetCluster(); !h.Coordinator && cluster != 0 && cluster != c.catalog.Cluster() {
+		if cluster := hellos[h.Address].GetCluster(); !h.Coordinator && cluster != 0 && cluster != c.catalog.Cluster() {
 			names = append(names, h.Name)
 		}
 	}
@@ -105,6 +107,8 @@ func obstacle(r *keptlog.Recovery) string {
 		return "a forced recovery has replaced the latest copy that was found, and no running process has the catalog that came of it; start the nodes that are down"
 	case len(r.Shortfall.Keepers) == 0:
 		return "the latest copy is from a release whose nodes did not keep the catalog's log, so nothing shows that it is complete; start the processes that are down"
+	case !keptlog.HasNode(r.Shortfall.Keepers):
+		return r.Shortfall.Error()
 	}
 	return r.Shortfall.Error() + "; start them with their disks"
 }
@@ -136,15 +140,15 @@ func (noFolder) MarkFormat(uint32) error { return nil }
 
 // ahead reports whether a node has acted on changes that a copy of the catalog lacks.
 func ahead(h *pb.Hello, c *catalog.Catalog) bool {
-	return h.GetCluster() != 0 && (!c.Includes(h.Lineage, h.SeenGen) || c.Overlooks(h.Copies))
+	return h.GetCluster() != 0 && (!includesActs(c, h, c.Revision()) || c.Overlooks(h.Copies))
 }
 
 // forcingRisks says what going on from a copy may lose.
 func (c *coordinator) forcingRisks(copied *catalog.Catalog, holders []keptlog.Holder) []string {
 	var refused, silent []string
-	hellos, answered := c.contacts.all(), map[uint64]bool{}
+	hellos, answered := c.contacts.byAddress(), map[uint64]bool{}
 	for _, h := range holders {
-		if answered[h.Disk] = true; !h.Coordinator && ahead(hellos[h.Name], copied) {
+		if answered[h.Disk] = true; !h.Coordinator && ahead(hellos[h.Address], copied) {
 			refused = append(refused, h.Name)
 		}
 	}

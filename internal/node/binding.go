@@ -129,19 +129,21 @@ func (n *node) storeBinding(b binding) error {
 	return nil
 }
 
-func readBinding(db *pebble.DB) (b binding, _ error) {
-	read := func(key []byte, data any) error {
-		value, closer, err := db.Get(key)
-		if errors.Is(err, pebble.ErrNotFound) {
-			return nil
-		} else if err != nil {
-			return err
-		}
-		defer closer.Close()
-		_, err = binary.Decode(value, binary.BigEndian, data)
+// readFixed decodes a big-endian value of a fixed size, and leaves data alone if the key is not there.
+func readFixed(db *pebble.DB, key []byte, data any) error {
+	value, closer, err := db.Get(key)
+	if errors.Is(err, pebble.ErrNotFound) {
+		return nil
+	} else if err != nil {
 		return err
 	}
-	if err := errors.Join(read(clusterKey, &b.cluster), read(lineageKey, &b.lineage)); err != nil {
+	defer closer.Close()
+	_, err = binary.Decode(value, binary.BigEndian, data)
+	return err
+}
+
+func readBinding(db *pebble.DB) (b binding, _ error) {
+	if err := errors.Join(readFixed(db, clusterKey, &b.cluster), readFixed(db, lineageKey, &b.lineage)); err != nil {
 		return b, fmt.Errorf("read which catalog the disk follows: %w", err)
 	}
 	return b, nil

@@ -46,6 +46,7 @@ type node struct {
 	joining      chan *pb.Orders // gets the batch that ends this run, if one does: see bind
 	unwelcome    atomic.Bool     // the catalog has said that it will never admit this run
 	peersChanged parallel.Signal
+	heardChanged parallel.Signal
 	engine       *engine.Engine
 	versions     *version.Gate
 	server       *rpc.Server
@@ -74,6 +75,7 @@ type node struct {
 
 	mu       sync.RWMutex
 	binding  binding
+	heard    heard
 	orders   orders
 	replicas map[uint64][]*replica // by shard; more than one while a replica is being replaced
 	holders  holders
@@ -84,7 +86,7 @@ func open(ctx context.Context, cfg process.Config) (_ *node, err error) {
 		cfg: cfg, log: cfg.Log, opened: make(chan struct{}), dismissals: make(chan error, 1), joining: make(chan *pb.Orders, 1), outbox: session.NewOutbox(),
 		orders: newOrders(), replicas: map[uint64][]*replica{}, scales: newScales(),
 	}
-	n.rechecks, n.peersChanged = newRechecks(), parallel.NewSignal()
+	n.rechecks, n.peersChanged, n.heardChanged = newRechecks(), parallel.NewSignal(), parallel.NewSignal()
 	n.ctx, n.stop = context.WithCancel(ctx)
 	n.work = newWorkers(n.reconcile)
 	defer func() {
@@ -112,6 +114,9 @@ func open(ctx context.Context, cfg process.Config) (_ *node, err error) {
 		return nil, err
 	}
 	n.setBinding(bound)
+	if err := readFixed(n.engine.LogDB(), heardKey, &n.heard); err != nil {
+		return nil, fmt.Errorf("read the catalog's latest term: %w", err)
+	}
 	n.revocations.Revocations = process.NewRevocations(n.server, n.pool)
 	if err = n.revocations.Load(n.engine.LogDB()); err != nil {
 		return nil, err
@@ -181,6 +186,7 @@ func open(ctx context.Context, cfg process.Config) (_ *node, err error) {
 	client.SuspectedStores, client.OnSuspectedStores = stores.read(), stores.note
 	n.tasks.Go(stores.keep)
 	n.tasks.Go(n.storePeers)
+	n.tasks.Go(n.storeHeard)
 	n.tasks.Go(n.borrow)
 	n.tasks.Go(func() { n.revocations.Keep(n.ctx, n.engine.LogDB(), n.full) })
 	n.tasks.Go(n.pollRevocations)

@@ -73,12 +73,12 @@ func (n *node) Hello() *pb.Hello {
 	n.mu.RLock()
 	defer n.mu.RUnlock()
 	run := n.host.Lineage()
-	return &pb.Hello{
+	return n.withHistory(&pb.Hello{
 		Name: n.cfg.Name, Address: n.cfg.Advertise, Zone: n.cfg.Zone, Versions: version.Supported(),
 		Disk: n.engine.DiskID(), Incarnation: n.host.Incarnation(), Cluster: n.binding.cluster,
 		Lineage: n.binding.lineage.ID, SeenGen: seen, Copies: copies, Revocations: n.server.Revoked().List(),
 		Epoch: run.Epoch, RepairedEpoch: run.Repaired, EarlierEpochs: run.Earlier,
-	}
+	})
 }
 
 // dismissed ends this run if it has been superseded, or is at work although the node was removed or its lineage given up.
@@ -160,6 +160,7 @@ func (n *node) Follow(batch *pb.Orders, first bool) error {
 	}
 
 	n.mu.Lock()
+	n.noteHeard(batch, first)
 	if first {
 		removed = slices.AppendSeq(removed, maps.Keys(o.records))
 		clear(o.borrowed)

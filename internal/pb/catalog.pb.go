@@ -241,7 +241,7 @@ func (x Move_Cause) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Move_Cause.Descriptor instead.
 func (Move_Cause) EnumDescriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{37, 0}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{38, 0}
 }
 
 // Record is one entry of a catalog checkpoint. The header comes first, and
@@ -435,6 +435,8 @@ type Header struct {
 	Forks []*Fork `protobuf:"bytes,181,rep,name=forks,proto3" json:"forks,omitempty"`
 	// The last revision from before the first lineage, such as those of an earlier release.
 	BeforeLineages uint64 `protobuf:"varint,182,opt,name=before_lineages,json=beforeLineages,proto3" json:"before_lineages,omitempty"`
+	// The leaders that have changed the catalog since cluster version 5, oldest first.
+	Terms []*Term `protobuf:"bytes,183,rep,name=terms,proto3" json:"terms,omitempty"`
 	// The log index of the last batch applied, plus `id_floor`.
 	Revision uint64 `protobuf:"varint,2,opt,name=revision,proto3" json:"revision,omitempty"`
 	// The highest ids given out. None is ever reused.
@@ -548,6 +550,13 @@ func (x *Header) GetBeforeLineages() uint64 {
 		return x.BeforeLineages
 	}
 	return 0
+}
+
+func (x *Header) GetTerms() []*Term {
+	if x != nil {
+		return x.Terms
+	}
+	return nil
 }
 
 func (x *Header) GetRevision() uint64 {
@@ -2020,7 +2029,9 @@ type Batch struct {
 	// If set, the batch is one try of an operator's command, and is skipped if that has been answered.
 	Token uint64 `protobuf:"fixed64,10,opt,name=token,proto3" json:"token,omitempty"`
 	// If set, a revision from before the command's first try. The batch is skipped if a later answer has been forgotten.
-	Since         uint64 `protobuf:"varint,11,opt,name=since,proto3" json:"since,omitempty"`
+	Since uint64 `protobuf:"varint,11,opt,name=since,proto3" json:"since,omitempty"`
+	// The id of its leader's Term; zero before cluster version 5.
+	Term          uint64 `protobuf:"fixed64,183,opt,name=term,proto3" json:"term,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2079,6 +2090,76 @@ func (x *Batch) GetToken() uint64 {
 func (x *Batch) GetSince() uint64 {
 	if x != nil {
 		return x.Since
+	}
+	return 0
+}
+
+func (x *Batch) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+// Term is the run of changes that one leader made. It tells apart two histories that have used the same revisions.
+type Term struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Random.
+	Id uint64 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	// The revisions before and after its first change. Those in between were skipped.
+	Previous      uint64 `protobuf:"varint,2,opt,name=previous,proto3" json:"previous,omitempty"`
+	First         uint64 `protobuf:"varint,3,opt,name=first,proto3" json:"first,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Term) Reset() {
+	*x = Term{}
+	mi := &file_internal_pb_catalog_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Term) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Term) ProtoMessage() {}
+
+func (x *Term) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_pb_catalog_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Term.ProtoReflect.Descriptor instead.
+func (*Term) Descriptor() ([]byte, []int) {
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *Term) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *Term) GetPrevious() uint64 {
+	if x != nil {
+		return x.Previous
+	}
+	return 0
+}
+
+func (x *Term) GetFirst() uint64 {
+	if x != nil {
+		return x.First
 	}
 	return 0
 }
@@ -2149,7 +2230,7 @@ type Command struct {
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[12]
+	mi := &file_internal_pb_catalog_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2161,7 +2242,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[12]
+	mi := &file_internal_pb_catalog_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2174,7 +2255,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{12}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Command) GetKind() isCommand_Kind {
@@ -3042,7 +3123,7 @@ type BeginLineage struct {
 
 func (x *BeginLineage) Reset() {
 	*x = BeginLineage{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[13]
+	mi := &file_internal_pb_catalog_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3054,7 +3135,7 @@ func (x *BeginLineage) String() string {
 func (*BeginLineage) ProtoMessage() {}
 
 func (x *BeginLineage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[13]
+	mi := &file_internal_pb_catalog_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3067,7 +3148,7 @@ func (x *BeginLineage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginLineage.ProtoReflect.Descriptor instead.
 func (*BeginLineage) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{13}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *BeginLineage) GetId() uint64 {
@@ -3102,7 +3183,7 @@ type ShardAt struct {
 
 func (x *ShardAt) Reset() {
 	*x = ShardAt{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[14]
+	mi := &file_internal_pb_catalog_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3114,7 +3195,7 @@ func (x *ShardAt) String() string {
 func (*ShardAt) ProtoMessage() {}
 
 func (x *ShardAt) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[14]
+	mi := &file_internal_pb_catalog_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3127,7 +3208,7 @@ func (x *ShardAt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardAt.ProtoReflect.Descriptor instead.
 func (*ShardAt) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{14}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ShardAt) GetShard() uint64 {
@@ -3157,7 +3238,7 @@ type BeginSurvey struct {
 
 func (x *BeginSurvey) Reset() {
 	*x = BeginSurvey{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[15]
+	mi := &file_internal_pb_catalog_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3169,7 +3250,7 @@ func (x *BeginSurvey) String() string {
 func (*BeginSurvey) ProtoMessage() {}
 
 func (x *BeginSurvey) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[15]
+	mi := &file_internal_pb_catalog_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3182,7 +3263,7 @@ func (x *BeginSurvey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginSurvey.ProtoReflect.Descriptor instead.
 func (*BeginSurvey) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{15}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *BeginSurvey) GetRebuild() uint64 {
@@ -3214,7 +3295,7 @@ type FitSurvivor struct {
 
 func (x *FitSurvivor) Reset() {
 	*x = FitSurvivor{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[16]
+	mi := &file_internal_pb_catalog_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3226,7 +3307,7 @@ func (x *FitSurvivor) String() string {
 func (*FitSurvivor) ProtoMessage() {}
 
 func (x *FitSurvivor) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[16]
+	mi := &file_internal_pb_catalog_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3239,7 +3320,7 @@ func (x *FitSurvivor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FitSurvivor.ProtoReflect.Descriptor instead.
 func (*FitSurvivor) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{16}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *FitSurvivor) GetAt() *ShardAt {
@@ -3274,7 +3355,7 @@ type SetEnd struct {
 
 func (x *SetEnd) Reset() {
 	*x = SetEnd{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[17]
+	mi := &file_internal_pb_catalog_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3286,7 +3367,7 @@ func (x *SetEnd) String() string {
 func (*SetEnd) ProtoMessage() {}
 
 func (x *SetEnd) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[17]
+	mi := &file_internal_pb_catalog_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3299,7 +3380,7 @@ func (x *SetEnd) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetEnd.ProtoReflect.Descriptor instead.
 func (*SetEnd) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{17}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *SetEnd) GetAt() *ShardAt {
@@ -3326,7 +3407,7 @@ type SetNodeState struct {
 
 func (x *SetNodeState) Reset() {
 	*x = SetNodeState{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[18]
+	mi := &file_internal_pb_catalog_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3338,7 +3419,7 @@ func (x *SetNodeState) String() string {
 func (*SetNodeState) ProtoMessage() {}
 
 func (x *SetNodeState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[18]
+	mi := &file_internal_pb_catalog_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3351,7 +3432,7 @@ func (x *SetNodeState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetNodeState.ProtoReflect.Descriptor instead.
 func (*SetNodeState) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{18}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *SetNodeState) GetName() string {
@@ -3378,7 +3459,7 @@ type Maintain struct {
 
 func (x *Maintain) Reset() {
 	*x = Maintain{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[19]
+	mi := &file_internal_pb_catalog_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3390,7 +3471,7 @@ func (x *Maintain) String() string {
 func (*Maintain) ProtoMessage() {}
 
 func (x *Maintain) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[19]
+	mi := &file_internal_pb_catalog_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3403,7 +3484,7 @@ func (x *Maintain) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Maintain.ProtoReflect.Descriptor instead.
 func (*Maintain) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{19}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Maintain) GetName() string {
@@ -3433,7 +3514,7 @@ type OpenJob struct {
 
 func (x *OpenJob) Reset() {
 	*x = OpenJob{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[20]
+	mi := &file_internal_pb_catalog_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3445,7 +3526,7 @@ func (x *OpenJob) String() string {
 func (*OpenJob) ProtoMessage() {}
 
 func (x *OpenJob) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[20]
+	mi := &file_internal_pb_catalog_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3458,7 +3539,7 @@ func (x *OpenJob) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenJob.ProtoReflect.Descriptor instead.
 func (*OpenJob) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{20}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *OpenJob) GetJob() *JobRecord {
@@ -3493,7 +3574,7 @@ type StageClaims struct {
 
 func (x *StageClaims) Reset() {
 	*x = StageClaims{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[21]
+	mi := &file_internal_pb_catalog_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3505,7 +3586,7 @@ func (x *StageClaims) String() string {
 func (*StageClaims) ProtoMessage() {}
 
 func (x *StageClaims) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[21]
+	mi := &file_internal_pb_catalog_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3518,7 +3599,7 @@ func (x *StageClaims) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StageClaims.ProtoReflect.Descriptor instead.
 func (*StageClaims) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{21}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *StageClaims) GetPosition() int64 {
@@ -3547,7 +3628,7 @@ type AddTables struct {
 
 func (x *AddTables) Reset() {
 	*x = AddTables{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[22]
+	mi := &file_internal_pb_catalog_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3559,7 +3640,7 @@ func (x *AddTables) String() string {
 func (*AddTables) ProtoMessage() {}
 
 func (x *AddTables) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[22]
+	mi := &file_internal_pb_catalog_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3572,7 +3653,7 @@ func (x *AddTables) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddTables.ProtoReflect.Descriptor instead.
 func (*AddTables) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{22}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *AddTables) GetJob() uint64 {
@@ -3607,7 +3688,7 @@ type AddShards struct {
 
 func (x *AddShards) Reset() {
 	*x = AddShards{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[23]
+	mi := &file_internal_pb_catalog_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3619,7 +3700,7 @@ func (x *AddShards) String() string {
 func (*AddShards) ProtoMessage() {}
 
 func (x *AddShards) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[23]
+	mi := &file_internal_pb_catalog_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3632,7 +3713,7 @@ func (x *AddShards) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddShards.ProtoReflect.Descriptor instead.
 func (*AddShards) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{23}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *AddShards) GetJob() uint64 {
@@ -3673,7 +3754,7 @@ type NewShard struct {
 
 func (x *NewShard) Reset() {
 	*x = NewShard{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[24]
+	mi := &file_internal_pb_catalog_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3685,7 +3766,7 @@ func (x *NewShard) String() string {
 func (*NewShard) ProtoMessage() {}
 
 func (x *NewShard) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[24]
+	mi := &file_internal_pb_catalog_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3698,7 +3779,7 @@ func (x *NewShard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NewShard.ProtoReflect.Descriptor instead.
 func (*NewShard) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{24}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *NewShard) GetStart() []byte {
@@ -3765,7 +3846,7 @@ type Seal struct {
 
 func (x *Seal) Reset() {
 	*x = Seal{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[25]
+	mi := &file_internal_pb_catalog_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3777,7 +3858,7 @@ func (x *Seal) String() string {
 func (*Seal) ProtoMessage() {}
 
 func (x *Seal) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[25]
+	mi := &file_internal_pb_catalog_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3790,7 +3871,7 @@ func (x *Seal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seal.ProtoReflect.Descriptor instead.
 func (*Seal) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{25}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Seal) GetShard() uint64 {
@@ -3841,7 +3922,7 @@ type Exclude struct {
 
 func (x *Exclude) Reset() {
 	*x = Exclude{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[26]
+	mi := &file_internal_pb_catalog_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3853,7 +3934,7 @@ func (x *Exclude) String() string {
 func (*Exclude) ProtoMessage() {}
 
 func (x *Exclude) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[26]
+	mi := &file_internal_pb_catalog_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3866,7 +3947,7 @@ func (x *Exclude) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Exclude.ProtoReflect.Descriptor instead.
 func (*Exclude) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{26}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Exclude) GetShard() uint64 {
@@ -3909,7 +3990,7 @@ type Publish struct {
 
 func (x *Publish) Reset() {
 	*x = Publish{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[27]
+	mi := &file_internal_pb_catalog_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3921,7 +4002,7 @@ func (x *Publish) String() string {
 func (*Publish) ProtoMessage() {}
 
 func (x *Publish) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[27]
+	mi := &file_internal_pb_catalog_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3934,7 +4015,7 @@ func (x *Publish) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Publish.ProtoReflect.Descriptor instead.
 func (*Publish) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{27}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Publish) GetShards() []*ShardAt {
@@ -3961,7 +4042,7 @@ type ReportTables struct {
 
 func (x *ReportTables) Reset() {
 	*x = ReportTables{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[28]
+	mi := &file_internal_pb_catalog_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3973,7 +4054,7 @@ func (x *ReportTables) String() string {
 func (*ReportTables) ProtoMessage() {}
 
 func (x *ReportTables) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[28]
+	mi := &file_internal_pb_catalog_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3986,7 +4067,7 @@ func (x *ReportTables) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportTables.ProtoReflect.Descriptor instead.
 func (*ReportTables) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{28}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ReportTables) GetFirstTables() []uint64 {
@@ -4007,7 +4088,7 @@ type BeginSwaps struct {
 
 func (x *BeginSwaps) Reset() {
 	*x = BeginSwaps{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[29]
+	mi := &file_internal_pb_catalog_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4019,7 +4100,7 @@ func (x *BeginSwaps) String() string {
 func (*BeginSwaps) ProtoMessage() {}
 
 func (x *BeginSwaps) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[29]
+	mi := &file_internal_pb_catalog_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4032,7 +4113,7 @@ func (x *BeginSwaps) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginSwaps.ProtoReflect.Descriptor instead.
 func (*BeginSwaps) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{29}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *BeginSwaps) GetGroups() []*GroupSpan {
@@ -4053,7 +4134,7 @@ type Rebuild struct {
 
 func (x *Rebuild) Reset() {
 	*x = Rebuild{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[30]
+	mi := &file_internal_pb_catalog_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4065,7 +4146,7 @@ func (x *Rebuild) String() string {
 func (*Rebuild) ProtoMessage() {}
 
 func (x *Rebuild) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[30]
+	mi := &file_internal_pb_catalog_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4078,7 +4159,7 @@ func (x *Rebuild) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rebuild.ProtoReflect.Descriptor instead.
 func (*Rebuild) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{30}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Rebuild) GetAt() *ShardAt {
@@ -4107,7 +4188,7 @@ type Retry struct {
 
 func (x *Retry) Reset() {
 	*x = Retry{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[31]
+	mi := &file_internal_pb_catalog_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4119,7 +4200,7 @@ func (x *Retry) String() string {
 func (*Retry) ProtoMessage() {}
 
 func (x *Retry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[31]
+	mi := &file_internal_pb_catalog_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4132,7 +4213,7 @@ func (x *Retry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Retry.ProtoReflect.Descriptor instead.
 func (*Retry) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{31}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Retry) GetJob() uint64 {
@@ -4170,7 +4251,7 @@ type ControlJob struct {
 
 func (x *ControlJob) Reset() {
 	*x = ControlJob{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[32]
+	mi := &file_internal_pb_catalog_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4182,7 +4263,7 @@ func (x *ControlJob) String() string {
 func (*ControlJob) ProtoMessage() {}
 
 func (x *ControlJob) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[32]
+	mi := &file_internal_pb_catalog_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4195,7 +4276,7 @@ func (x *ControlJob) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControlJob.ProtoReflect.Descriptor instead.
 func (*ControlJob) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{32}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ControlJob) GetJob() uint64 {
@@ -4244,7 +4325,7 @@ type AddLocations struct {
 
 func (x *AddLocations) Reset() {
 	*x = AddLocations{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[33]
+	mi := &file_internal_pb_catalog_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4256,7 +4337,7 @@ func (x *AddLocations) String() string {
 func (*AddLocations) ProtoMessage() {}
 
 func (x *AddLocations) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[33]
+	mi := &file_internal_pb_catalog_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4269,7 +4350,7 @@ func (x *AddLocations) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddLocations.ProtoReflect.Descriptor instead.
 func (*AddLocations) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{33}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *AddLocations) GetJob() uint64 {
@@ -4296,7 +4377,7 @@ type FinishJob struct {
 
 func (x *FinishJob) Reset() {
 	*x = FinishJob{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[34]
+	mi := &file_internal_pb_catalog_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4308,7 +4389,7 @@ func (x *FinishJob) String() string {
 func (*FinishJob) ProtoMessage() {}
 
 func (x *FinishJob) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[34]
+	mi := &file_internal_pb_catalog_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4321,7 +4402,7 @@ func (x *FinishJob) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishJob.ProtoReflect.Descriptor instead.
 func (*FinishJob) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{34}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *FinishJob) GetJob() uint64 {
@@ -4348,7 +4429,7 @@ type Exempt struct {
 
 func (x *Exempt) Reset() {
 	*x = Exempt{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[35]
+	mi := &file_internal_pb_catalog_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4360,7 +4441,7 @@ func (x *Exempt) String() string {
 func (*Exempt) ProtoMessage() {}
 
 func (x *Exempt) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[35]
+	mi := &file_internal_pb_catalog_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4373,7 +4454,7 @@ func (x *Exempt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Exempt.ProtoReflect.Descriptor instead.
 func (*Exempt) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{35}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Exempt) GetJob() uint64 {
@@ -4406,7 +4487,7 @@ type Prioritize struct {
 
 func (x *Prioritize) Reset() {
 	*x = Prioritize{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[36]
+	mi := &file_internal_pb_catalog_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4418,7 +4499,7 @@ func (x *Prioritize) String() string {
 func (*Prioritize) ProtoMessage() {}
 
 func (x *Prioritize) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[36]
+	mi := &file_internal_pb_catalog_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4431,7 +4512,7 @@ func (x *Prioritize) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Prioritize.ProtoReflect.Descriptor instead.
 func (*Prioritize) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{36}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Prioritize) GetShards() []uint64 {
@@ -4486,7 +4567,7 @@ type Move struct {
 
 func (x *Move) Reset() {
 	*x = Move{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[37]
+	mi := &file_internal_pb_catalog_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4498,7 +4579,7 @@ func (x *Move) String() string {
 func (*Move) ProtoMessage() {}
 
 func (x *Move) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[37]
+	mi := &file_internal_pb_catalog_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4511,7 +4592,7 @@ func (x *Move) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Move.ProtoReflect.Descriptor instead.
 func (*Move) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{37}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Move) GetAt() *ShardAt {
@@ -4568,7 +4649,7 @@ type Abandon struct {
 
 func (x *Abandon) Reset() {
 	*x = Abandon{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[38]
+	mi := &file_internal_pb_catalog_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4580,7 +4661,7 @@ func (x *Abandon) String() string {
 func (*Abandon) ProtoMessage() {}
 
 func (x *Abandon) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[38]
+	mi := &file_internal_pb_catalog_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4593,7 +4674,7 @@ func (x *Abandon) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Abandon.ProtoReflect.Descriptor instead.
 func (*Abandon) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{38}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Abandon) GetAt() *ShardAt {
@@ -4623,7 +4704,7 @@ type Salvage struct {
 
 func (x *Salvage) Reset() {
 	*x = Salvage{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[39]
+	mi := &file_internal_pb_catalog_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4635,7 +4716,7 @@ func (x *Salvage) String() string {
 func (*Salvage) ProtoMessage() {}
 
 func (x *Salvage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[39]
+	mi := &file_internal_pb_catalog_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4648,7 +4729,7 @@ func (x *Salvage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Salvage.ProtoReflect.Descriptor instead.
 func (*Salvage) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{39}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Salvage) GetAt() *ShardAt {
@@ -4686,7 +4767,7 @@ type UpdateLate struct {
 
 func (x *UpdateLate) Reset() {
 	*x = UpdateLate{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[40]
+	mi := &file_internal_pb_catalog_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4698,7 +4779,7 @@ func (x *UpdateLate) String() string {
 func (*UpdateLate) ProtoMessage() {}
 
 func (x *UpdateLate) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[40]
+	mi := &file_internal_pb_catalog_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4711,7 +4792,7 @@ func (x *UpdateLate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateLate.ProtoReflect.Descriptor instead.
 func (*UpdateLate) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{40}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *UpdateLate) GetShard() uint64 {
@@ -4755,7 +4836,7 @@ type ExchangeLate struct {
 
 func (x *ExchangeLate) Reset() {
 	*x = ExchangeLate{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[41]
+	mi := &file_internal_pb_catalog_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4767,7 +4848,7 @@ func (x *ExchangeLate) String() string {
 func (*ExchangeLate) ProtoMessage() {}
 
 func (x *ExchangeLate) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[41]
+	mi := &file_internal_pb_catalog_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4780,7 +4861,7 @@ func (x *ExchangeLate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExchangeLate.ProtoReflect.Descriptor instead.
 func (*ExchangeLate) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{41}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *ExchangeLate) GetAt() *ShardAt {
@@ -4814,7 +4895,7 @@ type Lead struct {
 
 func (x *Lead) Reset() {
 	*x = Lead{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[42]
+	mi := &file_internal_pb_catalog_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4826,7 +4907,7 @@ func (x *Lead) String() string {
 func (*Lead) ProtoMessage() {}
 
 func (x *Lead) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[42]
+	mi := &file_internal_pb_catalog_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4839,7 +4920,7 @@ func (x *Lead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lead.ProtoReflect.Descriptor instead.
 func (*Lead) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{42}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Lead) GetShard() uint64 {
@@ -4868,7 +4949,7 @@ type Settle struct {
 
 func (x *Settle) Reset() {
 	*x = Settle{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[43]
+	mi := &file_internal_pb_catalog_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4880,7 +4961,7 @@ func (x *Settle) String() string {
 func (*Settle) ProtoMessage() {}
 
 func (x *Settle) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[43]
+	mi := &file_internal_pb_catalog_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4893,7 +4974,7 @@ func (x *Settle) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settle.ProtoReflect.Descriptor instead.
 func (*Settle) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{43}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Settle) GetAt() *ShardAt {
@@ -4930,7 +5011,7 @@ type BeginSplit struct {
 
 func (x *BeginSplit) Reset() {
 	*x = BeginSplit{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[44]
+	mi := &file_internal_pb_catalog_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4942,7 +5023,7 @@ func (x *BeginSplit) String() string {
 func (*BeginSplit) ProtoMessage() {}
 
 func (x *BeginSplit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[44]
+	mi := &file_internal_pb_catalog_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4955,7 +5036,7 @@ func (x *BeginSplit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginSplit.ProtoReflect.Descriptor instead.
 func (*BeginSplit) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{44}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *BeginSplit) GetAt() *ShardAt {
@@ -5000,7 +5081,7 @@ type BeginMerge struct {
 
 func (x *BeginMerge) Reset() {
 	*x = BeginMerge{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[45]
+	mi := &file_internal_pb_catalog_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5012,7 +5093,7 @@ func (x *BeginMerge) String() string {
 func (*BeginMerge) ProtoMessage() {}
 
 func (x *BeginMerge) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[45]
+	mi := &file_internal_pb_catalog_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5025,7 +5106,7 @@ func (x *BeginMerge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginMerge.ProtoReflect.Descriptor instead.
 func (*BeginMerge) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{45}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *BeginMerge) GetLeft() *ShardAt {
@@ -5069,7 +5150,7 @@ type ChangeTable struct {
 
 func (x *ChangeTable) Reset() {
 	*x = ChangeTable{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[46]
+	mi := &file_internal_pb_catalog_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5081,7 +5162,7 @@ func (x *ChangeTable) String() string {
 func (*ChangeTable) ProtoMessage() {}
 
 func (x *ChangeTable) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[46]
+	mi := &file_internal_pb_catalog_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5094,7 +5175,7 @@ func (x *ChangeTable) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeTable.ProtoReflect.Descriptor instead.
 func (*ChangeTable) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{46}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *ChangeTable) GetRequest() *api.ChangeTableRequest {
@@ -5135,13 +5216,14 @@ const file_internal_pb_catalog_proto_rawDesc = "" +
 	"\n" +
 	"unreported\x18\v \x01(\v2\x1e.longshore.internal.UnreportedH\x00R\n" +
 	"unreportedB\x06\n" +
-	"\x04kind\"\x92\n" +
+	"\x04kind\"\xc3\n" +
 	"\n" +
 	"\x06Header\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x19\n" +
 	"\alineage\x18\xb4\x01 \x01(\x06R\alineage\x12/\n" +
 	"\x05forks\x18\xb5\x01 \x03(\v2\x18.longshore.internal.ForkR\x05forks\x12(\n" +
-	"\x0fbefore_lineages\x18\xb6\x01 \x01(\x04R\x0ebeforeLineages\x12\x1a\n" +
+	"\x0fbefore_lineages\x18\xb6\x01 \x01(\x04R\x0ebeforeLineages\x12/\n" +
+	"\x05terms\x18\xb7\x01 \x03(\v2\x18.longshore.internal.TermR\x05terms\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12\x1d\n" +
 	"\n" +
 	"last_table\x18\x03 \x01(\x04R\tlastTable\x12\x1d\n" +
@@ -5341,13 +5423,18 @@ const file_internal_pb_catalog_proto_rawDesc = "" +
 	"doubled_up\x18\n" +
 	" \x01(\x03R\tdoubledUp\x12\x1f\n" +
 	"\vpast_bounds\x18\v \x01(\tR\n" +
-	"pastBounds\"\x85\x01\n" +
+	"pastBounds\"\x9a\x01\n" +
 	"\x05Batch\x12\x17\n" +
 	"\aunix_ms\x18\x01 \x01(\x03R\x06unixMs\x127\n" +
 	"\bcommands\x18\x02 \x03(\v2\x1b.longshore.internal.CommandR\bcommands\x12\x14\n" +
 	"\x05token\x18\n" +
 	" \x01(\x06R\x05token\x12\x14\n" +
-	"\x05since\x18\v \x01(\x04R\x05since\"\x82\x19\n" +
+	"\x05since\x18\v \x01(\x04R\x05since\x12\x13\n" +
+	"\x04term\x18\xb7\x01 \x01(\x06R\x04term\"H\n" +
+	"\x04Term\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1a\n" +
+	"\bprevious\x18\x02 \x01(\x04R\bprevious\x12\x14\n" +
+	"\x05first\x18\x03 \x01(\x04R\x05first\"\x82\x19\n" +
 	"\aCommand\x12\x16\n" +
 	"\x05found\x18\x01 \x01(\x06H\x00R\x05found\x12<\n" +
 	"\bregister\x18\x02 \x01(\v2\x1e.longshore.internal.NodeRecordH\x00R\bregister\x12H\n" +
@@ -5600,7 +5687,7 @@ func file_internal_pb_catalog_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_pb_catalog_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_internal_pb_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 48)
+var file_internal_pb_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 49)
 var file_internal_pb_catalog_proto_goTypes = []any{
 	(NodeRecord_State)(0),             // 0: longshore.internal.NodeRecord.State
 	(TableRecord_State)(0),            // 1: longshore.internal.TableRecord.State
@@ -5618,188 +5705,190 @@ var file_internal_pb_catalog_proto_goTypes = []any{
 	(*Cancelling)(nil),                // 13: longshore.internal.Cancelling
 	(*Outcome)(nil),                   // 14: longshore.internal.Outcome
 	(*Batch)(nil),                     // 15: longshore.internal.Batch
-	(*Command)(nil),                   // 16: longshore.internal.Command
-	(*BeginLineage)(nil),              // 17: longshore.internal.BeginLineage
-	(*ShardAt)(nil),                   // 18: longshore.internal.ShardAt
-	(*BeginSurvey)(nil),               // 19: longshore.internal.BeginSurvey
-	(*FitSurvivor)(nil),               // 20: longshore.internal.FitSurvivor
-	(*SetEnd)(nil),                    // 21: longshore.internal.SetEnd
-	(*SetNodeState)(nil),              // 22: longshore.internal.SetNodeState
-	(*Maintain)(nil),                  // 23: longshore.internal.Maintain
-	(*OpenJob)(nil),                   // 24: longshore.internal.OpenJob
-	(*StageClaims)(nil),               // 25: longshore.internal.StageClaims
-	(*AddTables)(nil),                 // 26: longshore.internal.AddTables
-	(*AddShards)(nil),                 // 27: longshore.internal.AddShards
-	(*NewShard)(nil),                  // 28: longshore.internal.NewShard
-	(*Seal)(nil),                      // 29: longshore.internal.Seal
-	(*Exclude)(nil),                   // 30: longshore.internal.Exclude
-	(*Publish)(nil),                   // 31: longshore.internal.Publish
-	(*ReportTables)(nil),              // 32: longshore.internal.ReportTables
-	(*BeginSwaps)(nil),                // 33: longshore.internal.BeginSwaps
-	(*Rebuild)(nil),                   // 34: longshore.internal.Rebuild
-	(*Retry)(nil),                     // 35: longshore.internal.Retry
-	(*ControlJob)(nil),                // 36: longshore.internal.ControlJob
-	(*AddLocations)(nil),              // 37: longshore.internal.AddLocations
-	(*FinishJob)(nil),                 // 38: longshore.internal.FinishJob
-	(*Exempt)(nil),                    // 39: longshore.internal.Exempt
-	(*Prioritize)(nil),                // 40: longshore.internal.Prioritize
-	(*Move)(nil),                      // 41: longshore.internal.Move
-	(*Abandon)(nil),                   // 42: longshore.internal.Abandon
-	(*Salvage)(nil),                   // 43: longshore.internal.Salvage
-	(*UpdateLate)(nil),                // 44: longshore.internal.UpdateLate
-	(*ExchangeLate)(nil),              // 45: longshore.internal.ExchangeLate
-	(*Lead)(nil),                      // 46: longshore.internal.Lead
-	(*Settle)(nil),                    // 47: longshore.internal.Settle
-	(*BeginSplit)(nil),                // 48: longshore.internal.BeginSplit
-	(*BeginMerge)(nil),                // 49: longshore.internal.BeginMerge
-	(*ChangeTable)(nil),               // 50: longshore.internal.ChangeTable
-	nil,                               // 51: longshore.internal.Exclude.ReasonsEntry
-	(*Shard)(nil),                     // 52: longshore.internal.Shard
-	(*Fork)(nil),                      // 53: longshore.internal.Fork
-	(*api.Revocation)(nil),            // 54: longshore.v1.Revocation
-	(*KeySpan)(nil),                   // 55: longshore.internal.KeySpan
-	(*ShardSet)(nil),                  // 56: longshore.internal.ShardSet
-	(*Totals)(nil),                    // 57: longshore.internal.Totals
-	(api.Reason)(0),                   // 58: longshore.v1.Reason
-	(*api.Versions)(nil),              // 59: longshore.v1.Versions
-	(*GroupSpan)(nil),                 // 60: longshore.internal.GroupSpan
-	(api.Preference)(0),               // 61: longshore.v1.Preference
-	(*api.RestoreRequest)(nil),        // 62: longshore.v1.RestoreRequest
-	(*api.Moves)(nil),                 // 63: longshore.v1.Moves
-	(*api.Traffic)(nil),               // 64: longshore.v1.Traffic
-	(*api.Selection)(nil),             // 65: longshore.v1.Selection
-	(*api.Rank)(nil),                  // 66: longshore.v1.Rank
-	(*BackupRecord)(nil),              // 67: longshore.internal.BackupRecord
-	(*api.MissingTables)(nil),         // 68: longshore.v1.MissingTables
-	(*api.Balance)(nil),               // 69: longshore.v1.Balance
-	(*Copy)(nil),                      // 70: longshore.internal.Copy
-	(*RevocationList)(nil),            // 71: longshore.internal.RevocationList
-	(*StepBackup)(nil),                // 72: longshore.internal.StepBackup
-	(*Content)(nil),                   // 73: longshore.internal.Content
-	(*Replica)(nil),                   // 74: longshore.internal.Replica
-	(api.ControlJobRequest_Action)(0), // 75: longshore.v1.ControlJobRequest.Action
-	(Urgency)(0),                      // 76: longshore.internal.Urgency
-	(*api.ChangeTableRequest)(nil),    // 77: longshore.v1.ChangeTableRequest
+	(*Term)(nil),                      // 16: longshore.internal.Term
+	(*Command)(nil),                   // 17: longshore.internal.Command
+	(*BeginLineage)(nil),              // 18: longshore.internal.BeginLineage
+	(*ShardAt)(nil),                   // 19: longshore.internal.ShardAt
+	(*BeginSurvey)(nil),               // 20: longshore.internal.BeginSurvey
+	(*FitSurvivor)(nil),               // 21: longshore.internal.FitSurvivor
+	(*SetEnd)(nil),                    // 22: longshore.internal.SetEnd
+	(*SetNodeState)(nil),              // 23: longshore.internal.SetNodeState
+	(*Maintain)(nil),                  // 24: longshore.internal.Maintain
+	(*OpenJob)(nil),                   // 25: longshore.internal.OpenJob
+	(*StageClaims)(nil),               // 26: longshore.internal.StageClaims
+	(*AddTables)(nil),                 // 27: longshore.internal.AddTables
+	(*AddShards)(nil),                 // 28: longshore.internal.AddShards
+	(*NewShard)(nil),                  // 29: longshore.internal.NewShard
+	(*Seal)(nil),                      // 30: longshore.internal.Seal
+	(*Exclude)(nil),                   // 31: longshore.internal.Exclude
+	(*Publish)(nil),                   // 32: longshore.internal.Publish
+	(*ReportTables)(nil),              // 33: longshore.internal.ReportTables
+	(*BeginSwaps)(nil),                // 34: longshore.internal.BeginSwaps
+	(*Rebuild)(nil),                   // 35: longshore.internal.Rebuild
+	(*Retry)(nil),                     // 36: longshore.internal.Retry
+	(*ControlJob)(nil),                // 37: longshore.internal.ControlJob
+	(*AddLocations)(nil),              // 38: longshore.internal.AddLocations
+	(*FinishJob)(nil),                 // 39: longshore.internal.FinishJob
+	(*Exempt)(nil),                    // 40: longshore.internal.Exempt
+	(*Prioritize)(nil),                // 41: longshore.internal.Prioritize
+	(*Move)(nil),                      // 42: longshore.internal.Move
+	(*Abandon)(nil),                   // 43: longshore.internal.Abandon
+	(*Salvage)(nil),                   // 44: longshore.internal.Salvage
+	(*UpdateLate)(nil),                // 45: longshore.internal.UpdateLate
+	(*ExchangeLate)(nil),              // 46: longshore.internal.ExchangeLate
+	(*Lead)(nil),                      // 47: longshore.internal.Lead
+	(*Settle)(nil),                    // 48: longshore.internal.Settle
+	(*BeginSplit)(nil),                // 49: longshore.internal.BeginSplit
+	(*BeginMerge)(nil),                // 50: longshore.internal.BeginMerge
+	(*ChangeTable)(nil),               // 51: longshore.internal.ChangeTable
+	nil,                               // 52: longshore.internal.Exclude.ReasonsEntry
+	(*Shard)(nil),                     // 53: longshore.internal.Shard
+	(*Fork)(nil),                      // 54: longshore.internal.Fork
+	(*api.Revocation)(nil),            // 55: longshore.v1.Revocation
+	(*KeySpan)(nil),                   // 56: longshore.internal.KeySpan
+	(*ShardSet)(nil),                  // 57: longshore.internal.ShardSet
+	(*Totals)(nil),                    // 58: longshore.internal.Totals
+	(api.Reason)(0),                   // 59: longshore.v1.Reason
+	(*api.Versions)(nil),              // 60: longshore.v1.Versions
+	(*GroupSpan)(nil),                 // 61: longshore.internal.GroupSpan
+	(api.Preference)(0),               // 62: longshore.v1.Preference
+	(*api.RestoreRequest)(nil),        // 63: longshore.v1.RestoreRequest
+	(*api.Moves)(nil),                 // 64: longshore.v1.Moves
+	(*api.Traffic)(nil),               // 65: longshore.v1.Traffic
+	(*api.Selection)(nil),             // 66: longshore.v1.Selection
+	(*api.Rank)(nil),                  // 67: longshore.v1.Rank
+	(*BackupRecord)(nil),              // 68: longshore.internal.BackupRecord
+	(*api.MissingTables)(nil),         // 69: longshore.v1.MissingTables
+	(*api.Balance)(nil),               // 70: longshore.v1.Balance
+	(*Copy)(nil),                      // 71: longshore.internal.Copy
+	(*RevocationList)(nil),            // 72: longshore.internal.RevocationList
+	(*StepBackup)(nil),                // 73: longshore.internal.StepBackup
+	(*Content)(nil),                   // 74: longshore.internal.Content
+	(*Replica)(nil),                   // 75: longshore.internal.Replica
+	(api.ControlJobRequest_Action)(0), // 76: longshore.v1.ControlJobRequest.Action
+	(Urgency)(0),                      // 77: longshore.internal.Urgency
+	(*api.ChangeTableRequest)(nil),    // 78: longshore.v1.ChangeTableRequest
 }
 var file_internal_pb_catalog_proto_depIdxs = []int32{
 	5,   // 0: longshore.internal.Record.header:type_name -> longshore.internal.Header
 	10,  // 1: longshore.internal.Record.node:type_name -> longshore.internal.NodeRecord
 	12,  // 2: longshore.internal.Record.job:type_name -> longshore.internal.JobRecord
 	11,  // 3: longshore.internal.Record.table:type_name -> longshore.internal.TableRecord
-	52,  // 4: longshore.internal.Record.shard:type_name -> longshore.internal.Shard
+	53,  // 4: longshore.internal.Record.shard:type_name -> longshore.internal.Shard
 	11,  // 5: longshore.internal.Record.abandoned_table:type_name -> longshore.internal.TableRecord
 	6,   // 6: longshore.internal.Record.unreported:type_name -> longshore.internal.Unreported
-	53,  // 7: longshore.internal.Header.forks:type_name -> longshore.internal.Fork
-	8,   // 8: longshore.internal.Header.answers:type_name -> longshore.internal.Answer
-	54,  // 9: longshore.internal.Header.revocations:type_name -> longshore.v1.Revocation
-	55,  // 10: longshore.internal.Header.unknown:type_name -> longshore.internal.KeySpan
-	7,   // 11: longshore.internal.Header.dismissed:type_name -> longshore.internal.Dismissed
-	55,  // 12: longshore.internal.Header.untraced:type_name -> longshore.internal.KeySpan
-	55,  // 13: longshore.internal.Header.passed_over:type_name -> longshore.internal.KeySpan
-	56,  // 14: longshore.internal.Header.published:type_name -> longshore.internal.ShardSet
-	57,  // 15: longshore.internal.Unreported.verified:type_name -> longshore.internal.Totals
-	9,   // 16: longshore.internal.Answer.refusal:type_name -> longshore.internal.Refusal
-	58,  // 17: longshore.internal.Refusal.reason:type_name -> longshore.v1.Reason
-	0,   // 18: longshore.internal.NodeRecord.state:type_name -> longshore.internal.NodeRecord.State
-	59,  // 19: longshore.internal.NodeRecord.versions:type_name -> longshore.v1.Versions
-	1,   // 20: longshore.internal.TableRecord.state:type_name -> longshore.internal.TableRecord.State
-	60,  // 21: longshore.internal.TableRecord.swap:type_name -> longshore.internal.GroupSpan
-	57,  // 22: longshore.internal.TableRecord.read_back:type_name -> longshore.internal.Totals
-	2,   // 23: longshore.internal.JobRecord.state:type_name -> longshore.internal.JobRecord.State
-	61,  // 24: longshore.internal.JobRecord.prefer:type_name -> longshore.v1.Preference
-	62,  // 25: longshore.internal.JobRecord.request:type_name -> longshore.v1.RestoreRequest
-	63,  // 26: longshore.internal.JobRecord.moves:type_name -> longshore.v1.Moves
-	57,  // 27: longshore.internal.JobRecord.verified:type_name -> longshore.internal.Totals
-	64,  // 28: longshore.internal.JobRecord.traffic:type_name -> longshore.v1.Traffic
-	14,  // 29: longshore.internal.JobRecord.outcome:type_name -> longshore.internal.Outcome
-	65,  // 30: longshore.internal.JobRecord.selection:type_name -> longshore.v1.Selection
-	66,  // 31: longshore.internal.JobRecord.ranks:type_name -> longshore.v1.Rank
-	67,  // 32: longshore.internal.JobRecord.backup:type_name -> longshore.internal.BackupRecord
-	68,  // 33: longshore.internal.JobRecord.backup_lacks:type_name -> longshore.v1.MissingTables
-	13,  // 34: longshore.internal.JobRecord.cancelling:type_name -> longshore.internal.Cancelling
-	64,  // 35: longshore.internal.Outcome.traffic:type_name -> longshore.v1.Traffic
-	69,  // 36: longshore.internal.Outcome.balance:type_name -> longshore.v1.Balance
-	16,  // 37: longshore.internal.Batch.commands:type_name -> longshore.internal.Command
-	10,  // 38: longshore.internal.Command.register:type_name -> longshore.internal.NodeRecord
-	22,  // 39: longshore.internal.Command.set_node_state:type_name -> longshore.internal.SetNodeState
-	17,  // 40: longshore.internal.Command.begin_lineage:type_name -> longshore.internal.BeginLineage
-	19,  // 41: longshore.internal.Command.begin_survey:type_name -> longshore.internal.BeginSurvey
-	70,  // 42: longshore.internal.Command.adopt:type_name -> longshore.internal.Copy
-	48,  // 43: longshore.internal.Command.split_unconfirmed:type_name -> longshore.internal.BeginSplit
-	25,  // 44: longshore.internal.Command.stage_claims:type_name -> longshore.internal.StageClaims
-	24,  // 45: longshore.internal.Command.open_job:type_name -> longshore.internal.OpenJob
-	26,  // 46: longshore.internal.Command.add_tables:type_name -> longshore.internal.AddTables
-	27,  // 47: longshore.internal.Command.add_shards:type_name -> longshore.internal.AddShards
-	29,  // 48: longshore.internal.Command.seal:type_name -> longshore.internal.Seal
-	30,  // 49: longshore.internal.Command.exclude:type_name -> longshore.internal.Exclude
-	31,  // 50: longshore.internal.Command.publish:type_name -> longshore.internal.Publish
-	34,  // 51: longshore.internal.Command.rebuild:type_name -> longshore.internal.Rebuild
-	35,  // 52: longshore.internal.Command.retry:type_name -> longshore.internal.Retry
-	36,  // 53: longshore.internal.Command.control_job:type_name -> longshore.internal.ControlJob
-	38,  // 54: longshore.internal.Command.finish_job:type_name -> longshore.internal.FinishJob
-	39,  // 55: longshore.internal.Command.exempt:type_name -> longshore.internal.Exempt
-	40,  // 56: longshore.internal.Command.prioritize:type_name -> longshore.internal.Prioritize
-	37,  // 57: longshore.internal.Command.add_locations:type_name -> longshore.internal.AddLocations
-	23,  // 58: longshore.internal.Command.maintain:type_name -> longshore.internal.Maintain
-	71,  // 59: longshore.internal.Command.revoke:type_name -> longshore.internal.RevocationList
-	18,  // 60: longshore.internal.Command.settle_fences:type_name -> longshore.internal.ShardAt
-	41,  // 61: longshore.internal.Command.move:type_name -> longshore.internal.Move
-	46,  // 62: longshore.internal.Command.lead:type_name -> longshore.internal.Lead
-	47,  // 63: longshore.internal.Command.settle:type_name -> longshore.internal.Settle
-	48,  // 64: longshore.internal.Command.begin_split:type_name -> longshore.internal.BeginSplit
-	49,  // 65: longshore.internal.Command.begin_merge:type_name -> longshore.internal.BeginMerge
-	18,  // 66: longshore.internal.Command.commit_merge:type_name -> longshore.internal.ShardAt
-	18,  // 67: longshore.internal.Command.abort_merge:type_name -> longshore.internal.ShardAt
-	18,  // 68: longshore.internal.Command.revoke_merge:type_name -> longshore.internal.ShardAt
-	18,  // 69: longshore.internal.Command.waive:type_name -> longshore.internal.ShardAt
-	18,  // 70: longshore.internal.Command.end_waiver:type_name -> longshore.internal.ShardAt
-	42,  // 71: longshore.internal.Command.abandon:type_name -> longshore.internal.Abandon
-	21,  // 72: longshore.internal.Command.set_end:type_name -> longshore.internal.SetEnd
-	43,  // 73: longshore.internal.Command.salvage:type_name -> longshore.internal.Salvage
-	20,  // 74: longshore.internal.Command.fit_survivor:type_name -> longshore.internal.FitSurvivor
-	44,  // 75: longshore.internal.Command.update_late:type_name -> longshore.internal.UpdateLate
-	45,  // 76: longshore.internal.Command.exchange_late:type_name -> longshore.internal.ExchangeLate
-	50,  // 77: longshore.internal.Command.change_table:type_name -> longshore.internal.ChangeTable
-	9,   // 78: longshore.internal.Command.refuse:type_name -> longshore.internal.Refusal
-	32,  // 79: longshore.internal.Command.report_tables:type_name -> longshore.internal.ReportTables
-	33,  // 80: longshore.internal.Command.begin_swaps:type_name -> longshore.internal.BeginSwaps
-	12,  // 81: longshore.internal.Command.open_backup:type_name -> longshore.internal.JobRecord
-	72,  // 82: longshore.internal.Command.step_backup:type_name -> longshore.internal.StepBackup
-	18,  // 83: longshore.internal.FitSurvivor.at:type_name -> longshore.internal.ShardAt
-	18,  // 84: longshore.internal.FitSurvivor.neighbours:type_name -> longshore.internal.ShardAt
-	18,  // 85: longshore.internal.SetEnd.at:type_name -> longshore.internal.ShardAt
-	0,   // 86: longshore.internal.SetNodeState.state:type_name -> longshore.internal.NodeRecord.State
-	12,  // 87: longshore.internal.OpenJob.job:type_name -> longshore.internal.JobRecord
-	11,  // 88: longshore.internal.AddTables.tables:type_name -> longshore.internal.TableRecord
-	28,  // 89: longshore.internal.AddShards.shards:type_name -> longshore.internal.NewShard
-	73,  // 90: longshore.internal.NewShard.content:type_name -> longshore.internal.Content
-	74,  // 91: longshore.internal.Seal.replicas:type_name -> longshore.internal.Replica
-	57,  // 92: longshore.internal.Seal.read_back:type_name -> longshore.internal.Totals
-	64,  // 93: longshore.internal.Seal.traffic:type_name -> longshore.v1.Traffic
-	51,  // 94: longshore.internal.Exclude.reasons:type_name -> longshore.internal.Exclude.ReasonsEntry
-	18,  // 95: longshore.internal.Publish.shards:type_name -> longshore.internal.ShardAt
-	60,  // 96: longshore.internal.BeginSwaps.groups:type_name -> longshore.internal.GroupSpan
-	18,  // 97: longshore.internal.Rebuild.at:type_name -> longshore.internal.ShardAt
-	75,  // 98: longshore.internal.ControlJob.action:type_name -> longshore.v1.ControlJobRequest.Action
-	61,  // 99: longshore.internal.ControlJob.prefer:type_name -> longshore.v1.Preference
-	14,  // 100: longshore.internal.FinishJob.outcome:type_name -> longshore.internal.Outcome
-	66,  // 101: longshore.internal.Prioritize.ranks:type_name -> longshore.v1.Rank
-	18,  // 102: longshore.internal.Move.at:type_name -> longshore.internal.ShardAt
-	3,   // 103: longshore.internal.Move.cause:type_name -> longshore.internal.Move.Cause
-	18,  // 104: longshore.internal.Abandon.at:type_name -> longshore.internal.ShardAt
-	18,  // 105: longshore.internal.Salvage.at:type_name -> longshore.internal.ShardAt
-	76,  // 106: longshore.internal.UpdateLate.urgency:type_name -> longshore.internal.Urgency
-	18,  // 107: longshore.internal.ExchangeLate.at:type_name -> longshore.internal.ShardAt
-	18,  // 108: longshore.internal.Settle.at:type_name -> longshore.internal.ShardAt
-	18,  // 109: longshore.internal.BeginSplit.at:type_name -> longshore.internal.ShardAt
-	18,  // 110: longshore.internal.BeginMerge.left:type_name -> longshore.internal.ShardAt
-	18,  // 111: longshore.internal.BeginMerge.right:type_name -> longshore.internal.ShardAt
-	77,  // 112: longshore.internal.ChangeTable.request:type_name -> longshore.v1.ChangeTableRequest
-	113, // [113:113] is the sub-list for method output_type
-	113, // [113:113] is the sub-list for method input_type
-	113, // [113:113] is the sub-list for extension type_name
-	113, // [113:113] is the sub-list for extension extendee
-	0,   // [0:113] is the sub-list for field type_name
+	54,  // 7: longshore.internal.Header.forks:type_name -> longshore.internal.Fork
+	16,  // 8: longshore.internal.Header.terms:type_name -> longshore.internal.Term
+	8,   // 9: longshore.internal.Header.answers:type_name -> longshore.internal.Answer
+	55,  // 10: longshore.internal.Header.revocations:type_name -> longshore.v1.Revocation
+	56,  // 11: longshore.internal.Header.unknown:type_name -> longshore.internal.KeySpan
+	7,   // 12: longshore.internal.Header.dismissed:type_name -> longshore.internal.Dismissed
+	56,  // 13: longshore.internal.Header.untraced:type_name -> longshore.internal.KeySpan
+	56,  // 14: longshore.internal.Header.passed_over:type_name -> longshore.internal.KeySpan
+	57,  // 15: longshore.internal.Header.published:type_name -> longshore.internal.ShardSet
+	58,  // 16: longshore.internal.Unreported.verified:type_name -> longshore.internal.Totals
+	9,   // 17: longshore.internal.Answer.refusal:type_name -> longshore.internal.Refusal
+	59,  // 18: longshore.internal.Refusal.reason:type_name -> longshore.v1.Reason
+	0,   // 19: longshore.internal.NodeRecord.state:type_name -> longshore.internal.NodeRecord.State
+	60,  // 20: longshore.internal.NodeRecord.versions:type_name -> longshore.v1.Versions
+	1,   // 21: longshore.internal.TableRecord.state:type_name -> longshore.internal.TableRecord.State
+	61,  // 22: longshore.internal.TableRecord.swap:type_name -> longshore.internal.GroupSpan
+	58,  // 23: longshore.internal.TableRecord.read_back:type_name -> longshore.internal.Totals
+	2,   // 24: longshore.internal.JobRecord.state:type_name -> longshore.internal.JobRecord.State
+	62,  // 25: longshore.internal.JobRecord.prefer:type_name -> longshore.v1.Preference
+	63,  // 26: longshore.internal.JobRecord.request:type_name -> longshore.v1.RestoreRequest
+	64,  // 27: longshore.internal.JobRecord.moves:type_name -> longshore.v1.Moves
+	58,  // 28: longshore.internal.JobRecord.verified:type_name -> longshore.internal.Totals
+	65,  // 29: longshore.internal.JobRecord.traffic:type_name -> longshore.v1.Traffic
+	14,  // 30: longshore.internal.JobRecord.outcome:type_name -> longshore.internal.Outcome
+	66,  // 31: longshore.internal.JobRecord.selection:type_name -> longshore.v1.Selection
+	67,  // 32: longshore.internal.JobRecord.ranks:type_name -> longshore.v1.Rank
+	68,  // 33: longshore.internal.JobRecord.backup:type_name -> longshore.internal.BackupRecord
+	69,  // 34: longshore.internal.JobRecord.backup_lacks:type_name -> longshore.v1.MissingTables
+	13,  // 35: longshore.internal.JobRecord.cancelling:type_name -> longshore.internal.Cancelling
+	65,  // 36: longshore.internal.Outcome.traffic:type_name -> longshore.v1.Traffic
+	70,  // 37: longshore.internal.Outcome.balance:type_name -> longshore.v1.Balance
+	17,  // 38: longshore.internal.Batch.commands:type_name -> longshore.internal.Command
+	10,  // 39: longshore.internal.Command.register:type_name -> longshore.internal.NodeRecord
+	23,  // 40: longshore.internal.Command.set_node_state:type_name -> longshore.internal.SetNodeState
+	18,  // 41: longshore.internal.Command.begin_lineage:type_name -> longshore.internal.BeginLineage
+	20,  // 42: longshore.internal.Command.begin_survey:type_name -> longshore.internal.BeginSurvey
+	71,  // 43: longshore.internal.Command.adopt:type_name -> longshore.internal.Copy
+	49,  // 44: longshore.internal.Command.split_unconfirmed:type_name -> longshore.internal.BeginSplit
+	26,  // 45: longshore.internal.Command.stage_claims:type_name -> longshore.internal.StageClaims
+	25,  // 46: longshore.internal.Command.open_job:type_name -> longshore.internal.OpenJob
+	27,  // 47: longshore.internal.Command.add_tables:type_name -> longshore.internal.AddTables
+	28,  // 48: longshore.internal.Command.add_shards:type_name -> longshore.internal.AddShards
+	30,  // 49: longshore.internal.Command.seal:type_name -> longshore.internal.Seal
+	31,  // 50: longshore.internal.Command.exclude:type_name -> longshore.internal.Exclude
+	32,  // 51: longshore.internal.Command.publish:type_name -> longshore.internal.Publish
+	35,  // 52: longshore.internal.Command.rebuild:type_name -> longshore.internal.Rebuild
+	36,  // 53: longshore.internal.Command.retry:type_name -> longshore.internal.Retry
+	37,  // 54: longshore.internal.Command.control_job:type_name -> longshore.internal.ControlJob
+	39,  // 55: longshore.internal.Command.finish_job:type_name -> longshore.internal.FinishJob
+	40,  // 56: longshore.internal.Command.exempt:type_name -> longshore.internal.Exempt
+	41,  // 57: longshore.internal.Command.prioritize:type_name -> longshore.internal.Prioritize
+	38,  // 58: longshore.internal.Command.add_locations:type_name -> longshore.internal.AddLocations
+	24,  // 59: longshore.internal.Command.maintain:type_name -> longshore.internal.Maintain
+	72,  // 60: longshore.internal.Command.revoke:type_name -> longshore.internal.RevocationList
+	19,  // 61: longshore.internal.Command.settle_fences:type_name -> longshore.internal.ShardAt
+	42,  // 62: longshore.internal.Command.move:type_name -> longshore.internal.Move
+	47,  // 63: longshore.internal.Command.lead:type_name -> longshore.internal.Lead
+	48,  // 64: longshore.internal.Command.settle:type_name -> longshore.internal.Settle
+	49,  // 65: longshore.internal.Command.begin_split:type_name -> longshore.internal.BeginSplit
+	50,  // 66: longshore.internal.Command.begin_merge:type_name -> longshore.internal.BeginMerge
+	19,  // 67: longshore.internal.Command.commit_merge:type_name -> longshore.internal.ShardAt
+	19,  // 68: longshore.internal.Command.abort_merge:type_name -> longshore.internal.ShardAt
+	19,  // 69: longshore.internal.Command.revoke_merge:type_name -> longshore.internal.ShardAt
+	19,  // 70: longshore.internal.Command.waive:type_name -> longshore.internal.ShardAt
+	19,  // 71: longshore.internal.Command.end_waiver:type_name -> longshore.internal.ShardAt
+	43,  // 72: longshore.internal.Command.abandon:type_name -> longshore.internal.Abandon
+	22,  // 73: longshore.internal.Command.set_end:type_name -> longshore.internal.SetEnd
+	44,  // 74: longshore.internal.Command.salvage:type_name -> longshore.internal.Salvage
+	21,  // 75: longshore.internal.Command.fit_survivor:type_name -> longshore.internal.FitSurvivor
+	45,  // 76: longshore.internal.Command.update_late:type_name -> longshore.internal.UpdateLate
+	46,  // 77: longshore.internal.Command.exchange_late:type_name -> longshore.internal.ExchangeLate
+	51,  // 78: longshore.internal.Command.change_table:type_name -> longshore.internal.ChangeTable
+	9,   // 79: longshore.internal.Command.refuse:type_name -> longshore.internal.Refusal
+	33,  // 80: longshore.internal.Command.report_tables:type_name -> longshore.internal.ReportTables
+	34,  // 81: longshore.internal.Command.begin_swaps:type_name -> longshore.internal.BeginSwaps
+	12,  // 82: longshore.internal.Command.open_backup:type_name -> longshore.internal.JobRecord
+	73,  // 83: longshore.internal.Command.step_backup:type_name -> longshore.internal.StepBackup
+	19,  // 84: longshore.internal.FitSurvivor.at:type_name -> longshore.internal.ShardAt
+	19,  // 85: longshore.internal.FitSurvivor.neighbours:type_name -> longshore.internal.ShardAt
+	19,  // 86: longshore.internal.SetEnd.at:type_name -> longshore.internal.ShardAt
+	0,   // 87: longshore.internal.SetNodeState.state:type_name -> longshore.internal.NodeRecord.State
+	12,  // 88: longshore.internal.OpenJob.job:type_name -> longshore.internal.JobRecord
+	11,  // 89: longshore.internal.AddTables.tables:type_name -> longshore.internal.TableRecord
+	29,  // 90: longshore.internal.AddShards.shards:type_name -> longshore.internal.NewShard
+	74,  // 91: longshore.internal.NewShard.content:type_name -> longshore.internal.Content
+	75,  // 92: longshore.internal.Seal.replicas:type_name -> longshore.internal.Replica
+	58,  // 93: longshore.internal.Seal.read_back:type_name -> longshore.internal.Totals
+	65,  // 94: longshore.internal.Seal.traffic:type_name -> longshore.v1.Traffic
+	52,  // 95: longshore.internal.Exclude.reasons:type_name -> longshore.internal.Exclude.ReasonsEntry
+	19,  // 96: longshore.internal.Publish.shards:type_name -> longshore.internal.ShardAt
+	61,  // 97: longshore.internal.BeginSwaps.groups:type_name -> longshore.internal.GroupSpan
+	19,  // 98: longshore.internal.Rebuild.at:type_name -> longshore.internal.ShardAt
+	76,  // 99: longshore.internal.ControlJob.action:type_name -> longshore.v1.ControlJobRequest.Action
+	62,  // 100: longshore.internal.ControlJob.prefer:type_name -> longshore.v1.Preference
+	14,  // 101: longshore.internal.FinishJob.outcome:type_name -> longshore.internal.Outcome
+	67,  // 102: longshore.internal.Prioritize.ranks:type_name -> longshore.v1.Rank
+	19,  // 103: longshore.internal.Move.at:type_name -> longshore.internal.ShardAt
+	3,   // 104: longshore.internal.Move.cause:type_name -> longshore.internal.Move.Cause
+	19,  // 105: longshore.internal.Abandon.at:type_name -> longshore.internal.ShardAt
+	19,  // 106: longshore.internal.Salvage.at:type_name -> longshore.internal.ShardAt
+	77,  // 107: longshore.internal.UpdateLate.urgency:type_name -> longshore.internal.Urgency
+	19,  // 108: longshore.internal.ExchangeLate.at:type_name -> longshore.internal.ShardAt
+	19,  // 109: longshore.internal.Settle.at:type_name -> longshore.internal.ShardAt
+	19,  // 110: longshore.internal.BeginSplit.at:type_name -> longshore.internal.ShardAt
+	19,  // 111: longshore.internal.BeginMerge.left:type_name -> longshore.internal.ShardAt
+	19,  // 112: longshore.internal.BeginMerge.right:type_name -> longshore.internal.ShardAt
+	78,  // 113: longshore.internal.ChangeTable.request:type_name -> longshore.v1.ChangeTableRequest
+	114, // [114:114] is the sub-list for method output_type
+	114, // [114:114] is the sub-list for method input_type
+	114, // [114:114] is the sub-list for extension type_name
+	114, // [114:114] is the sub-list for extension extendee
+	0,   // [0:114] is the sub-list for field type_name
 }
 
 func init() { file_internal_pb_catalog_proto_init() }
@@ -5820,7 +5909,7 @@ func file_internal_pb_catalog_proto_init() {
 		(*Record_AbandonedTable)(nil),
 		(*Record_Unreported)(nil),
 	}
-	file_internal_pb_catalog_proto_msgTypes[12].OneofWrappers = []any{
+	file_internal_pb_catalog_proto_msgTypes[13].OneofWrappers = []any{
 		(*Command_Found)(nil),
 		(*Command_Register)(nil),
 		(*Command_SetNodeState)(nil),
@@ -5883,7 +5972,7 @@ func file_internal_pb_catalog_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_pb_catalog_proto_rawDesc), len(file_internal_pb_catalog_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   48,
+			NumMessages:   49,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -223,6 +223,11 @@ type Hello struct {
 	SeenGen uint64 `protobuf:"varint,100,opt,name=seen_gen,json=seenGen,proto3" json:"seen_gen,omitempty"`
 	// Its replicas, until the disk has a lineage: see catalog.Overlooks.
 	Copies []*Copy `protobuf:"bytes,181,rep,name=copies,proto3" json:"copies,omitempty"`
+	// The term and revision of the last orders that the disk has had, whether or not it acted on them.
+	HeardTerm     uint64 `protobuf:"fixed64,182,opt,name=heard_term,json=heardTerm,proto3" json:"heard_term,omitempty"`
+	HeardRevision uint64 `protobuf:"varint,183,opt,name=heard_revision,json=heardRevision,proto3" json:"heard_revision,omitempty"`
+	// The index of the last chosen record in the disk's copy of that lineage's log; zero if it has none.
+	KeptIndex uint64 `protobuf:"varint,184,opt,name=kept_index,json=keptIndex,proto3" json:"kept_index,omitempty"`
 	// As in the last orders that this run had, from any leader.
 	SuspectedStores []*SuspectedStore `protobuf:"bytes,120,rep,name=suspected_stores,json=suspectedStores,proto3" json:"suspected_stores,omitempty"`
 	// What the node's program supports.
@@ -345,6 +350,27 @@ func (x *Hello) GetCopies() []*Copy {
 		return x.Copies
 	}
 	return nil
+}
+
+func (x *Hello) GetHeardTerm() uint64 {
+	if x != nil {
+		return x.HeardTerm
+	}
+	return 0
+}
+
+func (x *Hello) GetHeardRevision() uint64 {
+	if x != nil {
+		return x.HeardRevision
+	}
+	return 0
+}
+
+func (x *Hello) GetKeptIndex() uint64 {
+	if x != nil {
+		return x.KeptIndex
+	}
+	return 0
 }
 
 func (x *Hello) GetSuspectedStores() []*SuspectedStore {
@@ -1554,6 +1580,8 @@ type Orders struct {
 	// As in the catalog's header.
 	Lineage uint64  `protobuf:"fixed64,180,opt,name=lineage,proto3" json:"lineage,omitempty"`
 	Forks   []*Fork `protobuf:"bytes,181,rep,name=forks,proto3" json:"forks,omitempty"`
+	// The id of the Term that made the revision; zero if the catalog has none.
+	Term uint64 `protobuf:"fixed64,182,opt,name=term,proto3" json:"term,omitempty"`
 	// Records that name this node's disk in `replicas` or `leaving`.
 	Shards []*Shard `protobuf:"bytes,3,rep,name=shards,proto3" json:"shards,omitempty"`
 	// Shards that no longer do.
@@ -1642,6 +1670,13 @@ func (x *Orders) GetForks() []*Fork {
 		return x.Forks
 	}
 	return nil
+}
+
+func (x *Orders) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
 }
 
 func (x *Orders) GetShards() []*Shard {
@@ -3384,7 +3419,7 @@ var File_internal_pb_cluster_proto protoreflect.FileDescriptor
 
 const file_internal_pb_cluster_proto_rawDesc = "" +
 	"\n" +
-	"\x19internal/pb/cluster.proto\x12\x12longshore.internal\x1a\x0fapi/admin.proto\x1a\x17internal/pb/shard.proto\"\xb3\x04\n" +
+	"\x19internal/pb/cluster.proto\x12\x12longshore.internal\x1a\x0fapi/admin.proto\x1a\x17internal/pb/shard.proto\"\x9b\x05\n" +
 	"\x05Hello\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
@@ -3397,7 +3432,12 @@ const file_internal_pb_cluster_proto_rawDesc = "" +
 	"\x0erepaired_epoch\x18G \x01(\x06R\rrepairedEpoch\x12%\n" +
 	"\x0eearlier_epochs\x18H \x03(\x06R\rearlierEpochs\x12\x19\n" +
 	"\bseen_gen\x18d \x01(\x04R\aseenGen\x121\n" +
-	"\x06copies\x18\xb5\x01 \x03(\v2\x18.longshore.internal.CopyR\x06copies\x12M\n" +
+	"\x06copies\x18\xb5\x01 \x03(\v2\x18.longshore.internal.CopyR\x06copies\x12\x1e\n" +
+	"\n" +
+	"heard_term\x18\xb6\x01 \x01(\x06R\theardTerm\x12&\n" +
+	"\x0eheard_revision\x18\xb7\x01 \x01(\x04R\rheardRevision\x12\x1e\n" +
+	"\n" +
+	"kept_index\x18\xb8\x01 \x01(\x04R\tkeptIndex\x12M\n" +
 	"\x10suspected_stores\x18x \x03(\v2\".longshore.internal.SuspectedStoreR\x0fsuspectedStores\x123\n" +
 	"\bversions\x18\x96\x01 \x01(\v2\x16.longshore.v1.VersionsR\bversions\x12;\n" +
 	"\vrevocations\x18\xfe\x03 \x03(\v2\x18.longshore.v1.RevocationR\vrevocationsJ\x04\be\x10fJ\x04\bf\x10g\"v\n" +
@@ -3541,12 +3581,13 @@ const file_internal_pb_cluster_proto_rawDesc = "" +
 	"\x02to\x18\x05 \x01(\x03R\x02to\x12\x1d\n" +
 	"\n" +
 	"wrong_hash\x18\x06 \x01(\bR\twrongHash\x12\x13\n" +
-	"\x04list\x18\xea\x03 \x01(\x03R\x04list\"\xd7\x06\n" +
+	"\x04list\x18\xea\x03 \x01(\x03R\x04list\"\xec\x06\n" +
 	"\x06Orders\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12\x18\n" +
 	"\acluster\x18\x02 \x01(\x06R\acluster\x12\x19\n" +
 	"\alineage\x18\xb4\x01 \x01(\x06R\alineage\x12/\n" +
-	"\x05forks\x18\xb5\x01 \x03(\v2\x18.longshore.internal.ForkR\x05forks\x121\n" +
+	"\x05forks\x18\xb5\x01 \x03(\v2\x18.longshore.internal.ForkR\x05forks\x12\x13\n" +
+	"\x04term\x18\xb6\x01 \x01(\x06R\x04term\x121\n" +
 	"\x06shards\x18\x03 \x03(\v2\x19.longshore.internal.ShardR\x06shards\x12\x18\n" +
 	"\aremoved\x18\x04 \x03(\x04R\aremoved\x12.\n" +
 	"\x05peers\x18\x05 \x03(\v2\x18.longshore.internal.PeerR\x05peers\x120\n" +

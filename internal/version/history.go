@@ -11,4 +11,5 @@ var introduced = map[protoreflect.FullName]uint32{
 	"longshore.internal.JobRecord.warnings":   5,
 	"longshore.internal.JobRecord.unreadable": 5,
 	"longshore.internal.Command.end_waiver":   5,
+	"longshore.internal.Batch.term":           5,
 }

@@ -19,6 +19,9 @@ func (c *Catalog) Forks() []*pb.Fork { return c.header.Forks }
 
 // Includes reports whether the catalog has every change of a lineage up to a revision. Lineage zero is what came before the first.
 func (c *Catalog) Includes(lineage, revision uint64) bool {
+	if c.skipped(revision) {
+		return false
+	}
 	switch fork := pb.ForkFrom(c.header.Forks, lineage); lineage {
 	case c.header.Lineage:
 		return revision <= c.header.Revision

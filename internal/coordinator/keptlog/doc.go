@@ -30,4 +30,5 @@
 //
 // Safety needs synced writes to last, and either at most one keeper of a list to be rolled back or cloned, or only coordinators:
 // see quorum.go. While the coordinators' Raft group is the only one and is sound, any number may be. No timer is part of either argument.
+// Past those limits, Log.Outdated lets the owner overrule a quorum with what it has heard from other nodes.
 package keptlog

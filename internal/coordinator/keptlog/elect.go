@@ -54,7 +54,7 @@ func poll[T any](ctx context.Context, excuses Excuses, keepers []*keeperpb.Keepe
 
 // describe polls the keepers that head names for their copies.
 func (l *Log) describe(ctx context.Context, head *keeperpb.Head) (map[*keeperpb.Keeper]*keeperpb.Copy, error) {
-	return poll(ctx, l.Excuses, head.GetKeepers(), func(ctx context.Context, k *keeperpb.Keeper) (*keeperpb.Copy, error) {
+	return poll(ctx, l.Excuses.inElection(), head.GetKeepers(), func(ctx context.Context, k *keeperpb.Keeper) (*keeperpb.Copy, error) {
 		return l.Reach(k).Describe(ctx, target(k, head.Lineage))
 	})
 }
@@ -85,6 +85,9 @@ func (l *Log) elect(ctx context.Context, takeOver bool) (*term, error) {
 			// Its first proposer may have written on with the new keepers, so they must be asked too.
 			t.end(nil)
 			continue
+		}
+		if err == nil && l.Outdated != nil {
+			err = l.Outdated() // only now, since a node may have acted on the record that was just finished
 		}
 		if err == nil {
 			_, err = t.write(t.next())
@@ -120,7 +123,7 @@ func (l *Log) campaign(ctx context.Context, head *keeperpb.Head, takeOver bool) 
 	}
 
 	epoch = max(latest.Promised, head.Epoch, l.outbid.Load()) + 1
-	promises, err := poll(ctx, l.Excuses, head.Keepers, func(ctx context.Context, k *keeperpb.Keeper) (*keeperpb.PromiseReply, error) {
+	promises, err := poll(ctx, l.Excuses.inElection(), head.Keepers, func(ctx context.Context, k *keeperpb.Keeper) (*keeperpb.PromiseReply, error) {
 		reply, err := l.Reach(k).Promise(ctx, &keeperpb.PromiseRequest{Target: target(k, head.Lineage), Epoch: epoch, Group: l.Raft.Group(), Next: head.Index + 1})
 		if err == nil && !reply.Granted {
 			err = l.deposedBy(reply.Copy)
@@ -147,7 +150,7 @@ func (l *Log) campaign(ctx context.Context, head *keeperpb.Head, takeOver bool) 
 func furthest(copies map[*keeperpb.Keeper]*keeperpb.Copy, head *keeperpb.Head) (best *keeperpb.Keeper) {
 	index := head.Index
 	for k, c := range copies {
-		if c.Chosen.GetIndex() > index {
+		if c.GetChosen().GetIndex() > index {
 			best, index = k, c.Chosen.Index
 		}
 	}

@@ -26,6 +26,9 @@ type Log struct {
 	// Reach returns the service of a keeper.
 	Reach   func(*keeperpb.Keeper) keeper.Service
 	Excuses Excuses
+	// Outdated, if set, fails if the owner knows of changes that the state lacks. A quorum's word then does not
+	// count, and Open returns that error before it has written anything new.
+	Outdated func() error
 
 	// outbid is the highest epoch that has deposed this coordinator. The keeper that promised it may be
 	// too slow to be heard in the next election, and would depose that one's winner too.
@@ -65,6 +68,9 @@ func (l *Log) Settle(ctx context.Context) error {
 // Begin starts a new lineage from the present state, with the given keepers.
 // A first lineage carries that state to the other coordinators, since no place in a log shows that theirs is the same.
 func (l *Log) Begin(ctx context.Context, keepers []*keeperpb.Keeper) error {
+	if !HasNode(keepers) {
+		return ErrNoNode
+	}
 	out := l.newRelay(ctx)
 	head, write := l.State.offer(out.transit)
 	if head == nil {
@@ -79,6 +85,19 @@ func (l *Log) Begin(ctx context.Context, keepers []*keeperpb.Keeper) error {
 // Fetch brings the coordinators up to the chosen records in a keeper's copy. A state of another lineage is replaced.
 func (l *Log) Fetch(ctx context.Context, from *keeperpb.Keeper, lineage uint64) error {
 	return l.fetch(ctx, from, &keeperpb.FetchRequest{Target: target(from, lineage)})
+}
+
+// CatchUp fetches the chosen records that the state lacks from whichever holder has most. Open asks only the
+// keepers that the state names, and those may all have been replaced since.
+func (l *Log) CatchUp(ctx context.Context, holders []Holder) error {
+	head, copies := l.State.Head(), map[*keeperpb.Keeper]*keeperpb.Copy{}
+	for _, h := range holders {
+		copies[h.Keeper] = h.Copies[head.Lineage]
+	}
+	if ahead := furthest(copies, head); ahead != nil {
+		return l.Fetch(ctx, ahead, head.Lineage)
+	}
+	return nil
 }
 
 func (l *Log) fetch(ctx context.Context, from *keeperpb.Keeper, request *keeperpb.FetchRequest) error {

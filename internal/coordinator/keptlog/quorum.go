@@ -1,6 +1,7 @@
 package keptlog
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -13,6 +14,7 @@ import (
 // disk of any kind. The second allows for all the coordinators' at once, and adds something only if two or three are keepers.
 
 // An Excuse is a reason to go on without a node. Its value is what the node then counts for under the second rule, in half votes.
+// No excuse makes up for having no node at all.
 type Excuse int
 
 // The excuses.
@@ -25,6 +27,25 @@ const (
 // Excuses returns a keeper's excuse. If it is nil, none has any.
 type Excuses func(*keeperpb.Keeper) Excuse
 
+// inElection returns the excuses that count before a leader has been elected. A lost disk is not one: the list of keepers may be
+// from old disks, and the lost nodes the only ones on it that knew of a later list.
+func (e Excuses) inElection() Excuses {
+	return func(k *keeperpb.Keeper) Excuse {
+		if e != nil && e(k) == GivenUp {
+			return GivenUp
+		}
+		return NoExcuse
+	}
+}
+
+// ErrNoNode refuses a list of keepers that has only coordinators. A snapshot of their disks would be a quorum for ever.
+var ErrNoNode = errors.New("the catalog needs a node to keep its log; start the nodes, with empty data folders if their disks are lost")
+
+// HasNode reports whether any of the keepers is a node.
+func HasNode(keepers []*keeperpb.Keeper) bool {
+	return slices.ContainsFunc(keepers, func(k *keeperpb.Keeper) bool { return !k.Coordinator })
+}
+
 // Shortfall is the error of a leader that hears from too few keepers.
 type Shortfall struct {
 	Keepers, Missing []*keeperpb.Keeper
@@ -32,6 +53,9 @@ type Shortfall struct {
 }
 
 func (s *Shortfall) Error() string {
+	if !HasNode(s.Keepers) {
+		return "no node keeps the catalog's log, so the coordinators cannot tell whether the nodes have followed a later one"
+	}
 	needs := fmt.Sprintf("%d of the %d processes", keeper.Quorum(len(s.Keepers)), len(s.Keepers))
 	if s.OnlyNodes {
 		needs = "most of the nodes"
@@ -56,11 +80,11 @@ func (e Excuses) shortfall(keepers []*keeperpb.Keeper, present func(*keeperpb.Ke
 	}
 	missing = slices.DeleteFunc(missing, (*keeperpb.Keeper).GetCoordinator)
 	for _, k := range missing {
-		if halfVotes <= nodes && e != nil {
+		if 0 < halfVotes && halfVotes <= nodes && e != nil {
 			halfVotes += int(e(k))
 		}
 	}
-	if nodes > 0 && halfVotes <= nodes {
+	if halfVotes <= nodes {
 		return &Shortfall{Keepers: keepers, Missing: missing, OnlyNodes: true}
 	}
 	return nil

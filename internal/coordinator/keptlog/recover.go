@@ -67,6 +67,7 @@ func PlanRecovery(own *keeperpb.Head, holders []Holder, excuses Excuses) *Recove
 		r.Replaced = r.Replaced || h.Copies[lineage].GetPromised() == keeper.Closed || followers[h.Follows] > followers[lineage]
 	}
 	answers := func(k *keeperpb.Keeper) bool { return present[k.Disk] }
+	excuses = excuses.inElection()
 	r.Shortfall = cmp.Or(excuses.shortfall(r.Copy.Chosen.Keepers, answers), excuses.shortfall(r.Copy.Last.Keepers, answers))
 	return r
 }

@@ -176,6 +176,9 @@ func (w *Writer) Overdue(limit time.Duration) ([]*keeperpb.Keeper, *Shortfall) {
 // Appoint changes the keepers, once the new ones have been filled. If some of those owe an answer for
 // longer than limit, it changes nothing and returns them. Calls must not overlap.
 func (w *Writer) Appoint(keepers []*keeperpb.Keeper, limit time.Duration) (failed []*keeperpb.Keeper, err error) {
+	if !HasNode(keepers) {
+		return nil, ErrNoNode
+	}
 	t, start := w.term.Load(), w.log.State.Head()
 	newcomers := slices.DeleteFunc(slices.Clone(keepers), func(k *keeperpb.Keeper) bool { return Has(start.Keepers, k.Disk) })
 	t.follow(newcomers)

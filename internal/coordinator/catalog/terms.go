@@ -1,0 +1,46 @@
+package catalog
+
+import (
+	"slices"
+
+	"github.com/longshore-db/longshore/internal/pb"
+)
+
+// If more disks are rolled back than the keepers allow for, a lineage can go on a second time from an earlier revision, and
+// use the same numbers again. So each leader marks its changes with a random id, its term. The catalog lists its terms,
+// and a node remembers the last that it heard of. A term and a revision together name one history.
+
+// TermsVersion is the cluster version from which batches carry a term.
+const TermsVersion = 5
+
+// Term returns the term of the last change, or zero if no change has had one.
+func (c *Catalog) Term() uint64 {
+	if terms := c.header.Terms; len(terms) > 0 {
+		return terms[len(terms)-1].Id
+	}
+	return 0
+}
+
+// noteTerm is called before a batch raises the revision.
+func (c *Catalog) noteTerm(id, revision uint64) {
+	if id != 0 && id != c.Term() {
+		c.header.Terms = append(c.header.Terms, &pb.Term{Id: id, Previous: c.header.Revision, First: revision})
+	}
+}
+
+// IncludesTerm reports whether the catalog has a term's changes up to a revision. Term zero is what came before the first.
+func (c *Catalog) IncludesTerm(id, revision uint64) bool {
+	last := c.header.Revision
+	for _, term := range slices.Backward(c.header.Terms) {
+		if term.Id == id {
+			return revision <= last
+		}
+		last = term.Previous
+	}
+	return id == 0 && revision <= last
+}
+
+// skipped reports whether a revision lies between two terms, so that only another history can have used it.
+func (c *Catalog) skipped(revision uint64) bool {
+	return slices.ContainsFunc(c.header.Terms, func(t *pb.Term) bool { return t.Previous < revision && revision < t.First })
+}
