@@ -56,7 +56,18 @@ func (c *coordinator) openLog(ctx context.Context) (_ *keptlog.Writer, err error
 	if err != nil {
 		return nil, c.lookFurther(ctx, err)
 	}
+	if c.justForced() {
+		c.kept.CloseAncestors(ctx, c.findHolders(ctx))
+	}
 	return writer, c.announceUpgrade(ctx)
+}
+
+// justForced reports whether a forced recovery has begun a lineage that no leader has recorded yet.
+func (c *coordinator) justForced() bool {
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	head := c.kept.State.Head()
+	return len(head.GetAncestors()) > 0 && head.Lineage != c.catalog.Lineage()
 }
 
 // A wait is a reason why the catalog does not serve that an operator may have to remove.

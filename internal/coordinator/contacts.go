@@ -137,8 +137,12 @@ func coordinatorKeeper(seat *quorumpb.Seat) *keeperpb.Keeper {
 // findHolders asks every process that this one has heard from which copies of the catalog it has.
 func (c *coordinator) findHolders(ctx context.Context) []keptlog.Holder {
 	var holders []keptlog.Holder
+	var shared uint64 // the others follow a leader's lineage, whatever copies their disks have from earlier times
+	if c.quorum.Leading() {
+		shared = c.kept.State.Head().GetLineage()
+	}
 	for _, seat := range c.quorum.Answering() {
-		holders = append(holders, keptlog.Holder{Keeper: coordinatorKeeper(seat)})
+		holders = append(holders, keptlog.Holder{Keeper: coordinatorKeeper(seat), Follows: shared})
 	}
 	hellos := c.contacts.byAddress()
 	for _, address := range slices.Sorted(maps.Keys(hellos)) {

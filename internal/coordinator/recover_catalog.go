@@ -1,19 +1,18 @@
 package coordinator
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/internal/base/units"
 	"github.com/longshore-db/longshore/internal/coordinator/catalog"
 	"github.com/longshore-db/longshore/internal/coordinator/keptlog"
-	"github.com/longshore-db/longshore/internal/keeper"
-	"github.com/longshore-db/longshore/internal/keeper/keeperpb"
 	"github.com/longshore-db/longshore/internal/pb"
-	"github.com/longshore-db/longshore/internal/version"
 )
 
 // A recovery is an operator's request, which the next call of openLog carries out.
@@ -40,25 +39,23 @@ func (c *coordinator) PlanCatalogRecovery(ctx context.Context, _ *api.PlanCatalo
 	case !c.quorum.Leading():
 		return nil, c.notLeader()
 	case c.kept.State.Head() == nil:
-		if err := c.Preserve(ctx); err != nil {
+		if err := c.Preserve(ctx, nil); err != nil {
 			return nil, refusal(err)
 		}
 	}
-	holders := c.findHolders(ctx)
-	r := keptlog.PlanRecovery(c.kept.State.Head(), holders, c.contacts.excuse)
-	if r == nil {
+	found, err := c.findCopy(ctx)
+	if _, waits := errors.AsType[wait](err); waits {
+		return &api.CatalogRecovery{Obstacle: err.Error()}, nil
+	} else if err != nil {
+		return nil, api.Errorf(api.Reason_REASON_UNAVAILABLE, "unavailable: cannot read the latest copy of the catalog: %v", err)
+	} else if found == nil {
 		return c.planWithoutCopy(ctx), nil
 	}
-	copied, err := c.readCopy(ctx, r)
-	if err != nil {
-		return nil, api.Errorf(api.Reason_REASON_UNAVAILABLE, "unavailable: cannot read the latest copy of the catalog: %v", err)
-	}
-	plan.Lineage, plan.Index, plan.Keepers = r.Copy.Last.Lineage, r.Copy.Last.Index, keptlog.Names(r.Copy.Last.Keepers)
-	plan.Revision, plan.Tables = copied.Revision(), int64(copied.TableCount())
-	if !r.Complete() && !keptlog.HasNode(c.keepersAmong(holders, copied)) {
-		return &api.CatalogRecovery{Obstacle: keptlog.ErrNoNode.Error()}, nil
-	} else if !r.Complete() {
-		plan.Obstacle, plan.Risks = obstacle(r), c.forcingRisks(copied, holders)
+	last := found.Copy.Last
+	plan.Lineage, plan.Index, plan.Keepers = last.Lineage, last.Index, keptlog.Names(last.Keepers)
+	plan.Revision, plan.Tables = found.catalog.Revision(), int64(found.catalog.TableCount())
+	if found.obstacle != "" {
+		plan.Obstacle, plan.Risks = found.obstacle, c.forcingRisks(found.catalog, found.holders)
 	}
 	return plan, nil
 }
@@ -81,12 +78,18 @@ func (c *coordinator) planWithoutCopy(ctx context.Context) *api.CatalogRecovery 
 }
 
 // strangers names the running nodes that belong to another cluster.
-func (c *coordinator) strangers(ctx context.Context) (names []string) {
-	holders, hellos := c.findHolders(ctx), c.contacts.byAddress()
+func (c *coordinator) strangers(ctx context.Context) []string {
+	holders := c.findHolders(ctx)
 	c.mu.RLock()
 	defer c.mu.RUnlock()
+	return c.strangersTo(c.catalog.Cluster(), holders)
+}
+
+// strangersTo names the nodes among the holders that belong to another cluster than the given one.
+func (c *coordinator) strangersTo(own uint64, holders []keptlog.Holder) (names []string) {
+	hellos := c.contacts.byAddress()
 	for _, h := range holders {
-		if cluster := hellos[h.Address].GetCluster(); !h.Coordinator && cluster != 0 && cluster != c.catalog.Cluster() {
+		if cluster := hellos[h.Address].GetCluster(); !h.Coordinator && cluster != 0 && cluster != own {
 			names = append(names, h.Name)
 		}
 	}
@@ -100,43 +103,6 @@ func otherCatalog(names []string) string {
 		"start the coordinators and their present nodes with empty data folders, and %s",
 		units.Some(names), recoverAdvice)
 }
-
-func obstacle(r *keptlog.Recovery) string {
-	switch {
-	case r.Replaced:
-		return "a forced recovery has replaced the latest copy that was found, and no running process has the catalog that came of it; start the nodes that are down"
-	case len(r.Shortfall.Keepers) == 0:
-		return "the latest copy is from a release whose nodes did not keep the catalog's log, so nothing shows that it is complete; start the processes that are down"
-	case !keptlog.HasNode(r.Shortfall.Keepers):
-		return r.Shortfall.Error()
-	}
-	return r.Shortfall.Error() + "; start them with their disks"
-}
-
-// readCopy returns the catalog that a recovery would go on from.
-func (c *coordinator) readCopy(ctx context.Context, r *keptlog.Recovery) (*catalog.Catalog, error) {
-	if r.Source == nil {
-		if err := c.Preserve(ctx); err != nil {
-			return nil, err
-		}
-		r = &keptlog.Recovery{Source: coordinatorKeeper(c.quorum.Self()), Copy: r.Copy}
-	}
-	return fetchCopy(ctx, r, c.reach)
-}
-
-func fetchCopy(ctx context.Context, r *keptlog.Recovery, reach func(*keeperpb.Keeper) keeper.Service) (*catalog.Catalog, error) {
-	scratch := &coordinator{catalog: catalog.New(), applied: make(chan struct{}), versions: version.NewGate(noFolder{})}
-	scratch.shutOut = func([]*api.Revocation) {}
-	state := keptlog.NewState(scratch)
-	err := (&keptlog.Log{State: state, Raft: keptlog.Unreplicated{State: state}, Reach: reach}).FetchAll(ctx, r)
-	return scratch.catalog, err
-}
-
-// noFolder is the data folder of a catalog that is only looked at.
-type noFolder struct{}
-
-func (noFolder) Format() uint32          { return 0 }
-func (noFolder) MarkFormat(uint32) error { return nil }
 
 // ahead reports whether a node has acted on changes that a copy of the catalog lacks.
 func ahead(h *pb.Hello, c *catalog.Catalog) bool {
@@ -222,51 +188,26 @@ func (c *coordinator) recoverAsLeader(ctx context.Context, request *api.RecoverC
 	}
 }
 
-// adoptCopy gives the coordinators the latest copy, which must be no older than the one that the operator has agreed to.
+// adoptCopy gives the coordinators the latest copy, which must be the one that the operator has agreed to, or continue it.
 func (c *coordinator) adoptCopy(ctx context.Context, request *api.RecoverCatalogRequest) error {
-	holders := c.findHolders(ctx)
-	r, plan := keptlog.PlanRecovery(c.kept.State.Head(), holders, c.contacts.excuse), request.Plan
+	found, err := c.findCopy(ctx)
+	if err != nil || found == nil {
+		return cmp.Or(err, errCopyGone)
+	}
+	last, plan := found.Copy.Last, request.Plan
+	agreed := last.Lineage == plan.Lineage && last.Index >= plan.Index
 	switch {
-	case r != nil && r.Complete() && r.Source == nil:
+	case found.obstacle == "" && found.Source == nil:
 		return nil
-	case r != nil && r.Complete():
-		return c.kept.Fetch(ctx, r.Source, r.Copy.Last.Lineage)
-	case r == nil || r.Copy.Last.Lineage != plan.Lineage || r.Copy.Last.Index < plan.Index:
-		return errors.New("the process with the latest copy no longer answers")
+	case found.obstacle == "" && (last.Lineage == plan.Lineage || slices.Contains(last.Ancestors, plan.Lineage)):
+		return c.kept.Fetch(ctx, found.Source, last.Lineage)
+	case !agreed:
+		return errCopyGone
 	case !request.Force:
-		return errors.New(obstacle(r))
+		return errors.New(found.obstacle)
 	}
-	copied, err := c.readCopy(ctx, r)
-	if err != nil {
-		return err
-	}
-	c.Log.Warn("going on from a copy of the catalog without its keepers, on an operator's order", "revision", copied.Revision())
-	return c.kept.Force(ctx, r, holders, c.keepersAmong(holders, copied))
+	c.Log.Warn("going on from a copy of the catalog without its keepers, on an operator's order", "revision", found.catalog.Revision())
+	return c.kept.Force(ctx, found.Recovery, found.state, c.keepersAmong(found.holders, found.catalog))
 }
 
-// Preserve implements raftgroup.Content. It stores the catalog among this disk's copies, where a recovery can find it.
-func (c *coordinator) Preserve(ctx context.Context) (err error) {
-	select {
-	case <-c.opened:
-	case <-ctx.Done():
-		return ctx.Err()
-	}
-	disk := c.quorum.Disk().DiskID()
-	if c.kept.State.Head() != nil {
-		_, err = c.kept.State.CopyTo(ctx, c.copies, disk)
-		return err
-	}
-	// A catalog from a release without keepers becomes a log that has none, from which only a forced recovery goes on.
-	c.mu.Lock()
-	cluster, revision, write := c.catalog.Cluster(), c.catalog.Revision(), c.catalog.Capture()
-	head := &keeperpb.Head{Lineage: cluster, Id: cluster, Index: revision, LastEntry: revision - c.catalog.IDFloor()}
-	unfinished := c.catalog.AwaitsSurvey(c.quorum.LastRebuild())
-	c.mu.Unlock()
-	if unfinished {
-		return errUnfinishedRebuild
-	}
-	if cluster != 0 {
-		_, err = keptlog.Install(ctx, c.copies, disk, head, write)
-	}
-	return err
-}
+var errCopyGone = errors.New("the process with the latest copy no longer answers")

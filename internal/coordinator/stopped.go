@@ -20,5 +20,7 @@ func KeptCatalog(ctx context.Context, disk keeper.Disk, lineage uint64) (*catalo
 		return nil, err
 	}
 	source := &keptlog.Recovery{Source: &keeperpb.Keeper{Disk: disk.DiskID()}, Copy: kept}
-	return fetchCopy(ctx, source, func(*keeperpb.Keeper) keeper.Service { return store })
+	copied := newScratch()
+	err = keptlog.ReadCopy(ctx, copied.state, source, func(*keeperpb.Keeper) keeper.Service { return store })
+	return copied.catalog, err
 }

@@ -73,6 +73,9 @@ func (f *follower) upToDate() bool {
 func (f *follower) heard(c *keeperpb.Copy) bool {
 	t := f.t
 	defer t.notify()
+	if c.Promised == keeper.Closed && !Has(t.head.Keepers, f.target.Disk) {
+		return false // a forced recovery that never took effect may have left that, so the newcomer is only passed over
+	}
 	if c.Promised > t.epoch || c.Chosen.GetIndex() > t.State.Head().GetIndex() {
 		t.end(t.deposedBy(c))
 		return false

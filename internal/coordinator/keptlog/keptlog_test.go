@@ -163,7 +163,7 @@ func TestALongLogBecomesACheckpointThatRecoversWhole(t *testing.T) {
 		}
 		w.cutOff(1, w.keepers)
 		w.cutOff(2, w.keepers[:2])
-		fresh, r := w.newGroup(2), PlanRecovery(nil, w.holders(2), nil)
+		fresh, r := w.newGroup(2), w.plan(nil, 2)
 		if !r.Complete() || r.Copy.Checkpoint.Bytes < messageBytes/2 {
 			t.Fatalf("the plan is %v", r)
 		}
@@ -193,18 +193,18 @@ func TestNewKeepersSufficeOnceTheyAreAppointed(t *testing.T) {
 func TestForcingKeepsTheLastRecordAndClosesTheOldLineage(t *testing.T) {
 	scenario(t, func(t *testing.T, w *world, g *group, writer *Writer) {
 		w.cutOff(2, w.keepers[:4])
-		fresh, holders := w.newGroup(2), w.holders(2)
-		r := PlanRecovery(nil, holders, nil)
+		fresh, r := w.newGroup(2), w.plan(nil, 2)
 		if r.Complete() {
 			t.Fatal("two keepers vouch for a copy")
 		}
-		must(t, fresh.Force(t.Context(), r, holders, w.keepers[4:]))
+		must(t, fresh.force(t.Context(), r, w.keepers[4:]))
 		propose(t, fresh.open(), "b")
+		fresh.CloseAncestors(t.Context(), w.holders(2))
 		fresh.expect("a", "b")
 
 		time.Sleep(time.Second)
 		g.expectSilence(writer)
-		if again := PlanRecovery(g.State.Head(), w.holders(1), nil); !again.Complete() || again.Copy.Last.Lineage != fresh.State.Head().Lineage {
+		if again := w.plan(g.State.Head(), 1); !again.Complete() || again.Copy.Last.Lineage != fresh.State.Head().Lineage {
 			t.Errorf("the old coordinators would recover %v", again)
 		}
 	})

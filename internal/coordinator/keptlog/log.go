@@ -68,12 +68,16 @@ func (l *Log) Settle(ctx context.Context) error {
 // Begin starts a new lineage from the present state, with the given keepers.
 // A first lineage carries that state to the other coordinators, since no place in a log shows that theirs is the same.
 func (l *Log) Begin(ctx context.Context, keepers []*keeperpb.Keeper) error {
+	return l.beginFrom(ctx, l.State, keepers)
+}
+
+// beginFrom starts a new lineage from a state, and carries that to the coordinators unless they have it.
+func (l *Log) beginFrom(ctx context.Context, from *State, keepers []*keeperpb.Keeper) error {
 	if !HasNode(keepers) {
 		return ErrNoNode
 	}
-	out := l.newRelay(ctx)
-	head, write := l.State.offer(out.transit)
-	if head == nil {
+	out, head := l.newRelay(ctx), l.State.Head()
+	if start, write := from.offer(out.transit); head == nil || head.Id != start.GetId() {
 		if err := writeCheckpoint(write, out.add); err != nil {
 			return err
 		}

@@ -3,10 +3,13 @@ package keptlog
 import (
 	"cmp"
 	"context"
+	"errors"
 	"maps"
 	"slices"
+	"strings"
 	"sync"
 
+	"github.com/longshore-db/longshore/internal/base/units"
 	"github.com/longshore-db/longshore/internal/keeper"
 	"github.com/longshore-db/longshore/internal/keeper/keeperpb"
 )
@@ -15,7 +18,7 @@ import (
 type Holder struct {
 	*keeperpb.Keeper
 	Copies  map[uint64]*keeperpb.Copy // by lineage
-	Follows uint64                    // the lineage whose orders a node has followed, or zero
+	Follows uint64                    // the lineage that the process has followed, or zero if none is known
 }
 
 // A Recovery is the copy to go on from, and what stands in the way.
@@ -26,75 +29,136 @@ type Recovery struct {
 	// If any of these is set the copy may lack chosen records, and only Force goes on from it.
 	Shortfall *Shortfall
 	Replaced  bool // a forced recovery has left its lineage, for one of which no copy was found
+	Unused    bool // a forced recovery began its lineage, but the nodes still follow the one before
 }
 
 // Complete reports whether a quorum of keepers can vouch for the copy.
-func (r *Recovery) Complete() bool { return r.Shortfall == nil && !r.Replaced }
+func (r *Recovery) Complete() bool { return r.Shortfall == nil && !r.Replaced && !r.Unused }
 
-// PlanRecovery picks the latest copy of the lineage that most nodes follow, or returns nil if there is no copy.
-// own is the head of the coordinators' state, or nil. A wrong choice is safe unless it is forced, since Open asks the keepers again.
-func PlanRecovery(own *keeperpb.Head, holders []Holder, excuses Excuses) *Recovery {
-	latest, followers := map[uint64]*Recovery{}, map[uint64]int{}
-	if own != nil {
-		latest[own.Lineage] = &Recovery{Copy: &keeperpb.Copy{Chosen: own, Last: own}}
+// Rivals is the error of a recovery that has found several catalogs, none of which continues the others. It lists the processes of each.
+type Rivals [][]string
+
+func (r Rivals) Error() string {
+	var lists []string
+	for _, names := range r {
+		lists = append(lists, "("+units.Some(names)+")")
 	}
+	return "the running processes belong to different catalogs: " + strings.Join(lists, " and ")
+}
+
+// PlanRecovery picks the latest copy of the one lineage that all holders belong to, or returns nil if there is no copy.
+// It fails with Rivals if there is no such lineage. own is the head of the coordinators' state, or nil.
+func PlanRecovery(own *keeperpb.Head, holders []Holder, excuses Excuses) (*Recovery, error) {
+	ownState := &keeperpb.Keeper{Name: "the coordinators"}
+	if own != nil {
+		copies := map[uint64]*keeperpb.Copy{own.Lineage: {Chosen: own, Last: own}}
+		holders = append([]Holder{{Keeper: ownState, Copies: copies, Follows: own.Lineage}}, holders...)
+	}
+	r, err := commonTo(holders, latestCopies(holders))
+	if r == nil {
+		return nil, err
+	}
+	if r.Source == ownState {
+		r.Source = nil
+	}
+	lineage, present, followed := r.Copy.Last.Lineage, map[uint64]bool{}, map[uint64]bool{}
 	for _, h := range holders {
-		followers[h.Follows]++
+		present[h.Disk], followed[h.Follows] = true, true
+	}
+	closed := func(id uint64) bool {
+		return slices.ContainsFunc(holders, func(h Holder) bool { return h.Copies[id].GetPromised() == keeper.Closed })
+	}
+	r.Replaced = closed(lineage)
+	r.Unused = !followed[lineage] && slices.ContainsFunc(r.Copy.Last.Ancestors, func(id uint64) bool { return followed[id] && !closed(id) })
+	answers := func(k *keeperpb.Keeper) bool { return present[k.Disk] }
+	excuses = excuses.inElection()
+	r.Shortfall = cmp.Or(excuses.shortfall(r.Copy.Chosen.Keepers, answers), excuses.shortfall(r.Copy.Last.Keepers, answers))
+	return r, nil
+}
+
+// latestCopies returns the latest copy of each lineage that no other has replaced.
+func latestCopies(holders []Holder) map[uint64]*Recovery {
+	latest := map[uint64]*Recovery{}
+	for _, h := range holders {
 		for lineage, c := range h.Copies {
 			if c.Last != nil && (latest[lineage] == nil || compareCopies(c, latest[lineage].Copy) > 0) {
 				latest[lineage] = &Recovery{Source: h.Keeper, Copy: c}
 			}
 		}
 	}
-	delete(followers, 0)
-	for _, r := range slices.Collect(maps.Values(latest)) {
-		for _, ancestor := range r.Copy.Last.Ancestors {
-			delete(latest, ancestor)
-			delete(followers, ancestor)
+	for _, later := range slices.Collect(maps.Values(latest)) {
+		maps.DeleteFunc(latest, func(lineage uint64, r *Recovery) bool {
+			// A first lineage does not name the catalog of an earlier release, which had no keepers, as its ancestor.
+			return slices.Contains(later.Copy.Last.Ancestors, lineage) || len(r.Copy.Last.Keepers) == 0 && len(later.Copy.Last.Keepers) > 0
+		})
+	}
+	return latest
+}
+
+// commonTo returns the only one of the latest copies whose lineage no holder is a stranger to.
+func commonTo(holders []Holder, latest map[uint64]*Recovery) (*Recovery, error) {
+	if len(latest) == 0 {
+		return nil, nil
+	}
+	members, common := map[uint64][]string{}, maps.Clone(latest)
+	for _, h := range holders {
+		lineages := h.belongsTo(latest)
+		for _, lineage := range lineages {
+			members[lineage] = append(members[lineage], h.Name)
+		}
+		maps.DeleteFunc(common, func(lineage uint64, _ *Recovery) bool {
+			return len(lineages) > 0 && !slices.Contains(lineages, lineage)
+		})
+	}
+	if len(common) != 1 {
+		return nil, Rivals(slices.SortedFunc(maps.Values(members), slices.Compare))
+	}
+	return slices.Collect(maps.Values(common))[0], nil
+}
+
+// belongsTo returns the latest lineages that continue the one which the holder follows, or if it follows none, one that it has a copy of.
+func (h Holder) belongsTo(latest map[uint64]*Recovery) (lineages []uint64) {
+	has := func(id uint64) bool { return id == h.Follows || h.Follows == 0 && h.Copies[id].GetLast() != nil }
+	for lineage, r := range latest {
+		if has(lineage) || slices.ContainsFunc(r.Copy.Last.Ancestors, has) {
+			lineages = append(lineages, lineage)
 		}
 	}
-	if len(latest) == 0 {
-		return nil
+	if len(lineages) == 0 && h.Follows != 0 {
+		return []uint64{h.Follows}
 	}
-	r := slices.MaxFunc(slices.Collect(maps.Values(latest)), func(a, b *Recovery) int {
-		x, y := a.Copy.Last, b.Copy.Last
-		return cmp.Or(followers[x.Lineage]-followers[y.Lineage], len(x.Keepers)-len(y.Keepers), cmp.Compare(x.Lineage, y.Lineage))
-	})
-
-	lineage, present := r.Copy.Last.Lineage, map[uint64]bool{}
-	for _, h := range holders {
-		present[h.Disk] = true
-		r.Replaced = r.Replaced || h.Copies[lineage].GetPromised() == keeper.Closed || followers[h.Follows] > followers[lineage]
-	}
-	answers := func(k *keeperpb.Keeper) bool { return present[k.Disk] }
-	excuses = excuses.inElection()
-	r.Shortfall = cmp.Or(excuses.shortfall(r.Copy.Chosen.Keepers, answers), excuses.shortfall(r.Copy.Last.Keepers, answers))
-	return r
+	return lineages
 }
 
 func compareCopies(a, b *keeperpb.Copy) int {
 	return cmp.Or(cmp.Compare(a.Last.Index, b.Last.Index), cmp.Compare(a.Chosen.Index, b.Chosen.Index), cmp.Compare(a.Accepted, b.Accepted))
 }
 
-// FetchAll brings the state up to the end of a recovery's copy, including a last record that may not have been chosen.
-// It is for a forced recovery, and for looking at a copy in a state that is then thrown away.
-func (l *Log) FetchAll(ctx context.Context, r *Recovery) error {
-	if r.Source == nil {
-		return nil
-	}
+// ReadCopy fills an empty state, which nothing replicates, with a recovery's copy, including a last record that may not have been chosen.
+func ReadCopy(ctx context.Context, into *State, r *Recovery, reach func(*keeperpb.Keeper) keeper.Service) error {
+	l := &Log{State: into, Raft: unreplicated{into}, Reach: reach}
 	return l.fetch(ctx, r.Source, &keeperpb.FetchRequest{Target: target(r.Source, r.Copy.Last.Lineage), Unchosen: true})
 }
 
-// Force goes on from a recovery's copy in a new lineage, with the given keepers. It first closes the old lineage at
-// every holder, so that coordinators which still follow it stop as soon as they reach one.
-func (l *Log) Force(ctx context.Context, r *Recovery, holders []Holder, keepers []*keeperpb.Keeper) error {
-	lineage := r.Copy.Last.Lineage
-	// One that fails is no worse than the keepers that are being given up.
-	l.askPromises(ctx, slices.DeleteFunc(slices.Clone(holders), func(h Holder) bool { return h.Copies[lineage] == nil }), lineage, keeper.Closed)
-	if err := l.FetchAll(ctx, r); err != nil {
-		return err
+// Force goes on from a recovery's copy, as ReadCopy has given it, in a new lineage with the given keepers.
+// One Raft entry does that. If Force is interrupted before it, the old lineage can go on unharmed.
+func (l *Log) Force(ctx context.Context, r *Recovery, copied *State, keepers []*keeperpb.Keeper) error {
+	if r.Source != nil {
+		// The records do not fit a state of another history. The beginning then replaces that.
+		if err := l.Fetch(ctx, r.Source, r.Copy.Last.Lineage); err != nil && !errors.Is(err, errOutOfOrder) {
+			return err
+		}
 	}
-	return l.Begin(ctx, keepers)
+	return l.beginFrom(ctx, copied, keepers)
+}
+
+// CloseAncestors closes the lineages that Force has left at every holder, so that coordinators which
+// still follow one stop as soon as they reach it. It is called after Open, when the new lineage has a quorum of copies.
+func (l *Log) CloseAncestors(ctx context.Context, holders []Holder) {
+	for _, lineage := range l.State.Head().Ancestors {
+		// One that fails is no worse than the keepers that were given up.
+		l.askPromises(ctx, slices.DeleteFunc(slices.Clone(holders), func(h Holder) bool { return h.Copies[lineage] == nil }), lineage, keeper.Closed)
+	}
 }
 
 // Announce has holders store that the state's lineage exists, and returns those that have. It is called after Open.
@@ -120,13 +184,13 @@ func (l *Log) askPromises(ctx context.Context, holders []Holder, lineage, epoch 
 	return slices.DeleteFunc(holders, func(h Holder) bool { return h.Keeper == nil })
 }
 
-// Unreplicated is a Raft that applies commands to one State and stores nothing.
-type Unreplicated struct{ *State }
+// unreplicated is a Raft that applies commands to one State and stores nothing.
+type unreplicated struct{ *State }
 
 // Propose implements Raft.
-func (u Unreplicated) Propose(_ context.Context, command []byte) (any, error) {
+func (u unreplicated) Propose(_ context.Context, command []byte) (any, error) {
 	return u.Apply(0, command)
 }
 
 // Group implements Raft.
-func (Unreplicated) Group() uint64 { return 0 }
+func (unreplicated) Group() uint64 { return 0 }

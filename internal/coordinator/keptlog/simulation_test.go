@@ -115,7 +115,7 @@ func simulate(w *world, coordinatorsKeep bool, derive func(*group, uint64) *grou
 
 	// Every coordinator is now lost.
 	last := w.newGroup(99)
-	if r := PlanRecovery(nil, w.holders(99), nil); r != nil {
+	if r := w.plan(nil, 99); r != nil {
 		must(t, last.Fetch(t.Context(), r.Source, r.Copy.Last.Lineage))
 		last.open()
 	}

@@ -16,6 +16,7 @@ import (
 	"github.com/longshore-db/longshore/internal/coordinator/raftgroup"
 	"github.com/longshore-db/longshore/internal/keeper"
 	"github.com/longshore-db/longshore/internal/keeper/keeperpb"
+	"github.com/longshore-db/longshore/internal/replication"
 	"github.com/longshore-db/longshore/internal/version"
 )
 
@@ -211,7 +212,9 @@ func (s *State) UseGate(gate *version.Gate) {
 }
 
 // Preserve implements raftgroup.State.
-func (s *State) Preserve(ctx context.Context) error { return s.inner.Preserve(ctx) }
+func (s *State) Preserve(ctx context.Context, unapplied []replication.Command) error {
+	return s.inner.Preserve(ctx, unapplied)
+}
 
 // Size implements raftgroup.State.
 func (s *State) Size() int64 { return s.inner.Size() }

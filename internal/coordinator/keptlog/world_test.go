@@ -95,6 +95,24 @@ func (w *world) holders(group uint64) (holders []Holder) {
 	return holders
 }
 
+func (w *world) plan(own *keeperpb.Head, group uint64) *Recovery {
+	r, err := PlanRecovery(own, w.holders(group), nil)
+	must(w.t, err)
+	return r
+}
+
+// force goes on from a recovery's copy. The copy is read in a world of its own, since nothing acts on it.
+func (g *group) force(ctx context.Context, r *Recovery, keepers []*keeperpb.Keeper) error {
+	copied := g.State
+	if r.Source != nil {
+		copied = (&world{t: g.w.t}).newGroup(0).State
+		if err := ReadCopy(ctx, copied, r, g.Reach); err != nil {
+			return err
+		}
+	}
+	return g.Force(ctx, r, copied, keepers)
+}
+
 // A group is coordinators with one state, a list of strings. It implements the inner state and Raft.
 type group struct {
 	raftgroup.Content
@@ -136,7 +154,7 @@ func (g *group) Apply(index uint64, entry []byte) (any, error) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	g.History = append(g.History, string(entry))
-	if index%keeper.MaxEntries != uint64(len(g.History))%keeper.MaxEntries {
+	if len(g.State.Head().GetAncestors()) == 0 && index%keeper.MaxEntries != uint64(len(g.History))%keeper.MaxEntries {
 		w.t.Errorf("entry %d has the number %d", len(g.History), index)
 	}
 	shared := min(len(g.History), len(w.applied))

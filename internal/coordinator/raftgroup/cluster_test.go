@@ -22,6 +22,7 @@ import (
 
 	"github.com/longshore-db/longshore/internal/base/slowtest"
 	"github.com/longshore-db/longshore/internal/process"
+	"github.com/longshore-db/longshore/internal/replication"
 	"github.com/longshore-db/longshore/internal/transport/rpc"
 	"github.com/longshore-db/longshore/internal/transport/trust"
 	"github.com/longshore-db/longshore/internal/transport/trust/trusttest"
@@ -45,8 +46,14 @@ type history struct {
 
 func (*history) UseGate(*version.Gate) {}
 
-func (h *history) Preserve(context.Context) error {
-	h.preserved.Store(new(h.list()))
+func (h *history) Preserve(_ context.Context, unapplied []replication.Command) error {
+	all := h.list()
+	for _, command := range unapplied {
+		if !slices.Contains(all, string(command.Data)) {
+			all = append(all, string(command.Data))
+		}
+	}
+	h.preserved.Store(&all)
 	return nil
 }
 

@@ -13,6 +13,7 @@ import (
 
 	"github.com/longshore-db/longshore/internal/base/parallel"
 	"github.com/longshore-db/longshore/internal/coordinator/raftgroup/quorumpb"
+	"github.com/longshore-db/longshore/internal/replication"
 )
 
 // A group that has lost its majority is not repaired. It is disbanded: each coordinator preserves its State, empties
@@ -63,7 +64,20 @@ func (q *Quorum) PreserveAll(ctx context.Context) error {
 }
 
 func (s service) Preserve(ctx context.Context, _ *quorumpb.PreserveRequest) (*quorumpb.PreserveReply, error) {
-	return &quorumpb.PreserveReply{}, s.q.state.Preserve(ctx)
+	return &quorumpb.PreserveReply{}, s.q.preserveState(ctx)
+}
+
+// preserveState has the State store itself, together with the commands that the log holds for it.
+func (q *Quorum) preserveState(ctx context.Context) error {
+	var unapplied []replication.Command
+	if r := q.replica.Load(); r != nil && !r.Status().LogOnly {
+		for _, command := range r.Unapplied() {
+			if command.Data[0] == stateCommand {
+				unapplied = append(unapplied, replication.Command{Index: command.Index, Data: command.Data[1:]})
+			}
+		}
+	}
+	return q.state.Preserve(ctx, unapplied)
 }
 
 // Disband ends this coordinator's group, and any other that a listed coordinator belongs to.
@@ -87,7 +101,7 @@ func (q *Quorum) leaveIfDue() error {
 		return nil
 	}
 	q.log.Warn("leaving the former group of coordinators, to join a new one")
-	if err := q.state.Preserve(q.ctx); err != nil {
+	if err := q.preserveState(q.ctx); err != nil {
 		return fmt.Errorf("it cannot save its copy of the catalog: %w", err)
 	}
 	if err := q.dropReplica(); err != nil {

@@ -57,3 +57,15 @@ func TestADiskOfADisbandedGroupJoinsTheNextOne(t *testing.T) {
 	c.crash(c.all[1])
 	c.write(1, 10)
 }
+
+func TestARestartedSurvivorPreservesItsWholeLog(t *testing.T) {
+	c := startedCluster(t)
+	survivor, held := c.all[1], c.leader().history.list()
+	c.crash(c.all...)
+	c.all[0].disk, c.all[2].disk = vfs.NewCrashableMem(), vfs.NewCrashableMem()
+	c.start(c.all...)
+	c.eventually("all have preserved their states", func() bool { return survivor.PreserveAll(t.Context()) == nil })
+	if got := *survivor.history.preserved.Load(); !slices.Equal(got, held) {
+		t.Errorf("the survivor preserved %v of %v", got, held)
+	}
+}

@@ -53,7 +53,7 @@ func (q *Quorum) preserve(r *replica) error {
 		return nil
 	}
 	q.log.Warn("the other coordinators went on from older disks, so this one saves its copy of the catalog and joins them anew")
-	if err := q.state.Preserve(q.ctx); err != nil {
+	if err := q.preserveState(q.ctx); err != nil {
 		return fmt.Errorf("it cannot save its copy of the catalog: %w", err)
 	}
 	r.preserved = applied

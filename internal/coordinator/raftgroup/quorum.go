@@ -80,8 +80,8 @@ type Content interface {
 	// Load replaces the whole state with one that was captured.
 	Load(io.Reader) error
 	// Preserve durably stores the state outside the group, before it is emptied or replaced by one that may be older.
-	// It may be called beside the other methods.
-	Preserve(context.Context) error
+	// It also gets the log's later commands, of which it may have applied the first by now. It may be called beside the other methods.
+	Preserve(ctx context.Context, unapplied []replication.Command) error
 }
 
 // Quorum is one coordinator's part in the group. It is safe for concurrent use.
