@@ -29,8 +29,9 @@ given), or cannot be read to its end. Import refuses the output of an export tha
 was killed or was cut short. Writes made meanwhile may or may not appear.
 
 With --from-disk it needs no cluster. It reads the data folders of stopped nodes, takes the
-latest copy of each shard, and changes nothing. It fails if they lack keys of a selected
-table, unless --allow-partial is given.`,
+latest copy of each shard, and changes nothing. Unless --allow-partial is given, it fails if
+a selected table's restore had not finished, or the folders lack a majority of the replicas
+of any of its shards.`,
 		Example: `  longshore export > all.jsonl
   longshore export --tables 'billing/*' | longshore import - --to s3://backups/billing
   longshore export --from-disk /var/lib/longshore/node --list`,

@@ -11,7 +11,6 @@ import (
 	"slices"
 
 	"github.com/longshore-db/longshore/backup"
-	"github.com/longshore-db/longshore/internal/base/keys"
 	"github.com/longshore-db/longshore/internal/base/units"
 	"github.com/longshore-db/longshore/internal/coordinator"
 	"github.com/longshore-db/longshore/internal/coordinator/catalog"
@@ -60,13 +59,13 @@ func (e diskExport) run(ctx context.Context, env *environment, out io.Writer) (e
 	lacking := namesWhere(tables, func(t fromdisk.Table) bool { return t.Held != fromdisk.Whole })
 	switch {
 	case len(lacking) > 0 && !e.allowPartial:
-		return fmt.Errorf("the folders lack keys of %s, as --list shows; add other nodes' folders, choose --tables, or pass --allow-partial", units.Some(lacking))
+		return fmt.Errorf("the folders may lack keys of %s, or their latest values, and --list says why; add other nodes' folders, choose --tables, or pass --allow-partial", units.Some(lacking))
 	case len(folders.Warnings) > 0 && !e.allowPartial:
 		return errors.New("a folder is damaged; leave it out, or pass --allow-partial")
 	case len(lacking) > 0:
-		env.logf("Some or all keys are missing from %s.", units.Some(lacking))
+		env.logf("Keys or acknowledged writes may be missing from %s.", units.Some(lacking))
 	}
-	env.logf("The pairs are as these nodes last stored them. Writes that they missed are not there, and their last writes may never have been acknowledged.")
+	env.logf("The pairs are as these nodes last stored them. Their last writes may never have been acknowledged.")
 	return printDiskTables(ctx, out, folders, tables)
 }
 
@@ -83,18 +82,25 @@ func (env *environment) keptCatalog(ctx context.Context, folders *fromdisk.Folde
 	return latest
 }
 
-// diskTables lists the folders' tables under the catalog's names, or else the given ones. A table whose restore had not
-// finished is not whole, although a shard covers its keys.
-func diskTables(folders *fromdisk.Folders, kept *catalog.Catalog, given map[uint64]string) []fromdisk.Table {
-	names := map[uint64]string{}
-	for name, id := range kept.NamesFrom("") {
-		names[id] = name
+// diskTables lists the folders' tables under the catalog's names, or else the given ones. A table that the catalog had
+// not opened is not whole, whatever its shards hold.
+func diskTables(folders *fromdisk.Folders, kept *catalog.Catalog, given map[uint64]fromdisk.Record) []fromdisk.Table {
+	unfinished := func(t *pb.TableRecord) bool {
+		return t != nil && (t.State == pb.TableRecord_RESTORING || t.State == pb.TableRecord_FAILED)
 	}
-	tables := folders.Tables(names, given)
-	for i, t := range tables {
-		record := kept.Table(t.ID)
-		if t.Held == fromdisk.Whole && record != nil && (record.State == pb.TableRecord_RESTORING || record.State == pb.TableRecord_FAILED) {
-			tables[i].Held, tables[i].Missing = fromdisk.Partial, []keys.Span{keys.TableSpan(t.ID)}
+	records := map[uint64]fromdisk.Record{}
+	for name, id := range kept.NamesFrom("") {
+		records[id] = fromdisk.Record{Name: name, Opened: !unfinished(kept.Table(id))}
+	}
+	tables := folders.Tables(records, given)
+	for i := range tables {
+		t := &tables[i]
+		switch record := kept.Table(t.ID); {
+		case t.Held == fromdisk.Absent:
+		case record.GetStaged():
+			t.Held, t.Reason = fromdisk.Partial, fromdisk.Staged
+		case unfinished(record):
+			t.Held, t.Reason = fromdisk.Partial, fromdisk.Unfinished
 		}
 	}
 	return tables
@@ -132,8 +138,8 @@ func printDiskTables(ctx context.Context, to io.Writer, folders *fromdisk.Folder
 }
 
 // readTableNames reads the output of `tables --json`, unless path is empty.
-func readTableNames(path string) (map[uint64]string, error) {
-	names := map[uint64]string{}
+func readTableNames(path string) (map[uint64]fromdisk.Record, error) {
+	names := map[uint64]fromdisk.Record{}
 	if path == "" {
 		return names, nil
 	}
@@ -149,7 +155,7 @@ func readTableNames(path string) (map[uint64]string, error) {
 		} else if err != nil || row.ID == 0 || row.Name == "" {
 			return nil, fmt.Errorf("%s: object %d is not a table with an id and a name, as `longshore tables --json` prints it", path, len(names)+1)
 		}
-		names[row.ID] = row.Name
+		names[row.ID] = fromdisk.Record{Name: row.Name, Opened: row.State == "ready"}
 	}
 }
 
@@ -163,6 +169,7 @@ func (env *environment) listDiskTables(tables []fromdisk.Table) error {
 		ID      uint64     `json:"id"`
 		Held    string     `json:"held"`
 		Missing []keyRange `json:"missing"`
+		Reason  string     `json:"reason,omitempty"`
 	}
 	bound := func(key []byte, open string) string {
 		if len(key) == 0 {
@@ -170,14 +177,14 @@ func (env *environment) listDiskTables(tables []fromdisk.Table) error {
 		}
 		return fmt.Sprintf("%.40q", key)
 	}
-	list := env.list("NAME", "ID", "HELD", "MISSING KEYS")
+	list := env.list("NAME", "ID", "HELD", "MISSING KEYS", "REASON")
 	for _, t := range tables {
-		r, texts := row{t.Name, t.ID, t.Held, []keyRange{}}, []string{}
+		r, texts := row{t.Name, t.ID, t.Held, []keyRange{}, t.Reason}, []string{}
 		for _, span := range t.Missing {
 			start, end := span.Within(t.ID)
 			r.Missing, texts = append(r.Missing, keyRange{start, end}), append(texts, bound(start, "the start")+" to "+bound(end, "the end"))
 		}
-		if err := list.row(r, t.Name, t.ID, t.Held, units.Some(texts)); err != nil {
+		if err := list.row(r, t.Name, t.ID, t.Held, units.Some(texts), t.Reason); err != nil {
 			return err
 		}
 	}

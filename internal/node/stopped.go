@@ -25,6 +25,20 @@ type Contents struct {
 	// Writes has, in order of key, the last write to each key that the stored pairs may lack.
 	Writes   []*pb.ShardWrite
 	LateLogs []LateLog
+	// Logs are those of the replicas that still have all that they acknowledged.
+	Logs []*Log
+}
+
+// A Log describes one replica's log.
+type Log struct {
+	Shard, Replica uint64
+	Term, Index    uint64 // of the last entry
+	// Voters has the ids in each set of voters that the group may have used since the replica last stored one.
+	Voters [][]uint64
+	// Stored is the shard's state on the disk, and Last is that at the end of the log.
+	Stored, Last *shard.State
+	// Unpublished says that the replica is marked as part of an unfinished restore.
+	Unpublished bool
 }
 
 // A LateLog is a late replica's. It has every write since its shard was restored, and so brings any earlier copy up to date.
@@ -39,20 +53,27 @@ type Copy struct {
 	Shard       uint64 // whose log it comes from; zero for a remnant
 	Term, Index uint64 // zero if no log is left, or none had begun
 	Broken      bool
+	Log         *Log // nil for a remnant
 }
+
+type replicaName struct{ shard, replica uint64 }
 
 // contentsReader finds out who holds which keys as a starting node would, and then reads their logs.
 type contentsReader struct {
 	Contents
 	db     *pebble.DB
-	frozen map[uint64][]*shard.State // by the shard that is to absorb them
+	frozen map[uint64]map[uint64]*shard.State // by the shard that is to absorb them, and then by their own
+	logs   map[replicaName]*Log
 	// By key. Those that follow a merge come after any in the absorbed shard's own log.
 	writes, afterMerge map[string]*pb.ShardWrite
 }
 
 // ReadContents reads a stopped node's log database, and changes nothing.
 func ReadContents(db *pebble.DB) (*Contents, error) {
-	r := &contentsReader{db: db, frozen: map[uint64][]*shard.State{}, writes: map[string]*pb.ShardWrite{}, afterMerge: map[string]*pb.ShardWrite{}}
+	r := &contentsReader{
+		db: db, frozen: map[uint64]map[uint64]*shard.State{}, logs: map[replicaName]*Log{},
+		writes: map[string]*pb.ShardWrite{}, afterMerge: map[string]*pb.ShardWrite{},
+	}
 	b, err := readBinding(db)
 	if err != nil {
 		return nil, err
@@ -62,6 +83,14 @@ func ReadContents(db *pebble.DB) (*Contents, error) {
 		return nil, err
 	}
 	if err := r.readReplicas(&claimed); err != nil {
+		return nil, err
+	}
+	err = replication.ReadVoters(db, func(group, replica uint64, voters [][]uint64) {
+		if log := r.logs[replicaName{group, replica}]; log != nil {
+			log.Voters, r.Logs = voters, append(r.Logs, log)
+		}
+	})
+	if err != nil {
 		return nil, err
 	}
 	maps.Copy(r.writes, r.afterMerge)
@@ -93,26 +122,28 @@ func (r *contentsReader) readRemnants(claimed *keys.Set) error {
 }
 
 func (r *contentsReader) readReplicas(claimed *keys.Set) error {
-	type name struct{ shard, replica uint64 }
-	states := map[name]*shard.State{}
+	states := map[replicaName]*shard.State{}
 	err := replication.ReadStopped(r.db, func(log replication.StoppedLog) (err error) {
 		if !log.Empty && !log.LogOnly && log.Installing == nil {
-			states[name{log.Group, log.Replica}], err = shard.Unmarshal(log.State)
+			states[replicaName{log.Group, log.Replica}], err = shard.Unmarshal(log.State)
 		}
 		return err
 	})
 	if err != nil {
 		return err
 	}
-	for _, id := range slices.SortedFunc(maps.Keys(states), func(a, b name) int { return cmp.Compare(states[b].Gen, states[a].Gen) }) {
+	for _, id := range slices.SortedFunc(maps.Keys(states), func(a, b replicaName) int { return cmp.Compare(states[b].Gen, states[a].Gen) }) {
 		if state := states[id]; claimed.Overlaps(state.Span) {
 			delete(states, id) // see claimStored
 		} else if claimed.Add(state.Span); state.FrozenFor != 0 {
-			r.frozen[state.FrozenFor] = append(r.frozen[state.FrozenFor], state)
+			if r.frozen[state.FrozenFor] == nil {
+				r.frozen[state.FrozenFor] = map[uint64]*shard.State{}
+			}
+			r.frozen[state.FrozenFor][id.shard] = state
 		}
 	}
 	return replication.ReadStopped(r.db, func(log replication.StoppedLog) error {
-		if state := states[name{log.Group, log.Replica}]; state != nil {
+		if state := states[replicaName{log.Group, log.Replica}]; state != nil {
 			return r.replay(log, state)
 		} else if log.LogOnly && !log.Broken {
 			return r.readLateLog(log)
@@ -131,12 +162,52 @@ func (r *contentsReader) readLateLog(log replication.StoppedLog) error {
 		writes[string(w.Key)] = w
 		return nil
 	})
-	r.LateLogs = append(r.LateLogs, LateLog{Copy{State: last, Shard: log.Group, Term: log.Term, Index: log.Index}, inKeyOrder(writes)})
+	if err != nil {
+		return err
+	}
+	source, err := r.addLog(log, first, last)
+	r.LateLogs = append(r.LateLogs, LateLog{Copy{State: last, Shard: log.Group, Term: log.Term, Index: log.Index, Log: source}, inKeyOrder(writes)})
 	return err
 }
 
-func (r *contentsReader) replay(log replication.StoppedLog, stored *shard.State) error {
+func (r *contentsReader) addLog(log replication.StoppedLog, stored, last *shard.State) (*Log, error) {
+	l := &Log{Shard: log.Group, Replica: log.Replica, Term: log.Term, Index: log.Index, Stored: stored, Last: last}
+	r.logs[replicaName{l.Shard, l.Replica}] = l
+	_, mark, err := r.db.Get((&replica{shard: l.Shard, id: l.Replica}).markKey(unpublishedPrefix))
+	if errors.Is(err, pebble.ErrNotFound) {
+		return l, nil
+	} else if err != nil {
+		return nil, err
+	}
+	l.Unpublished = last.Gen == 0 // see hasHadOrder
+	return l, mark.Close()
+}
+
+// absorbable returns the frozen neighbours whose pairs the log's merges may take over. One that the log absorbs
+// at a later freeze than it has stored may lack writes from between the two.
+func (r *contentsReader) absorbable(log replication.StoppedLog) ([]*shard.State, error) {
 	frozen := r.frozen[log.Group]
+	if len(frozen) == 0 {
+		return nil, nil
+	}
+	for data := range log.Commands {
+		command, err := shard.DecodeCommand(data)
+		if err != nil {
+			return nil, err
+		}
+		absorb := command.GetOrder().GetAbsorb()
+		if right := frozen[absorb.GetRight()]; right != nil && right.Gen < absorb.FrozenGen {
+			delete(frozen, absorb.Right)
+		}
+	}
+	return slices.Collect(maps.Values(frozen)), nil
+}
+
+func (r *contentsReader) replay(log replication.StoppedLog, stored *shard.State) error {
+	frozen, err := r.absorbable(log)
+	if err != nil {
+		return err
+	}
 	last, halves, err := stored.Replay(log.Group, log.Commands, func(w *pb.ShardWrite, frozenGen uint64) error {
 		if frozenGen == 0 {
 			r.writes[string(w.Key)] = w
@@ -148,6 +219,10 @@ func (r *contentsReader) replay(log replication.StoppedLog, stored *shard.State)
 	if err != nil {
 		return err
 	}
+	source, err := r.addLog(log, stored, last)
+	if err != nil {
+		return err
+	}
 	copies := []Copy{{State: last, Term: log.Term, Index: log.Index}}
 	for _, half := range halves {
 		copies = append(copies, Copy{State: half})
@@ -155,7 +230,7 @@ func (r *contentsReader) replay(log replication.StoppedLog, stored *shard.State)
 	for _, c := range copies {
 		for _, held := range append([]*shard.State{stored}, frozen...) {
 			if held.Span.Overlaps(c.State.Span) {
-				r.Copies = append(r.Copies, Copy{c.State.Part(held.Span.Intersect(c.State.Span)), log.Group, c.Term, c.Index, log.Broken})
+				r.Copies = append(r.Copies, Copy{c.State.Part(held.Span.Intersect(c.State.Span)), log.Group, c.Term, c.Index, log.Broken, source})
 			}
 		}
 	}

@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	"github.com/longshore-db/longshore/internal/lab/gen"
+	"github.com/longshore-db/longshore/internal/node/fromdisk"
 )
 
 // fromDisk returns the flags that export the named processes' folders.
@@ -68,7 +69,24 @@ func TestANodeThatIsAheadOfAForcedRecoveryIsRefusedAndItsDataCanBeExported(t *te
 	o.run("recover", "--gone", "node-3", "--yes")
 	o.checkExport(contents{"early": {"k": "before"}})
 	o.kill("node-3")
-	o.checkExport(contents{"early": {"k": "before"}, "late": {"k": "only here"}}, o.fromDisk("node-3")...)
+	o.checkExport(contents{"early": {"k": "before"}, "late": {"k": "only here"}}, append(o.fromDisk("node-3"), "--allow-partial")...)
+}
+
+func TestAnExportFromDiskNeedsAMajorityOfEachShard(t *testing.T) {
+	o := newOperator(t)
+	o.up(3)
+	o.run("table", "create", "t")
+	o.run("put", "t", "k", "old")
+	o.run("verify") // so that every replica has it
+	o.kill("node-3")
+	o.retry("put", "t", "k", "new")
+	o.kill()
+	stale := append([]string{"export"}, o.fromDisk("node-3")...)
+	o.fail(stale...).says("may lack keys", "--allow-partial")
+	clone := filepath.Join(o.work, "clone")
+	o.must(os.CopyFS(clone, os.DirFS(o.processes().DataDir("node-3"))))
+	o.fail(append(stale, "--from-disk", clone)...).says("may lack keys")
+	o.checkExport(contents{"t": {"k": "new"}}, o.fromDisk("node-3", "node-1")...)
 }
 
 func TestACrashedClusterIsExportedFromItsFolders(t *testing.T) {
@@ -122,8 +140,25 @@ func TestATableWhoseRestoreFailedIsNotExportedFromDiskAsWhole(t *testing.T) {
 	o.edit(s.path(s.files["orders"][0]), remove)
 	o.up(3)
 	o.fail("restore", s.url)
+	names := map[uint64]fromdisk.Record{}
+	for table, err := range o.client().Tables(o.ctx) {
+		o.must(err)
+		names[table.ID] = fromdisk.Record{Name: table.Name}
+	}
 	o.run("down", "--dir", o.dir)
-	folder := o.processes().DataDir("node-1")
-	o.fail("export", "--from-disk", folder).says("lack keys of orders")
-	o.checkExport(tiny.only("users"), "--from-disk", folder, "--tables", "users")
+	all := o.fromDisk("node-1", "node-2", "node-3")
+	o.fail(append([]string{"export"}, all...)...).says("lack keys of orders")
+	o.checkExport(tiny.only("users"), append(all, "--tables", "users")...)
+
+	// Without the catalog, as in the folders of nodes that never kept it.
+	folders, err := fromdisk.Open([]string{o.processes().DataDir("node-1"), o.processes().DataDir("node-2"), o.processes().DataDir("node-3")})
+	o.must(err)
+	defer func() { o.must(folders.Close()) }()
+	held := map[string]string{}
+	for _, table := range folders.Tables(names) {
+		held[table.Name] = table.Held
+	}
+	if held["orders"] != fromdisk.Partial || held["users"] != fromdisk.Whole {
+		t.Errorf("the shards alone show %v", held)
+	}
 }

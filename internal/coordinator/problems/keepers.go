@@ -25,7 +25,7 @@ var keeperChecks = []check{{
 }, {
 	kind:  "node_ahead",
 	title: "Nodes that are refused, because they hold changes that a recovery of the catalog has lost",
-	next: "Their data folders may have the only copy of some writes. Stop each, save its tables with `longshore export --from-disk FOLDER`, " +
+	next: "Their data folders may have the only copy of some writes. Stop each, save its tables with `longshore export --from-disk FOLDER --allow-partial`, " +
 		"move the folder away and start the node on an empty one. Starting it as it is does not help.",
 	find: func(f Facts) (subjects []subject) {
 		for _, name := range f.Network.Ahead {

@@ -29,8 +29,10 @@ type Folders struct {
 	disks   []*disk
 	held    keys.Set
 	sources map[string]*disk // by the start of each span of held
-	ids     map[uint64]bool  // of the tables that the copies show
+	ids     map[uint64]bool  // of the tables that any copy shows: true if a chosen one does
 	dropped keys.Set
+	// The parts of held that may lack acknowledged writes, and those that are of unfinished restores.
+	unsure, unpublished keys.Set
 }
 
 type disk struct {
@@ -100,15 +102,16 @@ func (f *Folders) warn(d *disk, format string, args ...any) {
 
 type offer struct {
 	node.Copy
-	disk *disk
+	disk    *disk
+	current bool // it has every acknowledged write
 }
 
 // rank sorts copies so that of those with the same keys, the best comes first. Between shards the later gen wins. Within one,
-// the later log does, since a deposed leader's may end in an order that was never committed.
+// the later log does, since a deposed leader's may end in an order that was never committed. At the same gen, one that is known to be current wins.
 func rank(offers []offer) {
-	broken := map[bool]int{true: 1}
+	one := map[bool]int{true: 1}
 	slices.SortStableFunc(offers, func(a, b offer) int {
-		return cmp.Or(broken[a.Broken]-broken[b.Broken], cmp.Compare(b.Term, a.Term), cmp.Compare(b.Index, a.Index))
+		return cmp.Or(one[a.Broken]-one[b.Broken], cmp.Compare(b.Term, a.Term), cmp.Compare(b.Index, a.Index))
 	})
 	latest := map[uint64]uint64{0: math.MaxUint64} // by shard, the gen of its best log
 	for _, o := range offers {
@@ -117,14 +120,16 @@ func rank(offers []offer) {
 		}
 	}
 	gen := func(o offer) uint64 { return min(o.State.Gen, latest[o.Shard]) }
-	slices.SortStableFunc(offers, func(a, b offer) int { return cmp.Or(broken[a.Broken]-broken[b.Broken], cmp.Compare(gen(b), gen(a))) })
+	slices.SortStableFunc(offers, func(a, b offer) int {
+		return cmp.Or(one[a.Broken]-one[b.Broken], cmp.Compare(gen(b), gen(a)), one[b.current]-one[a.current])
+	})
 }
 
 // updated returns the offer with the writes of the latest of its shard's late logs, if that is ahead of its own.
 func (o offer) updated(logs []node.LateLog) offer {
 	for _, log := range logs {
 		if cmp.Or(cmp.Compare(log.Term, o.Term), cmp.Compare(log.Index, o.Index)) > 0 {
-			o.State, o.Term, o.Index = log.State.Part(o.State.Span), log.Term, log.Index
+			o.State, o.Term, o.Index, o.Log = log.State.Part(o.State.Span), log.Term, log.Index, log.Log
 			o.disk = &disk{Stopped: o.disk.Stopped, Contents: &node.Contents{Writes: log.Writes}, dir: o.disk.dir}
 		}
 	}
@@ -134,14 +139,20 @@ func (o offer) updated(logs []node.LateLog) offer {
 func (f *Folders) chooseCopies() {
 	var offers []offer
 	late := map[uint64][]node.LateLog{} // by shard
+	logs := shardLogs{}
 	for _, d := range f.disks {
+		for _, log := range d.Logs {
+			logs[log.Shard] = append(logs[log.Shard], log)
+		}
 		for _, log := range d.LateLogs {
 			late[log.Shard] = append(late[log.Shard], log)
 		}
 	}
 	for _, d := range f.disks {
 		for _, c := range d.Copies {
-			offers = append(offers, offer{c, d}.updated(late[c.Shard]))
+			o := offer{Copy: c, disk: d}.updated(late[c.Shard])
+			o.current = logs.current(o.Copy)
+			offers = append(offers, o)
 		}
 	}
 	rank(offers)
@@ -149,24 +160,38 @@ func (f *Folders) chooseCopies() {
 		for _, span := range o.State.Dropped() {
 			f.dropped.Add(span)
 		}
-		ids := o.State.Tables(o.State.Span)
+		for _, id := range o.State.Tables(o.State.Span) {
+			if !f.ids[id] {
+				f.ids[id] = false
+			}
+		}
 		for _, span := range f.held.Add(o.State.Span) {
-			f.sources[string(span.Start)] = o.disk
-			stored, err := o.disk.Tables(span)
-			if first, last := span.Tables(); err != nil {
-				f.warn(o.disk, "tables with ids from %d to %d may be left out: %v", first, last, err)
-			} else if o.Broken {
-				f.warn(o.disk, "its replica of the tables with ids from %d to %d was marked as broken", first, last)
+			f.choose(o, span)
+			if !o.current {
+				f.unsure.Add(span)
 			}
-			for _, w := range o.disk.writesIn(span) {
-				table, _ := keys.Decode(w.Key)
-				ids = append(ids, table)
+			if logs.unpublished(o.Copy) {
+				f.unpublished.Add(span)
 			}
-			ids = append(ids, stored...)
 		}
-		for _, id := range ids {
-			f.ids[id] = true
-		}
+	}
+}
+
+// choose makes o the source of span, and notes the tables that it shows there.
+func (f *Folders) choose(o offer, span keys.Span) {
+	f.sources[string(span.Start)] = o.disk
+	stored, err := o.disk.Tables(span)
+	if first, last := span.Tables(); err != nil {
+		f.warn(o.disk, "tables with ids from %d to %d may be left out: %v", first, last, err)
+	} else if o.Broken {
+		f.warn(o.disk, "its replica of the tables with ids from %d to %d was marked as broken", first, last)
+	}
+	for _, id := range append(stored, o.State.Tables(span)...) {
+		f.ids[id] = true
+	}
+	for _, w := range o.disk.writesIn(span) {
+		id, _ := keys.Decode(w.Key)
+		f.ids[id] = true
 	}
 }
 
@@ -193,27 +218,44 @@ const (
 	Absent  = "absent"
 )
 
+// Why a table is Partial.
+const (
+	LacksKeys  = "no folder has some of its keys"
+	Unfinished = "its restore had not finished"
+	Staged     = "it had yet to replace another table"
+	NoMajority = "too few replicas to be sure of every write"
+	NotStored  = "its shards show no sign that it was restored or created"
+)
+
+// A Record is what a catalog, or a list of its tables, said of a table at some time.
+type Record struct {
+	Name string
+	// Opened says that the table had become ready. Shards of earlier releases store nothing about an empty table.
+	Opened bool
+}
+
 // A Table is one that the folders hold, or whose name is known.
 type Table struct {
-	ID    uint64
-	Name  string
-	Named bool   // Name is its own
-	Held  string // Whole, Partial or Absent
+	ID     uint64
+	Name   string
+	Named  bool   // Name is its own
+	Held   string // Whole, Partial or Absent
+	Reason string // if Partial
 	// Missing has the cluster keys that no folder holds.
 	Missing []keys.Span
 }
 
-// Tables lists the tables that are not dropped, in order of name. Each source has names by id, and the first to have one counts.
-func (f *Folders) Tables(sources ...map[uint64]string) (tables []Table) {
+// Tables lists the tables that are not dropped, in order of name. Each source has records by id, and the first to have a name counts.
+func (f *Folders) Tables(sources ...map[uint64]Record) (tables []Table) {
 	known, taken := map[uint64]string{}, map[string]bool{}
 	claim := func(id uint64, name string) {
 		if known[id] == "" && !taken[name] && !f.dropped.Overlaps(keys.TableSpan(id)) {
 			known[id], taken[name] = name, true
 		}
 	}
-	for _, names := range sources {
-		for _, id := range slices.Sorted(maps.Keys(names)) {
-			claim(id, names[id])
+	for _, records := range sources {
+		for _, id := range slices.Sorted(maps.Keys(records)) {
+			claim(id, records[id].Name)
 		}
 	}
 	ids := slices.AppendSeq(slices.Collect(maps.Keys(known)), maps.Keys(f.ids))
@@ -227,10 +269,20 @@ func (f *Folders) Tables(sources ...map[uint64]string) (tables []Table) {
 		for name := fmt.Sprint(UnnamedPrefix, id); known[id] == ""; name += "_" {
 			claim(id, name)
 		}
-		if t.Name = known[id]; len(t.Missing) == 0 {
-			t.Held = Whole
-		} else if !f.held.Overlaps(span) {
+		switch t.Name = known[id]; {
+		case !f.held.Overlaps(span):
 			t.Held = Absent
+		case f.unpublished.Overlaps(span):
+			t.Reason = Unfinished
+		case len(t.Missing) > 0:
+			t.Reason = LacksKeys
+		case f.unsure.Overlaps(span):
+			t.Reason = NoMajority
+		case !f.ids[id] && !slices.ContainsFunc(sources, func(records map[uint64]Record) bool { return records[id].Opened }):
+			// A shard that several tables share opens without those that failed, and still spans their keys.
+			t.Reason, t.Missing = NotStored, []keys.Span{span}
+		default:
+			t.Held = Whole
 		}
 		tables = append(tables, t)
 	}

@@ -32,8 +32,10 @@ func TestTheCopyWithTheAcknowledgedWritesWins(t *testing.T) {
 
 func TestNoTwoTablesGetOneName(t *testing.T) {
 	f := &Folders{held: keys.Set{keys.TablesSpan(1, 4)}, dropped: keys.Set{keys.TableSpan(4)}, ids: map[uint64]bool{1: true, 2: true, 3: true}}
+	kept := map[uint64]Record{1: {Name: "a"}, 4: {Name: "table-2"}}
+	given := map[uint64]Record{1: {Name: "z"}, 2: {Name: "a"}, 3: {Name: "table-2"}, 9: {Name: "b"}}
 	var got string
-	for _, table := range f.Tables(map[uint64]string{1: "a", 4: "table-2"}, map[uint64]string{1: "z", 2: "a", 3: "table-2", 9: "b"}) {
+	for _, table := range f.Tables(kept, given) {
 		got += fmt.Sprintln(table.Name, table.ID, table.Held)
 	}
 	if want := "a 1 whole\nb 9 absent\ntable-2 3 whole\ntable-2_ 2 whole\n"; got != want {

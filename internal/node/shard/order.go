@@ -46,10 +46,13 @@ func (s *State) Lacks(absorb *pb.Absorb) bool { return bytes.Compare(absorb.GetE
 func (s *State) Refuses(frozenGen uint64) bool { return s.RefusedGen > 0 && frozenGen <= s.RefusedGen }
 
 // RefusedInTime reports whether the shard Refuses frozenGen, and is known not to have absorbed that neighbour first.
-// An order to absorb has a later gen than its freeze. The span cannot tell, since a split may have followed.
 func (s *State) RefusedInTime(frozenGen uint64) bool {
-	return s.Refuses(frozenGen) && s.Gen-s.UnmergedGens <= frozenGen
+	return s.Refuses(frozenGen) && s.UnmergedSince(frozenGen)
 }
+
+// UnmergedSince reports whether the shard is known not to have absorbed a neighbour that was frozen at the given gen.
+// An order to absorb has a later gen than its freeze. The span cannot tell, since a split may have followed.
+func (s *State) UnmergedSince(frozenGen uint64) bool { return s.Gen-s.UnmergedGens <= frozenGen }
 
 // Refusing returns the state of a shard that Refuses frozenGen.
 func (s *State) Refusing(frozenGen uint64) *State {
