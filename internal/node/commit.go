@@ -128,8 +128,14 @@ func (all conditions) tests(key []byte) bool {
 	return found
 }
 
-// survive reports whether all that a log entry writes would meet the conditions.
+// largestSurvived bounds what survive decodes and hashes, since the shard's Raft group waits for it.
+const largestSurvived = 64 << 10
+
+// survive reports whether all that a log entry writes is known to meet the conditions. If not, they are tested again after it.
 func (all conditions) survive(entry []byte) bool {
+	if len(entry) > largestSurvived {
+		return false
+	}
 	command, _ := shard.DecodeCommand(entry)
 	batch, ok := shard.BatchOf(command)
 	for _, w := range batch.Writes {

@@ -24,6 +24,7 @@ func TestConditionsSurviveOnlyTheWritesThatMeetThem(t *testing.T) {
 		{[]keys.Write{{Key: done, Delete: true}, {Key: other}}, true},
 		{[]keys.Write{{Key: owner, Delete: true}}, false},
 		{[]keys.Write{{Key: done}}, false},
+		{[]keys.Write{{Key: done, Delete: true}, {Key: other, Value: make([]byte, largestSurvived)}}, false},
 		{[]keys.Write{{Key: done, Delete: true}, {Key: owner, Value: []byte("you")}}, false},
 	} {
 		entry, err := proto.Marshal(shard.NewBatch(test.writes, 0).Command())
