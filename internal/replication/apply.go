@@ -94,7 +94,8 @@ func (r *replica) applyEffect(at position, effect *Effect) {
 	if effect.Absorb == r.log.group && effect.Absorb != 0 || effect.Spawn != nil && effect.Spawn.Group == r.log.group {
 		must(errors.New("a group cannot absorb or spawn itself"))
 	}
-	if effect.Spawn != nil && r.log.record.RosterIndex > at.index {
+	// A replica that was forced to go on alone also has a later roster, and is the only member of both halves.
+	if effect.Spawn != nil && r.log.record.RosterIndex > at.index && len(r.roster().Seats) > 1 {
 		must(errors.New("it got its data after a split, and no longer knows the members of that time"))
 	}
 	r.showTailBeforeSync()

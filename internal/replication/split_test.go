@@ -16,3 +16,17 @@ func TestALateSplitLeavesAFilledChildRunning(t *testing.T) {
 		t.Errorf("the child is %v", phase)
 	}
 }
+
+func TestAForcedSurvivorAppliesASplitThatItHadOnlyLogged(t *testing.T) {
+	c, a, b, other := asleepThree(t, manual)
+	c.hold(b)
+	c.hold(other)
+	for _, command := range [][]byte{splitCommand(100, 2), putCommand(1, "after the split")} {
+		_, before := a.LogEnd()
+		proposeAside(a, command)
+		c.eventually("it is logged", func() bool { _, end := a.LogEnd(); return end > before })
+	}
+	a.ForceSoleMember(5)
+	c.awaitValue("a", 1, 1, "after the split")
+	c.eventually("the right half has a leader", func() bool { return c.status("a", 2).Leading })
+}
