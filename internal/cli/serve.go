@@ -19,6 +19,7 @@ import (
 	"github.com/longshore-db/longshore/internal/node"
 	"github.com/longshore-db/longshore/internal/process"
 	"github.com/longshore-db/longshore/internal/process/local"
+	"github.com/longshore-db/longshore/internal/storage/engine"
 	"github.com/longshore-db/longshore/internal/transport/trust"
 	"github.com/longshore-db/longshore/internal/version"
 )
@@ -73,7 +74,7 @@ first hands its leaderships to others.`,
 	flags.StringVar(&f.listen, "listen", "", "`address` to listen on (default: the advertised address)")
 	flags.StringVar(&f.health, "health-listen", "", "`address` on which to answer /healthz and /readyz over plain HTTP, with no certificate")
 	flags.StringVar(&f.config.Advertise, "advertise", "", "`address` at which others reach this process (default: the listen address)")
-	flags.StringVar(&f.config.Name, "name", "", "name, unique in the cluster (default: the advertised address)")
+	flags.StringVar(&f.config.Name, "name", "", "name, unique in the cluster (default: the data folder's, or for a new one the advertised address)")
 	flags.StringVar(&f.config.Zone, "zone", "default", "failure zone; a shard's replicas go to different zones")
 	flags.IPVar(&f.outboundIP, "outbound-ip", nil, "source address for the connections that this process makes")
 	if role == "node" {
@@ -101,6 +102,10 @@ func (f *serveFlags) complete() error {
 		return usagef("--health-listen takes HOST:PORT or :PORT, not %q", f.health)
 	}
 	f.listen = cmp.Or(f.listen, f.config.Advertise)
+	// An error comes again when the folder is opened.
+	if stored, _ := engine.ReadIdentity(vfs.Default, f.config.Data); stored.Cluster != 0 {
+		f.config.Name = cmp.Or(f.config.Name, stored.Name)
+	}
 	f.config.Name = cmp.Or(f.config.Name, f.config.Advertise)
 	for _, text := range []string{f.config.Name, f.config.Zone} {
 		if text == "" || printable(text) != text {

@@ -114,6 +114,7 @@ func serve(ctx context.Context, config process.Config) (err error) {
 	tasks.Go(func() { c.tables.Run(ctx) })
 	tasks.Go(func() { c.explainStalls(ctx) })
 	tasks.Go(func() { c.offerWitnesses(ctx) })
+	tasks.Go(func() { c.keepCustody(ctx) })
 	tasks.Go(func() { revocations.Keep(ctx, c.quorum.Disk().LogDB(), func() bool { return false }) })
 	tasks.Go(func() { revocations.Poll(ctx, c.otherCoordinators, c.followsCatalog) })
 	tasks.Go(func() { config.StepAsideOnceExpired(ctx, c.quorum.StepAside) })

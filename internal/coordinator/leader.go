@@ -22,6 +22,8 @@ import (
 // leader is one period of leadership. When an outcome is unknown, such as whether a
 // proposal was applied, the leadership ends, and the next starts from the catalog alone.
 type leader struct {
+	joining sync.Map // the set of disks that are being registered
+
 	*coordinator
 	ctx    context.Context
 	resign context.CancelFunc

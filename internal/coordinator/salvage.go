@@ -93,7 +93,9 @@ func planSalvage(v *health.View, r *api.RecoverRequest) (response *api.RecoverRe
 		}
 		response.Shards = append(response.Shards, id)
 		response.Risks = append(response.Risks, salvageRisk(v, s, last))
-		if s.Survivor.GetReplica() != last.Id || s.Survivor.Incarnation != v.Node(last.Node).Incarnation || len(s.Leaving) > 0 {
+		if last.Id == 0 {
+			commands = append(commands, &pb.Command{Kind: &pb.Command_Salvage{Salvage: &pb.Salvage{At: catalog.At(s), Node: last.Node, Fence: true}}})
+		} else if s.Survivor.GetReplica() != last.Id || s.Survivor.Incarnation != v.Node(last.Node).Incarnation || len(s.Leaving) > 0 {
 			commands = append(commands, &pb.Command{Kind: &pb.Command_Salvage{Salvage: &pb.Salvage{At: catalog.At(s), Replica: last.Id, Fence: true}}})
 		}
 	}
@@ -125,6 +127,7 @@ func sharingCopies(v *health.View, ids []uint64) (more []uint64) {
 }
 
 // survivorOf returns the replica that a shard can be rebuilt from, or why there is none.
+// It has no id if it is yet to be made, from a copy that its node has kept.
 func survivorOf(v *health.View, id uint64) (*pb.Replica, error) {
 	s := v.Shard(id)
 	switch {
@@ -136,6 +139,9 @@ func survivorOf(v *health.View, id uint64) (*pb.Replica, error) {
 		return nil, fmt.Errorf("shard %d is being merged into shard %d; recover that one", id, s.Freeze.Left)
 	}
 	last := v.LastCopy(s)
+	if node := v.KeptCopy(s); s.Published && last == nil && node != "" && v.Status(node).Live {
+		return &pb.Replica{Node: node}, nil
+	}
 	if !s.Published || last == nil || !v.Status(last.Node).Live {
 		return nil, fmt.Errorf("shard %d %s", id, v.Note(s))
 	}
@@ -146,6 +152,9 @@ func survivorOf(v *health.View, id uint64) (*pb.Replica, error) {
 }
 
 func salvageRisk(v *health.View, s *pb.Shard, last *pb.Replica) string {
+	if last.Id == 0 {
+		return fmt.Sprintf("Shard %d goes on from an earlier copy that %s has kept. All writes since the shard left that node are lost.", s.Id, last.Node)
+	}
 	risk := fmt.Sprintf("Shard %d goes on from its copy on %s. Writes that only the lost replicas had received are lost.", s.Id, last.Node)
 	if v.Unreadable(s, last) {
 		risk += " That copy is damaged: what can be read of it will be served, but it cannot be copied."

@@ -82,6 +82,14 @@ func (l *leader) admit(ctx context.Context, h *pb.Hello) error {
 	if err != nil || known {
 		return err
 	}
+	// One registration of a disk at a time, so that each is checked against the last.
+	if _, busy := l.joining.LoadOrStore(h.Disk, nil); busy {
+		return api.Errorf(api.Reason_REASON_UNAVAILABLE, "unavailable: another process is joining with the same disk")
+	}
+	defer l.joining.Delete(h.Disk)
+	if _, err := l.checkHello(h); err != nil {
+		return err
+	}
 	l.Log.Info("a node has started", "node", h.Name, "address", h.Address)
 	return l.propose(&pb.Command{Kind: &pb.Command_Register{Register: record}})
 }
@@ -126,9 +134,9 @@ func (l *leader) checkHello(h *pb.Hello) (*pb.NodeRecord, error) {
 	for _, n := range l.view.Nodes() {
 		switch {
 		case n.Name != h.Name && n.Disk == h.Disk && n.State != pb.NodeRecord_GONE:
-			return nil, fmt.Errorf("this data folder belongs to %s; start it with --name %s, or give it an empty folder", n.Name, n.Name)
+			return nil, fmt.Errorf("this data folder belongs to %s; start it with --name %[1]s, or if it is only a copy and %[1]s has its own, give %s an empty folder", n.Name, h.Name)
 		case n.Name == h.Name && n.Address != h.Address && l.view.Status(n.Name).Live:
-			return nil, nameTaken(n.Name, n.Address)
+			return nil, nameTaken(h, n.Address)
 		}
 	}
 	if old.GetIncarnation() == h.Incarnation && old.GetDisk() == h.Disk {
@@ -152,13 +160,17 @@ func (l *leader) checkNameIsFree(ctx context.Context, h *pb.Hello) error {
 	ctx, cancel := context.WithTimeout(ctx, silence)
 	defer cancel()
 	if found, err := l.pool.Identify(ctx, address); err == nil && found.Name == h.Name && !found.Coordinator && found.Incarnation != h.Incarnation {
-		return nameTaken(h.Name, address)
+		return nameTaken(h, address)
 	}
 	return nil
 }
 
-func nameTaken(name, address string) error {
-	return fmt.Errorf("a node named %s is already running at %s; choose another --name", name, address)
+func nameTaken(h *pb.Hello, address string) error {
+	if h.Cluster == 0 {
+		return fmt.Errorf("a node named %s is already running at %s; choose another --name", h.Name, address)
+	}
+	return fmt.Errorf("a node named %s is already running at %s; the data folder at %s has that name too, and may hold last copies, so keep it. "+
+		"Stop whichever of the two should not run", h.Name, address, h.Address)
 }
 
 // connect starts a session in place of any other, or returns nil if the node has since restarted or the leadership has ended.

@@ -39,7 +39,7 @@ func TestNoAdviceToEmptyAFolderNamesASuccessor(t *testing.T) {
 func TestADismissedRunIsListedOnlyWhileItAsks(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var n network
-		n.noteHello(&pb.Hello{Name: "n"}, &dismissal{error: nameTaken("n", "there")})
+		n.noteHello(&pb.Hello{Name: "n"}, &dismissal{error: nameTaken(&pb.Hello{Name: "n"}, "there")})
 		if time.Sleep(time.Second); len(n.refusedNodes()) != 1 {
 			t.Error("it is not listed between two hellos")
 		}

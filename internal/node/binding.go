@@ -126,7 +126,7 @@ func (n *node) storeBinding(b binding) error {
 	if err != nil {
 		return fmt.Errorf("store which catalog the disk follows: %w", err)
 	}
-	return nil
+	return n.storeIdentity(b)
 }
 
 // readFixed decodes a big-endian value of a fixed size, and leaves data alone if the key is not there.

@@ -21,23 +21,26 @@ type fakeCatalog struct {
 	pb.UnimplementedControlServer
 	api.UnimplementedDirectoryServer
 
-	mu       sync.Mutex
-	cluster  uint64
-	lineage  uint64
-	forks    []*pb.Fork
-	revision uint64
-	shards   map[uint64]*pb.Shard
-	tables   map[string]*api.LocateResponse // nil while being restored
-	hellos   map[string]*pb.Hello
-	admitted map[string][]uint64 // the epoch of the last run that got orders
-	reports  map[string]map[uint64]*pb.ReplicaReport
-	probes   []*pb.Probe // for the next node to get orders
-	probed   []*pb.ProbeResult
-	removed  map[string]bool // these nodes are refused
-	forked   map[string]bool // so are these
-	cutOff   map[string]bool // these get no orders
-	down     bool            // no node gets orders
-	mute     bool            // Locate does not answer
+	mu        sync.Mutex
+	cluster   uint64
+	lineage   uint64
+	forks     []*pb.Fork
+	revision  uint64
+	tableMark uint64
+	shards    map[uint64]*pb.Shard
+	tables    map[string]*api.LocateResponse // nil while being restored
+	hellos    map[string]*pb.Hello
+	admitted  map[string][]uint64 // the epoch of the last run that got orders
+	reports   map[string]map[uint64]*pb.ReplicaReport
+	probes    []*pb.Probe // for the next node to get orders
+	probed    []*pb.ProbeResult
+	removed   map[string]bool           // these nodes are refused
+	forked    map[string]bool           // so are these
+	cutOff    map[string]bool           // these get no orders
+	down      bool                      // no node gets orders
+	kept      map[string][]*pb.KeptCopy // as each node last said
+	doubts    bool                      // no keys are spare
+	mute      bool                      // Locate does not answer
 }
 
 func (c *fakeCatalog) change(f func()) {
@@ -97,7 +100,7 @@ func (c *fakeCatalog) Session(stream pb.Control_SessionServer) error {
 func (c *fakeCatalog) orders(hello *pb.Hello, sent map[uint64]*pb.Shard) *pb.Orders {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	orders := &pb.Orders{Revision: c.revision, Cluster: c.cluster, Lineage: c.lineage, Forks: c.forks, Probes: c.probes}
+	orders := &pb.Orders{Revision: c.revision, Cluster: c.cluster, Lineage: c.lineage, Forks: c.forks, TableMark: c.tableMark, Probes: c.probes}
 	c.probes, c.admitted[hello.Name] = nil, []uint64{hello.Epoch}
 	for _, h := range c.hellos {
 		orders.Peers = append(orders.Peers, &pb.Peer{Name: h.Name, Address: h.Address, Gone: c.removed[h.Name], Disk: h.Disk, Epochs: c.admitted[h.Name]})

@@ -132,7 +132,7 @@ func fallsShort(state *shard.State, record *pb.Shard) bool {
 func (n *node) gather(r *replica, record *pb.Shard) (retry time.Duration) {
 	err := r.fillGaps(record)
 	if err == nil {
-		err = r.destroy()
+		err = r.destroy(false)
 	}
 	if err != nil {
 		n.log.Warn("cannot gather the keys of a recovered shard yet", "shard", r.shard, "error", err)

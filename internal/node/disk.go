@@ -1,14 +1,11 @@
 package node
 
 import (
-	"context"
 	"slices"
 	"time"
 
-	"github.com/longshore-db/longshore/internal/base/parallel"
 	"github.com/longshore-db/longshore/internal/pb"
 	"github.com/longshore-db/longshore/internal/storage/space"
-	"github.com/longshore-db/longshore/internal/transport/rpc"
 )
 
 func (n *node) usage() space.Usage { return n.measureDisk(n.engine.Usage) }
@@ -46,31 +43,6 @@ func (r *replica) snapshotLimit() space.Limit {
 		return space.Writes
 	}
 	return r.n.loader.DiskLimit(record.GetJob())
-}
-
-// deleteSetAside frees the space of damaged contents that were set aside, once every shard serves
-// without them. It does not wait for third copies, which may need that very space.
-func (n *node) deleteSetAside() {
-	const askEvery = 3 * time.Second
-	err := n.engine.DeleteSetAside(func() error {
-		control := pb.NewControlClient(rpc.NewLeader(n.pool, n.cfg.Folder.Coordinators))
-		for parallel.Sleep(n.ctx, askEvery) {
-			// Once this run has orders, the catalog no longer counts the last run's replicas as running.
-			if !n.awaitRevision(n.ctx, 1) {
-				continue
-			}
-			ctx, cancel := context.WithTimeout(n.ctx, askEvery)
-			response, _ := control.Availability(ctx, &pb.AvailabilityRequest{}) // after an error, ask again
-			cancel()
-			if response.GetAllServing() {
-				return nil
-			}
-		}
-		return n.ctx.Err()
-	})
-	if err != nil && n.ctx.Err() == nil {
-		n.log.Warn("cannot delete the damaged contents that were set aside", "error", err)
-	}
 }
 
 // full implements replication.Config.Full.

@@ -20,9 +20,9 @@ import (
 // A replica that has missed a split holds keys of the right half, and may never apply that split: its shard may be
 // dropped, moved or merged away, or fill it by a snapshot. But the right half's record counts this node as one of its
 // three copies. So a node never deletes keys that a record counts on it to have. They stay as a remnant until the
-// half's own snapshot replaces them, its record lets go of the node, or `recover --shard` makes them a replica again.
+// half's own snapshot replaces them, they are spare (spare.go) and no longer counted on, or `recover --shard` makes them a replica again.
 
-// remnantsWork is the id, which no shard has, under which the workers trim the remnants.
+// remnantsWork is the id, which no shard has, under which the workers run forgetMergedWrites.
 const remnantsWork = 0
 
 // countsOn reports whether record counts on this node to have got keys of span from the replica with the given id.
@@ -54,16 +54,9 @@ func (n *node) countedOn(span keys.Span, replica uint64) (parts []keys.Span) {
 	return parts
 }
 
-func (n *node) trimRemnants() (retry time.Duration) {
-	gone, err := n.remnants.trim(n.countedOn)
-	for _, span := range gone {
-		n.kickOverlapping(span) // their reports may still offer it
-	}
-	if err == nil {
-		err = n.remnants.forgetMergedWrites(n.mayHoldUnmerged)
-	}
-	if err != nil {
-		n.log.Warn("cannot delete the keys of an earlier shard yet", "error", err)
+func (n *node) forgetMergedWrites() (retry time.Duration) {
+	if err := n.remnants.forgetMergedWrites(n.mayHoldUnmerged); err != nil {
+		n.log.Warn("cannot delete the writes to an earlier shard yet", "error", err)
 		return time.Second
 	}
 	return 0
@@ -77,16 +70,28 @@ func (n *node) mayHoldUnmerged() bool {
 	return frozen || n.remnants.exist() // in this order, as a frozen replica may be becoming a remnant
 }
 
-// destroy deletes a replica that no record names, but for the keys that are counted on.
-func (r *replica) destroy() error {
+// destroy deletes a replica that no record names, but keeps its keys as a remnant unless they are spare, and none is counted on.
+func (r *replica) destroy(spare bool) error {
 	r.ending.Lock()
 	defer r.ending.Unlock()
 	var from []byte
-	if state := r.state.Load(); state != nil && len(r.n.countedOn(state.Span, r.id)) > 0 {
+	if state := r.state.Load(); state != nil && (!spare || len(r.n.countedOn(state.Span, r.id)) > 0) {
 		from = state.Span.Start
+		r.noteLogEnd()
 	}
 	return r.deleteKeeping(from)
 }
+
+// noteLogEnd comes before the group is stopped, since it answers nothing then.
+func (r *replica) noteLogEnd() {
+	if g := r.group.Load(); g != nil {
+		term, index := g.LogEnd()
+		r.logEnd.Store(&logEnd{term, index})
+	}
+}
+
+// mayBecomeRemnant is false for a broken replica, whose pairs may not match its state.
+func (r *replica) mayBecomeRemnant() bool { return r.status().Phase != replication.Broken }
 
 // giveWay erases a replica that another shard has outlived, but for any keys past end, where that shard ends.
 func (r *replica) giveWay(end []byte) error {
@@ -108,7 +113,7 @@ func (r *replica) giveWay(end []byte) error {
 // that one on become a remnant. r.ending is held.
 func (r *replica) deleteKeeping(from []byte) error {
 	var keep replication.Keep
-	if r.status().Phase != replication.Broken {
+	if r.mayBecomeRemnant() {
 		keep = func(b *pebble.Batch, commands iter.Seq[[]byte]) error { return r.storeRemnant(b, from, commands) }
 	}
 	// The durable record goes first: data without a record is swept after a crash,
@@ -151,6 +156,9 @@ func (r *replica) storeRemnant(b *pebble.Batch, from []byte, commands iter.Seq[[
 		return err
 	}
 	m := remnant{replica: r.id, state: state.Part(keys.Span{Start: from, End: state.Span.End})}
+	if end := r.logEnd.Load(); end != nil {
+		m.logEnd = *end
+	}
 	r.leftover.Store(m.state)
 	return m.store(b)
 }
@@ -171,7 +179,7 @@ func (r *replica) leaveRemnant() (err error) {
 	if r.n.remnants.add(m); whole {
 		r.yield()
 	}
-	r.n.work.kick(remnantsWork)
+	r.n.questions.wake.Send()
 	r.n.kickOverlapping(m.state.Span)
 	return nil
 }

@@ -68,6 +68,7 @@ type node struct {
 	smallPuts    putRoom                   // for the others, which large ones must not keep waiting
 	backlog      putRoom                   // for missed commands. It is apart, so that a node's own puts cannot keep its followers from catching up
 	remnants     remnants
+	questions    questions
 	rechecks     *rechecks
 	revocations  revocations
 	repairLimit  budget.Limit // the operator's, for all incoming snapshots together
@@ -87,6 +88,7 @@ func open(ctx context.Context, cfg process.Config) (_ *node, err error) {
 		orders: newOrders(), replicas: map[uint64][]*replica{}, scales: newScales(),
 	}
 	n.rechecks, n.peersChanged, n.heardChanged = newRechecks(), parallel.NewSignal(), parallel.NewSignal()
+	n.questions.n, n.questions.wake = n, parallel.NewSignal()
 	n.ctx, n.stop = context.WithCancel(ctx)
 	n.work = newWorkers(n.reconcile)
 	defer func() {
@@ -103,7 +105,7 @@ func open(ctx context.Context, cfg process.Config) (_ *node, err error) {
 	tables := newTables(coordinator)
 	n.names = names.New(tables.locator)
 
-	if n.engine, err = engine.Open(engine.Config{FS: cfg.FS, Dir: cfg.Data, Log: cfg.Log, CacheSize: cfg.CacheSize, OnDamage: n.damaged}); err != nil {
+	if n.engine, err = engine.Open(engine.Config{FS: cfg.FS, Dir: cfg.Data, Name: cfg.Name, Log: cfg.Log, CacheSize: cfg.CacheSize, OnDamage: n.damaged}); err != nil {
 		return nil, err
 	}
 	n.versions = version.NewGate(n.engine)
@@ -112,6 +114,9 @@ func open(ctx context.Context, cfg process.Config) (_ *node, err error) {
 	bound, err := readBinding(n.engine.LogDB())
 	if err != nil {
 		return nil, err
+	}
+	if err := n.takeName(bound); err != nil {
+		return nil, fmt.Errorf("open %s: %w", cfg.Data, err)
 	}
 	n.setBinding(bound)
 	if err := readFixed(n.engine.LogDB(), heardKey, &n.heard); err != nil {
@@ -191,6 +196,8 @@ func open(ctx context.Context, cfg process.Config) (_ *node, err error) {
 	n.tasks.Go(func() { n.revocations.Keep(n.ctx, n.engine.LogDB(), n.full) })
 	n.tasks.Go(n.pollRevocations)
 	n.tasks.Go(func() { client.Run(n.ctx) })
+	custodian := &process.Custodian{Config: cfg, Disk: n.engine.Disk, Control: control, History: n.history, Holder: &n.questions, Wake: n.questions.wake}
+	n.tasks.Go(func() { custodian.Run(n.ctx) })
 	scrubber := newScrubber(n)
 	n.tasks.Go(func() { n.scrub(scrubber) })
 	n.tasks.Go(n.recheckReplicas)

@@ -19,14 +19,15 @@ import (
 type orders struct {
 	// revision never falls once the disk is bound, and is 0 until the first batch, which the catalog read
 	// after this process started.
-	revision uint64
-	advanced chan struct{} // closed and replaced when revision rises
-	records  map[uint64]*pb.Shard
-	halves   map[uint64]*pb.Shard // the records that order a split, by the right half's id
-	peers    map[string]*pb.Peer
-	gone     []string // replaced, never changed
-	jobs     map[uint64]bool
-	borrowed map[uint64]uint64 // while revision is 0: the revision of each record
+	revision  uint64
+	tableMark uint64        // as in pb.Orders
+	advanced  chan struct{} // closed and replaced when revision rises
+	records   map[uint64]*pb.Shard
+	halves    map[uint64]*pb.Shard // the records that order a split, by the right half's id
+	peers     map[string]*pb.Peer
+	gone      []string // replaced, never changed
+	jobs      map[uint64]bool
+	borrowed  map[uint64]uint64 // while revision is 0: the revision of each record
 }
 
 func newOrders() orders {
@@ -150,6 +151,9 @@ func (n *node) Follow(batch *pb.Orders, first bool) error {
 	if batch.Revision < o.revision {
 		return fmt.Errorf("the orders are of revision %d, but this node has followed %d", batch.Revision, o.revision)
 	}
+	if err := n.checkTableMark(batch); err != nil {
+		return err
+	}
 	if batch.Cluster != 0 {
 		n.host.HearOfRevision(batch.Revision)
 	}
@@ -180,6 +184,7 @@ func (n *node) Follow(batch *pb.Orders, first bool) error {
 	if o.meet(batch.Peers) || first {
 		touched = slices.AppendSeq(touched, maps.Keys(n.replicas))
 	}
+	o.tableMark = max(o.tableMark, batch.TableMark)
 	if batch.Revision > o.revision {
 		o.revision = batch.Revision
 		close(o.advanced)

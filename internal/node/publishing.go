@@ -9,7 +9,7 @@ import (
 )
 
 // unpublishedPrefix, with the ids of a shard and its replica, marks in the log database that the shard is part of an
-// unfinished restore, and so has no client's writes. A replica with no mark counts as published. The value is not used.
+// unfinished restore or creation, and so has no client's writes. A replica with no mark counts as published. The value is not used.
 const unpublishedPrefix = "nu"
 
 // legacyGroupPrefix, with the same ids, is a record of data folder format 3. It is only ever deleted.
@@ -31,7 +31,7 @@ func (r *replica) followPublishing(record *pb.Shard) {
 	db := r.n.engine.LogDB()
 	switch {
 	case r.published:
-	case record.Published || record.Job == 0:
+	case record.Published:
 		r.published = r.wasPublished() || db.Delete(r.markKey(unpublishedPrefix), pebble.Sync) == nil
 		r.marked = !r.published
 	case !r.marked:

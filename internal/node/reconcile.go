@@ -26,7 +26,7 @@ func (n *node) reconcile(id uint64) (retry time.Duration) {
 		return n.reconcileBorrowed(id)
 	}
 	if id == remnantsWork {
-		return n.trimRemnants()
+		return n.forgetMergedWrites()
 	}
 	me := n.mine(record)
 	if me == nil {
@@ -46,6 +46,9 @@ func (n *node) reconcile(id uint64) (retry time.Duration) {
 		// Its pairs live on. Reported as broken, it would make the shard look lost.
 		n.report(record, &pb.ReplicaReport{Shard: id, Replica: me.Id, State: pb.ReplicaReport_RECOVERING, WaitingFor: left.status().WaitingFor})
 		return recheck
+	}
+	if i < 0 && slices.ContainsFunc(local, n.questions.unanswered) {
+		return recheck // the new replica starts differently while another holds its keys
 	}
 	if i < 0 {
 		parent := n.create(record, me)
@@ -252,11 +255,15 @@ func (n *node) retire(r *replica) (done bool) {
 	if keep || g == nil && r.fault.Load() == nil {
 		return false
 	}
+	verdict := n.questions.verdictOn(r)
+	if verdict == nil || !verdict.spare && !r.mayBecomeRemnant() {
+		return true // the next answer kicks the shard
+	}
 
 	if r.loaded {
 		n.dropLoad(r.shard)
 	}
-	if err := r.destroy(); err != nil {
+	if err := r.destroy(verdict.spare); err != nil {
 		if !errors.Is(err, replication.ErrClosed) {
 			n.log.Warn("cannot delete a replica yet", "shard", r.shard, "error", err)
 		}

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"sort"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -43,11 +44,16 @@ type remnant struct {
 	replica uint64 // the id of the replica that it was part of
 	state   *shard.State
 	lease   *engine.Lease
+	logEnd  logEnd
 }
+
+// A logEnd is the position of a log's last entry, or zero if that is not known. It tells which of several nodes' remnants is the latest.
+type logEnd struct{ term, index uint64 }
 
 func (m *remnant) store(b *pebble.Batch) error {
 	value := append(binary.BigEndian.AppendUint64(nil, m.replica), m.state.Marshal()...)
-	return b.Set(prefixed(remnantPrefix, m.state.Span.Start), value, nil)
+	value, err := proto.MarshalOptions{}.MarshalAppend(value, &pb.ShardState{LogTerm: m.logEnd.term, LogIndex: m.logEnd.index})
+	return errors.Join(err, b.Set(prefixed(remnantPrefix, m.state.Span.Start), value, nil))
 }
 
 // forget deletes the remnant's record and its pending writes.
@@ -88,6 +94,11 @@ func readRemnants(db *pebble.DB) (stored []*remnant, _ error) {
 		if err != nil {
 			return err
 		}
+		var fields pb.ShardState
+		if err := proto.Unmarshal(value[size:], &fields); err != nil {
+			return err
+		}
+		m.logEnd = logEnd{fields.LogTerm, fields.LogIndex}
 		if m.state, err = shard.Unmarshal(value[size:]); err == nil {
 			stored = append(stored, m)
 		}
@@ -168,6 +179,16 @@ func (s *remnants) gapsLocked(span keys.Span) (gaps []keys.Span) {
 	return append(gaps, span)
 }
 
+// first returns copies of the first count remnants, or of all if there are fewer.
+func (s *remnants) first(count int) (copies []remnant) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, m := range s.sorted[:min(count, len(s.sorted))] {
+		copies = append(copies, *m)
+	}
+	return copies
+}
+
 func (s *remnants) exist() bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -177,13 +198,13 @@ func (s *remnants) exist() bool {
 // divide cuts the remnants at the edges of span, so that each lies inside it or outside it. s.mu is held.
 func (s *remnants) divide(span keys.Span) error {
 	for _, key := range [][]byte{span.Start, span.End} {
-		i := slices.IndexFunc(s.sorted, func(m *remnant) bool { return m.state.Span.Contains(key) })
-		if i < 0 || bytes.Equal(s.sorted[i].state.Span.Start, key) {
+		i := sort.Search(len(s.sorted), func(i int) bool { return bytes.Compare(s.sorted[i].state.Span.End, key) > 0 })
+		if i == len(s.sorted) || bytes.Compare(s.sorted[i].state.Span.Start, key) >= 0 {
 			continue
 		}
 		whole := s.sorted[i]
-		left := &remnant{whole.replica, whole.state.Part(keys.Span{Start: whole.state.Span.Start, End: key}), whole.lease}
-		right := &remnant{whole.replica, whole.state.Part(keys.Span{Start: key, End: whole.state.Span.End}), nil}
+		left := &remnant{whole.replica, whole.state.Part(keys.Span{Start: whole.state.Span.Start, End: key}), whole.lease, whole.logEnd}
+		right := &remnant{whole.replica, whole.state.Part(keys.Span{Start: key, End: whole.state.Span.End}), nil, whole.logEnd}
 		err := s.write(func(b *pebble.Batch) error { return errors.Join(left.store(b), right.store(b)) })
 		if err == nil {
 			right.lease, err = whole.lease.Split(key)
@@ -229,9 +250,11 @@ func (s *remnants) erase(span keys.Span) error {
 func (s *remnants) trim(needed func(span keys.Span, replica uint64) []keys.Span) (gone []keys.Span, err error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	var kept []keys.Span
+	var kept keys.Set
 	for _, m := range s.sorted {
-		kept = append(kept, needed(m.state.Span, m.replica)...)
+		for _, span := range needed(m.state.Span, m.replica) {
+			kept.Add(span)
+		}
 	}
 	for _, span := range kept {
 		if err := s.divide(span); err != nil {
@@ -239,7 +262,7 @@ func (s *remnants) trim(needed func(span keys.Span, replica uint64) []keys.Span)
 		}
 	}
 	err = s.eraseIf(func(m *remnant) bool {
-		doomed := !slices.ContainsFunc(kept, m.state.Span.Overlaps)
+		doomed := !kept.Overlaps(m.state.Span)
 		if doomed {
 			gone = append(gone, m.state.Span)
 		}

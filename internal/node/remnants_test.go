@@ -111,7 +111,7 @@ func TestAHalfWithOneOtherCopyFillsTheNodeThatHasItsRemnant(t *testing.T) {
 	c.expect("t3", want)
 }
 
-func TestARemnantGoesOnceItsReplicaIsReplaced(t *testing.T) {
+func TestARemnantGoesOnceItsReplicaIsReplacedAndOthersServeItsKeys(t *testing.T) {
 	c, _ := missSplit(t)
 	leftHalfFates["dropped"](c)
 	c.cut("a", "b")
@@ -122,5 +122,8 @@ func TestARemnantGoesOnceItsReplicaIsReplaced(t *testing.T) {
 		s.Replicas[2].Joiner = true
 	})
 	c.awaitState(2, pb.ReplicaReport_JOINING, "c")
+	c.awaitKept(1, "c")
+	c.awaitRemnant(2, "c", true)
+	c.change(func() { c.reports["a"] = map[uint64]*pb.ReplicaReport{2: {Leading: true}} }) // it stays down, so no snapshot comes
 	c.awaitRemnant(2, "c", false)
 }

@@ -40,6 +40,10 @@ type replica struct {
 	child atomic.Pointer[replica]
 	// leftover is the part of the replica's keys that is stored as a remnant, until that has been given its lease.
 	leftover atomic.Pointer[shard.State]
+	// verdict is the catalog's last answer to whether the replica can be deleted.
+	verdict atomic.Pointer[verdict]
+	// logEnd is set when all of the replica is about to become a remnant.
+	logEnd atomic.Pointer[logEnd]
 	// marked says that this run has marked the replica as unpublished, and published that it is done with
 	// that mark. They are the reconciler's own.
 	marked, published bool

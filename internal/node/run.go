@@ -22,7 +22,6 @@ func serve(ctx context.Context, cfg process.Config) error {
 	stopped := make(chan error, 1)
 	n.tasks.Go(func() { stopped <- n.server.Serve(cfg.Listener) })
 	n.tasks.Go(func() { n.engine.Watch(n.ctx) })
-	n.tasks.Go(n.deleteSetAside)
 	n.tasks.Go(n.awaitRepair)
 	n.tasks.Go(func() { n.host.LimitLogs(n.ctx, n.engine.LogVolumeSize) })
 	n.tasks.Go(func() { cfg.StepAsideOnceExpired(n.ctx, n.host.StepAside) })

@@ -1,7 +1,6 @@
 package node_test
 
 import (
-	"context"
 	"fmt"
 	"strings"
 	"sync"
@@ -13,24 +12,6 @@ import (
 
 	"github.com/longshore-db/longshore/internal/pb"
 )
-
-// Availability says whether each shard runs on two of the nodes that have not been cut.
-func (c *fakeCatalog) Availability(context.Context, *pb.AvailabilityRequest) (*pb.AvailabilityResponse, error) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	for id := range c.shards {
-		running := 0
-		for _, reports := range c.reports {
-			if reports[id].GetState() == pb.ReplicaReport_RUNNING {
-				running++
-			}
-		}
-		if running < 2 {
-			return &pb.AvailabilityResponse{}, nil
-		}
-	}
-	return &pb.AvailabilityResponse{AllServing: true}, nil
-}
 
 // failLogReads keeps the log database's MANIFEST from being read so many times, or until the disk starts afresh.
 func failLogReads(most int64) errorfs.Injector {

@@ -4697,7 +4697,9 @@ type Salvage struct {
 	At      *ShardAt               `protobuf:"bytes,1,opt,name=at,proto3" json:"at,omitempty"`
 	Replica uint64                 `protobuf:"varint,2,opt,name=replica,proto3" json:"replica,omitempty"`
 	// Orders every fence of the shard again. Unset only in the logs of earlier releases.
-	Fence         bool `protobuf:"varint,3,opt,name=fence,proto3" json:"fence,omitempty"`
+	Fence bool `protobuf:"varint,3,opt,name=fence,proto3" json:"fence,omitempty"`
+	// In place of `replica`: a node that keeps the shard's keys outside any replica. It gets a new one, which goes on from those.
+	Node          string `protobuf:"bytes,560,opt,name=node,proto3" json:"node,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4751,6 +4753,13 @@ func (x *Salvage) GetFence() bool {
 		return x.Fence
 	}
 	return false
+}
+
+func (x *Salvage) GetNode() string {
+	if x != nil {
+		return x.Node
+	}
+	return ""
 }
 
 // UpdateLate changes a late replica of a sealed shard.
@@ -5634,11 +5643,12 @@ const file_internal_pb_catalog_proto_rawDesc = "" +
 	"\aBALANCE\x10\x06\"P\n" +
 	"\aAbandon\x12+\n" +
 	"\x02at\x18\x01 \x01(\v2\x1b.longshore.internal.ShardAtR\x02at\x12\x18\n" +
-	"\areplica\x18\x02 \x01(\x04R\areplica\"f\n" +
+	"\areplica\x18\x02 \x01(\x04R\areplica\"{\n" +
 	"\aSalvage\x12+\n" +
 	"\x02at\x18\x01 \x01(\v2\x1b.longshore.internal.ShardAtR\x02at\x12\x18\n" +
 	"\areplica\x18\x02 \x01(\x04R\areplica\x12\x14\n" +
-	"\x05fence\x18\x03 \x01(\bR\x05fence\"\x8b\x01\n" +
+	"\x05fence\x18\x03 \x01(\bR\x05fence\x12\x13\n" +
+	"\x04node\x18\xb0\x04 \x01(\tR\x04node\"\x8b\x01\n" +
 	"\n" +
 	"UpdateLate\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\x04R\x05shard\x12\x18\n" +

@@ -1582,6 +1582,8 @@ type Orders struct {
 	Forks   []*Fork `protobuf:"bytes,181,rep,name=forks,proto3" json:"forks,omitempty"`
 	// The id of the Term that made the revision; zero if the catalog has none.
 	Term uint64 `protobuf:"fixed64,182,opt,name=term,proto3" json:"term,omitempty"`
+	// See Catalog.TableMark. Zero from the coordinators of releases before cluster version 5.
+	TableMark uint64 `protobuf:"varint,560,opt,name=table_mark,json=tableMark,proto3" json:"table_mark,omitempty"`
 	// Records that name this node's disk in `replicas` or `leaving`.
 	Shards []*Shard `protobuf:"bytes,3,rep,name=shards,proto3" json:"shards,omitempty"`
 	// Shards that no longer do.
@@ -1675,6 +1677,13 @@ func (x *Orders) GetForks() []*Fork {
 func (x *Orders) GetTerm() uint64 {
 	if x != nil {
 		return x.Term
+	}
+	return 0
+}
+
+func (x *Orders) GetTableMark() uint64 {
+	if x != nil {
+		return x.TableMark
 	}
 	return 0
 }
@@ -2397,26 +2406,35 @@ func (x *ProbeResult) GetProcessorRate() float64 {
 	return 0
 }
 
-type AvailabilityRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+type DeletionRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Of the process. The name is empty if it cannot open its disk.
+	Name string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Disk uint64 `protobuf:"fixed64,2,opt,name=disk,proto3" json:"disk,omitempty"`
+	// What a node wants to delete.
+	Copies []*HeldKeys `protobuf:"bytes,3,rep,name=copies,proto3" json:"copies,omitempty"`
+	// What it kept after the last answer. No two overlap.
+	Kept []*KeptCopy `protobuf:"bytes,4,rep,name=kept,proto3" json:"kept,omitempty"`
+	// The folders with damaged contents.
+	SetAside      []string `protobuf:"bytes,5,rep,name=set_aside,json=setAside,proto3" json:"set_aside,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *AvailabilityRequest) Reset() {
-	*x = AvailabilityRequest{}
+func (x *DeletionRequest) Reset() {
+	*x = DeletionRequest{}
 	mi := &file_internal_pb_cluster_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *AvailabilityRequest) String() string {
+func (x *DeletionRequest) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*AvailabilityRequest) ProtoMessage() {}
+func (*DeletionRequest) ProtoMessage() {}
 
-func (x *AvailabilityRequest) ProtoReflect() protoreflect.Message {
+func (x *DeletionRequest) ProtoReflect() protoreflect.Message {
 	mi := &file_internal_pb_cluster_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -2428,33 +2446,69 @@ func (x *AvailabilityRequest) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use AvailabilityRequest.ProtoReflect.Descriptor instead.
-func (*AvailabilityRequest) Descriptor() ([]byte, []int) {
+// Deprecated: Use DeletionRequest.ProtoReflect.Descriptor instead.
+func (*DeletionRequest) Descriptor() ([]byte, []int) {
 	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{20}
 }
 
-type AvailabilityResponse struct {
+func (x *DeletionRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *DeletionRequest) GetDisk() uint64 {
+	if x != nil {
+		return x.Disk
+	}
+	return 0
+}
+
+func (x *DeletionRequest) GetCopies() []*HeldKeys {
+	if x != nil {
+		return x.Copies
+	}
+	return nil
+}
+
+func (x *DeletionRequest) GetKept() []*KeptCopy {
+	if x != nil {
+		return x.Kept
+	}
+	return nil
+}
+
+func (x *DeletionRequest) GetSetAside() []string {
+	if x != nil {
+		return x.SetAside
+	}
+	return nil
+}
+
+type HeldKeys struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Every sealed shard has a leader and a running majority.
-	AllServing    bool `protobuf:"varint,1,opt,name=all_serving,json=allServing,proto3" json:"all_serving,omitempty"`
+	Keys  *KeySpan               `protobuf:"bytes,1,opt,name=keys,proto3" json:"keys,omitempty"`
+	// The disk shows that no client has used the copy's tables.
+	Unpublished   bool `protobuf:"varint,2,opt,name=unpublished,proto3" json:"unpublished,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *AvailabilityResponse) Reset() {
-	*x = AvailabilityResponse{}
+func (x *HeldKeys) Reset() {
+	*x = HeldKeys{}
 	mi := &file_internal_pb_cluster_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *AvailabilityResponse) String() string {
+func (x *HeldKeys) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*AvailabilityResponse) ProtoMessage() {}
+func (*HeldKeys) ProtoMessage() {}
 
-func (x *AvailabilityResponse) ProtoReflect() protoreflect.Message {
+func (x *HeldKeys) ProtoReflect() protoreflect.Message {
 	mi := &file_internal_pb_cluster_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -2466,16 +2520,226 @@ func (x *AvailabilityResponse) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use AvailabilityResponse.ProtoReflect.Descriptor instead.
-func (*AvailabilityResponse) Descriptor() ([]byte, []int) {
+// Deprecated: Use HeldKeys.ProtoReflect.Descriptor instead.
+func (*HeldKeys) Descriptor() ([]byte, []int) {
 	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{21}
 }
 
-func (x *AvailabilityResponse) GetAllServing() bool {
+func (x *HeldKeys) GetKeys() *KeySpan {
 	if x != nil {
-		return x.AllServing
+		return x.Keys
+	}
+	return nil
+}
+
+func (x *HeldKeys) GetUnpublished() bool {
+	if x != nil {
+		return x.Unpublished
 	}
 	return false
+}
+
+type KeptCopy struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Keys  *KeySpan               `protobuf:"bytes,1,opt,name=keys,proto3" json:"keys,omitempty"`
+	// The gen of the last order that it has applied, and where its log ended.
+	Gen      uint64 `protobuf:"varint,2,opt,name=gen,proto3" json:"gen,omitempty"`
+	LogTerm  uint64 `protobuf:"varint,3,opt,name=log_term,json=logTerm,proto3" json:"log_term,omitempty"`
+	LogIndex uint64 `protobuf:"varint,4,opt,name=log_index,json=logIndex,proto3" json:"log_index,omitempty"`
+	// No shard can be recovered from it.
+	Broken        bool `protobuf:"varint,5,opt,name=broken,proto3" json:"broken,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *KeptCopy) Reset() {
+	*x = KeptCopy{}
+	mi := &file_internal_pb_cluster_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KeptCopy) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KeptCopy) ProtoMessage() {}
+
+func (x *KeptCopy) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_pb_cluster_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KeptCopy.ProtoReflect.Descriptor instead.
+func (*KeptCopy) Descriptor() ([]byte, []int) {
+	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *KeptCopy) GetKeys() *KeySpan {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
+
+func (x *KeptCopy) GetGen() uint64 {
+	if x != nil {
+		return x.Gen
+	}
+	return 0
+}
+
+func (x *KeptCopy) GetLogTerm() uint64 {
+	if x != nil {
+		return x.LogTerm
+	}
+	return 0
+}
+
+func (x *KeptCopy) GetLogIndex() uint64 {
+	if x != nil {
+		return x.LogIndex
+	}
+	return 0
+}
+
+func (x *KeptCopy) GetBroken() bool {
+	if x != nil {
+		return x.Broken
+	}
+	return false
+}
+
+type DeletionResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As in Orders.
+	Cluster   uint64 `protobuf:"fixed64,1,opt,name=cluster,proto3" json:"cluster,omitempty"`
+	Lineage   uint64 `protobuf:"fixed64,2,opt,name=lineage,proto3" json:"lineage,omitempty"`
+	TableMark uint64 `protobuf:"varint,3,opt,name=table_mark,json=tableMark,proto3" json:"table_mark,omitempty"`
+	// One for each of the request's copies.
+	Spare []*SpareKeys `protobuf:"bytes,4,rep,name=spare,proto3" json:"spare,omitempty"`
+	// If the request names folders: every key of every published shard is served from a sound copy.
+	AllServed     bool `protobuf:"varint,5,opt,name=all_served,json=allServed,proto3" json:"all_served,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DeletionResponse) Reset() {
+	*x = DeletionResponse{}
+	mi := &file_internal_pb_cluster_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DeletionResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DeletionResponse) ProtoMessage() {}
+
+func (x *DeletionResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_pb_cluster_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DeletionResponse.ProtoReflect.Descriptor instead.
+func (*DeletionResponse) Descriptor() ([]byte, []int) {
+	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *DeletionResponse) GetCluster() uint64 {
+	if x != nil {
+		return x.Cluster
+	}
+	return 0
+}
+
+func (x *DeletionResponse) GetLineage() uint64 {
+	if x != nil {
+		return x.Lineage
+	}
+	return 0
+}
+
+func (x *DeletionResponse) GetTableMark() uint64 {
+	if x != nil {
+		return x.TableMark
+	}
+	return 0
+}
+
+func (x *DeletionResponse) GetSpare() []*SpareKeys {
+	if x != nil {
+		return x.Spare
+	}
+	return nil
+}
+
+func (x *DeletionResponse) GetAllServed() bool {
+	if x != nil {
+		return x.AllServed
+	}
+	return false
+}
+
+// SpareKeys are keys whose tables were dropped or never opened, or that other replicas serve now.
+type SpareKeys struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// In order.
+	Spans         []*KeySpan `protobuf:"bytes,1,rep,name=spans,proto3" json:"spans,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SpareKeys) Reset() {
+	*x = SpareKeys{}
+	mi := &file_internal_pb_cluster_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SpareKeys) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SpareKeys) ProtoMessage() {}
+
+func (x *SpareKeys) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_pb_cluster_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SpareKeys.ProtoReflect.Descriptor instead.
+func (*SpareKeys) Descriptor() ([]byte, []int) {
+	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *SpareKeys) GetSpans() []*KeySpan {
+	if x != nil {
+		return x.Spans
+	}
+	return nil
 }
 
 type ManifestRequest struct {
@@ -2488,7 +2752,7 @@ type ManifestRequest struct {
 
 func (x *ManifestRequest) Reset() {
 	*x = ManifestRequest{}
-	mi := &file_internal_pb_cluster_proto_msgTypes[22]
+	mi := &file_internal_pb_cluster_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2500,7 +2764,7 @@ func (x *ManifestRequest) String() string {
 func (*ManifestRequest) ProtoMessage() {}
 
 func (x *ManifestRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_cluster_proto_msgTypes[22]
+	mi := &file_internal_pb_cluster_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2513,7 +2777,7 @@ func (x *ManifestRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ManifestRequest.ProtoReflect.Descriptor instead.
 func (*ManifestRequest) Descriptor() ([]byte, []int) {
-	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{22}
+	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ManifestRequest) GetEpochs() map[uint64]uint64 {
@@ -2539,7 +2803,7 @@ type ManifestPart struct {
 
 func (x *ManifestPart) Reset() {
 	*x = ManifestPart{}
-	mi := &file_internal_pb_cluster_proto_msgTypes[23]
+	mi := &file_internal_pb_cluster_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2551,7 +2815,7 @@ func (x *ManifestPart) String() string {
 func (*ManifestPart) ProtoMessage() {}
 
 func (x *ManifestPart) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_cluster_proto_msgTypes[23]
+	mi := &file_internal_pb_cluster_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2564,7 +2828,7 @@ func (x *ManifestPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ManifestPart.ProtoReflect.Descriptor instead.
 func (*ManifestPart) Descriptor() ([]byte, []int) {
-	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{23}
+	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ManifestPart) GetTables() []*TableFiles {
@@ -2609,7 +2873,7 @@ type TableFiles struct {
 
 func (x *TableFiles) Reset() {
 	*x = TableFiles{}
-	mi := &file_internal_pb_cluster_proto_msgTypes[24]
+	mi := &file_internal_pb_cluster_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2621,7 +2885,7 @@ func (x *TableFiles) String() string {
 func (*TableFiles) ProtoMessage() {}
 
 func (x *TableFiles) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_cluster_proto_msgTypes[24]
+	mi := &file_internal_pb_cluster_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2634,7 +2898,7 @@ func (x *TableFiles) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TableFiles.ProtoReflect.Descriptor instead.
 func (*TableFiles) Descriptor() ([]byte, []int) {
-	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{24}
+	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *TableFiles) GetId() uint64 {
@@ -2679,7 +2943,7 @@ type File struct {
 
 func (x *File) Reset() {
 	*x = File{}
-	mi := &file_internal_pb_cluster_proto_msgTypes[25]
+	mi := &file_internal_pb_cluster_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2691,7 +2955,7 @@ func (x *File) String() string {
 func (*File) ProtoMessage() {}
 
 func (x *File) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_cluster_proto_msgTypes[25]
+	mi := &file_internal_pb_cluster_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2704,7 +2968,7 @@ func (x *File) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use File.ProtoReflect.Descriptor instead.
 func (*File) Descriptor() ([]byte, []int) {
-	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{25}
+	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *File) GetName() string {
@@ -2786,7 +3050,7 @@ type Changes struct {
 
 func (x *Changes) Reset() {
 	*x = Changes{}
-	mi := &file_internal_pb_cluster_proto_msgTypes[26]
+	mi := &file_internal_pb_cluster_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2798,7 +3062,7 @@ func (x *Changes) String() string {
 func (*Changes) ProtoMessage() {}
 
 func (x *Changes) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_cluster_proto_msgTypes[26]
+	mi := &file_internal_pb_cluster_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2811,7 +3075,7 @@ func (x *Changes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Changes.ProtoReflect.Descriptor instead.
 func (*Changes) Descriptor() ([]byte, []int) {
-	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{26}
+	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Changes) GetLists() []*File {
@@ -2862,7 +3126,7 @@ type ChecksumRequest struct {
 
 func (x *ChecksumRequest) Reset() {
 	*x = ChecksumRequest{}
-	mi := &file_internal_pb_cluster_proto_msgTypes[27]
+	mi := &file_internal_pb_cluster_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2874,7 +3138,7 @@ func (x *ChecksumRequest) String() string {
 func (*ChecksumRequest) ProtoMessage() {}
 
 func (x *ChecksumRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_cluster_proto_msgTypes[27]
+	mi := &file_internal_pb_cluster_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2887,7 +3151,7 @@ func (x *ChecksumRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChecksumRequest.ProtoReflect.Descriptor instead.
 func (*ChecksumRequest) Descriptor() ([]byte, []int) {
-	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{27}
+	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ChecksumRequest) GetShard() uint64 {
@@ -2922,7 +3186,7 @@ type ChecksumResponse struct {
 
 func (x *ChecksumResponse) Reset() {
 	*x = ChecksumResponse{}
-	mi := &file_internal_pb_cluster_proto_msgTypes[28]
+	mi := &file_internal_pb_cluster_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2934,7 +3198,7 @@ func (x *ChecksumResponse) String() string {
 func (*ChecksumResponse) ProtoMessage() {}
 
 func (x *ChecksumResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_cluster_proto_msgTypes[28]
+	mi := &file_internal_pb_cluster_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2947,7 +3211,7 @@ func (x *ChecksumResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChecksumResponse.ProtoReflect.Descriptor instead.
 func (*ChecksumResponse) Descriptor() ([]byte, []int) {
-	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{28}
+	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ChecksumResponse) GetReplicas() []*ReplicaSums {
@@ -2979,7 +3243,7 @@ type ReplicaSums struct {
 
 func (x *ReplicaSums) Reset() {
 	*x = ReplicaSums{}
-	mi := &file_internal_pb_cluster_proto_msgTypes[29]
+	mi := &file_internal_pb_cluster_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2991,7 +3255,7 @@ func (x *ReplicaSums) String() string {
 func (*ReplicaSums) ProtoMessage() {}
 
 func (x *ReplicaSums) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_cluster_proto_msgTypes[29]
+	mi := &file_internal_pb_cluster_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3004,7 +3268,7 @@ func (x *ReplicaSums) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaSums.ProtoReflect.Descriptor instead.
 func (*ReplicaSums) Descriptor() ([]byte, []int) {
-	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{29}
+	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ReplicaSums) GetNode() string {
@@ -3049,7 +3313,7 @@ type LoanRequest struct {
 
 func (x *LoanRequest) Reset() {
 	*x = LoanRequest{}
-	mi := &file_internal_pb_cluster_proto_msgTypes[30]
+	mi := &file_internal_pb_cluster_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3061,7 +3325,7 @@ func (x *LoanRequest) String() string {
 func (*LoanRequest) ProtoMessage() {}
 
 func (x *LoanRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_cluster_proto_msgTypes[30]
+	mi := &file_internal_pb_cluster_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3074,7 +3338,7 @@ func (x *LoanRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoanRequest.ProtoReflect.Descriptor instead.
 func (*LoanRequest) Descriptor() ([]byte, []int) {
-	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{30}
+	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *LoanRequest) GetNode() string {
@@ -3122,7 +3386,7 @@ type Loan struct {
 
 func (x *Loan) Reset() {
 	*x = Loan{}
-	mi := &file_internal_pb_cluster_proto_msgTypes[31]
+	mi := &file_internal_pb_cluster_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3134,7 +3398,7 @@ func (x *Loan) String() string {
 func (*Loan) ProtoMessage() {}
 
 func (x *Loan) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_cluster_proto_msgTypes[31]
+	mi := &file_internal_pb_cluster_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3147,7 +3411,7 @@ func (x *Loan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Loan.ProtoReflect.Descriptor instead.
 func (*Loan) Descriptor() ([]byte, []int) {
-	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{31}
+	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Loan) GetRevision() uint64 {
@@ -3196,7 +3460,7 @@ type LentShard struct {
 
 func (x *LentShard) Reset() {
 	*x = LentShard{}
-	mi := &file_internal_pb_cluster_proto_msgTypes[32]
+	mi := &file_internal_pb_cluster_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3208,7 +3472,7 @@ func (x *LentShard) String() string {
 func (*LentShard) ProtoMessage() {}
 
 func (x *LentShard) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_cluster_proto_msgTypes[32]
+	mi := &file_internal_pb_cluster_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3221,7 +3485,7 @@ func (x *LentShard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LentShard.ProtoReflect.Descriptor instead.
 func (*LentShard) Descriptor() ([]byte, []int) {
-	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{32}
+	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *LentShard) GetRecord() *Shard {
@@ -3247,7 +3511,7 @@ type SeenNameRequest struct {
 
 func (x *SeenNameRequest) Reset() {
 	*x = SeenNameRequest{}
-	mi := &file_internal_pb_cluster_proto_msgTypes[33]
+	mi := &file_internal_pb_cluster_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3259,7 +3523,7 @@ func (x *SeenNameRequest) String() string {
 func (*SeenNameRequest) ProtoMessage() {}
 
 func (x *SeenNameRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_cluster_proto_msgTypes[33]
+	mi := &file_internal_pb_cluster_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3272,7 +3536,7 @@ func (x *SeenNameRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SeenNameRequest.ProtoReflect.Descriptor instead.
 func (*SeenNameRequest) Descriptor() ([]byte, []int) {
-	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{33}
+	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *SeenNameRequest) GetName() string {
@@ -3291,7 +3555,7 @@ type SeenNameResponse struct {
 
 func (x *SeenNameResponse) Reset() {
 	*x = SeenNameResponse{}
-	mi := &file_internal_pb_cluster_proto_msgTypes[34]
+	mi := &file_internal_pb_cluster_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3303,7 +3567,7 @@ func (x *SeenNameResponse) String() string {
 func (*SeenNameResponse) ProtoMessage() {}
 
 func (x *SeenNameResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_cluster_proto_msgTypes[34]
+	mi := &file_internal_pb_cluster_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3316,7 +3580,7 @@ func (x *SeenNameResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SeenNameResponse.ProtoReflect.Descriptor instead.
 func (*SeenNameResponse) Descriptor() ([]byte, []int) {
-	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{34}
+	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *SeenNameResponse) GetSeen() bool {
@@ -3336,7 +3600,7 @@ type KnownRevocationsRequest struct {
 
 func (x *KnownRevocationsRequest) Reset() {
 	*x = KnownRevocationsRequest{}
-	mi := &file_internal_pb_cluster_proto_msgTypes[35]
+	mi := &file_internal_pb_cluster_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3348,7 +3612,7 @@ func (x *KnownRevocationsRequest) String() string {
 func (*KnownRevocationsRequest) ProtoMessage() {}
 
 func (x *KnownRevocationsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_cluster_proto_msgTypes[35]
+	mi := &file_internal_pb_cluster_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3361,7 +3625,7 @@ func (x *KnownRevocationsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KnownRevocationsRequest.ProtoReflect.Descriptor instead.
 func (*KnownRevocationsRequest) Descriptor() ([]byte, []int) {
-	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{35}
+	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *KnownRevocationsRequest) GetDigest() uint64 {
@@ -3380,7 +3644,7 @@ type RevocationList struct {
 
 func (x *RevocationList) Reset() {
 	*x = RevocationList{}
-	mi := &file_internal_pb_cluster_proto_msgTypes[36]
+	mi := &file_internal_pb_cluster_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3392,7 +3656,7 @@ func (x *RevocationList) String() string {
 func (*RevocationList) ProtoMessage() {}
 
 func (x *RevocationList) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_cluster_proto_msgTypes[36]
+	mi := &file_internal_pb_cluster_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3405,7 +3669,7 @@ func (x *RevocationList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevocationList.ProtoReflect.Descriptor instead.
 func (*RevocationList) Descriptor() ([]byte, []int) {
-	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{36}
+	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *RevocationList) GetRevocations() []*api.Revocation {
@@ -3581,13 +3845,15 @@ const file_internal_pb_cluster_proto_rawDesc = "" +
 	"\x02to\x18\x05 \x01(\x03R\x02to\x12\x1d\n" +
 	"\n" +
 	"wrong_hash\x18\x06 \x01(\bR\twrongHash\x12\x13\n" +
-	"\x04list\x18\xea\x03 \x01(\x03R\x04list\"\xec\x06\n" +
+	"\x04list\x18\xea\x03 \x01(\x03R\x04list\"\x8c\a\n" +
 	"\x06Orders\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12\x18\n" +
 	"\acluster\x18\x02 \x01(\x06R\acluster\x12\x19\n" +
 	"\alineage\x18\xb4\x01 \x01(\x06R\alineage\x12/\n" +
 	"\x05forks\x18\xb5\x01 \x03(\v2\x18.longshore.internal.ForkR\x05forks\x12\x13\n" +
-	"\x04term\x18\xb6\x01 \x01(\x06R\x04term\x121\n" +
+	"\x04term\x18\xb6\x01 \x01(\x06R\x04term\x12\x1e\n" +
+	"\n" +
+	"table_mark\x18\xb0\x04 \x01(\x04R\ttableMark\x121\n" +
 	"\x06shards\x18\x03 \x03(\v2\x19.longshore.internal.ShardR\x06shards\x12\x18\n" +
 	"\aremoved\x18\x04 \x03(\x04R\aremoved\x12.\n" +
 	"\x05peers\x18\x05 \x03(\v2\x18.longshore.internal.PeerR\x05peers\x120\n" +
@@ -3657,11 +3923,32 @@ const file_internal_pb_cluster_proto_rawDesc = "" +
 	"\x05error\x18\x02 \x01(\tR\x05error\x12\x12\n" +
 	"\x04rate\x18\x03 \x01(\x01R\x04rate\x12\x1b\n" +
 	"\tdisk_rate\x18\x04 \x01(\x01R\bdiskRate\x12%\n" +
-	"\x0eprocessor_rate\x18\x05 \x01(\x01R\rprocessorRate\"\x15\n" +
-	"\x13AvailabilityRequest\"7\n" +
-	"\x14AvailabilityResponse\x12\x1f\n" +
-	"\vall_serving\x18\x01 \x01(\bR\n" +
-	"allServing\"\xa1\x01\n" +
+	"\x0eprocessor_rate\x18\x05 \x01(\x01R\rprocessorRate\"\xbe\x01\n" +
+	"\x0fDeletionRequest\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
+	"\x04disk\x18\x02 \x01(\x06R\x04disk\x124\n" +
+	"\x06copies\x18\x03 \x03(\v2\x1c.longshore.internal.HeldKeysR\x06copies\x120\n" +
+	"\x04kept\x18\x04 \x03(\v2\x1c.longshore.internal.KeptCopyR\x04kept\x12\x1b\n" +
+	"\tset_aside\x18\x05 \x03(\tR\bsetAside\"]\n" +
+	"\bHeldKeys\x12/\n" +
+	"\x04keys\x18\x01 \x01(\v2\x1b.longshore.internal.KeySpanR\x04keys\x12 \n" +
+	"\vunpublished\x18\x02 \x01(\bR\vunpublished\"\x9d\x01\n" +
+	"\bKeptCopy\x12/\n" +
+	"\x04keys\x18\x01 \x01(\v2\x1b.longshore.internal.KeySpanR\x04keys\x12\x10\n" +
+	"\x03gen\x18\x02 \x01(\x04R\x03gen\x12\x19\n" +
+	"\blog_term\x18\x03 \x01(\x04R\alogTerm\x12\x1b\n" +
+	"\tlog_index\x18\x04 \x01(\x04R\blogIndex\x12\x16\n" +
+	"\x06broken\x18\x05 \x01(\bR\x06broken\"\xb9\x01\n" +
+	"\x10DeletionResponse\x12\x18\n" +
+	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x18\n" +
+	"\alineage\x18\x02 \x01(\x06R\alineage\x12\x1d\n" +
+	"\n" +
+	"table_mark\x18\x03 \x01(\x04R\ttableMark\x123\n" +
+	"\x05spare\x18\x04 \x03(\v2\x1d.longshore.internal.SpareKeysR\x05spare\x12\x1d\n" +
+	"\n" +
+	"all_served\x18\x05 \x01(\bR\tallServed\">\n" +
+	"\tSpareKeys\x121\n" +
+	"\x05spans\x18\x01 \x03(\v2\x1b.longshore.internal.KeySpanR\x05spans\"\xa1\x01\n" +
 	"\x0fManifestRequest\x12G\n" +
 	"\x06epochs\x18\x03 \x03(\v2/.longshore.internal.ManifestRequest.EpochsEntryR\x06epochs\x1a9\n" +
 	"\vEpochsEntry\x12\x10\n" +
@@ -3731,12 +4018,12 @@ const file_internal_pb_cluster_proto_rawDesc = "" +
 	"\x17KnownRevocationsRequest\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\x06R\x06digest\"L\n" +
 	"\x0eRevocationList\x12:\n" +
-	"\vrevocations\x18\x01 \x03(\v2\x18.longshore.v1.RevocationR\vrevocations2\xe6\x02\n" +
+	"\vrevocations\x18\x01 \x03(\v2\x18.longshore.v1.RevocationR\vrevocations2\xdf\x02\n" +
 	"\aControl\x12E\n" +
 	"\aSession\x12\x1a.longshore.internal.Report\x1a\x1a.longshore.internal.Orders(\x010\x01\x12S\n" +
 	"\bManifest\x12#.longshore.internal.ManifestRequest\x1a .longshore.internal.ManifestPart0\x01\x12\\\n" +
-	"\x0fGetConnectivity\x12'.longshore.internal.ConnectivityRequest\x1a .longshore.internal.Connectivity\x12a\n" +
-	"\fAvailability\x12'.longshore.internal.AvailabilityRequest\x1a(.longshore.internal.AvailabilityResponse2a\n" +
+	"\x0fGetConnectivity\x12'.longshore.internal.ConnectivityRequest\x1a .longshore.internal.Connectivity\x12Z\n" +
+	"\rCheckDeletion\x12#.longshore.internal.DeletionRequest\x1a$.longshore.internal.DeletionResponse2a\n" +
 	"\bReplicas\x12U\n" +
 	"\bChecksum\x12#.longshore.internal.ChecksumRequest\x1a$.longshore.internal.ChecksumResponse2L\n" +
 	"\x05Loans\x12C\n" +
@@ -3758,7 +4045,7 @@ func file_internal_pb_cluster_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_pb_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_internal_pb_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
+var file_internal_pb_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 43)
 var file_internal_pb_cluster_proto_goTypes = []any{
 	(DiskReport_State)(0),           // 0: longshore.internal.DiskReport.State
 	(ReplicaReport_State)(0),        // 1: longshore.internal.ReplicaReport.State
@@ -3783,43 +4070,46 @@ var file_internal_pb_cluster_proto_goTypes = []any{
 	(*Probe)(nil),                   // 20: longshore.internal.Probe
 	(*FileRange)(nil),               // 21: longshore.internal.FileRange
 	(*ProbeResult)(nil),             // 22: longshore.internal.ProbeResult
-	(*AvailabilityRequest)(nil),     // 23: longshore.internal.AvailabilityRequest
-	(*AvailabilityResponse)(nil),    // 24: longshore.internal.AvailabilityResponse
-	(*ManifestRequest)(nil),         // 25: longshore.internal.ManifestRequest
-	(*ManifestPart)(nil),            // 26: longshore.internal.ManifestPart
-	(*TableFiles)(nil),              // 27: longshore.internal.TableFiles
-	(*File)(nil),                    // 28: longshore.internal.File
-	(*Changes)(nil),                 // 29: longshore.internal.Changes
-	(*ChecksumRequest)(nil),         // 30: longshore.internal.ChecksumRequest
-	(*ChecksumResponse)(nil),        // 31: longshore.internal.ChecksumResponse
-	(*ReplicaSums)(nil),             // 32: longshore.internal.ReplicaSums
-	(*LoanRequest)(nil),             // 33: longshore.internal.LoanRequest
-	(*Loan)(nil),                    // 34: longshore.internal.Loan
-	(*LentShard)(nil),               // 35: longshore.internal.LentShard
-	(*SeenNameRequest)(nil),         // 36: longshore.internal.SeenNameRequest
-	(*SeenNameResponse)(nil),        // 37: longshore.internal.SeenNameResponse
-	(*KnownRevocationsRequest)(nil), // 38: longshore.internal.KnownRevocationsRequest
-	(*RevocationList)(nil),          // 39: longshore.internal.RevocationList
-	nil,                             // 40: longshore.internal.ReplicaReport.StuckCopiesEntry
-	nil,                             // 41: longshore.internal.ManifestRequest.EpochsEntry
-	nil,                             // 42: longshore.internal.ReplicaSums.TablesEntry
-	(*Copy)(nil),                    // 43: longshore.internal.Copy
-	(*api.Versions)(nil),            // 44: longshore.v1.Versions
-	(*api.Revocation)(nil),          // 45: longshore.v1.Revocation
-	(*Totals)(nil),                  // 46: longshore.internal.Totals
-	(*KeySpan)(nil),                 // 47: longshore.internal.KeySpan
-	(*api.Traffic)(nil),             // 48: longshore.v1.Traffic
-	(*Fork)(nil),                    // 49: longshore.internal.Fork
-	(*Shard)(nil),                   // 50: longshore.internal.Shard
-	(api.Source)(0),                 // 51: longshore.v1.Source
-	(*api.Policy)(nil),              // 52: longshore.v1.Policy
-	(api.Preference)(0),             // 53: longshore.v1.Preference
+	(*DeletionRequest)(nil),         // 23: longshore.internal.DeletionRequest
+	(*HeldKeys)(nil),                // 24: longshore.internal.HeldKeys
+	(*KeptCopy)(nil),                // 25: longshore.internal.KeptCopy
+	(*DeletionResponse)(nil),        // 26: longshore.internal.DeletionResponse
+	(*SpareKeys)(nil),               // 27: longshore.internal.SpareKeys
+	(*ManifestRequest)(nil),         // 28: longshore.internal.ManifestRequest
+	(*ManifestPart)(nil),            // 29: longshore.internal.ManifestPart
+	(*TableFiles)(nil),              // 30: longshore.internal.TableFiles
+	(*File)(nil),                    // 31: longshore.internal.File
+	(*Changes)(nil),                 // 32: longshore.internal.Changes
+	(*ChecksumRequest)(nil),         // 33: longshore.internal.ChecksumRequest
+	(*ChecksumResponse)(nil),        // 34: longshore.internal.ChecksumResponse
+	(*ReplicaSums)(nil),             // 35: longshore.internal.ReplicaSums
+	(*LoanRequest)(nil),             // 36: longshore.internal.LoanRequest
+	(*Loan)(nil),                    // 37: longshore.internal.Loan
+	(*LentShard)(nil),               // 38: longshore.internal.LentShard
+	(*SeenNameRequest)(nil),         // 39: longshore.internal.SeenNameRequest
+	(*SeenNameResponse)(nil),        // 40: longshore.internal.SeenNameResponse
+	(*KnownRevocationsRequest)(nil), // 41: longshore.internal.KnownRevocationsRequest
+	(*RevocationList)(nil),          // 42: longshore.internal.RevocationList
+	nil,                             // 43: longshore.internal.ReplicaReport.StuckCopiesEntry
+	nil,                             // 44: longshore.internal.ManifestRequest.EpochsEntry
+	nil,                             // 45: longshore.internal.ReplicaSums.TablesEntry
+	(*Copy)(nil),                    // 46: longshore.internal.Copy
+	(*api.Versions)(nil),            // 47: longshore.v1.Versions
+	(*api.Revocation)(nil),          // 48: longshore.v1.Revocation
+	(*Totals)(nil),                  // 49: longshore.internal.Totals
+	(*KeySpan)(nil),                 // 50: longshore.internal.KeySpan
+	(*api.Traffic)(nil),             // 51: longshore.v1.Traffic
+	(*Fork)(nil),                    // 52: longshore.internal.Fork
+	(*Shard)(nil),                   // 53: longshore.internal.Shard
+	(api.Source)(0),                 // 54: longshore.v1.Source
+	(*api.Policy)(nil),              // 55: longshore.v1.Policy
+	(api.Preference)(0),             // 56: longshore.v1.Preference
 }
 var file_internal_pb_cluster_proto_depIdxs = []int32{
-	43, // 0: longshore.internal.Hello.copies:type_name -> longshore.internal.Copy
+	46, // 0: longshore.internal.Hello.copies:type_name -> longshore.internal.Copy
 	4,  // 1: longshore.internal.Hello.suspected_stores:type_name -> longshore.internal.SuspectedStore
-	44, // 2: longshore.internal.Hello.versions:type_name -> longshore.v1.Versions
-	45, // 3: longshore.internal.Hello.revocations:type_name -> longshore.v1.Revocation
+	47, // 2: longshore.internal.Hello.versions:type_name -> longshore.v1.Versions
+	48, // 3: longshore.internal.Hello.revocations:type_name -> longshore.v1.Revocation
 	3,  // 4: longshore.internal.Report.hello:type_name -> longshore.internal.Hello
 	10, // 5: longshore.internal.Report.replicas:type_name -> longshore.internal.ReplicaReport
 	6,  // 6: longshore.internal.Report.disk:type_name -> longshore.internal.DiskReport
@@ -3829,68 +4119,74 @@ var file_internal_pb_cluster_proto_depIdxs = []int32{
 	0,  // 10: longshore.internal.DiskReport.state:type_name -> longshore.internal.DiskReport.State
 	9,  // 11: longshore.internal.Connectivity.broken:type_name -> longshore.internal.BrokenPath
 	1,  // 12: longshore.internal.ReplicaReport.state:type_name -> longshore.internal.ReplicaReport.State
-	46, // 13: longshore.internal.ReplicaReport.read_back:type_name -> longshore.internal.Totals
+	49, // 13: longshore.internal.ReplicaReport.read_back:type_name -> longshore.internal.Totals
 	12, // 14: longshore.internal.ReplicaReport.damage:type_name -> longshore.internal.Damage
 	11, // 15: longshore.internal.ReplicaReport.sizes:type_name -> longshore.internal.Sizes
-	40, // 16: longshore.internal.ReplicaReport.stuck_copies:type_name -> longshore.internal.ReplicaReport.StuckCopiesEntry
-	47, // 17: longshore.internal.ReplicaReport.gaps:type_name -> longshore.internal.KeySpan
-	48, // 18: longshore.internal.JobReport.traffic:type_name -> longshore.v1.Traffic
+	43, // 16: longshore.internal.ReplicaReport.stuck_copies:type_name -> longshore.internal.ReplicaReport.StuckCopiesEntry
+	50, // 17: longshore.internal.ReplicaReport.gaps:type_name -> longshore.internal.KeySpan
+	51, // 18: longshore.internal.JobReport.traffic:type_name -> longshore.v1.Traffic
 	2,  // 19: longshore.internal.JobReport.limit:type_name -> longshore.internal.JobReport.Limit
 	14, // 20: longshore.internal.JobReport.unserved:type_name -> longshore.internal.UnservedFile
-	49, // 21: longshore.internal.Orders.forks:type_name -> longshore.internal.Fork
-	50, // 22: longshore.internal.Orders.shards:type_name -> longshore.internal.Shard
+	52, // 21: longshore.internal.Orders.forks:type_name -> longshore.internal.Fork
+	53, // 22: longshore.internal.Orders.shards:type_name -> longshore.internal.Shard
 	18, // 23: longshore.internal.Orders.peers:type_name -> longshore.internal.Peer
 	19, // 24: longshore.internal.Orders.jobs:type_name -> longshore.internal.JobOrder
 	20, // 25: longshore.internal.Orders.probes:type_name -> longshore.internal.Probe
 	17, // 26: longshore.internal.Orders.witnesses:type_name -> longshore.internal.Witnesses
-	45, // 27: longshore.internal.Orders.revocations:type_name -> longshore.v1.Revocation
+	48, // 27: longshore.internal.Orders.revocations:type_name -> longshore.v1.Revocation
 	16, // 28: longshore.internal.Orders.dismissal:type_name -> longshore.internal.Dismissal
 	4,  // 29: longshore.internal.Orders.suspected_stores:type_name -> longshore.internal.SuspectedStore
 	18, // 30: longshore.internal.Witnesses.candidates:type_name -> longshore.internal.Peer
-	51, // 31: longshore.internal.JobOrder.source:type_name -> longshore.v1.Source
-	52, // 32: longshore.internal.JobOrder.policy:type_name -> longshore.v1.Policy
-	53, // 33: longshore.internal.JobOrder.prefer:type_name -> longshore.v1.Preference
+	54, // 31: longshore.internal.JobOrder.source:type_name -> longshore.v1.Source
+	55, // 32: longshore.internal.JobOrder.policy:type_name -> longshore.v1.Policy
+	56, // 33: longshore.internal.JobOrder.prefer:type_name -> longshore.v1.Preference
 	21, // 34: longshore.internal.Probe.sample:type_name -> longshore.internal.FileRange
-	41, // 35: longshore.internal.ManifestRequest.epochs:type_name -> longshore.internal.ManifestRequest.EpochsEntry
-	27, // 36: longshore.internal.ManifestPart.tables:type_name -> longshore.internal.TableFiles
-	46, // 37: longshore.internal.TableFiles.expected:type_name -> longshore.internal.Totals
-	28, // 38: longshore.internal.TableFiles.files:type_name -> longshore.internal.File
-	29, // 39: longshore.internal.File.changes:type_name -> longshore.internal.Changes
-	28, // 40: longshore.internal.File.hashes:type_name -> longshore.internal.File
-	46, // 41: longshore.internal.File.totals:type_name -> longshore.internal.Totals
-	28, // 42: longshore.internal.Changes.lists:type_name -> longshore.internal.File
-	46, // 43: longshore.internal.Changes.base:type_name -> longshore.internal.Totals
-	46, // 44: longshore.internal.Changes.changed:type_name -> longshore.internal.Totals
-	32, // 45: longshore.internal.ChecksumResponse.replicas:type_name -> longshore.internal.ReplicaSums
-	42, // 46: longshore.internal.ReplicaSums.tables:type_name -> longshore.internal.ReplicaSums.TablesEntry
-	18, // 47: longshore.internal.Loan.borrower:type_name -> longshore.internal.Peer
-	18, // 48: longshore.internal.Loan.peers:type_name -> longshore.internal.Peer
-	35, // 49: longshore.internal.Loan.shards:type_name -> longshore.internal.LentShard
-	45, // 50: longshore.internal.Loan.revocations:type_name -> longshore.v1.Revocation
-	50, // 51: longshore.internal.LentShard.record:type_name -> longshore.internal.Shard
-	45, // 52: longshore.internal.RevocationList.revocations:type_name -> longshore.v1.Revocation
-	46, // 53: longshore.internal.ReplicaSums.TablesEntry.value:type_name -> longshore.internal.Totals
-	5,  // 54: longshore.internal.Control.Session:input_type -> longshore.internal.Report
-	25, // 55: longshore.internal.Control.Manifest:input_type -> longshore.internal.ManifestRequest
-	7,  // 56: longshore.internal.Control.GetConnectivity:input_type -> longshore.internal.ConnectivityRequest
-	23, // 57: longshore.internal.Control.Availability:input_type -> longshore.internal.AvailabilityRequest
-	30, // 58: longshore.internal.Replicas.Checksum:input_type -> longshore.internal.ChecksumRequest
-	33, // 59: longshore.internal.Loans.Borrow:input_type -> longshore.internal.LoanRequest
-	38, // 60: longshore.internal.Revocations.Known:input_type -> longshore.internal.KnownRevocationsRequest
-	36, // 61: longshore.internal.Revocations.Seen:input_type -> longshore.internal.SeenNameRequest
-	15, // 62: longshore.internal.Control.Session:output_type -> longshore.internal.Orders
-	26, // 63: longshore.internal.Control.Manifest:output_type -> longshore.internal.ManifestPart
-	8,  // 64: longshore.internal.Control.GetConnectivity:output_type -> longshore.internal.Connectivity
-	24, // 65: longshore.internal.Control.Availability:output_type -> longshore.internal.AvailabilityResponse
-	31, // 66: longshore.internal.Replicas.Checksum:output_type -> longshore.internal.ChecksumResponse
-	34, // 67: longshore.internal.Loans.Borrow:output_type -> longshore.internal.Loan
-	39, // 68: longshore.internal.Revocations.Known:output_type -> longshore.internal.RevocationList
-	37, // 69: longshore.internal.Revocations.Seen:output_type -> longshore.internal.SeenNameResponse
-	62, // [62:70] is the sub-list for method output_type
-	54, // [54:62] is the sub-list for method input_type
-	54, // [54:54] is the sub-list for extension type_name
-	54, // [54:54] is the sub-list for extension extendee
-	0,  // [0:54] is the sub-list for field type_name
+	24, // 35: longshore.internal.DeletionRequest.copies:type_name -> longshore.internal.HeldKeys
+	25, // 36: longshore.internal.DeletionRequest.kept:type_name -> longshore.internal.KeptCopy
+	50, // 37: longshore.internal.HeldKeys.keys:type_name -> longshore.internal.KeySpan
+	50, // 38: longshore.internal.KeptCopy.keys:type_name -> longshore.internal.KeySpan
+	27, // 39: longshore.internal.DeletionResponse.spare:type_name -> longshore.internal.SpareKeys
+	50, // 40: longshore.internal.SpareKeys.spans:type_name -> longshore.internal.KeySpan
+	44, // 41: longshore.internal.ManifestRequest.epochs:type_name -> longshore.internal.ManifestRequest.EpochsEntry
+	30, // 42: longshore.internal.ManifestPart.tables:type_name -> longshore.internal.TableFiles
+	49, // 43: longshore.internal.TableFiles.expected:type_name -> longshore.internal.Totals
+	31, // 44: longshore.internal.TableFiles.files:type_name -> longshore.internal.File
+	32, // 45: longshore.internal.File.changes:type_name -> longshore.internal.Changes
+	31, // 46: longshore.internal.File.hashes:type_name -> longshore.internal.File
+	49, // 47: longshore.internal.File.totals:type_name -> longshore.internal.Totals
+	31, // 48: longshore.internal.Changes.lists:type_name -> longshore.internal.File
+	49, // 49: longshore.internal.Changes.base:type_name -> longshore.internal.Totals
+	49, // 50: longshore.internal.Changes.changed:type_name -> longshore.internal.Totals
+	35, // 51: longshore.internal.ChecksumResponse.replicas:type_name -> longshore.internal.ReplicaSums
+	45, // 52: longshore.internal.ReplicaSums.tables:type_name -> longshore.internal.ReplicaSums.TablesEntry
+	18, // 53: longshore.internal.Loan.borrower:type_name -> longshore.internal.Peer
+	18, // 54: longshore.internal.Loan.peers:type_name -> longshore.internal.Peer
+	38, // 55: longshore.internal.Loan.shards:type_name -> longshore.internal.LentShard
+	48, // 56: longshore.internal.Loan.revocations:type_name -> longshore.v1.Revocation
+	53, // 57: longshore.internal.LentShard.record:type_name -> longshore.internal.Shard
+	48, // 58: longshore.internal.RevocationList.revocations:type_name -> longshore.v1.Revocation
+	49, // 59: longshore.internal.ReplicaSums.TablesEntry.value:type_name -> longshore.internal.Totals
+	5,  // 60: longshore.internal.Control.Session:input_type -> longshore.internal.Report
+	28, // 61: longshore.internal.Control.Manifest:input_type -> longshore.internal.ManifestRequest
+	7,  // 62: longshore.internal.Control.GetConnectivity:input_type -> longshore.internal.ConnectivityRequest
+	23, // 63: longshore.internal.Control.CheckDeletion:input_type -> longshore.internal.DeletionRequest
+	33, // 64: longshore.internal.Replicas.Checksum:input_type -> longshore.internal.ChecksumRequest
+	36, // 65: longshore.internal.Loans.Borrow:input_type -> longshore.internal.LoanRequest
+	41, // 66: longshore.internal.Revocations.Known:input_type -> longshore.internal.KnownRevocationsRequest
+	39, // 67: longshore.internal.Revocations.Seen:input_type -> longshore.internal.SeenNameRequest
+	15, // 68: longshore.internal.Control.Session:output_type -> longshore.internal.Orders
+	29, // 69: longshore.internal.Control.Manifest:output_type -> longshore.internal.ManifestPart
+	8,  // 70: longshore.internal.Control.GetConnectivity:output_type -> longshore.internal.Connectivity
+	26, // 71: longshore.internal.Control.CheckDeletion:output_type -> longshore.internal.DeletionResponse
+	34, // 72: longshore.internal.Replicas.Checksum:output_type -> longshore.internal.ChecksumResponse
+	37, // 73: longshore.internal.Loans.Borrow:output_type -> longshore.internal.Loan
+	42, // 74: longshore.internal.Revocations.Known:output_type -> longshore.internal.RevocationList
+	40, // 75: longshore.internal.Revocations.Seen:output_type -> longshore.internal.SeenNameResponse
+	68, // [68:76] is the sub-list for method output_type
+	60, // [60:68] is the sub-list for method input_type
+	60, // [60:60] is the sub-list for extension type_name
+	60, // [60:60] is the sub-list for extension extendee
+	0,  // [0:60] is the sub-list for field type_name
 }
 
 func init() { file_internal_pb_cluster_proto_init() }
@@ -3905,7 +4201,7 @@ func file_internal_pb_cluster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_pb_cluster_proto_rawDesc), len(file_internal_pb_cluster_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   40,
+			NumMessages:   43,
 			NumExtensions: 0,
 			NumServices:   4,
 		},

@@ -22,7 +22,7 @@ const (
 	Control_Session_FullMethodName         = "/longshore.internal.Control/Session"
 	Control_Manifest_FullMethodName        = "/longshore.internal.Control/Manifest"
 	Control_GetConnectivity_FullMethodName = "/longshore.internal.Control/GetConnectivity"
-	Control_Availability_FullMethodName    = "/longshore.internal.Control/Availability"
+	Control_CheckDeletion_FullMethodName   = "/longshore.internal.Control/CheckDeletion"
 )
 
 // ControlClient is the client API for Control service.
@@ -40,8 +40,8 @@ type ControlClient interface {
 	Manifest(ctx context.Context, in *ManifestRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ManifestPart], error)
 	// GetConnectivity is answered by any coordinator, about itself.
 	GetConnectivity(ctx context.Context, in *ConnectivityRequest, opts ...grpc.CallOption) (*Connectivity, error)
-	// Availability tells a node whether the damaged data that it has set aside may still be needed.
-	Availability(ctx context.Context, in *AvailabilityRequest, opts ...grpc.CallOption) (*AvailabilityResponse, error)
+	// CheckDeletion says which of the data that a process has no use for can be deleted: see process.Custodian.
+	CheckDeletion(ctx context.Context, in *DeletionRequest, opts ...grpc.CallOption) (*DeletionResponse, error)
 }
 
 type controlClient struct {
@@ -94,10 +94,10 @@ func (c *controlClient) GetConnectivity(ctx context.Context, in *ConnectivityReq
 	return out, nil
 }
 
-func (c *controlClient) Availability(ctx context.Context, in *AvailabilityRequest, opts ...grpc.CallOption) (*AvailabilityResponse, error) {
+func (c *controlClient) CheckDeletion(ctx context.Context, in *DeletionRequest, opts ...grpc.CallOption) (*DeletionResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	out := new(AvailabilityResponse)
-	err := c.cc.Invoke(ctx, Control_Availability_FullMethodName, in, out, cOpts...)
+	out := new(DeletionResponse)
+	err := c.cc.Invoke(ctx, Control_CheckDeletion_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -119,8 +119,8 @@ type ControlServer interface {
 	Manifest(*ManifestRequest, grpc.ServerStreamingServer[ManifestPart]) error
 	// GetConnectivity is answered by any coordinator, about itself.
 	GetConnectivity(context.Context, *ConnectivityRequest) (*Connectivity, error)
-	// Availability tells a node whether the damaged data that it has set aside may still be needed.
-	Availability(context.Context, *AvailabilityRequest) (*AvailabilityResponse, error)
+	// CheckDeletion says which of the data that a process has no use for can be deleted: see process.Custodian.
+	CheckDeletion(context.Context, *DeletionRequest) (*DeletionResponse, error)
 	mustEmbedUnimplementedControlServer()
 }
 
@@ -140,8 +140,8 @@ func (UnimplementedControlServer) Manifest(*ManifestRequest, grpc.ServerStreamin
 func (UnimplementedControlServer) GetConnectivity(context.Context, *ConnectivityRequest) (*Connectivity, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetConnectivity not implemented")
 }
-func (UnimplementedControlServer) Availability(context.Context, *AvailabilityRequest) (*AvailabilityResponse, error) {
-	return nil, status.Error(codes.Unimplemented, "method Availability not implemented")
+func (UnimplementedControlServer) CheckDeletion(context.Context, *DeletionRequest) (*DeletionResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method CheckDeletion not implemented")
 }
 func (UnimplementedControlServer) mustEmbedUnimplementedControlServer() {}
 func (UnimplementedControlServer) testEmbeddedByValue()                 {}
@@ -200,20 +200,20 @@ func _Control_GetConnectivity_Handler(srv interface{}, ctx context.Context, dec 
 	return interceptor(ctx, in, info, handler)
 }
 
-func _Control_Availability_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
-	in := new(AvailabilityRequest)
+func _Control_CheckDeletion_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(DeletionRequest)
 	if err := dec(in); err != nil {
 		return nil, err
 	}
 	if interceptor == nil {
-		return srv.(ControlServer).Availability(ctx, in)
+		return srv.(ControlServer).CheckDeletion(ctx, in)
 	}
 	info := &grpc.UnaryServerInfo{
 		Server:     srv,
-		FullMethod: Control_Availability_FullMethodName,
+		FullMethod: Control_CheckDeletion_FullMethodName,
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(ControlServer).Availability(ctx, req.(*AvailabilityRequest))
+		return srv.(ControlServer).CheckDeletion(ctx, req.(*DeletionRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -230,8 +230,8 @@ var Control_ServiceDesc = grpc.ServiceDesc{
 			Handler:    _Control_GetConnectivity_Handler,
 		},
 		{
-			MethodName: "Availability",
-			Handler:    _Control_Availability_Handler,
+			MethodName: "CheckDeletion",
+			Handler:    _Control_CheckDeletion_Handler,
 		},
 	},
 	Streams: []grpc.StreamDesc{

@@ -629,9 +629,12 @@ func (x *ShardOrder) GetUnknown() []*KeySpan {
 // ShardState is what a replica stores beside its pairs.
 type ShardState struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	Start []byte                 `protobuf:"bytes,1,opt,name=start,proto3" json:"start,omitempty"`
-	End   []byte                 `protobuf:"bytes,2,opt,name=end,proto3" json:"end,omitempty"`
-	Gen   uint64                 `protobuf:"varint,3,opt,name=gen,proto3" json:"gen,omitempty"`
+	// Only in a remnant: where its replica's log ended.
+	LogTerm  uint64 `protobuf:"varint,560,opt,name=log_term,json=logTerm,proto3" json:"log_term,omitempty"`
+	LogIndex uint64 `protobuf:"varint,561,opt,name=log_index,json=logIndex,proto3" json:"log_index,omitempty"`
+	Start    []byte `protobuf:"bytes,1,opt,name=start,proto3" json:"start,omitempty"`
+	End      []byte `protobuf:"bytes,2,opt,name=end,proto3" json:"end,omitempty"`
+	Gen      uint64 `protobuf:"varint,3,opt,name=gen,proto3" json:"gen,omitempty"`
 	// Triples for runs of fenced tables: the ids skipped since the last run, the
 	// run's length, and its version plus one, which wraps to zero for a tombstone.
 	Fences []uint64 `protobuf:"varint,4,rep,packed,name=fences,proto3" json:"fences,omitempty"`
@@ -675,6 +678,20 @@ func (x *ShardState) ProtoReflect() protoreflect.Message {
 // Deprecated: Use ShardState.ProtoReflect.Descriptor instead.
 func (*ShardState) Descriptor() ([]byte, []int) {
 	return file_internal_pb_machine_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *ShardState) GetLogTerm() uint64 {
+	if x != nil {
+		return x.LogTerm
+	}
+	return 0
+}
+
+func (x *ShardState) GetLogIndex() uint64 {
+	if x != nil {
+		return x.LogIndex
+	}
+	return 0
 }
 
 func (x *ShardState) GetStart() []byte {
@@ -784,9 +801,11 @@ const file_internal_pb_machine_proto_rawDesc = "" +
 	"\x05split\x18\x03 \x01(\v2\x19.longshore.internal.SplitR\x05split\x122\n" +
 	"\x06freeze\x18\x04 \x01(\v2\x1a.longshore.internal.FreezeR\x06freeze\x122\n" +
 	"\x06absorb\x18\x05 \x01(\v2\x1a.longshore.internal.AbsorbR\x06absorb\x125\n" +
-	"\aunknown\x18\x06 \x03(\v2\x1b.longshore.internal.KeySpanR\aunknown\"\xfa\x01\n" +
+	"\aunknown\x18\x06 \x03(\v2\x1b.longshore.internal.KeySpanR\aunknown\"\xb4\x02\n" +
 	"\n" +
-	"ShardState\x12\x14\n" +
+	"ShardState\x12\x1a\n" +
+	"\blog_term\x18\xb0\x04 \x01(\x04R\alogTerm\x12\x1c\n" +
+	"\tlog_index\x18\xb1\x04 \x01(\x04R\blogIndex\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x12\x10\n" +
 	"\x03gen\x18\x03 \x01(\x04R\x03gen\x12\x16\n" +

@@ -59,6 +59,17 @@ func (s *Shard) Merging() bool { return s.Freeze != nil || s.Absorb != nil }
 // Span returns the keys.
 func (k *KeySpan) Span() keys.Span { return keys.Span{Start: k.Start, End: k.End} }
 
+// SpanOf returns span as a message.
+func SpanOf(span keys.Span) *KeySpan { return &KeySpan{Start: span.Start, End: span.End} }
+
+// Set returns the keys. k may be nil.
+func (k *SpareKeys) Set() (set keys.Set) {
+	for _, span := range k.GetSpans() {
+		set = append(set, span.Span())
+	}
+	return set
+}
+
 // Span returns the keys of the tables that f fences.
 func (f *Fence) Span() keys.Span { return keys.TablesSpan(f.Table, f.More+1) }
 

@@ -139,8 +139,8 @@ type Shard struct {
 	End   []byte      `protobuf:"bytes,3,opt,name=end,proto3" json:"end,omitempty"`
 	State Shard_State `protobuf:"varint,4,opt,name=state,proto3,enum=longshore.internal.Shard_State" json:"state,omitempty"`
 	// The catalog revision of the last order that the shard must carry out: a
-	// seal, a change of members, a fence, a split or a merge. A replica that no
-	// record names is deleted, once the node's orders have reached its gen.
+	// seal, a change of members, a fence, a split or a merge. A node asks to delete a replica
+	// that no record names, once its orders have reached that replica's gen.
 	Gen uint64 `protobuf:"varint,5,opt,name=gen,proto3" json:"gen,omitempty"`
 	// The members that the shard should have.
 	Replicas []*Replica `protobuf:"bytes,6,rep,name=replicas,proto3" json:"replicas,omitempty"`

@@ -2,15 +2,11 @@ package process
 
 import (
 	"context"
-	"time"
 
 	"github.com/longshore-db/longshore/internal/pb"
 	"github.com/longshore-db/longshore/internal/storage/engine"
 	"github.com/longshore-db/longshore/internal/transport/rpc"
 )
-
-// askTimeout bounds the wait for a leading coordinator.
-const askTimeout = 3 * time.Second
 
 // giveUpIfSpared has a disk that cannot be read set aside, if the catalog and every shard serve without this process,
 // which must have stopped. So a bad sector costs one disk, and an outage that strikes many at once costs none.
@@ -19,8 +15,9 @@ func (c Config) giveUpIfSpared(ctx context.Context, cause error) {
 	defer pool.Close()
 	ctx, cancel := context.WithTimeout(ctx, askTimeout)
 	defer cancel()
-	response, _ := pb.NewControlClient(rpc.NewLeader(pool, c.Folder.Coordinators)).Availability(ctx, &pb.AvailabilityRequest{})
-	if !response.GetAllServing() {
+	id, _ := engine.ReadIdentity(c.FS, c.Data) // without it, nothing vouches
+	answer, _ := pb.NewControlClient(rpc.NewLeader(pool, c.Folder.Coordinators)).CheckDeletion(ctx, &pb.DeletionRequest{SetAside: []string{"its data folder"}})
+	if !vouches(answer, id) || !answer.AllServed {
 		c.Log.Error("the disk cannot be read, and the cluster may need what it holds; opening it again. "+
 			"If the fault is a lasting one and the cluster waits for this process, stop it, empty its data folder and start it again", "error", cause)
 		return

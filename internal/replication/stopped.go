@@ -27,3 +27,16 @@ func ReadStopped(db *pebble.DB, visit func(StoppedLog) error) error {
 	}
 	return err
 }
+
+// StoredName returns the name that the replicas in a host's database know the host by, or "" if none does. It changes nothing.
+func StoredName(db *pebble.DB) (string, error) {
+	logs, err := readLogs(pebbleDisk{db: db}, new(budget))
+	for _, l := range logs {
+		for _, seat := range l.record.GetRoster().GetSeats() {
+			if seat.Id == l.describe().Replica {
+				return seat.Node, nil
+			}
+		}
+	}
+	return "", err
+}

@@ -12,4 +12,5 @@ var introduced = map[protoreflect.FullName]uint32{
 	"longshore.internal.JobRecord.unreadable": 5,
 	"longshore.internal.Command.end_waiver":   5,
 	"longshore.internal.Batch.term":           5,
+	"longshore.internal.Salvage.node":         5,
 }

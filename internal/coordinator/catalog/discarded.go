@@ -4,9 +4,27 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/longshore-db/longshore/internal/base/keys"
 	"github.com/longshore-db/longshore/internal/base/units"
 	"github.com/longshore-db/longshore/internal/pb"
 )
+
+// TableMark is a positive number that rises whenever the catalog gives out a table's id, and otherwise only at a forced recovery.
+// A catalog whose mark is below one that a disk has seen lacks tables, however far elections have raised its revision.
+func (c *Catalog) TableMark() uint64 { return 1 + c.header.LastTable + c.header.CreateNext }
+
+// Discarded reports whether the catalog once gave out the keys of span, which no shard has now, and has since dropped,
+// cancelled or failed all their tables. Only those commands remove a table's record, and no id is given out twice.
+// For a copy that no client has used, tables that are still to be restored count as discarded too.
+func (c *Catalog) Discarded(span keys.Span, unused bool) bool {
+	for t := range c.TablesIn(span) {
+		if t.State != pb.TableRecord_DROPPING && t.State != pb.TableRecord_FAILED && (!unused || !unpublished(t)) {
+			return false
+		}
+	}
+	_, last := span.Tables()
+	return last <= c.header.LastTable
+}
 
 // DiscardedAt returns when a table's data was last given up: by a drop, by a cancel, or by a backup that had
 // held on to it. Nodes free its space afterwards.

@@ -19,6 +19,10 @@ func (c *Catalog) salvage(cmd *pb.Salvage) error {
 		return err
 	}
 	survivor := s.Member(cmd.Replica)
+	if n := c.nodes[cmd.Node]; n != nil {
+		survivor = c.newReplica(n.Name)
+		survivor.Joiner, survivor.Incarnation = true, n.Incarnation
+	}
 	if survivor == nil || survivor.Late || !s.Published || c.DiskGone(survivor) || c.Absorbing(s) {
 		return fmt.Errorf("salvaging replica %d of shard %d: %w", cmd.Replica, s.Id, ErrStale)
 	}

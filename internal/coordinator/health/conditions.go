@@ -1,6 +1,7 @@
 package health
 
 import (
+	"bytes"
 	"slices"
 
 	"github.com/longshore-db/longshore/internal/coordinator/catalog"
@@ -30,6 +31,7 @@ const (
 	IsUnreadable                                      // it is Unavailable or AllUnreadable
 	HasOneCopy                                        // it is lost, and can be recovered from its LastCopy, or is Reloading
 	HasNoWholeCopy                                    // it is lost for good, or AllUnreadable
+	NeedsOldCopies                                    // some of its keys are not served from a sound copy
 	IsShortOfCopy                                     // it serves with too few sound replicas
 	AwaitsAbsentNode                                  // it is Down; see AwaitedAbsentNode
 	IsUnsettled                                       // it serves, and has an order under way
@@ -73,6 +75,8 @@ func (v *View) classify(s *pb.Shard) Standing {
 	if !s.Published {
 		return st
 	}
+	served, sound := v.served(s)
+	set.add(NeedsOldCopies, !sound || !bytes.Equal(served.End, s.End))
 	leader, leading := v.Leader(s)
 	stored, logical := v.Sizes(s)
 	st.Stored, st.Leader, st.Lead, st.holders = stored, leader, leader, s.Replicas
@@ -112,7 +116,7 @@ func (v *View) addTrouble(set *conditions, s *pb.Shard, serves bool) {
 	set.add(IsUnheard, set.has(IsUnhealthy) && !v.Heard(s))
 	set.add(IsStopped, unavailable && !lost)
 	set.add(IsUnreadable, unavailable || damaged)
-	set.add(HasOneCopy, lost && (v.LastCopy(s) != nil || v.Reloading(s)))
+	set.add(HasOneCopy, lost && (v.LastCopy(s) != nil || v.Reloading(s) || v.KeptCopy(s) != ""))
 	set.add(HasNoWholeCopy, lost && !set.has(HasOneCopy) || damaged)
 	set.add(IsShortOfCopy, serves && !damaged && v.soundCopies(s) < catalog.Copies && !v.endsMove(s))
 	if unavailable {

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/longshore-db/longshore/internal/base/units"
 	"github.com/longshore-db/longshore/internal/coordinator/catalog"
 	"github.com/longshore-db/longshore/internal/pb"
 )
@@ -155,6 +156,8 @@ func (v *View) lostNote(s *pb.Shard) string {
 		return lost + ", and is loaded again from the backup"
 	case v.Reloading(s):
 		return fmt.Sprintf("%s; its last replica has the log, and job %s loads the rest from the backup; then run `longshore recover --shard %d`", lost, v.Job(s.Job).Id, s.Id)
+	case last == nil && v.KeptCopy(s) != "":
+		return fmt.Sprintf("%s; with %s running, run `longshore recover --shard %d` to rebuild it from an earlier copy that %[2]s has kept", lost, v.KeptCopy(s), s.Id)
 	case last == nil && partial != nil:
 		const maxNamed = 10
 		if len(lacked) > maxNamed {
@@ -163,12 +166,23 @@ func (v *View) lostNote(s *pb.Shard) string {
 		return fmt.Sprintf("%s, and the copy on %s lacks some tables; if no other node can be started, drop only %s, and then run `longshore recover --shard %d`",
 			lost, partial.Node, strings.Join(lacked, ", "), s.Id)
 	case last == nil:
-		return lost + ", and no whole copy is left; drop its tables and restore them again"
+		return lost + ", and no whole copy is left; " + v.stepsBeforeDrop(s) + "drop its tables and restore them again"
 	case !v.Status(last.Node).Live:
 		return fmt.Sprintf("%s; start %s, which has its last copy, and run `longshore recover --shard %d`", lost, last.Node, s.Id)
 	default:
 		return fmt.Sprintf("%s; run `longshore recover --shard %d` to rebuild it from its last copy, on %s", lost, s.Id, last.Node)
 	}
+}
+
+// stepsBeforeDrop says where the data of a shard with no copy may still be. It is empty, or ends in words that lead to the last step.
+func (v *View) stepsBeforeDrop(s *pb.Shard) (steps string) {
+	if nodes := v.onOtherDisks(s); len(nodes) > 0 {
+		steps = fmt.Sprintf("the data volumes of %s may only be unmounted, and if so, stop those nodes, mount the volumes and start them again; otherwise ", units.Some(nodes))
+	}
+	if nodes := v.mayKeepPartOf(s); len(nodes) > 0 {
+		steps += fmt.Sprintf("save what is kept on %s with `longshore export --from-disk`, and then ", units.Some(nodes))
+	}
+	return steps
 }
 
 // partialCopy returns the member that would be a shard's last copy if the fewest tables were dropped, and their quoted names; or nils.

@@ -41,6 +41,7 @@ type View struct {
 
 	grace  time.Time // until when nodes may still be finding this leader
 	nodes  map[string]*Status
+	kept   map[uint64]*Kept // by disk
 	zoning zoning
 	jobs   map[uint64]*Flow
 	lag    lag

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 	"strconv"
+	"strings"
 
 	"github.com/longshore-db/longshore/internal/coordinator/health"
 	"github.com/longshore-db/longshore/internal/pb"
@@ -21,14 +22,21 @@ var shardChecks = []check{{
 }, {
 	kind:  "shard_last_copy",
 	title: "Shards that have lost all but one copy, and are unavailable",
-	next:  "With the node of that copy running, run `longshore recover --shard all`.",
+	next:  "If a node has started without its data volume, stop it, mount the volume and start it again. Otherwise, with the node of that copy running, run `longshore recover --shard all`.",
 	count: shardsIn(health.HasOneCopy, nil),
 }, {
 	kind:  "shard_no_copy",
 	title: "Shards with no whole copy",
-	next: "If `longshore shards` names input/output errors, mend the disks first: copies are read again by themselves. " +
+	next: "If a node has started without its data volume, stop it, mount the volume and start it again. " +
+		"If `longshore shards` names input/output errors, mend the disks first: copies are read again by themselves. " +
 		"If it names tables to drop, drop only those. Otherwise drop the tables that `longshore tables` shows as unavailable for this reason, and restore them from a backup.",
 	count: shardsIn(health.HasNoWholeCopy, nil),
+}, {
+	kind:  "data_kept",
+	title: "Processes that keep data which may be the last copy",
+	next: "It is deleted by itself once the shards with its keys serve, or its tables are dropped. If it stays, this catalog cannot vouch for it: " +
+		"save what you need with `longshore export --from-disk`. Then delete the named folders. To free copies of shards, drain the node and empty its data folder.",
+	find: keptData,
 }, {
 	kind:  "shard_no_room",
 	title: "Shards with a replica that must move, and no disk with room for it",
@@ -54,6 +62,17 @@ var shardChecks = []check{{
 	automatic: true,
 	count:     shardsIn(health.IsShortOfCopy, nil),
 }}
+
+func keptData(f Facts) (found []subject) {
+	for _, k := range f.KeptForLong() {
+		what := slices.Clone(k.SetAside)
+		if len(k.Keys) > 0 {
+			what = append(what, "copies of shards: "+strconv.Itoa(len(k.Keys)))
+		}
+		found = append(found, subject{k.Name, strings.Join(what, ", ")})
+	}
+	return found
+}
 
 // shardsIn makes a check's count from a condition. detail may be nil.
 func shardsIn(condition health.Condition, detail func(Facts, *pb.Shard) string) func(Facts) (int, []subject) {

@@ -127,7 +127,7 @@ type replica struct {
 // Open loads the last checkpoint into state, which must be empty, and starts looking for the
 // other coordinators. Call it before server starts serving.
 func Open(cfg process.Config, server *rpc.Server, pool *rpc.Pool, state State) (*Quorum, error) {
-	disk, err := engine.OpenDisk(engine.Config{FS: cfg.FS, Dir: cfg.Data, Log: cfg.Log})
+	disk, err := engine.OpenDisk(engine.Config{FS: cfg.FS, Dir: cfg.Data, Name: cfg.Name, Log: cfg.Log})
 	if err != nil {
 		return nil, err
 	}
@@ -137,7 +137,7 @@ func Open(cfg process.Config, server *rpc.Server, pool *rpc.Pool, state State) (
 	server.CheckVersions(q.Versions, pool)
 	state.UseGate(q.Versions)
 	q.close = sync.OnceValue(q.shutDown)
-	q.self = &quorumpb.Seat{Name: cfg.Name, Address: cfg.Advertise, Zone: cfg.Zone, Disk: disk.DiskID()}
+	q.self = &quorumpb.Seat{Name: cfg.Name, Address: cfg.Advertise, Zone: cfg.Zone}
 	if err := q.start(cfg, server); err != nil {
 		return nil, errors.Join(fmt.Errorf("start the coordinator in %s: %w", cfg.Data, err), q.Close())
 	}
@@ -145,7 +145,6 @@ func Open(cfg process.Config, server *rpc.Server, pool *rpc.Pool, state State) (
 	q.workers.Go(q.greetForever)
 	q.workers.Go(q.tendForever)
 	q.workers.Go(q.scrubForever)
-	q.workers.Go(q.deleteSetAside)
 	q.workers.Go(func() { disk.Watch(q.ctx) })
 	q.workers.Go(q.testUnresponsiveDisk)
 	return q, nil
@@ -155,6 +154,14 @@ func (q *Quorum) start(cfg process.Config, server *rpc.Server) (err error) {
 	if q.store, err = openStore(q.disk.LogDB(), cfg.FS, cfg.Data, q.changes.raise); err != nil {
 		return err
 	}
+	roster := q.store.Roster()
+	if seat := withDisk(roster.GetMembers(), q.disk.DiskID()); seat != nil && seat.Name != cfg.Name {
+		return fmt.Errorf("the folder belongs to coordinator %q; start it under that name", seat.Name)
+	}
+	if err := q.disk.TakeName(roster.GetGroup() != 0); err != nil {
+		return err
+	}
+	q.self.Disk = q.disk.DiskID()
 	var empty bytes.Buffer
 	if err := q.state.Capture()(&empty); err != nil {
 		return err
@@ -174,9 +181,6 @@ func (q *Quorum) start(cfg process.Config, server *rpc.Server) (err error) {
 		return err
 	}
 	q.self.Incarnation = q.host.Incarnation()
-	if seat := withDisk(q.store.Roster().GetMembers(), q.self.Disk); seat != nil && seat.Name != cfg.Name {
-		return fmt.Errorf("the folder belongs to coordinator %q; start it under that name", seat.Name)
-	}
 	for _, stored := range q.host.Stored() { // one at most
 		m := q.newMachine(stored.Group, stored.Replica)
 		damage := m.restore()

@@ -4,7 +4,9 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"regexp"
+	"slices"
 	"strings"
 	"syscall"
 
@@ -56,6 +58,16 @@ func (d *Disk) setAside(cause error) error {
 		return err
 	}
 	aside := marker.ModTime().UTC().Format(asideLayout)
+	if err := d.makeDir(d.path(aside)); err != nil {
+		return err
+	}
+	// A rename takes no space, and is not repeated after a crash.
+	if err := d.fs.Rename(d.path(identityFile), d.fs.PathJoin(d.dir, aside, identityFile)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if err := SyncDir(d.fs, d.path(aside)); err != nil {
+		return err
+	}
 	for _, folder := range d.folders {
 		if err := d.moveAside(folder, aside); err != nil {
 			return err
@@ -91,32 +103,54 @@ func (d *Disk) moveAside(folder, aside string) error {
 	return moveTo(d.fs.PathJoin(from, aside))
 }
 
-// DeleteSetAside deletes the damaged contents that this or an earlier run has set aside. If there are
-// any, it first calls await, which returns nil once all that they held is known to be whole elsewhere.
-func (d *Disk) DeleteSetAside(await func() error) error {
-	var paths []string
+// A SetAside is the contents of a disk that was found damaged.
+type SetAside struct {
+	// Paths are its folders, one for each volume. The first holds its identity, if it has one.
+	Paths    []string
+	Identity Identity
+}
+
+// ListSetAside returns what this run and earlier ones have set aside.
+func (d *Disk) ListSetAside() (all []SetAside, _ error) {
+	paths := map[string][]string{}
 	for _, folder := range append([]string{""}, d.folders...) {
 		names, err := d.namesIn(folder, "")
 		if err != nil {
-			return err
+			return nil, err
 		}
 		for _, name := range names {
 			if asideName.MatchString(name) {
-				paths = append(paths, d.fs.PathJoin(d.dir, folder, name))
+				paths[name] = append(paths[name], d.fs.PathJoin(d.dir, folder, name))
 			}
 		}
 	}
-	if len(paths) == 0 {
-		return nil
+	for _, name := range slices.Sorted(maps.Keys(paths)) {
+		id, err := ReadIdentity(d.fs, d.path(name))
+		if err != nil {
+			return nil, err
+		}
+		all = append(all, SetAside{paths[name], id})
 	}
-	if err := await(); err != nil {
-		return err
+	return all, nil
+}
+
+// MarkOutran sets Identity.Outran in contents that have an identity.
+func (d *Disk) MarkOutran(aside SetAside) error {
+	aside.Identity.Outran = true
+	return d.writeIdentity(aside.Paths[0], aside.Identity)
+}
+
+// DeleteSetAside deletes contents that are known to be whole elsewhere. Their identity goes last, so that a crash leaves nothing without it.
+func (d *Disk) DeleteSetAside(aside SetAside) error {
+	paths := slices.Clone(aside.Paths)
+	for _, folder := range d.folders {
+		paths = append(paths, d.fs.PathJoin(paths[0], folder))
 	}
-	for _, path := range paths {
+	for _, path := range slices.Backward(paths) {
 		if err := d.fs.RemoveAll(path); err != nil {
 			return err
 		}
-		d.log.Info("deleted damaged contents that are whole elsewhere", "folder", path)
 	}
+	d.log.Info("deleted damaged contents that are whole elsewhere", "folder", paths[0])
 	return nil
 }

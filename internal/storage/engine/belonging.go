@@ -71,10 +71,8 @@ func (d *Disk) takeFolders(fresh bool) error {
 			return err
 		}
 	}
-	for _, folder := range append(slices.Clone(d.folders), "") {
-		if err := d.removeOtherOwners(folder); err != nil {
-			return err
-		}
+	if err := d.removeOtherOwners(); err != nil {
+		return err
 	}
 	for _, folder := range append([]string{""}, d.folders...) {
 		if err := d.makeDir(d.path(folder)); err != nil {
@@ -87,14 +85,19 @@ func (d *Disk) takeFolders(fresh bool) error {
 	return nil
 }
 
-func (d *Disk) removeOtherOwners(folder string) error {
-	owners, err := d.namesIn(folder, ownerPrefix)
-	for _, owner := range owners {
-		if owner != d.ownerFile() {
-			err = errors.Join(err, d.fs.Remove(d.fs.PathJoin(d.path(folder), owner)), SyncDir(d.fs, d.path(folder)))
+func (d *Disk) removeOtherOwners() error {
+	for _, folder := range append(slices.Clone(d.folders), "") {
+		owners, err := d.namesIn(folder, ownerPrefix)
+		for _, owner := range owners {
+			if owner != d.ownerFile() {
+				err = errors.Join(err, d.fs.Remove(d.fs.PathJoin(d.path(folder), owner)), SyncDir(d.fs, d.path(folder)))
+			}
+		}
+		if err != nil {
+			return err
 		}
 	}
-	return err
+	return nil
 }
 
 // checkStamp returns the data folder's stamp, which is empty if it has never had one. It fails unless

@@ -53,6 +53,10 @@ type Disk struct {
 	db   *pebble.DB
 	id   uint64
 
+	name        string     // as in Config
+	identifying sync.Mutex // held to change identity
+	identity    atomic.Pointer[Identity]
+
 	onlyRead     bool        // it belongs to a Stopped
 	opened       atomic.Bool // open has succeeded
 	damagedFiles damagedFiles
@@ -108,7 +112,7 @@ func OpenDisk(cfg Config) (*Disk, error) {
 }
 
 func newDisk(cfg Config) *Disk {
-	d := &Disk{budget: budget.Budget{DeviceReads: deviceReads}, dir: cfg.Dir, log: cfg.Log, broken: make(chan struct{}), closing: make(chan struct{})}
+	d := &Disk{budget: budget.Budget{DeviceReads: deviceReads}, dir: cfg.Dir, name: cfg.Name, log: cfg.Log, broken: make(chan struct{}), closing: make(chan struct{})}
 	d.fs = countingFS{cfg.FS, d}
 	d.dataVolume = &volume{dir: d.dir, bulk: true}
 	d.logVolume, d.volumes = d.dataVolume, []*volume{d.dataVolume}

@@ -41,6 +41,8 @@ type Config struct {
 	FS  vfs.FS
 	Dir string
 	Log *slog.Logger
+	// Name is that of the process. If it is set, a directory that has followed a catalog under another is refused.
+	Name string
 	// CacheSize is the size of the block cache in bytes. With 0 it follows the data, the reads and the memory.
 	CacheSize int64
 	// OnDamage is called, on a goroutine of its own, with the span of each lease whose own part of

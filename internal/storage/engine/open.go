@@ -2,7 +2,6 @@ package engine
 
 import (
 	"context"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"math"
@@ -54,6 +53,9 @@ func (d *Disk) open(folders []string, foreign string, openRest func(fresh bool) 
 // prepare checks that the disk can be judged, measures it, and frees its reserve if the databases may need that in order to open.
 func (d *Disk) prepare() error {
 	if err := d.checkFormat(); err != nil {
+		return err
+	}
+	if err := d.checkName(); err != nil {
 		return err
 	}
 	if err := d.findVolumes(); err != nil {
@@ -134,7 +136,7 @@ func (d *Disk) openOnce(openRest func(fresh bool) error) error {
 	if slices.Contains(names, damagedFile) {
 		return corruptionf("damage was found in an earlier run")
 	}
-	used, err := d.holdsFiles(d.databases()...)
+	used, err := d.holdsFiles(d.folders...)
 	if err != nil {
 		return err
 	}
@@ -171,7 +173,7 @@ func (d *Disk) openOnce(openRest func(fresh bool) error) error {
 		err = openRest(fresh)
 	}
 	if err == nil && fresh {
-		err = d.db.Set([]byte(identityKey), binary.BigEndian.AppendUint64(nil, d.id), pebble.Sync)
+		err = d.storeDiskID()
 	}
 	if err == nil && fresh {
 		err = d.fs.Remove(d.path(unfinishedFile))

@@ -202,16 +202,12 @@ func TestAnUnknownErrorSetsNothingAside(t *testing.T) {
 	expect(t, must(e.Claim(everything)), data)
 }
 
-func TestWhatWasSetAsideGoesOnlyOnceItIsWholeElsewhere(t *testing.T) {
+func TestOnlyWhatTheEngineSetAsideIsDeleted(t *testing.T) {
 	t.Parallel()
 	disk, _, _ := usedDisk(t)
 	check(t, errors.Join(disk.RemoveAll(testDir+"/"+logDir), disk.MkdirAll(testDir+"/damaged-saved-by-hand", dirMode)))
 	e := open(t, testConfig(disk))
-	notYet := errors.New("not yet")
-	if err := e.DeleteSetAside(func() error { return notYet }); !errors.Is(err, notYet) || len(filesIn(disk, "", "damaged-")) != 2 {
-		t.Fatalf("%v left %v", err, filesIn(disk, "", "damaged-"))
-	}
-	check(t, e.DeleteSetAside(func() error { return nil }))
+	deleteSetAside(t, e)
 	if left := filesIn(disk, "", "damaged-"); len(left) != 1 || !strings.HasSuffix(left[0], "by-hand") {
 		t.Fatalf("%v are left", left)
 	}

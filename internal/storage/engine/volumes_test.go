@@ -208,7 +208,7 @@ func TestADiskWithAMountedFolderCanBeSetAside(t *testing.T) {
 			check(t, err)
 			check(t, errors.Join(value.Close(), kept.Close()))
 		}
-		check(t, e.DeleteSetAside(func() error { return nil }))
+		deleteSetAside(t, e)
 		if left := append(filesIn(mixed, folder, "damaged-"), filesIn(mixed, "", "damaged-")...); len(left) > 0 {
 			t.Fatalf("%v are left", left)
 		}

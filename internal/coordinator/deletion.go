@@ -1,0 +1,51 @@
+package coordinator
+
+import (
+	"context"
+
+	"github.com/longshore-db/longshore/internal/coordinator/health"
+	"github.com/longshore-db/longshore/internal/pb"
+	"github.com/longshore-db/longshore/internal/process"
+	"github.com/longshore-db/longshore/internal/storage/engine"
+	"github.com/longshore-db/longshore/internal/transport/rpc"
+)
+
+// CheckDeletion implements pb.ControlServer.
+func (c *coordinator) CheckDeletion(ctx context.Context, r *pb.DeletionRequest) (*pb.DeletionResponse, error) {
+	l, err := c.confirmed(ctx)
+	if err != nil {
+		return nil, err
+	}
+	lock := l.lock
+	if len(r.SetAside) > 0 {
+		lock = l.lockClassified
+	}
+	defer lock()()
+	v := l.view
+	response := &pb.DeletionResponse{Cluster: v.Cluster(), Lineage: v.Lineage(), TableMark: v.TableMark(), AllServed: len(r.SetAside) > 0 && v.AllServed()}
+	for i, held := range r.Copies {
+		if i > 0 && i%health.PieceShards == 0 {
+			l.yield()
+		}
+		if l.ctx.Err() == nil {
+			response.Spare = append(response.Spare, v.Spare(held))
+		}
+	}
+	if l.ctx.Err() != nil {
+		return nil, errDeposed
+	}
+	v.NoteKept(r)
+	return response, nil
+}
+
+// keepCustody runs this process's custodian until ctx ends.
+func (c *coordinator) keepCustody(ctx context.Context) {
+	control := pb.NewControlClient(rpc.NewLeader(c.pool, c.Folder.Coordinators))
+	(&process.Custodian{Config: c.Config, Disk: c.quorum.Disk(), Control: control, History: c.history}).Run(ctx)
+}
+
+func (c *coordinator) history() engine.History {
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	return engine.History{Cluster: c.catalog.Cluster(), Lineage: c.catalog.Lineage(), TableMark: c.catalog.TableMark()}
+}

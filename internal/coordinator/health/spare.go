@@ -1,0 +1,44 @@
+package health
+
+import (
+	"github.com/longshore-db/longshore/internal/base/keys"
+	"github.com/longshore-db/longshore/internal/pb"
+)
+
+// Spare returns the keys of a node's copy that the cluster can do without. Those of a shard need word from the replicas that
+// have them now. Its record alone shows only that they once did, and their disks may since have been lost or rolled back.
+func (v *View) Spare(held *pb.HeldKeys) *pb.SpareKeys {
+	var spare, inShards keys.Set
+	span := held.Keys.Span()
+	for s := range v.ShardsIn(span) {
+		inShards = append(inShards, s.Span())
+		if !s.Published && held.Unpublished { // no client has used it, and it is loaded again
+			spare.Add(span.Intersect(s.Span()))
+		} else if served, ok := v.served(s); ok && s.Published {
+			spare.Add(span.Intersect(served))
+		}
+	}
+	for _, gap := range inShards.Gaps(span) {
+		if v.Discarded(gap, held.Unpublished) {
+			spare.Add(gap)
+		}
+	}
+	answer := &pb.SpareKeys{}
+	for _, part := range spare {
+		answer.Spans = append(answer.Spans, pb.SpanOf(part))
+	}
+	return answer
+}
+
+// served returns the keys of a shard that its leader serves from a sound copy. One that has missed a merge has fewer than its record.
+func (v *View) served(s *pb.Shard) (_ keys.Span, ok bool) {
+	span := s.Span()
+	leader, report := v.Leader(s)
+	if end := report.GetEnd(); end != nil {
+		span = span.Intersect(keys.Span{Start: s.Start, End: end})
+	}
+	return span, v.Serves(s) && v.Sound(s, leader)
+}
+
+// AllServed reports whether all the keys of every published shard are served from a sound copy. The shards must be classified.
+func (v *View) AllServed() bool { return v.Count(NeedsOldCopies) == 0 }

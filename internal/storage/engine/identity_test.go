@@ -1,0 +1,69 @@
+package engine
+
+import (
+	"errors"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+func deleteSetAside(t *testing.T, e *Engine) {
+	t.Helper()
+	all, err := e.ListSetAside()
+	if check(t, err); len(all) != 1 {
+		t.Fatalf("set aside: %v", all)
+	}
+	check(t, e.DeleteSetAside(all[0]))
+}
+
+func named(disk vfs.FS, name string) Config {
+	cfg := testConfig(disk)
+	cfg.Name = name
+	return cfg
+}
+
+// joinedDisk returns the closed disk of n1, which has followed a catalog.
+func joinedDisk(t *testing.T) (*vfs.MemFS, Identity) {
+	disk := vfs.NewMem()
+	e := open(t, named(disk, "n1"))
+	check(t, e.TakeName(false))
+	check(t, e.UpdateIdentity(func(id *Identity) { id.Follow(History{Cluster: 1 << 63, Lineage: 2, TableMark: 3}) }))
+	check(t, e.Close())
+	return disk, e.Identity()
+}
+
+func TestAFolderIsRefusedUnderAnotherNameEvenIfDamaged(t *testing.T) {
+	t.Parallel()
+	disk, id := joinedDisk(t)
+	for _, damaged := range []bool{false, true} {
+		if damaged {
+			check(t, disk.RemoveAll(testDir+"/"+logDir))
+		}
+		before := disk.String()
+		if _, err := Open(named(disk, "n2")); !errors.Is(err, ErrOtherName) || disk.String() != before {
+			t.Fatalf("%v, and the folder went from\n%s\nto\n%s", err, before, disk)
+		}
+	}
+	e := open(t, named(disk, "n1"))
+	check(t, e.TakeName(false))
+	aside, err := e.ListSetAside()
+	if check(t, err); len(aside) != 1 || aside[0].Identity != id || e.Identity() != (Identity{Name: "n1", Disk: e.DiskID()}) {
+		t.Fatalf("%v was set aside as %v, and the empty disk is %v", id, aside, e.Identity())
+	}
+}
+
+func TestAFolderThatNeverJoinedIsANewDiskUnderANewName(t *testing.T) {
+	t.Parallel()
+	disk := vfs.NewMem()
+	run := func(name string) uint64 {
+		e := open(t, named(disk, name))
+		check(t, errors.Join(e.TakeName(false), e.Close()))
+		return e.DiskID()
+	}
+	if image, first, second := run("image"), run("n1"), run("n1"); image == first || first != second {
+		t.Fatalf("the image had the id %d, and its copy %d and then %d", image, first, second)
+	}
+	if err := open(t, named(disk, "n2")).TakeName(true); !errors.Is(err, ErrOtherName) {
+		t.Fatalf("a disk that has joined under an earlier release: %v", err)
+	}
+}

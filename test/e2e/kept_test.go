@@ -1,0 +1,94 @@
+package e2e
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+)
+
+// awaitStatusWords waits until the output of `status` has all the words, or with present false none of them.
+func (o *operator) awaitStatusWords(present bool, words ...string) {
+	o.Helper()
+	o.eventually(func() error {
+		status := o.start("status")
+		status.status()
+		wrong := slices.ContainsFunc(words, func(word string) bool { return strings.Contains(status.stdout.String(), word) != present })
+		return unless(!wrong && status.stdout.String() != "", "%s", status)
+	})
+}
+
+// The coordinators know that the shard has moved. The nodes' disks go back to before that, so only its former members have it.
+func TestFormerMembersKeepAShardThatItsMembersLack(t *testing.T) {
+	o := newOperator(t)
+	s := o.restored(3, oneFile)
+	o.overwrite(s, "written after the restore")
+	o.run("verify")
+	o.up(9)
+	o.keepers()
+	o.awaitWhole()
+	former := o.shards()[0].Replicas
+	o.kill()
+	var rollBacks []func()
+	for _, name := range nodeNames(9) {
+		rollBacks = append(rollBacks, o.copyDisk(name))
+	}
+	o.up(9)
+	for _, name := range former {
+		o.run("node", "drain", name)
+	}
+	o.kill()
+	for _, rollBack := range rollBacks {
+		rollBack()
+	}
+	for _, p := range o.processes().Processes() {
+		o.must(o.processes().Start(p.Name))
+	}
+	o.awaitStatusWords(true, append(former, "keep data which may be the last copy", "recover --shard")...)
+	o.run("recover", "--shard", "all", "--yes").says("an earlier copy")
+	o.checkData(s.contents)
+	o.awaitStatusWords(false, "keep data")
+	o.eventually(func() error {
+		packs, err := filepath.Glob(filepath.Join(o.dir, former[0], "packs/*.pack"))
+		return unless(err == nil && len(packs) == 0, "%v are left", packs)
+	})
+}
+
+func TestWhatEveryProcessHasSetAsideOutlastsANewCluster(t *testing.T) {
+	o := newOperator(t)
+	o.restored(3, oneFile)
+	o.kill()
+	logs, err := filepath.Glob(filepath.Join(o.dir, "*/log/*.log"))
+	o.must(err)
+	for _, log := range logs {
+		o.must(os.Remove(log))
+	}
+	for _, p := range o.processes().Processes() {
+		o.must(o.processes().Start(p.Name))
+	}
+	o.retry("bootstrap")
+	o.run("table", "create", "new")
+	o.awaitStatusWords(true, "keep data", "damaged-")
+	if aside, _ := filepath.Glob(filepath.Join(o.dir, "*/damaged-*/log")); len(aside) != 6 {
+		t.Fatalf("only %v are left", aside)
+	}
+}
+
+func TestWhatOneProcessHasSetAsideIsDeleted(t *testing.T) {
+	o := newOperator(t)
+	o.restored(3, oneFile)
+	for _, name := range []string{"node-1", "coordinator-1"} {
+		o.kill(name)
+		o.must(os.RemoveAll(filepath.Join(o.dir, name, "log")))
+		o.up(3)
+		o.eventually(func() error {
+			log, err := os.ReadFile(o.processes().LogFile(name))
+			return unless(strings.Contains(string(log), "deleted damaged contents"), "%s has deleted nothing (%v)", name, err)
+		})
+		if aside, _ := filepath.Glob(filepath.Join(o.dir, name, "damaged-*")); len(aside) > 0 {
+			t.Fatalf("%v are left", aside)
+		}
+		o.awaitWhole()
+	}
+}
