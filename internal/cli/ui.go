@@ -70,7 +70,7 @@ type watched struct {
 }
 
 func (w watched) Jobs(ctx context.Context) ([]*api.Job, error) {
-	return w.admin.jobs(ctx, pollTimeout, &api.ListJobsRequest{})
+	return w.admin.jobs(ctx, pollTimeout)
 }
 
 func (w watched) Nodes(ctx context.Context) ([]*api.Node, error) {

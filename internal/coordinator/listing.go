@@ -83,11 +83,9 @@ func (l *leader) openings(now time.Time) *pb.Openings {
 
 // fetchListing implements directory.Fetch.
 func (c *coordinator) fetchListing(ctx context.Context, previous *directory.Snapshot) (*directory.Snapshot, error) {
-	l, unconfirmed := c.confirmed(ctx)
-	if unconfirmed != nil {
-		if l = c.leaderWithFewNodes(ctx); l == nil {
-			return nil, unconfirmed
-		}
+	l, err := c.confirmedWithFewNodes(ctx)
+	if err != nil {
+		return nil, err
 	}
 	if err := l.accounted(ctx); err != nil {
 		return nil, err
@@ -96,7 +94,7 @@ func (c *coordinator) fetchListing(ctx context.Context, previous *directory.Snap
 	if err != nil {
 		return nil, err
 	}
-	return previous.Next(changes), unconfirmed
+	return previous.Next(changes), nil
 }
 
 // changes returns what has changed since the last call, or the whole list if the caller's is of another feed.

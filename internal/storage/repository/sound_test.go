@@ -6,6 +6,7 @@ import (
 	"errors"
 	"maps"
 	"math/rand/v2"
+	"runtime"
 	"slices"
 	"strings"
 	"sync"
@@ -205,13 +206,13 @@ func TestACopyLooksAgainIfAnyPointIsPrunedUnderIt(t *testing.T) {
 func TestAPointFromTheFutureExpiresNoOther(t *testing.T) {
 	s := newStore()
 	var ids []string
-	synctest.Test(t, func(t *testing.T) { // every bubble's clock starts at the same time
+	inBubble(t, func(t *testing.T) { // every bubble's clock starts at the same time
 		for _, pause := range []time.Duration{0, time.Minute, 40 * 24 * time.Hour} {
 			time.Sleep(pause)
 			ids = append(ids, must(addTable(t.Context(), s, "orders")))
 		}
 	})
-	synctest.Test(t, func(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
 		time.Sleep(time.Hour)
 		for rules, want := range map[repository.Retention][]string{{Within: 2 * time.Minute}: nil, {Last: 2}: nil, {Daily: 1}: ids[:1]} {
 			pruned := must(repository.Prune(t.Context(), clone(t.Context(), s), nil, repository.PruneOptions{Retention: rules}))
@@ -226,4 +227,12 @@ func TestAPointFromTheFutureExpiresNoOther(t *testing.T) {
 			t.Error("the copy succeeded, and the misdated point is still its newest")
 		}
 	})
+}
+
+// inBubble is synctest.Test with empty pools before and after, since a pooled decoder's channels must not cross a bubble's edge.
+func inBubble(t *testing.T, test func(*testing.T)) {
+	emptyPools := func() { runtime.GC(); runtime.GC() }
+	emptyPools()
+	defer emptyPools()
+	synctest.Test(t, test)
 }
