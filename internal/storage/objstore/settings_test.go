@@ -82,3 +82,11 @@ func TestOnlySomeOptionsChangeAPlace(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyAzureRefusesABackslash(t *testing.T) {
+	for url, want := range map[string]error{`azblob://c/a\b`: errURLBackslash, `s3://c/a\b`: nil} {
+		if _, err := Normalize(url); !errors.Is(err, want) {
+			t.Errorf("%s gave %v", url, err)
+		}
+	}
+}

@@ -35,13 +35,14 @@ var (
 	regionPattern  = regexp.MustCompile(`^[A-Za-z0-9_-]+$`)
 
 	// A refused URL may hold a secret anywhere, so these errors never quote it.
-	errURLForm    = errors.New("the backup URL is not valid: use s3://bucket/prefix, gs://bucket/prefix, azblob://container/prefix, file:///path or a plain path")
-	errURLSecret  = errors.New("the backup URL holds credentials: remove them, and give them to each process through the cloud's standard settings")
-	errURLOption  = errors.New("the backup URL has an unknown or repeated option: write a ? that is part of a name as %3F")
-	errURLHash    = errors.New("the backup URL has a #: write it as %23")
-	errURLPercent = errors.New("the backup URL has a % that starts no escape: write it as %25")
-	errURLPrefix  = errors.New("the backup URL's prefix is not valid: use UTF-8 text with single slashes, and no . or .. parts")
-	errURLText    = errors.New("the backup's path is not UTF-8: rename the folder, or give a link to it")
+	errURLForm      = errors.New("the backup URL is not valid: use s3://bucket/prefix, gs://bucket/prefix, azblob://container/prefix, file:///path or a plain path")
+	errURLSecret    = errors.New("the backup URL holds credentials: remove them, and give them to each process through the cloud's standard settings")
+	errURLOption    = errors.New("the backup URL has an unknown or repeated option: write a ? that is part of a name as %3F")
+	errURLHash      = errors.New("the backup URL has a #: write it as %23")
+	errURLPercent   = errors.New("the backup URL has a % that starts no escape: write it as %25")
+	errURLPrefix    = errors.New("the backup URL's prefix is not valid: use UTF-8 text with single slashes, and no . or .. parts")
+	errURLBackslash = errors.New("the backup URL has a backslash, which Azure stores as a slash: write a slash")
+	errURLText      = errors.New("the backup's path is not UTF-8: rename the folder, or give a link to it")
 )
 
 // Normalize checks a backup URL and returns its one canonical spelling. It accepts
@@ -192,6 +193,9 @@ func parseBucket(u *url.URL) (location, error) {
 		if at.prefix = strings.TrimSuffix(prefix, "/"); at.prefix == "." || !fs.ValidPath(at.prefix) {
 			return location{}, errURLPrefix
 		}
+	}
+	if at.scheme == "azblob" && strings.Contains(at.prefix, `\`) {
+		return location{}, errURLBackslash
 	}
 	var err error
 	at.options, err = parseOptions(u.Scheme, u.RawQuery)

@@ -1,6 +1,7 @@
 package repository
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -85,11 +86,26 @@ func (h Hold) Stands(ctx context.Context, store Store) (bool, error) {
 // errHoldLost means that another command or an operator has released a command's hold, so that it must start again.
 var errHoldLost = errors.New("the command's hold was released")
 
+// check fails with [errHoldLost] if the hold has been released.
 func (h Hold) check(ctx context.Context, store Store) error {
-	if stands, err := h.Stands(ctx, store); err != nil || stands {
+	holds, err := Holds(ctx, store)
+	switch {
+	case err != nil:
 		return err
+	case !slices.Contains(holds, h):
+		return checkUnlisted(ctx, store, h.object())
+	case !holdList{holds: holds}.stands(h):
+		return errHoldLost
 	}
-	return errHoldLost
+	return nil
+}
+
+// checkUnlisted is for a command's own object that a listing lacked. Either another command has deleted it, or the listing is wrong.
+func checkUnlisted(ctx context.Context, store Store, name string) error {
+	if found, err := exists(ctx, store, name); !found {
+		return cmp.Or(err, errHoldLost)
+	}
+	return fmt.Errorf("the store has %s but does not list it, so its listings cannot be trusted; check the URL's prefix, the store, and any gateway on the way", name)
 }
 
 // Release deletes the owner's holds of h's attempt and of earlier ones, whatever their points.

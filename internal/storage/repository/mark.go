@@ -77,7 +77,7 @@ func (m *marker) mark(ctx context.Context, known ...string) error {
 func (m *marker) holds(ctx context.Context) ([]Hold, error) {
 	l, err := readHolds(ctx, m.store)
 	if err == nil && m.own != nil && !slices.Contains(l.holds, *m.own) {
-		err = m.checkUnlisted(ctx, m.own.object())
+		err = checkUnlisted(ctx, m.store, m.own.object())
 	}
 	return slices.DeleteFunc(slices.Clone(l.holds), func(h Hold) bool { return !l.stands(h) || m.ignored[h.object()] }), err
 }
@@ -87,7 +87,7 @@ func (m *marker) points(ctx context.Context) (pointList, error) {
 	if err == nil && len(l.ids) == 0 {
 		err = errNoneShows
 	} else if err == nil && m.own != nil && !slices.Contains(l.scans, endOfPoints(*m.own)) {
-		err = m.checkUnlisted(ctx, endOfPoints(*m.own))
+		err = checkUnlisted(ctx, m.store, endOfPoints(*m.own))
 	}
 	return l, err
 }
@@ -95,14 +95,6 @@ func (m *marker) points(ctx context.Context) (pointList, error) {
 // endOfPoints names an object of a scan that sorts after every root, as its hold does after every other kind of hold.
 // A listing that shows it has not ended early.
 func endOfPoints(scan Hold) string { return "points/" + scan.String() }
-
-// checkUnlisted fails if the store has an object that a listing lacked. If it does not, another prune has ended the scan.
-func (m *marker) checkUnlisted(ctx context.Context, name string) error {
-	if found, err := exists(ctx, m.store, name); !found {
-		return cmp.Or(err, errHoldLost)
-	}
-	return fmt.Errorf("the store's listing ended before %s, so no data was deleted; check the store, and any gateway on the way", name)
-}
 
 // markEach marks points or holds, except those that have been deleted since. That takes both a new listing that lacks
 // one, and the store's word that it has no such object.

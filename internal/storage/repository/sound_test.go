@@ -236,3 +236,10 @@ func inBubble(t *testing.T, test func(*testing.T)) {
 	defer emptyPools()
 	synctest.Test(t, test)
 }
+
+func TestACopyEndsIfTheStoreDoesNotListItsHold(t *testing.T) {
+	from, _ := filled(t, nil, 1)
+	if _, err := repository.Copy(t.Context(), from, shortStore{newStore(), "holds", 0, new(0)}, nil); err == nil || !strings.Contains(err.Error(), "does not list it") {
+		t.Errorf("the copy gave %v", err)
+	}
+}
