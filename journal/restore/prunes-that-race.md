@@ -34,5 +34,5 @@ Listings show only what was there at both their ends. Before each request it che
 
 The schedules did find that a copy failed, and left a hold, if a prune that had chosen a point earlier deleted its root before the copy read it back. The copy now stores the root again.
 
-**Open:** no store can make one request depend on another object. So a coordinator that stalls just before it stores a root can store it after its successor's point has been pruned.
+**Since [closed](late-requests.md):** no store can make one request depend on another object. So a coordinator that stalls just before it stores a root can store it after its successor's point has been pruned.
 No kept point is harmed, but a point without files is listed until the next prune. Requests that take effect after their sender has gone on are not in the schedules.

@@ -12,6 +12,9 @@ Each rule is followed by the bugs that taught it.
   - [A prune deleted objects of a kept point](../restore/prunes-that-race.md)
 - **A point replaces another only on proof.** It must have its objects, and come from the same data, by whichever command it arrives.
   - [Prunes and copies that lost the last sound point](../testing/last-sound-point.md)
+  - [A prune replaced a sound point by a damaged one](../bugs/prune-keeps-a-damaged-point.md)
+- **A request with no answer may still arrive.** A later try that succeeds does not change that, so leave word in the store.
+  - [Holds, roots and deletions that came late](../restore/late-requests.md)
 - **One wrong answer is not damage.** Confirm it from another node, while the store serves the backup's root.
   - [A file that only one node lacked failed its table](../bugs/one-nodes-view-fails-table.md)
   - [`inspect --check` called a sound file damaged](../bugs/check-blames-sound-files.md)
@@ -24,6 +27,7 @@ Each rule is followed by the bugs that taught it.
   - [A hung backup folder stopped coordinators, restores and shutdowns](../bugs/hung-backup-folder.md)
   - [A backup straight into a mount point did not wait for its share](../bugs/backup-into-a-mount-point.md)
   - [A share that was mounted again stayed dead to Longshore](../bugs/remounted-share-stays-dead.md)
+  - [A prune across a remount deleted every file](../bugs/prune-across-a-remount.md)
 - **Slow is not dead.** A fixed timeout discards the same work for ever. Watch for progress, or let the timeout grow.
   - [A backup over a slow link threw its work away, and might never end](../bugs/backup-over-a-slow-link.md)
   - [A folder whose sync took over a minute never took a backup](../bugs/very-slow-store-counts-as-hung.md)
