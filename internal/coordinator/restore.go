@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/internal/base/units"
@@ -100,7 +101,7 @@ func (l *leader) submit(ctx context.Context, r *api.RestoreRequest, submitted ti
 			go l.releaseUnlessOpened(r, found.urls)
 		}
 	}()
-	warnings, err := l.holdPoint(ctx, r, found.root, found.urls)
+	warnings, unheld, err := l.holdPoint(ctx, r, found.root, found.urls)
 	if err != nil {
 		return nil, err
 	}
@@ -112,6 +113,10 @@ func (l *leader) submit(ctx context.Context, r *api.RestoreRequest, submitted ti
 	}
 	if err := ctx.Err(); err != nil {
 		return nil, err
+	}
+	if unheld && r.ReadyCopies < catalog.Copies { // a point that a prune may delete cannot stand in for a copy
+		r = proto.CloneOf(r)
+		r.ReadyCopies, warnings = catalog.Copies, append(warnings, "since its point has no hold, the job opens tables only with three copies")
 	}
 	job := restore.NewJob(r, m.Digest[:], nodes, m.Split)
 	if job.SubmittedMs = submitted.UnixMilli(); !r.VerifyOnly {

@@ -61,7 +61,7 @@ func (l *leader) attach(ctx context.Context, r *api.RestoreRequest, locate func(
 	if err := l.checkStillRestored(job); err != nil {
 		return nil, err
 	}
-	warnings, err := l.holdPoint(ctx, job.Request, found.root, added)
+	warnings, _, err := l.holdPoint(ctx, job.Request, found.root, added)
 	if err != nil {
 		return nil, err
 	}

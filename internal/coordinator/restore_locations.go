@@ -70,7 +70,14 @@ func (l *leader) locateBackup(ctx context.Context, r *api.RestoreRequest) (locat
 // locateChoice finds which of a request's locations can be read. It fails if none can, or if two hold different backups.
 func (l *leader) locateChoice(ctx context.Context, r *api.RestoreRequest, choice repository.Choice) (found located, _ error) {
 	var firstErr error
-	for _, at := range manifest.Identify(ctx, requestURLs(r), objstore.Options{Dial: l.Dial}, l.backupKey(r.Plaintext), choice) {
+	options, key := objstore.Options{Dial: l.Dial}, l.backupKey(r.Plaintext)
+	identities := manifest.Identify(ctx, requestURLs(r), options, key, choice)
+	if choice.ID == "" {
+		if err := manifest.CheckChoice(ctx, identities, options, key, backup.Selection{Include: r.Tables, Exclude: r.Exclude}); err != nil {
+			return located{}, err
+		}
+	}
+	for _, at := range identities {
 		switch {
 		case at.Err != nil:
 			firstErr = cmp.Or(firstErr, at.Err)
@@ -119,7 +126,8 @@ func (l *leader) checkResumeFrom(ctx context.Context, job *pb.JobRecord, r *api.
 	if err := l.checkAccess(ctx, request, located{urls: urls, digest: job.Digest, point: job.Point}); err != nil {
 		return nil, err
 	}
-	return l.holdPoint(ctx, request, at.Backup, urls)
+	warnings, _, err = l.holdPoint(ctx, request, at.Backup, urls)
+	return warnings, err
 }
 
 // resume returns the commands that let a restore go on, from another location unless that is empty. The caller holds the lock.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -16,12 +17,15 @@ import (
 )
 
 // A restore of a recovery point holds it against pruning until the job has succeeded or been cancelled.
-// It must work without the right to write, so a hold that cannot be stored gives only a warning.
+// It must work without the right to write, so a job that begins with no hold goes ahead, but opens no table early.
 
 // holdTimeout bounds a try at taking or releasing a restore's holds.
 const holdTimeout = 5 * time.Second
 
-var releaseBackoff = parallel.Backoff{First: time.Second, Most: time.Hour}
+var (
+	holdBackoff    = parallel.Backoff{First: 2 * time.Second, Most: 10 * time.Second}
+	releaseBackoff = parallel.Backoff{First: time.Second, Most: time.Hour}
+)
 
 // backupKey returns the key for a request that does or does not ask for plain text. It may be nil.
 func (l *leader) backupKey(plaintext bool) *backup.Key {
@@ -66,10 +70,10 @@ func (l *leader) atEach(ctx context.Context, urls []string, use func(context.Con
 }
 
 // holdPoint holds b at each of urls, if it is a recovery point, and returns what the operator should know about it.
-// It fails only if the point has been pruned at all of them.
-func (l *leader) holdPoint(ctx context.Context, r *api.RestoreRequest, b *backup.Backup, urls []string) (warnings []string, _ error) {
+// It reports whether the point is held at none, and fails only if it has been pruned at all of them.
+func (l *leader) holdPoint(ctx context.Context, r *api.RestoreRequest, b *backup.Backup, urls []string) (warnings []string, unheld bool, _ error) {
 	if len(urls) == 0 || b.Point == nil {
-		return nil, nil
+		return nil, false, nil
 	}
 	if scope := b.Point.Scope(); scope != "" {
 		warnings = append(warnings, scope)
@@ -87,9 +91,41 @@ func (l *leader) holdPoint(ctx context.Context, r *api.RestoreRequest, b *backup
 		}
 	}
 	if pruned == len(urls) {
-		return nil, errs[0]
+		return nil, true, errs[0]
 	}
-	return warnings, nil
+	return warnings, !slices.Contains(errs, nil), nil
+}
+
+// holdWhileNeeded keeps trying to hold a job's point at each of its locations, since it reads any that comes to have the point.
+// It returns the locations once the job no longer needs them.
+func (l *leader) holdWhileNeeded(job *pb.JobRecord) (urls []string, _ error) {
+	held := map[string]bool{}
+	for tries := 0; ; tries++ {
+		ctx, cancel := context.WithTimeout(l.ctx, holdBackoff.After(tries))
+		err := l.await(ctx, func() bool { return cannotGoOn(job) && !l.view.NeedsBackup(job) })
+		due := err != nil && ctx.Err() != nil && l.ctx.Err() == nil
+		cancel()
+		unlock := l.rlock()
+		hold := restoreHold(job.Request)
+		urls, hold.Point = job.URLs(), job.Point
+		unlock()
+		if !due {
+			return urls, err
+		}
+		lacking := slices.DeleteFunc(slices.Clone(urls), func(url string) bool { return held[url] })
+		for i, err := range l.atEach(l.ctx, lacking, func(ctx context.Context, store objstore.RetryingStore) error {
+			if stands, err := hold.Stands(ctx, store); stands && err == nil {
+				return nil
+			}
+			b, err := repository.Open(ctx, store, l.backupKey(job.Request.Plaintext), hold.Point)
+			if err != nil {
+				return err
+			}
+			return hold.Take(ctx, store, b)
+		}) {
+			held[lacking[i]] = err == nil
+		}
+	}
 }
 
 // releaseHolds reports whether another try could release more.
@@ -120,21 +156,14 @@ func (l *leader) releaseUnlessOpened(r *api.RestoreRequest, urls []string) {
 	}
 }
 
-// releaseWhenDone releases the holds of a restore, if it has any, once it can no longer go on. The catalog
+// releaseWhenDone keeps a restore's point held, if it has one, and releases it once the job can no longer go on. The catalog
 // does not record that, so each new leader does it again. The caller holds the lock.
 func (l *leader) releaseWhenDone(job *pb.JobRecord) {
 	if job.Point == "" || job.Backup != nil || l.ctx.Err() != nil {
 		return
 	}
 	l.tasks.Go(func() {
-		var urls []string
-		err := l.await(l.ctx, func() bool {
-			done := cannotGoOn(job) && !l.view.NeedsBackup(job)
-			if done {
-				urls = job.URLs()
-			}
-			return done
-		})
+		urls, err := l.holdWhileNeeded(job)
 		for tries := 0; err == nil && l.releaseHolds(job.Request, urls) && parallel.Sleep(l.ctx, releaseBackoff.After(tries)); {
 			tries++
 		}

@@ -265,7 +265,8 @@ func TestAPointStoresLittleAfterARenameOrARestore(t *testing.T) {
 	h.run("restore", h.repo.url, "--verify-only")
 	h.fail("backup", "--repo", h.repo.url).says("another cluster", "--take-over")
 	h.fail("backup", "--repo", h.repo.url, "--full").says("another cluster")
-	h.run("restore", other) // its newest point has only the spare table
+	h.fail("restore", other).says("lacks the tables", "--point")
+	h.run("restore", other, "--tables", "spare") // its newest point has only the spare table
 	h.fail("backup", "--repo", other).says("another cluster")
 	h.run("backup", "--repo", other, "--take-over")
 	h.run("backup", "--repo", other)
@@ -282,7 +283,9 @@ func TestAPointStoresLittleAfterARenameOrARestore(t *testing.T) {
 	h.checkRestore(checkSmall("a restore beside the live tables").ID, h.repo.url)
 	h.run("backup", "--repo", h.repo.url, "--tables", beside+"*")
 	h.run("inspect", h.repo.url).says("only the tables that match " + beside)
-	h.run("restore", h.repo.url, "--prefix", "some/").says("only the tables that match " + beside)
+	h.fail("restore", h.repo.url, "--prefix", "some/").says("lacks the tables")
+	all := h.list()
+	h.run("restore", h.repo.url, "--prefix", "some/", "--point", all[len(all)-1].ID).says("only the tables that match " + beside)
 
 	h.run("plan", h.repo.url, "--nodes", "3", "--as-of", last.Time).shows(last.ID)
 	h.run("restore", h.repo.url, "--point", last.ID, "--prefix", "x/", "--dry-run").shows(last.ID)

@@ -1,0 +1,52 @@
+package e2e
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/longshore-db/longshore/internal/base/knownbug"
+)
+
+func TestAMirrorOfAnotherRepositoryIsRefused(t *testing.T) {
+	h := newHistory(newOperator(t), 1, 3)
+	h.run("backup", "--repo", h.repo.url)
+	continued, unrelated := filepath.Join(h.work, "continued"), filepath.Join(h.work, "unrelated")
+	h.run("backups", "copy", h.repo.url, continued)
+	h.stopCluster()
+	h.dir += "-new"
+	h.up(3)
+	h.run("restore", continued)
+	h.run("backup", "--repo", continued)
+	h.run("backup", "--repo", unrelated)
+	h.fail("restore", h.repo.url, "--mirror", unrelated, "--prefix", "x/").says("is not a copy of")
+	h.run("restore", h.repo.url, "--mirror", continued, "--prefix", "x/")
+}
+
+func TestARestoreWithoutAHoldOpensNoTableEarlyAndTakesItLater(t *testing.T) {
+	h := newHistory(newOperator(t), 1, 3)
+	repo := filepath.Join(h.work, "main")
+	h.run("backup", "--repo", repo)
+	holds := filepath.Join(repo, "holds")
+	h.must(os.RemoveAll(holds))
+	h.must(os.WriteFile(holds, nil, 0o600)) // no hold can be stored under a file
+	h.run("restore", repo, "--prefix", "x/", "--id", "back", "--rate-limit", "10kB/s", "--detach").says("cannot hold", "only with three copies")
+	h.run("restore", repo, "--prefix", "x/", "--id", "back", "--rate-limit", "10kB/s", "--detach") // it attaches
+	h.run("job", "show", "back", "--json").shows(`"ready_copies":3`)
+	h.must(os.Remove(holds))
+	h.awaitJob("back", func(job) bool {
+		found, _ := filepath.Glob(filepath.Join(holds, "restore-*"))
+		return len(found) > 0
+	})
+}
+
+func TestAnEmptyClusterWithOtherPatternsAddsNoPoint(t *testing.T) {
+	h := newHistory(newOperator(t), 1, 3)
+	h.run("backup", "--repo", h.repo.url)
+	h.stopCluster()
+	h.dir += "-new"
+	h.up(3)
+	h.run("table", "create", "heartbeat")
+	added := h.start("backup", "--repo", h.repo.url, "--exclude", "scratch/*")
+	knownbug.Expect(t, "An empty, lost or copied cluster can still add a repository's newest point", "was added", unless(added.status() != 0, "a point was added"))
+}
