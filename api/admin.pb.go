@@ -3954,7 +3954,9 @@ type RecoverResponse struct {
 	// What may be lost, in words.
 	Risks []string `protobuf:"bytes,1,rep,name=risks,proto3" json:"risks,omitempty"`
 	// The shards that are being rebuilt, or in a dry run would be.
-	Shards        []uint64 `protobuf:"varint,2,rep,packed,name=shards,proto3" json:"shards,omitempty"`
+	Shards []uint64 `protobuf:"varint,2,rep,packed,name=shards,proto3" json:"shards,omitempty"`
+	// With all_shards: the lost shards that cannot be rebuilt now. The risks say why.
+	ShardsLeft    []uint64 `protobuf:"varint,3,rep,packed,name=shards_left,json=shardsLeft,proto3" json:"shards_left,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3999,6 +4001,13 @@ func (x *RecoverResponse) GetRisks() []string {
 func (x *RecoverResponse) GetShards() []uint64 {
 	if x != nil {
 		return x.Shards
+	}
+	return nil
+}
+
+func (x *RecoverResponse) GetShardsLeft() []uint64 {
+	if x != nil {
+		return x.ShardsLeft
 	}
 	return nil
 }
@@ -5290,10 +5299,12 @@ const file_api_admin_proto_rawDesc = "" +
 	"\adry_run\x18\x02 \x01(\bR\x06dryRun\x12\x16\n" +
 	"\x06shards\x18\x03 \x03(\x04R\x06shards\x12\x1d\n" +
 	"\n" +
-	"all_shards\x18\x04 \x01(\bR\tallShards\"?\n" +
+	"all_shards\x18\x04 \x01(\bR\tallShards\"`\n" +
 	"\x0fRecoverResponse\x12\x14\n" +
 	"\x05risks\x18\x01 \x03(\tR\x05risks\x12\x16\n" +
-	"\x06shards\x18\x02 \x03(\x04R\x06shards\"'\n" +
+	"\x06shards\x18\x02 \x03(\x04R\x06shards\x12\x1f\n" +
+	"\vshards_left\x18\x03 \x03(\x04R\n" +
+	"shardsLeft\"'\n" +
 	"\rVerifyRequest\x12\x16\n" +
 	"\x06tables\x18\x01 \x03(\tR\x06tables\"h\n" +
 	"\x0eVerifyResponse\x123\n" +

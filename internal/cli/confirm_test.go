@@ -55,3 +55,8 @@ func TestRecoverNeedsYesWithoutATerminal(t *testing.T) {
 		t.Errorf("a recovery that was confirmed sent %v", f.requests)
 	}
 }
+
+func TestRecoveringAllShardsFailsIfSomeStayLost(t *testing.T) {
+	plan := &api.RecoverResponse{Shards: []uint64{4}, ShardsLeft: []uint64{5}}
+	newFakeAdmin(t, plan, &api.RecoverResponse{}).run(t, "recover", "--shard", "all", "--yes").want(exitFailure, "Rebuilt 1 shard", "1 other shard could not")
+}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/internal/base/units"
+	"github.com/longshore-db/longshore/internal/storage/repository"
 )
 
 // date writes a Unix time in milliseconds in RFC 3339 form, or a dash if it is zero.
@@ -33,7 +34,7 @@ func summarizeRecord(f *facts, job *api.Job) {
 	}
 	f.add("Started", "%s", date(job.StartedUnixMs))
 	if job.AsOfUnixMs != 0 {
-		f.add("As of", "%s", date(job.AsOfUnixMs))
+		f.add("As of", "%s", time.UnixMilli(job.AsOfUnixMs).UTC().Format(repository.TimeLayout)) // exact, for --as-of
 	}
 	if job.EndedUnixMs != 0 {
 		f.add("Ended", "%s", date(job.EndedUnixMs))

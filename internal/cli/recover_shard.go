@@ -40,7 +40,7 @@ func (env *environment) recoverShards(ctx context.Context, a *admin, request *ap
 		return errors.New("no shard can be rebuilt now:" + strings.Join(risks, ""))
 	}
 	report := "Rebuilding " + counted(len(plan.Shards), "shard") + " from a single copy may lose data:" + strings.Join(risks, "")
-	result := object{{"shards", plan.Shards}, {"dry_run", dryRun}, {"risks", plan.Risks}}
+	result := object{{"shards", plan.Shards}, {"shards_left", plan.ShardsLeft}, {"dry_run", dryRun}, {"risks", plan.Risks}}
 	if dryRun {
 		return env.result(result, "%s", report)
 	}
@@ -54,5 +54,9 @@ func (env *environment) recoverShards(ctx context.Context, a *admin, request *ap
 		}
 		waiting = reply.Shards
 	}
-	return env.result(result, "Rebuilt %s. The missing copies are now being made; `longshore status` shows when that is done.", counted(len(plan.Shards), "shard"))
+	err = env.result(result, "Rebuilt %s. The missing copies are now being made; `longshore status` shows when that is done.", counted(len(plan.Shards), "shard"))
+	if err == nil && len(plan.ShardsLeft) > 0 {
+		err = fmt.Errorf("%s could not be rebuilt; `longshore recover --shard all --dry-run` says why", counted(len(plan.ShardsLeft), "other shard"))
+	}
+	return err
 }

@@ -15,10 +15,9 @@ func newRootCommand(env *environment) *cobra.Command {
 		Example: `  longshore demo
   longshore up --dir cluster --nodes 6
   longshore restore s3://backups/monday --cluster cluster`,
-		Version:           version.Release(),
-		SilenceErrors:     true,
-		SilenceUsage:      true,
-		PersistentPreRunE: resolveFolders,
+		Version:       version.Release(),
+		SilenceErrors: true,
+		SilenceUsage:  true,
 	}
 	root.SetUsageTemplate(examplesLast(root.UsageTemplate()))
 	root.PersistentFlags().BoolVar(&env.json, "json", false, "print one JSON object per line")

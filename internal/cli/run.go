@@ -48,6 +48,12 @@ func Run(ctx context.Context, args []string, stdin io.Reader, stdout, stderr io.
 	root.SetOut(stdout)
 	root.SetErr(stderr)
 	root.InitDefaultCompletionCmd()
+	root.PersistentPreRunE = func(command *cobra.Command, operands []string) error {
+		if err := checkNoFlagIsAValue(command.Flags(), args); err != nil {
+			return err
+		}
+		return resolveFolders(command, operands)
+	}
 	started := false
 	noteStart(root, &started)
 

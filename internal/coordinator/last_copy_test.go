@@ -154,3 +154,17 @@ func TestAnAppointedLeaderThatCannotStartIsReplaced(t *testing.T) {
 		t.Error("nothing wakes the other replicas")
 	}
 }
+
+func TestShardsThatCannotBeRebuiltAreListed(t *testing.T) {
+	l := newTestLeader(t)
+	left, right := l.halves()
+	for _, r := range left.Replicas[1:] {
+		l.join(r.Node, 2)
+	}
+	l.hear(left, 0, wholeCopy())
+	l.hear(right, 0, &pb.ReplicaReport{State: pb.ReplicaReport_BROKEN})
+	plan, _, err := planSalvage(l.view, &api.RecoverRequest{AllShards: true})
+	if err != nil || !slices.Equal(plan.Shards, []uint64{left.Id}) || !slices.Equal(plan.ShardsLeft, []uint64{right.Id}) {
+		t.Errorf("the plan is %v, with error %v", plan, err)
+	}
+}

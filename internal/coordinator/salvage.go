@@ -88,6 +88,7 @@ func planSalvage(v *health.View, r *api.RecoverRequest) (response *api.RecoverRe
 		if err != nil && !r.AllShards {
 			return nil, nil, err
 		} else if err != nil {
+			response.ShardsLeft = append(response.ShardsLeft, id)
 			response.Risks = append(response.Risks, "Left as it is: "+err.Error()+".")
 			continue
 		}
