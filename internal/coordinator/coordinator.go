@@ -19,6 +19,7 @@ import (
 	"github.com/longshore-db/longshore/internal/pb"
 	"github.com/longshore-db/longshore/internal/process"
 	"github.com/longshore-db/longshore/internal/replication"
+	"github.com/longshore-db/longshore/internal/storage/engine"
 	"github.com/longshore-db/longshore/internal/transport/directory"
 	"github.com/longshore-db/longshore/internal/transport/rpc"
 	"github.com/longshore-db/longshore/internal/version"
@@ -82,6 +83,7 @@ func serve(ctx context.Context, config process.Config) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, c.quorum.Close()) }()
+	c.FS = c.quorum.Disk().Pin(c.FS)
 	// The catalog has the list too, but its log is not replayed until the other coordinators answer.
 	if err = revocations.Load(c.quorum.Disk().LogDB()); err != nil {
 		return err
@@ -114,7 +116,7 @@ func serve(ctx context.Context, config process.Config) (err error) {
 	tasks.Go(func() { c.tables.Run(ctx) })
 	tasks.Go(func() { c.explainStalls(ctx) })
 	tasks.Go(func() { c.offerWitnesses(ctx) })
-	tasks.Go(func() { c.keepCustody(ctx) })
+	tasks.Go(func() { c.keepCustody(ctx, server) })
 	tasks.Go(func() { revocations.Keep(ctx, c.quorum.Disk().LogDB(), func() bool { return false }) })
 	tasks.Go(func() { revocations.Poll(ctx, c.otherCoordinators, c.followsCatalog) })
 	tasks.Go(func() { config.StepAsideOnceExpired(ctx, c.quorum.StepAside) })
@@ -127,6 +129,8 @@ func serve(ctx context.Context, config process.Config) (err error) {
 		broken = c.quorum.Versions.Err()
 	case <-c.quorum.Broken():
 		broken = process.ErrLogCorrupt
+	case <-c.quorum.Disk().Remounted():
+		broken = fmt.Errorf("%s: %w", config.Data, engine.ErrRemounted)
 	case <-c.quorum.Superseded():
 		broken = fmt.Errorf("%w: %w", process.ErrDismissed, replication.ErrSuperseded)
 	}

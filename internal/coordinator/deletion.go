@@ -38,10 +38,15 @@ func (c *coordinator) CheckDeletion(ctx context.Context, r *pb.DeletionRequest) 
 	return response, nil
 }
 
-// keepCustody runs this process's custodian until ctx ends.
-func (c *coordinator) keepCustody(ctx context.Context) {
+// keepCustody runs this process's custodian until ctx ends, and tells its server which cluster it has joined.
+func (c *coordinator) keepCustody(ctx context.Context, server *rpc.Server) {
+	history := func() engine.History {
+		h := c.history()
+		server.SetCluster(h.Cluster, c.pool)
+		return h
+	}
 	control := pb.NewControlClient(rpc.NewLeader(c.pool, c.Folder.Coordinators))
-	(&process.Custodian{Config: c.Config, Disk: c.quorum.Disk(), Control: control, History: c.history}).Run(ctx)
+	(&process.Custodian{Config: c.Config, Disk: c.quorum.Disk(), Control: control, History: history}).Run(ctx)
 }
 
 func (c *coordinator) history() engine.History {

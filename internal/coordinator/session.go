@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -28,6 +29,9 @@ func (c *coordinator) Session(stream sessionStream) error {
 	first, err := stream.Recv()
 	if err != nil {
 		return err
+	}
+	if own := cmp.Or(c.history().Cluster, c.quorum.Disk().Identity().Cluster); own != 0 && first.Hello != nil && first.Hello.Cluster != own {
+		first.Hello.Revocations = nil // they are not this cluster's
 	}
 	c.shutOut(first.Hello.GetRevocations()) // a coordinator that has lost the catalog still takes operators' calls
 	c.heardFrom(first.Hello)

@@ -4640,9 +4640,11 @@ func (x *Move) GetLoaded() int64 {
 // Abandon gives up one replica with no successor yet, so that the shard's
 // leaving replicas need not wait for it.
 type Abandon struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	At            *ShardAt               `protobuf:"bytes,1,opt,name=at,proto3" json:"at,omitempty"`
-	Replica       uint64                 `protobuf:"varint,2,opt,name=replica,proto3" json:"replica,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	At      *ShardAt               `protobuf:"bytes,1,opt,name=at,proto3" json:"at,omitempty"`
+	Replica uint64                 `protobuf:"varint,2,opt,name=replica,proto3" json:"replica,omitempty"`
+	// If set, this leaving replica takes the place back, so the shard keeps three.
+	TakeBack      uint64 `protobuf:"varint,560,opt,name=take_back,json=takeBack,proto3" json:"take_back,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4687,6 +4689,13 @@ func (x *Abandon) GetAt() *ShardAt {
 func (x *Abandon) GetReplica() uint64 {
 	if x != nil {
 		return x.Replica
+	}
+	return 0
+}
+
+func (x *Abandon) GetTakeBack() uint64 {
+	if x != nil {
+		return x.TakeBack
 	}
 	return 0
 }
@@ -5640,10 +5649,11 @@ const file_internal_pb_catalog_proto_rawDesc = "" +
 	"\bFORECAST\x10\x03\x12\t\n" +
 	"\x05STALL\x10\x04\x12\b\n" +
 	"\x04ROOM\x10\x05\x12\v\n" +
-	"\aBALANCE\x10\x06\"P\n" +
+	"\aBALANCE\x10\x06\"n\n" +
 	"\aAbandon\x12+\n" +
 	"\x02at\x18\x01 \x01(\v2\x1b.longshore.internal.ShardAtR\x02at\x12\x18\n" +
-	"\areplica\x18\x02 \x01(\x04R\areplica\"{\n" +
+	"\areplica\x18\x02 \x01(\x04R\areplica\x12\x1c\n" +
+	"\ttake_back\x18\xb0\x04 \x01(\x04R\btakeBack\"{\n" +
 	"\aSalvage\x12+\n" +
 	"\x02at\x18\x01 \x01(\v2\x1b.longshore.internal.ShardAtR\x02at\x12\x18\n" +
 	"\areplica\x18\x02 \x01(\x04R\areplica\x12\x14\n" +

@@ -229,7 +229,7 @@ func (r *Round) replace(s *pb.Shard, from *pb.Replica) bool {
 		if slices.ContainsFunc(r.Targets, func(t *Target) bool { return r.vacant(s, from, t) }) {
 			v.Unplaced[s.Id] = from.Node
 		}
-		return r.abandon(s, from)
+		return r.abandon(s, from) || r.takeBack(s, from)
 	}
 	if queues && t.Filling >= maxFilling {
 		r.putOff[zone]++
@@ -252,6 +252,24 @@ func (r *Round) abandon(s *pb.Shard, lost *pb.Replica) bool {
 		return false
 	}
 	r.Add(&pb.Command{Kind: &pb.Command_Abandon{Abandon: &pb.Abandon{At: catalog.At(s), Replica: lost.Id}}}, s)
+	return true
+}
+
+// takeBackVersion is the cluster version that added Abandon.take_back.
+const takeBackVersion = 5
+
+// takeBack returns a joiner's place to the leaving replica of its node, which is back on that one's disk. It waits until
+// every replica that does not vote has lost its disk. None can then be promoted, so the group is removing no voter.
+func (r *Round) takeBack(s *pb.Shard, lost *pb.Replica) bool {
+	v := r.View
+	_, leading := v.Leader(s)
+	votes := func(o *pb.Replica) bool { return slices.Contains(leading.GetVoters(), o.GetId()) }
+	old := s.ReplicaOn(lost.Node, v.Node(lost.Node).Disk)
+	if v.Version() < takeBackVersion || leading.GetMembersGen() != s.Gen || len(leading.GetOutgoingVoters()) > 0 || votes(lost) || !votes(old) || !v.Sound(s, old) ||
+		slices.ContainsFunc(s.Replicas, func(o *pb.Replica) bool { return o.Abandoned || !votes(o) && !v.DiskGone(o) }) {
+		return false
+	}
+	r.Add(&pb.Command{Kind: &pb.Command_Abandon{Abandon: &pb.Abandon{At: catalog.At(s), Replica: lost.Id, TakeBack: old.Id}}}, s)
 	return true
 }
 

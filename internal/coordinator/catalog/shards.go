@@ -223,7 +223,7 @@ func countMove(job *pb.JobRecord, cmd *pb.Move, sealed bool) {
 	}
 }
 
-// abandon orders a shard's group down to two of its replicas.
+// abandon orders a shard's group down to two of its replicas, or back to one that was leaving.
 func (c *Catalog) abandon(cmd *pb.Abandon) error {
 	s, err := c.editAt(cmd.At)
 	if err != nil {
@@ -233,7 +233,17 @@ func (c *Catalog) abandon(cmd *pb.Abandon) error {
 	if i < 0 || len(s.Leaving) == 0 || s.Reshaping() || slices.ContainsFunc(s.Replicas, (*pb.Replica).GetAbandoned) {
 		return fmt.Errorf("abandoning replica %d of shard %d: %w", cmd.Replica, s.Id, ErrStale)
 	}
-	s.Replicas[i].Abandoned = true
+	switch j := slices.IndexFunc(s.Leaving, func(r *pb.Replica) bool { return r.Id == cmd.TakeBack }); {
+	case cmd.TakeBack == 0:
+		s.Replicas[i].Abandoned = true
+	case j < 0:
+		return fmt.Errorf("taking back replica %d of shard %d: %w", cmd.TakeBack, s.Id, ErrStale)
+	default:
+		s.Replicas[i], s.Leaving[j] = s.Leaving[j], s.Replicas[i]
+		if s.Leader == cmd.Replica {
+			s.Leader = cmd.TakeBack
+		}
+	}
 	c.order(s)
 	c.putShard(s)
 	return nil

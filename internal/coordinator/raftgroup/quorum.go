@@ -151,7 +151,7 @@ func Open(cfg process.Config, server *rpc.Server, pool *rpc.Pool, state State) (
 }
 
 func (q *Quorum) start(cfg process.Config, server *rpc.Server) (err error) {
-	if q.store, err = openStore(q.disk.LogDB(), cfg.FS, cfg.Data, q.changes.raise); err != nil {
+	if q.store, err = openStore(q.disk.LogDB(), q.disk.Pin(cfg.FS), cfg.Data, q.changes.raise); err != nil {
 		return err
 	}
 	roster := q.store.Roster()
@@ -162,6 +162,7 @@ func (q *Quorum) start(cfg process.Config, server *rpc.Server) (err error) {
 		return err
 	}
 	q.self.Disk = q.disk.DiskID()
+	server.SetCluster(q.disk.Identity().Cluster, q.pool)
 	var empty bytes.Buffer
 	if err := q.state.Capture()(&empty); err != nil {
 		return err

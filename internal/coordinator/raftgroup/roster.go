@@ -52,6 +52,9 @@ func founding(group uint64, founders []*quorumpb.Seat) (*quorumpb.Roster, error)
 			return nil, fmt.Errorf("the coordinators at %s and %s are both named %q; give each its own name",
 				twin.Address, founder.Address, founder.Name)
 		}
+		if twin := withDisk(r.Members, founder.Disk); twin != nil {
+			return nil, fmt.Errorf("the data folders of the coordinators at %s and %s are copies of one; empty them", twin.Address, founder.Address)
+		}
 		r = admitting(r, founder)
 	}
 	r.Founders = r.Members

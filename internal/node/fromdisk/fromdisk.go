@@ -63,6 +63,11 @@ func Open(dirs []string) (_ *Folders, err error) {
 		}
 	}
 	if !slices.ContainsFunc(f.disks, func(d *disk) bool { return len(d.Copies) > 0 }) {
+		for _, dir := range dirs {
+			if aside := engine.SetAsideIn(dir); len(aside) > 0 {
+				return nil, fmt.Errorf("no shard's data is there, but some was set aside; give --from-disk %s", aside[0])
+			}
+		}
 		return nil, errors.New("no shard's data is there; give the data folders of nodes that held some")
 	}
 	f.chooseCopies()

@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"cmp"
 	"crypto/rand"
 	"encoding/binary"
 	"errors"
@@ -57,8 +58,10 @@ type Disk struct {
 	identifying sync.Mutex // held to change identity
 	identity    atomic.Pointer[Identity]
 
-	onlyRead     bool        // it belongs to a Stopped
-	opened       atomic.Bool // open has succeeded
+	onlyRead     bool              // it belongs to a Stopped
+	opened       atomic.Bool       // open has succeeded
+	elsewhere    map[string]string // in a Stopped that was set aside: the paths of the folders on other volumes
+	pins         pins
 	damagedFiles damagedFiles
 
 	folders    []string  // that hold its files; the log folder comes last
@@ -113,7 +116,7 @@ func OpenDisk(cfg Config) (*Disk, error) {
 
 func newDisk(cfg Config) *Disk {
 	d := &Disk{budget: budget.Budget{DeviceReads: deviceReads}, dir: cfg.Dir, name: cfg.Name, log: cfg.Log, broken: make(chan struct{}), closing: make(chan struct{})}
-	d.fs = countingFS{cfg.FS, d}
+	d.fs, d.pins.moved = countingFS{d.Pin(cfg.FS), d}, make(chan struct{})
 	d.dataVolume = &volume{dir: d.dir, bulk: true}
 	d.logVolume, d.volumes = d.dataVolume, []*volume{d.dataVolume}
 	d.awaited.Store(d.dataVolume)
@@ -146,7 +149,7 @@ func (d *Disk) Close() error {
 	return errors.Join(d.db.Close(), d.lock.Close())
 }
 
-func (d *Disk) path(name string) string { return d.fs.PathJoin(d.dir, name) }
+func (d *Disk) path(name string) string { return cmp.Or(d.elsewhere[name], d.fs.PathJoin(d.dir, name)) }
 
 // mark durably makes an empty file.
 func (d *Disk) mark(name string) error {

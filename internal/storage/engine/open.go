@@ -167,6 +167,9 @@ func (d *Disk) openOnce(openRest func(fresh bool) error) error {
 		err = d.takeFolders(fresh)
 	}
 	if err == nil {
+		err = d.pinFolders()
+	}
+	if err == nil {
 		err = d.markMounted()
 	}
 	if err == nil {

@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"log/slog"
 	"os"
+	"path/filepath"
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -46,8 +47,10 @@ func OpenStopped(dir string) (_ *Stopped, err error) {
 			err = errors.Join(fmt.Errorf("read %s: %w", dir, err), s.Close())
 		}
 	}()
-	if err := s.lockToRead(); err != nil {
-		return nil, err
+	if !s.findSetAside() { // no process uses such a folder
+		if err := s.lockToRead(); err != nil {
+			return nil, err
+		}
 	}
 	if err := s.checkFormat(); err != nil {
 		return nil, err
@@ -70,6 +73,44 @@ func OpenStopped(dir string) (_ *Stopped, err error) {
 	return s, nil
 }
 
+// findSetAside reports whether the directory holds contents that were set aside, and finds their parts on other volumes.
+func (s *Stopped) findSetAside() bool {
+	exists := func(path string) bool { _, err := s.fs.Stat(path); return err == nil }
+	dir, err := filepath.Abs(s.dir)
+	if err != nil || exists(s.path(lockFile)) {
+		return false
+	}
+	s.elsewhere = map[string]string{}
+	for _, folder := range []string{logDir, dataDir, packDir, CheckpointDir} {
+		if part := filepath.Join(filepath.Dir(dir), folder, filepath.Base(dir)); exists(part) {
+			s.elsewhere[folder] = part
+		}
+	}
+	return exists(s.fs.PathJoin(s.path(logDir), "LOCK"))
+}
+
+// SetAsideIn returns the folders that were set aside in a data directory.
+func SetAsideIn(dir string) (paths []string) {
+	entries, _ := os.ReadDir(dir) // it only serves as a hint
+	for _, entry := range entries {
+		if asideName.MatchString(entry.Name()) {
+			paths = append(paths, filepath.Join(dir, entry.Name()))
+		}
+	}
+	return paths
+}
+
+// untornFS reads Pebble's list of attached files as Open does: see wholeRecords.
+type untornFS struct{ vfs.FS }
+
+func (f untornFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
+	file, err := f.FS.Open(name, options...)
+	if err != nil {
+		return nil, err
+	}
+	return databaseFS{FS: f.FS}.wholeRecords(name, file)
+}
+
 func (s *Stopped) lockToRead() error {
 	file, err := os.Open(s.path(lockFile))
 	if errors.Is(err, fs.ErrNotExist) {
@@ -86,7 +127,7 @@ func (s *Stopped) lockToRead() error {
 
 func (s *Stopped) openToRead(name string) (*pebble.DB, error) {
 	options := &pebble.Options{
-		FS: s.fs, ReadOnly: true, ErrorIfNotExists: true, Logger: pebbleLogger{s.log},
+		FS: untornFS{s.fs}, ReadOnly: true, ErrorIfNotExists: true, Logger: pebbleLogger{s.log},
 		EventListener: &pebble.EventListener{DataCorruption: func(pebble.DataCorruptionInfo) {}}, // the read returns the error
 	}
 	options.Experimental.RemoteStorage = remoteStorage(s.packs)

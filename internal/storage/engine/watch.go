@@ -102,6 +102,12 @@ func (d *Disk) setFault(flag *atomic.Bool, present bool, fault string) {
 
 // probe adjusts the reserve, and tests the disk.
 func (d *Disk) probe() error {
+	for _, folder := range d.folders {
+		d.awaited.Store(d.volumeOf(d.path(folder) + "/"))
+		if err := d.pins.check(d.path(folder)); err != nil {
+			return err
+		}
+	}
 	if d.measureData != nil {
 		d.awaited.Store(d.dataVolume)
 		d.dataBytes.Store(d.measureData())

@@ -49,6 +49,8 @@ type accepted struct {
 	share    share         // of the budget for requests
 	versions *api.Versions // as stated in the Opening
 	run      uint64        // likewise
+	cluster  uint64        // likewise
+	ofNode   bool          // likewise
 	pass     *pass         // set once it has shown a certificate
 
 	// Guarded by the slots' lock. At most one is set.
@@ -166,6 +168,7 @@ func (s *Server) answerOpening(ctx context.Context, conn *tls.Conn, refusal erro
 	}
 	conn.NetConn().(*accepted).versions = opening.Versions
 	conn.NetConn().(*accepted).run = opening.Run
+	s.noteCluster(conn.NetConn().(*accepted), opening)
 	if refusal == nil {
 		refusal = s.self.checkBranch(opening)
 	}

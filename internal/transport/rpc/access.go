@@ -21,6 +21,9 @@ func (s *Server) authorize(ctx context.Context, right access.Right, decide func(
 		s.logDenial(ctx, err)
 		return err
 	}
+	if err := s.checkCluster(ctx, right); err != nil {
+		return err
+	}
 	return s.checkCaller(ctx, right)
 }
 

@@ -62,12 +62,14 @@ type caller struct {
 	share    share           // the connection's, of the budget for requests
 	versions *api.Versions   // nil if it stated none
 	run      uint64          // see rpcpb.Opening
+	cluster  uint64          // as stated in the Opening
+	ofNode   bool
 }
 
 func (c handedOver) caller() caller {
 	info := tlsInfo(c.Conn)
 	raw := c.NetConn().(*accepted)
-	return caller{info, raw.pass, raw.open, &raw.received, raw.share, raw.versions, raw.run}
+	return caller{info, raw.pass, raw.open, &raw.received, raw.share, raw.versions, raw.run, raw.cluster, raw.ofNode}
 }
 
 // withCaller does for an HTTP connection's context what gRPC does for its own.

@@ -78,7 +78,7 @@ func (p *Pool) open(ctx context.Context, raw net.Conn, opening *rpcpb.Opening) (
 	}
 	opening.Versions, opening.Run = statedBy(p.gate), p.run
 	p.mu.RLock()
-	opening.Branch = p.self.branch()
+	opening.Branch, opening.Cluster = p.self.branch(), p.cluster.Load()
 	p.mu.RUnlock()
 	welcome := new(rpcpb.Welcome)
 	// A server that rejects our certificate closes while we write, and its reason is still there to read.

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc"
@@ -40,6 +41,7 @@ type Pool struct {
 	gate   *version.Gate // nil in a client
 	run    uint64        // see rpcpb.Opening
 
+	cluster    atomic.Uint64 // see Server.SetCluster
 	congestion congestion
 
 	ctx    context.Context // ends at Close

@@ -83,6 +83,9 @@ type Server struct {
 	// take all of it and wait for each other.
 	fromClients, fromNodes *budget
 
+	cluster atomic.Uint64 // zero until SetCluster
+	members sync.Map      // the cluster of each open *accepted that has stated one
+
 	self Member // zero, and pool nil, until Introduce
 	pool *Pool
 

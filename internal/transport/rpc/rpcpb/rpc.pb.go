@@ -213,7 +213,9 @@ type Opening struct {
 	// Set by nodes: see Member.Branch.
 	Branch *uint64 `protobuf:"fixed64,12,opt,name=branch,proto3,oneof" json:"branch,omitempty"`
 	// Random for each run of a node or coordinator, so that it recognises its own calls.
-	Run           uint64 `protobuf:"fixed64,5,opt,name=run,proto3" json:"run,omitempty"`
+	Run uint64 `protobuf:"fixed64,5,opt,name=run,proto3" json:"run,omitempty"`
+	// The cluster whose catalog the caller's data folder has followed; zero if none, or if the caller is a client.
+	Cluster       uint64 `protobuf:"fixed64,560,opt,name=cluster,proto3" json:"cluster,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -286,6 +288,13 @@ func (x *Opening) GetBranch() uint64 {
 func (x *Opening) GetRun() uint64 {
 	if x != nil {
 		return x.Run
+	}
+	return 0
+}
+
+func (x *Opening) GetCluster() uint64 {
+	if x != nil {
+		return x.Cluster
 	}
 	return 0
 }
@@ -405,14 +414,15 @@ const file_internal_transport_rpc_rpcpb_rpc_proto_rawDesc = "" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\"\x0f\n" +
 	"\rReachResponse\"#\n" +
 	"\aPadding\x12\x18\n" +
-	"\apadding\x18\x01 \x01(\fR\apadding\"\x97\x02\n" +
+	"\apadding\x18\x01 \x01(\fR\apadding\"\xb2\x02\n" +
 	"\aOpening\x122\n" +
 	"\x03use\x18\x01 \x01(\x0e2 .longshore.transport.Opening.UseR\x03use\x12\x19\n" +
 	"\brelay_to\x18\x02 \x01(\tR\arelayTo\x12\x18\n" +
 	"\apadding\x18\x03 \x01(\fR\apadding\x122\n" +
 	"\bversions\x18\x04 \x01(\v2\x16.longshore.v1.VersionsR\bversions\x12\x1b\n" +
 	"\x06branch\x18\f \x01(\x06H\x00R\x06branch\x88\x01\x01\x12\x10\n" +
-	"\x03run\x18\x05 \x01(\x06R\x03run\"/\n" +
+	"\x03run\x18\x05 \x01(\x06R\x03run\x12\x19\n" +
+	"\acluster\x18\xb0\x04 \x01(\x06R\acluster\"/\n" +
 	"\x03Use\x12\t\n" +
 	"\x05CHECK\x10\x00\x12\b\n" +
 	"\x04GRPC\x10\x01\x12\b\n" +

@@ -1,0 +1,9 @@
+# Processes acted on messages from another cluster
+
+- **Found by** an independent test of recoveries.
+- **How it showed.** A new cluster's node followed the leader of a lost cluster's shard, and served its pairs. A refused folder's revocations were adopted.
+- **Cause.** No connection named its cluster, and both catalogs count ids from 1. A hello's revocations were taken before it was judged.
+- **Fix** (`internal/transport/rpc/cluster.go`). The opening states the cluster, and each call is checked against it. A coordinator that knows its cluster ignores other clusters' revocations.
+- **Limits.** Processes of earlier releases state no cluster. A coordinator with an empty disk cannot tell whose revocations it hears, and takes them.
+- **Tests.** `TestANodeTakesNoCallFromAnotherCluster` in `internal/node`, and `TestAFolderOfAnotherClusterRevokesNothing` in `test/e2e`.
+- **Cost.** An empty node takes no other node's internal calls until it has joined.

@@ -1,0 +1,152 @@
+package e2e
+
+import (
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+)
+
+func (o *operator) awaitInLog(name, words string, count int) {
+	o.Helper()
+	o.eventually(func() error {
+		log, err := os.ReadFile(o.processes().LogFile(name))
+		return unless(strings.Count(string(log), words) >= count, "%s has not logged %q %d times (%v)", name, words, count, err)
+	})
+}
+
+// In each round every node starts on another's folder or on an empty one, and then all get their own back.
+func TestMixedUpFoldersLoseNothing(t *testing.T) {
+	o := newOperator(t)
+	const nodes, rounds, seed = 4, 3, 1
+	s := o.restored(nodes, oneFile)
+	o.overwrite(s, "written after the restore")
+	cluster, names, random := o.processes(), nodeNames(nodes), rand.New(rand.NewPCG(seed, 0))
+	shelf := func(i int) string { return filepath.Join(o.dir, "shelved-"+names[i%nodes]) }
+	refusals := map[string]int{}
+	for range rounds {
+		shift, empty := 1+random.IntN(nodes-1), names[random.IntN(nodes)]
+		o.kill(names...)
+		for i, name := range names {
+			o.must(os.Rename(cluster.DataDir(name), shelf(i)))
+		}
+		log, err := os.ReadFile(cluster.LogFile(empty))
+		o.must(err)
+		o.must(cluster.Start(empty))
+		o.awaitInLog(empty, "node started", strings.Count(string(log), "node started")+1)
+		for i, name := range names {
+			if name != empty {
+				o.must(os.Rename(shelf(i+shift), cluster.DataDir(name)))
+				o.must(cluster.Start(name))
+				refusals[name]++
+				o.awaitInLog(name, "this data folder belongs to", refusals[name])
+				o.kill(name)
+				o.must(os.Rename(cluster.DataDir(name), shelf(i+shift)))
+			}
+		}
+		o.kill(empty)
+		o.wipe(empty)
+		for i, name := range names {
+			o.must(os.Rename(shelf(i), cluster.DataDir(name)))
+		}
+		o.up(nodes)
+		o.awaitWhole()
+		o.checkData(s.contents)
+	}
+}
+
+// Renaming folders has the effect of a mount, and needs no privilege.
+func TestAVolumeThatAppearsUnderARunningProcessIsLeftAlone(t *testing.T) {
+	o := newOperator(t)
+	s := o.restored(3, oneFile)
+	cluster := o.processes()
+	for _, name := range []string{"node-1", "coordinator-1"} {
+		dir := cluster.DataDir(name)
+		o.must(os.Rename(dir, dir+".opened"))
+		o.must(os.MkdirAll(filepath.Join(dir, "log"), 0o700))
+		o.awaitInLog(name, "longshore: ", 1)
+		o.awaitInLog(name, "mounted or unmounted", 1)
+		o.kill(name)
+		o.must(os.Remove(filepath.Join(dir, "log"))) // these fail unless they are empty
+		o.must(os.Remove(dir))
+		o.must(os.Rename(dir+".opened", dir))
+		o.up(3)
+		o.awaitWhole()
+	}
+	o.checkData(s.contents)
+}
+
+func TestTwoNodesReturnToTheirOwnDisks(t *testing.T) {
+	o := newOperator(t)
+	s := o.restored(3, oneFile)
+	o.run("repair", "limit", "10kB/s")
+	cluster, victims := o.processes(), o.followers()
+	for _, name := range victims {
+		o.kill(name)
+		o.must(os.Rename(cluster.DataDir(name), cluster.DataDir(name)+".own"))
+		o.must(cluster.Start(name))
+		o.eventually(func() error {
+			note := o.shards()[0].Note
+			return unless(strings.Contains(note, "copying to "+name) || strings.Contains(note, "lost its majority"), "the shard: %s", note)
+		})
+	}
+	for _, name := range victims {
+		o.kill(name)
+		o.wipe(name)
+		o.must(os.Rename(cluster.DataDir(name)+".own", cluster.DataDir(name)))
+		o.must(cluster.Start(name))
+		if name == victims[0] {
+			o.eventually(func() error {
+				note := o.shards()[0].Note
+				return unless(strings.Contains(note, "copying to "+victims[1]), "the shard: %s", note)
+			})
+		}
+	}
+	o.retry("repair", "limit", "0")
+	o.awaitWhole()
+	o.checkData(s.contents)
+}
+
+func TestAFolderThatWasSetAsideIsExported(t *testing.T) {
+	o := newOperator(t)
+	o.up(3)
+	o.run("table", "create", "t")
+	o.run("put", "t", "k", "acknowledged")
+	o.run("verify")
+	o.kill()
+	dir := o.processes().DataDir("node-1")
+	o.must(os.WriteFile(filepath.Join(dir, "DAMAGED"), nil, 0o600))
+	o.must(o.processes().Start("node-1"))
+	o.awaitInLog("node-1", "node started", 2)
+	o.kill()
+	aside, err := filepath.Glob(filepath.Join(dir, "damaged-*"))
+	o.must(err)
+	o.fail("export", "--from-disk", dir).says(aside[0])
+	// This is where the part lies if data/ is a volume of its own.
+	o.must(os.Rename(filepath.Join(aside[0], "data"), filepath.Join(dir, "data", filepath.Base(aside[0]))))
+	if export := o.run("export", "--from-disk", aside[0], "--allow-partial"); !strings.Contains(export.stdout.String(), "acknowledged") {
+		t.Fatal(export)
+	}
+}
+
+func TestAFolderOfAnotherClusterRevokesNothing(t *testing.T) {
+	o := newOperator(t)
+	o.up(4)
+	o.run("cert", "revoke", "app", "--force")
+	o.run("table", "create", "t")
+	o.kill()
+	rollBack := o.copyDisk("node-4")
+	for _, p := range o.processes().Processes() {
+		o.wipe(p.Name)
+		o.must(o.processes().Start(p.Name))
+	}
+	o.retry("bootstrap")
+	o.kill("node-4")
+	rollBack()
+	o.must(o.processes().Start("node-4"))
+	o.awaitInLog("node-4", "belongs to another catalog", 1)
+	if list := o.run("cert", "revocations"); strings.Contains(list.stdout.String(), "app") {
+		t.Fatal(list)
+	}
+}
