@@ -998,7 +998,7 @@ type BackupRequest struct {
 	Plaintext bool `protobuf:"varint,492,opt,name=plaintext,proto3" json:"plaintext,omitempty"`
 	// Globs for tables to leave out. They need not match any.
 	Exclude []string `protobuf:"bytes,500,rep,name=exclude,proto3" json:"exclude,omitempty"`
-	// Add the point even if the last one is from another cluster, whose tables this one has not restored.
+	// Make this cluster the repository's owner, even if it has not restored the newest point.
 	TakeOver bool `protobuf:"varint,493,opt,name=take_over,json=takeOver,proto3" json:"take_over,omitempty"`
 	// With `repository`: go on adding a point this often, until the job is cancelled. At least a second.
 	EveryMs       int64 `protobuf:"varint,494,opt,name=every_ms,json=everyMs,proto3" json:"every_ms,omitempty"`

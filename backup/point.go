@@ -63,8 +63,16 @@ func RepositoryMarker(key *Key) []byte {
 	return envelope{Repository: true, KeyID: key.ID()}.encode()
 }
 
+// historyVersion is the version of the marker of a repository that keeps a history. Its points keep their own.
+const historyVersion = 3
+
+// HistoryMarker is [RepositoryMarker] for a repository that keeps a history. Releases that know none refuse it.
+func HistoryMarker(key *Key) []byte {
+	return envelope{Version: historyVersion, Repository: true, KeyID: key.ID()}.encode()
+}
+
 func (e envelope) encode() []byte {
-	e.Format, e.Version = formatName, Version
+	e.Format, e.Version = formatName, cmp.Or(e.Version, Version)
 	return append(must(json.Marshal(e, jsontext.WithIndent(" "))), '\n')
 }
 
@@ -82,6 +90,7 @@ func parseEnvelope(stored []byte) (e envelope, err error) {
 	case err != nil:
 	case e.Format != formatName:
 		err = fmt.Errorf("its format is %q, not %q; check the backup's URL", e.Format, formatName)
+	case e.Repository && e.Version == historyVersion:
 	case e.Version < 1 || e.Version > Version:
 		err = fmt.Errorf("it has format version %d and this Longshore reads versions 1 to %d; use a release that reads it", e.Version, Version)
 	}

@@ -59,6 +59,7 @@ type pointReport struct {
 	Encrypted  bool     `json:"encrypted"`
 	Full       bool     `json:"full"`
 	Partial    bool     `json:"partial"`
+	SetAside   bool     `json:"set_aside,omitempty"`
 	Cluster    string   `json:"cluster"`
 	Include    []string `json:"include,omitempty"`
 	Exclude    []string `json:"exclude,omitempty"`
@@ -67,9 +68,9 @@ type pointReport struct {
 
 func (r pointReport) notes() string {
 	var notes []string
-	for i, applies := range []bool{r.Full, r.Partial, r.Encrypted} {
+	for i, applies := range []bool{r.Full, r.Partial, r.Encrypted, r.SetAside} {
 		if applies {
-			notes = append(notes, []string{"full", "partial", "encrypted"}[i])
+			notes = append(notes, []string{"full", "partial", "encrypted", "set aside"}[i])
 		}
 	}
 	if len(r.Include)+len(r.Exclude) > 0 {
@@ -90,7 +91,10 @@ func newBackupsListCommand(env *environment) *cobra.Command {
 		if err := repository.Check(ctx, store, key); err != nil {
 			return err
 		}
-		var damaged error // one bad root must not hide the other points
+		state, damaged := repository.ReadState(ctx, store) // one bad entry or root must not hide the points
+		if damaged != nil && !errors.Is(damaged, repository.ErrHistory) {
+			return damaged
+		}
 		list := env.list("ID", "TIME", "TABLES", "SIZE", "ADDED", "CLUSTER", "NOTES")
 		err := repository.Each(ctx, store, key, func(b *backup.Backup, err error) error {
 			if errors.Is(err, backup.ErrInvalid) || errors.Is(err, backup.ErrKey) {
@@ -102,7 +106,7 @@ func newBackupsListCommand(env *environment) *cobra.Command {
 			p, s := b.Point, b.Summary
 			r := pointReport{
 				ID: p.ID, Time: p.Time.UTC().Format(repository.TimeLayout), Tables: s.Tables, Keys: s.Keys, Bytes: s.StoredBytes, AddedBytes: p.AddedBytes,
-				Encrypted: key != nil, Full: p.Parent == "", Partial: b.Missing.Count > 0,
+				Encrypted: key != nil, Full: p.Parent == "", Partial: b.Missing.Count > 0, SetAside: state != nil && state.SetAside(p.ID),
 				Cluster: p.Cluster, Include: p.Include, Exclude: p.Exclude, Digest: fmt.Sprintf("%x", b.Digest),
 			}
 			return list.row(r, r.ID, r.Time, units.Count(r.Tables), units.Size(r.Bytes), units.Size(r.AddedBytes), r.Cluster, r.notes())
@@ -188,6 +192,9 @@ func (env *environment) printPruned(p repository.Pruned, dryRun bool) error {
 	for _, id := range p.Future {
 		fmt.Fprintf(&text, "Left %s, which is dated after this machine's clock. No rule has counted it.\n", id)
 	}
+	for _, id := range p.Outside {
+		fmt.Fprintf(&text, "Left %s, which is not part of the repository's history. No rule has counted it.\n", id)
+	}
 	holds := []string{}
 	for _, h := range p.Holds {
 		holds = append(holds, h.String())
@@ -199,7 +206,7 @@ func (env *environment) printPruned(p repository.Pruned, dryRun bool) error {
 }
 
 func newBackupsCopyCommand(env *environment) *cobra.Command {
-	var takeOver, skipCheck bool
+	var o repository.CopyOptions
 	command := &cobra.Command{
 		Use:   "copy FROM TO",
 		Short: "Copy a backup or repository",
@@ -210,20 +217,15 @@ TO can then be a --mirror of FROM.`,
 		Example: `  longshore backups copy s3://backups/main gs://offsite/main`,
 		Args:    cobra.ExactArgs(2),
 	}
-	command.Flags().BoolVar(&takeOver, "take-over", false, "copy even if TO's newest points are from a cluster that has none in FROM")
-	command.Flags().BoolVar(&skipCheck, "skip-existing", false, "do not read the data of the backups that TO already has, and so miss damage to it")
+	command.Flags().BoolVar(&o.TakeOver, "take-over", false, "replace TO's history with FROM's if they differ, so that restores choose FROM's points")
+	command.Flags().BoolVar(&o.SkipExisting, "skip-existing", false, "do not read the data of the backups that TO already has, and so miss damage to it")
 	runWithRepository(command, func(ctx context.Context, from objstore.RetryingStore, key *backup.Key, args []string) error {
 		return withDestination(ctx, args[1], func(to objstore.RetryingStore, url string) error {
-			if !takeOver {
-				if err := repository.CheckTakeOver(ctx, from, to, key); err != nil {
-					return fmt.Errorf("copy to %s: %w", url, err)
-				}
+			caveat := ""
+			if o.SkipExisting {
+				caveat = " What it already had was not checked."
 			}
-			run, caveat := repository.Copy, ""
-			if skipCheck {
-				run, caveat = repository.CopyNew, " What it already had was not checked."
-			}
-			c, err := run(ctx, from, to, key)
+			c, err := repository.CopyWith(ctx, from, to, key, o)
 			if err != nil {
 				return fmt.Errorf("copy to %s: %w", url, err)
 			}

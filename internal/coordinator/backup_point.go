@@ -36,7 +36,7 @@ const keyCheckTimeout = 2 * time.Second
 func (r *backupRun) key() *backup.Key { return r.backupKey(r.job.Backup.KeyId == "") }
 
 func (r *backupRun) addition(store objstore.RetryingStore, attempt uint64) repository.Addition {
-	return repository.Addition{Store: store, Key: r.key(), Folder: r.job.Backup.Folder, Attempt: attempt}
+	return repository.Addition{Store: store, Key: r.key(), Author: r.author(), Folder: r.job.Backup.Folder, Attempt: attempt}
 }
 
 // checkDestination fails if what the store holds rules the backup out.
@@ -56,13 +56,10 @@ func (r *backupRun) prepareAttempt(ctx context.Context, store objstore.RetryingS
 	if !b.Request.Repository {
 		return "", fatalIf(backup.CheckAbsent(ctx, store), backup.ErrExists)
 	}
-	if err := r.checkTakeOver(ctx, store); err != nil {
-		return "", err
-	}
 	addition := r.addition(store, b.Attempt+1)
 	addition.Origin = r.lastFullPoint
 	parent, err = addition.Begin(ctx, time.Now(), b.Request.Full && !catalog.HasPoints(b))
-	if errors.Is(err, backup.ErrKey) || errors.Is(err, repository.ErrSingle) {
+	if errors.Is(err, backup.ErrKey) || errors.Is(err, repository.ErrSingle) || errors.Is(err, repository.ErrNotOwner) {
 		return "", fatal{err}
 	}
 	return parent, blameParent(parent, err)
@@ -197,6 +194,7 @@ func (r *backupRun) storeRoot(ctx context.Context, store objstore.RetryingStore)
 			addition.Find = cut.find
 		}
 		result, err = addition.Commit(ctx, r.job.Point, b.Parent, b.Root)
+		err = fatalIf(err, repository.ErrNotOwner)
 	} else {
 		result, err = finalize.Root(ctx, store, b.Root, r.key(), backupjob.DataFolder(b))
 	}

@@ -17,6 +17,7 @@ import (
 	"github.com/longshore-db/longshore/internal/coordinator/keptlog"
 	"github.com/longshore-db/longshore/internal/coordinator/problems"
 	"github.com/longshore-db/longshore/internal/pb"
+	"github.com/longshore-db/longshore/internal/storage/repository"
 )
 
 // leader is one period of leadership. When an outcome is unknown, such as whether a
@@ -56,6 +57,8 @@ type leader struct {
 	storePaths storePaths
 
 	forecasts forecastCache
+
+	historyTerms repository.Terms
 
 	// Guarded by mu.
 	view     *health.View

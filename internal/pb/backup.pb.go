@@ -138,7 +138,7 @@ func (x CutRequest_Step) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use CutRequest_Step.Descriptor instead.
 func (CutRequest_Step) EnumDescriptor() ([]byte, []int) {
-	return file_internal_pb_backup_proto_rawDescGZIP(), []int{7, 0}
+	return file_internal_pb_backup_proto_rawDescGZIP(), []int{8, 0}
 }
 
 // BackupRecord is the part of a JobRecord that only a backup has.
@@ -457,6 +457,59 @@ func (x *Standing) GetFull() *AddedPoint {
 	return nil
 }
 
+// Identifies an entry of a repository's history: see repository/history.go.
+type HistoryPosition struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Term          string                 `protobuf:"bytes,1,opt,name=term,proto3" json:"term,omitempty"`
+	Entries       uint64                 `protobuf:"varint,2,opt,name=entries,proto3" json:"entries,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HistoryPosition) Reset() {
+	*x = HistoryPosition{}
+	mi := &file_internal_pb_backup_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HistoryPosition) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HistoryPosition) ProtoMessage() {}
+
+func (x *HistoryPosition) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_pb_backup_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HistoryPosition.ProtoReflect.Descriptor instead.
+func (*HistoryPosition) Descriptor() ([]byte, []int) {
+	return file_internal_pb_backup_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *HistoryPosition) GetTerm() string {
+	if x != nil {
+		return x.Term
+	}
+	return ""
+}
+
+func (x *HistoryPosition) GetEntries() uint64 {
+	if x != nil {
+		return x.Entries
+	}
+	return 0
+}
+
 type AddedPoint struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Id          string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -476,7 +529,7 @@ type AddedPoint struct {
 
 func (x *AddedPoint) Reset() {
 	*x = AddedPoint{}
-	mi := &file_internal_pb_backup_proto_msgTypes[2]
+	mi := &file_internal_pb_backup_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -488,7 +541,7 @@ func (x *AddedPoint) String() string {
 func (*AddedPoint) ProtoMessage() {}
 
 func (x *AddedPoint) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_backup_proto_msgTypes[2]
+	mi := &file_internal_pb_backup_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -501,7 +554,7 @@ func (x *AddedPoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddedPoint.ProtoReflect.Descriptor instead.
 func (*AddedPoint) Descriptor() ([]byte, []int) {
-	return file_internal_pb_backup_proto_rawDescGZIP(), []int{2}
+	return file_internal_pb_backup_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *AddedPoint) GetId() string {
@@ -597,7 +650,7 @@ type StepBackup struct {
 
 func (x *StepBackup) Reset() {
 	*x = StepBackup{}
-	mi := &file_internal_pb_backup_proto_msgTypes[3]
+	mi := &file_internal_pb_backup_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -609,7 +662,7 @@ func (x *StepBackup) String() string {
 func (*StepBackup) ProtoMessage() {}
 
 func (x *StepBackup) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_backup_proto_msgTypes[3]
+	mi := &file_internal_pb_backup_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -622,7 +675,7 @@ func (x *StepBackup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StepBackup.ProtoReflect.Descriptor instead.
 func (*StepBackup) Descriptor() ([]byte, []int) {
-	return file_internal_pb_backup_proto_rawDescGZIP(), []int{3}
+	return file_internal_pb_backup_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *StepBackup) GetJob() uint64 {
@@ -808,7 +861,7 @@ type Piece struct {
 
 func (x *Piece) Reset() {
 	*x = Piece{}
-	mi := &file_internal_pb_backup_proto_msgTypes[4]
+	mi := &file_internal_pb_backup_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -820,7 +873,7 @@ func (x *Piece) String() string {
 func (*Piece) ProtoMessage() {}
 
 func (x *Piece) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_backup_proto_msgTypes[4]
+	mi := &file_internal_pb_backup_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -833,7 +886,7 @@ func (x *Piece) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Piece.ProtoReflect.Descriptor instead.
 func (*Piece) Descriptor() ([]byte, []int) {
-	return file_internal_pb_backup_proto_rawDescGZIP(), []int{4}
+	return file_internal_pb_backup_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Piece) GetNumber() int64 {
@@ -889,7 +942,7 @@ type PieceTable struct {
 
 func (x *PieceTable) Reset() {
 	*x = PieceTable{}
-	mi := &file_internal_pb_backup_proto_msgTypes[5]
+	mi := &file_internal_pb_backup_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -901,7 +954,7 @@ func (x *PieceTable) String() string {
 func (*PieceTable) ProtoMessage() {}
 
 func (x *PieceTable) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_backup_proto_msgTypes[5]
+	mi := &file_internal_pb_backup_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -914,7 +967,7 @@ func (x *PieceTable) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PieceTable.ProtoReflect.Descriptor instead.
 func (*PieceTable) Descriptor() ([]byte, []int) {
-	return file_internal_pb_backup_proto_rawDescGZIP(), []int{5}
+	return file_internal_pb_backup_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *PieceTable) GetId() uint64 {
@@ -940,7 +993,7 @@ type CutName struct {
 
 func (x *CutName) Reset() {
 	*x = CutName{}
-	mi := &file_internal_pb_backup_proto_msgTypes[6]
+	mi := &file_internal_pb_backup_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -952,7 +1005,7 @@ func (x *CutName) String() string {
 func (*CutName) ProtoMessage() {}
 
 func (x *CutName) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_backup_proto_msgTypes[6]
+	mi := &file_internal_pb_backup_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -965,7 +1018,7 @@ func (x *CutName) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CutName.ProtoReflect.Descriptor instead.
 func (*CutName) Descriptor() ([]byte, []int) {
-	return file_internal_pb_backup_proto_rawDescGZIP(), []int{6}
+	return file_internal_pb_backup_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *CutName) GetCut() uint64 {
@@ -993,7 +1046,7 @@ type CutRequest struct {
 
 func (x *CutRequest) Reset() {
 	*x = CutRequest{}
-	mi := &file_internal_pb_backup_proto_msgTypes[7]
+	mi := &file_internal_pb_backup_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1005,7 +1058,7 @@ func (x *CutRequest) String() string {
 func (*CutRequest) ProtoMessage() {}
 
 func (x *CutRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_backup_proto_msgTypes[7]
+	mi := &file_internal_pb_backup_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1018,7 +1071,7 @@ func (x *CutRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CutRequest.ProtoReflect.Descriptor instead.
 func (*CutRequest) Descriptor() ([]byte, []int) {
-	return file_internal_pb_backup_proto_rawDescGZIP(), []int{7}
+	return file_internal_pb_backup_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *CutRequest) GetStep() CutRequest_Step {
@@ -1075,7 +1128,7 @@ type WritePosition struct {
 
 func (x *WritePosition) Reset() {
 	*x = WritePosition{}
-	mi := &file_internal_pb_backup_proto_msgTypes[8]
+	mi := &file_internal_pb_backup_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1087,7 +1140,7 @@ func (x *WritePosition) String() string {
 func (*WritePosition) ProtoMessage() {}
 
 func (x *WritePosition) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_backup_proto_msgTypes[8]
+	mi := &file_internal_pb_backup_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1100,7 +1153,7 @@ func (x *WritePosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WritePosition.ProtoReflect.Descriptor instead.
 func (*WritePosition) Descriptor() ([]byte, []int) {
-	return file_internal_pb_backup_proto_rawDescGZIP(), []int{8}
+	return file_internal_pb_backup_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *WritePosition) GetLog() uint64 {
@@ -1128,7 +1181,7 @@ type NodePosition struct {
 
 func (x *NodePosition) Reset() {
 	*x = NodePosition{}
-	mi := &file_internal_pb_backup_proto_msgTypes[9]
+	mi := &file_internal_pb_backup_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1140,7 +1193,7 @@ func (x *NodePosition) String() string {
 func (*NodePosition) ProtoMessage() {}
 
 func (x *NodePosition) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_backup_proto_msgTypes[9]
+	mi := &file_internal_pb_backup_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1153,7 +1206,7 @@ func (x *NodePosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodePosition.ProtoReflect.Descriptor instead.
 func (*NodePosition) Descriptor() ([]byte, []int) {
-	return file_internal_pb_backup_proto_rawDescGZIP(), []int{9}
+	return file_internal_pb_backup_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *NodePosition) GetPosition() *WritePosition {
@@ -1183,7 +1236,7 @@ type WrittenSpans struct {
 
 func (x *WrittenSpans) Reset() {
 	*x = WrittenSpans{}
-	mi := &file_internal_pb_backup_proto_msgTypes[10]
+	mi := &file_internal_pb_backup_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1195,7 +1248,7 @@ func (x *WrittenSpans) String() string {
 func (*WrittenSpans) ProtoMessage() {}
 
 func (x *WrittenSpans) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_backup_proto_msgTypes[10]
+	mi := &file_internal_pb_backup_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1208,7 +1261,7 @@ func (x *WrittenSpans) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WrittenSpans.ProtoReflect.Descriptor instead.
 func (*WrittenSpans) Descriptor() ([]byte, []int) {
-	return file_internal_pb_backup_proto_rawDescGZIP(), []int{10}
+	return file_internal_pb_backup_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *WrittenSpans) GetComplete() bool {
@@ -1252,7 +1305,7 @@ type CutResponse struct {
 
 func (x *CutResponse) Reset() {
 	*x = CutResponse{}
-	mi := &file_internal_pb_backup_proto_msgTypes[11]
+	mi := &file_internal_pb_backup_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1264,7 +1317,7 @@ func (x *CutResponse) String() string {
 func (*CutResponse) ProtoMessage() {}
 
 func (x *CutResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_backup_proto_msgTypes[11]
+	mi := &file_internal_pb_backup_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1277,7 +1330,7 @@ func (x *CutResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CutResponse.ProtoReflect.Descriptor instead.
 func (*CutResponse) Descriptor() ([]byte, []int) {
-	return file_internal_pb_backup_proto_rawDescGZIP(), []int{11}
+	return file_internal_pb_backup_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *CutResponse) GetWriting() bool {
@@ -1332,7 +1385,7 @@ type HeldPiece struct {
 
 func (x *HeldPiece) Reset() {
 	*x = HeldPiece{}
-	mi := &file_internal_pb_backup_proto_msgTypes[12]
+	mi := &file_internal_pb_backup_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1344,7 +1397,7 @@ func (x *HeldPiece) String() string {
 func (*HeldPiece) ProtoMessage() {}
 
 func (x *HeldPiece) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_backup_proto_msgTypes[12]
+	mi := &file_internal_pb_backup_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1357,7 +1410,7 @@ func (x *HeldPiece) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeldPiece.ProtoReflect.Descriptor instead.
 func (*HeldPiece) Descriptor() ([]byte, []int) {
-	return file_internal_pb_backup_proto_rawDescGZIP(), []int{12}
+	return file_internal_pb_backup_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *HeldPiece) GetPiece() *Piece {
@@ -1389,7 +1442,7 @@ type CopyRequest struct {
 
 func (x *CopyRequest) Reset() {
 	*x = CopyRequest{}
-	mi := &file_internal_pb_backup_proto_msgTypes[13]
+	mi := &file_internal_pb_backup_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1401,7 +1454,7 @@ func (x *CopyRequest) String() string {
 func (*CopyRequest) ProtoMessage() {}
 
 func (x *CopyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_backup_proto_msgTypes[13]
+	mi := &file_internal_pb_backup_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1414,7 +1467,7 @@ func (x *CopyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyRequest.ProtoReflect.Descriptor instead.
 func (*CopyRequest) Descriptor() ([]byte, []int) {
-	return file_internal_pb_backup_proto_rawDescGZIP(), []int{13}
+	return file_internal_pb_backup_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *CopyRequest) GetOrder() *CopyOrder {
@@ -1467,7 +1520,7 @@ type CopyOrder struct {
 
 func (x *CopyOrder) Reset() {
 	*x = CopyOrder{}
-	mi := &file_internal_pb_backup_proto_msgTypes[14]
+	mi := &file_internal_pb_backup_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1479,7 +1532,7 @@ func (x *CopyOrder) String() string {
 func (*CopyOrder) ProtoMessage() {}
 
 func (x *CopyOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_backup_proto_msgTypes[14]
+	mi := &file_internal_pb_backup_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1492,7 +1545,7 @@ func (x *CopyOrder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyOrder.ProtoReflect.Descriptor instead.
 func (*CopyOrder) Descriptor() ([]byte, []int) {
-	return file_internal_pb_backup_proto_rawDescGZIP(), []int{14}
+	return file_internal_pb_backup_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *CopyOrder) GetCut() uint64 {
@@ -1578,7 +1631,7 @@ type CopyResponse struct {
 
 func (x *CopyResponse) Reset() {
 	*x = CopyResponse{}
-	mi := &file_internal_pb_backup_proto_msgTypes[15]
+	mi := &file_internal_pb_backup_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1590,7 +1643,7 @@ func (x *CopyResponse) String() string {
 func (*CopyResponse) ProtoMessage() {}
 
 func (x *CopyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_backup_proto_msgTypes[15]
+	mi := &file_internal_pb_backup_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1603,7 +1656,7 @@ func (x *CopyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyResponse.ProtoReflect.Descriptor instead.
 func (*CopyResponse) Descriptor() ([]byte, []int) {
-	return file_internal_pb_backup_proto_rawDescGZIP(), []int{15}
+	return file_internal_pb_backup_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *CopyResponse) GetTraffic() *api.Traffic {
@@ -1660,7 +1713,7 @@ type CopiedTable struct {
 
 func (x *CopiedTable) Reset() {
 	*x = CopiedTable{}
-	mi := &file_internal_pb_backup_proto_msgTypes[16]
+	mi := &file_internal_pb_backup_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1672,7 +1725,7 @@ func (x *CopiedTable) String() string {
 func (*CopiedTable) ProtoMessage() {}
 
 func (x *CopiedTable) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_backup_proto_msgTypes[16]
+	mi := &file_internal_pb_backup_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1685,7 +1738,7 @@ func (x *CopiedTable) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopiedTable.ProtoReflect.Descriptor instead.
 func (*CopiedTable) Descriptor() ([]byte, []int) {
-	return file_internal_pb_backup_proto_rawDescGZIP(), []int{16}
+	return file_internal_pb_backup_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *CopiedTable) GetId() uint64 {
@@ -1719,7 +1772,7 @@ type CopiedFile struct {
 
 func (x *CopiedFile) Reset() {
 	*x = CopiedFile{}
-	mi := &file_internal_pb_backup_proto_msgTypes[17]
+	mi := &file_internal_pb_backup_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1731,7 +1784,7 @@ func (x *CopiedFile) String() string {
 func (*CopiedFile) ProtoMessage() {}
 
 func (x *CopiedFile) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_backup_proto_msgTypes[17]
+	mi := &file_internal_pb_backup_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1744,7 +1797,7 @@ func (x *CopiedFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopiedFile.ProtoReflect.Descriptor instead.
 func (*CopiedFile) Descriptor() ([]byte, []int) {
-	return file_internal_pb_backup_proto_rawDescGZIP(), []int{17}
+	return file_internal_pb_backup_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *CopiedFile) GetFile() *File {
@@ -1791,7 +1844,7 @@ type StepBackup_Taken struct {
 
 func (x *StepBackup_Taken) Reset() {
 	*x = StepBackup_Taken{}
-	mi := &file_internal_pb_backup_proto_msgTypes[18]
+	mi := &file_internal_pb_backup_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1803,7 +1856,7 @@ func (x *StepBackup_Taken) String() string {
 func (*StepBackup_Taken) ProtoMessage() {}
 
 func (x *StepBackup_Taken) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_backup_proto_msgTypes[18]
+	mi := &file_internal_pb_backup_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1816,7 +1869,7 @@ func (x *StepBackup_Taken) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StepBackup_Taken.ProtoReflect.Descriptor instead.
 func (*StepBackup_Taken) Descriptor() ([]byte, []int) {
-	return file_internal_pb_backup_proto_rawDescGZIP(), []int{3, 0}
+	return file_internal_pb_backup_proto_rawDescGZIP(), []int{4, 0}
 }
 
 func (x *StepBackup_Taken) GetTables() int64 {
@@ -1940,7 +1993,7 @@ type StepBackup_Commit struct {
 
 func (x *StepBackup_Commit) Reset() {
 	*x = StepBackup_Commit{}
-	mi := &file_internal_pb_backup_proto_msgTypes[19]
+	mi := &file_internal_pb_backup_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1952,7 +2005,7 @@ func (x *StepBackup_Commit) String() string {
 func (*StepBackup_Commit) ProtoMessage() {}
 
 func (x *StepBackup_Commit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_backup_proto_msgTypes[19]
+	mi := &file_internal_pb_backup_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1965,7 +2018,7 @@ func (x *StepBackup_Commit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StepBackup_Commit.ProtoReflect.Descriptor instead.
 func (*StepBackup_Commit) Descriptor() ([]byte, []int) {
-	return file_internal_pb_backup_proto_rawDescGZIP(), []int{3, 1}
+	return file_internal_pb_backup_proto_rawDescGZIP(), []int{4, 1}
 }
 
 func (x *StepBackup_Commit) GetRoot() []byte {
@@ -2067,7 +2120,10 @@ const file_internal_pb_backup_proto_rawDesc = "" +
 	"\btried_ms\x18\x05 \x01(\x03R\atriedMs\x12!\n" +
 	"\fchanges_only\x18\x06 \x01(\bR\vchangesOnly\x12!\n" +
 	"\fheld_seconds\x18\a \x01(\x01R\vheldSeconds\x123\n" +
-	"\x04full\x18\xc4\x04 \x01(\v2\x1e.longshore.internal.AddedPointR\x04full\"\x9a\x02\n" +
+	"\x04full\x18\xc4\x04 \x01(\v2\x1e.longshore.internal.AddedPointR\x04full\"?\n" +
+	"\x0fHistoryPosition\x12\x12\n" +
+	"\x04term\x18\x01 \x01(\tR\x04term\x12\x18\n" +
+	"\aentries\x18\x02 \x01(\x04R\aentries\"\x9a\x02\n" +
 	"\n" +
 	"AddedPoint\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x17\n" +
@@ -2236,82 +2292,83 @@ func file_internal_pb_backup_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_pb_backup_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_pb_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_internal_pb_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_internal_pb_backup_proto_goTypes = []any{
 	(BackupRecord_Phase)(0),   // 0: longshore.internal.BackupRecord.Phase
 	(CutRequest_Step)(0),      // 1: longshore.internal.CutRequest.Step
 	(*BackupRecord)(nil),      // 2: longshore.internal.BackupRecord
 	(*Standing)(nil),          // 3: longshore.internal.Standing
-	(*AddedPoint)(nil),        // 4: longshore.internal.AddedPoint
-	(*StepBackup)(nil),        // 5: longshore.internal.StepBackup
-	(*Piece)(nil),             // 6: longshore.internal.Piece
-	(*PieceTable)(nil),        // 7: longshore.internal.PieceTable
-	(*CutName)(nil),           // 8: longshore.internal.CutName
-	(*CutRequest)(nil),        // 9: longshore.internal.CutRequest
-	(*WritePosition)(nil),     // 10: longshore.internal.WritePosition
-	(*NodePosition)(nil),      // 11: longshore.internal.NodePosition
-	(*WrittenSpans)(nil),      // 12: longshore.internal.WrittenSpans
-	(*CutResponse)(nil),       // 13: longshore.internal.CutResponse
-	(*HeldPiece)(nil),         // 14: longshore.internal.HeldPiece
-	(*CopyRequest)(nil),       // 15: longshore.internal.CopyRequest
-	(*CopyOrder)(nil),         // 16: longshore.internal.CopyOrder
-	(*CopyResponse)(nil),      // 17: longshore.internal.CopyResponse
-	(*CopiedTable)(nil),       // 18: longshore.internal.CopiedTable
-	(*CopiedFile)(nil),        // 19: longshore.internal.CopiedFile
-	(*StepBackup_Taken)(nil),  // 20: longshore.internal.StepBackup.Taken
-	(*StepBackup_Commit)(nil), // 21: longshore.internal.StepBackup.Commit
-	nil,                       // 22: longshore.internal.StepBackup.Taken.PositionsEntry
-	nil,                       // 23: longshore.internal.CutRequest.MarkedEntry
-	nil,                       // 24: longshore.internal.CutResponse.IndexesEntry
-	nil,                       // 25: longshore.internal.CutResponse.MarkedEntry
-	(*api.BackupRequest)(nil), // 26: longshore.v1.BackupRequest
-	(*api.Traffic)(nil),       // 27: longshore.v1.Traffic
-	(*Totals)(nil),            // 28: longshore.internal.Totals
-	(*File)(nil),              // 29: longshore.internal.File
+	(*HistoryPosition)(nil),   // 4: longshore.internal.HistoryPosition
+	(*AddedPoint)(nil),        // 5: longshore.internal.AddedPoint
+	(*StepBackup)(nil),        // 6: longshore.internal.StepBackup
+	(*Piece)(nil),             // 7: longshore.internal.Piece
+	(*PieceTable)(nil),        // 8: longshore.internal.PieceTable
+	(*CutName)(nil),           // 9: longshore.internal.CutName
+	(*CutRequest)(nil),        // 10: longshore.internal.CutRequest
+	(*WritePosition)(nil),     // 11: longshore.internal.WritePosition
+	(*NodePosition)(nil),      // 12: longshore.internal.NodePosition
+	(*WrittenSpans)(nil),      // 13: longshore.internal.WrittenSpans
+	(*CutResponse)(nil),       // 14: longshore.internal.CutResponse
+	(*HeldPiece)(nil),         // 15: longshore.internal.HeldPiece
+	(*CopyRequest)(nil),       // 16: longshore.internal.CopyRequest
+	(*CopyOrder)(nil),         // 17: longshore.internal.CopyOrder
+	(*CopyResponse)(nil),      // 18: longshore.internal.CopyResponse
+	(*CopiedTable)(nil),       // 19: longshore.internal.CopiedTable
+	(*CopiedFile)(nil),        // 20: longshore.internal.CopiedFile
+	(*StepBackup_Taken)(nil),  // 21: longshore.internal.StepBackup.Taken
+	(*StepBackup_Commit)(nil), // 22: longshore.internal.StepBackup.Commit
+	nil,                       // 23: longshore.internal.StepBackup.Taken.PositionsEntry
+	nil,                       // 24: longshore.internal.CutRequest.MarkedEntry
+	nil,                       // 25: longshore.internal.CutResponse.IndexesEntry
+	nil,                       // 26: longshore.internal.CutResponse.MarkedEntry
+	(*api.BackupRequest)(nil), // 27: longshore.v1.BackupRequest
+	(*api.Traffic)(nil),       // 28: longshore.v1.Traffic
+	(*Totals)(nil),            // 29: longshore.internal.Totals
+	(*File)(nil),              // 30: longshore.internal.File
 }
 var file_internal_pb_backup_proto_depIdxs = []int32{
-	26, // 0: longshore.internal.BackupRecord.request:type_name -> longshore.v1.BackupRequest
+	27, // 0: longshore.internal.BackupRecord.request:type_name -> longshore.v1.BackupRequest
 	0,  // 1: longshore.internal.BackupRecord.phase:type_name -> longshore.internal.BackupRecord.Phase
 	3,  // 2: longshore.internal.BackupRecord.standing:type_name -> longshore.internal.Standing
-	4,  // 3: longshore.internal.Standing.newest:type_name -> longshore.internal.AddedPoint
-	4,  // 4: longshore.internal.Standing.whole:type_name -> longshore.internal.AddedPoint
-	4,  // 5: longshore.internal.Standing.full:type_name -> longshore.internal.AddedPoint
-	20, // 6: longshore.internal.StepBackup.taken:type_name -> longshore.internal.StepBackup.Taken
-	21, // 7: longshore.internal.StepBackup.commit:type_name -> longshore.internal.StepBackup.Commit
-	7,  // 8: longshore.internal.Piece.tables:type_name -> longshore.internal.PieceTable
+	5,  // 3: longshore.internal.Standing.newest:type_name -> longshore.internal.AddedPoint
+	5,  // 4: longshore.internal.Standing.whole:type_name -> longshore.internal.AddedPoint
+	5,  // 5: longshore.internal.Standing.full:type_name -> longshore.internal.AddedPoint
+	21, // 6: longshore.internal.StepBackup.taken:type_name -> longshore.internal.StepBackup.Taken
+	22, // 7: longshore.internal.StepBackup.commit:type_name -> longshore.internal.StepBackup.Commit
+	8,  // 8: longshore.internal.Piece.tables:type_name -> longshore.internal.PieceTable
 	1,  // 9: longshore.internal.CutRequest.step:type_name -> longshore.internal.CutRequest.Step
-	6,  // 10: longshore.internal.CutRequest.piece:type_name -> longshore.internal.Piece
-	10, // 11: longshore.internal.CutRequest.since:type_name -> longshore.internal.WritePosition
-	23, // 12: longshore.internal.CutRequest.marked:type_name -> longshore.internal.CutRequest.MarkedEntry
-	10, // 13: longshore.internal.NodePosition.position:type_name -> longshore.internal.WritePosition
-	10, // 14: longshore.internal.WrittenSpans.end:type_name -> longshore.internal.WritePosition
-	12, // 15: longshore.internal.CutResponse.written:type_name -> longshore.internal.WrittenSpans
-	24, // 16: longshore.internal.CutResponse.indexes:type_name -> longshore.internal.CutResponse.IndexesEntry
-	25, // 17: longshore.internal.CutResponse.marked:type_name -> longshore.internal.CutResponse.MarkedEntry
-	6,  // 18: longshore.internal.HeldPiece.piece:type_name -> longshore.internal.Piece
-	16, // 19: longshore.internal.CopyRequest.order:type_name -> longshore.internal.CopyOrder
-	18, // 20: longshore.internal.CopyRequest.earlier:type_name -> longshore.internal.CopiedTable
-	10, // 21: longshore.internal.CopyOrder.since:type_name -> longshore.internal.WritePosition
-	27, // 22: longshore.internal.CopyResponse.traffic:type_name -> longshore.v1.Traffic
-	18, // 23: longshore.internal.CopyResponse.tables:type_name -> longshore.internal.CopiedTable
-	28, // 24: longshore.internal.CopiedTable.totals:type_name -> longshore.internal.Totals
-	19, // 25: longshore.internal.CopiedTable.files:type_name -> longshore.internal.CopiedFile
-	29, // 26: longshore.internal.CopiedFile.file:type_name -> longshore.internal.File
-	28, // 27: longshore.internal.CopiedFile.totals:type_name -> longshore.internal.Totals
-	22, // 28: longshore.internal.StepBackup.Taken.positions:type_name -> longshore.internal.StepBackup.Taken.PositionsEntry
-	28, // 29: longshore.internal.StepBackup.Commit.totals:type_name -> longshore.internal.Totals
-	27, // 30: longshore.internal.StepBackup.Commit.traffic:type_name -> longshore.v1.Traffic
-	11, // 31: longshore.internal.StepBackup.Taken.PositionsEntry.value:type_name -> longshore.internal.NodePosition
-	9,  // 32: longshore.internal.Backups.Cut:input_type -> longshore.internal.CutRequest
-	10, // 33: longshore.internal.Backups.Written:input_type -> longshore.internal.WritePosition
-	8,  // 34: longshore.internal.Backups.Pieces:input_type -> longshore.internal.CutName
-	15, // 35: longshore.internal.Backups.Copy:input_type -> longshore.internal.CopyRequest
-	8,  // 36: longshore.internal.Backups.Release:input_type -> longshore.internal.CutName
-	13, // 37: longshore.internal.Backups.Cut:output_type -> longshore.internal.CutResponse
-	12, // 38: longshore.internal.Backups.Written:output_type -> longshore.internal.WrittenSpans
-	14, // 39: longshore.internal.Backups.Pieces:output_type -> longshore.internal.HeldPiece
-	17, // 40: longshore.internal.Backups.Copy:output_type -> longshore.internal.CopyResponse
-	13, // 41: longshore.internal.Backups.Release:output_type -> longshore.internal.CutResponse
+	7,  // 10: longshore.internal.CutRequest.piece:type_name -> longshore.internal.Piece
+	11, // 11: longshore.internal.CutRequest.since:type_name -> longshore.internal.WritePosition
+	24, // 12: longshore.internal.CutRequest.marked:type_name -> longshore.internal.CutRequest.MarkedEntry
+	11, // 13: longshore.internal.NodePosition.position:type_name -> longshore.internal.WritePosition
+	11, // 14: longshore.internal.WrittenSpans.end:type_name -> longshore.internal.WritePosition
+	13, // 15: longshore.internal.CutResponse.written:type_name -> longshore.internal.WrittenSpans
+	25, // 16: longshore.internal.CutResponse.indexes:type_name -> longshore.internal.CutResponse.IndexesEntry
+	26, // 17: longshore.internal.CutResponse.marked:type_name -> longshore.internal.CutResponse.MarkedEntry
+	7,  // 18: longshore.internal.HeldPiece.piece:type_name -> longshore.internal.Piece
+	17, // 19: longshore.internal.CopyRequest.order:type_name -> longshore.internal.CopyOrder
+	19, // 20: longshore.internal.CopyRequest.earlier:type_name -> longshore.internal.CopiedTable
+	11, // 21: longshore.internal.CopyOrder.since:type_name -> longshore.internal.WritePosition
+	28, // 22: longshore.internal.CopyResponse.traffic:type_name -> longshore.v1.Traffic
+	19, // 23: longshore.internal.CopyResponse.tables:type_name -> longshore.internal.CopiedTable
+	29, // 24: longshore.internal.CopiedTable.totals:type_name -> longshore.internal.Totals
+	20, // 25: longshore.internal.CopiedTable.files:type_name -> longshore.internal.CopiedFile
+	30, // 26: longshore.internal.CopiedFile.file:type_name -> longshore.internal.File
+	29, // 27: longshore.internal.CopiedFile.totals:type_name -> longshore.internal.Totals
+	23, // 28: longshore.internal.StepBackup.Taken.positions:type_name -> longshore.internal.StepBackup.Taken.PositionsEntry
+	29, // 29: longshore.internal.StepBackup.Commit.totals:type_name -> longshore.internal.Totals
+	28, // 30: longshore.internal.StepBackup.Commit.traffic:type_name -> longshore.v1.Traffic
+	12, // 31: longshore.internal.StepBackup.Taken.PositionsEntry.value:type_name -> longshore.internal.NodePosition
+	10, // 32: longshore.internal.Backups.Cut:input_type -> longshore.internal.CutRequest
+	11, // 33: longshore.internal.Backups.Written:input_type -> longshore.internal.WritePosition
+	9,  // 34: longshore.internal.Backups.Pieces:input_type -> longshore.internal.CutName
+	16, // 35: longshore.internal.Backups.Copy:input_type -> longshore.internal.CopyRequest
+	9,  // 36: longshore.internal.Backups.Release:input_type -> longshore.internal.CutName
+	14, // 37: longshore.internal.Backups.Cut:output_type -> longshore.internal.CutResponse
+	13, // 38: longshore.internal.Backups.Written:output_type -> longshore.internal.WrittenSpans
+	15, // 39: longshore.internal.Backups.Pieces:output_type -> longshore.internal.HeldPiece
+	18, // 40: longshore.internal.Backups.Copy:output_type -> longshore.internal.CopyResponse
+	14, // 41: longshore.internal.Backups.Release:output_type -> longshore.internal.CutResponse
 	37, // [37:42] is the sub-list for method output_type
 	32, // [32:37] is the sub-list for method input_type
 	32, // [32:32] is the sub-list for extension type_name
@@ -2326,7 +2383,7 @@ func file_internal_pb_backup_proto_init() {
 	}
 	file_internal_pb_cluster_proto_init()
 	file_internal_pb_shard_proto_init()
-	file_internal_pb_backup_proto_msgTypes[3].OneofWrappers = []any{
+	file_internal_pb_backup_proto_msgTypes[4].OneofWrappers = []any{
 		(*StepBackup_Begin)(nil),
 		(*StepBackup_Taken_)(nil),
 		(*StepBackup_Abandon)(nil),
@@ -2343,7 +2400,7 @@ func file_internal_pb_backup_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_pb_backup_proto_rawDesc), len(file_internal_pb_backup_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   24,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

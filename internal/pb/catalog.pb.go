@@ -467,6 +467,8 @@ type Header struct {
 	Revocations []*api.Revocation `protobuf:"bytes,510,rep,name=revocations,proto3" json:"revocations,omitempty"`
 	// Identify the commands of forgotten jobs that replaced tables: see catalog/repeats.go.
 	ReplacementMarks []uint64 `protobuf:"fixed64,590,rep,packed,name=replacement_marks,json=replacementMarks,proto3" json:"replacement_marks,omitempty"`
+	// The last entry of each term that the cluster has begun in a repository's history. The one that grew last is at the end.
+	Histories []*HistoryPosition `protobuf:"bytes,600,rep,name=histories,proto3" json:"histories,omitempty"`
 	// The disks of removed nodes whose names have been taken again.
 	RemovedDisks []uint64 `protobuf:"fixed64,70,rep,packed,name=removed_disks,json=removedDisks,proto3" json:"removed_disks,omitempty"`
 	// The first claims of a job that is about to open. They reserve nothing yet.
@@ -674,6 +676,13 @@ func (x *Header) GetRevocations() []*api.Revocation {
 func (x *Header) GetReplacementMarks() []uint64 {
 	if x != nil {
 		return x.ReplacementMarks
+	}
+	return nil
+}
+
+func (x *Header) GetHistories() []*HistoryPosition {
+	if x != nil {
+		return x.Histories
 	}
 	return nil
 }
@@ -2221,6 +2230,7 @@ type Command struct {
 	//	*Command_BeginSwaps
 	//	*Command_OpenBackup
 	//	*Command_StepBackup
+	//	*Command_RecordHistory
 	//	*Command_RequireVersion
 	//	*Command_UseVersion
 	Kind          isCommand_Kind `protobuf_oneof:"kind"`
@@ -2742,6 +2752,15 @@ func (x *Command) GetStepBackup() *StepBackup {
 	return nil
 }
 
+func (x *Command) GetRecordHistory() *HistoryPosition {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_RecordHistory); ok {
+			return x.RecordHistory
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetRequireVersion() uint32 {
 	if x != nil {
 		if x, ok := x.Kind.(*Command_RequireVersion); ok {
@@ -2989,6 +3008,11 @@ type Command_StepBackup struct {
 	StepBackup *StepBackup `protobuf:"bytes,51,opt,name=step_backup,json=stepBackup,proto3,oneof"`
 }
 
+type Command_RecordHistory struct {
+	// Comes before the entry at this position is stored in a repository.
+	RecordHistory *HistoryPosition `protobuf:"bytes,600,opt,name=record_history,json=recordHistory,proto3,oneof"`
+}
+
 type Command_RequireVersion struct {
 	// The two steps of finishing an upgrade. They raise the header's `required_version` and its `version`.
 	RequireVersion uint32 `protobuf:"varint,150,opt,name=require_version,json=requireVersion,proto3,oneof"`
@@ -3103,6 +3127,8 @@ func (*Command_BeginSwaps) isCommand_Kind() {}
 func (*Command_OpenBackup) isCommand_Kind() {}
 
 func (*Command_StepBackup) isCommand_Kind() {}
+
+func (*Command_RecordHistory) isCommand_Kind() {}
 
 func (*Command_RequireVersion) isCommand_Kind() {}
 
@@ -5234,8 +5260,7 @@ const file_internal_pb_catalog_proto_rawDesc = "" +
 	"\n" +
 	"unreported\x18\v \x01(\v2\x1e.longshore.internal.UnreportedH\x00R\n" +
 	"unreportedB\x06\n" +
-	"\x04kind\"\xc3\n" +
-	"\n" +
+	"\x04kind\"\x87\v\n" +
 	"\x06Header\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x19\n" +
 	"\alineage\x18\xb4\x01 \x01(\x06R\alineage\x12/\n" +
@@ -5263,7 +5288,8 @@ const file_internal_pb_catalog_proto_rawDesc = "" +
 	"\flast_rebuild\x18\x16 \x01(\x04R\vlastRebuild\x12!\n" +
 	"\frepair_limit\x18( \x01(\x03R\vrepairLimit\x12;\n" +
 	"\vrevocations\x18\xfe\x03 \x03(\v2\x18.longshore.v1.RevocationR\vrevocations\x12,\n" +
-	"\x11replacement_marks\x18\xce\x04 \x03(\x06R\x10replacementMarks\x12#\n" +
+	"\x11replacement_marks\x18\xce\x04 \x03(\x06R\x10replacementMarks\x12B\n" +
+	"\thistories\x18\xd8\x04 \x03(\v2#.longshore.internal.HistoryPositionR\thistories\x12#\n" +
 	"\rremoved_disks\x18F \x03(\x06R\fremovedDisks\x12#\n" +
 	"\rstaged_claims\x18G \x03(\x06R\fstagedClaims\x125\n" +
 	"\aunknown\x18P \x03(\v2\x1b.longshore.internal.KeySpanR\aunknown\x12;\n" +
@@ -5452,7 +5478,7 @@ const file_internal_pb_catalog_proto_rawDesc = "" +
 	"\x04Term\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1a\n" +
 	"\bprevious\x18\x02 \x01(\x04R\bprevious\x12\x14\n" +
-	"\x05first\x18\x03 \x01(\x04R\x05first\"\x82\x19\n" +
+	"\x05first\x18\x03 \x01(\x04R\x05first\"\xd1\x19\n" +
 	"\aCommand\x12\x16\n" +
 	"\x05found\x18\x01 \x01(\x06H\x00R\x05found\x12<\n" +
 	"\bregister\x18\x02 \x01(\v2\x1e.longshore.internal.NodeRecordH\x00R\bregister\x12H\n" +
@@ -5523,7 +5549,8 @@ const file_internal_pb_catalog_proto_rawDesc = "" +
 	"\vopen_backup\x182 \x01(\v2\x1d.longshore.internal.JobRecordH\x00R\n" +
 	"openBackup\x12A\n" +
 	"\vstep_backup\x183 \x01(\v2\x1e.longshore.internal.StepBackupH\x00R\n" +
-	"stepBackup\x12*\n" +
+	"stepBackup\x12M\n" +
+	"\x0erecord_history\x18\xd8\x04 \x01(\v2#.longshore.internal.HistoryPositionH\x00R\rrecordHistory\x12*\n" +
 	"\x0frequire_version\x18\x96\x01 \x01(\rH\x00R\x0erequireVersion\x12\"\n" +
 	"\vuse_version\x18\x97\x01 \x01(\rH\x00R\n" +
 	"useVersionB\x06\n" +
@@ -5765,29 +5792,30 @@ var file_internal_pb_catalog_proto_goTypes = []any{
 	(*Shard)(nil),                     // 53: longshore.internal.Shard
 	(*Fork)(nil),                      // 54: longshore.internal.Fork
 	(*api.Revocation)(nil),            // 55: longshore.v1.Revocation
-	(*KeySpan)(nil),                   // 56: longshore.internal.KeySpan
-	(*ShardSet)(nil),                  // 57: longshore.internal.ShardSet
-	(*Totals)(nil),                    // 58: longshore.internal.Totals
-	(api.Reason)(0),                   // 59: longshore.v1.Reason
-	(*api.Versions)(nil),              // 60: longshore.v1.Versions
-	(*GroupSpan)(nil),                 // 61: longshore.internal.GroupSpan
-	(api.Preference)(0),               // 62: longshore.v1.Preference
-	(*api.RestoreRequest)(nil),        // 63: longshore.v1.RestoreRequest
-	(*api.Moves)(nil),                 // 64: longshore.v1.Moves
-	(*api.Traffic)(nil),               // 65: longshore.v1.Traffic
-	(*api.Selection)(nil),             // 66: longshore.v1.Selection
-	(*api.Rank)(nil),                  // 67: longshore.v1.Rank
-	(*BackupRecord)(nil),              // 68: longshore.internal.BackupRecord
-	(*api.MissingTables)(nil),         // 69: longshore.v1.MissingTables
-	(*api.Balance)(nil),               // 70: longshore.v1.Balance
-	(*Copy)(nil),                      // 71: longshore.internal.Copy
-	(*RevocationList)(nil),            // 72: longshore.internal.RevocationList
-	(*StepBackup)(nil),                // 73: longshore.internal.StepBackup
-	(*Content)(nil),                   // 74: longshore.internal.Content
-	(*Replica)(nil),                   // 75: longshore.internal.Replica
-	(api.ControlJobRequest_Action)(0), // 76: longshore.v1.ControlJobRequest.Action
-	(Urgency)(0),                      // 77: longshore.internal.Urgency
-	(*api.ChangeTableRequest)(nil),    // 78: longshore.v1.ChangeTableRequest
+	(*HistoryPosition)(nil),           // 56: longshore.internal.HistoryPosition
+	(*KeySpan)(nil),                   // 57: longshore.internal.KeySpan
+	(*ShardSet)(nil),                  // 58: longshore.internal.ShardSet
+	(*Totals)(nil),                    // 59: longshore.internal.Totals
+	(api.Reason)(0),                   // 60: longshore.v1.Reason
+	(*api.Versions)(nil),              // 61: longshore.v1.Versions
+	(*GroupSpan)(nil),                 // 62: longshore.internal.GroupSpan
+	(api.Preference)(0),               // 63: longshore.v1.Preference
+	(*api.RestoreRequest)(nil),        // 64: longshore.v1.RestoreRequest
+	(*api.Moves)(nil),                 // 65: longshore.v1.Moves
+	(*api.Traffic)(nil),               // 66: longshore.v1.Traffic
+	(*api.Selection)(nil),             // 67: longshore.v1.Selection
+	(*api.Rank)(nil),                  // 68: longshore.v1.Rank
+	(*BackupRecord)(nil),              // 69: longshore.internal.BackupRecord
+	(*api.MissingTables)(nil),         // 70: longshore.v1.MissingTables
+	(*api.Balance)(nil),               // 71: longshore.v1.Balance
+	(*Copy)(nil),                      // 72: longshore.internal.Copy
+	(*RevocationList)(nil),            // 73: longshore.internal.RevocationList
+	(*StepBackup)(nil),                // 74: longshore.internal.StepBackup
+	(*Content)(nil),                   // 75: longshore.internal.Content
+	(*Replica)(nil),                   // 76: longshore.internal.Replica
+	(api.ControlJobRequest_Action)(0), // 77: longshore.v1.ControlJobRequest.Action
+	(Urgency)(0),                      // 78: longshore.internal.Urgency
+	(*api.ChangeTableRequest)(nil),    // 79: longshore.v1.ChangeTableRequest
 }
 var file_internal_pb_catalog_proto_depIdxs = []int32{
 	5,   // 0: longshore.internal.Record.header:type_name -> longshore.internal.Header
@@ -5801,114 +5829,116 @@ var file_internal_pb_catalog_proto_depIdxs = []int32{
 	16,  // 8: longshore.internal.Header.terms:type_name -> longshore.internal.Term
 	8,   // 9: longshore.internal.Header.answers:type_name -> longshore.internal.Answer
 	55,  // 10: longshore.internal.Header.revocations:type_name -> longshore.v1.Revocation
-	56,  // 11: longshore.internal.Header.unknown:type_name -> longshore.internal.KeySpan
-	7,   // 12: longshore.internal.Header.dismissed:type_name -> longshore.internal.Dismissed
-	56,  // 13: longshore.internal.Header.untraced:type_name -> longshore.internal.KeySpan
-	56,  // 14: longshore.internal.Header.passed_over:type_name -> longshore.internal.KeySpan
-	57,  // 15: longshore.internal.Header.published:type_name -> longshore.internal.ShardSet
-	58,  // 16: longshore.internal.Unreported.verified:type_name -> longshore.internal.Totals
-	9,   // 17: longshore.internal.Answer.refusal:type_name -> longshore.internal.Refusal
-	59,  // 18: longshore.internal.Refusal.reason:type_name -> longshore.v1.Reason
-	0,   // 19: longshore.internal.NodeRecord.state:type_name -> longshore.internal.NodeRecord.State
-	60,  // 20: longshore.internal.NodeRecord.versions:type_name -> longshore.v1.Versions
-	1,   // 21: longshore.internal.TableRecord.state:type_name -> longshore.internal.TableRecord.State
-	61,  // 22: longshore.internal.TableRecord.swap:type_name -> longshore.internal.GroupSpan
-	58,  // 23: longshore.internal.TableRecord.read_back:type_name -> longshore.internal.Totals
-	2,   // 24: longshore.internal.JobRecord.state:type_name -> longshore.internal.JobRecord.State
-	62,  // 25: longshore.internal.JobRecord.prefer:type_name -> longshore.v1.Preference
-	63,  // 26: longshore.internal.JobRecord.request:type_name -> longshore.v1.RestoreRequest
-	64,  // 27: longshore.internal.JobRecord.moves:type_name -> longshore.v1.Moves
-	58,  // 28: longshore.internal.JobRecord.verified:type_name -> longshore.internal.Totals
-	65,  // 29: longshore.internal.JobRecord.traffic:type_name -> longshore.v1.Traffic
-	14,  // 30: longshore.internal.JobRecord.outcome:type_name -> longshore.internal.Outcome
-	66,  // 31: longshore.internal.JobRecord.selection:type_name -> longshore.v1.Selection
-	67,  // 32: longshore.internal.JobRecord.ranks:type_name -> longshore.v1.Rank
-	68,  // 33: longshore.internal.JobRecord.backup:type_name -> longshore.internal.BackupRecord
-	69,  // 34: longshore.internal.JobRecord.backup_lacks:type_name -> longshore.v1.MissingTables
-	13,  // 35: longshore.internal.JobRecord.cancelling:type_name -> longshore.internal.Cancelling
-	65,  // 36: longshore.internal.Outcome.traffic:type_name -> longshore.v1.Traffic
-	70,  // 37: longshore.internal.Outcome.balance:type_name -> longshore.v1.Balance
-	17,  // 38: longshore.internal.Batch.commands:type_name -> longshore.internal.Command
-	10,  // 39: longshore.internal.Command.register:type_name -> longshore.internal.NodeRecord
-	23,  // 40: longshore.internal.Command.set_node_state:type_name -> longshore.internal.SetNodeState
-	18,  // 41: longshore.internal.Command.begin_lineage:type_name -> longshore.internal.BeginLineage
-	20,  // 42: longshore.internal.Command.begin_survey:type_name -> longshore.internal.BeginSurvey
-	71,  // 43: longshore.internal.Command.adopt:type_name -> longshore.internal.Copy
-	49,  // 44: longshore.internal.Command.split_unconfirmed:type_name -> longshore.internal.BeginSplit
-	26,  // 45: longshore.internal.Command.stage_claims:type_name -> longshore.internal.StageClaims
-	25,  // 46: longshore.internal.Command.open_job:type_name -> longshore.internal.OpenJob
-	27,  // 47: longshore.internal.Command.add_tables:type_name -> longshore.internal.AddTables
-	28,  // 48: longshore.internal.Command.add_shards:type_name -> longshore.internal.AddShards
-	30,  // 49: longshore.internal.Command.seal:type_name -> longshore.internal.Seal
-	31,  // 50: longshore.internal.Command.exclude:type_name -> longshore.internal.Exclude
-	32,  // 51: longshore.internal.Command.publish:type_name -> longshore.internal.Publish
-	35,  // 52: longshore.internal.Command.rebuild:type_name -> longshore.internal.Rebuild
-	36,  // 53: longshore.internal.Command.retry:type_name -> longshore.internal.Retry
-	37,  // 54: longshore.internal.Command.control_job:type_name -> longshore.internal.ControlJob
-	39,  // 55: longshore.internal.Command.finish_job:type_name -> longshore.internal.FinishJob
-	40,  // 56: longshore.internal.Command.exempt:type_name -> longshore.internal.Exempt
-	41,  // 57: longshore.internal.Command.prioritize:type_name -> longshore.internal.Prioritize
-	38,  // 58: longshore.internal.Command.add_locations:type_name -> longshore.internal.AddLocations
-	24,  // 59: longshore.internal.Command.maintain:type_name -> longshore.internal.Maintain
-	72,  // 60: longshore.internal.Command.revoke:type_name -> longshore.internal.RevocationList
-	19,  // 61: longshore.internal.Command.settle_fences:type_name -> longshore.internal.ShardAt
-	42,  // 62: longshore.internal.Command.move:type_name -> longshore.internal.Move
-	47,  // 63: longshore.internal.Command.lead:type_name -> longshore.internal.Lead
-	48,  // 64: longshore.internal.Command.settle:type_name -> longshore.internal.Settle
-	49,  // 65: longshore.internal.Command.begin_split:type_name -> longshore.internal.BeginSplit
-	50,  // 66: longshore.internal.Command.begin_merge:type_name -> longshore.internal.BeginMerge
-	19,  // 67: longshore.internal.Command.commit_merge:type_name -> longshore.internal.ShardAt
-	19,  // 68: longshore.internal.Command.abort_merge:type_name -> longshore.internal.ShardAt
-	19,  // 69: longshore.internal.Command.revoke_merge:type_name -> longshore.internal.ShardAt
-	19,  // 70: longshore.internal.Command.waive:type_name -> longshore.internal.ShardAt
-	19,  // 71: longshore.internal.Command.end_waiver:type_name -> longshore.internal.ShardAt
-	43,  // 72: longshore.internal.Command.abandon:type_name -> longshore.internal.Abandon
-	22,  // 73: longshore.internal.Command.set_end:type_name -> longshore.internal.SetEnd
-	44,  // 74: longshore.internal.Command.salvage:type_name -> longshore.internal.Salvage
-	21,  // 75: longshore.internal.Command.fit_survivor:type_name -> longshore.internal.FitSurvivor
-	45,  // 76: longshore.internal.Command.update_late:type_name -> longshore.internal.UpdateLate
-	46,  // 77: longshore.internal.Command.exchange_late:type_name -> longshore.internal.ExchangeLate
-	51,  // 78: longshore.internal.Command.change_table:type_name -> longshore.internal.ChangeTable
-	9,   // 79: longshore.internal.Command.refuse:type_name -> longshore.internal.Refusal
-	33,  // 80: longshore.internal.Command.report_tables:type_name -> longshore.internal.ReportTables
-	34,  // 81: longshore.internal.Command.begin_swaps:type_name -> longshore.internal.BeginSwaps
-	12,  // 82: longshore.internal.Command.open_backup:type_name -> longshore.internal.JobRecord
-	73,  // 83: longshore.internal.Command.step_backup:type_name -> longshore.internal.StepBackup
-	19,  // 84: longshore.internal.FitSurvivor.at:type_name -> longshore.internal.ShardAt
-	19,  // 85: longshore.internal.FitSurvivor.neighbours:type_name -> longshore.internal.ShardAt
-	19,  // 86: longshore.internal.SetEnd.at:type_name -> longshore.internal.ShardAt
-	0,   // 87: longshore.internal.SetNodeState.state:type_name -> longshore.internal.NodeRecord.State
-	12,  // 88: longshore.internal.OpenJob.job:type_name -> longshore.internal.JobRecord
-	11,  // 89: longshore.internal.AddTables.tables:type_name -> longshore.internal.TableRecord
-	29,  // 90: longshore.internal.AddShards.shards:type_name -> longshore.internal.NewShard
-	74,  // 91: longshore.internal.NewShard.content:type_name -> longshore.internal.Content
-	75,  // 92: longshore.internal.Seal.replicas:type_name -> longshore.internal.Replica
-	58,  // 93: longshore.internal.Seal.read_back:type_name -> longshore.internal.Totals
-	65,  // 94: longshore.internal.Seal.traffic:type_name -> longshore.v1.Traffic
-	52,  // 95: longshore.internal.Exclude.reasons:type_name -> longshore.internal.Exclude.ReasonsEntry
-	19,  // 96: longshore.internal.Publish.shards:type_name -> longshore.internal.ShardAt
-	61,  // 97: longshore.internal.BeginSwaps.groups:type_name -> longshore.internal.GroupSpan
-	19,  // 98: longshore.internal.Rebuild.at:type_name -> longshore.internal.ShardAt
-	76,  // 99: longshore.internal.ControlJob.action:type_name -> longshore.v1.ControlJobRequest.Action
-	62,  // 100: longshore.internal.ControlJob.prefer:type_name -> longshore.v1.Preference
-	14,  // 101: longshore.internal.FinishJob.outcome:type_name -> longshore.internal.Outcome
-	67,  // 102: longshore.internal.Prioritize.ranks:type_name -> longshore.v1.Rank
-	19,  // 103: longshore.internal.Move.at:type_name -> longshore.internal.ShardAt
-	3,   // 104: longshore.internal.Move.cause:type_name -> longshore.internal.Move.Cause
-	19,  // 105: longshore.internal.Abandon.at:type_name -> longshore.internal.ShardAt
-	19,  // 106: longshore.internal.Salvage.at:type_name -> longshore.internal.ShardAt
-	77,  // 107: longshore.internal.UpdateLate.urgency:type_name -> longshore.internal.Urgency
-	19,  // 108: longshore.internal.ExchangeLate.at:type_name -> longshore.internal.ShardAt
-	19,  // 109: longshore.internal.Settle.at:type_name -> longshore.internal.ShardAt
-	19,  // 110: longshore.internal.BeginSplit.at:type_name -> longshore.internal.ShardAt
-	19,  // 111: longshore.internal.BeginMerge.left:type_name -> longshore.internal.ShardAt
-	19,  // 112: longshore.internal.BeginMerge.right:type_name -> longshore.internal.ShardAt
-	78,  // 113: longshore.internal.ChangeTable.request:type_name -> longshore.v1.ChangeTableRequest
-	114, // [114:114] is the sub-list for method output_type
-	114, // [114:114] is the sub-list for method input_type
-	114, // [114:114] is the sub-list for extension type_name
-	114, // [114:114] is the sub-list for extension extendee
-	0,   // [0:114] is the sub-list for field type_name
+	56,  // 11: longshore.internal.Header.histories:type_name -> longshore.internal.HistoryPosition
+	57,  // 12: longshore.internal.Header.unknown:type_name -> longshore.internal.KeySpan
+	7,   // 13: longshore.internal.Header.dismissed:type_name -> longshore.internal.Dismissed
+	57,  // 14: longshore.internal.Header.untraced:type_name -> longshore.internal.KeySpan
+	57,  // 15: longshore.internal.Header.passed_over:type_name -> longshore.internal.KeySpan
+	58,  // 16: longshore.internal.Header.published:type_name -> longshore.internal.ShardSet
+	59,  // 17: longshore.internal.Unreported.verified:type_name -> longshore.internal.Totals
+	9,   // 18: longshore.internal.Answer.refusal:type_name -> longshore.internal.Refusal
+	60,  // 19: longshore.internal.Refusal.reason:type_name -> longshore.v1.Reason
+	0,   // 20: longshore.internal.NodeRecord.state:type_name -> longshore.internal.NodeRecord.State
+	61,  // 21: longshore.internal.NodeRecord.versions:type_name -> longshore.v1.Versions
+	1,   // 22: longshore.internal.TableRecord.state:type_name -> longshore.internal.TableRecord.State
+	62,  // 23: longshore.internal.TableRecord.swap:type_name -> longshore.internal.GroupSpan
+	59,  // 24: longshore.internal.TableRecord.read_back:type_name -> longshore.internal.Totals
+	2,   // 25: longshore.internal.JobRecord.state:type_name -> longshore.internal.JobRecord.State
+	63,  // 26: longshore.internal.JobRecord.prefer:type_name -> longshore.v1.Preference
+	64,  // 27: longshore.internal.JobRecord.request:type_name -> longshore.v1.RestoreRequest
+	65,  // 28: longshore.internal.JobRecord.moves:type_name -> longshore.v1.Moves
+	59,  // 29: longshore.internal.JobRecord.verified:type_name -> longshore.internal.Totals
+	66,  // 30: longshore.internal.JobRecord.traffic:type_name -> longshore.v1.Traffic
+	14,  // 31: longshore.internal.JobRecord.outcome:type_name -> longshore.internal.Outcome
+	67,  // 32: longshore.internal.JobRecord.selection:type_name -> longshore.v1.Selection
+	68,  // 33: longshore.internal.JobRecord.ranks:type_name -> longshore.v1.Rank
+	69,  // 34: longshore.internal.JobRecord.backup:type_name -> longshore.internal.BackupRecord
+	70,  // 35: longshore.internal.JobRecord.backup_lacks:type_name -> longshore.v1.MissingTables
+	13,  // 36: longshore.internal.JobRecord.cancelling:type_name -> longshore.internal.Cancelling
+	66,  // 37: longshore.internal.Outcome.traffic:type_name -> longshore.v1.Traffic
+	71,  // 38: longshore.internal.Outcome.balance:type_name -> longshore.v1.Balance
+	17,  // 39: longshore.internal.Batch.commands:type_name -> longshore.internal.Command
+	10,  // 40: longshore.internal.Command.register:type_name -> longshore.internal.NodeRecord
+	23,  // 41: longshore.internal.Command.set_node_state:type_name -> longshore.internal.SetNodeState
+	18,  // 42: longshore.internal.Command.begin_lineage:type_name -> longshore.internal.BeginLineage
+	20,  // 43: longshore.internal.Command.begin_survey:type_name -> longshore.internal.BeginSurvey
+	72,  // 44: longshore.internal.Command.adopt:type_name -> longshore.internal.Copy
+	49,  // 45: longshore.internal.Command.split_unconfirmed:type_name -> longshore.internal.BeginSplit
+	26,  // 46: longshore.internal.Command.stage_claims:type_name -> longshore.internal.StageClaims
+	25,  // 47: longshore.internal.Command.open_job:type_name -> longshore.internal.OpenJob
+	27,  // 48: longshore.internal.Command.add_tables:type_name -> longshore.internal.AddTables
+	28,  // 49: longshore.internal.Command.add_shards:type_name -> longshore.internal.AddShards
+	30,  // 50: longshore.internal.Command.seal:type_name -> longshore.internal.Seal
+	31,  // 51: longshore.internal.Command.exclude:type_name -> longshore.internal.Exclude
+	32,  // 52: longshore.internal.Command.publish:type_name -> longshore.internal.Publish
+	35,  // 53: longshore.internal.Command.rebuild:type_name -> longshore.internal.Rebuild
+	36,  // 54: longshore.internal.Command.retry:type_name -> longshore.internal.Retry
+	37,  // 55: longshore.internal.Command.control_job:type_name -> longshore.internal.ControlJob
+	39,  // 56: longshore.internal.Command.finish_job:type_name -> longshore.internal.FinishJob
+	40,  // 57: longshore.internal.Command.exempt:type_name -> longshore.internal.Exempt
+	41,  // 58: longshore.internal.Command.prioritize:type_name -> longshore.internal.Prioritize
+	38,  // 59: longshore.internal.Command.add_locations:type_name -> longshore.internal.AddLocations
+	24,  // 60: longshore.internal.Command.maintain:type_name -> longshore.internal.Maintain
+	73,  // 61: longshore.internal.Command.revoke:type_name -> longshore.internal.RevocationList
+	19,  // 62: longshore.internal.Command.settle_fences:type_name -> longshore.internal.ShardAt
+	42,  // 63: longshore.internal.Command.move:type_name -> longshore.internal.Move
+	47,  // 64: longshore.internal.Command.lead:type_name -> longshore.internal.Lead
+	48,  // 65: longshore.internal.Command.settle:type_name -> longshore.internal.Settle
+	49,  // 66: longshore.internal.Command.begin_split:type_name -> longshore.internal.BeginSplit
+	50,  // 67: longshore.internal.Command.begin_merge:type_name -> longshore.internal.BeginMerge
+	19,  // 68: longshore.internal.Command.commit_merge:type_name -> longshore.internal.ShardAt
+	19,  // 69: longshore.internal.Command.abort_merge:type_name -> longshore.internal.ShardAt
+	19,  // 70: longshore.internal.Command.revoke_merge:type_name -> longshore.internal.ShardAt
+	19,  // 71: longshore.internal.Command.waive:type_name -> longshore.internal.ShardAt
+	19,  // 72: longshore.internal.Command.end_waiver:type_name -> longshore.internal.ShardAt
+	43,  // 73: longshore.internal.Command.abandon:type_name -> longshore.internal.Abandon
+	22,  // 74: longshore.internal.Command.set_end:type_name -> longshore.internal.SetEnd
+	44,  // 75: longshore.internal.Command.salvage:type_name -> longshore.internal.Salvage
+	21,  // 76: longshore.internal.Command.fit_survivor:type_name -> longshore.internal.FitSurvivor
+	45,  // 77: longshore.internal.Command.update_late:type_name -> longshore.internal.UpdateLate
+	46,  // 78: longshore.internal.Command.exchange_late:type_name -> longshore.internal.ExchangeLate
+	51,  // 79: longshore.internal.Command.change_table:type_name -> longshore.internal.ChangeTable
+	9,   // 80: longshore.internal.Command.refuse:type_name -> longshore.internal.Refusal
+	33,  // 81: longshore.internal.Command.report_tables:type_name -> longshore.internal.ReportTables
+	34,  // 82: longshore.internal.Command.begin_swaps:type_name -> longshore.internal.BeginSwaps
+	12,  // 83: longshore.internal.Command.open_backup:type_name -> longshore.internal.JobRecord
+	74,  // 84: longshore.internal.Command.step_backup:type_name -> longshore.internal.StepBackup
+	56,  // 85: longshore.internal.Command.record_history:type_name -> longshore.internal.HistoryPosition
+	19,  // 86: longshore.internal.FitSurvivor.at:type_name -> longshore.internal.ShardAt
+	19,  // 87: longshore.internal.FitSurvivor.neighbours:type_name -> longshore.internal.ShardAt
+	19,  // 88: longshore.internal.SetEnd.at:type_name -> longshore.internal.ShardAt
+	0,   // 89: longshore.internal.SetNodeState.state:type_name -> longshore.internal.NodeRecord.State
+	12,  // 90: longshore.internal.OpenJob.job:type_name -> longshore.internal.JobRecord
+	11,  // 91: longshore.internal.AddTables.tables:type_name -> longshore.internal.TableRecord
+	29,  // 92: longshore.internal.AddShards.shards:type_name -> longshore.internal.NewShard
+	75,  // 93: longshore.internal.NewShard.content:type_name -> longshore.internal.Content
+	76,  // 94: longshore.internal.Seal.replicas:type_name -> longshore.internal.Replica
+	59,  // 95: longshore.internal.Seal.read_back:type_name -> longshore.internal.Totals
+	66,  // 96: longshore.internal.Seal.traffic:type_name -> longshore.v1.Traffic
+	52,  // 97: longshore.internal.Exclude.reasons:type_name -> longshore.internal.Exclude.ReasonsEntry
+	19,  // 98: longshore.internal.Publish.shards:type_name -> longshore.internal.ShardAt
+	62,  // 99: longshore.internal.BeginSwaps.groups:type_name -> longshore.internal.GroupSpan
+	19,  // 100: longshore.internal.Rebuild.at:type_name -> longshore.internal.ShardAt
+	77,  // 101: longshore.internal.ControlJob.action:type_name -> longshore.v1.ControlJobRequest.Action
+	63,  // 102: longshore.internal.ControlJob.prefer:type_name -> longshore.v1.Preference
+	14,  // 103: longshore.internal.FinishJob.outcome:type_name -> longshore.internal.Outcome
+	68,  // 104: longshore.internal.Prioritize.ranks:type_name -> longshore.v1.Rank
+	19,  // 105: longshore.internal.Move.at:type_name -> longshore.internal.ShardAt
+	3,   // 106: longshore.internal.Move.cause:type_name -> longshore.internal.Move.Cause
+	19,  // 107: longshore.internal.Abandon.at:type_name -> longshore.internal.ShardAt
+	19,  // 108: longshore.internal.Salvage.at:type_name -> longshore.internal.ShardAt
+	78,  // 109: longshore.internal.UpdateLate.urgency:type_name -> longshore.internal.Urgency
+	19,  // 110: longshore.internal.ExchangeLate.at:type_name -> longshore.internal.ShardAt
+	19,  // 111: longshore.internal.Settle.at:type_name -> longshore.internal.ShardAt
+	19,  // 112: longshore.internal.BeginSplit.at:type_name -> longshore.internal.ShardAt
+	19,  // 113: longshore.internal.BeginMerge.left:type_name -> longshore.internal.ShardAt
+	19,  // 114: longshore.internal.BeginMerge.right:type_name -> longshore.internal.ShardAt
+	79,  // 115: longshore.internal.ChangeTable.request:type_name -> longshore.v1.ChangeTableRequest
+	116, // [116:116] is the sub-list for method output_type
+	116, // [116:116] is the sub-list for method input_type
+	116, // [116:116] is the sub-list for extension type_name
+	116, // [116:116] is the sub-list for extension extendee
+	0,   // [0:116] is the sub-list for field type_name
 }
 
 func init() { file_internal_pb_catalog_proto_init() }
@@ -5983,6 +6013,7 @@ func file_internal_pb_catalog_proto_init() {
 		(*Command_BeginSwaps)(nil),
 		(*Command_OpenBackup)(nil),
 		(*Command_StepBackup)(nil),
+		(*Command_RecordHistory)(nil),
 		(*Command_RequireVersion)(nil),
 		(*Command_UseVersion)(nil),
 	}

@@ -10,6 +10,6 @@
 
 **Cost.** If the chosen point has patterns, every root is read, and one list of tables for each other selection.
 
-**Not fixed.** `inspect` and `plan` still take such a point, with a note. Partial points are chosen as before.
+The rule also covers partial points, and `plan`. `inspect` changes nothing, so it still shows such a point, with a note.
 
 **Test.** The end-to-end test in `points_test.go` that adds a point of the table `spare`.

@@ -6,10 +6,8 @@
 
 **Cause.** Every URL without the greatest id counted as a copy that lags, and a URL that was slow counted as having no newer point.
 
-**Fix.** Without `--point`, the newest points must be from one cluster, or the URL with the newer must also have the other. A URL that does not answer in time gets the restore refused.
+**Fix.** Without `--point`, one URL's [history](../restore/one-history.md) must have grown from all the others'. A URL that may have a newer point, but cannot show it, gets the restore refused. A first fix compared the clusters of the newest points, and so took two repositories of one cluster for copies.
 
 **Cost.** A restore beside a silent URL needs `--point`, which the refusal gives.
 
-**Not fixed.** Two repositories of one cluster still pass for copies, since a repository has no identity of its own.
-
-**Test.** `TestAMirrorOfAnotherRepositoryIsRefused`. The silent URL has no test yet.
+**Test.** `TestAMirrorOfAnotherRepositoryIsRefused`, and `choice_test.go` in `internal/plan/manifest`.

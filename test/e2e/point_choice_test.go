@@ -4,8 +4,6 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
-
-	"github.com/longshore-db/longshore/internal/base/knownbug"
 )
 
 func TestAMirrorOfAnotherRepositoryIsRefused(t *testing.T) {
@@ -47,6 +45,5 @@ func TestAnEmptyClusterWithOtherPatternsAddsNoPoint(t *testing.T) {
 	h.dir += "-new"
 	h.up(3)
 	h.run("table", "create", "heartbeat")
-	added := h.start("backup", "--repo", h.repo.url, "--exclude", "scratch/*")
-	knownbug.Expect(t, "An empty, lost or copied cluster can still add a repository's newest point", "was added", unless(added.status() != 0, "a point was added"))
+	h.fail("backup", "--repo", h.repo.url, "--exclude", "scratch/*").says("another cluster")
 }

@@ -284,6 +284,7 @@ func TestAPointStoresLittleAfterARenameOrARestore(t *testing.T) {
 	h.run("backup", "--repo", h.repo.url, "--tables", beside+"*")
 	h.run("inspect", h.repo.url).says("only the tables that match " + beside)
 	h.fail("restore", h.repo.url, "--prefix", "some/").says("lacks the tables")
+	h.fail("plan", h.repo.url, "--nodes", "3").says("lacks the tables")
 	all := h.list()
 	h.run("restore", h.repo.url, "--prefix", "some/", "--point", all[len(all)-1].ID).says("only the tables that match " + beside)
 
@@ -407,7 +408,8 @@ func TestAClusterThatReturnsLeavesTheFilesThatLaterPointsShare(t *testing.T) {
 		return unless(!strings.Contains(first.job("j").Reason, "being deleted"), "the job is deleting")
 	})
 	first.run("job", "resume", "j")
-	first.wait("j")
+	first.fail("job", "wait", "j").says("taken the repository over")
+	first.run("backup", "--repo", h.repo.url, "--take-over")
 	h.run("inspect", h.repo.url, "--point", child.ID, "--check")
 }
 

@@ -137,8 +137,16 @@ func TestAReplacedClusterAddsNoMorePoints(t *testing.T) {
 	t.Cleanup(successor.stopCluster)
 	successor.up(3)
 	successor.restore(old.repo.url)
+	old.awaitPoint()
+	successor.fail("backup", "--repo", old.repo.url).says("another cluster", "--take-over") // as in a rehearsal
 
 	old.run("job", "pause", standingJob)
+	successor.eventually(func() error { // a point that had begun may still be added
+		successor.names++
+		successor.restore(old.repo.url, "--prefix", fmt.Sprint("try", successor.names, "/"))
+		c := successor.start("backup", "--repo", old.repo.url)
+		return unless(c.status() == 0, "%v", c)
+	})
 	successor.run(standing...)
 	successor.run("job", "pause", standingJob)
 	old.fail("backup", "--repo", old.repo.url).says("taken the repository over", "--take-over")
@@ -148,15 +156,15 @@ func TestAReplacedClusterAddsNoMorePoints(t *testing.T) {
 	old.run("backup", "--repo", stale)
 	successor.run("backup", "--repo", fresh)
 	old.fail("backups", "copy", stale, fresh).says("--take-over")
-	old.run("backup", "--repo", fresh, "--tables", "*") // another selection, which replaces none of the successor's points
-	old.fail("backups", "copy", stale, fresh).says("--take-over")
+	old.fail("backup", "--repo", fresh, "--tables", "*").says("--take-over")
 	old.run("backups", "copy", stale, fresh, "--take-over")
 	old.run("job", "resume", standingJob)
 	old.awaitJob(standingJob, func(j job) bool { return strings.Contains(j.Reason, "taken the repository over") })
 	old.run("job", "cancel", standingJob)
 	old.run("backup", "--repo", old.repo.url, "--take-over")
 	old.run("backup", "--repo", old.repo.url)
-	// A cluster that was restored from the other goes on, even after a point of that one.
+	// No restore gives the repository back to a cluster that has lost it.
+	successor.restore(old.repo.url, "--prefix", "last/")
 	successor.run("job", "resume", standingJob)
-	successor.awaitPoint()
+	successor.awaitJob(standingJob, func(j job) bool { return strings.Contains(j.Reason, "taken the repository over") })
 }

@@ -2,12 +2,10 @@ package backupjob
 
 import (
 	"bytes"
-	"iter"
 	"sort"
 
 	"github.com/longshore-db/longshore/backup"
 	"github.com/longshore-db/longshore/internal/base/keys"
-	"github.com/longshore-db/longshore/internal/coordinator/catalog"
 	"github.com/longshore-db/longshore/internal/pb"
 )
 
@@ -81,25 +79,4 @@ func PieceWith(held []*Held, table uint64, f *backup.File) *Held {
 		return nil
 	}
 	return held[i]
-}
-
-// NotRestored returns the names of a point's tables that have pairs, and whose name and totals no restored table has.
-// A table that is still hidden does not count, since a cancel would remove it.
-func NotRestored(point []backup.Table, layout *catalog.Catalog) []string {
-	return notRestoredAmong(point, layout.TablesIn(allTables))
-}
-
-func notRestoredAmong(point []backup.Table, tables iter.Seq[*pb.TableRecord]) (lacking []string) {
-	names, totals := map[string]bool{}, map[backup.Totals]bool{}
-	for t := range tables {
-		if t.Job != 0 && t.Shown() != pb.TableRecord_RESTORING && t.State != pb.TableRecord_FAILED {
-			names[t.Name], totals[t.Totals().Plain()] = true, true
-		}
-	}
-	for _, t := range point {
-		if t.Keys > 0 && !names[t.Name] && !totals[t.Totals] {
-			lacking = append(lacking, t.Name)
-		}
-	}
-	return lacking
 }

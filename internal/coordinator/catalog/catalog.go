@@ -282,6 +282,9 @@ func (c *Catalog) apply(command *pb.Command) error {
 
 	case *pb.Command_OpenBackup:
 		return c.openBackup(k.OpenBackup)
+	case *pb.Command_RecordHistory:
+		c.recordHistory(k.RecordHistory)
+		return nil
 	case *pb.Command_StepBackup:
 		return c.stepBackup(k.StepBackup)
 	}

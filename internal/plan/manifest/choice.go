@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"slices"
 
 	"github.com/longshore-db/longshore/backup"
@@ -11,34 +12,52 @@ import (
 	"github.com/longshore-db/longshore/internal/storage/repository"
 )
 
-// CheckChoice fails if the point that [Identify] has chosen may not be the one that an operator who named none means:
-// if a location was too slow to show its points, if two hold unrelated repositories, or if the point leaves out wanted tables.
+// furthest returns the location whose history has grown furthest, if the histories are related. Its state is nil if there is none.
+func furthest(found []Identity) (ahead Identity) {
+	for _, at := range found {
+		if at.state != nil && (ahead.state == nil || !ahead.state.Continues(at.state)) {
+			ahead = at
+		}
+	}
+	return ahead
+}
+
+// chosenPoint returns the latest of the points that the locations have opened, except any that the history has since gone on without.
+func chosenPoint(found []Identity) (id string) {
+	ahead := furthest(found).state
+	for _, at := range found {
+		if at.Err == nil && at.Backup.Point != nil && (ahead == nil || !ahead.SetAside(at.Backup.Point.ID)) {
+			id = max(id, at.Backup.Point.ID)
+		}
+	}
+	return id
+}
+
+// CheckChoice fails if the point that [Identify] has chosen may not be the one that an operator who named none means: if a
+// location could not show its newest point, if two have different histories, or if the point leaves out wanted tables.
 func CheckChoice(ctx context.Context, found []Identity, options objstore.Options, key *backup.Key, wanted backup.Selection) error {
-	i := slices.IndexFunc(found, func(at Identity) bool { return at.Err == nil && at.Backup.Point != nil })
+	i := slices.IndexFunc(found, func(at Identity) bool { return at.Err == nil && at.state != nil })
 	if i < 0 {
 		return nil
 	}
-	url, point := found[i].URL, found[i].Backup.Point
-	stores, closeAll := OpenAll(ctx, []string{url}, options)
-	defer closeAll()
-	store := objstore.Retrying(stores[0])
+	chosen, ahead := found[i], furthest(found)
 	for _, at := range found {
-		if errors.Is(at.Err, errLaggard) {
-			return fmt.Errorf("%s does not answer in time, and may have a newer point than %s; try again, or pass --point %s",
-				objstore.Typed(at.URL), objstore.Typed(url), point.ID)
-		}
-		if at.Backup == nil || at.Backup.Point == nil || at.Backup.Point.Cluster == point.Cluster {
-			continue
-		}
-		if _, err := repository.Open(ctx, store, key, at.Backup.Point.ID); errors.Is(err, repository.ErrNoPoint) {
-			return fmt.Errorf("%s is not a copy of %s: it lacks point %s, and its point %s is from another cluster; leave one out, or pass --point",
-				objstore.Typed(url), objstore.Typed(at.URL), at.Backup.Point.ID, point.ID)
-		} else if err != nil {
-			return err
+		switch {
+		case at.state != nil && !ahead.state.Continues(at.state):
+			return fmt.Errorf("%s is not a copy of %s: the first %s, and the second %s; leave one out, or pass --point",
+				objstore.Typed(ahead.URL), objstore.Typed(at.URL), ahead.state.Describe(), at.state.Describe())
+		case at.state == nil && mayHavePoints(at.Err), at.point > chosen.point && !ahead.state.SetAside(at.point):
+			return fmt.Errorf("%s may have a newer point than %s, so try again, or pass --point %s: %w",
+				objstore.Typed(at.URL), objstore.Typed(chosen.URL), chosen.point, at.Err)
 		}
 	}
-	if point.Scope() == "" {
-		return nil
-	}
-	return repository.CheckCovers(ctx, store, key, point, wanted)
+	stores, closeAll := OpenAll(ctx, []string{chosen.URL}, options)
+	defer closeAll()
+	return chosen.state.CheckCovers(ctx, objstore.Retrying(stores[0]), key, chosen.Backup, wanted)
+}
+
+// mayHavePoints reports whether a location has failed without showing that it holds no copy of the repository.
+func mayHavePoints(err error) bool {
+	return err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, objstore.ErrNoBucket) &&
+		!errors.Is(err, backup.ErrKey) && !errors.Is(err, repository.ErrSingle)
 }

@@ -2,6 +2,7 @@ package manifest
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -53,21 +54,20 @@ type Identity struct {
 	URL    string
 	Backup *backup.Backup // only for what its root says: its store is closed
 	Err    error
+
+	// These are set if a repository's history was asked for the point, even if that cannot be opened.
+	state *repository.State
+	point string
 }
 
 // Identify reads the backup's root at each of urls, all at once. In copies of a repository, the choice
 // is made among the points of all, so a copy that lags gives an error and not an older point.
 func Identify(ctx context.Context, urls []string, options objstore.Options, key *backup.Key, choice repository.Choice) []Identity {
 	found := identify(ctx, urls, options, key, choice)
-	var ids []string
-	for _, at := range found {
-		if at.Err == nil && at.Backup.Point != nil {
-			ids = append(ids, at.Backup.Point.ID)
-		}
-	}
+	id := chosenPoint(found)
 	for i, at := range found {
-		if at.Err == nil && at.Backup.Point != nil && at.Backup.Point.ID != slices.Max(ids) {
-			found[i].Err = fmt.Errorf("%w: %s", repository.ErrNoPoint, slices.Max(ids))
+		if at.Err == nil && at.Backup.Point != nil && at.Backup.Point.ID != id {
+			found[i].Err = fmt.Errorf("%w: %s", repository.ErrNoPoint, cmp.Or(id, "its newest has been given up in another copy"))
 		}
 	}
 	return found
@@ -82,13 +82,18 @@ func identify(ctx context.Context, urls []string, options objstore.Options, key 
 	var reads sync.WaitGroup
 	for i, store := range stores {
 		reads.Go(func() {
-			b, err := repository.Choose(ctx, objstore.Retrying(store), key, choice)
+			chosen, err := repository.Find(ctx, objstore.Retrying(store), key, choice)
+			if chosen.State != nil && len(urls) > 1 {
+				if failed := chosen.State.InferTerms(ctx, objstore.Retrying(store), key); failed != nil {
+					chosen, err = repository.Chosen{}, failed
+				}
+			}
 			if err == nil {
 				time.AfterFunc(laggardTimeout, func() { cancel(errLaggard) })
 			} else if ctx.Err() != nil {
 				err = context.Cause(ctx)
 			}
-			found[i] = Identity{urls[i], b, err}
+			found[i] = Identity{urls[i], chosen.Backup, err, chosen.State, chosen.ID}
 		})
 	}
 	reads.Wait()
@@ -105,7 +110,12 @@ func (m *Manifest) checkRoot(ctx context.Context, store objstore.Store) error {
 // and pages may also come from the other stores.
 func openPinned(ctx context.Context, stores []objstore.Store, r Request) (*backup.Backup, error) {
 	if len(r.Digest) == 0 {
-		return repository.Choose(ctx, objstore.Retrying(stores[0]), r.Key, r.Point)
+		store := objstore.Retrying(stores[0])
+		chosen, err := repository.Find(ctx, store, r.Key, r.Point)
+		if err == nil && chosen.State != nil {
+			err = chosen.State.CheckCovers(ctx, store, r.Key, chosen.Backup, r.Selection)
+		}
+		return chosen.Backup, err
 	}
 	b, err := backup.OpenWithKey(ctx, fallbackSource{stores, r.Point.ID}, r.Key)
 	if err == nil && !bytes.Equal(r.Digest, b.Digest[:]) {

@@ -3,6 +3,7 @@ package repository
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"io/fs"
@@ -15,8 +16,9 @@ import (
 
 // An Addition is one attempt of a backup job at adding a point.
 type Addition struct {
-	Store Store
-	Key   *backup.Key
+	Store  Store
+	Key    *backup.Key
+	Author Author
 	// Folder is the job's, from [backup.NewID]. Its writers' ids are FOLDER/ATTEMPT/ID, each with a new ID.
 	Folder  string
 	Attempt uint64
@@ -34,18 +36,18 @@ func (a Addition) hold() Hold { return Hold{Kind: BackupHold, Owner: a.Folder, A
 // [Addition.Origin] if the newest is of an earlier origin. It returns no id, and holds no point, if there is
 // no such point or full is set. It releases the holds of earlier attempts.
 //
+// It first claims the repository, or fails with [ErrNotOwner].
 // It fails until now is past the newest point's time, so that points are in the order of their data with no time made up.
 func (a Addition) Begin(ctx context.Context, now time.Time, full bool) (parent string, _ error) {
 	if err := Check(ctx, a.Store, a.Key); err != nil {
 		return "", err
 	}
-	ids, err := IDs(ctx, a.Store)
-	if len(ids) > 0 && !now.Truncate(time.Millisecond).After(TimeOf(ids[len(ids)-1])) {
-		return "", fmt.Errorf("the repository's newest point is dated after this clock's %s; set the clocks right, and if that point's was far ahead, delete %s",
-			now.UTC().Format(TimeLayout), rootName(ids[len(ids)-1]))
+	s, err := a.claim(ctx, now)
+	if err != nil {
+		return "", err
 	}
 	var b *backup.Backup
-	if err == nil && !full && len(ids) > 0 {
+	if ids := s.points(); !full && len(ids) > 0 {
 		parent, b, err = a.openParent(ctx, ids)
 	}
 	if err == nil {
@@ -78,20 +80,25 @@ func (a Addition) Stamp(p *backup.Point) {
 }
 
 // Commit is [finalize.Root] for the point with the given id and parent. It also fails with [finalize.ErrIncomplete]
-// if an operator has released the attempt's hold.
+// if an operator has released the attempt's hold, and with [ErrNotOwner] if another cluster has claimed the repository.
 func (a Addition) Commit(ctx context.Context, id, parent string, root []byte) (finalize.Result, error) {
 	hold := a.hold()
 	hold.Point = parent
-	stillHeld := func() error {
-		if stands, err := hold.Stands(ctx, a.Store); err != nil || stands {
-			return err
+	mayStore := func() error {
+		stands, refusal := hold.Stands(ctx, a.Store)
+		if refusal != nil {
+			return refusal
+		} else if !stands {
+			refusal = fmt.Errorf("%w: its hold %s was released, so a prune may have deleted its files", finalize.ErrIncomplete, hold)
+		} else if refusal = a.admit(ctx, id); !errors.Is(refusal, ErrNotOwner) {
+			return refusal
 		}
 		if _, err := a.Store.Size(ctx, rootName(id)); !absent(err) { // an earlier call has stored the root
 			return cmp.Or(err, fs.ErrExist) // to send it again could bring it back after a prune
 		}
-		return fmt.Errorf("%w: its hold %s was released, so a prune may have deleted its files", finalize.ErrIncomplete, hold)
+		return refusal
 	}
-	store := guarded{At(a.Store, id), stillHeld}
+	store := guarded{At(a.Store, id), mayStore}
 	if a.Find != nil {
 		return finalize.Result{}, finalize.EditedRoot(ctx, store, root, a.Key, "data/"+a.Folder, a.Find)
 	}

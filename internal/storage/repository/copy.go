@@ -27,49 +27,27 @@ type Copied struct{ Backups, Objects, Bytes int64 }
 // read or stored all that the backups in to need, and found that sound. Each root goes after all that it names.
 // It writes nothing to from, and may be interrupted and repeated.
 func Copy(ctx context.Context, from, to Store, key *backup.Key) (Copied, error) {
-	return (&copier{from: from, mender: mender{to: to, key: key}}).run(ctx)
+	return CopyWith(ctx, from, to, key, CopyOptions{})
 }
 
-// CopyNew is [Copy], but trusts by their sizes the objects of the backups that to already has.
-func CopyNew(ctx context.Context, from, to Store, key *backup.Key) (Copied, error) {
-	return (&copier{from: from, mender: mender{to: to, key: key}, trusting: true}).run(ctx)
+// CopyOptions adjust a copy.
+type CopyOptions struct {
+	// SkipExisting trusts by their sizes the objects of the backups that the destination already has.
+	SkipExisting bool
+	// TakeOver gives the destination the source's history, where the copy would otherwise fail with [ErrDiverged].
+	TakeOver bool
 }
 
-// CheckTakeOver fails if a copy would replace a point of a cluster that has none in from: the newest in to, which restores choose,
-// or the newest whole one of a selection, which prunes keep. It leaves stores that are not repositories with this key to [Copy].
-func CheckTakeOver(ctx context.Context, from, to Store, key *backup.Key) error {
-	if _, err := ReadMarker(ctx, to); absent(err) { // its folder may not exist yet
-		return nil
-	}
-	var newest *backup.Point
-	newestWhole := map[string]*backup.Point{} // by selection
-	err := EachReadable(ctx, to, key, func(b *backup.Backup) {
-		if newest = b.Point; b.Missing.Count == 0 {
-			newestWhole[selectionOf(b.Point)] = b.Point
-		}
-	})
-	if err != nil || newest == nil {
-		return err
-	}
-	clusters, replaced := map[string]bool{}, []*backup.Point{newest}
-	err = EachReadable(ctx, from, key, func(b *backup.Backup) {
-		clusters[b.Point.Cluster] = true
-		if p := newestWhole[selectionOf(b.Point)]; p != nil && b.Missing.Count == 0 {
-			replaced = append(replaced, p)
-		}
-	})
-	i := slices.IndexFunc(replaced, func(p *backup.Point) bool { return !clusters[p.Cluster] })
-	if err != nil || len(clusters) == 0 || i < 0 {
-		return err
-	}
-	return fmt.Errorf("its point %s is from cluster %s, and none of the source's is; "+
-		"copy to another URL, or pass --take-over to have the source's points replace that cluster's", replaced[i].ID, replaced[i].Cluster)
+// CopyWith is [Copy] with options.
+func CopyWith(ctx context.Context, from, to Store, key *backup.Key, o CopyOptions) (Copied, error) {
+	return (&copier{from: from, mender: mender{to: to, key: key}, trusting: o.SkipExisting, takeOver: o.TakeOver}).run(ctx)
 }
 
 type copier struct {
 	mender
 	from     Store
 	trusting bool
+	takeOver bool // until the destination has the source's history
 	requests *unanswered
 
 	// These last as long as one hold of the copy.
@@ -181,11 +159,9 @@ func (c *copier) openPresent(ctx context.Context) error {
 func (c *copier) copyPoints(ctx context.Context) error {
 	var missed []string
 	for {
-		wanted, err := IDs(ctx, c.from)
+		wanted, err := c.copyHistory(ctx)
 		if err != nil {
 			return err
-		} else if len(wanted) == 0 {
-			return fmt.Errorf("%w: the source shows none", ErrNoPoint)
 		} else if i := slices.IndexFunc(missed, func(id string) bool { return slices.Contains(wanted, id) }); i >= 0 {
 			return fmt.Errorf("%w: the source lists %s, but does not serve it", ErrNoPoint, rootName(missed[i]))
 		}
@@ -199,6 +175,30 @@ func (c *copier) copyPoints(ctx context.Context) error {
 			return err
 		}
 	}
+}
+
+// copyHistory has the destination's history cover the source's points, and returns those.
+func (c *copier) copyHistory(ctx context.Context) ([]string, error) {
+	from, err := ReadState(ctx, c.from)
+	if err == nil {
+		err = from.InferTerms(ctx, c.from, c.key)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("at the source: %w", err)
+	} else if len(from.points()) == 0 {
+		return nil, fmt.Errorf("%w: the source shows none", ErrNoPoint)
+	}
+	_, err = extend(ctx, c.to, c.key, func(to *State) (*history, error) {
+		if err := to.InferTerms(ctx, c.to, c.key); err != nil {
+			return nil, err
+		}
+		return follow(from, to, c.takeOver)
+	})
+	if errors.Is(err, ErrHistory) {
+		err = fmt.Errorf("at the destination: %w", err)
+	}
+	c.takeOver = false
+	return from.points(), err
 }
 
 func (c *copier) notDone(ids []string) []string {
@@ -227,11 +227,11 @@ func (c *copier) settle(ctx context.Context, store Store, id string, err error) 
 
 // checkOthers checks the points that only the destination has, and mends them as far as the source allows.
 func (c *copier) checkOthers(ctx context.Context) error {
-	ids, err := IDs(ctx, c.to)
-	if err != nil || len(ids) == 0 {
+	to, err := ReadState(ctx, c.to)
+	if err != nil {
 		return err
 	}
-	if newest := ids[len(ids)-1]; c.present[newest] != nil && !c.done[newest] && TimeOf(newest).After(time.Now()) {
+	if newest := last(to.points()); c.present[newest] != nil && !c.done[newest] && TimeOf(newest).After(time.Now()) {
 		c.failed = append(c.failed, fmt.Errorf("the destination's %s is dated after this clock, so restores would take it for the newest; "+
 			"the source does not have it, so delete it there too", rootName(newest)))
 	}

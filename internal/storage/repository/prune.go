@@ -27,6 +27,8 @@ type Pruned struct {
 	Holds []Hold
 	// Future are the points that are dated after this machine's clock. They stay, and no rule counts them.
 	Future []string
+	// Outside are the points that are not part of the history. They too stay uncounted, until they are older than all that are.
+	Outside []string
 }
 
 // A pruner is one prune: first its choices, and then, in sweep.go, its deletions.
@@ -64,7 +66,11 @@ func Prune(ctx context.Context, store Store, key *backup.Key, o PruneOptions) (P
 // choose decides what goes. It changes nothing, so a kept point that cannot be read costs no other.
 func (p *pruner) choose(ctx context.Context, o PruneOptions) error {
 	var points []*backup.Backup
-	err := Each(ctx, p.store, p.key, func(b *backup.Backup, err error) error {
+	state, err := ReadState(ctx, p.store)
+	if err != nil {
+		return err
+	}
+	err = eachOf(ctx, p.store, p.key, state.listed, func(_ string, b *backup.Backup, err error) error {
 		points = append(points, b)
 		return err
 	})
@@ -84,7 +90,7 @@ func (p *pruner) choose(ctx context.Context, o PruneOptions) error {
 		err = p.refuseCopies(ctx)
 	}
 	if err == nil {
-		err = p.choosePoints(ctx, o.Retention, points)
+		err = p.choosePoints(ctx, o.Retention, state, points)
 	}
 	if err != nil {
 		return err
@@ -138,12 +144,15 @@ func (p *pruner) refuseCopies(ctx context.Context) error {
 
 // choosePoints has the roots of the points that go count as deleted. It must come before any marking, while the garbage is
 // still the whole listing.
-func (p *pruner) choosePoints(ctx context.Context, rules Retention, all []*backup.Backup) error {
+func (p *pruner) choosePoints(ctx context.Context, rules Retention, state *State, all []*backup.Backup) error {
 	var points []*backup.Point
 	opened, partial, now := map[string]*backup.Backup{}, map[string]bool{}, time.Now()
+	own := state.points()
 	for _, b := range all {
 		if id := b.Point.ID; b.Point.Time.After(now) {
 			p.result.Future = append(p.result.Future, id)
+		} else if state.unknown(id) || state.SetAside(id) && (len(own) == 0 || id > own[0]) {
+			p.result.Outside = append(p.result.Outside, id)
 		} else {
 			points, opened[id], partial[id] = append(points, b.Point), b, b.Missing.Count > 0
 		}

@@ -2,6 +2,7 @@
 //
 //	manifest.json    a marker, which names the key
 //	points/ID.json   each point's root
+//	history/N.json   who may add a point, and which is the newest: see history.go
 //	holds/NAME       what running jobs and commands need
 //	late/NAME        holds that have ended, but whose requests may still arrive
 //	pages/, data/    objects, in a folder for each backup job
@@ -28,7 +29,6 @@ import (
 	"io"
 	"io/fs"
 	"regexp"
-	"slices"
 	"time"
 
 	"github.com/longshore-db/longshore/backup"
@@ -203,56 +203,21 @@ func eachOf(ctx context.Context, store Store, key *backup.Key, ids []string, vis
 
 // EachReadable is [Each] for the points whose roots are sound.
 func EachReadable(ctx context.Context, store Store, key *backup.Key, visit func(*backup.Backup)) error {
-	return Each(ctx, store, key, func(b *backup.Backup, err error) error {
+	ids, err := IDs(ctx, store)
+	if err != nil {
+		return err
+	}
+	return eachOf(ctx, store, key, ids, readable(visit))
+}
+
+// readable returns a visitor for [eachOf] that passes over damaged roots.
+func readable(visit func(*backup.Backup)) func(string, *backup.Backup, error) error {
+	return func(_ string, b *backup.Backup, err error) error {
 		if err == nil {
 			visit(b)
-		} else if errors.Is(err, backup.ErrInvalid) || errors.Is(err, backup.ErrKey) || errors.Is(err, objstore.ErrArchived) {
+		} else if isDamage(err) {
 			return nil
 		}
 		return err
-	})
-}
-
-// A Choice picks a point: the one with ID, or else the newest at or before AsOf, or else the newest of all.
-type Choice struct {
-	ID   string
-	AsOf time.Time
-}
-
-// Choose opens the chosen point of a repository. The zero choice also opens a single backup.
-func Choose(ctx context.Context, store Store, key *backup.Key, c Choice) (*backup.Backup, error) {
-	b, err := backup.OpenWithKey(ctx, store, key)
-	marker, isRepository := errors.AsType[backup.RepositoryError](err)
-	if err == nil && (c.ID != "" || !c.AsOf.IsZero()) {
-		return nil, fmt.Errorf("%w; leave out --point and --as-of", ErrSingle)
-	} else if !isRepository {
-		return b, err
 	}
-	if err := key.Match(marker.KeyID); err != nil {
-		return nil, err
-	}
-	if err = CheckID(c.ID); c.ID == "" {
-		c.ID, err = newest(ctx, store, c.AsOf)
-	}
-	if err != nil {
-		return nil, err
-	}
-	return Open(ctx, store, key, c.ID)
-}
-
-// newest returns the last point at or before a time, unless that is zero.
-func newest(ctx context.Context, store Store, asOf time.Time) (string, error) {
-	ids, err := IDs(ctx, store)
-	if err != nil {
-		return "", fmt.Errorf("list the recovery points: %w", err)
-	}
-	for _, id := range slices.Backward(ids) {
-		if asOf.IsZero() || !TimeOf(id).After(asOf) {
-			return id, nil
-		}
-	}
-	if len(ids) == 0 {
-		return "", fmt.Errorf("%w: no backup to it has finished yet", ErrNoPoint)
-	}
-	return "", fmt.Errorf("%w: its oldest is of %s, which is after %s", ErrNoPoint, TimeOf(ids[0]).Format(TimeLayout), asOf.UTC().Format(TimeLayout))
 }

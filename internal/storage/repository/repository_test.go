@@ -15,6 +15,7 @@ import (
 	"github.com/longshore-db/longshore/internal/storage/finalize"
 	"github.com/longshore-db/longshore/internal/storage/objstore"
 	"github.com/longshore-db/longshore/internal/storage/repository"
+	"github.com/longshore-db/longshore/internal/storage/repository/repositorytest"
 )
 
 // filled returns a repository with versions 0 to n-1.
@@ -69,11 +70,11 @@ func TestAPruneDoesWhatItsDryRunSays(t *testing.T) {
 	checkTidy(t, s, nil)
 }
 
-func TestAPointWithNoChangeStoresOnlyItsRoot(t *testing.T) {
+func TestAPointWithNoChangeStoresOnlyItsRootAndEntry(t *testing.T) {
 	s, _ := filled(t, nil, 2)
 	objects := len(s.memory.Objects())
 	b := must(repository.Open(t.Context(), s, nil, must(add(t.Context(), s, nil, 1))))
-	if added := len(s.memory.Objects()) - objects; added != 1 || b.Point.AddedBytes != 0 {
+	if added := len(s.memory.Objects()) - objects; added != 2 || b.Point.AddedBytes != 0 {
 		t.Errorf("it added %d objects and %d bytes", added, b.Point.AddedBytes)
 	}
 }
@@ -191,7 +192,7 @@ func TestACopyDoesNotCountOnWhatAPruneIsDeleting(t *testing.T) {
 			t.Error("the prune succeeded")
 		}
 	}), nil))
-	if !maps.EqualFunc(from.memory.Objects(), to.memory.Objects(), bytes.Equal) {
+	if !isExactCopy(from, to) {
 		t.Error("the copy differs from the original")
 	}
 }
@@ -205,7 +206,7 @@ func TestACopyStoresOnlyWhatIsLackingAndSound(t *testing.T) {
 		must(repository.Copy(t.Context(), from, to, key))
 		name := slices.Min(slices.Collect(maps.Keys(to.memory.Objects())))
 		to.memory.Remove(name)
-		if again := must(repository.Copy(t.Context(), from, to, key)); again.Objects != 1 || !maps.EqualFunc(from.memory.Objects(), to.memory.Objects(), bytes.Equal) {
+		if again := must(repository.Copy(t.Context(), from, to, key)); again.Objects != 1 || !isExactCopy(from, to) {
 			t.Errorf("the second copy stored %+v", again)
 		}
 		from.memory.Objects()[name][5]++
@@ -252,7 +253,7 @@ func TestAnEncryptedRepositoryHidesItsDataAndShowsAnyChange(t *testing.T) {
 			}
 			tables, err := b.Tables(t.Context(), backup.Selection{})
 			return errors.Join(err, b.Check(t.Context(), tables, func(_ int, _ backup.File, damage error) { problem = errors.Join(problem, damage) }))
-		}), func() error { return problem }())
+		}), func() error { return problem }(), second(repository.ReadState(t.Context(), s)))
 	}
 	must(0, verify())
 	for name, data := range s.memory.Objects() {
@@ -261,7 +262,7 @@ func TestAnEncryptedRepositoryHidesItsDataAndShowsAnyChange(t *testing.T) {
 				t.Errorf("%s shows %q", name, plain)
 			}
 		}
-		if name == backup.RootName {
+		if all := entries(s); name == backup.RootName || slices.Contains(all[:len(all)-1], name) { // nothing reads those
 			continue
 		}
 		data[len(data)/2] ^= 1
@@ -317,7 +318,7 @@ func TestPointsAreInTheOrderOfTheirData(t *testing.T) {
 	if got := versions(t, s, nil); !slices.Equal(got, []int{0, 1, 2}) {
 		t.Errorf("after a backup that was overtaken, the versions are %v", got)
 	}
-	late := repository.Addition{Store: s, Folder: backup.NewID(), Attempt: 1}
+	late := repository.Addition{Store: s, Author: repositorytest.Owner, Folder: backup.NewID(), Attempt: 1}
 	if _, err := late.Begin(t.Context(), repository.TimeOf(ids[0]), false); err == nil {
 		t.Error("a backup began with a clock that is behind the newest point")
 	}
@@ -389,13 +390,14 @@ func TestAFullPointThatWasOvertakenIsTheNextParent(t *testing.T) {
 	newest := must(add(t.Context(), s, nil, 3))
 	check := func(origin, want string) {
 		t.Helper()
-		a := repository.Addition{Store: s, Folder: backup.NewID(), Attempt: 1, Origin: func([]string) string { return origin }}
+		a := repository.Addition{Store: s, Author: repositorytest.Owner, Folder: backup.NewID(), Attempt: 1, Origin: func([]string) string { return origin }}
 		if parent := must(a.Begin(t.Context(), time.Now().Add(time.Hour), false)); parent != want {
 			t.Errorf("with the origin %q, the parent is %q, want %q", origin, parent, want)
 		}
 	}
 	check(full, "") // as after a prune
-	must(repository.Copy(t.Context(), elsewhere, s, nil))
+	root := "points/" + full + ".json"
+	must(0, s.Put(t.Context(), root, bytes.NewReader(elsewhere.memory.Objects()[root])))
 	check(full, full)
 	check(ids[0], newest)
 	check("", newest)

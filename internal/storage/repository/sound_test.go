@@ -183,7 +183,7 @@ func TestACopyChecksThePointsThatOnlyTheDestinationHas(t *testing.T) {
 		t.Errorf("the copy gave %v", err)
 	}
 	must(addTable(ctx, from, "c"))
-	if c := must(repository.CopyNew(ctx, from, before(to, "get", "data/", func() { t.Error("a copy of what is new read old data") }), nil)); c.Backups != 1 {
+	if c := must(repository.CopyWith(ctx, from, before(to, "get", "data/", func() { t.Error("a copy of what is new read old data") }), nil, repository.CopyOptions{SkipExisting: true})); c.Backups != 1 {
 		t.Errorf("a copy of what is new gave %+v", c)
 	}
 }

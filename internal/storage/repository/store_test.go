@@ -156,11 +156,33 @@ func versions(t *testing.T, s store, key *backup.Key) (held []int) {
 	return held
 }
 
+// entries returns the names of the history's entries, in order.
+func entries(s store) []string {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(s.memory.Objects())), func(name string) bool { return !strings.HasPrefix(name, "history/") })
+}
+
+// isExactCopy compares all the objects. Of the history, which each store numbers by itself, it compares the last entry.
+func isExactCopy(from, to store) bool {
+	contents := func(s store) map[string][]byte {
+		objects := s.memory.Objects()
+		for _, name := range entries(s) {
+			objects["history"] = objects[name]
+			delete(objects, name)
+		}
+		return objects
+	}
+	return maps.EqualFunc(contents(from), contents(to), slices.Equal)
+}
+
 // checkTidy fails the test if the repository has an object that no point needs.
 func checkTidy(t *testing.T, s store, key *backup.Key) {
 	t.Helper()
 	objects := s.memory.Objects()
 	delete(objects, backup.RootName)
+	all := entries(s)
+	for _, name := range all[max(len(all)-16, 0):] {
+		delete(objects, name)
+	}
 	for _, id := range must(repository.IDs(t.Context(), s)) {
 		delete(objects, "points/"+id+".json")
 		if err := must(repository.Open(t.Context(), s, key, id)).Extents(t.Context(), map[string]bool{}, func(e backup.Extent) { delete(objects, e.Name) }); err != nil {

@@ -70,6 +70,7 @@ func inParallel[T any](ctx context.Context, items []T, call func(T) error) error
 	return cmp.Or(calls.Wait(), ctx.Err())
 }
 
+// deleteHolds also deletes what other scans have left, and the history's old entries.
 func (s *sweep) deleteHolds(ctx context.Context) error {
 	tidy := func(name string) error {
 		if err := s.store.Delete(ctx, name); !errors.Is(err, objstore.ErrDenied) {
@@ -86,7 +87,11 @@ func (s *sweep) deleteHolds(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return inParallel(ctx, s.listed.scans, tidy)
+	entries, err := oldEntries(ctx, s.store)
+	if err != nil {
+		return err
+	}
+	return inParallel(ctx, append(entries, s.listed.scans...), tidy)
 }
 
 func (s *sweep) deleteRoot(ctx context.Context, id string) error {

@@ -21,16 +21,30 @@ type Tables = map[string]map[string]string
 
 // Add takes the steps of a backup job, and returns the id of the new point.
 func Add(ctx context.Context, store repository.Store, key *backup.Key, tables Tables, fileSize int64) (string, error) {
-	return add(ctx, store, key, tables, fileSize, nil)
+	return add(ctx, store, key, Owner, tables, fileSize, nil)
 }
+
+// AddAs is [Add] for a given cluster.
+func AddAs(ctx context.Context, store repository.Store, author repository.Author, tables Tables) (string, error) {
+	return add(ctx, store, nil, author, tables, 1<<20, nil)
+}
+
+// Owner is a cluster that has made every entry of every history.
+var Owner = repository.Author{Ledger: fullLedger{}, Terms: new(repository.Terms)}
+
+type fullLedger struct{}
+
+func (fullLedger) Record(repository.Position) error  { return nil }
+func (fullLedger) Recorded(repository.Position) bool { return true }
+func (fullLedger) Restored(string) bool              { return false }
 
 // AddEdited is [Add] as a standing backup does it, with edits to the pages of a parent that has the same tables.
 func AddEdited(ctx context.Context, store repository.Store, key *backup.Key, tables Tables, fileSize int64, parent *backup.Editor) (string, error) {
-	return add(ctx, store, key, tables, fileSize, parent)
+	return add(ctx, store, key, Owner, tables, fileSize, parent)
 }
 
-func add(ctx context.Context, store repository.Store, key *backup.Key, tables Tables, fileSize int64, editor *backup.Editor) (string, error) {
-	a := repository.Addition{Store: store, Key: key, Folder: backup.NewID(), Attempt: 1}
+func add(ctx context.Context, store repository.Store, key *backup.Key, author repository.Author, tables Tables, fileSize int64, editor *backup.Editor) (string, error) {
+	a := repository.Addition{Store: store, Key: key, Author: author, Folder: backup.NewID(), Attempt: 1}
 	if err := repository.Create(ctx, store, key); err != nil {
 		return "", err
 	}
@@ -39,7 +53,7 @@ func add(ctx context.Context, store repository.Store, key *backup.Key, tables Ta
 	if err != nil {
 		return "", errors.Join(err, a.Release(ctx))
 	}
-	point := &backup.Point{Time: time.Now(), Parent: parentID}
+	point := &backup.Point{Time: time.Now(), Cluster: author.Cluster, Parent: parentID}
 	parent, earlier, err := readParent(ctx, a, parentID)
 	if a.Stamp(point); err != nil {
 		return "", err

@@ -13,11 +13,11 @@ func TestRestoringAPartialPointTakesNoRepositoryOver(t *testing.T) {
 	l.apply(l.openRestore("j", "a"))
 	job := l.view.JobNamed("j")
 	job.State, job.Point, job.Selection = pb.JobRecord_SUCCEEDED, "p", &api.Selection{BackupTables: job.Tables}
-	if len(l.restoredPoints([]string{"p"})) != 1 {
+	if !(historyLedger{l.leader}).Restored("p") {
 		t.Error("a whole point does not count")
 	}
 	job.BackupLacks = &api.MissingTables{Count: 1, Names: []string{"b"}}
-	if len(l.restoredPoints([]string{"p"})) != 0 {
+	if (historyLedger{l.leader}).Restored("p") {
 		t.Error("a partial point counts")
 	}
 }

@@ -1,0 +1,48 @@
+package manifest
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/longshore-db/longshore/backup"
+	"github.com/longshore-db/longshore/internal/storage/objstore"
+	"github.com/longshore-db/longshore/internal/storage/repository"
+	"github.com/longshore-db/longshore/internal/storage/repository/repositorytest"
+)
+
+func addPoint(t *testing.T, dir string) string {
+	store, err := objstore.Open(t.Context(), dir, objstore.Options{})
+	must(t, err)
+	id, err := repositorytest.Add(t.Context(), objstore.Retrying(store), nil, repositorytest.Tables{"t": {"key": "value"}}, 1<<20)
+	must(t, errors.Join(err, store.Close()))
+	return id
+}
+
+func TestAMirrorGivesNoOlderOrUnrelatedPoint(t *testing.T) {
+	main, lagging, unrelated, empty := t.TempDir(), t.TempDir(), t.TempDir(), t.TempDir()
+	addPoint(t, main)
+	must(t, os.CopyFS(lagging, os.DirFS(main)))
+	newest := addPoint(t, main)
+	addPoint(t, unrelated) // by the same cluster
+	identify := func(urls ...string) []Identity {
+		return Identify(t.Context(), urls, objstore.Options{}, nil, repository.Choice{})
+	}
+	refuses := func(found []Identity, want string) {
+		t.Helper()
+		if err := CheckChoice(t.Context(), found, objstore.Options{}, nil, backup.Selection{}); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("the check gave %v, want %q", err, want)
+		}
+	}
+	found := identify(lagging, main, empty)
+	if must(t, CheckChoice(t.Context(), found, objstore.Options{}, nil, backup.Selection{})); found[0].Err == nil || found[1].Err != nil {
+		t.Errorf("the locations are %+v", found)
+	}
+	refuses(identify(main, unrelated), "is not a copy of")
+	refuses(identify(unrelated, lagging, main), "is not a copy of")
+	refuses(append(identify(lagging), Identity{URL: main, Err: errLaggard}), "may have a newer point")
+	must(t, os.WriteFile(filepath.Join(main, "points", newest+".json"), []byte("rot"), 0o600))
+	refuses(identify(main, lagging), "may have a newer point")
+}

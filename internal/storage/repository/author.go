@@ -1,0 +1,191 @@
+package repository
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/longshore-db/longshore/backup"
+)
+
+// ErrNotOwner means that a repository's history does not let a cluster add a point.
+var ErrNotOwner = errors.New("this cluster may not add to the repository")
+
+// A Ledger is what a cluster durably knows of histories.
+type Ledger interface {
+	// Record returns once the position is saved.
+	Record(Position) error
+	// Recorded reports whether the position, or a later one of its term, has been saved.
+	Recorded(Position) bool
+	// Restored reports whether the cluster has restored all of a point that is not partial.
+	Restored(point string) bool
+}
+
+// An Author is a cluster that adds points. It owns a repository if it has recorded the position of its history.
+// Otherwise it may claim one that it has never owned, if it has restored the newest point or there has been none.
+type Author struct {
+	Cluster string
+	Ledger  Ledger
+	Terms   *Terms
+	// TakeOver lets a job claim any repository, once.
+	TakeOver bool
+	// Upgrading means that a release which knows no history may yet lead the cluster. The author then stores no entry.
+	Upgrading bool
+}
+
+// Terms gives positions to the entries of one leading coordinator. It is kept only in memory, so that a copy of
+// the cluster's disks continues none of its terms. The zero value is ready, and it is safe for concurrent use.
+type Terms struct {
+	mu     sync.Mutex
+	secret string
+	ends   map[string]termEnd
+}
+
+// A termEnd is the last entry that has been given a position in a term. It may never have been stored.
+type termEnd struct {
+	entries uint64
+	change  string
+}
+
+// next returns the position of the entry that makes a change after another entry. A repeated call gives the same one.
+func (t *Terms) next(after Position, change string) Position {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.ends == nil {
+		t.secret, t.ends = backup.NewID(), map[string]termEnd{}
+	}
+	wanted := termEnd{after.Entries + 1, change}
+	if end, own := t.ends[after.Term]; own && (end.entries == after.Entries || end == wanted) {
+		t.ends[after.Term] = wanted
+		return Position{after.Term, wanted.entries}
+	}
+	id := hexDigest(fmt.Appendln(nil, t.secret, after, change))[:16]
+	if _, begun := t.ends[id]; !begun {
+		t.ends[id] = termEnd{1, change}
+	}
+	return Position{id, 1}
+}
+
+// claim makes the author the repository's owner, with a history whose newest point is dated before now.
+func (a Addition) claim(ctx context.Context, now time.Time) (*State, error) {
+	isPast := func(id string) bool { return now.Truncate(time.Millisecond).After(TimeOf(id)) }
+	return extend(ctx, a.Store, a.Key, func(s *State) (*history, error) {
+		owns, err := a.owns(ctx, s)
+		if err == nil && !owns {
+			err = a.checkClaim(ctx, s)
+		}
+		switch newest := last(s.points()); {
+		case err != nil:
+			return nil, err
+		case !isPast(newest):
+			return nil, fmt.Errorf("the repository's newest point is dated after this clock's %s; set the clocks right, and if that point's was far ahead, delete %s",
+				now.UTC().Format(TimeLayout), rootName(newest))
+		case owns && s.number > 0 && !s.unknown(newest) && isPast(s.Newest):
+			return nil, nil
+		default:
+			return a.nextEntry(ctx, s, newest)
+		}
+	})
+}
+
+// admit has the history cover a point, whose root may then be stored.
+func (a Addition) admit(ctx context.Context, id string) error {
+	_, err := extend(ctx, a.Store, a.Key, func(s *State) (*history, error) {
+		owns, err := a.owns(ctx, s)
+		switch {
+		case err != nil || owns:
+		case s.number == 0: // the attempt began during an upgrade, and so has stored no claim
+			err = a.checkClaim(ctx, s)
+		default:
+			err = a.replaced(s)
+		}
+		if err != nil || s.number > 0 && id <= s.Newest {
+			return nil, err
+		}
+		return a.nextEntry(ctx, s, max(id, s.Newest))
+	})
+	return err
+}
+
+// owns reports whether the author has recorded the history's position, and has added the newest point if no entry covers that.
+func (a Addition) owns(ctx context.Context, s *State) (bool, error) {
+	end := last(s.Terms)
+	if s.number > 0 && (a.Author.Upgrading || end.Cluster != a.Author.Cluster || end.Entries > 0 && !a.Author.Ledger.Recorded(end.Position)) {
+		return false, nil
+	}
+	for _, id := range slices.Backward(s.points()) {
+		if s.number > 0 && !s.unknown(id) {
+			break
+		}
+		if b, err := Open(ctx, a.Store, a.Key, id); !errors.Is(err, backup.ErrInvalid) && !errors.Is(err, backup.ErrKey) { // --full must work beside a damaged point
+			return err == nil && b.Point.Cluster == a.Author.Cluster, err
+		}
+	}
+	return true, nil
+}
+
+// checkClaim fails unless the author may become the owner.
+func (a Addition) checkClaim(ctx context.Context, s *State) error {
+	if a.Author.Upgrading && s.number > 0 {
+		return fmt.Errorf("%w: cluster %s keeps a history there, which needs a newer cluster version; run `longshore upgrade finish` first, or use another repository",
+			ErrNotOwner, last(s.Terms).Cluster)
+	}
+	if err := s.InferTerms(ctx, a.Store, a.Key); err != nil {
+		return err
+	}
+	newest := last(s.points())
+	switch {
+	case a.Author.TakeOver && !slices.ContainsFunc(s.Terms, func(t term) bool { return t.Job == a.Folder }):
+		return nil
+	case slices.ContainsFunc(s.Terms, func(t term) bool { return t.Cluster == a.Author.Cluster }):
+		return a.replaced(s)
+	case newest == "" && s.Newest == "":
+		return nil
+	case newest == "":
+		return notOwner("its history is another cluster's, and its point %s is not there yet, or has been deleted", s.Newest)
+	case !a.Author.Ledger.Restored(newest):
+		return notOwner("its newest point, %s, is from another cluster, and this one has not restored all that cluster's tables from it", newest)
+	}
+	b, err := Open(ctx, a.Store, a.Key, newest)
+	if err == nil {
+		err = s.CheckCovers(ctx, a.Store, a.Key, b, backup.Selection{})
+	}
+	if lack, found := errors.AsType[lackError](err); found {
+		return notOwner("its points are from another cluster, and the restored %s", string(lack))
+	}
+	return err
+}
+
+// replaced explains why a former owner is one no longer.
+func (a Addition) replaced(s *State) error {
+	if newest := last(s.points()); s.unknown(newest) {
+		return notOwner("point %s is not in its history, so another cluster may have taken the repository over", newest)
+	} else if owner := last(s.Terms).Cluster; owner != a.Author.Cluster {
+		return notOwner("cluster %s has taken the repository over, so this one's data may be out of date", owner)
+	}
+	return notOwner("its history has entries that this cluster does not remember, so this one may run on old disks, or a copy of it has taken the repository over")
+}
+
+func notOwner(format string, args ...any) error {
+	return fmt.Errorf("%w: %s; use another repository, or if this cluster has the right data, add a point with --take-over", ErrNotOwner, fmt.Sprintf(format, args...))
+}
+
+// nextEntry returns the history with the author as its owner and the given newest point, once its position is recorded.
+func (a Addition) nextEntry(ctx context.Context, s *State, newest string) (*history, error) {
+	if a.Author.Upgrading {
+		return nil, nil
+	}
+	if err := s.InferTerms(ctx, a.Store, a.Key); err != nil {
+		return nil, err
+	}
+	terms, end := slices.Clone(s.Terms), last(s.Terms)
+	next := term{a.Author.Terms.next(end.Position, a.Folder+newest), a.Author.Cluster, a.Folder, max(end.Highest, newest)}
+	if next.Term == end.Term {
+		terms, next.Job = terms[:len(terms)-1], end.Job
+	}
+	terms = append(terms, next)
+	return &history{Terms: terms[max(len(terms)-keptTerms, 0):], Newest: newest, Aside: s.aside()}, a.Author.Ledger.Record(next.Position)
+}

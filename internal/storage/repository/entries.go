@@ -1,0 +1,192 @@
+package repository
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
+
+	"github.com/longshore-db/longshore/backup"
+	"github.com/longshore-db/longshore/internal/storage/objstore"
+)
+
+// This file reads and writes the entries of a history.
+
+const (
+	historyFolder = "history"
+	// keptEntries is how many entries a prune leaves. Only the last is read, but a listing may miss those that are stored while it runs.
+	keptEntries = 16
+	// entryReads is how often an entry is read before it counts as damaged or missing.
+	entryReads = 5
+)
+
+// ErrHistory means that a repository's history cannot tell which point is the newest.
+var ErrHistory = errors.New("the repository's history is damaged")
+
+func entryName(number uint64) string { return fmt.Sprintf("%s/%012d.json", historyFolder, number) }
+
+// An entry is a history as it is stored.
+type entry struct {
+	History jsontext.Value `json:"history"`
+	SHA256  string         `json:"sha256"`
+}
+
+func hexDigest(data []byte) string { return fmt.Sprintf("%x", sha256.Sum256(data)) }
+
+func (h history) encode() ([]byte, error) {
+	text, err := json.Marshal(h)
+	if err != nil {
+		return nil, err
+	}
+	return json.Marshal(entry{text, hexDigest(text)})
+}
+
+func decodeEntry(stored []byte) (h history, valid bool) {
+	var e entry
+	if json.Unmarshal(stored, &e) != nil || e.SHA256 != hexDigest(e.History) {
+		return h, false
+	}
+	err := json.Unmarshal(e.History, &h, json.RejectUnknownMembers(true))
+	return h, err == nil
+}
+
+// listEntries returns the entries' numbers, in order.
+func listEntries(ctx context.Context, store Store) (numbers []uint64, _ error) {
+	err := store.List(ctx, historyFolder, func(e objstore.Entry) {
+		n, _ := strconv.ParseUint(strings.TrimSuffix(strings.TrimPrefix(e.Name, historyFolder+"/"), ".json"), 10, 63)
+		if n > 0 && entryName(n) == e.Name {
+			numbers = append(numbers, n)
+		}
+	})
+	slices.Sort(numbers)
+	return numbers, err
+}
+
+// lastEntry returns the number of the last entry, or zero. It does not trust a listing to be whole.
+func lastEntry(ctx context.Context, store Store) (uint64, error) {
+	numbers, err := listEntries(ctx, store)
+	if err != nil {
+		return 0, err
+	}
+	for n := last(numbers); ; n++ {
+		if found, err := exists(ctx, store, entryName(n+1)); !found {
+			return n, err
+		}
+	}
+}
+
+// ReadState lists a repository's points, and reads its history.
+func ReadState(ctx context.Context, store Store) (*State, error) {
+	l, err := listPoints(ctx, store)
+	if err != nil {
+		return nil, fmt.Errorf("list the recovery points: %w", err)
+	}
+	s := &State{listed: l.ids}
+	if err := s.readLastEntry(ctx, store); err != nil {
+		return nil, err
+	}
+	if s.Newest == "" || has(s.listed, s.Newest) {
+		return s, nil
+	}
+	// The root may have come since the listing, or the listing may have ended early.
+	found, err := exists(ctx, store, rootName(s.Newest))
+	if !found {
+		return s, err
+	}
+	pruned, err := exists(ctx, store, tombstoneName(s.Newest))
+	if !pruned {
+		s.listed = append(s.listed, s.Newest)
+		slices.Sort(s.listed)
+	}
+	return s, err
+}
+
+func (s *State) readLastEntry(ctx context.Context, store Store) error {
+	for reads := 0; reads < entryReads; reads++ {
+		number, err := lastEntry(ctx, store)
+		if err != nil {
+			return fmt.Errorf("list the history: %w", err)
+		} else if number == 0 && s.number == 0 {
+			s.Newest = last(s.listed)
+			return nil
+		} else if number > s.number {
+			s.number, reads = number, 0
+		}
+		stored, err := readAll(ctx, store, entryName(s.number))
+		if err != nil && !absent(err) && !errors.Is(err, objstore.ErrOutOfRange) { // a prune deletes it once there are later ones
+			return fmt.Errorf("read the history: %w", err)
+		}
+		if h, valid := decodeEntry(stored); valid {
+			s.history = h
+			return nil
+		}
+	}
+	return fmt.Errorf("%w: %s is not as it was written; delete it to go on from the entry before it, or name a point with --point", ErrHistory, entryName(s.number))
+}
+
+// InferTerms prepares for comparing histories. A repository with no entry gets a term for each cluster,
+// in the order of their last points. That takes reading every root.
+func (s *State) InferTerms(ctx context.Context, store Store, key *backup.Key) error {
+	if s.number > 0 || s.Terms != nil {
+		return nil
+	}
+	return eachOf(ctx, store, key, s.listed, readable(func(b *backup.Backup) {
+		cluster := b.Point.Cluster
+		s.Terms = slices.DeleteFunc(s.Terms, func(t term) bool { return t.Cluster == cluster })
+		s.Terms = append(s.Terms, term{Position: Position{Term: cluster}, Cluster: cluster, Highest: b.Point.ID})
+	}))
+}
+
+// extend stores the history that change returns as the next entry, and looks again, until change returns nil.
+// That also finds out a write that succeeded only because a prune had freed its number.
+func extend(ctx context.Context, store Store, key *backup.Key, change func(*State) (*history, error)) (*State, error) {
+	for written := uint64(0); ; {
+		s, err := ReadState(ctx, store)
+		if err != nil {
+			return nil, err
+		} else if s.number < written {
+			return nil, fmt.Errorf("the store has taken %s, but does not show it", entryName(written))
+		}
+		next, err := change(s)
+		if next == nil || err != nil {
+			return s, err
+		}
+		stored, err := next.encode()
+		if err == nil && s.number == 0 {
+			err = raiseMarker(ctx, store, key)
+		}
+		if err != nil {
+			return nil, err
+		}
+		written = s.number + 1
+		if err := store.PutNew(ctx, entryName(written), bytes.NewReader(stored)); err != nil && !errors.Is(err, fs.ErrExist) {
+			return nil, err
+		}
+	}
+}
+
+// raiseMarker shuts out the releases that know no history. If the store lets nothing be replaced, their points show as unknown.
+func raiseMarker(ctx context.Context, store Store, key *backup.Key) error {
+	if err := Check(ctx, store, key); err != nil {
+		return err
+	}
+	_ = store.Put(ctx, backup.RootName, bytes.NewReader(backup.HistoryMarker(key))) // stores refuse that in many ways
+	return nil
+}
+
+// oldEntries returns the names of the entries that a prune deletes.
+func oldEntries(ctx context.Context, store Store) (names []string, _ error) {
+	numbers, err := listEntries(ctx, store)
+	for _, n := range numbers[:max(len(numbers)-keptEntries, 0)] {
+		names = append(names, entryName(n))
+	}
+	return names, err
+}

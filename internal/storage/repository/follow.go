@@ -1,0 +1,44 @@
+package repository
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+)
+
+// ErrDiverged means that neither of two repositories is a copy of the other, however old.
+var ErrDiverged = errors.New("the two repositories have different histories")
+
+// follow returns the history that the destination of a copy must have before it gets the source's points, or nil if it has that.
+// With takeOver, the source's history replaces an unrelated one, whose points are set aside unless they precede all of the source's.
+func follow(from, to *State, takeOver bool) (*history, error) {
+	wanted, newest := from.points(), last(to.points())
+	explained := !to.unknown(newest) || has(wanted, newest)
+	foreignAfter := from.Newest
+	switch {
+	case explained && to.Continues(from):
+		return nil, nil
+	case explained && from.Continues(to):
+		if from.number == 0 && to.number == 0 {
+			return nil, nil
+		}
+	case takeOver:
+		foreignAfter = min(from.Newest, max(from.sharedUntil(to.history), wanted[0]))
+	default:
+		return nil, fmt.Errorf("%w: the destination %s, and the source %s; copy to another URL, or if the source has the right data, pass --take-over",
+			ErrDiverged, to.Describe(), from.Describe())
+	}
+	aside := slices.DeleteFunc(slices.Clone(to.listed), func(id string) bool {
+		return has(wanted, id) || id <= foreignAfter && !to.SetAside(id) && !has(from.Aside, id)
+	})
+	return &history{Terms: from.Terms, Newest: from.Newest, Aside: aside}, nil
+}
+
+// Describe says where the history ends, as the predicate of a sentence.
+func (s *State) Describe() string {
+	text := "belongs to cluster " + last(s.Terms).Cluster
+	if newest := last(s.points()); newest != "" {
+		text += " and ends with point " + newest
+	}
+	return text
+}

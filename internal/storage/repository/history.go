@@ -1,0 +1,112 @@
+package repository
+
+import (
+	"slices"
+)
+
+// A repository has one history, which says who may add a point and which point is the newest. Each change to it is an
+// entry: an object that holds the whole history, and is created under the next number by a conditional write.
+//
+//  1. An entry is stored before the root that it admits. So a reader that lists the points first finds them all in the history.
+//  2. A cluster records an entry's position in its catalog before it stores the entry, and extends only a history whose
+//     position it has recorded. Any other cluster must first claim the repository: see [Author].
+//  3. A backup takes its cut after that check, and once its clock is past the newest point. So the history's points sort by id.
+//  4. No two different entries share a position, in any repository. So positions show whether one history continues another.
+
+// keptTerms bounds the size of an entry. A copy that lags by more terms no longer counts as one.
+const keptTerms = 256
+
+// A Position identifies a state of a history.
+type Position struct {
+	Term string `json:"term"`
+	// Entries counts the term's entries. It is zero for points from before the repository had a history, and Term is then their cluster.
+	Entries uint64 `json:"entries"`
+}
+
+// A term is a run of entries that one leading coordinator has stored.
+type term struct {
+	Position
+	Cluster string `json:"cluster"`
+	// Job is the folder of the backup that stored the first of them.
+	Job string `json:"job,omitempty"`
+	// Highest is the greatest id that the history had admitted by the term's end.
+	Highest string `json:"highest,omitempty"`
+}
+
+// A history is what an entry holds.
+type history struct {
+	Terms []term `json:"terms"` // oldest first
+	// Newest is the point with the latest data. Its root may be yet to come, or deleted. It is below the
+	// highest id only if later points have been given up, such as those of a clock that was ahead.
+	Newest string `json:"newest,omitempty"`
+	// Aside has, in order, points in this store that are not part of the history. Copies do not pass them on.
+	Aside []string `json:"aside,omitempty"`
+}
+
+// last returns the zero value for an empty list.
+func last[T any](list []T) (item T) {
+	if len(list) > 0 {
+		item = list[len(list)-1]
+	}
+	return item
+}
+
+func (h history) find(id string) (term, bool) {
+	if i := slices.IndexFunc(h.Terms, func(t term) bool { return t.Term == id }); i >= 0 {
+		return h.Terms[i], true
+	}
+	return term{}, false
+}
+
+// continues reports whether h is earlier, or has grown from it.
+func (h history) continues(earlier history) bool {
+	end := last(earlier.Terms)
+	t, found := h.find(end.Term)
+	return len(earlier.Terms) == 0 || found && t.Entries >= end.Entries && t.Highest >= end.Highest
+}
+
+// sharedUntil returns the greatest id that was admitted before two histories parted.
+func (h history) sharedUntil(other history) string {
+	for _, ours := range slices.Backward(h.Terms) {
+		if theirs, found := other.find(ours.Term); found {
+			return min(ours.Highest, theirs.Highest)
+		}
+	}
+	return ""
+}
+
+// A State is what one look at a repository has shown: its points, and then its history.
+type State struct {
+	history
+	// number is that of the last entry. If it is zero there is none, and every point counts as admitted.
+	number uint64
+	listed []string
+}
+
+// SetAside reports whether the history has gone on without a point. Only its id chooses such a point.
+func (s *State) SetAside(id string) bool {
+	return has(s.Aside, id) || s.number > 0 && id > s.Newest && !s.unknown(id)
+}
+
+// unknown reports whether a point was stored with no entry, as by an earlier release or another program.
+func (s *State) unknown(id string) bool {
+	return s.number > 0 && id > last(s.Terms).Highest && !has(s.Aside, id)
+}
+
+// points returns, oldest first, the listed points that are not set aside.
+func (s *State) points() []string { return slices.DeleteFunc(slices.Clone(s.listed), s.SetAside) }
+
+// aside returns the other listed points.
+func (s *State) aside() []string {
+	return slices.DeleteFunc(slices.Clone(s.listed), func(id string) bool { return !s.SetAside(id) })
+}
+
+// Continues reports whether s has the history of earlier, or one that has grown from it. Call [State.InferTerms] on both first.
+func (s *State) Continues(earlier *State) bool {
+	return s.continues(earlier.history) || earlier.number == 0 && has(s.points(), earlier.Newest)
+}
+
+func has(sorted []string, id string) bool {
+	_, found := slices.BinarySearch(sorted, id)
+	return found
+}

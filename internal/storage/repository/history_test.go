@@ -1,0 +1,319 @@
+package repository_test
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/longshore-db/longshore/backup"
+	"github.com/longshore-db/longshore/internal/storage/objstore"
+	"github.com/longshore-db/longshore/internal/storage/repository"
+	"github.com/longshore-db/longshore/internal/storage/repository/repositorytest"
+)
+
+// A cluster has the catalog and the leader's memory of one that adds points.
+type cluster struct {
+	t         *testing.T
+	id        string
+	positions map[string]uint64
+	restored  []string
+	terms     *repository.Terms
+	upgrading bool
+}
+
+func newCluster(t *testing.T, id string) *cluster {
+	return &cluster{t: t, id: id, positions: map[string]uint64{}, terms: new(repository.Terms)}
+}
+
+func (c *cluster) Record(p repository.Position) error {
+	c.positions[p.Term] = max(c.positions[p.Term], p.Entries)
+	return nil
+}
+
+func (c *cluster) Recorded(p repository.Position) bool { return c.positions[p.Term] >= p.Entries }
+func (c *cluster) Restored(point string) bool          { return slices.Contains(c.restored, point) }
+
+// copyDisks returns a cluster that is started from copies of c's disks.
+func (c *cluster) copyDisks() *cluster {
+	copied := newCluster(c.t, c.id)
+	copied.positions, copied.restored = maps.Clone(c.positions), slices.Clone(c.restored)
+	return copied
+}
+
+func (c *cluster) addPoint(s store, takeOver bool) (string, error) {
+	author := repository.Author{Cluster: c.id, Ledger: c, Terms: c.terms, TakeOver: takeOver, Upgrading: c.upgrading}
+	return repositorytest.AddAs(context.WithoutCancel(c.t.Context()), s, author, repositorytest.Tables{"t": {"key": backup.NewID()}})
+}
+
+func (c *cluster) add(s store) string      { return must(c.addPoint(s, false)) }
+func (c *cluster) takeOver(s store) string { return must(c.addPoint(s, true)) }
+func (c *cluster) restore(s store)         { c.restored = append(c.restored, newest(c.t, s)) }
+
+func (c *cluster) isRefused(s store) {
+	c.t.Helper()
+	objects := s.memory.Objects()
+	if _, err := c.addPoint(s, false); !errors.Is(err, repository.ErrNotOwner) || !maps.EqualFunc(objects, s.memory.Objects(), bytes.Equal) {
+		c.t.Fatalf("the backup of cluster %s gave %v, and left %d of %d objects", c.id, err, len(s.memory.Objects()), len(objects))
+	}
+}
+
+func newest(t *testing.T, s repository.Store) string {
+	return must(repository.Choose(t.Context(), s, nil, repository.Choice{})).Point.ID
+}
+
+func checkNewest(t *testing.T, s repository.Store, want string) {
+	t.Helper()
+	if got := newest(t, s); got != want {
+		t.Fatalf("the newest point is %s, not %s", got, want)
+	}
+}
+
+func copyOf(t *testing.T, from store) store {
+	to := newStore()
+	must(repository.Copy(t.Context(), from, to, nil))
+	return to
+}
+
+func checkDiverged(t *testing.T, a, b store) {
+	t.Helper()
+	for _, err := range []error{second(repository.Copy(t.Context(), a, b, nil)), second(repository.Copy(t.Context(), b, a, nil))} {
+		if !errors.Is(err, repository.ErrDiverged) {
+			t.Fatalf("a copy gave %v", err)
+		}
+	}
+}
+
+func TestOnlyARestoreOfTheNewestPointPassesARepositoryOn(t *testing.T) {
+	for _, upgrading := range []bool{false, true} {
+		s, old, next := newStore(), newCluster(t, "old"), newCluster(t, "next")
+		old.upgrading, next.upgrading = upgrading, upgrading
+		old.add(s)
+		next.isRefused(s)
+		next.restore(s)
+		old.add(s)
+		next.isRefused(s)
+		next.restore(s)
+		next.add(s)
+		old.isRefused(s)
+		old.restore(s)
+		old.isRefused(s)
+		old.takeOver(s)
+		next.isRefused(s)
+		checkNewest(t, s, old.add(s))
+		if hasHistory := len(entries(s)) > 0; hasHistory == upgrading || bytes.Equal(s.memory.Objects()[backup.RootName], backup.HistoryMarker(nil)) != hasHistory {
+			t.Errorf("with upgrading %v, there are the entries %v and the marker %s", upgrading, entries(s), s.memory.Objects()[backup.RootName])
+		}
+	}
+}
+
+func TestARepositoryAndItsCopyGetAHistoryAfterAnUpgrade(t *testing.T) {
+	s, lost, c := newStore(), newCluster(t, "lost"), newCluster(t, "c")
+	lost.upgrading, c.upgrading = true, true
+	lost.add(s)
+	lagging, continued := copyOf(t, s), copyOf(t, s)
+	c.restore(s)
+	c.add(s)
+	lost.add(continued)
+	c.upgrading = false
+	id := c.add(s)
+	must(repository.Copy(t.Context(), s, lagging, nil))
+	checkNewest(t, lagging, id)
+	checkDiverged(t, s, continued)
+	lost.isRefused(s)
+	lost.upgrading = false
+	lost.restore(s)
+	lost.isRefused(s)
+}
+
+func TestACopyOfAClustersDisksIsAnotherCluster(t *testing.T) {
+	s, original := newStore(), newCluster(t, "same")
+	original.add(s)
+	twin, offsite := original.copyDisks(), copyOf(t, s)
+	original.add(s)
+	twin.isRefused(s)
+	twin.restore(s)
+	twin.isRefused(s)
+	twin.add(offsite)
+	checkDiverged(t, s, offsite)
+}
+
+// The replacement acts before each request of the old cluster's backup in turn.
+func TestNoPointOfAReplacedClusterBecomesTheNewest(t *testing.T) {
+	for at, reached := 0, true; reached; at++ {
+		s, old, next := newStore(), newCluster(t, "old"), newCluster(t, "next")
+		old.add(s)
+		var requests atomic.Int64
+		var want string
+		_, err := old.addPoint(s.with(func(_, _ string) error {
+			if requests.Add(1) == int64(at+1) {
+				want = next.takeOver(s)
+			}
+			return nil
+		}), false)
+		if err != nil && !errors.Is(err, repository.ErrNotOwner) {
+			t.Fatal(err)
+		}
+		if reached = want != ""; reached {
+			checkNewest(t, s, want)
+			old.isRefused(s)
+		}
+	}
+}
+
+func TestAClaimStopsTheOldClusterBeforeTheFirstPointIsStored(t *testing.T) {
+	s, old, next := newStore(), newCluster(t, "old"), newCluster(t, "next")
+	old.add(s)
+	next.restore(s)
+	checkNewest(t, s, next.add(before(s, "put", "holds/", func() { old.isRefused(s) })))
+}
+
+func TestAnEntryUnderAPrunedNumberAdmitsNoPoint(t *testing.T) {
+	s, old, next := newStore(), newCluster(t, "old"), newCluster(t, "next")
+	old.add(s)
+	_, err := old.addPoint(before(s, "put", "history/", func() {
+		next.takeOver(s)
+		for range 20 {
+			next.add(s)
+		}
+		must(repository.Prune(t.Context(), s, nil, keepLast(1)))
+	}), false)
+	if !errors.Is(err, repository.ErrNotOwner) || len(entries(s)) != 17 {
+		t.Errorf("the paused backup gave %v, and left %d entries", err, len(entries(s)))
+	}
+}
+
+func TestAClusterThatDiesAtAnyRequestBlocksNobody(t *testing.T) {
+	for _, replaced := range []bool{false, true} {
+		for life, err := int64(0), errKilled; err != nil; life++ {
+			s, c := newStore(), newCluster(t, "old")
+			c.add(s)
+			var requests atomic.Int64
+			_, err = c.addPoint(s.with(func(_, _ string) error { return map[bool]error{true: errKilled}[requests.Add(1) > life] }), false)
+			if c = c.copyDisks(); replaced {
+				c = newCluster(t, "next")
+				c.restore(s)
+			}
+			checkNewest(t, s, c.add(s))
+		}
+	}
+}
+
+func TestACopyThatTakesOverSetsTheOtherPointsAside(t *testing.T) {
+	main, lost, next := newStore(), newCluster(t, "lost"), newCluster(t, "next")
+	lost.add(main)
+	offsite := copyOf(t, main)
+	next.restore(offsite)
+	between := lost.add(main)
+	want := next.add(offsite)
+	later := lost.add(main)
+	checkDiverged(t, main, offsite)
+	must(repository.CopyWith(t.Context(), offsite, main, nil, repository.CopyOptions{TakeOver: true}))
+	checkNewest(t, main, want)
+	lost.isRefused(main)
+	final := next.add(main)
+	for _, id := range []string{between, later} {
+		if b := must(repository.Choose(t.Context(), main, nil, repository.Choice{AsOf: repository.TimeOf(id)})); b.Point.ID == id {
+			t.Errorf("its time chooses point %s", id)
+		}
+	}
+	if c := must(repository.Copy(t.Context(), main, offsite, nil)); c.Backups != 1 {
+		t.Errorf("the copy back stored %+v", c)
+	}
+	must(repository.Prune(t.Context(), main, nil, keepLast(2)))
+	must(repository.Prune(t.Context(), main, nil, keepLast(2)))
+	if left := must(repository.IDs(t.Context(), main)); !slices.Equal(left, []string{want, later, final}) {
+		t.Errorf("the prunes left %v", left)
+	}
+}
+
+func TestAClusterGoesOnInARepositoryThatWasRefilledFromAnOldCopy(t *testing.T) {
+	main, c := newStore(), newCluster(t, "c")
+	c.add(main)
+	offsite := copyOf(t, main)
+	id := c.add(main)
+	must(repository.Copy(t.Context(), offsite, main, nil))
+	checkNewest(t, main, id)
+	main = copyOf(t, offsite)
+	id = c.add(main)
+	must(repository.Copy(t.Context(), main, offsite, nil))
+	checkNewest(t, offsite, id)
+}
+
+func TestAMisdatedPointThatWasGivenUpIsNotTheNewestInACopy(t *testing.T) {
+	main, c := newStore(), newCluster(t, "c")
+	// A bubble's clock begins in the year 2000.
+	synctest.Test(t, func(*testing.T) { c.add(main) })
+	ahead := c.add(main)
+	offsite := copyOf(t, main)
+	main.memory.Remove("points/" + ahead + ".json")
+	var id string
+	synctest.Test(t, func(*testing.T) {
+		time.Sleep(time.Hour)
+		id = c.add(main)
+	})
+	must(repository.Copy(t.Context(), offsite, main, nil)) // which brings it back
+	must(repository.Copy(t.Context(), main, offsite, nil))
+	for _, s := range []store{main, offsite} {
+		must(repository.Prune(t.Context(), s, nil, keepLast(1)))
+		checkNewest(t, s, id)
+	}
+}
+
+func TestAPointThatTheHistoryLacksIsNeitherChosenNorCounted(t *testing.T) {
+	s, c := newStore(), newCluster(t, "c")
+	own := c.add(s)
+	count := len(entries(s))
+	newCluster(t, "other").takeOver(s)
+	for _, name := range entries(s)[count:] {
+		s.memory.Remove(name)
+	}
+	if _, err := repository.Choose(t.Context(), s, nil, repository.Choice{}); !errors.Is(err, repository.ErrHistory) {
+		t.Errorf("the choice gave %v", err)
+	}
+	if pruned := must(repository.Prune(t.Context(), s, nil, keepLast(1))); slices.Contains(pruned.Points, own) {
+		t.Errorf("the prune gave %+v", pruned)
+	}
+	c.isRefused(s)
+}
+
+func TestADamagedEntryStopsEverythingUntilItIsDeleted(t *testing.T) {
+	s, c := newStore(), newCluster(t, "c")
+	c.add(s)
+	id := c.add(s)
+	name := slices.Max(entries(s))
+	stored := s.memory.Objects()[name]
+	stored[bytes.LastIndex(stored, []byte(id))]--
+	for _, err := range []error{
+		second(repository.Choose(t.Context(), s, nil, repository.Choice{})), second(c.addPoint(s, false)),
+		second(repository.Prune(t.Context(), s, nil, keepLast(1))), second(repository.Copy(t.Context(), s, newStore(), nil)),
+	} {
+		if !errors.Is(err, repository.ErrHistory) || !strings.Contains(err.Error(), name) {
+			t.Errorf("a command gave %v", err)
+		}
+	}
+	must(repository.Choose(t.Context(), s, nil, repository.Choice{ID: id}))
+	s.memory.Remove(name)
+	checkNewest(t, s, c.add(s))
+}
+
+// firstOnly is a store whose listings end after one object.
+type firstOnly struct{ store }
+
+func (s firstOnly) List(ctx context.Context, folder string, each func(objstore.Entry)) error {
+	var names []string
+	err := s.store.List(ctx, folder, func(e objstore.Entry) { names = append(names, e.Name) })
+	each(objstore.Entry{Name: slices.Min(names)})
+	return err
+}
+
+func TestListingsThatEndEarlyHideNoNewestPoint(t *testing.T) {
+	s, ids := filled(t, nil, 3)
+	checkNewest(t, firstOnly{s}, ids[2])
+}

@@ -1,0 +1,36 @@
+# One history for each repository
+
+## The problem
+
+Who may add a point was guessed from table names, patterns, cluster ids and remembered jobs, and the newest point from clocks. Each counter-example had added a condition.
+Independent tests then showed nine more ways for an empty, lost or copied cluster to supply the newest point, after which a prune deleted the real ones.
+
+## The design
+
+A repository holds numbered entries, each created by a conditional write, and a root is stored only after an entry has admitted it. A cluster saves an entry's position in its catalog before
+storing it, and owns a repository if it has saved the last one. `internal/storage/repository/history.go` has the invariants.
+
+The options below were reasoned through against those nine cases. Only the chosen ones were built.
+
+| Question | Rejected | Chosen |
+|---|---|---|
+| When is an entry stored? | Only when the owner changes: a copy of the owner's disks would pass. Only with each point: a replacement's slow first point would always lose to the old cluster's quick ones | Both. A claim comes before the first cut |
+| What does it hold? | One change: a point a minute makes 525,600 objects a year, and comparing copies needs them all. Every kept id: about 90 kB a minute under the runbook's prune | The whole history, as terms. That is about 130 bytes for each leader that has added points, and prunes delete old entries |
+| What names an entry? | Cluster and count: two copies of one cluster that add to two copies of a repository would look equal | A term that lives only in a leader's memory, and a count, as in Raft |
+| Which point is newest? | The last to be stored: a slow `--full` point would pass the standing backup's later data | The entry says. A backup waits until its clock is past that point, so ids keep the order of the data |
+| Does a restore give ownership? | Of any point: a rehearsal would stop production's backups. To any cluster: a returning one's paused job would silently take the repository back | Only of the newest point, and only to a cluster that has never owned it |
+| What about the losing points of `copy --take-over`? | Deleting them: a mistaken flag would lose data. Refusing until they are deleted by hand: there may be thousands | They are set aside, and expire once they are older than all the others |
+| What about earlier releases? | Ignoring roots without an entry: after a copy by an older program, restores would take stale points | The marker's version shuts them out. Where it cannot be replaced, such a root gets a default restore refused |
+
+Deleting entries frees their numbers, so a paused writer's conditional write can succeed wrongly. Every writer therefore reads the history again before it goes on.
+
+## Costs
+
+- One cluster for each repository. `--take-over` is needed after restoring an older or partial point, and to go back to a former owner.
+- Each point takes one more change to the catalog, one more small object, three listings of the entries and one more of the points.
+- The fourth release cannot open a repository that has a history.
+- A damaged last entry stops backups, prunes, copies and default restores until it is deleted.
+
+## What cannot be known
+
+A copy of a cluster's disks that adds a point before the original does has the same catalog, and wins. The original's backup then fails and says why, and its data is untouched.
