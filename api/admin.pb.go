@@ -3369,9 +3369,11 @@ type ChangeNodeResponse struct {
 	ShardsAtRisk int64    `protobuf:"varint,40,opt,name=shards_at_risk,json=shardsAtRisk,proto3" json:"shards_at_risk,omitempty"`
 	WaitingFor   []string `protobuf:"bytes,41,rep,name=waiting_for,json=waitingFor,proto3" json:"waiting_for,omitempty"`
 	// The running backups that would have to start again without the node. Each counts as one in `replicas_left` or `shards_at_risk`.
-	Backups       []string `protobuf:"bytes,170,rep,name=backups,proto3" json:"backups,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Backups []string `protobuf:"bytes,170,rep,name=backups,proto3" json:"backups,omitempty"`
+	// The node keeps the catalog's log, and cannot be spared yet. That counts as one too.
+	NeededByCatalog bool `protobuf:"varint,570,opt,name=needed_by_catalog,json=neededByCatalog,proto3" json:"needed_by_catalog,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ChangeNodeResponse) Reset() {
@@ -3430,6 +3432,13 @@ func (x *ChangeNodeResponse) GetBackups() []string {
 		return x.Backups
 	}
 	return nil
+}
+
+func (x *ChangeNodeResponse) GetNeededByCatalog() bool {
+	if x != nil {
+		return x.NeededByCatalog
+	}
+	return false
 }
 
 type LimitRepairRequest struct {
@@ -5256,13 +5265,14 @@ const file_api_admin_proto_rawDesc = "" +
 	"\x12ACTION_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fACTION_DRAIN\x10\x01\x12\x11\n" +
 	"\rACTION_REMOVE\x10\x02\x12\x13\n" +
-	"\x0fACTION_MAINTAIN\x10\x03\"\x9b\x01\n" +
+	"\x0fACTION_MAINTAIN\x10\x03\"\xc8\x01\n" +
 	"\x12ChangeNodeResponse\x12#\n" +
 	"\rreplicas_left\x18\x01 \x01(\x03R\freplicasLeft\x12$\n" +
 	"\x0eshards_at_risk\x18( \x01(\x03R\fshardsAtRisk\x12\x1f\n" +
 	"\vwaiting_for\x18) \x03(\tR\n" +
 	"waitingFor\x12\x19\n" +
-	"\abackups\x18\xaa\x01 \x03(\tR\abackups\"s\n" +
+	"\abackups\x18\xaa\x01 \x03(\tR\abackups\x12+\n" +
+	"\x11needed_by_catalog\x18\xba\x04 \x01(\bR\x0fneededByCatalog\"s\n" +
 	"\x12LimitRepairRequest\x12\"\n" +
 	"\n" +
 	"rate_limit\x18\x01 \x01(\x03H\x00R\trateLimit\x88\x01\x01\x12\x14\n" +

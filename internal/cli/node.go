@@ -58,6 +58,9 @@ func (env *environment) changesNode(action api.ChangeNodeRequest_Action, done st
 }
 
 func drainProgress(name string, reply *api.ChangeNodeResponse) string {
+	if reply.NeededByCatalog {
+		return neededByCatalog(name)
+	}
 	if len(reply.Backups) > 0 {
 		return neededByBackups(name, reply.Backups)
 	}

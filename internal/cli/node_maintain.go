@@ -67,11 +67,21 @@ start again without it. If the node is still away when the time is up, its repli
 
 func maintainProgress(name string, reply *api.ChangeNodeResponse) string {
 	shards := reply.ShardsAtRisk - int64(len(reply.Backups))
-	if shards == 0 {
+	if reply.NeededByCatalog {
+		shards--
+	}
+	if shards == 0 && reply.NeededByCatalog {
+		return neededByCatalog(name)
+	} else if shards == 0 {
 		return neededByBackups(name, reply.Backups)
 	}
 	return fmt.Sprintf("Do not stop %s yet: %s could stop serving. Waiting for %s to run and have their copies, and for any maintenance there to end.",
 		name, counted(shards, "shard"), printable(units.Some(reply.WaitingFor)))
+}
+
+func neededByCatalog(name string) string {
+	return fmt.Sprintf("Do not stop %s yet: it keeps the catalog's log, and no other process has taken its place. "+
+		"Start the nodes and coordinators that are down, end any maintenance, or add a node.", name)
 }
 
 func neededByBackups(name string, jobs []string) string {

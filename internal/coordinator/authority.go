@@ -80,6 +80,9 @@ func advise(err error) error {
 	} else if ok {
 		return wait{fmt.Errorf("%w; start them, or if their disks are lost, %s", err, recoverAdvice)}
 	}
+	if errors.Is(err, keptlog.ErrRival) {
+		return wait{fmt.Errorf("%w; if that one still runs, stop its set of coordinators or this one", err)}
+	}
 	if errors.Is(err, keptlog.ErrOtherGroup) || errors.Is(err, keptlog.ErrClosed) {
 		return wait{fmt.Errorf("%w; to go on with these coordinators, %s", err, recoverAdvice)}
 	}

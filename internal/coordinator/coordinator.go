@@ -16,6 +16,7 @@ import (
 	"github.com/longshore-db/longshore/internal/coordinator/keptlog"
 	"github.com/longshore-db/longshore/internal/coordinator/raftgroup"
 	"github.com/longshore-db/longshore/internal/keeper"
+	"github.com/longshore-db/longshore/internal/keeper/keeperpb"
 	"github.com/longshore-db/longshore/internal/pb"
 	"github.com/longshore-db/longshore/internal/process"
 	"github.com/longshore-db/longshore/internal/replication"
@@ -93,7 +94,8 @@ func serve(ctx context.Context, config process.Config) (err error) {
 	}
 	c.copies.Versions = c.versions
 	keeper.Register(server, c.copies)
-	c.kept = &keptlog.Log{State: state, Raft: c.quorum, Reach: c.reach, Excuses: c.contacts.excuse, Outdated: c.checkNotOutdated}
+	c.kept = &keptlog.Log{State: state, Raft: c.quorum, Reach: c.reach, Excuses: c.contacts.excuse, Outdated: c.checkNotOutdated, Stranger: c.isStranger}
+	c.kept.Self = &keeperpb.Leader{Name: config.Name, Address: config.Advertise, Run: c.quorum.Self().Incarnation}
 	close(c.opened)
 	calls := &leaderCalls{server: server, c: c}
 	defer calls.handlers.Wait()

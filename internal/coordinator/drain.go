@@ -31,6 +31,9 @@ func (l *leader) drain(ctx context.Context, r *api.ChangeNodeRequest, remove boo
 		return &api.ChangeNodeResponse{ReplicasLeft: int64(len(backups)), Backups: backups}, nil
 	}
 	relying, err := l.replaceWitness(ctx, r.Name)
+	if err == nil && len(relying) == 0 && l.catalogHolds(r.Name) {
+		return &api.ChangeNodeResponse{ReplicasLeft: 1, NeededByCatalog: true}, nil
+	}
 	if err == nil && len(relying) == 0 && remove {
 		err = l.removeDrained(r.Name)
 	}

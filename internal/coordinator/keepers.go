@@ -33,22 +33,15 @@ func (l *leader) tendKeepers() {
 	for parallel.Sleep(l.ctx, keeperReview) {
 		maps.DeleteFunc(unfilled, func(_ uint64, at time.Time) bool { return time.Since(at) > keeperRetry })
 		late, lacking := l.writer.Overdue(keeperTimeout)
-		current, candidates := l.kept.State.Head().GetKeepers(), l.keeperCandidates(late)
-		if len(current) == 0 || len(candidates) == 0 || lacking != nil {
+		if lacking != nil {
 			continue
 		}
-		for i, c := range candidates {
-			if c.Fitness == keptlog.Absent {
-				delete(unfilled, c.Disk) // it gets another try as soon as it is back
-			} else if _, failed := unfilled[c.Disk]; failed {
-				candidates[i].Fitness = keptlog.Absent
-			}
-		}
-		wanted := keptlog.Choose(current, candidates)
-		if keptlog.Same(current, wanted) {
+		wanted := l.nextKeepers(late, unfilled)
+		if wanted == nil {
 			continue
 		}
 		failed, err := l.writer.Appoint(wanted, keeperTimeout)
+		l.appointing.Store(nil)
 		for _, k := range failed {
 			unfilled[k.Disk] = time.Now()
 		}
@@ -58,38 +51,130 @@ func (l *leader) tendKeepers() {
 	}
 }
 
+// nextKeepers returns the keepers to appoint and notes them in l.appointing, or returns nil if the present ones are the best.
+func (l *leader) nextKeepers(late []*keeperpb.Keeper, unfilled map[uint64]time.Time) []*keeperpb.Keeper {
+	defer l.rlock()() // so that no node is called safe to stop between the choice and the note
+	current, candidates := l.kept.State.Head().GetKeepers(), l.keeperCandidatesLocked(late)
+	for i, c := range candidates {
+		if c.Fitness == keptlog.Absent {
+			delete(unfilled, c.Disk) // it gets another try as soon as it is back
+		} else if _, failed := unfilled[c.Disk]; failed {
+			candidates[i].Fitness = keptlog.Absent
+		}
+	}
+	wanted := keptlog.Choose(current, candidates)
+	if len(current) == 0 || !keptlog.HasNode(wanted) || keptlog.Same(current, wanted) {
+		return nil
+	}
+	l.appointing.Store(&wanted)
+	return wanted
+}
+
+// catalogNeeds reports whether a node that is leaving is a keeper, or about to be one, and those that stay and run are no quorum.
+// The caller holds the lock.
+func (l *leader) catalogNeeds(name string) bool {
+	var lists [][]*keeperpb.Keeper
+	if next := l.appointing.Load(); next != nil { // first, since it is cleared only after the head has changed
+		lists = append(lists, *next)
+	}
+	for _, keepers := range append(lists, l.kept.State.Head().GetKeepers()) {
+		if keptlog.Has(keepers, l.view.Node(name).GetDisk()) && keptlog.Unreliable(keepers, l.runningCandidates()) != nil {
+			return true
+		}
+	}
+	return false
+}
+
+// runningCandidates returns the processes that show no sign of having stopped. The caller holds the lock.
+func (l *leader) runningCandidates() []keptlog.Candidate {
+	late, _ := l.writer.Overdue(keeperLate)
+	greetings := l.quorum.LastGreetings()
+	return slices.DeleteFunc(l.keeperCandidatesLocked(late), func(c keptlog.Candidate) bool {
+		if c.Coordinator {
+			return greetings[c.Name] == nil
+		}
+		return !l.view.Status(c.Name).Live
+	})
+}
+
+// catalogHolds reports whether a drained node must go on keeping the catalog, which either needs it or has yet to fill a successor.
+func (l *leader) catalogHolds(name string) bool {
+	defer l.rlock()()
+	late, _ := l.writer.Overdue(keeperTimeout)
+	best := keptlog.Choose(l.kept.State.Head().GetKeepers(), l.keeperCandidatesLocked(late))
+	replaceable := l.keeps(name, false) && !keptlog.Has(best, l.view.Node(name).GetDisk())
+	return !l.hasStopped(name) && (replaceable || l.catalogNeeds(name))
+}
+
+// checkCatalogCanSpare refuses to remove a running coordinator without which the other keepers are no quorum.
+func (l *leader) checkCatalogCanSpare(name string) error {
+	defer l.rlock()()
+	all := l.runningCandidates()
+	others := slices.DeleteFunc(slices.Clone(all), func(c keptlog.Candidate) bool { return c.Coordinator && c.Name == name })
+	if lacking := keptlog.Unreliable(l.kept.State.Head().GetKeepers(), others); lacking != nil && len(others) < len(all) && l.keeps(name, true) {
+		return fmt.Errorf("without %s, %w; first start the others, or end their maintenance", name, lacking)
+	}
+	return nil
+}
+
 // keeperCandidates returns the cluster's processes, or none until the leader has heard from the nodes.
 // A keeper is absent if it is among those that are late, and any other process if it has no session or seat.
-func (l *leader) keeperCandidates(late []*keeperpb.Keeper) (candidates []keptlog.Candidate) {
+func (l *leader) keeperCandidates(late []*keeperpb.Keeper) []keptlog.Candidate {
+	defer l.rlock()()
+	return l.keeperCandidatesLocked(late)
+}
+
+func (l *leader) keeperCandidatesLocked(late []*keeperpb.Keeper) (candidates []keptlog.Candidate) {
 	current, greetings := l.kept.State.Head().GetKeepers(), l.quorum.LastGreetings()
-	add := func(k *keeperpb.Keeper, live, leaving bool) {
+	add := func(k *keeperpb.Keeper, live, leaving, ailing bool) {
 		if keptlog.Has(current, k.Disk) {
 			live = !keptlog.Has(late, k.Disk)
 		}
 		c := keptlog.Candidate{Keeper: k}
-		if !live {
+		switch {
+		case !live:
 			c.Fitness = keptlog.Absent
-		} else if leaving {
+		case leaving:
 			c.Fitness = keptlog.Leaving
+		case ailing:
+			c.Fitness = keptlog.Ailing
 		}
 		candidates = append(candidates, c)
 	}
-	defer l.rlock()()
 	if !l.view.Informed() {
 		return nil
 	}
 	for _, n := range l.view.Nodes() {
 		if n.State != pb.NodeRecord_GONE {
 			status := l.view.Status(n.Name)
-			leaving := n.State == pb.NodeRecord_DRAINING || l.view.Maintenance(n.Name) > 0 || l.view.DiskTrouble(n.Name) != pb.DiskReport_OK
-			add(nodeKeeper(n), status.Live, leaving)
+			leaving := n.State == pb.NodeRecord_DRAINING || l.view.Maintenance(n.Name) > 0
+			add(nodeKeeper(n), status.Live, leaving, l.view.DiskTrouble(n.Name) != pb.DiskReport_OK)
 		}
 	}
 	for _, seat := range l.quorum.Seated() {
 		g := greetings[seat.Name]
-		add(coordinatorKeeper(seat), g.GetRunning() && g.Self.GetDisk() == seat.Disk, g.GetDiskTrouble() != "")
+		add(l.seatedKeeper(seat), g.GetRunning() && g.Self.GetDisk() == seat.Disk, false, g.GetDiskTrouble() != "")
 	}
 	return candidates
+}
+
+// seatedKeeper describes a coordinator with the zone that it last gave. Its seat has the one that it was admitted with.
+func (c *coordinator) seatedKeeper(seat *quorumpb.Seat) *keeperpb.Keeper {
+	described := coordinatorKeeper(seat)
+	for _, k := range c.kept.State.Head().GetKeepers() {
+		if k.Disk == seat.Disk {
+			described.Zone = k.Zone
+		}
+	}
+	if met := c.quorum.LastMet(seat.Name); met.GetDisk() == seat.Disk {
+		described.Zone = met.Zone
+	}
+	return described
+}
+
+// isStranger implements keptlog.Log.Stranger.
+func (c *coordinator) isStranger(other *keeperpb.Leader) bool {
+	return other.Run != c.quorum.Self().Incarnation && other.Run != c.quorum.LastMet(other.Name).GetIncarnation()
 }
 
 func nodeKeeper(n *pb.NodeRecord) *keeperpb.Keeper {
@@ -122,7 +207,7 @@ func (l *leader) keeperFacts() problems.Keepers {
 		}
 	}
 	for _, seat := range l.quorum.Seated() {
-		everyone = append(everyone, keptlog.Candidate{Keeper: coordinatorKeeper(seat)})
+		everyone = append(everyone, keptlog.Candidate{Keeper: l.seatedKeeper(seat)})
 	}
 	return problems.Keepers{
 		Late: keptlog.Names(late), TooFew: lacking != nil, Lost: keptlog.Names(lost), NoCatalog: !l.founded.Load(),

@@ -16,6 +16,7 @@ import (
 	"github.com/longshore-db/longshore/internal/coordinator/health"
 	"github.com/longshore-db/longshore/internal/coordinator/keptlog"
 	"github.com/longshore-db/longshore/internal/coordinator/problems"
+	"github.com/longshore-db/longshore/internal/keeper/keeperpb"
 	"github.com/longshore-db/longshore/internal/pb"
 	"github.com/longshore-db/longshore/internal/storage/repository"
 )
@@ -52,6 +53,8 @@ type leader struct {
 
 	roundRequests chan roundRequest
 	roundEnded    parallel.Signal
+
+	appointing atomic.Pointer[[]*keeperpb.Keeper] // the keepers that are about to take over, if any
 
 	network    network
 	storePaths storePaths

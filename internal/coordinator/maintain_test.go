@@ -4,11 +4,13 @@ import (
 	"testing"
 	"time"
 
+	"github.com/longshore-db/longshore/internal/coordinator/keptlog"
 	"github.com/longshore-db/longshore/internal/pb"
 )
 
 func TestRepairCountsOnAMaintainedNodeOnlyUntilItIsCalledSafe(t *testing.T) {
 	l := newTestLeader(t)
+	l.kept = &keptlog.Log{State: keptlog.NewState(l)}
 	l.apply(&pb.Command{Kind: &pb.Command_Maintain{Maintain: &pb.Maintain{Name: "node-0", UntilMs: time.Now().Add(time.Hour).UnixMilli()}}})
 	if l.view.MayRepairBeside("node-0") {
 		t.Error("it is counted on, though an earlier leader may have called it safe")

@@ -129,7 +129,7 @@ func (l *leader) removeCoordinator(ctx context.Context, r *api.ChangeNodeRequest
 	}
 	err := l.changeOnce(r, func() ([]*pb.Command, error) {
 		// Founding a catalog with no id changes nothing, so this records only the token.
-		return []*pb.Command{{Kind: &pb.Command_Found{}}}, explain(l.quorum.CheckRemove(ctx, r.Name))
+		return []*pb.Command{{Kind: &pb.Command_Found{}}}, cmp.Or(explain(l.quorum.CheckRemove(ctx, r.Name)), l.checkCatalogCanSpare(r.Name))
 	})
 	if err != nil {
 		return err

@@ -57,6 +57,9 @@ func (l *leader) judgeStop(node string, coordinators map[string]health.Reliance)
 	response.ShardsAtRisk, response.WaitingFor = l.view.AtRiskWithout(node, coordinators)
 	response.Backups = l.backupsNeeding(node)
 	response.ShardsAtRisk += int64(len(response.Backups))
+	if response.NeededByCatalog = l.catalogNeeds(node); response.NeededByCatalog {
+		response.ShardsAtRisk++
+	}
 	l.view.Status(node).ToldToStay = response.ShardsAtRisk > 0
 	return response, nil
 }

@@ -150,10 +150,15 @@ func (l *leader) replaceWitness(ctx context.Context, name string) (relying []str
 
 // stillRelyingOn names the processes that may have a node as a witness, unless it has stopped. The caller holds the lock.
 func (l *leader) stillRelyingOn(name string, coordinators map[string]health.Reliance) []string {
-	if !l.view.Status(name).Live && l.view.Away(name) > stoppedAfter || l.view.Node(name).State == pb.NodeRecord_GONE {
+	if l.hasStopped(name) {
 		return nil
 	}
 	return l.view.RelyingOn(name, coordinators)
+}
+
+// hasStopped reports whether a drained node is gone already, so that nothing is gained by waiting. The caller holds the lock.
+func (l *leader) hasStopped(name string) bool {
+	return !l.view.Status(name).Live && l.view.Away(name) > stoppedAfter || l.view.Node(name).State == pb.NodeRecord_GONE
 }
 
 // coordinatorsReliance returns the witnesses of each coordinator.

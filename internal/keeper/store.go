@@ -50,6 +50,8 @@ type Store struct {
 	// Versions, if set, marks the data folder before anything is stored.
 	Versions *version.Gate
 
+	heartbeat atomic.Pointer[heartbeat] // the last from a leader that this keeper follows
+
 	disk    Disk
 	writing chan struct{}                             // holds a token during each write
 	copies  atomic.Pointer[map[uint64]*keeperpb.Copy] // as synced; replaced, never changed
@@ -106,6 +108,14 @@ func (s *Store) List(context.Context) (*keeperpb.Copies, error) {
 
 // Describe implements Service.
 func (s *Store) Describe(_ context.Context, target *keeperpb.Target) (*keeperpb.Copy, error) {
+	held, err := s.held(target)
+	if err != nil {
+		return nil, err
+	}
+	return s.withActiveLeader(held, target), nil
+}
+
+func (s *Store) held(target *keeperpb.Target) (*keeperpb.Copy, error) {
 	if target.GetDisk() != s.disk.DiskID() {
 		return nil, errOtherDisk
 	}
@@ -123,7 +133,7 @@ func (s *Store) update(ctx context.Context, target *keeperpb.Target, change func
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	}
-	old, err := s.Describe(ctx, target)
+	old, err := s.held(target)
 	if err != nil {
 		return nil, err
 	}

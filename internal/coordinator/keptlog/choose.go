@@ -14,7 +14,8 @@ type Fitness int
 // The degrees of fitness.
 const (
 	Fit     Fitness = iota
-	Leaving         // it works, but may soon be stopped or run out of space
+	Ailing          // it works, but its disk is in trouble
+	Leaving         // it works, but an operator may stop it at any time
 	Absent          // it stays a keeper for want of a better one, and never becomes one
 )
 
@@ -29,7 +30,29 @@ const perZone = 2
 
 // Choose returns the best keepers among the candidates. In order of importance they work, survive the loss of a zone,
 // are nodes rather than coordinators, are spread evenly over zones, and are keepers already.
+// The present keepers stay if they can do without all who are leaving or absent, and the best cannot.
 func Choose(current []*keeperpb.Keeper, candidates []Candidate) []*keeperpb.Keeper {
+	best := chooseByZone(current, candidates)
+	var present []*keeperpb.Keeper
+	for _, c := range candidates {
+		if Has(current, c.Disk) {
+			present = append(present, c.Keeper)
+		}
+	}
+	if Unreliable(best, candidates) != nil && Unreliable(present, candidates) == nil {
+		return present
+	}
+	return best
+}
+
+// Unreliable returns nil if those of the keepers that are neither leaving nor absent make a quorum.
+func Unreliable(keepers []*keeperpb.Keeper, candidates []Candidate) *Shortfall {
+	return Excuses(nil).shortfall(keepers, func(k *keeperpb.Keeper) bool {
+		return slices.ContainsFunc(candidates, func(c Candidate) bool { return c.Disk == k.Disk && c.Fitness < Leaving })
+	})
+}
+
+func chooseByZone(current []*keeperpb.Keeper, candidates []Candidate) []*keeperpb.Keeper {
 	chosen := chooseByRank(current, candidates)
 	if survivesAnyZone(chosen) {
 		return chosen
@@ -109,7 +132,14 @@ func oneIf(condition bool) int {
 	return 0
 }
 
-// Same reports whether two lists name the same disks.
+// Same reports whether two lists name the same disks, in the same zones.
 func Same(a, b []*keeperpb.Keeper) bool {
-	return len(a) == len(b) && !slices.ContainsFunc(a, func(k *keeperpb.Keeper) bool { return !Has(b, k.Disk) })
+	zones := func(keepers []*keeperpb.Keeper) map[uint64]string {
+		byDisk := map[uint64]string{}
+		for _, k := range keepers {
+			byDisk[k.Disk] = k.Zone
+		}
+		return byDisk
+	}
+	return maps.Equal(zones(a), zones(b))
 }

@@ -3,6 +3,7 @@ package keptlog
 import (
 	"context"
 	"errors"
+	"fmt"
 	"time"
 
 	"github.com/longshore-db/longshore/internal/keeper"
@@ -16,6 +17,8 @@ var (
 	// ErrOtherGroup means that the keepers last followed other coordinators. Taking over would be safe, but two
 	// groups that did so unasked would depose each other for ever.
 	ErrOtherGroup = errors.New("the catalog's keepers last followed other coordinators")
+	// ErrRival means that a clone of the Raft group leads the keepers now. It is left alone for the same reason.
+	ErrRival = errors.New("the catalog's keepers follow a copy of these coordinators")
 	// ErrClosed means that a forced recovery has left this lineage.
 	ErrClosed = errors.New("a forced recovery has replaced the catalog that these coordinators hold")
 
@@ -106,7 +109,11 @@ func (l *Log) campaign(ctx context.Context, head *keeperpb.Head, takeOver bool) 
 	// Looking first keeps a leader that cannot win from deposing one that has.
 	copies, lacking := l.describe(ctx, head)
 	latest := &keeperpb.Copy{Group: l.Raft.Group()}
+	var rival *keeperpb.Leader
 	for _, c := range copies {
+		if c.Active != nil && l.Stranger != nil && l.Stranger(c.Active) {
+			rival = c.Active
+		}
 		if c.Promised > latest.Promised || c.Promised == latest.Promised && c.Group == l.Raft.Group() {
 			latest = c
 		}
@@ -116,6 +123,8 @@ func (l *Log) campaign(ctx context.Context, head *keeperpb.Head, takeOver bool) 
 		return 0, nil, ErrClosed
 	case latest.Group != l.Raft.Group() && !takeOver:
 		return 0, nil, ErrOtherGroup
+	case rival != nil && !takeOver:
+		return 0, nil, fmt.Errorf("%w: %s at %s", ErrRival, rival.Name, rival.Address)
 	case ahead != nil:
 		return 0, nil, l.Fetch(ctx, ahead, head.Lineage)
 	case lacking != nil:

@@ -160,12 +160,15 @@ func (f *follower) compact(recordBytes int64) {
 
 // watch asks the keeper whom it follows, for each round of confirmations and at every heartbeat.
 func (f *follower) watch() {
+	self := f.t.Self
+	call := &keeperpb.Target{Disk: f.target.Disk, Lineage: f.target.Lineage}
+	call.Caller = &keeperpb.Leader{Name: self.GetName(), Address: self.GetAddress(), Run: self.GetRun(), Epoch: f.t.epoch}
 	for t := f.t; f.ctx.Err() == nil; {
 		t.mu.Lock()
 		round, before := t.round, f.held
 		f.watchOwed.begin()
 		t.mu.Unlock()
-		now, err := f.service.Describe(f.ctx, f.target)
+		now, err := f.service.Describe(f.ctx, call)
 		if err != nil {
 			parallel.Sleep(f.ctx, retryDelay)
 			continue

@@ -11,6 +11,9 @@ import (
 	"testing/synctest"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
+	"github.com/longshore-db/longshore/internal/keeper"
 	"github.com/longshore-db/longshore/internal/keeper/keeperpb"
 )
 
@@ -222,6 +225,7 @@ func TestChoose(t *testing.T) {
 		{"five nodes", "", "a1 a2 b1 b2 c1 A1 B1 C1", "C1 a1 a2 b1 b2 c1"},
 		{"coordinators without a zone", "", "a1 a2 a3 b1 b2 b3 c1 X1 X2 X3", "X1 X2 X3 a1 b1 c1"},
 		{"the absent stay for want of others", "a1 a2 a3 A1 A2 A3", "a1 a2! a3 a4! A1 A2 A3", "A1 A2 A3 a1 a2 a3"},
+		{"a zone is being stopped", "A1 B1 C1 a1 b1 c1", "a1? a2? b1 c1 A1! B1 C1", "A1 B1 C1 a1 b1 c1"},
 		{"a draining node", "a1 a2 a3 a4 a5 a6", "a1? a2 a3 a4 a5 a6 A1", "A1 a2 a3 a4 a5 a6"},
 	} {
 		current, _ := parseKeepers(c.current)
@@ -255,4 +259,44 @@ func TestAZoneIsNeededOnlyIfOtherKeepersWouldDoWithoutIt(t *testing.T) {
 			t.Errorf("%s: the zones %q are needed, want %q", c.why, got, c.want)
 		}
 	}
+}
+
+func TestAKeeperInAnotherZoneIsAChange(t *testing.T) {
+	before, _ := parseKeepers("a1 b1")
+	after, _ := parseKeepers("b1 a1")
+	if !Same(before, after) {
+		t.Error("the order counts")
+	}
+	if after[0].Zone = "c"; Same(before, after) {
+		t.Error("the zone does not count")
+	}
+}
+
+// ledBy is a keeper that has just heard from a leader.
+type ledBy struct {
+	keeper.Service
+	leader *keeperpb.Leader
+}
+
+func (k ledBy) Describe(ctx context.Context, target *keeperpb.Target) (*keeperpb.Copy, error) {
+	held, err := k.Service.Describe(ctx, target)
+	if err == nil {
+		held = proto.CloneOf(held)
+		held.Active = k.leader
+	}
+	return held, err
+}
+
+func TestClonesLeaveALeaderThatIsAtWorkAlone(t *testing.T) {
+	scenario(t, func(t *testing.T, _ *world, g *group, writer *Writer) {
+		clone := g.clone(g.id)
+		clone.Stranger = func(*keeperpb.Leader) bool { return true }
+		clone.Reach = func(k *keeperpb.Keeper) keeper.Service {
+			return ledBy{g.Reach(k), &keeperpb.Leader{Name: "c1", Address: "there:7000"}}
+		}
+		if _, err := clone.Open(t.Context(), false); !errors.Is(err, ErrRival) || !strings.Contains(err.Error(), "c1 at there:7000") {
+			t.Fatal(err)
+		}
+		propose(t, writer, "b")
+	})
 }

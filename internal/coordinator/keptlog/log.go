@@ -29,6 +29,9 @@ type Log struct {
 	// Outdated, if set, fails if the owner knows of changes that the state lacks. A quorum's word then does not
 	// count, and Open returns that error before it has written anything new.
 	Outdated func() error
+	// Self introduces this coordinator to the keepers. Stranger, if set, reports whether a leader that they name is outside its Raft group.
+	Self     *keeperpb.Leader
+	Stranger func(*keeperpb.Leader) bool
 
 	// outbid is the highest epoch that has deposed this coordinator. The keeper that promised it may be
 	// too slow to be heard in the next election, and would depose that one's winner too.

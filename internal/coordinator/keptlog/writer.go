@@ -33,7 +33,7 @@ type proposal struct {
 }
 
 // Open makes this coordinator the leader of the keepers, if the state has any, and brings the state up to their log.
-// The Writer lasts until ctx ends at most. Open fails with a *Shortfall, with ErrClosed, or, unless takeOver is set, with ErrOtherGroup.
+// The Writer lasts until ctx ends at most. Open fails with a *Shortfall, with ErrClosed, or, unless takeOver is set, with ErrOtherGroup or ErrRival.
 func (l *Log) Open(ctx context.Context, takeOver bool) (*Writer, error) {
 	w := &Writer{log: l, wake: parallel.NewSignal(), writing: make(chan struct{}, 1)}
 	w.ctx, w.end = context.WithCancelCause(ctx)

@@ -18,7 +18,7 @@ import (
 
 // A group that has lost its majority is not repaired. It is disbanded: each coordinator preserves its State, empties
 // it and forgets the roster, and all of them then found a new group. The owner fills that from the preserved copies.
-// Greetings spread the list of disbanded groups, so a disk that returns later leaves its group too.
+// Only an operator disbands a group. Greetings spread the list of disbanded groups, so a disk that returns later leaves its group too.
 
 // electionTime is how long a group whose members answer is given to find a leader, before it counts as stuck.
 const electionTime = 8 * time.Second
@@ -89,16 +89,16 @@ func (q *Quorum) Disband() error {
 	return q.store.disband(groups)
 }
 
-// leaveIfDue takes this coordinator out of a group that was disbanded, or that has no leader while another has one.
+// leaveIfDue takes this coordinator out of a group that was disbanded, or moves it from one that has no leader to one that
+// has a leader and a State. That move binds no other member, since they may be back on their disks and at work by the next greeting.
 func (q *Quorum) leaveIfDue() error {
-	group := q.Group()
-	if other := q.peers.leading().GetRoster().GetGroup(); group != 0 && other != 0 && other != group && !q.store.Disbanded(other) && q.status().Leader.ID == 0 {
-		if err := q.store.disband([]uint64{group}); err != nil {
-			return err
+	var next *quorumpb.Roster
+	if group := q.Group(); !q.store.Disbanded(group) {
+		leader := q.peers.leading()
+		if next = leader.GetRoster(); group == 0 || next.GetGroup() == group || q.store.Disbanded(next.GetGroup()) ||
+			len(leader.GetProgress().GetChange()) == 0 || q.status().Leader.ID != 0 {
+			return nil
 		}
-	}
-	if !q.store.Disbanded(group) {
-		return nil
 	}
 	q.log.Warn("leaving the former group of coordinators, to join a new one")
 	if err := q.preserveState(q.ctx); err != nil {
@@ -113,7 +113,7 @@ func (q *Quorum) leaveIfDue() error {
 	if err := errors.Join(q.state.Load(bytes.NewReader(q.empty)), q.host.ForgetWitnesses(q.ctx)); err != nil {
 		return err
 	}
-	return q.store.forgetGroup()
+	return q.store.changeGroup(next)
 }
 
 // Disbanded reports whether a group is known to have been disbanded.
@@ -130,8 +130,9 @@ func (s *store) disband(groups []uint64) error {
 	return s.setKnown(&quorumpb.Greeting{Roster: old.Roster, Gone: old.Gone, Forked: old.Forked, Disbanded: all})
 }
 
-func (s *store) forgetGroup() error {
+// changeGroup forgets the present group, and takes the roster of another, which may be nil.
+func (s *store) changeGroup(roster *quorumpb.Roster) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.setKnown(&quorumpb.Greeting{Disbanded: s.known.Load().Disbanded})
+	return s.setKnown(&quorumpb.Greeting{Roster: roster, Disbanded: s.known.Load().Disbanded})
 }

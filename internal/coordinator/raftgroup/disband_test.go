@@ -69,3 +69,34 @@ func TestARestartedSurvivorPreservesItsWholeLog(t *testing.T) {
 		t.Errorf("the survivor preserved %v of %v", got, held)
 	}
 }
+
+// All three ran on other disks for a while, and one was tried on its own disk beside the two that still did.
+func TestAMemberThatHasMetAnotherGroupDoesNotDisbandItsOwn(t *testing.T) {
+	for written, other := range []string{"blank", "written"} {
+		t.Run(other, func(t *testing.T) {
+			c := startedCluster(t)
+			group, saved := c.all[0].Group(), c.saved
+			c.crash(c.all...)
+			var own []*vfs.MemFS
+			for _, co := range c.all {
+				own, co.disk = append(own, co.disk), vfs.NewCrashableMem()
+			}
+			c.saved = nil
+			c.start(c.all...)
+			c.write(written, 10)
+			c.settle()
+			c.restartOn(c.all[0], own[0])
+			c.eventually("it has met the other group, and joined it unless that is blank", func() bool {
+				return c.all[0].peers.leading() != nil && (c.all[0].Group() == group) == (written == 0)
+			})
+			c.crash(c.all...)
+			c.all[1].disk, c.all[2].disk, c.saved = own[1], own[2], saved
+			c.start(c.all...)
+			c.write(1, 10)
+			c.settle()
+			if c.all[0].Group() != group {
+				t.Error("the group was replaced")
+			}
+		})
+	}
+}

@@ -35,3 +35,6 @@ func (q *Quorum) Answering() (seats []*quorumpb.Seat) {
 
 // Seats reports whether a coordinator of this name is a member, as far as this one knows.
 func (q *Quorum) Seats(name string) bool { return named(q.store.Roster().GetMembers(), name) != nil }
+
+// LastMet returns a coordinator as it described itself in its last greeting, or nil if this run has had none.
+func (q *Quorum) LastMet(name string) *quorumpb.Seat { return q.peers.lastMet(name) }

@@ -300,7 +300,9 @@ type Copy struct {
 	Accepted   uint64      `protobuf:"varint,5,opt,name=accepted,proto3" json:"accepted,omitempty"`
 	Checkpoint *Checkpoint `protobuf:"bytes,6,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
 	// Of the records stored since the checkpoint was.
-	RecordBytes   int64 `protobuf:"varint,7,opt,name=record_bytes,json=recordBytes,proto3" json:"record_bytes,omitempty"`
+	RecordBytes int64 `protobuf:"varint,7,opt,name=record_bytes,json=recordBytes,proto3" json:"record_bytes,omitempty"`
+	// Only in an answer to Describe: the leader of the promised epoch, if it has just been heard from.
+	Active        *Leader `protobuf:"bytes,8,opt,name=active,proto3" json:"active,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -384,6 +386,13 @@ func (x *Copy) GetRecordBytes() int64 {
 	return 0
 }
 
+func (x *Copy) GetActive() *Leader {
+	if x != nil {
+		return x.Active
+	}
+	return nil
+}
+
 type Checkpoint struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Head  *Head                  `protobuf:"bytes,1,opt,name=head,proto3" json:"head,omitempty"`
@@ -447,9 +456,11 @@ func (x *Checkpoint) GetBytes() int64 {
 
 // Target names a copy. A process with another disk refuses the call.
 type Target struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Disk          uint64                 `protobuf:"fixed64,1,opt,name=disk,proto3" json:"disk,omitempty"`
-	Lineage       uint64                 `protobuf:"fixed64,2,opt,name=lineage,proto3" json:"lineage,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Disk    uint64                 `protobuf:"fixed64,1,opt,name=disk,proto3" json:"disk,omitempty"`
+	Lineage uint64                 `protobuf:"fixed64,2,opt,name=lineage,proto3" json:"lineage,omitempty"`
+	// Set in a leader's heartbeats.
+	Caller        *Leader `protobuf:"bytes,3,opt,name=caller,proto3" json:"caller,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -498,6 +509,82 @@ func (x *Target) GetLineage() uint64 {
 	return 0
 }
 
+func (x *Target) GetCaller() *Leader {
+	if x != nil {
+		return x.Caller
+	}
+	return nil
+}
+
+// Leader is a run of a coordinator that has won an epoch.
+type Leader struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Address       string                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
+	Run           uint64                 `protobuf:"fixed64,3,opt,name=run,proto3" json:"run,omitempty"`
+	Epoch         uint64                 `protobuf:"varint,4,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Leader) Reset() {
+	*x = Leader{}
+	mi := &file_internal_keeper_keeperpb_keeper_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Leader) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Leader) ProtoMessage() {}
+
+func (x *Leader) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_keeper_keeperpb_keeper_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Leader.ProtoReflect.Descriptor instead.
+func (*Leader) Descriptor() ([]byte, []int) {
+	return file_internal_keeper_keeperpb_keeper_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Leader) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Leader) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
+func (x *Leader) GetRun() uint64 {
+	if x != nil {
+		return x.Run
+	}
+	return 0
+}
+
+func (x *Leader) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
 type ListRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -506,7 +593,7 @@ type ListRequest struct {
 
 func (x *ListRequest) Reset() {
 	*x = ListRequest{}
-	mi := &file_internal_keeper_keeperpb_keeper_proto_msgTypes[6]
+	mi := &file_internal_keeper_keeperpb_keeper_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -518,7 +605,7 @@ func (x *ListRequest) String() string {
 func (*ListRequest) ProtoMessage() {}
 
 func (x *ListRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_keeper_keeperpb_keeper_proto_msgTypes[6]
+	mi := &file_internal_keeper_keeperpb_keeper_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -531,7 +618,7 @@ func (x *ListRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRequest.ProtoReflect.Descriptor instead.
 func (*ListRequest) Descriptor() ([]byte, []int) {
-	return file_internal_keeper_keeperpb_keeper_proto_rawDescGZIP(), []int{6}
+	return file_internal_keeper_keeperpb_keeper_proto_rawDescGZIP(), []int{7}
 }
 
 type Copies struct {
@@ -545,7 +632,7 @@ type Copies struct {
 
 func (x *Copies) Reset() {
 	*x = Copies{}
-	mi := &file_internal_keeper_keeperpb_keeper_proto_msgTypes[7]
+	mi := &file_internal_keeper_keeperpb_keeper_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -557,7 +644,7 @@ func (x *Copies) String() string {
 func (*Copies) ProtoMessage() {}
 
 func (x *Copies) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_keeper_keeperpb_keeper_proto_msgTypes[7]
+	mi := &file_internal_keeper_keeperpb_keeper_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -570,7 +657,7 @@ func (x *Copies) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Copies.ProtoReflect.Descriptor instead.
 func (*Copies) Descriptor() ([]byte, []int) {
-	return file_internal_keeper_keeperpb_keeper_proto_rawDescGZIP(), []int{7}
+	return file_internal_keeper_keeperpb_keeper_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Copies) GetDisk() uint64 {
@@ -600,7 +687,7 @@ type PromiseRequest struct {
 
 func (x *PromiseRequest) Reset() {
 	*x = PromiseRequest{}
-	mi := &file_internal_keeper_keeperpb_keeper_proto_msgTypes[8]
+	mi := &file_internal_keeper_keeperpb_keeper_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -612,7 +699,7 @@ func (x *PromiseRequest) String() string {
 func (*PromiseRequest) ProtoMessage() {}
 
 func (x *PromiseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_keeper_keeperpb_keeper_proto_msgTypes[8]
+	mi := &file_internal_keeper_keeperpb_keeper_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -625,7 +712,7 @@ func (x *PromiseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PromiseRequest.ProtoReflect.Descriptor instead.
 func (*PromiseRequest) Descriptor() ([]byte, []int) {
-	return file_internal_keeper_keeperpb_keeper_proto_rawDescGZIP(), []int{8}
+	return file_internal_keeper_keeperpb_keeper_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *PromiseRequest) GetTarget() *Target {
@@ -668,7 +755,7 @@ type PromiseReply struct {
 
 func (x *PromiseReply) Reset() {
 	*x = PromiseReply{}
-	mi := &file_internal_keeper_keeperpb_keeper_proto_msgTypes[9]
+	mi := &file_internal_keeper_keeperpb_keeper_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -680,7 +767,7 @@ func (x *PromiseReply) String() string {
 func (*PromiseReply) ProtoMessage() {}
 
 func (x *PromiseReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_keeper_keeperpb_keeper_proto_msgTypes[9]
+	mi := &file_internal_keeper_keeperpb_keeper_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -693,7 +780,7 @@ func (x *PromiseReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PromiseReply.ProtoReflect.Descriptor instead.
 func (*PromiseReply) Descriptor() ([]byte, []int) {
-	return file_internal_keeper_keeperpb_keeper_proto_rawDescGZIP(), []int{9}
+	return file_internal_keeper_keeperpb_keeper_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *PromiseReply) GetGranted() bool {
@@ -730,7 +817,7 @@ type AppendRequest struct {
 
 func (x *AppendRequest) Reset() {
 	*x = AppendRequest{}
-	mi := &file_internal_keeper_keeperpb_keeper_proto_msgTypes[10]
+	mi := &file_internal_keeper_keeperpb_keeper_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -742,7 +829,7 @@ func (x *AppendRequest) String() string {
 func (*AppendRequest) ProtoMessage() {}
 
 func (x *AppendRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_keeper_keeperpb_keeper_proto_msgTypes[10]
+	mi := &file_internal_keeper_keeperpb_keeper_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -755,7 +842,7 @@ func (x *AppendRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AppendRequest.ProtoReflect.Descriptor instead.
 func (*AppendRequest) Descriptor() ([]byte, []int) {
-	return file_internal_keeper_keeperpb_keeper_proto_rawDescGZIP(), []int{10}
+	return file_internal_keeper_keeperpb_keeper_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *AppendRequest) GetTarget() *Target {
@@ -801,7 +888,7 @@ type Part struct {
 
 func (x *Part) Reset() {
 	*x = Part{}
-	mi := &file_internal_keeper_keeperpb_keeper_proto_msgTypes[11]
+	mi := &file_internal_keeper_keeperpb_keeper_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -813,7 +900,7 @@ func (x *Part) String() string {
 func (*Part) ProtoMessage() {}
 
 func (x *Part) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_keeper_keeperpb_keeper_proto_msgTypes[11]
+	mi := &file_internal_keeper_keeperpb_keeper_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -826,7 +913,7 @@ func (x *Part) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Part.ProtoReflect.Descriptor instead.
 func (*Part) Descriptor() ([]byte, []int) {
-	return file_internal_keeper_keeperpb_keeper_proto_rawDescGZIP(), []int{11}
+	return file_internal_keeper_keeperpb_keeper_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Part) GetKind() isPart_Kind {
@@ -897,7 +984,7 @@ type InstallPart struct {
 
 func (x *InstallPart) Reset() {
 	*x = InstallPart{}
-	mi := &file_internal_keeper_keeperpb_keeper_proto_msgTypes[12]
+	mi := &file_internal_keeper_keeperpb_keeper_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -909,7 +996,7 @@ func (x *InstallPart) String() string {
 func (*InstallPart) ProtoMessage() {}
 
 func (x *InstallPart) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_keeper_keeperpb_keeper_proto_msgTypes[12]
+	mi := &file_internal_keeper_keeperpb_keeper_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -922,7 +1009,7 @@ func (x *InstallPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InstallPart.ProtoReflect.Descriptor instead.
 func (*InstallPart) Descriptor() ([]byte, []int) {
-	return file_internal_keeper_keeperpb_keeper_proto_rawDescGZIP(), []int{12}
+	return file_internal_keeper_keeperpb_keeper_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *InstallPart) GetTarget() *Target {
@@ -952,7 +1039,7 @@ type FetchRequest struct {
 
 func (x *FetchRequest) Reset() {
 	*x = FetchRequest{}
-	mi := &file_internal_keeper_keeperpb_keeper_proto_msgTypes[13]
+	mi := &file_internal_keeper_keeperpb_keeper_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -964,7 +1051,7 @@ func (x *FetchRequest) String() string {
 func (*FetchRequest) ProtoMessage() {}
 
 func (x *FetchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_keeper_keeperpb_keeper_proto_msgTypes[13]
+	mi := &file_internal_keeper_keeperpb_keeper_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -977,7 +1064,7 @@ func (x *FetchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchRequest.ProtoReflect.Descriptor instead.
 func (*FetchRequest) Descriptor() ([]byte, []int) {
-	return file_internal_keeper_keeperpb_keeper_proto_rawDescGZIP(), []int{13}
+	return file_internal_keeper_keeperpb_keeper_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *FetchRequest) GetTarget() *Target {
@@ -1018,7 +1105,7 @@ type Step struct {
 
 func (x *Step) Reset() {
 	*x = Step{}
-	mi := &file_internal_keeper_keeperpb_keeper_proto_msgTypes[14]
+	mi := &file_internal_keeper_keeperpb_keeper_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1030,7 +1117,7 @@ func (x *Step) String() string {
 func (*Step) ProtoMessage() {}
 
 func (x *Step) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_keeper_keeperpb_keeper_proto_msgTypes[14]
+	mi := &file_internal_keeper_keeperpb_keeper_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1043,7 +1130,7 @@ func (x *Step) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Step.ProtoReflect.Descriptor instead.
 func (*Step) Descriptor() ([]byte, []int) {
-	return file_internal_keeper_keeperpb_keeper_proto_rawDescGZIP(), []int{14}
+	return file_internal_keeper_keeperpb_keeper_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Step) GetRecords() []*Record {
@@ -1085,7 +1172,7 @@ type Transit struct {
 
 func (x *Transit) Reset() {
 	*x = Transit{}
-	mi := &file_internal_keeper_keeperpb_keeper_proto_msgTypes[15]
+	mi := &file_internal_keeper_keeperpb_keeper_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1097,7 +1184,7 @@ func (x *Transit) String() string {
 func (*Transit) ProtoMessage() {}
 
 func (x *Transit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_keeper_keeperpb_keeper_proto_msgTypes[15]
+	mi := &file_internal_keeper_keeperpb_keeper_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1110,7 +1197,7 @@ func (x *Transit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Transit.ProtoReflect.Descriptor instead.
 func (*Transit) Descriptor() ([]byte, []int) {
-	return file_internal_keeper_keeperpb_keeper_proto_rawDescGZIP(), []int{15}
+	return file_internal_keeper_keeperpb_keeper_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Transit) GetId() uint64 {
@@ -1140,7 +1227,7 @@ type Beginning struct {
 
 func (x *Beginning) Reset() {
 	*x = Beginning{}
-	mi := &file_internal_keeper_keeperpb_keeper_proto_msgTypes[16]
+	mi := &file_internal_keeper_keeperpb_keeper_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1152,7 +1239,7 @@ func (x *Beginning) String() string {
 func (*Beginning) ProtoMessage() {}
 
 func (x *Beginning) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_keeper_keeperpb_keeper_proto_msgTypes[16]
+	mi := &file_internal_keeper_keeperpb_keeper_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1165,7 +1252,7 @@ func (x *Beginning) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Beginning.ProtoReflect.Descriptor instead.
 func (*Beginning) Descriptor() ([]byte, []int) {
-	return file_internal_keeper_keeperpb_keeper_proto_rawDescGZIP(), []int{16}
+	return file_internal_keeper_keeperpb_keeper_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Beginning) GetLineage() uint64 {
@@ -1200,7 +1287,7 @@ type Preamble struct {
 
 func (x *Preamble) Reset() {
 	*x = Preamble{}
-	mi := &file_internal_keeper_keeperpb_keeper_proto_msgTypes[17]
+	mi := &file_internal_keeper_keeperpb_keeper_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1212,7 +1299,7 @@ func (x *Preamble) String() string {
 func (*Preamble) ProtoMessage() {}
 
 func (x *Preamble) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_keeper_keeperpb_keeper_proto_msgTypes[17]
+	mi := &file_internal_keeper_keeperpb_keeper_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1225,7 +1312,7 @@ func (x *Preamble) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Preamble.ProtoReflect.Descriptor instead.
 func (*Preamble) Descriptor() ([]byte, []int) {
-	return file_internal_keeper_keeperpb_keeper_proto_rawDescGZIP(), []int{17}
+	return file_internal_keeper_keeperpb_keeper_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Preamble) GetHead() *Head {
@@ -1269,7 +1356,7 @@ const file_internal_keeper_keeperpb_keeper_proto_rawDesc = "" +
 	"\x05epoch\x18\x05 \x01(\x04R\x05epoch\x12;\n" +
 	"\akeepers\x18\x06 \x03(\v2!.longshore.internal.keeper.KeeperR\akeepers\x12\x1d\n" +
 	"\n" +
-	"last_entry\x18\a \x01(\x04R\tlastEntry\"\xac\x02\n" +
+	"last_entry\x18\a \x01(\x04R\tlastEntry\"\xe7\x02\n" +
 	"\x04Copy\x12\x1a\n" +
 	"\bpromised\x18\x01 \x01(\x04R\bpromised\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\x06R\x05group\x127\n" +
@@ -1279,15 +1366,22 @@ const file_internal_keeper_keeperpb_keeper_proto_rawDesc = "" +
 	"\n" +
 	"checkpoint\x18\x06 \x01(\v2%.longshore.internal.keeper.CheckpointR\n" +
 	"checkpoint\x12!\n" +
-	"\frecord_bytes\x18\a \x01(\x03R\vrecordBytes\"g\n" +
+	"\frecord_bytes\x18\a \x01(\x03R\vrecordBytes\x129\n" +
+	"\x06active\x18\b \x01(\v2!.longshore.internal.keeper.LeaderR\x06active\"g\n" +
 	"\n" +
 	"Checkpoint\x123\n" +
 	"\x04head\x18\x01 \x01(\v2\x1f.longshore.internal.keeper.HeadR\x04head\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x06R\x02id\x12\x14\n" +
-	"\x05bytes\x18\x03 \x01(\x03R\x05bytes\"6\n" +
+	"\x05bytes\x18\x03 \x01(\x03R\x05bytes\"q\n" +
 	"\x06Target\x12\x12\n" +
 	"\x04disk\x18\x01 \x01(\x06R\x04disk\x12\x18\n" +
-	"\alineage\x18\x02 \x01(\x06R\alineage\"\r\n" +
+	"\alineage\x18\x02 \x01(\x06R\alineage\x129\n" +
+	"\x06caller\x18\x03 \x01(\v2!.longshore.internal.keeper.LeaderR\x06caller\"^\n" +
+	"\x06Leader\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
+	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x10\n" +
+	"\x03run\x18\x03 \x01(\x06R\x03run\x12\x14\n" +
+	"\x05epoch\x18\x04 \x01(\x04R\x05epoch\"\r\n" +
 	"\vListRequest\"\xbf\x01\n" +
 	"\x06Copies\x12\x12\n" +
 	"\x04disk\x18\x01 \x01(\x06R\x04disk\x12E\n" +
@@ -1357,7 +1451,7 @@ func file_internal_keeper_keeperpb_keeper_proto_rawDescGZIP() []byte {
 	return file_internal_keeper_keeperpb_keeper_proto_rawDescData
 }
 
-var file_internal_keeper_keeperpb_keeper_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_internal_keeper_keeperpb_keeper_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_internal_keeper_keeperpb_keeper_proto_goTypes = []any{
 	(*Keeper)(nil),         // 0: longshore.internal.keeper.Keeper
 	(*Record)(nil),         // 1: longshore.internal.keeper.Record
@@ -1365,19 +1459,20 @@ var file_internal_keeper_keeperpb_keeper_proto_goTypes = []any{
 	(*Copy)(nil),           // 3: longshore.internal.keeper.Copy
 	(*Checkpoint)(nil),     // 4: longshore.internal.keeper.Checkpoint
 	(*Target)(nil),         // 5: longshore.internal.keeper.Target
-	(*ListRequest)(nil),    // 6: longshore.internal.keeper.ListRequest
-	(*Copies)(nil),         // 7: longshore.internal.keeper.Copies
-	(*PromiseRequest)(nil), // 8: longshore.internal.keeper.PromiseRequest
-	(*PromiseReply)(nil),   // 9: longshore.internal.keeper.PromiseReply
-	(*AppendRequest)(nil),  // 10: longshore.internal.keeper.AppendRequest
-	(*Part)(nil),           // 11: longshore.internal.keeper.Part
-	(*InstallPart)(nil),    // 12: longshore.internal.keeper.InstallPart
-	(*FetchRequest)(nil),   // 13: longshore.internal.keeper.FetchRequest
-	(*Step)(nil),           // 14: longshore.internal.keeper.Step
-	(*Transit)(nil),        // 15: longshore.internal.keeper.Transit
-	(*Beginning)(nil),      // 16: longshore.internal.keeper.Beginning
-	(*Preamble)(nil),       // 17: longshore.internal.keeper.Preamble
-	nil,                    // 18: longshore.internal.keeper.Copies.CopiesEntry
+	(*Leader)(nil),         // 6: longshore.internal.keeper.Leader
+	(*ListRequest)(nil),    // 7: longshore.internal.keeper.ListRequest
+	(*Copies)(nil),         // 8: longshore.internal.keeper.Copies
+	(*PromiseRequest)(nil), // 9: longshore.internal.keeper.PromiseRequest
+	(*PromiseReply)(nil),   // 10: longshore.internal.keeper.PromiseReply
+	(*AppendRequest)(nil),  // 11: longshore.internal.keeper.AppendRequest
+	(*Part)(nil),           // 12: longshore.internal.keeper.Part
+	(*InstallPart)(nil),    // 13: longshore.internal.keeper.InstallPart
+	(*FetchRequest)(nil),   // 14: longshore.internal.keeper.FetchRequest
+	(*Step)(nil),           // 15: longshore.internal.keeper.Step
+	(*Transit)(nil),        // 16: longshore.internal.keeper.Transit
+	(*Beginning)(nil),      // 17: longshore.internal.keeper.Beginning
+	(*Preamble)(nil),       // 18: longshore.internal.keeper.Preamble
+	nil,                    // 19: longshore.internal.keeper.Copies.CopiesEntry
 }
 var file_internal_keeper_keeperpb_keeper_proto_depIdxs = []int32{
 	0,  // 0: longshore.internal.keeper.Record.keepers:type_name -> longshore.internal.keeper.Keeper
@@ -1385,43 +1480,45 @@ var file_internal_keeper_keeperpb_keeper_proto_depIdxs = []int32{
 	2,  // 2: longshore.internal.keeper.Copy.chosen:type_name -> longshore.internal.keeper.Head
 	2,  // 3: longshore.internal.keeper.Copy.last:type_name -> longshore.internal.keeper.Head
 	4,  // 4: longshore.internal.keeper.Copy.checkpoint:type_name -> longshore.internal.keeper.Checkpoint
-	2,  // 5: longshore.internal.keeper.Checkpoint.head:type_name -> longshore.internal.keeper.Head
-	18, // 6: longshore.internal.keeper.Copies.copies:type_name -> longshore.internal.keeper.Copies.CopiesEntry
-	5,  // 7: longshore.internal.keeper.PromiseRequest.target:type_name -> longshore.internal.keeper.Target
-	3,  // 8: longshore.internal.keeper.PromiseReply.copy:type_name -> longshore.internal.keeper.Copy
-	1,  // 9: longshore.internal.keeper.PromiseReply.proposed:type_name -> longshore.internal.keeper.Record
-	5,  // 10: longshore.internal.keeper.AppendRequest.target:type_name -> longshore.internal.keeper.Target
-	1,  // 11: longshore.internal.keeper.AppendRequest.records:type_name -> longshore.internal.keeper.Record
-	2,  // 12: longshore.internal.keeper.Part.head:type_name -> longshore.internal.keeper.Head
-	1,  // 13: longshore.internal.keeper.Part.record:type_name -> longshore.internal.keeper.Record
-	5,  // 14: longshore.internal.keeper.InstallPart.target:type_name -> longshore.internal.keeper.Target
-	11, // 15: longshore.internal.keeper.InstallPart.part:type_name -> longshore.internal.keeper.Part
-	5,  // 16: longshore.internal.keeper.FetchRequest.target:type_name -> longshore.internal.keeper.Target
-	1,  // 17: longshore.internal.keeper.Step.records:type_name -> longshore.internal.keeper.Record
-	15, // 18: longshore.internal.keeper.Step.transit:type_name -> longshore.internal.keeper.Transit
-	2,  // 19: longshore.internal.keeper.Step.load:type_name -> longshore.internal.keeper.Head
-	16, // 20: longshore.internal.keeper.Step.begin:type_name -> longshore.internal.keeper.Beginning
-	0,  // 21: longshore.internal.keeper.Beginning.keepers:type_name -> longshore.internal.keeper.Keeper
-	2,  // 22: longshore.internal.keeper.Preamble.head:type_name -> longshore.internal.keeper.Head
-	15, // 23: longshore.internal.keeper.Preamble.transit:type_name -> longshore.internal.keeper.Transit
-	3,  // 24: longshore.internal.keeper.Copies.CopiesEntry.value:type_name -> longshore.internal.keeper.Copy
-	6,  // 25: longshore.internal.keeper.Keeping.List:input_type -> longshore.internal.keeper.ListRequest
-	5,  // 26: longshore.internal.keeper.Keeping.Describe:input_type -> longshore.internal.keeper.Target
-	8,  // 27: longshore.internal.keeper.Keeping.Promise:input_type -> longshore.internal.keeper.PromiseRequest
-	10, // 28: longshore.internal.keeper.Keeping.Append:input_type -> longshore.internal.keeper.AppendRequest
-	12, // 29: longshore.internal.keeper.Keeping.Install:input_type -> longshore.internal.keeper.InstallPart
-	13, // 30: longshore.internal.keeper.Keeping.Fetch:input_type -> longshore.internal.keeper.FetchRequest
-	7,  // 31: longshore.internal.keeper.Keeping.List:output_type -> longshore.internal.keeper.Copies
-	3,  // 32: longshore.internal.keeper.Keeping.Describe:output_type -> longshore.internal.keeper.Copy
-	9,  // 33: longshore.internal.keeper.Keeping.Promise:output_type -> longshore.internal.keeper.PromiseReply
-	3,  // 34: longshore.internal.keeper.Keeping.Append:output_type -> longshore.internal.keeper.Copy
-	3,  // 35: longshore.internal.keeper.Keeping.Install:output_type -> longshore.internal.keeper.Copy
-	11, // 36: longshore.internal.keeper.Keeping.Fetch:output_type -> longshore.internal.keeper.Part
-	31, // [31:37] is the sub-list for method output_type
-	25, // [25:31] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	6,  // 5: longshore.internal.keeper.Copy.active:type_name -> longshore.internal.keeper.Leader
+	2,  // 6: longshore.internal.keeper.Checkpoint.head:type_name -> longshore.internal.keeper.Head
+	6,  // 7: longshore.internal.keeper.Target.caller:type_name -> longshore.internal.keeper.Leader
+	19, // 8: longshore.internal.keeper.Copies.copies:type_name -> longshore.internal.keeper.Copies.CopiesEntry
+	5,  // 9: longshore.internal.keeper.PromiseRequest.target:type_name -> longshore.internal.keeper.Target
+	3,  // 10: longshore.internal.keeper.PromiseReply.copy:type_name -> longshore.internal.keeper.Copy
+	1,  // 11: longshore.internal.keeper.PromiseReply.proposed:type_name -> longshore.internal.keeper.Record
+	5,  // 12: longshore.internal.keeper.AppendRequest.target:type_name -> longshore.internal.keeper.Target
+	1,  // 13: longshore.internal.keeper.AppendRequest.records:type_name -> longshore.internal.keeper.Record
+	2,  // 14: longshore.internal.keeper.Part.head:type_name -> longshore.internal.keeper.Head
+	1,  // 15: longshore.internal.keeper.Part.record:type_name -> longshore.internal.keeper.Record
+	5,  // 16: longshore.internal.keeper.InstallPart.target:type_name -> longshore.internal.keeper.Target
+	12, // 17: longshore.internal.keeper.InstallPart.part:type_name -> longshore.internal.keeper.Part
+	5,  // 18: longshore.internal.keeper.FetchRequest.target:type_name -> longshore.internal.keeper.Target
+	1,  // 19: longshore.internal.keeper.Step.records:type_name -> longshore.internal.keeper.Record
+	16, // 20: longshore.internal.keeper.Step.transit:type_name -> longshore.internal.keeper.Transit
+	2,  // 21: longshore.internal.keeper.Step.load:type_name -> longshore.internal.keeper.Head
+	17, // 22: longshore.internal.keeper.Step.begin:type_name -> longshore.internal.keeper.Beginning
+	0,  // 23: longshore.internal.keeper.Beginning.keepers:type_name -> longshore.internal.keeper.Keeper
+	2,  // 24: longshore.internal.keeper.Preamble.head:type_name -> longshore.internal.keeper.Head
+	16, // 25: longshore.internal.keeper.Preamble.transit:type_name -> longshore.internal.keeper.Transit
+	3,  // 26: longshore.internal.keeper.Copies.CopiesEntry.value:type_name -> longshore.internal.keeper.Copy
+	7,  // 27: longshore.internal.keeper.Keeping.List:input_type -> longshore.internal.keeper.ListRequest
+	5,  // 28: longshore.internal.keeper.Keeping.Describe:input_type -> longshore.internal.keeper.Target
+	9,  // 29: longshore.internal.keeper.Keeping.Promise:input_type -> longshore.internal.keeper.PromiseRequest
+	11, // 30: longshore.internal.keeper.Keeping.Append:input_type -> longshore.internal.keeper.AppendRequest
+	13, // 31: longshore.internal.keeper.Keeping.Install:input_type -> longshore.internal.keeper.InstallPart
+	14, // 32: longshore.internal.keeper.Keeping.Fetch:input_type -> longshore.internal.keeper.FetchRequest
+	8,  // 33: longshore.internal.keeper.Keeping.List:output_type -> longshore.internal.keeper.Copies
+	3,  // 34: longshore.internal.keeper.Keeping.Describe:output_type -> longshore.internal.keeper.Copy
+	10, // 35: longshore.internal.keeper.Keeping.Promise:output_type -> longshore.internal.keeper.PromiseReply
+	3,  // 36: longshore.internal.keeper.Keeping.Append:output_type -> longshore.internal.keeper.Copy
+	3,  // 37: longshore.internal.keeper.Keeping.Install:output_type -> longshore.internal.keeper.Copy
+	12, // 38: longshore.internal.keeper.Keeping.Fetch:output_type -> longshore.internal.keeper.Part
+	33, // [33:39] is the sub-list for method output_type
+	27, // [27:33] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_internal_keeper_keeperpb_keeper_proto_init() }
@@ -1429,7 +1526,7 @@ func file_internal_keeper_keeperpb_keeper_proto_init() {
 	if File_internal_keeper_keeperpb_keeper_proto != nil {
 		return
 	}
-	file_internal_keeper_keeperpb_keeper_proto_msgTypes[11].OneofWrappers = []any{
+	file_internal_keeper_keeperpb_keeper_proto_msgTypes[12].OneofWrappers = []any{
 		(*Part_Chunk)(nil),
 		(*Part_Head)(nil),
 		(*Part_Record)(nil),
@@ -1440,7 +1537,7 @@ func file_internal_keeper_keeperpb_keeper_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_keeper_keeperpb_keeper_proto_rawDesc), len(file_internal_keeper_keeperpb_keeper_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   19,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
