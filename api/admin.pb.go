@@ -2418,9 +2418,11 @@ func (x *GetJobRequest) GetWaitMs() uint32 {
 type ListJobsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Zero, or the `next` of the page before.
-	From          uint64 `protobuf:"varint,1,opt,name=from,proto3" json:"from,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	From uint64 `protobuf:"varint,1,opt,name=from,proto3" json:"from,omitempty"`
+	// Accept a list that may be out of date, if most of the nodes that keep the catalog do not answer.
+	AcceptUnconfirmed bool `protobuf:"varint,595,opt,name=accept_unconfirmed,json=acceptUnconfirmed,proto3" json:"accept_unconfirmed,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ListJobsRequest) Reset() {
@@ -2458,6 +2460,13 @@ func (x *ListJobsRequest) GetFrom() uint64 {
 		return x.From
 	}
 	return 0
+}
+
+func (x *ListJobsRequest) GetAcceptUnconfirmed() bool {
+	if x != nil {
+		return x.AcceptUnconfirmed
+	}
+	return false
 }
 
 type ListJobsResponse struct {
@@ -2625,9 +2634,11 @@ func (x *ControlJobRequest) GetSince() uint64 {
 }
 
 type ListShardsRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As in ListJobsRequest.
+	AcceptUnconfirmed bool `protobuf:"varint,595,opt,name=accept_unconfirmed,json=acceptUnconfirmed,proto3" json:"accept_unconfirmed,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ListShardsRequest) Reset() {
@@ -2658,6 +2669,13 @@ func (x *ListShardsRequest) ProtoReflect() protoreflect.Message {
 // Deprecated: Use ListShardsRequest.ProtoReflect.Descriptor instead.
 func (*ListShardsRequest) Descriptor() ([]byte, []int) {
 	return file_api_admin_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *ListShardsRequest) GetAcceptUnconfirmed() bool {
+	if x != nil {
+		return x.AcceptUnconfirmed
+	}
+	return false
 }
 
 type ListShardsResponse struct {
@@ -5168,9 +5186,10 @@ const file_api_admin_proto_rawDesc = "" +
 	"\x06hedged\x18\x06 \x01(\x03R\x06hedged\"8\n" +
 	"\rGetJobRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x17\n" +
-	"\await_ms\x18\x02 \x01(\rR\x06waitMs\"%\n" +
+	"\await_ms\x18\x02 \x01(\rR\x06waitMs\"U\n" +
 	"\x0fListJobsRequest\x12\x12\n" +
-	"\x04from\x18\x01 \x01(\x04R\x04from\"i\n" +
+	"\x04from\x18\x01 \x01(\x04R\x04from\x12.\n" +
+	"\x12accept_unconfirmed\x18\xd3\x04 \x01(\bR\x11acceptUnconfirmed\"i\n" +
 	"\x10ListJobsResponse\x12%\n" +
 	"\x04jobs\x18\x01 \x03(\v2\x11.longshore.v1.JobR\x04jobs\x12\x12\n" +
 	"\x04next\x18\x02 \x01(\x04R\x04next\x12\x1a\n" +
@@ -5195,8 +5214,9 @@ const file_api_admin_proto_rawDesc = "" +
 	"\fACTION_FIRST\x10\x05\x12\x15\n" +
 	"\x11ACTION_UNDO_FIRST\x10\x14\x12\x11\n" +
 	"\rACTION_PREFER\x10\n" +
-	"\"\x13\n" +
-	"\x11ListShardsRequest\"A\n" +
+	"\"C\n" +
+	"\x11ListShardsRequest\x12.\n" +
+	"\x12accept_unconfirmed\x18\xd3\x04 \x01(\bR\x11acceptUnconfirmed\"A\n" +
 	"\x12ListShardsResponse\x12+\n" +
 	"\x06shards\x18\x01 \x03(\v2\x13.longshore.v1.ShardR\x06shards\"\xdc\x01\n" +
 	"\x05Shard\x12\x0e\n" +

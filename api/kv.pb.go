@@ -1686,9 +1686,11 @@ type ListTablesRequest struct {
 	After string `protobuf:"bytes,2,opt,name=after,proto3" json:"after,omitempty"`
 	// With `after`, the naming of the broken listing. If a table has been renamed
 	// since, going on could miss it, and the call fails with REFUSED.
-	Naming        uint64 `protobuf:"varint,3,opt,name=naming,proto3" json:"naming,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Naming uint64 `protobuf:"varint,3,opt,name=naming,proto3" json:"naming,omitempty"`
+	// Accept a list that may be out of date, if most of the nodes that keep the catalog do not answer.
+	AcceptUnconfirmed bool `protobuf:"varint,595,opt,name=accept_unconfirmed,json=acceptUnconfirmed,proto3" json:"accept_unconfirmed,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ListTablesRequest) Reset() {
@@ -1740,6 +1742,13 @@ func (x *ListTablesRequest) GetNaming() uint64 {
 		return x.Naming
 	}
 	return 0
+}
+
+func (x *ListTablesRequest) GetAcceptUnconfirmed() bool {
+	if x != nil {
+		return x.AcceptUnconfirmed
+	}
+	return false
 }
 
 // All the pages of one call show the names of one moment. The call fails with UNAVAILABLE while
@@ -2270,11 +2279,12 @@ const file_api_kv_proto_rawDesc = "" +
 	"\x05shard\x18\x01 \x01(\x04R\x05shard\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x03 \x01(\fR\x03end\x12\x1c\n" +
-	"\taddresses\x18\x04 \x03(\tR\taddresses\"]\n" +
+	"\taddresses\x18\x04 \x03(\tR\taddresses\"\x8d\x01\n" +
 	"\x11ListTablesRequest\x12\x1a\n" +
 	"\bpatterns\x18\x01 \x03(\tR\bpatterns\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\tR\x05after\x12\x16\n" +
-	"\x06naming\x18\x03 \x01(\x04R\x06naming\"Y\n" +
+	"\x06naming\x18\x03 \x01(\x04R\x06naming\x12.\n" +
+	"\x12accept_unconfirmed\x18\xd3\x04 \x01(\bR\x11acceptUnconfirmed\"Y\n" +
 	"\x12ListTablesResponse\x12+\n" +
 	"\x06tables\x18\x01 \x03(\v2\x13.longshore.v1.TableR\x06tables\x12\x16\n" +
 	"\x06naming\x18\x02 \x01(\x04R\x06naming\"\xf5\x01\n" +

@@ -20,19 +20,29 @@ func newShardsCommand(env *environment) *cobra.Command {
 		RunE: env.withAdmin(func(ctx context.Context, a *admin, _ []string) error {
 			pages, err := collect(ctx, a, a.ListShards, &api.ListShardsRequest{})
 			if err != nil {
-				return err
-			}
-			list := env.list("ID", "STATE", "STORED", "LOGICAL", "LEADER", "REPLICAS", "NOTE")
-			for _, page := range pages {
-				for _, shard := range page.Shards {
-					err := list.row(objectOf(shard), shard.Id, shard.State, units.Size(shard.StoredBytes), units.Size(shard.LogicalBytes),
-						cmp.Or(shard.Leader, "-"), strings.Join(shard.Replicas, ","), shard.Note)
+				return listUnconfirmed(ctx, err, func(ctx context.Context) error {
+					pages, err := receiveAll(ctx, a.ListShards, &api.ListShardsRequest{AcceptUnconfirmed: true})
 					if err != nil {
 						return err
 					}
-				}
+					return env.printShards(pages)
+				})
 			}
-			return list.flush()
+			return env.printShards(pages)
 		}),
 	}
+}
+
+func (env *environment) printShards(pages []*api.ListShardsResponse) error {
+	list := env.list("ID", "STATE", "STORED", "LOGICAL", "LEADER", "REPLICAS", "NOTE")
+	for _, page := range pages {
+		for _, shard := range page.Shards {
+			err := list.row(objectOf(shard), shard.Id, shard.State, units.Size(shard.StoredBytes), units.Size(shard.LogicalBytes),
+				cmp.Or(shard.Leader, "-"), strings.Join(shard.Replicas, ","), shard.Note)
+			if err != nil {
+				return err
+			}
+		}
+	}
+	return list.flush()
 }

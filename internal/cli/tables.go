@@ -1,13 +1,16 @@
 package cli
 
 import (
+	"context"
 	"fmt"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/client"
 	"github.com/longshore-db/longshore/internal/base/units"
+	"github.com/longshore-db/longshore/internal/transport/rpc"
 )
 
 // tableRow is a table under --json. A checksum is text, because 64 bits do not fit every reader's numbers.
@@ -40,27 +43,15 @@ table that began empty shows none. "longshore verify" counts what a table holds 
 		RunE: func(command *cobra.Command, _ []string) error {
 			return flags.withClient(env, func(c *client.Client) error {
 				list := env.list("NAME", "STATE", "BACKUP KEYS", "BACKUP BYTES", "BACKUP CHECKSUM")
+				listed := false
 				for t, err := range c.Tables(command.Context(), globs...) {
-					if err != nil {
+					if err != nil && !listed {
+						return listUnconfirmed(command.Context(), err, func(ctx context.Context) error { return env.printUnconfirmedTables(ctx, list, globs) })
+					} else if err != nil {
 						return err
 					}
-					row := tableRow{Name: t.Name, ID: t.ID, State: t.State, Reason: t.Reason, SecondsLeft: t.OpensIn.Round(time.Millisecond).Seconds()}
-					row.Copies = t.Copies
-					if !t.Created {
-						row.Keys, row.Bytes, row.Checksum = &t.Keys, &t.Bytes, new(fmt.Sprintf("%016x", t.Checksum))
-					}
-					cells := []any{t.Name, t.State, "-", "-", "-"}
-					if t.Keys > 0 {
-						cells = []any{t.Name, t.State, units.Count(t.Keys), units.Size(int64(t.Bytes)), *row.Checksum}
-					}
-					if t.Reason != "" {
-						cells = append(cells, t.Reason)
-					} else if t.OpensIn > 0 {
-						cells = append(cells, "opens in about "+span(t.OpensIn.Seconds()))
-					} else if t.Copies > 0 {
-						cells = append(cells, fmt.Sprintf("has %d of 3 copies", t.Copies))
-					}
-					if err := list.row(row, cells...); err != nil {
+					listed = true
+					if err := addTable(list, t); err != nil {
 						return err
 					}
 				}
@@ -71,4 +62,51 @@ table that began empty shows none. "longshore verify" counts what a table holds 
 	flags.addTimeout(command, client.DefaultTimeout)
 	addTablesFlags(command, &globs, "only tables")
 	return command
+}
+
+// printUnconfirmedTables asks the leading coordinator directly, since the client takes no list that may be out of date.
+func (env *environment) printUnconfirmedTables(ctx context.Context, list *listing, globs []string) error {
+	folder, err := env.folder()
+	if err != nil {
+		return err
+	}
+	pool := rpc.NewPool(folder, nil)
+	defer pool.Close()
+	leader := api.NewDirectoryClient(rpc.NewLeader(pool, folder.Coordinators))
+	pages, err := receiveAll(ctx, leader.ListTables, &api.ListTablesRequest{Patterns: globs, AcceptUnconfirmed: true})
+	if err != nil {
+		return err
+	}
+	for _, page := range pages {
+		for _, t := range page.Tables {
+			table := client.Table{
+				Name: t.Name, ID: t.Id, State: t.State, Reason: t.Reason, Copies: int(t.Copies),
+				Keys: t.Keys, Bytes: t.Bytes, Checksum: t.Checksum, Created: t.Created,
+			}
+			if err := addTable(list, table); err != nil {
+				return err
+			}
+		}
+	}
+	return list.flush()
+}
+
+func addTable(list *listing, t client.Table) error {
+	row := tableRow{Name: t.Name, ID: t.ID, State: t.State, Reason: t.Reason, SecondsLeft: t.OpensIn.Round(time.Millisecond).Seconds()}
+	row.Copies = t.Copies
+	if !t.Created {
+		row.Keys, row.Bytes, row.Checksum = &t.Keys, &t.Bytes, new(fmt.Sprintf("%016x", t.Checksum))
+	}
+	cells := []any{t.Name, t.State, "-", "-", "-"}
+	if t.Keys > 0 {
+		cells = []any{t.Name, t.State, units.Count(t.Keys), units.Size(int64(t.Bytes)), *row.Checksum}
+	}
+	if t.Reason != "" {
+		cells = append(cells, t.Reason)
+	} else if t.OpensIn > 0 {
+		cells = append(cells, "opens in about "+span(t.OpensIn.Seconds()))
+	} else if t.Copies > 0 {
+		cells = append(cells, fmt.Sprintf("has %d of 3 copies", t.Copies))
+	}
+	return list.row(row, cells...)
 }

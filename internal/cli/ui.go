@@ -70,7 +70,7 @@ type watched struct {
 }
 
 func (w watched) Jobs(ctx context.Context) ([]*api.Job, error) {
-	return w.admin.jobs(ctx, pollTimeout)
+	return w.admin.jobs(ctx, pollTimeout, &api.ListJobsRequest{})
 }
 
 func (w watched) Nodes(ctx context.Context) ([]*api.Node, error) {

@@ -12,6 +12,7 @@ import (
 //   - Status and ListNodes, which describe the processes and say what the catalog lacks: see observing.
 //   - ListServers, which gives addresses to try, and Manifest, whose answers never change.
 //   - Bootstrap, Recover, PlanCatalogRecovery and RecoverCatalog, which end that state.
+//   - ListTables, ListShards and ListJobs, if it is not blank, for a request that sets accept_unconfirmed.
 //   - Session, if it is blank, for nodes that have followed no catalog.
 
 var errBlank = api.Errorf(api.Reason_REASON_UNAVAILABLE, "unavailable: the coordinators have no catalog; if the cluster is new, run `longshore bootstrap`; "+
@@ -47,18 +48,27 @@ func (c *coordinator) confirmedOrBlank(ctx context.Context) (*leader, error) {
 	return l, nil
 }
 
-// confirmedWithFewNodes is confirmed, but where coordinators are keepers it goes on working when most of
-// the nodes among those have stopped answering, since an operator must then see what is affected.
-func (c *coordinator) confirmedWithFewNodes(ctx context.Context) (*leader, error) {
+// confirmedUnless is confirmed. But for a caller that accepts an answer which may be out of date, it goes on working when
+// coordinators are keepers and most of the nodes among those have stopped answering. An operator must then see what is affected.
+func (c *coordinator) confirmedUnless(ctx context.Context, acceptsUnconfirmed bool) (*leader, error) {
 	l, err := c.confirmed(ctx)
-	if err == nil {
-		return l, nil
+	if err != nil && acceptsUnconfirmed {
+		if l := c.leaderWithFewNodes(ctx); l != nil {
+			return l, nil
+		}
 	}
-	if l = c.leader.Load(); l == nil || l.keepersNote() == nil || c.unlessStalled(ctx, c.quorum.Read) != nil ||
+	return l, err
+}
+
+// leaderWithFewNodes returns the leader of a founded catalog that only too few nodes confirm, or else nil.
+// Clones of these coordinators may have changed the catalog since, with the other nodes.
+func (c *coordinator) leaderWithFewNodes(ctx context.Context) *leader {
+	l := c.leader.Load()
+	if l == nil || !l.founded.Load() || l.keepersNote() == nil || c.unlessStalled(ctx, c.quorum.Read) != nil ||
 		c.unlessStalled(ctx, l.writer.ConfirmWithFewNodes) != nil {
-		return nil, err
+		return nil
 	}
-	return l, nil
+	return l
 }
 
 // observing is confirmedOrBlank for a call that describes the cluster's processes. It also returns a leader that too few

@@ -96,7 +96,7 @@ func (l *leader) describeRestore(job *pb.JobRecord) *api.Job {
 
 // job returns the confirmed leader and one of its jobs.
 func (c *coordinator) job(ctx context.Context, id string) (*leader, *pb.JobRecord, error) {
-	l, err := c.confirmedWithFewNodes(ctx)
+	l, err := c.confirmed(ctx)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -144,16 +144,11 @@ func (l *leader) awaitProgress(ctx context.Context) error {
 
 // ListJobs implements api.AdminServer.
 func (c *coordinator) ListJobs(ctx context.Context, r *api.ListJobsRequest) (*api.ListJobsResponse, error) {
-	confirm := c.confirmedWithFewNodes
-	if r.From == math.MaxUint64 {
-		// A command asks for the revision alone before it begins, and must fail here if the catalog could not accept it.
-		confirm = c.confirmed
-	}
-	l, err := confirm(ctx)
+	l, err := c.confirmedUnless(ctx, r.AcceptUnconfirmed)
 	if err != nil {
 		return nil, err
 	}
-	if r.From != math.MaxUint64 {
+	if r.From != math.MaxUint64 { // with which a command asks for the revision alone
 		if err := l.awaitProgress(ctx); err != nil {
 			return nil, err
 		}

@@ -83,9 +83,11 @@ func (l *leader) openings(now time.Time) *pb.Openings {
 
 // fetchListing implements directory.Fetch.
 func (c *coordinator) fetchListing(ctx context.Context, previous *directory.Snapshot) (*directory.Snapshot, error) {
-	l, err := c.confirmedWithFewNodes(ctx)
-	if err != nil {
-		return nil, err
+	l, unconfirmed := c.confirmed(ctx)
+	if unconfirmed != nil {
+		if l = c.leaderWithFewNodes(ctx); l == nil {
+			return nil, unconfirmed
+		}
 	}
 	if err := l.accounted(ctx); err != nil {
 		return nil, err
@@ -94,7 +96,7 @@ func (c *coordinator) fetchListing(ctx context.Context, previous *directory.Snap
 	if err != nil {
 		return nil, err
 	}
-	return previous.Next(changes), nil
+	return previous.Next(changes), unconfirmed
 }
 
 // changes returns what has changed since the last call, or the whole list if the caller's is of another feed.

@@ -13,8 +13,8 @@ import (
 const shardsChunk = listChunk / 8
 
 // ListShards implements api.AdminServer.
-func (c *coordinator) ListShards(_ *api.ListShardsRequest, stream grpc.ServerStreamingServer[api.ListShardsResponse]) error {
-	l, err := c.confirmedWithFewNodes(stream.Context())
+func (c *coordinator) ListShards(r *api.ListShardsRequest, stream grpc.ServerStreamingServer[api.ListShardsResponse]) error {
+	l, err := c.confirmedUnless(stream.Context(), r.AcceptUnconfirmed)
 	if err != nil {
 		return err
 	}

@@ -176,7 +176,11 @@ func (o *operator) refuseADrop(nodes int) {
 	o.up(nodes)
 	o.restore(o.importData("b", tiny).url)
 	o.kill(o.shards()[0].Replicas[:2]...)
-	o.eventually(func() error { return unless(len(o.tablesIn("ready")) == 0, "tables are still ready") })
+	o.eventually(func() error {
+		listing := o.start("tables", "--json")
+		listing.status() // which is 1 if too few nodes are left to confirm the list
+		return unless(strings.Count(listing.stdout.String(), `"unavailable"`) == len(tiny), "%s", listing)
+	})
 	o.fail("table", "drop", "users").says("nothing was changed")
 	o.up(nodes)
 	o.eventually(func() error { return unless(len(o.tablesIn("ready")) == len(tiny), "the tables are %v", o.tables()) })

@@ -112,7 +112,7 @@ func (s *Server) ListTables(r *api.ListTablesRequest, stream grpc.ServerStreamin
 		return err
 	}
 	snapshot, err := s.full.fresh(ctx)
-	if err != nil {
+	if err != nil && (snapshot == nil || !r.AcceptUnconfirmed) {
 		return err
 	}
 	if r.Naming != 0 && r.Naming != snapshot.head.Naming {

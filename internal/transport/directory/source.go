@@ -19,6 +19,7 @@ const (
 
 // Fetch returns a snapshot from after the call began, or an error fit for a client. It is given
 // the one that it returned last, or nil, and is never called concurrently.
+// A snapshot that comes with an error may be out of date, and only a listing that accepts that gets it.
 type Fetch func(ctx context.Context, previous *Snapshot) (*Snapshot, error)
 
 // source shares each fetch among all the callers that arrived before it began.
@@ -130,7 +131,7 @@ func (s *source) publish(snapshot *Snapshot, err error) {
 		s.change.end(snapshot, err)
 		s.change = newRound()
 	}
-	if err == nil {
+	if snapshot != nil {
 		s.current = snapshot
 	}
 }
