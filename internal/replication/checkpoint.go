@@ -104,13 +104,16 @@ func (r *replica) recordDurable(index uint64) {
 	if !r.active() {
 		return
 	}
-	if r.unrecorded = index < r.log.applied; r.unrecorded {
-		r.host.checkpoints.add(r.g)
-	}
+	behind := index < r.log.applied
 	if m, ok := r.machine.(Checkpointer); ok {
 		index = min(r.log.applied, m.Durable())
 	}
 	r.trim(index, r.host.keptLog, keptLogCatchingUp)
+	// What is kept only for a member that is catching up must go once that has caught up or stopped, even if no write follows.
+	keptExtra := r.log.record.BaseIndex < min(r.log.record.Applied, r.log.overflow(keptLog))
+	if r.unrecorded = behind || keptExtra; r.unrecorded {
+		r.host.checkpoints.add(r.g)
+	}
 }
 
 // trim records that the data is durable up to at least index. Of the entries that are durable and that

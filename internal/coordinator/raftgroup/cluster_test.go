@@ -66,11 +66,16 @@ func identify(commands []string) []byte {
 	return sum.Sum(binary.BigEndian.AppendUint32(nil, uint32(len(commands))))
 }
 
-func (h *history) LastChange() []byte { return identify(h.list()) }
+func (h *history) LastChange() []byte {
+	if commands := h.list(); len(commands) > 0 {
+		return identify(commands)
+	}
+	return nil
+}
 
 func (h *history) Includes(change []byte) bool {
 	commands := h.list()
-	return bytes.Equal(change, identify(commands[:min(len(commands), int(binary.BigEndian.Uint32(change)))]))
+	return len(change) == 0 || bytes.Equal(change, identify(commands[:min(len(commands), int(binary.BigEndian.Uint32(change)))]))
 }
 
 func (h *history) Size() int64 { return h.size.Load() }

@@ -89,6 +89,9 @@ func TestAMemberThatHasMetAnotherGroupDoesNotDisbandItsOwn(t *testing.T) {
 			c.eventually("it has met the other group, and joined it unless that is blank", func() bool {
 				return c.all[0].peers.leading() != nil && (c.all[0].Group() == group) == (written == 0)
 			})
+			if written == 0 && (c.all[0].leaveIfDue() != nil || c.all[0].Group() != group) {
+				t.Fatal("it left its group for a blank one")
+			}
 			c.crash(c.all...)
 			c.all[1].disk, c.all[2].disk, c.saved = own[1], own[2], saved
 			c.start(c.all...)

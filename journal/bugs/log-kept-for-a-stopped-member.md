@@ -1,0 +1,8 @@
+# An idle group kept up to 256 MB of log for a member that had stopped
+
+- **Found by** a test that failed on fast machines, and passed with the race detector.
+- **How it showed.** A coordinator crashed, 18 MB were written, and the leader never trimmed its log.
+- **Cause.** A leader keeps more log for a live member that is catching up. A log was trimmed only after writes, and these had ended before the member counted as away.
+- **Fix.** A replica that keeps more than the usual 16 MB for such a member stays on the list for the next checkpoint.
+- **Cost.** One checkpoint a second while that lasts.
+- **Test.** `TestACoordinatorOutlivesACrashInItsInstall`.
