@@ -48,17 +48,25 @@ func (c *coordinator) explainStalls(ctx context.Context) {
 			note = witnessNote(c.quorum.Members(ctx))
 		}
 		if l := c.leader.Load(); l != nil {
-			note = cmp.Or(l.keepersNote(), note)
+			note = bothNotes(l.keepersNote(), note)
 		} else if c.quorum.Leading() {
 			note = cmp.Or(note, c.obstacle.Load())
 		}
 		if mismatch := c.mismatchNote(); mismatch != nil && c.quorum.Leader() == "" {
 			note = mismatch
-		} else if mismatch != nil && note != nil {
-			note = new(*mismatch + "; " + *note)
+		} else if note != nil {
+			note = bothNotes(mismatch, note)
 		}
 		c.stalled.Store(note)
 	}
+}
+
+// bothNotes joins two notes, either of which may be nil.
+func bothNotes(first, second *string) *string {
+	if first == nil || second == nil {
+		return cmp.Or(first, second)
+	}
+	return new(*first + "; " + *second)
 }
 
 // stallNote says why these coordinators elect no leader, if it is plain.

@@ -3,8 +3,6 @@ package e2e
 import (
 	"strings"
 	"testing"
-
-	"github.com/longshore-db/longshore/internal/base/knownbug"
 )
 
 func TestStatusNamesTheWitnessesThatTheCatalogWaitsFor(t *testing.T) {
@@ -27,7 +25,7 @@ func TestStatusNamesTheWitnessesThatTheCatalogWaitsFor(t *testing.T) {
 			return
 		}
 	}
-	knownbug.Expect(t, "`status` may not name the witnesses that the catalog waits for", "processes that keep its log", unless(false, "%s", said))
+	t.Error(said)
 }
 
 // The coordinators that are left wait too, so the catalog cannot record anything until theirs is given up.
