@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 )
 
 // Quoting says how a file's cells hold separators and line breaks.
@@ -37,8 +38,9 @@ type formFinder struct {
 	unquoted int64 // the first line of a row that has lost quotes which may be text
 	joined   int64 // the first line of a row that has taken in lines which may be rows
 	doubled  bool  // a quoted cell had a doubled quote, which hardly occurs in text
+	bare     bool  // a cell had a quote and was not quoted, which hardly occurs in CSV
 
-	escaped    int64 // the first line with \\ or \N
+	escaped    int64 // the first line with a backslash, and no doubled quote
 	notEscaped bool  // some backslash begins no escape
 }
 
@@ -49,14 +51,18 @@ func (f *formFinder) next() error {
 		err = f.readRow()
 	}
 	switch quoted := f.settled && f.rows.quoting == CSV; {
+	case err == nil && f.unquoted > 0 && f.enclosesARow():
+		f.joined = f.rows.line
+		return f.ambiguous()
 	case quoted:
 	case err == nil:
+		f.bare = f.bare || !f.rows.quoted && bytes.IndexByte(f.rows.text, '"') >= 0
 		f.noteBackslashes()
 	case !errors.Is(err, io.EOF):
-	case f.joined > 0 || f.unquoted > 0 && !f.doubled:
+	case f.joined > 0 || f.unquoted > 0 && (!f.doubled || f.bare):
 		return f.ambiguous()
-	case f.escaped > 0 && !f.notEscaped && !f.doubled:
-		return lineError(f.escaped, errors.New(`\\ or \N may be text, or an escape as PostgreSQL and MySQL write them; pass --quoting none for text, or --quoting backslash`))
+	case f.escaped > 0 && !f.notEscaped:
+		return lineError(f.escaped, errors.New(`a backslash may be text, or begin an escape as PostgreSQL and MySQL write them; pass --quoting none for text, or --quoting backslash`))
 	}
 	return err
 }
@@ -84,11 +90,18 @@ func (f *formFinder) readRow() error {
 		return err
 	}
 	asCSV, end := fits(err), r.lines
-	asText := fits(readAs(None))
-	for asCSV && asText && r.lines < end {
-		asText = fits(r.readRow())
+	allFit := func(quoting Quoting) bool {
+		all := fits(readAs(quoting))
+		for asCSV && all && r.lines < end {
+			all = fits(r.readRow())
+		}
+		return all
 	}
-	switch {
+	switch asText := allFit(None); {
+	case !asText && !f.notEscaped && allFit(Backslash):
+		if f.joined = cmp.Or(f.joined, start+1); !asCSV {
+			return f.ambiguous()
+		}
 	case !asText:
 		f.settled = true
 	case !asCSV && f.unquoted > 0:
@@ -105,25 +118,39 @@ func (f *formFinder) readRow() error {
 	return err
 }
 
+// enclosesARow reports whether a cell has a whole line that could be a row. A stray quote has then most likely taken
+// in the rows of an unquoted file, even if some ragged line fits no other form.
+func (f *formFinder) enclosesARow() bool {
+	for i := 0; i < len(f.rows.ends) && f.rows.lines > f.rows.line+1; i++ {
+		lines := bytes.Split(f.rows.cell(i), []byte{'\n'})
+		if len(lines) > 2 && slices.ContainsFunc(lines[1:len(lines)-1], func(line []byte) bool {
+			return f.columns > 1 && bytes.Count(line, []byte{f.rows.separator}) == f.columns-1
+		}) {
+			return true
+		}
+	}
+	return false
+}
+
 func (f *formFinder) noteBackslashes() {
-	if f.notEscaped || bytes.IndexByte(f.rows.text, '\\') < 0 {
+	if f.notEscaped || f.joined > 0 || bytes.IndexByte(f.rows.text, '\\') < 0 {
 		return
 	}
 	for i := range f.rows.ends {
 		cell := f.rows.cell(i)
-		if string(cell) == nullCell || bytes.Contains(cell, []byte(`\\`)) {
+		if string(cell) == nullCell || !f.rows.doubled {
 			f.escaped = cmp.Or(f.escaped, f.rows.line)
 		}
 		f.notEscaped = f.notEscaped || string(cell) != nullCell && !onlyEscapes(cell)
 	}
 }
 
-// onlyEscapes reports whether each backslash in a cell begins one of escapes.
+// onlyEscapes reports whether each backslash in a cell begins one of escapes, or comes before the separator or line break that ends it.
 func onlyEscapes(cell []byte) bool {
 	for {
-		_, after, found := bytes.Cut(cell, []byte{'\\'})
+		_, after, _ := bytes.Cut(cell, []byte{'\\'})
 		if len(after) == 0 {
-			return !found
+			return true
 		}
 		if _, known := escapes[after[0]]; !known {
 			return false

@@ -38,6 +38,14 @@ func TestAFileIsReadInTheOnlyFormThatFitsOrRefused(t *testing.T) {
 		{"id|v\n1|\"27\"\"\"\n", Unstated, []string{`27"`}},
 		{"id|v\n1|C:\\\\temp\n", Unstated, nil},
 		{"id|v\n1|\\N\n", Unstated, nil},
+		{"id|v\n1|two\\nlines\n", Unstated, nil},
+		{"id|v\n1|\"Best\n2|a\\|b\n3|27\"\n", Unstated, nil},
+		{"id|v\n1|\"Best\n2|a\\\nb\"\n", Unstated, nil},
+		{"id|v\n1|\"Best\n2|two\nlines\n3|27\"\n", Unstated, nil},
+		{"id|v\n1|\"Home \\| Shop\"\n", Unstated, nil},
+		{"id|v\n1|\"\"\"Doc\"\"\"\n2|\\N\n", Unstated, nil},
+		{"id|v\n1|\"\"\"Doc\"\"\"\n2|27\"\n", Unstated, nil},
+		{"id|v\n1|\"[\"\"a\\n\"\"]\"\n", Unstated, []string{`["a\n"]`}},
 		{"id|v\n1|C:\\temp\n2|\\\\server\\share\n", Unstated, []string{`C:\temp`, `\\server\share`}},
 		{"id|v\n1|C:\\\\temp\\n\"\n2|\\N\n3|\\\\N\n4|a\\\nb\n", Backslash, []string{"C:\\temp\n\"", "null", `\N`, "a\nb"}},
 		{"id|v\n1|C:\\dos\n", Backslash, nil},
@@ -66,6 +74,27 @@ func TestAnUnquotedFileIsNeverMisread(t *testing.T) {
 		}
 		if got, err := readValues(text, None); err != nil || !slices.Equal(got, want) {
 			t.Fatalf("as text, %q gave %q, %v", text, got, err)
+		}
+	}
+}
+
+func TestADatabasesFileIsNeverMisread(t *testing.T) {
+	random, parts := rand.New(rand.NewPCG(1, 2)), []string{"a", "a", "", "|", "\n", `\`}
+	cell := func() string {
+		return `"`[:random.IntN(2)] + parts[random.IntN(len(parts))] + parts[random.IntN(len(parts))] + `"`[:random.IntN(2)]
+	}
+	for round := range 20000 {
+		escape := strings.NewReplacer(`\`, `\\`, "|", `\|`, "\n", []string{`\n`, "\\\n"}[round%2]).Replace
+		text, want := "id|v|other\n", []string(nil)
+		for i := range 1 + random.IntN(4) {
+			want = append(want, cell())
+			text += fmt.Sprintf("%d|%s|%s\n", i, escape(want[i]), escape(cell()))
+		}
+		if got, err := readValues(text, Unstated); err == nil && !slices.Equal(got, want) {
+			t.Fatalf("%q gave %q", text, got)
+		}
+		if got, err := readValues(text, Backslash); err != nil || !slices.Equal(got, want) {
+			t.Fatalf("with its form stated, %q gave %q, %v", text, got, err)
 		}
 	}
 }
