@@ -35,7 +35,8 @@ it is loaded and verified. With --mirror, each file comes from the first URL tha
 From a repository, the newest recovery point is restored, unless --point or --as-of chooses another.
 
 The job runs in the cluster and outlives this command. Ctrl-C only detaches; repeating the command
-attaches to its unfinished job, also with the URL of another copy of the backup.`,
+attaches to its unfinished job, also with the URL of another copy of the backup. --verify-only
+attaches only by --id.`,
 		Example: `  longshore restore s3://backups/monday --dry-run
   longshore restore s3://backups/monday --id monday --first 'orders*' --report monday.txt
   longshore restore s3://backups/monday --group-by / --first 'acme/*'

@@ -88,12 +88,12 @@ func TestAnUnfinishedPlanReservesOnlyItsOwnNames(t *testing.T) {
 	l.apply(l.openRestore("stuck", "a", "c"))
 	l.mustChange(create, "b", "")
 	l.mustChange(rename, "first", "d")
-	if _, _, err := l.checkNames(&api.RestoreRequest{}, nil, []backup.Table{{Name: "e"}}); err != nil {
+	if _, _, err := l.checkNames(&pb.JobRecord{Request: &api.RestoreRequest{}}, []backup.Table{{Name: "e"}}); err != nil {
 		t.Errorf("restoring another name gave %v", err)
 	}
 	l.apply(l.openRestore("other", "e"))
 
-	_, _, restoring := l.checkNames(&api.RestoreRequest{}, nil, []backup.Table{{Name: "f"}, {Name: "c"}})
+	_, _, restoring := l.checkNames(&pb.JobRecord{Request: &api.RestoreRequest{}}, []backup.Table{{Name: "f"}, {Name: "c"}})
 	for _, err := range []error{restoring, l.change(l.request(create, "a", "")), l.change(l.request(rename, "b", "c"))} {
 		if api.ReasonOf(refusal(err)) != api.Reason_REASON_REFUSED || !strings.Contains(err.Error(), "job stuck") {
 			t.Errorf("taking one of the job's names gave %v", err)

@@ -164,7 +164,7 @@ func describeSelection(r *api.RestoreRequest, m *manifest.Manifest) *api.Selecti
 func (l *leader) openJob(r *api.RestoreRequest, job *pb.JobRecord, m *manifest.Manifest) (*scattered, error) {
 	l.naming.Lock()
 	defer l.naming.Unlock()
-	namesRevision, _, err := l.checkNames(r, job.Digest, m.Tables)
+	namesRevision, _, err := l.checkNames(job, m.Tables)
 	if err != nil {
 		return nil, err
 	}

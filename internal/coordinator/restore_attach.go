@@ -49,7 +49,7 @@ func (l *leader) attach(ctx context.Context, r *api.RestoreRequest, locate func(
 	added := slices.DeleteFunc(slices.Clone(found.urls), func(url string) bool { return slices.Contains(job.URLs(), url) || cannotGoOn(job) })
 	unlock()
 	switch {
-	case known && errors.Is(err, fs.ErrNotExist): // the store says that no other backup has taken its place
+	case known && !r.VerifyOnly && errors.Is(err, fs.ErrNotExist): // the store says that no other backup has taken its place
 	case err != nil:
 		return nil, fmt.Errorf("cannot tell whether job %s restores the backup that is now at this URL; "+
 			"`longshore job show %[1]s` describes it, and `longshore job wait %[1]s` follows it: %w", job.Id, err)
@@ -112,7 +112,8 @@ func (l *leader) checkStillRestored(job *pb.JobRecord) error {
 }
 
 // findJob returns the job with the request's token or id or, if it has no id, an unfinished job for the same tables
-// that reads the request's URL, or a backup with the given digest. A job that verifies speaks only for its own copies.
+// that reads the request's URL, or a backup with the given digest. A job that verifies is found only by its id,
+// since what it has read so far says nothing of the backup as it is now.
 func (l *leader) findJob(r *api.RestoreRequest, digest []byte) (*pb.JobRecord, error) {
 	if job := l.view.JobNamed(r.Id); job != nil {
 		if !sameSelection(job.Request, r) {
@@ -125,12 +126,7 @@ func (l *leader) findJob(r *api.RestoreRequest, digest []byte) (*pb.JobRecord, e
 		if job.Request.GetToken() == r.Token {
 			return job, nil
 		}
-		switch {
-		case r.VerifyOnly:
-			if r.Id == "" && job.State == pb.JobRecord_RUNNING && sameSelection(job.Request, r) && sameSet(job.URLs(), requestURLs(r)) && sameChoice(job.Request, r) {
-				same = job
-			}
-		case mayRepeat(job, r) && (slices.Contains(job.URLs(), r.Url) || digest != nil && bytes.Equal(job.Digest, digest)):
+		if mayRepeat(job, r) && (slices.Contains(job.URLs(), r.Url) || digest != nil && bytes.Equal(job.Digest, digest)) {
 			same = job
 		}
 	}

@@ -20,7 +20,7 @@ func (l *leader) dryRun(ctx context.Context, r *api.RestoreRequest, m *manifest.
 		return nil, noRoom
 	}
 	summary := manifest.Summary(m, p.nodes, p.placement)
-	_, replaced, taken := l.checkNames(r, m.Digest[:], m.Tables)
+	_, replaced, taken := l.checkNames(&pb.JobRecord{Request: r, Digest: m.Digest[:], Point: m.Point}, m.Tables)
 	if r.Replace && taken == nil {
 		summary.Notes = append(summary.Notes, describeReplacement(r, replaced))
 	}

@@ -14,7 +14,8 @@ import (
 
 // checkNames refuses names that are taken, reserved or too long, and the repeat of a replacement. Opening the job fails
 // if any name is claimed after the revision that it returns. It also counts the live tables that the job would replace.
-func (l *leader) checkNames(r *api.RestoreRequest, digest []byte, tables []backup.Table) (revision uint64, replaced int, err error) {
+func (l *leader) checkNames(job *pb.JobRecord, tables []backup.Table) (revision uint64, replaced int, err error) {
+	r := job.Request
 	unlock := l.rlock()
 	revision = l.view.NamesRevision()
 	unlock()
@@ -34,13 +35,13 @@ func (l *leader) checkNames(r *api.RestoreRequest, digest []byte, tables []backu
 		err = l.checkKeptNames(r.KeepOld, taken, names)
 	}
 	if err == nil && len(taken) > 0 {
-		err = l.checkNotRepeated(r, digest, taken)
+		err = l.checkNotRepeated(&pb.JobRecord{Id: r.Id, Request: r, Digest: job.Digest, Point: job.Point}, taken)
 	}
 	return revision, len(taken), err
 }
 
-// checkNotRepeated refuses to replace live tables if r may only be the repeat of a command whose job has ended.
-func (l *leader) checkNotRepeated(r *api.RestoreRequest, digest []byte, live []string) error {
+// checkNotRepeated refuses to replace live tables if next may only be the repeat of a command whose job has ended.
+func (l *leader) checkNotRepeated(next *pb.JobRecord, live []string) error {
 	jobs := map[uint64]bool{}
 	for chunk := range slices.Chunk(live, listChunk) {
 		unlock := l.rlock()
@@ -51,9 +52,9 @@ func (l *leader) checkNotRepeated(r *api.RestoreRequest, digest []byte, live []s
 	}
 	defer l.rlock()()
 	const advice = "nothing was changed, since replacing them again would discard every later write. If that is what you want, pass a new --id"
-	switch earlier, repeated := l.view.RepeatedReplacement(&pb.JobRecord{Id: r.Id, Request: r, Digest: digest}, slices.Collect(maps.Keys(jobs))); {
+	switch earlier, repeated := l.view.RepeatedReplacement(next, slices.Collect(maps.Keys(jobs))); {
 	case earlier != nil:
-		return fmt.Errorf("job %s has already replaced tables from this backup or URL, and `longshore job wait %[1]s` gives its result; %s", earlier.Id, advice)
+		return fmt.Errorf("job %s has already replaced tables from this backup, URL or choice of recovery point, and `longshore job wait %[1]s` gives its result; %s", earlier.Id, advice)
 	case repeated:
 		return fmt.Errorf("a job that is too old to be listed may have been given the same command for these tables; %s", advice)
 	}

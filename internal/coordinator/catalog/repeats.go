@@ -23,8 +23,12 @@ func mark(parts ...any) uint64 {
 }
 
 // sourceMarks covers a restore's backup, and each URL with the choice of a point, where a repeat may find a newer one.
+// All repositories count as one, since a URL has many spellings and a repository many copies.
 func sourceMarks(job *pb.JobRecord) []uint64 {
 	marks := []uint64{mark("digest", string(job.Digest))}
+	if job.Point != "" {
+		marks = append(marks, mark("repository", job.Request.Point, job.Request.AsOfUnixMs))
+	}
 	for _, url := range job.URLs() {
 		marks = append(marks, mark("url", url, job.Request.Point, job.Request.AsOfUnixMs))
 	}
@@ -65,7 +69,11 @@ func (c *Catalog) RepeatedReplacement(next *pb.JobRecord, tablesJobs []uint64) (
 	}
 	sources, commands := sourceMarks(next), commandMarks(next)
 	for _, job := range slices.Backward(c.Jobs()) {
-		if hasReplaced(job) && shareAMark(sources, sourceMarks(job)) &&
+		// A later job that replaced nothing found the name free, so the operator has dealt with this job's table.
+		untouched := func(number uint64) bool {
+			return number <= job.Number || c.jobs[number] == nil || hasReplaced(c.jobs[number])
+		}
+		if hasReplaced(job) && slices.ContainsFunc(tablesJobs, untouched) && shareAMark(sources, sourceMarks(job)) &&
 			(slices.Contains(tablesJobs, job.Number) || shareAMark(commands, commandMarks(job))) {
 			return job, true
 		}

@@ -46,3 +46,28 @@ func TestARepeatedReplacementIsKnownOnceItsJobIsForgotten(t *testing.T) {
 		}
 	}
 }
+
+func TestAReplacementFromARepositoryIsARepeatAtAnyURL(t *testing.T) {
+	c := New()
+	from := func(url, point, chosen string) *pb.JobRecord {
+		return &pb.JobRecord{Digest: []byte(point), Point: point, Request: &api.RestoreRequest{Url: url, Point: chosen, Replace: true}}
+	}
+	first := from("here", "monday", "")
+	first.Id, first.Number, first.TablesDone = "first", 1, 1
+	c.end(first, pb.JobRecord_SUCCEEDED)
+	c.end(&pb.JobRecord{Id: "after-a-drop", Number: 2, Request: &api.RestoreRequest{}}, pb.JobRecord_SUCCEEDED)
+	for _, test := range []struct {
+		next       *pb.JobRecord
+		tablesJobs []uint64
+		want       bool
+	}{
+		{from("offsite", "tuesday", ""), []uint64{1}, true},
+		{from("here", "tuesday", "tuesday"), []uint64{1}, false},
+		{from("here", "monday", ""), []uint64{2}, false},
+		{from("here", "monday", ""), []uint64{1, 2}, true},
+	} {
+		if _, got := c.RepeatedReplacement(test.next, test.tablesJobs); got != test.want {
+			t.Errorf("%v over tables of jobs %v: got %v", test.next, test.tablesJobs, got)
+		}
+	}
+}
