@@ -8,17 +8,17 @@ import (
 // incomingCopy reads a snapshot within the operator's limit, and makes room for clients on the node's link.
 type incomingCopy struct {
 	ctx  context.Context
-	n    *node
+	r    *replica
 	body io.Reader
 }
 
 func (c incomingCopy) Read(p []byte) (int, error) {
-	n, err := c.body.Read(p[:c.n.repairLimit.Step(len(p))])
-	if err == nil {
-		err = c.n.repairLimit.Wait(c.ctx, int64(n))
+	n, err := c.body.Read(p[:c.r.n.repairLimit.Step(len(p))])
+	if err == nil && !c.r.status().OverlongLog {
+		err = c.r.n.repairLimit.Wait(c.ctx, int64(n))
 	}
 	if err == nil {
-		err = c.n.link.Wait(c.ctx, int64(n))
+		err = c.r.n.link.Wait(c.ctx, int64(n))
 	}
 	return n, err
 }

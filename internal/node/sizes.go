@@ -41,16 +41,17 @@ func newScales() scales {
 // sizes tracks how far a replica has drifted from its last measurement. Every
 // replica keeps it, so that a new leader knows whether to measure.
 type sizes struct {
-	mu        sync.Mutex
-	known     *pb.Sizes // the last measurement, or nil if the record's sizes are the latest
-	version   int       // rises when known is replaced or voided, which outdates the measurements in progress
-	drops     int       // rises with each drop
-	reshaped  bool      // there has been a drop, split or merge since the last measurement began
-	restarted bool      // the replica was reopened or filled, so earlier drift is unknown
-	written   int64     // bytes written since the last measurement began
-	since     time.Time // when the first of them was
-	quarter   int64     // the value of written that brings the measurement forward
-	running   map[chan struct{}]bool
+	mu            sync.Mutex
+	known         *pb.Sizes // the last measurement, or nil if the record's sizes are the latest
+	version       int       // rises when known is replaced or voided, which outdates the measurements in progress
+	drops         int       // rises with each drop
+	measuredDrops int       // drops when the last measurement began
+	reshaped      bool      // there has been a drop, split or merge since the last measurement began
+	restarted     bool      // the replica was reopened or filled, so earlier drift is unknown
+	written       int64     // bytes written since the last measurement began
+	since         time.Time // when the first of them was
+	quarter       int64     // the value of written that brings the measurement forward
+	running       map[chan struct{}]bool
 }
 
 // wrote notes a write, and reports whether the next measurement has moved.
@@ -71,6 +72,13 @@ func (s *sizes) drop() {
 	defer s.mu.Unlock()
 	s.drops++
 	s.reshaped = true
+}
+
+// shrunk reports whether the last measurement may have counted a table that has been dropped.
+func (s *sizes) shrunk() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.drops != s.measuredDrops
 }
 
 // reshape voids the sizes. It is called before the new state is published.
@@ -199,7 +207,7 @@ func (r *replica) measure(record *pb.Shard) error {
 	defer s.mu.Unlock()
 	if s.version == version {
 		s.version++
-		s.known, s.reshaped, s.restarted = known, s.drops != drops, false
+		s.known, s.reshaped, s.restarted, s.measuredDrops = known, s.drops != drops, false, drops
 		s.written, s.since = max(s.written-written, 0), time.Now()
 	}
 	return nil

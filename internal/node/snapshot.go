@@ -85,7 +85,7 @@ func (r *replica) stage(ctx context.Context, stored []byte, body io.Reader, limi
 		body, done = r.n.loader.YieldToSnapshot(body, r.status().LogOnly)
 		defer done()
 	}
-	data, err := r.n.engine.Stage(ctx, incomingCopy{ctx, r.n, body}, limit)
+	data, err := r.n.engine.Stage(ctx, incomingCopy{ctx, r, body}, limit)
 	if err != nil {
 		return nil, err
 	}

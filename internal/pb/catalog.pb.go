@@ -3865,9 +3865,11 @@ type Seal struct {
 	Replicas []*Replica `protobuf:"bytes,3,rep,name=replicas,proto3" json:"replicas,omitempty"`
 	ReadBack *Totals    `protobuf:"bytes,4,opt,name=read_back,json=readBack,proto3" json:"read_back,omitempty"`
 	// The job's traffic so far. Of several seals in a batch, one has it.
-	Traffic       *api.Traffic `protobuf:"bytes,5,opt,name=traffic,proto3" json:"traffic,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Traffic *api.Traffic `protobuf:"bytes,5,opt,name=traffic,proto3" json:"traffic,omitempty"`
+	// As in ReplicaReport.
+	RewrittenBytes int64 `protobuf:"varint,590,opt,name=rewritten_bytes,json=rewrittenBytes,proto3" json:"rewritten_bytes,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Seal) Reset() {
@@ -3933,6 +3935,13 @@ func (x *Seal) GetTraffic() *api.Traffic {
 		return x.Traffic
 	}
 	return nil
+}
+
+func (x *Seal) GetRewrittenBytes() int64 {
+	if x != nil {
+		return x.RewrittenBytes
+	}
+	return 0
 }
 
 // Exclude fails tables whose files are damaged, or defers those whose files the store refuses.
@@ -5603,13 +5612,14 @@ const file_internal_pb_catalog_proto_rawDesc = "" +
 	"\fstored_bytes\x18\x04 \x01(\x03R\vstoredBytes\x12#\n" +
 	"\rlogical_bytes\x18\x05 \x01(\x03R\flogicalBytes\x12\x14\n" +
 	"\x05nodes\x18\x06 \x03(\tR\x05nodes\x12\x12\n" +
-	"\x04late\x18\a \x03(\rR\x04late\"\xd5\x01\n" +
+	"\x04late\x18\a \x03(\rR\x04late\"\xff\x01\n" +
 	"\x04Seal\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\x04R\x05shard\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x127\n" +
 	"\breplicas\x18\x03 \x03(\v2\x1b.longshore.internal.ReplicaR\breplicas\x127\n" +
 	"\tread_back\x18\x04 \x01(\v2\x1a.longshore.internal.TotalsR\breadBack\x12/\n" +
-	"\atraffic\x18\x05 \x01(\v2\x15.longshore.v1.TrafficR\atraffic\"\xcb\x01\n" +
+	"\atraffic\x18\x05 \x01(\v2\x15.longshore.v1.TrafficR\atraffic\x12(\n" +
+	"\x0frewritten_bytes\x18\xce\x04 \x01(\x03R\x0erewrittenBytes\"\xcb\x01\n" +
 	"\aExclude\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\x04R\x05shard\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12B\n" +

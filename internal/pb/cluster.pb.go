@@ -921,6 +921,10 @@ type ReplicaReport struct {
 	WantsSnapshot bool `protobuf:"varint,482,opt,name=wants_snapshot,json=wantsSnapshot,proto3" json:"wants_snapshot,omitempty"`
 	// From the leader: its first try at handing over waits behind other work of its own node.
 	HandoverQueued bool `protobuf:"varint,483,opt,name=handover_queued,json=handoverQueued,proto3" json:"handover_queued,omitempty"`
+	// From a leader: a table has been dropped since it last measured the shard.
+	Shrunk bool `protobuf:"varint,591,opt,name=shrunk,proto3" json:"shrunk,omitempty"`
+	// LOADED: the stored bytes, if the shard's files were rewritten into others.
+	RewrittenBytes int64 `protobuf:"varint,590,opt,name=rewritten_bytes,json=rewrittenBytes,proto3" json:"rewritten_bytes,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -1233,6 +1237,20 @@ func (x *ReplicaReport) GetHandoverQueued() bool {
 		return x.HandoverQueued
 	}
 	return false
+}
+
+func (x *ReplicaReport) GetShrunk() bool {
+	if x != nil {
+		return x.Shrunk
+	}
+	return false
+}
+
+func (x *ReplicaReport) GetRewrittenBytes() int64 {
+	if x != nil {
+		return x.RewrittenBytes
+	}
+	return 0
 }
 
 type Sizes struct {
@@ -3745,7 +3763,7 @@ const file_internal_pb_cluster_proto_rawDesc = "" +
 	"BrokenPath\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x14\n" +
 	"\x05cause\x18\x02 \x01(\tR\x05cause\x12\x10\n" +
-	"\x03via\x18\x03 \x01(\tR\x03via\"\xf0\v\n" +
+	"\x03via\x18\x03 \x01(\tR\x03via\"\xb3\f\n" +
 	"\rReplicaReport\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\x04R\x05shard\x12\x18\n" +
 	"\areplica\x18\x02 \x01(\x04R\areplica\x12=\n" +
@@ -3796,7 +3814,9 @@ const file_internal_pb_cluster_proto_rawDesc = "" +
 	"\bone_pass\x18\xe0\x03 \x01(\bR\aonePass\x12\x17\n" +
 	"\x06filled\x18\xe1\x03 \x01(\bR\x06filled\x12&\n" +
 	"\x0ewants_snapshot\x18\xe2\x03 \x01(\bR\rwantsSnapshot\x12(\n" +
-	"\x0fhandover_queued\x18\xe3\x03 \x01(\bR\x0ehandoverQueued\x1a>\n" +
+	"\x0fhandover_queued\x18\xe3\x03 \x01(\bR\x0ehandoverQueued\x12\x17\n" +
+	"\x06shrunk\x18\xcf\x04 \x01(\bR\x06shrunk\x12(\n" +
+	"\x0frewritten_bytes\x18\xce\x04 \x01(\x03R\x0erewrittenBytes\x1a>\n" +
 	"\x10StuckCopiesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"V\n" +

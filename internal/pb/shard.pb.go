@@ -977,10 +977,12 @@ type Content struct {
 	// From the publishing on, if `group` was set: the shards that the group was published with.
 	PublishedWith *ShardSet `protobuf:"bytes,13,opt,name=published_with,json=publishedWith,proto3" json:"published_with,omitempty"`
 	// From the seal on: the gen that the group begins with, and the replica that leads it first.
-	FirstGen      uint64 `protobuf:"varint,14,opt,name=first_gen,json=firstGen,proto3" json:"first_gen,omitempty"`
-	FirstLeader   uint64 `protobuf:"varint,15,opt,name=first_leader,json=firstLeader,proto3" json:"first_leader,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	FirstGen    uint64 `protobuf:"varint,14,opt,name=first_gen,json=firstGen,proto3" json:"first_gen,omitempty"`
+	FirstLeader uint64 `protobuf:"varint,15,opt,name=first_leader,json=firstLeader,proto3" json:"first_leader,omitempty"`
+	// From the seal. It replaces the shard's stored_bytes once no replica has files left to load.
+	RewrittenBytes int64 `protobuf:"varint,590,opt,name=rewritten_bytes,json=rewrittenBytes,proto3" json:"rewritten_bytes,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Content) Reset() {
@@ -1093,6 +1095,13 @@ func (x *Content) GetFirstGen() uint64 {
 func (x *Content) GetFirstLeader() uint64 {
 	if x != nil {
 		return x.FirstLeader
+	}
+	return 0
+}
+
+func (x *Content) GetRewrittenBytes() int64 {
+	if x != nil {
+		return x.RewrittenBytes
 	}
 	return 0
 }
@@ -1538,7 +1547,7 @@ const file_internal_pb_shard_proto_rawDesc = "" +
 	"\x06joiner\x18\x05 \x01(\bR\x06joiner\x12\x1c\n" +
 	"\tabandoned\x18\x06 \x01(\bR\tabandoned\x12\x12\n" +
 	"\x04late\x18\a \x01(\bR\x04late\x125\n" +
-	"\aurgency\x18\b \x01(\x0e2\x1b.longshore.internal.UrgencyR\aurgency\"\xc0\x03\n" +
+	"\aurgency\x18\b \x01(\x0e2\x1b.longshore.internal.UrgencyR\aurgency\"\xea\x03\n" +
 	"\aContent\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05piece\x18\x02 \x01(\bR\x05piece\x12\x1d\n" +
@@ -1553,7 +1562,8 @@ const file_internal_pb_shard_proto_rawDesc = "" +
 	"\x06tables\x18\f \x03(\v2\x19.longshore.internal.FenceR\x06tables\x12C\n" +
 	"\x0epublished_with\x18\r \x01(\v2\x1c.longshore.internal.ShardSetR\rpublishedWith\x12\x1b\n" +
 	"\tfirst_gen\x18\x0e \x01(\x04R\bfirstGen\x12!\n" +
-	"\ffirst_leader\x18\x0f \x01(\x04R\vfirstLeader\"D\n" +
+	"\ffirst_leader\x18\x0f \x01(\x04R\vfirstLeader\x12(\n" +
+	"\x0frewritten_bytes\x18\xce\x04 \x01(\x03R\x0erewrittenBytes\"D\n" +
 	"\tGroupSpan\x12\x1f\n" +
 	"\vfirst_table\x18\x01 \x01(\x04R\n" +
 	"firstTable\x12\x16\n" +

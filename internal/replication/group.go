@@ -250,7 +250,8 @@ func (g *Group) publish(status Status, w logSummary) {
 	if reading {
 		g.advanceReads()
 	}
-	same := old.Phase == status.Phase && old.LogOnly == status.LogOnly && old.LongLog == status.LongLog && old.Leader == status.Leader && old.Leading == status.Leading &&
+	same := old.Phase == status.Phase && old.LogOnly == status.LogOnly && old.LongLog == status.LongLog && old.OverlongLog == status.OverlongLog &&
+		old.Leader == status.Leader && old.Leading == status.Leading &&
 		old.Stored() == status.Stored() && old.Term == status.Term && old.Gen == status.Gen && old.Settled == status.Settled &&
 		old.Diverged == status.Diverged && slices.Equal(old.WaitingFor, status.WaitingFor) && slices.Equal(old.Lagging, status.Lagging) &&
 		slices.Equal(old.Voters, status.Voters) && slices.Equal(old.Learners, status.Learners) && old.HandOverQueued == status.HandOverQueued

@@ -45,7 +45,7 @@ func (r *replica) publish() {
 	}
 	status.Diverged = r.divergedIn != 0 && r.divergedIn == status.Term && r.log.applied >= r.log.hard.commit
 	status.HandOverQueued = r.handOverQueued()
-	status.LongLog = r.longLog && r.logOnly()
+	status.LongLog, status.OverlongLog = r.longLog && r.logOnly(), r.overlongLog && r.logOnly()
 	if status.LogOnly = r.logOnly(); status.LogOnly && r.leadership != nil {
 		status.Leader, status.Leading = Member{}, false
 	}

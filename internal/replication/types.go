@@ -112,6 +112,8 @@ type Status struct {
 	LogOnly bool
 	// LongLog is whether such a replica should be filled soon, before it has to ask for a snapshot.
 	LongLog bool
+	// OverlongLog is whether it has had to. Nothing should then hold that snapshot back, since only it ends the log's growth.
+	OverlongLog bool
 	// Diverged is whether this term's leader lacks an entry that is committed here, which takes several old disks.
 	// The replica cannot follow it, and may hold the only copy of that entry, so the owner decides what to do.
 	// It is set only once the machine has applied all that is committed.

@@ -14,7 +14,10 @@ var introduced = map[protoreflect.FullName]uint32{
 	"longshore.internal.AddedPoint.cut_revision":   5,
 	"longshore.internal.Standing.full":             5,
 
-	"longshore.internal.Abandon.take_back":    5,
+	"longshore.internal.Abandon.take_back":       5,
+	"longshore.internal.Seal.rewritten_bytes":    5,
+	"longshore.internal.Content.rewritten_bytes": 5,
+
 	"longshore.internal.JobRecord.warnings":   5,
 	"longshore.internal.JobRecord.unreadable": 5,
 	"longshore.internal.Command.end_waiver":   5,

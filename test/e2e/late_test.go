@@ -205,7 +205,31 @@ func TestALongLogFillsItsLateReplica(t *testing.T) {
 	e.finish()
 }
 
+func TestAnOverlongLogIsEndedWhateverTheLimits(t *testing.T) {
+	o := newOperator(t)
+	e := betweenPasses(o, 3, "2")
+	o.run("repair", "limit", "1kB/s")
+	c, value := e.client(), noise(1, 256<<10)
+	for range 120 {
+		e.must(c.Put(e.ctx, e.largest(), []byte("hot"), []byte(value)))
+	}
+	e.open[e.largest()]["hot"] = value
+	for _, node := range nodeNames(3) {
+		e.awaitLateLogs(node, 8*mib)
+	}
+	o.run("repair", "limit", "0")
+	e.finish()
+}
+
 var lateLogMetric = regexp.MustCompile(`(?m)^longshore_node_late_log_bytes (\S+)$`)
+
+func (o *operator) awaitLateLogs(node string, most float64) {
+	o.Helper()
+	o.eventually(func() error {
+		bytes, err := strconv.ParseFloat(lateLogMetric.FindStringSubmatch(o.metricsOf(func(m member) bool { return m.Name == node }))[1], 64)
+		return errors.Join(err, unless(bytes <= most, "%s keeps %.0f bytes of log for late replicas", node, bytes))
+	})
+}
 
 func TestANodesLateReplicasKeepToTheirShareOfItsDisk(t *testing.T) {
 	const disk, share = 512 * mib, 8 * mib
@@ -220,10 +244,7 @@ func TestANodesLateReplicasKeepToTheirShareOfItsDisk(t *testing.T) {
 		pairs[some[0]] = value
 	}
 	for _, node := range nodeNames(3) {
-		e.eventually(func() error {
-			bytes, err := strconv.ParseFloat(lateLogMetric.FindStringSubmatch(e.metricsOf(func(m member) bool { return m.Name == node }))[1], 64)
-			return errors.Join(err, unless(bytes <= share, "%s keeps %.0f bytes of log for late replicas", node, bytes))
-		})
+		e.awaitLateLogs(node, share)
 	}
 	e.finish()
 }

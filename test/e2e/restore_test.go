@@ -8,7 +8,6 @@ import (
 	"os/exec"
 	"path"
 	"path/filepath"
-	"slices"
 	"strings"
 	"testing"
 
@@ -171,8 +170,7 @@ func TestSixtyFourThousandTables(t *testing.T) {
 }
 
 // checkPlannedShards checks that a new cluster has exactly the shards of a backup's plan, none of them small.
-// The exception is a shard of tiny files, which shrinks when its nodes rewrite it. It is measured again if a
-// snapshot fills its leader's replica, as on a busy machine, and then merges with a neighbour if it is small.
+// A shard of tiny files shrinks when its nodes rewrite it, and must have merged with a neighbour if that made it small.
 func (o *operator) checkPlannedShards(s sample, nodes int) {
 	o.Helper()
 	request := manifest.Request{URL: "file://" + s.dir}
@@ -185,20 +183,20 @@ func (o *operator) checkPlannedShards(s sample, nodes int) {
 	}
 	listed := map[uint64]shard{}
 	for _, s := range o.shards() {
-		listed[s.ID] = s
+		if listed[s.ID] = s; min(s.StoredBytes, s.LogicalBytes) < mib {
+			o.Errorf("%+v is small", s)
+		}
 	}
 	for i := range planned {
 		id := uint64(i + 1)
 		if s := listed[id]; !rewritten(i) && !rewritten(i-1) && min(s.StoredBytes, s.LogicalBytes) < mib {
 			o.Errorf("shard %d of the plan is small or gone: %+v", id, s)
+		} else if rewritten(i) && s.StoredBytes == planned[i].Stored {
+			o.Errorf("shard %d was rewritten, and counts at its planned size", id)
 		}
 		delete(listed, id)
 	}
 	o.must(unless(len(listed) == 0, "the plan lacks the shards %v", listed))
-	o.eventually(func() error {
-		small := slices.DeleteFunc(o.shards(), func(s shard) bool { return min(s.StoredBytes, s.LogicalBytes) >= mib })
-		return unless(len(small) == 0, "%+v are small", small)
-	})
 }
 
 // TestAPollingClient checks P2: each table goes from absent, to being restored, to whole, and never back.

@@ -35,6 +35,11 @@ func (w *world) checkCatalog() {
 				}
 			}
 		}
+		for _, r := range s.Leaving {
+			if r.Late && r.Urgency == pb.Urgency_URGENCY_NOW {
+				left[s.Job] += w.view.Left(s, r)
+			}
+		}
 		if len(nodes) != catalog.CopiesOf(c.Job(s.Job)) || s.Member(s.Leader) == nil || s.Member(s.Leader).Late || s.HasLate() && s.Reshaping() {
 			w.t.Fatalf("bad members: %v", s)
 		}

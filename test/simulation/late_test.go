@@ -1,14 +1,12 @@
 package simulation
 
 import (
-	"fmt"
 	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/longshore-db/longshore/api"
-	"github.com/longshore-db/longshore/internal/base/knownbug"
 	"github.com/longshore-db/longshore/internal/base/slowtest"
 	"github.com/longshore-db/longshore/internal/coordinator/catalog"
 	"github.com/longshore-db/longshore/internal/coordinator/restore"
@@ -136,11 +134,9 @@ func TestALeavingReplicaThatMustLoadGetsAShareOfTheRateLimit(t *testing.T) {
 		return w.catalog.Shard(last.Id).Member(last.Leaving[0].Id).GetUrgency() == pb.Urgency_URGENCY_NOW &&
 			w.every(func(s *pb.Shard) bool { return !slices.ContainsFunc(s.Replicas, stays) })
 	})
-	var err error
 	if share := restore.Share(w.view, &pb.JobOrder{Job: job.Number, RateLimit: 1e9}, "node-1"); share < 1e6 {
-		err = fmt.Errorf("its node may read %d B/s", share)
+		t.Errorf("its node may read %d B/s", share)
 	}
-	knownbug.Expect(t, "Under a job's rate limit, `recover --shard` can wait for ever for a late replica that was being moved", "may read 1 B/s", err)
 }
 
 func TestBothPassesEndTogetherOnUnequalLinks(t *testing.T) {

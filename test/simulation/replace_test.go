@@ -8,7 +8,6 @@ import (
 
 	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/internal/base/keys"
-	"github.com/longshore-db/longshore/internal/base/knownbug"
 	"github.com/longshore-db/longshore/internal/base/slowtest"
 	"github.com/longshore-db/longshore/internal/coordinator/restore"
 	"github.com/longshore-db/longshore/internal/pb"
@@ -198,11 +197,9 @@ func TestATableThatHasLostItsOnlyCopyAndItsBackupCanBeReplaced(t *testing.T) {
 	for range 60 {
 		w.step()
 	}
-	var err error
 	if job.State != pb.JobRecord_SUCCEEDED {
-		err = fmt.Errorf("the job is %v, and has replaced %d tables", job.State, job.TablesReplaced)
+		t.Errorf("the job is %v, and has replaced %d tables", job.State, job.TablesReplaced)
 	}
-	knownbug.Expect(t, "`restore --replace` waits for a shard that has lost its only copy and its backup", "the job is RUNNING", err)
 }
 
 func TestVerifyingBelievesNoSingleNodeAboutDamage(t *testing.T) {
@@ -252,4 +249,19 @@ func TestVerifyingUnderFaultsLeavesNothing(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAnUpgradeNamesAReplacementWhoseOldTableIsGone(t *testing.T) {
+	w := newWorldAt(t, 4, 1, 3, 3)
+	w.finish(w.submit("a", []int64{2 << 20}))
+	old := w.catalog.Table(1)
+	job := w.replace([]int64{4 << 30}, "")
+	drop := &api.ChangeTableRequest{Name: old.Name, Action: api.ChangeTableRequest_ACTION_DROP}
+	w.must(&pb.Command{Kind: &pb.Command_ChangeTable{ChangeTable: &pb.ChangeTable{Request: drop}}})
+	w.until("the old table go", func() bool { return w.catalog.Named(old.Name) == nil })
+	w.must(&pb.Command{Kind: &pb.Command_UseVersion{UseVersion: 5}})
+	if named := w.catalog.Named(old.Name); named.GetJob() != job.Number {
+		t.Errorf("the name belongs to %v", named)
+	}
+	w.finish(job)
 }

@@ -19,6 +19,7 @@ import (
 	"github.com/longshore-db/longshore/internal/coordinator/restore"
 	"github.com/longshore-db/longshore/internal/pb"
 	"github.com/longshore-db/longshore/internal/plan"
+	"github.com/longshore-db/longshore/internal/version"
 )
 
 const stepTime = 500 * time.Millisecond
@@ -60,11 +61,16 @@ type world struct {
 }
 
 func newWorld(t testing.TB, seed uint64, nodes, zones int) *world {
+	return newWorldAt(t, version.Newest, seed, nodes, zones)
+}
+
+func newWorldAt(t testing.TB, clusterVersion uint32, seed uint64, nodes, zones int) *world {
 	w := &world{
 		t: t, rng: rand.New(rand.NewPCG(seed, 0)), now: time.Unix(1e9, 0), catalog: catalog.New(),
 		nodes: map[string]*node{}, damaged: map[int64]bool{}, fileSize: 512 << 10,
 	}
 	w.elect()
+	w.must(&pb.Command{Kind: &pb.Command_UseVersion{UseVersion: clusterVersion}})
 	for i := range nodes {
 		w.addNode(fmt.Sprint("zone-", i%zones))
 	}

@@ -273,6 +273,9 @@ func (b *Balancer) order(c *census, settling []*pb.JobRecord) (pending string) {
 	if split := c.splitting(settling); split != "" {
 		return split
 	}
+	if e := first(c.in(health.IsUnmeasured)); e != nil && c.settling {
+		return fmt.Sprintf("waiting for shard %d to be measured", e.Id)
+	}
 	if c.moving = c.moving || len(r.Commands) > 0; c.settling && !even {
 		c.exemptFull()
 	}

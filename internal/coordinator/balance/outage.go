@@ -54,19 +54,24 @@ func (r *Round) mayWaitForZone(s *pb.Shard, from *pb.Replica) bool {
 	return !v.Informed() || (v.Sound(s, from) || briefly) && r.awaitsNodes()
 }
 
-// Obstacle says why a job that has nothing else to do cannot end until nodes return or disks have more room,
-// and what an operator can do. It is empty if neither is so.
-func Obstacle(v *health.View, job *pb.JobRecord) string {
+// NodesWithoutRoom returns the nodes that a job waits for, and whose replicas no disk has room for.
+func NodesWithoutRoom(v *health.View, job *pb.JobRecord) map[string]bool {
 	nodes := map[string]bool{}
 	for id, node := range v.Unplaced {
-		if s := v.Shard(id); s != nil && Owns(job, s) && (s.State == pb.Shard_LOADING || !v.Healthy(s)) {
+		if s := v.Shard(id); s != nil && Owns(job, s) && (s.State == pb.Shard_LOADING || !v.Full(s)) {
 			nodes[node] = true
 		}
 	}
-	if len(nodes) > 0 {
+	return nodes
+}
+
+// Obstacle says why a job that has nothing else to do cannot end until nodes return or disks have more room,
+// and what an operator can do. It is empty if neither is so.
+func Obstacle(v *health.View, job *pb.JobRecord) string {
+	if nodes := NodesWithoutRoom(v, job); len(nodes) > 0 {
 		reason := fmt.Sprintf("no disk has room below %d%% for replicas that were to be on %s; bring absent nodes back, free space or add nodes",
-			limitOf(job), units.Some(slices.Sorted(maps.Keys(nodes))))
-		if limitOf(job) != space.Emergency {
+			health.DiskLimit(job), units.Some(slices.Sorted(maps.Keys(nodes))))
+		if health.DiskLimit(job) != space.Emergency {
 			reason += fmt.Sprintf(", or repeat the restore with --emergency to allow %d%%", space.Emergency)
 		}
 		return reason

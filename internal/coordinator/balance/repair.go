@@ -145,7 +145,7 @@ func (b *Balancer) joinersWithoutRoom(r *Round) map[uint64]uint64 {
 		for id := range v.Holding(t.Name).Moving {
 			s := v.Shard(id)
 			replica := s.ReplicaOn(t.Name, v.Node(t.Name).Disk)
-			if stored, _ := v.Sizes(s); replica == nil || v.Status(t.Name).Disk.Room(limitOf(v.Job(s.Job))) > stored ||
+			if stored, _ := v.Sizes(s); replica == nil || v.Status(t.Name).Disk.Room(health.DiskLimit(v.Job(s.Job))) > stored ||
 				v.Report(s, replica).GetState() != pb.ReplicaReport_JOINING || slices.Contains(s.Leaving, replica) {
 				continue
 			}

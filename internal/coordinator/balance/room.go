@@ -35,14 +35,9 @@ func RoomOn(disk space.Usage, limit space.Limit) int64 {
 	return disk.Room(limit) - disk.Excess(limit) - disk.Total/overheadShare
 }
 
-// limitOf returns how full the replicas of a job, which may be nil, can make a disk.
-func limitOf(job *pb.JobRecord) space.Limit {
-	return space.ForJob(job.GetState() == pb.JobRecord_RUNNING && job.GetRequest().GetEmergency())
-}
-
 // roomFor returns what t can still be given of a job, which may be nil.
 func (r *Round) roomFor(job *pb.JobRecord, t *Target) int64 {
-	return t.Room + r.View.Status(t.Name).Disk.Total*int64(limitOf(job)-space.Loads)/100
+	return t.Room + r.View.Status(t.Name).Disk.Total*int64(health.DiskLimit(job)-space.Loads)/100
 }
 
 // hasRoom reports whether t's disk can take a replica of s.
@@ -86,20 +81,22 @@ func (r *Round) moveUnloaded(from *Target) {
 		return
 	}
 	shards := r.shardsOn(from, func(s *pb.Shard, replica *pb.Replica) int64 {
-		if s.State != pb.Shard_LOADING || v.Left(s, replica) <= 1 { // with one byte left, it is only being attached
+		if s.State != pb.Shard_LOADING && (!replica.Late || !v.Serves(s)) || v.Left(s, replica) <= 1 { // with one byte left, it is only being attached
 			return 0
 		}
 		return 1 + 100*v.Left(s, replica)/max(1, s.StoredBytes)
 	})
 	for _, s := range shards {
 		replica := s.ReplicaOn(from.Name, v.Node(from.Name).Disk)
-		if r.Full() || backlog <= status.Disk.Room(limitOf(v.Job(s.Job))) {
+		if r.Full() || backlog <= status.Disk.Room(health.DiskLimit(v.Job(s.Job))) {
 			continue
 		}
 		if to := r.Best(s, replica, func(t *Target) float64 { return float64(t.Replicas) }); to != nil {
-			r.Move(s, replica, to, pb.Move_ROOM)
+			if s.State == pb.Shard_LOADING || s.Settled && to.Filling < maxFilling { // or else in a later round
+				r.Move(s, replica, to, pb.Move_ROOM)
+			}
 			backlog -= v.Left(s, replica)
-		} else if v.Left(s, replica) > status.Disk.Room(limitOf(v.Job(s.Job))) {
+		} else if v.Left(s, replica) > status.Disk.Room(health.DiskLimit(v.Job(s.Job))) {
 			v.Unplaced[s.Id] = from.Name
 		}
 	}

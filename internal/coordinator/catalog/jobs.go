@@ -186,6 +186,8 @@ func (c *Catalog) controlJob(cmd *pb.ControlJob) error {
 		return nil
 	case job.State == pb.JobRecord_SUCCEEDED:
 		return fmt.Errorf("job %s has already succeeded", job.Id)
+	case job.State == pb.JobRecord_CANCELLED && cmd.Action == api.ControlJobRequest_ACTION_LIMIT && c.lateMembers[job.Number] > 0 && c.Version() >= 5:
+		// It still loads the shards that have no copy. Earlier versions refused this, and their logs must replay so.
 	case job.State == pb.JobRecord_CANCELLED:
 		return fmt.Errorf("job %s was cancelled; start a new one", job.Id)
 	case job.Cancelling != nil && cmd.Action != api.ControlJobRequest_ACTION_CANCEL:

@@ -59,22 +59,28 @@ func (c *Catalog) canRefill(s *pb.Shard, old *pb.Replica, node string) bool {
 
 // spreadFirstPass has the seal of a loading shard wait for its third replica too, if the other two share a zone that it is not in.
 func (c *Catalog) spreadFirstPass(s *pb.Shard) {
-	var zones []string
-	for _, r := range s.Replicas {
-		if !r.Late {
-			zones = append(zones, c.nodes[r.Node].Zone)
-		}
-	}
-	if len(zones) == 2 && zones[0] == zones[1] {
+	if c.CopiesShareZone(s) {
 		for _, r := range s.Replicas {
-			r.Late = r.Late && c.nodes[r.Node].Zone == zones[0]
+			r.Late = false
 		}
 	}
+}
+
+// CopiesShareZone reports whether a shard has one late replica, and the other two share a zone that it is not in.
+func (c *Catalog) CopiesShareZone(s *pb.Shard) bool {
+	i := slices.IndexFunc(s.Replicas, (*pb.Replica).GetLate)
+	if i < 0 {
+		return false
+	}
+	late, a, b := s.Replicas[i], s.Replicas[(i+1)%Copies], s.Replicas[(i+2)%Copies]
+	zone := c.nodes[a.Node].GetZone()
+	return !a.Late && !b.Late && c.nodes[b.Node].GetZone() == zone && c.nodes[late.Node].GetZone() != zone
 }
 
 // forgetContent drops the description of what a shard was made of, once no replica can need it.
 func forgetContent(s *pb.Shard) {
 	if s.Published && s.Content.GetReadBack() != nil && !s.HasLate() {
+		s.StoredBytes = cmp.Or(s.Content.RewrittenBytes, s.StoredBytes)
 		s.Content = &pb.Content{Epoch: s.Content.Epoch, PublishedWith: s.Content.PublishedWith}
 	}
 }

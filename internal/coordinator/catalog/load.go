@@ -45,6 +45,9 @@ func totalsOf(tables ...*pb.TableRecord) *pb.Totals {
 
 // seal starts a shard's Raft group, once the present run of each replica's
 // node has reported the same content, or that the replica is late.
+// StoresRewrittenSizes reports whether the cluster version lets a seal say what a rewrite has made of a shard's size.
+func (c *Catalog) StoresRewrittenSizes() bool { return c.Version() >= 5 }
+
 func (c *Catalog) seal(cmd *pb.Seal) error {
 	s, err := c.editLoading(cmd.Shard, cmd.Epoch)
 	if err != nil {
@@ -74,7 +77,7 @@ func (c *Catalog) seal(cmd *pb.Seal) error {
 	}
 	s.State, s.Gen, s.Settled = pb.Shard_SEALED, c.header.Revision, true
 	s.Content.FirstGen, s.Content.FirstLeader = s.Gen, s.Leader
-	s.Content.ReadBack = cmd.ReadBack
+	s.Content.ReadBack, s.Content.RewrittenBytes = cmd.ReadBack, cmd.RewrittenBytes
 	s.Content.Tables = nil
 	for _, t := range c.Pending(s) {
 		s.Content.Tables = withFenceOf(s.Content.Tables, t)

@@ -284,6 +284,9 @@ func (c *Catalog) settle(cmd *pb.Settle) error {
 	case s.Absorb != nil:
 		c.finishMerge(s, cmd)
 	default:
+		if s.Content != nil && cmd.StoredBytes != s.StoredBytes {
+			s.Content.RewrittenBytes = 0 // it has been measured since
+		}
 		s.StoredBytes, s.LogicalBytes = cmd.StoredBytes, cmd.LogicalBytes
 		c.putShard(s)
 	}

@@ -2,6 +2,8 @@ package catalog
 
 import (
 	"fmt"
+	"maps"
+	"slices"
 
 	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/internal/pb"
@@ -43,6 +45,12 @@ func (c *Catalog) requireVersion(required uint32) error {
 
 // useVersion lets processes use a version's commands and formats.
 func (c *Catalog) useVersion(inUse uint32) {
+	before := c.Version()
 	c.header.Version = max(c.header.Version, inUse)
 	c.header.RequiredVersion = max(c.header.RequiredVersion, inUse)
+	if before < passesNamesOn { // old tables may have been dropped under their replacements
+		for _, name := range slices.Sorted(maps.Keys(c.reserved)) {
+			c.passNameOn(name)
+		}
+	}
 }

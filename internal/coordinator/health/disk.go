@@ -107,3 +107,8 @@ func (v *View) Unfilled(s *pb.Shard, r *pb.Replica) bool {
 	report := v.Report(s, r)
 	return report == nil || report.State == pb.ReplicaReport_JOINING
 }
+
+// DiskLimit returns how full the replicas of a job, which may be nil, can make a disk.
+func DiskLimit(job *pb.JobRecord) space.Limit {
+	return space.ForJob(job.GetState() == pb.JobRecord_RUNNING && job.GetRequest().GetEmergency())
+}

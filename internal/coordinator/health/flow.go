@@ -96,6 +96,7 @@ type loadPart struct {
 	// first says that a table which is wanted first waits for it, and secondPass that no table does.
 	first, secondPass bool
 	sealed, reported  bool
+	leaving           bool // it is in no queue, since no other node can take its work
 }
 
 // loads reports whether s, which may be nil, is loading or has late replicas.
@@ -104,21 +105,36 @@ func loads(s *pb.Shard) bool {
 }
 
 // loadParts returns the parts of the replicas of s, which may be nil.
-func (v *View) loadParts(s *pb.Shard) (parts [catalog.Copies]loadPart) {
+func (v *View) loadParts(s *pb.Shard) (parts [catalog.Copies + 1]loadPart) {
 	if loads(s) {
 		for i, r := range s.Replicas {
 			parts[i] = v.loadPart(s, r)
 		}
+		parts[catalog.Copies] = v.rescuerPart(s)
 	}
 	return parts
 }
 
-// loadPartOn returns the part of a node's replica of s, if it has one that stays.
+// rescuerPart returns the part of a leaving replica that must load all the same, because s has no other data.
+func (v *View) rescuerPart(s *pb.Shard) (part loadPart) {
+	for _, r := range s.GetLeaving() {
+		if r.Late && r.Urgency == pb.Urgency_URGENCY_NOW && loads(s) {
+			part = v.loadPart(s, r)
+			part.leaving, part.fetched = true, 0
+		}
+	}
+	return part
+}
+
+// loadPartOn returns the part of a node's replica of s.
 func (v *View) loadPartOn(s *pb.Shard, node string) loadPart {
 	for _, r := range s.GetReplicas() {
 		if r.Node == node && loads(s) {
 			return v.loadPart(s, r)
 		}
+	}
+	if part := v.rescuerPart(s); part.leaving && part.node == v.Status(node) {
+		return part
 	}
 	return loadPart{}
 }
@@ -138,10 +154,10 @@ func (v *View) replacePart(was, now loadPart) {
 	if was == now {
 		return
 	}
-	if was.left > 0 && (now.left == 0 || was.node != now.node || was.job != now.job || was.task.Order != now.task.Order) {
+	if was.left > 0 && !was.leaving && (now.left == 0 || was.node != now.node || was.job != now.job || was.task.Order != now.task.Order) {
 		was.node.load(was.job).queue.Delete(was.task)
 	}
-	if now.left > 0 {
+	if now.left > 0 && !now.leaving {
 		now.node.load(now.job).queue.ReplaceOrInsert(now.task)
 	}
 	v.countPart(now, 1)

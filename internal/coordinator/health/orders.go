@@ -116,7 +116,8 @@ func (v *View) owedWhileServing(s *pb.Shard, r *pb.Replica) (kind orderKind, byt
 		if _, stuck := leading.StuckCopies[r.Node]; !stuck {
 			bytes = s.StoredBytes
 		}
-		return orderCopy, bytes, !report.GetAwaitsNeighbours() && v.TakesWrites(r.Node) && !v.Unreadable(s, leader)
+		noRoom := r.Late && v.Status(r.Node).Disk.Room(DiskLimit(v.Job(s.Job))) < s.StoredBytes // the balancer moves it, or says why not
+		return orderCopy, bytes, !noRoom && !report.GetAwaitsNeighbours() && v.TakesWrites(r.Node) && !v.Unreadable(s, leader)
 	case report.GetState() != pb.ReplicaReport_RUNNING:
 		return orderRun, 0, !slices.ContainsFunc(report.GetWaitingFor(), func(node string) bool { return !v.Dependable(node) })
 	case r.Late && !report.Filled && v.Failing(r.Node):

@@ -30,14 +30,14 @@ func stepLate(v *health.View, s *pb.Shard) (commands []*pb.Command) {
 	return commands
 }
 
-// urgency returns how soon a shard needs its late replicas: soon if it must split, or cannot count on one of its copies.
+// urgency returns how soon a shard needs its late replicas: soon if it must split, cannot count on one of its copies, or has both in one zone.
 func urgency(v *health.View, s *pb.Shard) pb.Urgency {
 	atRisk := func(r *pb.Replica) bool {
 		return v.Maintenance(r.Node) > 0 || !r.Late && (v.Away(r.Node) > 0 || v.Unrecoverable(s, r) || v.Unreadable(s, r) || !v.MayLead(r.Node))
 	}
 	_, leading := v.Leader(s)
 	splitDue := leading.GetSizes().GetMiddle() != nil && s.WantsSplit(leading.Sizes.Stored)
-	if splitDue || slices.ContainsFunc(s.Members(), atRisk) || len(s.Leaving) > 0 && v.DoubledUp(s) {
+	if splitDue || slices.ContainsFunc(s.Members(), atRisk) || len(s.Leaving) > 0 && v.DoubledUp(s) || v.CopiesShareZone(s) {
 		return pb.Urgency_URGENCY_SOON
 	}
 	return pb.Urgency_URGENCY_LATER

@@ -27,7 +27,7 @@ func Orders(v *health.View) (orders []*pb.JobOrder) {
 			FirstPending: job.RateLimit == 0 && v.FirstPending(job.Number),
 		})
 		if order := orders[len(orders)-1]; job.State == pb.JobRecord_CANCELLED {
-			order.Cancelled, order.Paused, order.RateLimit = true, false, 0
+			order.Cancelled, order.Paused = true, false
 		}
 	}
 	return orders

@@ -142,7 +142,7 @@ func pauseReason(v *health.View, job *pb.JobRecord, notes Notes) string {
 		return deferralReason(job, notes)
 	}
 	troubled := map[string]string{}
-	working := 0
+	working, advancing, lacksRoom := 0, 0, balance.NodesWithoutRoom(v, job)
 	for _, n := range usable {
 		status := v.Status(n.Name)
 		if status.Left[job.Number] == 0 {
@@ -151,9 +151,11 @@ func pauseReason(v *health.View, job *pb.JobRecord, notes Notes) string {
 		working++
 		if t := status.Jobs[job.Number].GetTrouble(); t != "" {
 			troubled[n.Name] = t
+		} else if !lacksRoom[n.Name] {
+			advancing++
 		}
 	}
-	if len(troubled) == working {
+	if advancing == 0 {
 		if obstacle := balance.Obstacle(v, job); obstacle != "" {
 			return obstacle
 		}

@@ -66,6 +66,9 @@ func seal(v *health.View, s *pb.Shard) *pb.Command {
 		if report.ReadBack != nil {
 			seal.ReadBack = report.ReadBack
 		}
+		if v.StoresRewrittenSizes() {
+			seal.RewrittenBytes = max(seal.RewrittenBytes, report.RewrittenBytes)
+		}
 	}
 	if len(seal.Replicas) < len(s.Replicas) || seal.ReadBack == nil {
 		return nil
@@ -81,13 +84,13 @@ func exclude(s *pb.Shard, damage []*pb.Damage) *pb.Command {
 	return &pb.Command{Kind: &pb.Command_Exclude{Exclude: exclude}}
 }
 
-// publish publishes the tables of s, once every shard of their unit serves with all its replicas.
+// publish publishes the tables of s, once every shard of their unit serves with all its replicas, and has its copies apart.
 func publish(v *health.View, s *pb.Shard) *pb.Command {
 	if !v.AllSealed(s) {
 		return nil
 	}
 	unit := v.Unit(s)
-	if slices.ContainsFunc(unit, func(s *pb.Shard) bool { return !v.Healthy(s) }) {
+	if slices.ContainsFunc(unit, func(s *pb.Shard) bool { return !v.Healthy(s) || v.CopiesShareZone(s) }) {
 		return nil
 	}
 	publish := &pb.Publish{ReportLater: true}

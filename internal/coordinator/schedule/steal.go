@@ -164,7 +164,7 @@ func (w *Worker) project() {
 		ahead += t.Left
 		w.finish[i] = seconds(ahead, w.Speed)
 	}
-	if w.next == nil && ahead+0.5 < w.Backlog {
+	if w.next == nil && len(w.Queue) > 0 && ahead+0.5 < w.Backlog {
 		w.next = &w.Queue[len(w.Queue)-1] // its next task is beyond those listed
 	}
 }

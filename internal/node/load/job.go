@@ -39,6 +39,7 @@ type job struct {
 		at    time.Time
 		bytes int64
 	}
+	window window
 
 	// served grows with each request. The job that has had least goes next.
 	served   int64
@@ -75,7 +76,7 @@ func (l *Loader) SetJob(order *pb.JobOrder) {
 	j.order = order
 	j.setLocations(order.URLs())
 	j.limitMeter.Rescale(time.Now(), float64(old.GetRateLimit()), float64(order.RateLimit))
-	if old == nil || old.Paused != order.Paused || old.ReadBack != order.ReadBack {
+	if old == nil || old.Paused != order.Paused || old.Cancelled != order.Cancelled || old.ReadBack != order.ReadBack {
 		l.reconcileJob(j)
 	}
 	l.poke()
@@ -133,7 +134,7 @@ func (l *Loader) reconcileJob(j *job) {
 			continue
 		}
 		r.job = j
-		if !r.ordered() {
+		if !r.ordered() || r.sparesBackup() {
 			r.interrupt()
 		}
 		l.reconcile(r)

@@ -144,7 +144,7 @@ func (l *Loader) reviewLate(now time.Time) {
 		if bytes := j.storeBytes.Load() + j.peerBytes.Load(); bytes != j.moved.bytes || l.behind.shards > 0 {
 			j.moved.at, j.moved.bytes = now, bytes
 		}
-		for place, r := range late[:min(len(late), snapshotsAhead)] {
+		for place, r := range j.nextLate(late, now) {
 			if r.loaded() || r.awaitsSnapshot() || r.givenUp && r.damage == nil || now.Sub(r.flawed) < flawRest || !r.unsupplied(place, now) {
 				continue
 			}
@@ -157,6 +157,28 @@ func (l *Loader) reviewLate(now time.Time) {
 		}
 		l.pokeAt(now, now.Add(troubleAfter/2))
 	}
+}
+
+// A window is the front of a job's late replicas: those that may ask for snapshots.
+type window struct {
+	extra  int       // places beyond snapshotsAhead
+	filled int64     // the bytes of snapshots that have arrived
+	moved  time.Time // when it last got on, or grew
+}
+
+// nextLate returns those of a job's late replicas that are in its window. A window that holds only replicas that nothing
+// fills doubles, so that they hold up no others, whatever they wait for.
+func (j *job) nextLate(late []*replica, now time.Time) []*replica {
+	w := &j.window
+	next := late[:min(len(late), snapshotsAhead+w.extra)]
+	hopeful := func(r *replica) bool { return !r.givenUp }
+	loads := j.storeLimits() && now.Sub(j.moved.at) <= giveUpAfter // it gave replicas up only to end sooner
+	if filled := j.fillBytes.Load(); filled != w.filled || loads || len(next) == len(late) || slices.ContainsFunc(next, hopeful) {
+		w.filled, w.moved = filled, now
+	} else if now.Sub(w.moved) > giveUpAfter {
+		w.extra, w.moved = w.extra+len(next), now
+	}
+	return next
 }
 
 // unsupplied reports whether the late replica at a place among its job's should not wait for the backup.
@@ -177,8 +199,7 @@ func (r *replica) unsupplied(place int, now time.Time) bool {
 
 // lateTrouble names the damage that keeps one of a job's shards from having any data, or is empty.
 func (l *Loader) lateTrouble(job uint64) string {
-	late := l.late[job]
-	for _, r := range late[:min(len(late), snapshotsAhead)] {
+	for _, r := range l.late[job] {
 		if r.flaw != "" && !r.loaded() {
 			return fmt.Sprintf("shard %d needs the backup, in which %s; put the right file back", r.shardID, r.flaw)
 		}

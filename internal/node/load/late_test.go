@@ -1,6 +1,7 @@
 package load
 
 import (
+	"log/slog"
 	"slices"
 	"testing"
 	"time"
@@ -108,5 +109,78 @@ func TestTheSecondPassYieldsToClientsWhateverTheJobPrefers(t *testing.T) {
 	wantLate(l, pb.Urgency_URGENCY_LATER, pb.Urgency_URGENCY_NOW)
 	if later, now := l.replicas[1].class(), l.replicas[2].class(); later != budget.Normal || now != budget.Urgent {
 		t.Errorf("the second pass has class %d, and a replica that a shard waits for has %d", later, now)
+	}
+}
+
+// askers reviews the late replicas every second for a while, and returns the shards that then ask for snapshots.
+func askers(l *Loader, seconds int, each func()) (shards []uint64) {
+	l.Log, l.alarm = slog.New(slog.DiscardHandler), time.NewTimer(time.Hour)
+	for second := range seconds {
+		each()
+		l.reviewLate(time.Now().Add(time.Duration(second) * time.Second))
+	}
+	for _, r := range l.late[1] {
+		if r.awaitsSnapshot() {
+			shards = append(shards, r.shardID)
+		}
+	}
+	return shards
+}
+
+func TestLateReplicasThatCannotBeFilledHoldUpNoOthers(t *testing.T) {
+	l, _ := idleLoader(&pb.JobOrder{})
+	stuck := slices.Repeat([]pb.Urgency{pb.Urgency_URGENCY_NOW, pb.Urgency_URGENCY_SOON}, 100)
+	wantLate(l, append(stuck, pb.Urgency_URGENCY_LATER)...)
+	if !slices.Contains(askers(l, 40, func() {}), 201) {
+		t.Error("the last replica does not ask for a snapshot")
+	}
+}
+
+func TestFewLateReplicasWaitForSnapshotsWhileThoseArrive(t *testing.T) {
+	l, j := idleLoader(&pb.JobOrder{})
+	wantLate(l, slices.Repeat([]pb.Urgency{pb.Urgency_URGENCY_LATER}, 100)...)
+	if got := askers(l, 40, func() { j.fillBytes.Add(1) }); len(got) != snapshotsAhead {
+		t.Errorf("%d replicas ask for snapshots", len(got))
+	}
+}
+
+func TestACancelStopsLoadingTheShardsThatHaveData(t *testing.T) {
+	l, j := idleLoader(&pb.JobOrder{})
+	wantLate(l, pb.Urgency_URGENCY_LATER, pb.Urgency_URGENCY_SOON, pb.Urgency_URGENCY_NOW)
+	var stopped []uint64
+	for id, r := range l.replicas {
+		r.stop = func() { stopped = append(stopped, id) }
+	}
+	l.SetJob(&pb.JobOrder{Job: 1, Cancelled: true})
+	if slices.Sort(stopped); len(j.queue) != 1 || !slices.Equal(stopped, []uint64{1, 2}) {
+		t.Errorf("%d replicas are left to load, and the workers of %v were stopped", len(j.queue), stopped)
+	}
+}
+
+func TestALateReplicaStopsWaitingForADroppedTablesFile(t *testing.T) {
+	w := newWorld(t)
+	s, n := w.shard(1, 2, 1, 10), w.node(1)
+	dropped, _ := keys.Decode(s.Start)
+	w.forge(dropped, 0, []byte("no sorted file"))
+	n.load(s)
+	if len(n.outcome(s).Damage) == 0 {
+		t.Fatal("the file passed")
+	}
+	w.leaveOut(1, dropped)
+	sealed := w.change(1, func(now *pb.Shard) {
+		now.State, now.Content.Epoch = pb.Shard_SEALED, s.Content.Epoch // a drop keeps the epoch
+		now.Member(1).Late, now.Member(1).Urgency = true, pb.Urgency_URGENCY_NOW
+	})
+	eventually(t, "the replica has loaded", func() bool { return n.WantLate(sealed, 1).Loaded })
+}
+
+func TestARewrittenShardReportsItsRealSize(t *testing.T) {
+	w := newWorld(t)
+	s, n := w.shard(1, 2*manyFiles, 1, 1), w.node(1)
+	n.load(s)
+	report := n.outcome(s)
+	size, err := n.seal(s).Size(t.Context())
+	if err != nil || report.RewrittenBytes != size.Stored || size.Stored >= report.Fetched {
+		t.Errorf("%d bytes of files take %d, and are reported as %d; error %v", report.Fetched, size.Stored, report.RewrittenBytes, err)
 	}
 }

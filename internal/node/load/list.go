@@ -35,7 +35,7 @@ func (l *Loader) startAll(j *job, replicas []*replica) {
 	for _, r := range replicas {
 		result := make(chan *content, 1)
 		switch ctx := l.start(r, result); {
-		case r.download != nil && r.download.epoch == r.epoch():
+		case r.download != nil && r.download.epoch == r.epoch() && (!r.sealed() || r.loaded()): // a drop changes a sealed shard's files, and not its epoch
 			result <- r.download.content
 		case j.id == noJob:
 			result <- (&content{epoch: r.epoch()}).complete()

@@ -164,12 +164,15 @@ func (l *Loader) want(shard *pb.Shard, id uint64) {
 		r.damage, r.failedChecks = nil, 0
 		r.interrupt()
 	}
+	if r.sealed() && len(shard.Fences) > len(r.shard.Fences) && r.download != nil && len(r.download.stuck) > 0 {
+		r.interrupt() // the file that it waits for may be a dropped table's
+	}
 	r.job = l.job(shard.Job)
 	r.job.oneCopy = r.job.oneCopy || shard.CountLate() > 1
 	r.job.unsorted = r.job.unsorted || r.shard != nil && r.order() != shard.LoadOrderOf(shard.Member(id), r.job.onePass)
 	l.unlistLate(r)
 	r.shard = shard
-	if l.listLate(r); !r.ordered() {
+	if l.listLate(r); !r.ordered() || r.sparesBackup() {
 		r.interrupt()
 	}
 	l.reconcile(r)

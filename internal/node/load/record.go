@@ -21,6 +21,7 @@ type record struct {
 	Shard, Replica, Epoch uint64
 	Span                  keys.Span
 	Stored                int64
+	Rewritten             int64 `json:",omitempty"` // the stored bytes, if the files were rewritten
 	Digest                []byte
 	ReadBack              *backup.Totals // nil if this replica has not read back
 }

@@ -179,6 +179,7 @@ func (l *Loader) report(r *replica) {
 	switch {
 	case r.loaded():
 		report.State, report.Fetched, report.Digest = pb.ReplicaReport_LOADED, r.record.Stored, r.record.Digest
+		report.RewrittenBytes = r.record.Rewritten
 		if t := r.record.ReadBack; t != nil {
 			report.ReadBack = pb.TotalsOf(*t)
 		}

@@ -110,6 +110,13 @@ func (l *Loader) load(ctx context.Context, r *replica, o order, c *content) erro
 		}
 		rec.ReadBack = &totals
 	}
+	if rewritten {
+		size, err := r.lease.Size(ctx)
+		if err != nil {
+			return l.handleVerifyFailure(ctx, r, err)
+		}
+		rec.Rewritten = size.Stored
+	}
 	if err := l.save(rec); err != nil {
 		return err
 	}

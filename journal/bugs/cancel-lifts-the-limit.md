@@ -1,0 +1,13 @@
+# A cancel made a restore read at full speed
+
+**Found by** an independent test of restores.
+
+**How it showed.** A job that was held to 1 MB/s read 157 MB in the second after `job cancel`.
+
+**Cause.** A cancelled job's order had no limit, and nodes did not take its replicas out of their queues.
+
+**Fix.** They do, and stop their workers. The limit stays, and `job limit` can change it while late replicas are left.
+
+**Cost.** A shard with no copy loads within the limit after a cancel.
+
+**Tests.** `TestACancelStopsLoadingTheShardsThatHaveData`, `TestACancelKeepsTheRateLimit`.

@@ -1,0 +1,46 @@
+package simulation
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/longshore-db/longshore/internal/coordinator/restore"
+	"github.com/longshore-db/longshore/internal/pb"
+)
+
+// addToReports has each replica of a shard add to whatever it reports.
+func (w *world) addToReports(s *pb.Shard, report *pb.ReplicaReport) {
+	for _, r := range s.Replicas {
+		w.nodes[r.Node].replicas[s.Id].damage = report
+	}
+}
+
+func TestAShardThatARewriteMadeSmallIsMergedBeforeSuccess(t *testing.T) {
+	w := newWorld(t, 1, 3, 3)
+	w.readyCopies = 2
+	job := w.submit("a", slices.Repeat([]int64{50 << 20}, 12))
+	w.step()
+	planned := slices.Collect(w.catalog.ShardsFrom(nil))
+	w.addToReports(planned[len(planned)-1], &pb.ReplicaReport{RewrittenBytes: 500_000})
+	w.finish(job)
+	if left := slices.Collect(w.catalog.ShardsFrom(nil)); len(left) != len(planned)-1 {
+		t.Errorf("%d of %d shards are left", len(left), len(planned))
+	}
+}
+
+func TestNoJobEndsWhileADropHasVoidedAShardsSize(t *testing.T) {
+	w := newWorld(t, 1, 3, 3)
+	w.finish(w.submit("a", slices.Repeat([]int64{50 << 20}, 6)))
+	voided := slices.Collect(w.catalog.ShardsFrom(nil))[0]
+	w.addToReports(voided, &pb.ReplicaReport{Shrunk: true})
+	job := w.submit("b", slices.Repeat([]int64{50 << 20}, 6))
+	w.until("the job load", func() bool { return restore.Settling(w.view, job) })
+	for range 60 {
+		w.step()
+	}
+	if job.State != pb.JobRecord_RUNNING {
+		t.Fatalf("the job is %v", job.State)
+	}
+	w.addToReports(voided, nil)
+	w.finish(job)
+}
