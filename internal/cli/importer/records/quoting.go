@@ -77,6 +77,7 @@ func (f *formFinder) readRow() error {
 	if f.settled {
 		return r.readRow()
 	}
+	continued := bytes.HasSuffix(r.text, []byte{'\\'}) // the last row's line break may have been escaped
 	start := r.keep()
 	defer r.stopKeeping()
 	readAs := func(quoting Quoting) error {
@@ -98,7 +99,7 @@ func (f *formFinder) readRow() error {
 		return all
 	}
 	switch asText := allFit(None); {
-	case !asText && !f.notEscaped && allFit(Backslash):
+	case !asText && !f.notEscaped && (continued || allFit(Backslash)):
 		if f.joined = cmp.Or(f.joined, start+1); !asCSV {
 			return f.ambiguous()
 		}
