@@ -29,13 +29,29 @@ type Globs struct {
 type wildcard struct {
 	pattern string
 	prefix  string // every matching name starts with it
-	regexp  *regexp.Regexp
+	head    string // what the pattern spells before its WildPart
+	rest    *regexp.Regexp
+}
+
+// WildPart returns a pattern from its first unescaped "*", "?" or "[" on. Only that part is costly to compile and to match,
+// and patterns in which it is the same share the compiled form.
+func WildPart(pattern string) string {
+	for i := 0; i < len(pattern); i++ {
+		switch pattern[i] {
+		case '\\':
+			i++
+		case '*', '?', '[':
+			return pattern[i:]
+		}
+	}
+	return ""
 }
 
 // CompileGlobs prepares patterns for matching. It refuses named classes such as "[[:alpha:]]",
 // whose members depend on a shell's locale.
 func CompileGlobs(patterns []string) (Globs, error) {
 	g := Globs{patterns: slices.Compact(slices.Sorted(slices.Values(patterns)))}
+	compiled := map[string]*regexp.Regexp{}
 	for _, pattern := range g.patterns {
 		if pattern == "" {
 			return Globs{}, errors.New(`a table pattern is empty; use "*" for every table`)
@@ -43,20 +59,38 @@ func CompileGlobs(patterns []string) (Globs, error) {
 		if !utf8.ValidString(pattern) {
 			return Globs{}, fmt.Errorf("the table pattern %q is not UTF-8", pattern)
 		}
-		if slices.ContainsFunc(globToken.FindAllString(pattern, -1), namedClass.MatchString) {
-			return Globs{}, fmt.Errorf("the table pattern %q has a named class, which is not supported: list the characters, "+
-				"as in [0-9] or [A-Za-z], or write %s for a table of that name", pattern, QuoteGlob(pattern))
-		}
 		special := strings.IndexAny(pattern, `*?[\`)
 		if special < 0 {
 			continue
 		}
-		// A pattern with a meaningless class, such as [z-a], can still spell a name.
-		if re, err := regexp.Compile(globToRegexp(pattern)); err == nil {
-			g.wild = append(g.wild, wildcard{pattern: pattern, prefix: pattern[:special], regexp: re})
+		part := WildPart(pattern)
+		rest, known := compiled[part]
+		if !known {
+			if slices.ContainsFunc(globToken.FindAllString(part, -1), namedClass.MatchString) {
+				return Globs{}, fmt.Errorf("the table pattern %q has a named class, which is not supported: list the characters, "+
+					"as in [0-9] or [A-Za-z], or write %s for a table of that name", pattern, QuoteGlob(pattern))
+			}
+			rest, _ = regexp.Compile(globToRegexp(part)) // a pattern with a meaningless class, such as [z-a], can still spell a name
+			compiled[part] = rest
+		}
+		if rest != nil {
+			head := unescape(strings.TrimSuffix(pattern, part))
+			g.wild = append(g.wild, wildcard{pattern: pattern, prefix: pattern[:special], head: head, rest: rest})
 		}
 	}
 	return g, nil
+}
+
+// unescape returns the text that a pattern without wildcards matches. A last "\" stands for itself.
+func unescape(pattern string) string {
+	text := make([]byte, 0, len(pattern))
+	for i := 0; i < len(pattern); i++ {
+		if pattern[i] == '\\' && i+1 < len(pattern) {
+			i++
+		}
+		text = append(text, pattern[i])
+	}
+	return string(text)
 }
 
 // Match reports whether any of the patterns matches name.
@@ -166,7 +200,8 @@ func (g Globs) mayMatchBetween(first, last string) bool {
 }
 
 func (w wildcard) match(name string) bool {
-	return strings.HasPrefix(name, w.prefix) && w.regexp.MatchString(name)
+	rest, ok := strings.CutPrefix(name, w.head)
+	return ok && w.rest.MatchString(rest)
 }
 
 var (

@@ -123,6 +123,8 @@ func sentinelOf(err error) error {
 	switch status.Code(err) {
 	case codes.Unavailable, codes.DeadlineExceeded, codes.Canceled:
 		return ErrUnavailable
+	case codes.ResourceExhausted: // the request does not fit in a message
+		return ErrInvalid
 	default:
 		return nil
 	}

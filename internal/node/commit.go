@@ -14,6 +14,7 @@ import (
 	"github.com/longshore-db/longshore/internal/replication"
 	"github.com/longshore-db/longshore/internal/storage/engine"
 	"github.com/longshore-db/longshore/internal/transport/route"
+	"github.com/longshore-db/longshore/internal/transport/rpc"
 )
 
 var errGroupDivided = api.Errorf(api.Reason_REASON_INVALID,
@@ -36,35 +37,32 @@ func (s *kv) Commit(ctx context.Context, request *api.CommitRequest) (_ *api.Com
 // Its first try reads without a quorum, since a commit proves that read right. Only a confirmed read can fail a condition.
 func (t target) commit(ctx context.Context, all conditions, batch shard.Batch) error {
 	group := t.replica.group.Load()
-	reading, cancel := context.WithTimeout(ctx, readTimeout)
-	defer cancel()
-	for confirmed := false; ; confirmed = true {
+	for began, confirmed := time.Now(), false; ; confirmed = true {
 		from, err := group.ReadPoint()
 		if err != nil {
 			return err
 		}
-		err = t.replica.read(t.key, t.table.Version, func(state *shard.State, lease *engine.Lease) error {
+		err = t.replica.read(t.key, t.table.Version, func(state *shard.State, _ *engine.Lease) error {
 			if state.AdmitBatch(batch) != nil || slices.ContainsFunc(all, func(c condition) bool { return !state.Span.Contains(c.key) }) {
 				return errGroupDivided
 			}
-			return all.test(ctx, lease)
+			return nil
 		})
+		if err == nil {
+			err = t.test(ctx, all)
+		}
 		switch {
 		case err == nil && len(all) == 0:
 			return t.write(ctx, batch, nil)
 		case err == nil:
 			err = t.write(ctx, batch, &replication.Premise{From: from, Tests: all.tests, Survives: all.survive})
-			if !errors.Is(err, replication.ErrOutdated) || reading.Err() != nil {
+			if !errors.Is(err, replication.ErrOutdated) || ctx.Err() != nil || time.Since(began) > readTimeout {
 				return err
 			}
-		case confirmed || api.FailureOf(err) == nil:
+		case confirmed || api.ReasonOf(err) != api.Reason_REASON_CONDITION_FAILED:
 			return err
 		}
-		span := all.span(t.key)
-		if err := t.replica.n.gate.PassRead(reading, t.replica.shard, span); err != nil {
-			return err
-		}
-		if err := group.ReadRange(reading, span.Start, span.End); err != nil {
+		if err := t.catchUp(ctx, all.span(t.key)); err != nil {
 			return err
 		}
 	}
@@ -97,14 +95,42 @@ func (all conditions) span(key []byte) keys.Span {
 	return keys.Around(key, all[0].key, all[len(all)-1].key)
 }
 
-// test fails with CONDITION_FAILED unless all hold in lease.
-func (all conditions) test(ctx context.Context, lease *engine.Lease) error {
-	for _, c := range all {
-		value, found, err := lease.Get(c.key)
+// test fails with CONDITION_FAILED unless all the conditions hold. It reads each key once, and between keys holds neither the
+// replica's lock nor room in the budget. The premise makes up for the keys being read at different moments.
+func (t target) test(ctx context.Context, all conditions) error {
+	for len(all) > 0 {
+		key, count := all[0].key, 1
+		for count < len(all) && bytes.Equal(all[count].key, key) {
+			count++
+		}
+		err := rpc.WithRoomForValue(ctx, func() error {
+			return t.replica.read(key, t.table.Version, func(_ *shard.State, lease *engine.Lease) error {
+				value, found, err := lease.Get(key)
+				if err != nil {
+					return err
+				}
+				return all[:count].check(value, found)
+			})
+		})
 		if err := cmp.Or(err, ctx.Err()); err != nil {
 			return err
 		}
+		all = all[count:]
+	}
+	return nil
+}
+
+// check is test for the conditions of one key. It hashes the value twice at most.
+func (all conditions) check(value []byte, found bool) error {
+	var digest []byte // the value's, once a condition has shown it
+	for _, c := range all {
+		if digest != nil && bytes.Equal(c.GetValueSha256(), digest) {
+			continue
+		}
 		if c.Holds(value, found) {
+			if c.GetValueSha256() != nil {
+				digest = c.GetValueSha256()
+			}
 			continue
 		}
 		state := "has another value"
@@ -139,10 +165,9 @@ func (all conditions) survive(entry []byte) bool {
 	command, _ := shard.DecodeCommand(entry)
 	batch, ok := shard.BatchOf(command)
 	for _, w := range batch.Writes {
-		for i, _ := all.find(w.Key); i < len(all) && bytes.Equal(all[i].key, w.Key); i++ {
-			if !all[i].Holds(w.Value, !w.Delete) {
-				return false
-			}
+		// A key's conditions have all held for one value, so they hold for the same values.
+		if i, tested := all.find(w.Key); tested && !all[i].Holds(w.Value, !w.Delete) {
+			return false
 		}
 	}
 	return ok

@@ -2,7 +2,9 @@ package node
 
 import (
 	"bytes"
+	"cmp"
 	"context"
+	"fmt"
 	"slices"
 	"time"
 
@@ -55,7 +57,7 @@ func (s *kv) GetMany(ctx context.Context, request *api.GetManyRequest) (_ *api.G
 		return t.read(ctx, keys.Around(wanted...), func(state *shard.State, lease *engine.Lease) (err error) {
 			held := within(state.Span, wanted, func(key []byte) []byte { return key })
 			response.Left = uint32(len(wanted) - len(held))
-			response.Results, err = lookUp(lease, held, request)
+			response.Results, err = lookUp(ctx, lease, held, request)
 			return err
 		})
 	})
@@ -69,11 +71,16 @@ func within[T any](span keys.Span, items []T, key func(T) []byte) []T {
 	return items
 }
 
-// lookUp reads keys at one moment, and omits those from the first on for whose value the request has no room.
-func lookUp(lease *engine.Lease, wanted [][]byte, request *api.GetManyRequest) ([]*api.Lookup, error) {
+// lookUpTime is how long a multi-get may keep its shard's orders waiting before it leaves its other key groups to another request.
+const lookUpTime = time.Second
+
+// lookUp reads keys at one moment, and omits those from the first on for which the request has no room or no time.
+func lookUp(ctx context.Context, lease *engine.Lease, wanted [][]byte, request *api.GetManyRequest) ([]*api.Lookup, error) {
 	results := route.NewLookups(len(wanted), api.Lookup_OUTCOME_OMITTED)
 	room := route.MaxValueBytes(request)
-	return results, lease.GetMany(wanted, func(i int, value []byte, found bool) bool {
+	began := time.Now()
+	var gaveUp error
+	err := lease.GetMany(wanted, func(i int, value []byte, found bool) bool {
 		switch room -= len(value); {
 		case room < 0 && (i > 0 || request.Small):
 			return false
@@ -82,8 +89,16 @@ func lookUp(lease *engine.Lease, wanted [][]byte, request *api.GetManyRequest) (
 		default:
 			results[i].Outcome = api.Lookup_OUTCOME_ABSENT
 		}
-		return room >= 0
+		if room < 0 || i+1 == len(wanted) || time.Since(began) < lookUpTime {
+			return room >= 0
+		}
+		// A key group is read at one moment or not at all.
+		if gaveUp = ctx.Err(); time.Since(began) > route.Timeout {
+			gaveUp = fmt.Errorf("reading the keys of one group took over %v; ask for fewer at once", route.Timeout)
+		}
+		return gaveUp == nil && keys.Together(request.Keys[i], request.Keys[i+1])
 	})
+	return results, cmp.Or(err, gaveUp)
 }
 
 // withTimeToReply brings a deadline forward. Otherwise one shard that is down would keep the caller from hearing about the others.

@@ -97,6 +97,14 @@ func (n *node) target(ctx context.Context, table names.Table, key []byte) (targe
 
 // read runs f once the replica holds every write acknowledged before now, in span, which has the target's key.
 func (t target) read(ctx context.Context, span keys.Span, f func(*shard.State, *engine.Lease) error) error {
+	if err := t.catchUp(ctx, span); err != nil {
+		return err
+	}
+	return rpc.WithRoomForReply(ctx, func() error { return t.replica.read(t.key, t.table.Version, f) })
+}
+
+// catchUp waits until the replica holds every write acknowledged before now, in span.
+func (t target) catchUp(ctx context.Context, span keys.Span) error {
 	ctx, cancel := context.WithTimeout(ctx, readTimeout)
 	defer cancel()
 	if err := t.replica.n.gate.PassRead(ctx, t.replica.shard, span); err != nil {
@@ -108,7 +116,7 @@ func (t target) read(ctx context.Context, span keys.Span, f func(*shard.State, *
 		return err
 	}
 	trip.End()
-	return rpc.WithRoomForReply(ctx, func() error { return t.replica.read(t.key, t.table.Version, f) })
+	return nil
 }
 
 // failure tells a client what to do about err. Only replication.ErrUnknown

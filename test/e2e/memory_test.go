@@ -59,13 +59,56 @@ func (o *operator) limitMemory(cmd *exec.Cmd, bytes int) {
 
 var peakMemory = regexp.MustCompile(`VmHWM:\s*(\d+) kB`)
 
-// checkPeak checks the peak memory in a process's status from /proc.
-func (o *operator) checkPeak(name string, status []byte, most int) {
+// peakIn returns the peak memory in a process's status from /proc.
+func (o *operator) peakIn(status []byte) int {
 	o.Helper()
 	kib, err := strconv.Atoi(string(peakMemory.FindSubmatch(status)[1]))
 	o.must(err)
-	if o.Logf("%s peaked at %d MiB", name, kib>>10); kib<<10 > most {
+	return kib << 10
+}
+
+// checkPeak checks the peak memory in a process's status from /proc.
+func (o *operator) checkPeak(name string, status []byte, most int) {
+	o.Helper()
+	peak := o.peakIn(status)
+	if o.Logf("%s peaked at %d MiB", name, peak>>20); peak > most {
 		o.Errorf("%s may take %d MiB", name, most>>20)
+	}
+}
+
+// upWithMemory starts three nodes, and their coordinators, that take limit for their memory.
+func (o *operator) upWithMemory(limit int) {
+	cluster, err := local.Open(o.dir, local.Options{Nodes: 3, Binary: binary, Launch: func(_ local.Process, cmd *exec.Cmd) { o.limitMemory(cmd, limit) }})
+	o.must(err)
+	ctx, cancel := context.WithTimeout(o.ctx, testTimeout)
+	defer cancel()
+	o.must(cluster.Up(ctx))
+}
+
+// peaks returns the peak memory of each of the cluster's processes, all of which must be running.
+func (o *operator) peaks() map[string]int {
+	o.Helper()
+	cluster, peaks := o.processes(), map[string]int{}
+	for _, p := range cluster.Processes() {
+		pid, err := cluster.Pid(p.Name)
+		o.must(err)
+		status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", pid))
+		o.must(unless(peakMemory.Match(status), "%s has ended: %v", p.Name, err))
+		peaks[p.Name] = o.peakIn(status)
+	}
+	return peaks
+}
+
+func (o *operator) requirePeaks(most int, after string) {
+	o.Helper()
+	for name, peak := range o.peaks() {
+		o.must(unless(peak <= most, "after %s, %s had taken %d MiB of %d", after, name, peak>>20, most>>20))
+	}
+}
+
+func (o *operator) logPeaks() {
+	for name, peak := range o.peaks() {
+		o.Logf("%s peaked at %d MiB", name, peak>>20)
 	}
 }
 
@@ -80,13 +123,8 @@ func (o *operator) checkLargeWrites(rounds, most int) {
 		writers.Go(func() error { return c.Put(o.ctx, "t", fmt.Append(nil, i), value) })
 	}
 	o.must(writers.Wait())
-	for _, node := range nodeNames(3) {
-		pid, err := o.processes().Pid(node)
-		o.must(err)
-		status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", pid))
-		o.must(err)
-		o.checkPeak(node, status, most)
-	}
+	o.logPeaks()
+	o.requirePeaks(most, "the writes")
 }
 
 func TestABurstOfLargeWritesStaysNearTheBudget(t *testing.T) {
@@ -99,11 +137,7 @@ func TestABurstOfLargeWritesStaysNearTheBudget(t *testing.T) {
 func TestLargeWritesStayWithinASmallNodesMemory(t *testing.T) {
 	const limit = 512 * mib
 	o := newMeasuringOperator(t)
-	cluster, err := local.Open(o.dir, local.Options{Nodes: 3, Binary: binary, Launch: func(_ local.Process, cmd *exec.Cmd) { o.limitMemory(cmd, limit) }})
-	o.must(err)
-	ctx, cancel := context.WithTimeout(o.ctx, testTimeout)
-	defer cancel()
-	o.must(cluster.Up(ctx))
+	o.upWithMemory(limit)
 	o.checkLargeWrites(4, limit)
 }
 

@@ -64,6 +64,14 @@ func Needs(method string, request any) Right {
 	return Internal
 }
 
+// NeedsAtLeast returns the right without which no request of a method is allowed. It is checked before the request is read.
+func NeedsAtLeast(method string) Right {
+	if method == api.Admin_LimitRepair_FullMethodName || method == api.Admin_Upgrade_FullMethodName {
+		return Observe // see onlyAsks
+	}
+	return Needs(method, nil)
+}
+
 // IsAction reports whether a request that needs this right is an operator's action, which the audit log records.
 // Asking whether a node can be stopped yet is not. It still needs an operator, because repair relies on the last answer given.
 func IsAction(right Right, request any) bool {

@@ -42,8 +42,10 @@ type Server struct {
 	full, brief *source
 	// Each role has budgets of its own, so that clients cannot crowd out operators or nodes.
 	calls, listed map[trust.Role]*budget
-	// wide holds a token while a waiter looks at many tables.
-	wide chan struct{}
+	// wide is taken while a waiter looks at many tables.
+	wide turn
+	// costly is each role's turn to work on a costly selection.
+	costly map[trust.Role]turn
 }
 
 // ForLeader returns a coordinator's server, which answers from what fetch returns.
@@ -58,10 +60,11 @@ func ForNode(leader pb.TableFeedClient) *Server {
 }
 
 func newServer(full, brief *source, listedRate float64) *Server {
-	s := &Server{full: full, brief: brief, calls: map[trust.Role]*budget{}, listed: map[trust.Role]*budget{}, wide: make(chan struct{}, 1)}
+	s := &Server{full: full, brief: brief, calls: map[trust.Role]*budget{}, listed: map[trust.Role]*budget{}, wide: make(turn, 1), costly: map[trust.Role]turn{}}
 	for role, listed := range map[trust.Role]float64{trust.Client: listedRate, trust.Monitor: listedRate, trust.Operator: listedRate, trust.Node: copiedRate} {
 		s.calls[role] = &budget{rate: float64(callsPerCore * limits.Cores())}
 		s.listed[role] = &budget{rate: listed}
+		s.costly[role] = make(turn, 1)
 	}
 	return s
 }
@@ -92,13 +95,14 @@ func (s *Server) Hidden(ctx context.Context, name string) error {
 }
 
 // begin admits a call, and selects what its patterns match within the caller's scope.
-func (s *Server) begin(ctx context.Context, patterns []string) (selection, error) {
-	// Compiling a pattern costs about as much as a call.
-	if err := s.calls[rpc.Caller(ctx).Role].spend(time.Now(), func() int { return 1 + len(patterns)/16 }); err != nil {
+func (s *Server) begin(ctx context.Context, patterns []string) (selected selection, err error) {
+	// Compiling a few patterns costs about as much as a call. More are paced by inTurn, since a debt for them would keep others out.
+	if err := s.calls[rpc.Caller(ctx).Role].spend(time.Now(), func() int { return 1 + min(len(patterns), plainCost)/16 }); err != nil {
 		return selection{}, err
 	}
-	selected, err := newSelection(patterns)
-	return selected.limitedTo(rpc.Caller(ctx).Scope), err
+	selected.costly = isCostly(patterns)
+	err = s.inTurn(ctx, selected, func(selection) error { return selected.compile(patterns, rpc.Caller(ctx).Scope) })
+	return selected, err
 }
 
 // ListTables implements api.DirectoryServer. A listing is whole or fails, so that no caller takes a part for all.
@@ -128,29 +132,43 @@ func (s *Server) ListTables(r *api.ListTablesRequest, stream grpc.ServerStreamin
 		}
 	}
 	if !all {
-		exists := func(name string) bool { return selected.scope.Has(name) && snapshot.tables.Has(entry{name: name}) }
-		if err := selected.globs.CheckUnambiguous(exists, snapshot.names(selected)); err != nil {
-			return invalid(err)
+		if err := s.inTurn(ctx, selected, func(selected selection) error { return snapshot.checkUnambiguous(selected) }); err != nil {
+			return err
 		}
 	}
-	var page []*api.Table
-	flush := func() error {
-		full := &api.ListTablesResponse{Tables: page, Naming: snapshot.head.Naming}
-		page = nil
-		return stream.Send(full)
+	for after := r.After; ; {
+		page := &api.ListTablesResponse{Naming: snapshot.head.Naming}
+		err := s.inTurn(ctx, selected, func(selected selection) error {
+			page.Tables = snapshot.page(selected, all, after)
+			return nil
+		})
+		if err != nil || len(page.Tables) == 0 {
+			return err
+		}
+		if err := stream.Send(page); err != nil || len(page.Tables) < pageTables {
+			return err
+		}
+		after = page.Tables[pageTables-1].Name
 	}
-	for e := range snapshot.within(selected.ranges, r.After) {
+}
+
+// page returns a listing's next tables. all spares it the matching.
+func (s *Snapshot) page(selected selection, all bool, after string) (page []*api.Table) {
+	for e := range s.within(selected, after) {
 		if selected.scope.Has(e.name) && (all || selected.globs.Match(e.name)) {
-			page = append(page, selected.redact(snapshot.row(e.ListedTable)))
+			page = append(page, selected.redact(s.row(e.ListedTable)))
 		}
 		if len(page) == pageTables {
-			if err := flush(); err != nil {
-				return err
-			}
+			break
 		}
 	}
-	if len(page) == 0 {
-		return nil
+	return page
+}
+
+func (s *Snapshot) checkUnambiguous(selected selection) error {
+	exists := func(name string) bool { return selected.scope.Has(name) && s.tables.Has(entry{name: name}) }
+	if err := selected.globs.CheckUnambiguous(exists, s.names(selected)); err != nil {
+		return invalid(err)
 	}
-	return flush()
+	return nil
 }

@@ -4,6 +4,7 @@ import (
 	"iter"
 	"math"
 	"slices"
+	"sort"
 	"time"
 
 	"github.com/google/btree"
@@ -100,13 +101,14 @@ func (s *Snapshot) since(at *pb.TableChangesRequest) ([]*pb.ListedTable, bool) {
 	return s.log[uint64(len(s.log))-behind:], true
 }
 
-// within yields, in order, the tables whose names come after `after` and lie in ranges.
-func (s *Snapshot) within(ranges []backup.NameRange, after string) iter.Seq[entry] {
+// within yields, in order, the tables whose names come after `after` and lie in a selection's ranges.
+func (s *Snapshot) within(of selection, after string) iter.Seq[entry] {
 	return func(yield func(entry) bool) {
-		more := true
-		for i := 0; more && i < len(ranges); i++ {
-			s.tables.AscendRange(entry{name: max(ranges[i].From, after+"\x00")}, entry{name: ranges[i].To}, func(e entry) bool {
-				more = yield(e)
+		more, from := true, after+"\x00"
+		first := sort.Search(len(of.ranges), func(i int) bool { return of.ranges[i].To > from })
+		for i := first; more && i < len(of.ranges); i++ {
+			s.tables.AscendRange(entry{name: max(of.ranges[i].From, from)}, entry{name: of.ranges[i].To}, func(e entry) bool {
+				more = (of.awaitTurn == nil || of.awaitTurn()) && yield(e)
 				return more
 			})
 		}
@@ -118,22 +120,21 @@ type selection struct {
 	globs  backup.Globs
 	ranges []backup.NameRange
 	scope  access.Scope // no other table may show in an answer
+	costly bool
+	// awaitTurn is set by inTurn. It is called before each table, and the work stops short if it returns false.
+	awaitTurn func() bool
 }
 
-func newSelection(patterns []string) (selection, error) {
-	globs, err := backup.CompileGlobs(patterns)
-	if err != nil {
-		return selection{}, invalid(err)
+func (s *selection) compile(patterns []string, scope access.Scope) (err error) {
+	if s.globs, err = backup.CompileGlobs(patterns); err != nil {
+		return invalid(err)
 	}
-	return selection{globs: globs, ranges: globs.Ranges()}, nil
-}
-
-func (s selection) limitedTo(scope access.Scope) selection {
-	return selection{s.globs, scope.Narrow(s.ranges), scope}
+	s.ranges, s.scope = scope.Narrow(s.globs.Ranges()), scope
+	return nil
 }
 
 // redact returns a table without its reason if the scope is limited, since a reason may name other tables and their files.
-func (s selection) redact(t *api.Table) *api.Table {
+func (s *selection) redact(t *api.Table) *api.Table {
 	if t.Reason != "" && !s.scope.All() {
 		t = proto.CloneOf(t)
 		t.Reason = "an operator can see why"
@@ -146,7 +147,7 @@ func invalid(err error) error { return api.Errorf(api.Reason_REASON_INVALID, "%v
 // names yields the names that the selection could match.
 func (s *Snapshot) names(of selection) iter.Seq[string] {
 	return func(yield func(string) bool) {
-		for e := range s.within(of.ranges, "") {
+		for e := range s.within(of, "") {
 			if of.scope.Has(e.name) && !yield(e.name) {
 				return
 			}
@@ -156,7 +157,7 @@ func (s *Snapshot) names(of selection) iter.Seq[string] {
 
 // count returns how many tables must be looked at for a selection, or limit if that is less.
 func (s *Snapshot) count(of selection, after string, limit int) (count int) {
-	for range s.within(of.ranges, after) {
+	for range s.within(of, after) {
 		if count++; count == limit {
 			break
 		}

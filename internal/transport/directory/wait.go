@@ -3,6 +3,7 @@ package directory
 import (
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"errors"
 	"slices"
 	"strings"
@@ -48,13 +49,13 @@ func (s *Server) WaitTables(ctx context.Context, r *api.WaitTablesRequest) (*api
 		return nil, err
 	}
 	defer s.brief.watch()()
-	key := strings.Join(r.Patterns, "\xff") + "\xfe" + selected.scope.Key() // patterns are UTF-8, which lacks those bytes
+	key := sha256.Sum256([]byte(strings.Join(r.Patterns, "\xff") + "\xfe" + selected.scope.Key())) // patterns are UTF-8, which lacks those bytes
 	awaited, claimants := told, toldJobs
 	for snapshot, err := s.brief.fresh(ctx); ; snapshot, err = s.brief.after(ctx, snapshot) {
 		if err != nil {
 			return nil, err
 		}
-		v := s.judge(snapshot, selected, key)
+		v := s.judge(ctx, snapshot, selected, key)
 		switch {
 		case v.err != nil:
 			return nil, v.err
@@ -74,7 +75,13 @@ func (s *Server) WaitTables(ctx context.Context, r *api.WaitTablesRequest) (*api
 }
 
 // judge finds a verdict. One that looks at many tables is paced, and shared by the waiters with the same key.
-func (s *Server) judge(snapshot *Snapshot, selected selection, key string) verdict {
+func (s *Server) judge(ctx context.Context, snapshot *Snapshot, selected selection, key waitKey) (v verdict) {
+	if selected.costly {
+		if err := s.inTurn(ctx, selected, func(selected selection) error { v = snapshot.judge(selected); return nil }); err != nil {
+			return verdict{err: err}
+		}
+		return v
+	}
 	if snapshot.count(selected, "", fewTables) < fewTables {
 		return snapshot.judge(selected)
 	}
@@ -85,19 +92,22 @@ func (s *Server) judge(snapshot *Snapshot, selected selection, key string) verdi
 	})
 }
 
+// A waitKey is a digest of a wait's patterns and scope.
+type waitKey [sha256.Size]byte
+
 // verdicts remembers a bounded number of a snapshot's verdicts.
 type verdicts struct {
 	mu    sync.Mutex
-	byKey map[string]func() verdict
+	byKey map[waitKey]func() verdict
 }
 
-func (v *verdicts) share(key string, find func() verdict) verdict {
+func (v *verdicts) share(key waitKey, find func() verdict) verdict {
 	const most = 1024
 	v.mu.Lock()
 	shared := v.byKey[key]
 	if shared == nil {
 		if v.byKey == nil || len(v.byKey) == most {
-			v.byKey = map[string]func() verdict{}
+			v.byKey = map[waitKey]func() verdict{}
 		}
 		shared = sync.OnceValue(find)
 		v.byKey[key] = shared
@@ -109,7 +119,7 @@ func (v *verdicts) share(key string, find func() verdict) verdict {
 func (s *Snapshot) judge(selected selection) verdict {
 	v := verdict{ready: true, claimants: jobIDs(s.claimants(selected)...)}
 	var matching, restoring []uint64
-	for e := range s.within(selected.ranges, "") {
+	for e := range s.within(selected, "") {
 		if !selected.globs.Match(e.name) || !selected.scope.Has(e.name) {
 			continue
 		}

@@ -49,11 +49,12 @@ var errOverrun = errors.New("it was too slow to answer")
 
 // call is one request on its way to a leader.
 type call struct {
-	router *Router
-	table  string
-	key    []byte
-	write  bool
-	invoke func(context.Context, api.KVClient, []grpc.CallOption) error
+	router  *Router
+	table   string
+	key     []byte
+	write   bool
+	invoke  func(context.Context, api.KVClient, []grpc.CallOption) error
+	onRetry func() // if set, it is called after each round that failed
 
 	route    *route
 	stale    bool          // the route should be looked up again
@@ -87,7 +88,10 @@ func (c *call) retry(ctx context.Context, round func(context.Context) error) err
 			return err
 		}
 		c.stale = c.stale || rounds%refreshEvery == 0
-		if !parallel.Sleep(ctx, c.rest+pause/2+rand.N(pause)) {
+		if c.onRetry != nil {
+			c.onRetry()
+		}
+		if rounds >= freeRounds && !rpc.MayWait(ctx) || !parallel.Sleep(ctx, c.rest+pause/2+rand.N(pause)) {
 			c.refreshLater()
 			return api.Errorf(api.Reason_REASON_UNAVAILABLE,
 				"unavailable: table %q cannot be reached, and nothing was changed (%s); try again, or see `longshore nodes`", c.table, c.cause)
@@ -116,10 +120,10 @@ func (c *call) refreshLater() {
 // locate asks the catalog for the route if there is none or it is stale. A stale
 // route is kept if the catalog does not answer.
 func (c *call) locate(ctx context.Context) error {
-	if c.route != nil {
-		if !c.stale {
-			return nil
-		}
+	if c.route != nil && !c.stale {
+		return nil
+	}
+	if c.route != nil || !rpc.MayWait(ctx) {
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithTimeout(ctx, refreshWait)
 		defer cancel()

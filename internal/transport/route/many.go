@@ -7,10 +7,9 @@ import (
 	"slices"
 	"sort"
 	"sync"
+	"time"
 
-	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/codes"
 
 	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/internal/base/keys"
@@ -18,8 +17,12 @@ import (
 )
 
 const (
-	// maxParts is how many shards one request calls at once.
-	maxParts = 64
+	// maxParts is how many shards one request calls at once. A part gives up its place when it has to try again,
+	// or after placeTime, so that shards which are down keep no others waiting.
+	maxParts  = 64
+	placeTime = 250 * time.Millisecond
+	// partBytes is about what a part's goroutine and call take.
+	partBytes = 16 << 10
 	// maxValueBytes is the most that api.GetManyRequest's max_bytes can allow.
 	maxValueBytes = 2 << 20
 )
@@ -43,7 +46,7 @@ func (r *Router) WriteMany(ctx context.Context, request *api.WriteManyRequest) (
 }
 
 // GetMany asks each shard for its keys. Each gets a share of the response's room, by its number of keys.
-func (r *Router) GetMany(ctx context.Context, request *api.GetManyRequest) (response *api.GetManyResponse, err error) {
+func (r *Router) GetMany(ctx context.Context, request *api.GetManyRequest) (*api.GetManyResponse, error) {
 	if err := CheckGetMany(request); err != nil {
 		return nil, err
 	}
@@ -51,32 +54,23 @@ func (r *Router) GetMany(ctx context.Context, request *api.GetManyRequest) (resp
 	for i, key := range request.Keys {
 		items[i] = item{key, uint32(i)}
 	}
-	// A node that forwards takes room once for all the parts.
-	err = rpc.WithRoomToForward(ctx, func(limits ...grpc.CallOption) error {
-		response = &api.GetManyResponse{Results: NewLookups(len(items), api.Lookup_OUTCOME_FAILED)}
-		s := &scatter{router: r, table: request.Table}
-		s.invoke = func(ctx context.Context, kv api.KVClient, options []grpc.CallOption, part []item) (uint32, error) {
-			direct := &api.GetManyRequest{
-				Table: request.Table, Keys: pick(request.Keys, part), Direct: true, Small: request.Small || part[0].position != items[0].position,
-				MaxBytes: uint32(max(1, MaxValueBytes(request)*len(part)/len(items))),
-			}
-			found, err := kv.GetMany(ctx, direct, slices.Concat(options, limits)...)
-			for i, result := range found.GetResults() {
-				response.Results[part[i].position] = result
-			}
-			return found.GetLeft(), err
+	response := &api.GetManyResponse{Results: NewLookups(len(items), api.Lookup_OUTCOME_FAILED)}
+	s := &scatter{router: r, table: request.Table}
+	s.invoke = func(ctx context.Context, kv api.KVClient, options []grpc.CallOption, part []item) (uint32, error) {
+		direct := &api.GetManyRequest{
+			Table: request.Table, Keys: pick(request.Keys, part), Direct: true, Small: request.Small || part[0].position != items[0].position,
+			MaxBytes: uint32(max(1, MaxValueBytes(request)*len(part)/len(items))),
 		}
-		response.Failed = s.run(rpc.WithoutReplyRoom(ctx), items)
-		for _, part := range response.Failed {
-			if codes.Code(part.Code) == codes.ResourceExhausted {
-				return part.Err()
-			}
+		found, err := kv.GetMany(ctx, direct, options...)
+		size := 0
+		for i, result := range found.GetResults() {
+			into := response.Results[part[i].position]
+			into.Outcome, into.Value, size = result.Outcome, result.Value, size+len(result.Value)
 		}
-		return nil
-	})
-	if err != nil {
-		return nil, err
+		rpc.Keep(ctx, size)
+		return found.GetLeft(), err
 	}
+	response.Failed = s.run(ctx, items)
 	return response, nil
 }
 
@@ -130,9 +124,18 @@ func (s *scatter) run(ctx context.Context, items []item) []*api.FailedPart {
 		}
 		return cmp.Compare(a.position, b.position)
 	})
-	var parts errgroup.Group
-	parts.SetLimit(maxParts)
-	start := func(part []item) { parts.Go(func() error { s.send(ctx, part); return nil }) }
+	var parts sync.WaitGroup
+	places := make(chan struct{}, maxParts)
+	start := func(part []item) {
+		places <- struct{}{}
+		parts.Go(func() {
+			var leave sync.Once
+			defer leave.Do(func() { <-places })
+			standAside := func() { leave.Do(func() { rpc.Keep(ctx, partBytes); <-places }) }
+			defer time.AfterFunc(placeTime, standAside).Stop()
+			s.send(ctx, part, standAside)
+		})
+	}
 	// Keys with cached routes go first, so that they work while the catalog is down.
 	routed, unrouted := divide(items, func(key []byte) *route { return s.router.routes.find(s.table, key) })
 	for _, part := range routed {
@@ -148,7 +151,7 @@ func (s *scatter) run(ctx context.Context, items []item) []*api.FailedPart {
 		start(part)
 		unrouted = unrouted[len(part):]
 	}
-	_ = parts.Wait() // they return no errors
+	parts.Wait()
 	return s.failed
 }
 
@@ -171,10 +174,10 @@ func divide(items []item, find func(key []byte) *route) (routed [][]item, unrout
 }
 
 // send delivers items that were last known to lie in one shard. If that has been split, it goes on with the next.
-func (s *scatter) send(ctx context.Context, items []item) {
+func (s *scatter) send(ctx context.Context, items []item, onRetry func()) {
 	for len(items) > 0 {
 		part, left := items, uint32(0)
-		c := call{router: s.router, table: s.table, key: items[0].key, write: s.write}
+		c := call{router: s.router, table: s.table, key: items[0].key, write: s.write, onRetry: onRetry}
 		c.invoke = func(ctx context.Context, kv api.KVClient, options []grpc.CallOption) (err error) {
 			part = c.route.leading(items)
 			left, err = s.invoke(ctx, kv, options, part)

@@ -8,6 +8,7 @@ import (
 
 	"google.golang.org/grpc/health/grpc_health_v1"
 
+	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/internal/transport/rpc"
 )
 
@@ -48,6 +49,9 @@ type probe struct {
 func healthCheck(pool *rpc.Pool) func(context.Context, string) error {
 	return func(ctx context.Context, address string) error {
 		_, err := grpc_health_v1.NewHealthClient(pool.Conn(address)).Check(ctx, &grpc_health_v1.HealthCheckRequest{})
+		if api.FailureOf(err).GetRetryAfterMs() > 0 {
+			return nil // a node that has no room for the check is not silent
+		}
 		return err
 	}
 }

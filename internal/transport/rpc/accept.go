@@ -46,7 +46,7 @@ type accepted struct {
 	open     context.Context
 	end      context.CancelFunc
 	received atomic.Int64  // bytes
-	share    share         // of the budget for requests
+	shares   shares        // of the budgets for requests
 	versions *api.Versions // as stated in the Opening
 	run      uint64        // likewise
 	cluster  uint64        // likewise
@@ -131,7 +131,7 @@ func (s *Server) welcome(raw *accepted, grpcQueue, httpQueue *queue) {
 		s.log.Debug("TLS handshake failed", "peer", raw.RemoteAddr().String(), "error", err)
 		return // the deferred cancel closes it
 	}
-	raw.share = s.fromClients.newShare()
+	raw.shares = shares{s.fromClients.newShare(), s.fromClients.newShare()} // all the budgets have one size
 	state := conn.ConnectionState()
 	raw.pass = s.passes.issue(raw, state.VerifiedChains[0][0])
 	err := raw.promote(raw.pass.grant.Role)

@@ -52,29 +52,11 @@ func (s *Server) guardStream(service any, stream grpc.ServerStream, info *grpc.S
 	ctx, method := stream.Context(), info.FullMethod
 	right := access.Needs(method, nil)
 	if err = s.authorize(ctx, right, func(g *access.Grant) error { return g.Require(right, method) }); err == nil {
-		if right != access.Internal {
-			stream = guardedStream{stream, s, right, method}
-		}
 		err = handler(service, stream)
 		s.logOutcome(ctx, right, method, nil, err)
 	}
 	s.calls.WithLabelValues(method, status.Code(err).String()).Inc()
 	return err
-}
-
-// A guardedStream applies admitRequest to each message that it receives.
-type guardedStream struct {
-	grpc.ServerStream
-	server *Server
-	right  access.Right
-	method string
-}
-
-func (s guardedStream) RecvMsg(request any) error {
-	if err := s.ServerStream.RecvMsg(request); err != nil {
-		return err
-	}
-	return s.server.admitRequest(s.Context(), s.right, s.method, request)
 }
 
 // admitHTTP decides on an HTTP request.

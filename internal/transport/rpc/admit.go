@@ -2,213 +2,236 @@ package rpc
 
 import (
 	"context"
-	"runtime"
 	"slices"
 	"sync"
 
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/encoding"
-	protocodec "google.golang.org/grpc/encoding/proto"
-	"google.golang.org/grpc/mem"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/longshore-db/longshore/api"
+	"github.com/longshore-db/longshore/internal/transport/access"
+	"github.com/longshore-db/longshore/internal/transport/bounds"
 	"github.com/longshore-db/longshore/internal/transport/trust"
 )
 
-var (
-	kvPrefix = "/" + api.KV_ServiceDesc.ServiceName + "/"
-	// ErrBusy refuses a call for which the budget has no room. It is fit for a client.
-	ErrBusy = (&api.Failure{Reason: api.Reason_REASON_UNAVAILABLE, RetryAfterMs: 250}).Errorf(
-		"unavailable: the node has too many bytes of requests in flight; try again")
-)
+// Every call passes these steps, each before it costs what the next one counts:
+//
+//  1. The caller's credentials must allow the method. Nothing more is asked of the cluster's internal calls.
+//  2. Its connection must have room for another open call.
+//  3. The request's length must be within its type's bounds, and the budget must have room for it to arrive.
+//  4. Its fields must be within their bounds, and the budget must have room for its weight. Only then is it decoded.
+//  5. Its handler takes room for what it reads; see room.go.
+//  6. Its reply counts until it has been sent.
+
+var kvPrefix = "/" + api.KV_ServiceDesc.ServiceName + "/"
+
+// ErrBusy refuses a call for which the budget has no room. It is fit for a client.
+var ErrBusy = (&api.Failure{Reason: api.Reason_REASON_UNAVAILABLE, RetryAfterMs: 250}).Errorf(
+	"unavailable: the node has too many bytes of requests in flight; try again")
 
 func sizeOf(message any) int64 {
 	m, _ := message.(proto.Message)
 	return int64(proto.Size(m))
 }
 
-// admitting returns a copy of a service whose calls are admitted by their bytes before their requests
-// are received, and whose reads are admitted again by the bytes that they are expected to return.
+// admitting returns a copy of a service whose calls pass the steps above.
 func (s *Server) admitting(desc *grpc.ServiceDesc) *grpc.ServiceDesc {
-	admitting := *desc
-	admitting.Methods = slices.Clone(desc.Methods)
+	admitting, prefix := *desc, "/"+desc.ServiceName+"/"
+	admitting.Methods, admitting.Streams = slices.Clone(desc.Methods), slices.Clone(desc.Streams)
 	for i, method := range desc.Methods {
-		m := &admittedMethod{server: s, name: kvPrefix + method.MethodName, handler: method.Handler}
+		m := &admittedMethod{server: s, name: prefix + method.MethodName, handler: method.Handler, kv: prefix == kvPrefix}
 		if m.name == api.KV_Get_FullMethodName || m.name == api.KV_GetMany_FullMethodName || m.name == api.KV_Scan_FullMethodName {
 			m.replies = newReplySizes()
 		}
 		admitting.Methods[i].Handler = m.serve
 	}
+	for i, stream := range desc.Streams {
+		if m := (&admittedMethod{server: s, name: prefix + stream.StreamName, streamHandler: stream.Handler}); access.Needs(m.name, nil) != access.Internal {
+			admitting.Streams[i].Handler = m.serveStream
+		}
+	}
 	return &admitting
 }
 
 type admittedMethod struct {
-	server  *Server
-	name    string
-	handler grpc.MethodHandler
-	replies *replySizes // nil for a write, whose reply is small
+	server        *Server
+	name          string
+	kv            bool
+	handler       grpc.MethodHandler
+	streamHandler grpc.StreamHandler
+	replies       *replySizes // only for KV's reads
+
+	describe sync.Once // sets bounds, once a request shows its type
+	bounds   *bounds.Request
 }
 
-func (m *admittedMethod) serve(impl any, ctx context.Context, _ func(any) error, next grpc.UnaryServerInterceptor) (any, error) {
-	m.server.serving.Add(1)
-	defer m.server.serving.Add(-1)
-	from, b := callerOf(ctx), m.server.fromClients
-	if from.pass.grant.Role == trust.Node {
-		b = m.server.fromNodes
+// newTicket returns an empty ticket of the budget that a caller's calls of the method draw on.
+func (m *admittedMethod) newTicket(from caller) *ticket {
+	switch role := from.pass.grant.Role; {
+	case !m.kv:
+		return m.server.besidesKV[role].newTicket(from.shares.besidesKV)
+	case role == trust.Node:
+		return m.server.fromNodes.newTicket(from.shares.kv)
+	default:
+		return m.server.fromClients.newTicket(from.shares.kv)
 	}
-	t := b.newTicket(from.share)
-	receive := func(request any) error {
-		err := m.receive(ctx, t, request)
-		if err != nil {
-			m.server.calls.WithLabelValues(m.name, status.Code(err).String()).Inc()
-		}
-		return err
-	}
-	reply, err := m.handler(impl, ctx, receive, func(ctx context.Context, request any, info *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
-		if m.replies == nil {
-			return next(ctx, request, info, handler)
-		}
-		return next(ctx, request, info, func(ctx context.Context, request any) (any, error) { return m.read(ctx, t, request, handler) })
-	})
-	if err != nil || t.moving.n == 0 {
+}
+
+// open returns the ticket of a new call. What a node passes on has been counted there, so it may open any number.
+func (m *admittedMethod) open(from caller) (*ticket, error) {
+	t := m.newTicket(from)
+	if from.pass.grant.Role != trust.Node && !t.toOpen() {
 		t.release()
-		return reply, err
+		return nil, ErrBusy
 	}
-	t.endWork()
-	release := sync.OnceFunc(t.release)
-	stop := context.AfterFunc(from.open, release)
-	held := &heldReply{message: reply.(proto.Message), release: func() { stop(); release() }}
-	// gRPC drops a reply without a call of Put if the caller cancels just as it is queued.
-	runtime.AddCleanup(held, func(release func()) { release() }, held.release)
-	return held, nil
+	return t, nil
 }
 
-// receive reads a request, and takes room to work on it before it decodes it, which makes a copy.
-// A read's bytes stay counted as moving until it takes room for its reply.
-func (m *admittedMethod) receive(ctx context.Context, t *ticket, request any) error {
-	data, err := receiveRequest(ctx, func(size int64) bool { return t.toReceive(ctx, size) })
+// refuse counts a call that ends before its interceptor, which counts the others.
+func (m *admittedMethod) refuse(err error) error {
 	if err != nil {
-		return err
-	}
-	if !t.toCall(ctx) || m.replies == nil && !t.toWork(ctx, int64(len(data))) {
-		return ErrBusy
-	}
-	t.arrived()
-	if err := checkFieldCount(data); err != nil {
-		return err
-	}
-	return notReceived(proto.Unmarshal(data, request.(proto.Message)))
-}
-
-// read runs a read's handler, and leaves t with room to send the reply.
-func (m *admittedMethod) read(ctx context.Context, t *ticket, request any, handler grpc.UnaryHandler) (any, error) {
-	table := request.(interface{ GetTable() string }).GetTable()
-	room := &replyRoom{ticket: t, least: sizeOf(request)}
-	room.take = func() bool { return t.toRead(ctx, room.least, m.replies.expect(table)) }
-	for ctx := context.WithValue(ctx, replyRoomKey{}, room); ; {
-		reply, err := handler(ctx, request)
-		size := sizeOf(reply)
-		if err == nil || api.ReasonOf(err) == api.Reason_REASON_NO_SUCH_KEY {
-			m.replies.note(table, size)
-		}
-		if t.toSend(size) {
-			return reply, err
-		}
-		// A reply that does not fit is dropped and read again, as keeping it while waiting would hold uncounted memory.
-		if room.least = size; !room.take() {
-			return nil, ErrBusy
-		}
-	}
-}
-
-type replyRoomKey struct{}
-
-// replyRoom lets a read's handler take room for its reply.
-type replyRoom struct {
-	ticket *ticket
-	least  int64
-	take   func() bool
-}
-
-// WithRoomForReply runs fetch, which brings a reply's bytes into memory from the disk, once the budget has room
-// for them. A handler calls it after its other waits, and from one goroutine, and returns at once if it succeeds.
-// If fetch fails, the room is given back. Where ctx is not that of a read which a Server serves, it only runs fetch.
-func WithRoomForReply(ctx context.Context, fetch func() error) error {
-	room, ok := ctx.Value(replyRoomKey{}).(*replyRoom)
-	if !ok {
-		return fetch()
-	}
-	err := ErrBusy
-	if room.take() && room.ticket.toFetch(ctx) {
-		err = fetch()
-	}
-	if err != nil {
-		room.ticket.toSend(0)
+		m.server.calls.WithLabelValues(m.name, status.Code(err).String()).Inc()
 	}
 	return err
 }
 
-// WithRoomToForward is WithRoomForReply for a reply that comes from another node. forward must pass the options to
-// its call, which then refuses a reply that is far past its room. It is run again, with room for any reply.
-func WithRoomToForward(ctx context.Context, forward func(...grpc.CallOption) error) error {
-	room, ok := ctx.Value(replyRoomKey{}).(*replyRoom)
-	if !ok {
-		return forward()
+func (m *admittedMethod) serve(impl any, ctx context.Context, decode func(any) error, next grpc.UnaryServerInterceptor) (any, error) {
+	from, right := callerOf(ctx), access.NeedsAtLeast(m.name)
+	if err := m.server.authorize(ctx, right, func(g *access.Grant) error { return g.Require(right, m.name) }); err != nil {
+		return nil, m.refuse(err)
 	}
-	for room.take() {
-		// A window's worth arrives whether it is wanted or not.
-		most := min(room.ticket.working.n+allowance+streamWindow, MaxMessage)
-		err := forward(grpc.MaxCallRecvMsgSize(int(most)))
-		if err != nil {
-			room.ticket.toSend(0)
-		}
-		if status.Code(err) != codes.ResourceExhausted || most == MaxMessage {
+	if right == access.Internal {
+		return m.handler(impl, ctx, decode, next)
+	}
+	t, err := m.open(from)
+	if err != nil {
+		return nil, m.refuse(err)
+	}
+	if m.kv {
+		m.server.serving.Add(1)
+		defer m.server.serving.Add(-1)
+	}
+	var size int64
+	receive := func(request any) error { return m.refuse(notReceived(m.receive(ctx, t, request))) }
+	reply, err := m.handler(impl, ctx, receive, func(ctx context.Context, request any, info *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
+		return next(ctx, request, info, func(ctx context.Context, request any) (reply any, err error) {
+			if m.replies != nil {
+				reply, size, err = m.read(ctx, t, request, handler)
+				return reply, err
+			}
+			reply, err = handler(context.WithValue(ctx, roomKey{}, &room{ticket: t}), request)
+			// A call that may have changed something is answered even so, since ErrBusy says that nothing was done.
+			if size = sizeOf(reply); !t.toAnswer(ctx, size) && right != access.Write && right != access.Operate {
+				return nil, ErrBusy
+			}
+			return reply, err
+		})
+	})
+	if err != nil {
+		t.release()
+		return nil, err
+	}
+	return holdUntilSent(t, from, reply, size), nil
+}
+
+// receive reads a request, and takes room for its weight before it decodes it. It returns io.EOF if the caller sends no more.
+func (m *admittedMethod) receive(ctx context.Context, t *ticket, into any) error {
+	request := into.(proto.Message)
+	m.describe.Do(func() { m.bounds = bounds.For(request.ProtoReflect().Descriptor()) })
+	data, err := receiveRequest(ctx, func(size int64) error {
+		if err := m.bounds.CheckSize(size); err != nil {
 			return err
 		}
-		room.least = MaxMessage
+		return busyUnless(t.toReceive(ctx, size) && (!m.kv || t.toOwnCall(ctx, size)))
+	})
+	if err != nil {
+		return err
+	}
+	if t.weight, err = m.bounds.Weigh(data); err != nil {
+		return err
+	}
+	// Other calls than KV's may wait for hours, so they take none of the few calls that are worked on.
+	switch {
+	case !m.kv:
+		err = busyUnless(t.toDecode(ctx))
+	case m.replies != nil:
+		err = busyUnless(t.toDecode(ctx) && t.toCall(ctx))
+	default:
+		err = busyUnless(t.toCall(ctx) && t.toWrite(ctx))
+	}
+	if err != nil {
+		return err
+	}
+	t.arrived()
+	return proto.Unmarshal(data, request)
+}
+
+func busyUnless(admitted bool) error {
+	if admitted {
+		return nil
 	}
 	return ErrBusy
 }
 
-// WithoutReplyRoom returns a context for the calls that make up one forward of WithRoomToForward. They take no room of their own.
-func WithoutReplyRoom(ctx context.Context) context.Context {
-	return context.WithValue(ctx, replyRoomKey{}, nil)
-}
-
-// A heldReply keeps its call's ticket until it has left for the caller, or the connection has
-// closed. gRPC queues a reply and ends the call at once, however slowly the caller reads.
-type heldReply struct {
-	message proto.Message
-	release func()
-}
-
-// Get implements mem.BufferPool. It does not use gRPC's pool, whose buffers can be 32 times the size that the budget counts.
-func (*heldReply) Get(length int) *[]byte {
-	data := make([]byte, length)
-	return &data
-}
-
-// Put implements mem.BufferPool. gRPC calls it when it has written the reply out or dropped it.
-func (r *heldReply) Put(*[]byte) { r.release() }
-
-// replyCodec is gRPC's codec for protocol buffers, extended to heldReply.
-type replyCodec struct{ encoding.CodecV2 }
-
-func newReplyCodec() replyCodec { return replyCodec{encoding.GetCodecV2(protocodec.Name)} }
-
-func (c replyCodec) Marshal(value any) (mem.BufferSlice, error) {
-	held, ok := value.(*heldReply)
-	if !ok {
-		return c.CodecV2.Marshal(value)
+// read runs a read's handler, and leaves t with room to send the reply, whose size it returns too.
+func (m *admittedMethod) read(ctx context.Context, t *ticket, request any, handler grpc.UnaryHandler) (any, int64, error) {
+	r := &room{ticket: t, replies: m.replies, table: request.(interface{ GetTable() string }).GetTable()}
+	for ctx := context.WithValue(ctx, roomKey{}, r); ; {
+		reply, err := handler(ctx, request)
+		size := sizeOf(reply)
+		if err == nil || api.ReasonOf(err) == api.Reason_REASON_NO_SUCH_KEY {
+			m.replies.note(r.table, size)
+		}
+		if t.toSend(size) {
+			return reply, size, err
+		}
+		// A reply that does not fit is dropped and read again, as keeping it while waiting would hold uncounted memory.
+		if r.least, r.kept = size, 0; !r.take(ctx, 0) {
+			return nil, 0, ErrBusy
+		}
 	}
-	data := held.Get(proto.Size(held.message))
-	_, err := proto.MarshalOptions{UseCachedSize: true}.MarshalAppend((*data)[:0], held.message)
-	if held.message = nil; err != nil {
-		held.Put(data)
-		return nil, err
+}
+
+// serveStream runs inside guardStream, which has checked the caller.
+func (m *admittedMethod) serveStream(impl any, stream grpc.ServerStream) error {
+	t, err := m.open(callerOf(stream.Context()))
+	if err != nil {
+		return err
 	}
-	return mem.BufferSlice{mem.NewBuffer(data, held)}, nil
+	defer t.release()
+	return m.streamHandler(impl, &admittedStream{ServerStream: stream, method: m, forget: func() {}})
+}
+
+// An admittedStream gives each message a ticket of its own, since a handler may outlast its call.
+type admittedStream struct {
+	grpc.ServerStream
+	method *admittedMethod
+	forget func() // releases the last request's ticket
+}
+
+func (s *admittedStream) RecvMsg(request any) error {
+	s.forget()
+	ctx, m := s.Context(), s.method
+	t := m.newTicket(callerOf(ctx))
+	if err := m.receive(ctx, t, request); err != nil {
+		t.release()
+		return err
+	}
+	stop := context.AfterFunc(ctx, t.release)
+	s.forget = func() {
+		if stop() {
+			t.release()
+		}
+	}
+	return m.server.admitRequest(ctx, access.Needs(m.name, nil), m.name, request)
+}
+
+func (s *admittedStream) SendMsg(reply any) error {
+	to, size := callerOf(s.Context()), sizeOf(reply)
+	t := s.method.newTicket(to)
+	if !t.toAnswer(s.Context(), size) {
+		return ErrBusy
+	}
+	return s.ServerStream.SendMsg(holdUntilSent(t, to, reply, size))
 }

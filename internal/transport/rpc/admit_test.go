@@ -206,3 +206,19 @@ func TestClientsCannotTakeTheConnectionsOfOthers(t *testing.T) {
 	pools[0].Close()
 	s.await("the freed slot is used", func() bool { return get(s.folders.Client) == nil })
 }
+
+// The request is never sent, so a server that read it first would not answer.
+func TestACallerIsCheckedBeforeItsRequestIsRead(t *testing.T) {
+	s := newLimitedServer(t)
+	pool := NewPool(s.folders.Issue(t, trust.Holder{Role: trust.Monitor}, time.Hour), nil)
+	defer pool.Close()
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	stream, err := pool.Conn(s.addr).NewStream(ctx, &grpc.StreamDesc{ClientStreams: true}, api.KV_Put_FullMethodName)
+	if err == nil {
+		err = stream.RecvMsg(new(api.PutResponse))
+	}
+	if api.ReasonOf(err) != api.Reason_REASON_PERMISSION_DENIED {
+		t.Error(err)
+	}
+}

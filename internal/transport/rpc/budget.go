@@ -4,6 +4,7 @@ import (
 	"container/list"
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -22,6 +23,12 @@ const (
 	// allowance is what every call may hold without drawing on the bytes that large calls compete for.
 	allowance = 32 << 10
 
+	// The allowances of open calls, in any state, may take one in openShare of the memory. A connection may always have fewCalls.
+	openShare = 4
+	leastOpen = 4 << 10
+	maxOpen   = 32 << 10
+	fewCalls  = 4
+
 	// A value's size is known only once it is in memory, so as many are fetched at once as would fill
 	// fetchBudgets budgets if all were of the largest size. Reads that are expected to be large may fill one less.
 	fetchBudgets = 3
@@ -39,12 +46,17 @@ const (
 // A call that is being received or sent stays for as long as the caller likes, so it holds nothing that the node
 // needs for work: neither working bytes nor one of the calls. One connection gets only half of the moving bytes,
 // and has at most half as many calls in any state, which bounds the allowances of those that are moving.
-// To rule out deadlock, a call that holds working bytes never waits for more of either kind, and one that fetches waits for nothing.
+// A call that waits for a shard stays for as long as that is down, so it likewise holds only parked bytes.
+// To rule out deadlock, a call that holds working bytes never waits for more of any kind, one that waits for decoded
+// bytes holds no moving ones, and one that fetches waits for nothing.
 type budget struct {
-	limit   int64
-	calls   *semaphore.Weighted // one for each call that is worked on, which covers its allowance
-	moving  *semaphore.Weighted // twice the limit
-	working *semaphore.Weighted // the limit
+	limit    int64
+	calls    *semaphore.Weighted // one for each call that is worked on, which covers its allowance
+	moving   *semaphore.Weighted // twice the limit
+	working  *semaphore.Weighted // the limit
+	decoded  *semaphore.Weighted // the limit: the weights of requests other than writes, which count as working
+	parked   *semaphore.Weighted // twice the limit
+	unopened atomic.Int64        // how many more calls may be open
 	// Requests take arriving before moving, and writes take writing before working. These follow writeLimit as those follow limit.
 	writeLimit        int64
 	arriving, writing *semaphore.Weighted
@@ -59,58 +71,97 @@ type budget struct {
 func newBudget(memory int64) *budget {
 	limit := min(max(memory/memoryShare, leastBudget), maxBudget)
 	writeLimit := max(limit/writeCopies, leastBudget)
-	return &budget{
+	b := &budget{
 		limit: limit, calls: semaphore.NewWeighted(limit / allowance),
 		moving: semaphore.NewWeighted(2 * limit), working: semaphore.NewWeighted(limit),
+		decoded: semaphore.NewWeighted(limit), parked: semaphore.NewWeighted(2 * limit),
 		writeLimit: writeLimit, arriving: semaphore.NewWeighted(2 * writeLimit), writing: semaphore.NewWeighted(writeLimit),
 		fetches:      semaphore.NewWeighted(fetchBudgets * limit / largestValue),
 		largeFetches: semaphore.NewWeighted((fetchBudgets - 1) * limit / largestValue),
 	}
+	b.unopened.Store(min(max(memory/openShare/allowance, leastOpen), maxOpen))
+	return b
 }
 
 // A share counts what one connection has of a budget.
-type share struct{ calls, moving, arriving *semaphore.Weighted }
+type share struct {
+	calls, moving, arriving, parked *semaphore.Weighted
+	open                            *atomic.Int64
+}
+
+// shares are a connection's, of the two budgets that its role draws on.
+type shares struct{ kv, besidesKV share }
 
 func (b *budget) newShare() share {
 	return share{
-		calls:  semaphore.NewWeighted(b.limit / allowance / 2),
-		moving: semaphore.NewWeighted(b.limit), arriving: semaphore.NewWeighted(b.writeLimit),
+		calls: semaphore.NewWeighted(b.limit / allowance / 2), open: new(atomic.Int64),
+		moving: semaphore.NewWeighted(b.limit), arriving: semaphore.NewWeighted(b.writeLimit), parked: semaphore.NewWeighted(b.limit),
 	}
 }
 
 // A ticket is one call's part of a budget.
 type ticket struct {
-	budget                          *budget
-	call, moving, working           hold
-	arriving, writing               hold
-	fetch, largeFetch               hold
-	ownCall, ownMoving, ownArriving hold // of its connection's share
+	budget                                     *budget
+	weight                                     int64 // of the request
+	opened                                     bool
+	ownOpen                                    *atomic.Int64
+	call, moving, working                      hold
+	decoded, parked                            hold
+	arriving, writing                          hold
+	fetch, largeFetch                          hold
+	ownCall, ownMoving, ownArriving, ownParked hold // of its connection's share
 }
 
 func (b *budget) newTicket(own share) *ticket {
 	return &ticket{
 		budget: b, call: hold{of: b.calls}, moving: hold{of: b.moving}, working: hold{of: b.working},
 		arriving: hold{of: b.arriving}, writing: hold{of: b.writing},
+		decoded: hold{of: b.decoded}, parked: hold{of: b.parked}, ownOpen: own.open,
 		fetch: hold{of: b.fetches}, largeFetch: hold{of: b.largeFetches},
-		ownCall: hold{of: own.calls}, ownMoving: hold{of: own.moving}, ownArriving: hold{of: own.arriving},
+		ownCall: hold{of: own.calls}, ownMoving: hold{of: own.moving}, ownArriving: hold{of: own.arriving}, ownParked: hold{of: own.parked},
 	}
+}
+
+// toOpen counts a new call, if its connection has fewer open than are left for all. So one connection
+// gets half at most, and however many are stuck, some calls are left for the next.
+func (t *ticket) toOpen() bool {
+	t.opened = true
+	return t.ownOpen.Add(1) <= max(t.budget.unopened.Add(-1), fewCalls)
 }
 
 // toReceive takes room for a request to arrive. Like the steps that follow, it reports whether there was room soon.
 func (t *ticket) toReceive(ctx context.Context, size int64) bool {
-	return t.await(ctx, size, beyondAllowance(size), &t.ownArriving, &t.arriving, &t.ownMoving, &t.moving) && t.await(ctx, size, 1, &t.ownCall)
+	return t.await(ctx, size, beyondAllowance(size), &t.ownArriving, &t.arriving, &t.ownMoving, &t.moving)
+}
+
+// toOwnCall takes one of the connection's calls for a request that is about to arrive.
+func (t *ticket) toOwnCall(ctx context.Context, size int64) bool {
+	return t.await(ctx, size, 1, &t.ownCall)
 }
 
 // toCall takes one of the calls for a request that has arrived.
 func (t *ticket) toCall(ctx context.Context) bool { return t.await(ctx, 0, 1, &t.call) }
 
-// toWork exchanges the room of a write that has arrived for room to work on it.
-func (t *ticket) toWork(ctx context.Context, size int64) bool {
-	return t.await(ctx, 0, beyondAllowance(size), &t.writing, &t.working) && resize(0, &t.ownMoving, &t.moving)
+// toWrite exchanges the room of a write that has arrived for room to work on it.
+func (t *ticket) toWrite(ctx context.Context) bool {
+	return t.await(ctx, 0, beyondAllowance(t.weight), &t.writing, &t.working) && resize(0, &t.ownMoving, &t.moving)
 }
 
-// arrived follows toCall, or for a write toWork. It lets the next request arrive.
+// toDecode does the same for any other request, which keeps that room until it is answered.
+func (t *ticket) toDecode(ctx context.Context) bool {
+	return resize(0, &t.ownMoving, &t.moving) && t.await(ctx, 0, beyondAllowance(t.weight), &t.decoded)
+}
+
+// arrived follows toWrite or toDecode. It lets the next request arrive.
 func (t *ticket) arrived() { resize(0, &t.ownArriving, &t.arriving) }
+
+// toPark exchanges a request's room, and its call, for parked bytes, which also cover what it has kept. It does not wait.
+func (t *ticket) toPark(kept int64) bool {
+	if !resize(allowance+beyondAllowance(t.weight)+kept, &t.ownParked, &t.parked) {
+		return false
+	}
+	return resize(0, &t.call, &t.decoded, &t.writing)
+}
 
 // toRead takes room to build a reply of the expected size, and to send the bytes that it is known to need.
 // A mere guess must not wait for the moving bytes, which other callers can hold for as long as they like.
@@ -129,13 +180,29 @@ func (t *ticket) toSend(size int64) bool {
 	return resize(0, &t.working, &t.fetch, &t.largeFetch) && resize(beyondAllowance(size), &t.ownMoving, &t.moving)
 }
 
+// toAnswer is toSend for a reply that cannot be made again, and so waits.
+func (t *ticket) toAnswer(ctx context.Context, size int64) bool {
+	return t.toSend(0) && t.await(ctx, size, beyondAllowance(size), &t.ownMoving, &t.moving)
+}
+
+// endFetch undoes toFetch.
+func (t *ticket) endFetch() { resize(0, &t.fetch, &t.largeFetch) }
+
 // endWork gives back all but what an unsent reply needs.
-func (t *ticket) endWork() { resize(0, &t.call, &t.writing, &t.working) }
+func (t *ticket) endWork() {
+	resize(0, &t.call, &t.writing, &t.working, &t.decoded, &t.ownParked, &t.parked)
+}
 
 // release gives everything back.
 func (t *ticket) release() {
 	t.arrived()
-	resize(0, &t.call, &t.ownCall, &t.ownMoving, &t.moving, &t.writing, &t.working, &t.fetch, &t.largeFetch)
+	t.endFetch()
+	t.endWork()
+	if resize(0, &t.ownCall, &t.ownMoving, &t.moving); t.opened {
+		t.opened = false
+		t.ownOpen.Add(-1)
+		t.budget.unopened.Add(1)
+	}
 }
 
 // await sets each of the holds to n, or to zero if there is no room soon. unread is how much of the

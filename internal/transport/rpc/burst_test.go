@@ -22,7 +22,7 @@ func TestABurstOfLargeReadsStaysWithinTheBudget(t *testing.T) {
 		ticket := b.newTicket(b.newShare())
 		defer ticket.release()
 		next := sync.OnceFunc(read)
-		_, _ = method.read(t.Context(), ticket, &api.GetRequest{Table: "t"}, func(ctx context.Context, _ any) (any, error) {
+		_, _, _ = method.read(t.Context(), ticket, &api.GetRequest{Table: "t"}, func(ctx context.Context, _ any) (any, error) {
 			return nil, WithRoomForReply(ctx, func() error {
 				if held += largeValue; held <= 3*b.limit {
 					next()
@@ -60,7 +60,7 @@ func TestAForwardedReplyPastItsRoomIsNotReceived(t *testing.T) {
 	b, method := newBudget(0), &admittedMethod{replies: newReplySizes()}
 	method.replies.note("t", 1)
 	ticket, request := b.newTicket(b.newShare()), &api.GetRequest{Table: "t", Key: []byte("large")}
-	reply, err := method.read(t.Context(), ticket, request, func(ctx context.Context, _ any) (any, error) {
+	reply, _, err := method.read(t.Context(), ticket, request, func(ctx context.Context, _ any) (any, error) {
 		var reply *api.GetResponse
 		err := WithRoomToForward(ctx, func(options ...grpc.CallOption) (err error) {
 			if reply, err = kv.Get(ctx, request, options...); int64(len(reply.GetValue())) > ticket.working.n {
@@ -72,5 +72,43 @@ func TestAForwardedReplyPastItsRoomIsNotReceived(t *testing.T) {
 	})
 	if err != nil || len(reply.(*api.GetResponse).Value) != largeValue {
 		t.Errorf("the read gave %v", err)
+	}
+}
+
+func TestStuckConnectionsAlwaysLeaveCallsForAnother(t *testing.T) {
+	b, total := newBudget(0), 0
+	const connections = 100
+	for range connections {
+		own, opened := b.newShare(), 0
+		for ; ; opened++ {
+			if ticket := b.newTicket(own); !ticket.toOpen() {
+				ticket.release()
+				break
+			}
+		}
+		if total += opened; opened < fewCalls || opened > leastOpen/2 || total > leastOpen+connections*fewCalls {
+			t.Fatalf("a connection opened %d calls, which makes %d", opened, total)
+		}
+	}
+}
+
+func TestCallsThatWaitForAShardAreBoundedAndLeaveTheBudgetFree(t *testing.T) {
+	b, waiting := newBudget(0), int64(0)
+	expired, cancel := context.WithCancel(t.Context())
+	cancel()
+	for i := range 100 {
+		ticket := b.newTicket(b.newShare())
+		ticket.weight = 4 << 20
+		if write := i%2 == 0; !ticket.toCall(expired) || write && !ticket.toWrite(expired) || !write && !ticket.toDecode(expired) {
+			t.Fatalf("a call is refused beside %d that wait", waiting)
+		}
+		if MayWait(context.WithValue(expired, roomKey{}, &room{ticket: ticket})) {
+			waiting += ticket.weight
+		} else {
+			ticket.release()
+		}
+	}
+	if waiting < b.limit || waiting > 2*b.limit {
+		t.Errorf("%d bytes wait, with a budget of %d", waiting, b.limit)
 	}
 }

@@ -59,7 +59,7 @@ type caller struct {
 	pass     *pass
 	open     context.Context // ends when the connection closes
 	received *atomic.Int64   // bytes, on the connection
-	share    share           // the connection's, of the budget for requests
+	shares   *shares         // the connection's, of the budgets for requests
 	versions *api.Versions   // nil if it stated none
 	run      uint64          // see rpcpb.Opening
 	cluster  uint64          // as stated in the Opening
@@ -69,7 +69,7 @@ type caller struct {
 func (c handedOver) caller() caller {
 	info := tlsInfo(c.Conn)
 	raw := c.NetConn().(*accepted)
-	return caller{info, raw.pass, raw.open, &raw.received, raw.share, raw.versions, raw.run, raw.cluster, raw.ofNode}
+	return caller{info, raw.pass, raw.open, &raw.received, &raw.shares, raw.versions, raw.run, raw.cluster, raw.ofNode}
 }
 
 // withCaller does for an HTTP connection's context what gRPC does for its own.

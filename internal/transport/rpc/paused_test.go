@@ -160,12 +160,12 @@ func TestAPausedReaderOfManyValuesLeavesCallsForOthers(t *testing.T) {
 	share := b.newShare()
 	const reply = allowance + 8<<10
 	for range b.limit / allowance {
-		if unsent := b.newTicket(share); !unsent.toReceive(t.Context(), 0) || !unsent.toSend(reply) {
+		if unsent := b.newTicket(share); !unsent.toOwnCall(t.Context(), 0) || !unsent.toSend(reply) {
 			unsent.release()
 			break
 		}
 	}
-	if !b.newTicket(b.newShare()).toReceive(t.Context(), 0) {
+	if !b.newTicket(b.newShare()).toOwnCall(t.Context(), 0) {
 		t.Error("another connection's smallest call is refused")
 	}
 }

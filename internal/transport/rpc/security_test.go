@@ -177,14 +177,19 @@ func (echo) Get(_ context.Context, request *api.GetRequest) (*api.GetResponse, e
 	return &api.GetResponse{Value: request.Key}, nil
 }
 
+func (echo) GetMany(_ context.Context, request *api.GetManyRequest) (*api.GetManyResponse, error) {
+	return &api.GetManyResponse{Results: []*api.Lookup{{Value: bytes.Join(request.Keys, nil)}, {Value: make([]byte, 1<<20)}}}, nil
+}
+
 func TestMessageLimitReflectionAndMetrics(t *testing.T) {
 	folders := trusttest.Folders(t)
 	_, addr := serve(t, folders.Node, func(s *rpc.Server) { api.RegisterKVServer(s, echo{}) })
 	conn := newPool(t, folders.Client, nil).Conn(addr)
 
-	large := bytes.Repeat([]byte("x"), 17<<20)
-	if reply, err := api.NewKVClient(conn).Get(testContext(t), &api.GetRequest{Key: large}); !bytes.Equal(reply.GetValue(), large) {
-		t.Errorf("17 MiB did not come back: %v", err)
+	large := bytes.Repeat([]byte("x"), api.MaxBytes)
+	largest := &api.GetManyRequest{Keys: slices.Collect(slices.Chunk(large, 64<<10))}
+	if reply, err := api.NewKVClient(conn).GetMany(testContext(t), largest); err != nil || !bytes.Equal(reply.Results[0].Value, large) {
+		t.Errorf("the largest request did not come back, with a mebibyte more: %v", err)
 	}
 	_, err := api.NewKVClient(conn).Get(testContext(t), &api.GetRequest{Key: make([]byte, rpc.MaxMessage)})
 	if status.Code(err) != codes.ResourceExhausted {
@@ -201,7 +206,7 @@ func TestMessageLimitReflectionAndMetrics(t *testing.T) {
 	}
 
 	_, metrics := get(t, newPool(t, folders.Operator, nil).HTTP(), "https://"+addr+"/metrics")
-	if want := `longshore_rpc_calls_total{code="OK",method="/longshore.v1.KV/Get"} 1`; !strings.Contains(metrics, want) {
+	if want := `longshore_rpc_calls_total{code="OK",method="/longshore.v1.KV/GetMany"} 1`; !strings.Contains(metrics, want) {
 		t.Errorf("the metrics lack %s", want)
 	}
 }

@@ -23,13 +23,9 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 	"golang.org/x/time/rate"
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/health"
-	"google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/keepalive"
-	"google.golang.org/grpc/reflection"
 	"google.golang.org/grpc/status"
 
-	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/internal/base/limits"
 	"github.com/longshore-db/longshore/internal/base/parallel"
 	"github.com/longshore-db/longshore/internal/transport/access"
@@ -49,6 +45,10 @@ const (
 	connectionWindow = 4 << 20
 	// streamWorkers goroutines are reused for calls, so that each call need not grow a new stack. Further calls get their own.
 	streamWorkers = 96
+	// maxHeaders bounds a call's metadata, which its allowance has to cover.
+	maxHeaders = allowance / 2
+	// maxStreams is above the calls that a connection may have open, so that it is told why one is refused. It bounds the small replies that it leaves unread.
+	maxStreams = 2 * maxOpen
 
 	handshakeTimeout = 20 * time.Second
 	acceptPause      = 50 * time.Millisecond
@@ -82,6 +82,8 @@ type Server struct {
 	// Requests that nodes forward have a budget of their own. In a shared one, forwarders could
 	// take all of it and wait for each other.
 	fromClients, fromNodes *budget
+	// Each role has a budget for its other calls, so that clients cannot crowd out operators.
+	besidesKV map[trust.Role]*budget
 
 	cluster atomic.Uint64 // zero until SetCluster
 	members sync.Map      // the cluster of each open *accepted that has stated one
@@ -109,6 +111,10 @@ func NewServer(folder *trust.Folder, log *slog.Logger) *Server {
 	s.passes.open, s.passes.seen, s.logDenied.Interval = map[*pass]struct{}{}, map[string]bool{}, 10*time.Second
 	s.slots.descriptors, s.slots.memory = limits.Descriptors, limits.Memory()
 	s.fromClients, s.fromNodes = newBudget(s.slots.memory), newBudget(s.slots.memory)
+	s.besidesKV = map[trust.Role]*budget{}
+	for _, role := range []trust.Role{trust.Client, trust.Monitor, trust.Operator, trust.Node} {
+		s.besidesKV[role] = newBudget(s.slots.memory)
+	}
 	// curl and Prometheus offer both protocols and want the handlers; gRPC clients offer only h2.
 	s.tls.NextProtos = []string{protocolOpening, protocolHTTP, protocolGRPC}
 
@@ -119,6 +125,8 @@ func NewServer(folder *trust.Folder, log *slog.Logger) *Server {
 		grpc.StreamInterceptor(s.guardStream),
 		grpc.MaxRecvMsgSize(MaxMessage),
 		grpc.MaxSendMsgSize(MaxMessage),
+		grpc.MaxHeaderListSize(maxHeaders),
+		grpc.MaxConcurrentStreams(maxStreams),
 		grpc.ReadBufferSize(readBuffer),
 		grpc.StaticStreamWindowSize(streamWindow),
 		grpc.StaticConnWindowSize(connectionWindow),
@@ -127,13 +135,13 @@ func NewServer(folder *trust.Folder, log *slog.Logger) *Server {
 		grpc.WaitForHandlers(true),
 		grpc.NumStreamWorkers(streamWorkers),
 	)
-	reflection.Register(s.grpc)
-	grpc_health_v1.RegisterHealthServer(s.grpc, health.NewServer())
+	s.registerStandardServices()
 
 	s.http = &http.Server{
 		Handler:           s.mux,
 		ConnContext:       withCaller,
 		ReadHeaderTimeout: handshakeTimeout,
+		MaxHeaderBytes:    maxHeaders,
 		IdleTimeout:       2 * idleTimeout,
 		ErrorLog:          slog.NewLogLogger(log.Handler(), slog.LevelWarn),
 	}
@@ -172,10 +180,7 @@ func (s *Server) registerOperations() {
 
 // RegisterService implements grpc.ServiceRegistrar. Package access decides who may call it.
 func (s *Server) RegisterService(desc *grpc.ServiceDesc, impl any) {
-	if desc.ServiceName == api.KV_ServiceDesc.ServiceName {
-		desc = s.admitting(desc)
-	}
-	s.grpc.RegisterService(desc, impl)
+	s.grpc.RegisterService(s.admitting(desc), impl)
 }
 
 // Introduce tells the server and the process's pool which member they belong to. The server then

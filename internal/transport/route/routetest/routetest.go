@@ -170,6 +170,21 @@ func (s *server) Get(_ context.Context, r *api.GetRequest) (*api.GetResponse, er
 	})
 }
 
+// GetMany takes all its keys to be in one shard, and has room for all their values.
+func (s *server) GetMany(_ context.Context, r *api.GetManyRequest) (*api.GetManyResponse, error) {
+	response := new(api.GetManyResponse)
+	return response, s.serve(r, func(_ *State, t *Table) error {
+		for _, key := range r.Keys {
+			result := &api.Lookup{Outcome: api.Lookup_OUTCOME_ABSENT}
+			if value, ok := t.Pairs[string(key)]; ok {
+				result.Outcome, result.Value = api.Lookup_OUTCOME_FOUND, []byte(value)
+			}
+			response.Results = append(response.Results, result)
+		}
+		return nil
+	})
+}
+
 func (s *server) Put(_ context.Context, r *api.PutRequest) (*api.PutResponse, error) {
 	return new(api.PutResponse), s.serve(r, func(state *State, t *Table) error {
 		t.Pairs[string(r.Key)] = string(r.Value)

@@ -1,0 +1,65 @@
+package rpc
+
+import (
+	"context"
+	"runtime"
+	"sync"
+
+	"google.golang.org/grpc/encoding"
+	protocodec "google.golang.org/grpc/encoding/proto"
+	"google.golang.org/grpc/mem"
+	"google.golang.org/protobuf/proto"
+)
+
+// smallReply is the size up to which a reply takes less memory than its stream, and is not worth following.
+const smallReply = 2 << 10
+
+// holdUntilSent returns what gRPC must be given to send a reply of some size, and releases t once that has left.
+func holdUntilSent(t *ticket, to caller, reply any, size int64) any {
+	if size <= smallReply {
+		t.release()
+		return reply
+	}
+	t.endWork()
+	release := sync.OnceFunc(t.release)
+	stop := context.AfterFunc(to.open, release)
+	held := &heldReply{message: reply.(proto.Message), release: func() { stop(); release() }}
+	// gRPC drops a reply without a call of Put if the caller cancels just as it is queued.
+	runtime.AddCleanup(held, func(release func()) { release() }, held.release)
+	return held
+}
+
+// A heldReply keeps its call's ticket until it has left for the caller, or the connection has
+// closed. gRPC queues a reply and ends the call at once, however slowly the caller reads.
+type heldReply struct {
+	message proto.Message
+	release func()
+}
+
+// Get implements mem.BufferPool. It does not use gRPC's pool, whose buffers can be 32 times the size that the budget counts.
+func (*heldReply) Get(length int) *[]byte {
+	data := make([]byte, length)
+	return &data
+}
+
+// Put implements mem.BufferPool. gRPC calls it when it has written the reply out or dropped it.
+func (r *heldReply) Put(*[]byte) { r.release() }
+
+// replyCodec is gRPC's codec for protocol buffers, extended to heldReply.
+type replyCodec struct{ encoding.CodecV2 }
+
+func newReplyCodec() replyCodec { return replyCodec{encoding.GetCodecV2(protocodec.Name)} }
+
+func (c replyCodec) Marshal(value any) (mem.BufferSlice, error) {
+	held, ok := value.(*heldReply)
+	if !ok {
+		return c.CodecV2.Marshal(value)
+	}
+	data := held.Get(proto.Size(held.message))
+	_, err := proto.MarshalOptions{UseCachedSize: true}.MarshalAppend((*data)[:0], held.message)
+	if held.message = nil; err != nil {
+		held.Put(data)
+		return nil, err
+	}
+	return mem.BufferSlice{mem.NewBuffer(data, held)}, nil
+}
