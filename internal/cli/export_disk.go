@@ -92,6 +92,7 @@ func diskTables(folders *fromdisk.Folders, kept *catalog.Catalog, given map[uint
 	for name, id := range kept.NamesFrom("") {
 		records[id] = fromdisk.Record{Name: name, Opened: !unfinished(kept.Table(id))}
 	}
+	folders.NoteFormerMembers(kept.HasLeft)
 	tables := folders.Tables(records, given)
 	for i := range tables {
 		t := &tables[i]

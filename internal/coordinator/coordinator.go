@@ -32,6 +32,7 @@ type coordinator struct {
 	pb.UnimplementedControlServer
 
 	process.Config
+	server  *rpc.Server
 	pool    *rpc.Pool
 	quorum  *raftgroup.Quorum
 	leader  atomic.Pointer[leader] // nil unless this process leads
@@ -76,6 +77,7 @@ func serve(ctx context.Context, config process.Config) (err error) {
 	c.standBy()
 	defer c.pool.Close()
 	server := rpc.NewServer(config.Folder, config.Log)
+	c.server = server
 	server.Introduce(rpc.Member{Name: config.Name, Address: config.Advertise, Coordinator: true, BackupKey: config.BackupKey.ID()}, c.pool)
 	revocations := process.NewRevocations(server, c.pool)
 	c.shutOut = revocations.Add
@@ -97,6 +99,7 @@ func serve(ctx context.Context, config process.Config) (err error) {
 	c.kept = &keptlog.Log{State: state, Raft: c.quorum, Reach: c.reach, Excuses: c.contacts.excuse, Outdated: c.checkNotOutdated, Stranger: c.isStranger}
 	c.kept.Self = &keeperpb.Leader{Name: config.Name, Address: config.Advertise, Run: c.quorum.Self().Incarnation}
 	close(c.opened)
+	c.bind()
 	calls := &leaderCalls{server: server, c: c}
 	defer calls.handlers.Wait()
 	api.RegisterAdminServer(calls, c)
@@ -118,7 +121,7 @@ func serve(ctx context.Context, config process.Config) (err error) {
 	tasks.Go(func() { c.tables.Run(ctx) })
 	tasks.Go(func() { c.explainStalls(ctx) })
 	tasks.Go(func() { c.offerWitnesses(ctx) })
-	tasks.Go(func() { c.keepCustody(ctx, server) })
+	tasks.Go(func() { c.keepCustody(ctx) })
 	tasks.Go(func() { revocations.Keep(ctx, c.quorum.Disk().LogDB(), func() bool { return false }) })
 	tasks.Go(func() { revocations.Poll(ctx, c.otherCoordinators, c.followsCatalog) })
 	tasks.Go(func() { config.StepAsideOnceExpired(ctx, c.quorum.StepAside) })
@@ -155,6 +158,7 @@ func (c *coordinator) Apply(index uint64, command []byte) (any, error) {
 	close(c.applied)
 	c.applied = make(chan struct{})
 	c.mu.Unlock()
+	c.bind()
 	return errs, c.followVersion()
 }
 
@@ -190,6 +194,7 @@ func (c *coordinator) Load(r io.Reader) error {
 	c.catalog = loaded
 	c.standBy()
 	c.mu.Unlock()
+	c.bind()
 	return c.followVersion()
 }
 

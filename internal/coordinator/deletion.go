@@ -38,15 +38,28 @@ func (c *coordinator) CheckDeletion(ctx context.Context, r *pb.DeletionRequest) 
 	return response, nil
 }
 
-// keepCustody runs this process's custodian until ctx ends, and tells its server which cluster it has joined.
-func (c *coordinator) keepCustody(ctx context.Context, server *rpc.Server) {
-	history := func() engine.History {
-		h := c.history()
-		server.SetCluster(h.Cluster, c.pool)
-		return h
-	}
+// keepCustody runs this process's custodian until ctx ends.
+func (c *coordinator) keepCustody(ctx context.Context) {
 	control := pb.NewControlClient(rpc.NewLeader(c.pool, c.Folder.Coordinators))
-	(&process.Custodian{Config: c.Config, Disk: c.quorum.Disk(), Control: control, History: history}).Run(ctx)
+	(&process.Custodian{Config: c.Config, Disk: c.quorum.Disk(), Control: control, History: c.history}).Run(ctx)
+}
+
+// bind ties the process and its folder to the catalog's cluster, before the next entry is applied. Nothing could
+// vouch for a folder that was set aside with a catalog and no cluster, so it would never be deleted.
+func (c *coordinator) bind() {
+	select {
+	case <-c.opened:
+	default:
+		return // serve calls it again
+	}
+	history, disk := c.history(), c.quorum.Disk()
+	c.server.SetCluster(history.Cluster, c.pool)
+	if history.Cluster == 0 || history.Cluster == disk.Identity().Cluster {
+		return
+	}
+	if err := disk.UpdateIdentity(func(id *engine.Identity) { id.Follow(history) }); err != nil {
+		c.Log.Debug("the data folder's identity is behind", "error", err) // the custodian tries again
+	}
 }
 
 func (c *coordinator) history() engine.History {

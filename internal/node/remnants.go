@@ -154,6 +154,13 @@ func (s *remnants) addEmpty(span keys.Span, replica uint64) (err error) {
 // cover reports whether the remnants have every key of span.
 func (s *remnants) cover(span keys.Span) bool { return len(s.gaps(span)) == 0 }
 
+// overlap reports whether the remnants have any key of span.
+func (s *remnants) overlap(span keys.Span) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return slices.ContainsFunc(s.sorted, func(m *remnant) bool { return m.state.Span.Overlaps(span) })
+}
+
 // gaps returns the keys of span that no remnant has.
 func (s *remnants) gaps(span keys.Span) []keys.Span {
 	if bytes.Compare(span.Start, span.End) >= 0 {

@@ -20,7 +20,7 @@ import (
 	"github.com/longshore-db/longshore/internal/storage/space"
 )
 
-var errInstallRefused = errors.New("the disk keeps failing")
+var errInstallRefused = errors.New("the snapshot cannot be put in place now")
 
 // Capture implements replication.Machine.
 func (r *replica) Capture() (replication.Image, error) {
@@ -92,11 +92,8 @@ func (r *replica) stage(ctx context.Context, stored []byte, body io.Reader, limi
 	s := &staged{r: r, state: state, data: data}
 	if span := data.Span(); !bytes.Equal(span.Start, state.Span.Start) || !bytes.Equal(span.End, state.Span.End) {
 		err = errors.New("the snapshot's pairs and state cover different keys")
-	} else if r.state.Load() == nil {
-		// Claiming now refuses a snapshot whose span is busy. At Install that would break the replica.
-		err = s.claim()
-	} else if _, err = r.inTheWay(state.Span, state); err == nil {
-		err = s.checkEdges()
+	} else {
+		err = s.prepare()
 	}
 	if damaged := errors.Is(err, engine.ErrDamaged); r.awaitsNeighbours.Swap(damaged) != damaged {
 		r.n.work.kick(r.shard)
@@ -115,12 +112,41 @@ type staged struct {
 	lease *engine.Lease // claimed for a replica that has none yet
 }
 
-func (s *staged) claim() (err error) {
-	if err := s.r.evict(s.state.Span, s.state); err != nil {
-		return err
+// prepare refuses a snapshot that Install is known to fail on. It erases nothing, since the replica may yet refuse the snapshot.
+func (s *staged) prepare() error {
+	r, span := s.r, s.state.Span
+	dead, err := r.inTheWay(span, s.state)
+	switch {
+	case err != nil:
+	case r.state.Load() != nil:
+		err = s.checkEdges()
+	case len(dead) == 0 && !r.n.remnants.overlap(span):
+		s.lease, err = r.n.engine.Claim(span)
 	}
-	s.lease, err = s.r.n.engine.Claim(s.state.Span)
 	return err
+}
+
+// makeWay erases the earlier copies of the snapshot's keys, and returns the lease to install it in. r.mu is held.
+func (s *staged) makeWay() (_ *engine.Lease, err error) {
+	r, span := s.r, s.state.Span
+	switch {
+	case s.lease != nil:
+		return s.lease, nil
+	case r.lease != nil:
+		if err := r.leaveRemnant(); err != nil {
+			return nil, err
+		}
+		return r.lease, r.evict(span, s.state)
+	case r.state.Load() != nil:
+		return nil, errOutlived
+	}
+	if err = r.evict(span, s.state); err == nil {
+		s.lease, err = r.n.engine.Claim(span)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", errInstallRefused, err)
+	}
+	return s.lease, nil
 }
 
 // checkEdges refuses a snapshot that damage beside the replica's keys would keep from being installed.
@@ -145,17 +171,9 @@ func (s *staged) Install(index uint64) error {
 	r := s.r
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	lease := s.lease
-	if lease == nil {
-		if lease = r.lease; lease == nil {
-			return errOutlived
-		}
-		if err := r.leaveRemnant(); err != nil {
-			return err
-		}
-		if err := r.evict(s.state.Span, s.state); err != nil {
-			return err
-		}
+	lease, err := s.makeWay()
+	if err != nil {
+		return err
 	}
 	r.n.writes.NoteSnapshot(&s.state.Span)
 	if err := s.installIn(lease); err != nil {

@@ -162,3 +162,21 @@ func TestATableWhoseRestoreFailedIsNotExportedFromDiskAsWhole(t *testing.T) {
 		t.Errorf("the shards alone show %v", held)
 	}
 }
+
+// The two replicas that a recovery gave up still look like a majority to each other.
+func TestReplicasThatARecoveryLeftBehindAreNoMajority(t *testing.T) {
+	o := newOperator(t)
+	o.upWithValue("old")
+	o.run("verify") // so that every replica has it
+	o.kill("node-2", "node-3")
+	left := []string{"--from-disk", o.snapshot("node-2"), "--from-disk", o.snapshot("node-3")}
+	o.loseDisks("node-2", "node-3")
+	o.up(3)
+	o.awaitLastCopies()
+	o.run("recover", "--shard", "all", "--yes")
+	o.retry("put", "t", "key", "new")
+	o.awaitWhole()
+	o.kill()
+	o.fail(slices.Concat([]string{"export"}, left, o.fromDisk(allCoordinators...))...).says("may lack keys", "--allow-partial")
+	o.checkExport(contents{"t": {"key": "new"}}, append(left, o.fromDisk(nodeNames(3)...)...)...)
+}

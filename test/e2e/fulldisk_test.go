@@ -11,8 +11,6 @@ import (
 
 	"github.com/longshore-db/longshore/client"
 	"github.com/longshore-db/longshore/internal/lab/gen"
-
-	"github.com/longshore-db/longshore/internal/base/knownbug"
 )
 
 var fewTables = gen.Config{Tables: 4, Files: 12, Bytes: 6 * mib, Seed: 4}
@@ -75,9 +73,9 @@ func TestWhatWasSetAsideIsKeptOnlyWhileItMayBeNeeded(t *testing.T) {
 	}
 	damage("node-1", "coordinator-1")
 	o.awaitRepair()
-	knownbug.Expect(t, "Data that was set aside can stay when it is no longer needed", "damaged data is still there", o.poll(testTimeout, func() error {
+	o.eventually(func() error {
 		return unless(!setAside("node-1") && !setAside("coordinator-1"), "damaged data is still there")
-	}))
+	})
 	o.checkData(s.contents)
 
 	damage("node-1", "node-2")

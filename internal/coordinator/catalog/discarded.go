@@ -26,6 +26,16 @@ func (c *Catalog) Discarded(span keys.Span, unused bool) bool {
 	return last <= c.header.LastTable
 }
 
+// HasLeft reports whether the catalog has given out a replica's id, and names it neither for its shard nor for any key of span.
+func (c *Catalog) HasLeft(shard, replica uint64, span keys.Span) bool {
+	for s := range c.ShardsIn(span) {
+		if s.Member(replica) != nil {
+			return false
+		}
+	}
+	return replica <= c.header.LastReplica && c.Shard(shard).Member(replica) == nil
+}
+
 // DiscardedAt returns when a table's data was last given up: by a drop, by a cancel, or by a backup that had
 // held on to it. Nodes free its space afterwards.
 func (c *Catalog) DiscardedAt() time.Time { return time.UnixMilli(c.header.DiscardedMs) }

@@ -28,7 +28,7 @@ type Folders struct {
 
 	disks   []*disk
 	held    keys.Set
-	sources map[string]*disk // by the start of each span of held
+	sources map[string]offer // by the start of each span of held
 	ids     map[uint64]bool  // of the tables that any copy shows: true if a chosen one does
 	dropped keys.Set
 	// The parts of held that may lack acknowledged writes, and those that are of unfinished restores.
@@ -43,7 +43,7 @@ type disk struct {
 
 // Open reads what the folders hold. A coordinator's may be among them, and adds no pairs.
 func Open(dirs []string) (_ *Folders, err error) {
-	f := &Folders{sources: map[string]*disk{}, ids: map[uint64]bool{}}
+	f := &Folders{sources: map[string]offer{}, ids: map[uint64]bool{}}
 	defer func() {
 		if err != nil {
 			err = errors.Join(err, f.Close())
@@ -184,7 +184,7 @@ func (f *Folders) chooseCopies() {
 
 // choose makes o the source of span, and notes the tables that it shows there.
 func (f *Folders) choose(o offer, span keys.Span) {
-	f.sources[string(span.Start)] = o.disk
+	f.sources[string(span.Start)] = o
 	stored, err := o.disk.Tables(span)
 	if first, last := span.Tables(); err != nil {
 		f.warn(o.disk, "tables with ids from %d to %d may be left out: %v", first, last, err)
@@ -300,7 +300,7 @@ func (f *Folders) Read(table uint64, visit func(key, value []byte) error) error 
 	whole := keys.TableSpan(table)
 	from, to := f.held.Meeting(whole)
 	for _, span := range f.held[from:to] {
-		d := f.sources[string(span.Start)]
+		d := f.sources[string(span.Start)].disk
 		if err := d.read(span.Intersect(whole), func(key, value []byte) error { return visit(key[keys.PrefixLen:], value) }); err != nil {
 			return fmt.Errorf("in %s: %w", d.dir, err)
 		}

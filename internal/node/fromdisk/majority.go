@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/longshore-db/longshore/internal/base/keys"
 	"github.com/longshore-db/longshore/internal/node"
 )
 
@@ -33,7 +34,7 @@ func compareLogs(a, b *node.Log) int {
 // current reports whether c is sure to have every acknowledged write to its keys. This is Raft's rule for
 // elections: a log has every committed entry if a majority of the voters have no later one.
 func (s shardLogs) current(c node.Copy) bool {
-	if c.Log == nil || c.Broken || s.mayBeAbsorbed(c.Log) {
+	if c.Log == nil || c.Broken || s.wentOn(c.Log) || s.mayBeAbsorbed(c.Log) {
 		return false
 	}
 	return s.majority(c.Log, func(l *node.Log) bool {
@@ -41,6 +42,21 @@ func (s shardLogs) current(c node.Copy) bool {
 		splitOff := l.Stored.Gen >= c.State.Gen && !l.Stored.Span.Overlaps(c.State.Span)
 		return compareLogs(l, c.Log) <= 0 && !splitOff
 	})
+}
+
+// wentOn reports whether another replica has carried out an order that log lacks. A recovery goes on without the
+// consent of the voters that log names, so they may still look like a majority.
+func (s shardLogs) wentOn(log *node.Log) bool {
+	return slices.ContainsFunc(s[log.Shard], func(l *node.Log) bool { return l.Stored.Gen > log.Last.Gen })
+}
+
+// NoteFormerMembers counts no keys as whole that come from a replica which, by hasLeft, their shard has gone on without.
+func (f *Folders) NoteFormerMembers(hasLeft func(shard, replica uint64, span keys.Span) bool) {
+	for _, span := range f.held {
+		if log := f.sources[string(span.Start)].Log; log != nil && hasLeft(log.Shard, log.Replica, span) {
+			f.unsure.Add(span)
+		}
+	}
 }
 
 // mayBeAbsorbed reports whether a log ends frozen, and later writes to its keys may be in its neighbour's log.

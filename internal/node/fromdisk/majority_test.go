@@ -34,6 +34,7 @@ func TestACopyIsCurrentOnlyIfNoWriteCanBeElsewhere(t *testing.T) {
 	frozen := func(l *node.Log) { l.Last = &shard.State{Span: l.Stored.Span, Gen: 6, FrozenFor: 9} }
 	left := func(l *node.Log) { l.Shard = 9 }
 	merged := func(l *node.Log) { l.Last = &shard.State{Gen: 7} }
+	recovered := func(l *node.Log) { split(l); l.Term, l.Voters = 9, [][]uint64{{3}} }
 	for what, test := range map[string]struct {
 		want bool
 		logs []*node.Log
@@ -47,6 +48,7 @@ func TestACopyIsCurrentOnlyIfNoWriteCanBeElsewhere(t *testing.T) {
 		"both majorities":          {true, []*node.Log{logOf(1, 9, moving), logOf(3, 5)}},
 		"a half that never began":  {true, []*node.Log{logOf(1, 9, splitting), logOf(2, 9, splitting)}},
 		"a half that moved away":   {false, []*node.Log{logOf(1, 9, splitting), logOf(2, 9, split)}},
+		"left behind":              {false, []*node.Log{logOf(1, 9), logOf(2, 9), logOf(3, 5, recovered)}},
 		"frozen, and not absorbed": {true, []*node.Log{logOf(1, 9, frozen), logOf(2, 9), logOf(1, 3, left), logOf(2, 3, left)}},
 		"frozen, and absorbed":     {false, []*node.Log{logOf(1, 9, frozen), logOf(2, 9), logOf(1, 3, left), logOf(2, 4, left, merged)}},
 		"frozen, and no neighbour": {false, []*node.Log{logOf(1, 9, frozen), logOf(2, 9)}},

@@ -14,8 +14,11 @@ import (
 // Two clusters may share credentials, names and addresses, and they number their shards and tables alike.
 // So each connection of a node or coordinator states its cluster, and no process takes a call from another.
 
-// joinMethod ends the name of the one call that may cross clusters. The leader refuses it itself, and can so name the caller in `status`.
-const joinMethod = ".Control/Session"
+// crossesClusters reports whether a method only lets a coordinator find out whose a process is, so that it can tell the operator.
+// The leader refuses another cluster's session itself, and a keeper's list of its copies changes nothing.
+func crossesClusters(method string) bool {
+	return strings.HasSuffix(method, ".Control/Session") || strings.HasSuffix(method, ".Keeping/List")
+}
 
 // SetCluster makes the server and the process's pool act for a cluster, and closes the connections from any other. Zero changes nothing.
 func (s *Server) SetCluster(cluster uint64, pool *Pool) {
@@ -45,7 +48,7 @@ func (s *Server) checkCluster(ctx context.Context, right access.Right) error {
 		return nil
 	}
 	switch method, _ := grpc.Method(ctx); {
-	case own != 0 && !strings.HasSuffix(method, joinMethod):
+	case own != 0 && !crossesClusters(method):
 		return api.Errorf(api.Reason_REASON_UNAVAILABLE, "unavailable: the data folders of %s and of its caller belong to different clusters", s.self.Name)
 	case own == 0 && right == access.Internal && from.ofNode && s.self.branch() != nil:
 		return api.Errorf(api.Reason_REASON_UNAVAILABLE, "unavailable: %s has not joined a cluster yet", s.self.Name)
