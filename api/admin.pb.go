@@ -3725,6 +3725,8 @@ func (x *CatalogRecovery) GetEmpty() bool {
 	return false
 }
 
+// If too few nodes can say whether the caller is revoked, this request and RecoverRequest need the header longshore-voucher-bin.
+// It holds a DER certificate for code signing from the authority, whose common name is "Voucher for " and the caller's name.
 type RecoverCatalogRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Plan  *CatalogRecovery       `protobuf:"bytes,1,opt,name=plan,proto3" json:"plan,omitempty"`
@@ -4784,7 +4786,9 @@ func (x *RevokeRequest) GetSince() uint64 {
 }
 
 type RevokeResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The processes that have not confirmed in time that they refuse the name. Each does once it reaches the others.
+	WaitingFor    []string `protobuf:"bytes,1,rep,name=waiting_for,json=waitingFor,proto3" json:"waiting_for,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4817,6 +4821,13 @@ func (x *RevokeResponse) ProtoReflect() protoreflect.Message {
 // Deprecated: Use RevokeResponse.ProtoReflect.Descriptor instead.
 func (*RevokeResponse) Descriptor() ([]byte, []int) {
 	return file_api_admin_proto_rawDescGZIP(), []int{53}
+}
+
+func (x *RevokeResponse) GetWaitingFor() []string {
+	if x != nil {
+		return x.WaitingFor
+	}
+	return nil
 }
 
 type ListRevocationsRequest struct {
@@ -5388,8 +5399,10 @@ const file_api_admin_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\x06R\x05token\x12\x14\n" +
 	"\x05force\x18\x03 \x01(\bR\x05force\x12\x14\n" +
-	"\x05since\x18d \x01(\x04R\x05since\"\x10\n" +
-	"\x0eRevokeResponse\"\x18\n" +
+	"\x05since\x18d \x01(\x04R\x05since\"1\n" +
+	"\x0eRevokeResponse\x12\x1f\n" +
+	"\vwaiting_for\x18\x01 \x03(\tR\n" +
+	"waitingFor\"\x18\n" +
 	"\x16ListRevocationsRequest\"U\n" +
 	"\x17ListRevocationsResponse\x12:\n" +
 	"\vrevocations\x18\x01 \x03(\v2\x18.longshore.v1.RevocationR\vrevocations\"g\n" +

@@ -90,6 +90,23 @@ func (k *Key) rootCipher() cipher.AEAD {
 	return must(cipher.NewGCMWithRandomNonce(must(aes.NewCipher(derive(k.secret, "root")))))
 }
 
+// Seal encrypts and authenticates a small object that goes with a backup. The purpose, which must not be empty,
+// keeps it from passing for an object of another kind. A nil key returns the text as it is.
+func (k *Key) Seal(purpose string, text []byte) []byte {
+	if k == nil {
+		return text
+	}
+	return k.rootCipher().Seal(nil, nil, text, []byte(purpose))
+}
+
+// Unseal undoes [Key.Seal].
+func (k *Key) Unseal(purpose string, sealed []byte) ([]byte, error) {
+	if k == nil {
+		return sealed, nil
+	}
+	return k.rootCipher().Open(nil, nil, sealed, []byte(purpose))
+}
+
 // ObjectKey returns the part of k that nodes need.
 func (k *Key) ObjectKey() ObjectKey {
 	if k == nil {

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"os"
 	"path/filepath"
 	"slices"
 	"time"
@@ -56,12 +57,18 @@ node role. Repeating the command renews the folder's certificate, and keeps its 
 			if err != nil {
 				return err
 			}
+			_, unused := os.Stat(filepath.Join(to, trust.CertificateFile))
 			if err := trust.IssueTo(dir, holder, lifetime, to); err != nil {
 				return err
 			}
 			folder, err := trust.Load(to)
 			if err != nil {
 				return err
+			}
+			if trust.WasRevoked(dir, folder.Holder) {
+				env.logf("Warning: %q is revoked, so the cluster refuses these credentials too. Issue others under a new name, into another folder.", folder.Name)
+			} else if unused == nil && role != trust.Node {
+				env.logf("A renewal keeps the name. If `longshore cert revocations` lists it, issue credentials under a new name, into another folder.")
 			}
 			if err := trust.RecordIssued(dir, folder.Name); err != nil {
 				env.logf("The name was not recorded (%v), so `longshore cert revoke` needs --force while the credentials are not in use.", err)

@@ -2,7 +2,9 @@ package cli
 
 import (
 	"context"
+	"fmt"
 	"math/rand/v2"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -17,6 +19,7 @@ func newCertRevokeCommand(env *environment) *cobra.Command {
 		Use:   "revoke NAME",
 		Short: "Shut out all credentials with a name, for good",
 		Long: `Shut out all credentials with a name, within seconds and on open connections too.
+It succeeds once every process refuses the name. Otherwise it names the rest, and exits with 1.
 
 This cannot be undone, and also covers credentials that are issued under the name later.
 To catch a misspelling, the name must have been issued from the folder in --cluster, or have
@@ -30,8 +33,16 @@ connected to a process that is still running. Any other is refused, unless --for
 				return err
 			}
 			request := &api.RevokeRequest{Name: args[0], Token: rand.Uint64(), Force: force || trust.WasIssued(dir, args[0])}
-			if _, err := change(ctx, a, a.Revoke, request, "it is safe to repeat the command"); err != nil {
+			reply, err := change(ctx, a, a.Revoke, request, "it is safe to repeat the command")
+			if err != nil {
 				return err
+			}
+			if err := trust.RecordRevoked(dir, request.Name); err != nil {
+				env.logf("The name was not recorded in this folder (%v), so `longshore cert issue` will not warn of it.", err)
+			}
+			if len(reply.WaitingFor) > 0 {
+				return fmt.Errorf("the name %q is revoked, but these processes have not confirmed that, and may accept it until they reach the others: %s; "+
+					"stop any that is cut off, and repeat this command once they are back", request.Name, printable(strings.Join(reply.WaitingFor, ", ")))
 			}
 			return env.result(map[string]any{"name": request.Name, "revoked": true},
 				"Revoked all credentials named %q. New ones need another name.", request.Name)

@@ -76,7 +76,7 @@ Otherwise the command first says what may be lost, and asks before it acts. With
 		if err := env.agree(ctx, report, yes); err != nil {
 			return err
 		}
-		if _, err := a.recoverEverywhere(ctx, &api.RecoverRequest{Gone: gone}); err != nil {
+		if _, err := a.recoverEverywhere(rpc.WithVoucher(ctx, a.folder), &api.RecoverRequest{Gone: gone}); err != nil {
 			return err
 		}
 		return env.result(result, "The cluster goes on without %s.", printable(gone))

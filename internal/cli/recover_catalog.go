@@ -8,6 +8,7 @@ import (
 
 	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/internal/base/parallel"
+	"github.com/longshore-db/longshore/internal/transport/rpc"
 )
 
 const (
@@ -54,7 +55,8 @@ func (env *environment) recoverCatalog(ctx context.Context, a *admin, force, dry
 		}
 		report = "`longshore status` names any node that it refuses."
 	}
-	if _, err := ask(ctx, recoveryTimeout, a.RecoverCatalog, &api.RecoverCatalogRequest{Plan: plan, Force: forced}); api.ReasonOf(err) == api.Reason_REASON_REFUSED {
+	request := &api.RecoverCatalogRequest{Plan: plan, Force: forced}
+	if _, err := ask(rpc.WithVoucher(ctx, a.folder), recoveryTimeout, a.RecoverCatalog, request); api.ReasonOf(err) == api.Reason_REASON_REFUSED {
 		return fmt.Errorf("nothing was changed: %w", err)
 	} else if err != nil {
 		return fmt.Errorf("outcome unknown: %w; it is safe to run the command again", err)

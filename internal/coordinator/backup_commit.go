@@ -91,6 +91,9 @@ func commitStep(b *backup.Backup, root []byte, pages string) *pb.StepBackup_Comm
 func (r *backupRun) commit(ctx context.Context, store objstore.RetryingStore) error {
 	record := r.job.Backup
 	result, err := r.storeRoot(ctx, store)
+	if err == nil {
+		err = r.storeRevocations(ctx, store)
+	}
 	if err != nil {
 		return err
 	}

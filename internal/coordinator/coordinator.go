@@ -21,6 +21,7 @@ import (
 	"github.com/longshore-db/longshore/internal/process"
 	"github.com/longshore-db/longshore/internal/replication"
 	"github.com/longshore-db/longshore/internal/storage/engine"
+	"github.com/longshore-db/longshore/internal/transport/access"
 	"github.com/longshore-db/longshore/internal/transport/directory"
 	"github.com/longshore-db/longshore/internal/transport/rpc"
 	"github.com/longshore-db/longshore/internal/version"
@@ -50,6 +51,7 @@ type coordinator struct {
 
 	versions *version.Gate
 	shutOut  func([]*api.Revocation) // adds to the names that this process refuses
+	revoked  func() access.Revoked   // returns them
 
 	tables  *directory.Server
 	lister  lister
@@ -80,7 +82,7 @@ func serve(ctx context.Context, config process.Config) (err error) {
 	c.server = server
 	server.Introduce(rpc.Member{Name: config.Name, Address: config.Advertise, Coordinator: true, BackupKey: config.BackupKey.ID()}, c.pool)
 	revocations := process.NewRevocations(server, c.pool)
-	c.shutOut = revocations.Add
+	c.shutOut, c.revoked = revocations.Add, server.Revoked
 	state := keptlog.NewState(c)
 	if c.quorum, err = raftgroup.Open(config, server, c.pool, state); err != nil {
 		return err
@@ -123,7 +125,8 @@ func serve(ctx context.Context, config process.Config) (err error) {
 	tasks.Go(func() { c.offerWitnesses(ctx) })
 	tasks.Go(func() { c.keepCustody(ctx) })
 	tasks.Go(func() { revocations.Keep(ctx, c.quorum.Disk().LogDB(), func() bool { return false }) })
-	tasks.Go(func() { revocations.Poll(ctx, c.otherCoordinators, c.followsCatalog) })
+	// Revocations also come with the catalog's log, but not while this disk is stuck.
+	tasks.Go(func() { revocations.Poll(ctx, c.otherCoordinators, func() bool { return false }) })
 	tasks.Go(func() { config.StepAsideOnceExpired(ctx, c.quorum.StepAside) })
 	var broken error
 	select {

@@ -179,7 +179,17 @@ func (c *coordinator) Recover(ctx context.Context, r *api.RecoverRequest) (*api.
 		if r.DryRun {
 			return &api.RecoverResponse{}, nil
 		}
+		if err := c.checkMayGiveUp(ctx); err != nil {
+			return nil, err
+		}
 		return &api.RecoverResponse{}, refusal(c.quorum.Gone(r.Gone))
+	}
+	if !r.DryRun && !c.quorum.Leading() {
+		return nil, c.notLeader()
+	} else if !r.DryRun {
+		if err := c.checkMayGiveUp(ctx); err != nil {
+			return nil, err
+		}
 	}
 	catalogRisks := c.giveUpKeeper(ctx, r.Gone, r.DryRun || role == api.RoleCoordinator)
 	l, err := c.confirmedUnless(ctx, true) // the change itself needs the keepers

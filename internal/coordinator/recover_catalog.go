@@ -156,17 +156,28 @@ func (c *coordinator) RecoverCatalog(ctx context.Context, request *api.RecoverCa
 	case plan.GetLineage() == 0:
 		return nil, invalid(errors.New("a recovery needs a plan that has found a copy"))
 	case plan.Disband != 0 && plan.Disband == c.quorum.Group():
+		if err := c.checkMayRecover(ctx, request); err != nil {
+			return nil, err
+		}
 		err = errors.Join(err, c.quorum.Disband())
 	case !c.quorum.Leading():
 		return nil, c.notLeader()
 	default:
-		err = errors.Join(err, c.recoverAsLeader(ctx, request))
+		failure := c.recoverAsLeader(ctx, request)
+		if api.ReasonOf(failure) == api.Reason_REASON_REFUSED {
+			return nil, failure
+		}
+		err = errors.Join(err, failure)
 	}
 	return nil, api.Errorf(api.Reason_REASON_UNAVAILABLE, "unavailable: %v", err)
 }
 
 func (c *coordinator) recoverAsLeader(ctx context.Context, request *api.RecoverCatalogRequest) error {
-	r := &recovery{done: make(chan error, 1), prepare: func(ctx context.Context) error { return c.adoptCopy(ctx, request) }}
+	caller := c.operatorOf(ctx)
+	if err := c.checkCaller(ctx, caller, nil); err != nil {
+		return err
+	}
+	r := &recovery{done: make(chan error, 1), prepare: func(ctx context.Context) error { return c.adoptCopy(ctx, caller, request) }}
 	if !c.recovery.CompareAndSwap(nil, r) {
 		return nil
 	}
@@ -189,7 +200,7 @@ func (c *coordinator) recoverAsLeader(ctx context.Context, request *api.RecoverC
 }
 
 // adoptCopy gives the coordinators the latest copy, which must be the one that the operator has agreed to, or continue it.
-func (c *coordinator) adoptCopy(ctx context.Context, request *api.RecoverCatalogRequest) error {
+func (c *coordinator) adoptCopy(ctx context.Context, caller operator, request *api.RecoverCatalogRequest) error {
 	found, err := c.findCopy(ctx)
 	if err != nil || found == nil {
 		return cmp.Or(err, errCopyGone)
@@ -205,6 +216,9 @@ func (c *coordinator) adoptCopy(ctx context.Context, request *api.RecoverCatalog
 		return errCopyGone
 	case !request.Force:
 		return errors.New(found.obstacle)
+	}
+	if err := c.checkCaller(ctx, caller, nodesOf(found.catalog)); err != nil {
+		return err
 	}
 	c.Log.Warn("going on from a copy of the catalog without its keepers, on an operator's order", "revision", found.catalog.Revision())
 	return c.kept.Force(ctx, found.Recovery, found.state, c.keepersAmong(found.holders, found.catalog))

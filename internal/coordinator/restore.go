@@ -101,10 +101,15 @@ func (l *leader) submit(ctx context.Context, r *api.RestoreRequest, submitted ti
 			go l.releaseUnlessOpened(r, found.urls)
 		}
 	}()
+	revocations, damagedLists, err := l.backupRevocations(ctx, r, found.urls)
+	if err != nil {
+		return nil, err
+	}
 	warnings, unheld, err := l.holdPoint(ctx, r, found.root, found.urls)
 	if err != nil {
 		return nil, err
 	}
+	warnings = append(warnings, damagedLists...)
 
 	l.planning.Lock()
 	defer l.planning.Unlock()
@@ -129,7 +134,7 @@ func (l *leader) submit(ctx context.Context, r *api.RestoreRequest, submitted ti
 	if m.Missing.Count > 0 {
 		job.BackupLacks = &api.MissingTables{Count: m.Missing.Count, Names: m.Missing.Names}
 	}
-	p, err := l.openJob(r, job, m)
+	p, err := l.openJob(r, job, m, revocations)
 	if err != nil {
 		return nil, err
 	}
@@ -160,8 +165,8 @@ func describeSelection(r *api.RestoreRequest, m *manifest.Manifest) *api.Selecti
 	}
 }
 
-// openJob checks a job's names, places its shards and records it. The caller holds the planning lock.
-func (l *leader) openJob(r *api.RestoreRequest, job *pb.JobRecord, m *manifest.Manifest) (*scattered, error) {
+// openJob checks a job's names, places its shards and records it after the backup's revocations. The caller holds the planning lock.
+func (l *leader) openJob(r *api.RestoreRequest, job *pb.JobRecord, m *manifest.Manifest, revocations []*api.Revocation) (*scattered, error) {
 	l.naming.Lock()
 	defer l.naming.Unlock()
 	namesRevision, _, err := l.checkNames(job, m.Tables)
@@ -171,6 +176,11 @@ func (l *leader) openJob(r *api.RestoreRequest, job *pb.JobRecord, m *manifest.M
 	p, err := l.scatterAll(r, m.Split.Shards)
 	if err != nil {
 		return nil, err
+	}
+	if len(revocations) > 0 {
+		if err := l.propose(revokeCommand(revocations)); err != nil {
+			return nil, err
+		}
 	}
 	job.ExemptNodes = p.absent
 	commands, err := l.proposeAllButLast(catalog.OpenCommands(job, namesRevision), nil)

@@ -5,10 +5,10 @@ import (
 	"fmt"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/longshore-db/longshore/api"
+	"github.com/longshore-db/longshore/internal/base/parallel"
 	"github.com/longshore-db/longshore/internal/pb"
 	"github.com/longshore-db/longshore/internal/transport/rpc"
 	"github.com/longshore-db/longshore/internal/transport/trust"
@@ -16,6 +16,11 @@ import (
 
 // maxRevocations keeps the whole list, at under 150 bytes each, within a message that any gRPC client accepts.
 const maxRevocations = 20_000
+
+// revokeWait is how long Revoke waits for every process to refuse the name.
+const revokeWait = 10 * time.Second
+
+var errManyRevocations = fmt.Errorf("a cluster can revoke %d names; change the authority to shut out more", maxRevocations)
 
 // Revoke implements api.AdminServer.
 func (c *coordinator) Revoke(ctx context.Context, r *api.RevokeRequest) (*api.RevokeResponse, error) {
@@ -31,7 +36,7 @@ func (c *coordinator) Revoke(ctx context.Context, r *api.RevokeRequest) (*api.Re
 	if err != nil {
 		return nil, err
 	}
-	return once(ctx, l, r, func() (*api.RevokeResponse, error) {
+	reply, err := once(ctx, l, r, func() (*api.RevokeResponse, error) {
 		return &api.RevokeResponse{}, l.changeOnce(r, func() ([]*pb.Command, error) {
 			known := r.Force || l.anyProcessHasSeen(ctx, r.Name)
 			defer l.rlock()()
@@ -41,37 +46,74 @@ func (c *coordinator) Revoke(ctx context.Context, r *api.RevokeRequest) (*api.Re
 					"check the name with `longshore cert show --cluster THEIR-FOLDER`, and if it is right, pass --force", r.Name)
 			}
 			if len(added) > 0 && len(l.view.Revocations()) >= maxRevocations {
-				return nil, fmt.Errorf("a cluster can revoke %d names; change the authority to shut out more", maxRevocations)
+				return nil, errManyRevocations
 			}
 			return []*pb.Command{revokeCommand(added)}, nil
 		})
 	})
+	if err != nil {
+		return nil, err
+	}
+	reply.WaitingFor = failing(ctx, c.members(), revokeWait, func(ctx context.Context, m member) bool { return c.awaitRefusal(ctx, m, r.Name) })
+	return reply, nil
+}
+
+// awaitRefusal reports whether a process comes to refuse a name before ctx ends.
+func (c *coordinator) awaitRefusal(ctx context.Context, m member, name string) bool {
+	for {
+		known, _ := pb.NewRevocationsClient(c.pool.Conn(m.address)).Known(ctx, &pb.KnownRevocationsRequest{Name: name}) // it is asked again
+		if slices.ContainsFunc(known.GetRevocations(), func(r *api.Revocation) bool { return r.Name == name }) {
+			return true
+		}
+		if !parallel.Sleep(ctx, beat/4) {
+			return false
+		}
+	}
 }
 
 // anyProcessHasSeen reports whether a live process says that credentials with a name have connected to it.
-func (l *leader) anyProcessHasSeen(ctx context.Context, name string) bool {
-	addresses := l.otherCoordinators()
-	unlock := l.rlock()
-	for _, n := range l.view.Nodes() {
-		if n.State != pb.NodeRecord_GONE {
-			addresses = append(addresses, n.Address)
-		}
-	}
-	unlock()
-	ctx, cancel := context.WithTimeout(ctx, silence)
+func (c *coordinator) anyProcessHasSeen(ctx context.Context, name string) bool {
+	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	var seen atomic.Bool
-	var calls sync.WaitGroup
-	for _, address := range append(addresses, l.Advertise) {
-		calls.Go(func() {
-			if reply, _ := pb.NewRevocationsClient(l.pool.Conn(address)).Seen(ctx, &pb.SeenNameRequest{Name: name}); reply.GetSeen() {
-				seen.Store(true)
-				cancel()
+	members := c.members()
+	return len(members) > len(failing(ctx, members, silence, func(ctx context.Context, m member) bool {
+		reply, _ := pb.NewRevocationsClient(c.pool.Conn(m.address)).Seen(ctx, &pb.SeenNameRequest{Name: name})
+		if reply.GetSeen() {
+			cancel()
+		}
+		return reply.GetSeen()
+	}))
+}
+
+// A member is a node or a coordinator.
+type member struct {
+	name, address string
+	disk          uint64
+}
+
+func (c *coordinator) members() []member {
+	members := c.knownNodes()
+	for _, seat := range c.quorum.Seated() {
+		members = append(members, member{seat.Name, seat.Address, seat.Disk})
+	}
+	return members
+}
+
+// failing runs a check on all the members at once, for at most limit, and names those for which it reports false.
+func failing(ctx context.Context, members []member, limit time.Duration, check func(context.Context, member) bool) []string {
+	ctx, cancel := context.WithTimeout(ctx, limit)
+	defer cancel()
+	names := make([]string, len(members))
+	var checks sync.WaitGroup
+	for i, m := range members {
+		checks.Go(func() {
+			if !check(ctx, m) {
+				names[i] = m.name
 			}
 		})
 	}
-	calls.Wait()
-	return seen.Load()
+	checks.Wait()
+	return slices.DeleteFunc(names, func(name string) bool { return name == "" })
 }
 
 func revokeCommand(revocations []*api.Revocation) *pb.Command {
@@ -98,11 +140,6 @@ func (l *leader) adoptRevocations(h *pb.Hello) error {
 		return nil
 	}
 	return l.propose(revokeCommand(lost))
-}
-
-// followsCatalog reports whether revocations reach this coordinator through the catalog's log. Otherwise it asks for them.
-func (c *coordinator) followsCatalog() bool {
-	return c.quorum.Leader() != "" && c.kept.State.Head() != nil
 }
 
 func (c *coordinator) otherCoordinators() []string {

@@ -3611,7 +3611,9 @@ func (x *SeenNameResponse) GetSeen() bool {
 type KnownRevocationsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Of the caller's own: see access.Revoked.
-	Digest        uint64 `protobuf:"fixed64,1,opt,name=digest,proto3" json:"digest,omitempty"`
+	Digest uint64 `protobuf:"fixed64,1,opt,name=digest,proto3" json:"digest,omitempty"`
+	// If set, the other names may be left out.
+	Name          string `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3651,6 +3653,13 @@ func (x *KnownRevocationsRequest) GetDigest() uint64 {
 		return x.Digest
 	}
 	return 0
+}
+
+func (x *KnownRevocationsRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
 }
 
 type RevocationList struct {
@@ -4034,9 +4043,10 @@ const file_internal_pb_cluster_proto_rawDesc = "" +
 	"\x0fSeenNameRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\"&\n" +
 	"\x10SeenNameResponse\x12\x12\n" +
-	"\x04seen\x18\x01 \x01(\bR\x04seen\"1\n" +
+	"\x04seen\x18\x01 \x01(\bR\x04seen\"E\n" +
 	"\x17KnownRevocationsRequest\x12\x16\n" +
-	"\x06digest\x18\x01 \x01(\x06R\x06digest\"L\n" +
+	"\x06digest\x18\x01 \x01(\x06R\x06digest\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\"L\n" +
 	"\x0eRevocationList\x12:\n" +
 	"\vrevocations\x18\x01 \x03(\v2\x18.longshore.v1.RevocationR\vrevocations2\xdf\x02\n" +
 	"\aControl\x12E\n" +

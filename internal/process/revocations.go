@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -106,7 +107,11 @@ func (r *Revocations) ask(ctx context.Context, addresses []string) {
 
 // Known implements pb.RevocationsServer.
 func (r *Revocations) Known(_ context.Context, request *pb.KnownRevocationsRequest) (*pb.RevocationList, error) {
-	return &pb.RevocationList{Revocations: r.server.Revoked().Unless(request.Digest)}, nil
+	known := r.server.Revoked().Unless(request.Digest)
+	if request.Name != "" {
+		known = slices.DeleteFunc(slices.Clone(known), func(one *api.Revocation) bool { return one.Name != request.Name })
+	}
+	return &pb.RevocationList{Revocations: known}, nil
 }
 
 // Seen implements pb.RevocationsServer.

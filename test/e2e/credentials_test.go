@@ -142,8 +142,8 @@ func TestARevocationOutlastsRestartsAndAForcedRecovery(t *testing.T) {
 	}
 	o.launch(append([]string{"node-1", "node-2"}, allCoordinators...)...)
 	waiting := app.start("table", "wait", "never")
-	alice.run("cert", "revoke", "app", "--force") // the wait may not have connected yet
-	o.run("cert", "revoke", "alice")
+	alice.fail("cert", "revoke", "app", "--force").says("is revoked, but", ": node-3;") // the wait may not have connected yet
+	o.fail("cert", "revoke", "alice").says("is revoked, but", ": node-3;")
 	waiting.exits(1).says("revoked")
 	o.awaitRefusalAt("node-1", alice)
 	o.awaitRefusalAt("node-2", alice)

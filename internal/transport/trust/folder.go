@@ -7,9 +7,11 @@ package trust
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/json"
+	"encoding/pem"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -38,7 +40,10 @@ type Folder struct {
 	Holder
 	Coordinators []string
 	Expires      time.Time
+	// Authorities identifies those that the folder trusts, each by the SHA-256 of its public key in hexadecimal.
+	Authorities []string
 
+	dir         string
 	authority   *x509.CertPool
 	certificate tls.Certificate
 }
@@ -73,9 +78,21 @@ func Load(dir string) (*Folder, error) {
 		Coordinators: cfg.Coordinators,
 		Holder:       HolderOf(pair.Leaf),
 		Expires:      pair.Leaf.NotAfter,
+		Authorities:  fingerprints(authorityPEM),
+		dir:          dir,
 		authority:    authority,
 		certificate:  pair,
 	}, nil
+}
+
+// fingerprints returns Folder.Authorities for the text of an AuthorityFile.
+func fingerprints(text []byte) (all []string) {
+	for block, rest := pem.Decode(text); block != nil; block, rest = pem.Decode(rest) {
+		if cert, err := x509.ParseCertificate(block.Bytes); err == nil {
+			all = append(all, fmt.Sprintf("%x", sha256.Sum256(cert.RawSubjectPublicKeyInfo)))
+		}
+	}
+	return all
 }
 
 const reissue = "make new credentials with `longshore cert issue`"

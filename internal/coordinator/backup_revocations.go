@@ -1,0 +1,85 @@
+package coordinator
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/longshore-db/longshore/api"
+	"github.com/longshore-db/longshore/internal/storage/objstore"
+	"github.com/longshore-db/longshore/internal/storage/revoked"
+	"github.com/longshore-db/longshore/internal/transport/access"
+	"github.com/longshore-db/longshore/internal/transport/rpc"
+	"github.com/longshore-db/longshore/internal/transport/trust"
+)
+
+// A backup carries the cluster's revocations, and a restore takes them on if its cluster trusts the same authority.
+// Under another authority the same names belong to other credentials.
+
+// storeRevocations adds the cluster's revocations to the job's backup or repository.
+func (r *backupRun) storeRevocations(ctx context.Context, store objstore.RetryingStore) error {
+	names := map[string]revoked.Revocation{}
+	unlock := r.rlock()
+	for _, one := range r.view.Revocations() {
+		names[one.Name] = revoked.Revocation{By: one.RevokedBy, UnixMs: one.RevokedUnixMs}
+	}
+	unlock()
+	if len(names) == 0 {
+		return nil
+	}
+	list := revoked.List{}
+	for _, authority := range r.Folder.Authorities {
+		list[authority] = names
+	}
+	return revoked.Add(ctx, store, r.key(), list)
+}
+
+// backupRevocations returns the revocations that a restore must add to the catalog. It refuses a caller who is among them.
+// A damaged list gives only a warning, so that it cannot keep the data from being restored.
+func (l *leader) backupRevocations(ctx context.Context, r *api.RestoreRequest, urls []string) (added []*api.Revocation, warnings []string, _ error) {
+	if r.VerifyOnly {
+		return nil, nil, nil
+	}
+	var found access.Revoked
+	for _, url := range urls {
+		err := l.withStore(ctx, url, func(store objstore.RetryingStore) error {
+			list, err := revoked.Read(ctx, store, l.backupKey(r.Plaintext))
+			found = found.With(revokedUnder(l.Folder.Authorities, list))
+			return err
+		})
+		if errors.Is(err, revoked.ErrDamaged) {
+			warnings = append(warnings, sendable(fmt.Sprintf("at %s, %v; check `longshore cert revocations`, and revoke again what is missing", objstore.Typed(url), err)))
+		} else if err != nil {
+			return nil, nil, fmt.Errorf("read the revocations at %s: %w", objstore.Typed(url), err)
+		}
+	}
+	if caller := rpc.Caller(ctx); slices.ContainsFunc(caller.Names(), found.Has) {
+		return nil, nil, fmt.Errorf("the credentials %q were revoked in the cluster that made this backup; restore it with another operator's", caller.Name)
+	}
+	defer l.rlock()()
+	if added = l.view.NewRevocations(found.List()); len(added) > 0 && len(added)+len(l.view.Revocations()) > maxRevocations {
+		return nil, nil, fmt.Errorf("the backup has %d more revoked names: %w", len(added), errManyRevocations)
+	}
+	return added, warnings, nil
+}
+
+// revokedUnder returns a list's revocations for some authorities, oldest first.
+func revokedUnder(authorities []string, list revoked.List) (all []*api.Revocation) {
+	for _, authority := range authorities {
+		for name, one := range list[authority] {
+			if trust.CheckName(name) != nil {
+				continue // no credentials have it
+			}
+			if trust.CheckName(one.By) != nil {
+				one.By = ""
+			}
+			all = append(all, &api.Revocation{Name: name, RevokedBy: one.By, RevokedUnixMs: one.UnixMs})
+		}
+	}
+	slices.SortFunc(all, func(a, b *api.Revocation) int {
+		return cmp.Or(cmp.Compare(a.RevokedUnixMs, b.RevokedUnixMs), cmp.Compare(a.Name, b.Name))
+	})
+	return all
+}

@@ -1,0 +1,106 @@
+package e2e
+
+import (
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+
+	"github.com/longshore-db/longshore/api"
+	"github.com/longshore-db/longshore/internal/pb"
+)
+
+func TestCoordinatorsOnOldDisksObeyNoRevokedOperator(t *testing.T) {
+	o := newOperator(t)
+	o.up(3)
+	former := o.issue("operator", "former")
+	o.kill()
+	old := map[string]string{}
+	for _, name := range append([]string{"node-1"}, allCoordinators...) {
+		old[name] = o.snapshot(name)
+	}
+	o.up(3)
+	o.run("cert", "revoke", "former")
+	o.kill()
+	for name, disk := range old {
+		o.rollBack(name, disk)
+		o.launch(name)
+	}
+	for _, args := range [][]string{{"recover", "--catalog", "--force", "--yes"}, {"recover", "--gone", "node-2", "--yes"}} {
+		o.eventually(func() error { // until the processes have met
+			recovery := former.fail(args...)
+			return unless(strings.Contains(recovery.stderr.String(), "may have missed revocations"), "%s", recovery)
+		})
+	}
+	o.run("recover", "--catalog", "--force", "--yes") // this folder has the authority's key
+}
+
+func TestAnOperatorWithoutTheAuthoritysKeyRecoversOnceMostNodesAnswer(t *testing.T) {
+	o, want := newOperator(t), contents{}
+	o.up(3)
+	o.createWithValue(want, "orders")
+	o.loseDisks(allCoordinators...)
+	o.launch(allCoordinators...)
+	o.issue("operator", "alice").run("recover", "--catalog", "--force", "--yes")
+	o.checkExport(want)
+}
+
+// A follower that is told of a name does not put it in the log. So the others are as ignorant as one whose disk is stuck.
+func TestACoordinatorLearnsRevocationsWithoutItsLog(t *testing.T) {
+	o := newOperator(t)
+	o.up(3)
+	former, node := o.issue("operator", "former"), *o
+	node.dir = filepath.Join(o.dir, "credentials")
+	o.createWithValue(contents{}, "orders")
+	repository := filepath.Join(o.work, "repository") // a point shows the cluster's id
+	o.run("backup", "--repo", repository)
+	cluster, err := strconv.ParseUint(decode[struct {
+		Cluster string `json:"cluster"`
+	}](o.run("backups", "list", repository, "--json"))[0].Cluster, 16, 64)
+	o.must(err)
+	leader := o.leadingCoordinator()
+	followers := slices.DeleteFunc(slices.Clone(allCoordinators), func(name string) bool { return name == leader })
+	session, err := pb.NewControlClient(o.connectAs(&node, followers[0])).Session(o.ctx)
+	o.must(err)
+	o.must(session.Send(&pb.Report{Hello: &pb.Hello{Cluster: cluster, Revocations: []*api.Revocation{{Name: "former"}}}}))
+	admin := api.NewAdminClient(o.connectAs(former, followers[1]))
+	o.eventually(func() error {
+		_, err := admin.ListRevocations(o.ctx, &api.ListRevocationsRequest{})
+		return unless(api.ReasonOf(err) == api.Reason_REASON_PERMISSION_DENIED, "%s answers %v", followers[1], err)
+	})
+}
+
+func TestRevocationsOutlastARestoreOntoNewDisks(t *testing.T) {
+	o := newOperator(t)
+	o.up(3)
+	o.createWithValue(contents{}, "orders")
+	app, former := o.issue("client", "app"), o.issue("operator", "former")
+	single, repository, copied := filepath.Join(o.work, "single"), filepath.Join(o.work, "repository"), filepath.Join(o.work, "copy")
+	for _, name := range []string{"app", "former"} {
+		o.run("cert", "revoke", name)
+		o.run("backup", "--repo", repository)
+	}
+	o.run("cert", "issue", "--role", "client", "--name", "app", "--to", app.dir).says(`"app" is revoked`)
+	o.run("backup", "--to", single)
+	o.run("backups", "prune", repository, "--keep-last", "1")
+	o.run("backups", "copy", repository, copied)
+
+	for _, url := range []string{single, copied} {
+		o.loseDisks(slices.Concat(allCoordinators, nodeNames(3))...)
+		o.up(3)
+		former.fail("restore", url).says("were revoked")
+		o.restore(url)
+		app.fail("get", "orders", "k").says("revoked")
+	}
+	o.kill()
+
+	other := *o
+	other.dir = filepath.Join(o.work, "other")
+	o.Cleanup(other.stopCluster)
+	other.up(3)
+	other.restore(single)
+	if listed := decode[struct{}](other.run("cert", "revocations", "--json")); len(listed) != 0 {
+		t.Errorf("a cluster with another authority has %d revocations", len(listed))
+	}
+}
