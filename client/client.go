@@ -25,13 +25,14 @@ const DefaultTimeout = route.Timeout
 // Client is a connection to a cluster. It is safe for concurrent use, and a
 // process needs only one.
 type Client struct {
-	pool    *rpc.Pool
-	router  *route.Router
-	leader  api.DirectoryClient
-	nodes   *directory.Remote
-	timeout time.Duration
-	closed  context.Context // done after Close
-	close   context.CancelFunc
+	pool               *rpc.Pool
+	router             *route.Router
+	leader             api.DirectoryClient
+	nodes              *directory.Remote
+	timeout            time.Duration
+	sending, receiving window
+	closed             context.Context // done after Close
+	close              context.CancelFunc
 }
 
 // An Option adjusts [Open].

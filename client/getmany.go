@@ -4,10 +4,13 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/longshore-db/longshore/api"
+	"github.com/longshore-db/longshore/internal/base/keys"
 	"github.com/longshore-db/longshore/internal/transport/route"
 )
 
@@ -36,12 +39,9 @@ func (c *Client) GetMany(ctx context.Context, table string, keys [][]byte) ([]Re
 			valid = append(valid, i)
 		}
 	}
-	var runs errgroup.Group
-	runs.SetLimit(getRuns)
-	for run := range slices.Chunk(valid, getRunKeys) {
-		runs.Go(func() error { c.getRun(ctx, table, keys, run, results); return nil })
-	}
-	_ = runs.Wait() // they return no errors
+	// Keys whose shards are down are put off, so that waiting for them takes none of the others' time.
+	g := &multiGet{client: c, table: table, keys: keys, results: results}
+	g.read(ctx, g.read(route.WithoutWaiting(ctx), valid))
 	for _, r := range results {
 		if r.Err != nil && !errors.Is(r.Err, ErrNoSuchKey) {
 			return results, r.Err
@@ -50,41 +50,82 @@ func (c *Client) GetMany(ctx context.Context, table string, keys [][]byte) ([]Re
 	return results, nil
 }
 
-// getRun fills in the results at some positions. If a response has no room for some, it asks for fewer at a time.
-func (c *Client) getRun(ctx context.Context, table string, keys [][]byte, positions []int, results []Result) {
+// A multiGet is one call of GetMany.
+type multiGet struct {
+	client  *Client
+	table   string
+	keys    [][]byte
+	results []Result
+}
+
+// read fills in the results at some positions. It returns those that were unavailable before their time had run out.
+func (g *multiGet) read(ctx context.Context, positions []int) (putOff []int) {
+	all := slices.Collect(slices.Chunk(positions, getRunKeys))
+	var runs errgroup.Group
+	runs.SetLimit(getRuns)
+	for i, run := range all {
+		runs.Go(func() error { all[i] = g.readRun(ctx, run, min(len(all), getRuns)); return nil })
+	}
+	_ = runs.Wait() // they return no errors
+	return slices.Concat(all...)
+}
+
+// readRun is read for one of so many runs. If a response has no room for some keys, it asks for fewer at a time.
+func (g *multiGet) readRun(ctx context.Context, positions []int, runs int) (putOff []int) {
+	c := g.client
 	for most := len(positions); len(positions) > 0; {
-		in, size := &api.GetManyRequest{Table: table}, 0
-		for _, i := range positions[:min(most, len(positions))] {
-			if size += len(keys[i]); size > getKeyBytes {
-				break
-			}
-			in.Keys = append(in.Keys, keys[i])
-		}
+		in, began := g.newRequest(positions[:min(most, len(positions))], runs), time.Now()
 		response, err := request(ctx, c, c.router.GetMany, in)
 		if err != nil {
 			for _, i := range positions {
-				results[i].Err = err
+				g.results[i].Err = err
 			}
-			return
+			break
 		}
+		took := time.Since(began)
+		c.sending.note(runs, proto.Size(in), took, c.timeout)
+		c.receiving.note(runs, proto.Size(response), took, c.timeout)
 		for _, part := range response.Failed {
 			err := translate(ctx, part.Err())
 			for _, i := range part.Positions {
-				results[positions[i]].Err = err
+				if g.results[positions[i]].Err = err; errors.Is(err, ErrUnavailable) && took < c.timeout && ctx.Err() == nil {
+					putOff = append(putOff, positions[i])
+				}
 			}
 		}
-		var omitted []int
-		for i, found := range response.Results {
-			switch result := &results[positions[i]]; found.Outcome {
-			case api.Lookup_OUTCOME_FOUND:
-				result.Value = found.Value
-			case api.Lookup_OUTCOME_ABSENT:
-				result.Err = ErrNoSuchKey
-			case api.Lookup_OUTCOME_OMITTED:
-				omitted = append(omitted, positions[i])
-			case api.Lookup_OUTCOME_FAILED:
-			}
-		}
+		omitted := g.keep(positions, response.Results)
 		positions, most = append(omitted, positions[len(in.Keys):]...), 2*(len(in.Keys)-len(omitted))
 	}
+	return putOff
+}
+
+// newRequest asks for as many of some keys as the windows allow. Keys of one group get all the room there is, to be of one moment.
+func (g *multiGet) newRequest(positions []int, runs int) *api.GetManyRequest {
+	in, room := &api.GetManyRequest{Table: g.table}, getKeyBytes
+	if slices.ContainsFunc(positions, func(i int) bool { return !keys.Together(g.keys[positions[0]], g.keys[i]) }) {
+		in.MaxBytes, room = uint32(g.client.receiving.size(runs)), min(room, g.client.sending.size(runs))
+	}
+	for _, i := range positions {
+		if room -= len(g.keys[i]); room < 0 && in.Keys != nil {
+			break
+		}
+		in.Keys = append(in.Keys, g.keys[i])
+	}
+	return in
+}
+
+// keep stores the answers for some positions, and returns those to ask for again.
+func (g *multiGet) keep(positions []int, answers []*api.Lookup) (omitted []int) {
+	for i, found := range answers {
+		switch result := &g.results[positions[i]]; found.Outcome {
+		case api.Lookup_OUTCOME_FOUND:
+			*result = Result{Value: found.Value}
+		case api.Lookup_OUTCOME_ABSENT:
+			*result = Result{Err: ErrNoSuchKey}
+		case api.Lookup_OUTCOME_OMITTED:
+			omitted = append(omitted, positions[i])
+		case api.Lookup_OUTCOME_FAILED:
+		}
+	}
+	return omitted
 }

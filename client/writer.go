@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -19,7 +20,7 @@ import (
 // to one key stay in order although many chunks are in flight.
 const (
 	lanes      = 8
-	chunkBytes = 1 << 20
+	chunkBytes = 1 << 20 // or less, on a slow link; see window
 	// chunkTables is how many of a chunk's tables are written at once.
 	chunkTables = 16
 	// A chunk copies keys and values into blocks, which double in size up to maxBlock.
@@ -83,10 +84,11 @@ func (w *Writer) Add(write Write) error {
 		return fmt.Errorf("an earlier write has failed: %w", *err)
 	}
 	l := &w.lanes[(maphash.Bytes(w.seed, write.Key)+maphash.String(w.seed, write.Table))%lanes]
-	if l.open.writes == api.MaxItems || l.open.bytes+len(write.Key)+len(write.Value) > chunkBytes {
+	most := min(chunkBytes, w.client.sending.size(lanes))
+	if l.open.writes == api.MaxItems || l.open.bytes+len(write.Key)+len(write.Value) > most {
 		w.sendOpen(l)
 	}
-	if l.open.add(write); l.open.bytes >= chunkBytes {
+	if l.open.add(write); l.open.bytes >= most {
 		w.sendOpen(l)
 	}
 	return nil
@@ -116,7 +118,7 @@ func (w *Writer) sendOpen(l *lane) {
 	if l.open.writes == 0 {
 		return
 	}
-	requests := l.open.requests
+	requests, bytes := l.open.requests, l.open.bytes
 	l.open = chunk{}
 	l.sending.Wait()
 	if l.failed != nil {
@@ -128,6 +130,7 @@ func (w *Writer) sendOpen(l *lane) {
 		return
 	}
 	l.sending.Go(func() {
+		defer func(began time.Time) { w.client.sending.note(lanes, bytes, time.Since(began), w.client.timeout) }(time.Now())
 		var mu sync.Mutex
 		var tables errgroup.Group
 		tables.SetLimit(chunkTables)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"slices"
 
 	"github.com/spf13/cobra"
@@ -104,10 +105,13 @@ func (l *loader) put(ctx context.Context, line int64, record jsonl.Record) error
 	}
 }
 
+// maxIdleRepeats is how many repeats in a row may write nothing before a load gives up.
+const maxIdleRepeats = 5
+
 // flush waits for the writes so far, and keeps those that fail. An unknown outcome stays so until a repeat succeeds.
 func (l *loader) flush(ctx context.Context) {
 	unknown := map[[2]string]error{} // by table and key
-	for {
+	for fewest, idle := math.MaxInt, 0; ; {
 		failure, failed := errors.AsType[*client.WriteError](l.writer.Flush())
 		if !failed {
 			return
@@ -120,9 +124,13 @@ func (l *loader) flush(ctx context.Context) {
 				l.failed[i].Err = fmt.Errorf("%w; its repeat failed too", earlier)
 			}
 		}
-		if !l.repeatUnknown || ctx.Err() != nil || !errors.Is(failure, client.ErrOutcomeUnknown) {
+		if idle++; len(l.failed) < fewest {
+			fewest, idle = len(l.failed), 0
+		}
+		if !l.repeatUnknown || ctx.Err() != nil || !errors.Is(failure, client.ErrOutcomeUnknown) || idle == maxIdleRepeats {
 			return
 		}
+		l.env.logf("Repeating %s.", counted(len(l.failed), "write"))
 		// The writer stops taking them if one fails again, and then the next Flush fails too.
 		for len(l.failed) > 0 && l.writer.Add(l.failed[0].Write) == nil {
 			l.failed = l.failed[1:]

@@ -76,3 +76,21 @@ func TestImportRefusesAnEmptyPartBesideAWholeOne(t *testing.T) {
 		transcribe(t.Context(), t, "import", whole, write(name, ""), "--to", t.TempDir()).want(1, name)
 	}
 }
+
+func TestALoadWhoseRepeatsGetNowhereEnds(t *testing.T) {
+	cluster := routetest.Start(t, map[string]*routetest.Table{"t": {ID: 1, State: "ready", Pairs: map[string]string{}}})
+	cluster.With(func(s *routetest.State) {
+		s.After = func(int, any) error {
+			if s.Writes > 2*maxIdleRepeats {
+				return nil
+			}
+			return errors.New("the answer is lost")
+		}
+	})
+	var stdout, stderr bytes.Buffer
+	args := []string{"load", "-", "--repeat-unknown", "--cluster", cluster.Folders.ClientDir}
+	status := Run(t.Context(), args, strings.NewReader(`{"table":"t","key":"k","value":"v"}`), &stdout, &stderr)
+	if status != 1 || strings.Count(stderr.String(), "Repeating 1 write.") != maxIdleRepeats || !strings.Contains(stderr.String(), "1 may have taken effect") {
+		t.Errorf("status %d, stderr %q", status, &stderr)
+	}
+}

@@ -66,7 +66,7 @@ func pages(ctx context.Context, list func(ctx context.Context, token string) ([]
 		var page []Entry
 		var next string
 		err := retry(ctx, func(w *watchdog) (err error) {
-			page, next, err = list(w.ctx, token)
+			page, next, err = list(w.watchingAnswers(), token)
 			return err
 		})
 		if err != nil {

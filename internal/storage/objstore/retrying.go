@@ -206,6 +206,25 @@ func unwatched(ctx context.Context) context.Context {
 	return ctx
 }
 
+type answersKey struct{}
+
+// watchingAnswers returns the context for a request whose answer an SDK reads whole. The bytes of that answer count as progress.
+func (w *watchdog) watchingAnswers() context.Context {
+	return context.WithValue(w.ctx, answersKey{}, w)
+}
+
+// watchAnswer returns the body to read for a request with that context.
+func watchAnswer(ctx context.Context, body io.ReadCloser) io.ReadCloser {
+	w, ok := ctx.Value(answersKey{}).(*watchdog)
+	if !ok {
+		return body
+	}
+	return struct {
+		io.Reader
+		io.Closer
+	}{io.TeeReader(body, w), body}
+}
+
 // end releases the request, and returns err with a stall named as such.
 func (w *watchdog) end(err error) error {
 	w.timer.Stop()

@@ -123,6 +123,7 @@ func (t *transport) Do(req *http.Request) (*http.Response, error) {
 				return nil, errors.Join(answer, resp.Body.Close())
 			}
 		}
+		resp.Body = watchAnswer(req.Context(), resp.Body)
 		return resp, nil
 	}
 	if _, answered := errors.AsType[proxyAnswer](err); answered || req.Context().Err() != nil {

@@ -91,13 +91,24 @@ func (c *call) retry(ctx context.Context, round func(context.Context) error) err
 		if c.onRetry != nil {
 			c.onRetry()
 		}
-		if rounds >= freeRounds && !rpc.MayWait(ctx) || !parallel.Sleep(ctx, c.rest+pause/2+rand.N(pause)) {
+		if rounds >= freeRounds && !c.mayWait(ctx) || !parallel.Sleep(ctx, c.rest+pause/2+rand.N(pause)) {
 			c.refreshLater()
 			return api.Errorf(api.Reason_REASON_UNAVAILABLE,
 				"unavailable: table %q cannot be reached, and nothing was changed (%s); try again, or see `longshore nodes`", c.table, c.cause)
 		}
 		pause, c.rest = min(2*pause, lastPause), 0
 	}
+}
+
+type withoutWaitingKey struct{}
+
+// WithoutWaiting returns a context whose calls follow a shard that has moved, and wait for a busy node, but give a shard up if it is down.
+func WithoutWaiting(ctx context.Context) context.Context {
+	return context.WithValue(ctx, withoutWaitingKey{}, true)
+}
+
+func (c *call) mayWait(ctx context.Context) bool {
+	return (c.rest > 0 || ctx.Value(withoutWaitingKey{}) == nil) && rpc.MayWait(ctx)
 }
 
 // refreshLater looks a failed call's route up again in the background, at most once in each
@@ -175,7 +186,9 @@ func (c *call) tryReplicas(ctx context.Context) error {
 		}
 		unanswered := reason == api.Reason_REASON_UNSPECIFIED && status.Code(err) != codes.Unimplemented
 		if c.write && sent && (unanswered || reason == api.Reason_REASON_OUTCOME_UNKNOWN) {
-			c.blame(address, err)
+			if c.blame(address, err); status.Code(err) == codes.DeadlineExceeded {
+				c.cause += "; a slow link needs a longer timeout"
+			}
 			return api.Errorf(api.Reason_REASON_OUTCOME_UNKNOWN,
 				"unavailable: outcome unknown: the write to table %q may have taken effect, or may yet (%s); read the key before repeating it", c.table, c.cause)
 		}
