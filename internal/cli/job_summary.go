@@ -88,7 +88,7 @@ func summarizeJob(job *api.Job) facts {
 			counted(job.DoubledUp, "shard"))
 	}
 	if len(job.ExemptNodes) > 0 {
-		f.add("Behind", "%s: slow, absent, added or short of disk, so may hold less than a share until refilled", strings.Join(job.ExemptNodes, ", "))
+		f.add("Behind", "%s: slow, failing, draining, absent, added or short of disk, so may hold less than a share until refilled", strings.Join(job.ExemptNodes, ", "))
 	}
 	if job.Kind == "verify" {
 		f.add("Method", "nodes load one copy and check each file's SHA-256; no table opens, and nothing is kept")

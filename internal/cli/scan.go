@@ -50,8 +50,8 @@ pairs as export does.`,
 			}
 			out := jsonl.NewGuard(env.stdout)
 			err := scan(out)
-			if !out.Begun() {
-				return err
+			if !out.Begun() && err == nil {
+				return nil
 			}
 			return out.Finish(err)
 		},

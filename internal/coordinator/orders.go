@@ -38,7 +38,9 @@ type session struct {
 	revocations int // how many of the catalog's have been sent
 
 	witnesses        *pb.Witnesses // as last sent
-	witnessesCurrent bool          // no node has changed since
+	witnessesCurrent bool          // none of those has changed since
+	othersChanged    bool          // another node has
+	ranked           time.Time     // when they were last chosen
 }
 
 func newSession(v *health.View, h *pb.Hello, end func()) *session {
@@ -56,7 +58,9 @@ func (s *session) changed(shard uint64) {
 }
 
 func (s *session) peerChanged(name string) {
-	s.witnessesCurrent = false
+	if s.othersChanged = true; slices.ContainsFunc(s.witnesses.GetCandidates(), func(p *pb.Peer) bool { return p.Name == name }) {
+		s.witnessesCurrent = false
+	}
 	if s.peers[name] {
 		s.peers[name], s.stale = false, true
 		s.wake.Send()

@@ -23,6 +23,10 @@ import (
 // offerDelay is how often a coordinator looks for a change in its own candidates.
 const offerDelay = 500 * time.Millisecond
 
+// rankingRest, for each node of the cluster, is how long a session keeps its candidates while only other nodes change. Choosing
+// them ranks all nodes, so starting a cluster would otherwise cost the cube of its size.
+const rankingRest = 10 * time.Millisecond
+
 // replaceTimeout is how long one call waits for processes to replace a drained witness. That takes under two
 // seconds, unless a process is absent, is recovering or has lost other witnesses.
 const replaceTimeout = 5 * time.Second
@@ -104,10 +108,10 @@ func (l *leader) updateAbsentCandidates() []string {
 
 // collectWitnesses returns a node's candidates if they have changed, and counts them as sent.
 func (s *session) collectWitnesses(c *catalog.Catalog, absent []string) (changed *pb.Witnesses) {
-	if s.witnessesCurrent {
+	if s.witnessesCurrent && (!s.othersChanged || time.Since(s.ranked) < time.Duration(len(c.Nodes()))*rankingRest) {
 		return nil
 	}
-	s.witnessesCurrent = true
+	s.witnessesCurrent, s.othersChanged, s.ranked = true, false, time.Now()
 	if now := witnessesFor(s.hello, c, absent); !proto.Equal(now, s.witnesses) {
 		s.witnesses, changed = now, now
 	}

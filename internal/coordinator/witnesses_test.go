@@ -89,3 +89,19 @@ func TestANodeIsOfferedSubstitutesForAbsentCandidates(t *testing.T) {
 		l.view.Disconnect(offered[0])
 	}
 }
+
+func TestOnlyAChangeToItsOwnCandidatesHasASessionRankAllNodesAtOnce(t *testing.T) {
+	v := zonedView(strings.Repeat("abc", 100))
+	s := newSession(v, &pb.Hello{Name: "n0", Zone: "a"}, nil)
+	own := s.collectWitnesses(v.Catalog, nil).Candidates[0].Name
+	ranksAfter := func(changed string, last time.Time) bool {
+		s.ranked = last
+		s.peerChanged(changed)
+		s.collectWitnesses(v.Catalog, nil)
+		return !s.ranked.Equal(last)
+	}
+	lately, longAgo := time.Now().Add(time.Hour), time.Now().Add(-time.Hour)
+	if got := []bool{ranksAfter("new", lately), ranksAfter("new", longAgo), ranksAfter(own, lately)}; !slices.Equal(got, []bool{false, true, true}) {
+		t.Errorf("got %v", got)
+	}
+}

@@ -10,6 +10,8 @@ import (
 
 	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/internal/base/slowtest"
+	"github.com/longshore-db/longshore/internal/coordinator/balance"
+	"github.com/longshore-db/longshore/internal/coordinator/catalog"
 	"github.com/longshore-db/longshore/internal/coordinator/health"
 	"github.com/longshore-db/longshore/internal/coordinator/problems"
 	"github.com/longshore-db/longshore/internal/coordinator/restore"
@@ -362,5 +364,33 @@ func TestAJobEndsHoweverManyNodesAreSlowAndNamesThem(t *testing.T) {
 				}
 			})
 		}
+	}
+}
+
+func TestTheBalanceBoundHoldsForAFailingNodeToo(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1, 3, 3)
+	w.finish(w.submit("a", []int64{600 << 20}))
+	w.nodes["node-2"].disk.syncDelay = time.Second
+	w.until("the node failing", func() bool { return w.view.Failing("node-2") })
+	for i := range 6 {
+		w.addNode(fmt.Sprint("zone-", i%3))
+	}
+	w.step()
+	job := w.submit("b", []int64{20 << 20})
+	w.finish(job)
+	held, mean := len(w.catalog.Holding("node-2").Shards), float64(catalog.Copies*w.catalog.ShardCount())/9
+	if held > balance.Most(mean, balance.MaxSkew) {
+		t.Errorf("it holds %d replicas, and the mean is %.1f; the job reports %v", held, mean, job.Outcome.Balance)
+	}
+}
+
+func TestASummaryNamesANodeThatBeganToFail(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1, 3, 3)
+	job := w.submit("a", []int64{2 << 30})
+	w.nodes["node-2"].disk.syncDelay = time.Second
+	if w.finish(job); !w.view.Failing("node-2") || !slices.Equal(job.ExemptNodes, []string{"node-2"}) {
+		t.Errorf("the job names %v, and reports %v", job.ExemptNodes, job.Outcome.Balance)
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"github.com/klauspost/compress/zstd"
@@ -21,8 +22,14 @@ type Input struct {
 	Reader io.Reader
 }
 
-// errEmpty refuses an input with no bytes. It is what a failed or killed export, copy or download leaves.
-var errEmpty = errors.New("the input has no records, nor any other bytes, so whatever wrote it may have failed; if it is meant to be empty, leave it out")
+// A shell may make a byte-order mark and a line end of no output, in UTF-8 or UTF-16.
+const (
+	blankBytes   = "\xef\xbb\xbf\xff\xfe\r\n\x00"
+	longestBlank = 8
+)
+
+// errEmpty refuses an input with no other bytes. It is what a failed or killed export, copy or download leaves.
+var errEmpty = errors.New("the input has no records, nor any other text, so whatever wrote it may have failed; if it is meant to be empty, leave it out")
 
 // Read calls use with the decompressed contents, and names the input in any error.
 func (in Input) Read(use func(io.Reader) error) error {
@@ -40,9 +47,10 @@ func (in Input) Read(use func(io.Reader) error) error {
 	}
 	defer text.Close()
 	buffered := bufio.NewReader(text)
-	if _, err = buffered.Peek(1); errors.Is(err, io.EOF) {
+	head, err := buffered.Peek(longestBlank)
+	if ended := errors.Is(err, io.EOF); ended && !slices.ContainsFunc(head, func(b byte) bool { return strings.IndexByte(blankBytes, b) < 0 }) {
 		err = errEmpty
-	} else if err == nil {
+	} else if err == nil || ended {
 		err = use(buffered)
 	}
 	if err != nil {

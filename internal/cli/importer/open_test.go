@@ -3,6 +3,7 @@ package importer
 import (
 	"bytes"
 	"compress/gzip"
+	"errors"
 	"io"
 	"strings"
 	"testing"
@@ -49,6 +50,14 @@ func TestCompressedInputThatIsNotReadIsExplained(t *testing.T) {
 		}
 		if err == nil || !strings.Contains(err.Error(), c.want) {
 			t.Errorf("%q as %s gave %v", c.input, c.name, err)
+		}
+	}
+}
+
+func TestABlankInputCountsAsEmpty(t *testing.T) {
+	for _, text := range []string{"", "\n", "\xef\xbb\xbf", "\xef\xbb\xbf\r\n", "\xff\xfe\r\x00\n\x00"} {
+		if err := (Input{Name: "-", Reader: strings.NewReader(text)}).Read(func(io.Reader) error { return nil }); !errors.Is(err, errEmpty) {
+			t.Errorf("%q gave %v", text, err)
 		}
 	}
 }

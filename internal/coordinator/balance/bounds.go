@@ -49,18 +49,20 @@ func (c *census) holdToBounds(verdict *Verdict, breach string, settling []*pb.Jo
 
 // replaceAbsent repairs every shard as soon as a job's own would be. One with a replica on an absent node can be
 // neither moved nor merged. This ends with the breach, so the node keeps the rest for as long as usual.
-// A failing node loses only the replicas that are in the way of a merge.
+// A failing node loses only the replicas that are in the way of a merge, or put it over the balance bound.
 func (b *Balancer) replaceAbsent(c *census) {
 	v, grace := c.View, c.newGrace().least
+	over, _ := c.overfullFailing()
 	for _, n := range v.Nodes() {
 		failing := v.Failing(n.Name) && c.byName[n.Name] == nil
 		if v.Away(n.Name) <= 0 && !failing || b.awaited(v, n) || len(c.Targets) < catalog.Copies {
 			continue
 		}
 		absent := &member{Target: &Target{Name: n.Name}}
+		overfull := slices.ContainsFunc(over, func(m *member) bool { return m.Name == n.Name })
 		for e := range c.on(absent) {
 			away := v.Away(n.Name)
-			if failing && c.awaitsMerge(e) {
+			if failing && (overfull || c.awaitsMerge(e)) {
 				away = max(away, v.FailingFor(n.Name))
 			}
 			if away <= 0 || !v.Serves(e.Shard) {
@@ -95,6 +97,9 @@ func (c *census) breach(small int64) string {
 				return fmt.Sprintf("%s "+count.words+", and the bounds are %d to %d", m.Name, n, b.least, b.most)
 			}
 		}
+	}
+	if over, most := c.overfullFailing(); len(over) > 0 {
+		return fmt.Sprintf("%s is failing and still holds %d replicas, and the bound is %d", over[0].Name, over[0].holding, most)
 	}
 	return c.drainingBreach()
 }

@@ -100,7 +100,7 @@ func newCensus(r *Round, settling []*pb.JobRecord, yield func()) *census {
 			c.leaders = append(c.leaders, m)
 		}
 	}
-	c.draining, c.otherZones = c.drainingHolders(), c.usesOtherZones()
+	c.draining, c.otherZones = c.holders(func(n *pb.NodeRecord) bool { return n.State == pb.NodeRecord_DRAINING }), c.usesOtherZones()
 	c.unheard = first(c.in(health.IsUnheard))
 	c.moving = first(c.in(health.IsHandingOver)) != nil || find(c.in(health.IsUnsettled), c.progresses) != nil
 	return c

@@ -2,17 +2,21 @@ package balance
 
 import (
 	"fmt"
+	"maps"
+	"slices"
+	"strings"
 
 	"github.com/longshore-db/longshore/internal/pb"
 )
 
 // A draining node takes no replicas, so it is no member of a census. But it serves what it still has, so the balance bound's maximum holds for it too.
+// The same goes for a failing node.
 
-// drainingHolders returns, by name, the counts of the live draining nodes that still have replicas.
-func (c *census) drainingHolders() map[string]*member {
+// holders returns, by name, the counts of the live nodes of a kind that are no members and still have replicas.
+func (c *census) holders(kind func(*pb.NodeRecord) bool) map[string]*member {
 	holders := map[string]*member{}
 	for _, n := range c.View.Nodes() {
-		if share := c.tally.Share(n.Name); n.State == pb.NodeRecord_DRAINING && c.View.Away(n.Name) <= 0 && share.Holding+share.Leading > 0 {
+		if share := c.tally.Share(n.Name); kind(n) && c.byName[n.Name] == nil && c.View.Away(n.Name) <= 0 && share.Holding+share.Leading > 0 {
 			holders[n.Name] = &member{Target: &Target{Name: n.Name}, holding: share.Holding, leading: share.Leading}
 		}
 	}
@@ -29,6 +33,14 @@ func (c *census) busiestDraining(count metric) (busiest *member, mean float64) {
 		}
 	}
 	return busiest, float64(sum) / float64(max(1, len(c.members)+len(c.draining)))
+}
+
+// overfullFailing returns the failing nodes that hold more replicas than the balance bound allows, and that maximum.
+func (c *census) overfullFailing() (over []*member, most int) {
+	failing := c.holders(func(n *pb.NodeRecord) bool { return c.View.Failing(n.Name) && n.State == pb.NodeRecord_ACTIVE })
+	over = slices.SortedFunc(maps.Values(failing), func(a, b *member) int { return strings.Compare(a.Name, b.Name) })
+	most = Most(holding.mean(slices.Concat(c.members, over)), MaxSkew)
+	return slices.DeleteFunc(over, func(m *member) bool { return m.holding <= most }), most
 }
 
 // drainingBreach says, with the numbers, which draining node is over the balance bound's maximum, or is empty.

@@ -42,10 +42,20 @@ func Census(v *health.View, b *balance.Balancer) ([]*pb.Command, map[uint64]stri
 	for _, job := range settling {
 		var command *pb.Command
 		if command, waits[job.Number] = finish(v, job, verdict); command != nil {
+			nameIdleNodes(r, job)
 			r.Add(command)
 		}
 	}
 	return r.Commands, waits
+}
+
+// nameIdleNodes has a job's summary name the live nodes that are to lead nothing, and so leave the others more than the mean.
+func nameIdleNodes(r *balance.Round, job *pb.JobRecord) {
+	for _, n := range r.View.Nodes() {
+		if r.View.Status(n.Name).Live && (r.View.Failing(n.Name) || n.State == pb.NodeRecord_DRAINING) {
+			r.Add(&pb.Command{Kind: &pb.Command_Exempt{Exempt: &pb.Exempt{Job: job.Number, Node: n.Name}}})
+		}
+	}
 }
 
 // finish returns the command that ends a settling job, or else what the job waits for.
