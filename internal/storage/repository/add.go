@@ -38,7 +38,7 @@ func (a Addition) hold() Hold { return Hold{Kind: BackupHold, Owner: a.Folder, A
 //
 // It first claims the repository, or fails with [ErrNotOwner].
 // It fails until now is past the newest point's time, so that points are in the order of their data with no time made up.
-func (a Addition) Begin(ctx context.Context, now time.Time, full bool) (parent string, _ error) {
+func (a Addition) Begin(ctx context.Context, now func() time.Time, full bool) (parent string, _ error) {
 	if err := Check(ctx, a.Store, a.Key); err != nil {
 		return "", err
 	}

@@ -69,10 +69,10 @@ func (t *Terms) next(after Position, change string) Position {
 	return Position{id, 1}
 }
 
-// claim makes the author the repository's owner, with a history whose newest point is dated before now.
-func (a Addition) claim(ctx context.Context, now time.Time) (*State, error) {
-	isPast := func(id string) bool { return now.Truncate(time.Millisecond).After(TimeOf(id)) }
+// claim makes the author the repository's owner, with a history whose newest point is dated before the clock's time.
+func (a Addition) claim(ctx context.Context, clock func() time.Time) (*State, error) {
 	return extend(ctx, a.Store, a.Key, func(s *State) (*history, error) {
+		now := clock().Truncate(time.Millisecond) // only now, or a point that another job is storing would look misdated
 		owns, err := a.owns(ctx, s)
 		if err == nil && !owns {
 			err = a.checkClaim(ctx, s)
@@ -80,10 +80,10 @@ func (a Addition) claim(ctx context.Context, now time.Time) (*State, error) {
 		switch newest := last(s.points()); {
 		case err != nil:
 			return nil, err
-		case !isPast(newest):
+		case !now.After(TimeOf(newest)):
 			return nil, fmt.Errorf("the repository's newest point is dated after this clock's %s; set the clocks right, and if that point's was far ahead, delete %s",
 				now.UTC().Format(TimeLayout), rootName(newest))
-		case owns && s.number > 0 && !s.unknown(newest) && isPast(s.Newest):
+		case owns && s.number > 0 && !s.unknown(newest) && !TimeOf(s.Newest).After(now):
 			return nil, nil
 		default:
 			return a.nextEntry(ctx, s, newest)
@@ -182,10 +182,11 @@ func (a Addition) nextEntry(ctx context.Context, s *State, newest string) (*hist
 		return nil, err
 	}
 	terms, end := slices.Clone(s.Terms), last(s.Terms)
-	next := term{a.Author.Terms.next(end.Position, a.Folder+newest), a.Author.Cluster, a.Folder, max(end.Highest, newest)}
+	next := term{a.Author.Terms.next(end.Position, a.Folder+newest), a.Author.Cluster, a.Folder, newest}
 	if next.Term == end.Term {
 		terms, next.Job = terms[:len(terms)-1], end.Job
 	}
 	terms = append(terms, next)
-	return &history{Terms: terms[max(len(terms)-keptTerms, 0):], Newest: newest, Aside: s.aside()}, a.Author.Ledger.Record(next.Position)
+	h := history{Terms: terms[max(len(terms)-keptTerms, 0):], Newest: newest, Highest: max(s.Highest, newest), Aside: s.aside()}
+	return &h, a.Author.Ledger.Record(next.Position)
 }

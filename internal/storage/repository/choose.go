@@ -71,5 +71,8 @@ func (s *State) newestAt(asOf time.Time) (string, error) {
 	} else if len(ids) == 0 {
 		return "", fmt.Errorf("%w: all that it has are set aside; finish the copy into it, or name one with --point", ErrNoPoint)
 	}
+	if s.listed[0] < ids[0] && !TimeOf(s.listed[0]).After(asOf) {
+		return "", fmt.Errorf("%w: those up to that time are set aside; see `longshore backups list URL`, and name one with --point", ErrNoPoint)
+	}
 	return "", fmt.Errorf("%w: its oldest is of %s, which is after %s", ErrNoPoint, TimeOf(ids[0]).Format(TimeLayout), asOf.UTC().Format(TimeLayout))
 }

@@ -73,6 +73,9 @@ func listEntries(ctx context.Context, store Store) (numbers []uint64, _ error) {
 // lastEntry returns the number of the last entry, or zero. It does not trust a listing to be whole.
 func lastEntry(ctx context.Context, store Store) (uint64, error) {
 	numbers, err := listEntries(ctx, store)
+	if err == nil && len(numbers) == 0 { // during a long pause, all that were there may have given way to new ones
+		numbers, err = listEntries(ctx, store)
+	}
 	if err != nil {
 		return 0, err
 	}
@@ -141,7 +144,7 @@ func (s *State) InferTerms(ctx context.Context, store Store, key *backup.Key) er
 	return eachOf(ctx, store, key, s.listed, readable(func(b *backup.Backup) {
 		cluster := b.Point.Cluster
 		s.Terms = slices.DeleteFunc(s.Terms, func(t term) bool { return t.Cluster == cluster })
-		s.Terms = append(s.Terms, term{Position: Position{Term: cluster}, Cluster: cluster, Highest: b.Point.ID})
+		s.Terms = append(s.Terms, term{Position: Position{Term: cluster}, Cluster: cluster, Newest: b.Point.ID})
 	}))
 }
 

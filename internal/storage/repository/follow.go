@@ -10,7 +10,7 @@ import (
 var ErrDiverged = errors.New("the two repositories have different histories")
 
 // follow returns the history that the destination of a copy must have before it gets the source's points, or nil if it has that.
-// With takeOver, the source's history replaces an unrelated one, whose points are set aside unless they precede all of the source's.
+// With takeOver, the source's history replaces any other, whose own points are set aside.
 func follow(from, to *State, takeOver bool) (*history, error) {
 	wanted, newest := from.points(), last(to.points())
 	explained := !to.unknown(newest) || has(wanted, newest)
@@ -23,7 +23,7 @@ func follow(from, to *State, takeOver bool) (*history, error) {
 			return nil, nil
 		}
 	case takeOver:
-		foreignAfter = min(from.Newest, max(from.sharedUntil(to.history), wanted[0]))
+		foreignAfter = from.sharedUntil(to.history)
 	default:
 		return nil, fmt.Errorf("%w: the destination %s, and the source %s; copy to another URL, or if the source has the right data, pass --take-over",
 			ErrDiverged, to.Describe(), from.Describe())
@@ -31,7 +31,7 @@ func follow(from, to *State, takeOver bool) (*history, error) {
 	aside := slices.DeleteFunc(slices.Clone(to.listed), func(id string) bool {
 		return has(wanted, id) || id <= foreignAfter && !to.SetAside(id) && !has(from.Aside, id)
 	})
-	return &history{Terms: from.Terms, Newest: from.Newest, Aside: aside}, nil
+	return &history{Terms: from.Terms, Newest: from.Newest, Highest: max(from.Highest, from.Newest), Aside: aside}, nil
 }
 
 // Describe says where the history ends, as the predicate of a sentence.

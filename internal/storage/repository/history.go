@@ -29,16 +29,17 @@ type term struct {
 	Cluster string `json:"cluster"`
 	// Job is the folder of the backup that stored the first of them.
 	Job string `json:"job,omitempty"`
-	// Highest is the greatest id that the history had admitted by the term's end.
-	Highest string `json:"highest,omitempty"`
+	// Newest is what the history's was at the term's end.
+	Newest string `json:"newest,omitempty"`
 }
 
 // A history is what an entry holds.
 type history struct {
 	Terms []term `json:"terms"` // oldest first
-	// Newest is the point with the latest data. Its root may be yet to come, or deleted. It is below the
-	// highest id only if later points have been given up, such as those of a clock that was ahead.
+	// Newest is the point with the latest data. Its root may be yet to come, or deleted.
 	Newest string `json:"newest,omitempty"`
+	// Highest is the greatest id ever admitted. It is above Newest only if points have been given up, such as those of a clock that was ahead.
+	Highest string `json:"highest,omitempty"`
 	// Aside has, in order, points in this store that are not part of the history. Copies do not pass them on.
 	Aside []string `json:"aside,omitempty"`
 }
@@ -62,14 +63,15 @@ func (h history) find(id string) (term, bool) {
 func (h history) continues(earlier history) bool {
 	end := last(earlier.Terms)
 	t, found := h.find(end.Term)
-	return len(earlier.Terms) == 0 || found && t.Entries >= end.Entries && t.Highest >= end.Highest
+	return len(earlier.Terms) == 0 || found && t.Entries >= end.Entries && (end.Entries > 0 || t.Newest >= end.Newest)
 }
 
-// sharedUntil returns the greatest id that was admitted before two histories parted.
+// sharedUntil returns an id up to which two histories have the same points. A term that ended with a point that has
+// since been given up shows nothing, since later points may have lower ids.
 func (h history) sharedUntil(other history) string {
 	for _, ours := range slices.Backward(h.Terms) {
-		if theirs, found := other.find(ours.Term); found {
-			return min(ours.Highest, theirs.Highest)
+		if theirs, found := other.find(ours.Term); found && ours.Newest <= h.Newest && theirs.Newest <= other.Newest {
+			return min(ours.Newest, theirs.Newest)
 		}
 	}
 	return ""
@@ -90,7 +92,7 @@ func (s *State) SetAside(id string) bool {
 
 // unknown reports whether a point was stored with no entry, as by an earlier release or another program.
 func (s *State) unknown(id string) bool {
-	return s.number > 0 && id > last(s.Terms).Highest && !has(s.Aside, id)
+	return s.number > 0 && id > s.Highest && !has(s.Aside, id)
 }
 
 // points returns, oldest first, the listed points that are not set aside.

@@ -9,7 +9,6 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/longshore-db/longshore/backup"
@@ -26,6 +25,7 @@ type cluster struct {
 	restored  []string
 	terms     *repository.Terms
 	upgrading bool
+	ahead     time.Duration // of its clock
 }
 
 func newCluster(t *testing.T, id string) *cluster {
@@ -49,7 +49,7 @@ func (c *cluster) copyDisks() *cluster {
 
 func (c *cluster) addPoint(s store, takeOver bool) (string, error) {
 	author := repository.Author{Cluster: c.id, Ledger: c, Terms: c.terms, TakeOver: takeOver, Upgrading: c.upgrading}
-	return repositorytest.AddAs(context.WithoutCancel(c.t.Context()), s, author, repositorytest.Tables{"t": {"key": backup.NewID()}})
+	return repositorytest.AddAs(c.t.Context(), s, author, c.ahead, repositorytest.Tables{"t": {"key": backup.NewID()}})
 }
 
 func (c *cluster) add(s store) string      { return must(c.addPoint(s, false)) }
@@ -174,6 +174,20 @@ func TestAClaimStopsTheOldClusterBeforeTheFirstPointIsStored(t *testing.T) {
 	checkNewest(t, s, next.add(before(s, "put", "holds/", func() { old.isRefused(s) })))
 }
 
+func TestASlowStartGivesUpNoPointThatIsBeingStored(t *testing.T) {
+	s, _ := filled(t, nil, 1)
+	admitted, begun, added := make(chan struct{}), make(chan struct{}), make(chan string)
+	slow := repository.Addition{Author: repositorytest.Owner, Folder: backup.NewID(), Attempt: 1, Store: before(s, "get", "", func() {
+		go func() {
+			added <- must(add(t.Context(), before(s, "put", "points/", func() { close(admitted); <-begun }), nil, 1))
+		}()
+		<-admitted
+	})}
+	must(slow.Begin(t.Context(), time.Now, false))
+	close(begun)
+	checkNewest(t, s, <-added)
+}
+
 func TestAnEntryUnderAPrunedNumberAdmitsNoPoint(t *testing.T) {
 	s, old, next := newStore(), newCluster(t, "old"), newCluster(t, "next")
 	old.add(s)
@@ -233,6 +247,29 @@ func TestACopyThatTakesOverSetsTheOtherPointsAside(t *testing.T) {
 	}
 }
 
+func TestNoPointOfALosingHistoryReplacesASharedOne(t *testing.T) {
+	for _, misdated := range []bool{false, true} {
+		main, lost, next := newStore(), newCluster(t, "lost"), newCluster(t, "next")
+		shared, future := lost.add(main), ""
+		if misdated {
+			lost.ahead = time.Hour
+			future, lost.ahead = lost.add(main), 0
+		}
+		offsite := copyOf(t, main)
+		main.memory.Remove("points/" + future + ".json")
+		offsite.memory.Remove("points/" + future + ".json")
+		stale := lost.add(main)
+		if next.takeOver(offsite); !misdated {
+			must(repository.Prune(t.Context(), offsite, nil, keepLast(1)))
+		}
+		must(repository.CopyWith(t.Context(), offsite, main, nil, repository.CopyOptions{TakeOver: true}))
+		must(repository.Prune(t.Context(), main, nil, keepLast(2)))
+		if b := must(repository.Choose(t.Context(), main, nil, repository.Choice{AsOf: repository.TimeOf(stale)})); b.Point.ID != shared {
+			t.Errorf("with misdated %v, the point before the take-over is %s, not %s", misdated, b.Point.ID, shared)
+		}
+	}
+}
+
 func TestAClusterGoesOnInARepositoryThatWasRefilledFromAnOldCopy(t *testing.T) {
 	main, c := newStore(), newCluster(t, "c")
 	c.add(main)
@@ -248,16 +285,13 @@ func TestAClusterGoesOnInARepositoryThatWasRefilledFromAnOldCopy(t *testing.T) {
 
 func TestAMisdatedPointThatWasGivenUpIsNotTheNewestInACopy(t *testing.T) {
 	main, c := newStore(), newCluster(t, "c")
-	// A bubble's clock begins in the year 2000.
-	synctest.Test(t, func(*testing.T) { c.add(main) })
+	c.add(main)
+	c.ahead = time.Hour
 	ahead := c.add(main)
 	offsite := copyOf(t, main)
 	main.memory.Remove("points/" + ahead + ".json")
-	var id string
-	synctest.Test(t, func(*testing.T) {
-		time.Sleep(time.Hour)
-		id = c.add(main)
-	})
+	c.ahead = 0
+	id := c.add(main)
 	must(repository.Copy(t.Context(), offsite, main, nil)) // which brings it back
 	must(repository.Copy(t.Context(), main, offsite, nil))
 	for _, s := range []store{main, offsite} {

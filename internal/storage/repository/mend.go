@@ -7,6 +7,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"io"
 	"maps"
 	"slices"
 	"sync"
@@ -176,6 +177,9 @@ func (m *mender) put(ctx context.Context, name string, stored []byte) error {
 func (m *mender) assemble(ctx context.Context, source backup.DataReader, extents []backup.Extent) (_ []byte, changed bool, _ error) {
 	name := extents[0].Name
 	own, err := m.readAgreed(ctx, name)
+	if changed = isBadSector(err); changed {
+		own, err = m.salvage(ctx, source, name)
+	}
 	if err != nil && !absent(err) {
 		return nil, false, err
 	}
@@ -188,7 +192,7 @@ func (m *mender) assemble(ctx context.Context, source backup.DataReader, extents
 		return sha256.Sum256(part) == e.SHA256
 	})
 	if len(wrong) == 0 {
-		return own, false, nil
+		return own, changed, nil
 	}
 	sound, err := source.ReadObject(ctx, wrong)
 	if err != nil || len(own) == 0 || !backup.IsBundle(name) {
@@ -199,6 +203,34 @@ func (m *mender) assemble(ctx context.Context, source backup.DataReader, extents
 		copy(own[e.Offset:], sound[e.Offset:][:e.Size])
 	}
 	return own, true, nil
+}
+
+// salvage returns an object of the destination that has bad sectors, with the source's bytes for the pieces that cannot be read.
+func (m *mender) salvage(ctx context.Context, source backup.DataReader, name string) ([]byte, error) {
+	content, err := readAll(ctx, source.Source, name)
+	if absent(err) {
+		return nil, fmt.Errorf("%w %s: the destination's disk cannot read it, and the source lacks it", backup.ErrDamaged, name)
+	} else if err != nil {
+		return nil, err
+	}
+	size := len(content)/parallelSweeps + 1 // so that all fail at once, since each is tried for a long time
+	var offsets []int
+	for offset := 0; offset < len(content); offset += size {
+		offsets = append(offsets, offset)
+	}
+	return content, inParallel(ctx, offsets, func(offset int) error {
+		body, err := m.to.GetRange(ctx, name, int64(offset), int64(size))
+		if err == nil {
+			var piece []byte
+			piece, err = io.ReadAll(body)
+			copy(content[offset:], piece)
+			err = cmp.Or(err, body.Close())
+		}
+		if isBadSector(err) || errors.Is(err, objstore.ErrOutOfRange) {
+			return nil
+		}
+		return err
+	})
 }
 
 // readAgreed reads an object of the destination until two readings in a row agree, since no digest covers all of a bundle.

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 
+	"github.com/longshore-db/longshore/backup"
 	"github.com/longshore-db/longshore/internal/storage/objstore"
 )
 
@@ -32,7 +33,7 @@ func putOnce(ctx context.Context, store Store, name string, content []byte) erro
 	return err
 }
 
-func readAll(ctx context.Context, store Store, name string) ([]byte, error) {
+func readAll(ctx context.Context, store backup.Source, name string) ([]byte, error) {
 	body, err := store.Get(ctx, name)
 	if err != nil {
 		return nil, err

@@ -319,7 +319,7 @@ func TestPointsAreInTheOrderOfTheirData(t *testing.T) {
 		t.Errorf("after a backup that was overtaken, the versions are %v", got)
 	}
 	late := repository.Addition{Store: s, Author: repositorytest.Owner, Folder: backup.NewID(), Attempt: 1}
-	if _, err := late.Begin(t.Context(), repository.TimeOf(ids[0]), false); err == nil {
+	if _, err := late.Begin(t.Context(), func() time.Time { return repository.TimeOf(ids[0]) }, false); err == nil {
 		t.Error("a backup began with a clock that is behind the newest point")
 	}
 }
@@ -391,7 +391,7 @@ func TestAFullPointThatWasOvertakenIsTheNextParent(t *testing.T) {
 	check := func(origin, want string) {
 		t.Helper()
 		a := repository.Addition{Store: s, Author: repositorytest.Owner, Folder: backup.NewID(), Attempt: 1, Origin: func([]string) string { return origin }}
-		if parent := must(a.Begin(t.Context(), time.Now().Add(time.Hour), false)); parent != want {
+		if parent := must(a.Begin(t.Context(), func() time.Time { return time.Now().Add(time.Hour) }, false)); parent != want {
 			t.Errorf("with the origin %q, the parent is %q, want %q", origin, parent, want)
 		}
 	}

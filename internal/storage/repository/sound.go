@@ -5,8 +5,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"maps"
 	"slices"
+	"syscall"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
@@ -48,7 +50,13 @@ func (o objects) each(ctx context.Context, step func(context.Context, []backup.E
 
 // isDamage reports whether err finds fault with what is stored, and not with the store or the way to it.
 func isDamage(err error) bool {
-	return slices.ContainsFunc([]error{backup.ErrDamaged, backup.ErrInvalid, backup.ErrKey, objstore.ErrArchived}, func(kind error) bool { return errors.Is(err, kind) })
+	return isBadSector(err) || slices.ContainsFunc([]error{backup.ErrDamaged, backup.ErrInvalid, backup.ErrKey, objstore.ErrArchived}, func(kind error) bool { return errors.Is(err, kind) })
+}
+
+// isBadSector reports whether a folder has opened a file, but its disk cannot give the bytes.
+func isBadSector(err error) bool {
+	failed, found := errors.AsType[*fs.PathError](err)
+	return found && failed.Op == "read" && errors.Is(failed, syscall.EIO)
 }
 
 // eachInUse checks b's whole manifest as a restore does, and calls each for the extents of its file entries.

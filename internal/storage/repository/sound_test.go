@@ -4,12 +4,16 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"io"
+	"io/fs"
 	"maps"
 	"math/rand/v2"
 	"runtime"
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -241,5 +245,43 @@ func TestACopyEndsIfTheStoreDoesNotListItsHold(t *testing.T) {
 	from, _ := filled(t, nil, 1)
 	if _, err := repository.Copy(t.Context(), from, shortStore{newStore(), "holds", 0, new(0)}, nil); err == nil || !strings.Contains(err.Error(), "does not list it") {
 		t.Errorf("the copy gave %v", err)
+	}
+}
+
+// badSector is a store in which the first byte of one object cannot be read, until the object is stored again.
+type badSector struct {
+	store
+	name    string
+	rewrote *atomic.Bool
+}
+
+func (s badSector) Get(ctx context.Context, name string) (io.ReadCloser, error) {
+	return s.GetRange(ctx, name, 0, backup.MaxBundleSize)
+}
+
+func (s badSector) GetRange(ctx context.Context, name string, offset, length int64) (io.ReadCloser, error) {
+	if name == s.name && offset == 0 && !s.rewrote.Load() {
+		return nil, &fs.PathError{Op: "read", Path: name, Err: syscall.EIO}
+	}
+	return s.store.GetRange(ctx, name, offset, length)
+}
+
+func (s badSector) Put(ctx context.Context, name string, body io.ReadSeeker) error {
+	s.rewrote.CompareAndSwap(false, name == s.name)
+	return s.store.Put(ctx, name, body)
+}
+
+func TestABadSectorIsDamageLikeAnyOther(t *testing.T) {
+	from, _ := filled(t, nil, 1)
+	to, name := copyOf(t, from), slices.Min(slices.Collect(maps.Keys(from.memory.Objects())))
+	must(add(t.Context(), from, nil, 7)) // which shares nothing
+	other := newStore()
+	if _, err := repository.Copy(t.Context(), badSector{from, name, new(atomic.Bool)}, other, nil); err == nil || !slices.Equal(versions(t, other, nil), []int{7}) {
+		t.Errorf("the copy from the bad disk gave %v, and has the versions %v", err, versions(t, other, nil))
+	}
+	bundle := from.memory.Objects()[name]
+	bundle[len(bundle)-1] ^= 1 // only the destination has this part sound
+	if _, err := repository.Copy(t.Context(), from, badSector{to, name, new(atomic.Bool)}, nil); err != nil || !slices.Equal(versions(t, to, nil), []int{0, 7}) {
+		t.Errorf("the copy to the bad disk gave %v, and has the versions %v", err, versions(t, to, nil))
 	}
 }

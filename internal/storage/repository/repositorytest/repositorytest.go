@@ -21,12 +21,12 @@ type Tables = map[string]map[string]string
 
 // Add takes the steps of a backup job, and returns the id of the new point.
 func Add(ctx context.Context, store repository.Store, key *backup.Key, tables Tables, fileSize int64) (string, error) {
-	return add(ctx, store, key, Owner, tables, fileSize, nil)
+	return job{author: Owner}.add(ctx, store, key, tables, fileSize, nil)
 }
 
-// AddAs is [Add] for a given cluster.
-func AddAs(ctx context.Context, store repository.Store, author repository.Author, tables Tables) (string, error) {
-	return add(ctx, store, nil, author, tables, 1<<20, nil)
+// AddAs is [Add] for a given cluster, whose clock may be ahead. It stores the point in full.
+func AddAs(ctx context.Context, store repository.Store, author repository.Author, ahead time.Duration, tables Tables) (string, error) {
+	return job{author, ahead, true}.add(ctx, store, nil, tables, 1<<20, nil)
 }
 
 // Owner is a cluster that has made every entry of every history.
@@ -40,20 +40,28 @@ func (fullLedger) Restored(string) bool              { return false }
 
 // AddEdited is [Add] as a standing backup does it, with edits to the pages of a parent that has the same tables.
 func AddEdited(ctx context.Context, store repository.Store, key *backup.Key, tables Tables, fileSize int64, parent *backup.Editor) (string, error) {
-	return add(ctx, store, key, Owner, tables, fileSize, parent)
+	return job{author: Owner}.add(ctx, store, key, tables, fileSize, parent)
 }
 
-func add(ctx context.Context, store repository.Store, key *backup.Key, author repository.Author, tables Tables, fileSize int64, editor *backup.Editor) (string, error) {
-	a := repository.Addition{Store: store, Key: key, Author: author, Folder: backup.NewID(), Attempt: 1}
+type job struct {
+	author repository.Author
+	ahead  time.Duration
+	full   bool
+}
+
+func (j job) now() time.Time { return time.Now().Add(j.ahead) }
+
+func (j job) add(ctx context.Context, store repository.Store, key *backup.Key, tables Tables, fileSize int64, editor *backup.Editor) (string, error) {
+	a := repository.Addition{Store: store, Key: key, Author: j.author, Folder: backup.NewID(), Attempt: 1}
 	if err := repository.Create(ctx, store, key); err != nil {
 		return "", err
 	}
 	time.Sleep(time.Millisecond) // since the last point
-	parentID, err := a.Begin(ctx, time.Now(), false)
+	parentID, err := a.Begin(ctx, j.now, j.full)
 	if err != nil {
 		return "", errors.Join(err, a.Release(ctx))
 	}
-	point := &backup.Point{Time: time.Now(), Cluster: author.Cluster, Parent: parentID}
+	point := &backup.Point{Time: j.now(), Cluster: j.author.Cluster, Parent: parentID}
 	parent, earlier, err := readParent(ctx, a, parentID)
 	if a.Stamp(point); err != nil {
 		return "", err
