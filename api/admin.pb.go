@@ -1853,9 +1853,11 @@ type Selection struct {
 	Excluded      int64    `protobuf:"varint,6,opt,name=excluded,proto3" json:"excluded,omitempty"`
 	ExcludedNames []string `protobuf:"bytes,7,rep,name=excluded_names,json=excludedNames,proto3" json:"excluded_names,omitempty"`
 	// As in the request.
-	GroupBy       string `protobuf:"bytes,8,opt,name=group_by,json=groupBy,proto3" json:"group_by,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	GroupBy string `protobuf:"bytes,8,opt,name=group_by,json=groupBy,proto3" json:"group_by,omitempty"`
+	// How many patterns `tables` and `exclude` lack. Status gives only the first 100 of each, and old jobs may keep no more.
+	OmittedPatterns int64 `protobuf:"varint,620,opt,name=omitted_patterns,json=omittedPatterns,proto3" json:"omitted_patterns,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Selection) Reset() {
@@ -1942,6 +1944,13 @@ func (x *Selection) GetGroupBy() string {
 		return x.GroupBy
 	}
 	return ""
+}
+
+func (x *Selection) GetOmittedPatterns() int64 {
+	if x != nil {
+		return x.OmittedPatterns
+	}
+	return 0
 }
 
 type ListJobTablesRequest struct {
@@ -5152,7 +5161,7 @@ const file_api_admin_proto_rawDesc = "" +
 	"\x04Rank\x12\x1a\n" +
 	"\bpatterns\x18\x01 \x03(\tR\bpatterns\x12\x1d\n" +
 	"\n" +
-	"from_start\x18\x02 \x01(\bR\tfromStart\"\xfb\x01\n" +
+	"from_start\x18\x02 \x01(\bR\tfromStart\"\xa7\x02\n" +
 	"\tSelection\x12\x16\n" +
 	"\x06tables\x18\x01 \x03(\tR\x06tables\x12\x18\n" +
 	"\aexclude\x18\x02 \x03(\tR\aexclude\x12\x16\n" +
@@ -5161,7 +5170,8 @@ const file_api_admin_proto_rawDesc = "" +
 	"\fnot_selected\x18\x05 \x01(\x03R\vnotSelected\x12\x1a\n" +
 	"\bexcluded\x18\x06 \x01(\x03R\bexcluded\x12%\n" +
 	"\x0eexcluded_names\x18\a \x03(\tR\rexcludedNames\x12\x19\n" +
-	"\bgroup_by\x18\b \x01(\tR\agroupBy\"&\n" +
+	"\bgroup_by\x18\b \x01(\tR\agroupBy\x12*\n" +
+	"\x10omitted_patterns\x18\xec\x04 \x01(\x03R\x0fomittedPatterns\"&\n" +
 	"\x14ListJobTablesRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\"G\n" +
 	"\x15ListJobTablesResponse\x12.\n" +

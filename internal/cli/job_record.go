@@ -76,6 +76,9 @@ func describeSelection(s *api.Selection, source string) string {
 	for _, pattern := range s.Exclude {
 		words = append(words, "--exclude "+shellWord(pattern))
 	}
+	if s.OmittedPatterns > 0 {
+		words = append(words, fmt.Sprintf("(and %s more, which are no longer kept)", units.Count(s.OmittedPatterns)))
+	}
 	if s.Prefix != "" {
 		words = append(words, "with --prefix "+shellWord(s.Prefix))
 	}

@@ -158,7 +158,7 @@ func (l *leader) findBackup(r *api.BackupRequest) (*pb.JobRecord, error) {
 	defer l.rlock()()
 	same := func(job *pb.JobRecord) bool {
 		o := job.Backup.GetRequest()
-		return o.GetUrl() == r.Url && slices.Equal(o.Tables, r.Tables) && slices.Equal(o.Exclude, r.Exclude) && o.AllowPartial == r.AllowPartial &&
+		return o.GetUrl() == r.Url && catalog.Selects(job, "", r.Tables, r.Exclude) && o.AllowPartial == r.AllowPartial &&
 			o.Repository == r.Repository && o.Full == r.Full && o.Plaintext == r.Plaintext && o.EveryMs == r.EveryMs && (o.TakeOver || !r.TakeOver)
 	}
 	if job := l.view.JobNamed(r.Id); job != nil {

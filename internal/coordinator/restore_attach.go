@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"github.com/longshore-db/longshore/api"
+	"github.com/longshore-db/longshore/internal/coordinator/catalog"
 	"github.com/longshore-db/longshore/internal/pb"
 )
 
@@ -116,7 +117,7 @@ func (l *leader) checkStillRestored(job *pb.JobRecord) error {
 // since what it has read so far says nothing of the backup as it is now.
 func (l *leader) findJob(r *api.RestoreRequest, digest []byte) (*pb.JobRecord, error) {
 	if job := l.view.JobNamed(r.Id); job != nil {
-		if !sameSelection(job.Request, r) {
+		if !sameSelection(job, r) {
 			return nil, fmt.Errorf("job %s exists with another selection, grouping or replacement, or is no restore; choose another --id", r.Id)
 		}
 		return job, nil
@@ -136,7 +137,7 @@ func (l *leader) findJob(r *api.RestoreRequest, digest []byte) (*pb.JobRecord, e
 // mayRepeat reports whether r, which names no job, repeats an unfinished restore if it names a copy of that job's backup.
 func mayRepeat(job *pb.JobRecord, r *api.RestoreRequest) bool {
 	unfinished := job.State == pb.JobRecord_RUNNING || job.State == pb.JobRecord_FAILED
-	return r.Id == "" && !r.VerifyOnly && unfinished && sameSelection(job.Request, r)
+	return r.Id == "" && !r.VerifyOnly && unfinished && sameSelection(job, r)
 }
 
 func sameChoice(a, b *api.RestoreRequest) bool {
@@ -147,7 +148,8 @@ func sameSet(a, b []string) bool {
 	return slices.Equal(slices.Compact(slices.Sorted(slices.Values(a))), slices.Compact(slices.Sorted(slices.Values(b))))
 }
 
-func sameSelection(a, b *api.RestoreRequest) bool {
-	return a != nil && a.Prefix == b.Prefix && a.GroupBy == b.GroupBy && a.Replace == b.Replace && a.KeepOld == b.KeepOld && a.VerifyOnly == b.VerifyOnly &&
-		sameSet(a.Tables, b.Tables) && sameSet(a.Exclude, b.Exclude)
+func sameSelection(job *pb.JobRecord, b *api.RestoreRequest) bool {
+	a := job.Request
+	return a != nil && a.GroupBy == b.GroupBy && a.Replace == b.Replace && a.KeepOld == b.KeepOld && a.VerifyOnly == b.VerifyOnly &&
+		catalog.Selects(job, b.Prefix, b.Tables, b.Exclude)
 }

@@ -78,6 +78,13 @@ func (l *leader) watchJobs() {
 	}
 }
 
+// describeBriefly is describe without long lists of patterns, so that many jobs fit in one message.
+func (l *leader) describeBriefly(job *pb.JobRecord) *api.Job {
+	described := l.describe(job)
+	described.Selection = catalog.AbridgeSelection(described.Selection)
+	return described
+}
+
 // notableJobs returns the jobs that have not ended, the failed ones that no later backup has superseded, and the
 // last backup of every table. The caller holds the lock.
 func (l *leader) notableJobs() (running, failed []*api.Job, lastBackup *api.Job) {
@@ -86,7 +93,7 @@ func (l *leader) notableJobs() (running, failed []*api.Job, lastBackup *api.Job)
 		supersedes := func(later *pb.JobRecord) bool { return catalog.Supersedes(later, job) }
 		switch {
 		case job.State == pb.JobRecord_RUNNING:
-			running = append(running, l.describe(job))
+			running = append(running, l.describeBriefly(job))
 		case job.State == pb.JobRecord_FAILED && !slices.ContainsFunc(jobs[i+1:], supersedes):
 			failed = append(failed, l.describe(job))
 		}
@@ -94,7 +101,7 @@ func (l *leader) notableJobs() (running, failed []*api.Job, lastBackup *api.Job)
 	slices.Reverse(running)
 	// A backup that is dated in the future has no known age. The minute allows for an earlier leader's clock.
 	if last := l.view.LastBackupUntil(time.Now().Add(time.Minute).UnixMilli()); last != nil {
-		lastBackup = l.describe(last)
+		lastBackup = l.describeBriefly(last)
 		if whole := last.Backup.Standing.GetWhole(); whole != nil {
 			backupjob.DescribePoint(lastBackup, whole)
 			lastBackup.Tables = whole.Tables

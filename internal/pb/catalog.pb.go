@@ -1493,7 +1493,9 @@ type JobRecord struct {
 	Warnings   []string `protobuf:"bytes,590,rep,name=warnings,proto3" json:"warnings,omitempty"`
 	Unreadable []string `protobuf:"bytes,591,rep,name=unreadable,proto3" json:"unreadable,omitempty"`
 	// Set while a restore that has been told to cancel is still being removed. It is held meanwhile.
-	Cancelling    *Cancelling `protobuf:"bytes,520,opt,name=cancelling,proto3" json:"cancelling,omitempty"`
+	Cancelling *Cancelling `protobuf:"bytes,520,opt,name=cancelling,proto3" json:"cancelling,omitempty"`
+	// Set once the lists of patterns in this record have been cut short: a hash of the whole selection.
+	SelectionMark uint64 `protobuf:"fixed64,620,opt,name=selection_mark,json=selectionMark,proto3" json:"selection_mark,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1897,6 +1899,13 @@ func (x *JobRecord) GetCancelling() *Cancelling {
 		return x.Cancelling
 	}
 	return nil
+}
+
+func (x *JobRecord) GetSelectionMark() uint64 {
+	if x != nil {
+		return x.SelectionMark
+	}
+	return 0
 }
 
 // Cancelling says where the removal of a restore's shards and tables goes on.
@@ -5389,7 +5398,7 @@ const file_internal_pb_catalog_proto_rawDesc = "" +
 	"\x06FAILED\x10\x02\x12\f\n" +
 	"\bCREATING\x10\x03\x12\f\n" +
 	"\bDROPPING\x10\x04\x12\f\n" +
-	"\bRENAMING\x10\x05\"\xa8\x0f\n" +
+	"\bRENAMING\x10\x05\"\xd0\x0f\n" +
 	"\tJobRecord\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x129\n" +
@@ -5456,7 +5465,8 @@ const file_internal_pb_catalog_proto_rawDesc = "" +
 	"unreadable\x12?\n" +
 	"\n" +
 	"cancelling\x18\x88\x04 \x01(\v2\x1e.longshore.internal.CancellingR\n" +
-	"cancelling\">\n" +
+	"cancelling\x12&\n" +
+	"\x0eselection_mark\x18\xec\x04 \x01(\x06R\rselectionMark\">\n" +
 	"\x05State\x12\v\n" +
 	"\aRUNNING\x10\x00\x12\r\n" +
 	"\tSUCCEEDED\x10\x01\x12\n" +

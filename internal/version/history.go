@@ -14,6 +14,9 @@ var introduced = map[protoreflect.FullName]uint32{
 	"longshore.internal.AddedPoint.cut_revision":   5,
 	"longshore.internal.Standing.full":             5,
 
+	"longshore.internal.JobRecord.selection_mark": 5,
+	"longshore.v1.Selection.omitted_patterns":     5,
+
 	"longshore.internal.Abandon.take_back":       5,
 	"longshore.internal.Seal.rewritten_bytes":    5,
 	"longshore.internal.Content.rewritten_bytes": 5,

@@ -137,18 +137,17 @@ func (c *Catalog) end(job *pb.JobRecord, state pb.JobRecord_State) {
 	c.forgetJobs()
 }
 
-// forgetJobs drops the records that ended longest ago. Ready tables and published shards may still bear their numbers.
+// forgetJobs drops the records that ended longest ago, and abridges others. Ready tables and published shards may still bear their numbers.
 func (c *Catalog) forgetJobs() {
-	if len(c.jobs) <= KeptJobs {
-		return
-	}
 	lastBackup := c.LastBackup()
 	done := slices.DeleteFunc(c.Jobs(), func(job *pb.JobRecord) bool {
 		holdsTables := job.Backup == nil && (job.State == pb.JobRecord_RUNNING || job.State == pb.JobRecord_FAILED)
 		return holdsTables || c.lateMembers[job.Number] > 0 || c.backups[job.Number] != nil || job == lastBackup
 	})
 	slices.SortStableFunc(done, func(a, b *pb.JobRecord) int { return cmp.Compare(a.EndedRevision, b.EndedRevision) })
-	for _, job := range done[:max(0, len(done)-KeptJobs)] {
+	forgotten := max(0, len(done)-KeptJobs)
+	c.abridgeJobs(done[forgotten:])
+	for _, job := range done[:forgotten] {
 		c.keepMarks(job)
 		delete(c.jobs, job.Number)
 		delete(c.jobByID, job.Id)

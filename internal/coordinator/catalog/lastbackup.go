@@ -74,6 +74,9 @@ func Supersedes(later, earlier *pb.JobRecord) bool {
 		return false
 	}
 	had, wanted := later.Backup.Request, earlier.Backup.Request
+	if later.SelectionMark != 0 { // its lists are abridged
+		return selectedAll(later) || Selects(later, "", wanted.Tables, wanted.Exclude)
+	}
 	includes := len(had.Tables) == 0 || len(wanted.Tables) > 0 && hasAll(had.Tables, wanted.Tables)
 	return selectedAll(later) || includes && hasAll(wanted.Exclude, had.Exclude)
 }

@@ -37,8 +37,7 @@ func sourceMarks(job *pb.JobRecord) []uint64 {
 
 // commandMarks covers a restore's sources together with its selection.
 func commandMarks(job *pb.JobRecord) []uint64 {
-	r, marks := job.Request, sourceMarks(job)
-	selection := mark(r.Prefix, slices.Compact(slices.Sorted(slices.Values(r.Tables))), slices.Compact(slices.Sorted(slices.Values(r.Exclude))))
+	marks, selection := sourceMarks(job), selectionMarkOf(job)
 	for i, source := range marks {
 		marks[i] = mark(source, selection)
 	}
