@@ -1239,6 +1239,8 @@ type Job struct {
 	// The SHA-256 of the backup's root, in hex, which identifies all of its content.
 	// A backup job has one once it has succeeded.
 	Digest string `protobuf:"bytes,61,opt,name=digest,proto3" json:"digest,omitempty"`
+	// For a backup job: the id of the key that encrypts it. It is empty if the backup is in plain text.
+	KeyId string `protobuf:"bytes,610,opt,name=key_id,json=keyId,proto3" json:"key_id,omitempty"`
 	// Which tables the job was asked for: of the backup for a restore, and of the cluster for a backup.
 	Selection *Selection `protobuf:"bytes,62,opt,name=selection,proto3" json:"selection,omitempty"`
 	// For a backup, or the restore of a recovery point: the moment whose data it holds. Zero until it has taken its snapshot.
@@ -1559,6 +1561,13 @@ func (x *Job) GetEndedUnixMs() int64 {
 func (x *Job) GetDigest() string {
 	if x != nil {
 		return x.Digest
+	}
+	return ""
+}
+
+func (x *Job) GetKeyId() string {
+	if x != nil {
+		return x.KeyId
 	}
 	return ""
 }
@@ -5081,7 +5090,7 @@ const file_api_admin_proto_rawDesc = "" +
 	"\bevery_ms\x18\xee\x03 \x01(\x03R\aeveryMs\";\n" +
 	"\rMissingTables\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\x03R\x05count\x12\x14\n" +
-	"\x05names\x18\x02 \x03(\tR\x05names\"\xa4\x0f\n" +
+	"\x05names\x18\x02 \x03(\tR\x05names\"\xbc\x0f\n" +
 	"\x03Job\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04kind\x18\x02 \x01(\tR\x04kind\x12\x14\n" +
@@ -5124,7 +5133,8 @@ const file_api_admin_proto_rawDesc = "" +
 	"\x0fstarted_unix_ms\x18\x1c \x01(\x03R\rstartedUnixMs\x12\x1a\n" +
 	"\bwarnings\x18Z \x03(\tR\bwarnings\x12\"\n" +
 	"\rended_unix_ms\x18@ \x01(\x03R\vendedUnixMs\x12\x16\n" +
-	"\x06digest\x18= \x01(\tR\x06digest\x125\n" +
+	"\x06digest\x18= \x01(\tR\x06digest\x12\x16\n" +
+	"\x06key_id\x18\xe2\x04 \x01(\tR\x05keyId\x125\n" +
 	"\tselection\x18> \x01(\v2\x17.longshore.v1.SelectionR\tselection\x12\"\n" +
 	"\ras_of_unix_ms\x18\xaa\x01 \x01(\x03R\n" +
 	"asOfUnixMs\x12\x1a\n" +

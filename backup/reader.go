@@ -28,6 +28,9 @@ type Backup struct {
 	key    ObjectKey
 }
 
+// Encrypted reports whether the backup needs a key.
+func (b *Backup) Encrypted() bool { return len(b.key) > 0 }
+
 // A Summary counts what a backup holds.
 type Summary struct {
 	Tables, Files, StoredBytes int64

@@ -58,15 +58,19 @@ type backupReport struct {
 	Digest string `json:"digest"`
 	Tables int64  `json:"tables"`
 	totalsReport
+	Encrypted bool `json:"encrypted"`
 }
 
-func reportBackup(url string, digest [32]byte, s backup.Summary) backupReport {
-	return backupReport{url, fmt.Sprintf("%x", digest), s.Tables, reportTotals(s.Files, s.StoredBytes, s.Totals)}
+func reportBackup(url string, b *backup.Backup, s backup.Summary) backupReport {
+	return backupReport{url, fmt.Sprintf("%x", b.Digest), s.Tables, reportTotals(s.Files, s.StoredBytes, s.Totals), b.Encrypted()}
 }
 
 // printWritten reports a backup that a command has just made.
 func (env *environment) printWritten(url string, b *backup.Backup) error {
-	s := b.Summary
-	return env.result(reportBackup(url, b.Digest, s), "Wrote %s and %s to %s: %s in %s.",
-		counted(s.Tables, "table"), counted(s.Keys, "key"), printable(url), units.Size(s.StoredBytes), counted(s.Files, "file"))
+	s, form := b.Summary, "not encrypted"
+	if b.Encrypted() {
+		form = "encrypted"
+	}
+	return env.result(reportBackup(url, b, s), "Wrote %s and %s to %s: %s in %s. It is %s.",
+		counted(s.Tables, "table"), counted(s.Keys, "key"), printable(url), units.Size(s.StoredBytes), counted(s.Files, "file"), form)
 }

@@ -92,7 +92,7 @@ func (i inspection) run(ctx context.Context, env *environment, store repository.
 	if err != nil {
 		return err
 	}
-	report := inspectReport{backupReport: reportBackup(url, b.Digest, backup.Summarize(tables)), Checked: i.check, Key: key.ID()}
+	report := inspectReport{backupReport: reportBackup(url, b, backup.Summarize(tables)), Checked: i.check, Key: key.ID()}
 	if scope := b.Point.Scope(); scope != "" {
 		env.logf("Note: %s.", printable(scope))
 	}
@@ -151,9 +151,7 @@ func (env *environment) describeBackup(r inspectReport, tables []backup.Table) e
 	if r.Point != "" {
 		verified += "\nPoint     " + printable(describePoint(r.Point))
 	}
-	if r.Key != "" {
-		verified += "\nKey       " + r.Key
-	}
+	verified += "\nEncrypted " + describeEncryption(r.Key)
 	if r.Missing != nil {
 		verified += fmt.Sprintf("\nPartial   lacks %v", *r.Missing)
 	}

@@ -29,6 +29,9 @@ func summarizeRecord(f *facts, job *api.Job) {
 	if job.Digest != "" {
 		f.add("Digest", "%s", job.Digest)
 	}
+	if job.Kind == "backup" {
+		f.add("Encrypted", "%s", describeEncryption(job.KeyId))
+	}
 	for i, url := range job.Locations {
 		f.add(fmt.Sprint("Location ", i+1), "%s", url)
 	}

@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"github.com/longshore-db/longshore/backup"
 )
@@ -71,6 +72,7 @@ func writeNewFile(path string, data []byte) error {
 type keyFlags struct {
 	file      string
 	plaintext bool
+	flags     *pflag.FlagSet // nil unless they belong to a command
 }
 
 // add is for a command that reads or writes a backup itself.
@@ -80,16 +82,38 @@ func (f *keyFlags) add(command *cobra.Command) {
 }
 
 func (f *keyFlags) addFile(command *cobra.Command) {
-	command.Flags().StringVar(&f.file, "backup-key", "", "`file` with the key that encrypts backups (default $"+keyVariable+")")
+	f.flags = command.Flags()
+	f.flags.StringVar(&f.file, "backup-key", "", "`file` with the key that encrypts backups (default $"+keyVariable+")")
 }
 
 func (f *keyFlags) path() string { return cmp.Or(f.file, os.Getenv(keyVariable)) }
+
+// checkNotEmpty refuses an option that is given but names nothing, as when a shell variable is not set.
+func (f *keyFlags) checkNotEmpty() error {
+	_, set := os.LookupEnv(keyVariable)
+	switch {
+	case f.plaintext || f.file != "":
+	case f.flags != nil && f.flags.Changed("backup-key"):
+		return usagef("--backup-key is empty; name the key's file")
+	case set && f.path() == "":
+		return usagef("%s is empty; name the key's file, or unset it", keyVariable)
+	}
+	return nil
+}
+
+// describeEncryption answers whether a backup is encrypted, given its key's id.
+func describeEncryption(keyID string) string {
+	if keyID == "" {
+		return "no"
+	}
+	return "yes, with key " + printable(keyID)
+}
 
 // load returns the key, or nil if none is to be used.
 func (f *keyFlags) load() (*backup.Key, error) {
 	path := f.path()
 	if path == "" || f.plaintext {
-		return nil, nil
+		return nil, f.checkNotEmpty()
 	}
 	if _, err := backup.ParseKey([]byte(path)); err == nil { // no error may quote it
 		return nil, usagef("--backup-key and %s take the name of the key's file, not the key", keyVariable)

@@ -81,8 +81,10 @@ command's environment. The path of a backup key is kept in DIR/backup-key-path f
 }
 
 // openWithKey opens a local cluster whose coordinators get the named backup key, or else the one that they had before.
-// Otherwise one that is restarted would write backups in plain text.
 func openWithKey(dir string, options local.Options, keys keyFlags) (*local.Cluster, error) {
+	if err := keys.checkNotEmpty(); err != nil {
+		return nil, err
+	}
 	note := filepath.Join(dir, "backup-key-path")
 	before, err := os.ReadFile(note)
 	if keys.file = cmp.Or(keys.path(), string(before)); keys.file == "" {

@@ -72,7 +72,7 @@ func (l *leader) submitBackup(ctx context.Context, r *api.BackupRequest) (*pb.Jo
 	if job, err := l.findBackup(r); err != nil {
 		return nil, err
 	} else if job != nil {
-		return job, l.checkKept(ctx, job, r)
+		return job, cmp.Or(l.checkMayWrite(job), l.checkKept(ctx, job, r))
 	}
 	if err := l.checkKeysAgree(ctx, r); err != nil {
 		return nil, err
@@ -200,6 +200,9 @@ func (l *leader) controlBackup(ctx context.Context, job *pb.JobRecord, r *api.Co
 		return nil, refusal(fmt.Errorf("job %s is a backup, which finishes all its tables at once", r.Id))
 	}
 	if r.Action == api.ControlJobRequest_ACTION_RESUME {
+		if err := l.checkMayWrite(job); err != nil {
+			return nil, refusal(err)
+		}
 		if err := l.prepareResume(ctx, job); err != nil {
 			return nil, err
 		}

@@ -1,20 +1,15 @@
 package coordinator
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io/fs"
-	"maps"
 	"slices"
-	"strings"
-	"sync"
 	"time"
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/backup"
 	"github.com/longshore-db/longshore/internal/coordinator/backupjob"
 	"github.com/longshore-db/longshore/internal/coordinator/catalog"
@@ -28,12 +23,6 @@ import (
 
 // earlierBytes is about the size of one message with a parent point's entries.
 const earlierBytes = 64 << 10
-
-// keyCheckTimeout is how long a new backup waits for a silent coordinator to name its key.
-const keyCheckTimeout = 2 * time.Second
-
-// key returns the job's key, or nil. Each step first checks that it is the one that the job began with.
-func (r *backupRun) key() *backup.Key { return r.backupKey(r.job.Backup.KeyId == "") }
 
 func (r *backupRun) addition(store objstore.RetryingStore, attempt uint64) repository.Addition {
 	return repository.Addition{Store: store, Key: r.key(), Author: r.author(), Folder: r.job.Backup.Folder, Attempt: attempt}
@@ -229,50 +218,4 @@ type lateRequests struct {
 // expectLate is for a job of which a request got no answer, or that a former leader has run. An attempt takes its hold before it is counted.
 func (r *backupRun) expectLate(b *pb.BackupRecord) {
 	r.late.Store(&lateRequests{b.Folder, b.Attempt + 1})
-}
-
-// checkKeysAgree refuses a backup while another coordinator is known to have another key. Otherwise one that was
-// started without the key would write plain text whenever it leads.
-func (l *leader) checkKeysAgree(ctx context.Context, r *api.BackupRequest) error {
-	if r.Plaintext {
-		return nil
-	}
-	var addresses []string
-	for _, m := range l.quorum.Members(ctx) {
-		addresses = append(addresses, m.Address)
-	}
-	if keys := l.unequalKeys(ctx, addresses, keyCheckTimeout); keys != nil {
-		var each []string
-		for _, name := range slices.Sorted(maps.Keys(keys)) {
-			each = append(each, fmt.Sprintf("the key of %s is %s", name, keys[name]))
-		}
-		return fmt.Errorf("%w: %s; start all coordinators with the same --backup-key", backup.ErrKey, strings.Join(each, ", "))
-	}
-	return nil
-}
-
-// unequalKeys asks coordinators for the ids of their backup keys. If any that answers in time has another key than
-// the leader, it returns those ids and the leader's, by name.
-func (l *leader) unequalKeys(ctx context.Context, addresses []string, timeout time.Duration) map[string]string {
-	ctx, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
-	keys := map[string]string{l.Name: cmp.Or(l.BackupKey.ID(), "missing")}
-	var mu sync.Mutex
-	var asking sync.WaitGroup
-	for _, address := range addresses {
-		if address == l.Advertise {
-			continue
-		}
-		asking.Go(func() {
-			if other, err := l.pool.Identify(ctx, address); err == nil && other.Coordinator && other.BackupKey != l.BackupKey.ID() {
-				mu.Lock()
-				defer mu.Unlock()
-				keys[other.Name] = cmp.Or(other.BackupKey, "missing")
-			}
-		})
-	}
-	if asking.Wait(); len(keys) == 1 {
-		return nil
-	}
-	return keys
 }

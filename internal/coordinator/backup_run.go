@@ -1,9 +1,9 @@
 package coordinator
 
 import (
+	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"maps"
 	"slices"
 	"strings"
@@ -124,10 +124,10 @@ func (r *backupRun) note(change func(*backupjob.Notes)) {
 }
 
 func (r *backupRun) step() error {
-	if err := r.key().Match(r.job.Backup.KeyId); err != nil {
-		return fmt.Errorf("coordinator %s cannot go on with the backup: %w", r.Name, err)
-	}
 	state, b := r.job.State, r.job.Backup
+	if err := cmp.Or(r.checkKey(), r.checkMayWrite(r.job)); err != nil && state == pb.JobRecord_RUNNING {
+		return err
+	}
 	ctx, cancel := context.WithCancel(r.ctx)
 	ctx = objstore.OnUnanswered(ctx, func(name string) {
 		if !strings.HasPrefix(name, "pages/") { // a prune deletes those whenever they arrive

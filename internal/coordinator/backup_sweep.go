@@ -95,6 +95,12 @@ func (r *backupRun) sweepUnnamed(ctx context.Context, store objstore.RetryingSto
 
 // checkUnnamed returns nil only on proof that no root names the job's objects.
 func (r *backupRun) checkUnnamed(ctx context.Context, store objstore.RetryingStore) error {
+	if wrongKey := r.checkKey(); wrongKey != nil {
+		if found, err := finalize.HasRoot(ctx, store); err != nil || !found {
+			return err
+		}
+		return wrongKey // only the job's key can tell whose the root is
+	}
 	stored, err := finalize.Naming(ctx, store, r.key(), backupjob.PageFolder(r.job.Backup))
 	if stored == nil {
 		return err

@@ -149,6 +149,7 @@ func (c *coordinator) leadOnce(writer *keptlog.Writer) {
 	l.tasks.Go(l.watchNetwork)
 	l.tasks.Go(l.watchStorePaths)
 	l.tasks.Go(l.watchJobs)
+	l.tasks.Go(l.noteBackupKey)
 	l.tasks.Go(l.runRounds)
 	l.loop()
 

@@ -101,6 +101,9 @@ func (l *leader) submit(ctx context.Context, r *api.RestoreRequest, submitted ti
 			go l.releaseUnlessOpened(r, found.urls)
 		}
 	}()
+	if err := l.checkHasKey(); err != nil && !r.Plaintext {
+		return nil, err
+	}
 	revocations, damagedLists, err := l.backupRevocations(ctx, r, found.urls)
 	if err != nil {
 		return nil, err

@@ -465,6 +465,8 @@ type Header struct {
 	RepairLimit int64 `protobuf:"varint,40,opt,name=repair_limit,json=repairLimit,proto3" json:"repair_limit,omitempty"`
 	// One for each name. The list only grows at its end.
 	Revocations []*api.Revocation `protobuf:"bytes,510,rep,name=revocations,proto3" json:"revocations,omitempty"`
+	// A leader has had a backup key. It is never cleared.
+	HadBackupKey bool `protobuf:"varint,610,opt,name=had_backup_key,json=hadBackupKey,proto3" json:"had_backup_key,omitempty"`
 	// Identify the commands of forgotten jobs that replaced tables: see catalog/repeats.go.
 	ReplacementMarks []uint64 `protobuf:"fixed64,590,rep,packed,name=replacement_marks,json=replacementMarks,proto3" json:"replacement_marks,omitempty"`
 	// The last entry of each term that the cluster has begun in a repository's history. The one that grew last is at the end.
@@ -671,6 +673,13 @@ func (x *Header) GetRevocations() []*api.Revocation {
 		return x.Revocations
 	}
 	return nil
+}
+
+func (x *Header) GetHadBackupKey() bool {
+	if x != nil {
+		return x.HadBackupKey
+	}
+	return false
 }
 
 func (x *Header) GetReplacementMarks() []uint64 {
@@ -2213,6 +2222,7 @@ type Command struct {
 	//	*Command_Maintain
 	//	*Command_LimitRepair
 	//	*Command_Revoke
+	//	*Command_NoteBackupKey
 	//	*Command_SettleFences
 	//	*Command_Move
 	//	*Command_Lead
@@ -2525,6 +2535,15 @@ func (x *Command) GetRevoke() *RevocationList {
 		}
 	}
 	return nil
+}
+
+func (x *Command) GetNoteBackupKey() bool {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_NoteBackupKey); ok {
+			return x.NoteBackupKey
+		}
+	}
+	return false
 }
 
 func (x *Command) GetSettleFences() *ShardAt {
@@ -2906,6 +2925,10 @@ type Command_Revoke struct {
 	Revoke *RevocationList `protobuf:"bytes,510,opt,name=revoke,proto3,oneof"`
 }
 
+type Command_NoteBackupKey struct {
+	NoteBackupKey bool `protobuf:"varint,610,opt,name=note_backup_key,json=noteBackupKey,proto3,oneof"`
+}
+
 type Command_SettleFences struct {
 	SettleFences *ShardAt `protobuf:"bytes,83,opt,name=settle_fences,json=settleFences,proto3,oneof"`
 }
@@ -3084,6 +3107,8 @@ func (*Command_Maintain) isCommand_Kind() {}
 func (*Command_LimitRepair) isCommand_Kind() {}
 
 func (*Command_Revoke) isCommand_Kind() {}
+
+func (*Command_NoteBackupKey) isCommand_Kind() {}
 
 func (*Command_SettleFences) isCommand_Kind() {}
 
@@ -5278,7 +5303,7 @@ const file_internal_pb_catalog_proto_rawDesc = "" +
 	"\n" +
 	"unreported\x18\v \x01(\v2\x1e.longshore.internal.UnreportedH\x00R\n" +
 	"unreportedB\x06\n" +
-	"\x04kind\"\x87\v\n" +
+	"\x04kind\"\xae\v\n" +
 	"\x06Header\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x19\n" +
 	"\alineage\x18\xb4\x01 \x01(\x06R\alineage\x12/\n" +
@@ -5305,7 +5330,8 @@ const file_internal_pb_catalog_proto_rawDesc = "" +
 	"\fdiscarded_ms\x18\xaa\x01 \x01(\x03R\vdiscardedMs\x12!\n" +
 	"\flast_rebuild\x18\x16 \x01(\x04R\vlastRebuild\x12!\n" +
 	"\frepair_limit\x18( \x01(\x03R\vrepairLimit\x12;\n" +
-	"\vrevocations\x18\xfe\x03 \x03(\v2\x18.longshore.v1.RevocationR\vrevocations\x12,\n" +
+	"\vrevocations\x18\xfe\x03 \x03(\v2\x18.longshore.v1.RevocationR\vrevocations\x12%\n" +
+	"\x0ehad_backup_key\x18\xe2\x04 \x01(\bR\fhadBackupKey\x12,\n" +
 	"\x11replacement_marks\x18\xce\x04 \x03(\x06R\x10replacementMarks\x12B\n" +
 	"\thistories\x18\xd8\x04 \x03(\v2#.longshore.internal.HistoryPositionR\thistories\x12#\n" +
 	"\rremoved_disks\x18F \x03(\x06R\fremovedDisks\x12#\n" +
@@ -5497,7 +5523,7 @@ const file_internal_pb_catalog_proto_rawDesc = "" +
 	"\x04Term\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1a\n" +
 	"\bprevious\x18\x02 \x01(\x04R\bprevious\x12\x14\n" +
-	"\x05first\x18\x03 \x01(\x04R\x05first\"\xd1\x19\n" +
+	"\x05first\x18\x03 \x01(\x04R\x05first\"\xfc\x19\n" +
 	"\aCommand\x12\x16\n" +
 	"\x05found\x18\x01 \x01(\x06H\x00R\x05found\x12<\n" +
 	"\bregister\x18\x02 \x01(\v2\x1e.longshore.internal.NodeRecordH\x00R\bregister\x12H\n" +
@@ -5533,7 +5559,8 @@ const file_internal_pb_catalog_proto_rawDesc = "" +
 	"\radd_locations\x18\x8c\x01 \x01(\v2 .longshore.internal.AddLocationsH\x00R\faddLocations\x12:\n" +
 	"\bmaintain\x18Q \x01(\v2\x1c.longshore.internal.MaintainH\x00R\bmaintain\x12#\n" +
 	"\flimit_repair\x18R \x01(\x03H\x00R\vlimitRepair\x12=\n" +
-	"\x06revoke\x18\xfe\x03 \x01(\v2\".longshore.internal.RevocationListH\x00R\x06revoke\x12B\n" +
+	"\x06revoke\x18\xfe\x03 \x01(\v2\".longshore.internal.RevocationListH\x00R\x06revoke\x12)\n" +
+	"\x0fnote_backup_key\x18\xe2\x04 \x01(\bH\x00R\rnoteBackupKey\x12B\n" +
 	"\rsettle_fences\x18S \x01(\v2\x1b.longshore.internal.ShardAtH\x00R\fsettleFences\x12.\n" +
 	"\x04move\x18\x1e \x01(\v2\x18.longshore.internal.MoveH\x00R\x04move\x12.\n" +
 	"\x04lead\x18\x1f \x01(\v2\x18.longshore.internal.LeadH\x00R\x04lead\x124\n" +
@@ -6007,6 +6034,7 @@ func file_internal_pb_catalog_proto_init() {
 		(*Command_Maintain)(nil),
 		(*Command_LimitRepair)(nil),
 		(*Command_Revoke)(nil),
+		(*Command_NoteBackupKey)(nil),
 		(*Command_SettleFences)(nil),
 		(*Command_Move)(nil),
 		(*Command_Lead)(nil),

@@ -8,6 +8,8 @@ const latest uint32 = 5
 // introduced gives the version that added each command, field or enum value of a log entry, such as
 // "longshore.internal.ShardCommand.batch". It needs no entries for [Oldest] and earlier versions.
 var introduced = map[protoreflect.FullName]uint32{
+	"longshore.internal.Command.note_backup_key": 5,
+
 	"longshore.internal.Command.record_history": 5,
 
 	"longshore.internal.BackupRecord.cut_revision": 5,

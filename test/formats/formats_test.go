@@ -94,7 +94,7 @@ func checkSet(t *testing.T, path string) {
 		pairs["a later key"] = "its value"
 	}
 	for name, held := range want.Backups {
-		c.restore(&api.RestoreRequest{Url: urlOf(name), Id: "again-" + name, Prefix: "again-" + name + "/"})
+		c.restore(&api.RestoreRequest{Url: urlOf(name), Id: "again-" + name, Prefix: "again-" + name + "/", Plaintext: true})
 		for table, pairs := range held {
 			want.Cluster["again-"+name+"/"+table] = pairs
 		}

@@ -38,8 +38,8 @@ func (c *cluster) addJobs(model tables, name string) jobSet {
 		model[prefix+table]["old"] = table
 	}
 
-	c.restore(&api.RestoreRequest{Url: url, Id: name + "-verified", VerifyOnly: true, Mirrors: []string{mirror}})
-	c.hold(&api.RestoreRequest{Url: url, Id: name + "-replaced", Prefix: prefix, Exclude: []string{"c"}, Replace: true, KeepOld: "old/", ReadyCopies: 1})
+	c.restore(&api.RestoreRequest{Url: url, Id: name + "-verified", VerifyOnly: true, Mirrors: []string{mirror}, Plaintext: true})
+	c.hold(&api.RestoreRequest{Url: url, Id: name + "-replaced", Prefix: prefix, Exclude: []string{"c"}, Replace: true, KeepOld: "old/", ReadyCopies: 1, Plaintext: true})
 	c.resume(name+"-replaced", mirror)
 	model[prefix+"a"], model[prefix+"b"] = maps.Clone(source["a"]), maps.Clone(source["b"])
 	drop := &api.ChangeTableRequest{Action: api.ChangeTableRequest_ACTION_DROP, Token: rand.Uint64()}
@@ -53,16 +53,16 @@ func (c *cluster) addJobs(model tables, name string) jobSet {
 
 	standing := name + "-standing"
 	_, err = c.admin.Backup(c.ctx, &api.BackupRequest{
-		Url: urlOf(standing), Id: standing, Repository: true, EveryMs: 1000, Tables: []string{prefix + "*"}, Exclude: []string{prefix + "c"},
+		Url: urlOf(standing), Id: standing, Plaintext: true, Repository: true, EveryMs: 1000, Tables: []string{prefix + "*"}, Exclude: []string{prefix + "c"},
 	})
 	c.must(err)
 	c.until("there are two points", func() bool { return c.job(standing).Points >= 2 })
 	c.control(&api.ControlJobRequest{Id: standing, Action: api.ControlJobRequest_ACTION_PAUSE})
 
-	c.hold(&api.RestoreRequest{Url: url, Id: name + "-cancelled", Prefix: "cancelled/" + prefix})
+	c.hold(&api.RestoreRequest{Url: url, Id: name + "-cancelled", Prefix: "cancelled/" + prefix, Plaintext: true})
 	c.control(&api.ControlJobRequest{Id: name + "-cancelled", Action: api.ControlJobRequest_ACTION_CANCEL})
-	c.hold(&api.RestoreRequest{Url: url, Id: name + "-verifying", VerifyOnly: true})
-	c.hold(&api.RestoreRequest{Url: url, Id: name + "-replacing", Prefix: prefix, Tables: []string{"c"}, Replace: true, KeepOld: "old/"})
+	c.hold(&api.RestoreRequest{Url: url, Id: name + "-verifying", VerifyOnly: true, Plaintext: true})
+	c.hold(&api.RestoreRequest{Url: url, Id: name + "-replacing", Prefix: prefix, Tables: []string{"c"}, Replace: true, KeepOld: "old/", Plaintext: true})
 	return jobSet{Name: name, Replacing: tables{prefix + "c": source["c"]}, Point: tables{prefix + "a": source["a"], prefix + "b": source["b"]}}
 }
 
@@ -101,7 +101,7 @@ func (c *cluster) addLateJob(model tables) tables {
 	rest := numbered(15_000) // which holds up the late replicas
 	c.importTables(lateJob, tables{open: model[open], closed: rest}, 16<<10)
 	_, err := c.admin.Restore(c.ctx, &api.RestoreRequest{
-		Url: urlOf(lateJob), Id: lateJob, First: []string{open}, Source: api.Source_SOURCE_STORE, RateLimit: 20 << 10,
+		Url: urlOf(lateJob), Id: lateJob, Plaintext: true, First: []string{open}, Source: api.Source_SOURCE_STORE, RateLimit: 20 << 10,
 		ShardSize: 24 << 10, Policy: &api.Policy{AllowSmallShards: true},
 	})
 	c.must(err)

@@ -47,7 +47,7 @@ func (c *cluster) addHeldJob() *pausedJob {
 	c.store.SetFaults(emulator.Faults{Match: filepath.ToSlash(last), Stalls: 1, StallFor: time.Hour})
 	c.cutOff.Store(true)
 	_, err = c.admin.Restore(c.ctx, &api.RestoreRequest{
-		Url: urlOf(heldJob), Id: heldJob, GroupBy: "/", Prefer: api.Preference_PREFERENCE_RESTORE,
+		Url: urlOf(heldJob), Id: heldJob, Plaintext: true, GroupBy: "/", Prefer: api.Preference_PREFERENCE_RESTORE,
 		ShardSize: 8 << 10, Policy: &api.Policy{AllowSmallShards: true},
 	})
 	c.must(err)

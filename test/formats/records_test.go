@@ -52,7 +52,7 @@ func (c *cluster) addRecords(r *records, id string) {
 	}
 	r.Paused[id] = job
 	c.importTables(id, tenants, 4<<10)
-	c.hold(&api.RestoreRequest{Url: urlOf(id), Id: id, Prefix: id + "-", GroupBy: "/", First: []string{"b/*"}, Prefer: api.Preference_PREFERENCE_RESTORE})
+	c.hold(&api.RestoreRequest{Url: urlOf(id), Id: id, Prefix: id + "-", GroupBy: "/", First: []string{"b/*"}, Prefer: api.Preference_PREFERENCE_RESTORE, Plaintext: true})
 	c.control(&api.ControlJobRequest{Id: id, Action: api.ControlJobRequest_ACTION_FIRST, First: []string{"c/*"}})
 }
 

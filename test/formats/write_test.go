@@ -94,7 +94,7 @@ func (c *cluster) fill(full bool) contents {
 		c.forceRecovery()
 	}
 	c.start()
-	c.restore(&api.RestoreRequest{Url: urlOf("small"), Id: "small"})
+	c.restore(&api.RestoreRequest{Url: urlOf("small"), Id: "small", Plaintext: true})
 	c.change(now, api.ChangeTableRequest_ACTION_CREATE, "créée", "")
 	c.change(now, api.ChangeTableRequest_ACTION_RENAME, "créée", "created")
 	edit(flushedValue, 3)
@@ -107,7 +107,7 @@ func (c *cluster) fill(full bool) contents {
 	// And this in their logs.
 	c.stop()
 	c.start()
-	c.restore(&api.RestoreRequest{Url: urlOf("large"), Id: "logged", Prefix: "logged/"})
+	c.restore(&api.RestoreRequest{Url: urlOf("large"), Id: "logged", Prefix: "logged/", Plaintext: true})
 	now["logged/attached"] = maps.Clone(large["attached"])
 	c.change(now, api.ChangeTableRequest_ACTION_DROP, "dropped", "")
 	c.change(now, api.ChangeTableRequest_ACTION_CREATE, "never written", "")
@@ -115,8 +115,8 @@ func (c *cluster) fill(full bool) contents {
 		want.JobSets = append(want.JobSets, c.addJobs(now, "late"))
 	}
 	c.addRecords(want.Records, "uncheckpointed")
-	c.backUp(&api.BackupRequest{Url: urlOf("live"), Id: "live", Tables: slices.Sorted(maps.Keys(now))})
-	c.backUp(&api.BackupRequest{Url: urlOf(partialBackup), Id: partialBackup, AllowPartial: true})
+	c.backUp(&api.BackupRequest{Url: urlOf("live"), Id: "live", Tables: slices.Sorted(maps.Keys(now)), Plaintext: true})
+	c.backUp(&api.BackupRequest{Url: urlOf(partialBackup), Id: partialBackup, AllowPartial: true, Plaintext: true})
 	want.Backups["live"], want.Backups[partialBackup] = clone(now), clone(now)
 	edit(loggedValue, 1) // deletes a key that was written before the restart
 	now["created"]["in pieces"] = strings.Repeat("a large log entry is stored in pieces. ", 10_000)

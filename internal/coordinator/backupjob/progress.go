@@ -32,7 +32,7 @@ type Notes struct {
 func Progress(job *pb.JobRecord, notes Notes, now time.Time) *api.Job {
 	b, end := job.Backup, cmp.Or(job.EndedMs, now.UnixMilli())
 	p := &api.Job{
-		Id: job.Id, Kind: "backup", State: strings.ToLower(job.State.String()), Url: b.Request.Url, Phase: "done",
+		Id: job.Id, Kind: "backup", State: strings.ToLower(job.State.String()), Url: b.Request.Url, KeyId: b.KeyId, Phase: "done",
 		Tables: job.Tables, TablesLeftOut: b.NotRestored, Shards: job.Shards, Bytes: job.Bytes, Files: job.Files, RateLimit: job.RateLimit,
 		Seconds: pb.Seconds(job.SubmittedMs, end), StartedUnixMs: job.SubmittedMs, AsOfUnixMs: job.PlannedMs,
 		Traffic:      proto.CloneOf(cmp.Or(job.Outcome.GetTraffic(), notes.Traffic)),

@@ -38,7 +38,7 @@ var nodeChecks = []check{{
 	find:  eachCoordinator(func(c *api.Node) (string, bool) { return strings.CutPrefix(c.Note, DiskNotePrefix) }),
 }, {
 	kind:  "coordinator_key",
-	title: "Coordinators whose backup keys differ",
+	title: "Coordinators whose backup keys differ or are missing",
 	next:  "Start them all with the same --backup-key. Until then new backups are refused, and a change of leader can pause jobs.",
 	find:  eachCoordinatorKey,
 }, {

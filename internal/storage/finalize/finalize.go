@@ -187,6 +187,15 @@ func Naming(ctx context.Context, src backup.Source, key *backup.Key, folder stri
 	return b, nil
 }
 
+// HasRoot reports whether there may be a root, under whichever key. It reports false only on proof that there is none.
+func HasRoot(ctx context.Context, src backup.Source) (bool, error) {
+	_, err := open(ctx, src, nil)
+	if absent(err) {
+		return false, nil
+	}
+	return true, err
+}
+
 // Checked returns a store through which a [backup.Writer] sends its root by way of [Root].
 func Checked(store Store, folder string) backup.Store { return checked{store, folder} }
 

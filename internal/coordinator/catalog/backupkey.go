@@ -1,0 +1,37 @@
+package catalog
+
+import "slices"
+
+// backupKeyVersion is the cluster version from which the catalog notes that the cluster has had a backup key.
+const backupKeyVersion = 5
+
+// HadBackupKey reports whether the cluster has ever had a backup key. Before [backupKeyVersion], only its jobs show that.
+func (c *Catalog) HadBackupKey() bool {
+	if c.header.HadBackupKey {
+		return true
+	}
+	for _, job := range c.jobs {
+		if job.Backup.GetKeyId() != "" {
+			return true
+		}
+	}
+	return false
+}
+
+// NotedBackupKey reports whether the catalog has noted that for good.
+func (c *Catalog) NotedBackupKey() bool { return c.header.HadBackupKey }
+
+// MustNoteBackupKey reports whether a leader that has a key or not should propose to note that the cluster has had one.
+func (c *Catalog) MustNoteBackupKey(hasKey bool) bool {
+	return !c.header.HadBackupKey && c.header.Version >= backupKeyVersion && (hasKey || c.HadBackupKey())
+}
+
+// ExpectsBackupKey reports whether the cluster has had a key, and its latest backup did not ask for plain text.
+func (c *Catalog) ExpectsBackupKey() bool {
+	for _, job := range slices.Backward(c.Jobs()) {
+		if job.Backup != nil {
+			return !job.Backup.Request.Plaintext && c.HadBackupKey()
+		}
+	}
+	return c.HadBackupKey()
+}
