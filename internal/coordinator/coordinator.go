@@ -81,6 +81,7 @@ func serve(ctx context.Context, config process.Config) (err error) {
 	server := rpc.NewServer(config.Folder, config.Log)
 	c.server = server
 	server.Introduce(rpc.Member{Name: config.Name, Address: config.Advertise, Coordinator: true, BackupKey: config.BackupKey.ID()}, c.pool)
+	server.SetURLCheck(normalizeURL)
 	revocations := process.NewRevocations(server, c.pool)
 	c.shutOut, c.revoked = revocations.Add, server.Revoked
 	state := keptlog.NewState(c)

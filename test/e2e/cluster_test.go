@@ -22,6 +22,7 @@ type (
 		ID         string  `json:"id"`
 		State      string  `json:"state"`
 		Reason     string  `json:"reason"`
+		Phase      string  `json:"phase"`
 		Tables     int     `json:"tables"`
 		TablesDone int     `json:"tables_done"`
 		Bytes      int64   `json:"bytes"`

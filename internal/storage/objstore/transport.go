@@ -9,6 +9,7 @@ import (
 	"net"
 	"net/http"
 	"net/url"
+	"regexp"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -135,8 +136,16 @@ func (t *transport) Do(req *http.Request) (*http.Response, error) {
 	if op, ok := errors.AsType[*net.OpError](err); ok && op.Op == "proxyconnect" {
 		return nil, fmt.Errorf("the proxy at %s does not answer (%w): %s", t.proxyFor(req), op.Err, checkProxy)
 	}
-	return nil, fmt.Errorf("the store at %s does not answer (%w): check that it is running and reachable", req.URL.Host, err)
+	return nil, fmt.Errorf("the store at %s does not answer (%w): check that it is running and reachable", req.URL.Host, withoutQueries{err})
 }
+
+// withoutQueries is an error of net/http, less any queries. It quotes a malformed answer, which may echo the request's signature.
+type withoutQueries struct{ error }
+
+var queryPattern = regexp.MustCompile(`\?[^\s"]+`)
+
+func (e withoutQueries) Error() string { return queryPattern.ReplaceAllString(e.error.Error(), "") }
+func (e withoutQueries) Unwrap() error { return e.error }
 
 // proxyFor returns the host of the proxy that req goes through, or "".
 func (t *transport) proxyFor(req *http.Request) string {

@@ -33,10 +33,15 @@ var (
 	// escapesPattern takes in all the bytes of a character.
 	escapesPattern = regexp.MustCompile(`(%[0-9A-Fa-f]{2})+`)
 	regionPattern  = regexp.MustCompile(`^[A-Za-z0-9_-]+$`)
+	// strayURLPattern matches a URL that has lost or gained characters at its start, and so would pass for a folder's name.
+	strayURLPattern = regexp.MustCompile(`(?i)://|https?:/`)
+	// signaturePattern matches the secret parameters of the clouds' signed URLs, even if those have been escaped into a path.
+	signaturePattern = regexp.MustCompile(`(?i)([?&]|%3F|%26)(sig|signature|x-(amz|goog)-(signature|credential|security-token))(=|%3D)`)
 
 	// A refused URL may hold a secret anywhere, so these errors never quote it.
 	errURLForm      = errors.New("the backup URL is not valid: use s3://bucket/prefix, gs://bucket/prefix, azblob://container/prefix, file:///path or a plain path")
 	errURLSecret    = errors.New("the backup URL holds credentials: remove them, and give them to each process through the cloud's standard settings")
+	errURLStray     = errors.New("the backup's path looks like a mistyped URL: begin a URL with exactly s3://, gs://, azblob:// or file://; for a folder of this name, put ./ in front")
 	errURLOption    = errors.New("the backup URL has an unknown or repeated option: write a ? that is part of a name as %3F")
 	errURLHash      = errors.New("the backup URL has a #: write it as %23")
 	errURLPercent   = errors.New("the backup URL has a % that starts no escape: write it as %25")
@@ -118,10 +123,16 @@ func parseLocation(raw string) (location, error) {
 	if raw == "" {
 		return location{}, errURLForm
 	}
+	if signaturePattern.MatchString(raw) {
+		return location{}, errURLSecret
+	}
 	if !schemePattern.MatchString(raw) {
 		// A URL may have lost a slash, as when paths are joined, or gained a space.
 		if name, _, ok := strings.Cut(strings.ToLower(strings.TrimSpace(raw)), ":"); ok && (name == "file" || isCloud(name+"://")) {
 			return location{}, fmt.Errorf("the backup URL must begin with exactly %s://; for a folder of this name, put ./ in front", name)
+		}
+		if strayURLPattern.MatchString(raw) && !strings.HasPrefix(raw, "./") && !filepath.IsAbs(raw) {
+			return location{}, errURLStray
 		}
 		return directory(raw)
 	}

@@ -33,7 +33,7 @@ func (s *Server) admitRequest(ctx context.Context, right access.Right, method st
 		return err
 	}
 	if access.IsAction(right, request) {
-		s.logAction(ctx, method, describeRequest(request))
+		s.logAction(ctx, method, s.describeRequest(request))
 	}
 	return checkRequest(method, request)
 }

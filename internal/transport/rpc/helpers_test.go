@@ -14,11 +14,16 @@ import (
 // serve starts a server on loopback and returns it and its address.
 func serve(t *testing.T, folder *trust.Folder, register func(*rpc.Server)) (*rpc.Server, string) {
 	t.Helper()
+	return serveLogging(t, folder, slog.New(slog.DiscardHandler), register)
+}
+
+func serveLogging(t *testing.T, folder *trust.Folder, log *slog.Logger, register func(*rpc.Server)) (*rpc.Server, string) {
+	t.Helper()
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
 	}
-	server := rpc.NewServer(folder, slog.New(slog.DiscardHandler))
+	server := rpc.NewServer(folder, log)
 	register(server)
 	done := make(chan error, 1)
 	go func() { done <- server.Serve(listener) }()

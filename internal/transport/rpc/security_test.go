@@ -5,7 +5,10 @@ import (
 	"context"
 	"crypto/tls"
 	"io"
+	"log/slog"
 	"net/http"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -208,5 +211,21 @@ func TestMessageLimitReflectionAndMetrics(t *testing.T) {
 	_, metrics := get(t, newPool(t, folders.Operator, nil).HTTP(), "https://"+addr+"/metrics")
 	if want := `longshore_rpc_calls_total{code="OK",method="/longshore.v1.KV/GetMany"} 1`; !strings.Contains(metrics, want) {
 		t.Errorf("the metrics lack %s", want)
+	}
+}
+
+func TestActionsAreLoggedAtAnyLevel(t *testing.T) {
+	folders := trusttest.Folders(t)
+	log, err := os.Create(filepath.Join(t.TempDir(), "log"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer log.Close()
+	quiet := slog.New(slog.NewJSONHandler(log, &slog.HandlerOptions{Level: slog.LevelError}))
+	_, address := serveLogging(t, folders.Node, quiet, func(s *rpc.Server) { api.RegisterAdminServer(s, api.UnimplementedAdminServer{}) })
+	_, refused := api.NewAdminClient(newPool(t, folders.Operator, nil).Conn(address)).Revoke(t.Context(), &api.RevokeRequest{Name: "billing"})
+	text, err := os.ReadFile(log.Name())
+	if !bytes.Contains(text, []byte("billing")) || !bytes.Contains(text, []byte("operator action answered")) {
+		t.Errorf("after a call that ended with %v, the log is %q, %v", refused, text, err)
 	}
 }

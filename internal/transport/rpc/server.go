@@ -85,6 +85,8 @@ type Server struct {
 	// Each role has a budget for its other calls, so that clients cannot crowd out operators.
 	besidesKV map[trust.Role]*budget
 
+	normalizeURL func(string) (string, error) // nil until SetURLCheck
+
 	cluster atomic.Uint64 // zero until SetCluster
 	members sync.Map      // the cluster of each open *accepted that has stated one
 

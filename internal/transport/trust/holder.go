@@ -71,6 +71,20 @@ func (h Holder) Check() error {
 	return CheckName(h.Name)
 }
 
+// plainScope matches a pattern whose only wildcard is the star, and that has no bare comma. A backslash must make a special character plain.
+var plainScope = regexp.MustCompile(`^(\\[*?[\],\\]|[^?[,\\])*$`)
+
+// checkNewScope refuses a pattern that may cover other names than it seems to. Earlier releases issued such, and they can be renewed.
+func (h Holder) checkNewScope() error {
+	for _, pattern := range h.Tables {
+		if !plainScope.MatchString(pattern) {
+			return fmt.Errorf(`the table pattern %q may not mean what it seems to: * is the only wildcard of a scope; `+
+				`repeat --tables for several patterns, and put \ before a ?, [, comma or \ that is part of a name`, pattern)
+		}
+	}
+	return nil
+}
+
 // Describe returns a phrase such as `read-only client credentials "billing" for the tables ["billing/*"]`.
 func (h Holder) Describe() string {
 	text := string(h.Role) + " credentials"

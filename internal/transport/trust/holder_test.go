@@ -12,7 +12,7 @@ import (
 func TestLimitsSurviveTheCertificateAndItsRenewal(t *testing.T) {
 	authority := filepath.Join(t.TempDir(), "authority")
 	must(t, Init(authority, []string{"127.0.0.1:1"}))
-	h, dir := Holder{Name: "a@b", Role: Client, Tables: []string{"a&read-only=1,#% é/*", "b"}}, t.TempDir()
+	h, dir := Holder{Name: "a@b", Role: Client, Tables: []string{`a&read-only=1\,#% é/*`, "b"}}, t.TempDir()
 	must(t, IssueTo(authority, h, time.Minute, dir))
 	must(t, IssueTo(authority, h, time.Hour, dir))
 	for _, other := range []Holder{{Role: Client}, {Name: h.Name, Role: Client}, {Name: "other", Role: Client, Tables: h.Tables}} {
@@ -52,4 +52,23 @@ func TestBadHoldersAreRefused(t *testing.T) {
 			t.Errorf("%s pass", h.Describe())
 		}
 	}
+}
+
+func TestANewScopeIsNoWiderThanItLooksAndAnOldOneIsRenewed(t *testing.T) {
+	dir := newAuthority(t)
+	for pattern, want := range map[string]bool{
+		`t[1]`: false, `a/*,b/*`: false, `why?`: false, `a\b`: false, `a\\[1]`: false,
+		`t\[1\]`: true, `a/*`: true, `a\,b\?\*\\`: true,
+	} {
+		if err := IssueTo(dir, Holder{Role: Client, Tables: []string{pattern}}, DefaultLifetime, t.TempDir()); (err == nil) != want {
+			t.Errorf("%s: %v", pattern, err)
+		}
+	}
+	authority, err := loadAuthority(dir)
+	must(t, err)
+	cfg, err := readConfig(dir)
+	must(t, err)
+	old, folder := Holder{Role: Client, Name: "old", Tables: []string{"t[0-9]"}}, t.TempDir()
+	must(t, writeFolder(folder, &authority, old, DefaultLifetime, cfg))
+	must(t, IssueTo(dir, old, DefaultLifetime, folder))
 }

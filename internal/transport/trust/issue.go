@@ -158,7 +158,7 @@ func holderFor(dir string, h Holder) (Holder, error) {
 		if h.Name == "" && h.Role != Node {
 			h.Name = randomName(h.Role)
 		}
-		return h, nil
+		return h, h.checkNewScope()
 	case had.Role != h.Role:
 		return h, fmt.Errorf("%s holds %s credentials, and renewing keeps the role; pass --role %[2]s, or choose another folder", dir, had.Role)
 	case !sameName || *had.limits() != *h.limits():
