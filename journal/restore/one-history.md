@@ -20,6 +20,7 @@ The options below were reasoned through against those nine cases. Only the chose
 | Which point is newest? | The last to be stored: a slow `--full` point would pass the standing backup's later data | The entry says. A backup waits until its clock is past that point, so ids keep the order of the data |
 | Does a restore give ownership? | Of any point: a rehearsal would stop production's backups. To any cluster: a returning one's paused job would silently take the repository back | Only of the newest point, and only to a cluster that has never owned it |
 | What about the losing points of `copy --take-over`? | Deleting them: a mistaken flag would lose data. Refusing until they are deleted by hand: there may be thousands | They are set aside, and expire once they are older than all the others |
+| When does a copy store the history? | After the points: those of an interrupted copy would be in no history | First, with the last point that it will bring. Until that is there, a default restore is refused, since the copy may have got no further than last month |
 | What about earlier releases? | Ignoring roots without an entry: after a copy by an older program, restores would take stale points | The marker's version shuts them out. Where it cannot be replaced, such a root gets a default restore refused |
 
 Deleting entries frees their numbers, so a paused writer's conditional write can succeed wrongly. Every writer therefore reads the history again before it goes on.

@@ -47,3 +47,14 @@ func TestAnEmptyClusterWithOtherPatternsAddsNoPoint(t *testing.T) {
 	h.run("table", "create", "heartbeat")
 	h.fail("backup", "--repo", h.repo.url, "--exclude", "scratch/*").says("another cluster")
 }
+
+func TestAPartialPointIsRestoredOnlyByItsID(t *testing.T) {
+	h := newHistory(newOperator(t), 1, 3)
+	h.run("backup", "--repo", h.repo.url)
+	h.run("table", "drop", "large", "--yes")
+	h.run("restore", h.repo.url, "--tables", "large", "--rate-limit", "1kB/s", "--detach")
+	h.run("backup", "--repo", h.repo.url, "--allow-partial")
+	h.fail("restore", h.repo.url, "--prefix", "x/").says("lacks the tables", "large", "partial")
+	h.run("restore", h.repo.url, "--prefix", "x/", "--tables", "small", "--dry-run")
+	h.run("restore", h.repo.url, "--prefix", "x/", "--point", h.list()[1].ID, "--dry-run")
+}

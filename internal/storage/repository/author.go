@@ -144,7 +144,7 @@ func (a Addition) checkClaim(ctx context.Context, s *State) error {
 		return a.replaced(s)
 	case newest == "" && s.Newest == "":
 		return nil
-	case newest == "":
+	case newest == "" || newest < s.Copied:
 		return notOwner("its history is another cluster's, and its point %s is not there yet, or has been deleted", s.Newest)
 	case !a.Author.Ledger.Restored(newest):
 		return notOwner("its newest point, %s, is from another cluster, and this one has not restored all that cluster's tables from it", newest)

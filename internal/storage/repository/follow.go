@@ -31,7 +31,10 @@ func follow(from, to *State, takeOver bool) (*history, error) {
 	aside := slices.DeleteFunc(slices.Clone(to.listed), func(id string) bool {
 		return has(wanted, id) || id <= foreignAfter && !to.SetAside(id) && !has(from.Aside, id)
 	})
-	return &history{Terms: from.Terms, Newest: from.Newest, Highest: max(from.Highest, from.Newest), Aside: aside}, nil
+	return &history{
+		Terms: from.Terms, Newest: from.Newest, Highest: max(from.Highest, from.Newest),
+		Copied: max(from.Copied, last(wanted)), Aside: aside,
+	}, nil
 }
 
 // Describe says where the history ends, as the predicate of a sentence.

@@ -40,6 +40,8 @@ type history struct {
 	Newest string `json:"newest,omitempty"`
 	// Highest is the greatest id ever admitted. It is above Newest only if points have been given up, such as those of a clock that was ahead.
 	Highest string `json:"highest,omitempty"`
+	// Copied is set in an entry that a copy has stored. It is the last point that the copy is to bring.
+	Copied string `json:"copied,omitempty"`
 	// Aside has, in order, points in this store that are not part of the history. Copies do not pass them on.
 	Aside []string `json:"aside,omitempty"`
 }

@@ -81,6 +81,12 @@ func copyOf(t *testing.T, from store) store {
 	return to
 }
 
+// dyingAfter returns the view of s of a process that is killed after so many requests.
+func dyingAfter(s store, life int64) store {
+	var requests atomic.Int64
+	return s.with(func(_, _ string) error { return map[bool]error{true: errKilled}[requests.Add(1) > life] })
+}
+
 func checkDiverged(t *testing.T, a, b store) {
 	t.Helper()
 	for _, err := range []error{second(repository.Copy(t.Context(), a, b, nil)), second(repository.Copy(t.Context(), b, a, nil))} {
@@ -208,8 +214,7 @@ func TestAClusterThatDiesAtAnyRequestBlocksNobody(t *testing.T) {
 		for life, err := int64(0), errKilled; err != nil; life++ {
 			s, c := newStore(), newCluster(t, "old")
 			c.add(s)
-			var requests atomic.Int64
-			_, err = c.addPoint(s.with(func(_, _ string) error { return map[bool]error{true: errKilled}[requests.Add(1) > life] }), false)
+			_, err = c.addPoint(dyingAfter(s, life), false)
 			if c = c.copyDisks(); replaced {
 				c = newCluster(t, "next")
 				c.restore(s)
@@ -267,6 +272,22 @@ func TestNoPointOfALosingHistoryReplacesASharedOne(t *testing.T) {
 		if b := must(repository.Choose(t.Context(), main, nil, repository.Choice{AsOf: repository.TimeOf(stale)})); b.Point.ID != shared {
 			t.Errorf("with misdated %v, the point before the take-over is %s, not %s", misdated, b.Point.ID, shared)
 		}
+	}
+}
+
+func TestACopyThatDiesAtAnyRequestGivesNoOlderPoint(t *testing.T) {
+	from, ids := filled(t, nil, 3)
+	for life, err := int64(0), errKilled; err != nil; life++ {
+		to, next := newStore(), newCluster(t, "next")
+		_, err = repository.Copy(t.Context(), from, dyingAfter(to, life), nil)
+		if b, err := repository.Choose(t.Context(), to, nil, repository.Choice{}); err == nil && b.Point.ID != ids[2] {
+			t.Fatalf("after %d requests, the copy gives an older point", life)
+		}
+		if next.restored = ids[:2]; len(entries(to)) > 0 {
+			next.isRefused(to)
+		}
+		must(repository.Copy(t.Context(), from, to, nil))
+		checkNewest(t, to, ids[2])
 	}
 }
 

@@ -192,7 +192,7 @@ func TestACopyDoesNotCountOnWhatAPruneIsDeleting(t *testing.T) {
 			t.Error("the prune succeeded")
 		}
 	}), nil))
-	if !isExactCopy(from, to) {
+	if !isExactCopy(t, from, to) {
 		t.Error("the copy differs from the original")
 	}
 }
@@ -206,7 +206,7 @@ func TestACopyStoresOnlyWhatIsLackingAndSound(t *testing.T) {
 		must(repository.Copy(t.Context(), from, to, key))
 		name := slices.Min(slices.Collect(maps.Keys(to.memory.Objects())))
 		to.memory.Remove(name)
-		if again := must(repository.Copy(t.Context(), from, to, key)); again.Objects != 1 || !isExactCopy(from, to) {
+		if again := must(repository.Copy(t.Context(), from, to, key)); again.Objects != 1 || !isExactCopy(t, from, to) {
 			t.Errorf("the second copy stored %+v", again)
 		}
 		from.memory.Objects()[name][5]++

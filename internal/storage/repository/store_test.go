@@ -161,17 +161,17 @@ func entries(s store) []string {
 	return slices.DeleteFunc(slices.Sorted(maps.Keys(s.memory.Objects())), func(name string) bool { return !strings.HasPrefix(name, "history/") })
 }
 
-// isExactCopy compares all the objects. Of the history, which each store numbers by itself, it compares the last entry.
-func isExactCopy(from, to store) bool {
+// isExactCopy compares the histories, of which each store has its own entries, and all other objects.
+func isExactCopy(t *testing.T, from, to store) bool {
 	contents := func(s store) map[string][]byte {
 		objects := s.memory.Objects()
 		for _, name := range entries(s) {
-			objects["history"] = objects[name]
 			delete(objects, name)
 		}
 		return objects
 	}
-	return maps.EqualFunc(contents(from), contents(to), slices.Equal)
+	a, b := must(repository.ReadState(t.Context(), from)), must(repository.ReadState(t.Context(), to))
+	return a.Continues(b) && b.Continues(a) && maps.EqualFunc(contents(from), contents(to), slices.Equal)
 }
 
 // checkTidy fails the test if the repository has an object that no point needs.
