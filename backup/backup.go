@@ -94,6 +94,8 @@ type File struct {
 	Offset  int64    // of the data file, if Name is a bundle
 	Hashes  *Extent  // the data file's hash list, if it has one
 	Changes *Changes // if set, the bounds cover the changed keys too, and the totals are those of the result
+	// PairsSHA256 is the digest of the entry's pairs, after any changes. It is zero in the points of the fourth release.
+	PairsSHA256 [32]byte
 }
 
 // CheckTableName reports why name cannot name a table.

@@ -79,6 +79,7 @@ func (f *File) Base() File {
 	base := *f
 	if c := f.Changes; c != nil {
 		base.FirstKey, base.LastKey, base.Totals, base.Changes = c.BaseFirstKey, c.BaseLastKey, c.BaseTotals, nil
+		base.PairsSHA256 = [32]byte{}
 	}
 	return base
 }
@@ -86,7 +87,9 @@ func (f *File) Base() File {
 var errOnlyInPoints = errors.New("only a recovery point may have bundles and lists")
 
 // needsPoint reports whether the entry uses anything that only a recovery point may.
-func (f *File) needsPoint() bool { return IsBundle(f.Name) || f.Hashes != nil || f.Changes != nil }
+func (f *File) needsPoint() bool {
+	return IsBundle(f.Name) || f.Hashes != nil || f.Changes != nil || f.HasDigest()
+}
 
 // check refuses an entry that no real file could have.
 func (f *File) check() error {

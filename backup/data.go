@@ -125,10 +125,20 @@ func (r DataReader) ReadObject(ctx context.Context, extents []Extent) ([]byte, e
 	return data, nil
 }
 
-// checkFile is ReadFile, and also compares the file's hash list with its totals.
+// checkFile is ReadFile, and also checks what only the next recovery point reads: the digest of the pairs, and the hash list.
 func (r DataReader) checkFile(ctx context.Context, f File) error {
-	if err := r.ReadFile(ctx, f, nil); err != nil || f.Hashes == nil {
+	var pairs Digester
+	var each func(key, value []byte)
+	if f.HasDigest() {
+		each = pairs.Add
+	}
+	switch err := r.ReadFile(ctx, f, each); {
+	case err != nil:
 		return err
+	case pairs.Sum() != f.PairsSHA256:
+		return damaged(f.Name, errors.New("its pairs do not have the SHA-256 that the manifest gives them"))
+	case f.Hashes == nil:
+		return nil
 	}
 	lists, err := r.ReadLists(ctx, *f.Hashes)
 	if err != nil {
@@ -138,7 +148,7 @@ func (r DataReader) checkFile(ctx context.Context, f File) error {
 	for record := hashes.Next(); record != nil; record = hashes.Next() {
 		left.Keys, left.Checksum = left.Keys-1, left.Checksum-record.Hash()
 	}
-	if left.Keys != 0 || left.Checksum != 0 {
+	if left.Keys != 0 || left.Checksum != 0 && !f.HasDigest() {
 		return damaged(f.Hashes.Name, fmt.Errorf("its hashes do not add up to the checksum of %s", f.Name))
 	}
 	return nil

@@ -33,6 +33,7 @@ type fileLine struct {
 	Offset   int64        `json:"offset,omitzero"`
 	Hashes   *extentLine  `json:"hashes,omitzero"`
 	Changes  *changesLine `json:"changes,omitzero"`
+	Pairs    hexDigest    `json:"pairs_sha256,omitzero"`
 }
 
 func (t *Table) line() any {
@@ -40,7 +41,7 @@ func (t *Table) line() any {
 }
 
 func (f *File) line() any {
-	return &fileLine{f.Name, f.Size, f.SHA256, f.FirstKey, f.LastKey, f.Keys, f.Bytes, hexChecksum(f.Checksum), f.Offset, f.Hashes.line(), f.Changes.line()}
+	return &fileLine{f.Name, f.Size, f.SHA256, f.FirstKey, f.LastKey, f.Keys, f.Bytes, hexChecksum(f.Checksum), f.Offset, f.Hashes.line(), f.Changes.line(), f.PairsSHA256}
 }
 
 func parseTable(line []byte, t *Table) error {
@@ -57,7 +58,7 @@ func parseFile(line []byte, f *File) error {
 	if err := json.Unmarshal(line, &l, json.RejectUnknownMembers(true)); err != nil {
 		return err
 	}
-	*f = File{l.Name, l.Size, l.SHA256, l.FirstKey, l.LastKey, Totals{l.Keys, l.Bytes, uint64(l.Checksum)}, l.Offset, l.Hashes.extent(), l.Changes.changes()}
+	*f = File{l.Name, l.Size, l.SHA256, l.FirstKey, l.LastKey, Totals{l.Keys, l.Bytes, uint64(l.Checksum)}, l.Offset, l.Hashes.extent(), l.Changes.changes(), l.Pairs}
 	return f.check()
 }
 

@@ -17,7 +17,7 @@ const MaxListBytes = 32 << 20
 
 // A List holds records in ascending key order, each a put or a deletion. The zero value is empty.
 //
-// A change list says how a data file's pairs have changed. A hash list has each pair's [PairHash] in place of its
+// A change list says how a data file's pairs have changed. A hash list has each pair's [SaltedHash] or [PairHash] in place of its
 // value, so that changes can be found without reading the file.
 type List struct {
 	keys, values []byte

@@ -73,8 +73,8 @@ func appendHead(b, key, value []byte) []byte {
 // A Summer adds up a run of pairs in ascending key order, faster than [Totals.AddPair] does.
 type Summer struct {
 	Totals
-	// Hashes, if set, gets each pair's record of a hash list.
-	Hashes *List
+	// Each, if set, gets each pair that is counted.
+	Each func(key, value []byte)
 
 	buffer  []byte // begins with the last pair's head
 	keySize int
@@ -94,8 +94,8 @@ func (s *Summer) AddNext(key, value []byte) bool {
 		s.buffer = append(s.buffer, value...)
 		hash = xxh3.Hash(s.buffer)
 	}
-	if s.Add(Totals{1, uint64(len(key) + len(value)), hash}); s.Hashes != nil {
-		s.Hashes.PutHash(key, hash)
+	if s.Add(Totals{1, uint64(len(key) + len(value)), hash}); s.Each != nil {
+		s.Each(key, value)
 	}
 	return true
 }

@@ -23,6 +23,9 @@ import (
 // stalled is how long a job may store nothing, while nodes report trouble, before it shows as paused.
 const stalled = time.Second
 
+// digestsVersion is the cluster version from which recovery points' file entries have the digests of their pairs.
+const digestsVersion = 5
+
 // copying is the work on one cut. Only the run's own goroutine uses it.
 type copying struct {
 	held    []*backupjob.Held
@@ -199,7 +202,7 @@ func (r *backupRun) call(ctx context.Context, call *copyCall, news chan<- copyNe
 	b := r.job.Backup
 	order := &pb.CopyOrder{
 		Cut: b.Cut, Piece: call.Piece, Url: b.Request.Url, Id: backupjob.WriterID(b), FileSize: call.fileSize, Existing: backupjob.MountProof(b),
-		Point: b.Request.Repository, Key: r.key().ObjectKey(),
+		Point: b.Request.Repository, Key: r.key().ObjectKey(), Digests: b.Request.Repository && r.versions.InUse() >= digestsVersion,
 	}
 	if r.work.changes != nil && r.standing.next.onlyWritten[call.Piece] {
 		order.Since = r.standing.next.since[call.Node].GetPosition()

@@ -1513,7 +1513,9 @@ type CopyOrder struct {
 	// As in ManifestPart.
 	Key []byte `protobuf:"bytes,491,opt,name=key,proto3" json:"key,omitempty"`
 	// If set, the earlier entries differ from the piece only by the writes that the node has applied since.
-	Since         *WritePosition `protobuf:"bytes,492,opt,name=since,proto3" json:"since,omitempty"`
+	Since *WritePosition `protobuf:"bytes,492,opt,name=since,proto3" json:"since,omitempty"`
+	// For increment.Writer.Digests.
+	Digests       bool `protobuf:"varint,610,opt,name=digests,proto3" json:"digests,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1609,6 +1611,13 @@ func (x *CopyOrder) GetSince() *WritePosition {
 		return x.Since
 	}
 	return nil
+}
+
+func (x *CopyOrder) GetDigests() bool {
+	if x != nil {
+		return x.Digests
+	}
+	return false
 }
 
 // CopyResponse tells of progress a few times a second, and then of the result.
@@ -1763,9 +1772,11 @@ func (x *CopiedTable) GetFiles() []*CopiedFile {
 }
 
 type CopiedFile struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	File          *File                  `protobuf:"bytes,1,opt,name=file,proto3" json:"file,omitempty"`
-	Totals        *Totals                `protobuf:"bytes,2,opt,name=totals,proto3" json:"totals,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	File   *File                  `protobuf:"bytes,1,opt,name=file,proto3" json:"file,omitempty"`
+	Totals *Totals                `protobuf:"bytes,2,opt,name=totals,proto3" json:"totals,omitempty"`
+	// Empty unless the entry has one.
+	PairsSha256   []byte `protobuf:"bytes,610,opt,name=pairs_sha256,json=pairsSha256,proto3" json:"pairs_sha256,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1810,6 +1821,13 @@ func (x *CopiedFile) GetFile() *File {
 func (x *CopiedFile) GetTotals() *Totals {
 	if x != nil {
 		return x.Totals
+	}
+	return nil
+}
+
+func (x *CopiedFile) GetPairsSha256() []byte {
+	if x != nil {
+		return x.PairsSha256
 	}
 	return nil
 }
@@ -2245,7 +2263,7 @@ const file_internal_pb_backup_proto_rawDesc = "" +
 	"\x06paused\x18\x02 \x01(\bR\x06paused\x12\x1d\n" +
 	"\n" +
 	"rate_limit\x18\x03 \x01(\x03R\trateLimit\x12:\n" +
-	"\aearlier\x18\xea\x03 \x03(\v2\x1f.longshore.internal.CopiedTableR\aearlier\"\xf2\x01\n" +
+	"\aearlier\x18\xea\x03 \x03(\v2\x1f.longshore.internal.CopiedTableR\aearlier\"\x8d\x02\n" +
 	"\tCopyOrder\x12\x10\n" +
 	"\x03cut\x18\x01 \x01(\x06R\x03cut\x12\x14\n" +
 	"\x05piece\x18\x02 \x01(\x03R\x05piece\x12\x10\n" +
@@ -2255,7 +2273,8 @@ const file_internal_pb_backup_proto_rawDesc = "" +
 	"\bexisting\x18\x06 \x01(\tR\bexisting\x12\x15\n" +
 	"\x05point\x18\xea\x03 \x01(\bR\x05point\x12\x11\n" +
 	"\x03key\x18\xeb\x03 \x01(\fR\x03key\x128\n" +
-	"\x05since\x18\xec\x03 \x01(\v2!.longshore.internal.WritePositionR\x05since\"\xee\x01\n" +
+	"\x05since\x18\xec\x03 \x01(\v2!.longshore.internal.WritePositionR\x05since\x12\x19\n" +
+	"\adigests\x18\xe2\x04 \x01(\bR\adigests\"\xee\x01\n" +
 	"\fCopyResponse\x12/\n" +
 	"\atraffic\x18\x01 \x01(\v2\x15.longshore.v1.TrafficR\atraffic\x12\x18\n" +
 	"\atrouble\x18\x02 \x01(\tR\atrouble\x127\n" +
@@ -2267,11 +2286,12 @@ const file_internal_pb_backup_proto_rawDesc = "" +
 	"\vCopiedTable\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x122\n" +
 	"\x06totals\x18\x02 \x01(\v2\x1a.longshore.internal.TotalsR\x06totals\x124\n" +
-	"\x05files\x18\x03 \x03(\v2\x1e.longshore.internal.CopiedFileR\x05files\"n\n" +
+	"\x05files\x18\x03 \x03(\v2\x1e.longshore.internal.CopiedFileR\x05files\"\x92\x01\n" +
 	"\n" +
 	"CopiedFile\x12,\n" +
 	"\x04file\x18\x01 \x01(\v2\x18.longshore.internal.FileR\x04file\x122\n" +
-	"\x06totals\x18\x02 \x01(\v2\x1a.longshore.internal.TotalsR\x06totals2\x85\x03\n" +
+	"\x06totals\x18\x02 \x01(\v2\x1a.longshore.internal.TotalsR\x06totals\x12\"\n" +
+	"\fpairs_sha256\x18\xe2\x04 \x01(\fR\vpairsSha2562\x85\x03\n" +
 	"\aBackups\x12J\n" +
 	"\x03Cut\x12\x1e.longshore.internal.CutRequest\x1a\x1f.longshore.internal.CutResponse(\x010\x01\x12N\n" +
 	"\aWritten\x12!.longshore.internal.WritePosition\x1a .longshore.internal.WrittenSpans\x12F\n" +

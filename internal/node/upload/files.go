@@ -48,10 +48,11 @@ type fileMaker struct {
 func (m *fileMaker) writeFiles(ctx context.Context, from *engine.View, p *pb.Piece) (tables []*pb.CopiedTable, err error) {
 	uploads, ctx := errgroup.WithContext(ctx)
 	w := &increment.Writer{
-		ID: m.order.Id, FileSize: m.order.FileSize, Point: m.order.Point, Reader: backup.DataReader{Source: m.store, Key: m.order.Key},
-		Kept:  m.kept,
-		Pace:  func(n int) error { return m.pace(ctx, n) },
-		Store: func(name string, data, sha256 []byte) error { return m.upload(ctx, uploads, name, data, sha256) },
+		ID: m.order.Id, FileSize: m.order.FileSize, Point: m.order.Point, Digests: m.order.Digests,
+		Reader: backup.DataReader{Source: m.store, Key: m.order.Key},
+		Kept:   m.kept,
+		Pace:   func(n int) error { return m.pace(ctx, n) },
+		Store:  func(name string, data, sha256 []byte) error { return m.upload(ctx, uploads, name, data, sha256) },
 	}
 	unchanged := sync.OnceValue(func() []engine.UnchangedFile { return from.UnchangedFiles(ctx) })
 	work := make([]increment.Table, len(p.Tables))
@@ -152,9 +153,9 @@ func (s tableSource) Files(start, end []byte) (files []increment.LocalFile) {
 
 func (s tableSource) localFile(f engine.UnchangedFile) increment.LocalFile {
 	local := increment.LocalFile{
-		File:       backup.File{Size: f.Size, FirstKey: f.First[keys.PrefixLen:], LastKey: f.Last[keys.PrefixLen:]},
-		Read:       func(data []byte) error { return f.Read(s.ctx, data) },
-		ListHashes: func(data []byte, to *backup.List) error { return f.ListHashes(s.ctx, data, to) },
+		File: backup.File{Size: f.Size, FirstKey: f.First[keys.PrefixLen:], LastKey: f.Last[keys.PrefixLen:]},
+		Read: func(data []byte) error { return f.Read(s.ctx, data) },
+		Each: func(data []byte, visit func(key, value []byte)) error { return f.Each(s.ctx, data, visit) },
 	}
 	if f.Summary != nil {
 		local.SHA256, local.Totals = f.Summary.SHA256, f.Summary.Totals

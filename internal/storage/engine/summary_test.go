@@ -48,7 +48,7 @@ func TestASummaryOutlastsAMoveAndARestart(t *testing.T) {
 	for i, f := range files {
 		var got, want backup.List
 		data := make([]byte, f.Size)
-		check(t, errors.Join(f.Read(t.Context(), data), f.ListHashes(t.Context(), data, &got)))
+		check(t, errors.Join(f.Read(t.Context(), data), f.Each(t.Context(), data, func(key, value []byte) { got.PutHash(key, backup.PairHash(key, value)) })))
 		must(backup.ScanFile(t.Context(), bytes.NewReader(data), f.Size, func(key, value []byte) { want.PutHash(key, backup.PairHash(key, value)) }))
 		if *f.Summary != *attached[i].Summary || !bytes.Equal(got.Encode(), want.Encode()) {
 			t.Errorf("file %d has the wrong summary or hashes", i)

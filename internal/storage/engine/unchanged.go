@@ -172,8 +172,8 @@ func (f UnchangedFile) Read(ctx context.Context, data []byte) error {
 	return nil
 }
 
-// ListHashes appends the hash of each pair to a list, given the bytes of a file that has a summary. It fails unless they add up to its totals.
-func (f UnchangedFile) ListHashes(ctx context.Context, data []byte, to *backup.List) (err error) {
+// Each visits each pair, given the bytes of a file that has a summary. It fails unless they add up to its totals.
+func (f UnchangedFile) Each(ctx context.Context, data []byte, visit func(key, value []byte)) (err error) {
 	defer func() {
 		if cause := recover(); cause != nil { // as in sumFile
 			err = fmt.Errorf("%s is malformed: %v", f.extent.name(), cause)
@@ -184,7 +184,7 @@ func (f UnchangedFile) ListHashes(ctx context.Context, data []byte, to *backup.L
 	if err := blocks.open(ctx, memoryFile{bytes.NewReader(data), data}); err != nil {
 		return err
 	}
-	totals, err := blocks.sum(ctx, backup.Summer{Hashes: to}, 0, f.First[keys.PrefixLen:], successor(f.Last)[keys.PrefixLen:], nil, func(stored int64) error {
+	totals, err := blocks.sum(ctx, backup.Summer{Each: visit}, 0, f.First[keys.PrefixLen:], successor(f.Last)[keys.PrefixLen:], nil, func(stored int64) error {
 		f.engine.budget.Compute(ctx, stored)
 		return ctx.Err()
 	})

@@ -70,6 +70,7 @@ type world struct {
 	fileSize  int64
 	files     []backup.File // of the last point
 	unwritten func(first, last []byte) bool
+	upgrading bool // points have no digests yet
 }
 
 func newWorld(t *testing.T, seed uint64, keys int, fileSize int64) *world {
@@ -97,7 +98,7 @@ func (w *world) point() {
 	w.sorted, w.store.written = slices.Sorted(maps.Keys(w.values)), 0
 	w.store.read.Store(0)
 	writer := &Writer{
-		ID: backup.NewID(), FileSize: w.fileSize, Point: true, Reader: w.store.reader(), Pace: func(int) error { return nil },
+		ID: backup.NewID(), FileSize: w.fileSize, Point: true, Digests: !w.upgrading, Reader: w.store.reader(), Pace: func(int) error { return nil },
 		Store: func(name string, data, _ []byte) error {
 			w.store.key.Apply(name, 0, data)
 			w.store.objects[name], w.store.written = data, w.store.written+len(data)
@@ -142,7 +143,8 @@ func TestEveryPointReadsBackAsTheTable(t *testing.T) {
 			t.Parallel()
 			w, top, mostLists := newWorld(t, seed, 1000, 32<<10), 10_000, 0
 			busy := rand.NewZipf(w.Rand, 1.1, 1, 9999)
-			for range 60 {
+			for round := range 60 {
+				w.upgrading = seed == 0 || seed == 1 && round < 5
 				switch from := w.IntN(top); w.IntN(12) {
 				case 0:
 					for n := range w.IntN(3000) {
@@ -252,18 +254,21 @@ func TestAFileWithKnownTotalsIsNeitherScannedNorHashed(t *testing.T) {
 				copy(to, data)
 				return err
 			},
-			ListHashes: func(_ []byte, to *backup.List) error {
-				return w.store.reader().ReadFile(t.Context(), f, func(key, value []byte) { to.PutHash(key, backup.PairHash(key, value)) })
+			Each: func(_ []byte, visit func(key, value []byte)) error {
+				return w.store.reader().ReadFile(t.Context(), f, visit)
 			},
 		})
 	}
 	w.files, w.visited = nil, 0
-	if w.point(); w.visited != int(original[damaged].Keys) || w.files[0].Hashes.SHA256 != original[0].Hashes.SHA256 {
+	if w.point(); w.visited != int(original[damaged].Keys) || w.files[0].PairsSHA256 != original[0].PairsSHA256 {
 		t.Errorf("a full point read %d pairs, or has the wrong hashes", w.visited)
 	}
 	w.values[string(original[0].LastKey)+"+"], w.visited = "between two files", 0
 	if w.point(); w.visited > 2*int(original[0].Keys) {
 		t.Errorf("the next point read %d pairs", w.visited)
+	}
+	if w.files[0].Hashes == nil || w.store.written > 100 { // any wrong hash would have had its pair stored again
+		t.Errorf("the next point stored %d bytes for one small pair", w.store.written)
 	}
 }
 
@@ -279,12 +284,45 @@ func TestAFileWithKnownTotalsDoesNotPassOnWrongBounds(t *testing.T) {
 				copy(to, data)
 				return err
 			},
-			ListHashes: func(_ []byte, to *backup.List) error {
-				return w.store.reader().ReadFile(t.Context(), f, func(key, value []byte) { to.PutHash(key, backup.PairHash(key, value)) })
+			Each: func(_ []byte, visit func(key, value []byte)) error {
+				return w.store.reader().ReadFile(t.Context(), f, visit)
 			},
 		})
 	}
 	w.local[0].FirstKey, w.local[2].LastKey = w.local[0].FirstKey[:1], after(w.local[2].LastKey)
 	w.files = nil
 	w.point()
+}
+
+// colliding returns values that give one key the same checksum for every n. XXH3 multiplies
+// the last eight bytes by the eight before them, which here cancel its constant.
+func colliding(n int) string { return fmt.Sprintf("\xde\xd4\x6d\xe9\x83\x90\x97\xdb%08d", n) }
+
+func TestAChangeThatKeepsTheChecksumIsStored(t *testing.T) {
+	key := keyAt(500)
+	if backup.PairHash([]byte(key), []byte(colliding(1))) != backup.PairHash([]byte(key), []byte(colliding(2))) {
+		t.Fatal("the values do not collide")
+	}
+	for name, also := range map[string]func(*world){
+		"alone":               func(*world) {},
+		"beside another":      func(w *world) { w.put(510) },
+		"without a hash list": func(w *world) { w.put(510); w.files[0].Hashes = nil },
+		"in a restored file": func(w *world) {
+			f := w.files[0]
+			w.local = []LocalFile{{File: backup.File{FirstKey: f.FirstKey, LastKey: f.LastKey, Totals: f.Totals}, Read: func([]byte) error { return fs.ErrInvalid }}}
+		},
+	} {
+		for _, upgraded := range []bool{false, true} {
+			t.Run(fmt.Sprint(name, ", upgraded ", upgraded), func(t *testing.T) {
+				w := newWorld(t, 1, 1000, 32<<10)
+				w.values[key], w.upgrading = colliding(0), upgraded
+				w.point()
+				for n := 1; n <= 3; n++ {
+					w.values[key], w.upgrading = colliding(n), false
+					also(w)
+					w.point()
+				}
+			})
+		}
+	}
 }

@@ -15,8 +15,8 @@ type LocalFile struct {
 	backup.File
 	// Read fills data with the file. With known totals, it fails unless these are the bytes that they describe.
 	Read func(data []byte) error
-	// ListHashes appends the hashes of the pairs in data, of a file with known totals.
-	ListHashes func(data []byte, to *backup.List) error
+	// Each visits the pairs in data, of a file with known totals.
+	Each func(data []byte, visit func(key, value []byte)) error
 }
 
 // copyFile stores a file as it is, unless it finds anything unusual. Reading the pairs then shows whether that is damage.
@@ -24,7 +24,7 @@ func (t *table) copyFile(ctx context.Context, local LocalFile) (copied bool, _ e
 	data := newBuffer(int(local.Size))
 	f, sound := t.readLocal(ctx, local, data)
 	if !sound {
-		t.hashes.Reset()
+		t.forgetHashes()
 		return false, ctx.Err()
 	}
 	for block := range slices.Chunk(data, 256<<10) {
@@ -45,7 +45,7 @@ func (t *table) readLocal(ctx context.Context, local LocalFile, data []byte) (f 
 		// A restore verifies the pairs, but not that their bounds are exact.
 		first, last, err := backup.ScanEnds(ctx, bytes.NewReader(data), local.Size)
 		sound = err == nil && bytes.Equal(first, local.FirstKey) && bytes.Equal(last, local.LastKey)
-		return local.File, sound && (!t.mayListHashes(&local.File) || local.ListHashes(data, &t.hashes) == nil)
+		return local.File, sound && (!t.Digests && !t.mayListHashes(&local.File) || local.Each(data, t.noteHash) == nil)
 	}
 	if _, columnar := backup.CountRecords(ctx, bytes.NewReader(data), local.Size); !columnar {
 		return f, false
@@ -55,10 +55,12 @@ func (t *table) readLocal(ctx context.Context, local LocalFile, data []byte) (f 
 	return f, err == nil && bytes.Equal(f.FirstKey, local.FirstKey) && bytes.Equal(f.LastKey, local.LastKey)
 }
 
-// sum returns the totals of the pairs in a range. It reads no file whose totals are known.
-func (t *table) sum(start, end []byte, files []LocalFile) (totals backup.Totals, _ error) {
+// sum returns the totals of the pairs in a range. It reads no file whose totals are known, and gives the pairs that it reads to a digester, unless that is nil.
+func (t *table) sum(start, end []byte, files []LocalFile, read *backup.Digester) (totals backup.Totals, _ error) {
 	add := func(key, value []byte) error {
-		totals.AddPair(key, value)
+		if totals.AddPair(key, value); read != nil {
+			read.Add(key, value)
+		}
 		return nil
 	}
 	for _, f := range files {

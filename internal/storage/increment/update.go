@@ -31,8 +31,9 @@ type step struct {
 	*table
 	start, end []byte
 	// old is nil for a range that gets new files. Otherwise the range covers it and no other entry, and has the totals now.
-	old *backup.File
-	now backup.Totals
+	old       *backup.File
+	now       backup.Totals
+	unchanged bool // the range has just old's pairs
 }
 
 // plan divides the source's keys among the earlier entries and new files.
@@ -87,23 +88,45 @@ func (t *table) large(start, end []byte) (bool, error) {
 	return false, err
 }
 
+// count finds the range's totals, and whether it has changed.
 func (s *step) count() (err error) {
 	var known []LocalFile
+	var present bool // old's pairs are known to be in the range, so that only others can have joined them
 	if s.Unwritten == nil {
-		known = s.Source.Files(s.start, s.end)
-	} else if s.Unwritten(s.old.FirstKey, s.old.LastKey) {
+		known = slices.DeleteFunc(s.Source.Files(s.start, s.end), func(f LocalFile) bool { return f.Keys == 0 })
+		present = len(known) == 1 && known[0].SHA256 == s.old.SHA256 && s.old.Changes == nil
+	} else if present = s.Unwritten(s.old.FirstKey, s.old.LastKey); present {
 		known = []LocalFile{{File: *s.old}}
 	}
-	s.now, err = s.sum(s.start, s.end, known)
-	if err == nil && s.Kept != nil && (s.now == s.old.Totals || s.worthComparing()) {
+	if len(known) > 0 {
+		s.now, err = s.sum(s.start, s.end, known, nil)
+		s.unchanged = s.now == s.old.Totals
+	}
+	if err == nil && (len(known) == 0 || s.unchanged && !present) {
+		err = s.readAll()
+	}
+	if err == nil && s.Kept != nil && (s.unchanged || s.worthComparing()) {
 		s.Kept(s.old.Size)
 	}
 	return errors.Join(err, s.Pace(0))
 }
 
+// readAll is count for a range of which nothing is known.
+func (s *step) readAll() (err error) {
+	var pairs *backup.Digester
+	if s.old.HasDigest() {
+		pairs = new(backup.Digester)
+	}
+	s.now, err = s.sum(s.start, s.end, nil, pairs)
+	s.unchanged = s.now == s.old.Totals && s.comparable() && (pairs == nil || pairs.Sum() == s.old.PairsSHA256)
+	return err
+}
+
+func (s *step) comparable() bool { return s.old.HasDigest() == s.Digests }
+
 // worthComparing reports whether the step's file has changed, and may well cost less to patch than to write anew.
 func (s *step) worthComparing() bool {
-	if s.old == nil || s.now == s.old.Totals {
+	if s.old == nil || s.unchanged || !s.comparable() {
 		return false
 	}
 	base := s.old.Base()
@@ -127,7 +150,7 @@ func (s *step) take(ctx context.Context, e *earlier) (err error) {
 	switch {
 	case s.old == nil:
 		return s.write(ctx, s.start, s.end, s.FileSize)
-	case s.now == s.old.Totals:
+	case s.unchanged:
 		updated = s.old
 	case e != nil:
 		if updated, err = s.patch(e); err != nil && !errors.Is(err, errEnough) && !errors.Is(err, backup.ErrDamaged) {
@@ -146,17 +169,22 @@ func (s *step) take(ctx context.Context, e *earlier) (err error) {
 // patch returns the step's entry with one more change list. It fails with errEnough if new files would be better.
 func (s *step) patch(e *earlier) (*backup.File, error) {
 	old, base := *s.old, s.old.Base()
-	d := &differ{before: backup.Merge(e.hashes, hashesOf(e.changes)), first: old.FirstKey, last: old.LastKey}
-	d.advance()
-	if err := s.Source.Each(s.start, s.end, d.add); err != nil {
+	d, pairs := newDiffer(e, &old), backup.Digester{}
+	err := s.Source.Each(s.start, s.end, func(key, value []byte) error {
+		if s.Digests {
+			pairs.Add(key, value)
+		}
+		return d.add(key, value)
+	})
+	if err != nil {
 		return nil, err
 	}
-	if d.finish(); d.keysBefore != old.Keys || d.checksumBefore != old.Checksum || d.changes.Empty() {
+	if d.finish(); d.keysBefore != old.Keys || !s.Digests && d.checksumBefore != old.Checksum || d.changes.Empty() {
 		return nil, backup.ErrDamaged // the lists do not describe the pairs that the entry counts
 	}
 	kept, stored, size := mergeNewest(old.ChangeLists(), append(e.changes, &d.changes))
 	f := old
-	f.FirstKey, f.LastKey, f.Totals = d.first, d.last, s.now
+	f.FirstKey, f.LastKey, f.Totals, f.PairsSHA256 = d.first, d.last, s.now, pairs.Sum()
 	f.Changes = &backup.Changes{Lists: kept, BaseFirstKey: base.FirstKey, BaseLastKey: base.LastKey, BaseTotals: base.Totals}
 	if size > backup.MaxListBytes || f.StoredBytes()+int64(len(stored)) > base.Size+base.Size/changeShare {
 		return nil, errEnough
@@ -170,6 +198,7 @@ func (s *step) patch(e *earlier) (*backup.File, error) {
 type earlier struct {
 	hashes  *backup.List
 	changes []*backup.List
+	hash    func(key, value []byte) uint64 // that made the hashes
 }
 
 // readEarlier returns nil if the step's file is not worth comparing, or is damaged. Writing its range anew then
@@ -178,7 +207,12 @@ func (s *step) readEarlier(ctx context.Context) (_ *earlier, err error) {
 	if !s.worthComparing() {
 		return nil, nil
 	}
-	e := &earlier{hashes: new(backup.List)}
+	e := &earlier{hashes: new(backup.List), hash: backup.PairHash}
+	if s.Digests && s.old.Hashes != nil {
+		e.hash = backup.SaltedHash(s.old.Hashes.Name)
+	} else if s.Digests {
+		e.hash = backup.SaltedHash(backup.BundleName(s.ID, 0))
+	}
 	var reading errgroup.Group
 	reading.Go(func() (err error) {
 		e.changes, err = s.Reader.ReadLists(ctx, s.old.ChangeLists()...)
@@ -186,7 +220,7 @@ func (s *step) readEarlier(ctx context.Context) (_ *earlier, err error) {
 	})
 	var stored []*backup.List
 	if s.old.Hashes == nil {
-		err = s.Reader.ReadFile(ctx, s.old.Base(), func(key, value []byte) { e.hashes.PutHash(key, backup.PairHash(key, value)) })
+		err = s.Reader.ReadFile(ctx, s.old.Base(), func(key, value []byte) { e.hashes.PutHash(key, e.hash(key, value)) })
 	} else if stored, err = s.Reader.ReadLists(ctx, *s.old.Hashes); err == nil {
 		e.hashes = stored[0]
 	}
@@ -194,11 +228,6 @@ func (s *step) readEarlier(ctx context.Context) (_ *earlier, err error) {
 		return nil, nil
 	}
 	return e, err
-}
-
-// hashesOf merges change lists into one that applies to a hash list.
-func hashesOf(lists []*backup.List) *backup.List {
-	return merged(lists, func(to *backup.List, key, value []byte) { to.PutHash(key, backup.PairHash(key, value)) })
 }
 
 func merged(lists []*backup.List, put func(to *backup.List, key, value []byte)) *backup.List {
@@ -235,13 +264,38 @@ func mergeNewest(extents []backup.Extent, lists []*backup.List) (kept []backup.E
 
 // A differ compares pairs, as they go by, with the hashes of the pairs that there were before.
 type differ struct {
-	before  *backup.Cursor
-	next    *backup.Record // the first earlier pair that has not been passed, or nil
+	hash   func(key, value []byte) uint64
+	before *backup.Cursor
+	next   *backup.Record // the first earlier pair that has not been passed, or nil
+	// The same for the earlier change lists alone, which have their pairs' values.
+	listed     *backup.Cursor
+	nextListed *backup.Record
+
 	changes backup.List
 	// first and last are bounds, which grow to cover the changes.
 	first, last []byte
 	// These sum up the earlier pairs.
 	keysBefore, checksumBefore uint64
+}
+
+func newDiffer(e *earlier, old *backup.File) *differ {
+	changed := merged(e.changes, func(to *backup.List, key, value []byte) { to.PutHash(key, e.hash(key, value)) })
+	d := &differ{before: backup.Merge(e.hashes, changed), listed: backup.Merge(e.changes...), hash: e.hash, first: old.FirstKey, last: old.LastKey}
+	d.nextListed = d.listed.Next()
+	d.advance()
+	return d
+}
+
+// same reports whether the next earlier pair, which has this key, had this value. One that was put after
+// the salt of the hashes was chosen is compared in full.
+func (d *differ) same(key, value []byte) bool {
+	for d.nextListed != nil && bytes.Compare(d.nextListed.Key, key) < 0 {
+		d.nextListed = d.listed.Next()
+	}
+	if d.nextListed != nil && bytes.Equal(d.nextListed.Key, key) {
+		return bytes.Equal(d.nextListed.Value, value)
+	}
+	return d.next.Hash() == d.hash(key, value)
 }
 
 func (d *differ) advance() {
@@ -258,7 +312,7 @@ func (d *differ) add(key, value []byte) error {
 		d.changes.Delete(d.next.Key)
 	}
 	if d.next != nil && bytes.Equal(d.next.Key, key) {
-		same := d.next.Hash() == backup.PairHash(key, value)
+		same := d.same(key, value)
 		if d.advance(); same {
 			return nil
 		}

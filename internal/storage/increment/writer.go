@@ -4,7 +4,7 @@
 // It finds changes by comparison, so the result is right whatever those entries are: they may come from another
 // cluster or another table. Each entry is handled by itself, at the lowest cost that applies:
 //
-//  1. If the pairs in its range have its totals, it is kept. Nothing is read from the store.
+//  1. If the pairs in its range have its totals and digest, it is kept. Nothing is read from the store.
 //  2. Otherwise the pairs are compared with the file's hash list and change lists, and it gains a change list.
 //  3. If its lists have grown too large, or cannot be read, the range is written as new files.
 //
@@ -57,6 +57,9 @@ type Writer struct {
 	FileSize int64
 	// Point allows bundles and lists, which only a recovery point may have.
 	Point bool
+	// Digests has a point compare pairs by SHA-256, and not only by their checksums, which a client can make equal.
+	// An earlier entry that was made the other way cannot be compared, and is kept only if it is known to be unchanged.
+	Digests bool
 	// Reader reads what the earlier point's entries name.
 	Reader backup.DataReader
 	// Pace is told of bytes as they are made, and at least once for each file. It may block.
@@ -70,7 +73,10 @@ type Writer struct {
 	Names []string
 	// Change lists are soon merged or dropped, so they do not share a bundle with files.
 	files, changes bundle
-	hashes         backup.List // of the file that is being stored
+	// These describe the file that is being stored.
+	hashes backup.List
+	pairs  backup.Digester
+	hash   func(key, value []byte) uint64 // for new hash lists
 }
 
 // A Table is the work on one table, or on part of one.
@@ -88,6 +94,9 @@ type Table struct {
 
 // Write stores tables. It first finds the files that have changed, so that it can read ahead what it needs of them.
 func (w *Writer) Write(ctx context.Context, tables []Table) error {
+	if w.hash = backup.PairHash; w.Digests {
+		w.hash = backup.SaltedHash(backup.BundleName(w.ID, 0))
+	}
 	var steps []step
 	for i := range tables {
 		more, err := (&table{Writer: w, Table: &tables[i]}).plan()
@@ -182,8 +191,16 @@ func (w *Writer) mayListHashes(f *backup.File) bool {
 
 func (t *table) noteHash(key, value []byte) {
 	if t.Point && t.hashes.Size() <= backup.MaxListBytes {
-		t.hashes.PutHash(key, backup.PairHash(key, value))
+		t.hashes.PutHash(key, t.hash(key, value))
 	}
+	if t.Digests {
+		t.pairs.Add(key, value)
+	}
+}
+
+func (t *table) forgetHashes() {
+	t.hashes.Reset()
+	t.pairs = backup.Digester{}
 }
 
 func (t *table) writePairs(start, end []byte, fileSize int64) error {
@@ -260,8 +277,9 @@ func (t *table) storeFile(f backup.File, data []byte) (err error) {
 			*f.Hashes, err = t.addList(&t.files, stored)
 		}
 	}
+	f.PairsSHA256 = t.pairs.Sum()
 	t.Files = append(t.Files, f)
-	t.hashes.Reset()
+	t.forgetHashes()
 	return err
 }
 

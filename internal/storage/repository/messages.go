@@ -1,6 +1,8 @@
 package repository
 
 import (
+	"bytes"
+
 	"github.com/longshore-db/longshore/backup"
 	"github.com/longshore-db/longshore/internal/pb"
 )
@@ -12,7 +14,11 @@ func Message(f *backup.File) *pb.CopiedFile {
 	if f.Hashes != nil {
 		m.Hashes = extentMessage(*f.Hashes)
 	}
-	return &pb.CopiedFile{File: m, Totals: pb.TotalsOf(f.Totals)}
+	copied := &pb.CopiedFile{File: m, Totals: pb.TotalsOf(f.Totals)}
+	if f.HasDigest() {
+		copied.PairsSha256 = bytes.Clone(f.PairsSHA256[:])
+	}
+	return copied
 }
 
 // ChangesMessage returns the part of [Message] that describes the file's changes, or nil if it has none.
@@ -35,6 +41,7 @@ func extentMessage(e backup.Extent) *pb.File {
 func Entry(m *pb.CopiedFile) backup.File {
 	e := ExtentOf(m.File)
 	f := backup.File{Name: e.Name, Offset: e.Offset, Size: e.Size, SHA256: e.SHA256, FirstKey: m.File.FirstKey, LastKey: m.File.LastKey, Totals: m.Totals.Plain()}
+	copy(f.PairsSHA256[:], m.PairsSha256)
 	if m.File.Hashes != nil {
 		f.Hashes = new(ExtentOf(m.File.Hashes))
 	}

@@ -73,7 +73,7 @@ func (j job) add(ctx context.Context, store repository.Store, key *backup.Key, t
 	}
 	defer manifest.Abort()
 	data := &increment.Writer{
-		ID: id, FileSize: fileSize, Point: true, Reader: backup.DataReader{Source: store, Key: key.ObjectKey()}, Pace: func(int) error { return nil },
+		ID: id, FileSize: fileSize, Point: true, Digests: true, Reader: backup.DataReader{Source: store, Key: key.ObjectKey()}, Pace: func(int) error { return nil },
 		Store: func(name string, data, _ []byte) error {
 			key.ObjectKey().Apply(name, 0, data)
 			return store.Put(ctx, name, bytes.NewReader(data))

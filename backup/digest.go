@@ -1,0 +1,53 @@
+package backup
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"hash"
+	"path"
+)
+
+// A client can craft pairs with equal checksums. So recovery points find changes with the hashes of this file.
+
+// A Digester works out [File.PairsSHA256]. The zero value has seen no pair.
+type Digester struct {
+	hash hash.Hash
+	head []byte
+}
+
+// Add takes the next pair, in key order.
+func (d *Digester) Add(key, value []byte) {
+	if d.hash == nil {
+		d.hash = sha256.New()
+	}
+	d.head = appendHead(d.head[:0], key, value)
+	d.hash.Write(d.head)
+	d.hash.Write(value)
+}
+
+// Sum returns the digest of the pairs, which is zero if there were none.
+func (d *Digester) Sum() (sum [32]byte) {
+	if d.hash != nil {
+		d.hash.Sum(sum[:0])
+	}
+	return sum
+}
+
+// SaltedHash returns the function that makes the hashes of a hash list in the named bundle, for an entry
+// with a PairsSHA256. It is for one goroutine. The salt is the random id of the bundle's writer,
+// which is chosen after the pairs are, so a client cannot prepare two values with one hash.
+func SaltedHash(bundle string) func(key, value []byte) uint64 {
+	salt, h := path.Base(path.Dir(path.Dir(bundle))), sha256.New()
+	var buffer []byte
+	return func(key, value []byte) uint64 {
+		buffer = appendHead(append(buffer[:0], salt...), key, value)
+		h.Reset()
+		h.Write(buffer)
+		h.Write(value)
+		buffer = h.Sum(buffer[:0])
+		return binary.LittleEndian.Uint64(buffer)
+	}
+}
+
+// HasDigest reports whether the entry has a PairsSHA256.
+func (f *File) HasDigest() bool { return f.PairsSHA256 != [32]byte{} }
