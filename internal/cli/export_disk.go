@@ -51,7 +51,10 @@ func (e diskExport) run(ctx context.Context, env *environment, out io.Writer) (e
 		env.logf("Warning: %s.", warning)
 	}
 	if unnamed := namesWhere(tables, func(t fromdisk.Table) bool { return !t.Named }); len(unnamed) > 0 {
-		env.logf("Tables whose names are not in the folders are called by their ids: %s. Add a keeper's folder, or --names.", units.Some(unnamed))
+		env.logf("Tables whose present names are not in the folders are called by their ids: %s. Add a keeper's folder, or --names.", units.Some(unnamed))
+	}
+	if len(e.globs) == 0 && e.namesFile == "" {
+		env.logf("Unless a folder is a present keeper's, the cluster may have had other tables too.")
 	}
 	if e.list {
 		return env.listDiskTables(tables)
@@ -82,15 +85,22 @@ func (env *environment) keptCatalog(ctx context.Context, folders *fromdisk.Folde
 	return latest
 }
 
-// diskTables lists the folders' tables under the catalog's names, or else the given ones. A table that the catalog had
-// not opened is not whole, whatever its shards hold.
+// diskTables lists the folders' tables under the catalog's names, unless their shards show those to be outdated, or else the given ones.
+// A table that the catalog had not opened is not whole, whatever its shards hold.
 func diskTables(folders *fromdisk.Folders, kept *catalog.Catalog, given map[uint64]fromdisk.Record) []fromdisk.Table {
 	unfinished := func(t *pb.TableRecord) bool {
 		return t != nil && (t.State == pb.TableRecord_RESTORING || t.State == pb.TableRecord_FAILED)
 	}
 	records := map[uint64]fromdisk.Record{}
 	for name, id := range kept.NamesFrom("") {
-		records[id] = fromdisk.Record{Name: name, Opened: !unfinished(kept.Table(id))}
+		t := kept.Table(id)
+		version := t.GetVersion()
+		if t.GetState() == pb.TableRecord_RENAMING {
+			version-- // the record has its old name, and the version of the new one
+		}
+		if !folders.RenamedSince(id, version) {
+			records[id] = fromdisk.Record{Name: name, Opened: !unfinished(t)}
+		}
 	}
 	folders.NoteFormerMembers(kept.HasLeft)
 	tables := folders.Tables(records, given)

@@ -28,7 +28,16 @@ func (c *coordinator) recoverShards(ctx context.Context, r *api.RecoverRequest) 
 	// A node that has just joined has yet to report its copies. If it takes longer, the plan names it.
 	limited, cancel := context.WithTimeout(ctx, silence)
 	defer cancel()
-	for !l.lastCopiesReported() && parallel.Sleep(limited, 100*time.Millisecond) {
+	for {
+		reported, waivers := l.lastCopiesReported()
+		for _, entry := range entries(waivers) {
+			if err := l.propose(entry...); err != nil {
+				return nil, refusal(err)
+			}
+		}
+		if reported || !parallel.Sleep(limited, 100*time.Millisecond) {
+			break
+		}
 	}
 	unlock := l.lockClassified()
 	response, commands, err := planSalvage(l.view, r)
@@ -47,15 +56,19 @@ func (c *coordinator) recoverShards(ctx context.Context, r *api.RecoverRequest) 
 }
 
 // lastCopiesReported reports whether every live node that has a lost shard's last copy has mentioned it.
-func (l *leader) lastCopiesReported() bool {
+// It also returns the waivers that make members say how late their copies are, where that is needed.
+func (l *leader) lastCopiesReported() (reported bool, waivers []*pb.Command) {
 	defer l.lockClassified()()
-	v := l.view
+	v, reported := l.view, true
 	for _, s := range v.LostShards() {
-		if _, err := survivorOf(v, s.Id); api.ReasonOf(err) == api.Reason_REASON_UNAVAILABLE {
-			return false
+		if _, err := survivorOf(v, s.Id); api.ReasonOf(err) != api.Reason_REASON_UNAVAILABLE {
+			continue
+		}
+		if reported = false; !s.Lost && v.AwaitsComparison(s) {
+			waivers = append(waivers, v.ReviewWaiver(s))
 		}
 	}
-	return true
+	return reported, waivers
 }
 
 func planSalvage(v *health.View, r *api.RecoverRequest) (response *api.RecoverResponse, commands []*pb.Command, err error) {
@@ -140,13 +153,13 @@ func survivorOf(v *health.View, id uint64) (*pb.Replica, error) {
 		return nil, fmt.Errorf("shard %d is being merged into shard %d; recover that one", id, s.Freeze.Left)
 	}
 	last := v.LastCopy(s)
-	if node := v.KeptCopy(s); s.Published && last == nil && node != "" && v.Status(node).Live {
-		return &pb.Replica{Node: node}, nil
+	if node := v.KeptCopy(s); node != "" {
+		last = &pb.Replica{Node: node}
 	}
 	if !s.Published || last == nil || !v.Status(last.Node).Live {
 		return nil, fmt.Errorf("shard %d %s", id, v.Note(s))
 	}
-	if v.Report(s, last) == nil {
+	if last.Id != 0 && (v.Report(s, last) == nil || v.AwaitsComparison(s)) {
 		return nil, api.Errorf(api.Reason_REASON_UNAVAILABLE, "unavailable: %s has not yet reported on shard %d", last.Node, id)
 	}
 	return last, nil
@@ -154,7 +167,11 @@ func survivorOf(v *health.View, id uint64) (*pb.Replica, error) {
 
 func salvageRisk(v *health.View, s *pb.Shard, last *pb.Replica) string {
 	if last.Id == 0 {
-		return fmt.Sprintf("Shard %d goes on from an earlier copy that %s has kept. All writes since the shard left that node are lost.", s.Id, last.Node)
+		risk := fmt.Sprintf("Shard %d goes on from an earlier copy that %s has kept. All writes since the shard left that node are lost.", s.Id, last.Node)
+		if slices.ContainsFunc(v.Nodes(), func(n *pb.NodeRecord) bool { return n.State != pb.NodeRecord_GONE && !v.Status(n.Name).Live }) {
+			risk += " First start the nodes that are away, if you can: one may keep a later copy, which it would delete afterwards."
+		}
+		return risk
 	}
 	risk := fmt.Sprintf("Shard %d goes on from its copy on %s. Writes that only the lost replicas had received are lost.", s.Id, last.Node)
 	if v.Unreadable(s, last) {

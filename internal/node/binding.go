@@ -56,6 +56,8 @@ func (n *node) bind(batch *pb.Orders) error {
 	// Only this goroutine changes the binding, so it may read it unlocked.
 	next := bindingOf(batch)
 	switch {
+	case next == n.binding && n.engine.Identity().Disk != n.engine.DiskID():
+		return n.storeIdentity(next) // see takeName
 	case next == n.binding:
 		return nil
 	case n.binding.cluster != 0 && next.cluster != n.binding.cluster:

@@ -3,6 +3,7 @@ package node
 import (
 	"bytes"
 	"errors"
+	"iter"
 	"slices"
 	"time"
 
@@ -15,11 +16,29 @@ import (
 // order passes a shard's record on to its local replica.
 func (n *node) order(r *replica, g *replication.Group, record *pb.Shard) {
 	if n.survives(record, g.Replica()) {
-		g.ForceSoleMember(record.Survivor.Gen)
+		g.ForceSoleMemberIf(record.Survivor.Gen, func(commands iter.Seq[[]byte]) bool {
+			forks := splitsOffAnother(commands, record)
+			if r.wouldFork.Swap(forks) != forks {
+				n.work.kick(r.shard)
+			}
+			return !forks
+		})
 	}
 	want := n.want(record)
 	want.Damaged, want.Snapshot = r.unreadable.Load() != nil, r.wantsSnapshot
 	g.Want(want)
+}
+
+// splitsOffAnother reports whether commands include a split that record no longer orders. Its right half is then a shard with
+// members and writes of its own, and a survivor that carried the split out would found a second group under the same ids.
+func splitsOffAnother(commands iter.Seq[[]byte], record *pb.Shard) bool {
+	for data := range commands {
+		command, _ := shard.DecodeCommand(data) // one that cannot be read stops the replica when it is applied
+		if split := command.GetOrder().GetSplit(); split != nil && split.Right != record.Split.GetRight() {
+			return true
+		}
+	}
+	return false
 }
 
 // survives reports whether record orders this run's replica with the given id to go on alone.
@@ -33,9 +52,12 @@ func (r *replica) describeCopy(record *pb.Shard, status replication.Status, repo
 	report.OnlyVoter = status.Leading && len(status.Voters) == 1
 	state := r.durable.Load()
 	if state == nil {
-		report.Remnant = r.n.remnants.cover(record.Span())
+		if report.Remnant = r.n.remnants.cover(record.Span()); report.Remnant && record.Lost {
+			report.Copy = r.n.remnants.ageAt(record.Start)
+		}
 		return
 	}
+	report.Copy = r.ageIfLost(record)
 	if len(record.Leaving) > 0 && r.group.Load() != nil {
 		report.MembersGen = status.Gen
 		report.Voters, report.OutgoingVoters = r.group.Load().Quorums()
@@ -44,6 +66,16 @@ func (r *replica) describeCopy(record *pb.Shard, status replication.Status, repo
 	}
 	// It may have carried out the record's split already. Splits and merges that it has missed can be made good.
 	report.CoversSpan, report.Gaps = true, r.gaps(record, state.Span.End)
+}
+
+// ageIfLost says how late the replica's copy is, if record's shard is lost. The coordinator then compares it with kept copies.
+func (r *replica) ageIfLost(record *pb.Shard) *pb.KeptCopy {
+	state, g := r.state.Load(), r.group.Load()
+	if !record.Lost || state == nil || g == nil {
+		return nil
+	}
+	term, index := g.LogEnd()
+	return &pb.KeptCopy{Gen: state.Gen, LogTerm: term, LogIndex: index}
 }
 
 // gaps returns the keys of record that the node lacks beyond end, where r ends.
@@ -65,6 +97,7 @@ func (r *replica) gaps(record *pb.Shard, end []byte) (gaps []*pb.KeySpan) {
 // describeHalf reports on a shard whose first keys are still in r, which has yet to carry out the split that made it.
 func (r *replica) describeHalf(record *pb.Shard, report *pb.ReplicaReport) {
 	report.State, report.Note, report.Parent = pb.ReplicaReport_RECOVERING, awaitsSplit, r.shard
+	report.Copy = r.ageIfLost(record)
 	if state := r.state.Load(); state != nil && bytes.Compare(state.Span.End, record.End) < 0 {
 		report.Gaps = r.gaps(record, state.Span.End)
 	}
@@ -127,8 +160,8 @@ func fallsShort(state *shard.State, record *pb.Shard) bool {
 	return bytes.Compare(end, record.End) < 0 && !bytes.Equal(end, record.Split.GetKey()) && state.Gen < record.Survivor.Gen
 }
 
-// gather makes up for the merges whose right shards a survivor has only as remnants, as a disk from before their
-// freezes does. The survivor becomes a remnant too, and is then revived from them all.
+// gather makes a survivor a remnant, so that it is revived with exactly the keys of its record. That makes up for the merges
+// whose right shards it has only as remnants, as a disk from before their freezes does. It also leaves out the splits in its log.
 func (n *node) gather(r *replica, record *pb.Shard) (retry time.Duration) {
 	err := r.fillGaps(record)
 	if err == nil {
@@ -145,7 +178,8 @@ func (n *node) gather(r *replica, record *pb.Shard) (retry time.Duration) {
 
 // fillGaps makes empty remnants of the record's keys that the node lacks. Its fences must show no table in them.
 func (r *replica) fillGaps(record *pb.Shard) error {
-	for _, gap := range r.n.remnants.gaps(keys.Span{Start: r.state.Load().Span.End, End: record.End}) {
+	for _, lacked := range r.gaps(record, r.state.Load().Span.End) {
+		gap := lacked.Span()
 		if slices.ContainsFunc(record.Fences, func(f *pb.Fence) bool { return f.Version != pb.Tombstone && f.Span().Overlaps(gap) }) {
 			return errors.New("some of its tables are no longer on this disk")
 		}

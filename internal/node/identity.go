@@ -13,6 +13,8 @@ func (n *node) takeName(bound binding) error {
 			return err
 		} else if owner != "" && owner != n.cfg.Name {
 			return engine.OtherName(owner, n.cfg.Name)
+		} else if owner == "" && bound.cluster != 0 {
+			return nil // only its catalog knows the name, so bind stores it once that has admitted the node
 		}
 	}
 	if err := n.engine.TakeName(bound.cluster != 0); err != nil {
@@ -22,5 +24,8 @@ func (n *node) takeName(bound binding) error {
 }
 
 func (n *node) storeIdentity(b binding) error {
-	return n.engine.UpdateIdentity(func(id *engine.Identity) { id.Follow(engine.History{Cluster: b.cluster, Lineage: b.lineage.ID}) })
+	return n.engine.UpdateIdentity(func(id *engine.Identity) {
+		id.Name, id.Disk = n.cfg.Name, n.engine.DiskID()
+		id.Follow(engine.History{Cluster: b.cluster, Lineage: b.lineage.ID})
+	})
 }

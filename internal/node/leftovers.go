@@ -169,6 +169,9 @@ func (r *replica) leaveRemnant() (err error) {
 	if m.state == nil {
 		return nil
 	}
+	if end := r.logEnd.Load(); end != nil {
+		m.logEnd = *end
+	}
 	whole := bytes.Equal(m.state.Span.Start, r.lease.Span().Start)
 	if !whole {
 		if m.lease, err = r.lease.Split(m.state.Span.Start); err != nil {

@@ -115,7 +115,7 @@ func (n *node) create(record *pb.Shard, me *pb.Replica) (awaits *replica) {
 	}
 
 	err := errMissing
-	emptied := kept && record.Survivor.GetReplica() == me.Id // by gather
+	emptied := record.Survivor.GetReplica() == me.Id && n.remnants.overlap(record.Span()) // by gather
 	founder := !me.Joiner && me.Incarnation != 0 && !emptied
 	r.followPublishing(record)
 	switch founders := foundersOf(record); {
@@ -139,6 +139,9 @@ func (n *node) create(record *pb.Shard, me *pb.Replica) (awaits *replica) {
 
 // reconcileReplica gives a replica its record, reports on it, and leads if it should.
 func (n *node) reconcileReplica(r *replica, record *pb.Shard) (retry time.Duration) {
+	if n.survives(record, r.id) && r.wouldFork.Load() && r.mayBecomeRemnant() {
+		return n.gather(r, record)
+	}
 	late := n.followLate(r, record)
 	r.wantsSnapshot = late.GivenUp
 	if g := r.group.Load(); g != nil {

@@ -56,6 +56,11 @@ func (m *remnant) store(b *pebble.Batch) error {
 	return errors.Join(err, b.Set(prefixed(remnantPrefix, m.state.Span.Start), value, nil))
 }
 
+// age says how late the remnant is.
+func (m *remnant) age() *pb.KeptCopy {
+	return &pb.KeptCopy{Gen: m.state.Gen, LogTerm: m.logEnd.term, LogIndex: m.logEnd.index}
+}
+
 // forget deletes the remnant's record and its pending writes.
 func (m *remnant) forget(b *pebble.Batch) (err error) {
 	for _, prefix := range []string{remnantPrefix, pendingPrefix} {
@@ -159,6 +164,16 @@ func (s *remnants) overlap(span keys.Span) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return slices.ContainsFunc(s.sorted, func(m *remnant) bool { return m.state.Span.Overlaps(span) })
+}
+
+// ageAt returns the age of the remnant that has key, or nil.
+func (s *remnants) ageAt(key []byte) *pb.KeptCopy {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if i := slices.IndexFunc(s.sorted, func(m *remnant) bool { return m.state.Span.Contains(key) }); i >= 0 {
+		return s.sorted[i].age()
+	}
+	return nil
 }
 
 // gaps returns the keys of span that no remnant has.

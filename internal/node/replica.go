@@ -34,6 +34,8 @@ type replica struct {
 	whole atomic.Pointer[wholeCopies]
 	// awaitsNeighbours says that damage which other shards share has kept the last snapshot out.
 	awaitsNeighbours atomic.Bool
+	// wouldFork says that the replica was ordered to go on alone, and must be gathered instead: see splitsOffAnother.
+	wouldFork atomic.Bool
 	// durable follows state, once that is on disk. Only it may be reported.
 	durable atomic.Pointer[shard.State]
 	// child is the right half of a split, until its group has started.

@@ -24,7 +24,9 @@ type questions struct {
 	wake    parallel.Signal
 	waiting sync.Map // the set of *replica
 
-	kept []*pb.KeptCopy // the remnants that the last answer did not free; it is the custodian's own
+	// These are the custodian's own.
+	kept     []*pb.KeptCopy // the remnants that the last answer did not free
+	answered bool           // this run has had an answer
 }
 
 // A verdict is the catalog's answer about the keys of a replica.
@@ -78,12 +80,15 @@ func (q *questions) Ask(request *pb.DeletionRequest) (decide func([]*pb.SpareKey
 		}
 	}
 	remnants := q.n.remnants.first(maxRemnantsAsked)
+	request.Kept = q.kept
 	for _, m := range remnants {
 		request.Copies = append(request.Copies, &pb.HeldKeys{Keys: pb.SpanOf(m.state.Span)})
+		if !q.answered { // so that the leader does not forget them at a restart
+			request.Kept = append(request.Kept, m.describe(m.state.Span))
+		}
 	}
-	request.Kept = q.kept
 	return func(answers []*pb.SpareKeys) {
-		q.kept = nil
+		q.kept, q.answered = nil, true
 		for i, r := range replicas {
 			q.judgeReplica(r, request.Copies[i].Keys.Span(), answers[i].Set())
 		}
@@ -106,6 +111,13 @@ func (q *questions) judgeReplica(r *replica, span keys.Span, spare keys.Set) {
 	q.n.work.kick(r.shard)
 }
 
+// describe says that the node keeps span, which is part of the remnant.
+func (m *remnant) describe(span keys.Span) *pb.KeptCopy {
+	kept := m.age()
+	kept.Keys = pb.SpanOf(span)
+	return kept
+}
+
 // judgeRemnants deletes the keys that are spare, and that no record counts on the node to have.
 func (q *questions) judgeRemnants(asked []remnant, answers []*pb.SpareKeys) {
 	spare := map[uint64]keys.Set{} // by the replica that they came from
@@ -113,7 +125,7 @@ func (q *questions) judgeRemnants(asked []remnant, answers []*pb.SpareKeys) {
 		set := answers[i].Set()
 		spare[m.replica] = append(spare[m.replica], set...)
 		for _, span := range set.Gaps(m.state.Span) {
-			q.kept = append(q.kept, &pb.KeptCopy{Keys: pb.SpanOf(span), Gen: m.state.Gen, LogTerm: m.logEnd.term, LogIndex: m.logEnd.index})
+			q.kept = append(q.kept, m.describe(span))
 		}
 	}
 	gone, err := q.n.remnants.trim(func(span keys.Span, replica uint64) []keys.Span {

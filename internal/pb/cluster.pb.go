@@ -911,6 +911,8 @@ type ReplicaReport struct {
 	Applied  uint64 `protobuf:"varint,120,opt,name=applied,proto3" json:"applied,omitempty"`
 	LogTerm  uint64 `protobuf:"varint,121,opt,name=log_term,json=logTerm,proto3" json:"log_term,omitempty"`
 	LogIndex uint64 `protobuf:"varint,122,opt,name=log_index,json=logIndex,proto3" json:"log_index,omitempty"`
+	// While the record says that the shard is lost: how late the node's copy of its first keys is. `keys` is not set.
+	Copy *KeptCopy `protobuf:"bytes,560,opt,name=copy,proto3" json:"copy,omitempty"`
 	// The replica's disk still says that the shard is part of an unfinished restore.
 	Unpublished bool `protobuf:"varint,123,opt,name=unpublished,proto3" json:"unpublished,omitempty"`
 	// A late replica of a loading shard is loading together with the others after all, so the seal waits for it.
@@ -1202,6 +1204,13 @@ func (x *ReplicaReport) GetLogIndex() uint64 {
 		return x.LogIndex
 	}
 	return 0
+}
+
+func (x *ReplicaReport) GetCopy() *KeptCopy {
+	if x != nil {
+		return x.Copy
+	}
+	return nil
 }
 
 func (x *ReplicaReport) GetUnpublished() bool {
@@ -3772,7 +3781,7 @@ const file_internal_pb_cluster_proto_rawDesc = "" +
 	"BrokenPath\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x14\n" +
 	"\x05cause\x18\x02 \x01(\tR\x05cause\x12\x10\n" +
-	"\x03via\x18\x03 \x01(\tR\x03via\"\xb3\f\n" +
+	"\x03via\x18\x03 \x01(\tR\x03via\"\xe6\f\n" +
 	"\rReplicaReport\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\x04R\x05shard\x12\x18\n" +
 	"\areplica\x18\x02 \x01(\x04R\areplica\x12=\n" +
@@ -3818,7 +3827,8 @@ const file_internal_pb_cluster_proto_rawDesc = "" +
 	"refusedGen\x12\x18\n" +
 	"\aapplied\x18x \x01(\x04R\aapplied\x12\x19\n" +
 	"\blog_term\x18y \x01(\x04R\alogTerm\x12\x1b\n" +
-	"\tlog_index\x18z \x01(\x04R\blogIndex\x12 \n" +
+	"\tlog_index\x18z \x01(\x04R\blogIndex\x121\n" +
+	"\x04copy\x18\xb0\x04 \x01(\v2\x1c.longshore.internal.KeptCopyR\x04copy\x12 \n" +
 	"\vunpublished\x18{ \x01(\bR\vunpublished\x12\x1a\n" +
 	"\bone_pass\x18\xe0\x03 \x01(\bR\aonePass\x12\x17\n" +
 	"\x06filled\x18\xe1\x03 \x01(\bR\x06filled\x12&\n" +
@@ -4154,69 +4164,70 @@ var file_internal_pb_cluster_proto_depIdxs = []int32{
 	11, // 15: longshore.internal.ReplicaReport.sizes:type_name -> longshore.internal.Sizes
 	43, // 16: longshore.internal.ReplicaReport.stuck_copies:type_name -> longshore.internal.ReplicaReport.StuckCopiesEntry
 	50, // 17: longshore.internal.ReplicaReport.gaps:type_name -> longshore.internal.KeySpan
-	51, // 18: longshore.internal.JobReport.traffic:type_name -> longshore.v1.Traffic
-	2,  // 19: longshore.internal.JobReport.limit:type_name -> longshore.internal.JobReport.Limit
-	14, // 20: longshore.internal.JobReport.unserved:type_name -> longshore.internal.UnservedFile
-	52, // 21: longshore.internal.Orders.forks:type_name -> longshore.internal.Fork
-	53, // 22: longshore.internal.Orders.shards:type_name -> longshore.internal.Shard
-	18, // 23: longshore.internal.Orders.peers:type_name -> longshore.internal.Peer
-	19, // 24: longshore.internal.Orders.jobs:type_name -> longshore.internal.JobOrder
-	20, // 25: longshore.internal.Orders.probes:type_name -> longshore.internal.Probe
-	17, // 26: longshore.internal.Orders.witnesses:type_name -> longshore.internal.Witnesses
-	48, // 27: longshore.internal.Orders.revocations:type_name -> longshore.v1.Revocation
-	16, // 28: longshore.internal.Orders.dismissal:type_name -> longshore.internal.Dismissal
-	4,  // 29: longshore.internal.Orders.suspected_stores:type_name -> longshore.internal.SuspectedStore
-	18, // 30: longshore.internal.Witnesses.candidates:type_name -> longshore.internal.Peer
-	54, // 31: longshore.internal.JobOrder.source:type_name -> longshore.v1.Source
-	55, // 32: longshore.internal.JobOrder.policy:type_name -> longshore.v1.Policy
-	56, // 33: longshore.internal.JobOrder.prefer:type_name -> longshore.v1.Preference
-	21, // 34: longshore.internal.Probe.sample:type_name -> longshore.internal.FileRange
-	24, // 35: longshore.internal.DeletionRequest.copies:type_name -> longshore.internal.HeldKeys
-	25, // 36: longshore.internal.DeletionRequest.kept:type_name -> longshore.internal.KeptCopy
-	50, // 37: longshore.internal.HeldKeys.keys:type_name -> longshore.internal.KeySpan
-	50, // 38: longshore.internal.KeptCopy.keys:type_name -> longshore.internal.KeySpan
-	27, // 39: longshore.internal.DeletionResponse.spare:type_name -> longshore.internal.SpareKeys
-	50, // 40: longshore.internal.SpareKeys.spans:type_name -> longshore.internal.KeySpan
-	44, // 41: longshore.internal.ManifestRequest.epochs:type_name -> longshore.internal.ManifestRequest.EpochsEntry
-	30, // 42: longshore.internal.ManifestPart.tables:type_name -> longshore.internal.TableFiles
-	49, // 43: longshore.internal.TableFiles.expected:type_name -> longshore.internal.Totals
-	31, // 44: longshore.internal.TableFiles.files:type_name -> longshore.internal.File
-	32, // 45: longshore.internal.File.changes:type_name -> longshore.internal.Changes
-	31, // 46: longshore.internal.File.hashes:type_name -> longshore.internal.File
-	49, // 47: longshore.internal.File.totals:type_name -> longshore.internal.Totals
-	31, // 48: longshore.internal.Changes.lists:type_name -> longshore.internal.File
-	49, // 49: longshore.internal.Changes.base:type_name -> longshore.internal.Totals
-	49, // 50: longshore.internal.Changes.changed:type_name -> longshore.internal.Totals
-	35, // 51: longshore.internal.ChecksumResponse.replicas:type_name -> longshore.internal.ReplicaSums
-	45, // 52: longshore.internal.ReplicaSums.tables:type_name -> longshore.internal.ReplicaSums.TablesEntry
-	18, // 53: longshore.internal.Loan.borrower:type_name -> longshore.internal.Peer
-	18, // 54: longshore.internal.Loan.peers:type_name -> longshore.internal.Peer
-	38, // 55: longshore.internal.Loan.shards:type_name -> longshore.internal.LentShard
-	48, // 56: longshore.internal.Loan.revocations:type_name -> longshore.v1.Revocation
-	53, // 57: longshore.internal.LentShard.record:type_name -> longshore.internal.Shard
-	48, // 58: longshore.internal.RevocationList.revocations:type_name -> longshore.v1.Revocation
-	49, // 59: longshore.internal.ReplicaSums.TablesEntry.value:type_name -> longshore.internal.Totals
-	5,  // 60: longshore.internal.Control.Session:input_type -> longshore.internal.Report
-	28, // 61: longshore.internal.Control.Manifest:input_type -> longshore.internal.ManifestRequest
-	7,  // 62: longshore.internal.Control.GetConnectivity:input_type -> longshore.internal.ConnectivityRequest
-	23, // 63: longshore.internal.Control.CheckDeletion:input_type -> longshore.internal.DeletionRequest
-	33, // 64: longshore.internal.Replicas.Checksum:input_type -> longshore.internal.ChecksumRequest
-	36, // 65: longshore.internal.Loans.Borrow:input_type -> longshore.internal.LoanRequest
-	41, // 66: longshore.internal.Revocations.Known:input_type -> longshore.internal.KnownRevocationsRequest
-	39, // 67: longshore.internal.Revocations.Seen:input_type -> longshore.internal.SeenNameRequest
-	15, // 68: longshore.internal.Control.Session:output_type -> longshore.internal.Orders
-	29, // 69: longshore.internal.Control.Manifest:output_type -> longshore.internal.ManifestPart
-	8,  // 70: longshore.internal.Control.GetConnectivity:output_type -> longshore.internal.Connectivity
-	26, // 71: longshore.internal.Control.CheckDeletion:output_type -> longshore.internal.DeletionResponse
-	34, // 72: longshore.internal.Replicas.Checksum:output_type -> longshore.internal.ChecksumResponse
-	37, // 73: longshore.internal.Loans.Borrow:output_type -> longshore.internal.Loan
-	42, // 74: longshore.internal.Revocations.Known:output_type -> longshore.internal.RevocationList
-	40, // 75: longshore.internal.Revocations.Seen:output_type -> longshore.internal.SeenNameResponse
-	68, // [68:76] is the sub-list for method output_type
-	60, // [60:68] is the sub-list for method input_type
-	60, // [60:60] is the sub-list for extension type_name
-	60, // [60:60] is the sub-list for extension extendee
-	0,  // [0:60] is the sub-list for field type_name
+	25, // 18: longshore.internal.ReplicaReport.copy:type_name -> longshore.internal.KeptCopy
+	51, // 19: longshore.internal.JobReport.traffic:type_name -> longshore.v1.Traffic
+	2,  // 20: longshore.internal.JobReport.limit:type_name -> longshore.internal.JobReport.Limit
+	14, // 21: longshore.internal.JobReport.unserved:type_name -> longshore.internal.UnservedFile
+	52, // 22: longshore.internal.Orders.forks:type_name -> longshore.internal.Fork
+	53, // 23: longshore.internal.Orders.shards:type_name -> longshore.internal.Shard
+	18, // 24: longshore.internal.Orders.peers:type_name -> longshore.internal.Peer
+	19, // 25: longshore.internal.Orders.jobs:type_name -> longshore.internal.JobOrder
+	20, // 26: longshore.internal.Orders.probes:type_name -> longshore.internal.Probe
+	17, // 27: longshore.internal.Orders.witnesses:type_name -> longshore.internal.Witnesses
+	48, // 28: longshore.internal.Orders.revocations:type_name -> longshore.v1.Revocation
+	16, // 29: longshore.internal.Orders.dismissal:type_name -> longshore.internal.Dismissal
+	4,  // 30: longshore.internal.Orders.suspected_stores:type_name -> longshore.internal.SuspectedStore
+	18, // 31: longshore.internal.Witnesses.candidates:type_name -> longshore.internal.Peer
+	54, // 32: longshore.internal.JobOrder.source:type_name -> longshore.v1.Source
+	55, // 33: longshore.internal.JobOrder.policy:type_name -> longshore.v1.Policy
+	56, // 34: longshore.internal.JobOrder.prefer:type_name -> longshore.v1.Preference
+	21, // 35: longshore.internal.Probe.sample:type_name -> longshore.internal.FileRange
+	24, // 36: longshore.internal.DeletionRequest.copies:type_name -> longshore.internal.HeldKeys
+	25, // 37: longshore.internal.DeletionRequest.kept:type_name -> longshore.internal.KeptCopy
+	50, // 38: longshore.internal.HeldKeys.keys:type_name -> longshore.internal.KeySpan
+	50, // 39: longshore.internal.KeptCopy.keys:type_name -> longshore.internal.KeySpan
+	27, // 40: longshore.internal.DeletionResponse.spare:type_name -> longshore.internal.SpareKeys
+	50, // 41: longshore.internal.SpareKeys.spans:type_name -> longshore.internal.KeySpan
+	44, // 42: longshore.internal.ManifestRequest.epochs:type_name -> longshore.internal.ManifestRequest.EpochsEntry
+	30, // 43: longshore.internal.ManifestPart.tables:type_name -> longshore.internal.TableFiles
+	49, // 44: longshore.internal.TableFiles.expected:type_name -> longshore.internal.Totals
+	31, // 45: longshore.internal.TableFiles.files:type_name -> longshore.internal.File
+	32, // 46: longshore.internal.File.changes:type_name -> longshore.internal.Changes
+	31, // 47: longshore.internal.File.hashes:type_name -> longshore.internal.File
+	49, // 48: longshore.internal.File.totals:type_name -> longshore.internal.Totals
+	31, // 49: longshore.internal.Changes.lists:type_name -> longshore.internal.File
+	49, // 50: longshore.internal.Changes.base:type_name -> longshore.internal.Totals
+	49, // 51: longshore.internal.Changes.changed:type_name -> longshore.internal.Totals
+	35, // 52: longshore.internal.ChecksumResponse.replicas:type_name -> longshore.internal.ReplicaSums
+	45, // 53: longshore.internal.ReplicaSums.tables:type_name -> longshore.internal.ReplicaSums.TablesEntry
+	18, // 54: longshore.internal.Loan.borrower:type_name -> longshore.internal.Peer
+	18, // 55: longshore.internal.Loan.peers:type_name -> longshore.internal.Peer
+	38, // 56: longshore.internal.Loan.shards:type_name -> longshore.internal.LentShard
+	48, // 57: longshore.internal.Loan.revocations:type_name -> longshore.v1.Revocation
+	53, // 58: longshore.internal.LentShard.record:type_name -> longshore.internal.Shard
+	48, // 59: longshore.internal.RevocationList.revocations:type_name -> longshore.v1.Revocation
+	49, // 60: longshore.internal.ReplicaSums.TablesEntry.value:type_name -> longshore.internal.Totals
+	5,  // 61: longshore.internal.Control.Session:input_type -> longshore.internal.Report
+	28, // 62: longshore.internal.Control.Manifest:input_type -> longshore.internal.ManifestRequest
+	7,  // 63: longshore.internal.Control.GetConnectivity:input_type -> longshore.internal.ConnectivityRequest
+	23, // 64: longshore.internal.Control.CheckDeletion:input_type -> longshore.internal.DeletionRequest
+	33, // 65: longshore.internal.Replicas.Checksum:input_type -> longshore.internal.ChecksumRequest
+	36, // 66: longshore.internal.Loans.Borrow:input_type -> longshore.internal.LoanRequest
+	41, // 67: longshore.internal.Revocations.Known:input_type -> longshore.internal.KnownRevocationsRequest
+	39, // 68: longshore.internal.Revocations.Seen:input_type -> longshore.internal.SeenNameRequest
+	15, // 69: longshore.internal.Control.Session:output_type -> longshore.internal.Orders
+	29, // 70: longshore.internal.Control.Manifest:output_type -> longshore.internal.ManifestPart
+	8,  // 71: longshore.internal.Control.GetConnectivity:output_type -> longshore.internal.Connectivity
+	26, // 72: longshore.internal.Control.CheckDeletion:output_type -> longshore.internal.DeletionResponse
+	34, // 73: longshore.internal.Replicas.Checksum:output_type -> longshore.internal.ChecksumResponse
+	37, // 74: longshore.internal.Loans.Borrow:output_type -> longshore.internal.Loan
+	42, // 75: longshore.internal.Revocations.Known:output_type -> longshore.internal.RevocationList
+	40, // 76: longshore.internal.Revocations.Seen:output_type -> longshore.internal.SeenNameResponse
+	69, // [69:77] is the sub-list for method output_type
+	61, // [61:69] is the sub-list for method input_type
+	61, // [61:61] is the sub-list for extension type_name
+	61, // [61:61] is the sub-list for extension extendee
+	0,  // [0:61] is the sub-list for field type_name
 }
 
 func init() { file_internal_pb_cluster_proto_init() }

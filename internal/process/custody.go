@@ -50,11 +50,12 @@ type Custodian struct {
 
 	setAside []engine.SetAside
 	listed   bool // setAside has been read
-	reported bool // the leader has been told of something that is kept
+	reported bool // the leader may have been told of something that is kept, if only by an earlier run
 }
 
 // Run returns when ctx ends.
 func (c *Custodian) Run(ctx context.Context) {
+	c.reported = true
 	ticker := time.NewTicker(askPause)
 	defer ticker.Stop()
 	for {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"iter"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -59,8 +60,22 @@ func (g *Group) ForceSoleMember(gen uint64) {
 	g.post(func() { g.replica.forceSoleMember(gen) })
 }
 
+// ForceSoleMemberIf is ForceSoleMember, but does nothing unless accept agrees to the commands that it would commit, as
+// for a Keep. A split among them founds its new group with this replica alone. accept runs on the replica's goroutine.
+func (g *Group) ForceSoleMemberIf(gen uint64, accept func(commands iter.Seq[[]byte]) bool) {
+	g.post(func() {
+		if r := g.replica; r.mayGoOnAlone(gen) && accept(r.log.unrecordedCommands) {
+			r.forceSoleMember(gen)
+		}
+	})
+}
+
+func (r *replica) mayGoOnAlone(gen uint64) bool {
+	return r.active() && r.log.whole() && r.roster().Gen < gen
+}
+
 func (r *replica) forceSoleMember(gen uint64) {
-	if r.active() && r.log.whole() && r.roster().Gen < gen {
+	if r.mayGoOnAlone(gen) {
 		r.goOnAlone(gen, func(*pebble.Batch) {})
 	}
 }

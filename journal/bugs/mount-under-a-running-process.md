@@ -5,6 +5,7 @@
 - **Cause.** The folder was checked at the start, and used by path afterwards.
 - **Fix** (`internal/storage/engine/pinned.go`). Each use of a path first compares its folder's device and inode with those at the start, and the process exits if they differ.
 - **Rejected.** `os.Root`, which would leave no gap between the check and the use. Pebble has no public way to wrap an open file with its own range syncs and preallocation.
-- **Limits.** A mount within that gap, or early in the opening of the disk, can still receive a file.
-- **Test.** `TestAVolumeThatAppearsUnderARunningProcessIsLeftAlone` in `test/e2e`.
+- **A wrong first try** pinned the folders only once the log database was open. A volume that appeared while an empty folder was being prepared had its databases deleted.
+- **Limit.** A mount within that gap can still meet one operation.
+- **Test.** `TestAVolumeThatAppearsUnderARunningProcessIsLeftAlone` in `test/e2e`, and `TestAVolumeThatAppearsWhileAnEmptyFolderIsOpenedIsLeftAlone` in `internal/storage/engine`.
 - **Cost.** One `stat` for each operation on a path.

@@ -180,3 +180,25 @@ func TestReplicasThatARecoveryLeftBehindAreNoMajority(t *testing.T) {
 	o.fail(slices.Concat([]string{"export"}, left, o.fromDisk(allCoordinators...))...).says("may lack keys", "--allow-partial")
 	o.checkExport(contents{"t": {"key": "new"}}, append(left, o.fromDisk(nodeNames(3)...)...)...)
 }
+
+func TestAnOutdatedCatalogGivesNoTableTheNameOfAnother(t *testing.T) {
+	o := newOperator(t)
+	o.up(9)
+	o.createWithValue(contents{}, "orders")
+	o.createWithValue(contents{}, "next")
+	former := o.shards()[0].Replicas[:2]
+	o.keepers()
+	o.awaitWhole()
+	o.kill(former...)
+	o.eventually(func() error {
+		_, others := o.keepers()
+		return unless(slices.Contains(others, former[0]) && slices.Contains(others, former[1]), "only %v are no keepers", others)
+	})
+	o.up(9)
+	o.run("table", "rename", "orders", "former")
+	o.run("table", "rename", "next", "orders")
+	names := filepath.Join(o.work, "names.json")
+	o.must(os.WriteFile(names, []byte(o.run("tables", "--json").stdout.String()), 0o600))
+	o.kill()
+	o.checkExport(contents{"orders": {"k": "of next"}}, append(o.fromDisk(former...), "--names", names, "--tables", "orders")...)
+}

@@ -92,3 +92,22 @@ func TestWhatOneProcessHasSetAsideIsDeleted(t *testing.T) {
 		o.awaitWhole()
 	}
 }
+
+func TestAFormerMemberHasLaterWritesThanTheLastOne(t *testing.T) {
+	o := newOperator(t)
+	o.upWithValue("old")
+	o.run("verify")
+	o.kill("node-1")
+	rollBack := o.copyDisk("node-1")
+	o.up(4)
+	o.retry("put", "t", "key", "new")
+	o.awaitRepair() // so that every replica has it
+	o.kill("node-2")
+	o.retry("node", "drain", "node-2")
+	o.loseDisks("node-1", "node-3", "node-4")
+	rollBack()
+	o.launch("node-3", "node-4", "node-1", "node-2")
+	o.awaitStatusWords(true, "node-2 (copies of shards: 1)", "recover --shard")
+	o.run("recover", "--shard", "all", "--yes").says("that node-2 has kept")
+	o.awaitValue("new")
+}

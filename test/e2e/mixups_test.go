@@ -1,9 +1,11 @@
 package e2e
 
 import (
+	"errors"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 )
@@ -149,4 +151,26 @@ func TestAFolderOfAnotherClusterRevokesNothing(t *testing.T) {
 	if list := o.run("cert", "revocations"); strings.Contains(list.stdout.String(), "app") {
 		t.Fatal(list)
 	}
+}
+
+// A folder of an earlier release has no identity, and without replicas nothing else in it names its node.
+func TestAWrongNameDoesNotStickToAFolderWithoutAnIdentity(t *testing.T) {
+	o := newOperator(t)
+	o.up(6)
+	o.createWithValue(contents{}, "t")
+	o.keepers()
+	holders := o.shards()[0].Replicas
+	idle := slices.DeleteFunc(nodeNames(6), func(name string) bool { return slices.Contains(holders, name) })
+	owner, other := o.processes().DataDir(idle[0]), o.processes().DataDir(idle[1])
+	o.kill(idle[0], idle[1])
+	o.must(errors.Join(os.Remove(filepath.Join(owner, "IDENTITY")), os.Rename(other, other+".own"), os.Rename(owner, other)))
+	o.launch(idle[1])
+	o.awaitInLog(idle[1], "this data folder belongs to "+idle[0], 1)
+	o.kill(idle[1])
+	o.must(errors.Join(os.Rename(other, owner), os.Rename(other+".own", other)))
+	o.up(6)
+	o.eventually(func() error {
+		identity, err := os.ReadFile(filepath.Join(owner, "IDENTITY"))
+		return unless(strings.Contains(string(identity), idle[0]), "the identity is %q (%v)", identity, err)
+	})
 }

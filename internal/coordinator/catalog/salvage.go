@@ -46,6 +46,9 @@ func (c *Catalog) salvage(cmd *pb.Salvage) error {
 	return nil
 }
 
+// CanRecoverKept reports whether the cluster version has Salvage.node.
+func (c *Catalog) CanRecoverKept() bool { return c.Version() >= 5 }
+
 // vacantReplica returns a replica that only keeps a place in a record until repair fills it.
 func (c *Catalog) vacantReplica(node string) *pb.Replica {
 	r := c.newReplica(node)

@@ -156,7 +156,7 @@ func (v *View) lostNote(s *pb.Shard) string {
 		return lost + ", and is loaded again from the backup"
 	case v.Reloading(s):
 		return fmt.Sprintf("%s; its last replica has the log, and job %s loads the rest from the backup; then run `longshore recover --shard %d`", lost, v.Job(s.Job).Id, s.Id)
-	case last == nil && v.KeptCopy(s) != "":
+	case v.KeptCopy(s) != "":
 		return fmt.Sprintf("%s; with %s running, run `longshore recover --shard %d` to rebuild it from an earlier copy that %[2]s has kept", lost, v.KeptCopy(s), s.Id)
 	case last == nil && partial != nil:
 		const maxNamed = 10
@@ -169,6 +169,8 @@ func (v *View) lostNote(s *pb.Shard) string {
 		return lost + ", and no whole copy is left; " + v.stepsBeforeDrop(s) + "drop its tables and restore them again"
 	case !v.Status(last.Node).Live:
 		return fmt.Sprintf("%s; start %s, which has its last copy, and run `longshore recover --shard %d`", lost, last.Node, s.Id)
+	case v.AwaitsComparison(s):
+		return fmt.Sprintf("%s; run `longshore recover --shard %d` to rebuild it from its copy on %s, unless a node has kept a later one", lost, s.Id, last.Node)
 	default:
 		return fmt.Sprintf("%s; run `longshore recover --shard %d` to rebuild it from its last copy, on %s", lost, s.Id, last.Node)
 	}

@@ -11,7 +11,7 @@ import (
 	"github.com/longshore-db/longshore/internal/pb"
 )
 
-// keptMemory is how long a coordinator's word on what it keeps counts. A node's counts until it restarts.
+// keptMemory is how long a coordinator's word on what it keeps counts. A node's counts for as long as it has that disk.
 const keptMemory = 15 * time.Second
 
 // Kept is what one process has no use for, and has not deleted for lack of proof.
@@ -21,7 +21,7 @@ type Kept struct {
 	Keys     keys.Set
 
 	copies       []*pb.KeptCopy // one for each span of Keys
-	incarnation  uint64         // zero for a coordinator
+	nodeDisk     uint64         // zero for a coordinator
 	since, heard time.Time
 }
 
@@ -29,7 +29,7 @@ type Kept struct {
 func (v *View) NoteKept(r *pb.DeletionRequest) {
 	k := &Kept{Name: r.Name, SetAside: r.SetAside, copies: r.Kept, since: v.Now, heard: v.Now}
 	if n := v.Node(r.Name); n != nil && n.Disk == r.Disk {
-		k.incarnation = n.Incarnation
+		k.nodeDisk = n.Disk
 	}
 	slices.SortFunc(k.copies, func(a, b *pb.KeptCopy) int { return bytes.Compare(a.Keys.Start, b.Keys.Start) })
 	for _, held := range k.copies {
@@ -47,11 +47,11 @@ func (v *View) NoteKept(r *pb.DeletionRequest) {
 }
 
 func (v *View) stillKept(k *Kept) bool {
-	if k.incarnation == 0 {
+	if k.nodeDisk == 0 {
 		return v.Now.Sub(k.heard) < keptMemory
 	}
 	n := v.Node(k.Name)
-	return n.Incarnation == k.incarnation && n.State != pb.NodeRecord_GONE
+	return n.Disk == k.nodeDisk && n.State != pb.NodeRecord_GONE
 }
 
 // KeptForLong returns, by name, what processes have kept for longer than an election explains.
@@ -60,29 +60,62 @@ func (v *View) KeptForLong() []*Kept {
 	return slices.DeleteFunc(all, func(k *Kept) bool { return !v.stillKept(k) || k.heard.Sub(k.since) <= electionTime })
 }
 
-// KeptCopy returns the node that keeps the latest whole copy of a shard outside any replica, or "". Live nodes come first.
-func (v *View) KeptCopy(s *pb.Shard) (node string) {
+// KeptCopy returns the node from whose kept copy a lost shard is to be recovered, because no member is known to have
+// so late a one; or "". That node may be away.
+func (v *View) KeptCopy(s *pb.Shard) string {
+	node, kept := v.latestKept(s)
+	if kept == nil {
+		return ""
+	}
+	if last := v.LastCopy(s); last != nil && (!v.CanRecoverKept() || !supersedes(kept, v.Report(s, last))) {
+		return ""
+	}
+	return node
+}
+
+// AwaitsComparison reports whether a node has kept a copy of a lost shard, and its LastCopy has yet to say how late it is.
+// It says so once the shard has its waiver.
+func (v *View) AwaitsComparison(s *pb.Shard) bool {
+	_, kept := v.latestKept(s)
+	last := v.LastCopy(s)
+	return kept != nil && last != nil && v.Report(s, last).GetCopy() == nil && v.CanRecoverKept() && v.cannotServe(s)
+}
+
+// supersedes reports whether a kept copy is later than that of the member which has made the report. Log positions
+// compare only within one shard, and a copy from before a split, merge or recovery has a lower gen.
+func supersedes(kept *pb.KeptCopy, report *pb.ReplicaReport) bool {
+	own := report.GetCopy()
+	if own == nil || kept.Gen < own.Gen {
+		return false
+	}
+	inherited := report.Parent != 0 || report.Remnant
+	return inherited && kept.Gen > own.Gen || cmp.Or(cmp.Compare(kept.LogTerm, own.LogTerm), cmp.Compare(kept.LogIndex, own.LogIndex)) > 0
+}
+
+// latestKept returns the latest whole copy of a shard that a node keeps outside any replica, or nil. Of equals, a live node's comes first.
+func (v *View) latestKept(s *pb.Shard) (node string, latest *pb.KeptCopy) {
 	var best []uint64
 	for disk, k := range v.kept {
 		from, to := k.Keys.Meeting(s.Span())
-		if !v.stillKept(k) || k.incarnation == 0 || len(k.Keys.Gaps(s.Span())) > 0 || slices.ContainsFunc(k.copies[from:to], (*pb.KeptCopy).GetBroken) {
+		if !v.stillKept(k) || k.nodeDisk == 0 || len(k.Keys.Gaps(s.Span())) > 0 || slices.ContainsFunc(k.copies[from:to], (*pb.KeptCopy).GetBroken) {
 			continue
 		}
-		rank := []uint64{0, k.copies[from].Gen, k.copies[from].LogTerm, k.copies[from].LogIndex, disk}
+		first := k.copies[from]
+		rank := []uint64{first.Gen, first.LogTerm, first.LogIndex, 0, disk}
 		if v.Status(k.Name).Live {
-			rank[0] = 1
+			rank[3] = 1
 		}
 		if slices.Compare(rank, best) > 0 {
-			node, best = k.Name, rank
+			node, latest, best = k.Name, first, rank
 		}
 	}
-	return node
+	return node, latest
 }
 
 // mayKeepPartOf returns, in order, the nodes that keep some of a shard's keys, or have set damaged contents aside.
 func (v *View) mayKeepPartOf(s *pb.Shard) (nodes []string) {
 	for _, k := range v.kept {
-		if v.stillKept(k) && k.incarnation != 0 && (len(k.SetAside) > 0 || k.Keys.Overlaps(s.Span())) {
+		if v.stillKept(k) && k.nodeDisk != 0 && (len(k.SetAside) > 0 || k.Keys.Overlaps(s.Span())) {
 			nodes = append(nodes, k.Name)
 		}
 	}

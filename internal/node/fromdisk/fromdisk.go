@@ -12,6 +12,7 @@ import (
 
 	"github.com/longshore-db/longshore/internal/base/keys"
 	"github.com/longshore-db/longshore/internal/node"
+	"github.com/longshore-db/longshore/internal/node/shard"
 	"github.com/longshore-db/longshore/internal/pb"
 	"github.com/longshore-db/longshore/internal/storage/engine"
 )
@@ -237,6 +238,15 @@ type Record struct {
 	Name string
 	// Opened says that the table had become ready. Shards of earlier releases store nothing about an empty table.
 	Opened bool
+}
+
+// RenamedSince reports whether a table's shards show that it has been renamed or dropped since it had the given version.
+func (f *Folders) RenamedSince(table, version uint64) bool {
+	span := keys.TableSpan(table)
+	from, to := f.held.Meeting(span)
+	return slices.ContainsFunc(f.held[from:to], func(held keys.Span) bool {
+		return errors.Is(f.sources[string(held.Start)].State.Admit(span.Start, version), shard.ErrFenced)
+	})
 }
 
 // A Table is one that the folders hold, or whose name is known.

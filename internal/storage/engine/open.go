@@ -22,6 +22,9 @@ func (d *Disk) open(folders []string, foreign string, openRest func(fresh bool) 
 	if err := d.makeDir(d.dir); err != nil {
 		return fmt.Errorf("create the data directory: %w", err)
 	}
+	if err := d.pinFolders(); err != nil { // before a folder is judged, or another might be emptied in its place
+		return err
+	}
 	if err := d.checkOwner(foreign); err != nil {
 		return err
 	}
@@ -167,7 +170,7 @@ func (d *Disk) openOnce(openRest func(fresh bool) error) error {
 		err = d.takeFolders(fresh)
 	}
 	if err == nil {
-		err = d.pinFolders()
+		err = d.pinFolders() // those that have just been made
 	}
 	if err == nil {
 		err = d.markMounted()

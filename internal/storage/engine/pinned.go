@@ -18,7 +18,7 @@ var ErrRemounted = errors.New("a volume was mounted or unmounted under the runni
 
 // pins remembers which folders a disk's paths led to when it was opened.
 type pins struct {
-	folders atomic.Pointer[[]pin] // the data directory comes last; nil until the disk is open
+	folders atomic.Pointer[[]pin] // the data directory comes last; nil until the opening begins
 	moved   chan struct{}
 	once    sync.Once
 }
@@ -34,6 +34,7 @@ func (d *Disk) Remounted() <-chan struct{} { return d.pins.moved }
 // Pin returns fsys, for the caller's own files in the data directory. Its operations fail with ErrRemounted as the disk's do.
 func (d *Disk) Pin(fsys vfs.FS) vfs.FS { return pinnedFS{fsys, &d.pins} }
 
+// pinFolders pins those of the disk's folders that exist, unless any that was pinned before has changed.
 func (d *Disk) pinFolders() error {
 	if vfs.Root(d.fs) != vfs.Default {
 		return nil // a file system in memory has no mounts
@@ -41,10 +42,14 @@ func (d *Disk) pinFolders() error {
 	var folders []pin
 	for _, name := range append(slices.Clone(d.folders), "") {
 		info, err := os.Stat(d.path(name))
-		if err != nil {
+		if err := d.pins.check(d.path(name)); err != nil {
 			return err
 		}
-		folders = append(folders, pin{d.path(name) + "/", info})
+		if err == nil {
+			folders = append(folders, pin{d.path(name) + "/", info})
+		} else if name == "" || !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
 	}
 	d.pins.folders.Store(&folders)
 	return nil
