@@ -45,7 +45,9 @@ func (c *coordinator) openLog(ctx context.Context) (_ *keptlog.Writer, err error
 		return nil, err
 	}
 	if r != nil {
-		err = r.prepare(ctx)
+		if err = r.prepare(ctx); err == nil {
+			err = c.quorum.RenewCharter(ctx)
+		}
 	} else if c.kept.State.Head() == nil {
 		err = c.checkUnkept(ctx)
 	}

@@ -154,7 +154,7 @@ func (c *coordinator) findHolders(ctx context.Context) []keptlog.Holder {
 		calls.Go(func() {
 			h := &holders[i]
 			if list, err := c.keeperAt(h.Address).List(ctx); err == nil && list.Disk == h.Disk {
-				h.Copies = list.Copies
+				h.Copies, h.SetAside = list.Copies, list.SetAside
 			} else {
 				h.Keeper = nil
 			}

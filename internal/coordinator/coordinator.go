@@ -97,7 +97,7 @@ func serve(ctx context.Context, config process.Config) (err error) {
 	if c.copies, err = keeper.Open(c.quorum.Disk()); err != nil {
 		return err
 	}
-	c.copies.Versions = c.versions
+	c.copies.Versions, c.copies.SetAside = c.versions, c.quorum.Disk().HasSetAsideData()
 	keeper.Register(server, c.copies)
 	c.kept = &keptlog.Log{State: state, Raft: c.quorum, Reach: c.reach, Excuses: c.contacts.excuse, Outdated: c.checkNotOutdated, Stranger: c.isStranger}
 	c.kept.Self = &keeperpb.Leader{Name: config.Name, Address: config.Advertise, Run: c.quorum.Self().Incarnation}

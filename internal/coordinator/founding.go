@@ -11,6 +11,7 @@ import (
 
 	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/internal/base/parallel"
+	"github.com/longshore-db/longshore/internal/base/units"
 	"github.com/longshore-db/longshore/internal/coordinator/keptlog"
 	"github.com/longshore-db/longshore/internal/keeper/keeperpb"
 	"github.com/longshore-db/longshore/internal/pb"
@@ -92,12 +93,30 @@ func (c *coordinator) checkNew(ctx context.Context) error {
 	return ctx.Err() // a search that was cut short shows nothing
 }
 
+// checkNothingSetAside fails if a running process is empty only because it has set a cluster's data aside.
+func (c *coordinator) checkNothingSetAside(ctx context.Context) error {
+	var names []string
+	for _, h := range c.findHolders(ctx) {
+		if h.SetAside {
+			names = append(names, h.Name)
+		}
+	}
+	if slices.Sort(names); len(names) > 0 {
+		return fmt.Errorf("this cluster is not new: some processes found their data damaged, and set it aside in `damaged-` folders (%s); "+
+			"save the nodes' tables with `longshore export --from-disk`; then, to start an empty cluster, stop those processes and move the folders away", units.Some(names))
+	}
+	return ctx.Err()
+}
+
 // foundingKeepers returns the keepers with which a blank catalog can be founded now.
 func (l *leader) foundingKeepers(ctx context.Context) ([]*keeperpb.Keeper, error) {
 	if err := l.informed(ctx); err != nil {
 		return nil, err
 	}
 	if err := l.checkNew(ctx); err != nil {
+		return nil, l.explain(ctx, err)
+	}
+	if err := l.checkNothingSetAside(ctx); err != nil {
 		return nil, l.explain(ctx, err)
 	}
 	candidates := slices.DeleteFunc(l.keeperCandidates(nil), func(c keptlog.Candidate) bool { return !c.Coordinator && c.Fitness == keptlog.Absent })

@@ -39,7 +39,7 @@ func (c *coordinator) PlanCatalogRecovery(ctx context.Context, _ *api.PlanCatalo
 	case !c.quorum.Leading():
 		return nil, c.notLeader()
 	case c.kept.State.Head() == nil:
-		if err := c.Preserve(ctx, nil); err != nil {
+		if err := errors.Join(c.Preserve(ctx, nil), c.quorum.PreserveOutsiders(ctx)); err != nil {
 			return nil, refusal(err)
 		}
 	}
@@ -67,7 +67,9 @@ func (c *coordinator) planWithoutCopy(ctx context.Context) *api.CatalogRecovery 
 	if err != nil || l.founded.Load() {
 		return plan
 	}
-	if _, err := l.foundingKeepers(ctx); err == nil {
+	if err := c.checkNothingSetAside(ctx); err != nil {
+		plan.Obstacle += "; " + err.Error()
+	} else if _, err := l.foundingKeepers(ctx); err == nil {
 		plan.Empty, plan.Risks = true, []string{
 			"If the cluster had tables or jobs, the new catalog has none of them.",
 			"A node that returns with data is refused, and keeps it. To go back to its catalog then, every process of the new one must be emptied.",

@@ -49,6 +49,8 @@ type Disk interface {
 type Store struct {
 	// Versions, if set, marks the data folder before anything is stored.
 	Versions *version.Gate
+	// SetAside is reported by List: see keeperpb.Copies.
+	SetAside bool
 
 	heartbeat atomic.Pointer[heartbeat] // the last from a leader that this keeper follows
 
@@ -103,7 +105,7 @@ func (s *Store) scan(db pebble.Reader, from, to []byte, visit func(number uint64
 
 // List implements Service.
 func (s *Store) List(context.Context) (*keeperpb.Copies, error) {
-	return &keeperpb.Copies{Disk: s.disk.DiskID(), Copies: *s.copies.Load()}, nil
+	return &keeperpb.Copies{Disk: s.disk.DiskID(), Copies: *s.copies.Load(), SetAside: s.SetAside}, nil
 }
 
 // Describe implements Service.

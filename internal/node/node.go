@@ -171,6 +171,7 @@ func open(ctx context.Context, cfg process.Config) (_ *node, err error) {
 	if n.catalogCopies, err = keeper.Open(n.engine); err != nil {
 		return nil, err
 	}
+	n.catalogCopies.SetAside = n.engine.HasSetAsideData()
 	n.catalogCopies.Versions = n.versions
 	keeper.Register(n.server, n.catalogCopies)
 	n.server.Handle(load.PeerPattern, access.Internal, n.loader)

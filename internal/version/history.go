@@ -12,6 +12,8 @@ var introduced = map[protoreflect.FullName]uint32{
 
 	"longshore.internal.Command.record_history": 5,
 
+	"longshore.internal.quorum.Roster.charter": 5,
+
 	"longshore.internal.BackupRecord.cut_revision": 5,
 	"longshore.internal.AddedPoint.cut_revision":   5,
 	"longshore.internal.Standing.full":             5,

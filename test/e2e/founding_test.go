@@ -2,6 +2,9 @@ package e2e
 
 import (
 	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -208,4 +211,21 @@ func TestAClusterThatLostEveryDiskStartsAgainOnOneCommand(t *testing.T) {
 	want := contents{}
 	o.createWithValue(want, "orders")
 	o.checkData(want)
+}
+
+func TestNoClusterIsFoundedBesideDataThatWasSetAside(t *testing.T) {
+	o := newOperator(t)
+	o.up(3)
+	o.createWithValue(contents{}, "orders")
+	o.kill()
+	o.must(filepath.WalkDir(o.dir, func(path string, _ fs.DirEntry, err error) error {
+		if err == nil && strings.HasPrefix(filepath.Base(path), "MANIFEST-") {
+			err = os.Remove(path)
+		}
+		return err
+	}))
+	o.fail("up", "--dir", o.dir).says("not new", "export --from-disk")
+	o.fail("bootstrap").says("no cluster was founded", "not new")
+	o.fail("recover", "--catalog", "--force", "--yes").says("nothing was changed", "not new")
+	o.awaitMissingCatalog()
 }

@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -67,7 +68,20 @@ func TestWhatEveryProcessHasSetAsideOutlastsANewCluster(t *testing.T) {
 	for _, p := range o.processes().Processes() {
 		o.must(o.processes().Start(p.Name))
 	}
-	o.retry("bootstrap")
+	// No cluster is founded beside that data, so it is away meanwhile.
+	o.run("nodes", "--wait", "3")
+	aside, err := filepath.Glob(filepath.Join(o.dir, "*/damaged-*"))
+	o.must(err)
+	o.kill()
+	for i, folder := range aside {
+		o.must(os.Rename(folder, filepath.Join(o.work, fmt.Sprint("aside-", i))))
+	}
+	o.up(3)
+	o.kill()
+	for i, folder := range aside {
+		o.must(os.Rename(filepath.Join(o.work, fmt.Sprint("aside-", i)), folder))
+	}
+	o.up(3)
 	o.run("table", "create", "new")
 	o.awaitStatusWords(true, "keep data", "damaged-")
 	if aside, _ := filepath.Glob(filepath.Join(o.dir, "*/damaged-*/log")); len(aside) != 6 {

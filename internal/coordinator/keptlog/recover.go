@@ -17,8 +17,9 @@ import (
 // A Holder is a process that has answered a search for copies.
 type Holder struct {
 	*keeperpb.Keeper
-	Copies  map[uint64]*keeperpb.Copy // by lineage
-	Follows uint64                    // the lineage that the process has followed, or zero if none is known
+	Copies   map[uint64]*keeperpb.Copy // by lineage
+	Follows  uint64                    // the lineage that the process has followed, or zero if none is known
+	SetAside bool                      // it also has data that it cannot read: see keeperpb.Copies
 }
 
 // A Recovery is the copy to go on from, and what stands in the way.

@@ -2,9 +2,11 @@ package raftgroup
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -19,6 +21,13 @@ import (
 // A group that has lost its majority is not repaired. It is disbanded: each coordinator preserves its State, empties
 // it and forgets the roster, and all of them then found a new group. The owner fills that from the preserved copies.
 // Only an operator disbands a group. Greetings spread the list of disbanded groups, so a disk that returns later leaves its group too.
+// The list names each group by its charter. Old disks can bring a disbanded group back, and if the operator then goes
+// on with it, it takes a new charter, which no earlier list has.
+
+// charterVersion is the cluster version from which a roster can have a charter.
+const charterVersion = 5
+
+func charterOf(r *quorumpb.Roster) uint64 { return cmp.Or(r.GetCharter(), r.GetGroup()) }
 
 // electionTime is how long a group whose members answer is given to find a leader, before it counts as stuck.
 const electionTime = 8 * time.Second
@@ -47,10 +56,20 @@ func (q *Quorum) Stuck(ctx context.Context) bool {
 }
 
 // PreserveAll has every listed coordinator preserve its State. It fails unless all answer, since a new group needs them all.
-func (q *Quorum) PreserveAll(ctx context.Context) error {
-	errs := make([]error, len(q.listed))
+func (q *Quorum) PreserveAll(ctx context.Context) error { return q.preserveAt(ctx, q.listed) }
+
+// PreserveOutsiders has the running coordinators of other groups preserve their States. They do not join this one while it has none.
+func (q *Quorum) PreserveOutsiders(ctx context.Context) error {
+	return q.preserveAt(ctx, slices.DeleteFunc(slices.Clone(q.listed), func(address string) bool {
+		roster := q.peers.outcome(address).answer.GetRoster()
+		return roster == nil || roster.Group == q.Group()
+	}))
+}
+
+func (q *Quorum) preserveAt(ctx context.Context, addresses []string) error {
+	errs := make([]error, len(addresses))
 	var calls sync.WaitGroup
-	for i, address := range q.listed {
+	for i, address := range addresses {
 		calls.Go(func() {
 			ctx, cancel := q.pool.Watch(ctx, address)
 			defer cancel()
@@ -82,20 +101,32 @@ func (q *Quorum) preserveState(ctx context.Context) error {
 
 // Disband ends this coordinator's group, and any other that a listed coordinator belongs to.
 func (q *Quorum) Disband() error {
-	groups := []uint64{q.Group()}
+	charters := []uint64{q.Group(), charterOf(q.store.Roster())}
 	for _, address := range q.listed {
-		groups = append(groups, q.peers.outcome(address).answer.GetRoster().GetGroup())
+		roster := q.peers.outcome(address).answer.GetRoster()
+		charters = append(charters, roster.GetGroup(), charterOf(roster))
 	}
-	return q.store.disband(groups)
+	return q.store.disband(charters)
+}
+
+// RenewCharter, on the leader, frees the group from all earlier orders to disband it. It fails as Propose does.
+func (q *Quorum) RenewCharter(ctx context.Context) error {
+	old := q.store.Roster()
+	if old == nil || q.Versions.InUse() < charterVersion {
+		return nil
+	}
+	next := following(old, "")
+	next.Charter = rand.Uint64() | 1
+	return q.replaceRoster(ctx, old, next)
 }
 
 // leaveIfDue takes this coordinator out of a group that was disbanded, or moves it from one that has no leader to one that
 // has a leader and a State. That move binds no other member, since they may be back on their disks and at work by the next greeting.
 func (q *Quorum) leaveIfDue() error {
 	var next *quorumpb.Roster
-	if group := q.Group(); !q.store.Disbanded(group) {
+	if group := q.Group(); !q.store.Disbanded(q.store.Roster()) {
 		leader := q.peers.leading()
-		if next = leader.GetRoster(); group == 0 || next.GetGroup() == group || q.store.Disbanded(next.GetGroup()) ||
+		if next = leader.GetRoster(); group == 0 || next.GetGroup() == group || q.store.Disbanded(next) ||
 			len(leader.GetProgress().GetChange()) == 0 || q.status().Leader.ID != 0 {
 			return nil
 		}
@@ -116,14 +147,16 @@ func (q *Quorum) leaveIfDue() error {
 	return q.store.changeGroup(next)
 }
 
-// Disbanded reports whether a group is known to have been disbanded.
-func (s *store) Disbanded(group uint64) bool { return slices.Contains(s.known.Load().Disbanded, group) }
+// Disbanded reports whether a roster's group is known to have been disbanded.
+func (s *store) Disbanded(r *quorumpb.Roster) bool {
+	return slices.Contains(s.known.Load().Disbanded, charterOf(r))
+}
 
-func (s *store) disband(groups []uint64) error {
+func (s *store) disband(charters []uint64) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	old := s.known.Load()
-	all := slices.Compact(slices.Sorted(slices.Values(slices.Concat(old.Disbanded, groups, []uint64{0}))))[1:]
+	all := slices.Compact(slices.Sorted(slices.Values(slices.Concat(old.Disbanded, charters, []uint64{0}))))[1:]
 	if len(all) == len(old.Disbanded) {
 		return nil
 	}

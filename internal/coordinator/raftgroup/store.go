@@ -82,7 +82,7 @@ func (s *store) take(roster *quorumpb.Roster, gone []uint64, heard bool) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	old := s.known.Load()
-	if roster == nil || old.Roster != nil && old.Roster.Group != roster.Group || s.Disbanded(roster.Group) {
+	if roster == nil || old.Roster != nil && old.Roster.Group != roster.Group || s.Disbanded(roster) {
 		return nil
 	}
 	gone = slices.Compact(slices.Sorted(slices.Values(slices.Concat(old.Gone, gone))))

@@ -625,7 +625,9 @@ type Copies struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Disk  uint64                 `protobuf:"fixed64,1,opt,name=disk,proto3" json:"disk,omitempty"`
 	// By lineage.
-	Copies        map[uint64]*Copy `protobuf:"bytes,2,rep,name=copies,proto3" json:"copies,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Copies map[uint64]*Copy `protobuf:"bytes,2,rep,name=copies,proto3" json:"copies,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// When the process started, its folder held a cluster's data that had been set aside as damaged.
+	SetAside      bool `protobuf:"varint,570,opt,name=set_aside,json=setAside,proto3" json:"set_aside,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -672,6 +674,13 @@ func (x *Copies) GetCopies() map[uint64]*Copy {
 		return x.Copies
 	}
 	return nil
+}
+
+func (x *Copies) GetSetAside() bool {
+	if x != nil {
+		return x.SetAside
+	}
+	return false
 }
 
 type PromiseRequest struct {
@@ -1382,10 +1391,11 @@ const file_internal_keeper_keeperpb_keeper_proto_rawDesc = "" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x10\n" +
 	"\x03run\x18\x03 \x01(\x06R\x03run\x12\x14\n" +
 	"\x05epoch\x18\x04 \x01(\x04R\x05epoch\"\r\n" +
-	"\vListRequest\"\xbf\x01\n" +
+	"\vListRequest\"\xdd\x01\n" +
 	"\x06Copies\x12\x12\n" +
 	"\x04disk\x18\x01 \x01(\x06R\x04disk\x12E\n" +
-	"\x06copies\x18\x02 \x03(\v2-.longshore.internal.keeper.Copies.CopiesEntryR\x06copies\x1aZ\n" +
+	"\x06copies\x18\x02 \x03(\v2-.longshore.internal.keeper.Copies.CopiesEntryR\x06copies\x12\x1c\n" +
+	"\tset_aside\x18\xba\x04 \x01(\bR\bsetAside\x1aZ\n" +
 	"\vCopiesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x125\n" +
 	"\x05value\x18\x02 \x01(\v2\x1f.longshore.internal.keeper.CopyR\x05value:\x028\x01\"\x8b\x01\n" +

@@ -134,6 +134,12 @@ func (d *Disk) ListSetAside() (all []SetAside, _ error) {
 	return all, nil
 }
 
+// HasSetAsideData reports whether contents that were set aside may have belonged to a cluster, as they may if they cannot be listed or have no identity.
+func (d *Disk) HasSetAsideData() bool {
+	all, err := d.ListSetAside()
+	return err != nil || slices.ContainsFunc(all, func(a SetAside) bool { return a.Identity.Cluster != 0 || a.Identity.Name == "" })
+}
+
 // MarkOutran sets Identity.Outran in contents that have an identity.
 func (d *Disk) MarkOutran(aside SetAside) error {
 	aside.Identity.Outran = true

@@ -137,8 +137,10 @@ type Roster struct {
 	Followed         bool   `protobuf:"varint,8,opt,name=followed,proto3" json:"followed,omitempty"`
 	DisplacedGen     uint64 `protobuf:"varint,9,opt,name=displaced_gen,json=displacedGen,proto3" json:"displaced_gen,omitempty"`
 	DisplacedRebuilt uint64 `protobuf:"varint,10,opt,name=displaced_rebuilt,json=displacedRebuilt,proto3" json:"displaced_rebuilt,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// What an order to disband names, if not `group`. Each recovery of the catalog draws a new one.
+	Charter       uint64 `protobuf:"fixed64,570,opt,name=charter,proto3" json:"charter,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Roster) Reset() {
@@ -241,6 +243,13 @@ func (x *Roster) GetDisplacedRebuilt() uint64 {
 	return 0
 }
 
+func (x *Roster) GetCharter() uint64 {
+	if x != nil {
+		return x.Charter
+	}
+	return 0
+}
+
 type Greeting struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Self  *Seat                  `protobuf:"bytes,1,opt,name=self,proto3" json:"self,omitempty"`
@@ -268,7 +277,7 @@ type Greeting struct {
 	Holder string `protobuf:"bytes,31,opt,name=holder,proto3" json:"holder,omitempty"`
 	// Only stored, never sent: a replica on the roster whose copy on this disk, if any, has another history than the group's.
 	Forked uint64 `protobuf:"varint,32,opt,name=forked,proto3" json:"forked,omitempty"`
-	// The groups that have been disbanded.
+	// The charters of the groups that have been disbanded.
 	Disbanded []uint64 `protobuf:"fixed64,40,rep,packed,name=disbanded,proto3" json:"disbanded,omitempty"`
 	// From the leader: how far its state has come.
 	Progress      *Progress `protobuf:"bytes,41,opt,name=progress,proto3" json:"progress,omitempty"`
@@ -696,7 +705,7 @@ const file_internal_coordinator_raftgroup_quorumpb_quorum_proto_rawDesc = "" +
 	"\x04disk\x18\x05 \x01(\x06R\x04disk\x12 \n" +
 	"\vincarnation\x18\x06 \x01(\x06R\vincarnation\x12\x1d\n" +
 	"\n" +
-	"removed_by\x18\a \x01(\x06R\tremovedBy\"\xa6\x03\n" +
+	"removed_by\x18\a \x01(\x06R\tremovedBy\"\xc1\x03\n" +
 	"\x06Roster\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x06R\x05group\x12\x10\n" +
 	"\x03gen\x18\x02 \x01(\x04R\x03gen\x129\n" +
@@ -708,7 +717,8 @@ const file_internal_coordinator_raftgroup_quorumpb_quorum_proto_rawDesc = "" +
 	"\bfollowed\x18\b \x01(\bR\bfollowed\x12#\n" +
 	"\rdisplaced_gen\x18\t \x01(\x04R\fdisplacedGen\x12+\n" +
 	"\x11displaced_rebuilt\x18\n" +
-	" \x01(\x04R\x10displacedRebuilt\"\xb8\x04\n" +
+	" \x01(\x04R\x10displacedRebuilt\x12\x19\n" +
+	"\acharter\x18\xba\x04 \x01(\x06R\acharter\"\xb8\x04\n" +
 	"\bGreeting\x123\n" +
 	"\x04self\x18\x01 \x01(\v2\x1f.longshore.internal.quorum.SeatR\x04self\x129\n" +
 	"\x06roster\x18\x02 \x01(\v2!.longshore.internal.quorum.RosterR\x06roster\x12\x12\n" +
