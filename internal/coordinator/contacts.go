@@ -48,12 +48,12 @@ func (k *contacts) all() map[string]*pb.Hello {
 	return maps.Clone(k.hellos)
 }
 
-// boundCallers names the nodes that have followed a catalog and have just called, as a node without a session keeps doing.
-func (k *contacts) boundCallers() (names []string) {
+// foreignCallers names the nodes of other clusters than the given one that have just called, as a node without a session keeps doing.
+func (k *contacts) foreignCallers(own uint64) (names []string) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	for name, h := range k.hellos {
-		if h.Cluster != 0 && time.Since(k.called[name]) < silence {
+		if h.Cluster != 0 && h.Cluster != own && time.Since(k.called[name]) < silence {
 			names = append(names, name)
 		}
 	}

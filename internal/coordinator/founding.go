@@ -76,11 +76,11 @@ func (c *coordinator) anotherLeads() bool { return c.quorum.Leader() != "" && !c
 // checkNew fails if a running process has followed a catalog, or holds a copy of one.
 // A node runs if it answers, or if it has just called: the path to it may be broken.
 func (c *coordinator) checkNew(ctx context.Context) error {
-	names := c.contacts.boundCallers()
+	names := c.contacts.foreignCallers(0)
 	if len(names) == 0 {
 		holders := c.findHolders(ctx)
 		hellos := c.contacts.all()
-		names = c.contacts.boundCallers()
+		names = c.contacts.foreignCallers(0)
 		for _, h := range holders {
 			if len(h.Copies) > 0 || !h.Coordinator && hellos[h.Name].GetCluster() != 0 {
 				names = append(names, h.Name)
@@ -94,9 +94,9 @@ func (c *coordinator) checkNew(ctx context.Context) error {
 }
 
 // checkNothingSetAside fails if a running process is empty only because it has set a cluster's data aside.
-func (c *coordinator) checkNothingSetAside(ctx context.Context) error {
+func checkNothingSetAside(holders []keptlog.Holder) error {
 	var names []string
-	for _, h := range c.findHolders(ctx) {
+	for _, h := range holders {
 		if h.SetAside {
 			names = append(names, h.Name)
 		}
@@ -105,7 +105,7 @@ func (c *coordinator) checkNothingSetAside(ctx context.Context) error {
 		return fmt.Errorf("this cluster is not new: some processes found their data damaged, and set it aside in `damaged-` folders (%s); "+
 			"save the nodes' tables with `longshore export --from-disk`; then, to start an empty cluster, stop those processes and move the folders away", units.Some(names))
 	}
-	return ctx.Err()
+	return nil
 }
 
 // foundingKeepers returns the keepers with which a blank catalog can be founded now.
@@ -116,10 +116,14 @@ func (l *leader) foundingKeepers(ctx context.Context) ([]*keeperpb.Keeper, error
 	if err := l.checkNew(ctx); err != nil {
 		return nil, l.explain(ctx, err)
 	}
-	if err := l.checkNothingSetAside(ctx); err != nil {
-		return nil, l.explain(ctx, err)
+	holders := l.findHolders(ctx)
+	if err := checkNothingSetAside(holders); err != nil {
+		return nil, refusal(err)
 	}
-	candidates := slices.DeleteFunc(l.keeperCandidates(nil), func(c keptlog.Candidate) bool { return !c.Coordinator && c.Fitness == keptlog.Absent })
+	candidates := slices.DeleteFunc(l.keeperCandidates(nil), func(c keptlog.Candidate) bool {
+		answered := slices.ContainsFunc(holders, func(h keptlog.Holder) bool { return h.Disk == c.Disk })
+		return !c.Coordinator && (c.Fitness == keptlog.Absent || !answered)
+	})
 	keepers := keptlog.Choose(nil, append(candidates, keptlog.Candidate{Keeper: coordinatorKeeper(l.quorum.Self())}))
 	if nodes := slices.DeleteFunc(slices.Clone(keepers), (*keeperpb.Keeper).GetCoordinator); len(nodes) < foundingNodes {
 		return nil, errFewNodes

@@ -1,7 +1,10 @@
 package coordinator
 
 import (
+	"slices"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/longshore-db/longshore/internal/coordinator/catalog"
 	"github.com/longshore-db/longshore/internal/keeper/keeperpb"
@@ -51,4 +54,19 @@ func TestAHelloFromAnotherHistoryStopsTheCatalogWhateverItsRevision(t *testing.T
 	expect("that acted on lost changes", hello(second, 5001, 5001), refused)
 	expect("of an unknown term before the fork", hello(foreign, 1125, 1125), refused)
 	expect("of a recovery that was given up", &pb.Hello{Cluster: 7, Lineage: 9, SeenGen: 9000}, refused)
+}
+
+func TestANodeOfAnotherClusterCountsFromItsHelloEvenIfItDoesNotAnswer(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := &coordinator{contacts: newContacts()}
+		for name, cluster := range map[string]uint64{"own": 7, "empty": 0, "stranger": 8} {
+			c.contacts.note(&pb.Hello{Name: name, Address: name, Cluster: cluster})
+		}
+		if got := c.strangersTo(7, nil); !slices.Equal(got, []string{"stranger"}) {
+			t.Errorf("the strangers are %v", got)
+		}
+		if time.Sleep(silence); len(c.strangersTo(7, nil)) > 0 {
+			t.Error("one that has stopped still counts")
+		}
+	})
 }

@@ -67,7 +67,7 @@ func (c *coordinator) planWithoutCopy(ctx context.Context) *api.CatalogRecovery 
 	if err != nil || l.founded.Load() {
 		return plan
 	}
-	if err := c.checkNothingSetAside(ctx); err != nil {
+	if err := checkNothingSetAside(c.findHolders(ctx)); err != nil {
 		plan.Obstacle += "; " + err.Error()
 	} else if _, err := l.foundingKeepers(ctx); err == nil {
 		plan.Empty, plan.Risks = true, []string{
@@ -87,15 +87,17 @@ func (c *coordinator) strangers(ctx context.Context) []string {
 	return c.strangersTo(c.catalog.Cluster(), holders)
 }
 
-// strangersTo names the nodes among the holders that belong to another cluster than the given one.
-func (c *coordinator) strangersTo(own uint64, holders []keptlog.Holder) (names []string) {
-	hellos := c.contacts.byAddress()
+// strangersTo names the running nodes that belong to another cluster than the given one.
+// A node runs if it is among the holders, or if it has just called: it may be starting, or the path to it may be broken.
+func (c *coordinator) strangersTo(own uint64, holders []keptlog.Holder) []string {
+	names, hellos := c.contacts.foreignCallers(own), c.contacts.byAddress()
 	for _, h := range holders {
 		if cluster := hellos[h.Address].GetCluster(); !h.Coordinator && cluster != 0 && cluster != own {
 			names = append(names, h.Name)
 		}
 	}
-	return names
+	slices.Sort(names)
+	return slices.Compact(names)
 }
 
 // otherCatalog gives the steps that keep this catalog, and then those that go back to the named nodes'. Only an operator knows which is wanted.
