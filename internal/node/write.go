@@ -11,6 +11,7 @@ import (
 	"github.com/longshore-db/longshore/internal/base/keys"
 	"github.com/longshore-db/longshore/internal/node/shard"
 	"github.com/longshore-db/longshore/internal/replication"
+	"github.com/longshore-db/longshore/internal/transport/rpc"
 )
 
 // writeTimeout bounds the wait for a write to commit.
@@ -30,6 +31,7 @@ func (t target) write(ctx context.Context, batch shard.Batch, premise *replicati
 	if err := r.n.deletes.wait(ctx, batch.Writes); err != nil {
 		return err
 	}
+	r.n.awaitMemory(ctx, batch.Writes)
 	release, err := r.n.holdRoom(batch.Writes)
 	if err != nil {
 		return err
@@ -53,6 +55,18 @@ func (t target) write(ctx context.Context, batch shard.Batch, premise *replicati
 		_ = outcome(context.WithoutCancel(ctx))
 	}()
 	return err
+}
+
+// awaitMemory lets the databases catch up before a very large value is written. The budget stops counting a write
+// once it is answered, but both keep it in memory until they have flushed it. A flush that is stuck stops no write.
+func (n *node) awaitMemory(ctx context.Context, writes []keys.Write) {
+	const veryLarge = 4 << 20
+	if !slices.ContainsFunc(writes, func(w keys.Write) bool { return len(w.Value) > veryLarge }) {
+		return
+	}
+	ctx, cancel := rpc.WithAdmissionTimeout(ctx)
+	defer cancel()
+	n.engine.AwaitFlushes(ctx)
 }
 
 func spanOf(writes []keys.Write) keys.Span {

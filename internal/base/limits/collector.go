@@ -8,7 +8,7 @@ import (
 )
 
 // leastGarbage is how far a heap of that size or more may always grow between two collections.
-const leastGarbage = 64 << 20
+const leastGarbage = 32 << 20
 
 // A heap may grow by ampleGarbage, or by half if that is more. Doubling a large catalog costs more than collecting it twice as often.
 // After CollectSooner, sparingGarbage takes its place.

@@ -8,9 +8,9 @@ var expectedGarbage atomic.Int64
 // ExpectGarbage is for code that handles clients' keys and values, which leaves much garbage and keeps little. A small heap
 // would be collected hundreds of times a second, so it may grow further for as long as the calls go on. A call costs next to nothing.
 func ExpectGarbage() {
-	const memoryPerByte = 64
+	const most, memoryPerByte = 64 << 20, 64
 	if expectedGarbage.Load() == 0 {
-		expectedGarbage.Store(min(leastGarbage, Memory()/memoryPerByte))
+		expectedGarbage.Store(min(most, Memory()/memoryPerByte))
 	}
 }
 

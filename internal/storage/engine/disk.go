@@ -63,6 +63,8 @@ type Disk struct {
 	elsewhere    map[string]string // in a Stopped that was set aside: the paths of the folders on other volumes
 	pins         pins
 	damagedFiles damagedFiles
+	logFlush     flushWatch
+	dataFlush    flushWatch
 
 	folders    []string  // that hold its files; the log folder comes last
 	mounted    []string  // those of them that are on other volumes

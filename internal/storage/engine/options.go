@@ -54,6 +54,7 @@ func (d *Disk) logOptions() *pebble.Options {
 	options.MemTableSize = uint64(d.memTableLimit(logMemTableSize))
 	_, options.MaxOpenFiles, _ = openFiles()
 	options.EventListener.DataCorruption = d.logDamaged
+	options.AddEventListener(d.logFlush.listener())
 	options.AddEventListener(pebble.EventListener{BackgroundError: func(err error) {
 		if errors.Is(err, syscall.EIO) {
 			d.logSuspect.Store(true)
@@ -88,6 +89,7 @@ func (e *Engine) dataOptions(packs *packStore) *pebble.Options {
 	options.EventListener.TableDeleted = e.janitor.tableDeleted
 	options.EventListener.TableIngested = func(pebble.TableIngestInfo) { e.tables.outdate() }
 	options.EventListener.CompactionEnd = func(pebble.CompactionInfo) { e.tables.outdate() }
+	options.AddEventListener(e.dataFlush.listener())
 
 	experimental := &options.Experimental
 	experimental.RemoteStorage = remoteStorage(packs)

@@ -3,6 +3,7 @@ package engine
 import (
 	"bytes"
 	"cmp"
+	"slices"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -122,9 +123,17 @@ func (b *writeBuffer) commit(g *writeGroup) {
 	}
 }
 
+// newBatch returns a batch with room for size bytes. One that grows rounds up to a power of two, which would double
+// the largest value. So does the first write to one from NewBatchWithSize.
+func (e *Engine) newBatch(size int) *pebble.Batch {
+	batch := e.data.NewBatch()
+	_ = batch.SetRepr(slices.Grow(batch.Repr(), size)) // an empty batch is valid
+	return batch
+}
+
 // commit gives batches of so many bytes to the database, as one and without a sync.
 func (e *Engine) commit(batches []writeBatch, size int) error {
-	all := e.data.NewBatchWithSize(size) // one that grows rounds up to a power of two, which would double the largest value
+	all := e.newBatch(size)
 	for _, batch := range batches {
 		for _, w := range batch.writes {
 			_ = addWrite(all, w) // only an indexed batch can fail

@@ -217,12 +217,7 @@ func (t *ticket) await(ctx context.Context, unread, n int64, holds ...*hold) boo
 		return false
 	}
 	defer leave()
-	// A write whose deadline passes while it waits would have an unknown outcome, so it is refused before that.
-	wait := admitWait
-	if deadline, ok := ctx.Deadline(); ok {
-		wait = min(wait, time.Until(deadline)/4)
-	}
-	ctx, cancel := context.WithTimeout(ctx, wait)
+	ctx, cancel := WithAdmissionTimeout(ctx)
 	defer cancel()
 	for _, h := range holds {
 		if h.of.Acquire(ctx, n) != nil {
@@ -232,6 +227,15 @@ func (t *ticket) await(ctx context.Context, unread, n int64, holds ...*hold) boo
 		h.n = n
 	}
 	return true
+}
+
+// WithAdmissionTimeout bounds a call's wait for room. It ends well before the deadline, at which a write would have an unknown outcome.
+func WithAdmissionTimeout(ctx context.Context) (context.Context, context.CancelFunc) {
+	wait := admitWait
+	if deadline, ok := ctx.Deadline(); ok {
+		wait = min(wait, time.Until(deadline)/4)
+	}
+	return context.WithTimeout(ctx, wait)
 }
 
 // join adds a call to those that wait, and returns the function that removes it, or nil if too many do.
