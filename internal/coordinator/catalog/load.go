@@ -77,7 +77,8 @@ func (c *Catalog) seal(cmd *pb.Seal) error {
 	}
 	s.State, s.Gen, s.Settled = pb.Shard_SEALED, c.header.Revision, true
 	s.Content.FirstGen, s.Content.FirstLeader = s.Gen, s.Leader
-	s.Content.ReadBack, s.Content.RewrittenBytes = cmd.ReadBack, cmd.RewrittenBytes
+	s.Content.ReadBack = cmd.ReadBack
+	s.Content.RewrittenBytes = cmd.RewrittenBytes
 	s.Content.Tables = nil
 	for _, t := range c.Pending(s) {
 		s.Content.Tables = withFenceOf(s.Content.Tables, t)
