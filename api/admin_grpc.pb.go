@@ -46,12 +46,13 @@ const (
 // For semantics around ctx use and closing/ending streaming RPCs, please refer to https://pkg.go.dev/google.golang.org/grpc/?tab=doc#ClientConn.NewStream.
 //
 // Admin runs jobs and manages the cluster. The leading coordinator serves it,
-// to operators only. Every call may be repeated after a lost answer.
+// to operators, and the calls that only look to monitors too. Every call may be repeated after a lost answer.
 //
 // A call that changes something has a `token`, which is random for each command
 // and the same in its repeats. A command takes effect at most once. Once it has
 // been refused, it never does: earlier tries that are still under way are void,
 // and repeats get the same refusal. To try again after a refusal, use a new token.
+// Recover, RecoverCatalog, Bootstrap and Upgrade have none: a repeat finds its work done.
 type AdminClient interface {
 	Restore(ctx context.Context, in *RestoreRequest, opts ...grpc.CallOption) (*RestoreResponse, error)
 	Backup(ctx context.Context, in *BackupRequest, opts ...grpc.CallOption) (*Job, error)
@@ -327,12 +328,13 @@ func (c *adminClient) ListRevocations(ctx context.Context, in *ListRevocationsRe
 // for forward compatibility.
 //
 // Admin runs jobs and manages the cluster. The leading coordinator serves it,
-// to operators only. Every call may be repeated after a lost answer.
+// to operators, and the calls that only look to monitors too. Every call may be repeated after a lost answer.
 //
 // A call that changes something has a `token`, which is random for each command
 // and the same in its repeats. A command takes effect at most once. Once it has
 // been refused, it never does: earlier tries that are still under way are void,
 // and repeats get the same refusal. To try again after a refusal, use a new token.
+// Recover, RecoverCatalog, Bootstrap and Upgrade have none: a repeat finds its work done.
 type AdminServer interface {
 	Restore(context.Context, *RestoreRequest) (*RestoreResponse, error)
 	Backup(context.Context, *BackupRequest) (*Job, error)

@@ -566,7 +566,7 @@ func (*DeleteResponse) Descriptor() ([]byte, []int) {
 
 // Write is a put or a delete. Of several writes to one key in a request, the last counts.
 //
-// A request may have 10,000 writes, conditions or keys, with 16.25 MiB of keys and values.
+// A request may have 10,000 keys, or that many writes and conditions together, with 16.25 MiB of keys and values.
 type Write struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Key   []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`

@@ -40,7 +40,7 @@ var (
 	// ErrDiskFull means that a put was refused, and changed nothing, because the
 	// disks that hold its key are nearly full. Gets and deletes still work.
 	ErrDiskFull = errors.New("disk full")
-	// ErrPermissionDenied means that the credentials do not allow the request, or have been revoked.
+	// ErrPermissionDenied means that the credentials do not allow the request, have been revoked, or have expired on an open connection.
 	// Nothing was changed.
 	ErrPermissionDenied = errors.New("permission denied")
 	// ErrClosed means that the client was closed before the request.
