@@ -13,23 +13,41 @@ const historyVersion = 5
 
 // author describes the cluster to the job's repository.
 func (r *backupRun) author() repository.Author {
+	b, upgrading := r.job.Backup, r.versions.InUse() < historyVersion
+	// The claim comes before the first attempt, except during an upgrade, when only the first point makes it.
+	unclaimed := b.Attempt == 0 || upgrading && !catalog.HasPoints(b)
 	return repository.Author{
 		Cluster: r.clusterID(), Ledger: historyLedger{r.leader}, Terms: &r.historyTerms,
-		TakeOver:  r.job.Backup.Request.TakeOver && !catalog.HasPoints(r.job.Backup),
-		Upgrading: r.versions.InUse() < historyVersion,
+		TakeOver: b.Request.TakeOver && unclaimed, Upgrading: upgrading,
 	}
 }
 
 // historyLedger is the catalog as a [repository.Ledger].
 type historyLedger struct{ *leader }
 
+func (l historyLedger) term(id string) *pb.HistoryPosition {
+	defer l.rlock()()
+	return l.view.HistoryTerm(id)
+}
+
+func (l historyLedger) save(p *pb.HistoryPosition) error {
+	return l.propose(&pb.Command{Kind: &pb.Command_RecordHistory{RecordHistory: p}})
+}
+
 func (l historyLedger) Record(p repository.Position) error {
-	return l.propose(&pb.Command{Kind: &pb.Command_RecordHistory{RecordHistory: &pb.HistoryPosition{Term: p.Term, Entries: p.Entries}}})
+	return l.save(&pb.HistoryPosition{Term: p.Term, Entries: p.Entries})
 }
 
 func (l historyLedger) Recorded(p repository.Position) bool {
-	defer l.rlock()()
-	return l.view.HistoryEntries(p.Term) >= p.Entries
+	known := l.term(p.Term)
+	return known.GetSurrendered() < p.Entries && p.Entries <= known.GetEntries()
+}
+
+func (l historyLedger) Surrender(p repository.Position) error {
+	if known := l.term(p.Term); known == nil || known.Surrendered >= p.Entries {
+		return nil
+	}
+	return l.save(&pb.HistoryPosition{Term: p.Term, Surrendered: p.Entries})
 }
 
 func (l historyLedger) Restored(point string) bool {

@@ -48,7 +48,7 @@ func (r *backupRun) prepareAttempt(ctx context.Context, store objstore.RetryingS
 	addition := r.addition(store, b.Attempt+1)
 	addition.Origin = r.lastFullPoint
 	parent, err = addition.Begin(ctx, time.Now, b.Request.Full && !catalog.HasPoints(b))
-	if errors.Is(err, backup.ErrKey) || errors.Is(err, repository.ErrSingle) || errors.Is(err, repository.ErrNotOwner) {
+	if errors.Is(err, backup.ErrKey) || errors.Is(err, repository.ErrSingle) || errors.Is(err, repository.ErrNotOwner) || errors.Is(err, repository.ErrHistory) {
 		return "", fatal{err}
 	}
 	return parent, blameParent(parent, err)

@@ -459,9 +459,12 @@ func (x *Standing) GetFull() *AddedPoint {
 
 // Identifies an entry of a repository's history: see repository/history.go.
 type HistoryPosition struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Term          string                 `protobuf:"bytes,1,opt,name=term,proto3" json:"term,omitempty"`
-	Entries       uint64                 `protobuf:"varint,2,opt,name=entries,proto3" json:"entries,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Term  string                 `protobuf:"bytes,1,opt,name=term,proto3" json:"term,omitempty"`
+	// How many of the term's entries the cluster has stored, or was about to store.
+	Entries uint64 `protobuf:"varint,2,opt,name=entries,proto3" json:"entries,omitempty"`
+	// Another owner has followed so many of them.
+	Surrendered   uint64 `protobuf:"varint,3,opt,name=surrendered,proto3" json:"surrendered,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -506,6 +509,13 @@ func (x *HistoryPosition) GetTerm() string {
 func (x *HistoryPosition) GetEntries() uint64 {
 	if x != nil {
 		return x.Entries
+	}
+	return 0
+}
+
+func (x *HistoryPosition) GetSurrendered() uint64 {
+	if x != nil {
+		return x.Surrendered
 	}
 	return 0
 }
@@ -2138,10 +2148,11 @@ const file_internal_pb_backup_proto_rawDesc = "" +
 	"\btried_ms\x18\x05 \x01(\x03R\atriedMs\x12!\n" +
 	"\fchanges_only\x18\x06 \x01(\bR\vchangesOnly\x12!\n" +
 	"\fheld_seconds\x18\a \x01(\x01R\vheldSeconds\x123\n" +
-	"\x04full\x18\xc4\x04 \x01(\v2\x1e.longshore.internal.AddedPointR\x04full\"?\n" +
+	"\x04full\x18\xc4\x04 \x01(\v2\x1e.longshore.internal.AddedPointR\x04full\"a\n" +
 	"\x0fHistoryPosition\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\tR\x04term\x12\x18\n" +
-	"\aentries\x18\x02 \x01(\x04R\aentries\"\x9a\x02\n" +
+	"\aentries\x18\x02 \x01(\x04R\aentries\x12 \n" +
+	"\vsurrendered\x18\x03 \x01(\x04R\vsurrendered\"\x9a\x02\n" +
 	"\n" +
 	"AddedPoint\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x17\n" +

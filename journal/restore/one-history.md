@@ -28,10 +28,13 @@ Deleting entries frees their numbers, so a paused writer's conditional write can
 ## Costs
 
 - One cluster for each repository. `--take-over` is needed after restoring an older or partial point, and to go back to a former owner.
-- Each point takes one more change to the catalog, one more small object, three listings of the entries and one more of the points.
+- Each point takes one more change to the catalog, two more small objects, three listings of the entries and one more of the points.
 - The fourth release cannot open a repository that has a history.
-- A damaged last entry stops backups, prunes, copies and default restores until it is deleted.
+- Damage to both objects of the last entry stops backups, prunes, copies and default restores.
+- After the newest point has been deleted, restores need `--point` until the next backup.
 
 ## What cannot be known
 
 A copy of a cluster's disks that adds a point before the original does has the same catalog, and wins. The original's backup then fails and says why, and its data is untouched.
+
+A cluster's `--take-over` sets no points aside. The former owner may have been a rehearsal or the real cluster of its day, and `--as-of` must not pass over the latter's points.

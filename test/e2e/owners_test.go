@@ -49,6 +49,7 @@ type rivalry struct {
 	*rand.Rand
 	sites  []*site
 	vaults []*vault
+	events []*event // of all the sites
 	names  int
 }
 
@@ -143,9 +144,12 @@ func (v *vault) points() []*event {
 	})
 }
 
+// newest returns the last event, whose point a copy may have been unable to bring.
 func (v *vault) newest() *event {
-	points := append([]*event{{}}, v.points()...)
-	return points[len(points)-1]
+	if len(v.events) == 0 {
+		return &event{}
+	}
+	return v.events[len(v.events)-1]
 }
 
 func (v *vault) continues(earlier *vault) bool {
@@ -181,8 +185,10 @@ func (r *rivalry) runSchedules(v *vault) {
 }
 
 func (r *rivalry) backUp(s *site, v *vault, takeOver bool, faults ...func()) {
-	owns := len(v.events) == 0 || s.made[v.events[len(v.events)-1]]
-	inherits := s.restored[v.newest().point] && !slices.ContainsFunc(v.events, func(e *event) bool { return e.by == s.name })
+	owns := len(v.events) == 0 || s.made[v.newest()]
+	traces := slices.Concat(v.events, (&vault{v.dir, r.events}).points()) // also the points that are set aside
+	inherits := s.restored[v.newest().point] && slices.Contains(v.points(), v.newest()) &&
+		!slices.ContainsFunc(traces, func(e *event) bool { return e.by == s.name })
 	id, full := r.newName("job"), r.IntN(4) == 0 || !r.isSound(v, v.newest())
 	r.Logf("%s of %s to %s: owns %v, inherits %v, takes over %v", id, s.name, filepath.Base(v.dir), owns, inherits, takeOver)
 	s.retry("put", "orders", "key", id)
@@ -193,12 +199,15 @@ func (r *rivalry) backUp(s *site, v *vault, takeOver bool, faults ...func()) {
 	c := s.start("job", "wait", id, "--json")
 	if !owns && !inherits && !takeOver {
 		c.exits(1).says("--take-over")
+		for _, e := range v.events { // it now knows that it has been replaced
+			delete(s.made, e)
+		}
 		return
 	}
 	e := &event{by: s.name, value: id, point: decodeOne[struct {
 		Point string `json:"point"`
 	}](c.exits(0)).Point}
-	v.events, s.made[e] = append(slices.Clone(v.events), e), true
+	r.events, v.events, s.made[e] = append(r.events, e), append(slices.Clone(v.events), e), true
 }
 
 // misdate adds the point of a cluster whose clock is a month ahead, which is copied, and then deleted from the original.
@@ -267,7 +276,7 @@ func (r *rivalry) copy(from, to *vault, takeOver bool) {
 		r.Fatalf("a copy has harmed the last sound point: %v", c)
 	}
 	switch {
-	case to.continues(from):
+	case to.continues(from) && !takeOver:
 	case from.continues(to) || takeOver:
 		to.events = from.events
 	default:
@@ -319,7 +328,7 @@ func (r *rivalry) checkRestores() {
 	}
 	if !ahead.continues(behind) {
 		mirrored.exits(1).says("--point")
-	} else if e := ahead.newest(); e == ahead.events[len(ahead.events)-1] {
+	} else if e := ahead.newest(); slices.Contains(ahead.points(), e) || mirrored.status() == 0 {
 		mirrored.exits(0).says(e.point)
 	}
 }

@@ -10,18 +10,19 @@ import (
 // Each leader begins a term in each repository to which it adds.
 const keptHistoryTerms = 4096
 
-// HistoryEntries returns how many entries of a term the cluster has stored, or was about to store.
-func (c *Catalog) HistoryEntries(term string) uint64 {
+// HistoryTerm returns the record of a term that the cluster has begun, or nil. The record never changes.
+func (c *Catalog) HistoryTerm(term string) *pb.HistoryPosition {
 	for _, p := range slices.Backward(c.header.Histories) {
 		if p.Term == term {
-			return p.Entries
+			return p
 		}
 	}
-	return 0
+	return nil
 }
 
 func (c *Catalog) recordHistory(p *pb.HistoryPosition) {
-	latest := &pb.HistoryPosition{Term: p.Term, Entries: max(p.Entries, c.HistoryEntries(p.Term))}
+	known := c.HistoryTerm(p.Term)
+	latest := &pb.HistoryPosition{Term: p.Term, Entries: max(p.Entries, known.GetEntries()), Surrendered: max(p.Surrendered, known.GetSurrendered())}
 	all := slices.DeleteFunc(c.header.Histories, func(other *pb.HistoryPosition) bool { return other.Term == p.Term })
 	all = append(all, latest)
 	c.header.Histories = all[max(len(all)-keptHistoryTerms, 0):]

@@ -18,8 +18,10 @@ var ErrNotOwner = errors.New("this cluster may not add to the repository")
 type Ledger interface {
 	// Record returns once the position is saved.
 	Record(Position) error
-	// Recorded reports whether the position, or a later one of its term, has been saved.
+	// Recorded reports whether the position, or a later one of its term, has been saved, and it has not been surrendered.
 	Recorded(Position) bool
+	// Surrender saves that another owner has followed the position, and so all earlier ones of its term. It ignores unknown terms.
+	Surrender(Position) error
 	// Restored reports whether the cluster has restored all of a point that is not partial.
 	Restored(point string) bool
 }
@@ -51,14 +53,14 @@ type termEnd struct {
 }
 
 // next returns the position of the entry that makes a change after another entry. A repeated call gives the same one.
-func (t *Terms) next(after Position, change string) Position {
+func (t *Terms) next(after Position, change string, newTerm bool) Position {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if t.ends == nil {
 		t.secret, t.ends = backup.NewID(), map[string]termEnd{}
 	}
 	wanted := termEnd{after.Entries + 1, change}
-	if end, own := t.ends[after.Term]; own && (end.entries == after.Entries || end == wanted) {
+	if end, own := t.ends[after.Term]; own && !newTerm && (end.entries == after.Entries || end == wanted) {
 		t.ends[after.Term] = wanted
 		return Position{after.Term, wanted.entries}
 	}
@@ -83,7 +85,7 @@ func (a Addition) claim(ctx context.Context, clock func() time.Time) (*State, er
 		case !now.After(TimeOf(newest)):
 			return nil, fmt.Errorf("the repository's newest point is dated after this clock's %s; set the clocks right, and if that point's was far ahead, delete %s",
 				now.UTC().Format(TimeLayout), rootName(newest))
-		case owns && s.number > 0 && !s.unknown(newest) && !TimeOf(s.Newest).After(now):
+		case owns && !a.mayTakeOver(s) && s.number > 0 && !s.unknown(newest) && !TimeOf(s.Newest).After(now):
 			return nil, nil
 		default:
 			return a.nextEntry(ctx, s, newest)
@@ -127,6 +129,11 @@ func (a Addition) owns(ctx context.Context, s *State) (bool, error) {
 	return true, nil
 }
 
+// mayTakeOver reports whether the job has a take-over that it has not used. Even the owner uses it, by beginning a term.
+func (a Addition) mayTakeOver(s *State) bool {
+	return a.Author.TakeOver && !slices.ContainsFunc(s.Terms, func(t term) bool { return t.Job == a.Folder })
+}
+
 // checkClaim fails unless the author may become the owner.
 func (a Addition) checkClaim(ctx context.Context, s *State) error {
 	if a.Author.Upgrading && s.number > 0 {
@@ -138,16 +145,23 @@ func (a Addition) checkClaim(ctx context.Context, s *State) error {
 	}
 	newest := last(s.points())
 	switch {
-	case a.Author.TakeOver && !slices.ContainsFunc(s.Terms, func(t term) bool { return t.Job == a.Folder }):
+	case a.mayTakeOver(s):
 		return nil
 	case slices.ContainsFunc(s.Terms, func(t term) bool { return t.Cluster == a.Author.Cluster }):
 		return a.replaced(s)
 	case newest == "" && s.Newest == "":
 		return nil
-	case newest == "" || newest < s.Copied:
+	case newest == "" || newest < s.expected:
 		return notOwner("its history is another cluster's, and its point %s is not there yet, or has been deleted", s.Newest)
 	case !a.Author.Ledger.Restored(newest):
 		return notOwner("its newest point, %s, is from another cluster, and this one has not restored all that cluster's tables from it", newest)
+	}
+	ousted := false // a copy has replaced the history that had the author's terms
+	err := eachOf(ctx, a.Store, a.Key, s.aside(), readable(func(b *backup.Backup) { ousted = ousted || b.Point.Cluster == a.Author.Cluster }))
+	if err != nil {
+		return err
+	} else if ousted {
+		return a.replaced(s)
 	}
 	b, err := Open(ctx, a.Store, a.Key, newest)
 	if err == nil {
@@ -159,14 +173,20 @@ func (a Addition) checkClaim(ctx context.Context, s *State) error {
 	return err
 }
 
-// replaced explains why a former owner is one no longer.
+// replaced explains why a former owner is one no longer. It has the ledger remember that, for copies of the history that do not show it.
 func (a Addition) replaced(s *State) error {
 	if newest := last(s.points()); s.unknown(newest) {
 		return notOwner("point %s is not in its history, so another cluster may have taken the repository over", newest)
-	} else if owner := last(s.Terms).Cluster; owner != a.Author.Cluster {
+	}
+	for _, t := range s.Terms {
+		if err := a.Author.Ledger.Surrender(t.Position); err != nil {
+			return err
+		}
+	}
+	if owner := last(s.Terms).Cluster; owner != a.Author.Cluster {
 		return notOwner("cluster %s has taken the repository over, so this one's data may be out of date", owner)
 	}
-	return notOwner("its history has entries that this cluster does not remember, so this one may run on old disks, or a copy of it has taken the repository over")
+	return notOwner("another cluster has taken the repository over, here or in a copy, or this one runs on old disks")
 }
 
 func notOwner(format string, args ...any) error {
@@ -182,7 +202,7 @@ func (a Addition) nextEntry(ctx context.Context, s *State, newest string) (*hist
 		return nil, err
 	}
 	terms, end := slices.Clone(s.Terms), last(s.Terms)
-	next := term{a.Author.Terms.next(end.Position, a.Folder+newest), a.Author.Cluster, a.Folder, newest}
+	next := term{a.Author.Terms.next(end.Position, a.Folder+newest, a.mayTakeOver(s)), a.Author.Cluster, a.Folder, newest}
 	if next.Term == end.Term {
 		terms, next.Job = terms[:len(terms)-1], end.Job
 	}

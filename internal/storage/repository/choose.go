@@ -54,7 +54,7 @@ func Find(ctx context.Context, store Store, key *backup.Key, c Choice) (found Ch
 	return found, err
 }
 
-// newestAt returns the last point at or before a time, unless that is zero. If that point is unknown or yet to be copied, it also returns an error.
+// newestAt returns the last point at or before a time, unless that is zero. If that point is unknown or missing, it also returns an error.
 func (s *State) newestAt(asOf time.Time) (string, error) {
 	ids := s.points()
 	for _, id := range slices.Backward(ids) {
@@ -62,9 +62,9 @@ func (s *State) newestAt(asOf time.Time) (string, error) {
 		case !asOf.IsZero() && TimeOf(id).After(asOf):
 		case s.unknown(id):
 			return id, fmt.Errorf("%w: it lacks point %s, which a replaced cluster may have stored; see `longshore backups list URL`, and name a point with --point", ErrHistory, id)
-		case id == last(ids) && id < s.Copied:
-			return s.Copied, fmt.Errorf("%w: a copy into it has not brought %s, or that was deleted since; finish the copy, or pass --point %s for the newest that is there",
-				ErrNoPoint, s.Copied, id)
+		case id == last(ids) && id < s.expected:
+			return s.expected, fmt.Errorf("%w: its newest, %s, has been lost or deleted, or a copy has yet to bring it; finish any copy, or pass --point %s for the newest that is there",
+				ErrNoPoint, s.expected, id)
 		default:
 			return id, nil
 		}

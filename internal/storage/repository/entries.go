@@ -2,6 +2,7 @@ package repository
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -33,6 +34,9 @@ var ErrHistory = errors.New("the repository's history is damaged")
 
 func entryName(number uint64) string { return fmt.Sprintf("%s/%012d.json", historyFolder, number) }
 
+// spareName names a second object with an entry's bytes. To go back to the entry before a damaged one could undo a change of owner.
+func spareName(number uint64) string { return entryName(number) + ".spare" }
+
 // An entry is a history as it is stored.
 type entry struct {
 	History jsontext.Value `json:"history"`
@@ -61,13 +65,13 @@ func decodeEntry(stored []byte) (h history, valid bool) {
 // listEntries returns the entries' numbers, in order.
 func listEntries(ctx context.Context, store Store) (numbers []uint64, _ error) {
 	err := store.List(ctx, historyFolder, func(e objstore.Entry) {
-		n, _ := strconv.ParseUint(strings.TrimSuffix(strings.TrimPrefix(e.Name, historyFolder+"/"), ".json"), 10, 63)
-		if n > 0 && entryName(n) == e.Name {
+		digits, _, _ := strings.Cut(strings.TrimPrefix(e.Name, historyFolder+"/"), ".")
+		if n, _ := strconv.ParseUint(digits, 10, 63); n > 0 && (e.Name == entryName(n) || e.Name == spareName(n)) {
 			numbers = append(numbers, n)
 		}
 	})
 	slices.Sort(numbers)
-	return numbers, err
+	return slices.Compact(numbers), err
 }
 
 // lastEntry returns the number of the last entry, or zero. It does not trust a listing to be whole.
@@ -96,20 +100,34 @@ func ReadState(ctx context.Context, store Store) (*State, error) {
 	if err := s.readLastEntry(ctx, store); err != nil {
 		return nil, err
 	}
-	if s.Newest == "" || has(s.listed, s.Newest) {
-		return s, nil
+	s.expected = cmp.Or(s.Copied, s.Newest)
+	if s.Newest != "" && !has(s.listed, s.Newest) {
+		err = s.findNewest(ctx, store)
 	}
-	// The root may have come since the listing, or the listing may have ended early.
+	if err != nil {
+		return nil, err
+	}
+	return s, nil
+}
+
+// findNewest is for a newest point that was not listed. Its root may be yet to come or have come since, or the listing may have ended early.
+func (s *State) findNewest(ctx context.Context, store Store) error {
+	holds, err := Holds(ctx, store) // first, since the root is stored before its hold is released
+	if err != nil {
+		return err
+	} else if slices.ContainsFunc(holds, func(h Hold) bool { return h.adds(s.Newest) && holdList{holds: holds}.stands(h) }) {
+		s.expected = s.Copied
+	}
 	found, err := exists(ctx, store, rootName(s.Newest))
 	if !found {
-		return s, err
+		return err
 	}
 	pruned, err := exists(ctx, store, tombstoneName(s.Newest))
 	if !pruned {
 		s.listed = append(s.listed, s.Newest)
 		slices.Sort(s.listed)
 	}
-	return s, err
+	return err
 }
 
 func (s *State) readLastEntry(ctx context.Context, store Store) error {
@@ -123,28 +141,31 @@ func (s *State) readLastEntry(ctx context.Context, store Store) error {
 		} else if number > s.number {
 			s.number, reads = number, 0
 		}
-		stored, err := readAll(ctx, store, entryName(s.number))
-		if err != nil && !absent(err) && !errors.Is(err, objstore.ErrOutOfRange) { // a prune deletes it once there are later ones
-			return fmt.Errorf("read the history: %w", err)
-		}
-		if h, valid := decodeEntry(stored); valid {
-			s.history = h
-			return nil
+		for _, name := range []string{entryName(s.number), spareName(s.number)} {
+			stored, err := readAll(ctx, store, name)
+			if err != nil && !absent(err) && !isBadSector(err) && !errors.Is(err, objstore.ErrOutOfRange) { // a prune deletes it once there are later ones
+				return fmt.Errorf("read the history: %w", err)
+			}
+			if h, valid := decodeEntry(stored); valid {
+				s.history = h
+				return nil
+			}
 		}
 	}
-	return fmt.Errorf("%w: %s is not as it was written; delete it to go on from the entry before it, or name a point with --point", ErrHistory, entryName(s.number))
+	return fmt.Errorf("%w: neither %s nor its spare is as it was written, so restores need --point; to go on, delete both, "+
+		"and at once back up or copy the right data there with --take-over", ErrHistory, entryName(s.number))
 }
 
-// InferTerms prepares for comparing histories. A repository with no entry gets a term for each cluster,
+// InferTerms prepares for comparing histories. A repository with no entry gets a term for each cluster and selection,
 // in the order of their last points. That takes reading every root.
 func (s *State) InferTerms(ctx context.Context, store Store, key *backup.Key) error {
 	if s.number > 0 || s.Terms != nil {
 		return nil
 	}
 	return eachOf(ctx, store, key, s.listed, readable(func(b *backup.Backup) {
-		cluster := b.Point.Cluster
-		s.Terms = slices.DeleteFunc(s.Terms, func(t term) bool { return t.Cluster == cluster })
-		s.Terms = append(s.Terms, term{Position: Position{Term: cluster}, Cluster: cluster, Newest: b.Point.ID})
+		id := hexDigest([]byte(b.Point.Cluster + selectionOf(b.Point)))[:16]
+		s.Terms = slices.DeleteFunc(s.Terms, func(t term) bool { return t.Term == id })
+		s.Terms = append(s.Terms, term{Position: Position{Term: id}, Cluster: b.Point.Cluster, Newest: b.Point.ID})
 	}))
 }
 
@@ -170,7 +191,10 @@ func extend(ctx context.Context, store Store, key *backup.Key, change func(*Stat
 			return nil, err
 		}
 		written = s.number + 1
-		if err := store.PutNew(ctx, entryName(written), bytes.NewReader(stored)); err != nil && !errors.Is(err, fs.ErrExist) {
+		if err = store.PutNew(ctx, entryName(written), bytes.NewReader(stored)); err == nil {
+			err = store.PutNew(ctx, spareName(written), bytes.NewReader(stored))
+		}
+		if err != nil && !errors.Is(err, fs.ErrExist) {
 			return nil, err
 		}
 	}
@@ -189,7 +213,7 @@ func raiseMarker(ctx context.Context, store Store, key *backup.Key) error {
 func oldEntries(ctx context.Context, store Store) (names []string, _ error) {
 	numbers, err := listEntries(ctx, store)
 	for _, n := range numbers[:max(len(numbers)-keptEntries, 0)] {
-		names = append(names, entryName(n))
+		names = append(names, entryName(n), spareName(n))
 	}
 	return names, err
 }

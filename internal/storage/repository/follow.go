@@ -16,7 +16,7 @@ func follow(from, to *State, takeOver bool) (*history, error) {
 	explained := !to.unknown(newest) || has(wanted, newest)
 	foreignAfter := from.Newest
 	switch {
-	case explained && to.Continues(from):
+	case explained && to.Continues(from) && (!takeOver || from.Continues(to)):
 		return nil, nil
 	case explained && from.Continues(to):
 		if from.number == 0 && to.number == 0 {
@@ -33,7 +33,7 @@ func follow(from, to *State, takeOver bool) (*history, error) {
 	})
 	return &history{
 		Terms: from.Terms, Newest: from.Newest, Highest: max(from.Highest, from.Newest),
-		Copied: max(from.Copied, last(wanted)), Aside: aside,
+		Copied: max(from.expected, last(wanted)), Aside: aside,
 	}, nil
 }
 

@@ -19,7 +19,7 @@ const keptTerms = 256
 // A Position identifies a state of a history.
 type Position struct {
 	Term string `json:"term"`
-	// Entries counts the term's entries. It is zero for points from before the repository had a history, and Term is then their cluster.
+	// Entries counts the term's entries. It is zero for points from before the repository had a history, and Term then stands for their cluster and selection.
 	Entries uint64 `json:"entries"`
 }
 
@@ -85,6 +85,8 @@ type State struct {
 	// number is that of the last entry. If it is zero there is none, and every point counts as admitted.
 	number uint64
 	listed []string
+	// expected is the last point that ought to be listed. It is empty while a backup may still be storing the newest.
+	expected string
 }
 
 // SetAside reports whether the history has gone on without a point. Only its id chooses such a point.

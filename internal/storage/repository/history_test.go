@@ -19,17 +19,18 @@ import (
 
 // A cluster has the catalog and the leader's memory of one that adds points.
 type cluster struct {
-	t         *testing.T
-	id        string
-	positions map[string]uint64
-	restored  []string
-	terms     *repository.Terms
-	upgrading bool
-	ahead     time.Duration // of its clock
+	t           *testing.T
+	id          string
+	positions   map[string]uint64
+	surrendered map[string]uint64
+	restored    []string
+	terms       *repository.Terms
+	upgrading   bool
+	ahead       time.Duration // of its clock
 }
 
 func newCluster(t *testing.T, id string) *cluster {
-	return &cluster{t: t, id: id, positions: map[string]uint64{}, terms: new(repository.Terms)}
+	return &cluster{t: t, id: id, positions: map[string]uint64{}, surrendered: map[string]uint64{}, terms: new(repository.Terms)}
 }
 
 func (c *cluster) Record(p repository.Position) error {
@@ -37,13 +38,22 @@ func (c *cluster) Record(p repository.Position) error {
 	return nil
 }
 
-func (c *cluster) Recorded(p repository.Position) bool { return c.positions[p.Term] >= p.Entries }
-func (c *cluster) Restored(point string) bool          { return slices.Contains(c.restored, point) }
+func (c *cluster) Surrender(p repository.Position) error {
+	c.surrendered[p.Term] = max(c.surrendered[p.Term], p.Entries)
+	return nil
+}
+
+func (c *cluster) Recorded(p repository.Position) bool {
+	return c.surrendered[p.Term] < p.Entries && p.Entries <= c.positions[p.Term]
+}
+
+func (c *cluster) Restored(point string) bool { return slices.Contains(c.restored, point) }
 
 // copyDisks returns a cluster that is started from copies of c's disks.
 func (c *cluster) copyDisks() *cluster {
 	copied := newCluster(c.t, c.id)
 	copied.positions, copied.restored = maps.Clone(c.positions), slices.Clone(c.restored)
+	copied.surrendered = maps.Clone(c.surrendered)
 	return copied
 }
 
@@ -143,10 +153,10 @@ func TestACopyOfAClustersDisksIsAnotherCluster(t *testing.T) {
 	original.add(s)
 	twin, offsite := original.copyDisks(), copyOf(t, s)
 	original.add(s)
+	twin.add(offsite)
 	twin.isRefused(s)
 	twin.restore(s)
 	twin.isRefused(s)
-	twin.add(offsite)
 	checkDiverged(t, s, offsite)
 }
 
@@ -204,7 +214,7 @@ func TestAnEntryUnderAPrunedNumberAdmitsNoPoint(t *testing.T) {
 		}
 		must(repository.Prune(t.Context(), s, nil, keepLast(1)))
 	}), false)
-	if !errors.Is(err, repository.ErrNotOwner) || len(entries(s)) != 17 {
+	if !errors.Is(err, repository.ErrNotOwner) || len(entries(s)) != 2*17 {
 		t.Errorf("the paused backup gave %v, and left %d entries", err, len(entries(s)))
 	}
 }
@@ -338,13 +348,82 @@ func TestAPointThatTheHistoryLacksIsNeitherChosenNorCounted(t *testing.T) {
 	c.isRefused(s)
 }
 
-func TestADamagedEntryStopsEverythingUntilItIsDeleted(t *testing.T) {
+func TestAnEntryOutlastsDamageToEitherOfItsObjects(t *testing.T) {
+	for which := range 2 {
+		s, c := newStore(), newCluster(t, "c")
+		id := c.add(s)
+		offsite, name := copyOf(t, s), entries(s)[2+which]
+		s.memory.Objects()[name][30]++
+		checkNewest(t, s, id)
+		s.memory.Remove(name)
+		checkNewest(t, s, id)
+		c.add(s)
+		must(repository.Copy(t.Context(), s, offsite, nil))
+	}
+}
+
+func TestALostRootGivesNoOlderPoint(t *testing.T) {
+	s, ids := filled(t, nil, 2)
+	s.memory.Remove("points/" + ids[1] + ".json")
+	for _, s := range []store{s, copyOf(t, s)} {
+		if _, err := repository.Choose(t.Context(), s, nil, repository.Choice{}); err == nil || !strings.Contains(err.Error(), "--point "+ids[0]) {
+			t.Errorf("the choice gave %v", err)
+		}
+	}
+}
+
+func TestTheOwnersOwnTakeOverCannotFireLater(t *testing.T) {
+	s, old := newStore(), newCluster(t, "old")
+	old.add(s)
+	job := repository.Addition{Store: s, Folder: backup.NewID(), Attempt: 1, Author: repository.Author{Cluster: old.id, Ledger: old, Terms: old.terms, TakeOver: true}}
+	must(job.Begin(t.Context(), func() time.Time { return time.Now().Add(time.Second) }, false))
+	newCluster(t, "next").takeOver(s)
+	if _, err := job.Begin(t.Context(), time.Now, false); !errors.Is(err, repository.ErrNotOwner) {
+		t.Errorf("the next attempt gave %v", err)
+	}
+}
+
+func TestAReplacedClusterDoesNotOwnACopyThatLags(t *testing.T) {
+	s, old := newStore(), newCluster(t, "old")
+	old.add(s)
+	offsite := copyOf(t, s)
+	old.terms = new(repository.Terms) // another leader
+	old.add(s)
+	newCluster(t, "next").takeOver(s)
+	old.isRefused(s)
+	old.isRefused(offsite)
+	old.takeOver(offsite)
+	old.add(offsite)
+}
+
+func TestACopyTakesOverAHistoryThatHasGrownFromItsOwn(t *testing.T) {
+	main, c, rehearsal := newStore(), newCluster(t, "c"), newCluster(t, "rehearsal")
+	id := c.add(main)
+	offsite := copyOf(t, main)
+	rehearsal.restore(offsite)
+	rehearsal.add(offsite)
+	must(repository.CopyWith(t.Context(), main, offsite, nil, repository.CopyOptions{TakeOver: true}))
+	checkNewest(t, offsite, id)
+	rehearsal.isRefused(offsite)
+}
+
+func TestOldRepositoriesOfOtherTablesAreNoCopies(t *testing.T) {
+	all, some, c := newStore(), newStore(), newCluster(t, "c")
+	c.upgrading = true
+	c.add(all)
+	name := "points/" + c.add(some) + ".json"
+	root := bytes.Replace(some.memory.Objects()[name], []byte(`"cluster"`), []byte(`"include": ["t"], "cluster"`), 1)
+	must(0, some.Put(t.Context(), name, bytes.NewReader(root)))
+	checkDiverged(t, all, some)
+}
+
+func TestAnEntryWithNoSoundObjectStopsEverything(t *testing.T) {
 	s, c := newStore(), newCluster(t, "c")
-	c.add(s)
 	id := c.add(s)
-	name := slices.Max(entries(s))
+	name, spare := entries(s)[2], entries(s)[3]
 	stored := s.memory.Objects()[name]
 	stored[bytes.LastIndex(stored, []byte(id))]--
+	s.memory.Remove(spare)
 	for _, err := range []error{
 		second(repository.Choose(t.Context(), s, nil, repository.Choice{})), second(c.addPoint(s, false)),
 		second(repository.Prune(t.Context(), s, nil, keepLast(1))), second(repository.Copy(t.Context(), s, newStore(), nil)),
@@ -355,7 +434,7 @@ func TestADamagedEntryStopsEverythingUntilItIsDeleted(t *testing.T) {
 	}
 	must(repository.Choose(t.Context(), s, nil, repository.Choice{ID: id}))
 	s.memory.Remove(name)
-	checkNewest(t, s, c.add(s))
+	checkNewest(t, s, c.takeOver(s))
 }
 
 // firstOnly is a store whose listings end after one object.
@@ -364,7 +443,9 @@ type firstOnly struct{ store }
 func (s firstOnly) List(ctx context.Context, folder string, each func(objstore.Entry)) error {
 	var names []string
 	err := s.store.List(ctx, folder, func(e objstore.Entry) { names = append(names, e.Name) })
-	each(objstore.Entry{Name: slices.Min(names)})
+	if len(names) > 0 {
+		each(objstore.Entry{Name: slices.Min(names)})
+	}
 	return err
 }
 

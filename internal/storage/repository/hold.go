@@ -134,8 +134,10 @@ func (h Hold) covers(other Hold) bool {
 }
 
 // keeps reports whether the hold's owner needs a point's root: to read the point, or to read back the one that it adds.
-func (h Hold) keeps(id string) bool {
-	return h.Point == id || h.Kind == BackupHold && strings.HasSuffix(id, idSuffix(h.Owner))
+func (h Hold) keeps(id string) bool { return h.Point == id || h.adds(id) }
+
+func (h Hold) adds(id string) bool {
+	return h.Kind == BackupHold && strings.HasSuffix(id, idSuffix(h.Owner))
 }
 
 // Held is [At] for a job that has begun. A prune that ran as the job took its hold may have deleted the point's root,

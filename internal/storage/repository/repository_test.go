@@ -74,7 +74,7 @@ func TestAPointWithNoChangeStoresOnlyItsRootAndEntry(t *testing.T) {
 	s, _ := filled(t, nil, 2)
 	objects := len(s.memory.Objects())
 	b := must(repository.Open(t.Context(), s, nil, must(add(t.Context(), s, nil, 1))))
-	if added := len(s.memory.Objects()) - objects; added != 2 || b.Point.AddedBytes != 0 {
+	if added := len(s.memory.Objects()) - objects; added != 3 || b.Point.AddedBytes != 0 {
 		t.Errorf("it added %d objects and %d bytes", added, b.Point.AddedBytes)
 	}
 }
@@ -253,7 +253,7 @@ func TestAnEncryptedRepositoryHidesItsDataAndShowsAnyChange(t *testing.T) {
 			}
 			tables, err := b.Tables(t.Context(), backup.Selection{})
 			return errors.Join(err, b.Check(t.Context(), tables, func(_ int, _ backup.File, damage error) { problem = errors.Join(problem, damage) }))
-		}), func() error { return problem }(), second(repository.ReadState(t.Context(), s)))
+		}), func() error { return problem }())
 	}
 	must(0, verify())
 	for name, data := range s.memory.Objects() {
@@ -262,7 +262,7 @@ func TestAnEncryptedRepositoryHidesItsDataAndShowsAnyChange(t *testing.T) {
 				t.Errorf("%s shows %q", name, plain)
 			}
 		}
-		if all := entries(s); name == backup.RootName || slices.Contains(all[:len(all)-1], name) { // nothing reads those
+		if name == backup.RootName || slices.Contains(entries(s), name) { // a damaged entry gives way to its spare
 			continue
 		}
 		data[len(data)/2] ^= 1

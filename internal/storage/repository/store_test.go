@@ -156,7 +156,7 @@ func versions(t *testing.T, s store, key *backup.Key) (held []int) {
 	return held
 }
 
-// entries returns the names of the history's entries, in order.
+// entries returns the names of the history's entries and their spares, in order.
 func entries(s store) []string {
 	return slices.DeleteFunc(slices.Sorted(maps.Keys(s.memory.Objects())), func(name string) bool { return !strings.HasPrefix(name, "history/") })
 }
@@ -180,7 +180,7 @@ func checkTidy(t *testing.T, s store, key *backup.Key) {
 	objects := s.memory.Objects()
 	delete(objects, backup.RootName)
 	all := entries(s)
-	for _, name := range all[max(len(all)-16, 0):] {
+	for _, name := range all[max(len(all)-2*16, 0):] {
 		delete(objects, name)
 	}
 	for _, id := range must(repository.IDs(t.Context(), s)) {
