@@ -144,7 +144,9 @@ func (r *backupRun) copyPieces(ctx context.Context) (orphan *backupjob.Held, err
 			if w.board.Current(n.call.Copy) && w.suspectsStorePath(n) {
 				r.storePaths.suspect(n.call.Node, r.job.Backup.Request.Url, nil)
 			}
-			due = w.take(n, time.Now())
+			if due = w.take(n, time.Now()); n.GetActive() && w.troubles[n.call.Node] == "" {
+				r.active.Store(true)
+			}
 		case now := <-ticks:
 			w.board.NoteBrokenPaths(r.storePaths.brokenTo(r.job.Backup.Request.Url), now)
 			if orphan = w.board.Orphan(now); orphan != nil {

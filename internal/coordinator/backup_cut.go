@@ -4,12 +4,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
 
 	"github.com/longshore-db/longshore/internal/base/parallel"
+	"github.com/longshore-db/longshore/internal/base/units"
 	"github.com/longshore-db/longshore/internal/coordinator/backupjob"
 	"github.com/longshore-db/longshore/internal/pb"
 	"github.com/longshore-db/longshore/internal/transport/rpc"
@@ -42,6 +44,10 @@ func (r *backupRun) cut(ctx context.Context, parent string) error {
 	if err := r.informed(ctx); err != nil {
 		return err
 	}
+	if r.job.Tables > 0 {
+		// An earlier plan has passed, so any restore that is in the way began after the backup. It must not stop it.
+		r.job.Backup.Request.AllowPartial = true
+	}
 	take := r.takeCut
 	if r.standing != nil {
 		c, err := r.beginStandingCut(ctx, parent)
@@ -55,9 +61,12 @@ func (r *backupRun) cut(ctx context.Context, parent string) error {
 	release := r.holdOpenings(ctx)
 	cut, err := take(ctx)
 	release()
-	if backupjob.Refused(err) {
+	switch {
+	case backupjob.Refused(err):
 		return fatal{err}
-	} else if err != nil {
+	case err != nil && len(r.slow) > 0:
+		return fmt.Errorf("%w: %w; slow to answer: %s", errNoCut, err, units.Some(slices.Sorted(maps.Keys(r.slow))))
+	case err != nil:
 		return fmt.Errorf("%w: %w", errNoCut, err)
 	}
 	taken := &pb.StepBackup_Taken{

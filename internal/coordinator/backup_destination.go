@@ -86,7 +86,7 @@ func (l *leader) admitRespelled(r *api.BackupRequest, found func(*pb.JobRecord) 
 	return nil
 }
 
-// prepareResume checks the destination of a failed backup as for a new one. It makes its folder or repository,
+// prepareResume checks the tables and destination of a failed backup as for a new one. It makes its folder or repository,
 // which an operator may have removed.
 func (l *leader) prepareResume(ctx context.Context, job *pb.JobRecord) error {
 	unlock := l.rlock()
@@ -97,6 +97,9 @@ func (l *leader) prepareResume(ctx context.Context, job *pb.JobRecord) error {
 		return nil
 	} else if refused != nil {
 		return refused
+	}
+	if _, err := backupjob.NewPlan(l.layout(), &pb.BackupRecord{Request: r}); errors.Is(err, backupjob.ErrPartial) {
+		return refusal(err)
 	}
 	return l.withDestination(ctx, r, func(store objstore.RetryingStore) error {
 		if r.Repository {

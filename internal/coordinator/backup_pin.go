@@ -27,6 +27,8 @@ const (
 	holdRounds = 8
 	// electionWait is how long a cut waits while none of its unchecked shards gets a leader. Table changes wait with it.
 	electionWait = 3 * time.Second
+	// slowHold is how long a node may take to answer all of one try's HOLD steps before it counts as slow. A hold lasts 0.75 s at most.
+	slowHold = 500 * time.Millisecond
 )
 
 // pinning is one try at pinning a cut's pieces.
@@ -43,12 +45,15 @@ type pinning struct {
 type cutNode struct {
 	name string
 	// written, if the node vouches for shards that the cut leaves out, is its latest list of writes.
-	written *pb.WrittenSpans
-	adds    []*pb.CutRequest // to send before the next step
-	marked  map[uint64]bool  // to send with it
-	stream  grpc.BidiStreamingClient[pb.CutRequest, pb.CutResponse]
-	answer  *pb.CutResponse // to the last step, or nil
-	err     error           // once set, the node takes no more part
+	written    *pb.WrittenSpans
+	adds       []*pb.CutRequest // to send before the next step
+	marked     map[uint64]bool  // to send with it
+	stream     grpc.BidiStreamingClient[pb.CutRequest, pb.CutResponse]
+	answer     *pb.CutResponse    // to the last step, or nil
+	err        error              // once set, the node takes no more part
+	last       pb.CutRequest_Step // that it was asked to take
+	listedLate bool               // since its last HOLD, it has listed a shard that the cut lacked
+	holding    time.Duration      // how long it has taken to answer HOLD
 }
 
 // mention names a shard in the node's next step.
@@ -78,6 +83,7 @@ func (r *backupRun) pin(ctx context.Context, cut *takenCut, vouching map[string]
 	for node, written := range vouching {
 		p.nodes[node] = &cutNode{name: node, written: written}
 	}
+	defer p.noteSlowNodes()
 	p.add(cut.held)
 	for _, phase := range []func(context.Context) error{p.holdWrites, p.check, p.keep} {
 		if err := phase(ctx); err != nil {
@@ -101,25 +107,33 @@ func (p *pinning) add(pieces []*backupjob.Held) {
 			if p.nodes[node] == nil {
 				p.nodes[node] = &cutNode{name: node}
 			}
-			p.nodes[node].adds = append(p.nodes[node].adds, request)
+			if n := p.nodes[node]; !p.slow[node] || n.last < pb.CutRequest_HOLD { // a slow one is asked to hold only once
+				n.adds = append(n.adds, request)
+			}
 		}
 	}
 }
 
 // holdWrites fixes the cut's moment, at which all the nodes have pinned their replicas and hold back new writes.
+// Nodes that were slow in the last try begin their holds first, so that the others' do not run out while they answer.
 func (p *pinning) holdWrites(ctx context.Context) error {
-	if _, err := p.listingStep(ctx, pb.CutRequest_PIN); err != nil {
+	if _, err := p.listingStep(ctx, pb.CutRequest_PIN, everyNode); err != nil {
 		return err
 	}
+	if len(p.slow) > 0 {
+		if _, err := p.listingStep(ctx, pb.CutRequest_HOLD, func(n *cutNode) bool { return p.slow[n.name] }); err != nil {
+			return err
+		}
+	}
 	for range holdRounds {
-		if more, err := p.listingStep(ctx, pb.CutRequest_HOLD); err != nil {
+		if more, err := p.listingStep(ctx, pb.CutRequest_HOLD, func(n *cutNode) bool { return !p.slow[n.name] }); err != nil {
 			return err
 		} else if more {
 			continue
 		}
 		p.cut.moment = time.Now()
 		// Only these lists are read after the moment, so they are the ones that vouch.
-		if more, err := p.listingStep(ctx, pb.CutRequest_RELEASE); err != nil || !more {
+		if more, err := p.listingStep(ctx, pb.CutRequest_RELEASE, everyNode); err != nil || !more {
 			return err
 		}
 		break
@@ -127,14 +141,36 @@ func (p *pinning) holdWrites(ctx context.Context) error {
 	return errors.New("more shards keep being written")
 }
 
+func everyNode(*cutNode) bool { return true }
+
+// noteSlowNodes remembers for the next try which nodes were slow, unless half of them were. If one that was already
+// asked first has failed the try, it cannot hold the writes of the shards that it leads, so the cluster works around it.
+func (p *pinning) noteSlowNodes() {
+	slow := map[string]bool{}
+	for name, n := range p.nodes {
+		if n.holding <= slowHold {
+			continue
+		}
+		if slow[name] = true; p.slow[name] && (n.answer.GetFailure() != "" || n.listedLate) {
+			unlock := p.lock()
+			p.view.NoteLateHold(name)
+			unlock()
+		}
+	}
+	if p.slow = slow; 2*len(slow) >= len(p.nodes) {
+		p.slow = nil
+	}
+}
+
 // listingStep takes a step, and reports whether the nodes have listed shards that the cut lacked. It adds those.
-func (p *pinning) listingStep(ctx context.Context, step pb.CutRequest_Step) (more bool, _ error) {
-	if err := p.step(ctx, step); err != nil {
+func (p *pinning) listingStep(ctx context.Context, step pb.CutRequest_Step, asked func(*cutNode) bool) (more bool, _ error) {
+	if err := p.step(ctx, step, asked); err != nil {
 		return false, err
 	}
 	for _, n := range p.nodes {
-		if n.written != nil {
+		if before := len(p.cut.Pieces); n.written != nil && asked(n) {
 			p.cut.AddWritten(n.written)
+			n.listedLate = len(p.cut.Pieces) > before || n.listedLate && step == pb.CutRequest_RELEASE
 		}
 	}
 	pieces, err := p.place(p.cut)
@@ -150,10 +186,12 @@ func (p *pinning) listingStep(ctx context.Context, step pb.CutRequest_Step) (mor
 // check has each shard checked by whichever replica leads it by then.
 func (p *pinning) check(ctx context.Context) error {
 	unchecked := maps.Clone(p.shards)
+	// A node that leads nothing takes the step once too, since it may skip none.
+	asked := func(n *cutNode) bool { return n.marked != nil || n.last != pb.CutRequest_CHECK }
 	for progressed := time.Now(); len(unchecked) > 0; {
 		if err := p.askLeaders(unchecked); err != nil {
 			return err
-		} else if err := p.step(ctx, pb.CutRequest_CHECK); err != nil {
+		} else if err := p.step(ctx, pb.CutRequest_CHECK, asked); err != nil {
 			return err
 		}
 		for _, n := range p.nodes {
@@ -203,8 +241,13 @@ func (p *pinning) keep(ctx context.Context) error {
 			p.nodes[node].mention(id, true)
 		}
 	}
-	if err := p.step(ctx, pb.CutRequest_KEEP); err != nil {
+	if err := p.step(ctx, pb.CutRequest_KEEP, func(n *cutNode) bool { return n.last == pb.CutRequest_CHECK }); err != nil {
 		return err
+	}
+	for name, n := range p.nodes {
+		if n.err != nil {
+			p.Log.Info("a node has dropped out of a cut", "job", p.job.Id, "node", name, "error", n.err)
+		}
 	}
 	for _, h := range p.cut.held {
 		h.Nodes = slices.DeleteFunc(h.Nodes, func(node string) bool {
@@ -227,16 +270,16 @@ func (p *pinning) blameNodes(err error) error {
 	return err
 }
 
-// step has all the nodes take a step at once. The cut goes on without one that fails, unless that has yet to vouch.
-func (p *pinning) step(ctx context.Context, step pb.CutRequest_Step) (first error) {
+// step has some nodes take a step at once. The cut goes on without one that fails, unless that has yet to vouch.
+func (p *pinning) step(ctx context.Context, step pb.CutRequest_Step, asked func(*cutNode) bool) (first error) {
 	var calls sync.WaitGroup
 	var once sync.Once
 	for _, n := range p.nodes {
-		if n.answer = nil; n.err != nil || step == pb.CutRequest_CHECK && n.marked == nil {
+		if n.answer = nil; n.err != nil || !asked(n) {
 			continue
 		}
 		request := &pb.CutRequest{Step: step, Marked: n.marked}
-		if n.marked = nil; step <= pb.CutRequest_RELEASE {
+		if n.marked, n.last = nil, step; step <= pb.CutRequest_RELEASE {
 			request.Since = n.written.GetEnd()
 		}
 		calls.Go(func() {
@@ -260,6 +303,9 @@ func (p *pinning) step(ctx context.Context, step pb.CutRequest_Step) (first erro
 
 // ask has one node take a step, after the pieces that are to be added.
 func (p *pinning) ask(ctx context.Context, n *cutNode, last *pb.CutRequest) (err error) {
+	if began := time.Now(); last.Step == pb.CutRequest_HOLD {
+		defer func() { n.holding += time.Since(began) }()
+	}
 	if n.stream == nil {
 		watched, node, stop := p.reach(ctx, n.name)
 		context.AfterFunc(ctx, stop)

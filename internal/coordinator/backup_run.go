@@ -32,11 +32,14 @@ type backupRun struct {
 	// holders is nil until the nodes that hold the job's snapshot are known. Guarded by mu.
 	holders *backupjob.Holders
 
-	job      *pb.JobRecord // a copy, from the start of the step
-	work     *copying      // of the present cut, if it is known
-	standing *standing     // nil unless the job adds one point after another
+	job      *pb.JobRecord   // a copy, from the start of the step
+	work     *copying        // of the present cut, if it is known
+	standing *standing       // nil unless the job adds one point after another
+	slow     map[string]bool // the nodes that were slow in the last try at a cut
 
-	late atomic.Pointer[lateRequests] // may be nil
+	// active is set whenever the store answers the run, or a node reports that its copy gets on.
+	active atomic.Bool
+	late   atomic.Pointer[lateRequests] // may be nil
 }
 
 // fatal marks an error that ends the job.
@@ -134,6 +137,7 @@ func (r *backupRun) step() error {
 			r.expectLate(b)
 		}
 	})
+	ctx = objstore.OnProgress(ctx, func() { r.active.Store(true) })
 	var watching sync.WaitGroup
 	defer watching.Wait()
 	defer cancel()
@@ -144,7 +148,7 @@ func (r *backupRun) step() error {
 	if b.Phase != pb.BackupRecord_COPYING {
 		r.endWork()
 	}
-	if wait := r.untilDue(); wait > 0 {
+	if wait := untilDue(r.job); wait > 0 {
 		r.rest(wait)
 		return nil
 	}

@@ -41,9 +41,9 @@ type pointCut struct {
 }
 
 // untilDue returns how long a standing backup has to wait for its next point.
-func (r *backupRun) untilDue() time.Duration {
-	b := r.job.Backup
-	if r.standing == nil || b.Phase != pb.BackupRecord_IDLE || r.job.State != pb.JobRecord_RUNNING || catalog.NeedsCleanup(r.job) {
+func untilDue(job *pb.JobRecord) time.Duration {
+	b := job.Backup
+	if b.Standing == nil || b.Phase != pb.BackupRecord_IDLE || job.State != pb.JobRecord_RUNNING || catalog.NeedsCleanup(job) {
 		return 0
 	}
 	wait := time.Until(time.UnixMilli(b.Standing.DueMs))

@@ -70,13 +70,23 @@ func (l *leader) watchJobs() {
 	for parallel.Sleep(l.ctx, problems.SampleEvery) {
 		unlock := l.lock()
 		if l.ctx.Err() == nil {
-			var jobs []*api.Job
-			for _, job := range l.view.Running() {
-				jobs = append(jobs, l.describe(job))
-			}
-			l.progress.Sample(l.view, jobs)
+			l.sampleJobs()
 		}
 		unlock()
+	}
+}
+
+// sampleJobs notes how far each running job is. The caller holds the lock.
+func (l *leader) sampleJobs() {
+	var jobs []*api.Job
+	for _, job := range slices.Concat(l.view.Running(), l.view.RunningBackups()) {
+		jobs = append(jobs, l.describe(job))
+	}
+	l.progress.Sample(l.view, jobs)
+	for _, run := range l.backups {
+		if run.active.Swap(false) || untilDue(run.record) > 0 {
+			l.progress.Excuse(run.record.Id)
+		}
 	}
 }
 
@@ -91,12 +101,12 @@ func (l *leader) describeBriefly(job *pb.JobRecord) *api.Job {
 // last backup of every table. The caller holds the lock.
 func (l *leader) notableJobs() (running, failed []*api.Job, lastBackup *api.Job) {
 	jobs := l.view.Jobs()
-	for i, job := range slices.Backward(jobs) {
+	for _, job := range slices.Backward(jobs) {
 		supersedes := func(later *pb.JobRecord) bool { return catalog.Supersedes(later, job) }
 		switch {
 		case job.State == pb.JobRecord_RUNNING:
 			running = append(running, l.describeBriefly(job))
-		case job.State == pb.JobRecord_FAILED && !slices.ContainsFunc(jobs[i+1:], supersedes):
+		case job.State == pb.JobRecord_FAILED && !slices.ContainsFunc(jobs, supersedes):
 			failed = append(failed, l.describe(job))
 		}
 	}

@@ -1643,7 +1643,9 @@ type CopyResponse struct {
 	// How long the node's uploads have waited since the store last took a byte or answered.
 	StoreSilentMs int64 `protobuf:"varint,5,opt,name=store_silent_ms,json=storeSilentMs,proto3" json:"store_silent_ms,omitempty"`
 	// Since the last message: stored bytes of the parent point that the piece has taken over.
-	KeptBytes     int64 `protobuf:"varint,490,opt,name=kept_bytes,json=keptBytes,proto3" json:"kept_bytes,omitempty"`
+	KeptBytes int64 `protobuf:"varint,490,opt,name=kept_bytes,json=keptBytes,proto3" json:"kept_bytes,omitempty"`
+	// The copy has just made, sent or read bytes, or waits for a rate limit.
+	Active        bool `protobuf:"varint,610,opt,name=active,proto3" json:"active,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1718,6 +1720,13 @@ func (x *CopyResponse) GetKeptBytes() int64 {
 		return x.KeptBytes
 	}
 	return 0
+}
+
+func (x *CopyResponse) GetActive() bool {
+	if x != nil {
+		return x.Active
+	}
+	return false
 }
 
 type CopiedTable struct {
@@ -2285,7 +2294,7 @@ const file_internal_pb_backup_proto_rawDesc = "" +
 	"\x05point\x18\xea\x03 \x01(\bR\x05point\x12\x11\n" +
 	"\x03key\x18\xeb\x03 \x01(\fR\x03key\x128\n" +
 	"\x05since\x18\xec\x03 \x01(\v2!.longshore.internal.WritePositionR\x05since\x12\x19\n" +
-	"\adigests\x18\xe2\x04 \x01(\bR\adigests\"\xee\x01\n" +
+	"\adigests\x18\xe2\x04 \x01(\bR\adigests\"\x87\x02\n" +
 	"\fCopyResponse\x12/\n" +
 	"\atraffic\x18\x01 \x01(\v2\x15.longshore.v1.TrafficR\atraffic\x12\x18\n" +
 	"\atrouble\x18\x02 \x01(\tR\atrouble\x127\n" +
@@ -2293,7 +2302,8 @@ const file_internal_pb_backup_proto_rawDesc = "" +
 	"\x04done\x18\x04 \x01(\bR\x04done\x12&\n" +
 	"\x0fstore_silent_ms\x18\x05 \x01(\x03R\rstoreSilentMs\x12\x1e\n" +
 	"\n" +
-	"kept_bytes\x18\xea\x03 \x01(\x03R\tkeptBytes\"\x87\x01\n" +
+	"kept_bytes\x18\xea\x03 \x01(\x03R\tkeptBytes\x12\x17\n" +
+	"\x06active\x18\xe2\x04 \x01(\bR\x06active\"\x87\x01\n" +
 	"\vCopiedTable\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x122\n" +
 	"\x06totals\x18\x02 \x01(\v2\x1a.longshore.internal.TotalsR\x06totals\x124\n" +

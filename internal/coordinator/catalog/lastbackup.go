@@ -67,13 +67,18 @@ func selectedAll(job *pb.JobRecord) bool {
 	return len(job.Backup.Request.Tables) == 0 || counted && job.Selection.NotSelected == 0
 }
 
-// Supersedes reports whether a backup has succeeded with all that an earlier one was asked for, so that the
-// earlier one's failure no longer matters.
-func Supersedes(later, earlier *pb.JobRecord) bool {
-	if later.Backup == nil || earlier.Backup == nil || later.State != pb.JobRecord_SUCCEEDED && !HasPoints(later.Backup) {
+// Supersedes reports whether a backup has stored all that a failed one was asked for, as of a moment after the
+// failure, so that this no longer matters. Only a standing backup stands in for a standing one.
+func Supersedes(later, failed *pb.JobRecord) bool {
+	if later.Backup == nil || failed.Backup == nil || failed.Backup.Standing != nil && later.Backup.Standing == nil {
 		return false
 	}
-	had, wanted := later.Backup.Request, earlier.Backup.Request
+	cut := cmp.Or(later.Backup.Standing.GetNewest(), succeededCut(later))
+	after := cut.GetCutRevision() > failed.EndedRevision || cut.GetCutRevision() == 0 && cut.GetTimeMs() >= failed.EndedMs
+	if cut == nil || !after {
+		return false
+	}
+	had, wanted := later.Backup.Request, failed.Backup.Request
 	if later.SelectionMark != 0 { // its lists are abridged
 		return selectedAll(later) || Selects(later, "", wanted.Tables, wanted.Exclude)
 	}

@@ -327,6 +327,13 @@ func (v *View) giveVerdicts(mostAreSound bool) {
 	}
 }
 
+// NoteLateHold charges a node that has failed a backup's cut by answering too slowly.
+func (v *View) NoteLateHold(node string) {
+	if n := v.Status(node); n != nil {
+		n.account.charge(lapseCost, "it answers too slowly for the shards that it leads to be backed up")
+	}
+}
+
 // Failing reports whether a node has lately not got its orders done. It may be present or not.
 func (v *View) Failing(node string) bool { return !v.Status(node).account.failingSince.IsZero() }
 

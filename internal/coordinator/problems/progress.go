@@ -53,6 +53,9 @@ func (p *Progress) Sample(v *health.View, jobs []*api.Job) {
 	}
 }
 
+// Excuse notes that a job does not stand still, although its status may not show that.
+func (p *Progress) Excuse(id string) { delete(p.jobs, id) }
+
 // copying reports whether a replica is on its way to a node that is there to take it.
 func copying(v *health.View) bool {
 	for _, n := range v.Usable() {

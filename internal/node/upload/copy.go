@@ -128,9 +128,10 @@ func (s *Server) copy(c *cut, p *piece, first *pb.CopyRequest, earlier map[uint6
 	for ticks := time.Tick(reportEvery); ; {
 		select {
 		case <-ticks:
-			_ = stream.Send(meter.report()) // a broken stream ends ctx
+			silent, report := int64(meter.pulse.look()), meter.report()
+			report.Active = silent == 0
+			_ = stream.Send(report) // a broken stream ends ctx
 			maxSilence = max(maxSilence, c.maxSilence.Load(), int64(2*c.uploadTimeout.Get()/reportEvery))
-			silent := int64(meter.pulse.look())
 			if now := c.remounts(); silent == 0 {
 				remounts = now
 			} else if silent >= maxSilence {
@@ -201,7 +202,7 @@ type meter struct {
 	objstore.Store
 	pulse   *pulse
 	heard   pulse        // beats when the store takes bytes or answers
-	open    atomic.Int32 // uploads under way
+	open    atomic.Int32 // calls that wait for the store
 	kept    atomic.Int64 // bytes of the parent point, since the last report
 	cut     *cut
 	mu      sync.Mutex
@@ -244,13 +245,34 @@ func (m *meter) Put(ctx context.Context, name string, body io.ReadSeeker) error 
 	return err
 }
 
-// Read counts each read of the parent point as life.
+// Read counts each read of the parent point as life, and the wait for its answer as the store's silence.
 func (m *meter) Read(ctx context.Context, name string, offset, length int64) (objstore.Object, error) {
+	m.open.Add(1)
 	object, err := m.Store.Read(ctx, name, offset, length)
-	if m.pulse.beat(); err == nil {
-		object.ReadCloser = pulsedDownload{object.ReadCloser, m.pulse}
+	if m.answered(ctx); err == nil {
+		object.ReadCloser = meteredDownload{object.ReadCloser, ctx, m}
 	}
 	return object, err
+}
+
+// answered ends a read's wait for the store. One that has been given up has heard nothing.
+func (m *meter) answered(ctx context.Context) {
+	m.open.Add(-1)
+	if m.pulse.beat(); ctx.Err() == nil {
+		m.heard.beat()
+	}
+}
+
+type meteredDownload struct {
+	io.ReadCloser
+	ctx   context.Context
+	meter *meter
+}
+
+func (d meteredDownload) Read(p []byte) (int, error) {
+	d.meter.open.Add(1)
+	defer d.meter.answered(d.ctx)
+	return d.ReadCloser.Read(p)
 }
 
 // report returns what has happened since the last report, which is taken to be reportEvery ago.

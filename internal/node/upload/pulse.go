@@ -48,14 +48,3 @@ func (b pulsedBody) Read(p []byte) (int, error) {
 	b.pulse.beat()
 	return b.ReadSeeker.Read(p)
 }
-
-// pulsedDownload does the same for a download.
-type pulsedDownload struct {
-	io.ReadCloser
-	pulse *pulse
-}
-
-func (b pulsedDownload) Read(p []byte) (int, error) {
-	b.pulse.beat()
-	return b.ReadCloser.Read(p)
-}

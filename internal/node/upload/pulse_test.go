@@ -130,3 +130,37 @@ func TestACopyThatWaitsOrSendsDoesNotHang(t *testing.T) {
 		t.Errorf("an upload gave %v, and was not seen", err)
 	}
 }
+
+// silentStore answers no read, or sends only the head of the answer.
+type silentStore struct {
+	objstore.Store
+	sendsHead bool
+}
+
+func (s silentStore) Read(ctx context.Context, _ string, _, _ int64) (objstore.Object, error) {
+	if !s.sendsHead {
+		<-ctx.Done()
+		return objstore.Object{}, ctx.Err()
+	}
+	body, sender := io.Pipe()
+	context.AfterFunc(ctx, func() { sender.CloseWithError(ctx.Err()) })
+	return objstore.Object{ReadCloser: body}, nil
+}
+
+func TestAReadOfTheParentPointReportsASilentStore(t *testing.T) {
+	for _, sendsHead := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			m := &meter{Store: silentStore{sendsHead: sendsHead}, pulse: &pulse{}}
+			go func() {
+				if object, err := m.Read(t.Context(), "list", 0, 1); err == nil {
+					_, _ = io.ReadAll(object)
+				}
+			}()
+			synctest.Wait()
+			m.report()
+			if m.report(); m.report().StoreSilentMs == 0 {
+				t.Errorf("with sendsHead %t, no silence is reported", sendsHead)
+			}
+		})
+	}
+}

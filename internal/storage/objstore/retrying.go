@@ -142,11 +142,26 @@ func retry(ctx context.Context, attempt func(*watchdog) error) error {
 		w := watch(Retry(ctx, failures.attempts), stallTimeout.After(failures.stalls))
 		err := w.end(attempt(w))
 		if err == nil {
+			noteProgress(ctx)
 			return nil
 		}
 		if err := failures.wait(ctx, err); err != nil {
 			return err
 		}
+	}
+}
+
+type progressKey struct{}
+
+// OnProgress returns a context under which a [RetryingStore] calls note, perhaps from several goroutines,
+// whenever a request succeeds or a download gets bytes.
+func OnProgress(ctx context.Context, note func()) context.Context {
+	return context.WithValue(ctx, progressKey{}, note)
+}
+
+func noteProgress(ctx context.Context) {
+	if note, ok := ctx.Value(progressKey{}).(func()); ok {
+		note()
 	}
 }
 
@@ -304,6 +319,7 @@ func (r *resumingReader) Read(p []byte) (int, error) {
 		r.watchdog.timer.Stop()
 		if r.offset += int64(n); n > 0 {
 			r.failures = backoff{}
+			noteProgress(r.ctx)
 		}
 		if r.size == UnknownSize && errors.Is(err, io.EOF) {
 			r.size = r.offset
