@@ -90,8 +90,10 @@ func (r *replica) noteLogEnd() {
 	}
 }
 
-// mayBecomeRemnant is false for a broken replica, whose pairs may not match its state.
-func (r *replica) mayBecomeRemnant() bool { return r.status().Phase != replication.Broken }
+// mayBecomeRemnant is false for a broken replica, whose pairs may not match its state, and for one with no pairs.
+func (r *replica) mayBecomeRemnant() bool {
+	return r.state.Load() != nil && r.status().Phase != replication.Broken
+}
 
 // giveWay erases a replica that another shard has outlived, but for any keys past end, where that shard ends.
 func (r *replica) giveWay(end []byte) error {

@@ -61,7 +61,9 @@ func foundersOf(record *pb.Shard) []*pb.Replica {
 // leaves one of the two. A late replica starts without data.
 func (n *node) found(r *replica, record *pb.Shard, me *pb.Replica, founders []*pb.Replica) error {
 	state := shard.First(record.Span(), record.Content.Tables)
-	if !me.Late {
+	if me.Late {
+		r.logSpan.Store(&state.Span)
+	} else {
 		lease, err := n.loader.Take(r.shard, r.id, record.Content.Epoch)
 		if err != nil {
 			return fmt.Errorf("%w: %w", errMissing, err)

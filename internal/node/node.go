@@ -217,12 +217,16 @@ func (n *node) claimStored() ([]*replica, error) {
 		r.sizes.restarted = true
 		all = append(all, r)
 		n.add(r)
-		if s.Empty || s.LogOnly || s.Installing != nil {
+		if s.Empty || s.Installing != nil {
 			continue
 		}
 		state, err := shard.Unmarshal(s.State)
 		if err != nil {
 			r.fail(err)
+			continue
+		}
+		if s.LogOnly {
+			r.logSpan.Store(&state.Span)
 			continue
 		}
 		r.assume(state)

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/longshore-db/longshore/internal/base/keys"
 	"github.com/longshore-db/longshore/internal/node/shard"
 	"github.com/longshore-db/longshore/internal/node/upload"
 	"github.com/longshore-db/longshore/internal/replication"
@@ -44,6 +45,8 @@ type replica struct {
 	leftover atomic.Pointer[shard.State]
 	// verdict is the catalog's last answer to whether the replica can be deleted.
 	verdict atomic.Pointer[verdict]
+	// logSpan has the keys of a replica that began this run with only its log.
+	logSpan atomic.Pointer[keys.Span]
 	// logEnd is set when all of the replica is about to become a remnant.
 	logEnd atomic.Pointer[logEnd]
 	// marked says that this run has marked the replica as unpublished, and published that it is done with

@@ -13,7 +13,7 @@ import (
 )
 
 // A replica that no record names is deleted only once the catalog has called all its keys spare: see process.Custodian.
-// Otherwise it becomes a remnant, about which the node asks again, and which `recover --shard` can use. A broken one stays as it is.
+// Otherwise it becomes a remnant, about which the node asks again, and which `recover --shard` can use. A broken or late one stays as it is.
 
 // These bound the replicas and the remnants in one request.
 const maxReplicasAsked, maxRemnantsAsked = 2048, 32 << 10
@@ -56,8 +56,11 @@ func (q *questions) unanswered(r *replica) bool {
 	return asked && r.verdict.Load() == nil
 }
 
-// heldSpan returns the keys whose pairs the replica has, if any.
+// heldSpan returns the keys whose pairs the replica has, or whose writes it has in a log without pairs, if any.
 func (r *replica) heldSpan() (_ keys.Span, holds bool) {
+	if span := r.logSpan.Load(); span != nil && r.state.Load() == nil {
+		return *span, true
+	}
 	r.n.mu.RLock()
 	defer r.n.mu.RUnlock()
 	if state := r.state.Load(); state != nil && r.n.holders.of(state.Span.Start) == r {

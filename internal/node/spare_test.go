@@ -98,3 +98,27 @@ func TestNothingIsDeletedOnTheWordOfACatalogThatHasLackedTables(t *testing.T) {
 	c.recoverKept(record, "a")
 	c.expect("t1", want)
 }
+
+// The log has acknowledged writes, which `export --from-disk` can add to any earlier copy.
+func TestALateReplicasLogIsKeptUntilItIsProvenSpare(t *testing.T) {
+	c := newCluster(t, "a", "b", "c", "d")
+	c.load(1, keys.TableSpan(1))
+	c.order(1, func(s *pb.Shard) {
+		s.State, s.Settled, s.Published, s.Replicas[2] = pb.Shard_SEALED, true, true, c.newReplica("d")
+		s.Replicas[2].Late, s.Job = true, 1 // no such job runs, so it never loads
+	})
+	c.awaitState(1, pb.ReplicaReport_RUNNING, "a", "b", "d")
+	c.change(func() {
+		if c.doubts = true; c.reports["d"][1].Filled {
+			t.Error("the replica has data")
+		}
+		delete(c.shards, 1)
+	})
+	c.awaitKept(1, "d")
+	c.cut("d")
+	c.change(func() { delete(c.kept, "d") })
+	c.start("d")
+	c.awaitKept(1, "d")
+	c.change(func() { c.doubts = false })
+	c.awaitKept(0, "d")
+}

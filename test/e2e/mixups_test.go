@@ -4,10 +4,16 @@ import (
 	"errors"
 	"math/rand/v2"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/longshore-db/longshore/internal/process/local"
+	"github.com/longshore-db/longshore/internal/storage/engine"
 )
 
 func (o *operator) awaitInLog(name, words string, count int) {
@@ -173,4 +179,25 @@ func TestAWrongNameDoesNotStickToAFolderWithoutAnIdentity(t *testing.T) {
 		identity, err := os.ReadFile(filepath.Join(owner, "IDENTITY"))
 		return unless(strings.Contains(string(identity), idle[0]), "the identity is %q (%v)", identity, err)
 	})
+}
+
+func TestANodeKeepsTheAddressThatItWasNamedAfter(t *testing.T) {
+	o := newOperator(t)
+	o.upWithValue("v")
+	var address string
+	cluster, err := local.Open(o.dir, local.Options{Nodes: 5, Binary: binary, Launch: func(_ local.Process, cmd *exec.Cmd) {
+		cmd.Args = append(cmd.Args, "--name=", "--listen", address, "--advertise", address)
+	}})
+	o.must(err)
+	name := cluster.Nodes()[3].Listen
+	for _, address = range []string{name, cluster.Nodes()[4].Listen} { // the fifth node only lends its port
+		o.must(cluster.Start("node-4"))
+		o.eventually(func() error {
+			id, err := engine.ReadIdentity(vfs.Default, cluster.DataDir("node-4"))
+			all := o.members()
+			joined := slices.ContainsFunc(all, func(m member) bool { return m.Name == name && m.Address == address && m.Live })
+			return unless(joined && id.Cluster != 0, "the members are %v, and the folder is %v (%v)", all, id, err)
+		})
+		o.kill("node-4")
+	}
 }
