@@ -23,6 +23,7 @@ type Selection struct{ Include, Exclude []string }
 type Globs struct {
 	patterns []string // sorted, without repeats
 	wild     []wildcard
+	proceed  func() bool // see Interruptible
 }
 
 // A wildcard is a pattern that can match more than its own spelling.
@@ -95,7 +96,7 @@ func unescape(pattern string) string {
 
 // Match reports whether any of the patterns matches name.
 func (g Globs) Match(name string) bool {
-	return g.spells(name) || slices.ContainsFunc(g.wild, func(w wildcard) bool { return w.match(name) })
+	return g.spells(name) || slices.ContainsFunc(g.wild, func(w wildcard) bool { return g.match(w, name) })
 }
 
 // Matching yields the patterns that match name. One may come twice.
@@ -105,7 +106,7 @@ func (g Globs) Matching(name string) iter.Seq[string] {
 			return
 		}
 		for _, w := range g.wild {
-			if w.match(name) && !yield(w.pattern) {
+			if g.match(w, name) && !yield(w.pattern) {
 				return
 			}
 		}
@@ -136,7 +137,7 @@ func (g Globs) CheckUnambiguous(exists func(name string) bool, names iter.Seq[st
 			continue
 		}
 		for name := range names {
-			if w.match(name) && !g.spells(name) {
+			if g.match(w, name) && !g.spells(name) {
 				return fmt.Errorf("the pattern %q %w (write %s for that table alone): it is a table's name, and also matches %q",
 					w.pattern, ErrAmbiguous, QuoteGlob(w.pattern), name)
 			}
@@ -169,7 +170,7 @@ func (g Globs) CheckMatched(names iter.Seq[string]) error {
 		}
 		delete(unmatched, name)
 		for _, w := range g.wild {
-			if unmatched[w.pattern] && w.match(name) {
+			if unmatched[w.pattern] && g.match(w, name) {
 				delete(unmatched, w.pattern)
 			}
 		}
@@ -199,9 +200,16 @@ func (g Globs) mayMatchBetween(first, last string) bool {
 	})
 }
 
-func (w wildcard) match(name string) bool {
+// Interruptible returns globs that call proceed before they test a name against a pattern's wildcards, which
+// is all that can take long. If it returns false they skip that test, and their answers then mean nothing.
+func (g Globs) Interruptible(proceed func() bool) Globs {
+	g.proceed = proceed
+	return g
+}
+
+func (g Globs) match(w wildcard, name string) bool {
 	rest, ok := strings.CutPrefix(name, w.head)
-	return ok && w.rest.MatchString(rest)
+	return ok && (g.proceed == nil || g.proceed()) && w.rest.MatchString(rest)
 }
 
 var (

@@ -262,6 +262,10 @@ func TestSmallCostlyRequestsStayWithinASmallNodesMemory(t *testing.T) {
 	for i := range 5000 {
 		short = append(short, fmt.Appendf(nil, "%04x", i))
 	}
+	var wild []string
+	for i := range 10_000 {
+		wild = append(wild, fmt.Sprintf("?????????%04d", i))
+	}
 	digests := &api.CommitRequest{Table: "t", Writes: put}
 	digests.Conditions = slices.Repeat([]*api.Condition{{Key: large, Test: &api.Condition_ValueSha256{ValueSha256: digest[:]}}}, api.MaxItems-1)
 	conns := o.plainConns("node-1")
@@ -276,6 +280,7 @@ func TestSmallCostlyRequestsStayWithinASmallNodesMemory(t *testing.T) {
 		{api.KV_GetMany_FullMethodName, &api.GetManyRequest{Table: "t", Keys: short}, 600},
 		{api.Directory_WaitTables_FullMethodName, &api.WaitTablesRequest{Patterns: []string{"later"}}, 30_000},
 		{api.Directory_WaitTables_FullMethodName, &api.WaitTablesRequest{Patterns: []string{strings.Repeat("*?", 2000)}}, 2000},
+		{api.Directory_WaitTables_FullMethodName, &api.WaitTablesRequest{Patterns: wild}, 20},
 	} {
 		request, err := proto.Marshal(test.request)
 		o.must(err)

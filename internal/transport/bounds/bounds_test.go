@@ -50,6 +50,7 @@ func TestTheLargestRequestsOfRealUsePass(t *testing.T) {
 		&api.GetManyRequest{Keys: slices.Repeat([][]byte{key}, api.MaxBytes/len(key))},
 		&api.WriteManyRequest{Writes: slices.Repeat([]*api.Write{{Key: key[:1000]}}, api.MaxItems)},
 		&api.RestoreRequest{Tables: numbered("%04x", 1<<20/5), Exclude: []string{backup.QuoteGlob(name)}},
+		&api.ListTablesRequest{Patterns: numbered("*/orders_%04d", 10_000)},
 		&api.BackupRequest{Tables: numbered(`table\[%d\]`, 80_000)},
 		&api.WaitTablesRequest{Patterns: numbered("tenant-%d/*_log_[0-9]", 64_000), Awaited: &api.TableSet{Bounds: slices.Repeat([]uint64{1 << 52}, 1e6)}},
 	} {
@@ -71,7 +72,8 @@ func TestARequestPastALimitIsInvalid(t *testing.T) {
 		{&api.GetManyRequest{Keys: make([][]byte, api.MaxItems+1)}, 1, "over 10000 `keys`"},
 		{&api.WaitTablesRequest{Awaited: &api.TableSet{Bounds: make([]uint64, 1<<20)}}, 3, "over 2097152 `bounds`"},
 		{&api.ListTablesRequest{Patterns: numbered("%0500d", 10_000)}, 1, "bytes in all"},
-		{&api.ListTablesRequest{Patterns: numbered("*%d", 10_000)}, 1, "first wildcards"},
+		{&api.ListTablesRequest{Patterns: numbered("*%d", 10_001)}, 1, "first wildcards"},
+		{&api.ListTablesRequest{Patterns: numbered("*%01000d", 200)}, 1, "first wildcards"},
 	} {
 		if _, err := weigh(test.request, test.times); api.ReasonOf(err) != api.Reason_REASON_INVALID || !strings.Contains(err.Error(), test.want) {
 			t.Errorf("got %v, want %s", err, test.want)

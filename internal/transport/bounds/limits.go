@@ -24,8 +24,9 @@ const (
 	// A key of a multi-get takes the most: it is decoded, sorted, copied with its table's id, and given a result.
 	elementWeight = 256
 	numberWeight  = 16
-	// maxWildBytes bounds backup.WildPart over a request's patterns, counting equal parts once. Each byte compiles to under wildWeight.
-	maxWildBytes = 16 << 10
+	// These bound backup.WildPart over a request's patterns, counting equal parts once. Each byte compiles to under wildWeight.
+	maxWildParts = 10_000
+	maxWildBytes = 128 << 10
 	wildWeight   = 1 << 10
 )
 

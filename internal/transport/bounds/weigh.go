@@ -150,15 +150,15 @@ func countNumbers(packed []byte) (count int) {
 
 func (w *weighing) glob(pattern string) error {
 	part := backup.WildPart(pattern)
-	if w.wild[part] {
+	if part == "" || w.wild[part] {
 		return nil
 	}
 	if w.wild == nil {
 		w.wild = map[string]bool{}
 	}
 	w.wild[part], w.wildBytes, w.weight = true, w.wildBytes+len(part), w.weight+len(part)*wildWeight
-	if w.wildBytes > maxWildBytes {
-		return invalid("the request's patterns are too long: from their first wildcards on they may have %d bytes in all, counting equal ends once", maxWildBytes)
+	if w.wildBytes > maxWildBytes || len(w.wild) > maxWildParts {
+		return invalid("the request's patterns are too long: from their first wildcards on they may have %d different ends, with %d bytes in all", maxWildParts, maxWildBytes)
 	}
 	return nil
 }

@@ -25,8 +25,8 @@ func isCostly(patterns []string) bool {
 	return cost > plainCost
 }
 
-// inTurn runs some work on a selection. A role's costly selections take turns, table by table, so they use one
-// core together, hold up no plain ones, and stop when their calls end.
+// inTurn runs some work on a selection. A role's costly selections take turns, by table and by pattern, so they
+// use one core together, hold up no plain ones, and stop when their calls end.
 func (s *Server) inTurn(ctx context.Context, selected selection, work func(selection) error) error {
 	if !selected.costly {
 		return work(selected)
@@ -48,6 +48,7 @@ func (s *Server) inTurn(ctx context.Context, selected selection, work func(selec
 		}
 		return ctx.Err() == nil
 	}
+	selected.globs = selected.globs.Interruptible(selected.awaitTurn)
 	var err error
 	if selected.awaitTurn() {
 		err = work(selected)

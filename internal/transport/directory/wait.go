@@ -12,11 +12,15 @@ import (
 
 	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/backup"
+	"github.com/longshore-db/longshore/internal/transport/rpc"
 )
 
 // wideRest is how many times as long as it took a server rests after looking at many tables for
 // a waiter. Waiters with wide patterns thus take at most a fifth of a core together.
 const wideRest = 4
+
+// pollPause is when a long wait that the server has no room to keep should ask again.
+const pollPause = 2 * time.Second
 
 // A verdict is how a waiter's tables stand in one snapshot.
 type verdict struct {
@@ -69,6 +73,8 @@ func (s *Server) WaitTables(ctx context.Context, r *api.WaitTablesRequest) (*api
 			return &api.WaitTablesResponse{Tables: v.tables}, nil
 		case r.Awaited != nil && (!told.contains(v.restoring) || !slices.Equal(toldJobs, v.claimants)):
 			return &api.WaitTablesResponse{Tables: v.tables, Awaited: &api.TableSet{Bounds: slices.Concat(v.restoring, v.claimants)}}, nil
+		case !rpc.MayWait(ctx): // its caller has to poll
+			return nil, busy(pollPause)
 		}
 		awaited, claimants = v.restoring, v.claimants
 	}

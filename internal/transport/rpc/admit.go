@@ -200,38 +200,61 @@ func (m *admittedMethod) serveStream(impl any, stream grpc.ServerStream) error {
 		return err
 	}
 	defer t.release()
-	return m.streamHandler(impl, &admittedStream{ServerStream: stream, method: m, forget: func() {}})
+	admitted := &admittedStream{ServerStream: stream, method: m}
+	context.AfterFunc(stream.Context(), func() { admitted.keep(nil) })
+	return m.streamHandler(impl, admitted)
 }
 
 // An admittedStream gives each message a ticket of its own, since a handler may outlast its call.
 type admittedStream struct {
 	grpc.ServerStream
 	method *admittedMethod
-	forget func() // releases the last request's ticket
+	sent   bool
+
+	mu      sync.Mutex
+	request *ticket // of the last request
+}
+
+// keep replaces the last request's ticket.
+func (s *admittedStream) keep(t *ticket) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.request != nil {
+		s.request.release()
+	}
+	s.request = t
 }
 
 func (s *admittedStream) RecvMsg(request any) error {
-	s.forget()
+	s.keep(nil)
 	ctx, m := s.Context(), s.method
 	t := m.newTicket(callerOf(ctx))
-	if err := m.receive(ctx, t, request); err != nil {
-		t.release()
-		return err
+	err := m.receive(ctx, t, request)
+	if s.keep(t); ctx.Err() != nil {
+		s.keep(nil)
 	}
-	stop := context.AfterFunc(ctx, t.release)
-	s.forget = func() {
-		if stop() {
-			t.release()
-		}
+	if err != nil {
+		return err
 	}
 	return m.server.admitRequest(ctx, access.Needs(m.name, nil), m.name, request)
 }
 
 func (s *admittedStream) SendMsg(reply any) error {
+	// Later pages wait for as long as the caller likes. A listing that is refused here can go on from its last name.
+	if s.sent && s.method.name == api.Directory_ListTables_FullMethodName && !s.park() {
+		return ErrBusy
+	}
+	s.sent = true
 	to, size := callerOf(s.Context()), sizeOf(reply)
 	t := s.method.newTicket(to)
 	if !t.toAnswer(s.Context(), size) {
 		return ErrBusy
 	}
 	return s.ServerStream.SendMsg(holdUntilSent(t, to, reply, size))
+}
+
+func (s *admittedStream) park() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.request == nil || s.request.toPark(0)
 }

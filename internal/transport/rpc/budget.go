@@ -46,7 +46,7 @@ const (
 // A call that is being received or sent stays for as long as the caller likes, so it holds nothing that the node
 // needs for work: neither working bytes nor one of the calls. One connection gets only half of the moving bytes,
 // and has at most half as many calls in any state, which bounds the allowances of those that are moving.
-// A call that waits for a shard stays for as long as that is down, so it likewise holds only parked bytes.
+// A call that waits for a shard or a table stays for as long as that takes, so it likewise holds only parked bytes.
 // To rule out deadlock, a call that holds working bytes never waits for more of any kind, one that waits for decoded
 // bytes holds no moving ones, and one that fetches waits for nothing.
 type budget struct {
@@ -157,7 +157,10 @@ func (t *ticket) arrived() { resize(0, &t.ownArriving, &t.arriving) }
 
 // toPark exchanges a request's room, and its call, for parked bytes, which also cover what it has kept. It does not wait.
 func (t *ticket) toPark(kept int64) bool {
-	if !resize(allowance+beyondAllowance(t.weight)+kept, &t.ownParked, &t.parked) {
+	if t.call.n+t.decoded.n+t.parked.n == 0 { // it holds nothing that others wait for
+		return true
+	}
+	if !resize(min(allowance+beyondAllowance(t.weight), leastBudget)+kept, &t.ownParked, &t.parked) {
 		return false
 	}
 	return resize(0, &t.call, &t.decoded, &t.writing)

@@ -11,6 +11,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/longshore-db/longshore/api"
+	"github.com/longshore-db/longshore/internal/base/knownbug"
 	"github.com/longshore-db/longshore/internal/base/slowtest"
 )
 
@@ -195,4 +196,15 @@ func TestOneConnectionsWaitingReadsLeaveCallsForOthers(t *testing.T) {
 	}
 	s.await("each read waits or is refused", func() bool { return s.kv.held.Load()+refused.Load() == calls })
 	s.wantOthersServed()
+}
+
+func TestTwoPausedWritersHoldUpNoOther(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	s := newLimitedServer(t)
+	for range 2 {
+		if paused := s.fromClients.newTicket(s.fromClients.newShare()); !paused.toReceive(t.Context(), MaxMessage) {
+			t.Fatal("there is no room for a request to arrive")
+		}
+	}
+	knownbug.Expect(t, "A few paused or very slow clients can hold up a node's large requests", "too many bytes", s.putLarge(s.plainClient(nil)))
 }

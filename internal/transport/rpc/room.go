@@ -111,8 +111,8 @@ func Keep(ctx context.Context, bytes int) {
 	}
 }
 
-// MayWait reports whether a forwarded call may wait for a shard that is down. Its memory then counts among that of the waiting
-// calls, and no longer holds up requests to other shards. If those have no room for it, it must give that shard up.
+// MayWait reports whether a call may wait long, as for a shard that is down or a table that is not ready. Its memory then counts
+// among that of the waiting calls, and no longer holds up others. If those have no room for it, it must give up.
 func MayWait(ctx context.Context) bool {
 	r, ok := ctx.Value(roomKey{}).(*room)
 	if !ok {
