@@ -17,7 +17,6 @@ import (
 	"github.com/longshore-db/longshore/internal/base/units"
 	"github.com/longshore-db/longshore/internal/storage/objstore"
 	"github.com/longshore-db/longshore/internal/storage/repository"
-	"github.com/longshore-db/longshore/internal/storage/revoked"
 )
 
 func newBackupsCommand(env *environment) *cobra.Command {
@@ -227,9 +226,6 @@ TO can then be a --mirror of FROM.`,
 				caveat = " What it already had was not checked."
 			}
 			c, err := repository.CopyWith(ctx, from, to, key, o)
-			if err == nil {
-				err = revoked.Copy(ctx, from, to, key)
-			}
 			if err != nil {
 				return fmt.Errorf("copy to %s: %w", url, err)
 			}

@@ -66,7 +66,7 @@ node role. Repeating the command renews the folder's certificate, and keeps its 
 				return err
 			}
 			if trust.WasRevoked(dir, folder.Holder) {
-				env.logf("Warning: %q is revoked, so the cluster refuses these credentials too. Issue others under a new name, into another folder.", folder.Name)
+				env.logf("Warning: %q is revoked, so the cluster refuses these credentials too. Issue others under a new --name, into another folder unless this is the authority's.", folder.Name)
 			} else if unused == nil && role != trust.Node {
 				env.logf("A renewal keeps the name. If `longshore cert revocations` lists it, issue credentials under a new name, into another folder.")
 			}

@@ -90,11 +90,9 @@ func commitStep(b *backup.Backup, root []byte, pages string) *pb.StepBackup_Comm
 // commit writes the root, which makes the backup whole, and deletes what it does not name.
 func (r *backupRun) commit(ctx context.Context, store objstore.RetryingStore) error {
 	record := r.job.Backup
+	unlisted := r.storeRevocations(ctx, store) // first, though the data must not wait for it
 	result, err := r.storeRoot(ctx, store)
-	if err == nil {
-		err = r.storeRevocations(ctx, store)
-	}
-	if err != nil {
+	if err := cmp.Or(err, unlisted); err != nil {
 		return err
 	}
 	if record.Request.Repository {

@@ -3,12 +3,15 @@ package coordinator
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
 	"strings"
 	"sync"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/backup"
@@ -24,11 +27,28 @@ const keyCheckTimeout = 2 * time.Second
 // key returns the job's key, or nil. Each step first checks that it is the one that the job began with.
 func (r *backupRun) key() *backup.Key { return r.backupKey(r.job.Backup.KeyId == "") }
 
+// hadKeyMark is in the log database of a coordinator that has run with a key. Unlike the catalog's note, it needs no cluster version.
+var hadKeyMark = []byte("nkeyed")
+
+// markKey stores that mark if the coordinator has a key, and reports whether it is there.
+func markKey(db *pebble.DB, hasKey bool) (bool, error) {
+	_, closer, err := db.Get(hadKeyMark)
+	switch {
+	case err == nil:
+		return true, closer.Close()
+	case !errors.Is(err, pebble.ErrNotFound):
+		return false, err
+	case hasKey:
+		return true, db.Set(hadKeyMark, nil, pebble.Sync)
+	}
+	return false, nil
+}
+
 // noteBackupKey has the catalog remember that the cluster has had a key, as soon as its version allows.
 func (l *leader) noteBackupKey() {
 	for ok := true; ok; ok = parallel.Sleep(l.ctx, beat) {
 		unlock := l.rlock()
-		needed := l.ctx.Err() == nil && l.view.MustNoteBackupKey(l.BackupKey != nil)
+		needed := l.ctx.Err() == nil && l.view.MustNoteBackupKey(l.hadKey)
 		unlock()
 		if needed && l.propose(&pb.Command{Kind: &pb.Command_NoteBackupKey{NoteBackupKey: true}}) == nil {
 			return
@@ -39,7 +59,7 @@ func (l *leader) noteBackupKey() {
 // checkHasKey fails if the leader has no key, though the cluster has had one.
 func (l *leader) checkHasKey() error {
 	defer l.rlock()()
-	if l.BackupKey != nil || !l.view.HadBackupKey() {
+	if l.BackupKey != nil || !l.hadKey && !l.view.HadBackupKey() {
 		return nil
 	}
 	return fmt.Errorf("%w: the cluster has had one, and %s has none; start all coordinators with the same --backup-key, or pass --plaintext", backup.ErrKey, l.Name)
@@ -50,7 +70,7 @@ func (l *leader) checkHasKey() error {
 func (l *leader) checkMayWrite(job *pb.JobRecord) error {
 	defer l.rlock()()
 	ended := job.State == pb.JobRecord_SUCCEEDED || job.State == pb.JobRecord_CANCELLED
-	if b := job.Backup; ended || b.KeyId != "" || b.Request.Plaintext || l.BackupKey == nil && !l.view.NotedBackupKey() {
+	if b := job.Backup; ended || b.KeyId != "" || b.Request.Plaintext || !l.hadKey && !l.view.NotedBackupKey() {
 		return nil
 	}
 	return fmt.Errorf("job %s began without a backup key, and would write plain text though the cluster has had one; end it with `longshore job cancel %[1]s`, "+

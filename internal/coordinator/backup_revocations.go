@@ -3,11 +3,11 @@ package coordinator
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 
 	"github.com/longshore-db/longshore/api"
+	"github.com/longshore-db/longshore/internal/base/units"
 	"github.com/longshore-db/longshore/internal/storage/objstore"
 	"github.com/longshore-db/longshore/internal/storage/revoked"
 	"github.com/longshore-db/longshore/internal/transport/access"
@@ -37,7 +37,7 @@ func (r *backupRun) storeRevocations(ctx context.Context, store objstore.Retryin
 }
 
 // backupRevocations returns the revocations that a restore must add to the catalog. It refuses a caller who is among them.
-// A damaged list gives only a warning, so that it cannot keep the data from being restored.
+// A list that cannot be read gives only a warning, so that it cannot keep the data from being restored.
 func (l *leader) backupRevocations(ctx context.Context, r *api.RestoreRequest, urls []string) (added []*api.Revocation, warnings []string, _ error) {
 	if r.VerifyOnly {
 		return nil, nil, nil
@@ -49,10 +49,8 @@ func (l *leader) backupRevocations(ctx context.Context, r *api.RestoreRequest, u
 			found = found.With(revokedUnder(l.Folder.Authorities, list))
 			return err
 		})
-		if errors.Is(err, revoked.ErrDamaged) {
-			warnings = append(warnings, sendable(fmt.Sprintf("at %s, %v; check `longshore cert revocations`, and revoke again what is missing", objstore.Typed(url), err)))
-		} else if err != nil {
-			return nil, nil, fmt.Errorf("read the revocations at %s: %w", objstore.Typed(url), err)
+		if err != nil {
+			warnings = append(warnings, sendable(fmt.Sprintf("cannot read the revocations at %s: %v; check `longshore cert revocations`, and revoke again what is missing", objstore.Typed(url), err)))
 		}
 	}
 	if caller := rpc.Caller(ctx); slices.ContainsFunc(caller.Names(), found.Has) {
@@ -62,7 +60,23 @@ func (l *leader) backupRevocations(ctx context.Context, r *api.RestoreRequest, u
 	if added = l.view.NewRevocations(found.List()); len(added) > 0 && len(added)+len(l.view.Revocations()) > maxRevocations {
 		return nil, nil, fmt.Errorf("the backup has %d more revoked names: %w", len(added), errManyRevocations)
 	}
-	return added, warnings, nil
+	if len(added) > 0 {
+		names := make([]string, len(added))
+		for i, one := range added {
+			names[i] = one.Name
+		}
+		warnings = append(warnings, "the restore revokes these credentials, as the cluster that made the backup had: "+units.Some(names))
+	}
+	return added, warnings, ctx.Err()
+}
+
+// adoptRevocationsAt takes on the revocations at a further location of a restore's backup.
+func (l *leader) adoptRevocationsAt(ctx context.Context, r *api.RestoreRequest, urls []string) (warnings []string, _ error) {
+	added, warnings, err := l.backupRevocations(ctx, r, urls)
+	if err == nil && len(added) > 0 {
+		err = l.propose(revokeCommand(added))
+	}
+	return warnings, err
 }
 
 // revokedUnder returns a list's revocations for some authorities, oldest first.

@@ -50,6 +50,7 @@ type coordinator struct {
 	resignAttempt atomic.Pointer[context.CancelFunc] // ends the present try to lead, or the leading that came of it
 
 	versions *version.Gate
+	hadKey   bool                    // this run or an earlier one on this disk has had a backup key
 	shutOut  func([]*api.Revocation) // adds to the names that this process refuses
 	revoked  func() access.Revoked   // returns them
 
@@ -91,6 +92,9 @@ func serve(ctx context.Context, config process.Config) (err error) {
 	defer func() { err = errors.Join(err, c.quorum.Close()) }()
 	c.FS = c.quorum.Disk().Pin(c.FS)
 	// The catalog has the list too, but its log is not replayed until the other coordinators answer.
+	if c.hadKey, err = markKey(c.quorum.Disk().LogDB(), config.BackupKey != nil); err != nil {
+		return err
+	}
 	if err = revocations.Load(c.quorum.Disk().LogDB()); err != nil {
 		return err
 	}

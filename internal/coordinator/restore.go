@@ -92,27 +92,31 @@ func (l *leader) submit(ctx context.Context, r *api.RestoreRequest, submitted ti
 			l.closeManifest(m)
 		}
 	}()
+	if err := l.checkHasKey(); err != nil && !r.Plaintext {
+		return nil, err
+	}
+	revocations, ofRevocations, err := l.backupRevocations(ctx, r, found.urls)
+	if err != nil {
+		return nil, err
+	}
 	l.awaitRoom(ctx, r, m.Split.Shards)
 	if r.DryRun {
-		return l.dryRun(ctx, r, m, found)
+		response, err := l.dryRun(ctx, r, m, found)
+		if err == nil {
+			response.Warnings = append(response.Warnings, ofRevocations...)
+		}
+		return response, err
 	}
 	defer func() {
 		if m != nil && m.Point != "" {
 			go l.releaseUnlessOpened(r, found.urls)
 		}
 	}()
-	if err := l.checkHasKey(); err != nil && !r.Plaintext {
-		return nil, err
-	}
-	revocations, damagedLists, err := l.backupRevocations(ctx, r, found.urls)
-	if err != nil {
-		return nil, err
-	}
 	warnings, unheld, err := l.holdPoint(ctx, r, found.root, found.urls)
 	if err != nil {
 		return nil, err
 	}
-	warnings = append(warnings, damagedLists...)
+	warnings = append(warnings, ofRevocations...)
 
 	l.planning.Lock()
 	defer l.planning.Unlock()

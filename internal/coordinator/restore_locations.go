@@ -126,8 +126,11 @@ func (l *leader) checkResumeFrom(ctx context.Context, job *pb.JobRecord, r *api.
 	if err := l.checkAccess(ctx, request, located{urls: urls, digest: job.Digest, point: job.Point}); err != nil {
 		return nil, err
 	}
-	warnings, _, err = l.holdPoint(ctx, request, at.Backup, urls)
-	return warnings, err
+	if warnings, _, err = l.holdPoint(ctx, request, at.Backup, urls); err != nil {
+		return nil, err
+	}
+	more, err := l.adoptRevocationsAt(ctx, request, urls)
+	return append(warnings, more...), err
 }
 
 // resume returns the commands that let a restore go on, from another location unless that is empty. The caller holds the lock.

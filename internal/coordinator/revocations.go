@@ -38,9 +38,13 @@ func (c *coordinator) Revoke(ctx context.Context, r *api.RevokeRequest) (*api.Re
 	}
 	reply, err := once(ctx, l, r, func() (*api.RevokeResponse, error) {
 		return &api.RevokeResponse{}, l.changeOnce(r, func() ([]*pb.Command, error) {
-			known := r.Force || l.anyProcessHasSeen(ctx, r.Name)
+			names, known := l.namesToRevoke(ctx, r)
 			defer l.rlock()()
-			added := l.view.NewRevocations([]*api.Revocation{{Name: r.Name, RevokedBy: by, RevokedUnixMs: time.Now().UnixMilli()}})
+			var wanted []*api.Revocation
+			for _, name := range names {
+				wanted = append(wanted, &api.Revocation{Name: name, RevokedBy: by, RevokedUnixMs: time.Now().UnixMilli()})
+			}
+			added := l.view.NewRevocations(wanted)
 			if len(added) > 0 && !known {
 				return nil, fmt.Errorf("nothing was revoked, since no running process has seen credentials named %q; "+
 					"check the name with `longshore cert show --cluster THEIR-FOLDER`, and if it is right, pass --force", r.Name)
@@ -71,18 +75,34 @@ func (c *coordinator) awaitRefusal(ctx context.Context, m member, name string) b
 	}
 }
 
-// anyProcessHasSeen reports whether a live process says that credentials with a name have connected to it.
-func (c *coordinator) anyProcessHasSeen(ctx context.Context, name string) bool {
+// signedNamesVersion is the cluster version from which every process knows a certificate that stores no name by the same one.
+const signedNamesVersion = 5
+
+// namesToRevoke returns the request's name and, while a process may go back to an earlier release, that release's names for
+// the same credentials. It also reports whether the request is forced, or a live process says that they have connected to it.
+func (c *coordinator) namesToRevoke(ctx context.Context, r *api.RevokeRequest) (names []string, known bool) {
+	names, known = []string{r.Name}, r.Force
+	upgrading := c.versions.InUse() < signedNamesVersion
+	if known && !upgrading {
+		return names, true
+	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	members := c.members()
-	return len(members) > len(failing(ctx, members, silence, func(ctx context.Context, m member) bool {
-		reply, _ := pb.NewRevocationsClient(c.pool.Conn(m.address)).Seen(ctx, &pb.SeenNameRequest{Name: name})
+	var mu sync.Mutex
+	failing(ctx, c.members(), silence, func(ctx context.Context, m member) bool {
+		reply, err := pb.NewRevocationsClient(c.pool.Conn(m.address)).Seen(ctx, &pb.SeenNameRequest{Name: r.Name})
+		mu.Lock()
+		defer mu.Unlock()
+		if upgrading && len(reply.GetNames()) > len(names) {
+			names = reply.Names
+		}
 		if reply.GetSeen() {
+			known = true
 			cancel()
 		}
-		return reply.GetSeen()
-	}))
+		return err == nil
+	})
+	return names, known
 }
 
 // A member is a node or a coordinator.

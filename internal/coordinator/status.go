@@ -55,7 +55,7 @@ func (l *leader) status(ctx context.Context) (*api.StatusResponse, error) {
 	facts := problems.Facts{View: l.view, Network: l.networkFacts(), Keepers: l.keeperFacts(), MissingWitnesses: l.missingWitnesses()}
 	facts.Coordinators = slices.DeleteFunc(slices.Clone(members.Nodes), func(n *api.Node) bool { return n.Role != api.RoleCoordinator })
 	facts.ListedCoordinators, facts.Unwitnessed, facts.Progress = len(l.Folder.Coordinators), unwitnessed(l.view, facts.Coordinators), l.progress
-	if facts.UnequalKeys = keys; keys == nil && l.BackupKey == nil && l.view.ExpectsBackupKey() {
+	if facts.UnequalKeys = keys; keys == nil && l.BackupKey == nil && (l.hadKey || l.view.HadBackupKey()) && !l.view.LastAskedForPlaintext() {
 		facts.UnequalKeys = map[string]string{l.Name: "missing, though the cluster has had one"}
 	}
 	facts.CoordinatorWitnesses = l.coordinatorsReliance()

@@ -123,6 +123,7 @@ func open(ctx context.Context, cfg process.Config) (_ *node, err error) {
 		return nil, fmt.Errorf("read the catalog's latest term: %w", err)
 	}
 	n.revocations.Revocations = process.NewRevocations(n.server, n.pool)
+	n.revocations.GuardKeys()
 	if err = n.revocations.Load(n.engine.LogDB()); err != nil {
 		return nil, err
 	}

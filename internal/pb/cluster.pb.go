@@ -3574,8 +3574,10 @@ func (x *SeenNameRequest) GetName() string {
 }
 
 type SeenNameResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Seen          bool                   `protobuf:"varint,1,opt,name=seen,proto3" json:"seen,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Seen  bool                   `protobuf:"varint,1,opt,name=seen,proto3" json:"seen,omitempty"`
+	// All the names of those credentials.
+	Names         []string `protobuf:"bytes,610,rep,name=names,proto3" json:"names,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3615,6 +3617,13 @@ func (x *SeenNameResponse) GetSeen() bool {
 		return x.Seen
 	}
 	return false
+}
+
+func (x *SeenNameResponse) GetNames() []string {
+	if x != nil {
+		return x.Names
+	}
+	return nil
 }
 
 type KnownRevocationsRequest struct {
@@ -4051,9 +4060,10 @@ const file_internal_pb_cluster_proto_rawDesc = "" +
 	"\x06record\x18\x01 \x01(\v2\x19.longshore.internal.ShardR\x06record\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\"%\n" +
 	"\x0fSeenNameRequest\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\"&\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\"=\n" +
 	"\x10SeenNameResponse\x12\x12\n" +
-	"\x04seen\x18\x01 \x01(\bR\x04seen\"E\n" +
+	"\x04seen\x18\x01 \x01(\bR\x04seen\x12\x15\n" +
+	"\x05names\x18\xe2\x04 \x03(\tR\x05names\"E\n" +
 	"\x17KnownRevocationsRequest\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\x06R\x06digest\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\"L\n" +

@@ -27,8 +27,9 @@ var revocationsKey = []byte("ndenied")
 // process's disk, and shares it with other processes. It is safe for concurrent use.
 type Revocations struct {
 	pb.UnimplementedRevocationsServer
-	// MarkInformed lets clients and operators in, once this run has heard from the catalog or has asked for what it missed.
-	MarkInformed func()
+	// The disk may be empty or old. So clients and operators may connect once this run has
+	// asked for what it missed, and use keys once it has had an answer.
+	asked, answered func()
 
 	server  *rpc.Server
 	pool    *rpc.Pool
@@ -37,9 +38,18 @@ type Revocations struct {
 
 // NewRevocations returns an empty list for a server that does not serve yet.
 func NewRevocations(server *rpc.Server, pool *rpc.Pool) *Revocations {
-	r := &Revocations{MarkInformed: server.AwaitRevocations(), server: server, pool: pool, changed: parallel.NewSignal()}
+	r := &Revocations{asked: server.AwaitRevocations(), answered: func() {}, server: server, pool: pool, changed: parallel.NewSignal()}
 	pb.RegisterRevocationsServer(server, r)
 	return r
+}
+
+// GuardKeys keeps a node from serving keys until it has heard from another process. Call it before the server serves.
+func (r *Revocations) GuardKeys() { r.answered = r.server.GuardKeys() }
+
+// MarkInformed notes that the catalog's list has been added.
+func (r *Revocations) MarkInformed() {
+	r.answered()
+	r.asked()
 }
 
 // Load refuses the names that Keep has stored.
@@ -83,7 +93,7 @@ func (r *Revocations) Keep(ctx context.Context, db pebble.Writer, full func() bo
 // after each pause at whose end hearsCatalog reports false.
 func (r *Revocations) Poll(ctx context.Context, sources func() []string, hearsCatalog func() bool) {
 	r.ask(ctx, sources())
-	r.MarkInformed()
+	r.asked()
 	for parallel.Sleep(ctx, revocationsPause) {
 		if !hearsCatalog() {
 			r.ask(ctx, sources())
@@ -98,8 +108,10 @@ func (r *Revocations) ask(ctx context.Context, addresses []string) {
 	var calls sync.WaitGroup
 	for _, address := range addresses {
 		calls.Go(func() {
-			known, _ := pb.NewRevocationsClient(r.pool.Conn(address)).Known(ctx, request) // the next round asks again
-			r.Add(known.GetRevocations())
+			if known, err := pb.NewRevocationsClient(r.pool.Conn(address)).Known(ctx, request); err == nil {
+				r.Add(known.Revocations)
+				r.answered()
+			}
 		})
 	}
 	calls.Wait()
@@ -116,5 +128,6 @@ func (r *Revocations) Known(_ context.Context, request *pb.KnownRevocationsReque
 
 // Seen implements pb.RevocationsServer.
 func (r *Revocations) Seen(_ context.Context, request *pb.SeenNameRequest) (*pb.SeenNameResponse, error) {
-	return &pb.SeenNameResponse{Seen: r.server.HasSeen(request.Name)}, nil
+	names := r.server.Seen(request.Name)
+	return &pb.SeenNameResponse{Seen: names != nil, Names: names}, nil
 }

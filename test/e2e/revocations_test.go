@@ -1,6 +1,8 @@
 package e2e
 
 import (
+	"errors"
+	"os"
 	"path/filepath"
 	"slices"
 	"strconv"
@@ -103,4 +105,50 @@ func TestRevocationsOutlastARestoreOntoNewDisks(t *testing.T) {
 	if listed := decode[struct{}](other.run("cert", "revocations", "--json")); len(listed) != 0 {
 		t.Errorf("a cluster with another authority has %d revocations", len(listed))
 	}
+}
+
+func TestANodeThatCannotKnowWhoIsRevokedServesNoKeys(t *testing.T) {
+	o := newOperator(t)
+	o.up(3)
+	o.createWithValue(contents{}, "orders")
+	former := o.issue("client", "former")
+	o.run("cert", "revoke", "former")
+	kv := api.NewKVClient(o.connectAs(former, "node-1"))
+	o.kill(allCoordinators...)
+	o.loseDisks("node-1")
+	o.launch("node-1")
+	awaitAnswer := func(words string) {
+		o.eventually(func() error {
+			_, err := kv.Get(o.ctx, &api.GetRequest{Table: "orders", Key: []byte("k")})
+			if err == nil {
+				t.Fatal("the revoked client has read a value")
+			}
+			return unless(strings.Contains(err.Error(), words), "node-1 answers %v", err)
+		})
+	}
+	awaitAnswer("has reached no other process")
+	o.launch(allCoordinators...)
+	awaitAnswer("revoked")
+}
+
+func TestRevocationsGoWithACopyThatPartlyFailsAndBlockNoRestore(t *testing.T) {
+	o := newOperator(t)
+	o.up(3)
+	o.createWithValue(contents{}, "orders")
+	former, repository, copied := o.issue("operator", "former"), filepath.Join(o.work, "repository"), filepath.Join(o.work, "copy")
+	o.run("backup", "--repo", repository)
+	old, err := filepath.Glob(filepath.Join(repository, "data/*/*/*/*/*.bundle"))
+	o.must(err)
+	o.run("cert", "revoke", "former")
+	o.run("backup", "--repo", repository, "--full")
+	o.edit(old[0], flipABit)
+	o.fail("backups", "copy", repository, copied)
+
+	list := filepath.Join(repository, "revocations", "000001.json.gz")
+	o.must(errors.Join(os.Remove(list), os.Symlink(list, list))) // every read of it fails
+	o.loseDisks(slices.Concat(allCoordinators, nodeNames(3))...)
+	o.up(3)
+	former.fail("restore", copied, "--dry-run").says("were revoked")
+	o.run("restore", repository, "--mirror", copied).says("cannot read the revocations", "the restore revokes")
+	former.fail("get", "orders", "k").says("revoked")
 }

@@ -26,12 +26,12 @@ func (c *Catalog) MustNoteBackupKey(hasKey bool) bool {
 	return !c.header.HadBackupKey && c.header.Version >= backupKeyVersion && (hasKey || c.HadBackupKey())
 }
 
-// ExpectsBackupKey reports whether the cluster has had a key, and its latest backup did not ask for plain text.
-func (c *Catalog) ExpectsBackupKey() bool {
+// LastAskedForPlaintext reports whether the latest backup asked for plain text.
+func (c *Catalog) LastAskedForPlaintext() bool {
 	for _, job := range slices.Backward(c.Jobs()) {
 		if job.Backup != nil {
-			return !job.Backup.Request.Plaintext && c.HadBackupKey()
+			return job.Backup.Request.Plaintext
 		}
 	}
-	return c.HadBackupKey()
+	return false
 }

@@ -34,9 +34,9 @@ var (
 	escapesPattern = regexp.MustCompile(`(%[0-9A-Fa-f]{2})+`)
 	regionPattern  = regexp.MustCompile(`^[A-Za-z0-9_-]+$`)
 	// strayURLPattern matches a URL that has lost or gained characters at its start, and so would pass for a folder's name.
-	strayURLPattern = regexp.MustCompile(`(?i)://|https?:/`)
+	strayURLPattern = regexp.MustCompile(`(?i)://|https?:/|^\W*(s3|gs|azblob|https?)\W?//`)
 	// signaturePattern matches the secret parameters of the clouds' signed URLs, even if those have been escaped into a path.
-	signaturePattern = regexp.MustCompile(`(?i)([?&]|%3F|%26)(sig|signature|x-(amz|goog)-(signature|credential|security-token))(=|%3D)`)
+	signaturePattern = regexp.MustCompile(`(?i)([?&;]|%3F|%26)(sig|signature|x-(amz|goog)-(signature|credential|security-token))(=|%3D)`)
 
 	// A refused URL may hold a secret anywhere, so these errors never quote it.
 	errURLForm      = errors.New("the backup URL is not valid: use s3://bucket/prefix, gs://bucket/prefix, azblob://container/prefix, file:///path or a plain path")

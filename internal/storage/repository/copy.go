@@ -10,11 +10,13 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/longshore-db/longshore/backup"
 	"github.com/longshore-db/longshore/internal/storage/finalize"
 	"github.com/longshore-db/longshore/internal/storage/objstore"
+	"github.com/longshore-db/longshore/internal/storage/revoked"
 )
 
 // rootTries bounds how often a copy stores a point's root. Each prune that had already chosen the point may delete it once.
@@ -45,10 +47,11 @@ func CopyWith(ctx context.Context, from, to Store, key *backup.Key, o CopyOption
 
 type copier struct {
 	mender
-	from     Store
-	trusting bool
-	takeOver bool // until the destination has the source's history
-	requests *unanswered
+	from      Store
+	trusting  bool
+	takeOver  bool // until the destination has the source's history
+	requests  *unanswered
+	listFirst sync.Once // copies the revocations ahead of the first root
 
 	// These last as long as one hold of the copy.
 	own     Hold
@@ -67,6 +70,9 @@ func (c *copier) run(ctx context.Context) (Copied, error) {
 		if err = c.key.Match(marker.KeyID); err == nil {
 			err = c.copyRepository(ctx)
 		}
+	}
+	if err == nil {
+		err = revoked.Copy(ctx, c.from, c.to, c.key)
 	}
 	return c.copied, err
 }
@@ -335,6 +341,7 @@ func (c *copier) deleteTombstone(ctx context.Context, id string) error {
 
 // copyRoot stores b's root, and reads it back.
 func (c *copier) copyRoot(ctx context.Context, b *backup.Backup, to Store) error {
+	c.listFirst.Do(func() { _ = revoked.Copy(ctx, c.from, c.to, c.key) }) // a copy that succeeds tries again, and reports any error
 	if err := to.PutNew(ctx, backup.RootName, bytes.NewReader(b.Root())); err != nil && !errors.Is(err, fs.ErrExist) {
 		return err
 	}

@@ -14,6 +14,7 @@ import (
 	"io"
 	"io/fs"
 	"maps"
+	"sort"
 
 	"github.com/longshore-db/longshore/backup"
 	"github.com/longshore-db/longshore/internal/storage/objstore"
@@ -23,6 +24,7 @@ const (
 	// maxBytes bounds a list, both stored and decompressed.
 	maxBytes = 32 << 20
 	purpose  = "revocations"
+	maxGap   = 3
 )
 
 // ErrDamaged means that the newest list cannot be decoded.
@@ -102,8 +104,10 @@ func (l List) read(ctx context.Context, store Store, key *backup.Key) (newest in
 		return 0, err
 	}
 	for number := newest; number > 0; number-- {
-		stored, err := get(ctx, store, number, maxBytes)
-		if err != nil {
+		stored, err := get(ctx, store, nameOf(number), maxBytes)
+		if absent(err) && damage != nil {
+			continue
+		} else if err != nil {
 			return 0, err
 		}
 		list, err := decode(stored, key)
@@ -116,8 +120,8 @@ func (l List) read(ctx context.Context, store Store, key *backup.Key) (newest in
 	return newest, damage
 }
 
-func get(ctx context.Context, store Store, number int, limit int64) ([]byte, error) {
-	body, err := store.GetRange(ctx, nameOf(number), 0, limit)
+func get(ctx context.Context, store Store, name string, limit int64) ([]byte, error) {
+	body, err := store.GetRange(ctx, name, 0, limit)
 	if err != nil {
 		return nil, err
 	}
@@ -141,23 +145,45 @@ func decode(stored []byte, key *backup.Key) (list List, _ error) {
 	return list, err
 }
 
-// findNewest returns the highest number in use, or zero. It doubles its step until a list is missing, and then bisects.
-func findNewest(ctx context.Context, store Store) (int, error) {
-	present, missing := 0, 0
-	for present+1 != missing {
-		next := 2*present + 1
-		if missing != 0 {
-			next = (present + missing) / 2
+// findNewest returns the highest number in use, or zero. It looks past up to maxGap lists in a row that have been lost.
+func findNewest(ctx context.Context, store Store) (newest int, err error) {
+	var denial error
+	exists := func(number int) bool {
+		if err != nil {
+			return false
 		}
-		switch _, err := get(ctx, store, next, 1); {
-		case err == nil:
-			present = next
-		// To a reader who may not list it, S3 says that a missing object is denied.
-		case errors.Is(err, fs.ErrNotExist) && !errors.Is(err, objstore.ErrNoBucket), errors.Is(err, objstore.ErrDenied):
-			missing = next
-		default:
-			return 0, err
+		_, failure := get(ctx, store, nameOf(number), 1)
+		if errors.Is(failure, objstore.ErrDenied) {
+			denial = failure
+		} else if !absent(failure) {
+			err = failure
+		}
+		return failure == nil
+	}
+	for next := 1; next <= newest+1+maxGap && denial == nil; next++ {
+		if exists(next) {
+			newest = lastOfRun(next, exists)
+			next = newest + 1
 		}
 	}
-	return present, nil
+	// To a reader who may not list it, S3 says that a missing object is denied. To any other, a denial may hide a list.
+	if denial != nil && err == nil {
+		if _, control := get(ctx, store, "pages/absent", 1); absent(control) {
+			return 0, denial
+		}
+	}
+	return newest, err
+}
+
+// lastOfRun returns a number, from present on, that exists while the next does not. It doubles its step, and then bisects.
+func lastOfRun(present int, exists func(int) bool) int {
+	step := 1
+	for ; exists(present + step); step *= 2 {
+		present += step
+	}
+	return present + sort.Search(step-1, func(i int) bool { return !exists(present + 1 + i) })
+}
+
+func absent(err error) bool {
+	return errors.Is(err, fs.ErrNotExist) && !errors.Is(err, objstore.ErrNoBucket)
 }

@@ -1,10 +1,13 @@
 package revoked
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"golang.org/x/sync/errgroup"
@@ -72,6 +75,44 @@ func TestOnlyTheKeyReadsOrWritesAnEncryptedList(t *testing.T) {
 		must(t, Add(t.Context(), store, keys[0], listOf("app")))
 		if list, err := Read(t.Context(), store, keys[1]); !errors.Is(err, ErrDamaged) || len(list) != 0 {
 			t.Errorf("written with %v and read with %v: %v, %v", keys[0], keys[1], list, err)
+		}
+	}
+}
+
+func TestTheNewestListIsFoundWhicheverOlderOnesAreLost(t *testing.T) {
+	const lists = 9
+	for first := 1; first+maxGap <= lists; first++ {
+		store, dir := newStore(t)
+		for i := range lists {
+			must(t, Add(t.Context(), store, nil, listOf(fmt.Sprint("app-", i))))
+		}
+		for i := range maxGap {
+			must(t, os.Remove(filepath.Join(dir, nameOf(first+i))))
+			if list, err := Read(t.Context(), store, nil); err != nil || len(list["authority"]) != lists {
+				t.Errorf("without the lists from %d to %d: %v, %v", first, first+i, list, err)
+			}
+		}
+	}
+}
+
+// denying is a store that refuses to read the names with a prefix.
+type denying struct {
+	Store
+	prefix string
+}
+
+func (d denying) GetRange(ctx context.Context, name string, offset, length int64) (io.ReadCloser, error) {
+	if strings.HasPrefix(name, d.prefix) {
+		return nil, objstore.ErrDenied
+	}
+	return d.Store.GetRange(ctx, name, offset, length)
+}
+
+func TestADenialMeansNoListOnlyWhereAllMissingObjectsAreDenied(t *testing.T) {
+	store, _ := newStore(t)
+	for prefix, want := range map[string]error{"": nil, "revocations/": objstore.ErrDenied} {
+		if _, err := Read(t.Context(), denying{store, prefix}, nil); !errors.Is(err, want) {
+			t.Errorf("with %q denied: %v", prefix, err)
 		}
 	}
 }

@@ -40,7 +40,10 @@ func (s *Server) admitRequest(ctx context.Context, right access.Right, method st
 
 func (s *Server) guardCall(ctx context.Context, request any, info *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (reply any, err error) {
 	right := access.Needs(info.FullMethod, request)
-	if err = s.admitRequest(ctx, right, info.FullMethod, request); err == nil {
+	if err = s.awaitChecked(ctx, right); err == nil {
+		err = s.admitRequest(ctx, right, info.FullMethod, request)
+	}
+	if err == nil {
 		reply, err = handler(ctx, request)
 		s.logOutcome(ctx, right, info.FullMethod, request, err)
 	}
@@ -51,7 +54,10 @@ func (s *Server) guardCall(ctx context.Context, request any, info *grpc.UnarySer
 func (s *Server) guardStream(service any, stream grpc.ServerStream, info *grpc.StreamServerInfo, handler grpc.StreamHandler) (err error) {
 	ctx, method := stream.Context(), info.FullMethod
 	right := access.Needs(method, nil)
-	if err = s.authorize(ctx, right, func(g *access.Grant) error { return g.Require(right, method) }); err == nil {
+	if err = s.awaitChecked(ctx, right); err == nil {
+		err = s.authorize(ctx, right, func(g *access.Grant) error { return g.Require(right, method) })
+	}
+	if err == nil {
 		err = handler(service, stream)
 		s.logOutcome(ctx, right, method, nil, err)
 	}

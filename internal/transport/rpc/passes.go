@@ -47,10 +47,11 @@ func (p *pass) withdrawIfIn(revoked access.Revoked) {
 // passes holds those of a server's open connections that can be withdrawn.
 type passes struct {
 	informed chan struct{} // if not nil, none is issued until it is closed
+	checked  chan struct{} // if not nil, none reads or writes keys until it is closed
 
 	mu      sync.Mutex
 	open    map[*pass]struct{}
-	seen    map[string]bool // the names of all passes so far
+	seen    map[string][]string // for each name of any pass so far, all the names of that pass
 	revoked access.Revoked
 }
 
@@ -73,7 +74,9 @@ func (ps *passes) issue(conn *accepted, cert *x509.Certificate) *pass {
 	defer ps.mu.Unlock()
 	ps.open[p] = struct{}{}
 	for _, name := range p.grant.Names() {
-		ps.seen[name] = true
+		if len(ps.seen[name]) <= 1 {
+			ps.seen[name] = p.grant.Names()
+		}
 	}
 	p.withdrawIfIn(ps.revoked)
 	context.AfterFunc(conn.open, func() {
@@ -89,6 +92,37 @@ func (ps *passes) issue(conn *accepted, cert *x509.Certificate) *pass {
 func (s *Server) AwaitRevocations() (informed func()) {
 	s.passes.informed = make(chan struct{})
 	return sync.OnceFunc(func() { close(s.passes.informed) })
+}
+
+// GuardKeys lets only nodes read and write keys until checked is called. Call it before Serve.
+func (s *Server) GuardKeys() (checked func()) {
+	s.passes.checked = make(chan struct{})
+	return sync.OnceFunc(func() { close(s.passes.checked) })
+}
+
+// checkWait is how long a call waits for that, before its caller is left to try another node.
+const checkWait = 3 * time.Second
+
+// awaitChecked holds a call back as GuardKeys says.
+func (s *Server) awaitChecked(ctx context.Context, right access.Right) error {
+	if s.passes.checked == nil || right != access.Read && right != access.Write {
+		return nil
+	}
+	select {
+	case <-s.passes.checked:
+		return nil
+	default:
+	}
+	if Caller(ctx).Role == trust.Node || callerOf(ctx).pass.check() != nil {
+		return nil // the answer is known
+	}
+	select {
+	case <-s.passes.checked:
+		return nil
+	case <-ctx.Done():
+	case <-time.After(checkWait):
+	}
+	return api.Errorf(api.Reason_REASON_UNAVAILABLE, "unavailable: %s has reached no other process since it started", s.self.Name)
 }
 
 // Revoke refuses some credentials from now on, on open connections too. It reports whether any was news.
@@ -116,8 +150,8 @@ func (s *Server) Revoked() access.Revoked {
 	return s.passes.revoked
 }
 
-// HasSeen reports whether credentials with a name have ever connected to the server.
-func (s *Server) HasSeen(name string) bool {
+// Seen returns all the names of credentials with a name that have connected to the server, or nil if none ever have.
+func (s *Server) Seen(name string) []string {
 	s.passes.mu.Lock()
 	defer s.passes.mu.Unlock()
 	return s.passes.seen[name]

@@ -83,4 +83,7 @@ func TestARevocationOfAFormerNameHolds(t *testing.T) {
 	if got != codes.PermissionDenied {
 		t.Errorf("got %v", got)
 	}
+	if names := server.Seen("other"); len(names) != 3 {
+		t.Errorf("the server has seen the names %q", names)
+	}
 }

@@ -110,7 +110,7 @@ func NewServer(folder *trust.Folder, log *slog.Logger) *Server {
 	s := &Server{folder: folder, tls: folder.ServerTLS(), expires: folder.Expires, log: log, mux: http.NewServeMux(), registry: prometheus.NewRegistry()}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	s.hearLimit = hearLimit
-	s.passes.open, s.passes.seen, s.logDenied.Interval = map[*pass]struct{}{}, map[string]bool{}, 10*time.Second
+	s.passes.open, s.passes.seen, s.logDenied.Interval = map[*pass]struct{}{}, map[string][]string{}, 10*time.Second
 	s.slots.descriptors, s.slots.memory = limits.Descriptors, limits.Memory()
 	s.fromClients, s.fromNodes = newBudget(s.slots.memory), newBudget(s.slots.memory)
 	s.besidesKV = map[trust.Role]*budget{}

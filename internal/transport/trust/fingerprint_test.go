@@ -58,13 +58,15 @@ func TestRewritingASignatureChangesNoName(t *testing.T) {
 
 func TestRenewingKeepsEveryName(t *testing.T) {
 	authority, earlier, _, _ := unnamedFolder(t)
-	for _, dir := range []string{authority, earlier} {
+	issued := t.TempDir()
+	must(t, Issue(authority, Operator, issued))
+	for _, dir := range []string{authority, earlier, issued} {
 		before := HolderOf(certificateIn(dir))
 		must(t, Issue(authority, Operator, dir))
 		if after := HolderOf(certificateIn(dir)); !slices.Equal(after.Names(), before.Names()) {
 			t.Errorf("%q were renewed as %q, so one revocation misses a copy", before.Names(), after.Names())
 		}
-		if IssueTo(authority, Holder{Role: Operator, Name: "alice"}, time.Hour, dir) == nil {
+		if dir != authority && IssueTo(authority, Holder{Role: Operator, Name: "alice"}, time.Hour, dir) == nil {
 			t.Error("the folder got another name, while copies of its former key keep the old one")
 		}
 	}

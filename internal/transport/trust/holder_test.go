@@ -72,3 +72,12 @@ func TestANewScopeIsNoWiderThanItLooksAndAnOldOneIsRenewed(t *testing.T) {
 	must(t, writeFolder(folder, &authority, old, DefaultLifetime, cfg))
 	must(t, IssueTo(dir, old, DefaultLifetime, folder))
 }
+
+func TestTheAuthoritysFolderCanTakeANewName(t *testing.T) {
+	dir := newAuthority(t)
+	must(t, IssueTo(dir, Holder{Role: Operator, Name: "root-2"}, DefaultLifetime, dir))
+	folder, err := Load(dir)
+	if must(t, err); len(folder.Names()) != 1 || !folder.Vouches(folder.Vouch(), "root-2") {
+		t.Errorf("the folder has the names %q, or no voucher", folder.Names())
+	}
+}

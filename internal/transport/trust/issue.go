@@ -161,6 +161,8 @@ func holderFor(dir string, h Holder) (Holder, error) {
 		return h, h.checkNewScope()
 	case had.Role != h.Role:
 		return h, fmt.Errorf("%s holds %s credentials, and renewing keeps the role; pass --role %[2]s, or choose another folder", dir, had.Role)
+	case !sameName && h.Name != "" && exists(dir, AuthorityKeyFile):
+		return h, nil // no revocation shuts out a copy of this folder, and some recoveries need it
 	case !sameName || *had.limits() != *h.limits():
 		return h, fmt.Errorf("%s holds %s, and renewing keeps the name and limits; pass the same ones, or choose another folder", dir, had.Describe())
 	}
