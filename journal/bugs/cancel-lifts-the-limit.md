@@ -8,6 +8,8 @@
 
 **Fix.** They do, and stop their workers. The limit stays, and `job limit` can change it while late replicas are left.
 
+**A failed fix.** An independent test then crashed a node, and tables stayed unavailable for 163 s where the limit allowed 10. The limit was shared by all bytes left, also those of absent nodes and of replicas that read nothing after a cancel, so the share of the rescue fell towards zero. Only live nodes count now, and in a paused or cancelled job only the shards that have no other data.
+
 **Cost.** A shard with no copy loads within the limit after a cancel.
 
-**Tests.** `TestACancelStopsLoadingTheShardsThatHaveData`, `TestACancelKeepsTheRateLimit`.
+**Tests.** `TestACancelStopsLoadingTheShardsThatHaveData`, `TestACancelKeepsTheRateLimit`, `TestNoPartOfARateLimitGoesToWorkThatIsNotDone`.

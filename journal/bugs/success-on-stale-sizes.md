@@ -6,8 +6,10 @@
 
 **Cause.** A shard with no fresh measurement counts at the size in its record. A drop voided the measurement of shards that the job does not own, and nothing ever measured a rewritten one.
 
-**Fix.** A leader says when a drop has outdated its sizes, and no job ends until those are measured. The loader measures a shard that it has rewritten, and the seal stores that. It replaces the planned size once no late replica needs that for its progress. A first try waited for every shard that was being measured. The simulation showed that endless splits would then hold a job for ever.
+**Fix.** A leader says when a drop has outdated its sizes, and no job ends until those are measured. The loader measures a shard that it has rewritten, and the seal stores that. It replaces the planned size once no late replica needs that for its progress. A first try waited for every shard that was being measured. The simulation showed that endless splits would then hold a job for ever. The second began its wait only once the drop was applied, and an independent test saw 3 of 35 jobs end before that. An ordered drop counts too now.
+
+**Left.** A leader that restarts between a drop and its measurement does not say so, and measures the shard in its routine turn.
 
 **Cost.** Jobs of tiny files end with merges that used to come later. Two fields wait for cluster version 5.
 
-**Tests.** `TestNoJobEndsWhileADropHasVoidedAShardsSize`, `TestAShardThatARewriteMadeSmallIsMergedBeforeSuccess`, `TestARewrittenShardReportsItsRealSize`. `TestSixtyFourThousandTables` again demands no small shard at success.
+**Tests.** `TestNoReplacementEndsBeforeItsOldTablesAreDeleted`, `TestNoJobEndsWhileADropHasVoidedAShardsSize`, `TestAShardThatARewriteMadeSmallIsMergedBeforeSuccess`, `TestARewrittenShardReportsItsRealSize`. `TestSixtyFourThousandTables` again demands no small shard at success.

@@ -3,6 +3,7 @@ package simulation
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/longshore-db/longshore/internal/coordinator/restore"
 	"github.com/longshore-db/longshore/internal/pb"
@@ -42,5 +43,25 @@ func TestNoJobEndsWhileADropHasVoidedAShardsSize(t *testing.T) {
 		t.Fatalf("the job is %v", job.State)
 	}
 	w.addToReports(voided, nil)
+	w.finish(job)
+}
+
+func TestNoReplacementEndsBeforeItsOldTablesAreDeleted(t *testing.T) {
+	w := newWorld(t, 1, 3, 3)
+	sizes := slices.Repeat([]int64{50 << 20}, 6)
+	w.finish(w.submit("a", sizes))
+	old := slices.Collect(w.catalog.ShardsFrom(nil))[0].Id
+	job := w.replace(sizes[:1], "")
+	w.until("a deletion be ordered", func() bool {
+		return slices.ContainsFunc(w.catalog.Shard(old).Fences, func(f *pb.Fence) bool { return f.Version == pb.Tombstone })
+	})
+	w.deaf = old
+	for range 4 * time.Second / stepTime {
+		w.step()
+	}
+	if job.State != pb.JobRecord_RUNNING {
+		t.Fatalf("the job is %v", job.State)
+	}
+	w.deaf = 0
 	w.finish(job)
 }

@@ -38,7 +38,7 @@ const (
 	IsHandingOver                                     // its planned leader could lead, and another does
 	IsUnannounced                                     // its leader has yet to store that it is published
 	IsInOneZone                                       // it is doubled up, and so are all its replicas
-	IsUnmeasured                                      // a drop has voided its sizes
+	IsUnmeasured                                      // a drop has voided its sizes, or is about to
 	IsSmall                                           // see plan.Small
 	IsMergeDue                                        // it is small, and is not to stay so
 	IsSplitDue                                        // it serves; see splitDue
@@ -96,13 +96,15 @@ func (v *View) classify(s *pb.Shard) Standing {
 	set.add(IsUnsettled, !s.Settled && serves)
 	set.add(IsUnannounced, leading.GetUnpublished())
 	set.add(IsInOneZone, set.has(IsDoubledUp) && v.inOneZone(s.Replicas))
-	set.add(IsUnmeasured, leading.GetShrunk() && !v.Unreadable(s, leader))
+	set.add(IsUnmeasured, (leading.GetShrunk() || serves && slices.ContainsFunc(s.Fences, buries)) && !v.Unreadable(s, leader))
 	set.add(IsSmall, plan.Small(stored, logical))
 	set.add(IsMergeDue, set.has(IsSmall) && !s.KeepSmall)
 	set.add(IsSplitDue, serves && splitDue(s, leading, stored))
 	set.add(HasOtherEnd, v.OtherEnd(s) != nil)
 	return st
 }
+
+func buries(f *pb.Fence) bool { return f.Version == pb.Tombstone }
 
 // addTrouble adds the conditions of a sealed shard that is unhealthy, or has a member that lags.
 func (v *View) addTrouble(set *conditions, s *pb.Shard, serves bool) {

@@ -16,7 +16,8 @@ type Flow struct {
 	Fetched        int64 // bytes, over all the replicas of the loading shards, less those that the late replicas lack
 	Left           int64 // bytes that all those replicas still need
 	SecondPassLeft int64 // those of them that no table waits for
-	StoreLeft      int64 // those of them that will come from the store, not from peers
+	StoreLeft      int64 // those of them that live nodes will read from the store, not from peers
+	RescueLeft     int64 // those of them that live nodes load for shards with no other data
 	FilesLeft      int64 // Left in files, of which one may count in part
 
 	Traffic *api.Traffic
@@ -96,6 +97,7 @@ type loadPart struct {
 	// first says that a table which is wanted first waits for it, and secondPass that no table does.
 	first, secondPass bool
 	sealed, reported  bool
+	rescues           bool // its shard has no other data
 	leaving           bool // it is in no queue, since no other node can take its work
 }
 
@@ -145,7 +147,7 @@ func (v *View) loadPart(s *pb.Shard, r *pb.Replica) loadPart {
 		node: v.Status(r.Node), job: s.Job, task: schedule.Task{Order: order, Size: float64(max(left, s.StoredBytes)), Left: float64(left)},
 		left: left, files: filesIn(s, left), fetched: max(0, s.StoredBytes-left), secondPass: s.State == pb.Shard_SEALED || order.SecondPass(),
 		first:  r.Id == s.Leader && left > 1 && s.LoadOrder().Wanted(), // with one byte left, it is only being attached
-		sealed: s.State == pb.Shard_SEALED, reported: v.lastReport(s, r) != nil,
+		sealed: s.State == pb.Shard_SEALED, reported: v.lastReport(s, r) != nil, rescues: r.Urgency == pb.Urgency_URGENCY_NOW,
 	}
 }
 
@@ -190,13 +192,16 @@ func (v *View) countPart(p loadPart, sign int64) {
 	if !p.reported {
 		n.unreported += int(sign)
 	}
-	f.StoreLeft -= n.StoreLeft(p.job)
+	v.countReads(n, p.job, -1)
+	if p.rescues {
+		n.load(p.job).rescueLeft += left
+	}
 	if n.Left[p.job] += left; n.Left[p.job] == 0 {
 		if delete(n.Left, p.job); !n.met {
 			delete(n.loads, p.job) // no report may ever come to do this
 		}
 	}
-	f.StoreLeft += n.StoreLeft(p.job)
+	v.countReads(n, p.job, 1)
 }
 
 // countShard adds a shard that loads to its job's totals, or with sign -1 takes it away. Its replicas are counted apart.
@@ -245,13 +250,34 @@ func (v *View) takeJobs(n *Status, reports []*pb.JobReport) {
 
 // setJobs replaces a node's reports on jobs, which say what it will copy from peers.
 func (v *View) setJobs(n *Status, jobs map[uint64]*pb.JobReport) {
+	v.recountReads(n, func() { n.Jobs = jobs })
+}
+
+// recountReads makes a change that affects what a node will read from the store.
+func (v *View) recountReads(n *Status, change func()) {
 	for job := range n.Left {
-		v.flow(job).StoreLeft -= n.StoreLeft(job)
+		v.countReads(n, job, -1)
 	}
-	n.Jobs = jobs
+	change()
 	for job := range n.Left {
-		v.flow(job).StoreLeft += n.StoreLeft(job)
+		v.countReads(n, job, 1)
 	}
+}
+
+// countReads adds what a node will read from the store to a job's totals, or with sign -1 takes it away.
+func (v *View) countReads(n *Status, job uint64, sign int64) {
+	if f := v.flow(job); n.Live {
+		f.StoreLeft += sign * n.StoreLeft(job)
+		f.RescueLeft += sign * n.RescueLeft(job)
+	}
+}
+
+// RescueLeft returns the bytes of a job that the node has yet to load for shards with no other data.
+func (n *Status) RescueLeft(job uint64) int64 {
+	if l := n.loads[job]; l != nil {
+		return l.rescueLeft
+	}
+	return 0
 }
 
 // StoreLeft returns the bytes of a job that the node has yet to read from the store.

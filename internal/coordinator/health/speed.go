@@ -17,6 +17,7 @@ type load struct {
 	queue              *btree.BTreeG[schedule.Task] // its unfinished replicas
 	secondPassLeft     int64                        // the bytes that those of the second pass still need
 	secondPassUnsealed int64                        // those of them in loading shards
+	rescueLeft         int64                        // see RescueLeft
 	onePass            bool                         // as in its last report on a late replica of such a shard
 	speed              schedule.Meter
 

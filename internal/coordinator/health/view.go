@@ -184,7 +184,7 @@ func (v *View) Connect(node string) {
 		n.Incarnation = incarnation
 		v.setJobs(n, nil)
 	}
-	n.Live = true
+	v.recountReads(n, func() { n.Live = true })
 	n.connected, n.reported, n.sessionAge, n.reportDelay, n.measuring = v.Now, v.Now, 0, 0, false
 	v.touchAll(node)
 }
@@ -193,7 +193,7 @@ func (v *View) Connect(node string) {
 func (v *View) Disconnect(node string) {
 	if n := v.Status(node); n.Live {
 		n.account.charge(lapseCost, sessionSymptom)
-		n.Live, n.since = false, v.Now
+		v.recountReads(n, func() { n.Live, n.since = false, v.Now })
 		v.touchAll(node)
 	}
 }

@@ -41,7 +41,9 @@ func Share(v *health.View, order *pb.JobOrder, node string) int64 {
 	}
 	status, flow := v.Status(node), v.Flow(order.Job)
 	part, whole := status.StoreLeft(order.Job), flow.StoreLeft
-	if whole == 0 {
+	if (order.Paused || order.Cancelled) && flow.RescueLeft > 0 { // such a job reads nothing else
+		part, whole = status.RescueLeft(order.Job), flow.RescueLeft
+	} else if whole == 0 {
 		part, whole = status.Left[order.Job], max(1, flow.Left)
 	}
 	return max(1, int64(float64(order.RateLimit)*min(1, float64(part)/float64(whole))))
