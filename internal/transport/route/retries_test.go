@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/longshore-db/longshore/api"
+	"github.com/longshore-db/longshore/internal/base/knownbug"
 	"github.com/longshore-db/longshore/internal/transport/route/routetest"
 )
 
@@ -83,4 +84,45 @@ func TestAWriteThatGetsNoTurnToRetryChangesNothing(t *testing.T) {
 			t.Errorf("got %v after %d tries", err, puts)
 		}
 	})
+}
+
+func TestNewCallsToAShardThatIsDownTakeTurns(t *testing.T) {
+	r := newRig(t)
+	limit, gets := r.router.retries, 0
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	r.With(func(s *routetest.State) {
+		s.Before = func(_ int, request any) error {
+			if get, ok := request.(*api.GetRequest); !ok || get.Table != "t" {
+				return nil
+			}
+			if gets++; gets > (freeRounds+1)*len(s.Replicas) {
+				cancel()
+			}
+			return api.NotLeader("")
+		}
+	})
+	get := func(ctx context.Context) { _, _ = r.router.Get(ctx, &api.GetRequest{Table: "t", Key: []byte("k")}) }
+	get(ctx) // finds that the shard is down
+	for range retrySlots {
+		limit.slots <- struct{}{}
+	}
+	var sent atomic.Bool
+	r.With(func(s *routetest.State) {
+		s.Before = func(_ int, request any) error {
+			if _, ok := request.(*api.GetRequest); ok {
+				sent.Store(true)
+			}
+			return nil
+		}
+	})
+	go get(t.Context())
+	for lane := limit.lane("t", r.router.routes.find("t", []byte("k"))); len(lane) == 0 && !sent.Load(); {
+		time.Sleep(time.Millisecond)
+	}
+	var err error
+	if sent.Load() {
+		err = errors.New("a new call did not wait for its turn")
+	}
+	knownbug.Expect(t, "A Go client that is short of CPU may not recover from an outage while its calls keep coming", "did not wait", err)
 }
