@@ -60,6 +60,7 @@ type pointReport struct {
 	Full       bool     `json:"full"`
 	Partial    bool     `json:"partial"`
 	SetAside   bool     `json:"set_aside,omitempty"`
+	Disputed   bool     `json:"disputed,omitempty"`
 	Cluster    string   `json:"cluster"`
 	Include    []string `json:"include,omitempty"`
 	Exclude    []string `json:"exclude,omitempty"`
@@ -68,9 +69,9 @@ type pointReport struct {
 
 func (r pointReport) notes() string {
 	var notes []string
-	for i, applies := range []bool{r.Full, r.Partial, r.Encrypted, r.SetAside} {
+	for i, applies := range []bool{r.Full, r.Partial, r.Encrypted, r.SetAside, r.Disputed} {
 		if applies {
-			notes = append(notes, []string{"full", "partial", "encrypted", "set aside"}[i])
+			notes = append(notes, []string{"full", "partial", "encrypted", "set aside", "disputed"}[i])
 		}
 	}
 	if len(r.Include)+len(r.Exclude) > 0 {
@@ -107,7 +108,8 @@ func newBackupsListCommand(env *environment) *cobra.Command {
 			r := pointReport{
 				ID: p.ID, Time: p.Time.UTC().Format(repository.TimeLayout), Tables: s.Tables, Keys: s.Keys, Bytes: s.StoredBytes, AddedBytes: p.AddedBytes,
 				Encrypted: key != nil, Full: p.Parent == "", Partial: b.Missing.Count > 0, SetAside: state != nil && state.SetAside(p.ID),
-				Cluster: p.Cluster, Include: p.Include, Exclude: p.Exclude, Digest: fmt.Sprintf("%x", b.Digest),
+				Disputed: state != nil && state.Disputed(p.ID),
+				Cluster:  p.Cluster, Include: p.Include, Exclude: p.Exclude, Digest: fmt.Sprintf("%x", b.Digest),
 			}
 			return list.row(r, r.ID, r.Time, units.Count(r.Tables), units.Size(r.Bytes), units.Size(r.AddedBytes), r.Cluster, r.notes())
 		})
@@ -193,7 +195,7 @@ func (env *environment) printPruned(p repository.Pruned, dryRun bool) error {
 		fmt.Fprintf(&text, "Left %s, which is dated after this machine's clock. No rule has counted it.\n", id)
 	}
 	for _, id := range p.Outside {
-		fmt.Fprintf(&text, "Left %s, which is not part of the repository's history. No rule has counted it.\n", id)
+		fmt.Fprintf(&text, "Left %s, which is disputed or not part of the repository's history. No rule has counted it.\n", id)
 	}
 	holds := []string{}
 	for _, h := range p.Holds {

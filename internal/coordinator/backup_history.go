@@ -43,6 +43,8 @@ func (l historyLedger) Recorded(p repository.Position) bool {
 	return known.GetSurrendered() < p.Entries && p.Entries <= known.GetEntries()
 }
 
+func (l historyLedger) Began(term string) bool { return l.term(term) != nil }
+
 func (l historyLedger) Surrender(p repository.Position) error {
 	if known := l.term(p.Term); known == nil || known.Surrendered >= p.Entries {
 		return nil

@@ -37,4 +37,4 @@ Deleting entries frees their numbers, so a paused writer's conditional write can
 
 A copy of a cluster's disks that adds a point before the original does has the same catalog, and wins. The original's backup then fails and says why, and its data is untouched.
 
-A cluster's `--take-over` sets no points aside. The former owner may have been a rehearsal or the real cluster of its day, and `--as-of` must not pass over the latter's points.
+An owner that a `--take-over` passes over may have been a rehearsal or the real cluster of its day. So its points are [disputed](../bugs/rehearsal-outlasts-a-take-over.md), and the operator chooses.

@@ -4,6 +4,9 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
+
+	"github.com/longshore-db/longshore/internal/storage/repository"
 )
 
 func TestAMirrorOfAnotherRepositoryIsRefused(t *testing.T) {
@@ -57,4 +60,25 @@ func TestAPartialPointIsRestoredOnlyByItsID(t *testing.T) {
 	h.fail("restore", h.repo.url, "--prefix", "x/").says("lacks the tables", "large", "partial")
 	h.run("restore", h.repo.url, "--prefix", "x/", "--tables", "small", "--dry-run")
 	h.run("restore", h.repo.url, "--prefix", "x/", "--point", h.list()[1].ID, "--dry-run")
+}
+
+func TestNoTimeChoosesARehearsalsPointOnceTheOwnerIsBack(t *testing.T) {
+	h := newHistory(newOperator(t), 1, 3)
+	h.run("backup", "--repo", h.repo.url)
+	rehearsal, lagging := h.with(), filepath.Join(h.work, "lagging")
+	rehearsal.dir += "-rehearsal"
+	t.Cleanup(rehearsal.stopCluster)
+	rehearsal.up(3)
+	rehearsal.run("restore", h.repo.url)
+	rehearsal.run("backup", "--repo", h.repo.url)
+	h.run("backups", "copy", h.repo.url, lagging)
+	h.fail("backup", "--repo", h.repo.url).says("--take-over")
+	h.run("backup", "--repo", h.repo.url, "--take-over")
+	h.run("backups", "list", h.repo.url).shows("disputed")
+	all := h.list()
+	then := repository.TimeOf(all[1].ID).Format(time.RFC3339Nano)
+	for _, urls := range [][]string{{h.repo.url}, {lagging, "--mirror", h.repo.url}} {
+		h.fail(append([]string{"restore", "--prefix", "x/", "--as-of", then}, urls...)...).says("disputed", "--point "+all[1].ID, "--point "+all[0].ID)
+	}
+	h.run("restore", h.repo.url, "--prefix", "x/", "--point", all[1].ID)
 }

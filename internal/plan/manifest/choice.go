@@ -51,6 +51,9 @@ func CheckChoice(ctx context.Context, found []Identity, options objstore.Options
 				objstore.Typed(at.URL), objstore.Typed(chosen.URL), chosen.point, at.Err)
 		}
 	}
+	if err := ahead.state.CheckUndisputed(chosen.point); err != nil { // a copy that lags does not show the dispute
+		return err
+	}
 	stores, closeAll := OpenAll(ctx, []string{chosen.URL}, options)
 	defer closeAll()
 	return chosen.state.CheckCovers(ctx, objstore.Retrying(stores[0]), key, chosen.Backup, wanted)

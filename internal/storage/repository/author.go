@@ -20,6 +20,8 @@ type Ledger interface {
 	Record(Position) error
 	// Recorded reports whether the position, or a later one of its term, has been saved, and it has not been surrendered.
 	Recorded(Position) bool
+	// Began reports whether any position of the term has been saved, even if it has been surrendered.
+	Began(term string) bool
 	// Surrender saves that another owner has followed the position, and so all earlier ones of its term. It ignores unknown terms.
 	Surrender(Position) error
 	// Restored reports whether the cluster has restored all of a point that is not partial.
@@ -202,9 +204,15 @@ func (a Addition) nextEntry(ctx context.Context, s *State, newest string) (*hist
 		return nil, err
 	}
 	terms, end := slices.Clone(s.Terms), last(s.Terms)
-	next := term{a.Author.Terms.next(end.Position, a.Folder+newest, a.mayTakeOver(s)), a.Author.Cluster, a.Folder, newest}
+	if a.mayTakeOver(s) {
+		terms = a.Author.termsAfterTakeOver(s)
+	}
+	next := term{
+		Position: a.Author.Terms.next(end.Position, a.Folder+newest, a.mayTakeOver(s)),
+		Cluster:  a.Author.Cluster, Job: a.Folder, After: min(s.Newest, newest), Newest: newest,
+	}
 	if next.Term == end.Term {
-		terms, next.Job = terms[:len(terms)-1], end.Job
+		terms, next.Job, next.After = terms[:len(terms)-1], end.Job, end.After
 	}
 	terms = append(terms, next)
 	h := history{Terms: terms[max(len(terms)-keptTerms, 0):], Newest: newest, Highest: max(s.Highest, newest), Aside: s.aside()}

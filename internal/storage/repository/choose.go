@@ -54,7 +54,7 @@ func Find(ctx context.Context, store Store, key *backup.Key, c Choice) (found Ch
 	return found, err
 }
 
-// newestAt returns the last point at or before a time, unless that is zero. If that point is unknown or missing, it also returns an error.
+// newestAt returns the last point at or before a time, unless that is zero. If that point is unknown, missing or disputed, it also returns an error.
 func (s *State) newestAt(asOf time.Time) (string, error) {
 	ids := s.points()
 	for _, id := range slices.Backward(ids) {
@@ -66,7 +66,7 @@ func (s *State) newestAt(asOf time.Time) (string, error) {
 			return s.expected, fmt.Errorf("%w: its newest, %s, has been lost or deleted, or a copy has yet to bring it; finish any copy, or pass --point %s for the newest that is there",
 				ErrNoPoint, s.expected, id)
 		default:
-			return id, nil
+			return id, s.CheckUndisputed(id)
 		}
 	}
 	if len(s.listed) == 0 {

@@ -162,11 +162,15 @@ func (s *State) InferTerms(ctx context.Context, store Store, key *backup.Key) er
 	if s.number > 0 || s.Terms != nil {
 		return nil
 	}
-	return eachOf(ctx, store, key, s.listed, readable(func(b *backup.Backup) {
+	err := eachOf(ctx, store, key, s.listed, readable(func(b *backup.Backup) {
 		id := hexDigest([]byte(b.Point.Cluster + selectionOf(b.Point)))[:16]
 		s.Terms = slices.DeleteFunc(s.Terms, func(t term) bool { return t.Term == id })
 		s.Terms = append(s.Terms, term{Position: Position{Term: id}, Cluster: b.Point.Cluster, Newest: b.Point.ID})
 	}))
+	for i := 1; i < len(s.Terms); i++ {
+		s.Terms[i].After = s.Terms[i-1].Newest
+	}
+	return err
 }
 
 // extend stores the history that change returns as the next entry, and looks again, until change returns nil.

@@ -29,8 +29,11 @@ type term struct {
 	Cluster string `json:"cluster"`
 	// Job is the folder of the backup that stored the first of them.
 	Job string `json:"job,omitempty"`
-	// Newest is what the history's was at the term's end.
+	// After is the history's newest point before the term, and Newest that at its end.
+	After  string `json:"after,omitempty"`
 	Newest string `json:"newest,omitempty"`
+	// Disputed means that a take-over has gone back to data from before the term: see dispute.go.
+	Disputed bool `json:"disputed,omitzero"`
 }
 
 // A history is what an entry holds.

@@ -47,6 +47,8 @@ func (c *cluster) Recorded(p repository.Position) bool {
 	return c.surrendered[p.Term] < p.Entries && p.Entries <= c.positions[p.Term]
 }
 
+func (c *cluster) Began(term string) bool { return c.positions[term] > 0 }
+
 func (c *cluster) Restored(point string) bool { return slices.Contains(c.restored, point) }
 
 // copyDisks returns a cluster that is started from copies of c's disks.

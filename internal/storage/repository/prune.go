@@ -27,7 +27,7 @@ type Pruned struct {
 	Holds []Hold
 	// Future are the points that are dated after this machine's clock. They stay, and no rule counts them.
 	Future []string
-	// Outside are the points that are not part of the history. They too stay uncounted, until they are older than all that are.
+	// Outside are the points that are disputed, or not part of the history. They too stay uncounted, until they are older than all others.
 	Outside []string
 }
 
@@ -147,11 +147,11 @@ func (p *pruner) refuseCopies(ctx context.Context) error {
 func (p *pruner) choosePoints(ctx context.Context, rules Retention, state *State, all []*backup.Backup) error {
 	var points []*backup.Point
 	opened, partial, now := map[string]*backup.Backup{}, map[string]bool{}, time.Now()
-	own := state.points()
+	own := slices.DeleteFunc(state.points(), state.Disputed)
 	for _, b := range all {
 		if id := b.Point.ID; b.Point.Time.After(now) {
 			p.result.Future = append(p.result.Future, id)
-		} else if state.unknown(id) || state.SetAside(id) && (len(own) == 0 || id > own[0]) {
+		} else if state.unknown(id) || (state.SetAside(id) || state.Disputed(id)) && (len(own) == 0 || id > own[0]) {
 			p.result.Outside = append(p.result.Outside, id)
 		} else {
 			points, opened[id], partial[id] = append(points, b.Point), b, b.Missing.Count > 0

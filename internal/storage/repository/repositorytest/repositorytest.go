@@ -37,6 +37,7 @@ type fullLedger struct{}
 func (fullLedger) Record(repository.Position) error    { return nil }
 func (fullLedger) Recorded(repository.Position) bool   { return true }
 func (fullLedger) Surrender(repository.Position) error { return nil }
+func (fullLedger) Began(string) bool                   { return true }
 func (fullLedger) Restored(string) bool                { return false }
 
 // AddEdited is [Add] as a standing backup does it, with edits to the pages of a parent that has the same tables.

@@ -1,0 +1,62 @@
+package repository
+
+import (
+	"fmt"
+	"slices"
+)
+
+// A cluster that takes a repository over may go on from an earlier owner's data, and so pass over the owners since.
+// Those may have been rehearsals, or the real clusters of their day, and nothing stored tells which. So their points
+// are disputed: a restore neither takes nor skips one unasked, and a prune lets none take another point's place.
+
+// termOf returns the index of the term that has added a point, or -1 if that is forgotten.
+func (h history) termOf(id string) int {
+	for i, t := range slices.Backward(h.Terms) {
+		if t.After < id {
+			return i
+		}
+	}
+	return -1
+}
+
+// Disputed reports whether a take-over has passed over the owner that added a point.
+func (s *State) Disputed(id string) bool {
+	i := s.termOf(id)
+	return i >= 0 && s.Terms[i].Disputed
+}
+
+// CheckUndisputed fails if a point is disputed, and names the last one before it that is not.
+func (s *State) CheckUndisputed(id string) error {
+	if !s.Disputed(id) {
+		return nil
+	}
+	other := ""
+	if earlier := last(slices.DeleteFunc(s.points(), func(p string) bool { return p > id || s.Disputed(p) })); earlier != "" {
+		other = ", or else --point " + earlier
+	}
+	return fmt.Errorf("point %s is disputed, since a --take-over has gone back to an earlier owner's data; if its cluster had the right data, pass --point %[1]s%s", id, other)
+}
+
+// termsAfterTakeOver returns the terms, with those disputed that follow both the author's own and those of the owner whose point it has restored.
+// If there are neither, it disputes none.
+func (a Author) termsAfterTakeOver(s *State) []term {
+	terms, source := slices.Clone(s.Terms), -1
+	for _, id := range slices.Backward(s.points()) {
+		if a.Ledger.Restored(id) {
+			source = s.termOf(id)
+			break
+		}
+	}
+	for i, t := range terms {
+		own := t.Cluster == a.Cluster && (t.Entries == 0 || a.Ledger.Began(t.Term))
+		nextLeader := source >= 0 && i == source+1 && t.Cluster == terms[source].Cluster && t.Cluster != a.Cluster
+		if own || nextLeader {
+			source = max(source, i)
+		}
+		terms[i].Disputed = t.Disputed && !own
+	}
+	for i := source + 1; source >= 0 && i < len(terms); i++ {
+		terms[i].Disputed = true
+	}
+	return terms
+}
