@@ -89,7 +89,7 @@ func (w *world) work(n *node) *pb.Report {
 		}
 		proto.Merge(said, r.damage)
 		said.Shard, said.Replica, said.State = id, r.id, r.state
-		if text := said.String(); text != n.sent[id] {
+		if text := said.String(); text != n.sent[id] && !slices.Contains(w.silent, id) {
 			n.sent[id] = text
 			report.Replicas = append(report.Replicas, said)
 		}

@@ -65,3 +65,23 @@ func TestNoReplacementEndsBeforeItsOldTablesAreDeleted(t *testing.T) {
 	w.deaf = 0
 	w.finish(job)
 }
+
+// Clients' writes keep other shards splitting, so that one has always yet to report.
+func TestAJobEndsBesideAShardThatIsUnheardOfIfTheBoundsHoldAnyway(t *testing.T) {
+	for _, unheard := range []int{1, 20} {
+		w := newWorld(t, 1, 3, 3)
+		w.finish(w.submit("a", slices.Repeat([]int64{50 << 20}, 12)))
+		for _, s := range slices.Collect(w.catalog.ShardsFrom(nil))[:unheard] {
+			w.silent = append(w.silent, s.Id)
+		}
+		w.elect()
+		job := w.submit("b", slices.Repeat([]int64{50 << 20}, 3))
+		w.until("the job load", func() bool { return restore.Settling(w.view, job) })
+		for end := w.now.Add(20 * time.Second); w.now.Before(end) && job.State == pb.JobRecord_RUNNING; {
+			w.step()
+		}
+		if ended := job.State == pb.JobRecord_SUCCEEDED; ended != (unheard == 1) {
+			t.Errorf("beside %d such shards, the job is %v", unheard, job.State)
+		}
+	}
+}

@@ -26,6 +26,8 @@ const stepTime = 500 * time.Millisecond
 
 // world is a catalog, its leader and modelled nodes.
 type world struct {
+	silent []uint64 // the shards on which no node reports
+
 	t        testing.TB
 	rng      *rand.Rand
 	now      time.Time

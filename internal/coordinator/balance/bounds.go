@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/longshore-db/longshore/internal/base/units"
 	"github.com/longshore-db/longshore/internal/coordinator/catalog"
@@ -19,11 +18,9 @@ const Stuck = "the cluster cannot be made compact and even: "
 func (c *census) holdToBounds(verdict *Verdict, breach string, settling []*pb.JobRecord) {
 	v := c.View
 	absent, barred, expired := c.absentHolders(), c.barredByMaintenance(), c.expired()
-	// Elections, restarts and the space of replicas that have left all take a moment.
-	recent := func(job *pb.JobRecord) bool { return v.Now.Sub(time.UnixMilli(job.LoadedMs)) < reclaimTime }
 	needsRepair := first(c.in(health.IsUnhealthy))
 	switch {
-	case len(c.Commands) > 0 || c.moving || c.repairing || slices.ContainsFunc(settling, recent):
+	case len(c.Commands) > 0 || c.moving || c.repairing || slices.ContainsFunc(settling, c.loadedLately):
 		verdict.Pending = "making the cluster compact and even: " + breach
 	case len(barred) > 0:
 		verdict.Pending = fmt.Sprintf("%s%s, and no shard may be on two nodes under maintenance, which keeps replicas off %s; "+
@@ -86,7 +83,7 @@ var standingCounts = []struct {
 // breach says, with the numbers, how the census breaks compactness or the balance bound, or is empty. A node under the minimum
 // counts only if an absent node may be the reason: otherwise the balancer has given it all that it can take.
 func (c *census) breach(small int64) string {
-	if most := int64(max(1, c.View.TableCount()/50)); small > most && c.smallHaveNeighbours() {
+	if most := int64(c.mostSmall()); small > most && c.smallHaveNeighbours() {
 		return fmt.Sprintf("%d shards are under 1 MiB, and the bound is %d", small, most)
 	}
 	absent := len(c.absentHolders()) > 0

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/internal/coordinator/catalog"
@@ -101,10 +102,40 @@ func newCensus(r *Round, settling []*pb.JobRecord, yield func()) *census {
 		}
 	}
 	c.draining, c.otherZones = c.holders(func(n *pb.NodeRecord) bool { return n.State == pb.NodeRecord_DRAINING }), c.usesOtherZones()
-	c.unheard = first(c.in(health.IsUnheard))
+	if c.unheard = first(c.in(health.IsUnheard)); c.unheard != nil && c.mayEndUnheard(settling) {
+		c.unheard = nil
+	}
 	c.moving = first(c.in(health.IsHandingOver)) != nil || find(c.in(health.IsUnsettled), c.progresses) != nil
 	return c
 }
+
+// mayEndUnheard reports whether a job has long waited for shards that are unheard of, and compactness and the balance bound hold
+// whatever those report. While clients' writes keep shards splitting, there are always some.
+func (c *census) mayEndUnheard(settling []*pb.JobRecord) bool {
+	if !slices.ContainsFunc(settling, func(job *pb.JobRecord) bool { return !c.loadedLately(job) }) {
+		return false
+	}
+	small, mayLead, most := c.tally.Small, map[string]int{}, c.required(leading).most
+	for e := range c.in(health.IsUnheard) {
+		if small++; small > c.mostSmall() {
+			return false
+		}
+		for _, r := range e.Members() {
+			if mayLead[r.Node]++; c.byName[r.Node] != nil && c.byName[r.Node].leading+mayLead[r.Node] > most {
+				return false
+			}
+		}
+	}
+	return true
+}
+
+// loadedLately allows for elections, restarts and the space of replicas that have left, which all take a moment.
+func (c *census) loadedLately(job *pb.JobRecord) bool {
+	return c.View.Now.Sub(time.UnixMilli(job.LoadedMs)) < reclaimTime
+}
+
+// mostSmall is the bound of compactness.
+func (c *census) mostSmall() int { return max(1, c.View.TableCount()/50) }
 
 // progresses reports whether a shard's order can be waited for. A copy to a node that is away, or has no room, may not end for minutes.
 func (c *census) progresses(e *entry) bool {
