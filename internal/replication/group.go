@@ -44,6 +44,7 @@ type Group struct {
 // A logSummary is what a replica tells those that recover. It is published before any
 // message that depends on it is sent.
 type logSummary struct {
+	last   position // of the stored entries. After a rollback, end may be later
 	term   uint64
 	end    position
 	roster *wire.Roster

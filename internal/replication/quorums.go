@@ -9,6 +9,7 @@ func (g *Group) Quorums() (voters, outgoing []uint64) {
 
 // LogEnd returns the term and index of the last entry in this replica's log.
 func (g *Group) LogEnd() (term, index uint64) {
-	answer := g.answer()
-	return answer.GetLogTerm(), answer.GetLogIndex()
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.summary.last.term, g.summary.last.index
 }

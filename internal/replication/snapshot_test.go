@@ -137,3 +137,19 @@ func TestAnEmptiedCheckpointerDoesNotGoBackBeforeItsCheckpoint(t *testing.T) {
 		}
 	}
 }
+
+// A recovery chooses among copies by LogEnd.
+func TestTheEndOfALogLeavesOutEntriesThatItOnlyKnowsItHasLost(t *testing.T) {
+	_, a, _, _ := asleepThree(t, manual)
+	var summary logSummary
+	var last position
+	a.call(func() {
+		log := a.replica.log
+		log.record.FloorTerm, log.record.FloorIndex = 99, 99
+		summary, last = a.replica.summary(), log.last()
+		log.record.FloorTerm, log.record.FloorIndex = 0, 0
+	})
+	if term, index := (&Group{summary: summary}).LogEnd(); (position{term, index}) != last {
+		t.Errorf("a log that ends at %v is said to end at %d/%d", last, term, index)
+	}
+}

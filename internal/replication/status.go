@@ -25,7 +25,7 @@ func (r *replica) firstStatus(how launch) Status {
 }
 
 func (r *replica) summary() logSummary {
-	w := logSummary{term: r.log.hard.term, end: r.log.last(), roster: r.roster(), showsItsLog: r.showsItsLog()}
+	w := logSummary{term: r.log.hard.term, end: r.log.last(), last: r.log.last(), roster: r.roster(), showsItsLog: r.showsItsLog()}
 	w.entryBytes, w.recordBytes = r.log.bytes+itemOverhead*int64(len(r.log.slots)), int64(len(r.log.record.State))+recordOverhead
 	w.knowsItsVotes = r.standing == trusted || r.standing == belowFloor
 	if !isVoter(r.seat(r.id)) {

@@ -28,7 +28,9 @@ const (
 // ErrForeignFolder refuses a data directory with a folder that belongs to another one. No data has been changed.
 var ErrForeignFolder = errors.New("it belongs to another data folder; put each volume back, or empty the whole data folder to have it refilled")
 
-func (d *Disk) ownerFile() string { return fmt.Sprintf("%s%016x", ownerPrefix, d.id) }
+func (d *Disk) ownerFile() string { return ownerFileOf(d.id) }
+
+func ownerFileOf(disk uint64) string { return fmt.Sprintf("%s%016x", ownerPrefix, disk) }
 
 // namesIn returns the names that begin with prefix in one of the disk's folders, which need not exist.
 func (d *Disk) namesIn(dir, prefix string) ([]string, error) {

@@ -9,6 +9,7 @@ import (
 	"hash/crc32"
 	"io"
 	"io/fs"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -17,6 +18,9 @@ import (
 // identityFile holds an Identity as one line of JSON, and then a line with that line's CRC-32. It lies outside
 // the databases, so it can be read before anything is changed, and when they are damaged. Earlier releases leave it alone.
 const identityFile = "IDENTITY"
+
+// clusterKey holds a copy of Identity.Cluster in the log database, whose volume may be mounted under another data directory.
+const clusterKey = "e/cluster"
 
 // An Identity says whose a data directory is.
 type Identity struct {
@@ -104,6 +108,19 @@ func (d *Disk) checkName() error {
 	return err
 }
 
+// removeStrayMarker takes unfinishedFile off a disk that has stored its identity, which it does only once it is finished.
+// The marker was then meant for the folder under a mount, and would have the databases deleted.
+func (d *Disk) removeStrayMarker() error {
+	owners, err := d.namesIn(logDir, ownerPrefix)
+	if err != nil || !slices.Contains(owners, ownerFileOf(d.Identity().Disk)) {
+		return err
+	}
+	if markers, err := d.namesIn("", unfinishedFile); err != nil || !slices.Contains(markers, unfinishedFile) {
+		return err
+	}
+	return d.fs.Remove(d.path(unfinishedFile))
+}
+
 // Identity returns what the disk has stored. It is complete once TakeName has returned.
 func (d *Disk) Identity() Identity { return *d.identity.Load() }
 
@@ -120,9 +137,15 @@ func (d *Disk) TakeName(joined bool) error {
 			return fmt.Errorf("give the disk a new id: %w", err)
 		}
 	}
+	own := Identity{Name: d.name, Disk: d.id}
+	if stored, err := d.readOwn(clusterKey); err != nil {
+		return err
+	} else if stored != nil {
+		own.Cluster = binary.BigEndian.Uint64(stored)
+	}
 	return d.UpdateIdentity(func(id *Identity) {
 		if id.Disk != d.id {
-			*id = Identity{Name: d.name, Disk: d.id}
+			*id = own
 		}
 	})
 }
@@ -150,6 +173,11 @@ func (d *Disk) UpdateIdentity(edit func(*Identity)) error {
 	id := d.Identity()
 	if edit(&id); id == d.Identity() {
 		return nil
+	}
+	if id.Cluster != d.Identity().Cluster {
+		if err := d.db.Set([]byte(clusterKey), binary.BigEndian.AppendUint64(nil, id.Cluster), pebble.Sync); err != nil {
+			return fmt.Errorf("store the disk's cluster: %w", err)
+		}
 	}
 	if err := d.writeIdentity(d.dir, id); err != nil {
 		return fmt.Errorf("store the data folder's identity: %w", err)

@@ -67,3 +67,26 @@ func TestAFolderThatNeverJoinedIsANewDiskUnderANewName(t *testing.T) {
 		t.Fatalf("a disk that has joined under an earlier release: %v", err)
 	}
 }
+
+// A process that stated no cluster would be taken in by any.
+func TestVolumesKeepTheirClusterUnderAnotherDataFolder(t *testing.T) {
+	t.Parallel()
+	volumes, want := joinedDisk(t)
+	other := vfs.NewCrashableMem()
+	e := open(t, named(other, "n1"))
+	check(t, errors.Join(e.TakeName(false), e.UpdateIdentity(func(id *Identity) { id.Cluster = 5 }), e.Close()))
+	e = open(t, named(withFolders(other, volumes, nodeFolders...), "n1"))
+	if check(t, e.TakeName(true)); e.Identity().Cluster != want.Cluster || e.Identity().Disk != want.Disk {
+		t.Fatalf("the volumes of %v have become %v", want, e.Identity())
+	}
+}
+
+// A volume may be mounted just as a process marks the empty folder under it as unfinished.
+func TestAStrayMarkerErasesNoDiskThatWasFinished(t *testing.T) {
+	t.Parallel()
+	disk, want := joinedDisk(t)
+	check(t, must(disk.Create(testDir+"/"+unfinishedFile, vfs.WriteCategoryUnspecified)).Close())
+	if e := open(t, named(disk, "n1")); e.DiskID() != want.Disk {
+		t.Fatal("the disk has started empty")
+	}
+}

@@ -61,6 +61,9 @@ func (d *Disk) prepare() error {
 	if err := d.checkName(); err != nil {
 		return err
 	}
+	if err := d.removeStrayMarker(); err != nil {
+		return err
+	}
 	if err := d.findVolumes(); err != nil {
 		return err
 	}
