@@ -20,7 +20,6 @@ import (
 	"github.com/longshore-db/longshore/internal/pb"
 	"github.com/longshore-db/longshore/internal/process"
 	"github.com/longshore-db/longshore/internal/replication"
-	"github.com/longshore-db/longshore/internal/storage/engine"
 	"github.com/longshore-db/longshore/internal/transport/access"
 	"github.com/longshore-db/longshore/internal/transport/directory"
 	"github.com/longshore-db/longshore/internal/transport/rpc"
@@ -142,8 +141,6 @@ func serve(ctx context.Context, config process.Config) (err error) {
 		broken = c.quorum.Versions.Err()
 	case <-c.quorum.Broken():
 		broken = process.ErrLogCorrupt
-	case <-c.quorum.Disk().Remounted():
-		broken = fmt.Errorf("%s: %w", config.Data, engine.ErrRemounted)
 	case <-c.quorum.Superseded():
 		broken = fmt.Errorf("%w: %w", process.ErrDismissed, replication.ErrSuperseded)
 	}

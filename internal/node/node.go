@@ -105,7 +105,7 @@ func open(ctx context.Context, cfg process.Config) (_ *node, err error) {
 	tables := newTables(coordinator)
 	n.names = names.New(tables.locator)
 
-	if n.engine, err = engine.Open(engine.Config{FS: cfg.FS, Dir: cfg.Data, Name: cfg.Name, Log: cfg.Log, CacheSize: cfg.CacheSize, OnDamage: n.damaged}); err != nil {
+	if n.engine, err = engine.Open(engine.Config{FS: cfg.FS, Dir: cfg.Data, Name: cfg.Name, Log: cfg.Log, CacheSize: cfg.CacheSize, OnDamage: n.damaged, Abort: cfg.Abort}); err != nil {
 		return nil, err
 	}
 	n.versions = version.NewGate(n.engine)

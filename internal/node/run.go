@@ -6,7 +6,6 @@ import (
 
 	"github.com/longshore-db/longshore/internal/process"
 	"github.com/longshore-db/longshore/internal/replication"
-	"github.com/longshore-db/longshore/internal/storage/engine"
 )
 
 // Run serves as a node until ctx ends, and closes cfg.Listener. It outlasts a
@@ -32,8 +31,6 @@ func serve(ctx context.Context, cfg process.Config) error {
 		return nil
 	case <-n.engine.Broken():
 		return process.ErrLogCorrupt
-	case <-n.engine.Remounted():
-		return fmt.Errorf("%s: %w", cfg.Data, engine.ErrRemounted)
 	case <-n.host.Superseded():
 		return fmt.Errorf("%w: %w", process.ErrDismissed, replication.ErrSuperseded)
 	case <-n.versions.Stopped():

@@ -13,7 +13,7 @@ import (
 	"github.com/longshore-db/longshore/internal/transport/trust"
 )
 
-// Config describes one server process. Every field but CacheSize and Health is required.
+// Config describes one server process. Every field but CacheSize, Health and Abort is required.
 type Config struct {
 	Name      string // unique in the cluster
 	Data      string // the folder for this process's state
@@ -30,4 +30,6 @@ type Config struct {
 	BackupKey *backup.Key // a coordinator's, or nil
 	CacheSize int64       // of a node's block cache, in bytes; 0 for the default
 	Health    *Health     // nil if nobody probes the process
+	// Abort is set by Run, and makes it return an error without waiting for the run to end. The process must then exit.
+	Abort func(error)
 }

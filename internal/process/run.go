@@ -31,9 +31,18 @@ var ErrRestart = errors.New("this run must make way for another")
 func Run(ctx context.Context, cfg Config, serve func(context.Context, Config) error) error {
 	door := openDoor(cfg.Listener)
 	defer door.close()
-	for {
+	aborted, abort := context.WithCancelCause(context.Background())
+	defer abort(nil)
+	for cfg.Abort = abort; ; {
 		cfg.Listener = door.listener()
-		err := serve(ctx, cfg)
+		ended := make(chan error, 1)
+		go func() { ended <- serve(ctx, cfg) }()
+		var err error
+		select {
+		case err = <-ended:
+		case <-aborted.Done():
+			return context.Cause(aborted)
+		}
 		corrupt := errors.Is(err, ErrLogCorrupt) || pebble.IsCorruptionError(err)
 		switch {
 		case errors.Is(err, ErrRestart):

@@ -127,7 +127,7 @@ type replica struct {
 // Open loads the last checkpoint into state, which must be empty, and starts looking for the
 // other coordinators. Call it before server starts serving.
 func Open(cfg process.Config, server *rpc.Server, pool *rpc.Pool, state State) (*Quorum, error) {
-	disk, err := engine.OpenDisk(engine.Config{FS: cfg.FS, Dir: cfg.Data, Name: cfg.Name, Log: cfg.Log})
+	disk, err := engine.OpenDisk(engine.Config{FS: cfg.FS, Dir: cfg.Data, Name: cfg.Name, Log: cfg.Log, Abort: cfg.Abort})
 	if err != nil {
 		return nil, err
 	}

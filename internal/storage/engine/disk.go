@@ -118,7 +118,7 @@ func OpenDisk(cfg Config) (*Disk, error) {
 
 func newDisk(cfg Config) *Disk {
 	d := &Disk{budget: budget.Budget{DeviceReads: deviceReads}, dir: cfg.Dir, name: cfg.Name, log: cfg.Log, broken: make(chan struct{}), closing: make(chan struct{})}
-	d.fs, d.pins.moved = countingFS{d.Pin(cfg.FS), d}, make(chan struct{})
+	d.fs, d.pins.abort = countingFS{d.Pin(cfg.FS), d}, cfg.Abort
 	d.dataVolume = &volume{dir: d.dir, bulk: true}
 	d.logVolume, d.volumes = d.dataVolume, []*volume{d.dataVolume}
 	d.awaited.Store(d.dataVolume)

@@ -49,6 +49,8 @@ type Config struct {
 	// a file cannot be read. It repeats every few seconds while the damage keeps being met.
 	// The remedy is to release the lease and fill a new one. It may be nil.
 	OnDamage func(span keys.Span, err error)
+	// Abort, if set, must end the process without closing the disk. It is given ErrRemounted, and the operation that met that never returns.
+	Abort func(error)
 }
 
 // Engine is a node's storage. Its methods, and those of its leases, packs and views, are safe

@@ -7,7 +7,6 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
-	"sync"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -19,17 +18,14 @@ var ErrRemounted = errors.New("a volume was mounted or unmounted under the runni
 // pins remembers which folders a disk's paths led to when it was opened.
 type pins struct {
 	folders atomic.Pointer[[]pin] // the data directory comes last; nil until the opening begins
-	moved   chan struct{}
-	once    sync.Once
+	moved   atomic.Bool
+	abort   func(error) // see Config.Abort
 }
 
 type pin struct {
 	prefix string // a clean path, and a separator
 	info   os.FileInfo
 }
-
-// Remounted is closed once one of the disk's paths has led to another folder than it opened. The process must then stop.
-func (d *Disk) Remounted() <-chan struct{} { return d.pins.moved }
 
 // Pin returns fsys, for the caller's own files in the data directory. Its operations fail with ErrRemounted as the disk's do.
 func (d *Disk) Pin(fsys vfs.FS) vfs.FS { return pinnedFS{fsys, &d.pins} }
@@ -64,17 +60,20 @@ func (p *pins) check(path string) error {
 	for i, folder := range *folders {
 		if i == len(*folders)-1 || strings.HasPrefix(filepath.Clean(path)+"/", folder.prefix) {
 			if info, err := os.Stat(folder.prefix); errors.Is(err, fs.ErrNotExist) || err == nil && !os.SameFile(info, folder.info) {
-				p.once.Do(func() { close(p.moved) })
+				p.moved.Store(true)
 			}
 			break
 		}
 	}
-	select {
-	case <-p.moved:
-		return &fs.PathError{Op: "use", Path: path, Err: ErrRemounted} // which is never taken for damage
-	default:
+	if !p.moved.Load() {
 		return nil
 	}
+	err := &fs.PathError{Op: "use", Path: path, Err: ErrRemounted} // which is never taken for damage
+	if p.abort != nil {
+		p.abort(err)
+		select {} // Pebble would panic on the error
+	}
+	return err
 }
 
 // pinnedFS checks each path just before it is used. Reads are checked too, since another volume's files would pass for damage.

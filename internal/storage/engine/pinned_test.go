@@ -2,6 +2,7 @@ package engine
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"io"
 	"io/fs"
@@ -82,5 +83,18 @@ func TestAStoppedFolderIsReadDespiteATornListOfFiles(t *testing.T) {
 	check(t, s.Read(everything, func(key, value []byte) error { got[string(key)] = string(value); return nil }))
 	if !maps.Equal(got, want) {
 		t.Errorf("read %d of %d pairs", len(got), len(want))
+	}
+}
+
+func TestARemountThatADatabaseMeetsEndsTheProcessWithoutAPanic(t *testing.T) {
+	t.Parallel()
+	aborted, abort := context.WithCancelCause(t.Context())
+	cfg := testConfig(vfs.Default)
+	cfg.Dir, cfg.Abort = filepath.Join(t.TempDir(), "mount-point"), abort
+	d := must(OpenDisk(cfg))
+	check(t, errors.Join(d.LogDB().Set([]byte("k"), nil, nil), os.Rename(cfg.Dir, cfg.Dir+".unmounted")))
+	go func() { t.Errorf("a flush, which needs a new log, returned %v", d.LogDB().Flush()) }()
+	if <-aborted.Done(); !errors.Is(context.Cause(aborted), ErrRemounted) {
+		t.Error(context.Cause(aborted))
 	}
 }
