@@ -99,7 +99,35 @@ could pass without reaching its case. Both tests now take those stamps from the 
 | The real leader's code against simulated keepers, with rival groups from any old state | Seeds 1,000,000 to 1,099,999 pass. With the rule about most of the nodes, so do 2,000,000 to 2,099,999, and with a beginning that carries the state, 3,000,000 to 3,099,999 |
 | The same, with rivals whose Raft logs mix several histories | Seeds 4,000,000 to 4,019,999 pass |
 | `TestCatalogFaults` on real processes | Seeds 1, 2 and 100 to 111 pass, with six disasters each |
-| Eight bugs planted in the real code, 3,000 seeds each | Caught: a majority as quorum (seed 826), appending in an old epoch (23), ignoring a predecessor's record (1), unconfirmed reads (5), granting an epoch twice (29), and a quorum without most of the nodes (496). Not caught: keeping an epoch across a change of keepers, which only the model shows, and counting a record stored in an older epoch. |
+| Eight bugs planted in the real code, 3,000 seeds each | Caught: a majority as quorum (seed 826), appending in an old epoch (23), ignoring a predecessor's record (1), unconfirmed reads (5), granting an epoch twice (29), and a quorum without most of the nodes (496). Not caught then: keeping an epoch across a change of keepers, and counting a record stored in an older epoch. |
+
+## What the checks lacked
+
+The model and the simulation both passed while [old coordinators could lead with one former keeper](../bugs/old-coordinators-and-a-former-keeper.md).
+Neither had growth, replaced disks, excuses, forced recoveries or hellos. `old_catalog.pml` and `TestSimulatedLivesOfACatalog` have them, with snapshots of any age.
+The simulation uses the real log, keepers' stores, catalog and rules for hellos. It stands in for Raft, for the nodes and for the code that connects these parts.
+`keptlog/planted.sh` puts each bug into the real code.
+
+| Planted bug | First failing seed | Spin's option |
+|---|---|---|
+| A lost disk is an excuse in an election | 27 | `ELECTS_ON_EXCUSES` |
+| A forced recovery needs no node | 21 | `FORCES_ALONE` |
+| A founding needs no node | 11 | `FOUNDS_ALONE` |
+| A later hello stops nothing, or no election | 4 and 4 | `IGNORES_HELLOS` |
+| Histories are compared by revision | 4 | `COMPARES_REVISIONS` |
+| An epoch is kept across a change of keepers | 81 in the first simulation, and 7 with interrupted changes | `KEEPS_EPOCH` of `keepers.pml` |
+| A record of an older epoch counts | 41, with short terms | None |
+
+Without them, the model holds in 0.5 million states, and in 12.4 million with one more change. 1,500 simulated lives pass. The model has no clock.
+
+- The kept epoch had been missed because it forks only records without entries, and only entries were compared. Records now are.
+- The older epoch needs a follower to run before its leader has set the record, which the simulation never allowed. `Log.preempt` does.
+  With six sound keepers, 150 seeds of 150 leaders each then found it once. Four keepers, of which one is rolled back, find it in a tenth of the time.
+- Uniform faults missed the excuse in 100 lives of 150 steps. It took a node that stays away, and disks that are lost at the time of a rollback.
+
+**One hole is left,** which the model shows with `CLONES`. A sitting leader goes on with one of three nodes if the other two come back with empty disks. Its clones may have
+gone on with those two, and nothing that it can reach remembers that. Without the excuse, a cluster of three nodes that loses two disks would always need a forced recovery, and a restore
+could no longer reload such shards by itself. It is a known issue.
 
 ## Cost
 

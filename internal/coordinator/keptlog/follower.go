@@ -4,6 +4,8 @@ import (
 	"context"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/longshore-db/longshore/internal/base/parallel"
 	"github.com/longshore-db/longshore/internal/keeper"
 	"github.com/longshore-db/longshore/internal/keeper/keeperpb"
@@ -87,7 +89,7 @@ func (f *follower) heard(c *keeperpb.Copy) bool {
 func (f *follower) feed() {
 	for t := f.t; f.ctx.Err() == nil; {
 		t.mu.Lock()
-		held, pending, idle := f.held, t.pending, f.upToDate()
+		before, pending, idle := f.held, t.pending, f.upToDate()
 		if !idle {
 			f.feedOwed.begin()
 		}
@@ -99,13 +101,14 @@ func (f *follower) feed() {
 			}
 			continue
 		}
-		held, err := f.send(held, pending)
+		held, err := f.send(before, pending)
 		t.mu.Lock()
 		if f.held = nil; err == nil && f.heard(held) {
 			f.held, f.feedOwed = held, debt{}
 		}
+		failed := f.held == nil || proto.Equal(before, held) // a closed copy, or one of another history, takes nothing
 		t.mu.Unlock()
-		if err != nil {
+		if failed {
 			parallel.Sleep(f.ctx, retryDelay)
 		} else if held.RecordBytes > max(minLogBytes, compression*held.Checkpoint.GetBytes()) && t.compacting.TryLock() {
 			go f.compact(held.RecordBytes)

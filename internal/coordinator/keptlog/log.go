@@ -36,6 +36,8 @@ type Log struct {
 	// outbid is the highest epoch that has deposed this coordinator. The keeper that promised it may be
 	// too slow to be heard in the next election, and would depose that one's winner too.
 	outbid atomic.Uint64
+	// preempt lets the simulation hold up a new term while its followers already run, as the scheduler may.
+	preempt func()
 }
 
 func newID() uint64 { return rand.Uint64() | 1 }

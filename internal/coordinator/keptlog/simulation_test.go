@@ -13,6 +13,7 @@ import (
 
 	"github.com/longshore-db/longshore/internal/base/parallel"
 	"github.com/longshore-db/longshore/internal/base/slowtest"
+	"github.com/longshore-db/longshore/internal/keeper"
 	"github.com/longshore-db/longshore/internal/keeper/keeperpb"
 )
 
@@ -54,10 +55,14 @@ func (g *group) diverge(id uint64) *group {
 
 // simulateSeeds makes each new group with derive.
 func simulateSeeds(t *testing.T, derive func(from *group, id uint64) *group) {
+	eachSeed(t, func(w *world, seed uint64) { simulate(w, seed%2 == 0, derive) })
+}
+
+func eachSeed(t *testing.T, run func(w *world, seed uint64)) {
 	slowtest.SkipIfShort(t)
 	for seed := *firstSeed; seed < *firstSeed+*seeds && !t.Failed(); seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) { simulate(newWorld(t, seed, 8), seed%2 == 0, derive) })
+			synctest.Test(t, func(t *testing.T) { run(newWorld(t, seed, 8), seed) })
 		})
 	}
 }
@@ -122,6 +127,63 @@ func simulate(w *world, coordinatorsKeep bool, derive func(*group, uint64) *grou
 	if got := last.entries(); w.forked || !slices.Equal(got, w.applied) {
 		t.Errorf("forked: %v; recovered %v of %v", w.forked, got, w.applied)
 	}
+}
+
+// Each leader crashes after one or two keepers have stored a record, so most elections meet several that are half written.
+// One keeper is rolled back after each. As soon as a record is chosen, coordinators that do not know it take over.
+func TestSimulationWithShortTerms(t *testing.T) {
+	eachSeed(t, func(w *world, _ uint64) {
+		g := w.newGroup(1)
+		must(w.t, g.Begin(w.t.Context(), w.keepers[:4]))
+		for range 8 {
+			old := g.clone(1)
+			var oldDisk map[uint64]stored
+			w.change(func() { oldDisk = maps.Clone(w.disks[1]) })
+			for tries := 0; g.State.Head().Index == old.State.Head().Index; tries++ {
+				g.leadBriefly(1+tries/3, func(*Writer) {})
+				w.change(func() { w.disks[1] = maps.Clone(oldDisk) })
+			}
+			old.leadBriefly(4, func(*Writer) {})
+		}
+	})
+}
+
+// Each leader crashes at some point of handing the log to four other keepers. The next starts from any earlier one's state.
+func TestSimulationWithInterruptedChangesOfKeepers(t *testing.T) {
+	eachSeed(t, func(w *world, _ uint64) {
+		states := []*group{w.newGroup(1)}
+		must(w.t, states[0].Begin(w.t.Context(), w.keepers[:4]))
+		for range 6 {
+			g := states[w.intn(len(states))].clone(1)
+			g.leadBriefly(6+w.intn(12), func(writer *Writer) { _, _ = writer.Appoint(w.keepers[4:], time.Second) })
+			states = append(states, g)
+		}
+	})
+}
+
+// leadBriefly lets g reach a bare quorum of its keepers, and crashes it after the given number of calls that store records.
+func (g *group) leadBriefly(stores int, use func(*Writer)) {
+	w, keepers := g.w, g.State.Head().Keepers
+	shuffled := slices.DeleteFunc(w.some(len(w.keepers)), func(k *keeperpb.Keeper) bool { return !Has(keepers, k.Disk) })
+	w.cutOff(g.id, shuffled[keeper.Quorum(len(keepers)):])
+	w.change(func() {
+		w.losesRecord = func(disk uint64) bool {
+			stores -= oneIf(!w.cut[[2]uint64{g.id, disk}])
+			return stores < 0
+		}
+	})
+	g.preempt = func() { time.Sleep(time.Duration(w.intn(4))) }
+	ctx, crash := context.WithTimeout(w.t.Context(), 300*time.Millisecond)
+	if writer, err := g.Open(ctx, true); err == nil {
+		use(writer)
+	}
+	crash()
+	time.Sleep(time.Second)
+	w.change(func() {
+		if w.forked {
+			w.t.Fatal("two records were chosen for one place")
+		}
+	})
 }
 
 // open retries, since a keeper's stale promise may depose a leader once.

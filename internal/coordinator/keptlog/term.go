@@ -29,7 +29,9 @@ type term struct {
 func (l *Log) newTerm(ctx context.Context, epoch uint64) *term {
 	t := &term{Log: l, epoch: epoch, group: l.Raft.Group(), head: l.State.Head(), followers: map[uint64]*follower{}, changed: make(chan struct{})}
 	t.ctx, t.end = context.WithCancelCause(ctx)
-	t.follow(nil)
+	if t.follow(nil); l.preempt != nil {
+		l.preempt()
+	}
 	return t
 }
 

@@ -25,14 +25,16 @@ type world struct {
 	t       *testing.T
 	keepers []*keeperpb.Keeper
 
-	mu      sync.Mutex
-	rand    *rand.Rand
-	disks   map[uint64]map[uint64]stored // by disk, then lineage
-	cut     map[[2]uint64]bool           // by group and disk; group zero stands for all
-	lossy   bool
-	applied []string // the longest history that any group has applied
-	forked  bool     // some group has applied another
-	steps   [][]byte // every command that any group's Raft log has had
+	mu          sync.Mutex
+	rand        *rand.Rand
+	disks       map[uint64]map[uint64]stored // by disk, then lineage
+	cut         map[[2]uint64]bool           // by group and disk; group zero stands for all
+	lossy       bool
+	applied     []string               // the longest history that any group has applied
+	forked      bool                   // some group has applied another
+	steps       [][]byte               // every command that any group's Raft log has had
+	chosen      map[[2]uint64]uint64   // the id of each record that a group has applied, by lineage and index
+	losesRecord func(disk uint64) bool // if set, decides whether a call with records gets lost
 }
 
 // stored is one copy. It is replaced, never changed.
@@ -43,7 +45,7 @@ type stored struct {
 }
 
 func newWorld(t *testing.T, seed uint64, keepers int) *world {
-	w := &world{t: t, rand: rand.New(rand.NewPCG(seed, 0)), disks: map[uint64]map[uint64]stored{}, cut: map[[2]uint64]bool{}}
+	w := &world{t: t, rand: rand.New(rand.NewPCG(seed, 0)), disks: map[uint64]map[uint64]stored{}, cut: map[[2]uint64]bool{}, chosen: map[[2]uint64]uint64{}}
 	for i := range uint64(keepers) {
 		w.keepers = append(w.keepers, &keeperpb.Keeper{Disk: i + 1, Name: fmt.Sprint("n", i+1)})
 		w.disks[i+1] = map[uint64]stored{}
@@ -143,10 +145,22 @@ func (g *group) Propose(ctx context.Context, command []byte) (any, error) {
 	}
 	g.w.change(func() { g.w.steps = append(g.w.steps, command) })
 	result, err := g.State.Apply(0, command)
+	g.w.noteChosen(g.State.Head())
 	if g.w.mishap(30) {
 		return nil, errors.New("outcome unknown")
 	}
 	return result, err
+}
+
+// noteChosen also finds a fork in records that have no entries, such as changes of keepers.
+func (w *world) noteChosen(head *keeperpb.Head) {
+	w.change(func() {
+		place := [2]uint64{head.GetLineage(), head.GetIndex()}
+		if id, known := w.chosen[place]; known && id != head.GetId() {
+			w.forked = true
+		}
+		w.chosen[place] = head.GetId()
+	})
 }
 
 func (g *group) Apply(index uint64, entry []byte) (any, error) {
@@ -260,6 +274,10 @@ func (l link) Promise(ctx context.Context, r *keeperpb.PromiseRequest) (*keeperp
 }
 
 func (l link) Append(ctx context.Context, r *keeperpb.AppendRequest) (*keeperpb.Copy, error) {
+	var lost bool
+	if l.w.change(func() { lost = len(r.Records) > 0 && l.w.losesRecord != nil && l.w.losesRecord(l.disk) }); lost {
+		return nil, errors.New("no answer")
+	}
 	return l.call(ctx, r.Target.Lineage, func(s *stored) {
 		next, records := keeper.AfterAppend(s.copy, r)
 		s.copy, s.records = next, maps.Clone(s.records)

@@ -56,6 +56,14 @@ fails keepers -DIGNORES_PROPOSED
 fails keepers -DACCEPTS_ANY_EPOCH
 fails keepers -DUNCONFIRMED_READS
 fails keepers -DLEADERS=2 -DCHANGE -DKEEPS_EPOCH
+holds old_catalog
+holds old_catalog -DCLONES -DLOSSES=1
+fails old_catalog -DCLONES
+fails old_catalog -DELECTS_ON_EXCUSES
+fails old_catalog -DFOUNDS_ALONE
+fails old_catalog -DFORCES_ALONE
+fails old_catalog -DIGNORES_HELLOS
+fails old_catalog -DCOMPARES_REVISIONS
 holds founding
 holds founding -DUPGRADE
 holds founding -DLOST
@@ -88,6 +96,7 @@ holds changed_cut
 holds changed_cut -DWRITES=1 -DFAULTS=2
 holds keepers -DKEEPERS=6 -DLEADERS=2
 holds keepers -DCHANGE
+holds old_catalog -DSTATES=4
 holds twins
 holds twins -DRUNS=2 -DNO_WITNESSES
 holds twins -DTERMS=2 -DRUNS=2
