@@ -93,7 +93,7 @@ func (l *leader) runningCandidates() []keptlog.Candidate {
 		if c.Coordinator {
 			return greetings[c.Name] == nil
 		}
-		return !l.view.Status(c.Name).Live
+		return !l.view.Dependable(c.Name)
 	})
 }
 

@@ -25,7 +25,7 @@ func TestRepairCountsOnAMaintainedNodeOnlyUntilItIsCalledSafe(t *testing.T) {
 				l.view.Take(r.Node, &pb.Report{Replicas: []*pb.ReplicaReport{report}})
 			}
 		}
-		answer, err := l.judgeStop("node-0", nil)
+		answer, err := l.judgeStop("node-0", nil, nil)
 		if waits := damage != ""; err != nil || (answer.ShardsAtRisk > 0) != waits || l.view.MayRepairBeside("node-0") != waits {
 			t.Errorf("with damage %q the answer is %v, %v, and counting on it is %v", damage, answer, err, l.view.MayRepairBeside("node-0"))
 		}

@@ -30,6 +30,7 @@ type session struct {
 	cluster      uint64           // likewise
 
 	shards map[uint64]struct{}     // changed since the last orders
+	lost   map[uint64]struct{}     // the shards that list a replica on an earlier disk of its name
 	peers  map[string]bool         // those it needs, and whether it has their present record
 	stale  bool                    // some peer's record has changed
 	jobs   map[uint64]*pb.JobOrder // as last sent
@@ -46,7 +47,7 @@ type session struct {
 func newSession(v *health.View, h *pb.Hello, end func()) *session {
 	s := &session{
 		node: h.Name, disk: h.Disk, end: end, wake: parallel.NewSignal(), hello: h, began: v.Now,
-		shards: map[uint64]struct{}{}, peers: map[string]bool{}, jobs: map[uint64]*pb.JobOrder{},
+		shards: map[uint64]struct{}{}, lost: map[uint64]struct{}{}, peers: map[string]bool{}, jobs: map[uint64]*pb.JobOrder{},
 	}
 	maps.Copy(s.shards, v.Holding(h.Name).Shards)
 	return s
@@ -87,6 +88,9 @@ func (s *session) collect(v *health.View, jobs []*pb.JobOrder) *pb.Orders {
 	}
 	for _, id := range slices.Sorted(maps.Keys(s.shards)) {
 		shard := v.Shard(id)
+		if delete(s.lost, id); slices.ContainsFunc(shard.Members(), func(r *pb.Replica) bool { return r.Node == s.node && r.Disk != s.disk }) {
+			s.lost[id] = struct{}{}
+		}
 		if shard.ReplicaOn(s.node, s.disk) == nil {
 			orders.Removed = append(orders.Removed, id)
 			continue
@@ -96,6 +100,7 @@ func (s *session) collect(v *health.View, jobs []*pb.JobOrder) *pb.Orders {
 			tell(r.Node)
 		}
 	}
+	orders.LacksReplicas = len(s.lost) > 0
 	if s.stale {
 		for name := range s.peers {
 			tell(name)

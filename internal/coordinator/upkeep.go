@@ -3,6 +3,8 @@ package coordinator
 import (
 	"context"
 	"errors"
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/longshore-db/longshore/api"
@@ -12,6 +14,13 @@ import (
 
 // longestMaintenance bounds how long shards can be left short of a copy by one command.
 const longestMaintenance = 7 * 24 * time.Hour
+
+const (
+	// testWriteTimeout is how long a node has for its test write before another is judged without it.
+	testWriteTimeout = 5 * time.Second
+	// makesTestWrites is the first version whose nodes know pb.Probe.TestWrite.
+	makesTestWrites = 5
+)
 
 // maintain announces or ends a node's maintenance, and says whether the node can be stopped yet.
 func (l *leader) maintain(ctx context.Context, r *api.ChangeNodeRequest) (*api.ChangeNodeResponse, error) {
@@ -35,15 +44,40 @@ func (l *leader) maintain(ctx context.Context, r *api.ChangeNodeRequest) (*api.C
 }
 
 // checkMaintenance waits until this leader has heard from the nodes, and then answers as judgeStop does.
+// Their reports are some seconds old, so it has their disks tested before it calls a node safe to stop.
 func (l *leader) checkMaintenance(ctx context.Context, node string) (*api.ChangeNodeResponse, error) {
 	if err := l.informed(ctx); err != nil {
 		return nil, err
 	}
-	return l.judgeStop(node, l.coordinatorsReliance())
+	response, err := l.judgeStop(node, l.coordinatorsReliance(), nil)
+	if err != nil || response.ShardsAtRisk > 0 {
+		return response, err
+	}
+	failed := l.testDisksBeside(ctx, node)
+	return l.judgeStop(node, l.coordinatorsReliance(), failed)
+}
+
+// testDisksBeside asks the other nodes that seem to work for a test write, and names those that do not make it.
+func (l *leader) testDisksBeside(ctx context.Context, node string) []string {
+	asked := map[string]bool{}
+	unlock := l.rlock()
+	for name, s := range l.sessions {
+		if name != node && l.view.Dependable(name) && s.hello.Versions.GetNewest() >= makesTestWrites {
+			asked[name] = true
+		}
+	}
+	unlock()
+	test := newSurvey(&pb.Probe{TestWrite: true}, func(name string) bool { return asked[name] })
+	end := l.beginSurvey(test)
+	ctx, cancel := context.WithTimeout(ctx, testWriteTimeout)
+	defer cancel()
+	_ = l.await(ctx, func() bool { return len(test.answered) == len(asked) }) // the rest have failed
+	end()
+	return slices.DeleteFunc(slices.Collect(maps.Keys(asked)), func(name string) bool { return test.answered[name] && test.errors[name] == "" })
 }
 
 // judgeStop says whether a node under maintenance can be stopped. Repair counts on the node only while it cannot.
-func (l *leader) judgeStop(node string, coordinators map[string]health.Reliance) (*api.ChangeNodeResponse, error) {
+func (l *leader) judgeStop(node string, coordinators map[string]health.Reliance, failedTest []string) (*api.ChangeNodeResponse, error) {
 	l.stepping.Lock() // so that no repair that counts on it is still on its way to the catalog
 	defer l.stepping.Unlock()
 	defer l.lock()()
@@ -53,6 +87,7 @@ func (l *leader) judgeStop(node string, coordinators map[string]health.Reliance)
 	if l.view.Maintenance(node) == 0 {
 		return nil, refusal(errors.New("the maintenance is over, and the node was not seen to be safe to stop; announce it again"))
 	}
+	defer l.view.Discount(failedTest)()
 	response := &api.ChangeNodeResponse{}
 	response.ShardsAtRisk, response.WaitingFor = l.view.AtRiskWithout(node, coordinators)
 	response.Backups = l.backupsNeeding(node)

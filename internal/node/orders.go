@@ -19,15 +19,16 @@ import (
 type orders struct {
 	// revision never falls once the disk is bound, and is 0 until the first batch, which the catalog read
 	// after this process started.
-	revision  uint64
-	tableMark uint64        // as in pb.Orders
-	advanced  chan struct{} // closed and replaced when revision rises
-	records   map[uint64]*pb.Shard
-	halves    map[uint64]*pb.Shard // the records that order a split, by the right half's id
-	peers     map[string]*pb.Peer
-	gone      []string // replaced, never changed
-	jobs      map[uint64]bool
-	borrowed  map[uint64]uint64 // while revision is 0: the revision of each record
+	revision      uint64
+	tableMark     uint64        // as in pb.Orders
+	lacksReplicas bool          // likewise
+	advanced      chan struct{} // closed and replaced when revision rises
+	records       map[uint64]*pb.Shard
+	halves        map[uint64]*pb.Shard // the records that order a split, by the right half's id
+	peers         map[string]*pb.Peer
+	gone          []string // replaced, never changed
+	jobs          map[uint64]bool
+	borrowed      map[uint64]uint64 // while revision is 0: the revision of each record
 }
 
 func newOrders() orders {
@@ -118,6 +119,8 @@ func (n *node) Probe(ctx context.Context, order *pb.Probe) *pb.ProbeResult {
 	result := &pb.ProbeResult{Id: order.Id}
 	var err error
 	switch {
+	case order.TestWrite:
+		err = n.engine.AwaitTestWrite(ctx)
 	case len(order.Sample) > 0:
 		result, err = probe.Node(ctx, order, n.cfg.Dial, n.engine)
 	case order.TimeoutMs > 0:
@@ -184,7 +187,7 @@ func (n *node) Follow(batch *pb.Orders, first bool) error {
 	if o.meet(batch.Peers) || first {
 		touched = slices.AppendSeq(touched, maps.Keys(n.replicas))
 	}
-	o.tableMark = max(o.tableMark, batch.TableMark)
+	o.tableMark, o.lacksReplicas = max(o.tableMark, batch.TableMark), batch.LacksReplicas
 	if batch.Revision > o.revision {
 		o.revision = batch.Revision
 		close(o.advanced)

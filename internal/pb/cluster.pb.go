@@ -1630,6 +1630,8 @@ type Orders struct {
 	Revocations []*api.Revocation `protobuf:"bytes,510,rep,name=revocations,proto3" json:"revocations,omitempty"`
 	// The catalog has admitted a run under the node's name that its disk did not account for when this run began.
 	DiskMayBeOld bool `protobuf:"varint,70,opt,name=disk_may_be_old,json=diskMayBeOld,proto3" json:"disk_may_be_old,omitempty"`
+	// Some shard still lists a replica on an earlier disk of the node's name.
+	LacksReplicas bool `protobuf:"varint,570,opt,name=lacks_replicas,json=lacksReplicas,proto3" json:"lacks_replicas,omitempty"`
 	// Sent alone, just before the session is refused.
 	Dismissal *Dismissal `protobuf:"bytes,71,opt,name=dismissal,proto3" json:"dismissal,omitempty"`
 	// Above every id and gen from before the catalog last skipped ids; zero if it never has.
@@ -1788,6 +1790,13 @@ func (x *Orders) GetRevocations() []*api.Revocation {
 func (x *Orders) GetDiskMayBeOld() bool {
 	if x != nil {
 		return x.DiskMayBeOld
+	}
+	return false
+}
+
+func (x *Orders) GetLacksReplicas() bool {
+	if x != nil {
+		return x.LacksReplicas
 	}
 	return false
 }
@@ -2203,6 +2212,8 @@ type Probe struct {
 	TimeoutMs int64 `protobuf:"varint,6,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
 	// With a sample, the node also times its disk and its processors.
 	Intake bool `protobuf:"varint,7,opt,name=intake,proto3" json:"intake,omitempty"`
+	// If set, the node only makes a test write to its disk.
+	TestWrite bool `protobuf:"varint,570,opt,name=test_write,json=testWrite,proto3" json:"test_write,omitempty"`
 	// As in JobOrder.
 	Point         string `protobuf:"bytes,490,opt,name=point,proto3" json:"point,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -2284,6 +2295,13 @@ func (x *Probe) GetTimeoutMs() int64 {
 func (x *Probe) GetIntake() bool {
 	if x != nil {
 		return x.Intake
+	}
+	return false
+}
+
+func (x *Probe) GetTestWrite() bool {
+	if x != nil {
+		return x.TestWrite
 	}
 	return false
 }
@@ -3893,7 +3911,7 @@ const file_internal_pb_cluster_proto_rawDesc = "" +
 	"\x02to\x18\x05 \x01(\x03R\x02to\x12\x1d\n" +
 	"\n" +
 	"wrong_hash\x18\x06 \x01(\bR\twrongHash\x12\x13\n" +
-	"\x04list\x18\xea\x03 \x01(\x03R\x04list\"\x8c\a\n" +
+	"\x04list\x18\xea\x03 \x01(\x03R\x04list\"\xb4\a\n" +
 	"\x06Orders\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12\x18\n" +
 	"\acluster\x18\x02 \x01(\x06R\acluster\x12\x19\n" +
@@ -3913,7 +3931,8 @@ const file_internal_pb_cluster_proto_rawDesc = "" +
 	"\twitnesses\x18< \x01(\v2\x1d.longshore.internal.WitnessesR\twitnesses\x12!\n" +
 	"\frepair_limit\x18( \x01(\x03R\vrepairLimit\x12;\n" +
 	"\vrevocations\x18\xfe\x03 \x03(\v2\x18.longshore.v1.RevocationR\vrevocations\x12%\n" +
-	"\x0fdisk_may_be_old\x18F \x01(\bR\fdiskMayBeOld\x12;\n" +
+	"\x0fdisk_may_be_old\x18F \x01(\bR\fdiskMayBeOld\x12&\n" +
+	"\x0elacks_replicas\x18\xba\x04 \x01(\bR\rlacksReplicas\x12;\n" +
 	"\tdismissal\x18G \x01(\v2\x1d.longshore.internal.DismissalR\tdismissal\x12\x19\n" +
 	"\bid_floor\x18d \x01(\x04R\aidFloor\x12M\n" +
 	"\x10suspected_stores\x18x \x03(\v2\".longshore.internal.SuspectedStoreR\x0fsuspectedStores\x12\x19\n" +
@@ -3950,7 +3969,7 @@ const file_internal_pb_cluster_proto_rawDesc = "" +
 	"\x06prefer\x182 \x01(\x0e2\x18.longshore.v1.PreferenceR\x06prefer\x12\x1c\n" +
 	"\temergency\x18\x1e \x01(\bR\temergency\x12\x15\n" +
 	"\x05point\x18\xea\x03 \x01(\tR\x05point\x12\x1d\n" +
-	"\tcancelled\x18\xe0\x03 \x01(\bR\tcancelled\"\xe5\x01\n" +
+	"\tcancelled\x18\xe0\x03 \x01(\bR\tcancelled\"\x85\x02\n" +
 	"\x05Probe\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x10\n" +
 	"\x03url\x18\x02 \x01(\tR\x03url\x12\x16\n" +
@@ -3960,7 +3979,9 @@ const file_internal_pb_cluster_proto_rawDesc = "" +
 	"most_bytes\x18\x05 \x01(\x03R\tmostBytes\x12\x1d\n" +
 	"\n" +
 	"timeout_ms\x18\x06 \x01(\x03R\ttimeoutMs\x12\x16\n" +
-	"\x06intake\x18\a \x01(\bR\x06intake\x12\x15\n" +
+	"\x06intake\x18\a \x01(\bR\x06intake\x12\x1e\n" +
+	"\n" +
+	"test_write\x18\xba\x04 \x01(\bR\ttestWrite\x12\x15\n" +
 	"\x05point\x18\xea\x03 \x01(\tR\x05point\"O\n" +
 	"\tFileRange\x12\x12\n" +
 	"\x04file\x18\x01 \x01(\tR\x04file\x12\x16\n" +

@@ -13,10 +13,10 @@ import (
 )
 
 // upOnLabDisks starts a cluster of three nodes whose coordinators' disks obey package powercut.
-func (o *operator) upOnLabDisks() {
+func (o *operator) upOnLabDisks(nodesToo ...string) {
 	o.Helper()
 	cluster, err := local.Open(o.dir, local.Options{Nodes: 3, Binary: binary, Launch: func(p local.Process, cmd *exec.Cmd) {
-		if p.Role == api.RoleCoordinator {
+		if p.Role == api.RoleCoordinator || slices.Contains(nodesToo, p.Name) {
 			cmd.Args = slices.Insert(cmd.Args, 1, "lab")
 		}
 	}})
@@ -61,4 +61,16 @@ func TestALeaderWithAFullDiskIsReplacedAndNamed(t *testing.T) {
 
 	o.must(powercut.SetSize(filepath.Join(o.dir, full), 0, 0))
 	o.awaitProblems().exits(0)
+}
+
+func TestMaintenanceDoesNotCountOnADiskThatHasJustFrozen(t *testing.T) {
+	o := newOperator(t)
+	o.upOnLabDisks("node-2")
+	o.createWithValue(contents{}, "orders")
+	o.awaitProblems()
+	o.must(powercut.Freeze(filepath.Join(o.dir, "node-2")))
+	maintain := o.start("node", "maintain", "node-1")
+	maintain.warns("node-2")
+	o.must(powercut.Thaw(filepath.Join(o.dir, "node-2")))
+	maintain.exits(0)
 }

@@ -13,16 +13,14 @@ import (
 
 var healthAddress = regexp.MustCompile(`"answering probes".*"address":"([^"]+)"`)
 
-// A supervisor such as Kubernetes knows only /readyz, and announces no maintenance.
-func TestRestartsPacedByReadinessFailNoRequest(t *testing.T) {
-	o := newOperator(t)
-	o.up(3)
+// probed returns functions that restart a process with a port for probes, and that wait for an answer there.
+func (o *operator) probed() (restart func(name string), await func(name, path, want string)) {
 	cluster, err := local.Open(o.dir, local.Options{Binary: binary, Launch: func(_ local.Process, command *exec.Cmd) {
 		command.Args = append(command.Args, "--health-listen", "127.0.0.1:0")
 	}})
 	o.must(err)
 	urls, starts := map[string]string{}, map[string]int{}
-	restart := func(name string) {
+	restart = func(name string) {
 		o.must(cluster.Stop(o.ctx, name))
 		o.must(cluster.Start(name))
 		var found [][][]byte
@@ -33,17 +31,24 @@ func TestRestartsPacedByReadinessFailNoRequest(t *testing.T) {
 		})
 		urls[name], starts[name] = "http://"+string(found[len(found)-1][1]), len(found)
 	}
-	await := func(name, path, want string) {
+	await = func(name, path, want string) {
 		o.eventually(func() error {
 			got := o.fetch(http.DefaultClient, urls[name]+path)
 			return unless(got == want+"\n", "%s of %s gives %q, want %q", path, name, got, want)
 		})
 	}
+	return restart, await
+}
 
+// A supervisor such as Kubernetes knows only /readyz, and announces no maintenance.
+func TestRestartsPacedByReadinessFailNoRequest(t *testing.T) {
+	o := newOperator(t)
+	o.up(3)
+	restart, await := o.probed()
 	live := o.createTables(4)
 	stop := o.failNoRequest(live)
 	for range 3 {
-		for _, p := range cluster.Processes() {
+		for _, p := range o.processes().Processes() {
 			restart(p.Name)
 			await(p.Name, "/readyz", "ok")
 		}
@@ -59,6 +64,22 @@ func TestRestartsPacedByReadinessFailNoRequest(t *testing.T) {
 		await(name, "/healthz", "ok")
 	}
 	await("node-2", "/readyz", "ok")
+}
+
+func TestANodeOnAnEmptyDiskIsReadyOnlyWithItsCopies(t *testing.T) {
+	o := newOperator(t)
+	o.restored(3, medium)
+	o.run("repair", "limit", "1kB/s")
+	restart, await := o.probed()
+	o.loseDisks("node-1")
+	for range 2 { // the second run finds its copies under way
+		restart("node-1")
+		o.run("nodes", "--wait", "3")
+		o.awaitStatusWords(true, "short of a copy")
+		await("node-1", "/readyz", "joining the cluster")
+	}
+	o.run("repair", "limit", "0")
+	await("node-1", "/readyz", "ok")
 }
 
 func TestTheKubernetesManifestsUseFlagsThatExist(t *testing.T) {

@@ -35,7 +35,13 @@ func (v *View) Staying(node string) bool {
 func (v *View) Dependable(node string) bool { return v.Staying(node) && v.responsive(node) }
 
 func (v *View) responsive(node string) bool {
-	return !v.Status(node).writeWaiting() && !v.Failing(node)
+	return !v.Status(node).writeWaiting() && !v.Failing(node) && !slices.Contains(v.discounted, node)
+}
+
+// Discount makes nodes that have just failed a test write not Dependable, until undo is called.
+func (v *View) Discount(nodes []string) (undo func()) {
+	v.discounted = nodes
+	return func() { v.discounted = nil }
 }
 
 // MayRepairBeside reports whether repair may count on a node's vote for now. That includes one whose maintenance

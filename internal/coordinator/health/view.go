@@ -55,6 +55,8 @@ type View struct {
 	touchedAbsent bool
 
 	inherited map[uint64]*api.Traffic // by job: what earlier leaders counted, and no node has repeated
+
+	discounted []string // see Discount
 }
 
 // Status is one node as the leader sees it.

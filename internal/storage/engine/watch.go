@@ -132,6 +132,23 @@ func (d *Disk) testWrite() (failures error) {
 	return failures
 }
 
+// AwaitTestWrite returns once each volume has answered a test write that began after the call. It fails if one is read-only.
+func (d *Disk) AwaitTestWrite(ctx context.Context) error {
+	for _, v := range d.volumes {
+		written := make(chan error, 1)
+		go func() { written <- d.testWriteTo(v) }()
+		select {
+		case err := <-written:
+			if errors.Is(err, syscall.EROFS) {
+				return err
+			}
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	return nil
+}
+
 func (d *Disk) testWriteTo(v *volume) error {
 	file, err := d.fs.OpenReadWrite(d.fs.PathJoin(v.dir, probeFile), vfs.WriteCategoryUnspecified)
 	if err != nil {
