@@ -126,36 +126,42 @@ func (l *leader) keeperCandidates(late []*keeperpb.Keeper) []keptlog.Candidate {
 
 func (l *leader) keeperCandidatesLocked(late []*keeperpb.Keeper) (candidates []keptlog.Candidate) {
 	current, greetings := l.kept.State.Head().GetKeepers(), l.quorum.LastGreetings()
-	add := func(k *keeperpb.Keeper, live, leaving, ailing bool) {
+	add := func(k *keeperpb.Keeper, fitness keptlog.Fitness, live, ailing bool) {
 		if keptlog.Has(current, k.Disk) {
 			live = !keptlog.Has(late, k.Disk)
 		}
-		c := keptlog.Candidate{Keeper: k}
-		switch {
-		case !live:
-			c.Fitness = keptlog.Absent
-		case leaving:
-			c.Fitness = keptlog.Leaving
-		case ailing:
-			c.Fitness = keptlog.Ailing
+		if !live {
+			fitness = keptlog.Absent
+		} else if ailing {
+			fitness = max(fitness, keptlog.Ailing)
 		}
-		candidates = append(candidates, c)
+		candidates = append(candidates, keptlog.Candidate{Keeper: k, Fitness: fitness})
 	}
 	if !l.view.Informed() {
 		return nil
 	}
 	for _, n := range l.view.Nodes() {
 		if n.State != pb.NodeRecord_GONE {
-			status := l.view.Status(n.Name)
-			leaving := n.State == pb.NodeRecord_DRAINING || l.view.Maintenance(n.Name) > 0
-			add(nodeKeeper(n), status.Live, leaving, l.view.DiskTrouble(n.Name) != pb.DiskReport_OK)
+			add(nodeKeeper(n), l.plannedFitness(n), l.view.Status(n.Name).Live, l.view.DiskTrouble(n.Name) != pb.DiskReport_OK)
 		}
 	}
 	for _, seat := range l.quorum.Seated() {
 		g := greetings[seat.Name]
-		add(l.seatedKeeper(seat), g.GetRunning() && g.Self.GetDisk() == seat.Disk, false, g.GetDiskTrouble() != "")
+		add(l.seatedKeeper(seat), keptlog.Fit, g.GetRunning() && g.Self.GetDisk() == seat.Disk, g.GetDiskTrouble() != "")
 	}
 	return candidates
+}
+
+// plannedFitness says how near a node is to being stopped by an operator. The caller holds the lock.
+func (l *leader) plannedFitness(n *pb.NodeRecord) keptlog.Fitness {
+	maintained := l.view.Maintenance(n.Name) > 0
+	switch {
+	case l.view.Retired(n.Name), maintained && !l.view.Status(n.Name).ToldToStay:
+		return keptlog.Leaving
+	case n.State == pb.NodeRecord_DRAINING, maintained:
+		return keptlog.Waiting
+	}
+	return keptlog.Fit
 }
 
 // seatedKeeper describes a coordinator with the zone that it last gave. Its seat has the one that it was admitted with.

@@ -15,6 +15,7 @@ type Fitness int
 const (
 	Fit     Fitness = iota
 	Ailing          // it works, but its disk is in trouble
+	Waiting         // it works, and an operator waits to be told that it may be stopped
 	Leaving         // it works, but an operator may stop it at any time
 	Absent          // it stays a keeper for want of a better one, and never becomes one
 )
@@ -45,10 +46,10 @@ func Choose(current []*keeperpb.Keeper, candidates []Candidate) []*keeperpb.Keep
 	return best
 }
 
-// Unreliable returns nil if those of the keepers that are neither leaving nor absent make a quorum.
+// Unreliable returns nil if those of the keepers that work and are to stay make a quorum.
 func Unreliable(keepers []*keeperpb.Keeper, candidates []Candidate) *Shortfall {
 	return Excuses(nil).shortfall(keepers, func(k *keeperpb.Keeper) bool {
-		return slices.ContainsFunc(candidates, func(c Candidate) bool { return c.Disk == k.Disk && c.Fitness < Leaving })
+		return slices.ContainsFunc(candidates, func(c Candidate) bool { return c.Disk == k.Disk && c.Fitness < Waiting })
 	})
 }
 

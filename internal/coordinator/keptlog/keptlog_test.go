@@ -227,6 +227,7 @@ func TestChoose(t *testing.T) {
 		{"coordinators without a zone", "", "a1 a2 a3 b1 b2 b3 c1 X1 X2 X3", "X1 X2 X3 a1 b1 c1"},
 		{"the absent stay for want of others", "a1 a2 a3 A1 A2 A3", "a1 a2! a3 a4! A1 A2 A3", "A1 A2 A3 a1 a2 a3"},
 		{"a zone is being stopped", "A1 B1 C1 a1 b1 c1", "a1? a2? b1 c1 A1! B1 C1", "A1 B1 C1 a1 b1 c1"},
+		{"two of four may be stopped already", "a1 a2 a3 a4 a5 a6", "a1? a2? a3~ a4~ a5 a6 A1 A2", "A1 A2 a3 a4 a5 a6"},
 		{"a draining node", "a1 a2 a3 a4 a5 a6", "a1? a2 a3 a4 a5 a6 A1", "A1 a2 a3 a4 a5 a6"},
 	} {
 		current, _ := parseKeepers(c.current)
@@ -237,11 +238,11 @@ func TestChoose(t *testing.T) {
 	}
 }
 
-// In parseKeepers, a name is a zone's letter and a number. A capital letter is a coordinator; ! marks one that is absent, and ? one that is leaving.
+// In parseKeepers, a name is a zone's letter and a number. A capital letter is a coordinator; ! marks one that is absent, ? one that is leaving, and ~ one that waits to.
 func parseKeepers(names string) (keepers []*keeperpb.Keeper, candidates []Candidate) {
 	for name := range strings.FieldsSeq(names) {
 		k := &keeperpb.Keeper{Disk: uint64(name[0])<<8 | uint64(name[1]), Name: name[:2], Zone: strings.ToLower(name[:1]), Coordinator: name[0] < 'a'}
-		keepers, candidates = append(keepers, k), append(candidates, Candidate{k, map[string]Fitness{"!": Absent, "?": Leaving}[name[2:]]})
+		keepers, candidates = append(keepers, k), append(candidates, Candidate{k, map[string]Fitness{"!": Absent, "?": Leaving, "~": Waiting}[name[2:]]})
 	}
 	return keepers, candidates
 }
@@ -334,5 +335,16 @@ func TestALeaderStopsIfItsClonesWentOnWithTwoNodesThatThenLostTheirDisks(t *test
 			err = errors.New("a read was confirmed")
 		}
 		knownbug.Expect(t, "Cloned coordinators can give old answers after two of three nodes lose their disks", "a read was confirmed", err)
+	})
+}
+
+func TestNoKeepersAreAppointedOfWhichTooManyHaveJustStopped(t *testing.T) {
+	scenario(t, func(t *testing.T, w *world, _ *group, writer *Writer) {
+		defer time.AfterFunc(time.Minute, func() { writer.end(context.DeadlineExceeded) }).Stop()
+		w.cutOff(0, w.keepers[:2])
+		if failed, err := writer.Appoint(w.keepers[:4], time.Second); err != nil || !Same(failed, w.keepers[:2]) {
+			t.Fatalf("appointing them: %v, %v", failed, err)
+		}
+		propose(t, writer, "b")
 	})
 }

@@ -22,7 +22,7 @@ type term struct {
 	head      *keeperpb.Head       // as of the last record that the coordinators have applied
 	pending   *keeperpb.Record     // the record after it, if one is in flight
 	followers map[uint64]*follower // by disk: the keepers, and those that are being filled to join them
-	round     uint64               // counts the calls of confirm
+	round     uint64               // counts the calls of beginRound
 	changed   chan struct{}        // closed and replaced when a follower has answered
 }
 
@@ -88,15 +88,20 @@ func (t *term) write(record *keeperpb.Record) (results []any, err error) {
 	return results, nil
 }
 
-// confirm returns once a quorum has shown, since the call, that it follows no later leader.
-func (t *term) confirm(ctx context.Context, needsNodes bool) error {
+// beginRound has every follower ask its keeper anew, and returns the round that their answers will reach.
+func (t *term) beginRound() uint64 {
 	t.mu.Lock()
+	defer t.mu.Unlock()
 	t.round++
-	round := t.round
 	for _, f := range t.followers {
 		f.watchWake.Send()
 	}
-	t.mu.Unlock()
+	return t.round
+}
+
+// confirm returns once a quorum has shown, since the call, that it follows no later leader.
+func (t *term) confirm(ctx context.Context, needsNodes bool) error {
+	round := t.beginRound()
 	return t.await(ctx, func() bool {
 		lacking := t.shortfall(func(f *follower) bool { return f.round >= round })
 		return lacking == nil || lacking.OnlyNodes && !needsNodes

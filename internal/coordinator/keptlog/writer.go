@@ -173,8 +173,8 @@ func (w *Writer) Overdue(limit time.Duration) ([]*keeperpb.Keeper, *Shortfall) {
 	return late, w.log.Excuses.shortfall(keepers, func(k *keeperpb.Keeper) bool { return !Has(late, k.Disk) })
 }
 
-// Appoint changes the keepers, once the new ones have been filled. If some of those owe an answer for
-// longer than limit, it changes nothing and returns them. Calls must not overlap.
+// Appoint changes the keepers, once the new ones have been filled and a quorum of all has just answered. If some that
+// it needs owe an answer for longer than limit, it changes nothing and returns them. Calls must not overlap.
 func (w *Writer) Appoint(keepers []*keeperpb.Keeper, limit time.Duration) (failed []*keeperpb.Keeper, err error) {
 	if !HasNode(keepers) {
 		return nil, ErrNoNode
@@ -183,12 +183,14 @@ func (w *Writer) Appoint(keepers []*keeperpb.Keeper, limit time.Duration) (faile
 	newcomers := slices.DeleteFunc(slices.Clone(keepers), func(k *keeperpb.Keeper) bool { return Has(start.Keepers, k.Disk) })
 	t.follow(newcomers)
 	defer t.follow(nil)
-	filled := func() bool {
-		return !slices.ContainsFunc(newcomers, func(k *keeperpb.Keeper) bool { return t.followers[k.Disk].held.GetLast().GetIndex() < start.Index })
+	round := t.beginRound()
+	ready := func() bool {
+		return t.Excuses.shortfall(keepers, func(k *keeperpb.Keeper) bool { return t.followers[k.Disk].round >= round }) == nil &&
+			!slices.ContainsFunc(newcomers, func(k *keeperpb.Keeper) bool { return t.followers[k.Disk].held.GetLast().GetIndex() < start.Index })
 	}
 	for {
 		ctx, cancel := context.WithTimeout(w.ctx, heartbeat)
-		err := t.await(ctx, filled)
+		err := t.await(ctx, ready)
 		if cancel(); err == nil {
 			break
 		}
@@ -197,6 +199,9 @@ func (w *Writer) Appoint(keepers []*keeperpb.Keeper, limit time.Duration) (faile
 		}
 		if failed := t.overdue(newcomers, limit); len(failed) > 0 {
 			return failed, nil
+		}
+		if late := t.overdue(keepers, limit); t.Excuses.shortfall(keepers, func(k *keeperpb.Keeper) bool { return !Has(late, k.Disk) }) != nil {
+			return late, nil
 		}
 	}
 	defer w.lock()()
