@@ -404,12 +404,17 @@ func TestAClusterThatReturnsLeavesTheFilesThatLaterPointsShare(t *testing.T) {
 
 	first.up(3)
 	first.fail("job", "wait", "j")
-	first.eventually(func() error {
-		return unless(!strings.Contains(first.job("j").Reason, "being deleted"), "the job is deleting")
-	})
-	first.run("job", "resume", "j")
+	resume := func() {
+		first.eventually(func() error {
+			return unless(!strings.Contains(first.job("j").Reason, "being deleted"), "the job is deleting")
+		})
+		first.run("job", "resume", "j")
+	}
+	resume()
 	first.fail("job", "wait", "j").says("taken the repository over")
 	first.run("backup", "--repo", h.repo.url, "--take-over")
+	resume()
+	first.wait("j") // a job that succeeds also deletes what its earlier attempts left
 	h.run("inspect", h.repo.url, "--point", child.ID, "--check")
 }
 

@@ -138,13 +138,19 @@ func TestFilesThatAreKnownToBeUnwrittenAreNotRead(t *testing.T) {
 }
 
 func TestEveryPointReadsBackAsTheTable(t *testing.T) {
+	for name, rounds := range map[string]int{"with digests": 0, "across an upgrade": 5, "without digests": 60} {
+		t.Run(name, func(t *testing.T) { checkEveryPointReadsBack(t, rounds) })
+	}
+}
+
+func checkEveryPointReadsBack(t *testing.T, upgradingRounds int) {
 	for seed := range uint64(6) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
 			w, top, mostLists := newWorld(t, seed, 1000, 32<<10), 10_000, 0
 			busy := rand.NewZipf(w.Rand, 1.1, 1, 9999)
 			for round := range 60 {
-				w.upgrading = seed == 0 || seed == 1 && round < 5
+				w.upgrading = round < upgradingRounds
 				switch from := w.IntN(top); w.IntN(12) {
 				case 0:
 					for n := range w.IntN(3000) {
@@ -240,7 +246,13 @@ func TestAnUntouchedFileIsStoredAsItIs(t *testing.T) {
 }
 
 func TestAFileWithKnownTotalsIsNeitherScannedNorHashed(t *testing.T) {
+	t.Run("with digests", func(t *testing.T) { checkKnownTotals(t, false) })
+	t.Run("without digests", func(t *testing.T) { checkKnownTotals(t, true) })
+}
+
+func checkKnownTotals(t *testing.T, upgrading bool) {
 	w := newWorld(t, 1, 1500, 32<<10)
+	w.upgrading = upgrading
 	w.point()
 	original, damaged := w.files, 2
 	for i, f := range original {
@@ -260,7 +272,8 @@ func TestAFileWithKnownTotalsIsNeitherScannedNorHashed(t *testing.T) {
 		})
 	}
 	w.files, w.visited = nil, 0
-	if w.point(); w.visited != int(original[damaged].Keys) || w.files[0].PairsSHA256 != original[0].PairsSHA256 {
+	if w.point(); w.visited != int(original[damaged].Keys) || w.files[0].PairsSHA256 != original[0].PairsSHA256 ||
+		upgrading && w.files[0].Hashes.SHA256 != original[0].Hashes.SHA256 {
 		t.Errorf("a full point read %d pairs, or has the wrong hashes", w.visited)
 	}
 	w.values[string(original[0].LastKey)+"+"], w.visited = "between two files", 0

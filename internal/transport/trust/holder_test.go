@@ -68,7 +68,7 @@ func TestANewScopeIsNoWiderThanItLooksAndAnOldOneIsRenewed(t *testing.T) {
 	must(t, err)
 	cfg, err := readConfig(dir)
 	must(t, err)
-	old, folder := Holder{Role: Client, Name: "old", Tables: []string{"t[0-9]"}}, t.TempDir()
+	old, folder := Holder{Role: Client, Name: "old", Tables: []string{"t[0-9]", "a&read-only=1,#% é/*"}}, t.TempDir()
 	must(t, writeFolder(folder, &authority, old, DefaultLifetime, cfg))
 	must(t, IssueTo(dir, old, DefaultLifetime, folder))
 }
