@@ -29,9 +29,14 @@ func TestFollowersLeaveALeaderThatLooksForOne(t *testing.T) {
 			return lost
 		})
 	}
+	term := b.Status().Term
 	releaseB()
 	releaseC()
-	all.awaitLeader(1, "bc")
+	// Only another member can be elected, but it hands the lead back at once.
+	all.eventually("a later term has committed", func() bool {
+		last, index := b.LogEnd()
+		return last > term && b.Status().Applied >= index
+	})
 	all.put(1, "second")
 	all.awaitPhase("a", 1, Running)
 }

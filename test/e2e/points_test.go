@@ -136,6 +136,11 @@ func (h *history) addPoint(fault func(), flags ...string) recoveryPoint {
 		flags = append(flags, "--rate-limit", "100B/s")
 	}
 	c := h.start(append([]string{"backup", "--repo", h.repo.url, "--id", id, "--json"}, flags...)...)
+	defer func() {
+		if h.Failed() {
+			h.Log(c.stderr.String())
+		}
+	}()
 	if fault != nil {
 		h.awaitJob(id, func(j job) bool { return j.Bytes > 0 })
 		fault()

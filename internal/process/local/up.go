@@ -161,6 +161,8 @@ func (c *Cluster) look(ctx context.Context, members []*member, admin api.AdminCl
 	switch {
 	case err != nil:
 		return "", err
+	case status.Code(leaderless) == codes.PermissionDenied:
+		return "", fmt.Errorf("the processes have been started, but cannot be asked whether they are ready: %w", leaderless)
 	case leaderless != nil:
 		waiting = append([]string{"a leading coordinator"}, waiting...)
 		return fmt.Sprintf("%s (%s)", units.Some(waiting), status.Convert(leaderless).Message()), nil

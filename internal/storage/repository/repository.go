@@ -115,7 +115,16 @@ func (s rootedAt) PutNewIf(ctx context.Context, name string, body io.ReadSeeker,
 }
 
 // Check fails unless the store holds a repository whose key is the given one.
+// The marker is so short that two readings can have the same wrong bit, so a refusal needs a second look.
 func Check(ctx context.Context, store Store, key *backup.Key) error {
+	err := checkOnce(ctx, store, key)
+	if errors.Is(err, backup.ErrKey) || errors.Is(err, backup.ErrInvalid) {
+		return checkOnce(ctx, store, key)
+	}
+	return err
+}
+
+func checkOnce(ctx context.Context, store Store, key *backup.Key) error {
 	marker, err := ReadMarker(ctx, store)
 	if err != nil {
 		return err
