@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -44,10 +45,15 @@ func (c *coordinator) checkMayGiveUp(ctx context.Context) error {
 	if caller.vouched {
 		return nil
 	}
-	if _, unconfirmed := c.confirmed(ctx); unconfirmed == nil {
+	_, unconfirmed := c.confirmed(ctx)
+	if unconfirmed == nil {
 		return nil
 	}
-	return c.checkCaller(ctx, caller, c.knownNodes())
+	err := c.checkCaller(ctx, caller, c.knownNodes())
+	if err != nil && errors.Is(unconfirmed, errBlank) {
+		return unconfirmed // it says what to do first
+	}
+	return err
 }
 
 // checkCaller fails unless the caller has a voucher, or is not revoked according to most of the given nodes.
