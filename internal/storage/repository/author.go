@@ -89,6 +89,8 @@ func (a Addition) claim(ctx context.Context, clock func() time.Time) (*State, er
 				now.UTC().Format(TimeLayout), rootName(newest))
 		case owns && !a.mayTakeOver(s) && s.number > 0 && !s.unknown(newest) && !TimeOf(s.Newest).After(now):
 			return nil, nil
+		case now.After(TimeOf(s.expected)): // a copy may yet bring it, so only a misdated one is given up
+			return a.nextEntry(ctx, s, max(newest, s.expected))
 		default:
 			return a.nextEntry(ctx, s, newest)
 		}
@@ -215,6 +217,6 @@ func (a Addition) nextEntry(ctx context.Context, s *State, newest string) (*hist
 		terms, next.Job, next.After = terms[:len(terms)-1], end.Job, end.After
 	}
 	terms = append(terms, next)
-	h := history{Terms: terms[max(len(terms)-keptTerms, 0):], Newest: newest, Highest: max(s.Highest, newest), Aside: s.aside()}
+	h := history{Terms: terms[max(len(terms)-keptTerms, 0):], Newest: newest, Highest: max(s.Highest, newest), Previous: min(s.expected, newest), Aside: s.aside()}
 	return &h, a.Author.Ledger.Record(next.Position)
 }

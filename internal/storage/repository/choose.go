@@ -69,10 +69,13 @@ func (s *State) newestAt(asOf time.Time) (string, error) {
 			return id, s.CheckUndisputed(id)
 		}
 	}
+	if len(s.listed) == 0 && s.expected != "" {
+		return s.expected, fmt.Errorf("%w: its newest, %s, has been lost or deleted, or a copy has yet to bring it", ErrNoPoint, s.expected)
+	}
 	if len(s.listed) == 0 {
 		return "", fmt.Errorf("%w: no backup to it has finished yet", ErrNoPoint)
 	} else if len(ids) == 0 {
-		return "", fmt.Errorf("%w: all that it has are set aside; finish the copy into it, or name one with --point", ErrNoPoint)
+		return s.expected, fmt.Errorf("%w: all that it has are set aside; finish the copy into it, or name one with --point", ErrNoPoint)
 	}
 	if s.listed[0] < ids[0] && !TimeOf(s.listed[0]).After(asOf) {
 		return "", fmt.Errorf("%w: those up to that time are set aside; see `longshore backups list URL`, and name one with --point", ErrNoPoint)

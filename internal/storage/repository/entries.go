@@ -116,15 +116,24 @@ func (s *State) findNewest(ctx context.Context, store Store) error {
 	if err != nil {
 		return err
 	} else if slices.ContainsFunc(holds, func(h Hold) bool { return h.adds(s.Newest) && holdList{holds: holds}.stands(h) }) {
-		s.expected = s.Copied
+		s.expected = max(s.Copied, s.Previous)
 	}
-	found, err := exists(ctx, store, rootName(s.Newest))
+	for _, id := range slices.Compact([]string{s.expected, s.Newest}) { // in this order, since a prune may replace the first by the second
+		if err == nil && id != "" && !has(s.listed, id) {
+			err = s.findUnlisted(ctx, store, id)
+		}
+	}
+	return err
+}
+
+func (s *State) findUnlisted(ctx context.Context, store Store, id string) error {
+	found, err := exists(ctx, store, rootName(id))
 	if !found {
 		return err
 	}
-	pruned, err := exists(ctx, store, tombstoneName(s.Newest))
+	pruned, err := exists(ctx, store, tombstoneName(id))
 	if !pruned {
-		s.listed = append(s.listed, s.Newest)
+		s.listed = append(s.listed, id)
 		slices.Sort(s.listed)
 	}
 	return err

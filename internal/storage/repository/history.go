@@ -45,6 +45,8 @@ type history struct {
 	Highest string `json:"highest,omitempty"`
 	// Copied is set in an entry that a copy has stored. It is the last point that the copy is to bring.
 	Copied string `json:"copied,omitempty"`
+	// Previous is the last point that ought to be there while a backup is still storing the root of Newest.
+	Previous string `json:"previous,omitempty"`
 	// Aside has, in order, points in this store that are not part of the history. Copies do not pass them on.
 	Aside []string `json:"aside,omitempty"`
 }
@@ -88,7 +90,7 @@ type State struct {
 	// number is that of the last entry. If it is zero there is none, and every point counts as admitted.
 	number uint64
 	listed []string
-	// expected is the last point that ought to be listed. It is empty while a backup may still be storing the newest.
+	// expected is the last point that ought to be listed. It is not the newest while a backup may still be storing that.
 	expected string
 }
 

@@ -1,0 +1,64 @@
+package repository_test
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/longshore-db/longshore/internal/storage/repository"
+)
+
+// dyingAt returns the view of s of a process that is killed as it stores an object with the given prefix.
+func dyingAt(s store, prefix string) store {
+	var dead atomic.Bool
+	return s.with(func(op, name string) error {
+		if op == "put" && strings.HasPrefix(name, prefix) {
+			dead.Store(true)
+		}
+		return map[bool]error{true: errKilled}[dead.Load()]
+	})
+}
+
+// halfCopy has c add three points, and returns a copy that was killed after so many of them.
+func halfCopy(t *testing.T, c *cluster, arrived int) (from, to store, ids []string) {
+	from, to = newStore(), newStore()
+	ids = []string{c.add(from), c.add(from), c.add(from)}
+	if _, err := repository.Copy(t.Context(), from, dyingAt(to, "points/"+ids[arrived]), nil); !errors.Is(err, errKilled) {
+		t.Fatalf("the copy gave %v", err)
+	}
+	return from, to, ids
+}
+
+// checkAwaits checks that the default choice is refused for want of a point, and names it for comparing with mirrors.
+func checkAwaits(t *testing.T, s store, want string) {
+	t.Helper()
+	if found, err := repository.Find(t.Context(), s, nil, repository.Choice{}); !errors.Is(err, repository.ErrNoPoint) || found.ID != want {
+		t.Fatalf("without point %s, the choice gave %q and %v", want, found.ID, err)
+	}
+}
+
+func TestABackupThatStoresNoRootHidesNoUnfinishedCopy(t *testing.T) {
+	for _, takeOver := range []bool{false, true} {
+		for _, fatal := range []string{"holds/", "points/"} {
+			t.Run(fmt.Sprint(takeOver, " ", fatal), func(t *testing.T) {
+				c, next := newCluster(t, "c"), newCluster(t, "next")
+				from, to, ids := halfCopy(t, c, 1)
+				if _, err := c.addPoint(dyingAt(to, fatal), takeOver); !errors.Is(err, errKilled) {
+					t.Fatalf("the backup gave %v", err)
+				}
+				checkAwaits(t, to, ids[2])
+				next.restored = ids[:1]
+				next.isRefused(to)
+				must(repository.Copy(t.Context(), from, to, nil))
+				checkNewest(t, to, ids[2])
+			})
+		}
+	}
+}
+
+func TestACopyWithNoPointYetNamesTheOneToCome(t *testing.T) {
+	_, to, ids := halfCopy(t, newCluster(t, "c"), 0)
+	checkAwaits(t, to, ids[2])
+}
