@@ -130,7 +130,7 @@ func (a Addition) owns(ctx context.Context, s *State) (bool, error) {
 			return err == nil && b.Point.Cluster == a.Author.Cluster, err
 		}
 	}
-	return true, nil
+	return s.number > 0 || len(s.listed) > 0 || s.expected == "", nil // a copy may be bringing another cluster's points
 }
 
 // mayTakeOver reports whether the job has a take-over that it has not used. Even the owner uses it, by beginning a term.
@@ -153,10 +153,10 @@ func (a Addition) checkClaim(ctx context.Context, s *State) error {
 		return nil
 	case slices.ContainsFunc(s.Terms, func(t term) bool { return t.Cluster == a.Author.Cluster }):
 		return a.replaced(s)
-	case newest == "" && s.Newest == "":
+	case newest == "" && s.Newest == "" && s.expected == "":
 		return nil
 	case newest == "" || newest < s.expected:
-		return notOwner("its history is another cluster's, and its point %s is not there yet, or has been deleted", s.Newest)
+		return notOwner("its history is another cluster's, and its point %s is not there yet, or has been deleted", max(s.Newest, s.expected))
 	case !a.Author.Ledger.Restored(newest):
 		return notOwner("its newest point, %s, is from another cluster, and this one has not restored all that cluster's tables from it", newest)
 	}

@@ -194,13 +194,15 @@ func (c *copier) copyHistory(ctx context.Context) ([]string, error) {
 	} else if len(from.points()) == 0 {
 		return nil, fmt.Errorf("%w: the source shows none", ErrNoPoint)
 	}
-	_, err = extend(ctx, c.to, c.key, func(to *State) (*history, error) {
+	to, err := extend(ctx, c.to, c.key, func(to *State) (*history, error) {
 		if err := to.InferTerms(ctx, c.to, c.key); err != nil {
 			return nil, err
 		}
 		return follow(from, to, c.takeOver)
 	})
-	if errors.Is(err, ErrHistory) {
+	if err == nil && to.number == 0 && to.expected < from.expected {
+		err = putOnce(ctx, c.to, awaitedPrefix+from.expected, nil)
+	} else if errors.Is(err, ErrHistory) {
 		err = fmt.Errorf("at the destination: %w", err)
 	}
 	c.takeOver = false

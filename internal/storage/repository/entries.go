@@ -101,7 +101,11 @@ func ReadState(ctx context.Context, store Store) (*State, error) {
 		return nil, err
 	}
 	s.expected = cmp.Or(s.Copied, s.Newest)
-	if s.Newest != "" && !has(s.listed, s.Newest) {
+	if s.number == 0 {
+		var awaited []string
+		awaited, err = listAwaited(ctx, store)
+		s.expected = max(s.expected, last(awaited))
+	} else if s.Newest != "" && !has(s.listed, s.Newest) {
 		err = s.findNewest(ctx, store)
 	}
 	if err != nil {

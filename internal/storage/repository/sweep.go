@@ -91,7 +91,11 @@ func (s *sweep) deleteHolds(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return inParallel(ctx, append(entries, s.listed.scans...), tidy)
+	arrived, err := noLongerAwaited(ctx, s.store, last(s.listed.ids))
+	if err != nil {
+		return err
+	}
+	return inParallel(ctx, slices.Concat(entries, arrived, s.listed.scans), tidy)
 }
 
 func (s *sweep) deleteRoot(ctx context.Context, id string) error {

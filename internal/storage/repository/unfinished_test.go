@@ -1,12 +1,14 @@
 package repository_test
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"strings"
 	"sync/atomic"
 	"testing"
 
+	"github.com/longshore-db/longshore/backup"
 	"github.com/longshore-db/longshore/internal/storage/repository"
 )
 
@@ -61,4 +63,21 @@ func TestABackupThatStoresNoRootHidesNoUnfinishedCopy(t *testing.T) {
 func TestACopyWithNoPointYetNamesTheOneToCome(t *testing.T) {
 	_, to, ids := halfCopy(t, newCluster(t, "c"), 0)
 	checkAwaits(t, to, ids[2])
+}
+
+func TestAnUnfinishedCopyWithNoHistoryGivesNoOlderPoint(t *testing.T) {
+	for arrived := range 3 {
+		c, next := newCluster(t, "c"), newCluster(t, "next")
+		c.upgrading = true
+		from, to, ids := halfCopy(t, c, arrived)
+		checkAwaits(t, to, ids[2])
+		next.restored = ids[:2]
+		next.isRefused(to)
+		must(repository.Copy(t.Context(), from, to, nil))
+		checkNewest(t, to, ids[2])
+		must(repository.Prune(t.Context(), to, nil, keepLast(3)))
+		if marker := to.memory.Objects()[backup.RootName]; len(entries(to)) > 0 || !bytes.Equal(marker, from.memory.Objects()[backup.RootName]) {
+			t.Errorf("the copy has %v, and the marker %s, which may shut out earlier releases", entries(to), marker)
+		}
+	}
 }
