@@ -40,6 +40,11 @@ type Author struct {
 	Upgrading bool
 }
 
+// upgrading is Upgrading, unless an entry of the author's own shows that the upgrade has finished since.
+func (a Author) upgrading(s *State) bool {
+	return a.Upgrading && !slices.ContainsFunc(s.Terms, func(t term) bool { return a.Ledger.Began(t.Term) })
+}
+
 // Terms gives positions to the entries of one leading coordinator. It is kept only in memory, so that a copy of
 // the cluster's disks continues none of its terms. The zero value is ready, and it is safe for concurrent use.
 type Terms struct {
@@ -119,7 +124,7 @@ func (a Addition) admit(ctx context.Context, id string) error {
 // owns reports whether the author has recorded the history's position, and has added the newest point if no entry covers that.
 func (a Addition) owns(ctx context.Context, s *State) (bool, error) {
 	end := last(s.Terms)
-	if s.number > 0 && (a.Author.Upgrading || end.Cluster != a.Author.Cluster || end.Entries > 0 && !a.Author.Ledger.Recorded(end.Position)) {
+	if s.number > 0 && (a.Author.upgrading(s) || end.Cluster != a.Author.Cluster || end.Entries > 0 && !a.Author.Ledger.Recorded(end.Position)) {
 		return false, nil
 	}
 	for _, id := range slices.Backward(s.points()) {
@@ -140,7 +145,7 @@ func (a Addition) mayTakeOver(s *State) bool {
 
 // checkClaim fails unless the author may become the owner.
 func (a Addition) checkClaim(ctx context.Context, s *State) error {
-	if a.Author.Upgrading && s.number > 0 {
+	if a.Author.upgrading(s) && s.number > 0 {
 		return fmt.Errorf("%w: cluster %s keeps a history there, which needs a newer cluster version; run `longshore upgrade finish` first, or use another repository",
 			ErrNotOwner, last(s.Terms).Cluster)
 	}
@@ -199,7 +204,7 @@ func notOwner(format string, args ...any) error {
 
 // nextEntry returns the history with the author as its owner and the given newest point, once its position is recorded.
 func (a Addition) nextEntry(ctx context.Context, s *State, newest string) (*history, error) {
-	if a.Author.Upgrading {
+	if a.Author.upgrading(s) {
 		return nil, nil
 	}
 	if err := s.InferTerms(ctx, a.Store, a.Key); err != nil {

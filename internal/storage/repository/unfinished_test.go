@@ -81,3 +81,17 @@ func TestAnUnfinishedCopyWithNoHistoryGivesNoOlderPoint(t *testing.T) {
 		}
 	}
 }
+
+func TestAnAttemptFromBeforeTheUpgradeEndedSurrendersNothing(t *testing.T) {
+	s, c := newStore(), newCluster(t, "c")
+	c.upgrading = true
+	c.add(s)
+	_, err := c.addPoint(before(s, "put", "data/", func() {
+		c.upgrading = false
+		c.add(s)
+	}), false)
+	if err != nil {
+		t.Fatal(err)
+	}
+	checkNewest(t, s, c.add(s))
+}
