@@ -222,6 +222,6 @@ func (a Addition) nextEntry(ctx context.Context, s *State, newest string) (*hist
 		terms, next.Job, next.After = terms[:len(terms)-1], end.Job, end.After
 	}
 	terms = append(terms, next)
-	h := history{Terms: terms[max(len(terms)-keptTerms, 0):], Newest: newest, Highest: max(s.Highest, newest), Previous: min(s.expected, newest), Aside: s.aside()}
+	h := history{Terms: terms[max(len(terms)-keptTerms, 0):], Newest: newest, Highest: max(s.Highest, newest), Previous: min(s.expected, newest), Aside: s.asideWith()}
 	return &h, a.Author.Ledger.Record(next.Position)
 }

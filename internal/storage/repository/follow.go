@@ -17,7 +17,12 @@ func follow(from, to *State, takeOver bool) (*history, error) {
 	foreignAfter := from.Newest
 	switch {
 	case explained && to.Continues(from) && (!takeOver || from.Continues(to)):
-		return nil, nil
+		h := to.history
+		h.Aside = to.asideWith(wanted...)
+		if slices.Equal(h.Aside, to.asideWith()) {
+			return nil, nil
+		}
+		return &h, nil
 	case explained && from.Continues(to):
 		if from.number == 0 && to.number == 0 {
 			return nil, nil

@@ -100,8 +100,9 @@ func (s *State) SetAside(id string) bool {
 }
 
 // unknown reports whether a point was stored with no entry, as by an earlier release or another program.
+// Below Highest, a point that is only in another copy counts as given up. A copy that brings it here first adds it to Aside.
 func (s *State) unknown(id string) bool {
-	return s.number > 0 && id > s.Highest && !has(s.Aside, id)
+	return s.number > 0 && !has(s.Aside, id) && (id > s.Highest || s.Newest < id && id < s.Highest && has(s.listed, id))
 }
 
 // points returns, oldest first, the listed points that are not set aside.
@@ -110,6 +111,18 @@ func (s *State) points() []string { return slices.DeleteFunc(slices.Clone(s.list
 // aside returns the other listed points.
 func (s *State) aside() []string {
 	return slices.DeleteFunc(slices.Clone(s.listed), func(id string) bool { return !s.SetAside(id) })
+}
+
+// asideWith returns, in order, the listed points that are set aside, those that a copy may be bringing back, and any of more that were given up.
+func (s *State) asideWith(more ...string) []string {
+	ids := s.aside()
+	for _, id := range slices.Concat(s.Aside, more) {
+		if s.Newest < id && id < s.Highest && s.SetAside(id) {
+			ids = append(ids, id)
+		}
+	}
+	slices.Sort(ids)
+	return slices.Compact(ids)
 }
 
 // Continues reports whether s has the history of earlier, or one that has grown from it. Call [State.InferTerms] on both first.

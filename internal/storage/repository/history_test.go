@@ -350,6 +350,30 @@ func TestAPointThatTheHistoryLacksIsNeitherChosenNorCounted(t *testing.T) {
 	c.isRefused(s)
 }
 
+func TestPointsThatWereGivenUpExplainNoOtherRoot(t *testing.T) {
+	s, c := newStore(), newCluster(t, "c")
+	c.add(s)
+	c.ahead = time.Hour
+	misdated := []string{c.add(s), c.add(s)}
+	offsite := copyOf(t, s)
+	for _, id := range misdated {
+		s.memory.Remove("points/" + id + ".json")
+	}
+	c.ahead = 0
+	own := c.add(s)
+	must(repository.Copy(t.Context(), offsite, before(s, "put", "points/", func() { own = c.add(s) }), nil)) // which brings them back
+	checkNewest(t, s, own)
+	count := len(entries(s))
+	newCluster(t, "other").takeOver(s)
+	for _, name := range entries(s)[count:] {
+		s.memory.Remove(name)
+	}
+	if _, err := repository.Choose(t.Context(), s, nil, repository.Choice{}); !errors.Is(err, repository.ErrHistory) {
+		t.Fatalf("the choice gave %v", err)
+	}
+	c.isRefused(s)
+}
+
 func TestAnEntryOutlastsDamageToEitherOfItsObjects(t *testing.T) {
 	for which := range 2 {
 		s, c := newStore(), newCluster(t, "c")
