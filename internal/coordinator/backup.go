@@ -91,7 +91,13 @@ func (l *leader) submitBackup(ctx context.Context, r *api.BackupRequest) (*pb.Jo
 	} else if err == nil {
 		job.Tables, job.Shards = plan.Tables, plan.Shards
 	}
-	if err := l.withDestination(ctx, r, func(store objstore.RetryingStore) error { return tryStore(ctx, store, job.Backup, key) }); err != nil {
+	err = l.withDestination(ctx, r, func(store objstore.RetryingStore) error {
+		if err := tryStore(ctx, store, job.Backup, key); err != nil {
+			return err
+		}
+		return l.noteOwner(ctx, store, job.Backup, key)
+	})
+	if err != nil {
 		return nil, err
 	}
 

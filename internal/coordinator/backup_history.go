@@ -1,8 +1,10 @@
 package coordinator
 
 import (
+	"context"
 	"slices"
 
+	"github.com/longshore-db/longshore/backup"
 	"github.com/longshore-db/longshore/internal/coordinator/catalog"
 	"github.com/longshore-db/longshore/internal/pb"
 	"github.com/longshore-db/longshore/internal/storage/repository"
@@ -18,8 +20,20 @@ func (r *backupRun) author() repository.Author {
 	unclaimed := b.Attempt == 0 || upgrading && !catalog.HasPoints(b)
 	return repository.Author{
 		Cluster: r.clusterID(), Ledger: historyLedger{r.leader}, Terms: &r.historyTerms,
-		TakeOver: b.Request.TakeOver && unclaimed, Upgrading: upgrading,
+		TakeOver: b.Request.TakeOver && unclaimed, TakeOverFrom: b.TakeOverFrom, Upgrading: upgrading,
 	}
+}
+
+// noteOwner records in a new job from whom it may take its repository over.
+func (l *leader) noteOwner(ctx context.Context, store repository.Store, b *pb.BackupRecord, key *backup.Key) error {
+	if !b.Request.Repository || !b.Request.TakeOver || l.versions.InUse() < historyVersion {
+		return nil
+	}
+	s, err := repository.ReadState(ctx, store)
+	if err == nil {
+		b.TakeOverFrom, err = s.Owner(ctx, store, key)
+	}
+	return err
 }
 
 // historyLedger is the catalog as a [repository.Ledger].

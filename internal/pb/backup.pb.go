@@ -177,7 +177,9 @@ type BackupRecord struct {
 	// Set if the request has `every_ms`.
 	Standing *Standing `protobuf:"bytes,493,opt,name=standing,proto3" json:"standing,omitempty"`
 	// The catalog's revision when the latest cut was taken, which orders cuts whatever the clocks said. Zero before cluster version 5.
-	CutRevision   uint64 `protobuf:"varint,580,opt,name=cut_revision,json=cutRevision,proto3" json:"cut_revision,omitempty"`
+	CutRevision uint64 `protobuf:"varint,580,opt,name=cut_revision,json=cutRevision,proto3" json:"cut_revision,omitempty"`
+	// For a take-over: the repository's owner when the job was submitted. Empty before cluster version 5.
+	TakeOverFrom  string `protobuf:"bytes,585,opt,name=take_over_from,json=takeOverFrom,proto3" json:"take_over_from,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -350,6 +352,13 @@ func (x *BackupRecord) GetCutRevision() uint64 {
 		return x.CutRevision
 	}
 	return 0
+}
+
+func (x *BackupRecord) GetTakeOverFrom() string {
+	if x != nil {
+		return x.TakeOverFrom
+	}
+	return ""
 }
 
 // Standing is the state of a backup that adds one point after another. Each has its own folder.
@@ -2118,7 +2127,7 @@ var File_internal_pb_backup_proto protoreflect.FileDescriptor
 
 const file_internal_pb_backup_proto_rawDesc = "" +
 	"\n" +
-	"\x18internal/pb/backup.proto\x12\x12longshore.internal\x1a\x0fapi/admin.proto\x1a\x19internal/pb/cluster.proto\x1a\x17internal/pb/shard.proto\"\xce\x05\n" +
+	"\x18internal/pb/backup.proto\x12\x12longshore.internal\x1a\x0fapi/admin.proto\x1a\x19internal/pb/cluster.proto\x1a\x17internal/pb/shard.proto\"\xf5\x05\n" +
 	"\fBackupRecord\x125\n" +
 	"\arequest\x18\x01 \x01(\v2\x1b.longshore.v1.BackupRequestR\arequest\x12\x16\n" +
 	"\x06folder\x18\x02 \x01(\tR\x06folder\x12<\n" +
@@ -2142,7 +2151,8 @@ const file_internal_pb_backup_proto_rawDesc = "" +
 	"\vadded_bytes\x18\xec\x03 \x01(\x03R\n" +
 	"addedBytes\x129\n" +
 	"\bstanding\x18\xed\x03 \x01(\v2\x1c.longshore.internal.StandingR\bstanding\x12\"\n" +
-	"\fcut_revision\x18\xc4\x04 \x01(\x04R\vcutRevision\";\n" +
+	"\fcut_revision\x18\xc4\x04 \x01(\x04R\vcutRevision\x12%\n" +
+	"\x0etake_over_from\x18\xc9\x04 \x01(\tR\ftakeOverFrom\";\n" +
 	"\x05Phase\x12\b\n" +
 	"\x04IDLE\x10\x00\x12\v\n" +
 	"\aCUTTING\x10\x01\x12\v\n" +

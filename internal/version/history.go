@@ -10,7 +10,8 @@ const latest uint32 = 5
 var introduced = map[protoreflect.FullName]uint32{
 	"longshore.internal.Command.note_backup_key": 5,
 
-	"longshore.internal.Command.record_history": 5,
+	"longshore.internal.Command.record_history":      5,
+	"longshore.internal.BackupRecord.take_over_from": 5,
 
 	"longshore.internal.quorum.Roster.charter": 5,
 

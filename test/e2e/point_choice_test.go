@@ -3,6 +3,7 @@ package e2e
 import (
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -81,4 +82,25 @@ func TestNoTimeChoosesARehearsalsPointOnceTheOwnerIsBack(t *testing.T) {
 		h.fail(append([]string{"restore", "--prefix", "x/", "--as-of", then}, urls...)...).says("disputed", "--point "+all[1].ID, "--point "+all[0].ID)
 	}
 	h.run("restore", h.repo.url, "--prefix", "x/", "--point", all[1].ID)
+}
+
+func TestATakeOverThatWasNeverStoredLapsesWithTheNextOwner(t *testing.T) {
+	h := newHistory(newOperator(t), 1, 3)
+	h.run("backup", "--repo", h.repo.url)
+	// While a point is dated after its clock, the job stores no claim.
+	misdated := h.repo.path("points/29990101-000000.000-00000000.json")
+	h.must(os.WriteFile(misdated, []byte("{}"), 0o600))
+	h.run("backup", "--repo", h.repo.url, "--take-over", "--id", "late", "--detach")
+	h.awaitJob("late", func(j job) bool { return strings.Contains(j.Reason, "dated after") })
+	h.kill()
+	h.must(os.Remove(misdated))
+	next := h.with()
+	next.dir += "-new"
+	t.Cleanup(next.stopCluster)
+	next.up(3)
+	next.run("restore", h.repo.url)
+	next.run("backup", "--repo", h.repo.url)
+	h.up(3)
+	h.fail("job", "wait", "late").says("taken the repository over")
+	next.run("backup", "--repo", h.repo.url)
 }

@@ -36,6 +36,8 @@ type Author struct {
 	Terms   *Terms
 	// TakeOver lets a job claim any repository, once.
 	TakeOver bool
+	// TakeOverFrom, if set, is the [State.Owner] that the operator meant. The take-over lapses once a third cluster owns the repository.
+	TakeOverFrom string
 	// Upgrading means that a release which knows no history may yet lead the cluster. The author then stores no entry.
 	Upgrading bool
 }
@@ -152,8 +154,13 @@ func (a Addition) checkClaim(ctx context.Context, s *State) error {
 	if err := s.InferTerms(ctx, a.Store, a.Key); err != nil {
 		return err
 	}
+	owner, err := s.Owner(ctx, a.Store, a.Key)
 	newest := last(s.points())
-	switch {
+	switch from := a.Author.TakeOverFrom; {
+	case err != nil:
+		return err
+	case a.mayTakeOver(s) && from != "" && owner != from && owner != a.Author.Cluster:
+		return a.replaced(s)
 	case a.mayTakeOver(s):
 		return nil
 	case slices.ContainsFunc(s.Terms, func(t term) bool { return t.Cluster == a.Author.Cluster }):
@@ -166,7 +173,7 @@ func (a Addition) checkClaim(ctx context.Context, s *State) error {
 		return notOwner("its newest point, %s, is from another cluster, and this one has not restored all that cluster's tables from it", newest)
 	}
 	ousted := false // a copy has replaced the history that had the author's terms
-	err := eachOf(ctx, a.Store, a.Key, s.aside(), readable(func(b *backup.Backup) { ousted = ousted || b.Point.Cluster == a.Author.Cluster }))
+	err = eachOf(ctx, a.Store, a.Key, s.aside(), readable(func(b *backup.Backup) { ousted = ousted || b.Point.Cluster == a.Author.Cluster }))
 	if err != nil {
 		return err
 	} else if ousted {

@@ -186,6 +186,15 @@ func (s *State) InferTerms(ctx context.Context, store Store, key *backup.Key) er
 	return err
 }
 
+// Owner returns the cluster of the last term or, with no history, that of the newest readable point, or else "nobody".
+func (s *State) Owner(ctx context.Context, store Store, key *backup.Key) (cluster string, err error) {
+	cluster = last(s.Terms).Cluster
+	for i := len(s.listed) - 1; s.Terms == nil && i >= 0 && cluster == "" && err == nil; i-- {
+		err = eachOf(ctx, store, key, s.listed[i:i+1], readable(func(b *backup.Backup) { cluster = b.Point.Cluster }))
+	}
+	return cmp.Or(cluster, "nobody"), err
+}
+
 // extend stores the history that change returns as the next entry, and looks again, until change returns nil.
 // That also finds out a write that succeeded only because a prune had freed its number.
 func extend(ctx context.Context, store Store, key *backup.Key, change func(*State) (*history, error)) (*State, error) {
