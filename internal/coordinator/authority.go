@@ -83,7 +83,7 @@ func advise(err error) error {
 		return wait{fmt.Errorf("%w; start them, or if their disks are lost, %s", err, recoverAdvice)}
 	}
 	if errors.Is(err, keptlog.ErrRival) {
-		return wait{fmt.Errorf("%w; if that one still runs, stop its set of coordinators or this one", err)}
+		return wait{fmt.Errorf("%w; after a restart, that passes in a moment; if it lasts, the coordinators have been cloned, so stop one copy of them", err)}
 	}
 	if errors.Is(err, keptlog.ErrOtherGroup) || errors.Is(err, keptlog.ErrClosed) {
 		return wait{fmt.Errorf("%w; to go on with these coordinators, %s", err, recoverAdvice)}

@@ -17,8 +17,8 @@ var (
 	// ErrOtherGroup means that the keepers last followed other coordinators. Taking over would be safe, but two
 	// groups that did so unasked would depose each other for ever.
 	ErrOtherGroup = errors.New("the catalog's keepers last followed other coordinators")
-	// ErrRival means that a clone of the Raft group leads the keepers now. It is left alone for the same reason.
-	ErrRival = errors.New("the catalog's keepers follow a copy of these coordinators")
+	// ErrRival means that a clone of the Raft group may lead the keepers now. It is left alone for the same reason.
+	ErrRival = errors.New("the catalog's keepers have just heard from a leader that these coordinators have not met")
 	// ErrClosed means that a forced recovery has left this lineage.
 	ErrClosed = errors.New("a forced recovery has replaced the catalog that these coordinators hold")
 
