@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"io/fs"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -27,6 +28,8 @@ const (
 	markTimeout  = 2 * time.Second
 	reportEvery  = 250 * time.Millisecond
 	messageBytes = 256 << 10
+	// failingReads is how long reads may fail, as under brief throttling, before a copy reports trouble.
+	failingReads = 2 * time.Second
 )
 
 type copyStream = grpc.BidiStreamingServer[pb.CopyRequest, pb.CopyResponse]
@@ -129,7 +132,7 @@ func (s *Server) copy(c *cut, p *piece, first *pb.CopyRequest, earlier map[uint6
 		select {
 		case <-ticks:
 			silent, report := int64(meter.pulse.look()), meter.report()
-			report.Active = silent == 0
+			report.Active = silent == 0 && meter.failedRead.Load() == nil
 			_ = stream.Send(report) // a broken stream ends ctx
 			maxSilence = max(maxSilence, c.maxSilence.Load(), int64(2*c.uploadTimeout.Get()/reportEvery))
 			if now := c.remounts(); silent == 0 {
@@ -208,6 +211,8 @@ type meter struct {
 	mu      sync.Mutex
 	traffic *api.Traffic // since the last report
 	trouble string
+
+	failedRead atomic.Pointer[error] // of the last read, unless a call has succeeded since
 }
 
 func (m *meter) Put(ctx context.Context, name string, body io.ReadSeeker) error {
@@ -233,6 +238,7 @@ func (m *meter) Put(ctx context.Context, name string, body io.ReadSeeker) error 
 	case err == nil:
 		m.traffic.StoreBytes += size
 		m.trouble = ""
+		m.failedRead.Store(nil)
 	case errors.Is(err, objstore.ErrThrottled):
 		m.traffic.Throttled++
 	case errors.Is(err, context.Canceled):
@@ -249,41 +255,53 @@ func (m *meter) Put(ctx context.Context, name string, body io.ReadSeeker) error 
 func (m *meter) Read(ctx context.Context, name string, offset, length int64) (objstore.Object, error) {
 	m.open.Add(1)
 	object, err := m.Store.Read(ctx, name, offset, length)
-	if m.answered(ctx); err == nil {
-		object.ReadCloser = meteredDownload{object.ReadCloser, ctx, m}
+	if m.answered(err); err == nil {
+		object.ReadCloser = meteredDownload{object.ReadCloser, m}
 	}
 	return object, err
 }
 
-// answered ends a read's wait for the store. One that has been given up has heard nothing.
-func (m *meter) answered(ctx context.Context) {
-	m.open.Add(-1)
-	if m.pulse.beat(); ctx.Err() == nil {
+// answered ends a read's wait for the store. After a failure the silence goes on, also between the retries.
+func (m *meter) answered(err error) {
+	// A missing or short list is damage, which the copy gets round.
+	if err == nil || errors.Is(err, io.EOF) || errors.Is(err, fs.ErrNotExist) || errors.Is(err, objstore.ErrOutOfRange) {
+		m.failedRead.Store(nil)
 		m.heard.beat()
+	} else {
+		m.failedRead.Store(&err)
 	}
+	m.open.Add(-1)
+	m.pulse.beat()
 }
 
 type meteredDownload struct {
 	io.ReadCloser
-	ctx   context.Context
 	meter *meter
 }
 
 func (d meteredDownload) Read(p []byte) (int, error) {
 	d.meter.open.Add(1)
-	defer d.meter.answered(d.ctx)
-	return d.ReadCloser.Read(p)
+	n, err := d.ReadCloser.Read(p)
+	d.meter.answered(err)
+	return n, err
 }
 
 // report returns what has happened since the last report, which is taken to be reportEvery ago.
 func (m *meter) report() *pb.CopyResponse {
-	if m.open.Load() == 0 {
+	failed := m.failedRead.Load()
+	if m.open.Load() == 0 && failed == nil {
 		m.heard.beat() // nothing is expected of the store
 	}
 	silent := time.Duration(m.heard.look()) * reportEvery
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	report := &pb.CopyResponse{Traffic: m.traffic, Trouble: m.trouble, StoreSilentMs: silent.Milliseconds(), KeptBytes: m.kept.Swap(0)}
+	if failed != nil && silent >= failingReads {
+		report.Trouble = "cannot read the parent point: " + (*failed).Error()
+		if errors.Is(*failed, context.Canceled) {
+			report.Trouble = "the store does not answer"
+		}
+	}
 	m.traffic = nil
 	return report
 }

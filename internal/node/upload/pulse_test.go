@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"io/fs"
 	"log/slog"
 	"testing"
 	"testing/synctest"
@@ -162,5 +163,28 @@ func TestAReadOfTheParentPointReportsASilentStore(t *testing.T) {
 				t.Errorf("with sendsHead %t, no silence is reported", sendsHead)
 			}
 		})
+	}
+}
+
+// failingStore answers every read with an error.
+type failingStore struct {
+	objstore.Store
+	err error
+}
+
+func (s failingStore) Read(context.Context, string, int64, int64) (objstore.Object, error) {
+	return objstore.Object{}, s.err
+}
+
+func TestReadsThatKeepFailingAreSilenceAndTrouble(t *testing.T) {
+	for answer, want := range map[error]bool{objstore.ErrThrottled: true, context.Canceled: true, fs.ErrNotExist: false} {
+		m := &meter{Store: failingStore{err: answer}, pulse: &pulse{}}
+		for range 2 * failingReads / reportEvery {
+			_, _ = m.Read(t.Context(), "list", 0, 1)
+			m.report()
+		}
+		if report := m.report(); (report.StoreSilentMs > 0) != want || (report.Trouble != "") != want {
+			t.Errorf("after %q, the report is %v", answer, report)
+		}
 	}
 }
