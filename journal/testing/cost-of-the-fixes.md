@@ -1,0 +1,96 @@
+# What the fixes after the fourth release cost
+
+Restores, single reads and writes, and bulk writes are as fast as in the fourth release (c3ae9b1d), within the noise. Two fixes have a cost, and both costs remain.
+
+| Fix | Cost, by the medians |
+|---|---|
+| [Points find changes by SHA-256](../bugs/equal-hashes-hide-a-change.md) | A full point takes **81%** more CPU. The next takes **36%** more CPU, **21%** more time and 2.5% more bytes |
+| [A multi-get clones its iterator for each key](../bugs/multi-get-reads-ahead.md) | 1,000 keys take **38%** longer, and 5,000 through a node **56%** |
+
+The release and a later commit took three turns each, the release first, with no warm-up, on a 32-vCPU EPYC virtual machine that ran nothing else.
+Each was built with `go build -o longshore ./cmd/longshore` and measured by its own lab, with the data in RAM. Cells list the runs by turn.
+Every run was verified, and no client had an error. The host had other tenants: "waited" is the seconds for which the vCPUs waited for it, in all.
+Fixes after the commits below were not measured, nor were disks, standing backups, prunes or copies.
+
+## Many shards
+
+`longshore lab bench many-shards --seed 1 --dir /dev/shm/D --json`, alone.
+
+| | c3ae9b1d | cf812725 |
+|---|---|---|
+| Waited | 43, 11, 2 | 21, 27, 2 |
+| Seconds | 39.2, 30.4, 28.7 | 31.4, 33.4, 28.6 |
+| CPU-s/GB | 862, 681, 640 | 687, 717, 631 |
+| Replicas moved, % | 0.30, 0.23, 0.04 | 0.35, 0.34, 0.14 |
+| Failover, s | 3.4, 3.8, 4.3 | 3.8, 3.2, 3.5 |
+| A coordinator's peak, MB | 1,130, 1,103, 1,103 | 1,120, 1,161, 1,135 |
+| A node's peak, MB | 188, 188, 184 | 193, 191, 187 |
+| An idle node, % of a core | 2.7, 0.9, 0.8 | 2.3, 2.9, 1.4 |
+
+The six times are in the order of the waits, whichever the commit.
+**An idle node may cost more**: it missed its goal of 1% in all three runs, and the release in one. That is not settled. The figure also rises with the waits and the moves.
+At `--scale 0.02` on a busy machine, the release had 0.67 and 0.60%, and 22fed8b4 had 0.67% twice, but three nodes would not show a cost for each peer.
+
+## Restores and recovery points
+
+`longshore lab bench ROW --seed 1 --dir /dev/shm/D --json`. The three rows ran side by side. `layers/backup` had `--scale 0.25`, and began 20 s after the others.
+
+| Row | | c3ae9b1d | 7fc7ebd1 |
+|---|---|---|---|
+| | Waited, with the clients' calls below | 47, 8, 11 | 5, 21, 7 |
+| `even` | Over the floor | 1.035, 1.032, 1.037 | 1.032, 1.032, 1.032 |
+| | All tables serve | 0.707, 0.705, 0.703 | 0.705, 0.705, 0.704 |
+| | CPU-s/GB | 41.0, 34.1, 34.8 | 33.6, 34.4, 34.1 |
+| `busy` | Over the floor | 1.060, 1.051, 1.050 | 1.049, 1.054, 1.046 |
+| | CPU-s/GB | 65.6, 57.8, 58.8 | 57.9, 59.5, 58.4 |
+| | Clients' median, ms | 9.1, 5.9, 6.3 | 6.2, 6.7, 5.8 |
+| | Clients' p99, ms | 410, 48, 45 | **85, 74, 145** |
+| `layers/backup` | A plain backup, CPU-s/GB | 10.6, 8.6, 8.8 | 8.7, 9.3, 8.7 |
+| | A full point, CPU-s/GB | 12.5, 10.0, 10.1 | **18.0, 18.8, 18.2** |
+| | The next point, CPU-s/GB | 24.1, 22.5, 23.0 | **31.3, 31.3, 30.1** |
+| | Its seconds | 5.5, 5.7, 5.7 | **6.5, 6.9, 6.9** |
+| | Of those, the copy | 4.1, 4.4, 4.2 | 4.6, 4.6, 4.8 |
+| | And the commit | 0.8, 0.5, 0.7 | **1.2, 1.3, 1.2** |
+| | Bytes stored over bytes changed | 0.819 each time | 0.839 each time |
+
+In a node's profile of the second point (22fed8b4, `--scale 0.1 --profile D`), `Digester.Add` had 13% of the CPU and `SaltedHash` 11%. Both came with 353f15b4, and they account for nearly all of the 36%.
+The full point runs the same two on every pair, but was not profiled. Neither hash can go: one shows that a file has changed, and the other which pairs.
+They do not explain the commit's extra half second, which is about two fifths of the added time. The suspect is the requests that [check the repository's owner and history](../../docs/recovery-points.md#who-may-add-a-point), at 30 ms each. That was not shown.
+
+The p99 of `busy` looked like a third cost, so that row ran again, alone. It did not show there. A worse tail on a machine that is short of CPU is not ruled out.
+
+| `busy` alone | c3ae9b1d | b6d7a5fa |
+|---|---|---|
+| Waited | 588, 209, 17 | 470, 40, 8 |
+| Over the floor | 1.053, 1.042, 1.051 | 1.053, 1.057, 1.053 |
+| CPU-s/GB | 74.6, 72.7, 67.1 | 78.5, 66.4, 69.2 |
+| Clients' median, ms | 11.6, 5.2, 3.4 | 10.2, 3.5, 3.5 |
+| Clients' p99, ms | 139, 20, 9.3 | 88, 12, 9.0 |
+
+## Clients' calls
+
+These ran after each turn of the three rows, on `longshore up --dir DIR --nodes 3` with a table `scratch`. The commands were `go test -c -o client.test ./client` and
+`./client.test -test.run '^$' -test.bench B -test.benchtime 1.5s -cluster DIR`, for B in `OneKey/./^10`, `Conditions/plain/64`, `ManyKeys/./^1000x` and `Forwarded`.
+
+| Milliseconds, unless stated | c3ae9b1d | 7fc7ebd1 |
+|---|---|---|
+| A put of 100 bytes | 1.04, 1.00, 0.97 | 0.97, 0.95, 1.00 |
+| A get of 100 bytes | 0.74, 0.68, 0.74 | 0.67, 0.66, 0.72 |
+| A put of 1 MiB | 10.9, 10.2, 10.1 | 9.7, 9.5, 10.6 |
+| A get of 1 MiB | 4.0, 3.5, 3.8 | 3.7, 3.5, 4.1 |
+| 64 callers, thousands of puts a second | 20.8, 20.6, 22.0 | 21.1, 21.3, 20.6 |
+| Writing 1,000 keys | 4.2, 4.2, 4.1 | 4.2, 4.1, 4.5 |
+| Getting 1,000 keys | 6.0, 4.9, 6.0 | **8.3, 8.3, 8.5** |
+| Through a node: writing one key | 1.36, 1.39, 1.20 | 1.27, 1.28, 1.47 |
+| Getting one | 1.04, 1.10, 1.16 | 0.99, 1.00, 1.23 |
+| Committing one, with a condition | 1.31, 1.27, 1.30 | 1.28, 1.26, 1.29 |
+| Writing 5,000 | 22.3, 22.0, 22.8 | 23.9, 21.8, 24.0 |
+| Getting 5,000 | 25.0, 20.5, 24.4 | **41.0, 38.1, 31.9** |
+| Committing 5,000, with conditions | 52.5, 47.1, 51.7 | 56.4, 51.6, 49.7 |
+
+To find the multi-get's cause, a throwaway test read 1,000 cached keys from the engine 201 times each way, in turn, on a busy machine.
+With the clones of 9228b11c, the median was 3.2 ms for neighbouring keys and 3.1 for spread ones. With one iterator it was 1.1 and 1.3.
+So a clone costs about 2 µs, which is 2 of the 2.3 ms added to 1,000 keys, and 10 of the 14 added to 5,000.
+
+Keeping a clone for as long as it finds its blocks in the cache should save most of that. It was not tried. Pebble counts cache hits towards reading ahead too, so such a clone could read ahead at its first miss,
+and the fix rests on the rule that a marked iterator never does.
