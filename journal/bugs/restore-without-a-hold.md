@@ -10,6 +10,6 @@
 
 **Cost.** Tables from a read-only store open at the end of their load, whatever `--ready-copies` says.
 
-**Not fixed.** A prune can still stop a job whose store denies it writes, though no table that has opened then depends on the point.
+**Not fixed.** A prune can still stop a job whose store denies it writes, though no table that has opened then depends on the point. [No prune can see such a job](../restore/one-history.md#what-cannot-be-known).
 
 **Test.** `TestARestoreWithoutAHoldOpensNoTableEarlyAndTakesItLater`.

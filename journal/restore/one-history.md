@@ -35,6 +35,17 @@ Deleting entries frees their numbers, so a paused writer's conditional write can
 
 ## What cannot be known
 
-A copy of a cluster's disks that adds a point before the original does has the same catalog, and wins. The original's backup then fails and says why, and its data is untouched.
+Each row has two situations that need opposite answers, although the deciding process reads the same bytes in both. So a rule that stops the first also stops the second, which the manual promises.
+
+| Should be stopped | Must go ahead | Both show | What limits the harm |
+|---|---|---|---|
+| A backup from a copy of the owner's disks, before the owner's next point | One from the owner, after its disks have moved to other machines | The same catalog and history | The original's next backup fails and says why. Its `--take-over` disputes the other's points |
+| A rehearsal's backup, before the owner's next point | A replacement's first backup | A restore of the newest point, and a silent owner | The same |
+| A replaced cluster's backup to a copy that lags, if it has never seen the later history | The owner's backup to its copy, once the original is lost | The same catalog and copy. The successor has written to neither | Copies and mirrored restores between the two are refused |
+| A prune beside a restore that may not write | A prune with no restore | The same store, since reads leave no trace | The restore warns, opens tables only with three copies, and does not succeed without its data |
+
+Asking the operator every time would close the first three: `--take-over` after every restore, restart or change of URL. It would then stand in schedules, where it lets any cluster in.
+Refusing to restore without a hold would close the last, and rule out restores from read-only or locked copies, which may be all that a disaster leaves.
+A delay before deleting would only narrow it, since a restore may pause for any time. These are stated in the README's limits.
 
 An owner that a `--take-over` passes over may have been a rehearsal or the real cluster of its day. So its points are [disputed](../bugs/rehearsal-outlasts-a-take-over.md), and the operator chooses.
