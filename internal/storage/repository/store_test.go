@@ -3,6 +3,7 @@ package repository_test
 import (
 	"bytes"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -165,7 +166,17 @@ func entries(s store) []string {
 func isExactCopy(t *testing.T, from, to store) bool {
 	contents := func(s store) map[string][]byte {
 		objects := s.memory.Objects()
-		for _, name := range entries(s) {
+		for _, name := range entries(s) { // the last one counts
+			var e struct {
+				History struct {
+					Terms   json.RawMessage `json:"terms"`
+					Newest  string          `json:"newest"`
+					Highest string          `json:"highest"`
+					Aside   []string        `json:"aside"`
+				} `json:"history"`
+			}
+			must(0, json.Unmarshal(objects[name], &e))
+			objects["history"] = must(json.Marshal(e))
 			delete(objects, name)
 		}
 		return objects
