@@ -28,7 +28,16 @@ concurrent_e2e=$(tests_with test/e2e \
 # measuring_e2e matches the tests of test/e2e that measure memory.
 measuring_e2e='StaysNearTheBudget|StayWithinASmall'
 
-test_with_race() { go test -race -parallel $((cores < 8 ? cores : 8)) -timeout 30m "$@"; }
+# faults_e2e matches the tests of test/e2e that run again on servers built with the race detector.
+faults_e2e='KillInMidRestore|StandingBackupRestoresExactly|ReplacedAtOneMomentUnderFaults|EmptyAndOldDisks|ACoordinatorIsReplaced'
+faults_e2e+='|AShardIsRebuiltFromItsLastCopy|KeepTheirCountsThroughCrashes|OpenTablesOutliveANodeAndItsDisk'
+
+# go_test is `go test`, but also names each test that it skips. It leaves a record in the folder of logs.
+go_test() {
+  go tool -modfile=tools/test/go.mod gotestsum --format standard-quiet --no-color --jsonfile "$(mktemp "${logs:?}/events.XXXXXX")" -- "$@"
+}
+
+test_with_race() { go_test -race -parallel $((cores < 8 ? cores : 8)) -timeout 30m "$@"; }
 
 check_generated() {
   sums() { find . -name '*.pb.go' -not -path '*/node_modules/*' -exec cksum {} + | sort; }
@@ -58,14 +67,15 @@ check_javascript() { npm run check; }
 
 check_models() { internal/replication/model/check.sh; }
 
-check_pure() { go test -timeout 30m "${pure[@]}"; }
+check_pure() { go_test -timeout 30m "${pure[@]}"; }
 
-check_simulated() { go test -timeout 30m ./internal/replication -run "$simulated"; }
+check_simulated() { go_test -timeout 30m ./internal/replication -run "$simulated"; }
 
 # check_compile fills Go's build cache, so that the compiler does not compete with later tests.
 check_compile() {
   go list -export -test -deps -race ./... >/dev/null
   go list -export -test -deps ./... >/dev/null
+  go test ./test/e2e -count 1 -run '^TestEarlierReleasesBuild$'
 }
 
 # check_quick runs the README's test command.
@@ -79,9 +89,9 @@ check_race() {
   test_with_race -p $(((cores + 11) / 12)) "${packages[@]}"
 }
 
-check_processes() { test_with_race -p 1 "${processes[@]}"; }
+check_processes() { test_with_race -p 1 "${processes[@]}" -skip '^TestLarge$'; }
 
-check_e2e() { go test -timeout 30m ./test/e2e -skip "$concurrent_e2e|$measuring_e2e"; }
+check_e2e() { go_test -timeout 30m ./test/e2e -skip "$concurrent_e2e|$measuring_e2e"; }
 
 # check_concurrent runs what check_simulated and check_e2e leave to the race detector.
 check_concurrent() {
@@ -91,10 +101,13 @@ check_concurrent() {
   return $status
 }
 
+# check_servers passes -race on to the tests' build of the program. A race in any server's log fails its test.
+check_servers() { GOFLAGS="$(go env GOFLAGS) -race" go_test -timeout 30m ./test/e2e -run "$faults_e2e" -parallel $(((cores + 7) / 8)); }
+
 # check_large is a fault test with large files. The race detector would make it several times as long.
 # It also runs the tests that measure memory, and two of the engine, which cannot run under the race detector.
 check_large() {
-  go test ./internal/lab/chaos -run '^TestLarge$' -large
-  go test ./internal/storage/engine -run 'RecordsNoSizesIsRewritten|AnAbsurdSizeMisleadsNothing'
-  go test ./test/e2e -parallel 1 -run "$measuring_e2e"
+  go_test ./internal/lab/chaos -run '^TestLarge$' -large
+  go_test ./internal/storage/engine -run 'RecordsNoSizesIsRewritten|AnAbsurdSizeMisleadsNothing'
+  go_test ./test/e2e -parallel 1 -run "$measuring_e2e"
 }

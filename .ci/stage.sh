@@ -41,8 +41,17 @@ stage() {
   done
 }
 
+# list_gaps names the tests that were skipped, and the known bugs that their tests did not show.
+list_gaps() {
+  printf '\n== Skipped, for the reasons above\n'
+  grep -h '^=== SKIP' "$logs"/*.log || echo none
+  printf '\n== Known bugs that did not show\n'
+  grep -hso 'known bug .* did not show' "$logs"/events.* || echo none
+}
+
 # summarize names the checks and tests that failed, and fails if there are any.
 summarize() {
+  list_gaps
   if ((${#failed[@]} == 0)); then
     printf '\n== All checks passed in %d s\n' "$SECONDS"
     rm -r "$logs"
@@ -50,7 +59,7 @@ summarize() {
   fi
   for name in "${failed[@]}"; do
     printf '\n== FAILED: %s. Its output is above, and in %s\n' "$name" "$logs/$name.log"
-    grep -E -m 30 '^ *--- FAIL|^FAIL.|^panic:|DATA RACE' "$logs/$name.log" || tail "$logs/$name.log"
+    grep -E -m 30 '^ *(---|===) FAIL|^FAIL.|^panic:|DATA RACE' "$logs/$name.log" || tail "$logs/$name.log"
   done
   printf '\nTo repeat what failed: .ci/run %s\n' "${failed[*]}"
   return 1

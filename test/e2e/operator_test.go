@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -29,6 +30,8 @@ type operator struct {
 	dir   string   // the cluster's folder
 	env   []string // added to each command's environment
 	store *store
+	// program runs the commands. If it is empty, this source tree's does.
+	program string
 	// exempt holds the nodes that jobs have named as slow, absent or added since the last checkShape.
 	exempt []string
 }
@@ -150,7 +153,7 @@ func (t *transcript) String() string {
 func (o *operator) start(args ...string) *command {
 	o.Helper()
 	ctx, cancel := context.WithTimeout(o.ctx, 2*testTimeout)
-	c := &command{o: o, cmd: exec.CommandContext(ctx, binary, args...), done: make(chan struct{})}
+	c := &command{o: o, cmd: exec.CommandContext(ctx, cmp.Or(o.program, binary), args...), done: make(chan struct{})}
 	c.cmd.Dir, c.cmd.Stdout, c.cmd.Stderr = o.work, &c.stdout, &c.stderr
 	c.cmd.Env = slices.Concat(os.Environ(), []string{"LONGSHORE_CLUSTER=" + o.dir}, o.env)
 	o.Cleanup(cancel)

@@ -17,16 +17,16 @@ const standingJob = "standing"
 
 var standingSeed = flag.Uint64("standing-seed", 0, "the seed of the test of a standing backup")
 
-// awaitPoint waits until the standing job has added a point of the present data, and remembers the model for it.
-func (h *history) awaitPoint() {
-	h.Helper()
+// awaitStandingPoint waits until the standing job has added a point of the present data, and returns its id.
+func (o *operator) awaitStandingPoint() string {
+	o.Helper()
 	type standing struct {
 		Points int    `json:"points"`
 		Point  string `json:"point"`
 	}
 	var first, now *standing
-	h.eventually(func() error {
-		if c := h.start("job", "show", standingJob, "--json"); c.status() == 0 {
+	o.eventually(func() error {
+		if c := o.start("job", "show", standingJob, "--json"); c.status() == 0 {
 			if now = new(decodeOne[standing](c)); first == nil {
 				first = now
 			}
@@ -34,9 +34,16 @@ func (h *history) awaitPoint() {
 		// The next point's cut may have been taken already.
 		return unless(now != nil && now.Points > first.Points+1, "the job is at %+v", now)
 	})
-	h.points[now.Point] = contents{}
+	return now.Point
+}
+
+// awaitPoint is awaitStandingPoint, and remembers the model for that point.
+func (h *history) awaitPoint() {
+	h.Helper()
+	point := h.awaitStandingPoint()
+	h.points[point] = contents{}
 	for name, pairs := range h.now {
-		h.points[now.Point][name] = maps.Clone(pairs)
+		h.points[point][name] = maps.Clone(pairs)
 	}
 }
 

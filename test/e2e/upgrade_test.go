@@ -1,7 +1,6 @@
 package e2e
 
 import (
-	"flag"
 	"fmt"
 	"os"
 	"os/exec"
@@ -17,8 +16,6 @@ import (
 	"github.com/longshore-db/longshore/internal/process/local"
 	"github.com/longshore-db/longshore/internal/version"
 )
-
-var previous = flag.String("previous", "", "the longshore program of the third release, for TestUpgrade")
 
 // TestARollingUpgrade follows docs/upgrade.md, beside clients and during a restore. The new release is this source tree built
 // with the tag nextversion. Once the upgrade is finished, the ordinary build can read none of its log entries.
@@ -125,68 +122,6 @@ func TestANewClusterTakesTheNewestVersionThatAllSupport(t *testing.T) {
 	}
 }
 
-// TestUpgrade makes the step from the third release during a restore, after trying the two releases side by side.
-func TestUpgrade(t *testing.T) {
-	if *previous == "" {
-		t.Skip("it needs -previous")
-	}
-	o := newOperator(t)
-	s := o.generate("b", small)
-	earlier := func(args ...string) string {
-		output, err := exec.CommandContext(o.ctx, *previous, append(args, "--cluster", o.dir)...).CombinedOutput()
-		o.must(unless(err == nil, "the earlier release's %v: %v: %s", args, err, output))
-		return string(output)
-	}
-	earlier("up", "--dir", o.dir, "--nodes", "6")
-	earlier("table", "create", "t")
-	earlier("put", "t", "a", "before")
-	o.store.hold(s.key(s.lastFile()))
-	earlier("restore", s.url, "--id", "j", "--detach")
-	o.eventually(func() error {
-		return unless(strings.Count(earlier("tables", "--json"), `"ready"`) > 1, "no table is restored")
-	})
-	o.fail("put", "t", "a", "by a newer client").says("incompatible releases")
-
-	for _, name := range []string{"coordinator-1", "node-1"} {
-		o.restartWith(binary, name)
-		o.awaitLog(name, "these two releases cannot run side by side")
-		if name == "coordinator-1" {
-			o.fail("nodes").says("cannot run side by side")
-		}
-		earlier("put", "t", name, "beside the new release")
-		o.must(o.processes().Stop(o.ctx, name))
-		earlier("up", "--dir", o.dir, "--nodes", "6") // a process that never joined can go back
-	}
-
-	// The full stop misses one node.
-	for _, p := range o.processes().Processes() {
-		if p.Name != "node-6" {
-			o.restartWith(binary, p.Name)
-		}
-	}
-	o.awaitLog("node-6", "these two releases cannot run side by side")
-	o.run("upgrade").shows("incompatible releases")
-	o.run("put", "t", "b", "without one node")
-	o.restartWith(binary, "node-6")
-	o.finishHeld()
-	o.wait("j")
-	o.awaitProblems()
-	o.checkVersions(version.Newest, version.Oldest)
-	earlier("put", "t", "c", "by an older client")
-	s.contents["t"] = map[string]string{
-		"a": "before", "b": "without one node", "c": "by an older client", "coordinator-1": "beside the new release", "node-1": "beside the new release",
-	}
-
-	for _, name := range []string{"coordinator-2", "node-2"} {
-		o.restartWith(*previous, name)
-		o.awaitLog(name, "a later release of Longshore wrote this data")
-		o.restartWith(binary, name)
-		o.awaitRejoined(name)
-	}
-	o.checkData(s.contents)
-	o.serveWithout(s, "node-1")
-}
-
 func (o *operator) buildNextRelease() string {
 	o.Helper()
 	next := filepath.Join(o.work, "longshore-next")
@@ -237,7 +172,8 @@ func (o *operator) awaitRejoined(name string) {
 			Problems []struct{ Kind, Summary string } `json:"problems"`
 		}](status).Problems {
 			// The tests hold one of the job's files back, which stalls and then pauses it.
-			if held := p.Kind == "job_stalled" || p.Kind == "job_paused" && strings.Contains(p.Summary, "the store sends nothing"); !held {
+			silent := strings.Contains(p.Summary, "the store sends nothing") || strings.Contains(p.Summary, "the store has stopped sending")
+			if held := p.Kind == "job_stalled" || silent && (p.Kind == "job_paused" || p.Kind == "node_stalled"); !held {
 				return fmt.Errorf("%s", status)
 			}
 		}

@@ -1,0 +1,180 @@
+package e2e
+
+import (
+	"fmt"
+	"maps"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/longshore-db/longshore/internal/version"
+)
+
+// The commits of earlier releases.
+const (
+	thirdRelease  = "dc4270b3fae3bd468f7f0e934ba66fa9281604e0"
+	fourthRelease = "c3ae9b1d18e1ca254cf04c725e9d4682f16f3a7b"
+)
+
+// withRelease builds a release from the repository's history, and returns an operator whose commands run that program.
+func (o *operator) withRelease(commit string) *operator {
+	o.Helper()
+	if shallow, _ := exec.CommandContext(o.ctx, "git", "rev-parse", "--is-shallow-repository").Output(); string(shallow) != "false\n" {
+		o.Skip("needs a git clone with the whole history")
+	}
+	inner := o.with()
+	inner.program = filepath.Join(o.work, "longshore-"+commit[:8])
+	source := inner.program + "-source"
+	o.must(os.Mkdir(source, 0o700))
+	runIn := func(dir, program string, args ...string) {
+		cmd := exec.CommandContext(o.ctx, program, args...)
+		cmd.Dir = dir
+		output, err := cmd.CombinedOutput()
+		o.must(unless(err == nil, "build the release: %s: %v\n%s", cmd, err, output))
+	}
+	runIn("../..", "git", "archive", "--output", filepath.Join(source, "all.tar"), commit)
+	runIn(source, "tar", "-xf", "all.tar")
+	runIn(source, "go", "build", "-trimpath", "-race=false", "-buildvcs=false", "-o", inner.program, "./cmd/longshore")
+	o.must(os.RemoveAll(source))
+	return inner
+}
+
+// CI runs this early, so that the compiler does not compete with the tests of clusters.
+func TestEarlierReleasesBuild(t *testing.T) {
+	o := newOperator(t)
+	for _, commit := range []string{thirdRelease, fourthRelease} {
+		o.withRelease(commit).run("--help").shows("restore")
+	}
+}
+
+// TestUpgradeFromTheThirdRelease makes the step from the third release during a restore, after trying the two releases side by side.
+func TestUpgradeFromTheThirdRelease(t *testing.T) {
+	o := newOperator(t)
+	s := o.generate("b", small)
+	old := o.withRelease(thirdRelease)
+	old.run("up", "--dir", o.dir, "--nodes", "6")
+	old.run("table", "create", "t")
+	old.run("put", "t", "a", "before")
+	o.store.hold(s.key(s.lastFile()))
+	old.run("restore", s.url, "--id", "j", "--detach")
+	o.eventually(func() error {
+		return unless(strings.Count(old.run("tables", "--json").stdout.String(), `"ready"`) > 1, "no table is restored")
+	})
+	o.fail("put", "t", "a", "by a newer client").says("incompatible releases")
+
+	for _, name := range []string{"coordinator-1", "node-1"} {
+		o.restartWith(binary, name)
+		o.awaitLog(name, "these two releases cannot run side by side")
+		if name == "coordinator-1" {
+			o.fail("nodes").says("cannot run side by side")
+		}
+		old.run("put", "t", name, "beside the new release")
+		o.must(o.processes().Stop(o.ctx, name))
+		old.run("up", "--dir", o.dir, "--nodes", "6") // a process that never joined can go back
+	}
+
+	// The full stop misses one node.
+	for _, p := range o.processes().Processes() {
+		if p.Name != "node-6" {
+			o.restartWith(binary, p.Name)
+		}
+	}
+	o.awaitLog("node-6", "these two releases cannot run side by side")
+	o.run("upgrade").shows("incompatible releases")
+	o.run("put", "t", "b", "without one node")
+	o.restartWith(binary, "node-6")
+	o.finishHeld()
+	o.wait("j")
+	o.awaitProblems()
+	o.checkVersions(version.Newest, version.Oldest)
+	old.run("put", "t", "c", "by an older client")
+	s.contents["t"] = map[string]string{
+		"a": "before", "b": "without one node", "c": "by an older client", "coordinator-1": "beside the new release", "node-1": "beside the new release",
+	}
+
+	for _, name := range []string{"coordinator-2", "node-2"} {
+		o.restartWith(old.program, name)
+		o.awaitLog(name, "a later release of Longshore wrote this data")
+		o.restartWith(binary, name)
+		o.awaitRejoined(name)
+	}
+	o.checkData(s.contents)
+	o.serveWithout(s, "node-1")
+}
+
+// TestUpgradeFromTheFourthRelease follows docs/upgrade.md beside clients, and goes back once on the way. The old program
+// has begun a standing backup, a restore, a replacing restore and a backup, and the new one must carry them all on.
+func TestUpgradeFromTheFourthRelease(t *testing.T) {
+	const from = 4
+	o := newOperator(t)
+	old, repo, slowCopy := o.withRelease(fourthRelease), o.store.url("repo"), o.store.url("slow")
+	settled, loading := o.generate("settled", small), o.generate("loading", medium)
+	replacement := old.importData("replacement", contents{"replaced": {"key": "new"}})
+	old.up(4)
+	old.run("restore", settled.url, "--prefix", "settled/")
+	want := contents{}.add("settled/", settled.contents)
+	old.createWithValue(want, "replaced")
+	old.createWithValue(want, "steps")
+	live := old.createTables(4)
+	old.run("backup", "--repo", repo, "--every", "1s", "--id", standingJob, "--tables", "settled/*", "--tables", "live-*", "--tables", "steps")
+	stop := o.failNoRequest(live)
+	o.store.hold(loading.key(loading.lastFile()))
+	o.store.hold(replacement.key(replacement.lastFile()))
+	old.run("restore", loading.url, "--id", "loading", "--detach")
+	old.awaitJob("loading", partlyDone)
+	old.run("restore", replacement.url, "--replace", "--id", "replacing", "--detach")
+
+	var all []string
+	for _, p := range o.processes().Processes() {
+		all = append(all, p.Name)
+	}
+	roll := func(by *operator, program string, names ...string) {
+		for _, name := range names {
+			by.roll(program, name)
+			key := fmt.Sprint(len(want["steps"]))
+			old.run("put", "steps", key, name)
+			want["steps"][key] = name
+		}
+	}
+	slices.Reverse(all)
+	roll(old, binary, all[:len(all)-1]...)
+	o.fail("upgrade", "finish").says(fmt.Sprint("stays at version ", from), all[len(all)-1])
+	roll(o, binary, all[len(all)-1])
+	o.checkVersions(version.Newest, from)
+	o.awaitStandingPoint()
+
+	// The old program reads the folders and the points that the new one has written.
+	roll(o, old.program, all...)
+	old.run("restore", repo, "--tables", "steps", "--prefix", "back/")
+	want["back/steps"] = maps.Clone(want["steps"])
+
+	old.run("backup", "--to", slowCopy, "--tables", "settled/*", "--id", "slow", "--rate-limit", "100B/s", "--detach")
+	slices.Reverse(all) // coordinators first, this time
+	roll(o, binary, all...)
+	o.run("upgrade", "finish")
+	o.checkVersions(version.Newest, version.Newest)
+	for _, name := range []string{"coordinator-1", "node-1"} {
+		o.restartWith(old.program, name)
+		o.awaitLog(name, "a later release of Longshore wrote this data")
+		o.restartWith(binary, name)
+		o.awaitRejoined(name)
+	}
+
+	o.finishHeld()
+	o.run("job", "limit", "slow", "0")
+	o.wait("loading")
+	o.wait("replacing")
+	o.run("job", "wait", "slow")
+	stop()
+	want.add("", live).add("", loading.contents).add("", replacement.contents)
+
+	// The last point builds on those of both programs, so it lacks any change that one of them missed.
+	o.restore(repo, "--point", o.awaitStandingPoint(), "--prefix", "point/")
+	want.add("point/", live).add("point/", want.only("steps")).add("point/settled/", settled.contents)
+	o.restore(slowCopy, "--prefix", "slow/")
+	o.awaitWhole()
+	o.checkData(want.add("slow/settled/", settled.contents))
+}
