@@ -278,6 +278,6 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [When another program kept two disks full to the last byte, one delete stopped all reads](waiting-delete-stops-reads.md)
 - [The Go client applied a put twice with some dialers](write-sent-twice.md)
 - [A coordinator crashed when a node joined just as its leadership ended](former-leader-starts-a-session.md)
-- [A chaos run in which no write passed amid the faults](no-write-after-a-power-cut.md), which is open in the lab
+- [A chaos run in which no write passed amid the faults](no-write-after-a-power-cut.md)
 - [After a zone was cut off, a client's puts kept failing for 20 s](a-write-lost-to-each-silent-node.md)
 - [`shard_short_of_copy` flickered, and a job's progress dipped after a failover](reports-arrive-in-any-order.md)

@@ -1,4 +1,4 @@
-# A chaos run in which no write passed amid the faults (open in the lab)
+# A chaos run in which no write passed amid the faults
 
 - **Found by** `lab chaos --seed 930107`, once: "no write was acknowledged between the first fault and the healing". Nothing was lost or wrong.
 - **Cause.** Two stated waits added up, and no calm in the run was that long.
@@ -21,10 +21,11 @@
 | Option | Verdict |
 |---|---|
 | Ask relays after 0.5 s in any case | The wait is within P12's 10 s, and a large cluster's restart would pay with more handshakes |
-| Prolong the last calm by up to 10 s while no write has passed | [Written](no-write-after-a-power-cut.patch), and left out. It makes the run's check looser |
-| Leave the check, and list a known issue | Chosen |
+| Prolong the last calm by up to 10 s while no write has passed | Written, and left out. It makes the run's check looser |
+| Leave the check, and list a known issue | Chosen at first. A check that fails sound clusters gets ignored |
+| Prolong the last calm until a write has passed, and then repeat the last round | Chosen. The write is still between faults, and a cluster that takes none in 30 s of calm still fails |
 
-**Tests.** `TestAMemberIsIdentifiedThoughOnlySmallCallsReachIt` in `rpc` plays the wait. `TestARunWithABrokenPathLeavesTimeForAWrite` in `chaos` is expected to fail.
+**Tests.** `TestAMemberIsIdentifiedThoughOnlySmallCallsReachIt` in `rpc` plays the wait. `TestARunWithABrokenPathLeavesTimeForAWrite` in `chaos` plays the seed's schedule against a cluster that needs 3.5 s, and one that never recovers.
 
 ## Seed 720128
 

@@ -83,9 +83,7 @@ The machine's 32 cores were shared, with load averages from 70 to 660.
 
 Three of the six bugs showed in only one run of 60 to 100, so a few hundred passes say little about rarer ones.
 
-Not covered: a node that stays away for the two minutes after which it is replaced with no job waiting; replacing a
-coordinator; a lost majority; a second node's disk lost after the first was repaired; cancelling a backup; packet loss
-and delay; and whether disk space comes back.
+Trials cover what these faults leave out: replaced machines, a lost majority, recovery points, a cancelled backup, packet loss, and whether restored files leave the disk.
 
 ## Seed 20119
 

@@ -215,15 +215,17 @@ func runLocal(ctx context.Context, o Options, config workload.Config, dir string
 		w.Go(running, "giving up a node", n.loseNode)
 	}
 	alone := n.startTrial(running, o.Seed, w)
-	n.run(running)
+	n.run(running, n.inflict)
 	endExtras()
 	c.store.SetCaps(0, 0)
-	w.Finish(running, alone)
+	if w.Finish(running, alone) && t.last != nil {
+		err = t.last(n, running, w)
+	}
 	stop()
 	watchers.Wait()
 	r.LargePaths = c.largePaths()
 	n.noticeDamage()
-	return nil
+	return err
 }
 
 // keep writes a run's history, and removes what is large and says little.

@@ -20,7 +20,11 @@ import (
 	"github.com/longshore-db/longshore/internal/process/local"
 )
 
-const ambushTime = 7500 * time.Millisecond
+const (
+	ambushTime = 7500 * time.Millisecond
+	// longestCalm is how long after restarts a table may take to serve.
+	longestCalm = 30 * time.Second
+)
 
 // A nemesis carries out a schedule, and notices processes that die without its help.
 type nemesis struct {
@@ -47,24 +51,42 @@ type nemesis struct {
 
 type link struct{ from, to []string }
 
-func (n *nemesis) run(ctx context.Context) {
+// run carries out the schedule. A run proves nothing unless some write is acknowledged amid its faults. If they have
+// left no gap for one, the last calm goes on until there is one, and the last round then strikes again.
+func (n *nemesis) run(ctx context.Context, inflict func(context.Context, *fault) error) {
 	parallel.Sleep(ctx, n.lead)
 	for _, r := range n.rounds {
-		var faults sync.WaitGroup
-		for _, f := range r.faults {
-			faults.Go(func() {
-				if !parallel.Sleep(ctx, f.after) {
-					return
-				}
-				if err := n.inflict(ctx, &f); err != nil {
-					n.record.Addf(history.Failed, "the lab could not %s %s: %v", f.kind, f.aim, err)
-				}
-			})
-		}
-		faults.Wait()
-		n.record.Addf(history.Note, "calm")
-		parallel.Sleep(ctx, r.calm)
+		n.runRound(ctx, r, inflict)
 	}
+	written := func() bool { return history.Count(n.record.Events()).Writes > 0 }
+	if len(n.rounds) == 0 || written() {
+		return
+	}
+	calm, cancel := context.WithTimeout(ctx, longestCalm)
+	defer cancel()
+	for parallel.Sleep(calm, 250*time.Millisecond) {
+		if written() {
+			n.runRound(ctx, n.rounds[len(n.rounds)-1], inflict)
+			return
+		}
+	}
+}
+
+func (n *nemesis) runRound(ctx context.Context, r round, inflict func(context.Context, *fault) error) {
+	var faults sync.WaitGroup
+	for _, f := range r.faults {
+		faults.Go(func() {
+			if !parallel.Sleep(ctx, f.after) {
+				return
+			}
+			if err := inflict(ctx, &f); err != nil {
+				n.record.Addf(history.Failed, "the lab could not %s %s: %v", f.kind, f.aim, err)
+			}
+		})
+	}
+	faults.Wait()
+	n.record.Addf(history.Note, "calm")
+	parallel.Sleep(ctx, r.calm)
 }
 
 func (n *nemesis) inflict(ctx context.Context, f *fault) error {
@@ -93,7 +115,11 @@ func (n *nemesis) inflict(ctx context.Context, f *fault) error {
 		parallel.Sleep(ctx, f.lasts)
 		return nil
 	}
-	if cuts := n.cutsFor(f, targets); cuts != nil {
+	if cuts := n.cutsFor(f, targets); f.kind == stutter {
+		began()
+		n.stutter(ctx, f, cuts)
+		return nil
+	} else if cuts != nil {
 		n.setCuts(f, cuts...)
 		defer n.setCuts(f)
 		return wait()
@@ -230,10 +256,22 @@ func (n *nemesis) cutsFor(f *fault, targets []string) []link {
 	})
 	return map[kind][]link{
 		partition: {{targets, rest}, {rest, targets}},
+		stutter:   {{targets, rest}, {rest, targets}},
 		bridge:    {{targets, rest}, {rest, targets}},
 		deaf:      {{rest, targets}},
 		mute:      {{targets, rest}},
 	}[f.kind]
+}
+
+// stutter stalls one direction at a time, for about as long as TCP takes to send a lost packet again, once or twice.
+func (n *nemesis) stutter(ctx context.Context, f *fault, cuts []link) {
+	ctx, cancel := context.WithTimeout(ctx, f.lasts)
+	defer cancel()
+	for random := rand.New(rand.NewPCG(f.choice, 2)); ctx.Err() == nil; parallel.Sleep(ctx, upTo(random, 100*time.Millisecond)) {
+		n.setCuts(f, cuts[random.IntN(len(cuts))])
+		parallel.Sleep(ctx, upTo(random, 600*time.Millisecond))
+		n.setCuts(f)
+	}
 }
 
 func (n *nemesis) setCuts(f *fault, cuts ...link) {

@@ -33,9 +33,10 @@ const (
 	unservable kind = "unservable files" // the store refuses some files every time, and serves the rest
 
 	// A seed has these only from its trial, or if Options.Faults names them.
-	freeze kind = "freeze" // the disk's writes and syncs do not return
-	forget kind = "forget" // every open connection falls silent
-	swap   kind = "swap"   // two nodes restart at each other's addresses
+	freeze  kind = "freeze"  // the disk's writes and syncs do not return
+	forget  kind = "forget"  // every open connection falls silent
+	swap    kind = "swap"    // two nodes restart at each other's addresses
+	stutter kind = "stutter" // links stall briefly again and again, as when they lose packets
 )
 
 // An aim chooses processes when its fault begins.
@@ -81,7 +82,7 @@ type schedule struct {
 var (
 	kinds      = []kind{kill, kill, powerCut, powerCut, powerCut, pause, pause, partition, partition, deaf, mute, bridge, wipe, rollBack, ambush, storeFault, corrupt, fill}
 	extraKinds = []kind{slowSyncs, crashLoop, unservable}
-	trialKinds = []kind{freeze, forget, swap}
+	trialKinds = []kind{freeze, forget, swap, stutter}
 	aims       = []aim{oneNode, oneNode, oneNode, oneCoordinator, leader, leader, leader, oneZone, oneZone, several, several, allNodes, allCoordinators, everything}
 
 	storeFaults = []emulator.Faults{

@@ -1,13 +1,16 @@
 package chaos
 
 import (
-	"errors"
+	"context"
 	"reflect"
 	"slices"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
-	"github.com/longshore-db/longshore/internal/base/knownbug"
+	"github.com/longshore-db/longshore/internal/lab/chaos/history"
+	"github.com/longshore-db/longshore/internal/lab/chaos/workload"
 )
 
 func TestTrialsOnlyAddToASeedsFaults(t *testing.T) {
@@ -40,12 +43,30 @@ func TestSeedsChooseEveryTrialAndNone(t *testing.T) {
 	}
 }
 
+// No calm of this seed outlasts the 3.5 s in which a node joins from behind a broken path.
 func TestARunWithABrokenPathLeavesTimeForAWrite(t *testing.T) {
-	const seed, leastWaitForRelay = 930107, 3 * time.Second
+	const seed = 930107
 	s := withExtraFaults(Options{Seed: seed, Trial: largePackets}.trial().adapt(newSchedule(seed, DefaultDuration, nil), seed), seed)
-	var err error
-	if !slices.ContainsFunc(s.rounds, func(r round) bool { return r.calm > leastWaitForRelay }) {
-		err = errors.New("no calm outlasts the wait for a relay")
+	for recovery, sound := range map[time.Duration]bool{3500 * time.Millisecond: true, time.Hour: false} {
+		synctest.Test(t, func(t *testing.T) {
+			n := &nemesis{schedule: s, record: workload.NewRecorder()}
+			write := time.AfterFunc(time.Hour, func() { n.record.Add(history.Event{Op: history.Put, Outcome: history.OK}) })
+			defer write.Stop()
+			var faults atomic.Int64
+			n.run(t.Context(), func(_ context.Context, f *fault) error {
+				faults.Add(1)
+				write.Stop()
+				n.record.Addf(history.Fault, "%s", f.kind)
+				if time.Sleep(f.lasts); faults.Add(-1) == 0 {
+					write.Reset(recovery)
+				}
+				return nil
+			})
+			events := n.record.Events()
+			first := slices.IndexFunc(events, func(e history.Event) bool { return e.Op == history.Put })
+			if amid := first >= 0 && history.Count(events[first:]).Faults > 0; amid != sound {
+				t.Errorf("with a cluster that recovers in %v, a write was acknowledged between faults: %v", recovery, amid)
+			}
+		})
 	}
-	knownbug.Expect(t, "`lab chaos` can fail a sound cluster if a path breaks just as its nodes restart", "no calm", err)
 }

@@ -33,6 +33,8 @@ type trial struct {
 
 	// beside, if set, starts with the seed's faults. alone runs after them, when the jobs have ended.
 	beside, alone func(*nemesis, context.Context, *rand.Rand, *workload.Workload) error
+	// last, if set, follows the last checks of the data, and so may destroy it.
+	last func(*nemesis, context.Context, *workload.Workload) error
 }
 
 const lateBytes = 24 << 20
@@ -53,6 +55,10 @@ var trials = []trial{
 	{name: largePackets, storeLinked: true, lateBytes: lateBytes, beside: (*nemesis).breakPathSometime, alone: (*nemesis).restoreOverBrokenPath},
 	{name: "forgotten connections", kind: forget, storeLinked: true, lateBytes: lateBytes, alone: (*nemesis).restoreAfterForgetting},
 	{name: "swapped addresses", kind: swap, lateBytes: lateBytes, alone: (*nemesis).restoreAfterSwap},
+	{name: "packet loss", kind: stutter},
+	{name: "recovery points", grow: true, beside: (*nemesis).addPoints},
+	{name: "replacements", evenZones: true, alone: (*nemesis).replaceInTurn},
+	{name: "space", grow: true, last: (*nemesis).awaitSpace},
 }
 
 // Trials returns the names of the trials.

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"time"
 
@@ -29,7 +30,8 @@ const (
 
 // Finish is called once every fault has ended. It sees the jobs through, runs the trial if it is not nil,
 // stops the clients, and records all that the cluster then holds. What does not happen in time is recorded as a failure.
-func (w *Workload) Finish(ctx context.Context, trial func(context.Context) error) {
+// It reports whether every step was done.
+func (w *Workload) Finish(ctx context.Context, trial func(context.Context) error) bool {
 	w.record.Add(history.Event{Op: history.Heal})
 	w.healed.Store(true)
 	w.stopChurn()
@@ -41,15 +43,15 @@ func (w *Workload) Finish(ctx context.Context, trial func(context.Context) error
 		return w.control(ctx, w.main, api.ControlJobRequest_ACTION_LIMIT)
 	})
 	if !w.step(ctx, serveTime, "serving every reported table", w.useAll) {
-		return
+		return false
 	}
 	w.actorsDone.Wait()
 	if trial != nil && !w.step(ctx, trialTime, "the trial", trial) {
 		w.noteLayout(ctx)
-		return
+		return false
 	}
 	w.StopClients()
-	_ = w.step(ctx, jobTime, "listing the tables and jobs", w.listAll) &&
+	return w.step(ctx, jobTime, "listing the tables and jobs", w.listAll) &&
 		w.step(ctx, jobTime, "becoming compact and balanced", w.layOut) &&
 		w.step(ctx, jobTime, "verifying the replicas", w.verify) &&
 		w.step(ctx, jobTime, "reading every table", w.useAll)
@@ -183,20 +185,39 @@ func (w *Workload) Layout(ctx context.Context) (history.Event, error) {
 
 // verify has every replica sum its data. It is asked again only if the call breaks.
 func (w *Workload) verify(ctx context.Context) error {
-	return Retry(ctx, func() error {
-		call := w.record.Now()
-		stream, err := w.Admin.Verify(ctx, &api.VerifyRequest{Tables: []string{w.prefix + "*"}})
-		if err != nil {
-			return err
-		}
-		return rpc.Receive(stream, func(page *api.VerifyResponse) {
-			for _, t := range page.Tables {
-				e := history.Event{Op: history.Verify, Call: call, Table: t.Name, Detail: t.Problem}
-				if t.MatchesBackup {
-					e.Value = history.Original
-				}
-				w.record.Add(e)
+	return Retry(ctx, func() error { return w.eachVerified(ctx, func(e history.Event) { w.record.Add(e) }) })
+}
+
+func (w *Workload) eachVerified(ctx context.Context, visit func(history.Event)) error {
+	call := w.record.Now()
+	stream, err := w.Admin.Verify(ctx, &api.VerifyRequest{Tables: []string{w.prefix + "*"}})
+	if err != nil {
+		return err
+	}
+	return rpc.Receive(stream, func(page *api.VerifyResponse) {
+		for _, t := range page.Tables {
+			e := history.Event{Op: history.Verify, Call: call, Table: t.Name, Detail: t.Problem}
+			if t.MatchesBackup {
+				e.Value = history.Original
 			}
-		})
+			visit(e)
+		}
 	})
+}
+
+// DropAll drops every table of the run. It follows Finish, and records nothing.
+func (w *Workload) DropAll(ctx context.Context) error {
+	for _, t := range slices.Concat(w.tables, w.churned) {
+		request := &api.ChangeTableRequest{Name: t.name, Action: api.ChangeTableRequest_ACTION_DROP, Token: rand.Uint64()}
+		err := retryCommand(ctx, &request.Token, func() error {
+			if _, err := w.Admin.ChangeTable(ctx, request); api.ReasonOf(err) != api.Reason_REASON_NO_SUCH_TABLE {
+				return err
+			}
+			return nil
+		})
+		if err != nil {
+			return fmt.Errorf("drop %s: %w", t.name, err)
+		}
+	}
+	return nil
 }

@@ -169,3 +169,18 @@ func (w *Workload) StopClients() {
 	w.stopClients()
 	w.clientsDone.Wait()
 }
+
+// AwaitVerified waits until `verify` finds every replica of the run's tables present and alike.
+func (w *Workload) AwaitVerified(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, jobTime)
+	defer cancel()
+	return Retry(ctx, func() error {
+		var problem error
+		err := w.eachVerified(ctx, func(e history.Event) {
+			if e.Detail != "" {
+				problem = fmt.Errorf("%s is not repaired within %v: %s", e.Table, jobTime, e.Detail)
+			}
+		})
+		return errors.Join(err, problem)
+	})
+}

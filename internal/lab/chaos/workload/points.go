@@ -1,0 +1,70 @@
+package workload
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/longshore-db/longshore/api"
+	"github.com/longshore-db/longshore/internal/base/parallel"
+	"github.com/longshore-db/longshore/internal/storage/objstore"
+	"github.com/longshore-db/longshore/internal/storage/repository"
+)
+
+// AddPoints runs a standing backup until it has added a point after the healing, and cancels it. Meanwhile it records
+// what each point holds, and prunes all but the newest two. It also starts a backup that is too slow to end, and cancels that.
+func (w *Workload) AddPoints(ctx context.Context, random *rand.Rand) error {
+	const name = "points"
+	tables := w.live.tables
+	standing := &api.BackupRequest{Url: w.under(w.config.Store, name), Id: w.prefix + name, Tables: names(tables), Repository: true, EveryMs: 1000}
+	if err := w.submitBackup(ctx, standing); err != nil {
+		return err
+	}
+	slowEnded := make(chan error, 1)
+	go func() {
+		slow := &api.BackupRequest{Url: w.under(w.config.Store, "slow"), Id: w.prefix + "slow", Tables: names(tables), RateLimit: 1000}
+		err := w.submitBackup(ctx, slow)
+		w.sometime(ctx, random, 0.7)
+		slowEnded <- errors.Join(err, w.cancelBackup(ctx, slow.Id))
+	}()
+	err := w.withStore(ctx, name, func(store objstore.RetryingStore) error { return w.followPoints(ctx, store, tables) })
+	return errors.Join(err, w.cancelBackup(ctx, standing.Id), <-slowEnded)
+}
+
+func (w *Workload) followPoints(ctx context.Context, store repository.Store, tables []*table) error {
+	var seen []string
+	var faultyUntil time.Time
+	for parallel.Sleep(ctx, 500*time.Millisecond) {
+		if !w.healed.Load() {
+			faultyUntil = time.Now()
+		}
+		if _, err := repository.Prune(ctx, store, nil, repository.PruneOptions{Retention: repository.Retention{Last: 2}}); err != nil && len(seen) > 0 {
+			return fmt.Errorf("prune: %w", err)
+		}
+		ids, err := repository.IDs(ctx, store)
+		if err != nil && len(seen) > 0 { // until its first point, the repository need not exist
+			return err
+		}
+		for _, id := range slices.DeleteFunc(ids, func(id string) bool { return slices.Contains(seen, id) }) {
+			seen = append(seen, id)
+			at := repository.TimeOf(id)
+			if err := w.recordBackup(ctx, repository.At(store, id), id, at.Sub(w.record.Began), tables); err != nil || w.healed.Load() && at.After(faultyUntil) {
+				return err
+			}
+		}
+	}
+	return fmt.Errorf("the standing backup has added %d points, and none since the healing", len(seen))
+}
+
+func (w *Workload) cancelBackup(ctx context.Context, id string) error {
+	return Retry(ctx, func() error {
+		_, refusal := w.Admin.ControlJob(ctx, &api.ControlJobRequest{Id: id, Action: api.ControlJobRequest_ACTION_CANCEL})
+		if job, err := w.Admin.GetJob(ctx, &api.GetJobRequest{Id: id}); job.GetState() != "cancelled" {
+			return errors.Join(fmt.Errorf("after a cancel, job %s is %q: %s", id, job.GetState(), job.GetReason()), refusal, err)
+		}
+		return nil
+	})
+}
