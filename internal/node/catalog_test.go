@@ -40,6 +40,7 @@ type fakeCatalog struct {
 	down      bool                      // no node gets orders
 	kept      map[string][]*pb.KeptCopy // as each node last said
 	doubts    bool                      // no keys are spare
+	busy      int                       // so many more calls of CheckDeletion fail
 	mute      bool                      // Locate does not answer
 }
 

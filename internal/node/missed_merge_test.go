@@ -10,6 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/longshore-db/longshore/internal/base/keys"
 	"github.com/longshore-db/longshore/internal/pb"
@@ -148,4 +149,28 @@ func TestARemnantHasTheWritesThatFollowedAMergeWhichWasOnlyLogged(t *testing.T) 
 			c.expect("t3", want)
 		})
 	}
+}
+
+// The frozen replica becomes the remnant first. The one whose log has the write still waits for leave to go when the recovery is ordered.
+func TestARemnantIsNotRevivedBeforeTheLogWithItsWritesIsRead(t *testing.T) {
+	c := newCluster(t, "a", "b", "c")
+	c.serve(1, 1, 1)
+	c.serve(2, 2, 2)
+	want := c.fill("t3", 10, "v")
+	left := proto.CloneOf(c.shards[1])
+	c.freeze(1, 2)
+	c.cut("c")
+	c.absorb(1, 2)
+	c.put("t3", "k09", "after the merge")
+	want[9] = "k09=after the merge"
+	c.logWithoutApplying("after the merge")
+	c.split(1, keys.TableSpan(3).Start, 3)
+	c.cut("a", "b")
+	c.change(func() { c.shards[1] = left })
+	c.start("c")
+	c.awaitRemnant(3, "c", true)
+	c.change(func() { delete(c.shards, 1); c.busy = 2 })
+	c.salvage(3, "c")
+	c.settle(3)
+	c.expect("t3", want)
 }

@@ -14,6 +14,10 @@ import (
 func (c *fakeCatalog) CheckDeletion(_ context.Context, request *pb.DeletionRequest) (*pb.DeletionResponse, error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	if c.busy > 0 {
+		c.busy--
+		return nil, context.DeadlineExceeded
+	}
 	var needed keys.Set
 	for id, s := range c.shards {
 		led := false

@@ -44,3 +44,22 @@ func TestGovernorsLimitOnlyWorkThatSaturatesTheResource(t *testing.T) {
 		}
 	}
 }
+
+// governors gives a new one of each kind, with the share of the capacity that it should let work use.
+func governors() map[Governor]float64 {
+	return map[Governor]float64{new(DiskGovernor): 1, new(LinkGovernor): LinkShare}
+}
+
+func TestGovernorsDoNotTakeATrickleForTheCapacity(t *testing.T) {
+	for name, rates := range map[string][]float64{"tiny": {5e4, 5e4, 5e4, 5e4}, "uneven": {9e6, 3e6, 8e6, 5e6}} {
+		for g, share := range governors() {
+			for _, rate := range rates {
+				g.Tick(Load{Time: GovernorStep, Bytes: int64(rate * GovernorStep.Seconds()), Congested: GovernorStep, Backlog: true})
+			}
+			govern(g, 100e6, 0, 10*time.Second)
+			if used := govern(g, 100e6, 0, 10*time.Second); used < 0.99*share {
+				t.Errorf("10 s after a %s trickle, a %T used %.2f of the capacity", name, g, used)
+			}
+		}
+	}
+}

@@ -2,8 +2,12 @@ package pace
 
 import (
 	"cmp"
+	"fmt"
 	"math"
 	"testing"
+	"time"
+
+	"github.com/longshore-db/longshore/internal/base/knownbug"
 )
 
 func TestLinkGovernorFollowsTheCapacityFromBelow(t *testing.T) {
@@ -66,4 +70,32 @@ func TestALinkIsFullOnlyIfItDelaysNearlyEveryOperation(t *testing.T) {
 			t.Errorf("with %d of 20 round trips prompt, the limit is %.0f B/s", prompt, g.Rate())
 		}
 	}
+}
+
+// A governor sees no pause, so later work is just more steps.
+func TestLinkGovernorKeepsItsLimitForLaterWorkUnlessTheCapacityHasFallen(t *testing.T) {
+	congestionAt := func(capacity float64) (congested time.Duration) {
+		const steps = 20 * time.Second / GovernorStep
+		var g LinkGovernor
+		var used float64
+		govern(&g, 100e6, 0, 10*time.Second)
+		for range steps {
+			if g.Rate() == 0 || g.Rate() > capacity {
+				congested += GovernorStep
+			}
+			used += govern(&g, capacity, 0, GovernorStep) / float64(steps)
+		}
+		if used < 0.99*LinkShare {
+			t.Errorf("later work used %.2f of %.0f B/s", used, capacity)
+		}
+		return congested
+	}
+	if congested := congestionAt(100e6); congested > 0 {
+		t.Errorf("with the same capacity, the link was congested for %v", congested)
+	}
+	var err error
+	if congested := congestionAt(40e6); congested > 2*time.Second {
+		err = fmt.Errorf("the link was congested for %v", congested)
+	}
+	knownbug.Expect(t, "After a link's capacity falls, clients queue behind a restore for about 7 s", `congested for [2-6]\.`, err)
 }

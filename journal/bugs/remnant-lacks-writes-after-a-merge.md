@@ -23,4 +23,4 @@ Making both remnants in one write was rejected on paper: a snapshot can evict th
   That takes a recovery just after the node starts, or a deletion that is held up.
 - **Fix.** A remnant is not revived while the node is about to delete any sound replica.
 - **Check.** With `retire` made to put off the deletion of shard 1 for the first 3 s of each start, the test failed 6 runs of 6 before the fix and none of 6 after.
-  The test itself cannot order the two deletions, so it meets this case only by chance.
+  That test meets this case only by chance. `TestARemnantIsNotRevivedBeforeTheLogWithItsWritesIsRead` orders the two deletions, and failed 3 runs of 3 without the fix.

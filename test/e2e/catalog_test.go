@@ -376,9 +376,9 @@ func TestEmptyCoordinatorsAndEmptyNodesAreNoNewClusterWhileOldNodesRun(t *testin
 	o.checkExport(want)
 }
 
-// Earlier releases allowed a cluster with one coordinator's address.
-func TestADiskFromWhenItsCoordinatorWasTheOnlyOneDoesNotAnswerAlone(t *testing.T) {
-	o, want := newOperator(t), contents{}
+// growFromOneCoordinator founds a cluster of one coordinator, as earlier releases allowed, and three nodes, and grows it to three and nine.
+// It returns what gives that coordinator its disk from before the growth.
+func (o *operator) growFromOneCoordinator(want contents) (rollBack func()) {
 	o.up(9)
 	o.loseDisks(slices.Concat(allCoordinators, nodeNames(9))...)
 	alone, err := json.Marshal(map[string][]string{"coordinators": {o.processes().Coordinators()[0].Advertise}})
@@ -391,15 +391,41 @@ func TestADiskFromWhenItsCoordinatorWasTheOnlyOneDoesNotAnswerAlone(t *testing.T
 	o.createWithValue(want, "first")
 	o.must(unless(len(o.members()) == len(early), "the members are %v", o.members()))
 	o.kill()
-	rollBack := o.copyDisk("coordinator-1")
+	rollBack = o.copyDisk("coordinator-1")
 	listAllThree()
 	o.up(9)
+	return rollBack
+}
+
+// Until new keepers are appointed, these three processes are a true quorum. They may then answer, but only rightly.
+func TestADiskFromWhenItsCoordinatorWasTheOnlyOneDeniesNoTableWhileKeepersChange(t *testing.T) {
+	o, want := newOperator(t), contents{}
+	rollBack := o.growFromOneCoordinator(want)
+	o.createWithValue(want, "payroll")
+	o.kill()
+	rollBack()
+	o.launch("coordinator-1", "node-1", "node-2")
+	again := o.start("table", "create", "payroll")
+	for asking := true; asking; asking = again.running() {
+		if value, err := o.getAfresh(o.dir, "payroll", "k"); value != want["payroll"]["k"] && !errors.Is(err, client.ErrUnavailable) {
+			t.Fatalf("a get gave %q and %v", value, err)
+		}
+	}
+	again.exits(1)
+	o.up(9)
+	o.createWithValue(want, "scratch")
+	o.checkData(want)
+}
+
+func TestADiskFromWhenItsCoordinatorWasTheOnlyOneDoesNotAnswerAlone(t *testing.T) {
+	o, want := newOperator(t), contents{}
+	rollBack := o.growFromOneCoordinator(want)
 	o.keepers() // until there are six, the three processes below are a true quorum
 	o.createWithValue(want, "payroll")
 
 	o.kill()
 	rollBack()
-	o.launch(early[:3]...)
+	o.launch("coordinator-1", "node-1", "node-2")
 	o.checkCatalogIsSilent()
 	o.up(9)
 	o.createWithValue(want, "scratch")

@@ -96,3 +96,16 @@ func TestKillWhileThePlanIsWritten(t *testing.T) {
 	o.checkShape()
 	o.checkTotals(want)
 }
+
+// No table has been created, and no command follows the restart that could found the cluster again.
+func TestAnIdleClusterOutlivesACrashAsBootstrapReturns(t *testing.T) {
+	o, want := newOperator(t), contents{}
+	all := o.blankCluster(3)
+	o.launch(all...)
+	o.run("nodes", "--wait", "3")
+	o.run("bootstrap")
+	o.kill()
+	o.launch(all...)
+	o.createWithValue(want, "orders")
+	o.checkData(want)
+}

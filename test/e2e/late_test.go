@@ -177,10 +177,8 @@ func TestALateReplicaAndTheBackupOutliveTwoDisks(t *testing.T) {
 	e.loseDisks(others...)
 	e.launch(others...)
 	e.retry("recover", "--shard", "all", "--yes") // it is refused until both nodes have shown their empty disks
-	e.eventually(func() error {
-		lost := e.tablesIn("unavailable")
-		return unless(len(lost) == 0, "these tables are still unavailable: %v", lost)
-	})
+	lost := e.tablesIn("unavailable")
+	e.must(unless(len(lost) == 0, "these tables are still unavailable: %v", lost))
 	e.checkOpen()
 	e.finish()
 }

@@ -189,3 +189,28 @@ func TestOnlyAQueueAtTheResourceCountsAsCongestion(t *testing.T) {
 		})
 	}
 }
+
+func TestWorkAfterAPauseFindsACapacityThatHasFallen(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m := cloudVolume()
+		m.setCapacity(100e6)
+		m.run(t.Context(), write, 10*time.Second, true)
+		time.Sleep(time.Hour)
+		m.setCapacity(40e6)
+		m.run(t.Context(), write, 2*time.Second, true)
+		m.expect(t, write, 18*time.Second, 0.98, 50*ms)
+	})
+}
+
+// A job says that it yields to clients only while Holding is true.
+func TestWorkIsSaidToBeHeldOnlyBesideClients(t *testing.T) {
+	for name, clients := range map[string]bool{"no clients": false, "beside clients": true} {
+		simulate(t, name, func(t *testing.T) {
+			m, held := slowLink(), make(chan bool, 1)
+			time.AfterFunc(8*time.Second, func() { held <- m.budget.Holding() })
+			if m.run(t.Context(), download, 10*time.Second, clients); <-held != clients {
+				t.Errorf("Holding is %v", !clients)
+			}
+		})
+	}
+}

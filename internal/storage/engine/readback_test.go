@@ -69,6 +69,15 @@ func TestReadBackSeesWhatAClientWould(t *testing.T) {
 			if direct := readBackAgrees(t, lease, everything, keys.Span{Start: key(7), End: key(1000)}); direct != c.direct {
 				t.Errorf("the files were read directly: %v", direct)
 			}
+
+			// The totals must also agree during the janitor's pass, and after it.
+			tidied := make(chan error, 1)
+			go func() { tidied <- lease.engine.tidy(true) }()
+			for len(tidied) == 0 {
+				readBackAgrees(t, lease, everything)
+			}
+			check(t, <-tidied)
+			readBackAgrees(t, lease, everything, keys.Span{Start: key(7), End: key(1000)})
 		})
 	}
 }
