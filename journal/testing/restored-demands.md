@@ -14,6 +14,7 @@ Each change was read again by a developer who had written neither it nor the tes
 | Silent skips | `gotestsum` runs the tests, and CI ends with those that were skipped and the known bugs that did not show | Failing on a known bug that does not show, since some show only now and then |
 
 The first form of the rolling upgrade waited for a `status` without `node_stalled`. That was the test's mistake: it holds back the only file of a job, so the report is true.
+It also tried to restart every node under a backup that could not end, and `node maintain` rightly waited.
 
 ## Demands
 

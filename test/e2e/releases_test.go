@@ -153,7 +153,11 @@ func TestUpgradeFromTheFourthRelease(t *testing.T) {
 
 	old.run("backup", "--to", slowCopy, "--tables", "settled/*", "--id", "slow", "--rate-limit", "100B/s", "--detach")
 	slices.Reverse(all) // coordinators first, this time
-	roll(o, binary, all...)
+	first := len(allCoordinators) + 1
+	roll(o, binary, all[:first]...)
+	o.run("job", "limit", "slow", "0") // `node maintain` would not let the last copy of its snapshot go
+	o.run("job", "wait", "slow")
+	roll(o, binary, all[first:]...)
 	o.run("upgrade", "finish")
 	o.checkVersions(version.Newest, version.Newest)
 	for _, name := range []string{"coordinator-1", "node-1"} {
@@ -164,10 +168,8 @@ func TestUpgradeFromTheFourthRelease(t *testing.T) {
 	}
 
 	o.finishHeld()
-	o.run("job", "limit", "slow", "0")
 	o.wait("loading")
 	o.wait("replacing")
-	o.run("job", "wait", "slow")
 	stop()
 	want.add("", live).add("", loading.contents).add("", replacement.contents)
 
