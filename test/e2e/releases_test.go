@@ -146,9 +146,9 @@ func TestUpgradeFromTheFourthRelease(t *testing.T) {
 	o.checkVersions(version.Newest, from)
 	o.awaitStandingPoint()
 
-	// The old program reads the folders and the points that the new one has written.
+	// The old program reads the folders that the new one has written, and builds on its points.
 	roll(o, old.program, all...)
-	old.run("restore", repo, "--tables", "steps", "--prefix", "back/")
+	old.run("restore", repo, "--point", old.awaitStandingPoint(), "--tables", "steps", "--prefix", "back/")
 	want["back/steps"] = maps.Clone(want["steps"])
 
 	old.run("backup", "--to", slowCopy, "--tables", "settled/*", "--id", "slow", "--rate-limit", "100B/s", "--detach")

@@ -104,7 +104,7 @@ func drainBesideOutage(t *testing.T, seed uint64) {
 // A failing node's replicas are left out of the mean, so the more it holds, the fuller the other zones' nodes look.
 func TestANodeThatFailsBrieflyDoublesUpNoShard(t *testing.T) {
 	t.Parallel()
-	for seed := range uint64(4) {
+	for seed := range uint64(20) {
 		w := newWorld(t, seed, 6, 3)
 		w.fileSize = 2 << 20
 		w.finish(w.submitRequest("a", slices.Repeat([]int64{2 << 20}, 14+int(seed)), &api.RestoreRequest{Id: "a", ShardSize: 2 << 20}))
