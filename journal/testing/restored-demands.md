@@ -16,6 +16,8 @@ Each change was read again by a developer who had written neither it nor the tes
 The first form of the rolling upgrade waited for a `status` without `node_stalled`. That was the test's mistake: it holds back the only file of a job, so the report is true.
 It also tried to restart every node under a backup that could not end, and `node maintain` rightly waited.
 
+The slower servers showed a race in `TestEveryKeptPointOfAStandingBackupRestoresExactly`. If one more point came before the cancel, the test deleted that newest point by hand, and `restore` rightly said so. It now checks that point too.
+
 ## Demands
 
 | Test | What had happened | Now |

@@ -83,7 +83,10 @@ func TestEveryKeptPointOfAStandingBackupRestoresExactly(t *testing.T) {
 	h.run("job", "cancel", standingJob)
 
 	// The model is known only for some points. Giving up the rest shows that each stands by itself.
-	for _, p := range h.list() {
+	// Nothing was written after the last of them, so it is also known for the newest, whose loss a restore would report.
+	all := h.list()
+	h.points[all[len(all)-1].ID] = h.points[slices.Max(slices.Collect(maps.Keys(h.points)))]
+	for _, p := range all {
 		if h.points[p.ID] == nil {
 			h.must(os.Remove(h.repo.path("points/" + p.ID + ".json")))
 		}
