@@ -59,6 +59,9 @@ Before you change an area, read its page. Each rule links to the [bug reports](b
 - [Google Cloud Storage and Azure](restore/other-clouds.md)
 - [Stores that fail files, change or are lost](restore/failing-stores.md)
 - [Keeping node memory flat](restore/node-memory.md)
+- [One history for each repository](restore/one-history.md)
+- [What prunes and copies read](restore/what-prunes-and-copies-read.md)
+- [Late requests](restore/late-requests.md)
 
 ## The cluster
 
@@ -99,6 +102,7 @@ Before you change an area, read its page. Each rule links to the [bug reports](b
 - [Broken paths](cluster/broken-paths.md)
 - [Limits in the certificate, and revocations that only grow](cluster/credentials.md)
 - [Admitting requests by bytes, and sharing out descriptors](cluster/admission.md)
+- [Deleting only on proof](cluster/deleting-on-proof.md)
 
 ## Scale
 
@@ -151,3 +155,5 @@ Before you change an area, read its page. Each rule links to the [bug reports](b
 - [An independent check of the promises, with the new features together](testing/promises-together.md)
 - [CPU regressions after the first release](testing/cpu-regressions.md)
 - [The web page](testing/web-page.md)
+- [What the fixes after the fourth release cost](testing/cost-of-the-fixes.md)
+- [Tests that had been weakened, and what CI left out](testing/restored-demands.md)

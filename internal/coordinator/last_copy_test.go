@@ -168,3 +168,17 @@ func TestShardsThatCannotBeRebuiltAreListed(t *testing.T) {
 		t.Errorf("the plan is %v, with error %v", plan, err)
 	}
 }
+
+func TestASurvivorTakesNoLostHalfThatNobodyHasRecovered(t *testing.T) {
+	l := newTestLeader(t)
+	left, right := l.halves()
+	l.apply(&pb.Command{Kind: &pb.Command_Salvage{Salvage: &pb.Salvage{At: catalog.At(left), Replica: left.Replicas[0].Id}}})
+	for _, r := range right.Replicas[1:] {
+		l.join(r.Node, 2)
+	}
+	l.hear(right, 0, insideOf(left))
+	l.hear(left, 0, &pb.ReplicaReport{State: pb.ReplicaReport_RUNNING, Leading: true, OnlyVoter: true, End: right.End})
+	if fit := balance.New().Step(l.view, l.view.Shard(left.Id)); fit != nil {
+		t.Errorf("unasked, it orders %v", fit)
+	}
+}

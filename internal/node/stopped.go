@@ -51,7 +51,7 @@ type LateLog struct {
 type Copy struct {
 	State       *shard.State
 	Shard       uint64 // whose log it comes from; zero for a remnant
-	Term, Index uint64 // zero if no log is left, or none had begun
+	Term, Index uint64 // where its log ends or ended; zero if that is not known, or none had begun
 	Broken      bool
 	Log         *Log // nil for a remnant
 }
@@ -108,7 +108,7 @@ func (r *contentsReader) readRemnants(claimed *keys.Set) error {
 	for _, m := range stored {
 		span := m.state.Span
 		claimed.Add(span)
-		r.Copies = append(r.Copies, Copy{State: m.state})
+		r.Copies = append(r.Copies, Copy{State: m.state, Term: m.logEnd.term, Index: m.logEnd.index})
 		for _, prefix := range []string{pendingPrefix, mergedWrites(m.state.Gen)} {
 			err = errors.Join(err, scanValues(r.db, prefixed(prefix, span.Start), prefixed(prefix, span.End), func(value []byte) error {
 				w := new(pb.ShardWrite)

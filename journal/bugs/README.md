@@ -4,168 +4,283 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 [The rules](../README.md#rules-from-bugs) sum up what they taught, and the [known issues](../../docs/known-issues.md) say which are open.
 
 - [What became of the faults that were known at the second release](earlier-faults.md)
+- [After a zone was cut off, a client's puts kept failing for 20 s](a-write-lost-to-each-silent-node.md)
 - [A rebuilt catalog served an abandoned load in place of a table's real shard](abandoned-load-adopted.md)
 - [A node aborted at start with a low limit on open files](abort-with-few-descriptors.md)
 - [Pebble's absurd size for part of a file cost a disk its reserve](absurd-size-lost-the-reserve.md)
+- [The log of operators' actions could be false, or off](action-log-untrue-or-off.md)
 - [`status` advised dropping a table that the last disk had whole](advice-drops-a-whole-table.md)
 - [After a catalog rebuild, the advised recovery brought a dropped table back](advised-recovery-revives-dropped-table.md)
 - [Many archived or denied files held up other tables](archived-files-hold-up-other-tables.md)
+- [Every trial upload to Azure was stored](azure-trial-upload-is-stored.md)
+- [An Azure URL reached another account](azure-url-reaches-another-account.md)
 - [Cutting gRPC's back-off short could crash a process](backoff-reset-race.md)
+- [A backup held a state that its tables were never in](backup-holds-a-state-that-never-was.md)
 - [A backup straight into a mount point did not wait for its share](backup-into-a-mount-point.md)
+- [A backup left out a table that had opened before its point](backup-omits-an-opened-table.md)
 - [A backup over a slow link threw its work away, and might never end](backup-over-a-slow-link.md)
 - [A backup waited for one slow node](backup-stays-on-slow-node.md)
+- [Without the right to delete, a backup to Google was stuck on its own hold](backup-stuck-on-its-own-hold.md)
+- [A backup went to the disk under an unmounted share](backup-to-an-unmounted-share.md)
 - [A backup or an import succeeded without its files](backup-without-proof.md)
 - [A bad sector in the log database that was met at start-up stopped every start](bad-sector-at-start-up.md)
+- [One bad sector stopped every copy](bad-sector-stops-copies.md)
 - [One bad sector, met when everything restarts, stops a small cluster until an operator acts (a stated limit)](bad-sector-stops-small-cluster.md)
+- [A shard had two replicas in one zone after that zone's outage](balancing-doubles-up-beside-a-drain.md)
+- [Coordinators that lacked the catalog took changes, and listed no revocations](blank-catalog-answers.md)
+- [The blank output of a failed command loaded as a success](blank-input-loads.md)
 - [After a catalog rebuild, a last copy that had missed a split counted as no copy](both-recoveries-refuse-copy-before-split.md)
 - [After a power cut, a damaged coordinator with the longest log kept the catalog down](broken-replica-blocks-election.md)
+- [On a slow link, `load` wrote nothing, and with `--repeat-unknown` never ended](bulk-calls-on-a-slow-link.md)
 - [A burst of puts filled a log volume for good](burst-fills-log-volume.md)
 - [A burst of table changes ended with `outcome unknown` on a healthy cluster](burst-of-table-changes-ends-unknown.md)
 - [Large puts can still fill a very small volume (open)](burst-outruns-compactions.md)
 - [A burst of large values took a node's memory far past its budget](bursts-of-large-values.md)
-- [One failed handover kept a mended node failing](failed-handover-keeps-a-node-failing.md)
-- [A node that failed briefly made shards double up in its zone](failing-node-doubles-up.md)
-- [Reports that misled](misleading-reports.md)
 - [A busy volume hid a frozen one](busy-volume-hides-frozen-one.md)
 - [With the coordinators down, cached routes did not always work](cached-routes-need-the-catalog.md)
+- [A backup that was cancelled after a change of key kept its objects and its hold](cancel-after-a-change-of-key.md)
+- [A cancelled replacement left an old table closed while one of its shards was down](cancel-leaves-a-table-closed.md)
+- [A cancel made a restore read at full speed](cancel-lifts-the-limit.md)
 - [A backup that was cancelled while its share was away left its objects](cancel-without-the-mount.md)
 - [`recover --catalog --dry-run` accepted any folder](catalog-dry-run-checks-nothing.md)
+- [An empty catalog was founded with only coordinators as its keepers](catalog-founded-without-nodes.md)
 - [A full disk filled itself to the last byte when another node crashed](catching-up-fills-a-disk.md)
 - [A change of witnesses that stayed unfinished was the wait after a reboot (a stated limit)](change-of-witnesses-stays-unfinished.md)
 - [`inspect --check` called a sound file damaged](check-blames-sound-files.md)
+- [A late replica that was filled as a checkpoint began lost acknowledged writes](checkpoint-beside-a-fill.md)
 - [With one ready copy, a node opened thousands of connections a second](choice-of-passes-undoes-itself.md)
 - [A clean stop beside paused peers failed, and blamed the disk](clean-stop-blames-the-disk.md)
 - [A clean stop cut off a write that arrived late](clean-stop-cuts-off-a-late-write.md)
 - [Clean-up removed a link to a directory](clean-up-removes-link.md)
 - [Clean-up deleted the files of a backup that had a root](clean-up-without-proof.md)
+- [Coordinators and their clones deposed each other for ever](cloned-coordinators-duel.md)
 - [The original of a cloned witness could prove an old disk](cloned-witness.md)
 - [A cloned or woken process voted with an old disk](clones-vote.md)
+- [A conditional write hashed other writes' large values while its Raft group waited](conditions-hash-in-the-raft-round.md)
+- [Conditions were tested outside the budget, and under the shard's lock](conditions-outside-the-budget.md)
 - [A large cluster on starved machines never started](connection-storm.md)
-- [Retries kept an outage going after its cause had gone](retry-storm.md)
 - [Rewriting another program's files filled the disks](conversion-filled-disks.md)
+- [After a forced recovery without nodes, the coordinators alone were a quorum](coordinators-alone-were-a-quorum.md)
+- [A cluster on snapshots of its disks added stale points](copied-disks-add-stale-points.md)
+- [A copy succeeded with half a backup on each side of an unmount](copy-across-an-unmount.md)
+- [A copy ignored `--take-over` where the destination was ahead](copy-ignores-its-take-over.md)
+- [A copy succeeded without any whole point](copy-misses-the-whole-point.md)
+- [Copies in both directions spread a lost cluster's points](copy-mixes-two-clusters.md)
+- [A copy to an Azure prefix with a backslash never ended](copy-never-sees-its-hold.md)
+- [A copy succeeded onto rotten objects](copy-passes-a-rotten-destination.md)
+- [A copy with `--take-over` replaced nothing](copy-took-nothing-over.md)
 - [A crash during start-up emptied an intact disk](crash-in-start-up.md)
 - [An export that was cut at a line's end imported as a whole](cut-export-imports.md)
 - [Damage at a shard's edge broke replicas, or stopped repair for good](damage-at-an-edge.md)
 - [A deleted pack, and a bad sector in the log database, were never repaired](damage-that-checks-missed.md)
 - [With the coordinators down, a damaged replica kept leading](damaged-leader-without-catalog.md)
 - [A separate data volume could fill unnoticed](data-volume-fills.md)
+- [`import` turned many rows of a database's TSV into one cell](database-tsv-loses-rows.md)
 - [Callers with short deadlines kept a dead connection for 20 s](dead-connection-kept.md)
 - [Losing a zone after a node had died left shards unavailable](dead-witness-kept.md)
-- [A shard had two replicas in one zone after that zone's outage](balancing-doubles-up-beside-a-drain.md)
 - [A put that ran out of time did not always match `context.DeadlineExceeded`](deadline-not-matched.md)
 - [Reading a manifest left up to 4 MiB in use for each core](decoder-keeps-page-buffers.md)
 - [A job that waited for a thaw hid all later trouble with the store](deferred-job-hides-trouble.md)
 - [A job stayed paused for minutes after a refused file was served again](deferred-table-probed-slowly.md)
+- [Deleting a damaged entry undid a take-over](deleted-entry-undoes-history.md)
 - [Shards stayed apart after their few large values were deleted](deleted-large-values-keep-shards.md)
+- [A blank catalog, or staggered snapshots, had last copies deleted](deleted-without-proof.md)
 - [Deletes filled full disks for good](deletes-fill-full-disks.md)
 - [On full disks, deleting large values freed no space](deletes-free-no-space.md)
 - [Without the right to list, a denied file failed its table](denial-without-the-right-to-list.md)
+- [Coordinators that their clones had deposed listed the old tables](deposed-coordinators-list-tables.md)
 - [A disk from before a merge counted as no copy](disk-from-before-a-merge.md)
 - [`recover --shard` never ended for a disk from before a split and a merge](disk-from-before-a-split-and-a-merge.md)
 - [`..` named another backup](dotdot-names-another-folder.md)
 - [A restore just after a node was added could succeed with a shard doubled up](doubled-up-after-a-node-was-added.md)
+- [A shard that was down failed or held up the keys of other shards](down-shard-fails-other-keys.md)
 - [`node drain` misjudged nodes that had no session](drain-misjudges-absent-nodes.md)
 - [A drop stopped a shard's reads when `log/` was on a full volume](drop-beside-full-log-volume.md)
 - [A drop did not free space on a full disk that had missed a put](drop-misses-a-full-disk.md)
 - [A drop waited for one leader with no free byte](drop-waits-for-one-leader.md)
+- [A shard waited for a dropped table's file](dropped-table-blocks-its-shard.md)
 - [For a moment after a rebuild, a dropped table was listed as ready](dropped-table-listed-after-a-rebuild.md)
 - [Dropping tables during a backup filled every disk](drops-fill-disks.md)
 - [An earlier `recover --catalog` won over a later one](earlier-rebuild-beats-a-later-one.md)
 - [A backup whose folder was emptied gave advice that could not work](emptied-backup-folder.md)
+- [A mirror that lagged won over a copy with no point yet](empty-copy-lets-a-mirror-win.md)
 - [An empty internal request crashed a node](empty-cut-request.md)
 - [A rebuilt catalog lost the empty tables that it had never heard of](empty-table-left-no-trace.md)
+- [Ended jobs kept their whole lists of tables](ended-jobs-keep-their-lists.md)
+- [A backup that added no point made half a copy pass for whole](entry-forgets-an-unfinished-copy.md)
+- [A client could keep a change out of later recovery points](equal-hashes-hide-a-change.md)
 - [A failed request blamed a follower](error-blames-a-follower.md)
 - [A backslash in a glob's class selected other tables](escape-in-a-class.md)
 - [Beside a node whose certificate had expired, a restore neither ended nor paused](expired-node-stalls-restore.md)
 - [A process whose certificate had expired went on leading](expired-process-keeps-leading.md)
+- [An export from disk printed a failed table as whole and empty](export-from-disk-calls-a-failed-table-whole.md)
+- [An export from disk called a table whole that lacked acknowledged writes](export-from-disk-lacks-writes.md)
 - [Export read far past its budget when values were control characters](export-of-control-characters.md)
 - [An export of tables with long names read too far ahead](export-of-long-names.md)
 - [Export read far past its budget when values of up to 1 MiB were control characters](export-of-smaller-control-values.md)
+- [`export --from-disk` preferred an older replica to a kept copy](export-passes-over-a-kept-copy.md)
 - [An export read too far ahead when large values followed tiny tables](export-reads-far-ahead-after-tiny-tables.md)
 - [`export` read four times its promised 128 MiB ahead](export-reads-far-ahead.md)
 - [`export` failed over a slow link if tiny tables came first](export-slow-link-after-tiny-tables.md)
+- [`export --from-disk` gave the table that used to have a name](export-under-an-outdated-name.md)
 - [An export passed without a table that it was asked for](export-unmatched-glob.md)
 - [After a failed read in a drop, a replica could keep the dropped table's data](failed-drop-keeps-the-data.md)
 - [A failed `restore --emergency` could not be resumed](failed-emergency-cannot-resume.md)
+- [A failed or cut export loaded and imported as a success](failed-export-loads-as-success.md)
+- [One failed handover kept a mended node failing](failed-handover-keeps-a-node-failing.md)
 - [An outage of reads broke each leader in turn, and left only the laggard](failed-log-read-breaks-replicas.md)
 - [One failed read during a drop erased other tables' writes](failed-read-in-a-cut.md)
 - [One failed read while a snapshot was installed broke the replica](failed-read-in-an-install.md)
+- [One failed sync cost a node its disk at the next reboot](failed-sync-is-retried.md)
+- [A node that failed briefly made shards double up in its zone](failing-node-doubles-up.md)
+- [A failing node was left out of the balance bound, and of the summary](failing-node-escapes-the-bound.md)
+- [A replacement passed over a recovered shard, which then took writes into the deleted table](fence-waived-without-proof.md)
 - [With 6, 7 or 11 shards, one full disk of five still paused a restore](few-shards-pause-restore.md)
 - [The simplest documented file was merged and split for ever](files-without-size-properties.md)
 - [A write to a new folder could say that the folder had gone](first-put-finds-its-folder-gone.md)
+- [An empty variable turned a dry run into a real replacement](flag-taken-as-a-value.md)
+- [Processes acted on messages from another cluster](foreign-cluster-is-obeyed.md)
+- [Another cluster's coordinator volumes were given a seat](foreign-volumes-join-the-coordinators.md)
+- [A coordinator crashed when a node joined just as its leadership ended](former-leader-starts-a-session.md)
+- [A replaced cluster owned a copy that lagged](former-owner-owns-a-lagging-copy.md)
+- [`up` founded an empty cluster beside data that had been set aside](founded-beside-data-set-aside.md)
 - [A frozen shard stayed frozen through a catalog outage if a leader's node lacked the other shard](freeze-outlasts-a-missing-neighbour.md)
 - [A shard that was frozen for a merge served nothing while the catalog was down](freeze-outlasts-the-catalog.md)
 - [A restore hung on a leading coordinator's frozen disk, and `status` said nothing](frozen-leader-disk.md)
 - [One full disk and one crashed node could stop a shard's reads](full-disk-and-crash-stop-reads.md)
 - [With one full disk, a merge that could not finish paused a shard again and again](full-disk-repeats-a-freeze.md)
 - [A full follower refused a large put for good](full-follower-refuses-a-put.md)
+- [A node crashed when three disks filled at the same moment](full-leader-finds-no-successor.md)
+- [A standing backup went back to rotten files after a full point](full-point-is-not-followed.md)
+- [A point from the future expired the others](future-point-expires-the-rest.md)
+- [A deleted point from the future stayed the last good backup](future-point-stays-last-backup.md)
+- [Three gaps in recovering from kept copies (open)](gaps-in-recovering-kept-copies.md)
+- [Gaps in the first fixes of revocations and keys](gaps-in-the-revocation-fixes.md)
 - [`recover --gone` said that nothing was at risk, and gave up the only copy](gone-says-nothing-is-at-risk.md)
+- [An unfinished copy gave an old point](half-a-copy-gives-an-old-point.md)
+- [Half a copy of an earlier release's repository gave its oldest point](half-a-copy-without-a-history.md)
 - [A stuck restore of over 1.5 million tables held every name (partly a stated limit)](huge-stuck-job-holds-all-names.md)
 - [A hung backup folder stopped coordinators, restores and shutdowns](hung-backup-folder.md)
+- [An id that the fourth release had forgotten replaces tables again](id-forgotten-before-the-upgrade.md)
+- [`import` dropped line 10,001 of a valid CSV file](import-drops-line-10001.md)
+- [`import` still misread databases' files](import-still-misreads-databases.md)
 - [An import deleted an earlier backup](import-sweeps-earlier-backup.md)
 - [An import succeeded onto the local disk if its share went away while it read](import-under-an-unmounted-share.md)
 - [An import needed the right to list, and found out after its upload](import-without-listing.md)
+- [After an interrupted prune, copies brought no new point](interrupted-prune-stops-copies.md)
+- [An interrupted forced recovery deposed every later leader](interrupted-recovery-deposes-leaders.md)
 - [A job called a table restored before its replicas had stored that, and a rebuild deleted it](job-counts-a-table-not-yet-stored.md)
+- [`--keep-within 6m` kept six minutes](keep-within-takes-months-for-minutes.md)
+- [`node remove` and `node maintain` let go of nodes that the catalog needed](keeper-is-let-go.md)
+- [`status` named the absent keepers, but not the absent witnesses](keepers-hide-witnesses.md)
+- [The catalog judged its keepers by their former zones](keepers-keep-old-zones.md)
 - [A member that needed a snapshot counted as running](lagging-member-counted-as-running.md)
 - [Large puts filled a small volume for good](large-puts-overflow-a-volume.md)
+- [A burst of large writes took more memory the busier the machine was](large-writes-outrun-flushes.md)
 - [A shard's size could miss its last write for good](last-write-not-measured.md)
+- [A prune's slow deletion removed a file that a copy had put back](late-delete-damages-a-copied-point.md)
+- [A late replica's log was deleted without proof](late-log-deleted-without-proof.md)
+- [Late replicas' logs grew without bound](late-logs-without-bound.md)
 - [A rebuilt catalog deleted tables on nodes that started late](late-nodes-tables-lost.md)
 - [A start before a separate data volume was mounted set a sound disk aside](late-volume.md)
+- [A leader called a keeper without pause if its copy took nothing](leader-floods-a-keeper.md)
 - [Just after a restore succeeded, a node led more shards than the bound allows](leaders-uneven-just-after-success.md)
+- [Two waits of the second pass never ended](leaving-replica-gets-no-share.md)
+- [Replicas that a recovery had given up were exported as a whole table](left-behind-replicas-pass-as-a-majority.md)
 - [A truncated listing was taken for a whole one](listing-without-token.md)
 - [After a pause, a live coordinator could be declared gone](live-coordinator-declared-gone.md)
+- [`load` said that nothing was changed of writes that were applied](load-hides-unknown-outcomes.md)
+- [An idle group kept up to 256 MB of log for a member that had stopped](log-kept-for-a-stopped-member.md)
+- [Long waits, and one crafted listing, held up other tenants' large listings](long-waits-hold-the-budget.md)
+- [A point of a replaced history took the place of the last sound one](losing-point-stays-in-the-history.md)
+- [A cluster that had lost five disks passed for a new one](lost-cluster-passes-for-new.md)
 - [After a cancel, nothing said which tables of a group were in a lost shard](lost-group-names-no-table.md)
 - [A job counted a table whose shard was lost between its publishing and its report](lost-shard-counts-as-restored.md)
 - [A restore counted damaged and discarded shards as done](lost-shards-counted-as-done.md)
 - [`node maintain` counted on a member whose disk had just frozen](maintain-counted-on-a-frozen-disk.md)
+- [`node maintain` counted on a disk that had frozen seconds before](maintain-trusts-an-old-disk-report.md)
 - [A restore that maintenance kept uneven blamed the disks](maintenance-blamed-on-disks.md)
 - [`node maintain` waited for a repair that the maintenance blocked](maintenance-blocks-its-repair.md)
 - [A burst of values of 64 KiB filled a leader's disk for good](many-small-puts-fill-a-disk.md)
+- [Flipped bits made a backup refuse its own repository](marker-misread-twice.md)
 - [A shard stayed unconfirmed beside a table that it had merged across](merged-shard-after-a-missed-rebuild.md)
 - [A merge that was slow to settle was reported as an outage](merged-shard-called-unavailable.md)
+- [A deleted future point hid roots that had no entry](misdated-point-hides-a-stray-root.md)
+- [Reports that misled](misleading-reports.md)
 - [A mistyped URL was taken for a folder, or for another prefix](mistyped-url.md)
 - [An old `data/` folder, or another node's, was believed](mixed-folders.md)
+- [A volume that was mounted as its process started was erased](mount-at-start-up-erases-the-volume.md)
+- [A volume that was mounted under a running process was condemned](mount-under-a-running-process.md)
 - [A node whose data was on a separate volume could not set its disk aside](mounted-folder-cannot-be-set-aside.md)
 - [A move off two full disks kept their followers from serving reads](move-stops-follower-reads.md)
 - [`TestReplicasMove` failed now and then](moved-replica-test-raced.md)
+- [A multi-get of one key group returned part of an atomic batch](multi-get-divides-a-group.md)
+- [A multi-get made a node call its sound data damaged](multi-get-reads-ahead.md)
 - [`[[:digit:]]` in a glob silently meant something else](named-class-in-a-glob.md)
 - [A change of leader let a refused namesake displace a healthy node](namesake-wins-at-failover.md)
+- [Tables of the same names let an empty cluster take a repository](namesakes-take-a-repository.md)
 - [Removing a dead coordinator removed a sound node of the same name](namesakes.md)
 - [`s3://b/a%20b` named another backup than it does for the AWS tools](needless-escapes.md)
 - [Groups waited for one absent process where they need not](needless-waits-for-witnesses.md)
+- [A new authority let a cluster with tables pass for a new one](new-authority-reopens-founding.md)
 - [After a change of leading coordinator, status no longer named a broken path to the store](new-leader-forgets-store-paths.md)
 - [A moment without file descriptors crashed a node, with no legible reason](no-file-descriptor-crashes-a-node.md)
 - [Two disks with no free byte served no reads once their leader had crashed](no-reads-without-an-election.md)
+- [A chaos run in which no write passed amid the faults](no-write-after-a-power-cut.md)
+- [Nodes that had missed the founding joined a second catalog](node-misses-the-founding.md)
 - [The catalog from before a rebuild answered until a node reached it (partly open)](old-catalog-answers-without-nodes.md)
 - [The catalog from before a rebuild led again, and nodes deleted the tables made since](old-catalog-outlives-its-rebuild.md)
 - [The catalog from before a rebuild led again, if it had been rebuilt once itself](old-catalog-outlives-second-rebuild.md)
+- [Old coordinators led with one former keeper, and the nodes deleted their data](old-coordinators-and-a-former-keeper.md)
 - [An old disk was proven by witnesses that a later run never reached](old-disk-names-other-witnesses.md)
 - [After an upgrade, a first-release job named a table that it never restored](old-jobs-misreported.md)
+- [Two old repositories of one cluster passed for copies](old-repositories-pass-for-copies.md)
 - [An older log folder from the same run was not set aside](older-log-of-the-same-run.md)
 - [A wait built on an earlier kv.proto polled, and passed a cancelled restore](older-programs-wait-passes-cancel.md)
 - [One client could hold a node's whole budget](one-client-holds-the-budget.md)
+- [One returning coordinator disbanded the group that served](one-coordinator-disbands-its-group.md)
 - [With few shards a node, one full disk paused a restore](one-full-disk-pauses-restore.md)
+- [After one listing with millions of patterns, no client could look a table up](one-listing-locks-out-clients.md)
 - [A file that only one node lacked failed its table](one-nodes-view-fails-table.md)
+- [One slow node kept a backup from taking its cut](one-slow-path-stops-all-points.md)
+- [A node that led none of a cut's shards lost its pins](only-leaders-kept-their-pins.md)
+- [Other patterns let a lost cluster add points](other-patterns-pass-the-owner.md)
 - [A disk with no inodes left lost its reads](out-of-inodes.md)
 - [One outage of a disk made the next take longer to notice](outage-hid-next-freeze.md)
 - [A table with a pair that no client could read was reported as restored](oversize-pair-restored.md)
+- [`up` waited for ever with revoked credentials](own-credentials-go-unmentioned.md)
+- [A cluster gave its repository up to itself at `upgrade finish`](owner-surrenders-to-itself.md)
+- [An empty cluster replaced partial points](partial-points-had-no-owner.md)
+- [A pasted signature entered the catalog and the logs](pasted-signature-is-stored.md)
 - [One paused client with thousands of reads in flight could stop all requests to a node](paused-client-holds-every-call.md)
 - [While any job was unfinished, an earlier release's empty tables got no trace](paused-job-leaves-tables-untraced.md)
 - [A leader that had been paused called live nodes away](paused-leader-blames-nodes.md)
+- [A paused leader left a hold that nothing released](paused-leader-leaves-a-hold.md)
 - [Two paused readers made gets of one byte unavailable](paused-readers-block-small-gets.md)
 - [One node's view failed a sound table while its peers could not reach the store](peers-that-cannot-tell.md)
+- [Backups were written in plain text by a cluster that had a key](plain-text-despite-a-key.md)
 - [A plan placed shards on two nodes that had just been called safe to stop](plan-ignores-new-maintenance.md)
+- [A backup's printed time restored the backup before it](printed-time-gives-the-point-before.md)
 - [A URL that one command printed was refused by another](printed-url-is-refused.md)
+- [A prune across a remount deleted every file](prune-across-a-remount.md)
+- [A prune freed nothing on a full share](prune-cannot-free-a-full-share.md)
+- [A prune replaced a sound point by a damaged one](prune-keeps-a-damaged-point.md)
+- [A prune stopped standing and paused backups to a folder](prune-removes-a-jobs-proof.md)
+- [A listing that ended early cost kept points their files](prune-trusts-a-short-listing.md)
+- [Under a retention policy, a prune deleted points but never their objects](prune-under-retention.md)
+- [A pruned point was listed again, without its files](pruned-point-is-listed-again.md)
 - [A rebuilt catalog deleted a restored table that nobody had written to](published-mark-lost.md)
 - [Each queued reply of just over 32 KiB took 1 MiB](queued-replies-take-a-mebibyte.md)
 - [Raft logs filled a disk, and dropping every table did not free it](raft-logs-keep-disks-full.md)
 - [A restore from `rclone serve s3` never ended](range-with-status-200.md)
 - [`Ranges` answered for a table that was gone, and its ranges could mix two tables](ranges-of-another-table.md)
 - [`Ranges` gave a dropped table's id while the catalog was silent](ranges-with-a-stale-id.md)
+- [Starting a large cluster cost the cube of its size](ranking-witnesses-costs-the-cube.md)
 - [A node with one read-only volume kept its leaderships](read-only-volume-keeps-leading.md)
 - [A short outage of reads left sound copies marked as damaged](read-outage-condemns-copies.md)
 - [An outage of reads made every node set its disk aside](read-outage-empties-disks.md)
 - [An outage of reads during a merge broke all three replicas](read-outage-in-a-merge.md)
+- [A node on an empty disk was ready before it had its copies](ready-on-an-empty-disk.md)
 - [A rebuilt catalog stopped when a coordinator with lost witnesses joined it](rebuild-beside-lost-witnesses.md)
 - [A `recover --catalog` that was cut short made nodes delete tables](rebuild-cut-short.md)
 - [After a rebuild, the copies on a node that started late counted as lost](rebuild-disowns-late-nodes-copies.md)
@@ -176,99 +291,150 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A rebuilt catalog deleted the tables that it had never heard of](rebuilt-catalog-deletes-unknown-tables.md)
 - [After a rebuild of the catalog, a backup held a dropped table as empty](rebuilt-catalog-misses-fences.md)
 - [A rebuilt catalog that had missed a split or merge lost data](rebuilt-catalog-misses-reshaping.md)
+- [A rebuilt shard was called lost again for a moment](rebuilt-shard-lost-again.md)
 - [A peer's second reading ignored a file's size, and was not waited for](recheck-of-a-file.md)
+- [`recover --shard all` exited with 0 while shards stayed lost](recover-all-leaves-some.md)
+- [Recovering the left half of a split forked the right half](recovered-half-forks-the-other.md)
+- [A forced recovery dropped a change that a coordinator's sound disk had](recovery-drops-a-logged-change.md)
+- [`recover --catalog` overlooked another cluster's nodes](recovery-overlooks-foreign-nodes.md)
+- [`recover --shard` preferred a stale member to a later kept copy](recovery-passes-over-a-later-copy.md)
+- [A plain recovery loaded another cluster's catalog](recovery-picks-another-catalog.md)
+- [`recover --shard` took an older kept copy while the later one's node restarted](recovery-takes-an-older-kept-copy.md)
 - [Looking one key up again threw away the route to its neighbours](refresh-forgets-split-route.md)
 - [A refused removal of a coordinator happened afterwards](refused-removal-acts-later.md)
+- [A snapshot that was never installed erased a kept copy](refused-snapshot-erases-a-remnant.md)
+- [A rehearsal's points still counted after the owner had taken its repository back](rehearsal-outlasts-a-take-over.md)
 - [A remnant lacked the writes that followed a merge which its node had only logged](remnant-lacks-writes-after-a-merge.md)
 - [A share that was mounted again stayed dead to Longshore](remounted-share-stays-dead.md)
 - [One `node remove` removed a node and then its replacement](removal-takes-the-successor.md)
 - [A removed node's process witnessed in its successor's place](removed-node-witnesses.md)
 - [Removed nodes went on serving, came back, or disturbed their successors](removed-nodes-go-on.md)
 - [A rename on full disks hid its table](rename-on-full-disks-hides-table.md)
+- [Renewing revoked credentials gave no warning](renewal-of-revoked-credentials.md)
 - [Renewing a certificate reverted `cluster.json`, and could change the role](renewal-reverts-a-folder.md)
 - [Repair deleted a voter while another member had been called safe to stop](repair-beside-maintenance.md)
 - [Beside a full disk, repair deleted a voter that the shard needed](repair-deleted-a-needed-voter.md)
 - [Repair deleted a copy that it could not replace](repair-deleted-good-copies.md)
 - [A repair doubled a shard up just as a merge made room](repair-ignores-merge-in-its-batch.md)
+- [A repeated command took the success of a job that did less](repeat-attaches-to-a-lesser-job.md)
+- [Repeating `restore --replace` erased every later write](repeated-replace-erases-writes.md)
 - [A rebuild that was repeated without nodes replaced one that was at work](repeated-unfollowed-rebuild-wins.md)
 - [A table that had lost two disks was taken for dropped](replaced-disks-seem-dropped.md)
 - [A scan of a table that was dropped and restored again said "being restored"](replaced-scan.md)
+- [A replacement that was repeated at another URL erased writes](replacement-repeated-at-a-copy.md)
+- [A table that was being replaced showed nowhere once its old table was dropped](replacement-without-a-name.md)
 - [A node that had been called safe to stop was given new replicas](replicas-placed-on-maintained-nodes.md)
+- [`shard_short_of_copy` flickered, and a job's progress dipped after a failover](reports-arrive-in-any-order.md)
+- [Requests took more memory than was counted for them](requests-cost-more-than-was-counted.md)
+- [A backup that started again failed because of a newer restore](restarted-backup-fails-on-a-restore.md)
 - [Starting a crashed leader again stopped the reads that its followers were serving](restarted-leader-stops-follower-reads.md)
 - [A restarted witness was found late, so a crash 2 s after it could make shards wait for a lost zone](restarted-witness-found-late.md)
 - [After a rebuild of the catalog, a running restore hung, or reported half a table](restore-after-rebuild.md)
+- [Revoked credentials worked again after a restore onto new disks](restore-forgets-revocations.md)
+- [A plain restore took a point that had only some tables](restore-of-a-narrow-point.md)
 - [A restore waited behind routine measurements](restore-waits-for-routine-measurements.md)
+- [A prune deleted the point of a restore that had no hold](restore-without-a-hold.md)
 - [Restores were admitted far past a small data volume](restores-overcommit-data-volume.md)
+- [Retries kept an outage going after its cause had gone](retry-storm.md)
+- [Shards never settled after two nodes had returned to their own disks](returned-disks-never-settle.md)
 - [A node that caught up filled its own disk to the last byte](returning-node-fills-its-disk.md)
+- [An earlier recovery disbanded the group that a later one had chosen](revived-group-is-disbanded-again.md)
+- [`cert revoke` reported success while nodes still served the name](revoke-succeeds-too-early.md)
+- [Revoked credentials without a name could give themselves another](revoked-certificate-renames-itself.md)
+- [A revoked operator forced a recovery of the catalog](revoked-operator-forces-a-recovery.md)
 - [Rot in a large value stalled its readers for minutes](rot-in-a-large-value.md)
 - [`node maintain` and `node drain` let a needed witness stop](safe-to-stop-ignored-witnesses.md)
 - [`node maintain` called nodes safe to stop that were not](safe-to-stop-was-not.md)
 - [A scan with a restoring table's own id said "no such table"](scan-by-id-denies-hidden-table.md)
 - [A scan crashed each leader of its shard in turn](scan-meets-a-short-index-key.md)
+- [A scope could be wider than it looked](scope-wider-than-it-looks.md)
 - [The page's search missed a name in the other case](search-misses-other-case.md)
 - [On four nodes, a second failure during a repair left a shard short of a copy](second-failure-stalls-repair.md)
+- [A second pass without room never paused](second-pass-without-room.md)
 - [A second rebuild deleted the tables of nodes that started late](second-rebuild-deletes-late-tables.md)
 - [A second rebuild from the same saved coordinator reused ids and revisions](second-rebuild-reuses-ids.md)
 - [A served table waited behind archived shards](served-table-waits-behind-archived-shards.md)
+- [A coordinator kept its damaged folder for ever](set-aside-before-its-identity.md)
+- [No command read data that was set aside](set-aside-data-unreadable.md)
 - [A replica that shares a damaged block cannot be copied back until its neighbours are replaced (a stated limit)](shared-damage-blocks-a-refill.md)
+- [Nodes that started under each other's names deleted all their data](shifted-names-erase-data.md)
 - [Clients with short deadlines never learned that a node had gone](short-deadlines-never-learn.md)
 - [A put under 64 KiB was given up over a very slow uplink](short-put-on-slow-uplink.md)
 - [What the fixes left short of the promises (open)](shortfalls.md)
 - [One node's silent path to the store paused a backup, and `status` did not name it](silent-path-to-the-store.md)
+- [A store that was silent to one node held up each point for 42 s](silent-store-stalls-later-points.md)
 - [A reboot within 10 s after a zone fell silent stopped shards until the zone returned](silent-witnesses-listed-again.md)
+- [A restore hung on a shard whose appointed leader never began](sleeping-under-a-leader-that-never-began.md)
+- [A lost cluster went on beside its replacement's slow first point](slow-first-point-stops-nobody.md)
+- [A key did not serve for 15 s behind a leader with slow syncs](slow-leader-keeps-writing.md)
+- [A slow leader's writes waited for its node's attaches, and a client waited on after it was replaced](slow-leader-waits-for-attaches.md)
 - [Requests were given up while their bytes were still moving](slow-links.md)
+- [A listing that took over 24 s to arrive counted as a stall](slow-listing-counts-as-a-stall.md)
 - [A restore beside a frozen disk could take over a minute to end](slow-settling-beside-frozen-disk.md)
+- [A backup that started slowly set another job's point aside](slow-start-sets-a-point-aside.md)
 - [A node that missed a split deleted the right half's last copy](snapshot-deletes-right-halfs-last-copy.md)
 - [A snapshot on a forgotten connection waited for ever](snapshot-on-a-dead-connection.md)
 - [A shard that split at a restored file's last key could never be copied](split-at-a-files-last-key.md)
 - [After a missed split, `recover --shard` left two halves waiting for each other](split-halves-wait-for-each-other.md)
+- [Clients that kept shards splitting kept every restore from ending](splits-starve-every-job.md)
 - [A last copy that had missed a split counted as no copy while its shard was splitting again](splitting-shard-refuses-its-last-copy.md)
 - [`status` advised emptying the data folder of a node that had been replaced](stale-advice-names-a-successor.md)
 - [A member that had missed its removal kept `recover --shard` out](stale-member-blocks-recovery.md)
 - [A restore kept blaming credentials that had been mended](stale-store-error.md)
 - [A moment's silence hid why the store refused a restore](stall-hid-denial.md)
-- [A rebuilt shard was called lost again for a moment](rebuilt-shard-lost-again.md)
-- [A restore hung on a shard whose appointed leader never began](sleeping-under-a-leader-that-never-began.md)
-- [A node crashed when three disks filled at the same moment](full-leader-finds-no-successor.md)
 - [A stamp from before a repair disproved a sound disk](stamp-outlives-repair.md)
+- [`status` hid a failed backup](status-hides-a-failed-backup.md)
 - [With a coordinator and three witnesses down, `status` did not name them](status-hides-absent-witnesses.md)
 - [`status` said that nothing was wrong with a cluster that needed an operator](status-missed-outcomes.md)
+- [`status` missed a stalled backup](status-misses-a-stalled-backup.md)
 - [`status` listed shards that waited for witnesses as serving](status-says-waiting-shards-serve.md)
 - [No table could be looked up, and `status` did not say so](status-silent-on-too-few-followers.md)
 - [A steady flow of creates never returned](steady-creates-never-return.md)
 - [A shard did not split while its tables were steadily dropped](steady-drops-starve-splits.md)
 - [A steady flow of table changes starved drops, renames, restores and backups](steady-table-changes-starve.md)
+- [The leader kept stopped keepers, and dropped running ones](stopped-keepers-outrank-running-ones.md)
+- [An old node that had been stopped kept a new cluster from starting](stopped-node-blocks-founding.md)
 - [A stopping process kept a leadership that it won after it was asked to stop](stopping-host-keeps-a-lead.md)
 - [Errors about a store or an input hid their cause](store-errors-hide-cause.md)
 - [One silent address of a store's name stalled a restore](store-first-address.md)
 - [Status forgot a broken path to the store if its node and the leader restarted together](store-path-forgotten-by-both.md)
 - [A store that sent no Content-Length could not be read](store-without-length.md)
+- [A coordinator whose disk was stuck never heard of a revocation](stuck-coordinator-misses-revocations.md)
 - [A leader whose data could not be written kept the lead, if its log could](stuck-data-keeps-the-lead.md)
+- [Sixteen stuck late replicas held up all others](stuck-late-replicas.md)
 - [A restore succeeded on what was planned, and not on what was so](success-judged-by-the-plan.md)
+- [A restore succeeded on sizes that were no longer true](success-on-stale-sizes.md)
 - [A restore succeeded on a cluster that was neither compact nor balanced](success-past-the-bounds.md)
-- [A key did not serve for 15 s behind a leader with slow syncs](slow-leader-keeps-writing.md)
-- [A slow leader's writes waited for its node's attaches, and a client waited on after it was replaced](slow-leader-waits-for-attaches.md)
 - [Followers served no reads if their disks stalled without warning and the leader then failed](sudden-stall-stops-follower-reads.md)
+- [`recover --shard` broke a last copy whose log held an unapplied split](survivor-breaks-at-a-logged-split.md)
 - [After `recover --shard`, a dropped or renamed table was served again](survivor-lacks-fences.md)
 - [`recover --shard` refused a last copy that had missed a split or merge](survivor-missed-a-split.md)
 - [`recover --shard` refused, or hung on, a last copy that had missed merges](survivor-missed-merges.md)
+- [An interrupted recovery later rebuilt another shard unasked](survivor-takes-a-half-unasked.md)
 - [Another copy of the survivor's folder kept its seat among the coordinators (partly open)](survivors-copy-keeps-its-seat.md)
 - [A rename or drop that waited for full disks hung in silence](table-change-hangs-on-full-disks.md)
 - [Two kinds of table left no trace for a rebuilt catalog](tables-without-a-trace.md)
+- [A lost cluster's take-over took effect on its return](take-over-fires-late.md)
 - [A thawed table stayed hidden among thousands of archived ones](thawed-table-waits.md)
 - [A crash or a full disk in mid-restore left a node that never started again](torn-list-of-attached-files.md)
 - [A command's try could outlive the record of its answer](try-outlives-its-answer.md)
 - [A process and its clone both counted if a witness was rolled back while they ran](twins-beside-a-rolled-back-witness.md)
+- [A table opened with both copies in one zone](two-copies-in-one-zone.md)
 - [A shard that was stuck amid a change of members did not count as lost](two-members-that-are-no-majority.md)
+- [Two clusters' points alternated](two-owners-alternate.md)
 - [A shard of ten times its size was not split if half of it compressed well](uneven-compression-blocks-split.md)
 - [A rebuild that no node had followed replaced one that was at work](unfollowed-rebuild-beats-a-working-one.md)
 - [The tables of a new restore were left out with no word](unlisted-tables.md)
+- [A mirror of another repository was restored](unrelated-mirror.md)
 - [Tests that failed now and then](unsteady-tests.md)
+- [A take-over that had stored nothing took effect on its cluster's return](unstored-take-over-fires-late.md)
 - [`up` refused to start because a removed node's port was taken](up-and-a-removed-nodes-port.md)
 - [`up` on a copy of a cluster's folder said "ready"](up-on-a-copy.md)
 - [`up` started nothing on a full disk](up-on-a-full-disk.md)
+- [A replacement stayed invisible after an upgrade](upgrade-leaves-a-table-unnamed.md)
 - [At an upgrade, an unmounted `packs/` passed for damage](upgrade-with-packs-unmounted.md)
 - [A node that could read the store but not upload was not named, and could pause a backup (partly open)](upload-path-not-named.md)
+- [`--verify-only` passed a backup that was already broken](verify-counts-earlier-reads.md)
 - [`verify` was silent for minutes beside a restore that had not listed its tables](verify-silent-beside-an-unlisted-job.md)
 - [`verify` waited 15 s for each shard that a drop had removed](verify-waits-for-dropped-shards.md)
 - [With one node down, `verify` was silent for minutes](verify-waits-for-each-shard.md)
@@ -277,7 +443,4 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`table wait` said that a restore had failed, after a rebuild that it outlived](wait-fails-after-a-rebuild.md)
 - [When another program kept two disks full to the last byte, one delete stopped all reads](waiting-delete-stops-reads.md)
 - [The Go client applied a put twice with some dialers](write-sent-twice.md)
-- [A coordinator crashed when a node joined just as its leadership ended](former-leader-starts-a-session.md)
-- [A chaos run in which no write passed amid the faults](no-write-after-a-power-cut.md)
-- [After a zone was cut off, a client's puts kept failing for 20 s](a-write-lost-to-each-silent-node.md)
-- [`shard_short_of_copy` flickered, and a job's progress dipped after a failover](reports-arrive-in-any-order.md)
+- [One start under a wrong name locked a folder's own node out](wrong-name-sticks.md)

@@ -107,7 +107,8 @@ func TestWhatOneProcessHasSetAsideIsDeleted(t *testing.T) {
 	}
 }
 
-func TestAFormerMemberHasLaterWritesThanTheLastOne(t *testing.T) {
+// withALaterKeptCopy loses a shard. Its last member, node-1, has the value "old", and node-2 has kept "new".
+func withALaterKeptCopy(t *testing.T) *operator {
 	o := newOperator(t)
 	o.upWithValue("old")
 	o.run("verify")
@@ -122,6 +123,17 @@ func TestAFormerMemberHasLaterWritesThanTheLastOne(t *testing.T) {
 	rollBack()
 	o.launch("node-3", "node-4", "node-1", "node-2")
 	o.awaitStatusWords(true, "node-2 (copies of shards: 1)", "recover --shard")
+	return o
+}
+
+func TestAnExportTakesAKeptCopyThatIsLaterThanAMembers(t *testing.T) {
+	o := withALaterKeptCopy(t)
+	o.kill()
+	o.run("export", "--allow-partial", "--from-disk", o.processes().DataDir("node-1"), "--from-disk", o.processes().DataDir("node-2")).shows(`"new"`)
+}
+
+func TestAFormerMemberHasLaterWritesThanTheLastOne(t *testing.T) {
+	o := withALaterKeptCopy(t)
 	o.run("recover", "--shard", "all", "--yes").says("that node-2 has kept")
 	o.awaitValue("new")
 }

@@ -151,6 +151,9 @@ func (c *cluster) forceRecovery() {
 	})
 	c.until("the catalog is recovered", func() bool {
 		_, err := c.admin.RecoverCatalog(c.ctx, &api.RecoverCatalogRequest{Plan: plan, Force: true})
+		if err != nil {
+			c.Log("the recovery was refused:", err)
+		}
 		return err == nil
 	})
 	c.stop()

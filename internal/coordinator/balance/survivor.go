@@ -15,7 +15,9 @@ func fitSurvivor(v *health.View, s *pb.Shard, end []byte) *pb.Command {
 	taking := true
 	for next := range v.ShardsIn(beyond) {
 		last := v.LastCopy(next)
-		copyless := (v.Lost(next) || next.Survivor != nil) && (last == nil || v.Report(next, last).GetParent() == s.Id)
+		// One that an operator can recover waits for that order. Its own disks may only be unmounted.
+		givenUp := next.Survivor != nil || v.Lost(next) && last == nil && v.KeptCopy(next) == ""
+		copyless := givenUp && (last == nil || v.Report(next, last).GetParent() == s.Id)
 		// One that has since merged reaches past the survivor, whose node must have the rest of its tables too.
 		grown := string(next.End) > string(end)
 		taking = taking && copyless && next.Freeze == nil && next.Absorb == nil && (!grown || last != nil)

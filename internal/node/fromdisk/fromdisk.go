@@ -146,7 +146,9 @@ func (f *Folders) chooseCopies() {
 	var offers []offer
 	late := map[uint64][]node.LateLog{} // by shard
 	logs := shardLogs{}
+	var remnants []node.Copy
 	for _, d := range f.disks {
+		remnants = append(remnants, slices.DeleteFunc(slices.Clone(d.Copies), func(c node.Copy) bool { return c.Shard != 0 })...)
 		for _, log := range d.Logs {
 			logs[log.Shard] = append(logs[log.Shard], log)
 		}
@@ -157,7 +159,7 @@ func (f *Folders) chooseCopies() {
 	for _, d := range f.disks {
 		for _, c := range d.Copies {
 			o := offer{Copy: c, disk: d}.updated(late[c.Shard])
-			o.current = logs.current(o.Copy)
+			o.current = logs.current(o.Copy) && !slices.ContainsFunc(remnants, func(m node.Copy) bool { return outdates(m, o.Copy) })
 			offers = append(offers, o)
 		}
 	}

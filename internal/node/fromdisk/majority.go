@@ -44,6 +44,12 @@ func (s shardLogs) current(c node.Copy) bool {
 	})
 }
 
+// outdates reports whether a remnant has later writes to some of a copy's keys.
+func outdates(remnant, c node.Copy) bool {
+	later := cmp.Or(cmp.Compare(remnant.State.Gen, c.State.Gen), cmp.Compare(remnant.Term, c.Term), cmp.Compare(remnant.Index, c.Index)) > 0
+	return later && remnant.Index > 0 && remnant.State.Span.Overlaps(c.State.Span)
+}
+
 // wentOn reports whether another replica has carried out an order that log lacks. A recovery goes on without the
 // consent of the voters that log names, so they may still look like a majority.
 func (s shardLogs) wentOn(log *node.Log) bool {
