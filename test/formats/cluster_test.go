@@ -155,8 +155,8 @@ func (c *cluster) launch(nodes []string) context.Context {
 	}
 	serve(c.coordinators, coordinator.Run)
 	serve(nodes, node.Run)
-	pool := rpc.NewPool(c.folders.Operator, c.dial)
-	c.admin = api.NewAdminClient(rpc.NewLeader(pool, c.folders.Operator.Coordinators))
+	pool := rpc.NewPool(c.folders.Authority, c.dial)
+	c.admin = api.NewAdminClient(rpc.NewLeader(pool, c.folders.Authority.Coordinators))
 	data, err := client.Open(c.folders.ClientDir, client.WithDialer(c.dial), client.WithTimeout(testTimeout))
 	c.client, c.stop = data, sync.OnceFunc(func() {
 		cancel()

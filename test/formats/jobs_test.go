@@ -10,6 +10,7 @@ import (
 	"github.com/longshore-db/longshore/backup"
 	"github.com/longshore-db/longshore/backup/backuptest"
 	"github.com/longshore-db/longshore/internal/storage/repository"
+	"github.com/longshore-db/longshore/internal/transport/rpc"
 )
 
 // This file writes and checks what data folders hold since format 4, most of it about new kinds of jobs.
@@ -150,7 +151,7 @@ func (c *cluster) forceRecovery() {
 		return plan.GetLineage() != 0
 	})
 	c.until("the catalog is recovered", func() bool {
-		_, err := c.admin.RecoverCatalog(c.ctx, &api.RecoverCatalogRequest{Plan: plan, Force: true})
+		_, err := c.admin.RecoverCatalog(rpc.WithVoucher(c.ctx, c.folders.Authority), &api.RecoverCatalogRequest{Plan: plan, Force: true})
 		if err != nil {
 			c.Log("the recovery was refused:", err)
 		}

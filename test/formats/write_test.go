@@ -248,7 +248,7 @@ func (c *cluster) checkForms() {
 	want(nodes, "writes in its write-ahead log", bytes.Contains(c.files(c.dir, nodes, "data", "*.log"), []byte(loggedValue)))
 	want(nodes, "writes in its Raft log", bytes.Contains(log, []byte(loggedValue)))
 	for _, name := range slices.Concat(coordinators, c.nodes) {
-		_, err := os.Stat(filepath.Join(c.dir, name, "FORMAT-4"))
+		_, err := os.Stat(filepath.Join(c.dir, name, "FORMAT-5"))
 		want(name, "format file", err == nil)
 	}
 	for _, name := range coordinators {

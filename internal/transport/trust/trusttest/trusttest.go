@@ -14,6 +14,9 @@ type Set struct {
 	Client, Operator, Node          *trust.Folder
 	ClientDir, OperatorDir, NodeDir string
 
+	// Authority is the folder that has the authority's key.
+	Authority *trust.Folder
+
 	authority string
 }
 
@@ -54,7 +57,11 @@ func Folders(t testing.TB, coordinators ...string) Set {
 		}
 		return folder, dir
 	}
-	set := Set{authority: authority}
+	own, err := trust.Load(authority)
+	if err != nil {
+		t.Fatal(err)
+	}
+	set := Set{Authority: own, authority: authority}
 	set.Client, set.ClientDir = issue(trust.Client)
 	set.Operator, set.OperatorDir = issue(trust.Operator)
 	set.Node, set.NodeDir = issue(trust.Node)
