@@ -330,7 +330,9 @@ type RestoreRequest struct {
 	// With `replace`: keep each old table, with this before its name. If empty, old tables are deleted.
 	KeepOld string `protobuf:"bytes,501,opt,name=keep_old,json=keepOld,proto3" json:"keep_old,omitempty"`
 	// Have the nodes load and check one copy of each table, and keep nothing. The job's kind is then verify.
-	VerifyOnly    bool `protobuf:"varint,502,opt,name=verify_only,json=verifyOnly,proto3" json:"verify_only,omitempty"`
+	VerifyOnly bool `protobuf:"varint,502,opt,name=verify_only,json=verifyOnly,proto3" json:"verify_only,omitempty"`
+	// Go ahead even if the recovery point cannot be held against prunes, as in a store that denies writes.
+	WithoutHold   bool `protobuf:"varint,610,opt,name=without_hold,json=withoutHold,proto3" json:"without_hold,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -529,6 +531,13 @@ func (x *RestoreRequest) GetKeepOld() string {
 func (x *RestoreRequest) GetVerifyOnly() bool {
 	if x != nil {
 		return x.VerifyOnly
+	}
+	return false
+}
+
+func (x *RestoreRequest) GetWithoutHold() bool {
+	if x != nil {
+		return x.WithoutHold
 	}
 	return false
 }
@@ -4994,7 +5003,7 @@ var File_api_admin_proto protoreflect.FileDescriptor
 
 const file_api_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x0fapi/admin.proto\x12\flongshore.v1\"\xce\x05\n" +
+	"\x0fapi/admin.proto\x12\flongshore.v1\"\xf2\x05\n" +
 	"\x0eRestoreRequest\x12\x10\n" +
 	"\x03url\x18\x01 \x01(\tR\x03url\x12\x19\n" +
 	"\amirrors\x18\x8c\x01 \x03(\tR\amirrors\x12\x0e\n" +
@@ -5024,7 +5033,8 @@ const file_api_admin_proto_rawDesc = "" +
 	"\areplace\x18\xf4\x03 \x01(\bR\areplace\x12\x1a\n" +
 	"\bkeep_old\x18\xf5\x03 \x01(\tR\akeepOld\x12 \n" +
 	"\vverify_only\x18\xf6\x03 \x01(\bR\n" +
-	"verifyOnly\"\xd0\x02\n" +
+	"verifyOnly\x12\"\n" +
+	"\fwithout_hold\x18\xe2\x04 \x01(\bR\vwithoutHold\"\xd0\x02\n" +
 	"\x06Policy\x12!\n" +
 	"\ffixed_tokens\x18\x01 \x01(\rR\vfixedTokens\x12(\n" +
 	"\x10scatter_by_count\x18\x02 \x01(\bR\x0escatterByCount\x12\x19\n" +

@@ -113,6 +113,10 @@ func (l *leader) submit(ctx context.Context, r *api.RestoreRequest, submitted ti
 		}
 	}()
 	warnings, unheld, err := l.holdPoint(ctx, r, found.root, found.urls)
+	if err == nil && unheld && !r.WithoutHold && !r.VerifyOnly {
+		warnings, err = l.mustHoldPoint(ctx, r, found.root, found.urls)
+		unheld = false
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -126,8 +130,10 @@ func (l *leader) submit(ctx context.Context, r *api.RestoreRequest, submitted ti
 	if err := ctx.Err(); err != nil {
 		return nil, err
 	}
+	r = proto.CloneOf(r)
+	r.WithoutHold = false // the job has no use for it, and a coordinator of cluster version 4 could not read it
+
 	if unheld && r.ReadyCopies < catalog.Copies { // a point that a prune may delete cannot stand in for a copy
-		r = proto.CloneOf(r)
 		r.ReadyCopies, warnings = catalog.Copies, append(warnings, "since its point has no hold, the job opens tables only with three copies")
 	}
 	job := restore.NewJob(r, m.Digest[:], nodes, m.Split)

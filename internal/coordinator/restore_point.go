@@ -17,10 +17,14 @@ import (
 )
 
 // A restore of a recovery point holds it against pruning until the job has succeeded or been cancelled.
-// It must work without the right to write, so a job that begins with no hold goes ahead, but opens no table early.
+// A prune cannot see a job that has no hold, so that takes the operator's consent, and opens no table early.
 
-// holdTimeout bounds a try at taking or releasing a restore's holds.
-const holdTimeout = 5 * time.Second
+const (
+	// holdTimeout bounds a try at taking or releasing a restore's holds.
+	holdTimeout = 5 * time.Second
+	// neededHoldTimeout bounds the try after which a restore is refused.
+	neededHoldTimeout = time.Minute
+)
 
 var (
 	holdBackoff    = parallel.Backoff{First: 2 * time.Second, Most: 10 * time.Second}
@@ -54,8 +58,8 @@ func restoreHold(r *api.RestoreRequest) repository.Hold {
 }
 
 // atEach calls use for all the stores at once, and returns their errors.
-func (l *leader) atEach(ctx context.Context, urls []string, use func(context.Context, objstore.RetryingStore) error) []error {
-	ctx, cancel := context.WithTimeout(ctx, holdTimeout)
+func (l *leader) atEach(ctx context.Context, urls []string, timeout time.Duration, use func(context.Context, objstore.RetryingStore) error) []error {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	errs := make([]error, len(urls))
 	var calls sync.WaitGroup
@@ -75,25 +79,40 @@ func (l *leader) holdPoint(ctx context.Context, r *api.RestoreRequest, b *backup
 	if len(urls) == 0 || b.Point == nil {
 		return nil, false, nil
 	}
-	if scope := b.Point.Scope(); scope != "" {
-		warnings = append(warnings, scope)
+	errs := l.takeHolds(ctx, r, b, urls, holdTimeout)
+	if !slices.ContainsFunc(errs, func(err error) bool { return !errors.Is(err, repository.ErrNoPoint) }) {
+		return nil, true, errs[0]
 	}
-	pruned := 0
-	errs := l.atEach(ctx, urls, func(ctx context.Context, store objstore.RetryingStore) error {
+	return pointWarnings(b.Point, urls, errs), !slices.Contains(errs, nil), nil
+}
+
+// mustHoldPoint is holdPoint for a job that may not begin without a hold. It waits longer for a slow store.
+func (l *leader) mustHoldPoint(ctx context.Context, r *api.RestoreRequest, b *backup.Backup, urls []string) (warnings []string, _ error) {
+	errs := l.takeHolds(ctx, r, b, urls, neededHoldTimeout)
+	if !slices.Contains(errs, nil) {
+		return nil, fmt.Errorf("the restore cannot hold its point, so a prune could delete it; let the coordinators write under holds/, "+
+			"or stop all prunes until the job has ended and pass --without-hold: at %s: %w", objstore.Typed(urls[0]), errs[0])
+	}
+	return pointWarnings(b.Point, urls, errs), nil
+}
+
+func (l *leader) takeHolds(ctx context.Context, r *api.RestoreRequest, b *backup.Backup, urls []string, timeout time.Duration) []error {
+	return l.atEach(ctx, urls, timeout, func(ctx context.Context, store objstore.RetryingStore) error {
 		return restoreHold(r).Take(ctx, store, b)
 	})
+}
+
+// pointWarnings takes the result of holding a point at each of urls.
+func pointWarnings(point *backup.Point, urls []string, errs []error) (warnings []string) {
+	if scope := point.Scope(); scope != "" {
+		warnings = append(warnings, scope)
+	}
 	for i, err := range errs {
-		if errors.Is(err, repository.ErrNoPoint) {
-			pruned++
-		}
 		if err != nil {
 			warnings = append(warnings, sendable(fmt.Sprintf("the job cannot hold its point at %s, so prune nothing there until it has ended: %v", objstore.Typed(urls[i]), err)))
 		}
 	}
-	if pruned == len(urls) {
-		return nil, true, errs[0]
-	}
-	return warnings, !slices.Contains(errs, nil), nil
+	return warnings
 }
 
 // holdWhileNeeded keeps trying to hold a job's point at each of its locations, since it reads any that comes to have the point.
@@ -113,7 +132,7 @@ func (l *leader) holdWhileNeeded(job *pb.JobRecord) (urls []string, _ error) {
 			return urls, err
 		}
 		lacking := slices.DeleteFunc(slices.Clone(urls), func(url string) bool { return held[url] })
-		for i, err := range l.atEach(l.ctx, lacking, func(ctx context.Context, store objstore.RetryingStore) error {
+		for i, err := range l.atEach(l.ctx, lacking, holdTimeout, func(ctx context.Context, store objstore.RetryingStore) error {
 			if stands, err := hold.Stands(ctx, store); stands && err == nil {
 				return nil
 			}
@@ -130,7 +149,7 @@ func (l *leader) holdWhileNeeded(job *pb.JobRecord) (urls []string, _ error) {
 
 // releaseHolds reports whether another try could release more.
 func (l *leader) releaseHolds(r *api.RestoreRequest, urls []string) (again bool) {
-	for _, err := range l.atEach(l.ctx, urls, func(ctx context.Context, store objstore.RetryingStore) error {
+	for _, err := range l.atEach(l.ctx, urls, holdTimeout, func(ctx context.Context, store objstore.RetryingStore) error {
 		return restoreHold(r).Release(ctx, store)
 	}) {
 		again = again || err != nil && !objstore.Lasting(err)

@@ -32,7 +32,8 @@ func TestARestoreWithoutAHoldOpensNoTableEarlyAndTakesItLater(t *testing.T) {
 	holds := filepath.Join(repo, "holds")
 	h.must(os.RemoveAll(holds))
 	h.must(os.WriteFile(holds, nil, 0o600)) // no hold can be stored under a file
-	h.run("restore", repo, "--prefix", "x/", "--id", "back", "--rate-limit", "10kB/s", "--detach").says("cannot hold", "only with three copies")
+	h.fail("restore", repo, "--prefix", "x/", "--id", "back").says("a prune could delete it", "--without-hold")
+	h.run("restore", repo, "--prefix", "x/", "--id", "back", "--rate-limit", "10kB/s", "--detach", "--without-hold").says("cannot hold", "only with three copies")
 	h.run("restore", repo, "--prefix", "x/", "--id", "back", "--rate-limit", "10kB/s", "--detach") // it attaches
 	h.run("job", "show", "back", "--json").shows(`"ready_copies":3`)
 	h.must(os.Remove(holds))

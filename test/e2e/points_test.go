@@ -379,7 +379,9 @@ func TestJobsHoldTheirPointsAgainstPruningUntilTheyEnd(t *testing.T) {
 	})
 
 	h.store.SetFaults(emulator.Faults{ReadOnly: true})
-	h.run("restore", h.repo.url, "--point", wanted.ID, "--prefix", "read-only/").says("prune nothing")
+	h.fail("restore", h.repo.url, "--point", wanted.ID, "--prefix", "read-only/").says("--without-hold")
+	h.run("restore", h.repo.url, "--point", wanted.ID, "--verify-only").says("prune nothing")
+	h.run("restore", h.repo.url, "--point", wanted.ID, "--prefix", "read-only/", "--without-hold").says("prune nothing")
 	h.store.SetFaults(emulator.Faults{})
 	h.run("backups", "prune", h.repo.url, "--keep-last", "1").shows("leaving 2 points") // the partial one, and the last whole one
 }
