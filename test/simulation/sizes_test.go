@@ -29,21 +29,28 @@ func TestAShardThatARewriteMadeSmallIsMergedBeforeSuccess(t *testing.T) {
 	}
 }
 
+// Compactness allows one small shard here, so one of unknown size is waited for only for a while.
 func TestNoJobEndsWhileADropHasVoidedAShardsSize(t *testing.T) {
-	w := newWorld(t, 1, 3, 3)
-	w.finish(w.submit("a", slices.Repeat([]int64{50 << 20}, 6)))
-	voided := slices.Collect(w.catalog.ShardsFrom(nil))[0]
-	w.addToReports(voided, &pb.ReplicaReport{Shrunk: true})
-	job := w.submit("b", slices.Repeat([]int64{50 << 20}, 6))
-	w.until("the job load", func() bool { return restore.Settling(w.view, job) })
-	for range 60 {
-		w.step()
+	for count, wait := range map[int]time.Duration{1: 14 * time.Second, 2: time.Minute} {
+		w := newWorld(t, 1, 3, 3)
+		w.finish(w.submit("a", slices.Repeat([]int64{50 << 20}, 6)))
+		voided := slices.Collect(w.catalog.ShardsFrom(nil))[:count]
+		for _, s := range voided {
+			w.addToReports(s, &pb.ReplicaReport{Shrunk: true})
+		}
+		job := w.submit("b", slices.Repeat([]int64{50 << 20}, 6))
+		w.until("the job load", func() bool { return restore.Settling(w.view, job) })
+		for range wait / stepTime {
+			w.step()
+		}
+		if job.State != pb.JobRecord_RUNNING {
+			t.Fatalf("beside %d such shards, the job is %v", count, job.State)
+		}
+		for _, s := range voided {
+			w.addToReports(s, nil)
+		}
+		w.finish(job)
 	}
-	if job.State != pb.JobRecord_RUNNING {
-		t.Fatalf("the job is %v", job.State)
-	}
-	w.addToReports(voided, nil)
-	w.finish(job)
 }
 
 func TestNoReplacementEndsBeforeItsOldTablesAreDeleted(t *testing.T) {

@@ -11,7 +11,7 @@ import (
 	"github.com/longshore-db/longshore/internal/pb"
 )
 
-// Stuck begins a verdict's Pending if the bounds are broken and nothing can be done about that now.
+// Stuck begins what a job waits for, if the bounds are broken and nothing can be done about that now.
 const Stuck = "the cluster cannot be made compact and even: "
 
 // holdToBounds says what the jobs wait for when compactness or the balance bound is breached and the balancer waits for nothing.
@@ -21,26 +21,26 @@ func (c *census) holdToBounds(verdict *Verdict, breach string, settling []*pb.Jo
 	needsRepair := first(c.in(health.IsUnhealthy))
 	switch {
 	case len(c.Commands) > 0 || c.moving || c.repairing || slices.ContainsFunc(settling, c.loadedLately):
-		verdict.Pending = "making the cluster compact and even: " + breach
+		verdict.pending = "making the cluster compact and even: " + breach
 	case len(barred) > 0:
-		verdict.Pending = fmt.Sprintf("%s%s, and no shard may be on two nodes under maintenance, which keeps replicas off %s; "+
+		verdict.pending = fmt.Sprintf("%s%s, and no shard may be on two nodes under maintenance, which keeps replicas off %s; "+
 			"the job goes on when the maintenance ends (to end it now, run `longshore node maintain NAME --end`)", Stuck, breach, units.Some(barred))
 	case len(expired) > 0 && c.exceeds(leading):
-		verdict.Pending = fmt.Sprintf("%s%s, and a node whose certificate has expired leads nothing; the job goes on once you have renewed that of %s "+
+		verdict.pending = fmt.Sprintf("%s%s, and a node whose certificate has expired leads nothing; the job goes on once you have renewed that of %s "+
 			"(run `longshore cert issue` again, and restart the node)", Stuck, breach, units.Some(expired))
 	case len(v.Unplaced) == 0 && len(v.FailingNotes()) > 0:
-		verdict.Pending = Stuck + breach + ", and no other node can take the place of a failing one; repair that, or add a node"
+		verdict.pending = Stuck + breach + ", and no other node can take the place of a failing one; repair that, or add a node"
 	case len(v.Unplaced) == 0 && needsRepair == nil && len(c.draining) > 0: // its next copies are about to be ordered, or it waits for absent nodes
-		verdict.Pending = "waiting for a drain: " + breach
+		verdict.pending = "waiting for a drain: " + breach
 	case len(v.Unplaced) > 0 || needsRepair == nil:
-		verdict.Pending = Stuck + breach + ", and other disks lack room; free space or add nodes, or repeat the restore with --emergency to accept that"
+		verdict.pending = Stuck + breach + ", and other disks lack room; free space or add nodes, or repeat the restore with --emergency to accept that"
 		verdict.NoRoom = breach
 	case len(absent) > 0:
-		verdict.Pending = fmt.Sprintf("%s%s, and shards with a replica on %s cannot move; the job goes on when absent nodes return or their replicas are replaced "+
+		verdict.pending = fmt.Sprintf("%s%s, and shards with a replica on %s cannot move; the job goes on when absent nodes return or their replicas are replaced "+
 			"(for one that will not return, run `longshore node remove NAME`)", Stuck, breach, units.Some(absent))
 	default:
 		s := needsRepair.Shard
-		verdict.Pending = strings.TrimSuffix(fmt.Sprintf("%s%s, and shard %d cannot move: %s", Stuck, breach, s.Id, v.Note(s)), ": ")
+		verdict.pending = strings.TrimSuffix(fmt.Sprintf("%s%s, and shard %d cannot move: %s", Stuck, breach, s.Id, v.Note(s)), ": ")
 	}
 }
 

@@ -1,10 +1,10 @@
 package balance
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"slices"
-	"time"
 
 	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/internal/coordinator/catalog"
@@ -19,6 +19,7 @@ const (
 	evenFilling = 2
 
 	movingZonesApart = "moving replicas into different zones"
+	mergingSmall     = "merging small shards"
 )
 
 // member is one usable node's share of the shards in a census.
@@ -69,6 +70,8 @@ type census struct {
 	quiet bool
 	// moving means that an earlier order that changes the counts is still being carried out.
 	moving bool
+	// spreadingZones means that replicas are being moved into different zones.
+	spreadingZones bool
 	// repairing means that absent nodes' replicas are being replaced for a job, or soon will be. That changes the mean.
 	repairing bool
 	// unheard is a shard that this leader has yet to hear of, or nil.
@@ -102,36 +105,9 @@ func newCensus(r *Round, settling []*pb.JobRecord, yield func()) *census {
 		}
 	}
 	c.draining, c.otherZones = c.holders(func(n *pb.NodeRecord) bool { return n.State == pb.NodeRecord_DRAINING }), c.usesOtherZones()
-	if c.unheard = first(c.in(health.IsUnheard)); c.unheard != nil && c.mayEndUnheard(settling) {
-		c.unheard = nil
-	}
+	c.unheard = first(c.in(health.IsUnheard))
 	c.moving = first(c.in(health.IsHandingOver)) != nil || find(c.in(health.IsUnsettled), c.progresses) != nil
 	return c
-}
-
-// mayEndUnheard reports whether a job has long waited for shards that are unheard of, and compactness and the balance bound hold
-// whatever those report. While clients' writes keep shards splitting, there are always some.
-func (c *census) mayEndUnheard(settling []*pb.JobRecord) bool {
-	if !slices.ContainsFunc(settling, func(job *pb.JobRecord) bool { return !c.loadedLately(job) }) {
-		return false
-	}
-	small, mayLead, most := c.tally.Small, map[string]int{}, c.required(leading).most
-	for e := range c.in(health.IsUnheard) {
-		if small++; small > c.mostSmall() {
-			return false
-		}
-		for _, r := range e.Members() {
-			if mayLead[r.Node]++; c.byName[r.Node] != nil && c.byName[r.Node].leading+mayLead[r.Node] > most {
-				return false
-			}
-		}
-	}
-	return true
-}
-
-// loadedLately allows for elections, restarts and the space of replicas that have left, which all take a moment.
-func (c *census) loadedLately(job *pb.JobRecord) bool {
-	return c.View.Now.Sub(time.UnixMilli(job.LoadedMs)) < reclaimTime
 }
 
 // mostSmall is the bound of compactness.
@@ -250,10 +226,11 @@ type Verdict struct {
 	Small   int64
 	// DoubledUp counts the shards with more than one replica in a zone.
 	DoubledUp int64
-	// Pending says what compactness or the balance bound still waits for; empty if they hold.
-	Pending string
-	// NoRoom says how they are broken, if only a lack of room keeps them so. An emergency may end despite that.
+	// NoRoom says how compactness or the balance bound is broken, if only a lack of room keeps it so. An emergency may end despite that.
 	NoRoom string
+
+	pending string            // what every job waits for
+	byJob   map[uint64]string // what only some do
 }
 
 // Even orders the merges and moves that make the cluster compact and
@@ -267,46 +244,74 @@ func (b *Balancer) Even(r *Round, settling []*pb.JobRecord) Verdict {
 	}}
 	verdict.Small, verdict.DoubledUp = int64(c.tally.Small), int64(c.tally.DoubledUp)
 	var breach string
-	if c.settling && c.unheard == nil {
+	if c.settling && (c.unheard == nil || c.compactAtWorst() && c.evenAtWorst()) {
 		breach = c.breach(verdict.Small)
+	} else if c.settling { // counts that lack a shard's leader or size prove nothing
+		verdict.pending = c.awaitedReport()
 	}
 	if breach != "" && slices.ContainsFunc(settling, func(job *pb.JobRecord) bool { return !job.Held && job.TablesFailed == 0 }) {
 		b.replaceAbsent(c)
 	}
-	if verdict.Pending = b.order(c, settling); verdict.Pending == "" && breach != "" {
+	// A job needs the bounds to hold as the cluster stands, and also once the orders under way are done.
+	even := c.within(replicas) && c.within(leading) && c.within(leads) && (!c.settling || c.within(holding))
+	pending := b.reshape(c, settling, even, &verdict)
+	if pending == "" {
+		pending = b.spread(c, even)
+	}
+	if verdict.pending = cmp.Or(pending, verdict.pending); verdict.pending == "" && breach != "" {
 		c.holdToBounds(&verdict, breach, settling)
 	}
 	return verdict
 }
 
-// order adds the next merges and moves to the round, and says which of them a job must wait for.
-func (b *Balancer) order(c *census, settling []*pb.JobRecord) (pending string) {
-	r := c.Round
-	// Counts that lack a shard's leader or size prove nothing, so no job may end on them. Merges need no counts,
-	// and must go on: each leaves its right shard unheard of for a while, so they would otherwise take turns.
-	if c.unheard != nil && c.settling {
-		pairs, _ := c.pairSmall()
-		b.join(c, pairs)
-		return fmt.Sprintf("waiting to hear how shard %d stands", c.unheard.Id)
+// awaitedReport names a shard that is unheard of, or is empty.
+func (c *census) awaitedReport() string {
+	if c.unheard == nil || !c.settling {
+		return ""
 	}
-	// A job needs the bounds to hold as the cluster stands, and also once the orders under way are done.
-	even := c.within(replicas) && c.within(leading) && c.within(leads) && (!c.settling || c.within(holding))
-	// Zones come first. Merges and splits change the counts, so they come next.
-	resizing := c.settling && !even && !c.repairing && c.resize()
+	return fmt.Sprintf("waiting to hear how shard %d stands", c.unheard.Id)
+}
+
+// reshape adds the next moves between zones, splits and merges to the round. The last two change the counts,
+// so it says what spreading, and with it every job, must wait for.
+func (b *Balancer) reshape(c *census, settling []*pb.JobRecord, even bool, verdict *Verdict) (pending string) {
+	pending = c.awaitedReport()
+	overdue := slices.DeleteFunc(slices.Clone(settling), c.loadedLately)
+	if len(overdue) > 0 && !c.compactAtWorst() {
+		overdue = nil
+	}
+	// Merges need no counts, and must go on: each leaves its right shard unheard of for a while, so they would otherwise take turns.
+	counted := pending == "" || len(overdue) > 0
+	resizing := counted && c.settling && !even && !c.repairing && c.resize()
 	pairs, merging := c.pairSmall()
-	spreading := c.spreadZones()
-	if b.join(c, pairs); merging {
-		return "merging small shards"
+	c.spreadingZones = counted && c.spreadZones()
+	if b.join(c, pairs); len(merging) > 0 {
+		pending = cmp.Or(pending, mergingSmall)
 	}
-	if resizing {
-		return "splitting or merging shards, so that their count divides evenly enough"
+	if resizing || !counted {
+		return cmp.Or(pending, "splitting or merging shards, so that their count divides evenly enough")
 	}
-	if split := c.splitting(settling); split != "" {
-		return split
+	verdict.byJob = c.ownWaits(settling, merging)
+	for _, job := range settling {
+		pending = cmp.Or(pending, verdict.byJob[job.Number])
 	}
-	if e := first(c.in(health.IsUnmeasured)); e != nil && c.settling {
-		return fmt.Sprintf("waiting for shard %d to be measured", e.Id)
+	if e := first(c.in(health.IsUnmeasured)); e != nil && c.settling && pending == "" {
+		pending = fmt.Sprintf("waiting for shard %d to be measured", e.Id)
 	}
+	if !slices.ContainsFunc(overdue, func(job *pb.JobRecord) bool { return verdict.byJob[job.Number] == "" }) {
+		return pending
+	}
+	for _, job := range settling {
+		if c.loadedLately(job) {
+			verdict.byJob[job.Number] = cmp.Or(verdict.byJob[job.Number], pending)
+		}
+	}
+	return ""
+}
+
+// spread adds the next moves of replicas and leaders to the round, and says which of them every job must wait for.
+func (b *Balancer) spread(c *census, even bool) (pending string) {
+	r := c.Round
 	if c.moving = c.moving || len(r.Commands) > 0; c.settling && !even {
 		c.exemptFull()
 	}
@@ -322,7 +327,7 @@ func (b *Balancer) order(c *census, settling []*pb.JobRecord) (pending string) {
 		if c.exceeds(leads) { // as after a repair or a drain
 			c.spreadLeaders()
 		}
-		if spreading {
+		if c.spreadingZones {
 			return movingZonesApart
 		}
 		if c.moving && now.Sub(b.evenSince) < handover {
@@ -345,7 +350,7 @@ func (b *Balancer) order(c *census, settling []*pb.JobRecord) (pending string) {
 	if !even && (c.moving || len(r.Commands) > before) {
 		return "evening out replicas and leaders"
 	}
-	if spreading {
+	if c.spreadingZones {
 		return movingZonesApart
 	}
 	return ""

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/longshore-db/longshore/internal/coordinator/catalog"
 	"github.com/longshore-db/longshore/internal/coordinator/health"
 	"github.com/longshore-db/longshore/internal/pb"
 )
@@ -14,7 +13,7 @@ import (
 const holdPeriod = 20 * time.Second
 
 // Holding reports whether splits, merges and spreading should wait for a backup's cut.
-// Repair does not, nor what a restore needs in order to end.
+// Repair does not, nor the moves that a restore needs in order to end.
 func (b *Balancer) Holding(v *health.View) bool {
 	return !b.cutWanted.IsZero() && v.Now.Sub(b.cutWanted)%(2*holdPeriod) < holdPeriod
 }
@@ -33,14 +32,9 @@ func (b *Balancer) tickHold(v *health.View) {
 		b.cutWanted = v.Now
 	}
 	for id := range b.postponed {
-		if s := v.Shard(id); s == nil || !b.holds(v, s) {
+		if v.Shard(id) == nil || !b.Holding(v) {
 			delete(b.postponed, id)
 			v.Touch(id)
 		}
 	}
-}
-
-// holds reports whether a split of s must wait.
-func (b *Balancer) holds(v *health.View, s *pb.Shard) bool {
-	return b.Holding(v) && !slices.ContainsFunc(v.Running(), func(job *pb.JobRecord) bool { return catalog.Loaded(job) && Owns(job, s) })
 }

@@ -13,8 +13,8 @@ import (
 // pair is a small shard and the neighbour that it is to merge with.
 type pair struct{ small, partner *entry }
 
-// pairSmall finds a partner for each small shard, and reports whether any merge is under way or still to come.
-func (c *census) pairSmall() (pairs []pair, pending bool) {
+// pairSmall finds a partner for each small shard, and returns too the shards whose merges are under way or still to come.
+func (c *census) pairSmall() (pairs []pair, pending []*entry) {
 	paired := map[*entry]bool{}
 	due := slices.AppendSeq(slices.Collect(c.in(health.IsMergeDue)), c.in(health.HasOtherEnd))
 	if c.surplus != nil {
@@ -25,7 +25,7 @@ func (c *census) pairSmall() (pairs []pair, pending bool) {
 		c.step()
 		if end := c.View.OtherEnd(e.Shard); end != nil && e.healthy && c.View.MayEndAt(e.Shard, end) {
 			c.Add(&pb.Command{Kind: &pb.Command_SetEnd{SetEnd: &pb.SetEnd{At: catalog.At(e.Shard), End: end}}}, e.Shard)
-			pending = true
+			pending = append(pending, e)
 		}
 		if !e.small && !e.surplus || e.KeepSmall || !c.viable(e) {
 			continue
@@ -36,7 +36,7 @@ func (c *census) pairSmall() (pairs []pair, pending bool) {
 			if o == nil || !c.viable(o) || !c.canMeet(e, o) {
 				continue
 			}
-			pending = true
+			pending = append(pending, e)
 			if !paired[o] && (partner == nil || c.better(e, o, partner)) {
 				partner = o
 			}
@@ -46,7 +46,7 @@ func (c *census) pairSmall() (pairs []pair, pending bool) {
 			pairs = append(pairs, pair{e, partner})
 		}
 	}
-	return pairs, pending
+	return pairs, slices.Compact(pending)
 }
 
 // awaitsMerge reports whether e is small, or lies beside a small shard that has no viable neighbour.
@@ -140,6 +140,9 @@ func (b *Balancer) join(c *census, pairs []pair) {
 			continue
 		}
 		if catalog.SharedNodes(left.Shard, right.Shard) == catalog.Copies {
+			if b.Holding(c.View) {
+				continue
+			}
 			if slices.ContainsFunc(right.Replicas, func(r *pb.Replica) bool { return c.View.Overdue(r.Node) }) {
 				continue // it would pause the shard until it is called off
 			}

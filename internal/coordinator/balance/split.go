@@ -29,18 +29,15 @@ func (c *census) awaitedSplit(job *pb.JobRecord) (due *entry) {
 	return due
 }
 
-// splitting says which split some job must wait for, and how far it has come; empty if there is none.
-func (c *census) splitting(settling []*pb.JobRecord) string {
-	for _, job := range settling {
-		e := c.awaitedSplit(job)
-		if e == nil {
-			continue
-		}
-		stage := c.View.Note(e.Shard)
-		if leader, report := c.View.Leader(e.Shard); stage == "" && report.GetSizes().GetMiddle() == nil {
-			stage = leader.GetNode() + " is measuring it"
-		}
-		return fmt.Sprintf("splitting large shards (shard %d: %s)", e.Id, cmp.Or(stage, "about to split"))
+// splitting says which split a job must wait for, and how far it has come; empty if there is none.
+func (c *census) splitting(job *pb.JobRecord) string {
+	e := c.awaitedSplit(job)
+	if e == nil {
+		return ""
 	}
-	return ""
+	stage := c.View.Note(e.Shard)
+	if leader, report := c.View.Leader(e.Shard); stage == "" && report.GetSizes().GetMiddle() == nil {
+		stage = leader.GetNode() + " is measuring it"
+	}
+	return fmt.Sprintf("splitting large shards (shard %d: %s)", e.Id, cmp.Or(stage, "about to split"))
 }

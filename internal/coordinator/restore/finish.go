@@ -78,8 +78,8 @@ func finish(v *health.View, job *pb.JobRecord, verdict balance.Verdict) (command
 		if job.Request.GetEmergency() {
 			pastBounds = verdict.NoRoom
 		}
-		if verdict.Pending != "" && pastBounds == "" {
-			return nil, verdict.Pending
+		if pending := verdict.WaitsFor(job); pending != "" {
+			return nil, pending
 		}
 	}
 	outcome := &pb.Outcome{

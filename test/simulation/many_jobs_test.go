@@ -1,0 +1,79 @@
+package simulation
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/longshore-db/longshore/api"
+	"github.com/longshore-db/longshore/internal/coordinator/restore"
+	"github.com/longshore-db/longshore/internal/pb"
+)
+
+// trickle submits a tiny restore in each of so many steps, so that some shard is always small or merging. It stops early if done.
+func (w *world) trickle(steps int, done func() bool) bool {
+	for range steps {
+		if done() {
+			return true
+		}
+		w.submit(fmt.Sprint("tiny-", w.catalog.Revision()), slices.Repeat([]int64{100}, 100))
+		w.step()
+	}
+	return false
+}
+
+func never() bool { return false }
+
+func TestAJobEndsWhileOthersKeepShardsMerging(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1, 6, 3)
+	job := w.submit("a", slices.Repeat([]int64{4 << 20}, 24))
+	if !w.trickle(int(time.Minute/stepTime), func() bool { return job.State == pb.JobRecord_SUCCEEDED }) {
+		t.Fatalf("the job is %v: %s", job.State, w.settling(job).Bottleneck)
+	}
+	if most := int64(w.catalog.TableCount() / 50); job.Outcome.SmallShards > most {
+		t.Errorf("it ended with %d small shards, and the bound is %d", job.Outcome.SmallShards, most)
+	}
+}
+
+func TestAJobEndsWhileAnotherWaitsForASplit(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1, 3, 3)
+	for _, n := range w.nodes {
+		n.speed = 1 << 30
+	}
+	large := w.restoreOneFile(1 << 30).job
+	w.weigh = func(s *pb.Shard) *pb.Sizes {
+		if s.Job == large.Number {
+			return nil
+		}
+		return w.sizes(s)
+	}
+	if w.finish(w.submit("a", []int64{50 << 20})); large.State != pb.JobRecord_RUNNING {
+		t.Errorf("the job whose shard has not split is %v", large.State)
+	}
+}
+
+func TestRestoresLeaveABackupAMomentForItsCut(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1, 3, 3)
+	w.trickle(20, never)
+	backup := &pb.JobRecord{Id: "backup", Backup: &pb.BackupRecord{Request: &api.BackupRequest{}}}
+	w.must(&pb.Command{Kind: &pb.Command_OpenBackup{OpenBackup: backup}})
+	still := 0
+	if !w.trickle(30, func() bool {
+		if still++; slices.ContainsFunc(slices.Collect(w.catalog.ShardsFrom(nil)), (*pb.Shard).Reshaping) {
+			still = 0
+		}
+		return still == 6
+	}) {
+		t.Error("some shard was always merging")
+	}
+	// The backup never takes its cut, and must not hold the restores for ever.
+	for _, job := range w.catalog.Running() {
+		if restore.Settling(w.view, job) {
+			w.finish(job)
+		}
+	}
+}
