@@ -154,7 +154,7 @@ func (c *coordinator) findHolders(ctx context.Context) []keptlog.Holder {
 		calls.Go(func() {
 			h := &holders[i]
 			if list, err := c.keeperAt(h.Address).List(ctx); err == nil && list.Disk == h.Disk {
-				h.Copies, h.SetAside = list.Copies, list.SetAside
+				h.Copies, h.SetAside, h.Answerer = list.Copies, list.SetAside, list.Run
 			} else {
 				h.Keeper = nil
 			}

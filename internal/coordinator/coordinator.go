@@ -101,6 +101,7 @@ func serve(ctx context.Context, config process.Config) (err error) {
 		return err
 	}
 	c.copies.Versions, c.copies.SetAside = c.versions, c.quorum.Disk().HasSetAsideData()
+	c.copies.Run = &keeperpb.Run{Id: c.quorum.Self().Incarnation, Lock: c.quorum.Disk().LockID()}
 	keeper.Register(server, c.copies)
 	c.kept = &keptlog.Log{State: state, Raft: c.quorum, Reach: c.reach, Excuses: c.contacts.excuse, Outdated: c.checkNotOutdated, Stranger: c.isStranger}
 	c.kept.Self = &keeperpb.Leader{Name: config.Name, Address: config.Advertise, Run: c.quorum.Self().Incarnation}

@@ -14,7 +14,6 @@ import (
 	"github.com/longshore-db/longshore/internal/base/keys"
 	"github.com/longshore-db/longshore/internal/coordinator/catalog"
 	"github.com/longshore-db/longshore/internal/pb"
-	"github.com/longshore-db/longshore/internal/transport/directory"
 	"github.com/longshore-db/longshore/internal/transport/names"
 )
 
@@ -62,7 +61,7 @@ func (l *leader) locate(r *api.LocateRequest) (*api.LocateResponse, error) {
 	case t == nil && l.view.MayClaim(r.Table):
 		return nil, api.Errorf(api.Reason_REASON_UNAVAILABLE, "unavailable: a restore is claiming its table names, and %q may be one", r.Table)
 	case t == nil || state == pb.TableRecord_CREATING:
-		return nil, directory.NoSuchTable(r.Table)
+		return nil, l.deny(r.Table)
 	case state == pb.TableRecord_RESTORING && t.JobCancelled:
 		return nil, api.Errorf(api.Reason_REASON_UNAVAILABLE, "unavailable: table %q: %s", r.Table, catalog.UnreportedNote)
 	case state == pb.TableRecord_RESTORING || state == pb.TableRecord_FAILED:

@@ -140,6 +140,9 @@ func (l *life) mount(p simulated) *simulated {
 	l.Cleanup(func() { l.must(p.db.Close()) })
 	p.copies, err = keeper.Open(&p)
 	l.must(err)
+	if l.serial++; p.Coordinator {
+		p.copies.Run = &keeperpb.Run{Id: l.serial, Lock: p.Name} // even a rollback keeps the lock
+	}
 	return &p
 }
 

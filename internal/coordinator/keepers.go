@@ -237,6 +237,6 @@ func (c *coordinator) giveUpKeeper(ctx context.Context, name string, dryRun bool
 	if !dryRun {
 		c.contacts.giveUp(keepers[i].Disk)
 	}
-	return []string{fmt.Sprintf("The catalog will stop waiting for %s. If the coordinators' disks were rolled back, it goes on without the tables and changes "+
+	return []string{fmt.Sprintf("The catalog will stop waiting for %s. If the coordinators' disks were rolled back or cloned, it goes on without the tables and changes "+
 		"that only absent nodes know of, among them nodes that it does not list. First start every node that can be started.", name)}
 }

@@ -24,7 +24,8 @@ func checkLineage(h *pb.Hello, c *catalog.Catalog) error {
 	case h.Cluster == 0:
 		return nil
 	case h.Cluster != c.Cluster():
-		return fmt.Errorf("the data of %s, at %s, belongs to another catalog; start it with that one's coordinators; if they are lost, `longshore recover --catalog` says how to bring it back; %s", h.Name, h.Address, advice)
+		return fmt.Errorf("the data of %s, at %s, belongs to another catalog, so while it runs, tables that this one lacks are unavailable; "+
+			"start it with that one's coordinators; if they are lost, or this cluster was founded by mistake, `longshore recover --catalog` says how to bring it back; %s", h.Name, h.Address, advice)
 	case c.Overlooks(h.Copies):
 		return fmt.Errorf("%s, at %s, holds tables that a %w; %s", h.Name, h.Address, errAhead, advice)
 	case includesActs(c, h, math.MaxUint64):

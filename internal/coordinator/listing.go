@@ -115,6 +115,7 @@ func (ls *lister) changes(l *leader, feed uint64) (*pb.TableChanges, error) {
 		return nil, errDeposed
 	}
 	changes := &pb.TableChanges{Naming: l.view.Naming(), AbandonedJobs: l.view.AbandonedJobs(), NowUnixMs: now.UnixMilli()}
+	changes.Dispute = l.dispute()
 	changes.ClaimedPrefixes, changes.ClaimingJobs = l.view.ClaimedPrefixes()
 	if changes.Whole = ls.leadership != l.ctx || ls.changed == nil || feed != ls.feed; changes.Whole {
 		ls.leadership, ls.feed = l.ctx, rand.Uint64()|1

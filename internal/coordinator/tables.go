@@ -65,7 +65,7 @@ func (l *leader) changeTable(ctx context.Context, r *api.ChangeTableRequest) err
 			case errors.Is(busy, catalog.ErrForgotten):
 				return api.Errorf(api.Reason_REASON_OUTCOME_UNKNOWN, "%v", busy)
 			case busy != nil:
-				return busy
+				return l.unlessDisputed(busy)
 			}
 		default:
 			if stall := l.stalled(r, &progress); stall != nil {

@@ -51,6 +51,8 @@ type Store struct {
 	Versions *version.Gate
 	// SetAside is reported by List: see keeperpb.Copies.
 	SetAside bool
+	// Run, if set, is named in every answer.
+	Run *keeperpb.Run
 
 	heartbeat atomic.Pointer[heartbeat] // the last from a leader that this keeper follows
 
@@ -105,7 +107,7 @@ func (s *Store) scan(db pebble.Reader, from, to []byte, visit func(number uint64
 
 // List implements Service.
 func (s *Store) List(context.Context) (*keeperpb.Copies, error) {
-	return &keeperpb.Copies{Disk: s.disk.DiskID(), Copies: *s.copies.Load(), SetAside: s.SetAside}, nil
+	return &keeperpb.Copies{Disk: s.disk.DiskID(), Copies: *s.copies.Load(), SetAside: s.SetAside, Run: s.Run}, nil
 }
 
 // Describe implements Service.
@@ -114,7 +116,15 @@ func (s *Store) Describe(_ context.Context, target *keeperpb.Target) (*keeperpb.
 	if err != nil {
 		return nil, err
 	}
-	return s.withActiveLeader(held, target), nil
+	return s.withRun(s.withActiveLeader(held, target)), nil
+}
+
+func (s *Store) withRun(held *keeperpb.Copy) *keeperpb.Copy {
+	if s.Run != nil {
+		held = proto.CloneOf(held)
+		held.Run = s.Run
+	}
+	return held
 }
 
 func (s *Store) held(target *keeperpb.Target) (*keeperpb.Copy, error) {
@@ -143,7 +153,7 @@ func (s *Store) update(ctx context.Context, target *keeperpb.Target, change func
 	defer b.Close()
 	next, err := change(old, b)
 	if err != nil || b.Empty() && proto.Equal(next, old) {
-		return old, err
+		return s.withRun(old), err
 	}
 	if err := put(b, key(copyPrefix, target.Lineage), next); err != nil {
 		return nil, err
@@ -159,7 +169,7 @@ func (s *Store) update(ctx context.Context, target *keeperpb.Target, change func
 	copies := maps.Clone(*s.copies.Load())
 	copies[target.Lineage] = next
 	s.copies.Store(&copies)
-	return next, nil
+	return s.withRun(next), nil
 }
 
 func put(b *pebble.Batch, key []byte, message proto.Message) error {

@@ -117,6 +117,8 @@ type TableChanges struct {
 	ClaimingJobs []uint64 `protobuf:"varint,10,rep,packed,name=claiming_jobs,json=claimingJobs,proto3" json:"claiming_jobs,omitempty"`
 	// The restores that were cancelled, or ended without writing all their tables.
 	AbandonedJobs []uint64 `protobuf:"varint,11,rep,packed,name=abandoned_jobs,json=abandonedJobs,proto3" json:"abandoned_jobs,omitempty"`
+	// If set, why a table that is not in the list may still exist.
+	Dispute       string `protobuf:"bytes,590,opt,name=dispute,proto3" json:"dispute,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -226,6 +228,13 @@ func (x *TableChanges) GetAbandonedJobs() []uint64 {
 		return x.AbandonedJobs
 	}
 	return nil
+}
+
+func (x *TableChanges) GetDispute() string {
+	if x != nil {
+		return x.Dispute
+	}
+	return ""
 }
 
 type ListedTable struct {
@@ -371,7 +380,7 @@ const file_internal_pb_directory_proto_rawDesc = "" +
 	"\x04feed\x18\x01 \x01(\x06R\x04feed\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x1a\n" +
 	"\bopenings\x18\x03 \x01(\x03R\bopenings\x12\x14\n" +
-	"\x05brief\x18\x04 \x01(\bR\x05brief\"\x9b\x03\n" +
+	"\x05brief\x18\x04 \x01(\bR\x05brief\"\xb6\x03\n" +
 	"\fTableChanges\x12\x12\n" +
 	"\x04feed\x18\x01 \x01(\x06R\x04feed\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x14\n" +
@@ -384,7 +393,8 @@ const file_internal_pb_directory_proto_rawDesc = "" +
 	"\rpacked_tables\x18\t \x01(\fR\fpackedTables\x12#\n" +
 	"\rclaiming_jobs\x18\n" +
 	" \x03(\x04R\fclaimingJobs\x12%\n" +
-	"\x0eabandoned_jobs\x18\v \x03(\x04R\rabandonedJobs\"e\n" +
+	"\x0eabandoned_jobs\x18\v \x03(\x04R\rabandonedJobs\x12\x19\n" +
+	"\adispute\x18\xce\x04 \x01(\tR\adispute\"e\n" +
 	"\vListedTable\x12)\n" +
 	"\x05table\x18\x01 \x01(\v2\x13.longshore.v1.TableR\x05table\x12\x10\n" +
 	"\x03job\x18\x02 \x01(\tR\x03job\x12\x19\n" +

@@ -125,9 +125,7 @@ Without them, the model holds in 0.5 million states, and in 12.4 million with on
   With six sound keepers, 150 seeds of 150 leaders each then found it once. Four keepers, of which one is rolled back, find it in a tenth of the time.
 - Uniform faults missed the excuse in 100 lives of 150 steps. It took a node that stays away, and disks that are lost at the time of a rollback.
 
-**One hole is left,** which the model shows with `CLONES`. A sitting leader goes on with one of three nodes if the other two come back with empty disks. Its clones may have
-gone on with those two, and nothing that it can reach remembers that. Without the excuse, a cluster of three nodes that loses two disks would always need a forced recovery, and a restore
-could no longer reload such shards by itself. It is a known issue.
+With `CLONES`, the model showed one more hole: a leader went on with one of three nodes after its clones had gone on with the other two. [Listing the coordinators' runs](../bugs/clones-and-two-lost-disks.md) closed it.
 
 ## Cost
 

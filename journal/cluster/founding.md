@@ -95,4 +95,4 @@ The last is the CI failure above, so the product had not been right, and the wai
 - Nodes report which cluster's id they have stored, and the command waits for that.
 
 `founding.pml` now holds whatever disks are lost, with no assumption about folders or clocks, and fails if a group needs no order.
-What is left is an operator who founds a cluster while every process with the old one's data is down.
+What is left is an operator who founds a cluster while every process with the old one's data is down. That cluster [stops denying tables](../bugs/mistaken-catalog-denies-tables.md) when one returns.

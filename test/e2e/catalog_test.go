@@ -324,6 +324,34 @@ func (o *operator) copyCoordinators() (rollBack func()) {
 	}
 }
 
+// The copies may be clones, whose originals would go on with node-3 if the other two nodes lost their disks.
+func TestCopiesOfAllCoordinatorsWaitForTheThirdOfThreeNodes(t *testing.T) {
+	o, want := newOperator(t), contents{}
+	o.up(3)
+	o.createWithValue(want, "orders")
+	o.keepers()
+	startCopies := func() {
+		o.eventually(func() error { // until the runs have been listed
+			o.up(3)
+			o.kill(append([]string{"node-3"}, allCoordinators...)...)
+			for _, name := range allCoordinators {
+				o.rollBack(name, o.snapshot(name))
+			}
+			o.launch(allCoordinators...)
+			status := o.fail("status")
+			return unless(strings.Contains(status.String(), "needs all the nodes that keep its log, and lacks node-3"), "%s", status)
+		})
+	}
+	startCopies()
+	o.fail("recover", "--catalog").says("lacks node-3")
+	o.up(3)
+	o.createWithValue(want, "invoices")
+
+	startCopies()
+	o.run("recover", "--gone", "node-3", "--yes").says("The catalog will stop waiting for node-3")
+	o.checkExport(want)
+}
+
 func TestOneNodeOfThreeGoesOnAfterARestartOnceTheOthersAreGivenUp(t *testing.T) {
 	o, want := newOperator(t), contents{}
 	o.up(3)

@@ -111,7 +111,7 @@ func TestBootstrapNeverOverrulesACatalogThatLacksItsKeepers(t *testing.T) {
 	o.checkExport(want)
 }
 
-func TestAClusterFoundedByMistakeRefusesTheOldNodesAndNeitherLosesData(t *testing.T) {
+func TestACatalogFoundedByMistakeDeniesNoTableBesideAnOldNodeAndNeitherLosesData(t *testing.T) {
 	o, first, second := newOperator(t), contents{}, contents{}
 	o.up(9, "--zones", "3")
 	o.createWithValue(first, "orders")
@@ -133,15 +133,26 @@ func TestAClusterFoundedByMistakeRefusesTheOldNodesAndNeitherLosesData(t *testin
 	o.launch(lost...)
 	o.run("nodes", "--wait", "3")
 	o.run("bootstrap")
+	o.fail("get", "orders", "k").says("no such table") // nothing that runs knows better
 	o.createWithValue(second, "invoices")
 
 	o.launch(old...)
+	o.eventually(func() error {
+		_, err := o.getAfresh(o.dir, "orders", "k")
+		return unless(errors.Is(err, client.ErrUnavailable) && strings.Contains(err.Error(), "another catalog"), "a look-up gave %v", err)
+	})
 	o.awaitStranger()
+	o.fail("export", "--timeout", "5s", "--tables", "ord*").says("unavailable", "another catalog")
+	o.fail("table", "rename", "orders", "other").says("unavailable", "another catalog")
 	o.fail("recover", "--catalog").says("another catalog", "leave their data as it is")
 
 	// These are the steps that the message advises.
 	o.kill(old...)
 	o.checkExport(second)
+	o.eventually(func() error {
+		_, err := o.getAfresh(o.dir, "orders", "k")
+		return unless(errors.Is(err, client.ErrNoSuchTable), "a look-up gave %v", err)
+	})
 	o.loseDisks(lost...)
 	o.launch(slices.Concat(lost, old)...)
 	o.eventually(func() error { // until the keepers have called
@@ -181,6 +192,27 @@ func TestANodeOfACatalogThatWasOrderedLaterDoesNotStopTheFirst(t *testing.T) {
 	o.awaitStranger()
 	tables := o.run("tables")
 	o.must(unless(strings.Contains(tables.stdout.String(), "orders"), "%s", tables))
+}
+
+func TestAClusterServesAndChangesItsTablesBesideANodeOfAnEarlierOne(t *testing.T) {
+	o, want := newOperator(t), contents{}
+	o.up(4)
+	o.createWithValue(contents{}, "orders")
+	o.run("bootstrap") // which returns once node-4 has stored the cluster's id
+	o.kill()
+	emptied := slices.Concat(allCoordinators, nodeNames(3))
+	o.loseDisks(emptied...)
+	o.launch(emptied...)
+	o.run("nodes", "--wait", "3")
+	o.run("bootstrap")
+	o.launch("node-4")
+	o.awaitStranger()
+
+	o.createWithValue(want, "invoices")
+	o.run("table", "create", "scratch")
+	o.run("table", "rename", "scratch", "unwanted")
+	o.run("table", "drop", "--yes", "unwanted")
+	o.checkExport(want)
 }
 
 func TestAClusterThatLostEveryDiskStartsAgainOnOneCommand(t *testing.T) {

@@ -20,6 +20,9 @@ func (r *recorder) Fatal(...any)          { r.outcome = "fails" }
 func (r *recorder) Fatalf(string, ...any) { r.outcome = "fails" }
 func (r *recorder) Skipf(string, ...any)  { r.outcome = "is skipped" }
 
+// Logf keeps the made-up bugs out of CI's list of those that did not show.
+func (*recorder) Logf(string, ...any) {}
+
 func TestOnlyTheKnownSymptomIsExcused(t *testing.T) {
 	t.Chdir(t.TempDir())
 	if err := errors.Join(

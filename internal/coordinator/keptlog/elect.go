@@ -25,30 +25,34 @@ var (
 	errDeposed = errors.New("the catalog's keepers follow a later leader")
 )
 
+// A question returns a keeper's answer, and the run that gave it.
+type question[T any] func(context.Context, *keeperpb.Keeper) (*T, *keeperpb.Run, error)
+
 // poll asks all the keepers at once, and returns as soon as a quorum has answered. If none does, it returns
 // the answers that there are, and a *Shortfall.
-func poll[T any](ctx context.Context, excuses Excuses, keepers []*keeperpb.Keeper, ask func(context.Context, *keeperpb.Keeper) (*T, error)) (map[*keeperpb.Keeper]*T, error) {
+func poll[T any](ctx context.Context, excuses Excuses, keepers []*keeperpb.Keeper, ask question[T]) (map[*keeperpb.Keeper]*T, error) {
 	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
 	defer cancel()
 	type result struct {
 		from   *keeperpb.Keeper
 		answer *T
+		run    *keeperpb.Run
 		err    error
 	}
 	results := make(chan result, len(keepers))
 	for _, k := range keepers {
 		go func() {
-			answer, err := ask(ctx, k)
-			results <- result{k, answer, err}
+			answer, run, err := ask(ctx, k)
+			results <- result{k, answer, run, err}
 		}()
 	}
-	answers := map[*keeperpb.Keeper]*T{}
+	answers, runs := map[*keeperpb.Keeper]*T{}, map[uint64]*keeperpb.Run{}
 	lacking := &Shortfall{}
 	for range keepers {
 		if r := <-results; r.err == nil {
-			answers[r.from] = r.answer
+			answers[r.from], runs[r.from.Disk] = r.answer, r.run
 		}
-		if lacking = excuses.shortfall(keepers, func(k *keeperpb.Keeper) bool { return answers[k] != nil }); lacking == nil {
+		if lacking = excuses.electionShortfall(keepers, runs); lacking == nil {
 			return answers, nil
 		}
 	}
@@ -57,8 +61,9 @@ func poll[T any](ctx context.Context, excuses Excuses, keepers []*keeperpb.Keepe
 
 // describe polls the keepers that head names for their copies.
 func (l *Log) describe(ctx context.Context, head *keeperpb.Head) (map[*keeperpb.Keeper]*keeperpb.Copy, error) {
-	return poll(ctx, l.Excuses.inElection(), head.GetKeepers(), func(ctx context.Context, k *keeperpb.Keeper) (*keeperpb.Copy, error) {
-		return l.Reach(k).Describe(ctx, target(k, head.Lineage))
+	return poll(ctx, l.Excuses, head.GetKeepers(), func(ctx context.Context, k *keeperpb.Keeper) (*keeperpb.Copy, *keeperpb.Run, error) {
+		held, err := l.Reach(k).Describe(ctx, target(k, head.Lineage))
+		return held, held.GetRun(), err
 	})
 }
 
@@ -132,12 +137,12 @@ func (l *Log) campaign(ctx context.Context, head *keeperpb.Head, takeOver bool) 
 	}
 
 	epoch = max(latest.Promised, head.Epoch, l.outbid.Load()) + 1
-	promises, err := poll(ctx, l.Excuses.inElection(), head.Keepers, func(ctx context.Context, k *keeperpb.Keeper) (*keeperpb.PromiseReply, error) {
+	promises, err := poll(ctx, l.Excuses, head.Keepers, func(ctx context.Context, k *keeperpb.Keeper) (*keeperpb.PromiseReply, *keeperpb.Run, error) {
 		reply, err := l.Reach(k).Promise(ctx, &keeperpb.PromiseRequest{Target: target(k, head.Lineage), Epoch: epoch, Group: l.Raft.Group(), Next: head.Index + 1})
 		if err == nil && !reply.Granted {
 			err = l.deposedBy(reply.Copy)
 		}
-		return reply, err
+		return reply, reply.GetCopy().GetRun(), err
 	})
 	if err != nil {
 		return 0, nil, err

@@ -34,6 +34,7 @@ type follower struct {
 	// Guarded by t.mu.
 	held                *keeperpb.Copy // as of its last answer to a write; nil if unknown
 	round               uint64         // the last that it has confirmed
+	run                 *keeperpb.Run  // that confirmed it
 	feedOwed, watchOwed debt
 }
 
@@ -178,7 +179,7 @@ func (f *follower) watch() {
 		}
 		t.mu.Lock()
 		if f.heard(now) {
-			f.round, f.watchOwed = round, debt{}
+			f.round, f.run, f.watchOwed = round, now.Run, debt{}
 		}
 		if now.Last.GetIndex() < before.GetLast().GetIndex() || now.Promised < before.GetPromised() {
 			f.held = nil // it has been rolled back

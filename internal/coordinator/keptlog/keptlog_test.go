@@ -13,7 +13,6 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/longshore-db/longshore/internal/base/knownbug"
 	"github.com/longshore-db/longshore/internal/keeper"
 	"github.com/longshore-db/longshore/internal/keeper/keeperpb"
 )
@@ -300,41 +299,6 @@ func TestClonesLeaveALeaderThatIsAtWorkAlone(t *testing.T) {
 			t.Fatal(err)
 		}
 		propose(t, writer, "b")
-	})
-}
-
-func TestALeaderStopsIfItsClonesWentOnWithTwoNodesThatThenLostTheirDisks(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		w := newWorld(t, 1, 6)
-		coordinators, nodes := w.keepers[:3], w.keepers[3:]
-		for _, k := range coordinators {
-			k.Coordinator = true
-		}
-		g := w.newGroup(1)
-		g.Excuses = func(*keeperpb.Keeper) Excuse { return DiskLost }
-		must(t, g.Begin(t.Context(), w.keepers))
-		writer := g.open()
-		time.Sleep(time.Second)
-
-		const cloned = 10 // added to a coordinator's disk
-		clone := g.clone(2)
-		for _, k := range coordinators {
-			w.change(func() { w.disks[k.Disk+cloned] = maps.Clone(w.disks[k.Disk]) })
-		}
-		clone.Reach = func(k *keeperpb.Keeper) keeper.Service {
-			return link{w, 2, k.Disk + cloned*uint64(oneIf(k.Coordinator))}
-		}
-		w.cutOff(1, nodes[:2])
-		w.cutOff(2, nodes[2:])
-		propose(t, clone.open(), "a")
-
-		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
-		defer cancel()
-		var err error
-		if writer.Confirm(ctx) == nil {
-			err = errors.New("a read was confirmed")
-		}
-		knownbug.Expect(t, "Cloned coordinators can give old answers after two of three nodes lose their disks", "a read was confirmed", err)
 	})
 }
 

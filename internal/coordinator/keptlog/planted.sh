@@ -31,7 +31,7 @@ plant() {
   fi
 }
 
-plant 'a lost disk is an excuse in an election' . keptlog/quorum.go 's/^func .* inElection.*/& return e/'
+plant 'a lost disk is an excuse in an election' . keptlog/quorum.go 's/^func .* onlyGivenUp.*/& return e/'
 plant 'a forced recovery needs no node' . keptlog/quorum.go 's/if halfVotes <= nodes/if nodes > 0 \&\& halfVotes <= nodes/' \
   keptlog/log.go 's/!HasNode\(keepers\)/& \&\& from.Head() == nil/'
 plant 'a founding needs no node' . keptlog/quorum.go 's/if halfVotes <= nodes/if nodes > 0 \&\& halfVotes <= nodes/' \
@@ -41,4 +41,6 @@ plant 'a later hello does not stop an election' . keptlog/elect.go 's/l.Outdated
 plant 'histories are compared by revision' . catalog/terms.go 's/^func .* IncludesTerm.*/& return true/; s/^func .* skipped.*/& return false/'
 plant 'an epoch is kept across a change of keepers' ./keptlog keptlog/elect.go '/must be asked too/,/continue/{s/t.end\(nil\)/t.follow(nil)/; /continue/d;}'
 plant 'a record of an older epoch counts' ./keptlog keptlog/follower.go 's/ && f.held.Accepted == f.t.epoch//'
+plant 'clones are elected by two of three nodes' ./keptlog keptlog/runs.go 's/if len\(missing\) > 0/& \&\& false/'
+plant 'any runs go on with a single node' ./keptlog keptlog/runs.go 's/return t.Excuses.onlyGivenUp\(\)/return t.Excuses/'
 exit $status

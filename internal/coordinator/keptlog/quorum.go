@@ -27,9 +27,9 @@ const (
 // Excuses returns a keeper's excuse. If it is nil, none has any.
 type Excuses func(*keeperpb.Keeper) Excuse
 
-// inElection returns the excuses that count before a leader has been elected. A lost disk is not one: the list of keepers may be
-// from old disks, and the lost nodes the only ones on it that knew of a later list.
-func (e Excuses) inElection() Excuses {
+// onlyGivenUp returns the excuses without lost disks. Those do not count in an election: the list of keepers may be
+// from old disks, and the lost nodes the only ones on it that knew of a later list. runs.go has another such case.
+func (e Excuses) onlyGivenUp() Excuses {
 	return func(k *keeperpb.Keeper) Excuse {
 		if e != nil && e(k) == GivenUp {
 			return GivenUp
@@ -50,6 +50,7 @@ func HasNode(keepers []*keeperpb.Keeper) bool {
 type Shortfall struct {
 	Keepers, Missing []*keeperpb.Keeper
 	OnlyNodes        bool // enough keepers answer, but too few of them are nodes
+	EveryNode        bool // most of the nodes answer too, but the coordinators may be clones
 }
 
 func (s *Shortfall) Error() string {
@@ -57,7 +58,10 @@ func (s *Shortfall) Error() string {
 		return "no node keeps the catalog's log, so the coordinators cannot tell whether the nodes have followed a later one"
 	}
 	needs := fmt.Sprintf("%d of the %d processes", keeper.Quorum(len(s.Keepers)), len(s.Keepers))
-	if s.OnlyNodes {
+	if s.EveryNode {
+		return "every coordinator has been rebooted, rolled back or cloned, so the catalog needs all the nodes that keep its log, and lacks " +
+			strings.Join(Names(s.Missing), ", ")
+	} else if s.OnlyNodes {
 		needs = "most of the nodes"
 	}
 	return fmt.Sprintf("the catalog needs %s that keep its log, and lacks %s", needs, strings.Join(Names(s.Missing), ", "))

@@ -19,6 +19,7 @@ type Holder struct {
 	*keeperpb.Keeper
 	Copies   map[uint64]*keeperpb.Copy // by lineage
 	Follows  uint64                    // the lineage that the process has followed, or zero if none is known
+	Answerer *keeperpb.Run             // the run that has answered, if it is a coordinator's
 	SetAside bool                      // it also has data that it cannot read: see keeperpb.Copies
 }
 
@@ -62,18 +63,16 @@ func PlanRecovery(own *keeperpb.Head, holders []Holder, excuses Excuses) (*Recov
 	if r.Source == ownState {
 		r.Source = nil
 	}
-	lineage, present, followed := r.Copy.Last.Lineage, map[uint64]bool{}, map[uint64]bool{}
+	lineage, answered, followed := r.Copy.Last.Lineage, map[uint64]*keeperpb.Run{}, map[uint64]bool{}
 	for _, h := range holders {
-		present[h.Disk], followed[h.Follows] = true, true
+		answered[h.Disk], followed[h.Follows] = h.Answerer, true
 	}
 	closed := func(id uint64) bool {
 		return slices.ContainsFunc(holders, func(h Holder) bool { return h.Copies[id].GetPromised() == keeper.Closed })
 	}
 	r.Replaced = closed(lineage)
 	r.Unused = !followed[lineage] && slices.ContainsFunc(r.Copy.Last.Ancestors, func(id uint64) bool { return followed[id] && !closed(id) })
-	answers := func(k *keeperpb.Keeper) bool { return present[k.Disk] }
-	excuses = excuses.inElection()
-	r.Shortfall = cmp.Or(excuses.shortfall(r.Copy.Chosen.Keepers, answers), excuses.shortfall(r.Copy.Last.Keepers, answers))
+	r.Shortfall = cmp.Or(excuses.electionShortfall(r.Copy.Chosen.Keepers, answered), excuses.electionShortfall(r.Copy.Last.Keepers, answered))
 	return r, nil
 }
 

@@ -203,18 +203,23 @@ func (g *group) leadForever(ctx context.Context) {
 	for w := g.w; parallel.Sleep(ctx, time.Duration(w.intn(int(2*time.Second)))); {
 		ctx, crash := context.WithTimeout(ctx, time.Duration(w.intn(int(6*time.Second))))
 		if writer, err := g.Open(ctx, true); err == nil {
-			var users sync.WaitGroup
-			for _, use := range []func(*Writer){g.write, g.write, g.read, g.appoint} {
-				users.Go(func() {
-					for parallel.Sleep(writer.Context(), time.Duration(w.intn(int(300*time.Millisecond)))) {
-						use(writer)
-					}
-				})
-			}
-			users.Wait()
+			g.use(writer, g.write, g.write, g.read, g.appoint)
 		}
 		crash()
 	}
+}
+
+// use repeats each of the calls, side by side, until the writer ends.
+func (g *group) use(writer *Writer, calls ...func(*Writer)) {
+	var users sync.WaitGroup
+	for _, call := range calls {
+		users.Go(func() {
+			for parallel.Sleep(writer.Context(), time.Duration(g.w.intn(int(300*time.Millisecond)))) {
+				call(writer)
+			}
+		})
+	}
+	users.Wait()
 }
 
 func (g *group) write(writer *Writer) {

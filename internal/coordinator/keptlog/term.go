@@ -73,7 +73,15 @@ func (t *term) write(record *keeperpb.Record) (results []any, err error) {
 		f.feedWake.Send()
 	}
 	t.mu.Unlock()
-	err = t.await(t.ctx, func() bool { return t.shortfall((*follower).upToDate) == nil })
+	var excused bool
+	err = t.await(t.ctx, func() bool {
+		excused = t.shortfall(nil, (*follower).upToDate) != nil
+		return !excused || t.shortfall(t.excuses(), (*follower).upToDate) == nil
+	})
+	if err == nil && excused {
+		// The answers may be older than the excuse, and the excused nodes may have elected another leader in between.
+		err = t.confirm(t.ctx, true)
+	}
 	if err == nil {
 		results, err = t.step(t.ctx, &keeperpb.Step{Records: []*keeperpb.Record{record}})
 	}
@@ -86,6 +94,20 @@ func (t *term) write(record *keeperpb.Record) (results []any, err error) {
 	t.head, t.pending = keeper.Advance(t.head, record), nil
 	t.notify()
 	return results, nil
+}
+
+// changeKeepers writes the records that hand the log to other keepers. It must not overlap with write.
+func (t *term) changeKeepers(keepers []*keeperpb.Keeper) error {
+	change := t.next()
+	t.mu.Lock()
+	change.Keepers, _ = t.withRuns(keepers)
+	t.mu.Unlock()
+	_, err := t.write(change)
+	if err == nil {
+		// This tells the new keepers that the change was chosen, so that the next leader need not ask the old ones.
+		_, err = t.write(t.next())
+	}
+	return err
 }
 
 // beginRound has every follower ask its keeper anew, and returns the round that their answers will reach.
@@ -103,14 +125,14 @@ func (t *term) beginRound() uint64 {
 func (t *term) confirm(ctx context.Context, needsNodes bool) error {
 	round := t.beginRound()
 	return t.await(ctx, func() bool {
-		lacking := t.shortfall(func(f *follower) bool { return f.round >= round })
+		lacking := t.shortfall(t.excuses(), func(f *follower) bool { return f.round >= round })
 		return lacking == nil || lacking.OnlyNodes && !needsNodes
 	})
 }
 
 // shortfall returns nil if ok holds for a quorum of the keepers. The caller holds mu.
-func (t *term) shortfall(ok func(*follower) bool) *Shortfall {
-	return t.Excuses.shortfall(t.head.Keepers, func(k *keeperpb.Keeper) bool {
+func (t *term) shortfall(excuses Excuses, ok func(*follower) bool) *Shortfall {
+	return excuses.shortfall(t.head.Keepers, func(k *keeperpb.Keeper) bool {
 		f := t.followers[k.Disk]
 		return f != nil && ok(f)
 	})

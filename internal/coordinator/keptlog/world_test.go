@@ -14,6 +14,8 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/longshore-db/longshore/internal/base/parallel"
 	"github.com/longshore-db/longshore/internal/coordinator/raftgroup"
 	"github.com/longshore-db/longshore/internal/keeper"
@@ -29,6 +31,7 @@ type world struct {
 	rand        *rand.Rand
 	disks       map[uint64]map[uint64]stored // by disk, then lineage
 	cut         map[[2]uint64]bool           // by group and disk; group zero stands for all
+	runs        map[uint64]*keeperpb.Run     // by disk, for those that name theirs
 	lossy       bool
 	applied     []string               // the longest history that any group has applied
 	forked      bool                   // some group has applied another
@@ -46,6 +49,7 @@ type stored struct {
 
 func newWorld(t *testing.T, seed uint64, keepers int) *world {
 	w := &world{t: t, rand: rand.New(rand.NewPCG(seed, 0)), disks: map[uint64]map[uint64]stored{}, cut: map[[2]uint64]bool{}, chosen: map[[2]uint64]uint64{}}
+	w.runs = map[uint64]*keeperpb.Run{}
 	for i := range uint64(keepers) {
 		w.keepers = append(w.keepers, &keeperpb.Keeper{Disk: i + 1, Name: fmt.Sprint("n", i+1)})
 		w.disks[i+1] = map[uint64]stored{}
@@ -230,7 +234,8 @@ func (l link) call(ctx context.Context, lineage uint64, serve func(*stored)) (*k
 				s = stored{copy: &keeperpb.Copy{}, records: map[uint64]*keeperpb.Record{}}
 			}
 			serve(&s)
-			w.disks[l.disk][lineage], result = s, s.copy
+			w.disks[l.disk][lineage], result = s, proto.CloneOf(s.copy)
+			result.Run = w.runs[l.disk]
 		})
 		time.Sleep(w.delay())
 		answer <- result
@@ -262,13 +267,13 @@ func (l link) Describe(ctx context.Context, target *keeperpb.Target) (*keeperpb.
 
 func (l link) Promise(ctx context.Context, r *keeperpb.PromiseRequest) (*keeperpb.PromiseReply, error) {
 	reply := &keeperpb.PromiseReply{}
-	_, err := l.call(ctx, r.Target.Lineage, func(s *stored) {
+	var err error
+	reply.Copy, err = l.call(ctx, r.Target.Lineage, func(s *stored) {
 		if next := keeper.AfterPromise(s.copy, r); next != nil {
 			if s.copy, reply.Granted = next, true; next.Last.GetIndex() == r.Next {
 				reply.Proposed = s.records[r.Next]
 			}
 		}
-		reply.Copy = s.copy
 	})
 	return reply, err
 }

@@ -54,6 +54,7 @@ func (w *Writer) elect(takeOver bool) error {
 	}
 	context.AfterFunc(t.ctx, func() { w.end(context.Cause(t.ctx)) })
 	w.term.Store(t)
+	go w.listRuns(t)
 	return nil
 }
 
@@ -170,7 +171,9 @@ func (w *Writer) Overdue(limit time.Duration) ([]*keeperpb.Keeper, *Shortfall) {
 	}
 	keepers := w.log.State.Head().GetKeepers()
 	late := t.overdue(keepers, limit)
-	return late, w.log.Excuses.shortfall(keepers, func(k *keeperpb.Keeper) bool { return !Has(late, k.Disk) })
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return late, t.excuses().shortfall(keepers, func(k *keeperpb.Keeper) bool { return !Has(late, k.Disk) })
 }
 
 // Appoint changes the keepers, once the new ones have been filled and a quorum of all has just answered. If some that
@@ -205,11 +208,5 @@ func (w *Writer) Appoint(keepers []*keeperpb.Keeper, limit time.Duration) (faile
 		}
 	}
 	defer w.lock()()
-	change := t.next()
-	change.Keepers = keepers
-	if _, err = t.write(change); err == nil {
-		// This tells the new keepers that the change was chosen, so that the next leader need not ask the old ones.
-		_, err = t.write(t.next())
-	}
-	return nil, err
+	return nil, t.changeKeepers(keepers)
 }

@@ -27,9 +27,11 @@ type Keeper struct {
 	Disk  uint64                 `protobuf:"fixed64,1,opt,name=disk,proto3" json:"disk,omitempty"`
 	Name  string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
 	// Where it listened when it was appointed.
-	Address       string `protobuf:"bytes,3,opt,name=address,proto3" json:"address,omitempty"`
-	Zone          string `protobuf:"bytes,4,opt,name=zone,proto3" json:"zone,omitempty"`
-	Coordinator   bool   `protobuf:"varint,5,opt,name=coordinator,proto3" json:"coordinator,omitempty"`
+	Address     string `protobuf:"bytes,3,opt,name=address,proto3" json:"address,omitempty"`
+	Zone        string `protobuf:"bytes,4,opt,name=zone,proto3" json:"zone,omitempty"`
+	Coordinator bool   `protobuf:"varint,5,opt,name=coordinator,proto3" json:"coordinator,omitempty"`
+	// Set for coordinators where a quorum may have a single node: see keptlog/runs.go.
+	Run           *Run `protobuf:"bytes,6,opt,name=run,proto3" json:"run,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -99,6 +101,67 @@ func (x *Keeper) GetCoordinator() bool {
 	return false
 }
 
+func (x *Keeper) GetRun() *Run {
+	if x != nil {
+		return x.Run
+	}
+	return nil
+}
+
+// Run is one process of a coordinator, from its start to its end.
+type Run struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	// Two runs with the same lock never overlap. It is empty if that cannot be told.
+	Lock          string `protobuf:"bytes,2,opt,name=lock,proto3" json:"lock,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Run) Reset() {
+	*x = Run{}
+	mi := &file_internal_keeper_keeperpb_keeper_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Run) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Run) ProtoMessage() {}
+
+func (x *Run) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_keeper_keeperpb_keeper_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Run.ProtoReflect.Descriptor instead.
+func (*Run) Descriptor() ([]byte, []int) {
+	return file_internal_keeper_keeperpb_keeper_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Run) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *Run) GetLock() string {
+	if x != nil {
+		return x.Lock
+	}
+	return ""
+}
+
 // Record is one step of the log.
 type Record struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -118,7 +181,7 @@ type Record struct {
 
 func (x *Record) Reset() {
 	*x = Record{}
-	mi := &file_internal_keeper_keeperpb_keeper_proto_msgTypes[1]
+	mi := &file_internal_keeper_keeperpb_keeper_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -130,7 +193,7 @@ func (x *Record) String() string {
 func (*Record) ProtoMessage() {}
 
 func (x *Record) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_keeper_keeperpb_keeper_proto_msgTypes[1]
+	mi := &file_internal_keeper_keeperpb_keeper_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -143,7 +206,7 @@ func (x *Record) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Record.ProtoReflect.Descriptor instead.
 func (*Record) Descriptor() ([]byte, []int) {
-	return file_internal_keeper_keeperpb_keeper_proto_rawDescGZIP(), []int{1}
+	return file_internal_keeper_keeperpb_keeper_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Record) GetIndex() uint64 {
@@ -208,7 +271,7 @@ type Head struct {
 
 func (x *Head) Reset() {
 	*x = Head{}
-	mi := &file_internal_keeper_keeperpb_keeper_proto_msgTypes[2]
+	mi := &file_internal_keeper_keeperpb_keeper_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -220,7 +283,7 @@ func (x *Head) String() string {
 func (*Head) ProtoMessage() {}
 
 func (x *Head) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_keeper_keeperpb_keeper_proto_msgTypes[2]
+	mi := &file_internal_keeper_keeperpb_keeper_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -233,7 +296,7 @@ func (x *Head) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Head.ProtoReflect.Descriptor instead.
 func (*Head) Descriptor() ([]byte, []int) {
-	return file_internal_keeper_keeperpb_keeper_proto_rawDescGZIP(), []int{2}
+	return file_internal_keeper_keeperpb_keeper_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Head) GetLineage() uint64 {
@@ -302,14 +365,16 @@ type Copy struct {
 	// Of the records stored since the checkpoint was.
 	RecordBytes int64 `protobuf:"varint,7,opt,name=record_bytes,json=recordBytes,proto3" json:"record_bytes,omitempty"`
 	// Only in an answer to Describe: the leader of the promised epoch, if it has just been heard from.
-	Active        *Leader `protobuf:"bytes,8,opt,name=active,proto3" json:"active,omitempty"`
+	Active *Leader `protobuf:"bytes,8,opt,name=active,proto3" json:"active,omitempty"`
+	// Only in a coordinator's answers: who gave it.
+	Run           *Run `protobuf:"bytes,9,opt,name=run,proto3" json:"run,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Copy) Reset() {
 	*x = Copy{}
-	mi := &file_internal_keeper_keeperpb_keeper_proto_msgTypes[3]
+	mi := &file_internal_keeper_keeperpb_keeper_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -321,7 +386,7 @@ func (x *Copy) String() string {
 func (*Copy) ProtoMessage() {}
 
 func (x *Copy) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_keeper_keeperpb_keeper_proto_msgTypes[3]
+	mi := &file_internal_keeper_keeperpb_keeper_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -334,7 +399,7 @@ func (x *Copy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Copy.ProtoReflect.Descriptor instead.
 func (*Copy) Descriptor() ([]byte, []int) {
-	return file_internal_keeper_keeperpb_keeper_proto_rawDescGZIP(), []int{3}
+	return file_internal_keeper_keeperpb_keeper_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Copy) GetPromised() uint64 {
@@ -393,6 +458,13 @@ func (x *Copy) GetActive() *Leader {
 	return nil
 }
 
+func (x *Copy) GetRun() *Run {
+	if x != nil {
+		return x.Run
+	}
+	return nil
+}
+
 type Checkpoint struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Head  *Head                  `protobuf:"bytes,1,opt,name=head,proto3" json:"head,omitempty"`
@@ -405,7 +477,7 @@ type Checkpoint struct {
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_internal_keeper_keeperpb_keeper_proto_msgTypes[4]
+	mi := &file_internal_keeper_keeperpb_keeper_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -417,7 +489,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_keeper_keeperpb_keeper_proto_msgTypes[4]
+	mi := &file_internal_keeper_keeperpb_keeper_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -430,7 +502,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_internal_keeper_keeperpb_keeper_proto_rawDescGZIP(), []int{4}
+	return file_internal_keeper_keeperpb_keeper_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Checkpoint) GetHead() *Head {
@@ -467,7 +539,7 @@ type Target struct {
 
 func (x *Target) Reset() {
 	*x = Target{}
-	mi := &file_internal_keeper_keeperpb_keeper_proto_msgTypes[5]
+	mi := &file_internal_keeper_keeperpb_keeper_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -479,7 +551,7 @@ func (x *Target) String() string {
 func (*Target) ProtoMessage() {}
 
 func (x *Target) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_keeper_keeperpb_keeper_proto_msgTypes[5]
+	mi := &file_internal_keeper_keeperpb_keeper_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -492,7 +564,7 @@ func (x *Target) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Target.ProtoReflect.Descriptor instead.
 func (*Target) Descriptor() ([]byte, []int) {
-	return file_internal_keeper_keeperpb_keeper_proto_rawDescGZIP(), []int{5}
+	return file_internal_keeper_keeperpb_keeper_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Target) GetDisk() uint64 {
@@ -529,7 +601,7 @@ type Leader struct {
 
 func (x *Leader) Reset() {
 	*x = Leader{}
-	mi := &file_internal_keeper_keeperpb_keeper_proto_msgTypes[6]
+	mi := &file_internal_keeper_keeperpb_keeper_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -541,7 +613,7 @@ func (x *Leader) String() string {
 func (*Leader) ProtoMessage() {}
 
 func (x *Leader) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_keeper_keeperpb_keeper_proto_msgTypes[6]
+	mi := &file_internal_keeper_keeperpb_keeper_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -554,7 +626,7 @@ func (x *Leader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Leader.ProtoReflect.Descriptor instead.
 func (*Leader) Descriptor() ([]byte, []int) {
-	return file_internal_keeper_keeperpb_keeper_proto_rawDescGZIP(), []int{6}
+	return file_internal_keeper_keeperpb_keeper_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Leader) GetName() string {
@@ -593,7 +665,7 @@ type ListRequest struct {
 
 func (x *ListRequest) Reset() {
 	*x = ListRequest{}
-	mi := &file_internal_keeper_keeperpb_keeper_proto_msgTypes[7]
+	mi := &file_internal_keeper_keeperpb_keeper_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -605,7 +677,7 @@ func (x *ListRequest) String() string {
 func (*ListRequest) ProtoMessage() {}
 
 func (x *ListRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_keeper_keeperpb_keeper_proto_msgTypes[7]
+	mi := &file_internal_keeper_keeperpb_keeper_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -618,7 +690,7 @@ func (x *ListRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRequest.ProtoReflect.Descriptor instead.
 func (*ListRequest) Descriptor() ([]byte, []int) {
-	return file_internal_keeper_keeperpb_keeper_proto_rawDescGZIP(), []int{7}
+	return file_internal_keeper_keeperpb_keeper_proto_rawDescGZIP(), []int{8}
 }
 
 type Copies struct {
@@ -627,14 +699,16 @@ type Copies struct {
 	// By lineage.
 	Copies map[uint64]*Copy `protobuf:"bytes,2,rep,name=copies,proto3" json:"copies,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// When the process started, its folder held a cluster's data that had been set aside as damaged.
-	SetAside      bool `protobuf:"varint,570,opt,name=set_aside,json=setAside,proto3" json:"set_aside,omitempty"`
+	SetAside bool `protobuf:"varint,570,opt,name=set_aside,json=setAside,proto3" json:"set_aside,omitempty"`
+	// As in Copy.
+	Run           *Run `protobuf:"bytes,3,opt,name=run,proto3" json:"run,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Copies) Reset() {
 	*x = Copies{}
-	mi := &file_internal_keeper_keeperpb_keeper_proto_msgTypes[8]
+	mi := &file_internal_keeper_keeperpb_keeper_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -646,7 +720,7 @@ func (x *Copies) String() string {
 func (*Copies) ProtoMessage() {}
 
 func (x *Copies) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_keeper_keeperpb_keeper_proto_msgTypes[8]
+	mi := &file_internal_keeper_keeperpb_keeper_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -659,7 +733,7 @@ func (x *Copies) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Copies.ProtoReflect.Descriptor instead.
 func (*Copies) Descriptor() ([]byte, []int) {
-	return file_internal_keeper_keeperpb_keeper_proto_rawDescGZIP(), []int{8}
+	return file_internal_keeper_keeperpb_keeper_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Copies) GetDisk() uint64 {
@@ -683,6 +757,13 @@ func (x *Copies) GetSetAside() bool {
 	return false
 }
 
+func (x *Copies) GetRun() *Run {
+	if x != nil {
+		return x.Run
+	}
+	return nil
+}
+
 type PromiseRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Target *Target                `protobuf:"bytes,1,opt,name=target,proto3" json:"target,omitempty"`
@@ -696,7 +777,7 @@ type PromiseRequest struct {
 
 func (x *PromiseRequest) Reset() {
 	*x = PromiseRequest{}
-	mi := &file_internal_keeper_keeperpb_keeper_proto_msgTypes[9]
+	mi := &file_internal_keeper_keeperpb_keeper_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -708,7 +789,7 @@ func (x *PromiseRequest) String() string {
 func (*PromiseRequest) ProtoMessage() {}
 
 func (x *PromiseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_keeper_keeperpb_keeper_proto_msgTypes[9]
+	mi := &file_internal_keeper_keeperpb_keeper_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -721,7 +802,7 @@ func (x *PromiseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PromiseRequest.ProtoReflect.Descriptor instead.
 func (*PromiseRequest) Descriptor() ([]byte, []int) {
-	return file_internal_keeper_keeperpb_keeper_proto_rawDescGZIP(), []int{9}
+	return file_internal_keeper_keeperpb_keeper_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *PromiseRequest) GetTarget() *Target {
@@ -764,7 +845,7 @@ type PromiseReply struct {
 
 func (x *PromiseReply) Reset() {
 	*x = PromiseReply{}
-	mi := &file_internal_keeper_keeperpb_keeper_proto_msgTypes[10]
+	mi := &file_internal_keeper_keeperpb_keeper_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -776,7 +857,7 @@ func (x *PromiseReply) String() string {
 func (*PromiseReply) ProtoMessage() {}
 
 func (x *PromiseReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_keeper_keeperpb_keeper_proto_msgTypes[10]
+	mi := &file_internal_keeper_keeperpb_keeper_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -789,7 +870,7 @@ func (x *PromiseReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PromiseReply.ProtoReflect.Descriptor instead.
 func (*PromiseReply) Descriptor() ([]byte, []int) {
-	return file_internal_keeper_keeperpb_keeper_proto_rawDescGZIP(), []int{10}
+	return file_internal_keeper_keeperpb_keeper_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *PromiseReply) GetGranted() bool {
@@ -826,7 +907,7 @@ type AppendRequest struct {
 
 func (x *AppendRequest) Reset() {
 	*x = AppendRequest{}
-	mi := &file_internal_keeper_keeperpb_keeper_proto_msgTypes[11]
+	mi := &file_internal_keeper_keeperpb_keeper_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -838,7 +919,7 @@ func (x *AppendRequest) String() string {
 func (*AppendRequest) ProtoMessage() {}
 
 func (x *AppendRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_keeper_keeperpb_keeper_proto_msgTypes[11]
+	mi := &file_internal_keeper_keeperpb_keeper_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -851,7 +932,7 @@ func (x *AppendRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AppendRequest.ProtoReflect.Descriptor instead.
 func (*AppendRequest) Descriptor() ([]byte, []int) {
-	return file_internal_keeper_keeperpb_keeper_proto_rawDescGZIP(), []int{11}
+	return file_internal_keeper_keeperpb_keeper_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *AppendRequest) GetTarget() *Target {
@@ -897,7 +978,7 @@ type Part struct {
 
 func (x *Part) Reset() {
 	*x = Part{}
-	mi := &file_internal_keeper_keeperpb_keeper_proto_msgTypes[12]
+	mi := &file_internal_keeper_keeperpb_keeper_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -909,7 +990,7 @@ func (x *Part) String() string {
 func (*Part) ProtoMessage() {}
 
 func (x *Part) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_keeper_keeperpb_keeper_proto_msgTypes[12]
+	mi := &file_internal_keeper_keeperpb_keeper_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -922,7 +1003,7 @@ func (x *Part) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Part.ProtoReflect.Descriptor instead.
 func (*Part) Descriptor() ([]byte, []int) {
-	return file_internal_keeper_keeperpb_keeper_proto_rawDescGZIP(), []int{12}
+	return file_internal_keeper_keeperpb_keeper_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Part) GetKind() isPart_Kind {
@@ -993,7 +1074,7 @@ type InstallPart struct {
 
 func (x *InstallPart) Reset() {
 	*x = InstallPart{}
-	mi := &file_internal_keeper_keeperpb_keeper_proto_msgTypes[13]
+	mi := &file_internal_keeper_keeperpb_keeper_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1005,7 +1086,7 @@ func (x *InstallPart) String() string {
 func (*InstallPart) ProtoMessage() {}
 
 func (x *InstallPart) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_keeper_keeperpb_keeper_proto_msgTypes[13]
+	mi := &file_internal_keeper_keeperpb_keeper_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1018,7 +1099,7 @@ func (x *InstallPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InstallPart.ProtoReflect.Descriptor instead.
 func (*InstallPart) Descriptor() ([]byte, []int) {
-	return file_internal_keeper_keeperpb_keeper_proto_rawDescGZIP(), []int{13}
+	return file_internal_keeper_keeperpb_keeper_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *InstallPart) GetTarget() *Target {
@@ -1048,7 +1129,7 @@ type FetchRequest struct {
 
 func (x *FetchRequest) Reset() {
 	*x = FetchRequest{}
-	mi := &file_internal_keeper_keeperpb_keeper_proto_msgTypes[14]
+	mi := &file_internal_keeper_keeperpb_keeper_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1060,7 +1141,7 @@ func (x *FetchRequest) String() string {
 func (*FetchRequest) ProtoMessage() {}
 
 func (x *FetchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_keeper_keeperpb_keeper_proto_msgTypes[14]
+	mi := &file_internal_keeper_keeperpb_keeper_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1073,7 +1154,7 @@ func (x *FetchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchRequest.ProtoReflect.Descriptor instead.
 func (*FetchRequest) Descriptor() ([]byte, []int) {
-	return file_internal_keeper_keeperpb_keeper_proto_rawDescGZIP(), []int{14}
+	return file_internal_keeper_keeperpb_keeper_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *FetchRequest) GetTarget() *Target {
@@ -1114,7 +1195,7 @@ type Step struct {
 
 func (x *Step) Reset() {
 	*x = Step{}
-	mi := &file_internal_keeper_keeperpb_keeper_proto_msgTypes[15]
+	mi := &file_internal_keeper_keeperpb_keeper_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1126,7 +1207,7 @@ func (x *Step) String() string {
 func (*Step) ProtoMessage() {}
 
 func (x *Step) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_keeper_keeperpb_keeper_proto_msgTypes[15]
+	mi := &file_internal_keeper_keeperpb_keeper_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1139,7 +1220,7 @@ func (x *Step) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Step.ProtoReflect.Descriptor instead.
 func (*Step) Descriptor() ([]byte, []int) {
-	return file_internal_keeper_keeperpb_keeper_proto_rawDescGZIP(), []int{15}
+	return file_internal_keeper_keeperpb_keeper_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Step) GetRecords() []*Record {
@@ -1181,7 +1262,7 @@ type Transit struct {
 
 func (x *Transit) Reset() {
 	*x = Transit{}
-	mi := &file_internal_keeper_keeperpb_keeper_proto_msgTypes[16]
+	mi := &file_internal_keeper_keeperpb_keeper_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1193,7 +1274,7 @@ func (x *Transit) String() string {
 func (*Transit) ProtoMessage() {}
 
 func (x *Transit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_keeper_keeperpb_keeper_proto_msgTypes[16]
+	mi := &file_internal_keeper_keeperpb_keeper_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1206,7 +1287,7 @@ func (x *Transit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Transit.ProtoReflect.Descriptor instead.
 func (*Transit) Descriptor() ([]byte, []int) {
-	return file_internal_keeper_keeperpb_keeper_proto_rawDescGZIP(), []int{16}
+	return file_internal_keeper_keeperpb_keeper_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Transit) GetId() uint64 {
@@ -1236,7 +1317,7 @@ type Beginning struct {
 
 func (x *Beginning) Reset() {
 	*x = Beginning{}
-	mi := &file_internal_keeper_keeperpb_keeper_proto_msgTypes[17]
+	mi := &file_internal_keeper_keeperpb_keeper_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1248,7 +1329,7 @@ func (x *Beginning) String() string {
 func (*Beginning) ProtoMessage() {}
 
 func (x *Beginning) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_keeper_keeperpb_keeper_proto_msgTypes[17]
+	mi := &file_internal_keeper_keeperpb_keeper_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1261,7 +1342,7 @@ func (x *Beginning) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Beginning.ProtoReflect.Descriptor instead.
 func (*Beginning) Descriptor() ([]byte, []int) {
-	return file_internal_keeper_keeperpb_keeper_proto_rawDescGZIP(), []int{17}
+	return file_internal_keeper_keeperpb_keeper_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Beginning) GetLineage() uint64 {
@@ -1296,7 +1377,7 @@ type Preamble struct {
 
 func (x *Preamble) Reset() {
 	*x = Preamble{}
-	mi := &file_internal_keeper_keeperpb_keeper_proto_msgTypes[18]
+	mi := &file_internal_keeper_keeperpb_keeper_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1308,7 +1389,7 @@ func (x *Preamble) String() string {
 func (*Preamble) ProtoMessage() {}
 
 func (x *Preamble) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_keeper_keeperpb_keeper_proto_msgTypes[18]
+	mi := &file_internal_keeper_keeperpb_keeper_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1321,7 +1402,7 @@ func (x *Preamble) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Preamble.ProtoReflect.Descriptor instead.
 func (*Preamble) Descriptor() ([]byte, []int) {
-	return file_internal_keeper_keeperpb_keeper_proto_rawDescGZIP(), []int{18}
+	return file_internal_keeper_keeperpb_keeper_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Preamble) GetHead() *Head {
@@ -1342,13 +1423,17 @@ var File_internal_keeper_keeperpb_keeper_proto protoreflect.FileDescriptor
 
 const file_internal_keeper_keeperpb_keeper_proto_rawDesc = "" +
 	"\n" +
-	"%internal/keeper/keeperpb/keeper.proto\x12\x19longshore.internal.keeper\"\x80\x01\n" +
+	"%internal/keeper/keeperpb/keeper.proto\x12\x19longshore.internal.keeper\"\xb2\x01\n" +
 	"\x06Keeper\x12\x12\n" +
 	"\x04disk\x18\x01 \x01(\x06R\x04disk\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x03 \x01(\tR\aaddress\x12\x12\n" +
 	"\x04zone\x18\x04 \x01(\tR\x04zone\x12 \n" +
-	"\vcoordinator\x18\x05 \x01(\bR\vcoordinator\"\xbc\x01\n" +
+	"\vcoordinator\x18\x05 \x01(\bR\vcoordinator\x120\n" +
+	"\x03run\x18\x06 \x01(\v2\x1e.longshore.internal.keeper.RunR\x03run\")\n" +
+	"\x03Run\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
+	"\x04lock\x18\x02 \x01(\tR\x04lock\"\xbc\x01\n" +
 	"\x06Record\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x06R\x02id\x12\x1f\n" +
@@ -1365,7 +1450,7 @@ const file_internal_keeper_keeperpb_keeper_proto_rawDesc = "" +
 	"\x05epoch\x18\x05 \x01(\x04R\x05epoch\x12;\n" +
 	"\akeepers\x18\x06 \x03(\v2!.longshore.internal.keeper.KeeperR\akeepers\x12\x1d\n" +
 	"\n" +
-	"last_entry\x18\a \x01(\x04R\tlastEntry\"\xe7\x02\n" +
+	"last_entry\x18\a \x01(\x04R\tlastEntry\"\x99\x03\n" +
 	"\x04Copy\x12\x1a\n" +
 	"\bpromised\x18\x01 \x01(\x04R\bpromised\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\x06R\x05group\x127\n" +
@@ -1376,7 +1461,8 @@ const file_internal_keeper_keeperpb_keeper_proto_rawDesc = "" +
 	"checkpoint\x18\x06 \x01(\v2%.longshore.internal.keeper.CheckpointR\n" +
 	"checkpoint\x12!\n" +
 	"\frecord_bytes\x18\a \x01(\x03R\vrecordBytes\x129\n" +
-	"\x06active\x18\b \x01(\v2!.longshore.internal.keeper.LeaderR\x06active\"g\n" +
+	"\x06active\x18\b \x01(\v2!.longshore.internal.keeper.LeaderR\x06active\x120\n" +
+	"\x03run\x18\t \x01(\v2\x1e.longshore.internal.keeper.RunR\x03run\"g\n" +
 	"\n" +
 	"Checkpoint\x123\n" +
 	"\x04head\x18\x01 \x01(\v2\x1f.longshore.internal.keeper.HeadR\x04head\x12\x0e\n" +
@@ -1391,11 +1477,12 @@ const file_internal_keeper_keeperpb_keeper_proto_rawDesc = "" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x10\n" +
 	"\x03run\x18\x03 \x01(\x06R\x03run\x12\x14\n" +
 	"\x05epoch\x18\x04 \x01(\x04R\x05epoch\"\r\n" +
-	"\vListRequest\"\xdd\x01\n" +
+	"\vListRequest\"\x8f\x02\n" +
 	"\x06Copies\x12\x12\n" +
 	"\x04disk\x18\x01 \x01(\x06R\x04disk\x12E\n" +
 	"\x06copies\x18\x02 \x03(\v2-.longshore.internal.keeper.Copies.CopiesEntryR\x06copies\x12\x1c\n" +
-	"\tset_aside\x18\xba\x04 \x01(\bR\bsetAside\x1aZ\n" +
+	"\tset_aside\x18\xba\x04 \x01(\bR\bsetAside\x120\n" +
+	"\x03run\x18\x03 \x01(\v2\x1e.longshore.internal.keeper.RunR\x03run\x1aZ\n" +
 	"\vCopiesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x125\n" +
 	"\x05value\x18\x02 \x01(\v2\x1f.longshore.internal.keeper.CopyR\x05value:\x028\x01\"\x8b\x01\n" +
@@ -1461,74 +1548,78 @@ func file_internal_keeper_keeperpb_keeper_proto_rawDescGZIP() []byte {
 	return file_internal_keeper_keeperpb_keeper_proto_rawDescData
 }
 
-var file_internal_keeper_keeperpb_keeper_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_internal_keeper_keeperpb_keeper_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_internal_keeper_keeperpb_keeper_proto_goTypes = []any{
 	(*Keeper)(nil),         // 0: longshore.internal.keeper.Keeper
-	(*Record)(nil),         // 1: longshore.internal.keeper.Record
-	(*Head)(nil),           // 2: longshore.internal.keeper.Head
-	(*Copy)(nil),           // 3: longshore.internal.keeper.Copy
-	(*Checkpoint)(nil),     // 4: longshore.internal.keeper.Checkpoint
-	(*Target)(nil),         // 5: longshore.internal.keeper.Target
-	(*Leader)(nil),         // 6: longshore.internal.keeper.Leader
-	(*ListRequest)(nil),    // 7: longshore.internal.keeper.ListRequest
-	(*Copies)(nil),         // 8: longshore.internal.keeper.Copies
-	(*PromiseRequest)(nil), // 9: longshore.internal.keeper.PromiseRequest
-	(*PromiseReply)(nil),   // 10: longshore.internal.keeper.PromiseReply
-	(*AppendRequest)(nil),  // 11: longshore.internal.keeper.AppendRequest
-	(*Part)(nil),           // 12: longshore.internal.keeper.Part
-	(*InstallPart)(nil),    // 13: longshore.internal.keeper.InstallPart
-	(*FetchRequest)(nil),   // 14: longshore.internal.keeper.FetchRequest
-	(*Step)(nil),           // 15: longshore.internal.keeper.Step
-	(*Transit)(nil),        // 16: longshore.internal.keeper.Transit
-	(*Beginning)(nil),      // 17: longshore.internal.keeper.Beginning
-	(*Preamble)(nil),       // 18: longshore.internal.keeper.Preamble
-	nil,                    // 19: longshore.internal.keeper.Copies.CopiesEntry
+	(*Run)(nil),            // 1: longshore.internal.keeper.Run
+	(*Record)(nil),         // 2: longshore.internal.keeper.Record
+	(*Head)(nil),           // 3: longshore.internal.keeper.Head
+	(*Copy)(nil),           // 4: longshore.internal.keeper.Copy
+	(*Checkpoint)(nil),     // 5: longshore.internal.keeper.Checkpoint
+	(*Target)(nil),         // 6: longshore.internal.keeper.Target
+	(*Leader)(nil),         // 7: longshore.internal.keeper.Leader
+	(*ListRequest)(nil),    // 8: longshore.internal.keeper.ListRequest
+	(*Copies)(nil),         // 9: longshore.internal.keeper.Copies
+	(*PromiseRequest)(nil), // 10: longshore.internal.keeper.PromiseRequest
+	(*PromiseReply)(nil),   // 11: longshore.internal.keeper.PromiseReply
+	(*AppendRequest)(nil),  // 12: longshore.internal.keeper.AppendRequest
+	(*Part)(nil),           // 13: longshore.internal.keeper.Part
+	(*InstallPart)(nil),    // 14: longshore.internal.keeper.InstallPart
+	(*FetchRequest)(nil),   // 15: longshore.internal.keeper.FetchRequest
+	(*Step)(nil),           // 16: longshore.internal.keeper.Step
+	(*Transit)(nil),        // 17: longshore.internal.keeper.Transit
+	(*Beginning)(nil),      // 18: longshore.internal.keeper.Beginning
+	(*Preamble)(nil),       // 19: longshore.internal.keeper.Preamble
+	nil,                    // 20: longshore.internal.keeper.Copies.CopiesEntry
 }
 var file_internal_keeper_keeperpb_keeper_proto_depIdxs = []int32{
-	0,  // 0: longshore.internal.keeper.Record.keepers:type_name -> longshore.internal.keeper.Keeper
-	0,  // 1: longshore.internal.keeper.Head.keepers:type_name -> longshore.internal.keeper.Keeper
-	2,  // 2: longshore.internal.keeper.Copy.chosen:type_name -> longshore.internal.keeper.Head
-	2,  // 3: longshore.internal.keeper.Copy.last:type_name -> longshore.internal.keeper.Head
-	4,  // 4: longshore.internal.keeper.Copy.checkpoint:type_name -> longshore.internal.keeper.Checkpoint
-	6,  // 5: longshore.internal.keeper.Copy.active:type_name -> longshore.internal.keeper.Leader
-	2,  // 6: longshore.internal.keeper.Checkpoint.head:type_name -> longshore.internal.keeper.Head
-	6,  // 7: longshore.internal.keeper.Target.caller:type_name -> longshore.internal.keeper.Leader
-	19, // 8: longshore.internal.keeper.Copies.copies:type_name -> longshore.internal.keeper.Copies.CopiesEntry
-	5,  // 9: longshore.internal.keeper.PromiseRequest.target:type_name -> longshore.internal.keeper.Target
-	3,  // 10: longshore.internal.keeper.PromiseReply.copy:type_name -> longshore.internal.keeper.Copy
-	1,  // 11: longshore.internal.keeper.PromiseReply.proposed:type_name -> longshore.internal.keeper.Record
-	5,  // 12: longshore.internal.keeper.AppendRequest.target:type_name -> longshore.internal.keeper.Target
-	1,  // 13: longshore.internal.keeper.AppendRequest.records:type_name -> longshore.internal.keeper.Record
-	2,  // 14: longshore.internal.keeper.Part.head:type_name -> longshore.internal.keeper.Head
-	1,  // 15: longshore.internal.keeper.Part.record:type_name -> longshore.internal.keeper.Record
-	5,  // 16: longshore.internal.keeper.InstallPart.target:type_name -> longshore.internal.keeper.Target
-	12, // 17: longshore.internal.keeper.InstallPart.part:type_name -> longshore.internal.keeper.Part
-	5,  // 18: longshore.internal.keeper.FetchRequest.target:type_name -> longshore.internal.keeper.Target
-	1,  // 19: longshore.internal.keeper.Step.records:type_name -> longshore.internal.keeper.Record
-	16, // 20: longshore.internal.keeper.Step.transit:type_name -> longshore.internal.keeper.Transit
-	2,  // 21: longshore.internal.keeper.Step.load:type_name -> longshore.internal.keeper.Head
-	17, // 22: longshore.internal.keeper.Step.begin:type_name -> longshore.internal.keeper.Beginning
-	0,  // 23: longshore.internal.keeper.Beginning.keepers:type_name -> longshore.internal.keeper.Keeper
-	2,  // 24: longshore.internal.keeper.Preamble.head:type_name -> longshore.internal.keeper.Head
-	16, // 25: longshore.internal.keeper.Preamble.transit:type_name -> longshore.internal.keeper.Transit
-	3,  // 26: longshore.internal.keeper.Copies.CopiesEntry.value:type_name -> longshore.internal.keeper.Copy
-	7,  // 27: longshore.internal.keeper.Keeping.List:input_type -> longshore.internal.keeper.ListRequest
-	5,  // 28: longshore.internal.keeper.Keeping.Describe:input_type -> longshore.internal.keeper.Target
-	9,  // 29: longshore.internal.keeper.Keeping.Promise:input_type -> longshore.internal.keeper.PromiseRequest
-	11, // 30: longshore.internal.keeper.Keeping.Append:input_type -> longshore.internal.keeper.AppendRequest
-	13, // 31: longshore.internal.keeper.Keeping.Install:input_type -> longshore.internal.keeper.InstallPart
-	14, // 32: longshore.internal.keeper.Keeping.Fetch:input_type -> longshore.internal.keeper.FetchRequest
-	8,  // 33: longshore.internal.keeper.Keeping.List:output_type -> longshore.internal.keeper.Copies
-	3,  // 34: longshore.internal.keeper.Keeping.Describe:output_type -> longshore.internal.keeper.Copy
-	10, // 35: longshore.internal.keeper.Keeping.Promise:output_type -> longshore.internal.keeper.PromiseReply
-	3,  // 36: longshore.internal.keeper.Keeping.Append:output_type -> longshore.internal.keeper.Copy
-	3,  // 37: longshore.internal.keeper.Keeping.Install:output_type -> longshore.internal.keeper.Copy
-	12, // 38: longshore.internal.keeper.Keeping.Fetch:output_type -> longshore.internal.keeper.Part
-	33, // [33:39] is the sub-list for method output_type
-	27, // [27:33] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	1,  // 0: longshore.internal.keeper.Keeper.run:type_name -> longshore.internal.keeper.Run
+	0,  // 1: longshore.internal.keeper.Record.keepers:type_name -> longshore.internal.keeper.Keeper
+	0,  // 2: longshore.internal.keeper.Head.keepers:type_name -> longshore.internal.keeper.Keeper
+	3,  // 3: longshore.internal.keeper.Copy.chosen:type_name -> longshore.internal.keeper.Head
+	3,  // 4: longshore.internal.keeper.Copy.last:type_name -> longshore.internal.keeper.Head
+	5,  // 5: longshore.internal.keeper.Copy.checkpoint:type_name -> longshore.internal.keeper.Checkpoint
+	7,  // 6: longshore.internal.keeper.Copy.active:type_name -> longshore.internal.keeper.Leader
+	1,  // 7: longshore.internal.keeper.Copy.run:type_name -> longshore.internal.keeper.Run
+	3,  // 8: longshore.internal.keeper.Checkpoint.head:type_name -> longshore.internal.keeper.Head
+	7,  // 9: longshore.internal.keeper.Target.caller:type_name -> longshore.internal.keeper.Leader
+	20, // 10: longshore.internal.keeper.Copies.copies:type_name -> longshore.internal.keeper.Copies.CopiesEntry
+	1,  // 11: longshore.internal.keeper.Copies.run:type_name -> longshore.internal.keeper.Run
+	6,  // 12: longshore.internal.keeper.PromiseRequest.target:type_name -> longshore.internal.keeper.Target
+	4,  // 13: longshore.internal.keeper.PromiseReply.copy:type_name -> longshore.internal.keeper.Copy
+	2,  // 14: longshore.internal.keeper.PromiseReply.proposed:type_name -> longshore.internal.keeper.Record
+	6,  // 15: longshore.internal.keeper.AppendRequest.target:type_name -> longshore.internal.keeper.Target
+	2,  // 16: longshore.internal.keeper.AppendRequest.records:type_name -> longshore.internal.keeper.Record
+	3,  // 17: longshore.internal.keeper.Part.head:type_name -> longshore.internal.keeper.Head
+	2,  // 18: longshore.internal.keeper.Part.record:type_name -> longshore.internal.keeper.Record
+	6,  // 19: longshore.internal.keeper.InstallPart.target:type_name -> longshore.internal.keeper.Target
+	13, // 20: longshore.internal.keeper.InstallPart.part:type_name -> longshore.internal.keeper.Part
+	6,  // 21: longshore.internal.keeper.FetchRequest.target:type_name -> longshore.internal.keeper.Target
+	2,  // 22: longshore.internal.keeper.Step.records:type_name -> longshore.internal.keeper.Record
+	17, // 23: longshore.internal.keeper.Step.transit:type_name -> longshore.internal.keeper.Transit
+	3,  // 24: longshore.internal.keeper.Step.load:type_name -> longshore.internal.keeper.Head
+	18, // 25: longshore.internal.keeper.Step.begin:type_name -> longshore.internal.keeper.Beginning
+	0,  // 26: longshore.internal.keeper.Beginning.keepers:type_name -> longshore.internal.keeper.Keeper
+	3,  // 27: longshore.internal.keeper.Preamble.head:type_name -> longshore.internal.keeper.Head
+	17, // 28: longshore.internal.keeper.Preamble.transit:type_name -> longshore.internal.keeper.Transit
+	4,  // 29: longshore.internal.keeper.Copies.CopiesEntry.value:type_name -> longshore.internal.keeper.Copy
+	8,  // 30: longshore.internal.keeper.Keeping.List:input_type -> longshore.internal.keeper.ListRequest
+	6,  // 31: longshore.internal.keeper.Keeping.Describe:input_type -> longshore.internal.keeper.Target
+	10, // 32: longshore.internal.keeper.Keeping.Promise:input_type -> longshore.internal.keeper.PromiseRequest
+	12, // 33: longshore.internal.keeper.Keeping.Append:input_type -> longshore.internal.keeper.AppendRequest
+	14, // 34: longshore.internal.keeper.Keeping.Install:input_type -> longshore.internal.keeper.InstallPart
+	15, // 35: longshore.internal.keeper.Keeping.Fetch:input_type -> longshore.internal.keeper.FetchRequest
+	9,  // 36: longshore.internal.keeper.Keeping.List:output_type -> longshore.internal.keeper.Copies
+	4,  // 37: longshore.internal.keeper.Keeping.Describe:output_type -> longshore.internal.keeper.Copy
+	11, // 38: longshore.internal.keeper.Keeping.Promise:output_type -> longshore.internal.keeper.PromiseReply
+	4,  // 39: longshore.internal.keeper.Keeping.Append:output_type -> longshore.internal.keeper.Copy
+	4,  // 40: longshore.internal.keeper.Keeping.Install:output_type -> longshore.internal.keeper.Copy
+	13, // 41: longshore.internal.keeper.Keeping.Fetch:output_type -> longshore.internal.keeper.Part
+	36, // [36:42] is the sub-list for method output_type
+	30, // [30:36] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_internal_keeper_keeperpb_keeper_proto_init() }
@@ -1536,7 +1627,7 @@ func file_internal_keeper_keeperpb_keeper_proto_init() {
 	if File_internal_keeper_keeperpb_keeper_proto != nil {
 		return
 	}
-	file_internal_keeper_keeperpb_keeper_proto_msgTypes[12].OneofWrappers = []any{
+	file_internal_keeper_keeperpb_keeper_proto_msgTypes[13].OneofWrappers = []any{
 		(*Part_Chunk)(nil),
 		(*Part_Head)(nil),
 		(*Part_Record)(nil),
@@ -1547,7 +1638,7 @@ func file_internal_keeper_keeperpb_keeper_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_keeper_keeperpb_keeper_proto_rawDesc), len(file_internal_keeper_keeperpb_keeper_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   20,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

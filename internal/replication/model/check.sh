@@ -58,8 +58,10 @@ fails keepers -DUNCONFIRMED_READS
 fails keepers -DLEADERS=2 -DCHANGE -DKEEPS_EPOCH
 holds old_catalog
 holds old_catalog -DCLONES -DLOSSES=1
-fails old_catalog -DCLONES
-fails old_catalog -DELECTS_ON_EXCUSES
+holds old_catalog -DCLONES -DUNFORCED
+fails old_catalog -DCLONES -DUNFORCED -DANY_RUNS_ELECT
+fails old_catalog -DCLONES -DUNFORCED -DANY_RUNS_GO_ON
+fails old_catalog -DELECTS_ON_EXCUSES -DANY_RUNS_GO_ON
 fails old_catalog -DFOUNDS_ALONE
 fails old_catalog -DFORCES_ALONE
 fails old_catalog -DIGNORES_HELLOS
@@ -97,6 +99,7 @@ holds changed_cut -DWRITES=1 -DFAULTS=2
 holds keepers -DKEEPERS=6 -DLEADERS=2
 holds keepers -DCHANGE
 holds old_catalog -DSTATES=4
+holds old_catalog -DCLONES
 holds twins
 holds twins -DRUNS=2 -DNO_WITNESSES
 holds twins -DTERMS=2 -DRUNS=2

@@ -1,4 +1,4 @@
-/* Who may speak for the catalog over a cluster's life: keptlog/quorum.go and coordinator/outdated.go.
+/* Who may speak for the catalog over a cluster's life: keptlog/quorum.go, keptlog/runs.go and coordinator/outdated.go.
  * keepers.pml checks how one record is chosen, so here that is a single step.
  *
  * A cluster begins with three nodes and grows. Its keepers change, and former keepers are not told. Nodes lose their disks. The
@@ -10,13 +10,16 @@
  *
  * Options:
  *   CLONES              a second set of coordinators runs beside the first
- *   LOSSES              how many nodes lose their disks. With CLONES, two are too many: see the README's known issues
+ *   LOSSES              how many nodes lose their disks
+ *   UNFORCED            no recovery is forced, which makes the search smaller
  * Each of these breaks a rule, and must fail:
- *   ELECTS_ON_EXCUSES   a lost disk counts for half a vote in an election too
+ *   ELECTS_ON_EXCUSES   with ANY_RUNS_GO_ON: a lost disk counts for half a vote in an election too
  *   FOUNDS_ALONE        a catalog is founded with no node among its keepers
  *   FORCES_ALONE        a forced recovery goes on with none
  *   IGNORES_HELLOS      a node that knows of a later history does not stop the catalog
  *   COMPARES_REVISIONS  histories are compared by their revisions, which elections raise
+ *   ANY_RUNS_ELECT      with CLONES: most of the nodes elect coordinators whose locks are not the listed ones
+ *   ANY_RUNS_GO_ON      with CLONES: coordinators whose runs are not the listed ones go on with a single node
  */
 #define NODES 4
 #ifndef STATES
@@ -40,6 +43,9 @@
 byte states = 1, history[STATES], keepers[STATES], revision[STATES];
 byte acknowledged = 1, left; /* sets of states; a forced recovery has left the second */
 
+/* The states that list runs of each set of coordinators, and those of them that list its present runs. */
+byte listsLocks[GROUPS], listsRuns[GROUPS];
+
 /* Each node has a copy of one state, and has acted on one. */
 byte copy[NODES], acted[NODES];
 byte lost, givenUp; /* sets of nodes */
@@ -53,6 +59,11 @@ bool leads[GROUPS], raised[GROUPS]; /* raised: it has had several elections sinc
 #define seemsIncluded(s) (revision[s] <= revision[at[g]])
 #else
 #define seemsIncluded(s) includes(s)
+#endif
+#ifdef ANY_RUNS_GO_ON
+#define asListed true
+#else
+#define asListed member(listsRuns[g], at[g])
 #endif
 #define list keepers[at[g]]
 #define quorum(excused) (!member(left, at[g]) && (list == 0 || \
@@ -75,6 +86,8 @@ inline advance(next) {
 	keepers[states] = next;
 	revision[states] = revision[at[g]] + 1 + STATES * raised[g];
 	raised[g] = false;
+	listsLocks[g] = listsLocks[g] | only(states);
+	listsRuns[g] = listsRuns[g] | only(states);
 	at[g] = states;
 	states++
 }
@@ -96,6 +109,9 @@ inline elect() {
 	leads[g] = leads[g] && quorum(0);
 #endif
 #ifdef CLONES
+#ifndef ANY_RUNS_ELECT
+	leads[g] = leads[g] && (!member(listsLocks[1 - g], at[g]) || (list & ~asked & ~lost) == 0);
+#endif
 	outbid[1 - g] = (leads[1 - g] -> outbid[1 - g] | asked : 0);
 	outbid[g] = 0;
 #endif
@@ -112,7 +128,7 @@ inline serve() {
 	leads[g] = seemsIncluded(acted[n]) || member(left, acted[n]);
 #endif
 	if
-	:: leads[g] && quorum(lost) ->
+	:: leads[g] && quorum((asListed -> lost : 0)) ->
 		assert(givenUp != 0 || (acknowledged & ~history[at[g]]) == 0);
 		assert(includes(acted[n]) || member(left, acted[n]));
 		if
@@ -154,9 +170,11 @@ init {
 		if
 		:: !leads[g] -> elect()
 		:: leads[g] -> serve()
-		:: select(n : 0 .. states - 1); at[g] = n; leads[g] = false; outbid[g] = 0
+		:: select(n : 0 .. states - 1); at[g] = n; leads[g] = false; outbid[g] = 0; listsRuns[g] = 0
 		:: count(lost) < LOSSES -> select(n : 0 .. NODES - 1); lost = lost | only(n); copy[n] = 0; acted[n] = 0
+#ifndef UNFORCED
 		:: left == 0 && states < STATES -> force()
+#endif
 #ifndef CLONES
 		:: givenUp == 0 -> select(n : 0 .. NODES - 1); givenUp = only(n)
 #endif

@@ -132,7 +132,7 @@ func (s *Server) ListTables(r *api.ListTablesRequest, stream grpc.ServerStreamin
 		}
 	}
 	if !all {
-		if err := s.inTurn(ctx, selected, func(selected selection) error { return snapshot.checkUnambiguous(selected) }); err != nil {
+		if err := s.inTurn(ctx, selected, snapshot.checkPatterns); err != nil {
 			return err
 		}
 	}
@@ -163,6 +163,14 @@ func (s *Snapshot) page(selected selection, all bool, after string) (page []*api
 		}
 	}
 	return page
+}
+
+// checkPatterns fails if a listing's patterns are ambiguous, or if one matches nothing while the catalog may not deny a table.
+func (s *Snapshot) checkPatterns(selected selection) error {
+	if s.head.Dispute != "" && selected.globs.CheckMatched(s.names(selected)) != nil {
+		return api.Errorf(api.Reason_REASON_UNAVAILABLE, "unavailable: %s", s.head.Dispute)
+	}
+	return s.checkUnambiguous(selected)
 }
 
 func (s *Snapshot) checkUnambiguous(selected selection) error {

@@ -199,7 +199,7 @@ func (s *Snapshot) hidden(name string) error {
 	switch {
 	case found && e.Job != "":
 		return BeingRestored(e.Table.Id, name, e.Job, s.secondsLeft(e.ListedTable))
-	case !found && !s.mayBeClaimed(backup.NameRange{From: name, To: name + "\x00"}):
+	case !found && s.head.Dispute == "" && !s.mayBeClaimed(backup.NameRange{From: name, To: name + "\x00"}):
 		return NoSuchTable(name)
 	}
 	return nil
