@@ -51,8 +51,18 @@ func TestRecoverNeedsYesWithoutATerminal(t *testing.T) {
 			t.Errorf("%v went on to send %v", args, f.requests[1])
 		}
 	}
-	if f := newFakeAdmin(t, plan, &api.RecoverResponse{}); f.runOnTerminal(t, "yes", "recover", "--shard", "4") != 0 || len(f.requests) != 2 {
+	if f := newFakeAdmin(t, plan, plan, &api.RecoverResponse{}); f.runOnTerminal(t, "yes", "recover", "--shard", "4") != 0 || len(f.requests) != 3 {
 		t.Errorf("a recovery that was confirmed sent %v", f.requests)
+	}
+}
+
+func TestARecoveryStopsIfItsPlanChangesWhileItAsks(t *testing.T) {
+	from := func(node string) *api.RecoverResponse {
+		return &api.RecoverResponse{Risks: []string{"it goes on from " + node}, Shards: []uint64{4}}
+	}
+	f := newFakeAdmin(t, from("a"), from("b"), &api.RecoverResponse{})
+	if f.runOnTerminal(t, "yes", "recover", "--shard", "4") != 1 || len(f.requests) != 2 || !f.requests[1].(*api.RecoverRequest).DryRun {
+		t.Errorf("it sent %v", f.requests)
 	}
 }
 

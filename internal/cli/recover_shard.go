@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -46,6 +47,13 @@ func (env *environment) recoverShards(ctx context.Context, a *admin, request *ap
 	}
 	if err := env.agree(ctx, report, yes); err != nil {
 		return err
+	}
+	if !yes { // the question may have waited for long
+		if now, err := ask(ctx, reachTimeout, a.Recover, request); err != nil {
+			return err
+		} else if !slices.Equal(now.Risks, plan.Risks) {
+			return errors.New("the plan has changed meanwhile, so nothing was rebuilt; run the command again to see the new one")
+		}
 	}
 	for waiting := plan.Shards; len(waiting) > 0; parallel.Sleep(ctx, retryPause) {
 		reply, err := a.Recover(ctx, &api.RecoverRequest{Shards: waiting})

@@ -23,6 +23,7 @@ func (c *coordinator) CheckDeletion(ctx context.Context, r *pb.DeletionRequest) 
 	defer lock()()
 	v := l.view
 	response := &pb.DeletionResponse{Cluster: v.Cluster(), Lineage: v.Lineage(), TableMark: v.TableMark(), AllServed: len(r.SetAside) > 0 && v.AllServed()}
+	response.RecoveredGen = v.RecoveredGen()
 	for i, held := range r.Copies {
 		if i > 0 && i%health.PieceShards == 0 {
 			l.yield()

@@ -1,10 +1,12 @@
 package coordinator
 
 import (
+	"slices"
 	"strings"
 	"testing"
 
 	"github.com/longshore-db/longshore/api"
+	"github.com/longshore-db/longshore/internal/base/keys"
 	"github.com/longshore-db/longshore/internal/pb"
 )
 
@@ -77,5 +79,74 @@ func TestADropIsAdvisedOnlyAfterMountingTheVolumes(t *testing.T) {
 	note := l.view.Note(l.loseMembers(3))
 	if before, _, found := strings.Cut(note, "drop"); !found || !strings.Contains(before, "may only be unmounted") {
 		t.Error(note)
+	}
+}
+
+func TestARecoveryWaitsUntilEachLiveNodeHasSaidWhatItKeeps(t *testing.T) {
+	l := newTestLeader(t)
+	l.apply(&pb.Command{Kind: &pb.Command_UseVersion{UseVersion: 5}})
+	l.join("former", 7)
+	l.hear(l.loseMembers(2), 0, wholeCopy())
+	for _, complete := range []bool{false, true} {
+		for _, n := range l.view.Nodes() {
+			l.view.NoteKept(&pb.DeletionRequest{Name: n.Name, Disk: n.Disk, Complete: complete || n.Name != "former"})
+		}
+		plan, _, err := planSalvage(l.view, &api.RecoverRequest{AllShards: true, DryRun: true})
+		if reported, _ := l.lastCopiesReported(); err != nil || reported != complete || strings.Contains(plan.Risks[0], "former") == complete {
+			t.Errorf("its list is complete: %t; the recovery goes on: %t; the plan is %v (%v)", complete, reported, plan, err)
+		}
+	}
+	if l.view.Connect("former"); l.view.HasToldKept("former") {
+		t.Error("its list counts in its next session")
+	}
+}
+
+func TestNodesAreToldOfARecoveryLongAfterIt(t *testing.T) {
+	l := newTestLeader(t)
+	l.apply(&pb.Command{Kind: &pb.Command_UseVersion{UseVersion: 5}})
+	l.hear(l.loseMembers(2), 0, wholeCopy())
+	l.salvageAll()
+	s := l.shards()[0]
+	l.settle()
+	if got := l.view.Spare(&pb.HeldKeys{Keys: pb.SpanOf(s.Span())}); got.RecoveredGen != s.Gen || l.view.RecoveredGen() != s.Gen {
+		t.Errorf("after a recovery at gen %d, the answer is %v", s.Gen, got)
+	}
+}
+
+func TestAHalfThatMustWaitKeepsTheOtherOutOfARecoverysPlan(t *testing.T) {
+	l := newTestLeader(t)
+	l.apply(&pb.Command{Kind: &pb.Command_UseVersion{UseVersion: 5}})
+	left, right := l.halves()
+	for _, r := range left.Replicas[1:] {
+		l.join(r.Node, 2)
+	}
+	l.join("former", 7)
+	l.view.NoteKept(&pb.DeletionRequest{Name: "former", Disk: 7, Kept: []*pb.KeptCopy{{Keys: pb.SpanOf(right.Span()), Gen: 9}}})
+	l.view.Disconnect("former")
+	inside := insideOf(left)
+	inside.Copy = &pb.KeptCopy{Gen: 1}
+	l.hear(left, 0, wholeCopy())
+	l.hear(right, 0, inside)
+	plan, commands, err := planSalvage(l.view, &api.RecoverRequest{AllShards: true})
+	if err != nil || len(plan.Shards)+len(commands) > 0 || !slices.Equal(plan.ShardsLeft, []uint64{left.Id, right.Id}) || !strings.Contains(plan.Risks[0], "with former running") {
+		t.Errorf("the plan is %v (%v)", plan, err)
+	}
+}
+
+func TestEveryPartOfAKeptCopyCountsForItsAge(t *testing.T) {
+	for _, later := range []string{"x", "y"} {
+		l := newTestLeader(t)
+		span := l.shards()[0].Span()
+		cut := append(slices.Clone(span.Start), 'm')
+		for i, node := range []string{"x", "y"} {
+			parts := []*pb.KeptCopy{{Keys: pb.SpanOf(keys.Span{Start: span.Start, End: cut})}, {Keys: pb.SpanOf(keys.Span{Start: cut, End: span.End})}}
+			if l.join(node, uint64(7+i)); node == later {
+				parts[1].LogIndex = 9
+			}
+			l.view.NoteKept(&pb.DeletionRequest{Name: node, Disk: uint64(7 + i), Kept: parts})
+		}
+		if got := l.view.KeptCopy(l.loseMembers(3)); got != later {
+			t.Errorf("it goes on from %q, though %s has a later right half", got, later)
+		}
 	}
 }

@@ -73,7 +73,7 @@ func (s *session) collect(v *health.View, jobs []*pb.JobOrder) *pb.Orders {
 	orders := &pb.Orders{Revision: v.Revision(), Cluster: v.Cluster(), Probes: s.probes, Cuts: v.Cuts(), RepairLimit: v.RepairLimitFor(s.node)}
 	orders.IdFloor, orders.Lineage, orders.Forks = v.IDFloor(), v.Lineage(), v.Forks()
 	orders.Term = v.Term()
-	orders.TableMark = v.TableMark()
+	orders.TableMark, orders.RecoveredGen = v.TableMark(), v.RecoveredGen()
 	orders.DiskMayBeOld = len(v.Node(s.node).GetEpochs()) > 1
 	orders.Version, orders.RequiredVersion = v.Version(), v.RequiredVersion()
 	orders.Revocations, s.revocations = v.Revocations()[s.revocations:], len(v.Revocations())

@@ -5,11 +5,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
 	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/internal/base/parallel"
+	"github.com/longshore-db/longshore/internal/base/units"
 	"github.com/longshore-db/longshore/internal/coordinator/catalog"
 	"github.com/longshore-db/longshore/internal/coordinator/health"
 	"github.com/longshore-db/longshore/internal/pb"
@@ -55,12 +57,13 @@ func (c *coordinator) recoverShards(ctx context.Context, r *api.RecoverRequest) 
 	return response, nil
 }
 
-// lastCopiesReported reports whether every live node that has a lost shard's last copy has mentioned it.
+// lastCopiesReported reports whether every live node that has a lost shard's last copy has mentioned it, and every other has said what it keeps.
 // It also returns the waivers that make members say how late their copies are, where that is needed.
 func (l *leader) lastCopiesReported() (reported bool, waivers []*pb.Command) {
 	defer l.lockClassified()()
-	v, reported := l.view, true
-	for _, s := range v.LostShards() {
+	v, lost := l.view, l.view.LostShards()
+	reported = len(lost) == 0 || !slices.ContainsFunc(unheardNodes(v), func(node string) bool { return v.Status(node).Live })
+	for _, s := range lost {
 		if _, err := survivorOf(v, s.Id); api.ReasonOf(err) != api.Reason_REASON_UNAVAILABLE {
 			continue
 		}
@@ -69,6 +72,16 @@ func (l *leader) lastCopiesReported() (reported bool, waivers []*pb.Command) {
 		}
 	}
 	return reported, waivers
+}
+
+// unheardNodes returns the nodes that may keep copies of which the leader does not know.
+func unheardNodes(v *health.View) (nodes []string) {
+	for _, n := range v.Nodes() {
+		if n.State != pb.NodeRecord_GONE && !v.HasToldKept(n.Name) {
+			nodes = append(nodes, n.Name)
+		}
+	}
+	return nodes
 }
 
 func planSalvage(v *health.View, r *api.RecoverRequest) (response *api.RecoverResponse, commands []*pb.Command, err error) {
@@ -81,7 +94,10 @@ func planSalvage(v *health.View, r *api.RecoverRequest) (response *api.RecoverRe
 			}
 		}
 	}
-	ids = append(ids, sharingCopies(v, ids)...)
+	together, unheard := sharingCopies(v), unheardNodes(v)
+	for _, id := range ids {
+		ids = append(ids, together[id]...)
+	}
 	slices.Sort(ids)
 	for _, id := range slices.Compact(ids) {
 		s := v.Shard(id)
@@ -98,6 +114,9 @@ func planSalvage(v *health.View, r *api.RecoverRequest) (response *api.RecoverRe
 			continue
 		}
 		last, err := survivorOf(v, id)
+		if err == nil {
+			err = checkHalves(v, id, together[id])
+		}
 		if err != nil && !r.AllShards {
 			return nil, nil, err
 		} else if err != nil {
@@ -106,7 +125,7 @@ func planSalvage(v *health.View, r *api.RecoverRequest) (response *api.RecoverRe
 			continue
 		}
 		response.Shards = append(response.Shards, id)
-		response.Risks = append(response.Risks, salvageRisk(v, s, last))
+		response.Risks = append(response.Risks, salvageRisk(v, s, last, unheard))
 		if last.Id == 0 {
 			commands = append(commands, &pb.Command{Kind: &pb.Command_Salvage{Salvage: &pb.Salvage{At: catalog.At(s), Node: last.Node, Fence: true}}})
 		} else if s.Survivor.GetReplica() != last.Id || s.Survivor.Incarnation != v.Node(last.Node).Incarnation || len(s.Leaving) > 0 {
@@ -119,25 +138,33 @@ func planSalvage(v *health.View, r *api.RecoverRequest) (response *api.RecoverRe
 	return response, commands, err
 }
 
-// sharingCopies returns the lost shards whose last copies are in one replica with those of ids, as it has
+// sharingCopies returns, by shard, the lost shards whose last copies are in one replica with its own, as that has
 // missed the splits between them. They can only be recovered together.
-func sharingCopies(v *health.View, ids []uint64) (more []uint64) {
-	holders := map[uint64]uint64{} // by lost shard: the shard whose replica has its keys
+func sharingCopies(v *health.View) map[uint64][]uint64 {
+	held := map[uint64][]uint64{} // by the shard whose replica has their keys
 	for _, s := range v.LostShards() {
 		if last := v.LastCopy(s); last != nil {
-			holders[s.Id] = cmp.Or(v.Report(s, last).GetParent(), s.Id)
+			holder := cmp.Or(v.Report(s, last).GetParent(), s.Id)
+			held[holder] = append(held[holder], s.Id)
 		}
 	}
-	wanted := map[uint64]bool{}
-	for _, id := range ids {
-		wanted[cmp.Or(holders[id], id)] = true
-	}
-	for id, holder := range holders {
-		if wanted[holder] {
-			more = append(more, id)
+	together := maps.Clone(held)
+	for _, ids := range held {
+		for _, id := range ids {
+			together[id] = ids
 		}
 	}
-	return more
+	return together
+}
+
+// checkHalves fails if one of the shards that must be recovered together with the given one cannot be.
+func checkHalves(v *health.View, id uint64, halves []uint64) error {
+	for _, half := range halves {
+		if _, err := survivorOf(v, half); err != nil {
+			return fmt.Errorf("shard %d can only be recovered together with shard %d: %w", id, half, err)
+		}
+	}
+	return nil
 }
 
 // survivorOf returns the replica that a shard can be rebuilt from, or why there is none.
@@ -165,17 +192,15 @@ func survivorOf(v *health.View, id uint64) (*pb.Replica, error) {
 	return last, nil
 }
 
-func salvageRisk(v *health.View, s *pb.Shard, last *pb.Replica) string {
-	if last.Id == 0 {
-		risk := fmt.Sprintf("Shard %d goes on from an earlier copy that %s has kept. All writes since the shard left that node are lost.", s.Id, last.Node)
-		if slices.ContainsFunc(v.Nodes(), func(n *pb.NodeRecord) bool { return n.State != pb.NodeRecord_GONE && !v.Status(n.Name).Live }) {
-			risk += " First start the nodes that are away, if you can: one may keep a later copy, which it would delete afterwards."
-		}
-		return risk
-	}
+func salvageRisk(v *health.View, s *pb.Shard, last *pb.Replica, unheard []string) string {
 	risk := fmt.Sprintf("Shard %d goes on from its copy on %s. Writes that only the lost replicas had received are lost.", s.Id, last.Node)
-	if v.Unreadable(s, last) {
+	if last.Id == 0 {
+		risk = fmt.Sprintf("Shard %d goes on from an earlier copy that %s has kept. All writes since the shard left that node are lost.", s.Id, last.Node)
+	} else if v.Unreadable(s, last) {
 		risk += " That copy is damaged: what can be read of it will be served, but it cannot be copied."
+	}
+	if len(unheard) > 0 {
+		risk += fmt.Sprintf(" Nodes that are away or still starting may keep a later copy: %s.", units.Some(unheard))
 	}
 	return risk
 }

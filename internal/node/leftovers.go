@@ -210,7 +210,10 @@ func (n *node) revives(record *pb.Shard, replica uint64) bool {
 func (n *node) isRetiring() bool {
 	n.mu.RLock()
 	defer n.mu.RUnlock()
-	return slices.ContainsFunc(n.holders, func(r *replica) bool { return r.fault.Load() == nil && n.disowned(r) && !n.awaitsAbsorb(r) })
+	return slices.ContainsFunc(n.holders, func(r *replica) bool {
+		v := r.verdict.Load() // one that waits to be saved may wait for ever, and its file will have those writes
+		return r.fault.Load() == nil && n.disowned(r) && !n.awaitsAbsorb(r) && (v == nil || !v.unsaved)
+	})
 }
 
 // revive makes an empty replica the only member of its group, with the remnant of record's keys as its data.

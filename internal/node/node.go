@@ -69,6 +69,7 @@ type node struct {
 	backlog      putRoom                   // for missed commands. It is apart, so that a node's own puts cannot keep its followers from catching up
 	remnants     remnants
 	questions    questions
+	saver        saver
 	rechecks     *rechecks
 	revocations  revocations
 	repairLimit  budget.Limit // the operator's, for all incoming snapshots together
@@ -88,7 +89,7 @@ func open(ctx context.Context, cfg process.Config) (_ *node, err error) {
 		orders: newOrders(), replicas: map[uint64][]*replica{}, scales: newScales(),
 	}
 	n.rechecks, n.peersChanged, n.heardChanged = newRechecks(), parallel.NewSignal(), parallel.NewSignal()
-	n.questions.n, n.questions.wake = n, parallel.NewSignal()
+	n.saver.n, n.questions.n, n.questions.wake = n, n, parallel.NewSignal()
 	n.ctx, n.stop = context.WithCancel(ctx)
 	n.work = newWorkers(n.reconcile)
 	defer func() {

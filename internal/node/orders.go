@@ -21,7 +21,9 @@ type orders struct {
 	// after this process started.
 	revision      uint64
 	tableMark     uint64        // as in pb.Orders
+	recoveredGen  uint64        // likewise
 	lacksReplicas bool          // likewise
+	sessions      uint64        // how many have begun
 	advanced      chan struct{} // closed and replaced when revision rises
 	records       map[uint64]*pb.Shard
 	halves        map[uint64]*pb.Shard // the records that order a split, by the right half's id
@@ -171,6 +173,7 @@ func (n *node) Follow(batch *pb.Orders, first bool) error {
 	if first {
 		removed = slices.AppendSeq(removed, maps.Keys(o.records))
 		clear(o.borrowed)
+		o.sessions++
 	}
 	if o.revision == 0 { // the catalog would never correct a borrowed peer that it does not send
 		o.peers, o.gone = map[string]*pb.Peer{}, nil
@@ -188,6 +191,7 @@ func (n *node) Follow(batch *pb.Orders, first bool) error {
 		touched = slices.AppendSeq(touched, maps.Keys(n.replicas))
 	}
 	o.tableMark, o.lacksReplicas = max(o.tableMark, batch.TableMark), batch.LacksReplicas
+	o.recoveredGen = batch.RecoveredGen
 	if batch.Revision > o.revision {
 		o.revision = batch.Revision
 		close(o.advanced)

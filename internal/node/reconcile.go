@@ -259,7 +259,7 @@ func (n *node) retire(r *replica) (done bool) {
 		return false
 	}
 	verdict := n.questions.verdictOn(r)
-	if verdict == nil || !verdict.spare && !r.mayBecomeRemnant() {
+	if verdict == nil || !verdict.spare && (verdict.unsaved || !r.mayBecomeRemnant()) {
 		return true // the next answer kicks the shard
 	}
 

@@ -166,6 +166,32 @@ func (s *remnants) overlap(span keys.Span) bool {
 	return slices.ContainsFunc(s.sorted, func(m *remnant) bool { return m.state.Span.Overlaps(span) })
 }
 
+// within returns copies of the remnants that have keys of span.
+func (s *remnants) within(span keys.Span) (copies []remnant) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, m := range s.sorted {
+		if m.state.Span.Overlaps(span) {
+			copies = append(copies, *m)
+		}
+	}
+	return copies
+}
+
+// capture returns a view of the remnant that has all of span, and visits the writes to span that the view may lack.
+func (s *remnants) capture(span keys.Span, use func(*pb.ShardWrite) error) (*engine.View, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	i := slices.IndexFunc(s.sorted, func(m *remnant) bool { return m.state.Span.Contains(span.Start) })
+	if i < 0 || bytes.Compare(s.sorted[i].state.Span.End, span.End) < 0 {
+		return nil, errOutlived
+	}
+	if err := s.sorted[i].eachWrite(s.engine.LogDB(), span, use); err != nil {
+		return nil, err
+	}
+	return s.sorted[i].lease.View()
+}
+
 // ageAt returns the age of the remnant that has key, or nil.
 func (s *remnants) ageAt(key []byte) *pb.KeptCopy {
 	s.mu.Lock()
@@ -331,13 +357,20 @@ func (s *remnants) take(span keys.Span) (*remnant, error) {
 
 // applyWrites gives a remnant's data the writes that it may lack.
 func (s *remnants) applyWrites(m *remnant) error {
+	return m.eachWrite(s.engine.LogDB(), m.state.Span, func(w *pb.ShardWrite) error {
+		return m.lease.Write(keys.Write{Key: w.Key, Value: w.Value, Delete: w.Delete})
+	})
+}
+
+// eachWrite visits the writes to span that the remnant's data may lack. Of two to one key, the later comes last.
+func (m *remnant) eachWrite(db *pebble.DB, span keys.Span, use func(*pb.ShardWrite) error) error {
 	for _, prefix := range []string{pendingPrefix, mergedWrites(m.state.Gen)} {
-		err := scanValues(s.engine.LogDB(), prefixed(prefix, m.state.Span.Start), prefixed(prefix, m.state.Span.End), func(value []byte) error {
-			var w pb.ShardWrite
-			if err := proto.Unmarshal(value, &w); err != nil {
+		err := scanValues(db, prefixed(prefix, span.Start), prefixed(prefix, span.End), func(value []byte) error {
+			w := new(pb.ShardWrite)
+			if err := proto.Unmarshal(value, w); err != nil {
 				return err
 			}
-			return m.lease.Write(keys.Write{Key: w.Key, Value: w.Value, Delete: w.Delete})
+			return use(w)
 		})
 		if err != nil {
 			return err

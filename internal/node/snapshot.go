@@ -77,7 +77,11 @@ func (r *replica) stage(ctx context.Context, stored []byte, body io.Reader, limi
 	if err != nil {
 		return nil, err
 	}
-	if _, err := r.inTheWay(state.Span, state); err != nil {
+	dead, err := r.inTheWay(state.Span, state)
+	if err == nil {
+		err = r.releaseWay(state.Span, dead)
+	}
+	if err != nil {
 		return nil, err
 	}
 	if body = r.n.loader.CountFill(r.shard, body); !r.n.repairLimit.IsSet() {

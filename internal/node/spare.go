@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 
 	"github.com/longshore-db/longshore/internal/base/keys"
@@ -14,6 +15,7 @@ import (
 
 // A replica that no record names is deleted only once the catalog has called all its keys spare: see process.Custodian.
 // Otherwise it becomes a remnant, about which the node asks again, and which `recover --shard` can use. A broken or late one stays as it is.
+// Keys that were recovered since are spare only once the copy is saved: see unused.go.
 
 // These bound the replicas and the remnants in one request.
 const maxReplicasAsked, maxRemnantsAsked = 2048, 32 << 10
@@ -27,12 +29,14 @@ type questions struct {
 	// These are the custodian's own.
 	kept     []*pb.KeptCopy // the remnants that the last answer did not free
 	answered bool           // this run has had an answer
+	told     uint64         // the last of orders.sessions in which the leader got a complete list
 }
 
 // A verdict is the catalog's answer about the keys of a replica.
 type verdict struct {
-	span  keys.Span
-	spare bool
+	span    keys.Span
+	spare   bool
+	unsaved bool // it stays as it is until it is saved
 }
 
 // verdictOn returns the answer about a replica that no record names, or nil after asking for one. The answer kicks its shard.
@@ -71,6 +75,13 @@ func (r *replica) heldSpan() (_ keys.Span, holds bool) {
 
 // Ask implements process.Holder.
 func (q *questions) Ask(request *pb.DeletionRequest) (decide func([]*pb.SpareKeys)) {
+	q.n.mu.RLock()
+	session := q.n.orders.sessions
+	q.n.mu.RUnlock()
+	request.Complete = q.told != session && !q.n.isRetiring()
+	if folder := q.n.engine.UnusedFolder(); folder != "" {
+		request.SetAside = append(request.SetAside, strings.ToValidUTF8(folder, "?"))
+	}
 	var replicas []*replica
 	for key := range q.waiting.Range {
 		r := key.(*replica)
@@ -83,17 +94,21 @@ func (q *questions) Ask(request *pb.DeletionRequest) (decide func([]*pb.SpareKey
 		}
 	}
 	remnants := q.n.remnants.first(maxRemnantsAsked)
-	request.Kept = q.kept
+	// A remnant is usually listed once an answer has failed to free it. The leader must not miss one at a restart or in a complete list.
+	listAll := !q.answered || request.Complete
+	request.Kept = slices.DeleteFunc(slices.Clone(q.kept), func(k *pb.KeptCopy) bool { return listAll && !k.Broken })
 	for _, m := range remnants {
 		request.Copies = append(request.Copies, &pb.HeldKeys{Keys: pb.SpanOf(m.state.Span)})
-		if !q.answered { // so that the leader does not forget them at a restart
+		if listAll {
 			request.Kept = append(request.Kept, m.describe(m.state.Span))
 		}
 	}
 	return func(answers []*pb.SpareKeys) {
-		q.kept, q.answered = nil, true
+		if q.kept, q.answered = nil, true; request.Complete {
+			q.told = session
+		}
 		for i, r := range replicas {
-			q.judgeReplica(r, request.Copies[i].Keys.Span(), answers[i].Set())
+			q.judgeReplica(r, request.Copies[i].Keys.Span(), answers[i])
 		}
 		if len(remnants) > 0 {
 			q.judgeRemnants(remnants, answers[len(replicas):])
@@ -104,11 +119,14 @@ func (q *questions) Ask(request *pb.DeletionRequest) (decide func([]*pb.SpareKey
 	}
 }
 
-func (q *questions) judgeReplica(r *replica, span keys.Span, spare keys.Set) {
-	v := &verdict{span, len(spare.Gaps(span)) == 0}
+func (q *questions) judgeReplica(r *replica, span keys.Span, answer *pb.SpareKeys) {
+	v := &verdict{span: span, spare: len(answer.Set().Gaps(span)) == 0}
+	if (v.spare || r.isSurplus()) && q.n.saver.release(r.asOldCopy(span), answer.GetRecoveredGen()) != nil {
+		v.spare, v.unsaved = false, true
+	}
 	if r.verdict.Store(v); v.spare {
 		q.waiting.Delete(r)
-	} else if !r.mayBecomeRemnant() {
+	} else if v.unsaved || !r.mayBecomeRemnant() {
 		q.kept = append(q.kept, &pb.KeptCopy{Keys: pb.SpanOf(span), Broken: true})
 	}
 	q.n.work.kick(r.shard)
@@ -125,7 +143,9 @@ func (m *remnant) describe(span keys.Span) *pb.KeptCopy {
 func (q *questions) judgeRemnants(asked []remnant, answers []*pb.SpareKeys) {
 	spare := map[uint64]keys.Set{} // by the replica that they came from
 	for i, m := range asked {
-		set := answers[i].Set()
+		set := slices.DeleteFunc(answers[i].Set(), func(span keys.Span) bool {
+			return q.n.saver.release(q.n.remnants.asOldCopy(m, span), answers[i].RecoveredGen) != nil
+		})
 		spare[m.replica] = append(spare[m.replica], set...)
 		for _, span := range set.Gaps(m.state.Span) {
 			q.kept = append(q.kept, m.describe(span))
@@ -153,7 +173,11 @@ func (n *node) history() engine.History {
 	if n.orders.revision == 0 {
 		return engine.History{}
 	}
-	return engine.History{Cluster: n.binding.cluster, Lineage: n.binding.lineage.ID, TableMark: n.orders.tableMark}
+	history := engine.History{Cluster: n.binding.cluster, Lineage: n.binding.lineage.ID, TableMark: n.orders.tableMark}
+	if n.questions.told == n.orders.sessions { // otherwise it has yet to find its unused copies
+		history.RecoveredGen = n.orders.recoveredGen
+	}
+	return history
 }
 
 // checkTableMark refuses the orders of a catalog that lacks tables of which the disk has heard. Coordinators

@@ -31,6 +31,11 @@ func (c *fakeCatalog) CheckDeletion(_ context.Context, request *pb.DeletionReque
 	response := &pb.DeletionResponse{Cluster: c.cluster, Lineage: c.lineage, TableMark: c.tableMark, AllServed: len(needed) == 0}
 	for _, held := range request.Copies {
 		spare := &pb.SpareKeys{}
+		for _, s := range c.shards {
+			if s.Span().Overlaps(held.Keys.Span()) {
+				spare.RecoveredGen = max(spare.RecoveredGen, s.LastRecovery())
+			}
+		}
 		for _, span := range needed.Gaps(held.Keys.Span()) {
 			if !c.doubts {
 				spare.Spans = append(spare.Spans, pb.SpanOf(span))
@@ -59,7 +64,7 @@ func (c *cluster) recoverKept(s *pb.Shard, name string) {
 		r.Joiner = true
 		s.Replicas, s.Leader, s.Gen, s.Settled = []*pb.Replica{r}, r.Id, c.revision, false
 		s.Survivor = &pb.Survivor{Replica: r.Id, Incarnation: r.Incarnation, Gen: s.Gen}
-		c.shards[s.Id] = s
+		s.RecoveredGen, c.shards[s.Id] = s.Gen, s
 	})
 	c.settle(s.Id)
 }

@@ -12,6 +12,7 @@ import (
 
 	"github.com/longshore-db/longshore/internal/base/keys"
 	"github.com/longshore-db/longshore/internal/node/shard"
+	"github.com/longshore-db/longshore/internal/pb"
 	"github.com/longshore-db/longshore/internal/process"
 	"github.com/longshore-db/longshore/internal/replication"
 	"github.com/longshore-db/longshore/internal/transport/trust/trusttest"
@@ -41,6 +42,12 @@ func TestOnlyASnapshotThatIsInstalledErasesARemnant(t *testing.T) {
 	check(source.Release())
 	check(n.remnants.addEmpty(kept, 1))
 	r := n.newReplica(1, 2)
+	if _, err := r.Stage(t.Context(), state.Marshal(), bytes.NewReader(body.Bytes())); err == nil {
+		t.Fatal("a snapshot is taken before the node knows whether its shard was recovered")
+	}
+	n.mu.Lock()
+	n.orders.records[1] = &pb.Shard{Id: 1, Replicas: []*pb.Replica{{Id: 2, Node: "a", Disk: n.engine.DiskID()}}}
+	n.mu.Unlock()
 	stage := func() replication.Staged {
 		s, err := r.Stage(t.Context(), state.Marshal(), bytes.NewReader(body.Bytes()))
 		check(err)

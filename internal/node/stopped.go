@@ -8,7 +8,6 @@ import (
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/longshore-db/longshore/internal/base/keys"
 	"github.com/longshore-db/longshore/internal/node/shard"
@@ -109,14 +108,10 @@ func (r *contentsReader) readRemnants(claimed *keys.Set) error {
 		span := m.state.Span
 		claimed.Add(span)
 		r.Copies = append(r.Copies, Copy{State: m.state, Term: m.logEnd.term, Index: m.logEnd.index})
-		for _, prefix := range []string{pendingPrefix, mergedWrites(m.state.Gen)} {
-			err = errors.Join(err, scanValues(r.db, prefixed(prefix, span.Start), prefixed(prefix, span.End), func(value []byte) error {
-				w := new(pb.ShardWrite)
-				err := proto.Unmarshal(value, w)
-				r.writes[string(w.Key)] = w
-				return err
-			}))
-		}
+		err = errors.Join(err, m.eachWrite(r.db, span, func(w *pb.ShardWrite) error {
+			r.writes[string(w.Key)] = w
+			return nil
+		}))
 	}
 	return err
 }
@@ -235,4 +230,33 @@ func (r *contentsReader) replay(log replication.StoppedLog, stored *shard.State)
 		}
 	}
 	return nil
+}
+
+// UnnamedPrefix, with its id, stands for the name of a table where that is not known.
+const UnnamedPrefix = "table-"
+
+// Pairs visits stored pairs in order of key. They are valid only during the call.
+type Pairs func(visit func(key, value []byte) error) error
+
+// After visits the pairs as they are after writes, which are in order of key.
+func (p Pairs) After(writes []*pb.ShardWrite, visit func(key, value []byte) error) error {
+	// writeUpTo reports whether a write has replaced key itself.
+	writeUpTo := func(key []byte) (replaced bool, err error) {
+		for ; err == nil && len(writes) > 0 && bytes.Compare(writes[0].Key, key) <= 0; writes = writes[1:] {
+			if replaced = bytes.Equal(writes[0].Key, key); !writes[0].Delete {
+				err = visit(writes[0].Key, writes[0].Value)
+			}
+		}
+		return replaced, err
+	}
+	err := p(func(key, value []byte) error {
+		if replaced, err := writeUpTo(key); replaced || err != nil {
+			return err
+		}
+		return visit(key, value)
+	})
+	if err == nil && len(writes) > 0 {
+		_, err = writeUpTo(writes[len(writes)-1].Key)
+	}
+	return err
 }

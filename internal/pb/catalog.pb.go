@@ -471,6 +471,8 @@ type Header struct {
 	ReplacementMarks []uint64 `protobuf:"fixed64,590,rep,packed,name=replacement_marks,json=replacementMarks,proto3" json:"replacement_marks,omitempty"`
 	// The last entry of each term that the cluster has begun in a repository's history. The one that grew last is at the end.
 	Histories []*HistoryPosition `protobuf:"bytes,600,rep,name=histories,proto3" json:"histories,omitempty"`
+	// The highest Shard.recovered_gen that there has been.
+	RecoveredGen uint64 `protobuf:"varint,561,opt,name=recovered_gen,json=recoveredGen,proto3" json:"recovered_gen,omitempty"`
 	// The disks of removed nodes whose names have been taken again.
 	RemovedDisks []uint64 `protobuf:"fixed64,70,rep,packed,name=removed_disks,json=removedDisks,proto3" json:"removed_disks,omitempty"`
 	// The first claims of a job that is about to open. They reserve nothing yet.
@@ -694,6 +696,13 @@ func (x *Header) GetHistories() []*HistoryPosition {
 		return x.Histories
 	}
 	return nil
+}
+
+func (x *Header) GetRecoveredGen() uint64 {
+	if x != nil {
+		return x.RecoveredGen
+	}
+	return 0
 }
 
 func (x *Header) GetRemovedDisks() []uint64 {
@@ -5303,7 +5312,7 @@ const file_internal_pb_catalog_proto_rawDesc = "" +
 	"\n" +
 	"unreported\x18\v \x01(\v2\x1e.longshore.internal.UnreportedH\x00R\n" +
 	"unreportedB\x06\n" +
-	"\x04kind\"\xae\v\n" +
+	"\x04kind\"\xd4\v\n" +
 	"\x06Header\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x19\n" +
 	"\alineage\x18\xb4\x01 \x01(\x06R\alineage\x12/\n" +
@@ -5333,7 +5342,8 @@ const file_internal_pb_catalog_proto_rawDesc = "" +
 	"\vrevocations\x18\xfe\x03 \x03(\v2\x18.longshore.v1.RevocationR\vrevocations\x12%\n" +
 	"\x0ehad_backup_key\x18\xe2\x04 \x01(\bR\fhadBackupKey\x12,\n" +
 	"\x11replacement_marks\x18\xce\x04 \x03(\x06R\x10replacementMarks\x12B\n" +
-	"\thistories\x18\xd8\x04 \x03(\v2#.longshore.internal.HistoryPositionR\thistories\x12#\n" +
+	"\thistories\x18\xd8\x04 \x03(\v2#.longshore.internal.HistoryPositionR\thistories\x12$\n" +
+	"\rrecovered_gen\x18\xb1\x04 \x01(\x04R\frecoveredGen\x12#\n" +
 	"\rremoved_disks\x18F \x03(\x06R\fremovedDisks\x12#\n" +
 	"\rstaged_claims\x18G \x03(\x06R\fstagedClaims\x125\n" +
 	"\aunknown\x18P \x03(\v2\x1b.longshore.internal.KeySpanR\aunknown\x12;\n" +

@@ -1611,6 +1611,8 @@ type Orders struct {
 	Term uint64 `protobuf:"fixed64,182,opt,name=term,proto3" json:"term,omitempty"`
 	// See Catalog.TableMark. Zero from the coordinators of releases before cluster version 5.
 	TableMark uint64 `protobuf:"varint,560,opt,name=table_mark,json=tableMark,proto3" json:"table_mark,omitempty"`
+	// As in Header.
+	RecoveredGen uint64 `protobuf:"varint,565,opt,name=recovered_gen,json=recoveredGen,proto3" json:"recovered_gen,omitempty"`
 	// Records that name this node's disk in `replicas` or `leaving`.
 	Shards []*Shard `protobuf:"bytes,3,rep,name=shards,proto3" json:"shards,omitempty"`
 	// Shards that no longer do.
@@ -1713,6 +1715,13 @@ func (x *Orders) GetTerm() uint64 {
 func (x *Orders) GetTableMark() uint64 {
 	if x != nil {
 		return x.TableMark
+	}
+	return 0
+}
+
+func (x *Orders) GetRecoveredGen() uint64 {
+	if x != nil {
+		return x.RecoveredGen
 	}
 	return 0
 }
@@ -2460,8 +2469,10 @@ type DeletionRequest struct {
 	Copies []*HeldKeys `protobuf:"bytes,3,rep,name=copies,proto3" json:"copies,omitempty"`
 	// What it kept after the last answer. No two overlap.
 	Kept []*KeptCopy `protobuf:"bytes,4,rep,name=kept,proto3" json:"kept,omitempty"`
-	// The folders with damaged contents.
-	SetAside      []string `protobuf:"bytes,5,rep,name=set_aside,json=setAside,proto3" json:"set_aside,omitempty"`
+	// The folders with damaged contents, or with copies that a recovery did not use.
+	SetAside []string `protobuf:"bytes,5,rep,name=set_aside,json=setAside,proto3" json:"set_aside,omitempty"`
+	// From a node, once in each session: `kept` has every copy of it that no record names.
+	Complete      bool `protobuf:"varint,6,opt,name=complete,proto3" json:"complete,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2529,6 +2540,13 @@ func (x *DeletionRequest) GetSetAside() []string {
 		return x.SetAside
 	}
 	return nil
+}
+
+func (x *DeletionRequest) GetComplete() bool {
+	if x != nil {
+		return x.Complete
+	}
+	return false
 }
 
 type HeldKeys struct {
@@ -2671,7 +2689,9 @@ type DeletionResponse struct {
 	// One for each of the request's copies.
 	Spare []*SpareKeys `protobuf:"bytes,4,rep,name=spare,proto3" json:"spare,omitempty"`
 	// If the request names folders: every key of every published shard is served from a sound copy.
-	AllServed     bool `protobuf:"varint,5,opt,name=all_served,json=allServed,proto3" json:"all_served,omitempty"`
+	AllServed bool `protobuf:"varint,5,opt,name=all_served,json=allServed,proto3" json:"all_served,omitempty"`
+	// As in Header.
+	RecoveredGen  uint64 `protobuf:"varint,6,opt,name=recovered_gen,json=recoveredGen,proto3" json:"recovered_gen,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2741,11 +2761,20 @@ func (x *DeletionResponse) GetAllServed() bool {
 	return false
 }
 
+func (x *DeletionResponse) GetRecoveredGen() uint64 {
+	if x != nil {
+		return x.RecoveredGen
+	}
+	return 0
+}
+
 // SpareKeys are keys whose tables were dropped or never opened, or that other replicas serve now.
 type SpareKeys struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// In order.
-	Spans         []*KeySpan `protobuf:"bytes,1,rep,name=spans,proto3" json:"spans,omitempty"`
+	Spans []*KeySpan `protobuf:"bytes,1,rep,name=spans,proto3" json:"spans,omitempty"`
+	// The highest Shard.recovered_gen of the copy's keys.
+	RecoveredGen  uint64 `protobuf:"varint,2,opt,name=recovered_gen,json=recoveredGen,proto3" json:"recovered_gen,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2785,6 +2814,13 @@ func (x *SpareKeys) GetSpans() []*KeySpan {
 		return x.Spans
 	}
 	return nil
+}
+
+func (x *SpareKeys) GetRecoveredGen() uint64 {
+	if x != nil {
+		return x.RecoveredGen
+	}
+	return 0
 }
 
 type ManifestRequest struct {
@@ -3911,7 +3947,7 @@ const file_internal_pb_cluster_proto_rawDesc = "" +
 	"\x02to\x18\x05 \x01(\x03R\x02to\x12\x1d\n" +
 	"\n" +
 	"wrong_hash\x18\x06 \x01(\bR\twrongHash\x12\x13\n" +
-	"\x04list\x18\xea\x03 \x01(\x03R\x04list\"\xb4\a\n" +
+	"\x04list\x18\xea\x03 \x01(\x03R\x04list\"\xda\a\n" +
 	"\x06Orders\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12\x18\n" +
 	"\acluster\x18\x02 \x01(\x06R\acluster\x12\x19\n" +
@@ -3919,7 +3955,8 @@ const file_internal_pb_cluster_proto_rawDesc = "" +
 	"\x05forks\x18\xb5\x01 \x03(\v2\x18.longshore.internal.ForkR\x05forks\x12\x13\n" +
 	"\x04term\x18\xb6\x01 \x01(\x06R\x04term\x12\x1e\n" +
 	"\n" +
-	"table_mark\x18\xb0\x04 \x01(\x04R\ttableMark\x121\n" +
+	"table_mark\x18\xb0\x04 \x01(\x04R\ttableMark\x12$\n" +
+	"\rrecovered_gen\x18\xb5\x04 \x01(\x04R\frecoveredGen\x121\n" +
 	"\x06shards\x18\x03 \x03(\v2\x19.longshore.internal.ShardR\x06shards\x12\x18\n" +
 	"\aremoved\x18\x04 \x03(\x04R\aremoved\x12.\n" +
 	"\x05peers\x18\x05 \x03(\v2\x18.longshore.internal.PeerR\x05peers\x120\n" +
@@ -3992,13 +4029,14 @@ const file_internal_pb_cluster_proto_rawDesc = "" +
 	"\x05error\x18\x02 \x01(\tR\x05error\x12\x12\n" +
 	"\x04rate\x18\x03 \x01(\x01R\x04rate\x12\x1b\n" +
 	"\tdisk_rate\x18\x04 \x01(\x01R\bdiskRate\x12%\n" +
-	"\x0eprocessor_rate\x18\x05 \x01(\x01R\rprocessorRate\"\xbe\x01\n" +
+	"\x0eprocessor_rate\x18\x05 \x01(\x01R\rprocessorRate\"\xda\x01\n" +
 	"\x0fDeletionRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04disk\x18\x02 \x01(\x06R\x04disk\x124\n" +
 	"\x06copies\x18\x03 \x03(\v2\x1c.longshore.internal.HeldKeysR\x06copies\x120\n" +
 	"\x04kept\x18\x04 \x03(\v2\x1c.longshore.internal.KeptCopyR\x04kept\x12\x1b\n" +
-	"\tset_aside\x18\x05 \x03(\tR\bsetAside\"]\n" +
+	"\tset_aside\x18\x05 \x03(\tR\bsetAside\x12\x1a\n" +
+	"\bcomplete\x18\x06 \x01(\bR\bcomplete\"]\n" +
 	"\bHeldKeys\x12/\n" +
 	"\x04keys\x18\x01 \x01(\v2\x1b.longshore.internal.KeySpanR\x04keys\x12 \n" +
 	"\vunpublished\x18\x02 \x01(\bR\vunpublished\"\x9d\x01\n" +
@@ -4007,7 +4045,7 @@ const file_internal_pb_cluster_proto_rawDesc = "" +
 	"\x03gen\x18\x02 \x01(\x04R\x03gen\x12\x19\n" +
 	"\blog_term\x18\x03 \x01(\x04R\alogTerm\x12\x1b\n" +
 	"\tlog_index\x18\x04 \x01(\x04R\blogIndex\x12\x16\n" +
-	"\x06broken\x18\x05 \x01(\bR\x06broken\"\xb9\x01\n" +
+	"\x06broken\x18\x05 \x01(\bR\x06broken\"\xde\x01\n" +
 	"\x10DeletionResponse\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x18\n" +
 	"\alineage\x18\x02 \x01(\x06R\alineage\x12\x1d\n" +
@@ -4015,9 +4053,11 @@ const file_internal_pb_cluster_proto_rawDesc = "" +
 	"table_mark\x18\x03 \x01(\x04R\ttableMark\x123\n" +
 	"\x05spare\x18\x04 \x03(\v2\x1d.longshore.internal.SpareKeysR\x05spare\x12\x1d\n" +
 	"\n" +
-	"all_served\x18\x05 \x01(\bR\tallServed\">\n" +
+	"all_served\x18\x05 \x01(\bR\tallServed\x12#\n" +
+	"\rrecovered_gen\x18\x06 \x01(\x04R\frecoveredGen\"c\n" +
 	"\tSpareKeys\x121\n" +
-	"\x05spans\x18\x01 \x03(\v2\x1b.longshore.internal.KeySpanR\x05spans\"\xa1\x01\n" +
+	"\x05spans\x18\x01 \x03(\v2\x1b.longshore.internal.KeySpanR\x05spans\x12#\n" +
+	"\rrecovered_gen\x18\x02 \x01(\x04R\frecoveredGen\"\xa1\x01\n" +
 	"\x0fManifestRequest\x12G\n" +
 	"\x06epochs\x18\x03 \x03(\v2/.longshore.internal.ManifestRequest.EpochsEntryR\x06epochs\x1a9\n" +
 	"\vEpochsEntry\x12\x10\n" +

@@ -174,6 +174,8 @@ type Shard struct {
 	Lost bool `protobuf:"varint,21,opt,name=lost,proto3" json:"lost,omitempty"`
 	// Set from `recover --shard` until the shard has settled.
 	Survivor *Survivor `protobuf:"bytes,30,opt,name=survivor,proto3" json:"survivor,omitempty"`
+	// The gen of the last `recover --shard` of any of its keys. A copy of a lower gen may have what that recovery lost.
+	RecoveredGen uint64 `protobuf:"varint,561,opt,name=recovered_gen,json=recoveredGen,proto3" json:"recovered_gen,omitempty"`
 	// Set only while an earlier release's log is replayed: see catalog/legacy_rebuild.go.
 	Unconfirmed   *Unconfirmed `protobuf:"bytes,31,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -369,6 +371,13 @@ func (x *Shard) GetSurvivor() *Survivor {
 		return x.Survivor
 	}
 	return nil
+}
+
+func (x *Shard) GetRecoveredGen() uint64 {
+	if x != nil {
+		return x.RecoveredGen
+	}
+	return 0
 }
 
 func (x *Shard) GetUnconfirmed() *Unconfirmed {
@@ -1468,7 +1477,7 @@ var File_internal_pb_shard_proto protoreflect.FileDescriptor
 
 const file_internal_pb_shard_proto_rawDesc = "" +
 	"\n" +
-	"\x17internal/pb/shard.proto\x12\x12longshore.internal\"\xb9\a\n" +
+	"\x17internal/pb/shard.proto\x12\x12longshore.internal\"\xdf\a\n" +
 	"\x05Shard\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\fR\x05start\x12\x10\n" +
@@ -1495,7 +1504,8 @@ const file_internal_pb_shard_proto_rawDesc = "" +
 	"split_size\x18\x14 \x01(\x03R\tsplitSize\x12\x14\n" +
 	"\x05halve\x18( \x01(\bR\x05halve\x12\x12\n" +
 	"\x04lost\x18\x15 \x01(\bR\x04lost\x128\n" +
-	"\bsurvivor\x18\x1e \x01(\v2\x1c.longshore.internal.SurvivorR\bsurvivor\x12A\n" +
+	"\bsurvivor\x18\x1e \x01(\v2\x1c.longshore.internal.SurvivorR\bsurvivor\x12$\n" +
+	"\rrecovered_gen\x18\xb1\x04 \x01(\x04R\frecoveredGen\x12A\n" +
 	"\vunconfirmed\x18\x1f \x01(\v2\x1f.longshore.internal.UnconfirmedR\vunconfirmed\"-\n" +
 	"\x05State\x12\v\n" +
 	"\aLOADING\x10\x00\x12\n" +

@@ -51,6 +51,7 @@ type Custodian struct {
 	setAside []engine.SetAside
 	listed   bool // setAside has been read
 	reported bool // the leader may have been told of something that is kept, if only by an earlier run
+	settled  bool // the holder had no copy to ask about
 }
 
 // Run returns when ctx ends.
@@ -69,6 +70,9 @@ func (c *Custodian) Run(ctx context.Context) {
 		if history := c.History(); history.Cluster != 0 {
 			if err := c.ask(ctx, history); err != nil {
 				c.Log.Debug("cannot find out yet what may be deleted", "error", err)
+			}
+			if !c.settled {
+				history.RecoveredGen = 0
 			}
 			if err := c.Disk.UpdateIdentity(func(id *engine.Identity) { id.Follow(history) }); err != nil {
 				c.Log.Debug("the data folder's identity is behind", "error", err)
@@ -91,7 +95,7 @@ func (c *Custodian) ask(ctx context.Context, history engine.History) (err error)
 		request.SetAside = append(request.SetAside, strings.ToValidUTF8(strings.Join(aside.Paths, ", "), "?"))
 	}
 	reports := len(request.Kept)+len(request.SetAside) > 0
-	if len(request.Copies) == 0 && !reports && !c.reported {
+	if c.settled = len(request.Copies) == 0; c.settled && !reports && !c.reported && !request.Complete {
 		return err
 	}
 	ctx, cancel := context.WithTimeout(ctx, askTimeout)
@@ -110,12 +114,13 @@ func (c *Custodian) ask(ctx context.Context, history engine.History) (err error)
 }
 
 // deleteSetAside needs every shard to serve, since damaged contents cannot say which keys they have.
-// It does not wait for third copies, which may need that very space.
+// It does not wait for third copies, which may need that very space. A node's contents from before a recovery
+// of any shard may have what that lost, so they are left to the operator.
 func (c *Custodian) deleteSetAside(answer *pb.DeletionResponse) (err error) {
 	for _, aside := range c.setAside {
 		c.listed = false // the operator may delete it too
 		switch id := aside.Identity; {
-		case vouches(answer, id) && answer.AllServed:
+		case vouches(answer, id) && answer.AllServed && (c.Holder == nil || answer.RecoveredGen <= id.RecoveredGen):
 			err = c.Disk.DeleteSetAside(aside)
 		case sameLineage(answer, id) && answer.TableMark < id.TableMark && !id.Outran:
 			err = c.Disk.MarkOutran(aside)

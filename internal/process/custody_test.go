@@ -26,11 +26,17 @@ func (f fixedAnswer) CheckDeletion(context.Context, *pb.DeletionRequest, ...grpc
 	return f.answer, nil
 }
 
+type emptyNode struct{}
+
+func (emptyNode) Ask(*pb.DeletionRequest) func([]*pb.SpareKeys) { return func([]*pb.SpareKeys) {} }
+
 func TestWhatWasSetAsideGoesOnlyOnceItsOwnCatalogServesEveryShard(t *testing.T) {
 	answer := func(cluster, lineage, mark uint64, served bool) *pb.DeletionResponse {
 		return &pb.DeletionResponse{Cluster: cluster, Lineage: lineage, TableMark: mark, AllServed: served}
 	}
-	history, proof := engine.History{Cluster: 1, Lineage: 2, TableMark: 10}, answer(1, 2, 10, true)
+	history, proof := engine.History{Cluster: 1, Lineage: 2, TableMark: 10, RecoveredGen: 7}, answer(1, 2, 10, true)
+	recovered := answer(1, 2, 10, true)
+	proof.RecoveredGen, recovered.RecoveredGen = 7, 8
 	for what, test := range map[string]struct {
 		answers []*pb.DeletionResponse
 		deleted bool
@@ -41,6 +47,7 @@ func TestWhatWasSetAsideGoesOnlyOnceItsOwnCatalogServesEveryShard(t *testing.T) 
 		"another cluster":                {[]*pb.DeletionResponse{answer(9, 2, 10, true)}, false},
 		"a forced recovery":              {[]*pb.DeletionResponse{answer(1, 3, 99, true)}, false},
 		"an older catalog that has aged": {[]*pb.DeletionResponse{answer(1, 2, 9, true), proof}, false},
+		"a shard was recovered since":    {[]*pb.DeletionResponse{recovered}, false},
 		"the shard has come back":        {[]*pb.DeletionResponse{answer(1, 2, 10, false), proof}, true},
 	} {
 		t.Run(what, func(t *testing.T) {
@@ -57,7 +64,7 @@ func TestWhatWasSetAsideGoesOnlyOnceItsOwnCatalogServesEveryShard(t *testing.T) 
 			}
 			defer disk.Close()
 			for _, answer := range test.answers {
-				if err := (&Custodian{Disk: disk, Control: fixedAnswer{answer: answer}}).ask(t.Context(), history); (err != nil) != (answer == nil) {
+				if err := (&Custodian{Disk: disk, Holder: emptyNode{}, Control: fixedAnswer{answer: answer}}).ask(t.Context(), history); (err != nil) != (answer == nil) {
 					t.Fatal(err)
 				}
 			}

@@ -1,13 +1,18 @@
-# Three gaps in recovering from kept copies (open)
+# Recoveries cost copies that were later or sounder than the chosen one
 
-**Found by** an independent test of the fixes to recoveries.
+**Found by** an independent test of the fixes to recoveries, and its leads.
 
-**How it showed.** After two lost disks and one rollback: a rotten, later copy displaced a whole one, which was deleted; a recovery just after a node's start passed over its later copy; and `recover --shard all` rebuilt nothing while one half of a split had to wait.
+**How it showed.** After two lost disks and one rollback:
 
-**Cause.** A copy with no known damage counts as proof. A node that has not said what it keeps counts as keeping nothing. The confirming call adds the other half, and fails on it.
+| Fault | Cause | Fix |
+|---|---|---|
+| A rotten, later copy displaced a whole one, which was deleted | A copy with no known damage counted as proof | [Every unused copy is saved](../cluster/unused-copies.md) |
+| A recovery just after a node's start passed over its later copy | A node that had not said what it keeps counted as keeping nothing | Each node sends a complete list once in each session. The command waits up to 4 s for those of live nodes, and its plan names the rest |
+| `recover --shard all` rebuilt nothing while one half of a split had to wait | The plan took one half. The confirming call added the other, and failed on it | Halves that share a replica are planned together, or left together |
+| By reading: of two kept copies from before a merge, one with an older right part could win | Only the first part was compared | The first part that differs decides |
+| By reading: the chosen copy could change while the prompt waited | The confirming call planned afresh | The command plans again after the answer, and stops if the plan differs |
 
-**Fix.** None was tried yet. Keeping other copies until the survivor has been read whole must still let a member make way for its refill.
+**Cost.** One call from each node to each new leader. See also the decision.
 
-**Cost.** None.
-
-**Tests.** Marked: `TestNoCopyIsSpareUntilARecoveredOneHasBeenRead`, `TestARecoveryWaitsUntilEachNodeHasSaidWhatItKeeps`, `TestAHalfThatMustWaitIsLeftOutOfARecoverysPlan`.
+**Tests.** `TestACopyThatARecoveryDidNotUseIsSavedBeforeItGoes`, `TestALaterCopyThatARecoveryMissedIsLeftToTheOperator`, `TestARecoveryWaitsUntilEachLiveNodeHasSaidWhatItKeeps`,
+`TestAHalfThatMustWaitKeepsTheOtherOutOfARecoverysPlan`, `TestEveryPartOfAKeptCopyCountsForItsAge`, `TestARecoveryStopsIfItsPlanChangesWhileItAsks`.

@@ -4,6 +4,7 @@
 
 **Decision.** A process asks the leader before it deletes, and the answer counts only if it is from the cluster and lineage in the folder's `IDENTITY`, with a table mark no lower than the folder has seen.
 Keys are spare if their shard's leader serves them from a sound copy, or if the catalog gave their ids out and no table has them any longer.
+After `recover --shard` that is no proof, so [earlier copies are saved first](unused-copies.md).
 
 | Option | Why not |
 |---|---|

@@ -49,7 +49,7 @@ func TestFormerMembersKeepAShardThatItsMembersLack(t *testing.T) {
 	o.awaitStatusWords(true, append(former, "keep data which may be the last copy", "recover --shard")...)
 	o.run("recover", "--shard", "all", "--yes").says("an earlier copy")
 	o.checkData(s.contents)
-	o.awaitStatusWords(false, "keep data")
+	o.awaitStatusWords(false, "copies of shards:")
 	o.eventually(func() error {
 		packs, err := filepath.Glob(filepath.Join(o.dir, former[0], "packs/*.pack"))
 		return unless(err == nil && len(packs) == 0, "%v are left", packs)
@@ -107,8 +107,8 @@ func TestWhatOneProcessHasSetAsideIsDeleted(t *testing.T) {
 	}
 }
 
-// withALaterKeptCopy loses a shard. Its last member, node-1, has the value "old", and node-2 has kept "new".
-func withALaterKeptCopy(t *testing.T) *operator {
+// withALaterCopyAway loses a shard. Its last member, node-1, has the value "old", and the stopped node-2 has "new".
+func withALaterCopyAway(t *testing.T) *operator {
 	o := newOperator(t)
 	o.upWithValue("old")
 	o.run("verify")
@@ -121,7 +121,13 @@ func withALaterKeptCopy(t *testing.T) *operator {
 	o.retry("node", "drain", "node-2")
 	o.loseDisks("node-1", "node-3", "node-4")
 	rollBack()
-	o.launch("node-3", "node-4", "node-1", "node-2")
+	o.launch("node-3", "node-4", "node-1")
+	return o
+}
+
+func withALaterKeptCopy(t *testing.T) *operator {
+	o := withALaterCopyAway(t)
+	o.launch("node-2")
 	o.awaitStatusWords(true, "node-2 (copies of shards: 1)", "recover --shard")
 	return o
 }
@@ -136,6 +142,24 @@ func TestAFormerMemberHasLaterWritesThanTheLastOne(t *testing.T) {
 	o := withALaterKeptCopy(t)
 	o.run("recover", "--shard", "all", "--yes").says("that node-2 has kept")
 	o.awaitValue("new")
+}
+
+func TestALaterCopyThatARecoveryMissedIsLeftToTheOperator(t *testing.T) {
+	o := withALaterCopyAway(t)
+	o.awaitStatusWords(true, "recover --shard")
+	o.run("recover", "--shard", "all", "--yes").says("may keep a later copy:", "node-2")
+	o.awaitValue("old")
+	o.launch("node-2")
+	unused := filepath.Join(o.processes().DataDir("node-2"), "unused")
+	o.awaitStatusWords(true, unused)
+	files, err := filepath.Glob(filepath.Join(unused, "*"))
+	o.must(err)
+	saved := "file://" + filepath.Join(o.work, "saved")
+	o.run(append([]string{"import", "--to", saved}, files...)...)
+	o.run("restore", saved)
+	o.run("get", "table-1", "key").shows("new")
+	o.must(os.RemoveAll(unused))
+	o.awaitStatusWords(false, "keep data")
 }
 
 func TestSpaceComesBackOnANodeThatWasAway(t *testing.T) {

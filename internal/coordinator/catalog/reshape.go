@@ -174,6 +174,7 @@ func (c *Catalog) revokeMerge(at *pb.ShardAt) error {
 func (c *Catalog) finishMerge(left *pb.Shard, cmd *pb.Settle) {
 	if right := c.shardByID[left.Absorb.Right]; right != nil {
 		left.SplitSize = max(left.SplitSize, right.SplitSize)
+		left.RecoveredGen = max(left.RecoveredGen, right.RecoveredGen)
 		c.deleteShard(right.Id)
 	}
 	left.End, left.Absorb, left.Halve = left.Absorb.End, nil, false

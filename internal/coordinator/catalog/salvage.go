@@ -42,11 +42,22 @@ func (c *Catalog) salvage(cmd *pb.Salvage) error {
 	}
 	c.order(s)
 	s.Survivor = &pb.Survivor{Replica: survivor.Id, Incarnation: c.nodes[survivor.Node].Incarnation, Gen: s.Gen}
+	c.noteRecovery(s)
 	c.putShard(s)
 	return nil
 }
 
-// CanRecoverKept reports whether the cluster version has Salvage.node.
+// noteRecovery records that s goes on from one copy at its present gen, so that nodes save every other one.
+func (c *Catalog) noteRecovery(s *pb.Shard) {
+	if c.CanRecoverKept() {
+		s.RecoveredGen, c.header.RecoveredGen = s.Gen, s.Gen
+	}
+}
+
+// RecoveredGen returns the gen of the last recovery of any shard, or zero.
+func (c *Catalog) RecoveredGen() uint64 { return c.header.RecoveredGen }
+
+// CanRecoverKept reports whether the cluster version has Salvage.node and Shard.recovered_gen.
 func (c *Catalog) CanRecoverKept() bool { return c.Version() >= 5 }
 
 // vacantReplica returns a replica that only keeps a place in a record until repair fills it.
@@ -82,6 +93,9 @@ func (c *Catalog) fitSurvivor(cmd *pb.FitSurvivor) error {
 	c.fenceAgain(s)
 	if c.order(s); cmd.Gather {
 		s.Survivor.Gen = s.Gen // a survivor gathers only before it applies the order of this gen
+	}
+	if len(cmd.Neighbours) > 0 {
+		c.noteRecovery(s)
 	}
 	c.putShard(s)
 	return nil

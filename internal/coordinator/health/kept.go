@@ -29,7 +29,9 @@ type Kept struct {
 func (v *View) NoteKept(r *pb.DeletionRequest) {
 	k := &Kept{Name: r.Name, SetAside: r.SetAside, copies: r.Kept, since: v.Now, heard: v.Now}
 	if n := v.Node(r.Name); n != nil && n.Disk == r.Disk {
-		k.nodeDisk = n.Disk
+		if k.nodeDisk = n.Disk; r.Complete {
+			v.Status(n.Name).toldKept = true
+		}
 	}
 	slices.SortFunc(k.copies, func(a, b *pb.KeptCopy) int { return bytes.Compare(a.Keys.Start, b.Keys.Start) })
 	for _, held := range k.copies {
@@ -52,6 +54,12 @@ func (v *View) stillKept(k *Kept) bool {
 	}
 	n := v.Node(k.Name)
 	return n.Disk == k.nodeDisk && n.State != pb.NodeRecord_GONE
+}
+
+// HasToldKept reports whether a node is live, and has listed the copies that it keeps. Nodes of earlier releases keep none.
+func (v *View) HasToldKept(node string) bool {
+	n := v.Status(node)
+	return n.Live && (n.toldKept || !v.CanRecoverKept())
 }
 
 // KeptForLong returns, by name, what processes have kept for longer than an election explains.
@@ -92,24 +100,43 @@ func supersedes(kept *pb.KeptCopy, report *pb.ReplicaReport) bool {
 	return inherited && kept.Gen > own.Gen || cmp.Or(cmp.Compare(kept.LogTerm, own.LogTerm), cmp.Compare(kept.LogIndex, own.LogIndex)) > 0
 }
 
-// latestKept returns the latest whole copy of a shard that a node keeps outside any replica, or nil. Of equals, a live node's comes first.
+// latestKept returns the node with the latest whole copy of a shard outside any replica, and that copy's first part; or nil.
+// A copy from before a merge has several parts, which count in the order of their keys. Of equals, a live node's comes first.
 func (v *View) latestKept(s *pb.Shard) (node string, latest *pb.KeptCopy) {
-	var best []uint64
-	for disk, k := range v.kept {
+	var best []*pb.KeptCopy
+	for _, k := range v.kept {
 		from, to := k.Keys.Meeting(s.Span())
-		if !v.stillKept(k) || k.nodeDisk == 0 || len(k.Keys.Gaps(s.Span())) > 0 || slices.ContainsFunc(k.copies[from:to], (*pb.KeptCopy).GetBroken) {
+		parts := k.copies[from:to]
+		if !v.stillKept(k) || k.nodeDisk == 0 || len(k.Keys.Gaps(s.Span())) > 0 || slices.ContainsFunc(parts, (*pb.KeptCopy).GetBroken) {
 			continue
 		}
-		first := k.copies[from]
-		rank := []uint64{first.Gen, first.LogTerm, first.LogIndex, 0, disk}
-		if v.Status(k.Name).Live {
-			rank[3] = 1
-		}
-		if slices.Compare(rank, best) > 0 {
-			node, latest, best = k.Name, first, rank
+		if best == nil || cmp.Or(compareParts(parts, best), v.compareLive(k.Name, node), cmp.Compare(node, k.Name)) > 0 {
+			node, latest, best = k.Name, parts[0], parts
 		}
 	}
 	return node, latest
+}
+
+// compareParts compares the ages of two copies of the same keys, at the first key where they differ.
+func compareParts(a, b []*pb.KeptCopy) int {
+	for len(a) > 0 && len(b) > 0 {
+		if order := cmp.Or(cmp.Compare(a[0].Gen, b[0].Gen), cmp.Compare(a[0].LogTerm, b[0].LogTerm), cmp.Compare(a[0].LogIndex, b[0].LogIndex)); order != 0 {
+			return order
+		}
+		ends := bytes.Compare(a[0].Keys.End, b[0].Keys.End)
+		if ends <= 0 {
+			a = a[1:]
+		}
+		if ends >= 0 {
+			b = b[1:]
+		}
+	}
+	return 0
+}
+
+func (v *View) compareLive(a, b string) int {
+	one := map[bool]int{true: 1}
+	return one[v.Status(a).Live] - one[v.Status(b).Live]
 }
 
 // mayKeepPartOf returns, in order, the nodes that keep some of a shard's keys, or have set damaged contents aside.

@@ -9,9 +9,10 @@ import (
 // have them now. Its record alone shows only that they once did, and their disks may since have been lost or rolled back.
 func (v *View) Spare(held *pb.HeldKeys) *pb.SpareKeys {
 	var spare, inShards keys.Set
-	span := held.Keys.Span()
+	span, answer := held.Keys.Span(), &pb.SpareKeys{}
 	for s := range v.ShardsIn(span) {
 		inShards = append(inShards, s.Span())
+		answer.RecoveredGen = max(answer.RecoveredGen, s.LastRecovery())
 		if !s.Published && held.Unpublished { // no client has used it, and it is loaded again
 			spare.Add(span.Intersect(s.Span()))
 		} else if served, ok := v.served(s); ok && s.Published {
@@ -23,7 +24,6 @@ func (v *View) Spare(held *pb.HeldKeys) *pb.SpareKeys {
 			spare.Add(gap)
 		}
 	}
-	answer := &pb.SpareKeys{}
 	for _, part := range spare {
 		answer.Spans = append(answer.Spans, pb.SpanOf(part))
 	}

@@ -79,6 +79,7 @@ type Status struct {
 	zone      string    // as zoning has it
 	since     time.Time // when Live last changed
 	met       bool      // it has connected to this leader
+	toldKept  bool      // in this session it has listed all the copies that it keeps
 	wasAbsent bool      // the last leader could not count on it
 
 	missingWitnesses []string // as it last reported them
@@ -181,7 +182,7 @@ func (v *View) Connect(node string) {
 	if n.met {
 		v.forgetReports(node)
 	}
-	n.met = true
+	n.met, n.toldKept = true, false
 	if incarnation := v.Node(node).Incarnation; n.Incarnation != incarnation {
 		n.Incarnation = incarnation
 		v.setJobs(n, nil)

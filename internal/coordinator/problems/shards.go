@@ -34,8 +34,9 @@ var shardChecks = []check{{
 }, {
 	kind:  "data_kept",
 	title: "Processes that keep data which may be the last copy",
-	next: "It is deleted by itself once the shards with its keys serve, or its tables are dropped. If it stays, this catalog cannot vouch for it: " +
-		"save what you need with `longshore export --from-disk`. Then delete the named folders. To free copies of shards, drain the node and empty its data folder.",
+	next: "It is deleted by itself once the shards with its keys serve, or its tables are dropped. If it stays, this catalog cannot vouch for it, or it may have writes that `recover --shard` lost. " +
+		"Save what you need: `longshore import` reads the files in a folder named unused, and `longshore export --from-disk` reads the rest. " +
+		"Then delete the named folders. To free copies of shards, drain the node and empty its data folder.",
 	find: keptData,
 }, {
 	kind:  "shard_no_room",

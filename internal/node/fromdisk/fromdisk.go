@@ -17,9 +17,6 @@ import (
 	"github.com/longshore-db/longshore/internal/storage/engine"
 )
 
-// UnnamedPrefix, with its id, stands for the name of a table where that is not known.
-const UnnamedPrefix = "table-"
-
 // Folders is some data folders of one cluster. Each key is read from the one that has its latest copy.
 type Folders struct {
 	// Warnings name damage that may have lost writes, although the pairs can be read.
@@ -283,7 +280,7 @@ func (f *Folders) Tables(sources ...map[uint64]Record) (tables []Table) {
 			continue
 		}
 		t := Table{ID: id, Named: known[id] != "", Held: Partial, Missing: f.held.Gaps(span)}
-		for name := fmt.Sprint(UnnamedPrefix, id); known[id] == ""; name += "_" {
+		for name := fmt.Sprint(node.UnnamedPrefix, id); known[id] == ""; name += "_" {
 			claim(id, name)
 		}
 		switch t.Name = known[id]; {
@@ -313,33 +310,11 @@ func (f *Folders) Read(table uint64, visit func(key, value []byte) error) error 
 	from, to := f.held.Meeting(whole)
 	for _, span := range f.held[from:to] {
 		d := f.sources[string(span.Start)].disk
-		if err := d.read(span.Intersect(whole), func(key, value []byte) error { return visit(key[keys.PrefixLen:], value) }); err != nil {
+		span = span.Intersect(whole)
+		stored := node.Pairs(func(visit func(key, value []byte) error) error { return d.Read(span, visit) })
+		if err := stored.After(d.writesIn(span), func(key, value []byte) error { return visit(key[keys.PrefixLen:], value) }); err != nil {
 			return fmt.Errorf("in %s: %w", d.dir, err)
 		}
 	}
 	return nil
-}
-
-// read merges the stored pairs of span with the writes in the logs.
-func (d *disk) read(span keys.Span, visit func(key, value []byte) error) error {
-	writes := d.writesIn(span)
-	// writeUpTo reports whether a write has replaced key itself.
-	writeUpTo := func(key []byte) (replaced bool, err error) {
-		for ; err == nil && len(writes) > 0 && bytes.Compare(writes[0].Key, key) <= 0; writes = writes[1:] {
-			if replaced = bytes.Equal(writes[0].Key, key); !writes[0].Delete {
-				err = visit(writes[0].Key, writes[0].Value)
-			}
-		}
-		return replaced, err
-	}
-	err := d.Read(span, func(key, value []byte) error {
-		if replaced, err := writeUpTo(key); replaced || err != nil {
-			return err
-		}
-		return visit(key, value)
-	})
-	if err == nil {
-		_, err = writeUpTo(span.End)
-	}
-	return err
 }

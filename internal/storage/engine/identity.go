@@ -38,12 +38,14 @@ type History struct {
 	Lineage uint64 `json:"lineage,string"`
 	// TableMark rises whenever the catalog gives out a table's id. Unlike the revision, no election or restart raises it.
 	TableMark uint64 `json:"table_mark,string"`
+	// RecoveredGen is that of a recovery of a shard. The disk holds no copy that it, or an earlier one, has left unused.
+	RecoveredGen uint64 `json:"recovered_gen,string,omitempty"`
 }
 
-// Follow takes on a catalog's history. Within one lineage the mark never falls.
+// Follow takes on a catalog's history. Within one lineage the numbers never fall.
 func (h *History) Follow(next History) {
 	if next.Cluster == h.Cluster && next.Lineage == h.Lineage {
-		next.TableMark = max(next.TableMark, h.TableMark)
+		next.TableMark, next.RecoveredGen = max(next.TableMark, h.TableMark), max(next.RecoveredGen, h.RecoveredGen)
 	}
 	*h = next
 }

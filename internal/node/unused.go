@@ -1,0 +1,182 @@
+package node
+
+import (
+	"cmp"
+	"compress/gzip"
+	"errors"
+	"fmt"
+	"io"
+	"sync"
+	"time"
+
+	"github.com/longshore-db/longshore/internal/base/keys"
+	"github.com/longshore-db/longshore/internal/base/parallel"
+	"github.com/longshore-db/longshore/internal/node/shard"
+	"github.com/longshore-db/longshore/internal/pb"
+	"github.com/longshore-db/longshore/internal/replication"
+	"github.com/longshore-db/longshore/internal/storage/engine"
+	"github.com/longshore-db/longshore/internal/storage/jsonl"
+)
+
+// `recover --shard` goes on from one copy, which may be older or less sound than another. That the shard then serves proves
+// nothing about the copies from before. So before a node deletes one of those, or lets a snapshot replace it, it saves
+// the pairs in a file, in the form that `import` reads. Only an operator deletes that file.
+
+// savePause is the least wait before a copy that could not be saved is tried again.
+const savePause = 5 * time.Second
+
+var (
+	errSaving  = errors.New("that is under way")
+	errNoPairs = errors.New("it has no pairs")
+)
+
+// An oldCopy is a replica that its shard has let go of, or part of a remnant.
+type oldCopy struct {
+	replica, gen uint64
+	span         keys.Span
+	// capture returns its pairs, or nil if it has only a log, and visits in order the writes that they may lack.
+	capture func(use func(*pb.ShardWrite) error) (*engine.View, error)
+}
+
+// A saver saves unused copies in the background, one at a time. It is safe for concurrent use.
+type saver struct {
+	n       *node
+	writing sync.Mutex
+	results sync.Map // by saveKey: errSaving, another error, or nil once the file is durable
+}
+
+type saveKey struct {
+	replica, gen uint64
+	start, end   string
+}
+
+// release returns nil if c may be deleted, given the gen of the last recovery of its keys. Otherwise it has c saved, and says why that has not ended.
+func (s *saver) release(c oldCopy, recoveredGen uint64) error {
+	if c.gen >= recoveredGen {
+		return nil
+	}
+	key := saveKey{c.replica, c.gen, string(c.span.Start), string(c.span.End)}
+	result, begun := s.results.LoadOrStore(key, errSaving)
+	if !begun {
+		s.n.tasks.Go(func() { s.run(key, c) })
+	}
+	if err, unsaved := result.(error); unsaved {
+		return fmt.Errorf("the node must first save a copy that `recover --shard` did not use: %s", err.Error()) // damage in it is not the snapshot's
+	}
+	return nil
+}
+
+func (s *saver) run(key saveKey, c oldCopy) {
+	s.writing.Lock()
+	began := time.Now()
+	path, err := s.save(c)
+	s.writing.Unlock()
+	if errors.Is(err, errNoPairs) {
+		s.results.Store(key, nil)
+		return
+	}
+	if s.results.Store(key, err); err == nil {
+		s.n.log.Info("saved a copy that a recovery did not use", "file", path)
+		return
+	}
+	if s.n.ctx.Err() == nil {
+		s.n.log.Warn("cannot save a copy that a recovery did not use, so it stays where it is", "error", err)
+	}
+	parallel.Sleep(s.n.ctx, max(savePause, recheckFactor*time.Since(began)))
+	s.results.Delete(key)
+}
+
+func (s *saver) save(c oldCopy) (path string, _ error) {
+	if err := s.n.ctx.Err(); err != nil {
+		return "", err
+	}
+	writes := map[string]*pb.ShardWrite{}
+	view, err := c.capture(func(w *pb.ShardWrite) error {
+		writes[string(w.Key)] = w
+		return nil
+	})
+	if err != nil {
+		return "", err
+	}
+	stored := Pairs(func(func(key, value []byte) error) error { return nil })
+	if view != nil {
+		defer view.Close()
+		stored = func(visit func(key, value []byte) error) error { return view.Each(s.n.ctx, c.span, visit) }
+	}
+	first, last := c.span.Tables()
+	return s.n.engine.SaveUnused(fmt.Sprintf("tables-%d-to-%d.", first, last), ".jsonl.gz", func(w io.Writer) error {
+		return writePairs(w, stored, inKeyOrder(writes))
+	})
+}
+
+func writePairs(w io.Writer, stored Pairs, writes []*pb.ShardWrite) error {
+	out := gzip.NewWriter(w)
+	var line []byte
+	err := stored.After(writes, func(clusterKey, value []byte) (err error) {
+		table, key := keys.Decode(clusterKey)
+		if line, err = jsonl.Append(line[:0], jsonl.Record{Table: fmt.Sprint(UnnamedPrefix, table), Key: key, Value: value}); err == nil {
+			_, err = out.Write(line)
+		}
+		return err
+	})
+	if err != nil || line == nil {
+		return cmp.Or(err, errNoPairs)
+	}
+	return out.Close()
+}
+
+// asOldCopy describes a replica that holds span.
+func (r *replica) asOldCopy(span keys.Span) oldCopy {
+	c := oldCopy{replica: r.id, span: span, capture: r.captureWithLog}
+	if state := r.state.Load(); state != nil && !r.isSurplus() {
+		c.gen = state.Gen
+	}
+	return c
+}
+
+// isSurplus reports whether a replica that no record names was split off a survivor. It is then older than its gen says.
+func (r *replica) isSurplus() bool { return len(r.status().Voters) == 1 }
+
+func (r *replica) captureWithLog(use func(*pb.ShardWrite) error) (*engine.View, error) {
+	err := replication.ReadIdle(r.n.engine.LogDB(), r.shard, r.id, func(log replication.StoppedLog) error {
+		state, err := shard.Unmarshal(log.State)
+		if err == nil {
+			_, _, err = state.Replay(r.shard, log.Commands, func(w *pb.ShardWrite, _ uint64) error { return use(w) })
+		}
+		return err
+	})
+	if err != nil || r.state.Load() == nil {
+		return nil, err
+	}
+	return r.view()
+}
+
+// asOldCopy describes the part of a remnant that lies in span.
+func (s *remnants) asOldCopy(m remnant, span keys.Span) oldCopy {
+	span = span.Intersect(m.state.Span)
+	return oldCopy{m.replica, m.state.Gen, span, func(use func(*pb.ShardWrite) error) (*engine.View, error) { return s.capture(span, use) }}
+}
+
+// releaseWay fails while a snapshot of span would replace an unused copy that is not saved. dead are the replicas in its way.
+func (r *replica) releaseWay(span keys.Span, dead []*replica) (err error) {
+	n := r.n
+	var copies []oldCopy
+	for _, other := range dead {
+		copies = append(copies, other.asOldCopy(other.state.Load().Span))
+	}
+	for _, m := range n.remnants.within(span) {
+		copies = append(copies, n.remnants.asOldCopy(m, span))
+	}
+	n.mu.RLock()
+	record := n.recordOf(r)
+	n.mu.RUnlock()
+	if record == nil && len(copies) > 0 {
+		return errors.New("the node has an earlier copy of the keys, and has yet to hear whether it may be replaced")
+	}
+	for _, c := range copies {
+		if unsaved := n.saver.release(c, record.LastRecovery()); unsaved != nil {
+			err = unsaved
+		}
+	}
+	return err
+}
