@@ -66,7 +66,7 @@ type node struct {
 	lackedRoom   atomic.Pointer[time.Time] // when it last led a shard, and had no room to carry out its order
 	putRoom      putRoom                   // for clients' large puts
 	smallPuts    putRoom                   // for the others, which large ones must not keep waiting
-	backlog      putRoom                   // for missed commands. It is apart, so that a node's own puts cannot keep its followers from catching up
+	unflushed    putRoom                   // for large puts that have just arrived, and all that it takes as a follower
 	remnants     remnants
 	questions    questions
 	saver        saver
@@ -133,6 +133,7 @@ func open(ctx context.Context, cfg process.Config) (_ *node, err error) {
 		OnFailedRead: n.engine.ReadFailed, Resolve: n.address, Address: cfg.Advertise, SyncData: n.engine.SyncData, Full: n.full, Grows: shard.IsPut,
 		Format:   n.engine.Format,
 		OnTooOld: n.versions.Stop,
+		Room:     n.roomForPuts,
 		Frozen:   n.takesNoWrites,
 		Slow:     n.engine.Slow,
 		OnChange: func(g *replication.Group) { n.work.kick(g.ID()) },

@@ -2,6 +2,7 @@ package node
 
 import (
 	"errors"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -13,7 +14,10 @@ import (
 
 // This file keeps a burst of puts from overflowing a small volume. A database deletes a write-ahead log only after it
 // has copied it to a table, so a volume that has room for the log and not for the table stays full.
-// A node therefore sets room aside, on the volume of each database, for the puts that it accepts as a leader or has missed as a follower.
+// A node therefore sets room aside, on the volume of each database, for the puts that it accepts as a leader or stores as a follower.
+//
+// A leader keeps a put's room until it is committed. Followers do not count that once the put has had time to be flushed, or
+// leaders could each hold the room that they need as each other's followers.
 
 const (
 	// putCopies counts a value in the write-ahead log and in a table of each database, where it is for a while all at once.
@@ -35,13 +39,17 @@ type putRoom struct {
 	bytes int64
 }
 
-// take counts more bytes, if each volume stays below space.CatchUp with all of them. A volume that is not
-// full always takes one part, since no leader would know that it had stopped for good.
-func (p *putRoom) take(bytes int64, volumes ...space.Usage) bool {
+// take counts more bytes, if each volume stays below limit with all of them. A volume that is not full takes
+// one part alone if that fits at all, since no leader would know that it had stopped for good.
+func (p *putRoom) take(bytes int64, limit space.Limit, volumes ...space.Usage) bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	for _, v := range volumes {
-		if putCopies*(p.bytes+bytes) > v.Room(space.CatchUp) && (p.bytes > 0 || v.Above(space.Writes)) {
+		room := v.Room(limit)
+		if limit == space.All || p.bytes == 0 && !v.Above(space.Writes) {
+			room = max(v.Free(), putCopies*smallValue) // which the reserve has room for
+		}
+		if putCopies*(p.bytes+bytes) > room {
 			return false
 		}
 	}
@@ -56,18 +64,18 @@ func (p *putRoom) admit(bytes int64, volumes ...space.Usage) (int64, error) {
 	switch {
 	case fits && full:
 		return 0, nil // its group refuses the put, and knows whether another leader could take it
-	case fits && p.take(bytes, volumes...):
+	case fits && p.take(bytes, space.CatchUp, volumes...):
 		return bytes, nil
-	case fits || !full && p.inUse():
+	case fits || !full && p.held() > 0:
 		return 0, errRoomTaken
 	}
 	return 0, errNoRoom
 }
 
-func (p *putRoom) inUse() bool {
+func (p *putRoom) held() int64 {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return p.bytes > 0
+	return p.bytes
 }
 
 func (p *putRoom) give(bytes int64) {
@@ -93,17 +101,40 @@ func (n *node) holdRoom(writes []keys.Write) (release func(), _ error) {
 	if values <= smallValue {
 		room = &n.smallPuts
 	}
-	held, err := room.admit(int64(size), n.engine.DatabaseVolumes()...)
-	if errors.Is(err, errNoRoom) {
-		err = &replication.DiskFullError{Nodes: []string{n.cfg.Name}}
+	volumes := n.engine.DatabaseVolumes()
+	held, err := room.admit(int64(size), volumes...)
+	switch {
+	case errors.Is(err, errNoRoom) && int64(size) <= n.roomForPuts():
+		return nil, errRoomTaken
+	case errors.Is(err, errNoRoom):
+		return nil, &replication.DiskFullError{Nodes: []string{n.cfg.Name}}
+	case held > 0 && values > smallValue:
+		if !n.unflushed.take(held, space.All, volumes...) {
+			room.give(held)
+			return nil, errRoomTaken
+		}
+		n.unflushed.giveOnceFlushed(held)
 	}
 	return func() { room.giveOnceFlushed(held) }, err
 }
 
+// roomForPuts implements replication.Config.Room. It counts on the room that the latest puts may give back.
+func (n *node) roomForPuts() int64 {
+	free := int64(math.MaxInt64)
+	for _, v := range n.engine.DatabaseVolumes() {
+		free = min(free, v.Free())
+	}
+	return free/putCopies + n.unflushed.held()
+}
+
 // TakeRoom implements replication.SizedMachine.
-func (r *replica) TakeRoom(bytes int64) bool {
-	return r.n.backlog.take(bytes, r.n.engine.DatabaseVolumes()...)
+func (r *replica) TakeRoom(bytes int64, needed bool) bool {
+	limit := space.CatchUp
+	if needed {
+		limit = space.All
+	}
+	return r.n.unflushed.take(bytes, limit, r.n.engine.DatabaseVolumes()...)
 }
 
 // ReturnRoom implements replication.SizedMachine.
-func (r *replica) ReturnRoom(bytes int64) { r.n.backlog.giveOnceFlushed(bytes) }
+func (r *replica) ReturnRoom(bytes int64) { r.n.unflushed.giveOnceFlushed(bytes) }

@@ -10,7 +10,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/longshore-db/longshore/internal/base/keys"
-	"github.com/longshore-db/longshore/internal/base/knownbug"
 	"github.com/longshore-db/longshore/internal/node/shard"
 	"github.com/longshore-db/longshore/internal/storage/engine"
 	"github.com/longshore-db/longshore/internal/storage/space"
@@ -26,13 +25,13 @@ func TestBacklogsThatArriveTogetherShareTheRoom(t *testing.T) {
 	disk := func(percent int64) space.Usage { return volumeOf(1000, percent) }
 	var p putRoom
 	taken := int64(0)
-	for taken < 1000 && p.take(megabyte, disk(18)) {
+	for taken < 1000 && p.take(megabyte, space.CatchUp, disk(18)) {
 		taken++
 	}
 	if want := int64(800 / putCopies); taken != want {
 		t.Errorf("a disk with room for 800 MB took %d MB at once, want %d", taken, want)
 	}
-	if p.give(taken * megabyte); p.take(20*megabyte, disk(96)) || !p.take(20*megabyte, disk(94)) || p.take(megabyte, disk(94)) {
+	if p.give(taken * megabyte); p.take(8*megabyte, space.CatchUp, disk(96)) || !p.take(15*megabyte, space.CatchUp, disk(94)) || p.take(megabyte, space.CatchUp, disk(94)) {
 		t.Error("a part that is too large must be taken alone, and only by a disk that is not full")
 	}
 }
@@ -130,15 +129,20 @@ func TestSmallPutsHaveTheirOwnRoomAndNoMore(t *testing.T) {
 	})
 }
 
-func TestANodesPutsAndItsBacklogsDoNotTakeEachOthersRoom(t *testing.T) {
+func TestANodesPutsAndThoseOfItsLeadersShareTheRoom(t *testing.T) {
 	withFrozenReplica(t, func(t *testing.T, r *replica, write func(int) error) {
-		for range 2 {
+		for _, needed := range []bool{false, true} {
 			takeAllRoom(t, write)
-			if !r.TakeRoom(roomForPuts) || r.TakeRoom(1) {
-				t.Fatal("beside the node's own puts, backlogs must have all their room and no more")
+			if r.TakeRoom(roomForPuts, needed) {
+				t.Fatal("the same room was promised twice")
 			}
-			if r.ReturnRoom(roomForPuts); r.TakeRoom(1) {
-				t.Fatal("a backlog's room was free before it could be flushed")
+			time.Sleep(flushTime)
+			synctest.Wait()
+			if !r.TakeRoom(roomForPuts, needed) || r.TakeRoom(1, false) {
+				t.Fatal("once the node's own puts are flushed, a follower must have all the room and no more")
+			}
+			if r.ReturnRoom(roomForPuts); r.TakeRoom(1, false) || !errors.Is(write(16*megabyte), errRoomTaken) {
+				t.Fatal("a follower's room was free before it could be flushed")
 			}
 			time.Sleep(flushTime)
 			synctest.Wait()
@@ -146,8 +150,24 @@ func TestANodesPutsAndItsBacklogsDoNotTakeEachOthersRoom(t *testing.T) {
 	})
 }
 
+// Otherwise three leaders could each hold the room that they need as the others' followers.
+func TestPutsThatWaitToCommitLeaveAFollowerItsRoom(t *testing.T) {
+	withFrozenReplica(t, func(t *testing.T, r *replica, _ func(int) error) {
+		if _, err := r.n.holdRoom([]keys.Write{{Value: make([]byte, roomForPuts)}}); err != nil {
+			t.Fatal(err)
+		}
+		time.Sleep(flushTime)
+		synctest.Wait()
+		if !r.TakeRoom(roomForPuts, true) {
+			t.Error("a follower has no room")
+		}
+	})
+}
+
 func TestAFollowerTakesNoValueThatOverflowsItsVolume(t *testing.T) {
-	if new(putRoom).take(16*megabyte, volumeOf(128, 92)) {
-		knownbug.Expect(t, "Large puts can still fill a very small volume", "took a value", errors.New("a volume with 10 MB free took a value of 16 MB"))
+	for _, limit := range []space.Limit{space.CatchUp, space.All} {
+		if new(putRoom).take(16*megabyte, limit, volumeOf(128, 92)) {
+			t.Errorf("under a limit of %d%%, a volume with 10 MB free took a value of 16 MB", limit)
+		}
 	}
 }

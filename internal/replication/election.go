@@ -51,12 +51,12 @@ func (r *replica) backoff(n int) time.Duration {
 
 // nextAlarm returns the zero time if the replica may sleep.
 func (r *replica) nextAlarm() (next time.Time) {
-	alarms := [7]alarm{r.askAlarm, r.electAlarm, r.requests.giveUp}
+	alarms := [8]alarm{r.askAlarm, r.electAlarm, r.requests.giveUp}
 	if l := r.leadership; l != nil {
-		alarms[3], alarms[4], alarms[5] = l.nudge, l.handOver, l.offer
+		alarms[3], alarms[4], alarms[5], alarms[6] = l.nudge, l.handOver, l.offer, l.withdrawal
 	}
 	if r.gate != nil {
-		alarms[6] = r.gate.certify
+		alarms[7] = r.gate.certify
 	}
 	for _, a := range alarms {
 		if !a.due.IsZero() && !a.queued && (next.IsZero() || a.due.Before(next)) {

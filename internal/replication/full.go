@@ -25,9 +25,6 @@ import (
 // fullCheckBytes is how much a host appends to its logs between two looks at its disk, besides one every beat.
 const fullCheckBytes = 256 << 10
 
-// smallBacklog is how many bytes of missed commands a member takes however full it is.
-const smallBacklog = 64 << 10
-
 // DiskFullError says that a command certainly had no effect, because it needs room on disks that are full.
 type DiskFullError struct {
 	Nodes []string
@@ -54,6 +51,7 @@ func (h *Host) judgeRoom() {
 
 func (h *Host) noteAppended(entries []*raftpb.Entry) {
 	for _, entry := range entries {
+		h.uncompacted.Add(int64(len(entry.Data)))
 		if h.appended.Add(int64(len(entry.Data))) >= fullCheckBytes {
 			h.appended.Store(0)
 			h.judgeRoom()
@@ -124,39 +122,6 @@ func (r *replica) resumeSkipped() {
 			f.skipped, r.leadership.heartbeat = false, true
 			r.lostTouch(s.Id)
 		}
-	}
-}
-
-// hasRoomToCatchUp reports whether a follower may store an append. Only a backlog of committed commands can be too much: a
-// leader soon stops accepting those that grow, and what it had accepted by then would hold up all that free room.
-// The disk need not be full yet, since the backlogs of all its groups arrive at once.
-func (r *replica) hasRoomToCatchUp(m *raftpb.Message) bool {
-	machine, sized := r.machine.(SizedMachine)
-	if !sized {
-		return true
-	}
-	full := r.full(r.id)
-	var missed int64
-	for _, e := range m.Entries {
-		if r.log.hard.commit < e.GetIndex() && e.GetIndex() <= m.GetCommit() && (!full || r.grows(e)) {
-			missed += int64(len(e.Data))
-		}
-	}
-	if missed <= smallBacklog {
-		return true
-	}
-	if !machine.TakeRoom(missed) {
-		return false
-	}
-	r.roomTaken += missed
-	return true
-}
-
-// returnRoom ends a round, by when the backlog that it admitted is stored and applied.
-func (r *replica) returnRoom() {
-	if r.roomTaken > 0 {
-		r.machine.(SizedMachine).ReturnRoom(r.roomTaken)
-		r.roomTaken = 0
 	}
 }
 

@@ -61,6 +61,8 @@ type Config struct {
 	// reports true. Both are called often and concurrently, and must be quick.
 	Full  func() bool
 	Grows func(command []byte) bool
+	// Room, if set, returns how many bytes of such commands the disk could store at once. It must be quick.
+	Room func() int64
 	// Frozen, if set, reports whether the owner has found that the disk takes no writes. The host then counts as stalled, although
 	// its own writes may go to volumes that work. It must be quick.
 	Frozen func() bool
@@ -113,6 +115,8 @@ type Host struct {
 	stalled         atomic.Bool  // some replica has waited too long for the disk
 	full            atomic.Bool  // what Config.Full last returned
 	appended        atomic.Int64 // bytes of entries since then
+	shortfall       atomic.Int64 // as in wire.Frame
+	uncompacted     atomic.Int64 // bytes of entries since the last compaction of the logs began
 	handOvers       handOverCounts
 
 	ctx     context.Context // ends at Close

@@ -30,6 +30,9 @@ type leadership struct {
 	nudge     alarm
 	// offer is when to offer snapshots to skipped members.
 	offer alarm
+	// withdrawal is when to give up on entries that a follower has no room for, if the commit index stays at stuckAt.
+	withdrawal alarm
+	stuckAt    uint64
 	// moving is whether a membership change is proposed and not applied.
 	moving bool
 	// removal is the latest removal of a member, until a follower knows that it is committed.
@@ -64,6 +67,8 @@ type follower struct {
 	wantsSnapshot bool
 	// skipped is whether replication to it has stopped because its disk is full.
 	skipped bool
+	// refused is the last entry for which it has said that it has no room.
+	refused uint64
 	// offers is how many more snapshots it is to be offered while it is skipped.
 	offers int
 	// heartbeatAnswer stands for all its answers to heartbeats in this round.
@@ -128,6 +133,9 @@ func (r *replica) lead() {
 	confirms := func(s *wire.Seat) bool { return r.connected(s.Id) && !l.of(s.Id).absent }
 	if !hasQuorum(r.roster(), raft.None, confirms) {
 		r.stepDown()
+		return
+	}
+	if r.reviewRefusals() {
 		return
 	}
 	r.reviewInheritance()

@@ -91,10 +91,7 @@ func (l *raftLog) append(b *pebble.Batch, entries []*raftpb.Entry, piecesOf func
 	if len(entries) == 0 {
 		return
 	}
-	kept := entries[0].GetIndex() - 1
-	l.drop(b, kept+1, l.last().index)
-	l.slots = l.slots[:kept-l.record.BaseIndex]
-	l.evicted = min(l.evicted, kept)
+	l.dropAfter(b, entries[0].GetIndex()-1)
 	reserve(b, entries)
 	for _, e := range entries {
 		s := slot{term: e.GetTerm(), size: int32(entryHeader + len(e.Data)), config: isConfig(e), pieces: piecesOf(e)}
@@ -105,6 +102,13 @@ func (l *raftLog) append(b *pebble.Batch, entries []*raftpb.Entry, piecesOf func
 		l.slots = append(l.slots, s)
 		l.bytes += int64(s.size)
 	}
+}
+
+// dropAfter removes the entries after index.
+func (l *raftLog) dropAfter(b *pebble.Batch, index uint64) {
+	l.drop(b, index+1, l.last().index)
+	l.slots = l.slots[:index-l.record.BaseIndex]
+	l.evicted = min(l.evicted, index)
 }
 
 // truncate removes the entries up to index. The caller stores the record.

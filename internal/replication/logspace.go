@@ -16,7 +16,7 @@ import (
 //   - Each group keeps log for its absent members. Once all logs together pass their share of the disk,
 //     the longest are cut, and those members need a snapshot instead.
 //   - Deleting an entry writes only a few bytes, and the database compacts only when much has been written.
-//     So the host compacts the logs once enough of them is dead.
+//     So the host compacts the logs once enough of them is dead. Commands that grow wait if they outrun that.
 
 const (
 	// diskPerKeptByte sets the logs' share. A compaction copies them, and that must fit in what a full disk keeps free.
@@ -53,9 +53,11 @@ func (h *Host) limitLogs(ctx context.Context, diskSize func() int64, compact fun
 			case <-ctx.Done():
 				return
 			}
+			appended := h.uncompacted.Load()
 			if err := compact(ctx, diskSize()); err != nil && ctx.Err() == nil {
 				h.config.Log.Warn("cannot free the space of old log entries yet", "error", err)
 			}
+			h.uncompacted.Add(-appended)
 		}
 	})
 	for lastDisk := int64(-1); ctx.Err() == nil; {
@@ -74,6 +76,18 @@ func (h *Host) limitLogs(ctx context.Context, diskSize func() int64, compact fun
 	}
 }
 
+// awaitsCompaction reports whether the logs have grown by twice their share, or by the disk's room, since the last
+// compaction that has ended began. A look that finds none to be needed counts as one. If so, it hurries the next.
+func (h *Host) awaitsCompaction() bool {
+	share := h.checkpoints.share.Load()
+	if share == 0 || h.uncompacted.Load() <= min(2*share, h.room()) {
+		return false
+	}
+	h.checkpoints.wake.Send()
+	h.checkpoints.hurry.Send()
+	return true
+}
+
 // trimLogs has the longest logs cut, if all together pass their share of the disk.
 func (h *Host) trimLogs(disk int64) {
 	share := disk / diskPerKeptByte
@@ -83,6 +97,7 @@ func (h *Host) trimLogs(disk int64) {
 		return
 	}
 	sizes, _ := logSizes(groups)
+	share = min(share, 2*h.room())
 	longest := fairLimit(sizes, share)
 	for i, g := range groups {
 		if sizes[i] > longest {

@@ -149,7 +149,7 @@ func (m *testMachine) StageOffer(ctx context.Context, state []byte, body io.Read
 	return m.Stage(ctx, state, body)
 }
 
-func (m *testMachine) TakeRoom(bytes int64) bool {
+func (m *testMachine) TakeRoom(bytes int64, _ bool) bool {
 	if m.p.full.Load() || m.p.cramped.Load() {
 		return false
 	}

@@ -159,6 +159,8 @@ func (r *replica) receive(l letter) {
 		} else if r.leadership != nil {
 			r.leadership.heartbeat = true // the sender may have proposals that wait for it to hear of this leader
 		}
+	case wire.Envelope_NO_ROOM:
+		r.receiveNoRoom(l)
 	case wire.Envelope_RAFT:
 		m := new(raftpb.Message)
 		if proto.Unmarshal(l.Raft, m) == nil && m.GetType() != raftpb.MsgSnap && r.admit(l.Envelope, m) {
@@ -188,7 +190,7 @@ func (r *replica) admit(e *wire.Envelope, m *raftpb.Message) bool {
 		r.flushAll()
 		return r.standing == trusted
 	case raftpb.MsgApp, raftpb.MsgHeartbeat, raftpb.MsgSnap:
-		return m.GetTerm() < r.term || r.admitFromLeader(e, m) && r.hasRoomToCatchUp(m)
+		return m.GetTerm() < r.term || r.admitFromLeader(e, m) && r.takeRoom(m)
 	case raftpb.MsgAppResp, raftpb.MsgHeartbeatResp:
 		if r.leadership == nil && e.Term != 0 {
 			// A late message of its own has made the sender follow it again.

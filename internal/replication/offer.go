@@ -37,9 +37,10 @@ type SizedMachine interface {
 	Machine
 	// StageOffer is Stage for a snapshot that comes with an Offer.
 	StageOffer(ctx context.Context, state []byte, body io.Reader, offer Offer) (Staged, error)
-	// TakeRoom reports whether the disk can store so many more bytes of commands that it has missed, and if so sets room aside.
-	TakeRoom(bytes int64) bool
-	// ReturnRoom follows TakeRoom once those commands have been stored and applied, or thrown away.
+	// TakeRoom reports whether the disk can store so many more bytes of commands, and if so sets room aside.
+	// They are needed if an earlier leader has left them uncommitted, so that the group can neither withdraw them nor do without them.
+	TakeRoom(bytes int64, needed bool) bool
+	// ReturnRoom follows TakeRoom once those commands have been stored or thrown away, and the committed ones applied.
 	ReturnRoom(bytes int64)
 }
 

@@ -40,6 +40,7 @@ type peer struct {
 	connected atomic.Bool
 	met       atomic.Bool // a frame of its has arrived
 	full      atomic.Bool
+	shortfall atomic.Int64 // as in wire.Frame
 	stopping  atomic.Bool
 	wake      parallel.Signal
 
@@ -195,6 +196,7 @@ func (p *peer) heard(frame *wire.Frame, lost, restarted bool) {
 	p.silence.end(restarted)
 	p.wantsBeats, p.deaf, p.stalled = frame.WantsBeats, frame.Deaf, frame.Stalled
 	p.setFullLocked(frame.Full)
+	p.shortfall.Store(frame.Shortfall)
 	p.stopping.Store(frame.Stopping)
 	p.judgeLocked(lost || frame.Lost, restarted)
 	if !p.met.Swap(true) {
@@ -307,6 +309,7 @@ func (h *Host) greet() {
 
 func (h *Host) beat() {
 	h.judgeRoom()
+	h.measureRoom()
 	h.turns.beat()
 	h.stamps.update(func() {})
 	h.runs.storeSoon()

@@ -25,8 +25,9 @@ import (
 type process struct {
 	full        atomic.Bool
 	slow        atomic.Bool
-	cramped     atomic.Bool // it has no room for a backlog, though it is not full
-	frozen      atomic.Bool // by its owner's verdict
+	cramped     atomic.Bool  // it has no room for a backlog, though it is not full
+	lacks       atomic.Int64 // it tells the others that its room is so much less than ample
+	frozen      atomic.Bool  // by its owner's verdict
 	roomTaken   atomic.Int64
 	beforeApply atomic.Pointer[func(command []byte)]
 	cluster     *cluster
@@ -94,6 +95,7 @@ func (c *cluster) start(node string, fs *vfs.MemFS, lockID string) *process {
 			return c.resolve(other)
 		},
 		Format: func() uint32 { return piecesFormat },
+		Room:   func() int64 { return ampleRoom - p.lacks.Load() },
 		Frozen: p.frozen.Load, Slow: p.slow.Load, Full: p.full.Load, Grows: func(command []byte) bool { return bytes.Contains(command, []byte(growing)) },
 		SyncData: func() error {
 			p.dataStall.RLock()

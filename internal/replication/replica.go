@@ -104,6 +104,8 @@ type replica struct {
 	tail *logTail
 	// roomTaken is what this round has asked of SizedMachine.TakeRoom, and got.
 	roomTaken int64
+	// admitted is the last entry of the appends that this round has let in.
+	admitted uint64
 	// unrecorded is whether a checkpoint is on its way.
 	unrecorded bool
 	// longLog and overlongLog are whether its log has grown long, and too long, while it held nothing else.

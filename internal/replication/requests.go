@@ -30,6 +30,9 @@ type requests struct {
 	accepted []*proposal          // the last entries of the next Ready
 	logged   map[uint64]*proposal // by index
 	giveUp   alarm                // set while logged proposals have no leader
+	// withdrawn is whether logged proposals have lost their entries. New ones are refused until those
+	// have been answered, since one at the same index would make their outcome unknown.
+	withdrawn bool
 }
 
 func (r *replica) finish(p *proposal, result any, err error) {
@@ -50,7 +53,7 @@ func (r *replica) startProposals() {
 	decoded := changes{}
 	for q := &r.requests; len(q.queued) > 0; q.queued = q.queued[1:] {
 		switch p := q.queued[0]; {
-		case r.leadership == nil || r.leadership.successor != raft.None || r.logOnly():
+		case r.leadership == nil || r.leadership.successor != raft.None || r.logOnly() || q.withdrawn:
 			r.finish(p, nil, r.notLeader())
 		default:
 			if err := r.accept(p, decoded); err != nil {
@@ -68,6 +71,12 @@ func (r *replica) accept(p *proposal, decoded changes) error {
 	}
 	if !r.canCommit() {
 		return ErrStalled
+	}
+	if err := r.checkFit(p.command); err != nil {
+		return err
+	}
+	if r.host.awaitsCompaction() && r.host.config.Grows(p.command) {
+		return ErrBusy
 	}
 	if p.premise != nil {
 		if err := r.checkPremise(p, decoded); err != nil {
@@ -116,6 +125,7 @@ func (r *replica) answerProposal(entry *raftpb.Entry, result any) {
 // refuseProposalsBefore is called once an entry of the term is applied. Terms never
 // fall along the log, so no older proposal can follow it.
 func (r *replica) refuseProposalsBefore(term uint64) {
+	r.requests.withdrawn = false
 	for index, p := range r.requests.logged {
 		if p.term < term {
 			delete(r.requests.logged, index)

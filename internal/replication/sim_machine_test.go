@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"slices"
+	"time"
 )
 
 // The simulated key space has simKeys keys of four bytes each. The keys from catalogKeys on belong
@@ -64,6 +65,8 @@ func (m *simMachine) checkpoints() bool { return m.group == catalogGroup }
 func (m *simMachine) machine() Machine {
 	if m.checkpoints() {
 		return simCheckpointer{m}
+	} else if m.p.w.cramped {
+		return crampedMachine{m}
 	}
 	return m
 }
@@ -112,7 +115,7 @@ func (m *simMachine) Apply(index uint64, command []byte) (any, *Effect, error) {
 			m.p.spawns++
 			w.recordSplit(m.group, index, child.group, right)
 		})
-		effect.Spawn = &Spawn{Group: child.group, State: right.state(), Machine: child}
+		effect.Spawn = &Spawn{Group: child.group, State: right.state(), Machine: child.machine()}
 		return nil, effect, nil
 	case kind == simAbsorb && w.catalog.due(m, command):
 		copy(m.values[4*m.keys.hi:], command[4:])
@@ -172,7 +175,15 @@ func (m *simMachine) StageOffer(ctx context.Context, state []byte, body io.Reade
 	return m.Stage(ctx, state, body)
 }
 
-func (*simMachine) TakeRoom(int64) bool { return true }
+// A crampedMachine is a SizedMachine. In a cramped world, no disk has room for new commands for a part of the time.
+type crampedMachine struct{ *simMachine }
+
+func (m crampedMachine) TakeRoom(int64, bool) bool {
+	const period, lack = 12 * time.Second, 5 * time.Second
+	return !m.p.full && m.p.w.clock%period < period-lack
+}
+
+func (crampedMachine) ReturnRoom(int64) {}
 
 var errInstallFailed = errors.New("the disk has failed an install")
 

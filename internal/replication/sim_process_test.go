@@ -86,6 +86,9 @@ func (w *world) boot(n *simNode) {
 		w.failf("%s does not start: %v", n.name, err)
 	}
 	p.host.keptLog, p.host.replaySlice = w.shape.keptLog, w.shape.replaySlice
+	if w.cramped {
+		p.host.shortfall.Store(1)
+	}
 	if w.shape.fewTurns {
 		p.host.turns.limits = [priorities]int{1, 1, 1, 1}
 	}

@@ -11,6 +11,8 @@ import (
 // A world is one seed of the simulation: real Hosts on one goroutine, with a simulated clock,
 // network and disks. Every choice comes from the seed, so a run replays exactly.
 type world struct {
+	cramped bool // its machines are crampedMachines
+
 	// borrowing has most processes that start find the catalog down.
 	borrowing bool
 

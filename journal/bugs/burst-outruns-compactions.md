@@ -1,21 +1,32 @@
-# Large puts can still fill a very small volume (open)
+# Puts filled a follower's small volume, and outran compactions
 
-Nodes now [set room aside for large puts in flight](large-puts-overflow-a-volume.md). Two gaps remain.
+- **Found by** independent tests of disks, after [leaders had begun to set room aside](large-puts-overflow-a-volume.md).
+- **How it showed.** With six shards on three tmpfs volumes, and 20 to 30 s of overwrites beside a trickle of deletes. Each row is one run, and gives the fullest volume's peak and its use 15 s later.
 
-## A follower takes a value that does not fit
+  | Volumes and values | Before | After |
+  |---|---|---|
+  | Empty `log/` of 128 MiB, 16 MB | 99%, 26% | 48%, 3% |
+  | Two such at 85%, 16 MB | 100%, 100%; deletes failed | 86%, 86%; the puts are refused |
+  | 400 MiB at 70%, 500 kB | 98%, 84%; 32 puts got `disk full` | 92%, 80%; none did |
+  | One of 300 MiB at 70%, 16 MB | 100%, 99% | 95%, 91% |
+  | 2 GiB at 88%, 16 MB, of which 5% stay alive | 100%, 96% | 99%, 95% |
+  | Two of 300 MiB at 85%, 600 writers of 60 kB | 100%, 100%; deletes failed | 100%, 94%; no delete failed |
 
-- **Found by** reading, during that fix, and shown by an independent test: 16 MB values to six shards left equal log volumes of 128 MiB at 96 to 98%, in 6 runs of 8. Gets and deletes went on, and a restart freed them.
-- **Cause.** A leader judges a value by its own volumes. A follower below 95% takes every command that has yet to commit, from all its leaders at once.
-  If its volume has less free than four times those values, the flush may not fit. The volume then stays full, and the node may not start until it is given space.
-- **Tried, and undone.** [Refusing the append](large-puts-overflow-a-volume.md). Two such followers hold up every later delete and drop, so the leader has to know their room first, which changes the protocol.
-- **Test.** `TestAFollowerTakesNoValueThatOverflowsItsVolume` is expected to fail.
-
-## Puts outrun compactions
-
-- **Found by** the independent test that found [a log volume filled for good](burst-fills-log-volume.md), and seen again after that fix.
-- **How it showed**, before room was set aside. On 400 MB disks that were about 60% full, 24 clients overwrote values of 500 kB for 30 s. In two runs the logs reached 66 and 87 MB, against a share of 12 MB, and a disk 90% and 100%.
-  When the puts ended, no disk was over 87%.
-- **Cause**, from reading. Deleted entries and overwritten values keep their room until a compaction. Large puts now slow down as the room shrinks, but nothing waits for a compaction, so a disk can still reach 95% and refuse puts for a while.
-  A leader sets no room aside for values up to 64 KiB.
-- **Not tried.** Holding puts back while the log database takes much more than its share. It changes what every write waits for, and there was no time to test that.
-- **Test.** `TestPutsWaitWhileDeletedEntriesCannotBeCompacted` is expected to fail. It shows only that a group holds no puts back: it has no node around it, and its database has Pebble's default memtables, which are larger than a node's on such a disk.
+- **Causes.** There were four.
+  1. A follower took every uncommitted command, from all its leaders at once.
+  2. Nothing waited for the logs' compaction, so dead entries took the room that it needed.
+  3. Pebble keeps five old write-ahead logs for each database, each as large as the largest value that it has held.
+  4. Once puts were refused, no compaction freed the values that they had replaced.
+- **Fix.**
+  1. Followers set room aside for every put, and hosts tell their leaders how much they have (`replication/room.go`). A leader withdraws entries that too few can store.
+  2. Puts wait once the logs have grown by a 16th of the volume, or a quarter of the free space, since the last compaction.
+  3. Disks under 16 GiB reuse no write-ahead log.
+  4. On a full disk the janitor treats written bytes as possibly dead.
+- **Tried or rejected.**
+  - Refusing appends alone [had deadlocked](large-puts-overflow-a-volume.md). Now a leader's put counts against its own node's followers for only a second, and withdrawal ends any wait that is left.
+  - Exact credits, which a follower divides among its leaders. With 1,000 possible leaders, each share of a 10 GB disk is about 1 MB, so large values would need a round trip to ask for more.
+  - Letting followers use all free space for uncommitted puts. The last row stayed at 99%, with 27 MB of dead log and no room to compact it. Only entries that a leader has inherited, and so cannot withdraw, may pass 98% now.
+- **Cost.** With 4 GiB free, none but one more `statfs` for each beat. In the third row puts were 41% slower. On nearly full disks a delete waited up to 6 s behind puts. Syncs on disks under 16 GiB also write the file's length; that was not measured.
+  Compactions can still take a disk to its last 1% for a moment.
+- **Tests.** `TestAFollowerTakesNoValueThatOverflowsItsVolume`, `TestPutsWaitWhileDeletedEntriesCannotBeCompacted`, `TestAPutThatNoFollowerHasRoomForHoldsUpNoLaterCommand`, `TestALeaderRefusesAPutThatIsTooLargeForMostMembers`,
+  `TestASmallDiskKeepsNoOldWriteAheadLogs` and `TestReplacedPairsFreeSpaceOnAFullDisk`. `TestWithdrawnEntriesLoseNothing` runs the simulation with disks that lack room for 5 s in every 12.

@@ -44,6 +44,8 @@ const (
 	Envelope_CONFIRM Envelope_Kind = 40
 	// Repeats a CONFIRM's `run` and `match`, and its term, or that position's, only if the answer is yes.
 	Envelope_CONFIRMED Envelope_Kind = 41
+	// The sender has dropped an append for lack of room. `match` is the first entry in it that needs room and is not committed, or 0.
+	Envelope_NO_ROOM Envelope_Kind = 70
 )
 
 // Enum value maps for Envelope_Kind.
@@ -59,6 +61,7 @@ var (
 		31: "CERTIFIED",
 		40: "CONFIRM",
 		41: "CONFIRMED",
+		70: "NO_ROOM",
 	}
 	Envelope_Kind_value = map[string]int32{
 		"RAFT":      0,
@@ -71,6 +74,7 @@ var (
 		"CERTIFIED": 31,
 		"CONFIRM":   40,
 		"CONFIRMED": 41,
+		"NO_ROOM":   70,
 	}
 )
 
@@ -166,6 +170,8 @@ type Frame struct {
 	Stalled bool `protobuf:"varint,6,opt,name=stalled,proto3" json:"stalled,omitempty"`
 	// The sender's disk is full.
 	Full bool `protobuf:"varint,20,opt,name=full,proto3" json:"full,omitempty"`
+	// How many bytes less than 1 GiB of commands the sender's disk could store at once.
+	Shortfall int64 `protobuf:"varint,70,opt,name=shortfall,proto3" json:"shortfall,omitempty"`
 	// The sender dropped some envelopes since its last frame.
 	Lost bool `protobuf:"varint,7,opt,name=lost,proto3" json:"lost,omitempty"`
 	// The next part of a stream of Envelopes, each after its length as a varint.
@@ -276,6 +282,13 @@ func (x *Frame) GetFull() bool {
 		return x.Full
 	}
 	return false
+}
+
+func (x *Frame) GetShortfall() int64 {
+	if x != nil {
+		return x.Shortfall
+	}
+	return 0
 }
 
 func (x *Frame) GetLost() bool {
@@ -1827,7 +1840,7 @@ const file_internal_replication_wire_wire_proto_rawDesc = "" +
 	"\n" +
 	"$internal/replication/wire/wire.proto\x12\x17longshore.internal.raft\".\n" +
 	"\aLinkEnd\x12#\n" +
-	"\rsuperseded_by\x18\x01 \x01(\x06R\fsupersededBy\"\x8a\x03\n" +
+	"\rsuperseded_by\x18\x01 \x01(\x06R\fsupersededBy\"\xa8\x03\n" +
 	"\x05Frame\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\tR\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\tR\x02to\x12 \n" +
@@ -1840,11 +1853,12 @@ const file_internal_replication_wire_wire_proto_rawDesc = "" +
 	"wantsBeats\x12\x12\n" +
 	"\x04deaf\x18\x05 \x01(\bR\x04deaf\x12\x18\n" +
 	"\astalled\x18\x06 \x01(\bR\astalled\x12\x12\n" +
-	"\x04full\x18\x14 \x01(\bR\x04full\x12\x12\n" +
+	"\x04full\x18\x14 \x01(\bR\x04full\x12\x1c\n" +
+	"\tshortfall\x18F \x01(\x03R\tshortfall\x12\x12\n" +
 	"\x04lost\x18\a \x01(\bR\x04lost\x12\x12\n" +
 	"\x04data\x18\b \x01(\fR\x04data\x12\x1a\n" +
 	"\bstopping\x18\x1e \x01(\bR\bstopping\x12\x1a\n" +
-	"\brevision\x18\f \x01(\x04R\brevision\"\xcb\x06\n" +
+	"\brevision\x18\f \x01(\x04R\brevision\"\xd8\x06\n" +
 	"\bEnvelope\x12:\n" +
 	"\x04kind\x18\x01 \x01(\x0e2&.longshore.internal.raft.Envelope.KindR\x04kind\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\x04R\x05group\x12\x12\n" +
@@ -1872,7 +1886,7 @@ const file_internal_replication_wire_wire_proto_rawDesc = "" +
 	"\treplaying\x18% \x01(\bR\treplaying\x12\x1d\n" +
 	"\n" +
 	"wants_firm\x18( \x01(\bR\twantsFirm\x12\x1c\n" +
-	"\tunchecked\x18) \x01(\bR\tunchecked\"\x80\x01\n" +
+	"\tunchecked\x18) \x01(\bR\tunchecked\"\x8d\x01\n" +
 	"\x04Kind\x12\b\n" +
 	"\x04RAFT\x10\x00\x12\t\n" +
 	"\x05HELLO\x10\x01\x12\n" +
@@ -1886,7 +1900,8 @@ const file_internal_replication_wire_wire_proto_rawDesc = "" +
 	"\aCERTIFY\x10\x1e\x12\r\n" +
 	"\tCERTIFIED\x10\x1f\x12\v\n" +
 	"\aCONFIRM\x10(\x12\r\n" +
-	"\tCONFIRMED\x10)\"\xe3\x01\n" +
+	"\tCONFIRMED\x10)\x12\v\n" +
+	"\aNO_ROOM\x10F\"\xe3\x01\n" +
 	"\x06Answer\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x19\n" +
 	"\blog_term\x18\x02 \x01(\x04R\alogTerm\x12\x1b\n" +

@@ -24,6 +24,7 @@ import (
 
 	"github.com/longshore-db/longshore/internal/base/keys"
 	"github.com/longshore-db/longshore/internal/base/limits"
+	"github.com/longshore-db/longshore/internal/storage/space"
 )
 
 // Errors that a caller can act on.
@@ -144,9 +145,14 @@ func (e *Engine) openData(fresh bool) error {
 	if err := e.coverEarlierPacks(); err != nil {
 		return errors.Join(err, data.Close(), packs.Close())
 	}
+	var putWhenFull atomic.Int64
 	e.measureData = func() int64 {
 		stored := data.Metrics().Total().TablesSize
-		if usage, err := e.Usage(); err == nil && (stored < 0 || stored > usage.Total) {
+		usage, err := e.Usage()
+		if put := e.putBytes.Load(); usage.Above(space.Writes) && putWhenFull.Swap(put) != put {
+			e.janitor.wake() // for the pairs that those puts have replaced
+		}
+		if err == nil && (stored < 0 || stored > usage.Total) {
 			stored = usage.Used // Pebble gives a part of a file that lacks its size properties a size near 2^63
 		}
 		cache.memTables.Store(e.memTableGrowth(e.putBytes.Load()))

@@ -123,6 +123,7 @@ func (l *Lease) Write(writes ...keys.Write) error {
 		return nil
 	})
 	l.engine.putBytes.Add(int64(batch.size))
+	l.written.Add(int64(batch.size))
 	if gone := removed.take(); err == nil && gone.bytes > 0 {
 		l.noteDeleted(gone)
 	}

@@ -35,7 +35,9 @@ type Lease struct {
 	changes   atomic.Int64
 	recent    recentWrites
 	deletions deletions
-	live      liveSize
+	// written counts the bytes of writes since the disk was last full. Each may have replaced a pair.
+	written atomic.Int64
+	live    liveSize
 
 	reporting sync.Mutex // taken before mu
 	reported  time.Time  // when the owner was last told of damage

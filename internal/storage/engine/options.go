@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/objstorage/remote"
 	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/longshore-db/longshore/backup"
 	"github.com/longshore-db/longshore/internal/base/limits"
@@ -26,6 +27,9 @@ const (
 	baseLevelMemTables = 8
 	// lateCompactionThreshold lets twice as many flushes as Pebble's default share one rewrite of that level.
 	lateCompactionThreshold = 8
+	// leastRecyclingDisk is the size from which old write-ahead logs are kept for reuse, which makes syncs cheaper.
+	// Each database keeps five, and each stays as large as the largest value that it has held.
+	leastRecyclingDisk = 16 << 30
 )
 
 // baseOptions returns what the two databases have in common.
@@ -43,6 +47,9 @@ func (d *Disk) baseOptions(v *volume, noted bool) *pebble.Options {
 		if d.explainFatal(info.Err) == nil {
 			fs.logCreated()
 		}
+	}
+	if d.size < leastRecyclingDisk {
+		options.Cleaner = withoutRecycling(pebble.DeleteCleaner{}.Clean)
 	}
 	options.Experimental.FileCacheShards = min(limits.Cores(), 4)
 	return options
@@ -103,6 +110,23 @@ func (e *Engine) dataOptions(packs *packStore) *pebble.Options {
 	options.EnsureDefaults()
 	return options
 }
+
+// noRecycling deletes obsolete files. It embeds an ArchiveCleaner only because Pebble then reuses no write-ahead log.
+// It is generic because Pebble does not export the type of Clean's second argument.
+type noRecycling[FileType any] struct {
+	pebble.ArchiveCleaner
+	clean func(vfs.FS, FileType, string) error
+}
+
+func withoutRecycling[FileType any](clean func(vfs.FS, FileType, string) error) noRecycling[FileType] {
+	return noRecycling[FileType]{clean: clean}
+}
+
+func (c noRecycling[FileType]) Clean(fs vfs.FS, kind FileType, path string) error {
+	return c.clean(fs, kind, path)
+}
+
+func (noRecycling[FileType]) String() string { return pebble.DeleteCleaner{}.String() }
 
 func remoteStorage(packs *packStore) remote.StorageFactory {
 	return remote.MakeSimpleFactory(map[remote.Locator]remote.Storage{packLocator: packs})

@@ -13,7 +13,7 @@ import (
 
 // A delete writes only a few bytes, and Pebble compacts only when enough has been written. So where no puts follow, as on
 // a full disk, deleted pairs would stay for ever. Each lease therefore counts what it has deleted, and the
-// janitor rewrites those keys once that is worth the work.
+// janitor rewrites those keys once that is worth the work. On a full disk it also looks for pairs that puts have replaced.
 
 // deleted describes pairs that have been deleted and may still be on disk.
 type deleted struct {
@@ -87,6 +87,9 @@ func (e *Engine) reclaim() (failures error) {
 		failures = e.recallDeletions()
 	}
 	for _, lease := range e.leases.overlapping(everything) {
+		if policy.full && lease.written.Load() >= minWaste {
+			lease.deletions.add(deleted{bytes: lease.written.Swap(0), span: lease.Span()})
+		}
 		d := lease.deletions.take()
 		switch {
 		case d.bytes < minWaste, policy.exhausted, !policy.full && d.bytes < rewriteStep/2:

@@ -2,6 +2,7 @@ package engine
 
 import (
 	"errors"
+	"slices"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -81,6 +82,36 @@ func TestDeletesOfAnEarlierRunFreeSpaceOnAFullDisk(t *testing.T) {
 	check(t, e.Sweep())
 	awaitFreed(t, disk, before, deleted)
 	expect(t, lease, data)
+}
+
+func TestReplacedPairsFreeSpaceOnAFullDisk(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	t.Parallel()
+	disk, data := newSizedFS(50), randomTables(1, 1, 1, 8, largeValue)
+	e := openSwept(t, disk)
+	lease := load(t, e, keys.TableSpan(1), data)
+	for key, value := range data {
+		check(t, lease.Write(keys.Write{Key: []byte(key), Value: []byte(value)}))
+	}
+	must(lease.flushAndMeasure(lease.Span()))
+	disk.used.Store(sizedTotal*95/100 + 1)
+	check(t, e.probe())
+	eventually(t, "one copy of each pair is left", func() bool { return tableBytes(disk) < 9*largeValue })
+	expect(t, lease, data)
+}
+
+func TestASmallDiskKeepsNoOldWriteAheadLogs(t *testing.T) {
+	disk := newSizedFS(10)
+	e := openSwept(t, disk)
+	for range 3 {
+		check(t, errors.Join(e.db.Set([]byte("large"), make([]byte, 2<<20), nil), e.db.Flush()))
+	}
+	eventually(t, "the large logs have gone", func() bool {
+		return !slices.ContainsFunc(filesIn(disk, logDir, ".log"), func(path string) bool {
+			info, err := disk.Stat(path)
+			return err == nil && info.Size() > 1<<20
+		})
+	})
 }
 
 func TestARewriteWaitsUntilItCanFinish(t *testing.T) {

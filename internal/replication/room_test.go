@@ -1,0 +1,93 @@
+package replication
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+)
+
+func TestPutsWaitWhileDeletedEntriesCannotBeCompacted(t *testing.T) {
+	const disk, value = 8 << 20, 64 << 10
+	c := three(t, 3, realDisk)
+	for _, p := range c.running() {
+		p.loops.Go(func() {
+			p.host.limitLogs(t.Context(), func() int64 { return disk }, func(ctx context.Context, _ int64) error {
+				<-ctx.Done()
+				return ctx.Err()
+			})
+		})
+		c.eventually("the logs have a limit", func() bool { return p.host.checkpoints.share.Load() > 0 })
+	}
+	p := c.process("a")
+	noise := make([]byte, value)
+	random := rand.NewChaCha8([32]byte{})
+	for range 2 * disk / value {
+		_, _ = random.Read(noise) // it never fails
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		_ = c.tryPropose(ctx, putCommand(2, growing+string(noise)), 2) // holding it back is right
+		cancel()
+		if used := p.logs.Metrics().DiskSpaceUsage(); used > disk {
+			t.Fatalf("the log database takes %d bytes of a disk of %d", used, disk)
+		}
+	}
+	c.put(3, "frees room")
+}
+
+func TestAPutThatNoFollowerHasRoomForHoldsUpNoLaterCommand(t *testing.T) {
+	for _, absent := range []bool{false, true} {
+		c := newCluster(t, 3)
+		c.found(1, keyRange{0, 255}, "abc")
+		c.put(1, "first")
+		c.awaitLeader(1, "a")
+		if absent {
+			c.powerOff("c")
+		}
+		for _, p := range c.running() {
+			p.cramped.Store(true)
+			p.lacks.Store(1)
+			c.eventually("the room is measured", func() bool { return p.host.shortfall.Load() > 0 })
+		}
+		c.eventually("a put is accepted, and then refused as not applied", func() bool {
+			m := c.leaderFor(2)
+			if m == nil {
+				return false
+			}
+			before := m.p.host.uncompacted.Load()
+			_, err := m.handle.Propose(t.Context(), putCommand(2, growing))
+			_, refused := errors.AsType[*NotLeaderError](err)
+			return refused && m.p.host.uncompacted.Load() > before
+		})
+		c.put(3, "frees room")
+		c.expect(2, "")
+	}
+}
+
+func TestALeaderRefusesAPutThatIsTooLargeForMostMembers(t *testing.T) {
+	c := three(t, 3, realBeat)
+	large := growing + strings.Repeat("x", 1000)
+	cramp := func(node string) {
+		c.process(node).lacks.Store(ampleRoom - 1000)
+		c.eventually("a knows of the room on "+node, func() bool { return c.process("a").host.findPeer(node).shortfall.Load() > 0 })
+	}
+	cramp("b")
+	c.put(2, large)
+	cramp("c")
+	c.eventually("a refuses", func() bool {
+		_, err := c.replica("a", 1).handle.Propose(t.Context(), putCommand(2, large))
+		full, _ := errors.AsType[*DiskFullError](err)
+		return full != nil && slices.Equal(full.Nodes, []string{"b", "c"})
+	})
+	c.put(2, growing)
+	c.put(3, strings.Repeat("frees room", 200))
+}
+
+func TestWithdrawnEntriesLoseNothing(t *testing.T) {
+	runSeeds(t, func(w *world) {
+		w.cramped = true
+		w.play()
+	})
+}
