@@ -19,6 +19,9 @@ const (
 // change: a point names the last one's pages, and stores edits to them. It keeps the entries in a spool, and
 // 32 bytes for each in memory. It must not be used after an error, nor concurrently.
 type Editor struct {
+	// Revoked is recorded in the next root.
+	Revoked Revoked
+
 	last          *Backup
 	key           *Key
 	spool         lineSpool
@@ -252,6 +255,7 @@ func (e *Editor) Commit(ctx context.Context, store Store, id string, point Point
 		return nil, nil, errors.New("the point has no table")
 	}
 	r := e.root(tableEdits, fileEdits)
+	r.Revoked = e.Revoked
 	r.Point, r.Missing, point.Origin, point.AddedBytes = &point, missing, e.last.Origin(), 0
 	folder, _, _ := strings.Cut(id, "/")
 	for _, p := range r.pages() {

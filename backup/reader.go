@@ -19,6 +19,8 @@ type Backup struct {
 	Summary Summary
 	// Missing is what a partial backup lacks.
 	Missing Missing
+	// Revoked is empty unless the cluster that made the backup had revoked credentials.
+	Revoked Revoked
 	// Point is nil unless the backup is a recovery point.
 	Point *Point
 
@@ -86,7 +88,7 @@ func fetchRoot(ctx context.Context, src Source) ([]byte, error) {
 
 func (r *root) opened(src Source, stored []byte, key *Key) *Backup {
 	return &Backup{
-		Digest: sha256.Sum256(stored), Summary: r.summary(), Missing: r.Missing, Point: r.Point,
+		Digest: sha256.Sum256(stored), Summary: r.summary(), Missing: r.Missing, Revoked: r.Revoked, Point: r.Point,
 		src: src, root: r, stored: stored, key: key.ObjectKey(),
 	}
 }

@@ -43,7 +43,11 @@ type root struct {
 	FileEdits   []page      `json:"file_edits,omitempty"`
 	Missing     Missing     `json:"missing_tables,omitzero"`
 	Point       *Point      `json:"point,omitzero"`
+	Revoked     Revoked     `json:"revoked_names,omitempty"`
 }
+
+// Revoked counts, by authority, the names that the list of revocations beside a backup must at least have.
+type Revoked map[string]int
 
 // A page is the root's reference to one compressed run of entries.
 type page struct {
@@ -131,7 +135,7 @@ func (r *root) encode(key *Key) ([]byte, error) {
 	if err := r.link(); err != nil {
 		return nil, err
 	}
-	data, err := json.Marshal(r, jsontext.WithIndent(" "))
+	data, err := json.Marshal(r, jsontext.WithIndent(" "), json.Deterministic(true))
 	if data = seal(append(data, '\n'), key); len(data) > maxRootSize {
 		return nil, fmt.Errorf("%s would pass its limit of %d bytes; write larger files or several backups", RootName, maxRootSize)
 	}

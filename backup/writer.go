@@ -146,6 +146,9 @@ func CreateWith(ctx context.Context, store Store, id string, o Options) (*Writer
 // SetMissing marks the backup as partial, unless m is zero.
 func (w *Writer) SetMissing(m Missing) { w.root.Missing = m }
 
+// SetRevoked records the size of the list of revocations.
+func (w *Writer) SetRevoked(r Revoked) { w.root.Revoked = r }
+
 // AddTable adds a table and all its files.
 func (w *Writer) AddTable(name string, totals Totals, files []File) error {
 	for _, f := range files {

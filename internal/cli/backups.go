@@ -93,6 +93,9 @@ func newBackupsListCommand(env *environment) *cobra.Command {
 			return err
 		}
 		state, damaged := repository.ReadState(ctx, store) // one bad entry or root must not hide the points
+		if damaged == nil {
+			damaged = state.InferTerms(ctx, store, key)
+		}
 		if damaged != nil && !errors.Is(damaged, repository.ErrHistory) {
 			return damaged
 		}

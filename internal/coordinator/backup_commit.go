@@ -50,7 +50,7 @@ func (r *backupRun) writeManifest(ctx context.Context, store objstore.RetryingSt
 	if r.work.changes != nil {
 		step, err = r.editPages(ctx, store)
 	} else {
-		step, err = writePages(ctx, store, r.job.Backup, r.work, r.manifestOptions(store))
+		step, err = writePages(ctx, store, r.job.Backup, r.work, r.manifestOptions(store), r.countRevoked(ctx, store))
 	}
 	if err != nil {
 		return err
@@ -60,7 +60,7 @@ func (r *backupRun) writeManifest(ctx context.Context, store objstore.RetryingSt
 }
 
 // writePages stores the manifest without its root.
-func writePages(ctx context.Context, store repository.Store, record *pb.BackupRecord, work *copying, o backup.Options) (*pb.StepBackup_Commit, error) {
+func writePages(ctx context.Context, store repository.Store, record *pb.BackupRecord, work *copying, o backup.Options, revoked backup.Revoked) (*pb.StepBackup_Commit, error) {
 	point := cmp.Or(o.Point, new(backup.Point))
 	id, keeper := backupjob.WriterID(record), &rootKeeper{Store: repository.At(store, point.ID)}
 	w, err := backup.CreateWith(ctx, keeper, id, o)
@@ -68,6 +68,7 @@ func writePages(ctx context.Context, store repository.Store, record *pb.BackupRe
 		return nil, fatalIf(err, backup.ErrExists)
 	}
 	defer w.Abort()
+	w.SetRevoked(revoked)
 	w.SetMissing(backup.Missing{Count: record.NotRestored, Names: record.NotRestoredNames})
 	if err := work.entries.each(work.held, w.AddFile, w.EndTableFrom); err != nil {
 		return nil, keeper.blame(err)

@@ -118,6 +118,7 @@ func (r *backupRun) editPages(ctx context.Context, store objstore.RetryingStore)
 		if err := r.work.applyTo(e); err != nil {
 			return keeper.blame(err)
 		}
+		e.Revoked = r.countRevoked(ctx, store)
 		b, find, err := e.Commit(ctx, keeper, id, *r.manifestOptions(store).Point, backup.Missing{Count: record.NotRestored, Names: record.NotRestoredNames})
 		if err != nil {
 			return keeper.blame(err)

@@ -75,7 +75,7 @@ func commitInvented(t testing.TB, shards int, shardBytes int64) (files, heap int
 	if err != nil {
 		t.Fatal(err)
 	}
-	commit, err := writePages(t.Context(), objstore.Retrying(dir), record, work, backup.Options{})
+	commit, err := writePages(t.Context(), objstore.Retrying(dir), record, work, backup.Options{}, nil)
 	if err != nil {
 		t.Fatal(err)
 	}

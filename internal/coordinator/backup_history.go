@@ -73,3 +73,10 @@ func (l historyLedger) Restored(point string) bool {
 		return job.Point == point && whole && job.Backup == nil && job.State == pb.JobRecord_SUCCEEDED && !job.Request.VerifyOnly
 	})
 }
+
+func (l historyLedger) RestoredPart(point string) bool {
+	defer l.rlock()()
+	return slices.ContainsFunc(l.view.Jobs(), func(job *pb.JobRecord) bool {
+		return job.Point == point && job.Backup == nil && job.State == pb.JobRecord_SUCCEEDED && !job.Request.VerifyOnly
+	})
+}

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/longshore-db/longshore/api"
+	"github.com/longshore-db/longshore/backup"
 	"github.com/longshore-db/longshore/internal/base/units"
 	"github.com/longshore-db/longshore/internal/storage/objstore"
 	"github.com/longshore-db/longshore/internal/storage/revoked"
@@ -18,8 +19,30 @@ import (
 // A backup carries the cluster's revocations, and a restore takes them on if its cluster trusts the same authority.
 // Under another authority the same names belong to other credentials.
 
+// revokedCountVersion is the cluster version from which a root counts the revocations, so that a restore notices a lost list.
+const revokedCountVersion = 5
+
 // storeRevocations adds the cluster's revocations to the job's backup or repository.
 func (r *backupRun) storeRevocations(ctx context.Context, store objstore.RetryingStore) error {
+	return revoked.Add(ctx, store, r.key(), r.revocationList())
+}
+
+// countRevoked returns how many names the stored list will have, once the cluster's are added to it.
+func (r *backupRun) countRevoked(ctx context.Context, store objstore.RetryingStore) backup.Revoked {
+	own := r.revocationList()
+	if len(own) == 0 || r.versions.InUse() < revokedCountVersion {
+		return nil
+	}
+	stored, _ := revoked.Read(ctx, store, r.key()) // without it, the count is only lower
+	stored.Merge(own)
+	counts := backup.Revoked{}
+	for authority := range own {
+		counts[authority] = len(stored[authority])
+	}
+	return counts
+}
+
+func (r *backupRun) revocationList() revoked.List {
 	names := map[string]revoked.Revocation{}
 	unlock := r.rlock()
 	for _, one := range r.view.Revocations() {
@@ -33,12 +56,12 @@ func (r *backupRun) storeRevocations(ctx context.Context, store objstore.Retryin
 	for _, authority := range r.Folder.Authorities {
 		list[authority] = names
 	}
-	return revoked.Add(ctx, store, r.key(), list)
+	return list
 }
 
 // backupRevocations returns the revocations that a restore must add to the catalog. It refuses a caller who is among them.
-// A list that cannot be read gives only a warning, so that it cannot keep the data from being restored.
-func (l *leader) backupRevocations(ctx context.Context, r *api.RestoreRequest, urls []string) (added []*api.Revocation, warnings []string, _ error) {
+// A list that is lost or cannot be read gives only a warning, so that it cannot keep the data from being restored.
+func (l *leader) backupRevocations(ctx context.Context, r *api.RestoreRequest, b *backup.Backup, urls []string) (added []*api.Revocation, warnings []string, _ error) {
 	if r.VerifyOnly {
 		return nil, nil, nil
 	}
@@ -47,7 +70,7 @@ func (l *leader) backupRevocations(ctx context.Context, r *api.RestoreRequest, u
 		err := l.withStore(ctx, url, func(store objstore.RetryingStore) error {
 			list, err := revoked.Read(ctx, store, l.backupKey(r.Plaintext))
 			found = found.With(revokedUnder(l.Folder.Authorities, list))
-			return err
+			return cmp.Or(err, list.CheckWhole(b.Revoked, l.Folder.Authorities))
 		})
 		if err != nil {
 			warnings = append(warnings, sendable(fmt.Sprintf("cannot read the revocations at %s: %v; check `longshore cert revocations`, and revoke again what is missing", objstore.Typed(url), err)))
@@ -71,8 +94,8 @@ func (l *leader) backupRevocations(ctx context.Context, r *api.RestoreRequest, u
 }
 
 // adoptRevocationsAt takes on the revocations at a further location of a restore's backup.
-func (l *leader) adoptRevocationsAt(ctx context.Context, r *api.RestoreRequest, urls []string) (warnings []string, _ error) {
-	added, warnings, err := l.backupRevocations(ctx, r, urls)
+func (l *leader) adoptRevocationsAt(ctx context.Context, r *api.RestoreRequest, b *backup.Backup, urls []string) (warnings []string, _ error) {
+	added, warnings, err := l.backupRevocations(ctx, r, b, urls)
 	if err == nil && len(added) > 0 {
 		err = l.propose(revokeCommand(added))
 	}

@@ -95,7 +95,7 @@ func (l *leader) submit(ctx context.Context, r *api.RestoreRequest, submitted ti
 	if err := l.checkHasKey(); err != nil && !r.Plaintext {
 		return nil, err
 	}
-	revocations, ofRevocations, err := l.backupRevocations(ctx, r, found.urls)
+	revocations, ofRevocations, err := l.backupRevocations(ctx, r, found.root, found.urls)
 	if err != nil {
 		return nil, err
 	}

@@ -129,7 +129,7 @@ func (l *leader) checkResumeFrom(ctx context.Context, job *pb.JobRecord, r *api.
 	if warnings, _, err = l.holdPoint(ctx, request, at.Backup, urls); err != nil {
 		return nil, err
 	}
-	more, err := l.adoptRevocationsAt(ctx, request, urls)
+	more, err := l.adoptRevocationsAt(ctx, request, at.Backup, urls)
 	return append(warnings, more...), err
 }
 

@@ -178,7 +178,7 @@ type BackupRecord struct {
 	Standing *Standing `protobuf:"bytes,493,opt,name=standing,proto3" json:"standing,omitempty"`
 	// The catalog's revision when the latest cut was taken, which orders cuts whatever the clocks said. Zero before cluster version 5.
 	CutRevision uint64 `protobuf:"varint,580,opt,name=cut_revision,json=cutRevision,proto3" json:"cut_revision,omitempty"`
-	// For a take-over: the repository's owner when the job was submitted. Empty before cluster version 5.
+	// For a take-over: the repository's last term, or with no history its owner, when the job was submitted. Empty before cluster version 5.
 	TakeOverFrom  string `protobuf:"bytes,585,opt,name=take_over_from,json=takeOverFrom,proto3" json:"take_over_from,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

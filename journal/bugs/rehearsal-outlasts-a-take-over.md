@@ -13,6 +13,14 @@ Disputing all after the restored point: going back to before a bad write is a pl
 
 **Cost.** Disputed points need `--point`, and are not thinned out until they are older than all the others.
 
-**Not covered.** A cluster that has never owned the repository and has wholly restored none of its remaining points gives no evidence, and disputes nothing. Nor does a take-over before `upgrade finish`, which stores no history. The mark goes with its term, after 256 more.
+**Gaps in the first fix**, found by reading and closed later:
+
+| A take-over | Now |
+|---|---|
+| By a cluster that never owned the repository and restored no whole point disputed nothing | A partial restore is its link. With none, every owner after the oldest point's is disputed |
+| Before `upgrade finish` stored no history, and so no dispute | It is refused if it would dispute anything. An earlier release's is inferred from the roots, where one cluster's points lie on both sides of another's |
+| That had stored nothing yet could fire late and oust a clone of its cluster, since the two have one id | The job remembers the last term, not the owner's id. It also lapses if the owner's leader changes in those seconds, and must then be repeated |
+
+An earlier release's take-over by a new cluster left no sign of which point that had restored, and counts as a plain succession. The mark goes with its term, after 256 more.
 
 **Tests.** `internal/storage/repository/dispute_test.go`.

@@ -42,10 +42,24 @@ Each row has two situations that need opposite answers, although the deciding pr
 | A backup from a copy of the owner's disks, before the owner's next point | One from the owner, after its disks have moved to other machines | The same catalog and history | The original's next backup fails and says why. Its `--take-over` disputes the other's points |
 | A rehearsal's backup, before the owner's next point | A replacement's first backup | A restore of the newest point, and a silent owner | The same |
 | A replaced cluster's backup to a copy that lags, if it has never seen the later history | The owner's backup to its copy, once the original is lost | The same catalog and copy. The successor has written to neither | Copies and mirrored restores between the two are refused |
-| A prune beside a restore that may not write | A prune with no restore | The same store, since reads leave no trace | The restore warns, opens tables only with three copies, and does not succeed without its data |
 
-Asking the operator every time would close the first three: `--take-over` after every restore, restart or change of URL. It would then stand in schedules, where it lets any cluster in.
-Refusing to restore without a hold would close the last, and rule out restores from read-only or locked copies, which may be all that a disaster leaves.
-A delay before deleting would only narrow it, since a restore may pause for any time. These are stated in the README's limits.
+### No default closes these
+
+A rule can use what the cluster's disks hold, what the store holds, what others answer, and what the operator types. Take any recovery in which the owner is lost and the new cluster's backups go ahead.
+Now run the same commands as a rehearsal, while the owner is only cut off or stopped. Every one of those inputs is the same, so the rehearsal's backup goes ahead too.
+For a clone, the recovery is a restart after a power cut, in which nobody types anything. So a default can only move the harm, or narrow it:
+
+| Stricter default | Stops | But |
+|---|---|---|
+| A restored cluster always needs `--take-over` | A rehearsal that has inherited a schedule | A replacement that has inherited the schedule has no backups, and only an exit status and its new monitoring say so. The flag would also enter the recovery's procedure, which is what a rehearsal runs. That rehearsal would then oust even an owner that adds a point every minute, where today it is refused |
+| A cluster needs `--take-over` after all its coordinators have restarted | A clone | Every power cut ends a standing backup, with no operator present. Comparing machines or folders does not help, since a disk image has the same ones |
+| A claim waits, and a live owner objects | Both, while the owner runs and reaches the store | Every cluster must poll every repository that it has used, for ever. A lost cluster that returns during the wait beats its replacement, which is one of the nine cases above |
+| The owner adds an entry every minute, points or not | Both, a minute after the restore or snapshot | It only narrows the window, and `--every 1m` already does that |
+| Restores distrust a new owner until an operator confirms it | The stale restore, and no backup | After an ordinary recovery, prunes silently keep every point, and the next restore is refused in the middle of the next disaster |
+
+With the present default, the cluster that loses is the one that has been monitored all along. Its next backup fails and names the other, and its `--take-over` disputes the other's points.
+The README states these cases as limits.
+
+A prune cannot see a restore that may not write, either. There an operator is always present, so [the restore is refused](../bugs/restore-without-a-hold.md) until they accept the risk.
 
 An owner that a `--take-over` passes over may have been a rehearsal or the real cluster of its day. So its points are [disputed](../bugs/rehearsal-outlasts-a-take-over.md), and the operator chooses.

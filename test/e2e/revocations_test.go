@@ -152,3 +152,20 @@ func TestRevocationsGoWithACopyThatPartlyFailsAndBlockNoRestore(t *testing.T) {
 	o.run("restore", repository, "--mirror", copied).says("cannot read the revocations", "the restore revokes")
 	former.fail("get", "orders", "k").says("revoked")
 }
+
+func TestARestoreNoticesALostListOfRevocations(t *testing.T) {
+	o := newOperator(t)
+	o.up(3)
+	o.createWithValue(contents{}, "orders")
+	single, repository := filepath.Join(o.work, "single"), filepath.Join(o.work, "repository")
+	for _, name := range []string{"first", "second"} {
+		o.issue("client", name)
+		o.run("cert", "revoke", name)
+		o.run("backup", "--repo", repository)
+	}
+	o.run("backup", "--to", single)
+	for url, newest := range map[string]string{single: "000001.json.gz", repository: "000002.json.gz"} {
+		o.must(os.Remove(filepath.Join(url, "revocations", newest)))
+		o.run("restore", url, "--prefix", filepath.Base(url)).says("its newest list is lost", "of 2 revoked names")
+	}
+}

@@ -46,7 +46,8 @@ func CheckChoice(ctx context.Context, found []Identity, options objstore.Options
 		case at.state != nil && !ahead.state.Continues(at.state):
 			return fmt.Errorf("%s is not a copy of %s: the first %s, and the second %s; leave one out, or pass --point",
 				objstore.Typed(ahead.URL), objstore.Typed(at.URL), ahead.state.Describe(), at.state.Describe())
-		case at.state == nil && mayHavePoints(at.Err), at.point > chosen.point && !ahead.state.SetAside(at.point):
+		case at.state == nil && mayHavePoints(at.Err), at.point > chosen.point && !ahead.state.SetAside(at.point),
+			at.state != nil && at.Err != nil && at.state.Gap.Last > chosen.state.Newest:
 			return fmt.Errorf("%s may have a newer point than %s, so try again, or pass --point %s: %w",
 				objstore.Typed(at.URL), objstore.Typed(chosen.URL), chosen.point, at.Err)
 		}

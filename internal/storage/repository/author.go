@@ -26,6 +26,8 @@ type Ledger interface {
 	Surrender(Position) error
 	// Restored reports whether the cluster has restored all of a point that is not partial.
 	Restored(point string) bool
+	// RestoredPart reports whether the cluster has restored any of a point's tables.
+	RestoredPart(point string) bool
 }
 
 // An Author is a cluster that adds points. It owns a repository if it has recorded the position of its history.
@@ -36,7 +38,7 @@ type Author struct {
 	Terms   *Terms
 	// TakeOver lets a job claim any repository, once.
 	TakeOver bool
-	// TakeOverFrom, if set, is the [State.Owner] that the operator meant. The take-over lapses once a third cluster owns the repository.
+	// TakeOverFrom, if set, is the [State.Owner] that the operator meant. The take-over lapses once anyone else begins a term.
 	TakeOverFrom string
 	// Upgrading means that a release which knows no history may yet lead the cluster. The author then stores no entry.
 	Upgrading bool
@@ -159,8 +161,11 @@ func (a Addition) checkClaim(ctx context.Context, s *State) error {
 	switch from := a.Author.TakeOverFrom; {
 	case err != nil:
 		return err
-	case a.mayTakeOver(s) && from != "" && owner != from && owner != a.Author.Cluster:
+	case a.mayTakeOver(s) && from != "" && owner != from && owner != a.Author.Cluster && !a.Author.Ledger.Began(owner):
 		return a.replaced(s)
+	case a.mayTakeOver(s) && a.Author.upgrading(s) && !slices.Equal(s.Terms, a.Author.termsAfterTakeOver(s)):
+		return fmt.Errorf("%w: the take-over would dispute another owner's points, which needs a newer cluster version; "+
+			"run `longshore upgrade finish` first, or use another repository", ErrNotOwner)
 	case a.mayTakeOver(s):
 		return nil
 	case slices.ContainsFunc(s.Terms, func(t term) bool { return t.Cluster == a.Author.Cluster }):
@@ -229,6 +234,9 @@ func (a Addition) nextEntry(ctx context.Context, s *State, newest string) (*hist
 		terms, next.Job, next.After = terms[:len(terms)-1], end.Job, end.After
 	}
 	terms = append(terms, next)
-	h := history{Terms: terms[max(len(terms)-keptTerms, 0):], Newest: newest, Highest: max(s.Highest, newest), Previous: min(s.expected, newest), Aside: s.asideWith()}
+	h := history{
+		Terms: terms[max(len(terms)-keptTerms, 0):], Newest: newest, Highest: max(s.Highest, newest), Previous: min(s.expected, newest),
+		Gap: s.Gap.until(newest), Aside: s.asideWith(),
+	}
 	return &h, a.Author.Ledger.Record(next.Position)
 }

@@ -1,6 +1,7 @@
 package repository
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -45,6 +46,11 @@ func Find(ctx context.Context, store Store, key *backup.Key, c Choice) (found Ch
 	if c.ID != "" {
 		err = CheckID(c.ID)
 	} else if found.State, err = ReadState(ctx, store); err == nil {
+		if !c.AsOf.IsZero() { // with no history, only the roots show disputes
+			if err := found.State.InferTerms(ctx, store, key); err != nil {
+				return Chosen{}, err
+			}
+		}
 		found.ID, err = found.State.newestAt(c.AsOf)
 		c.ID = found.ID
 	}
@@ -66,7 +72,7 @@ func (s *State) newestAt(asOf time.Time) (string, error) {
 			return s.expected, fmt.Errorf("%w: its newest, %s, has been lost or deleted, or a copy has yet to bring it; finish any copy, or pass --point %s for the newest that is there",
 				ErrNoPoint, s.expected, id)
 		default:
-			return id, s.CheckUndisputed(id)
+			return id, cmp.Or(s.Gap.check(id, asOf), s.CheckUndisputed(id))
 		}
 	}
 	if len(s.listed) == 0 && s.expected != "" {

@@ -165,10 +165,12 @@ func (c *copier) openPresent(ctx context.Context) error {
 func (c *copier) copyPoints(ctx context.Context) error {
 	var missed []string
 	for {
-		wanted, err := c.copyHistory(ctx)
+		from, err := c.copyHistory(ctx)
 		if err != nil {
 			return err
-		} else if i := slices.IndexFunc(missed, func(id string) bool { return slices.Contains(wanted, id) }); i >= 0 {
+		}
+		wanted := from.points()
+		if i := slices.IndexFunc(missed, func(id string) bool { return slices.Contains(wanted, id) }); i >= 0 {
 			return fmt.Errorf("%w: the source lists %s, but does not serve it", ErrNoPoint, rootName(missed[i]))
 		}
 		err = eachOf(ctx, c.from, c.key, c.notDone(wanted), func(id string, b *backup.Backup, err error) error {
@@ -177,14 +179,28 @@ func (c *copier) copyPoints(ctx context.Context) error {
 			}
 			return c.settle(ctx, c.from, id, err)
 		})
-		if missed = c.notDone(wanted); err != nil || len(missed) == 0 {
+		if err != nil {
 			return err
+		} else if missed = c.notDone(wanted); len(missed) == 0 {
+			return c.narrowGap(ctx, from)
 		}
 	}
 }
 
-// copyHistory has the destination's history cover the source's points, and returns those.
-func (c *copier) copyHistory(ctx context.Context) ([]string, error) {
+// narrowGap leaves in the destination's gap only the points that the copy could not bring.
+func (c *copier) narrowGap(ctx context.Context, from *State) error {
+	_, err := extend(ctx, c.to, c.key, func(to *State) (*history, error) {
+		h := to.history
+		if h.Gap = gapOfCopy(from, to, from.Newest).until(h.Newest); h.Gap == to.Gap || to.number == 0 || !to.Continues(from) {
+			return nil, nil
+		}
+		return &h, nil
+	})
+	return err
+}
+
+// copyHistory has the destination's history cover the source's points, and returns the source's state.
+func (c *copier) copyHistory(ctx context.Context) (*State, error) {
 	from, err := ReadState(ctx, c.from)
 	if err == nil {
 		err = from.InferTerms(ctx, c.from, c.key)
@@ -200,13 +216,13 @@ func (c *copier) copyHistory(ctx context.Context) ([]string, error) {
 		}
 		return follow(from, to, c.takeOver)
 	})
-	if err == nil && to.number == 0 && to.expected < from.expected {
-		err = putOnce(ctx, c.to, awaitedPrefix+from.expected, nil)
+	if err == nil && to.number == 0 {
+		err = await(ctx, c.to, to.expected, from.Gap.Last, from.expected)
 	} else if errors.Is(err, ErrHistory) {
 		err = fmt.Errorf("at the destination: %w", err)
 	}
 	c.takeOver = false
-	return from.points(), err
+	return from, err
 }
 
 func (c *copier) notDone(ids []string) []string {

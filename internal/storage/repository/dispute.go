@@ -37,18 +37,33 @@ func (s *State) CheckUndisputed(id string) error {
 	return fmt.Errorf("point %s is disputed, since a --take-over has gone back to an earlier owner's data; if its cluster had the right data, pass --point %[1]s%s", id, other)
 }
 
-// termsAfterTakeOver returns the terms, with those disputed that follow both the author's own and those of the owner whose point it has restored.
-// If there are neither, it disputes none.
-func (a Author) termsAfterTakeOver(s *State) []term {
-	terms, source := slices.Clone(s.Terms), -1
-	for _, id := range slices.Backward(s.points()) {
-		if a.Ledger.Restored(id) {
-			source = s.termOf(id)
-			break
+func (a Author) made(t term) bool {
+	return t.Cluster == a.Cluster && (t.Entries == 0 || a.Ledger.Began(t.Term))
+}
+
+// sourceTerm returns the index of the term whose point the author has restored, or -1. An author with no term
+// may have restored only part of one. If not even that, any owner but that of the oldest point may have been a rehearsal.
+func (a Author) sourceTerm(s *State) int {
+	ids := s.points()
+	links := []func(string) bool{a.Ledger.Restored}
+	if !slices.ContainsFunc(s.Terms, a.made) {
+		links = append(links, a.Ledger.RestoredPart, func(id string) bool { return id == ids[0] })
+	}
+	for _, linked := range links {
+		for _, id := range slices.Backward(ids) {
+			if linked(id) {
+				return s.termOf(id)
+			}
 		}
 	}
+	return -1
+}
+
+// termsAfterTakeOver returns the terms, with those disputed that follow both the author's own and those of its source's owner.
+func (a Author) termsAfterTakeOver(s *State) []term {
+	terms, source := slices.Clone(s.Terms), a.sourceTerm(s)
 	for i, t := range terms {
-		own := t.Cluster == a.Cluster && (t.Entries == 0 || a.Ledger.Began(t.Term))
+		own := a.made(t)
 		nextLeader := source >= 0 && i == source+1 && t.Cluster == terms[source].Cluster && t.Cluster != a.Cluster
 		if own || nextLeader {
 			source = max(source, i)

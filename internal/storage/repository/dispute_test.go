@@ -1,6 +1,8 @@
 package repository_test
 
 import (
+	"bytes"
+	"errors"
 	"slices"
 	"strings"
 	"testing"
@@ -69,8 +71,61 @@ func TestASuccessionDisputesNoPoint(t *testing.T) {
 	old.restore(s)
 	old.takeOver(s)
 	checkTimes(t, s)
-	newCluster(t, "empty").takeOver(s)
+	some := newCluster(t, "some tables")
+	some.partly = newest(t, s)
+	some.takeOver(s)
 	checkTimes(t, s)
+}
+
+func TestAStrangersTakeOverDisputesEveryOwnerButTheFirst(t *testing.T) {
+	s := newStore()
+	newCluster(t, "owner").add(s)
+	rehearsed := newCluster(t, "rehearsal").takeOver(s)
+	checkTimes(t, s)
+	newCluster(t, "stranger").takeOver(s)
+	checkTimes(t, s, rehearsed)
+}
+
+func TestATakeOverThatCannotRecordItsDisputeIsRefused(t *testing.T) {
+	s, owner, rehearsal := newStore(), newCluster(t, "owner"), newCluster(t, "rehearsal")
+	owner.upgrading, rehearsal.upgrading = true, true
+	owner.add(s)
+	rehearsal.takeOver(s)
+	if _, err := owner.addPoint(s, true); !errors.Is(err, repository.ErrNotOwner) || !strings.Contains(err.Error(), "upgrade finish") {
+		t.Fatalf("the take-over gave %v", err)
+	}
+}
+
+func TestAnEarlierReleasesTakeOverDisputesPointsToo(t *testing.T) {
+	s, owner, rehearsal := newStore(), newCluster(t, "owner"), newCluster(t, "rehearsal")
+	owner.upgrading, rehearsal.upgrading = true, true
+	owner.add(s)
+	undisturbed := copyOf(t, s)
+	rehearsed := rehearsal.takeOver(s)
+	owner.add(undisturbed)
+	for name, data := range undisturbed.memory.Objects() { // that release stores the point, and nothing else
+		if err := s.Put(t.Context(), name, bytes.NewReader(data)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	checkTimes(t, s, rehearsed)
+	if pruned := must(repository.Prune(t.Context(), s, nil, keepLast(2))); len(pruned.Points) > 0 {
+		t.Errorf("a prune deleted %v", pruned.Points)
+	}
+	owner.upgrading = false
+	owner.add(s)
+	checkTimes(t, s, rehearsed)
+}
+
+func TestALateTakeOverOustsNoCloneOfItsCluster(t *testing.T) {
+	s, lost := newStore(), newCluster(t, "lost")
+	newCluster(t, "former").add(s)
+	clone := lost.copyDisks()
+	lost.takeOverFrom = must(must(repository.ReadState(t.Context(), s)).Owner(t.Context(), s, nil))
+	clone.takeOver(s)
+	if _, err := lost.addPoint(s, true); !errors.Is(err, repository.ErrNotOwner) {
+		t.Fatalf("the late take-over gave %v", err)
+	}
 }
 
 func TestTakingARepositoryBackEndsTheDisputeOfOnesOwnPoints(t *testing.T) {

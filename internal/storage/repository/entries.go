@@ -104,7 +104,9 @@ func ReadState(ctx context.Context, store Store) (*State, error) {
 	if s.number == 0 {
 		var awaited []string
 		awaited, err = listAwaited(ctx, store)
-		s.expected = max(s.expected, last(awaited))
+		for _, id := range awaited {
+			s.expected, s.Gap = max(s.expected, id), s.Gap.with(gapBefore(id, s.listed))
+		}
 	} else if s.Newest != "" && !has(s.listed, s.Newest) {
 		err = s.findNewest(ctx, store)
 	}
@@ -170,25 +172,38 @@ func (s *State) readLastEntry(ctx context.Context, store Store) error {
 }
 
 // InferTerms prepares for comparing histories. A repository with no entry gets a term for each cluster and selection,
-// in the order of their last points. That takes reading every root.
+// in the order of their last points. One is disputed if an earlier owner has taken its selection back. That takes reading every root.
 func (s *State) InferTerms(ctx context.Context, store Store, key *backup.Key) error {
 	if s.number > 0 || s.Terms != nil {
 		return nil
 	}
+	selections, previous := map[string]string{}, ""
 	err := eachOf(ctx, store, key, s.listed, readable(func(b *backup.Backup) {
 		id := hexDigest([]byte(b.Point.Cluster + selectionOf(b.Point)))[:16]
-		s.Terms = slices.DeleteFunc(s.Terms, func(t term) bool { return t.Term == id })
-		s.Terms = append(s.Terms, term{Position: Position{Term: id}, Cluster: b.Point.Cluster, Newest: b.Point.ID})
+		next := term{Position: Position{Term: id}, Cluster: b.Point.Cluster, After: previous, Newest: b.Point.ID}
+		selections[id], previous = selectionOf(b.Point), b.Point.ID
+		if i := slices.IndexFunc(s.Terms, func(t term) bool { return t.Term == id }); i >= 0 {
+			next.After = s.Terms[i].After
+			for s.Terms = slices.Delete(s.Terms, i, i+1); i < len(s.Terms); i++ {
+				s.Terms[i].Disputed = s.Terms[i].Disputed || selections[s.Terms[i].Term] == selections[id]
+			}
+		}
+		s.Terms = append(s.Terms, next)
 	}))
 	for i := 1; i < len(s.Terms); i++ {
-		s.Terms[i].After = s.Terms[i-1].Newest
+		s.Terms[i].After = max(s.Terms[i].After, s.Terms[i-1].Newest)
 	}
 	return err
 }
 
-// Owner returns the cluster of the last term or, with no history, that of the newest readable point, or else "nobody".
+// Owner returns the last term or, with no history, the cluster of the newest readable point, or else "nobody".
+// Unlike its id, a cluster's terms are not those of its clones.
 func (s *State) Owner(ctx context.Context, store Store, key *backup.Key) (cluster string, err error) {
-	cluster = last(s.Terms).Cluster
+	end := last(s.Terms)
+	if end.Entries > 0 {
+		return end.Term, nil
+	}
+	cluster = end.Cluster
 	for i := len(s.listed) - 1; s.Terms == nil && i >= 0 && cluster == "" && err == nil; i-- {
 		err = eachOf(ctx, store, key, s.listed[i:i+1], readable(func(b *backup.Backup) { cluster = b.Point.Cluster }))
 	}

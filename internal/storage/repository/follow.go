@@ -18,8 +18,8 @@ func follow(from, to *State, takeOver bool) (*history, error) {
 	switch {
 	case explained && to.Continues(from) && (!takeOver || from.Continues(to)):
 		h := to.history
-		h.Aside = to.asideWith(wanted...)
-		if slices.Equal(h.Aside, to.asideWith()) {
+		h.Aside, h.Gap = to.asideWith(wanted...), gapOfCopy(from, to, newest).until(h.Newest)
+		if slices.Equal(h.Aside, to.asideWith()) && (h.Gap == to.Gap || to.number == 0) {
 			return nil, nil
 		}
 		return &h, nil
@@ -39,6 +39,7 @@ func follow(from, to *State, takeOver bool) (*history, error) {
 	return &history{
 		Terms: from.Terms, Newest: from.Newest, Highest: max(from.Highest, from.Newest),
 		Copied: max(from.expected, last(wanted)), Aside: aside,
+		Gap: gapOfCopy(from, to, min(newest, foreignAfter)).until(from.Newest),
 	}, nil
 }
 

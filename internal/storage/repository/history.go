@@ -47,6 +47,8 @@ type history struct {
 	Copied string `json:"copied,omitempty"`
 	// Previous is the last point that ought to be there while a backup is still storing the root of Newest.
 	Previous string `json:"previous,omitempty"`
+	// Gap lasts, whatever is added since, until a copy has filled it.
+	Gap gap `json:"gap,omitzero"`
 	// Aside has, in order, points in this store that are not part of the history. Copies do not pass them on.
 	Aside []string `json:"aside,omitempty"`
 }

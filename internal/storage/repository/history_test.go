@@ -19,14 +19,16 @@ import (
 
 // A cluster has the catalog and the leader's memory of one that adds points.
 type cluster struct {
-	t           *testing.T
-	id          string
-	positions   map[string]uint64
-	surrendered map[string]uint64
-	restored    []string
-	terms       *repository.Terms
-	upgrading   bool
-	ahead       time.Duration // of its clock
+	t            *testing.T
+	id           string
+	positions    map[string]uint64
+	surrendered  map[string]uint64
+	restored     []string
+	partly       string // the point of which it has restored some tables
+	takeOverFrom string
+	terms        *repository.Terms
+	upgrading    bool
+	ahead        time.Duration // of its clock
 }
 
 func newCluster(t *testing.T, id string) *cluster {
@@ -51,6 +53,8 @@ func (c *cluster) Began(term string) bool { return c.positions[term] > 0 }
 
 func (c *cluster) Restored(point string) bool { return slices.Contains(c.restored, point) }
 
+func (c *cluster) RestoredPart(point string) bool { return point == c.partly }
+
 // copyDisks returns a cluster that is started from copies of c's disks.
 func (c *cluster) copyDisks() *cluster {
 	copied := newCluster(c.t, c.id)
@@ -60,7 +64,7 @@ func (c *cluster) copyDisks() *cluster {
 }
 
 func (c *cluster) addPoint(s store, takeOver bool) (string, error) {
-	author := repository.Author{Cluster: c.id, Ledger: c, Terms: c.terms, TakeOver: takeOver, Upgrading: c.upgrading}
+	author := repository.Author{Cluster: c.id, Ledger: c, Terms: c.terms, TakeOver: takeOver, TakeOverFrom: c.takeOverFrom, Upgrading: c.upgrading}
 	return repositorytest.AddAs(c.t.Context(), s, author, c.ahead, repositorytest.Tables{"t": {"key": backup.NewID()}})
 }
 

@@ -67,6 +67,9 @@ func Prune(ctx context.Context, store Store, key *backup.Key, o PruneOptions) (P
 func (p *pruner) choose(ctx context.Context, o PruneOptions) error {
 	var points []*backup.Backup
 	state, err := ReadState(ctx, p.store)
+	if err == nil {
+		err = state.InferTerms(ctx, p.store, p.key)
+	}
 	if err != nil {
 		return err
 	}

@@ -91,7 +91,7 @@ func (s *sweep) deleteHolds(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	arrived, err := noLongerAwaited(ctx, s.store, last(s.listed.ids))
+	arrived, err := noLongerAwaited(ctx, s.store, s.listed.ids)
 	if err != nil {
 		return err
 	}

@@ -95,3 +95,63 @@ func TestAnAttemptFromBeforeTheUpgradeEndedSurrendersNothing(t *testing.T) {
 	}
 	checkNewest(t, s, c.add(s))
 }
+
+// checkGap checks that the time of a point that is missing chooses no older one.
+func checkGap(t *testing.T, s store, missing string) {
+	t.Helper()
+	if found, err := repository.Find(t.Context(), s, nil, repository.Choice{AsOf: repository.TimeOf(missing)}); !errors.Is(err, repository.ErrNoPoint) {
+		t.Fatalf("the time of point %s gave %q and %v", missing, found.ID, err)
+	}
+}
+
+// checkNoGap checks that the time of a point chooses the one before, once it has been deleted as by a prune.
+func checkNoGap(t *testing.T, s store, id string) {
+	t.Helper()
+	if err := s.Delete(t.Context(), "points/"+id+".json"); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := repository.Find(t.Context(), s, nil, repository.Choice{AsOf: repository.TimeOf(id)}); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestANewerPointHidesNoUnfinishedCopy(t *testing.T) {
+	for _, kind := range []string{"history", "no history", "history begins"} {
+		t.Run(kind, func(t *testing.T) {
+			c := newCluster(t, "c")
+			c.upgrading = kind != "history"
+			from, to, ids := halfCopy(t, c, 1)
+			c.upgrading = kind == "no history"
+			checkNewest(t, to, c.add(to))
+			prune := keepLast(3)
+			for _, h := range must(repository.Holds(t.Context(), to)) {
+				prune.Release = append(prune.Release, h.String())
+			}
+			must(repository.Prune(t.Context(), to, nil, prune))
+			for _, s := range []store{to, copyOf(t, to)} {
+				checkTimes(t, s)
+				checkGap(t, s, ids[1])
+				checkGap(t, s, ids[2])
+			}
+			must(repository.Copy(t.Context(), from, to, nil))
+			checkNoGap(t, to, ids[1])
+		})
+	}
+}
+
+func TestAPointThatACopyPassedOverLeavesAGap(t *testing.T) {
+	from, to, c := newStore(), newStore(), newCluster(t, "c")
+	ids := []string{c.add(from), c.add(from), c.add(from), c.add(from), c.add(from)}
+	root := "points/" + ids[1] + ".json"
+	if err := from.Put(t.Context(), root, strings.NewReader("rot")); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := repository.Copy(t.Context(), from, to, nil); err == nil {
+		t.Fatal("the copy succeeded")
+	}
+	checkGap(t, to, ids[1])
+	checkNoGap(t, to, ids[3])
+	checkNoGap(t, from, ids[1])
+	must(repository.Copy(t.Context(), from, to, nil))
+	checkNoGap(t, to, ids[1])
+}

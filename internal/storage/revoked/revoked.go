@@ -39,8 +39,8 @@ type Revocation struct {
 	UnixMs int64  `json:"revoked_unix_ms"`
 }
 
-// merge adds other's revocations to l, and reports whether any name was new.
-func (l List) merge(other List) (grown bool) {
+// Merge adds other's revocations to l, and reports whether any name was new.
+func (l List) Merge(other List) (grown bool) {
 	for authority, names := range other {
 		all := map[string]Revocation{}
 		maps.Copy(all, names)
@@ -48,6 +48,16 @@ func (l List) merge(other List) (grown bool) {
 		l[authority], grown = all, grown || len(all) > len(l[authority])
 	}
 	return grown
+}
+
+// CheckWhole fails if, for one of the authorities, l has fewer names than a backup's root counts.
+func (l List) CheckWhole(counts backup.Revoked, authorities []string) error {
+	for _, authority := range authorities {
+		if have, want := len(l[authority]), counts[authority]; have < want {
+			return fmt.Errorf("its newest list is lost, which leaves %d of %d revoked names", have, want)
+		}
+	}
+	return nil
 }
 
 // A Store holds a backup or a repository.
@@ -75,7 +85,7 @@ func Add(ctx context.Context, store Store, key *backup.Key, more List) error {
 			return err
 		case newest < taken:
 			return fmt.Errorf("%s exists, but cannot be found", nameOf(taken))
-		case !list.merge(more) && err == nil:
+		case !list.Merge(more) && err == nil:
 			return nil
 		}
 		var packed bytes.Buffer
@@ -112,7 +122,7 @@ func (l List) read(ctx context.Context, store Store, key *backup.Key) (newest in
 		}
 		list, err := decode(stored, key)
 		if err == nil {
-			l.merge(list)
+			l.Merge(list)
 			break
 		}
 		damage = fmt.Errorf("%s is %w: %w", nameOf(number), ErrDamaged, err)
