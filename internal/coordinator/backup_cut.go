@@ -58,6 +58,9 @@ func (r *backupRun) cut(ctx context.Context, parent string) error {
 	}
 	r.naming.Lock()
 	defer r.naming.Unlock()
+	if err := r.checkDate(time.Now().UnixMilli()); err != nil {
+		return fmt.Errorf("%w: %w", errNoCut, err)
+	}
 	release := r.holdOpenings(ctx)
 	cut, err := take(ctx)
 	release()
@@ -84,6 +87,12 @@ func (r *backupRun) cut(ctx context.Context, parent string) error {
 	}
 	if err := r.advance(&pb.StepBackup{Step: &pb.StepBackup_Taken_{Taken: taken}}); err != nil {
 		return err
+	}
+	unlock := r.rlock()
+	dated := r.record.PlannedMs
+	unlock()
+	if err := r.checkDate(dated); err != nil {
+		return r.abandon(err.Error())
 	}
 	r.beginWork(cut.held)
 	r.work.changes = cut.Changes

@@ -43,3 +43,20 @@ func TestABackupIsDatedAtItsCutsMoment(t *testing.T) {
 		t.Errorf("a cut that was %v old between %d and %d is dated %d", age, job.OpenedMs, job.LoadedMs, job.PlannedMs)
 	}
 }
+
+func TestNoCutIsTakenWhileTheClockIsBehindAnEarlierOne(t *testing.T) {
+	l := newTestLeader(t)
+	slow := l.openBackup("slow", begin, &pb.StepBackup{Step: &pb.StepBackup_Taken_{Taken: &pb.StepBackup_Taken{}}})
+	next := l.openBackup("next")
+	slow.Backup.Request.Repository, next.Backup.Request.Repository = true, true
+	r := &backupRun{leader: l.leader, record: next, job: next}
+	if err := r.checkDate(slow.PlannedMs + 1); err != nil {
+		t.Fatal(err)
+	}
+	if r.checkDate(slow.PlannedMs-1) == nil {
+		t.Error("a point may be dated before one that is still being stored")
+	}
+	if r.notBefore = slow.PlannedMs + 2; r.checkDate(slow.PlannedMs+1) == nil {
+		t.Error("a point may be dated before its claim")
+	}
+}

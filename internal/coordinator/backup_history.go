@@ -69,14 +69,27 @@ func (l historyLedger) Surrender(p repository.Position) error {
 func (l historyLedger) Restored(point string) bool {
 	defer l.rlock()()
 	return slices.ContainsFunc(l.view.Jobs(), func(job *pb.JobRecord) bool {
-		whole := job.Tables == job.Selection.GetBackupTables() && job.BackupLacks == nil
-		return job.Point == point && whole && job.Backup == nil && job.State == pb.JobRecord_SUCCEEDED && !job.Request.VerifyOnly
+		return job.Point == point && hasRestored(job) && job.Tables == job.Selection.GetBackupTables() && job.BackupLacks == nil
 	})
 }
 
-func (l historyLedger) RestoredPart(point string) bool {
+func (l historyLedger) Sources() (points []string) {
+	defer l.rlock()()
+	for _, job := range l.view.Jobs() {
+		if job.Point != "" && hasRestored(job) {
+			points = append(points, job.Point)
+		}
+	}
+	return points
+}
+
+func hasRestored(job *pb.JobRecord) bool {
+	return job.Backup == nil && job.State == pb.JobRecord_SUCCEEDED && !job.Request.VerifyOnly
+}
+
+func (l historyLedger) Added(point string) bool {
 	defer l.rlock()()
 	return slices.ContainsFunc(l.view.Jobs(), func(job *pb.JobRecord) bool {
-		return job.Point == point && job.Backup == nil && job.State == pb.JobRecord_SUCCEEDED && !job.Request.VerifyOnly
+		return job.Backup != nil && (job.Point == point || job.Backup.Standing.GetNewest().GetId() == point)
 	})
 }

@@ -47,11 +47,33 @@ func (r *backupRun) prepareAttempt(ctx context.Context, store objstore.RetryingS
 	}
 	addition := r.addition(store, b.Attempt+1)
 	addition.Origin = r.lastFullPoint
-	parent, err = addition.Begin(ctx, time.Now, b.Request.Full && !catalog.HasPoints(b))
+	clock := func() time.Time { // Begin succeeds only if the last reading is past the newest point
+		now := time.Now()
+		r.notBefore = now.UnixMilli()
+		return now
+	}
+	parent, err = addition.Begin(ctx, clock, b.Request.Full && !catalog.HasPoints(b))
 	if errors.Is(err, backup.ErrKey) || errors.Is(err, repository.ErrSingle) || errors.Is(err, repository.ErrNotOwner) || errors.Is(err, repository.ErrHistory) {
 		return "", fatal{err}
 	}
 	return parent, blameParent(parent, err)
+}
+
+// checkDate fails if a point with the given time would sort before one with older data, which another job may still be storing.
+func (r *backupRun) checkDate(unixMs int64) error {
+	if !r.job.Backup.Request.Repository {
+		return nil
+	} else if unixMs < r.notBefore {
+		return errors.New("the clock has been set back")
+	}
+	defer r.rlock()()
+	for _, job := range r.view.RunningBackups() {
+		if b := job.Backup; job != r.record && b.Request.Repository && b.Phase >= pb.BackupRecord_COPYING && job.PlannedMs >= unixMs {
+			return fmt.Errorf("job %s is storing a point that is dated after this clock's %s; set the clocks right, and if that point's was far ahead, cancel its job",
+				job.Id, time.UnixMilli(unixMs).UTC().Format(repository.TimeLayout))
+		}
+	}
+	return nil
 }
 
 // lastFullPoint returns the last point that the cluster has stored in full in the job's repository, by whichever URL.

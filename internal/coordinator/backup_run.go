@@ -32,10 +32,11 @@ type backupRun struct {
 	// holders is nil until the nodes that hold the job's snapshot are known. Guarded by mu.
 	holders *backupjob.Holders
 
-	job      *pb.JobRecord   // a copy, from the start of the step
-	work     *copying        // of the present cut, if it is known
-	standing *standing       // nil unless the job adds one point after another
-	slow     map[string]bool // the nodes that were slow in the last try at a cut
+	job       *pb.JobRecord   // a copy, from the start of the step
+	work      *copying        // of the present cut, if it is known
+	standing  *standing       // nil unless the job adds one point after another
+	notBefore int64           // the earliest time, in Unix milliseconds, that the next point may have
+	slow      map[string]bool // the nodes that were slow in the last try at a cut
 
 	// active is set whenever the store answers the run, or a node reports that its copy gets on.
 	active atomic.Bool

@@ -46,7 +46,7 @@ func CheckChoice(ctx context.Context, found []Identity, options objstore.Options
 		case at.state != nil && !ahead.state.Continues(at.state):
 			return fmt.Errorf("%s is not a copy of %s: the first %s, and the second %s; leave one out, or pass --point",
 				objstore.Typed(ahead.URL), objstore.Typed(at.URL), ahead.state.Describe(), at.state.Describe())
-		case at.state == nil && mayHavePoints(at.Err), at.point > chosen.point && !ahead.state.SetAside(at.point),
+		case at.state == nil && at.Err != nil && !at.empty, at.point > chosen.point && !ahead.state.SetAside(at.point),
 			at.state != nil && at.Err != nil && at.state.Gap.Last > chosen.state.Newest:
 			return fmt.Errorf("%s may have a newer point than %s, so try again, or pass --point %s: %w",
 				objstore.Typed(at.URL), objstore.Typed(chosen.URL), chosen.point, at.Err)
@@ -60,8 +60,15 @@ func CheckChoice(ctx context.Context, found []Identity, options objstore.Options
 	return chosen.state.CheckCovers(ctx, objstore.Retrying(stores[0]), key, chosen.Backup, wanted)
 }
 
-// mayHavePoints reports whether a location has failed without showing that it holds no copy of the repository.
-func mayHavePoints(err error) bool {
-	return err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, objstore.ErrNoBucket) &&
-		!errors.Is(err, backup.ErrKey) && !errors.Is(err, repository.ErrSingle)
+// holdsNoPoints reports whether a location whose root gave err is known to hold no copy of a repository.
+// A lost marker does not show that, and nor does a missing or empty folder, whose share may not be mounted.
+func holdsNoPoints(ctx context.Context, url string, store objstore.Store, err error) bool {
+	switch {
+	case errors.Is(err, repository.ErrSingle):
+		return true
+	case objstore.IsFolder(url) || !errors.Is(err, fs.ErrNotExist):
+		return false
+	}
+	ids, err := repository.IDs(ctx, objstore.Retrying(store))
+	return err == nil && len(ids) == 0 || errors.Is(err, objstore.ErrNoBucket)
 }

@@ -2,13 +2,16 @@ package manifest
 
 import (
 	"errors"
+	"net/http"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
 
 	"github.com/longshore-db/longshore/backup"
+	"github.com/longshore-db/longshore/internal/lab/emulator"
 	"github.com/longshore-db/longshore/internal/storage/objstore"
+	"github.com/longshore-db/longshore/internal/storage/objstore/objstoretest"
 	"github.com/longshore-db/longshore/internal/storage/repository"
 	"github.com/longshore-db/longshore/internal/storage/repository/repositorytest"
 )
@@ -36,10 +39,17 @@ func TestAMirrorGivesNoOlderOrUnrelatedPoint(t *testing.T) {
 			t.Errorf("the check gave %v, want %q", err, want)
 		}
 	}
-	found := identify(lagging, main, empty)
+	objstoretest.SetEnv(t)
+	bucket := objstoretest.Emulator(t, emulator.Config{}).Gateway(t, "b", func(*http.Request) objstoretest.Answer { return nil })
+	found := identify(lagging, main, bucket)
 	if must(t, CheckChoice(t.Context(), found, objstore.Options{}, nil, backup.Selection{})); found[0].Err == nil || found[1].Err != nil {
 		t.Errorf("the locations are %+v", found)
 	}
+	refuses(identify(empty, lagging), "may have a newer point")
+	addPoint(t, bucket)
+	store, err := objstore.Open(t.Context(), bucket, objstore.Options{})
+	must(t, errors.Join(err, store.Delete(t.Context(), backup.RootName), store.Close()))
+	refuses(identify(bucket, lagging), "may have a newer point")
 	refuses(identify(main, unrelated), "is not a copy of")
 	refuses(identify(unrelated, lagging, main), "is not a copy of")
 	refuses(append(identify(lagging), Identity{URL: main, Err: errLaggard}), "may have a newer point")

@@ -58,6 +58,8 @@ type Identity struct {
 	// These are set if a repository's history was asked for the point, even if that cannot be opened.
 	state *repository.State
 	point string
+	// empty says that the location has shown that it holds no repository.
+	empty bool
 }
 
 // Identify reads the backup's root at each of urls, all at once. In copies of a repository, the choice
@@ -93,7 +95,8 @@ func identify(ctx context.Context, urls []string, options objstore.Options, key 
 			} else if ctx.Err() != nil {
 				err = context.Cause(ctx)
 			}
-			found[i] = Identity{urls[i], chosen.Backup, err, chosen.State, chosen.ID}
+			empty := len(urls) > 1 && choice.ID == "" && holdsNoPoints(ctx, urls[i], store, err)
+			found[i] = Identity{urls[i], chosen.Backup, err, chosen.State, chosen.ID, empty}
 		})
 	}
 	reads.Wait()

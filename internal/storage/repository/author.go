@@ -26,8 +26,10 @@ type Ledger interface {
 	Surrender(Position) error
 	// Restored reports whether the cluster has restored all of a point that is not partial.
 	Restored(point string) bool
-	// RestoredPart reports whether the cluster has restored any of a point's tables.
-	RestoredPart(point string) bool
+	// Sources returns the points of which the cluster has restored any tables.
+	Sources() []string
+	// Added reports whether the cluster remembers adding a point.
+	Added(point string) bool
 }
 
 // An Author is a cluster that adds points. It owns a repository if it has recorded the position of its history.
@@ -131,13 +133,12 @@ func (a Addition) owns(ctx context.Context, s *State) (bool, error) {
 	if s.number > 0 && (a.Author.upgrading(s) || end.Cluster != a.Author.Cluster || end.Entries > 0 && !a.Author.Ledger.Recorded(end.Position)) {
 		return false, nil
 	}
-	for _, id := range slices.Backward(s.points()) {
-		if s.number > 0 && !s.unknown(id) {
-			break
+	if id := last(s.points()); id != "" && (s.number == 0 || s.unknown(id)) {
+		b, err := Open(ctx, a.Store, a.Key, id)
+		if errors.Is(err, backup.ErrInvalid) || errors.Is(err, backup.ErrKey) { // --full must work beside a damaged point
+			return a.Author.Ledger.Added(id), nil
 		}
-		if b, err := Open(ctx, a.Store, a.Key, id); !errors.Is(err, backup.ErrInvalid) && !errors.Is(err, backup.ErrKey) { // --full must work beside a damaged point
-			return err == nil && b.Point.Cluster == a.Author.Cluster, err
-		}
+		return err == nil && b.Point.Cluster == a.Author.Cluster, err
 	}
 	return s.number > 0 || len(s.listed) > 0 || s.expected == "", nil // a copy may be bringing another cluster's points
 }
@@ -226,9 +227,13 @@ func (a Addition) nextEntry(ctx context.Context, s *State, newest string) (*hist
 	if a.mayTakeOver(s) {
 		terms = a.Author.termsAfterTakeOver(s)
 	}
+	after := min(max(s.Newest, s.expected), newest)
+	if s.number == 0 && len(terms) > 0 { // a copy must still be able to bring the points that it has named
+		terms[len(terms)-1].Newest = max(end.Newest, after)
+	}
 	next := term{
 		Position: a.Author.Terms.next(end.Position, a.Folder+newest, a.mayTakeOver(s)),
-		Cluster:  a.Author.Cluster, Job: a.Folder, After: min(s.Newest, newest), Newest: newest,
+		Cluster:  a.Author.Cluster, Job: a.Folder, After: after, Newest: newest,
 	}
 	if next.Term == end.Term {
 		terms, next.Job, next.After = terms[:len(terms)-1], end.Job, end.After

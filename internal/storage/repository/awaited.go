@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/longshore-db/longshore/internal/storage/objstore"
 )
@@ -51,4 +52,15 @@ func noLongerAwaited(ctx context.Context, store Store, listed []string) (names [
 		}
 	}
 	return names, err
+}
+
+// forgetAwaited deletes the objects that name points which a copy's source has pruned, or has given up as misdated.
+func forgetAwaited(ctx context.Context, store Store, from *State) error {
+	ids, err := listAwaited(ctx, store)
+	for _, id := range ids {
+		if id < last(from.listed) && id != from.Gap.Last && !has(from.listed, id) || id > from.expected && TimeOf(id).After(time.Now()) {
+			_ = store.Delete(ctx, awaitedPrefix+id) // a copy needs no right to delete
+		}
+	}
+	return err
 }

@@ -189,13 +189,16 @@ func (c *copier) copyPoints(ctx context.Context) error {
 
 // narrowGap leaves in the destination's gap only the points that the copy could not bring.
 func (c *copier) narrowGap(ctx context.Context, from *State) error {
-	_, err := extend(ctx, c.to, c.key, func(to *State) (*history, error) {
+	to, err := extend(ctx, c.to, c.key, func(to *State) (*history, error) {
 		h := to.history
 		if h.Gap = gapOfCopy(from, to, from.Newest).until(h.Newest); h.Gap == to.Gap || to.number == 0 || !to.Continues(from) {
 			return nil, nil
 		}
 		return &h, nil
 	})
+	if err == nil && to.number == 0 {
+		return forgetAwaited(ctx, c.to, from)
+	}
 	return err
 }
 

@@ -44,10 +44,14 @@ func (a Author) made(t term) bool {
 // sourceTerm returns the index of the term whose point the author has restored, or -1. An author with no term
 // may have restored only part of one. If not even that, any owner but that of the oldest point may have been a rehearsal.
 func (a Author) sourceTerm(s *State) int {
-	ids := s.points()
+	sources := slices.DeleteFunc(a.Ledger.Sources(), func(id string) bool { // they may have been pruned, or be in another copy
+		i := s.termOf(id)
+		return i < 0 || id > s.Terms[i].Newest
+	})
+	ids := slices.Sorted(slices.Values(slices.Concat(s.points(), sources)))
 	links := []func(string) bool{a.Ledger.Restored}
 	if !slices.ContainsFunc(s.Terms, a.made) {
-		links = append(links, a.Ledger.RestoredPart, func(id string) bool { return id == ids[0] })
+		links = append(links, func(id string) bool { return slices.Contains(sources, id) || id == ids[0] })
 	}
 	for _, linked := range links {
 		for _, id := range slices.Backward(ids) {

@@ -72,7 +72,7 @@ func TestASuccessionDisputesNoPoint(t *testing.T) {
 	old.takeOver(s)
 	checkTimes(t, s)
 	some := newCluster(t, "some tables")
-	some.partly = newest(t, s)
+	some.partly = []string{newest(t, s)}
 	some.takeOver(s)
 	checkTimes(t, s)
 }
@@ -137,4 +137,48 @@ func TestTakingARepositoryBackEndsTheDisputeOfOnesOwnPoints(t *testing.T) {
 	checkTimes(t, s, right)
 	next.takeOver(s)
 	checkTimes(t, s, mistaken)
+}
+
+func TestATakeOverGoesBackToAPointThatHasBeenPruned(t *testing.T) {
+	s, next := newStore(), newCluster(t, "next")
+	newCluster(t, "lost").add(s)
+	next.restore(s)
+	rehearsed := newCluster(t, "rehearsal").takeOver(s)
+	must(repository.Prune(t.Context(), s, nil, keepLast(1)))
+	next.takeOver(s)
+	checkTimes(t, s, rehearsed)
+}
+
+func TestNoOtherCopyUndoesACopysTakeOver(t *testing.T) {
+	for _, upgrading := range []bool{false, true} {
+		for _, sameCluster := range []bool{false, true} {
+			main, owner, wrong := newStore(), newCluster(t, "owner"), newCluster(t, "rehearsal")
+			if owner.upgrading, wrong.upgrading = upgrading, upgrading; sameCluster {
+				wrong = owner
+			}
+			right := owner.add(main)
+			vault := copyOf(t, main)
+			wrong.restore(main)
+			rejected := wrong.add(main)
+			offsite, takeOver := copyOf(t, main), repository.CopyOptions{TakeOver: true}
+			must(repository.CopyWith(t.Context(), vault, main, nil, takeOver))
+			must(repository.Copy(t.Context(), vault, main, nil))
+			checkDiverged(t, offsite, copyOf(t, main))
+			checkDiverged(t, offsite, main)
+			checkNewest(t, main, right)
+			must(repository.CopyWith(t.Context(), offsite, main, nil, takeOver))
+			checkNewest(t, main, rejected)
+		}
+	}
+}
+
+func TestARottenRootGivesARepositoryWithNoHistoryToNobody(t *testing.T) {
+	s, owner := newStore(), newCluster(t, "owner")
+	owner.upgrading = true
+	owner.added = owner.add(s)
+	if err := s.Put(t.Context(), "points/"+owner.added+".json", strings.NewReader("rot")); err != nil {
+		t.Fatal(err)
+	}
+	newCluster(t, "stranger").isRefused(s)
+	checkNewest(t, s, owner.add(s))
 }

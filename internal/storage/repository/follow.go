@@ -1,6 +1,7 @@
 package repository
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -14,7 +15,7 @@ var ErrDiverged = errors.New("the two repositories have different histories")
 func follow(from, to *State, takeOver bool) (*history, error) {
 	wanted, newest := from.points(), last(to.points())
 	explained := !to.unknown(newest) || has(wanted, newest)
-	foreignAfter := from.Newest
+	foreignAfter, rejected := from.Newest, from.Rejected
 	switch {
 	case explained && to.Continues(from) && (!takeOver || from.Continues(to)):
 		h := to.history
@@ -28,7 +29,7 @@ func follow(from, to *State, takeOver bool) (*history, error) {
 			return nil, nil
 		}
 	case takeOver:
-		foreignAfter = from.sharedUntil(to.history)
+		foreignAfter, rejected = from.sharedUntil(to.history), cmp.Or(to.stepAfter(from.history), from.Rejected)
 	default:
 		return nil, fmt.Errorf("%w: the destination %s, and the source %s; copy to another URL, or if the source has the right data, pass --take-over",
 			ErrDiverged, to.Describe(), from.Describe())
@@ -38,7 +39,7 @@ func follow(from, to *State, takeOver bool) (*history, error) {
 	})
 	return &history{
 		Terms: from.Terms, Newest: from.Newest, Highest: max(from.Highest, from.Newest),
-		Copied: max(from.expected, last(wanted)), Aside: aside,
+		Copied: max(from.expected, last(wanted)), Aside: aside, Rejected: rejected,
 		Gap: gapOfCopy(from, to, min(newest, foreignAfter)).until(from.Newest),
 	}, nil
 }

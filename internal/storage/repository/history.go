@@ -47,6 +47,8 @@ type history struct {
 	Copied string `json:"copied,omitempty"`
 	// Previous is the last point that ought to be there while a backup is still storing the root of Newest.
 	Previous string `json:"previous,omitempty"`
+	// Rejected is the step after this history that a copy's take-over has gone back on. No history that has it continues this one.
+	Rejected Position `json:"rejected,omitzero"`
 	// Gap lasts, whatever is added since, until a copy has filled it.
 	Gap gap `json:"gap,omitzero"`
 	// Aside has, in order, points in this store that are not part of the history. Copies do not pass them on.
@@ -70,9 +72,28 @@ func (h history) find(id string) (term, bool) {
 
 // continues reports whether h is earlier, or has grown from it.
 func (h history) continues(earlier history) bool {
+	if t, found := h.find(earlier.Rejected.Term); found && t.Entries >= earlier.Rejected.Entries && (t.Entries > 0 || t.Newest > earlier.Newest) {
+		return false
+	}
 	end := last(earlier.Terms)
 	t, found := h.find(end.Term)
 	return len(earlier.Terms) == 0 || found && t.Entries >= end.Entries && (end.Entries > 0 || t.Newest >= end.Newest)
+}
+
+// stepAfter returns the first position by which h has grown from earlier, or else the zero value.
+func (h history) stepAfter(earlier history) Position {
+	end := last(earlier.Terms)
+	i := slices.IndexFunc(h.Terms, func(t term) bool { return t.Term == end.Term })
+	switch {
+	case i < 0 || !h.continues(earlier):
+	case h.Terms[i].Entries > end.Entries:
+		return Position{end.Term, end.Entries + 1}
+	case end.Entries == 0 && h.Terms[i].Newest > end.Newest:
+		return end.Position
+	case i+1 < len(h.Terms):
+		return h.Terms[i+1].Position
+	}
+	return Position{}
 }
 
 // sharedUntil returns an id up to which two histories have the same points. A term that ended with a point that has

@@ -24,7 +24,8 @@ type cluster struct {
 	positions    map[string]uint64
 	surrendered  map[string]uint64
 	restored     []string
-	partly       string // the point of which it has restored some tables
+	partly       []string // the points of which it has restored some tables
+	added        string   // the point that it remembers adding
 	takeOverFrom string
 	terms        *repository.Terms
 	upgrading    bool
@@ -53,7 +54,9 @@ func (c *cluster) Began(term string) bool { return c.positions[term] > 0 }
 
 func (c *cluster) Restored(point string) bool { return slices.Contains(c.restored, point) }
 
-func (c *cluster) RestoredPart(point string) bool { return point == c.partly }
+func (c *cluster) Sources() []string { return slices.Concat(c.restored, c.partly) }
+
+func (c *cluster) Added(point string) bool { return point == c.added }
 
 // copyDisks returns a cluster that is started from copies of c's disks.
 func (c *cluster) copyDisks() *cluster {

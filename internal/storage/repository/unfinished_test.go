@@ -7,6 +7,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/longshore-db/longshore/backup"
 	"github.com/longshore-db/longshore/internal/storage/repository"
@@ -154,4 +155,18 @@ func TestAPointThatACopyPassedOverLeavesAGap(t *testing.T) {
 	checkNoGap(t, from, ids[1])
 	must(repository.Copy(t.Context(), from, to, nil))
 	checkNoGap(t, to, ids[1])
+}
+
+func TestAMisdatedPointThatWasDeletedIsAwaitedNoLonger(t *testing.T) {
+	from, c := newStore(), newCluster(t, "c")
+	c.upgrading, c.ahead = true, time.Hour
+	misdated := "points/" + c.add(from) + ".json"
+	to := copyOf(t, from)
+	if err := errors.Join(from.Delete(t.Context(), misdated), to.Delete(t.Context(), misdated)); err != nil {
+		t.Fatal(err)
+	}
+	c.ahead = 0
+	right := c.add(from)
+	must(repository.Copy(t.Context(), from, to, nil))
+	checkNewest(t, to, right)
 }
