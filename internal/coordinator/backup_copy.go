@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -23,6 +24,9 @@ import (
 // stalled is how long a job may store nothing, while nodes report trouble, before it shows as paused.
 const stalled = time.Second
 
+// livelyReports is how many reports in a row, at four a second, show that a copy does more than fill its socket's buffers.
+const livelyReports = 20
+
 // digestsVersion is the cluster version from which recovery points' file entries have the digests of their pairs.
 const digestsVersion = 5
 
@@ -43,6 +47,8 @@ type copying struct {
 	// some files lets every retry store those again, which is no progress.
 	futile map[int64]int64
 	moved  time.Time // when bytes were last stored
+	// stuck is the trouble for which the job was last shown as paused. A new try does not end that until it gets somewhere.
+	stuck string
 }
 
 // A copyCall is one Copy call to a node.
@@ -54,6 +60,7 @@ type copyCall struct {
 	paces    chan *pb.CopyRequest // holds the latest, until it is sent
 	tables   []*pb.CopiedTable
 	stored   int64 // bytes
+	lively   int   // reports in a row that were active and had no trouble
 }
 
 // copyNews is a node's next message, or the error that ended the call.
@@ -66,7 +73,7 @@ type copyNews struct {
 // beginWork starts the work on a cut.
 func (r *backupRun) beginWork(held []*backupjob.Held) {
 	r.endWork()
-	r.tryStorePaths(r.job.Backup.Request.Url)
+	r.tryStorePaths(r.job.Backup.Request.Url, nil)
 	holders := backupjob.NewHolders(held, func(node string) uint64 {
 		defer r.rlock()()
 		return r.incarnation(node)
@@ -142,7 +149,7 @@ func (r *backupRun) copyPieces(ctx context.Context) (orphan *backupjob.Held, err
 				return nil, fatal{fmt.Errorf("in shard %d, %s; leave its table out, or drop it", w.held[n.call.Piece].Shard, words(n.err))}
 			}
 			if w.board.Current(n.call.Copy) && w.suspectsStorePath(n) {
-				r.storePaths.suspect(n.call.Node, r.job.Backup.Request.Url, nil)
+				r.storePaths.suspectUploads(n.call.Node, r.job.Backup.Request.Url, n.GetRefusedBytes())
 			}
 			if due = w.take(n, time.Now()); n.GetActive() && w.troubles[n.call.Node] == "" {
 				r.active.Store(true)
@@ -243,7 +250,7 @@ func (r *backupRun) call(ctx context.Context, call *copyCall, news chan<- copyNe
 
 // suspectsStorePath notes how long a current copy has waited for the store, and reports whether its node may be cut off from it.
 func (w *copying) suspectsStorePath(n copyNews) bool {
-	return w.board.Waited(n.call.Copy, time.Duration(n.GetStoreSilentMs())*time.Millisecond) || status.Code(n.err) == codes.Unknown
+	return w.board.Waited(n.call.Copy, time.Duration(n.GetStoreSilentMs())*time.Millisecond) || status.Code(n.err) == codes.Unknown || n.GetRefusedBytes() > 0
 }
 
 // take notes a node's news, and reports whether its copy has ended.
@@ -279,6 +286,12 @@ func (w *copying) take(n copyNews, now time.Time) (ended bool) {
 		if progressed {
 			w.moved = now
 		}
+		if n.call.lively++; !n.Active || n.Trouble != "" {
+			n.call.lively = 0
+		}
+		if progressed || n.Done || n.call.lively >= livelyReports {
+			w.stuck = ""
+		}
 		if n.call.tables = append(n.call.tables, n.Tables...); !n.Done {
 			return false
 		}
@@ -304,13 +317,22 @@ func (r *backupRun) publish(now time.Time) {
 	w.tally.Measure(now, limit)
 	notes := w.tally.Notes
 	notes.Traffic, notes.Unlimited = proto.CloneOf(notes.Traffic), !w.board.Limited()
+	if why, paused := w.trouble(now); paused {
+		notes.Trouble, notes.Bottleneck = why, ""
+	} else if why != "" {
+		notes.Bottleneck = why
+	}
+	r.note(func(n *backupjob.Notes) { *n = notes })
+}
+
+// trouble returns what holds the copying back, if anything, and whether it has stopped it.
+func (w *copying) trouble(now time.Time) (why string, paused bool) {
 	// A node's trouble matters only while others have not taken its work.
 	maps.DeleteFunc(w.troubles, func(node, _ string) bool { return !w.board.Needs(node) })
 	if len(w.troubles) > 0 {
-		notes.Bottleneck = units.FirstTrouble(w.troubles)
-		if now.Sub(w.moved) > stalled && 2*len(w.troubles) > w.board.Needed() {
-			notes.Trouble, notes.Bottleneck = notes.Bottleneck, ""
+		if why = units.FirstTrouble(w.troubles); now.Sub(w.moved) > stalled && 2*len(w.troubles) > w.board.Needed() {
+			w.stuck = why
 		}
 	}
-	r.note(func(n *backupjob.Notes) { *n = notes })
+	return cmp.Or(w.stuck, why), w.stuck != ""
 }

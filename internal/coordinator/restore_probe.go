@@ -104,10 +104,10 @@ func (l *leader) suspectLaggards(p *survey, end func()) {
 	})
 }
 
-// tryStorePaths has every node try the store of a backup that is being written, and does not wait. The copies
+// tryStorePaths has every node try a store, with no digest for a backup that is being written, and does not wait. Its copies
 // alone would not show a broken path, since a node may lose them to faster ones before it counts as stalled.
-func (l *leader) tryStorePaths(url string) {
-	p := newSurvey(&pb.Probe{Url: url, TimeoutMs: baseStoreTestTimeout.Milliseconds()}, func(string) bool { return true })
+func (l *leader) tryStorePaths(url string, digest []byte) {
+	p := newSurvey(&pb.Probe{Url: url, Digest: digest, TimeoutMs: baseStoreTestTimeout.Milliseconds()}, func(string) bool { return true })
 	l.suspectLaggards(p, l.beginSurvey(p))
 }
 

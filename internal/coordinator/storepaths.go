@@ -20,12 +20,16 @@ const (
 	referenceNodeTimeout = 24 * time.Second
 	// After maxReferenceNodes have failed too, the store itself is taken to be at fault.
 	maxReferenceNodes = 2
+	// largeTrialRest is the time between two rounds of trials that are as large as a file.
+	largeTrialRest = 10 * time.Second
+	// neededStoresEvery is how often every node tries the stores of the running jobs, which may not be using them.
+	neededStoresEvery = time.Minute
 	// storePathRetention ends the tests of a path that no job has needed for that long.
 	storePathRetention = time.Hour
 )
 
 // storePaths holds the paths from nodes to stores that a job suspects of being broken. A job soon stops using such a
-// path, so the leader tests it until it works, and `status` names it meanwhile. Other paths are never tested. Each
+// path, so the leader tests it until it works, and `status` names it meanwhile. Each
 // node keeps a copy of its own entries, so they outlast a change of leader or a restart of the node. It is safe for
 // concurrent use.
 type storePaths struct {
@@ -38,6 +42,10 @@ type suspectedStore struct {
 	needed time.Time
 	// causes has each suspected node, with why it last failed a test that a reference node passed, or "".
 	causes map[string]string
+	// refused has, for some of them, the size of an upload that kept failing.
+	refused map[string]int64
+	// largeDue is when trials of that size may next be sent. Only the running round uses it.
+	largeDue time.Time
 	// down says that the reference nodes failed the last round, so no path is blamed for now.
 	down    bool
 	testing bool
@@ -46,6 +54,11 @@ type suspectedStore struct {
 // suspect notes that a node may be unable to reach a store.
 func (p *storePaths) suspect(node, url string, digest []byte) {
 	p.add(node, &pb.SuspectedStore{Url: url, Digest: digest}, time.Now())
+}
+
+// suspectUploads is suspect for a backup. The node may fail only with uploads of a certain size.
+func (p *storePaths) suspectUploads(node, url string, size int64) {
+	p.add(node, &pb.SuspectedStore{Url: url, UploadBytes: size}, time.Now())
 }
 
 // inherit takes over the entries that a node has kept from its last session.
@@ -63,15 +76,16 @@ func (p *storePaths) add(node string, entry *pb.SuspectedStore, needed time.Time
 		if p.byURL == nil {
 			p.byURL = map[string]*suspectedStore{}
 		}
-		s = &suspectedStore{causes: map[string]string{}}
+		s = &suspectedStore{causes: map[string]string{}, refused: map[string]int64{}}
 		p.byURL[entry.Url] = s
 	}
 	if !needed.Before(s.needed) {
 		s.digest, s.needed = entry.Digest, needed
 	}
 	if _, known := s.causes[node]; !known {
-		s.causes[node] = entry.Cause
+		s.causes[node], s.refused[node] = entry.Cause, 0
 	}
+	s.refused[node] = max(s.refused[node], entry.UploadBytes)
 }
 
 // of returns the entries that a node is to keep.
@@ -80,7 +94,7 @@ func (p *storePaths) of(node string) (entries []*pb.SuspectedStore) {
 	defer p.mu.Unlock()
 	for url, s := range p.byURL {
 		if cause, suspected := s.causes[node]; suspected {
-			entries = append(entries, &pb.SuspectedStore{Url: url, Digest: s.digest, NeededUnixMs: s.needed.UnixMilli(), Cause: cause})
+			entries = append(entries, &pb.SuspectedStore{Url: url, Digest: s.digest, NeededUnixMs: s.needed.UnixMilli(), Cause: cause, UploadBytes: s.refused[node]})
 		}
 	}
 	return entries
@@ -137,10 +151,37 @@ func (s *suspectedStore) record(round storeRound) {
 	}
 }
 
+// test runs one round. A suspect that passes with a small upload, but has had larger ones refused, must also pass
+// with that size, unless the reference nodes cannot either.
+func (s *suspectedStore) test(suspects map[string]string, refused map[string]int64, try func(suspects map[string]string, size int64) storeRound) storeRound {
+	round, doubtful, size := try(suspects, 0), map[string]string{}, int64(0)
+	for node, cause := range round.results {
+		if cause == "" && refused[node] > 0 {
+			doubtful[node], size = suspects[node], max(size, refused[node])
+			delete(round.results, node)
+		}
+	}
+	if size == 0 || time.Now().Before(s.largeDue) {
+		return round
+	}
+	large := try(doubtful, size)
+	s.largeDue = time.Now().Add(largeTrialRest)
+	for node := range doubtful {
+		if cause, answered := large.results[node]; answered || large.down {
+			round.results[node] = cause
+		}
+	}
+	return round
+}
+
 // watchStorePaths tests the suspected paths over and over, one round at a time for each store.
 func (l *leader) watchStorePaths() {
 	p := &l.storePaths
-	for parallel.Sleep(l.ctx, watchNetworkEvery) {
+	for tried := time.Now(); parallel.Sleep(l.ctx, watchNetworkEvery); {
+		if time.Since(tried) >= neededStoresEvery {
+			tried = time.Now()
+			l.tryNeededStores()
+		}
 		l.suspectReportedPaths()
 		p.mu.Lock()
 		for url, s := range p.byURL {
@@ -152,16 +193,34 @@ func (l *leader) watchStorePaths() {
 				continue
 			}
 			s.testing = true
-			digest, suspects := s.digest, maps.Clone(s.causes)
+			digest, suspects, refused := s.digest, maps.Clone(s.causes), maps.Clone(s.refused)
 			l.tasks.Go(func() {
-				round := l.testStorePaths(url, digest, suspects)
+				round := s.test(suspects, refused, func(suspects map[string]string, size int64) storeRound {
+					return l.testStorePaths(url, digest, suspects, size)
+				})
 				p.mu.Lock()
 				defer p.mu.Unlock()
+				maps.DeleteFunc(round.results, func(node, _ string) bool { return s.refused[node] > refused[node] })
 				s.record(round)
 				s.testing = false
 			})
 		}
 		p.mu.Unlock()
+	}
+}
+
+// tryNeededStores has every node try the stores of the running jobs, and does not wait.
+func (l *leader) tryNeededStores() {
+	digests, unlock := map[string][]byte{}, l.rlock()
+	for _, job := range l.view.Running() {
+		digests[job.URLs()[0]] = job.Digest
+	}
+	for _, job := range l.view.RunningBackups() {
+		digests[job.Backup.Request.Url] = nil
+	}
+	unlock()
+	for url, digest := range digests {
+		l.tryStorePaths(url, digest)
 	}
 }
 
@@ -179,10 +238,10 @@ func (l *leader) suspectReportedPaths() {
 
 // testStorePaths tests the live suspects, once a reference node has shown that the store works and how fast.
 // suspects is as suspectedStore.causes.
-func (l *leader) testStorePaths(url string, digest []byte, suspects map[string]string) storeRound {
+func (l *leader) testStorePaths(url string, digest []byte, suspects map[string]string, uploadBytes int64) storeRound {
 	// try returns the result of each node that kept its session for long enough to give one.
 	try := func(timeout time.Duration, nodes ...string) map[string]string {
-		order := &pb.Probe{Url: url, Digest: digest, TimeoutMs: timeout.Milliseconds()}
+		order := &pb.Probe{Url: url, Digest: digest, TimeoutMs: timeout.Milliseconds(), UploadBytes: uploadBytes}
 		p := newSurvey(order, func(node string) bool { return slices.Contains(nodes, node) })
 		_, _ = l.runSurvey(l.ctx, p) // its error only sums up the answers
 		results := map[string]string{}

@@ -2,7 +2,10 @@ package coordinator
 
 import (
 	"maps"
+	"slices"
 	"testing"
+	"testing/synctest"
+	"time"
 )
 
 func TestABrokenStorePathIsForgottenOnlyOnceItHasPassed(t *testing.T) {
@@ -39,4 +42,37 @@ func TestABrokenStorePathIsForgottenOnlyOnceItHasPassed(t *testing.T) {
 	want("once it is back", 1, silent)
 	record(storeRound{results: map[string]string{"a": ""}})
 	want("once the path is mended", 0, nil)
+}
+
+func TestOnlyANodeThatAloneFailsLargeUploadsIsBlamed(t *testing.T) {
+	for want, large := range map[string]storeRound{"too large": {results: map[string]string{"a": "too large"}}, "": {down: true}} {
+		s, trials := new(suspectedStore), 0
+		test := func() map[string]string {
+			return s.test(map[string]string{"a": ""}, map[string]int64{"a": 1 << 20}, func(_ map[string]string, size int64) storeRound {
+				if size == 0 {
+					return storeRound{results: map[string]string{"a": ""}}
+				}
+				trials++
+				return large
+			}).results
+		}
+		if got := test(); !maps.Equal(got, map[string]string{"a": want}) {
+			t.Errorf("the results are %q, not %q", got, want)
+		}
+		if s.largeDue = time.Now().Add(time.Hour); len(test()) > 0 || trials != 1 {
+			t.Errorf("the next round has a result, or there were %d large trials", trials)
+		}
+	}
+}
+
+func TestTheStoreOfAJobThatWaitsIsTried(t *testing.T) {
+	l := newTestLeader(t)
+	l.probes = map[uint64]*survey{}
+	url := l.openBackup("waiting").Backup.Request.Url
+	synctest.Test(t, func(t *testing.T) {
+		l.tryNeededStores()
+		if all := slices.Collect(maps.Values(l.probes)); len(all) != 1 || all[0].order.Url != url {
+			t.Errorf("the probes are %v", all)
+		}
+	})
 }

@@ -1654,7 +1654,9 @@ type CopyResponse struct {
 	// Since the last message: stored bytes of the parent point that the piece has taken over.
 	KeptBytes int64 `protobuf:"varint,490,opt,name=kept_bytes,json=keptBytes,proto3" json:"kept_bytes,omitempty"`
 	// The copy has just made, sent or read bytes, or waits for a rate limit.
-	Active        bool `protobuf:"varint,610,opt,name=active,proto3" json:"active,omitempty"`
+	Active bool `protobuf:"varint,610,opt,name=active,proto3" json:"active,omitempty"`
+	// Since the last message: the size of the largest upload that has failed several times.
+	RefusedBytes  int64 `protobuf:"varint,640,opt,name=refused_bytes,json=refusedBytes,proto3" json:"refused_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1736,6 +1738,13 @@ func (x *CopyResponse) GetActive() bool {
 		return x.Active
 	}
 	return false
+}
+
+func (x *CopyResponse) GetRefusedBytes() int64 {
+	if x != nil {
+		return x.RefusedBytes
+	}
+	return 0
 }
 
 type CopiedTable struct {
@@ -2304,7 +2313,7 @@ const file_internal_pb_backup_proto_rawDesc = "" +
 	"\x05point\x18\xea\x03 \x01(\bR\x05point\x12\x11\n" +
 	"\x03key\x18\xeb\x03 \x01(\fR\x03key\x128\n" +
 	"\x05since\x18\xec\x03 \x01(\v2!.longshore.internal.WritePositionR\x05since\x12\x19\n" +
-	"\adigests\x18\xe2\x04 \x01(\bR\adigests\"\x87\x02\n" +
+	"\adigests\x18\xe2\x04 \x01(\bR\adigests\"\xad\x02\n" +
 	"\fCopyResponse\x12/\n" +
 	"\atraffic\x18\x01 \x01(\v2\x15.longshore.v1.TrafficR\atraffic\x12\x18\n" +
 	"\atrouble\x18\x02 \x01(\tR\atrouble\x127\n" +
@@ -2313,7 +2322,8 @@ const file_internal_pb_backup_proto_rawDesc = "" +
 	"\x0fstore_silent_ms\x18\x05 \x01(\x03R\rstoreSilentMs\x12\x1e\n" +
 	"\n" +
 	"kept_bytes\x18\xea\x03 \x01(\x03R\tkeptBytes\x12\x17\n" +
-	"\x06active\x18\xe2\x04 \x01(\bR\x06active\"\x87\x01\n" +
+	"\x06active\x18\xe2\x04 \x01(\bR\x06active\x12$\n" +
+	"\rrefused_bytes\x18\x80\x05 \x01(\x03R\frefusedBytes\"\x87\x01\n" +
 	"\vCopiedTable\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x122\n" +
 	"\x06totals\x18\x02 \x01(\v2\x1a.longshore.internal.TotalsR\x06totals\x124\n" +

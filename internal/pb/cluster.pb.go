@@ -403,7 +403,9 @@ type SuspectedStore struct {
 	// When a job last needed the store.
 	NeededUnixMs int64 `protobuf:"varint,3,opt,name=needed_unix_ms,json=neededUnixMs,proto3" json:"needed_unix_ms,omitempty"`
 	// Why the node last failed a test that another node passed; empty if it has not.
-	Cause         string `protobuf:"bytes,4,opt,name=cause,proto3" json:"cause,omitempty"`
+	Cause string `protobuf:"bytes,4,opt,name=cause,proto3" json:"cause,omitempty"`
+	// The size of the largest upload that kept failing, if any did.
+	UploadBytes   int64 `protobuf:"varint,640,opt,name=upload_bytes,json=uploadBytes,proto3" json:"upload_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -464,6 +466,13 @@ func (x *SuspectedStore) GetCause() string {
 		return x.Cause
 	}
 	return ""
+}
+
+func (x *SuspectedStore) GetUploadBytes() int64 {
+	if x != nil {
+		return x.UploadBytes
+	}
+	return 0
 }
 
 type Report struct {
@@ -2219,6 +2228,8 @@ type Probe struct {
 	MostBytes int64        `protobuf:"varint,5,opt,name=most_bytes,json=mostBytes,proto3" json:"most_bytes,omitempty"`
 	// If set, the node only checks that the store answers within this time. Without a digest, no backup need be there.
 	TimeoutMs int64 `protobuf:"varint,6,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
+	// With timeout_ms and no digest: the size of the trial upload, if it is not to be small.
+	UploadBytes int64 `protobuf:"varint,640,opt,name=upload_bytes,json=uploadBytes,proto3" json:"upload_bytes,omitempty"`
 	// With a sample, the node also times its disk and its processors.
 	Intake bool `protobuf:"varint,7,opt,name=intake,proto3" json:"intake,omitempty"`
 	// If set, the node only makes a test write to its disk.
@@ -2297,6 +2308,13 @@ func (x *Probe) GetMostBytes() int64 {
 func (x *Probe) GetTimeoutMs() int64 {
 	if x != nil {
 		return x.TimeoutMs
+	}
+	return 0
+}
+
+func (x *Probe) GetUploadBytes() int64 {
+	if x != nil {
+		return x.UploadBytes
 	}
 	return 0
 }
@@ -3803,12 +3821,13 @@ const file_internal_pb_cluster_proto_rawDesc = "" +
 	"kept_index\x18\xb8\x01 \x01(\x04R\tkeptIndex\x12M\n" +
 	"\x10suspected_stores\x18x \x03(\v2\".longshore.internal.SuspectedStoreR\x0fsuspectedStores\x123\n" +
 	"\bversions\x18\x96\x01 \x01(\v2\x16.longshore.v1.VersionsR\bversions\x12;\n" +
-	"\vrevocations\x18\xfe\x03 \x03(\v2\x18.longshore.v1.RevocationR\vrevocationsJ\x04\be\x10fJ\x04\bf\x10g\"v\n" +
+	"\vrevocations\x18\xfe\x03 \x03(\v2\x18.longshore.v1.RevocationR\vrevocationsJ\x04\be\x10fJ\x04\bf\x10g\"\x9a\x01\n" +
 	"\x0eSuspectedStore\x12\x10\n" +
 	"\x03url\x18\x01 \x01(\tR\x03url\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\fR\x06digest\x12$\n" +
 	"\x0eneeded_unix_ms\x18\x03 \x01(\x03R\fneededUnixMs\x12\x14\n" +
-	"\x05cause\x18\x04 \x01(\tR\x05cause\"\xb9\x04\n" +
+	"\x05cause\x18\x04 \x01(\tR\x05cause\x12\"\n" +
+	"\fupload_bytes\x18\x80\x05 \x01(\x03R\vuploadBytes\"\xb9\x04\n" +
 	"\x06Report\x12/\n" +
 	"\x05hello\x18\x01 \x01(\v2\x19.longshore.internal.HelloR\x05hello\x12=\n" +
 	"\breplicas\x18\x02 \x03(\v2!.longshore.internal.ReplicaReportR\breplicas\x12\x1d\n" +
@@ -4006,7 +4025,7 @@ const file_internal_pb_cluster_proto_rawDesc = "" +
 	"\x06prefer\x182 \x01(\x0e2\x18.longshore.v1.PreferenceR\x06prefer\x12\x1c\n" +
 	"\temergency\x18\x1e \x01(\bR\temergency\x12\x15\n" +
 	"\x05point\x18\xea\x03 \x01(\tR\x05point\x12\x1d\n" +
-	"\tcancelled\x18\xe0\x03 \x01(\bR\tcancelled\"\x85\x02\n" +
+	"\tcancelled\x18\xe0\x03 \x01(\bR\tcancelled\"\xa9\x02\n" +
 	"\x05Probe\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x10\n" +
 	"\x03url\x18\x02 \x01(\tR\x03url\x12\x16\n" +
@@ -4015,7 +4034,8 @@ const file_internal_pb_cluster_proto_rawDesc = "" +
 	"\n" +
 	"most_bytes\x18\x05 \x01(\x03R\tmostBytes\x12\x1d\n" +
 	"\n" +
-	"timeout_ms\x18\x06 \x01(\x03R\ttimeoutMs\x12\x16\n" +
+	"timeout_ms\x18\x06 \x01(\x03R\ttimeoutMs\x12\"\n" +
+	"\fupload_bytes\x18\x80\x05 \x01(\x03R\vuploadBytes\x12\x16\n" +
 	"\x06intake\x18\a \x01(\bR\x06intake\x12\x1e\n" +
 	"\n" +
 	"test_write\x18\xba\x04 \x01(\bR\ttestWrite\x12\x15\n" +

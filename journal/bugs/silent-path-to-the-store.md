@@ -9,5 +9,5 @@
 - **Naming.** A job's own failures make suspects, and the leading coordinator has only those test their paths, for up to an hour. One other node is tested first. If it fails too, the store is at fault and nobody is named.
 - **Rejected.** Giving up uploads sooner shuts out a store whose first byte is slow. Having every node poll the store costs requests in healthy clusters.
 - **Tests.** `TestANodeThatIsCutOffFromTheStoreLosesItsPieces`, `TestASlowStoreDoesNotKeepPiecesMoving`, `TestACutIsGivenUpIfAPiecesLastHolderCannotReachTheStore` and `TestABrokenPathToTheStoreIsNamedUntilItIsMended`.
-- **Left.** A path that no job has used since it broke is not named. A new leading coordinator forgot the suspects, which [was fixed later](new-leader-forgets-store-paths.md).
+- **Left.** A path that no job had used since it broke was not named, [until later](unused-store-path.md). A new leading coordinator forgot the suspects, which [was fixed later](new-leader-forgets-store-paths.md).
 - **Cost.** Two new fields between processes. While a path is suspect, about two reads of the root a second. A very slow store may be sent a piece more than once.

@@ -1,4 +1,4 @@
-# A node that could read the store but not upload was not named, and could pause a backup (partly open)
+# A node that could read the store but not upload was not named, and could pause a backup
 
 - **Found by** an independent test of the paths to the store.
 - **How it showed.** One node's uploads failed while its reads worked: its path lost full-size packets on the way out, or its credentials were read-only. `status` named no path.
@@ -12,10 +12,10 @@
   Only the emulator and SeaweedFS were tried.
 - **A regression, found by an independent test of the fix.** At first only `BadDigest` and `InvalidDigest` passed. Behind a gateway with error pages of its own, or a store without the header, the trial failed on every node,
   so the store counted as down and a silent path was never named. Now any 400 but `RequestTimeout` passes, and 501. A gateway that turns a 400 into another status would still hide a broken path.
-- **Still open.** A path that takes the trial but refuses large bodies, as one node's gateway with a limit on size does, is not named. A trial as large as a file would cost that much on every node for every cut.
+- **A limit on size.** A path that took the trial but refused large bodies was not named. A copy now reports the size of an upload that has failed three times, and that node and the reference node both send a trial of that size, at most every 10 s. If the reference nodes fail too, nobody is blamed and the trials end. A large trial from every node at every cut was rejected for its cost.
 - **A gateway that answers 400 or 501 to every upload** passed too, as a second independent test showed. Now a refusal that does not name the checksum is followed by a sound upload and a delete, and the path fails only if that too is a bad request.
   Comparing the answer with another node's was rejected: it would blame a sound gateway that has its own error pages. Behind such a gateway, a store that forbids deleting keeps `data/probe`.
 - **A fix that was undone.** Each node remembered the size and answer of its refused uploads, and repeated such a trial until the answer changed. An independent test showed that nodes behind one shared gateway were then blamed,
   because the node that they were compared with had uploaded nothing and took an easier trial. `status` named sound paths for an hour after the gateway was mended, and file-sized trials went on after a cancel. A false report is worse than a missing one.
   Both nodes would have to send the same trial.
-- **Tests.** `TestAPathThatTakesNoUploadsFailsABackupsTest`, `TestAPathThatCallsEveryUploadABadRequestFailsABackupsTest` and `TestAPathPassesHoweverTheTrialIsCalledABadRequest` in `probe`, where `TestAPathThatRefusesLargeUploadsFailsABackupsTest` is expected to fail; the stores' contract and `TestATrialUploadIsDeletedOnlyWhereTheStoreKeepsIt` in `objstore`; `TestACutIsKeptWhileItsLastHolderStoresFiles` in `cut`.
+- **Tests.** `TestAPathThatTakesNoUploadsFailsABackupsTest`, `TestAPathThatCallsEveryUploadABadRequestFailsABackupsTest` and `TestAPathPassesHoweverTheTrialIsCalledABadRequest` in `probe`; `TestANodeWhoseGatewayRefusesLargeUploadsIsNamedUntilItIsMended` and `TestOnlyANodeThatAloneFailsLargeUploadsIsBlamed`; the stores' contract and `TestATrialUploadIsDeletedOnlyWhereTheStoreKeepsIt` in `objstore`; `TestACutIsKeptWhileItsLastHolderStoresFiles` in `cut`.

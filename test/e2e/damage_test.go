@@ -108,9 +108,11 @@ func TestMissingFilesWithoutTheRightToList(t *testing.T) {
 	if !slices.Contains(waiting, small) || !slices.Contains(waiting, s.largest()) || !pausedFor(".sst")(j) || !pausedFor("missing")(j) || !pausedFor("s3:ListBucket")(j) {
 		t.Fatalf("the hidden tables are %v, and the job is %+v", waiting, j)
 	}
+	o.awaitStatus([]string{"job_paused", ".sst", "s3:ListBucket"})
 	for _, repair := range repairs {
 		repair()
 	}
 	o.succeeds(restore)
+	restore.says("s3:ListBucket")
 	o.checkData(s.contents)
 }

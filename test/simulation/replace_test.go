@@ -221,6 +221,16 @@ func TestVerifyingBelievesNoSingleNodeAboutDamage(t *testing.T) {
 	}
 }
 
+func TestVerifyingBelievesNoTwoNodesBehindOneCache(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1, 3, 1)
+	w.nodes["node-1"].misreads, w.nodes["node-2"].misreads = true, true
+	job := w.submitRequest("a", slices.Repeat([]int64{50 << 20}, 12), &api.RestoreRequest{Id: "drill", VerifyOnly: true})
+	if w.finish(job); job.TablesDone != 12 {
+		t.Error(job)
+	}
+}
+
 func TestVerifyingUnderFaultsLeavesNothing(t *testing.T) {
 	slowtest.SkipIfShort(t)
 	for _, seed := range firstSeeds(*seeds) {

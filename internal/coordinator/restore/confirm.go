@@ -24,14 +24,18 @@ func soleDamage(v *health.View, s *pb.Shard) []*pb.Damage {
 	return nil
 }
 
-// confirm fails those of the damaged tables that another node has found damaged too. If there are none, it moves the shard
-// to the node that has been asked least, so that one which cannot read the store is not asked for ever.
+// confirm fails those of the damaged tables that have been found so in as many turns as a restore has replicas. If there are none,
+// it moves the shard to the node that has been asked least, so that one which cannot read the store is not asked for ever.
 // A finding that no other node has room to check is believed.
 func confirm(r *balance.Round, s *pb.Shard, damage []*pb.Damage) *pb.Command {
 	findings, replica := r.View.Findings(s), s.Replicas[0]
+	findings.Asked[replica.Node] = max(findings.Asked[replica.Node], 1)
 	var confirmed []*pb.Damage
 	for _, d := range damage {
-		if findings.Finders[d.Table] = cmp.Or(findings.Finders[d.Table], replica.Node); findings.Finders[d.Table] != replica.Node {
+		if finders := findings.Finders[d.Table]; len(finders) == 0 || finders[len(finders)-1] != replica.Node {
+			findings.Finders[d.Table] = append(finders, replica.Node)
+		}
+		if len(findings.Finders[d.Table]) >= catalog.Copies {
 			confirmed = append(confirmed, d)
 		}
 	}

@@ -181,6 +181,9 @@ func (s *stealing) mayCopy(m schedule.Move, shard *pb.Shard, replica *pb.Replica
 
 // worthwhile reports whether a move from a node that makes progress is worth its cost.
 func (s *stealing) worthwhile(m schedule.Move, shard *pb.Shard, replica *pb.Replica) bool {
+	if catalog.Verifies(s.job) && s.View.HasFindings(shard) { // this node has been chosen to confirm them
+		return false
+	}
 	// A node that waits for the store or its peers is not slow, and a taker would most likely wait too.
 	if waits(s.View.Status(m.From.Name).Jobs[s.job.Number].GetLimit()) {
 		even := !s.AtMinimum(s.targets[m.From.Name]) && float64(s.targets[m.To.Name].Bytes+shard.StoredBytes) <= balance.MaxSkew*s.meanBytes

@@ -30,6 +30,8 @@ const (
 	messageBytes = 256 << 10
 	// failingReads is how long reads may fail, as under brief throttling, before a copy reports trouble.
 	failingReads = 2 * time.Second
+	// refusalsToReport is how often one object's upload fails before its size may be the cause.
+	refusalsToReport = 3
 )
 
 type copyStream = grpc.BidiStreamingServer[pb.CopyRequest, pb.CopyResponse]
@@ -120,8 +122,11 @@ func (s *Server) copy(c *cut, p *piece, first *pb.CopyRequest, earlier map[uint6
 	var tables []*pb.CopiedTable
 	var err error
 	written := make(chan struct{})
+	c.users.Add(1)
+	maker.read = sync.OnceFunc(c.users.Done)
 	c.writers.Go(func() {
 		defer close(written)
+		defer maker.read()
 		if meter.Store, err = s.open(c, first.Order); err == nil {
 			tables, err = maker.writeFiles(ctx, p.pin.view, p.Piece)
 			c.width.Store(int64(maker.window.width))
@@ -203,14 +208,16 @@ func sendTables(stream copyStream, tables []*pb.CopiedTable) error {
 // A meter counts the uploads to a store.
 type meter struct {
 	objstore.Store
-	pulse   *pulse
-	heard   pulse        // beats when the store takes bytes or answers
-	open    atomic.Int32 // calls that wait for the store
-	kept    atomic.Int64 // bytes of the parent point, since the last report
-	cut     *cut
-	mu      sync.Mutex
-	traffic *api.Traffic // since the last report
-	trouble string
+	pulse    *pulse
+	heard    pulse        // beats when the store takes bytes or answers
+	open     atomic.Int32 // calls that wait for the store
+	kept     atomic.Int64 // bytes of the parent point, since the last report
+	cut      *cut
+	mu       sync.Mutex
+	traffic  *api.Traffic // since the last report
+	trouble  string
+	refusals map[string]int // by object
+	refused  int64          // as CopyResponse.RefusedBytes
 
 	failedRead atomic.Pointer[error] // of the last read, unless a call has succeeded since
 }
@@ -247,6 +254,12 @@ func (m *meter) Put(ctx context.Context, name string, body io.ReadSeeker) error 
 	default:
 		m.traffic.Retries++
 		m.trouble = err.Error()
+		if m.refusals == nil {
+			m.refusals = map[string]int{}
+		}
+		if m.refusals[name]++; m.refusals[name] >= refusalsToReport {
+			m.refused = max(m.refused, size)
+		}
 	}
 	return err
 }
@@ -302,6 +315,6 @@ func (m *meter) report() *pb.CopyResponse {
 			report.Trouble = "the store does not answer"
 		}
 	}
-	m.traffic = nil
+	report.RefusedBytes, m.refused, m.traffic = m.refused, 0, nil
 	return report
 }

@@ -39,6 +39,7 @@ type fileMaker struct {
 	pace    func(ctx context.Context, n int) error // returns once n more bytes may be written
 	window  *window
 	kept    func(n int64)
+	read    func() // called once the view is no longer needed, though uploads may still hang
 	// unwritten, if set, tells the ranges of cluster keys that are as in earlier.
 	unwritten func(first, last []byte) bool
 }
@@ -63,7 +64,10 @@ func (m *fileMaker) writeFiles(ctx context.Context, from *engine.View, p *pb.Pie
 			work[i].Unwritten = func(first, last []byte) bool { return m.unwritten(keys.Encode(t.Id, first), keys.Encode(t.Id, last)) }
 		}
 	}
-	uploads.Go(func() error { return w.Write(ctx, work) })
+	uploads.Go(func() error {
+		defer m.read()
+		return w.Write(ctx, work)
+	})
 	if err = uploads.Wait(); err != nil {
 		m.undo(ctx, w.Names)
 	}

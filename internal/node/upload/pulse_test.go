@@ -188,3 +188,19 @@ func TestReadsThatKeepFailingAreSilenceAndTrouble(t *testing.T) {
 		}
 	}
 }
+
+func TestAHungUploadKeepsNoViewOfAnEndedCut(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		mount := deadMount{slowSync{}, make(chan struct{})}
+		defer close(mount.revived)
+		s, c := serverOn(t, mount)
+		if err := s.Copy(&copyOrder{}); !errors.Is(err, errHung) {
+			t.Fatal(err)
+		}
+		s.Keep(1, nil)
+		synctest.Wait()
+		if err := c.pins[1].view.Each(t.Context(), keys.TableSpan(1), func(_, _ []byte) error { return nil }); !errors.Is(err, engine.ErrClosed) {
+			t.Errorf("reading the view gives %v", err)
+		}
+	})
+}

@@ -130,8 +130,11 @@ func (s *Server) begin(id, revision uint64) *cut {
 	s.ending.Go(func() {
 		<-c.ctx.Done()
 		c.users.Wait()
+		c.closeViews()
 		c.writers.Wait()
-		c.close()
+		if c.store != nil {
+			_ = c.store.Close() // it only drops idle connections
+		}
 		var wait time.Duration
 		if at := c.unanswered.Load(); at != nil {
 			wait = time.Until(at.Add(lateObjectWindow))
@@ -146,14 +149,11 @@ func (s *Server) begin(id, revision uint64) *cut {
 	return c
 }
 
-func (c *cut) close() {
+func (c *cut) closeViews() {
 	for _, p := range c.pins {
 		if p.view != nil {
 			p.view.Close()
 		}
-	}
-	if c.store != nil {
-		_ = c.store.Close() // it only drops idle connections
 	}
 }
 

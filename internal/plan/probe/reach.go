@@ -30,7 +30,7 @@ func Reach(ctx context.Context, order *pb.Probe, dial func(ctx context.Context, 
 	_, err = backup.ReadDigest(ctx, objstore.Retrying(store))
 	unwritten := errors.Is(err, backup.ErrInvalid) || errors.Is(err, fs.ErrNotExist) && !errors.Is(err, objstore.ErrNoBucket)
 	if len(order.Digest) == 0 && (err == nil || unwritten) {
-		err = objstore.Retrying(store).TryUpload(ctx, trialName)
+		err = objstore.Retrying(store).TryUpload(ctx, trialName, order.UploadBytes)
 	}
 	switch {
 	case errors.Is(err, objstore.ErrThrottled):

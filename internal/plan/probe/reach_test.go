@@ -5,7 +5,6 @@ import (
 	"net/http"
 	"testing"
 
-	"github.com/longshore-db/longshore/internal/base/knownbug"
 	"github.com/longshore-db/longshore/internal/base/slowtest"
 	"github.com/longshore-db/longshore/internal/lab/emulator"
 	"github.com/longshore-db/longshore/internal/pb"
@@ -37,7 +36,7 @@ func reachThrough(t *testing.T, status int, refuses func(*http.Request) bool) er
 		}
 		return nil
 	})
-	return probe.Reach(t.Context(), &pb.Probe{Url: url, TimeoutMs: 30_000}, nil)
+	return probe.Reach(t.Context(), &pb.Probe{Url: url, TimeoutMs: 30_000, UploadBytes: 128 << 10}, nil)
 }
 
 // If the trial failed on every node, the store would count as down, and no broken path would be named.
@@ -59,9 +58,8 @@ func TestAPathThatCallsEveryUploadABadRequestFailsABackupsTest(t *testing.T) {
 }
 
 func TestAPathThatRefusesLargeUploadsFailsABackupsTest(t *testing.T) {
-	var missed error
+	slowtest.SkipIfShort(t)
 	if reachThrough(t, http.StatusRequestEntityTooLarge, func(r *http.Request) bool { return r.ContentLength > 64<<10 }) == nil {
-		missed = errors.New("a path that takes only small uploads passes")
+		t.Error("a path that takes only small uploads passes")
 	}
-	knownbug.Expect(t, "A node whose gateway refuses only large uploads is not named, and can pause a backup", "a path that .* passes", missed)
 }

@@ -103,7 +103,7 @@ func testContract(t *testing.T, s objstore.Store) {
 		}
 	})
 	t.Run("a trial upload leaves nothing", func(t *testing.T) {
-		wantError(t, objstore.Retrying(s).TryUpload(ctx, "data/trial"), nil)
+		wantError(t, objstore.Retrying(s).TryUpload(ctx, "data/trial", 0), nil)
 		_, err := s.Read(ctx, "data/trial", 0, -1)
 		wantError(t, err, fs.ErrNotExist)
 	})

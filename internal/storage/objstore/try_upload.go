@@ -1,27 +1,27 @@
 package objstore
 
 import (
-	"bytes"
 	"context"
 	"errors"
+	"io"
 	"io/fs"
 	"slices"
 
 	"golang.org/x/sys/unix"
 )
 
-// trialBytes fills at least one packet, even a jumbo frame.
+// trialBytes is the least size of a trial. It fills at least one packet, even a jumbo frame.
 const trialBytes = 10_000
 
-// TryUpload fails if this process could not store an object, and leaves nothing behind. A bucket is sent a body with a wrong
+// TryUpload fails if this process could not store an object of that size, and leaves nothing behind. A bucket is sent a body with a wrong
 // checksum, which it has to authorize and read whole before it refuses. A directory is only asked for its permissions.
-func (p RetryingStore) TryUpload(ctx context.Context, name string) error {
+func (p RetryingStore) TryUpload(ctx context.Context, name string, size int64) error {
 	return retry(ctx, func(w *watchdog) error {
 		switch store := p.store.(type) {
 		case dirStore:
 			return store.tryUpload(w.ctx)
 		case *cloudStore:
-			return store.tryUpload(w.ctx, name)
+			return store.tryUpload(w.ctx, name, max(size, trialBytes))
 		}
 		return fs.ErrInvalid
 	})
@@ -30,8 +30,8 @@ func (p RetryingStore) TryUpload(ctx context.Context, name string) error {
 // wrongChecksumCodes are those with which S3, Azure and Google refuse an upload whose checksum is wrong.
 var wrongChecksumCodes = []string{"BadDigest", "InvalidDigest", "Md5Mismatch", "invalid"}
 
-func (s *cloudStore) tryUpload(ctx context.Context, name string) error {
-	put := func(mode putMode) error { return s.put(ctx, name, bytes.NewReader(make([]byte, trialBytes)), mode) }
+func (s *cloudStore) tryUpload(ctx context.Context, name string, size int64) error {
+	put := func(mode putMode) error { return s.put(ctx, name, io.NewSectionReader(zeros{}, 0, size), mode) }
 	err := put(putCorrupt)
 	var refusal badRequestError
 	if errors.As(err, &refusal) {
@@ -57,4 +57,11 @@ func (d dirStore) tryUpload(ctx context.Context) error {
 		return none, nil
 	}, nil)
 	return err
+}
+
+type zeros struct{}
+
+func (zeros) ReadAt(p []byte, _ int64) (int, error) {
+	clear(p)
+	return len(p), nil
 }

@@ -25,7 +25,7 @@ func TestATrialUploadIsDeletedOnlyWhereTheStoreKeepsIt(t *testing.T) {
 			}
 			return nil
 		}))
-		wantError(t, objstore.Retrying(s).TryUpload(t.Context(), "trial"), nil)
+		wantError(t, objstore.Retrying(s).TryUpload(t.Context(), "trial", 0), nil)
 		_, err := s.Read(t.Context(), "trial", 0, -1)
 		if wantError(t, err, fs.ErrNotExist); deleted.Load() != ignoresDigest {
 			t.Errorf("ignoring the digest is %v, and deleting %v", ignoresDigest, deleted.Load())
