@@ -2,7 +2,8 @@ package replication
 
 import "slices"
 
-// This file asks a host's witnesses whether its run is still the latest. That takes one round trip and no sync.
+// This file asks a host's witnesses whether its run is still the latest. That takes one round trip and no sync,
+// so a witness whose disk is stalled answers too. It has refused every earlier run in memory before it does so durably.
 
 // checks is guarded by the lock of its stamps.
 type checks struct {

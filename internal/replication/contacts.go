@@ -33,6 +33,7 @@ type contact struct {
 	due           int64  // the beat of the next call
 	// Whether any call has ended, whether the last one succeeded, and the beat at which one last did.
 	tried, answering bool
+	stalled          bool // the last call failed, but the next may count towards a check
 	answeredAt       int64
 	reply            *wire.NoteReply // the latest; nil before the first
 	stored           uint64          // the newest stamp of this run that it has stored
@@ -204,12 +205,13 @@ func (s *stamps) callLocked() {
 	for _, c := range s.sortedContactsLocked() {
 		witness := s.isWitnessLocked(c.name)
 		behind := c.answering && (witness && (c.stored < s.stored || c.checked < s.checks.asked) || proven && !c.reply.Sure)
+		behind = behind || witness && c.stalled && c.checked < s.checks.asked
 		if c.calling || s.stored == 0 || !behind && now < c.due {
 			continue
 		}
 		request := &wire.NoteRequest{
 			Disk: h.config.DiskName, Witness: c.name, Lineage: h.runs.own, WantsFirm: witness && s.mayBeClone && !proven,
-			Stamp: &wire.Stamp{Run: h.incarnation, Count: s.stored, Epoch: h.runs.own.Epoch},
+			Stamp: &wire.Stamp{Run: h.incarnation, Count: s.stored, Epoch: h.runs.own.Epoch}, Checks: witness,
 		}
 		for _, stamp := range c.reply.GetRecord().GetStamps() {
 			if s.accountsFor(s.durable, stamp) {
@@ -236,7 +238,12 @@ func (s *stamps) callLocked() {
 				if c.calls != call {
 					return // it has been given up
 				}
-				if s.endCallLocked(c, request, reply, err); err == nil {
+				// A quorum counts a witness as the run of its last full reply.
+				c.stalled = err == nil && reply.Stalled && reply.Run == c.reply.GetRun()
+				if reply.GetStalled() {
+					err = ErrStalled
+				}
+				if s.endCallLocked(c, request, reply, err); err == nil || c.stalled {
 					c.checked = checks
 				}
 			})

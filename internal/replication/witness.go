@@ -49,10 +49,13 @@ func (h *Host) note(request *wire.NoteRequest) (reply *wire.NoteReply, err error
 		return nil, fmt.Errorf("this is %s, which takes no stamp from %q for %q", h.config.Name, request.Disk, request.Witness)
 	case h.retired.Load():
 		return nil, errors.New("the witness was removed from the cluster")
-	case h.stalled.Load():
-		return nil, errors.New("the witness's disk is stalled")
 	case h.stamps.isGone(request.Disk):
 		return nil, fmt.Errorf("%s was removed from the cluster", request.Disk)
+	case !h.stalled.Load():
+	case request.Checks && request.Lineage.GetEpoch() >= h.runs.latest(request.Disk):
+		return &wire.NoteReply{Run: h.incarnation, Stalled: true}, nil
+	default:
+		return nil, errors.New("the witness's disk is stalled")
 	}
 	known, _ := h.witnessed.LoadOrStore(request.Disk, new(witnessedDisk))
 	d, key := known.(*witnessedDisk), []byte(witnessPrefix+request.Disk)

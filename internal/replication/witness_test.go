@@ -131,6 +131,41 @@ func TestWithoutWitnessesAWriteOrAReadNeedsEveryMember(t *testing.T) {
 	c.put(1, "third")
 }
 
+// Each host has lost three of its five witnesses, if the stalled ones count as lost.
+func TestStalledWitnessesStillConfirmReads(t *testing.T) {
+	c := three(t, 6, realBeat)
+	c.witnessAll()
+	for _, node := range []string{"d", "e"} {
+		p := c.process(node)
+		p.stall.Lock()
+		defer p.stall.Unlock()
+		p.frozen.Store(true)
+		c.eventually(node+" is stalled", p.host.stalled.Load)
+	}
+	c.powerOff("c")
+	a := c.replica("a", 1).handle
+	c.retry("a read", func(ctx context.Context) bool { return a.Read(ctx) == nil })
+	ctx, cancel := context.WithTimeout(t.Context(), 4*c.beat)
+	defer cancel()
+	if _, err := a.Propose(ctx, putCommand(2, "unwitnessed")); err == nil {
+		t.Error("a stamp counted as witnessed by disks that have not stored it")
+	}
+}
+
+func TestAStalledWitnessConfirmsOnlyTheLatestRun(t *testing.T) {
+	h := &Host{config: Config{Name: "w"}, runs: runs{known: map[string][]uint64{"a": {5}}}}
+	h.stalled.Store(true)
+	for _, c := range []struct {
+		epoch         uint64
+		checks, wants bool
+	}{{5, true, true}, {4, true, false}, {5, false, false}} {
+		reply, err := h.note(&wire.NoteRequest{Disk: "a", Witness: "w", Lineage: &Lineage{Epoch: c.epoch}, Checks: c.checks})
+		if (err == nil) != c.wants || reply.GetStalled() != c.wants {
+			t.Errorf("%+v: %v, %v", c, reply, err)
+		}
+	}
+}
+
 func TestAWitnessRefusesANodeThatIsGone(t *testing.T) {
 	c := three(t, 3)
 	c.offerWitnesses("a", "b")

@@ -1470,7 +1470,9 @@ type NoteRequest struct {
 	ProvenTo uint64   `protobuf:"fixed64,5,opt,name=proven_to,json=provenTo,proto3" json:"proven_to,omitempty"`
 	Lineage  *Lineage `protobuf:"bytes,6,opt,name=lineage,proto3" json:"lineage,omitempty"`
 	// The sender may be a clone. It asks the witness to have its own disk witnessed, now that it refuses earlier runs.
-	WantsFirm     bool `protobuf:"varint,7,opt,name=wants_firm,json=wantsFirm,proto3" json:"wants_firm,omitempty"`
+	WantsFirm bool `protobuf:"varint,7,opt,name=wants_firm,json=wantsFirm,proto3" json:"wants_firm,omitempty"`
+	// The sender counts the reply towards a check that its run is the latest, and understands `stalled` in the reply.
+	Checks        bool `protobuf:"varint,70,opt,name=checks,proto3" json:"checks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1554,6 +1556,13 @@ func (x *NoteRequest) GetWantsFirm() bool {
 	return false
 }
 
+func (x *NoteRequest) GetChecks() bool {
+	if x != nil {
+		return x.Checks
+	}
+	return false
+}
+
 type NoteReply struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Record *WitnessRecord         `protobuf:"bytes,1,opt,name=record,proto3" json:"record,omitempty"`
@@ -1566,7 +1575,9 @@ type NoteReply struct {
 	// Earlier runs of the witness that have certainly ended, and whose firm refusals it still keeps.
 	Ended []uint64 `protobuf:"fixed64,5,rep,packed,name=ended,proto3" json:"ended,omitempty"`
 	// The sender wants the refusal of its earlier runs to be firm, and it is not yet.
-	NotFirm       bool `protobuf:"varint,6,opt,name=not_firm,json=notFirm,proto3" json:"not_firm,omitempty"`
+	NotFirm bool `protobuf:"varint,6,opt,name=not_firm,json=notFirm,proto3" json:"not_firm,omitempty"`
+	// The witness's disk takes no writes, so it has stored nothing and sets only `run`. It knows of no later run than the sender's.
+	Stalled       bool `protobuf:"varint,70,opt,name=stalled,proto3" json:"stalled,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1639,6 +1650,13 @@ func (x *NoteReply) GetEnded() []uint64 {
 func (x *NoteReply) GetNotFirm() bool {
 	if x != nil {
 		return x.NotFirm
+	}
+	return false
+}
+
+func (x *NoteReply) GetStalled() bool {
+	if x != nil {
+		return x.Stalled
 	}
 	return false
 }
@@ -1975,7 +1993,7 @@ const file_internal_replication_wire_wire_proto_rawDesc = "" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\"c\n" +
 	"\rWitnessRecord\x126\n" +
 	"\x06stamps\x18\x01 \x03(\v2\x1e.longshore.internal.raft.StampR\x06stamps\x12\x1a\n" +
-	"\bcomplete\x18\x02 \x01(\bR\bcomplete\"\x9d\x02\n" +
+	"\bcomplete\x18\x02 \x01(\bR\bcomplete\"\xb5\x02\n" +
 	"\vNoteRequest\x12\x12\n" +
 	"\x04disk\x18\x01 \x01(\tR\x04disk\x12\x18\n" +
 	"\awitness\x18\x02 \x01(\tR\awitness\x124\n" +
@@ -1984,14 +2002,16 @@ const file_internal_replication_wire_wire_proto_rawDesc = "" +
 	"\tproven_to\x18\x05 \x01(\x06R\bprovenTo\x12:\n" +
 	"\alineage\x18\x06 \x01(\v2 .longshore.internal.raft.LineageR\alineage\x12\x1d\n" +
 	"\n" +
-	"wants_firm\x18\a \x01(\bR\twantsFirm\"\xc7\x01\n" +
+	"wants_firm\x18\a \x01(\bR\twantsFirm\x12\x16\n" +
+	"\x06checks\x18F \x01(\bR\x06checks\"\xe1\x01\n" +
 	"\tNoteReply\x12>\n" +
 	"\x06record\x18\x01 \x01(\v2&.longshore.internal.raft.WitnessRecordR\x06record\x12\x10\n" +
 	"\x03run\x18\x02 \x01(\x06R\x03run\x12\x12\n" +
 	"\x04sure\x18\x03 \x01(\bR\x04sure\x12#\n" +
 	"\rsuperseded_by\x18\x04 \x01(\x06R\fsupersededBy\x12\x14\n" +
 	"\x05ended\x18\x05 \x03(\x06R\x05ended\x12\x19\n" +
-	"\bnot_firm\x18\x06 \x01(\bR\anotFirm\"U\n" +
+	"\bnot_firm\x18\x06 \x01(\bR\anotFirm\x12\x18\n" +
+	"\astalled\x18F \x01(\bR\astalled\"U\n" +
 	"\aLineage\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x06R\x05epoch\x12\x1a\n" +
 	"\brepaired\x18\x02 \x01(\x06R\brepaired\x12\x18\n" +
