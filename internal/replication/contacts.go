@@ -98,6 +98,20 @@ func (h *Host) MissingWitnesses() (missing []string) {
 	return slices.Compact(slices.Sorted(slices.Values(missing)))
 }
 
+// lacksWitnesses reports whether some witnesses are stalled, and too few others answer to have a stamp witnessed.
+func (s *stamps) lacksWitnesses() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	stalled := false
+	stores := func(c *contact) uint64 {
+		if stalled = stalled || c.stalled; c.answering {
+			return 1
+		}
+		return 0
+	}
+	return min(s.quorumLocked(s.witnesses, stores, 1), s.quorumLocked(s.former, stores, 1)) == 0 && stalled
+}
+
 func (s *stamps) awayLocked(c *contact) bool {
 	return c.tried && !c.answering && s.host.beats.Load()-c.answeredAt >= awayBeats
 }

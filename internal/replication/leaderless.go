@@ -88,7 +88,7 @@ func (r *replica) setTail(tail *logTail) {
 // showsItsLog reports whether the end in the replica's summary covers every entry that a leader may count on it to have.
 func (r *replica) showsItsLog() bool { return r.standing == trusted && isVoter(r.seat(r.id)) }
 
-// cannotElect reports whether stalled disks alone may keep the group from electing a leader. It does not ask whether there
+// cannotElect reports whether stalled disks, its members' or their witnesses', may keep the group from electing a leader. It does not ask whether there
 // is one, since a replica that is stuck in a write goes on naming the last, even after that one's host has restarted.
 func (g *Group) cannotElect() bool {
 	g.mu.Lock()
@@ -104,7 +104,7 @@ func (g *Group) cannotElect() bool {
 	}
 	// A replica that waits for its machine casts no vote either, though the host's log may still have room.
 	stuck := g.host.applies.longest(g.host.beats.Load()) > stalledAfter
-	return (stuck || !hasQuorum(roster, raft.None, live)) && hasQuorum(roster, raft.None, connected)
+	return (stuck || !hasQuorum(roster, raft.None, live) || g.host.stamps.lacksWitnesses()) && hasQuorum(roster, raft.None, connected)
 }
 
 // joinLeaderlessRead is joinReadOf for a replica that does not lead. It is safe at any time.

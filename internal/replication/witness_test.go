@@ -152,6 +152,18 @@ func TestStalledWitnessesStillConfirmReads(t *testing.T) {
 	}
 }
 
+// b and c vote for each other, which ends a's term, but too few witnesses can store their stamps.
+func TestFollowersServeReadsWhileStalledWitnessesPreventAnElection(t *testing.T) {
+	c := three(t, 6, realBeat)
+	c.witnessAll()
+	for _, node := range []string{"d", "e"} {
+		c.process(node).frozen.Store(true)
+		c.eventually(node+" is stalled", c.process(node).host.stalled.Load)
+	}
+	c.powerOff("a")
+	c.retry("a read", func(ctx context.Context) bool { return c.readRangeAt(ctx, "b", 1) == nil })
+}
+
 func TestAStalledWitnessConfirmsOnlyTheLatestRun(t *testing.T) {
 	h := &Host{config: Config{Name: "w"}, runs: runs{known: map[string][]uint64{"a": {5}}}}
 	h.stalled.Store(true)
