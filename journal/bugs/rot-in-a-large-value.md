@@ -18,6 +18,16 @@ An independent check of the promises saw one node's rot stop its shards' writes 
 |---|---|
 | Check every block of every file | A second checksum for each read, and 16 bytes of memory a block: 360 MB for 720 GB |
 | Do so for a minute after any damage | The same in that minute, and a timer |
-| Do so in the files that Pebble has reported (chosen) | One search for each damaged file, and a map look-up for each read |
+| Do so in the files that Pebble has reported (chosen first) | One search for each damaged file, and a map look-up for each read |
 
-The same check then saw writes wait 13 s at most. It damages many files at once, with 40 processes on four cores, and two of its four runs had still not mended after 100 s. That remains a known issue.
+The same check then saw writes wait 13 s at most. It damages many files at once, with 40 processes on four cores, and two of its four runs had still not mended after 100 s.
+
+## Many files at once
+
+One search for each file was still too many. Two rules now replace it, and keep no list of blocks while nothing is damaged:
+
+- A read that should be of one block is summed as it stands, which needs no index. Only if that fails are the file's blocks listed. This covers gets, and all of Pebble's reads of local files.
+- For a minute after any damage, every block of every file is checked, which covers scans and compactions of restored files. Those lists are held weakly, so a collection frees them.
+
+The cost is a second CRC of each block that a get reads from the disk. Scans of restored files that meet the very first damage still search, once each. So do copies and read-backs, which hold no lock, and the readers of a file whose index is damaged too.
+The tests are `TestNoGetOfARottenBlockWaitsForASearch` and `TestNoScanWaitsForASearchOnceAnyFileIsKnownToBeDamaged`.

@@ -6,5 +6,5 @@
 - **Fix** (`internal/replication/stall.go`). Once an apply has waited for 20 s, the test syncs the data too. If that does not return, the host is stalled, and the others elect a leader.
 - **Rejected.** Testing the data after 1 s, as the log is. Pebble holds writes back for seconds while compactions lag, and every node under a burst would give up its leads.
 - **Cost.** Such a shard waits about 25 s, where a frozen log costs about 5 s.
-- **Not fixed.** The node does not count as `frozen`, since writes to its other volumes finish, so its replicas are not replaced. `status` names it as `node_disk_stuck`.
+- **Also.** At first the node did not count as `frozen`, since writes to its other volumes finished. [Each volume is now judged by itself](busy-volume-hides-frozen-one.md). On real processes, a frozen ext4 `data/` was named within 35 s, and its node counted as away.
 - **Test.** `TestALeaderWhoseDataIsStuckIsReplaced`.

@@ -7,7 +7,6 @@ import (
 	"io/fs"
 	"os"
 	"slices"
-	"strings"
 	"syscall"
 	"time"
 
@@ -60,11 +59,8 @@ func (e *Engine) readError(span keys.Span, err error) error {
 func (e *Engine) dataDamaged(packs *packStore, info pebble.DataCorruptionInfo) {
 	guardExcise(info.Details)
 	e.readFailures.Add(1)
-	if info.IsRemote {
-		packs.damaged.add(parseExtent(strings.TrimPrefix(info.Path, "remote-"+string(info.Locator)+"://")).name())
-	} else {
-		e.damagedFiles.add(info.Path)
-	}
+	packs.damage.note()
+	e.damage.note()
 	span := keys.Span{Start: bytes.Clone(info.Bounds.Start), End: bytes.Clone(info.Bounds.End.Key)}
 	if info.Bounds.End.IsUpperBoundFor(bytes.Compare, span.End) {
 		span.End = successor(span.End)
@@ -76,6 +72,8 @@ func (e *Engine) dataDamaged(packs *packStore, info pebble.DataCorruptionInfo) {
 // that file: Pebble goes on reading an excised file for a while. It also retries a file that it
 // cannot open, so a lease that is claimed later hears of it too.
 func (e *Engine) reportDamage(span keys.Span, path string, cause error) {
+	e.packs.damage.note()
+	e.damage.note()
 	for _, lease := range e.leases.overlapping(span) {
 		if lease.damageIsNews(path) {
 			e.log.Error("stored data is damaged", "span", fmt.Sprintf("%x", lease.Span()), "file", path, "error", cause.Error())

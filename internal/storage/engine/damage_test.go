@@ -440,7 +440,7 @@ func TestDamageBeyondASoundEdgeStopsNoRemoval(t *testing.T) {
 func TestPebbleMayReportDamageBeforeTheEngineIsOpen(t *testing.T) {
 	e, packs, file := &Engine{Disk: newDisk(testConfig(vfs.NewMem()))}, new(packStore), extent{pack: 1, size: 100}
 	e.dataOptions(packs).EventListener.DataCorruption(pebble.DataCorruptionInfo{IsRemote: true, Locator: "pack", Path: "remote-pack://" + file.name()})
-	if packs.attached(file).large.least() == largeBlock {
+	if !packs.attached(file).large.damage.any() {
 		t.Error("the file is not noted as damaged")
 	}
 }

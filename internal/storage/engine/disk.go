@@ -58,13 +58,13 @@ type Disk struct {
 	identifying sync.Mutex // held to change identity
 	identity    atomic.Pointer[Identity]
 
-	onlyRead     bool              // it belongs to a Stopped
-	opened       atomic.Bool       // open has succeeded
-	elsewhere    map[string]string // in a Stopped that was set aside: the paths of the folders on other volumes
-	pins         pins
-	damagedFiles damagedFiles
-	logFlush     flushWatch
-	dataFlush    flushWatch
+	onlyRead  bool              // it belongs to a Stopped
+	opened    atomic.Bool       // open has succeeded
+	elsewhere map[string]string // in a Stopped that was set aside: the paths of the folders on other volumes
+	pins      pins
+	damage    recentDamage
+	logFlush  flushWatch
+	dataFlush flushWatch
 
 	folders    []string  // that hold its files; the log folder comes last
 	mounted    []string  // those of them that are on other volumes

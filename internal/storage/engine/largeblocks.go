@@ -5,8 +5,9 @@ import (
 	"encoding/binary"
 	"io"
 	"slices"
-	"sync"
 	"sync/atomic"
+	"time"
+	"weak"
 
 	"github.com/cockroachdb/pebble/v2/objstorage"
 	"github.com/cockroachdb/pebble/v2/sstable"
@@ -17,7 +18,11 @@ import (
 // of the first 40 KiB in turn, and sums the whole block again. For a 16 MiB value that takes minutes, in
 // every reader, and cannot be cancelled. So a large block is checked on its way to Pebble. If it is damaged,
 // it is given the checksum that would be right with its first bit flipped, and Pebble fails it at the first try.
-// For an ordinary block the search takes up to a second, and its readers take turns. So once Pebble has reported a file, all its blocks count as large.
+//
+// For an ordinary block the search takes up to a second, and its readers take turns. A list of all blocks would take too much memory, so:
+//
+//   - A read that should be of one block is summed as it is, and the file's blocks are listed only if that fails.
+//   - For a while after any damage, all blocks of all files count as large. That covers reads ahead.
 //
 // The read itself cannot fail instead, since it may be Pebble's reading ahead for a sound neighbour.
 
@@ -26,35 +31,49 @@ const largeBlock = 128 << 10
 
 // largeBlocks knows where one open file's large blocks are, once a read has been long enough to hold one.
 type largeBlocks struct {
-	name    string
-	damaged *damagedFiles
-	known   atomic.Pointer[blockList]
+	damage *recentDamage
+	known  atomic.Pointer[blockList]
+	// all is the list of all its blocks, which the garbage collector may take.
+	all atomic.Pointer[weak.Pointer[blockList]]
 }
 
-// damagedFiles holds the names of the files that Pebble has reported in this run.
-type damagedFiles struct{ names sync.Map }
+// recentDamage remembers when a damaged file was last found.
+type recentDamage struct{ at atomic.Pointer[time.Time] }
 
-func (d *damagedFiles) add(name string) { d.names.Store(name, nil) }
+func (d *recentDamage) note() { d.at.Store(new(time.Now())) }
 
-// least returns the size from which the file's blocks are checked.
-func (l *largeBlocks) least() int {
-	if _, damaged := l.damaged.names.Load(l.name); damaged {
-		return 1
-	}
-	return largeBlock
+func (d *recentDamage) any() bool {
+	at := d.at.Load()
+	return at != nil && time.Since(*at) < time.Minute
 }
 
 type blockList struct {
 	checksum block.ChecksumType
 	handles  []block.Handle
-	least    int // the size from which blocks are listed
+}
+
+// isSoundBlock reports whether p is one block with its trailer, or is too short for a search to take long.
+func isSoundBlock(p []byte) bool {
+	const quickSearch = 4 << 10
+	if len(p) < quickSearch {
+		return true
+	}
+	data, trailer := p[:len(p)-block.TrailerLen], p[len(p)-block.TrailerLen:]
+	return slices.ContainsFunc([]block.ChecksumType{block.ChecksumTypeCRC32c, block.ChecksumTypeXXHash64}, func(kind block.ChecksumType) bool {
+		summer := block.Checksummer{Type: kind}
+		return summer.Checksum(data, trailer[0]) == binary.LittleEndian.Uint32(trailer[1:])
+	})
 }
 
 // failQuickly is given the bytes that a read of file returned, and changes the checksums of damaged large blocks in them.
-func (l *largeBlocks) failQuickly(file func() (*io.SectionReader, error), p []byte, offset int64) {
-	list, least := l.known.Load(), l.least()
-	if list != nil && list.least != least {
-		list = nil
+// With all, it does so for blocks of any size.
+func (l *largeBlocks) failQuickly(file func() (*io.SectionReader, error), p []byte, offset int64, all bool) {
+	list, least, keep := l.known.Load(), largeBlock, l.known.Store
+	if all || l.damage.any() {
+		list, least, keep = nil, 1, func(list *blockList) { l.all.Store(new(weak.Make(list))) }
+		if kept := l.all.Load(); kept != nil {
+			list = kept.Value()
+		}
 	}
 	if list == nil && len(p) < least || list != nil && len(list.handles) == 0 {
 		return
@@ -62,7 +81,7 @@ func (l *largeBlocks) failQuickly(file func() (*io.SectionReader, error), p []by
 	source, err := file()
 	if err == nil && list == nil {
 		if list, err = findLargeBlocks(source, least); err == nil || isDamage(err) {
-			l.known.Store(list)
+			keep(list)
 		}
 	}
 	if err != nil {
@@ -107,7 +126,7 @@ func sumToFailAtOnce(kind block.ChecksumType, whole []byte) (sum []byte, damaged
 // findLargeBlocks reads a table's index. With an error, the list is empty.
 func findLargeBlocks(source *io.SectionReader, least int) (list *blockList, err error) {
 	defer catchMalformed(&err)
-	list = &blockList{least: least}
+	list = new(blockList)
 	reader, err := sstable.NewReader(context.Background(), sectionReadable{source}, sstable.ReaderOptions{KeySchemas: backupKeySchemas})
 	if err != nil {
 		return list, err

@@ -10,7 +10,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/longshore-db/longshore/internal/base/keys"
-	"github.com/longshore-db/longshore/internal/base/knownbug"
 )
 
 // endedAtOnce reports whether Pebble's search for a flipped bit ended at its first try.
@@ -64,10 +63,9 @@ func TestRotInALargeValueIsFoundWithoutASearch(t *testing.T) {
 	}
 }
 
-func TestOnlyTheFirstReaderOfARottenBlockWaitsForASearch(t *testing.T) {
+func TestNoGetOfARottenBlockWaitsForASearch(t *testing.T) {
 	const pairs = 2000
 	span, data := keys.TableSpan(1), randomTables(1, 1, 1, pairs, 500)
-	var searched error
 	for _, rewritten := range []bool{false, true} {
 		disk := vfs.NewMem()
 		e := openSwept(t, disk)
@@ -86,11 +84,9 @@ func TestOnlyTheFirstReaderOfARottenBlockWaitsForASearch(t *testing.T) {
 			key := keys.Encode(1, userKey(i))
 			value, _, err := lookUp(e.data, key)
 			if err != nil {
-				if failures++; !endedAtOnce(err) {
-					searched = errors.New("the first reader searched")
-				}
+				failures++
 			}
-			if err == nil && string(value) != data[string(key)] || err != nil && failures > 1 && !endedAtOnce(err) {
+			if err == nil && string(value) != data[string(key)] || err != nil && !endedAtOnce(err) {
 				t.Fatalf("rewritten: %v; pair %d: %+v", rewritten, i, err)
 			}
 		}
@@ -98,5 +94,28 @@ func TestOnlyTheFirstReaderOfARottenBlockWaitsForASearch(t *testing.T) {
 			t.Errorf("rewritten: %v; %d gets failed", rewritten, failures)
 		}
 	}
-	knownbug.Expect(t, "Damage to many files at once can stall a busy node's shards", "searched", searched)
+}
+
+func TestNoScanWaitsForASearchOnceAnyFileIsKnownToBeDamaged(t *testing.T) {
+	const files = 4
+	disk := vfs.NewMem()
+	e := openSwept(t, disk)
+	for table := uint64(1); table <= files; table++ {
+		load(t, e, keys.TableSpan(table), randomTables(table, table, 1, 2000, 500))
+	}
+	check(t, e.Close())
+	for _, path := range filesIn(disk, packDir, packSuffix) {
+		editFile(disk, path, flipAt(0.3))
+	}
+	e = open(t, testConfig(disk))
+	for table := uint64(1); table <= files; table++ {
+		span := keys.TableSpan(table)
+		iter := must(e.data.NewIter(&pebble.IterOptions{LowerBound: span.Start, UpperBound: span.End}))
+		for valid := iter.First(); valid; {
+			valid = iter.Next()
+		}
+		if err := iter.Close(); err == nil || table > 1 && !endedAtOnce(err) {
+			t.Errorf("a scan of table %d: %v", table, err)
+		}
+	}
 }

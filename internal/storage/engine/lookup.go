@@ -116,7 +116,7 @@ type attachedReader struct {
 }
 
 func (s *packStore) attached(x extent) *attachedReader {
-	return &attachedReader{extentReader: extentReader{s, x}, large: largeBlocks{name: x.name(), damaged: &s.damaged}}
+	return &attachedReader{extentReader: extentReader{s, x}, large: largeBlocks{damage: &s.damage}}
 }
 
 func (r *attachedReader) ReadAt(ctx context.Context, p []byte, offset int64) error {
@@ -129,7 +129,9 @@ func (r *attachedReader) ReadAt(ctx context.Context, p []byte, offset int64) err
 	}
 	err := r.extentReader.ReadAt(ctx, p, offset)
 	if err == nil {
-		r.large.failQuickly(r.section, p, offset)
+		end := offset + int64(len(p))
+		rotten := end < r.size && ctx.Value(lookupKey{}) != nil && !isSoundBlock(p) && end <= r.findDataEnd(ctx)
+		r.large.failQuickly(r.section, p, offset, rotten)
 	}
 	return err
 }

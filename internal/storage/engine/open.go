@@ -19,6 +19,9 @@ import (
 // foreign belongs to the other kind of process.
 func (d *Disk) open(folders []string, foreign string, openRest func(fresh bool) error) (err error) {
 	d.folders = folders
+	if err := d.checkNewDiskMounted(); err != nil {
+		return err
+	}
 	if err := d.makeDir(d.dir); err != nil {
 		return fmt.Errorf("create the data directory: %w", err)
 	}

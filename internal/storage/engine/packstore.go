@@ -39,7 +39,7 @@ type packStore struct {
 
 	readFailures atomic.Int64 // counts the reads of attached files that have failed
 	bytes        atomic.Int64 // the sum of the files' lengths
-	damaged      damagedFiles
+	damage       recentDamage
 	mostIdle     int // descriptors that stay open with no reader
 
 	mu     sync.Mutex

@@ -91,7 +91,7 @@ func (f databaseFS) Open(name string, options ...vfs.OpenOption) (vfs.File, erro
 		f.disk.readFailures.Add(1)
 		return nil, err
 	}
-	return f.wholeRecords(name, watchedFile{file, &f.disk.readFailures, &largeBlocks{name: name, damaged: &f.disk.damagedFiles}})
+	return f.wholeRecords(name, watchedFile{file, &f.disk.readFailures, &largeBlocks{damage: &f.disk.damage}})
 }
 
 type watchedFile struct {
@@ -109,8 +109,15 @@ func (f watchedFile) ReadAt(p []byte, offset int64) (n int, err error) {
 		f.failures.Add(1)
 		return n, err
 	}
-	f.large.failQuickly(f.section, p, offset)
+	// Pebble reads a local file block by block. The engine's own scans read more at once, or up to the end.
+	rotten := len(p) < largeBlock && !isSoundBlock(p) && !f.endsAt(offset+int64(n))
+	f.large.failQuickly(f.section, p, offset, rotten)
 	return n, nil
+}
+
+func (f watchedFile) endsAt(offset int64) bool {
+	info, err := f.File.Stat()
+	return err == nil && info.Size() == offset
 }
 
 func (f watchedFile) section() (*io.SectionReader, error) {

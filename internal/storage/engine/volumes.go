@@ -3,7 +3,9 @@ package engine
 import (
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -11,6 +13,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/longshore-db/longshore/internal/base/mounts"
 )
 
 // Each folder of a data directory may be a mount point, or a link to another volume. So the engine never
@@ -186,4 +190,23 @@ func (d *Disk) makeEmpty(folder string) error {
 		return err
 	}
 	return d.eachFile(folder, func(name string) error { return d.fs.Remove(d.fs.PathJoin(dir, name)) })
+}
+
+// checkNewDiskMounted keeps a bare mount point from being taken for an empty disk. A disk that has been used knows its volumes: see checkMounted.
+func (d *Disk) checkNewDiskMounted() error {
+	if _, err := d.fs.Stat(d.path(lockFile)); !errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	var table []byte
+	if file, err := d.fs.Open(mounts.Table); err == nil { // a machine need not have one
+		table, _ = io.ReadAll(file)
+		_ = file.Close()
+	}
+	for _, folder := range d.folders {
+		path, _ := filepath.Abs(d.path(folder)) // an empty path is under no mount point
+		if err := mounts.CheckListed(path, string(table)); errors.Is(err, mounts.ErrUnmounted) {
+			return fmt.Errorf("open %s: %w", d.dir, err)
+		}
+	}
+	return nil
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/longshore-db/longshore/internal/base/keys"
+	"github.com/longshore-db/longshore/internal/base/mounts"
 	"github.com/longshore-db/longshore/internal/base/slowtest"
 	"github.com/longshore-db/longshore/internal/storage/space"
 )
@@ -346,6 +347,23 @@ func TestTheVolumeOfEachDatabaseIsMeasuredForPuts(t *testing.T) {
 		seen := slices.Contains(e.DatabaseVolumes(), space.Usage{Total: 1 << 30, Used: used})
 		if seen != (folder != packDir) {
 			t.Errorf("the volume of %s counts for puts: %v", folder, seen)
+		}
+	}
+}
+
+func TestABareMountPointIsNotTakenForANewDisk(t *testing.T) {
+	for _, folder := range []string{"", dataDir} {
+		disk := vfs.NewMem()
+		cfg := testConfig(disk)
+		check(t, disk.MkdirAll("/etc", dirMode))
+		table := must(disk.Create(mounts.Table, vfs.WriteCategoryUnspecified))
+		must(table.Write([]byte("/dev/sdb " + disk.PathJoin(cfg.Dir, folder) + " ext4 nofail\n")))
+		check(t, table.Close())
+		if _, err := Open(cfg); !errors.Is(err, mounts.ErrUnmounted) {
+			t.Errorf("with %q unmounted: %v", folder, err)
+		}
+		if _, err := disk.Stat(cfg.Dir); err == nil {
+			t.Error("the folder was made")
 		}
 	}
 }
