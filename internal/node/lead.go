@@ -39,7 +39,7 @@ func (n *node) lead(r *replica, record *pb.Shard, status replication.Status, rep
 	} else if !bytes.Equal(state.Span.End, record.End) {
 		report.End = state.Span.End
 	}
-	report.Shrunk = r.sizes.shrunk() // before the sizes, which are then at least as new
+	report.Shrunk = r.sizes.shrunk(state) // before the sizes, which are then at least as new
 	report.Sizes, report.Measuring, retry = n.weigh(r, record)
 	if report.StuckCopies = r.failedCopies.stuck(time.Now()); report.StuckCopies != nil && (retry <= 0 || retry > time.Second) {
 		retry = time.Second // to withdraw it

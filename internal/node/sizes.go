@@ -7,6 +7,7 @@ import (
 
 	"github.com/longshore-db/longshore/internal/base/keys"
 	"github.com/longshore-db/longshore/internal/base/parallel"
+	"github.com/longshore-db/longshore/internal/node/shard"
 	"github.com/longshore-db/longshore/internal/pb"
 )
 
@@ -75,10 +76,11 @@ func (s *sizes) drop() {
 }
 
 // shrunk reports whether the last measurement may have counted a table that has been dropped.
-func (s *sizes) shrunk() bool {
+// After a restart or a snapshot, any drop that the state records may have come after that measurement.
+func (s *sizes) shrunk(state *shard.State) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.drops != s.measuredDrops
+	return s.drops != s.measuredDrops || s.restarted && state.HasTombstones()
 }
 
 // reshape voids the sizes. It is called before the new state is published.

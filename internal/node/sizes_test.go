@@ -244,3 +244,27 @@ func (p pollHook) Err() error {
 	p.call()
 	return p.Context.Err()
 }
+
+func TestADropOutdatesTheSizesAcrossARestart(t *testing.T) {
+	r, put := loneReplica(t)
+	put(1, 100, 0)
+	r.n.rechecks = newRechecks()
+	r.state.Store(shard.First(keys.TablesSpan(1, 2), nil))
+	shrunkAfterRestart := func() bool {
+		r.sizes = sizes{restarted: true}
+		return r.sizes.shrunk(r.state.Load())
+	}
+	if shrunkAfterRestart() {
+		t.Error("a shard that has never had a drop counts as shrunk")
+	}
+	order := &pb.ShardOrder{Gen: r.state.Load().Gen + 1, Fences: []*pb.Fence{{Table: 1, Version: pb.Tombstone}}}
+	if _, err := r.applyOrder(order); err != nil {
+		t.Fatal(err)
+	}
+	if !shrunkAfterRestart() {
+		t.Error("a restart has hidden the drop")
+	}
+	if err := r.measure(&pb.Shard{}); err != nil || r.sizes.shrunk(r.state.Load()) {
+		t.Errorf("the shard still counts as shrunk once it is measured (error: %v)", err)
+	}
+}

@@ -1360,7 +1360,9 @@ type Freeze struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Left  uint64                 `protobuf:"varint,1,opt,name=left,proto3" json:"left,omitempty"`
 	// How long the shard may stay frozen before the merge is called off. Zero is the least limit.
-	LimitMs       int64 `protobuf:"varint,2,opt,name=limit_ms,json=limitMs,proto3" json:"limit_ms,omitempty"`
+	LimitMs int64 `protobuf:"varint,2,opt,name=limit_ms,json=limitMs,proto3" json:"limit_ms,omitempty"`
+	// The least split size of the merged shard.
+	SplitSize     int64 `protobuf:"varint,3,opt,name=split_size,json=splitSize,proto3" json:"split_size,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1405,6 +1407,13 @@ func (x *Freeze) GetLeft() uint64 {
 func (x *Freeze) GetLimitMs() int64 {
 	if x != nil {
 		return x.LimitMs
+	}
+	return 0
+}
+
+func (x *Freeze) GetSplitSize() int64 {
+	if x != nil {
+		return x.SplitSize
 	}
 	return 0
 }
@@ -1589,10 +1598,12 @@ const file_internal_pb_shard_proto_rawDesc = "" +
 	"\x04more\x18\x04 \x01(\x04R\x04more\"/\n" +
 	"\x05Split\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
-	"\x05right\x18\x02 \x01(\x04R\x05right\"7\n" +
+	"\x05right\x18\x02 \x01(\x04R\x05right\"V\n" +
 	"\x06Freeze\x12\x12\n" +
 	"\x04left\x18\x01 \x01(\x04R\x04left\x12\x19\n" +
-	"\blimit_ms\x18\x02 \x01(\x03R\alimitMs\"O\n" +
+	"\blimit_ms\x18\x02 \x01(\x03R\alimitMs\x12\x1d\n" +
+	"\n" +
+	"split_size\x18\x03 \x01(\x03R\tsplitSize\"O\n" +
 	"\x06Absorb\x12\x14\n" +
 	"\x05right\x18\x01 \x01(\x04R\x05right\x12\x1d\n" +
 	"\n" +

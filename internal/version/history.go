@@ -24,6 +24,7 @@ var introduced = map[protoreflect.FullName]uint32{
 	"longshore.v1.Selection.omitted_patterns":     5,
 
 	"longshore.internal.Abandon.take_back":       5,
+	"longshore.internal.Freeze.split_size":       5,
 	"longshore.internal.Seal.rewritten_bytes":    5,
 	"longshore.internal.Content.rewritten_bytes": 5,
 

@@ -74,7 +74,7 @@ func TestEveryKeptPointOfAStandingBackupRestoresExactly(t *testing.T) {
 		func() { h.run("backups", "prune", h.repo.url, "--keep-within", "1h") },
 	}
 	for round, fault := range h.Perm(len(faults)) {
-		h.changeTables([]int{3, 0, 1, 2, 4, 1}[round]) // the split comes first, as a new table's shard raises its neighbour's size limit
+		h.changeTables(round)
 		h.writeUnevenly()
 		faults[fault]()
 		h.awaitPoint()

@@ -47,11 +47,7 @@ func TestLeadersStayWithinTheBoundJustAfterAJob(t *testing.T) {
 				}
 				w.finish(job)
 				for step := range 19 {
-					leaders := map[string]int{}
-					for s := range w.catalog.ShardsFrom(nil) {
-						leader, _ := w.view.Leader(s)
-						leaders[leader.GetNode()]++
-					}
+					leaders := w.leaderCounts()
 					usable := w.view.Usable()
 					most := balance.Most(float64(w.catalog.ShardCount())/float64(len(usable)), balance.MaxSkew)
 					for _, n := range usable {
@@ -64,4 +60,40 @@ func TestLeadersStayWithinTheBoundJustAfterAJob(t *testing.T) {
 			}
 		})
 	}
+}
+
+// The lead of a replica that is moved falls to another member, whose node may be at the bound already.
+func TestEveningOutPutsNoNodePastTheBoundOnLeaders(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	for _, seed := range append(firstSeeds(*seeds), 15, 58, 85, 105, 156, 161) {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			t.Parallel()
+			zones := 1 + 2*int(seed%2)
+			w := newWorld(t, seed, 4+int(seed%5), zones)
+			w.finish(w.submit("a", w.heavyTail(1+w.rng.IntN(20), int64(4<<20)<<w.rng.IntN(6))))
+			w.addNode(fmt.Sprint("zone-", w.rng.IntN(zones)))
+			most := balance.Most(float64(w.catalog.ShardCount())/float64(len(w.names)), balance.MaxSkew)
+			before := w.leaderCounts()
+			for step := range 80 {
+				w.step()
+				now := w.leaderCounts()
+				for node, count := range now {
+					if count > max(most, before[node]) {
+						t.Fatalf("in step %d the leaders went from %v to %v, and the bound is %d", step, before, now, most)
+					}
+				}
+				before = now
+			}
+		})
+	}
+}
+
+func (w *world) leaderCounts() map[string]int {
+	leaders := map[string]int{}
+	for s := range w.catalog.ShardsFrom(nil) {
+		if leader, _ := w.view.Leader(s); leader != nil {
+			leaders[leader.Node]++
+		}
+	}
+	return leaders
 }

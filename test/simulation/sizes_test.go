@@ -5,8 +5,12 @@ import (
 	"testing"
 	"time"
 
+	"github.com/longshore-db/longshore/api"
+	"github.com/longshore-db/longshore/internal/base/keys"
+	"github.com/longshore-db/longshore/internal/coordinator/catalog"
 	"github.com/longshore-db/longshore/internal/coordinator/restore"
 	"github.com/longshore-db/longshore/internal/pb"
+	"github.com/longshore-db/longshore/internal/plan"
 )
 
 // addToReports has each replica of a shard add to whatever it reports.
@@ -90,5 +94,29 @@ func TestAJobEndsBesideAShardThatIsUnheardOfIfTheBoundsHoldAnyway(t *testing.T) 
 		if ended := job.State == pb.JobRecord_SUCCEEDED; ended != (unheard == 1) {
 			t.Errorf("beside %d such shards, the job is %v", unheard, job.State)
 		}
+	}
+}
+
+func TestAShardsSplitSizeFollowsItsLargestTable(t *testing.T) {
+	const asked = 4 << 20
+	w := newWorld(t, 1, 3, 3)
+	w.finish(w.submitRequest("a", []int64{50 << 20}, &api.RestoreRequest{Id: "a", ShardSize: asked}))
+	shards := w.catalog.ShardCount()
+	if err := w.change(create, "new", ""); err != nil {
+		t.Fatal(err)
+	}
+	w.rest()
+	created := keys.TableSpan(w.catalog.Named("new").Id)
+	holder := func() *pb.Shard { return slices.Collect(w.catalog.ShardsIn(created))[0] }
+	if w.catalog.ShardCount() != shards || holder().SplitSize != asked*3/2 {
+		t.Fatalf("%d shards became %d, and the one that took the empty table splits at %d bytes", shards, w.catalog.ShardCount(), holder().SplitSize)
+	}
+
+	left := holder().Id
+	split := &pb.BeginSplit{At: catalog.At(holder()), Key: created.Start, StoredBytes: 2 * asked, LogicalBytes: 4 * asked}
+	w.must(&pb.Command{Kind: &pb.Command_BeginSplit{BeginSplit: split}})
+	w.rest()
+	if got := w.catalog.Shard(left).SplitSize; got != asked*3/2 || holder().SplitSize != plan.DefaultShardSize*3/2 {
+		t.Errorf("the restored table's half splits at %d bytes, and the created one's at %d", got, holder().SplitSize)
 	}
 }

@@ -78,6 +78,8 @@ type census struct {
 	unheard *entry
 	// mostFilling is how many copies to one node may be under way for another to be ordered.
 	mostFilling int
+	// mostLeads is the balance bound's maximum of leaders.
+	mostLeads int
 }
 
 func newCensus(r *Round, settling []*pb.JobRecord, yield func()) *census {
@@ -105,7 +107,7 @@ func newCensus(r *Round, settling []*pb.JobRecord, yield func()) *census {
 		}
 	}
 	c.draining, c.otherZones = c.holders(func(n *pb.NodeRecord) bool { return n.State == pb.NodeRecord_DRAINING }), c.usesOtherZones()
-	c.unheard = first(c.in(health.IsUnheard))
+	c.unheard, c.mostLeads = first(c.in(health.IsUnheard)), c.required(leads).most
 	c.moving = first(c.in(health.IsHandingOver)) != nil || find(c.in(health.IsUnsettled), c.progresses) != nil
 	return c
 }

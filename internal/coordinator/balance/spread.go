@@ -169,8 +169,25 @@ func (c *census) doubledOn(m *member) []*entry {
 	return m.doubled
 }
 
-// pinned reports whether m's replica of e must stay for now because it leads.
-func (c *census) pinned(e *entry, m *member) bool { return c.quiet && e.lead == m }
+// pinned reports whether m's replica of e must stay for now because it leads: just after a job, or if its lead would
+// put another node past the balance bound. A job that waits has the leaders evened out again before it ends.
+func (c *census) pinned(e *entry, m *member) bool {
+	if e.lead != m || c.settling {
+		return false
+	}
+	next := c.nextLead(e)
+	return c.quiet || next != nil && next.leads+next.due >= c.mostLeads
+}
+
+// nextLead returns the member that the catalog will plan as e's leader if the present one's replica is moved, or nil.
+func (c *census) nextLead(e *entry) (next *member) {
+	for _, r := range e.Replicas {
+		if m := c.byName[r.Node]; m != nil && m != e.lead && (next == nil || m.leads < next.leads) {
+			next = m
+		}
+	}
+	return next
+}
 
 // exemptFull frees the nodes that have no room for another shard from the minimum.
 func (c *census) exemptFull() {
@@ -184,6 +201,11 @@ func (c *census) exemptFull() {
 
 func (c *census) transfer(e *entry, from, to *member) {
 	c.Move(e.Shard, replicaOn(e, from), to.Target, pb.Move_BALANCE)
+	if next := c.nextLead(e); e.lead == from && next != nil && !c.settling {
+		from.leads--
+		next.leads++
+		e.lead = next
+	}
 	from.count--
 	to.count++
 	from.bytes -= e.stored

@@ -12,7 +12,6 @@ import (
 
 	"github.com/longshore-db/longshore/internal/base/keys"
 	"github.com/longshore-db/longshore/internal/pb"
-	"github.com/longshore-db/longshore/internal/plan"
 )
 
 // This file replays the log entries with which releases up to data folder format 3 rebuilt a catalog from one
@@ -178,7 +177,7 @@ func (c *Catalog) adopt(from *pb.Copy) error {
 	}
 	s := proto.CloneOf(c.shardByID[from.Shard])
 	if a.bounds {
-		displaced := cmp.Or(c.vacate(from.Span()), &pb.Shard{SplitSize: splitSizeFor(plan.DefaultShardSize)})
+		displaced := cmp.Or(c.vacate(from.Span()), &pb.Shard{SplitSize: splitSizeFor(nil)})
 		if s == nil {
 			s = &pb.Shard{
 				Id: from.Shard, State: pb.Shard_SEALED, Published: true, Content: &pb.Content{},

@@ -9,7 +9,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/longshore-db/longshore/internal/pb"
-	"github.com/longshore-db/longshore/internal/plan"
 )
 
 // A job's plan is written in two phases: openJob reserves its ids and names in one
@@ -107,12 +106,11 @@ func (c *Catalog) addShards(cmd *pb.AddShards) error {
 // newShard places an empty shard, for a job or, with none, for created tables.
 func (c *Catalog) newShard(job *pb.JobRecord, spec *pb.NewShard) *pb.Shard {
 	c.header.LastShard++
-	size := cmp.Or(job.GetRequest().GetShardSize(), plan.DefaultShardSize)
 	s := &pb.Shard{
 		Id: c.header.LastShard, Start: spec.Start, End: spec.End, Gen: c.header.Revision,
 		Content: spec.Content, StoredBytes: spec.StoredBytes, LogicalBytes: spec.LogicalBytes,
 		Job: job.GetNumber(), KeepSmall: job.GetRequest().GetPolicy().GetAllowSmallShards(),
-		SplitSize: splitSizeFor(size),
+		SplitSize: splitSizeFor(job),
 	}
 	if s.KeepSmall {
 		s.SplitSize = 0 // it is never split, so its leader need not measure it
@@ -128,8 +126,6 @@ func (c *Catalog) newShard(job *pb.JobRecord, spec *pb.NewShard) *pb.Shard {
 	c.putShard(s)
 	return s
 }
-
-func splitSizeFor(shardSize int64) int64 { return shardSize + shardSize/2 }
 
 func (c *Catalog) prioritize(cmd *pb.Prioritize) error {
 	ranks := cmd.ShardRanks

@@ -56,8 +56,10 @@ func (c *Catalog) finishSplit(left *pb.Shard, cmd *pb.Settle) {
 	right.StoredBytes = max(left.StoredBytes/2, left.StoredBytes-cmd.StoredBytes)
 	right.LogicalBytes = left.LogicalBytes / 2
 	left.StoredBytes, left.LogicalBytes = cmd.StoredBytes, cmd.LogicalBytes
-	c.putShard(left)
-	c.putShard(right)
+	for _, half := range []*pb.Shard{left, right} {
+		c.resetSplitSize(half, 0)
+		c.putShard(half)
+	}
 }
 
 // Adjacent reports whether nothing lies, or will ever lie, between two shards.
@@ -100,6 +102,9 @@ func (c *Catalog) beginMerge(cmd *pb.BeginMerge) error {
 		return fmt.Errorf("merging shards %d and %d: %w", left.Id, right.Id, ErrStale)
 	}
 	right.Freeze, right.SplitSize = &pb.Freeze{Left: left.Id, LimitMs: cmd.LimitMs}, max(right.SplitSize, cmd.SplitSize)
+	if c.Version() >= tableSizesVersion {
+		right.Freeze.SplitSize = cmd.SplitSize
+	}
 	c.order(right)
 	c.putShard(right)
 	return nil
@@ -172,12 +177,14 @@ func (c *Catalog) revokeMerge(at *pb.ShardAt) error {
 }
 
 func (c *Catalog) finishMerge(left *pb.Shard, cmd *pb.Settle) {
-	if right := c.shardByID[left.Absorb.Right]; right != nil {
+	right := c.shardByID[left.Absorb.Right]
+	if right != nil {
 		left.SplitSize = max(left.SplitSize, right.SplitSize)
 		left.RecoveredGen = max(left.RecoveredGen, right.RecoveredGen)
 		c.deleteShard(right.Id)
 	}
 	left.End, left.Absorb, left.Halve = left.Absorb.End, nil, false
+	c.resetSplitSize(left, right.GetFreeze().GetSplitSize())
 	left.StoredBytes, left.LogicalBytes = cmd.StoredBytes, cmd.LogicalBytes
 	c.putShard(left)
 }

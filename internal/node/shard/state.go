@@ -7,6 +7,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"slices"
 
 	"google.golang.org/protobuf/proto"
 
@@ -101,6 +102,11 @@ func (s *State) Dropped() (spans []keys.Span) {
 func (s *State) Buries(key []byte) bool {
 	table, _ := keys.Decode(key)
 	return s.fences.at(table) == pb.Tombstone
+}
+
+// HasTombstones reports whether any table in the span has been dropped.
+func (s *State) HasTombstones() bool {
+	return slices.ContainsFunc(s.fences, func(r run) bool { return r.version == pb.Tombstone })
 }
 
 // Outlived reports whether s proves that the shard with the state o is no more.
