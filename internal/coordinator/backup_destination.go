@@ -11,6 +11,7 @@ import (
 
 	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/internal/coordinator/backupjob"
+	"github.com/longshore-db/longshore/internal/coordinator/catalog"
 	"github.com/longshore-db/longshore/internal/pb"
 	"github.com/longshore-db/longshore/internal/storage/objstore"
 	"github.com/longshore-db/longshore/internal/storage/repository"
@@ -92,6 +93,9 @@ func (l *leader) prepareResume(ctx context.Context, job *pb.JobRecord) error {
 	unlock := l.rlock()
 	failed, r, proof := job.State == pb.JobRecord_FAILED, job.Backup.Request, backupjob.MountProof(job.Backup)
 	refused := l.admitRespelled(r, nil)
+	if err := catalog.CheckResumable(job); err != nil {
+		refused = refusal(err)
+	}
 	unlock()
 	if !failed {
 		return nil

@@ -44,8 +44,8 @@ type leader struct {
 	// and clients would otherwise wait behind every node.
 	hearing sync.Mutex
 	reports reportQueue
-	// planning is held while a job is placed and its plan written, so that the next sees it whole.
-	planning sync.Mutex
+
+	planning planningLock
 	listing  chan struct{} // holds a token for each stream that is reading file entries
 	// naming is held while a backup takes a cut or a restore checks its names, since a table change
 	// would void either. A round of changes shares it. It also keeps two backups' pauses from running together.
@@ -113,7 +113,7 @@ func (c *coordinator) leadOnce(writer *keptlog.Writer) {
 	l := &leader{
 		coordinator: c, writer: writer, term: rand.Uint64() | 1, wake: parallel.NewSignal(), listing: make(chan struct{}, listers), balancer: balance.New(),
 		sessions: map[string]*session{}, runs: map[uint64]*restoreRun{}, probes: map[uint64]*survey{},
-		backups: map[uint64]*backupRun{}, roundRequests: make(chan roundRequest), roundEnded: parallel.NewSignal(),
+		backups: map[uint64]*backupRun{}, roundRequests: make(chan roundRequest), roundEnded: parallel.NewSignal(), planning: newPlanningLock(),
 	}
 	l.balancer.Yield = l.yield
 	l.absentCandidates = c.quorum.AbsentNodes() // so that a change of leader takes no substitute away

@@ -122,8 +122,7 @@ func (l *leader) submit(ctx context.Context, r *api.RestoreRequest, submitted ti
 	}
 	warnings = append(warnings, ofRevocations...)
 
-	l.planning.Lock()
-	defer l.planning.Unlock()
+	defer l.planning.lockForRestore()()
 	if response, err := l.attach(ctx, r, locate); response != nil || err != nil {
 		return response, err
 	}

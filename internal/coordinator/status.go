@@ -5,6 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/internal/base/parallel"
 	"github.com/longshore-db/longshore/internal/coordinator/backupjob"
@@ -90,22 +92,35 @@ func (l *leader) sampleJobs() {
 	}
 }
 
-// describeBriefly is describe without long lists of patterns, so that many jobs fit in one message.
-func (l *leader) describeBriefly(job *pb.JobRecord) *api.Job {
+// describeBriefly is describe without long lists of patterns. If the description would still take more than
+// room bytes, it has no lists of tables at all, so that many jobs fit in one message.
+func (l *leader) describeBriefly(job *pb.JobRecord, room int) *api.Job {
 	described := l.describe(job)
 	described.Selection = catalog.AbridgeSelection(described.Selection)
+	if proto.Size(described) <= room {
+		return described
+	}
+	if s := described.Selection; s != nil {
+		s.OmittedPatterns += int64(len(s.Tables) + len(s.Exclude))
+		s.Tables, s.Exclude, s.ExcludedNames = nil, nil, nil
+	}
+	if lacks := described.BackupLacks; lacks != nil {
+		described.BackupLacks = &api.MissingTables{Count: lacks.Count}
+	}
+	described.Ranks = nil
 	return described
 }
 
 // notableJobs returns the jobs that have not ended, the failed ones that no later backup has superseded, and the
 // last backup of every table. The caller holds the lock.
 func (l *leader) notableJobs() (running, failed []*api.Job, lastBackup *api.Job) {
-	jobs := l.view.Jobs()
+	jobs, room := l.view.Jobs(), messageBytes
 	for _, job := range slices.Backward(jobs) {
 		supersedes := func(later *pb.JobRecord) bool { return catalog.Supersedes(later, job) }
 		switch {
 		case job.State == pb.JobRecord_RUNNING:
-			running = append(running, l.describeBriefly(job))
+			described := l.describeBriefly(job, room)
+			running, room = append(running, described), room-proto.Size(described)
 		case job.State == pb.JobRecord_FAILED && !slices.ContainsFunc(jobs, supersedes):
 			failed = append(failed, l.describe(job))
 		}
@@ -113,7 +128,7 @@ func (l *leader) notableJobs() (running, failed []*api.Job, lastBackup *api.Job)
 	slices.Reverse(running)
 	// A backup that is dated in the future has no known age. The minute allows for an earlier leader's clock.
 	if last := l.view.LastBackupUntil(time.Now().Add(time.Minute).UnixMilli()); last != nil {
-		lastBackup = l.describeBriefly(last)
+		lastBackup = l.describeBriefly(last, messageBytes)
 		if whole := last.Backup.Standing.GetWhole(); whole != nil {
 			backupjob.DescribePoint(lastBackup, whole)
 			lastBackup.Tables = whole.Tables

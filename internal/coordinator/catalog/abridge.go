@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"fmt"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
@@ -9,12 +10,12 @@ import (
 	"github.com/longshore-db/longshore/internal/pb"
 )
 
-// A job's lists of patterns can name every table. Of the jobs that can never run again, only the latest keep long lists.
+// A job's lists of patterns can name every table. Of the ended jobs that hold no tables, only the latest keep long lists.
 // An earlier one is abridged: it keeps its first patterns to show, and a mark by which a repeat of its command is still known.
 
 const (
 	abridgeVersion = 5
-	// keptListBytes bounds the records of ended jobs that have long lists.
+	// keptListBytes bounds the records of ended jobs that have long lists. Failed backups have as much again.
 	keptListBytes = 16 << 20
 	// shortList is how many patterns of each list are always kept.
 	shortList = 100
@@ -25,16 +26,24 @@ func (c *Catalog) abridgeJobs(done []*pb.JobRecord) {
 	if c.header.Version < abridgeVersion {
 		return
 	}
-	kept := 0
+	kept := map[bool]int{} // bytes, by whether the jobs have failed
 	for _, job := range slices.Backward(done) {
-		switch {
-		case job.State == pb.JobRecord_FAILED || !hasLongList(job): // a failed job can be resumed
-		case kept < keptListBytes:
-			kept += proto.Size(job)
+		switch failed := job.State == pb.JobRecord_FAILED; {
+		case !hasLongList(job):
+		case kept[failed] < keptListBytes:
+			kept[failed] += proto.Size(job)
 		default:
 			c.putJob(abridged(job))
 		}
 	}
+}
+
+// CheckResumable refuses a failed backup that has been abridged.
+func CheckResumable(job *pb.JobRecord) error {
+	if job.SelectionMark != 0 {
+		return fmt.Errorf("job %s failed too long ago, and its list of tables has been forgotten; start a new backup", job.Id)
+	}
+	return nil
 }
 
 func hasLongList(job *pb.JobRecord) bool {

@@ -52,3 +52,34 @@ func TestEndedJobsKeepBoundedListsAndStillKnowTheirSelections(t *testing.T) {
 		t.Error("an old backup no longer supersedes a failed one of the same tables")
 	}
 }
+
+func TestFailedBackupsKeepBoundedLists(t *testing.T) {
+	var names []string
+	for i := range 2000 {
+		names = append(names, fmt.Sprintf("%0500d", i))
+	}
+	c := New()
+	c.useVersion(abridgeVersion)
+	backUp := func(tables []string, state pb.JobRecord_State) *pb.JobRecord {
+		n := uint64(len(c.jobs) + 1)
+		c.end(&pb.JobRecord{Number: n, Id: fmt.Sprint(n), Backup: &pb.BackupRecord{Request: &api.BackupRequest{Tables: tables}}}, state)
+		return c.Job(n)
+	}
+	const jobs = 50
+	for range jobs {
+		backUp(names, pb.JobRecord_FAILED)
+	}
+	var checkpoint bytes.Buffer
+	if err := c.Capture()(&checkpoint); err != nil || checkpoint.Len() > 2*keptListBytes {
+		t.Fatalf("the catalog has %d bytes, %v", checkpoint.Len(), err)
+	}
+	if Supersedes(backUp(names[:shortList], pb.JobRecord_SUCCEEDED), c.Job(1)) || !Supersedes(backUp(names, pb.JobRecord_SUCCEEDED), c.Job(1)) {
+		t.Error("an abridged backup should be superseded by one of all its tables, and not by one of its first tables")
+	}
+	resume := func(job uint64) error {
+		return c.controlJob(&pb.ControlJob{Job: job, Action: api.ControlJobRequest_ACTION_RESUME})
+	}
+	if oldest, latest := resume(1), resume(jobs); oldest == nil || latest != nil {
+		t.Errorf("resuming the oldest gives %v, and the latest %v", oldest, latest)
+	}
+}

@@ -200,7 +200,7 @@ func (c *Catalog) controlJob(cmd *pb.ControlJob) error {
 		job.Held = true
 	case api.ControlJobRequest_ACTION_RESUME:
 		if job.Backup != nil && job.State == pb.JobRecord_FAILED {
-			if err := c.AdmitBackup(job.Backup.Request); err != nil {
+			if err := cmp.Or(CheckResumable(job), c.AdmitBackup(job.Backup.Request)); err != nil {
 				return err
 			}
 		}

@@ -79,8 +79,8 @@ func Supersedes(later, failed *pb.JobRecord) bool {
 		return false
 	}
 	had, wanted := later.Backup.Request, failed.Backup.Request
-	if later.SelectionMark != 0 { // its lists are abridged
-		return selectedAll(later) || Selects(later, "", wanted.Tables, wanted.Exclude)
+	if later.SelectionMark != 0 || failed.SelectionMark != 0 { // some lists are abridged
+		return selectedAll(later) || selectionMarkOf(later) == selectionMarkOf(failed)
 	}
 	includes := len(had.Tables) == 0 || len(wanted.Tables) > 0 && hasAll(had.Tables, wanted.Tables)
 	return selectedAll(later) || includes && hasAll(wanted.Exclude, had.Exclude)
