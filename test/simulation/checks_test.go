@@ -107,7 +107,8 @@ func (w *world) checkFinished(job *pb.JobRecord) {
 	if len(w.catalog.Running()) > 0 || job.Outcome.PastBounds != "" || catalog.Verifies(job) {
 		return
 	}
-	if w.checkBounds(); len(w.view.FailingNotes()) == 0 && len(w.view.Absent()) == 0 {
+	// A job that a fault has held up no longer waits for merges that the bounds do not need.
+	if w.checkBounds(); !w.healed && len(w.view.FailingNotes()) == 0 && len(w.view.Absent()) == 0 {
 		w.checkEven(job.ExemptNodes...)
 	}
 }

@@ -43,6 +43,7 @@ func testFaults(t *testing.T, readyCopies uint32) {
 					w.commit(commands)
 				}
 				w.checkCatalog()
+				w.waits()
 			}
 			w.checkCheckpoint()
 

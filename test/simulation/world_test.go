@@ -27,6 +27,7 @@ const stepTime = 500 * time.Millisecond
 // world is a catalog, its leader and modelled nodes.
 type world struct {
 	silent []uint64 // the shards on which no node reports
+	healed bool     // the test has ended; see checkHeals
 
 	t        testing.TB
 	rng      *rand.Rand
@@ -77,6 +78,7 @@ func newWorldAt(t testing.TB, clusterVersion uint32, seed uint64, nodes, zones i
 		w.addNode(fmt.Sprint("zone-", i%zones))
 	}
 	w.step()
+	t.Cleanup(w.checkHeals)
 	return w
 }
 

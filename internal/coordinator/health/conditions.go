@@ -19,6 +19,7 @@ const (
 	IsLost                         // see Lost
 	HasStuckCopy                   // see StuckCopies
 	AwaitsCatchUp                  // a majority runs, and still cannot commit
+	IsHeldBack                     // see heldBack
 
 	firstPublishedCondition
 )
@@ -63,6 +64,7 @@ func (v *View) classify(s *pb.Shard) Standing {
 	st := Standing{Shard: s}
 	set := &st.conditions
 	set.add(IsDoubledUp, v.DoubledUp(s))
+	set.add(IsHeldBack, v.heldBack(s))
 	if s.State != pb.Shard_SEALED {
 		v.noteService(s, true)
 		return st

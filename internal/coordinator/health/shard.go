@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
-	"strings"
 
 	"github.com/longshore-db/longshore/internal/coordinator/catalog"
 	"github.com/longshore-db/longshore/internal/pb"
@@ -208,59 +207,6 @@ func (v *View) OtherEnd(s *pb.Shard) []byte {
 		return report.GetEnd()
 	}
 	return nil
-}
-
-// Note says in words what a shard waits for or is busy with; empty if nothing.
-func (v *View) Note(s *pb.Shard) string {
-	if v.Lost(s) {
-		return v.lostNote(s)
-	}
-	var awaited []string
-	_, leading := v.Leader(s)
-	notes := slices.DeleteFunc([]string{missedSplitNote(s, leading), v.witnessNote(s)}, func(note string) bool { return note == "" })
-	for _, r := range s.Members() {
-		switch report := v.Report(s, r); {
-		case v.Unrecoverable(s, r):
-			notes = append(notes, strings.TrimSuffix(fmt.Sprintf("the replica on %s is lost: %s", r.Node, report.GetNote()), ": "))
-		case !v.Status(r.Node).Live:
-			notes = append(notes, r.Node+" is away")
-		case v.DiskNote(r.Node) != "":
-			notes = append(notes, v.DiskNote(r.Node))
-		case v.Symptom(r.Node) != "":
-			notes = append(notes, r.Node+" is failing")
-		case report.GetUnreadable() != "":
-			notes = append(notes, fmt.Sprintf("the replica on %s must be replaced: %s", r.Node, report.Unreadable))
-		case report.GetState() == pb.ReplicaReport_JOINING:
-			notes = append(notes, "copying to "+r.Node)
-		case report.GetState() == pb.ReplicaReport_RECOVERING:
-			awaited = append(awaited, report.WaitingFor...)
-		case slices.Contains(leading.GetLagging(), r.Node):
-			notes = append(notes, r.Node+" is catching up")
-		case r.Late && s.State == pb.Shard_SEALED:
-			notes = append(notes, strings.TrimSuffix(r.Node+" has yet to load its copy: "+report.GetNote(), ": "))
-		}
-	}
-	if v.LacksData(s) && s.State == pb.Shard_SEALED && v.awaitsBackup(s) {
-		notes = append(notes, fmt.Sprintf("it serves again once job %s has loaded another copy from the backup", v.Job(s.Job).Id))
-	}
-	notes = append(notes, v.StuckCopies(s)...)
-	slices.Sort(awaited)
-	for _, node := range slices.Compact(awaited) {
-		notes = append(notes, fmt.Sprintf("a restarted replica waits to hear from %s (if it will never return, run `longshore recover --gone %s`)", node, node))
-	}
-	if node, unplaced := v.Unplaced[s.Id]; unplaced {
-		notes = append(notes, "no other disk has room for the replica on "+node)
-	}
-	if v.DoubledUp(s) {
-		notes = append(notes, "has more than one replica in a zone")
-	}
-	switch {
-	case s.Split != nil:
-		notes = append(notes, "splitting")
-	case s.Reshaping():
-		notes = append(notes, "merging")
-	}
-	return strings.Join(notes, "; ")
 }
 
 // StuckCopies says which of a shard's members its leader keeps failing to fill, and why. It leaves out

@@ -77,10 +77,27 @@ func bottleneck(v *health.View, job *pb.JobRecord) string {
 		return last
 	case v.Now.Sub(flow.Retried) < schedule.Recent:
 		return "the store is failing some requests; retrying"
+	case flow.Left == flow.SecondPassLeft && heldBack(v, job) != "":
+		return heldBack(v, job)
 	case len(nodes) > 0 && 2*len(nodes) < len(v.Usable()):
 		return "the last shards are loading on " + units.Some(nodes)
 	}
 	return limitWords[usual]
+}
+
+// heldBack says what one of a job's loaded shards waits for before its tables can open, or is empty.
+// It looks at only the first few such shards, of which other jobs may have very many.
+func heldBack(v *health.View, job *pb.JobRecord) string {
+	seen := 0
+	for s := range v.In(health.IsHeldBack) {
+		if s.Job == job.Number {
+			return fmt.Sprintf("shard %d: %s", s.Id, note(v, s))
+		}
+		if seen++; seen == health.PieceShards {
+			break
+		}
+	}
+	return ""
 }
 
 // behind describes the node that will finish last, if it is slow enough to be what holds the job up.

@@ -113,9 +113,7 @@ func finishWith(job *pb.JobRecord, outcome *pb.Outcome) *pb.Command {
 	return &pb.Command{Kind: &pb.Command_FinishJob{FinishJob: &pb.FinishJob{Job: job.Number, Outcome: outcome}}}
 }
 
+// note says what a job waits for in a shard. One that is finished has yet to be looked at again.
 func note(v *health.View, s *pb.Shard) string {
-	if note := v.Note(s); note != "" {
-		return note
-	}
-	return "waiting for its replicas"
+	return cmp.Or(v.Explain(s), "waiting for its replicas")
 }

@@ -80,6 +80,9 @@ func Progress(v *health.View, job *pb.JobRecord, notes Notes) *api.Job {
 		p.Phase = "split"
 	case Settling(v, job):
 		p.Phase, p.Bottleneck = "settle", notes.WaitsFor
+		if !v.Informed() {
+			p.Bottleneck = "a new leading coordinator waits to hear from " + units.Some(v.Absent())
+		}
 	default:
 		p.Phase = "load"
 	}
