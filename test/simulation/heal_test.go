@@ -41,11 +41,13 @@ func (w *world) heal() {
 	active := 0
 	for _, name := range w.names {
 		n, record := w.nodes[name], w.catalog.Node(name)
-		*n = node{record: n.record, up: n.up, replicas: n.replicas, sent: map[uint64]string{}, received: n.received, speed: 1 << 40}
+		*n = node{record: n.record, up: n.up, replicas: n.replicas, received: n.received, speed: 1 << 40}
 		for _, r := range n.replicas {
 			r.damage = nil
 		}
-		if record.State != pb.NodeRecord_GONE {
+		if n.up {
+			w.connect(n) // which replaces any report that the test has made up
+		} else if record.State != pb.NodeRecord_GONE {
 			w.start(n)
 		}
 		if record.State == pb.NodeRecord_ACTIVE {
