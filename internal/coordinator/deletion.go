@@ -24,6 +24,9 @@ func (c *coordinator) CheckDeletion(ctx context.Context, r *pb.DeletionRequest) 
 	v := l.view
 	response := &pb.DeletionResponse{Cluster: v.Cluster(), Lineage: v.Lineage(), TableMark: v.TableMark(), AllServed: len(r.SetAside) > 0 && v.AllServed()}
 	response.RecoveredGen = v.RecoveredGen()
+	if r.Name == "" && r.Disk != 0 && len(r.SetAside) > 0 {
+		response.AllServed = !v.MayNeedDisk(r.Disk)
+	}
 	for i, held := range r.Copies {
 		if i > 0 && i%health.PieceShards == 0 {
 			l.yield()

@@ -57,6 +57,7 @@ func (c *coordinator) Locate(ctx context.Context, r *api.LocateRequest) (*api.Lo
 // locate answers from the catalog. The caller holds the lock.
 func (l *leader) locate(r *api.LocateRequest) (*api.LocateResponse, error) {
 	t := l.view.Named(r.Table)
+	version := t.GetVersion()
 	switch state := t.Shown(); {
 	case t == nil && l.view.MayClaim(r.Table):
 		return nil, api.Errorf(api.Reason_REASON_UNAVAILABLE, "unavailable: a restore is claiming its table names, and %q may be one", r.Table)
@@ -66,13 +67,16 @@ func (l *leader) locate(r *api.LocateRequest) (*api.LocateResponse, error) {
 		return nil, api.Errorf(api.Reason_REASON_UNAVAILABLE, "unavailable: table %q: %s", r.Table, catalog.UnreportedNote)
 	case state == pb.TableRecord_RESTORING || state == pb.TableRecord_FAILED:
 		return nil, l.beingRestored(t)
+	case state == pb.TableRecord_RENAMING && t.NewName != "" && t.Name == r.Table:
+		// The answer from before the rename, which nodes may remember in any case. Each shard honors it until it has the fence.
+		version--
 	case state != pb.TableRecord_READY:
 		// Some shards have the fence and some do not, so no answer is final yet.
 		return nil, api.Errorf(api.Reason_REASON_UNAVAILABLE, "unavailable: table %q is being replaced, dropped or renamed", r.Table)
 	}
-	response := &api.LocateResponse{TableId: t.Id, Version: t.Version, MinRevision: t.MinRevision}
+	response := &api.LocateResponse{TableId: t.Id, Version: version, MinRevision: t.MinRevision}
 	response.SignedTable = names.Key{Cluster: l.view.Cluster(), Lineage: l.view.Lineage()}.Sign(r.Table,
-		names.Table{ID: t.Id, Version: t.Version, MinRevision: t.MinRevision, AsOf: l.view.Revision()})
+		names.Table{ID: t.Id, Version: version, MinRevision: t.MinRevision, AsOf: l.view.Revision()})
 	size := 0
 	for s := range l.view.ShardsIn(keys.Span{Start: keys.Encode(t.Id, r.Key), End: keys.TableSpan(t.Id).End}) {
 		if len(response.Routes) >= int(min(r.Limit, maxRoutes)) || size > messageBytes {

@@ -150,3 +150,24 @@ func TestEveryPartOfAKeptCopyCountsForItsAge(t *testing.T) {
 		}
 	}
 }
+
+func TestAnUnreadableDiskWaitsOnlyForShardsThatItCouldHelp(t *testing.T) {
+	l := newTestLeader(t)
+	l.join("witness", 7)
+	l.join("stranger", 8)
+	members := l.shards()[0].Replicas
+	for _, r := range members {
+		l.view.Take(r.Node, &pb.Report{Witnesses: []string{"witness"}})
+		l.view.Disconnect(r.Node)
+	}
+	needed := func(disk uint64) bool {
+		defer l.lockClassified()()
+		return l.view.MayNeedDisk(disk)
+	}
+	if !needed(members[0].Disk) || !needed(7) || needed(8) {
+		t.Errorf("a shard that is down needs its member: %t, a witness: %t, another node: %t", needed(members[0].Disk), needed(7), needed(8))
+	}
+	if l.loseMembers(2); !needed(8) {
+		t.Error("a lost shard does without a disk that may keep a copy")
+	}
+}

@@ -3,6 +3,7 @@ package coordinator
 import (
 	"context"
 	"errors"
+	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -117,6 +118,23 @@ func TestARenameDoesNotBeginWhileMostOfItsShardsDisksHaveNoFreeByte(t *testing.T
 	}
 	if fill("node-1", 0); begins(rename) || !begins(drop) {
 		t.Errorf("with two disks that have no room, a rename begins: %t, and a drop: %t", begins(rename), begins(drop))
+	}
+}
+
+func TestTheOldNameServesUntilARenamesFenceIsCommitted(t *testing.T) {
+	l := newTestLeader(t)
+	before, err := l.locate(&api.LocateRequest{Table: "first"})
+	if err != nil {
+		t.Fatal(err)
+	}
+	commands, _, _ := l.nextChange(l.request(rename, "first", "second"))
+	l.apply(commands...)
+	during, err := l.locate(&api.LocateRequest{Table: "first"})
+	if err != nil || during.Version != before.Version || !slices.ContainsFunc(l.shards()[0].Fences, func(f *pb.Fence) bool { return f.Refuses(during.TableId, during.Version) }) {
+		t.Errorf("the old name gives %v (%v), and the fences are %v", during, err, l.shards()[0].Fences)
+	}
+	if _, err := l.locate(&api.LocateRequest{Table: "second"}); api.ReasonOf(err) != api.Reason_REASON_UNAVAILABLE {
+		t.Errorf("the new name gives %v", err)
 	}
 }
 

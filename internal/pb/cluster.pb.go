@@ -2707,6 +2707,7 @@ type DeletionResponse struct {
 	// One for each of the request's copies.
 	Spare []*SpareKeys `protobuf:"bytes,4,rep,name=spare,proto3" json:"spare,omitempty"`
 	// If the request names folders: every key of every published shard is served from a sound copy.
+	// For a process that cannot open its disk, only the shards that the disk could help count.
 	AllServed bool `protobuf:"varint,5,opt,name=all_served,json=allServed,proto3" json:"all_served,omitempty"`
 	// As in Header.
 	RecoveredGen  uint64 `protobuf:"varint,6,opt,name=recovered_gen,json=recoveredGen,proto3" json:"recovered_gen,omitempty"`

@@ -21,6 +21,8 @@ const (
 	// for one that is catching up. Beyond that the member needs a snapshot. LimitLogs may keep less.
 	keptLog           = 16 << 20
 	keptLogCatchingUp = 256 << 20
+	// A log that all members have is trimmed with no further write if it has idleLog bytes.
+	idleLog = 256 << 10
 )
 
 // checkpoints gathers the replicas whose applied index is not recorded, so that one
@@ -108,12 +110,24 @@ func (r *replica) recordDurable(index uint64) {
 	if m, ok := r.machine.(Checkpointer); ok {
 		index = min(r.log.applied, m.Durable())
 	}
+	wasLong, base := r.log.bytes >= idleLog, r.log.record.BaseIndex
 	r.trim(index, r.host.keptLog, keptLogCatchingUp)
+	if wasLong && !behind && r.log.record.BaseIndex > base && r.leadership != nil {
+		r.leadership.heartbeat = true // no write may follow to tell the followers that they can trim theirs
+	}
 	// What is kept only for a member that is catching up must go once that has caught up or stopped, even if no write follows.
 	keptExtra := r.log.record.BaseIndex < min(r.log.record.Applied, r.log.overflow(keptLog))
 	if r.unrecorded = behind || keptExtra; r.unrecorded {
 		r.host.checkpoints.add(r.g)
 	}
+}
+
+// setMatchedByAll asks for a checkpoint if that lets a long log be trimmed.
+func (r *replica) setMatchedByAll(index uint64) {
+	if index > r.matchedByAll && r.log.bytes >= idleLog && !r.unrecorded && r.log.record.Applied > r.log.record.BaseIndex {
+		r.host.checkpoints.note(r, 0)
+	}
+	r.matchedByAll = index
 }
 
 // trim records that the data is durable up to at least index. Of the entries that are durable and that

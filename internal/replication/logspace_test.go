@@ -89,3 +89,24 @@ func TestASmallDiskHurriesCheckpoints(t *testing.T) {
 		}
 	}
 }
+
+func TestALogThatWasKeptForAMemberGoesOnceItHasCaughtUp(t *testing.T) {
+	c := three(t, 3, realDisk)
+	disk := c.powerOff("c")
+	c.put(2, strings.Repeat("x", 1<<20))
+	_, written := c.logOf("a", 1)
+	for _, node := range []string{"a", "b"} {
+		c.eventually("its checkpoint is made", func() (made bool) {
+			g := c.replica(node, 1).handle
+			g.call(func() { made = g.replica.log.record.Applied >= written && !g.replica.unrecorded })
+			return made
+		})
+	}
+	c.boot("c", disk)
+	for _, node := range c.nodes {
+		c.eventually("the entry goes with no further write", func() bool {
+			base, _ := c.logOf(node, 1)
+			return base >= written
+		})
+	}
+}

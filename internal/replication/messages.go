@@ -240,7 +240,7 @@ func (r *replica) admitFromLeader(e *wire.Envelope, m *raftpb.Message) bool {
 			m.Commit = new(min(m.GetCommit(), last.index))
 		}
 	}
-	r.matchedByAll = e.MatchedByAll
+	r.setMatchedByAll(e.MatchedByAll)
 	return true
 }
 
@@ -279,9 +279,10 @@ func (r *replica) resync(node string, restarted bool) {
 
 // refreshProgress copies the Raft node's view of the members.
 func (r *replica) refreshProgress() {
-	r.matchedByAll = r.log.last().index
+	matched := r.log.last().index
 	r.node.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
 		r.leadership.of(id).Progress = p
-		r.matchedByAll = min(r.matchedByAll, p.Match)
+		matched = min(matched, p.Match)
 	})
+	r.setMatchedByAll(matched)
 }

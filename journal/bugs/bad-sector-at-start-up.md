@@ -8,4 +8,6 @@
 - **The same mistake elsewhere.** A bad sector in a coordinator's checkpoint stopped its starts too, and now takes the same way. The background check writes such a checkpoint again from memory.
 - **Wrong guess.** The plan was to apply the background check's test, and set the disk aside at once. That test [was itself unsafe](read-outage-empties-disks.md).
 - **Tests.** `TestAnUnreadableDiskStaysUntilItIsGivenUp` in `internal/storage/engine`, and `TestAnUnreadableDiskIsSetAsideIfTheOthersServe` in `internal/node`.
-- **Cost.** Each start reads the log database once, which is usually some tens of megabytes. While any shard of the cluster is down, a process with a bad sector stays down too.
+- **Cost.** Each start reads the log database once, which is usually some tens of megabytes.
+- **A needless wait,** found by a review of the documented limits. At first the process stayed down while any shard was. Now a node waits only for shards that its disk could help (`View.MayNeedDisk`): as a member, as a member's witness,
+  or with a kept copy of a lost shard, which an unreadable disk cannot rule out. That much is needed, since the read errors may pass. `TestAnUnreadableDiskWaitsOnlyForShardsThatItCouldHelp` checks it.

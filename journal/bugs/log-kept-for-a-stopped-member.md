@@ -6,3 +6,11 @@
 - **Fix.** A replica that keeps more than the usual 16 MB for such a member stays on the list for the next checkpoint.
 - **Cost.** One checkpoint a second while that lasts.
 - **Test.** `TestACoordinatorOutlivesACrashInItsInstall`.
+
+## The first 16 MB stayed too
+
+- **Found by** [the audit of Raft](../cluster/audit-raft.md).
+- **Cause.** When the member had caught up, nothing asked for another checkpoint, or told the other follower.
+- **Fix.** A replica with 256 KiB of log or more asks for a checkpoint when it learns that all members have more of it. A leader that has trimmed such a log sends one round of heartbeats.
+- **Cost.** That round. A shorter log still waits for the next write.
+- **Test.** `TestALogThatWasKeptForAMemberGoesOnceItHasCaughtUp`.

@@ -27,6 +27,9 @@ type Kept struct {
 
 // NoteKept records what a process says that it keeps.
 func (v *View) NoteKept(r *pb.DeletionRequest) {
+	if r.Name == "" { // it cannot open its disk
+		return
+	}
 	k := &Kept{Name: r.Name, SetAside: r.SetAside, copies: r.Kept, since: v.Now, heard: v.Now}
 	if n := v.Node(r.Name); n != nil && n.Disk == r.Disk {
 		if k.nodeDisk = n.Disk; r.Complete {
@@ -43,7 +46,7 @@ func (v *View) NoteKept(r *pb.DeletionRequest) {
 	if v.kept == nil {
 		v.kept = map[uint64]*Kept{}
 	}
-	if v.kept[r.Disk] = k; r.Name == "" || len(r.Kept)+len(r.SetAside) == 0 {
+	if v.kept[r.Disk] = k; len(r.Kept)+len(r.SetAside) == 0 {
 		delete(v.kept, r.Disk)
 	}
 }

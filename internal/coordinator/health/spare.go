@@ -1,6 +1,8 @@
 package health
 
 import (
+	"slices"
+
 	"github.com/longshore-db/longshore/internal/base/keys"
 	"github.com/longshore-db/longshore/internal/pb"
 )
@@ -42,3 +44,23 @@ func (v *View) served(s *pb.Shard) (_ keys.Span, ok bool) {
 
 // AllServed reports whether all the keys of every published shard are served from a sound copy. The shards must be classified.
 func (v *View) AllServed() bool { return v.Count(NeedsOldCopies) == 0 }
+
+// MayNeedDisk reports whether a shard that is not served from a sound copy could be helped by a disk: as a member's,
+// as one that witnesses a member's, or by a kept copy, which a lost shard may find on any node. The shards must be classified.
+func (v *View) MayNeedDisk(disk uint64) bool {
+	nodes := v.Nodes()
+	i := slices.IndexFunc(nodes, func(n *pb.NodeRecord) bool { return n.Disk == disk })
+	if i < 0 {
+		return !v.AllServed()
+	}
+	needs := func(r *pb.Replica) bool {
+		reliance := v.Status(r.Node).reliance
+		return r.Node == nodes[i].Name || !v.DiskGone(r) && (!reliance.Known || slices.Contains(reliance.Witnesses, nodes[i].Name))
+	}
+	for s := range v.In(NeedsOldCopies) {
+		if v.Lost(s) || slices.ContainsFunc(s.Members(), needs) {
+			return true
+		}
+	}
+	return false
+}

@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/objstorage"
 	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/longshore-db/longshore/internal/base/keys"
 	"github.com/longshore-db/longshore/internal/base/parallel"
@@ -64,7 +65,7 @@ func storedFiles(db *pebble.DB) ([]StoredFile, error) {
 	return slices.SortedFunc(maps.Values(files), func(a, b StoredFile) int { return cmp.Compare(a.Number, b.Number) }), nil
 }
 
-// CheckFile reads the whole of a file, bypassing the block cache, and compares each block with its
+// CheckFile reads the whole of a file, bypassing the block cache and the system's, and compares each block with its
 // checksum. Damage goes to Config.OnDamage, for the leases whose parts of the file it affects, and is not an
 // error. Neither is a file that has been deleted since it was listed.
 func (e *Engine) CheckFile(ctx context.Context, file StoredFile, pace Pace) error {
@@ -72,12 +73,30 @@ func (e *Engine) CheckFile(ctx context.Context, file StoredFile, pace Pace) erro
 		return err
 	}
 	defer e.leave()
+	e.uncache(e.data, file)
 	err := cmp.Or(checkBlocks(ctx, e.data, e.readerOptions, file, pace), e.packs.checkPresent(file.object))
 	if ctx.Err() != nil || !isUnreadable(err) {
 		return err
 	}
 	e.examine(file.span, e.data.ObjProvider().Path(file.object))
 	return nil
+}
+
+// uncache takes one of db's files out of the system's cache, which would hide damage on the disk for as long as checks kept it there.
+// The check reads it in again, and meets any error that this does.
+func (d *Disk) uncache(db *pebble.DB, file StoredFile) {
+	const largestPage = 2 << 20 // the system drops only pages that lie wholly in the range
+	path, x := db.ObjProvider().Path(file.object), extent{}
+	if file.object.IsExternal() {
+		x = parseExtent(file.object.Remote.CustomObjectName)
+		path, x.size = d.fs.PathJoin(d.path(packDir), packName(x.pack)), x.size+x.offset%largestPage+largestPage
+	}
+	if f, err := d.fs.Open(path); err == nil {
+		if fd := f.Fd(); fd != vfs.InvalidFd {
+			dropCached(fd, x.offset-x.offset%largestPage, x.size)
+		}
+		_ = f.Close() // read-only
+	}
 }
 
 // CheckLog is CheckFile for all of the log database's files. Damage there, or a file that stays unreadable, closes Broken.
@@ -107,6 +126,7 @@ func (d *Disk) checkLogFiles(ctx context.Context, pace Pace) (path string, _ err
 	}
 	options := d.logOptions().MakeReaderOptions()
 	for _, file := range files {
+		d.uncache(d.db, file)
 		err := checkBlocks(ctx, d.db, options, file, pace)
 		if errors.Is(err, fs.ErrNotExist) {
 			// Pebble deletes a file that it has compacted a moment before it forgets it.

@@ -120,7 +120,9 @@ func (e *Engine) usesFile(span keys.Span, path string) bool {
 func (d *Disk) backgroundErrorHandler() func(error) {
 	warnings := rate.Sometimes{Interval: 10 * time.Second}
 	return func(err error) {
-		warnings.Do(func() { d.log.Warn("background work on the database failed", "error", err.Error()) })
+		if !errors.Is(err, errPackFreed) {
+			warnings.Do(func() { d.log.Warn("background work on the database failed", "error", err.Error()) })
+		}
 		if isOutOfSpace(err) {
 			d.releaseReserve()
 		}

@@ -8,6 +8,11 @@ import (
 // bypassCache has a descriptor's writes go straight to the disk, where the file system can do that.
 func bypassCache(fd uintptr) { _, _ = unix.FcntlInt(fd, unix.F_SETFL, unix.O_DIRECT) }
 
+// dropCached takes a range of a file out of the page cache, but for pages that are not yet written. A length of 0 means the rest.
+func dropCached(fd uintptr, offset, length int64) {
+	_ = unix.Fadvise(int(fd), offset, length, unix.FADV_DONTNEED)
+}
+
 // preferHugePages has untouched memory come in huge pages, where the kernel has some to give.
 func preferHugePages(memory []byte) { _ = unix.Madvise(memory, unix.MADV_HUGEPAGE) }
 

@@ -6,6 +6,8 @@ import "github.com/cockroachdb/pebble/v2/vfs"
 
 func bypassCache(uintptr) {}
 
+func dropCached(uintptr, int64, int64) {}
+
 func preferHugePages([]byte) {}
 
 func flushRange(file vfs.File, offset, length int64) error {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"strconv"
 	"strings"
 	"sync"
@@ -45,7 +46,8 @@ type packStore struct {
 	mu     sync.Mutex
 	shared *packFile // where the next small pack goes, if anywhere yet
 	files  map[uint64]*packFile
-	idle   list.List // of *packFile with a descriptor and no readers, least recently used first
+	freed  map[uint64]bool // the packs that deleteUnreachable has deleted, while Pebble knows of them
+	idle   list.List       // of *packFile with a descriptor and no readers, least recently used first
 	closed bool
 }
 
@@ -69,7 +71,7 @@ func openPackStore(fsys vfs.FS, dir string, budget *budget.Budget) (*packStore, 
 	if err != nil {
 		return nil, err
 	}
-	s := &packStore{fs: fsys, dir: dir, budget: budget, files: make(map[uint64]*packFile, len(names))}
+	s := &packStore{fs: fsys, dir: dir, budget: budget, files: make(map[uint64]*packFile, len(names)), freed: map[uint64]bool{}}
 	_, _, s.mostIdle = openFiles()
 	s.dirSyncs.run = func([]struct{}) error {
 		number := s.dirSyncsBegun.Add(1)
@@ -180,11 +182,17 @@ func (s *packStore) deleteUnused(db *pebble.DB) error {
 		return nil
 	}
 	// Unlike the current tables, this list includes those that only views still use.
+	known := map[uint64]bool{}
 	for _, object := range db.ObjProvider().List() {
 		if object.IsExternal() {
-			delete(candidates, parseExtent(object.Remote.CustomObjectName).pack)
+			id := parseExtent(object.Remote.CustomObjectName).pack
+			known[id] = true
+			delete(candidates, id)
 		}
 	}
+	s.mu.Lock()
+	maps.DeleteFunc(s.freed, func(id uint64, _ bool) bool { return !known[id] })
+	s.mu.Unlock()
 	return s.deleteQuiet(candidates)
 }
 
@@ -251,6 +259,8 @@ func (s *packStore) startRead(id uint64) (*packFile, vfs.File, error) {
 	switch {
 	case s.closed:
 		return nil, nil, fs.ErrClosed
+	case file == nil && s.freed[id]: // only Pebble's background work can ask, and this is no damage
+		return nil, nil, &fs.PathError{Op: "open", Path: s.path(id), Err: errPackFreed}
 	case file == nil:
 		return nil, nil, &fs.PathError{Op: "open", Path: s.path(id), Err: fs.ErrNotExist}
 	case file.reader == nil:

@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"errors"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -81,7 +82,18 @@ func (e *Engine) deleteUnreachable() error {
 			delete(candidates, id)
 		}
 	}
+	e.packs.markFreed(candidates)
 	return e.packs.deleteQuiet(candidates)
+}
+
+var errPackFreed = errors.New("it was deleted, as its keys are no longer stored")
+
+func (s *packStore) markFreed(packs map[uint64]int) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for id := range packs {
+		s.freed[id] = true
+	}
 }
 
 // viewsInUse returns the views that are open or being walked.

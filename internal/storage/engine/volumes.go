@@ -99,11 +99,15 @@ func (d *Disk) checkMounted() error {
 	if err != nil {
 		return err
 	}
+	// A folder that is missing has been lost, unless the data directory is new and so has never had it.
+	isNew := !slices.ContainsFunc(names, func(name string) bool { return strings.HasPrefix(name, ownerPrefix) })
 	for _, name := range filled {
 		if found, err := d.holdsFiles(name); err != nil {
 			return err
 		} else if !found && slices.Contains(names, name) {
 			return fmt.Errorf("%s is empty: %w; mount it, or if it is a new volume, create an empty file named NEW in it to have it refilled", d.path(name), ErrNotMounted)
+		} else if !found && isNew && name == packDir {
+			return fmt.Errorf("%s is missing: %w; mount it, or if it is lost, create it with an empty file named NEW in it to have it refilled", d.path(name), ErrNotMounted)
 		}
 	}
 	return nil
@@ -121,7 +125,7 @@ func (d *Disk) onceFilled(names []string) ([]string, error) {
 	found, err := d.holdsFiles(logDir, dataDir)
 	if found || slices.ContainsFunc(names, func(name string) bool { return strings.HasPrefix(name, formatPrefix) }) {
 		filled := []string{logDir, dataDir}
-		if d.isBare(packDir) && d.refersToPacks() {
+		if hasPacks, _ := d.holdsFiles(packDir); !hasPacks && d.refersToPacks() {
 			filled = append(filled, packDir)
 		}
 		return filled, err

@@ -367,3 +367,17 @@ func TestABareMountPointIsNotTakenForANewDisk(t *testing.T) {
 		}
 	}
 }
+
+func TestANewRootWaitsForThePacksOfItsVolumes(t *testing.T) {
+	t.Parallel()
+	disk, id, data := usedDisk(t)
+	root := vfs.NewCrashableMem()
+	check(t, errors.Join(root.MkdirAll(testDir, dirMode), SyncDir(root, root.PathDir(testDir))))
+	partly := withFolders(root, disk, logDir, dataDir)
+	for range 2 {
+		if _, err := Open(testConfig(partly)); !errors.Is(err, ErrNotMounted) {
+			t.Fatalf("opening gave %v", err)
+		}
+	}
+	expectDisk(t, withFolders(partly, disk, packDir), id, data)
+}
