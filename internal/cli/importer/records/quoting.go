@@ -42,6 +42,9 @@ type formFinder struct {
 
 	escaped    int64 // the first line with a backslash, and no doubled quote
 	notEscaped bool  // some backslash begins no escape
+
+	headerInLF bool  // the header ends in a bare LF
+	strayCR    int64 // the first line of a row that ends in CR or CRLF nevertheless
 }
 
 // next is rowReader.next. In place of io.EOF it fails if the rows may have been misread.
@@ -58,11 +61,16 @@ func (f *formFinder) next() error {
 	case err == nil:
 		f.bare = f.bare || !f.rows.quoted && bytes.IndexByte(f.rows.text, '"') >= 0
 		f.noteBackslashes()
+		if f.headerInLF && f.rows.endsInCR {
+			f.strayCR = cmp.Or(f.strayCR, f.rows.line)
+		}
 	case !errors.Is(err, io.EOF):
 	case f.joined > 0 || f.unquoted > 0 && (!f.doubled || f.bare):
 		return f.ambiguous()
 	case f.escaped > 0 && !f.notEscaped:
 		return lineError(f.escaped, errors.New(`a backslash may be text, or begin an escape as PostgreSQL and MySQL write them; pass --quoting none for text, or --quoting backslash`))
+	case f.strayCR > 0:
+		return lineError(f.strayCR, errors.New("the row ends in a CR that the header lacks; pass --quoting none if it is text, or --quoting csv if it ends the line"))
 	}
 	return err
 }
@@ -178,7 +186,7 @@ func (r *rowReader) readEscaped(rest []byte) (_ []byte, err error) {
 		meant, known := escapes[c]
 		switch {
 		case known:
-		case r.endsCell(rest[1:]): // MySQL escapes a separator or line break with a backslash alone
+		case c == '\r' || r.endsCell(rest[1:]): // MySQL escapes a separator or line break with a backslash alone
 			meant = c
 		default:
 			return nil, lineError(r.lines, fmt.Errorf("%.2q is no escape; if backslashes are text, pass --quoting none", rest))

@@ -49,6 +49,10 @@ func TestAFileIsReadInTheOnlyFormThatFitsOrRefused(t *testing.T) {
 		{"id|v\n1|C:\\temp\n2|\\\\server\\share\n", Unstated, []string{`C:\temp`, `\\server\share`}},
 		{"id|v\n1|C:\\\\temp\\n\"\n2|\\N\n3|\\\\N\n4|a\\\nb\n", Backslash, []string{"C:\\temp\n\"", "null", `\N`, "a\nb"}},
 		{"id|v\n1|C:\\dos\n", Backslash, nil},
+		{"id|v\n1|a\r\n2|b\n", Unstated, nil},
+		{"id|v\n1|a\r\n2|b\n", CSV, []string{"a", "b"}},
+		{"id|v\n1|a\r\n2|b\rc\n", None, []string{"a\r", "b\rc"}},
+		{"id|v\r\n1|a\r\n2|b\n", Backslash, []string{"a", "b"}},
 		{"id,v\n\" \",\"  \"\n\"\",\"\"\n", Unstated, []string{"  "}},
 	} {
 		for _, separator := range []string{"|", "\t"} {
@@ -96,6 +100,27 @@ func TestADatabasesFileIsNeverMisread(t *testing.T) {
 		if got, err := readValues(text, Backslash); err != nil || !slices.Equal(got, want) {
 			t.Fatalf("with its form stated, %q gave %q, %v", text, got, err)
 		}
+	}
+}
+
+func TestMySQLsUnescapedCarriageReturnsAreText(t *testing.T) {
+	random, parts := rand.New(rand.NewPCG(1, 2)), []string{"a", "", "\r", "\r", "\n", "\t", `\`}
+	escape := strings.NewReplacer(`\`, `\\`, "\t", "\\\t", "\n", "\\\n").Replace
+	for range 5000 {
+		text, want := "id\tv\n0\tplain\n", []string{"plain"}
+		for i := range 1 + random.IntN(3) {
+			want = append(want, parts[random.IntN(len(parts))]+parts[random.IntN(len(parts))]+parts[random.IntN(len(parts))])
+			text += fmt.Sprintf("%d\t%s\n", i+1, escape(want[i+1]))
+		}
+		if got, err := readValues(text, Unstated); err == nil && !slices.Equal(got, want) {
+			t.Fatalf("%q gave %q", text, got)
+		}
+		if got, err := readValues(text, Backslash); err != nil || !slices.Equal(got, want) {
+			t.Fatalf("with its form stated, %q gave %q, %v", text, got, err)
+		}
+	}
+	if got, err := readValues("id\tv\n1\ta\r\n2\tb\r\n", Backslash); err == nil {
+		t.Errorf("rows with another line end than their header gave %q", got)
 	}
 }
 

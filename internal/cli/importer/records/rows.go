@@ -29,6 +29,7 @@ type rowReader struct {
 	separator byte
 	quoting   Quoting
 	padded    bool  // a space after a separator is part of it
+	crIsText  bool  // only LF ends a line
 	searched  int   // bytes of the scanner's unfinished line that hold no line end
 	lines     int64 // read so far
 	lastLine  int64 // if not zero, the last that may be read
@@ -37,11 +38,12 @@ type rowReader struct {
 	keptFrom int64
 	keeping  bool
 
-	line            int64  // on which the current row begins
-	text            []byte // its cells, joined
-	ends            []int  // of each cell in text
-	nulls           []int  // the cells that have no value, in order
-	quoted, doubled bool   // one of its cells began with a quote, or had a doubled one inside
+	line               int64  // on which the current row begins
+	text               []byte // its cells, joined
+	ends               []int  // of each cell in text
+	nulls              []int  // the cells that have no value, in order
+	quoted, doubled    bool   // one of its cells began with a quote, or had a doubled one inside
+	endsInLF, endsInCR bool   // its line end is a bare LF, or has a CR; the file's last may have none
 }
 
 func newRowReader(in io.Reader, encoding jsonl.Encoding) *rowReader {
@@ -78,7 +80,36 @@ func (r *rowReader) keep() int64 {
 func (r *rowReader) stopKeeping() { r.keeping = false }
 
 // nextLine returns a line that lasts until the next call, or io.EOF.
-func (r *rowReader) nextLine() (line []byte, err error) {
+func (r *rowReader) nextLine() ([]byte, error) {
+	line, err := r.scanLine()
+	if err == nil && r.crIsText && line[len(line)-1] == '\r' {
+		line, err = r.extendToLF(bytes.Clone(line))
+	}
+	if err == nil {
+		r.endsInCR = bytes.HasSuffix(bytes.TrimSuffix(line, []byte{'\n'}), []byte{'\r'})
+		r.endsInLF = !r.endsInCR && line[len(line)-1] == '\n'
+	}
+	return line, err
+}
+
+// extendToLF appends lines to one that ends in a lone CR, until one does not.
+func (r *rowReader) extendToLF(line []byte) ([]byte, error) {
+	for line[len(line)-1] == '\r' {
+		more, err := r.scanLine()
+		if errors.Is(err, io.EOF) {
+			break
+		} else if err != nil {
+			return nil, err
+		}
+		if line = append(line, more...); len(line) > maxRow {
+			return nil, lineError(r.lines, errTooLong)
+		}
+	}
+	return line, nil
+}
+
+// scanLine is nextLine, but ends a line at any LF, CRLF or CR.
+func (r *rowReader) scanLine() (line []byte, err error) {
 	if r.lastLine > 0 && r.lines == r.lastLine {
 		return nil, lineError(1, fmt.Errorf("no header ends within %d lines; look for a quote that is never closed", r.lastLine))
 	}
@@ -143,8 +174,8 @@ func (r *rowReader) readRow() error {
 			return err
 		}
 		cell, after, more := bytes.Cut(rest, []byte{r.separator})
-		if !more {
-			cell = bytes.TrimRight(cell, "\r\n")
+		for !more && len(cell) > 0 && r.endsCell(cell[len(cell)-1:]) {
+			cell = cell[:len(cell)-1]
 		}
 		if r.padded {
 			after = bytes.TrimPrefix(after, []byte(" "))
@@ -185,7 +216,7 @@ func (r *rowReader) readQuoted(start []byte) ([]byte, error) {
 
 // endsCell reports whether a cell ends where rest begins.
 func (r *rowReader) endsCell(rest []byte) bool {
-	return len(rest) == 0 || rest[0] == r.separator || rest[0] == '\r' || rest[0] == '\n'
+	return len(rest) == 0 || rest[0] == r.separator || rest[0] == '\r' && !r.crIsText || rest[0] == '\n'
 }
 
 // isNull reports whether a cell of the current row has no value.

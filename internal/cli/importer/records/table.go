@@ -29,8 +29,11 @@ func readTable(rows *rowReader, separators string, columns Columns, each func(Pa
 		return lineError(rows.line, err)
 	}
 	next := rows.next
-	if columns.Quoting == Unstated && hasManyForms(rows.separator) && !rows.quoted {
-		next = (&formFinder{rows: rows, columns: len(names), settled: rows.quoting == None}).next
+	switch {
+	case columns.Quoting == Unstated && hasManyForms(rows.separator) && !rows.quoted:
+		next = (&formFinder{rows: rows, columns: len(names), settled: rows.quoting == None, headerInLF: rows.endsInLF}).next
+	case rows.endsInLF && (columns.Quoting == None || columns.Quoting == Backslash):
+		next = keepingCR(rows)
 	}
 	for {
 		if err := next(); errors.Is(err, io.EOF) {
@@ -45,6 +48,21 @@ func readTable(rows *rowReader, separators string, columns Columns, each func(Pa
 		if err := each(Pair{Line: rows.line, Key: rows.cell(h.key), Value: value}); err != nil {
 			return err
 		}
+	}
+}
+
+// keepingCR returns rowReader.next for a file whose lines end in LF, and whose writer, like MySQL or SQLite, leaves a cell's CR as it is.
+// In place of io.EOF it fails if every row ended in CR, since the header then most likely came from another program.
+func keepingCR(rows *rowReader) func() error {
+	rows.crIsText = true
+	var someInLF, someInCR bool
+	return func() error {
+		err := rows.next()
+		if errors.Is(err, io.EOF) && someInCR && !someInLF {
+			return lineError(1, errors.New("the header ends in LF and every row in CR or CRLF, which may be text; give the header the rows' line end"))
+		}
+		someInLF, someInCR = someInLF || rows.endsInLF, someInCR || rows.endsInCR
+		return err
 	}
 }
 
