@@ -43,6 +43,8 @@ func (b *Backup) Origin() string {
 type RepositoryError struct {
 	// KeyID names the key of all the repository's points. It is empty if they are not encrypted.
 	KeyID string
+	// HasHistory says that the repository has been given a history.
+	HasHistory bool
 }
 
 func (RepositoryError) Error() string {
@@ -104,7 +106,7 @@ func unseal(stored []byte, key *Key) ([]byte, error) {
 		return nil, invalid("%s: %w", RootName, err)
 	}
 	if e.Repository {
-		return nil, RepositoryError{e.KeyID}
+		return nil, RepositoryError{e.KeyID, e.Version > Version}
 	}
 	if err := key.Match(e.KeyID); err != nil || key == nil {
 		return stored, err

@@ -7,6 +7,7 @@ import (
 	"github.com/longshore-db/longshore/backup"
 	"github.com/longshore-db/longshore/internal/coordinator/catalog"
 	"github.com/longshore-db/longshore/internal/pb"
+	"github.com/longshore-db/longshore/internal/storage/objstore"
 	"github.com/longshore-db/longshore/internal/storage/repository"
 )
 
@@ -19,7 +20,7 @@ func (r *backupRun) author() repository.Author {
 	// The claim comes before the first attempt, except during an upgrade, when only the first point makes it.
 	unclaimed := b.Attempt == 0 || upgrading && !catalog.HasPoints(b)
 	return repository.Author{
-		Cluster: r.clusterID(), Ledger: historyLedger{r.leader}, Terms: &r.historyTerms,
+		Cluster: r.clusterID(), URL: b.Request.Url, Ledger: historyLedger{r.leader}, Terms: &r.historyTerms,
 		TakeOver: b.Request.TakeOver && unclaimed, TakeOverFrom: b.TakeOverFrom, Upgrading: upgrading,
 	}
 }
@@ -91,5 +92,13 @@ func (l historyLedger) Added(point string) bool {
 	defer l.rlock()()
 	return slices.ContainsFunc(l.view.Jobs(), func(job *pb.JobRecord) bool {
 		return job.Backup != nil && (job.Point == point || job.Backup.Standing.GetNewest().GetId() == point)
+	})
+}
+
+func (l historyLedger) AddedTo(url string) bool {
+	defer l.rlock()()
+	return slices.ContainsFunc(l.view.Jobs(), func(job *pb.JobRecord) bool {
+		added := job.State == pb.JobRecord_SUCCEEDED || job.Backup.GetStanding().GetNewest() != nil
+		return added && job.Backup.GetRequest().GetRepository() && objstore.SamePlace(job.Backup.Request.Url, url)
 	})
 }

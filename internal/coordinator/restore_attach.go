@@ -66,6 +66,10 @@ func (l *leader) attach(ctx context.Context, r *api.RestoreRequest, locate func(
 	if err != nil {
 		return nil, err
 	}
+	ofRevocations, err := l.adoptRevocationsAt(ctx, job.Request, found.root, added)
+	if warnings = append(warnings, ofRevocations...); err != nil {
+		return nil, err
+	}
 	if r.Emergency {
 		commands = append(commands, &pb.Command{Kind: &pb.Command_AllowEmergency{AllowEmergency: job.Number}})
 	}

@@ -169,3 +169,25 @@ func TestARestoreNoticesALostListOfRevocations(t *testing.T) {
 		o.run("restore", url, "--prefix", filepath.Base(url)).says("its newest list is lost", "of 2 revoked names")
 	}
 }
+
+func TestAFurtherCopyOfARestoresBackupBringsItsRevocations(t *testing.T) {
+	h := newHistory(newOperator(t), 1, 3)
+	first, second := filepath.Join(h.work, "first"), filepath.Join(h.work, "second")
+	h.run("backup", "--repo", h.repo.url)
+	h.run("backups", "copy", h.repo.url, first)
+	point := decode[struct {
+		ID string `json:"id"`
+	}](h.run("backups", "list", first, "--json"))[0].ID
+	for _, name := range []string{"earlier", "later"} {
+		h.run("backups", "copy", h.repo.url, second)
+		h.issue("client", name)
+		h.run("cert", "revoke", name)
+		h.run("backup", "--repo", h.repo.url)
+	}
+	h.loseDisks(slices.Concat(allCoordinators, nodeNames(3))...)
+	h.up(3)
+	h.run("restore", first, "--point", point, "--id", "j", "--rate-limit", "1kB/s", "--detach")
+	h.run("restore", second, "--point", point, "--id", "j", "--detach").says("the restore revokes", "earlier")
+	h.run("job", "resume", "j", "--from", h.repo.url)
+	h.run("cert", "revocations").shows("later")
+}

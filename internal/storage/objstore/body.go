@@ -56,6 +56,7 @@ func objectSize(resp *http.Response, offset int64) (int64, error) {
 		if offset == 0 {
 			return max(resp.ContentLength, UnknownSize), nil
 		}
+		return 0, errors.New("the store sent a whole object where a range was asked for: have any gateway on the way pass the Range header on")
 	default: // rclone sends a range with 200
 		span, total, _ := strings.Cut(contentRange, "/")
 		size, err := strconv.ParseInt(total, 10, 64)

@@ -71,11 +71,11 @@ func (c credentials[T]) get(ctx context.Context) (none T, _ error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	now := time.Now()
-	if c.running == nil && (now.After(c.renewAt) || c.began.Before(c.opened) || c.began.Before(c.denied)) {
+	usable := now.Before(c.expiry) // by the wall clock, which may jump ahead of renewAt's
+	if c.running == nil && (now.After(c.renewAt) || !usable && c.err == nil || c.began.Before(c.opened) || c.began.Before(c.denied)) {
 		c.began, c.running = now, make(chan struct{})
 		go c.renew()
 	}
-	usable := now.Before(c.expiry)
 	outdated := c.fetched.Before(c.opened) || c.fetched.Before(c.denied) && routeOf(ctx).failures > 0
 	if running := c.running; running != nil && (!usable || outdated && c.err == nil) {
 		var timeout <-chan time.Time

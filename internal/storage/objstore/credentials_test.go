@@ -80,3 +80,13 @@ func TestCredentialsOutliveTheirSourceUntilTheyExpire(t *testing.T) {
 		wantToken(ctx, t, c, before+2, time.Second)
 	})
 }
+
+// As when the machine has been suspended, or its clock set forward.
+func TestCredentialsThatExpireEarlyAreRenewed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := new(countingSource).credentials()
+		wantToken(t.Context(), t, c, 1, time.Second)
+		c.expiry = time.Now()
+		wantToken(t.Context(), t, c, 2, time.Second)
+	})
+}

@@ -73,6 +73,9 @@ func (g *gcsBucket) get(ctx context.Context, key string, offset, length int64) (
 	}
 	setRange(req, offset, length)
 	resp, err := g.transport.Do(req)
+	if err == nil {
+		resp, err = g.followDownload(req, resp)
+	}
 	if err != nil {
 		return Object{}, err
 	}
@@ -81,6 +84,24 @@ func (g *gcsBucket) get(ctx context.Context, key string, offset, length int64) (
 		return Object{}, g.objectRefusal(ctx, key, resp)
 	}
 	return servedObject(resp, offset, length)
+}
+
+// followDownload follows the redirect with which the API may send a download elsewhere. The token goes along,
+// so the target must be the same object, at the same endpoint or another of Google's.
+func (g *gcsBucket) followDownload(req *http.Request, resp *http.Response) (*http.Response, error) {
+	to, err := resp.Location()
+	if err != nil || resp.StatusCode/100 != 3 {
+		return resp, nil //nolint:nilerr // it is no redirect
+	}
+	googles := func(u *url.URL) bool { return u.Scheme == "https" && strings.HasSuffix(u.Host, ".googleapis.com") }
+	trusted := to.Scheme == req.URL.Scheme && to.Host == req.URL.Host || googles(to) && googles(req.URL)
+	if !trusted || !strings.HasSuffix(to.Path, req.URL.Path) {
+		return resp, nil
+	}
+	_ = resp.Body.Close() // it has nothing of use
+	req = req.Clone(req.Context())
+	req.URL, req.Host = to, to.Host
+	return g.transport.Do(req)
 }
 
 // put sends a multipart upload, whose first part holds the checksum that the store verifies.

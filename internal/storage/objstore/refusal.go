@@ -75,6 +75,8 @@ func refusal(resp *http.Response, code string) error {
 			return fmt.Errorf("%w: the bucket is in another region: add region=%s to the URL", ErrDenied, region)
 		}
 		return fmt.Errorf("%w (%s): check the URL's region", ErrDenied, code)
+	case "SecondLevelDomainForbidden", "PathStyleDomainForbidden", "VirtualHostDomainRequired":
+		return fmt.Errorf("%w (%s): the store wants the bucket in the host's name: add addressing=virtual to the URL", ErrDenied, code)
 	case "RequestTimeTooSkewed":
 		return fmt.Errorf("%w (%s): set this machine's clock", ErrDenied, code)
 	case "AccessDenied":

@@ -1,6 +1,7 @@
 package repository
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -30,14 +31,18 @@ type Ledger interface {
 	Sources() []string
 	// Added reports whether the cluster remembers adding a point.
 	Added(point string) bool
+	// AddedTo reports whether the cluster remembers adding any point at a URL.
+	AddedTo(url string) bool
 }
 
 // An Author is a cluster that adds points. It owns a repository if it has recorded the position of its history.
 // Otherwise it may claim one that it has never owned, if it has restored the newest point or there has been none.
 type Author struct {
 	Cluster string
-	Ledger  Ledger
-	Terms   *Terms
+	// URL is the repository's. By it the cluster knows one whose history does not name it.
+	URL    string
+	Ledger Ledger
+	Terms  *Terms
 	// TakeOver lets a job claim any repository, once.
 	TakeOver bool
 	// TakeOverFrom, if set, is the [State.Owner] that the operator meant. The take-over lapses once anyone else begins a term.
@@ -130,6 +135,9 @@ func (a Addition) admit(ctx context.Context, id string) error {
 // owns reports whether the author has recorded the history's position, and has added the newest point if no entry covers that.
 func (a Addition) owns(ctx context.Context, s *State) (bool, error) {
 	end := last(s.Terms)
+	if s.lost || end.Entries == 0 && (a.Author.hasLeft(a.Author.URL) || len(s.listed) > 0 && a.Author.hasLeft(anyRepository)) {
+		return false, nil
+	}
 	if s.number > 0 && (a.Author.upgrading(s) || end.Cluster != a.Author.Cluster || end.Entries > 0 && !a.Author.Ledger.Recorded(end.Position)) {
 		return false, nil
 	}
@@ -169,7 +177,8 @@ func (a Addition) checkClaim(ctx context.Context, s *State) error {
 			"run `longshore upgrade finish` first, or use another repository", ErrNotOwner)
 	case a.mayTakeOver(s):
 		return nil
-	case slices.ContainsFunc(s.Terms, func(t term) bool { return t.Cluster == a.Author.Cluster }):
+	case slices.ContainsFunc(s.Terms, func(t term) bool { return t.Cluster == a.Author.Cluster }), a.Author.hasLeft(a.Author.URL),
+		newest != "" && a.Author.Ledger.AddedTo(a.Author.URL):
 		return a.replaced(s)
 	case newest == "" && s.Newest == "" && s.expected == "":
 		return nil
@@ -205,10 +214,30 @@ func (a Addition) replaced(s *State) error {
 			return err
 		}
 	}
-	if owner := last(s.Terms).Cluster; owner != a.Author.Cluster {
+	if err := cmp.Or(a.Author.leave(a.Author.URL), a.Author.leave(anyRepository)); err != nil {
+		return err
+	}
+	if owner := last(s.Terms).Cluster; owner != a.Author.Cluster && owner != "" {
 		return notOwner("cluster %s has taken the repository over, so this one's data may be out of date", owner)
 	}
 	return notOwner("another cluster has taken the repository over, here or in a copy, or this one runs on old disks")
+}
+
+// Terms cannot show a former owner that it has been replaced in a repository that has been emptied, or in a copy
+// from before the history. So the ledger also has a surrendered term that stands for the URL, and one for any repository.
+const anyRepository = "*"
+
+func departure(url string) Position { return Position{"left-" + hexDigest([]byte(url))[:16], 1} }
+
+func (a Author) hasLeft(url string) bool {
+	return a.Ledger.Began(departure(url).Term) && !a.Ledger.Recorded(departure(url))
+}
+
+func (a Author) leave(url string) error {
+	if a.Upgrading || url == "" || a.hasLeft(url) {
+		return nil
+	}
+	return cmp.Or(a.Ledger.Record(departure(url)), a.Ledger.Surrender(departure(url)))
 }
 
 func notOwner(format string, args ...any) error {
@@ -232,7 +261,7 @@ func (a Addition) nextEntry(ctx context.Context, s *State, newest string) (*hist
 		terms[len(terms)-1].Newest = max(end.Newest, after)
 	}
 	next := term{
-		Position: a.Author.Terms.next(end.Position, a.Folder+newest, a.mayTakeOver(s)),
+		Position: a.Author.Terms.next(end.Position, a.Folder+newest, a.mayTakeOver(s) || newest < s.Newest),
 		Cluster:  a.Author.Cluster, Job: a.Folder, After: after, Newest: newest,
 	}
 	if next.Term == end.Term {

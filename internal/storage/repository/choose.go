@@ -63,6 +63,9 @@ func Find(ctx context.Context, store Store, key *backup.Key, c Choice) (found Ch
 // newestAt returns the last point at or before a time, unless that is zero. If that point is unknown, missing or disputed, it also returns an error.
 func (s *State) newestAt(asOf time.Time) (string, error) {
 	ids := s.points()
+	if s.lost {
+		return last(ids), errHistoryLost
+	}
 	for _, id := range slices.Backward(ids) {
 		switch {
 		case !asOf.IsZero() && TimeOf(id).After(asOf):

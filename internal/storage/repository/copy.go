@@ -55,6 +55,8 @@ type copier struct {
 
 	// These last as long as one hold of the copy.
 	own     Hold
+	source  *State                    // as of the last look
+	follows bool                      // the destination's history then continued the source's, or it had none
 	present map[string]*backup.Backup // the points that to had at the start; nil for one that cannot be opened
 	done    map[string]bool           // the points that are sound in to, or have an error in failed
 	failed  []error                   // one bad point must not hold up the others
@@ -208,6 +210,9 @@ func (c *copier) copyHistory(ctx context.Context) (*State, error) {
 	if err == nil {
 		err = from.InferTerms(ctx, c.from, c.key)
 	}
+	if err == nil && from.lost && !c.takeOver {
+		err = errHistoryLost
+	}
 	if err != nil {
 		return nil, fmt.Errorf("at the source: %w", err)
 	} else if len(from.points()) == 0 {
@@ -224,7 +229,7 @@ func (c *copier) copyHistory(ctx context.Context) (*State, error) {
 	} else if errors.Is(err, ErrHistory) {
 		err = fmt.Errorf("at the destination: %w", err)
 	}
-	c.takeOver = false
+	c.takeOver, c.source, c.follows = false, from, err == nil && (to.number == 0 || to.continues(from.history))
 	return from, err
 }
 
@@ -345,8 +350,29 @@ func (c *copier) commitPoint(ctx context.Context, b *backup.Backup) error {
 		if err != nil {
 			return err // the root may still arrive, so the hold stays
 		}
+		err = c.disown(ctx, b.Point.ID)
 	}
 	return cmp.Or(err, c.requests.release(ctx, c.to, h))
+}
+
+// disown sets a point aside that the copy has just brought, and has the copy start again, if another has replaced the history meanwhile.
+func (c *copier) disown(ctx context.Context, id string) error {
+	replaced := func(to *State) bool {
+		return c.follows && to.number > 0 && !to.continues(c.source.history) && id > to.sharedUntil(c.source.history)
+	}
+	glance := new(State) // to list all the points for each would take too long
+	if err := glance.readLastEntry(ctx, c.to); err != nil || !replaced(glance) {
+		return err
+	}
+	_, err := extend(ctx, c.to, c.key, func(to *State) (*history, error) {
+		if !replaced(to) || has(to.Aside, id) {
+			return nil, nil
+		}
+		h := to.history
+		h.Aside = slices.Sorted(slices.Values(append(to.asideWith(), id)))
+		return &h, nil
+	})
+	return cmp.Or(err, errHoldLost)
 }
 
 // deleteTombstone lets a point that was pruned at the destination show there again.

@@ -32,6 +32,8 @@ const (
 // ErrHistory means that a repository's history cannot tell which point is the newest.
 var ErrHistory = errors.New("the repository's history is damaged")
 
+var errHistoryLost = fmt.Errorf("%w: all its entries are lost, so restores need --point; to go on, back up or copy the right data there with --take-over", ErrHistory)
+
 func entryName(number uint64) string { return fmt.Sprintf("%s/%012d.json", historyFolder, number) }
 
 // spareName names a second object with an entry's bytes. To go back to the entry before a damaged one could undo a change of owner.
@@ -100,6 +102,11 @@ func ReadState(ctx context.Context, store Store) (*State, error) {
 	if err := s.readLastEntry(ctx, store); err != nil {
 		return nil, err
 	}
+	if s.number == 0 {
+		if err := s.noteLoss(ctx, store); err != nil {
+			return nil, err
+		}
+	}
 	s.expected = cmp.Or(s.Copied, s.Newest)
 	if s.number == 0 {
 		var awaited []string
@@ -114,6 +121,18 @@ func ReadState(ctx context.Context, store Store) (*State, error) {
 		return nil, err
 	}
 	return s, nil
+}
+
+// noteLoss is for a repository that has shown no entry. Its marker is raised only after the first is stored.
+func (s *State) noteLoss(ctx context.Context, store Store) error {
+	marker, err := ReadMarker(ctx, store)
+	if marker.HasHistory {
+		err = s.readLastEntry(ctx, store)
+		s.lost = s.number == 0 && len(s.listed) > 0
+	} else if errors.Is(err, ErrSingle) {
+		return nil
+	}
+	return err
 }
 
 // findNewest is for a newest point that was not listed. Its root may be yet to come or have come since, or the listing may have ended early.
@@ -226,7 +245,7 @@ func extend(ctx context.Context, store Store, key *backup.Key, change func(*Stat
 		}
 		stored, err := next.encode()
 		if err == nil && s.number == 0 {
-			err = raiseMarker(ctx, store, key)
+			err = Check(ctx, store, key)
 		}
 		if err != nil {
 			return nil, err
@@ -234,6 +253,9 @@ func extend(ctx context.Context, store Store, key *backup.Key, change func(*Stat
 		written = s.number + 1
 		if err = store.PutNew(ctx, entryName(written), bytes.NewReader(stored)); err == nil {
 			err = store.PutNew(ctx, spareName(written), bytes.NewReader(stored))
+		}
+		if err == nil && written <= 2 { // the first entry's writer may have died here
+			err = raiseMarker(ctx, store, key)
 		}
 		if err != nil && !errors.Is(err, fs.ErrExist) {
 			return nil, err
@@ -243,7 +265,7 @@ func extend(ctx context.Context, store Store, key *backup.Key, change func(*Stat
 
 // raiseMarker shuts out the releases that know no history. If the store lets nothing be replaced, their points show as unknown.
 func raiseMarker(ctx context.Context, store Store, key *backup.Key) error {
-	if err := Check(ctx, store, key); err != nil {
+	if marker, err := ReadMarker(ctx, store); err != nil || marker.HasHistory {
 		return err
 	}
 	_ = store.Put(ctx, backup.RootName, bytes.NewReader(backup.HistoryMarker(key))) // stores refuse that in many ways

@@ -15,8 +15,10 @@ var ErrDiverged = errors.New("the two repositories have different histories")
 func follow(from, to *State, takeOver bool) (*history, error) {
 	wanted, newest := from.points(), last(to.points())
 	explained := !to.unknown(newest) || has(wanted, newest)
-	foreignAfter, rejected := from.Newest, from.Rejected
-	switch {
+	foreignAfter, rejected := from.keepsUntil(to.history), from.Rejected
+	switch explained = explained && !to.lost; {
+	case to.lost && !takeOver:
+		return nil, errHistoryLost
 	case explained && to.Continues(from) && (!takeOver || from.Continues(to)):
 		h := to.history
 		h.Aside, h.Gap = to.asideWith(wanted...), gapOfCopy(from, to, newest).until(h.Newest)

@@ -96,6 +96,18 @@ func (h history) stepAfter(earlier history) Position {
 	return Position{}
 }
 
+// keepsUntil returns an id up to which h, which has grown from earlier, has given up none of its points. Giving one up begins a term.
+func (h history) keepsUntil(earlier history) string {
+	until, since := h.Newest, false
+	for _, t := range h.Terms {
+		if since && t.Entries > 0 {
+			until = min(until, t.After)
+		}
+		since = since || t.Term == last(earlier.Terms).Term
+	}
+	return until
+}
+
 // sharedUntil returns an id up to which two histories have the same points. A term that ended with a point that has
 // since been given up shows nothing, since later points may have lower ids.
 func (h history) sharedUntil(other history) string {
@@ -112,6 +124,8 @@ type State struct {
 	history
 	// number is that of the last entry. If it is zero there is none, and every point counts as admitted.
 	number uint64
+	// lost says that there is none although the marker tells of a history.
+	lost   bool
 	listed []string
 	// expected is the last point that ought to be listed. It is not the newest while a backup may still be storing that.
 	expected string

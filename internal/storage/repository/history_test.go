@@ -28,6 +28,7 @@ type cluster struct {
 	added        string   // the point that it remembers adding
 	takeOverFrom string
 	terms        *repository.Terms
+	url          string // by which it knows every repository
 	upgrading    bool
 	ahead        time.Duration // of its clock
 }
@@ -58,6 +59,8 @@ func (c *cluster) Sources() []string { return slices.Concat(c.restored, c.partly
 
 func (c *cluster) Added(point string) bool { return point == c.added }
 
+func (c *cluster) AddedTo(url string) bool { return url == c.url && c.added != "" }
+
 // copyDisks returns a cluster that is started from copies of c's disks.
 func (c *cluster) copyDisks() *cluster {
 	copied := newCluster(c.t, c.id)
@@ -67,7 +70,7 @@ func (c *cluster) copyDisks() *cluster {
 }
 
 func (c *cluster) addPoint(s store, takeOver bool) (string, error) {
-	author := repository.Author{Cluster: c.id, Ledger: c, Terms: c.terms, TakeOver: takeOver, TakeOverFrom: c.takeOverFrom, Upgrading: c.upgrading}
+	author := repository.Author{Cluster: c.id, URL: c.url, Ledger: c, Terms: c.terms, TakeOver: takeOver, TakeOverFrom: c.takeOverFrom, Upgrading: c.upgrading}
 	return repositorytest.AddAs(c.t.Context(), s, author, c.ahead, repositorytest.Tables{"t": {"key": backup.NewID()}})
 }
 

@@ -3,6 +3,7 @@ package repository
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -66,10 +67,7 @@ func Prune(ctx context.Context, store Store, key *backup.Key, o PruneOptions) (P
 // choose decides what goes. It changes nothing, so a kept point that cannot be read costs no other.
 func (p *pruner) choose(ctx context.Context, o PruneOptions) error {
 	var points []*backup.Backup
-	state, err := ReadState(ctx, p.store)
-	if err == nil {
-		err = state.InferTerms(ctx, p.store, p.key)
-	}
+	state, err := p.readState(ctx)
 	if err != nil {
 		return err
 	}
@@ -106,7 +104,31 @@ func (p *pruner) choose(ctx context.Context, o PruneOptions) error {
 	}
 	p.result.Kept = len(points) - len(p.result.Points)
 	p.expired = append(slices.DeleteFunc(p.listed.hidden, p.held), p.result.Points...)
-	return p.mark(ctx, ids...)
+	if err := p.mark(ctx, ids...); err != nil {
+		return err
+	}
+	return p.checkStands(ctx, state)
+}
+
+func (p *pruner) readState(ctx context.Context) (*State, error) {
+	s, err := ReadState(ctx, p.store)
+	if err != nil {
+		return nil, err
+	} else if s.lost {
+		return nil, errHistoryLost
+	}
+	return s, s.InferTerms(ctx, p.store, p.key)
+}
+
+// checkStands fails if a take-over has changed which points count since an earlier look, which may have been hours ago.
+func (p *pruner) checkStands(ctx context.Context, earlier *State) error {
+	now, err := p.readState(ctx)
+	if err == nil && slices.ContainsFunc(now.listed, func(id string) bool {
+		return has(earlier.listed, id) && (now.SetAside(id) != earlier.SetAside(id) || now.Disputed(id) != earlier.Disputed(id))
+	}) {
+		return errors.New("the repository was taken over meanwhile, so nothing was deleted; repeat the prune")
+	}
+	return err
 }
 
 // chooseHolds picks the holds to delete: the named ones, those that were released, and those of other prunes' scans.

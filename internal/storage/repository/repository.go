@@ -150,6 +150,13 @@ func Create(ctx context.Context, store Store, key *backup.Key) error {
 	if err := Check(ctx, store, key); !absent(err) {
 		return err
 	}
+	ids, err := IDs(ctx, store)
+	if err == nil && len(ids) > 0 { // the marker has been lost, and must not come back with another key
+		_, err = Open(ctx, store, key, last(ids))
+	}
+	if errors.Is(err, backup.ErrKey) {
+		return err
+	}
 	if err := store.PutNew(ctx, backup.RootName, bytes.NewReader(backup.RepositoryMarker(key))); err != nil && !errors.Is(err, fs.ErrExist) {
 		return err
 	}

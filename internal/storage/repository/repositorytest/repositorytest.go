@@ -41,6 +41,7 @@ func (fullLedger) Began(string) bool                   { return true }
 func (fullLedger) Restored(string) bool                { return false }
 func (fullLedger) Sources() []string                   { return nil }
 func (fullLedger) Added(string) bool                   { return true }
+func (fullLedger) AddedTo(string) bool                 { return false }
 
 // AddEdited is [Add] as a standing backup does it, with edits to the pages of a parent that has the same tables.
 func AddEdited(ctx context.Context, store repository.Store, key *backup.Key, tables Tables, fileSize int64, parent *backup.Editor) (string, error) {
