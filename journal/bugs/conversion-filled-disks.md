@@ -16,3 +16,7 @@ or if it grows, the checked files are attached as they are, as the last release 
 
 **Cost.** A conversion that grows is wasted work. A file without sizes that is attached for lack of room has Pebble's absurd size from a cut until the janitor's rewrite, and
 a race build panics at that cut. What that size did meanwhile, and the room for the rewrite of tiny files, have [an entry of their own](absurd-size-lost-the-reserve.md).
+
+**Tried since, and left as a known issue.** `DB.Excise` of a span that can hold no key, just before the cut, divides an attached file without an estimate. But it gives each part half the size: parts of 99% and 5% of a 2 MB file both got 1,023,463 bytes.
+The janitor would believe that, whereas it recognises the absurd size and rewrites the part. A cut at the file's last key failed, and got the absurd size as before.
+`TestAPartOfAFileThatRecordsNoSizesHasASaneSizeBeforeAnyRewrite` is expected to fail.

@@ -15,6 +15,9 @@
   | Refuse that write, and reopen the database within the process | Pebble has changed its bookkeeping by then, and writers that wait for a flush would never return |
   | Recover from the panic | The ingest's place in Pebble's commit queue is never given up, so all later writes hang |
 
+- **Still open.** The stop is a known issue, marked in the test below. Pebble v2.1.7 is the newest release, and has no step after the seek at which an error would cancel the edit.
+  Dividing the file first without reading it, by [an empty `DB.Excise`](conversion-filled-disks.md), works only for attached files.
+- **A failed sync must be fatal.** The kernel may have dropped the pages and marked them clean, so a second sync would succeed over a hole. Only reading the log again at a start finds out what it holds.
 - **Test.** `TestAFailedReadInACutRemovesNothing` in `internal/storage/engine`: three faults in five kinds of cut, each followed by a kill. It also fails if Pebble renames the two functions.
 - **Cost.** A lasting fault that first shows within that one seek stops the node, which must be started again. Reads that succeed pay nothing.
   What only Pebble could give: two checks of the iterator's error, after which the cut would simply fail.

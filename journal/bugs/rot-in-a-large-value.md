@@ -29,5 +29,6 @@ One search for each file was still too many. Two rules now replace it, and keep 
 - A read that should be of one block is summed as it stands, which needs no index. Only if that fails are the file's blocks listed. This covers gets, and all of Pebble's reads of local files.
 - For a minute after any damage, every block of every file is checked, which covers scans and compactions of restored files. Those lists are held weakly, so a collection frees them.
 
-The cost is a second CRC of each block that a get reads from the disk. Scans of restored files that meet the very first damage still search, once each. So do copies and read-backs, which hold no lock, and the readers of a file whose index is damaged too.
+The cost is a second CRC of each block that a get reads from the disk. Scans of restored files that meet the very first damage still search, once each. So do copies and read-backs, which hold no lock, and scans of a restored file whose index is damaged too.
+For other reads of such a file, the read itself stands for the block. Our first version of that also changed reads of files that are no tables, which `TestACrashAtEachStepOfALoadAndADrop` caught.
 The tests are `TestNoGetOfARottenBlockWaitsForASearch` and `TestNoScanWaitsForASearchOnceAnyFileIsKnownToBeDamaged`.

@@ -83,6 +83,7 @@ type Disk struct {
 	size           int64        // of the smallest volume, when the disk was opened
 	measureData    func() int64 // nil if the disk stores no tables
 	dataBytes      atomic.Int64 // what it last returned
+	largestFile    atomic.Int64 // the length of the largest pack of this run
 	journaled      atomic.Int64 // bytes written to the databases' journals since they were opened
 	memTableMemory int64        // the largest memtable that the memory allows, or 0 where no client writes
 

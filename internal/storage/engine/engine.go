@@ -127,9 +127,7 @@ func (e *Engine) openData(fresh bool) error {
 	if err != nil {
 		return err
 	}
-	if e.packVolume != e.dataVolume {
-		packs.measure() // for Committed
-	}
+	packs.measure()
 	options := e.dataOptions(packs)
 	cache := newBlockCache(e.cacheSize)
 	options.Cache = cache.Cache
@@ -157,6 +155,7 @@ func (e *Engine) openData(fresh bool) error {
 		}
 		cache.memTables.Store(e.memTableGrowth(e.putBytes.Load()))
 		cache.noteStored(stored)
+		e.largestFile.Store(packs.largest.Load())
 		return stored
 	}
 	e.fastOptions = options.MakeWriterOptions(0, data.TableFormat())

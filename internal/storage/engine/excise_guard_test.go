@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/longshore-db/longshore/internal/base/keys"
+	"github.com/longshore-db/longshore/internal/base/knownbug"
 	"github.com/longshore-db/longshore/internal/base/slowtest"
 	"github.com/longshore-db/longshore/internal/storage/space"
 )
@@ -124,6 +125,9 @@ func TestAFailedReadInACutRemovesNothing(t *testing.T) {
 				expect(t, must(open(t, testConfig(image)).Claim(all)), want)
 				if struck.Load() == 0 || stopped == (fault == "one error") {
 					t.Fatalf("%d reads were struck, and the process stopped: %t", struck.Load(), stopped)
+				}
+				if stopped && name == "release" && fault == "lasting errors" { // one case stands for all
+					knownbug.Expect(t, "A read that fails just as a file is divided stops the process", "stopped", errors.New("the process stopped"))
 				}
 			})
 		}

@@ -4,6 +4,7 @@ package engine
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"testing"
 
@@ -11,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/longshore-db/longshore/internal/base/keys"
+	"github.com/longshore-db/longshore/internal/base/knownbug"
 	"github.com/longshore-db/longshore/internal/base/slowtest"
 )
 
@@ -64,4 +66,14 @@ func TestAnAbsurdSizeMisleadsNothing(t *testing.T) {
 	eventually(t, "level 0 is compacted", func() bool { return e.data.Metrics().Levels[0].Sublevels < 4 })
 	check(t, e.Compact(t.Context()))
 	expect(t, lease, data)
+}
+
+func TestAPartOfAFileThatRecordsNoSizesHasASaneSizeBeforeAnyRewrite(t *testing.T) {
+	e := open(t, testConfig(vfs.NewMem()))
+	lease := attachSimplest(t, e, randomTables(1, 1, 1, 2000, 1000))
+	must(lease.Split(keys.Encode(1, userKey(200))))
+	check(t, lease.Release())
+	if size := must(e.tablesIn(everything))[0].Size; size > 3<<20 {
+		knownbug.Expect(t, "Part of another program's backup file can count as absurdly large", "bytes", fmt.Errorf("the part has %d bytes", size))
+	}
 }

@@ -66,13 +66,16 @@ func isSoundBlock(p []byte) bool {
 }
 
 // failQuickly is given the bytes that a read of file returned, and changes the checksums of damaged large blocks in them.
-// With all, it does so for blocks of any size.
-func (l *largeBlocks) failQuickly(file func() (*io.SectionReader, error), p []byte, offset int64, all bool) {
+// rotten says that p should be one block of any size, and is not a sound one.
+func (l *largeBlocks) failQuickly(file func() (*io.SectionReader, error), p []byte, offset int64, rotten bool) {
 	list, least, keep := l.known.Load(), largeBlock, l.known.Store
-	if all || l.damage.any() {
+	if rotten || l.damage.any() {
 		list, least, keep = nil, 1, func(list *blockList) { l.all.Store(new(weak.Make(list))) }
 		if kept := l.all.Load(); kept != nil {
 			list = kept.Value()
+		}
+		if rotten && list != nil && len(list.handles) == 0 {
+			list = nil
 		}
 	}
 	if list == nil && len(p) < least || list != nil && len(list.handles) == 0 {
@@ -83,6 +86,10 @@ func (l *largeBlocks) failQuickly(file func() (*io.SectionReader, error), p []by
 		if list, err = findLargeBlocks(source, least); err == nil || isDamage(err) {
 			keep(list)
 		}
+	}
+	if rotten && isDamage(err) { // the index cannot confirm where the block is, but Pebble may have it cached
+		sum, _ := sumToFailAtOnce(block.ChecksumTypeCRC32c, p)
+		copy(p[len(p)-len(sum):], sum)
 	}
 	if err != nil {
 		return // Pebble meets the error itself if it concerns this read

@@ -119,3 +119,25 @@ func TestNoScanWaitsForASearchOnceAnyFileIsKnownToBeDamaged(t *testing.T) {
 		}
 	}
 }
+
+// Pebble has the file open, so it does not meet the footer again.
+func TestRotInALargeValueAndInTheFooterIsFoundWithoutASearch(t *testing.T) {
+	span, data := keys.TableSpan(1), randomTables(1, 1, 1, 21, 150_000)
+	small := keys.Encode(1, userKey(0))
+	data[string(small)] = data[string(small)][:100_000]
+	disk := vfs.NewMem()
+	e := openSwept(t, disk)
+	check(t, load(t, e, span, data).rewrite(span))
+	check(t, e.Close())
+	e = open(t, testConfig(disk))
+	_, _, err := lookUp(e.data, small)
+	check(t, err)
+	file := must(disk.OpenReadWrite(filesIn(disk, dataDir, ".sst")[0], vfs.WriteCategoryUnspecified))
+	size := must(file.Stat()).Size()
+	must(file.WriteAt([]byte("damage"), size*31/42))
+	must(file.WriteAt([]byte("damage"), size-6))
+	check(t, file.Close())
+	if _, _, err := lookUp(e.data, keys.Encode(1, userKey(15))); !endedAtOnce(err) {
+		t.Errorf("a get: %v", err)
+	}
+}

@@ -130,7 +130,8 @@ func (r *attachedReader) ReadAt(ctx context.Context, p []byte, offset int64) err
 	err := r.extentReader.ReadAt(ctx, p, offset)
 	if err == nil {
 		end := offset + int64(len(p))
-		rotten := end < r.size && ctx.Value(lookupKey{}) != nil && !isSoundBlock(p) && end <= r.findDataEnd(ctx)
+		oneBlock := ctx.Value(lookupKey{}) != nil && end < r.size
+		rotten := oneBlock && !isSoundBlock(p) && (offset > 0 && !mayReadBefore || end <= r.findDataEnd(ctx))
 		r.large.failQuickly(r.section, p, offset, rotten)
 	}
 	return err

@@ -40,6 +40,7 @@ type packStore struct {
 
 	readFailures atomic.Int64 // counts the reads of attached files that have failed
 	bytes        atomic.Int64 // the sum of the files' lengths
+	largest      atomic.Int64 // the greatest of them in this run
 	damage       recentDamage
 	mostIdle     int // descriptors that stay open with no reader
 
@@ -95,6 +96,7 @@ func (s *packStore) measure() {
 		if info, err := s.fs.Stat(s.path(id)); err == nil { // a fault shows when the file is read
 			file.length = info.Size()
 			s.bytes.Add(file.length)
+			s.largest.Store(max(s.largest.Load(), file.length))
 		}
 	}
 }
@@ -124,6 +126,7 @@ func (s *packStore) allocate(size int64) (file *packFile, base int64) {
 	base = file.length
 	file.length += size
 	s.bytes.Add(size)
+	s.largest.Store(max(s.largest.Load(), file.length))
 	file.open++
 	file.opened++
 	return file, base

@@ -114,6 +114,15 @@ func TestASmallDiskKeepsNoOldWriteAheadLogs(t *testing.T) {
 	})
 }
 
+func TestTheReserveHasRoomToCopyTheLargestFile(t *testing.T) {
+	e := openSwept(t, vfs.NewMem())
+	load(t, e, keys.TableSpan(1), randomTables(1, 1, 1, largePairs, largeValue))
+	check(t, e.probe())
+	if reserve := e.volumes[0].reserved.Load(); reserve < baseReserve+largePairs*largeValue {
+		t.Errorf("the reserve has %d bytes", reserve)
+	}
+}
+
 func TestARewriteWaitsUntilItCanFinish(t *testing.T) {
 	slowtest.SkipIfShort(t)
 	t.Parallel()

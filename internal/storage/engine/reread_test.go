@@ -16,6 +16,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/longshore-db/longshore/internal/base/keys"
+	"github.com/longshore-db/longshore/internal/base/knownbug"
 	"github.com/longshore-db/longshore/internal/base/slowtest"
 	"github.com/longshore-db/longshore/internal/storage/space"
 )
@@ -163,11 +164,14 @@ func TestDamageThatWouldFailAnInstallIsFoundBeforehand(t *testing.T) {
 }
 
 // Its old keys can go only with the block that it shares.
-func TestASpanIsNotRefilledBesideDamageThatStays(t *testing.T) {
+func TestASpanIsRefilledBesideDamageThatStays(t *testing.T) {
 	lease := besideSharedDamage(t)
 	check(t, lease.Release())
-	if _, err := lease.engine.Claim(lease.Span()); err == nil || !strings.Contains(err.Error(), "damaged beside it") {
-		t.Errorf("the claim gave %v", err)
+	again, err := lease.engine.Claim(lease.Span())
+	knownbug.Expect(t, "A replica is not copied back beside a damaged block that another shard must keep", "damaged beside it", err)
+	expect(t, again, contents{})
+	if _, err := scanAll(lease.engine.leases.overlapping(keys.TableSpan(2))[0]); !errors.Is(err, ErrDamaged) {
+		t.Errorf("the neighbour's unreadable keys have vanished: %v", err)
 	}
 }
 

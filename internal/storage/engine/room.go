@@ -21,7 +21,7 @@ const (
 	// trialFile exists while a write tests for room. The next test replaces one that a crash has left.
 	trialFile = "TRIAL"
 	// The reserve has room to flush the memtables, plus a share of the data for the MANIFEST and for
-	// a compaction. On a small disk it is a share of the disk instead.
+	// a compaction. Its file also has room to rewrite the largest pack. On a small disk it is a share of the disk instead.
 	baseReserve        = 16 << 20
 	dataPerReserveByte = 1000
 	diskPerReserveByte = 50
@@ -172,7 +172,7 @@ func (d *Disk) adjustReserve() (failures error) {
 
 func (d *Disk) adjustReserveOf(v *volume) error {
 	usage, err := d.measure(v)
-	switch size := d.reserveSize(usage); {
+	switch size := min(d.reserveSize(usage)+d.largestFile.Load(), usage.Total/diskPerReserveByte); {
 	case err != nil:
 		return err
 	case usage.Free() < size:

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strings"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -91,13 +92,17 @@ func (f databaseFS) Open(name string, options ...vfs.OpenOption) (vfs.File, erro
 		f.disk.readFailures.Add(1)
 		return nil, err
 	}
-	return f.wholeRecords(name, watchedFile{file, &f.disk.readFailures, &largeBlocks{damage: &f.disk.damage}})
+	watched := watchedFile{File: file, failures: &f.disk.readFailures}
+	if strings.HasSuffix(name, ".sst") {
+		watched.large = &largeBlocks{damage: &f.disk.damage}
+	}
+	return f.wholeRecords(name, watched)
 }
 
 type watchedFile struct {
 	vfs.File
 	failures *atomic.Int64
-	large    *largeBlocks
+	large    *largeBlocks // nil unless it is a table
 }
 
 func (f watchedFile) ReadAt(p []byte, offset int64) (n int, err error) {
@@ -109,8 +114,11 @@ func (f watchedFile) ReadAt(p []byte, offset int64) (n int, err error) {
 		f.failures.Add(1)
 		return n, err
 	}
-	// Pebble reads a local file block by block. The engine's own scans read more at once, or up to the end.
-	rotten := len(p) < largeBlock && !isSoundBlock(p) && !f.endsAt(offset+int64(n))
+	if f.large == nil {
+		return n, nil
+	}
+	// Pebble reads a local table block by block. The engine's own scans read a window at once, or up to the end.
+	rotten := len(p) != scanWindow && !isSoundBlock(p) && !f.endsAt(offset+int64(n))
 	f.large.failQuickly(f.section, p, offset, rotten)
 	return n, nil
 }
