@@ -144,6 +144,8 @@ func serve(ctx context.Context, config process.Config) (err error) {
 		broken = process.ErrLogCorrupt
 	case <-c.quorum.Superseded():
 		broken = fmt.Errorf("%w: %w", process.ErrDismissed, replication.ErrSuperseded)
+	case <-c.quorum.NeedsRestart():
+		broken = fmt.Errorf("%w: %w", process.ErrRestart, replication.ErrStaleList)
 	}
 	stop()
 	server.Close()

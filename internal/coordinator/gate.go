@@ -48,24 +48,34 @@ func (c *coordinator) confirmedOrBlank(ctx context.Context) (*leader, error) {
 	return l, nil
 }
 
-// confirmedUnless is confirmed. But for a caller that accepts an answer which may be out of date, it goes on working when
-// coordinators are keepers and most of the nodes among those have stopped answering. An operator must then see what is affected.
+// confirmedUnless is confirmed. But for a caller that accepts an answer which may be out of date, it goes on working
+// when too few keepers answer. An operator must then see what is affected.
 func (c *coordinator) confirmedUnless(ctx context.Context, acceptsUnconfirmed bool) (*leader, error) {
 	l, err := c.confirmed(ctx)
 	if err != nil && acceptsUnconfirmed {
-		if l := c.leaderWithFewNodes(ctx); l != nil {
+		if l := c.leaderWithFewKeepers(ctx); l != nil {
 			return l, nil
 		}
 	}
 	return l, err
 }
 
-// leaderWithFewNodes returns the leader of a founded catalog that only too few nodes confirm, or else nil.
+// confirmedByFewNodes is confirmed without the rule that most of the nodes among the keepers agree.
 // Clones of these coordinators may have changed the catalog since, with the other nodes.
-func (c *coordinator) leaderWithFewNodes(ctx context.Context) *leader {
+func (c *coordinator) confirmedByFewNodes(ctx context.Context) (*leader, error) {
+	l, err := c.confirmed(ctx)
+	if err != nil {
+		if l := c.leaderWithFewKeepers(ctx); l != nil && c.unlessStalled(ctx, l.writer.ConfirmWithFewNodes) == nil {
+			return l, nil
+		}
+	}
+	return l, err
+}
+
+// leaderWithFewKeepers returns the leader of a founded catalog that too few keepers answer, or else nil.
+func (c *coordinator) leaderWithFewKeepers(ctx context.Context) *leader {
 	l := c.leader.Load()
-	if l == nil || !l.founded.Load() || l.keepersNote() == nil || c.unlessStalled(ctx, c.quorum.Read) != nil ||
-		c.unlessStalled(ctx, l.writer.ConfirmWithFewNodes) != nil {
+	if l == nil || !l.founded.Load() || l.keepersNote() == nil || c.unlessStalled(ctx, c.quorum.Read) != nil {
 		return nil
 	}
 	return l

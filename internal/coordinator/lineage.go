@@ -24,19 +24,22 @@ func checkLineage(h *pb.Hello, c *catalog.Catalog) error {
 	case h.Cluster == 0:
 		return nil
 	case h.Cluster != c.Cluster():
-		return fmt.Errorf("the data of %s, at %s, belongs to another catalog, so while it runs, tables that this one lacks are unavailable; "+
+		return replacedf("the data of %s, at %s, belongs to another catalog, so while it runs, tables that this one lacks are unavailable; "+
 			"start it with that one's coordinators; if they are lost, or this cluster was founded by mistake, `longshore recover --catalog` says how to bring it back; %s", h.Name, h.Address, advice)
 	case c.Overlooks(h.Copies):
-		return fmt.Errorf("%s, at %s, holds tables that a %w; %s", h.Name, h.Address, errAhead, advice)
+		return replacedf("%s, at %s, holds tables that a %w; %s", h.Name, h.Address, errAhead, advice)
 	case includesActs(c, h, math.MaxUint64):
 		return nil
 	case leftBehind(h, c):
-		// The node must stop serving.
-		err := fmt.Errorf("%s, at %s, has acted on changes that a forced %w; %s", h.Name, h.Address, errAhead, advice)
-		return &dismissal{err, &pb.Dismissal{Forked: true}}
+		return replacedf("%s, at %s, has acted on changes that a forced %w; %s", h.Name, h.Address, errAhead, advice)
 	}
 	return fmt.Errorf("%s, at %s, has followed a later catalog than these coordinators have; if other coordinators have that one, stop these; otherwise %s",
 		h.Name, h.Address, advice)
+}
+
+// replacedf refuses a node whose catalog an operator has replaced by this one. The node then stops serving, and keeps its data.
+func replacedf(format string, args ...any) error {
+	return &dismissal{fmt.Errorf(format, args...), &pb.Dismissal{Forked: true}}
 }
 
 // includesActs reports whether a catalog has all that a node has acted on, and is of the history that the node has heard of.

@@ -40,7 +40,7 @@ func TestANodeIsAdmittedOnlyIfTheCatalogHasAllThatItActedOn(t *testing.T) {
 		}
 	}
 	expect("an empty disk", 0, 0, 0, admitted)
-	expect("another cluster", 8, 1, 5, refused)
+	expect("another cluster", 8, 1, 5, stopped)
 	expect("an earlier release", 7, 0, 10, admitted)
 	expect("an earlier release, past the copy that was upgraded", 7, 0, 11, refused)
 	expect("up to date", 7, 1, 20, admitted)

@@ -85,7 +85,7 @@ func (l *leader) openings(now time.Time) *pb.Openings {
 func (c *coordinator) fetchListing(ctx context.Context, previous *directory.Snapshot) (*directory.Snapshot, error) {
 	l, unconfirmed := c.confirmed(ctx)
 	if unconfirmed != nil {
-		if l = c.leaderWithFewNodes(ctx); l == nil {
+		if l = c.leaderWithFewKeepers(ctx); l == nil {
 			return nil, unconfirmed
 		}
 	}

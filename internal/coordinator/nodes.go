@@ -192,7 +192,7 @@ func (c *coordinator) Recover(ctx context.Context, r *api.RecoverRequest) (*api.
 		}
 	}
 	catalogRisks := c.giveUpKeeper(ctx, r.Gone, r.DryRun || role == api.RoleCoordinator)
-	l, err := c.confirmedUnless(ctx, true) // the change itself needs the keepers
+	l, err := c.confirmedByFewNodes(ctx) // the change itself needs the keepers
 	if err != nil && r.DryRun && len(catalogRisks) > 0 {
 		return &api.RecoverResponse{Risks: append(catalogRisks, fmt.Sprintf("Shards may lose their majority or their last copy with %s. That cannot be checked while the catalog waits.", r.Gone))}, nil
 	}

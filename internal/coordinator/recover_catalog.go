@@ -73,7 +73,7 @@ func (c *coordinator) planWithoutCopy(ctx context.Context) *api.CatalogRecovery 
 		plan.Empty, plan.Risks = true, []string{
 			"If the cluster had tables or jobs, the new catalog has none of them.",
 			"A node that returns with data is refused, and keeps it. To go back to its catalog then, every process of the new one must be emptied.",
-			"If such nodes still run, they go on serving their clients, even once they are refused. Make sure that they are stopped.",
+			"If such nodes still run, they go on serving their clients until they reach a coordinator. Make sure that they are stopped.",
 		}
 	}
 	return plan

@@ -96,7 +96,7 @@ func (n *node) dismissed(why *pb.Dismissal) {
 	}
 	reason := errors.New("the node was removed")
 	if why.Forked {
-		reason = errors.New("a forced recovery has replaced its catalog")
+		reason = errors.New("a forced recovery or a new cluster has replaced its catalog")
 	}
 	select {
 	case n.dismissals <- reason:

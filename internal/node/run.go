@@ -33,6 +33,8 @@ func serve(ctx context.Context, cfg process.Config) error {
 		return process.ErrLogCorrupt
 	case <-n.host.Superseded():
 		return fmt.Errorf("%w: %w", process.ErrDismissed, replication.ErrSuperseded)
+	case <-n.host.NeedsRestart():
+		return fmt.Errorf("%w: %w", process.ErrRestart, replication.ErrStaleList)
 	case <-n.versions.Stopped():
 		return n.versions.Err()
 	case why := <-n.dismissals:

@@ -1861,7 +1861,7 @@ type Dismissal struct {
 	SupersededBy uint64 `protobuf:"fixed64,1,opt,name=superseded_by,json=supersededBy,proto3" json:"superseded_by,omitempty"`
 	// The disk was removed from the cluster.
 	Removed bool `protobuf:"varint,2,opt,name=removed,proto3" json:"removed,omitempty"`
-	// A forced recovery has replaced the node's lineage, and lacks changes that the disk has acted on.
+	// A recovery or a new cluster has replaced the node's catalog, and lacks changes that the disk has acted on.
 	Forked        bool `protobuf:"varint,180,opt,name=forked,proto3" json:"forked,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

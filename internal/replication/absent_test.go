@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"fmt"
 	"math"
 	"slices"
 	"strings"
@@ -82,7 +83,7 @@ func stopCleanlyAfterAWitness(t *testing.T, restart func(*cluster, string)) (pro
 			s.update(func() {
 				s.reviewedAt = -1
 				sure = s.witnessed >= s.changedAt && len(s.witnesses) > 0 && s.begun == s.stored &&
-					!slices.ContainsFunc(s.sortedContactsLocked(), func(c *contact) bool { return c.calling || !c.reply.GetSure() })
+					!slices.ContainsFunc(s.sortedContactsLocked(), func(c *contact) bool { return c.ended < c.calls || !c.reply.GetSure() })
 			})
 			return sure
 		})
@@ -95,7 +96,9 @@ func stopCleanlyAfterAWitness(t *testing.T, restart func(*cluster, string)) (pro
 		h.stamps.update(func() {
 			w := h.stamps.contacts[witness]
 			w.due, w.address, w.home = due, c.resolve(witness), c.resolve(witness)
-			answered = w.reply != nil && !w.reply.NotFirm
+			if answered = w.reply != nil; answered {
+				w.reply.NotFirm = false // so that only the witness's run decides
+			}
 		})
 		return answered
 	}
@@ -104,7 +107,6 @@ func stopCleanlyAfterAWitness(t *testing.T, restart func(*cluster, string)) (pro
 	restart(c, "a")
 	a = c.process("a").host
 	c.eventually("three witnesses have answered", func() bool {
-		find(c.process("d").host, "a", 0) // its answer is not firm without a
 		return find(a, "b", 0) && find(a, "d", 0) && find(a, "e", 0)
 	})
 	return a.Proven(), func() {
@@ -232,11 +234,33 @@ func TestOneMoreNodeInASmallZoneGivesEveryNodeWitnesses(t *testing.T) {
 	}
 }
 
-// No five of the others are spread so that any zone's loss leaves a quorum.
-func TestSixNodesInZonesOfThreeAndOneHaveNoWitnesses(t *testing.T) {
-	candidates := mapped([]string{"a1", "a2", "a3", "c1", "d1"}, func(name string) Candidate { return Candidate{Name: name, Zone: name[:1]} })
-	if chooseWitnesses("b", candidates, func(string) bool { return true }, func(string) bool { return false }) != nil {
-		t.Error("b1 has witnesses")
+// A node must take writes while any other zone is lost. Those who then know of them are the nodes that are left. One of those
+// may later be absent, and the node's whole zone or any one other node may be rolled back with it. Somebody must still remember.
+func TestAllNodesHaveWitnessesInEveryLayoutThatAllowsProofs(t *testing.T) {
+	for layout := range 6 * 6 * 6 * 6 * 6 {
+		var all []Candidate
+		sizes := map[string]int{}
+		for zone, rest := 'a', layout; rest > 0; zone, rest = zone+1, rest/6 {
+			for i := range rest % 6 {
+				name := fmt.Sprint(string(zone), i)
+				all = append(all, Candidate{Name: name, Address: name, Zone: string(zone)})
+				sizes[string(zone)]++
+			}
+		}
+		if len(all) < FewestWitnessed {
+			continue
+		}
+		possible, witnessed := true, true
+		for _, self := range all {
+			witnessed = witnessed && CanBeWitnessed(self.Zone, Shortlist(self, all))
+			for lost, size := range sizes {
+				remember := len(all) - size - 2 - max(sizes[self.Zone]-1, 1)
+				possible = possible && (len(sizes) < 3 || lost == self.Zone || remember > 0)
+			}
+		}
+		if witnessed != possible {
+			t.Fatalf("with zones of %v, proofs are possible: %t", sizes, possible)
+		}
 	}
 }
 

@@ -22,13 +22,14 @@ const (
 	awayBeats = 20
 )
 
-// A contact is a witness or a candidate. One call at a time is made to it.
+// A contact is a witness or a candidate. One call at a time is made to it, unless one to a witness hangs.
 type contact struct {
 	name, address string
 	home          string // its address among the candidates, or else on the disk
 	claimed       string // an address from Relocate, to try after a call to its home has failed
-	calling       bool
-	calls         uint64 // how many have begun; only the latest one's answer counts
+	calls         uint64 // how many have begun
+	ended         uint64 // the latest that has ended or been given up; no earlier one's answer counts
+	calledAt      int64  // the beat at which the latest began
 	callChecks    uint64 // how many checks had been asked for when the latest call began
 	due           int64  // the beat of the next call
 	// Whether any call has ended, whether the last one succeeded, and the beat at which one last did.
@@ -57,7 +58,7 @@ func (h *Host) Relocate(name, address string) {
 func (s *stamps) callNewRun(name string, run uint64) {
 	s.update(func() {
 		if c := s.contacts[name]; c != nil && c.answering && c.reply.Run != run {
-			c.calling, c.due = false, 0
+			c.ended, c.due = c.calls, 0
 		}
 	})
 }
@@ -79,14 +80,8 @@ func (h *Host) MissingWitnesses() (missing []string) {
 	s := &h.stamps
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	present := func(c *contact) uint64 {
-		if s.awayLocked(c) {
-			return 0
-		}
-		return 1
-	}
 	for _, set := range [][]*wire.Witness{s.witnesses, s.former} {
-		if s.quorumLocked(set, present, 1) > 0 {
+		if s.quorumPresentLocked(set) {
 			continue
 		}
 		for _, w := range set {
@@ -110,6 +105,17 @@ func (s *stamps) lacksWitnesses() bool {
 		return 0
 	}
 	return min(s.quorumLocked(s.witnesses, stores, 1), s.quorumLocked(s.former, stores, 1)) == 0 && stalled
+}
+
+// quorumPresentLocked reports whether the witnesses of a set that are not away can witness a stamp.
+func (s *stamps) quorumPresentLocked(set []*wire.Witness) bool {
+	present := func(c *contact) uint64 {
+		if s.awayLocked(c) {
+			return 0
+		}
+		return 1
+	}
+	return s.quorumLocked(set, present, 1) > 0
 }
 
 func (s *stamps) awayLocked(c *contact) bool {
@@ -220,7 +226,9 @@ func (s *stamps) callLocked() {
 		witness := s.isWitnessLocked(c.name)
 		behind := c.answering && (witness && (c.stored < s.stored || c.checked < s.checks.asked) || proven && !c.reply.Sure)
 		behind = behind || witness && c.stalled && c.checked < s.checks.asked
-		if c.calling || s.stored == 0 || !behind && now < c.due {
+		// A call that was lost in a cut may hang long after it has healed, and an absent zone is noticed only beside fresh answers.
+		calling := c.ended < c.calls && (!witness || now < c.calledAt+refreshBeats)
+		if calling || s.stored == 0 || !behind && now < c.due {
 			continue
 		}
 		request := &wire.NoteRequest{
@@ -242,23 +250,27 @@ func (s *stamps) callLocked() {
 		case c.claimed != "":
 			c.address, c.claimed = c.claimed, ""
 		}
-		call, checks := c.calls+1, s.checks.asked
-		c.calling, c.calls, c.callChecks = true, call, checks
-		h.env.note(c.address, request, func(reply *wire.NoteReply, err error) {
+		call, checks, address, home := c.calls+1, s.checks.asked, c.address, c.home
+		c.calls, c.calledAt, c.callChecks = call, now, checks
+		h.env.note(address, request, func(reply *wire.NoteReply, err error) {
 			if h.HearOfRun(reply.GetSupersededBy()) {
 				err = ErrSuperseded
 			}
 			s.update(func() {
-				if c.calls != call {
-					return // it has been given up
+				if call <= c.ended {
+					return
 				}
+				c.ended = call
 				// A quorum counts a witness as the run of its last full reply.
 				c.stalled = err == nil && reply.Stalled && reply.Run == c.reply.GetRun()
 				if reply.GetStalled() {
 					err = ErrStalled
 				}
-				if s.endCallLocked(c, request, reply, err); err == nil || c.stalled {
-					c.checked = checks
+				if s.endCallLocked(c, request, reply, err); err != nil && !c.stalled {
+					return
+				}
+				if c.checked = checks; c.home == home {
+					c.address = address // a later call may have tried the other
 				}
 			})
 		})
@@ -270,7 +282,7 @@ func (s *stamps) endCallLocked(c *contact, request *wire.NoteRequest, reply *wir
 	if c.answering {
 		c.answeredAt = max(c.answeredAt, now-refreshBeats) // a candidate is called too rarely to count from its last answer
 	}
-	c.calling, c.tried, c.answering, c.due = false, true, err == nil, now+1
+	c.tried, c.answering, c.due = true, err == nil, now+1
 	if err != nil {
 		return
 	}

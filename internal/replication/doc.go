@@ -93,7 +93,7 @@
 // the later stamps. So three holders are enough for a stamp only while fewer than three
 // listed runs lack it. A run leaves the list once a stamp that withdraws it is
 // witnessed, or its successor shows that it has ended: by Config.LockID, or by the record
-// of a clean stop.
+// of a clean stop. A list that can only hold its disk up is dropped by a restart: see Host.NeedsRestart.
 //
 // A commit or an election must therefore survive an old disk that is proven. It needs
 // the promises of all three voters, or of two whose hosts have since had a stamp

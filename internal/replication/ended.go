@@ -40,7 +40,7 @@ func (s *stamps) auditLocked(witness string, reply *wire.NoteReply) {
 	case s.lacksLocked(reply):
 		a.run = 0
 	default:
-		a.replies[witness] = reply
+		a.replies[witness] = &wire.NoteReply{Record: reply.Record, Run: reply.Run} // it only reads, so no refusal need be firm
 		replyOf := func(name string) *wire.NoteReply { return a.replies[name] }
 		a.passed = len(a.witnesses) > 0 && s.heardEnough(a.witnesses, replyOf) && s.heardEnough(a.former, replyOf)
 	}

@@ -81,13 +81,20 @@ func TestAWitnessEndsItsLastRunBeforeItIsAdmitted(t *testing.T) {
 	})
 }
 
-func TestTwinsBesideAForgetfulWitnessLoseNothing(t *testing.T) {
+func TestTwinsBesideAForgetfulWitnessLoseNothing(t *testing.T) { playForgetfulWitness(t, false) }
+
+// The clone's second run knows that its first has ended, which says nothing of the original.
+func TestTwinsBesideAForgetfulWitnessLoseNothingIfTheCloneRestartsAtOnce(t *testing.T) {
+	playForgetfulWitness(t, true)
+}
+
+func playForgetfulWitness(t *testing.T, cloneRestarts bool) {
 	slowtest.SkipIfShort(t)
 	for _, nodes := range []int{6, 7, 9} {
 		t.Run("", func(t *testing.T) {
 			playScript(t, nodes, func(w *world, _ *simRecord) {
 				for range 2 {
-					w.forgetfulWitnessEpisode()
+					w.forgetfulWitnessEpisode(cloneRestarts)
 				}
 			})
 		})
@@ -96,7 +103,7 @@ func TestTwinsBesideAForgetfulWitnessLoseNothing(t *testing.T) {
 
 // forgetfulWitnessEpisode has a member's clone proven by three witnesses, while the original is with the other two. One of the three
 // is then rolled back in place, so that it seems only to have crashed, and joins the original.
-func (w *world) forgetfulWitnessEpisode() {
+func (w *world) forgetfulWitnessEpisode(cloneRestarts bool) {
 	if !w.hasWitnesses() {
 		return
 	}
@@ -123,7 +130,9 @@ func (w *world) forgetfulWitnessEpisode() {
 		clear(w.cuts)
 	})
 	w.copyDisk(forgetful)
-	w.cloneNow(original)
+	if w.cloneNow(original); cloneRestarts {
+		w.restartProcess(w.twin)
+	}
 	original.process.cutFromCatalog = true
 	w.isolate(original)
 	w.separate(holder, behind)

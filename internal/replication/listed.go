@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"errors"
 	"slices"
 
 	"github.com/longshore-db/longshore/internal/replication/wire"
@@ -31,14 +32,21 @@ func (s *stamps) isSureLocked(c *contact) bool {
 
 // reviewListLocked takes the next step towards listing the present run of each witness that answers.
 func (s *stamps) reviewListLocked() {
+	stuck := s.stuckOnListLocked()
 	for name, l := range s.listed {
 		switch c := s.contacts[name]; {
 		case !s.isWitnessLocked(name), l.withdrawn && s.witnessed >= l.changedAt, slices.Contains(c.reply.GetEnded(), l.run):
 			delete(s.listed, name)
 			s.changed = true
-		case !l.withdrawn && (c.reply != nil && c.reply.Run != l.run || s.overdueLocked(c)):
+		case !l.withdrawn && (stuck || c.reply != nil && c.reply.Run != l.run || s.overdueLocked(c)):
 			s.listed[name], s.changed = listedRun{run: l.run, withdrawn: true, changedAt: s.begun + 1}, true
 		}
+	}
+	if stuck {
+		if !s.changed && s.stored == s.begun {
+			s.restart.Send()
+		}
+		return
 	}
 	for name, c := range s.contacts {
 		// A call to a silent witness hangs for long. Only a recent answer keeps a run that was overdue from being listed again.
@@ -48,6 +56,21 @@ func (s *stamps) reviewListLocked() {
 		}
 	}
 }
+
+// stuckOnListLocked reports whether a group waits for this run's first stamp, and only the list that the run has inherited keeps
+// that from being witnessed. It happens after a power cut from which two witnesses do not return.
+func (s *stamps) stuckOnListLocked() bool {
+	return s.witnessed == 0 && len(s.waiting) > 0 && slices.ContainsFunc([][]*wire.Witness{s.witnesses, s.former}, func(set []*wire.Witness) bool {
+		answering := slices.DeleteFunc(slices.Clone(set), func(w *wire.Witness) bool { return !s.contacts[w.Name].answering })
+		return len(answering) >= witnessQuorum && !s.quorumPresentLocked(set)
+	})
+}
+
+// ErrStaleList is the reason for NeedsRestart.
+var ErrStaleList = errors.New("it waits for earlier runs of its disk's witnesses, which do not answer")
+
+// NeedsRestart signals that the owner should close the Host and open it again. Only a new run can drop a list that holds it up.
+func (h *Host) NeedsRestart() <-chan struct{} { return h.stamps.restart }
 
 // overdueLocked compares a witness with the others and not with the time, so that a host which is cut off withdraws nobody.
 func (s *stamps) overdueLocked(c *contact) bool {
@@ -91,7 +114,7 @@ func (s *stamps) quorumLocked(set []*wire.Witness, count func(*contact) uint64, 
 
 // inheritList takes the runs that may prove the disk from its record, before this run's epoch is stored.
 //
-// After a power cut, or with too few of them left, the list may hold this run up for good, so it starts afresh. That is safe
+// With too few of them left, the list can only hold this run up, so it starts afresh. That is safe
 // for copies from before this run: it is proven by witnesses that would disprove them, or else asks every member, and the
 // members then find that they missed a run. Later copies account for this run, so the list must first be gone from the disk.
 func (s *stamps) inheritList(record *wire.StampRecord) {
@@ -101,7 +124,7 @@ func (s *stamps) inheritList(record *wire.StampRecord) {
 			s.provers[l.Witness] = l.Run
 		}
 	}
-	if len(s.listed) > 0 && (s.mayBeClone || len(s.provers) < sureQuorum(len(record.Witnesses))) {
+	if len(s.listed) > 0 && len(s.provers) < sureQuorum(len(record.Witnesses)) {
 		clear(s.listed)
 		record.Listed = nil
 		s.host.store([]byte(stampKey), record)

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/longshore-db/longshore/internal/base/slowtest"
+	"github.com/longshore-db/longshore/internal/replication/wire"
 )
 
 // The write's stamps reach a, b, f and a clone of e. Then only c, d and the original e are left to judge b's old disk,
@@ -194,17 +195,36 @@ func TestAWitnessThatIsRolledBackWithADiskDoesNotProveIt(t *testing.T) {
 }
 
 // The members would take such a copy to account for that run, whose stamps no longer respect the list.
-func TestACopyFromJustAfterARebootIsNotProvenByThree(t *testing.T) {
+func TestACopyFromJustAfterItsListWasDroppedHasNone(t *testing.T) {
 	playScript(t, 6, func(w *world, r *simRecord) {
-		members := w.shuffledMembers(r)
-		n := members[0]
-		w.setApart(w.zone(members[1].zone)...)
-		w.crash(n)
-		w.boot(n)
-		w.restartProcess(n)
-		if w.runUntil(servesWithin, n.process.host.Proven) {
-			w.failf("%s was proven", n.name)
+		n := w.shuffledMembers(r)[0]
+		s := &n.process.host.stamps
+		record := readMessage(n.process.host.disk, []byte(stampKey), new(wire.StampRecord))
+		for _, l := range record.Listed[1:] {
+			l.Withdrawn = true
 		}
+		n.process.execute(func() { s.host.store([]byte(stampKey), record) })
+		w.restart(n)
+		w.restart(n)
+		if provers := n.process.host.stamps.provers; len(provers) > 0 {
+			w.failf("%s may be proven by %v", n.name, provers)
+		}
+	})
+}
+
+// The members take a copy from just after the reboot to account for that run. The original of a cloned witness and an
+// absent zone can prove it, so the run must not have a stamp witnessed without them.
+func TestACopyFromJustAfterARebootLacksNoWitnessedStamp(t *testing.T) {
+	playScript(t, 6, func(w *world, _ *simRecord) {
+		rebooted, original := w.zone("1")[0], w.zone("1")[1]
+		w.cloneNow(original)
+		w.setApart(append(w.zone("0"), original)...)
+		original.process.cutFromCatalog = true
+		w.restart(rebooted)
+		if run := rebooted.process.host; w.runUntil(servesWithin, func() bool { return run.stamps.isWitnessed(1) }) {
+			w.failf("a stamp of %s was witnessed", rebooted.name)
+		}
+		w.stopTwin()
 	})
 }
 

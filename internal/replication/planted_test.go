@@ -49,6 +49,8 @@ var plantedBugs = []plantedBug{
 	{"a witness ends its last run without an audit", "ended.go", "if !s.audit.passed {", "if s.audit.run == 0 {"},
 	{"an audit ignores the stamps that the disk lacks", "ended.go", "case s.lacksLocked(reply):", "case false:"},
 	{"a clone needs no firm refusals", "contacts.go", "witness && s.mayBeClone && !proven", "false"},
+	{"a clone that restarts needs no firm refusals", "stamps.go", " || s.repaired != LatestEpoch(last.Epochs)", ""},
+	{"a rebooted run ignores the list that it keeps", "stamps.go", "s.inheritList(record)", "s.inheritList(record); if s.mayBeClone { clear(s.listed) }"},
 	{"an audit waits for admission", "contacts.go", "s.peekLocked()", ""},
 	{"a list that is dropped stays on the disk", "listed.go", "record.Listed = nil", ""},
 	{"absent witnesses stay listed", "listed.go", "return ahead >= witnessQuorum", "return ahead < 0"},

@@ -6,15 +6,12 @@ import (
 	"testing"
 	"time"
 
-	"github.com/longshore-db/longshore/internal/base/knownbug"
 	"github.com/longshore-db/longshore/internal/base/slowtest"
 	"github.com/longshore-db/longshore/internal/replication/wire"
 )
 
 // In these histories a group may wait, because a reboot or an absence cannot be told from a clone's work. Each script
 // ends by bringing everything back. The groups must then serve, and no answer may have been wrong.
-
-const secondStop = "A second stop before a rebooted process is proven makes shards wait for an absent zone"
 
 // keepWriting has clients try a key for as long as a group is given to serve, whether or not it does.
 func (w *world) keepWriting(key byte) {
@@ -29,7 +26,7 @@ func TestTheWaitAfterARebootAsAZoneIsLostEndsWhenItReturns(t *testing.T) {
 	playScript(t, 6, func(w *world, r *simRecord) {
 		w.setApart(w.zone("0")...)
 		w.restart(pick(w, w.zone("1")...))
-		w.keepWriting(r.keys.lo)
+		w.mustWait(r.keys.lo)
 	})
 }
 
@@ -53,19 +50,26 @@ func (w *world) endAbsences() {
 }
 
 func TestAProcessMayStopJustAfterARebootWhileAZoneIsAway(t *testing.T) {
-	t.Parallel()
-	err := tryScript(6, func(w *world, r *simRecord) {
-		members := w.shuffledMembers(r)
-		w.setApart(w.zone(members[1].zone)...)
-		w.runFor(15 * time.Second)
-		w.restart(members[0])
-		w.restartProcess(members[0])
-		w.mustServe(r.keys.lo)
-	})
-	knownbug.Expect(t, secondStop, "does not serve", err)
+	slowtest.SkipIfShort(t)
+	for _, after := range []time.Duration{0, 10 * time.Millisecond, 100 * time.Millisecond, 600 * time.Millisecond} {
+		for what, stop := range map[string]func(*world, *simNode){"crash": (*world).restartProcess, "reboot": (*world).restart} {
+			t.Run(what+" after "+after.String(), func(t *testing.T) {
+				playScript(t, 6, func(w *world, r *simRecord) {
+					members := w.shuffledMembers(r)
+					w.setApart(w.zone(members[1].zone)...)
+					w.runFor(15 * time.Second)
+					w.restart(members[0])
+					w.runFor(after)
+					stop(w, members[0])
+					w.mustServe(r.keys.lo)
+				})
+			})
+		}
+	}
 }
 
 // rebootAWitnessWithoutAZone loses a zone, and reboots one of n's witnesses once n would usually have noticed.
+// Every disk must then have its stamps witnessed, and end its change to six witnesses.
 func (w *world) rebootAWitnessWithoutAZone(n *simNode, zone string) {
 	witnesses := n.process.host.stamps.witnesses
 	present := witnesses[slices.IndexFunc(witnesses, func(witness *wire.Witness) bool { return w.node(witness.Name).zone != zone })]
@@ -73,6 +77,10 @@ func (w *world) rebootAWitnessWithoutAZone(n *simNode, zone string) {
 	w.runFor((overdueBeats + 2*refreshBeats) * defaultBeat)
 	w.restart(w.node(present.Name))
 	w.runFor(time.Minute)
+	if !w.runUntil(servesWithin, w.witnessed) {
+		w.failf("some disk is not witnessed; %s relies on %v", n.name, n.process.host.Witnesses())
+	}
+	w.endAbsences()
 }
 
 func TestAChangeOfWitnessesEndsWhileAZoneIsAway(t *testing.T) {
@@ -80,15 +88,11 @@ func TestAChangeOfWitnessesEndsWhileAZoneIsAway(t *testing.T) {
 	playScript(t, 9, func(w *world, _ *simRecord) {
 		n := pick(w, w.zone("1")...)
 		w.rebootAWitnessWithoutAZone(n, "0")
-		if !w.runUntil(servesWithin, w.witnessed) {
-			w.failf("some disk is not witnessed; %s relies on %v", n.name, n.process.host.Witnesses())
-		}
-		w.endAbsences()
 	})
 }
 
-// The calls that were lost in the cut hang, so the node hears from too few witnesses to withdraw the zone's before the reboot.
-func TestTheWaitOfANodeThatWasCutOffAsAZoneWasLostEndsWhenItReturns(t *testing.T) {
+// The calls that were lost in the cut still hang.
+func TestAWitnessMayRebootOnceANodeThatWasCutOffCouldNoticeALostZone(t *testing.T) {
 	slowtest.SkipIfShort(t)
 	playScript(t, 9, func(w *world, _ *simRecord) {
 		n := pick(w, w.zone("1")...)
@@ -96,7 +100,6 @@ func TestTheWaitOfANodeThatWasCutOffAsAZoneWasLostEndsWhenItReturns(t *testing.T
 		w.runFor(2 * refreshBeats * defaultBeat)
 		clear(w.cuts)
 		w.rebootAWitnessWithoutAZone(n, "0")
-		w.endAbsences()
 	})
 }
 

@@ -19,7 +19,7 @@ func (w *world) play() {
 
 func (w *world) anyEpisode() func() {
 	return pick(w, w.randomEpisode, w.forgetfulEpisode, w.forgetfulEpisode, w.splitEpisode, w.installEpisode, w.absentEpisode, w.twinEpisode, w.twinEpisode, w.forkEpisode,
-		w.witnessTwinEpisode, w.forgetfulWitnessEpisode)
+		w.witnessTwinEpisode, func() { w.forgetfulWitnessEpisode(w.chance(0.3)) })
 }
 
 // begin starts the nodes, three groups and the clients.

@@ -100,6 +100,7 @@ func (w *world) boot(n *simNode) {
 		}
 		p.reconcile()
 		p.restartIfSuperseded()
+		p.restartIfNeeded()
 	})
 	p.every(frameEvery*defaultBeat, p.host.greet)
 	p.every(4*defaultBeat, func() {

@@ -53,6 +53,17 @@ func (p *simProcess) restartIfSuperseded() {
 	}
 }
 
+func (p *simProcess) restartIfNeeded() {
+	if len(p.host.NeedsRestart()) > 0 {
+		p.w.at(0, func() {
+			if !p.off {
+				p.w.logf("%s needs a restart", p.name)
+				p.w.restartProcess(p.simNode)
+			}
+		})
+	}
+}
+
 // startTwin starts a second machine from a copy of a node's disk, usually the newest.
 func (w *world) startTwin(n *simNode) {
 	w.logf("%s gets a twin", n.name)

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/longshore-db/longshore/internal/base/parallel"
 	"github.com/longshore-db/longshore/internal/replication/wire"
 )
 
@@ -45,9 +46,10 @@ type stamps struct {
 	missedRun bool
 	provers   map[string]uint64 // by witness, the run that was sure when the disk was opened
 	checks    checks
-	// mayBeClone is set unless the last run is known to have ended.
+	// mayBeClone is set unless the last run is known to have ended, and to have shut out its own twins by a repair.
 	mayBeClone bool
 	audit      audit
+	restart    parallel.Signal // see NeedsRestart
 
 	// Counts of this run's stamps.
 	wanted, begun, stored, witnessed uint64
@@ -66,16 +68,17 @@ type certification struct {
 }
 
 func (s *stamps) open(h *Host) error {
-	s.host = h
+	s.host, s.restart = h, parallel.NewSignal()
 	return catch(func() {
 		record := readMessage(h.disk, []byte(stampKey), new(wire.StampRecord))
 		s.held, s.witnesses, s.former, s.repaired = record.Stamps, record.Witnesses, record.Former, record.Repaired
 		s.contacts, s.waiting, s.changedAt = map[string]*contact{}, map[certification]uint64{}, 1
+		last := readMessage(h.disk, []byte(ownRunsKey), new(wire.RunRecord))
 		s.audit = audit{
-			run:       h.endedRun(readMessage(h.disk, []byte(ownRunsKey), new(wire.RunRecord))),
+			run:       h.endedRun(last),
 			witnesses: s.witnesses, former: s.former, replies: map[string]*wire.NoteReply{}, due: map[string]int64{},
 		}
-		s.mayBeClone = s.audit.run == 0
+		s.mayBeClone = s.audit.run == 0 || s.repaired != LatestEpoch(last.Epochs)
 		s.inheritList(record)
 		s.updateContactsLocked()
 	})

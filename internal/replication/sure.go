@@ -63,7 +63,9 @@ func (s *stamps) callUnsure(since uint64) []string {
 				c := s.contacts[w.Name]
 				c.due, addresses[c.address] = 0, true
 				// A call from before the check cannot count, and may hang on a run that has ended.
-				c.calling = c.calling && c.callChecks >= since
+				if c.callChecks < since {
+					c.ended = c.calls
+				}
 			}
 		}
 	})

@@ -41,7 +41,7 @@ They then name the absent coordinator, and `recover --gone` for it and for the z
 ### Two more waits that stay
 
 **A second stop before the proof.** A run that follows a power cut deletes the list before it does anything else, since it cannot yet know whether it will be proven or repaired by its members. Stopped in that second, it leaves a disk that needs four answers.
-Safety does not demand this wait, only that no copy both has the list and accounts for a run that ignored it. It is a known issue, and none of these was built:
+Safety does not demand this wait, only that no copy both has the list and accounts for a run that ignored it. It was [fixed later](second-stop-after-a-reboot.md), by a form of the second of these options:
 
 | Option | Cost |
 |---|---|

@@ -12,6 +12,7 @@ Found by a review of the fixes against the promises and the earlier tests. Four 
 
 Later, a study of the known issues found that no design avoids the wait after a single reboot, or that of reads. They are stated limits again, as is the second release's job.
 Their tests now show that the wait ends as the manual says, and that no answer is wrong meanwhile.
+[A second study](../cluster/waits-that-safety-needs.md) gives the argument for each, and fixed the two that had none.
 
 ## Tests that had become easier
 

@@ -82,3 +82,20 @@ func TestListsThatTooFewNodesConfirmSaySo(t *testing.T) {
 		listing.shows(row)
 	}
 }
+
+func TestTablesAreListedWithoutACoordinatorAndMostNodes(t *testing.T) {
+	o := newOperator(t)
+	o.up(3)
+	o.createWithValue(contents{}, "orders")
+	o.keepers()
+	members := o.members()
+	follower := members[slices.IndexFunc(members, func(m member) bool { return m.Role == "coordinator" && !m.Leader })]
+	o.kill("node-2", "node-3", follower.Name)
+	for _, kind := range []string{"catalog_keepers_away", "coordinator_away", "node_away", "too_few_nodes"} {
+		o.eventually(func() error {
+			status := o.start("status", "--json")
+			return unless(status.status() == 1 && strings.Contains(status.stdout.String(), `"`+kind+`"`), "%s", status)
+		})
+	}
+	o.fail("tables", "--timeout", "20s").says("may be out of date").shows("orders")
+}

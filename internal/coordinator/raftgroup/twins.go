@@ -41,6 +41,9 @@ func (q *Quorum) Twins() []Twin {
 // Superseded is closed once a later run has used this coordinator's name. The owner should close everything and open it again.
 func (q *Quorum) Superseded() <-chan struct{} { return q.host.Superseded() }
 
+// NeedsRestart is replication.Host.NeedsRestart.
+func (q *Quorum) NeedsRestart() <-chan struct{} { return q.host.NeedsRestart() }
+
 // holderBeside returns the address of another process that is at work under a greeting's name, or "". It notes the
 // sender as a twin if there is one.
 func (q *Quorum) holderBeside(greeting *quorumpb.Greeting) (address string) {

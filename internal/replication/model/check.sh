@@ -41,6 +41,7 @@ fails witness_twins -DSTAMPS=2 -DANY_RUN_HAS_ENDED
 holds ended
 fails ended -DNO_AUDIT
 fails ended -DNOT_FIRM
+fails ended -DFIRM_ONLY_AT_FIRST
 fails ended -DEVERY_HOLDER_HAS_ENDED
 holds twins -DTERMS=2
 holds twins -DNO_WITNESSES

@@ -11,7 +11,7 @@
  *
  * Checked: no stamp that the original begins after the clone's proof is witnessed.
  *
- * Planted bugs: -DNO_AUDIT, -DNOT_FIRM, -DEVERY_HOLDER_HAS_ENDED.
+ * Planted bugs: -DNO_AUDIT, -DNOT_FIRM, -DEVERY_HOLDER_HAS_ENDED, -DFIRM_ONLY_AT_FIRST.
  */
 #define W    5
 #define RUNS 3
@@ -28,7 +28,7 @@ bit audited, repaired, service;
 byte refusing; /* the other witnesses that refuse the original */
 
 byte answered, sure; /* to the clone */
-bit cloned, proven;
+bit cloned, proven, restarted;
 byte prover; /* the run of witness 0 that it lists, plus one */
 byte listed = ALL, listedRun, stored, storedBy; /* of the original; storedBy is the run of witness 0 */
 bit late; /* its stamp was begun after the proof */
@@ -46,6 +46,8 @@ byte w;
 #endif
 #ifdef NOT_FIRM
 #define FIRM 1
+#elif defined FIRM_ONLY_AT_FIRST
+#define FIRM (service || restarted)
 #else
 #define FIRM service
 #endif
@@ -71,6 +73,10 @@ active proctype world() {
 		:: cloned -> disk.refuses = 1; answered = answered | 1; sure = (current + 1 == prover && FIRM -> sure | 1 : sure & ~1)
 		:: cloned && COUNT(refusing) < W - 1 -> w = COUNT(refusing) + 1; refusing = refusing | BIT(w); answered = answered | BIT(w); sure = sure | BIT(w)
 		:: COUNT(answered) >= 4 || COUNT(sure) >= 3 -> proven = 1
+#ifdef FIRM_ONLY_AT_FIRST
+		/* It restarts with the same list. Its last run has ended, but the original has not. Otherwise a restart only forgets answers. */
+		:: cloned -> restarted = 1
+#endif
 
 		/* The original begins a stamp, or calls a witness. */
 		:: stored = 0; late = proven

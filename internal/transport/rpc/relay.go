@@ -149,12 +149,16 @@ func (s paths) Reach(ctx context.Context, request *rpcpb.ReachRequest) (*rpcpb.R
 	}
 }
 
+// openDirectly reports whether a gRPC connection is at work on the direct path.
+func (l *link) openDirectly() bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return !l.isSuspectLocked() && l.via == "" && slices.ContainsFunc(l.openLocked(), func(c *trackedConn) bool { return c.grpc && c.via == "" })
+}
+
 // reachDirectly tests the direct path, over the gRPC connection if there is one, which spares both ends a handshake.
 func (l *link) reachDirectly() error {
-	l.mu.Lock()
-	open := !l.isSuspectLocked() && l.via == "" && slices.ContainsFunc(l.openLocked(), func(c *trackedConn) bool { return c.grpc && c.via == "" })
-	l.mu.Unlock()
-	if !open {
+	if !l.openDirectly() {
 		return l.checkDirect(l.pool.ctx, dialTimeouts.First)
 	}
 	ctx, cancel := l.watch(l.pool.ctx, false)
@@ -169,15 +173,16 @@ func (paths) Echo(_ context.Context, request *rpcpb.Padding) (*rpcpb.Padding, er
 	return request, nil
 }
 
-// dialForRelay connects to addr on a caller's behalf, if a member of the cluster has answered there.
+// dialForRelay connects to addr on a caller's behalf, if a member of the cluster has answered there and still does.
+// The address of one that has left may be any other program's by now.
 func (p *Pool) dialForRelay(ctx context.Context, addr string) (net.Conn, error) {
-	met := false
-	if l := p.existing(addr); l != nil {
+	l, met := p.existing(addr), false
+	if l != nil {
 		l.mu.Lock()
 		met = l.met
 		l.mu.Unlock()
 	}
-	if !met {
+	if !met || !l.openDirectly() && l.checkDirect(ctx, dialTimeouts.First) != nil {
 		return nil, fmt.Errorf("it knows no member at %s", addr)
 	}
 	conn, err := p.dial(ctx, "tcp", addr)
