@@ -11,4 +11,6 @@ import sweeps an id that has one. Empty marks, which the first release left, sti
 
 **Test.** `TestABackupMadeWithoutTheRightToDeleteOrOverwriteIsNoLeftover`.
 
-**Cost.** One more read, and one small object in such stores. A backup that the first release wrote there still has only its root to protect it.
+**Cost.** One more read, and one small object in such stores.
+
+**The first release's backups** have no such object, and were still swept. So the mark has a new name, and old marks count for nothing. The leftovers of earlier releases' killed imports now stay until they are deleted by hand. `TestTheFirstReleasesMarkMakesNoBackupALeftover` shows it.

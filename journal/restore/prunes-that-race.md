@@ -30,7 +30,10 @@ Listings show only what was there at both their ends. Before each request it che
 | Prunes ignore copies' holds | 93 of 1,500 | Not run |
 | Copies ignore prunes' notices | 15 of 1,500 | Not run |
 
-**A wrong guess:** that random schedules would find the fault. They find single races, and missed even one planted bug, so the rule rests on its argument and the scripts. It has no Spin model.
+**A wrong guess:** that random schedules would find the fault. They find single races, and missed even one planted bug.
+
+So the rule has a Spin model, `prunes.pml`, with three jobs, listings that take time, and other prunes whose deletions take effect at any later time. It holds in all 4.8 million states.
+It fails with no look at the scan's hold, which is in effect the old rule, with one round of listings, and if a job does not look for its parent. Copies are not in it, nor holds and roots that arrive late; scripted tests cover those.
 
 The schedules did find that a copy failed, and left a hold, if a prune that had chosen a point earlier deleted its root before the copy read it back. The copy now stores the root again.
 

@@ -29,7 +29,8 @@ type attempt struct {
 	rootSent bool
 }
 
-func markName(id string) string { return "pages/" + id + "/unfinished-import" }
+// markName is not "unfinished-import", since the first release could leave that mark beside a finished backup.
+func markName(id string) string { return "pages/" + id + "/import-under-way" }
 
 func cancelName(id string) string { return "pages/" + id + "/root-sent" }
 

@@ -228,6 +228,19 @@ func TestABackupMadeWithoutTheRightToDeleteOrOverwriteIsNoLeftover(t *testing.T)
 	}
 }
 
+func TestTheFirstReleasesMarkMakesNoBackupALeftover(t *testing.T) {
+	store, dir := openFolder(t)
+	want, text := shuffled(5, 40)
+	mustImport(t, store, text)
+	pages, err := filepath.Glob(filepath.Join(dir, "pages", "*"))
+	root, aside := filepath.Join(dir, backup.RootName), filepath.Join(dir, "aside.json")
+	err = errors.Join(err, os.WriteFile(filepath.Join(pages[0], "unfinished-import"), []byte("x"), 0o600), os.Rename(root, aside))
+	mustImport(t, store, text)
+	if err = errors.Join(err, os.Rename(aside, root)); err != nil || !reflect.DeepEqual(backuptest.Read(t, store), want) {
+		t.Errorf("the backup whose root was set aside was harmed: %v", err)
+	}
+}
+
 // An unlisted store fails every listing with err.
 type unlisted struct {
 	interrupted

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
@@ -23,13 +24,14 @@ var errGivenUp = errors.New("the cut has been given up")
 // steps is the state of one Cut call.
 type steps struct {
 	*Server
-	cut     *cut
-	last    pb.CutRequest_Step
-	pieces  []*pb.Piece
-	pins    map[uint64]*pinning // by shard, until the cut has taken them over
-	indexes map[uint64]uint64   // of the pins since the last answer
-	unheld  []*pinning          // since the last HOLD
-	hold    *hold               // from the first HOLD on
+	cut        *cut
+	pinTimeout time.Duration
+	last       pb.CutRequest_Step
+	pieces     []*pb.Piece
+	pins       map[uint64]*pinning // by shard, until the cut has taken them over
+	indexes    map[uint64]uint64   // of the pins since the last answer
+	unheld     []*pinning          // since the last HOLD
+	hold       *hold               // from the first HOLD on
 }
 
 // Cut implements pb.BackupsServer.
@@ -46,7 +48,7 @@ type steps struct {
 // In the last two cases the pairs at the first mark are right. So the hold waits for no write, disk or leader,
 // and no clock decides what is safe. The Promela model is internal/replication/model/pinned_cut.pml.
 func (s *Server) Cut(stream grpc.BidiStreamingServer[pb.CutRequest, pb.CutResponse]) error {
-	t := &steps{Server: s, pins: map[uint64]*pinning{}, indexes: map[uint64]uint64{}}
+	t := &steps{Server: s, pinTimeout: pinTimeout, pins: map[uint64]*pinning{}, indexes: map[uint64]uint64{}}
 	defer t.end()
 	for {
 		request, err := stream.Recv()
@@ -104,7 +106,7 @@ func (t *steps) pin(first *pb.Piece, mark uint64) (_ *pinning, index uint64) {
 	if r == nil {
 		return nil, 0
 	}
-	early, index := r.Pin()
+	early, index := t.pinInTime(first.Shard, r)
 	if early == nil {
 		return nil, 0
 	}

@@ -6,6 +6,7 @@ import (
 	"io"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -360,4 +361,36 @@ func TestAReadWaitsForAWriteThatWasUnderWayAtTheHoldOrFailsTheCut(t *testing.T) 
 			}
 		})
 	}
+}
+
+// A stuckReplica's pins wait, as behind a drop on a frozen disk.
+type stuckReplica struct {
+	*fakeReplica
+	pins atomic.Int32
+}
+
+func (r *stuckReplica) Pin() (*Pairs, uint64) {
+	if r.pins.Add(1) == 1 {
+		time.Sleep(time.Hour)
+	}
+	return r.fakeReplica.Pin()
+}
+
+func TestACutGoesOnWithoutAReplicaWhosePinWaits(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := &stuckReplica{fakeReplica: new(fakeReplica)}
+		s := New(Config{Replica: func(uint64) Replica { return r }})
+		pins := func() bool {
+			p, _ := (&steps{Server: s, pinTimeout: pinTimeout, pins: map[uint64]*pinning{}}).pin(&pb.Piece{}, testCut)
+			return p != nil
+		}
+		for began := time.Now(); time.Since(began) < time.Minute; time.Sleep(time.Second) {
+			if pins() || r.pins.Load() != 1 {
+				t.Fatalf("after %v and %d calls, the cut has waited or asked again", time.Since(began), r.pins.Load())
+			}
+		}
+		if time.Sleep(time.Hour); !pins() {
+			t.Error("the replica stays left out")
+		}
+	})
 }

@@ -47,6 +47,7 @@ type Server struct {
 	pb.UnimplementedBackupsServer
 	config     Config
 	ending     sync.WaitGroup // cuts that are not yet closed
+	stuckPins  sync.Map       // the shards whose replicas have yet to return from a Pin that was given up
 	maxSilence int            // reports, before a copy counts as hung
 
 	mu   sync.Mutex // also guards the cuts' pins and pieces

@@ -92,6 +92,10 @@ fails pinned_cut -DLOG=2 -DIGNORES_LAPSE
 fails pinned_cut -DLOG=2 -DIGNORES_TERM
 fails pinned_cut -DLOG=2 -DIGNORES_REFUSAL
 fails pinned_cut -DLAST_MARK
+holds prunes
+fails prunes -DJOBS=2 -DONE_ROUND
+fails prunes -DNO_SCAN_HOLD
+fails prunes -DJOBS=1 -DNO_PARENT_CHECK
 '
 large='
 holds pinned_cut

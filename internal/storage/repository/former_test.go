@@ -136,3 +136,13 @@ func TestALostMarkerDoesNotComeBackWithAnotherKey(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+func TestALostMarkerLetsNoForeignCopyIn(t *testing.T) {
+	foreign, to := newStore(), newStore()
+	newCluster(t, "owner").add(to)
+	newCluster(t, "stranger").add(foreign)
+	remove(t, to, backup.RootName)
+	if _, err := repository.Copy(t.Context(), foreign, to, nil); !errors.Is(err, repository.ErrDiverged) {
+		t.Errorf("the copy gave %v", err)
+	}
+}

@@ -143,6 +143,7 @@ func (m *marker) markHold(ctx context.Context, h Hold) error {
 //   - Any hold that it has is in the second listing of holds, or has given way to a new point, which is in the last listing.
 //
 // Every later job takes its hold on a point that is covered in one of these ways, and stores only unlisted objects.
+// The Promela model is internal/replication/model/prunes.pml.
 func (m *marker) scan(ctx context.Context, requests *unanswered) error {
 	for {
 		own := Hold{Kind: scanHold, Owner: backup.NewID()}
