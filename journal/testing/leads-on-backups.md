@@ -11,7 +11,7 @@ Independent tests had seen each of these once, or only read it in the code.
 | It checks nothing if the destination's marker is lost | No longer happens: it makes the marker, and then compares histories. The marker could [get the wrong key](../bugs/lost-marker-gets-another-key.md) | `TestALostMarkerLetsNoForeignCopyIn` |
 | A `--take-over` job resumes after its cluster was replaced | It lapses. It could still [oust a clone](../bugs/rehearsal-outlasts-a-take-over.md), which is fixed | `TestALateTakeOverOustsNoCloneOfItsCluster` |
 | A listing that ends early makes a prune delete sound points | No longer happens. A prune must see its own object at the end of each listing | `TestAListingThatEndsEarlyCostsNoObject` |
-| `inspect --check` skips objects that prunes and copies demand | No longer happens. Those were named only by lines that edits have removed. A prune keeps them, but no command counts their loss as damage | `TestNoRotMakesAPruneReplaceASoundPointByADamagedOne` |
+| `inspect --check` skips objects that prunes and copies demand | No longer happens. Those were named only by lines that edits have removed. A prune keeps them, but no command counts their loss as damage | `TestNoCommandDemandsAnObjectThatOnlyARemovedLineNames` |
 | The clock steps back between a backup's claim and its cut | [Fixed](../bugs/slow-misdated-point.md) | `TestNoCutIsTakenWhileTheClockIsBehindAnEarlierOne` |
 | A copy made during a commit expects only the point before | That is right: the source had no later root either | `TestABackupThatStoresNoRootHidesNoUnfinishedCopy` |
 
