@@ -49,6 +49,7 @@ func TestNoCutIsTakenWhileTheClockIsBehindAnEarlierOne(t *testing.T) {
 	slow := l.openBackup("slow", begin, &pb.StepBackup{Step: &pb.StepBackup_Taken_{Taken: &pb.StepBackup_Taken{}}})
 	next := l.openBackup("next")
 	slow.Backup.Request.Repository, next.Backup.Request.Repository = true, true
+	slow.PlannedMs = 40_000
 	r := &backupRun{leader: l.leader, record: next, job: next}
 	if err := r.checkDate(slow.PlannedMs + 1); err != nil {
 		t.Fatal(err)
