@@ -48,10 +48,11 @@ type coordinator struct {
 	recovery      atomic.Pointer[recovery]
 	resignAttempt atomic.Pointer[context.CancelFunc] // ends the present try to lead, or the leading that came of it
 
-	versions *version.Gate
-	hadKey   bool                    // this run or an earlier one on this disk has had a backup key
-	shutOut  func([]*api.Revocation) // adds to the names that this process refuses
-	revoked  func() access.Revoked   // returns them
+	versions    *version.Gate
+	hadKey      bool                    // this run or an earlier one on this disk has had a backup key
+	shutOut     func([]*api.Revocation) // adds to the names that this process refuses
+	revoked     func() access.Revoked   // returns them
+	revocations *process.Revocations
 
 	tables  *directory.Server
 	lister  lister
@@ -83,7 +84,7 @@ func serve(ctx context.Context, config process.Config) (err error) {
 	server.Introduce(rpc.Member{Name: config.Name, Address: config.Advertise, Coordinator: true, BackupKey: config.BackupKey.ID()}, c.pool)
 	server.SetURLCheck(normalizeURL)
 	revocations := process.NewRevocations(server, c.pool)
-	c.shutOut, c.revoked = revocations.Add, server.Revoked
+	c.revocations, c.shutOut, c.revoked = revocations, revocations.Add, server.Revoked
 	state := keptlog.NewState(c)
 	if c.quorum, err = raftgroup.Open(config, server, c.pool, state); err != nil {
 		return err
@@ -94,6 +95,7 @@ func serve(ctx context.Context, config process.Config) (err error) {
 	if c.hadKey, err = markKey(c.quorum.Disk().LogDB(), config.BackupKey != nil); err != nil {
 		return err
 	}
+	revocations.Join(c.quorum.Disk().Identity().Cluster)
 	if err = revocations.Load(c.quorum.Disk().LogDB()); err != nil {
 		return err
 	}

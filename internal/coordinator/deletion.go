@@ -58,6 +58,7 @@ func (c *coordinator) bind() {
 	}
 	history, disk := c.history(), c.quorum.Disk()
 	c.server.SetCluster(history.Cluster, c.pool)
+	c.revocations.Join(history.Cluster)
 	if history.Cluster == 0 || history.Cluster == disk.Identity().Cluster {
 		return
 	}

@@ -154,9 +154,9 @@ func (c *coordinator) ListRevocations(ctx context.Context, _ *api.ListRevocation
 // The node need not be admitted: those that such a recovery shuts out are the likeliest to know more.
 func (l *leader) adoptRevocations(h *pb.Hello) error {
 	unlock := l.rlock()
-	lost := l.view.NewRevocations(h.GetRevocations())
+	lost, foreign := l.view.NewRevocations(h.GetRevocations()), h.GetCluster() != l.view.Cluster()
 	unlock()
-	if len(lost) == 0 {
+	if len(lost) == 0 || foreign {
 		return nil
 	}
 	return l.propose(revokeCommand(lost))

@@ -1,7 +1,6 @@
 package coordinator
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -30,10 +29,9 @@ func (c *coordinator) Session(stream sessionStream) error {
 	if err != nil {
 		return err
 	}
-	if own := cmp.Or(c.history().Cluster, c.quorum.Disk().Identity().Cluster); own != 0 && first.Hello != nil && first.Hello.Cluster != own {
-		first.Hello.Revocations = nil // they are not this cluster's
+	if h := first.Hello; h.GetCluster() != 0 {
+		c.revocations.Hear(h.Cluster, h.Revocations) // a coordinator that has lost the catalog still takes operators' calls
 	}
-	c.shutOut(first.Hello.GetRevocations()) // a coordinator that has lost the catalog still takes operators' calls
 	c.heardFrom(first.Hello)
 	l, err := c.confirmedOrBlank(stream.Context())
 	if err != nil {

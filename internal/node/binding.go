@@ -80,6 +80,7 @@ func (n *node) bind(batch *pb.Orders) error {
 
 func (n *node) setBinding(b binding) {
 	n.server.SetCluster(b.cluster, n.pool)
+	n.revocations.Join(b.cluster)
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	n.binding = b

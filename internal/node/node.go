@@ -119,11 +119,11 @@ func open(ctx context.Context, cfg process.Config) (_ *node, err error) {
 	if err := n.takeName(bound); err != nil {
 		return nil, fmt.Errorf("open %s: %w", cfg.Data, err)
 	}
+	n.revocations.Revocations = process.NewRevocations(n.server, n.pool)
 	n.setBinding(bound)
 	if err := readFixed(n.engine.LogDB(), heardKey, &n.heard); err != nil {
 		return nil, fmt.Errorf("read the catalog's latest term: %w", err)
 	}
-	n.revocations.Revocations = process.NewRevocations(n.server, n.pool)
 	n.revocations.GuardKeys()
 	if err = n.revocations.Load(n.engine.LogDB()); err != nil {
 		return nil, err

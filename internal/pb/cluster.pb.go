@@ -3754,8 +3754,10 @@ func (x *KnownRevocationsRequest) GetName() string {
 }
 
 type RevocationList struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Revocations   []*api.Revocation      `protobuf:"bytes,1,rep,name=revocations,proto3" json:"revocations,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Revocations []*api.Revocation      `protobuf:"bytes,1,rep,name=revocations,proto3" json:"revocations,omitempty"`
+	// Only in an answer: the cluster of the process, if it has one.
+	Cluster       uint64 `protobuf:"fixed64,590,opt,name=cluster,proto3" json:"cluster,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3795,6 +3797,13 @@ func (x *RevocationList) GetRevocations() []*api.Revocation {
 		return x.Revocations
 	}
 	return nil
+}
+
+func (x *RevocationList) GetCluster() uint64 {
+	if x != nil {
+		return x.Cluster
+	}
+	return 0
 }
 
 var File_internal_pb_cluster_proto protoreflect.FileDescriptor
@@ -4148,9 +4157,10 @@ const file_internal_pb_cluster_proto_rawDesc = "" +
 	"\x05names\x18\xe2\x04 \x03(\tR\x05names\"E\n" +
 	"\x17KnownRevocationsRequest\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\x06R\x06digest\x12\x12\n" +
-	"\x04name\x18\x02 \x01(\tR\x04name\"L\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\"g\n" +
 	"\x0eRevocationList\x12:\n" +
-	"\vrevocations\x18\x01 \x03(\v2\x18.longshore.v1.RevocationR\vrevocations2\xdf\x02\n" +
+	"\vrevocations\x18\x01 \x03(\v2\x18.longshore.v1.RevocationR\vrevocations\x12\x19\n" +
+	"\acluster\x18\xce\x04 \x01(\x06R\acluster2\xdf\x02\n" +
 	"\aControl\x12E\n" +
 	"\aSession\x12\x1a.longshore.internal.Report\x1a\x1a.longshore.internal.Orders(\x010\x01\x12S\n" +
 	"\bManifest\x12#.longshore.internal.ManifestRequest\x1a .longshore.internal.ManifestPart0\x01\x12\\\n" +

@@ -14,6 +14,7 @@ import (
 	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/internal/base/parallel"
 	"github.com/longshore-db/longshore/internal/pb"
+	"github.com/longshore-db/longshore/internal/transport/access"
 	"github.com/longshore-db/longshore/internal/transport/rpc"
 )
 
@@ -25,6 +26,8 @@ var revocationsKey = []byte("ndenied")
 
 // Revocations makes a process refuse every name that it has ever heard to be revoked. It keeps the list on the
 // process's disk, and shares it with other processes. It is safe for concurrent use.
+//
+// A process that has no cluster yet also refuses the names of any cluster that it hears from. It stores and shares them only once that cluster is its own.
 type Revocations struct {
 	pb.UnimplementedRevocationsServer
 	// The disk may be empty or old. So clients and operators may connect once this run has
@@ -34,11 +37,17 @@ type Revocations struct {
 	server  *rpc.Server
 	pool    *rpc.Pool
 	changed parallel.Signal
+
+	mu      sync.Mutex
+	cluster uint64
+	own     access.Revoked
+	others  map[uint64]access.Revoked // by cluster, while it has none
 }
 
 // NewRevocations returns an empty list for a server that does not serve yet.
 func NewRevocations(server *rpc.Server, pool *rpc.Pool) *Revocations {
 	r := &Revocations{asked: server.AwaitRevocations(), answered: func() {}, server: server, pool: pool, changed: parallel.NewSignal()}
+	r.others = map[uint64]access.Revoked{}
 	pb.RegisterRevocationsServer(server, r)
 	return r
 }
@@ -62,15 +71,54 @@ func (r *Revocations) Load(db pebble.Reader) error {
 	if err != nil && !errors.Is(err, pebble.ErrNotFound) {
 		return fmt.Errorf("read which credentials are revoked: %w", err)
 	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.own = r.own.With(stored.Revocations)
 	r.server.Revoke(stored.Revocations)
 	return nil
 }
 
 // Add refuses more names at once, and leaves storing them to Keep. A slow or full disk thus delays no refusal.
-func (r *Revocations) Add(heard []*api.Revocation) {
-	if r.server.Revoke(heard) {
+func (r *Revocations) Add(heard []*api.Revocation) { r.Hear(0, heard) }
+
+// Hear is Add for the list of a process that may belong to another cluster. Zero stands for this process's own.
+func (r *Revocations) Hear(cluster uint64, heard []*api.Revocation) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	switch {
+	case cluster == 0 || cluster == r.cluster:
+		r.keepLocked(heard)
+	case r.cluster == 0:
+		r.others[cluster] = r.others[cluster].With(heard)
+	default:
+		return
+	}
+	r.server.Revoke(heard)
+}
+
+func (r *Revocations) keepLocked(heard []*api.Revocation) {
+	if news := r.own.Lacks(heard); len(news) > 0 {
+		r.own = r.own.With(news)
 		r.changed.Send()
 	}
+}
+
+// Join gives the process its cluster, unless that is zero. It then admits the names that only other clusters have revoked.
+func (r *Revocations) Join(cluster uint64) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if cluster != 0 && cluster != r.cluster {
+		r.keepLocked(r.others[cluster].List())
+		r.cluster, r.others = cluster, nil
+		r.server.RevokeOnly(r.own)
+	}
+}
+
+// Own returns the revocations of the process's own cluster.
+func (r *Revocations) Own() access.Revoked {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.own
 }
 
 // Keep stores the list whenever it grows and the disk is not full, until ctx ends. Call Load first.
@@ -81,7 +129,7 @@ func (r *Revocations) Keep(ctx context.Context, db pebble.Writer, full func() bo
 		case <-ctx.Done():
 			return
 		}
-		value, err := proto.Marshal(&pb.RevocationList{Revocations: r.server.Revoked().List()})
+		value, err := proto.Marshal(&pb.RevocationList{Revocations: r.Own().List()})
 		if err != nil || full() || db.Set(revocationsKey, value, pebble.Sync) != nil {
 			parallel.Sleep(ctx, revocationsPause)
 			r.changed.Send()
@@ -104,12 +152,12 @@ func (r *Revocations) Poll(ctx context.Context, sources func() []string, hearsCa
 func (r *Revocations) ask(ctx context.Context, addresses []string) {
 	ctx, cancel := context.WithTimeout(ctx, revocationsPause)
 	defer cancel()
-	request := &pb.KnownRevocationsRequest{Digest: r.server.Revoked().Digest()}
+	request := &pb.KnownRevocationsRequest{Digest: r.Own().Digest()}
 	var calls sync.WaitGroup
 	for _, address := range addresses {
 		calls.Go(func() {
 			if known, err := pb.NewRevocationsClient(r.pool.Conn(address)).Known(ctx, request); err == nil {
-				r.Add(known.Revocations)
+				r.Hear(known.Cluster, known.Revocations)
 				r.answered()
 			}
 		})
@@ -119,11 +167,13 @@ func (r *Revocations) ask(ctx context.Context, addresses []string) {
 
 // Known implements pb.RevocationsServer.
 func (r *Revocations) Known(_ context.Context, request *pb.KnownRevocationsRequest) (*pb.RevocationList, error) {
-	known := r.server.Revoked().Unless(request.Digest)
+	r.mu.Lock()
+	known, cluster := r.own.Unless(request.Digest), r.cluster
+	r.mu.Unlock()
 	if request.Name != "" {
 		known = slices.DeleteFunc(slices.Clone(known), func(one *api.Revocation) bool { return one.Name != request.Name })
 	}
-	return &pb.RevocationList{Revocations: known}, nil
+	return &pb.RevocationList{Revocations: known, Cluster: cluster}, nil
 }
 
 // Seen implements pb.RevocationsServer.

@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -260,4 +261,37 @@ func TestNoClusterIsFoundedBesideDataThatWasSetAside(t *testing.T) {
 	o.fail("bootstrap").says("no cluster was founded", "not new")
 	o.fail("recover", "--catalog", "--force", "--yes").says("nothing was changed", "not new")
 	o.awaitMissingCatalog()
+}
+
+func TestALeftoverFolderLeavesNoTraceInANewClusterOnceItIsEmptied(t *testing.T) {
+	t.Parallel()
+	for _, leftover := range []string{"node-3", "coordinator-3"} {
+		t.Run(leftover, func(t *testing.T) {
+			o := newOperator(t)
+			o.up(3)
+			o.createWithValue(contents{}, "orders")
+			o.keepers()
+			o.run("cert", "revoke", "app", "--force")
+			o.kill()
+			all := slices.Concat(allCoordinators, nodeNames(3))
+			o.loseDisks(slices.DeleteFunc(slices.Clone(all), func(name string) bool { return name == leftover })...)
+			o.launch(all...)
+			o.eventually(func() error { // until the others have heard from it
+				_, err := o.getAfresh(o.dir, "orders", "k")
+				said := fmt.Sprint(err)
+				return unless(strings.Contains(said, "have followed") || strings.Contains(said, "no working copy") || strings.Contains(said, "waits to hear"), "a look-up gave %v", err)
+			})
+			o.fail("bootstrap").says("no cluster was founded")
+
+			o.loseDisks(leftover)
+			o.launch(leftover)
+			o.retry("bootstrap", "--timeout", "20s")
+			o.run("nodes", "--wait", "3")
+			o.kill()
+			o.up(3) // every node says hello again
+			if list := o.run("cert", "revocations"); strings.Contains(list.stdout.String(), "app") {
+				t.Fatal(list)
+			}
+		})
+	}
 }

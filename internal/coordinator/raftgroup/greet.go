@@ -86,7 +86,11 @@ func (q *Quorum) greet(ctx context.Context, address string) *quorumpb.Greeting {
 
 // hear takes in a greeting. The sender counts as met only once its roster is stored.
 func (q *Quorum) hear(greeting *quorumpb.Greeting) error {
-	if err := errors.Join(q.store.disband(greeting.Disbanded), q.store.hear(greeting.Roster, greeting.Gone)); err != nil {
+	roster := greeting.Roster
+	if greeting.Hearsay && q.store.Roster() == nil {
+		roster = nil // or empty coordinators would remind each other for ever: see onlyHearsay
+	}
+	if err := errors.Join(q.store.disband(greeting.Disbanded), q.store.hear(roster, greeting.Gone)); err != nil {
 		return err
 	}
 	if !greeting.Waiting {
@@ -102,6 +106,7 @@ func (q *Quorum) greeting() *quorumpb.Greeting {
 		Leading: status.Leading, Running: status.Phase == replication.Running, WaitingFor: status.WaitingFor,
 		MissingWitnesses: q.host.MissingWitnesses(), Witnesses: q.host.Witnesses(), Waiting: !q.host.Admitted() || q.retired(known.Roster), DiskTrouble: q.diskTrouble(),
 	}
+	greeting.Hearsay = q.onlyHeardOf(known.Roster)
 	if r := q.replica.Load(); r != nil && !r.wanted.Load() {
 		greeting.WaitingFor = q.unmet(known.Roster)
 	} else if r != nil {
@@ -111,6 +116,20 @@ func (q *Quorum) greeting() *quorumpb.Greeting {
 		}
 	}
 	return greeting
+}
+
+// onlyHeardOf returns Greeting.hearsay.
+func (q *Quorum) onlyHeardOf(roster *quorumpb.Roster) bool {
+	return roster != nil && q.replica.Load() == nil && withDisk(slices.Concat(seated(roster), roster.Removed), q.self.Disk) == nil
+}
+
+// onlyHearsay reports whether every listed coordinator answers, and none that answers has been part of a group.
+// They are then as if they had all just started empty, and may forget the roster.
+func (q *Quorum) onlyHearsay(roster *quorumpb.Roster) bool {
+	return q.onlyHeardOf(roster) && !slices.ContainsFunc(q.addresses(), func(address string) bool {
+		answer := q.peers.outcome(address).answer
+		return answer == nil && slices.Contains(q.listed, address) || answer.GetRoster() != nil && !answer.Hearsay
+	})
 }
 
 // unmet returns the coordinators on roster that this run must still hear from. On a proven disk

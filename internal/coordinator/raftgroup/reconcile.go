@@ -43,6 +43,8 @@ func (q *Quorum) reconcile() error {
 	roster, r := q.store.Roster(), q.replica.Load()
 	if roster == nil {
 		return q.found()
+	} else if q.onlyHearsay(roster) {
+		return q.store.changeGroup(nil)
 	}
 	seat := withDisk(roster.Members, q.self.Disk)
 	sound := r != nil && r.ID() == roster.Group && r.Status().Phase != replication.Broken

@@ -143,7 +143,14 @@ func (s *Server) Revoke(revocations []*api.Revocation) bool {
 	return true
 }
 
-// Revoked returns all that Revoke has been given.
+// RevokeOnly takes back all but some of the revocations that Revoke has been given.
+func (s *Server) RevokeOnly(kept access.Revoked) {
+	s.passes.mu.Lock()
+	defer s.passes.mu.Unlock()
+	s.passes.revoked = kept
+}
+
+// Revoked returns the credentials that the server refuses.
 func (s *Server) Revoked() access.Revoked {
 	s.passes.mu.Lock()
 	defer s.passes.mu.Unlock()

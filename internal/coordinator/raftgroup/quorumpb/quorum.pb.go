@@ -280,7 +280,9 @@ type Greeting struct {
 	// The charters of the groups that have been disbanded.
 	Disbanded []uint64 `protobuf:"fixed64,40,rep,packed,name=disbanded,proto3" json:"disbanded,omitempty"`
 	// From the leader: how far its state has come.
-	Progress      *Progress `protobuf:"bytes,41,opt,name=progress,proto3" json:"progress,omitempty"`
+	Progress *Progress `protobuf:"bytes,41,opt,name=progress,proto3" json:"progress,omitempty"`
+	// It has only heard of the roster: it has no replica, and the roster does not name its disk.
+	Hearsay       bool `protobuf:"varint,59,opt,name=hearsay,proto3" json:"hearsay,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -425,6 +427,13 @@ func (x *Greeting) GetProgress() *Progress {
 		return x.Progress
 	}
 	return nil
+}
+
+func (x *Greeting) GetHearsay() bool {
+	if x != nil {
+		return x.Hearsay
+	}
+	return false
 }
 
 // Progress says that a replica which has applied the leader's log up to an index has a certain change.
@@ -718,7 +727,7 @@ const file_internal_coordinator_raftgroup_quorumpb_quorum_proto_rawDesc = "" +
 	"\rdisplaced_gen\x18\t \x01(\x04R\fdisplacedGen\x12+\n" +
 	"\x11displaced_rebuilt\x18\n" +
 	" \x01(\x04R\x10displacedRebuilt\x12\x19\n" +
-	"\acharter\x18\xba\x04 \x01(\x06R\acharter\"\xb8\x04\n" +
+	"\acharter\x18\xba\x04 \x01(\x06R\acharter\"\xd2\x04\n" +
 	"\bGreeting\x123\n" +
 	"\x04self\x18\x01 \x01(\v2\x1f.longshore.internal.quorum.SeatR\x04self\x129\n" +
 	"\x06roster\x18\x02 \x01(\v2!.longshore.internal.quorum.RosterR\x06roster\x12\x12\n" +
@@ -737,7 +746,8 @@ const file_internal_coordinator_raftgroup_quorumpb_quorum_proto_rawDesc = "" +
 	"\x06holder\x18\x1f \x01(\tR\x06holder\x12\x16\n" +
 	"\x06forked\x18  \x01(\x04R\x06forked\x12\x1c\n" +
 	"\tdisbanded\x18( \x03(\x06R\tdisbanded\x12?\n" +
-	"\bprogress\x18) \x01(\v2#.longshore.internal.quorum.ProgressR\bprogress\"8\n" +
+	"\bprogress\x18) \x01(\v2#.longshore.internal.quorum.ProgressR\bprogress\x12\x18\n" +
+	"\ahearsay\x18; \x01(\bR\ahearsay\"8\n" +
 	"\bProgress\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x16\n" +
 	"\x06change\x18\x02 \x01(\fR\x06change\"k\n" +
