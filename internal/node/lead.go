@@ -60,6 +60,9 @@ func (n *node) lead(r *replica, record *pb.Shard, status replication.Status, rep
 	if order == nil || record.Reshaping() && !settled {
 		return retry
 	}
+	if right := n.holderOf(order.Absorb.GetRight()); right != nil && state.Absorbs(order) && right.state.Load().Gen < order.Absorb.FrozenGen {
+		return recheck // its neighbour's disks are from before the freeze, which it has yet to commit again
+	}
 	return n.commit(r, order)
 }
 

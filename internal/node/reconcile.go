@@ -187,6 +187,12 @@ func (n *node) reconcileReplica(r *replica, record *pb.Shard) (retry time.Durati
 	if status.Phase == replication.Broken {
 		report.Note, report.FrozenGen = status.Err.Error(), 0
 	}
+	if isBehind(r.state.Load(), record) {
+		return sooner(retry, n.reportBehind(r, record, report))
+	}
+	if status.Gen < record.Survivor.GetGen() && n.survives(record, r.id) {
+		report.Leading = false // it still leads the group that was given up
+	}
 	if !report.Leading {
 		n.report(record, report)
 		return retry

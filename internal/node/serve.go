@@ -89,6 +89,12 @@ func (n *node) target(ctx context.Context, table names.Table, key []byte) (targe
 	if state.Gen < record.GetSurvivor().GetGen() || misfits(state, record) {
 		return t, errRecovering
 	}
+	if isBehind(state, record) {
+		if leader := t.replica.status().Leader; leader.ID != t.replica.id {
+			return t, &replication.NotLeaderError{Leader: leader}
+		}
+		return t, errMissedOrder
+	}
 	if t.replica.group.Load() == nil {
 		return t, &replication.NotLeaderError{}
 	}

@@ -2243,6 +2243,7 @@ type Command struct {
 	//	*Command_RevokeMerge
 	//	*Command_Waive
 	//	*Command_EndWaiver
+	//	*Command_FenceAgain
 	//	*Command_Abandon
 	//	*Command_SetEnd
 	//	*Command_Salvage
@@ -2654,6 +2655,15 @@ func (x *Command) GetEndWaiver() *ShardAt {
 	return nil
 }
 
+func (x *Command) GetFenceAgain() *ShardAt {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_FenceAgain); ok {
+			return x.FenceAgain
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetAbandon() *Abandon {
 	if x != nil {
 		if x, ok := x.Kind.(*Command_Abandon); ok {
@@ -2984,6 +2994,11 @@ type Command_EndWaiver struct {
 	EndWaiver *ShardAt `protobuf:"bytes,570,opt,name=end_waiver,json=endWaiver,proto3,oneof"`
 }
 
+type Command_FenceAgain struct {
+	// Orders every fence of a shard again, as its group has gone back to before its done_gen.
+	FenceAgain *ShardAt `protobuf:"bytes,562,opt,name=fence_again,json=fenceAgain,proto3,oneof"`
+}
+
 type Command_Abandon struct {
 	Abandon *Abandon `protobuf:"bytes,38,opt,name=abandon,proto3,oneof"`
 }
@@ -3140,6 +3155,8 @@ func (*Command_RevokeMerge) isCommand_Kind() {}
 func (*Command_Waive) isCommand_Kind() {}
 
 func (*Command_EndWaiver) isCommand_Kind() {}
+
+func (*Command_FenceAgain) isCommand_Kind() {}
 
 func (*Command_Abandon) isCommand_Kind() {}
 
@@ -5533,7 +5550,7 @@ const file_internal_pb_catalog_proto_rawDesc = "" +
 	"\x04Term\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1a\n" +
 	"\bprevious\x18\x02 \x01(\x04R\bprevious\x12\x14\n" +
-	"\x05first\x18\x03 \x01(\x04R\x05first\"\xfc\x19\n" +
+	"\x05first\x18\x03 \x01(\x04R\x05first\"\xbd\x1a\n" +
 	"\aCommand\x12\x16\n" +
 	"\x05found\x18\x01 \x01(\x06H\x00R\x05found\x12<\n" +
 	"\bregister\x18\x02 \x01(\v2\x1e.longshore.internal.NodeRecordH\x00R\bregister\x12H\n" +
@@ -5585,7 +5602,9 @@ const file_internal_pb_catalog_proto_rawDesc = "" +
 	"\frevoke_merge\x18* \x01(\v2\x1b.longshore.internal.ShardAtH\x00R\vrevokeMerge\x123\n" +
 	"\x05waive\x18% \x01(\v2\x1b.longshore.internal.ShardAtH\x00R\x05waive\x12=\n" +
 	"\n" +
-	"end_waiver\x18\xba\x04 \x01(\v2\x1b.longshore.internal.ShardAtH\x00R\tendWaiver\x127\n" +
+	"end_waiver\x18\xba\x04 \x01(\v2\x1b.longshore.internal.ShardAtH\x00R\tendWaiver\x12?\n" +
+	"\vfence_again\x18\xb2\x04 \x01(\v2\x1b.longshore.internal.ShardAtH\x00R\n" +
+	"fenceAgain\x127\n" +
 	"\aabandon\x18& \x01(\v2\x1b.longshore.internal.AbandonH\x00R\aabandon\x125\n" +
 	"\aset_end\x18' \x01(\v2\x1a.longshore.internal.SetEndH\x00R\x06setEnd\x127\n" +
 	"\asalvage\x18F \x01(\v2\x1b.longshore.internal.SalvageH\x00R\asalvage\x12D\n" +
@@ -5948,54 +5967,55 @@ var file_internal_pb_catalog_proto_depIdxs = []int32{
 	19,  // 70: longshore.internal.Command.revoke_merge:type_name -> longshore.internal.ShardAt
 	19,  // 71: longshore.internal.Command.waive:type_name -> longshore.internal.ShardAt
 	19,  // 72: longshore.internal.Command.end_waiver:type_name -> longshore.internal.ShardAt
-	43,  // 73: longshore.internal.Command.abandon:type_name -> longshore.internal.Abandon
-	22,  // 74: longshore.internal.Command.set_end:type_name -> longshore.internal.SetEnd
-	44,  // 75: longshore.internal.Command.salvage:type_name -> longshore.internal.Salvage
-	21,  // 76: longshore.internal.Command.fit_survivor:type_name -> longshore.internal.FitSurvivor
-	45,  // 77: longshore.internal.Command.update_late:type_name -> longshore.internal.UpdateLate
-	46,  // 78: longshore.internal.Command.exchange_late:type_name -> longshore.internal.ExchangeLate
-	51,  // 79: longshore.internal.Command.change_table:type_name -> longshore.internal.ChangeTable
-	9,   // 80: longshore.internal.Command.refuse:type_name -> longshore.internal.Refusal
-	33,  // 81: longshore.internal.Command.report_tables:type_name -> longshore.internal.ReportTables
-	34,  // 82: longshore.internal.Command.begin_swaps:type_name -> longshore.internal.BeginSwaps
-	12,  // 83: longshore.internal.Command.open_backup:type_name -> longshore.internal.JobRecord
-	74,  // 84: longshore.internal.Command.step_backup:type_name -> longshore.internal.StepBackup
-	56,  // 85: longshore.internal.Command.record_history:type_name -> longshore.internal.HistoryPosition
-	19,  // 86: longshore.internal.FitSurvivor.at:type_name -> longshore.internal.ShardAt
-	19,  // 87: longshore.internal.FitSurvivor.neighbours:type_name -> longshore.internal.ShardAt
-	19,  // 88: longshore.internal.SetEnd.at:type_name -> longshore.internal.ShardAt
-	0,   // 89: longshore.internal.SetNodeState.state:type_name -> longshore.internal.NodeRecord.State
-	12,  // 90: longshore.internal.OpenJob.job:type_name -> longshore.internal.JobRecord
-	11,  // 91: longshore.internal.AddTables.tables:type_name -> longshore.internal.TableRecord
-	29,  // 92: longshore.internal.AddShards.shards:type_name -> longshore.internal.NewShard
-	75,  // 93: longshore.internal.NewShard.content:type_name -> longshore.internal.Content
-	76,  // 94: longshore.internal.Seal.replicas:type_name -> longshore.internal.Replica
-	59,  // 95: longshore.internal.Seal.read_back:type_name -> longshore.internal.Totals
-	66,  // 96: longshore.internal.Seal.traffic:type_name -> longshore.v1.Traffic
-	52,  // 97: longshore.internal.Exclude.reasons:type_name -> longshore.internal.Exclude.ReasonsEntry
-	19,  // 98: longshore.internal.Publish.shards:type_name -> longshore.internal.ShardAt
-	62,  // 99: longshore.internal.BeginSwaps.groups:type_name -> longshore.internal.GroupSpan
-	19,  // 100: longshore.internal.Rebuild.at:type_name -> longshore.internal.ShardAt
-	77,  // 101: longshore.internal.ControlJob.action:type_name -> longshore.v1.ControlJobRequest.Action
-	63,  // 102: longshore.internal.ControlJob.prefer:type_name -> longshore.v1.Preference
-	14,  // 103: longshore.internal.FinishJob.outcome:type_name -> longshore.internal.Outcome
-	68,  // 104: longshore.internal.Prioritize.ranks:type_name -> longshore.v1.Rank
-	19,  // 105: longshore.internal.Move.at:type_name -> longshore.internal.ShardAt
-	3,   // 106: longshore.internal.Move.cause:type_name -> longshore.internal.Move.Cause
-	19,  // 107: longshore.internal.Abandon.at:type_name -> longshore.internal.ShardAt
-	19,  // 108: longshore.internal.Salvage.at:type_name -> longshore.internal.ShardAt
-	78,  // 109: longshore.internal.UpdateLate.urgency:type_name -> longshore.internal.Urgency
-	19,  // 110: longshore.internal.ExchangeLate.at:type_name -> longshore.internal.ShardAt
-	19,  // 111: longshore.internal.Settle.at:type_name -> longshore.internal.ShardAt
-	19,  // 112: longshore.internal.BeginSplit.at:type_name -> longshore.internal.ShardAt
-	19,  // 113: longshore.internal.BeginMerge.left:type_name -> longshore.internal.ShardAt
-	19,  // 114: longshore.internal.BeginMerge.right:type_name -> longshore.internal.ShardAt
-	79,  // 115: longshore.internal.ChangeTable.request:type_name -> longshore.v1.ChangeTableRequest
-	116, // [116:116] is the sub-list for method output_type
-	116, // [116:116] is the sub-list for method input_type
-	116, // [116:116] is the sub-list for extension type_name
-	116, // [116:116] is the sub-list for extension extendee
-	0,   // [0:116] is the sub-list for field type_name
+	19,  // 73: longshore.internal.Command.fence_again:type_name -> longshore.internal.ShardAt
+	43,  // 74: longshore.internal.Command.abandon:type_name -> longshore.internal.Abandon
+	22,  // 75: longshore.internal.Command.set_end:type_name -> longshore.internal.SetEnd
+	44,  // 76: longshore.internal.Command.salvage:type_name -> longshore.internal.Salvage
+	21,  // 77: longshore.internal.Command.fit_survivor:type_name -> longshore.internal.FitSurvivor
+	45,  // 78: longshore.internal.Command.update_late:type_name -> longshore.internal.UpdateLate
+	46,  // 79: longshore.internal.Command.exchange_late:type_name -> longshore.internal.ExchangeLate
+	51,  // 80: longshore.internal.Command.change_table:type_name -> longshore.internal.ChangeTable
+	9,   // 81: longshore.internal.Command.refuse:type_name -> longshore.internal.Refusal
+	33,  // 82: longshore.internal.Command.report_tables:type_name -> longshore.internal.ReportTables
+	34,  // 83: longshore.internal.Command.begin_swaps:type_name -> longshore.internal.BeginSwaps
+	12,  // 84: longshore.internal.Command.open_backup:type_name -> longshore.internal.JobRecord
+	74,  // 85: longshore.internal.Command.step_backup:type_name -> longshore.internal.StepBackup
+	56,  // 86: longshore.internal.Command.record_history:type_name -> longshore.internal.HistoryPosition
+	19,  // 87: longshore.internal.FitSurvivor.at:type_name -> longshore.internal.ShardAt
+	19,  // 88: longshore.internal.FitSurvivor.neighbours:type_name -> longshore.internal.ShardAt
+	19,  // 89: longshore.internal.SetEnd.at:type_name -> longshore.internal.ShardAt
+	0,   // 90: longshore.internal.SetNodeState.state:type_name -> longshore.internal.NodeRecord.State
+	12,  // 91: longshore.internal.OpenJob.job:type_name -> longshore.internal.JobRecord
+	11,  // 92: longshore.internal.AddTables.tables:type_name -> longshore.internal.TableRecord
+	29,  // 93: longshore.internal.AddShards.shards:type_name -> longshore.internal.NewShard
+	75,  // 94: longshore.internal.NewShard.content:type_name -> longshore.internal.Content
+	76,  // 95: longshore.internal.Seal.replicas:type_name -> longshore.internal.Replica
+	59,  // 96: longshore.internal.Seal.read_back:type_name -> longshore.internal.Totals
+	66,  // 97: longshore.internal.Seal.traffic:type_name -> longshore.v1.Traffic
+	52,  // 98: longshore.internal.Exclude.reasons:type_name -> longshore.internal.Exclude.ReasonsEntry
+	19,  // 99: longshore.internal.Publish.shards:type_name -> longshore.internal.ShardAt
+	62,  // 100: longshore.internal.BeginSwaps.groups:type_name -> longshore.internal.GroupSpan
+	19,  // 101: longshore.internal.Rebuild.at:type_name -> longshore.internal.ShardAt
+	77,  // 102: longshore.internal.ControlJob.action:type_name -> longshore.v1.ControlJobRequest.Action
+	63,  // 103: longshore.internal.ControlJob.prefer:type_name -> longshore.v1.Preference
+	14,  // 104: longshore.internal.FinishJob.outcome:type_name -> longshore.internal.Outcome
+	68,  // 105: longshore.internal.Prioritize.ranks:type_name -> longshore.v1.Rank
+	19,  // 106: longshore.internal.Move.at:type_name -> longshore.internal.ShardAt
+	3,   // 107: longshore.internal.Move.cause:type_name -> longshore.internal.Move.Cause
+	19,  // 108: longshore.internal.Abandon.at:type_name -> longshore.internal.ShardAt
+	19,  // 109: longshore.internal.Salvage.at:type_name -> longshore.internal.ShardAt
+	78,  // 110: longshore.internal.UpdateLate.urgency:type_name -> longshore.internal.Urgency
+	19,  // 111: longshore.internal.ExchangeLate.at:type_name -> longshore.internal.ShardAt
+	19,  // 112: longshore.internal.Settle.at:type_name -> longshore.internal.ShardAt
+	19,  // 113: longshore.internal.BeginSplit.at:type_name -> longshore.internal.ShardAt
+	19,  // 114: longshore.internal.BeginMerge.left:type_name -> longshore.internal.ShardAt
+	19,  // 115: longshore.internal.BeginMerge.right:type_name -> longshore.internal.ShardAt
+	79,  // 116: longshore.internal.ChangeTable.request:type_name -> longshore.v1.ChangeTableRequest
+	117, // [117:117] is the sub-list for method output_type
+	117, // [117:117] is the sub-list for method input_type
+	117, // [117:117] is the sub-list for extension type_name
+	117, // [117:117] is the sub-list for extension extendee
+	0,   // [0:117] is the sub-list for field type_name
 }
 
 func init() { file_internal_pb_catalog_proto_init() }
@@ -6056,6 +6076,7 @@ func file_internal_pb_catalog_proto_init() {
 		(*Command_RevokeMerge)(nil),
 		(*Command_Waive)(nil),
 		(*Command_EndWaiver)(nil),
+		(*Command_FenceAgain)(nil),
 		(*Command_Abandon)(nil),
 		(*Command_SetEnd)(nil),
 		(*Command_Salvage)(nil),

@@ -922,6 +922,8 @@ type ReplicaReport struct {
 	LogIndex uint64 `protobuf:"varint,122,opt,name=log_index,json=logIndex,proto3" json:"log_index,omitempty"`
 	// While the record says that the shard is lost: how late the node's copy of its first keys is. `keys` is not set.
 	Copy *KeptCopy `protobuf:"bytes,560,opt,name=copy,proto3" json:"copy,omitempty"`
+	// The record's done_gen, if the replica has led and found that its whole group lacks that order. It then also reports `end`.
+	MissedGen uint64 `protobuf:"varint,562,opt,name=missed_gen,json=missedGen,proto3" json:"missed_gen,omitempty"`
 	// The replica's disk still says that the shard is part of an unfinished restore.
 	Unpublished bool `protobuf:"varint,123,opt,name=unpublished,proto3" json:"unpublished,omitempty"`
 	// A late replica of a loading shard is loading together with the others after all, so the seal waits for it.
@@ -1220,6 +1222,13 @@ func (x *ReplicaReport) GetCopy() *KeptCopy {
 		return x.Copy
 	}
 	return nil
+}
+
+func (x *ReplicaReport) GetMissedGen() uint64 {
+	if x != nil {
+		return x.MissedGen
+	}
+	return 0
 }
 
 func (x *ReplicaReport) GetUnpublished() bool {
@@ -3873,7 +3882,7 @@ const file_internal_pb_cluster_proto_rawDesc = "" +
 	"BrokenPath\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x14\n" +
 	"\x05cause\x18\x02 \x01(\tR\x05cause\x12\x10\n" +
-	"\x03via\x18\x03 \x01(\tR\x03via\"\xe6\f\n" +
+	"\x03via\x18\x03 \x01(\tR\x03via\"\x86\r\n" +
 	"\rReplicaReport\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\x04R\x05shard\x12\x18\n" +
 	"\areplica\x18\x02 \x01(\x04R\areplica\x12=\n" +
@@ -3920,7 +3929,9 @@ const file_internal_pb_cluster_proto_rawDesc = "" +
 	"\aapplied\x18x \x01(\x04R\aapplied\x12\x19\n" +
 	"\blog_term\x18y \x01(\x04R\alogTerm\x12\x1b\n" +
 	"\tlog_index\x18z \x01(\x04R\blogIndex\x121\n" +
-	"\x04copy\x18\xb0\x04 \x01(\v2\x1c.longshore.internal.KeptCopyR\x04copy\x12 \n" +
+	"\x04copy\x18\xb0\x04 \x01(\v2\x1c.longshore.internal.KeptCopyR\x04copy\x12\x1e\n" +
+	"\n" +
+	"missed_gen\x18\xb2\x04 \x01(\x04R\tmissedGen\x12 \n" +
 	"\vunpublished\x18{ \x01(\bR\vunpublished\x12\x1a\n" +
 	"\bone_pass\x18\xe0\x03 \x01(\bR\aonePass\x12\x17\n" +
 	"\x06filled\x18\xe1\x03 \x01(\bR\x06filled\x12&\n" +

@@ -176,6 +176,9 @@ type Shard struct {
 	Survivor *Survivor `protobuf:"bytes,30,opt,name=survivor,proto3" json:"survivor,omitempty"`
 	// The gen of the last `recover --shard` of any of its keys. A copy of a lower gen may have what that recovery lost.
 	RecoveredGen uint64 `protobuf:"varint,561,opt,name=recovered_gen,json=recoveredGen,proto3" json:"recovered_gen,omitempty"`
+	// The gen of the last fence, split or merge that the shard has carried out. A group whose state has
+	// a lower gen runs on old disks, and the record no longer says what it has missed.
+	DoneGen uint64 `protobuf:"varint,562,opt,name=done_gen,json=doneGen,proto3" json:"done_gen,omitempty"`
 	// Set only while an earlier release's log is replayed: see catalog/legacy_rebuild.go.
 	Unconfirmed   *Unconfirmed `protobuf:"bytes,31,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -376,6 +379,13 @@ func (x *Shard) GetSurvivor() *Survivor {
 func (x *Shard) GetRecoveredGen() uint64 {
 	if x != nil {
 		return x.RecoveredGen
+	}
+	return 0
+}
+
+func (x *Shard) GetDoneGen() uint64 {
+	if x != nil {
+		return x.DoneGen
 	}
 	return 0
 }
@@ -1486,7 +1496,7 @@ var File_internal_pb_shard_proto protoreflect.FileDescriptor
 
 const file_internal_pb_shard_proto_rawDesc = "" +
 	"\n" +
-	"\x17internal/pb/shard.proto\x12\x12longshore.internal\"\xdf\a\n" +
+	"\x17internal/pb/shard.proto\x12\x12longshore.internal\"\xfb\a\n" +
 	"\x05Shard\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\fR\x05start\x12\x10\n" +
@@ -1514,7 +1524,8 @@ const file_internal_pb_shard_proto_rawDesc = "" +
 	"\x05halve\x18( \x01(\bR\x05halve\x12\x12\n" +
 	"\x04lost\x18\x15 \x01(\bR\x04lost\x128\n" +
 	"\bsurvivor\x18\x1e \x01(\v2\x1c.longshore.internal.SurvivorR\bsurvivor\x12$\n" +
-	"\rrecovered_gen\x18\xb1\x04 \x01(\x04R\frecoveredGen\x12A\n" +
+	"\rrecovered_gen\x18\xb1\x04 \x01(\x04R\frecoveredGen\x12\x1a\n" +
+	"\bdone_gen\x18\xb2\x04 \x01(\x04R\adoneGen\x12A\n" +
 	"\vunconfirmed\x18\x1f \x01(\v2\x1f.longshore.internal.UnconfirmedR\vunconfirmed\"-\n" +
 	"\x05State\x12\v\n" +
 	"\aLOADING\x10\x00\x12\n" +

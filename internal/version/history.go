@@ -32,5 +32,6 @@ var introduced = map[protoreflect.FullName]uint32{
 	"longshore.internal.JobRecord.unreadable": 5,
 	"longshore.internal.Command.end_waiver":   5,
 	"longshore.internal.Batch.term":           5,
+	"longshore.internal.Command.fence_again":  5,
 	"longshore.internal.Salvage.node":         5,
 }

@@ -69,6 +69,9 @@ func (b *Balancer) Step(v *health.View, s *pb.Shard) *pb.Command {
 			b.needsRepair[s.Id] = struct{}{}
 		}
 	}
+	if v.MissedOnlyFences(s) {
+		return &pb.Command{Kind: &pb.Command_FenceAgain{FenceAgain: catalog.At(s)}}
+	}
 	if s.Freeze != nil {
 		return b.stepMerge(v, s)
 	}

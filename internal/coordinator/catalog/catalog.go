@@ -268,6 +268,8 @@ func (c *Catalog) apply(command *pb.Command) error {
 		return c.setEnd(k.SetEnd)
 	case *pb.Command_Waive:
 		return c.waive(k.Waive)
+	case *pb.Command_FenceAgain:
+		return c.repeatFences(k.FenceAgain)
 	case *pb.Command_EndWaiver:
 		return c.endWaiver(k.EndWaiver)
 

@@ -48,6 +48,7 @@ func (c *Catalog) finishSplit(left *pb.Shard, cmd *pb.Settle) {
 	left.Split = nil
 	right := proto.CloneOf(left)
 	right.Id, right.Start, left.End = split.Right, split.Key, split.Key
+	right.DoneGen = 0 // no replica of it is older than the split, which may have been made at an earlier gen
 	for _, r := range right.Replicas {
 		r.Incarnation, r.Joiner = 0, false
 	}

@@ -101,8 +101,21 @@ func (c *Catalog) fitSurvivor(cmd *pb.FitSurvivor) error {
 	return nil
 }
 
-// fenceAgain puts every fence of its keys in the order of s, beside those that a change is waiting for.
+// repeatFences brings a shard up to date whose disks are old, but have the keys of its record.
+func (c *Catalog) repeatFences(at *pb.ShardAt) error {
+	s, err := c.editAt(at)
+	if err != nil {
+		return err
+	}
+	c.fenceAgain(s)
+	c.order(s)
+	c.putShard(s)
+	return nil
+}
+
+// fenceAgain puts every fence of its keys in the order of s, beside those that a change is waiting for. So it relies on no earlier order.
 func (c *Catalog) fenceAgain(s *pb.Shard) {
+	s.DoneGen = 0
 	s.Fences = append(slices.DeleteFunc(s.Fences, (*pb.Fence).GetWaived), c.impliedFences(reach(s))...)
 }
 

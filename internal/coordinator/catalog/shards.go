@@ -272,6 +272,7 @@ func (c *Catalog) settle(cmd *pb.Settle) error {
 		return fmt.Errorf("settling shard %d: %w", s.Id, ErrStale)
 	}
 	fences := s.Fences
+	c.noteDone(s)
 	s.Settled, s.Lost, s.Leaving, s.Fences = true, false, nil, nil
 	s.Survivor = nil
 	if s.Reshaping() && len(fences) > 0 { // they were waived, and may have come too late for the order
@@ -297,6 +298,16 @@ func (c *Catalog) settle(cmd *pb.Settle) error {
 	return nil
 }
 
+// noteDone comes before a record forgets the fences, split or merge that its shard has carried out.
+func (c *Catalog) noteDone(s *pb.Shard) {
+	if (len(s.Fences) > 0 || s.Reshaping()) && s.Published && c.Version() >= doneGenVersion {
+		s.DoneGen = s.Gen
+	}
+}
+
+// doneGenVersion is the cluster version that added Shard.done_gen and Command.fence_again.
+const doneGenVersion = 5
+
 // settleFences counts a shard's committed fences while its members are still changing. A drop must
 // not wait for a copy, which may be waiting for the space that the drop would free.
 func (c *Catalog) settleFences(at *pb.ShardAt) error {
@@ -308,6 +319,7 @@ func (c *Catalog) settleFences(at *pb.ShardAt) error {
 		return fmt.Errorf("settling the fences of shard %d: %w", s.Id, ErrStale)
 	}
 	fences := s.Fences
+	c.noteDone(s)
 	s.Fences = nil
 	c.putShard(s)
 	c.deleteIfUnused(s)

@@ -78,8 +78,11 @@ func (v *View) stranded(s *pb.Shard, r *pb.Replica) bool {
 	return parent != nil && bytes.Compare(parent.Start, s.Start) < 0 && (parent.Survivor != nil || v.Lost(parent))
 }
 
-// Lost reports whether too few of a sealed shard's voters remain for it ever to commit again.
+// Lost reports whether too few of a sealed shard's voters remain for it ever to commit again, or all have missed a split or merge.
 func (v *View) Lost(s *pb.Shard) bool {
+	if v.missedReshaping(s) {
+		return true
+	}
 	voters := v.Voters(s, "")
 	for _, r := range s.Members() {
 		// A voter may report as joining: it has no data yet, but votes for a member that has, or its report is old.

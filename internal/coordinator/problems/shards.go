@@ -21,7 +21,7 @@ var shardChecks = []check{{
 	count:      shardsIn(health.IsStopped, nil),
 }, {
 	kind:  "shard_last_copy",
-	title: "Shards that have lost all but one copy, and are unavailable",
+	title: "Shards that have lost all but one copy or have only old ones, and are unavailable",
 	next:  "If a node has started without its data volume, stop it, mount the volume and start it again. Otherwise, with the node of that copy running, run `longshore recover --shard all`.",
 	count: shardsIn(health.HasOneCopy, nil),
 }, {

@@ -1,0 +1,31 @@
+package health
+
+import "github.com/longshore-db/longshore/internal/pb"
+
+// A group whose disks have all gone back to before Shard.done_gen neither serves nor reports a leader. If it has the keys of its
+// record, its fences are ordered again. Otherwise it counts as lost, and `recover --shard` makes up for the split or merge.
+
+// missedOrder returns the member that has found its group to lack an order which it once carried out, and its report; or nils.
+func (v *View) missedOrder(s *pb.Shard) (*pb.Replica, *pb.ReplicaReport) {
+	if s.DoneGen == 0 {
+		return nil, nil
+	}
+	for _, r := range s.Members() {
+		if report := v.Report(s, r); report.GetMissedGen() == s.DoneGen {
+			return r, report
+		}
+	}
+	return nil, nil
+}
+
+// MissedOnlyFences reports whether a shard's group lacks an order, and ends where its record does.
+func (v *View) MissedOnlyFences(s *pb.Shard) bool {
+	_, report := v.missedOrder(s)
+	return report != nil && report.End == nil
+}
+
+// missedReshaping reports whether a shard's group lacks a split or merge.
+func (v *View) missedReshaping(s *pb.Shard) bool {
+	_, report := v.missedOrder(s)
+	return report.GetEnd() != nil
+}

@@ -1,0 +1,77 @@
+package e2e
+
+import (
+	"fmt"
+	"testing"
+)
+
+// withNodesRolledBack runs change, and then starts all three nodes on their disks from before it. The coordinators keep theirs.
+func (o *operator) withNodesRolledBack(change func()) {
+	o.Helper()
+	o.run("verify") // every replica has every write
+	o.kill()
+	var rollBacks []func()
+	for _, name := range nodeNames(3) {
+		rollBacks = append(rollBacks, o.copyDisk(name))
+	}
+	o.up(3)
+	change()
+	o.awaitWhole()
+	o.kill()
+	for _, rollBack := range rollBacks {
+		rollBack()
+	}
+	o.up(3)
+}
+
+func TestAShardWhoseDisksAllMissedAMergeWaitsToBeRecovered(t *testing.T) {
+	o := newOperator(t)
+	left, right := contents{"left": {"a": noise(1, 2*mib)}}, contents{"right": {"k": "v", "large": noise(2, 2*mib)}}
+	o.up(3)
+	o.restore(o.importData("a", left).url)
+	o.restore(o.importData("b", right).url)
+	o.withNodesRolledBack(func() {
+		o.retry("delete", "right", "large")
+		o.eventually(func() error { return unless(len(o.shards()) == 1, "the shards have not merged") })
+	})
+	o.awaitLastCopies()
+	o.retry("recover", "--yes", "--shard", "all")
+	o.checkRecovered(left.add("", right), "right")
+}
+
+func TestAShardWhoseDisksAllMissedASplitWaitsToBeRecovered(t *testing.T) {
+	o := newOperator(t)
+	want := contents{"t": {}}
+	for i := range uint64(160) {
+		want["t"][fmt.Sprintf("k%04d", i)] = noise(i, 10_000)
+	}
+	o.up(3)
+	o.restore(o.importData("a", want).url, "--shard-size", "2MiB")
+	o.withNodesRolledBack(func() {
+		c := o.client()
+		for i := range uint64(15) {
+			o.eventually(func() error {
+				return o.write(c, map[string]string{}, "t", fmt.Sprintf("k%04dx", 10*i), noise(i, 200_000))
+			})
+		}
+		o.eventually(func() error { return unless(len(o.shards()) > 1, "the shard has not split") })
+	})
+	o.awaitLastCopies()
+	o.fail("put", "t", "zzz", "v", "--timeout", "2s")
+	o.run("recover", "--yes", "--shard", "all")
+	o.checkRecovered(want, "t")
+}
+
+func TestAShardWhoseDisksAllMissedARenameIsFencedAgain(t *testing.T) {
+	o := newOperator(t)
+	o.upWithValue("old")
+	idle, want := o.client(), contents{"archive": {"key": "old"}, "t": {}}
+	o.must(o.write(idle, want["archive"], "t", "early", "v"))
+	o.withNodesRolledBack(func() {
+		o.run("table", "rename", "t", "archive")
+		o.run("table", "create", "t")
+	})
+	o.awaitWhole()
+	o.eventually(func() error { return o.write(idle, want["t"], "t", "late", "v") })
+	o.checkData(want)
+}
