@@ -350,7 +350,7 @@ func TestReplicasThatMoveInARunningJobAreWhole(t *testing.T) {
 	o.run("restore", b.url, "--id", "j", "--detach", "--first", b.largest(), "--source", "store", "--rate-limit", "6MB/s")
 	o.run("table", "wait", b.largest())
 	e := early{operator: o, sample: b, open: b.only(b.largest())}
-	o.store.SetFaults(emulator.Faults{Match: ".sst", Stalls: 1, StallFor: 300 * time.Millisecond})
+	o.store.SetFaults(emulator.Faults{Match: ".sst", Stalls: 1, StallFor: 2 * time.Second})
 	o.run("job", "limit", "j", "0")
 	o.run("node", "drain", "node-1")
 	e.write("meanwhile")

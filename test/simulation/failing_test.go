@@ -348,9 +348,7 @@ func TestAJobEndsHoweverManyNodesAreSlowAndNamesThem(t *testing.T) {
 				for _, n := range w.nodes {
 					n.disk.syncDelay, n.disk.unresponsive, n.freezeTime = 0, false, 0
 				}
-				w.rest()
-				w.now = w.now.Add(11 * time.Minute)
-				w.step()
+				w.steps(int(11 * time.Minute / stepTime))
 				w.shrink(slices.Collect(w.catalog.ShardsFrom(nil))[1])
 				var freeze *pb.Freeze
 				w.until("another merge", func() bool {

@@ -115,7 +115,7 @@ func leaderStory(c *instantCluster) (stages []stage) {
 func TestTheLeadersWorkFollowsWhatChanged(t *testing.T) {
 	slowtest.SkipIfShort(t)
 	t.Parallel()
-	const nodes, few, many = 30, 8_000, 32_000
+	const nodes, few, many = 30, 10_000, 40_000
 	small, large := leaderStory(newInstantCluster(t, nodes, few)), leaderStory(newInstantCluster(t, nodes, many))
 	for i, s := range large {
 		t.Logf("%s: %d reads with %d shards; %d with %d, and up to %d in one hold", s.name, small[i].reads, few, s.reads, many, s.mostReads)
