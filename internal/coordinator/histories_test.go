@@ -22,6 +22,7 @@ import (
 	"github.com/longshore-db/longshore/internal/keeper"
 	"github.com/longshore-db/longshore/internal/keeper/keeperpb"
 	"github.com/longshore-db/longshore/internal/pb"
+	"github.com/longshore-db/longshore/internal/storage/memdisk"
 )
 
 var lives = flag.Uint64("lives", 100, "how many clusters' lives to simulate")
@@ -134,8 +135,8 @@ func (l *life) must(err error) {
 // mount returns a process on a copy of p's disk.
 func (l *life) mount(p simulated) *simulated {
 	var err error
-	p.fs = p.fs.CrashClone(vfs.CrashCloneCfg{})
-	p.db, err = pebble.Open("", &pebble.Options{FS: p.fs, MemTableSize: 64 << 10, Logger: quietPebble{pebble.DefaultLogger}})
+	p.fs = memdisk.Clone(p.fs, vfs.CrashCloneCfg{})
+	p.db, err = pebble.Open("", &pebble.Options{FS: memdisk.Live(p.fs), MemTableSize: 64 << 10, Logger: quietPebble{pebble.DefaultLogger}})
 	l.must(err)
 	l.Cleanup(func() { l.must(p.db.Close()) })
 	p.copies, err = keeper.Open(&p)
@@ -181,7 +182,7 @@ func (l *life) snapshot() {
 	s := snapshot{scratch: l.copyOf(l.scratch)}
 	for i, p := range l.processes {
 		s.processes = append(s.processes, *p)
-		s.processes[i].fs = p.fs.CrashClone(vfs.CrashCloneCfg{})
+		s.processes[i].fs = memdisk.Clone(p.fs, vfs.CrashCloneCfg{})
 	}
 	l.snapshots = append(l.snapshots, s)
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/longshore-db/longshore/internal/keeper/keeperpb"
+	"github.com/longshore-db/longshore/internal/storage/memdisk"
 	"github.com/longshore-db/longshore/internal/version"
 )
 
@@ -35,11 +36,11 @@ func newRig(t *testing.T) *rig {
 
 func (r *rig) crashAfter(err error) {
 	r.t.Helper()
-	if r.fs = r.fs.CrashClone(vfs.CrashCloneCfg{}); r.db != nil {
+	if r.fs = memdisk.Clone(r.fs, vfs.CrashCloneCfg{}); r.db != nil {
 		r.db.Close()
 	}
 	if err == nil {
-		r.db, err = pebble.Open("", &pebble.Options{FS: r.fs})
+		r.db, err = pebble.Open("", &pebble.Options{FS: memdisk.Live(r.fs)})
 	}
 	if err == nil {
 		r.Store, err = Open(r)

@@ -22,6 +22,7 @@ import (
 	"github.com/longshore-db/longshore/internal/node"
 	"github.com/longshore-db/longshore/internal/pb"
 	"github.com/longshore-db/longshore/internal/process"
+	"github.com/longshore-db/longshore/internal/storage/memdisk"
 	"github.com/longshore-db/longshore/internal/transport/route"
 	"github.com/longshore-db/longshore/internal/transport/rpc"
 	"github.com/longshore-db/longshore/internal/transport/trust/trusttest"
@@ -116,7 +117,7 @@ func (c *cluster) start(name string) {
 	var running sync.WaitGroup
 	cfg := process.Config{
 		Name: name, Data: "/data", Advertise: m.address, Listener: m.power, Folder: c.folders.Node, CacheSize: m.cache,
-		Dial: m.power.dial, FS: liveDisk{m.disk}, Log: slog.New(slog.NewTextHandler(c.Output(), nil)).With("node", name),
+		Dial: m.power.dial, FS: memdisk.Live(m.disk), Log: slog.New(slog.NewTextHandler(c.Output(), nil)).With("node", name),
 	}
 	if m.dir != "" {
 		cfg.Data, cfg.FS = m.dir, vfs.Default

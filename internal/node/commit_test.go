@@ -120,6 +120,28 @@ func TestAConditionSeesTheWritesInFlight(t *testing.T) {
 	c.agree(1, 2*20)
 }
 
+func TestWritesThatKeepAConditionTrueDoNotStarveIt(t *testing.T) {
+	c := newCluster(t, "a", "b", "c")
+	c.serve(1, 1, 1)
+	c.put("t1", "{{g}}owner", "me")
+	ctx, stop := context.WithCancel(t.Context())
+	var writers sync.WaitGroup
+	defer writers.Wait()
+	defer stop()
+	for range 16 {
+		writers.Go(func() {
+			for ctx.Err() == nil {
+				_, _ = c.router.Put(ctx, &api.PutRequest{Table: "t1", Key: []byte("{{g}}owner"), Value: []byte("me")})
+			}
+		})
+	}
+	for range 20 {
+		if err := c.commit(when("{{g}}owner=me"), "{{g}}work=done"); err != nil {
+			t.Fatal(err)
+		}
+	}
+}
+
 func TestALeaderWithNoQuorumFailsNoCondition(t *testing.T) {
 	c := newCluster(t, "a", "b", "c")
 	c.serve(1, 1, 1)

@@ -16,6 +16,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/longshore-db/longshore/internal/base/slowtest"
+	"github.com/longshore-db/longshore/internal/storage/memdisk"
 	"github.com/longshore-db/longshore/internal/transport/trust"
 	"github.com/longshore-db/longshore/internal/transport/trust/trusttest"
 )
@@ -113,7 +114,7 @@ func (c *cluster) resolve(node string) string {
 
 // copyDisk returns what a node's disk would hold if the power went now.
 func (c *cluster) copyDisk(node string) *vfs.MemFS {
-	return c.process(node).fs.CrashClone(vfs.CrashCloneCfg{})
+	return memdisk.Clone(c.process(node).fs, vfs.CrashCloneCfg{})
 }
 
 // powerOff stops a node and returns what its disk kept.

@@ -9,7 +9,10 @@ import (
 // The followers believe in a leader that is recovering, and nothing has told them so. It is below its
 // floor and cannot campaign, so its hellos are their only sign that the group has no leader.
 func TestFollowersLeaveALeaderThatLooksForOne(t *testing.T) {
-	all, a, b, c := asleepThree(t)
+	all, a, b, c := asleepThree(t, manual)
+	for _, g := range []*Group{a, b, c} {
+		g.Want(Want{Gen: 1, Members: membersOn("abc")}) // with no preferred leader, the next one does not hand the lead back
+	}
 	releaseB, releaseC := all.hold(b), all.hold(c)
 	a.call(func() {
 		r := a.replica
@@ -29,14 +32,9 @@ func TestFollowersLeaveALeaderThatLooksForOne(t *testing.T) {
 			return lost
 		})
 	}
-	term := b.Status().Term
 	releaseB()
 	releaseC()
-	// Only another member can be elected, but it hands the lead back at once.
-	all.eventually("a later term has committed", func() bool {
-		last, index := b.LogEnd()
-		return last > term && b.Status().Applied >= index
-	})
+	all.awaitLeader(1, "bc")
 	all.put(1, "second")
 	all.awaitPhase("a", 1, Running)
 }

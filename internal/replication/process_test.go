@@ -18,6 +18,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"github.com/longshore-db/longshore/internal/storage/memdisk"
 	"github.com/longshore-db/longshore/internal/transport/rpc"
 )
 
@@ -57,7 +58,7 @@ type quietPebble struct{ pebble.Logger }
 func (quietPebble) Infof(string, ...any) {}
 
 func (p *process) openDB(dir string) *pebble.DB {
-	var fs vfs.FS = p.fs
+	fs := memdisk.Live(p.fs)
 	if p.cluster.dir != "" {
 		fs, dir = vfs.Default, filepath.Join(p.cluster.dir, p.node, dir)
 	}

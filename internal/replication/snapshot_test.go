@@ -7,6 +7,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/longshore-db/longshore/internal/replication/wire"
+	"github.com/longshore-db/longshore/internal/storage/memdisk"
 )
 
 // crashInInstall cuts node's power in the install that cause leads to, and returns its disk.
@@ -18,7 +19,7 @@ func (c *cluster) crashInInstall(node string, dataSynced bool, cause func()) *vf
 		if dataSynced {
 			c.check(p.host.config.SyncData())
 		}
-		disks <- p.fs.CrashClone(vfs.CrashCloneCfg{})
+		disks <- memdisk.Clone(p.fs, vfs.CrashCloneCfg{})
 	}
 	c.onInstall.Store(&hook)
 	cause()

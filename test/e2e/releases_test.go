@@ -110,7 +110,7 @@ func TestUpgradeFromTheThirdRelease(t *testing.T) {
 func TestUpgradeFromTheFourthRelease(t *testing.T) {
 	const from = 4
 	o := newOperator(t)
-	old, repo, slowCopy := o.withRelease(fourthRelease), o.store.url("repo"), o.store.url("slow")
+	old, repo, slowCopy, lastCopy := o.withRelease(fourthRelease), o.store.url("repo"), o.store.url("slow"), o.store.url("last")
 	settled, loading := o.generate("settled", small), o.generate("loading", medium)
 	replacement := old.importData("replacement", contents{"replaced": {"key": "new"}})
 	old.up(4)
@@ -148,7 +148,8 @@ func TestUpgradeFromTheFourthRelease(t *testing.T) {
 
 	// The old program reads the folders that the new one has written, and builds on its points.
 	roll(o, old.program, all...)
-	old.run("restore", repo, "--point", old.awaitStandingPoint(), "--tables", "steps", "--prefix", "back/")
+	old.awaitStandingPoint()
+	old.run("restore", repo, "--tables", "steps", "--prefix", "back/")
 	want["back/steps"] = maps.Clone(want["steps"])
 
 	old.run("backup", "--to", slowCopy, "--tables", "settled/*", "--id", "slow", "--rate-limit", "100B/s", "--detach")
@@ -158,6 +159,7 @@ func TestUpgradeFromTheFourthRelease(t *testing.T) {
 	o.run("job", "limit", "slow", "0") // `node maintain` would not let the last copy of its snapshot go
 	o.run("job", "wait", "slow")
 	roll(o, binary, all[first:]...)
+	old.run("backup", "--to", lastCopy, "--tables", "settled/*", "--id", "last", "--rate-limit", "100B/s", "--detach")
 	o.run("upgrade", "finish")
 	o.checkVersions(version.Newest, version.Newest)
 	for _, name := range []string{"coordinator-1", "node-1"} {
@@ -168,8 +170,10 @@ func TestUpgradeFromTheFourthRelease(t *testing.T) {
 	}
 
 	o.finishHeld()
+	o.run("job", "limit", "last", "0")
 	o.wait("loading")
 	o.wait("replacing")
+	o.run("job", "wait", "last")
 	stop()
 	want.add("", live).add("", loading.contents).add("", replacement.contents)
 
@@ -177,6 +181,7 @@ func TestUpgradeFromTheFourthRelease(t *testing.T) {
 	o.restore(repo, "--point", o.awaitStandingPoint(), "--prefix", "point/")
 	want.add("point/", live).add("point/", want.only("steps")).add("point/settled/", settled.contents)
 	o.restore(slowCopy, "--prefix", "slow/")
+	o.restore(lastCopy, "--prefix", "last/")
 	o.awaitWhole()
-	o.checkData(want.add("slow/settled/", settled.contents))
+	o.checkData(want.add("slow/settled/", settled.contents).add("last/settled/", settled.contents))
 }

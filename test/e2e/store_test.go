@@ -55,6 +55,14 @@ func (s *store) url(prefix string) string {
 // hold keeps an object from its readers, and so a restore from ending, however fast the machine is.
 func (s *store) hold(key string) { s.gates.LoadOrStore(key, make(chan struct{})) }
 
+// holding reports whether any object is held.
+func (s *store) holding() bool {
+	for range s.gates.Range {
+		return true
+	}
+	return false
+}
+
 // release ends every hold.
 func (s *store) release() {
 	s.gates.Range(func(key, gate any) bool {

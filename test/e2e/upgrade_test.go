@@ -173,7 +173,7 @@ func (o *operator) awaitRejoined(name string) {
 		}](status).Problems {
 			// The tests hold one of the job's files back, which stalls and then pauses it.
 			silent := strings.Contains(p.Summary, "the store sends nothing") || strings.Contains(p.Summary, "the store has stopped sending")
-			if held := p.Kind == "job_stalled" || silent && (p.Kind == "job_paused" || p.Kind == "node_stalled"); !held {
+			if held := p.Kind == "job_stalled" || silent && (p.Kind == "job_paused" || p.Kind == "node_stalled"); !held || !o.store.holding() {
 				return fmt.Errorf("%s", status)
 			}
 		}

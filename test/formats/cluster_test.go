@@ -48,7 +48,7 @@ func urlOf(backup string) string {
 }
 
 // testTimeout only turns a hang into a failure.
-const testTimeout = 5 * time.Minute
+const testTimeout = 3 * time.Minute
 
 // tables maps names to keys to values.
 type tables = map[string]map[string]string

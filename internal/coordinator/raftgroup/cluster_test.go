@@ -23,6 +23,7 @@ import (
 	"github.com/longshore-db/longshore/internal/base/slowtest"
 	"github.com/longshore-db/longshore/internal/process"
 	"github.com/longshore-db/longshore/internal/replication"
+	"github.com/longshore-db/longshore/internal/storage/memdisk"
 	"github.com/longshore-db/longshore/internal/transport/rpc"
 	"github.com/longshore-db/longshore/internal/transport/trust"
 	"github.com/longshore-db/longshore/internal/transport/trust/trusttest"
@@ -191,7 +192,7 @@ func (c *cluster) start(coordinators ...*coordinator) {
 		check(c, err)
 		log := slog.New(slog.NewTextHandler(c.Output(), nil)).With("coordinator", co.name)
 		co.history, co.server, co.pool = &history{}, rpc.NewServer(c.folder, log), rpc.NewPool(c.folder, c.dial)
-		var disk vfs.FS = co.disk
+		disk := memdisk.Live(co.disk)
 		if co.watcher != nil {
 			disk = errorfs.Wrap(disk, co.watcher)
 		}
@@ -217,7 +218,7 @@ func (c *cluster) crash(coordinators ...*coordinator) {
 	}
 }
 
-func copyOf(disk *vfs.MemFS) *vfs.MemFS { return disk.CrashClone(vfs.CrashCloneCfg{}) }
+func copyOf(disk *vfs.MemFS) *vfs.MemFS { return memdisk.Clone(disk, vfs.CrashCloneCfg{}) }
 
 // restartOn crashes a coordinator and starts it on another disk.
 func (c *cluster) restartOn(co *coordinator, disk *vfs.MemFS) {

@@ -61,8 +61,11 @@ func TestCopyingStartsBeforeTheLeaderHasFinished(t *testing.T) {
 	w := newWorld(t)
 	s := w.shard(1, 1, 5, 20)
 	var cured atomic.Bool
-	// One file would take minutes. It keeps moving, as a follower rightly reads for a leader whose store is silent.
-	w.setFault(func(ctx context.Context, name string, _ int, body []byte) (io.Reader, error) {
+	// One file hangs until the leader asks again. Another would take minutes. That keeps moving, as a follower rightly reads for a leader whose store is silent.
+	w.setFault(func(ctx context.Context, name string, nth int, body []byte) (io.Reader, error) {
+		if name == fileName(100, 1) && nth == 1 {
+			return hang(ctx, body), nil
+		}
 		if name == fileName(100, 0) {
 			rest := bytes.NewReader(body)
 			return readerFunc(func(p []byte) (int, error) {
@@ -83,7 +86,7 @@ func TestCopyingStartsBeforeTheLeaderHasFinished(t *testing.T) {
 	cured.Store(true)
 	follower.seal(s)
 	leader.seal(s)
-	if got := follower.traffic(); got.Requests > 0 || got.PeerBytes != s.StoredBytes {
+	if got := follower.traffic(); got.Requests > 0 || got.PeerBytes != s.StoredBytes || leader.traffic().Hedged == 0 {
 		t.Errorf("the follower's traffic is %v and the leader's %v", got, leader.traffic())
 	}
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/longshore-db/longshore/internal/base/keys"
 	"github.com/longshore-db/longshore/internal/base/slowtest"
 	"github.com/longshore-db/longshore/internal/pb"
+	"github.com/longshore-db/longshore/internal/storage/memdisk"
 )
 
 // crash is a disk as a power cut would leave it.
@@ -41,7 +42,7 @@ func TestPowerLossAtEveryStep(t *testing.T) {
 		defer mu.Unlock()
 		if recording && op.Kind.ReadOrWrite() == errorfs.OpIsWrite {
 			for _, kept := range []int{0, 50, 100} {
-				crashes = append(crashes, crash{disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: kept, RNG: random}), op, promised})
+				crashes = append(crashes, crash{memdisk.Clone(disk, vfs.CrashCloneCfg{UnsyncedDataPercent: kept, RNG: random}), op, promised})
 			}
 		}
 		return nil
@@ -51,7 +52,7 @@ func TestPowerLossAtEveryStep(t *testing.T) {
 		defer mu.Unlock()
 		*flag = to
 	}
-	n := w.nodeOn(1, errorfs.Wrap(disk, errorfs.InjectorFunc(cut)))
+	n := w.nodeOn(1, errorfs.Wrap(memdisk.Live(disk), errorfs.InjectorFunc(cut)))
 	set(&recording, true)
 	n.load(first)
 	n.outcome(first)

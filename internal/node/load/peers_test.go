@@ -2,12 +2,14 @@ package load
 
 import (
 	"context"
+	"io"
 	"net/http"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/longshore-db/longshore/api"
+	"github.com/longshore-db/longshore/backup"
 	"github.com/longshore-db/longshore/internal/base/slowtest"
 	"github.com/longshore-db/longshore/internal/pace"
 	"github.com/longshore-db/longshore/internal/pb"
@@ -85,6 +87,38 @@ func TestASharingNodeReadsForALeaderThatHasNotBegun(t *testing.T) {
 		n.locked(func() { n.jobs[testJob].chooser.Tick(pace.Sample{Throttled: true}) })
 		n.Want(s, n.id)
 	}
+	for _, n := range followers {
+		n.outcome(s)
+	}
+	leader.share(s)
+	leader.seal(s)
+	if got := leader.traffic(); got.PeerBytes < s.StoredBytes/2 {
+		t.Errorf("the leader copied %d of the %d bytes that its followers had", got.PeerBytes, s.StoredBytes)
+	}
+}
+
+func TestRefusedNodesReadForALeaderThatHasNotBegun(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	t.Parallel()
+	w := newWorld(t)
+	s := w.shard(1, 3, 3, 1)
+	leader, followers := w.node(1), []*node{w.node(2), w.node(3)}
+	w.setFault(func(_ context.Context, name string, _ int, _ []byte) (io.Reader, error) {
+		if name == backup.RootName {
+			return nil, nil
+		}
+		return nil, objstore.ErrThrottled
+	})
+	for _, n := range followers {
+		n.loadAs(&pb.JobOrder{Job: testJob}, s)
+	}
+	for _, n := range followers {
+		eventually(t, "refusals make the follower share", func() (sharing bool) {
+			n.locked(func() { sharing = n.jobs[testJob].chooser.Sharing() })
+			return sharing
+		})
+	}
+	w.setFault(nil)
 	for _, n := range followers {
 		n.outcome(s)
 	}

@@ -9,11 +9,12 @@ import (
 
 	"github.com/longshore-db/longshore/internal/base/keys"
 	"github.com/longshore-db/longshore/internal/base/slowtest"
+	"github.com/longshore-db/longshore/internal/storage/memdisk"
 )
 
 // withFolders returns a copy of disk that has other's dirs in place of its own.
 func withFolders(disk, other *vfs.MemFS, dirs ...string) *vfs.MemFS {
-	mixed := disk.CrashClone(vfs.CrashCloneCfg{})
+	mixed := memdisk.Clone(disk, vfs.CrashCloneCfg{})
 	for _, dir := range dirs {
 		path := mixed.PathJoin(testDir, dir)
 		must(0, mixed.RemoveAll(path))
@@ -27,9 +28,9 @@ func TestFoldersOfDifferentTimesAreSetAside(t *testing.T) {
 	slowtest.SkipIfShort(t)
 	t.Parallel()
 	disk, id, _ := usedDisk(t)
-	stopped := disk.CrashClone(vfs.CrashCloneCfg{})
+	stopped := memdisk.Clone(disk, vfs.CrashCloneCfg{})
 	e := open(t, testConfig(disk))
-	running := disk.CrashClone(vfs.CrashCloneCfg{})
+	running := memdisk.Clone(disk, vfs.CrashCloneCfg{})
 	check(t, errors.Join(must(e.Claim(everything)).Put(keys.Encode(1, []byte("new")), nil), e.SyncData()))
 	check(t, errors.Join(e.LogDB().Set([]byte("r"), nil, pebble.Sync), e.Close()))
 
@@ -100,7 +101,7 @@ func TestAnOlderLogFolderOfTheSameRunIsSetAside(t *testing.T) {
 	for _, flushes := range []bool{false, true} { // which moves on to another write-ahead log
 		disk, id, _ := usedDisk(t)
 		e := open(t, testConfig(disk))
-		old := disk.CrashClone(vfs.CrashCloneCfg{})
+		old := memdisk.Clone(disk, vfs.CrashCloneCfg{})
 		if check(t, e.LogDB().Set([]byte("r"), nil, pebble.Sync)); flushes {
 			check(t, errors.Join(e.LogDB().Flush(), e.LogDB().Set([]byte("r"), nil, pebble.Sync)))
 		}

@@ -23,6 +23,7 @@ import (
 	"github.com/longshore-db/longshore/backup"
 	"github.com/longshore-db/longshore/internal/base/keys"
 	"github.com/longshore-db/longshore/internal/base/slowtest"
+	"github.com/longshore-db/longshore/internal/storage/memdisk"
 	"github.com/longshore-db/longshore/internal/storage/space"
 )
 
@@ -193,7 +194,7 @@ func TestNoHarmGoesUnnoticed(t *testing.T) {
 	for _, path := range append(filesIn(original, dataDir, ""), filesIn(original, logDir, "")...) {
 		for name, harm := range harmsTo(original, path) {
 			t.Run(path+" "+name, func(t *testing.T) {
-				disk := original.CrashClone(vfs.CrashCloneCfg{})
+				disk := memdisk.Clone(original, vfs.CrashCloneCfg{})
 				harm(disk)
 				e := open(t, testConfig(disk))
 				got, err := scanAll(must(e.Claim(keys.TablesSpan(1, 3))))
@@ -229,7 +230,7 @@ func TestPassingErrorsSetNothingAside(t *testing.T) {
 	t.Parallel()
 	original, id, data := usedDisk(t)
 	for failFrom, failed := int64(1), true; failed; failFrom++ {
-		disk := original.CrashClone(vfs.CrashCloneCfg{})
+		disk := memdisk.Clone(original, vfs.CrashCloneCfg{})
 		var writes atomic.Int64
 		full := errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
 			if op.Kind != errorfs.OpCreate && op.Kind != errorfs.OpFileWrite {
@@ -377,11 +378,11 @@ func TestACrashInTheFirstOpenIsNoDamage(t *testing.T) {
 	disk := vfs.NewCrashableMem()
 	var mu sync.Mutex
 	var images []*vfs.MemFS
-	watched := errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+	watched := errorfs.Wrap(memdisk.Live(disk), errorfs.InjectorFunc(func(op errorfs.Op) error {
 		if op.Kind == errorfs.OpFileSync || op.Kind == errorfs.OpFileSyncData {
 			mu.Lock()
 			defer mu.Unlock()
-			images = append(images, disk.CrashClone(vfs.CrashCloneCfg{}))
+			images = append(images, memdisk.Clone(disk, vfs.CrashCloneCfg{}))
 		}
 		return nil
 	}))

@@ -16,6 +16,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/longshore-db/longshore/internal/base/slowtest"
+	"github.com/longshore-db/longshore/internal/storage/memdisk"
 )
 
 func TestWritesOutlastAShortageOfFileDescriptors(t *testing.T) {
@@ -27,7 +28,7 @@ func TestWritesOutlastAShortageOfFileDescriptors(t *testing.T) {
 			var short atomic.Bool
 			var mu sync.Mutex
 			random, disk := rand.New(rand.NewPCG(uint64(errno), 0)), vfs.NewCrashableMem()
-			e := open(t, testConfig(errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			e := open(t, testConfig(errorfs.Wrap(memdisk.Live(disk), errorfs.InjectorFunc(func(op errorfs.Op) error {
 				mu.Lock()
 				defer mu.Unlock()
 				switch op.Kind {
@@ -48,7 +49,7 @@ func TestWritesOutlastAShortageOfFileDescriptors(t *testing.T) {
 			}
 			short.Store(false)
 			check(t, e.Close())
-			expect(t, must(open(t, testConfig(disk.CrashClone(vfs.CrashCloneCfg{}))).Claim(everything)), data)
+			expect(t, must(open(t, testConfig(memdisk.Clone(disk, vfs.CrashCloneCfg{}))).Claim(everything)), data)
 		})
 	}
 }

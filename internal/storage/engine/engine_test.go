@@ -17,6 +17,7 @@ import (
 
 	"github.com/longshore-db/longshore/internal/base/keys"
 	"github.com/longshore-db/longshore/internal/base/slowtest"
+	"github.com/longshore-db/longshore/internal/storage/memdisk"
 	"github.com/longshore-db/longshore/internal/storage/space"
 )
 
@@ -139,7 +140,7 @@ func TestEachLargePartOfAPackIsAFile(t *testing.T) {
 	check(t, must(e.Claim(span)).Attach(pack, files))
 	check(t, pack.Close())
 
-	disk = disk.CrashClone(vfs.CrashCloneCfg{})
+	disk = memdisk.Clone(disk, vfs.CrashCloneCfg{})
 	lease := must(open(t, testConfig(disk)).Claim(span))
 	if expect(t, lease, data); len(filesIn(disk, packDir, packSuffix)) != len(files) {
 		t.Errorf("%d parts are in the files %v", len(files), filesIn(disk, packDir, packSuffix))

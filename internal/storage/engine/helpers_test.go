@@ -19,6 +19,7 @@ import (
 
 	"github.com/longshore-db/longshore/backup"
 	"github.com/longshore-db/longshore/internal/base/keys"
+	"github.com/longshore-db/longshore/internal/storage/memdisk"
 	"github.com/longshore-db/longshore/internal/storage/space"
 )
 
@@ -57,8 +58,16 @@ func must[T any](value T, err error) T {
 	return value
 }
 
+// clonable lets a disk in memory be cloned while it is in use.
+func clonable(fs vfs.FS) vfs.FS {
+	if disk, ok := fs.(*vfs.MemFS); ok {
+		return memdisk.Live(disk)
+	}
+	return fs
+}
+
 func testConfig(fs vfs.FS) Config {
-	return Config{FS: fs, Dir: testDir, Log: slog.New(slog.DiscardHandler)}
+	return Config{FS: clonable(fs), Dir: testDir, Log: slog.New(slog.DiscardHandler)}
 }
 
 func open(t testing.TB, cfg Config) *Engine {
@@ -221,7 +230,7 @@ type powerCut struct {
 
 func (c *powerCut) count(errorfs.Op) error {
 	if c.after.Add(-1) == 0 {
-		c.remains.Store(c.disk.CrashClone(vfs.CrashCloneCfg{}))
+		c.remains.Store(memdisk.Clone(c.disk, vfs.CrashCloneCfg{}))
 	}
 	return nil
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/longshore-db/longshore/backup"
 	"github.com/longshore-db/longshore/internal/base/keys"
 	"github.com/longshore-db/longshore/internal/base/slowtest"
+	"github.com/longshore-db/longshore/internal/storage/memdisk"
 	"github.com/longshore-db/longshore/internal/storage/space"
 )
 
@@ -61,7 +62,7 @@ func TestAgainstModel(t *testing.T) {
 
 func (m *model) start(spans []keys.Span) {
 	m.cut = &powerCut{disk: m.disk}
-	m.engine = open(m, testConfig(errorfs.Wrap(m.disk, errorfs.InjectorFunc(m.cut.count))))
+	m.engine = open(m, testConfig(errorfs.Wrap(memdisk.Live(m.disk), errorfs.InjectorFunc(m.cut.count))))
 	m.leases, m.views, m.unsynced = nil, map[*View]contents{}, map[string][]string{}
 	for _, span := range spans {
 		m.leases = append(m.leases, must(m.engine.Claim(span)))
@@ -283,7 +284,7 @@ func (m *model) verify() {
 }
 
 func (m *model) losePower() {
-	m.restart(m.disk.CrashClone(vfs.CrashCloneCfg{}), nil, nil)
+	m.restart(memdisk.Clone(m.disk, vfs.CrashCloneCfg{}), nil, nil)
 }
 
 func (m *model) losePowerInAttach() {

@@ -12,6 +12,7 @@ import (
 
 	"github.com/longshore-db/longshore/backup"
 	"github.com/longshore-db/longshore/internal/base/keys"
+	"github.com/longshore-db/longshore/internal/storage/memdisk"
 )
 
 // overlay applies changes, of which an empty value deletes its key.
@@ -44,7 +45,7 @@ func TestAnOverlayOutlastsAPowerCutAndACompaction(t *testing.T) {
 		expect(t, lease, want)
 		readBackAgrees(t, lease, everything, keys.Span{Start: keys.Encode(1, userKey(700)), End: keys.Encode(2, userKey(9))})
 
-		e := open(t, testConfig(fs.CrashClone(vfs.CrashCloneCfg{})))
+		e := open(t, testConfig(memdisk.Clone(fs, vfs.CrashCloneCfg{})))
 		lease = must(e.Claim(span))
 		check(t, e.Sweep())
 		expect(t, lease, want)

@@ -12,6 +12,7 @@ import (
 
 	"github.com/longshore-db/longshore/internal/base/keys"
 	"github.com/longshore-db/longshore/internal/base/knownbug"
+	"github.com/longshore-db/longshore/internal/storage/memdisk"
 )
 
 // dropAtOnce has every lease wait for its turn to drop a span, before any gets one.
@@ -93,7 +94,7 @@ func TestAViewKeepsOnlyThePacksOfItsOwnKeys(t *testing.T) {
 		if packs := filesIn(disk, packDir, packSuffix); len(packs) != 2 {
 			t.Errorf("%d packs are left, want those of the view and of the lease", len(packs))
 		}
-		seen[string(key)], crashed = string(value), disk.CrashClone(vfs.CrashCloneCfg{})
+		seen[string(key)], crashed = string(value), memdisk.Clone(disk, vfs.CrashCloneCfg{})
 		view.Close() // the walk goes on
 		return SyncDir(disk, e.path(packDir))
 	}))

@@ -20,6 +20,7 @@ import (
 
 	"github.com/longshore-db/longshore/internal/base/keys"
 	"github.com/longshore-db/longshore/internal/base/slowtest"
+	"github.com/longshore-db/longshore/internal/storage/memdisk"
 )
 
 // crashes records what a kill and a power cut would leave before each change to a disk.
@@ -34,7 +35,7 @@ type crashes struct {
 
 func watchCrashes(disk *vfs.MemFS) *crashes {
 	c := &crashes{disk: disk, random: rand.New(rand.NewPCG(1, 2))}
-	c.FS = errorfs.Wrap(lockedReuse{disk, &c.mu}, errorfs.InjectorFunc(c.record))
+	c.FS = errorfs.Wrap(memdisk.Live(disk), errorfs.InjectorFunc(c.record))
 	return c
 }
 
@@ -49,13 +50,13 @@ func (c *crashes) record(op errorfs.Op) error {
 	}
 	step := fmt.Sprintf("step %d (kind %d, %s)", len(c.images)/2, op.Kind, op.Path)
 	c.images["a kill at "+step] = c.killed()
-	c.images["a power cut at "+step] = c.disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50 * c.random.IntN(2), RNG: c.random})
+	c.images["a power cut at "+step] = memdisk.Clone(c.disk, vfs.CrashCloneCfg{UnsyncedDataPercent: 50 * c.random.IntN(2), RNG: c.random})
 	return nil
 }
 
 // killed returns the disk with every change so far. CrashClone alone would bring removed files back.
 func (c *crashes) killed() *vfs.MemFS {
-	image := c.disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: c.random})
+	image := memdisk.Clone(c.disk, vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: c.random})
 	for _, dir := range []string{logDir, dataDir, packDir} {
 		dir = image.PathJoin(testDir, dir)
 		live := must(c.disk.List(dir))
@@ -149,7 +150,7 @@ func TestOneFailedStepOfARestartSetsNothingAside(t *testing.T) {
 	t.Parallel()
 	original, id, data := usedDisk(t)
 	for _, dir := range []string{logDir, dataDir} {
-		disk := original.CrashClone(vfs.CrashCloneCfg{})
+		disk := memdisk.Clone(original, vfs.CrashCloneCfg{})
 		_, err := Open(testConfig(errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
 			if op.Kind == errorfs.OpCreate && isWriteAheadLog(op.Path) && strings.Contains(op.Path, dir+"/") {
 				return syscall.ENOMEM

@@ -15,6 +15,7 @@ import (
 
 	"github.com/longshore-db/longshore/internal/base/keys"
 	"github.com/longshore-db/longshore/internal/base/slowtest"
+	"github.com/longshore-db/longshore/internal/storage/memdisk"
 )
 
 // writeBoth syncs count values of 32 KiB into each database.
@@ -39,7 +40,7 @@ func TestHarmToAnOlderLogIsNoticed(t *testing.T) {
 		}
 		for _, path := range logs[:len(logs)-1] {
 			for name, harm := range harmsTo(original, path) {
-				disk := original.CrashClone(vfs.CrashCloneCfg{})
+				disk := memdisk.Clone(original, vfs.CrashCloneCfg{})
 				harm(disk)
 				if open(t, testConfig(disk)).DiskID() == e.DiskID() {
 					t.Errorf("the disk kept its identity with %s %s", path, name)
@@ -61,11 +62,11 @@ func TestHarmToTheLogDatabaseLeavesNoHole(t *testing.T) {
 			check(t, d.LogDB().Flush())
 		}
 	}
-	image := original.CrashClone(vfs.CrashCloneCfg{})
+	image := memdisk.Clone(original, vfs.CrashCloneCfg{})
 	check(t, d.Close())
 	for _, path := range filesIn(image, logDir, "") {
 		for name, harm := range harmsTo(image, path) {
-			disk := image.CrashClone(vfs.CrashCloneCfg{})
+			disk := memdisk.Clone(image, vfs.CrashCloneCfg{})
 			harm(disk)
 			again := must(OpenDisk(testConfig(disk)))
 			var held []string
@@ -96,25 +97,13 @@ func TestHarmToTheRecordOfAFlushLeavesNoHole(t *testing.T) {
 	}
 	path := filesIn(original, dataDir, "MANIFEST-")[0]
 	for name, harm := range harmsTo(original, path) {
-		disk := original.CrashClone(vfs.CrashCloneCfg{})
+		disk := memdisk.Clone(original, vfs.CrashCloneCfg{})
 		harm(disk)
 		again := open(t, testConfig(disk))
 		if got := must(scanAll(must(again.Claim(everything)))); again.DiskID() == e.DiskID() && len(got) != count {
 			t.Errorf("with %s %s, the disk kept its identity with %d of %d pairs", path, name, len(got), count)
 		}
 	}
-}
-
-// lockedReuse keeps CrashClone out of ReuseForWrite, where a MemFS would deadlock.
-type lockedReuse struct {
-	vfs.FS
-	mu *sync.Mutex
-}
-
-func (f lockedReuse) ReuseForWrite(oldName, newName string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	return f.FS.ReuseForWrite(oldName, newName, category)
 }
 
 // Logs are closed, removed and reused here, and power is cut around each change to one or its seal.
@@ -126,14 +115,14 @@ func TestSealsSurvivePowerCuts(t *testing.T) {
 	var images []*vfs.MemFS
 	var armed bool
 	seen, rng := map[errorfs.OpKind]bool{}, rand.New(rand.NewPCG(1, 2))
-	watched := errorfs.Wrap(lockedReuse{disk, &mu}, errorfs.InjectorFunc(func(op errorfs.Op) error {
+	watched := errorfs.Wrap(memdisk.Live(disk), errorfs.InjectorFunc(func(op errorfs.Op) error {
 		mu.Lock()
 		defer mu.Unlock()
 		changesName := (isWriteAheadLog(op.Path) || strings.Contains(op.Path, "SEAL-")) && (op.Kind == errorfs.OpCreate || op.Kind == errorfs.OpRemove || op.Kind == errorfs.OpReuseForWrite)
 		syncsDir := op.Kind == errorfs.OpFileSync && (strings.HasSuffix(op.Path, logDir) || strings.HasSuffix(op.Path, dataDir))
 		if armed && (changesName || syncsDir) {
 			seen[op.Kind] = true
-			images = append(images, disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50, RNG: rng}))
+			images = append(images, memdisk.Clone(disk, vfs.CrashCloneCfg{UnsyncedDataPercent: 50, RNG: rng}))
 		}
 		return nil
 	}))

@@ -14,6 +14,7 @@ import (
 	"github.com/longshore-db/longshore/internal/base/keys"
 	"github.com/longshore-db/longshore/internal/base/mounts"
 	"github.com/longshore-db/longshore/internal/base/slowtest"
+	"github.com/longshore-db/longshore/internal/storage/memdisk"
 	"github.com/longshore-db/longshore/internal/storage/space"
 )
 
@@ -163,7 +164,7 @@ func TestAnOldCopyUnderAMountPointIsNotTakenForTheVolume(t *testing.T) {
 	t.Parallel()
 	for _, folder := range nodeFolders {
 		disk, id, data := usedDisk(t)
-		hidden := disk.CrashClone(vfs.CrashCloneCfg{})
+		hidden := memdisk.Clone(disk, vfs.CrashCloneCfg{})
 		check(t, open(t, testConfig(mountedFS{FS: disk, folder: folder})).Close())
 		unmounted := withFolders(disk, hidden, folder)
 		if _, err := Open(testConfig(unmounted)); !errors.Is(err, ErrNotMounted) {
@@ -190,7 +191,7 @@ func TestADiskWithAMountedFolderCanBeSetAside(t *testing.T) {
 	t.Parallel()
 	for _, folder := range nodeFolders {
 		disk, id, _ := usedDisk(t)
-		old := disk.CrashClone(vfs.CrashCloneCfg{})
+		old := memdisk.Clone(disk, vfs.CrashCloneCfg{})
 		check(t, open(t, testConfig(disk)).Close())
 		mixed := withFolders(disk, old, dataDir)
 		stored := len(filesIn(mixed, folder, ""))

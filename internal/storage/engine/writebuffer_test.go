@@ -13,13 +13,14 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/longshore-db/longshore/internal/base/keys"
+	"github.com/longshore-db/longshore/internal/storage/memdisk"
 )
 
 // openWithStuckAttach returns a lease with some data, beside another whose attach waits for the MANIFEST until release is called.
 func openWithStuckAttach(t *testing.T, fs vfs.FS, data contents) (_ *Lease, release func()) {
 	var armed atomic.Bool
 	stuck, released, attached := make(chan struct{}), make(chan struct{}), make(chan error)
-	e := openSwept(t, errorfs.Wrap(fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
+	e := openSwept(t, errorfs.Wrap(clonable(fs), errorfs.InjectorFunc(func(op errorfs.Op) error {
 		if op.Kind == errorfs.OpFileSync && strings.Contains(op.Path, dataDir+"/"+manifestPrefix) && armed.Swap(false) {
 			close(stuck)
 			<-released
@@ -83,7 +84,7 @@ func TestWritesDoNotWaitForAnotherLeasesAttach(t *testing.T) {
 	if !maps.Equal(viewContents(t, view), viewed) {
 		t.Error("the view differs from what the lease held when it was taken")
 	}
-	e := open(t, testConfig(fs.CrashClone(vfs.CrashCloneCfg{})))
+	e := open(t, testConfig(memdisk.Clone(fs, vfs.CrashCloneCfg{})))
 	expect(t, must(e.Claim(lease.Span())), want)
 }
 

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"maps"
+	"reflect"
 	"slices"
 	"strings"
 	"sync"
@@ -262,7 +263,7 @@ func TestAnEncryptedRepositoryHidesItsDataAndShowsAnyChange(t *testing.T) {
 				t.Errorf("%s shows %q", name, plain)
 			}
 		}
-		if name == backup.RootName || slices.Contains(entries(s), name) { // a damaged entry gives way to its spare
+		if name == backup.RootName || slices.Contains(entries(s), name) { // the next test changes the entries
 			continue
 		}
 		data[len(data)/2] ^= 1
@@ -274,6 +275,38 @@ func TestAnEncryptedRepositoryHidesItsDataAndShowsAnyChange(t *testing.T) {
 	must(0, s.Put(t.Context(), "points/"+ids[1]+".json", bytes.NewReader(s.memory.Objects()["points/"+ids[0]+".json"])))
 	if err := verify(); !errors.Is(err, backup.ErrInvalid) {
 		t.Errorf("an old root under a newer point's name gave %v", err)
+	}
+}
+
+func TestNoChangedByteOfTheHistoryIsBelieved(t *testing.T) {
+	s, _ := filled(t, nil, 2)
+	want, all, objects := must(repository.ReadState(t.Context(), s)), entries(s), s.memory.Objects()
+	for _, name := range all { // so that no entry shares its bytes with its spare
+		must(0, s.Put(t.Context(), name, bytes.NewReader(slices.Clone(objects[name]))))
+	}
+	objects = s.memory.Objects()
+	readChanged := func(at int, names ...string) (*repository.State, error) {
+		flip := func() {
+			for _, name := range names {
+				objects[name][at] ^= 1
+			}
+		}
+		flip()
+		defer flip()
+		return repository.ReadState(t.Context(), s)
+	}
+	for _, name := range all {
+		for at := range objects[name] {
+			if got, err := readChanged(at, name); err != nil || !reflect.DeepEqual(got, want) {
+				t.Fatalf("with byte %d of %s changed, the history is %+v (%v)", at, name, got, err)
+			}
+		}
+	}
+	last := all[len(all)-2:]
+	for at := range objects[last[0]] {
+		if got, err := readChanged(at, last...); !errors.Is(err, repository.ErrHistory) {
+			t.Fatalf("with byte %d of %v changed, the history is %+v (%v)", at, last, got, err)
+		}
 	}
 }
 
