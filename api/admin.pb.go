@@ -4575,7 +4575,8 @@ type StatusResponse struct {
 	Shards int64   `protobuf:"varint,4,opt,name=shards,proto3" json:"shards,omitempty"`
 	// Jobs that are running or paused.
 	Jobs []*Job `protobuf:"bytes,5,rep,name=jobs,proto3" json:"jobs,omitempty"`
-	// Of the backups that succeeded and left none of the cluster's tables out, the one with the newest data.
+	// Of the backups that succeeded and the points of standing backups, the one with the newest data that left none of
+	// the cluster's tables out. A standing backup is described as of that point, and may be in any state.
 	LastBackup    *Job `protobuf:"bytes,6,opt,name=last_backup,json=lastBackup,proto3" json:"last_backup,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -62,6 +62,8 @@ type machine struct {
 	peerDelay, peerQueue time.Duration
 	// warmUp is the start of a run, whose waits do not count.
 	warmUp time.Duration
+	// p90 is the 90th percentile of the last run's waits.
+	p90 time.Duration
 
 	mu     sync.Mutex
 	random *rand.Rand
@@ -196,5 +198,6 @@ func (m *machine) run(ctx context.Context, w work, length time.Duration, clients
 		}
 	}
 	slices.Sort(waits)
+	m.p90 = waits[len(waits)*9/10]
 	return float64(m.done.Load()) / m.capacity / length.Seconds(), waits[len(waits)*99/100]
 }
