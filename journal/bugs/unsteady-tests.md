@@ -132,8 +132,7 @@ The test now opens the log that was set aside, and reads a key from it. It passe
 
 ## Two hangs in one run on a quiet machine
 
-- `TestACrashInAnInstallIsNoLostDisk` deadlocked in Pebble's disk in memory. Its `Link`, `ReuseForWrite` and `Lock` take a read lock twice, and a `CrashClone` came in between. The node's tests now keep them apart.
-  Tests in other packages that clone a disk in use could still meet it; none has.
+- `TestACrashInAnInstallIsNoLostDisk` deadlocked in Pebble's disk in memory. Its `Link`, `ReuseForWrite` and `Lock` take a read lock twice, and a `CrashClone` came in between. The package `memdisk` keeps them apart.
 - `TestAFolderThatTheFirstPutIsMakingHasNotGone` spun on 29 cores for four minutes, and a signal found it outside Go's code. We infer that 64 readers of an atomic starved its writer in the race detector.
   Four readers and 1,000 rounds caught the planted bug in 6 runs of 10, against 9, so only the run with the race detector uses four. The quick tier runs the test as it was.
 

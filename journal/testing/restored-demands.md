@@ -29,7 +29,7 @@ The slower servers showed a race in `TestEveryKeptPointOfAStandingBackupRestores
 | A sole coordinator's old disk | It waits for six keepers, rightly | `TestADiskFromWhenItsCoordinatorWasTheOnlyOneDeniesNoTableWhileKeepersChange` does not wait, and demands a right answer or none |
 | `TestReadBackSeesWhatAClientWould` | It stopped the janitor | It also reads back during a pass and after it |
 | `TestAGroupGoesOnWithoutOneFullMember` | It waits for a status | Unchanged. A put is answered before the status shows it, and the demand after the wait is the same |
-| The pacer | Its rewrite lost three tests | Those of a trickle, of work after a pause and of what counts as yielding are back. A link takes 6.6 s to follow a fall in capacity where the old test allowed 2, which is a known issue. The bounds on waits remain the looser ones |
+| The pacer | Its rewrite lost three tests | Those of a trickle, of work after a pause and of what counts as yielding are back. A link takes 6.6 s to follow a fall in capacity where the old test allowed 2, which is a known issue. The old bounds on waits are back too, and [fail](../bugs/clients-queue-longer-at-a-slow-disk.md) |
 
 One demand is not restored. A catalog that was founded by mistake used to stop once an old node called, so that it denied none of that node's tables.
 Founding now takes an operator's order, and such a catalog goes on serving while `status` names the node: see [founding](../cluster/founding.md).
@@ -50,4 +50,52 @@ About 80 went with that design. They are matched here by their histories' names.
 | A last copy missed a split, merge or drop | The four tests named `TestALastCopy...` |
 | The catalog and its shards are both lost | `TestTheCatalogIsForcedAndThenItsShardsAreRebuilt` |
 
-Two have no namesake, and can arise only after a forced recovery that loses changes: a job's id is used again, and a backup succeeded unseen.
+Two can arise only after a forced recovery that loses changes: a job's number is used again, and a backup succeeded unseen. `TestAForcedCatalogSweepsNoBackupAndReusesNoID` has both.
+
+## A second reading
+
+Another developer read the remaining changes, and those above. "Fails if" names a bug that was planted, and that the test then found.
+
+### Restored or added
+
+| Test | What had happened | Now |
+|---|---|---|
+| `test/formats` | Its limit went from 3 to 5 minutes | 3 minutes. The longest test takes 51 s under the race detector, on four cores of a busy machine |
+| `TestReplicasThatMoveInARunningJobAreWhole` | The store stalled for 300 ms | 2 s again |
+| `TestAJobEndsHoweverManyNodesAreSlowAndNamesThem` | The clock jumped | It runs through the 11 minutes again |
+| `TestEveryKeptPointOfAStandingBackupRestoresExactly` | The split came before a create, which raised a neighbour's size limit | That was a bug of the product. Its fix put the old order back |
+| `TestTheLeadersWorkFollowsWhatChanged` | It shrank by a fifth | 10,000 and 40,000 shards again |
+| `TestWritesThatKeepAConditionTrueDoNotStarveIt` | A test of the rule replaced it | Both run |
+| `TestCopyingStartsBeforeTheLeaderHasFinished` | No request hung any more, so nothing was hedged beside a copying follower | One file hangs while another trickles. Fails if nothing is hedged |
+| `TestRefusedNodesReadForALeaderThatHasNotBegun` | Its neighbour had come to set the verdict directly | It is new, and the store really refuses. Fails if a follower never reads for a live leader. With 9 files it did not, since all had been begun |
+| The 4 s after forgotten connections | Tests counted calls, and the trial allows 10 s | `TestACallWaitsAtMostFourSecondsOnAForgottenConnection` runs in fake time. Fails if the silence takes 4.5 s |
+| `TestFollowersLeaveALeaderThatLooksForOne` | It stopped asking who led, since the lead was handed back between two polls | Nobody is preferred, so it asks again. Fails with its bug put back. Giving no orders at all was a wrong guess: a recovery needs some |
+| `TestAnEncryptedRepositoryHidesItsDataAndShowsAnyChange` | It skipped the history's entries | `TestNoChangedByteOfTheHistoryIsBelieved` changes each byte of one copy, and of both. Fails without the checksum. Entries are not authenticated, as the manual says |
+| `awaitRejoined` | It excused a stalled job or node at any time | Only while the test holds a file back |
+| `TestUpgradeFromTheFourthRelease` | The old program was told its point, and the single backup ended before `upgrade finish` | It chooses the point, and a second backup runs across that command |
+| Disks in memory | Two packages each had a guard against [a deadlock in Pebble's](../bugs/unsteady-tests.md#two-hangs-in-one-run-on-a-quiet-machine), and five had none | All use `memdisk`, whose test deadlocks without the guard |
+
+### Sound as they are
+
+| Change | Why |
+|---|---|
+| The trial `between passes` allows for a job that has succeeded | That strike resumes the job itself. The trial still needs a late replica before it strikes, and three copies and every write afterwards |
+| Turns at the processor are tested in fake time, one as the best of ten rounds | Fails if work never waits for its turn. The test on the real scheduler fails if waiting earns no free time |
+| Four checkers of a new folder under the race detector | CI's `quick` check runs the test at its full width |
+| Five tests of the backup's cut went with its design | Each has a successor in `upload/steps_test.go`. They found 8 of 8 planted bugs, in holds, marks, the order of steps and the leader's checks |
+| The governor's least use fell to 0.94 | A disk's is now 0.97. A link gets 0.89 by design |
+| `TestSpeedsThatWanderMoveLittleWork` shrank | It has since grown to 150 nodes, and allows 0.13 of the replicas to move, where it allowed all |
+| A rolling restart expects `zone_needed` | The list of problems must match exactly, and that one is true with two nodes in a zone |
+| The failover benchmark makes 1,024 look-ups at once | They precede the kill, and are not timed |
+| The test of late replicas' order was rewritten | It only gained a case. Fails if a long log gives no priority |
+| `TestARolledBackDiskIsNeverBelieved` excuses rollbacks that meet a new leader | It demands that they catch up, and ends only once one is caught. Fails if none is. `TestARolledBackDiskDoesNotElectAMemberThatMissedWrites` fails if a recovery waits for nobody |
+| Three tests of replication had failed on starved machines | Each passed 8 runs of 8 under the race detector, on one core beside ten busy loops, with stops of 3 s |
+| A fault run's last calm may last 30 s | Only if no write was acknowledged, and the last round then strikes again. A cluster that does not recover still fails |
+
+### Reproductions that the catalog's keepers made impossible to set up
+
+Six histories rebuilt the catalog from one stale coordinator. It had missed a split, a merge, a drop and a new restore, a report, the end of a restore, or the success of a backup.
+All six pass on real processes with today's `recover --catalog`. `TestAKeeperThatMissedTheEndsOfJobsASplitAndAMergeUndoesNone` has them in one history, and demands the data where they also accepted a reported loss.
+`TestAForcedCatalogSweepsNoBackupAndReusesNoID` covers a recovery that does lose changes.
+
+A seventh cancelled a job between publishing and reporting, with two of three nodes paused, which now stops the catalog. `TestACancelledJobCountsTheTablesThatWillStillOpen` has that state, and fails if the cancel does not name the tables that will open.

@@ -101,7 +101,7 @@ func TestRefusedNodesReadForALeaderThatHasNotBegun(t *testing.T) {
 	slowtest.SkipIfShort(t)
 	t.Parallel()
 	w := newWorld(t)
-	s := w.shard(1, 3, 3, 1)
+	s := w.shard(1, 10, 10, 1)
 	leader, followers := w.node(1), []*node{w.node(2), w.node(3)}
 	w.setFault(func(_ context.Context, name string, _ int, _ []byte) (io.Reader, error) {
 		if name == backup.RootName {
