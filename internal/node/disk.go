@@ -39,7 +39,7 @@ func (r *replica) snapshotLimit() space.Limit {
 	record := r.n.orders.records[r.shard]
 	r.n.mu.RUnlock()
 	inPlace := slices.ContainsFunc(record.GetLeaving(), func(old *pb.Replica) bool { return old.Id != r.id && old.Disk == r.n.engine.DiskID() })
-	if r.state.Load() != nil || inPlace {
+	if r.state.Load() != nil || inPlace || r.status().Dataless {
 		return space.Writes
 	}
 	return r.n.loader.DiskLimit(record.GetJob())

@@ -111,6 +111,7 @@ func seated(status replication.Status, id uint64) bool {
 func (n *node) followLate(r *replica, record *pb.Shard) (late load.Late) {
 	me, status := record.Member(r.id), r.status()
 	switch {
+	case status.Dataless:
 	case status.LogOnly && !me.Late:
 		r.fail(errors.New("its disk is old: it no longer has the data that it had loaded"))
 	case status.LogOnly && status.Phase != replication.Broken && record.Loads(me) && (!me.Joiner || seated(status, r.id)):

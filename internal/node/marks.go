@@ -95,6 +95,9 @@ func (m *marks) Sum(request *pb.SumRequest, stream pb.Marks_SumServer) error {
 	if status := r.status(); status.Phase == replication.Broken {
 		return api.Errorf(api.Reason_REASON_UNAVAILABLE, "unavailable: the replica is broken: %v", status.Err)
 	}
+	if r.status().Dataless {
+		return api.Errorf(api.Reason_REASON_UNAVAILABLE, "unavailable: %s", datalessNote)
+	}
 	if r.status().LogOnly {
 		return stream.Send(&pb.SumResponse{Late: true})
 	}

@@ -4,11 +4,16 @@ import (
 	"context"
 	"errors"
 	"io"
+	"iter"
+
+	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/longshore-db/longshore/internal/node/shard"
 	"github.com/longshore-db/longshore/internal/replication"
 	"github.com/longshore-db/longshore/internal/storage/space"
 )
+
+const datalessNote = "the disk had no room for the writes that the replica missed, so it holds only the log"
 
 var errFreesNoRoom = errors.New("the snapshot would free no room")
 
@@ -25,17 +30,41 @@ func (r *replica) StageOffer(ctx context.Context, stored []byte, body io.Reader,
 	lease := r.lease
 	r.mu.RUnlock()
 	var held int64
+	status := r.status()
 	if lease != nil {
 		held, _ = lease.Stored(state.Span) // a copy that cannot be measured is not counted on
+	} else if status.Dataless {
+		held = r.n.remnants.stored(state.Span)
 	}
 	usage := r.n.usage()
 	switch most, ok := allowance(offer, held, usage); {
 	case ok && most > usage.Room(space.Writes):
 		return r.stage(ctx, stored, io.LimitReader(body, most), space.All) // the size was only an estimate
+	case offer.Dataless && !ok && offer.Size > usage.Room(r.snapshotLimit()) && r.mayBecomeDataless(status):
+		_, err := r.inTheWay(state.Span, state) // a parent that has yet to split this shard off would break
+		return replication.DatalessStaged(r.keepAll), err
 	case offer.Optional && !ok:
 		return nil, errFreesNoRoom
 	}
 	return r.Stage(ctx, stored, body)
+}
+
+// mayBecomeDataless reports whether the replica could start over at once, without its absent member. Its shard's reads
+// depend on that. A late replica keeps its log, which brings the backup up to date.
+func (r *replica) mayBecomeDataless(status replication.Status) bool {
+	r.n.mu.RLock()
+	defer r.n.mu.RUnlock()
+	return r.n.named(r.shard) == r && r.n.host.Proven() && (!status.LogOnly || status.Dataless)
+}
+
+// keepAll makes a remnant of a replica that is becoming dataless.
+func (r *replica) keepAll(b *pebble.Batch, commands iter.Seq[[]byte]) error {
+	state := r.state.Load()
+	if state == nil {
+		return nil
+	}
+	r.noteLogEnd()
+	return r.storeRemnant(b, state.Span.Start, commands)
 }
 
 // allowance returns how many bytes a snapshot may take however full the disk is, and whether the offered one is within that.

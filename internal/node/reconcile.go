@@ -154,7 +154,7 @@ func (n *node) reconcileReplica(r *replica, record *pb.Shard) (retry time.Durati
 		n.order(r, g, record)
 	}
 	status := r.status()
-	if errors.Is(status.Err, errInstallRefused) {
+	if errors.Is(status.Err, errInstallRefused) || errors.Is(status.Err, replication.ErrDataless) {
 		n.startOver(r)
 		return recheck
 	}

@@ -166,6 +166,15 @@ func (s *remnants) overlap(span keys.Span) bool {
 	return slices.ContainsFunc(s.sorted, func(m *remnant) bool { return m.state.Span.Overlaps(span) })
 }
 
+// stored returns the bytes that the remnants' keys in span take on the disk, as far as they can be measured.
+func (s *remnants) stored(span keys.Span) (total int64) {
+	for _, m := range s.within(span) {
+		size, _ := m.lease.Stored(m.state.Span.Intersect(span))
+		total += size
+	}
+	return total
+}
+
 // within returns copies of the remnants that have keys of span.
 func (s *remnants) within(span keys.Span) (copies []remnant) {
 	s.mu.Lock()

@@ -218,7 +218,7 @@ func (s *staged) installIn(lease *engine.Lease) error {
 	}
 }
 
-// startOver puts an empty replica with the same id in the place of one that has stopped with errInstallRefused, as a restart
+// startOver puts an empty replica with the same id in the place of one that has stopped with errInstallRefused or replication.ErrDataless, as a restart
 // would. It votes, and takes another snapshot. Broken, it would count as a lost disk, and an outage may strike several.
 func (n *node) startOver(r *replica) {
 	r.ending.Lock()

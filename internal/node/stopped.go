@@ -161,6 +161,9 @@ func (r *contentsReader) readLateLog(log replication.StoppedLog) error {
 		return err
 	}
 	source, err := r.addLog(log, first, last)
+	if log.Dataless {
+		return err // it counts towards a majority, but brings no copy up to date
+	}
 	r.LateLogs = append(r.LateLogs, LateLog{Copy{State: last, Shard: log.Group, Term: log.Term, Index: log.Index, Log: source}, inKeyOrder(writes)})
 	return err
 }

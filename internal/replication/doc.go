@@ -57,6 +57,7 @@
 // A later member may be founded in the same way, with the first members and not among them. It is then sent the log from its
 // beginning, or a snapshot if that is gone, and stays a learner until it has its data.
 // A Checkpointer that has lost its checkpoint goes on as such a member: see Host.ReopenLogOnly.
+// So does one that its group needs, and that has no room for what it has missed: see dataless.go.
 //
 // # Old disks
 //

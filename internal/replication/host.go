@@ -188,7 +188,7 @@ func newHost(config Config, env environment, d disk) (*Host, error) {
 func (l *raftLog) describe() Stored {
 	return Stored{
 		Group: l.group, Replica: l.replica, State: l.record.State,
-		Empty: l.empty(), LogOnly: l.record.LogOnly, Broken: l.record.Broken != "", Installing: l.record.Installing,
+		Empty: l.empty(), LogOnly: l.record.LogOnly, Dataless: l.dataless(), Broken: l.record.Broken != "", Installing: l.record.Installing,
 	}
 }
 

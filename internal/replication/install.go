@@ -40,7 +40,9 @@ func (r *replica) offer(a *arrival) {
 		r.step(a.message)
 		r.flush()
 		r.arrived = nil
-		r.fillFrom(a)
+		if _, dataless := a.staged.(DatalessStaged); !dataless {
+			r.fillFrom(a)
+		}
 	}
 }
 
@@ -51,6 +53,9 @@ func (r *replica) install(snapshot *raftpb.SnapshotMetadata, hard hardState) {
 	at := position{snapshot.GetTerm(), snapshot.GetIndex()}
 	floor := later(at, r.log.floor())
 	must(r.host.runs.learn(header.Roster))
+	if keep, ok := staged.(DatalessStaged); ok {
+		r.becomeDataless(keep, at, hard)
+	}
 	r.write(pebble.Sync, func(b *pebble.Batch) {
 		if keeper, ok := staged.(KeepingStaged); ok {
 			must(keeper.Keep(b, r.log.unrecordedCommands))
@@ -73,18 +78,23 @@ func (r *replica) install(snapshot *raftpb.SnapshotMetadata, hard hardState) {
 	r.syncData()
 
 	r.write(pebble.Sync, func(b *pebble.Batch) {
-		r.log.record = recordAt(at, header.Roster, header.State)
-		if at.before(floor) {
-			r.log.record.FloorTerm, r.log.record.FloorIndex = floor.term, floor.index
-		}
-		r.log.hard, r.log.applied = hard, snapshot.GetIndex()
+		r.log.restart(at, header, hard, floor)
 		r.log.putRecord(b)
 	})
 	r.abandonProposals(errors.New("a snapshot replaced the log"))
 	r.rosterChanged()
 }
 
-// Reload stops a replica whose Staged.Install has failed, and reopens it from the disk with an empty machine, as after a crash
+// restart has a log without entries start at a snapshot. The caller stores the record.
+func (l *raftLog) restart(at position, header *wire.SnapshotHeader, hard hardState, floor position) {
+	l.record = recordAt(at, header.Roster, header.State)
+	if at.before(floor) {
+		l.record.FloorTerm, l.record.FloorIndex = floor.term, floor.index
+	}
+	l.hard, l.applied = hard, at.index
+}
+
+// Reload stops a replica whose Staged.Install has failed, or that has ErrDataless. It reopens it from the disk with an empty machine, as after a crash
 // there. It returns the Group that takes g's place, which needs its Want again. It fails with ErrAbsorbed if g is gone.
 func (g *Group) Reload(m Machine) (*Group, error) {
 	h := g.host
@@ -97,7 +107,7 @@ func (g *Group) Reload(m Machine) (*Group, error) {
 	}
 	var next *Group
 	logs, err := readLogsIn(h.disk, &h.cache, g.key(0), g.key(0xff))
-	if err == nil && (len(logs) == 0 || logs[0].record.Installing == nil) {
+	if err == nil && (len(logs) == 0 || logs[0].record.Installing == nil && !logs[0].dataless()) {
 		err = errors.New("it has no unfinished install")
 	} else if err == nil {
 		next = newGroup(h, logs[0])

@@ -61,6 +61,8 @@ type follower struct {
 	absent bool
 	// logOnly and damaged are whether it last said that it has no data, or cannot read all of it.
 	logOnly, damaged bool
+	// dataless is whether it last said that it is: see dataless.go.
+	dataless bool
 	// replaying is whether it last said that it is applying the entries that it had skipped.
 	replaying bool
 	// wantsSnapshot is whether it has asked for one as its data, since the last one ended.

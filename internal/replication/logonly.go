@@ -40,7 +40,7 @@ func (h *Host) ReopenLogOnly(group, replica uint64, m Machine) (*Group, error) {
 func (r *replica) logOnly() bool { return r.log.record.LogOnly }
 
 func (r *replica) fill(attach func(state []byte) error) {
-	if !r.active() || !r.logOnly() {
+	if !r.active() || !r.logOnly() || r.log.dataless() {
 		return
 	}
 	r.flushAll()
@@ -59,7 +59,7 @@ func (r *replica) fill(attach func(state []byte) error) {
 func (r *replica) replayFrom(index uint64, state []byte) {
 	r.syncData()
 	record := r.log.record
-	r.replayEnd = r.log.applied
+	r.replayEnd, record.Dataless = r.log.applied, false
 	record.LogOnly, record.Applied, record.State, r.log.applied = false, index, state, index
 	r.g.noteProgress(r.log.hard.commit, index)
 	r.write(pebble.Sync, r.log.putRecord)
@@ -76,7 +76,7 @@ func (r *replica) replaying() bool { return r.log.applied < r.replayEnd }
 
 // wantsSnapshot reports whether the replica asks its leader for a snapshot as its data.
 func (r *replica) wantsSnapshot() bool {
-	return r.logOnly() && (r.overlongLog || r.want != nil && r.want.Snapshot)
+	return r.logOnly() && (r.overlongLog || r.log.dataless() || r.want != nil && r.want.Snapshot)
 }
 
 // sendWantedSnapshots answers the members that have asked. One that is not filled by that asks again.

@@ -99,7 +99,7 @@ func (r *replica) wrap(m *raftpb.Message) *wire.Envelope {
 	m.Entries = nil
 	defer func() { m.Entries = entries }()
 	e := &wire.Envelope{Raft: encode(m), Run: r.run, LogOnly: r.logOnly(), Damaged: r.damaged(), Promoted: r.seat(m.GetTo()).GetPromoted()}
-	e.WantsSnapshot, e.Replaying = r.wantsSnapshot(), r.replaying()
+	e.WantsSnapshot, e.Replaying, e.Dataless = r.wantsSnapshot(), r.replaying(), r.log.dataless()
 	if kind := m.GetType(); kind == raftpb.MsgAppResp || kind == raftpb.MsgVoteResp {
 		e.Stamp = r.host.stamps.next()
 	}
@@ -202,7 +202,7 @@ func (r *replica) admit(e *wire.Envelope, m *raftpb.Message) bool {
 				f.cancelSnapshot() // it has its data
 			}
 			f.run, f.commit, f.logOnly, f.damaged, f.absent = e.Run, e.Commit, e.LogOnly, e.Damaged, false
-			f.wantsSnapshot, f.replaying = e.WantsSnapshot, e.Replaying
+			f.wantsSnapshot, f.replaying, f.dataless = e.WantsSnapshot, e.Replaying, e.Dataless
 			if m.GetType() == raftpb.MsgHeartbeatResp {
 				f.keepHeartbeatAnswer(m)
 				return false
@@ -228,6 +228,7 @@ func (r *replica) admitFromLeader(e *wire.Envelope, m *raftpb.Message) bool {
 		r.breakForGood(fmt.Errorf("its disk is old: it acknowledged entries up to %d, which it no longer has", e.Match))
 		return false
 	}
+	r.noteHolder(e.From, max(e.Commit, m.GetCommit()), e.LogOnly)
 	if r.log.contradicts(m) {
 		r.divergedIn = m.GetTerm()
 	}
@@ -281,7 +282,10 @@ func (r *replica) resync(node string, restarted bool) {
 func (r *replica) refreshProgress() {
 	matched := r.log.last().index
 	r.node.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
-		r.leadership.of(id).Progress = p
+		f := r.leadership.of(id)
+		if f.Progress = p; id != r.id {
+			r.noteHolder(id, min(p.Match, r.log.hard.commit), f.logOnly)
+		}
 		matched = min(matched, p.Match)
 	})
 	r.setMatchedByAll(matched)

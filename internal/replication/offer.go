@@ -30,6 +30,8 @@ type Offer struct {
 	Needed bool
 	// Optional is whether it is sent only in case it frees room.
 	Optional bool
+	// Dataless is whether the member is Needed, and may answer with a DatalessStaged.
+	Dataless bool
 }
 
 // A SizedMachine can catch up while its disk is full. Its images are SizedImages.
@@ -88,7 +90,8 @@ func (r *replica) describeOffer(to uint64) *wire.Offer {
 	helps := func(s *wire.Seat) bool {
 		return s.Id != to && r.live(s.Id) && !r.leadership.of(s.Id).absent && !slices.Contains(lagging, s.Node)
 	}
-	return &wire.Offer{Needed: !hasQuorum(r.roster(), raft.None, helps), Optional: r.leadership.of(to).skipped}
+	f, needed := r.leadership.of(to), !hasQuorum(r.roster(), raft.None, helps)
+	return &wire.Offer{Needed: needed, Optional: f.skipped, Dataless: needed && f.Match < r.log.applied && r.heldBesides(to)}
 }
 
 // sizeOffer completes a header's offer.
@@ -102,7 +105,7 @@ func sizeOffer(ctx context.Context, header *wire.SnapshotHeader, image Image) (e
 // stage has a machine stage a snapshot.
 func stage(ctx context.Context, m Machine, header *wire.SnapshotHeader, body io.Reader) (Staged, error) {
 	if sized, ok := m.(SizedMachine); ok && header.Offer != nil {
-		return sized.StageOffer(ctx, header.State, body, Offer{header.Offer.Size, header.Offer.Needed, header.Offer.Optional})
+		return sized.StageOffer(ctx, header.State, body, Offer{header.Offer.Size, header.Offer.Needed, header.Offer.Optional, header.Offer.Dataless})
 	}
 	return m.Stage(ctx, header.State, body)
 }

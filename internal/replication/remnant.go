@@ -72,7 +72,7 @@ type Revival struct {
 	Install func()
 }
 
-// Revive is ForceSoleMember for a replica that is empty. It fails unless it has called Install.
+// Revive is ForceSoleMember for a replica that is empty or dataless. It fails unless it has called Install.
 func (g *Group) Revive(from Revival) error {
 	err := errStopped
 	g.call(func() {
@@ -80,7 +80,7 @@ func (g *Group) Revive(from Revival) error {
 		if !r.active() {
 			return
 		}
-		if r.filled() {
+		if r.filled() && !r.log.dataless() {
 			err = errors.New("a snapshot has filled the replica")
 			return
 		}

@@ -102,6 +102,8 @@ type replica struct {
 	unsynced position
 	// tail is what showTail last showed to readers.
 	tail *logTail
+	// holders is what noteHolder has recorded.
+	holders []holder
 	// roomTaken is what this round has asked of SizedMachine.TakeRoom, and got.
 	roomTaken int64
 	// admitted is the last entry of the appends that this round has let in.
@@ -338,7 +340,9 @@ func (r *replica) breakDown(cause error) {
 		}
 		r.stop()
 	} else if r.standing != halted {
-		r.logger().Error("the replica is broken and must be replaced", "error", cause)
+		if !errors.Is(cause, ErrDataless) {
+			r.logger().Error("the replica is broken and must be replaced", "error", cause)
+		}
 		r.broken = cause
 		r.halt()
 	}

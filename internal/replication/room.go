@@ -77,10 +77,12 @@ func (r *replica) takeRoom(m *raftpb.Message) bool {
 	full, ample := r.full(r.id), r.host.shortfall.Load() == 0
 	var missed, fresh int64
 	var firstFresh uint64
-	inherited := false
+	inherited, overflows := false, false
 	for _, e := range slices.Backward(m.Entries) {
 		switch term, _ := r.log.Term(e.GetIndex()); {
 		case e.GetIndex() <= r.log.hard.commit, term == e.GetTerm():
+		case r.outgrowsRoom(e):
+			overflows, firstFresh = true, e.GetIndex()
 		case e.GetIndex() > m.GetCommit():
 			if !ample && r.grows(e) {
 				fresh, firstFresh, inherited = fresh+int64(len(e.Data)), e.GetIndex(), e.GetTerm() < m.GetTerm()
@@ -92,7 +94,7 @@ func (r *replica) takeRoom(m *raftpb.Message) bool {
 	if missed <= smallBacklog {
 		missed = 0
 	}
-	if missed+fresh > smallBacklog && r.host.awaitsCompaction() || missed+fresh > 0 && !machine.TakeRoom(missed+fresh, inherited && missed == 0) {
+	if overflows || missed+fresh > smallBacklog && r.host.awaitsCompaction() || missed+fresh > 0 && !machine.TakeRoom(missed+fresh, inherited && missed == 0) {
 		r.send(m.GetFrom(), &wire.Envelope{Kind: wire.Envelope_NO_ROOM, Term: m.GetTerm(), Match: firstFresh})
 		return false
 	}
@@ -109,9 +111,15 @@ func (r *replica) returnRoom() {
 }
 
 func (r *replica) receiveNoRoom(l letter) {
-	if r.leadership != nil && l.Term == r.term && r.seat(l.From) != nil && r.mayWithdraw(l.Match) {
+	if r.leadership == nil || l.Term != r.term || r.seat(l.From) == nil {
+		return
+	}
+	if r.mayWithdraw(l.Match) {
 		r.leadership.of(l.From).refused = l.Match
 		r.leadership.nudge.rings = 0 // so that it is sent again soon
+	}
+	if r.full(l.From) && r.describeOffer(l.From).GetDataless() {
+		r.beginSnapshot(l.From)
 	}
 }
 

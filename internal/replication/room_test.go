@@ -8,6 +8,9 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/longshore-db/longshore/internal/base/knownbug"
+	"github.com/longshore-db/longshore/internal/replication/wire"
 )
 
 func TestPutsWaitWhileDeletedEntriesCannotBeCompacted(t *testing.T) {
@@ -85,9 +88,51 @@ func TestALeaderRefusesAPutThatIsTooLargeForMostMembers(t *testing.T) {
 	c.put(3, strings.Repeat("frees room", 200))
 }
 
-func TestWithdrawnEntriesLoseNothing(t *testing.T) {
+func TestWithdrawalsAndDatalessMembersLoseNothing(t *testing.T) {
 	runSeeds(t, func(w *world) {
 		w.cramped = true
 		w.play()
 	})
+}
+
+func TestAMemberMayBecomeDatalessOnlyWhereTwoOthersHaveTheData(t *testing.T) {
+	r := &replica{id: 1, log: &raftLog{applied: 10}}
+	r.log.record = &wire.Record{Roster: &wire.Roster{Seats: []*wire.Seat{{Id: 1, Promoted: 1}, {Id: 2, Promoted: 1}, {Id: 3, Promoted: 1}, {Id: 4}}}}
+	for _, step := range []struct {
+		what          string
+		id, index     uint64
+		logOnly, want bool
+	}{
+		{"the member itself", 3, 10, false, false},
+		{"a learner", 4, 10, false, false},
+		{"a voter that is behind", 2, 9, false, false},
+		{"a voter that has caught up", 2, 10, false, true},
+		{"that voter once it has only the log", 2, 10, true, false},
+	} {
+		if r.noteHolder(step.id, step.index, step.logOnly); r.heldBesides(3) != step.want {
+			t.Errorf("%s counts: %t", step.what, !step.want)
+		}
+	}
+}
+
+func TestARestartedLeaderLetsAFullMemberGoOnWithoutItsData(t *testing.T) {
+	c := three(t, 6, realBeat)
+	c.witnessAll()
+	c.leaveFarBehind()
+	c.powerOff("b")
+	c.restartProcess("a")
+	c.relocateAll()
+	var offer *wire.Offer
+	c.eventually("a leads, and needs c", func() bool {
+		g := c.replica("a", 1).handle
+		g.call(func() {
+			if g.replica.leadership != nil {
+				offer = g.replica.describeOffer(c.replica("c", 1).handle.Replica())
+			}
+		})
+		return offer.GetNeeded()
+	})
+	if !offer.Dataless {
+		knownbug.Expect(t, "A full disk can stall a shard if one other member is down and the third has restarted", "may not", errors.New("c may not go on without its data"))
+	}
 }

@@ -4,8 +4,11 @@ import (
 	"context"
 	"errors"
 	"io"
+	"iter"
 	"slices"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2"
 )
 
 // The simulated key space has simKeys keys of four bytes each. The keys from catalogKeys on belong
@@ -181,6 +184,17 @@ type crampedMachine struct{ *simMachine }
 func (m crampedMachine) TakeRoom(int64, bool) bool {
 	const period, lack = 12 * time.Second, 5 * time.Second
 	return !m.p.full && m.p.w.clock%period < period-lack
+}
+
+func (m crampedMachine) StageOffer(ctx context.Context, state []byte, body io.Reader, offer Offer) (Staged, error) {
+	if offer.Dataless && m.p.w.chance(0.8) && (!m.handle.Status().LogOnly || m.handle.Status().Dataless) {
+		_, err := m.Stage(ctx, state, body)
+		return DatalessStaged(func(*pebble.Batch, iter.Seq[[]byte]) error {
+			m.p.w.counts.dataless++
+			return nil
+		}), err
+	}
+	return m.simMachine.StageOffer(ctx, state, body, offer)
 }
 
 func (crampedMachine) ReturnRoom(int64) {}

@@ -11,6 +11,9 @@ import (
 
 func (p *simProcess) reopenAll() {
 	for _, s := range p.host.Stored() {
+		if s.Dataless {
+			s.State = nil
+		}
 		m := p.newMachine(name{s.Group, s.Replica}, s.State)
 		g, err := p.host.Reopen(s.Group, s.Replica, m.machine())
 		must(err)
@@ -142,7 +145,7 @@ func (p *simProcess) join(n name, r *simRecord) {
 
 func (p *simProcess) tend(m *simMachine, r *simRecord, status Status) {
 	w := p.w
-	if errors.Is(status.Err, errInstallFailed) {
+	if errors.Is(status.Err, errInstallFailed) || errors.Is(status.Err, ErrDataless) {
 		w.logf("%s reloads %v", p.name, m.name)
 		empty := p.newMachine(m.name, nil)
 		g, err := m.handle.Reload(empty.machine())
@@ -163,7 +166,7 @@ func (p *simProcess) tend(m *simMachine, r *simRecord, status Status) {
 		}
 		w.replace(r, m.replica, p.name)
 	}
-	if status.LogOnly && status.Phase == Running && m.replica > 3 && !p.old {
+	if status.LogOnly && !status.Dataless && status.Phase == Running && m.replica > 3 && !p.old {
 		w.failf("replica %v has replaced a voter before it has its data", m.name)
 	}
 	p.fill(m, r, status)
@@ -191,7 +194,7 @@ func (p *simProcess) fill(m *simMachine, r *simRecord, status Status) {
 	switch marked := r.unfilled == m.replica; {
 	case marked && !status.LogOnly && status.Phase == Running:
 		r.unfilled = 0
-	case !status.LogOnly:
+	case !status.LogOnly, status.Dataless:
 	case !marked:
 		m.handle.Break(errors.New("it has lost the data that it was given"))
 	case p.w.clock >= r.fillAt && (r.fillsBy() == byAttaching || r.fillsBy() == byEither && p.w.chance(0.5) || p.w.lacksData(r)):

@@ -54,13 +54,14 @@ type worldShape struct {
 
 // simCounts says how much a seed exercised.
 type simCounts struct {
-	events, operations, writes, crashes, rollbacks, snapshots, splits, merges, moves, fills, twins, loans int
+	events, operations, writes, crashes, rollbacks, snapshots, splits, merges, moves, fills, twins, loans, dataless int
 }
 
 func (c *simCounts) add(o simCounts) {
 	*c = simCounts{
 		c.events + o.events, c.operations + o.operations, c.writes + o.writes, c.crashes + o.crashes, c.rollbacks + o.rollbacks,
 		c.snapshots + o.snapshots, c.splits + o.splits, c.merges + o.merges, c.moves + o.moves, c.fills + o.fills, c.twins + o.twins, c.loans + o.loans,
+		c.dataless + o.dataless,
 	}
 }
 

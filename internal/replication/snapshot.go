@@ -238,11 +238,17 @@ func (h *Host) receiveSnapshot(ctx context.Context, body *bufio.Reader, interrup
 }
 
 func (g *Group) stageAndInstall(ctx context.Context, a *arrival, body io.Reader) (err error) {
+	if format := g.host.config.Format; a.header.Offer != nil && format != nil && format() < datalessFormat {
+		a.header.Offer.Dataless = false
+	}
 	if a.staged, err = stage(ctx, g.replica.machine, a.header, body); err != nil {
 		return err
 	}
 	// Only a body that reaches its end shows that the sender's image was whole.
-	if _, err = io.Copy(io.Discard, body); err == nil {
+	if _, dataless := a.staged.(DatalessStaged); !dataless {
+		_, err = io.Copy(io.Discard, body)
+	}
+	if err == nil {
 		g.call(func() { g.replica.offer(a) })
 	}
 	if a.staged != nil {

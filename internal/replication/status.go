@@ -13,6 +13,7 @@ import (
 func (r *replica) firstStatus(how launch) Status {
 	status := Status{Phase: Recovering, LogOnly: r.logOnly() || how.noCheckpoint, Gen: r.roster().GetGen(), Settled: r.roster().GetSettled()}
 	status.Voters, status.Learners = votersAndLearners(r.roster())
+	status.Dataless = r.log.dataless()
 	switch {
 	case r.log.record.Broken != "":
 		status.Phase, status.Err = Broken, errors.New(r.log.record.Broken)
@@ -44,6 +45,7 @@ func (r *replica) publish() {
 		Voters: r.voters, Learners: r.learners, Gen: r.roster().GetGen(), Settled: r.settled(), Lagging: r.lagging(),
 	}
 	status.Diverged = r.divergedIn != 0 && r.divergedIn == status.Term && r.log.applied >= r.log.hard.commit
+	status.Dataless = r.log.dataless()
 	status.HandOverQueued = r.handOverQueued()
 	status.LongLog, status.OverlongLog = r.longLog && r.logOnly(), r.overlongLog && r.logOnly()
 	if status.LogOnly = r.logOnly(); status.LogOnly && r.leadership != nil {
@@ -87,7 +89,7 @@ func (r *replica) lagging() (nodes []string) {
 		if f == nil || f.Next == 0 || s.Id == r.id || !isVoter(s) {
 			continue
 		}
-		if f.skipped || f.State == tracker.StateSnapshot || f.Next <= r.log.record.BaseIndex {
+		if f.skipped || f.dataless || f.State == tracker.StateSnapshot || f.Next <= r.log.record.BaseIndex {
 			nodes = append(nodes, s.Node)
 		}
 	}

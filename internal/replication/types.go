@@ -73,6 +73,8 @@ type Stored struct {
 	Empty bool
 	// LogOnly marks a replica that waits for Group.Fill.
 	LogOnly bool
+	// Dataless is as in Status.
+	Dataless bool
 	// Broken marks a replica that will reopen Broken.
 	Broken bool
 	// Installing is the State of a snapshot whose Install was cut short, which may
@@ -110,6 +112,8 @@ type Status struct {
 	Leading bool
 	// LogOnly is whether it waits for Group.Fill. Until then it never shows as the leader.
 	LogOnly bool
+	// Dataless is whether such a replica had no room for a snapshot, and can be filled only by another.
+	Dataless bool
 	// LongLog is whether such a replica should be filled soon, before it has to ask for a snapshot.
 	LongLog bool
 	// OverlongLog is whether it has had to. Nothing should then hold that snapshot back, since only it ends the log's growth.

@@ -29,4 +29,4 @@
 - **Cost.** With 4 GiB free, none but one more `statfs` for each beat. In the third row puts were 41% slower. On nearly full disks a delete waited up to 6 s behind puts. Syncs on disks under 16 GiB also write the file's length; that was not measured.
   Compactions can still take a disk to its last 1% for a moment.
 - **Tests.** `TestAFollowerTakesNoValueThatOverflowsItsVolume`, `TestPutsWaitWhileDeletedEntriesCannotBeCompacted`, `TestAPutThatNoFollowerHasRoomForHoldsUpNoLaterCommand`, `TestALeaderRefusesAPutThatIsTooLargeForMostMembers`,
-  `TestASmallDiskKeepsNoOldWriteAheadLogs` and `TestReplacedPairsFreeSpaceOnAFullDisk`. `TestWithdrawnEntriesLoseNothing` runs the simulation with disks that lack room for 5 s in every 12.
+  `TestASmallDiskKeepsNoOldWriteAheadLogs` and `TestReplacedPairsFreeSpaceOnAFullDisk`. `TestWithdrawalsAndDatalessMembersLoseNothing` runs the simulation with disks that lack room for 5 s in every 12.

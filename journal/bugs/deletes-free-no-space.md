@@ -8,6 +8,8 @@
 - **Rejected.** Pebble's `Compact` on the span needs room for all that lives there at once. Its own estimates of deleted bytes use the mean size of a value, which is wrong just when large values are deleted among small ones.
 - **Cost.** Each delete first reads the pair, on every replica, to learn its size. On a full disk up to 32 bytes are rewritten for each that is freed.
   Pairs that are deleted here and there from a restored shard stay while the rest of its pack does not fit in the free space.
-- **Still open.** `TestDeletesFreeSpaceWhenWhatIsLeftOfAFileDoesNotFit` is expected to fail. Two ways were weighed and not built. Punching holes behind a rewrite would work on Linux, but old views and the background check
+- **Later.** The reserve also holds the largest pack, so the copy fits on any disk of 50 shards or more (`TestTheReserveHasRoomToCopyTheLargestFile`). That costs one shard's worth of space on each volume.
+  Lifting the cap of 2% would take a fifth of the disk in the test below, and turn away restores that fit.
+- **Still open** on smaller disks. `TestDeletesFreeSpaceWhenWhatIsLeftOfAFileDoesNotFit` is expected to fail. Two ways were weighed and not built. Punching holes behind a rewrite would work on Linux, but old views and the background check
   still read those blocks, and a wrong offset would destroy the same keys on all three replicas. Deleting a replica to copy it back gives up a sound copy on purpose.
 - **Tests.** `TestDeletingEveryKeyMakesRoomOnFullDisks`, `TestDeletesFreeSpaceWithNoFurtherWrites`, `TestDeletesOfAnEarlierRunFreeSpaceOnAFullDisk` and `TestARewriteWaitsUntilItCanFinish`.

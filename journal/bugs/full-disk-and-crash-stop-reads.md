@@ -9,8 +9,7 @@
 - **Rejected.** A full member that keeps only the log would need a new way to be filled later, and cannot follow a split. One that deletes its old pairs first still fails when the shard has outgrown the free space.
 - **Cost.** A short absence of another member can take a full disk to 98%. If what was missed does not fit even so, writes wait and `shards` says `unavailable`, though reads work.
   The keys of writes that were under way at the crash then wait too, and all keys do if a drop, split or change of members was.
-- **Still open.** `TestADeleteGoesOnWhenWhatAFullDiskHasMissedDoesNotFit` is expected to fail. A commit needs a second disk, so the only way found is for the full member to take a snapshot's position without its data,
-  and go on with the log alone, as a coordinator without its checkpoint does. Nodes would then have to report, reopen and replace such replicas, and keep them out of splits, merges and recovery. That was not built.
+- **Later.** Such a member now [goes on with the log alone](full-disk-and-crash-stop-deletes.md).
 - **A lead that did not repeat.** One round with full disks served no reads for 4 to 6 s after its leader died. Under puts and deletes, with none to three disks at 97%, twelve kills cost 2.6 to 3.5 s each.
 - **Tests.** `TestReadsGoOnWithOneFullDiskAndOneCrashedNode`, `TestReadsGoOnWhenWhatAFullDiskHasMissedDoesNotFit` and `TestANewLeaderThatCannotCommitServesAllButTheKeysInDoubt`.
   The replication simulation's clients now read by this rule, and their histories are checked.

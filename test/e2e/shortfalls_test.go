@@ -10,26 +10,6 @@ import (
 	"github.com/longshore-db/longshore/internal/lab/powercut"
 )
 
-const (
-	fullDisksStall = "Full disks can still stall a shard after a crash, and deletes need room to free space"
-)
-
-func TestADeleteGoesOnWhenWhatAFullDiskHasMissedDoesNotFit(t *testing.T) {
-	o := newOperator(t)
-	setRoom := o.upCramped(3, 1<<30, "node-3")
-	o.run("table", "create", "t")
-	setRoom(10 * mib)
-	o.awaitFullNode()
-	c := o.client()
-	for i := range 24 {
-		o.must(c.Put(o.ctx, "t", fmt.Append(nil, i), incompressible(mib)))
-	}
-	time.Sleep(8 * time.Second) // for the others to cut their logs
-	o.kill(o.shards()[0].Leader)
-	deletion := o.start("delete", "t", "0", "--timeout", "20s")
-	knownbug.Expect(t, fullDisksStall, "unavailable", unless(deletion.status() == 0, "%s", deletion))
-}
-
 func TestDeletesFreeSpaceWhenWhatIsLeftOfAFileDoesNotFit(t *testing.T) {
 	const size = 200 * mib
 	o := newOperator(t)
@@ -51,5 +31,5 @@ func TestDeletesFreeSpaceWhenWhatIsLeftOfAFileDoesNotFit(t *testing.T) {
 		}
 	}
 	err := o.poll(15*time.Second, func() error { return c.Put(o.ctx, "t", []byte("k"), []byte("v")) })
-	knownbug.Expect(t, fullDisksStall, "disk full", err)
+	knownbug.Expect(t, "Deletes free no space on a small full disk while the rest of a file does not fit", "disk full", err)
 }

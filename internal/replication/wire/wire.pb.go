@@ -359,6 +359,8 @@ type Envelope struct {
 	WantsSnapshot bool `protobuf:"varint,36,opt,name=wants_snapshot,json=wantsSnapshot,proto3" json:"wants_snapshot,omitempty"`
 	// The sender has got its data, and has yet to apply all of its log. No leadership is handed to it either.
 	Replaying bool `protobuf:"varint,37,opt,name=replaying,proto3" json:"replaying,omitempty"`
+	// With `log_only`: as in Record.
+	Dataless bool `protobuf:"varint,70,opt,name=dataless,proto3" json:"dataless,omitempty"`
 	// With CONFIRM: an answer that is `unchecked` is to be followed by one that is not.
 	WantsFirm bool `protobuf:"varint,40,opt,name=wants_firm,json=wantsFirm,proto3" json:"wants_firm,omitempty"`
 	// With CONFIRMED: the sender has witnesses, and has not asked them whether its run is the latest.
@@ -540,6 +542,13 @@ func (x *Envelope) GetWantsSnapshot() bool {
 func (x *Envelope) GetReplaying() bool {
 	if x != nil {
 		return x.Replaying
+	}
+	return false
+}
+
+func (x *Envelope) GetDataless() bool {
+	if x != nil {
+		return x.Dataless
 	}
 	return false
 }
@@ -824,7 +833,9 @@ type Record struct {
 	FloorIndex uint64 `protobuf:"varint,9,opt,name=floor_index,json=floorIndex,proto3" json:"floor_index,omitempty"`
 	FloorTerm  uint64 `protobuf:"varint,10,opt,name=floor_term,json=floorTerm,proto3" json:"floor_term,omitempty"`
 	// The machine has yet to be given the data that the group began with.
-	LogOnly       bool `protobuf:"varint,11,opt,name=log_only,json=logOnly,proto3" json:"log_only,omitempty"`
+	LogOnly bool `protobuf:"varint,11,opt,name=log_only,json=logOnly,proto3" json:"log_only,omitempty"`
+	// With `log_only`: the log starts at a snapshot's position, so only another snapshot can fill it.
+	Dataless      bool `protobuf:"varint,70,opt,name=dataless,proto3" json:"dataless,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -932,6 +943,13 @@ func (x *Record) GetFloorTerm() uint64 {
 func (x *Record) GetLogOnly() bool {
 	if x != nil {
 		return x.LogOnly
+	}
+	return false
+}
+
+func (x *Record) GetDataless() bool {
+	if x != nil {
+		return x.Dataless
 	}
 	return false
 }
@@ -1090,6 +1108,7 @@ type Offer struct {
 	Size          int64                  `protobuf:"varint,1,opt,name=size,proto3" json:"size,omitempty"`
 	Needed        bool                   `protobuf:"varint,2,opt,name=needed,proto3" json:"needed,omitempty"`
 	Optional      bool                   `protobuf:"varint,3,opt,name=optional,proto3" json:"optional,omitempty"`
+	Dataless      bool                   `protobuf:"varint,70,opt,name=dataless,proto3" json:"dataless,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1141,6 +1160,13 @@ func (x *Offer) GetNeeded() bool {
 func (x *Offer) GetOptional() bool {
 	if x != nil {
 		return x.Optional
+	}
+	return false
+}
+
+func (x *Offer) GetDataless() bool {
+	if x != nil {
+		return x.Dataless
 	}
 	return false
 }
@@ -1876,7 +1902,7 @@ const file_internal_replication_wire_wire_proto_rawDesc = "" +
 	"\x04lost\x18\a \x01(\bR\x04lost\x12\x12\n" +
 	"\x04data\x18\b \x01(\fR\x04data\x12\x1a\n" +
 	"\bstopping\x18\x1e \x01(\bR\bstopping\x12\x1a\n" +
-	"\brevision\x18\f \x01(\x04R\brevision\"\xd8\x06\n" +
+	"\brevision\x18\f \x01(\x04R\brevision\"\xf4\x06\n" +
 	"\bEnvelope\x12:\n" +
 	"\x04kind\x18\x01 \x01(\x0e2&.longshore.internal.raft.Envelope.KindR\x04kind\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\x04R\x05group\x12\x12\n" +
@@ -1901,7 +1927,8 @@ const file_internal_replication_wire_wire_proto_rawDesc = "" +
 	"\blog_only\x18\" \x01(\bR\alogOnly\x12\x18\n" +
 	"\adamaged\x18# \x01(\bR\adamaged\x12%\n" +
 	"\x0ewants_snapshot\x18$ \x01(\bR\rwantsSnapshot\x12\x1c\n" +
-	"\treplaying\x18% \x01(\bR\treplaying\x12\x1d\n" +
+	"\treplaying\x18% \x01(\bR\treplaying\x12\x1a\n" +
+	"\bdataless\x18F \x01(\bR\bdataless\x12\x1d\n" +
 	"\n" +
 	"wants_firm\x18( \x01(\bR\twantsFirm\x12\x1c\n" +
 	"\tunchecked\x18) \x01(\bR\tunchecked\"\x8d\x01\n" +
@@ -1939,7 +1966,7 @@ const file_internal_replication_wire_wire_proto_rawDesc = "" +
 	"\bpromoted\x18\x03 \x01(\x06R\bpromoted\x12\x1f\n" +
 	"\vreplaced_by\x18\x04 \x01(\x04R\n" +
 	"replacedBy\x12\x14\n" +
-	"\x05epoch\x18\x05 \x01(\x06R\x05epoch\"\xf7\x02\n" +
+	"\x05epoch\x18\x05 \x01(\x06R\x05epoch\"\x93\x03\n" +
 	"\x06Record\x127\n" +
 	"\x06roster\x18\x01 \x01(\v2\x1f.longshore.internal.raft.RosterR\x06roster\x12!\n" +
 	"\froster_index\x18\x02 \x01(\x04R\vrosterIndex\x12\x14\n" +
@@ -1957,7 +1984,8 @@ const file_internal_replication_wire_wire_proto_rawDesc = "" +
 	"\n" +
 	"floor_term\x18\n" +
 	" \x01(\x04R\tfloorTerm\x12\x19\n" +
-	"\blog_only\x18\v \x01(\bR\alogOnlyB\r\n" +
+	"\blog_only\x18\v \x01(\bR\alogOnly\x12\x1a\n" +
+	"\bdataless\x18F \x01(\bR\bdatalessB\r\n" +
 	"\v_installing\"\xaa\x02\n" +
 	"\x0eSnapshotHeader\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\tR\x04from\x12\x0e\n" +
@@ -1969,11 +1997,12 @@ const file_internal_replication_wire_wire_proto_rawDesc = "" +
 	"\x05fills\x18\a \x01(\bR\x05fills\x12\x1a\n" +
 	"\brevision\x18\f \x01(\x04R\brevision\"#\n" +
 	"\x05Basis\x12\x1a\n" +
-	"\brevision\x18\x01 \x01(\x04R\brevision\"O\n" +
+	"\brevision\x18\x01 \x01(\x04R\brevision\"k\n" +
 	"\x05Offer\x12\x12\n" +
 	"\x04size\x18\x01 \x01(\x03R\x04size\x12\x16\n" +
 	"\x06needed\x18\x02 \x01(\bR\x06needed\x12\x1a\n" +
-	"\boptional\x18\x03 \x01(\bR\boptional\"E\n" +
+	"\boptional\x18\x03 \x01(\bR\boptional\x12\x1a\n" +
+	"\bdataless\x18F \x01(\bR\bdataless\"E\n" +
 	"\x05Stamp\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\x06R\x03run\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\x04R\x05count\x12\x14\n" +

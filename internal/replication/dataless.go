@@ -1,0 +1,80 @@
+package replication
+
+import (
+	"errors"
+	"iter"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+// A group may need a member that has no room for what it has missed. It could then commit nothing, not even the commands that
+// free room. Such a member takes a snapshot's position without its data, and is called dataless. It holds only the log
+// from there on (logonly.go), and asks for a snapshot until one fits.
+//
+// Invariant: two other members held that position with their data. So one lost disk still leaves a copy of the data, and of
+// each later entry that was committed. The leader is one of the two, and must have heard of the other in this run.
+
+// datalessFormat is the first format of the data folder that may hold such a replica.
+const datalessFormat = 5
+
+// ErrDataless stops a replica that has just become dataless. Its owner calls Group.Reload.
+var ErrDataless = errors.New("it has no room for its data, and starts again with the log alone")
+
+// A DatalessStaged is what StageOffer returns in place of a snapshot's data, where Offer.Dataless allows. It is a Keep for
+// the replica's own data, which stays as it is.
+type DatalessStaged func(b *pebble.Batch, commands iter.Seq[[]byte]) error
+
+// Install implements Staged.
+func (DatalessStaged) Install(uint64) error { return ErrDataless }
+
+// Discard implements Staged.
+func (DatalessStaged) Discard() {}
+
+func (l *raftLog) dataless() bool { return l.record.Dataless }
+
+// noteHolder records how far another member holds the committed entries, and whether it has its data.
+func (r *replica) noteHolder(id, index uint64, logOnly bool) {
+	i := slices.IndexFunc(r.holders, func(h holder) bool { return h.id == id })
+	if i < 0 {
+		r.holders = append(slices.DeleteFunc(r.holders, func(h holder) bool { return r.seat(h.id) == nil }), holder{id: id})
+		i = len(r.holders) - 1
+	}
+	if r.holders[i].index = max(r.holders[i].index, index); logOnly {
+		r.holders[i].index = 0
+	}
+}
+
+type holder struct{ id, index uint64 }
+
+// heldBesides reports whether a voter other than the leader and the given one has all that the leader has applied, with its data.
+func (r *replica) heldBesides(id uint64) bool {
+	return slices.ContainsFunc(r.holders, func(h holder) bool { return h.id != id && isVoter(r.seat(h.id)) && h.index >= r.log.applied })
+}
+
+// becomeDataless is install for a DatalessStaged.
+func (r *replica) becomeDataless(keep DatalessStaged, at position, hard hardState) {
+	header := r.arrived.header
+	r.syncData()
+	r.write(pebble.Sync, func(b *pebble.Batch) {
+		must(keep(b, r.log.unrecordedCommands))
+		r.log.truncate(b, r.log.last().index)
+		r.log.restart(at, header, hard, r.log.floor())
+		r.log.record.LogOnly, r.log.record.Dataless = true, true
+		r.log.putRecord(b)
+	})
+	r.logger().Warn("there is no room for what the replica has missed, so it goes on with the log alone")
+	r.arrived.staged = nil
+	must(ErrDataless)
+}
+
+// outgrowsRoom reports whether a dataless replica must refuse a client's command, since it cannot cut its log.
+func (r *replica) outgrowsRoom(e *raftpb.Entry) bool {
+	machine, keyed := r.machine.(KeyedMachine)
+	if !r.log.dataless() || r.log.bytes+itemOverhead*int64(len(r.log.slots)) <= max(r.host.room(), smallBacklog) || !keyed || isConfig(e) || len(e.Data) == 0 {
+		return false
+	}
+	keys, _ := machine.KeysOf(e.Data)
+	return len(keys) > 0
+}
