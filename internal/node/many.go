@@ -4,12 +4,14 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
 
 	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/internal/base/keys"
+	"github.com/longshore-db/longshore/internal/base/parallel"
 	"github.com/longshore-db/longshore/internal/node/shard"
 	"github.com/longshore-db/longshore/internal/storage/engine"
 	"github.com/longshore-db/longshore/internal/transport/route"
@@ -54,10 +56,10 @@ func (s *kv) GetMany(ctx context.Context, request *api.GetManyRequest) (_ *api.G
 		for i, key := range request.Keys {
 			wanted[i] = keys.Encode(t.table.ID, key)
 		}
-		return t.read(ctx, keys.Around(wanted...), func(state *shard.State, lease *engine.Lease) (err error) {
+		return t.read(ctx, keys.Around(wanted...), func(state *shard.State, _ *engine.Lease) (err error) {
 			held := within(state.Span, wanted, func(key []byte) []byte { return key })
 			response.Left = uint32(len(wanted) - len(held))
-			response.Results, err = lookUp(ctx, lease, held, request)
+			response.Results, err = t.replica.lookUp(ctx, held, request, time.Now())
 			return err
 		})
 	})
@@ -75,12 +77,12 @@ func within[T any](span keys.Span, items []T, key func(T) []byte) []T {
 const lookUpTime = time.Second
 
 // lookUp reads keys at one moment, and omits those from the first on for which the request has no room or no time.
-func lookUp(ctx context.Context, lease *engine.Lease, wanted [][]byte, request *api.GetManyRequest) ([]*api.Lookup, error) {
+// Past that time it finishes a key group, unless a change of the shard waits, and so all its other requests. It needs r.mu for reading.
+func (r *replica) lookUp(ctx context.Context, wanted [][]byte, request *api.GetManyRequest, began time.Time) ([]*api.Lookup, error) {
 	results := route.NewLookups(len(wanted), api.Lookup_OUTCOME_OMITTED)
 	room := route.MaxValueBytes(request)
-	began := time.Now()
 	var gaveUp error
-	err := lease.GetMany(wanted, func(i int, value []byte, found bool) bool {
+	err := r.lease.GetMany(wanted, func(i int, value []byte, found bool) bool {
 		switch room -= len(value); {
 		case room < 0 && (i > 0 || request.Small):
 			return false
@@ -93,10 +95,15 @@ func lookUp(ctx context.Context, lease *engine.Lease, wanted [][]byte, request *
 			return room >= 0
 		}
 		// A key group is read at one moment or not at all.
+		if !keys.Together(request.Keys[i], request.Keys[i+1]) {
+			return false
+		}
 		if gaveUp = ctx.Err(); time.Since(began) > route.Timeout {
 			gaveUp = fmt.Errorf("reading the keys of one group took over %v; ask for fewer at once", route.Timeout)
+		} else if parallel.WriterWaits(&r.mu) || r.lease.ChangeWaits() {
+			gaveUp = errors.New("a slow read of one key group gave way to a change of its shard")
 		}
-		return gaveUp == nil && keys.Together(request.Keys[i], request.Keys[i+1])
+		return gaveUp == nil
 	})
 	return results, cmp.Or(err, gaveUp)
 }

@@ -37,8 +37,6 @@ func (t target) write(ctx context.Context, batch shard.Batch, premise *replicati
 		return err
 	}
 	defer release()
-	ctx, cancel := context.WithTimeout(ctx, writeTimeout)
-	defer cancel()
 	end := r.n.gate.Pass(r.shard, spanOf(batch.Writes), func() { r.noteBatch(batch) })
 	// The log would refuse the write too, but the merge may remove the replica before it has said so.
 	if err := r.state.Load().AdmitBatch(batch); errors.Is(err, shard.ErrFrozen) {
@@ -46,7 +44,8 @@ func (t target) write(ctx context.Context, batch shard.Batch, premise *replicati
 		return err
 	}
 	outcome := r.enqueue(batch.Command(), premise)
-	if err = outcome(ctx); ctx.Err() == nil {
+	known, err := rpc.AwaitOutcome(ctx, writeTimeout, outcome)
+	if known {
 		end()
 		return err
 	}

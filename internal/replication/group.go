@@ -21,6 +21,8 @@ type Group struct {
 	requested atomic.Bool
 	// prompted is whether another member has asked about the group, or written to this replica.
 	prompted atomic.Bool
+	// proposed is the group's part of the host's budget for proposals. It rises only under mu.
+	proposed atomic.Int64
 	name
 	host    *Host
 	replica *replica // only the mailbox's goroutine uses it, until stop returns
@@ -125,9 +127,11 @@ func (g *Group) submit(command []byte, premise *Premise) (*proposal, error) {
 		return nil, ErrStalled
 	}
 	p := &proposal{command: command, premise: premise, size: int64(len(command)) + itemOverhead, done: make(chan struct{})}
-	if !g.host.proposals.take(p.size) {
+	// A group that is stuck leaves a third of the room for the others.
+	if g.proposed.Load()+p.size > g.host.proposals.limit/3*2 || !g.host.proposals.take(p.size) {
 		return nil, ErrBusy
 	}
+	g.proposed.Add(p.size)
 	g.mail.proposals = append(g.mail.proposals, p)
 	g.wakeLocked()
 	return p, nil

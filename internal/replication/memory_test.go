@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"errors"
 	"slices"
 	"strings"
 	"testing"
@@ -96,4 +97,20 @@ func TestASmallHostKeepsFewLargeProposalsWaiting(t *testing.T) {
 			t.Errorf("%s has room for %d of the largest values", name, taken)
 		}
 	}
+}
+
+func TestAStuckGroupLeavesRoomForOthersProposals(t *testing.T) {
+	c, a, _, _ := asleepThree(t)
+	release, command := c.hold(a), make([]byte, 1<<20)
+	defer release()
+	var err error
+	for err == nil {
+		_, err = a.submit(command, nil)
+	}
+	if all := &a.host.proposals; !errors.Is(err, ErrBusy) || all.limit-all.used.Load() < all.limit/4 {
+		t.Errorf("with %d of %d bytes taken, it gave %v", all.used.Load(), all.limit, err)
+	}
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.mail.proposals = nil // they would only take long to commit
 }

@@ -38,6 +38,7 @@ type requests struct {
 func (r *replica) finish(p *proposal, result any, err error) {
 	p.result, p.err = result, err
 	r.host.proposals.give(p.size)
+	r.g.proposed.Add(-p.size)
 	close(p.done)
 }
 

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/longshore-db/longshore/internal/base/keys"
+	"github.com/longshore-db/longshore/internal/base/parallel"
 )
 
 // Lease is the sole right to a span of keys. Once it is released, or joined to its left
@@ -80,6 +81,11 @@ func (l *Lease) shared(use func() error) error {
 		return ErrReleased
 	}
 	return use()
+}
+
+// ChangeWaits tells the visitor of a read whether it holds up a change of the lease's span or files.
+func (l *Lease) ChangeWaits() bool {
+	return parallel.WriterWaits(&l.mu) || parallel.WriterWaits(&l.swapping)
 }
 
 // clear removes all of the lease's data. It needs l.mu exclusively.

@@ -7,7 +7,6 @@ import (
 	"errors"
 	"net"
 	"sync"
-	"sync/atomic"
 
 	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/internal/transport/rpc/rpcpb"
@@ -45,7 +44,7 @@ type accepted struct {
 	slots    *slots
 	open     context.Context
 	end      context.CancelFunc
-	received atomic.Int64  // bytes
+	traffic  traffic
 	shares   shares        // of the budgets for requests
 	versions *api.Versions // as stated in the Opening
 	run      uint64        // likewise
@@ -102,7 +101,13 @@ func (c *accepted) promote(role trust.Role) error {
 
 func (c *accepted) Read(buffer []byte) (int, error) {
 	n, err := c.Conn.Read(buffer)
-	c.received.Add(int64(n))
+	c.traffic.received.Add(int64(n))
+	return n, err
+}
+
+func (c *accepted) Write(buffer []byte) (int, error) {
+	n, err := c.Conn.Write(buffer)
+	c.traffic.sent.Add(int64(n))
 	return n, err
 }
 
@@ -134,6 +139,12 @@ func (s *Server) welcome(raw *accepted, grpcQueue, httpQueue *queue) {
 	raw.shares = shares{s.fromClients.newShare(), s.fromClients.newShare()} // all the budgets have one size
 	state := conn.ConnectionState()
 	raw.pass = s.passes.issue(raw, state.VerifiedChains[0][0])
+	raw.traffic.evict = sync.OnceFunc(func() {
+		s.logEvicted.Do(func() {
+			s.log.Warn("closed a connection whose unread replies held room that others needed", "peer", raw.RemoteAddr().String())
+		})
+		_ = raw.Close()
+	})
 	err := raw.promote(raw.pass.grant.Role)
 	use := rpcpb.Opening_HTTP
 	var target net.Conn

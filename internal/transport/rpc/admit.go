@@ -139,12 +139,17 @@ func (m *admittedMethod) serve(impl any, ctx context.Context, decode func(any) e
 func (m *admittedMethod) receive(ctx context.Context, t *ticket, into any) error {
 	request := into.(proto.Message)
 	m.describe.Do(func() { m.bounds = bounds.For(request.ProtoReflect().Descriptor()) })
-	data, err := receiveRequest(ctx, func(size int64) error {
-		if err := m.bounds.CheckSize(size); err != nil {
-			return err
-		}
-		return busyUnless(t.toReceive(ctx, size) && (!m.kv || t.toOwnCall(ctx, size)))
-	})
+	size, err := receiveLength(ctx)
+	if err != nil {
+		return err
+	}
+	if err := m.bounds.CheckSize(size); err != nil {
+		return err
+	}
+	if !t.toReceive(ctx, size) || m.kv && !t.toOwnCall(ctx, size) {
+		return ErrBusy
+	}
+	data, err := receiveUnlessEvicted(ctx, t.budget, size)
 	if err != nil {
 		return err
 	}

@@ -63,6 +63,7 @@ type limitedServer struct {
 	folders trusttest.Set
 	addr    string
 	kv      *holdingKV
+	closed  atomic.Int32 // see getLargeAgain
 }
 
 // newLimitedServer starts a server with the least budget and 64 descriptors, which has served a small read.

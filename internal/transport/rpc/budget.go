@@ -52,14 +52,16 @@ const (
 type budget struct {
 	limit    int64
 	calls    *semaphore.Weighted // one for each call that is worked on, which covers its allowance
-	moving   *semaphore.Weighted // twice the limit
+	moving   *transit            // twice the limit
 	working  *semaphore.Weighted // the limit
 	decoded  *semaphore.Weighted // the limit: the weights of requests other than writes, which count as working
 	parked   *semaphore.Weighted // twice the limit
+	unread   *transit            // twice the limit: small replies that are queued, which hold no ticket
 	unopened atomic.Int64        // how many more calls may be open
 	// Requests take arriving before moving, and writes take writing before working. These follow writeLimit as those follow limit.
-	writeLimit        int64
-	arriving, writing *semaphore.Weighted
+	writeLimit int64
+	arriving   *transit
+	writing    *semaphore.Weighted
 	// fetches has one for each read that is bringing values into memory. One with a large reply also has one of largeFetches.
 	fetches, largeFetches *semaphore.Weighted
 
@@ -73,9 +75,9 @@ func newBudget(memory int64) *budget {
 	writeLimit := max(limit/writeCopies, leastBudget)
 	b := &budget{
 		limit: limit, calls: semaphore.NewWeighted(limit / allowance),
-		moving: semaphore.NewWeighted(2 * limit), working: semaphore.NewWeighted(limit),
+		moving: newTransit(2 * limit), unread: newTransit(2 * limit), working: semaphore.NewWeighted(limit),
 		decoded: semaphore.NewWeighted(limit), parked: semaphore.NewWeighted(2 * limit),
-		writeLimit: writeLimit, arriving: semaphore.NewWeighted(2 * writeLimit), writing: semaphore.NewWeighted(writeLimit),
+		writeLimit: writeLimit, arriving: newTransit(2 * writeLimit), writing: semaphore.NewWeighted(writeLimit),
 		fetches:      semaphore.NewWeighted(fetchBudgets * limit / largestValue),
 		largeFetches: semaphore.NewWeighted((fetchBudgets - 1) * limit / largestValue),
 	}
@@ -114,8 +116,8 @@ type ticket struct {
 
 func (b *budget) newTicket(own share) *ticket {
 	return &ticket{
-		budget: b, call: hold{of: b.calls}, moving: hold{of: b.moving}, working: hold{of: b.working},
-		arriving: hold{of: b.arriving}, writing: hold{of: b.writing},
+		budget: b, call: hold{of: b.calls}, moving: b.moving.newHold(), working: hold{of: b.working},
+		arriving: b.arriving.newHold(), writing: hold{of: b.writing},
 		decoded: hold{of: b.decoded}, parked: hold{of: b.parked}, ownOpen: own.open,
 		fetch: hold{of: b.fetches}, largeFetch: hold{of: b.largeFetches},
 		ownCall: hold{of: own.calls}, ownMoving: hold{of: own.moving}, ownArriving: hold{of: own.arriving}, ownParked: hold{of: own.parked},
@@ -223,7 +225,7 @@ func (t *ticket) await(ctx context.Context, unread, n int64, holds ...*hold) boo
 	ctx, cancel := WithAdmissionTimeout(ctx)
 	defer cancel()
 	for _, h := range holds {
-		if h.of.Acquire(ctx, n) != nil {
+		if !resize(n, h) && h.of.Acquire(ctx, n) != nil {
 			resize(0, holds...)
 			return false
 		}
@@ -262,14 +264,18 @@ func beyondAllowance(size int64) int64 { return min(max(size-allowance, 0), leas
 
 // A hold is what one call has taken of a semaphore.
 type hold struct {
-	of *semaphore.Weighted
-	n  int64
+	of      *semaphore.Weighted
+	n       int64
+	transit *transit // if that is what it is of
 }
 
 // resize sets the holds to n in turn, without waiting, and reports whether there was room for all.
 func resize(n int64, holds ...*hold) bool {
 	for _, h := range holds {
 		if n > h.n && !h.of.TryAcquire(n-h.n) {
+			if h.transit != nil {
+				h.transit.want(n)
+			}
 			return false
 		}
 		if n < h.n {

@@ -4,6 +4,8 @@ import (
 	"context"
 	"sync"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"google.golang.org/grpc"
 
@@ -111,4 +113,30 @@ func TestCallsThatWaitForAShardAreBoundedAndLeaveTheBudgetFree(t *testing.T) {
 	if waiting < b.limit || waiting > 2*b.limit {
 		t.Errorf("%d bytes wait, with a budget of %d", waiting, b.limit)
 	}
+}
+
+func TestAStuckWriteMakesRoomForOthers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := newBudget(0)
+		admit := func() (*ticket, bool) {
+			ticket := b.newTicket(b.newShare())
+			ticket.weight = largestValue
+			return ticket, ticket.toCall(t.Context()) && ticket.toWrite(t.Context())
+		}
+		stuck, _ := admit()
+		go func() {
+			time.Sleep(admitWait / 2)
+			if _, ok := admit(); !ok {
+				t.Error("another write is refused")
+			}
+		}()
+		began := time.Now()
+		known, err := AwaitOutcome(context.WithValue(t.Context(), roomKey{}, &room{ticket: stuck}), time.Minute, func(ctx context.Context) error {
+			<-ctx.Done()
+			return ctx.Err()
+		})
+		if known || err == nil || time.Since(began) != time.Minute {
+			t.Errorf("after %v, the stuck write gave %v, %v", time.Since(began), known, err)
+		}
+	})
 }

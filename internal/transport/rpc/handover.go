@@ -6,7 +6,6 @@ import (
 	"errors"
 	"net"
 	"sync"
-	"sync/atomic"
 
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/peer"
@@ -58,18 +57,18 @@ type caller struct {
 	credentials.TLSInfo
 	pass     *pass
 	open     context.Context // ends when the connection closes
-	received *atomic.Int64   // bytes, on the connection
-	shares   *shares         // the connection's, of the budgets for requests
-	versions *api.Versions   // nil if it stated none
-	run      uint64          // see rpcpb.Opening
-	cluster  uint64          // as stated in the Opening
+	traffic  *traffic
+	shares   *shares       // the connection's, of the budgets for requests
+	versions *api.Versions // nil if it stated none
+	run      uint64        // see rpcpb.Opening
+	cluster  uint64        // as stated in the Opening
 	ofNode   bool
 }
 
 func (c handedOver) caller() caller {
 	info := tlsInfo(c.Conn)
 	raw := c.NetConn().(*accepted)
-	return caller{info, raw.pass, raw.open, &raw.received, &raw.shares, raw.versions, raw.run, raw.cluster, raw.ofNode}
+	return caller{info, raw.pass, raw.open, &raw.traffic, &raw.shares, raw.versions, raw.run, raw.cluster, raw.ofNode}
 }
 
 // withCaller does for an HTTP connection's context what gRPC does for its own.

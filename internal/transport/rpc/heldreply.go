@@ -11,17 +11,40 @@ import (
 	"google.golang.org/protobuf/proto"
 )
 
-// smallReply is the size up to which a reply takes less memory than its stream, and is not worth following.
-const smallReply = 2 << 10
+const (
+	// smallReply is the size up to which a reply takes less memory than its stream, and is not worth following.
+	smallReply = 2 << 10
+	// One in so many of a connection's small replies is followed even so, and counts as sampleBytes for them all.
+	sampleEvery = 64
+	sampleBytes = sampleEvery * 2 * smallReply
+)
 
 // holdUntilSent returns what gRPC must be given to send a reply of some size, and releases t once that has left.
+// gRPC cannot drop one reply that it has queued, so evicting the reply closes its connection.
 func holdUntilSent(t *ticket, to caller, reply any, size int64) any {
 	if size <= smallReply {
-		t.release()
-		return reply
+		if t.release(); to.traffic.smallReplies.Add(1)%sampleEvery != 0 {
+			return reply
+		}
+		return newHeldReply(to, reply, holdSample(t.budget.unread, to.traffic))
 	}
-	t.endWork()
-	release := sync.OnceFunc(t.release)
+	if t.endWork(); t.moving.n == 0 {
+		return newHeldReply(to, reply, t.release)
+	}
+	forget := t.budget.moving.track(message{size: t.moving.n, traffic: to.traffic, evict: to.traffic.evict})
+	return newHeldReply(to, reply, func() { forget(); t.release() })
+}
+
+// holdSample counts a sampled reply. It stands for replies that are queued already, so it is tracked even if there is no room.
+func holdSample(unread *transit, to *traffic) (release func()) {
+	forget := unread.track(message{size: sampleBytes, traffic: to, evict: to.evict})
+	room := unread.newHold()
+	resize(sampleBytes, &room)
+	return func() { forget(); resize(0, &room) }
+}
+
+func newHeldReply(to caller, reply any, release func()) *heldReply {
+	release = sync.OnceFunc(release)
 	stop := context.AfterFunc(to.open, release)
 	held := &heldReply{message: reply.(proto.Message), release: func() { stop(); release() }}
 	// gRPC drops a reply without a call of Put if the caller cancels just as it is queued.
@@ -38,7 +61,7 @@ type heldReply struct {
 
 // Get implements mem.BufferPool. It does not use gRPC's pool, whose buffers can be 32 times the size that the budget counts.
 func (*heldReply) Get(length int) *[]byte {
-	data := make([]byte, length)
+	data := make([]byte, length, max(length, smallReply)) // gRPC does not give a smaller buffer back
 	return &data
 }
 

@@ -3,15 +3,19 @@ package rpc
 import (
 	"context"
 	"net"
+	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/mem"
 	"google.golang.org/grpc/status"
 
 	"github.com/longshore-db/longshore/api"
-	"github.com/longshore-db/longshore/internal/base/knownbug"
 	"github.com/longshore-db/longshore/internal/base/slowtest"
 )
 
@@ -127,10 +131,10 @@ func TestRepliesCountUntilTheyHaveLeft(t *testing.T) {
 	s := newLimitedServer(t)
 	other := s.client(s.folders.Client, nil)
 	s.learnSize()
-	var resumes []func()
-	for range 2 * leastBudget / largeValue {
-		resumes = append(resumes, s.stall(1, s.getLarge))
-	}
+	resume := s.fill(s.fromClients.moving, s.getLarge)
+	s.fromClients.moving.mu.Lock()
+	s.fromClients.moving.wanted = 1 // so that no watch starts, and none is evicted
+	s.fromClients.moving.mu.Unlock()
 	reads := s.kv.reads.Load()
 	if err := s.getLarge(other); api.ReasonOf(err) != api.Reason_REASON_UNAVAILABLE || s.kv.reads.Load() > reads+1 {
 		t.Errorf("a large read, with the room full of unsent replies, was fetched %d times and gave %v", s.kv.reads.Load()-reads, err)
@@ -141,9 +145,7 @@ func TestRepliesCountUntilTheyHaveLeft(t *testing.T) {
 			t.Errorf("a read of a small value in table %q: %v", table, err)
 		}
 	}
-	for _, resume := range resumes {
-		resume()
-	}
+	resume()
 	s.awaitEmptyBudget()
 }
 
@@ -198,13 +200,102 @@ func TestOneConnectionsWaitingReadsLeaveCallsForOthers(t *testing.T) {
 	s.wantOthersServed()
 }
 
-func TestTwoPausedWritersHoldUpNoOther(t *testing.T) {
-	slowtest.SkipIfShort(t)
-	s := newLimitedServer(t)
-	for range 2 {
-		if paused := s.fromClients.newTicket(s.fromClients.newShare()); !paused.toReceive(t.Context(), MaxMessage) {
-			t.Fatal("there is no room for a request to arrive")
+// fill pauses clients in large calls until these hold all of a transit.
+func (s *limitedServer) fill(room *transit, call func(api.KVClient) error) (resume func()) {
+	var resumes []func()
+	for range room.size / largeValue {
+		resumes = append(resumes, s.stall(1, call))
+	}
+	return func() {
+		for _, resume := range resumes {
+			resume()
 		}
 	}
-	knownbug.Expect(t, "A few paused or very slow clients can hold up a node's large requests", "too many bytes", s.putLarge(s.plainClient(nil)))
+}
+
+// getLargeAgain repeats a read whose connection was closed.
+func (s *limitedServer) getLargeAgain(kv api.KVClient) error {
+	err := s.getLarge(kv)
+	if status.Code(err) == codes.Unavailable && api.FailureOf(err) == nil {
+		s.closed.Add(1)
+		return s.getLarge(kv)
+	}
+	return err
+}
+
+// An evicted write must get UNAVAILABLE, since stall repeats no other failure.
+func TestManyPausedWritersHoldUpNoOther(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	s := newLimitedServer(t)
+	resume := s.fill(s.fromClients.arriving, s.putLarge)
+	s.wantOthersServed()
+	resume()
+	s.awaitEmptyBudget()
+}
+
+func TestManyPausedReadersHoldUpNoOther(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	s := newLimitedServer(t)
+	s.learnSize()
+	resume := s.fill(s.fromClients.moving, s.getLargeAgain)
+	s.succeed("a large get", func() error { return s.getLarge(s.plainClient(nil)) })
+	if resume(); s.closed.Load() != 1 {
+		t.Errorf("%d connections were closed to make room for one reply", s.closed.Load())
+	}
+	s.awaitEmptyBudget()
+}
+
+func TestOnlyTheLatestSlowConnectionsAreEvicted(t *testing.T) {
+	a, b, c := new(traffic), new(traffic), new(traffic)
+	for _, test := range []struct {
+		spared, carried int64
+		want            []uint64
+	}{
+		{spared: 5},
+		{spared: 4, want: []uint64{2}},
+		{spared: 2, want: []uint64{1, 3, 2}},
+		{spared: 2, carried: leastFlow / 2},
+	} {
+		var lingering []*message
+		for i, from := range []*traffic{a, b, c, b, a} {
+			lingering = append(lingering, &message{size: 1, traffic: from, serial: uint64(i)})
+		}
+		var got []uint64
+		for _, m := range toEvict(lingering, test.spared, func(*traffic) int64 { return test.carried }) {
+			got = append(got, m.serial)
+		}
+		if !slices.Equal(got, test.want) {
+			t.Errorf("%+v: got %v", test, got)
+		}
+	}
+}
+
+func TestSmallRepliesThatAreNeverReadAreBoundedForTheNode(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b, codec := newBudget(0), newReplyCodec()
+		const each = 16 * sampleEvery
+		var queued []mem.BufferSlice
+		connect := func(reads bool) context.Context {
+			open, evict := context.WithCancel(t.Context())
+			to := caller{open: open, traffic: &traffic{evict: evict}}
+			for range each {
+				data, _ := codec.Marshal(holdUntilSent(b.newTicket(b.newShare()), to, &api.GetResponse{Value: []byte("v")}, 3))
+				if queued = append(queued, data); reads {
+					data.Free()
+				}
+			}
+			return open
+		}
+		var deaf []context.Context
+		for range 30 {
+			deaf = append(deaf, connect(false))
+		}
+		reading := connect(true)
+		time.Sleep(time.Minute)
+		left := slices.DeleteFunc(deaf, func(open context.Context) bool { return open.Err() != nil })
+		if held := int64(len(left)) * each / sampleEvery * sampleBytes; held > b.unread.size || held < b.unread.size/2 || reading.Err() != nil {
+			t.Errorf("connections with %d bytes are left, and the one that reads has %v", held, reading.Err())
+		}
+		runtime.KeepAlive(queued)
+	})
 }

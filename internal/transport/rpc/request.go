@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/binary"
 	"slices"
+	"sync"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
@@ -18,24 +19,51 @@ type messageStream interface {
 	Read(n int) (mem.BufferSlice, error)
 }
 
-// receiveRequest reads the next encoded request of the call that ctx belongs to. It gives admit the length
-// first, and leaves the rest unread if that fails.
-func receiveRequest(ctx context.Context, admit func(size int64) error) ([]byte, error) {
+// receiveLength reads the length of the next request of the call that ctx belongs to.
+func receiveLength(ctx context.Context) (int64, error) {
 	stream := grpc.ServerTransportStreamFromContext(ctx).(messageStream)
 	var header [5]byte // a flag for compression, and the length
 	if err := stream.ReadMessageHeader(header[:]); err != nil {
-		return nil, err
+		return 0, err
 	}
 	size := int64(binary.BigEndian.Uint32(header[1:]))
 	switch {
 	case header[0] != 0:
-		return nil, status.Error(codes.Unimplemented, "compressed requests are not accepted")
+		return 0, status.Error(codes.Unimplemented, "compressed requests are not accepted")
 	case size > MaxMessage:
-		return nil, status.Errorf(codes.ResourceExhausted, "the request has %d bytes, and may have %d", size, MaxMessage)
+		return 0, status.Errorf(codes.ResourceExhausted, "the request has %d bytes, and may have %d", size, MaxMessage)
 	}
-	if err := admit(size); err != nil {
-		return nil, err
+	return size, nil
+}
+
+// receiveUnlessEvicted is receiveRequest, but fails with ErrBusy if the budget takes the request's room back. The call must then end.
+func receiveUnlessEvicted(ctx context.Context, b *budget, size int64) ([]byte, error) {
+	if size <= allowance {
+		return receiveRequest(ctx, size)
 	}
+	evicted := make(chan struct{})
+	m := message{size: beyondAllowance(size), traffic: callerOf(ctx).traffic, evict: sync.OnceFunc(func() { close(evicted) })}
+	defer b.arriving.track(m)()
+	defer b.moving.track(m)()
+
+	var request []byte
+	received := make(chan error, 1)
+	go func() { // only the end of the call interrupts a read
+		var err error
+		request, err = receiveRequest(ctx, size)
+		received <- err
+	}()
+	select {
+	case err := <-received:
+		return request, err
+	case <-evicted:
+		return nil, ErrBusy
+	}
+}
+
+// receiveRequest follows receiveLength, and returns the encoded request.
+func receiveRequest(ctx context.Context, size int64) ([]byte, error) {
+	stream := grpc.ServerTransportStreamFromContext(ctx).(messageStream)
 	// gRPC's pool keeps the buffers that it reads into, so they are given back a window at a time.
 	request := make([]byte, size)
 	for part := range slices.Chunk(request, connectionWindow) {

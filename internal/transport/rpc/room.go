@@ -3,6 +3,7 @@ package rpc
 import (
 	"context"
 	"sync"
+	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
@@ -127,4 +128,20 @@ func MayWait(ctx context.Context) bool {
 		r.ticket.toSend(0)
 	}
 	return true
+}
+
+// AwaitOutcome waits up to limit for a write that is under way, and reports whether outcome returned by itself, and with what.
+// outcome may be called twice. A write that is stuck counts as after MayWait, or keeps its room if that fails.
+func AwaitOutcome(ctx context.Context, limit time.Duration, outcome func(context.Context) error) (known bool, err error) {
+	within := func(wait time.Duration) (bool, error) {
+		ctx, cancel := context.WithTimeout(ctx, wait)
+		defer cancel()
+		err := outcome(ctx)
+		return ctx.Err() == nil, err
+	}
+	if known, err = within(admitWait); known || ctx.Err() != nil {
+		return known, err
+	}
+	MayWait(ctx)
+	return within(limit - admitWait)
 }

@@ -47,7 +47,7 @@ const (
 	streamWorkers = 96
 	// maxHeaders bounds a call's metadata, which its allowance has to cover.
 	maxHeaders = allowance / 2
-	// maxStreams is above the calls that a connection may have open, so that it is told why one is refused. It bounds the small replies that it leaves unread.
+	// maxStreams is above the calls that a connection may have open, so that it is told why one is refused.
 	maxStreams = 2 * maxOpen
 
 	handshakeTimeout = 20 * time.Second
@@ -97,6 +97,7 @@ type Server struct {
 	run         uint64        // that of the process's own pool
 	logMismatch rate.Sometimes
 	logDenied   rate.Sometimes
+	logEvicted  rate.Sometimes
 
 	ctx    context.Context // ends at Close
 	cancel context.CancelFunc
@@ -113,6 +114,7 @@ func NewServer(folder *trust.Folder, log *slog.Logger) *Server {
 	s.passes.open, s.passes.seen, s.logDenied.Interval = map[*pass]struct{}{}, map[string][]string{}, 10*time.Second
 	s.slots.descriptors, s.slots.memory = limits.Descriptors, limits.Memory()
 	s.fromClients, s.fromNodes = newBudget(s.slots.memory), newBudget(s.slots.memory)
+	s.logEvicted.Interval = s.logDenied.Interval
 	s.besidesKV = map[trust.Role]*budget{}
 	for _, role := range []trust.Role{trust.Client, trust.Monitor, trust.Operator, trust.Node} {
 		s.besidesKV[role] = newBudget(s.slots.memory)

@@ -29,7 +29,7 @@ func (l *link) awaitPulses(ctx context.Context) (stop func()) {
 
 // Pulse implements rpcpb.PathsServer.
 func (paths) Pulse(_ *rpcpb.Padding, stream grpc.ServerStreamingServer[rpcpb.Padding]) error {
-	received := callerOf(stream.Context()).received
+	received := &callerOf(stream.Context()).traffic.received
 	for last := received.Load(); parallel.Sleep(stream.Context(), pulseInterval); {
 		// A few bytes may be only the caller's acknowledgement of the last pulse.
 		if now := received.Load(); now-last > 1<<10 {
