@@ -54,6 +54,8 @@ func (c *cluster) lendsWithin(d time.Duration, name string, shard uint64) bool {
 func TestANodeThatRestartsWhileTheCatalogIsDownTakesPart(t *testing.T) {
 	c := newCluster(t, "a", "b", "c")
 	c.serve(1, 1, 1)
+	// As in a real catalog, the table needs no revision that a running member may have missed.
+	c.change(func() { c.tables["t1"].MinRevision = c.shards[1].Gen })
 	c.put("t1", "k", "v")
 	c.change(func() { c.down, c.mute = true, true })
 	for _, name := range []string{"b", "a"} {

@@ -189,3 +189,6 @@ These verdicts are by an independent reading of the tests, of every change to an
 
 - `TestReadBackSeesWhatAClientWould` expects attached files to be read directly. After 2 s the janitor rewrites what is left of a half-dead pack, and then none are attached. A pause of 4 s failed two of its cases; the test now stops the janitor. With the janitor's delay at 1 ms, no other test of the engine failed.
 - `TestAGroupGoesOnWithoutOneFullMember` compared applied indexes just after a put, which is answered before a status shows it. The full member had not been sent the put. The test now waits for that status first.
+
+`TestANodeThatRestartsWhileTheCatalogIsDownTakesPart` failed in 10 of 141 runs on a busy machine. Its fake catalog made the table need the revision of its publishing, which a follower could miss as the catalog went down.
+The test now gives it the shard's gen, as a real catalog does, and passed 192 of 192.

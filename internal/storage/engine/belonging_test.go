@@ -73,7 +73,12 @@ func TestAnEmptiedDiskTakesOverItsPackFolder(t *testing.T) {
 	t.Parallel()
 	disk, _, _ := usedDisk(t)
 	check(t, errors.Join(disk.RemoveAll(disk.PathJoin(testDir, logDir)), disk.RemoveAll(disk.PathJoin(testDir, dataDir))))
-	first := open(t, testConfig(disk))
+	packs := len(filesIn(disk, packDir, packSuffix))
+	first := openSwept(t, disk)
+	aside := must(first.ListSetAside())
+	if len(aside) != 1 || packs == 0 || len(filesIn(disk, disk.PathJoin(disk.PathBase(aside[0].Paths[0]), packDir), packSuffix)) != packs {
+		t.Fatalf("its %d packs are not all in %v", packs, aside)
+	}
 	check(t, first.Close())
 	if open(t, testConfig(disk)).DiskID() != first.DiskID() {
 		t.Fatal("the disk lost its new identity")
