@@ -31,6 +31,7 @@ measuring_e2e='StaysNearTheBudget|StayWithinASmall'
 # faults_e2e matches the tests of test/e2e that run again on servers built with the race detector.
 faults_e2e='KillInMidRestore|StandingBackupRestoresExactly|ReplacedAtOneMomentUnderFaults|EmptyAndOldDisks|ACoordinatorIsReplaced'
 faults_e2e+='|AShardIsRebuiltFromItsLastCopy|KeepTheirCountsThroughCrashes|OpenTablesOutliveANodeAndItsDisk'
+faults_e2e+='|ShardsSplitUnderLoad|DroppingNineTablesInTen|AKeeperThatMissedTheEnds|MixedUpFolders'
 
 # go_test is `go test`, but also names each test that it skips. It leaves a record in the folder of logs.
 go_test() {

@@ -73,6 +73,7 @@ Another developer read the remaining changes, and those above. "Fails if" names 
 | `TestAnEncryptedRepositoryHidesItsDataAndShowsAnyChange` | It skipped the history's entries | `TestNoChangedByteOfTheHistoryIsBelieved` changes each byte of one copy, and of both. Fails without the checksum. Entries are not authenticated, as the manual says |
 | `awaitRejoined` | It excused a stalled job or node at any time | Only while the test holds a file back |
 | `TestUpgradeFromTheFourthRelease` | The old program was told its point, and the single backup ended before `upgrade finish` | It chooses the point, and a second backup runs across that command |
+| Servers with the race detector | The check `servers` had no test aimed at splits, merges, the catalog's recovery or mixed-up folders | It has one for each. Sixteen more fault tests ran so once, and 12 seeds of replication's simulation, which starts no goroutine. None showed a race. Such a test takes about 50 s, so all would take hours |
 | Disks in memory | Two packages each had a guard against [a deadlock in Pebble's](../bugs/unsteady-tests.md#two-hangs-in-one-run-on-a-quiet-machine), and five had none | All use `memdisk`, whose test deadlocks without the guard |
 
 ### Sound as they are
@@ -80,7 +81,7 @@ Another developer read the remaining changes, and those above. "Fails if" names 
 | Change | Why |
 |---|---|
 | The trial `between passes` allows for a job that has succeeded | That strike resumes the job itself. The trial still needs a late replica before it strikes, and three copies and every write afterwards |
-| Turns at the processor are tested in fake time, one as the best of ten rounds | Fails if work never waits for its turn. The test on the real scheduler fails if waiting earns no free time |
+| Turns at the processor are tested in fake time, one as the best of ten rounds | If work never waits for its turn, no round passes in 200 s. The test on the real scheduler fails if waiting earns no free time |
 | Four checkers of a new folder under the race detector | CI's `quick` check runs the test at its full width |
 | Five tests of the backup's cut went with its design | Each has a successor in `upload/steps_test.go`. They found 8 of 8 planted bugs, in holds, marks, the order of steps and the leader's checks |
 | The governor's least use fell to 0.94 | A disk's is now 0.97. A link gets 0.89 by design |
@@ -95,7 +96,7 @@ Another developer read the remaining changes, and those above. "Fails if" names 
 ### Reproductions that the catalog's keepers made impossible to set up
 
 Six histories rebuilt the catalog from one stale coordinator. It had missed a split, a merge, a drop and a new restore, a report, the end of a restore, or the success of a backup.
-All six pass on real processes with today's `recover --catalog`. `TestAKeeperThatMissedTheEndsOfJobsASplitAndAMergeUndoesNone` has them in one history, and demands the data where they also accepted a reported loss.
+All six pass on real processes with today's `recover --catalog`. `TestAKeeperThatMissedTheEndsOfJobsASplitAndAMergeUndoesNone` has them in one history, and demands the data where they also accepted a reported loss. It fails if a recovery picks the oldest copy.
 `TestAForcedCatalogSweepsNoBackupAndReusesNoID` covers a recovery that does lose changes.
 
 A seventh cancelled a job between publishing and reporting, with two of three nodes paused, which now stops the catalog. `TestACancelledJobCountsTheTablesThatWillStillOpen` has that state, and fails if the cancel does not name the tables that will open.
