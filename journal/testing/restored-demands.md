@@ -31,8 +31,8 @@ The slower servers showed a race in `TestEveryKeptPointOfAStandingBackupRestores
 | `TestAGroupGoesOnWithoutOneFullMember` | It waits for a status | Unchanged. A put is answered before the status shows it, and the demand after the wait is the same |
 | The pacer | Its rewrite lost three tests | Those of a trickle, of work after a pause and of what counts as yielding are back. A link takes 6.6 s to follow a fall in capacity where the old test allowed 2, which is a known issue. The old bounds on waits are back too, and [fail](../bugs/clients-queue-longer-at-a-slow-disk.md) |
 
-One demand is not restored. A catalog that was founded by mistake used to stop once an old node called, so that it denied none of that node's tables.
-Founding now takes an operator's order, and such a catalog goes on serving while `status` names the node: see [founding](../cluster/founding.md).
+A catalog that was founded by mistake used to stop once an old node called, so that it denied none of that node's tables.
+Founding now takes an operator's order, and such a catalog goes on serving its own tables. It [again denies no others](../bugs/mistaken-catalog-denies-tables.md).
 
 ## The tests of rebuilt catalogs
 
