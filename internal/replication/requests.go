@@ -76,9 +76,6 @@ func (r *replica) accept(p *proposal, decoded changes) error {
 	if err := r.checkFit(p.command); err != nil {
 		return err
 	}
-	if r.host.awaitsCompaction() && r.host.config.Grows(p.command) {
-		return ErrBusy
-	}
 	if p.premise != nil {
 		if err := r.checkPremise(p, decoded); err != nil {
 			return err

@@ -28,14 +28,20 @@ func TestPutsWaitWhileDeletedEntriesCannotBeCompacted(t *testing.T) {
 	p := c.process("a")
 	noise := make([]byte, value)
 	random := rand.NewChaCha8([32]byte{})
+	accepted := 0
 	for range 2 * disk / value {
 		_, _ = random.Read(noise) // it never fails
 		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
-		_ = c.tryPropose(ctx, putCommand(2, growing+string(noise)), 2) // holding it back is right
+		if c.tryPropose(ctx, putCommand(2, growing+string(noise)), 2) == nil {
+			accepted += value
+		}
 		cancel()
 		if used := p.logs.Metrics().DiskSpaceUsage(); used > disk {
 			t.Fatalf("the log database takes %d bytes of a disk of %d", used, disk)
 		}
+	}
+	if accepted > 2*disk/diskPerKeptByte+value {
+		t.Errorf("%d bytes were accepted with no compaction", accepted)
 	}
 	c.put(3, "frees room")
 }

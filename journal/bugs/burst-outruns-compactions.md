@@ -27,6 +27,7 @@
   - Exact credits, which a follower divides among its leaders. With 1,000 possible leaders, each share of a 10 GB disk is about 1 MB, so large values would need a round trip to ask for more.
   - Letting followers use all free space for uncommitted puts. The last row stayed at 99%, with 27 MB of dead log and no room to compact it. Only entries that a leader has inherited, and so cannot withdraw, may pass 98% now.
 - **Cost.** With 4 GiB free, none but one more `statfs` for each beat. In the third row puts were 41% slower. On nearly full disks a delete waited up to 6 s behind puts. Syncs on disks under 16 GiB also write the file's length; that was not measured.
+  On ext4 volumes and a busy machine, the third row peaked at 98% and the fourth at 100%, and in the last one delete of 198 timed out after 10 s. All volumes came back to 96% or less.
   Compactions can still take a disk to its last 1% for a moment.
 - **Tests.** `TestAFollowerTakesNoValueThatOverflowsItsVolume`, `TestPutsWaitWhileDeletedEntriesCannotBeCompacted`, `TestAPutThatNoFollowerHasRoomForHoldsUpNoLaterCommand`, `TestALeaderRefusesAPutThatIsTooLargeForMostMembers`,
   `TestASmallDiskKeepsNoOldWriteAheadLogs` and `TestReplacedPairsFreeSpaceOnAFullDisk`. `TestWithdrawalsAndDatalessMembersLoseNothing` runs the simulation with disks that lack room for 5 s in every 12.
