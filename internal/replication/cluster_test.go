@@ -34,7 +34,7 @@ type cluster struct {
 	syncTime time.Duration
 	byteTime time.Duration // on each link
 	manual   bool          // the test starts replicas and gives orders itself
-	logOnly  string        // the node whose founders start without their data
+	logOnly  string        // the nodes whose founders start without their data
 	stranger atomic.Value  // the name of a node that knows no addresses
 
 	sent, installs, replaced atomic.Int64
@@ -179,7 +179,7 @@ func (c *cluster) found(group uint64, keys keyRange, nodes string) {
 		machines[i] = &testMachine{name: name{group, member.ID}, p: p, keys: keys}
 		g, err := p.host.Found(Founding{
 			Group: group, Replica: member.ID, Gen: 1, Members: members, State: keys.state(), Machine: machines[i], Campaign: i == 0, Fresh: true,
-			LogOnly: member.Node == c.logOnly,
+			LogOnly: strings.Contains(c.logOnly, member.Node),
 		})
 		c.check(err)
 		groups[i] = g

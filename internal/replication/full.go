@@ -20,10 +20,14 @@ import (
 //   - Otherwise the leader refuses commands that grow, and replicates the rest to everyone. A full member
 //     takes what it has missed as far as its machine has room.
 //
+// A member that holds only the log counts as full once that is at its limit (logonly.go), until it has its data.
+//
 // All of this only delays messages or refuses proposals, so a wrong or late flag is never unsafe.
 
 // fullCheckBytes is how much a host appends to its logs between two looks at its disk, besides one every beat.
 const fullCheckBytes = 256 << 10
+
+var errLogFull = fmt.Errorf("a replica that has yet to get its data can log no more writes: %w", ErrBusy)
 
 // DiskFullError says that a command certainly had no effect, because it needs room on disks that are full.
 type DiskFullError struct {
@@ -68,13 +72,17 @@ func (p *peer) setFullLocked(full bool) {
 	}
 }
 
-// full reports whether a member's host has a full disk.
+// full reports whether a member's host has a full disk or, to a leader, whether its log is full.
 func (r *replica) full(id uint64) bool {
 	if id == r.id {
 		return r.host.full.Load()
 	}
 	p := r.peers[r.nodes[id]]
-	return p != nil && p.full.Load()
+	return p != nil && p.full.Load() || r.hasFullLog(id)
+}
+
+func (r *replica) hasFullLog(id uint64) bool {
+	return r.leadership != nil && r.leadership.followers[id] != nil && r.leadership.followers[id].logFull
 }
 
 func (r *replica) hasRoom(s *wire.Seat) bool {
@@ -98,6 +106,9 @@ func (r *replica) checkRoom(command []byte) error {
 	goesOn := r.majorityHasRoom()
 	if goesOn && !r.full(r.id) || !r.host.config.Grows(command) {
 		return nil
+	}
+	if !goesOn && slices.ContainsFunc(r.roster().Seats, func(s *wire.Seat) bool { return r.hasFullLog(s.Id) }) {
+		return errLogFull
 	}
 	return &DiskFullError{Nodes: nodes, HandingOver: goesOn}
 }

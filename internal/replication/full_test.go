@@ -167,3 +167,45 @@ func TestAFullLeaderChoosesASuccessorWhileTheOthersFillUp(t *testing.T) {
 		}
 	}
 }
+
+func TestTheLogOfAMemberWithoutDataStopsAtItsLimit(t *testing.T) {
+	for _, late := range []string{"c", "bc"} {
+		t.Run("late "+late, func(t *testing.T) {
+			t.Parallel()
+			c := newCluster(t, 3, realBeat, func(c *cluster) { c.logOnly = late })
+			for _, name := range []string{"b", "c"} {
+				c.process(name).losesSnapshots.Store(true)
+			}
+			c.found(1, allKeys, "abc")
+			c.putLong(1, strings.Repeat("x", 100<<10))
+			put := func(key byte) error {
+				_, err := c.replica("a", 1).handle.Propose(t.Context(), putCommand(key, growing))
+				return err
+			}
+			// The others go on without one such member. If they need it, writes are refused.
+			c.eventually("the leader holds writes back", func() bool {
+				for _, name := range late {
+					limitWholeLogs([]*Group{c.replica(string(name), 1).handle}, 1<<10)
+				}
+				err := put('j')
+				return late == "c" && err == nil && slices.Contains(c.status("a", 1).Lagging, "c") || late == "bc" && errors.Is(err, errLogFull)
+			})
+			if late == "c" {
+				c.put('k', growing)
+				_, last := c.logOf("a", 1)
+				c.put('k', growing)
+				if _, has := c.logOf("c", 1); has >= last {
+					t.Errorf("the full log reaches entry %d, and should end before %d", has, last)
+				}
+			}
+			c.put('d', "frees room")
+
+			for _, name := range []string{"b", "c"} {
+				c.process(name).losesSnapshots.Store(false)
+			}
+			c.eventually("writes go on", func() bool { return put('k') == nil })
+			c.awaitValue("b", 1, 'k', growing)
+			c.awaitValue("c", 1, 'k', growing)
+		})
+	}
+}

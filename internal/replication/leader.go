@@ -67,7 +67,9 @@ type follower struct {
 	replaying bool
 	// wantsSnapshot is whether it has asked for one as its data, since the last one ended.
 	wantsSnapshot bool
-	// skipped is whether replication to it has stopped because its disk is full.
+	// logFull is whether it last said that its log is at its limit, and has had no snapshot since.
+	logFull bool
+	// skipped is whether replication to it has stopped because its disk or its log is full.
 	skipped bool
 	// refused is the last entry for which it has said that it has no room.
 	refused uint64

@@ -19,6 +19,8 @@ const (
 	// together pass allWholeLogs. Its owner should then fill it soon. At half as much again it also asks for a snapshot.
 	longestWholeLog = 16 << 20
 	allWholeLogs    = 512 << 20
+	// At fullLogRatio times that, it is sent no more commands that grow until it has its data: see full.go.
+	fullLogRatio = 4
 	// replaySlice is how many bytes of its log it applies between messages once it has its data. Its group may need its
 	// acknowledgements meanwhile.
 	replaySlice = 128 << 10
@@ -102,17 +104,19 @@ func (r *replica) fillFrom(a *arrival) {
 	}
 }
 
-// limitWholeLogs marks the members that hold only the log, if their logs are long or too long: each by itself,
+// limitWholeLogs marks the members that hold only the log, if their logs are long, too long or full: each by itself,
 // or all together for the given bytes.
 func limitWholeLogs(groups []*Group, most int64) {
 	groups, sizes := wholeLogs(groups)
 	most = min(most, allWholeLogs)
 	long, tooLong := min(longestWholeLog, fairLimit(sizes, most)), min(longestWholeLog*3/2, fairLimit(sizes, most*3/2))
+	limit := min(longestWholeLog*fullLogRatio, fairLimit(sizes, most*fullLogRatio))
 	for i, g := range groups {
 		if sizes[i] > long {
 			g.post(func() {
 				r := g.replica
 				r.longLog, r.overlongLog = true, r.overlongLog || sizes[i] > tooLong
+				r.logFull = r.logFull || sizes[i] > limit
 				if r.overlongLog {
 					r.tellLeader()
 				}

@@ -146,6 +146,9 @@ func (m *testMachine) StageOffer(ctx context.Context, state []byte, body io.Read
 	if held, _ := image.(testImage).Size(ctx); m.p.full.Load() && offer.Size > held-100 {
 		return nil, errors.New("there is no room")
 	}
+	if m.p.losesSnapshots.Load() {
+		return nil, errors.New("the snapshot was lost")
+	}
 	return m.Stage(ctx, state, body)
 }
 

@@ -100,6 +100,7 @@ func (r *replica) wrap(m *raftpb.Message) *wire.Envelope {
 	defer func() { m.Entries = entries }()
 	e := &wire.Envelope{Raft: encode(m), Run: r.run, LogOnly: r.logOnly(), Damaged: r.damaged(), Promoted: r.seat(m.GetTo()).GetPromoted()}
 	e.WantsSnapshot, e.Replaying, e.Dataless = r.wantsSnapshot(), r.replaying(), r.log.dataless()
+	e.LogFull = r.logFull && e.LogOnly && !e.Dataless // which has a limit of its own
 	if kind := m.GetType(); kind == raftpb.MsgAppResp || kind == raftpb.MsgVoteResp {
 		e.Stamp = r.host.stamps.next()
 	}
@@ -202,7 +203,7 @@ func (r *replica) admit(e *wire.Envelope, m *raftpb.Message) bool {
 				f.cancelSnapshot() // it has its data
 			}
 			f.run, f.commit, f.logOnly, f.damaged, f.absent = e.Run, e.Commit, e.LogOnly, e.Damaged, false
-			f.wantsSnapshot, f.replaying, f.dataless = e.WantsSnapshot, e.Replaying, e.Dataless
+			f.wantsSnapshot, f.replaying, f.dataless, f.logFull = e.WantsSnapshot, e.Replaying, e.Dataless, e.LogFull
 			if m.GetType() == raftpb.MsgHeartbeatResp {
 				f.keepHeartbeatAnswer(m)
 				return false

@@ -67,7 +67,7 @@ func (r *replica) offerSnapshots() {
 	_, sized := r.machine.(SizedMachine)
 	owed := func(s *wire.Seat) bool {
 		f := l.of(s.Id)
-		return sized && isVoter(s) && f.skipped && f.offers > 0 && r.live(s.Id)
+		return sized && isVoter(s) && f.skipped && (f.offers > 0 || f.logFull) && r.live(s.Id)
 	}
 	if !slices.ContainsFunc(r.roster().Seats, owed) {
 		l.offer = alarm{}
@@ -91,7 +91,7 @@ func (r *replica) describeOffer(to uint64) *wire.Offer {
 		return s.Id != to && r.live(s.Id) && !r.leadership.of(s.Id).absent && !slices.Contains(lagging, s.Node)
 	}
 	f, needed := r.leadership.of(to), !hasQuorum(r.roster(), raft.None, helps)
-	return &wire.Offer{Needed: needed, Optional: f.skipped, Dataless: needed && f.Match < r.log.applied && r.heldBesides(to)}
+	return &wire.Offer{Needed: needed, Optional: f.skipped && !f.logFull, Dataless: needed && f.Match < r.log.applied && r.heldBesides(to)}
 }
 
 // sizeOffer completes a header's offer.

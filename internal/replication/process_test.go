@@ -24,17 +24,18 @@ import (
 
 // A process is one run of a host, with an owner that follows the cluster's records.
 type process struct {
-	full        atomic.Bool
-	slow        atomic.Bool
-	cramped     atomic.Bool  // it has no room for a backlog, though it is not full
-	lacks       atomic.Int64 // it tells the others that its room is so much less than ample
-	frozen      atomic.Bool  // by its owner's verdict
-	roomTaken   atomic.Int64
-	beforeApply atomic.Pointer[func(command []byte)]
-	cluster     *cluster
-	node        string
-	addr        string
-	fs          *vfs.MemFS
+	full           atomic.Bool
+	losesSnapshots atomic.Bool
+	slow           atomic.Bool
+	cramped        atomic.Bool  // it has no room for a backlog, though it is not full
+	lacks          atomic.Int64 // it tells the others that its room is so much less than ample
+	frozen         atomic.Bool  // by its owner's verdict
+	roomTaken      atomic.Int64
+	beforeApply    atomic.Pointer[func(command []byte)]
+	cluster        *cluster
+	node           string
+	addr           string
+	fs             *vfs.MemFS
 	// stall, while write-locked, blocks syncs.
 	stall sync.RWMutex
 	// dataStall does so for the machines' data alone.

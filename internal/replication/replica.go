@@ -110,8 +110,8 @@ type replica struct {
 	admitted uint64
 	// unrecorded is whether a checkpoint is on its way.
 	unrecorded bool
-	// longLog and overlongLog are whether its log has grown long, and too long, while it held nothing else.
-	longLog, overlongLog bool
+	// These are whether its log has grown long, too long, and to its limit, while it held nothing else.
+	longLog, overlongLog, logFull bool
 	// replayEnd is the last entry that it skipped.
 	replayEnd uint64
 	// applyingSince is the beat from which the wait for its machine counts. On a slow disk, the commands of a run count

@@ -45,6 +45,7 @@ func (r *replica) beginSnapshot(to uint64) {
 			if r.leadership == l {
 				l.of(to).cancelSnapshot, l.of(to).wantsSnapshot, l.heartbeat = nil, false, true
 				l.of(to).skipped = l.of(to).skipped && err != nil
+				l.of(to).logFull = l.of(to).logFull && err != nil
 				r.node.ReportSnapshot(to, outcome)
 			}
 		})

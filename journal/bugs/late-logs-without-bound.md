@@ -6,8 +6,15 @@
 
 **Cause.** The snapshot that an overlong log asks for kept to that limit.
 
-**Fix.** It does not. Refusing the shard's puts was the alternative, and would have made clients pay for an operator's limit.
+**First fix.** It does not. That was no bound: the copy still waits for one of a node's eight slots, and may be slower than the writes, or keep failing.
 
-**Cost.** One copy of a shard passes `repair limit`, once, after 24 MiB of writes to it. It still waits for one of a node's eight slots.
+**Fix.** At 64 MiB, or four times a node's share for all such logs, the replica tells its leader, which treats it like a member with a full disk. It is sent no more puts until it has its data.
 
-**Tests.** `TestAnOverlongLogIsEndedWhateverTheLimits`.
+| Other options | Why not |
+|---|---|
+| Always refuse the shard's puts | Two sound copies can take them |
+| Let the late replica refuse appends by itself | With two late replicas, the leader would withdraw its entries and step down, which cancels the copy that they wait for |
+
+**Cost.** One copy of a shard passes `repair limit`, after 24 MiB of writes to it. Past the limit, a write needs both other replicas. With `--ready-copies 1`, puts are then refused and retried until a copy arrives. As on a full disk, deletes are still logged while the replica is needed.
+
+**Tests.** `TestAnOverlongLogIsEndedWhateverTheLimits`, `TestTheLogOfAMemberWithoutDataStopsAtItsLimit`.

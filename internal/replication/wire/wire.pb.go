@@ -359,6 +359,8 @@ type Envelope struct {
 	WantsSnapshot bool `protobuf:"varint,36,opt,name=wants_snapshot,json=wantsSnapshot,proto3" json:"wants_snapshot,omitempty"`
 	// The sender has got its data, and has yet to apply all of its log. No leadership is handed to it either.
 	Replaying bool `protobuf:"varint,37,opt,name=replaying,proto3" json:"replaying,omitempty"`
+	// The sender holds only the log, and that is at its limit. Its leader treats it as if its disk were full.
+	LogFull bool `protobuf:"varint,38,opt,name=log_full,json=logFull,proto3" json:"log_full,omitempty"`
 	// With `log_only`: as in Record.
 	Dataless bool `protobuf:"varint,70,opt,name=dataless,proto3" json:"dataless,omitempty"`
 	// With CONFIRM: an answer that is `unchecked` is to be followed by one that is not.
@@ -542,6 +544,13 @@ func (x *Envelope) GetWantsSnapshot() bool {
 func (x *Envelope) GetReplaying() bool {
 	if x != nil {
 		return x.Replaying
+	}
+	return false
+}
+
+func (x *Envelope) GetLogFull() bool {
+	if x != nil {
+		return x.LogFull
 	}
 	return false
 }
@@ -1902,7 +1911,7 @@ const file_internal_replication_wire_wire_proto_rawDesc = "" +
 	"\x04lost\x18\a \x01(\bR\x04lost\x12\x12\n" +
 	"\x04data\x18\b \x01(\fR\x04data\x12\x1a\n" +
 	"\bstopping\x18\x1e \x01(\bR\bstopping\x12\x1a\n" +
-	"\brevision\x18\f \x01(\x04R\brevision\"\xf4\x06\n" +
+	"\brevision\x18\f \x01(\x04R\brevision\"\x8f\a\n" +
 	"\bEnvelope\x12:\n" +
 	"\x04kind\x18\x01 \x01(\x0e2&.longshore.internal.raft.Envelope.KindR\x04kind\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\x04R\x05group\x12\x12\n" +
@@ -1927,7 +1936,8 @@ const file_internal_replication_wire_wire_proto_rawDesc = "" +
 	"\blog_only\x18\" \x01(\bR\alogOnly\x12\x18\n" +
 	"\adamaged\x18# \x01(\bR\adamaged\x12%\n" +
 	"\x0ewants_snapshot\x18$ \x01(\bR\rwantsSnapshot\x12\x1c\n" +
-	"\treplaying\x18% \x01(\bR\treplaying\x12\x1a\n" +
+	"\treplaying\x18% \x01(\bR\treplaying\x12\x19\n" +
+	"\blog_full\x18& \x01(\bR\alogFull\x12\x1a\n" +
 	"\bdataless\x18F \x01(\bR\bdataless\x12\x1d\n" +
 	"\n" +
 	"wants_firm\x18( \x01(\bR\twantsFirm\x12\x1c\n" +
