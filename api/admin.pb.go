@@ -4577,9 +4577,11 @@ type StatusResponse struct {
 	Jobs []*Job `protobuf:"bytes,5,rep,name=jobs,proto3" json:"jobs,omitempty"`
 	// Of the backups that succeeded and the points of standing backups, the one with the newest data that left none of
 	// the cluster's tables out. A standing backup is described as of that point, and may be in any state.
-	LastBackup    *Job `protobuf:"bytes,6,opt,name=last_backup,json=lastBackup,proto3" json:"last_backup,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LastBackup *Job `protobuf:"bytes,6,opt,name=last_backup,json=lastBackup,proto3" json:"last_backup,omitempty"`
+	// The version whose commands and formats the cluster uses. An upgrade is unfinished while a process supports a later one.
+	ClusterVersion uint32 `protobuf:"varint,150,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *StatusResponse) Reset() {
@@ -4652,6 +4654,13 @@ func (x *StatusResponse) GetLastBackup() *Job {
 		return x.LastBackup
 	}
 	return nil
+}
+
+func (x *StatusResponse) GetClusterVersion() uint32 {
+	if x != nil {
+		return x.ClusterVersion
+	}
+	return 0
 }
 
 // Problem is one kind of trouble, with everything that has it.
@@ -5410,7 +5419,7 @@ const file_api_admin_proto_rawDesc = "" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x122\n" +
 	"\bversions\x18\x03 \x01(\v2\x16.longshore.v1.VersionsR\bversions\x12\x14\n" +
 	"\x05error\x18\x04 \x01(\tR\x05error\"\x0f\n" +
-	"\rStatusRequest\"\xf8\x01\n" +
+	"\rStatusRequest\"\xa2\x02\n" +
 	"\x0eStatusResponse\x121\n" +
 	"\bproblems\x18\x01 \x03(\v2\x15.longshore.v1.ProblemR\bproblems\x12(\n" +
 	"\x05nodes\x18\x02 \x03(\v2\x12.longshore.v1.NodeR\x05nodes\x12\x16\n" +
@@ -5418,7 +5427,8 @@ const file_api_admin_proto_rawDesc = "" +
 	"\x06shards\x18\x04 \x01(\x03R\x06shards\x12%\n" +
 	"\x04jobs\x18\x05 \x03(\v2\x11.longshore.v1.JobR\x04jobs\x122\n" +
 	"\vlast_backup\x18\x06 \x01(\v2\x11.longshore.v1.JobR\n" +
-	"lastBackup\"\xad\x01\n" +
+	"lastBackup\x12(\n" +
+	"\x0fcluster_version\x18\x96\x01 \x01(\rR\x0eclusterVersion\"\xad\x01\n" +
 	"\aProblem\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\x03R\x05count\x12\x1a\n" +

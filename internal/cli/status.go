@@ -66,6 +66,9 @@ func describeStatus(status *api.StatusResponse, now time.Time) string {
 		row("Coordinators", describeMembers(status.Nodes, api.RoleCoordinator))
 		row("Nodes", describeMembers(status.Nodes, api.RoleNode))
 		row("Data", counted(status.Tables, "table")+" in "+counted(status.Shards, "shard"))
+		if upgrade := describeUnfinishedUpgrade(status); upgrade != "" {
+			row("Upgrade", upgrade)
+		}
 		for _, job := range status.Jobs {
 			progress := strings.TrimSpace(describeProgress(job))
 			if job.Points > 0 {
@@ -102,6 +105,17 @@ func describeMembers(members []*api.Node, role string) string {
 		}
 	}
 	return units.Count(live) + " of " + units.Count(all) + " live" + leader
+}
+
+// describeUnfinishedUpgrade is empty unless a process supports a later version than the cluster uses.
+// That is no problem, since each step of an upgrade waits until there are none.
+func describeUnfinishedUpgrade(status *api.StatusResponse) string {
+	for _, m := range status.Nodes {
+		if newest := m.Versions.GetNewest(); m.State != api.NodeGone && 0 < status.ClusterVersion && status.ClusterVersion < newest {
+			return fmt.Sprintf("from version %d to %d, not finished; `longshore upgrade` gives the next step", status.ClusterVersion, newest)
+		}
+	}
+	return ""
 }
 
 func describeLastBackup(job *api.Job, now time.Time) string {

@@ -53,7 +53,7 @@ func (l *leader) status(ctx context.Context) (*api.StatusResponse, error) {
 	if l.ctx.Err() != nil {
 		return nil, errDeposed
 	}
-	status := &api.StatusResponse{Nodes: members.Nodes, Tables: int64(l.view.TableCount()), Shards: int64(l.view.ShardCount())}
+	status := &api.StatusResponse{Nodes: members.Nodes, Tables: int64(l.view.TableCount()), Shards: int64(l.view.ShardCount()), ClusterVersion: members.ClusterVersion}
 	facts := problems.Facts{View: l.view, Network: l.networkFacts(), Keepers: l.keeperFacts(), MissingWitnesses: l.missingWitnesses()}
 	facts.Coordinators = slices.DeleteFunc(slices.Clone(members.Nodes), func(n *api.Node) bool { return n.Role != api.RoleCoordinator })
 	facts.ListedCoordinators, facts.Unwitnessed, facts.Progress = len(l.Folder.Coordinators), unwitnessed(l.view, facts.Coordinators), l.progress

@@ -62,7 +62,7 @@ func (l *leader) testDisksBeside(ctx context.Context, node string) []string {
 	asked := map[string]bool{}
 	unlock := l.rlock()
 	for name, s := range l.sessions {
-		if name != node && l.view.Dependable(name) && s.hello.Versions.GetNewest() >= makesTestWrites {
+		if name != node && l.view.MayRepairBeside(name) && s.hello.Versions.GetNewest() >= makesTestWrites {
 			asked[name] = true
 		}
 	}
@@ -88,6 +88,7 @@ func (l *leader) judgeStop(node string, coordinators map[string]health.Reliance,
 		return nil, refusal(errors.New("the maintenance is over, and the node was not seen to be safe to stop; announce it again"))
 	}
 	defer l.view.Discount(failedTest)()
+	defer l.view.PutFirst(node)()
 	response := &api.ChangeNodeResponse{}
 	response.ShardsAtRisk, response.WaitingFor = l.view.AtRiskWithout(node, coordinators)
 	response.Backups = l.backupsNeeding(node)

@@ -932,7 +932,7 @@ type ReplicaReport struct {
 	Filled bool `protobuf:"varint,481,opt,name=filled,proto3" json:"filled,omitempty"`
 	// It waits for a snapshot, in place of the backup's files.
 	WantsSnapshot bool `protobuf:"varint,482,opt,name=wants_snapshot,json=wantsSnapshot,proto3" json:"wants_snapshot,omitempty"`
-	// From the leader: its first try at handing over waits behind other work of its own node.
+	// From the leader: its first or second try at handing over waits for its own node, not for the successor.
 	HandoverQueued bool `protobuf:"varint,483,opt,name=handover_queued,json=handoverQueued,proto3" json:"handover_queued,omitempty"`
 	// From a leader: a table has been dropped since it last measured the shard.
 	Shrunk bool `protobuf:"varint,591,opt,name=shrunk,proto3" json:"shrunk,omitempty"`

@@ -39,9 +39,9 @@ type leadership struct {
 	removal *removal
 	// successor is the member being handed over to. handOver is when to give up on it
 	// or, if there is none, when to start.
-	successor      uint64
-	handOver       alarm
-	failedHandOver bool
+	successor       uint64
+	handOver        alarm
+	failedHandOvers int
 	// nextHandOver is the earliest start after one has failed.
 	nextHandOver time.Time
 	// heir is whether reviewInheritance has done its work.
@@ -153,7 +153,7 @@ func (r *replica) lead() {
 	}
 	if r.leading() {
 		// A handover comes first. A change of members takes many syncs, and a slow disk may be the reason for both.
-		if l.failedHandOver || r.nextLeader() == raft.None {
+		if l.failedHandOvers > 0 || r.nextLeader() == raft.None {
 			r.reconfigure()
 		}
 		r.sendWantedSnapshots()
@@ -261,7 +261,7 @@ func (r *replica) handOver() {
 		if !r.health(l.successor).up || !r.host.env.now().Before(l.handOver.due) {
 			r.node.TransferLeader(r.id) // which calls the transfer off
 			r.host.handOvers.add(handOverKind{to: r.nodes[l.successor], failed: true}, r.log.group)
-			l.successor, l.failedHandOver, l.handOver = raft.None, true, alarm{}
+			l.successor, l.failedHandOvers, l.handOver = raft.None, l.failedHandOvers+1, alarm{}
 			l.nextHandOver = r.host.env.now().Add(r.host.span(handOverRepeat))
 			r.handOver()
 		}
@@ -275,7 +275,7 @@ func (r *replica) handOver() {
 	// The wait runs from the failure, not from the order: an order that is kept waiting is blamed on the successor, and called off.
 	pause := max(r.host.span(handOverPause), l.nextHandOver.Sub(r.host.env.now()))
 	// On a slow disk the pause would let in another write, and so last for seconds.
-	if l.yielding || r.host.slow() && !l.failedHandOver || r.ringsInTurn(&l.handOver, routine, func() time.Duration { return pause }) {
+	if l.yielding || r.host.slow() && l.failedHandOvers == 0 || r.ringsInTurn(&l.handOver, routine, func() time.Duration { return pause }) {
 		l.successor, l.handOver = next, alarm{due: r.host.env.now().Add(r.host.span(handOverLimit))}
 		r.node.TransferLeader(next)
 		r.host.handOvers.add(handOverKind{to: r.nodes[next]}, r.log.group)

@@ -299,3 +299,18 @@ func TestAStalledLeaderTurnsAwayTheWritesThatWaitForIt(t *testing.T) {
 	release()
 	c.awaitValue("a", 1, 2, "repeated")
 }
+
+// The owner blames the successor for a handover that is late and not queued.
+func TestOnlyThePauseAfterTheFirstFailedHandoverCountsAsQueued(t *testing.T) {
+	c := three(t, 4, realBeat)
+	leader := c.replica("a", 1).handle
+	leader.call(func() {
+		r, l := leader.replica, leader.replica.leadership
+		for _, want := range []bool{true, false} {
+			l.successor, l.handOver.due = 2, r.host.env.now()
+			if r.handOver(); r.handOverQueued() != want {
+				t.Errorf("after %d failures, queued should be %v", l.failedHandOvers, want)
+			}
+		}
+	})
+}

@@ -73,8 +73,11 @@ func (r *replica) publish() {
 // handOverQueued returns Status.HandOverQueued. The successor may first need a nudge to catch up.
 func (r *replica) handOverQueued() bool {
 	l := r.leadership
-	if l == nil || l.failedHandOver {
+	if l == nil || l.failedHandOvers > 1 {
 		return false
+	}
+	if l.failedHandOvers == 1 && r.host.env.now().Before(l.nextHandOver) {
+		return true // one failure proves nothing against the successor, and the pause after it is the leader's choice
 	}
 	return l.handOver.queued || l.nudge.queued && r.preferred() != raft.None && r.preferred() != r.id
 }

@@ -132,7 +132,7 @@ type Status struct {
 	// Lagging, on the leader, names the nodes of the voters that cannot soon help to commit: they need a
 	// snapshot, or are sent nothing because their disks are full.
 	Lagging []string
-	// HandOverQueued, on the leader, is whether its first try at handing over to the preferred one waits for a turn on this host.
+	// HandOverQueued, on the leader, is whether its first or second try at handing over to the preferred one waits for this host.
 	HandOverQueued bool
 	// Gen is that of the newest order stored in the group, and Settled that of the
 	// newest one fully carried out.

@@ -6,4 +6,5 @@
 - **Cause.** After a handover had failed, a leader waited 10 s before each later one in its term, counted from the order. The coordinator allows about 2 s, and blames the successor.
   So the node failed again, the order was called off, and the next began the wait anew, after twice the probation. Handovers are not logged: that one had failed in this run is inferred from those times.
 - **Fix.** The 10 s run from the failure. Failed handovers are no more frequent than before, and the shortest probation outlasts the wait.
-- **Test.** `TestAFailedHandoverDelaysOnlyThoseThatSoonFollowIt` in `replication`.
+- **Still too harsh.** An independent test later saw a sound successor called failing after one failed handover. The try's 2 s and the pause of 10 s, less the 2 s allowed, are exactly the debt at which a node fails. A leader now reports the pause after its first failure as its own wait. A node that never takes the lead is named 12 s later than before.
+- **Tests.** `TestOnlyThePauseAfterTheFirstFailedHandoverCountsAsQueued` and `TestAFailedHandoverDelaysOnlyThoseThatSoonFollowIt` in `replication`.

@@ -77,6 +77,30 @@ func TestMaintenanceWaitsUntilANodeIsSafeToStop(t *testing.T) {
 	second.exits(0).says("node-1")
 }
 
+func TestTwoNodesThatAwaitMaintenanceTakeTurns(t *testing.T) {
+	o := newOperator(t)
+	o.up(3)
+	o.run("table", "create", "t")
+	o.run("node", "maintain", "node-3")
+	waiting := map[string]*command{}
+	for _, name := range nodeNames(2) {
+		waiting[name] = o.start("node", "maintain", name)
+		waiting[name].awaitSaying("Do not stop")
+	}
+	o.run("node", "maintain", "node-3", "--end")
+	first, second := "node-1", "node-2"
+	o.eventually(func() error {
+		first, second = second, first
+		return unless(!waiting[first].running(), "each waits for the other")
+	})
+	waiting[first].exits(0)
+	again := o.start("node", "maintain", second)
+	again.awaitSaying("Do not stop")
+	o.run("node", "maintain", first, "--end")
+	waiting[second].exits(0)
+	again.exits(0)
+}
+
 func TestRepairKeepsToItsLimit(t *testing.T) {
 	o := newOperator(t)
 	s := o.generate("b", medium)

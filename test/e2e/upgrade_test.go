@@ -38,6 +38,7 @@ func TestARollingUpgrade(t *testing.T) {
 	o.run("upgrade").shows("Any process can still go back. Once the new release works on " + last)
 	o.fail("upgrade", "finish").says(fmt.Sprint("stays at version ", from), last)
 	o.roll(next, last)
+	o.checkStatusShowsUpgrade(true)
 	o.checkVersions(to, from)
 
 	o.roll(binary, all...)
@@ -53,6 +54,7 @@ func TestARollingUpgrade(t *testing.T) {
 		o.run("upgrade", "finish").shows(fmt.Sprint("is at version ", to))
 	}
 	o.checkVersions(to, to)
+	o.checkStatusShowsUpgrade(false)
 
 	for _, name := range []string{"coordinator-1", "node-1"} {
 		o.restartWith(binary, name)
@@ -252,4 +254,14 @@ func (o *operator) failNoRequest(want contents) (stop func()) {
 	})
 	o.Cleanup(stop)
 	return stop
+}
+
+func (o *operator) checkStatusShowsUpgrade(want bool) {
+	o.Helper()
+	o.eventually(func() error {
+		status := o.start("status")
+		status.status() // which may be 1, for a job that the test holds up
+		said := status.stdout.String()
+		return unless(strings.Contains(said, "Coordinators") && strings.Contains(said, "not finished") == want, "it says %s", said)
+	})
 }

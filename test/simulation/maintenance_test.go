@@ -11,6 +11,7 @@ import (
 	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/internal/base/slowtest"
 	"github.com/longshore-db/longshore/internal/coordinator/balance"
+	"github.com/longshore-db/longshore/internal/coordinator/health"
 	"github.com/longshore-db/longshore/internal/coordinator/problems"
 	"github.com/longshore-db/longshore/internal/pb"
 	"github.com/longshore-db/longshore/internal/storage/space"
@@ -133,4 +134,22 @@ func TestNoShardIsPlacedOnTwoNodesUnderMaintenance(t *testing.T) {
 	check("a new table", balance.NewRound(w.view).Team(0)...)
 	job := w.submit("b", []int64{200 << 20})
 	await("a restore", func() bool { return job.TablesDone == job.Tables })
+}
+
+func TestAShardIsAtRiskUntilItsDeadMemberHasLeftTheGroup(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1, 4, 1)
+	w.finish(w.submit("a", []int64{1 << 20}))
+	members := w.catalog.Shard(1).Replicas
+	leader, dead := members[0].Node, members[1].Node
+	w.deaf = 1
+	w.stop(w.nodes[dead])
+	w.until("its successor run", func() bool { return len(w.running(w.catalog.Shard(1))) == 3 })
+	w.step()
+	short := func() bool { return w.view.Count(health.IsShortOfCopy) > 0 }
+	if _, others := w.view.AtRiskWithout(leader, nil); !short() || !slices.Equal(others, []string{dead}) {
+		t.Errorf("short of a copy: %v; its leader must stay for lack of %v", short(), others)
+	}
+	w.deaf = 0
+	w.until("the shard whole", func() bool { return !short() })
 }

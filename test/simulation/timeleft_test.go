@@ -96,3 +96,34 @@ func TestTimeLeftIsTheStoresWhileNodesWaitForIt(t *testing.T) {
 		w.step()
 	})
 }
+
+func TestTimeLeftIsUnknownRatherThanFarOff(t *testing.T) {
+	for name, stall := range map[string]struct {
+		nodes, from int
+		speed       int64
+	}{
+		"one node all but stops":      {1, 20, 100},
+		"all nodes stop near the end": {3, 49, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			const steps, noticedAfter = 24, 8
+			w := newWorld(t, 1, 3, 3)
+			job, usual := w.submit("a", []int64{200 << 20}), w.nodes["node-1"].speed
+			var said []float64
+			for w.view.Flow(job.Number).Loading > 0 {
+				for _, name := range w.names[:stall.nodes] {
+					if w.nodes[name].speed = usual; stall.from <= len(said) && len(said) < stall.from+steps {
+						w.nodes[name].speed = stall.speed
+					}
+				}
+				w.step()
+				said = append(said, w.progress(job).SecondsLeft)
+			}
+			for i := stall.from + noticedAfter; i < len(said)-1; i++ {
+				if left := float64(len(said)-1-i) * stepTime.Seconds(); said[i] >= 0 && max(said[i], left) > 5*min(said[i], left)+2 {
+					t.Fatalf("with %.1f s left, the job said %.1f", left, said[i])
+				}
+			}
+		})
+	}
+}

@@ -9,6 +9,7 @@ import (
 	"os"
 	"runtime"
 	"runtime/debug"
+	"runtime/metrics"
 	"sync"
 	"syscall"
 
@@ -100,4 +101,11 @@ func AddSpareThreads() {
 		spareThreads = spare
 		runtime.GOMAXPROCS(cores + spare)
 	}
+}
+
+// CoresBusy reports whether more goroutines wait for a core at this moment than there are cores.
+func CoresBusy() bool {
+	runnable := []metrics.Sample{{Name: "/sched/goroutines/runnable:goroutines"}}
+	metrics.Read(runnable)
+	return runnable[0].Value.Uint64() > uint64(Cores())
 }

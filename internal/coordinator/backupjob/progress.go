@@ -24,7 +24,7 @@ type Notes struct {
 	Tables, Shards, Files int64 // done
 	BytesDone, BytesLeft  int64
 	Rate                  float64
-	SecondsLeft           float64 // known unless Rate is zero
+	SecondsLeft           float64 // known unless it is negative or Rate is zero
 	Unlimited             bool    // something other than a rate limit holds every copy back
 }
 

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/longshore-db/longshore/api"
+	"github.com/longshore-db/longshore/internal/coordinator/schedule"
 	"github.com/longshore-db/longshore/internal/pb"
 )
 
@@ -103,7 +104,8 @@ func (t *Tally) Measure(now time.Time, limit int64) {
 	}
 	span := time.Duration(steadyShare * float64(now.Sub(t.steady)))
 	if rate := cmp.Or(t.rateOver(max(span, time.Second)), t.Rate); rate > 0 {
-		t.SecondsLeft = float64(t.BytesLeft)/rate + lastNode + manifest
+		recent := t.rateOver(min(rateWindow, max(span, time.Second)))
+		t.SecondsLeft = schedule.Credible(float64(t.BytesLeft)/rate+lastNode+manifest, t.BytesLeft, recent)
 	}
 	if t.BytesLeft == 0 {
 		t.SecondsLeft = manifest

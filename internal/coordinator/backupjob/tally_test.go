@@ -36,3 +36,21 @@ func TestTimeLeftGoesByThePresentPace(t *testing.T) {
 		}
 	}
 }
+
+func TestTimeLeftIsUnknownOnceThePaceHasCollapsed(t *testing.T) {
+	tally, now := NewTally([]*Held{{Piece: &pb.Piece{Bytes: 1000 * link}}}), time.Unix(1, 0)
+	run := func(lasts time.Duration, rate float64) {
+		for range lasts / beat {
+			now = now.Add(beat)
+			tally.Count(0, &api.Traffic{StoreBytes: int64(rate * beat.Seconds())})
+			tally.Measure(now, 0)
+		}
+	}
+	run(time.Minute, link)
+	if run(2*rateWindow, link/10); tally.SecondsLeft >= 0 {
+		t.Errorf("%.0f s are said to be left, and %d are", tally.SecondsLeft, tally.BytesLeft/(link/10))
+	}
+	if run(memory, link/10); tally.SecondsLeft < 0 {
+		t.Error("the time left stays unknown at the new pace")
+	}
+}

@@ -124,7 +124,7 @@ func (v *View) addTrouble(set *conditions, s *pb.Shard, serves bool) {
 	set.add(IsUnreadable, unavailable || damaged)
 	set.add(HasOneCopy, lost && (v.LastCopy(s) != nil || v.Reloading(s) || v.KeptCopy(s) != ""))
 	set.add(HasNoWholeCopy, lost && !set.has(HasOneCopy) || damaged)
-	set.add(IsShortOfCopy, serves && !damaged && v.soundCopies(s) < catalog.Copies && !v.endsMove(s))
+	set.add(IsShortOfCopy, serves && !damaged && (v.soundCopies(s) < catalog.Copies && !v.endsMove(s) || len(v.absentVoters(s)) > 0))
 	if unavailable {
 		waiter, _ := v.AwaitedAbsentNode(s)
 		set.add(AwaitsAbsentNode, waiter != "" && v.Down(s))
@@ -140,6 +140,17 @@ func (v *View) soundCopies(s *pb.Shard) (count int) {
 		}
 	}
 	return count
+}
+
+// absentVoters names the leaving members that cannot vote, and that the group may still count in its majority.
+// Their successors run before that ends, and until then one more failure can stop the shard.
+func (v *View) absentVoters(s *pb.Shard) (nodes []string) {
+	for _, r := range s.Leaving {
+		if !v.Status(r.Node).present() || v.Unrecoverable(s, r) {
+			nodes = append(nodes, r.Node)
+		}
+	}
+	return nodes
 }
 
 // endsMove reports whether s lacks nothing but a new voter's report of its promotion. The member that it replaced

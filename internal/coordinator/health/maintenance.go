@@ -20,7 +20,7 @@ type Reliance struct {
 
 // Maintenance returns how much is left of an active node's announced maintenance, or zero.
 func (v *View) Maintenance(node string) time.Duration {
-	if n := v.Node(node); n.MaintenanceUntilMs != 0 && n.State == pb.NodeRecord_ACTIVE {
+	if n := v.Node(node); n.MaintenanceUntilMs != 0 && n.State == pb.NodeRecord_ACTIVE && !v.waitsItsTurn(node) {
 		return max(0, time.UnixMilli(n.MaintenanceUntilMs).Sub(v.Now))
 	}
 	return 0
@@ -42,6 +42,17 @@ func (v *View) responsive(node string) bool {
 func (v *View) Discount(nodes []string) (undo func()) {
 	v.discounted = nodes
 	return func() { v.discounted = nil }
+}
+
+// PutFirst has the maintenance of other nodes count as not begun if they were last told to stay, until undo is called.
+// Two nodes that are announced together would otherwise each wait for the other.
+func (v *View) PutFirst(node string) (undo func()) {
+	v.firstToStop = node
+	return func() { v.firstToStop = "" }
+}
+
+func (v *View) waitsItsTurn(node string) bool {
+	return v.firstToStop != "" && v.firstToStop != node && v.Status(node).ToldToStay
 }
 
 // MayRepairBeside reports whether repair may count on a node's vote for now. That includes one whose maintenance
@@ -129,7 +140,8 @@ func (v *View) lackingMembers(s *pb.Shard, node string) (names []string) {
 			names = append(names, r.Node)
 		}
 	}
-	return append(names, v.lackingAbilities(s, node)...)
+	absent := slices.DeleteFunc(v.absentVoters(s), func(name string) bool { return name == node })
+	return slices.Concat(names, absent, v.lackingAbilities(s, node))
 }
 
 // lackingAbilities names the members that cannot stand in for a node in something that a sealed shard can do now.

@@ -56,7 +56,8 @@ type View struct {
 
 	inherited map[uint64]*api.Traffic // by job: what earlier leaders counted, and no node has repeated
 
-	discounted []string // see Discount
+	discounted  []string // see Discount
+	firstToStop string   // see PutFirst
 }
 
 // Status is one node as the leader sees it.

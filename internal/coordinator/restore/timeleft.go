@@ -18,40 +18,57 @@ const (
 	endDelay = 0.3
 )
 
-// timeLeft returns the seconds that a loading job has left, or -1 if that is not known.
+// timeLeft returns the seconds that a loading job has left, or -1 if that is not known. An estimate rests on
+// single nodes' speeds, so it counts only if the whole job's rate, over as long as it looks ahead, bears it out.
 func timeLeft(v *health.View, job *pb.JobRecord) float64 {
 	flow := v.Flow(job.Number)
-	steady := max(schedule.Recent, flow.Steady())
-	rate, _ := flow.TypicalRates(min(steady, longestSpan))
+	longest := min(max(schedule.Recent, flow.Steady()), longestSpan)
+	left, share := timeLeftAtPresentSpeeds(v, job, longest), sharingFactor(v, job)
+	if left == 0 {
+		left, share = timeLeftAtMeanRate(v, job), 1
+	}
+	if rate, known := flow.Rate(min(longest, max(schedule.Recent, schedule.Span(left)))); known {
+		left = schedule.Credible(left, flow.Left, rate)
+	}
+	if left < 0 || math.IsInf(left, 1) || share == 0 {
+		return -1
+	}
+	return left * share
+}
+
+// timeLeftAtPresentSpeeds goes by speeds over at most the given span. It returns zero if there are none.
+func timeLeftAtPresentSpeeds(v *health.View, job *pb.JobRecord, longest time.Duration) float64 {
+	flow := v.Flow(job.Number)
+	rate, _ := flow.TypicalRates(longest)
 	if rate == 0 {
-		return timeLeftAtMeanRate(v, job)
+		return 0
 	}
-	span := min(steady, longestSpan, max(shortestSpan, schedule.Span(float64(flow.Left)/rate)))
+	span := min(longest, max(shortestSpan, schedule.Span(float64(flow.Left)/rate)))
 	speeds, median := v.TypicalSpeeds(job.Number, span)
-	if median == 0 {
-		return timeLeftAtMeanRate(v, job)
+	switch whole, files := flow.TypicalRates(span); {
+	case median == 0:
+		return 0
+	case files > 0 && v.Now.Sub(flow.Throttled) < time.Second:
+		// A store that limits requests gives files at a steady rate, whatever their size.
+		return float64(flow.FilesLeft)/files + schedule.Delay
+	case whole > 0 && mostWait(v, job):
+		// Nodes that wait for the store have no speed of their own: when one ends, the others get its share.
+		return float64(flow.Left)/whole + schedule.Delay
 	}
-	// Jobs share the nodes equally, so this one speeds up whenever a smaller one ends.
+	return lastFinish(v, job, speeds, median) + endDelay
+}
+
+// sharingFactor returns the part of its time at present speeds that a job will need, or zero if it is not loading.
+// Jobs share the nodes equally, so it speeds up whenever a smaller one ends.
+func sharingFactor(v *health.View, job *pb.JobRecord) float64 {
+	own := v.Flow(job.Number).Left
 	var work, jobs float64
 	for _, o := range v.Running() {
 		if left := v.Flow(o.Number).Left; left > 0 && v.Active(o) {
-			work, jobs = work+float64(min(left, flow.Left)), jobs+1
+			work, jobs = work+float64(min(left, own)), jobs+1
 		}
 	}
-	left := lastFinish(v, job, speeds, median) + endDelay
-	whole, files := flow.TypicalRates(span)
-	// Nodes that wait for the store have no speed of their own: when one ends, the others get its share.
-	if whole > 0 && mostWait(v, job) {
-		left = float64(flow.Left)/whole + schedule.Delay
-	}
-	// A store that limits requests gives files at a steady rate, whatever their size.
-	if files > 0 && v.Now.Sub(flow.Throttled) < time.Second {
-		left = float64(flow.FilesLeft)/files + schedule.Delay
-	}
-	if math.IsInf(left, 1) || jobs == 0 {
-		return -1
-	}
-	return left * work / jobs / float64(flow.Left)
+	return work / max(1, jobs*float64(own))
 }
 
 // mostWait reports whether most of the nodes that are loading wait for the store or for their peers.

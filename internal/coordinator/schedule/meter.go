@@ -107,3 +107,15 @@ func (m *Meter) Measured() time.Duration {
 	}
 	return m.samples[len(m.samples)-1].at
 }
+
+// Credible returns an estimate of the seconds that some bytes will take, or -1 if a measured rate says something far from it.
+func Credible(seconds float64, bytes int64, rate float64) float64 {
+	const ratio, slack = 3, 2 // the slack is in seconds
+	if rate == 0 {
+		return -1
+	}
+	if other := float64(bytes) / rate; max(seconds, other) > ratio*min(seconds, other)+slack {
+		return -1
+	}
+	return seconds
+}

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/longshore-db/longshore/internal/base/limits"
 	"github.com/longshore-db/longshore/internal/pace"
 	"github.com/longshore-db/longshore/internal/pb"
 )
@@ -34,8 +35,10 @@ func (j *job) limit() pb.JobReport_Limit {
 
 // limitOf returns what held a job up in one tick.
 func (l *Loader) limitOf(j *job, s pace.Sample) pb.JobReport_Limit {
-	switch {
-	case l.Engine.Budget().Busy():
+	switch writesWait := l.Engine.Budget().Busy(); {
+	case writesWait && limits.CoresBusy(): // those that have their turn at the disk wait for a core
+		return pb.JobReport_PROCESSOR
+	case writesWait:
 		return pb.JobReport_DISK
 	case l.yielded(j) > 0:
 		return pb.JobReport_CLIENTS
