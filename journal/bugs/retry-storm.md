@@ -14,8 +14,8 @@
 - **Fix.** After its second round, a call needs one of 256 slots. So a client makes at most 1,280 failing retries a second, and those that succeed are not slowed.
   Shards take turns at the slots, or one stuck shard's calls would hold up all others.
 - **Test.** `TestRetriesAtOneShardAreBoundedAndHoldUpNoOthers` in `internal/transport/route`.
-- **Cost.** With thousands of calls failing, one may wait seconds for its retry although its shard is back. First tries are not limited, and they were most of the client's work at 6,000 calls a second.
-- **What remains.** A client with little CPU to spare can still fail to recover. With other work on its cores, one run at 4,000 calls a second caught up after 10 s, and another had not after 18 s.
+- **Cost.** With thousands of calls failing, one may wait seconds for its retry although its shard is back. First tries were not limited, and they were most of the client's work at 6,000 calls a second.
+- **What remained.** A client with little CPU to spare can still fail to recover. With other work on its cores, one run at 4,000 calls a second caught up after 10 s, and another had not after 18 s.
   At 6,000, which that client could hardly sustain before the pause, it was still failing after 30 s.
 - **Two later attempts,** neither kept. One core made 8,000 calls a second, which took 70 to 80% of it, on a busy machine. Each row is two runs, judged about 26 s after a pause of 8 s. At 5,000 a second, the unchanged client recovered in 13 s.
 
@@ -25,4 +25,4 @@
   | New calls to a shard that is known to be down get no free rounds | One | 51,000; 35,000 |
   | And they fail at once if 20,000 calls are waiting | One | 119,000; 65,000 |
 
-  About 25,000 calls pile up before any shard is known to be down, so only a bound on all calls in flight is left to try.
+  About 25,000 calls pile up before any shard is known to be down, so only a bound on all calls in flight was left. [That fixed it](first-tries-starve-a-client.md).

@@ -1,6 +1,7 @@
 package route
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -75,12 +76,7 @@ func (c *call) retry(ctx context.Context, round func(context.Context) error) err
 	}
 	pause := firstPause
 	for rounds := 1; ; rounds++ {
-		var err error
-		if rounds <= freeRounds {
-			err = routed()
-		} else {
-			err = c.router.retries.run(ctx, c.router.retries.lane(c.table, c.route), routed)
-		}
+		err := c.inTurn(ctx, rounds, routed)
 		if !errors.Is(err, errAgain) {
 			if err != nil && api.ReasonOf(err) == api.Reason_REASON_NO_SUCH_TABLE {
 				c.router.routes.forget(c.table)
@@ -91,13 +87,34 @@ func (c *call) retry(ctx context.Context, round func(context.Context) error) err
 		if c.onRetry != nil {
 			c.onRetry()
 		}
-		if rounds >= freeRounds && !c.mayWait(ctx) || !parallel.Sleep(ctx, c.rest+pause/2+rand.N(pause)) {
+		if errors.Is(err, errNoTurn) || rounds >= freeRounds && !c.mayWait(ctx) || !parallel.Sleep(ctx, c.rest+pause/2+rand.N(pause)) {
 			c.refreshLater()
 			return api.Errorf(api.Reason_REASON_UNAVAILABLE,
 				"unavailable: table %q cannot be reached, and nothing was changed (%s); try again, or see `longshore nodes`", c.table, c.cause)
 		}
 		pause, c.rest = min(2*pause, lastPause), 0
 	}
+}
+
+// inTurn runs the call's nth round, as soon as the router's retryLimit allows.
+func (c *call) inTurn(ctx context.Context, nth int, round func() error) (err error) {
+	limit := c.router.retries
+	lane, shard := limit.lane(c.table, c.route), limit.hash(c.table, c.route)
+	if c.write { // a shard that takes no writes may still be read
+		shard++
+	}
+	if nth > freeRounds || (limit.isDown(shard) || limit.crowded(lane)) && c.mayWait(ctx) {
+		err = limit.run(ctx, lane, round)
+	} else {
+		err = limit.runFree(lane, round)
+	}
+	switch failed := errors.Is(err, errAgain); {
+	case errors.Is(err, errNoTurn):
+		c.cause = cmp.Or(c.cause, "too many of this client's calls are waiting")
+	case !failed || nth > freeRounds && c.rest == 0: // a busy node refuses only some calls
+		limit.setDown(shard, failed)
+	}
+	return err
 }
 
 type withoutWaitingKey struct{}

@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/longshore-db/longshore/api"
-	"github.com/longshore-db/longshore/internal/base/knownbug"
 	"github.com/longshore-db/longshore/internal/transport/route/routetest"
 )
 
@@ -74,7 +73,7 @@ func TestAWriteThatGetsNoTurnToRetryChangesNothing(t *testing.T) {
 	lane := r.router.retries.lane("t", r.router.routes.find("t", []byte("k")))
 	go func() {
 		defer cancel()
-		for len(lane) == 0 && ctx.Err() == nil {
+		for len(lane.turn) == 0 && ctx.Err() == nil {
 			time.Sleep(time.Millisecond)
 		}
 	}()
@@ -117,12 +116,68 @@ func TestNewCallsToAShardThatIsDownTakeTurns(t *testing.T) {
 		}
 	})
 	go get(t.Context())
-	for lane := limit.lane("t", r.router.routes.find("t", []byte("k"))); len(lane) == 0 && !sent.Load(); {
+	for lane := limit.lane("t", r.router.routes.find("t", []byte("k"))); len(lane.turn) == 0 && !sent.Load(); {
 		time.Sleep(time.Millisecond)
 	}
-	var err error
 	if sent.Load() {
-		err = errors.New("a new call did not wait for its turn")
+		t.Error("a new call did not wait for its turn")
 	}
-	knownbug.Expect(t, "A Go client that is short of CPU may not recover from an outage while its calls keep coming", "did not wait", err)
+}
+
+func TestFirstTriesAreBoundedAndOneShardsHoldUpNoOthers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		router := &Router{retries: newRetryLimit()}
+		var sent atomic.Int64
+		hang := func(table string) {
+			_ = (&call{router: router, table: table}).inTurn(t.Context(), 1, func() error {
+				sent.Add(1)
+				<-t.Context().Done()
+				return nil
+			})
+		}
+		for range 3 * mostFree {
+			go hang("stuck")
+			synctest.Wait()
+		}
+		if sent.Load() != mostFree+retrySlots {
+			t.Errorf("%d first tries are in flight", sent.Load())
+		}
+		other := "t"
+		for router.retries.lane(other, nil) == router.retries.lane("stuck", nil) {
+			other += "t"
+		}
+		sent.Store(0)
+		go hang(other)
+		if synctest.Wait(); sent.Load() != 1 {
+			t.Error("another shard's call waits")
+		}
+	})
+}
+
+func TestACallWhoseTurnComesTooLateIsNotSent(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		limit := newRetryLimit()
+		limit.lanes[0].turn <- struct{}{}
+		time.AfterFunc(Timeout-time.Second, func() { <-limit.lanes[0].turn })
+		ctx, cancel := context.WithTimeout(t.Context(), Timeout)
+		defer cancel()
+		if err := limit.run(ctx, limit.lanes[0], func() error { return nil }); !errors.Is(err, errNoTurn) {
+			t.Errorf("it gave %v", err)
+		}
+	})
+}
+
+func TestReadsDoNotWaitBehindAShardsFailingWrites(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		router, began := &Router{retries: newRetryLimit()}, time.Now()
+		for range retrySlots {
+			_ = (&call{router: router, table: "t", write: true}).inTurn(t.Context(), freeRounds+1, func() error { return errAgain })
+		}
+		for _, write := range []bool{false, true} {
+			_ = (&call{router: router, table: "t", write: write}).inTurn(t.Context(), 1, func() error { return nil })
+			if waited := time.Since(began); waited > 0 != write {
+				t.Errorf("with write as %v, a new call waited %v", write, waited)
+			}
+		}
+	})
 }

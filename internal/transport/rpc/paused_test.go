@@ -238,7 +238,8 @@ func TestManyPausedReadersHoldUpNoOther(t *testing.T) {
 	s := newLimitedServer(t)
 	s.learnSize()
 	resume := s.fill(s.fromClients.moving, s.getLargeAgain)
-	s.succeed("a large get", func() error { return s.getLarge(s.plainClient(nil)) })
+	other := s.plainClient(nil)
+	s.succeed("a large get", func() error { return s.getLarge(other) })
 	if resume(); s.closed.Load() != 1 {
 		t.Errorf("%d connections were closed to make room for one reply", s.closed.Load())
 	}
