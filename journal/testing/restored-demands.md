@@ -74,6 +74,7 @@ Another developer read the remaining changes, and those above. "Fails if" names 
 | `awaitRejoined` | It excused a stalled job or node at any time | Only while the test holds a file back |
 | `TestUpgradeFromTheFourthRelease` | The old program was told its point, and the single backup ended before `upgrade finish` | It chooses the point, and a second backup runs across that command |
 | Servers with the race detector | The check `servers` had no test aimed at splits, merges, the catalog's recovery or mixed-up folders | It has one for each. Sixteen more fault tests ran so once, and 12 seeds of replication's simulation, which starts no goroutine. None showed a race. Such a test takes about 50 s, so all would take hours |
+| `TestRepliesCountUntilTheyHaveLeft` | It filled whatever room the server had | That room must be twice the budget again. Fails if it doubles |
 | Disks in memory | Two packages each had a guard against [a deadlock in Pebble's](../bugs/unsteady-tests.md#two-hangs-in-one-run-on-a-quiet-machine), and five had none | All use `memdisk`, whose test deadlocks without the guard |
 
 ### Sound as they are

@@ -202,6 +202,9 @@ func TestOneConnectionsWaitingReadsLeaveCallsForOthers(t *testing.T) {
 
 // fill pauses clients in large calls until these hold all of a transit.
 func (s *limitedServer) fill(room *transit, call func(api.KVClient) error) (resume func()) {
+	if room.size != 2*leastBudget {
+		s.t.Fatalf("%d bytes may be on their way, which is not twice the budget", room.size)
+	}
 	var resumes []func()
 	for range room.size / largeValue {
 		resumes = append(resumes, s.stall(1, call))
