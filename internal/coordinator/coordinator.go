@@ -42,7 +42,8 @@ type coordinator struct {
 	kept     *keptlog.Log
 	copies   *keeper.Store // of the catalog's log, on this disk
 	contacts *contacts
-	searched time.Time // see lookFurther
+	large    atomic.Bool // see isLarge
+	searched time.Time   // see lookFurther
 	// obstacle is why the last try to lead the catalog failed, if an operator may have to act.
 	obstacle      atomic.Pointer[string]
 	recovery      atomic.Pointer[recovery]
@@ -106,6 +107,7 @@ func serve(ctx context.Context, config process.Config) (err error) {
 	c.copies.Run = &keeperpb.Run{Id: c.quorum.Self().Incarnation, Lock: c.quorum.Disk().LockID()}
 	keeper.Register(server, c.copies)
 	c.kept = &keptlog.Log{State: state, Raft: c.quorum, Reach: c.reach, Excuses: c.contacts.excuse, Outdated: c.checkNotOutdated, Stranger: c.isStranger}
+	c.kept.Large = c.large.Load
 	c.kept.Self = &keeperpb.Leader{Name: config.Name, Address: config.Advertise, Run: c.quorum.Self().Incarnation}
 	close(c.opened)
 	c.bind()
@@ -165,6 +167,7 @@ func (c *coordinator) Apply(index uint64, command []byte) (any, error) {
 	revoked := len(c.catalog.Revocations())
 	errs := c.catalog.Apply(index, &batch)
 	c.shutOut(c.catalog.Revocations()[revoked:])
+	c.large.Store(isLarge(c.catalog))
 	close(c.applied)
 	c.applied = make(chan struct{})
 	c.mu.Unlock()
@@ -202,6 +205,7 @@ func (c *coordinator) Load(r io.Reader) error {
 	c.shutOut(loaded.Revocations())
 	c.mu.Lock()
 	c.catalog = loaded
+	c.large.Store(isLarge(loaded))
 	c.standBy()
 	c.mu.Unlock()
 	c.bind()

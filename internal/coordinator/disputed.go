@@ -1,13 +1,16 @@
 package coordinator
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
 
 	"github.com/longshore-db/longshore/api"
+	"github.com/longshore-db/longshore/internal/base/parallel"
 	"github.com/longshore-db/longshore/internal/base/units"
 	"github.com/longshore-db/longshore/internal/coordinator/catalog"
+	"github.com/longshore-db/longshore/internal/pb"
 	"github.com/longshore-db/longshore/internal/transport/directory"
 )
 
@@ -15,15 +18,45 @@ import (
 // Only an operator knows which. So while such a node calls, this catalog serves and changes its own tables as always,
 // but does not say that any other table does not exist.
 
-// dispute says why the catalog denies no table, or returns "" if it may. The caller holds the lock.
-func (c *coordinator) dispute() string {
+const (
+	// strangersVersion is the cluster version from which the catalog records such nodes.
+	strangersVersion = 5
+	// strangerBeats is for how many beats a leader must have heard from none before it clears that record.
+	strangerBeats = 20
+)
+
+// callingStrangers names some nodes of another catalog that have just called, or returns "". The caller holds the lock.
+func (c *coordinator) callingStrangers() string {
 	names := c.contacts.foreignCallers(c.catalog.Cluster())
-	if len(names) == 0 {
+	if slices.Sort(names); len(names) == 0 {
 		return ""
 	}
-	slices.Sort(names)
+	return units.Some(names)
+}
+
+// noteStrangers keeps the catalog's record of such nodes up to date, for a new leader that they have yet to find.
+func (l *leader) noteStrangers() {
+	for quiet := 0; parallel.Sleep(l.ctx, beat); quiet++ {
+		unlock := l.rlock()
+		calling, noted, allowed := l.callingStrangers(), l.catalog.Strangers(), l.catalog.Version() >= strangersVersion
+		unlock()
+		if calling != "" {
+			quiet = 0
+		}
+		if allowed && (calling != "" && noted == "" || quiet >= strangerBeats && noted != "") {
+			_ = l.propose(&pb.Command{Kind: &pb.Command_NoteStrangers{NoteStrangers: calling}}) // the next beat tries again
+		}
+	}
+}
+
+// dispute says why the catalog denies no table, or returns "" if it may. The caller holds the lock.
+func (c *coordinator) dispute() string {
+	names := cmp.Or(c.callingStrangers(), c.catalog.Strangers())
+	if names == "" {
+		return ""
+	}
 	return fmt.Sprintf("this catalog lacks the table, but it may be in another catalog, to which running nodes belong (%s); "+
-		"if this cluster was founded by mistake, %s; otherwise stop those nodes", units.Some(names), recoverAdvice)
+		"if this cluster was founded by mistake, %s; otherwise stop those nodes", names, recoverAdvice)
 }
 
 // deny returns the error for a name that the catalog lacks. The caller holds the lock.

@@ -8,11 +8,13 @@ import (
 	"time"
 
 	"github.com/longshore-db/longshore/internal/base/parallel"
+	"github.com/longshore-db/longshore/internal/coordinator/catalog"
 	"github.com/longshore-db/longshore/internal/coordinator/keptlog"
 	"github.com/longshore-db/longshore/internal/coordinator/problems"
 	"github.com/longshore-db/longshore/internal/coordinator/raftgroup/quorumpb"
 	"github.com/longshore-db/longshore/internal/keeper/keeperpb"
 	"github.com/longshore-db/longshore/internal/pb"
+	"github.com/longshore-db/longshore/internal/replication"
 )
 
 // This file decides who keeps the catalog's log. Its timers affect only when that changes.
@@ -176,6 +178,17 @@ func (c *coordinator) seatedKeeper(seat *quorumpb.Seat) *keeperpb.Keeper {
 		described.Zone = met.Zone
 	}
 	return described
+}
+
+// isLarge reports whether a cluster has enough nodes for witnesses, so that no one absent node may stop it.
+func isLarge(c *catalog.Catalog) bool {
+	count := 0
+	return slices.ContainsFunc(c.Nodes(), func(n *pb.NodeRecord) bool {
+		if n.State != pb.NodeRecord_GONE {
+			count++
+		}
+		return count == replication.FewestWitnessed
+	})
 }
 
 // isStranger implements keptlog.Log.Stranger.

@@ -467,6 +467,8 @@ type Header struct {
 	Revocations []*api.Revocation `protobuf:"bytes,510,rep,name=revocations,proto3" json:"revocations,omitempty"`
 	// A leader has had a backup key. It is never cleared.
 	HadBackupKey bool `protobuf:"varint,610,opt,name=had_backup_key,json=hadBackupKey,proto3" json:"had_backup_key,omitempty"`
+	// Names some nodes of another catalog, while those keep calling: see coordinator/disputed.go.
+	Strangers string `protobuf:"bytes,597,opt,name=strangers,proto3" json:"strangers,omitempty"`
 	// Identify the commands of forgotten jobs that replaced tables: see catalog/repeats.go.
 	ReplacementMarks []uint64 `protobuf:"fixed64,590,rep,packed,name=replacement_marks,json=replacementMarks,proto3" json:"replacement_marks,omitempty"`
 	// The last entry of each term that the cluster has begun in a repository's history. The one that grew last is at the end.
@@ -682,6 +684,13 @@ func (x *Header) GetHadBackupKey() bool {
 		return x.HadBackupKey
 	}
 	return false
+}
+
+func (x *Header) GetStrangers() string {
+	if x != nil {
+		return x.Strangers
+	}
+	return ""
 }
 
 func (x *Header) GetReplacementMarks() []uint64 {
@@ -2232,6 +2241,7 @@ type Command struct {
 	//	*Command_LimitRepair
 	//	*Command_Revoke
 	//	*Command_NoteBackupKey
+	//	*Command_NoteStrangers
 	//	*Command_SettleFences
 	//	*Command_Move
 	//	*Command_Lead
@@ -2554,6 +2564,15 @@ func (x *Command) GetNoteBackupKey() bool {
 		}
 	}
 	return false
+}
+
+func (x *Command) GetNoteStrangers() string {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_NoteStrangers); ok {
+			return x.NoteStrangers
+		}
+	}
+	return ""
 }
 
 func (x *Command) GetSettleFences() *ShardAt {
@@ -2948,6 +2967,10 @@ type Command_NoteBackupKey struct {
 	NoteBackupKey bool `protobuf:"varint,610,opt,name=note_backup_key,json=noteBackupKey,proto3,oneof"`
 }
 
+type Command_NoteStrangers struct {
+	NoteStrangers string `protobuf:"bytes,597,opt,name=note_strangers,json=noteStrangers,proto3,oneof"`
+}
+
 type Command_SettleFences struct {
 	SettleFences *ShardAt `protobuf:"bytes,83,opt,name=settle_fences,json=settleFences,proto3,oneof"`
 }
@@ -3133,6 +3156,8 @@ func (*Command_LimitRepair) isCommand_Kind() {}
 func (*Command_Revoke) isCommand_Kind() {}
 
 func (*Command_NoteBackupKey) isCommand_Kind() {}
+
+func (*Command_NoteStrangers) isCommand_Kind() {}
 
 func (*Command_SettleFences) isCommand_Kind() {}
 
@@ -5329,7 +5354,7 @@ const file_internal_pb_catalog_proto_rawDesc = "" +
 	"\n" +
 	"unreported\x18\v \x01(\v2\x1e.longshore.internal.UnreportedH\x00R\n" +
 	"unreportedB\x06\n" +
-	"\x04kind\"\xd4\v\n" +
+	"\x04kind\"\xf3\v\n" +
 	"\x06Header\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x19\n" +
 	"\alineage\x18\xb4\x01 \x01(\x06R\alineage\x12/\n" +
@@ -5357,7 +5382,8 @@ const file_internal_pb_catalog_proto_rawDesc = "" +
 	"\flast_rebuild\x18\x16 \x01(\x04R\vlastRebuild\x12!\n" +
 	"\frepair_limit\x18( \x01(\x03R\vrepairLimit\x12;\n" +
 	"\vrevocations\x18\xfe\x03 \x03(\v2\x18.longshore.v1.RevocationR\vrevocations\x12%\n" +
-	"\x0ehad_backup_key\x18\xe2\x04 \x01(\bR\fhadBackupKey\x12,\n" +
+	"\x0ehad_backup_key\x18\xe2\x04 \x01(\bR\fhadBackupKey\x12\x1d\n" +
+	"\tstrangers\x18\xd5\x04 \x01(\tR\tstrangers\x12,\n" +
 	"\x11replacement_marks\x18\xce\x04 \x03(\x06R\x10replacementMarks\x12B\n" +
 	"\thistories\x18\xd8\x04 \x03(\v2#.longshore.internal.HistoryPositionR\thistories\x12$\n" +
 	"\rrecovered_gen\x18\xb1\x04 \x01(\x04R\frecoveredGen\x12#\n" +
@@ -5550,7 +5576,7 @@ const file_internal_pb_catalog_proto_rawDesc = "" +
 	"\x04Term\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1a\n" +
 	"\bprevious\x18\x02 \x01(\x04R\bprevious\x12\x14\n" +
-	"\x05first\x18\x03 \x01(\x04R\x05first\"\xbd\x1a\n" +
+	"\x05first\x18\x03 \x01(\x04R\x05first\"\xe7\x1a\n" +
 	"\aCommand\x12\x16\n" +
 	"\x05found\x18\x01 \x01(\x06H\x00R\x05found\x12<\n" +
 	"\bregister\x18\x02 \x01(\v2\x1e.longshore.internal.NodeRecordH\x00R\bregister\x12H\n" +
@@ -5587,7 +5613,8 @@ const file_internal_pb_catalog_proto_rawDesc = "" +
 	"\bmaintain\x18Q \x01(\v2\x1c.longshore.internal.MaintainH\x00R\bmaintain\x12#\n" +
 	"\flimit_repair\x18R \x01(\x03H\x00R\vlimitRepair\x12=\n" +
 	"\x06revoke\x18\xfe\x03 \x01(\v2\".longshore.internal.RevocationListH\x00R\x06revoke\x12)\n" +
-	"\x0fnote_backup_key\x18\xe2\x04 \x01(\bH\x00R\rnoteBackupKey\x12B\n" +
+	"\x0fnote_backup_key\x18\xe2\x04 \x01(\bH\x00R\rnoteBackupKey\x12(\n" +
+	"\x0enote_strangers\x18\xd5\x04 \x01(\tH\x00R\rnoteStrangers\x12B\n" +
 	"\rsettle_fences\x18S \x01(\v2\x1b.longshore.internal.ShardAtH\x00R\fsettleFences\x12.\n" +
 	"\x04move\x18\x1e \x01(\v2\x18.longshore.internal.MoveH\x00R\x04move\x12.\n" +
 	"\x04lead\x18\x1f \x01(\v2\x18.longshore.internal.LeadH\x00R\x04lead\x124\n" +
@@ -6065,6 +6092,7 @@ func file_internal_pb_catalog_proto_init() {
 		(*Command_LimitRepair)(nil),
 		(*Command_Revoke)(nil),
 		(*Command_NoteBackupKey)(nil),
+		(*Command_NoteStrangers)(nil),
 		(*Command_SettleFences)(nil),
 		(*Command_Move)(nil),
 		(*Command_Lead)(nil),

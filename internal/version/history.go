@@ -13,8 +13,9 @@ var introduced = map[protoreflect.FullName]uint32{
 	"longshore.internal.Command.record_history":      5,
 	"longshore.internal.BackupRecord.take_over_from": 5,
 
-	"longshore.internal.quorum.Roster.charter": 5,
-	"longshore.internal.keeper.Keeper.run":     5,
+	"longshore.internal.quorum.Roster.charter":  5,
+	"longshore.internal.Command.note_strangers": 5,
+	"longshore.internal.keeper.Keeper.run":      5,
 
 	"longshore.internal.BackupRecord.cut_revision": 5,
 	"longshore.internal.AddedPoint.cut_revision":   5,

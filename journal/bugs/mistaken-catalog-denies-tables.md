@@ -16,5 +16,7 @@ A catalog cannot tell its predecessor's node from a stray one: after a total los
 
 - **Fix.** While such a node has called in the last 4 s, look-ups, listings by pattern, drops and renames say `unavailable` for a table that the catalog lacks, and name the node. `status` says so too. Everything else goes on.
 - **Cost.** Beside a stray node, a program that waits for `no such table` before it creates one is held up until the node is stopped.
-- **What no fix can remove.** Until the leader hears from an old node, it has the same inputs as a new cluster's, so it denies the tables. A new leader does so until the node's next call. Storing the doubt would close that second, but a stray node would then hold up look-ups for ever after it was stopped.
+- **What no fix can remove.** Until the leader hears from an old node, it has the same inputs as a new cluster's, so it denies the tables.
+- **A wrong guess.** At first only the leader's memory knew of such nodes, since a stored doubt seemed impossible to clear. An independent test then got `no such table` after a change of leader.
+  The catalog now records them, from cluster version 5, and a leader clears that once it has heard from none for a further 10 s.
 - **Tests.** `TestACatalogFoundedByMistakeDeniesNoTableBesideAnOldNodeAndNeitherLosesData` has the fourth release's demands again. `TestAClusterServesAndChangesItsTablesBesideANodeOfAnEarlierOne` shows that nothing else stops.

@@ -147,6 +147,17 @@ func TestACatalogFoundedByMistakeDeniesNoTableBesideAnOldNodeAndNeitherLosesData
 	o.fail("table", "rename", "orders", "other").says("unavailable", "another catalog")
 	o.fail("recover", "--catalog").says("another catalog", "leave their data as it is")
 
+	// A new leader must not deny the table before the old nodes have found it.
+	o.kill(allCoordinators...)
+	o.launch(allCoordinators...)
+	o.eventually(func() error {
+		_, err := o.getAfresh(o.dir, "orders", "k")
+		if !errors.Is(err, client.ErrUnavailable) {
+			o.Fatalf("a look-up gave %v", err)
+		}
+		return unless(strings.Contains(err.Error(), "another catalog"), "a look-up gave %v", err)
+	})
+
 	// These are the steps that the message advises.
 	o.kill(old...)
 	o.checkExport(second)

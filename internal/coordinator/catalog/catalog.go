@@ -193,6 +193,9 @@ func (c *Catalog) apply(command *pb.Command) error {
 	case *pb.Command_NoteBackupKey:
 		c.header.HadBackupKey = true
 		return nil
+	case *pb.Command_NoteStrangers:
+		c.header.Strangers = k.NoteStrangers
+		return nil
 	case *pb.Command_Revoke:
 		c.header.Revocations = append(c.header.Revocations, c.NewRevocations(k.Revoke.Revocations)...)
 		return nil

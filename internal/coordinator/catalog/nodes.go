@@ -23,6 +23,9 @@ func (c *Catalog) Node(name string) *pb.NodeRecord { return c.nodes[name] }
 // Nodes returns every node's record, by name. The caller must not change the list.
 func (c *Catalog) Nodes() []*pb.NodeRecord { return c.nodeList }
 
+// Strangers names some nodes of another catalog that have lately called a leader, or is "".
+func (c *Catalog) Strangers() string { return c.header.Strangers }
+
 func (c *Catalog) putNode(n *pb.NodeRecord) {
 	c.nodes[n.Name] = n
 	i, found := slices.BinarySearchFunc(c.nodeList, n, func(a, b *pb.NodeRecord) int {

@@ -29,6 +29,8 @@ type Log struct {
 	// Outdated, if set, fails if the owner knows of changes that the state lacks. A quorum's word then does not
 	// count, and Open returns that error before it has written anything new.
 	Outdated func() error
+	// Large, if set, reports whether the cluster must outlast a reboot of all its machines but one. It must not block. See runs.go.
+	Large func() bool
 	// Self introduces this coordinator to the keepers. Stranger, if set, reports whether a leader that they name is outside its Raft group.
 	Self     *keeperpb.Leader
 	Stranger func(*keeperpb.Leader) bool

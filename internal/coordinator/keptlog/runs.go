@@ -15,6 +15,8 @@ import (
 //
 //   - A quorum with a single node includes all the listed runs.
 //   - An election hears from one of those runs, or from a later one with its lock, or else from every node that has its disk.
+//
+// A Log.Large cluster may not wait for every node. It lists no runs, and so never goes on with a single node.
 
 // listsRuns is the first cluster version with keeperpb.Keeper.Run.
 const listsRuns = 5
@@ -73,11 +75,18 @@ func (t *term) withRuns(keepers []*keeperpb.Keeper) (_ []*keeperpb.Keeper, chang
 	if gate := t.State.gate; !oneNodeSuffices(keepers) || gate != nil && gate.InUse() < listsRuns {
 		return keepers, false
 	}
+	large := t.Large != nil && t.Large()
 	for i, k := range keepers {
-		if f := t.followers[k.Disk]; f != nil && f.run != nil && f.run.Id != k.Run.GetId() {
+		run := k.Run
+		if f := t.followers[k.Disk]; large {
+			run = nil
+		} else if f != nil && f.run != nil {
+			run = f.run
+		}
+		if run.GetId() != k.Run.GetId() {
 			keepers, changed = slices.Clone(keepers), true
 			keepers[i] = proto.CloneOf(k)
-			keepers[i].Run = f.run
+			keepers[i].Run = run
 		}
 	}
 	return keepers, changed

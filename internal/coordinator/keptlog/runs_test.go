@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -20,6 +21,7 @@ type smallCluster struct {
 	coordinators, nodes []*keeperpb.Keeper
 	first               *group
 	lost                sync.Map // the set of disks that are known to be lost
+	grown               atomic.Bool
 }
 
 func newSmallCluster(w *world) *smallCluster {
@@ -28,6 +30,7 @@ func newSmallCluster(w *world) *smallCluster {
 		k.Coordinator = true
 		c.start(k.Disk, true)
 	}
+	c.first.Large = c.grown.Load
 	c.first.Excuses = func(k *keeperpb.Keeper) Excuse {
 		if _, lost := c.lost.Load(k.Disk); lost {
 			return DiskLost
@@ -141,6 +144,23 @@ func TestCoordinatorsThatHaveAllRebootedDoNotWaitForALostDisk(t *testing.T) {
 		}
 		c.lose(c.nodes[0])
 		propose(t, c.first.open(), "a")
+	})
+}
+
+func TestALargeClusterNeitherWaitsForOneNodeNorGoesOnWithOne(t *testing.T) {
+	inSmallCluster(t, func(t *testing.T, c *smallCluster, writer *Writer) {
+		c.grown.Store(true)
+		time.Sleep(time.Second)
+		writer.end(nil)
+		for _, k := range c.coordinators {
+			c.start(k.Disk, true)
+		}
+		c.cutOff(0, c.nodes[:1])
+		writer = c.first.open()
+		time.Sleep(time.Second)
+		if c.lose(c.nodes[:2]...); confirms(writer) {
+			t.Fatal("a read was confirmed")
+		}
 	})
 }
 
