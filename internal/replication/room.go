@@ -17,7 +17,7 @@ import (
 //  1. A follower stores commands that grow only if its machine sets room aside for them. Otherwise it says so, and is sent them again.
 //  2. Hosts tell each other how much they could store. A leader accepts no more than a majority could.
 //  3. That word may be out of date, and an entry that no majority stores would hold up all later ones, even those that free room.
-//     A leader withdraws such an entry after a while.
+//     A leader withdraws such an entry after a while. If it is of an earlier term, the leader makes way for those that lack it.
 
 const (
 	// smallBacklog is how many bytes of missed commands a member takes however full it is.
@@ -114,8 +114,10 @@ func (r *replica) receiveNoRoom(l letter) {
 	if r.leadership == nil || l.Term != r.term || r.seat(l.From) == nil {
 		return
 	}
-	if r.mayWithdraw(l.Match) {
+	if l.Match > r.log.hard.commit {
 		r.leadership.of(l.From).refused = l.Match
+	}
+	if r.mayWithdraw(l.Match) {
 		r.leadership.nudge.rings = 0 // so that it is sent again soon
 	}
 	if r.full(l.From) && r.describeOffer(l.From).GetDataless() {
@@ -134,7 +136,8 @@ func (r *replica) mayWithdraw(index uint64) bool {
 func (r *replica) reviewRefusals() bool {
 	l := r.leadership
 	refuses := func(s *wire.Seat) bool { return l.of(s.Id).refused > max(r.log.hard.commit, r.gate.of(s.Id).index) }
-	if !slices.ContainsFunc(r.roster().Seats, refuses) {
+	refusesOwn := slices.ContainsFunc(r.roster().Seats, func(s *wire.Seat) bool { return refuses(s) && r.mayWithdraw(l.of(s.Id).refused) })
+	if !refusesOwn && !hasQuorum(r.roster(), raft.None, func(s *wire.Seat) bool { return refuses(s) && r.live(s.Id) }) {
 		l.withdrawal = alarm{}
 		return false
 	}
@@ -144,7 +147,9 @@ func (r *replica) reviewRefusals() bool {
 	if !r.isDue(&l.withdrawal, func() time.Duration { return r.host.span(withdrawAfter) }) || r.node.HasReady() {
 		return false
 	}
-	r.withdraw()
+	if r.withdraw(); !refusesOwn {
+		r.electAlarm = alarm{due: r.host.env.now().Add(r.host.span(withdrawAfter))}
+	}
 	return true
 }
 

@@ -75,6 +75,29 @@ func TestAPutThatNoFollowerHasRoomForHoldsUpNoLaterCommand(t *testing.T) {
 	}
 }
 
+func TestALeaderMakesWayForFollowersThatHaveNoRoomForWhatItHasInherited(t *testing.T) {
+	c := three(t, 3, realBeat)
+	for _, node := range []string{"b", "c"} {
+		p := c.process(node)
+		p.cramped.Store(true)
+		p.lacks.Store(1)
+		c.eventually("the room is measured", func() bool { return p.host.shortfall.Load() > 0 })
+	}
+	a := c.replica("a", 1).handle
+	_, before := c.logOf("a", 1)
+	proposeAside(a, putCommand(2, growing))
+	c.eventually("a has stored the put", func() bool {
+		_, last := c.logOf("a", 1)
+		return last > before
+	})
+	a.call(func() {
+		a.replica.startNode()
+		a.replica.eager = true // so that it is elected again
+	})
+	c.put(3, "frees room")
+	c.expect(2, "")
+}
+
 func TestALeaderRefusesAPutThatIsTooLargeForMostMembers(t *testing.T) {
 	c := three(t, 3, realBeat)
 	large := growing + strings.Repeat("x", 1000)

@@ -26,6 +26,8 @@
   - Refusing appends alone [had deadlocked](large-puts-overflow-a-volume.md). Now a leader's put counts against its own node's followers for only a second, and withdrawal ends any wait that is left.
   - Exact credits, which a follower divides among its leaders. With 1,000 possible leaders, each share of a 10 GB disk is about 1 MB, so large values would need a round trip to ask for more.
   - Letting followers use all free space for uncommitted puts. The last row stayed at 99%, with 27 MB of dead log and no room to compact it. Only entries that a leader has inherited, and so cannot withdraw, may pass 98% now.
+- **A regression, found by an independent test of the fix.** A leader restarted with an 8 MB put under way, for which both followers had just lost the room. Elected again, it could not withdraw an entry of an earlier term, and no delete got past it.
+  It now steps down and stands late, so the two elect one of themselves without that entry (`TestALeaderMakesWayForFollowersThatHaveNoRoomForWhatItHasInherited`).
 - **Cost.** With 4 GiB free, none but one more `statfs` for each beat. In the third row puts were 41% slower. On nearly full disks a delete waited up to 6 s behind puts. Syncs on disks under 16 GiB also write the file's length; that was not measured.
   On ext4 volumes and a busy machine, the third row peaked at 98% and the fourth at 100%, and in the last one delete of 198 timed out after 10 s. All volumes came back to 96% or less.
   Compactions can still take a disk to its last 1% for a moment.
