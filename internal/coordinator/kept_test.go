@@ -102,8 +102,7 @@ func TestARecoveryWaitsUntilEachLiveNodeHasSaidWhatItKeeps(t *testing.T) {
 }
 
 func TestNodesAreToldOfARecoveryLongAfterIt(t *testing.T) {
-	l := newTestLeader(t)
-	l.apply(&pb.Command{Kind: &pb.Command_UseVersion{UseVersion: 5}})
+	l := newTestLeader(t) // whose upgrade is not finished
 	l.hear(l.loseMembers(2), 0, wholeCopy())
 	l.salvageAll()
 	s := l.shards()[0]

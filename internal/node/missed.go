@@ -34,7 +34,7 @@ func (n *node) reportBehind(r *replica, record *pb.Shard, report *pb.ReplicaRepo
 		retry = recheck
 	}
 	if report.Leading = false; r.missedGen == record.DoneGen {
-		report.MissedGen = r.missedGen
+		report.MissedGen, report.Lagging = r.missedGen, r.status().Lagging
 		if end := r.state.Load().Span.End; !bytes.Equal(end, record.End) {
 			report.End = end
 		}

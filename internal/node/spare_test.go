@@ -33,7 +33,7 @@ func (c *fakeCatalog) CheckDeletion(_ context.Context, request *pb.DeletionReque
 		spare := &pb.SpareKeys{}
 		for _, s := range c.shards {
 			if s.Span().Overlaps(held.Keys.Span()) {
-				spare.RecoveredGen = max(spare.RecoveredGen, s.LastRecovery())
+				spare.RecoveredGen = max(spare.RecoveredGen, s.GetRecoveredGen())
 			}
 		}
 		for _, span := range needed.Gaps(held.Keys.Span()) {

@@ -174,7 +174,7 @@ func (r *replica) releaseWay(span keys.Span, dead []*replica) (err error) {
 		return errors.New("the node has an earlier copy of the keys, and has yet to hear whether it may be replaced")
 	}
 	for _, c := range copies {
-		if unsaved := n.saver.release(c, record.LastRecovery()); unsaved != nil {
+		if unsaved := n.saver.release(c, record.GetRecoveredGen()); unsaved != nil {
 			err = unsaved
 		}
 	}

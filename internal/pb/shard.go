@@ -113,6 +113,3 @@ func (f *Freeze) Limit() time.Duration {
 	const least = 3 * time.Second
 	return max(least, time.Duration(f.GetLimitMs())*time.Millisecond)
 }
-
-// LastRecovery returns RecoveredGen. Before cluster version 5, a record shows a recovery only until it has settled. s may be nil.
-func (s *Shard) LastRecovery() uint64 { return max(s.GetRecoveredGen(), s.GetSurvivor().GetGen()) }

@@ -16,3 +16,10 @@
 
 **Tests.** `TestACopyThatARecoveryDidNotUseIsSavedBeforeItGoes`, `TestALaterCopyThatARecoveryMissedIsLeftToTheOperator`, `TestARecoveryWaitsUntilEachLiveNodeHasSaidWhatItKeeps`,
 `TestAHalfThatMustWaitKeepsTheOtherOutOfARecoverysPlan`, `TestEveryPartOfAKeptCopyCountsForItsAge`, `TestARecoveryStopsIfItsPlanChangesWhileItAsks`.
+
+## What an independent test of saving unused copies found
+
+| Fault | Cause | Fix | Test |
+|---|---|---|---|
+| After a recovery before `upgrade finish`, a returning node deleted a later copy | The record of the recovery waited for cluster version 5 | It is always made, since no command depends on it | `TestNodesAreToldOfARecoveryLongAfterIt` |
+| `recover --gone` said that nothing was at risk on a node with a saved copy, and the node was then told to empty its folder | Both looked only at replicas | Both mention kept data | `TestGivingUpANodeNamesWhatItKeeps` |

@@ -66,7 +66,7 @@ func (c *Catalog) RemovedDisk(disk uint64) bool {
 
 // RemovedError refuses a process whose disk was removed.
 func RemovedError(name string) error {
-	return fmt.Errorf("%s was removed from the cluster; empty its data folder to add it again", name)
+	return fmt.Errorf("%s was removed from the cluster; empty its data folder to add it again, after saving what you need from any folder in it named unused or damaged-TIME", name)
 }
 
 // register records a new run of a node. Its earlier reports can no longer seal a shard.

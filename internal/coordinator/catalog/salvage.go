@@ -48,16 +48,15 @@ func (c *Catalog) salvage(cmd *pb.Salvage) error {
 }
 
 // noteRecovery records that s goes on from one copy at its present gen, so that nodes save every other one.
+// It needs no cluster version, since no command depends on it and earlier releases pass it on unread.
 func (c *Catalog) noteRecovery(s *pb.Shard) {
-	if c.CanRecoverKept() {
-		s.RecoveredGen, c.header.RecoveredGen = s.Gen, s.Gen
-	}
+	s.RecoveredGen, c.header.RecoveredGen = s.Gen, s.Gen
 }
 
 // RecoveredGen returns the gen of the last recovery of any shard, or zero.
 func (c *Catalog) RecoveredGen() uint64 { return c.header.RecoveredGen }
 
-// CanRecoverKept reports whether the cluster version has Salvage.node and Shard.recovered_gen.
+// CanRecoverKept reports whether the cluster version has Salvage.node.
 func (c *Catalog) CanRecoverKept() bool { return c.Version() >= 5 }
 
 // vacantReplica returns a replica that only keeps a place in a record until repair fills it.

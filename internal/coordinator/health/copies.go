@@ -125,21 +125,21 @@ func (v *View) ledAlone(s *pb.Shard) bool {
 // LastCopy returns the member of a lost shard that has its data, or nil. Of several it is the one with the latest log. One that has not
 // reported is taken to have it. One that has missed the shard's birth has it in its parent's replica or a remnant of that, which is older than any other.
 func (v *View) LastCopy(s *pb.Shard) (last *pb.Replica) {
-	const none, inherited, unheard, own, led = 0, 1, 2, 3, 4
-	leader, _ := v.missedOrder(s)
+	if last = v.bestOfOldGroup(s); last != nil {
+		return last
+	}
+	const none, inherited, unheard, own = 0, 1, 2, 3
 	rank := func(r *pb.Replica) []uint64 {
 		switch report := v.Report(s, r); {
 		case v.Unrecoverable(s, r) || r.Abandoned || r.Late:
 		case report == nil:
 			return []uint64{unheard}
-		case v.covers(report) && r == leader:
-			return []uint64{led}
 		case v.covers(report) && report.State != pb.ReplicaReport_JOINING:
 			return []uint64{own, report.LogTerm, report.LogIndex}
 		case report.Parent != 0 && !v.lacksTables(report) || report.Remnant:
 			if parent := v.Shard(report.Parent); parent != nil {
 				if leader, _ := v.missedOrder(parent); leader.GetNode() == r.Node {
-					return []uint64{inherited, led}
+					return []uint64{unheard, 1} // it has all that the parent's group has committed
 				}
 			}
 			return []uint64{inherited}

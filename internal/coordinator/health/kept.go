@@ -65,6 +65,19 @@ func (v *View) HasToldKept(node string) bool {
 	return n.Live && (n.toldKept || !v.CanRecoverKept())
 }
 
+// Keeps reports whether a node has said that its present disk keeps anything.
+func (v *View) Keeps(node string) bool { return v.kept[v.Node(node).Disk] != nil }
+
+// keptIn returns the copies of span's keys that a disk keeps.
+func (v *View) keptIn(disk uint64, span keys.Span) []*pb.KeptCopy {
+	k := v.kept[disk]
+	if k == nil {
+		return nil
+	}
+	from, to := k.Keys.Meeting(span)
+	return k.copies[from:to]
+}
+
 // KeptForLong returns, by name, what processes have kept for longer than an election explains.
 func (v *View) KeptForLong() []*Kept {
 	all := slices.SortedFunc(maps.Values(v.kept), func(a, b *Kept) int { return cmp.Compare(a.Name, b.Name) })

@@ -1,6 +1,10 @@
 package health
 
-import "github.com/longshore-db/longshore/internal/pb"
+import (
+	"slices"
+
+	"github.com/longshore-db/longshore/internal/pb"
+)
 
 // A group whose disks have all gone back to before Shard.done_gen neither serves nor reports a leader. If it has the keys of its
 // record, its fences are ordered again. Otherwise it counts as lost, and `recover --shard` makes up for the split or merge.
@@ -28,4 +32,22 @@ func (v *View) MissedOnlyFences(s *pb.Shard) bool {
 func (v *View) missedReshaping(s *pb.Shard) bool {
 	_, report := v.missedOrder(s)
 	return report.GetEnd() != nil
+}
+
+// bestOfOldGroup returns the member to recover a shard from whose group lacks an order, or nil. Those that keep up with the leader
+// have the same log. They differ in what their nodes keep of the shards that it has yet to absorb.
+func (v *View) bestOfOldGroup(s *pb.Shard) (best *pb.Replica) {
+	leader, leading := v.missedOrder(s)
+	if leader == nil {
+		return nil
+	}
+	for _, r := range append([]*pb.Replica{leader}, s.Members()...) {
+		if !v.Runs(s, r) || r.Abandoned || r.Late || !v.covers(v.Report(s, r)) || slices.Contains(leading.Lagging, r.Node) {
+			continue
+		}
+		if best == nil || compareParts(v.keptIn(r.Disk, s.Span()), v.keptIn(best.Disk, s.Span())) > 0 {
+			best = r
+		}
+	}
+	return best
 }

@@ -14,7 +14,7 @@ func (v *View) Spare(held *pb.HeldKeys) *pb.SpareKeys {
 	span, answer := held.Keys.Span(), &pb.SpareKeys{}
 	for s := range v.ShardsIn(span) {
 		inShards = append(inShards, s.Span())
-		answer.RecoveredGen = max(answer.RecoveredGen, s.LastRecovery())
+		answer.RecoveredGen = max(answer.RecoveredGen, s.GetRecoveredGen())
 		if !s.Published && held.Unpublished { // no client has used it, and it is loaded again
 			spare.Add(span.Intersect(s.Span()))
 		} else if served, ok := v.served(s); ok && s.Published {

@@ -1,0 +1,79 @@
+package coordinator
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/longshore-db/longshore/api"
+	"github.com/longshore-db/longshore/internal/base/keys"
+	"github.com/longshore-db/longshore/internal/base/knownbug"
+	"github.com/longshore-db/longshore/internal/coordinator/catalog"
+	"github.com/longshore-db/longshore/internal/pb"
+)
+
+// newHalves returns the halves of a split whose gen the catalog has recorded.
+func newHalves(t *testing.T) (l testLeader, left, right *pb.Shard) {
+	l = newTestLeader(t)
+	l.apply(&pb.Command{Kind: &pb.Command_UseVersion{UseVersion: 5}})
+	left, right = l.halves()
+	return l, left, right
+}
+
+func TestAMissedSplitIsRecoveredWhileAMemberIsAway(t *testing.T) {
+	l, left, right := newHalves(t)
+	l.view.Disconnect(left.Replicas[0].Node)
+	leading := wholeCopy()
+	leading.MissedGen, leading.End = left.DoneGen, right.End
+	for i, report := range []*pb.ReplicaReport{wholeCopy(), leading} {
+		l.hear(left, i+1, report)
+		l.hear(right, i+1, insideOf(left))
+	}
+	if plan, _, err := planSalvage(l.view, &api.RecoverRequest{AllShards: true}); err != nil || !slices.Equal(plan.Shards, []uint64{left.Id, right.Id}) {
+		t.Errorf("the plan is %v (%v)", plan, err)
+	}
+}
+
+func TestAMissedMergeIsRecoveredFromTheLatestRightHalf(t *testing.T) {
+	l, s, _ := newHalves(t)
+	for i, node := range []string{"x", "y", "z"} { // the first nodes' disks share an id
+		l.join(node, uint64(7+i))
+		l.apply(&pb.Command{Kind: &pb.Command_Move{Move: &pb.Move{At: catalog.At(s), Replica: s.Replicas[i].Id, To: node}}})
+		l.settle()
+		s = l.shards()[0]
+	}
+	tail := keys.Span{Start: append(slices.Clone(s.Start), 'm'), End: s.End}
+	for i, r := range s.Replicas {
+		l.hear(s, i, wholeCopy())
+		l.view.NoteKept(&pb.DeletionRequest{Name: r.Node, Disk: r.Disk, Kept: []*pb.KeptCopy{{Keys: pb.SpanOf(tail), LogIndex: uint64(i)}}})
+	}
+	leading := wholeCopy()
+	leading.MissedGen, leading.End, leading.Lagging = s.DoneGen, tail.Start, []string{s.Replicas[2].Node}
+	l.hear(s, 0, leading)
+	if got := l.view.LastCopy(s); got != s.Replicas[1] {
+		t.Errorf("it goes on from %v", got)
+	}
+}
+
+func TestAMergeOfShardsOnDifferentNodesCanBeMadeUp(t *testing.T) {
+	l := newTestLeader(t)
+	span := l.shards()[0].Span()
+	cut := append(slices.Clone(span.Start), 'm')
+	for i, half := range []keys.Span{{Start: span.Start, End: cut}, {Start: cut, End: span.End}} {
+		node, disk := []string{"x", "y"}[i], uint64(7+i)
+		l.join(node, disk)
+		l.view.NoteKept(&pb.DeletionRequest{Name: node, Disk: disk, Kept: []*pb.KeptCopy{{Keys: pb.SpanOf(half)}}})
+	}
+	_, err := survivorOf(l.view, l.loseMembers(3).Id)
+	knownbug.Expect(t, "`recover --shard` cannot join the halves of a merged shard from different nodes", "save what is kept on x, y", err)
+}
+
+func TestGivingUpANodeNamesWhatItKeeps(t *testing.T) {
+	l := newTestLeader(t)
+	l.join("former", 7)
+	l.view.NoteKept(&pb.DeletionRequest{Name: "former", Disk: 7, SetAside: []string{"/data/unused"}})
+	l.view.Disconnect("former")
+	if risks, err := l.risksWithout("former"); err != nil || !strings.Contains(strings.Join(risks, ""), "last copy") {
+		t.Errorf("the risks are %q (%v)", risks, err)
+	}
+}
