@@ -88,6 +88,8 @@ func TestFilesThatBreakTheFormatAreDamaged(t *testing.T) {
 		check(t, store.Put(t.Context(), f.Name, bytes.NewReader(object.Data())))
 		if err := backup.ReadFile(t.Context(), &store, f, nil); !errors.Is(err, backup.ErrDamaged) || !strings.Contains(err.Error(), want) {
 			t.Errorf("want %q, got %v", want, err)
+		} else if strings.Contains(err.Error(), `"b"`) || strings.Contains(err.Error(), `"z"`) {
+			t.Errorf("a reason that monitors may see quotes a key: %v", err)
 		}
 	}
 }

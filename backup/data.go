@@ -58,7 +58,7 @@ func (f *File) compare(found File) error {
 	case found.Totals != f.Totals:
 		return damaged(f.Name, fmt.Errorf("it holds %s, but the manifest gives %s", found.describe(), f.describe()))
 	case !bytes.Equal(found.FirstKey, f.FirstKey) || !bytes.Equal(found.LastKey, f.LastKey):
-		return damaged(f.Name, fmt.Errorf("its keys run from %.64q to %.64q, but the manifest gives %.64q to %.64q", found.FirstKey, found.LastKey, f.FirstKey, f.LastKey))
+		return damaged(f.Name, errors.New("its keys run from or to another key than the manifest gives"))
 	}
 	return nil
 }

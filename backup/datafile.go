@@ -72,7 +72,7 @@ func (w *FileWriter) Add(key, value []byte) error {
 		return err
 	}
 	if err := w.file.addPair(key, value); err != nil {
-		return err
+		return fmt.Errorf("%w: %.64q follows %.64q", err, key, w.file.LastKey)
 	}
 	if w.table == nil && w.file.Bytes < blockSize {
 		w.early = append(w.early, [2][]byte{bytes.Clone(key), bytes.Clone(value)})
@@ -141,7 +141,7 @@ func (f *File) addPair(key, value []byte) error {
 	if f.Keys == 0 {
 		f.FirstKey = bytes.Clone(key)
 	} else if bytes.Compare(key, f.LastKey) <= 0 {
-		return fmt.Errorf("key %.64q is not greater than the key before it, %.64q", key, f.LastKey)
+		return fmt.Errorf("key number %d is not greater than the key before it", f.Keys+1)
 	}
 	f.LastKey = append(f.LastKey[:0], key...)
 	f.AddPair(key, value)

@@ -31,6 +31,7 @@ type wildcard struct {
 	pattern string
 	prefix  string // every matching name starts with it
 	head    string // what the pattern spells before its WildPart
+	needle  string // what follows the head in a matching name has it, which is far quicker to test than rest
 	rest    *regexp.Regexp
 }
 
@@ -52,7 +53,7 @@ func WildPart(pattern string) string {
 // whose members depend on a shell's locale.
 func CompileGlobs(patterns []string) (Globs, error) {
 	g := Globs{patterns: slices.Compact(slices.Sorted(slices.Values(patterns)))}
-	compiled := map[string]*regexp.Regexp{}
+	compiled, needles := map[string]*regexp.Regexp{}, map[string]string{}
 	for _, pattern := range g.patterns {
 		if pattern == "" {
 			return Globs{}, errors.New(`a table pattern is empty; use "*" for every table`)
@@ -72,14 +73,28 @@ func CompileGlobs(patterns []string) (Globs, error) {
 					"as in [0-9] or [A-Za-z], or write %s for a table of that name", pattern, QuoteGlob(pattern))
 			}
 			rest, _ = regexp.Compile(globToRegexp(part)) // a pattern with a meaningless class, such as [z-a], can still spell a name
-			compiled[part] = rest
+			compiled[part], needles[part] = rest, longestText(part)
 		}
 		if rest != nil {
 			head := unescape(strings.TrimSuffix(pattern, part))
-			g.wild = append(g.wild, wildcard{pattern: pattern, prefix: pattern[:special], head: head, rest: rest})
+			g.wild = append(g.wild, wildcard{pattern: pattern, prefix: pattern[:special], head: head, needle: needles[part], rest: rest})
 		}
 	}
 	return g, nil
+}
+
+// longestText returns the longest run of plain characters in a pattern.
+func longestText(pattern string) (longest string) {
+	start := 0
+	for _, token := range globToken.FindAllStringIndex(pattern, -1) {
+		// A regular expression takes any byte that is not UTF-8 for U+FFFD.
+		if strings.ContainsAny(pattern[token[0]:token[1]], "*?[\\\ufffd") {
+			start = token[1]
+		} else if token[1]-start > len(longest) {
+			longest = pattern[start:token[1]]
+		}
+	}
+	return longest
 }
 
 // unescape returns the text that a pattern without wildcards matches. A last "\" stands for itself.
@@ -209,7 +224,7 @@ func (g Globs) Interruptible(proceed func() bool) Globs {
 
 func (g Globs) match(w wildcard, name string) bool {
 	rest, ok := strings.CutPrefix(name, w.head)
-	return ok && (g.proceed == nil || g.proceed()) && w.rest.MatchString(rest)
+	return ok && (g.proceed == nil || g.proceed()) && strings.Contains(rest, w.needle) && w.rest.MatchString(rest)
 }
 
 var (

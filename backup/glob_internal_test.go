@@ -28,3 +28,14 @@ func TestAPatternMatchesAsIfAllOfItWereCompiled(t *testing.T) {
 		}
 	}
 }
+
+func TestANameWithoutAPatternsTextCostsNoRegularExpression(t *testing.T) {
+	globs, err := CompileGlobs([]string{"db?/*_log"})
+	if err != nil {
+		t.Fatal(err)
+	}
+	globs.wild[0].rest = regexp.MustCompile("") // so that any use of it shows
+	if globs.Match("db1/orders") || !globs.Match("db1/orders_log") {
+		t.Error("the regular expression is not run for just the names with _log")
+	}
+}

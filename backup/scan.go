@@ -30,7 +30,7 @@ func ScanFile(ctx context.Context, data io.ReaderAt, size int64, each func(key, 
 			return err
 		}
 		defer lookups.Close()
-		var lost []byte // the first key that the index does not lead to
+		var lost uint64 // the number of the first key that the index does not lead to
 		for pair := pairs.First(); pair != nil; pair = pairs.Next() {
 			key := pair.K.UserKey
 			if err := checkRecord(pair.K); err != nil {
@@ -46,26 +46,26 @@ func ScanFile(ctx context.Context, data io.ReaderAt, size int64, each func(key, 
 			if err != nil {
 				return err
 			}
-			if lost == nil && !format.BlockColumnar() { // only Pebble writes columns
+			if lost == 0 && !format.BlockColumnar() { // only Pebble writes columns
 				if hit := lookups.SeekGE(key, 0); hit == nil || !bytes.Equal(hit.K.UserKey, key) {
-					lost = bytes.Clone(key)
+					lost = found.Keys
 				}
 			}
 			if each != nil {
 				each(key, value)
 			}
 		}
-		if err := pairs.Error(); err != nil || lost == nil {
+		if err := pairs.Error(); err != nil || lost == 0 {
 			return err
 		}
-		return fmt.Errorf("its index does not lead to key %.64q", lost)
+		return fmt.Errorf("its index does not lead to key number %d", lost)
 	})
 	return found, err
 }
 
 func checkRecord(key sstable.InternalKey) error {
 	if key.Kind() != sstable.InternalKeyKindSet || key.SeqNum() != 0 {
-		return fmt.Errorf("key %.64q is a %s at sequence number %d, not a SET at 0", key.UserKey, key.Kind(), uint64(key.SeqNum()))
+		return fmt.Errorf("a record is a %s at sequence number %d, not a SET at 0", key.Kind(), uint64(key.SeqNum()))
 	}
 	return nil
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/internal/base/parallel"
 	"github.com/longshore-db/longshore/internal/process/local"
+	"github.com/longshore-db/longshore/internal/transport/directory"
 )
 
 const (
@@ -70,6 +71,7 @@ func (r *run) tablesLedBy(name string) ([]int, error) {
 	d, address := r.backup.Dataset, r.address(name)
 	var mu sync.Mutex
 	byShard := map[uint64]int{}
+	locator := directory.NewLocator(r.Directory, func(context.Context, string) error { return nil }) // it waits for a busy leader
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(locators)
 	for t := range d.Tables {
@@ -77,7 +79,7 @@ func (r *run) tablesLedBy(name string) ([]int, error) {
 			continue
 		}
 		group.Go(func() error {
-			reply, err := r.Directory.Locate(ctx, &api.LocateRequest{Table: d.TableName(t), Limit: 1})
+			reply, err := locator.Locate(ctx, &api.LocateRequest{Table: d.TableName(t), Limit: 1})
 			mu.Lock()
 			defer mu.Unlock()
 			for _, route := range reply.GetRoutes() {

@@ -117,6 +117,8 @@ func TestDamageIsNamedAndTheRestIsReused(t *testing.T) {
 			}
 			if reason := r.Damage[0].Reason; !strings.Contains(reason, name) || !strings.Contains(reason, words) {
 				t.Errorf("the reason is %q, want the file's name and %q", reason, words)
+			} else if kind == "narrow bounds" && strings.Contains(reason, fmt.Sprintf("%q", w.tables[1][1].Files[1].FirstKey)) {
+				t.Errorf("the reason, which monitors see, quotes a key: %s", reason)
 			}
 			if _, err := leader.Take(1, 1, 1); !errors.Is(err, ErrNotLoaded) {
 				t.Errorf("taking a damaged shard: %v", err)

@@ -246,7 +246,7 @@ func scan(ctx context.Context, local *localFile, e entry, totals *backup.Totals)
 	}
 	totals.Add(found.Totals)
 	if !bytes.Equal(found.FirstKey, e.FirstKey) || !bytes.Equal(found.LastKey, e.LastKey) {
-		return fmt.Errorf("its keys run from %.64q to %.64q, and the manifest says %.64q to %.64q", found.FirstKey, found.LastKey, e.FirstKey, e.LastKey)
+		return errors.New("its keys run from or to another key than the manifest gives")
 	}
 	return nil
 }

@@ -108,7 +108,7 @@ func describe(pack *Pack, files []File) ([]pebble.ExternalFile, error) {
 			return nil, err
 		}
 		if len(f.FirstKey) == 0 || bytes.Compare(f.FirstKey, f.LastKey) > 0 {
-			return nil, fmt.Errorf("a file of table %d has the impossible bounds %q to %q", f.Table, f.FirstKey, f.LastKey)
+			return nil, fmt.Errorf("a file of table %d has impossible bounds", f.Table)
 		}
 		name := extent{file.id, at, f.Size}.name()
 		if pack.engine.Format() >= summaryFormat {
@@ -128,7 +128,7 @@ func describe(pack *Pack, files []File) ([]pebble.ExternalFile, error) {
 	slices.SortFunc(external, func(a, b pebble.ExternalFile) int { return bytes.Compare(a.StartKey, b.StartKey) })
 	for i := 1; i < len(external); i++ {
 		if bytes.Compare(external[i-1].EndKey, external[i].StartKey) >= 0 {
-			return nil, fmt.Errorf("two files overlap at key %x", external[i].StartKey)
+			return nil, fmt.Errorf("two files overlap: %s and %s", external[i-1].ObjName, external[i].ObjName)
 		}
 	}
 	return external, nil

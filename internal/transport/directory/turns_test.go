@@ -54,7 +54,7 @@ func TestACostlySelectionStopsBetweenPatterns(t *testing.T) {
 	// Matching these against that one name would take most of a minute.
 	var patterns []string
 	for i := range 1000 {
-		patterns = append(patterns, strings.NewReplacer("0", "x", "1", `\x`).Replace(fmt.Sprintf("%010b", i))+strings.Repeat("*", 4000)+"y")
+		patterns = append(patterns, strings.NewReplacer("0", "x", "1", `\x`).Replace(fmt.Sprintf("%010b", i))+strings.Repeat("*", 4000)+"[y]")
 	}
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
