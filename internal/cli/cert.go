@@ -70,7 +70,7 @@ node role. Repeating the command renews the folder's certificate, and keeps its 
 			} else if unused == nil && role != trust.Node {
 				env.logf("A renewal keeps the name. If `longshore cert revocations` lists it, issue credentials under a new name, into another folder.")
 			}
-			if err := trust.RecordIssued(dir, folder.Name); err != nil {
+			if err := trust.RecordIssued(dir, folder.Holder); err != nil {
 				env.logf("The name was not recorded (%v), so `longshore cert revoke` needs --force while the credentials are not in use.", err)
 			}
 			if authority, err := trust.Load(dir); err == nil && !slices.Equal(authority.Coordinators, folder.Coordinators) {

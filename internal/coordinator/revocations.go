@@ -96,7 +96,7 @@ func (c *coordinator) namesToRevoke(ctx context.Context, r *api.RevokeRequest) (
 		if upgrading && len(reply.GetNames()) > len(names) {
 			names = reply.Names
 		}
-		if reply.GetSeen() {
+		if reply.GetSeen() || len(reply.GetNames()) > 0 {
 			known = true
 			cancel()
 		}

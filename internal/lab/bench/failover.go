@@ -54,7 +54,7 @@ func (r *run) idleAndFailOver() error {
 		r.set(failoverSeconds, time.Since(start).Seconds())
 		r.set("failover_tables", float64(len(tables)))
 	}
-	return nil
+	return r.timeUntilAllServe(start) // the reads reached no shard in which no table begins
 }
 
 func (r *run) process(name string) local.Process {

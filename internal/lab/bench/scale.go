@@ -105,6 +105,11 @@ func (r *run) restart(processes []local.Process) error {
 	if err := each(processes, r.Cluster.Start); err != nil {
 		return err
 	}
+	return r.timeUntilAllServe(start)
+}
+
+// timeUntilAllServe records how long after start every shard was listed as serving.
+func (r *run) timeUntilAllServe(start time.Time) error {
 	var left []*api.Shard
 	err := r.timeUntil(allServeSeconds, start, func(ctx context.Context) bool {
 		shape, err := r.Shape(ctx)

@@ -26,6 +26,10 @@ type Holder struct {
 	Role        Role
 	Tables      []string // globs; none means every table
 	ReadOnly    bool
+
+	// commonName is set to renew a certificate with FormerNames, so that the fourth release knows the new one
+	// by the same name as the old. Name is then stored as the subject's serial number.
+	commonName string
 }
 
 const (
@@ -118,6 +122,9 @@ func (h Holder) limits() *url.URL {
 func (h Holder) template() *x509.Certificate {
 	cert := &x509.Certificate{Subject: pkix.Name{CommonName: cmp.Or(h.Name, "Longshore "+string(h.Role)), OrganizationalUnit: []string{string(h.Role)}}}
 	cert.Subject.Organization = h.FormerNames
+	if h.commonName != "" {
+		cert.Subject.CommonName, cert.Subject.SerialNumber = h.commonName, h.Name
+	}
 	if h.limited() {
 		cert.Subject.OrganizationalUnit, cert.URIs = []string{limitedUnit}, []*url.URL{h.limits()}
 	}
@@ -151,7 +158,7 @@ func issuedTo(cert *x509.Certificate) (h Holder) {
 		}
 	}
 	if h.Role != "" && CheckName(cert.Subject.CommonName) == nil {
-		h.Name, h.FormerNames = cert.Subject.CommonName, cert.Subject.Organization
+		h.Name, h.FormerNames = cmp.Or(cert.Subject.SerialNumber, cert.Subject.CommonName), cert.Subject.Organization
 	}
 	return h
 }

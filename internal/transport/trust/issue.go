@@ -151,7 +151,8 @@ func certificateIn(dir string) *x509.Certificate {
 // holderFor returns whom to issue a folder's next certificate to. A renewal keeps the names and limits,
 // so that one revocation covers every copy that the folder has had.
 func holderFor(dir string, h Holder) (Holder, error) {
-	had := HolderOf(certificateIn(dir))
+	cert := certificateIn(dir)
+	had := HolderOf(cert)
 	sameName := h.Name == had.Name || h.Name == "" && generatedName.MatchString(had.Name)
 	switch {
 	case had.Role == "":
@@ -165,6 +166,9 @@ func holderFor(dir string, h Holder) (Holder, error) {
 		return h, nil // no revocation shuts out a copy of this folder, and some recoveries need it
 	case !sameName || *had.limits() != *h.limits():
 		return h, fmt.Errorf("%s holds %s, and renewing keeps the name and limits; pass the same ones, or choose another folder", dir, had.Describe())
+	}
+	if len(had.FormerNames) > 0 {
+		had.commonName = fourthReleaseName(had.Role, cert)
 	}
 	return had, nil
 }

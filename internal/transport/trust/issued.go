@@ -15,8 +15,14 @@ const IssuedFile = "issued"
 // RevokedFile lists in the same way the names that were revoked with an authority's folder. It lacks those revoked with any other.
 const RevokedFile = "revoked"
 
-// RecordIssued adds a name to the IssuedFile of an authority's folder.
-func RecordIssued(dir, name string) error { return record(dir, IssuedFile, name) }
+// RecordIssued adds a holder's name to the IssuedFile of an authority's folder. It leaves out one with former names:
+// until an upgrade is finished, those must be revoked too, and only a process that has seen the certificate knows them.
+func RecordIssued(dir string, h Holder) error {
+	if len(h.FormerNames) > 0 {
+		return nil
+	}
+	return record(dir, IssuedFile, h.Name)
+}
 
 // WasIssued reports whether a folder has an IssuedFile with this name in it.
 func WasIssued(dir, name string) bool { return recorded(dir, IssuedFile, name) }
