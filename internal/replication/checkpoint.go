@@ -112,7 +112,7 @@ func (r *replica) recordDurable(index uint64) {
 	}
 	wasLong, base := r.log.bytes >= idleLog, r.log.record.BaseIndex
 	r.trim(index, r.host.keptLog, keptLogCatchingUp)
-	if wasLong && !behind && r.log.record.BaseIndex > base && r.leadership != nil {
+	if wasLong && r.log.record.BaseIndex > base && r.leadership != nil {
 		r.leadership.heartbeat = true // no write may follow to tell the followers that they can trim theirs
 	}
 	// What is kept only for a member that is catching up must go once that has caught up or stopped, even if no write follows.
@@ -122,12 +122,12 @@ func (r *replica) recordDurable(index uint64) {
 	}
 }
 
-// setMatchedByAll asks for a checkpoint if that lets a long log be trimmed.
+// setMatchedByAll asks for a checkpoint if that lets a long log be trimmed. A new leader begins by knowing less, which undoes nothing.
 func (r *replica) setMatchedByAll(index uint64) {
 	if index > r.matchedByAll && r.log.bytes >= idleLog && !r.unrecorded && r.log.record.Applied > r.log.record.BaseIndex {
 		r.host.checkpoints.note(r, 0)
 	}
-	r.matchedByAll = index
+	r.matchedByAll = max(r.matchedByAll, index)
 }
 
 // trim records that the data is durable up to at least index. Of the entries that are durable and that

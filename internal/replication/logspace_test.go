@@ -110,3 +110,20 @@ func TestALogThatWasKeptForAMemberGoesOnceItHasCaughtUp(t *testing.T) {
 		})
 	}
 }
+
+func TestANewLeaderDoesNotUndoWhatAFollowerKnowsAllToHave(t *testing.T) {
+	c := three(t, 3, realDisk)
+	c.put(2, "x")
+	_, written := c.logOf("a", 1)
+	g := c.replica("b", 1).handle
+	c.eventually("the follower hears that all have the entry", func() (heard bool) {
+		c.put(2, "y")
+		g.call(func() { heard = g.replica.matchedByAll >= written })
+		return heard
+	})
+	g.call(func() {
+		if g.replica.setMatchedByAll(0); g.replica.matchedByAll < written { // as a new leader's first message says
+			t.Error("its next checkpoint would keep the entry")
+		}
+	})
+}

@@ -96,7 +96,7 @@ type replica struct {
 	dormant bool
 	// inTurns is whether it may have a turn, or wait for one.
 	inTurns bool
-	// matchedByAll is how far every member's log is known to reach.
+	// matchedByAll is the furthest that every member's log has been known to reach.
 	matchedByAll uint64
 	// unsynced is the last entry that a leader has sent and is still syncing, or zero.
 	unsynced position

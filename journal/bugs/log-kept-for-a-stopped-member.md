@@ -14,3 +14,7 @@
 - **Fix.** A replica with 256 KiB of log or more asks for a checkpoint when it learns that all members have more of it. A leader that has trimmed such a log sends one round of heartbeats.
 - **Cost.** That round. A shorter log still waits for the next write.
 - **Test.** `TestALogThatWasKeptForAMemberGoesOnceItHasCaughtUp`.
+
+**A fault of that fix.** Its test failed once in a loaded CI run, after an election. By reading, there were two ways. A new leader's first message lowered what a follower knew
+all members to have, and a leader that had already trimmed its own log never told it again. A leader also told nobody if it had applied an entry during the checkpoint.
+That index now only rises, and the leader always tells. `TestANewLeaderDoesNotUndoWhatAFollowerKnowsAllToHave` shows the first way; the failure itself was not reproduced.
