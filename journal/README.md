@@ -62,6 +62,7 @@ Before you change an area, read its page. Each rule links to the [bug reports](b
 - [One history for each repository](restore/one-history.md)
 - [What prunes and copies read](restore/what-prunes-and-copies-read.md)
 - [Late requests](restore/late-requests.md)
+- [Every unfinished shard has a reason, and every simulation ends healed](restore/what-a-shard-waits-for.md)
 
 ## The cluster
 
@@ -103,6 +104,8 @@ Before you change an area, read its page. Each rule links to the [bug reports](b
 - [Limits in the certificate, and revocations that only grow](cluster/credentials.md)
 - [Admitting requests by bytes, and sharing out descriptors](cluster/admission.md)
 - [Deleting only on proof](cluster/deleting-on-proof.md)
+- [What a recovery did not use is left to the operator](cluster/unused-copies.md)
+- [Waits and assumptions that safety needs](cluster/waits-that-safety-needs.md)
 
 ## Scale
 
@@ -121,6 +124,7 @@ Before you change an area, read its page. Each rule links to the [bug reports](b
 - [Fewer moves, turns at recovery and the new cut on real machines](scale/real-machines-third-time.md)
 - [Loading on one core](scale/one-core.md)
 - [What 720 GB on a node broke](scale/full-density.md)
+- [A thousand nodes, three times in a row](scale/a-thousand-nodes.md)
 - [Thin disks, and files made on request](testing/thin-disks.md)
 
 ## Tools and tests
@@ -157,3 +161,8 @@ Before you change an area, read its page. Each rule links to the [bug reports](b
 - [The web page](testing/web-page.md)
 - [What the fixes after the fourth release cost](testing/cost-of-the-fixes.md)
 - [Tests that had been weakened, and what CI left out](testing/restored-demands.md)
+- [Documents that disagreed](testing/disagreeing-documents.md)
+- [Leads on repositories, backups and stores](testing/leads-on-backups.md)
+- [Leads on clients and limits](testing/leads-on-clients.md)
+- [Leads on disks, fences, rescue and nodes](testing/leads-on-disks.md)
+- [Leads on jobs and `status`](testing/leads-on-jobs.md)

@@ -12,6 +12,8 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`status` advised dropping a table that the last disk had whole](advice-drops-a-whole-table.md)
 - [After a catalog rebuild, the advised recovery brought a dropped table back](advised-recovery-revives-dropped-table.md)
 - [Many archived or denied files held up other tables](archived-files-hold-up-other-tables.md)
+- [`--as-of` took an older point in half a copy](as-of-in-half-a-copy.md)
+- [A deleted misdated point blocked restores from a copy with no history](awaited-misdated-point.md)
 - [Every trial upload to Azure was stored](azure-trial-upload-is-stored.md)
 - [An Azure URL reached another account](azure-url-reaches-another-account.md)
 - [Cutting gRPC's back-off short could crash a process](backoff-reset-race.md)
@@ -27,9 +29,11 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [One bad sector stopped every copy](bad-sector-stops-copies.md)
 - [One bad sector, met when everything restarts, stops a small cluster until an operator acts (a stated limit)](bad-sector-stops-small-cluster.md)
 - [A shard had two replicas in one zone after that zone's outage](balancing-doubles-up-beside-a-drain.md)
+- [A data volume that was not mounted passed for a new disk](bare-mount-point-passes-for-a-new-disk.md)
 - [Coordinators that lacked the catalog took changes, and listed no revocations](blank-catalog-answers.md)
 - [The blank output of a failed command loaded as a success](blank-input-loads.md)
 - [After a catalog rebuild, a last copy that had missed a split counted as no copy](both-recoveries-refuse-copy-before-split.md)
+- [A job blamed the disks when the processors were the limit](bottleneck-blames-the-disk.md)
 - [After a power cut, a damaged coordinator with the longest log kept the catalog down](broken-replica-blocks-election.md)
 - [On a slow link, `load` wrote nothing, and with `--repeat-unknown` never ended](bulk-calls-on-a-slow-link.md)
 - [A burst of puts filled a log volume for good](burst-fills-log-volume.md)
@@ -47,15 +51,20 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A full disk filled itself to the last byte when another node crashed](catching-up-fills-a-disk.md)
 - [A change of witnesses that stayed unfinished was the wait after a reboot (a stated limit)](change-of-witnesses-stays-unfinished.md)
 - [`inspect --check` called a sound file damaged](check-blames-sound-files.md)
+- [The background check could not see damage under the system's cache](check-reads-the-page-cache.md)
 - [A late replica that was filled as a checkpoint began lost acknowledged writes](checkpoint-beside-a-fill.md)
 - [With one ready copy, a node opened thousands of connections a second](choice-of-passes-undoes-itself.md)
 - [A clean stop beside paused peers failed, and blamed the disk](clean-stop-blames-the-disk.md)
 - [A clean stop cut off a write that arrived late](clean-stop-cuts-off-a-late-write.md)
 - [Clean-up removed a link to a directory](clean-up-removes-link.md)
 - [Clean-up deleted the files of a backup that had a root](clean-up-without-proof.md)
+- [Clients queue longer at a slow disk](clients-queue-longer-at-a-slow-disk.md)
 - [Coordinators and their clones deposed each other for ever](cloned-coordinators-duel.md)
 - [The original of a cloned witness could prove an old disk](cloned-witness.md)
+- [A leader answered after its clones had gone on with two of three nodes](clones-and-two-lost-disks.md)
 - [A cloned or woken process voted with an old disk](clones-vote.md)
+- [A copy or prune that overlapped a take-over went on by the old history](commands-overtaken-by-a-take-over.md)
+- [A backup or a drain waited behind hundreds of restores](commands-queue-behind-restores.md)
 - [A conditional write hashed other writes' large values while its Raft group waited](conditions-hash-in-the-raft-round.md)
 - [Conditions were tested outside the budget, and under the shard's lock](conditions-outside-the-budget.md)
 - [A large cluster on starved machines never started](connection-storm.md)
@@ -70,6 +79,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A copy succeeded onto rotten objects](copy-passes-a-rotten-destination.md)
 - [A copy with `--take-over` replaced nothing](copy-took-nothing-over.md)
 - [A crash during start-up emptied an intact disk](crash-in-start-up.md)
+- [Credentials were not renewed after the clock had jumped past their expiry](credentials-after-a-clock-jump.md)
 - [An export that was cut at a line's end imported as a whole](cut-export-imports.md)
 - [Damage at a shard's edge broke replicas, or stopped repair for good](damage-at-an-edge.md)
 - [A deleted pack, and a bad sector in the log database, were never repaired](damage-that-checks-missed.md)
@@ -138,15 +148,20 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [With 6, 7 or 11 shards, one full disk of five still paused a restore](few-shards-pause-restore.md)
 - [The simplest documented file was merged and split for ever](files-without-size-properties.md)
 - [A write to a new folder could say that the folder had gone](first-put-finds-its-folder-gone.md)
+- [First tries kept a starved client from recovering](first-tries-starve-a-client.md)
 - [An empty variable turned a dry run into a real replacement](flag-taken-as-a-value.md)
 - [Processes acted on messages from another cluster](foreign-cluster-is-obeyed.md)
 - [Another cluster's coordinator volumes were given a seat](foreign-volumes-join-the-coordinators.md)
 - [A coordinator crashed when a node joined just as its leadership ended](former-leader-starts-a-session.md)
 - [A replaced cluster owned a copy that lagged](former-owner-owns-a-lagging-copy.md)
+- [A former owner added points where no term showed its successor](former-owner-without-terms.md)
 - [`up` founded an empty cluster beside data that had been set aside](founded-beside-data-set-aside.md)
+- [Sound nodes logged a read of a deleted pack as corruption](freed-pack-logged-as-corruption.md)
 - [A frozen shard stayed frozen through a catalog outage if a leader's node lacked the other shard](freeze-outlasts-a-missing-neighbour.md)
 - [A shard that was frozen for a merge served nothing while the catalog was down](freeze-outlasts-the-catalog.md)
+- [A drop on a frozen volume stalled a cut for 30 s](frozen-drop-stalls-a-cut.md)
 - [A restore hung on a leading coordinator's frozen disk, and `status` said nothing](frozen-leader-disk.md)
+- [One full disk and one crashed node stopped a shard's deletes and drops](full-disk-and-crash-stop-deletes.md)
 - [One full disk and one crashed node could stop a shard's reads](full-disk-and-crash-stop-reads.md)
 - [With one full disk, a merge that could not finish paused a shard again and again](full-disk-repeats-a-freeze.md)
 - [A full follower refused a large put for good](full-follower-refuses-a-put.md)
@@ -156,12 +171,17 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A deleted point from the future stayed the last good backup](future-point-stays-last-backup.md)
 - [Three gaps in recovering from kept copies (open)](gaps-in-recovering-kept-copies.md)
 - [Gaps in the first fixes of revocations and keys](gaps-in-the-revocation-fixes.md)
+- [Going back to the fourth release stopped repair](going-back-stops-repair.md)
 - [`recover --gone` said that nothing was at risk, and gave up the only copy](gone-says-nothing-is-at-risk.md)
 - [An unfinished copy gave an old point](half-a-copy-gives-an-old-point.md)
 - [Half a copy of an earlier release's repository gave its oldest point](half-a-copy-without-a-history.md)
 - [A stuck restore of over 1.5 million tables held every name (partly a stated limit)](huge-stuck-job-holds-all-names.md)
 - [A hung backup folder stopped coordinators, restores and shutdowns](hung-backup-folder.md)
+- [A backup whose uploads hung was called healthy whenever its piece moved](hung-backup-looks-healthy.md)
+- [A node that had been cut off took 10 s longer to notice a lost zone](hung-call-hides-a-lost-zone.md)
+- [A hung write to a folder kept its cut's views open](hung-upload-keeps-views.md)
 - [An id that the fourth release had forgotten replaces tables again](id-forgotten-before-the-upgrade.md)
+- [`import` took a cell's CR for a line end](import-drops-a-carriage-return.md)
 - [`import` dropped line 10,001 of a valid CSV file](import-drops-line-10001.md)
 - [`import` still misread databases' files](import-still-misreads-databases.md)
 - [An import deleted an earlier backup](import-sweeps-earlier-backup.md)
@@ -174,10 +194,13 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`node remove` and `node maintain` let go of nodes that the catalog needed](keeper-is-let-go.md)
 - [`status` named the absent keepers, but not the absent witnesses](keepers-hide-witnesses.md)
 - [The catalog judged its keepers by their former zones](keepers-keep-old-zones.md)
+- [A slow multi-get of one key group could stall its shard for 15 s](key-group-read-stalls-its-shard.md)
 - [A member that needed a snapshot counted as running](lagging-member-counted-as-running.md)
+- [A lagging mirror won when the main repository's marker was rotten, lost or unmounted](lagging-mirror-beside-a-bad-marker.md)
 - [Large puts filled a small volume for good](large-puts-overflow-a-volume.md)
 - [A burst of large writes took more memory the busier the machine was](large-writes-outrun-flushes.md)
 - [A shard's size could miss its last write for good](last-write-not-measured.md)
+- [A deleted misdated point stayed in a copy that came after its date](late-copy-keeps-a-misdated-point.md)
 - [A prune's slow deletion removed a file that a copy had put back](late-delete-damages-a-copied-point.md)
 - [A late replica's log was deleted without proof](late-log-deleted-without-proof.md)
 - [Late replicas' logs grew without bound](late-logs-without-bound.md)
@@ -187,6 +210,9 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Just after a restore succeeded, a node led more shards than the bound allows](leaders-uneven-just-after-success.md)
 - [Two waits of the second pass never ended](leaving-replica-gets-no-share.md)
 - [Replicas that a recovery had given up were exported as a whole table](left-behind-replicas-pass-as-a-majority.md)
+- [A leftover folder revoked names in a cluster that was founded later](leftover-folder-revokes-names.md)
+- [A leftover coordinator's folder blocked a new cluster, even after it was emptied](leftover-roster-blocks-founding.md)
+- [A link's limit follows a fall in capacity late (open)](link-follows-a-fall-late.md)
 - [A truncated listing was taken for a whole one](listing-without-token.md)
 - [After a pause, a live coordinator could be declared gone](live-coordinator-declared-gone.md)
 - [`load` said that nothing was changed of writes that were applied](load-hides-unknown-outcomes.md)
@@ -195,6 +221,9 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A point of a replaced history took the place of the last sound one](losing-point-stays-in-the-history.md)
 - [A cluster that had lost five disks passed for a new one](lost-cluster-passes-for-new.md)
 - [After a cancel, nothing said which tables of a group were in a lost shard](lost-group-names-no-table.md)
+- [A lost history passed for none](lost-history.md)
+- [A restore did not notice a lost list of revocations](lost-list-of-revocations.md)
+- [A lost marker came back with another key](lost-marker-gets-another-key.md)
 - [A job counted a table whose shard was lost between its publishing and its report](lost-shard-counts-as-restored.md)
 - [A restore counted damaged and discarded shards as done](lost-shards-counted-as-done.md)
 - [`node maintain` counted on a member whose disk had just frozen](maintain-counted-on-a-frozen-disk.md)
@@ -203,10 +232,13 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`node maintain` waited for a repair that the maintenance blocked](maintenance-blocks-its-repair.md)
 - [A burst of values of 64 KiB filled a leader's disk for good](many-small-puts-fill-a-disk.md)
 - [Flipped bits made a backup refuse its own repository](marker-misread-twice.md)
+- [A merge with a new table's shard undid `--shard-size`](merge-raises-the-split-size.md)
 - [A shard stayed unconfirmed beside a table that it had merged across](merged-shard-after-a-missed-rebuild.md)
 - [A merge that was slow to settle was reported as an outage](merged-shard-called-unavailable.md)
+- [Another copy undid `backups copy --take-over`](mirror-undoes-a-take-over.md)
 - [A deleted future point hid roots that had no entry](misdated-point-hides-a-stray-root.md)
 - [Reports that misled](misleading-reports.md)
+- [A catalog that was founded by mistake denied tables beside the nodes that had them](mistaken-catalog-denies-tables.md)
 - [A mistyped URL was taken for a folder, or for another prefix](mistyped-url.md)
 - [An old `data/` folder, or another node's, was believed](mixed-folders.md)
 - [A volume that was mounted as its process started was erased](mount-at-start-up-erases-the-volume.md)
@@ -224,8 +256,10 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Groups waited for one absent process where they need not](needless-waits-for-witnesses.md)
 - [A new authority let a cluster with tables pass for a new one](new-authority-reopens-founding.md)
 - [After a change of leading coordinator, status no longer named a broken path to the store](new-leader-forgets-store-paths.md)
+- [A new data folder without `packs/` passed for damage](new-root-without-packs.md)
 - [A moment without file descriptors crashed a node, with no legible reason](no-file-descriptor-crashes-a-node.md)
 - [Two disks with no free byte served no reads once their leader had crashed](no-reads-without-an-election.md)
+- [The manual implied a way back to the first two releases](no-way-back-to-the-first-releases.md)
 - [A chaos run in which no write passed amid the faults](no-write-after-a-power-cut.md)
 - [Nodes that had missed the founding joined a second catalog](node-misses-the-founding.md)
 - [The catalog from before a rebuild answered until a node reached it (partly open)](old-catalog-answers-without-nodes.md)
@@ -244,6 +278,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A file that only one node lacked failed its table](one-nodes-view-fails-table.md)
 - [One slow node kept a backup from taking its cut](one-slow-path-stops-all-points.md)
 - [A node that led none of a cut's shards lost its pins](only-leaders-kept-their-pins.md)
+- [An operator's patterns could occupy the leading coordinator for minutes](operators-patterns-take-minutes.md)
 - [Other patterns let a lost cluster add points](other-patterns-pass-the-owner.md)
 - [A disk with no inodes left lost its reads](out-of-inodes.md)
 - [One outage of a disk made the next take longer to notice](outage-hid-next-freeze.md)
@@ -269,6 +304,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A listing that ended early cost kept points their files](prune-trusts-a-short-listing.md)
 - [Under a retention policy, a prune deleted points but never their objects](prune-under-retention.md)
 - [A pruned point was listed again, without its files](pruned-point-is-listed-again.md)
+- [A take-over disputed nothing once its restored point was pruned](pruned-source-disputes-nothing.md)
 - [A rebuilt catalog deleted a restored table that nobody had written to](published-mark-lost.md)
 - [Each queued reply of just over 32 KiB took 1 MiB](queued-replies-take-a-mebibyte.md)
 - [Raft logs filled a disk, and dropping every table did not free it](raft-logs-keep-disks-full.md)
@@ -276,11 +312,13 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`Ranges` answered for a table that was gone, and its ranges could mix two tables](ranges-of-another-table.md)
 - [`Ranges` gave a dropped table's id while the catalog was silent](ranges-with-a-stale-id.md)
 - [Starting a large cluster cost the cube of its size](ranking-witnesses-costs-the-cube.md)
+- [The lab read back before a failover had ended](read-back-before-the-failover-ends.md)
 - [A node with one read-only volume kept its leaderships](read-only-volume-keeps-leading.md)
 - [A short outage of reads left sound copies marked as damaged](read-outage-condemns-copies.md)
 - [An outage of reads made every node set its disk aside](read-outage-empties-disks.md)
 - [An outage of reads during a merge broke all three replicas](read-outage-in-a-merge.md)
 - [A node on an empty disk was ready before it had its copies](ready-on-an-empty-disk.md)
+- [Failed tables' reasons quoted keys](reasons-quote-keys.md)
 - [A rebuilt catalog stopped when a coordinator with lost witnesses joined it](rebuild-beside-lost-witnesses.md)
 - [A `recover --catalog` that was cut short made nodes delete tables](rebuild-cut-short.md)
 - [After a rebuild, the copies on a node that started late counted as lost](rebuild-disowns-late-nodes-copies.md)
@@ -304,6 +342,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A refused removal of a coordinator happened afterwards](refused-removal-acts-later.md)
 - [A snapshot that was never installed erased a kept copy](refused-snapshot-erases-a-remnant.md)
 - [A rehearsal's points still counted after the owner had taken its repository back](rehearsal-outlasts-a-take-over.md)
+- [A relay passed connections on to whatever had a former member's address](relay-dials-a-former-member.md)
 - [A remnant lacked the writes that followed a merge which its node had only logged](remnant-lacks-writes-after-a-merge.md)
 - [A share that was mounted again stayed dead to Longshore](remounted-share-stays-dead.md)
 - [One `node remove` removed a node and then its replacement](removal-takes-the-successor.md)
@@ -318,8 +357,10 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A repair doubled a shard up just as a merge made room](repair-ignores-merge-in-its-batch.md)
 - [A repeated command took the success of a job that did less](repeat-attaches-to-a-lesser-job.md)
 - [Repeating `restore --replace` erased every later write](repeated-replace-erases-writes.md)
+- [Repeating a restore with another copy did not take on its revocations](repeated-restore-skips-revocations.md)
 - [A rebuild that was repeated without nodes replaced one that was at work](repeated-unfollowed-rebuild-wins.md)
 - [A table that had lost two disks was taken for dropped](replaced-disks-seem-dropped.md)
+- [Nodes of a replaced cluster went on serving after they were refused](replaced-nodes-go-on.md)
 - [A scan of a table that was dropped and restored again said "being restored"](replaced-scan.md)
 - [A replacement that was repeated at another URL erased writes](replacement-repeated-at-a-copy.md)
 - [A table that was being replaced showed nowhere once its old table was dropped](replacement-without-a-name.md)
@@ -339,10 +380,12 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Shards never settled after two nodes had returned to their own disks](returned-disks-never-settle.md)
 - [A node that caught up filled its own disk to the last byte](returning-node-fills-its-disk.md)
 - [An earlier recovery disbanded the group that a later one had chosen](revived-group-is-disbanded-again.md)
+- [A revocation in mid-upgrade missed the old release's nodes](revocation-misses-the-old-release.md)
 - [`cert revoke` reported success while nodes still served the name](revoke-succeeds-too-early.md)
 - [Revoked credentials without a name could give themselves another](revoked-certificate-renames-itself.md)
 - [A revoked operator forced a recovery of the catalog](revoked-operator-forces-a-recovery.md)
 - [Rot in a large value stalled its readers for minutes](rot-in-a-large-value.md)
+- [A rotten root gave a repository with no history to any cluster](rotten-root-hands-a-repository-over.md)
 - [`node maintain` and `node drain` let a needed witness stop](safe-to-stop-ignored-witnesses.md)
 - [`node maintain` called nodes safe to stop that were not](safe-to-stop-was-not.md)
 - [A scan with a restoring table's own id said "no such table"](scan-by-id-denies-hidden-table.md)
@@ -353,6 +396,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A second pass without room never paused](second-pass-without-room.md)
 - [A second rebuild deleted the tables of nodes that started late](second-rebuild-deletes-late-tables.md)
 - [A second rebuild from the same saved coordinator reused ids and revisions](second-rebuild-reuses-ids.md)
+- [A second stop just after a reboot made shards wait for an absent zone](second-stop-after-a-reboot.md)
 - [A served table waited behind archived shards](served-table-waits-behind-archived-shards.md)
 - [A coordinator kept its damaged folder for ever](set-aside-before-its-identity.md)
 - [No command read data that was set aside](set-aside-data-unreadable.md)
@@ -365,11 +409,13 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A store that was silent to one node held up each point for 42 s](silent-store-stalls-later-points.md)
 - [A reboot within 10 s after a zone fell silent stopped shards until the zone returned](silent-witnesses-listed-again.md)
 - [A restore hung on a shard whose appointed leader never began](sleeping-under-a-leader-that-never-began.md)
+- [A few paused or slow clients held up a node's large requests](slow-clients-keep-their-room.md)
 - [A lost cluster went on beside its replacement's slow first point](slow-first-point-stops-nobody.md)
 - [A key did not serve for 15 s behind a leader with slow syncs](slow-leader-keeps-writing.md)
 - [A slow leader's writes waited for its node's attaches, and a client waited on after it was replaced](slow-leader-waits-for-attaches.md)
 - [Requests were given up while their bytes were still moving](slow-links.md)
 - [A listing that took over 24 s to arrive counted as a stall](slow-listing-counts-as-a-stall.md)
+- [A slow backup that was cut under a fast clock displaced newer points](slow-misdated-point.md)
 - [A restore beside a frozen disk could take over a minute to end](slow-settling-beside-frozen-disk.md)
 - [A backup that started slowly set another job's point aside](slow-start-sets-a-point-aside.md)
 - [A node that missed a split deleted the right half's last copy](snapshot-deletes-right-halfs-last-copy.md)
@@ -382,7 +428,9 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A member that had missed its removal kept `recover --shard` out](stale-member-blocks-recovery.md)
 - [A restore kept blaming credentials that had been mended](stale-store-error.md)
 - [A moment's silence hid why the store refused a restore](stall-hid-denial.md)
+- [Two disks that took no writes, and one dead node, stopped reads](stalled-witnesses-stop-reads.md)
 - [A stamp from before a repair disproved a sound disk](stamp-outlives-repair.md)
+- [`status` listed nothing while a dead replica still counted in its shard's majority](status-clears-before-a-repair-ends.md)
 - [`status` hid a failed backup](status-hides-a-failed-backup.md)
 - [With a coordinator and three witnesses down, `status` did not name them](status-hides-absent-witnesses.md)
 - [`status` said that nothing was wrong with a cluster that needed an operator](status-missed-outcomes.md)
@@ -402,6 +450,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A coordinator whose disk was stuck never heard of a revocation](stuck-coordinator-misses-revocations.md)
 - [A leader whose data could not be written kept the lead, if its log could](stuck-data-keeps-the-lead.md)
 - [Sixteen stuck late replicas held up all others](stuck-late-replicas.md)
+- [Two stuck writes held up a node's other large writes](stuck-writes-keep-their-room.md)
 - [A restore succeeded on what was planned, and not on what was so](success-judged-by-the-plan.md)
 - [A restore succeeded on sizes that were no longer true](success-on-stale-sizes.md)
 - [A restore succeeded on a cluster that was neither compact nor balanced](success-past-the-bounds.md)
@@ -416,11 +465,14 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Two kinds of table left no trace for a rebuilt catalog](tables-without-a-trace.md)
 - [A lost cluster's take-over took effect on its return](take-over-fires-late.md)
 - [A thawed table stayed hidden among thousands of archived ones](thawed-table-waits.md)
+- [A job's time left was wrong by thousands of times](time-left-far-off.md)
 - [A crash or a full disk in mid-restore left a node that never started again](torn-list-of-attached-files.md)
 - [A command's try could outlive the record of its answer](try-outlives-its-answer.md)
 - [A process and its clone both counted if a witness was rolled back while they ran](twins-beside-a-rolled-back-witness.md)
 - [A table opened with both copies in one zone](two-copies-in-one-zone.md)
+- [Two `node maintain` commands waited for each other](two-maintenances-wait-for-each-other.md)
 - [A shard that was stuck amid a change of members did not count as lost](two-members-that-are-no-majority.md)
+- [`restore --verify-only` failed a sound table for two nodes behind a bad cache](two-nodes-behind-one-cache.md)
 - [Two clusters' points alternated](two-owners-alternate.md)
 - [A shard of ten times its size was not split if half of it compressed well](uneven-compression-blocks-split.md)
 - [A rebuild that no node had followed replaced one that was at work](unfollowed-rebuild-beats-a-working-one.md)
@@ -428,6 +480,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A mirror of another repository was restored](unrelated-mirror.md)
 - [Tests that failed now and then](unsteady-tests.md)
 - [A take-over that had stored nothing took effect on its cluster's return](unstored-take-over-fires-late.md)
+- [`status` did not name a broken path to the store until a job used it](unused-store-path.md)
 - [`up` refused to start because a removed node's port was taken](up-and-a-removed-nodes-port.md)
 - [`up` on a copy of a cluster's folder said "ready"](up-on-a-copy.md)
 - [`up` started nothing on a full disk](up-on-a-full-disk.md)
@@ -439,8 +492,10 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`verify` waited 15 s for each shard that a drop had removed](verify-waits-for-dropped-shards.md)
 - [With one node down, `verify` was silent for minutes](verify-waits-for-each-shard.md)
 - [A folder whose sync took over a minute never took a backup](very-slow-store-counts-as-hung.md)
+- [A slow copy or backup delays freeing the space of dropped writes (open)](views-keep-dropped-writes.md)
 - [With the coordinators down, a client that had outlived a table's replacement could lose access to it](void-signature-kept.md)
 - [`table wait` said that a restore had failed, after a rebuild that it outlived](wait-fails-after-a-rebuild.md)
 - [When another program kept two disks full to the last byte, one delete stopped all reads](waiting-delete-stops-reads.md)
+- [A shard whose disks were all older than its record went on serving](whole-group-misses-an-order.md)
 - [The Go client applied a put twice with some dialers](write-sent-twice.md)
 - [One start under a wrong name locked a folder's own node out](wrong-name-sticks.md)

@@ -7,3 +7,4 @@
 - **Rejected.** Attaching to the ended job with status 0: an operator who does want a second rollback would be told that it had happened. Demanding `--id` for every replacement: it breaks each documented first use.
 - **Tests.** `TestRepeatingAReplacementDiscardsNoWrite` and `TestARepeatedReplacementIsKnownOnceItsJobIsForgotten`.
 - **Cost.** A deliberate second replacement needs `--id`. The catalog keeps about 24 bytes for each replacing job, for ever, from cluster version 5.
+- **Open.** The id of a job that is forgotten before `upgrade finish` leaves no mark, since coordinators of both releases must store the same catalog. Nothing can bring back what the fourth release has forgotten. For the time between, no fix was tried. Marked: `TestTheIdOfAReplacementThatWasForgottenInMidUpgradeIsKnown`.

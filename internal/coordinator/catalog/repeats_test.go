@@ -2,10 +2,12 @@ package catalog
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"testing"
 
 	"github.com/longshore-db/longshore/api"
+	"github.com/longshore-db/longshore/internal/base/knownbug"
 	"github.com/longshore-db/longshore/internal/pb"
 )
 
@@ -45,6 +47,25 @@ func TestARepeatedReplacementIsKnownOnceItsJobIsForgotten(t *testing.T) {
 			t.Errorf("%v over a table of job %d: got %v", test.next, test.tablesJob, got)
 		}
 	}
+}
+
+func TestTheIdOfAReplacementThatWasForgottenInMidUpgradeIsKnown(t *testing.T) {
+	replacing := func(n uint64) *pb.JobRecord {
+		return &pb.JobRecord{Id: fmt.Sprint("job", n), Request: &api.RestoreRequest{Url: "url", Replace: true}}
+	}
+	c := New()
+	c.useVersion(marksVersion - 1)
+	for n := range uint64(KeptJobs + 1) {
+		job := replacing(n)
+		job.Number, job.TablesDone = n+1, 1
+		c.end(job, pb.JobRecord_SUCCEEDED)
+	}
+	c.useVersion(marksVersion)
+	var err error
+	if _, repeated := c.RepeatedReplacement(replacing(0), []uint64{1}); !repeated {
+		err = errors.New("the id counts as new")
+	}
+	knownbug.Expect(t, "`restore --replace` can run again under the id of a job that was forgotten before `upgrade finish`", "counts as new", err)
 }
 
 func TestAReplacementFromARepositoryIsARepeatAtAnyURL(t *testing.T) {

@@ -1,0 +1,33 @@
+# A thousand nodes, three times in a row
+
+## The problem
+
+`lab bench thousand` had one verified run. In [three others](queues-and-blame.md#thousand) the cluster did not start, the job did not end, or the lab died.
+The first suspect, that each change to a node ranked every node's witnesses again, has been mended.
+
+## Runs
+
+`longshore lab bench thousand --seed 1 --dir /dev/shm/D --timeout 330s --json`, in turns, on a 32-vCPU EPYC virtual machine with 128 GiB that ran nothing else.
+Its host had other tenants: "waited" is the seconds for which the vCPUs waited for it, in all.
+
+| | c3ae9b1d | 5a035de6 |
+|---|---|---|
+| Waited | 1,170, 7, 13 | 201, 12, 31 |
+| Verified | **no**, yes, yes | yes, yes, yes |
+| Seconds | over 330, 132, 130 | 172, 185, 188 |
+| Of those, loading | 108, 105 | 108, 110, 109 |
+| Of those, settling | 0.2, 0.2 | 39, 50, 54 |
+| All tables open, in floors | 1.40, 1.38 | 1.44, 1.42, 1.42 |
+| Moves for balance | 0, 0 | 595, 628, 592 |
+| Nodes that the summary names as slow or absent | 0, 1 | 4, 5, 2 |
+| The catalog, MB | 4.9, 5.0 | 7.1, 7.1, 7.1 |
+
+## What they show
+
+- **The job now ends about 50 s later**, though its tables open as early. At scale 0.04 the time goes to copies that bring neighbouring shards together.
+  We take the cause to be that rewritten shards now count at their measured size, so the job merges those that are really small, over links of 0.2 MB/s. That was not tested by taking the fix out.
+  Planning no shard under 1.5 MiB might avoid it, and was not tried.
+- **A starved machine still ends no job.** In the release's first run, about 300 nodes were away and 82 were called failing. The later code met no machine as starved, so it is not shown to do better.
+- The read-back takes the machine to about 110 GB. That fits our guess that the lab once died for lack of memory.
+
+`many-shards/1m` has [been read back](../bugs/read-back-before-the-failover-ends.md) only at scale 0.05.
