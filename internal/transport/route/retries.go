@@ -21,6 +21,8 @@ const (
 	slotTime   = 200 * time.Millisecond
 
 	downSlots = 1024
+	// A shard counts as down for downTime after a failed try. Its lane may be so long that no call is sent to show that it is back.
+	downTime = time.Second
 )
 
 // errNoTurn ends a call whose time has gone in waiting for a slot.
@@ -34,8 +36,13 @@ type retryLimit struct {
 	lanes [64]*lane
 	seed  maphash.Seed
 	free  atomic.Int64 // rounds that are running without a slot
-	// down has the hashes of shards at which a call has had to keep trying, and none has been answered since. One may displace another.
-	down [downSlots]atomic.Uint64
+	// down has the shards at which a call has had to keep trying, and none has been answered since. One may displace another.
+	down [downSlots]atomic.Pointer[downMark]
+}
+
+type downMark struct {
+	hash uint64
+	at   time.Time
 }
 
 type lane struct {
@@ -64,13 +71,16 @@ func (l *retryLimit) lane(table string, r *route) *lane {
 	return l.lanes[l.hash(table, r)%uint64(len(l.lanes))]
 }
 
-func (l *retryLimit) isDown(hash uint64) bool { return l.down[hash%downSlots].Load() == hash }
+func (l *retryLimit) isDown(hash uint64) bool {
+	mark := l.down[hash%downSlots].Load()
+	return mark != nil && mark.hash == hash && time.Since(mark.at) < downTime
+}
 
 func (l *retryLimit) setDown(hash uint64, down bool) {
 	if down {
-		l.down[hash%downSlots].Store(hash)
+		l.down[hash%downSlots].Store(&downMark{hash, time.Now()})
 	} else if l.isDown(hash) {
-		l.down[hash%downSlots].Store(0)
+		l.down[hash%downSlots].Store(nil)
 	}
 }
 

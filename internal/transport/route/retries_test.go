@@ -181,3 +181,24 @@ func TestReadsDoNotWaitBehindAShardsFailingWrites(t *testing.T) {
 		}
 	})
 }
+
+func TestAShardThatWasDownIsTriedAgainThoughItsLaneStaysFull(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := &call{router: &Router{retries: newRetryLimit()}, table: "t"}
+		_ = c.inTurn(t.Context(), freeRounds+1, func() error { return errAgain })
+		for _, lane := range c.router.retries.lanes {
+			lane.turn <- struct{}{}
+		}
+		try := func() error {
+			ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+			defer cancel()
+			return c.inTurn(ctx, 1, func() error { return nil })
+		}
+		if err := try(); !errors.Is(err, errNoTurn) {
+			t.Fatalf("just after the failure, a new call gave %v", err)
+		}
+		if err := errors.Join(try(), try()); err != nil {
+			t.Errorf("2 s later, new calls gave %v", err)
+		}
+	})
+}
