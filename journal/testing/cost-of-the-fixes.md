@@ -94,3 +94,41 @@ So a clone costs about 2 µs, which is 2 of the 2.3 ms added to 1,000 keys, and 
 
 Keeping a clone for as long as it finds its blocks in the cache should save most of that. It was not tried. Pebble counts cache hits towards reading ahead too, so such a clone could read ahead at its first miss,
 and the fix rests on the rule that a marked iterator never does.
+
+## A later check, at 602ad63c
+
+`even` is as fast as in the release, and the median of `many-shards` is within the release's range. **Single calls and failover may be slower, and `busy` was not compared.**
+
+The release and 602ad63c took three turns each, the release first, with no warm-up, on a 32-vCPU EPYC virtual machine that ran nothing else, built as above.
+A turn ran `longshore lab bench ROW --seed 1 --dir /dev/shm/D --json` for `many-shards` alone, then for `even` and `busy` side by side.
+Then came the clients' calls, as above but with `-test.benchtime 1s`, for `OneKey/./^100$` and `Conditions/plain/64`.
+
+The script stopped the lab 147 s into a turn, which was too soon. Runs marked "cut" were stopped so, and **are not verified**. Their seconds come from the log. The lab verified all its other runs, with no problems.
+
+| Row | | c3ae9b1d | 602ad63c |
+|---|---|---|---|
+| | Waited | 83, 42, 327 | 56, 90, 46 |
+| `many-shards` | Seconds | 37.2, 30.4, 27.6 | 32.9, 31.1, 36.4 |
+| | With set-up and checks | 83, 74, 69 | 79, 82, 85 |
+| | CPU-s/GB | 818, 681, 601 | 695, 661, 719 |
+| | Replicas moved, % | 0.24, 0.20, 0.01 | 0.03, 0.02, 0.29 |
+| | Failover, s | 3.0, 3.3, 3.3 | 3.1, **4.0, 4.0** |
+| | A coordinator's peak, MB | 1,118, 1,111, 1,088 | 1,124, 1,129, 1,145 |
+| | A node's peak, MB | 192, 183, 184 | 187, 188, 189 |
+| | An idle node, % of a core | 2.63, 1.11, 0.71 | 0.85, 0.84, 1.86 |
+| `even` | Seconds | 41.8, 41.7, 41.7 | 41.8, 41.9, 41.9 (cut) |
+| | Over the floor | 1.035, 1.034, 1.033 | 1.035, 1.038, cut |
+| | CPU-s/GB | 35.7, 34.9, 36.6 | 35.6, 35.0, cut |
+| `busy` | Seconds | 42.2 (cut), 42.4, 42.4 | 42.5 (cut), 42.7 (cut), cut before the job ended |
+| | CPU-s/GB | cut, 59.9, 60.8 | All cut |
+| | Clients' p99, ms | cut, 55, 49 | All cut |
+| | Clients' errors | cut, 0, 0 | All cut |
+| Calls | A put of 100 bytes, ms | 1.05, 1.09, 1.04 | **1.32**, 0.97, **1.22** |
+| | A get of 100 bytes, ms | 0.74, 0.76, 0.81 | **0.99**, 0.71, **0.84** |
+| | 64 callers, thousands of puts a second | 20.6, 20.2, 20.2 | **17.7**, 20.5, **18.9** |
+
+By the medians, a put took 16% longer, a get 10% longer, and 64 callers made 7% fewer puts. That is not settled: the samples lasted a second, 602ad63c also had the fastest put and get,
+and its calls came straight after a stopped lab in all three turns, and the release's in one.
+The failovers of 4.0 s are within the release's earlier 3.4 to 4.3. Outside the restore, `many-shards` took 46, 51 and 49 s, against the release's 46, 44 and 41. The cause was not sought.
+
+On a busy machine, one run of `busy --scale 0.1` on 602ad63c was verified, at 1.019 over the floor, with a p99 of 12 ms and no errors in 8,222 calls. It had only three nodes.
