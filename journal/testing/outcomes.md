@@ -1,0 +1,124 @@
+# What became of the faults that were known at the fourth release
+
+A review of the manual, the tests and the history listed these faults. Each outcome comes from its record, and nothing was run again for this table.
+"Needed for safety" rests on an argument that going on could lose data or answer wrongly. A "known issue" has a marked test, and "not fixed" means that it was left.
+The review had 19 more leads, mostly cases that no test had run, which are not listed here.
+
+| Kind | Fault | Outcome | Record |
+|---|---|---|---|
+| Loses data or answers wrongly | A cluster that lost five disks looked new | **Fixed.** Only an operator founds a cluster. | [lost-cluster-passes-for-new](../bugs/lost-cluster-passes-for-new.md) |
+| Loses data or answers wrongly | A prune kept a rotten point over a sound one | **Fixed.** Prunes read the data. | [prune-keeps-a-damaged-point](../bugs/prune-keeps-a-damaged-point.md) |
+| Loses data or answers wrongly | A new authority made an old cluster look new | **Fixed.** | [new-authority-reopens-founding](../bugs/new-authority-reopens-founding.md) |
+| Loses data or answers wrongly | Daily retention kept an incomplete point | **Fixed.** | [prune-keeps-a-damaged-point](../bugs/prune-keeps-a-damaged-point.md) |
+| Loses data or answers wrongly | A copy trusted rot at its destination | **Fixed.** It reads and mends the destination. | [copy-passes-a-rotten-destination](../bugs/copy-passes-a-rotten-destination.md) |
+| Loses data or answers wrongly | Two clusters took turns in one repository | **Fixed.** A former owner needs `--take-over`. | [two-owners-alternate](../bugs/two-owners-alternate.md) |
+| Loses data or answers wrongly | A backup goes beneath an unmounted share | **Partly fixed.** Refused wherever a trace shows it; a first backup to an unlisted bare mount point stays a stated limit. | [backup-to-an-unmounted-share](../bugs/backup-to-an-unmounted-share.md) |
+| Loses data or answers wrongly | A table that opened early is lost with two disks and the backup | **Not fixed.** It stays by decision: the held backup is the third copy. | [leads-on-backups](leads-on-backups.md) |
+| Loses data or answers wrongly | A prune deletes an unheld restore's point | **Fixed.** A restore that gets no hold is refused unless it has `--without-hold`. | [restore-without-a-hold](../bugs/restore-without-a-hold.md) |
+| Loses data or answers wrongly | Given-up or refused nodes serve until told | **Partly fixed.** Every final refusal now stops a node; those that reach no coordinator look like an outage of the catalog, and only a lease could stop them. | [replaced-nodes-go-on](../bugs/replaced-nodes-go-on.md) |
+| Loses data or answers wrongly | Two disks rolled back together go unnoticed | **Needed for safety.** By argument, they look just as they would without the writes. | [waits-that-safety-needs](../cluster/waits-that-safety-needs.md) |
+| Loses data or answers wrongly | Import takes a cut file as whole | **Not fixed.** Its bytes are those of a sound, shorter file. | [leads-on-backups](leads-on-backups.md) |
+| Loses data or answers wrongly | An export from disk called a stale table whole | **Partly fixed.** It needs a majority, but two folders that a recovery left behind still pass for one. | [export-from-disk-lacks-writes](../bugs/export-from-disk-lacks-writes.md) |
+| Loses data or answers wrongly | The background check reads the page cache and compares no replicas | **Partly fixed.** It reads past the cache on Linux, but only `verify` compares replicas. | [check-reads-the-page-cache](../bugs/check-reads-the-page-cache.md) |
+| Loses data or answers wrongly | Lossy recoveries; refused nodes take others with them | **Partly fixed.** Copies that turn up later are saved; what only a lost majority had cannot be recovered. | [leads-on-disks](leads-on-disks.md) |
+| Loses data or answers wrongly | An import sweeps a first-release backup | **Fixed.** The mark has a new name, and old marks count for nothing. | [import-sweeps-earlier-backup](../bugs/import-sweeps-earlier-backup.md) |
+| Security | Coordinators on old disks obeyed a revoked operator | **Fixed.** A forced recovery needs most nodes' lists of revocations, or the authority's key. | [revoked-operator-forces-a-recovery](../bugs/revoked-operator-forces-a-recovery.md) |
+| Security | A restore forgot revocations | **Fixed.** Backups store them, though not those made after the last one. | [restore-forgets-revocations](../bugs/restore-forgets-revocations.md) |
+| Security | Crafted hashes hid a change from later points | **Fixed.** Points use SHA-256, which costs more CPU. | [equal-hashes-hide-a-change](../bugs/equal-hashes-hide-a-change.md) |
+| Security | Node certificates are interchangeable and not revocable | **Not fixed.** A fix needs a certificate for each machine; none was tried, and there is no marked test. | [leads-on-clients](leads-on-clients.md) |
+| Security | A scope covered more than it seemed to | **Fixed.** New scopes have only one wildcard; old ones keep their meaning. | [scope-wider-than-it-looks](../bugs/scope-wider-than-it-looks.md) |
+| Security | Copies from before a renewal escaped revocation | **Fixed.** A renewal keeps the name. | [revoked-certificate-renames-itself](../bugs/revoked-certificate-renames-itself.md) |
+| Security | A store's writer can delete or swap encrypted points | **Not fixed.** Only the store's retention can prevent that, and neither key rotation nor disk encryption was built. | [leads-on-backups](leads-on-backups.md) |
+| Security | Operators' reach, no log of keys, no quotas | **Not fixed.** Each would be a new feature; none was tried, and there is no marked test. | [leads-on-clients](leads-on-clients.md) |
+| Security | Paused or slow clients held up large requests; small replies bounded only per connection | **Fixed.** A waiting call evicts messages that outlast a 2 s watch, and small replies count for the node. | [slow-clients-keep-their-room](../bugs/slow-clients-keep-their-room.md) |
+| Security | A client can say that a catalog was founded | **Fixed.** That bit on connections is gone, and only an operator founds a cluster. | [founding](../cluster/founding.md) |
+| Crashes, hangs and jobs that never end | A rate limit stalled a shard's recovery | **Fixed.** | [leaving-replica-gets-no-share](../bugs/leaving-replica-gets-no-share.md) |
+| Crashes, hangs and jobs that never end | A replacement hung on a shard with no copy | **Fixed.** | [leaving-replica-gets-no-share](../bugs/leaving-replica-gets-no-share.md) |
+| Crashes, hangs and jobs that never end | Puts fill a follower's small volume | **Fixed.** Followers set room aside, leaders withdraw what does not fit, and puts wait for the logs' compaction; compactions can still take a small disk to its last 1% for a moment. | [burst-outruns-compactions](../bugs/burst-outruns-compactions.md) |
+| Crashes, hangs and jobs that never end | Restores on 1,000 nodes were unreliable | **Fixed.** Three runs in a row were verified. | [a-thousand-nodes](../scale/a-thousand-nodes.md) |
+| Crashes, hangs and jobs that never end | A starved Go client never recovered | **Fixed.** First tries are bounded, and new calls to a down shard take turns. | [first-tries-starve-a-client](../bugs/first-tries-starve-a-client.md) |
+| Crashes, hangs and jobs that never end | Two new catalogs stopped each other | **Fixed.** A stray node now holds up only denials of tables. | [mistaken-catalog-denies-tables](../bugs/mistaken-catalog-denies-tables.md) |
+| Crashes, hangs and jobs that never end | A node that missed the founding joined another catalog | **Fixed.** | [node-misses-the-founding](../bugs/node-misses-the-founding.md) |
+| Crashes, hangs and jobs that never end | A failed read in a cut stops the process | **Known issue.** Stopping keeps the data, and after a failed sync safety needs it. | [failed-read-in-a-cut](../bugs/failed-read-in-a-cut.md) |
+| Crashes, hangs and jobs that never end | A huge stuck job of the second release holds all names | **Not fixed.** By reading, only its unreadable manifest has its names; a cancel frees them. | [huge-stuck-job-holds-all-names](../bugs/huge-stuck-job-holds-all-names.md) |
+| Crashes, hangs and jobs that never end | A missing file without the right to list waits | **Needed for safety.** S3 gives one answer for missing and denied; the command, job and status name the file and both causes, and other tables finish. | [leads-on-backups](leads-on-backups.md) |
+| Crashes, hangs and jobs that never end | `up` hung with revoked credentials | **Fixed.** | [own-credentials-go-unmentioned](../bugs/own-credentials-go-unmentioned.md) |
+| Crashes, hangs and jobs that never end | A node with a bad sector waits for any down shard | **Fixed.** It waits only for shards that it is a member or witness of, or that are lost. | [bad-sector-at-start-up](../bugs/bad-sector-at-start-up.md) |
+| Crashes, hangs and jobs that never end | Damage pauses a job while one node alone can read the store | **Needed for safety.** By argument, that node's own cache would give the same answers. | [leads-on-backups](leads-on-backups.md) |
+| Crashes, hangs and jobs that never end | Absurd size of a cut foreign file | **Known issue.** A cut without an estimate gave wrong sizes that the janitor would believe. | [conversion-filled-disks](../bugs/conversion-filled-disks.md) |
+| Unavailable, or other broken promises | A full disk stopped deletes, or they freed nothing | **Partly fixed.** Known issues remain after a leader's restart, with a put in flight, and for files over 2% of the disk. | [full-disk-and-crash-stop-deletes](../bugs/full-disk-and-crash-stop-deletes.md), [deletes-free-no-space](../bugs/deletes-free-no-space.md) |
+| Unavailable, or other broken promises | A second stop after a reboot waits for an absent zone | **Fixed.** A reboot keeps the list of witnesses' runs. | [second-stop-after-a-reboot](../bugs/second-stop-after-a-reboot.md) |
+| Unavailable, or other broken promises | Damage to many files stalls a node | **Fixed.** Gets no longer search for a flipped bit; the overloaded run was not repeated. | [rot-in-a-large-value](../bugs/rot-in-a-large-value.md) |
+| Unavailable, or other broken promises | A very large cluster is slow to serve after a restart | **Known issue.** No fix was tried. | [queues-and-blame](../scale/queues-and-blame.md) |
+| Unavailable, or other broken promises | A gateway that refuses large uploads is not named | **Fixed.** The suspect and a reference node both send a trial of the refused size. | [upload-path-not-named](../bugs/upload-path-not-named.md) |
+| Unavailable, or other broken promises | Views keep dropped writes' files | **Known issue.** Three ways were tried; Pebble's iterators pin the whole database. | [views-keep-dropped-writes](../bugs/views-keep-dropped-writes.md) |
+| Unavailable, or other broken promises | No refill beside a shared damaged block | **Known issue.** Pebble cannot divide a local file without reading the block. | [shared-damage-blocks-a-refill](../bugs/shared-damage-blocks-a-refill.md) |
+| Unavailable, or other broken promises | Waits for an absent member beside an old disk, a power cut or no witnesses | **Needed for safety.** Each looks exactly like a history in which the absent member has the only copy of a write. | [waits-that-safety-needs](../cluster/waits-that-safety-needs.md) |
+| Unavailable, or other broken promises | Without witnesses, two restarted members wait for a broken third | **Needed for safety.** Its log may hold a write that it shared only with a rolled-back disk. | [waits-that-safety-needs](../cluster/waits-that-safety-needs.md) |
+| Unavailable, or other broken promises | A stuck data volume is not frozen | **Fixed.** Fixed earlier by judging each volume alone; confirmed on a frozen ext4 volume. | [busy-volume-hides-frozen-one](../bugs/busy-volume-hides-frozen-one.md) |
+| Unavailable, or other broken promises | A rename on full disks hides the table; a down shard stops its group's change-over | **Partly fixed.** The rename is fixed; by argument, atomicity needs the group's wait. | [rename-on-full-disks-hides-table](../bugs/rename-on-full-disks-hides-table.md) |
+| Unavailable, or other broken promises | Timeouts behind a slow leader; probation | **Not fixed.** It was argued to be a limit of detection, by reading only. | [leads-on-jobs](leads-on-jobs.md) |
+| Unavailable, or other broken promises | A restore judged shards by outdated sizes | **Fixed.** | [success-on-stale-sizes](../bugs/success-on-stale-sizes.md) |
+| Unavailable, or other broken promises | A merge took the larger split size | **Fixed.** A shard takes the split size of its largest restored table. | [merge-raises-the-split-size](../bugs/merge-raises-the-split-size.md) |
+| Unavailable, or other broken promises | Moves after success put a node past the bound on leaders | **Partly fixed.** Chosen moves keep to the bound, but a join or an election can still pass it for a time. | [leaders-uneven-just-after-success](../bugs/leaders-uneven-just-after-success.md) |
+| Unavailable, or other broken promises | The 36 TB restore is only projected | **Not fixed.** It was not run. | [pacing-from-above](../restore/pacing-from-above.md) |
+| Unavailable, or other broken promises | Late replicas' logs had no bound | **Partly fixed.** Puts stop at 64 MiB, but deletes are still logged. | [late-logs-without-bound](../bugs/late-logs-without-bound.md) |
+| Unavailable, or other broken promises | Stuck writes held up other large writes | **Partly fixed.** One gives its room back after 2 s, but several stalled shards can still fill the budget. | [stuck-writes-keep-their-room](../bugs/stuck-writes-keep-their-room.md) |
+| Unavailable, or other broken promises | A group that an old release divided refuses batches | **Not fixed.** The refusal keeps batches atomic, but joining the shards automatically was not tried. | [leads-on-clients](leads-on-clients.md) |
+| Unavailable, or other broken promises | Clients' p99 during a restore | **Not fixed.** Not tried; marked tests cover only the disk's part and a falling link. | [leads-on-clients](leads-on-clients.md) |
+| Unavailable, or other broken promises | A key group is never split | **Needed for safety.** By argument, a batch is atomic only within one shard's log. | [leads-on-clients](leads-on-clients.md) |
+| Unavailable, or other broken promises | Some restarts wait while the catalog is down | **Not fixed.** By argument, safety needs two of the waits, but not that of a node at a new address. | [waits-that-safety-needs](../cluster/waits-that-safety-needs.md) |
+| Unavailable, or other broken promises | A hidden table waits for a snapshot; a thawed table is found slowly | **Not fixed.** By argument, P1 needs the first wait; no fix was tried for the second. | [leads-on-disks](leads-on-disks.md) |
+| Unavailable, or other broken promises | Kept logs and killed uploads keep space | **Partly fixed.** Logs of 256 KiB or more go by themselves, but objects wait for a job, an import or a prune. | [log-kept-for-a-stopped-member](../bugs/log-kept-for-a-stopped-member.md) |
+| Misleading reports | The README denied open bugs that lose data | **Partly fixed.** Those are fixed and it lists today's, but the worse p99 still lacks a marked test of its own. | [lost-cluster-passes-for-new](../bugs/lost-cluster-passes-for-new.md), [prune-keeps-a-damaged-point](../bugs/prune-keeps-a-damaged-point.md), [leads-on-clients](leads-on-clients.md) |
+| Misleading reports | A pruned point came back without files | **Fixed.** | [pruned-point-is-listed-again](../bugs/pruned-point-is-listed-again.md) |
+| Misleading reports | A recovered shard briefly counted as lost | **Fixed.** | [rebuilt-shard-lost-again](../bugs/rebuilt-shard-lost-again.md) |
+| Misleading reports | A summary left out a failing node | **Fixed.** | [failing-node-escapes-the-bound](../bugs/failing-node-escapes-the-bound.md) |
+| Misleading reports | Verify-only fails a sound table for two nodes behind a bad cache | **Partly fixed.** It asks three nodes, as a restore does; with `--mirror` it still answers for those URLs together. | [two-nodes-behind-one-cache](../bugs/two-nodes-behind-one-cache.md) |
+| Misleading reports | Time left far off | **Partly fixed.** It is unknown when the job's own rate differs by over three times; smaller errors remain, also in dry runs. | [time-left-far-off](../bugs/time-left-far-off.md) |
+| Misleading reports | Progress goes back; an unreported replica counts as missing | **Needed for safety.** By reading only: work and copies that nobody reports may be gone. | [leads-on-jobs](leads-on-jobs.md) |
+| Misleading reports | An unused broken store path is not named | **Partly fixed.** Nodes try each unfinished job's store once a minute; a cluster with no job tests no store, and a hung listing is left to job_stalled (not run). | [unused-store-path](../bugs/unused-store-path.md) |
+| Misleading reports | Maintenance and readiness trusted frozen or empty disks | **Fixed.** | [maintain-trusts-an-old-disk-report](../bugs/maintain-trusts-an-old-disk-report.md), [ready-on-an-empty-disk](../bugs/ready-on-an-empty-disk.md) |
+| Misleading reports | Messages hid expired or outdated certificates | **Partly fixed.** Errors no longer blame a follower; no record covers `cert show` or the advice on a former authority. | [error-blames-a-follower](../bugs/error-blames-a-follower.md) |
+| Misleading reports | Reports blamed the disk, or named damage inexactly | **Partly fixed.** Busy cores are now named; the reports of damage are unchanged, and true by reading. | [bottleneck-blames-the-disk](../bugs/bottleneck-blames-the-disk.md) |
+| Misleading reports | A fault run failed sound clusters | **Fixed.** One of the two seeds was run again, and passes. | [no-write-after-a-power-cut](../bugs/no-write-after-a-power-cut.md) |
+| Misleading reports | A restore chose a point that lacked tables | **Fixed.** It needs `--point` then. | [restore-of-a-narrow-point](../bugs/restore-of-a-narrow-point.md) |
+| Limits added after a failing run, and promises weakened | Passing for a new cluster was called a limit | **Fixed.** The bug itself is fixed. | [lost-cluster-passes-for-new](../bugs/lost-cluster-passes-for-new.md) |
+| Limits added after a failing run, and promises weakened | Pruning the last sound point was called a limit | **Fixed.** The bug itself is fixed. | [prune-keeps-a-damaged-point](../bugs/prune-keeps-a-damaged-point.md) |
+| Limits added after a failing run, and promises weakened | P1 promises two copies where it had three | **Not fixed.** It stays by decision, though a table now opens early only under a hold. | [leads-on-backups](leads-on-backups.md) |
+| Limits added after a failing run, and promises weakened | P13 gained assumptions | **Fixed.** The assumption that a node reaches the coordinators is gone, and so is the hole with clones; the limit on old keepers follows from the quorums. | [clones-and-two-lost-disks](../bugs/clones-and-two-lost-disks.md) |
+| Limits added after a failing run, and promises weakened | A reboot as a zone is lost waits | **Needed for safety.** It cannot be told from a clone; the longer window after a healed cut was not needed, and is fixed. | [waits-that-safety-needs](../cluster/waits-that-safety-needs.md), [hung-call-hides-a-lost-zone](../bugs/hung-call-hides-a-lost-zone.md) |
+| Limits added after a failing run, and promises weakened | Reads wait without a member and three witnesses | **Needed for safety.** The four could have taken a write with a clone. | [waits-that-safety-needs](../cluster/waits-that-safety-needs.md) |
+| Limits added after a failing run, and promises weakened | Without witnesses, a bad sector at a full restart needs an operator | **Needed for safety.** The sector may hold a write's only copy; the wait could be narrowed, which was not built. | [waits-that-safety-needs](../cluster/waits-that-safety-needs.md) |
+| Limits added after a failing run, and promises weakened | Some layouts of six or more nodes have no witnesses | **Needed for safety.** They are just the layouts in which nobody would remember a write made while a zone was lost; P11 now says so. | [waits-that-safety-needs](../cluster/waits-that-safety-needs.md) |
+| Limits added after a failing run, and promises weakened | Reads waited beside two stalled disks | **Partly fixed.** Stalled witnesses now confirm reads, but the remaining waits are wider than safety needs. | [stalled-witnesses-stop-reads](../bugs/stalled-witnesses-stop-reads.md) |
+| Limits added after a failing run, and promises weakened | The catalog waits for three of six keepers, or most nodes | **Needed for safety.** Clones of the coordinators could go on with the absent ones; lists are now printed, marked as unconfirmed. | [waits-that-safety-needs](../cluster/waits-that-safety-needs.md) |
+| Limits added after a failing run, and promises weakened | P5 left out failing nodes | **Fixed.** Its maximum of replicas holds for them again. | [failing-node-escapes-the-bound](../bugs/failing-node-escapes-the-bound.md) |
+| Limits added after a failing run, and promises weakened | Four caveats were added after tests | **Partly fixed.** The client now recovers; the other three stay, argued by reading only. | [first-tries-starve-a-client](../bugs/first-tries-starve-a-client.md), [leads-on-jobs](leads-on-jobs.md) |
+| Tests that were weakened, removed or are unsteady | The pacer's tests were lost or loosened | **Known issue.** They are back, and the bounds on clients' waits and on following a slower link fail. | [clients-queue-longer-at-a-slow-disk](../bugs/clients-queue-longer-at-a-slow-disk.md), [link-follows-a-fall-late](../bugs/link-follows-a-fall-late.md) |
+| Tests that were weakened, removed or are unsteady | The test of 64,000 tables excused small shards | **Fixed.** It demands none at the job's end. | [restored-demands](restored-demands.md) |
+| Tests that were weakened, removed or are unsteady | Two tests waited until every node had heard of the founding | **Fixed.** The waits are gone, since `bootstrap` does that, and a mistaken catalog again denies no table. | [restored-demands](restored-demands.md) |
+| Tests that were weakened, removed or are unsteady | A test waited for the listing after `recover --shard` | **Fixed.** It demands no unavailable table at once. | [restored-demands](restored-demands.md) |
+| Tests that were weakened, removed or are unsteady | A sole coordinator's old disk was untested while keepers change | **Fixed.** A new test does not wait, and demands a right answer or none. | [restored-demands](restored-demands.md) |
+| Tests that were weakened, removed or are unsteady | Expected failures became tests of limits | **Partly fixed.** One demand is back and passes, six were argued to be unsafe, one is a known issue again, and one stays a limit. | [waits-that-safety-needs](../cluster/waits-that-safety-needs.md) |
+| Tests that were weakened, removed or are unsteady | Servers ran without the race detector | **Partly fixed.** CI runs 12 fault tests on servers with the detector, and 16 more ran so once. | [restored-demands](restored-demands.md) |
+| Tests that were weakened, removed or are unsteady | A trial accepts a job that has succeeded | **Not fixed.** By reading, it hides nothing, so it is unchanged. | [restored-demands](restored-demands.md) |
+| Tests that were weakened, removed or are unsteady | The read-back's test stopped the janitor | **Fixed.** It also reads during a pass and after it; the full member's wait is sound. | [restored-demands](restored-demands.md) |
+| Tests that were weakened, removed or are unsteady | The limit of test/formats rose to 5 minutes | **Fixed.** It is 3 minutes again. | [restored-demands](restored-demands.md) |
+| Tests that were weakened, removed or are unsteady | Four tests had lighter faults or fewer seeds | **Fixed.** All four are as they were; the split after a create had hidden a bug, now fixed. | [restored-demands](restored-demands.md) |
+| Tests that were weakened, removed or are unsteady | Tests of turns at the processor use fake time | **Fixed.** A test on the real scheduler had been added, and neither it nor the best-of-ten test passes with a planted bug. | [restored-demands](restored-demands.md) |
+| Tests that were weakened, removed or are unsteady | Two hung tests were worked around | **Fixed.** Every package clones disks through one guard, and CI's quick check runs the folder's test at full width. | [restored-demands](restored-demands.md) |
+| Tests that were weakened, removed or are unsteady | A lost logged write was guarded only by chance | **Fixed.** An ordered test fails every time without the fix. | [remnant-lacks-writes-after-a-merge](../bugs/remnant-lacks-writes-after-a-merge.md) |
+| Tests that were weakened, removed or are unsteady | The simulation pauses 4 s before reboots; two trials allow 15 s | **Not fixed.** Safety needs the pause, but the 15 s and the old seeds were left as they are. | [waits-that-safety-needs](../cluster/waits-that-safety-needs.md) |
+| Tests that were weakened, removed or are unsteady | CI failed now and then | **Not examined.** Single tests were steadied, but no record measures CI as a whole. | [unsteady-tests](../bugs/unsteady-tests.md) |
+| Tests that were weakened, removed or are unsteady | Tests were changed to fit the catalog's waits | **Partly fixed.** The listing test is back, expecting exit status 1; the larger clusters stay. | [waits-that-safety-needs](../cluster/waits-that-safety-needs.md) |
+| Tests that were weakened, removed or are unsteady | 80 tests of rebuilt catalogs went, unmapped | **Fixed.** Every history has a named successor, and six reproductions became one new test. | [restored-demands](restored-demands.md) |
+| Tests that were weakened, removed or are unsteady | The test of a lost cluster relied on traces of its founding | **Fixed.** No trace is kept or needed any more. | [founding](../cluster/founding.md) |
+| Tests that were weakened, removed or are unsteady | Tests of the cut and of starved conditions went | **Fixed.** The cut's successors found 8 of 8 planted bugs, and the test of conditions is back. | [restored-demands](restored-demands.md) |
+| Tests that were weakened, removed or are unsteady | CI skipped real upgrades silently | **Partly fixed.** CI upgrades from two real releases, and lists skips and marks that did not show; the very large restart still needs its flag. | [restored-demands](restored-demands.md) |
+| Tests that were weakened, removed or are unsteady | Six smaller changes to tests | **Fixed.** One simulation has its size back; the others are stricter by now, or sound. | [restored-demands](restored-demands.md) |
+| Tests that were weakened, removed or are unsteady | Hedging, real refusals and the 4 s after forgotten connections were unguarded | **Fixed.** Each has a test that finds a planted bug, as do both tests of rollbacks; the three unsteady tests passed 8 of 8 on a starved core, unchanged. | [restored-demands](restored-demands.md) |
+| Leads that nobody followed up | Recovery points had no fault runs | **Fixed.** A new trial passed 13 seeds of 13, though independent tests found more bugs. | [chaos](chaos.md) |
+| Leads that nobody followed up | Racing prunes have no model | **Partly fixed.** A Spin model with late deletions holds, and finds three planted bugs; copies and late holds or roots are not in it. | [prunes-that-race](../restore/prunes-that-race.md) |
+| Leads that nobody followed up | Tiny `--shard-size` merges every shard | **Not fixed.** It was reproduced, and costs only time. | [leads-on-jobs](leads-on-jobs.md) |
+| Leads that nobody followed up | Hidden tables wait for repair | **Not fixed.** By reading only, repairing open shards first is the safe order. | [leads-on-jobs](leads-on-jobs.md) |
