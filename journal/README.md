@@ -166,3 +166,4 @@ Before you change an area, read its page. Each rule links to the [bug reports](b
 - [Leads on clients and limits](testing/leads-on-clients.md)
 - [Leads on disks, fences, rescue and nodes](testing/leads-on-disks.md)
 - [Leads on jobs and `status`](testing/leads-on-jobs.md)
+- [What became of the faults that were known at the fourth release](testing/outcomes.md)

@@ -104,6 +104,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`..` named another backup](dotdot-names-another-folder.md)
 - [A restore just after a node was added could succeed with a shard doubled up](doubled-up-after-a-node-was-added.md)
 - [A shard that was down failed or held up the keys of other shards](down-shard-fails-other-keys.md)
+- [While some shards were down, a Go client stopped reading healthy tables](down-shards-starve-recovered-ones.md)
 - [`node drain` misjudged nodes that had no session](drain-misjudges-absent-nodes.md)
 - [A drop stopped a shard's reads when `log/` was on a full volume](drop-beside-full-log-volume.md)
 - [A drop did not free space on a full disk that had missed a put](drop-misses-a-full-disk.md)
