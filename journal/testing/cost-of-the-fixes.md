@@ -132,3 +132,6 @@ and its calls came straight after a stopped lab in all three turns, and the rele
 The failovers of 4.0 s are within the release's earlier 3.4 to 4.3. Outside the restore, `many-shards` took 46, 51 and 49 s, against the release's 46, 44 and 41. The cause was not sought.
 
 On a busy machine, one run of `busy --scale 0.1` on 602ad63c was verified, at 1.019 over the floor, with a p99 of 12 ms and no errors in 8,222 calls. It had only three nodes.
+
+`busy` then ran alone, on 4aef8761, in three turns as above. All were verified, with no errors. It took 42.5, 42.4 and 42.7 s against the release's 42.4, 42.3 and 42.3,
+and clients' p99 was 8.3, 8.8 and 8.3 ms against 10.9, 7.8 and 8.1.
