@@ -2,6 +2,7 @@ package cli
 
 import (
 	"testing"
+	"time"
 
 	"github.com/longshore-db/longshore/internal/transport/trust"
 )
@@ -19,4 +20,13 @@ func TestRenewingUnnamedCredentialsKeepsTheirNameAndLimits(t *testing.T) {
 	for _, option := range []string{"--name=app", "--read-only"} {
 		transcribe(t.Context(), t, append(issue, option)...).want(1, "renewing keeps the name and limits")
 	}
+}
+
+func TestShowNamesExpiredCredentials(t *testing.T) {
+	authority, app := t.TempDir(), t.TempDir()
+	transcribe(t.Context(), t, "init", "--dir", authority, "--coordinators", "a:1,b:1,c:1").want(0)
+	if err := trust.IssueTo(authority, trust.Holder{Role: trust.Client, Name: "app", ReadOnly: true}, -time.Hour, app); err != nil {
+		t.Fatal(err)
+	}
+	transcribe(t.Context(), t, "cert", "show", "--cluster", app).want(1, `read-only client credentials "app"`, "expired at", "renew it")
 }

@@ -79,7 +79,7 @@ The review had 19 more leads, mostly cases that no test had run, which are not l
 | Misleading reports | Progress goes back; an unreported replica counts as missing | **Needed for safety.** By reading only: work and copies that nobody reports may be gone. | [leads-on-jobs](leads-on-jobs.md) |
 | Misleading reports | An unused broken store path is not named | **Partly fixed.** Nodes try each unfinished job's store once a minute; a cluster with no job tests no store, and a hung listing is left to job_stalled (not run). | [unused-store-path](../bugs/unused-store-path.md) |
 | Misleading reports | Maintenance and readiness trusted frozen or empty disks | **Fixed.** | [maintain-trusts-an-old-disk-report](../bugs/maintain-trusts-an-old-disk-report.md), [ready-on-an-empty-disk](../bugs/ready-on-an-empty-disk.md) |
-| Misleading reports | Messages hid expired or outdated certificates | **Partly fixed.** Errors no longer blame a follower; no record covers `cert show` or the advice on a former authority. | [error-blames-a-follower](../bugs/error-blames-a-follower.md) |
+| Misleading reports | Messages hid expired or outdated certificates | **Fixed.** Errors name an expired holder or another authority, and no longer blame a follower. | [error-blames-a-follower](../bugs/error-blames-a-follower.md), [outdated-credentials-misexplained](../bugs/outdated-credentials-misexplained.md) |
 | Misleading reports | Reports blamed the disk, or named damage inexactly | **Partly fixed.** Busy cores are now named; the reports of damage are unchanged, and true by reading. | [bottleneck-blames-the-disk](../bugs/bottleneck-blames-the-disk.md) |
 | Misleading reports | A fault run failed sound clusters | **Fixed.** One of the two seeds was run again, and passes. | [no-write-after-a-power-cut](../bugs/no-write-after-a-power-cut.md) |
 | Misleading reports | A restore chose a point that lacked tables | **Fixed.** It needs `--point` then. | [restore-of-a-narrow-point](../bugs/restore-of-a-narrow-point.md) |

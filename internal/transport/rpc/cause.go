@@ -20,6 +20,10 @@ var (
 	errClosedEarly      = errors.New("it closes new connections")
 )
 
+// otherAuthority ends the cause of a handshake in which one side does not trust the other's authority.
+const otherAuthority = "one of the two cluster folders is another cluster's, or is from before a change of the authority; " +
+	"make a new one with `longshore cert issue`"
+
 // explain returns the cause of a failure to connect, in an operator's words. The text has no port
 // numbers of our own, so it stays the same for as long as the cause does.
 func (p *Pool) explain(err error) error {
@@ -29,6 +33,9 @@ func (p *Pool) explain(err error) error {
 	if invalid, ok := errors.AsType[x509.CertificateInvalidError](err); ok && invalid.Reason == x509.Expired {
 		return fmt.Errorf("its certificate is valid only from %s to %s; check the clocks, or renew it with `longshore cert issue`",
 			invalid.Cert.NotBefore.UTC().Format(time.RFC3339), invalid.Cert.NotAfter.UTC().Format(time.RFC3339))
+	}
+	if _, ok := errors.AsType[x509.UnknownAuthorityError](err); ok || refusesOurAuthority(err) {
+		return fmt.Errorf("%w: %s", err, otherAuthority)
 	}
 	if lookup, ok := errors.AsType[*net.DNSError](err); ok {
 		if lookup.IsTimeout {
@@ -46,4 +53,11 @@ func (p *Pool) explain(err error) error {
 		return errno
 	}
 	return err
+}
+
+// refusesOurAuthority reports whether err is a server's alert that it got no certificate. A client withholds
+// one whose authority the server does not list. Package tls exports no type for the alerts that it receives.
+func refusesOurAuthority(err error) bool {
+	alert, ok := errors.AsType[*net.OpError](err)
+	return ok && alert.Op == "remote error" && alert.Err.Error() == "tls: certificate required"
 }

@@ -174,6 +174,9 @@ func (c *searchCauses) err() error {
 	if c.answerer != "" && c.byAddr[c.answerer] != status.Convert(api.NotLeader("")).Message() {
 		advice = "" // the coordinator has said what it waits for
 	}
+	if !slices.ContainsFunc(seen, func(cause string) bool { return !strings.Contains(cause, otherAuthority) }) {
+		advice = "" // every coordinator was reached
+	}
 	return status.Errorf(codes.Unavailable, "unavailable: no leading coordinator answered (%s)%s", strings.Join(causes, "; "), advice)
 }
 

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"crypto/tls"
+	"errors"
 	"io"
 	"log/slog"
 	"net/http"
@@ -12,6 +13,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
@@ -170,6 +172,32 @@ func TestOnlyANodeOfTheClusterPassesForAServer(t *testing.T) {
 			if !strings.Contains(got, "failed to verify certificate") {
 				t.Errorf("a %s as the server: %q", name, got)
 			}
+		}
+	}
+}
+
+func TestAFolderOfAnotherAuthorityIsToldToGetNewCredentials(t *testing.T) {
+	present := trusttest.Folders(t)
+	addr, _ := everything(t, present.Node)
+	// The former folder trusts both authorities, as it does after the first round of a change.
+	former := trusttest.Folders(t).OperatorDir
+	ours, err1 := os.ReadFile(filepath.Join(former, trust.AuthorityFile))
+	theirs, err2 := os.ReadFile(filepath.Join(present.NodeDir, trust.AuthorityFile))
+	err3 := os.WriteFile(filepath.Join(former, trust.AuthorityFile), append(ours, theirs...), 0o600)
+	trustsBoth, err4 := trust.Load(former)
+	if err := errors.Join(err1, err2, err3, err4); err != nil {
+		t.Fatal(err)
+	}
+	for name, folder := range map[string]*trust.Folder{"former": trustsBoth, "foreign": trusttest.Folders(t).Operator} {
+		ctx := rpc.ObserveWaits(testContext(t), func(cause error, _ time.Duration) error {
+			if strings.Contains(cause.Error(), "tls:") {
+				return cause
+			}
+			return nil
+		})
+		err := rpc.NewLeader(newPool(t, folder, nil), []string{addr}).Invoke(ctx, api.KV_Get_FullMethodName, &emptypb.Empty{}, &emptypb.Empty{})
+		if got := status.Convert(err).Message(); !strings.Contains(got, "longshore cert issue") || strings.Contains(got, "running and reachable") {
+			t.Errorf("a folder of a %s authority got %q", name, got)
 		}
 	}
 }

@@ -70,6 +70,10 @@ func Load(dir string) (*Folder, error) {
 	if err != nil {
 		return nil, fmt.Errorf("read the credentials in %s: %w; %s", dir, err, reissue)
 	}
+	if expires := pair.Leaf.NotAfter; time.Now().After(expires) {
+		return nil, fmt.Errorf("%s holds %s, whose certificate expired at %s; renew it with `longshore cert issue`",
+			dir, HolderOf(pair.Leaf).Describe(), expires.UTC().Format(time.RFC3339))
+	}
 	options := x509.VerifyOptions{Roots: authority, KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth}}
 	if _, err := pair.Leaf.Verify(options); err != nil {
 		return nil, fmt.Errorf("the certificate in %s is not valid: %w; %s", dir, err, reissue)
