@@ -6,5 +6,5 @@
   since a repeat may find a newer point there. When such a job is forgotten, hashes of its id and sources stay in the catalog's header. A table whose own job is forgotten needs an id, which covers jobs forgotten before the upgrade.
 - **Rejected.** Attaching to the ended job with status 0: an operator who does want a second rollback would be told that it had happened. Demanding `--id` for every replacement: it breaks each documented first use.
 - **Tests.** `TestRepeatingAReplacementDiscardsNoWrite` and `TestARepeatedReplacementIsKnownOnceItsJobIsForgotten`.
-- **Cost.** A deliberate second replacement needs `--id`. The catalog keeps about 24 bytes for each replacing job, for ever, from cluster version 5.
-- **Open.** The id of a job that is forgotten before `upgrade finish` leaves no mark, since coordinators of both releases must store the same catalog. Nothing can bring back what the fourth release has forgotten. For the time between, no fix was tried. Marked: `TestTheIdOfAReplacementThatWasForgottenInMidUpgradeIsKnown`.
+- **Cost.** A deliberate second replacement needs `--id`. The catalog keeps about 24 bytes for each replacing job, for ever.
+- **A gap in that fix:** [a job that was forgotten before `upgrade finish`](replacement-forgotten-in-mid-upgrade.md) left no mark.

@@ -31,7 +31,7 @@ func (c *Catalog) Rewritten() int64 { return shardBytes * c.shardRewrites }
 // Capture returns a function that writes the catalog as it is now. Capturing
 // copies no table or shard, and the function may run while the catalog changes.
 func (c *Catalog) Capture() func(io.Writer) error {
-	records := []*pb.Record{{Kind: &pb.Record_Header{Header: proto.CloneOf(c.header)}}}
+	records := c.headerRecords()
 	for _, n := range c.Nodes() {
 		records = append(records, &pb.Record{Kind: &pb.Record_Node{Node: proto.CloneOf(n)}})
 	}
@@ -67,6 +67,19 @@ func (c *Catalog) Capture() func(io.Writer) error {
 	}
 }
 
+// headerRecords returns a copy of the header, followed by any marks that it may not hold yet: see [marksVersion].
+func (c *Catalog) headerRecords() []*pb.Record {
+	h := proto.CloneOf(c.header)
+	records := []*pb.Record{{Kind: &pb.Record_Header{Header: h}}}
+	if h.Version < marksVersion {
+		for _, mark := range h.ReplacementMarks {
+			records = append(records, &pb.Record{Kind: &pb.Record_AbandonedTable{AbandonedTable: &pb.TableRecord{Id: mark}}})
+		}
+		h.ReplacementMarks = nil
+	}
+	return records
+}
+
 // Read returns the catalog that a capture wrote.
 func Read(from io.Reader) (*Catalog, error) {
 	c, r := New(), bufio.NewReader(from)
@@ -89,7 +102,11 @@ func Read(from io.Reader) (*Catalog, error) {
 		case *pb.Record_Table:
 			c.addTable(k.Table)
 		case *pb.Record_AbandonedTable:
-			c.abandoned[k.AbandonedTable.Job] = append(c.abandoned[k.AbandonedTable.Job], k.AbandonedTable)
+			if t := k.AbandonedTable; t.Job == 0 {
+				c.header.ReplacementMarks = append(c.header.ReplacementMarks, t.Id)
+			} else {
+				c.abandoned[t.Job] = append(c.abandoned[t.Job], t)
+			}
 		case *pb.Record_Unreported:
 			c.addUnreported(k.Unreported)
 		case *pb.Record_Shard:

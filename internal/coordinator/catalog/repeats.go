@@ -13,7 +13,9 @@ import (
 // repeat of such a command however late it comes. A mark is a hash of one way to ask for a job again, and
 // outlives the job's record.
 
-// marksVersion is the cluster version from which the header keeps marks.
+// marksVersion is the cluster version from which a checkpoint has the marks in its header. The release before it refuses
+// a header with marks. Until then, each is therefore stored as the id of an abandoned table of no job, which that release
+// ignores and writes back. It makes no marks itself, so coordinators can differ in theirs, and no command may depend on them.
 const marksVersion = 5
 
 // mark hashes strings, lists of strings and numbers. Its results are stored, so it must never change.
@@ -54,7 +56,7 @@ func hasReplaced(job *pb.JobRecord) bool { return job.Request.GetReplace() && jo
 
 // keepMarks is called for a job that is about to be forgotten.
 func (c *Catalog) keepMarks(job *pb.JobRecord) {
-	if h := c.header; hasReplaced(job) && h.Version >= marksVersion {
+	if h := c.header; hasReplaced(job) {
 		h.ReplacementMarks = append(append(h.ReplacementMarks, idMark(job.Id)), commandMarks(job)...)
 	}
 }

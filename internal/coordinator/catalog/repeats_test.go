@@ -2,12 +2,12 @@ package catalog
 
 import (
 	"bytes"
-	"errors"
 	"fmt"
 	"testing"
 
+	"google.golang.org/protobuf/encoding/protodelim"
+
 	"github.com/longshore-db/longshore/api"
-	"github.com/longshore-db/longshore/internal/base/knownbug"
 	"github.com/longshore-db/longshore/internal/pb"
 )
 
@@ -60,12 +60,31 @@ func TestTheIdOfAReplacementThatWasForgottenInMidUpgradeIsKnown(t *testing.T) {
 		job.Number, job.TablesDone = n+1, 1
 		c.end(job, pb.JobRecord_SUCCEEDED)
 	}
-	c.useVersion(marksVersion)
-	var err error
-	if _, repeated := c.RepeatedReplacement(replacing(0), []uint64{1}); !repeated {
-		err = errors.New("the id counts as new")
+	var checkpoint bytes.Buffer
+	if err := c.Capture()(&checkpoint); err != nil {
+		t.Fatal(err)
 	}
-	knownbug.Expect(t, "`restore --replace` can run again under the id of a job that was forgotten before `upgrade finish`", "counts as new", err)
+	var first pb.Record
+	if err := protodelim.UnmarshalFrom(bytes.NewReader(checkpoint.Bytes()), &first); err != nil || len(first.GetHeader().ReplacementMarks) > 0 {
+		t.Errorf("got %v, and a header that the fourth release would refuse: %v", err, &first)
+	}
+	restarted, err := Read(&checkpoint)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for name, c := range map[string]*Catalog{"running": c, "restarted": restarted} {
+		if c.JobNamed("job0") != nil {
+			t.Errorf("the %s catalog has a job that the fourth release forgets", name)
+		}
+		for _, inUse := range []uint32{marksVersion - 1, marksVersion} {
+			c.useVersion(inUse)
+			for n, want := range map[uint64]bool{0: true, 2 * KeptJobs: false} {
+				if _, got := c.RepeatedReplacement(replacing(n), []uint64{1}); got != want {
+					t.Errorf("the %s catalog at version %d: is job%d a repeat? Got %v", name, inUse, n, got)
+				}
+			}
+		}
+	}
 }
 
 func TestAReplacementFromARepositoryIsARepeatAtAnyURL(t *testing.T) {
