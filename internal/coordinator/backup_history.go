@@ -2,6 +2,8 @@ package coordinator
 
 import (
 	"context"
+	"crypto/sha256"
+	"fmt"
 	"slices"
 
 	"github.com/longshore-db/longshore/backup"
@@ -65,6 +67,19 @@ func (l historyLedger) Surrender(p repository.Position) error {
 		return nil
 	}
 	return l.save(&pb.HistoryPosition{Term: p.Term, Surrendered: p.Entries})
+}
+
+// departures names a term whose entries count the cluster's departures from a URL, and its returns. The two alternate.
+func departures(url string) string { return fmt.Sprintf("left-%.8x", sha256.Sum256([]byte(url))) }
+
+func (l historyLedger) HasLeft(url string) bool { return l.term(departures(url)).GetEntries()%2 == 1 }
+
+func (l historyLedger) SetLeft(url string, left bool) error {
+	count := l.term(departures(url)).GetEntries()
+	if hasLeft := count%2 == 1; hasLeft == left {
+		return nil
+	}
+	return l.save(&pb.HistoryPosition{Term: departures(url), Entries: count + 1})
 }
 
 func (l historyLedger) Restored(point string) bool {

@@ -1,7 +1,6 @@
 package repository
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -33,6 +32,10 @@ type Ledger interface {
 	Added(point string) bool
 	// AddedTo reports whether the cluster remembers adding any point at a URL.
 	AddedTo(url string) bool
+	// SetLeft saves whether the cluster has been replaced at a URL, and HasLeft reports that. Terms cannot show it in a
+	// repository that has been emptied, or in a copy from before the history.
+	SetLeft(url string, left bool) error
+	HasLeft(url string) bool
 }
 
 // An Author is a cluster that adds points. It owns a repository if it has recorded the position of its history.
@@ -91,7 +94,7 @@ func (t *Terms) next(after Position, change string, newTerm bool) Position {
 
 // claim makes the author the repository's owner, with a history whose newest point is dated before the clock's time.
 func (a Addition) claim(ctx context.Context, clock func() time.Time) (*State, error) {
-	return extend(ctx, a.Store, a.Key, func(s *State) (*history, error) {
+	s, err := extend(ctx, a.Store, a.Key, func(s *State) (*history, error) {
 		now := clock().Truncate(time.Millisecond) // only now, or a point that another job is storing would look misdated
 		owns, err := a.owns(ctx, s)
 		if err == nil && !owns {
@@ -111,6 +114,12 @@ func (a Addition) claim(ctx context.Context, clock func() time.Time) (*State, er
 			return a.nextEntry(ctx, s, newest)
 		}
 	})
+	if err != nil {
+		return nil, err
+	} else if !a.Author.Ledger.HasLeft(a.Author.URL) {
+		return s, nil
+	}
+	return s, a.Author.setLeft(false)
 }
 
 // admit has the history cover a point, whose root may then be stored.
@@ -135,7 +144,7 @@ func (a Addition) admit(ctx context.Context, id string) error {
 // owns reports whether the author has recorded the history's position, and has added the newest point if no entry covers that.
 func (a Addition) owns(ctx context.Context, s *State) (bool, error) {
 	end := last(s.Terms)
-	if s.lost || end.Entries == 0 && (a.Author.hasLeft(a.Author.URL) || len(s.listed) > 0 && a.Author.hasLeft(anyRepository)) {
+	if s.lost || end.Entries == 0 && (a.Author.Ledger.HasLeft(a.Author.URL) || a.Author.mayHaveLeft(s)) {
 		return false, nil
 	}
 	if s.number > 0 && (a.Author.upgrading(s) || end.Cluster != a.Author.Cluster || end.Entries > 0 && !a.Author.Ledger.Recorded(end.Position)) {
@@ -177,7 +186,11 @@ func (a Addition) checkClaim(ctx context.Context, s *State) error {
 			"run `longshore upgrade finish` first, or use another repository", ErrNotOwner)
 	case a.mayTakeOver(s):
 		return nil
-	case slices.ContainsFunc(s.Terms, func(t term) bool { return t.Cluster == a.Author.Cluster }), a.Author.hasLeft(a.Author.URL),
+	case s.lost && owner == a.Author.Cluster: // nothing shows that it has been replaced, and the entries may return
+		return notOwner("all the entries of its history are lost")
+	case owner == a.Author.Cluster && !a.Author.Ledger.HasLeft(a.Author.URL) && a.Author.mayHaveLeft(s):
+		return notOwner("another cluster has taken a repository over from this one, and this may be an old copy of it")
+	case slices.ContainsFunc(s.Terms, func(t term) bool { return t.Cluster == a.Author.Cluster }), a.Author.Ledger.HasLeft(a.Author.URL),
 		newest != "" && a.Author.Ledger.AddedTo(a.Author.URL):
 		return a.replaced(s)
 	case newest == "" && s.Newest == "" && s.expected == "":
@@ -214,7 +227,7 @@ func (a Addition) replaced(s *State) error {
 			return err
 		}
 	}
-	if err := cmp.Or(a.Author.leave(a.Author.URL), a.Author.leave(anyRepository)); err != nil {
+	if err := a.Author.setLeft(true); err != nil {
 		return err
 	}
 	if owner := last(s.Terms).Cluster; owner != a.Author.Cluster && owner != "" {
@@ -223,21 +236,21 @@ func (a Addition) replaced(s *State) error {
 	return notOwner("another cluster has taken the repository over, here or in a copy, or this one runs on old disks")
 }
 
-// Terms cannot show a former owner that it has been replaced in a repository that has been emptied, or in a copy
-// from before the history. So the ledger also has a surrendered term that stands for the URL, and one for any repository.
+// anyRepository stands for the URL at which the cluster was last refused as a former owner, or has returned.
 const anyRepository = "*"
 
-func departure(url string) Position { return Position{"left-" + hexDigest([]byte(url))[:16], 1} }
-
-func (a Author) hasLeft(url string) bool {
-	return a.Ledger.Began(departure(url).Term) && !a.Ledger.Recorded(departure(url))
+func (a Author) setLeft(left bool) error {
+	if a.Upgrading || a.URL == "" {
+		return nil
+	} else if err := a.Ledger.SetLeft(anyRepository, left); err != nil {
+		return err
+	}
+	return a.Ledger.SetLeft(a.URL, left)
 }
 
-func (a Author) leave(url string) error {
-	if a.Upgrading || url == "" || a.hasLeft(url) {
-		return nil
-	}
-	return cmp.Or(a.Ledger.Record(departure(url)), a.Ledger.Surrender(departure(url)))
+// mayHaveLeft reports whether points with no entries may be an old copy of a repository in which the author has been replaced.
+func (a Author) mayHaveLeft(s *State) bool {
+	return len(s.listed) > 0 && a.Ledger.HasLeft(anyRepository) && !a.Ledger.AddedTo(a.URL)
 }
 
 func notOwner(format string, args ...any) error {
@@ -270,7 +283,7 @@ func (a Addition) nextEntry(ctx context.Context, s *State, newest string) (*hist
 	terms = append(terms, next)
 	h := history{
 		Terms: terms[max(len(terms)-keptTerms, 0):], Newest: newest, Highest: max(s.Highest, newest), Previous: min(s.expected, newest),
-		Gap: s.Gap.until(newest), Aside: s.asideWith(),
+		Gap: s.Gap.until(newest), Aside: s.asideWith(), Rejected: s.Rejected,
 	}
 	return &h, a.Author.Ledger.Record(next.Position)
 }

@@ -10,17 +10,33 @@ import (
 )
 
 // A copy gives its destination no history if the source has none, since that would shut out earlier releases.
-// It instead names the last point that it is to bring by an empty object, which those releases ignore.
+// It instead names the last point of each run that is missing there by an empty object, which those releases ignore.
 const awaitedPrefix = historyFolder + "/awaited-"
 
-// await names those of ids that are after the last point that the store ought to have so far.
-func await(ctx context.Context, store Store, expected string, ids ...string) (err error) {
-	for _, id := range ids {
-		if err == nil && id > expected {
-			err = putOnce(ctx, store, awaitedPrefix+id, nil)
+func await(ctx context.Context, store Store, id string) error {
+	return putOnce(ctx, store, awaitedPrefix+id, nil)
+}
+
+// awaitMissing names the runs of points that a copy is about to bring, and those that its source still awaits.
+func awaitMissing(ctx context.Context, store Store, from, to *State) error {
+	ids := slices.DeleteFunc(append([]string{from.Gap.Last, from.expected}, from.awaited...), func(id string) bool {
+		return id == "" || !to.mayLack(gap{id, id}, to.expected)
+	})
+	all := slices.Compact(slices.Sorted(slices.Values(slices.Concat(from.points(), to.listed))))
+	for i, id := range all {
+		if !has(to.listed, id) && (i+1 == len(all) || has(to.listed, all[i+1])) {
+			ids = append(ids, id)
 		}
 	}
-	return err
+	slices.Sort(ids)
+	for _, id := range slices.Compact(ids) {
+		if has(to.awaited, id) {
+			continue
+		} else if err := await(ctx, store, id); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // listAwaited returns, in order, the points that copies have named so.
@@ -54,13 +70,14 @@ func noLongerAwaited(ctx context.Context, store Store, listed []string) (names [
 	return names, err
 }
 
-// forgetAwaited deletes the objects that name points which a copy's source has pruned, or has given up as misdated.
-func forgetAwaited(ctx context.Context, store Store, from *State) error {
-	ids, err := listAwaited(ctx, store)
-	for _, id := range ids {
-		if id < last(from.listed) && id != from.Gap.Last && !has(from.listed, id) || id > from.expected && TimeOf(id).After(time.Now()) {
+// forgetAwaited deletes the objects that name points which have arrived before a later one, or which a copy's source has
+// pruned, or has given up as misdated.
+func forgetAwaited(ctx context.Context, store Store, from, to *State) {
+	for _, id := range to.awaited {
+		arrived := id < last(to.listed) && has(to.listed, id)
+		pruned := id < last(from.listed) && !from.Gap.overlaps(gap{id, id}) && !has(from.listed, id)
+		if arrived || pruned || id > from.expected && TimeOf(id).After(time.Now()) {
 			_ = store.Delete(ctx, awaitedPrefix+id) // a copy needs no right to delete
 		}
 	}
-	return err
 }

@@ -57,6 +57,7 @@ type copier struct {
 	own     Hold
 	source  *State                    // as of the last look
 	follows bool                      // the destination's history then continued the source's, or it had none
+	awaits  bool                      // it had none
 	present map[string]*backup.Backup // the points that to had at the start; nil for one that cannot be opened
 	done    map[string]bool           // the points that are sound in to, or have an error in failed
 	failed  []error                   // one bad point must not hold up the others
@@ -179,7 +180,11 @@ func (c *copier) copyPoints(ctx context.Context) error {
 			if err == nil {
 				err = c.copyPoint(ctx, b)
 			}
-			return c.settle(ctx, c.from, id, err)
+			failures := len(c.failed)
+			if err = c.settle(ctx, c.from, id, err); c.awaits && len(c.failed) > failures { // later points would hide that it is missing
+				return await(ctx, c.to, id)
+			}
+			return err
 		})
 		if err != nil {
 			return err
@@ -199,7 +204,7 @@ func (c *copier) narrowGap(ctx context.Context, from *State) error {
 		return &h, nil
 	})
 	if err == nil && to.number == 0 {
-		return forgetAwaited(ctx, c.to, from)
+		forgetAwaited(ctx, c.to, from, to)
 	}
 	return err
 }
@@ -224,8 +229,8 @@ func (c *copier) copyHistory(ctx context.Context) (*State, error) {
 		}
 		return follow(from, to, c.takeOver)
 	})
-	if err == nil && to.number == 0 {
-		err = await(ctx, c.to, to.expected, from.Gap.Last, from.expected)
+	if c.awaits = err == nil && to.number == 0; c.awaits {
+		err = awaitMissing(ctx, c.to, from, to)
 	} else if errors.Is(err, ErrHistory) {
 		err = fmt.Errorf("at the destination: %w", err)
 	}

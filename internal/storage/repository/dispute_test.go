@@ -149,29 +149,6 @@ func TestATakeOverGoesBackToAPointThatHasBeenPruned(t *testing.T) {
 	checkTimes(t, s, rehearsed)
 }
 
-func TestNoOtherCopyUndoesACopysTakeOver(t *testing.T) {
-	for _, upgrading := range []bool{false, true} {
-		for _, sameCluster := range []bool{false, true} {
-			main, owner, wrong := newStore(), newCluster(t, "owner"), newCluster(t, "rehearsal")
-			if owner.upgrading, wrong.upgrading = upgrading, upgrading; sameCluster {
-				wrong = owner
-			}
-			right := owner.add(main)
-			vault := copyOf(t, main)
-			wrong.restore(main)
-			rejected := wrong.add(main)
-			offsite, takeOver := copyOf(t, main), repository.CopyOptions{TakeOver: true}
-			must(repository.CopyWith(t.Context(), vault, main, nil, takeOver))
-			must(repository.Copy(t.Context(), vault, main, nil))
-			checkDiverged(t, offsite, copyOf(t, main))
-			checkDiverged(t, offsite, main)
-			checkNewest(t, main, right)
-			must(repository.CopyWith(t.Context(), offsite, main, nil, takeOver))
-			checkNewest(t, main, rejected)
-		}
-	}
-}
-
 func TestARottenRootGivesARepositoryWithNoHistoryToNobody(t *testing.T) {
 	s, owner := newStore(), newCluster(t, "owner")
 	owner.upgrading = true

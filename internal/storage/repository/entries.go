@@ -109,9 +109,8 @@ func ReadState(ctx context.Context, store Store) (*State, error) {
 	}
 	s.expected = cmp.Or(s.Copied, s.Newest)
 	if s.number == 0 {
-		var awaited []string
-		awaited, err = listAwaited(ctx, store)
-		for _, id := range awaited {
+		s.awaited, err = listAwaited(ctx, store)
+		for _, id := range s.awaited {
 			s.expected, s.Gap = max(s.expected, id), s.Gap.with(gapBefore(id, s.listed))
 		}
 	} else if s.Newest != "" && !has(s.listed, s.Newest) {

@@ -1,7 +1,6 @@
 package repository
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -14,24 +13,29 @@ var ErrDiverged = errors.New("the two repositories have different histories")
 // With takeOver, the source's history replaces any other, whose own points are set aside.
 func follow(from, to *State, takeOver bool) (*history, error) {
 	wanted, newest := from.points(), last(to.points())
-	explained := !to.unknown(newest) || has(wanted, newest)
-	foreignAfter, rejected := from.keepsUntil(to.history), from.Rejected
-	switch explained = explained && !to.lost; {
+	explained := !to.lost && (!to.unknown(newest) || has(wanted, newest))
+	foreignAfter, rejected := from.keepsUntil(to.history), slices.Concat(from.Rejected, to.Rejected)
+	ahead, behind := explained && to.Continues(from), explained && from.Continues(to)
+	switch {
 	case to.lost && !takeOver:
 		return nil, errHistoryLost
-	case explained && to.Continues(from) && (!takeOver || from.Continues(to)):
+	case behind && to.number == 0 && len(rejected) > 0: // only an entry can hold those
+	case ahead && (behind || !takeOver):
 		h := to.history
-		h.Aside, h.Gap = to.asideWith(wanted...), gapOfCopy(from, to, newest).until(h.Newest)
-		if slices.Equal(h.Aside, to.asideWith()) && (h.Gap == to.Gap || to.number == 0) {
+		h.Aside, h.Gap, h.Rejected = to.asideWith(wanted...), gapOfCopy(from, to, newest).until(h.Newest), to.rejecting(rejected)
+		if to.number == 0 || slices.Equal(h.Aside, to.asideWith()) && h.Gap == to.Gap && slices.Equal(h.Rejected, to.Rejected) {
 			return nil, nil
 		}
 		return &h, nil
-	case explained && from.Continues(to):
+	case behind:
 		if from.number == 0 && to.number == 0 {
 			return nil, nil
 		}
 	case takeOver:
-		foreignAfter, rejected = from.sharedUntil(to.history), cmp.Or(to.stepAfter(from.history), from.Rejected)
+		foreignAfter = from.sharedUntil(to.history)
+		for _, t := range to.Terms {
+			rejected = append(rejected, t.reach())
+		}
 	default:
 		return nil, fmt.Errorf("%w: the destination %s, and the source %s; copy to another URL, or if the source has the right data, pass --take-over",
 			ErrDiverged, to.Describe(), from.Describe())
@@ -41,7 +45,7 @@ func follow(from, to *State, takeOver bool) (*history, error) {
 	})
 	return &history{
 		Terms: from.Terms, Newest: from.Newest, Highest: max(from.Highest, from.Newest),
-		Copied: max(from.expected, last(wanted)), Aside: aside, Rejected: rejected,
+		Copied: max(from.expected, last(wanted)), Aside: aside, Rejected: from.rejecting(rejected),
 		Gap: gapOfCopy(from, to, min(newest, foreignAfter)).until(from.Newest),
 	}, nil
 }

@@ -26,17 +26,65 @@ func TestAFormerOwnerOwnsNoRepositoryThatDoesNotNameItsSuccessor(t *testing.T) {
 	old.add(s)
 	newCluster(t, "next").takeOver(s)
 	old.isRefused(s)
-	emptied := newStore()
-	if err := repository.Create(t.Context(), emptied, nil); err != nil {
-		t.Fatal(err)
-	}
-	old.isRefused(emptied)
-	old.takeOver(emptied)
-	old.add(emptied)
 	old.url = "another"
 	old.isRefused(beforeTheHistory)
 	old.url = "a third"
 	old.add(newStore())
+	old.url = "another"
+	old.isRefused(beforeTheHistory)
+	old.url = "main"
+	emptied := emptyRepository(t)
+	old.isRefused(emptied)
+	old.takeOver(emptied)
+	old.add(emptied)
+}
+
+func emptyRepository(t *testing.T) store {
+	s := newStore()
+	must(0, repository.Create(t.Context(), s, nil))
+	return s
+}
+
+func TestARehearsalLocksTheOwnerOutOfNoOtherRepository(t *testing.T) {
+	for _, remembers := range []bool{true, false} {
+		main, weekly, owner := newStore(), newStore(), newCluster(t, "owner")
+		owner.url, owner.upgrading = "weekly", true
+		if id := owner.add(weekly); remembers {
+			owner.added, owner.addedAt = id, "weekly"
+		}
+		owner.url, owner.upgrading = "main", false
+		owner.add(main)
+		newCluster(t, "rehearsal").takeOver(main)
+		if owner.isRefused(main); !remembers {
+			owner.url = "weekly"
+			owner.isRefused(weekly) // it could be a copy of main
+			owner.url = "main"
+			owner.takeOver(main)
+		}
+		owner.url = "weekly"
+		checkNewest(t, weekly, owner.add(weekly))
+	}
+}
+
+func TestAnOwnerThatHasReturnedRefillsItsEmptiedRepository(t *testing.T) {
+	s, owner := newStore(), newCluster(t, "owner")
+	owner.url = "main"
+	owner.add(s)
+	newCluster(t, "rehearsal").takeOver(s)
+	owner.isRefused(s)
+	owner.takeOver(s)
+	emptied := emptyRepository(t)
+	checkNewest(t, emptied, owner.add(emptied))
+}
+
+func TestALostHistoryMakesNoFormerOwner(t *testing.T) {
+	s, owner := newStore(), newCluster(t, "owner")
+	owner.url = "main"
+	owner.add(s)
+	remove(t, s, entries(s)...)
+	owner.isRefused(s)
+	emptied := emptyRepository(t)
+	checkNewest(t, emptied, owner.add(emptied))
 }
 
 func TestAFormerOwnerWhosePointsArePrunedIsNoNewCluster(t *testing.T) {

@@ -36,21 +36,22 @@ func (g gap) check(chosen string, asOf time.Time) error {
 	return fmt.Errorf("%w: a copy has yet to bring points of about that time; finish the copy, or pass --point %s for the last that is there", ErrNoPoint, chosen)
 }
 
-// gapOfCopy returns the gap of a copy's destination, which has had all its source's points up to had, apart from its present gap.
+// mayLack reports whether a copy's destination may lack the points that its source lacks too.
+// It has had all the source's points up to had, apart from its present gap.
+func (s *State) mayLack(g gap, had string) bool { return g.Last > had || s.Gap.overlaps(g) }
+
+// gapOfCopy returns the gap of a copy's destination. For had, see [State.mayLack].
 func gapOfCopy(from, to *State, had string) (g gap) {
-	lack := func(missing gap) {
-		if missing.Last > had || to.Gap.overlaps(missing) {
-			g = g.with(missing)
-		}
+	if to.mayLack(from.Gap, had) {
+		g = from.Gap
 	}
-	lack(from.Gap)
-	for _, id := range from.points() {
+	for _, id := range from.points() { // even an old one may be new to the destination, since a slow backup is dated at its cut
 		if !has(to.listed, id) {
-			lack(gap{id, id})
+			g = g.with(gap{id, id})
 		}
 	}
 	if to.Gap.Last > from.Newest { // this source is too old to fill it
-		lack(to.Gap)
+		g = g.with(to.Gap)
 	}
 	return g
 }

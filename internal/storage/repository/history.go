@@ -47,8 +47,8 @@ type history struct {
 	Copied string `json:"copied,omitempty"`
 	// Previous is the last point that ought to be there while a backup is still storing the root of Newest.
 	Previous string `json:"previous,omitempty"`
-	// Rejected is the step after this history that a copy's take-over has gone back on. No history that has it continues this one.
-	Rejected Position `json:"rejected,omitzero"`
+	// Rejected has the terms that copies' take-overs have removed or shortened, as far as they had run: see rejected.go.
+	Rejected []reach `json:"rejected,omitempty"`
 	// Gap lasts, whatever is added since, until a copy has filled it.
 	Gap gap `json:"gap,omitzero"`
 	// Aside has, in order, points in this store that are not part of the history. Copies do not pass them on.
@@ -72,28 +72,7 @@ func (h history) find(id string) (term, bool) {
 
 // continues reports whether h is earlier, or has grown from it.
 func (h history) continues(earlier history) bool {
-	if t, found := h.find(earlier.Rejected.Term); found && t.Entries >= earlier.Rejected.Entries && (t.Entries > 0 || t.Newest > earlier.Newest) {
-		return false
-	}
-	end := last(earlier.Terms)
-	t, found := h.find(end.Term)
-	return len(earlier.Terms) == 0 || found && t.Entries >= end.Entries && (end.Entries > 0 || t.Newest >= end.Newest)
-}
-
-// stepAfter returns the first position by which h has grown from earlier, or else the zero value.
-func (h history) stepAfter(earlier history) Position {
-	end := last(earlier.Terms)
-	i := slices.IndexFunc(h.Terms, func(t term) bool { return t.Term == end.Term })
-	switch {
-	case i < 0 || !h.continues(earlier):
-	case h.Terms[i].Entries > end.Entries:
-		return Position{end.Term, end.Entries + 1}
-	case end.Entries == 0 && h.Terms[i].Newest > end.Newest:
-		return end.Position
-	case i+1 < len(h.Terms):
-		return h.Terms[i+1].Position
-	}
-	return Position{}
+	return len(earlier.Terms) == 0 || h.reaches(last(earlier.Terms).reach()) && !h.revives(earlier)
 }
 
 // keepsUntil returns an id up to which h, which has grown from earlier, has given up none of its points. Giving one up begins a term.
@@ -129,6 +108,8 @@ type State struct {
 	listed []string
 	// expected is the last point that ought to be listed. It is not the newest while a backup may still be storing that.
 	expected string
+	// awaited has, in order, the points that copies have named for want of a history: see awaited.go.
+	awaited []string
 }
 
 // SetAside reports whether the history has gone on without a point. Only its id chooses such a point.
@@ -164,6 +145,10 @@ func (s *State) asideWith(more ...string) []string {
 
 // Continues reports whether s has the history of earlier, or one that has grown from it. Call [State.InferTerms] on both first.
 func (s *State) Continues(earlier *State) bool {
+	// A take-over that replaced a lost history could not name its terms, but has set its points aside.
+	if slices.ContainsFunc(earlier.Aside, func(id string) bool { return id > earlier.Highest && has(s.listed, id) && !s.SetAside(id) }) {
+		return false
+	}
 	return s.continues(earlier.history) || earlier.number == 0 && has(s.points(), earlier.Newest)
 }
 

@@ -26,6 +26,8 @@ type cluster struct {
 	restored     []string
 	partly       []string // the points of which it has restored some tables
 	added        string   // the point that it remembers adding
+	addedAt      string   // the URL of that
+	left         map[string]bool
 	takeOverFrom string
 	terms        *repository.Terms
 	url          string // by which it knows every repository
@@ -34,7 +36,7 @@ type cluster struct {
 }
 
 func newCluster(t *testing.T, id string) *cluster {
-	return &cluster{t: t, id: id, positions: map[string]uint64{}, surrendered: map[string]uint64{}, terms: new(repository.Terms)}
+	return &cluster{t: t, id: id, positions: map[string]uint64{}, surrendered: map[string]uint64{}, left: map[string]bool{}, terms: new(repository.Terms)}
 }
 
 func (c *cluster) Record(p repository.Position) error {
@@ -59,13 +61,20 @@ func (c *cluster) Sources() []string { return slices.Concat(c.restored, c.partly
 
 func (c *cluster) Added(point string) bool { return point == c.added }
 
-func (c *cluster) AddedTo(url string) bool { return url == c.url && c.added != "" }
+func (c *cluster) AddedTo(url string) bool { return url == c.addedAt && c.added != "" }
+
+func (c *cluster) HasLeft(url string) bool { return c.left[url] }
+
+func (c *cluster) SetLeft(url string, left bool) error {
+	c.left[url] = left
+	return nil
+}
 
 // copyDisks returns a cluster that is started from copies of c's disks.
 func (c *cluster) copyDisks() *cluster {
 	copied := newCluster(c.t, c.id)
 	copied.positions, copied.restored = maps.Clone(c.positions), slices.Clone(c.restored)
-	copied.surrendered = maps.Clone(c.surrendered)
+	copied.surrendered, copied.left = maps.Clone(c.surrendered), maps.Clone(c.left)
 	return copied
 }
 

@@ -141,20 +141,45 @@ func TestANewerPointHidesNoUnfinishedCopy(t *testing.T) {
 }
 
 func TestAPointThatACopyPassedOverLeavesAGap(t *testing.T) {
-	from, to, c := newStore(), newStore(), newCluster(t, "c")
-	ids := []string{c.add(from), c.add(from), c.add(from), c.add(from), c.add(from)}
-	root := "points/" + ids[1] + ".json"
-	if err := from.Put(t.Context(), root, strings.NewReader("rot")); err != nil {
-		t.Fatal(err)
+	for _, upgrading := range []bool{false, true} {
+		from, to, c := newStore(), newStore(), newCluster(t, "c")
+		c.upgrading = upgrading
+		ids := []string{c.add(from), c.add(from), c.add(from), c.add(from), c.add(from), c.add(from), c.add(from)}
+		for _, i := range []int{1, 3} {
+			must(0, from.Put(t.Context(), "points/"+ids[i]+".json", strings.NewReader("rot")))
+		}
+		if _, err := repository.Copy(t.Context(), from, to, nil); err == nil {
+			t.Fatal("the copy succeeded")
+		}
+		for _, s := range []store{to, copyOf(t, to)} {
+			checkGap(t, s, ids[1])
+			checkGap(t, s, ids[3])
+		}
+		checkNoGap(t, to, ids[5])
+		remove(t, from, "points/"+ids[1]+".json", "points/"+ids[3]+".json")
+		must(repository.Copy(t.Context(), from, to, nil))
+		checkNoGap(t, to, ids[1])
 	}
-	if _, err := repository.Copy(t.Context(), from, to, nil); err == nil {
-		t.Fatal("the copy succeeded")
+}
+
+// A slow backup's root appears after those of later points.
+func TestAKilledCopyOfASlowPointLeavesAGap(t *testing.T) {
+	for _, upgrading := range []bool{false, true} {
+		from, c := newStore(), newCluster(t, "c")
+		c.upgrading = upgrading
+		c.add(from)
+		var to store
+		slow := c.add(before(from, "put", "data/", func() {
+			c.add(from)
+			to = copyOf(t, from)
+		}))
+		if _, err := repository.Copy(t.Context(), from, dyingAt(to, "data/"), nil); !errors.Is(err, errKilled) {
+			t.Fatalf("the copy gave %v", err)
+		}
+		checkGap(t, to, slow)
+		must(repository.Copy(t.Context(), from, to, nil))
+		checkNoGap(t, to, slow)
 	}
-	checkGap(t, to, ids[1])
-	checkNoGap(t, to, ids[3])
-	checkNoGap(t, from, ids[1])
-	must(repository.Copy(t.Context(), from, to, nil))
-	checkNoGap(t, to, ids[1])
 }
 
 func TestAMisdatedPointThatWasDeletedIsAwaitedNoLonger(t *testing.T) {
