@@ -94,6 +94,22 @@ Another developer read the remaining changes, and those above. "Fails if" names 
 | Three tests of replication had failed on starved machines | Each passed 8 runs of 8 under the race detector, on one core beside ten busy loops, with stops of 3 s |
 | A fault run's last calm may last 30 s | Only if no write was acknowledged, and the last round then strikes again. A cluster that does not recover still fails |
 
+### Tests that were later renamed or removed
+
+A developer who did not write these changes read each one. Nothing was planted for this reading.
+
+| Test | Its successor |
+|---|---|
+| `TestAClusterFoundedByMistakeRefusesTheOldNodesAndNeitherLosesData` | Keeps every demand, and also that no table is denied beside an old node |
+| `TestACopyFromJustAfterARebootIsNotProvenByThree` | It demanded a wait, which a fix ended. Two tests demand what the wait protected: that such a copy lacks no witnessed stamp |
+| `TestARecoveryWaitsUntilEachNodeHasSaidWhatItKeeps`, `TestNoCopyIsSpareUntilARecoveredOneHasBeenRead` | Both were expected to fail. A recovery now waits for live nodes, and `TestACopyThatARecoveryDidNotUseIsSavedBeforeItGoes` demands the pairs of every other copy |
+| `TestAHalfThatMustWaitIsLeftOutOfARecoverysPlan` | It was expected to fail. The plan must now leave out both halves, and name the node |
+| `TestANodesPutsAndItsBacklogsDoNotTakeEachOthersRoom` | It demanded the bug, that room is promised twice. Two tests demand one room, and that waiting puts leave a follower its share |
+| `TestASpanIsNotRefilledBesideDamageThatStays` | It demanded a refusal. It now demands the refill, and is expected to fail |
+| `TestOnlyTheFirstReaderOfARottenBlockWaitsForASearch` | No get may wait |
+| `TestSixNodesInZonesOfThreeAndOneHaveNoWitnesses` | Checks every layout of up to five zones of five |
+| `TestTheWaitOfANodeThatWasCutOffAsAZoneWasLostEndsWhenItReturns` | The wait must end while the zone is still away |
+
 ### Reproductions that the catalog's keepers made impossible to set up
 
 Six histories rebuilt the catalog from one stale coordinator. It had missed a split, a merge, a drop and a new restore, a report, the end of a restore, or the success of a backup.
