@@ -40,8 +40,8 @@ type leader struct {
 	founded  atomic.Bool // the catalog is not blank
 	// stepping is held by the loop from a decision until its commands are applied. It is taken before the leader's lock.
 	stepping sync.Mutex
-	// hearing is held, before the lock, to take reports or start a session. The lock is given in turn, so the loop
-	// and clients would otherwise wait behind every node.
+	// hearing is held, before the lock, to take reports or start a session. The lock is given in turn, so
+	// clients would otherwise wait behind every node.
 	hearing sync.Mutex
 	reports reportQueue
 

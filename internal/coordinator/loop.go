@@ -63,6 +63,7 @@ func entries(commands []*pb.Command) (list [][]*pb.Command) {
 
 // decide returns the next commands, and how long to wait if nothing happens.
 func (l *leader) decide(d *decide.Decider) (commands []*pb.Command, wait time.Duration) {
+	l.takeWaiting() // or deciding on old reports takes the time that the new ones need
 	defer l.lock()()
 	l.updateOrders()
 	next := d.Next()

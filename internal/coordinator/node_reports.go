@@ -56,6 +56,9 @@ func (l *leader) take(s *session, report *pb.Report) {
 	}
 }
 
+// takeWaiting returns once the view has the reports that wait now.
+func (l *leader) takeWaiting() { l.take(&session{}, &pb.Report{}) }
+
 func (l *leader) takeLocked(s *session, report *pb.Report) {
 	if l.sessions[s.node] != s || l.ctx.Err() != nil {
 		return

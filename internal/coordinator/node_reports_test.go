@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"runtime"
+	"slices"
 	"sync"
 	"testing"
 
@@ -46,6 +47,22 @@ func TestReportsThatWaitTogetherShareATurnAtTheLock(t *testing.T) {
 		l.hearing.Unlock()
 		if takes.Wait(); heard() != len(nodes) || len(l.reports.waiting) > 0 {
 			t.Errorf("the view has %d of %d reports, and %d wait", heard(), len(nodes), len(l.reports.waiting))
+		}
+	}
+}
+
+func TestADecisionComesAfterEveryReportThatWaits(t *testing.T) {
+	l := newTestLeader(t)
+	l.sessions = map[string]*session{}
+	report := &pb.Report{FreeBytes: 7, Replicas: slices.Repeat([]*pb.ReplicaReport{{}}, health.PieceShards)}
+	for _, n := range l.view.Nodes() {
+		l.sessions[n.Name] = &session{node: n.Name}
+		l.reports.push(&queuedReport{session: l.sessions[n.Name], report: report})
+	}
+	l.decide(l.decider)
+	for _, n := range l.view.Nodes() {
+		if l.view.Status(n.Name).Free != 7 {
+			t.Errorf("the report of %s still waits", n.Name)
 		}
 	}
 }

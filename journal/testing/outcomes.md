@@ -49,7 +49,7 @@ The review had 19 more leads, mostly cases that no test had run, which are not l
 | Unavailable, or other broken promises | A full disk stopped deletes, or they freed nothing | **Partly fixed.** Known issues remain after a leader's restart, with a put in flight, and for files over 2% of the disk. | [full-disk-and-crash-stop-deletes](../bugs/full-disk-and-crash-stop-deletes.md), [deletes-free-no-space](../bugs/deletes-free-no-space.md) |
 | Unavailable, or other broken promises | A second stop after a reboot waits for an absent zone | **Fixed.** A reboot keeps the list of witnesses' runs. | [second-stop-after-a-reboot](../bugs/second-stop-after-a-reboot.md) |
 | Unavailable, or other broken promises | Damage to many files stalls a node | **Fixed.** Gets no longer search for a flipped bit; the overloaded run was not repeated. | [rot-in-a-large-value](../bugs/rot-in-a-large-value.md) |
-| Unavailable, or other broken promises | A very large cluster is slow to serve after a restart | **Known issue.** No fix was tried. | [queues-and-blame](../scale/queues-and-blame.md) |
+| Unavailable, or other broken promises | A very large cluster is slow to serve after a restart | **Known issue.** A fix cut the time from about 50 s to 30, but the goal is 15. | [reports-wait-behind-decisions](../bugs/reports-wait-behind-decisions.md) |
 | Unavailable, or other broken promises | A gateway that refuses large uploads is not named | **Fixed.** The suspect and a reference node both send a trial of the refused size. | [upload-path-not-named](../bugs/upload-path-not-named.md) |
 | Unavailable, or other broken promises | Views keep dropped writes' files | **Known issue.** Three ways were tried; Pebble's iterators pin the whole database. | [views-keep-dropped-writes](../bugs/views-keep-dropped-writes.md) |
 | Unavailable, or other broken promises | No refill beside a shared damaged block | **Known issue.** Pebble cannot divide a local file without reading the block. | [shared-damage-blocks-a-refill](../bugs/shared-damage-blocks-a-refill.md) |
