@@ -219,6 +219,9 @@ func (l *leader) keeperFacts() problems.Keepers {
 	lost := slices.DeleteFunc(slices.Clone(l.kept.State.Head().GetKeepers()), func(k *keeperpb.Keeper) bool {
 		return l.view.Node(k.Name).GetDisk() == k.Disk || slices.ContainsFunc(l.quorum.Seated(), func(s *quorumpb.Seat) bool { return s.Disk == k.Disk })
 	})
+	emptied := slices.DeleteFunc(slices.Clone(late), func(k *keeperpb.Keeper) bool {
+		return lacking == nil || k.Coordinator || l.contacts.excuse(k) != keptlog.DiskLost
+	})
 	var everyone []keptlog.Candidate
 	for _, n := range l.view.Nodes() {
 		if n.State != pb.NodeRecord_GONE && n.State != pb.NodeRecord_DRAINING {
@@ -230,7 +233,7 @@ func (l *leader) keeperFacts() problems.Keepers {
 	}
 	return problems.Keepers{
 		Late: keptlog.Names(late), TooFew: lacking != nil, Lost: keptlog.Names(lost), NoCatalog: !l.founded.Load(),
-		NeededZones: keptlog.NeededZones(l.kept.State.Head().GetKeepers(), everyone),
+		Emptied: keptlog.Names(emptied), NeededZones: keptlog.NeededZones(l.kept.State.Head().GetKeepers(), everyone),
 	}
 }
 

@@ -77,7 +77,7 @@ type leader struct {
 	absentCandidates []string // see updateAbsentCandidates
 }
 
-// errDeposed ends a listing that has outlasted its leader, whose view has lost
+// errDeposed ends a call that has outlasted its leader, whose view has lost
 // its nodes and no longer follows the catalog. Check l.ctx with the lock held.
 var errDeposed = api.NotLeader("")
 
@@ -251,6 +251,9 @@ func (l *leader) commit(commands []*pb.Command) ([]error, error) {
 }
 
 func (l *leader) commitBatch(batch *pb.Batch) ([]error, error) {
+	if l.ctx.Err() != nil { // the writer may still work, but the batch may rest on a view that has lost its nodes
+		return nil, errDeposed
+	}
 	batch.UnixMs = time.Now().UnixMilli()
 	if l.versions.InUse() >= catalog.TermsVersion && l.kept.State.Head() != nil {
 		batch.Term = l.term

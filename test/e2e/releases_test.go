@@ -185,3 +185,28 @@ func TestUpgradeFromTheFourthRelease(t *testing.T) {
 	o.awaitWhole()
 	o.checkData(want.add("slow/settled/", settled.contents).add("last/settled/", settled.contents))
 }
+
+func TestTwoEmptiedNodesOfThreeInMidUpgradeAreNamedAndRecovered(t *testing.T) {
+	o, want := newOperator(t), contents{}
+	old := o.withRelease(fourthRelease)
+	old.up(3)
+	old.createWithValue(want, "orders")
+	old.run("verify") // every replica has the write
+	old.keepers()
+	o.kill()
+	o.up(3)
+	o.checkVersions(version.Newest, 4)
+	o.run("verify")
+	o.loseDisks("node-2", "node-3")
+	o.launch("node-2", "node-3")
+	o.eventually(func() error {
+		status := o.start("status")
+		named := status.status() == 1 && strings.Count(status.stdout.String(), "(it has returned with another disk)") == 2
+		return unless(named && !strings.Contains(status.stdout.String(), "Nodes that are away"), "%s", status)
+	})
+	o.fail("recover", "--catalog").says("--force")
+	o.run("recover", "--catalog", "--force", "--yes")
+	o.awaitProblems("shard_last_copy")
+	o.run("recover", "--shard", "all", "--yes")
+	o.checkExport(want)
+}

@@ -209,9 +209,10 @@ func (v *View) Touched(limit int) (shards []*pb.Shard, more bool) {
 func (v *View) Classify(limit int) (more bool) {
 	x := &v.index
 	for _, id := range x.shards.take(unclassified, limit) {
-		s := v.Shard(id)
-		x.put(id, x.shards.get(id), v.classify(s))
-		v.touchUnits(s)
+		if s := v.Shard(id); s != nil { // a former leader's view still has the marks of shards that were deleted since
+			x.put(id, x.shards.get(id), v.classify(s))
+			v.touchUnits(s)
+		}
 	}
 	return x.shards.waiting(unclassified)
 }

@@ -47,7 +47,8 @@ var nodeChecks = []check{{
 	next:  "Start them; meanwhile the cluster replaces their replicas. For one that will never return, run `longshore node remove NAME`.",
 	find: eachNode(func(f Facts, name string) (string, bool) {
 		away := f.Away(name)
-		return "for " + away.Round(time.Second).String(), away > 0 && !f.Status(name).Live && f.Maintenance(name) == 0 && !slices.Contains(f.Network.Ahead, name)
+		refused := slices.Contains(f.Network.Ahead, name) || slices.Contains(f.Keepers.Emptied, name)
+		return "for " + away.Round(time.Second).String(), away > 0 && !f.Status(name).Live && f.Maintenance(name) == 0 && !refused
 	}),
 }, {
 	kind:      "node_maintenance",
