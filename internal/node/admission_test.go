@@ -2,11 +2,13 @@ package node_test
 
 import (
 	"context"
+	"errors"
 	"testing"
 	"time"
 
 	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/internal/base/keys"
+	"github.com/longshore-db/longshore/internal/base/knownbug"
 	"github.com/longshore-db/longshore/internal/pb"
 )
 
@@ -102,6 +104,21 @@ func TestANodeThatTheCatalogWouldNotTakeBorrowsNothing(t *testing.T) {
 			}
 		})
 	}
+}
+
+// A fix must tell this node from a clone, which the test above stands for by its address alone.
+func TestANodeThatMovesWhileTheCatalogIsDownTakesPart(t *testing.T) {
+	c := newCluster(t, "a", "b", "c")
+	c.serve(1, 1, 1)
+	c.put("t1", "k", "v")
+	c.change(func() { c.down, c.mute = true, true })
+	c.cut("b")
+	c.machines["b"].address = "127.0.0.1:9"
+	var err error
+	if c.start("b"); !c.lendsWithin(3*time.Second, "b", 1) {
+		err = errors.New("it takes no part")
+	}
+	knownbug.Expect(t, "A node that starts at a new address while the catalog is down waits for it", "no part", err)
 }
 
 func TestANodeWhoseCertificateHasExpiredHandsItsShardsOver(t *testing.T) {

@@ -2,12 +2,14 @@ package replication
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/longshore-db/longshore/internal/base/knownbug"
 	"github.com/longshore-db/longshore/internal/base/parallel"
 	"github.com/longshore-db/longshore/internal/replication/wire"
 )
@@ -113,4 +115,24 @@ func TestAStuckGroupLeavesRoomForOthersProposals(t *testing.T) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	a.mail.proposals = nil // they would only take long to commit
+}
+
+// No goroutine runs these groups, so all their proposals stay.
+func TestTwoStuckGroupsLeaveRoomForOthersProposals(t *testing.T) {
+	host, command := &Host{proposals: budget{limit: proposalBytes}}, make([]byte, 1<<20)
+	fill := func() (taken int) {
+		g := &Group{name: name{1, 1}, host: host, draining: true, status: Status{Leader: Member{1, "a"}}}
+		for ; ; taken++ {
+			if _, err := g.submit(command, nil); errors.Is(err, ErrBusy) {
+				return taken
+			} else if err != nil {
+				t.Fatal(err)
+			}
+		}
+	}
+	var err error
+	if first, second, third := fill(), fill(), fill(); third == 0 {
+		err = fmt.Errorf("after %d and %d proposals, a third group got no room", first, second)
+	}
+	knownbug.Expect(t, "Two stalled shards can take all of a node's room for writes", "no room", err)
 }

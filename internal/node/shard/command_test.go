@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/longshore-db/longshore/internal/base/keys"
+	"github.com/longshore-db/longshore/internal/base/knownbug"
 	"github.com/longshore-db/longshore/internal/pb"
 	"github.com/longshore-db/longshore/internal/version"
 )
@@ -36,6 +37,16 @@ func TestEntriesOfALaterReleaseAreNeverMisread(t *testing.T) {
 			t.Errorf("%s is said to change one key at most", what)
 		}
 	}
+}
+
+// Whether or not the split commits, the keys before it stay in this shard with the same values.
+func TestASplitIsKnownToLeaveSomeKeysAlone(t *testing.T) {
+	order := &pb.ShardOrder{Gen: 1, Split: &pb.Split{Key: keys.Encode(1, []byte("n")), Right: 2}}
+	var err error
+	if _, only := KeysOf(entryOf(t, &pb.ShardCommand{Command: &pb.ShardCommand_Order{Order: order}})); !only {
+		err = errors.New("it may change any key")
+	}
+	knownbug.Expect(t, "More reads wait than need to while stalled disks prevent an election", "any key", err)
 }
 
 func BenchmarkDecodeCommand(b *testing.B) {

@@ -95,6 +95,17 @@ func TestALinksQueueIsShortOnceItHasBeenMeasured(t *testing.T) {
 	}
 }
 
+func TestALinksQueueIsShortWhileItIsFirstMeasured(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		used, wait := slowLink().run(t.Context(), download, 30*time.Second, true)
+		var err error
+		if wait > 60*ms {
+			err = fmt.Errorf("the clients' p99 is %v, with %.2f of the link used", wait.Round(ms), used)
+		}
+		knownbug.Expect(t, "As a restore begins, clients queue at a link for hundreds of milliseconds", `p99 is \d+ms`, err)
+	})
+}
+
 func TestDelayWithAnotherCauseCostsLittle(t *testing.T) {
 	for name, c := range map[string]struct {
 		machine func() *machine

@@ -5,11 +5,13 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
 
 	"github.com/longshore-db/longshore/backup"
+	"github.com/longshore-db/longshore/internal/base/knownbug"
 	"github.com/longshore-db/longshore/internal/pb"
 	"github.com/longshore-db/longshore/internal/storage/objstore"
 )
@@ -87,6 +89,26 @@ func TestTheOnlyTableThatIsServedIsFound(t *testing.T) {
 	if requests.Store(0); round.FindServed(t.Context(), noneUrgent) != nil || requests.Load() != 1 {
 		t.Errorf("the table is not remembered: %d requests", requests.Load())
 	}
+}
+
+// A job calls FindServed at most once a second.
+func TestOneThawedTableAmongManyIsFoundInTenCalls(t *testing.T) {
+	m, name := loaded(t)
+	m.Tables = slices.Repeat([]backup.Table{{Files: 1}}, 64_000)
+	m.Tables[len(m.Tables)-1].FirstFile = 1
+	store := storeThat(func(_ context.Context, asked string) error {
+		if asked != name(1) {
+			return objstore.ErrArchived
+		}
+		return nil
+	})
+	p := m.NewProber()
+	p.next = 0
+	var err error
+	for range 10 {
+		err = p.Round(t.Context(), store, 1).FindServed(t.Context(), noneUrgent)
+	}
+	knownbug.Expect(t, "One thawed table among very many archived ones is found slowly", "archived", err)
 }
 
 func TestAFileThatAlwaysFailsHidesNoServedTable(t *testing.T) {

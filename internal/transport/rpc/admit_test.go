@@ -17,6 +17,7 @@ import (
 	"google.golang.org/grpc/credentials"
 
 	"github.com/longshore-db/longshore/api"
+	"github.com/longshore-db/longshore/internal/base/knownbug"
 	"github.com/longshore-db/longshore/internal/base/slowtest"
 	"github.com/longshore-db/longshore/internal/transport/trust"
 	"github.com/longshore-db/longshore/internal/transport/trust/trusttest"
@@ -206,6 +207,16 @@ func TestClientsCannotTakeTheConnectionsOfOthers(t *testing.T) {
 	}
 	pools[0].Close()
 	s.await("the freed slot is used", func() bool { return get(s.folders.Client) == nil })
+}
+
+func TestOneClientLeavesConnectionsForAnother(t *testing.T) {
+	s := newLimitedServer(t)
+	for range 64 / clientShare {
+		_, _ = s.client(s.folders.Client, nil).Get(t.Context(), &api.GetRequest{}) // a quota would refuse some
+	}
+	other := s.folders.Issue(t, trust.Holder{Role: trust.Client, Name: "other"}, time.Hour)
+	_, err := s.client(other, nil).Get(t.Context(), &api.GetRequest{})
+	knownbug.Expect(t, "One client can take the connections and budgets that all clients share", "too many connections", err)
 }
 
 // The request is never sent, so a server that read it first would not answer.
