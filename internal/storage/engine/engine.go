@@ -67,6 +67,7 @@ type Engine struct {
 	flushes       atomic.Int64 // that have ended
 	putBytes      atomic.Int64 // about those of all writes since the engine was opened
 	written       writtenKeys
+	deleteTurns   chan struct{} // see memoryPerDeleteTurn
 	tableOptions  sstable.WriterOptions
 	fastOptions   sstable.WriterOptions // with a flush's compression
 	readerOptions sstable.ReaderOptions
@@ -107,6 +108,7 @@ func Open(cfg Config) (*Engine, error) {
 		return e.data.Ingest(context.Background(), paths)
 	}
 	e.Disk = newDisk(cfg)
+	e.deleteTurns = make(chan struct{}, max(leastDeleteTurns, limits.Memory()/memoryPerDeleteTurn))
 	e.memTableMemory = memTableMemory(limits.Memory(), cfg.CacheSize)
 	if err := e.open([]string{packDir, dataDir, logDir}, CheckpointDir, e.openData); err != nil {
 		e.cancel()

@@ -25,7 +25,17 @@ func (l *Lease) withKey(key []byte, use func() error) error {
 }
 
 // Get returns a copy of key's value.
-func (l *Lease) Get(key []byte) (value []byte, found bool, err error) {
+func (l *Lease) Get(key []byte) (value []byte, found bool, err error) { return l.get(key, nil) }
+
+// A delete reads its key's value to learn how much space it frees. No budget for requests covers that, least of
+// all on a follower, so such reads take turns. Each may hold a few copies of the largest value.
+const (
+	memoryPerDeleteTurn = 128 << 20
+	leastDeleteTurns    = 3
+)
+
+// get is Get that holds one of turns, if that is not nil, while it reads the database. It waits for no lock meanwhile.
+func (l *Lease) get(key []byte, turns chan struct{}) (value []byte, found bool, err error) {
 	limits.ExpectGarbage()
 	l.engine.cache.noteRead()
 	err = l.withKey(key, func() error {
@@ -35,10 +45,8 @@ func (l *Lease) Get(key []byte) (value []byte, found bool, err error) {
 			if found = !w.Delete; found {
 				value = append([]byte{}, w.Value...)
 			}
-		} else if l.engine.written.has(key) {
-			value, found, err = getNewest(l.engine.data, key)
 		} else {
-			value, found, err = lookUp(l.engine.data, key)
+			value, found, err = l.engine.getStored(key, turns)
 		}
 		if err != nil {
 			value, found = nil, false
@@ -47,6 +55,17 @@ func (l *Lease) Get(key []byte) (value []byte, found bool, err error) {
 		return nil
 	})
 	return value, found, err
+}
+
+func (e *Engine) getStored(key []byte, turns chan struct{}) (value []byte, found bool, err error) {
+	if turns != nil {
+		turns <- struct{}{}
+		defer func() { <-turns }()
+	}
+	if e.written.has(key) {
+		return getNewest(e.data, key)
+	}
+	return lookUp(e.data, key)
 }
 
 // GetMany calls visit with each key's position and value, as of one moment, until it returns false. visit must not keep the value.
@@ -95,7 +114,7 @@ func (l *Lease) Write(writes ...keys.Write) error {
 			batch.add(w)
 			continue
 		}
-		old, found, err := l.Get(w.Key) // a pair that cannot be read is deleted all the same
+		old, found, err := l.get(w.Key, l.engine.deleteTurns) // a pair that cannot be read is deleted all the same
 		if !found && err == nil {
 			continue // a tombstone would take space, even on a full disk, and free none
 		}
