@@ -4825,7 +4825,9 @@ func (x *RevokeRequest) GetSince() uint64 {
 type RevokeResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The processes that have not confirmed in time that they refuse the name. Each does once it reaches the others.
-	WaitingFor    []string `protobuf:"bytes,1,rep,name=waiting_for,json=waitingFor,proto3" json:"waiting_for,omitempty"`
+	WaitingFor []string `protobuf:"bytes,1,rep,name=waiting_for,json=waitingFor,proto3" json:"waiting_for,omitempty"`
+	// Whether every process was asked. A leader of the fourth release asks none, so its empty list confirms nothing.
+	AskedAll      bool `protobuf:"varint,2,opt,name=asked_all,json=askedAll,proto3" json:"asked_all,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4865,6 +4867,13 @@ func (x *RevokeResponse) GetWaitingFor() []string {
 		return x.WaitingFor
 	}
 	return nil
+}
+
+func (x *RevokeResponse) GetAskedAll() bool {
+	if x != nil {
+		return x.AskedAll
+	}
+	return false
 }
 
 type ListRevocationsRequest struct {
@@ -5440,10 +5449,11 @@ const file_api_admin_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\x06R\x05token\x12\x14\n" +
 	"\x05force\x18\x03 \x01(\bR\x05force\x12\x14\n" +
-	"\x05since\x18d \x01(\x04R\x05since\"1\n" +
+	"\x05since\x18d \x01(\x04R\x05since\"N\n" +
 	"\x0eRevokeResponse\x12\x1f\n" +
 	"\vwaiting_for\x18\x01 \x03(\tR\n" +
-	"waitingFor\"\x18\n" +
+	"waitingFor\x12\x1b\n" +
+	"\tasked_all\x18\x02 \x01(\bR\baskedAll\"\x18\n" +
 	"\x16ListRevocationsRequest\"U\n" +
 	"\x17ListRevocationsResponse\x12:\n" +
 	"\vrevocations\x18\x01 \x03(\v2\x18.longshore.v1.RevocationR\vrevocations\"g\n" +

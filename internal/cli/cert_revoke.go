@@ -40,6 +40,10 @@ connected to a process that is still running. Any other is refused, unless --for
 			if err := trust.RecordRevoked(dir, request.Name); err != nil {
 				env.logf("The name was not recorded in this folder (%v), so `longshore cert issue` will not warn of it.", err)
 			}
+			if !reply.AskedAll {
+				return fmt.Errorf("the name %q is revoked, but the leading coordinator's release cannot tell whether every process refuses it; "+
+					"stop any that is cut off, and repeat this command once the coordinators are upgraded", request.Name)
+			}
 			if len(reply.WaitingFor) > 0 {
 				return fmt.Errorf("the name %q is revoked, but these processes have not confirmed that, and may accept it until they reach the others: %s; "+
 					"stop any that is cut off, and repeat this command once they are back", request.Name, printable(strings.Join(reply.WaitingFor, ", ")))

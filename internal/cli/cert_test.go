@@ -1,9 +1,11 @@
 package cli
 
 import (
+	"context"
 	"testing"
 	"time"
 
+	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/internal/transport/trust"
 )
 
@@ -29,4 +31,14 @@ func TestShowNamesExpiredCredentials(t *testing.T) {
 		t.Fatal(err)
 	}
 	transcribe(t.Context(), t, "cert", "show", "--cluster", app).want(1, `read-only client credentials "app"`, "expired at", "renew it")
+}
+
+func (f *fakeAdmin) Revoke(_ context.Context, r *api.RevokeRequest) (*api.RevokeResponse, error) {
+	return scripted[api.RevokeResponse](f, r)
+}
+
+func TestRevokeSucceedsOnlyIfEveryProcessWasAsked(t *testing.T) {
+	f := newFakeAdmin(t, &api.RevokeResponse{}, &api.RevokeResponse{AskedAll: true})
+	f.run(t, "cert", "revoke", "app").want(1, "is revoked", "cannot tell")
+	f.run(t, "cert", "revoke", "app").want(0)
 }

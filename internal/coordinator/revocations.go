@@ -37,7 +37,7 @@ func (c *coordinator) Revoke(ctx context.Context, r *api.RevokeRequest) (*api.Re
 		return nil, err
 	}
 	reply, err := once(ctx, l, r, func() (*api.RevokeResponse, error) {
-		return &api.RevokeResponse{}, l.changeOnce(r, func() ([]*pb.Command, error) {
+		return &api.RevokeResponse{AskedAll: true}, l.changeOnce(r, func() ([]*pb.Command, error) {
 			names, known := l.namesToRevoke(ctx, r)
 			defer l.rlock()()
 			var wanted []*api.Revocation
