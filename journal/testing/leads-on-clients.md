@@ -15,7 +15,7 @@
 
 ## Limits that stay
 
-None of these loses data or answers wrongly, and the manual states each. No fix was tried.
+None of these loses data or answers wrongly, and the manual states each. Most later became known issues, after [attempts at a fix](attempts-that-were-not-kept.md).
 
 - **A key group is never split.** A batch is atomic because it is one entry of one shard's log. Splitting a group would take transactions across shards.
   Old keys that only look like a group cannot be told from one that is meant, so the changelog says to rename them.
@@ -25,4 +25,4 @@ None of these loses data or answers wrongly, and the manual states each. No fix 
   Revoking one would be possible, with a certificate for each machine, where deployments now share one folder. Until then, a leak takes a change of the authority.
 - **An operator reaches whatever the servers' user and store credentials do, reads and writes are not logged, and a scope is no quota.** A list of allowed stores, a log of keys and quotas would each be a new feature.
 - **Clients' p99 during some restores is worse than in the third release.** `docs/performance.md` has the figures. Marked tests cover [the disk's part](../bugs/clients-queue-longer-at-a-slow-disk.md) and [a link whose capacity falls](../bugs/link-follows-a-fall-late.md).
-  None covers `busy/fifo`, look-ups with a zone paused, or a replacement on saturated cores.
+  None covers look-ups with a zone paused, or a replacement on saturated cores.
