@@ -5,7 +5,10 @@ import (
 	"slices"
 	"sync"
 	"testing"
+	"time"
 
+	"github.com/longshore-db/longshore/internal/coordinator/balance"
+	"github.com/longshore-db/longshore/internal/coordinator/decide"
 	"github.com/longshore-db/longshore/internal/coordinator/health"
 	"github.com/longshore-db/longshore/internal/pb"
 )
@@ -59,7 +62,7 @@ func TestADecisionComesAfterEveryReportThatWaits(t *testing.T) {
 		l.sessions[n.Name] = &session{node: n.Name}
 		l.reports.push(&queuedReport{session: l.sessions[n.Name], report: report})
 	}
-	l.decide(l.decider)
+	l.decide(&decide.Decider{View: l.view, Balancer: balance.New(), Clock: time.Now})
 	for _, n := range l.view.Nodes() {
 		if l.view.Status(n.Name).Free != 7 {
 			t.Errorf("the report of %s still waits", n.Name)
