@@ -24,7 +24,7 @@ import (
 const (
 	defaultBeat = 500 * time.Millisecond
 
-	// snapshotSlots is how many snapshots are sent at once, and received at once. It is as many as the
+	// snapshotSlots is how many snapshots are received at once, and the most that are sent. It is as many as the
 	// coordinator orders for one node, so that none is refused and has to be captured again.
 	snapshotSlots = 8
 )
@@ -158,7 +158,7 @@ func newHost(config Config, env environment, d disk) (*Host, error) {
 		proposals: budget{limit: config.scaled(proposalBytes)},
 		inbound:   budget{limit: config.scaled(inboundBytes)},
 		readers:   make(chan struct{}, logReaders),
-		sendSlots: make(chan struct{}, snapshotSlots), receiveSlots: make(chan struct{}, snapshotSlots),
+		sendSlots: make(chan struct{}, config.sendSlots()), receiveSlots: make(chan struct{}, snapshotSlots),
 		checkpoints: checkpoints{wake: parallel.NewSignal(), hurry: parallel.NewSignal(), ended: parallel.NewSignal()},
 		groups:      map[uint64][]*Group{}, peers: map[string]*peer{},
 	}

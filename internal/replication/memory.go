@@ -21,6 +21,9 @@ const (
 	// at most one window for each follower: see MaxInflightBytes in raftConfig.
 	logReaders = 8
 
+	// memoryPerSend is the memory for each snapshot that is being sent. Measuring or encoding one holds about four copies of its largest value.
+	memoryPerSend = 160 << 20
+
 	// itemOverhead is charged to a budget for each item, beside its data.
 	itemOverhead = 128
 )
@@ -31,6 +34,14 @@ func (c *Config) scaled(limit int64) int64 {
 		return limit
 	}
 	return max(limit/(ampleMemory>>20)*(c.memory>>20), 2*MaxCommand)
+}
+
+// sendSlots returns how many snapshots the host may send at once. With two, one that is stuck does not stop all others.
+func (c *Config) sendSlots() int64 {
+	if c.memory == 0 {
+		return snapshotSlots
+	}
+	return min(max(c.memory/memoryPerSend, 2), snapshotSlots)
 }
 
 // A budget is a number of bytes shared by all of a host's replicas.

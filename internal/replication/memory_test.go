@@ -136,3 +136,16 @@ func TestTwoStuckGroupsLeaveRoomForOthersProposals(t *testing.T) {
 	}
 	knownbug.Expect(t, "Two stalled shards can take all of a node's room for writes", "no room", err)
 }
+
+func TestASmallHostSendsFewerSnapshotsAtOnce(t *testing.T) {
+	_, a, _, _ := asleepThree(t)
+	for memory, want := range map[int64]int{256 << 20: 2, 512 << 20: 3, 4 << 30: snapshotSlots} {
+		host, err := newHost(Config{memory: memory}, a.host.env, a.host.disk)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if host.cancel(); cap(host.sendSlots) != want {
+			t.Errorf("with %d MiB it sends %d at once, want %d", memory>>20, cap(host.sendSlots), want)
+		}
+	}
+}
