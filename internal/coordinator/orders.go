@@ -74,6 +74,7 @@ func (s *session) collect(v *health.View, jobs []*pb.JobOrder) *pb.Orders {
 	orders.IdFloor, orders.Lineage, orders.Forks = v.IDFloor(), v.Lineage(), v.Forks()
 	orders.Term = v.Term()
 	orders.TableMark, orders.RecoveredGen = v.TableMark(), v.RecoveredGen()
+	orders.DoneGensFrom, orders.ExactEnds = v.DoneGensFrom(), !v.RebuiltByEarlierRelease()
 	orders.DiskMayBeOld = len(v.Node(s.node).GetEpochs()) > 1
 	orders.Version, orders.RequiredVersion = v.Version(), v.RequiredVersion()
 	orders.Revocations, s.revocations = v.Revocations()[s.revocations:], len(v.Revocations())

@@ -23,6 +23,8 @@ type orders struct {
 	tableMark     uint64        // as in pb.Orders
 	recoveredGen  uint64        // likewise
 	lacksReplicas bool          // likewise
+	exactEnds     bool          // likewise
+	doneGensFrom  uint64        // likewise, in the first batch: see missed.go
 	sessions      uint64        // how many have begun
 	advanced      chan struct{} // closed and replaced when revision rises
 	records       map[uint64]*pb.Shard
@@ -191,7 +193,10 @@ func (n *node) Follow(batch *pb.Orders, first bool) error {
 		touched = slices.AppendSeq(touched, maps.Keys(n.replicas))
 	}
 	o.tableMark, o.lacksReplicas = max(o.tableMark, batch.TableMark), batch.LacksReplicas
-	o.recoveredGen = batch.RecoveredGen
+	o.recoveredGen, o.exactEnds = batch.RecoveredGen, batch.ExactEnds
+	if o.revision == 0 {
+		o.doneGensFrom = batch.DoneGensFrom
+	}
 	if batch.Revision > o.revision {
 		o.revision = batch.Revision
 		close(o.advanced)

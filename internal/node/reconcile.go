@@ -187,9 +187,10 @@ func (n *node) reconcileReplica(r *replica, record *pb.Shard) (retry time.Durati
 	if status.Phase == replication.Broken {
 		report.Note, report.FrozenGen = status.Err.Error(), 0
 	}
-	if isBehind(r.state.Load(), record) {
-		return sooner(retry, n.reportBehind(r, record, report))
+	if l := r.lackOf(record); l != (lack{}) {
+		return sooner(retry, n.reportBehind(r, record, l, report))
 	}
+	r.groupLacks = lack{}
 	if status.Gen < record.Survivor.GetGen() && n.survives(record, r.id) {
 		report.Leading = false // it still leads the group that was given up
 	}

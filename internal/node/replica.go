@@ -55,8 +55,8 @@ type replica struct {
 	// written says that this run has applied a client's write. It is the machine's own.
 	written bool
 	// freeze is the reconciler's own.
-	freeze    freeze
-	missedGen uint64 // as in pb.ReplicaReport
+	freeze     freeze
+	groupLacks lack // what it has found its whole group to lack
 	// loaded says that the loader still has a record. It is the reconciler's own.
 	loaded bool
 	// filled says that a late replica durably has its data, and wantsSnapshot that the backup will not supply it.

@@ -89,7 +89,10 @@ func (n *node) target(ctx context.Context, table names.Table, key []byte) (targe
 	if state.Gen < record.GetSurvivor().GetGen() || misfits(state, record) {
 		return t, errRecovering
 	}
-	if isBehind(state, record) {
+	if table.AsOf < n.orders.doneGensFrom {
+		return t, shard.ErrFenced // for all that the replica can tell
+	}
+	if n.orders.isBehind(state, record) {
 		if leader := t.replica.status().Leader; leader.ID != t.replica.id {
 			return t, &replication.NotLeaderError{Leader: leader}
 		}

@@ -25,7 +25,7 @@ var errInstallRefused = errors.New("the snapshot cannot be put in place now")
 // Capture implements replication.Machine.
 func (r *replica) Capture() (replication.Image, error) {
 	r.n.mu.RLock()
-	behind := isBehind(r.state.Load(), r.n.recordOf(r))
+	behind := r.n.orders.isBehind(r.state.Load(), r.n.recordOf(r))
 	r.n.mu.RUnlock()
 	if behind {
 		return nil, errMissedOrder

@@ -397,6 +397,7 @@ type Record_Shard struct {
 }
 
 type Record_End struct {
+	// Earlier releases stop reading here. If it is false, more records follow: see catalog/checkpoint.go.
 	End bool `protobuf:"varint,6,opt,name=end,proto3,oneof"`
 }
 
@@ -475,6 +476,8 @@ type Header struct {
 	Histories []*HistoryPosition `protobuf:"bytes,600,rep,name=histories,proto3" json:"histories,omitempty"`
 	// The highest Shard.recovered_gen that there has been.
 	RecoveredGen uint64 `protobuf:"varint,561,opt,name=recovered_gen,json=recoveredGen,proto3" json:"recovered_gen,omitempty"`
+	// Shard.done_gen covers the orders that were settled after this revision, which is that of the fourth release's last checkpoint.
+	DoneGensFrom uint64 `protobuf:"varint,562,opt,name=done_gens_from,json=doneGensFrom,proto3" json:"done_gens_from,omitempty"`
 	// The disks of removed nodes whose names have been taken again.
 	RemovedDisks []uint64 `protobuf:"fixed64,70,rep,packed,name=removed_disks,json=removedDisks,proto3" json:"removed_disks,omitempty"`
 	// The first claims of a job that is about to open. They reserve nothing yet.
@@ -710,6 +713,13 @@ func (x *Header) GetHistories() []*HistoryPosition {
 func (x *Header) GetRecoveredGen() uint64 {
 	if x != nil {
 		return x.RecoveredGen
+	}
+	return 0
+}
+
+func (x *Header) GetDoneGensFrom() uint64 {
+	if x != nil {
+		return x.DoneGensFrom
 	}
 	return 0
 }
@@ -5354,7 +5364,7 @@ const file_internal_pb_catalog_proto_rawDesc = "" +
 	"\n" +
 	"unreported\x18\v \x01(\v2\x1e.longshore.internal.UnreportedH\x00R\n" +
 	"unreportedB\x06\n" +
-	"\x04kind\"\xf3\v\n" +
+	"\x04kind\"\x9a\f\n" +
 	"\x06Header\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x19\n" +
 	"\alineage\x18\xb4\x01 \x01(\x06R\alineage\x12/\n" +
@@ -5386,7 +5396,8 @@ const file_internal_pb_catalog_proto_rawDesc = "" +
 	"\tstrangers\x18\xd5\x04 \x01(\tR\tstrangers\x12,\n" +
 	"\x11replacement_marks\x18\xce\x04 \x03(\x06R\x10replacementMarks\x12B\n" +
 	"\thistories\x18\xd8\x04 \x03(\v2#.longshore.internal.HistoryPositionR\thistories\x12$\n" +
-	"\rrecovered_gen\x18\xb1\x04 \x01(\x04R\frecoveredGen\x12#\n" +
+	"\rrecovered_gen\x18\xb1\x04 \x01(\x04R\frecoveredGen\x12%\n" +
+	"\x0edone_gens_from\x18\xb2\x04 \x01(\x04R\fdoneGensFrom\x12#\n" +
 	"\rremoved_disks\x18F \x03(\x06R\fremovedDisks\x12#\n" +
 	"\rstaged_claims\x18G \x03(\x06R\fstagedClaims\x125\n" +
 	"\aunknown\x18P \x03(\v2\x1b.longshore.internal.KeySpanR\aunknown\x12;\n" +

@@ -924,6 +924,8 @@ type ReplicaReport struct {
 	Copy *KeptCopy `protobuf:"bytes,560,opt,name=copy,proto3" json:"copy,omitempty"`
 	// The record's done_gen, if the replica has led and found that its whole group lacks that order. It then also reports `end`.
 	MissedGen uint64 `protobuf:"varint,562,opt,name=missed_gen,json=missedGen,proto3" json:"missed_gen,omitempty"`
+	// Likewise, it has found that its whole group lacks a split or merge. The record need have no done_gen.
+	MissedReshaping bool `protobuf:"varint,563,opt,name=missed_reshaping,json=missedReshaping,proto3" json:"missed_reshaping,omitempty"`
 	// The replica's disk still says that the shard is part of an unfinished restore.
 	Unpublished bool `protobuf:"varint,123,opt,name=unpublished,proto3" json:"unpublished,omitempty"`
 	// A late replica of a loading shard is loading together with the others after all, so the seal waits for it.
@@ -1229,6 +1231,13 @@ func (x *ReplicaReport) GetMissedGen() uint64 {
 		return x.MissedGen
 	}
 	return 0
+}
+
+func (x *ReplicaReport) GetMissedReshaping() bool {
+	if x != nil {
+		return x.MissedReshaping
+	}
+	return false
 }
 
 func (x *ReplicaReport) GetUnpublished() bool {
@@ -1631,6 +1640,9 @@ type Orders struct {
 	TableMark uint64 `protobuf:"varint,560,opt,name=table_mark,json=tableMark,proto3" json:"table_mark,omitempty"`
 	// As in Header.
 	RecoveredGen uint64 `protobuf:"varint,565,opt,name=recovered_gen,json=recoveredGen,proto3" json:"recovered_gen,omitempty"`
+	DoneGensFrom uint64 `protobuf:"varint,566,opt,name=done_gens_from,json=doneGensFrom,proto3" json:"done_gens_from,omitempty"`
+	// Every shard at rest has ended where its record does. That is not so in a catalog that the first two releases rebuilt.
+	ExactEnds bool `protobuf:"varint,567,opt,name=exact_ends,json=exactEnds,proto3" json:"exact_ends,omitempty"`
 	// Records that name this node's disk in `replicas` or `leaving`.
 	Shards []*Shard `protobuf:"bytes,3,rep,name=shards,proto3" json:"shards,omitempty"`
 	// Shards that no longer do.
@@ -1742,6 +1754,20 @@ func (x *Orders) GetRecoveredGen() uint64 {
 		return x.RecoveredGen
 	}
 	return 0
+}
+
+func (x *Orders) GetDoneGensFrom() uint64 {
+	if x != nil {
+		return x.DoneGensFrom
+	}
+	return 0
+}
+
+func (x *Orders) GetExactEnds() bool {
+	if x != nil {
+		return x.ExactEnds
+	}
+	return false
 }
 
 func (x *Orders) GetShards() []*Shard {
@@ -3882,7 +3908,7 @@ const file_internal_pb_cluster_proto_rawDesc = "" +
 	"BrokenPath\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x14\n" +
 	"\x05cause\x18\x02 \x01(\tR\x05cause\x12\x10\n" +
-	"\x03via\x18\x03 \x01(\tR\x03via\"\x86\r\n" +
+	"\x03via\x18\x03 \x01(\tR\x03via\"\xb2\r\n" +
 	"\rReplicaReport\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\x04R\x05shard\x12\x18\n" +
 	"\areplica\x18\x02 \x01(\x04R\areplica\x12=\n" +
@@ -3931,7 +3957,8 @@ const file_internal_pb_cluster_proto_rawDesc = "" +
 	"\tlog_index\x18z \x01(\x04R\blogIndex\x121\n" +
 	"\x04copy\x18\xb0\x04 \x01(\v2\x1c.longshore.internal.KeptCopyR\x04copy\x12\x1e\n" +
 	"\n" +
-	"missed_gen\x18\xb2\x04 \x01(\x04R\tmissedGen\x12 \n" +
+	"missed_gen\x18\xb2\x04 \x01(\x04R\tmissedGen\x12*\n" +
+	"\x10missed_reshaping\x18\xb3\x04 \x01(\bR\x0fmissedReshaping\x12 \n" +
 	"\vunpublished\x18{ \x01(\bR\vunpublished\x12\x1a\n" +
 	"\bone_pass\x18\xe0\x03 \x01(\bR\aonePass\x12\x17\n" +
 	"\x06filled\x18\xe1\x03 \x01(\bR\x06filled\x12&\n" +
@@ -3987,7 +4014,7 @@ const file_internal_pb_cluster_proto_rawDesc = "" +
 	"\x02to\x18\x05 \x01(\x03R\x02to\x12\x1d\n" +
 	"\n" +
 	"wrong_hash\x18\x06 \x01(\bR\twrongHash\x12\x13\n" +
-	"\x04list\x18\xea\x03 \x01(\x03R\x04list\"\xda\a\n" +
+	"\x04list\x18\xea\x03 \x01(\x03R\x04list\"\xa1\b\n" +
 	"\x06Orders\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12\x18\n" +
 	"\acluster\x18\x02 \x01(\x06R\acluster\x12\x19\n" +
@@ -3996,7 +4023,10 @@ const file_internal_pb_cluster_proto_rawDesc = "" +
 	"\x04term\x18\xb6\x01 \x01(\x06R\x04term\x12\x1e\n" +
 	"\n" +
 	"table_mark\x18\xb0\x04 \x01(\x04R\ttableMark\x12$\n" +
-	"\rrecovered_gen\x18\xb5\x04 \x01(\x04R\frecoveredGen\x121\n" +
+	"\rrecovered_gen\x18\xb5\x04 \x01(\x04R\frecoveredGen\x12%\n" +
+	"\x0edone_gens_from\x18\xb6\x04 \x01(\x04R\fdoneGensFrom\x12\x1e\n" +
+	"\n" +
+	"exact_ends\x18\xb7\x04 \x01(\bR\texactEnds\x121\n" +
 	"\x06shards\x18\x03 \x03(\v2\x19.longshore.internal.ShardR\x06shards\x12\x18\n" +
 	"\aremoved\x18\x04 \x03(\x04R\aremoved\x12.\n" +
 	"\x05peers\x18\x05 \x03(\v2\x18.longshore.internal.PeerR\x05peers\x120\n" +

@@ -24,7 +24,7 @@ By reading, a merge that was ordered but not yet done could also break its left 
 | Compare with the record's gen | A seal, and moves before publishing, commit no order. The next order would also hide the gap |
 | Recover such shards unasked | The operator may have later disks to mount |
 
-**Cost.** One field in records, one in reports, and one log command. A follower that lags behind such an order serves no reads while there is no leader. It covers orders that were carried out after `upgrade finish`.
+**Cost.** One field in records, one in reports, and one log command. A follower that lags behind such an order serves no reads while there is no leader. Orders from before `upgrade finish` [needed more](old-disks-around-an-upgrade.md).
 
 **Tests.** `TestAShardWhoseDisksAllMissedAMergeWaitsToBeRecovered`, `TestAShardWhoseDisksAllMissedASplitWaitsToBeRecovered`, `TestAShardWhoseDisksAllMissedARenameIsFencedAgain`.
 

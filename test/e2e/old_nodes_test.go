@@ -5,8 +5,8 @@ import (
 	"testing"
 )
 
-// withNodesRolledBack runs change, and then starts all three nodes on their disks from before it. The coordinators keep theirs.
-func (o *operator) withNodesRolledBack(change func()) {
+// snapshotNodes copies all three nodes' disks at one instant. rollBack is for when they are stopped.
+func (o *operator) snapshotNodes() (rollBack func()) {
 	o.Helper()
 	o.run("verify") // every replica has every write
 	o.kill()
@@ -15,28 +15,46 @@ func (o *operator) withNodesRolledBack(change func()) {
 		rollBacks = append(rollBacks, o.copyDisk(name))
 	}
 	o.up(3)
+	return func() {
+		for _, rollBack := range rollBacks {
+			rollBack()
+		}
+	}
+}
+
+// withNodesRolledBack runs change, and then starts all three nodes on their disks from before it. The coordinators keep theirs.
+func (o *operator) withNodesRolledBack(change func()) {
+	o.Helper()
+	rollBack := o.snapshotNodes()
 	change()
 	o.awaitWhole()
 	o.kill()
-	for _, rollBack := range rollBacks {
-		rollBack()
-	}
+	rollBack()
 	o.up(3)
 }
 
-func TestAShardWhoseDisksAllMissedAMergeWaitsToBeRecovered(t *testing.T) {
-	o := newOperator(t)
+func (o *operator) upWithTwoShards() contents {
+	o.Helper()
 	left, right := contents{"left": {"a": noise(1, 2*mib)}}, contents{"right": {"k": "v", "large": noise(2, 2*mib)}}
 	o.up(3)
 	o.restore(o.importData("a", left).url)
 	o.restore(o.importData("b", right).url)
-	o.withNodesRolledBack(func() {
-		o.retry("delete", "right", "large")
-		o.eventually(func() error { return unless(len(o.shards()) == 1, "the shards have not merged") })
-	})
+	return left.add("", right)
+}
+
+func (o *operator) mergeTwoShards() {
+	o.Helper()
+	o.retry("delete", "right", "large")
+	o.eventually(func() error { return unless(len(o.shards()) == 1, "the shards have not merged") })
+}
+
+func TestAShardWhoseDisksAllMissedAMergeWaitsToBeRecovered(t *testing.T) {
+	o := newOperator(t)
+	want := o.upWithTwoShards()
+	o.withNodesRolledBack(o.mergeTwoShards)
 	o.awaitLastCopies()
 	o.retry("recover", "--yes", "--shard", "all")
-	o.checkRecovered(left.add("", right), "right")
+	o.checkRecovered(want, "right")
 }
 
 func TestAShardWhoseDisksAllMissedASplitWaitsToBeRecovered(t *testing.T) {

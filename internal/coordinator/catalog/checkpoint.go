@@ -17,6 +17,9 @@ import (
 // maxRecord bounds a checkpoint's records. The largest is a job that claims its names, at 8 bytes each.
 const maxRecord = 1 << 30
 
+// guardGensVersion is the cluster version that added recovered_gen, done_gen, done_gens_from and Command.fence_again.
+const guardGensVersion = 5
+
 // Low estimates of a record's size.
 const tableBytes, shardBytes = 32, 128
 
@@ -30,8 +33,13 @@ func (c *Catalog) Rewritten() int64 { return shardBytes * c.shardRewrites }
 
 // Capture returns a function that writes the catalog as it is now. Capturing
 // copies no table or shard, and the function may run while the catalog changes.
+//
+// The gens that guard against old disks are kept from the start of an upgrade, but the fourth release refuses a record with
+// a field that it does not know. So until the upgrade is finished, such a record is written twice: without those
+// fields, and then whole in an appendix, which follows the point at which that release stops reading.
 func (c *Catalog) Capture() func(io.Writer) error {
 	records := c.headerRecords()
+	header, hasAppendix := proto.CloneOf(c.header), c.Version() < guardGensVersion
 	for _, n := range c.Nodes() {
 		records = append(records, &pb.Record{Kind: &pb.Record_Node{Node: proto.CloneOf(n)}})
 	}
@@ -59,7 +67,21 @@ func (c *Catalog) Capture() func(io.Writer) error {
 		}
 		unreported.Ascend(func(u *pb.Unreported) bool { return write(&pb.Record{Kind: &pb.Record_Unreported{Unreported: u}}) })
 		tables.Ascend(func(t *pb.TableRecord) bool { return write(&pb.Record{Kind: &pb.Record_Table{Table: t}}) })
-		shards.Ascend(func(s *pb.Shard) bool { return write(&pb.Record{Kind: &pb.Record_Shard{Shard: s}}) })
+		var appendix []*pb.Shard
+		shards.Ascend(func(s *pb.Shard) bool {
+			if hasAppendix && (s.RecoveredGen != 0 || s.DoneGen != 0) {
+				appendix, s = append(appendix, s), proto.CloneOf(s)
+				s.RecoveredGen, s.DoneGen = 0, 0
+			}
+			return write(&pb.Record{Kind: &pb.Record_Shard{Shard: s}})
+		})
+		if hasAppendix {
+			write(&pb.Record{Kind: &pb.Record_End{End: false}})
+			write(&pb.Record{Kind: &pb.Record_Header{Header: header}})
+			for _, s := range appendix {
+				write(&pb.Record{Kind: &pb.Record_Shard{Shard: s}})
+			}
+		}
 		if !write(&pb.Record{Kind: &pb.Record_End{End: true}}) {
 			return err
 		}
@@ -71,6 +93,9 @@ func (c *Catalog) Capture() func(io.Writer) error {
 func (c *Catalog) headerRecords() []*pb.Record {
 	h := proto.CloneOf(c.header)
 	records := []*pb.Record{{Kind: &pb.Record_Header{Header: h}}}
+	if h.Version < guardGensVersion {
+		h.RecoveredGen, h.DoneGensFrom = 0, 0
+	}
 	if h.Version < marksVersion {
 		for _, mark := range h.ReplacementMarks {
 			records = append(records, &pb.Record{Kind: &pb.Record_AbandonedTable{AbandonedTable: &pb.TableRecord{Id: mark}}})
@@ -83,7 +108,7 @@ func (c *Catalog) headerRecords() []*pb.Record {
 // Read returns the catalog that a capture wrote.
 func Read(from io.Reader) (*Catalog, error) {
 	c, r := New(), bufio.NewReader(from)
-	for {
+	for inAppendix := false; ; {
 		var record pb.Record
 		err := protodelim.UnmarshalOptions{MaxSize: maxRecord}.UnmarshalFrom(r, &record)
 		if err == nil {
@@ -112,6 +137,13 @@ func Read(from io.Reader) (*Catalog, error) {
 		case *pb.Record_Shard:
 			c.putShard(k.Shard)
 		case *pb.Record_End:
+			if !k.End {
+				inAppendix = true
+				continue
+			}
+			if !inAppendix && c.Version() == guardGensVersion-1 {
+				c.header.DoneGensFrom = c.header.Revision
+			}
 			return c, nil
 		default:
 			return nil, fmt.Errorf("the catalog's checkpoint has a record from a newer version: %v", &record)

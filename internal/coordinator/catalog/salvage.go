@@ -48,7 +48,7 @@ func (c *Catalog) salvage(cmd *pb.Salvage) error {
 }
 
 // noteRecovery records that s goes on from one copy at its present gen, so that nodes save every other one.
-// It needs no cluster version, since no command depends on it and earlier releases pass it on unread.
+// It needs no cluster version, since no command depends on it and Capture hides it from earlier releases.
 func (c *Catalog) noteRecovery(s *pb.Shard) {
 	s.RecoveredGen, c.header.RecoveredGen = s.Gen, s.Gen
 }

@@ -299,14 +299,18 @@ func (c *Catalog) settle(cmd *pb.Settle) error {
 }
 
 // noteDone comes before a record forgets the fences, split or merge that its shard has carried out.
+// It leaves out the logs of releases without versions, which could rebuild a catalog.
 func (c *Catalog) noteDone(s *pb.Shard) {
-	if (len(s.Fences) > 0 || s.Reshaping()) && s.Published && c.Version() >= doneGenVersion {
+	if (len(s.Fences) > 0 || s.Reshaping()) && s.Published && c.Version() != 0 {
 		s.DoneGen = s.Gen
 	}
 }
 
-// doneGenVersion is the cluster version that added Shard.done_gen and Command.fence_again.
-const doneGenVersion = 5
+// DoneGensFrom returns the revision up to which shards may have carried out orders that their records do not show.
+func (c *Catalog) DoneGensFrom() uint64 { return c.header.DoneGensFrom }
+
+// CanFenceAgain reports whether the cluster version has Command.fence_again.
+func (c *Catalog) CanFenceAgain() bool { return c.Version() >= guardGensVersion }
 
 // settleFences counts a shard's committed fences while its members are still changing. A drop must
 // not wait for a copy, which may be waiting for the space that the drop would free.

@@ -158,8 +158,8 @@ func (v *View) LastCopy(s *pb.Shard) (last *pb.Replica) {
 // lostNote says what can be done about a shard that has lost its majority.
 func (v *View) lostNote(s *pb.Shard) string {
 	lost := "has lost its majority"
-	if v.missedReshaping(s) {
-		lost = "has only disks from before a split or merge"
+	if change := v.missedChange(s); change != "" {
+		lost = "has only disks from before " + change
 	}
 	partial, lacked := v.partialCopy(s)
 	switch last := v.LastCopy(s); {

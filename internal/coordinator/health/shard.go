@@ -78,9 +78,9 @@ func (v *View) stranded(s *pb.Shard, r *pb.Replica) bool {
 	return parent != nil && bytes.Compare(parent.Start, s.Start) < 0 && (parent.Survivor != nil || v.Lost(parent))
 }
 
-// Lost reports whether too few of a sealed shard's voters remain for it ever to commit again, or all have missed a split or merge.
+// Lost reports whether too few of a sealed shard's voters remain for it ever to commit again, or all have a missedChange.
 func (v *View) Lost(s *pb.Shard) bool {
-	if v.missedReshaping(s) {
+	if v.missedChange(s) != "" {
 		return true
 	}
 	voters := v.Voters(s, "")

@@ -34,6 +34,16 @@ func (s *State) Due(record *pb.Shard) *pb.ShardOrder {
 	return &pb.ShardOrder{Gen: record.Gen, Fences: record.Fences, Split: record.Split, Freeze: record.Freeze, Absorb: record.Absorb}
 }
 
+// LacksReshaping reports whether the shard's end shows that it has yet to apply a split or merge which record counts as done.
+// record may be nil, or that of the shard which this one is being split off. A recovery fits its survivor by itself.
+func (s *State) LacksReshaping(record *pb.Shard) bool {
+	if !record.GetPublished() || record.Survivor != nil || s.Gen >= record.Gen || !bytes.Equal(s.Span.Start, record.Start) {
+		return false
+	}
+	end := s.Span.End // it may have applied the record's own split or merge at an earlier gen
+	return !bytes.Equal(end, record.End) && !bytes.Equal(end, record.Split.GetKey()) && !bytes.Equal(end, record.Absorb.GetEnd())
+}
+
 // Absorbs reports whether Apply needs the right neighbour's state for order.
 func (s *State) Absorbs(order *pb.ShardOrder) bool {
 	return order.Gen > s.Gen && s.Lacks(order.Absorb) && !s.Refuses(order.Absorb.FrozenGen)

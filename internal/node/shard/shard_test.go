@@ -234,3 +234,26 @@ func TestDue(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyAnEndThatNoOrderExplainsShowsAMissedReshaping(t *testing.T) {
+	at := func(table uint64) []byte { return keys.TableSpan(table).Start }
+	state := &State{Span: keys.Span{Start: at(2), End: at(5)}, Gen: 7}
+	for what, test := range map[string]struct {
+		record *pb.Shard
+		lacks  bool
+	}{
+		"a split":                      {&pb.Shard{Gen: 8, Start: at(2), End: at(4)}, true},
+		"a merge":                      {&pb.Shard{Gen: 8, Start: at(2), End: at(6)}, true},
+		"a merge before the next":      {&pb.Shard{Gen: 8, Start: at(2), End: at(6), Absorb: &pb.Absorb{End: at(7)}}, true},
+		"a move":                       {&pb.Shard{Gen: 8, Start: at(2), End: at(5)}, false},
+		"an older record":              {&pb.Shard{Gen: 6, Start: at(2), End: at(6)}, false},
+		"a split that is repeated":     {&pb.Shard{Gen: 8, Start: at(2), End: at(6), Split: &pb.Split{Key: at(5)}}, false},
+		"a merge that is repeated":     {&pb.Shard{Gen: 8, Start: at(2), End: at(4), Absorb: &pb.Absorb{End: at(5)}}, false},
+		"the record of a split's left": {&pb.Shard{Gen: 8, Start: at(1), End: at(6)}, false},
+		"a recovery":                   {&pb.Shard{Gen: 8, Start: at(2), End: at(6), Survivor: &pb.Survivor{}}, false},
+	} {
+		if test.record.Published = true; state.LacksReshaping(test.record) != test.lacks {
+			t.Errorf("%s: got %t", what, !test.lacks)
+		}
+	}
+}
