@@ -2124,7 +2124,9 @@ func (*ListServersRequest) Descriptor() ([]byte, []int) {
 type ListServersResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// In random order.
-	Addresses     []string `protobuf:"bytes,1,rep,name=addresses,proto3" json:"addresses,omitempty"`
+	Addresses []string `protobuf:"bytes,1,rep,name=addresses,proto3" json:"addresses,omitempty"`
+	// Nodes of another catalog are running, and may have tables that this one's lists lack.
+	OtherCatalog  bool `protobuf:"varint,560,opt,name=other_catalog,json=otherCatalog,proto3" json:"other_catalog,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2164,6 +2166,13 @@ func (x *ListServersResponse) GetAddresses() []string {
 		return x.Addresses
 	}
 	return nil
+}
+
+func (x *ListServersResponse) GetOtherCatalog() bool {
+	if x != nil {
+		return x.OtherCatalog
+	}
+	return false
 }
 
 var File_api_kv_proto protoreflect.FileDescriptor
@@ -2308,9 +2317,10 @@ const file_api_kv_proto_rawDesc = "" +
 	"\aawaited\x18\x02 \x01(\v2\x16.longshore.v1.TableSetR\aawaited\"(\n" +
 	"\bTableSet\x12\x16\n" +
 	"\x06bounds\x18\x01 \x03(\x04R\x06boundsJ\x04\b\x02\x10\x03\"\x14\n" +
-	"\x12ListServersRequest\"3\n" +
+	"\x12ListServersRequest\"Y\n" +
 	"\x13ListServersResponse\x12\x1c\n" +
-	"\taddresses\x18\x01 \x03(\tR\taddresses*\xfb\x02\n" +
+	"\taddresses\x18\x01 \x03(\tR\taddresses\x12$\n" +
+	"\rother_catalog\x18\xb0\x04 \x01(\bR\fotherCatalog*\xfb\x02\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\x16\n" +
 	"\x12REASON_NO_SUCH_KEY\x10\x01\x12\x18\n" +

@@ -1,11 +1,14 @@
 package cli
 
 import (
+	"context"
+	"fmt"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/longshore-db/longshore/client"
+	"github.com/longshore-db/longshore/internal/base/parallel"
 	"github.com/longshore-db/longshore/internal/base/units"
 	"github.com/longshore-db/longshore/internal/cli/export"
 	"github.com/longshore-db/longshore/internal/storage/jsonl"
@@ -54,6 +57,9 @@ of any of its shards.`,
 				options.Skipped = func(t client.Table) { skipped, example = skipped+1, t.Name }
 			}
 			err := flags.withClient(env, func(c *client.Client) error { return export.Write(command.Context(), c, out, options) })
+			if err == nil && len(options.Tables) == 0 {
+				err = env.checkExportedAll(command.Context(), flags.timeout, allowPartial)
+			}
 			err = out.Finish(err)
 			if skipped > 0 {
 				env.logf("Tables left out because they are not restored: %s, such as %q. See `longshore tables`.", units.Count(skipped), example)
@@ -68,4 +74,20 @@ of any of its shards.`,
 	command.Flags().BoolVar(&disk.list, "list", false, "with --from-disk: only list the tables, and which of their keys are missing")
 	command.Flags().StringVar(&disk.namesFile, "names", "", "with --from-disk: take the tables' names from this `file`, which \"tables --json\" wrote")
 	return command
+}
+
+// checkExportedAll fails an export of all tables, or warns, if another catalog may have more. That doubt outlasts
+// its nodes by some seconds, so it is waited for.
+func (env *environment) checkExportedAll(ctx context.Context, timeout time.Duration, allowPartial bool) error {
+	for deadline := time.Now().Add(timeout); ; {
+		switch err := env.checkOnlyCatalog(ctx); {
+		case err == nil:
+			return nil
+		case allowPartial:
+			env.logf("Warning: %v.", err)
+			return nil
+		case time.Now().After(deadline) || !parallel.Sleep(ctx, retryPause):
+			return fmt.Errorf("%w; stop them, choose --tables, or pass --allow-partial", err)
+		}
+	}
 }

@@ -56,6 +56,7 @@ func (e diskExport) run(ctx context.Context, env *environment, out io.Writer) (e
 	if len(e.globs) == 0 && e.namesFile == "" {
 		env.logf("Unless a folder is a present keeper's, the cluster may have had other tables too.")
 	}
+	env.logf("A whole table has every write up to the time when these nodes stopped. It lacks later ones if the folders are old snapshots, or if `recover --shard` went on without them.")
 	if e.list {
 		return env.listDiskTables(tables)
 	}

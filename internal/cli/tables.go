@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -55,7 +56,13 @@ table that began empty shows none. "longshore verify" counts what a table holds 
 						return err
 					}
 				}
-				return list.flush()
+				if err := list.flush(); err != nil {
+					return err
+				}
+				if err := env.checkOnlyCatalog(command.Context()); err != nil {
+					env.logf("Warning: %v.", err)
+				}
+				return nil
 			})
 		},
 	}
@@ -64,16 +71,38 @@ table that began empty shows none. "longshore verify" counts what a table holds 
 	return command
 }
 
-// printUnconfirmedTables asks the leading coordinator directly, since the client takes no list that may be out of date.
-func (env *environment) printUnconfirmedTables(ctx context.Context, list *listing, globs []string) error {
+// withDirectory calls use with the leading coordinator.
+func (env *environment) withDirectory(use func(api.DirectoryClient) error) error {
 	folder, err := env.folder()
 	if err != nil {
 		return err
 	}
 	pool := rpc.NewPool(folder, nil)
 	defer pool.Close()
-	leader := api.NewDirectoryClient(rpc.NewLeader(pool, folder.Coordinators))
-	pages, err := receiveAll(ctx, leader.ListTables, &api.ListTablesRequest{Patterns: globs, AcceptUnconfirmed: true})
+	return use(api.NewDirectoryClient(rpc.NewLeader(pool, folder.Coordinators)))
+}
+
+var errOtherCatalog = errors.New("running nodes belong to another catalog, whose tables are left out; `longshore status` names them")
+
+// checkOnlyCatalog returns errOtherCatalog if the coordinators know of one. Their silence fails no listing that they have given.
+func (env *environment) checkOnlyCatalog(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
+	defer cancel()
+	return env.withDirectory(func(leader api.DirectoryClient) error {
+		if servers, _ := leader.ListServers(ctx, &api.ListServersRequest{}); servers.GetOtherCatalog() {
+			return errOtherCatalog
+		}
+		return nil
+	})
+}
+
+// printUnconfirmedTables asks the leading coordinator directly, since the client takes no list that may be out of date.
+func (env *environment) printUnconfirmedTables(ctx context.Context, list *listing, globs []string) error {
+	var pages []*api.ListTablesResponse
+	err := env.withDirectory(func(leader api.DirectoryClient) (err error) {
+		pages, err = receiveAll(ctx, leader.ListTables, &api.ListTablesRequest{Patterns: globs, AcceptUnconfirmed: true})
+		return err
+	})
 	if err != nil {
 		return err
 	}

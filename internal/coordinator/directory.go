@@ -129,7 +129,7 @@ func (c *coordinator) ListServers(ctx context.Context, _ *api.ListServersRequest
 		return nil, err
 	}
 	defer unlock()
-	response := &api.ListServersResponse{}
+	response := &api.ListServersResponse{OtherCatalog: l.dispute() != ""}
 	for _, n := range l.view.Nodes() {
 		if l.view.Status(n.Name).Live && len(response.Addresses) < maxServers {
 			response.Addresses = append(response.Addresses, n.Address)

@@ -75,3 +75,12 @@ func (l *leader) unlessDisputed(refused error) error {
 	}
 	return refused
 }
+
+// denialUnlessDisputed returns the refusal of a pattern that matches no table, or another if such a table may exist.
+func (l *leader) denialUnlessDisputed(denial error) error {
+	defer l.rlock()()
+	if why := l.dispute(); why != "" {
+		return api.Errorf(api.Reason_REASON_REFUSED, "unavailable: %s", why)
+	}
+	return denial
+}

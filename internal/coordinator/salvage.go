@@ -196,6 +196,8 @@ func salvageRisk(v *health.View, s *pb.Shard, last *pb.Replica, unheard []string
 	risk := fmt.Sprintf("Shard %d goes on from its copy on %s. Writes that only the lost replicas had received are lost.", s.Id, last.Node)
 	if last.Id == 0 {
 		risk = fmt.Sprintf("Shard %d goes on from an earlier copy that %s has kept. All writes since the shard left that node are lost.", s.Id, last.Node)
+	} else if v.Report(s, last).GetDataless() {
+		risk += " That includes all that it missed while its disk was full, although it has later ones."
 	} else if v.Unreadable(s, last) {
 		risk += " That copy is damaged: what can be read of it will be served, but it cannot be copied."
 	}

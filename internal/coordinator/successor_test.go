@@ -22,7 +22,7 @@ func TestNoAdviceToEmptyAFolderNamesASuccessor(t *testing.T) {
 	}
 	l.register(removed)
 	l.apply(nodeStateCommand("n", pb.NodeRecord_GONE))
-	if l.admit(t.Context(), removed) == nil || !strings.Contains(advice(), "empty its data folder") {
+	if l.admit(t.Context(), removed) == nil || !strings.Contains(advice(), "empty its data folder") || !strings.Contains(advice(), "export --from-disk") {
 		t.Fatalf("with no successor: %q", advice())
 	}
 	l.register(successor)

@@ -70,6 +70,9 @@ func newVerification(layout *catalog.Catalog, patterns []string) (*verification,
 func (l *leader) beginVerification(ctx context.Context, patterns []string) (*verification, error) {
 	for began := time.Now(); ; {
 		v, err := newVerification(l.layout(), patterns)
+		if api.ReasonOf(err) == api.Reason_REASON_REFUSED { // a pattern matches nothing
+			return nil, l.denialUnlessDisputed(err)
+		}
 		if api.ReasonOf(err) != api.Reason_REASON_UNAVAILABLE || !parallel.Sleep(ctx, tick) || l.ctx.Err() != nil {
 			return v, err
 		}

@@ -77,6 +77,21 @@ func TestANodeThatRestartsWhileTheCatalogIsDownTakesPart(t *testing.T) {
 	c.agree(2, 2)
 }
 
+func TestANodeThatMissedATablesCreationServesItWhileTheCatalogIsDown(t *testing.T) {
+	c := newCluster(t, "a", "b", "c")
+	c.serve(1, 1, 2)
+	c.put("t1", "k", "v")
+	c.change(func() { c.cutOff = map[string]bool{"c": true} })
+	c.nextHello("c") // so its session has ended
+	c.order(1, func(s *pb.Shard) { s.Fences = []*pb.Fence{{Table: 2, Waived: true}} })
+	c.settle(1)
+	c.change(func() { c.tables["t2"].MinRevision = c.shards[1].Gen })
+	c.put("t2", "k", "v")
+	c.change(func() { c.down = true })
+	// Whether or not it leads, it must get as far as asking its replica.
+	c.awaitAnswer("t2", func(err error) bool { return err == nil || api.ReasonOf(err) == api.Reason_REASON_NOT_LEADER }, []string{"c"})
+}
+
 func TestANodeThatTheCatalogWouldNotTakeBorrowsNothing(t *testing.T) {
 	t.Parallel()
 	for what, prepare := range map[string]func(*cluster){

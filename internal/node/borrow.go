@@ -148,8 +148,10 @@ func (n *node) takeLoans(loans []*pb.Loan) {
 	for _, loan := range loans {
 		o.meet(loan.Peers)
 		for _, lent := range loan.Shards {
-			touched = append(touched, o.set(lent.Record.Id, lent.Record)...)
-			o.borrowed[lent.Record.Id] = lent.Revision
+			if lent.Revision >= o.borrowed[lent.Record.Id] { // a lender that has itself borrowed comes first, however late its records
+				touched = append(touched, o.set(lent.Record.Id, lent.Record)...)
+				o.borrowed[lent.Record.Id] = lent.Revision
+			}
 		}
 	}
 	count := len(o.borrowed)
@@ -178,15 +180,16 @@ func (n *node) reconcileBorrowed(id uint64) (retry time.Duration) {
 // recordRevision returns the revision as of which the node has a shard's record. n.mu is held.
 func (o *orders) recordRevision(id uint64) uint64 { return cmp.Or(o.revision, o.borrowed[id]) }
 
-// hasBorrowed reports whether the replica that holds a key has a borrowed record of at least the given revision.
-func (n *node) hasBorrowed(key []byte, revision uint64) bool {
+// holderHasReached reports whether the replica that holds a key is known to have been a member at the given revision
+// or later: from the node's orders, from a borrowed record, or from an order that has reached it through its shard's log.
+func (n *node) holderHasReached(key []byte, revision uint64) bool {
 	n.mu.RLock()
 	defer n.mu.RUnlock()
-	if n.orders.revision > 0 {
-		return false
+	if n.orders.revision >= revision {
+		return true
 	}
 	r := n.holders.of(key)
-	return r != nil && n.recordOf(r) != nil && n.orders.borrowed[r.shard] >= revision
+	return r != nil && n.recordOf(r) != nil && max(n.orders.recordRevision(r.shard), r.state.Load().Gen) >= revision
 }
 
 // lender serves pb.Loans.

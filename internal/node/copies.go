@@ -49,7 +49,7 @@ func (n *node) survives(record *pb.Shard, replica uint64) bool {
 // describeCopy adds to a report what the coordinator needs in order to repair the shard from this replica.
 func (r *replica) describeCopy(record *pb.Shard, status replication.Status, report *pb.ReplicaReport) {
 	if r.describeDamage(report); status.Dataless {
-		report.Unreadable = datalessNote // it votes, and is no copy
+		report.Unreadable, report.Dataless = datalessNote, true // it votes, and is no copy
 	}
 	report.OnlyVoter = status.Leading && len(status.Voters) == 1
 	state := r.durable.Load()

@@ -14,6 +14,7 @@ import (
 
 	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/backup"
+	"github.com/longshore-db/longshore/internal/base/knownbug"
 	"github.com/longshore-db/longshore/internal/pb"
 )
 
@@ -154,4 +155,32 @@ func TestALeaderWithNoRoomForADropMakesWayForAFullMemberThatHasSome(t *testing.T
 		return slices.ContainsFunc(names, func(name string) bool { return c.reports[name][1].GetFencedGen() == c.shards[1].Gen })
 	})
 	c.expect("t2", want)
+}
+
+func TestOneSmallDiskRefusesNoValueThatTheOthersHaveRoomFor(t *testing.T) {
+	const size = 12 << 20
+	names := []string{"a", "b", "c"}
+	c := newCluster(t, names...)
+	c.serve(1, 1, 1)
+	value := make([]byte, size/3)
+	// finalAnswer returns the node's first answer that does not invite a repeat there, while only its disk is small.
+	finalAnswer := func(name string) (err error) {
+		c.machines[name].disk.TestingSetDiskUsage(vfs.DiskUsage{TotalBytes: size, AvailBytes: size})
+		defer c.machines[name].disk.TestingSetDiskUsage(vfs.DiskUsage{TotalBytes: 1 << 40, AvailBytes: 1 << 40})
+		c.cut(name)
+		c.start(name) // so that it measures the disk
+		c.await("a leads, as planned", func() bool { return c.reports["a"][1].GetLeading() })
+		c.awaitLeader("t1", "a")
+		c.awaitAnswer("t1", func(error) bool {
+			err = c.putAt(name, "t1", value)
+			return api.ReasonOf(err) != api.Reason_REASON_UNAVAILABLE
+		}, []string{name})
+		return err
+	}
+	c.refused(finalAnswer("c"), api.Reason_REASON_NOT_LEADER, "")
+	err := finalAnswer("a")
+	if api.ReasonOf(err) == api.Reason_REASON_NOT_LEADER {
+		err = nil
+	}
+	knownbug.Expect(t, "A leader with a very small disk refuses a large value that its followers have room for", "disk full", err)
 }

@@ -216,7 +216,7 @@ func (n *node) isRetiring() bool {
 	})
 }
 
-// revive makes an empty replica the only member of its group, with the remnant of record's keys as its data.
+// revive makes an empty or dataless replica the only member of its group, with the remnant of record's keys as its data.
 func (r *replica) revive(g *replication.Group, record *pb.Shard) error {
 	if r.n.isRetiring() {
 		return errors.New("the log of a replica that is being deleted may have writes for it")
@@ -224,6 +224,10 @@ func (r *replica) revive(g *replication.Group, record *pb.Shard) error {
 	m, err := r.n.remnants.take(record.Span())
 	if err != nil {
 		return err
+	}
+	if err := r.applyDatalessLog(m); err != nil {
+		r.n.remnants.add(m)
+		return fmt.Errorf("apply the writes in its log: %w", err)
 	}
 	err = g.Revive(replication.Revival{Gen: record.Survivor.Gen, State: m.state.Marshal(), Forget: m.forget, Install: func() {
 		r.mu.Lock()
@@ -236,4 +240,22 @@ func (r *replica) revive(g *replication.Group, record *pb.Shard) error {
 		r.n.remnants.add(m)
 	}
 	return err
+}
+
+// applyDatalessLog gives a dataless replica's old copy the writes that it has acknowledged since, as reviving it deletes its log.
+// Those that it missed in between are lost with the other replicas. A repeat gives the same pairs.
+func (r *replica) applyDatalessLog(m *remnant) error {
+	if !r.status().Dataless {
+		return nil
+	}
+	err := r.eachLoggedWrite(func(w *pb.ShardWrite) error {
+		if !m.state.Span.Contains(w.Key) {
+			return nil
+		}
+		return m.write(w)
+	})
+	if err != nil {
+		return err
+	}
+	return r.n.engine.SyncData()
 }

@@ -366,9 +366,11 @@ func (s *remnants) take(span keys.Span) (*remnant, error) {
 
 // applyWrites gives a remnant's data the writes that it may lack.
 func (s *remnants) applyWrites(m *remnant) error {
-	return m.eachWrite(s.engine.LogDB(), m.state.Span, func(w *pb.ShardWrite) error {
-		return m.lease.Write(keys.Write{Key: w.Key, Value: w.Value, Delete: w.Delete})
-	})
+	return m.eachWrite(s.engine.LogDB(), m.state.Span, m.write)
+}
+
+func (m *remnant) write(w *pb.ShardWrite) error {
+	return m.lease.Write(keys.Write{Key: w.Key, Value: w.Value, Delete: w.Delete})
 }
 
 // eachWrite visits the writes to span that the remnant's data may lack. Of two to one key, the later comes last.

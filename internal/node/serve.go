@@ -68,7 +68,7 @@ func (n *node) serve(ctx context.Context, name string, key []byte, id uint64, do
 func (n *node) target(ctx context.Context, table names.Table, key []byte) (target, error) {
 	t := target{table: table, key: keys.Encode(table.ID, key)}
 	// Before this revision, a replica from an abandoned load of the table may still seem to be ours.
-	if !n.hasBorrowed(t.key, table.MinRevision) && !n.awaitRevision(ctx, table.MinRevision) {
+	if !n.holderHasReached(t.key, table.MinRevision) && !n.awaitRevision(ctx, table.MinRevision) {
 		return t, errBehind
 	}
 	n.mu.RLock()

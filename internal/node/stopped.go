@@ -24,6 +24,8 @@ type Contents struct {
 	// Writes has, in order of key, the last write to each key that the stored pairs may lack.
 	Writes   []*pb.ShardWrite
 	LateLogs []LateLog
+	// DatalessLogs may not reach back to any copy, so they add writes to one without bringing it up to date.
+	DatalessLogs []LateLog
 	// Logs are those of the replicas that still have all that they acknowledged.
 	Logs []*Log
 }
@@ -161,10 +163,12 @@ func (r *contentsReader) readLateLog(log replication.StoppedLog) error {
 		return err
 	}
 	source, err := r.addLog(log, first, last)
+	late := LateLog{Copy{State: last, Shard: log.Group, Term: log.Term, Index: log.Index, Log: source}, inKeyOrder(writes)}
 	if log.Dataless {
-		return err // it counts towards a majority, but brings no copy up to date
+		r.DatalessLogs = append(r.DatalessLogs, late)
+	} else {
+		r.LateLogs = append(r.LateLogs, late)
 	}
-	r.LateLogs = append(r.LateLogs, LateLog{Copy{State: last, Shard: log.Group, Term: log.Term, Index: log.Index, Log: source}, inKeyOrder(writes)})
 	return err
 }
 

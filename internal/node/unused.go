@@ -137,15 +137,19 @@ func (r *replica) asOldCopy(span keys.Span) oldCopy {
 // isSurplus reports whether a replica that no record names was split off a survivor. It is then older than its gen says.
 func (r *replica) isSurplus() bool { return len(r.status().Voters) == 1 }
 
-func (r *replica) captureWithLog(use func(*pb.ShardWrite) error) (*engine.View, error) {
-	err := replication.ReadIdle(r.n.engine.LogDB(), r.shard, r.id, func(log replication.StoppedLog) error {
+// eachLoggedWrite visits, in order, the writes in an idle replica's log that its stored pairs may lack.
+func (r *replica) eachLoggedWrite(use func(*pb.ShardWrite) error) error {
+	return replication.ReadIdle(r.n.engine.LogDB(), r.shard, r.id, func(log replication.StoppedLog) error {
 		state, err := shard.Unmarshal(log.State)
 		if err == nil {
 			_, _, err = state.Replay(r.shard, log.Commands, func(w *pb.ShardWrite, _ uint64) error { return use(w) })
 		}
 		return err
 	})
-	if err != nil || r.state.Load() == nil {
+}
+
+func (r *replica) captureWithLog(use func(*pb.ShardWrite) error) (*engine.View, error) {
+	if err := r.eachLoggedWrite(use); err != nil || r.state.Load() == nil {
 		return nil, err
 	}
 	return r.view()

@@ -926,6 +926,8 @@ type ReplicaReport struct {
 	MissedGen uint64 `protobuf:"varint,562,opt,name=missed_gen,json=missedGen,proto3" json:"missed_gen,omitempty"`
 	// Likewise, it has found that its whole group lacks a split or merge. The record need have no done_gen.
 	MissedReshaping bool `protobuf:"varint,563,opt,name=missed_reshaping,json=missedReshaping,proto3" json:"missed_reshaping,omitempty"`
+	// It is `unreadable` only because it holds the log alone, for lack of room. Its old copy, if any, is the remnant.
+	Dataless bool `protobuf:"varint,564,opt,name=dataless,proto3" json:"dataless,omitempty"`
 	// The replica's disk still says that the shard is part of an unfinished restore.
 	Unpublished bool `protobuf:"varint,123,opt,name=unpublished,proto3" json:"unpublished,omitempty"`
 	// A late replica of a loading shard is loading together with the others after all, so the seal waits for it.
@@ -1236,6 +1238,13 @@ func (x *ReplicaReport) GetMissedGen() uint64 {
 func (x *ReplicaReport) GetMissedReshaping() bool {
 	if x != nil {
 		return x.MissedReshaping
+	}
+	return false
+}
+
+func (x *ReplicaReport) GetDataless() bool {
+	if x != nil {
+		return x.Dataless
 	}
 	return false
 }
@@ -3908,7 +3917,7 @@ const file_internal_pb_cluster_proto_rawDesc = "" +
 	"BrokenPath\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x14\n" +
 	"\x05cause\x18\x02 \x01(\tR\x05cause\x12\x10\n" +
-	"\x03via\x18\x03 \x01(\tR\x03via\"\xb2\r\n" +
+	"\x03via\x18\x03 \x01(\tR\x03via\"\xcf\r\n" +
 	"\rReplicaReport\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\x04R\x05shard\x12\x18\n" +
 	"\areplica\x18\x02 \x01(\x04R\areplica\x12=\n" +
@@ -3958,7 +3967,8 @@ const file_internal_pb_cluster_proto_rawDesc = "" +
 	"\x04copy\x18\xb0\x04 \x01(\v2\x1c.longshore.internal.KeptCopyR\x04copy\x12\x1e\n" +
 	"\n" +
 	"missed_gen\x18\xb2\x04 \x01(\x04R\tmissedGen\x12*\n" +
-	"\x10missed_reshaping\x18\xb3\x04 \x01(\bR\x0fmissedReshaping\x12 \n" +
+	"\x10missed_reshaping\x18\xb3\x04 \x01(\bR\x0fmissedReshaping\x12\x1b\n" +
+	"\bdataless\x18\xb4\x04 \x01(\bR\bdataless\x12 \n" +
 	"\vunpublished\x18{ \x01(\bR\vunpublished\x12\x1a\n" +
 	"\bone_pass\x18\xe0\x03 \x01(\bR\aonePass\x12\x17\n" +
 	"\x06filled\x18\xe1\x03 \x01(\bR\x06filled\x12&\n" +

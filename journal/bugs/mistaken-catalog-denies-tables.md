@@ -20,3 +20,11 @@ A catalog cannot tell its predecessor's node from a stray one: after a total los
 - **A wrong guess.** At first only the leader's memory knew of such nodes, since a stored doubt seemed impossible to clear. An independent test then got `no such table` after a change of leader.
   The catalog now records them, from cluster version 5, and a leader clears that once it has heard from none for a further 10 s.
 - **Tests.** `TestACatalogFoundedByMistakeDeniesNoTableBesideAnOldNodeAndNeitherLosesData` has the fourth release's demands again. `TestAClusterServesAndChangesItsTablesBesideANodeOfAnEarlierOne` shows that nothing else stops.
+
+## Lists of all tables
+
+A review found that `tables` and `export` still succeeded in silence with only this catalog's tables, and that `verify --tables` denied the other's.
+
+- **Fix.** `tables` warns. `export` of everything fails unless it has `--allow-partial`, since its output may be taken for a backup. `verify --tables` says `unavailable`.
+- **Rejected.** Refusing the list itself: one stray folder would then stop every program that lists a sound cluster's tables. Such a program can read `other_catalog` from `ListServers`.
+- **Cost.** One more call for each `tables` and `export`. The second test above demanded that a plain `export` succeed, and now demands the same pairs with either flag.

@@ -18,7 +18,7 @@ The review had 19 more leads, mostly cases that no test had run, which are not l
 | Loses data or answers wrongly | Given-up or refused nodes serve until told | **Partly fixed.** Every final refusal now stops a node; those that reach no coordinator look like an outage of the catalog, and only a lease could stop them. | [replaced-nodes-go-on](../bugs/replaced-nodes-go-on.md) |
 | Loses data or answers wrongly | Two disks rolled back together go unnoticed | **Needed for safety.** By argument, they look just as they would without the writes. | [waits-that-safety-needs](../cluster/waits-that-safety-needs.md) |
 | Loses data or answers wrongly | Import takes a cut file as whole | **Not fixed.** Its bytes are those of a sound, shorter file. | [leads-on-backups](leads-on-backups.md) |
-| Loses data or answers wrongly | An export from disk called a stale table whole | **Partly fixed.** It needs a majority, but two folders that a recovery left behind still pass for one. | [export-from-disk-lacks-writes](../bugs/export-from-disk-lacks-writes.md) |
+| Loses data or answers wrongly | An export from disk called a stale table whole | **Partly fixed.** It needs a majority. Two folders that a recovery left behind have the same bytes as without it, so the command says that whole means as of their stop. | [export-from-disk-lacks-writes](../bugs/export-from-disk-lacks-writes.md) |
 | Loses data or answers wrongly | The background check reads the page cache and compares no replicas | **Partly fixed.** It reads past the cache on Linux, but only `verify` compares replicas. | [check-reads-the-page-cache](../bugs/check-reads-the-page-cache.md) |
 | Loses data or answers wrongly | Lossy recoveries; refused nodes take others with them | **Partly fixed.** Copies that turn up later are saved; what only a lost majority had cannot be recovered. | [leads-on-disks](leads-on-disks.md) |
 | Loses data or answers wrongly | An import sweeps a first-release backup | **Fixed.** The mark has a new name, and old marks count for nothing. | [import-sweeps-earlier-backup](../bugs/import-sweeps-earlier-backup.md) |

@@ -77,3 +77,30 @@ func TestAReplicaWithNoRoomKeepsItsOldCopyAndNeverPassesItForWhole(t *testing.T)
 	o.retry("recover", "--shard", "all", "--yes")
 	o.run("get", "t", "early")
 }
+
+func TestARecoveryKeepsTheWritesThatItsSurvivorHoldsOnlyInItsLog(t *testing.T) {
+	o := newOperator(t)
+	killed, left := o.outrunFullDisk(24)
+	o.run("delete", "t", "early", "--timeout", "20s")
+	o.kill(left, "node-3")
+	for _, folders := range [][]string{{"node-3"}, {"node-3", killed}} {
+		pairs := o.run(append([]string{"export", "--allow-partial"}, o.fromDisk(folders...)...)...).stdout.String()
+		if strings.Contains(pairs, `"early"`) || !strings.Contains(pairs, `"large"`) {
+			t.Errorf("the export of %v has the deleted key, or lacks an old one", folders)
+		}
+	}
+	o.wipe(left)
+	o.wipe(killed)
+	o.launch(nodeNames(3)...)
+	o.awaitLastCopies()
+	o.eventually(func() error {
+		plan := o.start("recover", "--shard", "all", "--dry-run")
+		return unless(plan.status() == 0 && strings.Contains(plan.String(), "while its disk was full"), "%s", plan)
+	})
+	if status := o.fail("status", "--json"); strings.Contains(status.stdout.String(), "shard_no_copy") {
+		t.Errorf("the operator is told to drop the table: %s", status)
+	}
+	o.retry("recover", "--shard", "all", "--yes")
+	o.run("get", "t", "large")
+	o.checkDeleted("early")
+}

@@ -144,6 +144,7 @@ func TestACatalogFoundedByMistakeDeniesNoTableBesideAnOldNodeAndNeitherLosesData
 	})
 	o.awaitStranger()
 	o.fail("export", "--timeout", "5s", "--tables", "ord*").says("unavailable", "another catalog")
+	o.fail("verify", "--tables", "orders").says("unavailable", "another catalog")
 	o.fail("table", "rename", "orders", "other").says("unavailable", "another catalog")
 	o.fail("recover", "--catalog").says("another catalog", "leave their data as it is")
 
@@ -224,7 +225,10 @@ func TestAClusterServesAndChangesItsTablesBesideANodeOfAnEarlierOne(t *testing.T
 	o.run("table", "create", "scratch")
 	o.run("table", "rename", "scratch", "unwanted")
 	o.run("table", "drop", "--yes", "unwanted")
-	o.checkExport(want)
+	o.run("tables").says("another catalog").shows("invoices")
+	o.fail("export", "--timeout", "10s").says("another catalog", "--allow-partial")
+	o.checkExport(want, "--allow-partial")
+	o.checkExport(want, "--tables", "invoices")
 }
 
 func TestAClusterThatLostEveryDiskStartsAgainOnOneCommand(t *testing.T) {

@@ -178,6 +178,7 @@ func TestReplicasThatARecoveryLeftBehindAreNoMajority(t *testing.T) {
 	o.awaitWhole()
 	o.kill()
 	o.fail(slices.Concat([]string{"export"}, left, o.fromDisk(allCoordinators...))...).says("may lack keys", "--allow-partial")
+	o.run(slices.Concat([]string{"export", "--list"}, left)...).says("up to the time when these nodes stopped", "recover --shard")
 	o.checkExport(contents{"t": {"key": "new"}}, append(left, o.fromDisk(nodeNames(3)...)...)...)
 }
 

@@ -66,7 +66,9 @@ func (c *Catalog) RemovedDisk(disk uint64) bool {
 
 // RemovedError refuses a process whose disk was removed.
 func RemovedError(name string) error {
-	return fmt.Errorf("%s was removed from the cluster; empty its data folder to add it again, after saving what you need from any folder in it named unused or damaged-TIME", name)
+	return fmt.Errorf("%s was removed from the cluster; empty its data folder to add it again, but first save what you need: "+
+		"any folder in it named unused or damaged-TIME and, if a shard was lost or recovered while it was away, "+
+		"its copies, which may have the last of some writes and which `longshore export --from-disk --allow-partial` reads", name)
 }
 
 // register records a new run of a node. Its earlier reports can no longer seal a shard.

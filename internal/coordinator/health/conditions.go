@@ -123,7 +123,7 @@ func (v *View) addTrouble(set *conditions, s *pb.Shard, serves bool) {
 	set.add(IsStopped, unavailable && !lost)
 	set.add(IsUnreadable, unavailable || damaged)
 	set.add(HasOneCopy, lost && (v.LastCopy(s) != nil || v.Reloading(s) || v.KeptCopy(s) != ""))
-	set.add(HasNoWholeCopy, lost && !set.has(HasOneCopy) || damaged)
+	set.add(HasNoWholeCopy, lost && !set.has(HasOneCopy) || damaged && !v.keepsOldCopy(s))
 	set.add(IsShortOfCopy, serves && !damaged && (v.soundCopies(s) < catalog.Copies && !v.endsMove(s) || len(v.absentVoters(s)) > 0))
 	if unavailable {
 		waiter, _ := v.AwaitedAbsentNode(s)

@@ -105,6 +105,14 @@ func (v *View) UnreadableWithout(s *pb.Shard, node string) bool {
 	return damaged
 }
 
+// keepsOldCopy reports whether a member that holds only the log also has a whole earlier copy, from which the shard can be recovered.
+func (v *View) keepsOldCopy(s *pb.Shard) bool {
+	return v.Lost(s) && slices.ContainsFunc(s.Members(), func(r *pb.Replica) bool {
+		report := v.Report(s, r)
+		return report.GetDataless() && report.Remnant
+	})
+}
+
 // ledAlone reports whether a shard's leader can commit though no other member is known to run. It is the only voter,
 // or the others have just been promoted, which it reports before they do.
 func (v *View) ledAlone(s *pb.Shard) bool {

@@ -136,6 +136,8 @@ func (v *View) memberTrouble(s *pb.Shard, r *pb.Replica, leading *pb.ReplicaRepo
 		return Wait{AwaitsNode, r.Node, v.DiskNote(r.Node)}
 	case v.Symptom(r.Node) != "":
 		return waitOn(AwaitsNode, r.Node, "%s is failing")
+	case report.GetDataless():
+		return waitOn(AwaitsReplacement, r.Node, "the replica on %s needs room for a new copy: %s", report.Unreadable)
 	case report.GetUnreadable() != "":
 		return waitOn(AwaitsReplacement, r.Node, "the replica on %s must be replaced: %s", report.Unreadable)
 	case report.GetState() == pb.ReplicaReport_JOINING && slices.Contains(s.Leaving, r): // it has lost its vote, or never got one

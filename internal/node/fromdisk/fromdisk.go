@@ -53,7 +53,7 @@ func Open(dirs []string) (_ *Folders, err error) {
 		if err != nil {
 			return nil, err
 		}
-		if len(d.Copies)+len(d.LateLogs) == 0 {
+		if len(d.Copies)+len(d.LateLogs)+len(d.DatalessLogs) == 0 {
 			continue
 		}
 		if first = cmp.Or(first, d); d.Cluster != first.Cluster || d.Lineage != first.Lineage {
@@ -107,6 +107,8 @@ type offer struct {
 	node.Copy
 	disk    *disk
 	current bool // it has every acknowledged write
+	// later has, in order of key, the writes of a dataless replica whose log is ahead of the copy.
+	later []*pb.ShardWrite
 }
 
 // rank sorts copies so that of those with the same keys, the best comes first. Between shards the later gen wins. Within one,
@@ -139,12 +141,28 @@ func (o offer) updated(logs []node.LateLog) offer {
 	return o
 }
 
+// laterWrites returns the writes of the latest dataless log that is ahead of a copy, if there is one.
+func laterWrites(c node.Copy, logs []node.LateLog) (writes []*pb.ShardWrite) {
+	for _, log := range logs {
+		order := cmp.Or(cmp.Compare(log.Term, c.Term), cmp.Compare(log.Index, c.Index))
+		if log.Shard != c.Shard {
+			order = cmp.Or(cmp.Compare(log.State.Gen, c.State.Gen), order)
+		}
+		if order > 0 && log.State.Span.Overlaps(c.State.Span) {
+			c, writes = log.Copy, log.Writes
+		}
+	}
+	return writes
+}
+
 func (f *Folders) chooseCopies() {
 	var offers []offer
 	late := map[uint64][]node.LateLog{} // by shard
 	logs := shardLogs{}
 	var remnants []node.Copy
+	var dataless []node.LateLog
 	for _, d := range f.disks {
+		dataless = append(dataless, d.DatalessLogs...)
 		remnants = append(remnants, slices.DeleteFunc(slices.Clone(d.Copies), func(c node.Copy) bool { return c.Shard != 0 })...)
 		for _, log := range d.Logs {
 			logs[log.Shard] = append(logs[log.Shard], log)
@@ -171,6 +189,10 @@ func (f *Folders) chooseCopies() {
 			}
 		}
 		for _, span := range f.held.Add(o.State.Span) {
+			if part := o.Copy; !o.current {
+				part.State = part.State.Part(span)
+				o.later = laterWrites(part, dataless)
+			}
 			f.choose(o, span)
 			if !o.current {
 				f.unsure.Add(span)
@@ -194,18 +216,19 @@ func (f *Folders) choose(o offer, span keys.Span) {
 	for _, id := range append(stored, o.State.Tables(span)...) {
 		f.ids[id] = true
 	}
-	for _, w := range o.disk.writesIn(span) {
+	for _, w := range slices.Concat(writesIn(o.disk.Writes, span), writesIn(o.later, span)) {
 		id, _ := keys.Decode(w.Key)
 		f.ids[id] = true
 	}
 }
 
-func (d *disk) writesIn(span keys.Span) []*pb.ShardWrite {
+// writesIn returns the part of writes, which are in order of key, that lies in span.
+func writesIn(writes []*pb.ShardWrite, span keys.Span) []*pb.ShardWrite {
 	at := func(key []byte) int {
-		i, _ := slices.BinarySearchFunc(d.Writes, key, func(w *pb.ShardWrite, key []byte) int { return bytes.Compare(w.Key, key) })
+		i, _ := slices.BinarySearchFunc(writes, key, func(w *pb.ShardWrite, key []byte) int { return bytes.Compare(w.Key, key) })
 		return i
 	}
-	return d.Writes[at(span.Start):at(span.End)]
+	return writes[at(span.Start):at(span.End)]
 }
 
 // Close lets the folders' processes start again.
@@ -309,11 +332,14 @@ func (f *Folders) Read(table uint64, visit func(key, value []byte) error) error 
 	whole := keys.TableSpan(table)
 	from, to := f.held.Meeting(whole)
 	for _, span := range f.held[from:to] {
-		d := f.sources[string(span.Start)].disk
+		o := f.sources[string(span.Start)]
 		span = span.Intersect(whole)
-		stored := node.Pairs(func(visit func(key, value []byte) error) error { return d.Read(span, visit) })
-		if err := stored.After(d.writesIn(span), func(key, value []byte) error { return visit(key[keys.PrefixLen:], value) }); err != nil {
-			return fmt.Errorf("in %s: %w", d.dir, err)
+		stored := node.Pairs(func(visit func(key, value []byte) error) error { return o.disk.Read(span, visit) })
+		logged := node.Pairs(func(visit func(key, value []byte) error) error {
+			return stored.After(writesIn(o.disk.Writes, span), visit)
+		})
+		if err := logged.After(writesIn(o.later, span), func(key, value []byte) error { return visit(key[keys.PrefixLen:], value) }); err != nil {
+			return fmt.Errorf("in %s: %w", o.disk.dir, err)
 		}
 	}
 	return nil
