@@ -329,7 +329,7 @@ func (l *life) hello(n *simulated) *pb.Hello {
 	l.must(err)
 	h := &pb.Hello{
 		Name: n.Name, Address: n.Address, Disk: n.Disk, Cluster: n.cluster, Lineage: n.lineage,
-		SeenGen: n.revision, HeardTerm: n.term, HeardRevision: n.revision, KeptIndex: kept.GetChosen().GetIndex(),
+		SeenGen: n.revision, HeardTerm: n.term, ActedTerm: n.term, HeardRevision: n.revision, KeptIndex: kept.GetChosen().GetIndex(),
 	}
 	l.heard[h] = n.acted
 	if l.contacts.note(h); l.outdatedBy(h) {

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 
 	"github.com/longshore-db/longshore/internal/coordinator/catalog"
 	"github.com/longshore-db/longshore/internal/pb"
@@ -29,6 +30,9 @@ func checkLineage(h *pb.Hello, c *catalog.Catalog) error {
 	case c.Overlooks(h.Copies):
 		return replacedf("%s, at %s, holds tables that a %w; %s", h.Name, h.Address, errAhead, advice)
 	case includesActs(c, h, math.MaxUint64):
+		if joinedElsewhere(h, c) {
+			return replacedf("%s, at %s, joined the cluster by a change that a %w; %s", h.Name, h.Address, errAhead, advice)
+		}
 		return nil
 	case leftBehind(h, c):
 		return replacedf("%s, at %s, has acted on changes that a forced %w; %s", h.Name, h.Address, errAhead, advice)
@@ -48,7 +52,18 @@ func includesActs(c *catalog.Catalog, h *pb.Hello, forkAt uint64) bool {
 	if fork := pb.ForkFrom(c.Forks(), h.Lineage); fork != nil {
 		forkAt = fork.Revision
 	}
-	return c.Includes(h.Lineage, h.SeenGen) && (h.HeardRevision > forkAt || c.IncludesTerm(h.HeardTerm, h.HeardRevision))
+	term, revision := h.HeardTerm, h.HeardRevision
+	if revision > forkAt {
+		term, revision = h.ActedTerm, h.SeenGen
+	}
+	return c.Includes(h.Lineage, h.SeenGen) && c.IncludesTerm(term, revision)
+}
+
+// joinedElsewhere reports whether a node has acted on orders, although the catalog lacks the change that let it join.
+// That shows another history even where changes have no terms.
+func joinedElsewhere(h *pb.Hello, c *catalog.Catalog) bool {
+	return h.Lineage != 0 && h.SeenGen > 0 && c.Node(h.Name) == nil && !c.RemovedDisk(h.Disk) &&
+		!slices.ContainsFunc(c.Nodes(), func(n *pb.NodeRecord) bool { return n.Disk == h.Disk })
 }
 
 // leftBehind reports whether a forced recovery began the catalog's lineage later than a node's.

@@ -7,6 +7,7 @@ import (
 
 	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/internal/base/keys"
+	"github.com/longshore-db/longshore/internal/base/knownbug"
 	"github.com/longshore-db/longshore/internal/coordinator/catalog"
 	"github.com/longshore-db/longshore/internal/pb"
 )
@@ -22,9 +23,13 @@ func beginLineage(c *catalog.Catalog, id uint64, forced bool) *pb.Command {
 	return &pb.Command{Kind: &pb.Command_BeginLineage{BeginLineage: &pb.BeginLineage{Id: id, Forced: forced, CopyRevision: c.Revision()}}}
 }
 
+func registration(name string, disk uint64) *pb.Command {
+	return &pb.Command{Kind: &pb.Command_Register{Register: &pb.NodeRecord{Name: name, Disk: disk}}}
+}
+
 func TestANodeIsAdmittedOnlyIfTheCatalogHasAllThatItActedOn(t *testing.T) {
 	c := catalog.New()
-	applyAt(t, c, 10, &pb.Command{Kind: &pb.Command_Found{Found: 7}})
+	applyAt(t, c, 10, &pb.Command{Kind: &pb.Command_Found{Found: 7}}, registration("n1", 0))
 	applyAt(t, c, 20, beginLineage(c, 1, false))
 	const admitted, refused, stopped = "admitted", "refused", "refused and stopped"
 	expect := func(what string, cluster, lineage, seen uint64, want string) {
@@ -57,6 +62,41 @@ func TestANodeIsAdmittedOnlyIfTheCatalogHasAllThatItActedOn(t *testing.T) {
 	expect("past the second fork", 7, 2, second+1, stopped)
 	expect("an earlier recovery that this catalog never knew", 7, 9, second, stopped)
 	expect("a later recovery", 7, 9, 2*c.IDFloor(), refused)
+}
+
+// secondHistoryWithoutTerms returns a catalog that lists n1, and has gone on a second time from revision 10.
+func secondHistoryWithoutTerms(t *testing.T) *catalog.Catalog {
+	c := catalog.New()
+	applyAt(t, c, 10, &pb.Command{Kind: &pb.Command_Found{Found: 7}}, beginLineage(c, 1, false), registration("n1", 1))
+	applyAt(t, c, 1200)
+	return c
+}
+
+func TestANodeThatJoinedInAnotherHistoryIsRefused(t *testing.T) {
+	c := secondHistoryWithoutTerms(t)
+	for what, node := range map[string]struct {
+		name       string
+		disk, seen uint64
+		refused    bool
+	}{
+		"one that has acted":      {"n4", 4, 1100, true},
+		"one that has only heard": {"n4", 4, 0, false},
+		"a former disk":           {"n1", 9, 10, false},
+		"a disk with a new name":  {"n4", 1, 10, false}, // which gets other advice
+	} {
+		h := &pb.Hello{Name: node.name, Disk: node.disk, Cluster: 7, Lineage: 1, SeenGen: node.seen}
+		if err := checkLineage(h, c); errors.Is(err, errAhead) != node.refused || ahead(h, c) != node.refused {
+			t.Errorf("%s: %v; a recovery names it: %t", what, err, ahead(h, c))
+		}
+	}
+}
+
+func TestAListedNodeOfAnotherHistoryIsRefusedInMidUpgrade(t *testing.T) {
+	var err error
+	if checkLineage(&pb.Hello{Name: "n1", Disk: 1, Cluster: 7, Lineage: 1, SeenGen: 1100, HeardRevision: 1100}, secondHistoryWithoutTerms(t)) == nil {
+		err = errors.New("it is admitted")
+	}
+	knownbug.Expect(t, "Before `upgrade finish`, a catalog that went on from an old snapshot can make a returning node delete later tables", "admitted", err)
 }
 
 func TestAForcedCatalogSweepsNoBackupAndReusesNoID(t *testing.T) {

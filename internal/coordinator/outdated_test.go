@@ -14,7 +14,7 @@ import (
 func TestAHelloFromAnotherHistoryStopsTheCatalogWhateverItsRevision(t *testing.T) {
 	const first, second, foreign = 101, 102, 999 // terms
 	c, head := catalog.New(), &keeperpb.Head{Lineage: 1, Index: 50}
-	applyAt(t, c, 10, &pb.Command{Kind: &pb.Command_Found{Found: 7}}, beginLineage(c, 1, false))
+	applyAt(t, c, 10, &pb.Command{Kind: &pb.Command_Found{Found: 7}}, beginLineage(c, 1, false), registration("n1", 0))
 	for _, change := range [][2]uint64{{first, 11}, {first, 100}, {second, 1125}, {second, 5000}} {
 		c.Apply(change[1], &pb.Batch{Term: change[0]})
 	}
@@ -32,7 +32,7 @@ func TestAHelloFromAnotherHistoryStopsTheCatalogWhateverItsRevision(t *testing.T
 		}
 	}
 	hello := func(term, heard, acted uint64) *pb.Hello {
-		return &pb.Hello{Cluster: 7, Lineage: 1, HeardTerm: term, HeardRevision: heard, SeenGen: acted}
+		return &pb.Hello{Cluster: 7, Lineage: 1, HeardTerm: term, HeardRevision: heard, ActedTerm: term, SeenGen: acted}
 	}
 	expect("from before there were terms", hello(0, 10, 10), admitted)
 	expect("at the end of a term", hello(first, 100, 100), admitted)
@@ -50,7 +50,12 @@ func TestAHelloFromAnotherHistoryStopsTheCatalogWhateverItsRevision(t *testing.T
 	head = &keeperpb.Head{Lineage: 2, Ancestors: []uint64{1}, Index: 1}
 	expect("that a recovery is giving up", hello(second, 5001, 5001), refused)
 	applyAt(t, c, 5001, beginLineage(c, 2, true))
-	expect("that only heard of lost changes", hello(foreign, 7000, 5000), admitted)
+	onlyHeard := hello(foreign, 7000, 5000)
+	onlyHeard.ActedTerm = second
+	expect("that only heard of lost changes", onlyHeard, admitted)
+	expect("that acted in an unknown term, and heard past the fork", hello(foreign, 7000, 5000), refused)
+	onlyHeard.ActedTerm = first
+	expect("that acted past the end of a term, and heard past the fork", onlyHeard, refused)
 	expect("that acted on lost changes", hello(second, 5001, 5001), refused)
 	expect("of an unknown term before the fork", hello(foreign, 1125, 1125), refused)
 	expect("of a recovery that was given up", &pb.Hello{Cluster: 7, Lineage: 9, SeenGen: 9000}, refused)

@@ -110,7 +110,7 @@ func otherCatalog(names []string) string {
 
 // ahead reports whether a node has acted on changes that a copy of the catalog lacks.
 func ahead(h *pb.Hello, c *catalog.Catalog) bool {
-	return h.GetCluster() != 0 && (!includesActs(c, h, c.Revision()) || c.Overlooks(h.Copies))
+	return h.GetCluster() != 0 && (!includesActs(c, h, c.Revision()) || c.Overlooks(h.Copies) || joinedElsewhere(h, c))
 }
 
 // forcingRisks says what going on from a copy may lose.

@@ -117,20 +117,29 @@ func (n *node) joinLineage(batch *pb.Orders) error {
 }
 
 func (n *node) storeBinding(b binding) error {
-	batch := n.engine.LogDB().NewBatch()
-	defer batch.Close()
-	set := func(key []byte, data any) error {
-		value, err := binary.Append(nil, binary.BigEndian, data)
-		return errors.Join(err, batch.Set(key, value, nil))
-	}
-	err := errors.Join(set(clusterKey, b.cluster), set(lineageKey, b.lineage))
-	if err == nil {
-		err = batch.Commit(pebble.Sync)
-	}
-	if err != nil {
+	if err := storeFixed(n.engine.LogDB(), fixed{clusterKey, b.cluster}, fixed{lineageKey, b.lineage}); err != nil {
 		return fmt.Errorf("store which catalog the disk follows: %w", err)
 	}
 	return n.storeIdentity(b)
+}
+
+// fixed is a key with a value of a fixed size.
+type fixed struct {
+	key  []byte
+	data any
+}
+
+// storeFixed stores values big-endian, durably, and all or none.
+func storeFixed(db *pebble.DB, values ...fixed) error {
+	batch := db.NewBatch()
+	defer batch.Close()
+	for _, v := range values {
+		value, err := binary.Append(nil, binary.BigEndian, v.data)
+		if err := errors.Join(err, batch.Set(v.key, value, nil)); err != nil {
+			return err
+		}
+	}
+	return batch.Commit(pebble.Sync)
 }
 
 // readFixed decodes a big-endian value of a fixed size, and leaves data alone if the key is not there.

@@ -77,7 +77,7 @@ type node struct {
 
 	mu       sync.RWMutex
 	binding  binding
-	heard    heard
+	trail    trail
 	orders   orders
 	replicas map[uint64][]*replica // by shard; more than one while a replica is being replaced
 	holders  holders
@@ -121,7 +121,7 @@ func open(ctx context.Context, cfg process.Config) (_ *node, err error) {
 	}
 	n.revocations.Revocations = process.NewRevocations(n.server, n.pool)
 	n.setBinding(bound)
-	if err := readFixed(n.engine.LogDB(), heardKey, &n.heard); err != nil {
+	if err := errors.Join(readFixed(n.engine.LogDB(), heardKey, &n.trail.heard), readFixed(n.engine.LogDB(), actedKey, &n.trail.acted)); err != nil {
 		return nil, fmt.Errorf("read the catalog's latest term: %w", err)
 	}
 	n.revocations.GuardKeys()

@@ -161,6 +161,7 @@ func (n *node) Follow(batch *pb.Orders, first bool) error {
 	if err := n.checkTableMark(batch); err != nil {
 		return err
 	}
+	n.noteHeard(batch, first)
 	if batch.Cluster != 0 {
 		n.host.HearOfRevision(batch.Revision)
 	}
@@ -171,7 +172,6 @@ func (n *node) Follow(batch *pb.Orders, first bool) error {
 	}
 
 	n.mu.Lock()
-	n.noteHeard(batch, first)
 	if first {
 		removed = slices.AppendSeq(removed, maps.Keys(o.records))
 		clear(o.borrowed)

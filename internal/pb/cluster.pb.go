@@ -226,6 +226,8 @@ type Hello struct {
 	// The term and revision of the last orders that the disk has had, whether or not it acted on them.
 	HeardTerm     uint64 `protobuf:"fixed64,182,opt,name=heard_term,json=heardTerm,proto3" json:"heard_term,omitempty"`
 	HeardRevision uint64 `protobuf:"varint,183,opt,name=heard_revision,json=heardRevision,proto3" json:"heard_revision,omitempty"`
+	// The term in which seen_gen last rose, or a later one.
+	ActedTerm uint64 `protobuf:"fixed64,185,opt,name=acted_term,json=actedTerm,proto3" json:"acted_term,omitempty"`
 	// The index of the last chosen record in the disk's copy of that lineage's log; zero if it has none.
 	KeptIndex uint64 `protobuf:"varint,184,opt,name=kept_index,json=keptIndex,proto3" json:"kept_index,omitempty"`
 	// As in the last orders that this run had, from any leader.
@@ -362,6 +364,13 @@ func (x *Hello) GetHeardTerm() uint64 {
 func (x *Hello) GetHeardRevision() uint64 {
 	if x != nil {
 		return x.HeardRevision
+	}
+	return 0
+}
+
+func (x *Hello) GetActedTerm() uint64 {
+	if x != nil {
+		return x.ActedTerm
 	}
 	return 0
 }
@@ -3854,7 +3863,7 @@ var File_internal_pb_cluster_proto protoreflect.FileDescriptor
 
 const file_internal_pb_cluster_proto_rawDesc = "" +
 	"\n" +
-	"\x19internal/pb/cluster.proto\x12\x12longshore.internal\x1a\x0fapi/admin.proto\x1a\x17internal/pb/shard.proto\"\x9b\x05\n" +
+	"\x19internal/pb/cluster.proto\x12\x12longshore.internal\x1a\x0fapi/admin.proto\x1a\x17internal/pb/shard.proto\"\xbb\x05\n" +
 	"\x05Hello\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
@@ -3871,6 +3880,8 @@ const file_internal_pb_cluster_proto_rawDesc = "" +
 	"\n" +
 	"heard_term\x18\xb6\x01 \x01(\x06R\theardTerm\x12&\n" +
 	"\x0eheard_revision\x18\xb7\x01 \x01(\x04R\rheardRevision\x12\x1e\n" +
+	"\n" +
+	"acted_term\x18\xb9\x01 \x01(\x06R\tactedTerm\x12\x1e\n" +
 	"\n" +
 	"kept_index\x18\xb8\x01 \x01(\x04R\tkeptIndex\x12M\n" +
 	"\x10suspected_stores\x18x \x03(\v2\".longshore.internal.SuspectedStoreR\x0fsuspectedStores\x123\n" +
