@@ -32,7 +32,7 @@ If two of a shard's three disks are lost, --shard rebuilds it from the copy that
 If two or all three coordinators' disks are lost, start all three, with empty data folders where needed, and pass --catalog.
 It brings the catalog back from the six processes that keep its log. While four of those answer, it loses nothing and does not ask,
 and it is harmless if it was not needed. With fewer it refuses, unless you add --force.
-If every disk is lost, or a new cluster was first started over an hour after "longshore init", --force starts an empty catalog.
+If every disk is lost, --force starts an empty catalog, as "longshore bootstrap" does.
 
 Otherwise the command first says what may be lost, and asks before it acts. Without a terminal it needs --yes.`,
 		Example: "  longshore recover --gone node-7 --dry-run\n  longshore recover --gone node-7\n  longshore recover --shard all\n  longshore recover --catalog",

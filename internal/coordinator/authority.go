@@ -138,7 +138,7 @@ func (c *coordinator) firstKeepers(holders []keptlog.Holder) ([]*keeperpb.Keeper
 	c.mu.RLock()
 	defer c.mu.RUnlock()
 	var later []string
-	for _, h := range c.contacts.all() {
+	for _, h := range c.contacts.byAddress() {
 		if outdates(h, c.catalog) {
 			later = append(later, h.Name)
 		}

@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -20,14 +21,24 @@ import (
 type contacts struct {
 	mu      sync.Mutex
 	hellos  map[string]*pb.Hello // the last from each name in this run, admitted or not
-	called  map[string]time.Time // when that came
 	callers map[string]*pb.Hello // the same from each address, so that namesakes do not hide each other
+	called  map[string]time.Time // when that came
 	keepers map[uint64]string    // by disk: the address to try next
-	givenUp map[uint64]bool      // by disk: keepers that an operator has given up in this run
+	givenUp map[uint64]bool      // by disk: keepers that an operator has given up: see giveUp
+	seen    map[uint64]sighting  // by disk
+}
+
+// A sighting is the last time that a disk said hello, or answered as a keeper.
+type sighting struct {
+	address string
+	caller  *pb.Hello // the last from that address until then
 }
 
 func newContacts() *contacts {
-	return &contacts{hellos: map[string]*pb.Hello{}, called: map[string]time.Time{}, callers: map[string]*pb.Hello{}, keepers: map[uint64]string{}, givenUp: map[uint64]bool{}}
+	return &contacts{
+		hellos: map[string]*pb.Hello{}, called: map[string]time.Time{}, callers: map[string]*pb.Hello{},
+		keepers: map[uint64]string{}, givenUp: map[uint64]bool{}, seen: map[uint64]sighting{},
+	}
 }
 
 func (k *contacts) note(h *pb.Hello) {
@@ -37,9 +48,16 @@ func (k *contacts) note(h *pb.Hello) {
 		if old := k.hellos[h.Name]; old.GetDisk() == h.Disk && k.callers[old.GetAddress()] == old {
 			delete(k.callers, old.GetAddress()) // it may have moved
 		}
-		k.callers[h.Address] = h
-		k.hellos[h.Name], k.called[h.Name] = h, time.Now()
+		k.callers[h.Address], k.seen[h.Disk] = h, sighting{h.Address, h}
+		k.hellos[h.Name], k.called[h.Address] = h, time.Now()
 	}
+}
+
+func (k *contacts) noteAnswer(disk uint64, address string) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	k.seen[disk] = sighting{address, k.callers[address]}
+	delete(k.givenUp, disk)
 }
 
 func (k *contacts) all() map[string]*pb.Hello {
@@ -52,12 +70,13 @@ func (k *contacts) all() map[string]*pb.Hello {
 func (k *contacts) foreignCallers(own uint64) (names []string) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	for name, h := range k.hellos {
-		if h.Cluster != 0 && h.Cluster != own && time.Since(k.called[name]) < silence {
-			names = append(names, name)
+	for address, h := range k.callers {
+		if h.Cluster != 0 && h.Cluster != own && time.Since(k.called[address]) < silence {
+			names = append(names, h.Name)
 		}
 	}
-	return names
+	slices.Sort(names)
+	return slices.Compact(names)
 }
 
 func (k *contacts) byAddress() map[string]*pb.Hello {
@@ -66,20 +85,36 @@ func (k *contacts) byAddress() map[string]*pb.Hello {
 	return maps.Clone(k.callers)
 }
 
+// giveUp lets the catalog go on without a keeper, so that its node can be removed. That lasts until
+// the keeper answers, the removal is refused, or another coordinator may lead.
 func (k *contacts) giveUp(disk uint64) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	k.givenUp[disk] = true
 }
 
-// excuse implements keptlog.Excuses.
+func (k *contacts) takeBack(disk uint64) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	delete(k.givenUp, disk)
+}
+
+func (k *contacts) takeAllBack() {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	clear(k.givenUp)
+}
+
+// excuse implements keptlog.Excuses. A disk counts as lost only if another has taken its name and address since
+// it was last seen. A namesake elsewhere says nothing of it.
 func (k *contacts) excuse(of *keeperpb.Keeper) keptlog.Excuse {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	if k.givenUp[of.Disk] {
 		return keptlog.GivenUp
 	}
-	if h := k.hellos[of.Name]; h != nil && h.Disk != of.Disk {
+	last := k.seen[of.Disk]
+	if h := k.callers[cmp.Or(last.address, of.Address)]; h != nil && h != last.caller && h.Name == of.Name && h.Disk != of.Disk {
 		return keptlog.DiskLost
 	}
 	return keptlog.NoExcuse
@@ -99,7 +134,9 @@ func (c *coordinator) reach(k *keeperpb.Keeper) keeper.Service {
 			address = k.Address
 		}
 		err := c.keeperAt(address)(ctx, call)
-		if err != nil && ctx.Err() == nil {
+		if err == nil {
+			c.contacts.noteAnswer(k.Disk, address)
+		} else if ctx.Err() == nil {
 			c.tryElsewhere(k, address)
 		}
 		return err

@@ -79,10 +79,10 @@ func (c *coordinator) checkNew(ctx context.Context) error {
 	names := c.contacts.foreignCallers(0)
 	if len(names) == 0 {
 		holders := c.findHolders(ctx)
-		hellos := c.contacts.all()
+		hellos := c.contacts.byAddress()
 		names = c.contacts.foreignCallers(0)
 		for _, h := range holders {
-			if len(h.Copies) > 0 || !h.Coordinator && hellos[h.Name].GetCluster() != 0 {
+			if len(h.Copies) > 0 || !h.Coordinator && hellos[h.Address].GetCluster() != 0 {
 				names = append(names, h.Name)
 			}
 		}

@@ -83,6 +83,7 @@ var errDeposed = api.NotLeader("")
 
 // lead runs for as long as this process leads.
 func (c *coordinator) lead(ctx context.Context) {
+	defer c.contacts.takeAllBack()
 	for ctx.Err() == nil {
 		if c.quorum.Read(ctx) == nil {
 			c.tryToLead(ctx)

@@ -220,6 +220,7 @@ func (l *leader) risksWithout(name string) (risks []string, err error) {
 		return nil, raftgroup.ErrNotMember
 	}
 	if v.Status(name).Live {
+		l.contacts.takeBack(v.Node(name).Disk) // it may have returned since this or an earlier try gave it up
 		return nil, fmt.Errorf("%s is live; to retire it, run `longshore node remove %s`", name, name)
 	}
 	var waiting, frail, doomed, last, lastWhole, onlyLoaded int

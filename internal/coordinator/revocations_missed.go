@@ -62,11 +62,15 @@ func (c *coordinator) checkCaller(ctx context.Context, caller operator, nodes []
 	if caller.vouched {
 		return nil
 	}
-	hellos := c.contacts.all()
+	hellos := c.contacts.byAddress()
 	// A hello has brought a node's revocations, or has shown that they are lost with its disk.
-	nodes = slices.DeleteFunc(nodes, func(n member) bool { return hellos[n.name] != nil && hellos[n.name].Disk != n.disk })
+	nodes = slices.DeleteFunc(nodes, func(n member) bool { return hellos[n.address].GetName() == n.name && hellos[n.address].Disk != n.disk })
+	called := map[uint64]bool{} // by disk
+	for _, h := range hellos {
+		called[h.Disk] = true
+	}
 	silent := failing(ctx, nodes, keeperLate, func(ctx context.Context, n member) bool {
-		return c.learnRevocations(ctx, n) || hellos[n.name] != nil
+		return c.learnRevocations(ctx, n) || called[n.disk]
 	})
 	switch {
 	case slices.ContainsFunc(caller.names, c.revoked().Has):

@@ -157,6 +157,7 @@ func (n *node) takeLoans(loans []*pb.Loan) {
 	count := len(o.borrowed)
 	n.mu.Unlock()
 	n.log.Info("the catalog does not answer, so other nodes have lent their records", "shards", count)
+	n.revocations.MarkInformed() // only a lender that has had the list has records
 	n.host.Admit()
 	for _, id := range touched {
 		n.work.kick(id)

@@ -22,7 +22,9 @@ type revocations struct {
 func (r *revocations) follow(batch *pb.Orders) {
 	r.Add(batch.Revocations)
 	r.ordered.Store(true)
-	r.MarkInformed()
+	if batch.Cluster != 0 { // a blank catalog may stand in for one that has a list
+		r.MarkInformed()
+	}
 }
 
 // pollRevocations asks other processes whenever no orders come, until the node stops.

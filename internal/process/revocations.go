@@ -31,8 +31,8 @@ var revocationsKey = []byte("ndenied")
 type Revocations struct {
 	pb.UnimplementedRevocationsServer
 	// The disk may be empty or old. So clients and operators may connect once this run has
-	// asked for what it missed, and use keys once it has had an answer.
-	asked, answered func()
+	// asked for what it missed. Those who answer may know no more, so keys wait for MarkInformed.
+	asked, informed func()
 
 	server  *rpc.Server
 	pool    *rpc.Pool
@@ -46,18 +46,18 @@ type Revocations struct {
 
 // NewRevocations returns an empty list for a server that does not serve yet.
 func NewRevocations(server *rpc.Server, pool *rpc.Pool) *Revocations {
-	r := &Revocations{asked: server.AwaitRevocations(), answered: func() {}, server: server, pool: pool, changed: parallel.NewSignal()}
+	r := &Revocations{asked: server.AwaitRevocations(), informed: func() {}, server: server, pool: pool, changed: parallel.NewSignal()}
 	r.others = map[uint64]access.Revoked{}
 	pb.RegisterRevocationsServer(server, r)
 	return r
 }
 
-// GuardKeys keeps a node from serving keys until it has heard from another process. Call it before the server serves.
-func (r *Revocations) GuardKeys() { r.answered = r.server.GuardKeys() }
+// GuardKeys keeps a node from serving keys until MarkInformed. Call it before the server serves.
+func (r *Revocations) GuardKeys() { r.informed = r.server.GuardKeys() }
 
-// MarkInformed notes that the catalog's list has been added.
+// MarkInformed notes that the catalog's list has been added, or that of a process which has had it in its present run.
 func (r *Revocations) MarkInformed() {
-	r.answered()
+	r.informed()
 	r.asked()
 }
 
@@ -158,7 +158,6 @@ func (r *Revocations) ask(ctx context.Context, addresses []string) {
 		calls.Go(func() {
 			if known, err := pb.NewRevocationsClient(r.pool.Conn(address)).Known(ctx, request); err == nil {
 				r.Hear(known.Cluster, known.Revocations)
-				r.answered()
 			}
 		})
 	}

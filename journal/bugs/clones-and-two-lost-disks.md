@@ -19,5 +19,5 @@ The original leader sees the same whether or not there were clones. So either it
 - **A gap in the first design.** A write could count answers from before the disks were lost, and from a run that had since been rolled back under the same lock. Such a write is now confirmed again. Neither check reaches that case; it was found by reading.
 - **A bug of the first fix.** An independent test showed that six nodes can have such keepers too, while one is down. A reboot of everything then waited for one node, against P11. Clusters of six nodes or more now list no runs, and so never go on with a single node.
 - **Cost.** If all three coordinators reboot at once while one of three nodes is away, the catalog waits for that node or for `recover --gone`. After a power cut, that cluster's shards wait for the same. Each restart of a coordinator adds two records. `Keeper.run` needs cluster version 5, so before `upgrade finish` two lost disks take a forced recovery. That is needed, as clones of the earlier release would ignore the list.
-- **What it assumes.** A node that calls with an empty disk has lost its old one. A namesake beside a node that still runs is a clone, which the limits exclude while coordinators are cloned.
+- **What it assumes.** A node that calls from its address with an empty disk has lost its old one. At first [any namesake counted](namesakes-excuse-the-keepers.md), which was a bug.
 - **Tests.** `runs_test.go` in `keptlog`, whose simulation fails at seeds 2 and 3 with either rule taken out, and `TestCopiesOfAllCoordinatorsWaitForTheThirdOfThreeNodes`. The model holds with clones and two lost disks in 12.5 million states, and fails without either rule.

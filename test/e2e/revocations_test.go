@@ -126,9 +126,18 @@ func TestANodeThatCannotKnowWhoIsRevokedServesNoKeys(t *testing.T) {
 			return unless(strings.Contains(err.Error(), words), "node-1 answers %v", err)
 		})
 	}
-	awaitAnswer("has reached no other process")
+	const uninformed = "has not heard from the catalog"
+	awaitAnswer(uninformed)
 	o.launch(allCoordinators...)
 	awaitAnswer("revoked")
+
+	// Blank coordinators answer it and give it a session, but know no more than it does.
+	o.kill()
+	blank := append([]string{"node-1"}, allCoordinators...)
+	o.loseDisks(blank...)
+	o.launch(blank...)
+	o.run("nodes", "--wait", "1")
+	awaitAnswer(uninformed)
 }
 
 func TestRevocationsGoWithACopyThatPartlyFailsAndBlockNoRestore(t *testing.T) {

@@ -133,14 +133,14 @@ func oneIf(condition bool) int {
 	return 0
 }
 
-// Same reports whether two lists name the same disks, in the same zones.
+// Same reports whether two lists name the same disks, in the same zones and at the same addresses.
 func Same(a, b []*keeperpb.Keeper) bool {
-	zones := func(keepers []*keeperpb.Keeper) map[uint64]string {
-		byDisk := map[uint64]string{}
+	places := func(keepers []*keeperpb.Keeper) map[uint64][2]string {
+		byDisk := map[uint64][2]string{}
 		for _, k := range keepers {
-			byDisk[k.Disk] = k.Zone
+			byDisk[k.Disk] = [2]string{k.Zone, k.Address}
 		}
 		return byDisk
 	}
-	return maps.Equal(zones(a), zones(b))
+	return maps.Equal(places(a), places(b))
 }

@@ -122,7 +122,8 @@ func (s *Server) awaitChecked(ctx context.Context, right access.Right) error {
 	case <-ctx.Done():
 	case <-time.After(checkWait):
 	}
-	return api.Errorf(api.Reason_REASON_UNAVAILABLE, "unavailable: %s has reached no other process since it started", s.self.Name)
+	return api.Errorf(api.Reason_REASON_UNAVAILABLE, "unavailable: %s has not heard from the catalog since it started; "+
+		"if the cluster is new, run `longshore bootstrap`, or else see `longshore status`", s.self.Name)
 }
 
 // Revoke refuses some credentials from now on, on open connections too. It reports whether any was news.
