@@ -126,7 +126,7 @@ func (c *accepted) Close() error {
 }
 
 // welcome checks a caller's certificate, and hands the connection to whatever serves its protocol.
-func (s *Server) welcome(raw *accepted, grpcQueue, httpQueue *queue) {
+func (s *Server) welcome(raw *accepted, to queues) {
 	ctx, cancel := context.WithTimeout(s.ctx, handshakeTimeout)
 	defer cancel()
 	stop := context.AfterFunc(ctx, func() { _ = raw.Close() })
@@ -162,9 +162,13 @@ func (s *Server) welcome(raw *accepted, grpcQueue, httpQueue *queue) {
 		s.crowded.Inc()
 	case err != nil:
 	case use == rpcpb.Opening_GRPC && stop():
-		grpcQueue.put(handedOver{conn})
+		if raw.pass.grant.Role == trust.Node {
+			to.memberGRPC.put(handedOver{conn})
+		} else {
+			to.grpc.put(handedOver{conn})
+		}
 	case use == rpcpb.Opening_HTTP && stop():
-		httpQueue.put(handedOver{conn})
+		to.http.put(handedOver{conn})
 	case use == rpcpb.Opening_RELAY && stop():
 		splice(s.ctx, conn, target)
 	}

@@ -29,10 +29,10 @@ func (s *Server) Drain(ctx context.Context) {
 	if !s.enter() {
 		return
 	}
-	go func() {
-		defer s.running.Done()
-		s.grpc.GracefulStop() // which Close ends
-	}()
+	// Close ends both.
+	s.running.Go(s.grpc.GracefulStop)
+	s.running.Go(s.memberGRPC.GracefulStop)
+	s.running.Done()
 	began := time.Now()
 	for busy := began; time.Since(busy) < drainQuiet && parallel.Sleep(ctx, drainPoll); {
 		if s.serving.Load() > 0 || s.takingCalls.Load() > 0 && time.Since(began) < s.hearLimit {

@@ -21,6 +21,9 @@ type queue struct {
 	once   sync.Once
 }
 
+// queues has a queue for each of a Server's servers.
+type queues struct{ grpc, memberGRPC, http *queue }
+
 // handedOver hides a connection's type from net/http, which would close one whose TLS protocol it does not know.
 type handedOver struct{ *tls.Conn }
 

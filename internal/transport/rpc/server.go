@@ -43,6 +43,9 @@ const (
 	// Fixed windows bound what a stream may have in flight and spare gRPC its bandwidth probes.
 	streamWindow     = 1 << 20
 	connectionWindow = 4 << 20
+	// callerWindow is streamWindow for the requests of all but members. That much of each arrives before any budget
+	// can refuse it, so it is the least that gRPC allows. Reading an admitted request opens the window for the rest.
+	callerWindow = 64 << 10
 	// streamWorkers goroutines are reused for calls, so that each call need not grow a new stack. Further calls get their own.
 	streamWorkers = 96
 	// maxHeaders bounds a call's metadata, which its allowance has to cover.
@@ -76,6 +79,8 @@ type Server struct {
 	slots    slots
 	passes   passes
 	serving  atomic.Int64 // KV calls in progress
+	// memberGRPC serves the connections of nodes and coordinators, and grpc all others. They differ only in their windows.
+	memberGRPC *grpc.Server
 	// takingCalls counts the gRPC connections on which a new call may yet arrive. Drain waits hearLimit for them.
 	takingCalls atomic.Int64
 	hearLimit   time.Duration
@@ -122,23 +127,7 @@ func NewServer(folder *trust.Folder, log *slog.Logger) *Server {
 	// curl and Prometheus offer both protocols and want the handlers; gRPC clients offer only h2.
 	s.tls.NextProtos = []string{protocolOpening, protocolHTTP, protocolGRPC}
 
-	s.grpc = grpc.NewServer(
-		grpc.Creds(countingConns{takingCalls: &s.takingCalls}),
-		grpc.ForceServerCodecV2(newReplyCodec()),
-		grpc.UnaryInterceptor(s.guardCall),
-		grpc.StreamInterceptor(s.guardStream),
-		grpc.MaxRecvMsgSize(MaxMessage),
-		grpc.MaxSendMsgSize(MaxMessage),
-		grpc.MaxHeaderListSize(maxHeaders),
-		grpc.MaxConcurrentStreams(maxStreams),
-		grpc.ReadBufferSize(readBuffer),
-		grpc.StaticStreamWindowSize(streamWindow),
-		grpc.StaticConnWindowSize(connectionWindow),
-		grpc.KeepaliveParams(keepalive.ServerParameters{Time: 3 * keepaliveTime, Timeout: 2 * keepaliveTime}),
-		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: keepaliveTime / 2, PermitWithoutStream: true}),
-		grpc.WaitForHandlers(true),
-		grpc.NumStreamWorkers(streamWorkers),
-	)
+	s.grpc, s.memberGRPC = s.newGRPC(callerWindow), s.newGRPC(streamWindow)
 	s.registerStandardServices()
 
 	s.http = &http.Server{
@@ -152,6 +141,27 @@ func NewServer(folder *trust.Folder, log *slog.Logger) *Server {
 	s.registerMetrics(folder)
 	s.registerOperations()
 	return s
+}
+
+// newGRPC returns a gRPC server whose streams have the given window, which gRPC cannot set for each connection.
+func (s *Server) newGRPC(window int32) *grpc.Server {
+	return grpc.NewServer(
+		grpc.Creds(countingConns{takingCalls: &s.takingCalls}),
+		grpc.ForceServerCodecV2(newReplyCodec()),
+		grpc.UnaryInterceptor(s.guardCall),
+		grpc.StreamInterceptor(s.guardStream),
+		grpc.MaxRecvMsgSize(MaxMessage),
+		grpc.MaxSendMsgSize(MaxMessage),
+		grpc.MaxHeaderListSize(maxHeaders),
+		grpc.MaxConcurrentStreams(maxStreams),
+		grpc.ReadBufferSize(readBuffer),
+		grpc.StaticStreamWindowSize(window),
+		grpc.StaticConnWindowSize(connectionWindow),
+		grpc.KeepaliveParams(keepalive.ServerParameters{Time: 3 * keepaliveTime, Timeout: 2 * keepaliveTime}),
+		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: keepaliveTime / 2, PermitWithoutStream: true}),
+		grpc.WaitForHandlers(true),
+		grpc.NumStreamWorkers(streamWorkers),
+	)
 }
 
 func (s *Server) registerMetrics(folder *trust.Folder) {
@@ -184,7 +194,9 @@ func (s *Server) registerOperations() {
 
 // RegisterService implements grpc.ServiceRegistrar. Package access decides who may call it.
 func (s *Server) RegisterService(desc *grpc.ServiceDesc, impl any) {
-	s.grpc.RegisterService(s.admitting(desc), impl)
+	desc = s.admitting(desc)
+	s.grpc.RegisterService(desc, impl)
+	s.memberGRPC.RegisterService(desc, impl)
 }
 
 // Introduce tells the server and the process's pool which member they belong to. The server then
@@ -230,17 +242,18 @@ func (s *Server) Serve(listener net.Listener) error {
 	stop := context.AfterFunc(s.ctx, func() { _ = listener.Close() })
 	defer stop()
 
-	grpcQueue, httpQueue := newQueue(listener.Addr()), newQueue(listener.Addr())
-	// Both return only when Close stops them.
-	s.running.Go(func() { _ = s.grpc.Serve(grpcQueue) })
-	s.running.Go(func() { _ = s.http.Serve(httpQueue) })
+	to := queues{newQueue(listener.Addr()), newQueue(listener.Addr()), newQueue(listener.Addr())}
+	// These return only when Close stops them.
+	s.running.Go(func() { _ = s.grpc.Serve(to.grpc) })
+	s.running.Go(func() { _ = s.memberGRPC.Serve(to.memberGRPC) })
+	s.running.Go(func() { _ = s.http.Serve(to.http) })
 	s.running.Go(s.warnOfExpiry)
 	for {
 		conn, err := listener.Accept()
 		switch {
 		case err == nil:
 			stranger := s.slots.accept(conn)
-			s.running.Go(func() { s.welcome(stranger, grpcQueue, httpQueue) })
+			s.running.Go(func() { s.welcome(stranger, to) })
 		case s.ctx.Err() != nil:
 			return nil
 		case errors.Is(err, net.ErrClosed):
@@ -279,6 +292,10 @@ func (s *Server) Close() {
 	s.cancel()
 	s.mu.Unlock()
 	_ = s.http.Close()
-	s.grpc.Stop()
+	// Each Stop waits for its handlers, which may wait for the other's to be cancelled.
+	var stops sync.WaitGroup
+	stops.Go(s.grpc.Stop)
+	stops.Go(s.memberGRPC.Stop)
+	stops.Wait()
 	s.running.Wait()
 }
