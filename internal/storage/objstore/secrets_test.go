@@ -13,6 +13,8 @@ func TestAMistypedURLWithASecretIsNoFoldersName(t *testing.T) {
 	for _, typed := range []string{
 		" https://host/c?sv=1&sig=SECRET", "https:/host/c?sig=SECRET", "host/c?X-Amz-Signature=SECRET", "/mnt/https:/host/c?sig=SECRET",
 		"file:///mnt/c%3Fsig=SECRET", `"s3://id:SECRET@bucket"`, " https://id:SECRET@host/c", "s3//id:SECRET@b/x", "c/p?sv=1&amp;sig=SECRET",
+		"DefaultEndpointsProtocol=https;AccountName=a;AccountKey=SECRET==", "AccountKey=SECRET;AccountName=a", "azblob://c/AccountName=a; AccountKey=SECRET",
+		"AccountName=a;SharedAccessSignature=sig=SECRET",
 	} {
 		if url, err := Normalize(typed); err == nil || strings.Contains(err.Error(), "SECRET") {
 			t.Errorf("%q gives %q, %v", typed, url, err)

@@ -37,6 +37,8 @@ var (
 	strayURLPattern = regexp.MustCompile(`(?i)://|https?:/|^\W*(s3|gs|azblob|https?)\W?//`)
 	// signaturePattern matches the secret parameters of the clouds' signed URLs, even if those have been escaped into a path.
 	signaturePattern = regexp.MustCompile(`(?i)([?&;]|%3F|%26)(sig|signature|x-(amz|goog)-(signature|credential|security-token))(=|%3D)`)
+	// connectionPattern matches the secret parts of Azure's connection strings.
+	connectionPattern = regexp.MustCompile(`(?i)(^|;|%3B)[\s"']*(AccountKey|SharedAccessSignature)(=|%3D)`)
 
 	// A refused URL may hold a secret anywhere, so these errors never quote it.
 	errURLForm      = errors.New("the backup URL is not valid: use s3://bucket/prefix, gs://bucket/prefix, azblob://container/prefix, file:///path or a plain path")
@@ -123,7 +125,7 @@ func parseLocation(raw string) (location, error) {
 	if raw == "" {
 		return location{}, errURLForm
 	}
-	if signaturePattern.MatchString(raw) {
+	if signaturePattern.MatchString(raw) || connectionPattern.MatchString(raw) {
 		return location{}, errURLSecret
 	}
 	if !schemePattern.MatchString(raw) {
