@@ -9,5 +9,5 @@
 - **Writes are awaited, not retried.** A sync shows no progress, so giving up at a stall would shut out a folder that is only slow. The job pauses and names the folder after six seconds.
   A write that was left publishes nothing, unless it hung in the rename itself. A node's uploads still wait for their calls, since a sweep must know whether objects can still arrive.
 - **Tests.** `TestAReadOfAHungFolderEndsWithItsContext`, `TestASlowWriteIsReportedAndAwaited`, `TestCallsOnAHungFolderAreLeftAndBounded` and `TestAStopEndsAtItsLimitWhateverHangs`.
-- **Left.** A listing that hangs ends with its caller, but is not reported, since a long one looks the same.
+- **Left.** A listing that hangs ends with its caller, but is not reported, since a long one looks the same. Its job now counts as stalled after 25 s.
 - **Cost.** A restore from a folder copies each byte once more in memory, and starts a goroutine for each read. Not measured. A folder that needs over 24 s for one read now pauses a restore.
