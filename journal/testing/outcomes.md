@@ -61,7 +61,7 @@ The review had 19 more leads, mostly cases that no test had run, which are not l
 | Unavailable, or other broken promises | A restore judged shards by outdated sizes | **Fixed.** | [success-on-stale-sizes](../bugs/success-on-stale-sizes.md) |
 | Unavailable, or other broken promises | A merge took the larger split size | **Fixed.** A shard takes the split size of its largest restored table. | [merge-raises-the-split-size](../bugs/merge-raises-the-split-size.md) |
 | Unavailable, or other broken promises | Moves after success put a node past the bound on leaders | **Fixed** for chosen moves. A passing breach after a join or an election is a **limit**. | [leaders-uneven-just-after-success](../bugs/leaders-uneven-just-after-success.md), [limits-that-no-fix-removes](limits-that-no-fix-removes.md) |
-| Unavailable, or other broken promises | The 36 TB restore is only projected | **Not fixed.** It was not run. | [pacing-from-above](../restore/pacing-from-above.md) |
+| Unavailable, or other broken promises | The 36 TB restore is only projected | **Not run,** for want of 150 machines, and no quick test can stand for it. The README calls it a projection. On one machine, today's pacer takes 1.04 to 1.06 floors on such disks, and four hours allow 1.15. | [pacing-from-above](../restore/pacing-from-above.md) |
 | Unavailable, or other broken promises | Late replicas' logs had no bound | **Fixed** for puts, which stop at 64 MiB. Logging deletes is **needed for safety**. | [late-logs-without-bound](../bugs/late-logs-without-bound.md), [limits-that-no-fix-removes](limits-that-no-fix-removes.md) |
 | Unavailable, or other broken promises | Stuck writes held up other large writes | **Fixed** for one stalled shard. Two or more are a **known issue**. | [stuck-writes-keep-their-room](../bugs/stuck-writes-keep-their-room.md), [attempts-that-were-not-kept](attempts-that-were-not-kept.md#stalled-shards-fill-the-room-for-writes) |
 | Unavailable, or other broken promises | A group that an old release divided refuses batches | **Known issue.** Merging such shards worked in the simulation, but could make one of any size. | [attempts-that-were-not-kept](attempts-that-were-not-kept.md#a-group-that-the-third-release-divided) |
