@@ -1,13 +1,13 @@
 package coordinator
 
 import (
+	"bytes"
 	"slices"
 	"strings"
 	"testing"
 
 	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/internal/base/keys"
-	"github.com/longshore-db/longshore/internal/base/knownbug"
 	"github.com/longshore-db/longshore/internal/coordinator/catalog"
 	"github.com/longshore-db/longshore/internal/pb"
 )
@@ -57,6 +57,7 @@ func TestAMissedMergeIsRecoveredFromTheLatestRightHalf(t *testing.T) {
 
 func TestAMergeOfShardsOnDifferentNodesCanBeMadeUp(t *testing.T) {
 	l := newTestLeader(t)
+	l.apply(&pb.Command{Kind: &pb.Command_UseVersion{UseVersion: 5}})
 	span := l.shards()[0].Span()
 	cut := append(slices.Clone(span.Start), 'm')
 	for i, half := range []keys.Span{{Start: span.Start, End: cut}, {Start: cut, End: span.End}} {
@@ -64,8 +65,42 @@ func TestAMergeOfShardsOnDifferentNodesCanBeMadeUp(t *testing.T) {
 		l.join(node, disk)
 		l.view.NoteKept(&pb.DeletionRequest{Name: node, Disk: disk, Kept: []*pb.KeptCopy{{Keys: pb.SpanOf(half)}}})
 	}
-	_, err := survivorOf(l.view, l.loseMembers(3).Id)
-	knownbug.Expect(t, "`recover --shard` cannot join the halves of a merged shard from different nodes", "save what is kept on x, y", err)
+	l.loseMembers(3)
+	l.salvageAll()
+	shards := l.shards()
+	if len(shards) != 2 || !bytes.Equal(shards[0].End, cut) || !bytes.Equal(shards[1].Start, cut) || !bytes.Equal(shards[1].End, span.End) {
+		t.Fatalf("the shards are %v", shards)
+	}
+	for i, node := range []string{"x", "y"} {
+		if s := shards[i]; s.Member(s.Survivor.GetReplica()).GetNode() != node || s.RecoveredGen != s.Gen {
+			t.Errorf("the half on %s is %v", node, s)
+		}
+	}
+}
+
+func TestAShardIsNotRecoveredFromPartsThatLeaveKeysOut(t *testing.T) {
+	l := newTestLeader(t)
+	l.apply(&pb.Command{Kind: &pb.Command_UseVersion{UseVersion: 5}})
+	span := l.shards()[0].Span()
+	for i, part := range []keys.Span{{Start: span.Start, End: append(slices.Clone(span.Start), 'm')}, {Start: append(slices.Clone(span.Start), 'n'), End: span.End}} {
+		node, disk := []string{"x", "y"}[i], uint64(7+i)
+		l.join(node, disk)
+		l.view.NoteKept(&pb.DeletionRequest{Name: node, Disk: disk, Kept: []*pb.KeptCopy{{Keys: pb.SpanOf(part)}}})
+	}
+	l.loseMembers(3)
+	if plan, commands, err := planSalvage(l.view, &api.RecoverRequest{AllShards: true}); err != nil || len(commands) > 0 || !strings.Contains(plan.Risks[0], "save what is kept on x, y") {
+		t.Errorf("the plan is %v (%v)", plan, err)
+	}
+}
+
+func TestTheNoteOfAShardWithNoCopyNamesAMemberThatWasGivenUp(t *testing.T) {
+	l := newTestLeader(t)
+	s := l.loseMembers(2)
+	last := l.view.LastCopy(s).Node
+	l.apply(nodeStateCommand(last, pb.NodeRecord_GONE))
+	if note := l.view.Note(l.shards()[0]); !strings.Contains(note, "disks of "+last) || !strings.Contains(note, "export --from-disk") {
+		t.Errorf("the note is %q", note)
+	}
 }
 
 func TestGivingUpANodeNamesWhatItKeeps(t *testing.T) {

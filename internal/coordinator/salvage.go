@@ -54,6 +54,7 @@ func (c *coordinator) recoverShards(ctx context.Context, r *api.RecoverRequest) 
 			return nil, refusal(err)
 		}
 	}
+	response.Shards = append(response.Shards, l.newParts(commands)...)
 	return response, nil
 }
 
@@ -111,6 +112,13 @@ func planSalvage(v *health.View, r *api.RecoverRequest) (response *api.RecoverRe
 			response.Shards = append(response.Shards, id)
 			response.Risks = append(response.Risks, fmt.Sprintf("Shard %d goes on from the backup and the log of its last replica, "+
 				"once job %s has loaded that. Writes that only the lost replicas had received are lost.", id, v.Job(s.Job).Id))
+			continue
+		}
+		if parts := liveParts(v, s); parts != nil {
+			response.Shards = append(response.Shards, id)
+			response.Risks = append(response.Risks, fmt.Sprintf("Shard %d goes on in %d parts, from earlier copies on %s. All writes since those are lost.%s",
+				id, len(parts), units.Some(health.NodesOf(parts)), unheardRisk(unheard)))
+			commands = append(commands, salvageInParts(s, parts))
 			continue
 		}
 		last, err := survivorOf(v, id)
@@ -201,8 +209,49 @@ func salvageRisk(v *health.View, s *pb.Shard, last *pb.Replica, unheard []string
 	} else if v.Unreadable(s, last) {
 		risk += " That copy is damaged: what can be read of it will be served, but it cannot be copied."
 	}
-	if len(unheard) > 0 {
-		risk += fmt.Sprintf(" Nodes that are away or still starting may keep a later copy: %s.", units.Some(unheard))
+	return risk + unheardRisk(unheard)
+}
+
+func unheardRisk(unheard []string) string {
+	if len(unheard) == 0 {
+		return ""
 	}
-	return risk
+	return fmt.Sprintf(" Nodes that are away or still starting may keep a later copy: %s.", units.Some(unheard))
+}
+
+// liveParts returns the parts in which s, which may be nil, can be recovered now; or nil.
+func liveParts(v *health.View, s *pb.Shard) []health.Part {
+	if s == nil || !v.Lost(s) {
+		return nil
+	}
+	parts := v.Parts(s)
+	if slices.ContainsFunc(parts, func(p health.Part) bool { return !v.Status(p.From.Node).Live }) {
+		return nil
+	}
+	return parts
+}
+
+func salvageInParts(s *pb.Shard, parts []health.Part) *pb.Command {
+	first := parts[0]
+	salvage := &pb.Salvage{At: catalog.At(s), Replica: first.From.Id, Fence: true, End: first.Span.End}
+	if first.From.Id == 0 {
+		salvage.Node = first.From.Node
+	}
+	for _, part := range parts[1:] {
+		salvage.Rest = append(salvage.Rest, &pb.KeptPart{Keys: pb.SpanOf(part.Span), Node: part.From.Node})
+	}
+	return &pb.Command{Kind: &pb.Command_Salvage{Salvage: salvage}}
+}
+
+// newParts returns the shards that commands have made of the later parts of others.
+func (l *leader) newParts(commands []*pb.Command) (ids []uint64) {
+	defer l.rlock()()
+	for _, command := range commands {
+		for _, part := range command.GetSalvage().GetRest() {
+			for s := range l.catalog.ShardsIn(part.Keys.Span()) {
+				ids = append(ids, s.Id)
+			}
+		}
+	}
+	return ids
 }

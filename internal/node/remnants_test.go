@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/longshore-db/longshore/api"
@@ -126,4 +127,26 @@ func TestARemnantGoesOnceItsReplicaIsReplacedAndOthersServeItsKeys(t *testing.T)
 	c.awaitRemnant(2, "c", true)
 	c.change(func() { c.reports["a"] = map[uint64]*pb.ReplicaReport{2: {Leading: true}} }) // it stays down, so no snapshot comes
 	c.awaitRemnant(2, "c", false)
+}
+
+func TestABrokenReplicaThatMissedASplitIsSavedBeforeASnapshotOfOneHalfErasesIt(t *testing.T) {
+	c := newCluster(t, "a", "b", "c")
+	c.serve(1, 1, 1)
+	c.serve(2, 2, 1)
+	want := c.fill("t1", 5, "v")
+	c.agree(1, 5)
+	unfrozen := c.image("c")
+	c.freeze(1, 2)
+	c.cut("c")
+	c.absorb(1, 2)
+	c.machines["c"].disk = unfrozen
+	c.start("c")
+	c.awaitState(1, pb.ReplicaReport_BROKEN, "c")
+
+	c.change(func() { c.doubts = true }) // as when the right half has lost its other disks
+	c.split(1, keys.Encode(1, []byte("k03")), 3)
+	c.move(1, "c", "c")
+	if got := c.unusedPairs("c"); !slices.Equal(got, want) {
+		t.Errorf("c has saved %q", got)
+	}
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"sync"
 	"time"
 
@@ -166,7 +167,12 @@ func (r *replica) releaseWay(span keys.Span, dead []*replica) (err error) {
 	n := r.n
 	var copies []oldCopy
 	for _, other := range dead {
-		copies = append(copies, other.asOldCopy(other.state.Load().Span))
+		c := other.asOldCopy(other.state.Load().Span)
+		copies = append(copies, c)
+		// A broken replica leaves no remnant of the keys past the snapshot's, and nothing has shown those to be spare.
+		if c.span.Contains(span.End) && !other.mayBecomeRemnant() {
+			err = n.saver.release(c, math.MaxUint64)
+		}
 	}
 	for _, m := range n.remnants.within(span) {
 		copies = append(copies, n.remnants.asOldCopy(m, span))

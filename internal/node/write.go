@@ -34,9 +34,6 @@ func (t target) write(ctx context.Context, batch shard.Batch, premise *replicati
 	r.n.awaitMemory(ctx, batch.Writes)
 	release, err := r.n.holdRoom(batch.Writes)
 	if err != nil {
-		if leader := r.status().Leader; leader.ID != r.id { // the others may commit the put without it
-			return &replication.NotLeaderError{Leader: leader}
-		}
 		return err
 	}
 	defer release()

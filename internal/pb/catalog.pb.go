@@ -4838,7 +4838,10 @@ type Salvage struct {
 	// Orders every fence of the shard again. Unset only in the logs of earlier releases.
 	Fence bool `protobuf:"varint,3,opt,name=fence,proto3" json:"fence,omitempty"`
 	// In place of `replica`: a node that keeps the shard's keys outside any replica. It gets a new one, which goes on from those.
-	Node          string `protobuf:"bytes,560,opt,name=node,proto3" json:"node,omitempty"`
+	Node string `protobuf:"bytes,560,opt,name=node,proto3" json:"node,omitempty"`
+	// If no node has all of the shard's keys: the shard ends here, and each of `rest` becomes a new one, in order of key.
+	End           []byte      `protobuf:"bytes,561,opt,name=end,proto3" json:"end,omitempty"`
+	Rest          []*KeptPart `protobuf:"bytes,562,rep,name=rest,proto3" json:"rest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4901,6 +4904,73 @@ func (x *Salvage) GetNode() string {
 	return ""
 }
 
+func (x *Salvage) GetEnd() []byte {
+	if x != nil {
+		return x.End
+	}
+	return nil
+}
+
+func (x *Salvage) GetRest() []*KeptPart {
+	if x != nil {
+		return x.Rest
+	}
+	return nil
+}
+
+// KeptPart is some of a shard's keys, which a node keeps outside any replica.
+type KeptPart struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Keys          *KeySpan               `protobuf:"bytes,1,opt,name=keys,proto3" json:"keys,omitempty"`
+	Node          string                 `protobuf:"bytes,2,opt,name=node,proto3" json:"node,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *KeptPart) Reset() {
+	*x = KeptPart{}
+	mi := &file_internal_pb_catalog_proto_msgTypes[41]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KeptPart) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KeptPart) ProtoMessage() {}
+
+func (x *KeptPart) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_pb_catalog_proto_msgTypes[41]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KeptPart.ProtoReflect.Descriptor instead.
+func (*KeptPart) Descriptor() ([]byte, []int) {
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{41}
+}
+
+func (x *KeptPart) GetKeys() *KeySpan {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
+
+func (x *KeptPart) GetNode() string {
+	if x != nil {
+		return x.Node
+	}
+	return ""
+}
+
 // UpdateLate changes a late replica of a sealed shard.
 type UpdateLate struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -4915,7 +4985,7 @@ type UpdateLate struct {
 
 func (x *UpdateLate) Reset() {
 	*x = UpdateLate{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[41]
+	mi := &file_internal_pb_catalog_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4927,7 +4997,7 @@ func (x *UpdateLate) String() string {
 func (*UpdateLate) ProtoMessage() {}
 
 func (x *UpdateLate) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[41]
+	mi := &file_internal_pb_catalog_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4940,7 +5010,7 @@ func (x *UpdateLate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateLate.ProtoReflect.Descriptor instead.
 func (*UpdateLate) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{41}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *UpdateLate) GetShard() uint64 {
@@ -4984,7 +5054,7 @@ type ExchangeLate struct {
 
 func (x *ExchangeLate) Reset() {
 	*x = ExchangeLate{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[42]
+	mi := &file_internal_pb_catalog_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4996,7 +5066,7 @@ func (x *ExchangeLate) String() string {
 func (*ExchangeLate) ProtoMessage() {}
 
 func (x *ExchangeLate) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[42]
+	mi := &file_internal_pb_catalog_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5009,7 +5079,7 @@ func (x *ExchangeLate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExchangeLate.ProtoReflect.Descriptor instead.
 func (*ExchangeLate) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{42}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *ExchangeLate) GetAt() *ShardAt {
@@ -5043,7 +5113,7 @@ type Lead struct {
 
 func (x *Lead) Reset() {
 	*x = Lead{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[43]
+	mi := &file_internal_pb_catalog_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5055,7 +5125,7 @@ func (x *Lead) String() string {
 func (*Lead) ProtoMessage() {}
 
 func (x *Lead) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[43]
+	mi := &file_internal_pb_catalog_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5068,7 +5138,7 @@ func (x *Lead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lead.ProtoReflect.Descriptor instead.
 func (*Lead) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{43}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Lead) GetShard() uint64 {
@@ -5097,7 +5167,7 @@ type Settle struct {
 
 func (x *Settle) Reset() {
 	*x = Settle{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[44]
+	mi := &file_internal_pb_catalog_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5109,7 +5179,7 @@ func (x *Settle) String() string {
 func (*Settle) ProtoMessage() {}
 
 func (x *Settle) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[44]
+	mi := &file_internal_pb_catalog_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5122,7 +5192,7 @@ func (x *Settle) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settle.ProtoReflect.Descriptor instead.
 func (*Settle) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{44}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Settle) GetAt() *ShardAt {
@@ -5159,7 +5229,7 @@ type BeginSplit struct {
 
 func (x *BeginSplit) Reset() {
 	*x = BeginSplit{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[45]
+	mi := &file_internal_pb_catalog_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5171,7 +5241,7 @@ func (x *BeginSplit) String() string {
 func (*BeginSplit) ProtoMessage() {}
 
 func (x *BeginSplit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[45]
+	mi := &file_internal_pb_catalog_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5184,7 +5254,7 @@ func (x *BeginSplit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginSplit.ProtoReflect.Descriptor instead.
 func (*BeginSplit) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{45}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *BeginSplit) GetAt() *ShardAt {
@@ -5229,7 +5299,7 @@ type BeginMerge struct {
 
 func (x *BeginMerge) Reset() {
 	*x = BeginMerge{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[46]
+	mi := &file_internal_pb_catalog_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5241,7 +5311,7 @@ func (x *BeginMerge) String() string {
 func (*BeginMerge) ProtoMessage() {}
 
 func (x *BeginMerge) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[46]
+	mi := &file_internal_pb_catalog_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5254,7 +5324,7 @@ func (x *BeginMerge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginMerge.ProtoReflect.Descriptor instead.
 func (*BeginMerge) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{46}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *BeginMerge) GetLeft() *ShardAt {
@@ -5298,7 +5368,7 @@ type ChangeTable struct {
 
 func (x *ChangeTable) Reset() {
 	*x = ChangeTable{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[47]
+	mi := &file_internal_pb_catalog_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5310,7 +5380,7 @@ func (x *ChangeTable) String() string {
 func (*ChangeTable) ProtoMessage() {}
 
 func (x *ChangeTable) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[47]
+	mi := &file_internal_pb_catalog_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5323,7 +5393,7 @@ func (x *ChangeTable) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeTable.ProtoReflect.Descriptor instead.
 func (*ChangeTable) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{47}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *ChangeTable) GetRequest() *api.ChangeTableRequest {
@@ -5794,12 +5864,17 @@ const file_internal_pb_catalog_proto_rawDesc = "" +
 	"\aAbandon\x12+\n" +
 	"\x02at\x18\x01 \x01(\v2\x1b.longshore.internal.ShardAtR\x02at\x12\x18\n" +
 	"\areplica\x18\x02 \x01(\x04R\areplica\x12\x1c\n" +
-	"\ttake_back\x18\xb0\x04 \x01(\x04R\btakeBack\"{\n" +
+	"\ttake_back\x18\xb0\x04 \x01(\x04R\btakeBack\"\xc1\x01\n" +
 	"\aSalvage\x12+\n" +
 	"\x02at\x18\x01 \x01(\v2\x1b.longshore.internal.ShardAtR\x02at\x12\x18\n" +
 	"\areplica\x18\x02 \x01(\x04R\areplica\x12\x14\n" +
 	"\x05fence\x18\x03 \x01(\bR\x05fence\x12\x13\n" +
-	"\x04node\x18\xb0\x04 \x01(\tR\x04node\"\x8b\x01\n" +
+	"\x04node\x18\xb0\x04 \x01(\tR\x04node\x12\x11\n" +
+	"\x03end\x18\xb1\x04 \x01(\fR\x03end\x121\n" +
+	"\x04rest\x18\xb2\x04 \x03(\v2\x1c.longshore.internal.KeptPartR\x04rest\"O\n" +
+	"\bKeptPart\x12/\n" +
+	"\x04keys\x18\x01 \x01(\v2\x1b.longshore.internal.KeySpanR\x04keys\x12\x12\n" +
+	"\x04node\x18\x02 \x01(\tR\x04node\"\x8b\x01\n" +
 	"\n" +
 	"UpdateLate\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\x04R\x05shard\x12\x18\n" +
@@ -5848,7 +5923,7 @@ func file_internal_pb_catalog_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_pb_catalog_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_internal_pb_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 49)
+var file_internal_pb_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 50)
 var file_internal_pb_catalog_proto_goTypes = []any{
 	(NodeRecord_State)(0),             // 0: longshore.internal.NodeRecord.State
 	(TableRecord_State)(0),            // 1: longshore.internal.TableRecord.State
@@ -5895,89 +5970,90 @@ var file_internal_pb_catalog_proto_goTypes = []any{
 	(*Move)(nil),                      // 42: longshore.internal.Move
 	(*Abandon)(nil),                   // 43: longshore.internal.Abandon
 	(*Salvage)(nil),                   // 44: longshore.internal.Salvage
-	(*UpdateLate)(nil),                // 45: longshore.internal.UpdateLate
-	(*ExchangeLate)(nil),              // 46: longshore.internal.ExchangeLate
-	(*Lead)(nil),                      // 47: longshore.internal.Lead
-	(*Settle)(nil),                    // 48: longshore.internal.Settle
-	(*BeginSplit)(nil),                // 49: longshore.internal.BeginSplit
-	(*BeginMerge)(nil),                // 50: longshore.internal.BeginMerge
-	(*ChangeTable)(nil),               // 51: longshore.internal.ChangeTable
-	nil,                               // 52: longshore.internal.Exclude.ReasonsEntry
-	(*Shard)(nil),                     // 53: longshore.internal.Shard
-	(*Fork)(nil),                      // 54: longshore.internal.Fork
-	(*api.Revocation)(nil),            // 55: longshore.v1.Revocation
-	(*HistoryPosition)(nil),           // 56: longshore.internal.HistoryPosition
-	(*KeySpan)(nil),                   // 57: longshore.internal.KeySpan
-	(*ShardSet)(nil),                  // 58: longshore.internal.ShardSet
-	(*Totals)(nil),                    // 59: longshore.internal.Totals
-	(api.Reason)(0),                   // 60: longshore.v1.Reason
-	(*api.Versions)(nil),              // 61: longshore.v1.Versions
-	(*GroupSpan)(nil),                 // 62: longshore.internal.GroupSpan
-	(api.Preference)(0),               // 63: longshore.v1.Preference
-	(*api.RestoreRequest)(nil),        // 64: longshore.v1.RestoreRequest
-	(*api.Moves)(nil),                 // 65: longshore.v1.Moves
-	(*api.Traffic)(nil),               // 66: longshore.v1.Traffic
-	(*api.Selection)(nil),             // 67: longshore.v1.Selection
-	(*api.Rank)(nil),                  // 68: longshore.v1.Rank
-	(*BackupRecord)(nil),              // 69: longshore.internal.BackupRecord
-	(*api.MissingTables)(nil),         // 70: longshore.v1.MissingTables
-	(*api.Balance)(nil),               // 71: longshore.v1.Balance
-	(*Copy)(nil),                      // 72: longshore.internal.Copy
-	(*RevocationList)(nil),            // 73: longshore.internal.RevocationList
-	(*StepBackup)(nil),                // 74: longshore.internal.StepBackup
-	(*Content)(nil),                   // 75: longshore.internal.Content
-	(*Replica)(nil),                   // 76: longshore.internal.Replica
-	(api.ControlJobRequest_Action)(0), // 77: longshore.v1.ControlJobRequest.Action
-	(Urgency)(0),                      // 78: longshore.internal.Urgency
-	(*api.ChangeTableRequest)(nil),    // 79: longshore.v1.ChangeTableRequest
+	(*KeptPart)(nil),                  // 45: longshore.internal.KeptPart
+	(*UpdateLate)(nil),                // 46: longshore.internal.UpdateLate
+	(*ExchangeLate)(nil),              // 47: longshore.internal.ExchangeLate
+	(*Lead)(nil),                      // 48: longshore.internal.Lead
+	(*Settle)(nil),                    // 49: longshore.internal.Settle
+	(*BeginSplit)(nil),                // 50: longshore.internal.BeginSplit
+	(*BeginMerge)(nil),                // 51: longshore.internal.BeginMerge
+	(*ChangeTable)(nil),               // 52: longshore.internal.ChangeTable
+	nil,                               // 53: longshore.internal.Exclude.ReasonsEntry
+	(*Shard)(nil),                     // 54: longshore.internal.Shard
+	(*Fork)(nil),                      // 55: longshore.internal.Fork
+	(*api.Revocation)(nil),            // 56: longshore.v1.Revocation
+	(*HistoryPosition)(nil),           // 57: longshore.internal.HistoryPosition
+	(*KeySpan)(nil),                   // 58: longshore.internal.KeySpan
+	(*ShardSet)(nil),                  // 59: longshore.internal.ShardSet
+	(*Totals)(nil),                    // 60: longshore.internal.Totals
+	(api.Reason)(0),                   // 61: longshore.v1.Reason
+	(*api.Versions)(nil),              // 62: longshore.v1.Versions
+	(*GroupSpan)(nil),                 // 63: longshore.internal.GroupSpan
+	(api.Preference)(0),               // 64: longshore.v1.Preference
+	(*api.RestoreRequest)(nil),        // 65: longshore.v1.RestoreRequest
+	(*api.Moves)(nil),                 // 66: longshore.v1.Moves
+	(*api.Traffic)(nil),               // 67: longshore.v1.Traffic
+	(*api.Selection)(nil),             // 68: longshore.v1.Selection
+	(*api.Rank)(nil),                  // 69: longshore.v1.Rank
+	(*BackupRecord)(nil),              // 70: longshore.internal.BackupRecord
+	(*api.MissingTables)(nil),         // 71: longshore.v1.MissingTables
+	(*api.Balance)(nil),               // 72: longshore.v1.Balance
+	(*Copy)(nil),                      // 73: longshore.internal.Copy
+	(*RevocationList)(nil),            // 74: longshore.internal.RevocationList
+	(*StepBackup)(nil),                // 75: longshore.internal.StepBackup
+	(*Content)(nil),                   // 76: longshore.internal.Content
+	(*Replica)(nil),                   // 77: longshore.internal.Replica
+	(api.ControlJobRequest_Action)(0), // 78: longshore.v1.ControlJobRequest.Action
+	(Urgency)(0),                      // 79: longshore.internal.Urgency
+	(*api.ChangeTableRequest)(nil),    // 80: longshore.v1.ChangeTableRequest
 }
 var file_internal_pb_catalog_proto_depIdxs = []int32{
 	5,   // 0: longshore.internal.Record.header:type_name -> longshore.internal.Header
 	10,  // 1: longshore.internal.Record.node:type_name -> longshore.internal.NodeRecord
 	12,  // 2: longshore.internal.Record.job:type_name -> longshore.internal.JobRecord
 	11,  // 3: longshore.internal.Record.table:type_name -> longshore.internal.TableRecord
-	53,  // 4: longshore.internal.Record.shard:type_name -> longshore.internal.Shard
+	54,  // 4: longshore.internal.Record.shard:type_name -> longshore.internal.Shard
 	11,  // 5: longshore.internal.Record.abandoned_table:type_name -> longshore.internal.TableRecord
 	6,   // 6: longshore.internal.Record.unreported:type_name -> longshore.internal.Unreported
-	54,  // 7: longshore.internal.Header.forks:type_name -> longshore.internal.Fork
+	55,  // 7: longshore.internal.Header.forks:type_name -> longshore.internal.Fork
 	16,  // 8: longshore.internal.Header.terms:type_name -> longshore.internal.Term
 	8,   // 9: longshore.internal.Header.answers:type_name -> longshore.internal.Answer
-	55,  // 10: longshore.internal.Header.revocations:type_name -> longshore.v1.Revocation
-	56,  // 11: longshore.internal.Header.histories:type_name -> longshore.internal.HistoryPosition
-	57,  // 12: longshore.internal.Header.unknown:type_name -> longshore.internal.KeySpan
+	56,  // 10: longshore.internal.Header.revocations:type_name -> longshore.v1.Revocation
+	57,  // 11: longshore.internal.Header.histories:type_name -> longshore.internal.HistoryPosition
+	58,  // 12: longshore.internal.Header.unknown:type_name -> longshore.internal.KeySpan
 	7,   // 13: longshore.internal.Header.dismissed:type_name -> longshore.internal.Dismissed
-	57,  // 14: longshore.internal.Header.untraced:type_name -> longshore.internal.KeySpan
-	57,  // 15: longshore.internal.Header.passed_over:type_name -> longshore.internal.KeySpan
-	58,  // 16: longshore.internal.Header.published:type_name -> longshore.internal.ShardSet
-	59,  // 17: longshore.internal.Unreported.verified:type_name -> longshore.internal.Totals
+	58,  // 14: longshore.internal.Header.untraced:type_name -> longshore.internal.KeySpan
+	58,  // 15: longshore.internal.Header.passed_over:type_name -> longshore.internal.KeySpan
+	59,  // 16: longshore.internal.Header.published:type_name -> longshore.internal.ShardSet
+	60,  // 17: longshore.internal.Unreported.verified:type_name -> longshore.internal.Totals
 	9,   // 18: longshore.internal.Answer.refusal:type_name -> longshore.internal.Refusal
-	60,  // 19: longshore.internal.Refusal.reason:type_name -> longshore.v1.Reason
+	61,  // 19: longshore.internal.Refusal.reason:type_name -> longshore.v1.Reason
 	0,   // 20: longshore.internal.NodeRecord.state:type_name -> longshore.internal.NodeRecord.State
-	61,  // 21: longshore.internal.NodeRecord.versions:type_name -> longshore.v1.Versions
+	62,  // 21: longshore.internal.NodeRecord.versions:type_name -> longshore.v1.Versions
 	1,   // 22: longshore.internal.TableRecord.state:type_name -> longshore.internal.TableRecord.State
-	62,  // 23: longshore.internal.TableRecord.swap:type_name -> longshore.internal.GroupSpan
-	59,  // 24: longshore.internal.TableRecord.read_back:type_name -> longshore.internal.Totals
+	63,  // 23: longshore.internal.TableRecord.swap:type_name -> longshore.internal.GroupSpan
+	60,  // 24: longshore.internal.TableRecord.read_back:type_name -> longshore.internal.Totals
 	2,   // 25: longshore.internal.JobRecord.state:type_name -> longshore.internal.JobRecord.State
-	63,  // 26: longshore.internal.JobRecord.prefer:type_name -> longshore.v1.Preference
-	64,  // 27: longshore.internal.JobRecord.request:type_name -> longshore.v1.RestoreRequest
-	65,  // 28: longshore.internal.JobRecord.moves:type_name -> longshore.v1.Moves
-	59,  // 29: longshore.internal.JobRecord.verified:type_name -> longshore.internal.Totals
-	66,  // 30: longshore.internal.JobRecord.traffic:type_name -> longshore.v1.Traffic
+	64,  // 26: longshore.internal.JobRecord.prefer:type_name -> longshore.v1.Preference
+	65,  // 27: longshore.internal.JobRecord.request:type_name -> longshore.v1.RestoreRequest
+	66,  // 28: longshore.internal.JobRecord.moves:type_name -> longshore.v1.Moves
+	60,  // 29: longshore.internal.JobRecord.verified:type_name -> longshore.internal.Totals
+	67,  // 30: longshore.internal.JobRecord.traffic:type_name -> longshore.v1.Traffic
 	14,  // 31: longshore.internal.JobRecord.outcome:type_name -> longshore.internal.Outcome
-	67,  // 32: longshore.internal.JobRecord.selection:type_name -> longshore.v1.Selection
-	68,  // 33: longshore.internal.JobRecord.ranks:type_name -> longshore.v1.Rank
-	69,  // 34: longshore.internal.JobRecord.backup:type_name -> longshore.internal.BackupRecord
-	70,  // 35: longshore.internal.JobRecord.backup_lacks:type_name -> longshore.v1.MissingTables
+	68,  // 32: longshore.internal.JobRecord.selection:type_name -> longshore.v1.Selection
+	69,  // 33: longshore.internal.JobRecord.ranks:type_name -> longshore.v1.Rank
+	70,  // 34: longshore.internal.JobRecord.backup:type_name -> longshore.internal.BackupRecord
+	71,  // 35: longshore.internal.JobRecord.backup_lacks:type_name -> longshore.v1.MissingTables
 	13,  // 36: longshore.internal.JobRecord.cancelling:type_name -> longshore.internal.Cancelling
-	66,  // 37: longshore.internal.Outcome.traffic:type_name -> longshore.v1.Traffic
-	71,  // 38: longshore.internal.Outcome.balance:type_name -> longshore.v1.Balance
+	67,  // 37: longshore.internal.Outcome.traffic:type_name -> longshore.v1.Traffic
+	72,  // 38: longshore.internal.Outcome.balance:type_name -> longshore.v1.Balance
 	17,  // 39: longshore.internal.Batch.commands:type_name -> longshore.internal.Command
 	10,  // 40: longshore.internal.Command.register:type_name -> longshore.internal.NodeRecord
 	23,  // 41: longshore.internal.Command.set_node_state:type_name -> longshore.internal.SetNodeState
 	18,  // 42: longshore.internal.Command.begin_lineage:type_name -> longshore.internal.BeginLineage
 	20,  // 43: longshore.internal.Command.begin_survey:type_name -> longshore.internal.BeginSurvey
-	72,  // 44: longshore.internal.Command.adopt:type_name -> longshore.internal.Copy
-	49,  // 45: longshore.internal.Command.split_unconfirmed:type_name -> longshore.internal.BeginSplit
+	73,  // 44: longshore.internal.Command.adopt:type_name -> longshore.internal.Copy
+	50,  // 45: longshore.internal.Command.split_unconfirmed:type_name -> longshore.internal.BeginSplit
 	26,  // 46: longshore.internal.Command.stage_claims:type_name -> longshore.internal.StageClaims
 	25,  // 47: longshore.internal.Command.open_job:type_name -> longshore.internal.OpenJob
 	27,  // 48: longshore.internal.Command.add_tables:type_name -> longshore.internal.AddTables
@@ -5993,13 +6069,13 @@ var file_internal_pb_catalog_proto_depIdxs = []int32{
 	41,  // 58: longshore.internal.Command.prioritize:type_name -> longshore.internal.Prioritize
 	38,  // 59: longshore.internal.Command.add_locations:type_name -> longshore.internal.AddLocations
 	24,  // 60: longshore.internal.Command.maintain:type_name -> longshore.internal.Maintain
-	73,  // 61: longshore.internal.Command.revoke:type_name -> longshore.internal.RevocationList
+	74,  // 61: longshore.internal.Command.revoke:type_name -> longshore.internal.RevocationList
 	19,  // 62: longshore.internal.Command.settle_fences:type_name -> longshore.internal.ShardAt
 	42,  // 63: longshore.internal.Command.move:type_name -> longshore.internal.Move
-	47,  // 64: longshore.internal.Command.lead:type_name -> longshore.internal.Lead
-	48,  // 65: longshore.internal.Command.settle:type_name -> longshore.internal.Settle
-	49,  // 66: longshore.internal.Command.begin_split:type_name -> longshore.internal.BeginSplit
-	50,  // 67: longshore.internal.Command.begin_merge:type_name -> longshore.internal.BeginMerge
+	48,  // 64: longshore.internal.Command.lead:type_name -> longshore.internal.Lead
+	49,  // 65: longshore.internal.Command.settle:type_name -> longshore.internal.Settle
+	50,  // 66: longshore.internal.Command.begin_split:type_name -> longshore.internal.BeginSplit
+	51,  // 67: longshore.internal.Command.begin_merge:type_name -> longshore.internal.BeginMerge
 	19,  // 68: longshore.internal.Command.commit_merge:type_name -> longshore.internal.ShardAt
 	19,  // 69: longshore.internal.Command.abort_merge:type_name -> longshore.internal.ShardAt
 	19,  // 70: longshore.internal.Command.revoke_merge:type_name -> longshore.internal.ShardAt
@@ -6010,15 +6086,15 @@ var file_internal_pb_catalog_proto_depIdxs = []int32{
 	22,  // 75: longshore.internal.Command.set_end:type_name -> longshore.internal.SetEnd
 	44,  // 76: longshore.internal.Command.salvage:type_name -> longshore.internal.Salvage
 	21,  // 77: longshore.internal.Command.fit_survivor:type_name -> longshore.internal.FitSurvivor
-	45,  // 78: longshore.internal.Command.update_late:type_name -> longshore.internal.UpdateLate
-	46,  // 79: longshore.internal.Command.exchange_late:type_name -> longshore.internal.ExchangeLate
-	51,  // 80: longshore.internal.Command.change_table:type_name -> longshore.internal.ChangeTable
+	46,  // 78: longshore.internal.Command.update_late:type_name -> longshore.internal.UpdateLate
+	47,  // 79: longshore.internal.Command.exchange_late:type_name -> longshore.internal.ExchangeLate
+	52,  // 80: longshore.internal.Command.change_table:type_name -> longshore.internal.ChangeTable
 	9,   // 81: longshore.internal.Command.refuse:type_name -> longshore.internal.Refusal
 	33,  // 82: longshore.internal.Command.report_tables:type_name -> longshore.internal.ReportTables
 	34,  // 83: longshore.internal.Command.begin_swaps:type_name -> longshore.internal.BeginSwaps
 	12,  // 84: longshore.internal.Command.open_backup:type_name -> longshore.internal.JobRecord
-	74,  // 85: longshore.internal.Command.step_backup:type_name -> longshore.internal.StepBackup
-	56,  // 86: longshore.internal.Command.record_history:type_name -> longshore.internal.HistoryPosition
+	75,  // 85: longshore.internal.Command.step_backup:type_name -> longshore.internal.StepBackup
+	57,  // 86: longshore.internal.Command.record_history:type_name -> longshore.internal.HistoryPosition
 	19,  // 87: longshore.internal.FitSurvivor.at:type_name -> longshore.internal.ShardAt
 	19,  // 88: longshore.internal.FitSurvivor.neighbours:type_name -> longshore.internal.ShardAt
 	19,  // 89: longshore.internal.SetEnd.at:type_name -> longshore.internal.ShardAt
@@ -6026,34 +6102,36 @@ var file_internal_pb_catalog_proto_depIdxs = []int32{
 	12,  // 91: longshore.internal.OpenJob.job:type_name -> longshore.internal.JobRecord
 	11,  // 92: longshore.internal.AddTables.tables:type_name -> longshore.internal.TableRecord
 	29,  // 93: longshore.internal.AddShards.shards:type_name -> longshore.internal.NewShard
-	75,  // 94: longshore.internal.NewShard.content:type_name -> longshore.internal.Content
-	76,  // 95: longshore.internal.Seal.replicas:type_name -> longshore.internal.Replica
-	59,  // 96: longshore.internal.Seal.read_back:type_name -> longshore.internal.Totals
-	66,  // 97: longshore.internal.Seal.traffic:type_name -> longshore.v1.Traffic
-	52,  // 98: longshore.internal.Exclude.reasons:type_name -> longshore.internal.Exclude.ReasonsEntry
+	76,  // 94: longshore.internal.NewShard.content:type_name -> longshore.internal.Content
+	77,  // 95: longshore.internal.Seal.replicas:type_name -> longshore.internal.Replica
+	60,  // 96: longshore.internal.Seal.read_back:type_name -> longshore.internal.Totals
+	67,  // 97: longshore.internal.Seal.traffic:type_name -> longshore.v1.Traffic
+	53,  // 98: longshore.internal.Exclude.reasons:type_name -> longshore.internal.Exclude.ReasonsEntry
 	19,  // 99: longshore.internal.Publish.shards:type_name -> longshore.internal.ShardAt
-	62,  // 100: longshore.internal.BeginSwaps.groups:type_name -> longshore.internal.GroupSpan
+	63,  // 100: longshore.internal.BeginSwaps.groups:type_name -> longshore.internal.GroupSpan
 	19,  // 101: longshore.internal.Rebuild.at:type_name -> longshore.internal.ShardAt
-	77,  // 102: longshore.internal.ControlJob.action:type_name -> longshore.v1.ControlJobRequest.Action
-	63,  // 103: longshore.internal.ControlJob.prefer:type_name -> longshore.v1.Preference
+	78,  // 102: longshore.internal.ControlJob.action:type_name -> longshore.v1.ControlJobRequest.Action
+	64,  // 103: longshore.internal.ControlJob.prefer:type_name -> longshore.v1.Preference
 	14,  // 104: longshore.internal.FinishJob.outcome:type_name -> longshore.internal.Outcome
-	68,  // 105: longshore.internal.Prioritize.ranks:type_name -> longshore.v1.Rank
+	69,  // 105: longshore.internal.Prioritize.ranks:type_name -> longshore.v1.Rank
 	19,  // 106: longshore.internal.Move.at:type_name -> longshore.internal.ShardAt
 	3,   // 107: longshore.internal.Move.cause:type_name -> longshore.internal.Move.Cause
 	19,  // 108: longshore.internal.Abandon.at:type_name -> longshore.internal.ShardAt
 	19,  // 109: longshore.internal.Salvage.at:type_name -> longshore.internal.ShardAt
-	78,  // 110: longshore.internal.UpdateLate.urgency:type_name -> longshore.internal.Urgency
-	19,  // 111: longshore.internal.ExchangeLate.at:type_name -> longshore.internal.ShardAt
-	19,  // 112: longshore.internal.Settle.at:type_name -> longshore.internal.ShardAt
-	19,  // 113: longshore.internal.BeginSplit.at:type_name -> longshore.internal.ShardAt
-	19,  // 114: longshore.internal.BeginMerge.left:type_name -> longshore.internal.ShardAt
-	19,  // 115: longshore.internal.BeginMerge.right:type_name -> longshore.internal.ShardAt
-	79,  // 116: longshore.internal.ChangeTable.request:type_name -> longshore.v1.ChangeTableRequest
-	117, // [117:117] is the sub-list for method output_type
-	117, // [117:117] is the sub-list for method input_type
-	117, // [117:117] is the sub-list for extension type_name
-	117, // [117:117] is the sub-list for extension extendee
-	0,   // [0:117] is the sub-list for field type_name
+	45,  // 110: longshore.internal.Salvage.rest:type_name -> longshore.internal.KeptPart
+	58,  // 111: longshore.internal.KeptPart.keys:type_name -> longshore.internal.KeySpan
+	79,  // 112: longshore.internal.UpdateLate.urgency:type_name -> longshore.internal.Urgency
+	19,  // 113: longshore.internal.ExchangeLate.at:type_name -> longshore.internal.ShardAt
+	19,  // 114: longshore.internal.Settle.at:type_name -> longshore.internal.ShardAt
+	19,  // 115: longshore.internal.BeginSplit.at:type_name -> longshore.internal.ShardAt
+	19,  // 116: longshore.internal.BeginMerge.left:type_name -> longshore.internal.ShardAt
+	19,  // 117: longshore.internal.BeginMerge.right:type_name -> longshore.internal.ShardAt
+	80,  // 118: longshore.internal.ChangeTable.request:type_name -> longshore.v1.ChangeTableRequest
+	119, // [119:119] is the sub-list for method output_type
+	119, // [119:119] is the sub-list for method input_type
+	119, // [119:119] is the sub-list for extension type_name
+	119, // [119:119] is the sub-list for extension extendee
+	0,   // [0:119] is the sub-list for field type_name
 }
 
 func init() { file_internal_pb_catalog_proto_init() }
@@ -6141,7 +6219,7 @@ func file_internal_pb_catalog_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_pb_catalog_proto_rawDesc), len(file_internal_pb_catalog_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   49,
+			NumMessages:   50,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

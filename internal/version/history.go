@@ -35,4 +35,6 @@ var introduced = map[protoreflect.FullName]uint32{
 	"longshore.internal.Batch.term":           5,
 	"longshore.internal.Command.fence_again":  5,
 	"longshore.internal.Salvage.node":         5,
+	"longshore.internal.Salvage.end":          5,
+	"longshore.internal.Salvage.rest":         5,
 }

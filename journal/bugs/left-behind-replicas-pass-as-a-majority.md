@@ -8,4 +8,5 @@
   Demanding all three members would not help, since a recovery can use a former member's copy, and it would refuse the export after one lost disk.
   So the command now claims only what the folders prove: its listing and its export say that a whole table has every write up to the time when those nodes stopped, and name both cases.
 - **Tests.** `TestReplicasThatARecoveryLeftBehindAreNoMajority` in `test/e2e`, and `TestACopyIsCurrentOnlyIfNoWriteCanBeElsewhere`.
+- **Also, by reading.** A recovery from a kept copy begins again at a low term, so with `--allow-partial` a left-behind folder won over one present member. A copy that lacks a later order now comes last: `TestARecoveredCopyComesBeforeOneThatWasLeftBehindInAHigherTerm`.
 - **Cost.** None.

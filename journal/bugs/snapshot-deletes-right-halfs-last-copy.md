@@ -25,6 +25,6 @@ After `recover --catalog` the unsplit replica was kept whole for the survey, so 
 
 **Cost.** The keys take up their space until the half's snapshot has arrived, so for a moment twice. Data folder format 3 has two more kinds of key in its log database.
 
-**Still so.** A broken replica leaves no remnant. See also bug-remnant-lacks-writes-after-a-merge.md.
+**Still so.** A broken replica leaves no remnant, and [is saved instead](broken-replica-erased-with-a-half.md). See also bug-remnant-lacks-writes-after-a-merge.md.
 
 **Tests.** `internal/node/remnants_test.go`, and `TestALastCopyOutlivesTheOtherHalfOfItsSplit` on real processes.

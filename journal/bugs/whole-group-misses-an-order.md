@@ -34,4 +34,4 @@ By reading, a merge that was ordered but not yet done could also break its left 
 |---|---|---|---|
 | After a missed merge, the recovery undid a write that two members' nodes kept | It took the left half's leader, whatever the age of its right half | Of the members that keep up, it takes the one with the latest right half | `TestAMissedMergeIsRecoveredFromTheLatestRightHalf` |
 | After a missed split, with a node away, the command hung | The right half waited for the absent member, and the left for the right | The left half's leader counts before a member that has not reported | `TestAMissedSplitIsRecoveredWhileAMemberIsAway` |
-| A merged shard whose halves are on different nodes cannot be recovered | A survivor gathers only its own node's copies | Open, and no fix was tried: it needs a way to send kept copies between nodes. Nothing is deleted, and the shard's note advises the export | Marked: `TestAMergeOfShardsOnDifferentNodesCanBeMadeUp` |
+| A merged shard whose halves are on different nodes cannot be recovered | A survivor gathers only its own node's copies | [The recovery undoes the merge](../cluster/recovering-in-parts.md) | `TestAMergeOfShardsOnDifferentNodesCanBeMadeUp` |

@@ -24,7 +24,7 @@ func (o *operator) checkpointCatalog() {
 // upgradeAndRollBackNodes runs change on old's cluster, which it then upgrades. The nodes go back to their disks from before the change.
 func (o *operator) upgradeAndRollBackNodes(old *operator, finish bool, change func()) {
 	o.Helper()
-	rollBack := old.snapshotNodes()
+	rollBack := old.snapshotNodes(3)
 	change()
 	old.awaitWhole()
 	if o.kill(); finish {
@@ -42,7 +42,7 @@ func TestAShardThatMissedAMergeOfTheFourthReleaseWaitsToBeRecovered(t *testing.T
 		t.Run(name, func(t *testing.T) {
 			o := newOperator(t)
 			old := o.withRelease(fourthRelease)
-			want := old.upWithTwoShards()
+			want := old.upWithTwoShards(3)
 			o.upgradeAndRollBackNodes(old, finish, func() {
 				old.mergeTwoShards()
 				old.checkpointCatalog()
@@ -87,7 +87,7 @@ func TestTheFourthReleaseReadsACheckpointFromAfterARecoveryInMidUpgrade(t *testi
 	old.run("down", "--dir", o.dir)
 	o.up(3)
 	o.awaitWhole()
-	o.withNodesRolledBack(func() { o.run("table", "create", "u") })
+	o.withNodesRolledBack(3, func() { o.run("table", "create", "u") })
 	o.awaitLastCopies()
 	o.retry("recover", "--yes", "--shard", "all")
 	o.awaitWhole()

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"testing"
 
+	"google.golang.org/protobuf/encoding/protodelim"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/longshore-db/longshore/internal/pb"
@@ -23,5 +24,32 @@ func TestACheckpointKeepsTheGuardsGensInMidUpgrade(t *testing.T) {
 	}
 	if !proto.Equal(read.header, c.header) || !proto.Equal(read.Shard(1), s) || read.ShardCount() != 1 {
 		t.Errorf("it reads back as %v and %v", read.header, read.Shard(1))
+	}
+}
+
+func TestAShardThatTheFourthReleaseMayHaveRecoveredCountsAsRecovered(t *testing.T) {
+	for joiners, want := range []uint64{0, 0, 8, 8} {
+		s := &pb.Shard{Id: 1, Gen: 8, Published: true}
+		for i := range Copies {
+			s.Replicas = append(s.Replicas, &pb.Replica{Id: uint64(i + 1), Node: "n", Joiner: i < joiners})
+		}
+		var checkpoint bytes.Buffer
+		for _, record := range []*pb.Record{
+			{Kind: &pb.Record_Header{Header: &pb.Header{Version: 4, Revision: 9}}},
+			{Kind: &pb.Record_Node{Node: &pb.NodeRecord{Name: "n"}}},
+			{Kind: &pb.Record_Shard{Shard: s}},
+			{Kind: &pb.Record_End{End: true}},
+		} {
+			if _, err := protodelim.MarshalTo(&checkpoint, record); err != nil {
+				t.Fatal(err)
+			}
+		}
+		c, err := Read(&checkpoint)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if got := c.Shard(1).RecoveredGen; got != want {
+			t.Errorf("with %d joiners, it was recovered at gen %d", joiners, got)
+		}
 	}
 }

@@ -143,6 +143,7 @@ func Read(from io.Reader) (*Catalog, error) {
 			}
 			if !inAppendix && c.Version() == guardGensVersion-1 {
 				c.header.DoneGensFrom = c.header.Revision
+				c.presumeRecoveries()
 			}
 			return c, nil
 		default:

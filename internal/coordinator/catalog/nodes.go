@@ -66,9 +66,9 @@ func (c *Catalog) RemovedDisk(disk uint64) bool {
 
 // RemovedError refuses a process whose disk was removed.
 func RemovedError(name string) error {
-	return fmt.Errorf("%s was removed from the cluster; empty its data folder to add it again, but first save what you need: "+
-		"any folder in it named unused or damaged-TIME and, if a shard was lost or recovered while it was away, "+
-		"its copies, which may have the last of some writes and which `longshore export --from-disk --allow-partial` reads", name)
+	return fmt.Errorf("%s was removed from the cluster, and may have the last copy of writes to shards that were lost or recovered meanwhile; "+
+		"save those with `longshore export --from-disk --allow-partial`, as well as any folder in it named unused or damaged-TIME, "+
+		"and then empty its data folder to add it again", name)
 }
 
 // register records a new run of a node. Its earlier reports can no longer seal a shard.

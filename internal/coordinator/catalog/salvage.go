@@ -1,8 +1,11 @@
 package catalog
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
+
+	"google.golang.org/protobuf/proto"
 
 	"github.com/longshore-db/longshore/internal/base/keys"
 	"github.com/longshore-db/longshore/internal/pb"
@@ -19,13 +22,64 @@ func (c *Catalog) salvage(cmd *pb.Salvage) error {
 		return err
 	}
 	survivor := s.Member(cmd.Replica)
-	if n := c.nodes[cmd.Node]; n != nil {
-		survivor = c.newReplica(n.Name)
-		survivor.Joiner, survivor.Incarnation = true, n.Incarnation
+	if c.nodes[cmd.Node] != nil {
+		survivor = c.newJoiner(cmd.Node)
 	}
-	if survivor == nil || survivor.Late || !s.Published || c.DiskGone(survivor) || c.Absorbing(s) {
+	if survivor == nil || survivor.Late || !s.Published || c.DiskGone(survivor) || c.Absorbing(s) || len(cmd.Rest) > 0 && !c.mayDivide(s, cmd) {
 		return fmt.Errorf("salvaging replica %d of shard %d: %w", cmd.Replica, s.Id, ErrStale)
 	}
+	if len(cmd.Rest) > 0 {
+		c.divide(s, cmd)
+	}
+	c.goOnFrom(s, survivor, cmd.Fence)
+	return nil
+}
+
+// mayDivide reports whether the parts in cmd lie in order within s, are on known nodes, and leave out no table's keys.
+func (c *Catalog) mayDivide(s *pb.Shard, cmd *pb.Salvage) bool {
+	end := cmd.End
+	skipsTo := func(key []byte) bool {
+		return bytes.Compare(end, key) <= 0 && c.FirstTableKey(keys.Span{Start: end, End: key}) == nil
+	}
+	for _, part := range cmd.Rest {
+		n, span := c.nodes[part.Node], part.Keys.Span()
+		if n == nil || n.State == pb.NodeRecord_GONE || !skipsTo(span.Start) || c.FirstTableKey(span) == nil {
+			return false
+		}
+		end = span.End
+	}
+	return !s.Reshaping() && bytes.Compare(s.Start, cmd.End) < 0 && skipsTo(s.End)
+}
+
+// FirstTableKey returns the first key of span that belongs to a table, or nil.
+func (c *Catalog) FirstTableKey(span keys.Span) []byte {
+	if bytes.Compare(span.Start, span.End) < 0 {
+		for t := range c.TablesIn(span) {
+			return span.Intersect(keys.TableSpan(t.Id)).Start
+		}
+	}
+	return nil
+}
+
+// divide undoes merges whose halves are left only on different nodes, so that no copy need travel. Each later part
+// is recovered as a new shard. The fences that changes wait for stay with s, since a part serves only once it has them all.
+func (c *Catalog) divide(s *pb.Shard, cmd *pb.Salvage) {
+	if s.Span().Overlaps(keys.TableSpan(c.header.CreateNext)) {
+		c.header.CreateEnd = 0 // as in deleteIfUnused, since the parts may leave gaps
+	}
+	parts := int64(len(cmd.Rest) + 1)
+	s.End, s.StoredBytes, s.LogicalBytes = cmd.End, s.StoredBytes/parts, s.LogicalBytes/parts
+	c.putShard(proto.CloneOf(s)) // so that no two records ever overlap
+	for _, kept := range cmd.Rest {
+		c.header.LastShard++
+		part := proto.CloneOf(s)
+		part.Id, part.Start, part.End, part.Fences = c.header.LastShard, kept.Keys.Start, kept.Keys.End, nil
+		c.goOnFrom(part, c.newJoiner(kept.Node), true)
+	}
+}
+
+// goOnFrom stores s with the order that survivor is to go on alone.
+func (c *Catalog) goOnFrom(s *pb.Shard, survivor *pb.Replica, fence bool) {
 	survivor.Abandoned = false
 	replicas := []*pb.Replica{survivor}
 	for _, old := range s.Replicas {
@@ -37,20 +91,32 @@ func (c *Catalog) salvage(cmd *pb.Salvage) error {
 	if c.CanEndWaivers() {
 		s.Lost = false
 	}
-	if cmd.Fence {
+	if fence {
 		c.fenceAgain(s)
 	}
 	c.order(s)
 	s.Survivor = &pb.Survivor{Replica: survivor.Id, Incarnation: c.nodes[survivor.Node].Incarnation, Gen: s.Gen}
 	c.noteRecovery(s)
 	c.putShard(s)
-	return nil
 }
 
 // noteRecovery records that s goes on from one copy at its present gen, so that nodes save every other one.
 // It needs no cluster version, since no command depends on it and Capture hides it from earlier releases.
 func (c *Catalog) noteRecovery(s *pb.Shard) {
 	s.RecoveredGen, c.header.RecoveredGen = s.Gen, s.Gen
+}
+
+// presumeRecoveries follows a checkpoint of the fourth release, which recorded no recoveries. Each replaced all members
+// but one, so a shard of which that is true counts as just recovered. Its present members have its gen, and are not affected.
+func (c *Catalog) presumeRecoveries() {
+	for _, s := range slices.Collect(c.ShardsFrom(nil)) {
+		founders := slices.DeleteFunc(slices.Clone(s.Replicas), (*pb.Replica).GetJoiner)
+		if s.Published && len(founders) <= 1 {
+			s = proto.CloneOf(s)
+			s.RecoveredGen = s.Gen
+			c.putShard(s)
+		}
+	}
 }
 
 // RecoveredGen returns the gen of the last recovery of any shard, or zero.
@@ -61,8 +127,14 @@ func (c *Catalog) CanRecoverKept() bool { return c.Version() >= 5 }
 
 // vacantReplica returns a replica that only keeps a place in a record until repair fills it.
 func (c *Catalog) vacantReplica(node string) *pb.Replica {
+	r := c.newJoiner(node)
+	r.Abandoned = true
+	return r
+}
+
+func (c *Catalog) newJoiner(node string) *pb.Replica {
 	r := c.newReplica(node)
-	r.Joiner, r.Abandoned, r.Incarnation = true, true, c.nodes[node].Incarnation
+	r.Joiner, r.Incarnation = true, c.nodes[node].Incarnation
 	return r
 }
 

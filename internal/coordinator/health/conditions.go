@@ -122,7 +122,7 @@ func (v *View) addTrouble(set *conditions, s *pb.Shard, serves bool) {
 	set.add(IsUnheard, set.has(IsUnhealthy) && !v.Heard(s))
 	set.add(IsStopped, unavailable && !lost)
 	set.add(IsUnreadable, unavailable || damaged)
-	set.add(HasOneCopy, lost && (v.LastCopy(s) != nil || v.Reloading(s) || v.KeptCopy(s) != ""))
+	set.add(HasOneCopy, lost && (v.LastCopy(s) != nil || v.Reloading(s) || v.KeptCopy(s) != "" || v.Parts(s) != nil))
 	set.add(HasNoWholeCopy, lost && !set.has(HasOneCopy) || damaged && !v.keepsOldCopy(s))
 	set.add(IsShortOfCopy, serves && !damaged && (v.soundCopies(s) < catalog.Copies && !v.endsMove(s) || len(v.absentVoters(s)) > 0))
 	if unavailable {

@@ -142,9 +142,9 @@ func (v *View) LastCopy(s *pb.Shard) (last *pb.Replica) {
 		case v.Unrecoverable(s, r) || r.Abandoned || r.Late:
 		case report == nil:
 			return []uint64{unheard}
-		case v.covers(report) && report.State != pb.ReplicaReport_JOINING:
+		case v.covers(s, report) && report.State != pb.ReplicaReport_JOINING:
 			return []uint64{own, report.LogTerm, report.LogIndex}
-		case report.Parent != 0 && !v.lacksTables(report) || report.Remnant:
+		case report.Parent != 0 && !v.lacksTables(s, report) || report.Remnant:
 			if parent := v.Shard(report.Parent); parent != nil {
 				if leader, _ := v.missedOrder(parent); leader.GetNode() == r.Node {
 					return []uint64{unheard, 1} // it has all that the parent's group has committed
@@ -170,13 +170,15 @@ func (v *View) lostNote(s *pb.Shard) string {
 		lost = "has only disks from before " + change
 	}
 	partial, lacked := v.partialCopy(s)
-	switch last := v.LastCopy(s); {
+	switch last, parts := v.LastCopy(s), v.Parts(s); {
 	case !s.Published:
 		return lost + ", and is loaded again from the backup"
 	case v.Reloading(s):
 		return fmt.Sprintf("%s; its last replica has the log, and job %s loads the rest from the backup; then run `longshore recover --shard %d`", lost, v.Job(s.Job).Id, s.Id)
 	case v.KeptCopy(s) != "":
 		return fmt.Sprintf("%s; with %s running, run `longshore recover --shard %d` to rebuild it from an earlier copy that %[2]s has kept", lost, v.KeptCopy(s), s.Id)
+	case parts != nil:
+		return fmt.Sprintf("%s; with %s running, run `longshore recover --shard %d` to rebuild it from earlier copies of its parts", lost, units.Some(NodesOf(parts)), s.Id)
 	case last == nil && partial != nil:
 		const maxNamed = 10
 		if len(lacked) > maxNamed {
@@ -200,6 +202,9 @@ func (v *View) stepsBeforeDrop(s *pb.Shard) (steps string) {
 	if nodes := v.onOtherDisks(s); len(nodes) > 0 {
 		steps = fmt.Sprintf("the data volumes of %s may only be unmounted, and if so, stop those nodes, mount the volumes and start them again; otherwise ", units.Some(nodes))
 	}
+	if nodes := v.givenUp(s); len(nodes) > 0 {
+		steps += fmt.Sprintf("if the disks of %s can still be read, save the tables from them with `longshore export --from-disk --allow-partial`, and then ", units.Some(nodes))
+	}
 	if nodes := v.mayKeepPartOf(s); len(nodes) > 0 {
 		steps += fmt.Sprintf("save what is kept on %s with `longshore export --from-disk`, and then ", units.Some(nodes))
 	}
@@ -213,7 +218,7 @@ func (v *View) partialCopy(s *pb.Shard) (best *pb.Replica, lacked []string) {
 		if v.Unrecoverable(s, r) || r.Abandoned || report.GetParent() == 0 && (!report.GetCoversSpan() || report.State == pb.ReplicaReport_JOINING) {
 			continue
 		}
-		if names := v.lackedTables(report); len(names) > 0 && (best == nil || len(names) < len(lacked)) {
+		if names := v.lackedTables(s, report); len(names) > 0 && (best == nil || len(names) < len(lacked)) {
 			best, lacked = r, names
 		}
 	}

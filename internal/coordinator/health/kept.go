@@ -87,7 +87,7 @@ func (v *View) KeptForLong() []*Kept {
 // KeptCopy returns the node from whose kept copy a lost shard is to be recovered, because no member is known to have
 // so late a one; or "". That node may be away.
 func (v *View) KeptCopy(s *pb.Shard) string {
-	node, kept := v.latestKept(s)
+	node, kept := v.latestKept(s.Span())
 	if kept == nil {
 		return ""
 	}
@@ -100,7 +100,7 @@ func (v *View) KeptCopy(s *pb.Shard) string {
 // AwaitsComparison reports whether a node has kept a copy of a lost shard, and its LastCopy has yet to say how late it is.
 // It says so once the shard has its waiver.
 func (v *View) AwaitsComparison(s *pb.Shard) bool {
-	_, kept := v.latestKept(s)
+	_, kept := v.latestKept(s.Span())
 	last := v.LastCopy(s)
 	return kept != nil && last != nil && v.Report(s, last).GetCopy() == nil && v.CanRecoverKept() && v.cannotServe(s)
 }
@@ -116,14 +116,14 @@ func supersedes(kept *pb.KeptCopy, report *pb.ReplicaReport) bool {
 	return inherited && kept.Gen > own.Gen || cmp.Or(cmp.Compare(kept.LogTerm, own.LogTerm), cmp.Compare(kept.LogIndex, own.LogIndex)) > 0
 }
 
-// latestKept returns the node with the latest whole copy of a shard outside any replica, and that copy's first part; or nil.
+// latestKept returns the node with the latest whole copy of span outside any replica, and that copy's first part; or nil.
 // A copy from before a merge has several parts, which count in the order of their keys. Of equals, a live node's comes first.
-func (v *View) latestKept(s *pb.Shard) (node string, latest *pb.KeptCopy) {
+func (v *View) latestKept(span keys.Span) (node string, latest *pb.KeptCopy) {
 	var best []*pb.KeptCopy
 	for _, k := range v.kept {
-		from, to := k.Keys.Meeting(s.Span())
+		from, to := k.Keys.Meeting(span)
 		parts := k.copies[from:to]
-		if !v.stillKept(k) || k.nodeDisk == 0 || len(k.Keys.Gaps(s.Span())) > 0 || slices.ContainsFunc(parts, (*pb.KeptCopy).GetBroken) {
+		if !v.stillKept(k) || k.nodeDisk == 0 || len(k.Keys.Gaps(span)) > 0 || slices.ContainsFunc(parts, (*pb.KeptCopy).GetBroken) {
 			continue
 		}
 		if best == nil || cmp.Or(compareParts(parts, best), v.compareLive(k.Name, node), cmp.Compare(node, k.Name)) > 0 {
@@ -170,6 +170,16 @@ func (v *View) mayKeepPartOf(s *pb.Shard) (nodes []string) {
 func (v *View) onOtherDisks(s *pb.Shard) (nodes []string) {
 	for _, r := range s.Members() {
 		if n := v.Node(r.Node); n.Disk != r.Disk && n.State != pb.NodeRecord_GONE && !slices.Contains(nodes, r.Node) {
+			nodes = append(nodes, r.Node)
+		}
+	}
+	return nodes
+}
+
+// givenUp returns the nodes of a shard's members that were removed. They delete nothing afterwards.
+func (v *View) givenUp(s *pb.Shard) (nodes []string) {
+	for _, r := range s.Members() {
+		if v.Node(r.Node).State == pb.NodeRecord_GONE && !slices.Contains(nodes, r.Node) {
 			nodes = append(nodes, r.Node)
 		}
 	}

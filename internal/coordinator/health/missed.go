@@ -48,7 +48,7 @@ func (v *View) bestOfOldGroup(s *pb.Shard) (best *pb.Replica) {
 		return nil
 	}
 	for _, r := range append([]*pb.Replica{leader}, s.Members()...) {
-		if !v.Runs(s, r) || r.Abandoned || r.Late || !v.covers(v.Report(s, r)) || slices.Contains(leading.Lagging, r.Node) {
+		if !v.Runs(s, r) || r.Abandoned || r.Late || !v.covers(s, v.Report(s, r)) || slices.Contains(leading.Lagging, r.Node) {
 			continue
 		}
 		if best == nil || compareParts(v.keptIn(r.Disk, s.Span()), v.keptIn(best.Disk, s.Span())) > 0 {

@@ -145,15 +145,20 @@ func (v *View) Released(s *pb.Shard, r *pb.Replica) bool {
 }
 
 // covers reports whether a report shows a copy of all of its shard's keys.
-func (v *View) covers(report *pb.ReplicaReport) bool {
-	return report.CoversSpan && !v.lacksTables(report)
+func (v *View) covers(s *pb.Shard, report *pb.ReplicaReport) bool {
+	return report.CoversSpan && !v.lacksTables(s, report)
 }
 
-func (v *View) lacksTables(report *pb.ReplicaReport) bool { return len(v.lackedTables(report)) > 0 }
+func (v *View) lacksTables(s *pb.Shard, report *pb.ReplicaReport) bool {
+	return len(v.lackedTables(s, report)) > 0
+}
 
 // lackedTables returns the quoted names of the tables that lie in the gaps of a copy.
-func (v *View) lackedTables(report *pb.ReplicaReport) (names []string) {
+func (v *View) lackedTables(s *pb.Shard, report *pb.ReplicaReport) (names []string) {
 	for _, gap := range report.Gaps {
+		if bytes.Compare(gap.Start, s.End) >= 0 { // the report is from before a recovery divided the shard
+			break
+		}
 		for t := range v.TablesIn(gap.Span()) {
 			names = append(names, strconv.Quote(t.Name))
 		}

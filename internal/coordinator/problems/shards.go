@@ -29,7 +29,7 @@ var shardChecks = []check{{
 	title: "Shards with no whole copy",
 	next: "If a node has started without its data volume, stop it, mount the volume and start it again. " +
 		"If `longshore shards` names input/output errors, mend the disks first: copies are read again by themselves. " +
-		"If it names tables to drop, drop only those. Otherwise drop the tables that `longshore tables` shows as unavailable for this reason, and restore them from a backup.",
+		"If it names data to save, do that first. If it names tables to drop, drop only those. Otherwise drop the tables that `longshore tables` shows as unavailable for this reason, and restore them from a backup.",
 	count: shardsIn(health.HasNoWholeCopy, nil),
 }, {
 	kind:  "data_kept",

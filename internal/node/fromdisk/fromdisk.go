@@ -107,6 +107,8 @@ type offer struct {
 	node.Copy
 	disk    *disk
 	current bool // it has every acknowledged write
+	// outdated says that another replica has carried out an order which it lacks. A recovery may begin again at a lower term.
+	outdated bool
 	// later has, in order of key, the writes of a dataless replica whose log is ahead of the copy.
 	later []*pb.ShardWrite
 }
@@ -116,7 +118,7 @@ type offer struct {
 func rank(offers []offer) {
 	one := map[bool]int{true: 1}
 	slices.SortStableFunc(offers, func(a, b offer) int {
-		return cmp.Or(one[a.Broken]-one[b.Broken], cmp.Compare(b.Term, a.Term), cmp.Compare(b.Index, a.Index))
+		return cmp.Or(one[a.Broken]-one[b.Broken], one[a.outdated]-one[b.outdated], cmp.Compare(b.Term, a.Term), cmp.Compare(b.Index, a.Index))
 	})
 	latest := map[uint64]uint64{0: math.MaxUint64} // by shard, the gen of its best log
 	for _, o := range offers {
@@ -175,6 +177,7 @@ func (f *Folders) chooseCopies() {
 		for _, c := range d.Copies {
 			o := offer{Copy: c, disk: d}.updated(late[c.Shard])
 			o.current = logs.current(o.Copy) && !slices.ContainsFunc(remnants, func(m node.Copy) bool { return outdates(m, o.Copy) })
+			o.outdated = o.Log != nil && logs.wentOn(o.Log)
 			offers = append(offers, o)
 		}
 	}

@@ -30,6 +30,14 @@ func TestTheCopyWithTheAcknowledgedWritesWins(t *testing.T) {
 	}
 }
 
+func TestARecoveredCopyComesBeforeOneThatWasLeftBehindInAHigherTerm(t *testing.T) {
+	recovered := node.Copy{Shard: 1, State: &shard.State{Gen: 9}, Term: 2, Index: 5}
+	offers := []offer{{Copy: node.Copy{Shard: 1, State: &shard.State{Gen: 5}, Term: 8, Index: 90}, outdated: true}, {Copy: recovered}}
+	if rank(offers); offers[0].Copy != recovered {
+		t.Errorf("%+v comes first", offers[0].Copy)
+	}
+}
+
 func TestNoTwoTablesGetOneName(t *testing.T) {
 	f := &Folders{held: keys.Set{keys.TablesSpan(1, 4)}, dropped: keys.Set{keys.TableSpan(4)}, ids: map[uint64]bool{1: true, 2: true, 3: true}}
 	kept := map[uint64]Record{1: {Name: "a"}, 4: {Name: "table-2"}}

@@ -10,12 +10,20 @@ import (
 	"github.com/longshore-db/longshore/internal/pb"
 )
 
-// sendable returns report, or a copy of it whose texts are UTF-8. Errors quote paths and the
-// contents of files, and one string that protobuf refuses would end every session.
+// textBytes is shared equally by the texts of one report. A shard may have thousands of tables, each with a reason for its damage.
+const textBytes = 4 << 20
+
+// sendable returns report, or a copy of it whose texts are UTF-8 and within their share. Errors quote paths and the
+// contents of files, and one message that protobuf or gRPC refuses would end every session.
 func sendable(report *pb.Report) *pb.Report {
-	if slices.ContainsFunc(texts(report), func(text *string) bool { return !utf8.ValidString(*text) }) {
+	all := texts(report)
+	share := textBytes / max(len(all), 1)
+	if slices.ContainsFunc(all, func(text *string) bool { return len(*text) > share || !utf8.ValidString(*text) }) {
 		report = proto.CloneOf(report)
 		for _, text := range texts(report) {
+			if len(*text) > share { // an error begins with what failed, and ends with why
+				*text = (*text)[:share/2] + "..." + (*text)[len(*text)-share/2:]
+			}
 			*text = strings.ToValidUTF8(*text, "?")
 		}
 	}

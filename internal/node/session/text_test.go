@@ -2,11 +2,14 @@ package session
 
 import (
 	"context"
+	"strings"
 	"testing"
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/longshore-db/longshore/backup"
 	"github.com/longshore-db/longshore/internal/pb"
+	"github.com/longshore-db/longshore/internal/transport/rpc"
 )
 
 const latin1 = "open /donn\xe9es: no space left"
@@ -44,5 +47,19 @@ func TestErrorsThatAreNotUTF8AreReported(t *testing.T) {
 	s.probed <- &pb.ProbeResult{Error: latin1}
 	if s.send(t.Context(), nil); out.err != nil {
 		t.Error(out.err)
+	}
+}
+
+func TestTheDamageOfAShardOfVeryManyTablesFitsInAMessage(t *testing.T) {
+	const tables = 4096
+	// Eight files with the longest names, each named twice.
+	report, reason := &pb.ReplicaReport{}, strings.Repeat("é", 8*backup.MaxFileName)
+	for table := range uint64(tables) {
+		report.Damage = append(report.Damage, &pb.Damage{Table: table, Reason: reason})
+	}
+	sent := sendable(&pb.Report{Replicas: []*pb.ReplicaReport{report}})
+	encoded, err := proto.Marshal(sent)
+	if damage := sent.Replicas[0].Damage; err != nil || len(encoded) > rpc.MaxMessage || len(damage) != tables || damage[0].Reason == "" {
+		t.Errorf("the message has %d tables in %d bytes (%v)", len(damage), len(encoded), err)
 	}
 }

@@ -111,9 +111,9 @@ func TestAnOlderLogFolderOfTheSameRunIsSetAside(t *testing.T) {
 			check(t, errors.Join(e.LogDB().Flush(), e.LogDB().Set([]byte("r"), nil, pebble.Sync)))
 		}
 		check(t, errors.Join(must(e.Claim(everything)).Put(keys.Encode(1, []byte("new")), nil), e.SyncData()))
-		killed := watchCrashes(disk).killed()
+		killed, cut := watchCrashes(disk).killed(), memdisk.Clone(disk, vfs.CrashCloneCfg{})
 		check(t, e.Close())
-		for _, later := range []*vfs.MemFS{killed, disk} {
+		for _, later := range []*vfs.MemFS{killed, cut, disk} {
 			if open(t, testConfig(withFolders(later, old, logDir))).DiskID() == id {
 				t.Error("an old log folder was believed")
 			}

@@ -9,7 +9,7 @@ import (
 
 // The notes on the journals prove that the data folder is no older than the log folder. The reverse is proved by an
 // empty file in the data folder, whose name says how much of the log database's write-ahead log had been synced. It is
-// renamed before each sync of the data. That needs no sync of its own, since every name that it has had stays true.
+// renamed, durably, before each sync of the data. Every name that it has had stays true.
 
 const (
 	logPositionPrefix = "LOG-AT-"
@@ -33,11 +33,14 @@ func (d *Disk) markLogPosition() {
 		return
 	}
 	name := d.fs.PathJoin(dataDir, fmt.Sprintf(logPositionFormat, note.length, note.sum, strings.TrimSuffix(note.name, walSuffix)))
+	if name == p.name {
+		return
+	}
 	var err error
 	if p.name == "" {
 		err = d.mark(name)
-	} else if name != p.name {
-		err = d.fs.Rename(d.path(p.name), d.path(name))
+	} else if err = d.fs.Rename(d.path(p.name), d.path(name)); err == nil {
+		p.name, err = name, SyncDir(d.fs, d.path(dataDir))
 	}
 	if err != nil {
 		d.log.Debug("cannot record the log's position in the data folder", "error", err)
