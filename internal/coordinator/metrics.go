@@ -30,7 +30,7 @@ var (
 	jobLateMetric        = metric("job_late_replicas", "Replicas of verified shards that a running restore has yet to load.", "id")
 	jobPointMetric       = metric("job_newest_point_timestamp_seconds", "The moment whose data a standing backup's newest point holds.", "id")
 	jobEveryMetric       = metric("job_point_interval_seconds", "How often a standing backup is to add a point.", "id")
-	jobPausedMetric      = metric("job_paused", "1 while a job is paused.", "id")
+	jobPausedMetric      = metric("job_paused", "1 while a job is paused, unless it only waits its turn.", "id")
 )
 
 // collector reads the metrics from the catalog's counters when they are asked for.
@@ -65,7 +65,7 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 			gauge(jobSecondsLeftMetric, int64(job.SecondsLeft), job.Id)
 			gauge(jobReadyLeftMetric, int64(job.ReadySecondsLeft), job.Id)
 			gauge(jobLateMetric, job.LateReplicas, job.Id)
-			gauge(jobPausedMetric, flag[job.State == api.JobPaused], job.Id)
+			gauge(jobPausedMetric, flag[job.State == api.JobPaused && !l.view.OnlyQueued(record)], job.Id)
 			if job.Points > 0 {
 				gauge(jobPointMetric, job.AsOfUnixMs/1000, job.Id)
 				gauge(jobEveryMetric, job.EveryMs/1000, job.Id)

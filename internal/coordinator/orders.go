@@ -116,8 +116,12 @@ func (s *session) collect(v *health.View, jobs []*pb.JobOrder) *pb.Orders {
 }
 
 func (s *session) collectJobs(v *health.View, jobs []*pb.JobOrder, orders *pb.Orders) {
+	ordered := make(map[uint64]bool, len(jobs))
+	for _, job := range jobs {
+		ordered[job.Job] = true
+	}
 	for id := range s.jobs {
-		if !slices.ContainsFunc(jobs, func(job *pb.JobOrder) bool { return job.Job == id }) {
+		if !ordered[id] {
 			delete(s.jobs, id)
 			orders.EndedJobs = append(orders.EndedJobs, id)
 		}

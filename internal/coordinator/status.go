@@ -121,7 +121,7 @@ func (l *leader) notableJobs() (running, failed []*api.Job, lastBackup *api.Job)
 		case job.State == pb.JobRecord_RUNNING:
 			described := l.describeBriefly(job, room)
 			running, room = append(running, described), room-proto.Size(described)
-		case job.State == pb.JobRecord_FAILED && !slices.ContainsFunc(jobs, supersedes):
+		case job.State == pb.JobRecord_FAILED && (job.Backup == nil || !slices.ContainsFunc(jobs, supersedes)):
 			failed = append(failed, l.describe(job))
 		}
 	}

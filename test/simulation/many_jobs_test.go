@@ -2,11 +2,16 @@ package simulation
 
 import (
 	"fmt"
+	"runtime"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/longshore-db/longshore/api"
+	"github.com/longshore-db/longshore/internal/base/slowtest"
+	"github.com/longshore-db/longshore/internal/coordinator/balance"
+	"github.com/longshore-db/longshore/internal/coordinator/health"
+	"github.com/longshore-db/longshore/internal/coordinator/problems"
 	"github.com/longshore-db/longshore/internal/coordinator/restore"
 	"github.com/longshore-db/longshore/internal/pb"
 )
@@ -75,5 +80,66 @@ func TestRestoresLeaveABackupAMomentForItsCut(t *testing.T) {
 		if restore.Settling(w.view, job) {
 			w.finish(job)
 		}
+	}
+}
+
+func TestOwnersFindsTheJobsThatOwnEachShard(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1, 6, 3)
+	for i := range 40 {
+		w.submit(fmt.Sprint(i), w.heavyTail(1+w.rng.IntN(4), 8<<20))
+		w.step()
+		jobs := slices.DeleteFunc(w.catalog.Jobs(), func(*pb.JobRecord) bool { return w.rng.IntN(4) == 0 })
+		owners := balance.NewOwners(jobs)
+		for s := range w.catalog.ShardsFrom(nil) {
+			for _, job := range jobs {
+				if found := slices.Contains(owners.Of(s), job); found != balance.Owns(job, s) {
+					t.Fatalf("job %s, shard %d: found is %v", job.Id, s.Id, found)
+				}
+			}
+		}
+	}
+}
+
+// The bytes that the leader allocates stand for its work, so this test does not run in parallel.
+func TestTheLeadersWorkGrowsNoFasterThanTheUnfinishedJobs(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	allocated := func(jobs int) uint64 {
+		w := newWorld(t, 1, 6, 3)
+		for i := range jobs {
+			w.submit(fmt.Sprint(i), []int64{50_000})
+		}
+		var before, after runtime.MemStats
+		runtime.ReadMemStats(&before)
+		for range 10 {
+			w.step()
+			for _, job := range w.catalog.Running() {
+				w.progress(job)
+			}
+		}
+		runtime.ReadMemStats(&after)
+		return after.TotalAlloc - before.TotalAlloc
+	}
+	if few, many := allocated(50), allocated(400); many > 12*few {
+		t.Errorf("50 jobs take %d bytes, and 400 take %d", few, many)
+	}
+}
+
+func TestAJobThatWaitsItsTurnNeedsNoOperator(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1, 3, 3)
+	for i := range health.MaxActive + 1 {
+		w.submit(fmt.Sprint(i), []int64{20 << 20})
+	}
+	held := w.submit("held", []int64{20 << 20})
+	w.must(&pb.Command{Kind: &pb.Command_ControlJob{ControlJob: &pb.ControlJob{Job: held.Number, Action: api.ControlJobRequest_ACTION_PAUSE}}})
+	w.step()
+	facts := problems.Facts{View: w.view}
+	for _, job := range w.catalog.Running() {
+		facts.Jobs = append(facts.Jobs, w.progress(job))
+	}
+	list := problems.List(facts)
+	if paused := list[slices.IndexFunc(list, func(p *api.Problem) bool { return p.Kind == "job_paused" })]; paused.Count != 1 {
+		t.Errorf("an operator paused one job, and status says %v", paused)
 	}
 }

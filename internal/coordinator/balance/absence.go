@@ -1,6 +1,7 @@
 package balance
 
 import (
+	"slices"
 	"time"
 
 	"github.com/longshore-db/longshore/internal/pb"
@@ -23,7 +24,7 @@ const (
 // grace says how long an absent or failing node keeps each replica.
 type grace struct {
 	least  time.Duration
-	jobs   []*pb.JobRecord          // that are not paused
+	jobs   Owners                   // that are not paused
 	spare  map[uint64]time.Duration // by job: how long it can wait at no cost
 	hidden map[uint64]time.Duration // the same for its first pass, which its hidden tables wait for
 }
@@ -31,11 +32,9 @@ type grace struct {
 func (r *Round) newGrace() grace {
 	crowd := time.Duration(max(len(r.View.Absent())-1, 0)) * timeoutPerAbsentNode
 	p := grace{least: min(JobAbsenceTimeout+crowd+r.View.Lag(), AbsenceTimeout), spare: map[uint64]time.Duration{}, hidden: map[uint64]time.Duration{}}
-	for _, job := range r.View.Running() {
-		if job.Held {
-			continue
-		}
-		p.jobs = append(p.jobs, job)
+	jobs := slices.DeleteFunc(r.View.Running(), (*pb.JobRecord).GetHeld)
+	p.jobs = NewOwners(jobs)
+	for _, job := range jobs {
 		var left, later, speed float64
 		for name, own := range r.speeds {
 			left, speed = left+float64(r.View.Status(name).Left[job.Number]), speed+own
@@ -55,9 +54,8 @@ func (p grace) with(s *pb.Shard) time.Duration {
 		return p.least // a table is being created
 	}
 	wait := AbsenceTimeout
-	for _, job := range p.jobs {
+	for _, job := range p.jobs.Of(s) {
 		switch {
-		case !Owns(job, s):
 		case s.Published:
 			wait = min(wait, p.spare[job.Number])
 		case s.Content.GetPriority() == 0:

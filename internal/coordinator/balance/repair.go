@@ -167,11 +167,6 @@ func (r *Round) Exempt(node string) {
 	}
 }
 
-// Owns reports whether s holds any of a job's tables.
-func Owns(job *pb.JobRecord, s *pb.Shard) bool {
-	return s.Job == job.Number || catalog.JobSpan(job).Overlaps(s.Span())
-}
-
 func (b *Balancer) unfit(v *health.View, s *pb.Shard, replica *pb.Replica, p grace) bool {
 	if mayReplaceUnreadable(v, s, replica) || !s.Published && v.AllUnreadable(s) {
 		return true

@@ -5,17 +5,11 @@ import (
 	"fmt"
 
 	"github.com/longshore-db/longshore/internal/coordinator/catalog"
-	"github.com/longshore-db/longshore/internal/coordinator/health"
 	"github.com/longshore-db/longshore/internal/pb"
 )
 
-// awaitedSplit returns a shard whose split a job must wait for, or nil. It need not wait once its shards hold
-// far more than it brought: those splits are the work of clients, who may never stop.
-func (c *census) awaitedSplit(job *pb.JobRecord) (due *entry) {
-	due = find(c.in(health.IsSplitDue), func(e *entry) bool { return Owns(job, e.Shard) })
-	if due == nil {
-		return nil
-	}
+// outgrown reports whether a job's shards hold far more than it brought. Their splits are then the work of clients, who may never stop.
+func (c *census) outgrown(job *pb.JobRecord) bool {
 	var held, shared int64
 	for e := range c.from(catalog.JobSpan(job).Start) {
 		if Owns(job, e.Shard) {
@@ -23,16 +17,12 @@ func (c *census) awaitedSplit(job *pb.JobRecord) (due *entry) {
 			shared = max(shared, 2*e.SplitSize) // merges may have added a neighbour at each end
 		}
 	}
-	if held > 2*(job.Bytes+shared) {
-		return nil
-	}
-	return due
+	return held > 2*(job.Bytes+shared)
 }
 
-// splitting says which split a job must wait for, and how far it has come; empty if there is none.
-func (c *census) splitting(job *pb.JobRecord) string {
-	e := c.awaitedSplit(job)
-	if e == nil {
+// splitting says how far the split of one of a job's shards has come. It is empty if the job need not wait for splits.
+func (c *census) splitting(job *pb.JobRecord, e *entry) string {
+	if c.outgrown(job) {
 		return ""
 	}
 	stage := c.View.Note(e.Shard)

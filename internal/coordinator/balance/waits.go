@@ -2,7 +2,6 @@ package balance
 
 import (
 	"cmp"
-	"slices"
 	"time"
 
 	"github.com/longshore-db/longshore/internal/coordinator/health"
@@ -23,12 +22,20 @@ func (v Verdict) WaitsFor(job *pb.JobRecord) string {
 
 // ownWaits says, by job, which split or merge of its own shards each must wait for. merging has the shards that are to be merged.
 func (c *census) ownWaits(settling []*pb.JobRecord, merging []*entry) map[uint64]string {
-	waits := map[uint64]string{}
-	for _, job := range settling {
-		if slices.ContainsFunc(merging, func(e *entry) bool { return Owns(job, e.Shard) }) {
+	waits, owners := map[uint64]string{}, NewOwners(settling)
+	for _, e := range merging {
+		for _, job := range owners.Of(e.Shard) {
 			waits[job.Number] = mergingSmall
-		} else if split := c.splitting(job); split != "" {
-			waits[job.Number] = split
+		}
+	}
+	for e := range c.in(health.IsSplitDue) {
+		if len(waits) == len(settling) {
+			break
+		}
+		for _, job := range owners.Of(e.Shard) {
+			if _, known := waits[job.Number]; !known {
+				waits[job.Number] = c.splitting(job, e)
+			}
 		}
 	}
 	return waits

@@ -73,6 +73,7 @@ type Catalog struct {
 	open        map[uint64]int           // by job: shards that are neither published nor damaged
 	unsealed    map[uint64]int           // by table: its pieces that are not sealed
 	unfinished  map[uint64]*pb.JobRecord // restores
+	restores    restoreIndex             // of unfinished
 	backups     map[uint64]*pb.JobRecord // those with work left
 
 	unreportedSums map[uint64]UnreportedSum // by job
@@ -140,6 +141,7 @@ func (c *Catalog) NamesRevision() uint64 { return c.header.NamesRevision }
 
 // Apply carries out a batch, and returns for each command why it was refused, or nil.
 func (c *Catalog) Apply(index uint64, batch *pb.Batch) []error {
+	defer c.restores.classify()
 	c.noteTerm(batch.Term, c.header.IdFloor+index)
 	c.header.Revision, c.now = c.header.IdFloor+index, batch.UnixMs
 	if batch.Token != 0 {

@@ -24,11 +24,8 @@ func (c *Catalog) JobNamed(id string) *pb.JobRecord { return c.jobByID[id] }
 // Jobs returns every job that is remembered, oldest first.
 func (c *Catalog) Jobs() []*pb.JobRecord { return byNumber(c.jobs) }
 
-// Running returns the restores that have not ended, oldest first.
-func (c *Catalog) Running() []*pb.JobRecord { return byNumber(c.unfinished) }
-
 func byNumber(jobs map[uint64]*pb.JobRecord) []*pb.JobRecord {
-	return slices.SortedFunc(maps.Values(jobs), func(a, b *pb.JobRecord) int { return cmp.Compare(a.Number, b.Number) })
+	return slices.SortedFunc(maps.Values(jobs), compareNumbers)
 }
 
 // Planned reports whether all of a job's tables and shards are in the catalog.
@@ -119,8 +116,10 @@ func (c *Catalog) putJob(job *pb.JobRecord) {
 		c.indexBackup(job)
 	case job.State == pb.JobRecord_RUNNING:
 		c.unfinished[job.Number] = job
-	default:
+		c.restores.put(job)
+	case c.unfinished[job.Number] != nil:
 		delete(c.unfinished, job.Number)
+		c.restores.delete(job)
 	}
 }
 

@@ -70,7 +70,7 @@ func (c *Catalog) Adjacent(left, right *pb.Shard) bool {
 			return false
 		}
 		both := keys.Span{Start: left.Start, End: right.End}
-		for _, job := range c.unfinished {
+		for _, job := range c.restores.unplanned {
 			if !Planned(job) && JobSpan(job).Overlaps(both) {
 				return false
 			}

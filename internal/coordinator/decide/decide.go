@@ -119,7 +119,7 @@ func (d *Decider) takeCensus() (commands []*pb.Command, waitsFor map[uint64]stri
 		return nil, nil
 	}
 	rest := Tick
-	if len(v.Running()) > 0 {
+	if v.RunningCount() > 0 {
 		rest = Tick / 20 // a job is waiting
 	}
 	d.census.run(d.Clock, rest, func() {

@@ -9,14 +9,11 @@ import (
 const MaxActive = 8
 
 // Queued reports whether a running job is waiting for one of the active ones to finish.
-func (v *View) Queued(job *pb.JobRecord) bool {
-	ahead := 0
-	for _, o := range v.Running() {
-		if o.Number < job.Number && !o.Held && catalog.Planned(o) && !catalog.Loaded(o) {
-			ahead++
-		}
-	}
-	return ahead >= MaxActive
+func (v *View) Queued(job *pb.JobRecord) bool { return v.LoadingBefore(job) >= MaxActive }
+
+// OnlyQueued reports whether a restore is Queued, and no operator has paused or cancelled it. job may be nil.
+func (v *View) OnlyQueued(job *pb.JobRecord) bool {
+	return job != nil && job.Backup == nil && !job.Held && job.Cancelling == nil && v.Queued(job)
 }
 
 // Active reports whether nodes should be loading a job now.

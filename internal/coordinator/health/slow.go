@@ -34,13 +34,16 @@ func (s *slowness) noteSync(delay, step time.Duration) {
 }
 
 // MissedFreeze notes that a merge has run out of time, against the nodes for which its right shard is waiting.
-// A slow disk explains it well enough, as the others may only have waited for that one's vote.
+// A slow disk explains it well enough, as the others may only have waited for that one's vote. So does this leader, if orders
+// and reports have waited for it for half of the merge's time.
 func (v *View) MissedFreeze(right *pb.Shard) {
 	if slices.ContainsFunc(right.Replicas, func(r *pb.Replica) bool { return v.Status(r.Node).account.slowness.disk }) {
 		return
 	}
 	for _, o := range v.owed(right.Id) {
-		v.Status(o.node).account.slowness.missedFreeze = v.Now
+		if n := v.Status(o.node); v.Lag()+n.reportDelay < right.Freeze.Limit()/2 {
+			n.account.slowness.missedFreeze = v.Now
+		}
 	}
 }
 

@@ -88,7 +88,7 @@ func (v *View) measure(n *Status, sessionAge time.Duration) {
 			lately = true
 		}
 		n.account.loaded += l.gained
-		v.flow(number).measure(v.Now, l.gained, l.gainedFiles, active && v.Informed() && n.measuredOnce, job.RateLimit, len(v.Running()))
+		v.flow(number).measure(v.Now, l.gained, l.gainedFiles, active && v.Informed() && n.measuredOnce, job.RateLimit, v.RunningCount())
 		l.gained, l.gainedFiles, l.finished, l.working = 0, 0, false, active && n.Left[number] > 0
 	}
 	if progressed || !lately {

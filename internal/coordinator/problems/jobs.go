@@ -1,6 +1,10 @@
 package problems
 
-import "github.com/longshore-db/longshore/api"
+import (
+	"slices"
+
+	"github.com/longshore-db/longshore/api"
+)
 
 var jobChecks = []check{{
 	kind:  "job_failed",
@@ -11,13 +15,19 @@ var jobChecks = []check{{
 	kind:  "job_paused",
 	title: "Jobs that are paused",
 	next:  "Fix what is named, and the job goes on by itself. One that an operator paused needs `longshore job resume ID`.",
-	find:  jobsIn(api.JobPaused),
+	find:  pausedJobs,
 }, {
 	kind:  "job_stalled",
 	title: "Jobs that make no progress",
 	next:  "Fix what is named here or by `longshore job show ID`, and the job goes on by itself.",
 	find:  stalledJobs,
 }}
+
+// pausedJobs leaves out those that only wait their turn. Whatever holds up the jobs ahead is a problem of theirs.
+func pausedJobs(f Facts) []subject {
+	f.Jobs = slices.DeleteFunc(slices.Clone(f.Jobs), func(job *api.Job) bool { return f.OnlyQueued(f.JobNamed(job.Id)) })
+	return jobsIn(api.JobPaused)(f)
+}
 
 func jobsIn(state string) func(Facts) []subject {
 	return func(f Facts) (subjects []subject) {

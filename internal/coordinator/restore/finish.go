@@ -38,10 +38,10 @@ func Census(v *health.View, b *balance.Balancer) ([]*pb.Command, map[uint64]stri
 	r := balance.NewRound(v)
 	verdict := b.Even(r, slices.DeleteFunc(slices.Clone(settling), catalog.Verifies))
 	v.ClassifyAll(b.Yield)
-	waits := map[uint64]string{}
+	waits, unready := map[uint64]string{}, unreadyShards(v, settling)
 	for _, job := range settling {
 		var command *pb.Command
-		if command, waits[job.Number] = finish(v, job, verdict); command != nil {
+		if command, waits[job.Number] = finish(v, job, unready[job.Number], verdict); command != nil {
 			nameIdleNodes(r, job)
 			r.Add(command)
 		}
@@ -58,8 +58,24 @@ func nameIdleNodes(r *balance.Round, job *pb.JobRecord) {
 	}
 }
 
-// finish returns the command that ends a settling job, or else what the job waits for.
-func finish(v *health.View, job *pb.JobRecord, verdict balance.Verdict) (command *pb.Command, waitsFor string) {
+// unreadyShards returns, by job, one of its shards that is unhealthy or unannounced.
+func unreadyShards(v *health.View, jobs []*pb.JobRecord) map[uint64]*pb.Shard {
+	unready, owners := map[uint64]*pb.Shard{}, balance.NewOwners(jobs)
+	for _, condition := range []health.Condition{health.IsUnhealthy, health.IsUnannounced} {
+		for s := range v.In(condition) {
+			if len(unready) == len(jobs) {
+				return unready
+			}
+			for _, job := range owners.Of(s) {
+				unready[job.Number] = cmp.Or(unready[job.Number], s)
+			}
+		}
+	}
+	return unready
+}
+
+// finish returns the command that ends a settling job, or else what the job waits for. unready is from unreadyShards.
+func finish(v *health.View, job *pb.JobRecord, unready *pb.Shard, verdict balance.Verdict) (command *pb.Command, waitsFor string) {
 	if catalog.Verifies(job) { // it leaves nothing to balance
 		return finishWith(job, &pb.Outcome{Traffic: proto.CloneOf(v.Flow(job.Number).Traffic)}), ""
 	}
@@ -68,12 +84,8 @@ func finish(v *health.View, job *pb.JobRecord, verdict balance.Verdict) (command
 	}
 	var pastBounds string
 	if job.TablesFailed == 0 {
-		for _, condition := range []health.Condition{health.IsUnhealthy, health.IsUnannounced} {
-			for s := range v.In(condition) {
-				if balance.Owns(job, s) {
-					return nil, fmt.Sprintf("shard %d: %s", s.Id, note(v, s))
-				}
-			}
+		if unready != nil {
+			return nil, fmt.Sprintf("shard %d: %s", unready.Id, note(v, unready))
 		}
 		if job.Request.GetEmergency() {
 			pastBounds = verdict.NoRoom
