@@ -17,6 +17,7 @@ import (
 
 	"github.com/longshore-db/longshore/backup"
 	"github.com/longshore-db/longshore/internal/storage/objstore"
+	"github.com/longshore-db/longshore/internal/storage/repository"
 	"github.com/longshore-db/longshore/internal/storage/repository/repositorytest"
 )
 
@@ -35,15 +36,19 @@ type site struct {
 type event struct {
 	by           string
 	point, value string
+	old          bool // the fourth release has added it
+	pruned       bool // from any repository, so its time may choose an earlier point
 }
 
 // A vault is a repository. Its events are its whole past, which no prune shortens.
 type vault struct {
 	dir    string
 	events []*event
+	// rejected has the events that take-overs have removed, here or in a repository that was then copied here.
+	rejected []*event
 }
 
-// A rivalry runs random commands of several clusters on two repositories, beside a naive model of their histories.
+// A rivalry runs random commands of several clusters on three repositories, beside a naive model of their histories.
 type rivalry struct {
 	*operator // has the cluster that checks restores
 	*rand.Rand
@@ -59,18 +64,26 @@ func TestNoMixOfCommandsGivesAStalePoint(t *testing.T) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			r := &rivalry{operator: newOperator(t), Rand: rand.New(rand.NewPCG(seed, 0))}
 			r.up(3)
-			r.sites = []*site{r.newSite(), r.newSite()}
-			r.vaults = []*vault{{dir: filepath.Join(r.work, "near", "main")}, {dir: filepath.Join(r.work, "far", "offsite")}}
-			for _, v := range r.vaults {
+			for _, name := range []string{"main", "offsite", "archive"} {
+				v := &vault{dir: filepath.Join(r.work, name+"-share", name)}
+				r.vaults = append(r.vaults, v)
 				r.must(os.MkdirAll(v.dir, 0o700))
+			}
+			if seed%2 == 1 {
+				r.sites = []*site{r.upgradedSite(), r.newSite(r.operator)}
+			} else {
+				r.sites = []*site{r.newSite(r.operator), r.newSite(r.operator)}
 			}
 			r.backUp(r.sites[0], r.vaults[0], false)
 			r.copy(r.vaults[0], r.vaults[1], false)
+			if seed%2 == 0 {
+				r.copy(r.vaults[1], r.vaults[2], false)
+			}
 			r.takeSnapshot(r.sites[0])
 			for range 3 {
 				steps := r.steps()
 				for _, i := range r.Perm(len(steps)) {
-					order := r.Perm(2)
+					order := r.Perm(len(r.vaults))
 					steps[i](r.sites[r.IntN(len(r.sites))], r.vaults[order[0]], r.vaults[order[1]])
 					r.checkRestores()
 				}
@@ -84,7 +97,11 @@ func (r *rivalry) steps() []func(s *site, v, other *vault) {
 		func(s *site, v, _ *vault) { r.backUp(s, v, true) },
 		func(_ *site, v, _ *vault) { r.runSchedules(v) },
 		func(s *site, v, _ *vault) { r.restoreOn(s, v); r.runSchedules(v) },
-		func(s *site, v, _ *vault) { r.replace(s); r.restoreOn(s, v); r.runSchedules(r.vaults[r.IntN(2)]) },
+		func(s *site, v, _ *vault) {
+			r.replace(s)
+			r.restoreOn(s, v)
+			r.runSchedules(r.vaults[r.IntN(len(r.vaults))])
+		},
 		func(s *site, v, _ *vault) { r.goBackOrTakeSnapshot(s); r.runSchedules(v) },
 		func(s *site, v, _ *vault) { r.backUp(s, v, r.IntN(2) == 0, func() { s.kill(); s.up(3) }) },
 		func(_ *site, v, other *vault) { r.copy(v, other, false); r.copy(other, v, false) },
@@ -92,6 +109,7 @@ func (r *rivalry) steps() []func(s *site, v, other *vault) {
 		func(_ *site, v, _ *vault) { r.prune(v) },
 		func(_ *site, v, _ *vault) { r.rot(v); r.prune(v) },
 		r.misdate,
+		r.undoTwice,
 	}
 }
 
@@ -100,8 +118,8 @@ func (r *rivalry) newName(kind string) string {
 	return fmt.Sprint(kind, r.names)
 }
 
-func (r *rivalry) newSite() *site {
-	s := &site{operator: r.with(), name: r.newName("site"), made: map[*event]bool{}, restored: map[string]bool{}}
+func (r *rivalry) newSite(o *operator) *site {
+	s := &site{operator: o.with(), name: r.newName("site"), made: map[*event]bool{}, restored: map[string]bool{}}
 	s.dir += "-" + s.name
 	r.Cleanup(s.stopCluster)
 	s.up(3)
@@ -109,9 +127,41 @@ func (r *rivalry) newSite() *site {
 	return s
 }
 
+// upgradedSite has the fourth release add points to the first repository. The last gets all but one in the middle, which is rotten.
+func (r *rivalry) upgradedSite() *site {
+	s, v := r.newSite(r.withRelease(fourthRelease)), r.vaults[0]
+	for i := range 3 {
+		id := r.newName("job")
+		s.run("put", "orders", "key", id)
+		s.run("backup", "--repo", v.dir, "--tables", "orders", "--id", id, "--full")
+		if r.noteAdded(s, v, id, s.start("job", "wait", id, "--json")).old = true; i == 1 {
+			r.rot(v)
+		}
+	}
+	s.kill()
+	s.program = ""
+	s.up(3)
+	s.retry("upgrade", "finish")
+	r.copy(v, r.vaults[2], false)
+	return s
+}
+
+// undoTwice has take-overs by a copy remove two points in turn, of which the first has reached the third repository.
+func (r *rivalry) undoTwice(s *site, v, other *vault) {
+	third := r.vaults[slices.IndexFunc(r.vaults, func(w *vault) bool { return w != v && w != other })]
+	r.copy(v, other, true)
+	r.backUp(s, v, true)
+	r.copy(v, third, true)
+	r.copy(other, v, true)
+	r.backUp(s, v, true)
+	r.copy(other, v, true)
+	r.copy(v, other, false)
+	r.copy(third, []*vault{v, other}[r.IntN(2)], false)
+}
+
 func (r *rivalry) replace(s *site) {
 	s.stopCluster()
-	*s = *r.newSite()
+	*s = *r.newSite(r.operator)
 }
 
 func (r *rivalry) takeSnapshot(s *site) {
@@ -153,7 +203,9 @@ func (v *vault) newest() *event {
 }
 
 func (v *vault) continues(earlier *vault) bool {
-	return len(v.events) >= len(earlier.events) && slices.Equal(v.events[:len(earlier.events)], earlier.events)
+	n := len(earlier.events)
+	return len(v.events) >= n && slices.Equal(v.events[:n], earlier.events) &&
+		!slices.ContainsFunc(v.events[n:], func(e *event) bool { return slices.Contains(earlier.rejected, e) })
 }
 
 func (r *rivalry) open(v *vault) objstore.RetryingStore {
@@ -186,7 +238,7 @@ func (r *rivalry) runSchedules(v *vault) {
 
 func (r *rivalry) backUp(s *site, v *vault, takeOver bool, faults ...func()) {
 	owns := len(v.events) == 0 || s.made[v.newest()]
-	traces := slices.Concat(v.events, (&vault{v.dir, r.events}).points()) // also the points that are set aside
+	traces := slices.Concat(v.events, (&vault{dir: v.dir, events: r.events}).points()) // also the points that are set aside
 	inherits := s.restored[v.newest().point] && slices.Contains(v.points(), v.newest()) &&
 		!slices.ContainsFunc(traces, func(e *event) bool { return e.by == s.name })
 	id, full := r.newName("job"), r.IntN(4) == 0 || !r.isSound(v, v.newest())
@@ -197,6 +249,9 @@ func (r *rivalry) backUp(s *site, v *vault, takeOver bool, faults ...func()) {
 		fault()
 	}
 	c := s.start("job", "wait", id, "--json")
+	if e := v.newest(); e.old && e.by == s.name && !owns { // with no history, that depends on whether it has taken a repository back
+		owns = c.status() == 0
+	}
 	if !owns && !inherits && !takeOver {
 		c.exits(1).says("--take-over")
 		for _, e := range v.events { // it now knows that it has been replaced
@@ -204,10 +259,16 @@ func (r *rivalry) backUp(s *site, v *vault, takeOver bool, faults ...func()) {
 		}
 		return
 	}
+	r.noteAdded(s, v, id, c)
+}
+
+// noteAdded records the point of a job that must succeed.
+func (r *rivalry) noteAdded(s *site, v *vault, id string, c *command) *event {
 	e := &event{by: s.name, value: id, point: decodeOne[struct {
 		Point string `json:"point"`
 	}](c.exits(0)).Point}
 	r.events, v.events, s.made[e] = append(r.events, e), append(slices.Clone(v.events), e), true
+	return e
 }
 
 // misdate adds the point of a cluster whose clock is a month ahead, which is copied, and then deleted from the original.
@@ -219,7 +280,7 @@ func (r *rivalry) misdate(s *site, v, other *vault) {
 	var err error
 	e.point, err = repositorytest.AddAs(r.ctx, r.open(v), author, 30*24*time.Hour, repositorytest.Tables{"orders": {"key": e.value}})
 	r.must(err)
-	v.events = append(slices.Clone(v.events), e)
+	r.events, v.events = append(r.events, e), append(slices.Clone(v.events), e)
 	r.prune(v)
 	r.copy(v, other, true)
 	r.must(os.Remove(v.root(e.point)))
@@ -259,10 +320,14 @@ func (r *rivalry) disturb(unsteady, v *vault, args ...string) {
 
 func (r *rivalry) prune(v *vault) {
 	sound, args := r.lastSound(v), []string{"backups", "prune", v.dir, "--keep-last", fmt.Sprint(1 + r.IntN(2))}
+	had := v.points()
 	r.disturb(v, v, args...)
 	c := r.start(args...)
 	if c.status(); r.lastSound(v) != sound {
 		r.Fatalf("a prune has removed the last sound point: %v", c)
+	}
+	for _, e := range had {
+		e.pruned = e.pruned || !slices.Contains(v.points(), e)
 	}
 }
 
@@ -283,11 +348,23 @@ func (r *rivalry) copy(from, to *vault, takeOver bool) {
 		c.exits(1).says("different histories", "--take-over")
 		return
 	}
-	if c.status() != 0 {
+	to.rejected = slices.DeleteFunc(slices.Clone(r.events), func(e *event) bool {
+		return slices.Contains(to.events, e) || !slices.Contains(slices.Concat(from.rejected, former.rejected, former.events), e)
+	})
+	if r.checkTimes(to); c.status() != 0 {
 		c.says("not sound")
 	}
 	if e := from.newest(); from.continues(to) && r.isSound(from, e) && !r.isSound(to, e) {
 		r.Fatalf("the copy lacks the newest point: %v", c)
+	}
+}
+
+// checkTimes checks that the time of a point that a copy has failed to bring chooses no other.
+func (r *rivalry) checkTimes(v *vault) {
+	for _, e := range v.events {
+		if at := repository.TimeOf(e.point); !e.pruned && !slices.Contains(v.points(), e) && at.Before(time.Now()) {
+			r.fail("inspect", v.dir, "--as-of", at.Format(time.RFC3339Nano)).says("no such recovery point")
+		}
 	}
 }
 
@@ -317,7 +394,8 @@ func (r *rivalry) checkRestores() {
 	for _, v := range r.vaults {
 		r.restoreNewest(r.operator, v.newest(), r.isSound(v, v.newest()), v.dir)
 	}
-	behind, ahead := r.vaults[0], r.vaults[1]
+	order := r.Perm(len(r.vaults))
+	behind, ahead := r.vaults[order[0]], r.vaults[order[1]]
 	if behind.continues(ahead) {
 		behind, ahead = ahead, behind
 	}

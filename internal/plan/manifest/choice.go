@@ -26,7 +26,7 @@ func furthest(found []Identity) (ahead Identity) {
 func chosenPoint(found []Identity) (id string) {
 	ahead := furthest(found).state
 	for _, at := range found {
-		if at.Err == nil && at.Backup.Point != nil && (ahead == nil || !ahead.SetAside(at.Backup.Point.ID)) {
+		if at.Err == nil && at.Backup.Point != nil && (at.state == nil || !ahead.GaveUp(at.state, at.Backup.Point.ID)) {
 			id = max(id, at.Backup.Point.ID)
 		}
 	}
@@ -46,7 +46,7 @@ func CheckChoice(ctx context.Context, found []Identity, options objstore.Options
 		case at.state != nil && !ahead.state.Continues(at.state):
 			return fmt.Errorf("%s is not a copy of %s: the first %s, and the second %s; leave one out, or pass --point",
 				objstore.Typed(ahead.URL), objstore.Typed(at.URL), ahead.state.Describe(), at.state.Describe())
-		case at.state == nil && at.Err != nil && !at.empty, at.point > chosen.point && !ahead.state.SetAside(at.point),
+		case at.state == nil && at.Err != nil && !at.empty, at.point > chosen.point && !ahead.state.GaveUp(at.state, at.point),
 			at.state != nil && at.Err != nil && at.state.Gap.Last > chosen.state.Newest:
 			return fmt.Errorf("%s may have a newer point than %s, so try again, or pass --point %s: %w",
 				objstore.Typed(at.URL), objstore.Typed(chosen.URL), chosen.point, at.Err)

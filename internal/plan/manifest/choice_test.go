@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/longshore-db/longshore/backup"
 	"github.com/longshore-db/longshore/internal/lab/emulator"
@@ -55,4 +56,24 @@ func TestAMirrorGivesNoOlderOrUnrelatedPoint(t *testing.T) {
 	refuses(append(identify(lagging), Identity{URL: main, Err: errLaggard}), "may have a newer point")
 	must(t, os.WriteFile(filepath.Join(main, "points", newest+".json"), []byte("rot"), 0o600))
 	refuses(identify(main, lagging), "may have a newer point")
+}
+
+func TestAMirrorGivesNoPointThatWasGivenUpBeforeItsDate(t *testing.T) {
+	main, lagging := t.TempDir(), t.TempDir()
+	store, err := objstore.Open(t.Context(), main, objstore.Options{})
+	must(t, err)
+	defer store.Close()
+	add := func(ahead time.Duration) string {
+		id, err := repositorytest.AddAs(t.Context(), objstore.Retrying(store), repositorytest.Owner, ahead, repositorytest.Tables{"t": {"key": "value"}})
+		must(t, err)
+		return id
+	}
+	misdated := add(time.Hour)
+	must(t, errors.Join(os.CopyFS(lagging, os.DirFS(main)), os.Remove(filepath.Join(main, "points", misdated+".json"))))
+	right := add(0)
+	add(2 * time.Hour)
+	found := Identify(t.Context(), []string{main, lagging}, objstore.Options{}, nil, repository.Choice{AsOf: repository.TimeOf(misdated)})
+	if must(t, CheckChoice(t.Context(), found, objstore.Options{}, nil, backup.Selection{})); found[0].Err != nil || found[0].point != right || found[1].Err == nil {
+		t.Errorf("the locations are %+v", found)
+	}
 }

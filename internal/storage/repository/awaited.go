@@ -53,17 +53,19 @@ func listAwaited(ctx context.Context, store Store) (ids []string, _ error) {
 // gapBefore returns the gap that ends with an awaited point, unless that is listed.
 func gapBefore(awaited string, listed []string) gap {
 	i, found := slices.BinarySearch(listed, awaited)
-	if found || i == 0 {
+	if found {
 		return gap{}
+	} else if i == 0 { // another copy may yet bring earlier points
+		return gap{awaited, awaited}
 	}
 	return gap{listed[i-1], awaited}
 }
 
-// noLongerAwaited returns the objects that a prune deletes: those that show neither a newer point nor a gap.
+// noLongerAwaited returns the objects that a prune deletes: those whose points have arrived.
 func noLongerAwaited(ctx context.Context, store Store, listed []string) (names []string, _ error) {
 	ids, err := listAwaited(ctx, store)
 	for _, id := range ids {
-		if id <= last(listed) && gapBefore(id, listed) == (gap{}) {
+		if has(listed, id) {
 			names = append(names, awaitedPrefix+id)
 		}
 	}

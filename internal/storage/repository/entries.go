@@ -243,6 +243,9 @@ func extend(ctx context.Context, store Store, key *backup.Key, change func(*Stat
 			return s, err
 		}
 		stored, err := next.encode()
+		if present, _ := s.encode(); s.number > 0 && bytes.Equal(stored, present) { // it would be stored for ever
+			return nil, fmt.Errorf("internal error: the entry after %s would change nothing", entryName(s.number))
+		}
 		if err == nil && s.number == 0 {
 			err = Check(ctx, store, key)
 		}

@@ -14,15 +14,21 @@ var ErrDiverged = errors.New("the two repositories have different histories")
 func follow(from, to *State, takeOver bool) (*history, error) {
 	wanted, newest := from.points(), last(to.points())
 	explained := !to.lost && (!to.unknown(newest) || has(wanted, newest))
+	whole := from.withAwaited()
+	if to.number > 0 && whole.Continues(to) {
+		from = whole
+	}
 	foreignAfter, rejected := from.keepsUntil(to.history), slices.Concat(from.Rejected, to.Rejected)
-	ahead, behind := explained && to.Continues(from), explained && from.Continues(to)
+	beyond := slices.DeleteFunc(slices.Clone(to.awaited), func(id string) bool { return !takeOver || id <= whole.Newest || has(to.listed, id) })
+	ahead, behind := explained && to.Continues(from), explained && from.Continues(to) && len(beyond) == 0
 	switch {
 	case to.lost && !takeOver:
 		return nil, errHistoryLost
 	case behind && to.number == 0 && len(rejected) > 0: // only an entry can hold those
 	case ahead && (behind || !takeOver):
 		h := to.history
-		h.Aside, h.Gap, h.Rejected = to.asideWith(wanted...), gapOfCopy(from, to, newest).until(h.Newest), to.rejecting(rejected)
+		givenUp := slices.DeleteFunc(wanted, func(id string) bool { return id == to.Highest && id > to.Newest || !to.GaveUp(from, id) })
+		h.Aside, h.Gap, h.Rejected = to.asideWith(givenUp...), gapOfCopy(from, to, newest).until(h.Newest), to.rejecting(rejected)
 		if to.number == 0 || slices.Equal(h.Aside, to.asideWith()) && h.Gap == to.Gap && slices.Equal(h.Rejected, to.Rejected) {
 			return nil, nil
 		}
@@ -32,7 +38,9 @@ func follow(from, to *State, takeOver bool) (*history, error) {
 			return nil, nil
 		}
 	case takeOver:
-		foreignAfter = from.sharedUntil(to.history)
+		if foreignAfter = from.sharedUntil(to.history); whole.Newest > from.Newest && has(to.points(), whole.Newest) {
+			foreignAfter = whole.Newest
+		}
 		for _, t := range to.Terms {
 			rejected = append(rejected, t.reach())
 		}
@@ -44,10 +52,20 @@ func follow(from, to *State, takeOver bool) (*history, error) {
 		return has(wanted, id) || id <= foreignAfter && !to.SetAside(id) && !has(from.Aside, id)
 	})
 	return &history{
-		Terms: from.Terms, Newest: from.Newest, Highest: max(from.Highest, from.Newest),
-		Copied: max(from.expected, last(wanted)), Aside: aside, Rejected: from.rejecting(rejected),
-		Gap: gapOfCopy(from, to, min(newest, foreignAfter)).until(from.Newest),
+		Terms: whole.Terms, Newest: whole.Newest, Highest: max(from.Highest, whole.Newest),
+		Copied: max(from.expected, last(wanted)), Aside: slices.Sorted(slices.Values(append(aside, beyond...))), Rejected: whole.rejecting(rejected),
+		Gap: gapOfCopy(from, to, min(newest, foreignAfter)).until(whole.Newest),
 	}, nil
+}
+
+// withAwaited returns s with a history that ends at the last point which it expects. Only half a copy with no entries ends earlier.
+func (s *State) withAwaited() *State {
+	whole := *s
+	if whole.Newest = max(s.Newest, s.expected); whole.Newest > s.Newest && len(s.Terms) > 0 {
+		whole.Terms = slices.Clone(s.Terms)
+		whole.Terms[len(s.Terms)-1].Newest = whole.Newest
+	}
+	return &whole
 }
 
 // Describe says where the history ends, as the predicate of a sentence.

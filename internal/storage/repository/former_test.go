@@ -142,9 +142,14 @@ func TestAMisdatedPointIsSetAsideInACopyThatComesAfterItsDate(t *testing.T) {
 	right := c.add(s)
 	c.ahead = 2 * time.Hour
 	c.add(s)
+	if copied, _ := repository.Copy(t.Context(), lagging, s, nil); copied.Backups != 1 { // it also reports that the newest is in the future
+		t.Fatalf("the copy back stored %+v", copied)
+	}
 	must(repository.Copy(t.Context(), s, lagging, nil))
-	if got := must(repository.Find(t.Context(), lagging, nil, repository.Choice{AsOf: repository.TimeOf(misdated)})).ID; got != right {
-		t.Errorf("its time chooses %s, not %s", got, right)
+	for _, s := range []store{s, lagging} {
+		if got := must(repository.Find(t.Context(), s, nil, repository.Choice{AsOf: repository.TimeOf(misdated)})).ID; got != right {
+			t.Errorf("its time chooses %s, not %s", got, right)
+		}
 	}
 }
 

@@ -131,11 +131,11 @@ func (s *State) aside() []string {
 	return slices.DeleteFunc(slices.Clone(s.listed), func(id string) bool { return !s.SetAside(id) })
 }
 
-// asideWith returns, in order, the listed points that are set aside, those that a copy may be bringing back, and any of more that were given up.
+// asideWith returns, in order, the listed points that are set aside, those that a copy may be bringing back, and more.
 func (s *State) asideWith(more ...string) []string {
-	ids := s.aside()
-	for _, id := range slices.Concat(s.Aside, more) {
-		if s.Newest < id && id < s.Highest && s.SetAside(id) {
+	ids := append(s.aside(), more...)
+	for _, id := range s.Aside {
+		if s.Newest < id && id != s.Highest || s.Gap.overlaps(gap{id, id}) {
 			ids = append(ids, id)
 		}
 	}
@@ -150,6 +150,11 @@ func (s *State) Continues(earlier *State) bool {
 		return false
 	}
 	return s.continues(earlier.history) || earlier.number == 0 && has(s.points(), earlier.Newest)
+}
+
+// GaveUp reports whether s, which has grown from earlier, has gone on without one of its points, such as a misdated one.
+func (s *State) GaveUp(earlier *State, id string) bool {
+	return s.SetAside(id) || id < s.Newest && !has(s.listed, id) && id > s.keepsUntil(earlier.history)
 }
 
 func has(sorted []string, id string) bool {

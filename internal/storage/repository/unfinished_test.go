@@ -195,3 +195,46 @@ func TestAMisdatedPointThatWasDeletedIsAwaitedNoLonger(t *testing.T) {
 	must(repository.Copy(t.Context(), from, to, nil))
 	checkNewest(t, to, right)
 }
+
+func TestATakeOverFromHalfACopyAwaitsTheRest(t *testing.T) {
+	c, to := newCluster(t, "c"), newStore()
+	c.upgrading = true
+	whole, half, ids := halfCopy(t, c, 1)
+	newCluster(t, "other").add(to)
+	replaceHistory(t, half, to)
+	c.upgrading = false
+	c.add(to)
+	checkGap(t, to, ids[1])
+	replaceHistory(t, half, whole)
+	checkNewest(t, whole, ids[2])
+	checkTimes(t, whole)
+	first := copyOf(t, half)
+	remove(t, first, entries(first)...) // so it awaits nothing
+	replaceHistory(t, first, whole)
+	checkNewest(t, whole, ids[0])
+}
+
+func TestATakeOverEndsTheWaitForAReplacedPoint(t *testing.T) {
+	main, to, c := newStore(), newStore(), newCluster(t, "c")
+	c.upgrading = true
+	right := c.add(main)
+	vault := copyOf(t, main)
+	rehearse(t, main, "rehearsal", true)
+	if _, err := repository.Copy(t.Context(), main, dyingAt(to, "points/"), nil); !errors.Is(err, errKilled) {
+		t.Fatalf("the copy gave %v", err)
+	}
+	replaceHistory(t, vault, to)
+	checkNewest(t, to, right)
+	checkDiverged(t, main, to)
+}
+
+func TestAPruneForgetsNoPointThatNeverArrived(t *testing.T) {
+	c := newCluster(t, "c")
+	c.upgrading = true
+	_, half, ids := halfCopy(t, c, 2)
+	c.add(half)
+	to := copyOf(t, half)
+	must(repository.Prune(t.Context(), to, nil, keepLast(1)))
+	must(repository.Copy(t.Context(), half, to, nil))
+	checkGap(t, to, ids[2])
+}
