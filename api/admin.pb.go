@@ -2569,7 +2569,9 @@ type ControlJobRequest struct {
 	Prefer Preference `protobuf:"varint,50,opt,name=prefer,proto3,enum=longshore.v1.Preference" json:"prefer,omitempty"`
 	Token  uint64     `protobuf:"fixed64,10,opt,name=token,proto3" json:"token,omitempty"`
 	// As in ChangeTableRequest.
-	Since         uint64 `protobuf:"varint,100,opt,name=since,proto3" json:"since,omitempty"`
+	Since uint64 `protobuf:"varint,100,opt,name=since,proto3" json:"since,omitempty"`
+	// With `from`: go ahead even if the recovery point cannot be held there.
+	WithoutHold   bool `protobuf:"varint,645,opt,name=without_hold,json=withoutHold,proto3" json:"without_hold,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2658,6 +2660,13 @@ func (x *ControlJobRequest) GetSince() uint64 {
 		return x.Since
 	}
 	return 0
+}
+
+func (x *ControlJobRequest) GetWithoutHold() bool {
+	if x != nil {
+		return x.WithoutHold
+	}
+	return false
 }
 
 type ListShardsRequest struct {
@@ -3417,8 +3426,10 @@ type ChangeNodeResponse struct {
 	Backups []string `protobuf:"bytes,170,rep,name=backups,proto3" json:"backups,omitempty"`
 	// The node keeps the catalog's log, and cannot be spared yet. That counts as one too.
 	NeededByCatalog bool `protobuf:"varint,570,opt,name=needed_by_catalog,json=neededByCatalog,proto3" json:"needed_by_catalog,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Once a drain or removal is complete: what the node's disk still keeps that may be the last copy. Save it before erasing the disk.
+	Keeps         string `protobuf:"bytes,645,opt,name=keeps,proto3" json:"keeps,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ChangeNodeResponse) Reset() {
@@ -3484,6 +3495,13 @@ func (x *ChangeNodeResponse) GetNeededByCatalog() bool {
 		return x.NeededByCatalog
 	}
 	return false
+}
+
+func (x *ChangeNodeResponse) GetKeeps() string {
+	if x != nil {
+		return x.Keeps
+	}
+	return ""
 }
 
 type LimitRepairRequest struct {
@@ -5253,7 +5271,7 @@ const file_api_admin_proto_rawDesc = "" +
 	"\x10ListJobsResponse\x12%\n" +
 	"\x04jobs\x18\x01 \x03(\v2\x11.longshore.v1.JobR\x04jobs\x12\x12\n" +
 	"\x04next\x18\x02 \x01(\x04R\x04next\x12\x1a\n" +
-	"\brevision\x18d \x01(\x04R\brevision\"\xb4\x03\n" +
+	"\brevision\x18d \x01(\x04R\brevision\"\xd8\x03\n" +
 	"\x11ControlJobRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12>\n" +
 	"\x06action\x18\x02 \x01(\x0e2&.longshore.v1.ControlJobRequest.ActionR\x06action\x12\x1d\n" +
@@ -5264,7 +5282,8 @@ const file_api_admin_proto_rawDesc = "" +
 	"\x06prefer\x182 \x01(\x0e2\x18.longshore.v1.PreferenceR\x06prefer\x12\x14\n" +
 	"\x05token\x18\n" +
 	" \x01(\x06R\x05token\x12\x14\n" +
-	"\x05since\x18d \x01(\x04R\x05since\"\xa6\x01\n" +
+	"\x05since\x18d \x01(\x04R\x05since\x12\"\n" +
+	"\fwithout_hold\x18\x85\x05 \x01(\bR\vwithoutHold\"\xa6\x01\n" +
 	"\x06Action\x12\x16\n" +
 	"\x12ACTION_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fACTION_PAUSE\x10\x01\x12\x11\n" +
@@ -5345,14 +5364,15 @@ const file_api_admin_proto_rawDesc = "" +
 	"\x12ACTION_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fACTION_DRAIN\x10\x01\x12\x11\n" +
 	"\rACTION_REMOVE\x10\x02\x12\x13\n" +
-	"\x0fACTION_MAINTAIN\x10\x03\"\xc8\x01\n" +
+	"\x0fACTION_MAINTAIN\x10\x03\"\xdf\x01\n" +
 	"\x12ChangeNodeResponse\x12#\n" +
 	"\rreplicas_left\x18\x01 \x01(\x03R\freplicasLeft\x12$\n" +
 	"\x0eshards_at_risk\x18( \x01(\x03R\fshardsAtRisk\x12\x1f\n" +
 	"\vwaiting_for\x18) \x03(\tR\n" +
 	"waitingFor\x12\x19\n" +
 	"\abackups\x18\xaa\x01 \x03(\tR\abackups\x12+\n" +
-	"\x11needed_by_catalog\x18\xba\x04 \x01(\bR\x0fneededByCatalog\"s\n" +
+	"\x11needed_by_catalog\x18\xba\x04 \x01(\bR\x0fneededByCatalog\x12\x15\n" +
+	"\x05keeps\x18\x85\x05 \x01(\tR\x05keeps\"s\n" +
 	"\x12LimitRepairRequest\x12\"\n" +
 	"\n" +
 	"rate_limit\x18\x01 \x01(\x03H\x00R\trateLimit\x88\x01\x01\x12\x14\n" +

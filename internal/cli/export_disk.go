@@ -40,6 +40,7 @@ func (e diskExport) run(ctx context.Context, env *environment, out io.Writer) (e
 		return err
 	}
 	defer func() { err = errors.Join(err, folders.Close()) }()
+	env.noteLaterCatalogs(ctx, folders)
 	tables := diskTables(folders, env.keptCatalog(ctx, folders), names)
 	if err := globs.CheckMatched(slices.Values(namesWhere(tables, func(fromdisk.Table) bool { return true }))); err != nil {
 		return fmt.Errorf("%w; --list shows what the folders hold", err)
@@ -84,6 +85,20 @@ func (env *environment) keptCatalog(ctx context.Context, folders *fromdisk.Folde
 		}
 	}
 	return latest
+}
+
+// noteLaterCatalogs learns which replicas were left behind from the catalogs that have gone on from the nodes' own, as after a forced recovery.
+func (env *environment) noteLaterCatalogs(ctx context.Context, folders *fromdisk.Folders) {
+	for dir, disk := range folders.Disks {
+		lineages, _ := coordinator.KeptLineages(ctx, disk) // keptCatalog reports the error
+		for _, lineage := range slices.DeleteFunc(lineages, func(l uint64) bool { return l == folders.Lineage }) {
+			if kept, err := coordinator.KeptCatalog(ctx, disk, lineage); err != nil {
+				env.logf("Warning: a copy of the catalog in %s cannot be read: %v.", dir, err)
+			} else if kept != nil && kept.Cluster() == folders.Cluster && kept.Includes(folders.Lineage, 0) {
+				folders.NoteFormerMembers(kept.HasLeft)
+			}
+		}
+	}
 }
 
 // diskTables lists the folders' tables under the catalog's names, unless their shards show those to be outdated, or else the given ones.

@@ -53,6 +53,9 @@ func (env *environment) changesNode(action api.ChangeNodeRequest_Action, done st
 		if err != nil {
 			return err
 		}
+		if reply.Keeps != "" {
+			env.logf("Warning: %s keeps data that may be the last copy (%s). Save what you need before you erase its disk.", printable(name), printable(reply.Keeps))
+		}
 		return env.result(object{{"name", name}, {"state", done}}, "%s is %s.", printable(name), done)
 	})
 }

@@ -86,7 +86,9 @@ func (l *leader) submitBackup(ctx context.Context, r *api.BackupRequest) (*pb.Jo
 		job.Backup.Standing = &pb.Standing{}
 	}
 	plan, err := backupjob.NewPlan(l.layout(), job.Backup)
-	if backupjob.Refused(err) {
+	if errors.Is(err, backupjob.ErrNothing) {
+		return nil, l.denialUnlessDisputed(err)
+	} else if backupjob.Refused(err) {
 		return nil, err
 	} else if err == nil {
 		job.Tables, job.Shards = plan.Tables, plan.Shards

@@ -3,6 +3,7 @@ package coordinator
 import (
 	"context"
 
+	"github.com/longshore-db/longshore/internal/base/parallel"
 	"github.com/longshore-db/longshore/internal/coordinator/health"
 	"github.com/longshore-db/longshore/internal/pb"
 	"github.com/longshore-db/longshore/internal/process"
@@ -40,6 +41,18 @@ func (c *coordinator) CheckDeletion(ctx context.Context, r *pb.DeletionRequest) 
 	}
 	v.NoteKept(r)
 	return response, nil
+}
+
+// recordKept keeps the catalog's record of what nodes keep up to date, for a new leader that they cannot tell.
+func (l *leader) recordKept() {
+	for parallel.Sleep(l.ctx, beat) {
+		unlock := l.rlock()
+		commands := l.view.ReviewKept()
+		unlock()
+		if len(commands) > 0 {
+			_ = l.propose(commands...) // the next beat tries again
+		}
+	}
 }
 
 // keepCustody runs this process's custodian until ctx ends.

@@ -37,7 +37,8 @@ func (l *leader) drain(ctx context.Context, r *api.ChangeNodeRequest, remove boo
 	if err == nil && len(relying) == 0 && remove {
 		err = l.removeDrained(r.Name)
 	}
-	return &api.ChangeNodeResponse{ReplicasLeft: int64(len(relying)), WaitingFor: relying}, err
+	defer l.rlock()()
+	return &api.ChangeNodeResponse{ReplicasLeft: int64(len(relying)), WaitingFor: relying, Keeps: l.view.Keeps(r.Name)}, err
 }
 
 // checkDrain refuses to take away a witness that was counted on when other nodes were called safe to stop.

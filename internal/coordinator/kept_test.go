@@ -4,9 +4,11 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/internal/base/keys"
+	"github.com/longshore-db/longshore/internal/coordinator/health"
 	"github.com/longshore-db/longshore/internal/pb"
 )
 
@@ -71,6 +73,41 @@ func TestARecoveryWaitsForTheNodeWithTheLatestKeptCopy(t *testing.T) {
 	l.view.Connect("late")
 	if got, err := survivorOf(l.view, s.Id); err != nil || got.Node != "late" {
 		t.Errorf("once that has restarted, it goes on from %v (%v)", got, err)
+	}
+}
+
+func TestANewLeaderKnowsWhatAnAbsentNodeKeeps(t *testing.T) {
+	l := newTestLeader(t)
+	l.join("former", 7)
+	tell := func(folders ...string) {
+		l.view.NoteKept(&pb.DeletionRequest{Name: "former", Disk: 7, SetAside: folders, Complete: true})
+	}
+	risksUnderNextLeader := func() string {
+		for range 2 {
+			for _, command := range l.view.ReviewKept() {
+				l.apply(command)
+			}
+			l.view = health.New(l.catalog, time.Now())
+			l.catalog.Watch(l.view)
+		}
+		risks, err := l.risksWithout("former")
+		if err != nil {
+			t.Fatal(err)
+		}
+		return strings.Join(risks, " ")
+	}
+	if tell("/data/unused"); len(l.view.ReviewKept()) > 0 {
+		t.Error("it is recorded before the upgrade has finished")
+	}
+	l.apply(&pb.Command{Kind: &pb.Command_UseVersion{UseVersion: 5}})
+	for range 2 {
+		if risks := risksUnderNextLeader(); !strings.Contains(risks, "/data/unused") {
+			t.Errorf("the risks are %q", risks)
+		}
+		l.join("former", 7)
+	}
+	if tell(); risksUnderNextLeader() != "" {
+		t.Error("the record outlasts the folder")
 	}
 }
 

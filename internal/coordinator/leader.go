@@ -152,6 +152,7 @@ func (c *coordinator) leadOnce(writer *keptlog.Writer) {
 	l.tasks.Go(l.watchJobs)
 	l.tasks.Go(l.noteBackupKey)
 	l.tasks.Go(l.noteStrangers)
+	l.tasks.Go(l.recordKept)
 	l.tasks.Go(l.runRounds)
 	l.loop()
 

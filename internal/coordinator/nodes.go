@@ -245,8 +245,8 @@ func (l *leader) risksWithout(name string) (risks []string, err error) {
 			waiting++
 		}
 	}
-	if v.Keeps(name) {
-		risks = append(risks, name+" keeps data that may be the last copy, and `longshore status` will stop listing it. Save what you need from its disk first.")
+	if kept := v.Keeps(name); kept != "" {
+		risks = append(risks, name+" keeps data that may be the last copy ("+kept+"), and `longshore status` will stop listing it. Save what you need from its disk first.")
 	}
 	if onlyLoaded > 0 {
 		risks = append(risks, fmt.Sprintf("%s has the only copy of %d shards, whose other replicas have yet to load. "+

@@ -62,7 +62,7 @@ func (l *leader) attach(ctx context.Context, r *api.RestoreRequest, locate func(
 	if err := l.checkStillRestored(job); err != nil {
 		return nil, err
 	}
-	warnings, _, err := l.holdPoint(ctx, job.Request, found.root, added)
+	warnings, err := l.holdAtAdded(ctx, job.Request, found.root, added, found.urls, r.WithoutHold)
 	if err != nil {
 		return nil, err
 	}

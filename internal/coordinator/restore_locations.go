@@ -126,7 +126,7 @@ func (l *leader) checkResumeFrom(ctx context.Context, job *pb.JobRecord, r *api.
 	if err := l.checkAccess(ctx, request, located{urls: urls, digest: job.Digest, point: job.Point}); err != nil {
 		return nil, err
 	}
-	if warnings, _, err = l.holdPoint(ctx, request, at.Backup, urls); err != nil {
+	if warnings, err = l.holdAtAdded(ctx, request, at.Backup, urls, urls, r.WithoutHold); err != nil {
 		return nil, err
 	}
 	more, err := l.adoptRevocationsAt(ctx, request, at.Backup, urls)

@@ -11,6 +11,7 @@ import (
 	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/backup"
 	"github.com/longshore-db/longshore/internal/base/parallel"
+	"github.com/longshore-db/longshore/internal/coordinator/catalog"
 	"github.com/longshore-db/longshore/internal/pb"
 	"github.com/longshore-db/longshore/internal/storage/objstore"
 	"github.com/longshore-db/longshore/internal/storage/repository"
@@ -94,6 +95,20 @@ func (l *leader) mustHoldPoint(ctx context.Context, r *api.RestoreRequest, b *ba
 			"or stop all prunes until the job has ended and pass --without-hold: at %s: %w", objstore.Typed(urls[0]), errs[0])
 	}
 	return pointWarnings(b.Point, urls, errs), nil
+}
+
+// holdAtAdded holds the point of a job that has begun at the URLs that a command adds to it. Its earlier ones may be lost,
+// so without consent it needs a hold at one of those that the command names.
+func (l *leader) holdAtAdded(ctx context.Context, r *api.RestoreRequest, b *backup.Backup, added, named []string, consent bool) ([]string, error) {
+	warnings, unheld, err := l.holdPoint(ctx, r, b, added)
+	switch {
+	case err != nil || !unheld || r.VerifyOnly:
+	case !consent:
+		return l.mustHoldPoint(ctx, r, b, named)
+	case r.ReadyCopies > 0 && r.ReadyCopies < catalog.Copies:
+		warnings = append(warnings, "the job still opens tables before they have three copies, so a prune there could leave them short of copies")
+	}
+	return warnings, err
 }
 
 func (l *leader) takeHolds(ctx context.Context, r *api.RestoreRequest, b *backup.Backup, urls []string, timeout time.Duration) []error {

@@ -1080,7 +1080,9 @@ type NodeRecord struct {
 	// With `epochs`: the incarnation in the record that they were worked out from.
 	Follows uint64 `protobuf:"fixed64,71,opt,name=follows,proto3" json:"follows,omitempty"`
 	// What this run's program supports.
-	Versions      *api.Versions `protobuf:"bytes,150,opt,name=versions,proto3" json:"versions,omitempty"`
+	Versions *api.Versions `protobuf:"bytes,150,opt,name=versions,proto3" json:"versions,omitempty"`
+	// Describes what this disk was last known to keep that may be the last copy.
+	Keeps         string `protobuf:"bytes,645,opt,name=keeps,proto3" json:"keeps,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1183,6 +1185,13 @@ func (x *NodeRecord) GetVersions() *api.Versions {
 		return x.Versions
 	}
 	return nil
+}
+
+func (x *NodeRecord) GetKeeps() string {
+	if x != nil {
+		return x.Keeps
+	}
+	return ""
 }
 
 type TableRecord struct {
@@ -2252,6 +2261,7 @@ type Command struct {
 	//	*Command_Revoke
 	//	*Command_NoteBackupKey
 	//	*Command_NoteStrangers
+	//	*Command_NoteKept
 	//	*Command_SettleFences
 	//	*Command_Move
 	//	*Command_Lead
@@ -2583,6 +2593,15 @@ func (x *Command) GetNoteStrangers() string {
 		}
 	}
 	return ""
+}
+
+func (x *Command) GetNoteKept() *NodeRecord {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_NoteKept); ok {
+			return x.NoteKept
+		}
+	}
+	return nil
 }
 
 func (x *Command) GetSettleFences() *ShardAt {
@@ -2981,6 +3000,11 @@ type Command_NoteStrangers struct {
 	NoteStrangers string `protobuf:"bytes,597,opt,name=note_strangers,json=noteStrangers,proto3,oneof"`
 }
 
+type Command_NoteKept struct {
+	// Sets `keeps`, if the named node still has that disk.
+	NoteKept *NodeRecord `protobuf:"bytes,645,opt,name=note_kept,json=noteKept,proto3,oneof"`
+}
+
 type Command_SettleFences struct {
 	SettleFences *ShardAt `protobuf:"bytes,83,opt,name=settle_fences,json=settleFences,proto3,oneof"`
 }
@@ -3168,6 +3192,8 @@ func (*Command_Revoke) isCommand_Kind() {}
 func (*Command_NoteBackupKey) isCommand_Kind() {}
 
 func (*Command_NoteStrangers) isCommand_Kind() {}
+
+func (*Command_NoteKept) isCommand_Kind() {}
 
 func (*Command_SettleFences) isCommand_Kind() {}
 
@@ -5500,7 +5526,7 @@ const file_internal_pb_catalog_proto_rawDesc = "" +
 	"\arefusal\x18\x04 \x01(\v2\x1b.longshore.internal.RefusalR\arefusal\"Q\n" +
 	"\aRefusal\x12,\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x14.longshore.v1.ReasonR\x06reason\x12\x18\n" +
-	"\amessage\x18\x02 \x01(\tR\amessage\"\x86\x03\n" +
+	"\amessage\x18\x02 \x01(\tR\amessage\"\x9d\x03\n" +
 	"\n" +
 	"NodeRecord\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
@@ -5512,7 +5538,8 @@ const file_internal_pb_catalog_proto_rawDesc = "" +
 	"\x14maintenance_until_ms\x18( \x01(\x03R\x12maintenanceUntilMs\x12\x16\n" +
 	"\x06epochs\x18F \x03(\x06R\x06epochs\x12\x18\n" +
 	"\afollows\x18G \x01(\x06R\afollows\x123\n" +
-	"\bversions\x18\x96\x01 \x01(\v2\x16.longshore.v1.VersionsR\bversions\"+\n" +
+	"\bversions\x18\x96\x01 \x01(\v2\x16.longshore.v1.VersionsR\bversions\x12\x15\n" +
+	"\x05keeps\x18\x85\x05 \x01(\tR\x05keeps\"+\n" +
 	"\x05State\x12\n" +
 	"\n" +
 	"\x06ACTIVE\x10\x00\x12\f\n" +
@@ -5657,7 +5684,7 @@ const file_internal_pb_catalog_proto_rawDesc = "" +
 	"\x04Term\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1a\n" +
 	"\bprevious\x18\x02 \x01(\x04R\bprevious\x12\x14\n" +
-	"\x05first\x18\x03 \x01(\x04R\x05first\"\xe7\x1a\n" +
+	"\x05first\x18\x03 \x01(\x04R\x05first\"\xa7\x1b\n" +
 	"\aCommand\x12\x16\n" +
 	"\x05found\x18\x01 \x01(\x06H\x00R\x05found\x12<\n" +
 	"\bregister\x18\x02 \x01(\v2\x1e.longshore.internal.NodeRecordH\x00R\bregister\x12H\n" +
@@ -5695,7 +5722,8 @@ const file_internal_pb_catalog_proto_rawDesc = "" +
 	"\flimit_repair\x18R \x01(\x03H\x00R\vlimitRepair\x12=\n" +
 	"\x06revoke\x18\xfe\x03 \x01(\v2\".longshore.internal.RevocationListH\x00R\x06revoke\x12)\n" +
 	"\x0fnote_backup_key\x18\xe2\x04 \x01(\bH\x00R\rnoteBackupKey\x12(\n" +
-	"\x0enote_strangers\x18\xd5\x04 \x01(\tH\x00R\rnoteStrangers\x12B\n" +
+	"\x0enote_strangers\x18\xd5\x04 \x01(\tH\x00R\rnoteStrangers\x12>\n" +
+	"\tnote_kept\x18\x85\x05 \x01(\v2\x1e.longshore.internal.NodeRecordH\x00R\bnoteKept\x12B\n" +
 	"\rsettle_fences\x18S \x01(\v2\x1b.longshore.internal.ShardAtH\x00R\fsettleFences\x12.\n" +
 	"\x04move\x18\x1e \x01(\v2\x18.longshore.internal.MoveH\x00R\x04move\x12.\n" +
 	"\x04lead\x18\x1f \x01(\v2\x18.longshore.internal.LeadH\x00R\x04lead\x124\n" +
@@ -6070,68 +6098,69 @@ var file_internal_pb_catalog_proto_depIdxs = []int32{
 	38,  // 59: longshore.internal.Command.add_locations:type_name -> longshore.internal.AddLocations
 	24,  // 60: longshore.internal.Command.maintain:type_name -> longshore.internal.Maintain
 	74,  // 61: longshore.internal.Command.revoke:type_name -> longshore.internal.RevocationList
-	19,  // 62: longshore.internal.Command.settle_fences:type_name -> longshore.internal.ShardAt
-	42,  // 63: longshore.internal.Command.move:type_name -> longshore.internal.Move
-	48,  // 64: longshore.internal.Command.lead:type_name -> longshore.internal.Lead
-	49,  // 65: longshore.internal.Command.settle:type_name -> longshore.internal.Settle
-	50,  // 66: longshore.internal.Command.begin_split:type_name -> longshore.internal.BeginSplit
-	51,  // 67: longshore.internal.Command.begin_merge:type_name -> longshore.internal.BeginMerge
-	19,  // 68: longshore.internal.Command.commit_merge:type_name -> longshore.internal.ShardAt
-	19,  // 69: longshore.internal.Command.abort_merge:type_name -> longshore.internal.ShardAt
-	19,  // 70: longshore.internal.Command.revoke_merge:type_name -> longshore.internal.ShardAt
-	19,  // 71: longshore.internal.Command.waive:type_name -> longshore.internal.ShardAt
-	19,  // 72: longshore.internal.Command.end_waiver:type_name -> longshore.internal.ShardAt
-	19,  // 73: longshore.internal.Command.fence_again:type_name -> longshore.internal.ShardAt
-	43,  // 74: longshore.internal.Command.abandon:type_name -> longshore.internal.Abandon
-	22,  // 75: longshore.internal.Command.set_end:type_name -> longshore.internal.SetEnd
-	44,  // 76: longshore.internal.Command.salvage:type_name -> longshore.internal.Salvage
-	21,  // 77: longshore.internal.Command.fit_survivor:type_name -> longshore.internal.FitSurvivor
-	46,  // 78: longshore.internal.Command.update_late:type_name -> longshore.internal.UpdateLate
-	47,  // 79: longshore.internal.Command.exchange_late:type_name -> longshore.internal.ExchangeLate
-	52,  // 80: longshore.internal.Command.change_table:type_name -> longshore.internal.ChangeTable
-	9,   // 81: longshore.internal.Command.refuse:type_name -> longshore.internal.Refusal
-	33,  // 82: longshore.internal.Command.report_tables:type_name -> longshore.internal.ReportTables
-	34,  // 83: longshore.internal.Command.begin_swaps:type_name -> longshore.internal.BeginSwaps
-	12,  // 84: longshore.internal.Command.open_backup:type_name -> longshore.internal.JobRecord
-	75,  // 85: longshore.internal.Command.step_backup:type_name -> longshore.internal.StepBackup
-	57,  // 86: longshore.internal.Command.record_history:type_name -> longshore.internal.HistoryPosition
-	19,  // 87: longshore.internal.FitSurvivor.at:type_name -> longshore.internal.ShardAt
-	19,  // 88: longshore.internal.FitSurvivor.neighbours:type_name -> longshore.internal.ShardAt
-	19,  // 89: longshore.internal.SetEnd.at:type_name -> longshore.internal.ShardAt
-	0,   // 90: longshore.internal.SetNodeState.state:type_name -> longshore.internal.NodeRecord.State
-	12,  // 91: longshore.internal.OpenJob.job:type_name -> longshore.internal.JobRecord
-	11,  // 92: longshore.internal.AddTables.tables:type_name -> longshore.internal.TableRecord
-	29,  // 93: longshore.internal.AddShards.shards:type_name -> longshore.internal.NewShard
-	76,  // 94: longshore.internal.NewShard.content:type_name -> longshore.internal.Content
-	77,  // 95: longshore.internal.Seal.replicas:type_name -> longshore.internal.Replica
-	60,  // 96: longshore.internal.Seal.read_back:type_name -> longshore.internal.Totals
-	67,  // 97: longshore.internal.Seal.traffic:type_name -> longshore.v1.Traffic
-	53,  // 98: longshore.internal.Exclude.reasons:type_name -> longshore.internal.Exclude.ReasonsEntry
-	19,  // 99: longshore.internal.Publish.shards:type_name -> longshore.internal.ShardAt
-	63,  // 100: longshore.internal.BeginSwaps.groups:type_name -> longshore.internal.GroupSpan
-	19,  // 101: longshore.internal.Rebuild.at:type_name -> longshore.internal.ShardAt
-	78,  // 102: longshore.internal.ControlJob.action:type_name -> longshore.v1.ControlJobRequest.Action
-	64,  // 103: longshore.internal.ControlJob.prefer:type_name -> longshore.v1.Preference
-	14,  // 104: longshore.internal.FinishJob.outcome:type_name -> longshore.internal.Outcome
-	69,  // 105: longshore.internal.Prioritize.ranks:type_name -> longshore.v1.Rank
-	19,  // 106: longshore.internal.Move.at:type_name -> longshore.internal.ShardAt
-	3,   // 107: longshore.internal.Move.cause:type_name -> longshore.internal.Move.Cause
-	19,  // 108: longshore.internal.Abandon.at:type_name -> longshore.internal.ShardAt
-	19,  // 109: longshore.internal.Salvage.at:type_name -> longshore.internal.ShardAt
-	45,  // 110: longshore.internal.Salvage.rest:type_name -> longshore.internal.KeptPart
-	58,  // 111: longshore.internal.KeptPart.keys:type_name -> longshore.internal.KeySpan
-	79,  // 112: longshore.internal.UpdateLate.urgency:type_name -> longshore.internal.Urgency
-	19,  // 113: longshore.internal.ExchangeLate.at:type_name -> longshore.internal.ShardAt
-	19,  // 114: longshore.internal.Settle.at:type_name -> longshore.internal.ShardAt
-	19,  // 115: longshore.internal.BeginSplit.at:type_name -> longshore.internal.ShardAt
-	19,  // 116: longshore.internal.BeginMerge.left:type_name -> longshore.internal.ShardAt
-	19,  // 117: longshore.internal.BeginMerge.right:type_name -> longshore.internal.ShardAt
-	80,  // 118: longshore.internal.ChangeTable.request:type_name -> longshore.v1.ChangeTableRequest
-	119, // [119:119] is the sub-list for method output_type
-	119, // [119:119] is the sub-list for method input_type
-	119, // [119:119] is the sub-list for extension type_name
-	119, // [119:119] is the sub-list for extension extendee
-	0,   // [0:119] is the sub-list for field type_name
+	10,  // 62: longshore.internal.Command.note_kept:type_name -> longshore.internal.NodeRecord
+	19,  // 63: longshore.internal.Command.settle_fences:type_name -> longshore.internal.ShardAt
+	42,  // 64: longshore.internal.Command.move:type_name -> longshore.internal.Move
+	48,  // 65: longshore.internal.Command.lead:type_name -> longshore.internal.Lead
+	49,  // 66: longshore.internal.Command.settle:type_name -> longshore.internal.Settle
+	50,  // 67: longshore.internal.Command.begin_split:type_name -> longshore.internal.BeginSplit
+	51,  // 68: longshore.internal.Command.begin_merge:type_name -> longshore.internal.BeginMerge
+	19,  // 69: longshore.internal.Command.commit_merge:type_name -> longshore.internal.ShardAt
+	19,  // 70: longshore.internal.Command.abort_merge:type_name -> longshore.internal.ShardAt
+	19,  // 71: longshore.internal.Command.revoke_merge:type_name -> longshore.internal.ShardAt
+	19,  // 72: longshore.internal.Command.waive:type_name -> longshore.internal.ShardAt
+	19,  // 73: longshore.internal.Command.end_waiver:type_name -> longshore.internal.ShardAt
+	19,  // 74: longshore.internal.Command.fence_again:type_name -> longshore.internal.ShardAt
+	43,  // 75: longshore.internal.Command.abandon:type_name -> longshore.internal.Abandon
+	22,  // 76: longshore.internal.Command.set_end:type_name -> longshore.internal.SetEnd
+	44,  // 77: longshore.internal.Command.salvage:type_name -> longshore.internal.Salvage
+	21,  // 78: longshore.internal.Command.fit_survivor:type_name -> longshore.internal.FitSurvivor
+	46,  // 79: longshore.internal.Command.update_late:type_name -> longshore.internal.UpdateLate
+	47,  // 80: longshore.internal.Command.exchange_late:type_name -> longshore.internal.ExchangeLate
+	52,  // 81: longshore.internal.Command.change_table:type_name -> longshore.internal.ChangeTable
+	9,   // 82: longshore.internal.Command.refuse:type_name -> longshore.internal.Refusal
+	33,  // 83: longshore.internal.Command.report_tables:type_name -> longshore.internal.ReportTables
+	34,  // 84: longshore.internal.Command.begin_swaps:type_name -> longshore.internal.BeginSwaps
+	12,  // 85: longshore.internal.Command.open_backup:type_name -> longshore.internal.JobRecord
+	75,  // 86: longshore.internal.Command.step_backup:type_name -> longshore.internal.StepBackup
+	57,  // 87: longshore.internal.Command.record_history:type_name -> longshore.internal.HistoryPosition
+	19,  // 88: longshore.internal.FitSurvivor.at:type_name -> longshore.internal.ShardAt
+	19,  // 89: longshore.internal.FitSurvivor.neighbours:type_name -> longshore.internal.ShardAt
+	19,  // 90: longshore.internal.SetEnd.at:type_name -> longshore.internal.ShardAt
+	0,   // 91: longshore.internal.SetNodeState.state:type_name -> longshore.internal.NodeRecord.State
+	12,  // 92: longshore.internal.OpenJob.job:type_name -> longshore.internal.JobRecord
+	11,  // 93: longshore.internal.AddTables.tables:type_name -> longshore.internal.TableRecord
+	29,  // 94: longshore.internal.AddShards.shards:type_name -> longshore.internal.NewShard
+	76,  // 95: longshore.internal.NewShard.content:type_name -> longshore.internal.Content
+	77,  // 96: longshore.internal.Seal.replicas:type_name -> longshore.internal.Replica
+	60,  // 97: longshore.internal.Seal.read_back:type_name -> longshore.internal.Totals
+	67,  // 98: longshore.internal.Seal.traffic:type_name -> longshore.v1.Traffic
+	53,  // 99: longshore.internal.Exclude.reasons:type_name -> longshore.internal.Exclude.ReasonsEntry
+	19,  // 100: longshore.internal.Publish.shards:type_name -> longshore.internal.ShardAt
+	63,  // 101: longshore.internal.BeginSwaps.groups:type_name -> longshore.internal.GroupSpan
+	19,  // 102: longshore.internal.Rebuild.at:type_name -> longshore.internal.ShardAt
+	78,  // 103: longshore.internal.ControlJob.action:type_name -> longshore.v1.ControlJobRequest.Action
+	64,  // 104: longshore.internal.ControlJob.prefer:type_name -> longshore.v1.Preference
+	14,  // 105: longshore.internal.FinishJob.outcome:type_name -> longshore.internal.Outcome
+	69,  // 106: longshore.internal.Prioritize.ranks:type_name -> longshore.v1.Rank
+	19,  // 107: longshore.internal.Move.at:type_name -> longshore.internal.ShardAt
+	3,   // 108: longshore.internal.Move.cause:type_name -> longshore.internal.Move.Cause
+	19,  // 109: longshore.internal.Abandon.at:type_name -> longshore.internal.ShardAt
+	19,  // 110: longshore.internal.Salvage.at:type_name -> longshore.internal.ShardAt
+	45,  // 111: longshore.internal.Salvage.rest:type_name -> longshore.internal.KeptPart
+	58,  // 112: longshore.internal.KeptPart.keys:type_name -> longshore.internal.KeySpan
+	79,  // 113: longshore.internal.UpdateLate.urgency:type_name -> longshore.internal.Urgency
+	19,  // 114: longshore.internal.ExchangeLate.at:type_name -> longshore.internal.ShardAt
+	19,  // 115: longshore.internal.Settle.at:type_name -> longshore.internal.ShardAt
+	19,  // 116: longshore.internal.BeginSplit.at:type_name -> longshore.internal.ShardAt
+	19,  // 117: longshore.internal.BeginMerge.left:type_name -> longshore.internal.ShardAt
+	19,  // 118: longshore.internal.BeginMerge.right:type_name -> longshore.internal.ShardAt
+	80,  // 119: longshore.internal.ChangeTable.request:type_name -> longshore.v1.ChangeTableRequest
+	120, // [120:120] is the sub-list for method output_type
+	120, // [120:120] is the sub-list for method input_type
+	120, // [120:120] is the sub-list for extension type_name
+	120, // [120:120] is the sub-list for extension extendee
+	0,   // [0:120] is the sub-list for field type_name
 }
 
 func init() { file_internal_pb_catalog_proto_init() }
@@ -6182,6 +6211,7 @@ func file_internal_pb_catalog_proto_init() {
 		(*Command_Revoke)(nil),
 		(*Command_NoteBackupKey)(nil),
 		(*Command_NoteStrangers)(nil),
+		(*Command_NoteKept)(nil),
 		(*Command_SettleFences)(nil),
 		(*Command_Move)(nil),
 		(*Command_Lead)(nil),

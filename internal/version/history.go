@@ -10,6 +10,9 @@ const latest uint32 = 5
 var introduced = map[protoreflect.FullName]uint32{
 	"longshore.internal.Command.note_backup_key": 5,
 
+	"longshore.internal.Command.note_kept": 5,
+	"longshore.internal.NodeRecord.keeps":  5,
+
 	"longshore.internal.Command.record_history":      5,
 	"longshore.internal.BackupRecord.take_over_from": 5,
 

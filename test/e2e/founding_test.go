@@ -144,6 +144,7 @@ func TestACatalogFoundedByMistakeDeniesNoTableBesideAnOldNodeAndNeitherLosesData
 	})
 	o.awaitStranger()
 	o.fail("export", "--timeout", "5s", "--tables", "ord*").says("unavailable", "another catalog")
+	o.fail("backup", "--to", o.store.url("orders"), "--tables", "orders").says("unavailable", "another catalog")
 	o.fail("verify", "--tables", "orders").says("unavailable", "another catalog")
 	o.fail("table", "rename", "orders", "other").says("unavailable", "another catalog")
 	o.fail("recover", "--catalog").says("another catalog", "leave their data as it is")

@@ -182,6 +182,24 @@ func TestReplicasThatARecoveryLeftBehindAreNoMajority(t *testing.T) {
 	o.checkExport(contents{"t": {"key": "new"}}, append(left, o.fromDisk(nodeNames(3)...)...)...)
 }
 
+func TestACatalogThatWasRecoveredByForceShowsWhichReplicasWereLeftBehind(t *testing.T) {
+	o := newOperator(t)
+	o.upWithValue("old")
+	o.run("verify") // so that every replica has it
+	o.kill("node-2", "node-3")
+	left := []string{"--from-disk", o.snapshot("node-2"), "--from-disk", o.snapshot("node-3")}
+	o.loseDisks(append([]string{"node-2", "node-3"}, allCoordinators...)...)
+	o.launch(append([]string{"node-2", "node-3"}, allCoordinators...)...)
+	o.retry("recover", "--catalog", "--force", "--yes")
+	o.awaitLastCopies()
+	o.run("recover", "--shard", "all", "--yes")
+	o.retry("put", "t", "key", "new")
+	o.keepers()
+	o.kill()
+	o.fail(slices.Concat([]string{"export"}, left, o.fromDisk(allCoordinators...))...).says("may lack keys", "--allow-partial")
+	o.checkExport(contents{"t": {"key": "new"}}, append(o.fromDisk(nodeNames(3)...), "--allow-partial")...)
+}
+
 func TestAnOutdatedCatalogGivesNoTableTheNameOfAnother(t *testing.T) {
 	o := newOperator(t)
 	o.up(9)

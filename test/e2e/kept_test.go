@@ -152,6 +152,7 @@ func TestALaterCopyThatARecoveryMissedIsLeftToTheOperator(t *testing.T) {
 	o.launch("node-2")
 	unused := filepath.Join(o.processes().DataDir("node-2"), "unused")
 	o.awaitStatusWords(true, unused)
+	o.run("node", "drain", "node-2").says("may be the last copy", unused)
 	files, err := filepath.Glob(filepath.Join(unused, "*"))
 	o.must(err)
 	saved := "file://" + filepath.Join(o.work, "saved")

@@ -43,6 +43,24 @@ func TestARestoreWithoutAHoldOpensNoTableEarlyAndTakesItLater(t *testing.T) {
 	})
 }
 
+func TestAJobMovesToACopyWithoutAHoldOnlyByConsent(t *testing.T) {
+	h := newHistory(newOperator(t), 1, 3)
+	repo, readOnly := filepath.Join(h.work, "main"), filepath.Join(h.work, "read-only")
+	h.run("backup", "--repo", repo)
+	h.run("backups", "copy", repo, readOnly)
+	holds := filepath.Join(readOnly, "holds")
+	h.must(os.RemoveAll(holds))
+	h.must(os.WriteFile(holds, nil, 0o600)) // no hold can be stored under a file
+	h.run("restore", repo, "--prefix", "x/", "--id", "back", "--rate-limit", "1kB/s", "--detach")
+	h.run("job", "pause", "back")
+	h.must(os.Rename(repo, repo+"-lost"))
+	h.fail("restore", readOnly, "--prefix", "x/", "--id", "back", "--rate-limit", "1kB/s", "--detach").says("--without-hold")
+	h.fail("job", "resume", "back", "--from", readOnly).says("--without-hold")
+	h.run("job", "resume", "back", "--from", readOnly, "--without-hold").says("prune nothing", "three copies")
+	h.run("job", "limit", "back", "0")
+	h.run("job", "wait", "back")
+}
+
 func TestAnEmptyClusterWithOtherPatternsAddsNoPoint(t *testing.T) {
 	h := newHistory(newOperator(t), 1, 3)
 	h.run("backup", "--repo", h.repo.url)

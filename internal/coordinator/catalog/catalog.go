@@ -195,6 +195,8 @@ func (c *Catalog) apply(command *pb.Command) error {
 	case *pb.Command_NoteBackupKey:
 		c.header.HadBackupKey = true
 		return nil
+	case *pb.Command_NoteKept:
+		return c.noteKept(k.NoteKept)
 	case *pb.Command_NoteStrangers:
 		c.header.Strangers = k.NoteStrangers
 		return nil

@@ -88,6 +88,9 @@ func (c *Catalog) register(n *pb.NodeRecord) error {
 		c.header.RemovedDisks = append(c.header.RemovedDisks, old.Disk)
 		n.State, n.MaintenanceUntilMs = pb.NodeRecord_ACTIVE, 0
 	}
+	if old.GetDisk() == n.Disk {
+		n.Keeps = old.GetKeeps()
+	}
 	c.putNode(n)
 	if old != nil && old.Disk != n.Disk {
 		c.followDisk(n)
@@ -98,6 +101,15 @@ func (c *Catalog) register(n *pb.NodeRecord) error {
 		}
 	}
 	c.nodeChanged(n.Name)
+	return nil
+}
+
+func (c *Catalog) noteKept(cmd *pb.NodeRecord) error {
+	n := c.nodes[cmd.Name]
+	if n == nil || n.Disk != cmd.Disk {
+		return ErrStale
+	}
+	n.Keeps = cmd.Keeps
 	return nil
 }
 

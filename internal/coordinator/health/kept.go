@@ -5,6 +5,8 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"strconv"
+	"strings"
 	"time"
 
 	"github.com/longshore-db/longshore/internal/base/keys"
@@ -65,8 +67,53 @@ func (v *View) HasToldKept(node string) bool {
 	return n.Live && (n.toldKept || !v.CanRecoverKept())
 }
 
-// Keeps reports whether a node has said that its present disk keeps anything.
-func (v *View) Keeps(node string) bool { return v.kept[v.Node(node).Disk] != nil }
+// String lists what is kept.
+func (k *Kept) String() string { return k.describe(": " + strconv.Itoa(len(k.Keys))) }
+
+func (k *Kept) describe(count string) string {
+	what := slices.Clone(k.SetAside)
+	if len(k.Keys) > 0 {
+		what = append(what, "copies of shards"+count)
+	}
+	return strings.Join(what, ", ")
+}
+
+func (k *Kept) hasLasted() bool { return k.heard.Sub(k.since) > electionTime }
+
+// mayStay is false for the copies that any move leaves for a moment.
+func (k *Kept) mayStay() bool { return len(k.SetAside) > 0 || k.hasLasted() }
+
+// Keeps describes what a node's present disk was last known to keep, or returns "".
+func (v *View) Keeps(node string) string {
+	if k := v.kept[v.Node(node).GetDisk()]; k != nil && (k.mayStay() || !v.Status(node).Live) {
+		return k.String()
+	}
+	return v.KeptEarlier(node)
+}
+
+// KeptEarlier is [View.Keeps] if only the catalog's record tells, since the node has not reported to this leader.
+func (v *View) KeptEarlier(node string) string {
+	if n := v.Node(node); n.GetKeeps() != "" && v.kept[n.Disk] == nil && !v.Status(node).toldKept {
+		return n.Keeps
+	}
+	return ""
+}
+
+// ReviewKept returns the commands that bring those records up to date. They leave out what changes often: counts, and copies that soon go.
+func (v *View) ReviewKept() (commands []*pb.Command) {
+	for _, n := range v.Nodes() {
+		keeps := n.Keeps
+		if k := v.kept[n.Disk]; k == nil {
+			keeps = v.KeptEarlier(n.Name)
+		} else if k.mayStay() {
+			keeps = k.describe("")
+		}
+		if keeps != n.Keeps && v.CanRecoverKept() {
+			commands = append(commands, &pb.Command{Kind: &pb.Command_NoteKept{NoteKept: &pb.NodeRecord{Name: n.Name, Disk: n.Disk, Keeps: keeps}}})
+		}
+	}
+	return commands
+}
 
 // keptIn returns the copies of span's keys that a disk keeps.
 func (v *View) keptIn(disk uint64, span keys.Span) []*pb.KeptCopy {
@@ -81,7 +128,7 @@ func (v *View) keptIn(disk uint64, span keys.Span) []*pb.KeptCopy {
 // KeptForLong returns, by name, what processes have kept for longer than an election explains.
 func (v *View) KeptForLong() []*Kept {
 	all := slices.SortedFunc(maps.Values(v.kept), func(a, b *Kept) int { return cmp.Compare(a.Name, b.Name) })
-	return slices.DeleteFunc(all, func(k *Kept) bool { return !v.stillKept(k) || k.heard.Sub(k.since) <= electionTime })
+	return slices.DeleteFunc(all, func(k *Kept) bool { return !v.stillKept(k) || !k.hasLasted() })
 }
 
 // KeptCopy returns the node from whose kept copy a lost shard is to be recovered, because no member is known to have

@@ -5,7 +5,6 @@ import (
 	"maps"
 	"slices"
 	"strconv"
-	"strings"
 
 	"github.com/longshore-db/longshore/internal/coordinator/health"
 	"github.com/longshore-db/longshore/internal/pb"
@@ -66,11 +65,12 @@ var shardChecks = []check{{
 
 func keptData(f Facts) (found []subject) {
 	for _, k := range f.KeptForLong() {
-		what := slices.Clone(k.SetAside)
-		if len(k.Keys) > 0 {
-			what = append(what, "copies of shards: "+strconv.Itoa(len(k.Keys)))
+		found = append(found, subject{k.Name, k.String()})
+	}
+	for _, n := range f.Nodes() {
+		if what := f.KeptEarlier(n.Name); what != "" && n.State != pb.NodeRecord_GONE {
+			found = append(found, subject{n.Name, what})
 		}
-		found = append(found, subject{k.Name, strings.Join(what, ", ")})
 	}
 	return found
 }

@@ -21,8 +21,8 @@ import (
 type Folders struct {
 	// Warnings name damage that may have lost writes, although the pairs can be read.
 	Warnings []string
-	// Lineage is that of the catalog which the nodes followed.
-	Lineage uint64
+	// Cluster and Lineage are those of the catalog which the nodes followed.
+	Cluster, Lineage uint64
 
 	disks   []*disk
 	held    keys.Set
@@ -69,7 +69,7 @@ func Open(dirs []string) (_ *Folders, err error) {
 		return nil, errors.New("no shard's data is there; give the data folders of nodes that held some")
 	}
 	f.chooseCopies()
-	f.Lineage = first.Lineage
+	f.Cluster, f.Lineage = first.Cluster, first.Lineage
 	return f, nil
 }
 
