@@ -67,4 +67,4 @@ A node is now measured once it has reported on all that it is to load. Until the
 ## Not done
 
 - The 6.5 s of settling on the weak machines were two late replicas that moved by snapshot. They have [since come from the backup](moving-less.md#refilling-from-the-backup), which has not been timed there. Planning is unchanged.
-- Shifting leads has run only in the model.
+- Shifting leads has been timed only in the model. It has [run once on real processes](../testing/leads-on-jobs.md#run-for-the-first-time).

@@ -2,7 +2,7 @@
 
 A review of the manual, the tests and the history listed these faults. Each outcome comes from its record, and nothing was run again for this table.
 "Needed for safety" rests on an argument that going on could lose data or answer wrongly. A "limit" rests on an argument that no fix can remove it, and a "missing feature" was neither promised nor tried. A "known issue" has a marked test, and "not fixed" means that it was left.
-The review had 19 more leads, mostly cases that no test had run, which are not listed here.
+The review had 15 more leads, mostly cases that no test had run, which are not listed here.
 
 | Kind | Fault | Outcome | Record |
 |---|---|---|---|
@@ -120,5 +120,9 @@ The review had 19 more leads, mostly cases that no test had run, which are not l
 | Tests that were weakened, removed or are unsteady | Hedging, real refusals and the 4 s after forgotten connections were unguarded | **Fixed.** Each has a test that finds a planted bug, as do both tests of rollbacks; the three unsteady tests passed 8 of 8 on a starved core, unchanged. | [restored-demands](restored-demands.md) |
 | Leads that nobody followed up | Recovery points had no fault runs | **Fixed.** A new trial passed 13 seeds of 13, though independent tests found more bugs. | [chaos](chaos.md) |
 | Leads that nobody followed up | Racing prunes have no model | **Partly fixed.** A Spin model with late deletions holds, and finds three planted bugs; copies and late holds or roots are not in it. | [prunes-that-race](../restore/prunes-that-race.md) |
-| Leads that nobody followed up | Tiny `--shard-size` merges every shard | **Not fixed.** It was reproduced, and costs only time. | [leads-on-jobs](leads-on-jobs.md) |
-| Leads that nobody followed up | Hidden tables wait for repair | **Not fixed.** By reading only, repairing open shards first is the safe order. | [leads-on-jobs](leads-on-jobs.md) |
+| Leads that nobody followed up | A slow leader's outage of 20 s was partly unexplained | **Not reproduced.** 12 runs with 2 s syncs passed, and the longest wait was 8.8 s. | [leads-on-jobs](leads-on-jobs.md) |
+| Leads that nobody followed up | Tiny `--shard-size` merges every shard | **Not fixed.** It was reproduced, and costs only time: 4.6 s for a job that takes 4.3 s with a size that needs no merge. | [leads-on-jobs](leads-on-jobs.md) |
+| Leads that nobody followed up | Hidden tables wait for repair | **Not fixed.** It was reproduced: 21 of 3,000 tables waited 108 s. Open shards go first by choice, since they hold clients' writes. | [leads-on-jobs](leads-on-jobs.md) |
+| Leads that nobody followed up | A note named two open cases of the standing backup | **No open case found.** The entry that it cites has two faults; both are fixed, and their tests were run again. | [leads-on-jobs](leads-on-jobs.md) |
+| Leads that nobody followed up | Calls that outlive a leadership were not searched | **Fixed.** A search found a panic in `recover --shard`, and proposals by a leader that had resigned. | [calls-that-outlive-a-leadership](../bugs/calls-that-outlive-a-leadership.md) |
+| Leads that nobody followed up | Two fixes rest on inferred causes, and shifting leads ran only in a model | **Not reproduced.** Each seed passed three runs, and the causes stay inferred. Leads shifted on real processes, and the restore verified. | [leads-on-jobs](leads-on-jobs.md) |
