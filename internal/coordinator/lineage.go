@@ -31,7 +31,7 @@ func checkLineage(h *pb.Hello, c *catalog.Catalog) error {
 		return replacedf("%s, at %s, holds tables that a %w; %s", h.Name, h.Address, errAhead, advice)
 	case includesActs(c, h, math.MaxUint64):
 		if joinedElsewhere(h, c) {
-			return replacedf("%s, at %s, joined the cluster by a change that a %w; %s", h.Name, h.Address, errAhead, advice)
+			return replacedf("%s, at %s, seems to have joined the cluster by a change that a %w; %s", h.Name, h.Address, errAhead, advice)
 		}
 		return nil
 	case leftBehind(h, c):
@@ -60,9 +60,12 @@ func includesActs(c *catalog.Catalog, h *pb.Hello, forkAt uint64) bool {
 }
 
 // joinedElsewhere reports whether a node has acted on orders, although the catalog lacks the change that let it join.
-// That shows another history even where changes have no terms.
+// That shows another history even where changes have no terms. Without one, a node that took a removed name in another
+// history looks like an earlier disk of the removed node, so that counts too.
 func joinedElsewhere(h *pb.Hello, c *catalog.Catalog) bool {
-	return h.Lineage != 0 && h.SeenGen > 0 && c.Node(h.Name) == nil && !c.RemovedDisk(h.Disk) &&
+	named := c.Node(h.Name)
+	unlisted := named == nil || named.State == pb.NodeRecord_GONE && h.HeardTerm == 0
+	return h.Lineage != 0 && h.SeenGen > 0 && unlisted && !c.RemovedDisk(h.Disk) &&
 		!slices.ContainsFunc(c.Nodes(), func(n *pb.NodeRecord) bool { return n.Disk == h.Disk })
 }
 

@@ -74,12 +74,14 @@ func secondHistoryWithoutTerms(t *testing.T) *catalog.Catalog {
 
 func TestANodeThatJoinedInAnotherHistoryIsRefused(t *testing.T) {
 	c := secondHistoryWithoutTerms(t)
+	applyAt(t, c, 1201, registration("n2", 2), nodeStateCommand("n2", pb.NodeRecord_GONE))
 	for what, node := range map[string]struct {
 		name       string
 		disk, seen uint64
 		refused    bool
 	}{
 		"one that has acted":      {"n4", 4, 1100, true},
+		"one with a removed name": {"n2", 5, 1100, true},
 		"one that has only heard": {"n4", 4, 0, false},
 		"a former disk":           {"n1", 9, 10, false},
 		"a disk with a new name":  {"n4", 1, 10, false}, // which gets other advice
