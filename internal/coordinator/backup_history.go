@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/longshore-db/longshore/backup"
 	"github.com/longshore-db/longshore/internal/coordinator/catalog"
@@ -69,10 +70,21 @@ func (l historyLedger) Surrender(p repository.Position) error {
 	return l.save(&pb.HistoryPosition{Term: p.Term, Surrendered: p.Entries})
 }
 
+const departuresPrefix = "left-"
+
 // departures names a term whose entries count the cluster's departures from a URL, and its returns. The two alternate.
-func departures(url string) string { return fmt.Sprintf("left-%.8x", sha256.Sum256([]byte(url))) }
+func departures(url string) string {
+	return fmt.Sprintf("%s%.8x", departuresPrefix, sha256.Sum256([]byte(url)))
+}
 
 func (l historyLedger) HasLeft(url string) bool { return l.term(departures(url)).GetEntries()%2 == 1 }
+
+func (l historyLedger) HasLeftAny() bool {
+	defer l.rlock()()
+	return slices.ContainsFunc(l.view.HistoryTerms(), func(p *pb.HistoryPosition) bool {
+		return strings.HasPrefix(p.Term, departuresPrefix) && p.Entries%2 == 1
+	})
+}
 
 func (l historyLedger) SetLeft(url string, left bool) error {
 	count := l.term(departures(url)).GetEntries()

@@ -78,5 +78,18 @@ func (l *leader) removeDrained(name string) error {
 	if _, draining := l.leftToDrain(name); !draining {
 		return nil
 	}
+	if err := l.checkKeepsNoNeededCopy(name); err != nil {
+		return refusal(err)
+	}
 	return l.setNodeState(name, pb.NodeRecord_GONE)
+}
+
+// checkKeepsNoNeededCopy refuses to remove a node from which a shard may have to be recovered.
+func (l *leader) checkKeepsNoNeededCopy(name string) error {
+	defer l.rlock()()
+	if s := l.view.LostShardKeptBy(name); s != nil {
+		return fmt.Errorf("%s is drained but not removed, since it keeps what may be the best copy of the lost shard %d; "+
+			"run `longshore recover --shard %[2]d` first, or to give that copy up, stop the node and run `longshore recover --gone %[1]s`", name, s.Id)
+	}
+	return nil
 }

@@ -25,6 +25,8 @@ const (
 	holdTimeout = 5 * time.Second
 	// neededHoldTimeout bounds the try after which a restore is refused.
 	neededHoldTimeout = time.Minute
+	// lastingTries is how often a release is tried despite an error that takes an operator, such as an unmounted share. It makes about a day.
+	lastingTries = 36
 )
 
 var (
@@ -163,11 +165,11 @@ func (l *leader) holdWhileNeeded(job *pb.JobRecord) (urls []string, _ error) {
 }
 
 // releaseHolds reports whether another try could release more.
-func (l *leader) releaseHolds(r *api.RestoreRequest, urls []string) (again bool) {
+func (l *leader) releaseHolds(r *api.RestoreRequest, urls []string, tries int) (again bool) {
 	for _, err := range l.atEach(l.ctx, urls, holdTimeout, func(ctx context.Context, store objstore.RetryingStore) error {
 		return restoreHold(r).Release(ctx, store)
 	}) {
-		again = again || err != nil && !objstore.Lasting(err)
+		again = again || err != nil && (tries < lastingTries || !objstore.Lasting(err))
 	}
 	return again
 }
@@ -186,7 +188,7 @@ func (l *leader) releaseUnlessOpened(r *api.RestoreRequest, urls []string) {
 	job, _ := l.findJob(r, nil)
 	unlock()
 	if job.GetRequest().GetToken() != r.Token {
-		l.releaseHolds(r, urls)
+		l.releaseHolds(r, urls, 0)
 	}
 }
 
@@ -198,7 +200,7 @@ func (l *leader) releaseWhenDone(job *pb.JobRecord) {
 	}
 	l.tasks.Go(func() {
 		urls, err := l.holdWhileNeeded(job)
-		for tries := 0; err == nil && l.releaseHolds(job.Request, urls) && parallel.Sleep(l.ctx, releaseBackoff.After(tries)); {
+		for tries := 0; err == nil && l.releaseHolds(job.Request, urls, tries) && parallel.Sleep(l.ctx, releaseBackoff.After(tries)); {
 			tries++
 		}
 	})

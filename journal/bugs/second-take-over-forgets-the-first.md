@@ -6,8 +6,8 @@
 
 **Cause.** An entry had room for one rejected step. The next backup dropped it, on the wrong guess that two histories which have parted stay apart. Another take-over can go back to before they parted. For the same reason, a take-over between histories that had already parted recorded nothing.
 
-**Fix.** A history lists every term that any take-over has removed or shortened, and every later entry keeps the list. Where the replaced history was lost, the points that were set aside stand for it.
+**Fix.** A history lists every term that any take-over has removed or shortened, and every later entry keeps the list. Where the replaced history was lost, the points that were set aside stand for it, as do [their clusters](take-over-of-a-lost-history.md).
 
-**Cost.** About 45 bytes in each entry for each such term, for good. `rejected` is now a list; no release has stored it. The saved test set's entry was converted.
+**Cost.** About 100 bytes in each entry for each such term, for good. `rejected` is now a list; no release has stored it. The saved test set's entry was converted.
 
 **Test.** `TestALaterTakeOverForgetsNoEarlierOne`.

@@ -17,6 +17,7 @@ It found [three more faults](../bugs/half-copies-without-a-history.md), two of t
 Its model allows for what no stored byte can show:
 
 - Without a history, two copies are related only by the points that they still share, and a point that never arrived has no known owner.
-- A take-over sets aside a point that its source has pruned, if the destination had left that history meanwhile.
+- A take-over may set aside a point that its source has pruned, if the destination had left that history meanwhile.
 
 It does not judge which backups are refused, or have wrong clocks. The test of real commands does both, except that it accepts either answer for a former owner in a fourth-release copy.
+Its model of who may claim was copied from the rule, and so shared [that rule's fault](../bugs/former-owner-claims-a-copy.md) until another independent test found it.

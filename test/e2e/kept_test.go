@@ -140,6 +140,7 @@ func TestAnExportTakesAKeptCopyThatIsLaterThanAMembers(t *testing.T) {
 
 func TestAFormerMemberHasLaterWritesThanTheLastOne(t *testing.T) {
 	o := withALaterKeptCopy(t)
+	o.fail("node", "remove", "node-2").says("best copy", "recover --shard")
 	o.run("recover", "--shard", "all", "--yes").says("that node-2 has kept")
 	o.awaitValue("new")
 }

@@ -29,6 +29,7 @@ type site struct {
 	name     string
 	made     map[*event]bool // as far as its catalog remembers
 	restored map[string]bool // by point
+	left     map[*vault]bool // it has been refused there as a former owner
 	snapshot *site
 }
 
@@ -119,7 +120,7 @@ func (r *rivalry) newName(kind string) string {
 }
 
 func (r *rivalry) newSite(o *operator) *site {
-	s := &site{operator: o.with(), name: r.newName("site"), made: map[*event]bool{}, restored: map[string]bool{}}
+	s := &site{operator: o.with(), name: r.newName("site"), made: map[*event]bool{}, left: map[*vault]bool{}, restored: map[string]bool{}}
 	s.dir += "-" + s.name
 	r.Cleanup(s.stopCluster)
 	s.up(3)
@@ -167,7 +168,7 @@ func (r *rivalry) replace(s *site) {
 func (r *rivalry) takeSnapshot(s *site) {
 	s.kill()
 	r.must(os.CopyFS(s.dir+"-snapshot", os.DirFS(s.dir)))
-	s.snapshot = &site{made: maps.Clone(s.made), restored: maps.Clone(s.restored)}
+	s.snapshot = &site{made: maps.Clone(s.made), left: maps.Clone(s.left), restored: maps.Clone(s.restored)}
 	s.up(3)
 }
 
@@ -180,7 +181,7 @@ func (r *rivalry) goBackOrTakeSnapshot(s *site) {
 	s.kill()
 	r.must(os.RemoveAll(s.dir))
 	r.must(os.Rename(s.dir+"-snapshot", s.dir))
-	s.made, s.restored, s.snapshot = s.snapshot.made, s.snapshot.restored, nil
+	s.made, s.left, s.restored, s.snapshot = s.snapshot.made, s.snapshot.left, s.snapshot.restored, nil
 	s.up(3)
 }
 
@@ -238,9 +239,9 @@ func (r *rivalry) runSchedules(v *vault) {
 
 func (r *rivalry) backUp(s *site, v *vault, takeOver bool, faults ...func()) {
 	owns := len(v.events) == 0 || s.made[v.newest()]
-	traces := slices.Concat(v.events, (&vault{dir: v.dir, events: r.events}).points()) // also the points that are set aside
-	inherits := s.restored[v.newest().point] && slices.Contains(v.points(), v.newest()) &&
-		!slices.ContainsFunc(traces, func(e *event) bool { return e.by == s.name })
+	traces := slices.Concat(v.events, v.rejected, (&vault{dir: v.dir, events: r.events}).points()) // also the points that are set aside
+	former := slices.ContainsFunc(traces, func(e *event) bool { return e.by == s.name })
+	inherits := s.restored[v.newest().point] && slices.Contains(v.points(), v.newest()) && !former && len(s.left) == 0
 	id, full := r.newName("job"), r.IntN(4) == 0 || !r.isSound(v, v.newest())
 	r.Logf("%s of %s to %s: owns %v, inherits %v, takes over %v", id, s.name, filepath.Base(v.dir), owns, inherits, takeOver)
 	s.retry("put", "orders", "key", id)
@@ -257,8 +258,12 @@ func (r *rivalry) backUp(s *site, v *vault, takeOver bool, faults ...func()) {
 		for _, e := range v.events { // it now knows that it has been replaced
 			delete(s.made, e)
 		}
+		if former && !v.newest().old {
+			s.left[v] = true
+		}
 		return
 	}
+	delete(s.left, v)
 	r.noteAdded(s, v, id, c)
 }
 

@@ -61,6 +61,25 @@ func TestAJobMovesToACopyWithoutAHoldOnlyByConsent(t *testing.T) {
 	h.run("job", "wait", "back")
 }
 
+func TestARestoreThatEndsWhileItsFolderIsAwayReleasesItsHoldLater(t *testing.T) {
+	h := newHistory(newOperator(t), 1, 3)
+	repo, mirror := filepath.Join(h.work, "main"), filepath.Join(h.work, "mirror")
+	h.run("backup", "--repo", repo)
+	h.run("backups", "copy", repo, mirror)
+	h.run("restore", repo, "--mirror", mirror, "--prefix", "x/", "--id", "back", "--rate-limit", "1kB/s", "--detach")
+	awaitRelease := func(dir string) {
+		h.eventually(func() error {
+			found, _ := filepath.Glob(filepath.Join(dir, "holds", "restore-*"))
+			return unless(len(found) == 0, "%v stand", found)
+		})
+	}
+	h.must(os.Rename(repo, repo+"-away"))
+	h.run("job", "cancel", "back")
+	awaitRelease(mirror)
+	h.must(os.Rename(repo+"-away", repo))
+	awaitRelease(repo)
+}
+
 func TestAnEmptyClusterWithOtherPatternsAddsNoPoint(t *testing.T) {
 	h := newHistory(newOperator(t), 1, 3)
 	h.run("backup", "--repo", h.repo.url)

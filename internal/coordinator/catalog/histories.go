@@ -20,6 +20,9 @@ func (c *Catalog) HistoryTerm(term string) *pb.HistoryPosition {
 	return nil
 }
 
+// HistoryTerms returns all those records. The caller must not change them.
+func (c *Catalog) HistoryTerms() []*pb.HistoryPosition { return c.header.Histories }
+
 func (c *Catalog) recordHistory(p *pb.HistoryPosition) {
 	known := c.HistoryTerm(p.Term)
 	latest := &pb.HistoryPosition{Term: p.Term, Entries: max(p.Entries, known.GetEntries()), Surrendered: max(p.Surrendered, known.GetSurrendered())}

@@ -115,6 +115,22 @@ func (v *View) ReviewKept() (commands []*pb.Command) {
 	return commands
 }
 
+// LostShardKeptBy returns a lost shard of which a node keeps some keys, or nil.
+func (v *View) LostShardKeptBy(node string) *pb.Shard {
+	k := v.kept[v.Node(node).GetDisk()]
+	if k == nil || !v.stillKept(k) {
+		return nil
+	}
+	for _, span := range k.Keys {
+		for s := range v.ShardsIn(span) {
+			if s.Published && v.Lost(s) {
+				return s
+			}
+		}
+	}
+	return nil
+}
+
 // keptIn returns the copies of span's keys that a disk keeps.
 func (v *View) keptIn(disk uint64, span keys.Span) []*pb.KeptCopy {
 	k := v.kept[disk]

@@ -14,6 +14,8 @@ import (
 // ErrNotOwner means that a repository's history does not let a cluster add a point.
 var ErrNotOwner = errors.New("this cluster may not add to the repository")
 
+var errOldCopy = notOwner("another cluster has taken a repository over from this one, and this may be an old copy of it")
+
 // A Ledger is what a cluster durably knows of histories.
 type Ledger interface {
 	// Record returns once the position is saved.
@@ -36,6 +38,7 @@ type Ledger interface {
 	// repository that has been emptied, or in a copy from before the history.
 	SetLeft(url string, left bool) error
 	HasLeft(url string) bool
+	HasLeftAny() bool
 }
 
 // An Author is a cluster that adds points. It owns a repository if it has recorded the position of its history.
@@ -189,9 +192,9 @@ func (a Addition) checkClaim(ctx context.Context, s *State) error {
 	case s.lost && owner == a.Author.Cluster: // nothing shows that it has been replaced, and the entries may return
 		return notOwner("all the entries of its history are lost")
 	case owner == a.Author.Cluster && !a.Author.Ledger.HasLeft(a.Author.URL) && a.Author.mayHaveLeft(s):
-		return notOwner("another cluster has taken a repository over from this one, and this may be an old copy of it")
+		return errOldCopy
 	case slices.ContainsFunc(s.Terms, func(t term) bool { return t.Cluster == a.Author.Cluster }), a.Author.Ledger.HasLeft(a.Author.URL),
-		newest != "" && a.Author.Ledger.AddedTo(a.Author.URL):
+		slices.ContainsFunc(s.Rejected, func(r reach) bool { return r.Cluster == a.Author.Cluster }), newest != "" && a.Author.Ledger.AddedTo(a.Author.URL):
 		return a.replaced(s)
 	case newest == "" && s.Newest == "" && s.expected == "":
 		return nil
@@ -199,6 +202,8 @@ func (a Addition) checkClaim(ctx context.Context, s *State) error {
 		return notOwner("its history is another cluster's, and its point %s is not there yet, or has been deleted", max(s.Newest, s.expected))
 	case !a.Author.Ledger.Restored(newest):
 		return notOwner("its newest point, %s, is from another cluster, and this one has not restored all that cluster's tables from it", newest)
+	case a.Author.mayHaveLeft(s):
+		return errOldCopy
 	}
 	ousted := false // a copy has replaced the history that had the author's terms
 	err = eachOf(ctx, a.Store, a.Key, s.aside(), readable(func(b *backup.Backup) { ousted = ousted || b.Point.Cluster == a.Author.Cluster }))
@@ -236,21 +241,16 @@ func (a Addition) replaced(s *State) error {
 	return notOwner("another cluster has taken the repository over, here or in a copy, or this one runs on old disks")
 }
 
-// anyRepository stands for the URL at which the cluster was last refused as a former owner, or has returned.
-const anyRepository = "*"
-
 func (a Author) setLeft(left bool) error {
 	if a.Upgrading || a.URL == "" {
 		return nil
-	} else if err := a.Ledger.SetLeft(anyRepository, left); err != nil {
-		return err
 	}
 	return a.Ledger.SetLeft(a.URL, left)
 }
 
-// mayHaveLeft reports whether points with no entries may be an old copy of a repository in which the author has been replaced.
+// mayHaveLeft reports whether points may be an old copy of a repository in which the author has been replaced.
 func (a Author) mayHaveLeft(s *State) bool {
-	return len(s.listed) > 0 && a.Ledger.HasLeft(anyRepository) && !a.Ledger.AddedTo(a.URL)
+	return len(s.listed) > 0 && a.Ledger.HasLeftAny() && !a.Ledger.AddedTo(a.URL)
 }
 
 func notOwner(format string, args ...any) error {

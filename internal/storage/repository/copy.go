@@ -227,7 +227,7 @@ func (c *copier) copyHistory(ctx context.Context) (*State, error) {
 		if err := to.InferTerms(ctx, c.to, c.key); err != nil {
 			return nil, err
 		}
-		return follow(from, to, c.takeOver)
+		return follow(from, to, c.takeOver, c.clusterOf)
 	})
 	if c.awaits = err == nil && to.number == 0; c.awaits {
 		err = awaitMissing(ctx, c.to, from, to)
@@ -236,6 +236,14 @@ func (c *copier) copyHistory(ctx context.Context) (*State, error) {
 	}
 	c.takeOver, c.source, c.follows = false, from, err == nil && (to.number == 0 || to.continues(from.history))
 	return from, err
+}
+
+// clusterOf returns the cluster that has added a point of the destination, or "" if that is not known.
+func (c *copier) clusterOf(id string) string {
+	if b := c.present[id]; b != nil {
+		return b.Point.Cluster
+	}
+	return ""
 }
 
 func (c *copier) notDone(ids []string) []string {

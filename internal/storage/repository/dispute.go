@@ -79,3 +79,19 @@ func (a Author) termsAfterTakeOver(s *State) []term {
 	}
 	return terms
 }
+
+// termsWithDisputesOf returns h's terms, after any earlier ones of another copy that show a dispute. Terms from before
+// the history are inferred from the points that a repository has, so one that was pruned sooner has fewer.
+func (h history) termsWithDisputesOf(other history) []term {
+	i := slices.IndexFunc(other.Terms, func(t term) bool { return len(h.Terms) > 0 && t.Entries == 0 && t.Term == h.Terms[0].Term })
+	earlier := slices.DeleteFunc(slices.Clone(other.Terms[:max(i, 0)]), func(t term) bool {
+		_, found := h.find(t.Term)
+		return found
+	})
+	if !slices.ContainsFunc(earlier, func(t term) bool { return t.Disputed }) || other.Terms[i].After >= h.Terms[0].Newest {
+		return h.Terms
+	}
+	terms := slices.Concat(earlier, h.Terms)
+	terms[len(earlier)].After = max(h.Terms[0].After, other.Terms[i].After)
+	return terms
+}

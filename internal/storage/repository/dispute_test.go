@@ -112,9 +112,20 @@ func TestAnEarlierReleasesTakeOverDisputesPointsToo(t *testing.T) {
 	if pruned := must(repository.Prune(t.Context(), s, nil, keepLast(2))); len(pruned.Points) > 0 {
 		t.Errorf("a prune deleted %v", pruned.Points)
 	}
+	pruned, offsite := copyOf(t, s), copyOf(t, s)
 	owner.upgrading = false
 	owner.add(s)
 	checkTimes(t, s, rehearsed)
+
+	// A copy that was pruned before it got its history knows no dispute.
+	must(repository.Prune(t.Context(), pruned, nil, keepLast(1)))
+	must(repository.Prune(t.Context(), pruned, nil, keepLast(1)))
+	owner.add(pruned)
+	unaware := copyOf(t, pruned)
+	must(repository.Copy(t.Context(), offsite, pruned, nil))
+	checkTimes(t, pruned, rehearsed)
+	must(repository.Copy(t.Context(), unaware, offsite, nil))
+	checkTimes(t, offsite, rehearsed)
 }
 
 func TestALateTakeOverOustsNoCloneOfItsCluster(t *testing.T) {

@@ -11,7 +11,7 @@ var ErrDiverged = errors.New("the two repositories have different histories")
 
 // follow returns the history that the destination of a copy must have before it gets the source's points, or nil if it has that.
 // With takeOver, the source's history replaces any other, whose own points are set aside.
-func follow(from, to *State, takeOver bool) (*history, error) {
+func follow(from, to *State, takeOver bool, clusterOf func(point string) string) (*history, error) {
 	wanted, newest := from.points(), last(to.points())
 	explained := !to.lost && (!to.unknown(newest) || has(wanted, newest))
 	whole := from.withAwaited()
@@ -29,7 +29,8 @@ func follow(from, to *State, takeOver bool) (*history, error) {
 		h := to.history
 		givenUp := slices.DeleteFunc(wanted, func(id string) bool { return id == to.Highest && id > to.Newest || !to.GaveUp(from, id) })
 		h.Aside, h.Gap, h.Rejected = to.asideWith(givenUp...), gapOfCopy(from, to, newest).until(h.Newest), to.rejecting(rejected)
-		if to.number == 0 || slices.Equal(h.Aside, to.asideWith()) && h.Gap == to.Gap && slices.Equal(h.Rejected, to.Rejected) {
+		h.Terms = to.termsWithDisputesOf(from.history)
+		if to.number == 0 || len(h.Terms) == len(to.Terms) && slices.Equal(h.Aside, to.asideWith()) && h.Gap == to.Gap && slices.Equal(h.Rejected, to.Rejected) {
 			return nil, nil
 		}
 		return &h, nil
@@ -48,14 +49,17 @@ func follow(from, to *State, takeOver bool) (*history, error) {
 		return nil, fmt.Errorf("%w: the destination %s, and the source %s; copy to another URL, or if the source has the right data, pass --take-over",
 			ErrDiverged, to.Describe(), from.Describe())
 	}
-	aside := slices.DeleteFunc(slices.Clone(to.listed), func(id string) bool {
-		return has(wanted, id) || id <= foreignAfter && !to.SetAside(id) && !has(from.Aside, id)
-	})
-	return &history{
-		Terms: whole.Terms, Newest: whole.Newest, Highest: max(from.Highest, whole.Newest),
-		Copied: max(from.expected, last(wanted)), Aside: slices.Sorted(slices.Values(append(aside, beyond...))), Rejected: whole.rejecting(rejected),
+	h := &history{
+		Terms: whole.termsWithDisputesOf(to.history), Newest: whole.Newest, Highest: max(from.Highest, whole.Newest),
+		Copied: max(from.expected, last(wanted)), Rejected: whole.rejecting(rejected),
 		Gap: gapOfCopy(from, to, min(newest, foreignAfter)).until(whole.Newest),
-	}, nil
+	}
+	known := slices.Concat(to.listed, to.asideWith(beyond...), []string{to.Newest}) // the newest's root may be on its way
+	h.Aside = slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(known))), func(id string) bool {
+		shared := id <= foreignAfter && !to.SetAside(id) || has(to.Aside, id) && h.regains(to.history, id, clusterOf(id))
+		return id == "" || has(wanted, id) || shared && !has(from.Aside, id)
+	})
+	return h, nil
 }
 
 // withAwaited returns s with a history that ends at the last point which it expects. Only half a copy with no entries ends earlier.

@@ -66,6 +66,23 @@ func TestARehearsalLocksTheOwnerOutOfNoOtherRepository(t *testing.T) {
 	}
 }
 
+func TestAFormerOwnerClaimsNoCopyFromBeforeItsTime(t *testing.T) {
+	main, scratch, former := newStore(), newStore(), newCluster(t, "former")
+	newCluster(t, "first").add(main)
+	lagging := copyOf(t, main)
+	former.restore(main)
+	for url, s := range map[string]store{"main": main, "scratch": scratch} {
+		former.url = url
+		former.takeOver(s)
+		newCluster(t, "next").takeOver(s)
+		former.isRefused(s)
+	}
+	former.url = "scratch"
+	former.takeOver(scratch)
+	former.url = "offsite"
+	former.isRefused(lagging)
+}
+
 func TestAnOwnerThatHasReturnedRefillsItsEmptiedRepository(t *testing.T) {
 	s, owner := newStore(), newCluster(t, "owner")
 	owner.url = "main"

@@ -131,11 +131,11 @@ func (s *State) aside() []string {
 	return slices.DeleteFunc(slices.Clone(s.listed), func(id string) bool { return !s.SetAside(id) })
 }
 
-// asideWith returns, in order, the listed points that are set aside, those that a copy may be bringing back, and more.
+// asideWith returns, in order, the listed points that are set aside, those whose roots may yet arrive, and more.
 func (s *State) asideWith(more ...string) []string {
-	ids := append(s.aside(), more...)
+	ids, own := append(s.aside(), more...), s.points()
 	for _, id := range s.Aside {
-		if s.Newest < id && id != s.Highest || s.Gap.overlaps(gap{id, id}) {
+		if len(own) == 0 || id > own[0] || s.Gap.overlaps(gap{id, id}) {
 			ids = append(ids, id)
 		}
 	}

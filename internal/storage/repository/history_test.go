@@ -65,6 +65,10 @@ func (c *cluster) AddedTo(url string) bool { return url == c.addedAt && c.added 
 
 func (c *cluster) HasLeft(url string) bool { return c.left[url] }
 
+func (c *cluster) HasLeftAny() bool {
+	return slices.Contains(slices.Collect(maps.Values(c.left)), true)
+}
+
 func (c *cluster) SetLeft(url string, left bool) error {
 	c.left[url] = left
 	return nil

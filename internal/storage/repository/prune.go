@@ -3,7 +3,6 @@ package repository
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -40,8 +39,10 @@ type pruner struct {
 
 	listed   pointList
 	holdList holdList
-	released []Hold   // the holds to delete
-	expired  []string // the ids of the roots to delete
+	released []Hold           // the holds to delete
+	expired  []string         // the ids of the roots to delete
+	state    *State           // on which the choice rests
+	removed  []*backup.Backup // the points of result
 	// unsound is why the last of the kept points that cannot replace older ones cannot.
 	unsound error
 }
@@ -99,7 +100,7 @@ func (p *pruner) choose(ctx context.Context, o PruneOptions) error {
 	var ids []string
 	for _, b := range points {
 		if ids = append(ids, b.Point.ID); p.ignored[rootName(b.Point.ID)] {
-			p.result.Points = append(p.result.Points, b.Point.ID)
+			p.result.Points, p.removed = append(p.result.Points, b.Point.ID), append(p.removed, b)
 		}
 	}
 	p.result.Kept = len(points) - len(p.result.Points)
@@ -107,7 +108,8 @@ func (p *pruner) choose(ctx context.Context, o PruneOptions) error {
 	if err := p.mark(ctx, ids...); err != nil {
 		return err
 	}
-	return p.checkStands(ctx, state)
+	p.state = state
+	return p.checkStands(ctx)
 }
 
 func (p *pruner) readState(ctx context.Context) (*State, error) {
@@ -118,17 +120,6 @@ func (p *pruner) readState(ctx context.Context) (*State, error) {
 		return nil, errHistoryLost
 	}
 	return s, s.InferTerms(ctx, p.store, p.key)
-}
-
-// checkStands fails if a take-over has changed which points count since an earlier look, which may have been hours ago.
-func (p *pruner) checkStands(ctx context.Context, earlier *State) error {
-	now, err := p.readState(ctx)
-	if err == nil && slices.ContainsFunc(now.listed, func(id string) bool {
-		return has(earlier.listed, id) && (now.SetAside(id) != earlier.SetAside(id) || now.Disputed(id) != earlier.Disputed(id))
-	}) {
-		return errors.New("the repository was taken over meanwhile, so nothing was deleted; repeat the prune")
-	}
-	return err
 }
 
 // chooseHolds picks the holds to delete: the named ones, those that were released, and those of other prunes' scans.

@@ -8,31 +8,44 @@ import (
 // A copy's take-over may go back to an earlier history, of which the replaced one still looks like a continuation.
 // So a history remembers all that take-overs have removed from it. Every later entry keeps that, and every copy passes it on.
 
-// A reach says how far a term has run. Newest is set only for a term with no entries, whose points are its only measure.
+// A reach says how far a term has run.
 type reach struct {
 	Position
-	Newest string `json:"newest,omitempty"`
+	Cluster string `json:"cluster,omitempty"`
+	Newest  string `json:"newest,omitempty"`
 }
 
-func (t term) reach() reach {
-	if t.Entries > 0 {
-		return reach{Position: t.Position}
-	}
-	return reach{t.Position, t.Newest}
-}
+func (t term) reach() reach { return reach{t.Position, t.Cluster, t.Newest} }
 
 // reaches reports whether h has all of a term up to r.
 func (h history) reaches(r reach) bool {
 	t, found := h.find(r.Term)
-	return found && t.Entries >= r.Entries && t.Newest >= r.Newest
+	return found && t.Entries >= r.Entries && (r.Entries > 0 || t.Newest >= r.Newest)
 }
 
 // revives reports whether h has anything beyond earlier that a take-over has removed there.
 func (h history) revives(earlier history) bool {
+	owner := last(earlier.Terms).Cluster
 	return slices.ContainsFunc(earlier.Rejected, func(r reach) bool {
-		t, found := h.find(r.Term)
-		return found && !earlier.reaches(r) && !earlier.reaches(t.reach()) && (t.Entries > 0 || t.Newest > earlier.Newest)
+		return !earlier.reaches(r) && slices.ContainsFunc(h.Terms, func(t term) bool {
+			same := t.Term == r.Term && (t.Entries > 0 || t.Newest > earlier.Newest)
+			// The terms of a lost history were inferred from its points, so only their clusters are right. The owner may have gone on since.
+			inferred := r.Entries == 0 && t.Entries > 0 && t.Cluster == r.Cluster && r.Newest > earlier.Newest &&
+				(t.Cluster != owner || earlier.Newest < t.Newest && t.Newest <= r.Newest)
+			return (same || inferred) && !earlier.reaches(t.reach())
+		})
 	})
+}
+
+// regains reports whether a point of a cluster, which a take-over has set aside in earlier, is sure to be part of h again.
+func (h history) regains(earlier history, id, cluster string) bool {
+	i := h.termOf(id)
+	if i < 0 || id > h.Terms[i].Newest || h.Terms[i].Cluster != cluster || h.Terms[i].Entries == 0 {
+		return false
+	}
+	own := h.Terms[i].Term
+	return slices.ContainsFunc(earlier.Rejected, func(r reach) bool { return r.Term == own }) &&
+		!slices.ContainsFunc(h.Rejected, func(r reach) bool { return r.Term != own && r.Cluster == cluster && r.Newest >= id })
 }
 
 // rejecting returns h.Rejected with more, sorted by term. It keeps each term's furthest reach, unless h has all of that.

@@ -88,3 +88,88 @@ func TestEveryCopyPassesATakeOverOn(t *testing.T) {
 		checkNewest(t, main, next)
 	}
 }
+
+func TestAnOustedClusterClaimsNoCopy(t *testing.T) {
+	for _, finished := range []bool{true, false} {
+		main, rehearsal := newStore(), newCluster(t, "rehearsal")
+		newCluster(t, "owner").add(main)
+		vault := copyOf(t, main)
+		if rehearsal.restore(main); finished {
+			rehearsal.add(main)
+		} else if _, err := rehearsal.addPoint(dyingAt(main, "holds/"), false); err == nil {
+			t.Fatal("the backup succeeded")
+		}
+		replaceHistory(t, vault, main)
+		must(repository.Copy(t.Context(), main, vault, nil))
+		rehearsal.isRefused(main)
+		rehearsal.isRefused(vault)
+	}
+}
+
+func TestATakeOverOfALostHistoryIsPassedOn(t *testing.T) {
+	main, owner, rehearsal := newStore(), newCluster(t, "owner"), newCluster(t, "rehearsal")
+	owner.add(main)
+	vault := copyOf(t, main)
+	owner.add(main)
+	ahead := copyOf(t, main)
+	rehearsal.takeOver(main)
+	offsite := rehearse(t, copyOf(t, vault), "rehearsal", false) // with a point that main lacks
+	remove(t, main, entries(main)...)
+	replaceHistory(t, vault, main)
+	must(repository.Copy(t.Context(), main, vault, nil))
+	checkDiverged(t, offsite, main)
+	checkDiverged(t, offsite, vault)
+	checkDiverged(t, ahead, vault)
+	next := owner.add(vault)
+	must(repository.Copy(t.Context(), vault, main, nil))
+	checkNewest(t, main, next)
+}
+
+func TestARootThatArrivesAfterATakeOverIsSetAside(t *testing.T) {
+	vault, owner := newStore(), newCluster(t, "owner")
+	owner.add(vault)
+	main := copyOf(t, vault)
+	late := newCluster(t, "rehearsal").takeOver(before(main, "put", "points/", func() {
+		owner.add(vault)
+		replaceHistory(t, vault, main)
+		owner.add(vault)
+		must(repository.Copy(t.Context(), vault, main, nil))
+		owner.add(main)
+	}))
+	if !must(repository.ReadState(t.Context(), main)).SetAside(late) {
+		t.Error("the point counts")
+	}
+}
+
+func TestUndoingATakeOverBringsBackThePointsThatItsSourceHasPruned(t *testing.T) {
+	main, owner := newStore(), newCluster(t, "owner")
+	owner.add(main)
+	vault := copyOf(t, main)
+	owner.add(main)
+	owner.add(main)
+	offsite := copyOf(t, main)
+	must(repository.Prune(t.Context(), offsite, nil, keepLast(1)))
+	replaceHistory(t, vault, main)
+	replaceHistory(t, offsite, main)
+	checkTimes(t, main)
+}
+
+func TestAPrunePutsBackWhatItDeletedAfterATakeOver(t *testing.T) {
+	for _, byCopy := range []bool{true, false} {
+		s, owner := newStore(), newCluster(t, "owner")
+		right := owner.add(s)
+		vault := copyOf(t, s)
+		newCluster(t, "rehearsal").takeOver(s)
+		if _, err := repository.Prune(t.Context(), before(s, "delete", "points/"+right, func() {
+			if byCopy {
+				replaceHistory(t, vault, s)
+			} else if _, err := owner.addPoint(dyingAt(s, "holds/"), true); err == nil {
+				t.Error("the backup succeeded")
+			}
+		}), nil, keepLast(1)); err == nil {
+			t.Error("the prune succeeded")
+		}
+		must(repository.Prune(t.Context(), s, nil, keepLast(1)))
+		must(repository.Open(t.Context(), copyOf(t, s), nil, right))
+	}
+}

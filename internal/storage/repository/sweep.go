@@ -36,6 +36,9 @@ func (p *pruner) deleteChosen(ctx context.Context) error {
 	if err == nil {
 		err = s.deleteEach(ctx, p.expired, s.deleteRoot)
 	}
+	if err == nil {
+		err = p.undoUnlessStands(ctx)
+	}
 	if clear(p.ignored); err == nil && s.denied != nil {
 		err = p.mark(ctx)
 	}

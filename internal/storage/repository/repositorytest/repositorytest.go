@@ -44,6 +44,7 @@ func (fullLedger) Added(string) bool                   { return true }
 func (fullLedger) AddedTo(string) bool                 { return false }
 func (fullLedger) SetLeft(string, bool) error          { return nil }
 func (fullLedger) HasLeft(string) bool                 { return false }
+func (fullLedger) HasLeftAny() bool                    { return false }
 
 // AddEdited is [Add] as a standing backup does it, with edits to the pages of a parent that has the same tables.
 func AddEdited(ctx context.Context, store repository.Store, key *backup.Key, tables Tables, fileSize int64, parent *backup.Editor) (string, error) {
