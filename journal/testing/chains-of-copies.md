@@ -12,7 +12,7 @@ It now has three repositories, a step that undoes two points in turn, and a chec
 
 A seed takes about two minutes, which is too slow for rare sequences. So `TestNoChainOfCopiesGivesAWrongPoint` runs the same library on four repositories in memory, at about a second of CPU for each seed.
 It mixes backups, rehearsals, take-overs, prunes, lost data, emptied repositories and kills, before and after an upgrade. After each of 50 steps, it compares the choice for every point's time with a model that forgets nothing.
-It found [three more faults](../bugs/half-copies-without-a-history.md), two of them in under one seed in 400.
+It found [five more faults](../bugs/half-copies-without-a-history.md), most of them in under one seed in 400.
 
 Its model allows for what no stored byte can show:
 

@@ -25,6 +25,7 @@ func follow(from, to *State, takeOver bool, clusterOf func(point string) string)
 	case to.lost && !takeOver:
 		return nil, errHistoryLost
 	case behind && to.number == 0 && len(rejected) > 0: // only an entry can hold those
+	case behind && slices.ContainsFunc(to.Aside, func(id string) bool { return has(wanted, id) }): // those count again
 	case ahead && (behind || !takeOver):
 		h := to.history
 		givenUp := slices.DeleteFunc(wanted, func(id string) bool { return id == to.Highest && id > to.Newest || !to.GaveUp(from, id) })

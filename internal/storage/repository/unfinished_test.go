@@ -238,3 +238,25 @@ func TestAPruneForgetsNoPointThatNeverArrived(t *testing.T) {
 	must(repository.Copy(t.Context(), half, to, nil))
 	checkGap(t, to, ids[2])
 }
+
+func TestHalfACopyOpensNoGapInItsOriginal(t *testing.T) {
+	c := newCluster(t, "c")
+	c.upgrading = true
+	whole, half, ids := halfCopy(t, c, 1)
+	c.upgrading = false
+	c.add(whole)
+	must(repository.Copy(t.Context(), half, whole, nil))
+	checkNoGap(t, whole, ids[1])
+}
+
+func TestTheRestOfACopyBringsBackWhatItsHalfHasSetAside(t *testing.T) {
+	c, lagging := newCluster(t, "c"), newStore()
+	c.upgrading = true
+	whole, half, ids := halfCopy(t, c, 1)
+	if _, err := repository.Copy(t.Context(), whole, dyingAt(lagging, "points/"+ids[2]), nil); !errors.Is(err, errKilled) {
+		t.Fatalf("the copy gave %v", err)
+	}
+	replaceHistory(t, half, lagging)
+	must(repository.Copy(t.Context(), whole, lagging, nil))
+	checkTimes(t, lagging)
+}
