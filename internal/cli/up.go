@@ -66,7 +66,7 @@ command's environment. The path of a backup key is kept in DIR/backup-key-path f
 		}
 		coordinators, nodes := len(cluster.Coordinators()), len(cluster.Nodes())
 		for _, p := range removed {
-			env.logf("%s was removed from the cluster. To have it join afresh, stop it, delete %s and run this again.", p.Name, cluster.DataDir(p.Name))
+			env.logf("%s was removed from the cluster. To have it join afresh, stop it, delete %s and run this again. If a shard was lost meanwhile, first save that folder's tables with `longshore export --from-disk`.", p.Name, cluster.DataDir(p.Name))
 			if p.Role == local.Node {
 				nodes--
 			} else {

@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 
 	"github.com/longshore-db/longshore/api"
@@ -27,6 +28,7 @@ type network struct {
 	mu       sync.Mutex
 	resolves map[string]string // from a name to where it listens
 	largest  map[path]int      // the longest write that gets through; absent if the path is sound
+	resets   path              // its connections are reset once they have sent 60 kB
 	epoch    atomic.Int32      // connections of an earlier one are forgotten
 }
 
@@ -99,12 +101,17 @@ type lossyConn struct {
 	path    path
 	epoch   int32
 	stuck   atomic.Bool
+	sent    atomic.Int64
 }
 
 func (c *lossyConn) Write(data []byte) (int, error) {
 	c.network.mu.Lock()
 	largest, broken := c.network.largest[c.path]
+	resets := c.network.resets == c.path
 	c.network.mu.Unlock()
+	if c.sent.Add(int64(len(data))) > 60_000 && resets {
+		return 0, syscall.ECONNRESET
+	}
 	if broken && len(data) > largest || c.epoch != c.network.epoch.Load() {
 		c.stuck.Store(true)
 	}

@@ -3,6 +3,7 @@ package rpc_test
 import (
 	"bytes"
 	"context"
+	"errors"
 	"io"
 	"net"
 	"net/http"
@@ -16,6 +17,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/longshore-db/longshore/api"
+	"github.com/longshore-db/longshore/internal/base/knownbug"
 	"github.com/longshore-db/longshore/internal/base/parallel"
 	"github.com/longshore-db/longshore/internal/base/slowtest"
 	"github.com/longshore-db/longshore/internal/transport/rpc"
@@ -70,6 +72,21 @@ func TestABrokenPathIsRelayedAndNamedUntilItHeals(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAPathThatResetsBusyConnectionsIsRelayed(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	n := newNetwork(t, abc)
+	n.change(func() { n.resets = path{memberA, memberB} })
+	answer := n.upload(memberA, memberB)
+	for tries := 0; answer != memberB && tries < 100 && parallel.Sleep(t.Context(), poll); tries++ {
+		answer = n.upload(memberA, memberB)
+	}
+	var err error
+	if answer != memberB {
+		err = errors.New("no upload gets through: " + answer)
+	}
+	knownbug.Expect(t, "A path that ends each connection after some tens of kilobytes is not relayed", "no upload gets through", err)
 }
 
 // upload returns the answer to a large HTTP request, or the error's text.
