@@ -14,6 +14,7 @@ import (
 	"github.com/longshore-db/longshore/internal/coordinator/problems"
 	"github.com/longshore-db/longshore/internal/coordinator/restore"
 	"github.com/longshore-db/longshore/internal/pb"
+	"github.com/longshore-db/longshore/internal/plan"
 )
 
 // trickle submits a tiny restore in each of so many steps, so that some shard is always small or merging. It stops early if done.
@@ -141,5 +142,51 @@ func TestAJobThatWaitsItsTurnNeedsNoOperator(t *testing.T) {
 	list := problems.List(facts)
 	if paused := list[slices.IndexFunc(list, func(p *api.Problem) bool { return p.Kind == "job_paused" })]; paused.Count != 1 {
 		t.Errorf("an operator paused one job, and status says %v", paused)
+	}
+}
+
+// A tiny shard takes several merges to outgrow its smallness, and each may first need three moves.
+func TestEveryJobEndsInAFlowOfSmallRestores(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	t.Parallel()
+	for _, nodes := range []int{3, 6, 12} {
+		for _, base := range []int{0, 1, 15} {
+			for _, size := range []int64{100, 50_000, 700_000} {
+				t.Run(fmt.Sprintf("%d nodes, %d large tables, %d bytes a job", nodes, base, size), func(t *testing.T) {
+					t.Parallel()
+					w := newWorld(t, 1, nodes, 3)
+					if base > 0 {
+						w.submit("large", slices.Repeat([]int64{4 << 20}, base))
+					}
+					for i := range 2 * time.Minute / stepTime {
+						w.submit(fmt.Sprint(int(i)), []int64{size})
+						running := w.catalog.Running()
+						w.step()
+						for _, job := range running {
+							if job.State == pb.JobRecord_SUCCEEDED {
+								w.checkFinishedJobsAreCompact()
+							} else if w.now.Sub(time.UnixMilli(job.OpenedMs)) > 90*time.Second {
+								t.Fatalf("job %s has not ended: %s", job.Id, w.settling(job).Bottleneck)
+							}
+						}
+					}
+				})
+			}
+		}
+	}
+}
+
+// checkFinishedJobsAreCompact checks P4 over the shards of the jobs that have succeeded.
+func (w *world) checkFinishedJobsAreCompact() {
+	w.t.Helper()
+	small, jobs := 0, w.catalog.Jobs()
+	for s := range w.catalog.ShardsFrom(nil) {
+		finished := func(job *pb.JobRecord) bool { return job.State == pb.JobRecord_SUCCEEDED && balance.Owns(job, s) }
+		if plan.Small(w.view.Sizes(s)) && slices.ContainsFunc(jobs, finished) {
+			small++
+		}
+	}
+	if most := max(1, w.catalog.TableCount()/50); small > most {
+		w.t.Fatalf("finished jobs have %d small shards, and the bound is %d", small, most)
 	}
 }

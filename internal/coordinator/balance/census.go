@@ -50,7 +50,7 @@ type census struct {
 	yield         func()
 	steps, sorted int // work since it began, and ids sorted since the last yield
 
-	loading       []uint64 // the jobs whose shards are left out
+	loading       []uint64 // the jobs whose shards are left out, in order
 	tally         *health.Tally
 	entries       map[uint64]*entry // those that have been looked at
 	surplus       *entry            // see resize
@@ -82,7 +82,8 @@ type census struct {
 	mostLeads int
 }
 
-func newCensus(r *Round, settling []*pb.JobRecord, yield func()) *census {
+// newCensus leaves out the shards in without, each of which it must list once.
+func newCensus(r *Round, settling []*pb.JobRecord, without []uint64, yield func()) *census {
 	v := r.View
 	v.ClassifyAll(yield)
 	c := &census{Round: r, yield: yield, entries: map[uint64]*entry{}, byName: map[string]*member{}, settling: len(settling) > 0, mostFilling: maxFilling}
@@ -92,6 +93,12 @@ func newCensus(r *Round, settling []*pb.JobRecord, yield func()) *census {
 		}
 	}
 	c.tally, c.zones = v.Tally(c.loading), countZones(r.Targets)
+	for _, id := range without {
+		if e := c.entry(id); e != nil {
+			c.tally.Remove(v.Standing(e.Shard))
+		}
+		c.entries[id] = nil
+	}
 	for _, t := range r.Targets {
 		share := c.tally.Share(t.Name)
 		m := &member{
@@ -238,8 +245,31 @@ type Verdict struct {
 // Even orders the merges and moves that make the cluster compact and
 // balanced. settling lists the jobs that wait for that.
 func (b *Balancer) Even(r *Round, settling []*pb.JobRecord) Verdict {
-	c := newCensus(r, settling, b.Yield)
-	c.quiet = !c.settling && r.View.Now.Before(b.quietUntil)
+	whole := newCensus(r, settling, nil, b.Yield)
+	transients, ready := whole.transients(settling)
+	if len(ready) == 0 {
+		return b.even(whole, settling)
+	}
+	rest := newCensus(r, ready, transients, b.Yield)
+	if !rest.compactAtWorst() {
+		return b.even(whole, settling)
+	}
+	verdict := b.even(rest, ready)
+	b.mergeTransients(whole, transients)
+	waits := map[uint64]string{}
+	for _, job := range settling {
+		waits[job.Number] = mergingSmall
+	}
+	for _, job := range ready {
+		waits[job.Number] = verdict.byJob[job.Number]
+	}
+	verdict.byJob = waits
+	return verdict
+}
+
+// even is Even for the shards of one census.
+func (b *Balancer) even(c *census, settling []*pb.JobRecord) Verdict {
+	c.quiet = !c.settling && c.View.Now.Before(b.quietUntil)
 	verdict := Verdict{Balance: &api.Balance{
 		ReplicaSkew: c.skew(holding), LeaderSkew: c.skew(leading),
 		ByteSkew: c.skew(storedBytes),

@@ -30,7 +30,8 @@ func (c *census) entry(id uint64) *entry {
 	if known {
 		return e
 	}
-	if st := c.View.Standing(c.View.Shard(id)); st.GetPublished() && !slices.Contains(c.loading, st.Job) {
+	st := c.View.Standing(c.View.Shard(id))
+	if _, loading := slices.BinarySearch(c.loading, st.GetJob()); st.GetPublished() && !loading {
 		e = &entry{
 			Shard: st.Shard, stored: st.Stored, lead: c.byName[st.Lead.GetNode()],
 			small: st.Has(health.IsSmall), healthy: !st.Has(health.IsUnhealthy) && !st.HasLate(), splitDue: c.settling && st.Has(health.IsSplitDue),

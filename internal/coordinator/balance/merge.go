@@ -27,13 +27,13 @@ func (c *census) pairSmall() (pairs []pair, pending []*entry) {
 			c.Add(&pb.Command{Kind: &pb.Command_SetEnd{SetEnd: &pb.SetEnd{At: catalog.At(e.Shard), End: end}}}, e.Shard)
 			pending = append(pending, e)
 		}
-		if !e.small && !e.surplus || e.KeepSmall || !c.viable(e) {
+		if !e.small && !e.surplus || e.KeepSmall {
 			continue
 		}
 		var partner *entry
 		for _, side := range []int{-1, 1} {
-			o := c.neighbour(e, side)
-			if o == nil || !c.viable(o) || !c.canMeet(e, o) {
+			o := c.partner(e, side)
+			if o == nil {
 				continue
 			}
 			pending = append(pending, e)
@@ -47,6 +47,14 @@ func (c *census) pairSmall() (pairs []pair, pending []*entry) {
 		}
 	}
 	return pairs, slices.Compact(pending)
+}
+
+// partner is neighbour, but nil too if the two cannot merge now.
+func (c *census) partner(e *entry, side int) *entry {
+	if o := c.neighbour(e, side); o != nil && c.viable(e) && c.viable(o) && c.canMeet(e, o) {
+		return o
+	}
+	return nil
 }
 
 // awaitsMerge reports whether e is small, or lies beside a small shard that has no viable neighbour.
@@ -73,10 +81,14 @@ func (c *census) viable(e *entry) bool {
 }
 
 // better reports whether a is a better partner than b for e. One that is not doubled up in a zone
-// comes first. Shared nodes count next, so a pair that has begun to move together stays a pair.
+// comes first. Next comes one that is not small, or a row of tiny shards that keeps growing would merge only
+// with each other, and stay small. Shared nodes count next, so a pair that has begun to move together stays a pair.
 func (c *census) better(e, a, b *entry) bool {
 	if doubledA, doubledB := c.View.DoubledUp(a.Shard), c.View.DoubledUp(b.Shard); doubledA != doubledB {
 		return doubledB
+	}
+	if e.small && a.small != b.small {
+		return b.small
 	}
 	sharedA, sharedB := catalog.SharedNodes(e.Shard, a.Shard), catalog.SharedNodes(e.Shard, b.Shard)
 	return sharedA > sharedB || sharedA == sharedB && a.stored < b.stored

@@ -23,13 +23,15 @@ type Owners struct {
 // NewOwners indexes some restores.
 func NewOwners(jobs []*pb.JobRecord) Owners {
 	o := Owners{byKey: slices.Clone(jobs), byNumber: make(map[uint64]*pb.JobRecord, len(jobs))}
-	slices.SortFunc(o.byKey, func(a, b *pb.JobRecord) int {
-		return cmp.Or(cmp.Compare(a.FirstTable, b.FirstTable), cmp.Compare(a.Tables, b.Tables))
-	})
+	slices.SortFunc(o.byKey, compareSpans)
 	for _, job := range jobs {
 		o.byNumber[job.Number] = job
 	}
 	return o
+}
+
+func compareSpans(a, b *pb.JobRecord) int {
+	return cmp.Or(cmp.Compare(a.FirstTable, b.FirstTable), cmp.Compare(a.Tables, b.Tables))
 }
 
 // Of returns the jobs that own s, as by Owns.

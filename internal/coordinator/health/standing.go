@@ -87,6 +87,9 @@ func (t *Tally) Share(node string) *Share {
 	return share
 }
 
+// Remove takes away a shard that t counts, as it stands now.
+func (t *Tally) Remove(st Standing) { t.addShard(st, -1) }
+
 // addShard adds a shard, or with sign -1 takes it away.
 func (t *Tally) addShard(st Standing, sign int) {
 	t.Shards += sign
