@@ -28,7 +28,7 @@ type network struct {
 	mu       sync.Mutex
 	resolves map[string]string // from a name to where it listens
 	largest  map[path]int      // the longest write that gets through; absent if the path is sound
-	resets   path              // its connections are reset once they have sent 60 kB
+	resets   map[path]bool     // their connections are reset once they have sent 60 kB
 	epoch    atomic.Int32      // connections of an earlier one are forgotten
 }
 
@@ -107,9 +107,10 @@ type lossyConn struct {
 func (c *lossyConn) Write(data []byte) (int, error) {
 	c.network.mu.Lock()
 	largest, broken := c.network.largest[c.path]
-	resets := c.network.resets == c.path
+	resets := c.network.resets[c.path]
 	c.network.mu.Unlock()
 	if c.sent.Add(int64(len(data))) > 60_000 && resets {
+		_ = c.Close() // a reset ends reads too
 		return 0, syscall.ECONNRESET
 	}
 	if broken && len(data) > largest || c.epoch != c.network.epoch.Load() {

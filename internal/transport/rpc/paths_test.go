@@ -77,7 +77,7 @@ func TestABrokenPathIsRelayedAndNamedUntilItHeals(t *testing.T) {
 func TestAPathThatResetsBusyConnectionsIsRelayed(t *testing.T) {
 	slowtest.SkipIfShort(t)
 	n := newNetwork(t, abc)
-	n.change(func() { n.resets = path{memberA, memberB} })
+	n.change(func() { n.resets = map[path]bool{{memberA, memberB}: true} })
 	answer := n.upload(memberA, memberB)
 	for tries := 0; answer != memberB && tries < 100 && parallel.Sleep(t.Context(), poll); tries++ {
 		answer = n.upload(memberA, memberB)
