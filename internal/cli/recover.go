@@ -30,8 +30,8 @@ Make sure that the process is stopped for good. To retire one that still works, 
 If two of a shard's three disks are lost, --shard rebuilds it from the copy that is left.
 
 If two or all three coordinators' disks are lost, start all three, with empty data folders where needed, and pass --catalog.
-It brings the catalog back from the six processes that keep its log. While four of those answer, it loses nothing and does not ask,
-and it is harmless if it was not needed. With fewer it refuses, unless you add --force.
+It brings the catalog back from the six processes that keep its log. While four of those answer, with most of the nodes among them,
+it loses nothing and does not ask, and it is harmless if it was not needed. With fewer it refuses, unless you add --force.
 If every disk is lost, --force starts an empty catalog, as "longshore bootstrap" does.
 
 Otherwise the command first says what may be lost, and asks before it acts. Without a terminal it needs --yes.`,

@@ -26,6 +26,7 @@ type contacts struct {
 	keepers map[uint64]string    // by disk: the address to try next
 	givenUp map[uint64]bool      // by disk: keepers that an operator has given up: see giveUp
 	seen    map[uint64]sighting  // by disk
+	fresh   map[uint64]bool      // by disk: those that have called while they belonged to no cluster
 }
 
 // A sighting is the last time that a disk said hello, or answered as a keeper.
@@ -37,7 +38,7 @@ type sighting struct {
 func newContacts() *contacts {
 	return &contacts{
 		hellos: map[string]*pb.Hello{}, called: map[string]time.Time{}, callers: map[string]*pb.Hello{},
-		keepers: map[uint64]string{}, givenUp: map[uint64]bool{}, seen: map[uint64]sighting{},
+		keepers: map[uint64]string{}, givenUp: map[uint64]bool{}, seen: map[uint64]sighting{}, fresh: map[uint64]bool{},
 	}
 }
 
@@ -50,6 +51,9 @@ func (k *contacts) note(h *pb.Hello) {
 		}
 		k.callers[h.Address], k.seen[h.Disk] = h, sighting{h.Address, h}
 		k.hellos[h.Name], k.called[h.Address] = h, time.Now()
+		if h.Cluster == 0 {
+			k.fresh[h.Disk] = true
+		}
 	}
 }
 
@@ -79,6 +83,14 @@ func (k *contacts) foreignCallers(own uint64) (names []string) {
 	return slices.Compact(names)
 }
 
+// hasNamesake reports whether a process has just called with a node's name and another disk, from any address.
+func (k *contacts) hasNamesake(of *keeperpb.Keeper) bool {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	h := k.hellos[of.Name]
+	return h != nil && h.Disk != of.Disk && time.Since(k.called[h.Address]) < silence
+}
+
 func (k *contacts) byAddress() map[string]*pb.Hello {
 	k.mu.Lock()
 	defer k.mu.Unlock()
@@ -105,8 +117,8 @@ func (k *contacts) takeAllBack() {
 	clear(k.givenUp)
 }
 
-// excuse implements keptlog.Excuses. A disk counts as lost only if another has taken its name and address since
-// it was last seen. A namesake elsewhere says nothing of it.
+// excuse implements keptlog.Excuses. A disk counts as lost only if an empty one has taken its name and address since
+// it was last seen. A namesake elsewhere says nothing of it, nor does a start on the wrong folder.
 func (k *contacts) excuse(of *keeperpb.Keeper) keptlog.Excuse {
 	k.mu.Lock()
 	defer k.mu.Unlock()
@@ -114,7 +126,7 @@ func (k *contacts) excuse(of *keeperpb.Keeper) keptlog.Excuse {
 		return keptlog.GivenUp
 	}
 	last := k.seen[of.Disk]
-	if h := k.callers[cmp.Or(last.address, of.Address)]; h != nil && h != last.caller && h.Name == of.Name && h.Disk != of.Disk {
+	if h := k.callers[cmp.Or(last.address, of.Address)]; h != nil && h != last.caller && h.Name == of.Name && h.Disk != of.Disk && k.fresh[h.Disk] {
 		return keptlog.DiskLost
 	}
 	return keptlog.NoExcuse

@@ -3,6 +3,7 @@ package coordinator
 import (
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/longshore-db/longshore/internal/coordinator/keptlog"
 	"github.com/longshore-db/longshore/internal/keeper/keeperpb"
@@ -14,6 +15,9 @@ func TestAKeepersDiskIsLostOnlyOnceAnotherHasTakenItsPlace(t *testing.T) {
 	hello := func(name, address string, disk uint64) func() {
 		return func() { k.note(&pb.Hello{Name: name, Address: address, Disk: disk}) }
 	}
+	used := func(disk uint64) func() {
+		return func() { k.note(&pb.Hello{Name: "n", Address: "home", Disk: disk, Cluster: 9}) }
+	}
 	for _, step := range []struct {
 		what string
 		take func()
@@ -21,7 +25,9 @@ func TestAKeepersDiskIsLostOnlyOnceAnotherHasTakenItsPlace(t *testing.T) {
 	}{
 		{"a namesake calls from elsewhere", hello("n", "elsewhere", 2), keptlog.NoExcuse},
 		{"another node has its address", hello("other", "home", 3), keptlog.NoExcuse},
-		{"another disk has its name and address", hello("n", "home", 4), keptlog.DiskLost},
+		{"it starts on a used folder", used(7), keptlog.NoExcuse},
+		{"an empty disk has its name and address", hello("n", "home", 4), keptlog.DiskLost},
+		{"that has joined, and calls again", used(4), keptlog.DiskLost},
 		{"the namesake calls again", hello("n", "elsewhere", 2), keptlog.DiskLost},
 		{"it answers after all", func() { k.noteAnswer(1, "home") }, keptlog.NoExcuse},
 		{"it moves", hello("n", "new", 1), keptlog.NoExcuse},
@@ -61,6 +67,12 @@ func TestAnEmptyNamesakeHidesNoNodeThatHasFollowedACatalog(t *testing.T) {
 		k.note(&pb.Hello{Name: "n", Address: "new", Disk: 2})
 		if names := k.foreignCallers(0); len(names) != 1 {
 			t.Errorf("the nodes that bar a founding are %v", names)
+		}
+		for _, want := range []bool{true, false} {
+			if got := k.hasNamesake(&keeperpb.Keeper{Name: "n", Address: "old", Disk: 1}); got != want {
+				t.Errorf("does its namesake still run? Got %v", got)
+			}
+			time.Sleep(silence)
 		}
 	})
 }

@@ -220,7 +220,7 @@ func (l *leader) keeperFacts() problems.Keepers {
 		return l.view.Node(k.Name).GetDisk() == k.Disk || slices.ContainsFunc(l.quorum.Seated(), func(s *quorumpb.Seat) bool { return s.Disk == k.Disk })
 	})
 	emptied := slices.DeleteFunc(slices.Clone(late), func(k *keeperpb.Keeper) bool {
-		return lacking == nil || k.Coordinator || l.contacts.excuse(k) != keptlog.DiskLost
+		return lacking == nil || k.Coordinator || !l.contacts.hasNamesake(k)
 	})
 	var everyone []keptlog.Candidate
 	for _, n := range l.view.Nodes() {

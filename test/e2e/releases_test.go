@@ -201,7 +201,7 @@ func TestTwoEmptiedNodesOfThreeInMidUpgradeAreNamedAndRecovered(t *testing.T) {
 	o.launch("node-2", "node-3")
 	o.eventually(func() error {
 		status := o.start("status")
-		named := status.status() == 1 && strings.Count(status.stdout.String(), "(it has returned with another disk)") == 2
+		named := status.status() == 1 && strings.Count(status.stdout.String(), "(a process of that name runs with another disk)") == 2
 		return unless(named && !strings.Contains(status.stdout.String(), "Nodes that are away"), "%s", status)
 	})
 	o.fail("recover", "--catalog").says("--force")

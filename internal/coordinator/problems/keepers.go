@@ -7,7 +7,7 @@ type Keepers struct {
 	Late   []string // those that do not answer
 	TooFew bool     // the others are not a quorum
 	Lost   []string // those whose disks have left the cluster
-	// Emptied are the nodes that the catalog waits for, and whose names have last called with other disks.
+	// Emptied are the nodes that the catalog waits for, and whose names have just called with other disks.
 	Emptied []string
 	// NeededZones hold so many of them that the others are not a quorum, until better ones are appointed.
 	NeededZones []string
@@ -40,12 +40,12 @@ var keeperChecks = []check{{
 }, {
 	kind:  "catalog_keepers_away",
 	title: "The catalog is unavailable, because too many of the processes that keep its log do not answer",
-	next: "Start them with their disks. Until then no table or job can change, and this status may be out of date. If their disks are lost, run `longshore recover --catalog`. " +
-		"If they will never return, run `longshore recover --gone NAME`, or if that fails, `longshore recover --catalog`.",
+	next: "Start them with their disks. Until then no table or job can change, and this status may be out of date. " +
+		"For one that will never return, run `longshore recover --gone NAME`. If that fails, or their disks are lost, run `longshore recover --catalog --force`, which first says what may be lost.",
 	find: func(f Facts) (subjects []subject) {
 		for _, name := range f.Keepers.Late {
 			if slices.Contains(f.Keepers.Emptied, name) {
-				subjects = append(subjects, subject{name, "it has returned with another disk"})
+				subjects = append(subjects, subject{name, "a process of that name runs with another disk"})
 			} else if f.Keepers.TooFew {
 				subjects = append(subjects, subject{name: name})
 			}
