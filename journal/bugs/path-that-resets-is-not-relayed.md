@@ -1,25 +1,18 @@
-# A path that ends each connection after 60 kB is not relayed
+# A path that ends each connection after 60 kB was not relayed
 
 - **Found by** reading, and shown on real processes with a firewall rule between a leader and a follower.
-- **How it shows.** All 30 puts of 1 MB succeeded. With resets, the follower never caught up, `verify` had not ended after 60 s, and `status` named a failing copy but no path.
+- **How it showed.** All 30 puts of 1 MB succeeded. With resets, the follower never caught up, `verify` had not ended after 60 s, and `status` named a failing copy but no path.
   With silent drops, `verify` failed and `status` listed nothing.
 - **Cause.** A route is suspect only until a new connection works, and each passes its test of 9 KiB.
-- **It is still open.** One fix was built, and left out.
+- **Fix** (`internal/transport/rpc/resets.go`). Three resets start a test: two echoes of 256 KiB between small ones. If only the large ones are reset, the link takes a relay for a minute, and names the path.
+- **A failed first try.** It held in only half of the runs. A direct dial that was under way ended the relaying at once, and the test's own resets did not reach the reader.
 
-**The attempt.** Three resets started a test: two echoes of 256 KiB between small ones. If only the large ones were reset, the link took a relay for a minute, and named the path.
-
-| Trial | Result |
-|---|---|
-| Real processes, resets | The path was relayed and named in 2 of 2 runs |
-| Real processes, silent drops | No help |
-| One process, a caller that sends only large calls | The relay was found after 13 s, as those calls reset the small echoes too |
-| One process, only uploads | The test timed out in at least 3 of 6 runs, for a cause that was not found |
-
-| Also rejected | Why |
+| Rejected | Why |
 |---|---|
 | Count resets alone | A member resets connections too, as when it refuses a snapshot, and `status` would name a sound path |
 | Pad every new connection to 256 KiB | Each dial would pay, in every cluster, and earlier releases refuse an opening of over 32 KiB |
 
-The next try should make its test on a connection of its own, and count silences too.
-
-**Test.** `TestAPathThatResetsBusyConnectionsIsRelayed`, which is marked.
+- **Cost.** A link that sees resets sends one large echo in 10 s at most. A bad path interrupts its calls once a minute, and a mended one is named for up to that long.
+- **It can be slow.** A test that gives no verdict is repeated after 10 s. In 5 of 96 runs the relay had not been found after 3 s, and beside a caller that sent only large calls it took 13 s.
+- **Still open.** The fix did not help against silent drops on real processes. A large echo that falls silent looks like a slow link or a busy peer, so it proves nothing. Clients' own paths, and limits above half a megabyte, are not covered either.
+- **Tests.** `TestAPathThatResetsBusyConnectionsIsRelayed`, and `TestAPathThatSilencesBusyConnectionsIsRelayed`, which is marked.

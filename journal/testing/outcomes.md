@@ -127,4 +127,4 @@ The review had 13 more leads, mostly cases that no test had run, which are not l
 | Leads that nobody followed up | Calls that outlive a leadership were not searched | **Fixed.** A search found a panic in `recover --shard`, and proposals by a leader that had resigned. | [calls-that-outlive-a-leadership](../bugs/calls-that-outlive-a-leadership.md) |
 | Leads that nobody followed up | Two fixes rest on inferred causes, and shifting leads ran only in a model | **Not reproduced.** Each seed passed three runs, and the causes stay inferred. Leads shifted on real processes, and the restore verified. | [leads-on-jobs](leads-on-jobs.md) |
 | Leads that nobody followed up | A broken replica leaves no remnant; a power cut weakens the check for an older `log/` | **Fixed.** Both were reproduced in tests. The replica is saved first, and the log's position is synced. | [broken-replica-erased-with-a-half](../bugs/broken-replica-erased-with-a-half.md), [older-log-of-the-same-run](../bugs/older-log-of-the-same-run.md) |
-| Leads that nobody followed up | A report of damage passes 20 MiB; a path that resets connections after 60 kB is not relayed | **Partly fixed.** The first showed only in a unit test, and is fixed. The second showed on real processes, and is a known issue after a fix that proved unsteady. | [damage-report-too-large](../bugs/damage-report-too-large.md), [path-that-resets-is-not-relayed](../bugs/path-that-resets-is-not-relayed.md) |
+| Leads that nobody followed up | A report of damage passes 20 MiB; a path that resets connections after 60 kB is not relayed | **Partly fixed.** The first showed only in a unit test, and is fixed. The second showed on real processes, and is fixed for resets; silent drops are a known issue. | [damage-report-too-large](../bugs/damage-report-too-large.md), [path-that-resets-is-not-relayed](../bugs/path-that-resets-is-not-relayed.md) |

@@ -53,6 +53,7 @@ type link struct {
 	probing, checking atomic.Bool
 	reaching          singleflight.Group
 	redial            redial
+	resets            resets
 
 	versions atomic.Pointer[api.Versions] // as the member last stated them
 
@@ -270,6 +271,13 @@ func (c *trackedConn) Read(buffer []byte) (int, error) {
 			c.link.reads.Add(1)
 		}
 	}
+	c.noteError(err)
+	return n, err
+}
+
+func (c *trackedConn) Write(data []byte) (int, error) {
+	n, err := c.Conn.Write(data)
+	c.noteError(err)
 	return n, err
 }
 

@@ -29,6 +29,7 @@ type network struct {
 	resolves map[string]string // from a name to where it listens
 	largest  map[path]int      // the longest write that gets through; absent if the path is sound
 	resets   map[path]bool     // their connections are reset once they have sent 60 kB
+	drops    map[path]bool     // theirs lose everything from then on
 	epoch    atomic.Int32      // connections of an earlier one are forgotten
 }
 
@@ -102,18 +103,29 @@ type lossyConn struct {
 	epoch   int32
 	stuck   atomic.Bool
 	sent    atomic.Int64
+	reset   atomic.Bool
+}
+
+func (c *lossyConn) Read(buffer []byte) (int, error) {
+	n, err := c.Conn.Read(buffer)
+	if err != nil && c.reset.Load() {
+		err = syscall.ECONNRESET
+	}
+	return n, err
 }
 
 func (c *lossyConn) Write(data []byte) (int, error) {
 	c.network.mu.Lock()
 	largest, broken := c.network.largest[c.path]
-	resets := c.network.resets[c.path]
+	resets, drops := c.network.resets[c.path], c.network.drops[c.path]
 	c.network.mu.Unlock()
-	if c.sent.Add(int64(len(data))) > 60_000 && resets {
+	busy := c.sent.Add(int64(len(data))) > 60_000
+	if busy && resets {
+		c.reset.Store(true)
 		_ = c.Close() // a reset ends reads too
 		return 0, syscall.ECONNRESET
 	}
-	if broken && len(data) > largest || c.epoch != c.network.epoch.Load() {
+	if busy && drops || broken && len(data) > largest || c.epoch != c.network.epoch.Load() {
 		c.stuck.Store(true)
 	}
 	if c.stuck.Load() {

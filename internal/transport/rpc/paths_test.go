@@ -78,15 +78,28 @@ func TestAPathThatResetsBusyConnectionsIsRelayed(t *testing.T) {
 	slowtest.SkipIfShort(t)
 	n := newNetwork(t, abc)
 	n.change(func() { n.resets = map[path]bool{{memberA, memberB}: true} })
-	answer := n.upload(memberA, memberB)
-	for tries := 0; answer != memberB && tries < 100 && parallel.Sleep(t.Context(), poll); tries++ {
-		answer = n.upload(memberA, memberB)
+	n.eventually("an upload gets through", func() bool { return n.upload(memberA, memberB) == memberB })
+	n.reach(memberA, memberB)
+	n.awaitFault(memberA, rpc.Fault{Address: memberB, Via: memberC, Cause: "reset connections"})
+
+	n.change(func() { n.largest[path{memberA, memberC}] = 0 })
+	n.eventually("small calls go back to the direct path once the relay fails", func() bool {
+		got, _ := n.ask(memberA, memberB, nil)
+		return got == memberB
+	})
+}
+
+func TestAPathThatSilencesBusyConnectionsIsRelayed(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	n := newNetwork(t, abc)
+	n.change(func() { n.drops = map[path]bool{{memberA, memberB}: true} })
+	err := errors.New("no large call gets through")
+	for tries := 0; err != nil && tries < 4; tries++ {
+		if got, _ := n.ask(memberA, memberB, make([]byte, 64<<10)); got == memberB {
+			err = nil
+		}
 	}
-	var err error
-	if answer != memberB {
-		err = errors.New("no upload gets through: " + answer)
-	}
-	knownbug.Expect(t, "A path that ends each connection after some tens of kilobytes is not relayed", "no upload gets through", err)
+	knownbug.Expect(t, "A path that silently drops each connection after some tens of kilobytes is not relayed", "no large call", err)
 }
 
 // upload returns the answer to a large HTTP request, or the error's text.

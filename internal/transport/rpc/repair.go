@@ -102,6 +102,9 @@ func (l *link) works(via string, member Member) {
 	l.versions.Store(member.Versions)
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	if via == "" && l.avoidsDirectLocked() { // the dial began before the path failed its test
+		return
+	}
 	if via == "" {
 		l.met, l.coordinator, l.cause = true, member.Coordinator, nil
 	}
@@ -195,11 +198,14 @@ func (l *link) needsRepair() (relayed bool, found <-chan struct{}, needed bool) 
 // checkDirect tests the direct path with a new connection, and notes the outcome.
 func (l *link) checkDirect(ctx context.Context, timeout time.Duration) error {
 	l.mu.Lock()
-	changes, heard := l.changes, l.heard.Load()
+	changes, heard, avoided := l.changes, l.heard.Load(), l.avoidsDirectLocked()
 	l.mu.Unlock()
 	limited, cancel := context.WithTimeout(ctx, timeout+2*l.pool.congestion.delay(time.Now()))
 	defer cancel()
-	result := l.dial(limited, "", rpcpb.Opening_CHECK)
+	result := dialResult{err: errPathResets}
+	if !avoided {
+		result = l.dial(limited, "", rpcpb.Opening_CHECK)
+	}
 	if result.discard(); result.err == nil {
 		l.works("", result.member)
 		return nil
