@@ -31,7 +31,7 @@ func checkLineage(h *pb.Hello, c *catalog.Catalog) error {
 		return replacedf("%s, at %s, holds tables that a %w; %s", h.Name, h.Address, errAhead, advice)
 	case includesActs(c, h, math.MaxUint64):
 		if joinedElsewhere(h, c) {
-			return replacedf("%s, at %s, seems to have joined the cluster by a change that a %w; %s", h.Name, h.Address, errAhead, advice)
+			return replacedf("%s, at %s, has a disk that this catalog does not list: its node was removed, or joined by a change that a %w; %s", h.Name, h.Address, errAhead, advice)
 		}
 		return nil
 	case leftBehind(h, c):
