@@ -57,8 +57,8 @@ of any of its shards.`,
 				options.Skipped = func(t client.Table) { skipped, example = skipped+1, t.Name }
 			}
 			err := flags.withClient(env, func(c *client.Client) error { return export.Write(command.Context(), c, out, options) })
-			if err == nil && len(options.Tables) == 0 {
-				err = env.checkExportedAll(command.Context(), flags.timeout, allowPartial)
+			if err == nil {
+				err = env.checkExportedAll(command.Context(), flags.timeout, allowPartial || len(options.Tables) > 0)
 			}
 			err = out.Finish(err)
 			if skipped > 0 {
@@ -76,14 +76,14 @@ of any of its shards.`,
 	return command
 }
 
-// checkExportedAll fails an export of all tables, or warns, if another catalog may have more. That doubt outlasts
+// checkExportedAll fails an export, or only warns, if another catalog may have more tables. That doubt outlasts
 // its nodes by some seconds, so it is waited for.
-func (env *environment) checkExportedAll(ctx context.Context, timeout time.Duration, allowPartial bool) error {
+func (env *environment) checkExportedAll(ctx context.Context, timeout time.Duration, onlyWarn bool) error {
 	for deadline := time.Now().Add(timeout); ; {
 		switch err := env.checkOnlyCatalog(ctx); {
 		case err == nil:
 			return nil
-		case allowPartial:
+		case onlyWarn:
 			env.logf("Warning: %v.", err)
 			return nil
 		case time.Now().After(deadline) || !parallel.Sleep(ctx, retryPause):

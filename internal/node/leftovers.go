@@ -12,6 +12,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/longshore-db/longshore/internal/base/keys"
+	"github.com/longshore-db/longshore/internal/base/units"
 	"github.com/longshore-db/longshore/internal/pb"
 	"github.com/longshore-db/longshore/internal/replication"
 	"github.com/longshore-db/longshore/internal/version"
@@ -248,6 +249,9 @@ func (r *replica) applyDatalessLog(m *remnant) error {
 	if !r.status().Dataless {
 		return nil
 	}
+	if err := r.checkRoomForLog(); err != nil {
+		return err
+	}
 	err := r.eachLoggedWrite(func(w *pb.ShardWrite) error {
 		if !m.state.Span.Contains(w.Key) {
 			return nil
@@ -258,4 +262,21 @@ func (r *replica) applyDatalessLog(m *remnant) error {
 		return err
 	}
 	return r.n.engine.SyncData()
+}
+
+var errNoRoomForLog = errors.New("the disk has no room for them")
+
+// checkRoomForLog fails unless the writes in the replica's log fit in the data database, which has each twice until it has flushed.
+func (r *replica) checkRoomForLog() error {
+	var needed int64
+	err := r.eachLoggedWrite(func(w *pb.ShardWrite) error {
+		needed += 2 * int64(len(w.Key)+len(w.Value))
+		return nil
+	})
+	for _, v := range r.n.engine.DatabaseVolumes() {
+		if err == nil && needed > max(v.Free(), putCopies*smallValue) { // which the reserve has room for
+			err = fmt.Errorf("%w, and needs %s free", errNoRoomForLog, units.Size(needed))
+		}
+	}
+	return err
 }

@@ -144,11 +144,14 @@ func (n *node) reconcileReplica(r *replica, record *pb.Shard) (retry time.Durati
 	}
 	late := n.followLate(r, record)
 	r.wantsSnapshot = late.GivenUp
+	note := late.Flaw
 	if g := r.group.Load(); g != nil {
 		if n.revives(record, r.id) {
 			if err := r.revive(g, record); err != nil {
 				n.log.Warn("cannot recover a shard from its remnant yet", "shard", r.shard, "error", err)
-				retry = time.Second
+				if retry = time.Second; errors.Is(err, errNoRoomForLog) {
+					note = err.Error()
+				}
 			}
 		}
 		n.order(r, g, record)
@@ -181,7 +184,7 @@ func (n *node) reconcileReplica(r *replica, record *pb.Shard) (retry time.Durati
 	report := &pb.ReplicaReport{
 		Shard: r.shard, Replica: r.id, State: reportStates[status.Phase], WaitingFor: status.WaitingFor,
 		Term: status.Term, Leading: status.Leading, FrozenGen: r.durable.Load().FrozenGen(), Unpublished: r.marked,
-		Fetched: late.Fetched, WantsSnapshot: late.GivenUp, Filled: r.filled, Note: late.Flaw,
+		Fetched: late.Fetched, WantsSnapshot: late.GivenUp, Filled: r.filled, Note: note,
 	}
 	r.describeCopy(record, status, report)
 	if status.Phase == replication.Broken {

@@ -25,6 +25,6 @@ A catalog cannot tell its predecessor's node from a stray one: after a total los
 
 A review found that `tables` and `export` still succeeded in silence with only this catalog's tables, and that `verify --tables` denied the other's.
 
-- **Fix.** `tables` warns. `export` of everything fails unless it has `--allow-partial`, since its output may be taken for a backup. `verify --tables` says `unavailable`. So does `backup`, whose denial an independent test found; the first test above shows both.
+- **Fix.** `tables` warns. `export` of everything fails unless it has `--allow-partial`, since its output may be taken for a backup. With patterns it warns, which was missed until an independent test tried `*`. `verify --tables` says `unavailable`. So does `backup`, whose denial an independent test found; the first test above shows both.
 - **Rejected.** Refusing the list itself: one stray folder would then stop every program that lists a sound cluster's tables. Such a program can read `other_catalog` from `ListServers`.
 - **Cost.** One more call for each `tables` and `export`. The second test above demanded that a plain `export` succeed, and now demands the same pairs with either flag.

@@ -7,4 +7,5 @@
 - **Fix.** The revival applies the log's writes to the old copy, and syncs them, before the log goes. The export lays them over the best copy, and still calls the table partial. Reports tell the two kinds of replica apart.
 - **Rejected.** Saving the log in `unused` instead: those files cannot hold a delete, and the promise is that only writes which the survivor never received are lost.
 - **Cost.** The recovered shard has later writes without those that the replica missed in between. The prompt says so.
-- **Test.** `TestARecoveryKeepsTheWritesThatItsSurvivorHoldsOnlyInItsLog`.
+- **A bug in the first fix.** An independent test gave the survivor 12 MB of log and 8 MB of room, and the recovery filled its disk. It now waits for twice the writes' size, and the command and the shard's note say so.
+- **Tests.** `TestARecoveryKeepsTheWritesThatItsSurvivorHoldsOnlyInItsLog`, `TestARecoveryWaitsUntilItsSurvivorHasRoomForTheWritesInItsLog`.

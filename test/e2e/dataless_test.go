@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"fmt"
+	"os"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -102,5 +103,25 @@ func TestARecoveryKeepsTheWritesThatItsSurvivorHoldsOnlyInItsLog(t *testing.T) {
 	}
 	o.retry("recover", "--shard", "all", "--yes")
 	o.run("get", "t", "large")
+	o.checkDeleted("early")
+}
+
+func TestARecoveryWaitsUntilItsSurvivorHasRoomForTheWritesInItsLog(t *testing.T) {
+	o := newOperator(t)
+	killed, left := o.outrunFullDisk(24)
+	o.run("delete", "t", "early", "--timeout", "20s")
+	for i := range 10 {
+		o.retry("delete", "t", fmt.Sprint(i, strings.Repeat("k", 60_000)))
+	}
+	o.kill(left)
+	room := filepath.Join(o.work, "room")
+	o.must(os.Truncate(room, mib))
+	o.wipe(left)
+	o.wipe(killed)
+	o.launch(left, killed)
+	o.awaitLastCopies()
+	o.fail("recover", "--shard", "all", "--yes").says("once you free space on node-3")
+	o.must(os.Truncate(room, 1<<30))
+	o.retry("get", "t", "large")
 	o.checkDeleted("early")
 }

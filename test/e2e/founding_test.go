@@ -230,6 +230,7 @@ func TestAClusterServesAndChangesItsTablesBesideANodeOfAnEarlierOne(t *testing.T
 	o.fail("export", "--timeout", "10s").says("another catalog", "--allow-partial")
 	o.checkExport(want, "--allow-partial")
 	o.checkExport(want, "--tables", "invoices")
+	o.run("export", "--tables", "*").says("another catalog")
 }
 
 func TestAClusterThatLostEveryDiskStartsAgainOnOneCommand(t *testing.T) {

@@ -105,6 +105,12 @@ func (v *View) UnreadableWithout(s *pb.Shard, node string) bool {
 	return damaged
 }
 
+// SurvivorLacksRoom reports whether a recovery waits because its survivor holds only the log, and has no room to apply that.
+func (v *View) SurvivorLacksRoom(s *pb.Shard) bool {
+	r := s.Member(s.Survivor.GetReplica())
+	return r != nil && v.Report(s, r).GetDataless() && v.Report(s, r).Note != ""
+}
+
 // keepsOldCopy reports whether a member that holds only the log also has a whole earlier copy, from which the shard can be recovered.
 func (v *View) keepsOldCopy(s *pb.Shard) bool {
 	return v.Lost(s) && slices.ContainsFunc(s.Members(), func(r *pb.Replica) bool {
@@ -190,6 +196,8 @@ func (v *View) lostNote(s *pb.Shard) string {
 		return lost + ", and no whole copy is left; " + v.stepsBeforeDrop(s) + "drop its tables and restore them again"
 	case !v.Status(last.Node).Live:
 		return fmt.Sprintf("%s; start %s, which has its last copy, and run `longshore recover --shard %d`", lost, last.Node, s.Id)
+	case v.SurvivorLacksRoom(s):
+		return fmt.Sprintf("%s, and is recovered once you free space on %s, which must %s", lost, last.Node, v.Report(s, s.Member(s.Survivor.Replica)).Note)
 	case v.AwaitsComparison(s):
 		return fmt.Sprintf("%s; run `longshore recover --shard %d` to rebuild it from its copy on %s, unless a node has kept a later one", lost, s.Id, last.Node)
 	default:
