@@ -234,7 +234,9 @@ func TestAPruneForgetsNoPointThatNeverArrived(t *testing.T) {
 	_, half, ids := halfCopy(t, c, 2)
 	c.add(half)
 	to := copyOf(t, half)
-	must(repository.Prune(t.Context(), to, nil, keepLast(1)))
+	for range 2 { // the second finds no earlier point
+		must(repository.Prune(t.Context(), to, nil, keepLast(1)))
+	}
 	must(repository.Copy(t.Context(), half, to, nil))
 	checkGap(t, to, ids[2])
 }
