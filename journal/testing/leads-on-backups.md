@@ -22,7 +22,7 @@ Independent tests had seen each of these once, or only read it in the code.
 | A hung write keeps its cut's views | Reproduced and [fixed](../bugs/hung-upload-keeps-views.md) |
 | A frozen volume and a drop stall a cut | [Fixed](../bugs/frozen-drop-stalls-a-cut.md) |
 | `status` clears while uploads hang | Reproduced and [fixed](../bugs/hung-backup-looks-healthy.md) |
-| A long drain starves cuts | Not reproduced. While one of six nodes with 77 shards drained for 11 s, beside writes, a standing backup added all 11 points and a single one took under a second. A move keeps a shard's keys, and its other replicas still pin it |
+| A long drain starves cuts | Not reproduced. While one of six nodes with 77 shards drained for 11 s, beside writes, a standing backup added all 11 points and a single one took under a second. A drain that `repair limit` stretched to 121 s, beside writes, cost none of 60 points. A move keeps a shard's keys, and its other replicas still pin it |
 | One slow node makes points sparse | Only below six of its round trips. At 0.9 s, `--every 1s` gave 10 points a minute, and `--every 15s` all four |
 
 Four of those round trips are the proof of a cut, and each must follow the last: list the writes, pin, hold, and list again. Leaving the node out instead means reading all its shards for every point, which takes far longer at any real size. A node that needs over 2 s to list its writes is treated so.
