@@ -6,7 +6,7 @@ Each had been seen once, or only read. "By reading" means that nothing was run f
 
 | Lead | Entry |
 |---|---|
-| Among 300 restores, none ended and the standing backup stopped | [Shared waits](../bugs/splits-starve-every-job.md), [a shared queue](../bugs/commands-queue-behind-restores.md) |
+| Among 300 restores, none ended and the standing backup stopped | [Shared waits](../bugs/splits-starve-every-job.md), [a shared queue](../bugs/commands-queue-behind-restores.md), [other jobs' small shards](../bugs/small-restores-starve-every-job.md), [an overloaded leader](../bugs/many-restores-overload-the-leader.md) |
 | A sound successor was called failing after one handover | [The pause is the leader's](../bugs/failed-handover-keeps-a-node-failing.md) |
 | Two `node maintain` commands wait for each other | [They take turns](../bugs/two-maintenances-wait-for-each-other.md) |
 | Many jobs' lists make `status` too large | [A budget in bytes](../bugs/ended-jobs-keep-their-lists.md) |
@@ -18,7 +18,7 @@ Each had been seen once, or only read. "By reading" means that nothing was run f
 
 **15 of 1,017 shards were unavailable a minute after the faults in that run of 300 restores.** Two runs after the fixes listed the shards about once a second, through 45 faults and 23 drains. None was ever unavailable, and all 1,195 jobs ended.
 Their large writes were limited to 10 and 18 MB/s to fit the disk, so they had far fewer shards. In the first run, no job ended, so 300 writers never stopped.
-A new half of a split that starved processors keep from electing is listed as unavailable. That this was the cause is a guess.
+A new half of a split that starved processors keep from electing is listed as unavailable. Among 400 restores, gets also failed while merges waited for [an overloaded leader](../bugs/many-restores-overload-the-leader.md). That either was the cause is a guess.
 
 **A shard that deletes had shrunk under 1 MiB did not merge within 60 s.** On three and on six nodes, 16 such shards each merged within 3 s, also after all nodes had crashed or one had been away.
 The first try did seem to fail, because it waited for the count of shards to fall. The pair had merged, passed 1.5 times `--shard-size 2MiB`, and split again into sound halves.
