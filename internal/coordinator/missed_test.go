@@ -78,6 +78,38 @@ func TestAMergeOfShardsOnDifferentNodesCanBeMadeUp(t *testing.T) {
 	}
 }
 
+func TestPartsAreUsedUnlessAWholeCopyIsAsLate(t *testing.T) {
+	for rightIndex, shards := range map[uint64]int{4: 1, 5: 1, 6: 2} {
+		l := newTestLeader(t)
+		l.apply(&pb.Command{Kind: &pb.Command_UseVersion{UseVersion: 5}})
+		span := l.shards()[0].Span()
+		cut := append(slices.Clone(span.Start), 'm')
+		left, right := &pb.KeySpan{Start: span.Start, End: cut}, &pb.KeySpan{Start: cut, End: span.End}
+		l.join("whole", 7)
+		l.join("half", 8)
+		l.view.NoteKept(&pb.DeletionRequest{Name: "whole", Disk: 7, Kept: []*pb.KeptCopy{{Keys: left, LogIndex: 5}, {Keys: right, LogIndex: 5}}})
+		l.view.NoteKept(&pb.DeletionRequest{Name: "half", Disk: 8, Kept: []*pb.KeptCopy{{Keys: right, LogIndex: rightIndex}}})
+		l.loseMembers(3)
+		if l.salvageAll(); len(l.shards()) != shards || l.shards()[0].Survivor == nil {
+			t.Errorf("with a right half at %d, the shards are %v", rightIndex, l.shards())
+		}
+	}
+}
+
+func TestOnePartWithAllTheTablesIsEnough(t *testing.T) {
+	l := newTestLeader(t)
+	l.apply(&pb.Command{Kind: &pb.Command_UseVersion{UseVersion: 5}})
+	first, _ := l.shards()[0].Span().Tables()
+	part := keys.TablesSpan(first, 100)
+	l.join("x", 7)
+	l.view.NoteKept(&pb.DeletionRequest{Name: "x", Disk: 7, Kept: []*pb.KeptCopy{{Keys: pb.SpanOf(part)}}})
+	l.loseMembers(3)
+	l.salvageAll()
+	if s := l.shards()[0]; s.Member(s.Survivor.GetReplica()).GetNode() != "x" || !bytes.Equal(s.End, part.End) {
+		t.Errorf("the shard is %v", s)
+	}
+}
+
 func TestAShardIsNotRecoveredFromPartsThatLeaveKeysOut(t *testing.T) {
 	l := newTestLeader(t)
 	l.apply(&pb.Command{Kind: &pb.Command_UseVersion{UseVersion: 5}})

@@ -116,8 +116,8 @@ func planSalvage(v *health.View, r *api.RecoverRequest) (response *api.RecoverRe
 		}
 		if parts := liveParts(v, s); parts != nil {
 			response.Shards = append(response.Shards, id)
-			response.Risks = append(response.Risks, fmt.Sprintf("Shard %d goes on in %d parts, from earlier copies on %s. All writes since those are lost.%s",
-				id, len(parts), units.Some(health.NodesOf(parts)), unheardRisk(unheard)))
+			response.Risks = append(response.Risks, fmt.Sprintf("Shard %d goes on from earlier copies of its parts, on %s. All writes since those are lost.%s",
+				id, units.Some(health.NodesOf(parts)), unheardRisk(unheard)))
 			commands = append(commands, salvageInParts(s, parts))
 			continue
 		}
@@ -197,6 +197,9 @@ func survivorOf(v *health.View, id uint64) (*pb.Replica, error) {
 	if last.Id != 0 && (v.Report(s, last) == nil || v.AwaitsComparison(s)) {
 		return nil, api.Errorf(api.Reason_REASON_UNAVAILABLE, "unavailable: %s has not yet reported on shard %d", last.Node, id)
 	}
+	if v.Parts(s) != nil { // on nodes that are away
+		return nil, fmt.Errorf("shard %d %s", id, v.Note(s))
+	}
 	return last, nil
 }
 
@@ -221,7 +224,7 @@ func unheardRisk(unheard []string) string {
 
 // liveParts returns the parts in which s, which may be nil, can be recovered now; or nil.
 func liveParts(v *health.View, s *pb.Shard) []health.Part {
-	if s == nil || !v.Lost(s) {
+	if s == nil || !v.Lost(s) || v.AwaitsComparison(s) {
 		return nil
 	}
 	parts := v.Parts(s)

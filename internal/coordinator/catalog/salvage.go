@@ -25,10 +25,10 @@ func (c *Catalog) salvage(cmd *pb.Salvage) error {
 	if c.nodes[cmd.Node] != nil {
 		survivor = c.newJoiner(cmd.Node)
 	}
-	if survivor == nil || survivor.Late || !s.Published || c.DiskGone(survivor) || c.Absorbing(s) || len(cmd.Rest) > 0 && !c.mayDivide(s, cmd) {
+	if survivor == nil || survivor.Late || !s.Published || c.DiskGone(survivor) || c.Absorbing(s) || len(cmd.End) > 0 && !c.mayDivide(s, cmd) {
 		return fmt.Errorf("salvaging replica %d of shard %d: %w", cmd.Replica, s.Id, ErrStale)
 	}
-	if len(cmd.Rest) > 0 {
+	if len(cmd.End) > 0 {
 		c.divide(s, cmd)
 	}
 	c.goOnFrom(s, survivor, cmd.Fence)

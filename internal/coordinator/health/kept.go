@@ -160,10 +160,10 @@ func (v *View) KeptCopy(s *pb.Shard) string {
 	return node
 }
 
-// AwaitsComparison reports whether a node has kept a copy of a lost shard, and its LastCopy has yet to say how late it is.
+// AwaitsComparison reports whether a node has kept the first keys of a lost shard, and its LastCopy has yet to say how late it is.
 // It says so once the shard has its waiver.
 func (v *View) AwaitsComparison(s *pb.Shard) bool {
-	_, kept := v.latestKept(s.Span())
+	_, kept := v.latestKeptAt(s.Start)
 	last := v.LastCopy(s)
 	return kept != nil && last != nil && v.Report(s, last).GetCopy() == nil && v.CanRecoverKept() && v.cannotServe(s)
 }
