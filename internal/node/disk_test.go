@@ -165,10 +165,10 @@ func TestOneSmallDiskRefusesNoValueThatTheOthersHaveRoomFor(t *testing.T) {
 	value := make([]byte, size/3)
 	// finalAnswer returns the node's first answer that does not invite a repeat there, while only its disk is small.
 	finalAnswer := func(name string) (err error) {
+		c.cut(name) // first, as it replaces the disk
 		c.machines[name].disk.TestingSetDiskUsage(vfs.DiskUsage{TotalBytes: size, AvailBytes: size})
 		defer c.machines[name].disk.TestingSetDiskUsage(vfs.DiskUsage{TotalBytes: 1 << 40, AvailBytes: 1 << 40})
-		c.cut(name)
-		c.start(name) // so that it measures the disk
+		c.start(name)
 		c.await("a leads, as planned", func() bool { return c.reports["a"][1].GetLeading() })
 		c.awaitLeader("t1", "a")
 		c.awaitAnswer("t1", func(error) bool {
