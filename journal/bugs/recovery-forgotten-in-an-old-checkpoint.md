@@ -6,5 +6,6 @@
 - **Fix.** A recovery replaces all members but one, and records show which members joined later. On reading an old checkpoint, each shard with two such members counts as recovered at its present gen.
 - **Rejected.** Counting every shard as recovered: a restored shard's replicas are below its gen, so any node that was replaced while away would write out all that it held.
 - **Cost.** A copy that left such a shard before the checkpoint, and is still on a disk, is saved and listed as `data_kept` even if two ordinary moves were the cause.
-- **Not covered, by reading.** If the old release also split the recovered shard, or merged it into its left neighbour, before that checkpoint, the record of those keys may show no such members. Nothing else in the checkpoint tells of the recovery.
-- **Test.** `TestAShardThatTheFourthReleaseMayHaveRecoveredCountsAsRecovered`.
+- **A gap in the first fix.** A second independent test split the shard before the checkpoint, and the copy was deleted again. The right half of any split now counts too, at the same cost.
+- **Still open, by reading.** If the old release merged the recovered shard into its left neighbour before that checkpoint, the record of those keys may show no such members. Nothing else in the checkpoint tells of the recovery.
+- **Test.** `TestAShardThatTheFourthReleaseMayHaveRecoveredCountsAsRecovered`, and the marked `TestAMergeInTheFourthReleaseHidesNoRecovery`.

@@ -107,10 +107,11 @@ func (c *Catalog) noteRecovery(s *pb.Shard) {
 }
 
 // presumeRecoveries follows a checkpoint of the fourth release, which recorded no recoveries. Each replaced all members
-// but one, so a shard of which that is true counts as just recovered. Its present members have its gen, and are not affected.
+// but one, so a shard of which that is true counts as just recovered. So does the right half of a split, which does not show that.
+// Their present members have their gens, and are not affected.
 func (c *Catalog) presumeRecoveries() {
 	for _, s := range slices.Collect(c.ShardsFrom(nil)) {
-		founders := slices.DeleteFunc(slices.Clone(s.Replicas), (*pb.Replica).GetJoiner)
+		founders := slices.DeleteFunc(slices.Clone(s.Replicas), func(r *pb.Replica) bool { return r.Joiner || r.Incarnation == 0 })
 		if s.Published && len(founders) <= 1 {
 			s = proto.CloneOf(s)
 			s.RecoveredGen = s.Gen
