@@ -119,6 +119,10 @@ func withALaterCopyAway(t *testing.T) *operator {
 	o.awaitRepair() // so that every replica has it
 	o.kill("node-2")
 	o.retry("node", "drain", "node-2")
+	o.eventually(func() error { // the drain of a stopped node does not wait for this
+		keepers, _ := o.keepers()
+		return unless(!slices.Contains(keepers, "node-2"), "node-2 still keeps the catalog")
+	})
 	o.loseDisks("node-1", "node-3", "node-4")
 	rollBack()
 	o.launch("node-3", "node-4", "node-1")
