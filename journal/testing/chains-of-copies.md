@@ -21,3 +21,5 @@ Its model allows for what no stored byte can show:
 
 It does not judge which backups are refused, or have wrong clocks. The test of real commands does both, except that it accepts either answer for a former owner in a fourth-release copy.
 Its model of who may claim was copied from the rule, and so shared [that rule's fault](../bugs/former-owner-claims-a-copy.md) until another independent test found it.
+
+Seeds 11 and 18 of the test of real commands found a refusal with a false reason. Of two mirrors with different histories, one was said to have given up the other's point. The refusal now names both histories.

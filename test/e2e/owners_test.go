@@ -206,7 +206,11 @@ func (v *vault) newest() *event {
 func (v *vault) continues(earlier *vault) bool {
 	n := len(earlier.events)
 	return len(v.events) >= n && slices.Equal(v.events[:n], earlier.events) &&
-		!slices.ContainsFunc(v.events[n:], func(e *event) bool { return slices.Contains(earlier.rejected, e) })
+		!slices.ContainsFunc(v.events[n:], func(e *event) bool {
+			return slices.ContainsFunc(earlier.rejected, func(r *event) bool { // its cluster returns only where that is known, by a take-over
+				return r == e || r.by == e.by && e.by != earlier.newest().by && !slices.Contains(v.rejected, r)
+			})
+		})
 }
 
 func (r *rivalry) open(v *vault) objstore.RetryingStore {
@@ -290,7 +294,9 @@ func (r *rivalry) misdate(s *site, v, other *vault) {
 	r.copy(v, other, true)
 	r.must(os.Remove(v.root(e.point)))
 	r.backUp(s, v, true)
-	r.copy(v, other, false)
+	if r.copy(v, other, false); !v.continues(other) { // the first copy has ousted that site there
+		r.copy(v, other, true)
+	}
 }
 
 func (r *rivalry) rot(v *vault) {

@@ -26,7 +26,7 @@ func furthest(found []Identity) (ahead Identity) {
 func chosenPoint(found []Identity) (id string) {
 	ahead := furthest(found).state
 	for _, at := range found {
-		if at.Err == nil && at.Backup.Point != nil && (at.state == nil || !ahead.GaveUp(at.state, at.Backup.Point.ID)) {
+		if at.Err == nil && at.Backup.Point != nil && (at.state == nil || !ahead.Continues(at.state) || !ahead.GaveUp(at.state, at.Backup.Point.ID)) {
 			id = max(id, at.Backup.Point.ID)
 		}
 	}

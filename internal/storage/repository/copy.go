@@ -54,13 +54,14 @@ type copier struct {
 	listFirst sync.Once // copies the revocations ahead of the first root
 
 	// These last as long as one hold of the copy.
-	own     Hold
-	source  *State                    // as of the last look
-	follows bool                      // the destination's history then continued the source's, or it had none
-	awaits  bool                      // it had none
-	present map[string]*backup.Backup // the points that to had at the start; nil for one that cannot be opened
-	done    map[string]bool           // the points that are sound in to, or have an error in failed
-	failed  []error                   // one bad point must not hold up the others
+	own      Hold
+	source   *State                    // as of the last look
+	follows  bool                      // the destination's history then continued the source's, or it had none
+	awaits   bool                      // it had none
+	arriving []string                  // the points whose roots other copies were storing at the start
+	present  map[string]*backup.Backup // the points that to had at the start; nil for one that cannot be opened
+	done     map[string]bool           // the points that are sound in to, or have an error in failed
+	failed   []error                   // one bad point must not hold up the others
 }
 
 func (c *copier) run(ctx context.Context) (Copied, error) {
@@ -114,8 +115,13 @@ func (c *copier) copyRepository(ctx context.Context) error {
 
 // copyHeld does the work of a copy that has its hold.
 func (c *copier) copyHeld(ctx context.Context) error {
-	c.done, c.failed = map[string]bool{}, nil
+	c.done, c.failed, c.arriving = map[string]bool{}, nil, nil
 	holds, err := readHolds(ctx, c.to)
+	for _, h := range holds.holds {
+		if h.Kind == commitHold {
+			c.arriving = append(c.arriving, h.Point)
+		}
+	}
 	if err == nil {
 		err = c.readNotices(ctx, holds)
 	}
@@ -227,7 +233,7 @@ func (c *copier) copyHistory(ctx context.Context) (*State, error) {
 		if err := to.InferTerms(ctx, c.to, c.key); err != nil {
 			return nil, err
 		}
-		return follow(from, to, c.takeOver, c.clusterOf)
+		return follow(from, to, c.takeOver, c.arriving, c.clusterOf)
 	})
 	if c.awaits = err == nil && to.number == 0; c.awaits {
 		err = awaitMissing(ctx, c.to, from, to)

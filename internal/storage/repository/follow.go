@@ -11,7 +11,8 @@ var ErrDiverged = errors.New("the two repositories have different histories")
 
 // follow returns the history that the destination of a copy must have before it gets the source's points, or nil if it has that.
 // With takeOver, the source's history replaces any other, whose own points are set aside.
-func follow(from, to *State, takeOver bool, clusterOf func(point string) string) (*history, error) {
+// Those include the arriving ones, whose roots other copies may have sent.
+func follow(from, to *State, takeOver bool, arriving []string, clusterOf func(point string) string) (*history, error) {
 	wanted, newest := from.points(), last(to.points())
 	explained := !to.lost && (!to.unknown(newest) || has(wanted, newest))
 	whole := from.withAwaited()
@@ -40,7 +41,8 @@ func follow(from, to *State, takeOver bool, clusterOf func(point string) string)
 			return nil, nil
 		}
 	case takeOver:
-		if foreignAfter = from.sharedUntil(to.history); whole.Newest > from.Newest && has(to.points(), whole.Newest) {
+		if foreignAfter = from.sharedUntil(to.history); whole.Newest > from.Newest && has(to.points(), whole.Newest) &&
+			clusterOf(whole.Newest) == last(from.Terms).Cluster {
 			foreignAfter = whole.Newest
 		}
 		for _, t := range to.Terms {
@@ -55,7 +57,7 @@ func follow(from, to *State, takeOver bool, clusterOf func(point string) string)
 		Copied: max(from.expected, last(wanted)), Rejected: whole.rejecting(rejected),
 		Gap: gapOfCopy(from, to, min(newest, foreignAfter)).until(whole.Newest),
 	}
-	known := slices.Concat(to.listed, to.asideWith(beyond...), []string{to.Newest}) // the newest's root may be on its way
+	known := slices.Concat(to.listed, to.asideWith(beyond...), arriving, []string{to.Newest}) // the newest's root may be on its way
 	h.Aside = slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(known))), func(id string) bool {
 		shared := id <= foreignAfter && !to.SetAside(id) || has(to.Aside, id) && h.regains(to.history, id, clusterOf(id))
 		return id == "" || has(wanted, id) || shared && !has(from.Aside, id)

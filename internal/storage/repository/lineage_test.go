@@ -20,7 +20,7 @@ var lineageSeeds = flag.Uint64("lineages", 30, "how many seeds TestNoChainOfCopi
 
 // A change is one backup's addition to a history. It has no point if the backup was killed.
 type change struct {
-	point string
+	by, point string
 	// pruned is set once any repository has pruned the point. Its time may then choose an earlier one.
 	pruned bool
 }
@@ -43,7 +43,14 @@ func (p *place) has(c *change) bool {
 func (p *place) continues(earlier *place) bool {
 	n := len(earlier.changes)
 	return len(p.changes) >= n && slices.Equal(p.changes[:n], earlier.changes) &&
-		!slices.ContainsFunc(p.changes[n:], func(c *change) bool { return earlier.rejected[c] })
+		!slices.ContainsFunc(p.changes[n:], func(c *change) bool {
+			for r := range earlier.rejected { // its cluster returns only where that is known, by a take-over
+				if r == c || r.by == c.by && !p.rejected[r] && n > 0 && c.by != earlier.changes[n-1].by {
+					return true
+				}
+			}
+			return false
+		})
 }
 
 func (p *place) points() []*change {
@@ -141,7 +148,7 @@ func (l *lineage) backUp(c *cluster, p *place, takeOver bool) {
 	if err != nil && !errors.Is(err, errKilled) {
 		l.FailNow()
 	} else if err == nil || !slices.Equal(before, entries(p.store)) {
-		p.changes = append(slices.Clone(p.changes), &change{point: id})
+		p.changes = append(slices.Clone(p.changes), &change{by: c.id, point: id})
 	}
 }
 

@@ -27,12 +27,19 @@ func (h history) reaches(r reach) bool {
 func (h history) revives(earlier history) bool {
 	owner := last(earlier.Terms).Cluster
 	return slices.ContainsFunc(earlier.Rejected, func(r reach) bool {
+		// Where a rejection is known, its cluster returns only by a take-over. Elsewhere it may have begun another term unasked.
+		known := slices.ContainsFunc(h.Rejected, func(k reach) bool { return k.Term == r.Term && k.Entries >= r.Entries && k.Newest >= r.Newest })
 		return !earlier.reaches(r) && slices.ContainsFunc(h.Terms, func(t term) bool {
-			same := t.Term == r.Term && (t.Entries > 0 || t.Newest > earlier.Newest)
-			// The terms of a lost history were inferred from its points, so only their clusters are right. The owner may have gone on since.
-			inferred := r.Entries == 0 && t.Entries > 0 && t.Cluster == r.Cluster && r.Newest > earlier.Newest &&
-				(t.Cluster != owner || earlier.Newest < t.Newest && t.Newest <= r.Newest)
-			return (same || inferred) && !earlier.reaches(t.reach())
+			switch {
+			case t.Term != r.Term && t.Cluster != r.Cluster, earlier.reaches(t.reach()):
+				return false
+			case t.Term == r.Term:
+				return t.Entries > 0 || t.Newest > earlier.Newest
+			case t.Entries == 0, known, r.Entries == 0 && r.Newest <= earlier.Newest:
+				return false
+			}
+			// The owner may go on. The terms of a lost history were inferred, so only their points show which of its own are meant.
+			return t.Cluster != owner || r.Entries == 0 && earlier.Newest < t.Newest && t.Newest <= r.Newest
 		})
 	})
 }

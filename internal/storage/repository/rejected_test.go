@@ -1,6 +1,7 @@
 package repository_test
 
 import (
+	"bytes"
 	"testing"
 
 	"github.com/longshore-db/longshore/internal/storage/repository"
@@ -171,5 +172,55 @@ func TestAPrunePutsBackWhatItDeletedAfterATakeOver(t *testing.T) {
 		}
 		must(repository.Prune(t.Context(), s, nil, keepLast(1)))
 		must(repository.Open(t.Context(), copyOf(t, s), nil, right))
+	}
+}
+
+func TestAnOustedClusterReturnsOnlyByItsOwnTakeOver(t *testing.T) {
+	for _, upgrading := range []bool{false, true} {
+		main, owner, ousted := newStore(), newCluster(t, "owner"), newCluster(t, "ousted")
+		owner.upgrading, ousted.upgrading = upgrading, upgrading
+		owner.add(main)
+		vault, unaware := copyOf(t, main), copyOf(t, main)
+		ousted.restore(main)
+		ousted.add(main)
+		replaceHistory(t, vault, main)
+		must(repository.Copy(t.Context(), main, vault, nil))
+		ousted.upgrading = false
+		ousted.add(unaware)
+		checkDiverged(t, unaware, main)
+		right := ousted.takeOver(main)
+		must(repository.Copy(t.Context(), main, vault, nil))
+		checkNewest(t, vault, right)
+	}
+}
+
+func TestAKilledCopysRootThatArrivesAfterATakeOverIsSetAside(t *testing.T) {
+	good, owner, rehearsal := newStore(), newCluster(t, "owner"), newCluster(t, "rehearsal")
+	owner.add(good)
+	main, vault := copyOf(t, good), copyOf(t, good)
+	late := rehearsal.takeOver(main)
+	rehearsal.add(main)
+	root := "points/" + late + ".json"
+	if _, err := repository.Copy(t.Context(), main, dyingAt(vault, root), nil); err == nil {
+		t.Fatal("the copy succeeded")
+	}
+	owner.add(good)
+	replaceHistory(t, good, vault)
+	must(0, vault.Put(t.Context(), root, bytes.NewReader(main.memory.Objects()[root])))
+	if !must(repository.ReadState(t.Context(), vault)).SetAside(late) {
+		t.Error("the point counts")
+	}
+}
+
+func TestATakeOverFromHalfACopyKeepsNoPointOfAnotherOwner(t *testing.T) {
+	main, half, first := newStore(), newStore(), newCluster(t, "first")
+	first.upgrading = true
+	first.add(main)
+	later := newest(t, rehearse(t, main, "second", true))
+	if _, err := repository.Copy(t.Context(), main, dyingAt(half, "points/"+later), nil); err == nil {
+		t.Fatal("the copy succeeded")
+	}
+	if replaceHistory(t, half, main); !must(repository.ReadState(t.Context(), main)).SetAside(later) {
+		t.Error("the point counts")
 	}
 }
