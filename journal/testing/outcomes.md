@@ -2,7 +2,6 @@
 
 A review of the manual, the tests and the history listed these faults. Each outcome comes from its record, and nothing was run again for this table.
 "Needed for safety" rests on an argument that going on could lose data or answer wrongly. A "limit" rests on an argument that no fix can remove it, and a "missing feature" was neither promised nor tried. A "known issue" has a marked test, and "not fixed" means that it was left.
-The review had 13 more leads, mostly cases that no test had run, which are not listed here.
 
 | Kind | Fault | Outcome | Record |
 |---|---|---|---|
@@ -128,3 +127,15 @@ The review had 13 more leads, mostly cases that no test had run, which are not l
 | Leads that nobody followed up | Two fixes rest on inferred causes, and shifting leads ran only in a model | **Not reproduced.** Each seed passed three runs, and the causes stay inferred. Leads shifted on real processes, and the restore verified. | [leads-on-jobs](leads-on-jobs.md) |
 | Leads that nobody followed up | A broken replica leaves no remnant; a power cut weakens the check for an older `log/` | **Fixed.** Both were reproduced in tests. The replica is saved first, and the log's position is synced. | [broken-replica-erased-with-a-half](../bugs/broken-replica-erased-with-a-half.md), [older-log-of-the-same-run](../bugs/older-log-of-the-same-run.md) |
 | Leads that nobody followed up | A report of damage passes 20 MiB; a path that resets connections after 60 kB is not relayed | **Partly fixed.** The first showed only in a unit test, and is fixed. The second showed on real processes, and is fixed for resets; silent drops are a known issue. | [damage-report-too-large](../bugs/damage-report-too-large.md), [path-that-resets-is-not-relayed](../bugs/path-that-resets-is-not-relayed.md) |
+| Leads that nobody followed up | The cut was not tested with delay, mirrors or `--as-of` | **Partly run.** It held with delay, loss and `--as-of`; the models are unchanged. | [cases-never-run](cases-never-run.md) |
+| Leads that nobody followed up | The catalog's simulation missed two planted bugs | **Fixed.** It finds both, and the other cases were run, but for clocks that jump. | [cases-never-run](cases-never-run.md) |
+| Leads that nobody followed up | Revocation was not tried under faults | **Partly run.** Two bugs showed, and are fixed; a client's relay was not tried. | [cases-never-run](cases-never-run.md) |
+| Leads that nobody followed up | Forwarded bulk writes and limited batches were not tried | **Partly run.** Limited credentials held. | [cases-never-run](cases-never-run.md) |
+| Leads that nobody followed up | The check of the promises left much out | **Partly run.** Many bugs showed; clock skew and large clusters are left. | [cases-never-run](cases-never-run.md) |
+| Leads that nobody followed up | A million shards were never read back | **Partly run.** Only at a twentieth of the size. | [cases-never-run](cases-never-run.md) |
+| Leads that nobody followed up | Requests and decisions waited on saturated cores and links | **Not run.** | [cases-never-run](cases-never-run.md) |
+| Leads that nobody followed up | Neither `dense` nor the soak ran on later code | **Partly run.** Both ran small. | [cases-never-run](cases-never-run.md) |
+| Leads that nobody followed up | Four faults on many machines were never examined again | **Partly run.** Only on one machine. | [cases-never-run](cases-never-run.md) |
+| Leads that nobody followed up | Real stores, containers and upgrades were never run | **Partly run.** Only upgrades. | [cases-never-run](cases-never-run.md) |
+| Leads that nobody followed up | The write buffer's reading was rewritten after a race | **Not reproduced.** An independent test aimed at it. | [cases-never-run](cases-never-run.md) |
+| Leads that nobody followed up | Fault runs left six cases out | **Fixed.** Four new trials have them. | [cases-never-run](cases-never-run.md) |
