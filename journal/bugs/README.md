@@ -11,8 +11,11 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [The log of operators' actions could be false, or off](action-log-untrue-or-off.md)
 - [`status` advised dropping a table that the last disk had whole](advice-drops-a-whole-table.md)
 - [After a catalog rebuild, the advised recovery brought a dropped table back](advised-recovery-revives-dropped-table.md)
+- [A catalog that went on from an old snapshot admitted the later history's nodes](another-history-is-admitted.md)
 - [Many archived or denied files held up other tables](archived-files-hold-up-other-tables.md)
+- [Three ways in which `--as-of` took a wrong point after a take-over](as-of-after-take-overs.md)
 - [`--as-of` took an older point in half a copy](as-of-in-half-a-copy.md)
+- [`--as-of` skipped a point that a copy had failed to bring](as-of-skips-a-middle-point.md)
 - [A deleted misdated point blocked restores from a copy with no history](awaited-misdated-point.md)
 - [Every trial upload to Azure was stored](azure-trial-upload-is-stored.md)
 - [An Azure URL reached another account](azure-url-reaches-another-account.md)
@@ -35,6 +38,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [After a catalog rebuild, a last copy that had missed a split counted as no copy](both-recoveries-refuse-copy-before-split.md)
 - [A job blamed the disks when the processors were the limit](bottleneck-blames-the-disk.md)
 - [After a power cut, a damaged coordinator with the longest log kept the catalog down](broken-replica-blocks-election.md)
+- [A snapshot of one half erased a broken replica's copy of the other](broken-replica-erased-with-a-half.md)
 - [On a slow link, `load` wrote nothing, and with `--repeat-unknown` never ended](bulk-calls-on-a-slow-link.md)
 - [A burst of puts filled a log volume for good](burst-fills-log-volume.md)
 - [A burst of table changes ended with `outcome unknown` on a healthy cluster](burst-of-table-changes-ends-unknown.md)
@@ -42,6 +46,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A burst of large values took a node's memory far past its budget](bursts-of-large-values.md)
 - [A busy volume hid a frozen one](busy-volume-hides-frozen-one.md)
 - [With the coordinators down, cached routes did not always work](cached-routes-need-the-catalog.md)
+- [A former leader could crash in `recover --shard`, and could still change the catalog](calls-that-outlive-a-leadership.md)
 - [A backup that was cancelled after a change of key kept its objects and its hold](cancel-after-a-change-of-key.md)
 - [A cancelled replacement left an old table closed while one of its shards was down](cancel-leaves-a-table-closed.md)
 - [A cancel made a restore read at full speed](cancel-lifts-the-limit.md)
@@ -68,10 +73,12 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A conditional write hashed other writes' large values while its Raft group waited](conditions-hash-in-the-raft-round.md)
 - [Conditions were tested outside the budget, and under the shard's lock](conditions-outside-the-budget.md)
 - [A large cluster on starved machines never started](connection-storm.md)
+- [An Azure connection string passed for a folder's name](connection-string-passes-for-a-folder.md)
 - [Rewriting another program's files filled the disks](conversion-filled-disks.md)
 - [After a forced recovery without nodes, the coordinators alone were a quorum](coordinators-alone-were-a-quorum.md)
 - [A cluster on snapshots of its disks added stale points](copied-disks-add-stale-points.md)
 - [A copy succeeded with half a backup on each side of an unmount](copy-across-an-unmount.md)
+- [A copy did not pass a take-over on](copy-does-not-pass-a-take-over-on.md)
 - [A copy ignored `--take-over` where the destination was ahead](copy-ignores-its-take-over.md)
 - [A copy succeeded without any whole point](copy-misses-the-whole-point.md)
 - [Copies in both directions spread a lost cluster's points](copy-mixes-two-clusters.md)
@@ -82,6 +89,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Credentials were not renewed after the clock had jumped past their expiry](credentials-after-a-clock-jump.md)
 - [An export that was cut at a line's end imported as a whole](cut-export-imports.md)
 - [Damage at a shard's edge broke replicas, or stopped repair for good](damage-at-an-edge.md)
+- [A report of damage could pass the limit on messages](damage-report-too-large.md)
 - [A deleted pack, and a bad sector in the log database, were never repaired](damage-that-checks-missed.md)
 - [With the coordinators down, a damaged replica kept leading](damaged-leader-without-catalog.md)
 - [A separate data volume could fill unnoticed](data-volume-fills.md)
@@ -97,6 +105,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A blank catalog, or staggered snapshots, had last copies deleted](deleted-without-proof.md)
 - [Deletes filled full disks for good](deletes-fill-full-disks.md)
 - [On full disks, deleting large values freed no space](deletes-free-no-space.md)
+- [Deletes of large values took a node past its memory](deletes-read-outside-the-budget.md)
 - [Without the right to list, a denied file failed its table](denial-without-the-right-to-list.md)
 - [Coordinators that their clones had deposed listed the old tables](deposed-coordinators-list-tables.md)
 - [A disk from before a merge counted as no copy](disk-from-before-a-merge.md)
@@ -114,10 +123,12 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Dropping tables during a backup filled every disk](drops-fill-disks.md)
 - [An earlier `recover --catalog` won over a later one](earlier-rebuild-beats-a-later-one.md)
 - [A backup whose folder was emptied gave advice that could not work](emptied-backup-folder.md)
+- [In mid-upgrade, two emptied nodes of three stop the catalog, and were called away](emptied-keepers-are-called-away.md)
 - [A mirror that lagged won over a copy with no point yet](empty-copy-lets-a-mirror-win.md)
 - [An empty internal request crashed a node](empty-cut-request.md)
 - [A rebuilt catalog lost the empty tables that it had never heard of](empty-table-left-no-trace.md)
 - [Ended jobs kept their whole lists of tables](ended-jobs-keep-their-lists.md)
+- [A restore that ended while its share was away kept its hold](ended-restore-keeps-its-hold.md)
 - [A backup that added no point made half a copy pass for whole](entry-forgets-an-unfinished-copy.md)
 - [A client could keep a change out of later recovery points](equal-hashes-hide-a-change.md)
 - [A failed request blamed a follower](error-blames-a-follower.md)
@@ -126,6 +137,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A process whose certificate had expired went on leading](expired-process-keeps-leading.md)
 - [An export from disk printed a failed table as whole and empty](export-from-disk-calls-a-failed-table-whole.md)
 - [An export from disk called a table whole that lacked acknowledged writes](export-from-disk-lacks-writes.md)
+- [`export --from-disk` ignored a catalog that had been recovered by force](export-ignores-a-recovered-catalog.md)
 - [Export read far past its budget when values were control characters](export-of-control-characters.md)
 - [An export of tables with long names read too far ahead](export-of-long-names.md)
 - [Export read far past its budget when values of up to 1 MiB were control characters](export-of-smaller-control-values.md)
@@ -154,6 +166,8 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Processes acted on messages from another cluster](foreign-cluster-is-obeyed.md)
 - [Another cluster's coordinator volumes were given a seat](foreign-volumes-join-the-coordinators.md)
 - [A coordinator crashed when a node joined just as its leadership ended](former-leader-starts-a-session.md)
+- [A former owner claimed a copy by an old restore](former-owner-claims-a-copy.md)
+- [A cluster that had once been replaced counted as a former owner for good](former-owner-for-good.md)
 - [A replaced cluster owned a copy that lagged](former-owner-owns-a-lagging-copy.md)
 - [A former owner added points where no term showed its successor](former-owner-without-terms.md)
 - [`up` founded an empty cluster beside data that had been set aside](founded-beside-data-set-aside.md)
@@ -176,6 +190,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`recover --gone` said that nothing was at risk, and gave up the only copy](gone-says-nothing-is-at-risk.md)
 - [An unfinished copy gave an old point](half-a-copy-gives-an-old-point.md)
 - [Half a copy of an earlier release's repository gave its oldest point](half-a-copy-without-a-history.md)
+- [Half-finished copies of fourth-release repositories lost track of missing points](half-copies-without-a-history.md)
 - [A stuck restore of over 1.5 million tables held every name (partly a stated limit)](huge-stuck-job-holds-all-names.md)
 - [A hung backup folder stopped coordinators, restores and shutdowns](hung-backup-folder.md)
 - [A backup whose uploads hung was called healthy whenever its piece moved](hung-backup-looks-healthy.md)
@@ -231,6 +246,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`node maintain` counted on a disk that had frozen seconds before](maintain-trusts-an-old-disk-report.md)
 - [A restore that maintenance kept uneven blamed the disks](maintenance-blamed-on-disks.md)
 - [`node maintain` waited for a repair that the maintenance blocked](maintenance-blocks-its-repair.md)
+- [Hundreds of unfinished restores overloaded the leading coordinator](many-restores-overload-the-leader.md)
 - [A burst of values of 64 KiB filled a leader's disk for good](many-small-puts-fill-a-disk.md)
 - [Flipped bits made a backup refuse its own repository](marker-misread-twice.md)
 - [A merge with a new table's shard undid `--shard-size`](merge-raises-the-split-size.md)
@@ -238,6 +254,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A merge that was slow to settle was reported as an outage](merged-shard-called-unavailable.md)
 - [Another copy undid `backups copy --take-over`](mirror-undoes-a-take-over.md)
 - [A deleted future point hid roots that had no entry](misdated-point-hides-a-stray-root.md)
+- [A deleted misdated point came back once its date had passed](misdated-point-returns-after-its-date.md)
 - [Reports that misled](misleading-reports.md)
 - [A catalog that was founded by mistake denied tables beside the nodes that had them](mistaken-catalog-denies-tables.md)
 - [A mistyped URL was taken for a folder, or for another prefix](mistyped-url.md)
@@ -247,15 +264,19 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A node whose data was on a separate volume could not set its disk aside](mounted-folder-cannot-be-set-aside.md)
 - [A move off two full disks kept their followers from serving reads](move-stops-follower-reads.md)
 - [`TestReplicasMove` failed now and then](moved-replica-test-raced.md)
+- [A restore moved to a read-only copy with no hold and no consent](moved-restore-has-no-hold.md)
 - [A multi-get of one key group returned part of an atomic batch](multi-get-divides-a-group.md)
 - [A multi-get made a node call its sound data damaged](multi-get-reads-ahead.md)
 - [`[[:digit:]]` in a glob silently meant something else](named-class-in-a-glob.md)
+- [An empty namesake hid a lost cluster's last node from `bootstrap`](namesake-hides-a-survivor.md)
 - [A change of leader let a refused namesake displace a healthy node](namesake-wins-at-failover.md)
+- [Refused namesakes made sound keepers count as lost](namesakes-excuse-the-keepers.md)
 - [Tables of the same names let an empty cluster take a repository](namesakes-take-a-repository.md)
 - [Removing a dead coordinator removed a sound node of the same name](namesakes.md)
 - [`s3://b/a%20b` named another backup than it does for the AWS tools](needless-escapes.md)
 - [Groups waited for one absent process where they need not](needless-waits-for-witnesses.md)
 - [A new authority let a cluster with tables pass for a new one](new-authority-reopens-founding.md)
+- [A new leader forgot that an absent node kept the only copy of a write](new-leader-forgets-kept-data.md)
 - [After a change of leading coordinator, status no longer named a broken path to the store](new-leader-forgets-store-paths.md)
 - [A new data folder without `packs/` passed for damage](new-root-without-packs.md)
 - [A moment without file descriptors crashed a node, with no legible reason](no-file-descriptor-crashes-a-node.md)
@@ -268,7 +289,9 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [The catalog from before a rebuild led again, if it had been rebuilt once itself](old-catalog-outlives-second-rebuild.md)
 - [Old coordinators led with one former keeper, and the nodes deleted their data](old-coordinators-and-a-former-keeper.md)
 - [An old disk was proven by witnesses that a later run never reached](old-disk-names-other-witnesses.md)
+- [The guard against old disks left out orders from before `upgrade finish`](old-disks-around-an-upgrade.md)
 - [After an upgrade, a first-release job named a table that it never restored](old-jobs-misreported.md)
+- [Under a leader of the fourth release, `cert revoke` claimed that every process refused the name](old-leader-confirms-no-revocation.md)
 - [Two old repositories of one cluster passed for copies](old-repositories-pass-for-copies.md)
 - [An older log folder from the same run was not set aside](older-log-of-the-same-run.md)
 - [A wait built on an earlier kv.proto polled, and passed a cancelled restore](older-programs-wait-passes-cancel.md)
@@ -283,11 +306,13 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Other patterns let a lost cluster add points](other-patterns-pass-the-owner.md)
 - [A disk with no inodes left lost its reads](out-of-inodes.md)
 - [One outage of a disk made the next take longer to notice](outage-hid-next-freeze.md)
+- [Outdated credentials got the wrong advice, or no name](outdated-credentials-misexplained.md)
 - [A table with a pair that no client could read was reported as restored](oversize-pair-restored.md)
 - [`up` waited for ever with revoked credentials](own-credentials-go-unmentioned.md)
 - [A cluster gave its repository up to itself at `upgrade finish`](owner-surrenders-to-itself.md)
 - [An empty cluster replaced partial points](partial-points-had-no-owner.md)
 - [A pasted signature entered the catalog and the logs](pasted-signature-is-stored.md)
+- [A path that ends each connection after 60 kB was not relayed](path-that-resets-is-not-relayed.md)
 - [One paused client with thousands of reads in flight could stop all requests to a node](paused-client-holds-every-call.md)
 - [While any job was unfinished, an earlier release's empty tables got no trace](paused-job-leaves-tables-untraced.md)
 - [A leader that had been paused called live nodes away](paused-leader-blames-nodes.md)
@@ -335,18 +360,23 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`recover --shard all` exited with 0 while shards stayed lost](recover-all-leaves-some.md)
 - [Recovering the left half of a split forked the right half](recovered-half-forks-the-other.md)
 - [A forced recovery dropped a change that a coordinator's sound disk had](recovery-drops-a-logged-change.md)
+- [A recovery deleted writes that its own survivor had acknowledged](recovery-drops-its-survivors-log.md)
+- [A recovery was forgotten in the fourth release's checkpoint, and a later copy was deleted](recovery-forgotten-in-an-old-checkpoint.md)
 - [`recover --catalog` overlooked another cluster's nodes](recovery-overlooks-foreign-nodes.md)
 - [`recover --shard` preferred a stale member to a later kept copy](recovery-passes-over-a-later-copy.md)
 - [A plain recovery loaded another cluster's catalog](recovery-picks-another-catalog.md)
 - [`recover --shard` took an older kept copy while the later one's node restarted](recovery-takes-an-older-kept-copy.md)
 - [Looking one key up again threw away the route to its neighbours](refresh-forgets-split-route.md)
 - [A refused removal of a coordinator happened afterwards](refused-removal-acts-later.md)
+- [A refused `recover --gone` still gave a keeper up](refused-removal-gives-a-keeper-up.md)
 - [A snapshot that was never installed erased a kept copy](refused-snapshot-erases-a-remnant.md)
 - [A rehearsal's points still counted after the owner had taken its repository back](rehearsal-outlasts-a-take-over.md)
 - [A relay passed connections on to whatever had a former member's address](relay-dials-a-former-member.md)
 - [A remnant lacked the writes that followed a merge which its node had only logged](remnant-lacks-writes-after-a-merge.md)
 - [A share that was mounted again stayed dead to Longshore](remounted-share-stays-dead.md)
+- [`node remove` gave up the copy from which a lost shard was to be recovered](removal-gives-up-the-best-copy.md)
 - [One `node remove` removed a node and then its replacement](removal-takes-the-successor.md)
+- [A node that had been given up was told to erase a later copy](removed-node-told-to-erase-a-later-copy.md)
 - [A removed node's process witnessed in its successor's place](removed-node-witnesses.md)
 - [Removed nodes went on serving, came back, or disturbed their successors](removed-nodes-go-on.md)
 - [A rename on full disks hid its table](rename-on-full-disks-hides-table.md)
@@ -363,10 +393,13 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A table that had lost two disks was taken for dropped](replaced-disks-seem-dropped.md)
 - [Nodes of a replaced cluster went on serving after they were refused](replaced-nodes-go-on.md)
 - [A scan of a table that was dropped and restored again said "being restored"](replaced-scan.md)
+- [A replacement ran again if its job was forgotten before `upgrade finish`](replacement-forgotten-in-mid-upgrade.md)
 - [A replacement that was repeated at another URL erased writes](replacement-repeated-at-a-copy.md)
 - [A table that was being replaced showed nowhere once its old table was dropped](replacement-without-a-name.md)
 - [A node that had been called safe to stop was given new replicas](replicas-placed-on-maintained-nodes.md)
 - [`shard_short_of_copy` flickered, and a job's progress dipped after a failover](reports-arrive-in-any-order.md)
+- [Shards that served were listed as unavailable after a very large restart](reports-wait-behind-decisions.md)
+- [Many clients' large puts took a leader past its memory](requests-arrive-before-the-budget.md)
 - [Requests took more memory than was counted for them](requests-cost-more-than-was-counted.md)
 - [A backup that started again failed because of a newer restore](restarted-backup-fails-on-a-restore.md)
 - [Starting a crashed leader again stopped the reads that its followers were serving](restarted-leader-stops-follower-reads.md)
@@ -398,6 +431,8 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A second rebuild deleted the tables of nodes that started late](second-rebuild-deletes-late-tables.md)
 - [A second rebuild from the same saved coordinator reused ids and revisions](second-rebuild-reuses-ids.md)
 - [A second stop just after a reboot made shards wait for an absent zone](second-stop-after-a-reboot.md)
+- [A second `backups copy --take-over` forgot the first](second-take-over-forgets-the-first.md)
+- [A node's return took the other two past their memory](sends-pass-a-small-nodes-memory.md)
 - [A served table waited behind archived shards](served-table-waits-behind-archived-shards.md)
 - [A coordinator kept its damaged folder for ever](set-aside-before-its-identity.md)
 - [No command read data that was set aside](set-aside-data-unreadable.md)
@@ -417,8 +452,11 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Requests were given up while their bytes were still moving](slow-links.md)
 - [A listing that took over 24 s to arrive counted as a stall](slow-listing-counts-as-a-stall.md)
 - [A slow backup that was cut under a fast clock displaced newer points](slow-misdated-point.md)
+- [A prune deleted the only rightful point after a take-over](slow-prune-outlasts-a-take-over.md)
 - [A restore beside a frozen disk could take over a minute to end](slow-settling-beside-frozen-disk.md)
 - [A backup that started slowly set another job's point aside](slow-start-sets-a-point-aside.md)
+- [One small disk refused a value that its shard had room for](small-disk-refuses-for-its-shard.md)
+- [A steady flow of small restores kept every restore from ending](small-restores-starve-every-job.md)
 - [A node that missed a split deleted the right half's last copy](snapshot-deletes-right-halfs-last-copy.md)
 - [A snapshot on a forgotten connection waited for ever](snapshot-on-a-dead-connection.md)
 - [A shard that split at a restored file's last key could never be copied](split-at-a-files-last-key.md)
@@ -426,6 +464,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Clients that kept shards splitting kept every restore from ending](splits-starve-every-job.md)
 - [A last copy that had missed a split counted as no copy while its shard was splitting again](splitting-shard-refuses-its-last-copy.md)
 - [`status` advised emptying the data folder of a node that had been replaced](stale-advice-names-a-successor.md)
+- [A node that had missed a table's creation refused it while the catalog was down](stale-leader-refuses-a-new-table.md)
 - [A member that had missed its removal kept `recover --shard` out](stale-member-blocks-recovery.md)
 - [A restore kept blaming credentials that had been mended](stale-store-error.md)
 - [A moment's silence hid why the store refused a restore](stall-hid-denial.md)
@@ -465,6 +504,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A rename or drop that waited for full disks hung in silence](table-change-hangs-on-full-disks.md)
 - [Two kinds of table left no trace for a rebuilt catalog](tables-without-a-trace.md)
 - [A lost cluster's take-over took effect on its return](take-over-fires-late.md)
+- [A take-over of a lost history could be undone](take-over-of-a-lost-history.md)
 - [A thawed table stayed hidden among thousands of archived ones](thawed-table-waits.md)
 - [A job's time left was wrong by thousands of times](time-left-far-off.md)
 - [A crash or a full disk in mid-restore left a node that never started again](torn-list-of-attached-files.md)
@@ -477,6 +517,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Two clusters' points alternated](two-owners-alternate.md)
 - [A shard of ten times its size was not split if half of it compressed well](uneven-compression-blocks-split.md)
 - [A rebuild that no node had followed replaced one that was at work](unfollowed-rebuild-beats-a-working-one.md)
+- [A node served a revoked client on the word of a process that knew no more](uninformed-process-vouches-for-a-node.md)
 - [The tables of a new restore were left out with no word](unlisted-tables.md)
 - [A mirror of another repository was restored](unrelated-mirror.md)
 - [Tests that failed now and then](unsteady-tests.md)
