@@ -1,15 +1,17 @@
 # What the fixes after the fourth release cost
 
-Restores, single reads and writes, and bulk writes are as fast as in the fourth release (c3ae9b1d), within the noise. Two fixes have a cost, and both costs remain.
+In [the last check](#the-last-check-at-70e80ae0), `even`, plain backups and single reads and writes were level with the fourth release (c3ae9b1d), and `busy` took under 1% longer.
+By the medians, **`many-shards` took 23% longer, and the clients' p99 in `busy` was 60 ms against 39**. The ranges overlap in both, and no cause is known.
+Bulk writes were level at 7fc7ebd1. Two fixes have a known cost, and both costs remain.
 
-| Fix | Cost, by the medians |
-|---|---|
-| [Points find changes by SHA-256](../bugs/equal-hashes-hide-a-change.md) | A full point takes **81%** more CPU. The next takes **36%** more CPU, **21%** more time and 2.5% more bytes |
-| [A multi-get clones its iterator for each key](../bugs/multi-get-reads-ahead.md) | 1,000 keys take **38%** longer, and 5,000 through a node **56%** |
+| Fix | Cost, by the medians | Last measured at |
+|---|---|---|
+| [Points find changes by SHA-256](../bugs/equal-hashes-hide-a-change.md) | A full point takes **79%** more CPU. The next takes **35%** more CPU, **15%** more time and 2.5% more bytes | 70e80ae0 |
+| [A multi-get clones its iterator for each key](../bugs/multi-get-reads-ahead.md) | 1,000 keys take **38%** longer, and 5,000 through a node **56%** | 7fc7ebd1 |
 
 The release and a later commit took three turns each, the release first, with no warm-up, on a 32-vCPU EPYC virtual machine that ran nothing else.
 Each was built with `go build -o longshore ./cmd/longshore` and measured by its own lab, with the data in RAM. Cells list the runs by turn.
-Every run was verified, and no client had an error. The host had other tenants: "waited" is the seconds for which the vCPUs waited for it, in all.
+Every run not marked "cut" was verified, and no client had an error. The host had other tenants: "waited" is the seconds for which the vCPUs waited for it, in all.
 Fixes after the commits below were not measured, nor were disks, standing backups, prunes or copies.
 
 ## Many shards
@@ -135,3 +137,50 @@ On a busy machine, one run of `busy --scale 0.1` on 602ad63c was verified, at 1.
 
 `busy` then ran alone, on 4aef8761, in three turns as above. All were verified, with no errors. It took 42.5, 42.4 and 42.7 s against the release's 42.4, 42.3 and 42.3,
 and clients' p99 was 8.3, 8.8 and 8.3 ms against 10.9, 7.8 and 8.1.
+
+## The last check, at 70e80ae0
+
+The release and 70e80ae0 took three turns each, by the method at the top. A turn ran `longshore lab bench ROW --seed 1 --dir /dev/shm/D` for `many-shards` alone,
+then for `even`, `busy` and, 20 s later, `layers/backup --scale 0.25` side by side. Then came the [clients' calls](#clients-calls) `OneKey/./^10` and `Conditions/plain/64`, at 1.5 s each.
+No row was stopped early. All 24 runs were verified, and neither the clients of `busy` nor the calls had an error.
+
+| Row | | c3ae9b1d | 70e80ae0 |
+|---|---|---|---|
+| | Waited | 41, 2, 3 | 4, 3, 1 |
+| `many-shards` | Seconds | 35.0, 25.3, 25.4 | **32.0, 31.3, 28.3** |
+| | With set-up and checks | 80, 64, 64 | 76, 75, 70 |
+| | CPU-s/GB | 823, 557, 571 | **656, 650, 603** |
+| | Replicas moved, % | 0.07, 0.13, 0.10 | 0 each time |
+| | Failover, s | 2.9, 4.3, 3.1 | 3.4, 4.2, 3.1 |
+| | A coordinator's peak, MB | 1,116, 1,110, 1,110 | 1,128, 1,133, 1,125 |
+| | A node's peak, MB | 189, 182, 188 | 184, 186, 183 |
+| | An idle node, % of a core | 0.90, 0.98, 0.86 | 0.76, 0.71, 0.65 |
+| `even` | Seconds | 41.8, 41.7, 41.8 | 41.8, 41.8, 41.7 |
+| | Over the floor | 1.035, 1.033, 1.035 | 1.035, 1.035, 1.034 |
+| | All tables serve | 0.707, 0.706, 0.707 | 0.706, 0.706, 0.706 |
+| | CPU-s/GB | 34.4, 32.7, 33.5 | 33.7, 33.1, 32.5 |
+| `busy` | Seconds | 42.3, 42.3, 42.4 | 42.5, 42.8, 42.5 |
+| | Over the floor | 1.050, 1.048, 1.051 | 1.055, 1.062, 1.053 |
+| | CPU-s/GB | 60.3, 57.8, 57.7 | 57.4, 58.1, 57.6 |
+| | Clients' median, ms | 6.6, 4.6, 5.2 | 5.6, 5.3, 4.7 |
+| | Clients' p99, ms | 30, 45, 39 | **109, 60**, 34 |
+| `layers/backup` | A plain backup, CPU-s/GB | 8.5, 8.7, 8.7 | 8.6, 8.8, 8.8 |
+| | A full point, CPU-s/GB | 10.3, 10.0, 9.9 | **17.9, 18.1, 17.9** |
+| | The next point, CPU-s/GB | 24.2, 22.8, 23.0 | **31.8, 30.9, 31.1** |
+| | Its seconds | 5.9, 5.9, 5.1 | **6.8, 6.5, 7.1** |
+| | Of those, the copy | 4.5, 4.5, 3.6 | 4.8, 4.3, 4.6 |
+| | And the commit | 0.6, 0.9, 0.8 | **1.1, 1.1, 1.5** |
+| | Bytes stored over bytes changed | 0.819 each time | 0.839 each time |
+| Calls | A put of 100 bytes, ms | 1.06, 0.96, 0.94 | 0.91, 0.96, 0.94 |
+| | A get of 100 bytes, ms | 0.70, 0.65, 0.65 | 0.64, 0.68, 0.66 |
+| | A put of 1 MiB, ms | 11.0, 10.0, 9.3 | 9.6, 10.3, 10.1 |
+| | A get of 1 MiB, ms | 3.8, 3.6, 3.3 | 3.2, 3.4, 3.6 |
+| | 64 callers, thousands of puts a second | 20.2, 21.2, 22.6 | 22.1, 21.3, 20.6 |
+
+**`many-shards` is probably slower.** By the medians it took 23% longer and 14% more CPU. The release's one slow run came in the only turn with a contended host, and its other two beat every run of 70e80ae0.
+The size is not settled: in the first series, both commits took about 28.7 s on a quiet host. The cause was not sought.
+
+**The p99 of `busy` is probably worse when it shares the machine.** It was higher in both series that compared it beside other rows, and in neither that ran it alone.
+
+The slower single calls and failovers of 602ad63c did not show again. An idle node met its goal of 1% in every run, and used less than the release's.
+Multi-gets, bulk writes and calls through a node were not measured again.
