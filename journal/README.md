@@ -106,6 +106,7 @@ Before you change an area, read its page. Each rule links to the [bug reports](b
 - [Deleting only on proof](cluster/deleting-on-proof.md)
 - [What a recovery did not use is left to the operator](cluster/unused-copies.md)
 - [Waits and assumptions that safety needs](cluster/waits-that-safety-needs.md)
+- [Recovering a shard whose parts are on different nodes](cluster/recovering-in-parts.md)
 
 ## Scale
 
@@ -166,4 +167,8 @@ Before you change an area, read its page. Each rule links to the [bug reports](b
 - [Leads on clients and limits](testing/leads-on-clients.md)
 - [Leads on disks, fences, rescue and nodes](testing/leads-on-disks.md)
 - [Leads on jobs and `status`](testing/leads-on-jobs.md)
+- [Cases that no test had run](testing/cases-never-run.md)
+- [Known issues, and the fixes that were tried for them](testing/attempts-that-were-not-kept.md)
+- [Limits that no fix removes](testing/limits-that-no-fix-removes.md)
+- [Why the seeded test of repositories missed four bugs](testing/chains-of-copies.md)
 - [What became of the faults that were known at the fourth release](testing/outcomes.md)
