@@ -141,7 +141,7 @@ func (r *replica) trim(index uint64, limit, catchingUp int64) {
 	if r.neededByLiveMembers() < durable {
 		limit = catchingUp
 	}
-	base := min(durable, max(r.matchedByAll, r.log.overflow(limit)))
+	base := min(durable, max(r.matchedByAll, record.BaseIndex, min(r.log.overflow(limit), r.spareUpTo())))
 	if durable == record.Applied && base == record.BaseIndex {
 		return
 	}

@@ -3,6 +3,7 @@ package replication
 import (
 	"errors"
 	"iter"
+	"math"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -34,19 +35,45 @@ func (DatalessStaged) Discard() {}
 
 func (l *raftLog) dataless() bool { return l.record.Dataless }
 
-// noteHolder records how far another member holds the committed entries, and whether it has its data.
-func (r *replica) noteHolder(id, index uint64, logOnly bool) {
+// A holder is what this run has heard of another member.
+type holder struct {
+	id, index   uint64
+	notDataless bool // by its last message
+}
+
+func (r *replica) holder(id uint64) *holder {
 	i := slices.IndexFunc(r.holders, func(h holder) bool { return h.id == id })
 	if i < 0 {
 		r.holders = append(slices.DeleteFunc(r.holders, func(h holder) bool { return r.seat(h.id) == nil }), holder{id: id})
 		i = len(r.holders) - 1
 	}
-	if r.holders[i].index = max(r.holders[i].index, index); logOnly {
-		r.holders[i].index = 0
+	return &r.holders[i]
+}
+
+// noteHolder records how far another member holds the committed entries, and whether it has its data.
+func (r *replica) noteHolder(id, index uint64, logOnly bool) {
+	h := r.holder(id)
+	if h.index = max(h.index, index); logOnly {
+		h.index = 0
 	}
 }
 
-type holder struct{ id, index uint64 }
+// spareUpTo returns how far the log may be cut, however long it is. Beside a voter that is or may be dataless, another has the only
+// other copy of the data, and must catch up from the log: a damaged leader can send no snapshot, and a crash in its install leaves no copy.
+func (r *replica) spareUpTo() uint64 {
+	var held uint64
+	var inDoubt bool
+	for _, s := range r.roster().GetSeats() {
+		if s.Id != r.id && isVoter(s) {
+			h := r.holder(s.Id)
+			held, inDoubt = max(held, h.index), inDoubt || !h.notDataless
+		}
+	}
+	if inDoubt {
+		return held
+	}
+	return math.MaxUint64
+}
 
 // heldBesides reports whether a voter other than the leader and the given one has all that the leader has applied, with its data.
 func (r *replica) heldBesides(id uint64) bool {

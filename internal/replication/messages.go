@@ -204,6 +204,7 @@ func (r *replica) admit(e *wire.Envelope, m *raftpb.Message) bool {
 			}
 			f.run, f.commit, f.logOnly, f.damaged, f.absent = e.Run, e.Commit, e.LogOnly, e.Damaged, false
 			f.wantsSnapshot, f.replaying, f.dataless, f.logFull = e.WantsSnapshot, e.Replaying, e.Dataless, e.LogFull
+			r.holder(e.From).notDataless = !e.Dataless
 			if m.GetType() == raftpb.MsgHeartbeatResp {
 				f.keepHeartbeatAnswer(m)
 				return false
@@ -230,6 +231,7 @@ func (r *replica) admitFromLeader(e *wire.Envelope, m *raftpb.Message) bool {
 		return false
 	}
 	r.noteHolder(e.From, max(e.Commit, m.GetCommit()), e.LogOnly)
+	r.holder(e.From).notDataless = !e.Dataless
 	if r.log.contradicts(m) {
 		r.divergedIn = m.GetTerm()
 	}
