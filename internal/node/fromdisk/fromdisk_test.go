@@ -2,11 +2,15 @@ package fromdisk
 
 import (
 	"fmt"
+	"log/slog"
 	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/longshore-db/longshore/internal/base/keys"
 	"github.com/longshore-db/longshore/internal/node"
 	"github.com/longshore-db/longshore/internal/node/shard"
+	"github.com/longshore-db/longshore/internal/storage/engine"
 )
 
 func TestTheCopyWithTheAcknowledgedWritesWins(t *testing.T) {
@@ -31,10 +35,30 @@ func TestTheCopyWithTheAcknowledgedWritesWins(t *testing.T) {
 }
 
 func TestARecoveredCopyComesBeforeOneThatWasLeftBehindInAHigherTerm(t *testing.T) {
-	recovered := node.Copy{Shard: 1, State: &shard.State{Gen: 9}, Term: 2, Index: 5}
-	offers := []offer{{Copy: node.Copy{Shard: 1, State: &shard.State{Gen: 5}, Term: 8, Index: 90}, outdated: true}, {Copy: recovered}}
-	if rank(offers); offers[0].Copy != recovered {
-		t.Errorf("%+v comes first", offers[0].Copy)
+	dir, span := t.TempDir(), keys.TableSpan(1)
+	e, err := engine.Open(engine.Config{FS: vfs.Default, Dir: dir, Log: slog.New(slog.DiscardHandler)})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if err := e.Close(); err != nil {
+		t.Fatal(err)
+	}
+	empty, err := engine.OpenStopped(dir)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer empty.Close()
+	holding := func(replica, gen, term, index uint64) *disk {
+		state := &shard.State{Span: span, Gen: gen}
+		log := &node.Log{Shard: 1, Replica: replica, Term: term, Index: index, Stored: state, Last: state}
+		copies := []node.Copy{{Shard: 1, State: state, Term: term, Index: index, Log: log}}
+		return &disk{Stopped: empty, Contents: &node.Contents{Copies: copies, Logs: []*node.Log{log}}}
+	}
+	leftBehind, recovered := holding(1, 5, 8, 90), holding(2, 9, 2, 5)
+	f := &Folders{disks: []*disk{leftBehind, recovered}, sources: map[string]offer{}, ids: map[uint64]bool{}}
+	f.chooseCopies()
+	if chosen := f.sources[string(span.Start)]; chosen.disk != recovered {
+		t.Errorf("%+v comes first", chosen.Copy)
 	}
 }
 

@@ -156,7 +156,8 @@ func TestAPointThatACopyPassedOverLeavesAGap(t *testing.T) {
 			checkGap(t, s, ids[3])
 		}
 		checkNoGap(t, to, ids[5])
-		remove(t, from, "points/"+ids[1]+".json", "points/"+ids[3]+".json")
+		checkNoGap(t, from, ids[1])
+		checkNoGap(t, from, ids[3])
 		must(repository.Copy(t.Context(), from, to, nil))
 		checkNoGap(t, to, ids[1])
 	}
