@@ -48,6 +48,10 @@ func (l *leader) attach(ctx context.Context, r *api.RestoreRequest, locate func(
 	known := slices.Contains(job.URLs(), r.Url)
 	commands, tooMany := readFirst(job, found.urls...)
 	added := slices.DeleteFunc(slices.Clone(found.urls), func(url string) bool { return slices.Contains(job.URLs(), url) || cannotGoOn(job) })
+	movedTo := added
+	if len(added) == 0 && len(commands) > 0 && !cannotGoOn(job) { // it moves to mirrors that it already has
+		movedTo = found.urls
+	}
 	unlock()
 	switch {
 	case known && !r.VerifyOnly && errors.Is(err, fs.ErrNotExist): // the store says that no other backup has taken its place
@@ -62,7 +66,7 @@ func (l *leader) attach(ctx context.Context, r *api.RestoreRequest, locate func(
 	if err := l.checkStillRestored(job); err != nil {
 		return nil, err
 	}
-	warnings, err := l.holdAtAdded(ctx, job.Request, found.root, added, found.urls, r.WithoutHold)
+	warnings, err := l.holdAtAdded(ctx, job.Request, found.root, movedTo, found.urls, r.WithoutHold)
 	if err != nil {
 		return nil, err
 	}

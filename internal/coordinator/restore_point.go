@@ -99,7 +99,7 @@ func (l *leader) mustHoldPoint(ctx context.Context, r *api.RestoreRequest, b *ba
 	return pointWarnings(b.Point, urls, errs), nil
 }
 
-// holdAtAdded holds the point of a job that has begun at the URLs that a command adds to it. Its earlier ones may be lost,
+// holdAtAdded holds the point of a job that has begun at the URLs that a command adds or puts first. Its earlier ones may be lost,
 // so without consent it needs a hold at one of those that the command names.
 func (l *leader) holdAtAdded(ctx context.Context, r *api.RestoreRequest, b *backup.Backup, added, named []string, consent bool) ([]string, error) {
 	warnings, unheld, err := l.holdPoint(ctx, r, b, added)

@@ -11,6 +11,6 @@
 
 **Cost.** If an ousted cluster takes over a copy that has not heard of the rejection, the copy from there needs `--take-over` too. The seeded test's step with a misdated point now does that after the refusal.
 
-**Not changed.** A prune that is interrupted [cannot put a root back](slow-prune-outlasts-a-take-over.md). A repeated `restore` that names only a read-only mirror of its job needs no `--without-hold`: the job already reads that mirror, and has warned of it.
+**Found with them.** An interrupted prune [puts no root back](interrupted-prune-loses-a-point.md), which is open. A repeated `restore` [moved a job to its read-only mirror](restore-moves-to-its-mirror-unheld.md) without `--without-hold`, which is fixed.
 
 **Tests.** `TestAnOustedClusterReturnsOnlyByItsOwnTakeOver`, `TestAKilledCopysRootThatArrivesAfterATakeOverIsSetAside`, `TestATakeOverFromHalfACopyKeepsNoPointOfAnotherOwner`.

@@ -6,7 +6,7 @@
 
 **Cause.** Only a new job looked at whether its hold had been taken.
 
-**Fix.** `job resume --from`, and a repeated `restore` that adds URLs, need a hold at one of the URLs that they name, or else `--without-hold`. A hold at an earlier URL does not count, since that is the one being left.
+**Fix.** `job resume --from`, and a repeated `restore` that adds or [reorders](restore-moves-to-its-mirror-unheld.md) URLs, need a hold at one of the URLs that they name, or else `--without-hold`. A hold at an earlier URL does not count, since that is the one being left.
 
 **Rejected.** Refusing a job that opens tables early even with the flag. Its plan has fixed that, and tables that are open need the copy most.
 

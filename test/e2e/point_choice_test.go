@@ -43,14 +43,34 @@ func TestARestoreWithoutAHoldOpensNoTableEarlyAndTakesItLater(t *testing.T) {
 	})
 }
 
-func TestAJobMovesToACopyWithoutAHoldOnlyByConsent(t *testing.T) {
-	h := newHistory(newOperator(t), 1, 3)
-	repo, readOnly := filepath.Join(h.work, "main"), filepath.Join(h.work, "read-only")
+// backUpWithReadOnlyCopy returns a new repository, and a copy of it that takes no holds.
+func (h *history) backUpWithReadOnlyCopy() (repo, readOnly string) {
+	repo, readOnly = filepath.Join(h.work, "main"), filepath.Join(h.work, "read-only")
 	h.run("backup", "--repo", repo)
 	h.run("backups", "copy", repo, readOnly)
 	holds := filepath.Join(readOnly, "holds")
 	h.must(os.RemoveAll(holds))
 	h.must(os.WriteFile(holds, nil, 0o600)) // no hold can be stored under a file
+	return repo, readOnly
+}
+
+func TestAJobMovesToItsMirrorWithoutAHoldOnlyByConsent(t *testing.T) {
+	h := newHistory(newOperator(t), 1, 3)
+	repo, readOnly := h.backUpWithReadOnlyCopy()
+	h.run("restore", repo, "--mirror", readOnly, "--prefix", "x/", "--id", "back", "--rate-limit", "1kB/s", "--detach")
+	h.run("job", "pause", "back")
+	h.must(os.Rename(repo, repo+"-lost"))
+	h.fail("restore", readOnly, "--prefix", "x/", "--id", "back", "--detach").says("--without-hold")
+	h.run("restore", readOnly, "--prefix", "x/", "--id", "back", "--detach", "--without-hold").says("prune nothing")
+	h.run("restore", readOnly, "--prefix", "x/", "--id", "back", "--detach") // it attaches, and moves nothing
+	h.run("job", "limit", "back", "0")
+	h.run("job", "resume", "back")
+	h.run("job", "wait", "back")
+}
+
+func TestAJobMovesToACopyWithoutAHoldOnlyByConsent(t *testing.T) {
+	h := newHistory(newOperator(t), 1, 3)
+	repo, readOnly := h.backUpWithReadOnlyCopy()
 	h.run("restore", repo, "--prefix", "x/", "--id", "back", "--rate-limit", "1kB/s", "--detach")
 	h.run("job", "pause", "back")
 	h.must(os.Rename(repo, repo+"-lost"))

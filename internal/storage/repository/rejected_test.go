@@ -2,8 +2,10 @@ package repository_test
 
 import (
 	"bytes"
+	"context"
 	"testing"
 
+	"github.com/longshore-db/longshore/internal/base/knownbug"
 	"github.com/longshore-db/longshore/internal/storage/repository"
 )
 
@@ -173,6 +175,27 @@ func TestAPrunePutsBackWhatItDeletedAfterATakeOver(t *testing.T) {
 		must(repository.Prune(t.Context(), s, nil, keepLast(1)))
 		must(repository.Open(t.Context(), copyOf(t, s), nil, right))
 	}
+}
+
+func TestAnInterruptedPruneLosesNoPointThatATakeOverKeeps(t *testing.T) {
+	s, owner := newStore(), newCluster(t, "owner")
+	right := owner.add(s)
+	newCluster(t, "rehearsal").takeOver(s)
+	ctx, interrupt := context.WithCancel(t.Context())
+	defer interrupt()
+	if _, err := repository.Prune(ctx, before(s, "delete", "points/"+right, func() {
+		if _, err := owner.addPoint(dyingAt(s, "holds/"), true); err == nil {
+			t.Error("the backup succeeded")
+		}
+		if _, err := repository.Open(t.Context(), s, nil, right); err != nil {
+			t.Errorf("the point went before the take-over: %v", err)
+		}
+		interrupt()
+	}), nil, keepLast(1)); err == nil {
+		t.Fatal("the prune succeeded")
+	}
+	_, err := repository.Open(t.Context(), s, nil, right)
+	knownbug.Expect(t, "A prune that is interrupted during a take-over can delete a point that the take-over keeps", repository.ErrNoPoint.Error(), err)
 }
 
 func TestAnOustedClusterReturnsOnlyByItsOwnTakeOver(t *testing.T) {
