@@ -117,3 +117,14 @@ All six pass on real processes with today's `recover --catalog`. `TestAKeeperTha
 `TestAForcedCatalogSweepsNoBackupAndReusesNoID` covers a recovery that does lose changes.
 
 A seventh cancelled a job between publishing and reporting, with two of three nodes paused, which now stops the catalog. `TestACancelledJobCountsTheTablesThatWillStillOpen` has that state, and fails if the cancel does not name the tables that will open.
+
+### The last changes
+
+Every test that changed after d834b1ea was read again. The new tests of namesakes, emptied keepers and recoveries had never been seen to fail, so 22 bugs were planted for them. They found 21.
+
+| Test | Finding |
+|---|---|
+| `TestARecoveredCopyComesBeforeOneThatWasLeftBehindInAHigherTerm` | It missed its bug, since it marked the outdated copy itself. It now starts from the replicas' logs, and fails without either half of the fix |
+| `TestAPointThatACopyPassedOverLeavesAGap` | It had stopped demanding that the source has no gap. That is restored |
+| `TestAFormerOwnerOwnsNoRepositoryThatDoesNotNameItsSuccessor` | It no longer demands a refusal after the owner's return, which [a fix ended](../bugs/former-owner-for-good.md) |
+| `TestAPathThatResetsBusyConnectionsIsRelayed` | It took 5 s, plus 10 s for each test of the path that gave no verdict. Servers refused the large echo as too long, and under the race detector that refusal beat the reset in 38 of 158 tries. Six in a row would fail it, which is about one run in 5,000. All 900 runs passed. With that check of length lifted, each of 120 runs took under 7 s |
