@@ -147,6 +147,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`export` failed over a slow link if tiny tables came first](export-slow-link-after-tiny-tables.md)
 - [`export --from-disk` gave the table that used to have a name](export-under-an-outdated-name.md)
 - [An export passed without a table that it was asked for](export-unmatched-glob.md)
+- [After a failback, a lagging copy counts as another history](failback-counts-as-another-history.md)
 - [After a failed read in a drop, a replica could keep the dropped table's data](failed-drop-keeps-the-data.md)
 - [A failed `restore --emergency` could not be resumed](failed-emergency-cannot-resume.md)
 - [A failed or cut export loaded and imported as a success](failed-export-loads-as-success.md)
@@ -185,6 +186,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A point from the future expired the others](future-point-expires-the-rest.md)
 - [A deleted point from the future stayed the last good backup](future-point-stays-last-backup.md)
 - [Three gaps in recovering from kept copies (open)](gaps-in-recovering-kept-copies.md)
+- [Four gaps in the fixes that remember take-overs](gaps-in-remembered-take-overs.md)
 - [Gaps in the first fixes of revocations and keys](gaps-in-the-revocation-fixes.md)
 - [Going back to the fourth release stopped repair](going-back-stops-repair.md)
 - [`recover --gone` said that nothing was at risk, and gave up the only copy](gone-says-nothing-is-at-risk.md)
@@ -203,6 +205,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [An import deleted an earlier backup](import-sweeps-earlier-backup.md)
 - [An import succeeded onto the local disk if its share went away while it read](import-under-an-unmounted-share.md)
 - [An import needed the right to list, and found out after its upload](import-without-listing.md)
+- [An interrupted prune deletes a point that a take-over keeps](interrupted-prune-loses-a-point.md)
 - [After an interrupted prune, copies brought no new point](interrupted-prune-stops-copies.md)
 - [An interrupted forced recovery deposed every later leader](interrupted-recovery-deposes-leaders.md)
 - [A job called a table restored before its replicas had stored that, and a rebuild deleted it](job-counts-a-table-not-yet-stored.md)
@@ -232,6 +235,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A truncated listing was taken for a whole one](listing-without-token.md)
 - [After a pause, a live coordinator could be declared gone](live-coordinator-declared-gone.md)
 - [`load` said that nothing was changed of writes that were applied](load-hides-unknown-outcomes.md)
+- [Beside a replica with only the log, one lost disk lost a shard](log-cut-beside-a-dataless-member.md)
 - [An idle group kept up to 256 MB of log for a member that had stopped](log-kept-for-a-stopped-member.md)
 - [Long waits, and one crafted listing, held up other tenants' large listings](long-waits-hold-the-budget.md)
 - [A point of a replaced history took the place of the last sound one](losing-point-stays-in-the-history.md)
@@ -304,6 +308,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A node that led none of a cut's shards lost its pins](only-leaders-kept-their-pins.md)
 - [An operator's patterns could occupy the leading coordinator for minutes](operators-patterns-take-minutes.md)
 - [Other patterns let a lost cluster add points](other-patterns-pass-the-owner.md)
+- [An ousted cluster still returns through another copy](ousted-cluster-returns-through-another-copy.md)
 - [A disk with no inodes left lost its reads](out-of-inodes.md)
 - [One outage of a disk made the next take longer to notice](outage-hid-next-freeze.md)
 - [Outdated credentials got the wrong advice, or no name](outdated-credentials-misexplained.md)
@@ -406,6 +411,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A restarted witness was found late, so a crash 2 s after it could make shards wait for a lost zone](restarted-witness-found-late.md)
 - [After a rebuild of the catalog, a running restore hung, or reported half a table](restore-after-rebuild.md)
 - [Revoked credentials worked again after a restore onto new disks](restore-forgets-revocations.md)
+- [A restore moved to its read-only mirror with no hold and no consent](restore-moves-to-its-mirror-unheld.md)
 - [A plain restore took a point that had only some tables](restore-of-a-narrow-point.md)
 - [A restore waited behind routine measurements](restore-waits-for-routine-measurements.md)
 - [A prune deleted the point of a restore that had no hold](restore-without-a-hold.md)
@@ -504,6 +510,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A rename or drop that waited for full disks hung in silence](table-change-hangs-on-full-disks.md)
 - [Two kinds of table left no trace for a rebuilt catalog](tables-without-a-trace.md)
 - [A lost cluster's take-over took effect on its return](take-over-fires-late.md)
+- [A take-over from half a copy names the wrong owner](take-over-from-half-a-copy-names-the-wrong-owner.md)
 - [A take-over of a lost history could be undone](take-over-of-a-lost-history.md)
 - [A thawed table stayed hidden among thousands of archived ones](thawed-table-waits.md)
 - [A job's time left was wrong by thousands of times](time-left-far-off.md)
