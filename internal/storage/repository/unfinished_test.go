@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/longshore-db/longshore/backup"
+	"github.com/longshore-db/longshore/internal/base/knownbug"
 	"github.com/longshore-db/longshore/internal/storage/repository"
 )
 
@@ -160,6 +161,22 @@ func TestAPointThatACopyPassedOverLeavesAGap(t *testing.T) {
 		checkNoGap(t, from, ids[3])
 		must(repository.Copy(t.Context(), from, to, nil))
 		checkNoGap(t, to, ids[1])
+	}
+}
+
+func TestACopyFromAPrunedSourceLeavesAnotherCopysGap(t *testing.T) {
+	from, to, c := newStore(), newStore(), newCluster(t, "c")
+	ids := []string{c.add(from), c.add(from), c.add(from)}
+	pruned := copyOf(t, from)
+	must(repository.Prune(t.Context(), pruned, nil, keepLast(1)))
+	must(0, from.Put(t.Context(), "points/"+ids[1]+".json", strings.NewReader("rot")))
+	if _, err := repository.Copy(t.Context(), from, to, nil); err == nil {
+		t.Fatal("the copy succeeded")
+	}
+	checkGap(t, to, ids[1])
+	must(repository.Copy(t.Context(), pruned, to, nil))
+	if found, err := repository.Find(t.Context(), to, nil, repository.Choice{AsOf: repository.TimeOf(ids[1])}); err == nil {
+		knownbug.Expect(t, "A copy from a pruned repository can make `--as-of` pass over a missing point", "it chose", fmt.Errorf("it chose %s", found.ID))
 	}
 }
 
