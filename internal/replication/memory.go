@@ -36,7 +36,7 @@ func (c *Config) scaled(limit int64) int64 {
 	return max(limit/(ampleMemory>>20)*(c.memory>>20), 2*MaxCommand)
 }
 
-// sendSlots returns how many snapshots the host may send at once. With two, one that is stuck does not stop all others.
+// sendSlots returns how many snapshots the host may send at once. With two, a slow receiver leaves one for the others.
 func (c *Config) sendSlots() int64 {
 	if c.memory == 0 {
 		return snapshotSlots

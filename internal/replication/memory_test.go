@@ -1,11 +1,14 @@
 package replication
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -148,4 +151,30 @@ func TestASmallHostSendsFewerSnapshotsAtOnce(t *testing.T) {
 			t.Errorf("with %d MiB it sends %d at once, want %d", memory>>20, cap(host.sendSlots), want)
 		}
 	}
+}
+
+func TestNoReceiverTakesEverySendSlot(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		h := &Host{config: Config{memory: 256 << 20}, peers: map[string]*peer{}}
+		h.sendSlots = make(chan struct{}, h.config.sendSlots())
+		h.ctx, h.cancel = context.WithCancel(t.Context())
+		h.cancel() // so that its peers get no links
+		take := func(node string, want bool) func() {
+			t.Helper()
+			ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+			defer cancel()
+			release, err := h.peer(node, nil).takeSendSlot(ctx)
+			if got := err == nil; got != want {
+				t.Fatalf("%s gets a slot: %t, want %t", node, got, want)
+			}
+			return release
+		}
+		take("slow", true)
+		take("slow", false)
+		release := take("b", true)
+		take("c", false)
+		release()
+		take("c", true)()
+		take("b", true)
+	})
 }

@@ -43,6 +43,7 @@ type peer struct {
 	shortfall atomic.Int64 // as in wire.Frame
 	stopping  atomic.Bool
 	wake      parallel.Signal
+	sendShare chan struct{} // the host's sendSlots that snapshots to it may hold: all but one
 
 	ctx    context.Context // ends when the peer is forgotten
 	cancel context.CancelFunc
@@ -77,6 +78,7 @@ func (h *Host) peer(node string, watcher *Group) *peer {
 	p := h.peers[node]
 	if p == nil {
 		p = &peer{host: h, node: node, wake: parallel.NewSignal(), watchers: map[*Group]struct{}{}}
+		p.sendShare = make(chan struct{}, h.config.sendSlots()-1)
 		p.ctx, p.cancel = context.WithCancel(h.ctx)
 		p.live.Store(true)
 		p.connected.Store(true)

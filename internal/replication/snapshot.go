@@ -52,15 +52,35 @@ func (r *replica) beginSnapshot(to uint64) {
 	})
 }
 
+// takeSendSlot waits for one of the host's slots. No peer gets them all, so that a slow one does not hold up snapshots to others.
+func (p *peer) takeSendSlot(ctx context.Context) (release func(), err error) {
+	select {
+	case p.sendShare <- struct{}{}:
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+	select {
+	case p.host.sendSlots <- struct{}{}:
+		return func() { <-p.host.sendSlots; <-p.sendShare }, nil
+	case <-ctx.Done():
+		<-p.sendShare
+		return nil, ctx.Err()
+	}
+}
+
 // sendSnapshot captures the machine only once it has a slot, so that waiting pins nothing.
 func (g *Group) sendSnapshot(ctx context.Context, l *leadership, to uint64) error {
 	h := g.host
-	select {
-	case h.sendSlots <- struct{}{}:
-		defer func() { <-h.sendSlots }()
-	case <-ctx.Done():
-		return ctx.Err()
+	var receiver *peer
+	g.call(func() { receiver = h.findPeer(g.replica.nodes[to]) })
+	if receiver == nil {
+		return errStopped
 	}
+	release, err := receiver.takeSendSlot(ctx)
+	if err != nil {
+		return err
+	}
+	defer release()
 	header, image, err := g.capture(l, to)
 	if err != nil {
 		return err
