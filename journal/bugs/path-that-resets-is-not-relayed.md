@@ -14,5 +14,6 @@
 
 - **Cost.** A link that sees resets sends one large echo in 10 s at most. A bad path interrupts its calls once a minute, and a mended one is named for up to that long.
 - **It can be slow.** A test that gives no verdict is repeated after 10 s. In 5 of 96 runs the relay had not been found after 3 s, and beside a caller that sent only large calls it took 13 s.
-- **Still open.** The fix did not help against silent drops on real processes. A large echo that falls silent looks like a slow link or a busy peer, so it proves nothing. Clients' own paths, and limits above half a megabyte, are not covered either.
+  Those runs came before [servers accepted the large echo](path-test-echo-refused.md), which removed one cause.
+- **Still open.** The fix did not help against silent drops on real processes. A large echo that falls silent looks like a slow link or a busy peer, so it proves nothing. Clients' own paths, and [limits above half a megabyte](path-that-resets-after-a-megabyte.md), are not covered either.
 - **Tests.** `TestAPathThatResetsBusyConnectionsIsRelayed`, and `TestAPathThatSilencesBusyConnectionsIsRelayed`, which is marked.

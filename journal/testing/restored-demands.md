@@ -127,4 +127,4 @@ Every test that changed after d834b1ea was read again. The new tests of namesake
 | `TestARecoveredCopyComesBeforeOneThatWasLeftBehindInAHigherTerm` | It missed its bug, since it marked the outdated copy itself. It now starts from the replicas' logs, and fails without either half of the fix |
 | `TestAPointThatACopyPassedOverLeavesAGap` | It had stopped demanding that the source has no gap. That is restored |
 | `TestAFormerOwnerOwnsNoRepositoryThatDoesNotNameItsSuccessor` | It no longer demands a refusal after the owner's return, which [a fix ended](../bugs/former-owner-for-good.md) |
-| `TestAPathThatResetsBusyConnectionsIsRelayed` | It took 5 s, plus 10 s for each test of the path that gave no verdict. Servers refused the large echo as too long, and under the race detector that refusal beat the reset in 38 of 158 tries. Six in a row would fail it, which is about one run in 5,000. All 900 runs passed. With that check of length lifted, each of 120 runs took under 7 s |
+| `TestAPathThatResetsBusyConnectionsIsRelayed` | It took 5 s, plus 10 s for each test of the path that gave no verdict. Servers refused the large echo as too long, and under the race detector that refusal beat the reset in 38 of 158 tries. Six in a row would fail it, which is about one run in 5,000. All 900 runs passed. With that check of length lifted, each of 120 runs took under 7 s. Servers [now accept that echo](../bugs/path-test-echo-refused.md) |

@@ -12,6 +12,7 @@ import (
 
 	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/backup"
+	_ "github.com/longshore-db/longshore/internal/transport/rpc/rpcpb" // registers Padding, which has a limit
 )
 
 // weigh weighs a request that is sent so many times over in one message.

@@ -11,6 +11,9 @@ import (
 	"github.com/longshore-db/longshore/backup"
 )
 
+// MaxEcho is the most padding that a test of a network path may send in one call.
+const MaxEcho = 256 << 10
+
 // A limit bounds one field.
 type limit struct {
 	length int  // the bytes of one string
@@ -77,6 +80,8 @@ var limits = map[protoreflect.FullName]limit{
 	"longshore.v1.ControlJobRequest.first": patterns,
 	"longshore.v1.VerifyRequest.tables":    patterns,
 	"longshore.v1.RecoverRequest.shards":   ids,
+
+	"longshore.transport.Padding.padding": {length: MaxEcho},
 }
 
 func limitOf(field protoreflect.FieldDescriptor) limit {

@@ -30,6 +30,7 @@ type network struct {
 	largest  map[path]int      // the longest write that gets through; absent if the path is sound
 	resets   map[path]bool     // their connections are reset once they have sent 60 kB
 	drops    map[path]bool     // theirs lose everything from then on
+	extra    int64             // bytes that they may send beyond the 60 kB
 	epoch    atomic.Int32      // connections of an earlier one are forgotten
 }
 
@@ -118,8 +119,8 @@ func (c *lossyConn) Write(data []byte) (int, error) {
 	c.network.mu.Lock()
 	largest, broken := c.network.largest[c.path]
 	resets, drops := c.network.resets[c.path], c.network.drops[c.path]
+	busy := c.sent.Add(int64(len(data))) > 60_000+c.network.extra
 	c.network.mu.Unlock()
-	busy := c.sent.Add(int64(len(data))) > 60_000
 	if busy && resets {
 		c.reset.Store(true)
 		_ = c.Close() // a reset ends reads too

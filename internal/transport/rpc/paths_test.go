@@ -21,6 +21,7 @@ import (
 	"github.com/longshore-db/longshore/internal/base/parallel"
 	"github.com/longshore-db/longshore/internal/base/slowtest"
 	"github.com/longshore-db/longshore/internal/transport/rpc"
+	"github.com/longshore-db/longshore/internal/transport/rpc/rpcpb"
 	"github.com/longshore-db/longshore/internal/transport/trust/trusttest"
 )
 
@@ -87,6 +88,34 @@ func TestAPathThatResetsBusyConnectionsIsRelayed(t *testing.T) {
 		got, _ := n.ask(memberA, memberB, nil)
 		return got == memberB
 	})
+}
+
+func TestAServerAnswersTheLargeEchoAndNoLongerOne(t *testing.T) {
+	n := newNetwork(t, []string{memberA, memberB})
+	for _, pool := range []*rpc.Pool{n.pools[memberA], n.pool("client", n.folders.Client)} {
+		paths := rpcpb.NewPathsClient(pool.Conn(memberB))
+		reply, err := paths.Echo(testContext(t), &rpcpb.Padding{Padding: make([]byte, rpc.ResetTestBytes)})
+		if len(reply.GetPadding()) != rpc.ResetTestBytes {
+			t.Errorf("the large echo is not returned: %v", err)
+		}
+		_, err = paths.Echo(testContext(t), &rpcpb.Padding{Padding: make([]byte, rpc.ResetTestBytes+1)})
+		if api.ReasonOf(err) != api.Reason_REASON_INVALID {
+			t.Errorf("a longer echo gave %v", err)
+		}
+	}
+}
+
+func TestAPathThatResetsAfterAMegabyteFailsItsTest(t *testing.T) {
+	n := newNetwork(t, []string{memberA, memberB})
+	n.change(func() { n.resets, n.extra = map[path]bool{{memberA, memberB}: true}, 940_000 })
+	if n.upload(memberA, memberB) == memberB {
+		t.Fatal("an upload of 1 MiB got through")
+	}
+	var err error
+	if !n.pools[memberA].ResetsOnlyLargeCalls(testContext(t), memberB) {
+		err = errors.New("the path counts as sound")
+	}
+	knownbug.Expect(t, "A path that resets each connection only after hundreds of kilobytes is not relayed", "counts as sound", err)
 }
 
 func TestAPathThatSilencesBusyConnectionsIsRelayed(t *testing.T) {

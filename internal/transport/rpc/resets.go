@@ -10,6 +10,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/longshore-db/longshore/internal/base/parallel"
+	"github.com/longshore-db/longshore/internal/transport/bounds"
 	"github.com/longshore-db/longshore/internal/transport/rpc/rpcpb"
 	"github.com/longshore-db/longshore/internal/transport/trust"
 )
@@ -20,7 +21,7 @@ import (
 const (
 	resetsPerTest = 3
 	// The test's large echo has resetTestBytes. It lasts at most resetTestTime, and the next one waits for as long.
-	resetTestBytes = 256 << 10
+	resetTestBytes = bounds.MaxEcho
 	resetTestTime  = 10 * time.Second
 	// avoidTime is how long a path that has failed the test is left for a relay.
 	avoidTime = time.Minute
