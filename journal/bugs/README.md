@@ -317,6 +317,8 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A cluster gave its repository up to itself at `upgrade finish`](owner-surrenders-to-itself.md)
 - [An empty cluster replaced partial points](partial-points-had-no-owner.md)
 - [A pasted signature entered the catalog and the logs](pasted-signature-is-stored.md)
+- [Servers refused the echo that tests a path for resets](path-test-echo-refused.md)
+- [A path that resets each connection after 1 MB is not relayed](path-that-resets-after-a-megabyte.md)
 - [A path that ends each connection after 60 kB was not relayed](path-that-resets-is-not-relayed.md)
 - [One paused client with thousands of reads in flight could stop all requests to a node](paused-client-holds-every-call.md)
 - [While any job was unfinished, an earlier release's empty tables got no trace](paused-job-leaves-tables-untraced.md)
@@ -335,6 +337,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A listing that ended early cost kept points their files](prune-trusts-a-short-listing.md)
 - [Under a retention policy, a prune deleted points but never their objects](prune-under-retention.md)
 - [A pruned point was listed again, without its files](pruned-point-is-listed-again.md)
+- [A copy from a pruned source clears another copy's gap](pruned-source-clears-a-gap.md)
 - [A take-over disputed nothing once its restored point was pruned](pruned-source-disputes-nothing.md)
 - [A rebuilt catalog deleted a restored table that nobody had written to](published-mark-lost.md)
 - [Each queued reply of just over 32 KiB took 1 MiB](queued-replies-take-a-mebibyte.md)
@@ -459,6 +462,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A listing that took over 24 s to arrive counted as a stall](slow-listing-counts-as-a-stall.md)
 - [A slow backup that was cut under a fast clock displaced newer points](slow-misdated-point.md)
 - [A prune deleted the only rightful point after a take-over](slow-prune-outlasts-a-take-over.md)
+- [A slow receiver held up a small node's copies to all others](slow-receiver-holds-every-send-slot.md)
 - [A restore beside a frozen disk could take over a minute to end](slow-settling-beside-frozen-disk.md)
 - [A backup that started slowly set another job's point aside](slow-start-sets-a-point-aside.md)
 - [One small disk refused a value that its shard had room for](small-disk-refuses-for-its-shard.md)

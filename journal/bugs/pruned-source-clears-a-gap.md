@@ -6,7 +6,7 @@
 
 **Cause.** `gapOfCopy` keeps the destination's gap only if the source is too old to fill it. So it takes any source's prune as giving the point up.
 
-**Fix.** None; it is open. Keeping every gap was tried, and TRIED
+**Fix.** None; it is open. Keeping a gap unless the source lists both its ends was tried, and mends this. But a gap then outlasts a prune of the very source that left it, so `--as-of` stays refused, and `TestAPointThatACopyPassedOverLeavesAGap` fails. A gap would have to name its source.
 
 **Cost.** None.
 
