@@ -36,3 +36,25 @@ func TestTheLogIsKeptForTheOnlyOtherMemberWithData(t *testing.T) {
 		})
 	}
 }
+
+// A member that is left out is offered snapshots, and a crash as it installs one would leave the leader's copy alone.
+func TestNoMemberWithDataIsLeftOutInFavourOfADatalessOne(t *testing.T) {
+	c := three(t, 3, realBeat)
+	c.powerOff("b")
+	c.put(1, "b misses this")
+	g := c.replica("a", 1).handle
+	var goesOn bool
+	c.eventually("a counts on c alone", func() (counts bool) {
+		g.call(func() {
+			r := g.replica
+			if counts = r.leadership != nil && r.majorityHasRoom() && !r.hasRoom(r.seat(2)); counts {
+				r.leadership.of(3).dataless = true
+				goesOn = r.majorityHasRoom()
+			}
+		})
+		return counts
+	})
+	if goesOn {
+		t.Error("the group would go on without b")
+	}
+}

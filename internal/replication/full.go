@@ -85,8 +85,9 @@ func (r *replica) hasFullLog(id uint64) bool {
 	return r.leadership != nil && r.leadership.followers[id] != nil && r.leadership.followers[id].logFull
 }
 
+// hasRoom counts no dataless member, since a member with data must not fall behind for its sake: see spareUpTo.
 func (r *replica) hasRoom(s *wire.Seat) bool {
-	return r.live(s.Id) && !r.leadership.of(s.Id).absent && !r.full(s.Id)
+	return r.live(s.Id) && !r.leadership.of(s.Id).absent && !r.leadership.of(s.Id).dataless && !r.full(s.Id)
 }
 
 // majorityHasRoom reports whether a leader's group can commit without its full members.

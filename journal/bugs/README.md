@@ -288,6 +288,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [The manual implied a way back to the first two releases](no-way-back-to-the-first-releases.md)
 - [A chaos run in which no write passed amid the faults](no-write-after-a-power-cut.md)
 - [Nodes that had missed the founding joined a second catalog](node-misses-the-founding.md)
+- [An offered snapshot replaced the only other copy of a shard](offer-beside-a-dataless-member.md)
 - [The catalog from before a rebuild answered until a node reached it (partly open)](old-catalog-answers-without-nodes.md)
 - [The catalog from before a rebuild led again, and nodes deleted the tables made since](old-catalog-outlives-its-rebuild.md)
 - [The catalog from before a rebuild led again, if it had been rebuilt once itself](old-catalog-outlives-second-rebuild.md)

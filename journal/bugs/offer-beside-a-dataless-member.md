@@ -1,0 +1,13 @@
+# An offered snapshot replaced the only other copy of a shard
+
+**Found by** an independent test of [the fix before](log-cut-beside-a-dataless-member.md).
+
+**How it showed.** One replica held only the log, and had room again. Another's disk filled, so puts skipped it, and after some deletes it was offered a snapshot. It crashed in the install, and the leader's disk was lost. No copy of the data was left, against P7.
+
+**Cause.** The dataless member counted towards the majority with room, which lets a group skip a full one.
+
+**Fix.** It no longer counts. The full member then gets every entry, and needs no snapshot. The deeper cause stays: an install gives up the old copy before the new one is durable. A restore's late replica also lacks its data; that case was not run, and the held backup is then the third copy.
+
+**Cost.** Such a shard refuses puts until the dataless replica has its data, or the other disk has room.
+
+**Tests.** `TestNoMemberWithDataIsLeftOutInFavourOfADatalessOne`.
