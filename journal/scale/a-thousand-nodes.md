@@ -30,4 +30,18 @@ Its host had other tenants: "waited" is the seconds for which the vCPUs waited f
 - **A starved machine still ends no job.** In the release's first run, about 300 nodes were away and 82 were called failing. The later code met no machine as starved, so it is not shown to do better.
 - The read-back takes the machine to about 110 GB. That fits our guess that the lab once died for lack of memory.
 
+## A later series
+
+The same command ran again, in turns as above.
+
+| | c3ae9b1d | 759387c0 |
+|---|---|---|
+| Waited | 789, 425, 17 | 48, 7, 3 |
+| Verified | **no**, yes, yes | yes, yes, **no** |
+| Seconds | over 330, 134, 139 | 194, 177, 197 |
+
+The release's first job did not end. The later code's third job ended, and then **the lab failed it, for a reason that is not known**: a filter on the output crowded the message out.
+Eight runs with 30 nodes and faster links passed. Their leaders' skew was up to 1.25, the very bound, and the lab exempts no node that a summary names. So we guess at its check of P5, but wrong data is not ruled out.
+Five clusters of 60 to 80 nodes on one overloaded machine starved each other, and no job ended in seven minutes.
+
 `many-shards/1m` has [been read back](../bugs/read-back-before-the-failover-ends.md) only at scale 0.05.

@@ -203,3 +203,8 @@ Each batch ran on an overloaded machine, with none left out.
 | 710001 to 710200 | aa279954 | 1 | 200 | |
 | 720001 to 720200 | 25e17fe1 | 3 | 198 | 720140 as above; 720128 had [no gap for a write](../bugs/no-write-after-a-power-cut.md#seed-720128) |
 | 730001 to 730200 | 648ead0c | The seed's choice | 199 | 730004, which passed once the trial was mended |
+
+## Four hundred seeds after the fourth release
+
+Seeds 940001 to 940200 passed on d834b1ea, and 950001 to 950200 on 31cc4725. Both batches ran on an overloaded machine, with none rerun or left out.
+Independent tests that aimed at the code found dozens of bugs between those commits, so passing says little about those.

@@ -110,6 +110,9 @@ A developer who did not write these changes read each one. Nothing was planted f
 | `TestSixNodesInZonesOfThreeAndOneHaveNoWitnesses` | Checks every layout of up to five zones of five |
 | `TestTheWaitOfANodeThatWasCutOffAsAZoneWasLostEndsWhenItReturns` | The wait must end while the zone is still away |
 
+`TestANodeOfACatalogThatWasOrderedLaterDoesNotStopTheFirst` had rolled-back coordinators lead while a keeper ran on another catalog's folder, which was [a hole in P13](../bugs/namesakes-excuse-the-keepers.md). It now gives that keeper up first.
+A second reader agreed that the old demand was wrong, and asked for a case without that step. One was added, but its foreign node is no keeper.
+
 ### Reproductions that the catalog's keepers made impossible to set up
 
 Six histories rebuilt the catalog from one stale coordinator. It had missed a split, a merge, a drop and a new restore, a report, the end of a restore, or the success of a backup.

@@ -186,26 +186,35 @@ func (o *operator) awaitStranger() {
 
 // A drill uses the cluster's credentials, and one of its machines then joins the cluster without being emptied.
 func TestANodeOfACatalogThatWasOrderedLaterDoesNotStopTheFirst(t *testing.T) {
-	o := newOperator(t)
-	o.up(3)
-	o.createWithValue(contents{}, "orders")
-	all := slices.Concat(allCoordinators, nodeNames(3))
-	o.kill()
-	first := map[string]string{}
-	for _, name := range all[:len(all)-1] {
-		first[name] = o.snapshot(name)
-	}
-	o.loseDisks(all...)
-	o.up(3)
-	o.kill()
+	t.Parallel()
+	for stranger, nodes := range map[string]int{"node-3": 3, "node-4": 4} {
+		t.Run(stranger, func(t *testing.T) {
+			o := newOperator(t)
+			o.up(3)
+			o.createWithValue(contents{}, "orders")
+			all := slices.Concat(allCoordinators, nodeNames(nodes))
+			o.kill()
+			first := map[string]string{}
+			for _, name := range all[:len(all)-1] {
+				first[name] = o.snapshot(name)
+			}
+			o.loseDisks(slices.Concat(allCoordinators, nodeNames(3))...)
+			o.up(nodes)
+			o.run("bootstrap") // which returns once every node has stored the cluster's id
+			o.kill()
 
-	for name, disk := range first {
-		o.rollBack(name, disk)
+			for name, disk := range first {
+				o.rollBack(name, disk)
+			}
+			o.launch(all...)
+			if stranger == "node-3" { // a keeper, whose own disk may know of a later history
+				o.run("recover", "--gone", stranger, "--yes")
+			}
+			o.awaitStranger()
+			tables := o.run("tables")
+			o.must(unless(strings.Contains(tables.stdout.String(), "orders"), "%s", tables))
+		})
 	}
-	o.launch(all...)
-	o.awaitStranger()
-	tables := o.run("tables")
-	o.must(unless(strings.Contains(tables.stdout.String(), "orders"), "%s", tables))
 }
 
 func TestAClusterServesAndChangesItsTablesBesideANodeOfAnEarlierOne(t *testing.T) {
