@@ -41,7 +41,20 @@ The same command ran again, in turns as above.
 | Seconds | over 330, 134, 139 | 194, 177, 197 |
 
 The release's first job did not end. The later code's third job ended, and then **the lab failed it, for a reason that is not known**: a filter on the output crowded the message out.
-Eight runs with 30 nodes and faster links passed. Their leaders' skew was up to 1.25, the very bound, and the lab exempts no node that a summary names. So we guess at its check of P5, but wrong data is not ruled out.
+Eight runs with 30 nodes and faster links passed. Their leaders' skew was up to 1.25, so we guessed at P5's maximum.
 Five clusters of 60 to 80 nodes on one overloaded machine starved each other, and no job ended in seven minutes.
+
+To find the reason, that commit then took turns with a later one, with text output.
+
+| | 759387c0 | 91fd618b |
+|---|---|---|
+| Waited | 101, 9, 7 | 13, 8, 11 |
+| Verified | **stopped after 400 s**, **no**, yes | **no**, yes, yes |
+| Seconds | not known, 193, 188 | 265, 241, 223 |
+| Of those, settling | 50 to 51 | 84 to 103 |
+
+- In both failures, the only complaint was P5's minimum: a node had 0 replicas, or 1, against a mean of 15. The job's summary had named that node as slow or absent. P5 exempts such a node, but the lab exempts only those that it has slowed itself.
+  The earlier failure was probably the same. The lab is unchanged, since nothing was done to those nodes, and **why they lost their work is not known**.
+- The job now settles for 35 to 50 s longer again. The suspect is that [small shards prefer a neighbour that is not small](../bugs/small-restores-starve-every-job.md), which takes more copies. That was not tested.
 
 `many-shards/1m` has [been read back](../bugs/read-back-before-the-failover-ends.md) only at scale 0.05.

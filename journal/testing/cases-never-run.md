@@ -12,7 +12,7 @@ At the fourth release, the journal listed these as not tried or not explained. T
 | `many-shards/1m` was never read back | [It was, at scale 0.05](../bugs/read-back-before-the-failover-ends.md) | Its full size |
 | Requests waited as a zone returned on saturated cores; decisions waited for keepers on full links | Nothing aimed at either. [Reports no longer wait behind decisions](../bugs/reports-wait-behind-decisions.md), which may shorten the first | Both |
 | `dense` and `lab soak` were not run on later code | `dense --scale 0.004` was verified on 70e80ae0, and a node peaked at 359 MB. Soaks of 6 and 14 minutes failed, since the nodes' logs were still growing, which the manual expects of such short runs. The longer one's times also rose, as other work began. The fourth release ran beside it and failed alike, with disks within 1 MB after 42 rounds | `dense` at full size; a soak of 40 minutes or more |
-| `verify` failed once on 150 machines; stalls with packet loss and on 900 nodes; two slow failovers | `lab chaos` now has a trial with packet loss, which passes. [`thousand`](../scale/a-thousand-nodes.md) ends, unless its machine is starved | Anything on many machines |
+| `verify` failed once on 150 machines; stalls with packet loss and on 900 nodes; two slow failovers | `lab chaos` now has a trial with packet loss, which passes. [`thousand`](../scale/a-thousand-nodes.md) ends, unless its machine is starved, but fails the check of balance in some runs | Anything on many machines |
 | Real clouds, containers, the systemd unit, and an upgrade between two programs | CI upgrades from the real programs of the third and fourth releases | The other three, as the manual says |
 | The write buffer's reading was rewritten after a race | An independent test made 141,000 conditional batches with deletes and 98,000 reads through 102 faults. It saw no stale get, partial batch or lost delete. No error was planted to test its checker | |
 | `lab chaos` replaced no coordinator or idle node, cancelled no backup, lost no packets and checked no space | The trials `replacements`, `recovery points`, `packet loss` and `space` do | |
