@@ -109,7 +109,7 @@ A review of the manual, the tests and the history listed these faults. Each outc
 | Tests that were weakened, removed or are unsteady | Two hung tests were worked around | **Fixed.** Every package clones disks through one guard, and CI's quick check runs the folder's test at full width. | [restored-demands](restored-demands.md) |
 | Tests that were weakened, removed or are unsteady | A lost logged write was guarded only by chance | **Fixed.** An ordered test fails every time without the fix. | [remnant-lacks-writes-after-a-merge](../bugs/remnant-lacks-writes-after-a-merge.md) |
 | Tests that were weakened, removed or are unsteady | The simulation pauses 4 s before reboots; two trials allow 15 s | **Not fixed.** Safety needs the pause, but the 15 s and the old seeds were left as they are. | [waits-that-safety-needs](../cluster/waits-that-safety-needs.md) |
-| Tests that were weakened, removed or are unsteady | CI failed now and then | **Partly fixed.** Single tests were steadied. One run beside a load average of 200 to 1,000 still failed three: two on real disks ran out of time, and one met no late replica in its set-up. They are unchanged. | [unsteady-tests](../bugs/unsteady-tests.md) |
+| Tests that were weakened, removed or are unsteady | CI failed now and then | **Partly fixed.** Single tests were steadied. One run beside a load average of 200 to 1,000 still failed three: two on real disks ran out of time, and one met no late replica in its set-up. They are unchanged. A quiet run found a data race in a test's own hook, which now has a lock. | [unsteady-tests](../bugs/unsteady-tests.md) |
 | Tests that were weakened, removed or are unsteady | Tests were changed to fit the catalog's waits | **Partly fixed.** The listing test is back, expecting exit status 1; the larger clusters stay. | [waits-that-safety-needs](../cluster/waits-that-safety-needs.md) |
 | Tests that were weakened, removed or are unsteady | 80 tests of rebuilt catalogs went, unmapped | **Fixed.** Every history has a named successor, and six reproductions became one new test. | [restored-demands](restored-demands.md) |
 | Tests that were weakened, removed or are unsteady | The test of a lost cluster relied on traces of its founding | **Fixed.** No trace is kept or needed any more. | [founding](../cluster/founding.md) |

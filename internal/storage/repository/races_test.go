@@ -209,7 +209,10 @@ func TestAPruneKeepsWhatOtherPrunesHideFromItsListings(t *testing.T) {
 			must(0, repository.Hold{Kind: repository.RestoreHold, Owner: backup.NewID()}.Take(ctx, s, newer)) // so no listed point goes
 		}
 		left, holding := races, false
+		var deleting sync.Mutex // a prune deletes holds in parallel
 		holdJustInTime := func(verb, name string) error {
+			deleting.Lock()
+			defer deleting.Unlock()
 			if verb == "delete" && strings.HasSuffix(name, ".json") && !holding {
 				proceed()
 				left, holding = left-1, true
