@@ -103,6 +103,7 @@ func serve(ctx context.Context, config process.Config) (err error) {
 	if c.copies, err = keeper.Open(c.quorum.Disk()); err != nil {
 		return err
 	}
+	defer c.copies.Close() // a leader waits only for a quorum, so its calls to its own keeper can outlast it
 	c.copies.Versions, c.copies.SetAside = c.versions, c.quorum.Disk().HasSetAsideData()
 	c.copies.Run = &keeperpb.Run{Id: c.quorum.Self().Incarnation, Lock: c.quorum.Disk().LockID()}
 	keeper.Register(server, c.copies)

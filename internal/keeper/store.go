@@ -9,6 +9,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -34,7 +35,10 @@ func key(prefix string, numbers ...uint64) []byte {
 	return k
 }
 
-var errOtherDisk = errors.New("the process has another disk than the one that kept the catalog")
+var (
+	errOtherDisk = errors.New("the process has another disk than the one that kept the catalog")
+	errStopped   = errors.New("the keeper has stopped")
+)
 
 // Disk is where a Store keeps its copies. *engine.Disk implements it.
 type Disk interface {
@@ -57,6 +61,7 @@ type Store struct {
 	heartbeat atomic.Pointer[heartbeat] // the last from a leader that this keeper follows
 
 	disk    Disk
+	inUse   sync.RWMutex                              // shared by the calls that use the disk; Close takes it for good
 	writing chan struct{}                             // holds a token during each write
 	copies  atomic.Pointer[map[uint64]*keeperpb.Copy] // as synced; replaced, never changed
 }
@@ -88,6 +93,10 @@ func Read(disk Disk) (*Store, error) {
 	}
 	return s, nil
 }
+
+// Close waits for the calls that are using the disk, and makes later ones fail. The disk may then be closed.
+// It is called once, by a process that calls its own Store from goroutines that it does not wait for.
+func (s *Store) Close() { s.inUse.Lock() }
 
 // scan visits the values in [from, to), each with the number that ends its key.
 func (s *Store) scan(db pebble.Reader, from, to []byte, visit func(number uint64, value []byte) error) error {
@@ -139,6 +148,10 @@ func (s *Store) held(target *keeperpb.Target) (*keeperpb.Copy, error) {
 
 // update syncs the copy that change returns together with what it adds to the batch. Updates run one at a time.
 func (s *Store) update(ctx context.Context, target *keeperpb.Target, change func(*keeperpb.Copy, *pebble.Batch) (*keeperpb.Copy, error)) (*keeperpb.Copy, error) {
+	if !s.inUse.TryRLock() {
+		return nil, errStopped
+	}
+	defer s.inUse.RUnlock()
 	select {
 	case s.writing <- struct{}{}:
 		defer func() { <-s.writing }()
@@ -225,6 +238,10 @@ func (s *Store) Append(ctx context.Context, r *keeperpb.AppendRequest) (*keeperp
 
 // Install implements Service. Each chunk is synced by itself, so that a log write never waits behind more than one.
 func (s *Store) Install(ctx context.Context, target *keeperpb.Target, parts Parts) (installed *keeperpb.Copy, err error) {
+	if !s.inUse.TryRLock() {
+		return nil, errStopped
+	}
+	defer s.inUse.RUnlock()
 	checkpoint := &keeperpb.Checkpoint{Id: rand.Uint64() | 1}
 	defer func() {
 		if installed.GetCheckpoint().GetId() != checkpoint.Id && checkpoint.Bytes > 0 {
@@ -274,6 +291,10 @@ func deleteChunks(w pebble.Writer, id uint64) error {
 
 // Fetch implements Service.
 func (s *Store) Fetch(ctx context.Context, r *keeperpb.FetchRequest, yield func(*keeperpb.Part) error) error {
+	if !s.inUse.TryRLock() {
+		return errStopped
+	}
+	defer s.inUse.RUnlock()
 	var snapshot *pebble.Snapshot
 	held, err := s.update(ctx, r.Target, func(old *keeperpb.Copy, _ *pebble.Batch) (*keeperpb.Copy, error) {
 		snapshot = s.disk.LogDB().NewSnapshot()

@@ -183,3 +183,47 @@ func TestALaterLeaderReusesNoEntryNumberOfARecordThatItReplaced(t *testing.T) {
 		t.Errorf("the next entry is number %d, and the replaced record had up to %d", opened.LastEntry+1, replaced.LastEntry)
 	}
 }
+
+func TestAClosedStoreLeavesItsDiskAlone(t *testing.T) {
+	r := newRig(t)
+	r.install("ab")
+	closed := r.Store
+	closed.Close()
+	closed.disk = nil // so that any use panics, as that of a closed database does
+	_, promised := closed.Promise(t.Context(), &keeperpb.PromiseRequest{Target: here, Epoch: 1})
+	_, appended := closed.Append(t.Context(), &keeperpb.AppendRequest{Target: here, Epoch: 1})
+	_, installed := closed.Install(t.Context(), here, chunks("abc", nil))
+	fetched := closed.Fetch(t.Context(), &keeperpb.FetchRequest{Target: here}, nil)
+	for i, err := range []error{promised, appended, installed, fetched} {
+		if !errors.Is(err, errStopped) {
+			t.Errorf("call %d gave %v", i, err)
+		}
+	}
+}
+
+// Both calls use the disk again after their last update: one deletes its chunks, and the other reads a snapshot.
+func TestCloseWaitsForCallsThatUseTheDisk(t *testing.T) {
+	for name, call := range map[string]func(r *rig, midway func() error){
+		"install": func(r *rig, midway func() error) {
+			_, _ = r.Install(t.Context(), here, func(yield func(*keeperpb.Part) error) error {
+				return errors.Join(chunks("abc", errors.ErrUnsupported)(yield), midway())
+			})
+		},
+		"fetch": func(r *rig, midway func() error) {
+			_ = r.Fetch(t.Context(), &keeperpb.FetchRequest{Target: here}, func(*keeperpb.Part) error { return midway() })
+		},
+	} {
+		r := newRig(t)
+		r.install("ab")
+		wouldWait := false
+		call(r, func() error {
+			if wouldWait = !r.inUse.TryLock(); !wouldWait {
+				r.inUse.Unlock()
+			}
+			return errors.ErrUnsupported
+		})
+		if r.Close(); !wouldWait {
+			t.Errorf("Close would not wait for the %s", name)
+		}
+	}
+}

@@ -315,6 +315,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Outdated credentials got the wrong advice, or no name](outdated-credentials-misexplained.md)
 - [A table with a pair that no client could read was reported as restored](oversize-pair-restored.md)
 - [`up` waited for ever with revoked credentials](own-credentials-go-unmentioned.md)
+- [A coordinator could panic as it stopped](own-keeper-outlasts-its-disk.md)
 - [A cluster gave its repository up to itself at `upgrade finish`](owner-surrenders-to-itself.md)
 - [An empty cluster replaced partial points](partial-points-had-no-owner.md)
 - [A pasted signature entered the catalog and the logs](pasted-signature-is-stored.md)
