@@ -11,8 +11,8 @@
 
 **Cost.** If an ousted cluster takes over a copy that has not heard of the rejection, the copy from there needs `--take-over` too. The seeded test's step with a misdated point now does that after the refusal.
 
-**Still open.** The first fix [misses two cases](ousted-cluster-returns-through-another-copy.md) and [refuses a failback](failback-counts-as-another-history.md). The last [still names the wrong owner](take-over-from-half-a-copy-names-the-wrong-owner.md).
+**Fixed later.** The first fix [missed two cases](ousted-cluster-returns-through-another-copy.md) and [refused a failback](failback-counts-as-another-history.md). The last [still named the wrong owner](take-over-from-half-a-copy-names-the-wrong-owner.md).
 
 **Found with them.** An interrupted prune [puts no root back](interrupted-prune-loses-a-point.md), which is open. A repeated `restore` [moved a job to its read-only mirror](restore-moves-to-its-mirror-unheld.md) without `--without-hold`, which is fixed.
 
-**Tests.** `TestAnOustedClusterReturnsOnlyByItsOwnTakeOver`, `TestAKilledCopysRootThatArrivesAfterATakeOverIsSetAside`, `TestATakeOverFromHalfACopyKeepsNoPointOfAnotherOwner`.
+**Tests.** `TestAnOustedClusterReturnsOnlyByItsOwnTakeOver`, `TestAKilledCopysRootThatArrivesAfterATakeOverIsSetAside`.

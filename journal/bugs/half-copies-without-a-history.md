@@ -12,7 +12,8 @@
 
 **Failed fixes.** At first only the history's newest point was moved on, and not its last term's. The same test showed that a later take-over back to that term's end then changed nothing.
 Moving both made the copy store the same entry for ever, since the destination was then ahead of its source. The two are now compared with the awaited point, and an entry that changes nothing is an error.
+The first fix [guessed the owner](take-over-from-half-a-copy-names-the-wrong-owner.md), so such a take-over is now refused instead.
 
 **Cost.** The second case gives the destination a history, like any take-over that changes something.
 
-**Tests.** `TestATakeOverFromHalfACopyAwaitsTheRest`, `TestATakeOverEndsTheWaitForAReplacedPoint`, `TestAPruneForgetsNoPointThatNeverArrived`, `TestHalfACopyOpensNoGapInItsOriginal`, `TestTheRestOfACopyBringsBackWhatItsHalfHasSetAside`.
+**Tests.** `TestATakeOverEndsTheWaitForAReplacedPoint`, `TestAPruneForgetsNoPointThatNeverArrived`, `TestHalfACopyOpensNoGapInItsOriginal`, `TestHalfACopySetsNoPointOfALongerOneAside`.

@@ -204,7 +204,7 @@ func (c *copier) copyPoints(ctx context.Context) error {
 func (c *copier) narrowGap(ctx context.Context, from *State) error {
 	to, err := extend(ctx, c.to, c.key, func(to *State) (*history, error) {
 		h := to.history
-		if h.Gap = gapOfCopy(from, to, from.withAwaited().Newest).until(h.Newest); h.Gap == to.Gap || to.number == 0 || !to.Continues(from) {
+		if h.Gap = gapOfCopy(from, to, max(from.Newest, from.expected)).until(h.Newest); h.Gap == to.Gap || to.number == 0 || !to.Continues(from) {
 			return nil, nil
 		}
 		return &h, nil

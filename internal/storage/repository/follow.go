@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+
+	"github.com/longshore-db/longshore/backup"
 )
 
 // ErrDiverged means that neither of two repositories is a copy of the other, however old.
@@ -15,16 +17,14 @@ var ErrDiverged = errors.New("the two repositories have different histories")
 func follow(from, to *State, takeOver bool, arriving []string, clusterOf func(point string) string) (*history, error) {
 	wanted, newest := from.points(), last(to.points())
 	explained := !to.lost && (!to.unknown(newest) || has(wanted, newest))
-	whole := from.withAwaited()
-	if to.number > 0 && whole.Continues(to) {
-		from = whole
-	}
 	foreignAfter, rejected := from.keepsUntil(to.history), slices.Concat(from.Rejected, to.Rejected)
-	beyond := slices.DeleteFunc(slices.Clone(to.awaited), func(id string) bool { return !takeOver || id <= whole.Newest || has(to.listed, id) })
+	beyond := slices.DeleteFunc(slices.Clone(to.awaited), func(id string) bool { return !takeOver || id <= from.Newest || has(to.listed, id) })
 	ahead, behind := explained && to.Continues(from), explained && from.Continues(to) && len(beyond) == 0
 	switch {
 	case to.lost && !takeOver:
 		return nil, errHistoryLost
+	case ahead && from.number == 0 && to.number > 0 && from.expected > max(from.Newest, to.Newest) && !has(to.Aside, from.expected):
+		return nil, from.checkOwnerKnown() // its history would have to await that point too
 	case behind && to.number == 0 && len(rejected) > 0: // only an entry can hold those
 	case behind && slices.ContainsFunc(to.Aside, func(id string) bool { return has(wanted, id) }): // those count again
 	case ahead && (behind || !takeOver):
@@ -41,10 +41,7 @@ func follow(from, to *State, takeOver bool, arriving []string, clusterOf func(po
 			return nil, nil
 		}
 	case takeOver:
-		if foreignAfter = from.sharedUntil(to.history); whole.Newest > from.Newest && has(to.points(), whole.Newest) &&
-			clusterOf(whole.Newest) == last(from.Terms).Cluster {
-			foreignAfter = whole.Newest
-		}
+		foreignAfter = from.sharedUntil(to.history)
 		for _, t := range to.Terms {
 			rejected = append(rejected, t.reach())
 		}
@@ -52,10 +49,13 @@ func follow(from, to *State, takeOver bool, arriving []string, clusterOf func(po
 		return nil, fmt.Errorf("%w: the destination %s, and the source %s; copy to another URL, or if the source has the right data, pass --take-over",
 			ErrDiverged, to.Describe(), from.Describe())
 	}
+	if err := from.checkOwnerKnown(); err != nil {
+		return nil, err
+	}
 	h := &history{
-		Terms: whole.termsWithDisputesOf(to.history), Newest: whole.Newest, Highest: max(from.Highest, whole.Newest),
-		Copied: max(from.expected, last(wanted)), Rejected: whole.rejecting(rejected),
-		Gap: gapOfCopy(from, to, min(newest, foreignAfter)).until(whole.Newest),
+		Terms: from.termsWithDisputesOf(to.history), Newest: from.Newest, Highest: max(from.Highest, from.Newest),
+		Copied: max(from.expected, last(wanted)), Rejected: from.rejecting(rejected),
+		Gap: gapOfCopy(from, to, min(newest, foreignAfter)).until(from.Newest),
 	}
 	known := slices.Concat(to.listed, to.asideWith(beyond...), arriving, []string{to.Newest}) // the newest's root may be on its way
 	h.Aside = slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(known))), func(id string) bool {
@@ -65,14 +65,18 @@ func follow(from, to *State, takeOver bool, arriving []string, clusterOf func(po
 	return h, nil
 }
 
-// withAwaited returns s with a history that ends at the last point which it expects. Only half a copy with no entries ends earlier.
-func (s *State) withAwaited() *State {
-	whole := *s
-	if whole.Newest = max(s.Newest, s.expected); whole.Newest > s.Newest && len(s.Terms) > 0 {
-		whole.Terms = slices.Clone(s.Terms)
-		whole.Terms[len(s.Terms)-1].Newest = whole.Newest
+// checkOwnerKnown fails for a copy's source that has no entries and cannot show its newest point. Only that root names its owner.
+func (s *State) checkOwnerKnown() error {
+	const unknown = "nothing shows which cluster owns the source, since it has no history and"
+	switch {
+	case s.number > 0:
+	case s.expected > s.Newest:
+		return fmt.Errorf("%w: %s still awaits point %s; finish the copy into it, or to give up the points after %s, delete the objects %s* that name them there",
+			ErrNoPoint, unknown, s.expected, s.Newest, awaitedPrefix)
+	case last(s.Terms).Newest < s.Newest:
+		return fmt.Errorf("%w: %s its newest root is damaged; to give that point up, delete %s there", backup.ErrInvalid, unknown, rootName(s.Newest))
 	}
-	return &whole
+	return nil
 }
 
 // Describe says where the history ends, as the predicate of a sentence.

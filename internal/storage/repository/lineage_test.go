@@ -171,6 +171,12 @@ func (l *lineage) copy(from, to *place, takeOver bool) {
 	}
 	_, err := repository.CopyWith(l.Context(), from, l.unsteady(to), nil, repository.CopyOptions{TakeOver: takeOver})
 	l.Logf("copy from %s to %s, taking over %v: %v", from.name, to.name, takeOver, err)
+	if errors.Is(err, repository.ErrNoPoint) {
+		if must(repository.ReadState(l.Context(), from)).Terms != nil || second(repository.Choose(l.Context(), from, nil, repository.Choice{})) == nil {
+			l.Fatal("a source that shows its owner is refused")
+		}
+		return
+	}
 	if noEntries && !to.continues(from) && !errors.Is(err, repository.ErrDiverged) { // nothing there says whose the other points are
 		if (&place{changes: arrived}).continues(from) && !takeOver && must(repository.ReadState(l.Context(), to)).Terms == nil {
 			return

@@ -234,16 +234,3 @@ func TestAKilledCopysRootThatArrivesAfterATakeOverIsSetAside(t *testing.T) {
 		t.Error("the point counts")
 	}
 }
-
-func TestATakeOverFromHalfACopyKeepsNoPointOfAnotherOwner(t *testing.T) {
-	main, half, first := newStore(), newStore(), newCluster(t, "first")
-	first.upgrading = true
-	first.add(main)
-	later := newest(t, rehearse(t, main, "second", true))
-	if _, err := repository.Copy(t.Context(), main, dyingAt(half, "points/"+later), nil); err == nil {
-		t.Fatal("the copy succeeded")
-	}
-	if replaceHistory(t, half, main); !must(repository.ReadState(t.Context(), main)).SetAside(later) {
-		t.Error("the point counts")
-	}
-}

@@ -1,7 +1,10 @@
 package repository_test
 
 import (
+	"bytes"
 	"errors"
+	"maps"
+	"strings"
 	"testing"
 
 	"github.com/longshore-db/longshore/internal/base/knownbug"
@@ -58,40 +61,84 @@ func TestAFailbackCanBeCopied(t *testing.T) {
 	knownbug.Expect(t, "After a failback, a copy that only lags can count as another history", "different histories", err)
 }
 
-// takeOverFromHalfACopy has two clusters in turn add to main before their upgrades. It then replaces main's history by that
-// of half, which awaits the second one's point. The copy whole has both points.
-func takeOverFromHalfACopy(t *testing.T) (main, half, whole store, former *cluster) {
-	main, half, former = newStore(), newStore(), newCluster(t, "former")
-	former.upgrading = true
+// twoOwners has two clusters in turn add to a repository before their upgrades.
+func twoOwners(t *testing.T) (main store, former, owner *cluster) {
+	main, former, owner = newStore(), newCluster(t, "former"), newCluster(t, "owner")
+	former.upgrading, owner.upgrading = true, true
 	former.add(main)
-	former.upgrading = false
-	whole = rehearse(t, main, "owner", true)
-	if _, err := repository.Copy(t.Context(), main, dyingAt(half, "points/"+newest(t, main)), nil); !errors.Is(err, errKilled) {
+	owner.restore(main)
+	owner.add(main)
+	former.upgrading, owner.upgrading = false, false
+	return main, former, owner
+}
+
+// withoutNewest returns a copy that was killed before it had the newest point.
+func withoutNewest(t *testing.T, s store) store {
+	half := newStore()
+	if _, err := repository.Copy(t.Context(), s, dyingAt(half, "points/"+newest(t, s)), nil); !errors.Is(err, errKilled) {
 		t.Fatalf("the copy gave %v", err)
 	}
-	replaceHistory(t, half, main)
-	return main, half, whole, former
+	return half
 }
 
-func TestAFormerOwnerIsRefusedAfterATakeOverFromHalfACopy(t *testing.T) {
-	main, _, _, former := takeOverFromHalfACopy(t)
-	stale, err := former.addPoint(main, false)
-	if errors.Is(err, repository.ErrNotOwner) {
-		err = nil
-	} else if err == nil {
-		checkNewest(t, main, stale)
-		err = errors.New("the former owner added the newest point")
+// checkOwnerUnknown checks that a copy is refused with some advice, and changes nothing.
+func checkOwnerUnknown(t *testing.T, from, to store, takeOver bool, advice string) {
+	t.Helper()
+	objects := to.memory.Objects()
+	_, err := repository.CopyWith(t.Context(), from, to, nil, repository.CopyOptions{TakeOver: takeOver})
+	if err == nil || !strings.Contains(err.Error(), advice) || !maps.EqualFunc(objects, to.memory.Objects(), bytes.Equal) {
+		t.Fatalf("the copy gave %v, and left %d of %d objects", err, len(to.memory.Objects()), len(objects))
 	}
-	knownbug.Expect(t, "A take-over from half a copy can give a fourth-release repository to its former owner", "former owner added", err)
 }
 
-func TestTheRestOfACopyFollowsATakeOverFromItsHalf(t *testing.T) {
-	main, half, whole, _ := takeOverFromHalfACopy(t)
+// giveUpAwaited deletes the objects that name the points which a copy has yet to bring.
+func giveUpAwaited(t *testing.T, s store) { remove(t, s, entries(s)...) }
+
+func TestATakeOverWaitsUntilItsSourceShowsItsOwner(t *testing.T) {
+	main, former, owner := twoOwners(t)
+	half, whole := withoutNewest(t, main), copyOf(t, main)
+	unrelated := newStore()
+	newCluster(t, "other").add(unrelated)
+	for _, to := range []store{main, unrelated} {
+		checkOwnerUnknown(t, half, to, true, "finish the copy")
+	}
 	must(repository.Copy(t.Context(), whole, half, nil))
-	_, err := repository.Copy(t.Context(), half, main, nil)
-	if err != nil { // the manual's workaround
-		replaceHistory(t, half, main)
+	must(repository.Copy(t.Context(), half, main, nil))
+	replaceHistory(t, half, unrelated)
+	for _, to := range []store{main, unrelated} {
+		checkNewest(t, to, newest(t, whole))
+		former.isRefused(to)
+		owner.add(to)
 	}
-	checkNewest(t, main, newest(t, whole))
-	knownbug.Expect(t, "A take-over from half a copy of a fourth-release repository can refuse the rest", "different histories", err)
+}
+
+func TestHalfACopyNamesNoOwnerInAHistoryThatLags(t *testing.T) {
+	main, former, owner := twoOwners(t)
+	half, first, lagging := withoutNewest(t, main), withoutNewest(t, main), newStore()
+	giveUpAwaited(t, first)
+	newCluster(t, "other").add(lagging)
+	replaceHistory(t, first, lagging)
+	checkOwnerUnknown(t, half, lagging, false, "finish the copy")
+	must(repository.Copy(t.Context(), main, lagging, nil))
+	former.isRefused(lagging)
+	owner.add(lagging)
+}
+
+func TestATakeOverNamesNoOwnerFromADamagedRoot(t *testing.T) {
+	main, _, _ := twoOwners(t)
+	rotten, root := copyOf(t, main), "points/"+newest(t, main)+".json"
+	must(0, rotten.Put(t.Context(), root, strings.NewReader("rot")))
+	newCluster(t, "rehearsal").takeOver(main)
+	checkOwnerUnknown(t, rotten, main, true, "delete "+root)
+}
+
+func TestHalfACopyOustsTheOwnerOfAPointThatItHasGivenUp(t *testing.T) {
+	main, former, rehearsal := twoOwners(t)
+	half, whole := withoutNewest(t, main), copyOf(t, main)
+	giveUpAwaited(t, half)
+	replaceHistory(t, half, main)
+	checkNewest(t, main, newest(t, half))
+	checkDiverged(t, whole, main)
+	rehearsal.isRefused(main)
+	former.add(main)
 }

@@ -214,24 +214,6 @@ func TestAMisdatedPointThatWasDeletedIsAwaitedNoLonger(t *testing.T) {
 	checkNewest(t, to, right)
 }
 
-func TestATakeOverFromHalfACopyAwaitsTheRest(t *testing.T) {
-	c, to := newCluster(t, "c"), newStore()
-	c.upgrading = true
-	whole, half, ids := halfCopy(t, c, 1)
-	newCluster(t, "other").add(to)
-	replaceHistory(t, half, to)
-	c.upgrading = false
-	c.add(to)
-	checkGap(t, to, ids[1])
-	replaceHistory(t, half, whole)
-	checkNewest(t, whole, ids[2])
-	checkTimes(t, whole)
-	first := copyOf(t, half)
-	remove(t, first, entries(first)...) // so it awaits nothing
-	replaceHistory(t, first, whole)
-	checkNewest(t, whole, ids[0])
-}
-
 func TestATakeOverEndsTheWaitForAReplacedPoint(t *testing.T) {
 	main, to, c := newStore(), newStore(), newCluster(t, "c")
 	c.upgrading = true
@@ -269,14 +251,14 @@ func TestHalfACopyOpensNoGapInItsOriginal(t *testing.T) {
 	checkNoGap(t, whole, ids[1])
 }
 
-func TestTheRestOfACopyBringsBackWhatItsHalfHasSetAside(t *testing.T) {
+func TestHalfACopySetsNoPointOfALongerOneAside(t *testing.T) {
 	c, lagging := newCluster(t, "c"), newStore()
 	c.upgrading = true
 	whole, half, ids := halfCopy(t, c, 1)
 	if _, err := repository.Copy(t.Context(), whole, dyingAt(lagging, "points/"+ids[2]), nil); !errors.Is(err, errKilled) {
 		t.Fatalf("the copy gave %v", err)
 	}
-	replaceHistory(t, half, lagging)
+	checkOwnerUnknown(t, half, lagging, true, "finish the copy")
 	must(repository.Copy(t.Context(), whole, lagging, nil))
 	checkTimes(t, lagging)
 }
