@@ -38,6 +38,7 @@ type event struct {
 	by           string
 	point, value string
 	old          bool // the fourth release has added it
+	takeOver     bool
 	pruned       bool // from any repository, so its time may choose an earlier point
 }
 
@@ -203,15 +204,32 @@ func (v *vault) newest() *event {
 	return v.events[len(v.events)-1]
 }
 
-func (v *vault) continues(earlier *vault) bool {
+// grownWithout reports whether v has grown from earlier, and neither by an event that has been rejected there, nor by
+// one that is suspect for the rejection of another of its site's, of which v has not heard.
+func (v *vault) grownWithout(earlier *vault, suspect func(e, rejected *event) bool) bool {
 	n := len(earlier.events)
 	return len(v.events) >= n && slices.Equal(v.events[:n], earlier.events) &&
 		!slices.ContainsFunc(v.events[n:], func(e *event) bool {
-			return slices.ContainsFunc(earlier.rejected, func(r *event) bool { // its cluster returns only where that is known, by a take-over
-				return r == e || r.by == e.by && e.by != earlier.newest().by && !slices.Contains(v.rejected, r)
+			return slices.ContainsFunc(earlier.rejected, func(r *event) bool {
+				return r == e || r.by == e.by && !slices.Contains(v.rejected, r) && suspect(e, r)
 			})
 		})
 }
+
+// continues reports whether v counts as a later state of earlier, given the command that has compared them. It must if the owner
+// has only gone on from a point after the rejected one, and must not if a site returns that earlier has no point of.
+// Between those lie failbacks and possible snapshots, which depend on elections that the model does not see.
+func (v *vault) continues(earlier *vault, compared *command) bool {
+	refused := compared.status() != 0 && unrelated.MatchString(compared.String())
+	return v.grownWithout(earlier, func(e, r *event) bool {
+		if !refused {
+			return !slices.ContainsFunc(earlier.events, func(kept *event) bool { return kept.by == e.by }) || r.takeOver && e.by != earlier.newest().by
+		}
+		return e.by != earlier.newest().by || e.takeOver || earlier.newest().point <= r.point
+	})
+}
+
+var unrelated = regexp.MustCompile(`different histories|is not a copy of`)
 
 func (r *rivalry) open(v *vault) objstore.RetryingStore {
 	store, err := objstore.Open(r.ctx, v.dir, objstore.Options{})
@@ -268,7 +286,7 @@ func (r *rivalry) backUp(s *site, v *vault, takeOver bool, faults ...func()) {
 		return
 	}
 	delete(s.left, v)
-	r.noteAdded(s, v, id, c)
+	r.noteAdded(s, v, id, c).takeOver = takeOver
 }
 
 // noteAdded records the point of a job that must succeed.
@@ -294,7 +312,7 @@ func (r *rivalry) misdate(s *site, v, other *vault) {
 	r.copy(v, other, true)
 	r.must(os.Remove(v.root(e.point)))
 	r.backUp(s, v, true)
-	if r.copy(v, other, false); !v.continues(other) { // the first copy has ousted that site there
+	if r.copy(v, other, false); !slices.Equal(v.events, other.events) { // the first copy has ousted that site there
 		r.copy(v, other, true)
 	}
 }
@@ -352,8 +370,8 @@ func (r *rivalry) copy(from, to *vault, takeOver bool) {
 		r.Fatalf("a copy has harmed the last sound point: %v", c)
 	}
 	switch {
-	case to.continues(from) && !takeOver:
-	case from.continues(to) || takeOver:
+	case to.continues(from, c) && !takeOver:
+	case from.continues(to, c) || takeOver:
 		to.events = from.events
 	default:
 		c.exits(1).says("different histories", "--take-over")
@@ -365,7 +383,7 @@ func (r *rivalry) copy(from, to *vault, takeOver bool) {
 	if r.checkTimes(to); c.status() != 0 {
 		c.says("not sound")
 	}
-	if e := from.newest(); from.continues(to) && r.isSound(from, e) && !r.isSound(to, e) {
+	if e := from.newest(); from.continues(to, c) && r.isSound(from, e) && !r.isSound(to, e) {
 		r.Fatalf("the copy lacks the newest point: %v", c)
 	}
 }
@@ -407,7 +425,7 @@ func (r *rivalry) checkRestores() {
 	}
 	order := r.Perm(len(r.vaults))
 	behind, ahead := r.vaults[order[0]], r.vaults[order[1]]
-	if behind.continues(ahead) {
+	if len(behind.events) >= len(ahead.events) {
 		behind, ahead = ahead, behind
 	}
 	id := r.newName("mirrored")
@@ -415,7 +433,7 @@ func (r *rivalry) checkRestores() {
 	if mirrored.status() == 0 {
 		r.start("job", "cancel", id).status() // it may have succeeded
 	}
-	if !ahead.continues(behind) {
+	if !ahead.continues(behind, mirrored) {
 		mirrored.exits(1).says("--point")
 	} else if e := ahead.newest(); slices.Contains(ahead.points(), e) || mirrored.status() == 0 {
 		mirrored.exits(0).says(e.point)

@@ -275,10 +275,10 @@ func (a Addition) nextEntry(ctx context.Context, s *State, newest string) (*hist
 	}
 	next := term{
 		Position: a.Author.Terms.next(end.Position, a.Folder+newest, a.mayTakeOver(s) || newest < s.Newest),
-		Cluster:  a.Author.Cluster, Job: a.Folder, After: after, Newest: newest,
+		Cluster:  a.Author.Cluster, Job: a.Folder, After: after, Newest: newest, TakeOver: a.mayTakeOver(s),
 	}
 	if next.Term == end.Term {
-		terms, next.Job, next.After = terms[:len(terms)-1], end.Job, end.After
+		terms, next.Job, next.After, next.TakeOver = terms[:len(terms)-1], end.Job, end.After, end.TakeOver
 	}
 	terms = append(terms, next)
 	h := history{

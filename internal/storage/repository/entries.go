@@ -201,9 +201,10 @@ func (s *State) InferTerms(ctx context.Context, store Store, key *backup.Key) er
 		next := term{Position: Position{Term: id}, Cluster: b.Point.Cluster, After: previous, Newest: b.Point.ID}
 		selections[id], previous = selectionOf(b.Point), b.Point.ID
 		if i := slices.IndexFunc(s.Terms, func(t term) bool { return t.Term == id }); i >= 0 {
-			next.After = s.Terms[i].After
+			next.After, next.TakeOver = s.Terms[i].After, s.Terms[i].TakeOver
 			for s.Terms = slices.Delete(s.Terms, i, i+1); i < len(s.Terms); i++ {
 				s.Terms[i].Disputed = s.Terms[i].Disputed || selections[s.Terms[i].Term] == selections[id]
+				next.TakeOver = next.TakeOver || s.Terms[i].Cluster != next.Cluster
 			}
 		}
 		s.Terms = append(s.Terms, next)

@@ -32,6 +32,8 @@ type term struct {
 	// After is the history's newest point before the term, and Newest that at its end.
 	After  string `json:"after,omitempty"`
 	Newest string `json:"newest,omitempty"`
+	// TakeOver means that an operator's take-over has begun the term.
+	TakeOver bool `json:"take_over,omitzero"`
 	// Disputed means that a take-over has gone back to data from before the term: see dispute.go.
 	Disputed bool `json:"disputed,omitzero"`
 }

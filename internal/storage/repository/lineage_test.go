@@ -21,6 +21,9 @@ var lineageSeeds = flag.Uint64("lineages", 30, "how many seeds TestNoChainOfCopi
 // A change is one backup's addition to a history. It has no point if the backup was killed.
 type change struct {
 	by, point string
+	// disks tells apart the clusters that share an id.
+	disks    *cluster
+	takeOver bool
 	// pruned is set once any repository has pruned the point. Its time may then choose an earlier one.
 	pruned bool
 }
@@ -40,18 +43,40 @@ func (p *place) has(c *change) bool {
 	return found && !slices.Contains(p.unlinked, c)
 }
 
-func (p *place) continues(earlier *place) bool {
+// grownWithout reports whether p has grown from earlier, and neither by a change that has been rejected there, nor by
+// one that is suspect for the rejection of another of its cluster's, of which p has not heard.
+func (p *place) grownWithout(earlier *place, suspect func(c, rejected *change) bool) bool {
 	n := len(earlier.changes)
 	return len(p.changes) >= n && slices.Equal(p.changes[:n], earlier.changes) &&
 		!slices.ContainsFunc(p.changes[n:], func(c *change) bool {
-			for r := range earlier.rejected { // its cluster returns only where that is known, by a take-over
-				if r == c || r.by == c.by && !p.rejected[r] && n > 0 && c.by != earlier.changes[n-1].by {
+			for r := range earlier.rejected {
+				if r == c || r.by == c.by && !p.rejected[r] && n > 0 && suspect(c, r) {
 					return true
 				}
 			}
 			return false
 		})
 }
+
+// continues reports whether p may count as a later state of earlier. Only a former owner can fail back.
+func (p *place) continues(earlier *place) bool {
+	return p.grownWithout(earlier, func(c, r *change) bool {
+		if c.by == earlier.owner() {
+			return c.disks == r.disks && r.point != "" && !slices.ContainsFunc(earlier.changes, func(kept *change) bool { return kept.disks == c.disks })
+		}
+		return r.takeOver || !slices.ContainsFunc(earlier.changes, func(kept *change) bool { return kept.by == c.by })
+	})
+}
+
+// plainlyContinues reports whether it must: the owner has only gone on, from a point after the rejected one.
+func (p *place) plainlyContinues(earlier *place) bool {
+	return p.grownWithout(earlier, func(c, r *change) bool {
+		return c.by != earlier.owner() || c.takeOver || r.point == "" ||
+			!slices.ContainsFunc(earlier.changes, func(kept *change) bool { return kept.point > r.point })
+	})
+}
+
+func (p *place) owner() string { return p.changes[len(p.changes)-1].by }
 
 func (p *place) points() []*change {
 	return slices.DeleteFunc(slices.Clone(p.changes), func(c *change) bool { return c.point == "" })
@@ -105,6 +130,8 @@ func (l *lineage) run(steps int) {
 			}
 		case step < 6:
 			l.backUp(c, target, true)
+		case step < 7:
+			l.oust(c, p, other, l.places[order[2]])
 		case step < 8:
 			l.rehearse(target)
 		case step < 16:
@@ -115,7 +142,7 @@ func (l *lineage) run(steps int) {
 			l.rot(p)
 		case step < 19:
 			c.terms = new(repository.Terms) // another leader
-		case !c.upgrading:
+		case !l.clusters[0].upgrading:
 			l.Logf("%s is emptied", p.name)
 			*p = place{store: newStore(), name: p.name, rejected: map[*change]bool{}}
 		}
@@ -148,7 +175,7 @@ func (l *lineage) backUp(c *cluster, p *place, takeOver bool) {
 	if err != nil && !errors.Is(err, errKilled) {
 		l.FailNow()
 	} else if err == nil || !slices.Equal(before, entries(p.store)) {
-		p.changes = append(slices.Clone(p.changes), &change{by: c.id, point: id})
+		p.changes = append(slices.Clone(p.changes), &change{by: c.id, point: id, disks: c, takeOver: takeOver})
 	}
 }
 
@@ -158,6 +185,28 @@ func (l *lineage) rehearse(p *place) {
 		c.restored = []string{b.Point.ID}
 		l.backUp(c, p, false)
 	}
+}
+
+// oust has a rehearsal, which may run on copies of c's disks, add to two copies of good, and upgrade between them.
+// A take-over removes it from one, to which the other is then copied.
+func (l *lineage) oust(c *cluster, good, main, vault *place) {
+	b, err := repository.Choose(l.Context(), good, nil, repository.Choice{})
+	if err != nil {
+		return
+	} else if c.upgrading || l.IntN(3) == 0 {
+		c = l.newCluster()
+		c.restored = []string{b.Point.ID}
+	} else {
+		c = c.copyDisks()
+		l.clusters = append(l.clusters, c)
+	}
+	for _, p := range []*place{vault, main} {
+		l.copy(good, p, true)
+		l.backUp(c, p, l.IntN(2) == 0)
+		c.upgrading = false
+	}
+	l.copy(good, main, true)
+	l.copy(vault, main, false)
 }
 
 func (l *lineage) copy(from, to *place, takeOver bool) {
@@ -185,7 +234,7 @@ func (l *lineage) copy(from, to *place, takeOver bool) {
 	}
 	related := takeOver || from.continues(to) || to.continues(from)
 	if errors.Is(err, repository.ErrDiverged) {
-		if related && (takeOver || l.hasTerms(from) && l.hasTerms(to)) {
+		if takeOver || (from.plainlyContinues(to) || to.plainlyContinues(from)) && l.hasTerms(from) && l.hasTerms(to) {
 			l.Fatal("a rightful copy is refused")
 		}
 		return

@@ -11,11 +11,12 @@ import (
 // A reach says how far a term has run.
 type reach struct {
 	Position
-	Cluster string `json:"cluster,omitempty"`
-	Newest  string `json:"newest,omitempty"`
+	Cluster  string `json:"cluster,omitempty"`
+	Newest   string `json:"newest,omitempty"`
+	TakeOver bool   `json:"take_over,omitzero"`
 }
 
-func (t term) reach() reach { return reach{t.Position, t.Cluster, t.Newest} }
+func (t term) reach() reach { return reach{t.Position, t.Cluster, t.Newest, t.TakeOver} }
 
 // reaches reports whether h has all of a term up to r.
 func (h history) reaches(r reach) bool {
@@ -35,13 +36,39 @@ func (h history) revives(earlier history) bool {
 				return false
 			case t.Term == r.Term:
 				return t.Entries > 0 || t.Newest > earlier.Newest
-			case t.Entries == 0, known, r.Entries == 0 && r.Newest <= earlier.Newest:
+			case known, t.Entries == 0 && t.Newest <= earlier.Newest:
 				return false
+			case t.Cluster == owner:
+				return earlier.mayBeTwin(t, r)
 			}
-			// The owner may go on. The terms of a lost history were inferred, so only their points show which of its own are meant.
-			return t.Cluster != owner || r.Entries == 0 && earlier.Newest < t.Newest && t.Newest <= r.Newest
+			return !h.failsBack(earlier, r)
 		})
 	})
+}
+
+// mayBeTwin reports whether t, which goes beyond h, may come from the disks that made r. Both have the id of h's owner,
+// which clusters on copies of its disks share. Unasked, such a twin adds only to a history that has no point since they parted.
+func (h history) mayBeTwin(t term, r reach) bool {
+	_, goesOn := h.find(t.Term)
+	_, shortened := h.find(r.Term)
+	switch {
+	case goesOn && t.Entries > 0: // the terms of a lost history were inferred, so only their points show which are meant
+		return r.Entries == 0 && h.Newest < t.Newest && t.Newest <= r.Newest
+	case t.TakeOver && t.Entries > 0:
+		return true
+	case r.Entries == 0:
+		return max(t.After, h.Newest) < r.Newest
+	}
+	return !shortened && max(t.After, h.Newest) <= r.Newest
+}
+
+// failsBack reports whether the cluster of r has returned to h with the data of earlier's owner, and r shows only
+// that it had not heard of its successor. A former owner returns by nothing but a take-over, which disputes any owner that it passes over.
+func (h history) failsBack(earlier history, r reach) bool {
+	_, shortened := earlier.find(r.Term)
+	successor, _ := h.find(last(earlier.Terms).Term)
+	former := slices.ContainsFunc(earlier.Terms, func(t term) bool { return t.Cluster == r.Cluster })
+	return former && !successor.Disputed && (shortened && r.Entries > 0 || !r.TakeOver)
 }
 
 // regains reports whether a point of a cluster, which a take-over has set aside in earlier, is sure to be part of h again.

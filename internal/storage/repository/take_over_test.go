@@ -7,58 +7,123 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/longshore-db/longshore/internal/base/knownbug"
 	"github.com/longshore-db/longshore/internal/storage/repository"
 )
 
 func TestAnOustedClusterStaysOutWhateverItAddedToAnotherCopy(t *testing.T) {
-	for _, when := range []string{"before its upgrade", "on the owner's disks"} {
-		t.Run(when, func(t *testing.T) {
+	for name, c := range map[string]struct{ twin, upgrading, takesOver, historyLost bool }{
+		"before its upgrade":              {upgrading: true},
+		"on the owner's disks":            {twin: true},
+		"on those before its upgrade":     {twin: true, upgrading: true},
+		"on those by a take-over":         {twin: true, takesOver: true},
+		"on those, with the history lost": {twin: true, historyLost: true},
+	} {
+		t.Run(name, func(t *testing.T) {
 			main, owner := newStore(), newCluster(t, "owner")
-			owner.upgrading = when == "before its upgrade"
+			owner.upgrading = c.upgrading
 			right := owner.add(main)
 			good, vault := copyOf(t, main), copyOf(t, main)
 			ousted := owner.copyDisks()
-			if owner.upgrading {
+			if !c.twin {
 				ousted = newCluster(t, "rehearsal")
-				ousted.upgrading = true
 				ousted.restore(main)
 			}
-			ousted.add(vault)
-			ousted.upgrading = false
-			ousted.takeOver(main)
-			replaceHistory(t, good, main)
-			checkNewest(t, main, right)
-			_, err := repository.Copy(t.Context(), vault, main, nil)
-			if newest(t, main) != right {
-				err = errors.New("the ousted cluster's point is the newest")
-			} else if errors.Is(err, repository.ErrDiverged) {
-				err = nil
+			if ousted.upgrading = c.upgrading; !c.takesOver {
+				ousted.add(vault)
 			}
-			knownbug.Expect(t, "An ousted cluster can return through another copy to which it has also added", "point is the newest", err)
+			ousted.upgrading = false
+			if ousted.takeOver(main); c.takesOver {
+				right = owner.add(good)
+				must(repository.Copy(t.Context(), good, vault, nil))
+				ousted.takeOver(vault)
+			} else if c.historyLost {
+				remove(t, main, entries(main)...)
+			}
+			replaceHistory(t, good, main)
+			checkDiverged(t, vault, main)
+			checkNewest(t, main, right)
 		})
 	}
 }
 
-func TestAFailbackCanBeCopied(t *testing.T) {
-	main, first, standby := newStore(), newCluster(t, "first"), newCluster(t, "standby")
+// Copies run one way, so the owner's repository never hears that its twin has been ousted.
+func TestAnOwnerGoesOnAfterItsTwinIsOusted(t *testing.T) {
+	for _, next := range []string{"same leader", "new leader", "no history"} {
+		t.Run(next, func(t *testing.T) {
+			main, owner := newStore(), newCluster(t, "owner")
+			owner.upgrading = next == "no history"
+			owner.add(main)
+			offsite := copyOf(t, main)
+			owner.copyDisks().add(offsite)
+			replaceHistory(t, main, offsite)
+			if next != "same leader" { // so the point could be the twin's
+				owner.terms = new(repository.Terms)
+				owner.add(main)
+				checkDiverged(t, main, offsite)
+				replaceHistory(t, main, offsite)
+			}
+			for range 3 {
+				right := owner.add(main)
+				must(repository.Copy(t.Context(), main, offsite, nil))
+				checkNewest(t, offsite, right)
+				owner.terms, owner.upgrading = new(repository.Terms), false
+			}
+		})
+	}
+}
+
+// failOver has a standby go on from a vault that lags, whose history then replaces that of the main repository.
+func failOver(t *testing.T, first *cluster, newLeader bool) (main, vault store) {
+	main, standby := newStore(), newCluster(t, "standby")
 	first.add(main)
-	vault := copyOf(t, main)
+	if vault = copyOf(t, main); newLeader {
+		first.terms = new(repository.Terms)
+	}
 	first.add(main)
 	standby.restore(vault)
 	standby.add(vault)
 	replaceHistory(t, vault, main)
-	first.restore(vault)
-	right := first.takeOver(vault)
-	_, err := repository.Copy(t.Context(), vault, main, nil)
-	if err != nil { // the manual's workaround
-		replaceHistory(t, vault, main)
+	return main, vault
+}
+
+func TestAFailbackCanBeCopied(t *testing.T) {
+	for _, lastPoint := range []string{"same leader", "new leader", "no history"} {
+		t.Run(lastPoint, func(t *testing.T) {
+			first := newCluster(t, "first")
+			first.upgrading = lastPoint == "no history"
+			main, vault := failOver(t, first, lastPoint == "new leader")
+			first.upgrading = false
+			first.restore(vault)
+			for _, add := range []func(store) string{first.takeOver, first.add} {
+				right := add(vault)
+				must(repository.Copy(t.Context(), vault, main, nil))
+				checkNewest(t, main, right)
+				first.terms = new(repository.Terms)
+			}
+		})
 	}
-	checkNewest(t, main, right)
-	right = first.add(vault)
-	must(repository.Copy(t.Context(), vault, main, nil))
-	checkNewest(t, main, right)
-	knownbug.Expect(t, "After a failback, a copy that only lags can count as another history", "different histories", err)
+}
+
+func TestAFormerOwnersStaleDataIsNoFailback(t *testing.T) {
+	first := newCluster(t, "first")
+	main, vault := failOver(t, first, false)
+	first.takeOver(vault)
+	checkDiverged(t, vault, main)
+}
+
+func TestAFailbackThatWasUndoneReturnsThroughNoCopy(t *testing.T) {
+	for _, historyLost := range []bool{false, true} {
+		first := newCluster(t, "first")
+		main, vault := failOver(t, first, false)
+		good := copyOf(t, vault)
+		first.restore(vault)
+		first.takeOver(main)
+		if first.takeOver(vault); historyLost {
+			remove(t, main, entries(main)...)
+		}
+		replaceHistory(t, good, main)
+		checkDiverged(t, vault, main)
+	}
 }
 
 // twoOwners has two clusters in turn add to a repository before their upgrades.
