@@ -214,6 +214,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`status` named the absent keepers, but not the absent witnesses](keepers-hide-witnesses.md)
 - [The catalog judged its keepers by their former zones](keepers-keep-old-zones.md)
 - [A slow multi-get of one key group could stall its shard for 15 s](key-group-read-stalls-its-shard.md)
+- [A copy that lagged left a point of the history set aside](lagging-copy-leaves-a-point-aside.md)
 - [A member that needed a snapshot counted as running](lagging-member-counted-as-running.md)
 - [A lagging mirror won when the main repository's marker was rotten, lost or unmounted](lagging-mirror-beside-a-bad-marker.md)
 - [Large puts filled a small volume for good](large-puts-overflow-a-volume.md)

@@ -29,8 +29,11 @@ func follow(from, to *State, takeOver bool, arriving []string, clusterOf func(po
 	case behind && slices.ContainsFunc(to.Aside, func(id string) bool { return has(wanted, id) }): // those count again
 	case ahead && (behind || !takeOver):
 		h := to.history
-		givenUp := slices.DeleteFunc(wanted, func(id string) bool { return id == to.Highest && id > to.Newest || !to.GaveUp(from, id) })
+		givenUp := slices.DeleteFunc(slices.Clone(wanted), func(id string) bool { return id == to.Highest && id > to.Newest || !to.GaveUp(from, id) })
 		h.Aside, h.Gap, h.Rejected = to.asideWith(givenUp...), gapOfCopy(from, to, newest).until(h.Newest), to.rejecting(rejected)
+		if shared := min(from.Newest, to.keepsUntil(from.history)); last(from.Terms).Entries > 0 { // the source shows that those count
+			h.Aside = slices.DeleteFunc(h.Aside, func(id string) bool { return id <= shared && has(wanted, id) })
+		}
 		h.Terms = to.termsWithDisputesOf(from.history)
 		if to.number == 0 || len(h.Terms) == len(to.Terms) && slices.Equal(h.Aside, to.asideWith()) && h.Gap == to.Gap && slices.Equal(h.Rejected, to.Rejected) {
 			return nil, nil

@@ -234,3 +234,20 @@ func TestAKilledCopysRootThatArrivesAfterATakeOverIsSetAside(t *testing.T) {
 		t.Error("the point counts")
 	}
 }
+
+func TestACopyThatLagsBringsBackAPointThatWasSetAside(t *testing.T) {
+	main, owner := newStore(), newCluster(t, "owner")
+	owner.add(main)
+	vault := copyOf(t, main)
+	owner.add(main)
+	lagging, ahead := copyOf(t, main), copyOf(t, main)
+	replaceHistory(t, vault, main)
+	owner.add(main) // so that the first of the two points to be set aside could be of either term
+	owner.add(ahead)
+	must(repository.Prune(t.Context(), ahead, nil, keepLast(1)))
+	replaceHistory(t, ahead, main)
+	must(repository.Copy(t.Context(), lagging, main, nil))
+	if must(repository.ReadState(t.Context(), main)).SetAside(newest(t, lagging)) {
+		t.Error("the point stays set aside")
+	}
+}
