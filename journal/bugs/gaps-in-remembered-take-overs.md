@@ -13,6 +13,6 @@
 
 **Fixed later.** The first fix [missed two cases](ousted-cluster-returns-through-another-copy.md) and [refused a failback](failback-counts-as-another-history.md). The last [still named the wrong owner](take-over-from-half-a-copy-names-the-wrong-owner.md).
 
-**Found with them.** An interrupted prune [puts no root back](interrupted-prune-loses-a-point.md), which is open. A repeated `restore` [moved a job to its read-only mirror](restore-moves-to-its-mirror-unheld.md) without `--without-hold`, which is fixed.
+**Found with them.** An interrupted prune [put no root back](interrupted-prune-loses-a-point.md). A repeated `restore` [moved a job to its read-only mirror](restore-moves-to-its-mirror-unheld.md) without `--without-hold`, which is fixed.
 
 **Tests.** `TestAnOustedClusterReturnsOnlyByItsOwnTakeOver`, `TestAKilledCopysRootThatArrivesAfterATakeOverIsSetAside`.

@@ -1,13 +1,17 @@
 # An interrupted prune deletes a point that a take-over keeps
 
-**Open.** It is among the README's known issues.
-
 **Found by** a third independent test of the fixes to repositories.
 
 **How it shows.** A rehearsal's point has replaced the rightful owner's only one, and a prune deletes the latter's root. The store delays that request until a take-over has ousted the rehearsal, and the operator interrupts the stuck prune. The root goes, and only the disputed point is listed.
 
 **Cause.** A prune [puts such roots back](slow-prune-outlasts-a-take-over.md) only if its deletions have returned no error, and it keeps them only in memory.
 
-**Why it is open.** No fix was tried: it was found too close to the release for a change to deletion. Putting the root back on an interrupt is not enough, since the deletion may arrive after that, and a killed prune does nothing. The root would have to be saved in the store first, which changes the format.
+**Fix.** A prune saves each root in a hold before it deletes it, and drops the hold only after a look at the history. The hold's name has digests of the point's term and of the take-overs so far.
+So any later prune can tell whether a take-over has come, and whether the point is still in the history, and then puts the root back. An interrupted prune tries that at once.
 
-**Test.** `TestAnInterruptedPruneLosesNoPointThatATakeOverKeeps`, which is marked.
+**Rejected.** Only putting the root back on an interrupt: the deletion may arrive after that, and a killed prune does nothing. Refusing take-overs beside a prune: the point would go all the same, and a dead prune would block a recovery.
+
+**Cost.** A new kind of hold, two more requests for each pruned point, and a look at the history for each 1,024. An interrupt can take 10 s longer if the store hangs.
+After a killed prune the point is missing until the next. A store that takes only empty objects is pruned without saving, since it could not be freed otherwise.
+
+**Tests.** `TestAnInterruptedPruneLosesNoPointThatATakeOverKeeps`, and those of `saved_test.go`.

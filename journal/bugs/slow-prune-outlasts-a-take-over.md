@@ -8,7 +8,7 @@
 
 **Fix.** It looks again between the roots and the data. If it has been overtaken, it stores the roots again as a copy would, and fails.
 
-**Still open.** A prune that is killed with such a request under way [cannot do that](interrupted-prune-loses-a-point.md). A store has no way to call a deletion off, and the same point would have gone lawfully a moment before the take-over. Restores are then refused, and a repeated copy brings the point back.
+**Fixed later.** A prune that was killed with such a request under way [could not do that](interrupted-prune-loses-a-point.md).
 
 **Cost.** One more look at the points and the history in each prune that deletes a point.
 

@@ -269,7 +269,7 @@ func (c *copier) settle(ctx context.Context, store Store, id string, err error) 
 	if found, err := exists(ctx, store, rootName(id)); !found {
 		return err
 	}
-	if err = fmt.Errorf("point %s: %w", id, err); !isDamage(err) && !errors.Is(err, errDoomed) {
+	if err = fmt.Errorf("point %s: %w", id, err); !isUnfit(err) {
 		return err
 	}
 	c.done[id], c.failed = true, append(c.failed, err)

@@ -20,6 +20,9 @@ import (
 // errDoomed means that a copy cannot count on an object, since a prune may yet delete it.
 var errDoomed = errors.New("a prune of the destination is deleting")
 
+// isUnfit reports whether a copy has failed only for one point or object, and can go on with the others.
+func isUnfit(err error) bool { return isDamage(err) || errors.Is(err, errDoomed) }
+
 // A mender makes the objects of a copy's destination sound, from those of its source.
 type mender struct {
 	to     Store
@@ -67,7 +70,7 @@ func (m *mender) mend(ctx context.Context, b *backup.Backup, source backup.DataR
 	err := b.Extents(ctx, m.seen, named.add)
 	if err == nil {
 		err = named.each(ctx, func(ctx context.Context, extents []backup.Extent) error {
-			if err := m.mendObject(ctx, source, extents, trusted); !isDamage(err) && !errors.Is(err, errDoomed) {
+			if err := m.mendObject(ctx, source, extents, trusted); !isUnfit(err) {
 				return err
 			}
 			return nil
@@ -137,7 +140,7 @@ func (m *mender) mendObject(ctx context.Context, source backup.DataReader, exten
 	}
 	if err == nil {
 		m.sound[name] = now
-	} else if isDamage(err) || errors.Is(err, errDoomed) {
+	} else if isUnfit(err) {
 		m.troubled[name] = failure{extents, err}
 	}
 	return err

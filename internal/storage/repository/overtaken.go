@@ -12,6 +12,7 @@ import (
 
 // A take-over changes which points count, and so voids a prune's choice, which may have taken hours. A prune checks for that
 // before it deletes roots. Those requests may be delayed for any time, so it checks again before it deletes any data.
+// For a prune that does not get so far, see saved.go.
 
 // countsOtherPoints reports whether a point has been set aside or disputed since an earlier look, or has ceased to be.
 func (s *State) countsOtherPoints(earlier *State) bool {
@@ -30,9 +31,6 @@ func (p *pruner) checkStands(ctx context.Context) error {
 
 // undoUnlessStands stores the deleted roots again, and fails, if the prune has been overtaken.
 func (p *pruner) undoUnlessStands(ctx context.Context) error {
-	if len(p.removed) == 0 {
-		return nil
-	}
 	now, err := ReadState(ctx, p.store)
 	if err != nil || now.number <= p.state.number || !now.countsOtherPoints(p.state) {
 		return err
@@ -61,13 +59,18 @@ func putBack(ctx context.Context, store Store, key *backup.Key, points []*backup
 	if err == nil {
 		err = cmp.Or(c.readNotices(ctx, holds), c.survey(ctx))
 	}
+	var unfit error
 	for _, b := range slices.Backward(points) {
+		delete(c.doomed, rootName(b.Point.ID)) // if that deletion is yet to come, the root is still saved
 		if err == nil {
 			err = c.mend(ctx, b, b.Data(), true)
 		}
 		if err == nil {
 			err = c.commitPoint(ctx, b)
 		}
+		if isUnfit(err) {
+			unfit, err = err, nil
+		}
 	}
-	return cmp.Or(err, c.requests.release(ctx, store, c.own))
+	return cmp.Or(err, c.requests.release(ctx, store, c.own), unfit)
 }

@@ -39,10 +39,11 @@ type pruner struct {
 
 	listed   pointList
 	holdList holdList
-	released []Hold           // the holds to delete
-	expired  []string         // the ids of the roots to delete
-	state    *State           // on which the choice rests
-	removed  []*backup.Backup // the points of result
+	released []Hold            // the holds to delete
+	hidden   []string          // the ids of the roots to delete that have a tombstone
+	saved    map[string][]Hold // the holds in which other prunes have saved the roots of removed, by point
+	state    *State            // on which the choice rests
+	removed  []*backup.Backup  // the points of result
 	// unsound is why the last of the kept points that cannot replace older ones cannot.
 	unsound error
 }
@@ -55,7 +56,10 @@ func Prune(ctx context.Context, store Store, key *backup.Key, o PruneOptions) (P
 	}
 	p := &pruner{marker: marker{store: store, key: key, ignored: map[string]bool{}, garbage: map[string]int64{}, read: map[string]bool{}}}
 	ctx, p.requests = watchRequests(ctx)
-	err := p.choose(ctx, o)
+	spent, err := p.settleSaved(ctx, o.DryRun)
+	if err == nil {
+		err = p.choose(ctx, o, spent)
+	}
 	if err == nil && !o.DryRun {
 		err = p.deleteChosen(ctx)
 	}
@@ -66,7 +70,7 @@ func Prune(ctx context.Context, store Store, key *backup.Key, o PruneOptions) (P
 }
 
 // choose decides what goes. It changes nothing, so a kept point that cannot be read costs no other.
-func (p *pruner) choose(ctx context.Context, o PruneOptions) error {
+func (p *pruner) choose(ctx context.Context, o PruneOptions, spent map[Hold]bool) error {
 	var points []*backup.Backup
 	state, err := p.readState(ctx)
 	if err != nil {
@@ -80,7 +84,7 @@ func (p *pruner) choose(ctx context.Context, o PruneOptions) error {
 		p.listed, err = p.points(ctx)
 	}
 	if err == nil {
-		err = p.chooseHolds(ctx, o.Release)
+		err = p.chooseHolds(ctx, o.Release, spent)
 	}
 	// The objects are listed before the roots and holds that may need them are read.
 	for _, folder := range []string{"pages", "data"} {
@@ -104,7 +108,8 @@ func (p *pruner) choose(ctx context.Context, o PruneOptions) error {
 		}
 	}
 	p.result.Kept = len(points) - len(p.result.Points)
-	p.expired = append(slices.DeleteFunc(p.listed.hidden, p.held), p.result.Points...)
+	p.hidden = slices.DeleteFunc(p.listed.hidden, p.held)
+	p.chooseSaved(state)
 	if err := p.mark(ctx, ids...); err != nil {
 		return err
 	}
@@ -122,8 +127,8 @@ func (p *pruner) readState(ctx context.Context) (*State, error) {
 	return s, s.InferTerms(ctx, p.store, p.key)
 }
 
-// chooseHolds picks the holds to delete: the named ones, those that were released, and those of other prunes' scans.
-func (p *pruner) chooseHolds(ctx context.Context, named []string) (err error) {
+// chooseHolds picks the holds to delete: the named and the spent ones, those that were released, and those of other prunes' scans.
+func (p *pruner) chooseHolds(ctx context.Context, named []string, spent map[Hold]bool) (err error) {
 	if p.holdList, err = readHolds(ctx, p.store); err != nil {
 		return err
 	}
@@ -136,7 +141,7 @@ func (p *pruner) chooseHolds(ctx context.Context, named []string) (err error) {
 	for _, h := range all {
 		switch {
 		case h.Kind == releaseMark && slices.ContainsFunc(all, h.covers): // it outlasts its holds by one prune
-		case h.Kind == scanHold || !p.holdList.stands(h) || slices.Contains(named, h.String()):
+		case h.Kind == scanHold || spent[h] || !p.holdList.stands(h) || slices.Contains(named, h.String()):
 			p.released, p.ignored[h.object()] = append(p.released, h), true
 		default:
 			p.result.Holds = append(p.result.Holds, h)

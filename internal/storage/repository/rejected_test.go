@@ -5,7 +5,6 @@ import (
 	"context"
 	"testing"
 
-	"github.com/longshore-db/longshore/internal/base/knownbug"
 	"github.com/longshore-db/longshore/internal/storage/repository"
 )
 
@@ -194,8 +193,7 @@ func TestAnInterruptedPruneLosesNoPointThatATakeOverKeeps(t *testing.T) {
 	}), nil, keepLast(1)); err == nil {
 		t.Fatal("the prune succeeded")
 	}
-	_, err := repository.Open(t.Context(), s, nil, right)
-	knownbug.Expect(t, "A prune that is interrupted during a take-over can delete a point that the take-over keeps", repository.ErrNoPoint.Error(), err)
+	must(repository.Open(t.Context(), s, nil, right))
 }
 
 func TestAnOustedClusterReturnsOnlyByItsOwnTakeOver(t *testing.T) {

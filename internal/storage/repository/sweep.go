@@ -34,10 +34,12 @@ func (p *pruner) deleteChosen(ctx context.Context) error {
 	s := &sweep{pruner: p, notice: Hold{Kind: pruneHold, Owner: backup.NewID()}}
 	err := s.deleteHolds(ctx)
 	if err == nil {
-		err = s.deleteEach(ctx, p.expired, s.deleteRoot)
+		err = s.deleteEach(ctx, p.hidden, s.deleteRoot)
 	}
-	if err == nil {
-		err = p.undoUnlessStands(ctx)
+	for points := range slices.Chunk(p.removed, savedAtOnce) {
+		if err == nil {
+			err = s.deletePoints(ctx, points)
+		}
 	}
 	if clear(p.ignored); err == nil && s.denied != nil {
 		err = p.mark(ctx)
@@ -146,8 +148,11 @@ func (s *sweep) announce(ctx context.Context, names []string) error {
 // pending returns the roots and objects whose deletions got no answer, and so may yet take effect.
 func (s *sweep) pending() []string {
 	names := slices.Collect(maps.Keys(s.garbage))
-	for _, id := range s.expired {
+	for _, id := range s.hidden {
 		names = append(names, rootName(id))
+	}
+	for _, b := range s.removed {
+		names = append(names, rootName(b.Point.ID))
 	}
 	return slices.DeleteFunc(names, func(name string) bool { return !s.requests.has(name) })
 }
