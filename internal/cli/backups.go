@@ -230,6 +230,7 @@ TO can then be a --mirror of FROM.`,
 			if o.SkipExisting {
 				caveat = " What it already had was not checked."
 			}
+			o.Source, _ = objstore.NormalizeTyped(args[0]) // it has been opened, so it is valid
 			c, err := repository.CopyWith(ctx, from, to, key, o)
 			if err != nil {
 				return fmt.Errorf("copy to %s: %w", url, err)

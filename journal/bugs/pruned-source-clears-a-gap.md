@@ -4,10 +4,18 @@
 
 **How it showed.** A copy failed to bring a middle point. A second copy followed, from a repository that had pruned that point. `restore --as-of` then gave the point before, with no refusal.
 
-**Cause.** `gapOfCopy` keeps the destination's gap only if the source is too old to fill it. So it takes any source's prune as giving the point up.
+**Cause.** `gapOfCopy` kept the destination's gap only if the source was too old to fill it. So it took any source's prune as giving the point up.
 
-**Fix.** None; it is open. Keeping a gap unless the source lists both its ends was tried, and mends this. But a gap then outlasts a prune of the very source that left it, so `--as-of` stays refused, and `TestAPointThatACopyPassedOverLeavesAGap` fails. A gap would have to name its source.
+**Failed fix.** Keeping a gap unless the source lists both its ends. A gap then outlasted a prune of the very source that had left it, so `--as-of` stayed refused.
 
-**Cost.** None.
+**Fix.** A history has a list of gaps, each with a digest of its source's URL and a count of points. A copy from that URL ends it as before. Any other must fill it, or take over.
+With no history, a copy now names every missing point and its source, since a pruned source could bring the last of a run and no other. Those objects have a folder of their own, because a copy lists `history/` for each point.
 
-**Tests.** `TestACopyFromAPrunedSourceLeavesAnotherCopysGap` is expected to fail.
+**Rejected.** Listing the missing ids in the history: a first copy of a standing backup's points would make each entry megabytes long.
+
+**Cost.** `gaps` replaces the history's `gap`, and `awaited/` replaces `history/awaited-`. Neither had been released, and the test set with a gap was saved again. With no history, a copy makes two more requests for each point.
+A source that has moved counts as another one.
+
+**Not changed.** Half a copy with no history that gets one from an older source becomes a copy of that source, and awaits no point beyond its newest.
+
+**Tests.** `TestACopyFromAPrunedSourceLeavesAnotherCopysGap`. `TestNoChainOfCopiesGivesAWrongPoint` no longer excuses a missing point because some other repository has pruned it.

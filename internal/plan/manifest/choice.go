@@ -47,7 +47,7 @@ func CheckChoice(ctx context.Context, found []Identity, options objstore.Options
 			return fmt.Errorf("%s is not a copy of %s: the first %s, and the second %s; leave one out, or pass --point",
 				objstore.Typed(ahead.URL), objstore.Typed(at.URL), ahead.state.Describe(), at.state.Describe())
 		case at.state == nil && at.Err != nil && !at.empty, at.point > chosen.point && !ahead.state.GaveUp(at.state, at.point),
-			at.state != nil && at.Err != nil && at.state.Gap.Last > chosen.state.Newest:
+			at.state != nil && at.Err != nil && at.state.Gaps.Last() > chosen.state.Newest:
 			return fmt.Errorf("%s may have a newer point than %s, so try again, or pass --point %s: %w",
 				objstore.Typed(at.URL), objstore.Typed(chosen.URL), chosen.point, at.Err)
 		}

@@ -283,7 +283,7 @@ func (a Addition) nextEntry(ctx context.Context, s *State, newest string) (*hist
 	terms = append(terms, next)
 	h := history{
 		Terms: terms[max(len(terms)-keptTerms, 0):], Newest: newest, Highest: max(s.Highest, newest), Previous: min(s.expected, newest),
-		Gap: s.Gap.until(newest), Aside: s.asideWith(), Rejected: s.Rejected,
+		Gaps: s.Gaps.until(newest), Aside: s.asideWith(), Rejected: s.Rejected,
 	}
 	return &h, a.Author.Ledger.Record(next.Position)
 }

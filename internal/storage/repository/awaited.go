@@ -1,6 +1,7 @@
 package repository
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"strings"
@@ -10,76 +11,100 @@ import (
 )
 
 // A copy gives its destination no history if the source has none, since that would shut out earlier releases.
-// It instead names the last point of each run that is missing there by an empty object, which those releases ignore.
-const awaitedPrefix = historyFolder + "/awaited-"
+// It instead names each point that is missing there by an empty object, which those releases ignore.
+const awaitedFolder = "awaited"
 
-func await(ctx context.Context, store Store, id string) error {
-	return putOnce(ctx, store, awaitedPrefix+id, nil)
+// An awaitedPoint is what such an object names. Its source is that of a [gap].
+type awaitedPoint struct{ id, source string }
+
+func (a awaitedPoint) object() string { return awaitedFolder + "/" + a.id + "-from-" + a.source }
+
+func (a awaitedPoint) compare(b awaitedPoint) int {
+	return cmp.Or(cmp.Compare(a.id, b.id), cmp.Compare(a.source, b.source))
 }
 
-// awaitMissing names the runs of points that a copy is about to bring, and those that its source still awaits.
+// awaitMissing names the points that a copy is about to bring, and those that its source still awaits.
 func awaitMissing(ctx context.Context, store Store, from, to *State) error {
-	ids := slices.DeleteFunc(append([]string{from.Gap.Last, from.expected}, from.awaited...), func(id string) bool {
-		return id == "" || !to.mayLack(gap{id, id}, to.expected)
+	ids := append(from.stillAwaited(), from.expected)
+	for _, g := range from.Gaps {
+		ids = append(ids, g.Last)
+	}
+	ids = slices.DeleteFunc(ids, func(id string) bool { return id == "" || !to.mayLack(id, id, to.expected) })
+	ids = slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(append(ids, from.pointsNotIn(to)...)))), func(id string) bool {
+		_, named := slices.BinarySearchFunc(to.awaited, awaitedPoint{id, from.name}, awaitedPoint.compare)
+		return named
 	})
-	all := slices.Compact(slices.Sorted(slices.Values(slices.Concat(from.points(), to.listed))))
-	for i, id := range all {
-		if !has(to.listed, id) && (i+1 == len(all) || has(to.listed, all[i+1])) {
-			ids = append(ids, id)
-		}
+	if len(ids) == 0 {
+		return nil
 	}
-	slices.Sort(ids)
-	for _, id := range slices.Compact(ids) {
-		if has(to.awaited, id) {
-			continue
-		} else if err := await(ctx, store, id); err != nil {
-			return err
-		}
+	await := func(id string) error { return putOnce(ctx, store, awaitedPoint{id, from.name}.object(), nil) }
+	if err := await(last(ids)); err != nil { // first, so that no other passes for the newest
+		return err
 	}
-	return nil
+	return inParallel(ctx, ids[:len(ids)-1], await)
 }
 
 // listAwaited returns, in order, the points that copies have named so.
-func listAwaited(ctx context.Context, store Store) (ids []string, _ error) {
-	err := store.List(ctx, historyFolder, func(e objstore.Entry) {
-		if id, found := strings.CutPrefix(e.Name, awaitedPrefix); found && CheckID(id) == nil {
-			ids = append(ids, id)
+func listAwaited(ctx context.Context, store Store) (all []awaitedPoint, _ error) {
+	err := store.List(ctx, awaitedFolder, func(e objstore.Entry) {
+		if id, source, found := strings.Cut(strings.TrimPrefix(e.Name, awaitedFolder+"/"), "-from-"); found && CheckID(id) == nil {
+			all = append(all, awaitedPoint{id, source})
 		}
 	})
-	slices.Sort(ids)
-	return ids, err
+	slices.SortFunc(all, awaitedPoint.compare)
+	return all, err
 }
 
-// gapBefore returns the gap that ends with an awaited point, unless that is listed.
-func gapBefore(awaited string, listed []string) gap {
-	i, found := slices.BinarySearch(listed, awaited)
-	if found {
-		return gap{}
-	} else if i == 0 { // another copy may yet bring earlier points
-		return gap{awaited, awaited}
+// stillAwaited returns, in order, the ids of the awaited points that are not listed.
+func (s *State) stillAwaited() (ids []string) {
+	for _, a := range s.awaited {
+		if !has(s.listed, a.id) {
+			ids = append(ids, a.id)
+		}
 	}
-	return gap{listed[i-1], awaited}
+	return slices.Compact(ids)
+}
+
+// awaitedGaps returns a gap for each source whose points have not all arrived. It begins at the last point before them,
+// since their copy may have been killed before it had named them all.
+func (s *State) awaitedGaps() (all gaps) {
+	missing := map[string][]string{}
+	for _, a := range s.awaited {
+		if !has(s.listed, a.id) {
+			missing[a.source] = append(missing[a.source], a.id)
+		}
+	}
+	for source, ids := range missing {
+		g := gap{First: ids[0], Last: last(ids), Source: source}
+		if i, _ := slices.BinarySearch(s.listed, g.First); i > 0 {
+			g.First = s.listed[i-1]
+		}
+		g.Points = g.count(s.listed) + len(ids)
+		all = append(all, g)
+	}
+	return all
 }
 
 // noLongerAwaited returns the objects that a prune deletes: those whose points have arrived.
 func noLongerAwaited(ctx context.Context, store Store, listed []string) (names []string, _ error) {
-	ids, err := listAwaited(ctx, store)
-	for _, id := range ids {
-		if has(listed, id) {
-			names = append(names, awaitedPrefix+id)
+	all, err := listAwaited(ctx, store)
+	for _, a := range all {
+		if has(listed, a.id) {
+			names = append(names, a.object())
 		}
 	}
 	return names, err
 }
 
-// forgetAwaited deletes the objects that name points which have arrived before a later one, or which a copy's source has
-// pruned, or has given up as misdated.
-func forgetAwaited(ctx context.Context, store Store, from, to *State) {
-	for _, id := range to.awaited {
-		arrived := id < last(to.listed) && has(to.listed, id)
-		pruned := id < last(from.listed) && !from.Gap.overlaps(gap{id, id}) && !has(from.listed, id)
-		if arrived || pruned || id > from.expected && TimeOf(id).After(time.Now()) {
-			_ = store.Delete(ctx, awaitedPrefix+id) // a copy needs no right to delete
+// forgetAwaited deletes the objects that name points which have arrived before a later one, or which their source has
+// pruned, or which a copy's source has given up as misdated. For takeOver, see [gapsOfCopy].
+func forgetAwaited(ctx context.Context, store Store, from, to *State, takeOver bool) {
+	_ = inParallel(ctx, to.awaited, func(a awaitedPoint) error {
+		arrived := a.id < last(to.listed) && has(to.listed, a.id)
+		pruned := (takeOver || a.source == from.name) && a.id < last(from.listed) && !from.Gaps.overlap(a.id, a.id) && !has(from.listed, a.id)
+		if arrived || pruned || a.id > from.expected && TimeOf(a.id).After(time.Now()) {
+			_ = store.Delete(ctx, a.object()) // a copy needs no right to delete
 		}
-	}
+		return nil
+	})
 }

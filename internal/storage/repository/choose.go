@@ -75,7 +75,7 @@ func (s *State) newestAt(asOf time.Time) (string, error) {
 			return s.expected, fmt.Errorf("%w: its newest, %s, has been lost or deleted, or a copy has yet to bring it; finish any copy, or pass --point %s for the newest that is there",
 				ErrNoPoint, s.expected, id)
 		default:
-			return id, cmp.Or(s.Gap.check(id, asOf), s.CheckUndisputed(id))
+			return id, cmp.Or(s.Gaps.check(id, asOf), s.CheckUndisputed(id))
 		}
 	}
 	if len(s.listed) == 0 && s.expected != "" {

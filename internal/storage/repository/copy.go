@@ -38,17 +38,19 @@ type CopyOptions struct {
 	SkipExisting bool
 	// TakeOver gives the destination the source's history, where the copy would otherwise fail with [ErrDiverged].
 	TakeOver bool
+	// Source is the source's URL. That it lacks a point ends no wait for a copy from another URL.
+	Source string
 }
 
 // CopyWith is [Copy] with options.
 func CopyWith(ctx context.Context, from, to Store, key *backup.Key, o CopyOptions) (Copied, error) {
-	return (&copier{from: from, mender: mender{to: to, key: key}, trusting: o.SkipExisting, takeOver: o.TakeOver}).run(ctx)
+	return (&copier{from: from, mender: mender{to: to, key: key}, options: o, takeOver: o.TakeOver}).run(ctx)
 }
 
 type copier struct {
 	mender
 	from      Store
-	trusting  bool
+	options   CopyOptions
 	takeOver  bool // until the destination has the source's history
 	requests  *unanswered
 	listFirst sync.Once // copies the revocations ahead of the first root
@@ -57,7 +59,6 @@ type copier struct {
 	own      Hold
 	source   *State                    // as of the last look
 	follows  bool                      // the destination's history then continued the source's, or it had none
-	awaits   bool                      // it had none
 	arriving []string                  // the points whose roots other copies were storing at the start
 	present  map[string]*backup.Backup // the points that to had at the start; nil for one that cannot be opened
 	done     map[string]bool           // the points that are sound in to, or have an error in failed
@@ -91,7 +92,7 @@ func (c *copier) copySingle(ctx context.Context, b *backup.Backup) error {
 	if err := c.survey(ctx); err != nil {
 		return err
 	}
-	if err := c.mend(ctx, b, b.Data(), c.trusting && digest != nil); err != nil || digest != nil {
+	if err := c.mend(ctx, b, b.Data(), c.options.SkipExisting && digest != nil); err != nil || digest != nil {
 		return err
 	}
 	return c.copyRoot(ctx, b, c.to)
@@ -186,11 +187,7 @@ func (c *copier) copyPoints(ctx context.Context) error {
 			if err == nil {
 				err = c.copyPoint(ctx, b)
 			}
-			failures := len(c.failed)
-			if err = c.settle(ctx, c.from, id, err); c.awaits && len(c.failed) > failures { // later points would hide that it is missing
-				return await(ctx, c.to, id)
-			}
-			return err
+			return c.settle(ctx, c.from, id, err)
 		})
 		if err != nil {
 			return err
@@ -200,17 +197,18 @@ func (c *copier) copyPoints(ctx context.Context) error {
 	}
 }
 
-// narrowGap leaves in the destination's gap only the points that the copy could not bring.
+// narrowGap leaves in the destination's gaps only the points that the copy could not bring.
 func (c *copier) narrowGap(ctx context.Context, from *State) error {
 	to, err := extend(ctx, c.to, c.key, func(to *State) (*history, error) {
 		h := to.history
-		if h.Gap = gapOfCopy(from, to, max(from.Newest, from.expected)).until(h.Newest); h.Gap == to.Gap || to.number == 0 || !to.Continues(from) {
+		h.Gaps = gapsOfCopy(from, to, max(from.Newest, from.expected), false).until(h.Newest)
+		if slices.Equal(h.Gaps, to.Gaps) || to.number == 0 || !to.Continues(from) {
 			return nil, nil
 		}
 		return &h, nil
 	})
 	if err == nil && to.number == 0 {
-		forgetAwaited(ctx, c.to, from, to)
+		forgetAwaited(ctx, c.to, from, to, c.options.TakeOver)
 	}
 	return err
 }
@@ -229,13 +227,14 @@ func (c *copier) copyHistory(ctx context.Context) (*State, error) {
 	} else if len(from.points()) == 0 {
 		return nil, fmt.Errorf("%w: the source shows none", ErrNoPoint)
 	}
+	from.name = hexDigest([]byte(c.options.Source))[:16]
 	to, err := extend(ctx, c.to, c.key, func(to *State) (*history, error) {
 		if err := to.InferTerms(ctx, c.to, c.key); err != nil {
 			return nil, err
 		}
 		return follow(from, to, c.takeOver, c.arriving, c.clusterOf)
 	})
-	if c.awaits = err == nil && to.number == 0; c.awaits {
+	if err == nil && to.number == 0 {
 		err = awaitMissing(ctx, c.to, from, to)
 	} else if errors.Is(err, ErrHistory) {
 		err = fmt.Errorf("at the destination: %w", err)
@@ -286,7 +285,7 @@ func (c *copier) checkOthers(ctx context.Context) error {
 		c.failed = append(c.failed, fmt.Errorf("the destination's %s is dated after this clock, so restores would take it for the newest; "+
 			"the source does not have it, so delete it there too", rootName(newest)))
 	}
-	if c.trusting {
+	if c.options.SkipExisting {
 		return nil
 	}
 	return eachOf(ctx, c.to, c.key, c.notDone(slices.Sorted(maps.Keys(c.present))), func(id string, b *backup.Backup, err error) error {
@@ -327,7 +326,7 @@ func (c *copier) releaseOthers(ctx context.Context, l holdList) (err error) {
 func (c *copier) copyPoint(ctx context.Context, b *backup.Backup) error {
 	had, present := c.present[b.Point.ID]
 	same := had != nil && had.Digest == b.Digest
-	if err := c.mend(ctx, b, b.Data(), c.trusting && same); err != nil || same {
+	if err := c.mend(ctx, b, b.Data(), c.options.SkipExisting && same); err != nil || same {
 		return err
 	} else if present {
 		return c.checkRoot(ctx, b)

@@ -110,9 +110,7 @@ func ReadState(ctx context.Context, store Store) (*State, error) {
 	s.expected = cmp.Or(s.Copied, s.Newest)
 	if s.number == 0 {
 		s.awaited, err = listAwaited(ctx, store)
-		for _, id := range s.awaited {
-			s.expected, s.Gap = max(s.expected, id), s.Gap.with(gapBefore(id, s.listed))
-		}
+		s.expected, s.Gaps = max(s.expected, last(s.awaited).id), s.awaitedGaps()
 	} else if s.Newest != "" && !has(s.listed, s.Newest) {
 		err = s.findNewest(ctx, store)
 	}

@@ -18,7 +18,7 @@ func follow(from, to *State, takeOver bool, arriving []string, clusterOf func(po
 	wanted, newest := from.points(), last(to.points())
 	explained := !to.lost && (!to.unknown(newest) || has(wanted, newest))
 	foreignAfter, rejected := from.keepsUntil(to.history), slices.Concat(from.Rejected, to.Rejected)
-	beyond := slices.DeleteFunc(slices.Clone(to.awaited), func(id string) bool { return !takeOver || id <= from.Newest || has(to.listed, id) })
+	beyond := slices.DeleteFunc(to.stillAwaited(), func(id string) bool { return !takeOver || id <= from.Newest })
 	ahead, behind := explained && to.Continues(from), explained && from.Continues(to) && len(beyond) == 0
 	switch {
 	case to.lost && !takeOver:
@@ -30,12 +30,12 @@ func follow(from, to *State, takeOver bool, arriving []string, clusterOf func(po
 	case ahead && (behind || !takeOver):
 		h := to.history
 		givenUp := slices.DeleteFunc(slices.Clone(wanted), func(id string) bool { return id == to.Highest && id > to.Newest || !to.GaveUp(from, id) })
-		h.Aside, h.Gap, h.Rejected = to.asideWith(givenUp...), gapOfCopy(from, to, newest).until(h.Newest), to.rejecting(rejected)
+		h.Aside, h.Gaps, h.Rejected = to.asideWith(givenUp...), gapsOfCopy(from, to, newest, takeOver).until(h.Newest), to.rejecting(rejected)
 		if shared := min(from.Newest, to.keepsUntil(from.history)); last(from.Terms).Entries > 0 { // the source shows that those count
 			h.Aside = slices.DeleteFunc(h.Aside, func(id string) bool { return id <= shared && has(wanted, id) })
 		}
 		h.Terms = to.termsWithDisputesOf(from.history)
-		if to.number == 0 || len(h.Terms) == len(to.Terms) && slices.Equal(h.Aside, to.asideWith()) && h.Gap == to.Gap && slices.Equal(h.Rejected, to.Rejected) {
+		if to.number == 0 || len(h.Terms) == len(to.Terms) && slices.Equal(h.Aside, to.asideWith()) && slices.Equal(h.Gaps, to.Gaps) && slices.Equal(h.Rejected, to.Rejected) {
 			return nil, nil
 		}
 		return &h, nil
@@ -58,7 +58,7 @@ func follow(from, to *State, takeOver bool, arriving []string, clusterOf func(po
 	h := &history{
 		Terms: from.termsWithDisputesOf(to.history), Newest: from.Newest, Highest: max(from.Highest, from.Newest),
 		Copied: max(from.expected, last(wanted)), Rejected: from.rejecting(rejected),
-		Gap: gapOfCopy(from, to, min(newest, foreignAfter)).until(from.Newest),
+		Gaps: gapsOfCopy(from, to, min(newest, foreignAfter), takeOver).until(from.Newest),
 	}
 	known := slices.Concat(to.listed, to.asideWith(beyond...), arriving, []string{to.Newest}) // the newest's root may be on its way
 	h.Aside = slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(known))), func(id string) bool {
@@ -74,8 +74,8 @@ func (s *State) checkOwnerKnown() error {
 	switch {
 	case s.number > 0:
 	case s.expected > s.Newest:
-		return fmt.Errorf("%w: %s still awaits point %s; finish the copy into it, or to give up the points after %s, delete the objects %s* that name them there",
-			ErrNoPoint, unknown, s.expected, s.Newest, awaitedPrefix)
+		return fmt.Errorf("%w: %s still awaits point %s; finish the copy into it, or to give up the points after %s, delete the objects that name them in its folder %s/",
+			ErrNoPoint, unknown, s.expected, s.Newest, awaitedFolder)
 	case last(s.Terms).Newest < s.Newest:
 		return fmt.Errorf("%w: %s its newest root is damaged; to give that point up, delete %s there", backup.ErrInvalid, unknown, rootName(s.Newest))
 	}

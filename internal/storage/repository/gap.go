@@ -3,55 +3,97 @@ package repository
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"time"
 )
 
 // A gap is a range of ids in which a copy has yet to bring some points. Unlike those that were pruned, they may be
-// the ones that a time should choose. The zero value is empty.
+// the ones that a time should choose. It ends when they have arrived, or when its source has given up the rest.
 type gap struct {
 	First string `json:"first"`
 	Last  string `json:"last"`
+	// Source stands for the URL from which the copy was to bring them.
+	Source string `json:"source"`
+	// Points is how many the range has once they have arrived.
+	Points int `json:"points"`
 }
 
-// with returns the least range that has both.
-func (g gap) with(other gap) gap {
-	return gap{min(cmp.Or(g.First, other.First), cmp.Or(other.First, g.First)), max(g.Last, other.Last)}
-}
-
-func (g gap) overlaps(other gap) bool { return g.First <= other.Last && other.First <= g.Last }
-
-// until leaves out the points after a history's newest, which it has given up.
-func (g gap) until(newest string) gap {
-	if g.First > newest {
-		return gap{}
+// count returns how many of some sorted ids are in the range.
+func (g gap) count(ids []string) int {
+	first, _ := slices.BinarySearch(ids, g.First)
+	end, found := slices.BinarySearch(ids, g.Last)
+	if found {
+		end++
 	}
-	return gap{g.First, min(g.Last, newest)}
+	return end - first
+}
+
+func (g gap) isFilled(listed []string) bool {
+	return has(listed, g.First) && has(listed, g.Last) && g.count(listed) >= g.Points
+}
+
+type gaps []gap
+
+func (all gaps) overlap(first, last string) bool {
+	return slices.ContainsFunc(all, func(g gap) bool { return g.First <= last && first <= g.Last })
+}
+
+// Last returns the greatest id that may be missing, or "".
+func (all gaps) Last() (id string) {
+	for _, g := range all {
+		id = max(id, g.Last)
+	}
+	return id
+}
+
+// until returns the gaps in order, without the points after a history's newest, which it has given up.
+func (all gaps) until(newest string) (left gaps) {
+	for _, g := range all {
+		if g.Last = min(g.Last, newest); g.First <= g.Last {
+			left = append(left, g)
+		}
+	}
+	slices.SortFunc(left, func(a, b gap) int {
+		return cmp.Or(cmp.Compare(a.First, b.First), cmp.Compare(a.Last, b.Last), cmp.Compare(a.Source, b.Source), cmp.Compare(a.Points, b.Points))
+	})
+	return slices.Compact(left)
 }
 
 // check fails if a point that is missing may lie between the chosen one and the time that was asked for.
-func (g gap) check(chosen string, asOf time.Time) error {
-	if asOf.IsZero() || chosen >= g.Last || asOf.Before(TimeOf(g.First)) || asOf.Equal(TimeOf(chosen)) {
+func (all gaps) check(chosen string, asOf time.Time) error {
+	if asOf.IsZero() || asOf.Equal(TimeOf(chosen)) || !slices.ContainsFunc(all, func(g gap) bool { return chosen < g.Last && !asOf.Before(TimeOf(g.First)) }) {
 		return nil
 	}
 	return fmt.Errorf("%w: a copy has yet to bring points of about that time; finish the copy, or pass --point %s for the last that is there", ErrNoPoint, chosen)
 }
 
-// mayLack reports whether a copy's destination may lack the points that its source lacks too.
-// It has had all the source's points up to had, apart from its present gap.
-func (s *State) mayLack(g gap, had string) bool { return g.Last > had || s.Gap.overlaps(g) }
+// mayLack reports whether a copy's destination may lack the points of a range that its source lacks too.
+// It has had all the source's points up to had, apart from its present gaps.
+func (s *State) mayLack(first, last, had string) bool {
+	return last > had || s.Gaps.overlap(first, last)
+}
 
-// gapOfCopy returns the gap of a copy's destination. For had, see [State.mayLack].
-func gapOfCopy(from, to *State, had string) (g gap) {
-	if to.mayLack(from.Gap, had) {
-		g = from.Gap
-	}
-	for _, id := range from.points() { // even an old one may be new to the destination, since a slow backup is dated at its cut
-		if !has(to.listed, id) {
-			g = g.with(gap{id, id})
+// gapsOfCopy returns the gaps of a copy's destination. For had, see [State.mayLack].
+// After a take-over, the source alone says which points there are.
+func gapsOfCopy(from, to *State, had string, takeOver bool) (all gaps) {
+	for _, g := range from.Gaps {
+		if g.Source = from.name; to.mayLack(g.First, g.Last, had) {
+			all = append(all, g)
 		}
 	}
-	if to.Gap.Last > from.Newest { // this source is too old to fill it
-		g = g.with(to.Gap)
+	if missing := from.pointsNotIn(to); len(missing) > 0 { // even an old one may be new there, since a slow backup is dated at its cut
+		g := gap{First: missing[0], Last: last(missing), Source: from.name}
+		g.Points = g.count(to.listed) + len(missing)
+		all = append(all, g)
 	}
-	return g
+	for _, g := range to.Gaps {
+		if tooOld := g.Last > from.Newest; !takeOver && (tooOld || g.Source != from.name && !g.isFilled(to.listed)) {
+			all = append(all, g)
+		}
+	}
+	return all
+}
+
+func (s *State) pointsNotIn(other *State) []string {
+	return slices.DeleteFunc(s.points(), func(id string) bool { return has(other.listed, id) })
 }

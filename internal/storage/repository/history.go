@@ -51,8 +51,8 @@ type history struct {
 	Previous string `json:"previous,omitempty"`
 	// Rejected has the terms that copies' take-overs have removed or shortened, as far as they had run: see rejected.go.
 	Rejected []reach `json:"rejected,omitempty"`
-	// Gap lasts, whatever is added since, until a copy has filled it.
-	Gap gap `json:"gap,omitzero"`
+	// Gaps last, whatever is added since, until copies have ended them.
+	Gaps gaps `json:"gaps,omitempty"`
 	// Aside has, in order, points in this store that are not part of the history. Copies do not pass them on.
 	Aside []string `json:"aside,omitempty"`
 }
@@ -111,7 +111,9 @@ type State struct {
 	// expected is the last point that ought to be listed. It is not the newest while a backup may still be storing that.
 	expected string
 	// awaited has, in order, the points that copies have named for want of a history: see awaited.go.
-	awaited []string
+	awaited []awaitedPoint
+	// name is set in a copy's source, and is the source of the gaps that the copy leaves.
+	name string
 }
 
 // SetAside reports whether the history has gone on without a point. Only its id chooses such a point.
@@ -137,7 +139,7 @@ func (s *State) aside() []string {
 func (s *State) asideWith(more ...string) []string {
 	ids, own := append(s.aside(), more...), s.points()
 	for _, id := range s.Aside {
-		if len(own) == 0 || id > own[0] || s.Gap.overlaps(gap{id, id}) {
+		if len(own) == 0 || id > own[0] || s.Gaps.overlap(id, id) {
 			ids = append(ids, id)
 		}
 	}

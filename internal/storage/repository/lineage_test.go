@@ -24,7 +24,7 @@ type change struct {
 	// disks tells apart the clusters that share an id.
 	disks    *cluster
 	takeOver bool
-	// pruned is set once any repository has pruned the point. Its time may then choose an earlier one.
+	// pruned is set once any repository has pruned the point. Its time may then choose an earlier one, where it is not owed.
 	pruned bool
 }
 
@@ -36,6 +36,17 @@ type place struct {
 	rejected map[*change]bool
 	// unlinked has the changes whose points a take-over has set aside, since its source no longer showed them.
 	unlinked []*change
+	// owed has the points that a copy has failed to bring, and that its source is not known to have given up.
+	owed []debt
+}
+
+type debt struct {
+	*change
+	source *place
+}
+
+func (p *place) isOwed(c *change) bool {
+	return slices.ContainsFunc(p.owed, func(d debt) bool { return d.change == c })
 }
 
 func (p *place) has(c *change) bool {
@@ -137,7 +148,10 @@ func (l *lineage) run(steps int) {
 		case step < 16:
 			l.copy(p, other, step >= 14)
 		case step < 17:
-			l.prune(p)
+			if l.prune(p); l.IntN(2) == 0 {
+				l.copy(l.places[order[2]], other, false)
+				l.copy(p, other, false)
+			}
 		case step < 18:
 			l.rot(p)
 		case step < 19:
@@ -218,7 +232,7 @@ func (l *lineage) copy(from, to *place, takeOver bool) {
 	for len(arrived) > 0 && !to.has(arrived[len(arrived)-1]) {
 		arrived = arrived[:len(arrived)-1]
 	}
-	_, err := repository.CopyWith(l.Context(), from, l.unsteady(to), nil, repository.CopyOptions{TakeOver: takeOver})
+	_, err := repository.CopyWith(l.Context(), from, l.unsteady(to), nil, repository.CopyOptions{TakeOver: takeOver, Source: from.name})
 	l.Logf("copy from %s to %s, taking over %v: %v", from.name, to.name, takeOver, err)
 	if errors.Is(err, repository.ErrNoPoint) {
 		if must(repository.ReadState(l.Context(), from)).Terms != nil || second(repository.Choose(l.Context(), from, nil, repository.Choice{})) == nil {
@@ -230,6 +244,9 @@ func (l *lineage) copy(from, to *place, takeOver bool) {
 		if (&place{changes: arrived}).continues(from) && !takeOver && must(repository.ReadState(l.Context(), to)).Terms == nil {
 			return
 		}
+		to.changes = arrived
+	}
+	if noEntries && must(repository.ReadState(l.Context(), to)).Terms != nil { // it has the source's history, and awaits no later point
 		to.changes = arrived
 	}
 	related := takeOver || from.continues(to) || to.continues(from)
@@ -255,6 +272,12 @@ func (l *lineage) copy(from, to *place, takeOver bool) {
 	to.unlinked = slices.DeleteFunc(to.points(), func(c *change) bool {
 		return !state.SetAside(c.point) || from.has(c) || !takeOver && !slices.Contains(to.unlinked, c)
 	})
+	to.owed = slices.DeleteFunc(to.owed, func(d debt) bool { return takeOver || d.source == from || to.has(d.change) })
+	for _, c := range from.changes {
+		if from.has(c) && !to.has(c) {
+			to.owed = append(to.owed, debt{c, from})
+		}
+	}
 	if err == nil && slices.ContainsFunc(from.changes, func(c *change) bool { return from.has(c) && !to.has(c) }) {
 		l.Fatal("the copy lacks a point")
 	}
@@ -330,7 +353,7 @@ func (l *lineage) checkChoice(p *place, asOf time.Time, changes []*change) {
 	for _, c := range slices.Backward(changes) {
 		if c.point == found.ID {
 			return
-		} else if c.point != "" && (!c.pruned || p.has(c) || asOf.IsZero()) {
+		} else if c.point != "" && (!c.pruned || p.isOwed(c) || p.has(c) || asOf.IsZero()) {
 			l.Fatalf("%s skips %s for %s at the time %v", p.name, c.point, found.ID, asOf)
 		}
 	}

@@ -3,6 +3,7 @@
 //	manifest.json    a marker, which names the key
 //	points/ID.json   each point's root
 //	history/N.json   who may add a point, and which is the newest: see history.go
+//	awaited/NAME     with no history, the points that copies are to bring
 //	holds/NAME       what running jobs and commands need
 //	late/NAME        holds that have ended, but whose requests may still arrive
 //	pages/, data/    objects, in a folder for each backup job

@@ -157,7 +157,7 @@ func checkOwnerUnknown(t *testing.T, from, to store, takeOver bool, advice strin
 }
 
 // giveUpAwaited deletes the objects that name the points which a copy has yet to bring.
-func giveUpAwaited(t *testing.T, s store) { remove(t, s, entries(s)...) }
+func giveUpAwaited(t *testing.T, s store) { remove(t, s, awaited(s)...) }
 
 func TestATakeOverWaitsUntilItsSourceShowsItsOwner(t *testing.T) {
 	main, former, owner := twoOwners(t)

@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/longshore-db/longshore/backup"
-	"github.com/longshore-db/longshore/internal/base/knownbug"
 	"github.com/longshore-db/longshore/internal/storage/repository"
 )
 
@@ -78,7 +77,7 @@ func TestAnUnfinishedCopyWithNoHistoryGivesNoOlderPoint(t *testing.T) {
 		must(repository.Copy(t.Context(), from, to, nil))
 		checkNewest(t, to, ids[2])
 		must(repository.Prune(t.Context(), to, nil, keepLast(3)))
-		if marker := to.memory.Objects()[backup.RootName]; len(entries(to)) > 0 || !bytes.Equal(marker, from.memory.Objects()[backup.RootName]) {
+		if marker := to.memory.Objects()[backup.RootName]; len(entries(to))+len(awaited(to)) > 0 || !bytes.Equal(marker, from.memory.Objects()[backup.RootName]) {
 			t.Errorf("the copy has %v, and the marker %s, which may shut out earlier releases", entries(to), marker)
 		}
 	}
@@ -165,18 +164,39 @@ func TestAPointThatACopyPassedOverLeavesAGap(t *testing.T) {
 }
 
 func TestACopyFromAPrunedSourceLeavesAnotherCopysGap(t *testing.T) {
-	from, to, c := newStore(), newStore(), newCluster(t, "c")
-	ids := []string{c.add(from), c.add(from), c.add(from)}
-	pruned := copyOf(t, from)
-	must(repository.Prune(t.Context(), pruned, nil, keepLast(1)))
-	must(0, from.Put(t.Context(), "points/"+ids[1]+".json", strings.NewReader("rot")))
-	if _, err := repository.Copy(t.Context(), from, to, nil); err == nil {
-		t.Fatal("the copy succeeded")
+	copyAs := func(source string, from, to store, takeOver bool) error {
+		return second(repository.CopyWith(t.Context(), from, to, nil, repository.CopyOptions{Source: source, TakeOver: takeOver}))
 	}
-	checkGap(t, to, ids[1])
-	must(repository.Copy(t.Context(), pruned, to, nil))
-	if found, err := repository.Find(t.Context(), to, nil, repository.Choice{AsOf: repository.TimeOf(ids[1])}); err == nil {
-		knownbug.Expect(t, "A copy from a pruned repository can make `--as-of` pass over a missing point", "it chose", fmt.Errorf("it chose %s", found.ID))
+	for _, upgrading := range []bool{false, true} {
+		for _, killed := range []bool{false, true} {
+			t.Run(fmt.Sprint("upgrading ", upgrading, " killed ", killed), func(t *testing.T) {
+				first, to, c := newStore(), newStore(), newCluster(t, "c")
+				c.upgrading = upgrading
+				ids := []string{c.add(first), c.add(first), c.add(first), c.add(first)}
+				whole, pruned, root, view := copyOf(t, first), copyOf(t, first), "points/"+ids[2]+".json", dyingAt(to, "points/"+ids[1])
+				if remove(t, pruned, root); !killed {
+					view = to
+					must(0, first.Put(t.Context(), root, strings.NewReader("rot")))
+				}
+				if copyAs("first", first, view, false) == nil {
+					t.Fatal("the copy succeeded")
+				}
+				onward := copyOf(t, to)
+				for _, s := range []store{to, onward} {
+					must(0, copyAs("pruned", pruned, s, false))
+					checkNewest(t, s, ids[3])
+					checkGap(t, s, ids[2])
+				}
+				must(0, copyAs("whole", whole, onward, false))
+				checkNoGap(t, onward, ids[2])
+				takenOver := clone(t.Context(), to)
+				must(0, copyAs("pruned", pruned, takenOver, true))
+				checkNoGap(t, takenOver, ids[2])
+				remove(t, first, root)
+				must(0, copyAs("first", first, to, false))
+				checkNoGap(t, to, ids[2])
+			})
+		}
 	}
 }
 
