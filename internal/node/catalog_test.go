@@ -27,6 +27,7 @@ type fakeCatalog struct {
 	forks     []*pb.Fork
 	revision  uint64
 	tableMark uint64
+	version   uint32 // the cluster's; 0 stands for the oldest
 	shards    map[uint64]*pb.Shard
 	tables    map[string]*api.LocateResponse // nil while being restored
 	hellos    map[string]*pb.Hello
@@ -102,6 +103,7 @@ func (c *fakeCatalog) orders(hello *pb.Hello, sent map[uint64]*pb.Shard) *pb.Ord
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	orders := &pb.Orders{Revision: c.revision, Cluster: c.cluster, Lineage: c.lineage, Forks: c.forks, TableMark: c.tableMark, Probes: c.probes}
+	orders.RequiredVersion, orders.Version = c.version, c.version
 	c.probes, c.admitted[hello.Name] = nil, []uint64{hello.Epoch}
 	for _, h := range c.hellos {
 		orders.Peers = append(orders.Peers, &pb.Peer{Name: h.Name, Address: h.Address, Gone: c.removed[h.Name], Disk: h.Disk, Epochs: c.admitted[h.Name]})

@@ -161,14 +161,11 @@ func open(ctx context.Context, cfg process.Config) (_ *node, err error) {
 		return nil, fmt.Errorf("remove data that no replica owns: %w", err)
 	}
 	for _, r := range stored {
-		g, err := n.host.Reopen(r.shard, r.id, r)
-		if errors.Is(err, replication.ErrAbsorbed) {
+		if err := r.reopen(); errors.Is(err, replication.ErrAbsorbed) {
 			r.fault.CompareAndSwap(nil, &errOutlived) // a replayed merge or split is nothing to warn of
-			continue
 		} else if err != nil {
 			return nil, fmt.Errorf("reopen replica %d of shard %d: %w", r.id, r.shard, err)
 		}
-		r.start(g)
 	}
 
 	if n.catalogCopies, err = keeper.Open(n.engine); err != nil {
@@ -212,14 +209,18 @@ func open(ctx context.Context, cfg process.Config) (_ *node, err error) {
 // claimStored gives the stored replicas their leases. Spans overlap only where a
 // crash came between taking a dead shard's keys and removing it, so the newer
 // state wins. A replica that gets no lease is broken; a broken one keeps its data
-// until it has been replaced.
+// until it has been replaced. Those with unfinished installs come last, as an install may stop other replicas.
 func (n *node) claimStored() ([]*replica, error) {
-	var all, filled []*replica
+	var all, filled, installing []*replica
 	for _, s := range n.host.Stored() {
 		r := n.newReplica(s.Group, s.Replica)
 		r.sizes.restarted = true
-		all = append(all, r)
 		n.add(r)
+		if r.restage(s); r.unfinished != nil {
+			installing = append(installing, r)
+			continue
+		}
+		all = append(all, r)
 		if s.Empty || s.Installing != nil {
 			continue
 		}
@@ -247,7 +248,7 @@ func (n *node) claimStored() ([]*replica, error) {
 			r.hold(lease)
 		}
 	}
-	return all, nil
+	return append(all, installing...), nil
 }
 
 // damaged marks whatever depends on a corrupt or missing file, so that it is replaced.

@@ -49,6 +49,8 @@ type replica struct {
 	logSpan atomic.Pointer[keys.Span]
 	// logEnd is set when all of the replica is about to become a remnant.
 	logEnd atomic.Pointer[logEnd]
+	// unfinished is the snapshot that an earlier run was installing, while the node opens.
+	unfinished *staged
 	// marked says that this run has marked the replica as unpublished, and published that it is done with
 	// that mark. They are the reconciler's own.
 	marked, published bool

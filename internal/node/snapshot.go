@@ -112,7 +112,7 @@ func (r *replica) stage(ctx context.Context, stored []byte, body io.Reader, limi
 		s.Discard()
 		return nil, err
 	}
-	return s, nil
+	return s.preserve()
 }
 
 type staged struct {
@@ -120,6 +120,8 @@ type staged struct {
 	state *shard.State
 	data  *engine.Staged
 	lease *engine.Lease // claimed for a replica that has none yet
+	// receipt is set if the data is to outlast Install: see resume.go.
+	receipt []byte
 }
 
 // prepare refuses a snapshot that Install is known to fail on. It erases nothing, since the replica may yet refuse the snapshot.
@@ -177,7 +179,10 @@ func (s *staged) Keep(b *pebble.Batch, commands iter.Seq[[]byte]) error {
 // Install skips any splits on the way to the snapshot, so their right halves
 // start empty here, and their pairs become a remnant.
 func (s *staged) Install(index uint64) error {
-	defer s.Discard()
+	defer s.freeSpan()
+	if s.receipt == nil {
+		defer s.data.Discard()
+	}
 	r := s.r
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -212,8 +217,11 @@ func (s *staged) installIn(lease *engine.Lease) error {
 		if _, refused := errors.AsType[syscall.Errno](err); !refused {
 			return err
 		}
-		if try == tries || !parallel.Sleep(s.r.n.ctx, pause) {
+		if try == tries {
 			return fmt.Errorf("%w: %w", errInstallRefused, err)
+		}
+		if !parallel.Sleep(s.r.n.ctx, pause) {
+			return replication.ErrClosed
 		}
 	}
 }
@@ -241,6 +249,11 @@ func (n *node) startOver(r *replica) {
 
 func (s *staged) Discard() {
 	s.data.Discard()
+	s.freeSpan()
+}
+
+// freeSpan releases a lease that the replica has not taken over.
+func (s *staged) freeSpan() {
 	if s.lease != nil {
 		if err := s.lease.Release(); err != nil {
 			s.r.n.log.Warn("cannot free the span of a discarded snapshot", "shard", s.r.shard, "error", err)

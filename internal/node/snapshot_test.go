@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"fmt"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -11,24 +12,28 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/longshore-db/longshore/internal/base/keys"
+	"github.com/longshore-db/longshore/internal/base/knownbug"
 	"github.com/longshore-db/longshore/internal/pb"
+	"github.com/longshore-db/longshore/internal/version"
 )
 
-// Node c loses power before each sync of catching up by snapshots, across a split. Then b loses its disk.
-func TestACrashInAnInstallIsNoLostDisk(t *testing.T) {
-	c := newCluster(t, "a", "b", "c", "d")
+// missSplitAndMove leaves c stopped, and in need of snapshots for both halves of a split. It returns the table's pairs.
+func (c *cluster) missSplitAndMove() []string {
 	c.serve(1, 1, 1)
 	c.fill("t1", 10, "old")
 	c.cut("c")
 	c.split(1, keys.Encode(1, []byte("k04")), 2)
 	c.move(1, "a", "d") // d's log begins after the split
-	want := c.fill("t1", 10, "new")
-	c.wipe("b")
+	return c.fill("t1", 10, "new")
+}
 
+// imagesOfCatchingUp starts c and then the other nodes, and stops them all once c runs the shards. It returns what
+// a power cut would have left of c's disk before each sync on the way.
+func (c *cluster) imagesOfCatchingUp(others []string, shards ...uint64) []*vfs.MemFS {
 	var mu sync.Mutex
 	var images []*vfs.MemFS
 	disk := c.machines["c"].disk
-	c.cut("d")
+	c.cut(others...)
 	c.machines["c"].faults = errorfs.InjectorFunc(func(op errorfs.Op) error {
 		mu.Lock()
 		defer mu.Unlock()
@@ -41,18 +46,43 @@ func TestACrashInAnInstallIsNoLostDisk(t *testing.T) {
 	mu.Lock()
 	images = []*vfs.MemFS{c.image("c")}
 	mu.Unlock()
-	c.start("d")
-	c.awaitState(1, pb.ReplicaReport_RUNNING, "c")
-	c.awaitState(2, pb.ReplicaReport_RUNNING, "c")
-	c.cut("a", "c", "d")
+	for _, name := range others {
+		c.start(name)
+	}
+	for _, id := range shards {
+		c.awaitState(id, pb.ReplicaReport_RUNNING, "c")
+	}
+	c.cut(append(others, "c")...)
 	c.machines["c"].faults = nil
+	return images
+}
+
+// Node c loses power before each sync of catching up by snapshots, across a split. Then b loses its disk.
+func TestACrashInAnInstallIsNoLostDisk(t *testing.T) { atEachVersion(t, crashInInstallsAndLoseADisk) }
+
+func atEachVersion(t *testing.T, test func(*cluster)) {
+	t.Parallel()
+	for _, v := range []uint32{version.Oldest, version.Newest} {
+		t.Run(fmt.Sprint(v), func(t *testing.T) {
+			c := newCluster(t, "a", "b", "c", "d")
+			c.change(func() { c.version = v })
+			test(c)
+		})
+	}
+}
+
+func crashInInstallsAndLoseADisk(c *cluster) {
+	want := c.missSplitAndMove()
+	c.wipe("b")
+	images := c.imagesOfCatchingUp([]string{"d"}, 1, 2)
+	c.cut("a")
 
 	survivors := map[string]*vfs.MemFS{"a": c.image("a"), "d": c.image("d")}
 	for i, image := range images {
 		if i > 0 {
 			c.cut("a", "c", "d")
 		}
-		t.Logf("the crash before sync %d of %d", i, len(images)-1)
+		c.Logf("the crash before sync %d of %d", i, len(images)-1)
 		c.machines["c"].disk = image
 		c.start("c")
 		for name, survivor := range survivors {
@@ -65,6 +95,63 @@ func TestACrashInAnInstallIsNoLostDisk(t *testing.T) {
 	c.move(2, "b", "b")
 	c.agree(1, 4)
 	c.agree(2, 6)
+}
+
+// checkCopyInEach starts c alone on each image, and checks that it has all the keys of the shards.
+func (c *cluster) checkCopyInEach(images []*vfs.MemFS, shards ...uint64) {
+	var err error
+	for i, image := range images {
+		c.machines["c"].disk = image
+		c.start("c")
+		for _, id := range shards {
+			var report *pb.ReplicaReport
+			c.await("c reports on its replica", func() bool { report = c.reports["c"][id]; return report != nil })
+			if !report.CoversSpan && !report.Remnant && report.Parent == 0 || len(report.Gaps) > 0 {
+				err = fmt.Errorf("after a crash before sync %d of %d, c has no copy of shard %d: %v", i, len(images)-1, id, report)
+			}
+		}
+		c.cut("c")
+		if left := must(image.List("/data/staging")); len(left) > 0 {
+			c.Errorf("after a crash before sync %d, c keeps %v", i, left)
+		}
+	}
+	if c.version < 5 {
+		knownbug.Expect(c.T, "Before `upgrade finish`, a crash while a replica catches up can cost its copy", "has no copy", err)
+	} else if err != nil {
+		c.Error(err)
+	}
+}
+
+// The third replica may be damaged or hold only the log, so that c has the only copy besides the leader's.
+func TestACrashInAnInstallAcrossASplitCostsNoCopy(t *testing.T) {
+	atEachVersion(t, func(c *cluster) {
+		c.missSplitAndMove()
+		c.wipe("b")
+		c.checkCopyInEach(c.imagesOfCatchingUp([]string{"a", "b", "d"}, 1, 2), 1, 2)
+	})
+}
+
+// The install also takes the place of the frozen right half.
+func TestACrashInAnInstallAcrossAMergeCostsNoCopy(t *testing.T) {
+	atEachVersion(t, func(c *cluster) {
+		c.serve(1, 1, 1)
+		c.fill("t1", 10, "v")
+		c.split(1, keys.Encode(1, []byte("k04")), 2)
+		c.freeze(1, 2)
+		c.cut("c")
+		c.absorb(1, 2)
+		c.move(1, "a", "d") // the newcomers' logs begin too late for c
+		c.move(1, "b", "a")
+		c.checkCopyInEach(c.imagesOfCatchingUp([]string{"a", "d"}, 1), 1)
+	})
+}
+
+func TestAReplicaKeepsItsCopyWhileItCannotReadASnapshot(t *testing.T) {
+	c := newCluster(t, "a", "b", "c", "d", "e")
+	c.change(func() { c.version = version.Newest })
+	c.failSnapshotsForC()
+	c.cut("c", "d", "e")
+	c.checkCopyInEach([]*vfs.MemFS{c.image("c")}, 1)
 }
 
 func TestFailedReadsInAnInstallDoNotBreakTheReplica(t *testing.T) {
@@ -89,10 +176,9 @@ func TestFailedReadsInAnInstallDoNotBreakTheReplica(t *testing.T) {
 	}
 }
 
-// The replica keeps its id, so its vote is never missed.
-func TestAReplicaOutlastsALongOutageOfReadsInAnInstall(t *testing.T) {
-	c := newCluster(t, "a", "b", "c", "d", "e")
-	var failing atomic.Bool
+// failSnapshotsForC has c need a snapshot, and fail to read those that it gets while failing is set.
+func (c *cluster) failSnapshotsForC() (failing *atomic.Bool) {
+	failing = new(atomic.Bool)
 	var failedFiles sync.Map
 	c.cut("c")
 	c.machines["c"].faults = errorfs.InjectorFunc(func(op errorfs.Op) error {
@@ -119,7 +205,13 @@ func TestAReplicaOutlastsALongOutageOfReadsInAnInstall(t *testing.T) {
 		}
 		return count > 1
 	})
-	failing.Store(false)
+	return failing
+}
+
+// The replica keeps its id, so its vote is never missed.
+func TestAReplicaOutlastsALongOutageOfReadsInAnInstall(t *testing.T) {
+	c := newCluster(t, "a", "b", "c", "d", "e")
+	c.failSnapshotsForC().Store(false)
 	want := c.fill("t1", 10, "new")
 	c.agree(1, 10)
 	c.cut("e")

@@ -8,6 +8,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/longshore-db/longshore/internal/replication/wire"
 )
 
 // A group may need a member that has no room for what it has missed. It could then commit nothing, not even the commands that
@@ -81,13 +83,12 @@ func (r *replica) heldBesides(id uint64) bool {
 }
 
 // becomeDataless is install for a DatalessStaged.
-func (r *replica) becomeDataless(keep DatalessStaged, at position, hard hardState) {
-	header := r.arrived.header
+func (r *replica) becomeDataless(keep DatalessStaged, successor *wire.Record, hard hardState) {
 	r.syncData()
 	r.write(pebble.Sync, func(b *pebble.Batch) {
 		must(keep(b, r.log.unrecordedCommands))
 		r.log.truncate(b, r.log.last().index)
-		r.log.restart(at, header, hard, r.log.floor())
+		r.log.restart(successor, hard)
 		r.log.record.LogOnly, r.log.record.Dataless = true, true
 		r.log.putRecord(b)
 	})

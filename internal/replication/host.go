@@ -189,6 +189,7 @@ func (l *raftLog) describe() Stored {
 	return Stored{
 		Group: l.group, Replica: l.replica, State: l.record.State,
 		Empty: l.empty(), LogOnly: l.record.LogOnly, Dataless: l.dataless(), Broken: l.record.Broken != "", Installing: l.record.Installing,
+		Receipt: l.record.Receipt,
 	}
 }
 

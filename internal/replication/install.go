@@ -46,15 +46,15 @@ func (r *replica) offer(a *arrival) {
 	}
 }
 
-// install empties the replica on disk, replaces its data, and only then stores where its log
-// starts. After a crash in between it waits for another snapshot, and votes as if it had this one.
+// install empties the replica on disk, replaces its data, and only then stores where its log starts. After a crash in
+// between, a DurableStaged is installed again. Otherwise the replica waits for another snapshot, and votes as if it had this one.
 func (r *replica) install(snapshot *raftpb.SnapshotMetadata, hard hardState) {
 	header, staged := r.arrived.header, r.arrived.staged
 	at := position{snapshot.GetTerm(), snapshot.GetIndex()}
-	floor := later(at, r.log.floor())
+	floor, successor := later(at, r.log.floor()), recordAt(at, header.Roster, header.State)
 	must(r.host.runs.learn(header.Roster))
 	if keep, ok := staged.(DatalessStaged); ok {
-		r.becomeDataless(keep, at, hard)
+		r.becomeDataless(keep, successor, hard)
 	}
 	r.write(pebble.Sync, func(b *pebble.Batch) {
 		if keeper, ok := staged.(KeepingStaged); ok {
@@ -67,31 +67,82 @@ func (r *replica) install(snapshot *raftpb.SnapshotMetadata, hard hardState) {
 		}
 		r.log.truncate(b, r.log.last().index)
 		r.log.record = &wire.Record{Installing: append([]byte{}, header.State...), FloorTerm: floor.term, FloorIndex: floor.index}
+		if durable, ok := staged.(DurableStaged); ok {
+			r.log.record.Receipt, r.log.record.Successor = durable.Receipt(), successor
+		}
 		r.log.putRecord(b)
 	})
 
 	r.arrived.staged = nil
-	if err := staged.Install(snapshot.GetIndex()); err != nil {
+	if err := r.finishInstall(staged, successor, hard); err != nil {
 		r.arrived.failure = err
 		must(fmt.Errorf("install a snapshot: %w", err))
 	}
-	r.syncData()
-
-	r.write(pebble.Sync, func(b *pebble.Batch) {
-		r.log.restart(at, header, hard, floor)
-		r.log.putRecord(b)
-	})
 	r.abandonProposals(errors.New("a snapshot replaced the log"))
-	r.rosterChanged()
 }
 
-// restart has a log without entries start at a snapshot. The caller stores the record.
-func (l *raftLog) restart(at position, header *wire.SnapshotHeader, hard hardState, floor position) {
-	l.record = recordAt(at, header.Roster, header.State)
-	if at.before(floor) {
-		l.record.FloorTerm, l.record.FloorIndex = floor.term, floor.index
+// finishInstall gives a snapshot to a replica that has been emptied for it. It returns the error of Staged.Install.
+func (r *replica) finishInstall(staged Staged, successor *wire.Record, hard hardState) error {
+	err := staged.Install(successor.Applied)
+	switch {
+	case errors.Is(err, ErrClosed):
+		return err // the next run resumes it
+	case err != nil:
+		r.forgetReceipt()
+	default:
+		r.syncData()
+		r.write(pebble.Sync, func(b *pebble.Batch) {
+			r.log.restart(successor, hard)
+			r.log.putRecord(b)
+		})
+		r.rosterChanged()
 	}
-	l.hard, l.applied = hard, at.index
+	release(staged)
+	return err
+}
+
+func release(staged Staged) {
+	if durable, ok := staged.(DurableStaged); ok {
+		durable.Release()
+	}
+}
+
+// forgetReceipt gives an install up before the replica goes on empty. Its keys may be another's by the next start.
+func (r *replica) forgetReceipt() {
+	if record := r.log.record; record.Successor != nil {
+		record.Receipt, record.Successor = nil, nil
+		r.write(pebble.Sync, r.log.putRecord)
+	}
+}
+
+// restart has a log without entries start at a snapshot, with the given record. The caller stores that.
+func (l *raftLog) restart(record *wire.Record, hard hardState) {
+	floor := l.floor()
+	l.record, l.hard, l.applied = record, hard, record.Applied
+	if l.last().before(floor) {
+		record.FloorTerm, record.FloorIndex = floor.term, floor.index
+	}
+}
+
+// Resume is Reopen for a replica that has a Stored.Receipt and is not broken. It first installs that snapshot, which the
+// owner has staged again for an empty machine. If that fails, the replica starts empty. Group.Wait awaits the outcome.
+func (h *Host) Resume(group, replica uint64, m Machine, staged DurableStaged) (*Group, error) {
+	return h.reopen(name{group, replica}, launch{machine: m, stored: true, unfinished: staged})
+}
+
+// resumeInstall leaves a starting replica as if its crash had come just after the install. staged may be nil.
+func (r *replica) resumeInstall(staged DurableStaged) {
+	if staged == nil {
+		r.forgetReceipt()
+		return
+	}
+	successor, hard := r.log.record.Successor, r.log.hard
+	hard.commit = successor.Applied
+	if err := r.finishInstall(staged, successor, hard); errors.Is(err, ErrClosed) {
+		must(err)
+	} else if err != nil {
+		r.logger().Warn("cannot finish installing a snapshot, so the replica waits for another", "error", err)
+	}
 }
 
 // Reload stops a replica whose Staged.Install has failed, or that has ErrDataless. It reopens it from the disk with an empty machine, as after a crash

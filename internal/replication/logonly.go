@@ -99,7 +99,8 @@ func (r *replica) fillFrom(a *arrival) {
 		return
 	}
 	r.log.reading.release()
-	if a.staged, a.failure = nil, staged.Install(index); a.failure == nil {
+	a.staged, a.failure = nil, staged.Install(index)
+	if release(staged); a.failure == nil {
 		r.replayFrom(index, a.header.State)
 	}
 }

@@ -71,6 +71,16 @@ type Staged interface {
 	Discard()
 }
 
+// A DurableStaged is a Staged whose data is durable by itself, and stays so through Install. A crash in its install
+// costs no copy, since the owner can stage it again for Host.Resume.
+type DurableStaged interface {
+	Staged
+	// Receipt tells the owner where the data is. It is not empty.
+	Receipt() []byte
+	// Release follows Install, once the receipt is no longer stored.
+	Release()
+}
+
 // An Effect is a barrier after a command: Config.SyncData runs, and then all of
 // the effect and the command's index are stored in one synced write, before the
 // proposer is answered or another command applied.

@@ -65,6 +65,9 @@ var plantedBugs = []plantedBug{
 	{"absent members are never excused", "recovery.go", "if heard && slices", "if heard && false && slices"},
 	{"an emptied member does not tell what is committed", "commit.go", "needed := e.Emptied", "needed := false"},
 
+	{"an install is not resumed", "replica.go", "r.resumeInstall(how.unfinished)", "r.resumeInstall(nil)"},
+	{"a snapshot is released before its install is stored", "install.go", "r.syncData()", "release(staged); r.syncData()"},
+
 	{"any run of an appointed leader leads", "replica.go", "how.fresh && how.appointed != raft.None", "how.appointed != raft.None"},
 	{"a follower sleeps through its leader's death", "asleep.go", " && r.live(r.leader)", ""},
 

@@ -46,6 +46,8 @@ type launch struct {
 	appointed uint64
 	// noCheckpoint is whether its Checkpointer has lost its checkpoint.
 	noCheckpoint bool
+	// unfinished is the snapshot that an earlier run began to install, or nil.
+	unfinished DurableStaged
 }
 
 // replica is the part of a Group that one goroutine at a time works on. Its methods
@@ -154,6 +156,7 @@ func (r *replica) start(how launch) {
 	if reason := r.log.record.Broken; reason != "" {
 		must(errors.New(reason))
 	}
+	r.resumeInstall(how.unfinished)
 	r.log.applied = r.log.record.Applied
 	if m, ok := r.machine.(Checkpointer); ok {
 		if r.log.record.LogOnly = how.noCheckpoint; !r.log.empty() && !r.logOnly() {

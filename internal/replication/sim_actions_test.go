@@ -121,6 +121,7 @@ func (w *world) heal() {
 func (w *world) healAll() {
 	w.heal()
 	for _, n := range w.nodes {
+		n.crashInResume = false
 		if p := n.process; p != nil {
 			p.writesLeft, p.crashInInstall = 0, false
 		}

@@ -178,6 +178,7 @@ func (w *world) installEpisode() {
 	w.runFor(w.upTo(4 * time.Second))
 	w.boot(members[0])
 	w.afflict(members[0], "will crash in an install", crashInInstall)
+	members[0].crashInResume = w.chance(0.3)
 	crashes := w.counts.crashes
 	w.runUntil(3*time.Second, func() bool { return w.counts.crashes > crashes })
 	w.maybe(0.7, func() { w.restart(members[1]) })

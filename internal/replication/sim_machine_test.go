@@ -167,7 +167,7 @@ func (m *simMachine) Stage(_ context.Context, state []byte, body io.Reader) (Sta
 	}
 	s := &simStaged{m: m, state: state}
 	_, err := io.ReadFull(body, s.values[:])
-	return s, err
+	return s.preserve(), err
 }
 
 // StageOffer implements SizedMachine. A full disk takes some snapshots and not others.
@@ -206,6 +206,7 @@ func (s *simStaged) Install(index uint64) error {
 	p.w.counts.snapshots++
 	p.w.logf("%s installs %v at %d", p.name, m.name, index)
 	if p.crashInInstall && p.w.chance(0.3) {
+		p.w.failedInstalls[m.name] = true
 		return errInstallFailed
 	} else if p.crashInInstall {
 		p.writesLeft = 1 + p.w.random.IntN(4)

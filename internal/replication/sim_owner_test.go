@@ -15,6 +15,9 @@ func (p *simProcess) reopenAll() {
 			s.State = nil
 		}
 		m := p.newMachine(name{s.Group, s.Replica}, s.State)
+		if p.resume(m, s) {
+			continue
+		}
 		g, err := p.host.Reopen(s.Group, s.Replica, m.machine())
 		must(err)
 		p.adopt(m, g)
@@ -153,6 +156,7 @@ func (p *simProcess) tend(m *simMachine, r *simRecord, status Status) {
 		p.adopt(empty, g)
 		return
 	}
+	m.checkCopyKept()
 	snapshot := r.unfilled == m.replica && r.fillsBy() != byAttaching && w.clock >= r.fillAt
 	if m.given != r.want || m.damaged != p.damaged || m.snapshot != snapshot {
 		want := *r.want

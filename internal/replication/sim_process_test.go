@@ -18,6 +18,8 @@ type simNode struct {
 	old bool
 	// absent keeps the power off.
 	absent bool
+	// crashInResume has the next install that is resumed go wrong too.
+	crashInResume bool
 	// erased is the members that were on a disk since replaced. A node starts only those of its present disk.
 	erased []Member
 	skew   time.Duration // of its clock

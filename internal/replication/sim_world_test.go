@@ -36,6 +36,8 @@ type world struct {
 
 	leaders map[[2]uint64]uint64 // by group and term: the run that led
 	applied map[[2]uint64]string // by group and index: the command
+
+	failedInstalls map[name]bool // the replicas whose disks have failed one
 }
 
 // worldShape is what a seed decides before it starts.
@@ -50,18 +52,20 @@ type worldShape struct {
 	appoints bool
 	// fewTurns makes a host's few replicas wait for each other, as thousands do.
 	fewTurns bool
+	// preserves makes snapshots outlast a crash, as they do once a cluster's upgrade is finished.
+	preserves bool
 }
 
 // simCounts says how much a seed exercised.
 type simCounts struct {
-	events, operations, writes, crashes, rollbacks, snapshots, splits, merges, moves, fills, twins, loans, dataless int
+	events, operations, writes, crashes, rollbacks, snapshots, splits, merges, moves, fills, twins, loans, dataless, resumed int
 }
 
 func (c *simCounts) add(o simCounts) {
 	*c = simCounts{
 		c.events + o.events, c.operations + o.operations, c.writes + o.writes, c.crashes + o.crashes, c.rollbacks + o.rollbacks,
 		c.snapshots + o.snapshots, c.splits + o.splits, c.merges + o.merges, c.moves + o.moves, c.fills + o.fills, c.twins + o.twins, c.loans + o.loans,
-		c.dataless + o.dataless,
+		c.dataless + o.dataless, c.resumed + o.resumed,
 	}
 }
 
@@ -71,12 +75,12 @@ type simFailure string
 func newWorld(seed uint64, trace io.Writer) *world {
 	w := &world{
 		random: rand.New(rand.NewPCG(seed, 0)), trace: trace, cuts: map[[2]*simNode]bool{},
-		leaders: map[[2]uint64]uint64{}, applied: map[[2]uint64]string{},
+		leaders: map[[2]uint64]uint64{}, applied: map[[2]uint64]string{}, failedInstalls: map[name]bool{},
 	}
 	w.shape = worldShape{
 		nodes: pick(w, 3, 4, 6, 6, 6, 7, 9), zones: 3, latency: pick(w, time.Millisecond, 5*time.Millisecond, 40*time.Millisecond),
 		keptLog: pick[int64](w, 0, 1000, keptLog), joinEarly: w.chance(0.5), appoints: seed%4 == 1 || *simAppoints, fewTurns: seed%3 == 0,
-		replaySlice: []uint64{replaySlice, 1}[seed/4%2],
+		replaySlice: []uint64{replaySlice, 1}[seed/4%2], preserves: seed%7 != 0,
 	}
 	for i := range w.shape.nodes {
 		w.nodes = append(w.nodes, &simNode{name: string(rune('a' + i)), zone: fmt.Sprint(i % w.shape.zones)})

@@ -80,6 +80,8 @@ type Stored struct {
 	// Installing is the State of a snapshot whose Install was cut short, which may
 	// have left data behind. Such a replica is Empty or Broken.
 	Installing []byte
+	// Receipt is that snapshot's, if it was a DurableStaged. See Host.Resume.
+	Receipt []byte
 }
 
 // Phase is where a replica is in its life.

@@ -85,6 +85,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A copy to an Azure prefix with a backslash never ended](copy-never-sees-its-hold.md)
 - [A copy succeeded onto rotten objects](copy-passes-a-rotten-destination.md)
 - [A copy with `--take-over` replaced nothing](copy-took-nothing-over.md)
+- [A crash in a snapshot's install cost a copy, and one lost disk then lost the shard](crash-in-an-install-costs-a-copy.md)
 - [A crash during start-up emptied an intact disk](crash-in-start-up.md)
 - [Credentials were not renewed after the clock had jumped past their expiry](credentials-after-a-clock-jump.md)
 - [An export that was cut at a line's end imported as a whole](cut-export-imports.md)

@@ -6,8 +6,8 @@
 
 **Cause.** The dataless member counted towards the majority with room, which lets a group skip a full one.
 
-**Fix.** It no longer counts. The full member then gets every entry, and needs no snapshot. The deeper cause stays: an install gives up the old copy before the new one is durable. A restore's late replica also lacks its data; that case was not run, and the held backup is then the third copy.
+**Fix.** It no longer counts. The full member then gets every entry, and needs no snapshot. The deeper cause, that an install gave up the old copy before the new one was durable, was [fixed later](crash-in-an-install-costs-a-copy.md).
 
 **Cost.** Such a shard refuses puts until the dataless replica has its data, or the other disk has room.
 
-**Tests.** `TestNoMemberWithDataIsLeftOutInFavourOfADatalessOne`.
+**Tests.** `TestNoMemberWithDataIsLeftOutInFavourOfADatalessOne`, and on whole nodes `TestPutsDoNotSkipAFullMemberForOneThatHoldsOnlyTheLog`.

@@ -99,7 +99,7 @@ and one lost disk cost a group its majority for good. No chaos run showed it; it
 
 | Option | Verdict |
 |---|---|
-| Finish the install after the restart | Needs staged files that outlive a crash, in both machines |
+| Finish the install after the restart | Needs staged files that outlive a crash, in both machines. Nodes [now do this](../bugs/crash-in-an-install-costs-a-copy.md). What follows holds for coordinators, and for an install that fails |
 | Keep the log, and vote without data | Needs a way to ask for a snapshot, and a follower that appends without applying |
 | Start empty, like a replica that missed its beginning | Forgets what it acknowledged, and a leader that remembers breaks it |
 | Start empty, with a floor and a new term | Chosen |

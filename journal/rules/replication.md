@@ -10,6 +10,7 @@ Each rule is followed by the bugs that taught it.
   - [Repair deleted a copy that it could not replace](../bugs/repair-deleted-good-copies.md)
   - [Beside a full disk, repair deleted a voter that the shard needed](../bugs/repair-deleted-a-needed-voter.md)
   - [A node that missed a split deleted the right half's last copy](../bugs/snapshot-deletes-right-halfs-last-copy.md)
+  - [A crash in a snapshot's install cost a copy, and one lost disk then lost the shard](../bugs/crash-in-an-install-costs-a-copy.md)
 - **Never infer what a recovered catalog has missed.** Store each change on keepers before acting on it. Refuse a node that knows more, however late it starts, and leave its data alone.
   - [Inferring it from the nodes' data caused 39 bugs](../cluster/catalog-keepers.md)
   - [A rebuilt catalog deleted the tables that it had never heard of](../bugs/rebuilt-catalog-deletes-unknown-tables.md)

@@ -844,7 +844,10 @@ type Record struct {
 	// The machine has yet to be given the data that the group began with.
 	LogOnly bool `protobuf:"varint,11,opt,name=log_only,json=logOnly,proto3" json:"log_only,omitempty"`
 	// With `log_only`: the log starts at a snapshot's position, so only another snapshot can fill it.
-	Dataless      bool `protobuf:"varint,70,opt,name=dataless,proto3" json:"dataless,omitempty"`
+	Dataless bool `protobuf:"varint,70,opt,name=dataless,proto3" json:"dataless,omitempty"`
+	// With `installing`, from format 5: where the machine keeps that snapshot, and the record that follows its install.
+	Receipt       []byte  `protobuf:"bytes,71,opt,name=receipt,proto3" json:"receipt,omitempty"`
+	Successor     *Record `protobuf:"bytes,72,opt,name=successor,proto3" json:"successor,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -961,6 +964,20 @@ func (x *Record) GetDataless() bool {
 		return x.Dataless
 	}
 	return false
+}
+
+func (x *Record) GetReceipt() []byte {
+	if x != nil {
+		return x.Receipt
+	}
+	return nil
+}
+
+func (x *Record) GetSuccessor() *Record {
+	if x != nil {
+		return x.Successor
+	}
+	return nil
 }
 
 // SnapshotHeader starts a snapshot's HTTP body; the machine's image follows.
@@ -1976,7 +1993,7 @@ const file_internal_replication_wire_wire_proto_rawDesc = "" +
 	"\bpromoted\x18\x03 \x01(\x06R\bpromoted\x12\x1f\n" +
 	"\vreplaced_by\x18\x04 \x01(\x04R\n" +
 	"replacedBy\x12\x14\n" +
-	"\x05epoch\x18\x05 \x01(\x06R\x05epoch\"\x93\x03\n" +
+	"\x05epoch\x18\x05 \x01(\x06R\x05epoch\"\xec\x03\n" +
 	"\x06Record\x127\n" +
 	"\x06roster\x18\x01 \x01(\v2\x1f.longshore.internal.raft.RosterR\x06roster\x12!\n" +
 	"\froster_index\x18\x02 \x01(\x04R\vrosterIndex\x12\x14\n" +
@@ -1995,7 +2012,9 @@ const file_internal_replication_wire_wire_proto_rawDesc = "" +
 	"floor_term\x18\n" +
 	" \x01(\x04R\tfloorTerm\x12\x19\n" +
 	"\blog_only\x18\v \x01(\bR\alogOnly\x12\x1a\n" +
-	"\bdataless\x18F \x01(\bR\bdatalessB\r\n" +
+	"\bdataless\x18F \x01(\bR\bdataless\x12\x18\n" +
+	"\areceipt\x18G \x01(\fR\areceipt\x12=\n" +
+	"\tsuccessor\x18H \x01(\v2\x1f.longshore.internal.raft.RecordR\tsuccessorB\r\n" +
 	"\v_installing\"\xaa\x02\n" +
 	"\x0eSnapshotHeader\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\tR\x04from\x12\x0e\n" +
@@ -2113,27 +2132,28 @@ var file_internal_replication_wire_wire_proto_depIdxs = []int32{
 	6,  // 5: longshore.internal.raft.Roster.seats:type_name -> longshore.internal.raft.Seat
 	6,  // 6: longshore.internal.raft.Roster.wanted:type_name -> longshore.internal.raft.Seat
 	5,  // 7: longshore.internal.raft.Record.roster:type_name -> longshore.internal.raft.Roster
-	3,  // 8: longshore.internal.raft.SnapshotHeader.envelope:type_name -> longshore.internal.raft.Envelope
-	5,  // 9: longshore.internal.raft.SnapshotHeader.roster:type_name -> longshore.internal.raft.Roster
-	10, // 10: longshore.internal.raft.SnapshotHeader.offer:type_name -> longshore.internal.raft.Offer
-	11, // 11: longshore.internal.raft.StampRecord.stamps:type_name -> longshore.internal.raft.Stamp
-	14, // 12: longshore.internal.raft.StampRecord.witnesses:type_name -> longshore.internal.raft.Witness
-	14, // 13: longshore.internal.raft.StampRecord.former:type_name -> longshore.internal.raft.Witness
-	13, // 14: longshore.internal.raft.StampRecord.listed:type_name -> longshore.internal.raft.ListedRun
-	11, // 15: longshore.internal.raft.WitnessRecord.stamps:type_name -> longshore.internal.raft.Stamp
-	11, // 16: longshore.internal.raft.NoteRequest.stamp:type_name -> longshore.internal.raft.Stamp
-	11, // 17: longshore.internal.raft.NoteRequest.held:type_name -> longshore.internal.raft.Stamp
-	18, // 18: longshore.internal.raft.NoteRequest.lineage:type_name -> longshore.internal.raft.Lineage
-	15, // 19: longshore.internal.raft.NoteReply.record:type_name -> longshore.internal.raft.WitnessRecord
-	2,  // 20: longshore.internal.raft.Raft.Link:input_type -> longshore.internal.raft.Frame
-	16, // 21: longshore.internal.raft.Raft.Note:input_type -> longshore.internal.raft.NoteRequest
-	1,  // 22: longshore.internal.raft.Raft.Link:output_type -> longshore.internal.raft.LinkEnd
-	17, // 23: longshore.internal.raft.Raft.Note:output_type -> longshore.internal.raft.NoteReply
-	22, // [22:24] is the sub-list for method output_type
-	20, // [20:22] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	7,  // 8: longshore.internal.raft.Record.successor:type_name -> longshore.internal.raft.Record
+	3,  // 9: longshore.internal.raft.SnapshotHeader.envelope:type_name -> longshore.internal.raft.Envelope
+	5,  // 10: longshore.internal.raft.SnapshotHeader.roster:type_name -> longshore.internal.raft.Roster
+	10, // 11: longshore.internal.raft.SnapshotHeader.offer:type_name -> longshore.internal.raft.Offer
+	11, // 12: longshore.internal.raft.StampRecord.stamps:type_name -> longshore.internal.raft.Stamp
+	14, // 13: longshore.internal.raft.StampRecord.witnesses:type_name -> longshore.internal.raft.Witness
+	14, // 14: longshore.internal.raft.StampRecord.former:type_name -> longshore.internal.raft.Witness
+	13, // 15: longshore.internal.raft.StampRecord.listed:type_name -> longshore.internal.raft.ListedRun
+	11, // 16: longshore.internal.raft.WitnessRecord.stamps:type_name -> longshore.internal.raft.Stamp
+	11, // 17: longshore.internal.raft.NoteRequest.stamp:type_name -> longshore.internal.raft.Stamp
+	11, // 18: longshore.internal.raft.NoteRequest.held:type_name -> longshore.internal.raft.Stamp
+	18, // 19: longshore.internal.raft.NoteRequest.lineage:type_name -> longshore.internal.raft.Lineage
+	15, // 20: longshore.internal.raft.NoteReply.record:type_name -> longshore.internal.raft.WitnessRecord
+	2,  // 21: longshore.internal.raft.Raft.Link:input_type -> longshore.internal.raft.Frame
+	16, // 22: longshore.internal.raft.Raft.Note:input_type -> longshore.internal.raft.NoteRequest
+	1,  // 23: longshore.internal.raft.Raft.Link:output_type -> longshore.internal.raft.LinkEnd
+	17, // 24: longshore.internal.raft.Raft.Note:output_type -> longshore.internal.raft.NoteReply
+	23, // [23:25] is the sub-list for method output_type
+	21, // [21:23] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_internal_replication_wire_wire_proto_init() }

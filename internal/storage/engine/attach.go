@@ -114,16 +114,7 @@ func describe(pack *Pack, files []File) ([]pebble.ExternalFile, error) {
 		if pack.engine.Format() >= summaryFormat {
 			name += f.summarySuffix()
 		}
-		external[i] = pebble.ExternalFile{
-			Locator:           packLocator,
-			ObjName:           name,
-			Size:              uint64(f.Size),
-			StartKey:          keys.Encode(f.Table, f.FirstKey),
-			EndKey:            keys.Encode(f.Table, f.LastKey),
-			EndKeyIsInclusive: true,
-			HasPointKey:       true,
-			SyntheticPrefix:   keys.Encode(f.Table, nil),
-		}
+		external[i] = externalFile(name, keys.Encode(f.Table, f.FirstKey), keys.Encode(f.Table, f.LastKey))
 	}
 	slices.SortFunc(external, func(a, b pebble.ExternalFile) int { return bytes.Compare(a.StartKey, b.StartKey) })
 	for i := 1; i < len(external); i++ {
@@ -132,4 +123,19 @@ func describe(pack *Pack, files []File) ([]pebble.ExternalFile, error) {
 		}
 	}
 	return external, nil
+}
+
+// externalFile describes to Pebble the extent with the given name, which has the keys of one table from first to last.
+func externalFile(name string, first, last []byte) pebble.ExternalFile {
+	table, _ := keys.Decode(first)
+	return pebble.ExternalFile{
+		Locator:           packLocator,
+		ObjName:           name,
+		Size:              uint64(parseExtent(name).size),
+		StartKey:          first,
+		EndKey:            last,
+		EndKeyIsInclusive: true,
+		HasPointKey:       true,
+		SyntheticPrefix:   keys.Encode(table, nil),
+	}
 }

@@ -73,6 +73,7 @@ type Engine struct {
 	readerOptions sstable.ReaderOptions
 	packs         *packStore
 	stagingDir    string
+	unclaimed     staging // the preserved tables of earlier runs, until Restage or Sweep
 	leases        leaseMap
 	janitor       *janitor
 	examined      examinations

@@ -72,8 +72,9 @@ func (f databaseFS) retire(name string) error {
 	return f.disk.unseal(name)
 }
 
+// Remove spares a preserved table, which Pebble would delete once it has ingested it.
 func (f databaseFS) Remove(name string) error {
-	if isWriteAheadLog(name) && f.replayed.hold(name) {
+	if isPreserved(f.PathBase(name)) || isWriteAheadLog(name) && f.replayed.hold(name) {
 		return nil
 	}
 	if err := errors.Join(f.checkUnmarked(name), f.retire(name)); err != nil {

@@ -149,6 +149,7 @@ func (e *Engine) Sweep() error {
 	}
 	m.mu.Unlock()
 	e.janitor.start()
+	e.unclaimed.discard()
 	return e.packs.deleteUnused(e.data)
 }
 

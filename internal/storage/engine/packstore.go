@@ -143,7 +143,7 @@ func (s *packStore) openForWriting(path string) (vfs.File, error) {
 // release undoes allocate, and deletes a file that is then surely unused.
 func (s *packStore) release(file *packFile) error {
 	s.mu.Lock()
-	if file.open--; file.open == 0 {
+	if file.open--; file.open == 0 && file.writer != nil {
 		file.writer.abandon()
 	}
 	unused := file.open == 0 && !file.attached && !s.closed // if closed, the next Sweep finds it

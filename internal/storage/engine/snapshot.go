@@ -71,13 +71,13 @@ func (v *View) stream(ctx context.Context, w io.Writer, files []*pebble.External
 	return out.w.Flush()
 }
 
-// Staged is a view that has arrived whole and is on disk, ready for Install. It does not survive
-// a restart, and is not safe for concurrent use.
+// Staged is a view that has arrived whole and is on disk, ready for Install. It survives a restart
+// only after Preserve, and is not safe for concurrent use.
 type Staged struct {
-	staging staging
-	files   stagedFiles
-	span    keys.Span
-	spent   bool
+	staging          staging
+	files            stagedFiles
+	span             keys.Span
+	spent, preserved bool
 }
 
 // Stage stores a stream that View.Stream wrote, reading no further than its end. It fails with
@@ -138,7 +138,7 @@ func (s *Staged) receive(ctx context.Context, in *frameReader, limit space.Limit
 // Span returns the span of the view that was streamed.
 func (s *Staged) Span() keys.Span { return s.span }
 
-// Discard deletes the staged data. It is harmless after Install.
+// Discard deletes the staged data. It is harmless after Install, and then needed only after Preserve.
 func (s *Staged) Discard() {
 	s.spent = true
 	s.staging.discard()
@@ -165,7 +165,9 @@ func (l *Lease) Install(staged *Staged) error {
 		if err := l.engine.ingestOver(both, staged.staging.paths, staged.files.attach(l.engine)); err != nil {
 			return errors.Join(fmt.Errorf("install a snapshot of %x: %w", staged.span, err), l.resize(old))
 		}
-		staged.Discard()
+		if staged.spent = true; !staged.preserved {
+			staged.Discard()
+		}
 		return l.resize(staged.span)
 	})
 }

@@ -10,7 +10,7 @@ import (
 )
 
 // staging is a set of local tables on their way into the data database. Open deletes any that a
-// crash left behind.
+// crash left behind, unless they were preserved (preserve.go).
 type staging struct {
 	engine *Engine
 	paths  []string
@@ -25,8 +25,18 @@ func (e *Engine) prepareStaging() error {
 		}
 		folder = e.fs.PathJoin(dataDir, stagingDir)
 	}
-	e.stagingDir = e.path(folder)
-	return e.makeEmpty(folder)
+	e.stagingDir, e.unclaimed = e.path(folder), staging{engine: e}
+	if err := e.makeDir(e.stagingDir); err != nil {
+		return err
+	}
+	return e.eachFile(folder, func(name string) error {
+		path := e.fs.PathJoin(e.stagingDir, name)
+		if !isPreserved(name) {
+			return e.fs.Remove(path)
+		}
+		e.unclaimed.paths = append(e.unclaimed.paths, path)
+		return nil
+	})
 }
 
 // create starts one more table. Finishing it syncs it.
