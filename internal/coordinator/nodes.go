@@ -191,7 +191,10 @@ func (c *coordinator) Recover(ctx context.Context, r *api.RecoverRequest) (*api.
 			return nil, err
 		}
 	}
-	catalogRisks := c.giveUpKeeper(ctx, r.Gone, r.DryRun || role == api.RoleCoordinator)
+	catalogRisks, err := c.giveUpKeeper(ctx, r.Gone, r.DryRun || role == api.RoleCoordinator)
+	if err != nil {
+		return nil, refusal(err)
+	}
 	l, err := c.confirmedByFewNodes(ctx) // the change itself needs the keepers
 	if err != nil && r.DryRun && len(catalogRisks) > 0 {
 		return &api.RecoverResponse{Risks: append(catalogRisks, fmt.Sprintf("Shards may lose their majority or their last copy with %s. That cannot be checked while the catalog waits.", r.Gone))}, nil

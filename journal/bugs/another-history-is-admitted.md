@@ -10,6 +10,20 @@
 
 **A gap in that fix,** found by another independent test. Later nodes that had taken the names of the two keepers were admitted before `upgrade finish`, and deleted their table. A disk that has acted and knows no term is now refused under a removed name too. That also refuses an earlier disk of the removed node, which keeps its data. Under a member's name it is not: it cannot be told from that node's own disk, returning after a start without its volume.
 
-**Cost.** A node syncs once in 1,024 catalog changes. A forced recovery may refuse a node that only caught up in a lost term; its data is kept. **One case stays open**: before `upgrade finish`, a name that is a member in both histories. By reading, terms cannot be marked earlier, because the fourth release refuses log entries with unknown fields. Comparing the node's runs would catch only one that restarted after the snapshot, and was not built.
+**A second gap: a name that is a member in both histories,** before `upgrade finish`. On real processes, with four nodes, it was admitted after `recover --gone` for another, and a shard then stayed unavailable. That run did not reach a deletion.
+Its hello is the same as that of a node which missed a drop, so no rule for hellos can tell. The history has to be marked where it forks, and the fourth release has one such mark: a new lineage.
+So while the catalog has no terms, `recover --gone` does not give up a keeper, and sends the operator to a forced recovery. That also refuses nodes which still run the fourth release.
 
-**Tests.** `TestAHelloNamesTheTermInWhichTheDiskLastActed`, `TestAHelloFromAnotherHistoryStopsTheCatalogWhateverItsRevision`, `TestANodeThatJoinedInAnotherHistoryIsRefused`. `TestAListedNodeOfAnotherHistoryIsRefusedInMidUpgrade` is expected to fail.
+| Rejected on paper | Why |
+|---|---|
+| Carry terms in a field that the fourth release ignores | Its coordinators' checkpoints would forget them and its nodes never store them, and a term that is wrongly unknown stops the catalog |
+| Save every copy that a node without a term finds disowned on its return | Each drop or move during a rolling upgrade would leave files for the operator, and the node would still be admitted |
+| The same, unless the present leader has had a session with that disk | The same, at each change of leader |
+| Compare the node's runs | It catches only one that restarted after the snapshot |
+
+**Cost.** A node syncs once in 1,024 catalog changes. A forced recovery may refuse a node that only caught up in a lost term; its data is kept.
+In mid-upgrade, losing most of the nodes among the keepers takes a forced recovery, which fails running backups.
+
+**Still open.** A leader of the fourth release gives keepers up as it always did, and leaves nothing by which a later one could tell. Nor does anything mark a history that begins in mid-upgrade because more keepers were rolled back than [the limits](../../docs/catalog.md#limits) allow.
+
+**Tests.** `TestAHelloNamesTheTermInWhichTheDiskLastActed`, `TestAHelloFromAnotherHistoryStopsTheCatalogWhateverItsRevision`, `TestANodeThatJoinedInAnotherHistoryIsRefused`. `TestInMidUpgradeKeepersAreGivenUpOnlyByAForcedRecovery` runs on real processes. `TestAListedNodeOfAHistoryThatTheFourthReleaseLeftIsRefused` is expected to fail.
