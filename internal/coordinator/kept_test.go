@@ -149,6 +149,23 @@ func TestNodesAreToldOfARecoveryLongAfterIt(t *testing.T) {
 	}
 }
 
+func TestNodesAreToldWhichCopiesOfTablesHaveBeenMergedAway(t *testing.T) {
+	l := newTestLeader(t)
+	s, table := l.shards()[0], l.view.Named("first").Id
+	for what, held := range map[string]struct {
+		start  []byte
+		merged bool
+	}{
+		"the whole shard":          {s.Start, false},
+		"its right part":           {keys.Encode(table, []byte("m")), true},
+		"a part that has no table": {keys.TableSpan(table).End, false},
+	} {
+		if got := l.view.Spare(&pb.HeldKeys{Keys: &pb.KeySpan{Start: held.start, End: s.End}}); got.Merged != held.merged {
+			t.Errorf("for %s, the answer is %v", what, got)
+		}
+	}
+}
+
 func TestAHalfThatMustWaitKeepsTheOtherOutOfARecoverysPlan(t *testing.T) {
 	l := newTestLeader(t)
 	l.apply(&pb.Command{Kind: &pb.Command_UseVersion{UseVersion: 5}})

@@ -93,12 +93,13 @@ func TestANodeThatJoinedInAnotherHistoryIsRefused(t *testing.T) {
 	}
 }
 
-func TestAListedNodeOfAnotherHistoryIsRefusedInMidUpgrade(t *testing.T) {
+// The fourth release gives keepers up without beginning a lineage.
+func TestAListedNodeOfAHistoryThatTheFourthReleaseLeftIsRefused(t *testing.T) {
 	var err error
 	if checkLineage(&pb.Hello{Name: "n1", Disk: 1, Cluster: 7, Lineage: 1, SeenGen: 1100, HeardRevision: 1100}, secondHistoryWithoutTerms(t)) == nil {
 		err = errors.New("it is admitted")
 	}
-	knownbug.Expect(t, "Before `upgrade finish`, a catalog that went on from an old snapshot can make a returning node delete later tables", "admitted", err)
+	knownbug.Expect(t, "A catalog that the fourth release continued from an old snapshot can make a returning node delete later tables", "admitted", err)
 }
 
 func TestAForcedCatalogSweepsNoBackupAndReusesNoID(t *testing.T) {

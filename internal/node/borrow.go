@@ -19,7 +19,7 @@ import (
 )
 
 // A node that starts while the catalog is down borrows its shards' records from members that are running, since any on
-// its own disk would be as old as the disk. It then knows what those members know of removed nodes, clones and
+// its own disk would be as old as the disk. It then knows what those members know of removed nodes, clones, missed orders and
 // waived fences. A borrowed record only lets an existing replica recover (see replication.Want.Borrowed) and serve.
 // Nothing is created, deleted, loaded or reported until the catalog's own orders replace it.
 
@@ -147,6 +147,7 @@ func (n *node) takeLoans(loans []*pb.Loan) {
 	}
 	for _, loan := range loans {
 		o.meet(loan.Peers)
+		o.exactEnds, o.doneGensFrom = o.exactEnds || loan.ExactEnds, max(o.doneGensFrom, loan.DoneGensFrom)
 		for _, lent := range loan.Shards {
 			if lent.Revision >= o.borrowed[lent.Record.Id] { // a lender that has itself borrowed comes first, however late its records
 				touched = append(touched, o.set(lent.Record.Id, lent.Record)...)
@@ -154,6 +155,7 @@ func (n *node) takeLoans(loans []*pb.Loan) {
 			}
 		}
 	}
+	o.namesFrom = o.doneGensFrom
 	count := len(o.borrowed)
 	n.mu.Unlock()
 	n.log.Info("the catalog does not answer, so other nodes have lent their records", "shards", count)
@@ -205,6 +207,7 @@ func (l lender) Borrow(_ context.Context, request *pb.LoanRequest) (*pb.Loan, er
 	n.mu.RLock()
 	defer n.mu.RUnlock()
 	loan, size := &pb.Loan{Revision: o.revision, Borrower: o.peers[request.Node], Peers: slices.Collect(maps.Values(o.peers))}, 0
+	loan.DoneGensFrom, loan.ExactEnds = o.doneGensFrom, o.exactEnds
 	loan.Revocations = n.server.Revoked().Unless(request.RevocationsDigest)
 	for _, id := range request.Shards {
 		r, record := n.named(id), o.records[id]

@@ -43,6 +43,8 @@ type fakeCatalog struct {
 	doubts    bool                      // no keys are spare
 	busy      int                       // so many more calls of CheckDeletion fail
 	mute      bool                      // Locate does not answer
+
+	upgradedAt uint64 // the revision of an earlier release's checkpoint, if any
 }
 
 func (c *fakeCatalog) change(f func()) {
@@ -104,6 +106,7 @@ func (c *fakeCatalog) orders(hello *pb.Hello, sent map[uint64]*pb.Shard) *pb.Ord
 	defer c.mu.Unlock()
 	orders := &pb.Orders{Revision: c.revision, Cluster: c.cluster, Lineage: c.lineage, Forks: c.forks, TableMark: c.tableMark, Probes: c.probes}
 	orders.RequiredVersion, orders.Version = c.version, c.version
+	orders.DoneGensFrom, orders.RecoveredGen, orders.ExactEnds = c.upgradedAt, c.upgradedAt, c.upgradedAt > 0
 	c.probes, c.admitted[hello.Name] = nil, []uint64{hello.Epoch}
 	for _, h := range c.hellos {
 		orders.Peers = append(orders.Peers, &pb.Peer{Name: h.Name, Address: h.Address, Gone: c.removed[h.Name], Disk: h.Disk, Epochs: c.admitted[h.Name]})

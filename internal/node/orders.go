@@ -24,7 +24,8 @@ type orders struct {
 	recoveredGen  uint64        // likewise
 	lacksReplicas bool          // likewise
 	exactEnds     bool          // likewise
-	doneGensFrom  uint64        // likewise, in the first batch: see missed.go
+	doneGensFrom  uint64        // likewise
+	namesFrom     uint64        // doneGensFrom as of the first batch or loan: see missed.go
 	sessions      uint64        // how many have begun
 	advanced      chan struct{} // closed and replaced when revision rises
 	records       map[uint64]*pb.Shard
@@ -194,8 +195,8 @@ func (n *node) Follow(batch *pb.Orders, first bool) error {
 	}
 	o.tableMark, o.lacksReplicas = max(o.tableMark, batch.TableMark), batch.LacksReplicas
 	o.recoveredGen, o.exactEnds = batch.RecoveredGen, batch.ExactEnds
-	if o.revision == 0 {
-		o.doneGensFrom = batch.DoneGensFrom
+	if o.doneGensFrom = batch.DoneGensFrom; o.revision == 0 {
+		o.namesFrom = batch.DoneGensFrom
 	}
 	if batch.Revision > o.revision {
 		o.revision = batch.Revision

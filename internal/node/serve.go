@@ -89,7 +89,7 @@ func (n *node) target(ctx context.Context, table names.Table, key []byte) (targe
 	if state.Gen < record.GetSurvivor().GetGen() || misfits(state, record) {
 		return t, errRecovering
 	}
-	if table.AsOf < n.orders.doneGensFrom {
+	if table.AsOf < n.orders.namesFrom {
 		return t, shard.ErrFenced // for all that the replica can tell
 	}
 	if n.orders.isBehind(state, record) {

@@ -121,7 +121,8 @@ func (q *questions) Ask(request *pb.DeletionRequest) (decide func([]*pb.SpareKey
 
 func (q *questions) judgeReplica(r *replica, span keys.Span, answer *pb.SpareKeys) {
 	v := &verdict{span: span, spare: len(answer.Set().Gaps(span)) == 0}
-	if (v.spare || r.isSurplus()) && q.n.saver.release(r.asOldCopy(span), answer.GetRecoveredGen()) != nil {
+	recovered := q.n.lastRecovery(answer.GetRecoveredGen(), answer.GetMerged())
+	if (v.spare || r.isSurplus()) && q.n.saver.release(r.asOldCopy(span), recovered) != nil {
 		v.spare, v.unsaved = false, true
 	}
 	if r.verdict.Store(v); v.spare {
@@ -143,8 +144,9 @@ func (m *remnant) describe(span keys.Span) *pb.KeptCopy {
 func (q *questions) judgeRemnants(asked []remnant, answers []*pb.SpareKeys) {
 	spare := map[uint64]keys.Set{} // by the replica that they came from
 	for i, m := range asked {
+		recovered := q.n.lastRecovery(answers[i].GetRecoveredGen(), answers[i].GetMerged())
 		set := slices.DeleteFunc(answers[i].Set(), func(span keys.Span) bool {
-			return q.n.saver.release(q.n.remnants.asOldCopy(m, span), answers[i].RecoveredGen) != nil
+			return q.n.saver.release(q.n.remnants.asOldCopy(m, span), recovered) != nil
 		})
 		spare[m.replica] = append(spare[m.replica], set...)
 		for _, span := range set.Gaps(m.state.Span) {

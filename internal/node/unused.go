@@ -1,6 +1,7 @@
 package node
 
 import (
+	"bytes"
 	"cmp"
 	"compress/gzip"
 	"errors"
@@ -37,6 +38,20 @@ type oldCopy struct {
 	span         keys.Span
 	// capture returns its pairs, or nil if it has only a log, and visits in order the writes that they may lack.
 	capture func(use func(*pb.ShardWrite) error) (*engine.View, error)
+}
+
+// lastRecovery returns the gen at which a copy's keys may last have been recovered, given the one in their shards' records.
+//
+// Earlier releases recorded no recoveries, and a merge left no trace of the right shard's. So a copy whose keys have been merged
+// away counts as from before one, until the disk has had no copy to ask about since those releases' last checkpoint.
+func (n *node) lastRecovery(recorded uint64, merged bool) uint64 {
+	n.mu.RLock()
+	checkpoint := n.orders.doneGensFrom
+	n.mu.RUnlock()
+	if merged && checkpoint > recorded && n.engine.Identity().RecoveredGen < checkpoint {
+		return checkpoint
+	}
+	return recorded
 }
 
 // A saver saves unused copies in the background, one at a time. It is safe for concurrent use.
@@ -184,7 +199,8 @@ func (r *replica) releaseWay(span keys.Span, dead []*replica) (err error) {
 		return errors.New("the node has an earlier copy of the keys, and has yet to hear whether it may be replaced")
 	}
 	for _, c := range copies {
-		if unsaved := n.saver.release(c, record.GetRecoveredGen()); unsaved != nil {
+		merged := r.state.Load() == nil && bytes.Compare(span.Start, c.span.Start) < 0 // otherwise this node took part in the merge
+		if unsaved := n.saver.release(c, n.lastRecovery(record.GetRecoveredGen(), merged)); unsaved != nil {
 			err = unsaved
 		}
 	}

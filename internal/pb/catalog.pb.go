@@ -474,9 +474,9 @@ type Header struct {
 	ReplacementMarks []uint64 `protobuf:"fixed64,590,rep,packed,name=replacement_marks,json=replacementMarks,proto3" json:"replacement_marks,omitempty"`
 	// The last entry of each term that the cluster has begun in a repository's history. The one that grew last is at the end.
 	Histories []*HistoryPosition `protobuf:"bytes,600,rep,name=histories,proto3" json:"histories,omitempty"`
-	// The highest Shard.recovered_gen that there has been.
+	// The highest Shard.recovered_gen that there has been, or done_gens_from if that is higher.
 	RecoveredGen uint64 `protobuf:"varint,561,opt,name=recovered_gen,json=recoveredGen,proto3" json:"recovered_gen,omitempty"`
-	// Shard.done_gen covers the orders that were settled after this revision, which is that of the fourth release's last checkpoint.
+	// Shard.done_gen covers the orders that were settled after this revision, which is that of an earlier release's last checkpoint.
 	DoneGensFrom uint64 `protobuf:"varint,562,opt,name=done_gens_from,json=doneGensFrom,proto3" json:"done_gens_from,omitempty"`
 	// The disks of removed nodes whose names have been taken again.
 	RemovedDisks []uint64 `protobuf:"fixed64,70,rep,packed,name=removed_disks,json=removedDisks,proto3" json:"removed_disks,omitempty"`

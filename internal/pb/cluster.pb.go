@@ -2846,7 +2846,9 @@ type SpareKeys struct {
 	// In order.
 	Spans []*KeySpan `protobuf:"bytes,1,rep,name=spans,proto3" json:"spans,omitempty"`
 	// The highest Shard.recovered_gen of the copy's keys.
-	RecoveredGen  uint64 `protobuf:"varint,2,opt,name=recovered_gen,json=recoveredGen,proto3" json:"recovered_gen,omitempty"`
+	RecoveredGen uint64 `protobuf:"varint,2,opt,name=recovered_gen,json=recoveredGen,proto3" json:"recovered_gen,omitempty"`
+	// The shard that has the copy's first keys begins before them, as it does after a merge. Keys of dropped tables do not count.
+	Merged        bool `protobuf:"varint,3,opt,name=merged,proto3" json:"merged,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2893,6 +2895,13 @@ func (x *SpareKeys) GetRecoveredGen() uint64 {
 		return x.RecoveredGen
 	}
 	return 0
+}
+
+func (x *SpareKeys) GetMerged() bool {
+	if x != nil {
+		return x.Merged
+	}
+	return false
 }
 
 type ManifestRequest struct {
@@ -3532,7 +3541,10 @@ type Loan struct {
 	// Those that were asked for, name the borrower's disk, and are running on the lender.
 	Shards []*LentShard `protobuf:"bytes,4,rep,name=shards,proto3" json:"shards,omitempty"`
 	// As Revocations.Known returns them.
-	Revocations   []*api.Revocation `protobuf:"bytes,5,rep,name=revocations,proto3" json:"revocations,omitempty"`
+	Revocations []*api.Revocation `protobuf:"bytes,5,rep,name=revocations,proto3" json:"revocations,omitempty"`
+	// As in the lender's last Orders, or in its own loans.
+	DoneGensFrom  uint64 `protobuf:"varint,566,opt,name=done_gens_from,json=doneGensFrom,proto3" json:"done_gens_from,omitempty"`
+	ExactEnds     bool   `protobuf:"varint,567,opt,name=exact_ends,json=exactEnds,proto3" json:"exact_ends,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3600,6 +3612,20 @@ func (x *Loan) GetRevocations() []*api.Revocation {
 		return x.Revocations
 	}
 	return nil
+}
+
+func (x *Loan) GetDoneGensFrom() uint64 {
+	if x != nil {
+		return x.DoneGensFrom
+	}
+	return 0
+}
+
+func (x *Loan) GetExactEnds() bool {
+	if x != nil {
+		return x.ExactEnds
+	}
+	return false
 }
 
 type LentShard struct {
@@ -4146,10 +4172,11 @@ const file_internal_pb_cluster_proto_rawDesc = "" +
 	"\x05spare\x18\x04 \x03(\v2\x1d.longshore.internal.SpareKeysR\x05spare\x12\x1d\n" +
 	"\n" +
 	"all_served\x18\x05 \x01(\bR\tallServed\x12#\n" +
-	"\rrecovered_gen\x18\x06 \x01(\x04R\frecoveredGen\"c\n" +
+	"\rrecovered_gen\x18\x06 \x01(\x04R\frecoveredGen\"{\n" +
 	"\tSpareKeys\x121\n" +
 	"\x05spans\x18\x01 \x03(\v2\x1b.longshore.internal.KeySpanR\x05spans\x12#\n" +
-	"\rrecovered_gen\x18\x02 \x01(\x04R\frecoveredGen\"\xa1\x01\n" +
+	"\rrecovered_gen\x18\x02 \x01(\x04R\frecoveredGen\x12\x16\n" +
+	"\x06merged\x18\x03 \x01(\bR\x06merged\"\xa1\x01\n" +
 	"\x0fManifestRequest\x12G\n" +
 	"\x06epochs\x18\x03 \x03(\v2/.longshore.internal.ManifestRequest.EpochsEntryR\x06epochs\x1a9\n" +
 	"\vEpochsEntry\x12\x10\n" +
@@ -4202,13 +4229,16 @@ const file_internal_pb_cluster_proto_rawDesc = "" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x12\n" +
 	"\x04disk\x18\x02 \x01(\x06R\x04disk\x12\x16\n" +
 	"\x06shards\x18\x03 \x03(\x04R\x06shards\x12-\n" +
-	"\x12revocations_digest\x18\x04 \x01(\x06R\x11revocationsDigest\"\xfb\x01\n" +
+	"\x12revocations_digest\x18\x04 \x01(\x06R\x11revocationsDigest\"\xc2\x02\n" +
 	"\x04Loan\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x124\n" +
 	"\bborrower\x18\x02 \x01(\v2\x18.longshore.internal.PeerR\bborrower\x12.\n" +
 	"\x05peers\x18\x03 \x03(\v2\x18.longshore.internal.PeerR\x05peers\x125\n" +
 	"\x06shards\x18\x04 \x03(\v2\x1d.longshore.internal.LentShardR\x06shards\x12:\n" +
-	"\vrevocations\x18\x05 \x03(\v2\x18.longshore.v1.RevocationR\vrevocations\"Z\n" +
+	"\vrevocations\x18\x05 \x03(\v2\x18.longshore.v1.RevocationR\vrevocations\x12%\n" +
+	"\x0edone_gens_from\x18\xb6\x04 \x01(\x04R\fdoneGensFrom\x12\x1e\n" +
+	"\n" +
+	"exact_ends\x18\xb7\x04 \x01(\bR\texactEnds\"Z\n" +
 	"\tLentShard\x121\n" +
 	"\x06record\x18\x01 \x01(\v2\x19.longshore.internal.ShardR\x06record\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\"%\n" +

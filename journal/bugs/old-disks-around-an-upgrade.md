@@ -26,7 +26,7 @@ a missed merge erased 120 of 651 keys from all three disks, a missed split left 
 **Cost.** Before the finish, a shard that missed only fences waits for `recover --shard` or the finish, since no command of version 4 orders them again. An idle client's name from before the upgrade costs one look-up, and needs the catalog.
 An independent test showed such a client refused during an outage of the catalog. That stays: the node has the same inputs as one whose disk missed a rename, where serving would write to the wrong table.
 
-**Not covered, by reading.** A shard that missed a drop from an old checkpoint keeps the table's pairs, out of any client's reach. A name that was given out while an old checkpoint's rename was still unfinished is believed.
+**Not covered, by reading.** A shard that missed a drop from an old checkpoint keeps the table's pairs, out of any client's reach. [Two more gaps](gaps-in-the-guard-against-old-disks.md) have been closed.
 Ends are not compared in a catalog that the first two releases rebuilt, where they may differ by right.
 
 **Tests.** `TestAShardThatMissedAMergeOfTheFourthReleaseWaitsToBeRecovered`, `TestAShardThatMissedARenameOfTheFourthReleaseTakesNoWritesForTheNewTable`, `TestTheFourthReleaseReadsACheckpointFromAfterARecoveryInMidUpgrade`,

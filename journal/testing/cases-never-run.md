@@ -26,4 +26,3 @@ None of these is settled, and none has a marked test.
 - One `verify`, after an upgrade with crashes and beside drops and renames, could not verify 3 of 8,022 tables. Its reasons were not kept.
 - On a saturated link, nodes took 30 to 40% fewer puts of 100 kB than the fourth release, in small samples.
 - Beside shards that were down, plain gRPC failed 12% of its calls to healthy tables, with a timeout of 1 s, in one run on an overloaded machine.
-- By reading, a node with borrowed records lacks the guard against [disks that went back unevenly](../../docs/repair.md), and so does a name that was issued during a rename that spans the upgrade.

@@ -20,6 +20,7 @@ So the loss cannot be removed, but the default of two is a choice.
 | A store's writer deletes encrypted points | With the history put back too, the store is as it was before they were added. No key keeps an object from being deleted; the store's retention does |
 | It puts another single backup with the same key in one's place | An operator has copied that backup there, which must restore. A repository's point cannot be swapped so: with another point's root in its place, a real restore failed with `is the root of another backup` |
 | Given-up nodes that reach only each other go on serving | [An outage of the catalog](../cluster/waits-that-safety-needs.md#nodes-that-were-given-up), during which they must serve |
+| `export --from-disk` calls a table whole from two folders that `recover --shard` left behind | The same two folders, if the third disk was lost instead: a recovery writes nothing to stopped nodes. No number of folders rules out that the shard went on elsewhere, so the command says that whole means [as of their stop](../bugs/left-behind-replicas-pass-as-a-majority.md) |
 | A recovery loses what only a lost majority had | Those changes were never made |
 | `--verify-only` fails a sound table if three nodes share a bad cache | The file is damaged, since a cluster sees the store only through its nodes. With `--mirror` it answers what was asked: whether a restore with those URLs would succeed |
 | The time left is wrong | Two jobs with the same past, of which one's store then slows down |

@@ -2,13 +2,12 @@ package catalog
 
 import (
 	"bytes"
-	"errors"
 	"testing"
 
 	"google.golang.org/protobuf/encoding/protodelim"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/longshore-db/longshore/internal/base/knownbug"
+	"github.com/longshore-db/longshore/internal/base/keys"
 	"github.com/longshore-db/longshore/internal/pb"
 )
 
@@ -29,20 +28,18 @@ func TestACheckpointKeepsTheGuardsGensInMidUpgrade(t *testing.T) {
 	}
 }
 
-// presumedGen returns the recovered_gen of a shard at gen 8, whose founders have been edited, in a checkpoint of the fourth release.
-func presumedGen(t *testing.T, edit func(i int, r *pb.Replica)) uint64 {
-	s := &pb.Shard{Id: 1, Gen: 8, Published: true}
-	for i := range Copies {
-		s.Replicas = append(s.Replicas, &pb.Replica{Id: uint64(i + 1), Node: "n", Incarnation: 1})
-		edit(i, s.Replicas[i])
+// readOldCheckpoint reads the records as a checkpoint of revision 9, by a release with the given cluster version.
+func readOldCheckpoint(t *testing.T, version uint32, table *pb.TableRecord, shards ...*pb.Shard) *Catalog {
+	records := []*pb.Record{
+		{Kind: &pb.Record_Header{Header: &pb.Header{Version: version, Revision: 9}}},
+		{Kind: &pb.Record_Node{Node: &pb.NodeRecord{Name: "n"}}},
+		{Kind: &pb.Record_Table{Table: table}},
+	}
+	for _, s := range shards {
+		records = append(records, &pb.Record{Kind: &pb.Record_Shard{Shard: s}})
 	}
 	var checkpoint bytes.Buffer
-	for _, record := range []*pb.Record{
-		{Kind: &pb.Record_Header{Header: &pb.Header{Version: 4, Revision: 9}}},
-		{Kind: &pb.Record_Node{Node: &pb.NodeRecord{Name: "n"}}},
-		{Kind: &pb.Record_Shard{Shard: s}},
-		{Kind: &pb.Record_End{End: true}},
-	} {
+	for _, record := range append(records, &pb.Record{Kind: &pb.Record_End{End: true}}) {
 		if _, err := protodelim.MarshalTo(&checkpoint, record); err != nil {
 			t.Fatal(err)
 		}
@@ -51,7 +48,17 @@ func presumedGen(t *testing.T, edit func(i int, r *pb.Replica)) uint64 {
 	if err != nil {
 		t.Fatal(err)
 	}
-	return c.Shard(1).RecoveredGen
+	return c
+}
+
+// presumedGen returns the recovered_gen of a shard at gen 8, whose founders have been edited, in a checkpoint of the fourth release.
+func presumedGen(t *testing.T, edit func(i int, r *pb.Replica)) uint64 {
+	s := &pb.Shard{Id: 1, Gen: 8, Published: true}
+	for i := range Copies {
+		s.Replicas = append(s.Replicas, &pb.Replica{Id: uint64(i + 1), Node: "n", Incarnation: 1})
+		edit(i, s.Replicas[i])
+	}
+	return readOldCheckpoint(t, 4, &pb.TableRecord{Id: 1}, s).Shard(1).RecoveredGen
 }
 
 func TestAShardThatTheFourthReleaseMayHaveRecoveredCountsAsRecovered(t *testing.T) {
@@ -66,10 +73,28 @@ func TestAShardThatTheFourthReleaseMayHaveRecoveredCountsAsRecovered(t *testing.
 }
 
 // The left shard of a merge keeps its founders, whatever became of the right one.
-func TestAMergeInTheFourthReleaseHidesNoRecovery(t *testing.T) {
-	var err error
-	if presumedGen(t, func(int, *pb.Replica) {}) == 0 {
-		err = errors.New("its keys count as never recovered")
+func TestAnyCheckpointOfAnEarlierReleaseMayHideARecovery(t *testing.T) {
+	for _, version := range []uint32{0, 4} {
+		if c := readOldCheckpoint(t, version, &pb.TableRecord{Id: 1}); c.RecoveredGen() != 9 || c.DoneGensFrom() != 9 {
+			t.Errorf("at version %d, the last recovery is at gen %d, and records are complete from %d", version, c.RecoveredGen(), c.DoneGensFrom())
+		}
 	}
-	knownbug.Expect(t, "A merge under the fourth release can hide a `recover --shard` from before it", "never recovered", err)
+}
+
+func TestAShardThatHasDoneItsPartOfAnOldRenameIsGuarded(t *testing.T) {
+	shards := []*pb.Shard{
+		{Gen: 5, Settled: true},
+		{Gen: 8}, // it has begun to move since
+		{Gen: 5, Fences: []*pb.Fence{{Table: 1, Version: 1}}},
+		{Gen: 8, Survivor: &pb.Survivor{}},
+	}
+	for i, s := range shards {
+		s.Id, s.Start, s.End, s.Published = uint64(i+1), keys.Encode(1, []byte{byte(i)}), keys.Encode(1, []byte{byte(i + 1)}), true
+	}
+	c := readOldCheckpoint(t, 4, &pb.TableRecord{Id: 1, State: pb.TableRecord_RENAMING, Version: 1, Fences: 1}, shards...)
+	for i, want := range []uint64{5, 5, 0, 0} {
+		if s := c.Shard(uint64(i + 1)); s.DoneGen != want {
+			t.Errorf("want the done_gen %d in %v", want, s)
+		}
+	}
 }

@@ -141,8 +141,9 @@ func Read(from io.Reader) (*Catalog, error) {
 				inAppendix = true
 				continue
 			}
-			if !inAppendix && c.Version() == guardGensVersion-1 {
+			if !inAppendix && c.Version() < guardGensVersion {
 				c.header.DoneGensFrom = c.header.Revision
+				c.presumeRenamesDone()
 				c.presumeRecoveries()
 			}
 			return c, nil

@@ -106,10 +106,11 @@ func (c *Catalog) noteRecovery(s *pb.Shard) {
 	s.RecoveredGen, c.header.RecoveredGen = s.Gen, s.Gen
 }
 
-// presumeRecoveries follows a checkpoint of the fourth release, which recorded no recoveries. Each replaced all members
+// presumeRecoveries follows a checkpoint of an earlier release, which recorded no recoveries. Each replaced all members
 // but one, so a shard of which that is true counts as just recovered. So does the right half of a split, which does not show that.
-// Their present members have their gens, and are not affected.
+// Their present members have their gens, and are not affected. A merge leaves no sign in the record, so nodes look for one in their copies.
 func (c *Catalog) presumeRecoveries() {
+	c.header.RecoveredGen = c.header.Revision
 	for _, s := range slices.Collect(c.ShardsFrom(nil)) {
 		founders := slices.DeleteFunc(slices.Clone(s.Replicas), func(r *pb.Replica) bool { return r.Joiner || r.Incarnation == 0 })
 		if s.Published && len(founders) <= 1 {
@@ -120,7 +121,7 @@ func (c *Catalog) presumeRecoveries() {
 	}
 }
 
-// RecoveredGen returns the gen of the last recovery of any shard, or zero.
+// RecoveredGen returns the last gen at which any shard may have been recovered, or zero.
 func (c *Catalog) RecoveredGen() uint64 { return c.header.RecoveredGen }
 
 // CanRecoverKept reports whether the cluster version has Salvage.node.

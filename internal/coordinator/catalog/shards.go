@@ -306,6 +306,28 @@ func (c *Catalog) noteDone(s *pb.Shard) {
 	}
 }
 
+// presumeRenamesDone does what noteDone would have for the renames and swaps that an earlier release's checkpoint shows half done.
+// Their old names are still given out, so DoneGensFrom does not cover them. No shard's gen is below that of its fence.
+func (c *Catalog) presumeRenamesDone() {
+	c.tables.Ascend(func(t *pb.TableRecord) bool {
+		if t.State != pb.TableRecord_RENAMING || c.Version() == 0 {
+			return true
+		}
+		shards, ordered := slices.Collect(c.ShardsIn(keys.TableSpan(t.Id))), c.header.Revision
+		for _, s := range shards {
+			ordered = min(ordered, s.Gen)
+		}
+		for _, s := range shards {
+			if len(s.Fences) == 0 && s.Survivor == nil && s.DoneGen < ordered && (s.Settled || ordered < s.Gen) {
+				s = proto.CloneOf(s)
+				s.DoneGen = ordered
+				c.putShard(s)
+			}
+		}
+		return true
+	})
+}
+
 // DoneGensFrom returns the revision up to which shards may have carried out orders that their records do not show.
 func (c *Catalog) DoneGensFrom() uint64 { return c.header.DoneGensFrom }
 

@@ -1,0 +1,146 @@
+package node_test
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	"google.golang.org/grpc/metadata"
+
+	"github.com/longshore-db/longshore/api"
+	"github.com/longshore-db/longshore/internal/base/keys"
+	"github.com/longshore-db/longshore/internal/pb"
+	"github.com/longshore-db/longshore/internal/storage/engine"
+	"github.com/longshore-db/longshore/internal/transport/route"
+)
+
+// These tests are about what an earlier release's checkpoint of the catalog does not record.
+
+// upgradeCatalog counts all changes so far as read from such a checkpoint, and returns its revision.
+func (c *cluster) upgradeCatalog() (revision uint64) {
+	c.change(func() { c.upgradedAt, revision = c.revision, c.revision })
+	return revision
+}
+
+// withTwoShards returns a cluster in which d is empty, and the pairs of the right shard. Both shards are of table t1.
+func withTwoShards(t *testing.T) (c *cluster, right []string) {
+	c = newCluster(t, "a", "b", "c", "d")
+	c.serve(1, 1, 1)
+	right = c.fill("t1", 4, "v")[2:]
+	c.split(1, keys.Encode(1, []byte("k02")), 2)
+	c.awaitState(2, pb.ReplicaReport_RUNNING, "a", "b", "c")
+	c.agree(2, 2)
+	return c, right
+}
+
+// mergeWithoutC has d replace c, which is stopped, and then merges the shards. A recovery would have left the same records.
+func (c *cluster) mergeWithoutC() {
+	c.cut("c")
+	c.move(1, "c", "d")
+	c.move(2, "c", "d")
+	c.freeze(1, 2)
+	c.absorb(1, 2)
+}
+
+// returnAndFree starts c, and returns what it has saved once its two copies are gone.
+func (c *cluster) returnAndFree() []string {
+	c.change(func() { c.doubts = true })
+	c.start("c")
+	c.awaitKept(2, "c")
+	c.change(func() { c.doubts = false })
+	c.awaitKept(0, "c")
+	return c.unusedPairs("c")
+}
+
+// awaitNothingToAsk waits until nodes have stored that they have no copy from before a revision left to ask about.
+func (c *cluster) awaitNothingToAsk(revision uint64, names ...string) {
+	c.Helper()
+	for _, name := range names {
+		c.await(name+" has no copy to ask about", func() bool {
+			id, _ := engine.ReadIdentity(c.machines[name].disk, "/data")
+			if id.RecoveredGen == revision {
+				id, _ = engine.ReadIdentity(c.image(name), "/data")
+			}
+			return id.RecoveredGen == revision
+		})
+	}
+}
+
+func TestACopyThatWasMergedAwayBeforeTheUpgradeIsSaved(t *testing.T) {
+	for what, remove := range map[string]func(*cluster) []string{
+		"a spare replica": func(c *cluster) []string {
+			c.start("c")
+			c.awaitNothingToAsk(c.upgradedAt, "c")
+			return c.unusedPairs("c")
+		},
+		"a spare remnant": (*cluster).returnAndFree,
+		"a remnant that a snapshot replaces": func(c *cluster) []string {
+			c.change(func() { c.doubts = true })
+			c.start("c")
+			c.awaitKept(2, "c")
+			c.move(1, "d", "c")
+			return c.unusedPairs("c")
+		},
+	} {
+		t.Run(what, func(t *testing.T) {
+			c, right := withTwoShards(t)
+			c.mergeWithoutC()
+			c.upgradeCatalog()
+			if got := remove(c); !slices.Equal(got, right) {
+				t.Errorf("it has saved %q, and should have saved %q", got, right)
+			}
+		})
+	}
+}
+
+func TestACopyThatIsMergedAwayAfterTheUpgradeIsNotSaved(t *testing.T) {
+	c, _ := withTwoShards(t)
+	c.awaitNothingToAsk(c.upgradeCatalog(), "c")
+	c.mergeWithoutC()
+	if got := c.returnAndFree(); len(got) > 0 {
+		t.Errorf("it has saved %q", got)
+	}
+}
+
+// restartWithoutTheCatalog restarts nodes in turn, so that each has only borrowed records.
+func (c *cluster) restartWithoutTheCatalog(names ...string) {
+	c.Helper()
+	c.change(func() { c.down = true })
+	for _, name := range names {
+		c.cut(name)
+		if c.start(name); !c.lendsWithin(testTimeout, name, 1) {
+			c.Fatalf("%s does not recover", name)
+		}
+	}
+}
+
+func TestNodesWithBorrowedRecordsNoticeASplitThatTheirDisksMissed(t *testing.T) {
+	all := []string{"a", "b", "c"}
+	c := newCluster(t, all...)
+	c.serve(1, 1, 1)
+	c.put("t1", "k", "v")
+	c.order(1, func(s *pb.Shard) { s.End, s.Settled = keys.Encode(1, []byte("a")), true })
+	c.awaitNothingToAsk(c.upgradeCatalog(), all...)
+	c.restartWithoutTheCatalog(all...)
+	c.awaitAnswer("t1", func(err error) bool {
+		if err == nil {
+			t.Fatal("the shard takes a write to keys that it has split off")
+		}
+		return strings.Contains(err.Error(), "older than the catalog")
+	}, all)
+}
+
+func TestANodeWithBorrowedRecordsDoubtsANameFromBeforeTheUpgrade(t *testing.T) {
+	c := newCluster(t, "a", "b", "c")
+	c.serve(1, 1, 1)
+	c.put("t1", "k", "v")
+	signed := must(c.Locate(t.Context(), &api.LocateRequest{Table: "t1"})).SignedTable
+	c.awaitNothingToAsk(c.upgradeCatalog(), "a", "b", "c")
+	c.change(func() { c.mute = true })
+	c.restartWithoutTheCatalog("b")
+	ctx := metadata.AppendToOutgoingContext(t.Context(), route.SignedTableHeader, string(signed))
+	_, err := c.kv("b").Get(ctx, &api.GetRequest{Table: "t1", Key: []byte("k"), Direct: true})
+	if err == nil || !strings.Contains(err.Error(), "cannot confirm") {
+		t.Errorf("a read with that name gives %v", err)
+	}
+}
