@@ -192,3 +192,12 @@ These verdicts are by an independent reading of the tests, of every change to an
 
 `TestANodeThatRestartsWhileTheCatalogIsDownTakesPart` failed in 10 of 141 runs on a busy machine. Its fake catalog made the table need the revision of its publishing, which a follower could miss as the catalog went down.
 The test now gives it the shard's gen, as a real catalog does, and passed 192 of 192.
+
+## Two tests that had to win a race
+
+Both failed with twelve clusters on six crowded cores, and the product was right in both. With the race forced in a patched build, each old test fails and each new one passes.
+
+| Test | Cause | Now |
+|---|---|---|
+| `TestTheFourthReleaseReadsACheckpointFromAfterARecoveryInMidUpgrade`, 2 runs of 4 | After `recover --shard` it waited for a `status` without problems. But two nodes had saved their unused copies, which a leader reports for good once it has known of them for 3 s | It allows that one problem. The other tests that name `--shard` pass with no such delay |
+| `TestWithoutAZoneNodesRestartInTurnWithOrWithoutTheCatalog` | It waited for each process to log its witnesses' proof. A node without replicas counts as repaired within 0.2 s of hearing from the catalog, and then needs and logs none | For such a node it waits for the catalog. Coordinators and the shard's members must still be proven by witnesses, among them those nodes |

@@ -8,7 +8,7 @@ import (
 )
 
 // checkpointCatalog has each coordinator refilled from the others, so that it starts from a checkpoint and replays no earlier command.
-func (o *operator) checkpointCatalog() {
+func (o *operator) checkpointCatalog(lastingProblems ...string) {
 	o.Helper()
 	for _, name := range allCoordinators {
 		o.loseDisks(name)
@@ -17,7 +17,7 @@ func (o *operator) checkpointCatalog() {
 			files, _ := filepath.Glob(filepath.Join(o.dir, name, engine.CheckpointDir, "*.zst"))
 			return unless(len(files) > 0, "%s has no checkpoint", name)
 		})
-		o.awaitRejoined(name)
+		o.awaitRejoined(name, lastingProblems...)
 	}
 }
 
@@ -91,7 +91,7 @@ func TestTheFourthReleaseReadsACheckpointFromAfterARecoveryInMidUpgrade(t *testi
 	o.awaitLastCopies()
 	o.retry("recover", "--yes", "--shard", "all")
 	o.awaitWhole()
-	o.checkpointCatalog()
+	o.checkpointCatalog("data_kept") // the two copies that the recovery did not use
 	o.run("down", "--dir", o.dir)
 	old.up(3)
 	old.retry("get", "t", "key")

@@ -92,12 +92,17 @@ func TestWithoutAZoneNodesRestartInTurnWithOrWithoutTheCatalog(t *testing.T) {
 	if len(lost) != 3 || len(coordinators) != 2 {
 		o.Fatalf("the members are %v", members)
 	}
-	proofs := map[string]int{}
+	restarts := map[string]int{}
 	proven := func(name string) {
-		proofs[name]++
+		restarts[name]++
+		proof := "proven that the disk is not old"
+		if !slices.Contains(replicas, name) && !slices.Contains(coordinators, name) {
+			proof = "following the leading coordinator" // whose word that it has no replica may come before its witnesses answer
+		}
 		o.eventually(func() error {
 			log, err := os.ReadFile(o.processes().LogFile(name))
-			return errors.Join(err, unless(strings.Count(string(log), "proven that the disk is not old") >= proofs[name], "%s is not proven", name))
+			runs := strings.Split(string(log), `"msg":"starting"`)
+			return errors.Join(err, unless(len(runs) > 1+restarts[name] && strings.Contains(runs[len(runs)-1], proof), "%s is not proven", name))
 		})
 		time.Sleep(3 * time.Second) // P11 excepts a crash within about a second of a witness's restart
 	}

@@ -158,7 +158,8 @@ func (o *operator) roll(program string, names ...string) {
 }
 
 // awaitRejoined waits until a process's present run has joined the cluster, and no shard is short of a copy.
-func (o *operator) awaitRejoined(name string) {
+// `status` may still list the lasting kinds of problem.
+func (o *operator) awaitRejoined(name string, lasting ...string) {
 	o.Helper()
 	o.eventually(func() error {
 		for _, p := range decodeOne[struct {
@@ -173,6 +174,9 @@ func (o *operator) awaitRejoined(name string) {
 		for _, p := range decodeOne[struct {
 			Problems []struct{ Kind, Summary string } `json:"problems"`
 		}](status).Problems {
+			if slices.Contains(lasting, p.Kind) {
+				continue
+			}
 			// The tests hold one of the job's files back, which stalls and then pauses it.
 			silent := strings.Contains(p.Summary, "the store sends nothing") || strings.Contains(p.Summary, "the store has stopped sending")
 			if held := p.Kind == "job_stalled" || silent && (p.Kind == "job_paused" || p.Kind == "node_stalled"); !held || !o.store.holding() {
