@@ -210,6 +210,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [After an interrupted prune, copies brought no new point](interrupted-prune-stops-copies.md)
 - [An interrupted forced recovery deposed every later leader](interrupted-recovery-deposes-leaders.md)
 - [A job called a table restored before its replicas had stored that, and a rebuild deleted it](job-counts-a-table-not-yet-stored.md)
+- [A job that waited for a zone had shards doubled up meanwhile](job-doubles-up-beside-an-outage.md)
 - [`--keep-within 6m` kept six minutes](keep-within-takes-months-for-minutes.md)
 - [`node remove` and `node maintain` let go of nodes that the catalog needed](keeper-is-let-go.md)
 - [`status` named the absent keepers, but not the absent witnesses](keepers-hide-witnesses.md)

@@ -17,12 +17,19 @@ At the fourth release, the journal listed these as not tried or not explained. T
 | The write buffer's reading was rewritten after a race | An independent test made 141,000 conditional batches with deletes and 98,000 reads through 102 faults. It saw no stale get, partial batch or lost delete. No error was planted to test its checker | |
 | `lab chaos` replaced no coordinator or idle node, cancelled no backup, lost no packets and checked no space | The trials `replacements`, `recovery points`, `packet loss` and `space` do | |
 
+## Two seeds that failed
+
+| Seed, in `test/simulation` | Outcome |
+|---|---|
+| `TestFaults/two_copies/seed=67` | [A bug](../bugs/job-doubles-up-beside-an-outage.md), which is fixed |
+| `TestSteadyChangesThroughFaults/seed=148` | The checker was wrong. Faults held the job up for 28 s after loading, and it then ended beside one small shard of other tables, as P4 and its wait of 15 s allow. The checker excused that only while a node was still away. It now also excuses others' small shards, within P4, if a node returned 15 s or more after the loading. The test still demands that none is left in the end, and passes 400 seeds |
+
+Both seeds are kept.
+
 ## New leads
 
 None of these is settled, and none has a marked test.
 
-- `TestFaults/two_copies/seed=67` in `test/simulation`, with `-seeds 150`: a move puts two replicas in one zone while another zone is away. The checker counts a job with late replicas that the balancer leaves out, which may explain it.
-- `TestSteadyChangesThroughFaults/seed=148`: the last check finds one small shard, in mid-move. P4 allows one.
 - One `verify`, after an upgrade with crashes and beside drops and renames, could not verify 3 of 8,022 tables. Its reasons were not kept.
 - On a saturated link, nodes took 30 to 40% fewer puts of 100 kB than the fourth release, in small samples.
 - Beside shards that were down, plain gRPC failed 12% of its calls to healthy tables, with a timeout of 1 s, in one run on an overloaded machine.

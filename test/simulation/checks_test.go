@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/longshore-db/longshore/internal/base/keys"
 	"github.com/longshore-db/longshore/internal/coordinator/balance"
@@ -107,21 +108,29 @@ func (w *world) checkFinished(job *pb.JobRecord) {
 	if len(w.catalog.Running()) > 0 || job.Outcome.PastBounds != "" || catalog.Verifies(job) {
 		return
 	}
-	// A job that a fault has held up no longer waits for merges that the bounds do not need.
-	if w.checkBounds(); !w.healed && len(w.view.FailingNotes()) == 0 && len(w.view.Absent()) == 0 {
-		w.checkEven(job.ExemptNodes...)
+	if w.checkBounds(); w.healed || len(w.view.FailingNotes()) > 0 || len(w.view.Absent()) > 0 {
+		return
 	}
+	// A job that an absent node has held up for 15 s no longer waits for others' merges that the bounds do not need.
+	heldUp := w.lastStart.Sub(time.UnixMilli(max(job.LoadedMs, job.FilledMs))) >= 15*time.Second
+	w.checkEvenBut(func(s *pb.Shard) bool { return heldUp && !balance.Owns(job, s) }, job.ExemptNodes)
 }
 
-// checkEven checks P4 and P5 over the whole cluster.
+// checkEven checks P5 over the whole cluster, and that no shard is small.
 func (w *world) checkEven(exempt ...string) {
+	w.t.Helper()
+	w.checkEvenBut(func(*pb.Shard) bool { return false }, exempt)
+}
+
+// checkEvenBut is checkEven, but lets some shards be small.
+func (w *world) checkEvenBut(mayBeSmall func(*pb.Shard) bool, exempt []string) {
 	w.t.Helper()
 	replicas, leaders := map[string]int{}, map[string]int{}
 	for s := range w.catalog.ShardsFrom(nil) {
 		if !s.Published {
 			return // a failed job is unfinished
 		}
-		if plan.Small(w.view.Sizes(s)) && w.catalog.ShardCount() > 1 && !s.KeepSmall {
+		if plan.Small(w.view.Sizes(s)) && w.catalog.ShardCount() > 1 && !s.KeepSmall && !mayBeSmall(s) {
 			w.t.Fatalf("shard %d is small: %v", s.Id, s)
 		}
 		leader, _ := w.view.Leader(s)

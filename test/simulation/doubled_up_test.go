@@ -10,6 +10,7 @@ import (
 	"github.com/longshore-db/longshore/internal/base/slowtest"
 	"github.com/longshore-db/longshore/internal/coordinator/balance"
 	"github.com/longshore-db/longshore/internal/coordinator/restore"
+	"github.com/longshore-db/longshore/internal/pb"
 	"github.com/longshore-db/longshore/internal/storage/space"
 )
 
@@ -115,6 +116,28 @@ func TestANodeThatFailsBrieflyDoublesUpNoShard(t *testing.T) {
 		for range 30 * time.Second / stepTime {
 			if w.step(); w.doubledUp() > 0 {
 				t.Errorf("seed %d: %d shards are doubled up", seed, w.doubledUp())
+				break
+			}
+		}
+	}
+}
+
+// The job waits for the zone in any case. Without that zone's replicas the mean is lower, so other nodes seem past the bound.
+func TestAJobThatWaitsForAZoneDoublesUpNoShard(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(20) {
+		w := newWorld(t, seed, 8, 4)
+		w.fileSize = 2 << 20
+		job := w.submitRequest("a", slices.Repeat([]int64{2 << 20}, 8+int(seed)), &api.RestoreRequest{Id: "a", ShardSize: 2 << 20})
+		w.until("the job load", func() bool { return job.ShardsSealed == job.Shards })
+		for range 3 {
+			w.addNode("zone-1")
+		}
+		w.until("the job settle", func() bool { return restore.Settling(w.view, job) })
+		w.stopZone("zone-0")
+		for range 30 * time.Second / stepTime {
+			if w.step(); w.doubledUp() > 0 || job.State != pb.JobRecord_RUNNING {
+				t.Errorf("seed %d: %d shards are doubled up, and the job is %v", seed, w.doubledUp(), job.State)
 				break
 			}
 		}

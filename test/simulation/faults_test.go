@@ -113,6 +113,7 @@ var onceFailed = []uint64{
 	380, 382, 420, 472, // broken joiners used up a node's share of snapshots, and so were never replaced
 	254,      // one job's exempt node was let off P5's minimum for another job too
 	657, 799, // exempt nodes held too few replicas for the others' leaders to be within P5
+	67, // a job that waited for a zone had a shard doubled up
 }
 
 func firstSeeds(n uint64) (seeds []uint64) {

@@ -215,7 +215,8 @@ func TestAShardSplitsWhileItsTablesAreSteadilyDropped(t *testing.T) {
 // Nodes and leaders fail for a while. The flow never stops.
 func TestSteadyChangesThroughFaults(t *testing.T) {
 	slowtest.SkipIfShort(t)
-	for _, seed := range append(firstSeeds(*seeds), 2294) { // that one once doubled a shard up as a merge made room
+	// With seed 148 the job ends beside one small shard. Seed 2294 once doubled a shard up as a merge made room.
+	for _, seed := range append(firstSeeds(*seeds), 148, 2294) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
 			w := newWorld(t, seed, 4+int(seed%7), 1+int(seed%4))

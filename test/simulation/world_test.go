@@ -26,8 +26,9 @@ const stepTime = 500 * time.Millisecond
 
 // world is a catalog, its leader and modelled nodes.
 type world struct {
-	silent []uint64 // the shards on which no node reports
-	healed bool     // the test has ended; see checkHeals
+	silent    []uint64  // the shards on which no node reports
+	healed    bool      // the test has ended; see checkHeals
+	lastStart time.Time // of any node
 
 	t        testing.TB
 	rng      *rand.Rand
@@ -106,6 +107,7 @@ func (w *world) stop(n *node) {
 func (w *world) start(n *node) {
 	if !n.up {
 		n.up, n.record.Incarnation, n.received = true, w.rng.Uint64(), 0
+		w.lastStart = w.now
 		w.must(&pb.Command{Kind: &pb.Command_Register{Register: n.record}})
 		w.connect(n)
 	}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"sync"
 
 	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/internal/coordinator/catalog"
@@ -65,6 +66,8 @@ type census struct {
 	draining map[string]*member
 	// settling means that a job waits for the bounds, so only moves that they need are made.
 	settling bool
+	// jobsAwaitNodes is allAwaitNodes for the jobs that wait so, computed at most once.
+	jobsAwaitNodes func() bool
 	// quiet means that a job has just ended. Only what cannot wait is done, and no leader's replica is moved by choice:
 	// its leadership would fall to a node that may be at the balance bound's maximum.
 	quiet bool
@@ -87,6 +90,7 @@ func newCensus(r *Round, settling []*pb.JobRecord, without []uint64, yield func(
 	v := r.View
 	v.ClassifyAll(yield)
 	c := &census{Round: r, yield: yield, entries: map[uint64]*entry{}, byName: map[string]*member{}, settling: len(settling) > 0, mostFilling: maxFilling}
+	c.jobsAwaitNodes = sync.OnceValue(func() bool { return c.allAwaitNodes(settling) })
 	for _, job := range v.Running() {
 		if !catalog.Loaded(job) || v.Flow(job.Number).Late > 0 {
 			c.loading = append(c.loading, job.Number)

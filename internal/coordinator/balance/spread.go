@@ -25,10 +25,26 @@ func (c *census) spreadReplicas() {
 }
 
 // mayDoubleUp reports whether a bound may be met at the cost of a zone. It may not while the counts are about to change by
-// themselves: as replicas leave absent or draining nodes or, unless a job waits, as absent nodes return and failing ones recover.
+// themselves: as replicas leave absent or draining nodes or, unless a job could end sooner, as absent nodes return and failing ones recover.
 func (c *census) mayDoubleUp() bool {
 	draining := len(c.draining) > 0 && len(c.View.Unplaced) == 0
-	return !c.repairing && !draining && (c.settling || !c.awaitsNodes() && !c.awaitsRecovery())
+	return !c.repairing && !draining && (!c.awaitsNodes() && !c.awaitsRecovery() || !c.jobsAwaitNodes())
+}
+
+// allAwaitNodes reports whether each of the jobs has a replica on an absent node, and so cannot end however even the cluster is.
+func (c *census) allAwaitNodes(jobs []*pb.JobRecord) bool {
+	owners, waiting := NewOwners(jobs), map[*pb.JobRecord]bool{}
+	for e := range c.in(health.IsUnhealthy) {
+		if len(waiting) == len(jobs) {
+			break
+		}
+		if slices.ContainsFunc(e.Replicas, func(r *pb.Replica) bool { return c.View.Away(r.Node) > 0 }) {
+			for _, job := range owners.Of(e.Shard) {
+				waiting[job] = true
+			}
+		}
+	}
+	return len(waiting) == len(jobs)
 }
 
 // awaitsRecovery reports whether a node has only lately begun to fail. It keeps its replicas, but they are
