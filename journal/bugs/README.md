@@ -217,6 +217,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [The catalog judged its keepers by their former zones](keepers-keep-old-zones.md)
 - [A slow multi-get of one key group could stall its shard for 15 s](key-group-read-stalls-its-shard.md)
 - [A copy that lagged left a point of the history set aside](lagging-copy-leaves-a-point-aside.md)
+- [`lab bench` failed a restore that had kept its promise of balance](lab-fails-a-node-that-the-job-named.md)
 - [A member that needed a snapshot counted as running](lagging-member-counted-as-running.md)
 - [A lagging mirror won when the main repository's marker was rotten, lost or unmounted](lagging-mirror-beside-a-bad-marker.md)
 - [Large puts filled a small volume for good](large-puts-overflow-a-volume.md)

@@ -53,8 +53,8 @@ To find the reason, that commit then took turns with a later one, with text outp
 | Seconds | not known, 193, 188 | 265, 241, 223 |
 | Of those, settling | 50 to 51 | 84 to 103 |
 
-- In both failures, the only complaint was P5's minimum: a node had 0 replicas, or 1, against a mean of 15. The job's summary had named that node as slow or absent. P5 exempts such a node, but the lab exempts only those that it has slowed itself.
-  The earlier failure was probably the same. The lab is unchanged, since nothing was done to those nodes, and **why they lost their work is not known**.
+- In both failures, the only complaint was P5's minimum: a node had 0 replicas, or 1, against a mean of 15. The job's summary had named that node as slow or absent. P5 exempts such a node, but the lab exempted only those that it had slowed itself.
+  The earlier failure was probably the same. [The lab's check has been corrected](../bugs/lab-fails-a-node-that-the-job-named.md). A pause of one node gives the same failure on 18 nodes, but **what slowed these nodes was not traced**.
 - The job now settles for 35 to 50 s longer again. The suspect is that [small shards prefer a neighbour that is not small](../bugs/small-restores-starve-every-job.md), which takes more copies. That was not tested.
 
 `many-shards/1m` has [been read back](../bugs/read-back-before-the-failover-ends.md) only at scale 0.05.

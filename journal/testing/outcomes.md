@@ -34,7 +34,7 @@ A review of the manual, the tests and the history listed these faults. Each outc
 | Crashes, hangs and jobs that never end | A rate limit stalled a shard's recovery | **Fixed.** | [leaving-replica-gets-no-share](../bugs/leaving-replica-gets-no-share.md) |
 | Crashes, hangs and jobs that never end | A replacement hung on a shard with no copy | **Fixed.** | [leaving-replica-gets-no-share](../bugs/leaving-replica-gets-no-share.md) |
 | Crashes, hangs and jobs that never end | Puts fill a follower's small volume | **Fixed.** Followers set room aside, leaders withdraw what does not fit, and puts wait for the logs' compaction; compactions can still take a small disk to its last 1% for a moment. | [burst-outruns-compactions](../bugs/burst-outruns-compactions.md) |
-| Crashes, hangs and jobs that never end | Restores on 1,000 nodes were unreliable | **Partly fixed.** Three runs in a row were verified, but four of nine later ones were not. In two, a node had lost its work for no known cause; there is no marked test. | [a-thousand-nodes](../scale/a-thousand-nodes.md) |
+| Crashes, hangs and jobs that never end | Restores on 1,000 nodes were unreliable | **Partly fixed.** Three runs in a row were verified, but four of nine later ones were not. In two, [the lab's check was wrong](../bugs/lab-fails-a-node-that-the-job-named.md), and it has not run since. | [a-thousand-nodes](../scale/a-thousand-nodes.md) |
 | Crashes, hangs and jobs that never end | A starved Go client never recovered | **Fixed.** First tries are bounded, and new calls to a down shard take turns. | [first-tries-starve-a-client](../bugs/first-tries-starve-a-client.md) |
 | Crashes, hangs and jobs that never end | Two new catalogs stopped each other | **Fixed.** A stray node now holds up only denials of tables. | [mistaken-catalog-denies-tables](../bugs/mistaken-catalog-denies-tables.md) |
 | Crashes, hangs and jobs that never end | A node that missed the founding joined another catalog | **Fixed.** | [node-misses-the-founding](../bugs/node-misses-the-founding.md) |

@@ -78,6 +78,7 @@ type run struct {
 	victims  []string // the nodes, in the order in which faults choose them
 	struck   int      // how many of them events have hit
 	exempt   []string // nodes that the scenario has slowed or stopped
+	unfilled bool     // a node that only the job has named was under its share at the job's end
 	usage    usage
 	timed    map[string]time.Duration // figures that events measure, while the restore runs
 	degraded bool                     // a node was killed after the restore, so some replicas cannot answer
@@ -236,7 +237,7 @@ func (r *run) measure(request *api.RestoreRequest) error {
 		return nil
 	}
 	if s.Work == Repair {
-		r.awaitBalance()
+		_ = r.awaitBalance(callTimeout) // a repair does not wait for the balancer as a job does; checkShape reports a failure
 	}
 	if err := r.checkShape(); err != nil {
 		return err
@@ -258,6 +259,10 @@ func (r *run) measure(request *api.RestoreRequest) error {
 	}
 	if !r.degraded {
 		r.note(r.VerifyReplicas(r.ctx, r.backup, ""))
+	}
+	if r.unfilled && !r.degraded {
+		r.options.Logf("Waiting for the nodes that the job named to be refilled.")
+		r.note(r.awaitBalance(timeoutBase))
 	}
 	if s.rival == nil {
 		return nil
@@ -286,7 +291,7 @@ func (r *run) checkShape() error {
 		}
 		r.note(shape.CheckCompact(tables))
 	}
-	r.note(shape.CheckBalanced(r.exempt...))
+	r.checkBalance(shape)
 	held, led, bytes := shape.Loads()
 	r.set("shards", float64(len(shape.Shards)))
 	r.set(smallShards, float64(shape.Small()))
@@ -294,4 +299,12 @@ func (r *run) checkShape() error {
 	r.set(leaderSkew, led.Skew())
 	r.set(byteSkew, bytes.Skew())
 	return nil
+}
+
+// checkBalance checks P5 as it holds when a job succeeds. A busy machine can make any node slow or absent,
+// so those that the job names are exempt from the minimum too, until they have had time to be refilled.
+func (r *run) checkBalance(shape rig.Shape) {
+	err := shape.CheckBalanced(slices.Concat(r.exempt, r.Named)...)
+	r.note(err)
+	r.unfilled = err == nil && shape.CheckBalanced(r.exempt...) != nil
 }

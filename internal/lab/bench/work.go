@@ -3,6 +3,7 @@ package bench
 import (
 	"context"
 	"fmt"
+	"time"
 
 	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/internal/base/parallel"
@@ -88,15 +89,20 @@ func (r *run) removeNode(ctx context.Context, name string) error {
 	}
 }
 
-// awaitBalance gives the balancer time to even out what a repair has left. Unlike a job, a repair does not wait for it.
-func (r *run) awaitBalance() {
-	ctx, cancel := context.WithTimeout(r.ctx, callTimeout)
-	defer cancel()
-	for parallel.Sleep(ctx, sampleInterval) {
-		if shape, err := r.Shape(ctx); err == nil && shape.CheckBalanced(r.exempt...) == nil {
-			return
+// awaitBalance waits until P5 holds for every node that the scenario has left alone. At the limit, it returns why it does not.
+func (r *run) awaitBalance(limit time.Duration) error {
+	deadline := time.Now().Add(limit)
+	for parallel.Sleep(r.ctx, sampleInterval) {
+		ctx, cancel := context.WithTimeout(r.ctx, callTimeout)
+		shape, err := r.Shape(ctx)
+		if cancel(); err == nil {
+			err = shape.CheckBalanced(r.exempt...)
+		}
+		if err == nil || time.Now().After(deadline) {
+			return err
 		}
 	}
+	return r.ctx.Err()
 }
 
 // checkVerified fails unless a job that only verifies has read back the backup's keys.
