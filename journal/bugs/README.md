@@ -441,6 +441,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A scan with a restoring table's own id said "no such table"](scan-by-id-denies-hidden-table.md)
 - [A scan crashed each leader of its shard in turn](scan-meets-a-short-index-key.md)
 - [A scope could be wider than it looked](scope-wider-than-it-looks.md)
+- [With credentials that name tables exactly, `table wait` passed over a cancelled restore](scoped-wait-passes-a-cancel.md)
 - [The page's search missed a name in the other case](search-misses-other-case.md)
 - [On four nodes, a second failure during a repair left a shard short of a copy](second-failure-stalls-repair.md)
 - [A second pass without room never paused](second-pass-without-room.md)

@@ -1,8 +1,10 @@
 package directory
 
 import (
+	"context"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/longshore-db/longshore/api"
 )
@@ -34,6 +36,30 @@ func TestAWaitFailsIfAJobIsCancelledBeforeItListsItsTables(t *testing.T) {
 	}
 	request.Awaited = &api.TableSet{Bounds: first.Awaited.Bounds} // all that programs built for earlier releases send back
 	if _, err := r.atNode.WaitTables(t.Context(), request); api.ReasonOf(err) != api.Reason_REASON_RESTORE_FAILED {
+		t.Errorf("the wait ended with %v", err)
+	}
+}
+
+func TestAWildcardThatTheScopeNarrowsToNamesStillFailsWithACancelledJob(t *testing.T) {
+	r := newRig(t)
+	r.set(api.TableReady, "new/ready")
+	r.change(func() { r.claiming, r.claimants = []string{"new/"}, []uint64{7} })
+	request := &api.WaitTablesRequest{Patterns: []string{"*"}, Awaited: &api.TableSet{}}
+	r.limitTo("new/ready")
+	if reply, err := r.atNode.WaitTables(t.Context(), request); err != nil || reply.Awaited != nil {
+		t.Fatalf("a wait whose only table is ready gave %v, %v", reply, err)
+	}
+
+	r.limitTo("new/ready", "new/unlisted")
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	first, err := r.atNode.WaitTables(ctx, request)
+	if err != nil || first.Awaited == nil {
+		t.Fatalf("the first call gave %v, %v", first, err)
+	}
+	r.change(func() { r.claiming, r.claimants, r.abandoned = nil, nil, []uint64{7} })
+	request.Awaited = first.Awaited
+	if _, err := r.atNode.WaitTables(ctx, request); api.ReasonOf(err) != api.Reason_REASON_RESTORE_FAILED {
 		t.Errorf("the wait ended with %v", err)
 	}
 }

@@ -118,8 +118,9 @@ func (s *Snapshot) within(of selection, after string) iter.Seq[entry] {
 // A selection is a request's patterns, checked against one snapshot.
 type selection struct {
 	globs  backup.Globs
-	ranges []backup.NameRange
-	scope  access.Scope // no other table may show in an answer
+	asked  []backup.NameRange // the patterns' ranges
+	ranges []backup.NameRange // the parts of those that are in the scope
+	scope  access.Scope       // no other table may show in an answer
 	costly bool
 	// awaitTurn is set by inTurn. It is called before each table, and the work stops short if it returns false.
 	awaitTurn func() bool
@@ -129,8 +130,15 @@ func (s *selection) compile(patterns []string, scope access.Scope) (err error) {
 	if s.globs, err = backup.CompileGlobs(patterns); err != nil {
 		return invalid(err)
 	}
-	s.ranges, s.scope = scope.Narrow(s.globs.Ranges()), scope
+	s.asked = s.globs.Ranges()
+	s.ranges, s.scope = scope.Narrow(s.asked), scope
 	return nil
+}
+
+// spellsOut reports whether the patterns have just this range, whatever the scope.
+func (s *selection) spellsOut(r backup.NameRange) bool {
+	i := sort.Search(len(s.asked), func(i int) bool { return s.asked[i].From >= r.From })
+	return i < len(s.asked) && s.asked[i] == r
 }
 
 // redact returns a table without its reason if the scope is limited, since a reason may name other tables and their files.
@@ -225,8 +233,12 @@ func (s *Snapshot) mayLack(of selection) bool {
 
 // claimants returns the jobs that have yet to write tables which a selection's wildcards could match.
 func (s *Snapshot) claimants(of selection) (jobs []uint64) {
+	// A scope can narrow a wildcard to single names. A wait does not insist on those, as it does on one that a pattern spells out.
+	open := func(r backup.NameRange) bool {
+		return !r.Single() || !of.spellsOut(r) && !s.tables.Has(entry{name: r.From}) && of.globs.Match(r.From)
+	}
 	for i, job := range s.head.ClaimingJobs {
-		if slices.ContainsFunc(of.ranges, func(r backup.NameRange) bool { return !r.Single() && hasPrefixed(r, s.head.ClaimedPrefixes[i]) }) {
+		if slices.ContainsFunc(of.ranges, func(r backup.NameRange) bool { return hasPrefixed(r, s.head.ClaimedPrefixes[i]) && open(r) }) {
 			jobs = append(jobs, job)
 		}
 	}
