@@ -59,7 +59,7 @@ func (l *leader) attach(ctx context.Context, r *api.RestoreRequest, locate func(
 		return nil, fmt.Errorf("cannot tell whether job %s restores the backup that is now at this URL; "+
 			"`longshore job show %[1]s` describes it, and `longshore job wait %[1]s` follows it: %w", job.Id, err)
 	case !bytes.Equal(found.digest, job.Digest):
-		return nil, fmt.Errorf("job %s restores another backup than is now at this URL; choose another --id", job.Id)
+		return nil, fmt.Errorf("job %s restores another backup than is now at this URL; choose another --id%s", job.Id, replaceWarning(r))
 	case tooMany != nil:
 		return nil, tooMany
 	}
@@ -115,9 +115,18 @@ func (l *leader) checkStillRestored(job *pb.JobRecord) error {
 	}
 	if gone := layout.DroppedOrRenamed(job); gone > 0 {
 		return fmt.Errorf("%d of the %d tables of job %s have been dropped or renamed since it restored them; "+
-			"choose another --id to restore them again, or follow the job with `longshore job wait %[3]s`", gone, job.Tables, job.Id)
+			"follow the job with `longshore job wait %[3]s`, or name just those tables with --tables and choose another --id%[4]s",
+			gone, job.Tables, job.Id, replaceWarning(job.Request))
 	}
 	return nil
+}
+
+// replaceWarning follows the advice to choose another id, since a new id lifts the guard against replacing tables twice.
+func replaceWarning(r *api.RestoreRequest) string {
+	if !r.Replace {
+		return ""
+	}
+	return " (with --replace, a new job replaces every table that it selects, which loses their later writes)"
 }
 
 // findJob returns the job with the request's token or id or, if it has no id, an unfinished job for the same tables
@@ -126,7 +135,7 @@ func (l *leader) checkStillRestored(job *pb.JobRecord) error {
 func (l *leader) findJob(r *api.RestoreRequest, digest []byte) (*pb.JobRecord, error) {
 	if job := l.view.JobNamed(r.Id); job != nil {
 		if !sameSelection(job, r) {
-			return nil, fmt.Errorf("job %s exists with another selection, grouping or replacement, or is no restore; choose another --id", r.Id)
+			return nil, fmt.Errorf("job %s exists with another selection, grouping or replacement, or is no restore; choose another --id%s", r.Id, replaceWarning(r))
 		}
 		return job, nil
 	}

@@ -31,3 +31,22 @@ func TestAnOldSuccessIsNotRepeatedOnceItsResultIsGone(t *testing.T) {
 	c.run("backup", "--to", url, "--tables", "a")
 	c.refuses("no longer at this URL", save...)
 }
+
+func TestAdviceToChangeTheIdOfAReplacementKeepsLaterWrites(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, 0)
+	c.run("table", "create", "a")
+	c.run("table", "create", "b")
+	url := c.UploadURL("nightly")
+	c.run("backup", "--to", url)
+	rollback := []string{"restore", url, "--replace", "--id", "rollback"}
+	c.run(rollback...)
+	c.run("put", "a", "later", "value")
+	c.run("table", "drop", "b")
+
+	c.refuses("name just those tables with --tables", rollback...)
+	c.refuses("loses their later writes", rollback...)
+	c.refuses("loses their later writes", append(rollback, "--tables", "a")...)
+	c.run("restore", url, "--replace", "--id", "again", "--tables", "b")
+	c.run("get", "a", "later")
+}
