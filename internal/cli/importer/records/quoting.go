@@ -44,13 +44,15 @@ type formFinder struct {
 	notEscaped bool  // some backslash begins no escape
 
 	headerInLF bool  // the header ends in a bare LF
-	strayCR    int64 // the first line of a row that ends in CR or CRLF nevertheless
+	strayCR    int64 // the first line of a row that has a CR at either end nevertheless
 }
 
 // next is rowReader.next. In place of io.EOF it fails if the rows may have been misread.
 func (f *formFinder) next() error {
 	err := f.readRow()
+	afterCR := false // the blank row before it may be the start of its first cell
 	for err == nil && f.rows.blank() {
+		afterCR = f.rows.endsInBareCR
 		err = f.readRow()
 	}
 	switch quoted := f.settled && f.rows.quoting == CSV; {
@@ -61,7 +63,7 @@ func (f *formFinder) next() error {
 	case err == nil:
 		f.bare = f.bare || !f.rows.quoted && bytes.IndexByte(f.rows.text, '"') >= 0
 		f.noteBackslashes()
-		if f.headerInLF && f.rows.endsInCR {
+		if f.headerInLF && (f.rows.endsInCR || afterCR) {
 			f.strayCR = cmp.Or(f.strayCR, f.rows.line)
 		}
 	case !errors.Is(err, io.EOF):
@@ -70,7 +72,7 @@ func (f *formFinder) next() error {
 	case f.escaped > 0 && !f.notEscaped:
 		return lineError(f.escaped, errors.New(`a backslash may be text, or begin an escape as PostgreSQL and MySQL write them; pass --quoting none for text, or --quoting backslash`))
 	case f.strayCR > 0:
-		return lineError(f.strayCR, errors.New("the row ends in a CR that the header lacks; pass --quoting none if it is text, or --quoting csv if it ends the line"))
+		return lineError(f.strayCR, errors.New("the row begins or ends in a CR that the header lacks; pass --quoting none if it is text, or --quoting csv if it ends the line"))
 	}
 	return err
 }

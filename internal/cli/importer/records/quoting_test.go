@@ -50,6 +50,8 @@ func TestAFileIsReadInTheOnlyFormThatFitsOrRefused(t *testing.T) {
 		{"id|v\n1|C:\\\\temp\\n\"\n2|\\N\n3|\\\\N\n4|a\\\nb\n", Backslash, []string{"C:\\temp\n\"", "null", `\N`, "a\nb"}},
 		{"id|v\n1|C:\\dos\n", Backslash, nil},
 		{"id|v\n1|a\r\n2|b\n", Unstated, nil},
+		{"id|v\n1|a\n\r2|b\n", Unstated, nil},
+		{"id|v\n1|a\n\r\n2|b\n\r", Unstated, []string{"a", "b"}},
 		{"id|v\n1|a\r\n2|b\n", CSV, []string{"a", "b"}},
 		{"id|v\n1|a\r\n2|b\rc\n", None, []string{"a\r", "b\rc"}},
 		{"id|v\r\n1|a\r\n2|b\n", Backslash, []string{"a", "b"}},

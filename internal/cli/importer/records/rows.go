@@ -44,6 +44,7 @@ type rowReader struct {
 	nulls              []int  // the cells that have no value, in order
 	quoted, doubled    bool   // one of its cells began with a quote, or had a doubled one inside
 	endsInLF, endsInCR bool   // its line end is a bare LF, or has a CR; the file's last may have none
+	endsInBareCR       bool
 }
 
 func newRowReader(in io.Reader, encoding jsonl.Encoding) *rowReader {
@@ -87,6 +88,7 @@ func (r *rowReader) nextLine() ([]byte, error) {
 	}
 	if err == nil {
 		r.endsInCR = bytes.HasSuffix(bytes.TrimSuffix(line, []byte{'\n'}), []byte{'\r'})
+		r.endsInBareCR = line[len(line)-1] == '\r'
 		r.endsInLF = !r.endsInCR && line[len(line)-1] == '\n'
 	}
 	return line, err
