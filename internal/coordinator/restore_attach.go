@@ -45,7 +45,7 @@ func (l *leader) attach(ctx context.Context, r *api.RestoreRequest, locate func(
 	}
 	found, err := locate()
 	unlock = l.rlock()
-	known := slices.Contains(job.URLs(), r.Url)
+	known := slices.Contains(job.URLs(), r.Url) && (sameChoice(job.Request, r) || r.Point != "" && r.Point == job.Point)
 	commands, tooMany := readFirst(job, found.urls...)
 	added := slices.DeleteFunc(slices.Clone(found.urls), func(url string) bool { return slices.Contains(job.URLs(), url) || cannotGoOn(job) })
 	movedTo := added

@@ -3,6 +3,7 @@ package e2e
 import (
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 )
 
@@ -80,4 +81,22 @@ func TestARepeatDoesNotPassAPausedStandingBackup(t *testing.T) {
 	o.fail(append(standing, "--take-over")...).says("does something else")
 	o.run("job", "pause", "standing")
 	o.fail(standing...).says("adds no points")
+}
+
+func TestWithTheRepositoryLostARepeatMustMeanTheJobsPoint(t *testing.T) {
+	o := newOperator(t)
+	o.restored(3, small)
+	repository := filepath.Join(o.work, "repository")
+	o.run("backup", "--repo", repository)
+	o.run("backup", "--repo", repository)
+	points, err := os.ReadDir(filepath.Join(repository, "points"))
+	o.must(err)
+	restore := func(point int) []string {
+		id, _, _ := strings.Cut(points[point].Name(), ".json")
+		return []string{"restore", repository, "--replace", "--id", "rollback", "--point", id}
+	}
+	o.run("restore", repository, "--replace", "--id", "rollback")
+	o.must(os.Rename(repository, repository+"-lost"))
+	o.fail(restore(0)...).says("cannot tell whether job rollback")
+	o.run(restore(1)...)
 }
