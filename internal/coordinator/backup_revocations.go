@@ -3,6 +3,7 @@ package coordinator
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -61,11 +62,15 @@ func (r *backupRun) revocationList() revoked.List {
 
 // backupRevocations returns the revocations that a restore must add to the catalog. It refuses a caller who is among them.
 // A list that is lost or cannot be read gives only a warning, so that it cannot keep the data from being restored.
+// But an outage of the store refuses the restore, unless another location has given its list.
 func (l *leader) backupRevocations(ctx context.Context, r *api.RestoreRequest, b *backup.Backup, urls []string) (added []*api.Revocation, warnings []string, _ error) {
 	if r.VerifyOnly {
 		return nil, nil, nil
 	}
-	var found access.Revoked
+	var (
+		found  access.Revoked
+		outage error
+	)
 	for _, url := range urls {
 		err := l.withStore(ctx, url, func(store objstore.RetryingStore) error {
 			list, err := revoked.Read(ctx, store, l.backupKey(r.Plaintext))
@@ -75,6 +80,12 @@ func (l *leader) backupRevocations(ctx context.Context, r *api.RestoreRequest, b
 		if err != nil {
 			warnings = append(warnings, sendable(fmt.Sprintf("cannot read the revocations at %s: %v; check `longshore cert revocations`, and revoke again what is missing", objstore.Typed(url), err)))
 		}
+		if errors.Is(err, revoked.ErrNoAnswer) {
+			outage = fmt.Errorf("cannot read the revocations at %s: %w; run the command again", objstore.Typed(url), err)
+		}
+	}
+	if outage != nil && len(warnings) == len(urls) {
+		return nil, nil, outage
 	}
 	if caller := rpc.Caller(ctx); slices.ContainsFunc(caller.Names(), found.Has) {
 		return nil, nil, fmt.Errorf("the credentials %q were revoked in the cluster that made this backup; restore it with another operator's", caller.Name)

@@ -13,6 +13,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [The advice for getting one dropped table back replaced all the others](advice-replaces-every-table.md)
 - [After a catalog rebuild, the advised recovery brought a dropped table back](advised-recovery-revives-dropped-table.md)
 - [A catalog that went on from an old snapshot admitted the later history's nodes](another-history-is-admitted.md)
+- [A restore attached to another point's job](another-point-attaches.md)
 - [Many archived or denied files held up other tables](archived-files-hold-up-other-tables.md)
 - [Three ways in which `--as-of` took a wrong point after a take-over](as-of-after-take-overs.md)
 - [`--as-of` took an older point in half a copy](as-of-in-half-a-copy.md)
@@ -202,6 +203,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A hung write to a folder kept its cut's views open](hung-upload-keeps-views.md)
 - [An id that the fourth release had forgotten replaces tables again](id-forgotten-before-the-upgrade.md)
 - [`import` took a cell's CR for a line end](import-drops-a-carriage-return.md)
+- [`import` dropped a CR at the start of a row](import-drops-a-leading-cr.md)
 - [`import` dropped line 10,001 of a valid CSV file](import-drops-line-10001.md)
 - [`import` still misread databases' files](import-still-misreads-databases.md)
 - [An import deleted an earlier backup](import-sweeps-earlier-backup.md)
@@ -306,6 +308,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Two old repositories of one cluster passed for copies](old-repositories-pass-for-copies.md)
 - [An older log folder from the same run was not set aside](older-log-of-the-same-run.md)
 - [A wait built on an earlier kv.proto polled, and passed a cancelled restore](older-programs-wait-passes-cancel.md)
+- [One bad answer from the store lost a backup's revocations](one-bad-answer-loses-revocations.md)
 - [One client could hold a node's whole budget](one-client-holds-the-budget.md)
 - [One returning coordinator disbanded the group that served](one-coordinator-disbands-its-group.md)
 - [With few shards a node, one full disk paused a restore](one-full-disk-pauses-restore.md)

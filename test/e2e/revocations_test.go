@@ -2,11 +2,13 @@ package e2e
 
 import (
 	"errors"
+	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/longshore-db/longshore/api"
@@ -160,6 +162,22 @@ func TestRevocationsGoWithACopyThatPartlyFailsAndBlockNoRestore(t *testing.T) {
 	former.fail("restore", copied, "--dry-run").says("were revoked")
 	o.run("restore", repository, "--mirror", copied).says("cannot read the revocations", "the restore revokes")
 	former.fail("get", "orders", "k").says("revoked")
+}
+
+func TestARestoreIsRefusedIfTheStoreFailsAsItReadsRevocations(t *testing.T) {
+	o := newOperator(t)
+	var down atomic.Bool
+	from := o.behindProxy(o.generate("b", medium), func(r *http.Response) error {
+		if down.CompareAndSwap(false, strings.Contains(r.Request.URL.Path, "/revocations/")); down.Load() {
+			r.StatusCode = http.StatusInternalServerError
+			r.Header.Del("Content-Length")
+			defer r.Body.Close()
+			r.Body = http.NoBody
+		}
+		return nil
+	})
+	o.up(3)
+	o.fail("restore", from, "--detach").says("cannot read the revocations", "run the command again")
 }
 
 func TestARestoreNoticesALostListOfRevocations(t *testing.T) {
