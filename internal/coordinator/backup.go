@@ -72,7 +72,7 @@ func (l *leader) submitBackup(ctx context.Context, r *api.BackupRequest) (*pb.Jo
 	if job, err := l.findBackup(r); err != nil {
 		return nil, err
 	} else if job != nil {
-		return job, cmp.Or(l.checkMayWrite(job), l.checkKept(ctx, job, r))
+		return job, cmp.Or(l.checkMayWrite(job), l.checkKept(ctx, job, r), l.checkStillOwner(ctx, job, r))
 	}
 	if err := l.checkKeysAgree(ctx, r); err != nil {
 		return nil, err

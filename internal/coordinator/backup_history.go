@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/backup"
 	"github.com/longshore-db/longshore/internal/coordinator/catalog"
 	"github.com/longshore-db/longshore/internal/pb"
@@ -18,12 +19,14 @@ import (
 const historyVersion = 5
 
 // author describes the cluster to the job's repository.
-func (r *backupRun) author() repository.Author {
-	b, upgrading := r.job.Backup, r.versions.InUse() < historyVersion
+func (r *backupRun) author() repository.Author { return r.authorOf(r.job.Backup) }
+
+func (l *leader) authorOf(b *pb.BackupRecord) repository.Author {
+	upgrading := l.versions.InUse() < historyVersion
 	// The claim comes before the first attempt, except during an upgrade, when only the first point makes it.
 	unclaimed := b.Attempt == 0 || upgrading && !catalog.HasPoints(b)
 	return repository.Author{
-		Cluster: r.clusterID(), URL: b.Request.Url, Ledger: historyLedger{r.leader}, Terms: &r.historyTerms,
+		Cluster: l.clusterID(), URL: b.Request.Url, Ledger: historyLedger{l}, Terms: &l.historyTerms,
 		TakeOver: b.Request.TakeOver && unclaimed, TakeOverFrom: b.TakeOverFrom, Upgrading: upgrading,
 	}
 }
@@ -38,6 +41,25 @@ func (l *leader) noteOwner(ctx context.Context, store repository.Store, b *pb.Ba
 		b.TakeOverFrom, err = s.Owner(ctx, store, key)
 	}
 	return err
+}
+
+// checkStillOwner refuses to answer a new take-over with a running job that has used its own, and has been replaced since.
+func (l *leader) checkStillOwner(ctx context.Context, job *pb.JobRecord, r *api.BackupRequest) error {
+	if !r.Repository || !r.TakeOver {
+		return nil
+	}
+	_, job = l.snapshot(job)
+	author := l.authorOf(job.Backup)
+	if job.State != pb.JobRecord_RUNNING || job.Backup.Request.Token == r.Token || author.TakeOver {
+		return nil
+	}
+	return l.withDestination(ctx, r, func(store objstore.RetryingStore) error {
+		if owns, err := (repository.Addition{Store: store, Key: l.backupKey(r.Plaintext), Author: author}).Owns(ctx); owns || err != nil {
+			return err
+		}
+		return fmt.Errorf("job %s has used its --take-over, and this cluster has lost the repository since; "+
+			"if it has the right data, run `longshore job cancel %[1]s` and repeat the command, with a new --id if it has one", job.Id)
+	})
 }
 
 // historyLedger is the catalog as a [repository.Ledger].
@@ -97,22 +119,31 @@ func (l historyLedger) SetLeft(url string, left bool) error {
 func (l historyLedger) Restored(point string) bool {
 	defer l.rlock()()
 	return slices.ContainsFunc(l.view.Jobs(), func(job *pb.JobRecord) bool {
-		return job.Point == point && hasRestored(job) && job.Tables == job.Selection.GetBackupTables() && job.BackupLacks == nil
+		return job.Point == point && l.tablesLeftOf(job) > 0 && job.Tables == job.Selection.GetBackupTables() && job.BackupLacks == nil
 	})
 }
 
 func (l historyLedger) Sources() (points []string) {
 	defer l.rlock()()
 	for _, job := range l.view.Jobs() {
-		if job.Point != "" && hasRestored(job) {
+		if left := l.tablesLeftOf(job); left > 0 && (job.Request.Prefix == "" || left == l.view.TableCount()) {
 			points = append(points, job.Point)
 		}
 	}
 	return points
 }
 
-func hasRestored(job *pb.JobRecord) bool {
-	return job.Backup == nil && job.State == pb.JobRecord_SUCCEEDED && !job.Request.VerifyOnly
+// tablesLeftOf counts the tables that the cluster still has from a job, if that has restored a point. The caller holds the lock.
+func (l historyLedger) tablesLeftOf(job *pb.JobRecord) (count int) {
+	if job.Point == "" || job.Backup != nil || job.State != pb.JobRecord_SUCCEEDED || job.Request.VerifyOnly {
+		return 0
+	}
+	for t := range l.view.TablesOf(job) {
+		if t.State != pb.TableRecord_DROPPING {
+			count++
+		}
+	}
+	return count
 }
 
 func (l historyLedger) Added(point string) bool {

@@ -7,12 +7,19 @@ import (
 	"github.com/longshore-db/longshore/internal/pb"
 )
 
+// restorePoint returns a job that has restored all of a point, which has the table "first".
+func (l testLeader) restorePoint(point string) *pb.JobRecord {
+	l.apply(l.openRestore("j", "a"))
+	job, table := l.view.JobNamed("j"), l.view.Named("first")
+	job.State, job.Point, job.Selection = pb.JobRecord_SUCCEEDED, point, &api.Selection{BackupTables: job.Tables}
+	job.FirstTable, table.Job = table.Id, job.Number
+	return job
+}
+
 // The cluster's own points would be whole, so a prune would delete the last one that has the missing tables.
 func TestRestoringAPartialPointTakesNoRepositoryOver(t *testing.T) {
 	l := newTestLeader(t)
-	l.apply(l.openRestore("j", "a"))
-	job := l.view.JobNamed("j")
-	job.State, job.Point, job.Selection = pb.JobRecord_SUCCEEDED, "p", &api.Selection{BackupTables: job.Tables}
+	job := l.restorePoint("p")
 	if !(historyLedger{l.leader}).Restored("p") {
 		t.Error("a whole point does not count")
 	}
@@ -35,14 +42,28 @@ func TestOnlyARestoreThatHasOpenedEveryTableOfAPointCounts(t *testing.T) {
 	}
 	for what, change := range changes {
 		l := newTestLeader(t)
-		l.apply(l.openRestore("j", "a"))
-		job, ledger := l.view.JobNamed("j"), historyLedger{l.leader}
-		job.State, job.Point, job.Selection = pb.JobRecord_SUCCEEDED, "p", &api.Selection{BackupTables: job.Tables}
+		job, ledger := l.restorePoint("p"), historyLedger{l.leader}
 		if !ledger.Restored("p") {
 			t.Fatal("a whole restore does not count")
 		}
 		if change(job); ledger.Restored("p") {
 			t.Errorf("a job that %s counts", what)
 		}
+	}
+}
+
+func TestALookAtAPointMakesItNoSourceOfTheClustersData(t *testing.T) {
+	l := newTestLeader(t)
+	l.create("own")
+	job, ledger := l.restorePoint("p"), historyLedger{l.leader}
+	if len(ledger.Sources()) != 1 {
+		t.Fatal("a plain restore does not count")
+	}
+	if job.Request.Prefix = "check/"; len(ledger.Sources()) > 0 {
+		t.Error("a restore beside the cluster's tables counts")
+	}
+	job.Request.Prefix, l.view.Named("first").State = "", pb.TableRecord_DROPPING
+	if ledger.Restored("p") || len(ledger.Sources()) > 0 {
+		t.Error("a restore whose tables were dropped counts")
 	}
 }

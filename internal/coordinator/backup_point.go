@@ -93,9 +93,9 @@ func blameParent(parent string, err error) error {
 	return err
 }
 
-func (r *backupRun) clusterID() string {
-	defer r.rlock()()
-	return fmt.Sprintf("%016x", r.view.Cluster())
+func (l *leader) clusterID() string {
+	defer l.rlock()()
+	return fmt.Sprintf("%016x", l.view.Cluster())
 }
 
 // readParent divides the parent point's file entries among the cut's pieces, unless that is done or there is no parent.

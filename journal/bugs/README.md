@@ -245,6 +245,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Beside a replica with only the log, one lost disk lost a shard](log-cut-beside-a-dataless-member.md)
 - [An idle group kept up to 256 MB of log for a member that had stopped](log-kept-for-a-stopped-member.md)
 - [Long waits, and one crafted listing, held up other tenants' large listings](long-waits-hold-the-budget.md)
+- [A look at a rehearsal's point kept a take-over from disputing it](look-at-a-rehearsal-ends-the-dispute.md)
 - [A point of a replaced history took the place of the last sound one](losing-point-stays-in-the-history.md)
 - [A cluster that had lost five disks passed for a new one](lost-cluster-passes-for-new.md)
 - [After a cancel, nothing said which tables of a group were in a lost shard](lost-group-names-no-table.md)
@@ -326,6 +327,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`up` waited for ever with revoked credentials](own-credentials-go-unmentioned.md)
 - [A coordinator could panic as it stopped](own-keeper-outlasts-its-disk.md)
 - [A cluster gave its repository up to itself at `upgrade finish`](owner-surrenders-to-itself.md)
+- [A plain restore took a partial point that lacked a dropped table](partial-point-after-a-drop.md)
 - [An empty cluster replaced partial points](partial-points-had-no-owner.md)
 - [A pasted signature entered the catalog and the logs](pasted-signature-is-stored.md)
 - [Servers refused the echo that tests a path for resets](path-test-echo-refused.md)
@@ -408,6 +410,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A repeated command took the success of a job that did less](repeat-attaches-to-a-lesser-job.md)
 - [Repeating `restore --replace` erased every later write](repeated-replace-erases-writes.md)
 - [Repeating a restore with another copy did not take on its revocations](repeated-restore-skips-revocations.md)
+- [A repeated standing backup succeeded without its take-over](repeated-standing-take-over.md)
 - [A rebuild that was repeated without nodes replaced one that was at work](repeated-unfollowed-rebuild-wins.md)
 - [A table that had lost two disks was taken for dropped](replaced-disks-seem-dropped.md)
 - [Nodes of a replaced cluster went on serving after they were refused](replaced-nodes-go-on.md)

@@ -114,11 +114,14 @@ func TestAPartialPointIsRestoredOnlyByItsID(t *testing.T) {
 	h := newHistory(newOperator(t), 1, 3)
 	h.run("backup", "--repo", h.repo.url)
 	h.run("table", "drop", "large", "--yes")
-	h.run("restore", h.repo.url, "--tables", "large", "--rate-limit", "1kB/s", "--detach")
+	h.run("backup", "--repo", h.repo.url)
+	h.run("restore", h.repo.url, "--point", h.list()[0].ID, "--tables", "large", "--rate-limit", "1kB/s", "--detach")
 	h.run("backup", "--repo", h.repo.url, "--allow-partial")
 	h.fail("restore", h.repo.url, "--prefix", "x/").says("lacks the tables", "large", "partial")
 	h.run("restore", h.repo.url, "--prefix", "x/", "--tables", "small", "--dry-run")
-	h.run("restore", h.repo.url, "--prefix", "x/", "--point", h.list()[1].ID, "--dry-run")
+	h.run("restore", h.repo.url, "--prefix", "x/", "--point", h.list()[2].ID, "--dry-run")
+	h.must(os.Remove(h.repo.path("points/" + h.list()[1].ID + ".json")))
+	h.fail("restore", h.repo.url, "--prefix", "x/").says("large", "the earlier point "+h.list()[0].ID)
 }
 
 func TestNoTimeChoosesARehearsalsPointOnceTheOwnerIsBack(t *testing.T) {
@@ -132,7 +135,10 @@ func TestNoTimeChoosesARehearsalsPointOnceTheOwnerIsBack(t *testing.T) {
 	rehearsal.run("backup", "--repo", h.repo.url)
 	h.run("backups", "copy", h.repo.url, lagging)
 	h.fail("backup", "--repo", h.repo.url).says("--take-over")
-	h.run("backup", "--repo", h.repo.url, "--take-over")
+	h.run("restore", h.repo.url, "--prefix", "look/")
+	standing := []string{"backup", "--repo", h.repo.url, "--take-over", "--every", "8760h", "--id", "standing"}
+	h.run(standing...)
+	h.run(standing...)
 	h.run("backups", "list", h.repo.url).shows("disputed")
 	all := h.list()
 	then := repository.TimeOf(all[1].ID).Format(time.RFC3339Nano)
@@ -140,6 +146,12 @@ func TestNoTimeChoosesARehearsalsPointOnceTheOwnerIsBack(t *testing.T) {
 		h.fail(append([]string{"restore", "--prefix", "x/", "--as-of", then}, urls...)...).says("disputed", "--point "+all[1].ID, "--point "+all[0].ID)
 	}
 	h.run("restore", h.repo.url, "--prefix", "x/", "--point", all[1].ID)
+
+	rehearsal.run("backup", "--repo", h.repo.url, "--take-over")
+	h.fail(standing...).says("has used its --take-over", "job cancel standing")
+	h.run("job", "cancel", "standing")
+	h.run(standing[:len(standing)-2]...)
+	rehearsal.fail("backup", "--repo", h.repo.url).says("taken the repository over")
 }
 
 func TestATakeOverThatWasNeverStoredLapsesWithTheNextOwner(t *testing.T) {

@@ -26,9 +26,9 @@ type Ledger interface {
 	Began(term string) bool
 	// Surrender saves that another owner has followed the position, and so all earlier ones of its term. It ignores unknown terms.
 	Surrender(Position) error
-	// Restored reports whether the cluster has restored all of a point that is not partial.
+	// Restored reports whether the cluster has restored all of a point that is not partial, and still has any of those tables.
 	Restored(point string) bool
-	// Sources returns the points of which the cluster has restored any tables.
+	// Sources returns the points from which the cluster has any tables, except under a prefix beside others.
 	Sources() []string
 	// Added reports whether the cluster remembers adding a point.
 	Added(point string) bool
@@ -142,6 +142,15 @@ func (a Addition) admit(ctx context.Context, id string) error {
 		return a.nextEntry(ctx, s, max(id, s.Newest))
 	})
 	return err
+}
+
+// Owns reports whether the author may add a point with no claim.
+func (a Addition) Owns(ctx context.Context) (bool, error) {
+	s, err := ReadState(ctx, a.Store)
+	if err != nil {
+		return false, err
+	}
+	return a.owns(ctx, s)
 }
 
 // owns reports whether the author has recorded the history's position, and has added the newest point if no entry covers that.

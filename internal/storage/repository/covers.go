@@ -34,13 +34,16 @@ func (s *State) CheckCovers(ctx context.Context, store Store, key *backup.Key, b
 		return err
 	}
 	kindOf := func(b *backup.Backup) string { return fmt.Sprint(selectionOf(b.Point), b.Missing) }
-	others := map[string]*backup.Backup{}
+	others, unlike := map[string]*backup.Backup{}, 0
 	earlier := slices.DeleteFunc(s.points(), func(id string) bool { return id >= b.Point.ID })
-	err = eachOf(ctx, store, key, earlier, readable(func(other *backup.Backup) { others[kindOf(other)] = other }))
+	err = eachOf(ctx, store, key, earlier, readable(func(other *backup.Backup) {
+		if kindOf(other) != kindOf(b) {
+			others[kindOf(other)], unlike = other, unlike+1
+		}
+	}))
 	if err != nil {
 		return err
 	}
-	delete(others, kindOf(b))
 	for _, other := range slices.SortedFunc(maps.Values(others), func(x, y *backup.Backup) int { return strings.Compare(y.Point.ID, x.Point.ID) }) {
 		tables, err := other.Tables(ctx, backup.Selection{})
 		if err != nil {
@@ -55,6 +58,10 @@ func (s *State) CheckCovers(ctx context.Context, store Store, key *backup.Key, b
 		if len(lacking) > 0 {
 			return lackError(fmt.Sprintf("point %s lacks the tables %s, which the earlier point %s has: %s", b.Point.ID, units.Some(lacking), other.Point.ID, why))
 		}
+	}
+	// A table that was dropped before its restore is only in older points, and those may be too many to read.
+	if lacking := slices.DeleteFunc(slices.Clone(b.Missing.Names), func(name string) bool { return !isWanted(name) }); len(lacking) > 0 && unlike > len(others) {
+		return lackError(fmt.Sprintf("point %s lacks the tables %s, which earlier points may have: %s", b.Point.ID, units.Some(lacking), why))
 	}
 	return nil
 }

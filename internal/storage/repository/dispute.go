@@ -41,26 +41,22 @@ func (a Author) made(t term) bool {
 	return t.Cluster == a.Cluster && (t.Entries == 0 || a.Ledger.Began(t.Term))
 }
 
-// sourceTerm returns the index of the term whose point the author has restored, or -1. An author with no term
-// may have restored only part of one. If not even that, any owner but that of the oldest point may have been a rehearsal.
+// sourceTerm returns the index of the earliest term whose data the author has restored and kept, or -1. An author with no term
+// may have restored only part of a point. If not even that, any owner but that of the oldest point may have been a rehearsal.
 func (a Author) sourceTerm(s *State) int {
 	sources := slices.DeleteFunc(a.Ledger.Sources(), func(id string) bool { // they may have been pruned, or be in another copy
 		i := s.termOf(id)
 		return i < 0 || id > s.Terms[i].Newest
 	})
-	ids := slices.Sorted(slices.Values(slices.Concat(s.points(), sources)))
-	links := []func(string) bool{a.Ledger.Restored}
-	if !slices.ContainsFunc(s.Terms, a.made) {
-		links = append(links, func(id string) bool { return slices.Contains(sources, id) || id == ids[0] })
+	if slices.ContainsFunc(s.Terms, a.made) && !slices.ContainsFunc(sources, a.Ledger.Restored) {
+		return -1
+	} else if len(sources) == 0 {
+		sources = s.points()
 	}
-	for _, linked := range links {
-		for _, id := range slices.Backward(ids) {
-			if linked(id) {
-				return s.termOf(id)
-			}
-		}
+	if len(sources) == 0 {
+		return -1
 	}
-	return -1
+	return s.termOf(slices.Min(sources))
 }
 
 // termsAfterTakeOver returns the terms, with those disputed that follow both the author's own and those of its source's owner.

@@ -170,3 +170,13 @@ func TestARottenRootGivesARepositoryWithNoHistoryToNobody(t *testing.T) {
 	newCluster(t, "stranger").isRefused(s)
 	checkNewest(t, s, owner.add(s))
 }
+
+func TestATakeOverGoesBackToTheOldestDataThatItsClusterHas(t *testing.T) {
+	s, next := newStore(), newCluster(t, "next")
+	newCluster(t, "lost").add(s)
+	next.restore(s)
+	rehearsed := newCluster(t, "rehearsal").takeOver(s)
+	next.restore(s)
+	next.takeOver(s)
+	checkTimes(t, s, rehearsed)
+}

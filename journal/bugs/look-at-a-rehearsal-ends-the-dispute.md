@@ -1,0 +1,15 @@
+# A look at a rehearsal's point kept a take-over from disputing it
+
+**Found by** an independent test of operators' tools.
+
+**How it showed.** An operator restored a rehearsal's point under a prefix, or by mistake and then replaced it. A later take-over disputed nothing, so `--as-of` gave the rehearsal's data, and a prune deleted the real point.
+
+**Cause.** A cluster's data counted as coming from the newest point that it had ever restored.
+
+**Fix.** It counts as coming from the oldest point of which the cluster still has tables, apart from those under a prefix beside others. A restore whose tables are all gone no longer lets a cluster claim a repository either.
+
+**Cost.** A take-over disputes more: one table left from an earlier owner's point is enough. Such points need `--point`, and stay longer.
+
+**Not changed.** A new cluster that still has a table from a whole restore of the newest point claims the repository with no take-over, and so disputes nothing.
+
+**Tests.** `TestALookAtAPointMakesItNoSourceOfTheClustersData`, `TestATakeOverGoesBackToTheOldestDataThatItsClusterHas`, `TestNoTimeChoosesARehearsalsPointOnceTheOwnerIsBack`.
