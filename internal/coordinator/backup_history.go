@@ -28,6 +28,7 @@ func (l *leader) authorOf(b *pb.BackupRecord) repository.Author {
 	return repository.Author{
 		Cluster: l.clusterID(), URL: b.Request.Url, Ledger: historyLedger{l}, Terms: &l.historyTerms,
 		TakeOver: b.Request.TakeOver && unclaimed, TakeOverFrom: b.TakeOverFrom, Upgrading: upgrading,
+		EarlyTakeOver: b.Request.TakeOver && b.TakeOverFrom == "" && !catalog.HasPoints(b),
 	}
 }
 
@@ -50,7 +51,7 @@ func (l *leader) checkStillOwner(ctx context.Context, job *pb.JobRecord, r *api.
 	}
 	_, job = l.snapshot(job)
 	author := l.authorOf(job.Backup)
-	if job.State != pb.JobRecord_RUNNING || job.Backup.Request.Token == r.Token || author.TakeOver {
+	if job.State != pb.JobRecord_RUNNING || job.Backup.Request.Token == r.Token || author.TakeOver || author.EarlyTakeOver {
 		return nil
 	}
 	return l.withDestination(ctx, r, func(store objstore.RetryingStore) error {

@@ -167,6 +167,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A write to a new folder could say that the folder had gone](first-put-finds-its-folder-gone.md)
 - [First tries kept a starved client from recovering](first-tries-starve-a-client.md)
 - [An empty variable turned a dry run into a real replacement](flag-taken-as-a-value.md)
+- [One wrong bit in a listing hid a recovery point](flipped-listing-hides-a-point.md)
 - [Processes acted on messages from another cluster](foreign-cluster-is-obeyed.md)
 - [Another cluster's coordinator volumes were given a seat](foreign-volumes-join-the-coordinators.md)
 - [A coordinator crashed when a node joined just as its leadership ended](former-leader-starts-a-session.md)
@@ -528,6 +529,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Another copy of the survivor's folder kept its seat among the coordinators (partly open)](survivors-copy-keeps-its-seat.md)
 - [A rename or drop that waited for full disks hung in silence](table-change-hangs-on-full-disks.md)
 - [Two kinds of table left no trace for a rebuilt catalog](tables-without-a-trace.md)
+- [A take-over failed if the upgrade finished while it was copying](take-over-across-upgrade-finish.md)
 - [A lost cluster's take-over took effect on its return](take-over-fires-late.md)
 - [A take-over from half a copy names the wrong owner](take-over-from-half-a-copy-names-the-wrong-owner.md)
 - [A take-over of a lost history could be undone](take-over-of-a-lost-history.md)

@@ -53,6 +53,9 @@ type Author struct {
 	TakeOver bool
 	// TakeOverFrom, if set, is the [State.Owner] that the operator meant. The take-over lapses once anyone else begins a term.
 	TakeOverFrom string
+	// EarlyTakeOver is for a job that was given a take-over during an upgrade, and so may have begun with no claim.
+	// It lets the job claim only a repository that still has no history.
+	EarlyTakeOver bool
 	// Upgrading means that a release which knows no history may yet lead the cluster. The author then stores no entry.
 	Upgrading bool
 }
@@ -174,7 +177,8 @@ func (a Addition) owns(ctx context.Context, s *State) (bool, error) {
 
 // mayTakeOver reports whether the job has a take-over that it has not used. Even the owner uses it, by beginning a term.
 func (a Addition) mayTakeOver(s *State) bool {
-	return a.Author.TakeOver && !slices.ContainsFunc(s.Terms, func(t term) bool { return t.Job == a.Folder })
+	return a.Author.EarlyTakeOver && s.number == 0 && !s.lost ||
+		a.Author.TakeOver && !slices.ContainsFunc(s.Terms, func(t term) bool { return t.Job == a.Folder })
 }
 
 // checkClaim fails unless the author may become the owner.

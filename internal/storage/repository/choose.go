@@ -45,7 +45,7 @@ func Find(ctx context.Context, store Store, key *backup.Key, c Choice) (found Ch
 	}
 	if c.ID != "" {
 		err = CheckID(c.ID)
-	} else if found.State, err = ReadState(ctx, store); err == nil {
+	} else if found.State, err = readWholeState(ctx, store); err == nil {
 		if !c.AsOf.IsZero() { // with no history, only the roots show disputes
 			if err := found.State.InferTerms(ctx, store, key); err != nil {
 				return Chosen{}, err

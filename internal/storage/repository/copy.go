@@ -215,7 +215,7 @@ func (c *copier) narrowGap(ctx context.Context, from *State) error {
 
 // copyHistory has the destination's history cover the source's points, and returns the source's state.
 func (c *copier) copyHistory(ctx context.Context) (*State, error) {
-	from, err := ReadState(ctx, c.from)
+	from, err := readWholeState(ctx, c.from)
 	if err == nil {
 		err = from.InferTerms(ctx, c.from, c.key)
 	}

@@ -98,7 +98,21 @@ func ReadState(ctx context.Context, store Store) (*State, error) {
 	if err != nil {
 		return nil, fmt.Errorf("list the recovery points: %w", err)
 	}
-	s := &State{listed: l.ids}
+	return readHistory(ctx, store, l.ids)
+}
+
+// readWholeState is [ReadState] for a caller that must pass over no point.
+func readWholeState(ctx context.Context, store Store) (*State, error) {
+	ids, err := confirmedIDs(ctx, store)
+	if err != nil {
+		return nil, fmt.Errorf("list the recovery points: %w", err)
+	}
+	return readHistory(ctx, store, ids)
+}
+
+// readHistory returns the state of a repository whose points have just been listed.
+func readHistory(ctx context.Context, store Store, listed []string) (_ *State, err error) {
+	s := &State{listed: listed}
 	if err := s.readLastEntry(ctx, store); err != nil {
 		return nil, err
 	}
@@ -149,12 +163,8 @@ func (s *State) findNewest(ctx context.Context, store Store) error {
 }
 
 func (s *State) findUnlisted(ctx context.Context, store Store, id string) error {
-	found, err := exists(ctx, store, rootName(id))
-	if !found {
-		return err
-	}
-	pruned, err := exists(ctx, store, tombstoneName(id))
-	if !pruned {
+	found, err := hasPoint(ctx, store, id)
+	if found {
 		s.listed = append(s.listed, id)
 		slices.Sort(s.listed)
 	}

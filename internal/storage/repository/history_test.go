@@ -502,3 +502,38 @@ func TestListingsThatEndEarlyHideNoNewestPoint(t *testing.T) {
 	s, ids := filled(t, nil, 3)
 	checkNewest(t, firstOnly{s}, ids[2])
 }
+
+// A flippingStore has a wrong bit in one name of one listing of the points.
+type flippingStore struct {
+	store
+	name   string
+	at     int
+	sooner *int // how many listings come before that one
+}
+
+func (s flippingStore) List(ctx context.Context, folder string, each func(objstore.Entry)) error {
+	return s.store.List(ctx, folder, func(e objstore.Entry) {
+		if e.Name == s.name {
+			if *s.sooner--; *s.sooner == -1 {
+				e.Name = e.Name[:s.at] + string(e.Name[s.at]^1) + e.Name[s.at+1:]
+			}
+		}
+		each(e)
+	})
+}
+
+func TestAWrongBitInAListingHidesNoPoint(t *testing.T) {
+	s, c := newStore(), newCluster(t, "c")
+	ids := []string{c.add(s), c.add(s), c.add(s)}
+	for _, at := range []int{0, len("points/"), len("points/20270108")} {
+		for sooner := range 2 {
+			flipping := func() flippingStore { return flippingStore{s, "points/" + ids[1] + ".json", at, new(sooner)} }
+			if found := must(repository.Find(t.Context(), flipping(), nil, repository.Choice{AsOf: repository.TimeOf(ids[1])})); found.ID != ids[1] {
+				t.Errorf("the time of point %s chooses %s", ids[1], found.ID)
+			}
+			if copied := must(repository.Copy(t.Context(), flipping(), newStore(), nil)); copied.Backups != 3 {
+				t.Errorf("the copy stored %+v", copied)
+			}
+		}
+	}
+}

@@ -30,6 +30,7 @@ import (
 	"io"
 	"io/fs"
 	"regexp"
+	"slices"
 	"time"
 
 	"github.com/longshore-db/longshore/backup"
@@ -173,6 +174,45 @@ func absent(err error) bool {
 func IDs(ctx context.Context, store Store) ([]string, error) {
 	l, err := listPoints(ctx, store)
 	return l.ids, err
+}
+
+// confirmedIDs is [IDs] from two listings, since no checksum covers one. Where they differ, it asks for the root.
+func confirmedIDs(ctx context.Context, store Store) (ids []string, _ error) {
+	first, err := IDs(ctx, store)
+	if err != nil {
+		return nil, err
+	}
+	second, err := IDs(ctx, store)
+	if err != nil {
+		return nil, err
+	}
+	var doubtful []string
+	for _, id := range slices.Concat(first, second) {
+		if has(first, id) && has(second, id) {
+			ids = append(ids, id)
+		} else {
+			doubtful = append(doubtful, id)
+		}
+	}
+	err = parallel.Ordered(ctx, len(doubtful), parallelReads,
+		func(ctx context.Context, i int) (bool, error) { return hasPoint(ctx, store, doubtful[i]) },
+		func(i int, found bool) error {
+			if found {
+				ids = append(ids, doubtful[i])
+			}
+			return nil
+		})
+	slices.Sort(ids)
+	return slices.Compact(ids), err
+}
+
+// hasPoint asks the store for a root that has no tombstone.
+func hasPoint(ctx context.Context, store Store, id string) (bool, error) {
+	if found, err := exists(ctx, store, rootName(id)); !found {
+		return false, err
+	}
+	pruned, err := exists(ctx, store, tombstoneName(id))
+	return !pruned, err
 }
 
 // Open opens a point, or with no id a single backup.

@@ -11,6 +11,7 @@ import (
 
 	"github.com/longshore-db/longshore/backup"
 	"github.com/longshore-db/longshore/internal/storage/repository"
+	"github.com/longshore-db/longshore/internal/storage/repository/repositorytest"
 )
 
 // dyingAt returns the view of s of a process that is killed as it stores an object with the given prefix.
@@ -281,4 +282,18 @@ func TestHalfACopySetsNoPointOfALongerOneAside(t *testing.T) {
 	checkOwnerUnknown(t, half, lagging, true, "finish the copy")
 	must(repository.Copy(t.Context(), whole, lagging, nil))
 	checkTimes(t, lagging)
+}
+
+func TestATakeOverFromBeforeTheUpgradeEndedHoldsUntilThereIsAHistory(t *testing.T) {
+	for _, replaced := range []bool{false, true} {
+		s, lost, c := newStore(), newCluster(t, "lost"), newCluster(t, "c")
+		lost.upgrading = true
+		if lost.add(s); replaced {
+			newCluster(t, "next").takeOver(s)
+		}
+		author := repository.Author{Cluster: c.id, Ledger: c, Terms: c.terms, EarlyTakeOver: true}
+		if _, err := repositorytest.AddAs(t.Context(), s, author, 0, version(0)); replaced && !errors.Is(err, repository.ErrNotOwner) || !replaced && err != nil {
+			t.Errorf("with replaced %v, the backup gave %v", replaced, err)
+		}
+	}
 }
