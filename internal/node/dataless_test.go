@@ -1,7 +1,9 @@
 package node_test
 
 import (
+	"context"
 	"crypto/rand"
+	"fmt"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -10,9 +12,15 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"github.com/longshore-db/longshore/api"
+	"github.com/longshore-db/longshore/internal/base/keys"
+	"github.com/longshore-db/longshore/internal/base/knownbug"
 	"github.com/longshore-db/longshore/internal/pb"
 	"github.com/longshore-db/longshore/internal/version"
 )
+
+// These are free bytes of a disk of 1 GiB.
+const little, ample = 6 << 20, 1 << 30
 
 func (c *cluster) setFree(name string, free uint64) {
 	const size = 1 << 30
@@ -27,8 +35,26 @@ func (c *cluster) awaitFull(nodes string) {
 	}, []string{"a", "b", "c"})
 }
 
+// missedSize is more than a full disk takes from its leader's log.
+const missedSize = 256 << 10
+
+func incompressible() []byte {
+	value := make([]byte, missedSize)
+	must(rand.Read(value))
+	return value
+}
+
+// putPastFullDisk fills the third member's disk, and puts a value that only a and b store.
+func (c *cluster) putPastFullDisk(third string, value []byte) {
+	c.setFree("b", little)
+	c.setFree(third, little)
+	c.awaitFull("b and " + third) // so the leader knows
+	c.setFree("b", ample)
+	c.awaitLeader("t1", "a")
+	c.put("t1", "missed", string(value))
+}
+
 func TestPutsDoNotSkipAFullMemberForOneThatHoldsOnlyTheLog(t *testing.T) {
-	const little, ample = 10 << 20, 1 << 30
 	c := newCluster(t, "a", "b", "c")
 	c.change(func() { c.version = version.Newest })
 	var takesSnapshots atomic.Bool
@@ -43,14 +69,7 @@ func TestPutsDoNotSkipAFullMemberForOneThatHoldsOnlyTheLog(t *testing.T) {
 	c.serve(1, 1, 1)
 	c.fill("t1", 10, "v")
 	c.agree(1, 10)
-	c.setFree("b", little)
-	c.setFree("c", little)
-	c.awaitFull("b and c")
-	c.setFree("b", ample)
-	c.awaitAnswer("t1", func(err error) bool { return err == nil }, []string{"a"})
-	missed := make([]byte, 256<<10)
-	must(rand.Read(missed))
-	c.put("t1", "missed", string(missed))
+	c.putPastFullDisk("c", incompressible())
 	c.cut("b")
 	c.await("c holds only the log", func() bool { return c.reports["c"][1].GetDataless() })
 
@@ -64,4 +83,52 @@ func TestPutsDoNotSkipAFullMemberForOneThatHoldsOnlyTheLog(t *testing.T) {
 	takesSnapshots.Store(true)
 	c.setFree("b", ample)
 	c.await("c has its data again", func() bool { return c.reports["c"][1].GetCoversSpan() })
+}
+
+func TestADeleteGoesOnBesideAnyFullReplica(t *testing.T) {
+	t.Parallel()
+	for kind, prepare := range map[string]func(*cluster){
+		"whose snapshot fits only in the room for logs": func(c *cluster) {
+			c.serve(1, 1, 1)
+			c.putPastFullDisk("c", make([]byte, missedSize))
+		},
+		"late": func(c *cluster) {
+			c.setFree("d", little)
+			c.load(1, keys.TableSpan(1))
+			c.order(1, func(s *pb.Shard) {
+				s.State, s.Settled, s.Published, s.Replicas[2] = pb.Shard_SEALED, true, true, c.newReplica("d")
+				s.Replicas[2].Late, s.Job = true, 1 // no such job runs, so it never loads
+				c.tables["t1"] = &api.LocateResponse{TableId: 1, MinRevision: c.revision}
+				c.cutOff = map[string]bool{"d": true} // or it would get its copy while that is empty
+			})
+			c.put("t1", "restored", string(incompressible()))
+			c.change(func() { c.cutOff = nil })
+			c.awaitState(1, pb.ReplicaReport_RUNNING, "a", "b", "d")
+			c.putPastFullDisk("d", incompressible())
+		},
+		"restarted": func(c *cluster) {
+			c.serve(1, 1, 1)
+			c.putPastFullDisk("c", incompressible())
+			c.cut("c")
+			c.setFree("c", little)
+			c.start("c")
+			c.await("c waits only for the log", func() bool { return len(c.reports["c"][1].GetWaitingFor()) == 1 })
+		},
+	} {
+		t.Run(kind, func(t *testing.T) {
+			c := newCluster(t, "a", "b", "c", "d")
+			c.change(func() { c.version = version.Newest })
+			prepare(c)
+			c.cut("b")
+			ctx, cancel := context.WithTimeout(t.Context(), testTimeout/4)
+			defer cancel()
+			var err error
+			for done := false; !done; done = err == nil || ctx.Err() != nil {
+				_, err = c.router.Delete(ctx, &api.DeleteRequest{Table: "t1", Key: []byte("k")})
+			}
+			if err != nil {
+				knownbug.Expect(t, "A full replica cannot always go on with the log alone", "no delete", fmt.Errorf("no delete was taken: %w", err))
+			}
+		})
+	}
 }

@@ -187,6 +187,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A full follower refused a large put for good](full-follower-refuses-a-put.md)
 - [A node crashed when three disks filled at the same moment](full-leader-finds-no-successor.md)
 - [A standing backup went back to rotten files after a full point](full-point-is-not-followed.md)
+- [A full replica cannot always go on with the log alone](full-replica-cannot-always-go-on.md)
 - [A point from the future expired the others](future-point-expires-the-rest.md)
 - [A deleted point from the future stayed the last good backup](future-point-stays-last-backup.md)
 - [Three gaps in recovering from kept copies (open)](gaps-in-recovering-kept-copies.md)
@@ -229,6 +230,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A shard's size could miss its last write for good](last-write-not-measured.md)
 - [A deleted misdated point stayed in a copy that came after its date](late-copy-keeps-a-misdated-point.md)
 - [A prune's slow deletion removed a file that a copy had put back](late-delete-damages-a-copied-point.md)
+- [Beside a full disk, a late replica waited for a snapshot from itself](late-leader-beside-a-full-disk.md)
 - [A late replica's log was deleted without proof](late-log-deleted-without-proof.md)
 - [Late replicas' logs grew without bound](late-logs-without-bound.md)
 - [A rebuilt catalog deleted tables on nodes that started late](late-nodes-tables-lost.md)

@@ -17,9 +17,14 @@ func (v *View) LoadOrder(s *pb.Shard, r *pb.Replica) pb.LoadOrder {
 func (v *View) Full(s *pb.Shard) bool { return v.Healthy(s) && !s.HasLate() }
 
 // LacksData reports whether a sealed shard cannot serve until a late replica has loaded, or a node returns.
+// A copy on a full disk may be too far behind to lead, so it counts only while the shard has a leader.
 func (v *View) LacksData(s *pb.Shard) bool {
-	return s.HasLate() && !slices.ContainsFunc(s.Members(), func(r *pb.Replica) bool {
-		return v.mayHaveData(s, r) && v.Away(r.Node) <= 0 && !v.Unreadable(s, r)
+	if !s.HasLate() {
+		return false
+	}
+	leader, _ := v.Leader(s)
+	return !slices.ContainsFunc(s.Members(), func(r *pb.Replica) bool {
+		return v.mayHaveData(s, r) && v.Away(r.Node) <= 0 && !v.Unreadable(s, r) && (leader != nil || v.DiskTrouble(r.Node) != pb.DiskReport_FULL)
 	})
 }
 

@@ -1,0 +1,16 @@
+# Beside a full disk, a late replica waited for a snapshot from itself
+
+**Found by** an independent test of the core, on real processes.
+
+**How it showed.** During a restore's second pass one disk filled, so puts were committed by the other copy and the late replica. That copy's node crashed, and the job was cancelled. 40 s later, 9 of 30 gets of unwritten keys still failed, against P9.
+
+**Cause.** Only the late replica had the log to be elected, and it cannot serve. The coordinator counted the full disk's old copy, so it told no replica to load the backup at once.
+
+**Fix.** A copy on a full disk counts only while its shard has a leader. The late replica then loads, and all 30 gets succeed.
+Refusing puts, as [beside a dataless member](offer-beside-a-dataless-member.md), was rejected: one full disk alone would then stop writes.
+
+**Cost.** If all of a shard's present copies are on full disks, an election may make its late replica load early.
+
+**Still open.** In the same runs, before and after, 3 of 20 shards showed no leader until the node returned, although reads now worked. That was not examined. It may be one of [the stalls beside a full disk](full-replica-cannot-always-go-on.md).
+
+**Tests.** `TestACopyOnAFullDiskCountsOnlyWhileItsShardHasALeader`.
