@@ -106,6 +106,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Deleting a damaged entry undid a take-over](deleted-entry-undoes-history.md)
 - [Shards stayed apart after their few large values were deleted](deleted-large-values-keep-shards.md)
 - [A blank catalog, or staggered snapshots, had last copies deleted](deleted-without-proof.md)
+- [One batch of deletes stopped a shard's writes for minutes](deletes-beside-large-values.md)
 - [Deletes filled full disks for good](deletes-fill-full-disks.md)
 - [On full disks, deleting large values freed no space](deletes-free-no-space.md)
 - [Deletes of large values took a node past its memory](deletes-read-outside-the-budget.md)

@@ -108,20 +108,21 @@ func (l *Lease) Write(writes ...keys.Write) error {
 	limits.ExpectGarbage()
 	batch := writeBatch{lease: l, writes: make([]keys.Write, 0, len(writes))}
 	var removed deletions
+	known := l.oldValues(writes)
 	for _, w := range writes {
 		if !w.Delete {
 			l.engine.written.add(w.Key)
 			batch.add(w)
 			continue
 		}
-		old, found, err := l.get(w.Key, l.engine.deleteTurns) // a pair that cannot be read is deleted all the same
-		if !found && err == nil {
+		old, err := l.oldValue(w.Key, known) // a pair that cannot be read is deleted all the same
+		if !old.found && err == nil {
 			continue // a tombstone would take space, even on a full disk, and free none
 		}
 		l.engine.written.remove(w.Key) // Pebble's Get goes on past a deletion
 		batch.add(keys.Write{Key: w.Key, Delete: true})
-		if end := successor(w.Key); found {
-			removed.add(deleted{bytes: int64(len(w.Key) + len(old)), span: keys.Span{Start: end[:len(w.Key)], End: end}, recent: true})
+		if end := successor(w.Key); old.found {
+			removed.add(deleted{bytes: int64(len(w.Key) + old.size), span: keys.Span{Start: end[:len(w.Key)], End: end}, recent: true})
 		}
 	}
 	if len(batch.writes) == 0 {
