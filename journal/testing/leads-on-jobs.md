@@ -46,11 +46,13 @@ That zone gave away 13 leads in 63 s. The job ended with at most 1.12 times the 
 The planner makes no shard under 1 MiB, so it aims at exactly that. Tiny files shrink when they are rewritten, so each shard measured about 0.9 MB, and all had to pair up before the job could end.
 On 10,000 tiny tables, that took 92 moves and 2.1 s of a job of 4.6 s. With `--shard-size 1536KiB` nothing merged, and the job took 4.3 s.
 The planner's floor was not raised to that: it would change every small backup's plan, and so cancel jobs that an upgrade finds half planned, for that small gain.
+A later run, of 10,000 tiny tables on six nodes, made 55 shards and moved 110 sealed replicas to merge them. Every table was open after 1.3 s, and the job ended after 5.1 s, within P4 and P5. Every replica verified.
 
 **147 hidden tables waited 20 to 30 s after a disk was emptied.** Repair goes through shards by id, which puts the open ones first, and each node takes only a few copies at once.
 Those shards have clients' writes on two disks, while hidden ones can be loaded again, so that order is the safer one.
 A run with 3,000 tiny shards on three nodes repeats it. Of 1,098 hidden tables, 1,077 opened within 6 s of the loss. The other 21 waited 108 s, until some 1,900 open shards had been repaired.
 The job named the shard and the node throughout, and every table verified. On six nodes, no table waited in one run. The order is unchanged, so such tables can wait for a whole node's repair.
+A later run had 400 shards of 1.5 MB on three nodes, and a disk was emptied with 143 tables hidden. They opened steadily, the last within 15 s, and every replica verified. With so few shards, none waited long.
 
 ## What a right answer needs
 
