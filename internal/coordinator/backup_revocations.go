@@ -3,7 +3,6 @@ package coordinator
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 
@@ -11,6 +10,7 @@ import (
 	"github.com/longshore-db/longshore/backup"
 	"github.com/longshore-db/longshore/internal/base/units"
 	"github.com/longshore-db/longshore/internal/storage/objstore"
+	"github.com/longshore-db/longshore/internal/storage/repository"
 	"github.com/longshore-db/longshore/internal/storage/revoked"
 	"github.com/longshore-db/longshore/internal/transport/access"
 	"github.com/longshore-db/longshore/internal/transport/rpc"
@@ -70,18 +70,30 @@ func (l *leader) backupRevocations(ctx context.Context, r *api.RestoreRequest, b
 	var (
 		found  access.Revoked
 		outage error
+		point  string
 	)
+	if b.Point != nil {
+		point = b.Point.ID
+	}
 	for _, url := range urls {
 		err := l.withStore(ctx, url, func(store objstore.RetryingStore) error {
-			list, err := revoked.Read(ctx, store, l.backupKey(r.Plaintext))
-			found = found.With(revokedUnder(l.Folder.Authorities, list))
-			return cmp.Or(err, list.CheckWhole(b.Revoked, l.Folder.Authorities))
+			read := func() error {
+				list, err := revoked.Read(ctx, store, l.backupKey(r.Plaintext))
+				found = found.With(revokedUnder(l.Folder.Authorities, list))
+				return cmp.Or(err, list.CheckWhole(b.Revoked, l.Folder.Authorities))
+			}
+			if read() == nil {
+				return nil
+			}
+			// The root was read a moment ago, so it shows whether the failure is the store's or the list's.
+			if _, err := backup.ReadDigest(ctx, repository.At(store, point)); err != nil {
+				outage = fmt.Errorf("cannot read the revocations at %s: %w; run the command again", objstore.Typed(url), err)
+				return err
+			}
+			return read()
 		})
 		if err != nil {
 			warnings = append(warnings, sendable(fmt.Sprintf("cannot read the revocations at %s: %v; check `longshore cert revocations`, and revoke again what is missing", objstore.Typed(url), err)))
-		}
-		if errors.Is(err, revoked.ErrNoAnswer) {
-			outage = fmt.Errorf("cannot read the revocations at %s: %w; run the command again", objstore.Typed(url), err)
 		}
 	}
 	if outage != nil && len(warnings) == len(urls) {

@@ -164,11 +164,12 @@ func TestRevocationsGoWithACopyThatPartlyFailsAndBlockNoRestore(t *testing.T) {
 	former.fail("get", "orders", "k").says("revoked")
 }
 
-func TestARestoreIsRefusedIfTheStoreFailsAsItReadsRevocations(t *testing.T) {
+func TestUnreadRevocationsRefuseARestoreOnlyIfTheWholeStoreFails(t *testing.T) {
 	o := newOperator(t)
-	var down atomic.Bool
+	var down, cured atomic.Bool
 	from := o.behindProxy(o.generate("b", medium), func(r *http.Response) error {
-		if down.CompareAndSwap(false, strings.Contains(r.Request.URL.Path, "/revocations/")); down.Load() {
+		list := strings.Contains(r.Request.URL.Path, "/revocations/")
+		if down.CompareAndSwap(false, list); list || down.Load() && !cured.Load() {
 			r.StatusCode = http.StatusInternalServerError
 			r.Header.Del("Content-Length")
 			defer r.Body.Close()
@@ -178,6 +179,8 @@ func TestARestoreIsRefusedIfTheStoreFailsAsItReadsRevocations(t *testing.T) {
 	})
 	o.up(3)
 	o.fail("restore", from, "--detach").says("cannot read the revocations", "run the command again")
+	cured.Store(true)
+	o.run("restore", from, "--detach").says("cannot read the revocations")
 }
 
 func TestARestoreNoticesALostListOfRevocations(t *testing.T) {

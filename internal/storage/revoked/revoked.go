@@ -25,16 +25,10 @@ const (
 	maxBytes = 32 << 20
 	purpose  = "revocations"
 	maxGap   = 3
-	// absentName is never stored. The answer for it shows whether a failure is the store's or one object's.
-	absentName = "pages/absent"
 )
 
-var (
-	// ErrDamaged means that the newest list cannot be decoded.
-	ErrDamaged = errors.New("damaged")
-	// ErrNoAnswer means that other requests to the store fail too, so nothing is known about the list.
-	ErrNoAnswer = errors.New("the store does not answer")
-)
+// ErrDamaged means that the newest list cannot be decoded.
+var ErrDamaged = errors.New("damaged")
 
 // A List holds revocations by the fingerprint of the authority whose credentials they shut out, and then by name.
 type List map[string]map[string]Revocation
@@ -114,13 +108,10 @@ func Copy(ctx context.Context, from, to Store, key *backup.Key) error {
 }
 
 // read adds the newest list to l, and returns its number. If that is damaged it fails, but adds the newest that is not.
-// One answer may be wrong, so a list is at fault only if it fails twice while the store answers in between.
+// One answer may be wrong, so damage counts only if a second reading shows it too.
 func (l List) read(ctx context.Context, store Store, key *backup.Key) (int, error) {
-	if newest, err := l.readOnce(ctx, store, key); err == nil {
-		return newest, nil
-	}
-	if _, err := get(ctx, store, absentName, 1); err != nil && !absent(err) && !errors.Is(err, objstore.ErrDenied) {
-		return 0, fmt.Errorf("%w: %w", ErrNoAnswer, err)
+	if newest, err := l.readOnce(ctx, store, key); !errors.Is(err, ErrDamaged) {
+		return newest, err
 	}
 	return l.readOnce(ctx, store, key)
 }
@@ -195,7 +186,7 @@ func findNewest(ctx context.Context, store Store) (newest int, err error) {
 	}
 	// To a reader who may not list it, S3 says that a missing object is denied. To any other, a denial may hide a list.
 	if denial != nil && err == nil {
-		if _, control := get(ctx, store, absentName, 1); absent(control) {
+		if _, control := get(ctx, store, "pages/absent", 1); absent(control) {
 			return 0, denial
 		}
 	}

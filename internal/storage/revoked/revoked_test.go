@@ -117,49 +117,25 @@ func TestADenialMeansNoListOnlyWhereAllMissingObjectsAreDenied(t *testing.T) {
 	}
 }
 
-// unsteady passes each answer of a store through a fault.
-type unsteady struct {
+// wrongOnce is a store whose next whole list is wrong.
+type wrongOnce struct {
 	Store
-	fault func(name string, length int64) (io.ReadCloser, error)
+	spent bool
 }
 
-func (u unsteady) GetRange(ctx context.Context, name string, offset, length int64) (io.ReadCloser, error) {
-	if body, err := u.fault(name, length); body != nil || err != nil {
-		return body, err
+func (w *wrongOnce) GetRange(ctx context.Context, name string, offset, length int64) (io.ReadCloser, error) {
+	if length > 1 && !w.spent {
+		w.spent = true
+		return io.NopCloser(strings.NewReader("wrong")), nil
 	}
-	return u.Store.GetRange(ctx, name, offset, length)
+	return w.Store.GetRange(ctx, name, offset, length)
 }
 
 func TestOneBadAnswerLosesNoName(t *testing.T) {
-	for _, failure := range []error{nil, io.ErrUnexpectedEOF} {
-		store, _ := newStore(t)
-		must(t, Add(t.Context(), store, nil, listOf("first")))
-		armed := true
-		once := unsteady{store, func(_ string, length int64) (body io.ReadCloser, err error) {
-			if armed && length > 1 {
-				armed, body, err = false, io.NopCloser(strings.NewReader("wrong")), failure
-			}
-			return body, err
-		}}
-		must(t, Add(t.Context(), once, nil, listOf("second")))
-		armed = true
-		if list, err := Read(t.Context(), once, nil); err != nil || len(list["authority"]) != 2 {
-			t.Errorf("after the failure %v: %v, %v", failure, list, err)
-		}
-	}
-}
-
-func TestAnOutageIsToldFromAnUnreadableList(t *testing.T) {
 	store, _ := newStore(t)
-	for prefix, outage := range map[string]bool{"": true, "revocations/": false} {
-		_, err := Read(t.Context(), unsteady{store, func(name string, _ int64) (_ io.ReadCloser, err error) {
-			if strings.HasPrefix(name, prefix) {
-				err = io.ErrUnexpectedEOF
-			}
-			return nil, err
-		}}, nil)
-		if err == nil || errors.Is(err, ErrNoAnswer) != outage {
-			t.Errorf("with failures under %q: %v", prefix, err)
-		}
+	must(t, Add(t.Context(), store, nil, listOf("first")))
+	must(t, Add(t.Context(), &wrongOnce{Store: store}, nil, listOf("second")))
+	if list, err := Read(t.Context(), &wrongOnce{Store: store}, nil); err != nil || len(list["authority"]) != 2 {
+		t.Errorf("it gives %v, %v", list, err)
 	}
 }
