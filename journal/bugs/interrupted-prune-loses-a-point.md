@@ -12,6 +12,8 @@ So any later prune can tell whether a take-over has come, and whether the point 
 **Rejected.** Only putting the root back on an interrupt: the deletion may arrive after that, and a killed prune does nothing. Refusing take-overs beside a prune: the point would go all the same, and a dead prune would block a recovery.
 
 **Cost.** A new kind of hold, two more requests for each pruned point, and a look at the history for each 1,024. An interrupt can take 10 s longer if the store hangs.
-After a killed prune the point is missing until the next. A store that takes only empty objects is pruned without saving, since it could not be freed otherwise.
+After a killed prune the point is missing until the next. A store that fails to save the roots is pruned all the same, since a full one could not be freed otherwise.
+
+**Failed fix.** At first such a store had to take an empty notice, to show that it was only full. An independent test found that a full XFS takes not even that, and that the notice stopped the prune's own put-back.
 
 **Tests.** `TestAnInterruptedPruneLosesNoPointThatATakeOverKeeps`, and those of `saved_test.go`.

@@ -12,7 +12,7 @@ import (
 // In this set, a cluster with one revoked name made four points. A copy with --take-over gave "main" the history of
 // the first three, and could not bring the second. "later" has the history of all four.
 func TestASavedHistoryKeepsItsGapAndItsTakeOver(t *testing.T) {
-	const second = "20270109-164110.303-f3747d22"
+	const second = "20270109-171519.409-acfebf91"
 	dir, archive := t.TempDir(), value(zip.OpenReader("testdata/taken-over/version-3.zip"))
 	value(0, errors.Join(os.CopyFS(dir, archive), archive.Close()))
 	main, _ := openRepository(t, dir, "main")

@@ -3,6 +3,7 @@ package repository
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"strings"
 	"time"
@@ -13,6 +14,9 @@ import (
 // A copy gives its destination no history if the source has none, since that would shut out earlier releases.
 // It instead names each point that is missing there by an empty object, which those releases ignore.
 const awaitedFolder = "awaited"
+
+// givenUpSuffix marks such an object as deleted, for a copy that may not delete.
+const givenUpSuffix = ".given-up"
 
 // An awaitedPoint is what such an object names. Its source is that of a [gap].
 type awaitedPoint struct{ id, source string }
@@ -46,11 +50,14 @@ func awaitMissing(ctx context.Context, store Store, from, to *State) error {
 
 // listAwaited returns, in order, the points that copies have named so.
 func listAwaited(ctx context.Context, store Store) (all []awaitedPoint, _ error) {
-	err := store.List(ctx, awaitedFolder, func(e objstore.Entry) {
-		if id, source, found := strings.Cut(strings.TrimPrefix(e.Name, awaitedFolder+"/"), "-from-"); found && CheckID(id) == nil {
+	names := map[string]bool{}
+	err := store.List(ctx, awaitedFolder, func(e objstore.Entry) { names[strings.TrimPrefix(e.Name, awaitedFolder+"/")] = true })
+	for name := range names {
+		id, source, found := strings.Cut(name, "-from-")
+		if found && CheckID(id) == nil && !strings.HasSuffix(name, givenUpSuffix) && !names[name+givenUpSuffix] {
 			all = append(all, awaitedPoint{id, source})
 		}
-	})
+	}
 	slices.SortFunc(all, awaitedPoint.compare)
 	return all, err
 }
@@ -79,7 +86,7 @@ func (s *State) awaitedGaps() (all gaps) {
 		if i, _ := slices.BinarySearch(s.listed, g.First); i > 0 {
 			g.First = s.listed[i-1]
 		}
-		g.Points = g.count(s.listed) + len(ids)
+		g.Points = g.digestOf(s.listed, ids)
 		all = append(all, g)
 	}
 	return all
@@ -103,7 +110,9 @@ func forgetAwaited(ctx context.Context, store Store, from, to *State, takeOver b
 		arrived := a.id < last(to.listed) && has(to.listed, a.id)
 		pruned := (takeOver || a.source == from.name) && a.id < last(from.listed) && !from.Gaps.overlap(a.id, a.id) && !has(from.listed, a.id)
 		if arrived || pruned || a.id > from.expected && TimeOf(a.id).After(time.Now()) {
-			_ = store.Delete(ctx, a.object()) // a copy needs no right to delete
+			if err := store.Delete(ctx, a.object()); errors.Is(err, objstore.ErrDenied) && !has(to.listed, a.id) {
+				_ = putOnce(ctx, store, a.object()+givenUpSuffix, nil) // or else the next copy does
+			}
 		}
 		return nil
 	})

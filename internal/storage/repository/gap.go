@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 )
 
@@ -14,23 +15,18 @@ type gap struct {
 	Last  string `json:"last"`
 	// Source stands for the URL from which the copy was to bring them.
 	Source string `json:"source"`
-	// Points is how many the range has once they have arrived.
-	Points int `json:"points"`
+	// Points stands for the ids that the range has once they have arrived.
+	Points string `json:"points"`
 }
 
-// count returns how many of some sorted ids are in the range.
-func (g gap) count(ids []string) int {
-	first, _ := slices.BinarySearch(ids, g.First)
-	end, found := slices.BinarySearch(ids, g.Last)
-	if found {
-		end++
-	}
-	return end - first
+// digestOf stands for those of some ids that are in the range.
+func (g gap) digestOf(ids ...[]string) string {
+	inside := slices.DeleteFunc(slices.Concat(ids...), func(id string) bool { return id < g.First || id > g.Last })
+	slices.Sort(inside)
+	return hexDigest([]byte(strings.Join(inside, "")))[:16]
 }
 
-func (g gap) isFilled(listed []string) bool {
-	return has(listed, g.First) && has(listed, g.Last) && g.count(listed) >= g.Points
-}
+func (g gap) isFilled(listed []string) bool { return g.digestOf(listed) == g.Points }
 
 type gaps []gap
 
@@ -83,7 +79,7 @@ func gapsOfCopy(from, to *State, had string, takeOver bool) (all gaps) {
 	}
 	if missing := from.pointsNotIn(to); len(missing) > 0 { // even an old one may be new there, since a slow backup is dated at its cut
 		g := gap{First: missing[0], Last: last(missing), Source: from.name}
-		g.Points = g.count(to.listed) + len(missing)
+		g.Points = g.digestOf(to.listed, missing)
 		all = append(all, g)
 	}
 	for _, g := range to.Gaps {

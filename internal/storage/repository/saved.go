@@ -94,18 +94,13 @@ func (s *sweep) deletePoints(ctx context.Context, points []*backup.Backup) error
 		earlier := slices.DeleteFunc(s.saved[own.Point], func(h Hold) bool { return h == own })
 		ids, holds = append(ids, own.Point), append(append(holds, own), earlier...)
 	}
-	err := inParallel(ctx, points, func(b *backup.Backup) error {
+	// A full store may take nothing, and must be freed all the same. Only this prune can then put the roots back.
+	_ = inParallel(ctx, points, func(b *backup.Backup) error {
 		if s.state.SetAside(b.Point.ID) {
 			return nil
 		}
 		return putOnce(ctx, s.store, s.state.savedHold(b.Point.ID).object(), b.Root())
 	})
-	if err != nil { // a full store must be freed all the same, and only that takes an empty notice now
-		s.announced = true
-		if err := s.announce(ctx, nil); err != nil {
-			return err
-		}
-	}
 	if err := s.deleteEach(ctx, ids, s.deleteRoot); err != nil {
 		ctx, cancel := afterInterrupt(ctx)
 		defer cancel()

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 	"sync/atomic"
+	"syscall"
 	"testing"
 
 	"github.com/longshore-db/longshore/internal/base/slowtest"
@@ -109,6 +110,25 @@ func TestAnOvertakenPruneThatDiesAtAnyRequestLosesNoPoint(t *testing.T) {
 		must(repository.Prune(t.Context(), s, nil, next))
 		if died = since.Load() > life+1; err == nil || !restorable(t.Context(), s, right) {
 			t.Fatalf("after %d requests the prune gave %v, and the point is lost", life, err)
+		}
+	}
+}
+
+func TestAPruneGoesOnIfAStoreTakesNothingUntilARootIsDeleted(t *testing.T) {
+	for _, overtaken := range []bool{false, true} {
+		s, owner := newStore(), newCluster(t, "owner")
+		right := owner.add(s)
+		vault := copyOf(t, s)
+		newCluster(t, "rehearsal").takeOver(s)
+		var freed atomic.Bool
+		_, err := repository.Prune(t.Context(), s.with(func(verb, name string) error {
+			if verb == "delete" && strings.HasPrefix(name, "points/") && !freed.Swap(true) && overtaken {
+				replaceHistory(t, vault, s)
+			}
+			return map[bool]error{true: syscall.ENOSPC}[verb == "put" && !freed.Load()]
+		}), nil, keepLast(1))
+		if (err != nil) != overtaken || slices.Contains(must(repository.IDs(t.Context(), s)), right) != overtaken {
+			t.Errorf("with overtaken %v, the prune gave %v", overtaken, err)
 		}
 	}
 }

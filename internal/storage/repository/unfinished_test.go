@@ -164,10 +164,33 @@ func TestAPointThatACopyPassedOverLeavesAGap(t *testing.T) {
 	}
 }
 
-func TestACopyFromAPrunedSourceLeavesAnotherCopysGap(t *testing.T) {
-	copyAs := func(source string, from, to store, takeOver bool) error {
-		return second(repository.CopyWith(t.Context(), from, to, nil, repository.CopyOptions{Source: source, TakeOver: takeOver}))
+func copyAs(t *testing.T, source string, from, to store, takeOver bool) error {
+	return second(repository.CopyWith(t.Context(), from, to, nil, repository.CopyOptions{Source: source, TakeOver: takeOver}))
+}
+
+func TestOtherPointsFillNoGap(t *testing.T) {
+	main, to, c := newStore(), newStore(), newCluster(t, "c")
+	ids := []string{c.add(main), c.add(main), c.add(main), c.add(main)}
+	archive := copyOf(t, main)
+	remove(t, archive, "points/"+ids[2]+".json")
+	must(repository.Prune(t.Context(), main, nil, keepLast(2)))
+	if err := copyAs(t, "archive", archive, dyingAt(to, "points/"+ids[1]), false); !errors.Is(err, errKilled) {
+		t.Fatalf("the copy gave %v", err)
 	}
+	must(0, copyAs(t, "main", main, to, false))
+	checkGap(t, to, ids[1])
+}
+
+func TestACopyThatMayNotDeleteAwaitsNoPrunedPoint(t *testing.T) {
+	c := newCluster(t, "c")
+	c.upgrading = true
+	from, to, ids := halfCopy(t, c, 1)
+	must(repository.Prune(t.Context(), from, nil, keepLast(1)))
+	must(repository.Copy(t.Context(), from, retaining(to, nil), nil))
+	checkNoGap(t, to, ids[1])
+}
+
+func TestACopyFromAPrunedSourceLeavesAnotherCopysGap(t *testing.T) {
 	for _, upgrading := range []bool{false, true} {
 		for _, killed := range []bool{false, true} {
 			t.Run(fmt.Sprint("upgrading ", upgrading, " killed ", killed), func(t *testing.T) {
@@ -179,22 +202,22 @@ func TestACopyFromAPrunedSourceLeavesAnotherCopysGap(t *testing.T) {
 					view = to
 					must(0, first.Put(t.Context(), root, strings.NewReader("rot")))
 				}
-				if copyAs("first", first, view, false) == nil {
+				if copyAs(t, "first", first, view, false) == nil {
 					t.Fatal("the copy succeeded")
 				}
 				onward := copyOf(t, to)
 				for _, s := range []store{to, onward} {
-					must(0, copyAs("pruned", pruned, s, false))
+					must(0, copyAs(t, "pruned", pruned, s, false))
 					checkNewest(t, s, ids[3])
 					checkGap(t, s, ids[2])
 				}
-				must(0, copyAs("whole", whole, onward, false))
+				must(0, copyAs(t, "whole", whole, onward, false))
 				checkNoGap(t, onward, ids[2])
 				takenOver := clone(t.Context(), to)
-				must(0, copyAs("pruned", pruned, takenOver, true))
+				must(0, copyAs(t, "pruned", pruned, takenOver, true))
 				checkNoGap(t, takenOver, ids[2])
 				remove(t, first, root)
-				must(0, copyAs("first", first, to, false))
+				must(0, copyAs(t, "first", first, to, false))
 				checkNoGap(t, to, ids[2])
 			})
 		}
