@@ -16,4 +16,8 @@ After a killed prune the point is missing until the next. A store that fails to 
 
 **Failed fix.** At first such a store had to take an empty notice, to show that it was only full. An independent test found that a full XFS takes not even that, and that the notice stopped the prune's own put-back.
 
+It also found that under a retention policy, each pruned point left a hold and its release mark for the whole period, which slowed every job. A prune now first tries whether it can delete a new hold, and otherwise saves nothing.
+
+**Still open** wherever nothing is saved, as a known issue. For retention policies, a folder that only prunes list may work; there was no time to test that. `TestAKilledPruneUnderARetentionPolicyLosesNoPointThatATakeOverKeeps` is marked.
+
 **Tests.** `TestAnInterruptedPruneLosesNoPointThatATakeOverKeeps`, and those of `saved_test.go`.

@@ -10,6 +10,6 @@
 
 **Cost.** A take-over disputes more: one table left from an earlier owner's point is enough. Such points need `--point`, and stay longer.
 
-**Not changed.** A new cluster that still has a table from a whole restore of the newest point claims the repository with no take-over, and so disputes nothing.
+**Missed at first.** A second test found that a new cluster which still had both restores claimed the repository with a plain backup, and so disputed nothing. A claim that would dispute points now needs `--take-over`.
 
 **Tests.** `TestALookAtAPointMakesItNoSourceOfTheClustersData`, `TestATakeOverGoesBackToTheOldestDataThatItsClusterHas`, `TestNoTimeChoosesARehearsalsPointOnceTheOwnerIsBack`.

@@ -11,7 +11,7 @@
 **Fix.** A history has a list of gaps, each with digests of its source's URL and of the ids that it awaits. A copy from that URL ends it as before. Any other must fill it, or take over.
 With no history, a copy now names every missing point and its source, since a pruned source could bring the last of a run and no other. Those objects have a folder of their own, because a copy lists `history/` for each point.
 
-**Two faults in its first version,** which an independent test found. A gap only counted its points, so other points filled it. And a copy with no right to delete awaited a pruned point for good; it now stores a mark.
+**Three faults in its first version,** which an independent test found. A gap only counted its points, so other points filled it. And a copy with no right to delete awaited a pruned point for good; it now stores a mark. A gap that was copied on and back made two repositories wait for each other; it no longer comes back.
 
 **Rejected.** Listing the missing ids in the history: a first copy of a standing backup's points would make each entry megabytes long.
 
@@ -20,4 +20,4 @@ A source that has moved counts as another one. Another source that also brings f
 
 **Not changed.** Half a copy with no history that gets one from an older source becomes a copy of that source, and awaits no point beyond its newest.
 
-**Tests.** `TestACopyFromAPrunedSourceLeavesAnotherCopysGap`, `TestOtherPointsFillNoGap`, `TestACopyThatMayNotDeleteAwaitsNoPrunedPoint`. `TestNoChainOfCopiesGivesAWrongPoint` no longer excuses a missing point because some other repository has pruned it.
+**Tests.** `TestACopyFromAPrunedSourceLeavesAnotherCopysGap`, `TestOtherPointsFillNoGap`, `TestTwoCopiesDoNotAwaitEachOther`, `TestACopyThatMayNotDeleteAwaitsNoPrunedPoint`. `TestNoChainOfCopiesGivesAWrongPoint` no longer excuses a missing point because some other repository has pruned it.

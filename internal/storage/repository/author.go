@@ -217,6 +217,8 @@ func (a Addition) checkClaim(ctx context.Context, s *State) error {
 		return notOwner("its newest point, %s, is from another cluster, and this one has not restored all that cluster's tables from it", newest)
 	case a.Author.mayHaveLeft(s):
 		return errOldCopy
+	case len(a.Author.Ledger.Sources()) > 0 && !slices.Equal(s.Terms, a.Author.termsAfterTakeOver(s)):
+		return notOwner("this cluster may have gone back to an earlier owner's data, which would dispute the points since")
 	}
 	ousted := false // a copy has replaced the history that had the author's terms
 	err = eachOf(ctx, a.Store, a.Key, s.aside(), readable(func(b *backup.Backup) { ousted = ousted || b.Point.Cluster == a.Author.Cluster }))

@@ -33,7 +33,8 @@ func awaitMissing(ctx context.Context, store Store, from, to *State) error {
 	for _, g := range from.Gaps {
 		ids = append(ids, g.Last)
 	}
-	ids = slices.DeleteFunc(ids, func(id string) bool { return id == "" || !to.mayLack(id, id, to.expected) })
+	echoed := to.stillAwaited() // as in gapsOfCopy
+	ids = slices.DeleteFunc(ids, func(id string) bool { return id == "" || has(echoed, id) || !to.mayLack(id, id, to.expected) })
 	ids = slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(append(ids, from.pointsNotIn(to)...)))), func(id string) bool {
 		_, named := slices.BinarySearchFunc(to.awaited, awaitedPoint{id, from.name}, awaitedPoint.compare)
 		return named

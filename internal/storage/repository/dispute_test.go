@@ -177,6 +177,7 @@ func TestATakeOverGoesBackToTheOldestDataThatItsClusterHas(t *testing.T) {
 	next.restore(s)
 	rehearsed := newCluster(t, "rehearsal").takeOver(s)
 	next.restore(s)
+	next.isRefused(s)
 	next.takeOver(s)
 	checkTimes(t, s, rehearsed)
 }

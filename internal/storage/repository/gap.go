@@ -72,8 +72,15 @@ func (s *State) mayLack(first, last, had string) bool {
 // gapsOfCopy returns the gaps of a copy's destination. For had, see [State.mayLack].
 // After a take-over, the source alone says which points there are.
 func gapsOfCopy(from, to *State, had string, takeOver bool) (all gaps) {
+	for _, g := range to.Gaps {
+		if tooOld := g.Last > from.Newest; !takeOver && (tooOld || g.Source != from.name && !g.isFilled(to.listed)) {
+			all = append(all, g)
+		}
+	}
 	for _, g := range from.Gaps {
-		if g.Source = from.name; to.mayLack(g.First, g.Last, had) {
+		// The source may have this very gap from the destination, and each would then wait for the other.
+		echoed := slices.ContainsFunc(all, func(own gap) bool { return own.Source != from.name && own.First <= g.First && g.Last <= own.Last })
+		if g.Source = from.name; !echoed && to.mayLack(g.First, g.Last, had) {
 			all = append(all, g)
 		}
 	}
@@ -81,11 +88,6 @@ func gapsOfCopy(from, to *State, had string, takeOver bool) (all gaps) {
 		g := gap{First: missing[0], Last: last(missing), Source: from.name}
 		g.Points = g.digestOf(to.listed, missing)
 		all = append(all, g)
-	}
-	for _, g := range to.Gaps {
-		if tooOld := g.Last > from.Newest; !takeOver && (tooOld || g.Source != from.name && !g.isFilled(to.listed)) {
-			all = append(all, g)
-		}
 	}
 	return all
 }

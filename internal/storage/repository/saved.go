@@ -2,11 +2,14 @@ package repository
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strconv"
 
 	"github.com/longshore-db/longshore/backup"
+	"github.com/longshore-db/longshore/internal/storage/objstore"
 )
 
 // A root's deletion may arrive after a take-over, when its prune is no longer there to undo it. So a prune first saves
@@ -85,20 +88,28 @@ func (p *pruner) chooseSaved(state *State) {
 	})
 }
 
-// deletePoints deletes some roots, which are saved until that is known to stand.
-func (s *sweep) deletePoints(ctx context.Context, points []*backup.Backup) error {
+// canSave reports whether the store takes a hold, and lets it be deleted at once. A full store must be freed all the same,
+// and under a retention policy, a hold for each pruned point would pile up.
+func (s *sweep) canSave(ctx context.Context) bool {
+	probe := Hold{Kind: scanHold, Owner: backup.NewID()} // which any later prune releases
+	return putOnce(ctx, s.store, probe.object(), nil) == nil && !errors.Is(s.store.Delete(ctx, probe.object()), objstore.ErrDenied)
+}
+
+// deletePoints deletes some roots. With save, it keeps them in holds until that is known to stand.
+func (s *sweep) deletePoints(ctx context.Context, points []*backup.Backup, save bool) error {
 	var ids []string
-	var holds []Hold
+	holds := map[Hold]bool{}
 	for _, b := range points {
-		own := s.state.savedHold(b.Point.ID)
-		earlier := slices.DeleteFunc(s.saved[own.Point], func(h Hold) bool { return h == own })
-		ids, holds = append(ids, own.Point), append(append(holds, own), earlier...)
-	}
-	// A full store may take nothing, and must be freed all the same. Only this prune can then put the roots back.
-	_ = inParallel(ctx, points, func(b *backup.Backup) error {
-		if s.state.SetAside(b.Point.ID) {
-			return nil
+		ids = append(ids, b.Point.ID)
+		for _, h := range s.saved[b.Point.ID] {
+			holds[h] = true
 		}
+	}
+	points = slices.DeleteFunc(slices.Clone(points), func(b *backup.Backup) bool { return !save || s.state.SetAside(b.Point.ID) })
+	for _, b := range points {
+		holds[s.state.savedHold(b.Point.ID)] = true
+	}
+	_ = inParallel(ctx, points, func(b *backup.Backup) error { // the store may be too full for more than the probe
 		return putOnce(ctx, s.store, s.state.savedHold(b.Point.ID).object(), b.Root())
 	})
 	if err := s.deleteEach(ctx, ids, s.deleteRoot); err != nil {
@@ -110,5 +121,5 @@ func (s *sweep) deletePoints(ctx context.Context, points []*backup.Backup) error
 	if err := s.undoUnlessStands(ctx); err != nil {
 		return err
 	}
-	return inParallel(ctx, holds, func(h Hold) error { return h.drop(ctx, s.store) })
+	return inParallel(ctx, slices.Collect(maps.Keys(holds)), func(h Hold) error { return h.drop(ctx, s.store) })
 }

@@ -8,6 +8,7 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/longshore-db/longshore/internal/base/knownbug"
 	"github.com/longshore-db/longshore/internal/base/slowtest"
 	"github.com/longshore-db/longshore/internal/storage/repository"
 )
@@ -15,7 +16,10 @@ import (
 // killPrune has a prune die with its deletions of roots on their way, and returns a function that lets some arrive.
 func killPrune(t *testing.T, s store) (arrive func(ids ...string)) {
 	dying := s.with(func(verb, name string) error {
-		return map[bool]error{true: errKilled}[verb == "delete" && strings.HasPrefix(name, "points/")]
+		if verb == "delete" && strings.HasPrefix(name, "points/") {
+			return errKilled
+		}
+		return s.before(verb, name)
 	})
 	if _, err := repository.Prune(t.Context(), dying, nil, keepLast(1)); !errors.Is(err, errKilled) {
 		t.Fatalf("the prune gave %v", err)
@@ -131,4 +135,26 @@ func TestAPruneGoesOnIfAStoreTakesNothingUntilARootIsDeleted(t *testing.T) {
 			t.Errorf("with overtaken %v, the prune gave %v", overtaken, err)
 		}
 	}
+}
+
+func TestNoSavedRootsPileUpUnderARetentionPolicy(t *testing.T) {
+	s, c := newStore(), newCluster(t, "c")
+	c.add(s)
+	c.add(s)
+	if pruned := must(repository.Prune(t.Context(), retaining(s, s.memory.Objects()), nil, keepLast(1))); len(pruned.Points) != 1 || len(namesIn(s, "holds/saved")) > 0 {
+		t.Errorf("the prune gave %+v, and left %v", pruned, namesIn(s, "holds/"))
+	}
+}
+
+func TestAKilledPruneUnderARetentionPolicyLosesNoPointThatATakeOverKeeps(t *testing.T) {
+	s := newStore()
+	right := newCluster(t, "owner").add(s)
+	vault := copyOf(t, s)
+	newCluster(t, "rehearsal").takeOver(s)
+	arrive := killPrune(t, retaining(s, s.memory.Objects()))
+	replaceHistory(t, vault, s)
+	arrive(right)
+	must(repository.Prune(t.Context(), s, nil, keepLast(1)))
+	_, err := repository.Open(t.Context(), s, nil, right)
+	knownbug.Expect(t, "A killed prune that could not save its roots can delete a point that a take-over keeps", repository.ErrNoPoint.Error(), err)
 }

@@ -36,9 +36,10 @@ func (p *pruner) deleteChosen(ctx context.Context) error {
 	if err == nil {
 		err = s.deleteEach(ctx, p.hidden, s.deleteRoot)
 	}
+	save := err == nil && len(p.removed) > 0 && s.canSave(ctx)
 	for points := range slices.Chunk(p.removed, savedAtOnce) {
 		if err == nil {
-			err = s.deletePoints(ctx, points)
+			err = s.deletePoints(ctx, points, save)
 		}
 	}
 	if clear(p.ignored); err == nil && s.denied != nil {

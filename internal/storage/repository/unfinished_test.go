@@ -320,3 +320,16 @@ func TestATakeOverFromBeforeTheUpgradeEndedHoldsUntilThereIsAHistory(t *testing.
 		}
 	}
 }
+
+func TestTwoCopiesDoNotAwaitEachOther(t *testing.T) {
+	for _, upgrading := range []bool{false, true} {
+		c, b := newCluster(t, "c"), newStore()
+		c.upgrading = upgrading
+		main, a, ids := halfCopy(t, c, 1)
+		must(0, errors.Join(copyAs(t, "a", a, b, false), copyAs(t, "b", b, a, false)))
+		must(repository.Prune(t.Context(), main, nil, keepLast(1)))
+		must(0, errors.Join(second(repository.Copy(t.Context(), main, a, nil)), copyAs(t, "a", a, b, false)))
+		checkNoGap(t, a, ids[1])
+		checkNoGap(t, b, ids[1])
+	}
+}
