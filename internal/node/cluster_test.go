@@ -265,7 +265,12 @@ func (c *cluster) split(id uint64, key []byte, right uint64) *pb.ReplicaReport {
 
 func (c *cluster) freeze(left, right uint64) {
 	c.Helper()
-	c.order(right, func(s *pb.Shard) { s.Freeze = &pb.Freeze{Left: left} })
+	c.freezeWithLimit(left, right, 0)
+}
+
+func (c *cluster) freezeWithLimit(left, right uint64, limit time.Duration) {
+	c.Helper()
+	c.order(right, func(s *pb.Shard) { s.Freeze = &pb.Freeze{Left: left, LimitMs: limit.Milliseconds()} })
 	c.await("every replica is frozen", func() bool {
 		s := c.shards[right]
 		return !slices.ContainsFunc(s.Replicas, func(r *pb.Replica) bool { return c.reports[r.Node][right].GetFrozenGen() != s.Gen })

@@ -29,7 +29,7 @@ const remnantsWork = 0
 // countsOn reports whether record counts on this node to have got keys of span from the replica with the given id.
 // A split's right half has the ids of the left, and no incarnation. Where the node has missed a merge too, those are the
 // ids of the shard that was to absorb the replica. A replica that replaces another is expected to be empty.
-// One that has data, or is to go on alone, may be from before a merge that gave its shard the keys. n.mu is held.
+// One that has data, has set it aside, or is to go on alone, may be from before a merge that gave its shard the keys. n.mu is held.
 func (n *node) countsOn(record *pb.Shard, span keys.Span, replica uint64) bool {
 	if record.State != pb.Shard_SEALED || !record.Span().Overlaps(span) {
 		return false
@@ -40,7 +40,7 @@ func (n *node) countsOn(record *pb.Shard, span keys.Span, replica uint64) bool {
 	}
 	own := n.named(record.Id)
 	return me.Id == replica || me.Incarnation == 0 || record.Split != nil ||
-		own != nil && own.state.Load() != nil || record.Survivor.GetReplica() == me.Id
+		own != nil && (own.state.Load() != nil || own.status().Dataless) || record.Survivor.GetReplica() == me.Id
 }
 
 // countedOn returns the parts of span for which some record countsOn this node.

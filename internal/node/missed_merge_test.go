@@ -7,6 +7,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
@@ -14,6 +15,7 @@ import (
 
 	"github.com/longshore-db/longshore/internal/base/keys"
 	"github.com/longshore-db/longshore/internal/pb"
+	"github.com/longshore-db/longshore/internal/version"
 )
 
 // leaveOldCopy starts c alone on an old disk, and waits until it lacks only the given tables of shard 1.
@@ -173,4 +175,24 @@ func TestARemnantIsNotRevivedBeforeTheLogWithItsWritesIsRead(t *testing.T) {
 	c.salvage(3, "c")
 	c.settle(3)
 	c.expect("t3", want)
+}
+
+func TestAReplicaThatGoesOnWithTheLogAloneKeepsTheNeighbourThatItHadYetToAbsorb(t *testing.T) {
+	c := newCluster(t, "a", "b", "c")
+	c.change(func() { c.version = version.Newest })
+	c.serve(1, 1, 1)
+	c.serve(2, 2, 1)
+	want := c.fill("t2", 5, "v")
+	c.freezeWithLimit(1, 2, time.Hour)
+	c.putPastFullDisk("c", incompressible())
+	c.absorb(1, 2)
+	c.cut("b")
+	c.await("c holds the log, and an old copy of both halves", func() bool {
+		return c.reports["c"][1].GetDataless() && c.reports["c"][1].GetRemnant()
+	})
+	c.cut("a")
+	c.setFree("c", ample)
+	c.salvage(1, "c")
+	c.settle(1)
+	c.expect("t2", want)
 }

@@ -308,6 +308,8 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [An old disk was proven by witnesses that a later run never reached](old-disk-names-other-witnesses.md)
 - [The guard against old disks left out orders from before `upgrade finish`](old-disks-around-an-upgrade.md)
 - [Borrowed records, and a rename that spanned the upgrade, lacked the guard against old disks](gaps-in-the-guard-against-old-disks.md)
+- [A replica that went on with the log alone kept only half of its old copy](dataless-replica-drops-a-frozen-neighbour.md)
+- [The manual's way back from a finished upgrade did not work with a repository](way-back-through-a-repository.md)
 - [After an upgrade, a first-release job named a table that it never restored](old-jobs-misreported.md)
 - [Under a leader of the fourth release, `cert revoke` claimed that every process refused the name](old-leader-confirms-no-revocation.md)
 - [Two old repositories of one cluster passed for copies](old-repositories-pass-for-copies.md)

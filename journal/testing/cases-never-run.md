@@ -33,3 +33,4 @@ None of these is settled, and none has a marked test.
 - One `verify`, after an upgrade with crashes and beside drops and renames, could not verify 3 of 8,022 tables. Its reasons were not kept.
 - On a saturated link, nodes took 30 to 40% fewer puts of 100 kB than the fourth release, in small samples.
 - Beside shards that were down, plain gRPC failed 12% of its calls to healthy tables, with a timeout of 1 s, in one run on an overloaded machine.
+- By reading, a copy from before a split is deleted unsaved if the fourth release [recovered only the right half, and merged it back](../bugs/recovery-forgotten-in-an-old-checkpoint.md).
