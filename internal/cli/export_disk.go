@@ -48,7 +48,7 @@ func (e diskExport) run(ctx context.Context, env *environment, out io.Writer) (e
 	if len(e.globs) > 0 {
 		tables = slices.DeleteFunc(tables, func(t fromdisk.Table) bool { return !globs.Match(t.Name) })
 	}
-	for _, warning := range folders.Warnings {
+	for _, warning := range slices.Concat(folders.Warnings, folders.Unread()) {
 		env.logf("Warning: %s.", warning)
 	}
 	if unnamed := namesWhere(tables, func(t fromdisk.Table) bool { return !t.Named }); len(unnamed) > 0 {

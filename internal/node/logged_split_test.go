@@ -14,11 +14,15 @@ import (
 	"github.com/longshore-db/longshore/internal/storage/engine"
 )
 
-// logsASplit reports whether a replica on the disk has a split in its log that it has not applied.
-func logsASplit(disk *vfs.MemFS) bool {
+func contentsOf(disk *vfs.MemFS) *node.Contents {
 	e := must(engine.Open(engine.Config{FS: crashImage(disk), Dir: "/data", Log: slog.New(slog.DiscardHandler)}))
 	defer e.Close()
-	return slices.ContainsFunc(must(node.ReadContents(e.LogDB())).Logs, func(l *node.Log) bool {
+	return must(node.ReadContents(e.LogDB()))
+}
+
+// logsASplit reports whether a replica on the disk has a split in its log that it has not applied.
+func logsASplit(disk *vfs.MemFS) bool {
+	return slices.ContainsFunc(contentsOf(disk).Logs, func(l *node.Log) bool {
 		return !slices.Equal(l.Last.Span.End, l.Stored.Span.End)
 	})
 }

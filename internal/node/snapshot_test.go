@@ -101,6 +101,15 @@ func crashInInstallsAndLoseADisk(c *cluster) {
 func (c *cluster) checkCopyInEach(images []*vfs.MemFS, shards ...uint64) {
 	var err error
 	for i, image := range images {
+		if held := contentsOf(image); c.version >= 5 && !held.Installing {
+			var exported keys.Set
+			for _, kept := range held.Copies {
+				exported.Add(kept.State.Span)
+			}
+			if gaps := exported.Gaps(keys.TableSpan(1)); len(gaps) > 0 {
+				c.Errorf("after a crash before sync %d, an export would deny the keys %v", i, gaps)
+			}
+		}
 		c.machines["c"].disk = image
 		c.start("c")
 		for _, id := range shards {

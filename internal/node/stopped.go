@@ -28,6 +28,8 @@ type Contents struct {
 	DatalessLogs []LateLog
 	// Logs are those of the replicas that still have all that they acknowledged.
 	Logs []*Log
+	// Installing says that there is a further copy, in a snapshot that the node puts in place when it starts.
+	Installing bool
 }
 
 // A Log describes one replica's log.
@@ -121,6 +123,7 @@ func (r *contentsReader) readRemnants(claimed *keys.Set) error {
 func (r *contentsReader) readReplicas(claimed *keys.Set) error {
 	states := map[replicaName]*shard.State{}
 	err := replication.ReadStopped(r.db, func(log replication.StoppedLog) (err error) {
+		r.Installing = r.Installing || log.Receipt != nil && !log.Broken
 		if !log.Empty && !log.LogOnly && log.Installing == nil {
 			states[replicaName{log.Group, log.Replica}], err = shard.Unmarshal(log.State)
 		}

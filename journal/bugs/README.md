@@ -141,6 +141,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A process whose certificate had expired went on leading](expired-process-keeps-leading.md)
 - [An export from disk printed a failed table as whole and empty](export-from-disk-calls-a-failed-table-whole.md)
 - [An export from disk called a table whole that lacked acknowledged writes](export-from-disk-lacks-writes.md)
+- [`export --from-disk` denied a copy that was being installed](export-denies-an-unfinished-install.md)
 - [`export --from-disk` ignored a catalog that had been recovered by force](export-ignores-a-recovered-catalog.md)
 - [Export read far past its budget when values were control characters](export-of-control-characters.md)
 - [An export of tables with long names read too far ahead](export-of-long-names.md)

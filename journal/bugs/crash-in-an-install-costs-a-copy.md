@@ -28,7 +28,7 @@ The staged tables are also opened before the log goes, so a disk that cannot rea
 **Cost.** One sync of a folder and a rename for each table, for snapshots that replace a copy. Two fields in a replica's record that last only during an install, so the saved set of format 5 is unchanged. The two guards stay.
 
 **Still open.** The fields wait for cluster version 5, so a crash [before `upgrade finish`](../../README.md#known-issues) still costs the copy. So does a disk that begins to fail during the install and goes on for 5 s, which counts as that disk's loss.
-`export --from-disk` does not read an unfinished install. Starting the node once finishes it.
+`export --from-disk` does not read an unfinished install, but [names it](export-denies-an-unfinished-install.md). Starting the node once finishes it.
 
 **Tests.** `TestACrashInAnInstallAcrossASplitCostsNoCopy` and `TestACrashInAnInstallAcrossAMergeCostsNoCopy` cut the power before each sync, and are expected to fail at version 4. `TestACrashInAnInstallIsNoLostDisk` now runs at both versions.
 `TestAReplicaKeepsItsCopyWhileItCannotReadASnapshot`, and `TestAPreservedSnapshotOutlastsPowerCutsAndItsOwnInstall`. The simulation fails a seed in which a replica runs on empty after a crash in an install.

@@ -61,6 +61,9 @@ func Open(dirs []string) (_ *Folders, err error) {
 		}
 	}
 	if !slices.ContainsFunc(f.disks, func(d *disk) bool { return len(d.Copies) > 0 }) {
+		if unread := f.Unread(); len(unread) > 0 {
+			return nil, errors.New(unread[0])
+		}
 		for _, dir := range dirs {
 			if aside := engine.SetAsideIn(dir); len(aside) > 0 {
 				return nil, fmt.Errorf("no shard's data is there, but some was set aside; give --from-disk %s", aside[0])
@@ -71,6 +74,16 @@ func Open(dirs []string) (_ *Folders, err error) {
 	f.chooseCopies()
 	f.Cluster, f.Lineage = first.Cluster, first.Lineage
 	return f, nil
+}
+
+// Unread names the folders that have a copy which cannot be read yet, and says what to do.
+func (f *Folders) Unread() (notes []string) {
+	for _, d := range f.disks {
+		if d.Installing {
+			notes = append(notes, d.dir+" has a copy of a shard that its node had yet to install; to read it, start that node, even with no other process running, and stop it again")
+		}
+	}
+	return notes
 }
 
 // Disks yields each folder's path and storage.
