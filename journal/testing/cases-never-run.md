@@ -22,7 +22,7 @@ At the fourth release, the journal listed these as not tried or not explained. T
 | Seed, in `test/simulation` | Outcome |
 |---|---|
 | `TestFaults/two_copies/seed=67` | [A bug](../bugs/job-doubles-up-beside-an-outage.md), which is fixed |
-| `TestSteadyChangesThroughFaults/seed=148` | The checker was wrong. Faults held the job up for 28 s after loading, and it then ended beside one small shard of other tables, as P4 and its wait of 15 s allow. The checker excused that only while a node was still away. It now also excuses others' small shards, within P4, if a node returned 15 s or more after the loading. The test still demands that none is left in the end, and passes 400 seeds |
+| `TestSteadyChangesThroughFaults/seed=148` | The checker was wrong. Faults held the job up for 28 s after loading, and it then ended beside one small shard of other tables, as P4 and its wait of 15 s allow. The checker excused that only while a node was still away. It now also excuses others' small shards, within P4, if a node with one of the job's replicas returned 15 s or more after the loading. The test still demands that none is left in the end, and passes 400 seeds |
 
 Both seeds are kept.
 

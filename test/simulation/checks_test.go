@@ -112,7 +112,7 @@ func (w *world) checkFinished(job *pb.JobRecord) {
 		return
 	}
 	// A job that an absent node has held up for 15 s no longer waits for others' merges that the bounds do not need.
-	heldUp := w.lastStart.Sub(time.UnixMilli(max(job.LoadedMs, job.FilledMs))) >= 15*time.Second
+	heldUp := w.lastReturn[job.Number].Sub(time.UnixMilli(max(job.LoadedMs, job.FilledMs))) >= 15*time.Second
 	w.checkEvenBut(func(s *pb.Shard) bool { return heldUp && !balance.Owns(job, s) }, job.ExemptNodes)
 }
 

@@ -26,9 +26,9 @@ const stepTime = 500 * time.Millisecond
 
 // world is a catalog, its leader and modelled nodes.
 type world struct {
-	silent    []uint64  // the shards on which no node reports
-	healed    bool      // the test has ended; see checkHeals
-	lastStart time.Time // of any node
+	silent     []uint64             // the shards on which no node reports
+	healed     bool                 // the test has ended; see checkHeals
+	lastReturn map[uint64]time.Time // by job: when a node with one of its replicas last came back
 
 	t        testing.TB
 	rng      *rand.Rand
@@ -71,7 +71,7 @@ func newWorld(t testing.TB, seed uint64, nodes, zones int) *world {
 func newWorldAt(t testing.TB, clusterVersion uint32, seed uint64, nodes, zones int) *world {
 	w := &world{
 		t: t, rng: rand.New(rand.NewPCG(seed, 0)), now: time.Unix(1e9, 0), catalog: catalog.New(),
-		nodes: map[string]*node{}, damaged: map[int64]bool{}, fileSize: 512 << 10,
+		nodes: map[string]*node{}, damaged: map[int64]bool{}, lastReturn: map[uint64]time.Time{}, fileSize: 512 << 10,
 	}
 	w.elect()
 	w.must(&pb.Command{Kind: &pb.Command_UseVersion{UseVersion: clusterVersion}})
@@ -107,7 +107,9 @@ func (w *world) stop(n *node) {
 func (w *world) start(n *node) {
 	if !n.up {
 		n.up, n.record.Incarnation, n.received = true, w.rng.Uint64(), 0
-		w.lastStart = w.now
+		for id := range w.catalog.Holding(n.record.Name).Shards {
+			w.lastReturn[w.catalog.Shard(id).Job] = w.now
+		}
 		w.must(&pb.Command{Kind: &pb.Command_Register{Register: n.record}})
 		w.connect(n)
 	}
