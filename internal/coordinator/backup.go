@@ -118,11 +118,15 @@ func (l *leader) submitBackup(ctx context.Context, r *api.BackupRequest) (*pb.Jo
 }
 
 // checkKept refuses to answer a new request with an earlier job's success, unless its backup is still there.
-// A request to a repository always asks for a new point.
+// A request to a repository always asks for a new point, or for a new full one.
 func (l *leader) checkKept(ctx context.Context, job *pb.JobRecord, r *api.BackupRequest) error {
 	unlock := l.rlock()
 	earlier, want, point := job.State == pb.JobRecord_SUCCEEDED && job.Backup.Request.Token != r.Token, job.Digest, job.Point
+	fullIsSpent := r.Full && r.EveryMs > 0 && job.State == pb.JobRecord_RUNNING && catalog.HasPoints(job.Backup) && job.Backup.Request.Token != r.Token
 	unlock()
+	if fullIsSpent {
+		return fmt.Errorf("job %s is already running, and has stored its full point; to store another, leave out --every and --id", job.Id)
+	}
 	if !earlier {
 		return nil
 	}

@@ -97,6 +97,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [With the coordinators down, a damaged replica kept leading](damaged-leader-without-catalog.md)
 - [A separate data volume could fill unnoticed](data-volume-fills.md)
 - [`import` turned many rows of a database's TSV into one cell](database-tsv-loses-rows.md)
+- [A replica that went on with the log alone kept only half of its old copy](dataless-replica-drops-a-frozen-neighbour.md)
 - [Callers with short deadlines kept a dead connection for 20 s](dead-connection-kept.md)
 - [Losing a zone after a node had died left shards unavailable](dead-witness-kept.md)
 - [A put that ran out of time did not always match `context.DeadlineExceeded`](deadline-not-matched.md)
@@ -139,9 +140,9 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A backslash in a glob's class selected other tables](escape-in-a-class.md)
 - [Beside a node whose certificate had expired, a restore neither ended nor paused](expired-node-stalls-restore.md)
 - [A process whose certificate had expired went on leading](expired-process-keeps-leading.md)
+- [`export --from-disk` denied a copy that was being installed](export-denies-an-unfinished-install.md)
 - [An export from disk printed a failed table as whole and empty](export-from-disk-calls-a-failed-table-whole.md)
 - [An export from disk called a table whole that lacked acknowledged writes](export-from-disk-lacks-writes.md)
-- [`export --from-disk` denied a copy that was being installed](export-denies-an-unfinished-install.md)
 - [`export --from-disk` ignored a catalog that had been recovered by force](export-ignores-a-recovered-catalog.md)
 - [Export read far past its budget when values were control characters](export-of-control-characters.md)
 - [An export of tables with long names read too far ahead](export-of-long-names.md)
@@ -194,6 +195,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A deleted point from the future stayed the last good backup](future-point-stays-last-backup.md)
 - [Three gaps in recovering from kept copies (open)](gaps-in-recovering-kept-copies.md)
 - [Four gaps in the fixes that remember take-overs](gaps-in-remembered-take-overs.md)
+- [Borrowed records, and a rename that spanned the upgrade, lacked the guard against old disks](gaps-in-the-guard-against-old-disks.md)
 - [Gaps in the first fixes of revocations and keys](gaps-in-the-revocation-fixes.md)
 - [Going back to the fourth release stopped repair](going-back-stops-repair.md)
 - [`recover --gone` said that nothing was at risk, and gave up the only copy](gone-says-nothing-is-at-risk.md)
@@ -223,8 +225,8 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`status` named the absent keepers, but not the absent witnesses](keepers-hide-witnesses.md)
 - [The catalog judged its keepers by their former zones](keepers-keep-old-zones.md)
 - [A slow multi-get of one key group could stall its shard for 15 s](key-group-read-stalls-its-shard.md)
-- [A copy that lagged left a point of the history set aside](lagging-copy-leaves-a-point-aside.md)
 - [`lab bench` failed a restore that had kept its promise of balance](lab-fails-a-node-that-the-job-named.md)
+- [A copy that lagged left a point of the history set aside](lagging-copy-leaves-a-point-aside.md)
 - [A member that needed a snapshot counted as running](lagging-member-counted-as-running.md)
 - [A lagging mirror won when the main repository's marker was rotten, lost or unmounted](lagging-mirror-beside-a-bad-marker.md)
 - [Large puts filled a small volume for good](large-puts-overflow-a-volume.md)
@@ -308,9 +310,6 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Old coordinators led with one former keeper, and the nodes deleted their data](old-coordinators-and-a-former-keeper.md)
 - [An old disk was proven by witnesses that a later run never reached](old-disk-names-other-witnesses.md)
 - [The guard against old disks left out orders from before `upgrade finish`](old-disks-around-an-upgrade.md)
-- [Borrowed records, and a rename that spanned the upgrade, lacked the guard against old disks](gaps-in-the-guard-against-old-disks.md)
-- [A replica that went on with the log alone kept only half of its old copy](dataless-replica-drops-a-frozen-neighbour.md)
-- [The manual's way back from a finished upgrade did not work with a repository](way-back-through-a-repository.md)
 - [After an upgrade, a first-release job named a table that it never restored](old-jobs-misreported.md)
 - [Under a leader of the fourth release, `cert revoke` claimed that every process refused the name](old-leader-confirms-no-revocation.md)
 - [Two old repositories of one cluster passed for copies](old-repositories-pass-for-copies.md)
@@ -417,6 +416,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A repeated command took the success of a job that did less](repeat-attaches-to-a-lesser-job.md)
 - [Repeating `restore --replace` erased every later write](repeated-replace-erases-writes.md)
 - [Repeating a restore with another copy did not take on its revocations](repeated-restore-skips-revocations.md)
+- [A repeated standing backup with `--full` stored nothing anew](repeated-standing-full.md)
 - [A repeated standing backup succeeded without its take-over](repeated-standing-take-over.md)
 - [A rebuild that was repeated without nodes replaced one that was at work](repeated-unfollowed-rebuild-wins.md)
 - [A table that had lost two disks was taken for dropped](replaced-disks-seem-dropped.md)
@@ -572,6 +572,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [With the coordinators down, a client that had outlived a table's replacement could lose access to it](void-signature-kept.md)
 - [`table wait` said that a restore had failed, after a rebuild that it outlived](wait-fails-after-a-rebuild.md)
 - [When another program kept two disks full to the last byte, one delete stopped all reads](waiting-delete-stops-reads.md)
+- [The manual's way back from a finished upgrade did not work with a repository](way-back-through-a-repository.md)
 - [A shard whose disks were all older than its record went on serving](whole-group-misses-an-order.md)
 - [The Go client applied a put twice with some dialers](write-sent-twice.md)
 - [One start under a wrong name locked a folder's own node out](wrong-name-sticks.md)

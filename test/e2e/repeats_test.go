@@ -83,6 +83,16 @@ func TestARepeatDoesNotPassAPausedStandingBackup(t *testing.T) {
 	o.fail(standing...).says("adds no points")
 }
 
+func TestARepeatDoesNotPassForAnotherFullPoint(t *testing.T) {
+	o := newOperator(t)
+	o.up(3)
+	o.run("table", "create", "t")
+	full := []string{"backup", "--repo", o.store.url("main"), "--full"}
+	o.run(append(full, "--every", "1h")...)
+	o.fail(append(full, "--every", "1h")...).says("has stored its full point", "leave out --every")
+	o.run(full...)
+}
+
 func TestWithTheRepositoryLostARepeatMustMeanTheJobsPoint(t *testing.T) {
 	o := newOperator(t)
 	o.restored(3, small)
