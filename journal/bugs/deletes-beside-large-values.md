@@ -6,6 +6,6 @@
 - **Fix.** A batch of over 32 deletes looks them up in key order, with one iterator for each 256, which keeps its block. If that fails, they are looked up singly as before. In the test, 1,000 deletes read under 20 blocks.
 - **Not chosen.** Giving large values blocks of their own would not help existing backups. Deleting without a look would store needless tombstones on full disks, and hide the space that is freed.
 - **Cost.** Such an iterator may read 512 KiB with an index that is not cached, as a scan does. That was not measured.
-- **Still slow.** A single delete or get, a condition, and each key of a multi-get still read such a block. Of those, only deletes do so while the log is applied.
+- **Still slow.** A single delete or get, a condition, and each key of a multi-get still read such a block. Of those, only deletes do so while the log is applied. `TestSmallKeysBesideAHugeValueAreCached` is marked.
 - **Tests.** `TestABatchOfDeletesDoesNotReadALargeBlockForEachKey` and `TestLargeBatchesFindWhatTheyDelete`.
   Absent keys just after the large value also read few blocks, but have no test: they rely on a shortcut that Pebble turns off at random under the race detector.

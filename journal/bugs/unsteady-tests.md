@@ -202,11 +202,14 @@ Both failed with twelve clusters on six crowded cores, and the product was right
 | `TestTheFourthReleaseReadsACheckpointFromAfterARecoveryInMidUpgrade`, 2 runs of 4 | After `recover --shard` it waited for a `status` without problems. But two nodes had saved their unused copies, which a leader reports for good once it has known of them for 3 s | It allows that one problem. The other tests that name `--shard` pass with no such delay |
 | `TestWithoutAZoneNodesRestartInTurnWithOrWithoutTheCatalog` | It waited for each process to log its witnesses' proof. A node without replicas counts as repaired within 0.2 s of hearing from the catalog, and then needs and logs none | For such a node it waits for the catalog. Coordinators and the shard's members must still be proven by witnesses, among them those nodes |
 
-## Two tests that still need their share of CPU
+## Tests that still need their share of CPU
 
-Both are unchanged.
+These are unchanged.
 
 - `TestAFailedReadOfTheLogBreaksNoReplica` takes 27 s of CPU under the race detector, two thirds of it outside Go's code. It failed again at a load of over 150, where opening a disk took 34 s of its minute.
   Four copies on two cores passed 36 runs. With less data, the log's cache of 4 MiB could hide the failed read.
 - The set-up of `TestOpenTablesOutliveANodeAndItsDisk` must pause its job before a rate limit lets the second pass end. With the race detector on crowded cores, 7 and 24 replicas were still late.
   Holding files back was not tried: the store cannot tell the passes apart, and a late replica that it fails is copied from its leader.
+
+Two more failed once each beside a load of 170 to 210, and are unchanged too. `TestANewSet` was still making progress at its limit of three minutes.
+In `TestTrials/broken_path` a key did not serve for 10 s, while all reads took 1 to 3 s on average, and no process logged a fault.

@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/longshore-db/longshore/internal/base/keys"
+	"github.com/longshore-db/longshore/internal/base/knownbug"
 )
 
 func TestABatchOfDeletesDoesNotReadALargeBlockForEachKey(t *testing.T) {
@@ -59,4 +60,21 @@ func TestLargeBatchesFindWhatTheyDelete(t *testing.T) {
 		}
 	}
 	expect(t, lease, data)
+}
+
+func TestSmallKeysBesideAHugeValueAreCached(t *testing.T) {
+	small := keys.Encode(1, []byte("a"))
+	data := contents{string(small): "v", string(keys.Encode(1, []byte("large"))): strings.Repeat("v", 15<<20)}
+	lease := load(t, openSwept(t, vfs.NewMem()), keys.TableSpan(1), data)
+	var misses [3]int64
+	for i := range misses {
+		_, _, err := lease.Get(small)
+		check(t, err)
+		misses[i] = lease.engine.data.Metrics().BlockCache.Misses
+	}
+	var err error
+	if again := misses[2] - misses[1]; again > 0 {
+		err = fmt.Errorf("a repeated get read %d blocks from the disk", again)
+	}
+	knownbug.Expect(t, "Small keys that lie just before a huge value are slow to read", "from the disk", err)
 }

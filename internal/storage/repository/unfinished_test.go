@@ -2,6 +2,7 @@ package repository_test
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"strings"
@@ -10,6 +11,7 @@ import (
 	"time"
 
 	"github.com/longshore-db/longshore/backup"
+	"github.com/longshore-db/longshore/internal/base/knownbug"
 	"github.com/longshore-db/longshore/internal/storage/repository"
 	"github.com/longshore-db/longshore/internal/storage/repository/repositorytest"
 )
@@ -332,4 +334,20 @@ func TestTwoCopiesDoNotAwaitEachOther(t *testing.T) {
 		checkNoGap(t, a, ids[1])
 		checkNoGap(t, b, ids[1])
 	}
+}
+
+func TestHalfACopyAwaitsItsNewestPointAfterAnOlderHistoryArrives(t *testing.T) {
+	c, older := newCluster(t, "c"), newStore()
+	c.upgrading = true
+	_, half, _ := halfCopy(t, c, 1)
+	first := clone(t.Context(), half)
+	giveUpAwaited(t, first)
+	newCluster(t, "other").add(older)
+	replaceHistory(t, first, older)
+	must(repository.Copy(t.Context(), older, half, nil))
+	var wrong error
+	if found, err := repository.Find(t.Context(), half, nil, repository.Choice{}); !errors.Is(err, repository.ErrNoPoint) {
+		wrong = cmp.Or(err, fmt.Errorf("it chose %s", found.ID))
+	}
+	knownbug.Expect(t, "Half a copy of a fourth-release repository can pass for whole after a copy from an older source", "it chose", wrong)
 }
