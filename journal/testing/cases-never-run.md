@@ -40,3 +40,4 @@ None of these is settled, and none has a marked test.
 - If the main store fails, and a lagging mirror lacks a later revocation, `restore --point` only warns. By reading, brief denials can hide the list of a backup whose root counts no revocations.
 - Once, a bucket that was emptied as a standing backup stored its root refused the copy back from another.
 - Once, with U+0001 in the prefix, `backup --repo` failed on the S3 emulator, and wrongly said that its hold had been released.
+- `lab chaos --seed 960072` failed once in the set-up of its trial `space`: no restored file was left before the drop, although every table had verified. Compactions had probably rewritten them all, so the lab would have failed a sound cluster. The other 199 seeds from 960001 passed.
