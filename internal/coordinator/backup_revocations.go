@@ -64,7 +64,7 @@ func (r *backupRun) revocationList() revoked.List {
 // A list that is lost or cannot be read gives only a warning, so that it cannot keep the data from being restored.
 // But an outage of the store refuses the restore, unless another location has given its list.
 func (l *leader) backupRevocations(ctx context.Context, r *api.RestoreRequest, b *backup.Backup, urls []string) (added []*api.Revocation, warnings []string, _ error) {
-	if r.VerifyOnly {
+	if r.VerifyOnly || len(urls) == 0 { // b is nil if a repeated command finds no location
 		return nil, nil, nil
 	}
 	var (

@@ -41,3 +41,5 @@ None of these is settled, and none has a marked test.
 - Once, a bucket that was emptied as a standing backup stored its root refused the copy back from another.
 - Once, with U+0001 in the prefix, `backup --repo` failed on the S3 emulator, and wrongly said that its hold had been released.
 - `lab chaos --seed 960072` failed once in the set-up of its trial `space`: no restored file was left before the drop, although every table had verified. Compactions had probably rewritten them all, so the lab would have failed a sound cluster. The other 199 seeds from 960001 passed.
+- By reading, a copy drops a second source's gap if the destination's own covers it, and an old `.given-up` mark can hide a new wait. Either could let `--as-of` choose too old a point.
+- By reading, a failover after an owner that added no point may need `--take-over`.
