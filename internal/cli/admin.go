@@ -46,7 +46,7 @@ func (env *environment) connect() (*admin, error) {
 		return nil, fmt.Errorf("permission denied: this command needs the operator role, and the cluster folder has the %s role; "+
 			"use the folder from `longshore up`, `init` or `cert issue --role operator`", folder.Role)
 	}
-	pool := rpc.NewPool(folder, nil)
+	pool := rpc.NewPool(folder, env.dial)
 	return &admin{api.NewAdminClient(persistent{rpc.NewLeader(pool, folder.Coordinators)}), pool, folder.Coordinators, folder}, nil
 }
 

@@ -16,7 +16,7 @@ func withBackupStore(ctx context.Context, given string, use func(store objstore.
 	if err != nil {
 		return usageError{err}
 	}
-	store, err := objstore.Open(ctx, url, objstore.Options{})
+	store, err := objstore.Open(ctx, url, objstore.Options{Dial: dialOf(ctx)})
 	if err != nil {
 		return err
 	}

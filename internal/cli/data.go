@@ -46,7 +46,7 @@ func (f *dataFlags) withClient(env *environment, use func(*client.Client) error)
 	if err != nil {
 		return err
 	}
-	c, err := client.Open(dir, client.WithTimeout(f.timeout))
+	c, err := client.Open(dir, client.WithTimeout(f.timeout), client.WithDialer(env.dial))
 	if err != nil {
 		return err
 	}

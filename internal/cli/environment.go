@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -14,6 +15,7 @@ import (
 	"golang.org/x/term"
 
 	"github.com/longshore-db/longshore/internal/base/fspath"
+	"github.com/longshore-db/longshore/internal/transport/rpc"
 	"github.com/longshore-db/longshore/internal/transport/trust"
 )
 
@@ -24,7 +26,20 @@ type environment struct {
 	stdin          io.Reader
 	stdout, stderr io.Writer
 	json           bool
-	cluster        string // the flag alone; use clusterDir
+	cluster        string       // the flag alone; use clusterDir
+	dial           rpc.DialFunc // nil for the operating system's
+}
+
+type dialKey struct{}
+
+// WithDial returns a context under which [Run] connects to clusters and stores through dial, as a simulation needs.
+func WithDial(ctx context.Context, dial rpc.DialFunc) context.Context {
+	return context.WithValue(ctx, dialKey{}, dial)
+}
+
+func dialOf(ctx context.Context) rpc.DialFunc {
+	dial, _ := ctx.Value(dialKey{}).(rpc.DialFunc)
+	return dial
 }
 
 // clusterDir returns the cluster folder that the user named.

@@ -77,7 +77,7 @@ func (env *environment) withDirectory(use func(api.DirectoryClient) error) error
 	if err != nil {
 		return err
 	}
-	pool := rpc.NewPool(folder, nil)
+	pool := rpc.NewPool(folder, env.dial)
 	defer pool.Close()
 	return use(api.NewDirectoryClient(rpc.NewLeader(pool, folder.Coordinators)))
 }
