@@ -17,6 +17,7 @@ import (
 const (
 	thirdRelease  = "dc4270b3fae3bd468f7f0e934ba66fa9281604e0"
 	fourthRelease = "c3ae9b1d18e1ca254cf04c725e9d4682f16f3a7b"
+	fifthRelease  = "47955238719c2f24aec3f38dc0e65b2ce1aac99e"
 )
 
 // withRelease builds a release from the repository's history, and returns an operator whose commands run that program.
@@ -45,7 +46,7 @@ func (o *operator) withRelease(commit string) *operator {
 // CI runs this early, so that the compiler does not compete with the tests of clusters.
 func TestEarlierReleasesBuild(t *testing.T) {
 	o := newOperator(t)
-	for _, commit := range []string{thirdRelease, fourthRelease} {
+	for _, commit := range []string{thirdRelease, fourthRelease, fifthRelease} {
 		o.withRelease(commit).run("--help").shows("restore")
 	}
 }
@@ -105,12 +106,12 @@ func TestUpgradeFromTheThirdRelease(t *testing.T) {
 	o.serveWithout(s, "node-1")
 }
 
-// TestUpgradeFromTheFourthRelease follows docs/upgrade.md beside clients, and goes back once on the way. The old program
+// TestUpgradeFromTheFifthRelease follows docs/upgrade.md beside clients, and goes back once on the way. The old program
 // has begun a standing backup, a restore, a replacing restore and a backup, and the new one must carry them all on.
-func TestUpgradeFromTheFourthRelease(t *testing.T) {
-	const from = 4
+func TestUpgradeFromTheFifthRelease(t *testing.T) {
+	const from = 5
 	o := newOperator(t)
-	old, repo, slowCopy, lastCopy := o.withRelease(fourthRelease), o.store.url("repo"), o.store.url("slow"), o.store.url("last")
+	old, repo, slowCopy, lastCopy := o.withRelease(fifthRelease), o.store.url("repo"), o.store.url("slow"), o.store.url("last")
 	settled, loading := o.generate("settled", small), o.generate("loading", medium)
 	replacement := old.importData("replacement", contents{"replaced": {"key": "new"}})
 	old.up(4)

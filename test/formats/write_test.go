@@ -21,6 +21,7 @@ import (
 	"github.com/longshore-db/longshore/internal/cli/importer"
 	"github.com/longshore-db/longshore/internal/storage/engine"
 	"github.com/longshore-db/longshore/internal/storage/jsonl"
+	"github.com/longshore-db/longshore/internal/version"
 )
 
 var save = flag.String("save", "", "keep the set that TestANewSet writes as testdata/`NAME`.zip, which must not exist")
@@ -248,7 +249,7 @@ func (c *cluster) checkForms() {
 	want(nodes, "writes in its write-ahead log", bytes.Contains(c.files(c.dir, nodes, "data", "*.log"), []byte(loggedValue)))
 	want(nodes, "writes in its Raft log", bytes.Contains(log, []byte(loggedValue)))
 	for _, name := range slices.Concat(coordinators, c.nodes) {
-		_, err := os.Stat(filepath.Join(c.dir, name, "FORMAT-5"))
+		_, err := os.Stat(filepath.Join(c.dir, name, fmt.Sprint("FORMAT-", version.Newest)))
 		want(name, "format file", err == nil)
 	}
 	for _, name := range coordinators {
