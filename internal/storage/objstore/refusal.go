@@ -125,12 +125,22 @@ func statusRefusal(status int, code, advice string) error {
 // throttled returns an error that matches ErrThrottled. Its text only quotes the answer, because some stores
 // give the same one for an object that they cannot read.
 func throttled(status int, code string) error {
-	return throttledError(fmt.Sprintf("the store answered %d %s", status, code))
+	return throttledError{status, code}
 }
 
-type throttledError string
+type throttledError struct {
+	status int
+	code   string
+}
 
-func (e throttledError) Error() string      { return string(e) }
+// turnedAway reports whether the answer says that the request was not carried out. A timeout does not, and nor does a bare 503.
+func (e throttledError) turnedAway() bool {
+	return e.status < http.StatusInternalServerError || e.code == "SlowDown" || e.code == "ServerBusy"
+}
+
+func (e throttledError) Error() string {
+	return fmt.Sprintf("the store answered %d %s", e.status, e.code)
+}
 func (throttledError) Is(target error) bool { return target == ErrThrottled }
 
 // badRequestError marks an answer that finds fault with what was asked, and not with the caller, the path or the store.

@@ -14,9 +14,10 @@ func OnUnanswered(ctx context.Context, note func(name string)) context.Context {
 	return context.WithValue(ctx, unansweredKey{}, note)
 }
 
-// noteOutcome takes the outcome of one try at changing an object, and returns it.
+// noteOutcome takes the outcome of one try at changing an object, and returns it. Only a definite refusal shows that it had no effect.
 func noteOutcome(ctx context.Context, name string, err error) error {
-	refused := Lasting(err) || errors.Is(err, ErrThrottled) ||
+	busy, isBusy := errors.AsType[throttledError](err)
+	refused := Lasting(err) || isBusy && busy.turnedAway() ||
 		errors.Is(err, syscall.ECONNREFUSED) || errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
 	if note, ok := ctx.Value(unansweredKey{}).(func(string)); ok && err != nil && !refused {
 		note(name)

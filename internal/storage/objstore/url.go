@@ -228,10 +228,15 @@ func IsFolder(canonical string) bool { return !isCloud(canonical) }
 // SamePlace reports whether two valid URLs differ at most in options that say how to reach or store objects, and not where.
 // Others may lead to one place too, through links or a process's settings, but only the store can show that.
 func SamePlace(a, b string) bool {
-	place := func(url string) string {
-		at, _ := parseLocation(url)
-		maps.DeleteFunc(at.options, func(name, _ string) bool { return name != "endpoint" && name != "account" })
-		return at.String()
+	return Place(a) == Place(b)
+}
+
+// Place returns a normalized URL without the options that do not change which objects it names.
+func Place(url string) string {
+	if !isCloud(url) {
+		return url
 	}
-	return a == b || isCloud(a) && isCloud(b) && place(a) == place(b)
+	at, _ := parseLocation(url)
+	maps.DeleteFunc(at.options, func(name, _ string) bool { return name != "endpoint" && name != "account" })
+	return at.String()
 }
