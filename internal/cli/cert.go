@@ -83,7 +83,7 @@ node role. Repeating the command renews the folder's certificate, and keeps its 
 	}
 	command.Flags().StringVar(&roleName, "role", "", "client, monitor, operator or node")
 	command.Flags().StringVar(&holder.Name, "name", "", "the `name` that logs show and that cert revoke takes (default: the role and a random number, kept at each renewal)")
-	command.Flags().StringArrayVar(&holder.Tables, "tables", nil, "limit a client to the tables that match this `glob`; may be repeated")
+	command.Flags().StringArrayVar(&holder.Tables, "tables", nil, "limit a client to the tables that match this `glob` (repeatable)")
 	command.Flags().BoolVar(&holder.ReadOnly, "read-only", false, "let a client read, but not write")
 	command.Flags().StringVar(&ttl, "ttl", "", "how long the certificate lasts, as a `duration` such as 12h or 30d (default: 5 years)")
 	command.Flags().StringVar(&to, "to", "", "`folder` to write")

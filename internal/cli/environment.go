@@ -3,15 +3,12 @@ package cli
 import (
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"io"
 	"os"
 	"strings"
 	"text/tabwriter"
 
-	"github.com/spf13/cobra"
-	"github.com/spf13/pflag"
 	"golang.org/x/term"
 
 	"github.com/longshore-db/longshore/internal/base/fspath"
@@ -26,6 +23,7 @@ type environment struct {
 	stdin          io.Reader
 	stdout, stderr io.Writer
 	json           bool
+	usesCluster    bool         // the command has asked for the cluster folder
 	cluster        string       // the flag alone; use clusterDir
 	dial           rpc.DialFunc // nil for the operating system's
 }
@@ -44,35 +42,13 @@ func dialOf(ctx context.Context) rpc.DialFunc {
 
 // clusterDir returns the cluster folder that the user named.
 func (env *environment) clusterDir() (string, error) {
-	if env.cluster != "" {
+	if env.usesCluster = true; env.cluster != "" {
 		return env.cluster, nil
 	}
 	if dir := os.Getenv(clusterVariable); dir != "" {
 		return fspath.ResolveParents(dir)
 	}
 	return "", usagef("no cluster is named: pass --cluster DIR or set %s (`longshore up --dir DIR` starts a local one)", clusterVariable)
-}
-
-// resolveFolders takes ".." out of every flag whose help calls its value a folder, since paths are joined to those.
-func resolveFolders(command *cobra.Command, _ []string) (err error) {
-	command.Flags().Visit(func(flag *pflag.Flag) {
-		if kind, _ := pflag.UnquoteUsage(flag); kind != "folder" || err != nil {
-			return
-		}
-		paths := []string{flag.Value.String()}
-		if repeated, ok := flag.Value.(pflag.SliceValue); ok {
-			paths, err = repeated.GetSlice(), repeated.Replace(nil)
-		}
-		for _, path := range paths {
-			resolved, failure := fspath.ResolveParents(path)
-			if failure != nil {
-				err = usagef("--%s: %v", flag.Name, failure)
-				return
-			}
-			err = errors.Join(err, flag.Value.Set(resolved))
-		}
-	})
-	return err
 }
 
 // folder loads the cluster folder that the user named.
@@ -85,8 +61,10 @@ func (env *environment) folder() (*trust.Folder, error) {
 }
 
 // printJSON writes value to stdout as one line.
-func (env *environment) printJSON(value any) error {
-	encoder := json.NewEncoder(env.stdout)
+func (env *environment) printJSON(value any) error { return writeJSON(env.stdout, value) }
+
+func writeJSON(out io.Writer, value any) error {
+	encoder := json.NewEncoder(out)
 	encoder.SetEscapeHTML(false)
 	return encoder.Encode(value)
 }

@@ -49,9 +49,6 @@ of any of its shards.`,
 				}
 				return out.Finish(err)
 			}
-			if disk.list || disk.namesFile != "" {
-				return usagef("--list and --names need --from-disk")
-			}
 			skipped, example := 0, ""
 			if allowPartial {
 				options.Skipped = func(t client.Table) { skipped, example = skipped+1, t.Name }
@@ -73,6 +70,8 @@ of any of its shards.`,
 	command.Flags().StringArrayVar(&disk.dirs, "from-disk", nil, "read this stopped node's data `folder` instead of a cluster (repeatable)")
 	command.Flags().BoolVar(&disk.list, "list", false, "with --from-disk: only list the tables, and which of their keys are missing")
 	command.Flags().StringVar(&disk.namesFile, "names", "", "with --from-disk: take the tables' names from this `file`, which \"tables --json\" wrote")
+	excludes(command, "from-disk", "timeout")
+	excludes(command, "list", "allow-partial")
 	return command
 }
 

@@ -34,13 +34,13 @@ func (f *followFlags) addReport(command *cobra.Command) {
 func (f *followFlags) add(command *cobra.Command) {
 	f.addReport(command)
 	command.Flags().BoolVar(&f.detach, "detach", false, "print the job and return once it is accepted")
-	command.MarkFlagsMutuallyExclusive("detach", "report")
+	excludes(command, "detach", "report")
 }
 
 // addWait adds --wait to a command that also has the flags of add.
 func (f *followFlags) addWait(command *cobra.Command) {
 	command.Flags().StringVar(&f.wait, "wait", "job", "`what` to wait for: the whole job, or only its tables, which serve before the cluster is balanced")
-	command.MarkFlagsMutuallyExclusive("detach", "wait")
+	excludes(command, "detach", "wait")
 }
 
 // satisfied reports whether the command has nothing more to wait for.

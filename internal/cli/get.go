@@ -35,8 +35,8 @@ given, and fail if any key is absent or could not be read.`,
 					return err
 				}
 			}
-			if raw && len(keys) > 1 {
-				return usagef("--raw takes only one key")
+			if raw && (len(keys) > 1 || env.json) {
+				return usagef("--raw takes only one key, and no --json")
 			}
 			return flags.withClient(env, func(c *client.Client) error {
 				if len(keys) > 1 {

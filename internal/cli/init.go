@@ -34,7 +34,7 @@ For a cluster that exists already, --replaces takes the coordinators from one of
 				return err
 			}
 			if replaces != "" {
-				return initReplacement(env, dir, replaces, coordinators)
+				return initReplacement(env, dir, replaces)
 			}
 			for i, address := range coordinators {
 				coordinators[i] = strings.TrimSpace(address)
@@ -52,15 +52,13 @@ For a cluster that exists already, --replaces takes the coordinators from one of
 		},
 	}
 	command.Flags().StringVar(&dir, "dir", "", "`folder` for the authority and the operator's credentials")
-	command.Flags().StringSliceVar(&coordinators, "coordinators", nil, "the three coordinators' `addresses`, each HOST:PORT")
+	command.Flags().StringSliceVar(&coordinators, "coordinators", nil, "the three coordinators' `addresses`, each HOST:PORT (repeatable)")
 	command.Flags().StringVar(&replaces, "replaces", "", "a `folder` of the cluster whose authority this one replaces")
+	excludes(command, "replaces", "coordinators")
 	return command
 }
 
-func initReplacement(env *environment, dir, old string, coordinators []string) error {
-	if len(coordinators) > 0 {
-		return usagef("--replaces takes the coordinators from that folder; leave out --coordinators")
-	}
+func initReplacement(env *environment, dir, old string) error {
 	if err := trust.InitReplacement(dir, old); err != nil {
 		return err
 	}

@@ -10,7 +10,6 @@ import (
 	"path/filepath"
 
 	"github.com/spf13/cobra"
-	"github.com/spf13/pflag"
 
 	"github.com/longshore-db/longshore/backup"
 )
@@ -72,30 +71,24 @@ func writeNewFile(path string, data []byte) error {
 type keyFlags struct {
 	file      string
 	plaintext bool
-	flags     *pflag.FlagSet // nil unless they belong to a command
 }
 
 // add is for a command that reads or writes a backup itself.
 func (f *keyFlags) add(command *cobra.Command) {
 	f.addFile(command)
-	command.Flags().BoolVar(&f.plaintext, "plaintext", false, "use no key, although one is named")
+	command.Flags().BoolVar(&f.plaintext, "plaintext", false, "use no key, although $"+keyVariable+" names one")
+	excludes(command, "plaintext", "backup-key")
 }
 
 func (f *keyFlags) addFile(command *cobra.Command) {
-	f.flags = command.Flags()
-	f.flags.StringVar(&f.file, "backup-key", "", "`file` with the key that encrypts backups (default $"+keyVariable+")")
+	command.Flags().StringVar(&f.file, "backup-key", "", "`file` with the key that encrypts backups (default $"+keyVariable+")")
 }
 
 func (f *keyFlags) path() string { return cmp.Or(f.file, os.Getenv(keyVariable)) }
 
-// checkNotEmpty refuses an option that is given but names nothing, as when a shell variable is not set.
+// checkNotEmpty refuses a variable that is set but names nothing, as when it was set from another that is not.
 func (f *keyFlags) checkNotEmpty() error {
-	_, set := os.LookupEnv(keyVariable)
-	switch {
-	case f.plaintext || f.file != "":
-	case f.flags != nil && f.flags.Changed("backup-key"):
-		return usagef("--backup-key is empty; name the key's file")
-	case set && f.path() == "":
+	if _, set := os.LookupEnv(keyVariable); set && !f.plaintext && f.path() == "" {
 		return usagef("%s is empty; name the key's file, or unset it", keyVariable)
 	}
 	return nil

@@ -45,7 +45,7 @@ Scenarios:` + catalogue.String(),
 		ValidArgs: names,
 	}
 	flags := command.Flags()
-	flags.StringSliceVar(&options.Policies, "policy", nil, "`designs` to use in place of the product's: "+strings.Join(bench.Policies(), ", "))
+	flags.StringSliceVar(&options.Policies, "policy", nil, "`designs` to use in place of the product's (repeatable): "+strings.Join(bench.Policies(), ", "))
 	flags.IntVar(&options.Tokens, "tokens", 0, "requests in flight per node, for classic and fixed-tokens (default 64)")
 	flags.Uint64Var(&options.Seed, "seed", 0, "chooses the data, latencies and faults (default: a new one)")
 	flags.Float64Var(&options.Scale, "scale", 1, "shrink the nodes, data and store caps by this `factor`")

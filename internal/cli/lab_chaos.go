@@ -49,7 +49,7 @@ Inject faults yourself, and end them all within --duration. The run leaves its t
 	flags.IntVar(&parallel, "parallel", 1, "how many runs at once")
 	flags.DurationVar(&options.Duration, "duration", chaos.DefaultDuration, "how long the faults last")
 	flags.Int64Var(&options.Scale, "scale", 1, "multiply the main restore's 20 MiB by this `factor`")
-	flags.StringSliceVar(&options.Faults, "faults", nil, "use only these `kinds`: "+strings.Join(chaos.FaultKinds(), ", "))
+	flags.StringSliceVar(&options.Faults, "faults", nil, "use only these `kinds` (repeatable): "+strings.Join(chaos.FaultKinds(), ", "))
 	flags.StringVar(&options.Trial, "trial", chaos.AnyTrial, "add this `kind` of lasting trouble: "+strings.Join(trials, ", "))
 	flags.StringVar(&options.Binary, "program", "", "the longshore `program` that the cluster runs (default: this one)")
 	flags.BoolVar(&options.Plain, "plain", false, "leave out the extras that a seed may choose, such as tiny files and a slow link")
@@ -60,10 +60,8 @@ Inject faults yourself, and end them all within --duration. The run leaves its t
 	flags.BoolVar(&external, "external", false, "use a running cluster, and inject no faults")
 	flags.StringVar(&options.Store, "store", "", "with --external, a `URL` for backups that the cluster can reach too")
 	flags.BoolVar(&options.Commands, "commands", false, "race operators' commands, and check their exit statuses")
-	for _, other := range []string{"external", "faults", "large", "scale", "trial"} {
-		command.MarkFlagsMutuallyExclusive("commands", other)
-	}
-	command.MarkFlagsMutuallyExclusive("external", "trial")
+	excludes(command, "commands", "external", "faults", "large", "scale", "trial")
+	excludes(command, "external", "trial", "parallel", "faults", "program")
 	command.RunE = func(command *cobra.Command, _ []string) (err error) {
 		version.AcceptOlderServers() // for --program
 		if runs < 1 || parallel < 1 || options.Scale < 1 || options.Duration <= 0 {
@@ -80,8 +78,8 @@ Inject faults yourself, and end them all within --duration. The run leaves its t
 		if !slices.Contains(trials, options.Trial) {
 			return usagef("unknown trial %q: use %s", options.Trial, strings.Join(trials, ", "))
 		}
-		if external != (options.Store != "") || external && (parallel > 1 || len(options.Faults) > 0) {
-			return usagef("--external needs --store, which needs it too, and takes neither --parallel nor --faults")
+		if external && options.Store == "" {
+			return usagef("--external needs --store")
 		}
 		if external {
 			if options.Store, err = objstore.NormalizeTyped(options.Store); err != nil {

@@ -49,9 +49,6 @@ Machines can share that work: each stores one --part at the same URL, and --join
 			if err != nil {
 				return err
 			}
-			if (part.Count > 0 || parts > 0) && !config.Thin {
-				return usagef("--part and --join need --thin")
-			}
 			if least := dataset.MinBytes(); config.Bytes < least {
 				env.logf("The backup will be larger than --bytes: %s cannot take less than %s.", counted(config.Files, "file"), units.Size(least))
 			}

@@ -45,7 +45,7 @@ It checks no signatures: whoever can reach the address can read and write the bu
 	flags.Float64Var(&faults.Errors, "errors", 0, "`share` of requests that get 500 InternalError, from 0 to 1")
 	flags.Float64Var(&faults.Cuts, "cuts", 0, "`share` of bodies that are cut short")
 	flags.Float64Var(&faults.Stalls, "stalls", 0, "`share` of bodies that stall")
-	flags.DurationVar(&faults.StallFor, "stall-for", time.Minute, "how long a stall lasts")
+	flags.DurationVar(&faults.StallFor, "stall-for", time.Minute, "with --stalls, how long each lasts")
 	flags.Float64Var(&faults.Flips, "flips", 0, "`share` of bodies with one wrong bit")
 	flags.BoolVar(&faults.Denied, "denied", false, "refuse requests as not allowed")
 	flags.BoolVar(&faults.Archived, "archived", false, "refuse reads as if the objects were in cold storage")

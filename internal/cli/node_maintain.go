@@ -34,7 +34,7 @@ start again without it. If the node is still away when the time is up, its repli
 	}
 	command.Flags().DurationVar(&length, "for", length, "how long from now the node may be away")
 	command.Flags().BoolVar(&end, "end", false, "end the maintenance now")
-	command.MarkFlagsMutuallyExclusive("for", "end")
+	excludes(command, "for", "end")
 	command.RunE = env.withAdmin(func(ctx context.Context, a *admin, args []string) error {
 		name := printable(args[0])
 		request := &api.ChangeNodeRequest{Action: api.ChangeNodeRequest_ACTION_MAINTAIN, Name: args[0], Token: rand.Uint64()}

@@ -79,7 +79,7 @@ The expected time comes from reading a sample of the data files for two seconds.
 	flags.IntVar(&request.Split.Nodes, "nodes", 0, "number of nodes")
 	flags.IntVar(&zones, "zones", zones, "number of zones, which share the nodes evenly")
 	flags.Var((*units.SizeFlag)(&disk), "disk", "size of each node's disk, of which a restore may fill 85% (default unlimited)")
-	flags.BoolVar(&emergency, "emergency", false, "plan as for restore --emergency, which may fill 93%")
+	flags.BoolVar(&emergency, "emergency", false, "with --disk, plan as for restore --emergency, which may fill 93%")
 	flags.Var((*units.SizeFlag)(&request.Split.ShardSize), "shard-size", "most stored bytes in a shard (default 256MiB, and less for a small backup)")
 	addTablesFlags(command, &request.Selection.Include, "only tables")
 	flags.StringArrayVar(&request.Selection.Exclude, "exclude", nil, "leave out tables that match this `glob` (repeatable)")

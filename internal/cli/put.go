@@ -67,7 +67,7 @@ After any other error, nothing was changed.`,
 	command.Flags().StringVar(&file, "file", "", "take the value's exact bytes from this `file`; - is stdin")
 	addIfValue(command)
 	command.Flags().BoolVar(&ifAbsent, "if-absent", false, "only if the key is not there")
-	command.MarkFlagsMutuallyExclusive("if-value", "if-absent")
+	excludes(command, "if-value", "if-absent")
 	return command
 }
 

@@ -47,9 +47,6 @@ Otherwise the command first says what may be lost, and asks before it acts. With
 			if len(given) != 1 {
 				return usagef("pass one of --gone NAME, --shard ID and --catalog")
 			}
-			if force && !catalog {
-				return usagef("--force goes with --catalog")
-			}
 			return nil
 		},
 	}

@@ -20,7 +20,7 @@ func newRootCommand(env *environment) *cobra.Command {
 		SilenceUsage:  true,
 	}
 	root.SetUsageTemplate(examplesLast(root.UsageTemplate()))
-	root.PersistentFlags().BoolVar(&env.json, "json", false, "print one JSON object per line")
+	root.PersistentFlags().BoolVar(&env.json, "json", false, "print results, and any error, as one JSON object per line")
 	root.PersistentFlags().StringVar(&env.cluster, "cluster", "", "`folder` with the cluster's addresses and credentials (default $"+clusterVariable+")")
 
 	group := func(title string, commands []*cobra.Command) {

@@ -13,6 +13,7 @@ import (
 	"os/signal"
 	"regexp"
 	"runtime/debug"
+	"slices"
 	"strings"
 	"syscall"
 
@@ -42,31 +43,49 @@ func Main() int {
 // Run runs one command line and returns its exit status.
 func Run(ctx context.Context, args []string, stdin io.Reader, stdout, stderr io.Writer) int {
 	env := &environment{stdin: stdin, stdout: stdout, stderr: stderr, dial: dialOf(ctx)}
-	root := newRootCommand(env)
+	return env.execute(ctx, newRootCommand(env), args)
+}
+
+func (env *environment) execute(ctx context.Context, root *cobra.Command, args []string) int {
 	root.SetArgs(append([]string{}, args...)) // Given nil, cobra would read os.Args.
-	root.SetIn(stdin)
-	root.SetOut(stdout)
-	root.SetErr(stderr)
+	root.SetIn(env.stdin)
+	root.SetOut(env.stdout)
+	root.SetErr(env.stderr)
 	root.InitDefaultCompletionCmd()
-	root.PersistentPreRunE = func(command *cobra.Command, operands []string) error {
-		if err := checkNoFlagIsAValue(command.Flags(), args); err != nil {
+	root.PersistentPreRunE = func(command *cobra.Command, _ []string) error {
+		if command.DisableFlagParsing { // a shell asks how to complete a line
+			return nil
+		}
+		if err := checkFlags(command.Flags(), args); err != nil {
 			return err
 		}
-		return resolveFolders(command, operands)
+		return resolveFolders(command.Flags())
 	}
 	started := false
 	noteStart(root, &started)
 
 	command, err := root.ExecuteContextC(ctx)
 	if err == nil {
+		// This is no refusal, since a wrapper may add the flag to every command.
+		if started && env.cluster != "" && !env.usesCluster {
+			env.logf("Note: this command used no cluster, so --cluster had no effect.")
+		}
 		return 0
 	}
-	env.logf("longshore: %s", describe(err))
+	status := exitFailure
 	if _, usage := errors.AsType[usageError](err); usage || !started {
-		env.logf("Run `%s --help` for usage and examples.", command.CommandPath())
-		return exitUsage
+		status = exitUsage
 	}
-	return exitFailure
+	// Parsing stops at a bad flag, and so may not have reached --json.
+	if env.json || !started && slices.Contains(args, "--json") {
+		_ = writeJSON(env.stderr, object{{"error", describe(err)}, {"exit_status", status}})
+		return status
+	}
+	env.logf("longshore: %s", describe(err))
+	if status == exitUsage {
+		env.logf("Run `%s --help` for usage and examples.", command.CommandPath())
+	}
+	return status
 }
 
 // noteStart sets started when a command's own code begins: any earlier error is bad usage. It also

@@ -34,8 +34,8 @@ pairs as export does.`,
 			if err := cmp.Or(startErr, endErr, prefixErr); err != nil {
 				return err
 			}
-			if limit < 0 {
-				return usagef("--limit cannot be negative")
+			if command.Flags().Changed("limit") && limit < 1 {
+				return usagef("--limit must be at least 1; leave it out to print all")
 			}
 			keys := client.Range{Start: from, End: to}
 			if len(common) > 0 {
@@ -57,12 +57,11 @@ pairs as export does.`,
 		},
 	}
 	flags.addTo(command)
-	command.Flags().StringVar(&start, "start", "", "begin at this `key`")
+	command.Flags().StringVar(&start, "start", "", "begin at this `key`, which may be empty")
 	command.Flags().StringVar(&end, "end", "", "stop before this `key`")
-	command.Flags().StringVar(&prefix, "prefix", "", "only keys that begin with this `text`")
+	command.Flags().StringVar(&prefix, "prefix", "", "only keys that begin with this `text`, which may be empty")
 	command.Flags().IntVar(&limit, "limit", 0, "print at most this many pairs (default all)")
-	command.MarkFlagsMutuallyExclusive("prefix", "start")
-	command.MarkFlagsMutuallyExclusive("prefix", "end")
+	excludes(command, "prefix", "start", "end")
 	return command
 }
 

@@ -24,7 +24,7 @@ func addTablesFlags(command *cobra.Command, patterns *[]string, what string) {
 		*patterns = append(*patterns, pattern)
 		return nil
 	})
-	command.Flags().Func("tables-from", what+" named in this `file`, one a line", func(path string) error {
+	command.Flags().Func("tables-from", what+" named in this `file`, one a line (repeatable)", func(path string) error {
 		file, err := os.Open(path)
 		if err != nil {
 			return err

@@ -111,6 +111,9 @@ func openWithKey(dir string, options local.Options, keys keyFlags) (*local.Clust
 // dirOrCluster returns a command's --dir flag, or else the cluster folder.
 func (env *environment) dirOrCluster(dir string) (string, error) {
 	if dir != "" {
+		if env.usesCluster = true; env.cluster != "" && filepath.Clean(env.cluster) != filepath.Clean(dir) {
+			return "", usagef("--dir and --cluster name different folders; pass only one")
+		}
 		return dir, nil
 	}
 	dir, err := env.clusterDir()

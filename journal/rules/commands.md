@@ -6,6 +6,8 @@ Each rule is followed by the bugs that taught it.
   - [A mistyped URL was taken for a folder, or for another prefix](../bugs/mistyped-url.md)
   - [`[[:digit:]]` in a glob silently meant something else](../bugs/named-class-in-a-glob.md)
   - [Removing a dead coordinator removed a sound node of the same name](../bugs/namesakes.md)
+- **No flag is dropped in silence.** Declare its rules in its help, as `internal/cli/flags.go` describes.
+  - [A second `--key` was ignored, and rows were lost](../bugs/second-flag-is-dropped.md)
 - **Read paths and URLs as other tools do.** Whatever one command prints, another must accept.
   - [`..` named another backup](../bugs/dotdot-names-another-folder.md)
   - [`s3://b/a%20b` named another backup than it does for the AWS tools](../bugs/needless-escapes.md)

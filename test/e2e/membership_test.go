@@ -283,7 +283,7 @@ func TestNodesReturnAtNewAddresses(t *testing.T) {
 	// Three more nodes are laid out, and never started, to lend their ports.
 	var spare string
 	cluster, err := local.Open(o.dir, local.Options{Nodes: 6, Binary: binary, Launch: func(_ local.Process, cmd *exec.Cmd) {
-		cmd.Args = append(cmd.Args, "--listen", spare, "--advertise", spare)
+		moveTo(cmd, spare)
 	}})
 	o.must(err)
 	o.kill(nodeNames(3)...)

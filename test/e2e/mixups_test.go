@@ -181,12 +181,20 @@ func TestAWrongNameDoesNotStickToAFolderWithoutAnIdentity(t *testing.T) {
 	})
 }
 
+// moveTo changes the address of a process that is about to start.
+func moveTo(cmd *exec.Cmd, address string) {
+	cmd.Args[slices.Index(cmd.Args, "--listen")+1] = address
+	cmd.Args[slices.Index(cmd.Args, "--advertise")+1] = address
+}
+
 func TestANodeKeepsTheAddressThatItWasNamedAfter(t *testing.T) {
 	o := newOperator(t)
 	o.upWithValue("v")
 	var address string
 	cluster, err := local.Open(o.dir, local.Options{Nodes: 5, Binary: binary, Launch: func(_ local.Process, cmd *exec.Cmd) {
-		cmd.Args = append(cmd.Args, "--name=", "--listen", address, "--advertise", address)
+		name := slices.Index(cmd.Args, "--name")
+		cmd.Args = slices.Delete(cmd.Args, name, name+2)
+		moveTo(cmd, address)
 	}})
 	o.must(err)
 	name := cluster.Nodes()[3].Listen

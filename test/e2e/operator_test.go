@@ -221,8 +221,17 @@ func (c *command) exits(status int) *command {
 // says checks that a command that has ended put each of the words on stderr.
 func (c *command) says(words ...string) *command {
 	c.o.Helper()
+	said := c.stderr.String()
+	for line := range strings.Lines(said) {
+		var failure struct {
+			Error string `json:"error"`
+		}
+		if json.Unmarshal([]byte(line), &failure) == nil {
+			said += failure.Error
+		}
+	}
 	for _, word := range words {
-		if !strings.Contains(c.stderr.String(), word) {
+		if !strings.Contains(said, word) {
 			c.o.Errorf("want %q on stderr, but %s", word, c)
 		}
 	}

@@ -185,7 +185,7 @@ func (m *mixUps) endure(u mixUp) {
 	}
 	cluster, err := local.Open(m.dir, local.Options{Binary: binary, Launch: func(p local.Process, cmd *exec.Cmd) {
 		if address := listens[u.addresses[p.Name]]; address != "" {
-			cmd.Args = append(cmd.Args, "--listen", address, "--advertise", address)
+			moveTo(cmd, address)
 		}
 	}})
 	m.must(err)

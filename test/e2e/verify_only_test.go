@@ -20,7 +20,7 @@ func TestVerifyingABackupOutlastsFaultsAndKeepsNothing(t *testing.T) {
 	o.restore(s.url, "--tables", s.largest())
 	live, shards := s.only(s.largest()), len(o.shards())
 
-	o.run("restore", s.url, "--verify-only", "--id", "drill", "--group-by", "/", "--ready-copies", "1", "--rate-limit", "2MB/s", "--detach")
+	o.run("restore", s.url, "--verify-only", "--id", "drill", "--rate-limit", "2MB/s", "--detach")
 	o.awaitJob("drill", partlyDone)
 	o.run("job", "limit", "drill", "10kB/s")
 	o.checkData(live)
