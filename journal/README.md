@@ -66,6 +66,7 @@ Before you change an area, read its page. Each rule links to the [bug reports](b
 
 ## The cluster
 
+- [Jobs apart from the leader](cluster/jobs-apart-from-the-leader.md)
 - [How the coordinator drives nodes](cluster/orders-and-reports.md)
 - [The balancer](cluster/balancer.md)
 - [Zones before evenness, and room as a share of the disk](cluster/zones.md)

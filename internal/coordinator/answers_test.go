@@ -62,15 +62,15 @@ func TestAnAppliedCommandIsNeitherRefusedNorAppliedAgain(t *testing.T) {
 	if err := l.tryOnce(1000, pause); !errors.Is(err, catalog.ErrAnswered) || job.Held {
 		t.Errorf("a late try of the pause gave %v, and the job is %v", err, job)
 	}
-	if err := l.tryOnce(1000, refuse); !errors.Is(err, catalog.ErrAnswered) || l.answer(1000).Refusal != nil {
-		t.Errorf("refusing the pause gave %v, and its answer is %v", err, l.answer(1000))
+	if err := l.tryOnce(1000, refuse); !errors.Is(err, catalog.ErrAnswered) || l.host.Answer(1000).Refusal != nil {
+		t.Errorf("refusing the pause gave %v, and its answer is %v", err, l.host.Answer(1000))
 	}
 }
 
 func TestATryThatOutlivesItsAnswerNeitherActsNorIsRefused(t *testing.T) {
 	l := newTestLeader(t)
 	since := l.catalog.Revision()
-	for token := uint64(1000); token == 1000 || l.answer(1000) != nil; token++ {
+	for token := uint64(1000); token == 1000 || l.host.Answer(1000) != nil; token++ {
 		if err := l.tryOnce(token, refuse); err != nil {
 			t.Fatal(err)
 		}
@@ -88,12 +88,12 @@ func TestAnUnfinishedPlanReservesOnlyItsOwnNames(t *testing.T) {
 	l.apply(l.openRestore("stuck", "a", "c"))
 	l.mustChange(create, "b", "")
 	l.mustChange(rename, "first", "d")
-	if _, _, err := l.checkNames(&pb.JobRecord{Request: &api.RestoreRequest{}}, []backup.Table{{Name: "e"}}); err != nil {
+	if _, _, err := l.restores.CheckNames(&pb.JobRecord{Request: &api.RestoreRequest{}}, []backup.Table{{Name: "e"}}); err != nil {
 		t.Errorf("restoring another name gave %v", err)
 	}
 	l.apply(l.openRestore("other", "e"))
 
-	_, _, restoring := l.checkNames(&pb.JobRecord{Request: &api.RestoreRequest{}}, []backup.Table{{Name: "f"}, {Name: "c"}})
+	_, _, restoring := l.restores.CheckNames(&pb.JobRecord{Request: &api.RestoreRequest{}}, []backup.Table{{Name: "f"}, {Name: "c"}})
 	for _, err := range []error{restoring, l.change(l.request(create, "a", "")), l.change(l.request(rename, "b", "c"))} {
 		if api.ReasonOf(refusal(err)) != api.Reason_REASON_REFUSED || !strings.Contains(err.Error(), "job stuck") {
 			t.Errorf("taking one of the job's names gave %v", err)
@@ -110,11 +110,11 @@ func TestABackupAndAVerifyWaitForTheNamesOfAnUnfinishedPlan(t *testing.T) {
 	open.GetOpenJob().Job.Request.Prefix = "new/"
 	l.apply(open)
 	for patterns, waits := range map[string]bool{"": true, "*": true, "first new/a*": true, "first": false, "f*": false} {
-		if _, err := newVerification(l.layout(), strings.Fields(patterns)); (api.ReasonOf(err) == api.Reason_REASON_UNAVAILABLE) != waits {
+		if _, err := newVerification(l.host.Layout(), strings.Fields(patterns)); (api.ReasonOf(err) == api.Reason_REASON_UNAVAILABLE) != waits {
 			t.Errorf("verifying %q gave %v", patterns, err)
 		}
 		for _, partial := range []bool{false, true} {
-			_, err := backupjob.NewPlan(l.layout(), &pb.BackupRecord{Request: &api.BackupRequest{Tables: strings.Fields(patterns), AllowPartial: partial}})
+			_, err := backupjob.NewPlan(l.host.Layout(), &pb.BackupRecord{Request: &api.BackupRequest{Tables: strings.Fields(patterns), AllowPartial: partial}})
 			if (err != nil) != waits || waits && !strings.Contains(err.Error(), "job stuck") {
 				t.Errorf("backing up %q, with AllowPartial %t, gave %v", patterns, partial, err)
 			}

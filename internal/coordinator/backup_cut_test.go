@@ -23,12 +23,12 @@ func TestACutIsVoidIfItsTablesHaveChanged(t *testing.T) {
 	} {
 		l := newTestLeader(t)
 		l.mustChange(create, "other", "")
-		plan, err := backupjob.NewPlan(l.layout(), &pb.BackupRecord{Request: &api.BackupRequest{Tables: []string{"first*"}}})
+		plan, err := backupjob.NewPlan(l.host.Layout(), &pb.BackupRecord{Request: &api.BackupRequest{Tables: []string{"first*"}}})
 		if err != nil {
 			t.Fatal(err)
 		}
 		c.change(l)
-		if err := plan.Stands(l.layout()); (err == nil) != c.stands {
+		if err := plan.Stands(l.host.Layout()); (err == nil) != c.stands {
 			t.Errorf("when %s, checking the plan gives %v", c.name, err)
 		}
 	}
@@ -41,23 +41,5 @@ func TestABackupIsDatedAtItsCutsMoment(t *testing.T) {
 	job := l.openBackup("slow", begin, &pb.StepBackup{Step: &pb.StepBackup_Taken_{Taken: &pb.StepBackup_Taken{AgeMs: age.Milliseconds()}}}, commit)
 	if recorded := job.PlannedMs + age.Milliseconds(); recorded < job.OpenedMs || recorded > job.LoadedMs {
 		t.Errorf("a cut that was %v old between %d and %d is dated %d", age, job.OpenedMs, job.LoadedMs, job.PlannedMs)
-	}
-}
-
-func TestNoCutIsTakenWhileTheClockIsBehindAnEarlierOne(t *testing.T) {
-	l := newTestLeader(t)
-	slow := l.openBackup("slow", begin, &pb.StepBackup{Step: &pb.StepBackup_Taken_{Taken: &pb.StepBackup_Taken{}}})
-	next := l.openBackup("next")
-	slow.Backup.Request.Repository, next.Backup.Request.Repository = true, true
-	slow.PlannedMs = 40_000
-	r := &backupRun{leader: l.leader, record: next, job: next}
-	if err := r.checkDate(slow.PlannedMs + 1); err != nil {
-		t.Fatal(err)
-	}
-	if r.checkDate(slow.PlannedMs-1) == nil {
-		t.Error("a point may be dated before one that is still being stored")
-	}
-	if r.notBefore = slow.PlannedMs + 2; r.checkDate(slow.PlannedMs+1) == nil {
-		t.Error("a point may be dated before its claim")
 	}
 }

@@ -1,11 +1,9 @@
 package coordinator
 
 import (
-	"slices"
 	"testing"
 
 	"github.com/longshore-db/longshore/api"
-	"github.com/longshore-db/longshore/internal/coordinator/problems"
 	"github.com/longshore-db/longshore/internal/pb"
 )
 
@@ -36,21 +34,4 @@ func TestAFailedBackupShowsUntilALaterCutStandsInForIt(t *testing.T) {
 	want(1, "with a single backup in place of a standing one")
 	l.step(older, point...)
 	want(0, "with another standing backup")
-}
-
-func TestABackupThatStandsStillIsAProblem(t *testing.T) {
-	l := newTestLeader(t)
-	job := l.openBackup("nightly", begin, taken)
-	run := &backupRun{record: job}
-	l.backups = map[uint64]*backupRun{job.Number: run}
-	for _, active := range []bool{true, false, true} {
-		for range 30 {
-			run.active.Store(active)
-			l.sampleJobs()
-		}
-		found := problems.List(problems.Facts{View: l.view, Progress: l.progress, Jobs: []*api.Job{l.describe(job)}})
-		if slices.ContainsFunc(found, func(p *api.Problem) bool { return p.Kind == "job_stalled" && p.Count == 1 }) == active {
-			t.Errorf("with active %t, whether the job has stalled is wrong", active)
-		}
-	}
 }

@@ -82,7 +82,7 @@ func TestAStuckJobOfAnEarlierReleaseHoldsOnlyItsOwnNames(t *testing.T) {
 	if err := l.catalog.CheckUnclaimed("another"); err != nil {
 		t.Errorf("an unrelated name is refused: %v", err)
 	}
-	if status := l.describeRestore(job); job.State != pb.JobRecord_CANCELLED || !strings.Contains(status.Reason, "earlier release") {
+	if status := l.describe(job); job.State != pb.JobRecord_CANCELLED || !strings.Contains(status.Reason, "earlier release") {
 		t.Errorf("the job has freed its names, but shows as %v", status)
 	}
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/longshore-db/longshore/internal/base/parallel"
 	"github.com/longshore-db/longshore/internal/coordinator/catalog"
 	"github.com/longshore-db/longshore/internal/coordinator/health"
+	"github.com/longshore-db/longshore/internal/coordinator/jobs"
 	"github.com/longshore-db/longshore/internal/coordinator/keptlog"
 	"github.com/longshore-db/longshore/internal/coordinator/raftgroup"
 	"github.com/longshore-db/longshore/internal/keeper"
@@ -83,7 +84,7 @@ func serve(ctx context.Context, config process.Config) (err error) {
 	server := rpc.NewServer(config.Folder, config.Log)
 	c.server = server
 	server.Introduce(rpc.Member{Name: config.Name, Address: config.Advertise, Coordinator: true, BackupKey: config.BackupKey.ID()}, c.pool)
-	server.SetURLCheck(normalizeURL)
+	server.SetURLCheck(jobs.NormalizeURL)
 	revocations := process.NewRevocations(server, c.pool)
 	c.revocations, c.shutOut, c.revoked = revocations, revocations.Add, server.Revoked
 	state := keptlog.NewState(c)

@@ -25,7 +25,7 @@ func (l *leader) drain(ctx context.Context, r *api.ChangeNodeRequest, remove boo
 		return &api.ChangeNodeResponse{ReplicasLeft: left}, nil
 	}
 	unlock := l.rlock()
-	backups := l.backupsNeeding(r.Name)
+	backups := l.backups.Needing(l.view, r.Name)
 	unlock()
 	if len(backups) > 0 {
 		return &api.ChangeNodeResponse{ReplicasLeft: int64(len(backups)), Backups: backups}, nil
@@ -73,15 +73,15 @@ func (l *leader) leftToDrain(name string) (shards int64, draining bool) {
 
 // removeDrained is the last step of a removal. Tries take turns, so that none acts on what it saw before another's.
 func (l *leader) removeDrained(name string) error {
-	l.planning.Lock()
-	defer l.planning.Unlock()
-	if _, draining := l.leftToDrain(name); !draining {
-		return nil
-	}
-	if err := l.checkKeepsNoNeededCopy(name); err != nil {
-		return refusal(err)
-	}
-	return l.setNodeState(name, pb.NodeRecord_GONE)
+	return l.host.Plan(func() error {
+		if _, draining := l.leftToDrain(name); !draining {
+			return nil
+		}
+		if err := l.checkKeepsNoNeededCopy(name); err != nil {
+			return refusal(err)
+		}
+		return l.setNodeState(name, pb.NodeRecord_GONE)
+	})
 }
 
 // checkKeepsNoNeededCopy refuses to remove a node from which a shard may have to be recovered.

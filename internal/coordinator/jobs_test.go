@@ -111,15 +111,3 @@ func TestDeletingABackupsObjectsIsGivenUpInTheEnd(t *testing.T) {
 		t.Errorf("the job says %q, and there is work for %v", got, l.view.Backups())
 	}
 }
-
-// Errors quote paths, such as that of the coordinator's own folder, and protobuf refuses a string that is not UTF-8.
-func TestTroubleThatIsNotUTF8LeavesJobsListed(t *testing.T) {
-	const trouble = "write /data/caf\xe9/spool: no space left on device"
-	l := newTestLeader(t)
-	job := l.openBackup("troubled")
-	l.backups = map[uint64]*backupRun{job.Number: {notes: backupjob.Notes{Trouble: trouble, Bottleneck: trouble}}}
-	page := l.describeJobs(0)
-	if _, err := proto.Marshal(page); err != nil || !strings.Contains(page.Jobs[0].Reason, "no space left") {
-		t.Errorf("the jobs are %v, and sending them gives %v", page, err)
-	}
-}

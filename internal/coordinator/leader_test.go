@@ -22,7 +22,8 @@ type testLeader struct {
 
 // newTestLeader returns a leader of three nodes, with one ready table, "first".
 func newTestLeader(t *testing.T) testLeader {
-	l := testLeader{&leader{coordinator: &coordinator{catalog: catalog.New(), contacts: newContacts()}, planning: newPlanningLock()}, t}
+	l := testLeader{&leader{coordinator: &coordinator{catalog: catalog.New(), contacts: newContacts()}}, t}
+	l.prepareJobs()
 	l.ctx, l.resign = context.WithCancel(t.Context())
 	l.view = health.New(l.catalog, time.Now())
 	l.catalog.Watch(l.view)

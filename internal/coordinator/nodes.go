@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/longshore-db/longshore/api"
+	"github.com/longshore-db/longshore/internal/coordinator/jobs"
 	"github.com/longshore-db/longshore/internal/coordinator/problems"
 	"github.com/longshore-db/longshore/internal/coordinator/raftgroup"
 	"github.com/longshore-db/longshore/internal/pb"
@@ -93,7 +94,7 @@ func (c *coordinator) ChangeNode(ctx context.Context, r *api.ChangeNodeRequest) 
 	if err != nil {
 		return nil, err
 	}
-	r.Token = tokenOrNew(r.Token)
+	r.Token = jobs.TokenOrNew(r.Token)
 	if r.Action == api.ChangeNodeRequest_ACTION_MAINTAIN {
 		return l.maintain(ctx, r)
 	}
@@ -127,7 +128,7 @@ func (l *leader) removeCoordinator(ctx context.Context, r *api.ChangeNodeRequest
 		}
 		return unknownName(r.Name, err)
 	}
-	err := l.changeOnce(r, func() ([]*pb.Command, error) {
+	err := l.host.ChangeOnce(r, func() ([]*pb.Command, error) {
 		// Founding a catalog with no id changes nothing, so this records only the token.
 		return []*pb.Command{{Kind: &pb.Command_Found{}}}, cmp.Or(explain(l.quorum.CheckRemove(ctx, r.Name)), l.checkCatalogCanSpare(r.Name))
 	})

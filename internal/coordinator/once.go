@@ -1,10 +1,8 @@
 package coordinator
 
 import (
-	"cmp"
 	"context"
 	"errors"
-	"math/rand/v2"
 	"slices"
 
 	"google.golang.org/grpc/status"
@@ -22,9 +20,6 @@ var refusalReasons = []api.Reason{
 	api.Reason_REASON_REFUSED, api.Reason_REASON_INVALID, api.Reason_REASON_NO_SUCH_TABLE, api.Reason_REASON_NO_SUCH_JOB,
 }
 
-// tokenOrNew returns token, or a random one for a request that has none.
-func tokenOrNew(token uint64) uint64 { return cmp.Or(token, rand.Uint64()|1) }
-
 // once runs one try of an operator's command, and makes its refusal final. An earlier try that the
 // client has given up may still be under way, here or on another coordinator, so the refusal is
 // committed under the command's token before it is returned. If that earlier try commits first, the
@@ -35,16 +30,16 @@ func once[Reply any](ctx context.Context, l *leader, r api.Command, try func() (
 	var none Reply
 	token := r.GetToken()
 	defer l.follow(r)()
-	answer := l.answer(token)
+	answer := l.host.Answer(token)
 	if answer == nil {
 		reply, err := try()
 		if err = l.explain(ctx, err); !slices.Contains(refusalReasons, api.ReasonOf(err)) {
 			return reply, err
 		}
 		message := status.Convert(err).Message()
-		refuse := &pb.Refusal{Reason: api.ReasonOf(err), Message: sendable(message[:min(len(message), keptRefusalBytes)])}
+		refuse := &pb.Refusal{Reason: api.ReasonOf(err), Message: pb.Sendable(message[:min(len(message), keptRefusalBytes)])}
 		skipped := l.proposeOnce(r, &pb.Command{Kind: &pb.Command_Refuse{Refuse: refuse}})
-		switch answer = l.answer(token); {
+		switch answer = l.host.Answer(token); {
 		case skipped == nil:
 			return none, err
 		case answer == nil && errors.Is(skipped, catalog.ErrForgotten):
@@ -64,18 +59,6 @@ func once[Reply any](ctx context.Context, l *leader, r api.Command, try func() (
 	return reply, err
 }
 
-// changeOnce commits the commands that decide returns, unless an earlier try of r has been applied.
-func (l *leader) changeOnce(r api.Command, decide func() ([]*pb.Command, error)) error {
-	if answer := l.answer(r.GetToken()); answer != nil && answer.Refusal == nil {
-		return nil
-	}
-	commands, err := decide()
-	if err != nil {
-		return err
-	}
-	return l.proposeOnce(r, commands...)
-}
-
 // explain turns the error of a try into one for its caller. A try that was cut short refuses nothing.
 func (l *leader) explain(ctx context.Context, err error) error {
 	switch {
@@ -87,12 +70,6 @@ func (l *leader) explain(ctx context.Context, err error) error {
 		return status.FromContextError(ctx.Err()).Err()
 	}
 	return refusal(err)
-}
-
-// answer returns the catalog's answer to the command with this token, or nil.
-func (l *leader) answer(token uint64) *pb.Answer {
-	defer l.rlock()()
-	return l.view.Recall(token)
 }
 
 // follow keeps track of r's answer until end is called, however many other commands are answered meanwhile.

@@ -86,7 +86,7 @@ func (n *network) noteHello(h *pb.Hello, cause error) {
 	if errors.As(cause, new(*dismissal)) {
 		memory = dismissalMemory
 	}
-	n.refused[runOf(h)] = refusedNode{hello: h, cause: sendable(cause.Error()), times: was.times + 1, until: time.Now().Add(memory)}
+	n.refused[runOf(h)] = refusedNode{hello: h, cause: pb.Sendable(cause.Error()), times: was.times + 1, until: time.Now().Add(memory)}
 }
 
 // isAhead reports whether a disk has been refused for holding changes that the catalog lacks.

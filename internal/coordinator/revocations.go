@@ -9,18 +9,15 @@ import (
 
 	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/internal/base/parallel"
+	"github.com/longshore-db/longshore/internal/coordinator/catalog"
+	"github.com/longshore-db/longshore/internal/coordinator/jobs"
 	"github.com/longshore-db/longshore/internal/pb"
 	"github.com/longshore-db/longshore/internal/transport/rpc"
 	"github.com/longshore-db/longshore/internal/transport/trust"
 )
 
-// maxRevocations keeps the whole list, at under 150 bytes each, within a message that any gRPC client accepts.
-const maxRevocations = 20_000
-
 // revokeWait is how long Revoke waits for every process to refuse the name.
 const revokeWait = 10 * time.Second
-
-var errManyRevocations = fmt.Errorf("a cluster can revoke %d names; change the authority to shut out more", maxRevocations)
 
 // Revoke implements api.AdminServer.
 func (c *coordinator) Revoke(ctx context.Context, r *api.RevokeRequest) (*api.RevokeResponse, error) {
@@ -31,13 +28,13 @@ func (c *coordinator) Revoke(ctx context.Context, r *api.RevokeRequest) (*api.Re
 	if slices.Contains(rpc.Caller(ctx).Names(), r.Name) {
 		return nil, refusal(fmt.Errorf("%q are the credentials in use; revoke them with another operator's, so that one is left", by))
 	}
-	r.Token = tokenOrNew(r.Token)
+	r.Token = jobs.TokenOrNew(r.Token)
 	l, err := c.confirmed(ctx)
 	if err != nil {
 		return nil, err
 	}
 	reply, err := once(ctx, l, r, func() (*api.RevokeResponse, error) {
-		return &api.RevokeResponse{AskedAll: true}, l.changeOnce(r, func() ([]*pb.Command, error) {
+		return &api.RevokeResponse{AskedAll: true}, l.host.ChangeOnce(r, func() ([]*pb.Command, error) {
 			names, known := l.namesToRevoke(ctx, r)
 			defer l.rlock()()
 			var wanted []*api.Revocation
@@ -49,10 +46,10 @@ func (c *coordinator) Revoke(ctx context.Context, r *api.RevokeRequest) (*api.Re
 				return nil, fmt.Errorf("nothing was revoked, since no running process has seen credentials named %q; "+
 					"check the name with `longshore cert show --cluster THEIR-FOLDER`, and if it is right, pass --force", r.Name)
 			}
-			if len(added) > 0 && len(l.view.Revocations()) >= maxRevocations {
-				return nil, errManyRevocations
+			if len(added) > 0 && len(l.view.Revocations()) >= catalog.MaxRevocations {
+				return nil, catalog.ErrManyRevocations
 			}
-			return []*pb.Command{revokeCommand(added)}, nil
+			return []*pb.Command{catalog.Revoke(added)}, nil
 		})
 	})
 	if err != nil {
@@ -136,10 +133,6 @@ func failing(ctx context.Context, members []member, limit time.Duration, check f
 	return slices.DeleteFunc(names, func(name string) bool { return name == "" })
 }
 
-func revokeCommand(revocations []*api.Revocation) *pb.Command {
-	return &pb.Command{Kind: &pb.Command_Revoke{Revoke: &pb.RevocationList{Revocations: revocations}}}
-}
-
 // ListRevocations implements api.AdminServer.
 func (c *coordinator) ListRevocations(ctx context.Context, _ *api.ListRevocationsRequest) (*api.ListRevocationsResponse, error) {
 	l, err := c.confirmed(ctx)
@@ -159,7 +152,7 @@ func (l *leader) adoptRevocations(h *pb.Hello) error {
 	if len(lost) == 0 || foreign {
 		return nil
 	}
-	return l.propose(revokeCommand(lost))
+	return l.propose(catalog.Revoke(lost))
 }
 
 func (c *coordinator) otherCoordinators() []string {

@@ -86,14 +86,7 @@ func (l *leader) commitRound(requests []roundRequest) []*pb.Command {
 		lists[i] = r.commands()
 	}
 	commands := slices.Concat(lists...)
-	var errs []error
-	for _, entry := range entries(commands) {
-		refusals, err := l.commit(entry)
-		if err != nil {
-			refusals = slices.Repeat([]error{err}, len(entry))
-		}
-		errs = append(errs, refusals...)
-	}
+	errs := l.proposeEach(commands)
 	for i, r := range requests {
 		r.outcome <- errors.Join(errs[:len(lists[i])]...)
 		errs = errs[len(lists[i]):]

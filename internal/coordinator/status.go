@@ -85,11 +85,7 @@ func (l *leader) sampleJobs() {
 		jobs = append(jobs, l.describe(job))
 	}
 	l.progress.Sample(l.view, jobs)
-	for _, run := range l.backups {
-		if run.active.Swap(false) || untilDue(run.record) > 0 {
-			l.progress.Excuse(run.record.Id)
-		}
-	}
+	l.backups.Excuse(l.view, &l.progress)
 }
 
 // describeBriefly is describe without long lists of patterns. If the description would still take more than

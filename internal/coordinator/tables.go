@@ -16,6 +16,7 @@ import (
 	"github.com/longshore-db/longshore/internal/base/parallel"
 	"github.com/longshore-db/longshore/internal/coordinator/balance"
 	"github.com/longshore-db/longshore/internal/coordinator/catalog"
+	"github.com/longshore-db/longshore/internal/coordinator/jobs"
 	"github.com/longshore-db/longshore/internal/pb"
 )
 
@@ -82,7 +83,7 @@ func (l *leader) changeTable(ctx context.Context, r *api.ChangeTableRequest) err
 
 // markTable ends a create by waiting until the table's shard has stored that it exists.
 func (l *leader) markTable(ctx context.Context, r *api.ChangeTableRequest) error {
-	id := l.answer(r.Token).GetTable()
+	id := l.host.Answer(r.Token).GetTable()
 	mark := []*pb.Command{{Kind: &pb.Command_MarkTable{MarkTable: id}}}
 	if err := l.proposeInRound(l.ctx, func() []*pb.Command { return mark }); err != nil { // even if the caller has left
 		return err
@@ -100,14 +101,14 @@ func (l *leader) markTable(ctx context.Context, r *api.ChangeTableRequest) error
 
 // giveUpChange refuses a change that has not begun. One that has cannot be taken back, and says so.
 func (l *leader) giveUpChange(r *api.ChangeTableRequest, obstacle error) error {
-	if l.answer(r.Token).GetTable() != 0 {
+	if l.host.Answer(r.Token).GetTable() != 0 {
 		return api.Errorf(api.Reason_REASON_OUTCOME_UNKNOWN, "not finished: the change has begun, and will complete by itself, but is held up: %v", obstacle)
 	}
 	return api.Errorf(api.Reason_REASON_REFUSED, "unavailable: %v; nothing was changed", obstacle)
 }
 
 func checkChange(r *api.ChangeTableRequest) error {
-	r.Token = tokenOrNew(r.Token)
+	r.Token = jobs.TokenOrNew(r.Token)
 	if len(r.Tables) > 0 {
 		noID := slices.ContainsFunc(r.Tables, func(t *api.NamedTable) bool { return t.Id == 0 })
 		if r.Action != api.ChangeTableRequest_ACTION_DROP || r.Name != "" || noID {

@@ -108,7 +108,7 @@ func (l *leader) askProcessForVersions(ctx context.Context, m rpc.Member) *api.P
 	}
 	switch found, err := l.pool.Identify(ctx, m.Address); {
 	case err != nil:
-		p.Error = sendable(err.Error())
+		p.Error = pb.Sendable(err.Error())
 	case found.Name != m.Name || found.Coordinator != m.Coordinator || !m.Coordinator && found.Incarnation != m.Incarnation:
 		p.Error = "the process at its address has not joined the cluster"
 	default:

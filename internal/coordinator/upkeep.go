@@ -9,6 +9,7 @@ import (
 
 	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/internal/coordinator/health"
+	"github.com/longshore-db/longshore/internal/coordinator/jobs"
 	"github.com/longshore-db/longshore/internal/pb"
 )
 
@@ -91,7 +92,7 @@ func (l *leader) judgeStop(node string, coordinators map[string]health.Reliance,
 	defer l.view.PutFirst(node)()
 	response := &api.ChangeNodeResponse{}
 	response.ShardsAtRisk, response.WaitingFor = l.view.AtRiskWithout(node, coordinators)
-	response.Backups = l.backupsNeeding(node)
+	response.Backups = l.backups.Needing(l.view, node)
 	response.ShardsAtRisk += int64(len(response.Backups))
 	if response.NeededByCatalog = l.catalogNeeds(node); response.NeededByCatalog {
 		response.ShardsAtRisk++
@@ -105,7 +106,7 @@ func (c *coordinator) LimitRepair(ctx context.Context, r *api.LimitRepairRequest
 	if r.GetRateLimit() < 0 {
 		return nil, invalid(errors.New("a rate cannot be negative"))
 	}
-	r.Token = tokenOrNew(r.Token)
+	r.Token = jobs.TokenOrNew(r.Token)
 	l, err := c.confirmed(ctx)
 	if err == nil && r.RateLimit != nil {
 		err = l.commitOnce(ctx, r, &pb.Command{Kind: &pb.Command_LimitRepair{LimitRepair: *r.RateLimit}})
@@ -120,7 +121,7 @@ func (c *coordinator) LimitRepair(ctx context.Context, r *api.LimitRepairRequest
 // commitOnce is once for an operator's command that is a single catalog command.
 func (l *leader) commitOnce(ctx context.Context, r api.Command, command *pb.Command) error {
 	_, err := once(ctx, l, r, func() (any, error) {
-		return nil, l.changeOnce(r, func() ([]*pb.Command, error) { return []*pb.Command{command}, nil })
+		return nil, l.host.ChangeOnce(r, func() ([]*pb.Command, error) { return []*pb.Command{command}, nil })
 	})
 	return err
 }
@@ -129,11 +130,13 @@ func (l *leader) commitOnce(ctx context.Context, r api.Command, command *pb.Comm
 // restore's shards are placed well before they are written, and until then their nodes would seem to hold nothing.
 func (l *leader) commitBetweenPlans(ctx context.Context, r api.Command, command *pb.Command, check func() error) error {
 	_, err := once(ctx, l, r, func() (any, error) {
-		if l.answer(r.GetToken()) == nil {
-			l.planning.Lock()
-			defer l.planning.Unlock()
+		change := func() error {
+			return l.host.ChangeOnce(r, func() ([]*pb.Command, error) { return []*pb.Command{command}, check() })
 		}
-		return nil, l.changeOnce(r, func() ([]*pb.Command, error) { return []*pb.Command{command}, check() })
+		if l.host.Answer(r.GetToken()) != nil {
+			return nil, change()
+		}
+		return nil, l.host.Plan(change)
 	})
 	return err
 }

@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/status"
 
 	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/internal/base/keys"
@@ -69,7 +70,7 @@ func newVerification(layout *catalog.Catalog, patterns []string) (*verification,
 // It then refuses, since a caller that is told "unavailable" would ask again, and in silence.
 func (l *leader) beginVerification(ctx context.Context, patterns []string) (*verification, error) {
 	for began := time.Now(); ; {
-		v, err := newVerification(l.layout(), patterns)
+		v, err := newVerification(l.host.Layout(), patterns)
 		if api.ReasonOf(err) == api.Reason_REASON_REFUSED { // a pattern matches nothing
 			return nil, l.denialUnlessDisputed(err)
 		}
@@ -77,7 +78,7 @@ func (l *leader) beginVerification(ctx context.Context, patterns []string) (*ver
 			return v, err
 		}
 		if time.Since(began) > verifyTimeout {
-			return nil, api.Errorf(api.Reason_REASON_REFUSED, "%s; `longshore jobs` says why", strings.TrimPrefix(words(err), "unavailable: "))
+			return nil, api.Errorf(api.Reason_REASON_REFUSED, "%s; `longshore jobs` says why", strings.TrimPrefix(status.Convert(err).Message(), "unavailable: "))
 		}
 	}
 }
@@ -101,7 +102,7 @@ func (c *coordinator) Verify(r *api.VerifyRequest, stream grpc.ServerStreamingSe
 	if l, err = c.confirmed(ctx); err != nil {
 		return err
 	}
-	v.conclude(l.layout())
+	v.conclude(l.host.Layout())
 	for chunk := range slices.Chunk(byName, listChunk) {
 		if err := stream.Send(&api.VerifyResponse{Tables: chunk}); err != nil {
 			return err

@@ -48,10 +48,10 @@ func TestAShardOfManyTablesIsSummedInPartsThatFitAMessage(t *testing.T) {
 func TestVerifyPassesOverNothingInSilence(t *testing.T) {
 	l := newTestLeader(t)
 	l.mustChange(rename, "first", "second")
-	if v, err := newVerification(l.layout(), nil); err != nil || len(v.records) != 1 {
+	if v, err := newVerification(l.host.Layout(), nil); err != nil || len(v.records) != 1 {
 		t.Errorf("while the table is renamed, verifying selects %v, with the error %v", v, err)
 	}
-	if _, err := newVerification(l.layout(), []string{"first", "typo"}); err == nil || !strings.Contains(err.Error(), "typo") {
+	if _, err := newVerification(l.host.Layout(), []string{"first", "typo"}); err == nil || !strings.Contains(err.Error(), "typo") {
 		t.Errorf("a pattern that matches nothing gave %v", err)
 	}
 }
@@ -59,7 +59,7 @@ func TestVerifyPassesOverNothingInSilence(t *testing.T) {
 func TestATableDroppedWhileItIsVerifiedDoesNotPassAsEmpty(t *testing.T) {
 	l := newTestLeader(t)
 	l.mustChange(create, "kept", "")
-	v, err := newVerification(l.layout(), nil)
+	v, err := newVerification(l.host.Layout(), nil)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -67,7 +67,7 @@ func TestATableDroppedWhileItIsVerifiedDoesNotPassAsEmpty(t *testing.T) {
 	l.mustChange(drop, "first", "")
 	for _, when := range []string{"during", "after"} {
 		results[0].Problem = ""
-		if v.conclude(l.layout()); results[0].Problem == "" || results[1].Problem != "" || results[1].MatchesBackup {
+		if v.conclude(l.host.Layout()); results[0].Problem == "" || results[1].Problem != "" || results[1].MatchesBackup {
 			t.Errorf("%s the drop, the results are %v", when, results)
 		}
 		if when == "during" {

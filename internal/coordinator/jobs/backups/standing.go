@@ -1,0 +1,232 @@
+package backups
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"sync"
+	"time"
+
+	"github.com/longshore-db/longshore/backup"
+	"github.com/longshore-db/longshore/internal/base/keys"
+	"github.com/longshore-db/longshore/internal/coordinator/backupjob"
+	"github.com/longshore-db/longshore/internal/coordinator/catalog"
+	"github.com/longshore-db/longshore/internal/coordinator/health"
+	"github.com/longshore-db/longshore/internal/pb"
+)
+
+// A standing backup adds one point after another. This file has how it cuts only the shards that have changed, which
+// backupjob/changes.go explains. Every coordinator keeps the [catalog.Baseline] that this rests on, so a new leader goes on from it.
+
+// writtenTimeout is how long a node has to list its writes. The shards of one that does not are all cut.
+const writtenTimeout = 2 * time.Second
+
+// standing is what a run of a standing backup keeps between points.
+type standing struct {
+	// last is the cut of the newest point that the run has added, and next its latest cut. Either may be nil.
+	last, next *pointCut
+	// manifest, unless it is nil, holds the entries of the point that it has read or written last.
+	manifest *editedManifest
+}
+
+// A pointCut is what a run remembers of a cut that it has taken.
+type pointCut struct {
+	cut  uint64
+	plan *backupjob.Plan
+	// onlyWritten says, by piece, that nothing but writes can have changed it since the nodes' positions in since.
+	onlyWritten []bool
+	since       map[string]*pb.NodePosition
+	// find is what the store must have before the point's root is stored, or nil for all that the root names.
+	find []backup.Extent
+}
+
+// untilDue returns how long a standing backup has to wait for its next point.
+func untilDue(job *pb.JobRecord) time.Duration {
+	b := job.Backup
+	if b.Standing == nil || b.Phase != pb.BackupRecord_IDLE || job.State != pb.JobRecord_RUNNING || catalog.NeedsCleanup(job) {
+		return 0
+	}
+	wait := time.Until(time.UnixMilli(b.Standing.DueMs))
+	if wait > time.Duration(b.Request.EveryMs)*time.Millisecond { // the clock has been set back
+		return 0
+	}
+	return wait
+}
+
+// A standingCut is one try at a standing backup's cut.
+type standingCut struct {
+	*run
+	last      *catalog.Baseline           // nil if every shard is to be cut
+	positions map[string]*pb.NodePosition // by node, from before the cut
+	// vouching has what each node has written since the last point, if it can tell.
+	vouching map[string]*pb.WrittenSpans
+}
+
+// beginStandingCut asks the nodes what they have written.
+func (r *run) beginStandingCut(ctx context.Context, parent string) (*standingCut, error) {
+	r.standing.next = nil
+	c := &standingCut{run: r, positions: map[string]*pb.NodePosition{}, vouching: map[string]*pb.WrittenSpans{}}
+	if last, _ := r.baselines(); last != nil && last.Point == parent {
+		c.last = last
+	}
+	var mu sync.Mutex
+	_, err := r.askNodes(ctx, func(ctx context.Context, name string, node pb.BackupsClient) error {
+		ctx, cancel := context.WithTimeout(ctx, writtenTimeout)
+		defer cancel()
+		incarnation := r.incarnation(name)
+		var since *pb.WritePosition
+		if c.last != nil && c.last.Positions[name].GetIncarnation() == incarnation {
+			since = c.last.Positions[name].GetPosition()
+		}
+		written, err := node.Written(ctx, cmp.Or(since, &pb.WritePosition{}))
+		if err != nil {
+			return err
+		}
+		mu.Lock()
+		defer mu.Unlock()
+		if c.positions[name] = (&pb.NodePosition{Position: written.End, Incarnation: incarnation}); written.Complete {
+			c.vouching[name] = written
+		}
+		return nil
+	})
+	return c, err
+}
+
+func (r *run) baselines() (point, attempt *catalog.Baseline) {
+	r.Read(func(v *health.View) { point, attempt = v.Baselines(r.job.Number) })
+	return point, attempt
+}
+
+// take is [run.takeCut] for a standing backup.
+func (c *standingCut) take(ctx context.Context) (_ *takenCut, err error) {
+	if err := c.beginAttempt(); err != nil {
+		return nil, err
+	}
+	taken := &takenCut{positions: c.positions}
+	_, attempt := c.baselines()
+	if attempt == nil || attempt.Cut != c.job.Backup.Cut {
+		return nil, catalog.ErrStale
+	}
+	if taken.Plan, err = c.plan(attempt.Layout); err != nil {
+		return nil, err
+	}
+	if _, err := c.place(taken); err != nil {
+		return nil, err
+	}
+	if err := c.pin(ctx, taken, c.vouching); err != nil {
+		return nil, err
+	}
+	c.Update(func(v *health.View) { err = c.accept(v, taken, attempt) })
+	return taken, err
+}
+
+// accept makes a pinned cut the next point's, if it still has all that may have changed.
+func (c *standingCut) accept(v *health.View, taken *takenCut, attempt *catalog.Baseline) error {
+	for node := range c.vouching {
+		if c.positions[node].Incarnation != v.Node(node).GetIncarnation() {
+			return fmt.Errorf("%s has restarted", node)
+		}
+	}
+	if err := taken.StandsAfter(v.Layout(), attempt.Changed, c.vouches); err != nil {
+		return err
+	}
+	next := &pointCut{cut: attempt.Cut, plan: taken.Plan}
+	if c.last != nil {
+		next.onlyWritten, next.since = taken.OnlyWritten(c.last.Changed), c.last.Positions
+	}
+	c.standing.next = next
+	return nil
+}
+
+func (c *standingCut) plan(layout *catalog.Catalog) (*backupjob.Plan, error) {
+	if c.last == nil {
+		return backupjob.NewPlan(layout, c.job.Backup)
+	}
+	last, err := c.lastPlan()
+	if err != nil {
+		return nil, err
+	}
+	var (
+		tables map[uint64]struct{}
+		spans  []keys.Span
+	)
+	c.Read(func(v *health.View) { tables, spans = c.unvouched(v) })
+	if len(spans) > 0 {
+		c.Log.Info("a point reads shards whose records have changed or whose nodes cannot vouch", "job", c.job.Id, "shards", len(spans), "vouching_nodes", len(c.vouching))
+	}
+	plan, err := last.Next(layout, c.job.Backup, tables)
+	if err != nil {
+		return nil, err
+	}
+	for _, span := range spans {
+		plan.AddSpan(span)
+	}
+	for _, written := range c.vouching {
+		plan.AddWritten(written)
+	}
+	return plan, nil
+}
+
+// lastPlan returns a plan with the last point's tables, which a new leader has to make again.
+func (c *standingCut) lastPlan() (*backupjob.Plan, error) {
+	if s := c.standing; s.last == nil || s.last.cut != c.last.Cut {
+		plan, err := backupjob.NewPlan(c.last.Layout, c.job.Backup)
+		if err != nil {
+			return nil, fatal{err}
+		}
+		plan.Forget()
+		s.last = &pointCut{cut: c.last.Cut, plan: plan}
+	}
+	return c.standing.last.plan, nil
+}
+
+func (c *standingCut) vouches(node string) bool { return c.vouching[node] != nil }
+
+// unvouched returns the tables whose records have changed since the last point, and the spans
+// of the shards whose records have changed by more than moves, or that have had a member which does not vouch.
+func (c *standingCut) unvouched(v *health.View) (tables map[uint64]struct{}, spans []keys.Span) {
+	for _, change := range c.last.Changed.Shards {
+		if change.MayHideWrites(c.vouches) {
+			spans = append(spans, change.Span)
+		}
+	}
+	for _, node := range v.Nodes() {
+		if !c.vouches(node.Name) {
+			for id := range v.Holding(node.Name).Shards {
+				spans = append(spans, v.Shard(id).Span())
+			}
+		}
+	}
+	return maps.Clone(c.last.Changed.Tables), spans
+}
+
+// present returns the job's present cut, or nil if the run has not taken that. s may be nil.
+func (s *standing) present(b *pb.BackupRecord) *pointCut {
+	if s == nil || s.next == nil || s.next.cut != b.Cut {
+		return nil
+	}
+	return s.next
+}
+
+// addPoint records a point that is stored, and makes it the one that the next is compared with.
+func (r *run) addPoint() error {
+	if err := r.advance(&pb.StepBackup{Step: &pb.StepBackup_NextFolder{NextFolder: backup.NewID()}}); err != nil {
+		return err
+	}
+	s := r.standing
+	if s.last = s.present(r.job.Backup); s.last != nil {
+		s.last.find = nil
+		s.last.plan.Forget()
+	}
+	r.note(func(n *backupjob.Notes) { *n = backupjob.Notes{} })
+	return nil
+}
+
+// forgetPoints has the next point compare and check everything.
+func (r *run) forgetPoints() {
+	if s := r.standing; s != nil {
+		s.last, s.next = nil, nil
+		r.keepManifest(nil)
+	}
+}

@@ -1,0 +1,146 @@
+package restores
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+
+	"google.golang.org/grpc"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/longshore-db/longshore/api"
+	"github.com/longshore-db/longshore/internal/coordinator/health"
+	"github.com/longshore-db/longshore/internal/pb"
+	"github.com/longshore-db/longshore/internal/plan/manifest"
+)
+
+// A shard's entries are read partFiles at a time, and sent in messages of about partBytes.
+const (
+	partFiles = 128
+	partBytes = 8 << 10
+	// Only so many streams read at once, so that a status call or a heartbeat
+	// never queues behind the thousands that open when a job starts.
+	listers = 4
+)
+
+// SendFiles sends a node the file entries of its shards. A shard's content at an epoch never
+// changes, so even a deposed leader's answer is right. A late replica is not sent the tables that
+// have been dropped since the seal, which its log would remove again.
+func (rn *Runner) SendFiles(r *pb.ManifestRequest, stream grpc.ServerStreamingServer[pb.ManifestPart]) error {
+	var lists []fileList
+	err := rn.Await(stream.Context(), func(v *health.View) (ready bool) {
+		lists, ready = rn.fileLists(v, r.Epochs)
+		return ready
+	})
+	if err != nil {
+		return err
+	}
+	slices.SortFunc(lists, func(a, b fileList) int { return cmp.Compare(a.shard.Id, b.shard.Id) })
+	for _, list := range lists {
+		if err := rn.sendList(list, stream); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// A fileList is what it takes to list a shard's files without the view.
+type fileList struct {
+	shard    *pb.Shard
+	tables   []*pb.TableRecord
+	manifest *manifest.Manifest // nil for a shard of no job
+}
+
+// fileLists returns the lists of those shards that load at the given epochs, once their manifests have been read.
+func (rn *Runner) fileLists(v *health.View, epochs map[uint64]uint64) (lists []fileList, ready bool) {
+	rn.mu.Lock()
+	defer rn.mu.Unlock()
+	for id, epoch := range epochs {
+		s := v.Shard(id)
+		if s == nil || !slices.ContainsFunc(s.Members(), s.Loads) || s.Content.Epoch != epoch {
+			continue
+		}
+		list := fileList{shard: s}
+		if run := rn.runs[s.Job]; run != nil && run.manifest != nil {
+			list.manifest, list.tables = run.manifest, v.Pending(s)
+		} else if s.Job != 0 {
+			return nil, false
+		}
+		lists = append(lists, list)
+	}
+	return lists, true
+}
+
+func (rn *Runner) sendList(list fileList, stream grpc.ServerStreamingServer[pb.ManifestPart]) error {
+	s, m := list.shard, list.manifest
+	rn.listing <- struct{}{}
+	err := sendFiles(m, s, list.tables, func(part *pb.ManifestPart) error {
+		<-rn.listing
+		defer func() { rn.listing <- struct{}{} }()
+		if part.Shard = s.Id; m != nil {
+			part.Key = m.ObjectKey()
+		}
+		return stream.Send(part)
+	})
+	<-rn.listing
+	if errors.Is(err, manifest.ErrSpool) {
+		rn.discardManifest(s.Job, m, err)
+		return api.Errorf(api.Reason_REASON_UNAVAILABLE, "unavailable: %v", err)
+	}
+	return err
+}
+
+// sendFiles reads and sends a shard's entries in small parts. Every node lists several shards at
+// once, over a link that may be slow, so whatever one stream holds is held a thousand times.
+func sendFiles(m *manifest.Manifest, s *pb.Shard, tables []*pb.TableRecord, send func(*pb.ManifestPart) error) error {
+	part, size := &pb.ManifestPart{}, 0
+	for _, t := range tables {
+		next, left, expected := t.FirstFile, t.Files, t.Totals()
+		if s.Content.Piece {
+			next, left, expected = s.Content.FirstFile, s.Content.Files, &pb.Totals{}
+		}
+		for more := true; more; more = left > 0 {
+			count := min(left, partFiles)
+			files, sum, err := m.Files(next, count)
+			if err != nil {
+				return err
+			}
+			if s.Content.Piece {
+				expected.Add(sum)
+			}
+			entry := &pb.TableFiles{Id: t.Id}
+			if next, left = next+count, left-count; left == 0 {
+				entry.Expected = expected
+			}
+			part.Tables = append(part.Tables, entry)
+			for _, f := range files {
+				if size > partBytes {
+					if err := send(part); err != nil {
+						return err
+					}
+					entry = &pb.TableFiles{Id: t.Id, Expected: entry.Expected}
+					part, size = &pb.ManifestPart{Tables: []*pb.TableFiles{entry}}, 0
+				}
+				entry.Files = append(entry.Files, f)
+				size += proto.Size(f)
+			}
+		}
+	}
+	part.Last = true
+	return send(part)
+}
+
+// discardManifest makes a job's run read the manifest again, since its local copy is damaged.
+func (rn *Runner) discardManifest(job uint64, m *manifest.Manifest, cause error) {
+	rn.mu.Lock()
+	run := rn.runs[job]
+	current := run != nil && run.manifest == m
+	if current {
+		run.manifest = nil
+	}
+	rn.mu.Unlock()
+	if current {
+		rn.Log.Warn("reading a manifest again", "error", cause)
+		rn.closeManifest(m)
+	}
+}

@@ -1,0 +1,61 @@
+// Package restores runs the leader's restores. It is the I/O shell around the pure package restore, which the
+// leader's loop asks when to seal, publish and finish.
+//
+// A restore passes through:
+//
+//	submit.go  admit the request, plan the shards and open the job
+//	attach.go  or find the job that it repeats
+//	point.go   hold a recovery point against prunes
+//	run.go     write the plan, and keep the manifest for as long as the job runs
+//	files.go   give each node its shards' file entries
+//	defer.go   set aside the tables whose files the store does not serve
+package restores
+
+import (
+	"sync"
+
+	"github.com/longshore-db/longshore/internal/coordinator/health"
+	"github.com/longshore-db/longshore/internal/coordinator/jobs"
+)
+
+// A Runner runs the restores of one leadership. It is safe for concurrent use.
+type Runner struct {
+	jobs.Host
+	submitting chan struct{} // holds a token for the new restore whose turn it is to plan
+	listing    chan struct{} // holds a token for each stream that is reading file entries
+
+	mu   sync.Mutex
+	runs map[uint64]*run // by job
+}
+
+// NewRunner returns a Runner that has no jobs yet.
+func NewRunner(host jobs.Host) *Runner {
+	return &Runner{Host: host, submitting: make(chan struct{}, 1), listing: make(chan struct{}, listers), runs: map[uint64]*run{}}
+}
+
+// Inherit carries on the restores of earlier leaders.
+func (rn *Runner) Inherit(v *health.View) {
+	for _, job := range append(v.Running(), v.CancelledWithLate()...) {
+		rn.startRun(v, job.Number, nil)
+	}
+	for _, job := range v.Jobs() {
+		rn.releaseWhenDone(job)
+	}
+}
+
+// NoteWaits records what each job waits for, by its number.
+func (rn *Runner) NoteWaits(waits map[uint64]string) {
+	rn.mu.Lock()
+	defer rn.mu.Unlock()
+	for job, r := range rn.runs {
+		r.notes.WaitsFor = waits[job]
+	}
+}
+
+// planInTurn is Plan for a new restore. Those first queue among themselves, so that hundreds of them keep a backup or
+// a drain waiting for only one.
+func (rn *Runner) planInTurn(place func() error) error {
+	rn.submitting <- struct{}{}
+	defer func() { <-rn.submitting }()
+	return rn.Plan(place)
+}

@@ -1,0 +1,282 @@
+package restores
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/longshore-db/longshore/api"
+	"github.com/longshore-db/longshore/internal/base/units"
+	"github.com/longshore-db/longshore/internal/coordinator/catalog"
+	"github.com/longshore-db/longshore/internal/coordinator/health"
+	"github.com/longshore-db/longshore/internal/coordinator/jobs"
+	"github.com/longshore-db/longshore/internal/coordinator/restore"
+	"github.com/longshore-db/longshore/internal/pb"
+	"github.com/longshore-db/longshore/internal/plan"
+	"github.com/longshore-db/longshore/internal/plan/manifest"
+)
+
+// defaultReadyCopies is how many replicas hold a table when it opens, unless the request says.
+const defaultReadyCopies = 2
+
+// warningsVersion is the cluster version from which a job's record keeps its warnings.
+const warningsVersion = 5
+
+// Check refuses a request that is wrong in itself, and normalizes any other.
+func Check(r *api.RestoreRequest) error {
+	if err := normalizeLocations(r); err != nil {
+		return err
+	}
+	if r.ShardSize < 0 || r.RateLimit < 0 {
+		return errors.New("sizes and rates cannot be negative")
+	}
+	if r.KeepOld != "" && !r.Replace {
+		return errors.New("only a restore that replaces tables has old ones to keep")
+	}
+	if r.Point != "" && r.AsOfUnixMs != 0 {
+		return errors.New("a recovery point is chosen by its id or by a time, not both")
+	}
+	if r.ReadyCopies = cmp.Or(r.ReadyCopies, defaultReadyCopies); r.ReadyCopies > catalog.Copies {
+		return fmt.Errorf("tables can open with 1, 2 or 3 copies, not %d", r.ReadyCopies)
+	}
+	if r.VerifyOnly {
+		if r.Replace || r.DryRun {
+			return errors.New("a restore that only verifies cannot replace tables, and has no dry run")
+		}
+		r.Prefix, r.GroupBy, r.ReadyCopies = "", "", catalog.Copies // no table opens
+	}
+	r.Token = jobs.TokenOrNew(r.Token)
+	return jobs.CheckID(r.Id)
+}
+
+// A submission is a request that repeats no job, on its way to becoming one.
+type submission struct {
+	*Runner
+	r         *api.RestoreRequest
+	submitted time.Time
+	found     located
+	// m is nil until it has been read, and again once the job's run has it.
+	m           *manifest.Manifest
+	nodes       int               // that m is split for
+	revocations []*api.Revocation // of the backup, which the catalog lacks
+	warnings    []string
+	unheld      bool // the backup is a recovery point, and could be held nowhere
+}
+
+// Submit opens a job for a request, or returns the job that it repeats. A dry run gets a plan and no job. The caller adds the
+// job's description to the response.
+//
+// Nothing changes until the whole manifest has been checked, the nodes can read the backup, the names are free and the shards fit.
+func (rn *Runner) Submit(ctx context.Context, r *api.RestoreRequest, submitted time.Time) (job *pb.JobRecord, response *api.RestoreResponse, err error) {
+	locate := sync.OnceValues(func() (located, error) { return rn.locateBackup(ctx, r) })
+	if job, response, err = rn.attach(ctx, r, locate); job != nil || err != nil {
+		return job, response, err
+	}
+	s := &submission{Runner: rn, r: r, submitted: submitted}
+	if s.found, err = locate(); err != nil {
+		return nil, nil, err
+	}
+	defer s.end()
+	if err := s.admit(ctx); err != nil {
+		return nil, nil, err
+	}
+	if r.DryRun {
+		if response, err = rn.dryRun(ctx, r, s.m, s.found); err == nil {
+			response.Warnings = s.warnings
+		}
+		return nil, response, err
+	}
+	defer func() {
+		if s.m != nil && s.m.Point != "" {
+			go rn.releaseUnlessOpened(r, s.found.urls)
+		}
+	}()
+	if err := s.hold(ctx); err != nil {
+		return nil, nil, err
+	}
+	err = rn.planInTurn(func() (err error) {
+		if job, response, err = rn.attach(ctx, r, locate); job != nil || err != nil { // another command may have come first
+			return err
+		} else if err := ctx.Err(); err != nil {
+			return err
+		}
+		job, err = s.open(s.plan())
+		response = &api.RestoreResponse{Unreadable: s.found.unreadable, Warnings: s.warnings}
+		return err
+	})
+	return job, response, err
+}
+
+// end closes the manifest, unless a job has it.
+func (s *submission) end() {
+	if s.m != nil {
+		s.closeManifest(s.m)
+	}
+}
+
+// admit reads the backup's manifest and revocations, and refuses a backup that the cluster cannot or may not read. It changes nothing.
+func (s *submission) admit(ctx context.Context) error {
+	m, nodes, err := s.inspect(ctx, s.r, s.found)
+	if err != nil {
+		return err
+	}
+	s.m, s.nodes = m, nodes
+	if err := s.CheckHasKey(); err != nil && !s.r.Plaintext {
+		return err
+	}
+	if s.revocations, s.warnings, err = s.backupRevocations(ctx, s.r, s.found.root, s.found.urls); err != nil {
+		return err
+	}
+	s.awaitRoom(ctx, s.r, m.Split.Shards)
+	return nil
+}
+
+// hold holds a recovery point against prunes. It fails if it cannot, unless the request can do without.
+func (s *submission) hold(ctx context.Context) error {
+	warnings, unheld, err := s.holdPoint(ctx, s.r, s.found.root, s.found.urls)
+	if err == nil && unheld && !s.r.WithoutHold && !s.r.VerifyOnly {
+		warnings, err = s.mustHoldPoint(ctx, s.r, s.found.root, s.found.urls)
+		unheld = false
+	}
+	s.warnings, s.unheld = append(warnings, s.warnings...), unheld
+	return err
+}
+
+// plan returns the record of the new job.
+func (s *submission) plan() *pb.JobRecord {
+	r, m := proto.CloneOf(s.r), s.m
+	r.WithoutHold = false // the job has no use for it
+
+	if s.unheld && r.ReadyCopies < catalog.Copies { // a point that a prune may delete cannot stand in for a copy
+		r.ReadyCopies, s.warnings = catalog.Copies, append(s.warnings, "since its point has no hold, the job opens tables only with three copies")
+	}
+	job := restore.NewJob(r, m.Digest[:], s.nodes, m.Split)
+	if job.SubmittedMs = s.submitted.UnixMilli(); !r.VerifyOnly {
+		job.Claims = catalog.Claims(r.Prefix, m.Tables)
+	}
+	job.Selection, job.Point = describeSelection(r, m), m.Point
+	if s.Versions.InUse() >= warningsVersion {
+		job.Warnings, job.Unreadable = s.warnings, s.found.unreadable
+	}
+	if m.Missing.Count > 0 {
+		job.BackupLacks = &api.MissingTables{Count: m.Missing.Count, Names: m.Missing.Names}
+	}
+	s.r = r
+	return job
+}
+
+// open records a job, starts its run and writes its plan. It is called inside Plan, and returns the catalog's record.
+func (s *submission) open(job *pb.JobRecord) (*pb.JobRecord, error) {
+	var p *scattered
+	err := s.KeepNames(func() (err error) {
+		p, err = s.openJob(s.r, job, s.m, s.revocations)
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	m := s.m
+	s.m = nil
+	s.Read(func(v *health.View) {
+		job, _ = findJob(v, s.r, nil)
+		s.Log.Info("a restore has begun", "job", job.Id, "tables", job.Tables, "shards", job.Shards, "bytes", job.Bytes)
+		s.startRun(v, job.Number, m)
+		s.releaseWhenDone(job)
+	})
+	if err := s.writePlan(job.Number, m, p); err != nil { // the run will finish it
+		s.Log.Warn("a plan was interrupted", "job", job.Id, "error", err)
+	}
+	return job, nil
+}
+
+// describeSelection records for the job's report which of the backup's tables it leaves out.
+func describeSelection(r *api.RestoreRequest, m *manifest.Manifest) *api.Selection {
+	const keptNames = 100
+	excluded := int64(len(m.Excluded))
+	return &api.Selection{
+		Tables: r.Tables, Exclude: r.Exclude, Prefix: r.Prefix, GroupBy: r.GroupBy,
+		BackupTables: m.BackupTables, NotSelected: m.BackupTables - int64(len(m.Tables)) - excluded,
+		Excluded: excluded, ExcludedNames: m.Excluded[:min(excluded, keptNames)],
+	}
+}
+
+// openJob checks a job's names, places its shards and records it after the backup's revocations.
+func (rn *Runner) openJob(r *api.RestoreRequest, job *pb.JobRecord, m *manifest.Manifest, revocations []*api.Revocation) (*scattered, error) {
+	namesRevision, _, err := rn.CheckNames(job, m.Tables)
+	if err != nil {
+		return nil, err
+	}
+	p, err := rn.scatterAll(r, m.Split.Shards)
+	if err != nil {
+		return nil, err
+	}
+	if len(revocations) > 0 {
+		if err := rn.Propose(catalog.Revoke(revocations)); err != nil {
+			return nil, err
+		}
+	}
+	job.ExemptNodes = p.absent
+	commands, err := rn.proposeAllButLast(catalog.OpenCommands(job, namesRevision), nil)
+	if err != nil {
+		return nil, err
+	}
+	return p, rn.ProposeOnce(r, commands[0])
+}
+
+// inspect reads and splits the manifest while every node tries the backup. It
+// also returns the number of nodes that the split is for.
+func (rn *Runner) inspect(ctx context.Context, r *api.RestoreRequest, found located) (m *manifest.Manifest, nodes int, err error) {
+	if err := rn.Informed(ctx); err != nil {
+		return nil, 0, err
+	}
+	var absent []string
+	rn.Read(func(v *health.View) { nodes, absent = len(v.Usable()), v.Absent() })
+	if nodes < catalog.Copies {
+		return nil, 0, fmt.Errorf("too few nodes: %d are live and a restore needs %d (away: %s); start or add nodes",
+			nodes, catalog.Copies, units.Some(absent))
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return rn.checkAccess(ctx, r, found) })
+	group.Go(func() (err error) {
+		m, err = rn.loadManifest(ctx, r, found, nodes)
+		return err
+	})
+	if err = group.Wait(); err != nil && m != nil {
+		rn.closeManifest(m)
+	}
+	return m, nodes, err
+}
+
+// scattered is a placement of shards on the nodes that were usable at the time.
+type scattered struct {
+	nodes     []plan.Node
+	absent    []string
+	placement plan.Placement
+}
+
+// scatterAll is scatter for a job that has yet to be accepted, which is refused if it could not end balanced.
+func (rn *Runner) scatterAll(r *api.RestoreRequest, shards []plan.Shard) (*scattered, error) {
+	p, err := rn.scatter(r, shards)
+	if err == nil && !r.Emergency && !r.VerifyOnly {
+		err = plan.CheckEven(shards, p.nodes)
+	}
+	return p, rn.explainNoRoom(err)
+}
+
+func (rn *Runner) scatter(r *api.RestoreRequest, shards []plan.Shard) (*scattered, error) {
+	p := &scattered{}
+	rn.Read(func(v *health.View) { p.nodes, p.absent = restore.Nodes(v, r) })
+	var err error
+	if r.VerifyOnly {
+		p.placement, err = plan.Deal(shards, p.nodes)
+	} else {
+		p.placement, err = plan.Scatter(shards, p.nodes, plan.ScatterOptions{ByCount: r.Policy.GetScatterByCount()})
+	}
+	return p, err
+}
