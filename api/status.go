@@ -1,5 +1,7 @@
 package api
 
+import "slices"
+
 // The states of a [Job].
 const (
 	JobRunning   = "running"
@@ -33,3 +35,8 @@ const (
 	TableFailed      = "failed"
 	TableUnavailable = "unavailable"
 )
+
+// Founded reports whether the listed processes have a catalog. Until a cluster is founded, none of them keeps one.
+func (r *ListNodesResponse) Founded() bool {
+	return slices.ContainsFunc(r.GetNodes(), (*Node).GetKeepsCatalog)
+}

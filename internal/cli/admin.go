@@ -63,7 +63,10 @@ func (env *environment) withAdmin(run func(ctx context.Context, a *admin, args [
 			return err
 		}
 		defer a.pool.Close()
-		return run(env.explainWaits(command.Context(), a.pool.CertificateExpires()), a, args)
+		if err = run(env.explainWaits(command.Context(), a.pool.CertificateExpires()), a, args); err == nil {
+			a.noteFounded(command.Context())
+		}
+		return err
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/longshore-db/longshore/client"
+	"github.com/longshore-db/longshore/internal/transport/trust"
 )
 
 // dataFlags are the flags of the commands that use the client API.
@@ -51,7 +52,13 @@ func (f *dataFlags) withClient(env *environment, use func(*client.Client) error)
 		return err
 	}
 	defer c.Close()
-	return use(c)
+	if err := use(c); err != nil {
+		return err
+	}
+	if folder, err := trust.Load(dir); err == nil && folder.IsNew() { // only a founded cluster serves a client
+		_ = folder.RecordFounded() // a folder that cannot be written to founds nothing
+	}
+	return nil
 }
 
 // addIfValue registers the flag that ifValue reads.

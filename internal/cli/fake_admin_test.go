@@ -34,6 +34,9 @@ func newFakeAdmin(t *testing.T, script ...any) *fakeAdmin {
 		t.Fatal(err)
 	}
 	f := &fakeAdmin{folders: trusttest.Folders(t, listener.Addr().String()), script: script}
+	if err := f.folders.Operator.RecordFounded(); err != nil {
+		t.Fatal(err)
+	}
 	server := rpc.NewServer(f.folders.Node, slog.New(slog.DiscardHandler))
 	api.RegisterAdminServer(server, f)
 	go func() { _ = server.Serve(listener) }()

@@ -43,6 +43,7 @@ command's environment. The path of a backup key is kept in DIR/backup-key-path f
 	flags.IntVar(&options.Zones, "zones", 0, "how many zones to deal new processes into (default: as before, or 1)")
 	flags.DurationVar(&timeout, "timeout", 2*time.Minute, "how long to wait for the cluster to be ready")
 	keys.addFile(command)
+	addFoundAgain(command, &options.FoundAgain)
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		if flags.Changed("nodes") && (options.Nodes < 1 || options.Nodes > local.MaxNodes) {
 			return usagef("--nodes must be from 1 to %d", local.MaxNodes)

@@ -23,6 +23,8 @@ Each rule is followed by the bugs that taught it.
   - [With an expired certificate, `restore` waited for ever](../bugs/misleading-reports.md)
 - **An answer at an address may be another process's.** A copied folder has the same addresses and credentials.
   - [`up` on a copy of a cluster's folder said "ready"](../bugs/up-on-a-copy.md)
+- **Only an operator founds a cluster, and a folder does so once.**
+  - [A second `bootstrap` denied the old tables](../bugs/second-bootstrap.md)
 - **Change only what was asked for.** Leave other files alone, even if their content would be the same.
   - [Renewing a certificate reverted `cluster.json`, and could change the role](../bugs/renewal-reverts-a-folder.md)
   - [`up` started nothing on a full disk](../bugs/up-on-a-full-disk.md)

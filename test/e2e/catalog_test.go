@@ -409,6 +409,7 @@ func TestEmptyCoordinatorsAndEmptyNodesAreNoNewClusterWhileOldNodesRun(t *testin
 func (o *operator) growFromOneCoordinator(want contents) (rollBack func()) {
 	o.up(9)
 	o.loseDisks(slices.Concat(allCoordinators, nodeNames(9))...)
+	o.forgetCluster()
 	alone, err := json.Marshal(map[string][]string{"coordinators": {o.processes().Coordinators()[0].Advertise}})
 	o.must(err)
 	listAllThree := o.edit(filepath.Join(o.dir, "credentials", "cluster.json"), func([]byte) []byte { return alone })

@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	"github.com/longshore-db/longshore/client"
+	"github.com/longshore-db/longshore/internal/transport/trust"
 )
 
 // blankCluster lays out a cluster whose processes are stopped and have no data, and returns their names.
@@ -19,7 +20,60 @@ func (o *operator) blankCluster(nodes int) []string {
 	o.up(nodes)
 	all := slices.Concat(allCoordinators, nodeNames(nodes))
 	o.loseDisks(all...)
+	o.forgetCluster()
 	return all
+}
+
+// forgetCluster makes the operator's folder like one that was copied before the founding, and not used since.
+func (o *operator) forgetCluster() {
+	o.Helper()
+	o.must(trust.MarkNew(o.dir))
+}
+
+// foundAgain runs a command that must be refused, and repeats it with the code that it gives. It returns that code.
+func (o *operator) foundAgain(args ...string) string {
+	o.Helper()
+	refused := o.fail(args...).says("no cluster was founded", "recover --catalog")
+	_, code, _ := strings.Cut(strings.TrimSpace(refused.stderr.String()), "--found-again ")
+	o.awaitMissingCatalog()
+	o.run(append(args, "--found-again", code)...)
+	return code
+}
+
+func TestAFolderFoundsOnce(t *testing.T) {
+	o := newOperator(t)
+	all := o.blankCluster(3)
+	issue := func(name string) string {
+		o.run("cert", "issue", "--role", "operator", "--to", name)
+		return filepath.Join(o.work, name)
+	}
+	founder, admin, reader, released := issue("founder"), issue("admin"), issue("reader"), issue("released")
+	o.must(os.Remove(filepath.Join(released, trust.FoundingFile))) // as an earlier release left it
+	o.launch(all...)
+	o.run("nodes", "--wait", "3", "--cluster", founder)
+	o.run("bootstrap", "--cluster", founder)
+	o.run("bootstrap", "--cluster", released).prints("The cluster is founded already, and serves.\n")
+	o.run("jobs", "--cluster", admin)
+	o.run("tables", "--cluster", reader)
+	o.createWithValue(contents{}, "orders")
+	later := issue("later")
+
+	loseAll := func() {
+		o.loseDisks(all...)
+		o.launch(all...)
+		o.run("nodes", "--wait", "3")
+	}
+	loseAll()
+	for _, folder := range []string{founder, admin, reader, released, later} {
+		o.fail("bootstrap", "--cluster", folder).says("no cluster was founded", "--found-again")
+	}
+	code := o.foundAgain("up", "--dir", o.dir)
+	loseAll()
+	o.fail("up", "--dir", o.dir, "--found-again", code).says("no cluster was founded")
+	code = o.foundAgain("bootstrap", "--cluster", released)
+	loseAll()
+	o.fail("bootstrap", "--cluster", released, "--found-again", code).says("no cluster was founded")
+	o.awaitMissingCatalog()
 }
 
 func (o *operator) awaitMissingCatalog() {
@@ -85,6 +139,7 @@ func TestBootstrapIsRefusedWhileAnyNodeOfAnEarlierClusterRuns(t *testing.T) {
 	o.kill()
 	emptied := slices.Concat(allCoordinators, keepers[len(keepers)-3:])
 	o.loseDisks(emptied...)
+	o.forgetCluster()
 	o.launch(append(emptied, others[0])...)
 	o.eventually(func() error {
 		_, err := o.getAfresh(o.dir, "orders", "k")
@@ -104,6 +159,7 @@ func TestBootstrapNeverOverrulesACatalogThatLacksItsKeepers(t *testing.T) {
 	o.up(3)
 	o.createWithValue(want, "orders")
 	o.kill(nodeNames(3)...)
+	o.forgetCluster()
 	o.eventually(func() error {
 		bootstrap := o.fail("bootstrap")
 		return unless(strings.Contains(bootstrap.stderr.String(), "has a catalog already"), "%s", bootstrap)
@@ -133,7 +189,7 @@ func TestACatalogFoundedByMistakeDeniesNoTableBesideAnOldNodeAndNeitherLosesData
 	o.loseDisks(lost...)
 	o.launch(lost...)
 	o.run("nodes", "--wait", "3")
-	o.run("bootstrap")
+	o.foundAgain("bootstrap")
 	o.fail("get", "orders", "k").says("no such table") // nothing that runs knows better
 	o.createWithValue(second, "invoices")
 
@@ -199,7 +255,9 @@ func TestANodeOfACatalogThatWasOrderedLaterDoesNotStopTheFirst(t *testing.T) {
 				first[name] = o.snapshot(name)
 			}
 			o.loseDisks(slices.Concat(allCoordinators, nodeNames(3))...)
+			o.forgetCluster()
 			o.up(nodes)
+			o.forgetCluster()
 			o.run("bootstrap") // which returns once every node has stored the cluster's id
 			o.kill()
 
@@ -221,13 +279,14 @@ func TestAClusterServesAndChangesItsTablesBesideANodeOfAnEarlierOne(t *testing.T
 	o, want := newOperator(t), contents{}
 	o.up(4)
 	o.createWithValue(contents{}, "orders")
+	o.forgetCluster()
 	o.run("bootstrap") // which returns once node-4 has stored the cluster's id
 	o.kill()
 	emptied := slices.Concat(allCoordinators, nodeNames(3))
 	o.loseDisks(emptied...)
 	o.launch(emptied...)
 	o.run("nodes", "--wait", "3")
-	o.run("bootstrap")
+	o.foundAgain("bootstrap")
 	o.launch("node-4")
 	o.awaitStranger()
 
@@ -252,10 +311,10 @@ func TestAClusterThatLostEveryDiskStartsAgainOnOneCommand(t *testing.T) {
 		o.run("nodes", "--wait", "3")
 	}
 	for _, startAgain := range []func(){
-		func() { o.up(3) },
+		func() { o.foundAgain("up", "--dir", o.dir) },
 		func() {
 			launch()
-			o.run("bootstrap")
+			o.foundAgain("bootstrap")
 		},
 		func() {
 			launch()
@@ -283,6 +342,7 @@ func TestNoClusterIsFoundedBesideDataThatWasSetAside(t *testing.T) {
 		}
 		return err
 	}))
+	o.forgetCluster()
 	o.fail("up", "--dir", o.dir).says("not new", "export --from-disk")
 	o.fail("bootstrap").says("no cluster was founded", "not new")
 	o.fail("recover", "--catalog", "--force", "--yes").says("nothing was changed", "not new")
@@ -301,6 +361,7 @@ func TestALeftoverFolderLeavesNoTraceInANewClusterOnceItIsEmptied(t *testing.T) 
 			o.kill()
 			all := slices.Concat(allCoordinators, nodeNames(3))
 			o.loseDisks(slices.DeleteFunc(slices.Clone(all), func(name string) bool { return name == leftover })...)
+			o.forgetCluster()
 			o.launch(all...)
 			o.eventually(func() error { // until the others have heard from it
 				_, err := o.getAfresh(o.dir, "orders", "k")

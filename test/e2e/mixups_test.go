@@ -149,6 +149,7 @@ func TestAFolderOfAnotherClusterRevokesNothing(t *testing.T) {
 		o.wipe(p.Name)
 		o.must(o.processes().Start(p.Name))
 	}
+	o.forgetCluster()
 	o.retry("bootstrap")
 	o.kill("node-4")
 	rollBack()

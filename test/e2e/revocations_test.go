@@ -92,6 +92,7 @@ func TestRevocationsOutlastARestoreOntoNewDisks(t *testing.T) {
 
 	for _, url := range []string{single, copied} {
 		o.loseDisks(slices.Concat(allCoordinators, nodeNames(3))...)
+		o.forgetCluster()
 		o.up(3)
 		former.fail("restore", url).says("were revoked")
 		o.restore(url)
@@ -158,6 +159,7 @@ func TestRevocationsGoWithACopyThatPartlyFailsAndBlockNoRestore(t *testing.T) {
 	list := filepath.Join(repository, "revocations", "000001.json.gz")
 	o.must(errors.Join(os.Remove(list), os.Symlink(list, list))) // every read of it fails
 	o.loseDisks(slices.Concat(allCoordinators, nodeNames(3))...)
+	o.forgetCluster()
 	o.up(3)
 	former.fail("restore", copied, "--dry-run").says("were revoked")
 	o.run("restore", repository, "--mirror", copied).says("cannot read the revocations", "the restore revokes")
@@ -215,6 +217,7 @@ func TestAFurtherCopyOfARestoresBackupBringsItsRevocations(t *testing.T) {
 		h.run("backup", "--repo", h.repo.url)
 	}
 	h.loseDisks(slices.Concat(allCoordinators, nodeNames(3))...)
+	h.forgetCluster()
 	h.up(3)
 	h.run("restore", first, "--point", point, "--id", "j", "--rate-limit", "1kB/s", "--detach")
 	h.run("restore", second, "--point", point, "--id", "j", "--detach").says("the restore revokes", "earlier")

@@ -4,6 +4,7 @@
 // act on one process. The folder is also an operator's cluster folder, and holds:
 //
 //	layout.json    every process's name, zone and addresses, which never change
+//	founding       whether the folder has had a cluster
 //	credentials/   the node credentials that the processes use
 //	node-1/        a process's data, which may be wiped while it is stopped
 //	node-1.log     its output
@@ -61,6 +62,8 @@ type Options struct {
 	Nodes int
 	// Zones is how many zones new processes are dealt into. Zero means as before, or one.
 	Zones int
+	// FoundAgain is the code with which Up may found a cluster in a folder that has had one.
+	FoundAgain string
 	// Binary is the longshore program. The default is this executable.
 	Binary string
 	// Attached processes are killed if this one dies. It has an effect on Linux only.

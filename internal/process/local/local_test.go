@@ -65,7 +65,7 @@ func (s standIn) ListNodes(context.Context, *api.ListNodesRequest) (*api.ListNod
 	l, err := readLayout(s.dir)
 	reply := new(api.ListNodesResponse)
 	for _, p := range l.Processes {
-		node := &api.Node{Name: p.Name, Address: p.Advertise, Live: true}
+		node := &api.Node{Name: p.Name, Address: p.Advertise, Live: true, KeepsCatalog: true}
 		if exists(filepath.Join(s.dir, p.Name+".gone")) {
 			node.Live, node.State = false, "gone"
 		}

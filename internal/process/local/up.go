@@ -7,7 +7,6 @@ import (
 	"io"
 	"net/http"
 	"os"
-	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -87,7 +86,7 @@ func (c *Cluster) UpAloud(ctx context.Context, tell func(waitsFor string)) (remo
 		}
 		waiting, err := c.look(ctx, members, admin, pool.HTTP())
 		if err == nil && waiting == "" {
-			if err = c.foundIfBlank(ctx, members, admin); status.Code(err) == codes.Unavailable {
+			if err = c.foundIfBlank(ctx, members, admin, folder); status.Code(err) == codes.Unavailable {
 				waiting, err = fmt.Sprintf("the cluster to be founded (%s)", status.Convert(err).Message()), nil
 			}
 		}
@@ -115,12 +114,17 @@ func (c *Cluster) hasNoData(p Process) bool {
 	return len(files) == 0
 }
 
-// foundIfBlank founds the cluster if it has no catalog, and enough nodes for one. Coordinators cannot know
-// that no node with data is left, but Up can: every process has joined the blank catalog, or has no data.
-func (c *Cluster) foundIfBlank(ctx context.Context, members []*member, admin api.AdminClient) error {
+// foundIfBlank founds the cluster if it has no catalog, and enough nodes for one. It refuses if a process
+// that was not started has data, or if the folder has had a cluster.
+func (c *Cluster) foundIfBlank(ctx context.Context, members []*member, admin api.AdminClient, folder *trust.Folder) error {
 	listed, err := admin.ListNodes(ctx, &api.ListNodesRequest{})
-	if err != nil || len(c.Nodes()) < 2 || slices.ContainsFunc(listed.Nodes, (*api.Node).GetKeepsCatalog) {
+	switch {
+	case err != nil:
 		return err
+	case listed.Founded() && (folder.IsNew() || c.options.FoundAgain != ""):
+		return folder.RecordFounded()
+	case listed.Founded() || len(c.Nodes()) < 2:
+		return nil
 	}
 	l, err := readLayout(c.dir)
 	if err != nil {
@@ -132,14 +136,17 @@ func (c *Cluster) foundIfBlank(ctx context.Context, members []*member, admin api
 				"start every node, and run `longshore recover --catalog`", p.Name)
 		}
 	}
+	if err := folder.CheckMayFound(c.options.FoundAgain); err != nil {
+		return fmt.Errorf("the processes are started, but are empty, and no cluster was founded: %w", err)
+	}
 	reply, err := admin.Bootstrap(ctx, &api.BootstrapRequest{})
 	switch {
-	case status.Code(err) == codes.Unimplemented: // an earlier release's coordinators need no order
-		return nil
-	case len(reply.GetWaitingFor()) > 0:
+	case err != nil:
+		return err
+	case len(reply.WaitingFor) > 0:
 		return api.Errorf(api.Reason_REASON_UNAVAILABLE, "%s must store its id", units.Some(reply.WaitingFor))
 	}
-	return err
+	return folder.RecordFounded()
 }
 
 // look says what Up still waits for, if anything, or fails if waiting is useless.

@@ -34,6 +34,13 @@ const (
 // Init makes a new authority in dir, with operator credentials. It refuses, with fs.ErrExist, a
 // folder that already belongs to a cluster.
 func Init(dir string, coordinators []string) error {
+	if err := initAuthority(dir, coordinators); err != nil {
+		return err
+	}
+	return MarkNew(dir)
+}
+
+func initAuthority(dir string, coordinators []string) error {
 	if err := CheckCoordinators(coordinators); err != nil {
 		return err
 	}
@@ -67,7 +74,7 @@ func InitReplacement(dir, old string) error {
 	if err != nil {
 		return err
 	}
-	return Init(dir, cfg.Coordinators)
+	return initAuthority(dir, cfg.Coordinators)
 }
 
 // Issue is IssueTo with a generated name, no limits and the default lifetime.
@@ -112,7 +119,10 @@ func IssueTo(dir string, h Holder, lifetime time.Duration, to string) error {
 	case err == nil:
 		err = writeCredentials(to, &authority, h, lifetime)
 	case errors.Is(err, fs.ErrNotExist):
-		err = writeFolder(to, &authority, h, lifetime, cfg)
+		inherits := h.Role == Operator && foundingCode(dir) == newFolder && !exists(to, CertificateFile)
+		if err = writeFolder(to, &authority, h, lifetime, cfg); err == nil && inherits {
+			err = MarkNew(to)
+		}
 	default:
 		return fmt.Errorf("%w; correct it, or delete it to get the authority's", err)
 	}

@@ -1,0 +1,75 @@
+package trust
+
+import (
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+)
+
+// Processes that have lost their disks look like new ones, so it is the operator's folder that tells a first founding from a second.
+
+// FoundingFile says "new" in a folder that may found a cluster. Init writes that, and operators' folders that are issued meanwhile
+// inherit it. Once the folder has met a founded cluster, the file holds a random code instead, which permits one more founding.
+// A folder without the file, such as an earlier release's, is not new.
+const FoundingFile = "founding"
+
+const (
+	newFolder = "new"
+	noCode    = "0"
+)
+
+func foundingCode(dir string) string {
+	text, _ := os.ReadFile(filepath.Join(dir, FoundingFile))
+	if code := strings.TrimSpace(string(text)); code != "" {
+		return code
+	}
+	return noCode
+}
+
+// writeFounding writes in place, so that even on a full disk the old content goes.
+func writeFounding(dir, code string) error {
+	file, err := os.OpenFile(filepath.Join(dir, FoundingFile), os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o644)
+	if err != nil {
+		return err
+	}
+	_, err = file.WriteString(code + "\n")
+	return errors.Join(err, file.Sync(), file.Close())
+}
+
+// MarkNew lets a folder found a cluster.
+func MarkNew(dir string) error { return writeFounding(dir, newFolder) }
+
+// IsNew reports whether the folder has yet to meet a founded cluster.
+func (f *Folder) IsNew() bool { return foundingCode(f.dir) == newFolder }
+
+// RecordFounded notes that the folder's cluster has been founded, which voids any earlier code.
+func (f *Folder) RecordFounded() error {
+	if err := writeFounding(f.dir, strings.ToLower(rand.Text()[:8])); err != nil {
+		return fmt.Errorf("record that the cluster is founded: %w", err)
+	}
+	return nil
+}
+
+// CheckMayFound fails unless the folder is new and can record a founding, or again is its code. The error gives the code.
+func (f *Folder) CheckMayFound(again string) error {
+	code := foundingCode(f.dir)
+	if again == code {
+		return nil
+	}
+	why := "has had a cluster"
+	switch code {
+	case newFolder:
+		file, err := os.OpenFile(filepath.Join(f.dir, FoundingFile), os.O_WRONLY, 0)
+		if err == nil {
+			return file.Close()
+		}
+		why = "cannot be written to, so it may have had a cluster"
+	case noCode:
+		why = "may have had a cluster"
+	}
+	return fmt.Errorf("the folder %s %s, whose tables a new one would deny. Start the machines that have its data, and if need be run `longshore recover --catalog`. "+
+		"Only if no data is left that you want, repeat the command with --found-again %s", f.dir, why, code)
+}

@@ -1,0 +1,15 @@
+# A second `bootstrap` denied the old tables
+
+Three coordinators and two nodes came back empty, while four nodes with data were down. `bootstrap` founded an empty cluster, which answered `no such table`.
+`up` did the same on emptied folders, without being asked. No running process can know better, but the operator's folder can.
+
+**Fix.** `init` writes `new` into the folder's file `founding`. Only such a folder sends the order. Any command that succeeds on a founded cluster replaces that word
+with a random code, and `--found-again CODE` permits one more founding. So the flag is of no use in a script that runs again. `TestAFolderFoundsOnce` covers it.
+
+| Option | Why not |
+|---|---|
+| Record the cluster's id at the founding | Folders of earlier releases have no record, and would found again. It also needs the id in the protocol |
+| Let the coordinator refuse, on a field of the request | The previous release refuses an unknown field, so `bootstrap` would fail during an upgrade |
+| Move the permit to the first operator's folder that is issued | Exact, but a deployment that founds from the authority's folder, or from a second operator's, would be refused |
+
+**What is left.** A folder that was made before the founding, and has not been used since, is still new. So are those issued from it.
