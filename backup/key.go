@@ -83,7 +83,7 @@ func (k *Key) Match(id string) error {
 	case id == "":
 		return fmt.Errorf("%w: it is not encrypted, so key %s cannot show who wrote it; pass --plaintext to use it anyway", ErrKey, k.ID())
 	}
-	return fmt.Errorf("%w: it is encrypted with key %.16s, and the key given is %s", ErrKey, id, k.ID())
+	return fmt.Errorf("%w: it is encrypted with key %.16s, and the key given is %s (a cluster uses the key that its coordinators were started with)", ErrKey, id, k.ID())
 }
 
 func (k *Key) rootCipher() cipher.AEAD {

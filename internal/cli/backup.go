@@ -66,6 +66,9 @@ With --every, the job keeps adding points until it is cancelled. The command ret
 		return follow.check()
 	}
 	command.RunE = env.withAdmin(func(ctx context.Context, a *admin, _ []string) error {
+		if err := a.checkKey(ctx, request.Plaintext); err != nil {
+			return err
+		}
 		job, err := change(ctx, a, a.Backup, request, checkJobs)
 		if err != nil {
 			return err
@@ -74,6 +77,9 @@ With --every, the job keeps adding points until it is cancelled. The command ret
 			env.logf("Job %s ended at %s. This command backed up nothing, and that backup lacks any later writes.", printable(job.Id), date(job.EndedUnixMs))
 		} else {
 			env.logf("Job %s backs up %s.", printable(job.Id), counted(job.Tables, "table"))
+		}
+		if request.RateLimit != 0 && request.RateLimit != job.RateLimit && !job.Ended() {
+			env.logf("Note: the job was running already, and keeps its own rate limit. To change that, run `%s RATE`.", env.jobCommand("limit", job))
 		}
 		return env.follow(ctx, a, job, follow)
 	})

@@ -66,7 +66,7 @@ func (env *environment) demo(ctx context.Context, r *rig.Rig) error {
 	}
 	defer a.pool.Close()
 	b := r.Backups[0]
-	if err := env.restore(ctx, a, &api.RestoreRequest{Id: "demo", Url: b.URL}, followFlags{}); err != nil {
+	if err := env.restore(ctx, a, &api.RestoreRequest{Id: "demo", Url: b.URL, Plaintext: true}, followFlags{}); err != nil {
 		return err
 	}
 

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -11,7 +12,10 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/backup"
+	"github.com/longshore-db/longshore/internal/base/parallel"
+	"github.com/longshore-db/longshore/internal/transport/rpc"
 )
 
 const (
@@ -122,4 +126,42 @@ func (f *keyFlags) load() (*backup.Key, error) {
 		return nil, fmt.Errorf("read the backup key %s: %w", path, err)
 	}
 	return key, nil
+}
+
+// checkKey is for a job, which uses the coordinators' key. It refuses if the operator's variable names another.
+func (a *admin) checkKey(ctx context.Context, plaintext bool) error {
+	key, err := (&keyFlags{plaintext: plaintext}).load()
+	if key == nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, reachTimeout)
+	defer cancel()
+	for {
+		listed, err := a.ListNodes(ctx, &api.ListNodesRequest{})
+		if err != nil {
+			return fmt.Errorf("%w; nothing was changed", err)
+		}
+		for _, node := range listed.Nodes {
+			if !node.Leader {
+				continue
+			}
+			if leader, err := a.identify(ctx, node.Address); err == nil && leader.BackupKey == key.ID() {
+				return nil
+			} else if err == nil {
+				return fmt.Errorf("nothing was changed: %w; a job uses only the coordinators' key, so start them all with the same --backup-key, or unset %s",
+					otherKey(key, leader), keyVariable)
+			}
+		}
+		parallel.Sleep(ctx, retryPause) // another is about to lead
+	}
+}
+
+func (a *admin) identify(ctx context.Context, address string) (rpc.Member, error) {
+	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
+	defer cancel()
+	return a.pool.Identify(ctx, address)
+}
+
+func otherKey(named *backup.Key, coordinator rpc.Member) error {
+	return fmt.Errorf("%w: you name key %s, and %s runs with %s", backup.ErrKey, named.ID(), coordinator.Name, cmp.Or(coordinator.BackupKey, "none"))
 }

@@ -91,9 +91,7 @@ func (a *admin) planRecovery(ctx context.Context) (*api.CatalogRecovery, error) 
 // anyCoordinator fails unless a coordinator answers within reachTimeout, whether or not it leads.
 func (a *admin) anyCoordinator(ctx context.Context) (err error) {
 	for i, began := 0, time.Now(); time.Since(began) < reachTimeout && ctx.Err() == nil; i++ {
-		limited, cancel := context.WithTimeout(ctx, pollTimeout)
-		_, err = a.pool.Identify(limited, a.coordinators[i%len(a.coordinators)])
-		if cancel(); err == nil {
+		if _, err = a.identify(ctx, a.coordinators[i%len(a.coordinators)]); err == nil {
 			return nil
 		}
 		parallel.Sleep(ctx, retryPause)

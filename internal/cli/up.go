@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
 	"os/exec"
@@ -13,7 +14,10 @@ import (
 	"github.com/google/renameio/v2"
 	"github.com/spf13/cobra"
 
+	"github.com/longshore-db/longshore/backup"
 	"github.com/longshore-db/longshore/internal/process/local"
+	"github.com/longshore-db/longshore/internal/transport/rpc"
+	"github.com/longshore-db/longshore/internal/transport/trust"
 )
 
 func newUpCommand(env *environment) *cobra.Command {
@@ -55,7 +59,7 @@ command's environment. The path of a backup key is kept in DIR/backup-key-path f
 		if err != nil {
 			return err
 		}
-		cluster, err := openWithKey(dir, options, keys)
+		cluster, err := env.openWithKey(command.Context(), dir, options, keys)
 		if err != nil {
 			return err
 		}
@@ -82,7 +86,7 @@ command's environment. The path of a backup key is kept in DIR/backup-key-path f
 }
 
 // openWithKey opens a local cluster whose coordinators get the named backup key, or else the one that they had before.
-func openWithKey(dir string, options local.Options, keys keyFlags) (*local.Cluster, error) {
+func (env *environment) openWithKey(ctx context.Context, dir string, options local.Options, keys keyFlags) (*local.Cluster, error) {
 	if err := keys.checkNotEmpty(); err != nil {
 		return nil, err
 	}
@@ -94,7 +98,11 @@ func openWithKey(dir string, options local.Options, keys keyFlags) (*local.Clust
 		}
 		return local.Open(dir, options)
 	}
-	if _, err := keys.load(); err != nil {
+	key, err := keys.load()
+	if err == nil {
+		err = env.checkRunningKeys(ctx, dir, key)
+	}
+	if err != nil {
 		return nil, err
 	}
 	path, err := filepath.Abs(keys.file)
@@ -107,6 +115,24 @@ func openWithKey(dir string, options local.Options, keys keyFlags) (*local.Clust
 		return cluster, err
 	}
 	return cluster, renameio.WriteFile(note, []byte(path), 0o600)
+}
+
+// checkRunningKeys refuses a key that would be ignored, because a local coordinator already runs without it.
+func (env *environment) checkRunningKeys(ctx context.Context, dir string, key *backup.Key) error {
+	folder, err := trust.Load(dir)
+	if errors.Is(err, fs.ErrNotExist) { // a new cluster
+		return nil
+	} else if err != nil {
+		return err
+	}
+	a := &admin{pool: rpc.NewPool(folder, env.dial)}
+	defer a.pool.Close()
+	for _, address := range folder.Coordinators {
+		if running, err := a.identify(ctx, address); err == nil && running.BackupKey != key.ID() {
+			return fmt.Errorf("nothing was changed: %w; first stop it with `longshore down --dir %s`", otherKey(key, running), shellWord(dir))
+		}
+	}
+	return nil
 }
 
 // dirOrCluster returns a command's --dir flag, or else the cluster folder.

@@ -41,6 +41,32 @@ func TestAClusterThatHasHadAKeyWritesNoPlainTextUnasked(t *testing.T) {
 	}
 }
 
+func TestAKeyThatTheCoordinatorsLackIsNotIgnored(t *testing.T) {
+	o := newOperator(t)
+	at := func(name string) string { return filepath.Join(o.work, name) }
+	o.up(3)
+	o.createWithValue(contents{}, "cards")
+	o.run("key", "new", "--to", at("key"))
+	o.run("key", "new", "--to", at("other"))
+	keyed, other := o.with("LONGSHORE_BACKUP_KEY="+at("key")), o.with("LONGSHORE_BACKUP_KEY="+at("other"))
+	keyed.run("backup", "--to", at("plain"), "--plaintext")
+	refused := func(o *operator, source string) {
+		o.fail("backup", "--to", at("refused")).says("nothing was changed", "coordinators' key")
+		o.fail("backup", "--repo", at("refused")).says("nothing was changed", "coordinators' key")
+		o.fail("restore", source, "--prefix", "new/").says("nothing was changed", "coordinators' key")
+		o.fail("up", "--dir", o.dir).says("nothing was changed", "longshore down")
+	}
+	refused(keyed, at("plain"))
+
+	o.kill()
+	keyed.up(3)
+	keyed.run("backup", "--to", at("encrypted"))
+	refused(other, at("encrypted"))
+	keyed.run("restore", at("encrypted"), "--prefix", "new/")
+	other.run("import", o.writeLines(contents{"t": {"k": "v"}}), "--to", at("old"))
+	o.fail("restore", at("old")).says("its coordinators were started with")
+}
+
 func TestAnEmptyKeyOptionIsRefused(t *testing.T) {
 	o := newOperator(t)
 	key, to := filepath.Join(o.work, "key"), filepath.Join(o.work, "backup")
