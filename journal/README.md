@@ -105,6 +105,7 @@ Before you change an area, read its page. Each rule links to the [bug reports](b
 - [Limits in the certificate, and revocations that only grow](cluster/credentials.md)
 - [Admitting requests by bytes, and sharing out descriptors](cluster/admission.md)
 - [Deleting only on proof](cluster/deleting-on-proof.md)
+- [An install deletes nothing until the new copy is in place](cluster/installs.md)
 - [What a recovery did not use is left to the operator](cluster/unused-copies.md)
 - [Waits and assumptions that safety needs](cluster/waits-that-safety-needs.md)
 - [Recovering a shard whose parts are on different nodes](cluster/recovering-in-parts.md)

@@ -171,7 +171,7 @@ func (n *node) reconcileBorrowed(id uint64) (retry time.Duration) {
 	n.mu.RLock()
 	r, record := n.named(id), n.orders.records[id]
 	n.mu.RUnlock()
-	if r == nil || record == nil || r.group.Load() == nil {
+	if r == nil || record == nil || r.group.Load() == nil || n.predates(r, record) {
 		return 0
 	}
 	want := n.want(record)

@@ -240,7 +240,7 @@ func (c *cluster) settle(id uint64) (done *pb.ReplicaReport) {
 	c.change(func() {
 		s := c.shards[id]
 		split, absorb := s.Split, s.Absorb
-		s.Settled, s.Leaving, s.Fences, s.Split, s.Absorb = true, nil, nil, nil, nil
+		s.Settled, s.Leaving, s.Fences, s.Split, s.Absorb, s.Survivor = true, nil, nil, nil, nil, nil
 		if split != nil {
 			right := proto.CloneOf(s)
 			right.Id, right.Start, s.End = split.Right, split.Key, split.Key

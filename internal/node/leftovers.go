@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"math"
 	"slices"
 	"time"
 
@@ -96,12 +97,13 @@ func (r *replica) mayBecomeRemnant() bool {
 	return r.state.Load() != nil && r.status().Phase != replication.Broken
 }
 
-// giveWay erases a replica that another shard has outlived, but for any keys past end, where that shard ends.
-func (r *replica) giveWay(end []byte) error {
+// giveWay erases a replica that another shard has outlived, but for its keys from the given one on.
+func (r *replica) giveWay(from []byte) error {
 	r.ending.Lock()
 	defer r.ending.Unlock()
-	if r.state.Load().Span.Contains(end) {
-		if err := r.deleteKeeping(end); err != nil {
+	if r.state.Load().Span.Contains(from) {
+		r.noteLogEnd()
+		if err := r.deleteKeeping(from); err != nil {
 			return err
 		}
 	}
@@ -172,7 +174,7 @@ func (r *replica) leaveRemnant() (err error) {
 	if m.state == nil {
 		return nil
 	}
-	if end := r.logEnd.Load(); end != nil {
+	if end := r.logEnd.Swap(nil); end != nil {
 		m.logEnd = *end
 	}
 	whole := bytes.Equal(m.state.Span.Start, r.lease.Span().Start)
@@ -222,6 +224,11 @@ func (r *replica) revive(g *replication.Group, record *pb.Shard) error {
 	if r.n.isRetiring() {
 		return errors.New("the log of a replica that is being deleted may have writes for it")
 	}
+	if s := r.unfinished.Load(); s != nil {
+		if err := r.n.saver.release(s.asOldCopy(), math.MaxUint64); err != nil {
+			return err
+		}
+	}
 	m, err := r.n.remnants.take(record.Span())
 	if err != nil {
 		return err
@@ -239,8 +246,9 @@ func (r *replica) revive(g *replication.Group, record *pb.Shard) error {
 	}})
 	if err != nil {
 		r.n.remnants.add(m)
+		return err
 	}
-	return err
+	return r.dropUnfinished()
 }
 
 // applyDatalessLog gives a dataless replica's old copy the writes that it has acknowledged since, as reviving it deletes its log.

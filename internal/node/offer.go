@@ -33,7 +33,7 @@ func (r *replica) StageOffer(ctx context.Context, stored []byte, body io.Reader,
 	status := r.status()
 	if lease != nil {
 		held, _ = lease.Stored(state.Span) // a copy that cannot be measured is not counted on
-	} else if status.Dataless {
+	} else if status.Dataless || r.unfinished.Load() != nil {
 		held = r.n.remnants.stored(state.Span)
 	}
 	usage := r.n.usage()
@@ -57,7 +57,7 @@ func (r *replica) mayBecomeDataless(status replication.Status) bool {
 	return r.n.named(r.shard) == r && r.n.host.Proven() && (!status.LogOnly || status.Dataless)
 }
 
-// keepAll makes a remnant of a replica that is becoming dataless.
+// keepAll makes a remnant of a replica that is becoming dataless, or installs a snapshot.
 func (r *replica) keepAll(b *pebble.Batch, commands iter.Seq[[]byte]) error {
 	state := r.state.Load()
 	if state == nil {

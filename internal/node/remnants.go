@@ -38,8 +38,8 @@ func prefixed(prefix string, key []byte) []byte { return append([]byte(prefix), 
 
 // A remnant is a span of pairs that has outlasted its replica's log. It neither votes nor serves.
 //
-// Its record is stored in the write that removes that log, and is deleted before any of its pairs are.
-// So a stored remnant's pairs and pending writes are always all that the replica had of its keys.
+// Its record is stored in the write that removes that log, and is deleted before any of its pairs are, unless a snapshot replaces
+// them all at once. So a stored remnant's pairs and pending writes are always all that the replica had of its keys, or a later copy.
 type remnant struct {
 	replica uint64 // the id of the replica that it was part of
 	state   *shard.State
@@ -364,6 +364,52 @@ func (s *remnants) take(span keys.Span) (*remnant, error) {
 	return m, nil
 }
 
+// takeParts returns the remnants of span's keys, and the gaps between them. They stay stored, and the caller must forget
+// them or add them again. Their pending writes are moved into their data, so that none is ever applied to a later copy.
+func (s *remnants) takeParts(span keys.Span) (parts []*remnant, gaps []keys.Span, _ error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if err := s.divide(span); err != nil {
+		return nil, nil, err
+	}
+	inside := func(m *remnant) bool { return m.state.Span.Overlaps(span) }
+	for _, m := range s.sorted {
+		if !inside(m) {
+			continue
+		}
+		if err := s.moveWrites(m); err != nil {
+			return nil, nil, fmt.Errorf("apply a remnant's last writes: %w", err)
+		}
+		parts = append(parts, m)
+	}
+	gaps = s.gapsLocked(span)
+	s.sorted = slices.DeleteFunc(s.sorted, inside)
+	return parts, gaps, nil
+}
+
+// moveWrites durably applies a remnant's pending writes, and then deletes them.
+func (s *remnants) moveWrites(m *remnant) error {
+	span, pending := m.state.Span, false
+	err := m.eachWrite(s.engine.LogDB(), span, func(w *pb.ShardWrite) error {
+		pending = true
+		return m.write(w)
+	})
+	if err != nil || !pending {
+		return err
+	}
+	if err := s.engine.SyncData(); err != nil {
+		return err
+	}
+	return s.write(func(b *pebble.Batch) (err error) {
+		for _, prefix := range m.writePrefixes() {
+			err = errors.Join(err, b.DeleteRange(prefixed(prefix, span.Start), prefixed(prefix, span.End), nil))
+		}
+		return err
+	})
+}
+
+func (m *remnant) writePrefixes() []string { return []string{pendingPrefix, mergedWrites(m.state.Gen)} }
+
 // applyWrites gives a remnant's data the writes that it may lack.
 func (s *remnants) applyWrites(m *remnant) error {
 	return m.eachWrite(s.engine.LogDB(), m.state.Span, m.write)
@@ -375,7 +421,7 @@ func (m *remnant) write(w *pb.ShardWrite) error {
 
 // eachWrite visits the writes to span that the remnant's data may lack. Of two to one key, the later comes last.
 func (m *remnant) eachWrite(db *pebble.DB, span keys.Span, use func(*pb.ShardWrite) error) error {
-	for _, prefix := range []string{pendingPrefix, mergedWrites(m.state.Gen)} {
+	for _, prefix := range m.writePrefixes() {
 		err := scanValues(db, prefixed(prefix, span.Start), prefixed(prefix, span.End), func(value []byte) error {
 			w := new(pb.ShardWrite)
 			if err := proto.Unmarshal(value, w); err != nil {

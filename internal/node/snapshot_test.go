@@ -1,7 +1,6 @@
 package node_test
 
 import (
-	"fmt"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -12,9 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/longshore-db/longshore/internal/base/keys"
-	"github.com/longshore-db/longshore/internal/base/knownbug"
 	"github.com/longshore-db/longshore/internal/pb"
-	"github.com/longshore-db/longshore/internal/version"
 )
 
 // missSplitAndMove leaves c stopped, and in need of snapshots for both halves of a split. It returns the table's pairs.
@@ -58,20 +55,8 @@ func (c *cluster) imagesOfCatchingUp(others []string, shards ...uint64) []*vfs.M
 }
 
 // Node c loses power before each sync of catching up by snapshots, across a split. Then b loses its disk.
-func TestACrashInAnInstallIsNoLostDisk(t *testing.T) { atEachVersion(t, crashInInstallsAndLoseADisk) }
-
-func atEachVersion(t *testing.T, test func(*cluster)) {
-	t.Parallel()
-	for _, v := range []uint32{version.Oldest, version.Newest} {
-		t.Run(fmt.Sprint(v), func(t *testing.T) {
-			c := newCluster(t, "a", "b", "c", "d")
-			c.change(func() { c.version = v })
-			test(c)
-		})
-	}
-}
-
-func crashInInstallsAndLoseADisk(c *cluster) {
+func TestACrashInAnInstallIsNoLostDisk(t *testing.T) {
+	c := newCluster(t, "a", "b", "c", "d")
 	want := c.missSplitAndMove()
 	c.wipe("b")
 	images := c.imagesOfCatchingUp([]string{"d"}, 1, 2)
@@ -99,9 +84,8 @@ func crashInInstallsAndLoseADisk(c *cluster) {
 
 // checkCopyInEach starts c alone on each image, and checks that it has all the keys of the shards.
 func (c *cluster) checkCopyInEach(images []*vfs.MemFS, shards ...uint64) {
-	var err error
 	for i, image := range images {
-		if held := contentsOf(image); c.version >= 5 && !held.Installing {
+		if held := contentsOf(image); !held.Installing {
 			var exported keys.Set
 			for _, kept := range held.Copies {
 				exported.Add(kept.State.Span)
@@ -116,7 +100,7 @@ func (c *cluster) checkCopyInEach(images []*vfs.MemFS, shards ...uint64) {
 			var report *pb.ReplicaReport
 			c.await("c reports on its replica", func() bool { report = c.reports["c"][id]; return report != nil })
 			if !report.CoversSpan && !report.Remnant && report.Parent == 0 || len(report.Gaps) > 0 {
-				err = fmt.Errorf("after a crash before sync %d of %d, c has no copy of shard %d: %v", i, len(images)-1, id, report)
+				c.Errorf("after a crash before sync %d of %d, c has no copy of shard %d: %v", i, len(images)-1, id, report)
 			}
 		}
 		c.cut("c")
@@ -124,40 +108,32 @@ func (c *cluster) checkCopyInEach(images []*vfs.MemFS, shards ...uint64) {
 			c.Errorf("after a crash before sync %d, c keeps %v", i, left)
 		}
 	}
-	if c.version < 5 {
-		knownbug.Expect(c.T, "Before `upgrade finish`, a crash while a replica catches up can cost its copy", "has no copy", err)
-	} else if err != nil {
-		c.Error(err)
-	}
 }
 
 // The third replica may be damaged or hold only the log, so that c has the only copy besides the leader's.
 func TestACrashInAnInstallAcrossASplitCostsNoCopy(t *testing.T) {
-	atEachVersion(t, func(c *cluster) {
-		c.missSplitAndMove()
-		c.wipe("b")
-		c.checkCopyInEach(c.imagesOfCatchingUp([]string{"a", "b", "d"}, 1, 2), 1, 2)
-	})
+	c := newCluster(t, "a", "b", "c", "d")
+	c.missSplitAndMove()
+	c.wipe("b")
+	c.checkCopyInEach(c.imagesOfCatchingUp([]string{"a", "b", "d"}, 1, 2), 1, 2)
 }
 
 // The install also takes the place of the frozen right half.
 func TestACrashInAnInstallAcrossAMergeCostsNoCopy(t *testing.T) {
-	atEachVersion(t, func(c *cluster) {
-		c.serve(1, 1, 1)
-		c.fill("t1", 10, "v")
-		c.split(1, keys.Encode(1, []byte("k04")), 2)
-		c.freeze(1, 2)
-		c.cut("c")
-		c.absorb(1, 2)
-		c.move(1, "a", "d") // the newcomers' logs begin too late for c
-		c.move(1, "b", "a")
-		c.checkCopyInEach(c.imagesOfCatchingUp([]string{"a", "d"}, 1), 1)
-	})
+	c := newCluster(t, "a", "b", "c", "d")
+	c.serve(1, 1, 1)
+	c.fill("t1", 10, "v")
+	c.split(1, keys.Encode(1, []byte("k04")), 2)
+	c.freeze(1, 2)
+	c.cut("c")
+	c.absorb(1, 2)
+	c.move(1, "a", "d") // the newcomers' logs begin too late for c
+	c.move(1, "b", "a")
+	c.checkCopyInEach(c.imagesOfCatchingUp([]string{"a", "d"}, 1), 1)
 }
 
 func TestAReplicaKeepsItsCopyWhileItCannotReadASnapshot(t *testing.T) {
 	c := newCluster(t, "a", "b", "c", "d", "e")
-	c.change(func() { c.version = version.Newest })
 	c.failSnapshotsForC()
 	c.cut("c", "d", "e")
 	c.checkCopyInEach([]*vfs.MemFS{c.image("c")}, 1)

@@ -60,7 +60,7 @@ func (q *questions) unanswered(r *replica) bool {
 	return asked && r.verdict.Load() == nil
 }
 
-// heldSpan returns the keys whose pairs the replica has, or whose writes it has in a log without pairs, if any.
+// heldSpan returns the keys whose pairs the replica has, in place or in a snapshot, or whose writes it has in a log without pairs, if any.
 func (r *replica) heldSpan() (_ keys.Span, holds bool) {
 	if span := r.logSpan.Load(); span != nil && r.state.Load() == nil {
 		return *span, true
@@ -69,6 +69,9 @@ func (r *replica) heldSpan() (_ keys.Span, holds bool) {
 	defer r.n.mu.RUnlock()
 	if state := r.state.Load(); state != nil && r.n.holders.of(state.Span.Start) == r {
 		return state.Span, true
+	}
+	if s := r.unfinished.Load(); s != nil {
+		return s.state.Span, true
 	}
 	return keys.Span{}, false
 }

@@ -3,7 +3,6 @@ package node
 import (
 	"bytes"
 	"context"
-	"errors"
 	"log/slog"
 	"net"
 	"testing"
@@ -61,8 +60,8 @@ func TestOnlyASnapshotThatIsInstalledErasesARemnant(t *testing.T) {
 	s := stage()
 	busy, err := n.engine.Claim(keys.TableSpan(2))
 	check(err)
-	if err := s.Install(1); !errors.Is(err, errInstallRefused) {
-		t.Fatalf("a replica whose keys became busy does not start over: %v", err)
+	if err := s.Install(1); err == nil || !n.remnants.cover(kept) {
+		t.Fatalf("an install on keys that became busy gave %v, or has erased the remnant", err)
 	}
 	check(busy.Release())
 	check(stage().Install(1))

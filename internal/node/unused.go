@@ -28,16 +28,19 @@ import (
 const savePause = 5 * time.Second
 
 var (
-	errSaving  = errors.New("that is under way")
-	errNoPairs = errors.New("it has no pairs")
+	errSaving   = errors.New("that is under way")
+	errPredates = errors.New("this copy is from before `recover --shard`, which went on from another")
+	errNoPairs  = errors.New("it has no pairs")
 )
 
-// An oldCopy is a replica that its shard has let go of, or part of a remnant.
+// An oldCopy is a replica that its shard has let go of or a snapshot is to replace, part of a remnant, or a snapshot.
 type oldCopy struct {
 	replica, gen uint64
 	span         keys.Span
 	// capture returns its pairs, or nil if it has only a log, and visits in order the writes that they may lack.
 	capture func(use func(*pb.ShardWrite) error) (*engine.View, error)
+	// receipt is set instead for a snapshot that cannot be installed. Its files are saved as they are.
+	receipt string
 }
 
 // lastRecovery returns the gen at which a copy's keys may last have been recovered, given the one in their shards' records.
@@ -64,6 +67,7 @@ type saver struct {
 type saveKey struct {
 	replica, gen uint64
 	start, end   string
+	receipt      string
 }
 
 // release returns nil if c may be deleted, given the gen of the last recovery of its keys. Otherwise it has c saved, and says why that has not ended.
@@ -71,7 +75,7 @@ func (s *saver) release(c oldCopy, recoveredGen uint64) error {
 	if c.gen >= recoveredGen {
 		return nil
 	}
-	key := saveKey{c.replica, c.gen, string(c.span.Start), string(c.span.End)}
+	key := saveKey{c.replica, c.gen, string(c.span.Start), string(c.span.End), c.receipt}
 	result, begun := s.results.LoadOrStore(key, errSaving)
 	if !begun {
 		s.n.tasks.Go(func() { s.run(key, c) })
@@ -106,6 +110,11 @@ func (s *saver) save(c oldCopy) (path string, _ error) {
 	if err := s.n.ctx.Err(); err != nil {
 		return "", err
 	}
+	first, last := c.span.Tables()
+	prefix := fmt.Sprintf("tables-%d-to-%d.", first, last)
+	if c.receipt != "" {
+		return s.n.engine.SavePreserved([]byte(c.receipt), prefix)
+	}
 	writes := map[string]*pb.ShardWrite{}
 	view, err := c.capture(func(w *pb.ShardWrite) error {
 		writes[string(w.Key)] = w
@@ -119,8 +128,7 @@ func (s *saver) save(c oldCopy) (path string, _ error) {
 		defer view.Close()
 		stored = func(visit func(key, value []byte) error) error { return view.Each(s.n.ctx, c.span, visit) }
 	}
-	first, last := c.span.Tables()
-	return s.n.engine.SaveUnused(fmt.Sprintf("tables-%d-to-%d.", first, last), ".jsonl.gz", func(w io.Writer) error {
+	return s.n.engine.SaveUnused(prefix, ".jsonl.gz", func(w io.Writer) error {
 		return writePairs(w, stored, inKeyOrder(writes))
 	})
 }
@@ -141,13 +149,47 @@ func writePairs(w io.Writer, stored Pairs, writes []*pb.ShardWrite) error {
 	return out.Close()
 }
 
+// predates reports whether r has the id of a member of record, but is from before that member went on alone. It is then another
+// disk of the same node, and may have writes that the group never had. Until the order is known to be carried out, any disk may yet be the one.
+func (n *node) predates(r *replica, record *pb.Shard) bool {
+	since := record.Member(r.id).GetSinceGen()
+	if since == 0 || n.survives(record, r.id) || record.Survivor != nil && len(record.Leaving) == 0 {
+		return false
+	}
+	status, state := r.status(), r.state.Load()
+	splitOff := status.Gen == 0 && len(status.Voters) == 1 // by the survivor itself, from an order that was already in its log
+	return len(status.Voters) > 0 && !splitOff && status.Gen < since && (state == nil || state.Gen < since)
+}
+
+// setAside keeps a replica that predates its record out of the group. It is reported as broken, and its pairs stay as a remnant.
+func (n *node) setAside(r *replica) (retry time.Duration) {
+	if r.mayBecomeRemnant() {
+		if err := r.destroy(false); err != nil {
+			n.log.Warn("cannot set aside a copy that a recovery did not use yet", "shard", r.shard, "error", err)
+			return time.Second
+		}
+		n.remove(r)
+		r = n.newReplica(r.shard, r.id)
+		n.add(r)
+	}
+	r.fail(errPredates)
+	return 0
+}
+
 // asOldCopy describes a replica that holds span.
 func (r *replica) asOldCopy(span keys.Span) oldCopy {
+	if s := r.unfinished.Load(); s != nil {
+		return s.asOldCopy()
+	}
 	c := oldCopy{replica: r.id, span: span, capture: r.captureWithLog}
 	if state := r.state.Load(); state != nil && !r.isSurplus() {
 		c.gen = state.Gen
 	}
 	return c
+}
+
+func (s *staged) asOldCopy() oldCopy {
+	return oldCopy{replica: s.r.id, gen: s.state.Gen, span: s.state.Span, receipt: string(s.receipt)}
 }
 
 // isSurplus reports whether a replica that no record names was split off a survivor. It is then older than its gen says.
@@ -174,13 +216,17 @@ func (r *replica) captureWithLog(use func(*pb.ShardWrite) error) (*engine.View, 
 // asOldCopy describes the part of a remnant that lies in span.
 func (s *remnants) asOldCopy(m remnant, span keys.Span) oldCopy {
 	span = span.Intersect(m.state.Span)
-	return oldCopy{m.replica, m.state.Gen, span, func(use func(*pb.ShardWrite) error) (*engine.View, error) { return s.capture(span, use) }}
+	capture := func(use func(*pb.ShardWrite) error) (*engine.View, error) { return s.capture(span, use) }
+	return oldCopy{replica: m.replica, gen: m.state.Gen, span: span, capture: capture}
 }
 
-// releaseWay fails while a snapshot of span would replace an unused copy that is not saved. dead are the replicas in its way.
+// releaseWay fails while a snapshot of span would replace an unused copy that is not saved. dead are the other replicas in its way.
 func (r *replica) releaseWay(span keys.Span, dead []*replica) (err error) {
 	n := r.n
 	var copies []oldCopy
+	if own, holds := r.heldSpan(); holds && !r.status().LogOnly {
+		copies = append(copies, r.asOldCopy(own))
+	}
 	for _, other := range dead {
 		c := other.asOldCopy(other.state.Load().Span)
 		copies = append(copies, c)

@@ -9,6 +9,7 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/longshore-db/longshore/internal/pb"
@@ -112,4 +113,59 @@ func TestACopyFromAfterARecoveryIsNotSaved(t *testing.T) {
 	if got := c.unusedPairs("d"); len(got) > 0 {
 		t.Errorf("it has saved %q", got)
 	}
+}
+
+// Shard 1 goes on from an old image of c's disk. Then the real disk, which has the only copy of later writes, is put back.
+func TestALaterDiskOfTheSurvivorIsSavedAndReplaced(t *testing.T) {
+	for what, writes := range map[string]int{"a short log": 4, "a longer log than the group's": 60} {
+		t.Run(what, func(t *testing.T) {
+			c, later := returnALaterDisk(t, writes, true)
+			c.awaitState(1, pb.ReplicaReport_BROKEN, "c")
+			c.move(1, "c", "c")
+			c.agree(1, 3)
+			if got := c.unusedPairs("c"); !slices.Equal(got, later) {
+				t.Errorf("the node has saved %v", got)
+			}
+		})
+	}
+	t.Run("a recovery at cluster version 5", func(t *testing.T) {
+		c, later := returnALaterDisk(t, 4, false)
+		c.await("c has saved its copy", func() bool { return slices.Equal(c.unusedPairs("c"), later) })
+	})
+}
+
+func returnALaterDisk(t *testing.T, writes int, marked bool) (_ *cluster, later []string) {
+	c := newCluster(t, "a", "b", "c")
+	c.serve(1, 1, 1)
+	c.fill("t1", 3, "old")
+	c.agree(1, 3)
+	image := c.image("c")
+	later = c.fill("t1", writes, "new")
+	c.agree(1, uint64(writes))
+	c.cut("a", "b", "c")
+	found := c.machines["c"].disk
+	c.machines["a"].disk, c.machines["b"].disk, c.machines["c"].disk = vfs.NewCrashableMem(), vfs.NewCrashableMem(), image
+	c.start("c")
+	c.await("c has all the keys", func() bool { return c.reports["c"][1].GetCoversSpan() })
+	c.salvage(1, "c")
+	c.settle(1)
+	for _, name := range []string{"a", "b"} {
+		c.start(name)
+		c.addJoiner(1, name)
+		c.settle(1)
+	}
+	if !marked {
+		c.order(1, func(s *pb.Shard) { s.Replicas[0].SinceGen = 0 })
+		for range 20 { // so that the group's log is the longer one
+			c.fill("t1", 3, "old")
+		}
+		c.move(1, "a", "a")
+		c.move(1, "b", "b")
+	}
+	c.cut("a", "b", "c")
+	c.machines["c"].disk = found
+	for _, name := range []string{"c", "a", "b"} {
+		c.start(name)
+	}
+	return c, later
 }

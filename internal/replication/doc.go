@@ -74,8 +74,8 @@
 // While the owner cannot reach its authority on membership, it may give a Want that is Borrowed from a running
 // member. Unless the disk is proven, every other member must then show that the members have not changed.
 //
-// A replica that stopped while installing a snapshot reopens empty, and waits for
-// another. It keeps that snapshot's position, as its answer and as the least that
+// A replica that stopped while installing a snapshot reopens empty, until that is
+// resumed or another arrives. It keeps that snapshot's position, as its answer and as the least that
 // it votes for. It tells the others that the position is committed.
 //
 // # Witnesses

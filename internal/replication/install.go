@@ -11,6 +11,9 @@ import (
 	"github.com/longshore-db/longshore/internal/replication/wire"
 )
 
+// ErrInstall stops a replica whose Staged.Install has failed. Its owner calls Group.Reload, and may then try Group.Resume.
+var ErrInstall = errors.New("cannot install a snapshot")
+
 func (r *replica) admitSnapshot(a *arrival) bool {
 	if r.node == nil || a.message.GetTerm() < r.term || r.goesBack(a) || a.header.Fills && !r.logOnly() {
 		return false
@@ -46,8 +49,8 @@ func (r *replica) offer(a *arrival) {
 	}
 }
 
-// install empties the replica on disk, replaces its data, and only then stores where its log starts. After a crash in
-// between, a DurableStaged is installed again. Otherwise the replica waits for another snapshot, and votes as if it had this one.
+// install empties the replica on disk, replaces its data, and only then stores where its log starts. After a crash or
+// a failure in between, the replica votes as if it had the snapshot, until that is resumed or another arrives.
 func (r *replica) install(snapshot *raftpb.SnapshotMetadata, hard hardState) {
 	header, staged := r.arrived.header, r.arrived.staged
 	at := position{snapshot.GetTerm(), snapshot.GetIndex()}
@@ -56,9 +59,14 @@ func (r *replica) install(snapshot *raftpb.SnapshotMetadata, hard hardState) {
 	if keep, ok := staged.(DatalessStaged); ok {
 		r.becomeDataless(keep, successor, hard)
 	}
+	durable, isDurable := staged.(DurableStaged)
+	if isDurable && !r.logOnly() && r.log.record.Applied < r.log.applied {
+		r.syncData() // so that Keep gets only the commands that were never applied
+		r.log.record.Applied = r.log.applied
+	}
 	r.write(pebble.Sync, func(b *pebble.Batch) {
-		if keeper, ok := staged.(KeepingStaged); ok {
-			must(keeper.Keep(b, r.log.unrecordedCommands))
+		if isDurable {
+			must(durable.Keep(b, r.log.unrecordedCommands))
 		}
 		r.log.hard = hardState{term: hard.term, vote: hard.vote}
 		if !r.log.empty() {
@@ -67,7 +75,7 @@ func (r *replica) install(snapshot *raftpb.SnapshotMetadata, hard hardState) {
 		}
 		r.log.truncate(b, r.log.last().index)
 		r.log.record = &wire.Record{Installing: append([]byte{}, header.State...), FloorTerm: floor.term, FloorIndex: floor.index}
-		if durable, ok := staged.(DurableStaged); ok {
+		if isDurable {
 			r.log.record.Receipt, r.log.record.Successor = durable.Receipt(), successor
 		}
 		r.log.putRecord(b)
@@ -76,42 +84,33 @@ func (r *replica) install(snapshot *raftpb.SnapshotMetadata, hard hardState) {
 	r.arrived.staged = nil
 	if err := r.finishInstall(staged, successor, hard); err != nil {
 		r.arrived.failure = err
-		must(fmt.Errorf("install a snapshot: %w", err))
+		must(fmt.Errorf("%w: %w", ErrInstall, err))
 	}
 	r.abandonProposals(errors.New("a snapshot replaced the log"))
 }
 
 // finishInstall gives a snapshot to a replica that has been emptied for it. It returns the error of Staged.Install.
 func (r *replica) finishInstall(staged Staged, successor *wire.Record, hard hardState) error {
-	err := staged.Install(successor.Applied)
-	switch {
-	case errors.Is(err, ErrClosed):
-		return err // the next run resumes it
-	case err != nil:
-		r.forgetReceipt()
-	default:
-		r.syncData()
-		r.write(pebble.Sync, func(b *pebble.Batch) {
-			r.log.restart(successor, hard)
-			r.log.putRecord(b)
-		})
-		r.rosterChanged()
+	if err := staged.Install(successor.Applied); err != nil {
+		return err
 	}
-	release(staged)
-	return err
+	r.syncData()
+	r.log.restart(successor, hard)
+	r.storeFilled(staged)
+	r.rosterChanged()
+	return nil
 }
 
-func release(staged Staged) {
-	if durable, ok := staged.(DurableStaged); ok {
-		durable.Release()
-	}
-}
-
-// forgetReceipt gives an install up before the replica goes on empty. Its keys may be another's by the next start.
-func (r *replica) forgetReceipt() {
-	if record := r.log.record; record.Successor != nil {
-		record.Receipt, record.Successor = nil, nil
-		r.write(pebble.Sync, r.log.putRecord)
+// storeFilled stores the record of a replica whose machine has just got its data, durably. staged is the source, if that is a snapshot.
+func (r *replica) storeFilled(staged Staged) {
+	durable, isDurable := staged.(DurableStaged)
+	r.write(pebble.Sync, func(b *pebble.Batch) {
+		if r.log.putRecord(b); isDurable {
+			must(durable.Finish(b))
+		}
+	})
+	if isDurable {
+		durable.Discard()
 	}
 }
 
@@ -124,28 +123,36 @@ func (l *raftLog) restart(record *wire.Record, hard hardState) {
 	}
 }
 
-// Resume is Reopen for a replica that has a Stored.Receipt and is not broken. It first installs that snapshot, which the
-// owner has staged again for an empty machine. If that fails, the replica starts empty. Group.Wait awaits the outcome.
-func (h *Host) Resume(group, replica uint64, m Machine, staged DurableStaged) (*Group, error) {
-	return h.reopen(name{group, replica}, launch{machine: m, stored: true, unfinished: staged})
+// Resume installs the snapshot whose Stored.Receipt an empty replica has, and returns the outcome. A failure changes nothing,
+// so it may be repeated. It is refused while another snapshot is arriving.
+func (g *Group) Resume(staged DurableStaged) error {
+	err := errStopped
+	g.call(func() { err = g.replica.resumeInstall(staged) })
+	return err
 }
 
-// resumeInstall leaves a starting replica as if its crash had come just after the install. staged may be nil.
-func (r *replica) resumeInstall(staged DurableStaged) {
-	if staged == nil {
-		r.forgetReceipt()
-		return
+func (r *replica) resumeInstall(staged DurableStaged) error {
+	if !r.active() || r.staging != nil || !bytes.Equal(r.log.record.Receipt, staged.Receipt()) {
+		return errors.New("the replica no longer waits for this snapshot")
 	}
+	r.flushAll()
 	successor, hard := r.log.record.Successor, r.log.hard
 	hard.commit = successor.Applied
-	if err := r.finishInstall(staged, successor, hard); errors.Is(err, ErrClosed) {
-		must(err)
-	} else if err != nil {
-		r.logger().Warn("cannot finish installing a snapshot, so the replica waits for another", "error", err)
+	if err := r.finishInstall(staged, successor, hard); err != nil {
+		return err
 	}
+	r.g.noteProgress(hard.commit, r.log.applied)
+	if r.standing == unvouched && isVoter(r.seat(r.id)) {
+		r.beginRecovery()
+	} else if r.node != nil {
+		r.startNode()
+		r.helloAll()
+	}
+	r.publish()
+	return nil
 }
 
-// Reload stops a replica whose Staged.Install has failed, or that has ErrDataless. It reopens it from the disk with an empty machine, as after a crash
+// Reload stops a replica that has ErrInstall or ErrDataless. It reopens it from the disk with an empty machine, as after a crash
 // there. It returns the Group that takes g's place, which needs its Want again. It fails with ErrAbsorbed if g is gone.
 func (g *Group) Reload(m Machine) (*Group, error) {
 	h := g.host

@@ -1,10 +1,6 @@
 package replication
 
-import (
-	"slices"
-
-	"github.com/cockroachdb/pebble/v2"
-)
+import "slices"
 
 // This file is about a first member that starts before it has its data. See "Members that hold only
 // the log" in doc.go.
@@ -54,17 +50,17 @@ func (r *replica) fill(attach func(state []byte) error) {
 	if r.staging != nil {
 		r.staging.abandon()
 	}
-	r.replayFrom(r.log.record.Applied, r.log.record.State)
+	r.replayFrom(r.log.record.Applied, r.log.record.State, nil)
 }
 
-// replayFrom stores that the machine has the data as of a committed entry, and has it given the later ones.
-func (r *replica) replayFrom(index uint64, state []byte) {
+// replayFrom stores that the machine has the data as of a committed entry, and has it given the later ones. staged may be nil.
+func (r *replica) replayFrom(index uint64, state []byte, staged Staged) {
 	r.syncData()
 	record := r.log.record
 	r.replayEnd, record.Dataless = r.log.applied, false
 	record.LogOnly, record.Applied, record.State, r.log.applied = false, index, state, index
 	r.g.noteProgress(r.log.hard.commit, index)
-	r.write(pebble.Sync, r.log.putRecord)
+	r.storeFilled(staged)
 	r.host.checkpoints.note(r, 0) // which cuts the log, even if nothing is left to apply
 	if r.node != nil {
 		r.startNode() // which is given the committed entries again
@@ -100,8 +96,10 @@ func (r *replica) fillFrom(a *arrival) {
 	}
 	r.log.reading.release()
 	a.staged, a.failure = nil, staged.Install(index)
-	if release(staged); a.failure == nil {
-		r.replayFrom(index, a.header.State)
+	if a.failure == nil {
+		r.replayFrom(index, a.header.State, staged)
+	} else if durable, ok := staged.(DurableStaged); ok {
+		durable.Discard()
 	}
 }
 

@@ -3,6 +3,9 @@ package replication
 import (
 	"context"
 	"io"
+	"iter"
+
+	"github.com/cockroachdb/pebble/v2"
 )
 
 // A Machine is one replica's state machine. Apply, Capture, Staged.Install and
@@ -64,21 +67,25 @@ type TrackedImage interface {
 type Staged interface {
 	// Install replaces the machine's data and State with the snapshot's, which is
 	// at the given index. Config.SyncData follows; a Checkpointer must be durable
-	// on return. An error breaks the replica until Group.Reload or Host.Reopen. After
+	// on return. An error stops the replica with ErrInstall. After
 	// that, or a crash here, it is Empty.
 	Install(index uint64) error
 	// Discard drops the snapshot.
 	Discard()
 }
 
-// A DurableStaged is a Staged whose data is durable by itself, and stays so through Install. A crash in its install
-// costs no copy, since the owner can stage it again for Host.Resume.
+// A DurableStaged is a Staged whose data is durable by itself, and stays so until Discard. An install that fails or is cut
+// short costs no copy: the replica keeps the receipt, the owner keeps both the old data and the new, and Group.Resume tries again.
+// A later snapshot, Revive, Destroy or becoming dataless takes the receipt away, and the owner then discards the data.
 type DurableStaged interface {
 	Staged
 	// Receipt tells the owner where the data is. It is not empty.
 	Receipt() []byte
-	// Release follows Install, once the receipt is no longer stored.
-	Release()
+	// Keep is a Keep for the log that the snapshot replaces, in the write that stores the receipt. Install follows.
+	// It is not called for a replica that holds only the log, and keeps that.
+	Keep(b *pebble.Batch, commands iter.Seq[[]byte]) error
+	// Finish removes the owner's record of the old data, in the write that follows a successful Install. Discard comes next.
+	Finish(b *pebble.Batch) error
 }
 
 // An Effect is a barrier after a command: Config.SyncData runs, and then all of

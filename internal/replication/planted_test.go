@@ -65,8 +65,8 @@ var plantedBugs = []plantedBug{
 	{"absent members are never excused", "recovery.go", "if heard && slices", "if heard && false && slices"},
 	{"an emptied member does not tell what is committed", "commit.go", "needed := e.Emptied", "needed := false"},
 
-	{"an install is not resumed", "replica.go", "r.resumeInstall(how.unfinished)", "r.resumeInstall(nil)"},
-	{"a snapshot is released before its install is stored", "install.go", "r.syncData()", "release(staged); r.syncData()"},
+	{"an install is not resumed", "install.go", "r.finishInstall(staged, successor, hard); err != nil {\n\t\treturn err", "error(nil); err != nil {\n\t\treturn err"},
+	{"a snapshot is discarded before its install is stored", "install.go", "r.syncData()\n\tr.log.restart", "staged.Discard(); r.syncData()\n\tr.log.restart"},
 
 	{"any run of an appointed leader leads", "replica.go", "how.fresh && how.appointed != raft.None", "how.appointed != raft.None"},
 	{"a follower sleeps through its leader's death", "asleep.go", " && r.live(r.leader)", ""},

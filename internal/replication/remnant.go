@@ -17,13 +17,6 @@ import (
 // that the machine's durable data may lack. The last of them may never have been committed.
 type Keep func(b *pebble.Batch, commands iter.Seq[[]byte]) error
 
-// A KeepingStaged is a Staged that keeps some of the data that its snapshot does not cover.
-type KeepingStaged interface {
-	Staged
-	// Keep is a Keep for the log that the snapshot replaces. It is called just before Install.
-	Keep(b *pebble.Batch, commands iter.Seq[[]byte]) error
-}
-
 // unrecordedCommands yields the commands after the stored applied index.
 func (l *raftLog) unrecordedCommands(yield func([]byte) bool) {
 	for i := max(l.record.Applied, l.record.BaseIndex) + 1; i <= l.last().index; i++ {
@@ -80,7 +73,7 @@ func (g *Group) Revive(from Revival) error {
 		if !r.active() {
 			return
 		}
-		if r.filled() && !r.log.dataless() {
+		if !r.log.empty() && !r.log.dataless() {
 			err = errors.New("a snapshot has filled the replica")
 			return
 		}

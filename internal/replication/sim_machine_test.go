@@ -206,7 +206,6 @@ func (s *simStaged) Install(index uint64) error {
 	p.w.counts.snapshots++
 	p.w.logf("%s installs %v at %d", p.name, m.name, index)
 	if p.crashInInstall && p.w.chance(0.3) {
-		p.w.failedInstalls[m.name] = true
 		return errInstallFailed
 	} else if p.crashInInstall {
 		p.writesLeft = 1 + p.w.random.IntN(4)

@@ -15,9 +15,6 @@ func (p *simProcess) reopenAll() {
 			s.State = nil
 		}
 		m := p.newMachine(name{s.Group, s.Replica}, s.State)
-		if p.resume(m, s) {
-			continue
-		}
 		g, err := p.host.Reopen(s.Group, s.Replica, m.machine())
 		must(err)
 		p.adopt(m, g)
@@ -148,7 +145,7 @@ func (p *simProcess) join(n name, r *simRecord) {
 
 func (p *simProcess) tend(m *simMachine, r *simRecord, status Status) {
 	w := p.w
-	if errors.Is(status.Err, errInstallFailed) || errors.Is(status.Err, ErrDataless) {
+	if errors.Is(status.Err, ErrInstall) || errors.Is(status.Err, ErrDataless) {
 		w.logf("%s reloads %v", p.name, m.name)
 		empty := p.newMachine(m.name, nil)
 		g, err := m.handle.Reload(empty.machine())
@@ -156,7 +153,7 @@ func (p *simProcess) tend(m *simMachine, r *simRecord, status Status) {
 		p.adopt(empty, g)
 		return
 	}
-	m.checkCopyKept()
+	p.resume(m)
 	snapshot := r.unfilled == m.replica && r.fillsBy() != byAttaching && w.clock >= r.fillAt
 	if m.given != r.want || m.damaged != p.damaged || m.snapshot != snapshot {
 		want := *r.want

@@ -37,7 +37,6 @@ type world struct {
 	leaders map[[2]uint64]uint64 // by group and term: the run that led
 	applied map[[2]uint64]string // by group and index: the command
 
-	failedInstalls map[name]bool // the replicas whose disks have failed one
 }
 
 // worldShape is what a seed decides before it starts.
@@ -75,7 +74,7 @@ type simFailure string
 func newWorld(seed uint64, trace io.Writer) *world {
 	w := &world{
 		random: rand.New(rand.NewPCG(seed, 0)), trace: trace, cuts: map[[2]*simNode]bool{},
-		leaders: map[[2]uint64]uint64{}, applied: map[[2]uint64]string{}, failedInstalls: map[name]bool{},
+		leaders: map[[2]uint64]uint64{}, applied: map[[2]uint64]string{},
 	}
 	w.shape = worldShape{
 		nodes: pick(w, 3, 4, 6, 6, 6, 7, 9), zones: 3, latency: pick(w, time.Millisecond, 5*time.Millisecond, 40*time.Millisecond),

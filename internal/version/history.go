@@ -40,4 +40,6 @@ var introduced = map[protoreflect.FullName]uint32{
 	"longshore.internal.Salvage.node":         5,
 	"longshore.internal.Salvage.end":          5,
 	"longshore.internal.Salvage.rest":         5,
+
+	"longshore.internal.Replica.since_gen": 6,
 }

@@ -159,6 +159,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A failed or cut export loaded and imported as a success](failed-export-loads-as-success.md)
 - [One failed handover kept a mended node failing](failed-handover-keeps-a-node-failing.md)
 - [An outage of reads broke each leader in turn, and left only the laggard](failed-log-read-breaks-replicas.md)
+- [A failed install deleted the old copy and the new one](failed-install-deletes-both-copies.md)
 - [One failed read during a drop erased other tables' writes](failed-read-in-a-cut.md)
 - [One failed read while a snapshot was installed broke the replica](failed-read-in-an-install.md)
 - [One failed sync cost a node its disk at the next reboot](failed-sync-is-retried.md)
@@ -235,6 +236,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A deleted misdated point stayed in a copy that came after its date](late-copy-keeps-a-misdated-point.md)
 - [A prune's slow deletion removed a file that a copy had put back](late-delete-damages-a-copied-point.md)
 - [Beside a full disk, a late replica waited for a snapshot from itself](late-leader-beside-a-full-disk.md)
+- [A later disk of a recovery's survivor was overwritten unsaved](later-disk-of-a-survivor.md)
 - [A late replica's log was deleted without proof](late-log-deleted-without-proof.md)
 - [Late replicas' logs grew without bound](late-logs-without-bound.md)
 - [A rebuilt catalog deleted tables on nodes that started late](late-nodes-tables-lost.md)

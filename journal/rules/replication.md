@@ -6,11 +6,13 @@ Each rule is followed by the bugs that taught it.
   - [A cloned or woken process voted with an old disk](../bugs/clones-vote.md)
   - [The original of a cloned witness could prove an old disk](../bugs/cloned-witness.md)
   - [Removed nodes went on serving, came back, or disturbed their successors](../bugs/removed-nodes-go-on.md)
+  - [A later disk of a recovery's survivor was overwritten unsaved](../bugs/later-disk-of-a-survivor.md)
 - **Never delete a copy that may be needed.** First show that another is readable, has caught up and can be copied.
   - [Repair deleted a copy that it could not replace](../bugs/repair-deleted-good-copies.md)
   - [Beside a full disk, repair deleted a voter that the shard needed](../bugs/repair-deleted-a-needed-voter.md)
   - [A node that missed a split deleted the right half's last copy](../bugs/snapshot-deletes-right-halfs-last-copy.md)
   - [A crash in a snapshot's install cost a copy, and one lost disk then lost the shard](../bugs/crash-in-an-install-costs-a-copy.md)
+  - [A failed install deleted the old copy and the new one](../bugs/failed-install-deletes-both-copies.md)
 - **Never infer what a recovered catalog has missed.** Store each change on keepers before acting on it. Refuse a node that knows more, however late it starts, and leave its data alone.
   - [Inferring it from the nodes' data caused 39 bugs](../cluster/catalog-keepers.md)
   - [A rebuilt catalog deleted the tables that it had never heard of](../bugs/rebuilt-catalog-deletes-unknown-tables.md)

@@ -36,7 +36,6 @@ None of these is settled, and none has a marked test.
 - By reading, a copy from before a split is deleted unsaved if the fourth release [recovered only the right half, and merged it back](../bugs/recovery-forgotten-in-an-old-checkpoint.md).
 - By reading, `releaseWay` may delete a copy unsaved if a disk returns after its rolled-back twin took part in a merge.
 - By reading, `presumeRenamesDone` may block a shard that has a later order which it has not committed.
-- One bad block in a snapshot that a node finishes installing at its start makes it delete the whole snapshot. So does a disk that keeps failing for 5 s in an install. That loses data only if no other copy is left.
 - If the main store fails, and a lagging mirror lacks a later revocation, `restore --point` only warns. By reading, brief denials can hide the list of a backup whose root counts no revocations.
 - Once, a bucket that was emptied as a standing backup stored its root refused the copy back from another.
 - Once, with U+0001 in the prefix, `backup --repo` failed on the S3 emulator, and wrongly said that its hold had been released.

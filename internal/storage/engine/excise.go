@@ -41,9 +41,13 @@ func (e *Engine) checkEdges(span keys.Span) error {
 	return errors.Join(e.checkEdge(span.Start, true), e.checkEdge(span.End, false))
 }
 
-// CheckInstall fails, without changing anything, if damage at the span's edges would now make Install fail.
-func (l *Lease) CheckInstall(staged *Staged) error {
-	return l.shared(func() error { return l.engine.checkEdges(hull(l.Span(), staged.span)) })
+// CheckInstall fails, without changing anything, if damage at the edges of staged's span would now make Install fail.
+func (e *Engine) CheckInstall(staged *Staged) error {
+	if err := e.enter(); err != nil {
+		return err
+	}
+	defer e.leave()
+	return e.checkEdges(staged.span)
 }
 
 // checkEdge checks what lies just before edge, or else from edge on.

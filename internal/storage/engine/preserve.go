@@ -1,10 +1,13 @@
 package engine
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
+	"path/filepath"
 	"slices"
 	"strings"
 
@@ -78,29 +81,59 @@ func (e *Engine) checkStaged(path string) error {
 }
 
 // Restage returns a snapshot that an earlier run preserved. It must come before Sweep, which deletes all others.
-func (e *Engine) Restage(stored []byte) (_ *Staged, err error) {
-	var r receipt
-	if err := json.Unmarshal(stored, &r); err != nil {
-		return nil, fmt.Errorf("read the list of a snapshot's files: %w", err)
+// If some of its files are gone, Install fails, and the rest stay until Discard.
+func (e *Engine) Restage(stored []byte) (*Staged, error) {
+	r, err := parseReceipt(stored)
+	if err != nil {
+		return nil, err
 	}
 	s := &Staged{staging: staging{engine: e}, files: stagedFiles{pack: &Pack{engine: e}}, span: keys.Span{Start: r.Start, End: r.End}, preserved: true}
 	for _, name := range r.Tables {
-		path := e.fs.PathJoin(e.stagingDir, name)
-		_, missing := e.fs.Stat(path)
-		s.staging.paths, err = append(s.staging.paths, path), errors.Join(err, missing)
+		s.staging.paths = append(s.staging.paths, e.fs.PathJoin(e.stagingDir, name))
 	}
 	for _, x := range r.Extents {
 		s.files.external = append(s.files.external, externalFile(x.Name, x.First, x.Last))
-		if err == nil {
-			err = s.files.pack.hold(parseExtent(x.Name).pack)
-		}
-	}
-	if err != nil {
-		s.Discard()
-		return nil, err
+		s.missing = cmp.Or(s.missing, s.files.pack.hold(parseExtent(x.Name).pack))
 	}
 	e.unclaimed.paths = slices.DeleteFunc(e.unclaimed.paths, func(path string) bool { return slices.Contains(s.staging.paths, path) })
 	return s, nil
+}
+
+func parseReceipt(stored []byte) (r receipt, _ error) {
+	if err := json.Unmarshal(stored, &r); err != nil {
+		return r, fmt.Errorf("read the list of a snapshot's files: %w", err)
+	}
+	return r, nil
+}
+
+// SavePreserved calls SaveUnused for each file that is left of a preserved snapshot, and returns their folder. The bytes are copied
+// as they are, so damage in them is no obstacle.
+func (e *Engine) SavePreserved(stored []byte, prefix string) (folder string, _ error) {
+	r, err := parseReceipt(stored)
+	if err != nil {
+		return "", err
+	}
+	var paths []string
+	for _, name := range r.Tables {
+		paths = append(paths, e.fs.PathJoin(e.stagingDir, name))
+	}
+	for _, x := range r.Extents {
+		paths = append(paths, e.packs.path(parseExtent(x.Name).pack))
+	}
+	for _, path := range slices.Compact(paths) {
+		_, err := e.SaveUnused(prefix, filepath.Ext(path), func(w io.Writer) error {
+			file, err := e.fs.Open(path)
+			if err != nil {
+				return err
+			}
+			_, err = io.Copy(w, file)
+			return errors.Join(err, file.Close())
+		})
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return "", fmt.Errorf("copy %s: %w", path, err)
+		}
+	}
+	return e.path(unusedDir), nil
 }
 
 // hold keeps a file of an earlier run on disk until the pack is closed.

@@ -52,7 +52,7 @@ func TestAPreservedSnapshotOutlastsPowerCutsAndItsOwnInstall(t *testing.T) {
 	expect(t, must(cutPower().Claim(keys.TableSpan(1))), data)
 }
 
-func TestAPreservedSnapshotThatLacksAFileIsRefusedAndSwept(t *testing.T) {
+func TestAPreservedSnapshotThatLacksAFileIsRefusedAndKeepsTheRest(t *testing.T) {
 	t.Parallel()
 	for folder, part := range map[string]string{stagingDir: preservedPrefix, packDir: packSuffix} {
 		disk := vfs.NewMem()
@@ -60,12 +60,20 @@ func TestAPreservedSnapshotThatLacksAFileIsRefusedAndSwept(t *testing.T) {
 		_, receipt, _ := stagePreserved(t, e)
 		check(t, errors.Join(e.Close(), disk.Remove(filesIn(disk, folder, part)[0])))
 		e = open(t, testConfig(disk))
-		if _, err := e.Restage(receipt); !errors.Is(err, fs.ErrNotExist) {
-			t.Errorf("without a file in %s, Restage gave %v", folder, err)
-		}
+		staged := must(e.Restage(receipt))
 		check(t, e.Sweep())
+		if err := must(e.Claim(staged.Span())).Install(staged); !errors.Is(err, fs.ErrNotExist) {
+			t.Errorf("without a file in %s, Install gave %v", folder, err)
+		}
+		kept := append(filesIn(disk, stagingDir, ""), filesIn(disk, packDir, packSuffix)...)
+		must(e.SavePreserved(receipt, "saved."))
+		if saved := filesIn(disk, unusedDir, "saved."); len(kept) == 0 || len(saved) != len(kept) {
+			t.Errorf("without a file in %s, it keeps %v and saves %v", folder, kept, saved)
+		}
+		staged.Discard()
+		check(t, e.packs.deleteUnused(e.data))
 		if left := append(filesIn(disk, stagingDir, ""), filesIn(disk, packDir, packSuffix)...); len(left) > 0 {
-			t.Errorf("the sweep left %v", left)
+			t.Errorf("a discarded snapshot left %v", left)
 		}
 	}
 }

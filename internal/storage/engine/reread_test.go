@@ -157,10 +157,10 @@ func TestDamageThatWouldFailAnInstallIsFoundBeforehand(t *testing.T) {
 	check(t, must(source.View()).Stream(t.Context(), &stream))
 	staged := must(lease.engine.Stage(t.Context(), &stream, space.Loads))
 	defer staged.Discard()
-	if err := lease.CheckInstall(staged); !errors.Is(err, ErrDamaged) {
+	if err := lease.engine.CheckInstall(staged); !errors.Is(err, ErrDamaged) {
 		t.Fatalf("the check gave %v", err)
 	}
-	check(t, source.CheckInstall(staged))
+	check(t, source.engine.CheckInstall(staged))
 }
 
 // Its old keys can go only with the block that it shares.

@@ -78,6 +78,7 @@ type Staged struct {
 	files            stagedFiles
 	span             keys.Span
 	spent, preserved bool
+	missing          error // of a file that Restage did not find
 }
 
 // Stage stores a stream that View.Stream wrote, reading no further than its end. It fails with
@@ -153,6 +154,9 @@ func (l *Lease) Install(staged *Staged) error {
 		old := l.Span()
 		if staged.spent {
 			return errors.New("install a snapshot: it was already installed or discarded")
+		}
+		if staged.missing != nil {
+			return fmt.Errorf("install a snapshot: %w", staged.missing)
 		}
 		if !old.Overlaps(staged.span) {
 			return fmt.Errorf("install a snapshot of %x: %w %x", staged.span, ErrOutside, old)
