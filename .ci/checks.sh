@@ -72,6 +72,12 @@ check_pure() { go_test -timeout 30m "${pure[@]}"; }
 
 check_simulated() { go_test -timeout 30m ./internal/replication -run "$simulated"; }
 
+# check_whole runs the whole system on a simulated clock, with slow disks.
+check_whole() {
+  read -ra slow_disks <<<"$(test/whole/slowdisks.sh)"
+  go_test "${slow_disks[@]}" -timeout 60m ./test/whole
+}
+
 # check_compile fills Go's build cache, so that the compiler does not compete with later tests.
 check_compile() {
   go list -export -test -deps -race ./... >/dev/null
@@ -85,7 +91,7 @@ check_quick() { go test -short ./...; }
 # check_race tests every package that has no other check. The longest start first.
 check_race() {
   longest=(./internal/node ./internal/storage/engine ./test/formats)
-  list=$(go list "${longest[@]}" ./... | grep -vxF "$(go list "${pure[@]}" "${processes[@]}" ./internal/replication ./test/e2e)")
+  list=$(go list "${longest[@]}" ./... | grep -vxF "$(go list "${pure[@]}" "${processes[@]}" ./internal/replication ./test/e2e ./test/whole)")
   mapfile -t packages <<<"$list"
   test_with_race -p $(((cores + 11) / 12)) "${packages[@]}"
 }

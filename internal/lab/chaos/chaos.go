@@ -6,10 +6,8 @@
 package chaos
 
 import (
-	"bufio"
 	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"math"
@@ -192,7 +190,7 @@ func runLocal(ctx context.Context, o Options, config workload.Config, dir string
 
 	n := &nemesis{
 		cluster: c, schedule: s, extras: e, trial: t, admin: w.Admin, record: config.Record, seed: o.Seed, readyCopies: config.ReadyCopies,
-		members: c.started, gone: map[string]bool{}, held: map[string]bool{}, cuts: map[*fault][]link{}, excused: map[excuse]int64{},
+		members: c.started, gone: map[string]bool{}, held: map[string]bool{}, cuts: map[*fault][]link{},
 	}
 	running, stop := context.WithCancel(ctx)
 	var watchers sync.WaitGroup
@@ -230,19 +228,12 @@ func runLocal(ctx context.Context, o Options, config workload.Config, dir string
 
 // keep writes a run's history, and removes what is large and says little.
 func keep(dir string, events []history.Event) error {
-	file, err := os.Create(filepath.Join(dir, "history.jsonl"))
-	if err != nil {
-		return err
-	}
-	out := bufio.NewWriter(file)
-	for _, e := range events {
-		err = cmp.Or(err, json.NewEncoder(out).Encode(e))
-	}
+	err := workload.Save(dir, events)
 	copies, _ := filepath.Glob(filepath.Join(dir, "cluster", "*-[0-9].[di]*")) // .durable and .image
 	for _, path := range append(copies, filepath.Join(dir, "store"), filepath.Join(dir, "network")) {
 		err = errors.Join(err, os.RemoveAll(path))
 	}
-	return errors.Join(err, out.Flush(), file.Close())
+	return err
 }
 
 var crashLine = regexp.MustCompile(`(?m)^(panic|fatal error|WARNING: DATA RACE|longshore|Error).*$`)

@@ -12,6 +12,7 @@ import (
 
 	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/internal/base/parallel"
+	"github.com/longshore-db/longshore/internal/lab/chaos/damage"
 	"github.com/longshore-db/longshore/internal/lab/chaos/history"
 	"github.com/longshore-db/longshore/internal/lab/chaos/workload"
 	"github.com/longshore-db/longshore/internal/lab/emulator"
@@ -38,6 +39,7 @@ type nemesis struct {
 	seed        uint64
 	readyCopies uint32 // of the run's restores
 
+	excuses  damage.Excuses
 	broken   [2]links.Host // the ends of the path that the trial has broken
 	mostFill atomic.Int64  // the percentage that no small disk may reach now
 
@@ -46,7 +48,6 @@ type nemesis struct {
 	members []local.Process   // that should be running
 	held    map[string]bool   // by a fault, which alone may stop or start them
 	cuts    map[*fault][]link // in force
-	excused map[excuse]int64  // from this length of the log
 }
 
 type link struct{ from, to []string }

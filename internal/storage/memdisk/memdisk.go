@@ -1,6 +1,6 @@
-// Package memdisk lets a test cut the power of a disk in memory while that is in use.
+// Package memdisk lets a test cut the power of a disk in memory while that is in use. [FS] is such a disk, which can also fill up.
 //
-// Three methods of Pebble's MemFS take its read lock twice, and so deadlock with a CrashClone that begins in between.
+// Pebble's MemFS is another. Three of its methods take its read lock twice, and so deadlock with a CrashClone that begins in between.
 // [Live] and [Clone] keep them apart.
 package memdisk
 

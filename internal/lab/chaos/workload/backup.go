@@ -3,12 +3,14 @@ package workload
 import (
 	"context"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"time"
 
 	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/backup"
+	"github.com/longshore-db/longshore/client"
 	"github.com/longshore-db/longshore/internal/lab/chaos/history"
 	"github.com/longshore-db/longshore/internal/storage/objstore"
 )
@@ -29,11 +31,17 @@ func (w *Workload) backUp(ctx context.Context, random *rand.Rand) error {
 	if err := w.await(ctx, request.Id, "succeeded"); err != nil {
 		return err
 	}
-	return w.withStore(ctx, name, func(store objstore.RetryingStore) error { return w.recordBackup(ctx, store, request.Id, call, tables) })
+	return w.withStore(ctx, name, func(store objstore.RetryingStore) error {
+		b, err := w.recordBackup(ctx, store, request.Id, call, tables)
+		b.URL = request.Url
+		w.keep(b)
+		return err
+	})
 }
 
 // recordBackup records what a backup holds of some tables. Its cut was no earlier than call.
-func (w *Workload) recordBackup(ctx context.Context, store backup.Source, id string, call time.Duration, tables []*table) error {
+func (w *Workload) recordBackup(ctx context.Context, store backup.Source, id string, call time.Duration, tables []*table) (Written, error) {
+	b := Written{diffs: map[*table]map[string]string{}}
 	differs := map[string]*differ{}
 	for _, t := range tables {
 		differs[t.name] = t.differ("", "")
@@ -42,12 +50,13 @@ func (w *Workload) recordBackup(ctx context.Context, store backup.Source, id str
 		return backup.ReadFile(ctx, store, f, differs[table].add)
 	})
 	if err != nil {
-		return fmt.Errorf("read the finished backup %s: %w", id, err)
+		return b, fmt.Errorf("read the finished backup %s: %w", id, err)
 	}
 	for _, t := range tables {
-		w.record.Add(history.Event{Op: history.Backup, Call: call, Job: id, Table: t.name, Diff: differs[t.name].finish(), Outcome: history.OK})
+		b.diffs[t] = differs[t.name].finish()
+		w.record.Add(history.Event{Op: history.Backup, Call: call, Job: id, Table: t.name, Diff: b.diffs[t], Outcome: history.OK})
 	}
-	return nil
+	return b, nil
 }
 
 func (w *Workload) submitBackup(ctx context.Context, request *api.BackupRequest) error {
@@ -57,4 +66,38 @@ func (w *Workload) submitBackup(ctx context.Context, request *api.BackupRequest)
 		w.record.Addf(history.Note, "submit %s of %d tables: %v", request.Id, len(request.Tables), err)
 		return err
 	})
+}
+
+// Written is a backup or recovery point that the run has made and read.
+type Written struct {
+	URL, Point string // Point is empty for a plain backup
+
+	diffs map[*table]map[string]string // as recorded, and so checked against the clients' writes
+}
+
+// keep notes backups that will stay in the store.
+func (w *Workload) keep(backups ...Written) {
+	w.writtenMu.Lock()
+	defer w.writtenMu.Unlock()
+	w.written = append(w.written, backups...)
+}
+
+// Written returns the run's backups that are still in the store. It follows Finish.
+func (w *Workload) Written() []Written { return w.written }
+
+// CheckRestored fails unless the tables under a prefix, in any cluster, hold exactly what the backup does.
+func (b Written) CheckRestored(ctx context.Context, reader *client.Client, prefix string) error {
+	for t, want := range b.diffs {
+		d := t.differ("", "")
+		for pair, err := range reader.Scan(ctx, prefix+t.name, client.Range{}) {
+			if err != nil {
+				return err
+			}
+			d.add(pair.Key, pair.Value)
+		}
+		if got := d.finish(); !maps.Equal(got, want) {
+			return fmt.Errorf("%s from %s %s has the writes %.1000s, and not %.1000s", t.name, b.URL, b.Point, fmt.Sprint(got), fmt.Sprint(want))
+		}
+	}
+	return nil
 }

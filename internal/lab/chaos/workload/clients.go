@@ -28,7 +28,7 @@ func (w *Workload) startClients(ctx, stop context.Context) {
 	run := func(seed, stream uint64, pause time.Duration, step func(context.Context, *rand.Rand)) {
 		random := rand.New(rand.NewPCG(seed, stream))
 		w.clientsDone.Go(func() {
-			for parallel.Sleep(stop, pause) {
+			for parallel.Sleep(stop, w.slowed(pause)) {
 				step(ctx, random)
 			}
 		})
@@ -189,7 +189,7 @@ func (w *Workload) grow(ctx context.Context, random *rand.Rand) {
 	key := fmt.Sprintf("%s+fat%03d", t.key(t.size()/2), step)
 	switch filling := w.grown/(fatKeys+rest)%2 == 0; {
 	case step >= fatKeys,
-		filling && w.put(ctx, via, t, key, fatValue) == history.OK,
+		filling && w.put(ctx, via, t, key, int(w.sized(fatValue))) == history.OK,
 		!filling && w.delete(ctx, via, t, key) == history.OK:
 		w.grown++
 	}

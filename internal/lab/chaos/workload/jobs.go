@@ -49,11 +49,11 @@ func (w *Workload) withStore(ctx context.Context, name string, use func(objstore
 
 func (w *Workload) generate(ctx context.Context) (err error) {
 	scale := max(w.config.Scale, 1)
-	if w.live, err = w.newJob(ctx, "live", gen.Config{Tables: 8, Files: 16, Bytes: 6 << 20, Seed: w.random.Uint64()}, 0); err != nil {
+	if w.live, err = w.newJob(ctx, "live", gen.Config{Tables: 8, Files: 16, Bytes: w.sized(6 << 20), Seed: w.random.Uint64()}, 0); err != nil {
 		return err
 	}
 	tables := 10 + w.random.IntN(60)
-	main := gen.Config{Tables: tables, Files: int64(tables) + 40*scale, Bytes: 20 << 20 * scale, UniformTables: w.random.IntN(3) == 0}
+	main := gen.Config{Tables: tables, Files: int64(tables) + 40*scale, Bytes: w.sized(20 << 20 * scale), UniformTables: w.random.IntN(3) == 0}
 	main.Seed = w.random.Uint64()
 	if w.main, err = w.newJob(ctx, "main", w.grouped(main), w.config.Duration*3/4); err != nil {
 		return err
@@ -73,7 +73,7 @@ func (w *Workload) generate(ctx context.Context) (err error) {
 	}
 	w.tables = slices.Concat(w.live.tables, w.main.tables)
 	if w.plan.Cancel {
-		doomed := gen.Config{Tables: 12, Files: 24, Bytes: 6 << 20, UniformTables: true, Seed: w.random.Uint64()}
+		doomed := gen.Config{Tables: 12, Files: 24, Bytes: w.sized(6 << 20), UniformTables: true, Seed: w.random.Uint64()}
 		if w.doomed, err = w.newJob(ctx, "doomed", w.grouped(doomed), w.config.Duration/2); err != nil {
 			return err
 		}
@@ -82,7 +82,7 @@ func (w *Workload) generate(ctx context.Context) (err error) {
 	if w.config.Tiny {
 		// Files of 10 kB, in tables that span shards and tables that share them. It draws nothing
 		// from w.random, which leaves the rest of the run as it would be without.
-		tiny := gen.Config{Tables: 12, Files: 1000, Bytes: 10 << 20, Seed: w.config.Seed}
+		tiny := gen.Config{Tables: 12, Files: w.sized(1000), Bytes: w.sized(10 << 20), Seed: w.config.Seed}
 		if w.tiny, err = w.newJob(ctx, "tiny", tiny, w.config.Duration*3/4); err != nil {
 			return err
 		}

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"slices"
 	"time"
 
 	"github.com/longshore-db/longshore/api"
@@ -19,7 +18,7 @@ import (
 func (w *Workload) AddPoints(ctx context.Context, random *rand.Rand) error {
 	const name = "points"
 	tables := w.live.tables
-	standing := &api.BackupRequest{Url: w.under(w.config.Store, name), Id: w.prefix + name, Tables: names(tables), Repository: true, EveryMs: 1000}
+	standing := &api.BackupRequest{Url: w.under(w.config.Store, name), Id: w.prefix + name, Tables: names(tables), Repository: true, EveryMs: w.slowed(time.Second).Milliseconds()}
 	if err := w.submitBackup(ctx, standing); err != nil {
 		return err
 	}
@@ -30,14 +29,14 @@ func (w *Workload) AddPoints(ctx context.Context, random *rand.Rand) error {
 		w.sometime(ctx, random, 0.7)
 		slowEnded <- errors.Join(err, w.cancelBackup(ctx, slow.Id))
 	}()
-	err := w.withStore(ctx, name, func(store objstore.RetryingStore) error { return w.followPoints(ctx, store, tables) })
+	err := w.withStore(ctx, name, func(store objstore.RetryingStore) error { return w.followPoints(ctx, store, standing.Url, tables) })
 	return errors.Join(err, w.cancelBackup(ctx, standing.Id), <-slowEnded)
 }
 
-func (w *Workload) followPoints(ctx context.Context, store repository.Store, tables []*table) error {
-	var seen []string
+func (w *Workload) followPoints(ctx context.Context, store repository.Store, url string, tables []*table) error {
+	seen := map[string]Written{}
 	var faultyUntil time.Time
-	for parallel.Sleep(ctx, 500*time.Millisecond) {
+	for parallel.Sleep(ctx, w.slowed(500*time.Millisecond)) {
 		if !w.healed.Load() {
 			faultyUntil = time.Now()
 		}
@@ -48,11 +47,21 @@ func (w *Workload) followPoints(ctx context.Context, store repository.Store, tab
 		if err != nil && len(seen) > 0 { // until its first point, the repository need not exist
 			return err
 		}
-		for _, id := range slices.DeleteFunc(ids, func(id string) bool { return slices.Contains(seen, id) }) {
-			seen = append(seen, id)
+		for i, id := range ids {
+			if _, ok := seen[id]; ok {
+				continue
+			}
 			at := repository.TimeOf(id)
-			if err := w.recordBackup(ctx, repository.At(store, id), id, at.Sub(w.record.Began), tables); err != nil || w.healed.Load() && at.After(faultyUntil) {
+			point, err := w.recordBackup(ctx, repository.At(store, id), id, at.Sub(w.record.Began), tables)
+			if err != nil {
 				return err
+			}
+			point.URL, point.Point = url, id
+			if seen[id] = point; w.healed.Load() && at.After(faultyUntil) {
+				for _, id := range ids[:i+1] {
+					w.keep(seen[id])
+				}
+				return nil
 			}
 		}
 	}

@@ -1,7 +1,11 @@
 package workload
 
 import (
+	"bytes"
+	"encoding/json"
 	"fmt"
+	"os"
+	"path/filepath"
 	"slices"
 	"sync"
 	"time"
@@ -44,4 +48,15 @@ func (r *Recorder) Events() []history.Event {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	return slices.Clone(r.events)
+}
+
+// Save writes events to history.jsonl in a folder.
+func Save(dir string, events []history.Event) error {
+	var lines bytes.Buffer
+	for _, e := range events {
+		if err := json.NewEncoder(&lines).Encode(e); err != nil {
+			return err
+		}
+	}
+	return os.WriteFile(filepath.Join(dir, "history.jsonl"), lines.Bytes(), 0o600)
 }

@@ -30,11 +30,16 @@ type Config struct {
 	// Store is the URL under which backups go, as the cluster reaches it. LocalStore is the same
 	// place as this process does.
 	Store, LocalStore string
+	Dial              rpc.DialFunc // nil for the operating system's
 	Seed              uint64
+	// Slowdown, if above 1, multiplies the pauses between requests and between recovery points, which makes long faults cheap.
+	Slowdown int
 	// Duration is how long the faults will last. The main restore is paced to take most of it.
 	Duration time.Duration
 	// Scale multiplies the size of the main restore.
 	Scale int64
+	// Small halves the data, but for the large and late restores.
+	Small bool
 	// Tiny adds a restore of files so small that nodes rewrite them.
 	Tiny bool
 	// Large adds two restores of large files, some 500 to 800 MiB in all.
@@ -98,6 +103,8 @@ type Workload struct {
 	writes             atomic.Int64
 	healed             atomic.Bool
 	grown              int
+	written            []Written // guarded by writtenMu
+	writtenMu          sync.Mutex
 
 	stopClients, stopChurn  context.CancelFunc
 	abort                   context.CancelFunc
@@ -114,7 +121,7 @@ func Prepare(ctx context.Context, c Config) (_ *Workload, err error) {
 	random := rand.New(rand.NewPCG(c.Seed, 1))
 	chance := func(percent int) bool { return random.IntN(100) < percent }
 	w := &Workload{
-		config: c, record: c.Record, random: random, pool: rpc.NewPool(folder, nil), abort: func() {},
+		config: c, record: c.Record, random: random, pool: rpc.NewPool(folder, c.Dial), abort: func() {},
 		prefix: fmt.Sprintf("c%04x-", rand.N(1<<16)), // so that a seed can run again on one cluster
 		plan: plan{
 			Source: pick(random, []api.Source{api.Source_SOURCE_AUTO, api.Source_SOURCE_STORE, api.Source_SOURCE_PEERS}),
@@ -130,7 +137,7 @@ func Prepare(ctx context.Context, c Config) (_ *Workload, err error) {
 	leader := rpc.NewLeader(w.pool, folder.Coordinators)
 	w.Admin, w.directory = api.NewAdminClient(leader), api.NewDirectoryClient(leader)
 	for range 3 {
-		opened, err := client.Open(c.Cluster, client.WithTimeout(longTimeout))
+		opened, err := client.Open(c.Cluster, client.WithTimeout(longTimeout), client.WithDialer(c.Dial))
 		if err != nil {
 			return nil, err
 		}
@@ -230,6 +237,17 @@ func (w *Workload) errand(ctx context.Context, what string, do func(context.Cont
 	if err := do(ctx); err != nil && !errors.Is(ctx.Err(), context.Canceled) {
 		w.record.Addf(history.Failed, "%s: %v", what, err)
 	}
+}
+
+func (w *Workload) sized(amount int64) int64 {
+	if w.config.Small {
+		return amount / 2
+	}
+	return amount
+}
+
+func (w *Workload) slowed(pause time.Duration) time.Duration {
+	return pause * time.Duration(max(w.config.Slowdown, 1))
 }
 
 // Close stops whatever still runs.

@@ -1,0 +1,61 @@
+package whole_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/longshore-db/longshore/internal/lab/chaos/history"
+	"github.com/longshore-db/longshore/internal/lab/chaos/workload"
+	"github.com/longshore-db/longshore/internal/lab/gen"
+	"github.com/longshore-db/longshore/test/whole"
+)
+
+// TestARestoreOutlastsFaults has nothing but one command, which must succeed whatever happens meanwhile.
+func TestARestoreOutlastsFaults(t *testing.T) {
+	whole.RunSeeds(t, 8, func(w *whole.World) {
+		url, data := w.Store.Generate("b", gen.Config{Tables: 30, Files: 60, Bytes: 8 << 20, Seed: w.Seed})
+		c := w.NewCluster("main", 3+w.Random.IntN(5))
+		w.Store.SetCaps(200<<10, 0)
+		c.Run("restore", url, "--shard-size", "1MiB", "--id", "job", "--detach", "--source", []string{"auto", "store", "peers"}[w.Seed%3])
+		follower := c.Start("job", "wait", "job")
+		c.Inflict(3*time.Minute, whole.Faults...)
+		w.Store.SetCaps(0, 0)
+		follower.Succeeds()
+		c.Holds(data, "")
+	})
+}
+
+// TestPromisesHoldUnderFaults runs the restores, clients and checks of `lab chaos`, with splits, merges, backups
+// and recovery points. A second cluster then restores those, and must hold what the clients had written.
+func TestPromisesHoldUnderFaults(t *testing.T) {
+	whole.RunSeeds(t, 16, func(w *whole.World) {
+		const length = time.Minute
+		ctx, sometimes := w.Context(), func() bool { return w.Random.IntN(3) == 0 }
+		c := w.NewCluster("main", 3+w.Random.IntN(4))
+		load := c.Workload(workload.Config{
+			Duration: length, Slowdown: 10, Small: true, Tiny: sometimes(), First: sometimes(), Grouped: sometimes(),
+			ReadyCopies: []uint32{0, 0, 1, 3}[w.Random.IntN(4)],
+		})
+		w.Store.SetCaps(load.StoreRate(), 0)
+		load.Start(ctx)
+		load.Go(ctx, "recovery points", load.AddPoints)
+		c.Inflict(length, whole.Faults...)
+		w.Store.SetCaps(0, 0)
+		if !load.Finish(ctx, nil) {
+			return // the history says why
+		}
+		c.Machines().Each((*whole.Machine).Kill)
+		second := w.NewCluster("second", 3)
+		for i, b := range load.Written() {
+			prefix := fmt.Sprint(i, "/")
+			args := []string{"restore", b.URL, "--prefix", prefix}
+			if b.Point != "" {
+				args = append(args, "--point", b.Point)
+			}
+			second.Run(args...)
+			w.Must(b.CheckRestored(ctx, second.Client(), prefix))
+		}
+		w.Logf("%v: %+v", w.Record.Now(), history.Count(w.Record.Events()))
+	})
+}
