@@ -21,7 +21,7 @@ type jobLeader struct{ l *leader }
 // prepareJobs makes the runners of the leader's jobs. They do nothing until they inherit jobs or are given some.
 func (l *leader) prepareJobs() {
 	l.host = jobs.Host{Leader: jobLeader{l}, Config: l.Config, Versions: l.versions, HadKey: l.hadKey}
-	l.planning = make(chan struct{}, 1)
+	l.planning, l.naming = make(chan struct{}, 1), make(chan struct{}, 1)
 	l.restores, l.backups = restores.NewRunner(l.host), backups.NewRunner(l.host)
 }
 
@@ -70,8 +70,8 @@ func (j jobLeader) Plan(place func() error) error {
 }
 
 func (j jobLeader) KeepNames(use func() error) error {
-	j.l.naming.Lock()
-	defer j.l.naming.Unlock()
+	j.l.naming <- struct{}{}
+	defer func() { <-j.l.naming }()
 	return use()
 }
 
