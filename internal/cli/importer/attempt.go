@@ -24,9 +24,17 @@ const cleanUpLimit = time.Minute
 // Once another's root has landed, none ever can, even if their writer is still running.
 type attempt struct {
 	Store
-	id       string
-	key      *backup.Key
-	rootSent bool
+	id         string
+	key        *backup.Key
+	dataFolder string   // holds every file that its root names
+	parts      []string // the attempts that stored those files, if it is a join
+	toLearn    string   // tells the user how to learn an unknown outcome
+	rootSent   bool     // or, for a part, its receipt
+}
+
+func newAttempt(store Store, key *backup.Key) *attempt {
+	id := backup.NewID()
+	return &attempt{Store: store, id: id, key: key, dataFolder: "data/" + id, toLearn: "`longshore inspect --check` says whether a whole backup is there"}
 }
 
 // markName is not "unfinished-import", since the first release could leave that mark beside a finished backup.
@@ -56,7 +64,7 @@ func (a *attempt) PutNew(ctx context.Context, _ string, body io.ReadSeeker) erro
 	if err != nil {
 		return err
 	}
-	_, err = finalize.Root(ctx, a, root, a.key, "data/"+a.id)
+	_, err = finalize.Root(ctx, a, root, a.key, a.dataFolder)
 	return err
 }
 
@@ -99,7 +107,7 @@ func (a *attempt) findMark(ctx context.Context) error {
 // fail deletes the attempt's objects unless its root may have landed, and returns what to report.
 func (a *attempt) fail(ctx context.Context, cause error) error {
 	if a.rootSent && !errors.Is(cause, backup.ErrExists) {
-		return fmt.Errorf("outcome unknown: %w; `longshore inspect --check` says whether a whole backup is there", cause)
+		return fmt.Errorf("outcome unknown: %w; %s", cause, a.toLearn)
 	}
 	// A winner's sweep can break this attempt's writes, which would hide the real cause.
 	if (errors.Is(cause, fs.ErrNotExist) || errors.Is(cause, finalize.ErrIncomplete)) && errors.Is(backup.CheckAbsent(ctx, a), backup.ErrExists) {
@@ -115,10 +123,13 @@ func (a *attempt) discard(ctx context.Context) error {
 	return sweep(ctx, a.Store, a.id)
 }
 
-// sweepUnfinished deletes the objects of every marked attempt but the one whose root has landed.
-func sweepUnfinished(ctx context.Context, store Store, winner string) error {
+// sweepUnfinished deletes the objects of every marked attempt but the winners, whose files the root that has landed names.
+func sweepUnfinished(ctx context.Context, store Store, winners []string) error {
 	var ids []string
-	cancelled := map[string]bool{winner: true}
+	cancelled := map[string]bool{}
+	for _, id := range winners {
+		cancelled[id] = true
+	}
 	err := store.List(ctx, "pages", func(e objstore.Entry) {
 		if found := cancelPattern.FindStringSubmatch(e.Name); found != nil {
 			cancelled[found[1]] = true

@@ -16,12 +16,16 @@ const (
 	KeepLast
 )
 
-// lineBits is how many low bits of a rank hold the place in an input. The input's index is above them.
-const lineBits = 40
+// A rank has the input's index, lineBits for the place in it, and the bit inexactRank.
+const (
+	lineBits = 40
+	// inexactRank marks a record that was read back from a file, and has the least rank of that file's.
+	inexactRank = 1
+)
 
 // rank orders the records of one key so that the one to keep is least. The place is a line or a record's number.
 func (d OnDuplicate) rank(input int, place int64) int64 {
-	rank := int64(input)<<lineBits | place
+	rank := (int64(input)<<lineBits | place) << 1
 	if d == KeepLast {
 		return -rank
 	}
@@ -30,11 +34,24 @@ func (d OnDuplicate) rank(input int, place int64) int64 {
 
 // duplicateError names both places of a repeated key, from the ranks that [Fail] gave them.
 func duplicateError(inputs []Input, table string, key []byte, first, second int64) error {
-	const lineMask = 1<<lineBits - 1
-	where := fmt.Sprintf("line %d", first&lineMask)
-	if first>>lineBits != second>>lineBits {
-		where += " of " + inputs[first>>lineBits].Name
+	placeOf := func(rank int64) (input *Input, place int64) {
+		return &inputs[rank>>1>>lineBits], rank >> 1 & (1<<lineBits - 1)
+	}
+	firstInput, firstPlace := placeOf(first)
+	input, place := placeOf(second)
+	where := fmt.Sprintf("line %d", firstPlace)
+	if firstInput.hasRows {
+		where = fmt.Sprintf("row %d", firstPlace)
+	}
+	if firstInput != input {
+		where += " of " + firstInput.Name
+	}
+	if first&inexactRank != 0 {
+		where += " or later"
 	}
 	err := fmt.Errorf("duplicate key %.64q in table %q, first given on %s; keep one of the two, or pass --on-duplicate first or last", key, table, where)
-	return fmt.Errorf("%s: %w", inputs[second>>lineBits].Name, &jsonl.LineError{Line: second & lineMask, Err: err})
+	if input.hasRows {
+		return fmt.Errorf("%s: row %d: %w", input.Name, place, err)
+	}
+	return fmt.Errorf("%s: %w", input.Name, &jsonl.LineError{Line: place, Err: err})
 }

@@ -33,7 +33,7 @@ func TestTheChosenDuplicateIsKeptAcrossFilesAndRuns(t *testing.T) {
 				inputs = append(inputs, stream(strings.NewReader(string(text)))...)
 			}
 			var store memory
-			o := Options{Table: form.table, Columns: records.Columns{Key: "k", Value: "v"}, OnDuplicate: rule, FileSize: 500, chunkSize: 2000, fanIn: 3}
+			o := Options{Table: form.table, Columns: records.Columns{Key: []string{"k"}, Value: "v"}, OnDuplicate: rule, FileSize: 500, chunkSize: 2000, fanIn: 3}
 			if _, err := Import(t.Context(), inputs, &store, o); err != nil {
 				t.Fatal(err)
 			}

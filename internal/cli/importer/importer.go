@@ -1,20 +1,19 @@
-// Package importer builds a backup from JSON Lines, CSV, TSV or JSON records, sorted or not, in bounded memory.
+// Package importer builds a backup from Parquet, CSV, TSV or JSON, sorted or not, in bounded memory.
 //
-// It is an external merge sort. Chunks of the input (read.go) are sorted in
-// parallel and spilled as runs (sort.go). The runs are merged (merge.go), and the
-// merged stream is cut into data files, which are written in parallel (output.go).
-// Nothing is stored before the whole input has parsed. A failed import deletes what it
-// stored, and one that succeeds deletes what killed ones left (attempt.go).
+// The inputs (list.go) are divided by their formats (read.go), and parsed and sorted in parallel, a chunk at a time
+// (lanes.go). Chunks that are in order go straight into data files (output.go). The others are spilled as runs (sort.go),
+// and merged with those files (build.go). Several machines can each store a part (part.go), for one to join (join.go).
+//
+// A failed import deletes what it stored, and one that succeeds deletes what killed ones left (attempt.go).
 package importer
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/longshore-db/longshore/backup"
-	"github.com/longshore-db/longshore/internal/base/limits"
 	"github.com/longshore-db/longshore/internal/cli/importer/records"
 	"github.com/longshore-db/longshore/internal/storage/finalize"
 	"github.com/longshore-db/longshore/internal/storage/objstore"
@@ -43,60 +42,135 @@ type Options struct {
 	OnDuplicate OnDuplicate
 	// FileSize is the most key and value bytes in a data file, unless one pair is larger.
 	FileSize int64
-	// TempDir holds the sorted runs, about the size of the compressed input. They
+	// TempDir holds the runs of input that is not sorted, about its compressed size. They
 	// have no name there, so even a killed import leaves nothing behind.
 	TempDir string
 	// Key, if set, encrypts the backup.
 	Key *backup.Key
-	// Warn, if set, is told of unused objects that an import which succeeds could not delete.
+	// BadRows, if set, is the path or URL of a new file for up to MaxBadRows records that cannot be imported.
+	BadRows    string
+	MaxBadRows int
+	// Recheck, if set, is called once the inputs have been read. Its error fails the import.
+	Recheck func(context.Context) error
+	// Warn, if set, is told of doubtful inputs, and of unused objects that an import which succeeds could not delete.
 	Warn func(error)
 
 	// Tests shrink these to reach several runs and merge passes with little data.
 	chunkSize, fanIn int
 }
 
-// Import reads every record of the inputs and stores them as a new backup. A bad record
-// or a refused duplicate is a [*jsonl.LineError], and a backup that is already there is
-// [backup.ErrExists].
-func Import(ctx context.Context, inputs []Input, store Store, o Options) (*backup.Backup, error) {
-	if o.FileSize < 0 || o.FileSize > MaxFileSize {
-		return nil, fmt.Errorf("the file size must be from 1 to %d bytes", MaxFileSize)
+func (o Options) warn(err error) {
+	if o.Warn != nil {
+		o.Warn(err)
 	}
-	a := &attempt{Store: store, id: backup.NewID(), key: o.Key}
-	manifest, err := backup.CreateWith(ctx, a, a.id, backup.Options{Key: o.Key})
+}
+
+// A Result is a new backup, and the number of records that were set aside.
+type Result struct {
+	*backup.Backup
+	BadRows int
+}
+
+// Import reads every record of the inputs and stores them as a new backup. A bad line of text
+// or a refused duplicate there is a [*jsonl.LineError], and a backup that is already there is
+// [backup.ErrExists].
+func Import(ctx context.Context, inputs []Input, store Store, o Options) (Result, error) {
+	if err := checkAbsent(ctx, store); err != nil {
+		return Result{}, err
+	}
+	a := newAttempt(store, o.Key)
+	r, entries, err := a.store(ctx, inputs, o, false)
+	if err != nil {
+		return Result{}, err
+	}
+	if len(entries) == 0 {
+		if err = errors.New("the input has no records"); len(inputs) == 1 {
+			err = fmt.Errorf("%s: %w", inputs[0].Name, err)
+		}
+		if n := r.bad.count(); n > 0 {
+			err = fmt.Errorf("%w but %d bad ones, which are in %s", err, n, o.BadRows)
+		}
+		return Result{}, a.fail(ctx, err)
+	}
+	b, err := a.commit(ctx, entries, o)
+	return Result{b, r.bad.count()}, err
+}
+
+func checkAbsent(ctx context.Context, store Store) error {
+	err := backup.CheckAbsent(ctx, store)
 	if errors.Is(err, objstore.ErrDenied) {
-		return nil, fmt.Errorf("%w; an import must see that no backup is there, so on S3 it needs s3:GetObject and s3:ListBucket as well as s3:PutObject", err)
-	} else if err != nil {
+		return fmt.Errorf("%w; an import must see that no backup is there, so on S3 it needs s3:GetObject and s3:ListBucket as well as s3:PutObject", err)
+	}
+	return err
+}
+
+// store begins the attempt, and stores the inputs' data files and bad rows. If it fails, it has deleted the data files.
+// A repeated attempt is one whose work may have been done before.
+func (a *attempt) store(ctx context.Context, inputs []Input, o Options, repeated bool) (r *reader, entries []*entry, err error) {
+	if o.FileSize < 0 || o.FileSize > MaxFileSize {
+		return nil, nil, fmt.Errorf("the file size must be from 1 to %d bytes", MaxFileSize)
+	}
+	r = &reader{inputs: slices.Clone(inputs), Options: o}
+	if r.bad, err = openBadRows(ctx, o, repeated); err != nil {
+		return nil, nil, err
+	}
+	defer r.bad.close()
+	if err := a.begin(ctx); err != nil {
+		return nil, nil, err
+	}
+	if entries, err = build(ctx, r, a); err == nil && o.Recheck != nil {
+		err = o.Recheck(ctx)
+	}
+	if err == nil {
+		err = r.bad.save(ctx)
+	}
+	if err != nil {
+		return nil, nil, a.fail(ctx, err)
+	}
+	return r, entries, nil
+}
+
+// commit stores the manifest of entries, which are in order, and then deletes what killed attempts left.
+func (a *attempt) commit(ctx context.Context, entries []*entry, o Options) (*backup.Backup, error) {
+	b, err := a.writeManifest(ctx, entries)
+	if err != nil {
+		return nil, a.fail(ctx, err)
+	}
+	if err := sweepUnfinished(ctx, a.Store, append(a.parts, a.id)); err != nil {
+		o.warn(err)
+	}
+	return b, nil
+}
+
+func (a *attempt) writeManifest(ctx context.Context, entries []*entry) (*backup.Backup, error) {
+	manifest, err := backup.CreateWith(ctx, a, a.id, backup.Options{Key: a.key})
+	if err != nil {
 		return nil, err
 	}
 	defer manifest.Abort()
+	for _, table := range tablesOf(entries) {
+		for ; len(entries) > 0 && entries[0].Table == table.Name; entries = entries[1:] {
+			if entries[0].Keys > 0 {
+				_ = manifest.AddFile(entries[0].File) // EndTable reports any error again
+			}
+		}
+		if err := manifest.EndTable(table.Name, table.Totals); err != nil {
+			return nil, err
+		}
+	}
+	return manifest.Commit(ctx)
+}
 
-	sorted := &sorter{dir: o.TempDir, chunkSize: cmp.Or(o.chunkSize, chunkSize), fanIn: cmp.Or(o.fanIn, fanIn)}
-	defer sorted.close()
-	if err := sorted.read(ctx, inputs, o); err != nil {
-		return nil, err
+// tablesOf sums up entries that are in order.
+func tablesOf(entries []*entry) (tables []backup.Table) {
+	for _, e := range entries {
+		if len(tables) == 0 || tables[len(tables)-1].Name != e.Table {
+			tables = append(tables, backup.Table{Name: e.Table})
+		}
+		if t := &tables[len(tables)-1]; e.Keys > 0 {
+			t.Add(e.Totals)
+			t.Files, t.StoredBytes = t.Files+1, t.StoredBytes+e.Size
+		}
 	}
-	if err := a.begin(ctx); err != nil {
-		return nil, err
-	}
-	out := &output{
-		inputs: inputs, onDuplicate: o.OnDuplicate,
-		store: store, key: o.Key.ObjectKey(), manifest: manifest, id: a.id, fileSize: limits.Buffer(cmp.Or(o.FileSize, DefaultFileSize)),
-	}
-	err = out.write(ctx, sorted)
-	if err == nil && out.totals != sorted.totals {
-		err = fmt.Errorf("sorting changed the data (%v became %v); check the disk that holds temporary files", sorted.totals, out.totals)
-	}
-	var b *backup.Backup
-	if err == nil {
-		b, err = manifest.Commit(ctx)
-	}
-	if err != nil {
-		manifest.Abort()
-		return nil, a.fail(ctx, err)
-	}
-	if err := sweepUnfinished(ctx, store, a.id); err != nil && o.Warn != nil {
-		o.Warn(err)
-	}
-	return b, nil
+	return tables
 }

@@ -8,7 +8,7 @@ import (
 
 // merge passes the records of sorted runs to use, in order. The record lasts only
 // for the call.
-func merge(ctx context.Context, runs []*io.SectionReader, use func(*record) error) error {
+func merge(ctx context.Context, runs []*io.SectionReader, use func(record) error) error {
 	var readers runHeap
 	for _, run := range runs {
 		reader := newRunReader(run)
@@ -21,12 +21,11 @@ func merge(ctx context.Context, runs []*io.SectionReader, use func(*record) erro
 	var next record
 	for len(readers) > 0 && ctx.Err() == nil {
 		reader := readers[0]
-		value, err := reader.read(next.value, reader.valueSize)
-		if err != nil {
+		var err error
+		if next, err = reader.whole(next); err != nil {
 			return err
 		}
-		next = record{rank: reader.head.rank, sortKey: reader.head.sortKey, value: value}
-		if err := use(&next); err != nil {
+		if err := use(next); err != nil {
 			return err
 		}
 		if more, err := reader.advance(); err != nil {
@@ -44,7 +43,7 @@ func merge(ctx context.Context, runs []*io.SectionReader, use func(*record) erro
 type runHeap []*runReader
 
 func (h *runHeap) Len() int           { return len(*h) }
-func (h *runHeap) Less(i, j int) bool { return (*h)[i].head.compare(&(*h)[j].head) < 0 }
+func (h *runHeap) Less(i, j int) bool { return (*h)[i].head.compare((*h)[j].head) < 0 }
 func (h *runHeap) Swap(i, j int)      { (*h)[i], (*h)[j] = (*h)[j], (*h)[i] }
 func (h *runHeap) Push(x any)         { *h = append(*h, x.(*runReader)) }
 

@@ -3,15 +3,18 @@ package importer
 import (
 	"bufio"
 	"compress/gzip" // klauspost's takes a cut in a later part's header for the end
+	"context"
 	"errors"
 	"fmt"
 	"io"
-	"os"
 	"path/filepath"
 	"slices"
 	"strings"
 
 	"github.com/klauspost/compress/zstd"
+
+	"github.com/longshore-db/longshore/internal/cli/importer/parquet"
+	"github.com/longshore-db/longshore/internal/cli/importer/records"
 )
 
 // An Input is a file or a stream to import.
@@ -20,6 +23,17 @@ type Input struct {
 	Name string
 	// Reader holds the contents. If it is nil, Name is the path of a file that does.
 	Reader io.Reader
+
+	// [List] sets these.
+	file       file  // nil for a stream
+	size       int64 // of file; negative if the store does not say
+	partitions []records.Partition
+	alone      bool // it was named by itself, so unless it is Parquet it takes no partitions
+	listed     bool // found in a folder, where a job may leave empty parts
+	finished   bool // that job has marked the folder so
+
+	share   parquet.Share // if several parts read it
+	hasRows bool          // it has turned out to be Parquet, which has no lines
 }
 
 // A shell may make a byte-order mark and a line end of no output, in UTF-8 or UTF-16.
@@ -33,13 +47,20 @@ var errEmpty = errors.New("the input has no records, nor any other text, so what
 
 // Read calls use with the decompressed contents, and names the input in any error.
 func (in Input) Read(use func(io.Reader) error) error {
+	return in.read(context.Background(), func(text *bufio.Reader) error { return use(text) })
+}
+
+func (in Input) read(ctx context.Context, use func(*bufio.Reader) error) error {
 	if in.Reader == nil {
-		file, err := os.Open(in.Name)
+		if in.file == nil {
+			in.file = localFile(in.Name)
+		}
+		body, err := in.file.open(ctx)
 		if err != nil {
 			return err
 		}
-		defer file.Close()
-		in.Reader = file
+		defer body.Close()
+		in.Reader = body
 	}
 	text, err := Decompress(in.Reader, in.Name)
 	if err != nil {
@@ -58,6 +79,8 @@ func (in Input) Read(use func(io.Reader) error) error {
 	}
 	return nil
 }
+
+func (in Input) namedParquet() bool { return strings.EqualFold(filepath.Ext(in.Name), ".parquet") }
 
 // extension returns the name's extension, before that of any compression and in lower case.
 func (in Input) extension() string {

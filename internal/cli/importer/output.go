@@ -3,7 +3,7 @@ package importer
 import (
 	"bytes"
 	"context"
-	"encoding/binary"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
@@ -19,174 +19,172 @@ const (
 	batchBlock    = 1 << 20
 )
 
-// An output cuts the sorted records into tables and files.
+// An entry is a data file of a table or, with no keys, the declaration of a table. Parts store their entries as JSON.
+type entry struct {
+	Table string
+	backup.File
+	rank int64 // the least of its pairs
+}
+
+// An output cuts sorted records into files, and stores them in the background.
 type output struct {
 	store       Store
 	key         backup.ObjectKey
-	manifest    *backup.Writer
 	id          string
 	fileSize    int64
 	inputs      []Input
 	onDuplicate OnDuplicate
 
-	files  int64         // data files started
-	totals backup.Totals // of the tables ended and the duplicates dropped
+	entries []*entry      // in order; their files are known after wait
+	files   int64         // started
+	dropped backup.Totals // duplicates
 
-	table       []byte // as in a sort key; nil before the first record
-	tableTotals backup.Totals
-	lastKey     []byte
-	lastRank    int64
-	batch       batch
-	aligner     keys.FileAligner
+	table   []byte // as in a sort key; nil before the first record
+	batch   batch
+	aligner keys.FileAligner
 
+	ctx     context.Context // ends with the first failure
 	workers *errgroup.Group
 	memory  *semaphore.Weighted
-	// steps are the manifest's calls, in order. Those for files wait for their file.
-	steps chan func() error
 }
 
-// write stores every data file and gives the manifest its entries.
-func (o *output) write(ctx context.Context, sorted *sorter) error {
-	o.workers, ctx = errgroup.WithContext(ctx)
+// begin starts a sequence of entries, which [output.end] ends.
+func (o *output) begin(ctx context.Context) {
+	o.workers, o.ctx = errgroup.WithContext(ctx)
 	o.memory = semaphore.NewWeighted(limits.Buffer(fileBudget))
-	o.steps = make(chan func() error, 8*parallelFiles)
-	o.workers.Go(func() error {
-		for step := range o.steps {
-			if err := step(); err != nil {
-				return err
-			}
-		}
-		return nil
-	})
-	o.workers.Go(func() error {
-		defer close(o.steps)
-		if err := sorted.each(ctx, func(r *record) error { return o.add(ctx, r) }); err != nil {
-			return err
-		}
-		return o.endTable(ctx)
-	})
+	o.entries, o.table = nil, nil
+}
+
+// end waits for every file, after the records have ended with cause. A failure to store one comes first, since it stops the records.
+func (o *output) end(cause error) error {
+	if cause == nil {
+		cause = o.endFile()
+	}
+	o.workers.Go(func() error { return cause })
 	return o.workers.Wait()
 }
 
-func (o *output) add(ctx context.Context, r *record) error {
+// add takes the next record, whose sort key is no less than the last one's.
+func (o *output) add(r record) error {
 	table, key := r.split()
 	if !bytes.Equal(table, o.table) {
-		if err := o.endTable(ctx); err != nil {
+		if err := o.endFile(); err != nil {
 			return err
 		}
-		o.table = bytes.Clone(table)
+		if o.table, o.aligner = bytes.Clone(table), (keys.FileAligner{}); len(key) == 0 {
+			o.entries = append(o.entries, &entry{Table: tableName(table)})
+		}
 	}
 	if len(key) == 0 {
 		return nil
 	}
-	if bytes.Equal(key, o.lastKey) {
+	// A file ends only before a new key, so the batch holds any earlier record of this one.
+	if last := o.batch.last; last != nil && bytes.Equal(r.sortKey(), last.sortKey()) {
 		if o.onDuplicate == Fail {
-			return duplicateError(o.inputs, tableName(table), key, o.lastRank, r.rank)
+			return duplicateError(o.inputs, tableName(table), key, last.rank(), r.rank())
 		}
-		o.totals.AddPair(key, r.value)
-		return nil
+		if last.rank() <= r.rank() {
+			o.dropped.AddPair(key, r.value())
+			return nil
+		}
+		o.dropped.AddPair(key, last.value())
+		o.batch.removeLast(len(key))
 	}
-	o.lastKey, o.lastRank = append(o.lastKey[:0], key...), r.rank
 	before := o.batch.bytes // the key, in its file
-	if before+int64(len(key)+len(r.value)) > o.fileSize {
+	if before+int64(len(key)+len(r.value())) > o.fileSize {
 		before = 0
 	}
 	if o.aligner.EndsBefore(key, before, o.fileSize) || before == 0 {
-		if err := o.endFile(ctx); err != nil {
+		if err := o.endFile(); err != nil {
 			return err
 		}
 	}
-	o.batch.add(key, r.value)
-	o.tableTotals.AddPair(key, r.value)
+	o.batch.add(r, len(key))
 	return nil
 }
 
-func (o *output) endTable(ctx context.Context) error {
-	if o.table == nil {
-		return nil
-	}
-	if err := o.endFile(ctx); err != nil {
-		return err
-	}
-	name, totals := tableName(o.table), o.tableTotals
-	o.totals.Add(totals)
-	o.tableTotals, o.lastKey, o.aligner = backup.Totals{}, o.lastKey[:0], keys.FileAligner{}
-	return o.queue(ctx, func() error { return o.manifest.EndTable(name, totals) })
+// keep takes an entry whose file is stored already, and which no record falls into.
+func (o *output) keep(e *entry) error {
+	err := o.endFile()
+	o.entries, o.table = append(o.entries, e), nil
+	return err
 }
 
 // endFile starts storing the gathered pairs, if there are any.
-func (o *output) endFile(ctx context.Context) error {
+func (o *output) endFile() error {
 	gathered, name := o.batch, backup.DataName(o.id, o.files)
-	if gathered.bytes == 0 {
+	if o.batch = (batch{}); gathered.bytes == 0 {
 		return nil
 	}
 	cost := min(max(gathered.bytes, fileBudget/parallelFiles), limits.Buffer(fileBudget))
-	if err := o.memory.Acquire(ctx, cost); err != nil {
+	if err := o.memory.Acquire(o.ctx, cost); err != nil {
 		return err
 	}
-	o.batch = batch{}
-	o.files++
-	stored := make(chan backup.File, 1)
-	o.workers.Go(func() error {
+	e := &entry{Table: tableName(o.table), rank: gathered.leastRank}
+	o.entries, o.files = append(o.entries, e), o.files+1
+	o.workers.Go(func() (err error) {
 		defer o.memory.Release(cost)
-		f, err := gathered.store(ctx, o.store, o.key, name)
-		if err == nil {
-			stored <- f
-		}
+		e.File, err = gathered.store(o.ctx, o.store, o.key, name)
 		return err
 	})
-	return o.queue(ctx, func() error {
-		select {
-		case f := <-stored:
-			return o.manifest.AddFile(f)
-		case <-ctx.Done():
-			return ctx.Err()
-		}
-	})
+	return nil
 }
 
-func (o *output) queue(ctx context.Context, step func() error) error {
-	select {
-	case o.steps <- step:
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
-	}
-}
-
-// A batch holds the pairs of one file, each as two four-byte lengths, the key and
-// the value. Blocks spare it from copying itself as it grows.
+// A batch holds the records of one file. Blocks spare it from copying itself as it grows.
 type batch struct {
-	blocks [][]byte
-	bytes  int64 // of keys and values
+	blocks    [][]byte
+	bytes     int64 // of keys and values
+	last      record
+	leastRank int64
 }
 
-func (b *batch) add(key, value []byte) {
-	size := 8 + len(key) + len(value)
-	if n := len(b.blocks); n == 0 || cap(b.blocks[n-1])-len(b.blocks[n-1]) < size {
-		b.blocks = append(b.blocks, make([]byte, 0, max(size, int(min(b.bytes, batchBlock)))))
+var (
+	freeBlocks  = sync.Pool{New: func() any { return new([batchBlock]byte) }}
+	fileBuffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
+)
+
+func (b *batch) add(r record, keySize int) {
+	if len(b.blocks) == 0 || r.rank() < b.leastRank {
+		b.leastRank = r.rank()
+	}
+	if n := len(b.blocks); n == 0 || cap(b.blocks[n-1])-len(b.blocks[n-1]) < len(r) {
+		if len(r) < batchBlock/4 && b.bytes >= batchBlock {
+			b.blocks = append(b.blocks, freeBlocks.Get().(*[batchBlock]byte)[:0])
+		} else {
+			b.blocks = append(b.blocks, make([]byte, 0, max(len(r), int(min(b.bytes, batchBlock/4)))))
+		}
 	}
 	block := &b.blocks[len(b.blocks)-1]
-	*block = binary.LittleEndian.AppendUint32(*block, uint32(len(key)))
-	*block = binary.LittleEndian.AppendUint32(*block, uint32(len(value)))
-	*block = append(append(*block, key...), value...)
-	b.bytes += int64(len(key) + len(value))
+	*block = append(*block, r...)
+	b.last, b.bytes = (*block)[len(*block)-len(r):], b.bytes+int64(keySize+len(r.value()))
+}
+
+func (b *batch) removeLast(keySize int) {
+	block := &b.blocks[len(b.blocks)-1]
+	*block = (*block)[:len(*block)-len(b.last)]
+	b.last, b.bytes = nil, b.bytes-int64(keySize+len(b.last.value()))
 }
 
 // store writes the batch as a data file, freeing its blocks as it goes.
 func (b *batch) store(ctx context.Context, sink backup.Sink, key backup.ObjectKey, name string) (backup.File, error) {
-	data := bytes.NewBuffer(make([]byte, 0, b.bytes/2))
+	data := fileBuffers.Get().(*bytes.Buffer)
+	data.Reset()
+	data.Grow(int(b.bytes / 2))
 	w := backup.NewFileWriter(data)
 	defer w.Abort()
+	b.last = nil
 	for i, block := range b.blocks {
 		b.blocks[i] = nil
-		for len(block) > 0 {
-			keyEnd := 8 + binary.LittleEndian.Uint32(block)
-			valueEnd := keyEnd + binary.LittleEndian.Uint32(block[4:])
-			if err := w.Add(block[8:keyEnd], block[keyEnd:valueEnd]); err != nil {
+		for rest := block; len(rest) > 0; {
+			r := firstRecord(rest)
+			_, key := r.split()
+			if err := w.Add(key, r.value()); err != nil {
 				return backup.File{}, err
 			}
-			block = block[valueEnd:]
+			rest = rest[len(r):]
+		}
+		if cap(block) == batchBlock {
+			freeBlocks.Put((*[batchBlock]byte)(block[:batchBlock]))
 		}
 	}
 	f, err := w.Finish(name)
@@ -194,5 +192,9 @@ func (b *batch) store(ctx context.Context, sink backup.Sink, key backup.ObjectKe
 		return backup.File{}, err
 	}
 	key.Apply(name, 0, data.Bytes())
-	return f, sink.Put(ctx, name, bytes.NewReader(data.Bytes()))
+	if err := sink.Put(ctx, name, bytes.NewReader(data.Bytes())); err != nil {
+		return backup.File{}, err
+	}
+	fileBuffers.Put(data)
+	return f, nil
 }

@@ -43,6 +43,11 @@ func appendEscaped(dst, text []byte) []byte {
 	return append(dst, text...)
 }
 
+// AppendString appends text as a JSON string. text must be valid UTF-8.
+func AppendString(dst, text []byte) []byte {
+	return append(appendEscaped(append(dst, '"'), text), '"')
+}
+
 // EscapeBytes returns how much longer JSON's escapes make data. What is not text is printed in base64, and has none.
 func EscapeBytes(data []byte) (n int) {
 	if !utf8.Valid(data) {

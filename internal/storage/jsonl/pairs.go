@@ -19,6 +19,13 @@ import (
 	"github.com/longshore-db/longshore/backup"
 )
 
+var (
+	// ErrDeletion refuses a line with "delete": true. Taken as a pair or left out, it would keep a key that should be gone.
+	ErrDeletion = errors.New(`the line has "delete": true, so this is a list of changes, and not the contents of tables`)
+
+	errExportFailed = errors.New("export_failed: the export that wrote this did not finish; export again")
+)
+
 // A Record is one line: a pair or, if Key is empty, the declaration of a table.
 type Record struct {
 	Table      string
@@ -111,7 +118,12 @@ func (p *parser) readField() error {
 	case "value_base64":
 		f, name, encoded = &p.value, "value", true
 	case "export_failed":
-		return errors.New("export_failed: the export that wrote this did not finish; export again")
+		return errExportFailed
+	case "delete":
+		if p.decoder.PeekKind() == 't' {
+			return ErrDeletion
+		}
+		fallthrough
 	default:
 		return fmt.Errorf("unknown field %.40q; the fields are table, key or key_base64, and value or value_base64", p.scratch)
 	}

@@ -33,6 +33,19 @@ type LineError struct {
 func (e *LineError) Error() string { return fmt.Sprintf("line %d: %v", e.Line, e.Err) }
 func (e *LineError) Unwrap() error { return e.Err }
 
+// A SetAside takes a bad record, with its line and its text. It returns nil if reading may go on without that record.
+type SetAside func(line int64, text []byte, cause error) error
+
+// Try returns a [*LineError] unless the record is set aside. A line that shows the whole input to be wrong never is.
+func (s SetAside) Try(line int64, text []byte, cause error) error {
+	if s != nil && !errors.Is(cause, ErrDeletion) && !errors.Is(cause, errExportFailed) {
+		if cause = s(line, text, cause); cause == nil {
+			return nil
+		}
+	}
+	return &LineError{line, cause}
+}
+
 // A Reader cuts its input into chunks of whole lines, which can be parsed in
 // parallel. It takes CRLF, blank lines and byte-order marks, UTF-16's included.
 type Reader struct {
@@ -108,23 +121,29 @@ func (c Chunk) Size() int { return len(c.text) }
 // Records calls each with every record and its line number. The record's slices
 // last only for the call. A bad record ends it with a [*LineError].
 func (c Chunk) Records(each func(line int64, record Record) error) error {
+	return c.GoodRecords(each, nil)
+}
+
+// GoodRecords is [Chunk.Records], but tries to set bad records aside. A bad last line without its end is a sign of a cut, and never is.
+func (c Chunk) GoodRecords(each func(line int64, record Record) error, setAside SetAside) error {
 	var p parser
 	number := c.firstLine - 1
 	for line := range bytes.Lines(c.text) {
-		number++
+		if number++; line[len(line)-1] != '\n' {
+			setAside = nil
+		}
 		// Any line may have a mark, since files get concatenated.
 		line = bytes.TrimRight(bytes.TrimPrefix(line, []byte(byteOrderMark)), whitespace)
 		if len(line) == 0 {
 			continue
 		}
-		if err := c.encoding.Check(line); err != nil {
-			return &LineError{number, err}
-		}
 		record, err := p.parse(line)
-		if err != nil {
-			return &LineError{number, err}
+		if err = cmp.Or(c.encoding.Check(line), err); err != nil {
+			err = setAside.Try(number, line, err)
+		} else {
+			err = each(number, record)
 		}
-		if err := each(number, record); err != nil {
+		if err != nil {
 			return err
 		}
 	}

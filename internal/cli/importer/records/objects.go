@@ -2,9 +2,12 @@ package records
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
+	"slices"
+	"strings"
 
 	"github.com/go-json-experiment/json/jsontext"
 
@@ -12,19 +15,27 @@ import (
 )
 
 // readObjects reads JSON objects, and arrays of them, however they are spread over lines.
-func readObjects(in io.Reader, encoding jsonl.Encoding, columns Columns, each func(Pair) error) error {
+func readObjects(in io.Reader, encoding jsonl.Encoding, request *Request) error {
 	lines := &lineCounter{in: in}
 	decoder := jsontext.NewDecoder(lines)
-	parser := objectParser{columns: columns, encoding: encoding}
+	parser := newObjectParser(request, encoding)
 	var marks jsonl.Marks
-	for {
+	var lastLine int64 // of the last record
+	for told := false; ; {
 		object, err := nextRecord(decoder)
 		if syntax, ok := errors.AsType[*jsontext.SyntacticError](err); ok {
-			if errors.Is(err, io.ErrUnexpectedEOF) {
-				return lineError(lines.lineAfter(decoder.InputOffset()), errors.New("the JSON is cut short"))
+			line, cause := lines.lineAfter(decoder.InputOffset()), errors.New("the JSON is cut short")
+			if !errors.Is(err, io.ErrUnexpectedEOF) {
+				cause = fmt.Errorf("the record has bad JSON, on line %d: %w", lines.peekLine(syntax.ByteOffset), syntax.Err)
 			}
-			line := lines.lineAfter(decoder.InputOffset())
-			return lineError(line, fmt.Errorf("the record has bad JSON, on line %d: %w", lines.lineAt(syntax.ByteOffset), syntax.Err))
+			if request.SetAside == nil || decoder.StackDepth() > 0 || line == lastLine || errors.Is(err, io.ErrUnexpectedEOF) {
+				return lineError(line, cause)
+			}
+			if err := lines.setAsideRecord(request.SetAside, cause); err != nil {
+				return err
+			}
+			decoder.Reset(lines)
+			continue
 		}
 		switch {
 		case errors.Is(err, io.EOF):
@@ -35,12 +46,15 @@ func readObjects(in io.Reader, encoding jsonl.Encoding, columns Columns, each fu
 			return err
 		}
 		line := lines.lineAt(decoder.InputOffset() - int64(len(object)))
-		lines.lineAt(decoder.InputOffset())
+		lastLine = lines.lineAt(decoder.InputOffset())
 		marks.Add(object)
-		if err := parser.parse(object); err != nil {
-			return lineError(line, err)
+		if err = parser.parse(object); err == nil && !told {
+			if err := request.Forms(parser.forms); err != nil {
+				return err
+			}
+			told = true
 		}
-		if err := each(Pair{Line: line, Key: parser.key, Value: parser.value}); err != nil {
+		if err := request.deliver(Pair{Line: line, Key: parser.key, Value: parser.value}, object, err); err != nil {
 			return err
 		}
 	}
@@ -64,11 +78,17 @@ type lineCounter struct {
 	in            io.Reader
 	pending       bytes.Buffer
 	offset, lines int64 // bytes and line ends before pending
+	unread        int   // bytes at the end of pending that are to be passed on again
 }
 
 func (c *lineCounter) Read(p []byte) (int, error) {
 	if c.pending.Len() > jsonl.MaxLine {
 		return 0, errTooLong
+	}
+	if c.unread > 0 {
+		n := copy(p, c.pending.Bytes()[c.pending.Len()-c.unread:])
+		c.unread -= n
+		return n, nil
 	}
 	n, err := c.in.Read(p[:min(len(p), 1<<20)])
 	c.pending.Write(p[:n])
@@ -83,6 +103,50 @@ func (c *lineCounter) lineAt(offset int64) int64 {
 	return c.lines + 1
 }
 
+// peekLine is lineAt, but forgets nothing.
+func (c *lineCounter) peekLine(offset int64) int64 {
+	before := c.pending.Bytes()[:min(max(offset-c.offset, 0), int64(c.pending.Len()))]
+	return c.lines + int64(bytes.Count(before, []byte("\n"))) + 1
+}
+
+// setAsideRecord sets aside each line of the pending text, up to the next that begins with a brace.
+// Reading starts again there, at offset 0.
+func (c *lineCounter) setAsideRecord(setAside jsonl.SetAside, cause error) error {
+	c.unread = 0
+	for first := true; ; first = false {
+		line, err := c.firstLine()
+		switch {
+		case err != nil:
+			return err
+		case len(line) == 0 || !first && line[0] == '{':
+			c.offset, c.unread = 0, c.pending.Len()
+			return nil
+		case line[len(line)-1] != '\n': // the file may be cut short
+			return lineError(c.lines+1, cause)
+		case len(bytes.TrimSpace(line)) > 0:
+			if err := setAside.Try(c.lines+1, line, cause); err != nil {
+				return err
+			}
+		}
+		c.lineAt(c.offset + int64(len(line)))
+	}
+}
+
+// firstLine reads until the pending text has a whole line or the input ends, and returns that line.
+func (c *lineCounter) firstLine() ([]byte, error) {
+	for searched := 0; ; {
+		if end := bytes.IndexByte(c.pending.Bytes()[searched:], '\n'); end >= 0 {
+			return c.pending.Bytes()[:searched+end+1], nil
+		}
+		searched = c.pending.Len()
+		if n, err := io.CopyN(io.Discard, c, 64<<10); err != nil && !errors.Is(err, io.EOF) {
+			return nil, err
+		} else if n == 0 {
+			return c.pending.Bytes(), nil
+		}
+	}
+}
+
 // lineAfter returns the line on which the first record after offset begins, if one does.
 func (c *lineCounter) lineAfter(offset int64) int64 {
 	line := c.lineAt(offset)
@@ -94,62 +158,142 @@ func (c *lineCounter) lineAfter(offset int64) int64 {
 
 // An objectParser finds the key and value of objects, reusing its memory from one to the next.
 type objectParser struct {
-	columns          Columns
-	encoding         jsonl.Encoding
-	object           bytes.Buffer
-	decoder          jsontext.Decoder
-	name, key, value []byte
+	*Columns
+	partitions []field
+	encoding   jsonl.Encoding
+	object     bytes.Buffer
+	decoder    jsontext.Decoder
+	fields     []field // of the record, and then of the objects in it that have been searched
+	forms      []Form
+	text       []byte
+	key, value []byte
+}
+
+type field struct {
+	name  []byte
+	value jsontext.Value
+}
+
+func newObjectParser(request *Request, encoding jsonl.Encoding) *objectParser {
+	p := &objectParser{Columns: &request.Columns, encoding: encoding, forms: make([]Form, len(request.Key))}
+	for _, partition := range request.Partitions {
+		p.partitions = append(p.partitions, field{[]byte(partition.Name), partition.JSON()})
+	}
+	return p
 }
 
 // parse sets key and value from valid JSON.
-func (p *objectParser) parse(object jsontext.Value) error {
+func (p *objectParser) parse(object jsontext.Value) (err error) {
 	if object.Kind() != '{' {
 		return fmt.Errorf("the record is %.40q, not a JSON object", []byte(object))
 	}
 	if err := p.encoding.Check(object); err != nil {
 		return err
 	}
-	key, err := p.field(object, p.columns.Key)
-	if err != nil {
+	p.fields = p.fields[:0]
+	own := p.split(object)
+	if isDeletion(own) {
+		return jsonl.ErrDeletion
+	}
+	for _, partition := range p.partitions {
+		if valueIn(own, string(partition.name)) == nil {
+			p.fields = append(p.fields, partition)
+		}
+	}
+	all := p.fields
+	if err := p.parseKey(all); err != nil {
 		return err
 	}
-	if key.Kind() != '"' && key.Kind() != '0' {
-		return fmt.Errorf("the key, %q, is %.40s, not a string or a number", p.columns.Key, []byte(key))
-	}
-	if p.key, err = textOf(p.key, key); err != nil {
+	if p.Value != "" {
+		value := p.find(all, p.Value)
+		if value == nil {
+			return fmt.Errorf("the record has no field %q", p.Value)
+		}
+		p.value, err = textOf(p.value, value)
 		return err
 	}
-	value := object
-	if p.columns.Value != "" {
-		if value, err = p.field(object, p.columns.Value); err != nil {
+	if p.value, err = textOf(p.value, object); err != nil {
+		return err
+	}
+	for i := len(own); i < len(all); i++ {
+		if p.value = p.value[:len(p.value)-1]; i > 0 {
+			p.value = append(p.value, ',')
+		}
+		p.value = append(append(append(jsonl.AppendString(p.value, all[i].name), ':'), all[i].value...), '}')
+	}
+	return nil
+}
+
+func (p *objectParser) parseKey(fields []field) (err error) {
+	p.key = p.key[:0]
+	for i, given := range p.Key {
+		value, form, found := FindKey(given, func(name string) (jsontext.Value, bool) {
+			value := p.find(fields, name)
+			return value, value != nil
+		})
+		if !found {
+			return fmt.Errorf("the record has no field %q", given)
+		}
+		if value.Kind() != '"' && value.Kind() != '0' {
+			return fmt.Errorf("the key, %q, is %.40s, not a string or a number", given, []byte(value))
+		}
+		if p.text, err = textOf(p.text, value); err != nil {
+			return err
+		}
+		p.forms[i] = cmp.Or(form, Text)
+		if p.key, err = p.AppendKey(p.key, i, p.forms[i], p.text); err != nil {
 			return err
 		}
 	}
-	p.value, err = textOf(p.value, value)
-	return err
+	return nil
 }
 
-// field returns the value that object gives to name.
-func (p *objectParser) field(object jsontext.Value, name string) (jsontext.Value, error) {
+// isDeletion reports whether the fields are those of a line that deletes a pair. In any other record, "delete" is data.
+func isDeletion(fields []field) bool {
+	return string(valueIn(fields, "delete")) == "true" && valueIn(fields, "table") != nil && (valueIn(fields, "key") != nil || valueIn(fields, "key_base64") != nil)
+}
+
+// split adds the fields of an object to p.fields, and returns them. The object is valid, so no read can fail.
+func (p *objectParser) split(object jsontext.Value) []field {
 	// The decoder reads a bytes.Buffer in place. Repeated names have been refused already.
 	p.object = *bytes.NewBuffer(object)
 	p.decoder.Reset(&p.object, jsontext.AllowDuplicateNames(true))
-	if _, err := p.decoder.ReadToken(); err != nil {
-		return nil, err
+	next := func() jsontext.Value {
+		value, _ := p.decoder.ReadValue()
+		return object[int(p.decoder.InputOffset())-len(value) : p.decoder.InputOffset()]
 	}
-	for p.decoder.PeekKind() != '}' {
-		quoted, err := p.decoder.ReadValue()
-		if err != nil {
-			return nil, err
+	start := len(p.fields)
+	for _, _ = p.decoder.ReadToken(); p.decoder.PeekKind() == '"'; {
+		quoted := next()
+		name := quoted[1 : len(quoted)-1]
+		if bytes.IndexByte(name, '\\') >= 0 {
+			name, _ = jsontext.AppendUnquote(nil, quoted)
 		}
-		if p.name, err = textOf(p.name, quoted); err != nil {
-			return nil, err
-		}
-		if value, err := p.decoder.ReadValue(); err != nil || string(p.name) == name {
-			return value, err
+		p.fields = append(p.fields, field{name, next()})
+	}
+	return p.fields[start:]
+}
+
+// find returns the field with a name, or else the one at a path such as "user.id", or nil.
+func (p *objectParser) find(fields []field, path string) jsontext.Value {
+	if value := valueIn(fields, path); value != nil {
+		return value
+	}
+	for _, f := range fields {
+		if rest, inside := strings.CutPrefix(path, string(f.name)+"."); inside && f.value.Kind() == '{' {
+			if value := p.find(p.split(f.value), rest); value != nil {
+				return value
+			}
 		}
 	}
-	return nil, fmt.Errorf("the record has no field %q", name)
+	return nil
+}
+
+func valueIn(fields []field, name string) jsontext.Value {
+	if i := slices.IndexFunc(fields, func(f field) bool { return string(f.name) == name }); i >= 0 {
+		return fields[i].value
+	}
+	return nil
 }
 
 // textOf returns a string's text, or any other value as written but for white space, in buffer if it fits.

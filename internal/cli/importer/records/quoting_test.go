@@ -12,10 +12,10 @@ import (
 )
 
 func readValues(text string, quoting Quoting) (values []string, err error) {
-	err = Read(strings.NewReader(text), "", Columns{Key: "id", Value: "v", Quoting: quoting}, func(p Pair) error {
+	err = Read(strings.NewReader(text), "", request(Columns{Key: []string{"id"}, Value: "v", Quoting: quoting}, func(p Pair) error {
 		values = append(values, string(p.Value))
 		return nil
-	})
+	}))
 	return values, err
 }
 

@@ -25,24 +25,69 @@ var (
 
 // Columns names the columns, or the fields of JSON objects, that make a pair.
 type Columns struct {
-	Key   string
-	Value string // if empty, the value is the whole record as a JSON object
+	Key   []string // see [FindKey]
+	Value string   // if empty, the value is the whole record as a JSON object
 	// Quoting is the form of cells in CSV and TSV.
 	Quoting Quoting
 }
 
+// A Partition is a column that a folder's name, such as day=monday, gives to every record in a file.
+// A column of that name in the file itself replaces it.
+type Partition struct {
+	Name, Value string
+	Null        bool
+}
+
+// JSON returns the partition's value as JSON.
+func (p Partition) JSON() []byte {
+	if p.Null {
+		return []byte("null")
+	}
+	return jsonl.AppendString(nil, []byte(p.Value))
+}
+
+// A Request says how to read one file, and where its records go. The slices that its functions get last only for the call.
+type Request struct {
+	Columns
+	Partitions []Partition
+	// Forms is told the form of each key column, before the first pair.
+	Forms func([]Form) error
+	// Each gets the pair of every record, in order.
+	Each func(Pair) error
+	// SetAside, if set, gets each bad record whose end is certain. If it returns nil, reading goes on.
+	SetAside jsonl.SetAside
+}
+
+// Check reports why a record's key and value cannot be stored.
+func (r *Request) Check(key, value []byte) error {
+	if len(key) == 0 {
+		return fmt.Errorf("the key, %q, is empty", r.Key[0])
+	}
+	return backup.CheckPair(key, value)
+}
+
+// deliver passes on the pair that was made of text, unless it is bad or making it failed with err.
+func (r *Request) deliver(p Pair, text []byte, err error) error {
+	if err == nil {
+		err = r.Check(p.Key, p.Value)
+	}
+	if err != nil {
+		return r.SetAside.Try(p.Line, text, err)
+	}
+	return r.Each(p)
+}
+
 // A Pair is the key and value of one record.
 type Pair struct {
-	Line       int64 // on which the record begins, counted from 1
+	Line       int64 // on which the record begins, or its row in a file without lines; counted from 1
 	Key, Value []byte
 }
 
-// Read calls each with the pair of every record, in order. The pair's slices last only for the
-// call. A bad record ends it with a [*jsonl.LineError].
+// Read reads every record of in. A bad one that is not set aside ends it with a [*jsonl.LineError].
 //
 // The format is told from the text. The extension of the file's name, such as ".tsv" or ".json",
 // decides where the text could be either.
-func Read(in io.Reader, extension string, columns Columns, each func(Pair) error) error {
+func Read(in io.Reader, extension string, request *Request) error {
 	text, encoding, err := jsonl.Decode(in)
 	if err != nil {
 		return err
@@ -55,23 +100,14 @@ func Read(in io.Reader, extension string, columns Columns, each func(Pair) error
 		_, _ = text.Discard(n) // cannot fail after the peek
 		start = start[n:]
 	}
-	checked := func(p Pair) error {
-		if len(p.Key) == 0 {
-			return lineError(p.Line, fmt.Errorf("the key, %q, is empty", columns.Key))
-		}
-		if err := backup.CheckPair(p.Key, p.Value); err != nil {
-			return lineError(p.Line, err)
-		}
-		return each(p)
-	}
 	if slices.Contains([]string{".json", ".jsonl", ".ndjson"}, extension) || jsonStart.Match(start) {
-		return readObjects(text, encoding, columns, checked)
+		return readObjects(text, encoding, request)
 	}
 	separators := ",;\t|"
 	if extension == ".tsv" || extension == ".tab" {
 		separators = "\t,;|"
 	}
-	return readTable(newRowReader(text, encoding), separators, columns, checked)
+	return readTable(newRowReader(text, encoding), separators, request)
 }
 
 func lineError(line int64, err error) error { return &jsonl.LineError{Line: line, Err: err} }

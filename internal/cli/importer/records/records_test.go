@@ -17,12 +17,16 @@ import (
 	"github.com/longshore-db/longshore/internal/storage/jsonl"
 )
 
+func request(columns Columns, each func(Pair) error) *Request {
+	return &Request{Columns: columns, Each: each, Forms: func([]Form) error { return nil }}
+}
+
 // read returns "key=value" for each record, keyed by the column id.
 func read(in io.Reader, extension, value string) (pairs []string, err error) {
-	err = Read(in, extension, Columns{Key: "id", Value: value}, func(p Pair) error {
+	err = Read(in, extension, request(Columns{Key: []string{"id"}, Value: value}, func(p Pair) error {
 		pairs = append(pairs, fmt.Sprintf("%s=%s", p.Key, p.Value))
 		return nil
-	})
+	}))
 	return pairs, err
 }
 

@@ -1,0 +1,114 @@
+package importer
+
+import (
+	"maps"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+)
+
+func writeFolder(t *testing.T, files map[string]string) string {
+	t.Helper()
+	dir := t.TempDir()
+	for name, text := range files {
+		path := filepath.Join(dir, name)
+		if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
+			t.Fatal(err)
+		}
+		if err := os.WriteFile(path, []byte(text), 0o600); err != nil {
+			t.Fatal(err)
+		}
+	}
+	return dir
+}
+
+func wantTable(t *testing.T, inputs []Input, o Options, want map[string]string) {
+	t.Helper()
+	if got, err := importTable(t, inputs, o); err != nil || !maps.Equal(got, want) {
+		t.Errorf("got %q, %v; want %q", got, err, want)
+	}
+}
+
+func wantError(t *testing.T, err error, words ...string) {
+	t.Helper()
+	if err == nil || slices.ContainsFunc(words, func(word string) bool { return !strings.Contains(err.Error(), word) }) {
+		t.Errorf("got the error %v; want one with %q", err, words)
+	}
+}
+
+func wantBadRows(t *testing.T, path string, patterns ...string) {
+	t.Helper()
+	text, err := os.ReadFile(path)
+	if !regexp.MustCompile(`^.*` + strings.Join(patterns, `.*\n.*`) + `.*\n$`).Match(text) {
+		t.Errorf("the bad rows are %s (%v); want %q", text, err, patterns)
+	}
+}
+
+func TestAFolderIsReadAsAJobLeavesIt(t *testing.T) {
+	dir := writeFolder(t, map[string]string{
+		"_SUCCESS": "", "._SUCCESS.crc": "x", "_started_1": "", "_committed_1": "{}", "manifest": "{}", "_logs/a.csv": "x", "n=1_$folder$": "",
+		"n=9/part-1.csv":  "id,v\n1,first\n2,b\n",
+		"n=9/part-2.csv":  "",
+		"n=9/part-3.csv":  "id,v\n",
+		"n=10/part-1.csv": "id,v\n1,last\n",
+		"n=__HIVE_DEFAULT_PARTITION__/_a=x%20y/part-1.json": `{"id":3}{"id":4,"n":5}`,
+	})
+	o := keyedBy("id")
+	o.OnDuplicate, o.Warn = KeepLast, func(err error) { t.Error(err) }
+	wantTable(t, list(t, dir), o, map[string]string{
+		"1": `{"id":"1","v":"last","n":"10"}`, "2": `{"id":"2","v":"b","n":"9"}`, "3": `{"id":3,"n":null,"_a":"x y"}`, "4": `{"id":4,"n":5,"_a":"x y"}`,
+	})
+	// A file of text that is named by itself reads as it always has.
+	wantTable(t, list(t, dir+"/n=10/part-1.csv"), o, map[string]string{"1": `{"id":"1","v":"last"}`})
+	_, err := importTable(t, list(t, dir+"/n=9/part-2.csv"), o)
+	wantError(t, err, "may have failed")
+
+	var warning error
+	o.Warn = func(err error) { warning = err }
+	_, err = importTable(t, list(t, dir+"/n=9"), o)
+	if wantError(t, warning, "part-2.csv is empty"); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestAFolderThatMayNotBeAWholeTableIsRefused(t *testing.T) {
+	for name, want := range map[string]string{
+		"_temporary/0/part-2.csv": "still running", "a=1/_temporary/x": "still running", ".spark-staging-1/x": "still running", "_started_7": "still running",
+		"_delta_log/0.json": "table's log", "metadata/v1.metadata.json": "table's log",
+		"part-2.parquet": "cut short",
+	} {
+		listing, err := List(t.Context(), []string{writeFolder(t, map[string]string{"part-1.csv": "id\n1\n", "_SUCCESS": "", name: ""})}, nil)
+		if err == nil {
+			_, err = importTable(t, listing.Inputs, keyedBy("id"))
+		}
+		wantError(t, err, want)
+	}
+	_, err := List(t.Context(), []string{writeFolder(t, map[string]string{"_SUCCESS": ""})}, nil)
+	wantError(t, err, "no data files")
+}
+
+func TestAFolderThatChangesFailsTheImport(t *testing.T) {
+	dir := writeFolder(t, map[string]string{"1.csv": "id\n1\n"})
+	listing, err := List(t.Context(), []string{dir}, nil)
+	if err != nil || os.WriteFile(dir+"/2.csv", []byte("id\n2\n"), 0o600) != nil {
+		t.Fatal(err)
+	}
+	o := keyedBy("id")
+	o.Recheck = listing.CheckUnchanged
+	_, err = importTable(t, listing.Inputs, o)
+	wantError(t, err, "changed during the import")
+}
+
+func TestNumbersInNamesSortByValue(t *testing.T) {
+	want := []string{"a", "a-1", "a01", "a1", "a1b", "a2", "a10", "a10.x", "a100000000000000000000", "ab"}
+	for i, a := range want {
+		for _, b := range want[i+1:] {
+			if compareNames(a, b) >= 0 || compareNames(b, a) <= 0 {
+				t.Errorf("%s is not before %s", a, b)
+			}
+		}
+	}
+}

@@ -1,0 +1,234 @@
+// Package parquet turns the rows of Parquet files into keys and values.
+//
+// The library parquet-go parses the footer and the pages' headers, and decodes levels and values. This package goes through
+// the pages (page.go), interprets the schema (schema.go), puts rows together (rows.go), and writes each type (types.go).
+// What it cannot write exactly is refused.
+package parquet
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+
+	"github.com/parquet-go/parquet-go/encoding/thrift"
+	"github.com/parquet-go/parquet-go/format"
+
+	"github.com/longshore-db/longshore/internal/cli/importer/records"
+)
+
+const (
+	// MagicSize is how much of a file [HasMagic] needs.
+	MagicSize = len(magic)
+	// magic takes in the first byte of a page's header or of the footer, since text may begin with PAR1 too.
+	magic = "PAR1\x15"
+	// tailSize is read first. It holds most footers, and all of a small file.
+	tailSize = 256 << 10
+)
+
+// HasMagic reports whether a file that begins so is Parquet.
+func HasMagic(head []byte) bool { return bytes.HasPrefix(head, []byte(magic)) }
+
+// A File is an open Parquet file, and the way from its rows to pairs.
+type File struct {
+	tail   *block
+	footer format.FileMetaData
+	value  *node
+	keys   []*node
+	forms  []records.Form
+	leaves []*node // of the value and the keys, in the file's order
+	whole  bool    // the value is the whole row
+}
+
+// Open reads a file's footer, and finds the columns. source must be safe for concurrent use.
+func Open(source io.ReaderAt, size int64, columns records.Columns, partitions []records.Partition) (_ *File, err error) {
+	defer catch(&err)
+	tail, err := fetch(source, max(size-tailSize, 0), size)
+	if err != nil {
+		return nil, err
+	}
+	if bytes.HasSuffix(tail.data, []byte("PARE")) {
+		return nil, errors.New("the Parquet file is encrypted; write it again without that")
+	}
+	if !bytes.HasSuffix(tail.data, []byte("PAR1")) || size < 12 {
+		return nil, errors.New("the file does not end as Parquet does: it is cut short, or still being written, or not Parquet")
+	}
+	f := &File{tail: tail, whole: columns.Value == ""}
+	if err := f.readFooter(size); err != nil {
+		return nil, err
+	}
+	if f.footer.NumRows == 0 { // a writer may not have known the types of an empty part
+		return f, nil
+	}
+	root := parseSchema(&f.footer, partitions)
+	if err := f.choose(root, columns); err != nil {
+		return nil, err
+	}
+	return f, f.checkChunks(len(root.leaves), size)
+}
+
+func (f *File) readFooter(size int64) error {
+	end := size - 8
+	start := end - int64(binary.LittleEndian.Uint32(f.tail.slice(end, size)))
+	if start < 4 {
+		return errors.New("the file is damaged: it is shorter than its footer")
+	}
+	held, err := f.tail.with(start, end)
+	if err != nil {
+		return err
+	}
+	if err := thrift.NewDecoder(new(thrift.CompactProtocol).NewReaderFromBytes(held.slice(start, end))).Decode(&f.footer); err != nil {
+		return fmt.Errorf("the file's footer is damaged: %w", err)
+	}
+	var rows int64
+	for _, group := range f.footer.RowGroups {
+		rows += max(group.NumRows, 0)
+	}
+	if rows != f.footer.NumRows {
+		return fmt.Errorf("the file is damaged: it counts %d rows, and its row groups have %d", f.footer.NumRows, rows)
+	}
+	return nil
+}
+
+// choose finds the nodes of the key and the value.
+func (f *File) choose(root *node, columns records.Columns) error {
+	missing := func(name string) error {
+		return fmt.Errorf("there is no column %q; the columns begin %.40q", name, root.names[:min(len(root.names), 20)])
+	}
+	for _, given := range columns.Key {
+		key, form, found := records.FindKey(given, root.find)
+		if !found {
+			return missing(given)
+		}
+		if key.kind != leafNode && key.kind != partitionNode || key.scalar.form == "" {
+			return cmp.Or(key.check(), fmt.Errorf("the key, %q, is not a single number, time or text; name a field of a struct as column.field", given))
+		}
+		f.keys, f.forms = append(f.keys, key), append(f.forms, cmp.Or(form, key.scalar.form))
+	}
+	found := true
+	if f.value = root; !f.whole {
+		f.value, found = root.find(columns.Value)
+	}
+	if !found {
+		return missing(columns.Value)
+	}
+	for _, n := range append([]*node{f.value}, f.keys...) {
+		if err := n.check(); err != nil {
+			return err
+		}
+		f.leaves = append(f.leaves, n.leaves...)
+	}
+	slices.SortFunc(f.leaves, func(a, b *node) int { return a.column - b.column })
+	f.leaves = slices.Compact(f.leaves)
+	return nil
+}
+
+// checkChunks refuses the column chunks that are needed and cannot be read.
+func (f *File) checkChunks(columns int, size int64) error {
+	for _, group := range f.footer.RowGroups {
+		if len(group.Columns) != columns {
+			return errors.New("the file is damaged: a row group has other columns than the schema")
+		}
+		for _, leaf := range f.leaves {
+			chunk := &group.Columns[leaf.column]
+			switch start, end := extent(&chunk.MetaData); {
+			case chunk.FilePath != "":
+				return errors.New("the file only describes other files; import those")
+			case chunk.CryptoMetadata.Value != nil:
+				return fmt.Errorf("column %q is encrypted; write the file again without that", leaf.path)
+			case codecs[chunk.MetaData.Codec] == nil:
+				return fmt.Errorf("the codec %v is not read; write the file with snappy, zstd, gzip, brotli or lz4", chunk.MetaData.Codec)
+			case start < 0 || end < start || end > size:
+				return fmt.Errorf("the file is damaged: column %q lies outside it", leaf.path)
+			}
+		}
+	}
+	return nil
+}
+
+// A Section is a run of row groups. Sections can be read at the same time.
+type Section struct {
+	file   *File
+	groups []*format.RowGroup
+	// Memory is about how much reading it holds.
+	Memory     int64
+	rowsBefore int64
+	start, end int64 // the bytes that hold the columns which it needs
+}
+
+// A Share is one of several equal runs of a file's row groups. Number counts from 0, and the zero value is the whole file.
+type Share struct{ Number, Of int }
+
+// Sections divides the rows of a share. Row groups have a section in common while one read can fetch them all.
+func (f *File) Sections(share Share) (sections []Section) {
+	var rows int64
+	for i := range f.footer.RowGroups {
+		group := &f.footer.RowGroups[i]
+		before := rows
+		if rows += max(group.NumRows, 0); rows == before || i*share.Of/len(f.footer.RowGroups) != share.Number {
+			continue
+		}
+		s := Section{file: f, groups: []*format.RowGroup{group}, rowsBefore: before, start: f.tail.start + int64(len(f.tail.data))}
+		for _, leaf := range f.leaves {
+			chunk := &group.Columns[leaf.column].MetaData
+			start, end := extent(chunk)
+			s.start, s.end, s.Memory = min(s.start, start), max(s.end, end), s.Memory+pageMemory(chunk)
+		}
+		s.Memory += min(max(s.end-s.start, sharedRead), 2*readWindow)
+		if n := len(sections) - 1; n >= 0 && s.start >= sections[n].end && s.end-sections[n].start <= sharedRead {
+			sections[n].groups, sections[n].end = append(sections[n].groups, group), s.end
+			sections[n].Memory = max(sections[n].Memory, s.Memory)
+		} else {
+			sections = append(sections, s)
+		}
+	}
+	return sections
+}
+
+// pageMemory estimates what one of a chunk's pages takes as it is stored, decompressed and decoded. A writer that
+// does not count its pages may make one of the whole chunk, as DuckDB does.
+func pageMemory(chunk *format.ColumnMetaData) int64 {
+	var pages int64
+	for _, stats := range chunk.EncodingStats {
+		pages += int64(stats.Count)
+	}
+	return (chunk.TotalCompressedSize + 2*max(chunk.TotalUncompressedSize, 0)) / max(pages, 1)
+}
+
+// Read reads the section's rows. The request must have the columns that the file was opened with.
+func (s Section) Read(request *records.Request) (err error) {
+	defer catch(&err)
+	if err := request.Forms(s.file.forms); err != nil {
+		return err
+	}
+	held := s.file.tail
+	if s.end > s.start && s.end-s.start <= readWindow {
+		if held, err = held.with(s.start, s.end); err != nil {
+			return err
+		}
+	}
+	r := &rowReader{File: s.file, request: request, row: s.rowsBefore, cursors: make([]cursor, len(s.groups[0].Columns))}
+	for _, group := range s.groups {
+		if err := r.readGroup(group, held); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// A failure is a panic that carries an error out of the recursion over a schema or a row.
+type failure struct{ err error }
+
+// catch turns a panic into an error. Besides failures, it takes the indexes and sizes that a damaged file puts out of range.
+func catch(err *error) {
+	switch cause := recover().(type) {
+	case nil:
+	case failure:
+		*err = cause.err
+	default:
+		*err = fmt.Errorf("the file is damaged: %v", cause)
+	}
+}

@@ -1,0 +1,217 @@
+package importer
+
+import (
+	"bytes"
+	"compress/gzip"
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"path"
+	"slices"
+
+	"github.com/go-json-experiment/json"
+
+	"github.com/longshore-db/longshore/backup"
+	"github.com/longshore-db/longshore/internal/cli/importer/parquet"
+	"github.com/longshore-db/longshore/internal/cli/importer/records"
+)
+
+// An import in parts follows these rules:
+//
+//   - A part is an attempt that ends by storing a receipt instead of a root. The receipt lists its files, which no sweep then deletes.
+//   - A receipt is never replaced or deleted. So if the one under a part's name is another attempt's, no root can name this attempt's files.
+//   - The join stores a root only if it has every part's receipt, they agree on the input and the options, and no two files overlap.
+
+// MaxParts bounds [Part.Of].
+const MaxParts = 10_000
+
+// A Part is one of several imports that fill a backup together.
+type Part struct {
+	Number, Of int // Number counts from 1
+	// OwnInput says that the inputs are this part's alone. Otherwise every part is given them all, and takes its share.
+	OwnInput bool
+}
+
+// shareOf returns the part's run of the inputs. With fewer inputs than parts, several parts share each one.
+func (p Part) shareOf(inputs []Input) []Input {
+	first := (p.Number - 1) * len(inputs) / p.Of
+	if len(inputs) >= p.Of {
+		return inputs[first : p.Number*len(inputs)/p.Of]
+	}
+	partsBefore := func(input int) int { return (input*p.Of + len(inputs) - 1) / len(inputs) }
+	in := inputs[first]
+	in.share = parquet.Share{Number: p.Number - 1 - partsBefore(first), Of: partsBefore(first+1) - partsBefore(first)}
+	return []Input{in}
+}
+
+// A receipt is what a part leaves for the join.
+type receipt struct {
+	Version  int
+	Number   int
+	Attempt  string
+	Settings settings
+	Forms    []records.Form // none if the part had no records
+	BadRows  int
+	Entries  []*entry
+}
+
+// receiptVersion also stands for the way in which parts share the input, and write keys and values.
+const receiptVersion = 1
+
+// settings are what all parts must have in common.
+type settings struct {
+	Parts       int
+	Input       string // its files' number and digest, or empty if each part has its own
+	Table       string
+	Columns     records.Columns
+	OnDuplicate OnDuplicate
+}
+
+// difference names the first way in which two parts' settings differ, or returns "".
+func (s settings) difference(other settings) string {
+	for _, d := range []struct {
+		what string
+		same bool
+	}{
+		{fmt.Sprintf("number of parts (%d and %d)", s.Parts, other.Parts), s.Parts == other.Parts},
+		{"--own-input", (s.Input == "") == (other.Input == "")},
+		{fmt.Sprintf("input (%s, and %s), as they may only with --own-input", s.Input, other.Input), s.Input == other.Input},
+		{"--table", s.Table == other.Table},
+		{"--key", slices.Equal(s.Columns.Key, other.Columns.Key)},
+		{"--value", s.Columns.Value == other.Columns.Value},
+		{"--quoting", s.Columns.Quoting == other.Columns.Quoting},
+		{"--on-duplicate", s.OnDuplicate == other.OnDuplicate},
+	} {
+		if !d.same {
+			return d.what
+		}
+	}
+	return ""
+}
+
+// Stored is what a part has stored.
+type Stored struct {
+	backup.Summary
+	Inputs   int  // that were its share
+	BadRows  int  // set aside
+	Repeated bool // an earlier run had stored the same pairs, and stands
+}
+
+// ImportPart stores one part of a backup, which [Join] makes whole. Its errors are those of [Import].
+// A part that has been stored already succeeds again only if it gives the same pairs.
+func ImportPart(ctx context.Context, inputs []Input, store Store, part Part, o Options) (Stored, error) {
+	mine := &receipt{Version: receiptVersion, Number: part.Number, Settings: settings{Parts: part.Of, Table: o.Table, Columns: o.Columns, OnDuplicate: o.OnDuplicate}}
+	if !part.OwnInput {
+		if i := slices.IndexFunc(inputs, func(in Input) bool { return in.file == nil }); i >= 0 {
+			return Stored{}, fmt.Errorf("%s cannot be divided among parts; if it is this part's alone, pass --own-input", inputs[i].Name)
+		}
+		mine.Settings.Input = describe(inputs)
+		inputs = part.shareOf(inputs)
+	}
+	if err := checkAbsent(ctx, store); err != nil {
+		return Stored{}, err
+	}
+	standing, err := readReceipt(ctx, store, o.Key, part.Number)
+	if err == nil {
+		err = mine.checkSettings(standing)
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return Stored{}, err
+	}
+	a := newAttempt(store, o.Key)
+	a.toLearn = "run the part again"
+	r, entries, err := a.store(ctx, inputs, o, standing != nil)
+	if err != nil {
+		return Stored{}, err
+	}
+	mine.Attempt, mine.Forms, mine.BadRows, mine.Entries = a.id, r.forms, r.bad.count(), entries
+	if standing, err = a.sendReceipt(ctx, mine); err != nil {
+		return Stored{}, a.fail(ctx, err)
+	}
+	stored := Stored{Summary: backup.Summarize(tablesOf(entries)), Inputs: len(inputs), BadRows: mine.BadRows, Repeated: standing.Attempt != a.id}
+	if !stored.Repeated {
+		return stored, nil
+	}
+	if err := a.discard(ctx); err != nil {
+		o.warn(err)
+	}
+	if err := mine.checkSettings(standing); err != nil {
+		return Stored{}, err
+	}
+	if !slices.EqualFunc(tablesOf(entries), tablesOf(standing.Entries), func(a, b backup.Table) bool { return a.Name == b.Name && a.Totals == b.Totals }) {
+		return Stored{}, fmt.Errorf("part %d has been stored already, with other pairs; %s", part.Number, toRedo(part.Number))
+	}
+	return stored, nil
+}
+
+// describe tells lists of inputs apart by their files' names and sizes, wherever the files are mounted.
+func describe(inputs []Input) string {
+	digest := sha256.New()
+	for _, in := range inputs {
+		_, _ = fmt.Fprintf(digest, "%q %v %d\n", path.Base(in.Name), in.partitions, in.size) // hashing cannot fail
+	}
+	return fmt.Sprintf("%d files with digest %.8x", len(inputs), digest.Sum(nil))
+}
+
+func (r *receipt) checkSettings(standing *receipt) error {
+	if what := standing.Settings.difference(r.Settings); what != "" {
+		return fmt.Errorf("part %d has been stored already, and that run and this one differ in %s; %s", r.Number, what, toRedo(r.Number))
+	}
+	return nil
+}
+
+func toRedo(number int) string {
+	return fmt.Sprintf("use a new URL, or delete %s under this one and run that part again", receiptName(number))
+}
+
+const receiptFolder = "parts"
+
+func receiptName(number int) string { return fmt.Sprintf("%s/%d", receiptFolder, number) }
+
+// sendReceipt returns the receipt that stands: r, or that of another attempt.
+func (a *attempt) sendReceipt(ctx context.Context, r *receipt) (*receipt, error) {
+	var packed bytes.Buffer
+	zip := gzip.NewWriter(&packed)
+	if err := errors.Join(json.MarshalWrite(zip, r), zip.Close()); err != nil {
+		return nil, err
+	}
+	// This is not repeated with the write. By then a root may be there because the join has used this very receipt.
+	if err := backup.CheckAbsent(ctx, a); err != nil {
+		return nil, err
+	}
+	name := receiptName(r.Number)
+	err := a.PutNewIf(ctx, name, bytes.NewReader(a.key.Seal(name, packed.Bytes())), func() error { return nil })
+	if err != nil && !errors.Is(err, fs.ErrExist) {
+		return nil, err
+	}
+	return readReceipt(ctx, a, a.key, r.Number)
+}
+
+func readReceipt(ctx context.Context, store backup.Source, key *backup.Key, number int) (*receipt, error) {
+	name := receiptName(number)
+	body, err := store.Get(ctx, name)
+	if err != nil {
+		return nil, err
+	}
+	defer body.Close()
+	sealed, err := io.ReadAll(body)
+	if err != nil {
+		return nil, err
+	}
+	packed, err := key.Unseal(name, sealed)
+	var zip io.Reader
+	if err == nil {
+		zip, err = gzip.NewReader(bytes.NewReader(packed))
+	}
+	r := new(receipt)
+	if err == nil {
+		err = json.UnmarshalRead(zip, r, json.RejectUnknownMembers(true))
+	}
+	if err != nil || r.Version != receiptVersion || r.Number != number {
+		return nil, fmt.Errorf("part %d cannot be read: it was stored with another --backup-key or by another release, or is damaged; %s", number, toRedo(number))
+	}
+	return r, nil
+}
