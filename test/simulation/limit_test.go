@@ -50,3 +50,15 @@ func TestNoPartOfARateLimitGoesToWorkThatIsNotDone(t *testing.T) {
 		}
 	}
 }
+
+func TestARateLimitIsBlamedOnlyIfNodesWaitForIt(t *testing.T) {
+	for limited, want := range map[bool]string{true: "held to the job's rate limit", false: "the nodes are waiting for the store"} {
+		w := newWorld(t, 1, 3, 3)
+		job := w.submit("a", []int64{1 << 30})
+		job.RateLimit = 1e9
+		for _, n := range w.nodes {
+			n.speed, n.limit, n.rateLimited = 1<<20, pb.JobReport_STORE, limited
+		}
+		w.until("the job name its bottleneck", func() bool { return w.progress(job).Bottleneck == want })
+	}
+}

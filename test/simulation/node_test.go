@@ -14,17 +14,18 @@ import (
 
 // node is a model of one node: it follows the catalog's records at its own pace.
 type node struct {
-	record    *pb.NodeRecord
-	up        bool
-	disk      disk
-	flaw      flaw
-	expired   bool   // its certificate
-	trouble   string // with its store
-	misreads  bool   // every file looks damaged to it
-	limit     pb.JobReport_Limit
-	speed     int64 // bytes a step
-	received  int64
-	throttled int64 // requests
+	record      *pb.NodeRecord
+	up          bool
+	disk        disk
+	flaw        flaw
+	expired     bool   // its certificate
+	trouble     string // with its store
+	misreads    bool   // every file looks damaged to it
+	limit       pb.JobReport_Limit
+	rateLimited bool
+	speed       int64 // bytes a step
+	received    int64
+	throttled   int64 // requests
 	// A node with one core downloads until pileUp replicas are fetched, and then only reads those
 	// back, each for as long as it took to fetch. Zero makes reading back free.
 	pileUp     int
@@ -97,7 +98,7 @@ func (w *world) work(n *node) *pb.Report {
 	for _, job := range w.catalog.Running() {
 		report.Jobs = append(report.Jobs, &pb.JobReport{
 			Job: job.Number, Traffic: &api.Traffic{StoreBytes: n.received, Throttled: n.throttled},
-			Trouble: cmp.Or(n.trouble, w.diskTrouble(n, job)), Limit: n.limit,
+			Trouble: cmp.Or(n.trouble, w.diskTrouble(n, job)), Limit: n.limit, RateLimited: n.rateLimited,
 		})
 	}
 	report.Disk = w.vitals(n).Disk

@@ -29,14 +29,16 @@ type Tally struct {
 	shards  map[uint64]int // and by shard
 	pieces  []*Held
 	sent    []int64 // by piece, in the copy under way
+	kept    int64   // bytes taken over from the parent point
 	samples []sample
 	steady  time.Time // since when bytes have flowed, under one limit
 	limit   int64
 }
 
 type sample struct {
-	at    time.Time
-	bytes int64
+	at time.Time
+	// Of the bytes that have been dealt with, stored ones were uploaded, and the rest kept from the parent point.
+	dealt, stored int64
 }
 
 // NewTally returns a tally with nothing done.
@@ -63,7 +65,10 @@ func (t *Tally) Count(piece int64, more *api.Traffic) {
 }
 
 // Keep counts bytes that a copy has taken over from the parent point.
-func (t *Tally) Keep(piece, bytes int64) { t.set(piece, t.sent[piece]+bytes) }
+func (t *Tally) Keep(piece, bytes int64) {
+	t.kept += bytes
+	t.set(piece, t.sent[piece]+bytes)
+}
 
 // Reset forgets what earlier copies of a piece have sent.
 func (t *Tally) Reset(piece int64) { t.set(piece, 0) }
@@ -97,14 +102,18 @@ func (t *Tally) Finish(number int64, copied []*pb.CopiedTable) {
 
 // Measure updates the rate and the time left, given the job's rate limit. Call it a few times a second.
 func (t *Tally) Measure(now time.Time, limit int64) {
-	t.samples = append(t.samples, sample{now, t.Traffic.StoreBytes})
+	t.samples = append(t.samples, sample{now, t.Traffic.StoreBytes + t.kept, t.Traffic.StoreBytes})
 	t.samples = t.samples[t.before(memory):]
-	if t.Rate = t.rateOver(rateWindow); t.Rate == 0 || limit != t.limit {
+	var pace float64
+	if pace, t.Rate = t.ratesOver(rateWindow); pace == 0 || limit != t.limit {
 		t.steady, t.limit = now, limit
 	}
-	span := time.Duration(steadyShare * float64(now.Sub(t.steady)))
-	if rate := cmp.Or(t.rateOver(max(span, time.Second)), t.Rate); rate > 0 {
-		recent := t.rateOver(min(rateWindow, max(span, time.Second)))
+	span := max(time.Duration(steadyShare*float64(now.Sub(t.steady))), time.Second)
+	steady, _ := t.ratesOver(span)
+	recent, _ := t.ratesOver(min(rateWindow, span))
+	if now.Sub(t.samples[0].at) < rateWindow {
+		t.SecondsLeft = -1 // the first bytes do not show how much a point will keep
+	} else if rate := cmp.Or(steady, pace); rate > 0 {
 		t.SecondsLeft = schedule.Credible(float64(t.BytesLeft)/rate+lastNode+manifest, t.BytesLeft, recent)
 	}
 	if t.BytesLeft == 0 {
@@ -118,10 +127,12 @@ func (t *Tally) before(span time.Duration) int {
 	return max(0, slices.IndexFunc(t.samples, func(s sample) bool { return s.at.After(from) })-1)
 }
 
-func (t *Tally) rateOver(span time.Duration) float64 {
+// ratesOver returns the bytes a second that were dealt with, and that were stored.
+func (t *Tally) ratesOver(span time.Duration) (dealt, stored float64) {
 	from, to := t.samples[t.before(span)], t.samples[len(t.samples)-1]
-	if !to.at.After(from.at) {
-		return 0
+	seconds := to.at.Sub(from.at).Seconds()
+	if seconds <= 0 {
+		return 0, 0
 	}
-	return float64(to.bytes-from.bytes) / to.at.Sub(from.at).Seconds()
+	return float64(to.dealt-from.dealt) / seconds, float64(to.stored-from.stored) / seconds
 }

@@ -46,12 +46,13 @@ func yielded(v *health.View, job *pb.JobRecord) (share float64) {
 func bottleneck(v *health.View, job *pb.JobRecord) string {
 	flow, nodes := v.Flow(job.Number), working(v, job)
 	var usual pb.JobReport_Limit // what most nodes say limits them
-	counts := map[pb.JobReport_Limit]int{}
+	counts, rateLimited := map[pb.JobReport_Limit]int{}, false
 	for _, name := range nodes {
 		report := v.Status(name).Jobs[job.Number]
 		if report.GetTrouble() != "" {
 			return name + ": " + report.Trouble
 		}
+		rateLimited = rateLimited || report.GetRateLimited()
 		if limit := report.GetLimit(); limit != pb.JobReport_NONE {
 			if counts[limit]++; counts[limit] > counts[usual] {
 				usual = limit
@@ -65,7 +66,7 @@ func bottleneck(v *health.View, job *pb.JobRecord) string {
 		return units.Some(absent) + " away; moving the work"
 	case v.Now.Sub(flow.Throttled) < schedule.Recent:
 		return "the store is throttling"
-	case job.RateLimit > 0 && (usual == pb.JobReport_NONE || waits(usual)):
+	case job.RateLimit > 0 && rateLimited && (usual == pb.JobReport_NONE || waits(usual)):
 		return "held to the job's rate limit"
 	case len(stalled) > 0 && !v.FirstPending(job.Number):
 		return "no progress on " + units.Some(stalled) + "; other nodes take the work where they can"

@@ -271,6 +271,7 @@ func TestRateLimitHoldsRequestsBackUntilLifted(t *testing.T) {
 	if got := n.traffic(); got.Requests != 1 || got.StoreBytes > 2*minLimitedPiece {
 		t.Errorf("traffic is %v at a byte a second", got)
 	}
+	eventually(t, "the limit is reported", func() bool { return n.JobReports()[0].RateLimited })
 	n.load(s)
 	n.seal(s)
 }
