@@ -1010,7 +1010,9 @@ type BackupRequest struct {
 	// Make this cluster the repository's owner, even if it has not restored the newest point.
 	TakeOver bool `protobuf:"varint,493,opt,name=take_over,json=takeOver,proto3" json:"take_over,omitempty"`
 	// With `repository`: go on adding a point this often, until the job is cancelled. At least a second.
-	EveryMs       int64 `protobuf:"varint,494,opt,name=every_ms,json=everyMs,proto3" json:"every_ms,omitempty"`
+	EveryMs int64 `protobuf:"varint,494,opt,name=every_ms,json=everyMs,proto3" json:"every_ms,omitempty"`
+	// The folder at url, or its parent, may be empty although nothing is mounted on it.
+	InEmptyFolder bool `protobuf:"varint,495,opt,name=in_empty_folder,json=inEmptyFolder,proto3" json:"in_empty_folder,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1134,6 +1136,13 @@ func (x *BackupRequest) GetEveryMs() int64 {
 		return x.EveryMs
 	}
 	return 0
+}
+
+func (x *BackupRequest) GetInEmptyFolder() bool {
+	if x != nil {
+		return x.InEmptyFolder
+	}
+	return false
 }
 
 // MissingTables lists the tables that a partial backup was asked for and does not hold.
@@ -5117,7 +5126,7 @@ const file_api_admin_proto_rawDesc = "" +
 	"\freplica_skew\x18\x01 \x01(\x01R\vreplicaSkew\x12\x1f\n" +
 	"\vleader_skew\x18\x02 \x01(\x01R\n" +
 	"leaderSkew\x12\x1b\n" +
-	"\tbyte_skew\x18\x03 \x01(\x01R\bbyteSkew\"\xe3\x02\n" +
+	"\tbyte_skew\x18\x03 \x01(\x01R\bbyteSkew\"\x8c\x03\n" +
 	"\rBackupRequest\x12\x10\n" +
 	"\x03url\x18\x01 \x01(\tR\x03url\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x16\n" +
@@ -5134,7 +5143,8 @@ const file_api_admin_proto_rawDesc = "" +
 	"\tplaintext\x18\xec\x03 \x01(\bR\tplaintext\x12\x19\n" +
 	"\aexclude\x18\xf4\x03 \x03(\tR\aexclude\x12\x1c\n" +
 	"\ttake_over\x18\xed\x03 \x01(\bR\btakeOver\x12\x1a\n" +
-	"\bevery_ms\x18\xee\x03 \x01(\x03R\aeveryMs\";\n" +
+	"\bevery_ms\x18\xee\x03 \x01(\x03R\aeveryMs\x12'\n" +
+	"\x0fin_empty_folder\x18\xef\x03 \x01(\bR\rinEmptyFolder\";\n" +
 	"\rMissingTables\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\x03R\x05count\x12\x14\n" +
 	"\x05names\x18\x02 \x03(\tR\x05names\"\xbc\x0f\n" +

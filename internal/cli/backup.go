@@ -4,11 +4,13 @@ import (
 	"cmp"
 	"context"
 	"math/rand/v2"
+	"path/filepath"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/longshore-db/longshore/api"
+	"github.com/longshore-db/longshore/internal/base/mounts"
 	"github.com/longshore-db/longshore/internal/base/units"
 	"github.com/longshore-db/longshore/internal/storage/objstore"
 )
@@ -60,6 +62,10 @@ With --every, the job keeps adding points until it is cancelled. The command ret
 			return usagef("--every must be at least 1s")
 		}
 		follow.firstPoint = true
+		if objstore.IsRelative(request.Url) {
+			path, _ := filepath.Abs(request.Url) // an error comes again below
+			request.InEmptyFolder = mounts.CheckMounted(path, false) != nil
+		}
 		if request.Url, err = objstore.NormalizeTyped(request.Url); err != nil {
 			return err
 		}

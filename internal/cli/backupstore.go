@@ -30,9 +30,13 @@ func withBackupStore(ctx context.Context, given string, use func(store objstore.
 }
 
 // withDestination is [withBackupStore] for a command that may create a backup at the URL.
+// A relative path may lead into an empty folder, as it does when someone has just made one to work in.
 func withDestination(ctx context.Context, given string, use func(store objstore.RetryingStore, url string) error) error {
 	return withBackupStore(ctx, given, func(store objstore.RetryingStore, url string) error {
-		if err := store.CheckShare(ctx); err != nil {
+		if err := objstore.CheckDestination(url); err != nil {
+			return usageError{err}
+		}
+		if err := store.CheckShare(ctx, objstore.IsRelative(given)); err != nil {
 			return err
 		}
 		return use(store, url)

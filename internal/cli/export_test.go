@@ -3,7 +3,8 @@ package cli
 import (
 	"bytes"
 	"io"
-	"os"
+	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -38,7 +39,7 @@ func TestImportRefusesAnExportThatFailed(t *testing.T) {
 	if status := Run(t.Context(), []string{"export", "--cluster", cluster.Folders.ClientDir}, nil, out, &stderr); status != 1 {
 		t.Fatalf("export exited with %d: %s", status, &stderr)
 	}
-	status := Run(t.Context(), []string{"import", "-", "--to", t.TempDir()}, &exported, io.Discard, &stderr)
+	status := Run(t.Context(), []string{"import", "-", "--to", destination(t)}, &exported, io.Discard, &stderr)
 	if status != 1 || !strings.Contains(stderr.String(), "export_failed") {
 		t.Errorf("import exited with %d: %s", status, &stderr)
 	}
@@ -57,9 +58,12 @@ func TestImportRefusesAnExportThatNeverBeganAndAScanThatFailed(t *testing.T) {
 		if status := Run(t.Context(), append(args, "--cluster", cluster.Folders.ClientDir), nil, out, &stderr); status != 1 {
 			t.Fatalf("%v exited with %d: %s", args, status, &stderr)
 		}
-		to := t.TempDir()
+		to := destination(t)
 		status := Run(t.Context(), []string{"import", "-", "--to", to}, &printed, io.Discard, &stderr)
-		if left, _ := os.ReadDir(to); status != 1 || !strings.Contains(stderr.String(), refusal) || len(left) > 0 {
+		left, _ := filepath.Glob(to + "/*")
+		inFolders, _ := filepath.Glob(to + "/*/*")
+		left = slices.DeleteFunc(append(left, inFolders...), func(path string) bool { return path == to+"/data" || path == to+"/pages" })
+		if status != 1 || !strings.Contains(stderr.String(), refusal) || len(left) > 0 {
 			t.Errorf("after %v, import exited with %d and left %v: %s", args, status, left, &stderr)
 		}
 	}

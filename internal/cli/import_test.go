@@ -35,7 +35,7 @@ func TestImportReadsCompressedFilesAndRefusesCutOnes(t *testing.T) {
 		_ = w.Close()
 	}
 	for name, data := range map[string][]byte{"in.jsonl": []byte(fruit), "in.jsonl.gz": gz.Bytes(), "IN.ZST": zst.Bytes()} {
-		to := t.TempDir()
+		to := destination(t)
 		transcribe(t.Context(), t, "import", saveInput(t, name, data[:len(data)-3]), "--to", to).want(exitFailure, name)
 		input := saveInput(t, name, data)
 		transcribe(t.Context(), t, "import", input, "--to", to, "--file-size", "11B", "--json").want(0).
@@ -47,7 +47,7 @@ func TestImportReadsCompressedFilesAndRefusesCutOnes(t *testing.T) {
 }
 
 func TestInspectCheckNamesADamagedFile(t *testing.T) {
-	to := t.TempDir()
+	to := destination(t)
 	transcribe(t.Context(), t, "inspect", to).want(exitFailure, "found no backup")
 	transcribe(t.Context(), t, "lab", "gen", "--to", to, "--tables", "12", "--files", "30", "--bytes", "200kB").want(0, "12 tables", "30 files")
 	transcribe(t.Context(), t, "inspect", to, "--check").want(0, "every data file")
@@ -64,7 +64,7 @@ func TestImportOfRecords(t *testing.T) {
 	sheet := saveInput(t, "a.csv", []byte("\ufeffname;colour\r\npear;green\r\napple;brown\r\n;\r\n"))
 	array := saveInput(t, "b.json", []byte("[\n"+`{"name":"apple","colour":"red"},{"name":"fig","colour":""}]`))
 	ragged := saveInput(t, "c.tsv", []byte("name\tcolour\nplum\tblue\nlime\n"))
-	to := t.TempDir()
+	to := destination(t)
 	run := func(args ...string) transcript {
 		return transcribe(t.Context(), t, append([]string{"import", "--to", to, sheet}, args...)...)
 	}

@@ -73,7 +73,7 @@ func TestImportRefusesAnEmptyPartBesideAWholeOne(t *testing.T) {
 	}
 	whole := write("whole.jsonl", `{"table":"t","key":"k","value":"v"}`)
 	for _, name := range []string{"part.jsonl", "part.jsonl.zst", "part.jsonl.gz"} {
-		transcribe(t.Context(), t, "import", whole, write(name, ""), "--to", t.TempDir()).want(1, name)
+		transcribe(t.Context(), t, "import", whole, write(name, ""), "--to", destination(t)).want(1, name)
 	}
 }
 

@@ -563,6 +563,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`up` on a copy of a cluster's folder said "ready"](up-on-a-copy.md)
 - [A second `--key` was ignored, and rows were lost](second-flag-is-dropped.md)
 - [A second `bootstrap` denied the old tables](second-bootstrap.md)
+- [Copies and backups went beneath an unmounted share](empty-folder-is-a-mount-point.md)
 - [The operator's backup key was ignored](ignored-backup-key.md)
 - [`up` started nothing on a full disk](up-on-a-full-disk.md)
 - [A replacement stayed invisible after an upgrade](upgrade-leaves-a-table-unnamed.md)

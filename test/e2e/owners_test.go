@@ -69,7 +69,7 @@ func TestNoMixOfCommandsGivesAStalePoint(t *testing.T) {
 			for _, name := range []string{"main", "offsite", "archive"} {
 				v := &vault{dir: filepath.Join(r.work, name+"-share", name)}
 				r.vaults = append(r.vaults, v)
-				r.must(os.MkdirAll(v.dir, 0o700))
+				r.must(os.MkdirAll(filepath.Join(v.dir, "data"), 0o700)) // an empty folder would pass for an unmounted share
 			}
 			if seed%2 == 1 {
 				r.sites = []*site{r.upgradedSite(), r.newSite(r.operator)}

@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"github.com/moby/sys/mountinfo"
@@ -19,24 +20,25 @@ var ErrUnmounted = errors.New("its file system seems not to be mounted")
 // Table is the file that lists the file systems to mount.
 const Table = "/etc/fstab"
 
-// CheckMounted fails with [ErrUnmounted] if an absolute path is under an entry of /etc/fstab that is not mounted,
-// or if its parent is missing from what looks like a bare mount point. The path itself need not exist.
-func CheckMounted(path string) error {
+// CheckMounted fails with [ErrUnmounted] if an absolute path is under an entry of /etc/fstab that is not mounted, or is in or
+// below an empty folder with nothing mounted on it, which is how a bare mount point looks. The path itself need not exist.
+// With inEmptyFolder, the path or its parent may be such a folder.
+func CheckMounted(path string, inEmptyFolder bool) error {
 	table, _ := os.ReadFile(Table) // a machine need not have one
-	return check(path, string(table))
+	return check(path, string(table), inEmptyFolder)
 }
 
 var fstabEscapes = strings.NewReplacer(`\040`, " ", `\011`, "\t", `\134`, `\`)
 
-func check(path, fstab string) error {
+func check(path, fstab string, inEmptyFolder bool) error {
 	if err := CheckListed(path, fstab); err != nil {
 		return err
 	}
 	existing := Deepest(path)
-	if parent := filepath.Dir(path); len(existing) < len(parent) && empty(existing) && !mounted(existing) {
-		return fmt.Errorf("%w: %s is empty; mount it, or if it is the right place, create %s", ErrUnmounted, existing, parent)
+	if inEmptyFolder && len(existing) >= len(filepath.Dir(path)) || !empty(existing) || mounted(existing) || bindSource(existing) {
+		return nil
 	}
-	return nil
+	return fmt.Errorf("%w: %s is empty, as a bare mount point is; mount it, or if it is the right place, create any file in it, such as .keep", ErrUnmounted, existing)
 }
 
 // CheckListed is CheckMounted for the entries of fstab alone, which is the text of [Table].
@@ -71,6 +73,20 @@ func Deepest(path string) string {
 func mounted(path string) bool {
 	is, _ := mountinfo.Mounted(path) // a mount point that is missing has nothing mounted
 	return is
+}
+
+// bindSource reports whether a folder is itself mounted elsewhere, and so is a share rather than the place for one.
+func bindSource(dir string) bool {
+	info, err := os.Stat(dir)
+	if err != nil {
+		return false
+	}
+	// Only mounts of a folder of this name are looked at, since a look at a dead one hangs.
+	binds, _ := mountinfo.GetMounts(func(m *mountinfo.Info) (skip, stop bool) { return filepath.Base(m.Root) != filepath.Base(dir), false })
+	return slices.ContainsFunc(binds, func(m *mountinfo.Info) bool {
+		at, err := os.Stat(m.Mountpoint)
+		return err == nil && os.SameFile(at, info)
+	})
 }
 
 func empty(dir string) bool {

@@ -9,19 +9,24 @@ import (
 
 func TestAnUnmountedShareIsRefusedWhereThatShows(t *testing.T) {
 	dir := t.TempDir()
-	if err := errors.Join(os.MkdirAll(dir+"/my share/stale", 0o700), os.Mkdir(dir+"/bare", 0o700), os.Symlink("my share", dir+"/link")); err != nil {
+	if err := errors.Join(os.MkdirAll(dir+"/my share/stale", 0o700), os.Mkdir(dir+"/bare", 0o700), os.Symlink("my share", dir+"/link"), os.Symlink("bare", dir+"/to bare")); err != nil {
 		t.Fatal(err)
 	}
 	fstab := "/dev/sda1 / ext4 defaults\n#old:/x " + dir + " nfs\n\nnas:/x\t" + dir + `/my\040share/ nfs noauto` + "\nnas:/y " + dir + "/absent nfs\nudev /dev devtmpfs\n"
 	for path, refused := range map[string]bool{
 		"my share": true, "my share/stale": true, "link/new": true, "absent/main": true, "bare/backups/main": true,
-		"my shared": false, "bare": false, "bare/main": false, "new/backups/main": false,
+		"bare": true, "bare/main": true, "to bare/main": true, "my shared": false, "new/backups/main": false,
 	} {
-		if err := check(filepath.Join(dir, path), fstab); errors.Is(err, ErrUnmounted) != refused || !refused && err != nil {
+		if err := check(filepath.Join(dir, path), fstab, false); errors.Is(err, ErrUnmounted) != refused || !refused && err != nil {
 			t.Errorf("%s gave %v", path, err)
 		}
 	}
-	if err := check("/dev/backup", fstab); err != nil {
+	for path, refused := range map[string]bool{"bare": false, "bare/main": false, "bare/backups/main": true, "my share/main": true} {
+		if err := check(filepath.Join(dir, path), fstab, true); errors.Is(err, ErrUnmounted) != refused {
+			t.Errorf("in an empty folder, %s gave %v", path, err)
+		}
+	}
+	if err := check("/dev/backup", fstab, false); err != nil {
 		t.Errorf("a mounted entry gave %v", err)
 	}
 }

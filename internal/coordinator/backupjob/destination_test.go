@@ -23,7 +23,11 @@ func TestAStandingBackupKnowsItsFolderByTheMarker(t *testing.T) {
 
 	mount := c.unmount(dir)
 	c.until(standingID, func(job *api.Job) bool { return strings.Contains(job.Reason, "mount its share") })
+	c.refuses("seems not to be mounted", "backup", "--repo", dir)
+	stray := filepath.Join(dir, "stray")
+	c.must(os.WriteFile(stray, nil, 0o600))
 	c.refuses("mount its share", "backup", "--repo", dir)
+	c.must(os.Remove(stray))
 	mount()
 	c.nextPoint()
 }

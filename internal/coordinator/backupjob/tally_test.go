@@ -57,13 +57,13 @@ func TestTimeLeftIsUnknownOnceThePaceHasCollapsed(t *testing.T) {
 
 func TestTimeLeftCountsWhatAPointKeeps(t *testing.T) {
 	tally, now := NewTally([]*Held{{Piece: &pb.Piece{Bytes: 20 * link}}}), time.Unix(1, 0)
-	for i := range 10 * time.Second / beat {
-		if tally.Count(0, &api.Traffic{StoreBytes: 100}); i*beat > time.Second {
+	for took := time.Duration(0); took < 10*time.Second; took += beat {
+		if tally.Count(0, &api.Traffic{StoreBytes: 100}); took > time.Second {
 			tally.Keep(0, int64(link*beat.Seconds()))
 		}
 		now = now.Add(beat)
 		if tally.Measure(now, 0); tally.SecondsLeft > 40 {
-			t.Fatalf("%.0f s are said to be left after %v", tally.SecondsLeft, i*beat)
+			t.Fatalf("%.0f s are said to be left after %v", tally.SecondsLeft, took)
 		}
 	}
 	if math.Abs(tally.SecondsLeft-11) > 2 {

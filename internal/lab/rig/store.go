@@ -114,7 +114,8 @@ func serveNetwork(network *links.Network, proxies bool) (net.Listener, error) {
 func serveStore(dir, packPath string, c emulator.Config, l net.Listener) (_ *emulator.Server, stop func() error, _ error) {
 	pack, err := emulator.OpenPack(packPath)
 	uploads := emulator.Dir(filepath.Join(dir, uploadsDir))
-	if err := errors.Join(err, uploads.MakeBucket(uploadsBucket)); err != nil {
+	keep := filepath.Join(dir, uploadsDir, uploadsBucket, ".keep") // or a backup to UploadDir would take it for a bare mount point
+	if err := errors.Join(err, uploads.MakeBucket(uploadsBucket), os.WriteFile(keep, nil, 0o600)); err != nil {
 		return nil, nil, errors.Join(err, l.Close())
 	}
 	server := emulator.New(gen.Serving(objects{uploads, pack}), c)

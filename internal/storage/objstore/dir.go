@@ -41,10 +41,10 @@ func (p RetryingStore) MakeFolder(ctx context.Context, name string) error {
 	}))
 }
 
-// RemoveFolder removes a folder of a directory store, and then its parent, if they are empty.
+// RemoveFolder removes a folder of a directory store, if it is empty. Its parent stays, so that the store does not look like a bare mount point.
 func (p RetryingStore) RemoveFolder(ctx context.Context, folder string) error {
 	if d, ok := p.store.(dirStore); ok {
-		return d.removeEmpty(ctx, []string{filepath.Dir(folder), folder})
+		return d.removeEmpty(ctx, []string{folder})
 	}
 	return nil
 }

@@ -131,7 +131,7 @@ func (d dirStore) walk(dir string) (page []Entry, _ error) {
 	return page, fileError("list", filepath.Join(d.root, dir), unlessMissing(err))
 }
 
-// prune removes the empty directories that keep does not want, from a folder's parent down.
+// prune removes the empty directories that keep does not want, from a folder down.
 func (d dirStore) prune(ctx context.Context, top string, keep func(name string) bool) error {
 	dirs, err := detach(ctx, d, func() (dirs []string, _ error) {
 		_ = d.within(false, func(root folder) error { // an empty directory that stays does no harm
@@ -147,7 +147,7 @@ func (d dirStore) prune(ctx context.Context, top string, keep func(name string) 
 		return err
 	}
 	dirs = slices.DeleteFunc(dirs, func(dir string) bool { return keep(dir) || dir == d.existing })
-	return d.removeEmpty(ctx, slices.Insert(dirs, 0, filepath.Dir(top)))
+	return d.removeEmpty(ctx, dirs)
 }
 
 // removeEmpty removes those of the directories that are empty, from the last to the first.

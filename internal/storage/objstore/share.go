@@ -122,14 +122,14 @@ func (h *heldFolder) enter() (folder, error) {
 	return now.open, nil
 }
 
-// CheckShare is for a command that is about to write a backup. It refuses a directory whose share can be told to be unmounted.
-func (p RetryingStore) CheckShare(ctx context.Context) error {
+// CheckShare is for a command that is about to write a backup. It refuses a directory whose share may be unmounted: see [mounts.CheckMounted].
+func (p RetryingStore) CheckShare(ctx context.Context, inEmptyFolder bool) error {
 	d, ok := p.store.(dirStore)
 	if !ok {
 		return nil
 	}
 	return retry(ctx, func(w *watchdog) error {
-		_, err := detach(w.ctx, d, func() (struct{}, error) { return struct{}{}, mounts.CheckMounted(d.root) }, nil)
+		_, err := detach(w.ctx, d, func() (struct{}, error) { return struct{}{}, mounts.CheckMounted(d.root, inEmptyFolder) }, nil)
 		return fileError("write", d.root, err)
 	})
 }

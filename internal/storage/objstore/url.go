@@ -49,6 +49,7 @@ var (
 	errURLPercent   = errors.New("the backup URL has a % that starts no escape: write it as %25")
 	errURLPrefix    = errors.New("the backup URL's prefix is not valid: use UTF-8 text with single slashes, and no . or .. parts")
 	errURLBackslash = errors.New("the backup URL has a backslash, which Azure stores as a slash: write a slash")
+	errURLControl   = errors.New("the backup URL has a control character, such as a tab or a carriage return: choose a name without it")
 	errURLText      = errors.New("the backup's path is not UTF-8: rename the folder, or give a link to it")
 )
 
@@ -82,6 +83,20 @@ func NormalizeTyped(typed string) (string, error) {
 		}
 	}
 	return canonical, nil
+}
+
+// CheckDestination refuses to write to a canonical URL with a control character, which stores alter in their listings.
+// A backup that is already there can still be read.
+func CheckDestination(canonical string) error {
+	if text, _ := url.PathUnescape(canonical); strings.ContainsFunc(text, unicode.IsControl) {
+		return errURLControl
+	}
+	return nil
+}
+
+// IsRelative reports whether a valid URL, as it was typed, is a path from the working directory.
+func IsRelative(typed string) bool {
+	return !schemePattern.MatchString(typed) && !filepath.IsAbs(typed)
 }
 
 // typedEscaped reports whether a character of a bucket's prefix is typed as an escape.

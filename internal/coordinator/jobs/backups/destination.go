@@ -29,7 +29,7 @@ func (rn *Runner) withDestination(ctx context.Context, r *api.BackupRequest, use
 			return err
 		}
 		defer release()
-		if err = store.CheckShare(ctx); err == nil && r.Repository {
+		if err = store.CheckShare(ctx, r.InEmptyFolder); err == nil && r.Repository {
 			err = rn.checkRepository(ctx, store, r)
 		}
 		if err != nil {

@@ -34,6 +34,9 @@ func Check(r *api.BackupRequest) (err error) {
 	if r.Url, err = jobs.NormalizeURL(r.Url); err != nil {
 		return err
 	}
+	if err := objstore.CheckDestination(r.Url); err != nil {
+		return err
+	}
 	if _, err := backup.CompileGlobs(slices.Concat(r.Tables, r.Exclude)); err != nil {
 		return err
 	}
@@ -88,6 +91,7 @@ func (rn *Runner) Submit(ctx context.Context, r *api.BackupRequest) (*pb.JobReco
 	if err != nil {
 		return nil, err
 	}
+	r.InEmptyFolder = false // it is spent, and the catalog does not keep it
 	var opened *pb.JobRecord
 	err = rn.Plan(func() (err error) {
 		if opened, err = rn.findBackup(r); opened != nil || err != nil {

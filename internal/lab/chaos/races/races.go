@@ -192,6 +192,9 @@ func (r *run) source(n int) string { return filepath.Join(r.Dir, fmt.Sprint("bac
 
 // writeSources imports the backups that are restored. A table's one value begins with its content.
 func (r *run) writeSources(ctx context.Context) error {
+	if err := os.WriteFile(filepath.Join(r.Dir, ".keep"), nil, 0o600); err != nil { // or it would pass for a bare mount point
+		return err
+	}
 	random := rand.New(rand.NewPCG(r.Seed, operators+1))
 	for source, names := range sources {
 		var pairs strings.Builder
