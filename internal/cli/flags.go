@@ -22,7 +22,12 @@ import (
 //
 // Flags that make each other void are declared with [excludes].
 
-var neededFlag = regexp.MustCompile(`^with --([a-z-]+)`)
+var (
+	neededFlag  = regexp.MustCompile(`^with --([a-z-]+)`)
+	integerType = regexp.MustCompile(`^u?int\d*$`)
+	// otherBase matches what pflag would read as octal, binary or hexadecimal.
+	otherBase = regexp.MustCompile(`^[+-]?0.`)
+)
 
 func repeatable(flag *pflag.Flag) bool { return strings.Contains(flag.Usage, "repeatable") }
 func mayBeEmpty(flag *pflag.Flag) bool { return strings.Contains(flag.Usage, "may be empty") }
@@ -35,7 +40,7 @@ func needed(flag *pflag.Flag) string {
 	return ""
 }
 
-// checkFlags refuses a command line, which flags has parsed, if any part of it would be dropped.
+// checkFlags refuses a command line, which flags has parsed, if any part of it would be dropped or misread.
 func checkFlags(flags *pflag.FlagSet, args []string) error {
 	again := pflag.NewFlagSet("", pflag.ContinueOnError)
 	again.AddFlagSet(flags)
@@ -49,6 +54,8 @@ func checkFlags(flags *pflag.FlagSet, args []string) error {
 			return usagef("--%s lacks its value, as %s is another flag; if that is the value, write --%[1]s=%[2]s", flag.Name, value)
 		case value == "" && !mayBeEmpty(flag):
 			return usagef("--%s is empty; give it a value, or leave it out", flag.Name)
+		case integerType.MatchString(flag.Value.Type()) && otherBase.MatchString(value):
+			return usagef("--%s takes a decimal number with no leading zero, not %s", flag.Name, value)
 		case repeated && value != earlier && !repeatable(flag):
 			return usagef("--%s is given twice, and takes only one value", flag.Name)
 		case other != "" && isOn(flag) && !isOn(flags.Lookup(other)):

@@ -92,6 +92,9 @@ func TestNoFlagOfAnyCommandIsDropped(t *testing.T) {
 			} else {
 				expect("--"+flag.Name, "--"+flag.Name+"=")
 			}
+			if kind := flag.Value.Type(); strings.HasPrefix(kind, "int") || strings.HasPrefix(kind, "uint") {
+				expect("no leading zero", "--"+flag.Name+"=010")
+			}
 			if flag.NoOptDefVal == "" {
 				expect("--"+flag.Name, "--"+flag.Name, "--json")
 			}
