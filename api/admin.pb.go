@@ -7,11 +7,12 @@
 package api
 
 import (
-	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
-	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
+
+	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
+	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 )
 
 const (
@@ -131,19 +132,22 @@ const (
 	// Takes back the ranks of the patterns in `first`.
 	ControlJobRequest_ACTION_UNDO_FIRST ControlJobRequest_Action = 20
 	ControlJobRequest_ACTION_PREFER     ControlJobRequest_Action = 10
+	// Has a standby apply the newest point, and open its tables.
+	ControlJobRequest_ACTION_PROMOTE ControlJobRequest_Action = 700
 )
 
 // Enum value maps for ControlJobRequest_Action.
 var (
 	ControlJobRequest_Action_name = map[int32]string{
-		0:  "ACTION_UNSPECIFIED",
-		1:  "ACTION_PAUSE",
-		2:  "ACTION_RESUME",
-		3:  "ACTION_CANCEL",
-		4:  "ACTION_LIMIT",
-		5:  "ACTION_FIRST",
-		20: "ACTION_UNDO_FIRST",
-		10: "ACTION_PREFER",
+		0:   "ACTION_UNSPECIFIED",
+		1:   "ACTION_PAUSE",
+		2:   "ACTION_RESUME",
+		3:   "ACTION_CANCEL",
+		4:   "ACTION_LIMIT",
+		5:   "ACTION_FIRST",
+		20:  "ACTION_UNDO_FIRST",
+		10:  "ACTION_PREFER",
+		700: "ACTION_PROMOTE",
 	}
 	ControlJobRequest_Action_value = map[string]int32{
 		"ACTION_UNSPECIFIED": 0,
@@ -154,6 +158,7 @@ var (
 		"ACTION_FIRST":       5,
 		"ACTION_UNDO_FIRST":  20,
 		"ACTION_PREFER":      10,
+		"ACTION_PROMOTE":     700,
 	}
 )
 
@@ -181,7 +186,7 @@ func (x ControlJobRequest_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ControlJobRequest_Action.Descriptor instead.
 func (ControlJobRequest_Action) EnumDescriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{20, 0}
+	return file_api_admin_proto_rawDescGZIP(), []int{21, 0}
 }
 
 type ChangeTableRequest_Action int32
@@ -233,7 +238,7 @@ func (x ChangeTableRequest_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ChangeTableRequest_Action.Descriptor instead.
 func (ChangeTableRequest_Action) EnumDescriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{27, 0}
+	return file_api_admin_proto_rawDescGZIP(), []int{28, 0}
 }
 
 type ChangeNodeRequest_Action int32
@@ -286,7 +291,7 @@ func (x ChangeNodeRequest_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ChangeNodeRequest_Action.Descriptor instead.
 func (ChangeNodeRequest_Action) EnumDescriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{30, 0}
+	return file_api_admin_proto_rawDescGZIP(), []int{31, 0}
 }
 
 type RestoreRequest struct {
@@ -332,7 +337,9 @@ type RestoreRequest struct {
 	// Have the nodes load and check one copy of each table, and keep nothing. The job's kind is then verify.
 	VerifyOnly bool `protobuf:"varint,502,opt,name=verify_only,json=verifyOnly,proto3" json:"verify_only,omitempty"`
 	// Go ahead even if the recovery point cannot be held against prunes, as in a store that denies writes.
-	WithoutHold   bool `protobuf:"varint,610,opt,name=without_hold,json=withoutHold,proto3" json:"without_hold,omitempty"`
+	WithoutHold bool `protobuf:"varint,610,opt,name=without_hold,json=withoutHold,proto3" json:"without_hold,omitempty"`
+	// Keep the tables hidden, and go on applying the repository's new points until the job is promoted. Its kind is then standby.
+	Follow        bool `protobuf:"varint,700,opt,name=follow,proto3" json:"follow,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -538,6 +545,13 @@ func (x *RestoreRequest) GetVerifyOnly() bool {
 func (x *RestoreRequest) GetWithoutHold() bool {
 	if x != nil {
 		return x.WithoutHold
+	}
+	return false
+}
+
+func (x *RestoreRequest) GetFollow() bool {
+	if x != nil {
+		return x.Follow
 	}
 	return false
 }
@@ -1202,7 +1216,7 @@ func (x *MissingTables) GetNames() []string {
 type Job struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
-	// restore, backup, or verify for a restore that keeps nothing.
+	// restore, backup, standby, or verify for a restore that keeps nothing.
 	Kind string `protobuf:"bytes,2,opt,name=kind,proto3" json:"kind,omitempty"`
 	// running, paused, succeeded, failed or cancelled.
 	State string `protobuf:"bytes,3,opt,name=state,proto3" json:"state,omitempty"`
@@ -1304,8 +1318,13 @@ type Job struct {
 	// For a restore with `replace`: the live tables that it has replaced so far, and the prefix that they are kept under, if any.
 	TablesReplaced int64  `protobuf:"varint,500,opt,name=tables_replaced,json=tablesReplaced,proto3" json:"tables_replaced,omitempty"`
 	KeepOld        string `protobuf:"bytes,501,opt,name=keep_old,json=keepOld,proto3" json:"keep_old,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Set for a standby. Its `point`, `as_of_unix_ms` and `digest` are those of the last point that it has applied,
+	// `points` counts those, and its phase is wait, plan, load, promote, discard or done.
+	Following *Following `protobuf:"bytes,700,opt,name=following,proto3" json:"following,omitempty"`
+	// For a restore that a standby has started: that job's id. The tables stay hidden until it is promoted.
+	Standby       string `protobuf:"bytes,701,opt,name=standby,proto3" json:"standby,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Job) Reset() {
@@ -1758,6 +1777,118 @@ func (x *Job) GetKeepOld() string {
 	return ""
 }
 
+func (x *Job) GetFollowing() *Following {
+	if x != nil {
+		return x.Following
+	}
+	return nil
+}
+
+func (x *Job) GetStandby() string {
+	if x != nil {
+		return x.Standby
+	}
+	return ""
+}
+
+// Following says how far a standby is.
+type Following struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The repository's newest point when the standby last looked, and the time of that look. Unset until the leading coordinator has.
+	NewestPoint  string `protobuf:"bytes,1,opt,name=newest_point,json=newestPoint,proto3" json:"newest_point,omitempty"`
+	LookedUnixMs int64  `protobuf:"varint,2,opt,name=looked_unix_ms,json=lookedUnixMs,proto3" json:"looked_unix_ms,omitempty"`
+	// How much later that point is than the one applied.
+	BehindSeconds float64 `protobuf:"fixed64,3,opt,name=behind_seconds,json=behindSeconds,proto3" json:"behind_seconds,omitempty"`
+	// It has applied all that was written during its first load.
+	CaughtUp bool `protobuf:"varint,4,opt,name=caught_up,json=caughtUp,proto3" json:"caught_up,omitempty"`
+	// The id of the restore that is loading tables for it, if any.
+	Load string `protobuf:"bytes,5,opt,name=load,proto3" json:"load,omitempty"`
+	// It has been told to open its tables, and whether without a look at the store.
+	Promoted      bool `protobuf:"varint,6,opt,name=promoted,proto3" json:"promoted,omitempty"`
+	Now           bool `protobuf:"varint,7,opt,name=now,proto3" json:"now,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Following) Reset() {
+	*x = Following{}
+	mi := &file_api_admin_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Following) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Following) ProtoMessage() {}
+
+func (x *Following) ProtoReflect() protoreflect.Message {
+	mi := &file_api_admin_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Following.ProtoReflect.Descriptor instead.
+func (*Following) Descriptor() ([]byte, []int) {
+	return file_api_admin_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Following) GetNewestPoint() string {
+	if x != nil {
+		return x.NewestPoint
+	}
+	return ""
+}
+
+func (x *Following) GetLookedUnixMs() int64 {
+	if x != nil {
+		return x.LookedUnixMs
+	}
+	return 0
+}
+
+func (x *Following) GetBehindSeconds() float64 {
+	if x != nil {
+		return x.BehindSeconds
+	}
+	return 0
+}
+
+func (x *Following) GetCaughtUp() bool {
+	if x != nil {
+		return x.CaughtUp
+	}
+	return false
+}
+
+func (x *Following) GetLoad() string {
+	if x != nil {
+		return x.Load
+	}
+	return ""
+}
+
+func (x *Following) GetPromoted() bool {
+	if x != nil {
+		return x.Promoted
+	}
+	return false
+}
+
+func (x *Following) GetNow() bool {
+	if x != nil {
+		return x.Now
+	}
+	return false
+}
+
 // Reload says how long shards with one copy could wait for another to be loaded, if their node or their zone went away.
 type Reload struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1769,7 +1900,7 @@ type Reload struct {
 
 func (x *Reload) Reset() {
 	*x = Reload{}
-	mi := &file_api_admin_proto_msgTypes[8]
+	mi := &file_api_admin_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1781,7 +1912,7 @@ func (x *Reload) String() string {
 func (*Reload) ProtoMessage() {}
 
 func (x *Reload) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[8]
+	mi := &file_api_admin_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1794,7 +1925,7 @@ func (x *Reload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reload.ProtoReflect.Descriptor instead.
 func (*Reload) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{8}
+	return file_api_admin_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Reload) GetNodeSeconds() float64 {
@@ -1823,7 +1954,7 @@ type Rank struct {
 
 func (x *Rank) Reset() {
 	*x = Rank{}
-	mi := &file_api_admin_proto_msgTypes[9]
+	mi := &file_api_admin_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1835,7 +1966,7 @@ func (x *Rank) String() string {
 func (*Rank) ProtoMessage() {}
 
 func (x *Rank) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[9]
+	mi := &file_api_admin_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1848,7 +1979,7 @@ func (x *Rank) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rank.ProtoReflect.Descriptor instead.
 func (*Rank) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{9}
+	return file_api_admin_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Rank) GetPatterns() []string {
@@ -1889,7 +2020,7 @@ type Selection struct {
 
 func (x *Selection) Reset() {
 	*x = Selection{}
-	mi := &file_api_admin_proto_msgTypes[10]
+	mi := &file_api_admin_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1901,7 +2032,7 @@ func (x *Selection) String() string {
 func (*Selection) ProtoMessage() {}
 
 func (x *Selection) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[10]
+	mi := &file_api_admin_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1914,7 +2045,7 @@ func (x *Selection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Selection.ProtoReflect.Descriptor instead.
 func (*Selection) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{10}
+	return file_api_admin_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Selection) GetTables() []string {
@@ -1989,7 +2120,7 @@ type ListJobTablesRequest struct {
 
 func (x *ListJobTablesRequest) Reset() {
 	*x = ListJobTablesRequest{}
-	mi := &file_api_admin_proto_msgTypes[11]
+	mi := &file_api_admin_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2001,7 +2132,7 @@ func (x *ListJobTablesRequest) String() string {
 func (*ListJobTablesRequest) ProtoMessage() {}
 
 func (x *ListJobTablesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[11]
+	mi := &file_api_admin_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2014,7 +2145,7 @@ func (x *ListJobTablesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListJobTablesRequest.ProtoReflect.Descriptor instead.
 func (*ListJobTablesRequest) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{11}
+	return file_api_admin_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ListJobTablesRequest) GetId() string {
@@ -2033,7 +2164,7 @@ type ListJobTablesResponse struct {
 
 func (x *ListJobTablesResponse) Reset() {
 	*x = ListJobTablesResponse{}
-	mi := &file_api_admin_proto_msgTypes[12]
+	mi := &file_api_admin_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2045,7 +2176,7 @@ func (x *ListJobTablesResponse) String() string {
 func (*ListJobTablesResponse) ProtoMessage() {}
 
 func (x *ListJobTablesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[12]
+	mi := &file_api_admin_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2058,7 +2189,7 @@ func (x *ListJobTablesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListJobTablesResponse.ProtoReflect.Descriptor instead.
 func (*ListJobTablesResponse) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{12}
+	return file_api_admin_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ListJobTablesResponse) GetTables() []*JobTable {
@@ -2092,7 +2223,7 @@ type JobTable struct {
 
 func (x *JobTable) Reset() {
 	*x = JobTable{}
-	mi := &file_api_admin_proto_msgTypes[13]
+	mi := &file_api_admin_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2104,7 +2235,7 @@ func (x *JobTable) String() string {
 func (*JobTable) ProtoMessage() {}
 
 func (x *JobTable) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[13]
+	mi := &file_api_admin_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2117,7 +2248,7 @@ func (x *JobTable) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobTable.ProtoReflect.Descriptor instead.
 func (*JobTable) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{13}
+	return file_api_admin_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *JobTable) GetName() string {
@@ -2186,7 +2317,7 @@ type Phase struct {
 
 func (x *Phase) Reset() {
 	*x = Phase{}
-	mi := &file_api_admin_proto_msgTypes[14]
+	mi := &file_api_admin_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2198,7 +2329,7 @@ func (x *Phase) String() string {
 func (*Phase) ProtoMessage() {}
 
 func (x *Phase) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[14]
+	mi := &file_api_admin_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2211,7 +2342,7 @@ func (x *Phase) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Phase.ProtoReflect.Descriptor instead.
 func (*Phase) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{14}
+	return file_api_admin_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Phase) GetName() string {
@@ -2250,7 +2381,7 @@ type Moves struct {
 
 func (x *Moves) Reset() {
 	*x = Moves{}
-	mi := &file_api_admin_proto_msgTypes[15]
+	mi := &file_api_admin_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2262,7 +2393,7 @@ func (x *Moves) String() string {
 func (*Moves) ProtoMessage() {}
 
 func (x *Moves) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[15]
+	mi := &file_api_admin_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2275,7 +2406,7 @@ func (x *Moves) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Moves.ProtoReflect.Descriptor instead.
 func (*Moves) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{15}
+	return file_api_admin_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Moves) GetCause() string {
@@ -2327,7 +2458,7 @@ type Traffic struct {
 
 func (x *Traffic) Reset() {
 	*x = Traffic{}
-	mi := &file_api_admin_proto_msgTypes[16]
+	mi := &file_api_admin_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2339,7 +2470,7 @@ func (x *Traffic) String() string {
 func (*Traffic) ProtoMessage() {}
 
 func (x *Traffic) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[16]
+	mi := &file_api_admin_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2352,7 +2483,7 @@ func (x *Traffic) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Traffic.ProtoReflect.Descriptor instead.
 func (*Traffic) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{16}
+	return file_api_admin_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Traffic) GetStoreBytes() int64 {
@@ -2407,7 +2538,7 @@ type GetJobRequest struct {
 
 func (x *GetJobRequest) Reset() {
 	*x = GetJobRequest{}
-	mi := &file_api_admin_proto_msgTypes[17]
+	mi := &file_api_admin_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2419,7 +2550,7 @@ func (x *GetJobRequest) String() string {
 func (*GetJobRequest) ProtoMessage() {}
 
 func (x *GetJobRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[17]
+	mi := &file_api_admin_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2432,7 +2563,7 @@ func (x *GetJobRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetJobRequest.ProtoReflect.Descriptor instead.
 func (*GetJobRequest) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{17}
+	return file_api_admin_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *GetJobRequest) GetId() string {
@@ -2463,7 +2594,7 @@ type ListJobsRequest struct {
 
 func (x *ListJobsRequest) Reset() {
 	*x = ListJobsRequest{}
-	mi := &file_api_admin_proto_msgTypes[18]
+	mi := &file_api_admin_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2475,7 +2606,7 @@ func (x *ListJobsRequest) String() string {
 func (*ListJobsRequest) ProtoMessage() {}
 
 func (x *ListJobsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[18]
+	mi := &file_api_admin_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2488,7 +2619,7 @@ func (x *ListJobsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListJobsRequest.ProtoReflect.Descriptor instead.
 func (*ListJobsRequest) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{18}
+	return file_api_admin_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ListJobsRequest) GetFrom() uint64 {
@@ -2518,7 +2649,7 @@ type ListJobsResponse struct {
 
 func (x *ListJobsResponse) Reset() {
 	*x = ListJobsResponse{}
-	mi := &file_api_admin_proto_msgTypes[19]
+	mi := &file_api_admin_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2530,7 +2661,7 @@ func (x *ListJobsResponse) String() string {
 func (*ListJobsResponse) ProtoMessage() {}
 
 func (x *ListJobsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[19]
+	mi := &file_api_admin_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2543,7 +2674,7 @@ func (x *ListJobsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListJobsResponse.ProtoReflect.Descriptor instead.
 func (*ListJobsResponse) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{19}
+	return file_api_admin_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ListJobsResponse) GetJobs() []*Job {
@@ -2580,14 +2711,20 @@ type ControlJobRequest struct {
 	// As in ChangeTableRequest.
 	Since uint64 `protobuf:"varint,100,opt,name=since,proto3" json:"since,omitempty"`
 	// With `from`: go ahead even if the recovery point cannot be held there.
-	WithoutHold   bool `protobuf:"varint,645,opt,name=without_hold,json=withoutHold,proto3" json:"without_hold,omitempty"`
+	WithoutHold bool `protobuf:"varint,645,opt,name=without_hold,json=withoutHold,proto3" json:"without_hold,omitempty"`
+	// With ACTION_PROMOTE: open the last point that the standby has applied, and ask no store.
+	Now bool `protobuf:"varint,700,opt,name=now,proto3" json:"now,omitempty"`
+	// With ACTION_PROMOTE: this is a drill, so the repository keeps its owner.
+	Rehearsal bool `protobuf:"varint,701,opt,name=rehearsal,proto3" json:"rehearsal,omitempty"`
+	// With ACTION_CANCEL of a standby: delete its tables. Otherwise they stay, hidden.
+	Discard       bool `protobuf:"varint,702,opt,name=discard,proto3" json:"discard,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ControlJobRequest) Reset() {
 	*x = ControlJobRequest{}
-	mi := &file_api_admin_proto_msgTypes[20]
+	mi := &file_api_admin_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2599,7 +2736,7 @@ func (x *ControlJobRequest) String() string {
 func (*ControlJobRequest) ProtoMessage() {}
 
 func (x *ControlJobRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[20]
+	mi := &file_api_admin_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2612,7 +2749,7 @@ func (x *ControlJobRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControlJobRequest.ProtoReflect.Descriptor instead.
 func (*ControlJobRequest) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{20}
+	return file_api_admin_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ControlJobRequest) GetId() string {
@@ -2678,6 +2815,27 @@ func (x *ControlJobRequest) GetWithoutHold() bool {
 	return false
 }
 
+func (x *ControlJobRequest) GetNow() bool {
+	if x != nil {
+		return x.Now
+	}
+	return false
+}
+
+func (x *ControlJobRequest) GetRehearsal() bool {
+	if x != nil {
+		return x.Rehearsal
+	}
+	return false
+}
+
+func (x *ControlJobRequest) GetDiscard() bool {
+	if x != nil {
+		return x.Discard
+	}
+	return false
+}
+
 type ListShardsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// As in ListJobsRequest.
@@ -2688,7 +2846,7 @@ type ListShardsRequest struct {
 
 func (x *ListShardsRequest) Reset() {
 	*x = ListShardsRequest{}
-	mi := &file_api_admin_proto_msgTypes[21]
+	mi := &file_api_admin_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2700,7 +2858,7 @@ func (x *ListShardsRequest) String() string {
 func (*ListShardsRequest) ProtoMessage() {}
 
 func (x *ListShardsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[21]
+	mi := &file_api_admin_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2713,7 +2871,7 @@ func (x *ListShardsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListShardsRequest.ProtoReflect.Descriptor instead.
 func (*ListShardsRequest) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{21}
+	return file_api_admin_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ListShardsRequest) GetAcceptUnconfirmed() bool {
@@ -2732,7 +2890,7 @@ type ListShardsResponse struct {
 
 func (x *ListShardsResponse) Reset() {
 	*x = ListShardsResponse{}
-	mi := &file_api_admin_proto_msgTypes[22]
+	mi := &file_api_admin_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2744,7 +2902,7 @@ func (x *ListShardsResponse) String() string {
 func (*ListShardsResponse) ProtoMessage() {}
 
 func (x *ListShardsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[22]
+	mi := &file_api_admin_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2757,7 +2915,7 @@ func (x *ListShardsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListShardsResponse.ProtoReflect.Descriptor instead.
 func (*ListShardsResponse) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{22}
+	return file_api_admin_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ListShardsResponse) GetShards() []*Shard {
@@ -2787,7 +2945,7 @@ type Shard struct {
 
 func (x *Shard) Reset() {
 	*x = Shard{}
-	mi := &file_api_admin_proto_msgTypes[23]
+	mi := &file_api_admin_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2799,7 +2957,7 @@ func (x *Shard) String() string {
 func (*Shard) ProtoMessage() {}
 
 func (x *Shard) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[23]
+	mi := &file_api_admin_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2812,7 +2970,7 @@ func (x *Shard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shard.ProtoReflect.Descriptor instead.
 func (*Shard) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{23}
+	return file_api_admin_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Shard) GetId() uint64 {
@@ -2879,7 +3037,7 @@ type ListNodesRequest struct {
 
 func (x *ListNodesRequest) Reset() {
 	*x = ListNodesRequest{}
-	mi := &file_api_admin_proto_msgTypes[24]
+	mi := &file_api_admin_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2891,7 +3049,7 @@ func (x *ListNodesRequest) String() string {
 func (*ListNodesRequest) ProtoMessage() {}
 
 func (x *ListNodesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[24]
+	mi := &file_api_admin_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2904,7 +3062,7 @@ func (x *ListNodesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNodesRequest.ProtoReflect.Descriptor instead.
 func (*ListNodesRequest) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{24}
+	return file_api_admin_proto_rawDescGZIP(), []int{25}
 }
 
 type ListNodesResponse struct {
@@ -2922,7 +3080,7 @@ type ListNodesResponse struct {
 
 func (x *ListNodesResponse) Reset() {
 	*x = ListNodesResponse{}
-	mi := &file_api_admin_proto_msgTypes[25]
+	mi := &file_api_admin_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2934,7 +3092,7 @@ func (x *ListNodesResponse) String() string {
 func (*ListNodesResponse) ProtoMessage() {}
 
 func (x *ListNodesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[25]
+	mi := &file_api_admin_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2947,7 +3105,7 @@ func (x *ListNodesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNodesResponse.ProtoReflect.Descriptor instead.
 func (*ListNodesResponse) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{25}
+	return file_api_admin_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ListNodesResponse) GetNodes() []*Node {
@@ -3011,7 +3169,7 @@ type Node struct {
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_api_admin_proto_msgTypes[26]
+	mi := &file_api_admin_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3023,7 +3181,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[26]
+	mi := &file_api_admin_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3036,7 +3194,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{26}
+	return file_api_admin_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Node) GetKeepsCatalog() bool {
@@ -3177,7 +3335,7 @@ type ChangeTableRequest struct {
 
 func (x *ChangeTableRequest) Reset() {
 	*x = ChangeTableRequest{}
-	mi := &file_api_admin_proto_msgTypes[27]
+	mi := &file_api_admin_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3189,7 +3347,7 @@ func (x *ChangeTableRequest) String() string {
 func (*ChangeTableRequest) ProtoMessage() {}
 
 func (x *ChangeTableRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[27]
+	mi := &file_api_admin_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3202,7 +3360,7 @@ func (x *ChangeTableRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeTableRequest.ProtoReflect.Descriptor instead.
 func (*ChangeTableRequest) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{27}
+	return file_api_admin_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ChangeTableRequest) GetAction() ChangeTableRequest_Action {
@@ -3258,7 +3416,7 @@ type NamedTable struct {
 
 func (x *NamedTable) Reset() {
 	*x = NamedTable{}
-	mi := &file_api_admin_proto_msgTypes[28]
+	mi := &file_api_admin_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3270,7 +3428,7 @@ func (x *NamedTable) String() string {
 func (*NamedTable) ProtoMessage() {}
 
 func (x *NamedTable) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[28]
+	mi := &file_api_admin_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3283,7 +3441,7 @@ func (x *NamedTable) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NamedTable.ProtoReflect.Descriptor instead.
 func (*NamedTable) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{28}
+	return file_api_admin_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *NamedTable) GetId() uint64 {
@@ -3308,7 +3466,7 @@ type ChangeTableResponse struct {
 
 func (x *ChangeTableResponse) Reset() {
 	*x = ChangeTableResponse{}
-	mi := &file_api_admin_proto_msgTypes[29]
+	mi := &file_api_admin_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3320,7 +3478,7 @@ func (x *ChangeTableResponse) String() string {
 func (*ChangeTableResponse) ProtoMessage() {}
 
 func (x *ChangeTableResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[29]
+	mi := &file_api_admin_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3333,7 +3491,7 @@ func (x *ChangeTableResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeTableResponse.ProtoReflect.Descriptor instead.
 func (*ChangeTableResponse) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{29}
+	return file_api_admin_proto_rawDescGZIP(), []int{30}
 }
 
 type ChangeNodeRequest struct {
@@ -3352,7 +3510,7 @@ type ChangeNodeRequest struct {
 
 func (x *ChangeNodeRequest) Reset() {
 	*x = ChangeNodeRequest{}
-	mi := &file_api_admin_proto_msgTypes[30]
+	mi := &file_api_admin_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3364,7 +3522,7 @@ func (x *ChangeNodeRequest) String() string {
 func (*ChangeNodeRequest) ProtoMessage() {}
 
 func (x *ChangeNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[30]
+	mi := &file_api_admin_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3377,7 +3535,7 @@ func (x *ChangeNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeNodeRequest.ProtoReflect.Descriptor instead.
 func (*ChangeNodeRequest) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{30}
+	return file_api_admin_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ChangeNodeRequest) GetAction() ChangeNodeRequest_Action {
@@ -3443,7 +3601,7 @@ type ChangeNodeResponse struct {
 
 func (x *ChangeNodeResponse) Reset() {
 	*x = ChangeNodeResponse{}
-	mi := &file_api_admin_proto_msgTypes[31]
+	mi := &file_api_admin_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3455,7 +3613,7 @@ func (x *ChangeNodeResponse) String() string {
 func (*ChangeNodeResponse) ProtoMessage() {}
 
 func (x *ChangeNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[31]
+	mi := &file_api_admin_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3468,7 +3626,7 @@ func (x *ChangeNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeNodeResponse.ProtoReflect.Descriptor instead.
 func (*ChangeNodeResponse) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{31}
+	return file_api_admin_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ChangeNodeResponse) GetReplicasLeft() int64 {
@@ -3513,6 +3671,113 @@ func (x *ChangeNodeResponse) GetKeeps() string {
 	return ""
 }
 
+type FreezeRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Allow writes again.
+	Unfreeze bool   `protobuf:"varint,1,opt,name=unfreeze,proto3" json:"unfreeze,omitempty"`
+	Token    uint64 `protobuf:"fixed64,2,opt,name=token,proto3" json:"token,omitempty"`
+	// As in ChangeTableRequest.
+	Since         uint64 `protobuf:"varint,100,opt,name=since,proto3" json:"since,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FreezeRequest) Reset() {
+	*x = FreezeRequest{}
+	mi := &file_api_admin_proto_msgTypes[33]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FreezeRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FreezeRequest) ProtoMessage() {}
+
+func (x *FreezeRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_admin_proto_msgTypes[33]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FreezeRequest.ProtoReflect.Descriptor instead.
+func (*FreezeRequest) Descriptor() ([]byte, []int) {
+	return file_api_admin_proto_rawDescGZIP(), []int{33}
+}
+
+func (x *FreezeRequest) GetUnfreeze() bool {
+	if x != nil {
+		return x.Unfreeze
+	}
+	return false
+}
+
+func (x *FreezeRequest) GetToken() uint64 {
+	if x != nil {
+		return x.Token
+	}
+	return 0
+}
+
+func (x *FreezeRequest) GetSince() uint64 {
+	if x != nil {
+		return x.Since
+	}
+	return 0
+}
+
+type FreezeResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The time from which no write has been acknowledged. Zero after an unfreeze.
+	FrozenUnixMs  int64 `protobuf:"varint,1,opt,name=frozen_unix_ms,json=frozenUnixMs,proto3" json:"frozen_unix_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FreezeResponse) Reset() {
+	*x = FreezeResponse{}
+	mi := &file_api_admin_proto_msgTypes[34]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FreezeResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FreezeResponse) ProtoMessage() {}
+
+func (x *FreezeResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_admin_proto_msgTypes[34]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FreezeResponse.ProtoReflect.Descriptor instead.
+func (*FreezeResponse) Descriptor() ([]byte, []int) {
+	return file_api_admin_proto_rawDescGZIP(), []int{34}
+}
+
+func (x *FreezeResponse) GetFrozenUnixMs() int64 {
+	if x != nil {
+		return x.FrozenUnixMs
+	}
+	return 0
+}
+
 type LimitRepairRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The bytes a second that each node may receive of other nodes' replicas. Zero is no limit, and unset changes nothing.
@@ -3526,7 +3791,7 @@ type LimitRepairRequest struct {
 
 func (x *LimitRepairRequest) Reset() {
 	*x = LimitRepairRequest{}
-	mi := &file_api_admin_proto_msgTypes[32]
+	mi := &file_api_admin_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3538,7 +3803,7 @@ func (x *LimitRepairRequest) String() string {
 func (*LimitRepairRequest) ProtoMessage() {}
 
 func (x *LimitRepairRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[32]
+	mi := &file_api_admin_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3551,7 +3816,7 @@ func (x *LimitRepairRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LimitRepairRequest.ProtoReflect.Descriptor instead.
 func (*LimitRepairRequest) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{32}
+	return file_api_admin_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *LimitRepairRequest) GetRateLimit() int64 {
@@ -3584,7 +3849,7 @@ type LimitRepairResponse struct {
 
 func (x *LimitRepairResponse) Reset() {
 	*x = LimitRepairResponse{}
-	mi := &file_api_admin_proto_msgTypes[33]
+	mi := &file_api_admin_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3596,7 +3861,7 @@ func (x *LimitRepairResponse) String() string {
 func (*LimitRepairResponse) ProtoMessage() {}
 
 func (x *LimitRepairResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[33]
+	mi := &file_api_admin_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3609,7 +3874,7 @@ func (x *LimitRepairResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LimitRepairResponse.ProtoReflect.Descriptor instead.
 func (*LimitRepairResponse) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{33}
+	return file_api_admin_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *LimitRepairResponse) GetRateLimit() int64 {
@@ -3627,7 +3892,7 @@ type PlanCatalogRecoveryRequest struct {
 
 func (x *PlanCatalogRecoveryRequest) Reset() {
 	*x = PlanCatalogRecoveryRequest{}
-	mi := &file_api_admin_proto_msgTypes[34]
+	mi := &file_api_admin_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3639,7 +3904,7 @@ func (x *PlanCatalogRecoveryRequest) String() string {
 func (*PlanCatalogRecoveryRequest) ProtoMessage() {}
 
 func (x *PlanCatalogRecoveryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[34]
+	mi := &file_api_admin_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3652,7 +3917,7 @@ func (x *PlanCatalogRecoveryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanCatalogRecoveryRequest.ProtoReflect.Descriptor instead.
 func (*PlanCatalogRecoveryRequest) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{34}
+	return file_api_admin_proto_rawDescGZIP(), []int{37}
 }
 
 // CatalogRecovery describes the copy of the catalog that a recovery would go on from.
@@ -3681,7 +3946,7 @@ type CatalogRecovery struct {
 
 func (x *CatalogRecovery) Reset() {
 	*x = CatalogRecovery{}
-	mi := &file_api_admin_proto_msgTypes[35]
+	mi := &file_api_admin_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3693,7 +3958,7 @@ func (x *CatalogRecovery) String() string {
 func (*CatalogRecovery) ProtoMessage() {}
 
 func (x *CatalogRecovery) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[35]
+	mi := &file_api_admin_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3706,7 +3971,7 @@ func (x *CatalogRecovery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatalogRecovery.ProtoReflect.Descriptor instead.
 func (*CatalogRecovery) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{35}
+	return file_api_admin_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *CatalogRecovery) GetServing() bool {
@@ -3792,7 +4057,7 @@ type RecoverCatalogRequest struct {
 
 func (x *RecoverCatalogRequest) Reset() {
 	*x = RecoverCatalogRequest{}
-	mi := &file_api_admin_proto_msgTypes[36]
+	mi := &file_api_admin_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3804,7 +4069,7 @@ func (x *RecoverCatalogRequest) String() string {
 func (*RecoverCatalogRequest) ProtoMessage() {}
 
 func (x *RecoverCatalogRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[36]
+	mi := &file_api_admin_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3817,7 +4082,7 @@ func (x *RecoverCatalogRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverCatalogRequest.ProtoReflect.Descriptor instead.
 func (*RecoverCatalogRequest) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{36}
+	return file_api_admin_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *RecoverCatalogRequest) GetPlan() *CatalogRecovery {
@@ -3842,7 +4107,7 @@ type RecoverCatalogResponse struct {
 
 func (x *RecoverCatalogResponse) Reset() {
 	*x = RecoverCatalogResponse{}
-	mi := &file_api_admin_proto_msgTypes[37]
+	mi := &file_api_admin_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3854,7 +4119,7 @@ func (x *RecoverCatalogResponse) String() string {
 func (*RecoverCatalogResponse) ProtoMessage() {}
 
 func (x *RecoverCatalogResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[37]
+	mi := &file_api_admin_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3867,7 +4132,7 @@ func (x *RecoverCatalogResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverCatalogResponse.ProtoReflect.Descriptor instead.
 func (*RecoverCatalogResponse) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{37}
+	return file_api_admin_proto_rawDescGZIP(), []int{40}
 }
 
 type BootstrapRequest struct {
@@ -3878,7 +4143,7 @@ type BootstrapRequest struct {
 
 func (x *BootstrapRequest) Reset() {
 	*x = BootstrapRequest{}
-	mi := &file_api_admin_proto_msgTypes[38]
+	mi := &file_api_admin_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3890,7 +4155,7 @@ func (x *BootstrapRequest) String() string {
 func (*BootstrapRequest) ProtoMessage() {}
 
 func (x *BootstrapRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[38]
+	mi := &file_api_admin_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3903,7 +4168,7 @@ func (x *BootstrapRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BootstrapRequest.ProtoReflect.Descriptor instead.
 func (*BootstrapRequest) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{38}
+	return file_api_admin_proto_rawDescGZIP(), []int{41}
 }
 
 type BootstrapResponse struct {
@@ -3918,7 +4183,7 @@ type BootstrapResponse struct {
 
 func (x *BootstrapResponse) Reset() {
 	*x = BootstrapResponse{}
-	mi := &file_api_admin_proto_msgTypes[39]
+	mi := &file_api_admin_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3930,7 +4195,7 @@ func (x *BootstrapResponse) String() string {
 func (*BootstrapResponse) ProtoMessage() {}
 
 func (x *BootstrapResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[39]
+	mi := &file_api_admin_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3943,7 +4208,7 @@ func (x *BootstrapResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BootstrapResponse.ProtoReflect.Descriptor instead.
 func (*BootstrapResponse) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{39}
+	return file_api_admin_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *BootstrapResponse) GetFounded() bool {
@@ -3976,7 +4241,7 @@ type RecoverRequest struct {
 
 func (x *RecoverRequest) Reset() {
 	*x = RecoverRequest{}
-	mi := &file_api_admin_proto_msgTypes[40]
+	mi := &file_api_admin_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3988,7 +4253,7 @@ func (x *RecoverRequest) String() string {
 func (*RecoverRequest) ProtoMessage() {}
 
 func (x *RecoverRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[40]
+	mi := &file_api_admin_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4001,7 +4266,7 @@ func (x *RecoverRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverRequest.ProtoReflect.Descriptor instead.
 func (*RecoverRequest) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{40}
+	return file_api_admin_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *RecoverRequest) GetGone() string {
@@ -4046,7 +4311,7 @@ type RecoverResponse struct {
 
 func (x *RecoverResponse) Reset() {
 	*x = RecoverResponse{}
-	mi := &file_api_admin_proto_msgTypes[41]
+	mi := &file_api_admin_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4058,7 +4323,7 @@ func (x *RecoverResponse) String() string {
 func (*RecoverResponse) ProtoMessage() {}
 
 func (x *RecoverResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[41]
+	mi := &file_api_admin_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4071,7 +4336,7 @@ func (x *RecoverResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverResponse.ProtoReflect.Descriptor instead.
 func (*RecoverResponse) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{41}
+	return file_api_admin_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *RecoverResponse) GetRisks() []string {
@@ -4104,7 +4369,7 @@ type VerifyRequest struct {
 
 func (x *VerifyRequest) Reset() {
 	*x = VerifyRequest{}
-	mi := &file_api_admin_proto_msgTypes[42]
+	mi := &file_api_admin_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4116,7 +4381,7 @@ func (x *VerifyRequest) String() string {
 func (*VerifyRequest) ProtoMessage() {}
 
 func (x *VerifyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[42]
+	mi := &file_api_admin_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4129,7 +4394,7 @@ func (x *VerifyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyRequest.ProtoReflect.Descriptor instead.
 func (*VerifyRequest) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{42}
+	return file_api_admin_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *VerifyRequest) GetTables() []string {
@@ -4150,7 +4415,7 @@ type VerifyResponse struct {
 
 func (x *VerifyResponse) Reset() {
 	*x = VerifyResponse{}
-	mi := &file_api_admin_proto_msgTypes[43]
+	mi := &file_api_admin_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4162,7 +4427,7 @@ func (x *VerifyResponse) String() string {
 func (*VerifyResponse) ProtoMessage() {}
 
 func (x *VerifyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[43]
+	mi := &file_api_admin_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4175,7 +4440,7 @@ func (x *VerifyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyResponse.ProtoReflect.Descriptor instead.
 func (*VerifyResponse) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{43}
+	return file_api_admin_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *VerifyResponse) GetTables() []*VerifiedTable {
@@ -4212,7 +4477,7 @@ type VerifiedTable struct {
 
 func (x *VerifiedTable) Reset() {
 	*x = VerifiedTable{}
-	mi := &file_api_admin_proto_msgTypes[44]
+	mi := &file_api_admin_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4224,7 +4489,7 @@ func (x *VerifiedTable) String() string {
 func (*VerifiedTable) ProtoMessage() {}
 
 func (x *VerifiedTable) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[44]
+	mi := &file_api_admin_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4237,7 +4502,7 @@ func (x *VerifiedTable) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifiedTable.ProtoReflect.Descriptor instead.
 func (*VerifiedTable) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{44}
+	return file_api_admin_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *VerifiedTable) GetName() string {
@@ -4309,7 +4574,7 @@ type Versions struct {
 
 func (x *Versions) Reset() {
 	*x = Versions{}
-	mi := &file_api_admin_proto_msgTypes[45]
+	mi := &file_api_admin_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4321,7 +4586,7 @@ func (x *Versions) String() string {
 func (*Versions) ProtoMessage() {}
 
 func (x *Versions) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[45]
+	mi := &file_api_admin_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4334,7 +4599,7 @@ func (x *Versions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Versions.ProtoReflect.Descriptor instead.
 func (*Versions) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{45}
+	return file_api_admin_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *Versions) GetOldest() uint32 {
@@ -4369,7 +4634,7 @@ type UpgradeRequest struct {
 
 func (x *UpgradeRequest) Reset() {
 	*x = UpgradeRequest{}
-	mi := &file_api_admin_proto_msgTypes[46]
+	mi := &file_api_admin_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4381,7 +4646,7 @@ func (x *UpgradeRequest) String() string {
 func (*UpgradeRequest) ProtoMessage() {}
 
 func (x *UpgradeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[46]
+	mi := &file_api_admin_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4394,7 +4659,7 @@ func (x *UpgradeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpgradeRequest.ProtoReflect.Descriptor instead.
 func (*UpgradeRequest) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{46}
+	return file_api_admin_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *UpgradeRequest) GetFinish() bool {
@@ -4422,7 +4687,7 @@ type UpgradeResponse struct {
 
 func (x *UpgradeResponse) Reset() {
 	*x = UpgradeResponse{}
-	mi := &file_api_admin_proto_msgTypes[47]
+	mi := &file_api_admin_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4434,7 +4699,7 @@ func (x *UpgradeResponse) String() string {
 func (*UpgradeResponse) ProtoMessage() {}
 
 func (x *UpgradeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[47]
+	mi := &file_api_admin_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4447,7 +4712,7 @@ func (x *UpgradeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpgradeResponse.ProtoReflect.Descriptor instead.
 func (*UpgradeResponse) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{47}
+	return file_api_admin_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *UpgradeResponse) GetClusterVersion() uint32 {
@@ -4500,7 +4765,7 @@ type ProcessVersions struct {
 
 func (x *ProcessVersions) Reset() {
 	*x = ProcessVersions{}
-	mi := &file_api_admin_proto_msgTypes[48]
+	mi := &file_api_admin_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4512,7 +4777,7 @@ func (x *ProcessVersions) String() string {
 func (*ProcessVersions) ProtoMessage() {}
 
 func (x *ProcessVersions) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[48]
+	mi := &file_api_admin_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4525,7 +4790,7 @@ func (x *ProcessVersions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProcessVersions.ProtoReflect.Descriptor instead.
 func (*ProcessVersions) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{48}
+	return file_api_admin_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *ProcessVersions) GetName() string {
@@ -4564,7 +4829,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_api_admin_proto_msgTypes[49]
+	mi := &file_api_admin_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4576,7 +4841,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[49]
+	mi := &file_api_admin_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4589,7 +4854,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{49}
+	return file_api_admin_proto_rawDescGZIP(), []int{52}
 }
 
 type StatusResponse struct {
@@ -4613,7 +4878,7 @@ type StatusResponse struct {
 
 func (x *StatusResponse) Reset() {
 	*x = StatusResponse{}
-	mi := &file_api_admin_proto_msgTypes[50]
+	mi := &file_api_admin_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4625,7 +4890,7 @@ func (x *StatusResponse) String() string {
 func (*StatusResponse) ProtoMessage() {}
 
 func (x *StatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[50]
+	mi := &file_api_admin_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4638,7 +4903,7 @@ func (x *StatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusResponse.ProtoReflect.Descriptor instead.
 func (*StatusResponse) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{50}
+	return file_api_admin_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *StatusResponse) GetProblems() []*Problem {
@@ -4709,7 +4974,7 @@ type Problem struct {
 
 func (x *Problem) Reset() {
 	*x = Problem{}
-	mi := &file_api_admin_proto_msgTypes[51]
+	mi := &file_api_admin_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4721,7 +4986,7 @@ func (x *Problem) String() string {
 func (*Problem) ProtoMessage() {}
 
 func (x *Problem) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[51]
+	mi := &file_api_admin_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4734,7 +4999,7 @@ func (x *Problem) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Problem.ProtoReflect.Descriptor instead.
 func (*Problem) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{51}
+	return file_api_admin_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *Problem) GetKind() string {
@@ -4793,7 +5058,7 @@ type RevokeRequest struct {
 
 func (x *RevokeRequest) Reset() {
 	*x = RevokeRequest{}
-	mi := &file_api_admin_proto_msgTypes[52]
+	mi := &file_api_admin_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4805,7 +5070,7 @@ func (x *RevokeRequest) String() string {
 func (*RevokeRequest) ProtoMessage() {}
 
 func (x *RevokeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[52]
+	mi := &file_api_admin_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4818,7 +5083,7 @@ func (x *RevokeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeRequest.ProtoReflect.Descriptor instead.
 func (*RevokeRequest) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{52}
+	return file_api_admin_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *RevokeRequest) GetName() string {
@@ -4861,7 +5126,7 @@ type RevokeResponse struct {
 
 func (x *RevokeResponse) Reset() {
 	*x = RevokeResponse{}
-	mi := &file_api_admin_proto_msgTypes[53]
+	mi := &file_api_admin_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4873,7 +5138,7 @@ func (x *RevokeResponse) String() string {
 func (*RevokeResponse) ProtoMessage() {}
 
 func (x *RevokeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[53]
+	mi := &file_api_admin_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4886,7 +5151,7 @@ func (x *RevokeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeResponse.ProtoReflect.Descriptor instead.
 func (*RevokeResponse) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{53}
+	return file_api_admin_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *RevokeResponse) GetWaitingFor() []string {
@@ -4911,7 +5176,7 @@ type ListRevocationsRequest struct {
 
 func (x *ListRevocationsRequest) Reset() {
 	*x = ListRevocationsRequest{}
-	mi := &file_api_admin_proto_msgTypes[54]
+	mi := &file_api_admin_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4923,7 +5188,7 @@ func (x *ListRevocationsRequest) String() string {
 func (*ListRevocationsRequest) ProtoMessage() {}
 
 func (x *ListRevocationsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[54]
+	mi := &file_api_admin_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4936,7 +5201,7 @@ func (x *ListRevocationsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRevocationsRequest.ProtoReflect.Descriptor instead.
 func (*ListRevocationsRequest) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{54}
+	return file_api_admin_proto_rawDescGZIP(), []int{57}
 }
 
 type ListRevocationsResponse struct {
@@ -4949,7 +5214,7 @@ type ListRevocationsResponse struct {
 
 func (x *ListRevocationsResponse) Reset() {
 	*x = ListRevocationsResponse{}
-	mi := &file_api_admin_proto_msgTypes[55]
+	mi := &file_api_admin_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4961,7 +5226,7 @@ func (x *ListRevocationsResponse) String() string {
 func (*ListRevocationsResponse) ProtoMessage() {}
 
 func (x *ListRevocationsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[55]
+	mi := &file_api_admin_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4974,7 +5239,7 @@ func (x *ListRevocationsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRevocationsResponse.ProtoReflect.Descriptor instead.
 func (*ListRevocationsResponse) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{55}
+	return file_api_admin_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *ListRevocationsResponse) GetRevocations() []*Revocation {
@@ -4996,7 +5261,7 @@ type Revocation struct {
 
 func (x *Revocation) Reset() {
 	*x = Revocation{}
-	mi := &file_api_admin_proto_msgTypes[56]
+	mi := &file_api_admin_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5008,7 +5273,7 @@ func (x *Revocation) String() string {
 func (*Revocation) ProtoMessage() {}
 
 func (x *Revocation) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[56]
+	mi := &file_api_admin_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5021,7 +5286,7 @@ func (x *Revocation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Revocation.ProtoReflect.Descriptor instead.
 func (*Revocation) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{56}
+	return file_api_admin_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *Revocation) GetName() string {
@@ -5049,7 +5314,7 @@ var File_api_admin_proto protoreflect.FileDescriptor
 
 const file_api_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x0fapi/admin.proto\x12\flongshore.v1\"\xf2\x05\n" +
+	"\x0fapi/admin.proto\x12\flongshore.v1\"\x8b\x06\n" +
 	"\x0eRestoreRequest\x12\x10\n" +
 	"\x03url\x18\x01 \x01(\tR\x03url\x12\x19\n" +
 	"\amirrors\x18\x8c\x01 \x03(\tR\amirrors\x12\x0e\n" +
@@ -5080,7 +5345,8 @@ const file_api_admin_proto_rawDesc = "" +
 	"\bkeep_old\x18\xf5\x03 \x01(\tR\akeepOld\x12 \n" +
 	"\vverify_only\x18\xf6\x03 \x01(\bR\n" +
 	"verifyOnly\x12\"\n" +
-	"\fwithout_hold\x18\xe2\x04 \x01(\bR\vwithoutHold\"\xd0\x02\n" +
+	"\fwithout_hold\x18\xe2\x04 \x01(\bR\vwithoutHold\x12\x17\n" +
+	"\x06follow\x18\xbc\x05 \x01(\bR\x06follow\"\xd0\x02\n" +
 	"\x06Policy\x12!\n" +
 	"\ffixed_tokens\x18\x01 \x01(\rR\vfixedTokens\x12(\n" +
 	"\x10scatter_by_count\x18\x02 \x01(\bR\x0escatterByCount\x12\x19\n" +
@@ -5147,7 +5413,7 @@ const file_api_admin_proto_rawDesc = "" +
 	"\x0fin_empty_folder\x18\xef\x03 \x01(\bR\rinEmptyFolder\";\n" +
 	"\rMissingTables\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\x03R\x05count\x12\x14\n" +
-	"\x05names\x18\x02 \x03(\tR\x05names\"\xbc\x0f\n" +
+	"\x05names\x18\x02 \x03(\tR\x05names\"\x8f\x10\n" +
 	"\x03Job\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04kind\x18\x02 \x01(\tR\x04kind\x12\x14\n" +
@@ -5221,7 +5487,17 @@ const file_api_admin_proto_rawDesc = "" +
 	"\x12ready_seconds_left\x18\xe3\x03 \x01(\x01R\x10readySecondsLeft\x12-\n" +
 	"\x06reload\x18\xe4\x03 \x01(\v2\x14.longshore.v1.ReloadR\x06reload\x12(\n" +
 	"\x0ftables_replaced\x18\xf4\x03 \x01(\x03R\x0etablesReplaced\x12\x1a\n" +
-	"\bkeep_old\x18\xf5\x03 \x01(\tR\akeepOld\"N\n" +
+	"\bkeep_old\x18\xf5\x03 \x01(\tR\akeepOld\x126\n" +
+	"\tfollowing\x18\xbc\x05 \x01(\v2\x17.longshore.v1.FollowingR\tfollowing\x12\x19\n" +
+	"\astandby\x18\xbd\x05 \x01(\tR\astandby\"\xda\x01\n" +
+	"\tFollowing\x12!\n" +
+	"\fnewest_point\x18\x01 \x01(\tR\vnewestPoint\x12$\n" +
+	"\x0elooked_unix_ms\x18\x02 \x01(\x03R\flookedUnixMs\x12%\n" +
+	"\x0ebehind_seconds\x18\x03 \x01(\x01R\rbehindSeconds\x12\x1b\n" +
+	"\tcaught_up\x18\x04 \x01(\bR\bcaughtUp\x12\x12\n" +
+	"\x04load\x18\x05 \x01(\tR\x04load\x12\x1a\n" +
+	"\bpromoted\x18\x06 \x01(\bR\bpromoted\x12\x10\n" +
+	"\x03now\x18\a \x01(\bR\x03now\"N\n" +
 	"\x06Reload\x12!\n" +
 	"\fnode_seconds\x18\x01 \x01(\x01R\vnodeSeconds\x12!\n" +
 	"\fzone_seconds\x18\x02 \x01(\x01R\vzoneSeconds\"A\n" +
@@ -5281,7 +5557,7 @@ const file_api_admin_proto_rawDesc = "" +
 	"\x10ListJobsResponse\x12%\n" +
 	"\x04jobs\x18\x01 \x03(\v2\x11.longshore.v1.JobR\x04jobs\x12\x12\n" +
 	"\x04next\x18\x02 \x01(\x04R\x04next\x12\x1a\n" +
-	"\brevision\x18d \x01(\x04R\brevision\"\xd8\x03\n" +
+	"\brevision\x18d \x01(\x04R\brevision\"\xba\x04\n" +
 	"\x11ControlJobRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12>\n" +
 	"\x06action\x18\x02 \x01(\x0e2&.longshore.v1.ControlJobRequest.ActionR\x06action\x12\x1d\n" +
@@ -5293,7 +5569,10 @@ const file_api_admin_proto_rawDesc = "" +
 	"\x05token\x18\n" +
 	" \x01(\x06R\x05token\x12\x14\n" +
 	"\x05since\x18d \x01(\x04R\x05since\x12\"\n" +
-	"\fwithout_hold\x18\x85\x05 \x01(\bR\vwithoutHold\"\xa6\x01\n" +
+	"\fwithout_hold\x18\x85\x05 \x01(\bR\vwithoutHold\x12\x11\n" +
+	"\x03now\x18\xbc\x05 \x01(\bR\x03now\x12\x1d\n" +
+	"\trehearsal\x18\xbd\x05 \x01(\bR\trehearsal\x12\x19\n" +
+	"\adiscard\x18\xbe\x05 \x01(\bR\adiscard\"\xbb\x01\n" +
 	"\x06Action\x12\x16\n" +
 	"\x12ACTION_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fACTION_PAUSE\x10\x01\x12\x11\n" +
@@ -5303,7 +5582,8 @@ const file_api_admin_proto_rawDesc = "" +
 	"\fACTION_FIRST\x10\x05\x12\x15\n" +
 	"\x11ACTION_UNDO_FIRST\x10\x14\x12\x11\n" +
 	"\rACTION_PREFER\x10\n" +
-	"\"C\n" +
+	"\x12\x13\n" +
+	"\x0eACTION_PROMOTE\x10\xbc\x05\"C\n" +
 	"\x11ListShardsRequest\x12.\n" +
 	"\x12accept_unconfirmed\x18\xd3\x04 \x01(\bR\x11acceptUnconfirmed\"A\n" +
 	"\x12ListShardsResponse\x12+\n" +
@@ -5382,7 +5662,13 @@ const file_api_admin_proto_rawDesc = "" +
 	"waitingFor\x12\x19\n" +
 	"\abackups\x18\xaa\x01 \x03(\tR\abackups\x12+\n" +
 	"\x11needed_by_catalog\x18\xba\x04 \x01(\bR\x0fneededByCatalog\x12\x15\n" +
-	"\x05keeps\x18\x85\x05 \x01(\tR\x05keeps\"s\n" +
+	"\x05keeps\x18\x85\x05 \x01(\tR\x05keeps\"W\n" +
+	"\rFreezeRequest\x12\x1a\n" +
+	"\bunfreeze\x18\x01 \x01(\bR\bunfreeze\x12\x14\n" +
+	"\x05token\x18\x02 \x01(\x06R\x05token\x12\x14\n" +
+	"\x05since\x18d \x01(\x04R\x05since\"6\n" +
+	"\x0eFreezeResponse\x12$\n" +
+	"\x0efrozen_unix_ms\x18\x01 \x01(\x03R\ffrozenUnixMs\"s\n" +
 	"\x12LimitRepairRequest\x12\"\n" +
 	"\n" +
 	"rate_limit\x18\x01 \x01(\x03H\x00R\trateLimit\x88\x01\x01\x12\x14\n" +
@@ -5500,7 +5786,7 @@ const file_api_admin_proto_rawDesc = "" +
 	"\x06Source\x12\x0f\n" +
 	"\vSOURCE_AUTO\x10\x00\x12\x10\n" +
 	"\fSOURCE_STORE\x10\x01\x12\x10\n" +
-	"\fSOURCE_PEERS\x10\x022\x92\f\n" +
+	"\fSOURCE_PEERS\x10\x022\xd7\f\n" +
 	"\x05Admin\x12F\n" +
 	"\aRestore\x12\x1c.longshore.v1.RestoreRequest\x1a\x1d.longshore.v1.RestoreResponse\x128\n" +
 	"\x06Backup\x12\x1b.longshore.v1.BackupRequest\x1a\x11.longshore.v1.Job\x128\n" +
@@ -5515,7 +5801,8 @@ const file_api_admin_proto_rawDesc = "" +
 	"\vChangeTable\x12 .longshore.v1.ChangeTableRequest\x1a!.longshore.v1.ChangeTableResponse\x12O\n" +
 	"\n" +
 	"ChangeNode\x12\x1f.longshore.v1.ChangeNodeRequest\x1a .longshore.v1.ChangeNodeResponse\x12R\n" +
-	"\vLimitRepair\x12 .longshore.v1.LimitRepairRequest\x1a!.longshore.v1.LimitRepairResponse\x12L\n" +
+	"\vLimitRepair\x12 .longshore.v1.LimitRepairRequest\x1a!.longshore.v1.LimitRepairResponse\x12C\n" +
+	"\x06Freeze\x12\x1b.longshore.v1.FreezeRequest\x1a\x1c.longshore.v1.FreezeResponse\x12L\n" +
 	"\tBootstrap\x12\x1e.longshore.v1.BootstrapRequest\x1a\x1f.longshore.v1.BootstrapResponse\x12F\n" +
 	"\aRecover\x12\x1c.longshore.v1.RecoverRequest\x1a\x1d.longshore.v1.RecoverResponse\x12^\n" +
 	"\x13PlanCatalogRecovery\x12(.longshore.v1.PlanCatalogRecoveryRequest\x1a\x1d.longshore.v1.CatalogRecovery\x12[\n" +
@@ -5539,7 +5826,7 @@ func file_api_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_api_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_api_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 57)
+var file_api_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 60)
 var file_api_admin_proto_goTypes = []any{
 	(Preference)(0),                    // 0: longshore.v1.Preference
 	(Source)(0),                        // 1: longshore.v1.Source
@@ -5554,55 +5841,58 @@ var file_api_admin_proto_goTypes = []any{
 	(*BackupRequest)(nil),              // 10: longshore.v1.BackupRequest
 	(*MissingTables)(nil),              // 11: longshore.v1.MissingTables
 	(*Job)(nil),                        // 12: longshore.v1.Job
-	(*Reload)(nil),                     // 13: longshore.v1.Reload
-	(*Rank)(nil),                       // 14: longshore.v1.Rank
-	(*Selection)(nil),                  // 15: longshore.v1.Selection
-	(*ListJobTablesRequest)(nil),       // 16: longshore.v1.ListJobTablesRequest
-	(*ListJobTablesResponse)(nil),      // 17: longshore.v1.ListJobTablesResponse
-	(*JobTable)(nil),                   // 18: longshore.v1.JobTable
-	(*Phase)(nil),                      // 19: longshore.v1.Phase
-	(*Moves)(nil),                      // 20: longshore.v1.Moves
-	(*Traffic)(nil),                    // 21: longshore.v1.Traffic
-	(*GetJobRequest)(nil),              // 22: longshore.v1.GetJobRequest
-	(*ListJobsRequest)(nil),            // 23: longshore.v1.ListJobsRequest
-	(*ListJobsResponse)(nil),           // 24: longshore.v1.ListJobsResponse
-	(*ControlJobRequest)(nil),          // 25: longshore.v1.ControlJobRequest
-	(*ListShardsRequest)(nil),          // 26: longshore.v1.ListShardsRequest
-	(*ListShardsResponse)(nil),         // 27: longshore.v1.ListShardsResponse
-	(*Shard)(nil),                      // 28: longshore.v1.Shard
-	(*ListNodesRequest)(nil),           // 29: longshore.v1.ListNodesRequest
-	(*ListNodesResponse)(nil),          // 30: longshore.v1.ListNodesResponse
-	(*Node)(nil),                       // 31: longshore.v1.Node
-	(*ChangeTableRequest)(nil),         // 32: longshore.v1.ChangeTableRequest
-	(*NamedTable)(nil),                 // 33: longshore.v1.NamedTable
-	(*ChangeTableResponse)(nil),        // 34: longshore.v1.ChangeTableResponse
-	(*ChangeNodeRequest)(nil),          // 35: longshore.v1.ChangeNodeRequest
-	(*ChangeNodeResponse)(nil),         // 36: longshore.v1.ChangeNodeResponse
-	(*LimitRepairRequest)(nil),         // 37: longshore.v1.LimitRepairRequest
-	(*LimitRepairResponse)(nil),        // 38: longshore.v1.LimitRepairResponse
-	(*PlanCatalogRecoveryRequest)(nil), // 39: longshore.v1.PlanCatalogRecoveryRequest
-	(*CatalogRecovery)(nil),            // 40: longshore.v1.CatalogRecovery
-	(*RecoverCatalogRequest)(nil),      // 41: longshore.v1.RecoverCatalogRequest
-	(*RecoverCatalogResponse)(nil),     // 42: longshore.v1.RecoverCatalogResponse
-	(*BootstrapRequest)(nil),           // 43: longshore.v1.BootstrapRequest
-	(*BootstrapResponse)(nil),          // 44: longshore.v1.BootstrapResponse
-	(*RecoverRequest)(nil),             // 45: longshore.v1.RecoverRequest
-	(*RecoverResponse)(nil),            // 46: longshore.v1.RecoverResponse
-	(*VerifyRequest)(nil),              // 47: longshore.v1.VerifyRequest
-	(*VerifyResponse)(nil),             // 48: longshore.v1.VerifyResponse
-	(*VerifiedTable)(nil),              // 49: longshore.v1.VerifiedTable
-	(*Versions)(nil),                   // 50: longshore.v1.Versions
-	(*UpgradeRequest)(nil),             // 51: longshore.v1.UpgradeRequest
-	(*UpgradeResponse)(nil),            // 52: longshore.v1.UpgradeResponse
-	(*ProcessVersions)(nil),            // 53: longshore.v1.ProcessVersions
-	(*StatusRequest)(nil),              // 54: longshore.v1.StatusRequest
-	(*StatusResponse)(nil),             // 55: longshore.v1.StatusResponse
-	(*Problem)(nil),                    // 56: longshore.v1.Problem
-	(*RevokeRequest)(nil),              // 57: longshore.v1.RevokeRequest
-	(*RevokeResponse)(nil),             // 58: longshore.v1.RevokeResponse
-	(*ListRevocationsRequest)(nil),     // 59: longshore.v1.ListRevocationsRequest
-	(*ListRevocationsResponse)(nil),    // 60: longshore.v1.ListRevocationsResponse
-	(*Revocation)(nil),                 // 61: longshore.v1.Revocation
+	(*Following)(nil),                  // 13: longshore.v1.Following
+	(*Reload)(nil),                     // 14: longshore.v1.Reload
+	(*Rank)(nil),                       // 15: longshore.v1.Rank
+	(*Selection)(nil),                  // 16: longshore.v1.Selection
+	(*ListJobTablesRequest)(nil),       // 17: longshore.v1.ListJobTablesRequest
+	(*ListJobTablesResponse)(nil),      // 18: longshore.v1.ListJobTablesResponse
+	(*JobTable)(nil),                   // 19: longshore.v1.JobTable
+	(*Phase)(nil),                      // 20: longshore.v1.Phase
+	(*Moves)(nil),                      // 21: longshore.v1.Moves
+	(*Traffic)(nil),                    // 22: longshore.v1.Traffic
+	(*GetJobRequest)(nil),              // 23: longshore.v1.GetJobRequest
+	(*ListJobsRequest)(nil),            // 24: longshore.v1.ListJobsRequest
+	(*ListJobsResponse)(nil),           // 25: longshore.v1.ListJobsResponse
+	(*ControlJobRequest)(nil),          // 26: longshore.v1.ControlJobRequest
+	(*ListShardsRequest)(nil),          // 27: longshore.v1.ListShardsRequest
+	(*ListShardsResponse)(nil),         // 28: longshore.v1.ListShardsResponse
+	(*Shard)(nil),                      // 29: longshore.v1.Shard
+	(*ListNodesRequest)(nil),           // 30: longshore.v1.ListNodesRequest
+	(*ListNodesResponse)(nil),          // 31: longshore.v1.ListNodesResponse
+	(*Node)(nil),                       // 32: longshore.v1.Node
+	(*ChangeTableRequest)(nil),         // 33: longshore.v1.ChangeTableRequest
+	(*NamedTable)(nil),                 // 34: longshore.v1.NamedTable
+	(*ChangeTableResponse)(nil),        // 35: longshore.v1.ChangeTableResponse
+	(*ChangeNodeRequest)(nil),          // 36: longshore.v1.ChangeNodeRequest
+	(*ChangeNodeResponse)(nil),         // 37: longshore.v1.ChangeNodeResponse
+	(*FreezeRequest)(nil),              // 38: longshore.v1.FreezeRequest
+	(*FreezeResponse)(nil),             // 39: longshore.v1.FreezeResponse
+	(*LimitRepairRequest)(nil),         // 40: longshore.v1.LimitRepairRequest
+	(*LimitRepairResponse)(nil),        // 41: longshore.v1.LimitRepairResponse
+	(*PlanCatalogRecoveryRequest)(nil), // 42: longshore.v1.PlanCatalogRecoveryRequest
+	(*CatalogRecovery)(nil),            // 43: longshore.v1.CatalogRecovery
+	(*RecoverCatalogRequest)(nil),      // 44: longshore.v1.RecoverCatalogRequest
+	(*RecoverCatalogResponse)(nil),     // 45: longshore.v1.RecoverCatalogResponse
+	(*BootstrapRequest)(nil),           // 46: longshore.v1.BootstrapRequest
+	(*BootstrapResponse)(nil),          // 47: longshore.v1.BootstrapResponse
+	(*RecoverRequest)(nil),             // 48: longshore.v1.RecoverRequest
+	(*RecoverResponse)(nil),            // 49: longshore.v1.RecoverResponse
+	(*VerifyRequest)(nil),              // 50: longshore.v1.VerifyRequest
+	(*VerifyResponse)(nil),             // 51: longshore.v1.VerifyResponse
+	(*VerifiedTable)(nil),              // 52: longshore.v1.VerifiedTable
+	(*Versions)(nil),                   // 53: longshore.v1.Versions
+	(*UpgradeRequest)(nil),             // 54: longshore.v1.UpgradeRequest
+	(*UpgradeResponse)(nil),            // 55: longshore.v1.UpgradeResponse
+	(*ProcessVersions)(nil),            // 56: longshore.v1.ProcessVersions
+	(*StatusRequest)(nil),              // 57: longshore.v1.StatusRequest
+	(*StatusResponse)(nil),             // 58: longshore.v1.StatusResponse
+	(*Problem)(nil),                    // 59: longshore.v1.Problem
+	(*RevokeRequest)(nil),              // 60: longshore.v1.RevokeRequest
+	(*RevokeResponse)(nil),             // 61: longshore.v1.RevokeResponse
+	(*ListRevocationsRequest)(nil),     // 62: longshore.v1.ListRevocationsRequest
+	(*ListRevocationsResponse)(nil),    // 63: longshore.v1.ListRevocationsResponse
+	(*Revocation)(nil),                 // 64: longshore.v1.Revocation
 }
 var file_api_admin_proto_depIdxs = []int32{
 	1,  // 0: longshore.v1.RestoreRequest.source:type_name -> longshore.v1.Source
@@ -5611,80 +5901,83 @@ var file_api_admin_proto_depIdxs = []int32{
 	12, // 3: longshore.v1.RestoreResponse.job:type_name -> longshore.v1.Job
 	8,  // 4: longshore.v1.RestoreResponse.plan:type_name -> longshore.v1.Plan
 	9,  // 5: longshore.v1.Plan.balance:type_name -> longshore.v1.Balance
-	13, // 6: longshore.v1.Plan.reload:type_name -> longshore.v1.Reload
+	14, // 6: longshore.v1.Plan.reload:type_name -> longshore.v1.Reload
 	0,  // 7: longshore.v1.Job.prefer:type_name -> longshore.v1.Preference
-	19, // 8: longshore.v1.Job.phases:type_name -> longshore.v1.Phase
-	21, // 9: longshore.v1.Job.traffic:type_name -> longshore.v1.Traffic
-	20, // 10: longshore.v1.Job.moves:type_name -> longshore.v1.Moves
+	20, // 8: longshore.v1.Job.phases:type_name -> longshore.v1.Phase
+	22, // 9: longshore.v1.Job.traffic:type_name -> longshore.v1.Traffic
+	21, // 10: longshore.v1.Job.moves:type_name -> longshore.v1.Moves
 	9,  // 11: longshore.v1.Job.balance:type_name -> longshore.v1.Balance
-	15, // 12: longshore.v1.Job.selection:type_name -> longshore.v1.Selection
-	14, // 13: longshore.v1.Job.ranks:type_name -> longshore.v1.Rank
+	16, // 12: longshore.v1.Job.selection:type_name -> longshore.v1.Selection
+	15, // 13: longshore.v1.Job.ranks:type_name -> longshore.v1.Rank
 	11, // 14: longshore.v1.Job.backup_lacks:type_name -> longshore.v1.MissingTables
-	13, // 15: longshore.v1.Job.reload:type_name -> longshore.v1.Reload
-	18, // 16: longshore.v1.ListJobTablesResponse.tables:type_name -> longshore.v1.JobTable
-	12, // 17: longshore.v1.ListJobsResponse.jobs:type_name -> longshore.v1.Job
-	2,  // 18: longshore.v1.ControlJobRequest.action:type_name -> longshore.v1.ControlJobRequest.Action
-	0,  // 19: longshore.v1.ControlJobRequest.prefer:type_name -> longshore.v1.Preference
-	28, // 20: longshore.v1.ListShardsResponse.shards:type_name -> longshore.v1.Shard
-	31, // 21: longshore.v1.ListNodesResponse.nodes:type_name -> longshore.v1.Node
-	50, // 22: longshore.v1.Node.versions:type_name -> longshore.v1.Versions
-	3,  // 23: longshore.v1.ChangeTableRequest.action:type_name -> longshore.v1.ChangeTableRequest.Action
-	33, // 24: longshore.v1.ChangeTableRequest.tables:type_name -> longshore.v1.NamedTable
-	4,  // 25: longshore.v1.ChangeNodeRequest.action:type_name -> longshore.v1.ChangeNodeRequest.Action
-	40, // 26: longshore.v1.RecoverCatalogRequest.plan:type_name -> longshore.v1.CatalogRecovery
-	49, // 27: longshore.v1.VerifyResponse.tables:type_name -> longshore.v1.VerifiedTable
-	53, // 28: longshore.v1.UpgradeResponse.processes:type_name -> longshore.v1.ProcessVersions
-	50, // 29: longshore.v1.ProcessVersions.versions:type_name -> longshore.v1.Versions
-	56, // 30: longshore.v1.StatusResponse.problems:type_name -> longshore.v1.Problem
-	31, // 31: longshore.v1.StatusResponse.nodes:type_name -> longshore.v1.Node
-	12, // 32: longshore.v1.StatusResponse.jobs:type_name -> longshore.v1.Job
-	12, // 33: longshore.v1.StatusResponse.last_backup:type_name -> longshore.v1.Job
-	61, // 34: longshore.v1.ListRevocationsResponse.revocations:type_name -> longshore.v1.Revocation
-	5,  // 35: longshore.v1.Admin.Restore:input_type -> longshore.v1.RestoreRequest
-	10, // 36: longshore.v1.Admin.Backup:input_type -> longshore.v1.BackupRequest
-	22, // 37: longshore.v1.Admin.GetJob:input_type -> longshore.v1.GetJobRequest
-	16, // 38: longshore.v1.Admin.ListJobTables:input_type -> longshore.v1.ListJobTablesRequest
-	23, // 39: longshore.v1.Admin.ListJobs:input_type -> longshore.v1.ListJobsRequest
-	25, // 40: longshore.v1.Admin.ControlJob:input_type -> longshore.v1.ControlJobRequest
-	26, // 41: longshore.v1.Admin.ListShards:input_type -> longshore.v1.ListShardsRequest
-	29, // 42: longshore.v1.Admin.ListNodes:input_type -> longshore.v1.ListNodesRequest
-	32, // 43: longshore.v1.Admin.ChangeTable:input_type -> longshore.v1.ChangeTableRequest
-	35, // 44: longshore.v1.Admin.ChangeNode:input_type -> longshore.v1.ChangeNodeRequest
-	37, // 45: longshore.v1.Admin.LimitRepair:input_type -> longshore.v1.LimitRepairRequest
-	43, // 46: longshore.v1.Admin.Bootstrap:input_type -> longshore.v1.BootstrapRequest
-	45, // 47: longshore.v1.Admin.Recover:input_type -> longshore.v1.RecoverRequest
-	39, // 48: longshore.v1.Admin.PlanCatalogRecovery:input_type -> longshore.v1.PlanCatalogRecoveryRequest
-	41, // 49: longshore.v1.Admin.RecoverCatalog:input_type -> longshore.v1.RecoverCatalogRequest
-	47, // 50: longshore.v1.Admin.Verify:input_type -> longshore.v1.VerifyRequest
-	54, // 51: longshore.v1.Admin.Status:input_type -> longshore.v1.StatusRequest
-	51, // 52: longshore.v1.Admin.Upgrade:input_type -> longshore.v1.UpgradeRequest
-	57, // 53: longshore.v1.Admin.Revoke:input_type -> longshore.v1.RevokeRequest
-	59, // 54: longshore.v1.Admin.ListRevocations:input_type -> longshore.v1.ListRevocationsRequest
-	7,  // 55: longshore.v1.Admin.Restore:output_type -> longshore.v1.RestoreResponse
-	12, // 56: longshore.v1.Admin.Backup:output_type -> longshore.v1.Job
-	12, // 57: longshore.v1.Admin.GetJob:output_type -> longshore.v1.Job
-	17, // 58: longshore.v1.Admin.ListJobTables:output_type -> longshore.v1.ListJobTablesResponse
-	24, // 59: longshore.v1.Admin.ListJobs:output_type -> longshore.v1.ListJobsResponse
-	12, // 60: longshore.v1.Admin.ControlJob:output_type -> longshore.v1.Job
-	27, // 61: longshore.v1.Admin.ListShards:output_type -> longshore.v1.ListShardsResponse
-	30, // 62: longshore.v1.Admin.ListNodes:output_type -> longshore.v1.ListNodesResponse
-	34, // 63: longshore.v1.Admin.ChangeTable:output_type -> longshore.v1.ChangeTableResponse
-	36, // 64: longshore.v1.Admin.ChangeNode:output_type -> longshore.v1.ChangeNodeResponse
-	38, // 65: longshore.v1.Admin.LimitRepair:output_type -> longshore.v1.LimitRepairResponse
-	44, // 66: longshore.v1.Admin.Bootstrap:output_type -> longshore.v1.BootstrapResponse
-	46, // 67: longshore.v1.Admin.Recover:output_type -> longshore.v1.RecoverResponse
-	40, // 68: longshore.v1.Admin.PlanCatalogRecovery:output_type -> longshore.v1.CatalogRecovery
-	42, // 69: longshore.v1.Admin.RecoverCatalog:output_type -> longshore.v1.RecoverCatalogResponse
-	48, // 70: longshore.v1.Admin.Verify:output_type -> longshore.v1.VerifyResponse
-	55, // 71: longshore.v1.Admin.Status:output_type -> longshore.v1.StatusResponse
-	52, // 72: longshore.v1.Admin.Upgrade:output_type -> longshore.v1.UpgradeResponse
-	58, // 73: longshore.v1.Admin.Revoke:output_type -> longshore.v1.RevokeResponse
-	60, // 74: longshore.v1.Admin.ListRevocations:output_type -> longshore.v1.ListRevocationsResponse
-	55, // [55:75] is the sub-list for method output_type
-	35, // [35:55] is the sub-list for method input_type
-	35, // [35:35] is the sub-list for extension type_name
-	35, // [35:35] is the sub-list for extension extendee
-	0,  // [0:35] is the sub-list for field type_name
+	14, // 15: longshore.v1.Job.reload:type_name -> longshore.v1.Reload
+	13, // 16: longshore.v1.Job.following:type_name -> longshore.v1.Following
+	19, // 17: longshore.v1.ListJobTablesResponse.tables:type_name -> longshore.v1.JobTable
+	12, // 18: longshore.v1.ListJobsResponse.jobs:type_name -> longshore.v1.Job
+	2,  // 19: longshore.v1.ControlJobRequest.action:type_name -> longshore.v1.ControlJobRequest.Action
+	0,  // 20: longshore.v1.ControlJobRequest.prefer:type_name -> longshore.v1.Preference
+	29, // 21: longshore.v1.ListShardsResponse.shards:type_name -> longshore.v1.Shard
+	32, // 22: longshore.v1.ListNodesResponse.nodes:type_name -> longshore.v1.Node
+	53, // 23: longshore.v1.Node.versions:type_name -> longshore.v1.Versions
+	3,  // 24: longshore.v1.ChangeTableRequest.action:type_name -> longshore.v1.ChangeTableRequest.Action
+	34, // 25: longshore.v1.ChangeTableRequest.tables:type_name -> longshore.v1.NamedTable
+	4,  // 26: longshore.v1.ChangeNodeRequest.action:type_name -> longshore.v1.ChangeNodeRequest.Action
+	43, // 27: longshore.v1.RecoverCatalogRequest.plan:type_name -> longshore.v1.CatalogRecovery
+	52, // 28: longshore.v1.VerifyResponse.tables:type_name -> longshore.v1.VerifiedTable
+	56, // 29: longshore.v1.UpgradeResponse.processes:type_name -> longshore.v1.ProcessVersions
+	53, // 30: longshore.v1.ProcessVersions.versions:type_name -> longshore.v1.Versions
+	59, // 31: longshore.v1.StatusResponse.problems:type_name -> longshore.v1.Problem
+	32, // 32: longshore.v1.StatusResponse.nodes:type_name -> longshore.v1.Node
+	12, // 33: longshore.v1.StatusResponse.jobs:type_name -> longshore.v1.Job
+	12, // 34: longshore.v1.StatusResponse.last_backup:type_name -> longshore.v1.Job
+	64, // 35: longshore.v1.ListRevocationsResponse.revocations:type_name -> longshore.v1.Revocation
+	5,  // 36: longshore.v1.Admin.Restore:input_type -> longshore.v1.RestoreRequest
+	10, // 37: longshore.v1.Admin.Backup:input_type -> longshore.v1.BackupRequest
+	23, // 38: longshore.v1.Admin.GetJob:input_type -> longshore.v1.GetJobRequest
+	17, // 39: longshore.v1.Admin.ListJobTables:input_type -> longshore.v1.ListJobTablesRequest
+	24, // 40: longshore.v1.Admin.ListJobs:input_type -> longshore.v1.ListJobsRequest
+	26, // 41: longshore.v1.Admin.ControlJob:input_type -> longshore.v1.ControlJobRequest
+	27, // 42: longshore.v1.Admin.ListShards:input_type -> longshore.v1.ListShardsRequest
+	30, // 43: longshore.v1.Admin.ListNodes:input_type -> longshore.v1.ListNodesRequest
+	33, // 44: longshore.v1.Admin.ChangeTable:input_type -> longshore.v1.ChangeTableRequest
+	36, // 45: longshore.v1.Admin.ChangeNode:input_type -> longshore.v1.ChangeNodeRequest
+	40, // 46: longshore.v1.Admin.LimitRepair:input_type -> longshore.v1.LimitRepairRequest
+	38, // 47: longshore.v1.Admin.Freeze:input_type -> longshore.v1.FreezeRequest
+	46, // 48: longshore.v1.Admin.Bootstrap:input_type -> longshore.v1.BootstrapRequest
+	48, // 49: longshore.v1.Admin.Recover:input_type -> longshore.v1.RecoverRequest
+	42, // 50: longshore.v1.Admin.PlanCatalogRecovery:input_type -> longshore.v1.PlanCatalogRecoveryRequest
+	44, // 51: longshore.v1.Admin.RecoverCatalog:input_type -> longshore.v1.RecoverCatalogRequest
+	50, // 52: longshore.v1.Admin.Verify:input_type -> longshore.v1.VerifyRequest
+	57, // 53: longshore.v1.Admin.Status:input_type -> longshore.v1.StatusRequest
+	54, // 54: longshore.v1.Admin.Upgrade:input_type -> longshore.v1.UpgradeRequest
+	60, // 55: longshore.v1.Admin.Revoke:input_type -> longshore.v1.RevokeRequest
+	62, // 56: longshore.v1.Admin.ListRevocations:input_type -> longshore.v1.ListRevocationsRequest
+	7,  // 57: longshore.v1.Admin.Restore:output_type -> longshore.v1.RestoreResponse
+	12, // 58: longshore.v1.Admin.Backup:output_type -> longshore.v1.Job
+	12, // 59: longshore.v1.Admin.GetJob:output_type -> longshore.v1.Job
+	18, // 60: longshore.v1.Admin.ListJobTables:output_type -> longshore.v1.ListJobTablesResponse
+	25, // 61: longshore.v1.Admin.ListJobs:output_type -> longshore.v1.ListJobsResponse
+	12, // 62: longshore.v1.Admin.ControlJob:output_type -> longshore.v1.Job
+	28, // 63: longshore.v1.Admin.ListShards:output_type -> longshore.v1.ListShardsResponse
+	31, // 64: longshore.v1.Admin.ListNodes:output_type -> longshore.v1.ListNodesResponse
+	35, // 65: longshore.v1.Admin.ChangeTable:output_type -> longshore.v1.ChangeTableResponse
+	37, // 66: longshore.v1.Admin.ChangeNode:output_type -> longshore.v1.ChangeNodeResponse
+	41, // 67: longshore.v1.Admin.LimitRepair:output_type -> longshore.v1.LimitRepairResponse
+	39, // 68: longshore.v1.Admin.Freeze:output_type -> longshore.v1.FreezeResponse
+	47, // 69: longshore.v1.Admin.Bootstrap:output_type -> longshore.v1.BootstrapResponse
+	49, // 70: longshore.v1.Admin.Recover:output_type -> longshore.v1.RecoverResponse
+	43, // 71: longshore.v1.Admin.PlanCatalogRecovery:output_type -> longshore.v1.CatalogRecovery
+	45, // 72: longshore.v1.Admin.RecoverCatalog:output_type -> longshore.v1.RecoverCatalogResponse
+	51, // 73: longshore.v1.Admin.Verify:output_type -> longshore.v1.VerifyResponse
+	58, // 74: longshore.v1.Admin.Status:output_type -> longshore.v1.StatusResponse
+	55, // 75: longshore.v1.Admin.Upgrade:output_type -> longshore.v1.UpgradeResponse
+	61, // 76: longshore.v1.Admin.Revoke:output_type -> longshore.v1.RevokeResponse
+	63, // 77: longshore.v1.Admin.ListRevocations:output_type -> longshore.v1.ListRevocationsResponse
+	57, // [57:78] is the sub-list for method output_type
+	36, // [36:57] is the sub-list for method input_type
+	36, // [36:36] is the sub-list for extension type_name
+	36, // [36:36] is the sub-list for extension extendee
+	0,  // [0:36] is the sub-list for field type_name
 }
 
 func init() { file_api_admin_proto_init() }
@@ -5692,14 +5985,14 @@ func file_api_admin_proto_init() {
 	if File_api_admin_proto != nil {
 		return
 	}
-	file_api_admin_proto_msgTypes[32].OneofWrappers = []any{}
+	file_api_admin_proto_msgTypes[35].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_admin_proto_rawDesc), len(file_api_admin_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   57,
+			NumMessages:   60,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

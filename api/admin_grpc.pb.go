@@ -8,6 +8,7 @@ package api
 
 import (
 	context "context"
+
 	grpc "google.golang.org/grpc"
 	codes "google.golang.org/grpc/codes"
 	status "google.golang.org/grpc/status"
@@ -30,6 +31,7 @@ const (
 	Admin_ChangeTable_FullMethodName         = "/longshore.v1.Admin/ChangeTable"
 	Admin_ChangeNode_FullMethodName          = "/longshore.v1.Admin/ChangeNode"
 	Admin_LimitRepair_FullMethodName         = "/longshore.v1.Admin/LimitRepair"
+	Admin_Freeze_FullMethodName              = "/longshore.v1.Admin/Freeze"
 	Admin_Bootstrap_FullMethodName           = "/longshore.v1.Admin/Bootstrap"
 	Admin_Recover_FullMethodName             = "/longshore.v1.Admin/Recover"
 	Admin_PlanCatalogRecovery_FullMethodName = "/longshore.v1.Admin/PlanCatalogRecovery"
@@ -69,6 +71,8 @@ type AdminClient interface {
 	ChangeNode(ctx context.Context, in *ChangeNodeRequest, opts ...grpc.CallOption) (*ChangeNodeResponse, error)
 	// LimitRepair sets or reads the limit on copying replicas between nodes.
 	LimitRepair(ctx context.Context, in *LimitRepairRequest, opts ...grpc.CallOption) (*LimitRepairResponse, error)
+	// Freeze stops all writes, or allows them again. It returns once no node can acknowledge one, or every live node can.
+	Freeze(ctx context.Context, in *FreezeRequest, opts ...grpc.CallOption) (*FreezeResponse, error)
 	// Bootstrap founds a new cluster. It is refused if a running process has belonged to one, and changes nothing in one that serves.
 	// Until then, calls fail as unavailable, apart from ListNodes, Status and those that recover.
 	Bootstrap(ctx context.Context, in *BootstrapRequest, opts ...grpc.CallOption) (*BootstrapResponse, error)
@@ -224,6 +228,16 @@ func (c *adminClient) LimitRepair(ctx context.Context, in *LimitRepairRequest, o
 	return out, nil
 }
 
+func (c *adminClient) Freeze(ctx context.Context, in *FreezeRequest, opts ...grpc.CallOption) (*FreezeResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(FreezeResponse)
+	err := c.cc.Invoke(ctx, Admin_Freeze_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *adminClient) Bootstrap(ctx context.Context, in *BootstrapRequest, opts ...grpc.CallOption) (*BootstrapResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(BootstrapResponse)
@@ -351,6 +365,8 @@ type AdminServer interface {
 	ChangeNode(context.Context, *ChangeNodeRequest) (*ChangeNodeResponse, error)
 	// LimitRepair sets or reads the limit on copying replicas between nodes.
 	LimitRepair(context.Context, *LimitRepairRequest) (*LimitRepairResponse, error)
+	// Freeze stops all writes, or allows them again. It returns once no node can acknowledge one, or every live node can.
+	Freeze(context.Context, *FreezeRequest) (*FreezeResponse, error)
 	// Bootstrap founds a new cluster. It is refused if a running process has belonged to one, and changes nothing in one that serves.
 	// Until then, calls fail as unavailable, apart from ListNodes, Status and those that recover.
 	Bootstrap(context.Context, *BootstrapRequest) (*BootstrapResponse, error)
@@ -410,6 +426,9 @@ func (UnimplementedAdminServer) ChangeNode(context.Context, *ChangeNodeRequest) 
 }
 func (UnimplementedAdminServer) LimitRepair(context.Context, *LimitRepairRequest) (*LimitRepairResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method LimitRepair not implemented")
+}
+func (UnimplementedAdminServer) Freeze(context.Context, *FreezeRequest) (*FreezeResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method Freeze not implemented")
 }
 func (UnimplementedAdminServer) Bootstrap(context.Context, *BootstrapRequest) (*BootstrapResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Bootstrap not implemented")
@@ -643,6 +662,24 @@ func _Admin_LimitRepair_Handler(srv interface{}, ctx context.Context, dec func(i
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Admin_Freeze_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(FreezeRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).Freeze(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_Freeze_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).Freeze(ctx, req.(*FreezeRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Admin_Bootstrap_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(BootstrapRequest)
 	if err := dec(in); err != nil {
@@ -840,6 +877,10 @@ var Admin_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "LimitRepair",
 			Handler:    _Admin_LimitRepair_Handler,
+		},
+		{
+			MethodName: "Freeze",
+			Handler:    _Admin_Freeze_Handler,
 		},
 		{
 			MethodName: "Bootstrap",

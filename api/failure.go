@@ -14,6 +14,7 @@ var reasonCodes = map[Reason]codes.Code{
 	Reason_REASON_NO_SUCH_JOB:       codes.NotFound,
 	Reason_REASON_BEING_RESTORED:    codes.FailedPrecondition,
 	Reason_REASON_RESTORE_FAILED:    codes.FailedPrecondition,
+	Reason_REASON_FROZEN:            codes.FailedPrecondition,
 	Reason_REASON_REFUSED:           codes.FailedPrecondition,
 	Reason_REASON_UNAVAILABLE:       codes.Unavailable,
 	Reason_REASON_NOT_LEADER:        codes.Unavailable,

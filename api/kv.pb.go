@@ -7,11 +7,12 @@
 package api
 
 import (
-	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
-	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
+
+	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
+	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 )
 
 const (
@@ -49,6 +50,8 @@ const (
 	Reason_REASON_CONDITION_FAILED Reason = 40
 	// Nothing was done: the credentials do not allow the request, or have been revoked, or have expired.
 	Reason_REASON_PERMISSION_DENIED Reason = 50
+	// Nothing was done: an operator has frozen the cluster, which takes no writes. Reads still work.
+	Reason_REASON_FROZEN Reason = 70
 )
 
 // Enum value maps for Reason.
@@ -69,6 +72,7 @@ var (
 		30: "REASON_RESTORE_FAILED",
 		40: "REASON_CONDITION_FAILED",
 		50: "REASON_PERMISSION_DENIED",
+		70: "REASON_FROZEN",
 	}
 	Reason_value = map[string]int32{
 		"REASON_UNSPECIFIED":       0,
@@ -86,6 +90,7 @@ var (
 		"REASON_RESTORE_FAILED":    30,
 		"REASON_CONDITION_FAILED":  40,
 		"REASON_PERMISSION_DENIED": 50,
+		"REASON_FROZEN":            70,
 	}
 )
 
@@ -2320,7 +2325,7 @@ const file_api_kv_proto_rawDesc = "" +
 	"\x12ListServersRequest\"Y\n" +
 	"\x13ListServersResponse\x12\x1c\n" +
 	"\taddresses\x18\x01 \x03(\tR\taddresses\x12$\n" +
-	"\rother_catalog\x18\xb0\x04 \x01(\bR\fotherCatalog*\xfb\x02\n" +
+	"\rother_catalog\x18\xb0\x04 \x01(\bR\fotherCatalog*\x8e\x03\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\x16\n" +
 	"\x12REASON_NO_SUCH_KEY\x10\x01\x12\x18\n" +
@@ -2337,7 +2342,8 @@ const file_api_kv_proto_rawDesc = "" +
 	"\x10REASON_DISK_FULL\x10\x14\x12\x19\n" +
 	"\x15REASON_RESTORE_FAILED\x10\x1e\x12\x1b\n" +
 	"\x17REASON_CONDITION_FAILED\x10(\x12\x1c\n" +
-	"\x18REASON_PERMISSION_DENIED\x1022\xdb\x03\n" +
+	"\x18REASON_PERMISSION_DENIED\x102\x12\x11\n" +
+	"\rREASON_FROZEN\x10F2\xdb\x03\n" +
 	"\x02KV\x12:\n" +
 	"\x03Get\x12\x18.longshore.v1.GetRequest\x1a\x19.longshore.v1.GetResponse\x12:\n" +
 	"\x03Put\x12\x18.longshore.v1.PutRequest\x1a\x19.longshore.v1.PutResponse\x12C\n" +

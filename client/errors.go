@@ -40,6 +40,8 @@ var (
 	// ErrDiskFull means that a put was refused, and changed nothing, because the
 	// disks that hold its key are nearly full. Gets and deletes still work.
 	ErrDiskFull = errors.New("disk full")
+	// ErrFrozen means that a write was refused, and changed nothing, because an operator has frozen the cluster. Reads still work.
+	ErrFrozen = errors.New("the cluster is frozen")
 	// ErrPermissionDenied means that the credentials do not allow the request, have been revoked, or have expired on an open connection.
 	// Nothing was changed.
 	ErrPermissionDenied = errors.New("permission denied")
@@ -55,6 +57,7 @@ var sentinels = map[api.Reason]error{
 	api.Reason_REASON_UNAVAILABLE:       ErrUnavailable,
 	api.Reason_REASON_OUTCOME_UNKNOWN:   ErrOutcomeUnknown,
 	api.Reason_REASON_INVALID:           ErrInvalid,
+	api.Reason_REASON_FROZEN:            ErrFrozen,
 	api.Reason_REASON_DISK_FULL:         ErrDiskFull,
 	api.Reason_REASON_CONDITION_FAILED:  ErrConditionFailed,
 	api.Reason_REASON_PERMISSION_DENIED: ErrPermissionDenied,

@@ -23,6 +23,7 @@ Before you change an area, read its page. Each rule links to the [bug reports](b
 - [The backup format](restore/backup-format.md)
 - [Recovery points: files with changes on top](restore/recovery-points.md)
 - [A recovery point every minute](restore/a-point-every-minute.md)
+- [A standby as a series of hidden restores](restore/standby.md)
 - [Prunes that race](restore/prunes-that-race.md)
 - [Split keys](restore/split-keys.md)
 - [Two-phase splitting](restore/two-phase-split.md)
@@ -67,6 +68,7 @@ Before you change an area, read its page. Each rule links to the [bug reports](b
 ## The cluster
 
 - [Jobs apart from the leader](cluster/jobs-apart-from-the-leader.md)
+- [Freezing a cluster by the node](cluster/freezing-a-cluster.md)
 - [How the coordinator drives nodes](cluster/orders-and-reports.md)
 - [The balancer](cluster/balancer.md)
 - [Zones before evenness, and room as a share of the disk](cluster/zones.md)

@@ -60,6 +60,13 @@ groups:
         annotations:
           summary: "The standing backup {{ $labels.id }} has fallen behind. Run `longshore job show {{ $labels.id }}`."
 
+      - alert: LongshoreStandbyIsBehind
+        expr: max by (id) (longshore_standby_behind_seconds) > 300
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The standby {{ $labels.id }} is over five minutes behind its repository. Run `longshore job show {{ $labels.id }}`."
+
       - alert: LongshoreCertificateExpires
         expr: longshore_certificate_expiry_timestamp_seconds - time() < 30 * 86400
         labels: {severity: warning}

@@ -55,6 +55,7 @@ tests:
       - {series: 'longshore_cluster_last_backup_timestamp_seconds{instance="c1"}', values: -200000+0x130}
       - {series: 'longshore_job_newest_point_timestamp_seconds{instance="c1",id="b"}', values: 0+0x130}
       - {series: 'longshore_job_point_interval_seconds{instance="c1",id="b"}', values: 60+0x130}
+      - {series: 'longshore_standby_behind_seconds{instance="c1",id="s"}', values: 600+0x130}
       - {series: 'longshore_certificate_expiry_timestamp_seconds{instance="c1"}', values: 86400+0x130}
     promql_expr_test:
       - expr: count by (alertname, kind) (ALERTS{alertstate="firing"})
@@ -66,4 +67,5 @@ tests:
           - {labels: '{alertname="LongshoreRepairIsSlow",kind="shard_short_of_copy"}', value: 1}
           - {labels: '{alertname="LongshoreBackupIsOld"}', value: 1}
           - {labels: '{alertname="LongshoreRecoveryPointIsLate"}', value: 1}
+          - {labels: '{alertname="LongshoreStandbyIsBehind"}', value: 1}
           - {labels: '{alertname="LongshoreCertificateExpires"}', value: 1}

@@ -25,6 +25,8 @@ type followFlags struct {
 	wait string
 	// firstPoint says not to wait for the end of a standing backup.
 	firstPoint bool
+	// caughtUp says not to wait for the end of a standby.
+	caughtUp bool
 }
 
 func (f *followFlags) addReport(command *cobra.Command) {
@@ -45,7 +47,7 @@ func (f *followFlags) addWait(command *cobra.Command) {
 
 // satisfied reports whether the command has nothing more to wait for.
 func (f followFlags) satisfied(job *api.Job) bool {
-	return job.Ended() || f.wait == "tables" && job.TablesDone == job.Tables || f.firstPoint && job.Points > 0
+	return job.Ended() || f.wait == "tables" && job.TablesDone == job.Tables || f.firstPoint && job.Points > 0 || f.caughtUp && job.Following.GetCaughtUp()
 }
 
 // check finds a mistyped flag or report path before the job, and not hours later.
@@ -80,8 +82,13 @@ func (env *environment) follow(ctx context.Context, a *admin, job *api.Job, flag
 	if job.EveryMs > 0 && job.State == api.JobPaused {
 		return fmt.Errorf("job %s adds no points, since it is paused: %s; see `%s`", job.Id, printable(job.Reason), env.jobCommand("show", job))
 	}
+	if job.Following != nil && job.State == api.JobPaused {
+		return fmt.Errorf("job %s applies no points, since it is paused: %s; see `%s`", job.Id, printable(job.Reason), env.jobCommand("show", job))
+	}
 	if !job.Ended() {
-		if job.EveryMs > 0 {
+		if job.Following != nil {
+			env.logf("The standby has caught up, and goes on applying new points; open its tables with `%s`.", env.jobCommand("promote", job))
+		} else if job.EveryMs > 0 {
 			env.logf("The job goes on adding a point every %s; end it with `%s`.", interval(job), env.jobCommand("cancel", job))
 		} else {
 			env.logf("Every table is ready. The job goes on; follow it with `%s`.", env.jobCommand("wait", job))

@@ -28,12 +28,8 @@ func newJobCommand(env *environment) *cobra.Command {
 			Args:    cobra.ExactArgs(1),
 		}),
 		newJobResumeCommand(env),
-		env.controlsJob(&api.ControlJobRequest{Action: api.ControlJobRequest_ACTION_CANCEL}, &cobra.Command{
-			Use:     "cancel ID",
-			Short:   "End a job: restored tables stay, and the rest are removed",
-			Example: "  longshore job cancel monday",
-			Args:    cobra.ExactArgs(1),
-		}),
+		newJobCancelCommand(env),
+		newJobPromoteCommand(env),
 		newJobLimitCommand(env),
 		newJobPreferCommand(env),
 		newJobFirstCommand(env),
@@ -97,6 +93,21 @@ waiting clients, and uses its earlier URLs for the files that the new one does n
 	})
 	command.Flags().StringVar(&request.From, "from", "", "`URL` of another copy of a restore's backup, to read first from now on")
 	command.Flags().BoolVar(&request.WithoutHold, "without-hold", false, "with --from, go ahead even if the recovery point cannot be held there; stop all its prunes first")
+	return command
+}
+
+func newJobCancelCommand(env *environment) *cobra.Command {
+	request := &api.ControlJobRequest{Action: api.ControlJobRequest_ACTION_CANCEL}
+	command := env.controlsJob(request, &cobra.Command{
+		Use:   "cancel ID",
+		Short: "End a job: restored tables stay, and the rest are removed",
+		Long: `End a job: restored tables stay, and the rest are removed.
+
+A standby may be the last copy of its data, so its tables stay hidden. It can still be resumed or promoted.`,
+		Example: "  longshore job cancel monday\n  longshore job cancel standby --discard",
+		Args:    cobra.ExactArgs(1),
+	})
+	command.Flags().BoolVar(&request.Discard, "discard", false, "delete a standby's tables")
 	return command
 }
 

@@ -67,6 +67,8 @@ func newRootCommand(env *environment) *cobra.Command {
 		newVerifyCommand(env),
 		newNodeCommand(env),
 		newRepairCommand(env),
+		newFreezeCommand(env),
+		newUnfreezeCommand(env),
 		newRecoverCommand(env),
 		newUpgradeCommand(env),
 		newInitCommand(env),

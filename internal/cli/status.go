@@ -71,7 +71,9 @@ func describeStatus(status *api.StatusResponse, now time.Time) string {
 		}
 		for _, job := range status.Jobs {
 			progress := strings.TrimSpace(describeProgress(job))
-			if job.Points > 0 {
+			if job.Points > 0 && job.Following != nil {
+				progress = describeFollowing(job, now)
+			} else if job.Points > 0 {
 				progress = describeStanding(job, now)
 			}
 			row("Job "+printable(job.Id), job.Kind+", "+progress+"; "+describeActivity(job, nil))

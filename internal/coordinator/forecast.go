@@ -89,8 +89,8 @@ func (l *leader) beingRestored(t *pb.TableRecord) error {
 	openings, span := l.forecasts.latest(), keys.TableSpan(t.Id)
 	// All its shards open together, so the first will do.
 	i := sort.Search(len(openings), func(i int) bool { return bytes.Compare(openings[i].Span.End, span.Start) > 0 })
-	if i < len(openings) && openings[i].Span.Overlaps(span) && t.State == pb.TableRecord_RESTORING && !t.Deferred {
+	if i < len(openings) && openings[i].Span.Overlaps(span) && t.State == pb.TableRecord_RESTORING && !t.Deferred && t.Standby == 0 {
 		seconds = directory.SecondsLeft(time.Until(openings[i].At))
 	}
-	return directory.BeingRestored(t.Id, t.Name, l.view.Job(t.Job).Id, seconds)
+	return directory.BeingRestored(t.Id, t.Name, l.view.Job(t.HiddenBy()).Id, seconds)
 }

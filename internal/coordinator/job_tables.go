@@ -61,6 +61,9 @@ func describeJobTable(job *pb.JobRecord, t *pb.TableRecord, clusterName string) 
 	if t.Unreported {
 		table.OpenedUnixMs, table.Reason = 0, catalog.UnreportedNote
 	}
+	if t.Standby != 0 {
+		table.OpenedUnixMs = 0
+	}
 	if t.Staged {
 		table.ClusterName = ""
 	}

@@ -190,12 +190,12 @@ func (ls *lister) describe(layout *catalog.Catalog, jobs map[uint64]string, name
 	listed := &pb.ListedTable{Table: row, FirstId: t.FirstId}
 	switch t.Shown() {
 	case pb.TableRecord_RESTORING:
-		row.State, row.Reason, listed.Job = api.TableRestoring, t.Reason, jobs[t.Job]
+		row.State, row.Reason, listed.Job = api.TableRestoring, t.Reason, jobs[t.HiddenBy()]
 		if t.JobCancelled {
 			row.State, row.Reason, listed.Job = api.TableUnavailable, cmp.Or(ls.outageOf(layout, t), catalog.UnreportedNote), ""
 		}
 	case pb.TableRecord_FAILED:
-		row.State, row.Reason, listed.Job = api.TableFailed, t.Reason, jobs[t.Job]
+		row.State, row.Reason, listed.Job = api.TableFailed, t.Reason, jobs[t.HiddenBy()]
 	case pb.TableRecord_DROPPING:
 		row.State, row.Reason = api.TableUnavailable, "being dropped"
 	case pb.TableRecord_RENAMING:

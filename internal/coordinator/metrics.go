@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"context"
+	"slices"
 	"strconv"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -29,6 +30,8 @@ var (
 	jobReadyLeftMetric   = metric("job_ready_seconds_left", "Expected time until a running restore opens its last table, or -1 if it is unknown.", "id")
 	jobLateMetric        = metric("job_late_replicas", "Replicas of verified shards that a running restore has yet to load.", "id")
 	jobPointMetric       = metric("job_newest_point_timestamp_seconds", "The moment whose data a standing backup's newest point holds.", "id")
+	standbyPointMetric   = metric("standby_point_timestamp_seconds", "The moment whose data a standby holds.", "id")
+	standbyBehindMetric  = metric("standby_behind_seconds", "How much later the repository's newest point is than the standby's.", "id")
 	jobEveryMetric       = metric("job_point_interval_seconds", "How often a standing backup is to add a point.", "id")
 	jobPausedMetric      = metric("job_paused", "1 while a job is paused, unless it only waits its turn.", "id")
 )
@@ -54,7 +57,7 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 		gauge(nodesMetric, int64(len(l.view.Absent())), "away")
 		gauge(tablesMetric, int64(l.view.TableCount()))
 		gauge(shardsMetric, int64(l.view.ShardCount()))
-		for _, record := range append(l.view.Running(), l.view.RunningBackups()...) {
+		for _, record := range slices.Concat(l.view.Running(), l.view.RunningBackups(), l.view.RunningStandbys()) {
 			job := l.describe(record)
 			gauge(jobBytesMetric, job.Bytes, job.Id)
 			if l.view.KnowsProgress(record) {
@@ -66,7 +69,10 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 			gauge(jobReadyLeftMetric, int64(job.ReadySecondsLeft), job.Id)
 			gauge(jobLateMetric, job.LateReplicas, job.Id)
 			gauge(jobPausedMetric, flag[job.State == api.JobPaused && !l.view.OnlyQueued(record)], job.Id)
-			if job.Points > 0 {
+			if following := job.Following; following != nil && job.Points > 0 {
+				gauge(standbyPointMetric, job.AsOfUnixMs/1000, job.Id)
+				gauge(standbyBehindMetric, int64(following.BehindSeconds), job.Id)
+			} else if job.Points > 0 {
 				gauge(jobPointMetric, job.AsOfUnixMs/1000, job.Id)
 				gauge(jobEveryMetric, job.EveryMs/1000, job.Id)
 			}

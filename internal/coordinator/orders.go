@@ -72,7 +72,7 @@ func (s *session) peerChanged(name string) {
 func (s *session) collect(v *health.View, jobs []*pb.JobOrder) *pb.Orders {
 	orders := &pb.Orders{Revision: v.Revision(), Cluster: v.Cluster(), Probes: s.probes, Cuts: v.Cuts(), RepairLimit: v.RepairLimitFor(s.node)}
 	orders.IdFloor, orders.Lineage, orders.Forks = v.IDFloor(), v.Lineage(), v.Forks()
-	orders.Term = v.Term()
+	orders.Term, orders.Freezes = v.Term(), v.Freezes()
 	orders.TableMark, orders.RecoveredGen = v.TableMark(), v.RecoveredGen()
 	orders.DoneGensFrom, orders.ExactEnds = v.DoneGensFrom(), !v.RebuiltByEarlierRelease()
 	orders.DiskMayBeOld = len(v.Node(s.node).GetEpochs()) > 1

@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"errors"
 
 	"github.com/longshore-db/longshore/internal/keeper"
 	"github.com/longshore-db/longshore/internal/keeper/keeperpb"
@@ -71,8 +72,8 @@ func (n *node) storeHeard() {
 		n.mu.RLock()
 		t := n.trail
 		n.mu.RUnlock()
-		if err := storeFixed(n.engine.LogDB(), fixed{heardKey, t.heard}, fixed{actedKey, t.acted}); err != nil {
-			n.log.Warn("cannot store the catalog's latest term", "error", err)
+		if err := errors.Join(n.storeFreezes(), storeFixed(n.engine.LogDB(), fixed{heardKey, t.heard}, fixed{actedKey, t.acted})); err != nil {
+			n.log.Warn("cannot store the catalog's latest term or freeze", "error", err)
 		}
 	}
 }

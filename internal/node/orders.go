@@ -115,7 +115,7 @@ func (n *node) Vitals() *pb.Report {
 	n.mu.RUnlock()
 	return &pb.Report{
 		Cluster: cluster, FreeBytes: usage.Room(space.Loads), Disk: n.diskReport(usage), Jobs: n.loader.JobReports(),
-		MissingWitnesses: n.host.MissingWitnesses(), Witnesses: n.host.Witnesses(), WritesStuck: n.host.WritesStuck(),
+		MissingWitnesses: n.host.MissingWitnesses(), Witnesses: n.host.Witnesses(), WritesStuck: n.host.WritesStuck(), Freezes: n.storedFreezes.Load(),
 	}
 }
 
@@ -165,6 +165,7 @@ func (n *node) Follow(batch *pb.Orders, first bool) error {
 	n.noteHeard(batch, first)
 	if batch.Cluster != 0 {
 		n.host.HearOfRevision(batch.Revision)
+		n.noteFreezes(batch.Freezes)
 	}
 	removed := batch.Removed
 	if first {

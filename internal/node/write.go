@@ -28,6 +28,9 @@ func (t target) writeAsLeader(ctx context.Context, writes ...keys.Write) error {
 // write commits a batch as one entry of the shard's log. premise may be nil.
 func (t target) write(ctx context.Context, batch shard.Batch, premise *replication.Premise) error {
 	r := t.replica
+	if r.n.clusterFrozen() {
+		return errClusterFrozen
+	}
 	if err := r.n.deletes.wait(ctx, batch.Writes); err != nil {
 		return err
 	}
@@ -46,7 +49,9 @@ func (t target) write(ctx context.Context, batch shard.Batch, premise *replicati
 	outcome := r.enqueue(batch.Command(), premise)
 	known, err := rpc.AwaitOutcome(ctx, writeTimeout, outcome)
 	if known {
-		end()
+		if end(); err == nil && r.n.clusterFrozen() {
+			return errFrozenInWrite
+		}
 		return err
 	}
 	go func() { // the write may commit although its sender has left

@@ -1,9 +1,14 @@
 package pb
 
+import "cmp"
+
 // Shown returns a table's state as clients may know it. One that is ready but unreported is still being restored.
 func (t *TableRecord) Shown() TableRecord_State {
-	if t.GetUnreported() && t.State == TableRecord_READY {
+	if (t.GetUnreported() || t.GetStandby() != 0) && t.State == TableRecord_READY {
 		return TableRecord_RESTORING
 	}
 	return t.GetState()
 }
+
+// HiddenBy returns the number of the job that opens the table: its standby, or else the restore that loads it.
+func (t *TableRecord) HiddenBy() uint64 { return cmp.Or(t.GetStandby(), t.GetJob()) }

@@ -46,9 +46,18 @@ func (b *basis) write(d disk) {
 }
 
 // HearOfRevision must be called before the owner acts on orders of that revision. It does not block.
-func (h *Host) HearOfRevision(revision uint64) {
-	for heard := h.basis.heard.Load(); heard < revision && !h.basis.heard.CompareAndSwap(heard, revision); {
-		heard = h.basis.heard.Load()
+func (h *Host) HearOfRevision(revision uint64) { raise(&h.basis.heard, revision) }
+
+// Announce spreads a number that only rises to the other hosts. Each hears of it before it takes in anything that this one sends
+// afterwards, so a leader knows of it by the time that a later answer lets it commit. No host stores it.
+func (h *Host) Announce(number uint64) { raise(&h.announced, number) }
+
+// Announced returns the highest number that this host has announced or heard of.
+func (h *Host) Announced() uint64 { return h.announced.Load() }
+
+func raise(number *atomic.Uint64, to uint64) {
+	for was := number.Load(); was < to && !number.CompareAndSwap(was, to); {
+		was = number.Load()
 	}
 }
 

@@ -8,6 +8,15 @@ const latest uint32 = 6
 // introduced gives the version that added each command, field or enum value of a log entry, such as
 // "longshore.internal.ShardCommand.batch". It needs no entries for [Oldest] and earlier versions.
 var introduced = map[protoreflect.FullName]uint32{
+	"longshore.internal.Command.set_frozen":     6,
+	"longshore.internal.Command.confirm_freeze": 6,
+
+	"longshore.internal.Command.open_standby": 6,
+	"longshore.internal.Command.step_standby": 6,
+	"longshore.internal.JobRecord.standby":    6,
+	"longshore.internal.TableRecord.standby":  6,
+	"longshore.internal.TableRecord.content":  6,
+
 	"longshore.internal.Command.note_backup_key": 5,
 
 	"longshore.internal.Command.note_kept": 5,

@@ -31,6 +31,7 @@ func TestABlankCatalogServesOnlyTheCallsThatSaySo(t *testing.T) {
 		"Locate":          &api.LocateRequest{Table: "t"},
 		"ChangeTable":     &api.ChangeTableRequest{Name: "t", Action: api.ChangeTableRequest_ACTION_CREATE},
 		"ChangeNode":      &api.ChangeNodeRequest{Name: "node-1", Action: api.ChangeNodeRequest_ACTION_REMOVE},
+		"Freeze":          &api.FreezeRequest{},
 		"LimitRepair":     &api.LimitRepairRequest{},
 		"Recover":         &api.RecoverRequest{Gone: "node-1"},
 		"Verify":          &api.VerifyRequest{},

@@ -113,6 +113,7 @@ func TestTheAlertRules(t *testing.T) {
 	o.restored(3, oneFile)
 	o.run("backup", "--to", "saved")
 	o.run("backup", "--repo", "points", "--every", "1h")
+	o.run("restore", "points", "--follow", "--prefix", "standby/")
 	metrics := o.clusterMetrics()
 	rules, err := os.ReadFile("../../monitoring/alerts.yml")
 	o.must(err)

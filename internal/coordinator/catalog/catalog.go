@@ -75,6 +75,7 @@ type Catalog struct {
 	unfinished  map[uint64]*pb.JobRecord // restores
 	restores    restoreIndex             // of unfinished
 	backups     map[uint64]*pb.JobRecord // those with work left
+	standbys    map[uint64]*pb.JobRecord // those that run, or have hidden tables
 
 	unreportedSums map[uint64]UnreportedSum // by job
 
@@ -120,6 +121,7 @@ func New() *Catalog {
 		unsealed:    map[uint64]int{},
 		unfinished:  map[uint64]*pb.JobRecord{},
 		backups:     map[uint64]*pb.JobRecord{},
+		standbys:    map[uint64]*pb.JobRecord{},
 		followed:    map[uint64]*followedCommand{},
 
 		unreported:     btree.NewG(degree, func(a, b *pb.Unreported) bool { return a.LastTable < b.LastTable }),
@@ -291,6 +293,16 @@ func (c *Catalog) apply(command *pb.Command) error {
 	case *pb.Command_TraceBefore:
 		c.traceBefore(k.TraceBefore)
 		return nil
+
+	case *pb.Command_SetFrozen:
+		return c.setFrozen(k.SetFrozen)
+	case *pb.Command_ConfirmFreeze:
+		return c.confirmFreeze(k.ConfirmFreeze)
+
+	case *pb.Command_OpenStandby:
+		return c.openStandby(k.OpenStandby)
+	case *pb.Command_StepStandby:
+		return c.stepStandby(k.StepStandby)
 
 	case *pb.Command_OpenBackup:
 		return c.openBackup(k.OpenBackup)

@@ -52,7 +52,7 @@ func (c *Catalog) laterSpan(job *pb.JobRecord) keys.Span {
 // TablesOf yields the tables that a job restores or has restored, in id order.
 func (c *Catalog) TablesOf(job *pb.JobRecord) iter.Seq[*pb.TableRecord] {
 	return func(yield func(*pb.TableRecord) bool) {
-		c.tablesFrom(job.FirstTable)(func(t *pb.TableRecord) bool { return t.Job != job.Number || yield(t) })
+		c.tablesFrom(job.FirstTable)(func(t *pb.TableRecord) bool { return t.Job != job.Number && t.Standby != job.Number || yield(t) })
 	}
 }
 
@@ -114,6 +114,8 @@ func (c *Catalog) putJob(job *pb.JobRecord) {
 	switch {
 	case job.Backup != nil:
 		c.indexBackup(job)
+	case job.Following != nil:
+		c.indexStandby(job)
 	case job.State == pb.JobRecord_RUNNING:
 		c.unfinished[job.Number] = job
 		c.restores.put(job)
@@ -141,17 +143,21 @@ func (c *Catalog) forgetJobs() {
 	lastBackup := c.LastBackup()
 	done := slices.DeleteFunc(c.Jobs(), func(job *pb.JobRecord) bool {
 		holdsTables := job.Backup == nil && (job.State == pb.JobRecord_RUNNING || job.State == pb.JobRecord_FAILED)
-		return holdsTables || c.lateMembers[job.Number] > 0 || c.backups[job.Number] != nil || job == lastBackup
+		return holdsTables || c.standbys[job.Number] != nil || c.lateMembers[job.Number] > 0 || c.backups[job.Number] != nil || job == lastBackup
 	})
 	slices.SortStableFunc(done, func(a, b *pb.JobRecord) int { return cmp.Compare(a.EndedRevision, b.EndedRevision) })
 	forgotten := max(0, len(done)-KeptJobs)
 	c.abridgeJobs(done[forgotten:])
 	for _, job := range done[:forgotten] {
-		c.keepMarks(job)
-		delete(c.jobs, job.Number)
-		delete(c.jobByID, job.Id)
-		delete(c.abandoned, job.Number)
+		c.forget(job)
 	}
+}
+
+func (c *Catalog) forget(job *pb.JobRecord) {
+	c.keepMarks(job)
+	delete(c.jobs, job.Number)
+	delete(c.jobByID, job.Id)
+	delete(c.abandoned, job.Number)
 }
 
 // finishJob ends a job that has nothing left to do. Only the catalog's own
@@ -176,7 +182,7 @@ func (c *Catalog) finishJob(cmd *pb.FinishJob) error {
 func (c *Catalog) controlJob(cmd *pb.ControlJob) error {
 	job := c.jobs[cmd.Job]
 	switch {
-	case job == nil:
+	case job == nil || job.Following != nil:
 		return fmt.Errorf("job %d: %w", cmd.Job, ErrStale)
 	case job.State == pb.JobRecord_CANCELLED && cmd.Action == api.ControlJobRequest_ACTION_CANCEL:
 		return nil
@@ -198,6 +204,9 @@ func (c *Catalog) controlJob(cmd *pb.ControlJob) error {
 		}
 		job.Held = true
 	case api.ControlJobRequest_ACTION_RESUME:
+		if c.Frozen() && c.opensTables(job) {
+			return ErrFrozen
+		}
 		if job.Backup != nil && job.State == pb.JobRecord_FAILED {
 			if err := cmp.Or(CheckResumable(job), c.AdmitBackup(job.Backup.Request)); err != nil {
 				return err

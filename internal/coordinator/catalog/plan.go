@@ -22,20 +22,33 @@ func (c *Catalog) openJob(cmd *pb.OpenJob) error {
 	if cmd.NamesRevision != h.NamesRevision || c.jobByID[job.Id] != nil {
 		return fmt.Errorf("opening a job: %w", ErrStale)
 	}
+	if c.Frozen() && c.opensTables(job) {
+		return ErrFrozen
+	}
 	if err := c.takeStagedClaims(cmd); err != nil {
 		return err
 	}
-	h.LastJob++
-	job.Number, job.FirstTable, job.OpenedMs = h.LastJob, h.LastTable+1, c.now
-	job.Verified = &pb.Totals{}
-	for n := job.Number; job.Id == "" || c.jobByID[job.Id] != nil; n++ {
-		job.Id = fmt.Sprintf("%s-%d", KindOf(job), n)
+	if job.Standby != 0 {
+		if err := c.admitLoad(job); err != nil {
+			return err
+		}
 	}
+	c.number(job)
 	h.LastTable += uint64(job.Tables)
 	h.NamesRevision = h.Revision
 	c.putJob(job)
 	c.noteProgress(job)
 	return nil
+}
+
+// number gives a new restore or standby its number, its first table's id and, unless it has one, an id of its own.
+func (c *Catalog) number(job *pb.JobRecord) {
+	c.header.LastJob++
+	job.Number, job.FirstTable, job.OpenedMs = c.header.LastJob, c.header.LastTable+1, c.now
+	job.Verified = &pb.Totals{}
+	for n := job.Number; job.Id == "" || c.jobByID[job.Id] != nil; n++ {
+		job.Id = fmt.Sprintf("%s-%d", KindOf(job), n)
+	}
 }
 
 // addTables claims names. They are free: the job checked them, and nothing
@@ -50,8 +63,8 @@ func (c *Catalog) addTables(cmd *pb.AddTables) error {
 	}
 	for _, t := range cmd.Tables {
 		t.Id, t.Job = job.FirstTable+uint64(job.TablesWritten), job.Number
-		t.VerifyOnly = Verifies(job)
-		if t.Staged = t.VerifyOnly || Replaces(job) && c.Named(t.Name) != nil; t.Staged && job.Request.KeepOld != "" {
+		t.VerifyOnly, t.Standby = Verifies(job), job.Standby
+		if t.Staged = t.VerifyOnly || (Replaces(job) || job.Standby != 0) && c.Named(t.Name) != nil; t.Staged && job.Request.KeepOld != "" {
 			t.KeepOldAs = job.Request.KeepOld + t.Name
 		}
 		c.addTable(t)

@@ -124,7 +124,7 @@ func (c *Catalog) deleteTable(t *pb.TableRecord) {
 
 // reservedBy returns the names that a staged table keeps others from taking.
 func reservedBy(t *pb.TableRecord) []string {
-	if t.VerifyOnly {
+	if t.VerifyOnly || t.Standby != 0 {
 		return nil
 	}
 	return []string{t.Name, cmp.Or(t.KeepOldAs, t.Name)}
@@ -159,6 +159,9 @@ func (c *Catalog) changeTable(cmd *pb.ChangeTable) error {
 	}
 	if c.mayHaveForgotten(r.Since) {
 		return fmt.Errorf("%w; `longshore tables` shows whether it was carried out", ErrForgotten)
+	}
+	if c.Frozen() {
+		return ErrFrozen
 	}
 	var (
 		id  uint64
@@ -256,6 +259,10 @@ func (c *Catalog) dropping(t *pb.TableRecord) *pb.TableRecord {
 // checkChangeable says why no drop or rename of t can begin now, or is nil.
 func (c *Catalog) checkChangeable(t *pb.TableRecord, dropUnreported bool) error {
 	switch state := t.Shown(); {
+	case t.Standby != 0:
+		if job := c.jobs[t.Standby]; job.State != pb.JobRecord_CANCELLED || t.State != pb.TableRecord_READY || !dropUnreported {
+			return fmt.Errorf("table %q belongs to the standby %s; promote that job, or cancel it and then drop the table", t.Name, job.Id)
+		}
 	case state == pb.TableRecord_RESTORING && t.JobCancelled && dropUnreported:
 		// Its shard may be lost for good, and then no report will come.
 	case state == pb.TableRecord_RESTORING && t.JobCancelled:

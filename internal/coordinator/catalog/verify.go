@@ -17,6 +17,8 @@ func Verifies(job *pb.JobRecord) bool { return job.GetRequest().GetVerifyOnly() 
 func KindOf(job *pb.JobRecord) string {
 	if Verifies(job) {
 		return "verify"
+	} else if job.Following != nil {
+		return "standby"
 	}
 	return "restore"
 }

@@ -13,7 +13,7 @@ func (v *View) Queued(job *pb.JobRecord) bool { return v.LoadingBefore(job) >= M
 
 // OnlyQueued reports whether a restore is Queued, and no operator has paused or cancelled it. job may be nil.
 func (v *View) OnlyQueued(job *pb.JobRecord) bool {
-	return job != nil && job.Backup == nil && !job.Held && job.Cancelling == nil && v.Queued(job)
+	return job != nil && job.Backup == nil && job.Following == nil && !job.Held && job.Cancelling == nil && v.Queued(job)
 }
 
 // Active reports whether nodes should be loading a job now.

@@ -2,11 +2,17 @@ package problems
 
 import (
 	"slices"
+	"time"
 
 	"github.com/longshore-db/longshore/api"
 )
 
 var jobChecks = []check{{
+	kind:  "cluster_frozen",
+	title: "The cluster is frozen",
+	next:  "It refuses writes and changes to tables until you run `longshore unfreeze`.",
+	find:  freeze,
+}, {
 	kind:  "job_failed",
 	title: "Jobs that have failed",
 	next:  "For a restore, fix what is named and run `longshore job resume ID`, or give its failed tables up with `job cancel ID`. For a backup, make a new one.",
@@ -38,4 +44,14 @@ func jobsIn(state string) func(Facts) []subject {
 		}
 		return subjects
 	}
+}
+
+func freeze(f Facts) []subject {
+	switch {
+	case f.StoredFreezes()%2 == 0:
+		return nil
+	case f.FrozenSince() == 0:
+		return []subject{{"writes", "some may still be acknowledged, until `longshore freeze` succeeds"}}
+	}
+	return []subject{{"writes", "none since " + time.UnixMilli(f.FrozenSince()).UTC().Format(time.RFC3339)}}
 }

@@ -107,7 +107,8 @@ func Cancel(v *health.View) (commands []*pb.Command) {
 }
 
 // TableBatches yields the commands that write the rest of a job's tables.
-func TableBatches(job *pb.JobRecord, tables []backup.Table) iter.Seq[*pb.Command] {
+// For a standby, contents has the digest of each, by its name in the backup.
+func TableBatches(job *pb.JobRecord, tables []backup.Table, contents map[string][]byte) iter.Seq[*pb.Command] {
 	return func(yield func(*pb.Command) bool) {
 		position := job.TablesWritten
 		for chunk := range slices.Chunk(tables[position:], batchRecords) {
@@ -115,7 +116,7 @@ func TableBatches(job *pb.JobRecord, tables []backup.Table) iter.Seq[*pb.Command
 			for _, t := range chunk {
 				add.Tables = append(add.Tables, &pb.TableRecord{
 					Name: job.Request.Prefix + t.Name, Keys: t.Keys, Bytes: t.Bytes, Checksum: t.Checksum,
-					StoredBytes: t.StoredBytes, FirstFile: t.FirstFile, Files: t.Files,
+					StoredBytes: t.StoredBytes, FirstFile: t.FirstFile, Files: t.Files, Content: contents[t.Name],
 				})
 			}
 			position += int64(len(chunk))

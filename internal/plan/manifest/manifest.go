@@ -28,6 +28,8 @@ type Request struct {
 	// Mirrors are other locations of the same backup. They need Digest.
 	Mirrors   []string
 	Selection backup.Selection
+	// Only, unless it is nil, narrows the selection to the tables that it names. Its values are their [plan.Content.Digest].
+	Only map[string][]byte
 	// First holds the globs of the tables to restore before the others, the most urgent first.
 	First []string
 	// GroupBy, if set, is the separator that ends the name of a table's group.
@@ -66,6 +68,9 @@ type Manifest struct {
 	// Sample is for a probe of the store. It alone is random.
 	Sample probe.Sampler
 
+	// Only is the request's.
+	Only map[string][]byte
+
 	spool *spool
 	key   *backup.Key
 }
@@ -91,18 +96,19 @@ func Load(ctx context.Context, r Request) (*Manifest, error) {
 }
 
 func load(ctx context.Context, b *backup.Backup, r Request, first plan.Ranking) (*Manifest, error) {
-	tables, excluded, err := b.Select(ctx, r.Selection)
-	if errors.Is(err, backup.ErrNoMatch) || errors.Is(err, backup.ErrAmbiguous) {
+	tables, excluded, err := selectTables(ctx, b, r.Selection)
+	if err != nil {
 		return nil, err
-	} else if err != nil {
-		return nil, pageError{err}
+	}
+	if r.Only != nil {
+		tables = slices.DeleteFunc(tables, func(t backup.Table) bool { return r.Only[t.Name] == nil })
 	}
 	sizes, err := describe(tables, first, r.GroupBy)
 	if err != nil {
 		return nil, err
 	}
 
-	m := &Manifest{Missing: b.Missing, Digest: b.Digest, BackupTables: b.Summary.Tables, Excluded: excluded, key: r.Key}
+	m := &Manifest{Missing: b.Missing, Digest: b.Digest, BackupTables: b.Summary.Tables, Excluded: excluded, Only: r.Only, key: r.Key}
 	if b.Point != nil {
 		m.Point, m.Scope = b.Point.ID, b.Point.Scope()
 	}
@@ -119,6 +125,14 @@ func load(ctx context.Context, b *backup.Backup, r Request, first plan.Ranking) 
 		m.Tables[position] = tables[table]
 	}
 	return m, nil
+}
+
+func selectTables(ctx context.Context, b *backup.Backup, s backup.Selection) (tables []backup.Table, excluded []string, err error) {
+	tables, excluded, err = b.Select(ctx, s)
+	if err != nil && !errors.Is(err, backup.ErrNoMatch) && !errors.Is(err, backup.ErrAmbiguous) {
+		err = pageError{err}
+	}
+	return tables, excluded, err
 }
 
 // describe returns what the splitter needs to know about tables.

@@ -35,6 +35,7 @@ var methods = map[string]Right{
 	api.Admin_ChangeTable_FullMethodName:         Operate,
 	api.Admin_ChangeNode_FullMethodName:          Operate,
 	api.Admin_LimitRepair_FullMethodName:         Operate,
+	api.Admin_Freeze_FullMethodName:              Operate,
 	api.Admin_Bootstrap_FullMethodName:           Operate,
 	api.Admin_Recover_FullMethodName:             Operate,
 	api.Admin_PlanCatalogRecovery_FullMethodName: Operate,

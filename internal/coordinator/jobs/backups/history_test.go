@@ -14,7 +14,7 @@ import (
 func restorePoint(l *jobstest.Leader, point string) *pb.JobRecord {
 	job := &pb.JobRecord{Id: "j", Request: &api.RestoreRequest{}, Tables: 1}
 	l.Apply(&pb.Command{Kind: &pb.Command_OpenJob{OpenJob: &pb.OpenJob{Job: job, NamesRevision: l.View.NamesRevision()}}})
-	for batch := range restore.TableBatches(job, []backup.Table{{Name: "first"}}) {
+	for batch := range restore.TableBatches(job, []backup.Table{{Name: "first"}}, nil) {
 		l.Apply(batch)
 	}
 	job.State, job.Point, job.Selection = pb.JobRecord_SUCCEEDED, point, &api.Selection{BackupTables: job.Tables}

@@ -33,6 +33,9 @@ func (rn *Runner) attach(ctx context.Context, r *api.RestoreRequest, locate func
 	case rn.request(job).Token == r.Token:
 		return job, &api.RestoreResponse{Warnings: job.Warnings, Unreadable: job.Unreadable}, nil
 	}
+	if r.Follow {
+		return job, &api.RestoreResponse{Attached: true}, jobs.Get(rn, func(*health.View) error { return checkFollows(job, r) })
+	}
 	response, err := rn.join(ctx, job, r, locate)
 	return job, response, err
 }
@@ -171,6 +174,6 @@ func sameSet(a, b []string) bool {
 
 func sameSelection(job *pb.JobRecord, b *api.RestoreRequest) bool {
 	a := job.Request
-	return a != nil && a.GroupBy == b.GroupBy && a.Replace == b.Replace && a.KeepOld == b.KeepOld && a.VerifyOnly == b.VerifyOnly &&
+	return a != nil && job.Standby == 0 && a.Follow == b.Follow && a.GroupBy == b.GroupBy && a.Replace == b.Replace && a.KeepOld == b.KeepOld && a.VerifyOnly == b.VerifyOnly &&
 		catalog.Selects(job, b.Prefix, b.Tables, b.Exclude)
 }

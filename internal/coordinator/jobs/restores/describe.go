@@ -14,6 +14,9 @@ import (
 
 // Describe returns a restore's status.
 func (rn *Runner) Describe(v *health.View, job *pb.JobRecord) *api.Job {
+	if job.Following != nil {
+		return rn.describeStandby(v, job)
+	}
 	var notes restore.Notes
 	rn.mu.Lock()
 	if r := rn.runs[job.Number]; r != nil {
@@ -22,6 +25,7 @@ func (rn *Runner) Describe(v *health.View, job *pb.JobRecord) *api.Job {
 	rn.mu.Unlock()
 	status := restore.Progress(v, job, notes)
 	status.Ranks, status.Locations = restore.Ranks(job), describeLocations(job)
+	status.Standby = v.Job(job.Standby).GetId()
 	if job.State == pb.JobRecord_FAILED && job.GroupsFailed > 0 {
 		status.Reason = fmt.Sprintf("%d of %d groups stay hidden, so %s", job.GroupsFailed, job.Groups, status.Reason)
 	}

@@ -43,9 +43,10 @@ func normalizeLocations(r *api.RestoreRequest) (err error) {
 type located struct {
 	urls       []string
 	digest     []byte
-	point      string         // its id, if it is a recovery point
-	root       *backup.Backup // as in manifest.Identity
-	unreadable []string       // a sentence for each location that is left out of urls
+	point      string            // its id, if it is a recovery point
+	root       *backup.Backup    // as in manifest.Identity
+	only       map[string][]byte // as in manifest.Request
+	unreadable []string          // a sentence for each location that is left out of urls
 }
 
 // locateBackup finds the backup that a request means. If its locations are copies that have the point of an

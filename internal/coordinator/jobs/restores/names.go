@@ -29,9 +29,11 @@ func (rn *Runner) CheckNames(job *pb.JobRecord, tables []backup.Table) (revision
 	for i, t := range tables {
 		names[i] = r.Prefix + t.Name
 	}
-	taken, err := rn.takenNames(names, "--prefix", r.Replace)
+	taken, err := rn.takenNames(names, "--prefix", r.Replace, job.Standby)
 	switch {
 	case err != nil:
+	case len(taken) > 0 && (r.Follow || job.Standby != 0):
+		err = fmt.Errorf("the standby needs these table names, which are taken: %s; rename or drop those tables, or follow with --prefix or --exclude", someNames(taken))
 	case len(taken) > 0 && !r.Replace:
 		err = fmt.Errorf("these table names are already taken: %s; use --prefix, --exclude or --replace, or drop the tables", someNames(taken))
 	case r.KeepOld != "":
@@ -76,7 +78,7 @@ func (rn *Runner) checkKeptNames(prefix string, old, restored []string) error {
 	for i, name := range old {
 		kept[i] = prefix + name
 	}
-	taken, err := rn.takenNames(kept, "--keep-old", false)
+	taken, err := rn.takenNames(kept, "--keep-old", false, 0)
 	if err != nil {
 		return err
 	}
@@ -93,8 +95,8 @@ func (rn *Runner) checkKeptNames(prefix string, old, restored []string) error {
 }
 
 // takenNames returns those of names that tables hold. It refuses one that flag has made invalid, and one that a job has reserved.
-// If the tables are to be replaced, it also refuses one that a job is restoring.
-func (rn *Runner) takenNames(names []string, flag string, replace bool) (taken []string, err error) {
+// If the tables are to be replaced, it also refuses one that a job is restoring. The tables of standby, unless that is zero, do not count.
+func (rn *Runner) takenNames(names []string, flag string, replace bool, standby uint64) (taken []string, err error) {
 	for chunk := range slices.Chunk(names, namesPerRead) {
 		for _, name := range chunk {
 			if err := backup.CheckTableName(name); err != nil {
@@ -104,13 +106,15 @@ func (rn *Runner) takenNames(names []string, flag string, replace bool) (taken [
 		rn.Read(func(v *health.View) {
 			for _, name := range chunk {
 				t := v.Named(name)
-				if t != nil {
+				if standby != 0 && t.GetStandby() == standby && t.State == pb.TableRecord_READY {
+					continue
+				} else if t != nil {
 					taken = append(taken, name)
 				}
 				switch state := t.Shown(); {
 				case err != nil, t != nil && !replace:
 				case t != nil && (state == pb.TableRecord_RESTORING || state == pb.TableRecord_FAILED):
-					err = fmt.Errorf("table %q is being restored; wait for job %s or cancel it", name, v.Job(t.Job).GetId())
+					err = fmt.Errorf("table %q is being restored; wait for job %s or cancel it", name, v.Job(t.HiddenBy()).GetId())
 				default:
 					err = v.CheckUnclaimed(name)
 				}

@@ -193,7 +193,7 @@ func (rn *Runner) releaseUnlessOpened(r *api.RestoreRequest, urls []string) {
 // releaseWhenDone keeps a restore's point held, if it has one, and releases it once the job can no longer go on. The catalog
 // does not record that, so each new leader does it again.
 func (rn *Runner) releaseWhenDone(job *pb.JobRecord) {
-	if job.Point == "" || job.Backup != nil || rn.Context().Err() != nil {
+	if job.Point == "" || job.Backup != nil || job.Following != nil || rn.Context().Err() != nil {
 		return
 	}
 	rn.Go(func() {

@@ -62,7 +62,7 @@ func (rn *Runner) backupRevocations(ctx context.Context, r *api.RestoreRequest, 
 	if outage != nil && len(warnings) == len(urls) {
 		return nil, nil, outage
 	}
-	if caller := rpc.Caller(ctx); slices.ContainsFunc(caller.Names(), found.Has) {
+	if caller := rpc.Caller(ctx); caller != nil && slices.ContainsFunc(caller.Names(), found.Has) {
 		return nil, nil, fmt.Errorf("the credentials %q were revoked in the cluster that made this backup; restore it with another operator's", caller.Name)
 	}
 	var known int

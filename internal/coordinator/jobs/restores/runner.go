@@ -9,6 +9,8 @@
 //	run.go     write the plan, and keep the manifest for as long as the job runs
 //	files.go   give each node its shards' file entries
 //	defer.go   set aside the tables whose files the store does not serve
+//
+// A standby (standby.go) is a job that starts one such restore after another (follow.go).
 package restores
 
 import (
@@ -24,13 +26,14 @@ type Runner struct {
 	submitting chan struct{} // holds a token for the new restore whose turn it is to plan
 	listing    chan struct{} // holds a token for each stream that is reading file entries
 
-	mu   sync.Mutex
-	runs map[uint64]*run // by job
+	mu        sync.Mutex
+	runs      map[uint64]*run      // by job
+	followers map[uint64]*follower // by job
 }
 
 // NewRunner returns a Runner that has no jobs yet.
 func NewRunner(host jobs.Host) *Runner {
-	return &Runner{Host: host, submitting: make(chan struct{}, 1), listing: make(chan struct{}, listers), runs: map[uint64]*run{}}
+	return &Runner{Host: host, submitting: make(chan struct{}, 1), listing: make(chan struct{}, listers), runs: map[uint64]*run{}, followers: map[uint64]*follower{}}
 }
 
 // Inherit carries on the restores of earlier leaders.
@@ -41,6 +44,7 @@ func (rn *Runner) Inherit(v *health.View) {
 	for _, job := range v.Jobs() {
 		rn.releaseWhenDone(job)
 	}
+	rn.startFollowers(v)
 }
 
 // NoteWaits records what each job waits for, by its number.

@@ -42,6 +42,9 @@ func Check(r *api.RestoreRequest) error {
 	if r.Point != "" && r.AsOfUnixMs != 0 {
 		return errors.New("a recovery point is chosen by its id or by a time, not both")
 	}
+	if r.Follow && (r.Point != "" || r.AsOfUnixMs != 0 || r.Replace || r.VerifyOnly || r.GroupBy != "" || len(r.First) > 0) {
+		return errors.New("a standby follows the newest point and opens all its tables at once, so it takes no point, time, order or groups, and neither replaces nor only verifies")
+	}
 	if r.ReadyCopies = cmp.Or(r.ReadyCopies, defaultReadyCopies); r.ReadyCopies > catalog.Copies {
 		return fmt.Errorf("tables can open with 1, 2 or 3 copies, not %d", r.ReadyCopies)
 	}
@@ -66,7 +69,8 @@ type submission struct {
 	nodes       int               // that m is split for
 	revocations []*api.Revocation // of the backup, which the catalog lacks
 	warnings    []string
-	unheld      bool // the backup is a recovery point, and could be held nowhere
+	standby     uint64 // the job for which it loads tables, or zero
+	unheld      bool   // the backup is a recovery point, and could be held nowhere
 }
 
 // Submit opens a job for a request, or returns the job that it repeats. A dry run gets a plan and no job. The caller adds the
@@ -85,6 +89,13 @@ func (rn *Runner) Submit(ctx context.Context, r *api.RestoreRequest, submitted t
 	defer s.end()
 	if err := s.admit(ctx); err != nil {
 		return nil, nil, err
+	}
+	if r.Follow {
+		if err := checkFollowable(s.found); err != nil {
+			return nil, nil, err
+		} else if !r.DryRun {
+			return s.openStandby(ctx)
+		}
 	}
 	if r.DryRun {
 		if response, err = rn.dryRun(ctx, r, s.m, s.found); err == nil {
@@ -160,7 +171,7 @@ func (s *submission) plan() *pb.JobRecord {
 	if job.SubmittedMs = s.submitted.UnixMilli(); !r.VerifyOnly {
 		job.Claims = catalog.Claims(r.Prefix, m.Tables)
 	}
-	job.Selection, job.Point = describeSelection(r, m), m.Point
+	job.Selection, job.Point, job.Standby = describeSelection(r, int64(len(m.Tables)), m.BackupTables, m.Excluded), m.Point, s.standby
 	if s.Versions.InUse() >= warningsVersion {
 		job.Warnings, job.Unreadable = s.warnings, s.found.unreadable
 	}
@@ -196,13 +207,13 @@ func (s *submission) open(job *pb.JobRecord) (*pb.JobRecord, error) {
 }
 
 // describeSelection records for the job's report which of the backup's tables it leaves out.
-func describeSelection(r *api.RestoreRequest, m *manifest.Manifest) *api.Selection {
+func describeSelection(r *api.RestoreRequest, selected, all int64, excludedNames []string) *api.Selection {
 	const keptNames = 100
-	excluded := int64(len(m.Excluded))
+	excluded := int64(len(excludedNames))
 	return &api.Selection{
 		Tables: r.Tables, Exclude: r.Exclude, Prefix: r.Prefix, GroupBy: r.GroupBy,
-		BackupTables: m.BackupTables, NotSelected: m.BackupTables - int64(len(m.Tables)) - excluded,
-		Excluded: excluded, ExcludedNames: m.Excluded[:min(excluded, keptNames)],
+		BackupTables: all, NotSelected: all - selected - excluded,
+		Excluded: excluded, ExcludedNames: excludedNames[:min(excluded, keptNames)],
 	}
 }
 

@@ -1,0 +1,60 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/longshore-db/longshore/api"
+)
+
+func newJobPromoteCommand(env *environment) *cobra.Command {
+	request := &api.ControlJobRequest{Action: api.ControlJobRequest_ACTION_PROMOTE}
+	var follow followFlags
+	command := &cobra.Command{
+		Use:   "promote ID",
+		Short: "Open a standby's tables at the repository's newest point",
+		Long: `Open a standby's tables at the repository's newest point, and exit with 0 once they all serve.
+
+The standby first takes the repository over, so that the old cluster can add no more points, and this one's
+next backup needs no flag. A rehearsal takes nothing over, and nor does a standby of only some tables.
+If the store is lost too, --now opens the last point that the standby has applied.`,
+		Example: "  longshore job promote standby\n  longshore job promote standby --now\n  longshore job promote drill --rehearsal",
+		Args:    cobra.ExactArgs(1),
+		PreRunE: func(*cobra.Command, []string) error { return follow.check() },
+		RunE: env.withAdmin(func(ctx context.Context, a *admin, args []string) error {
+			request.Id, request.Token = args[0], rand.Uint64()
+			job, err := change(ctx, a, a.ControlJob, request, "`"+env.jobCommand("show", &api.Job{Id: args[0]})+"` shows whether the job was promoted")
+			if err != nil {
+				return err
+			}
+			return env.follow(ctx, a, job, follow)
+		}),
+	}
+	command.Flags().BoolVar(&request.Now, "now", false, "ask no store, and open the last point that the standby has applied")
+	command.Flags().BoolVar(&request.Rehearsal, "rehearsal", false, "this is a drill: leave the repository to its owner")
+	follow.add(command)
+	return command
+}
+
+// describeFollowing says how old a standby's data is, and how far the repository is ahead.
+func describeFollowing(job *api.Job, now time.Time) string {
+	f := job.Following
+	if job.Points == 0 {
+		return "it has no whole point yet"
+	}
+	text := fmt.Sprintf("%s applied; its data is %s old", counted(job.Points, "point"), ageOf(job, now))
+	switch looked := span(now.Sub(time.UnixMilli(f.LookedUnixMs)).Seconds()); {
+	case job.Ended() && f.Now:
+		return "opened without a look at the repository, which may have later points"
+	case job.Ended() || f.NewestPoint == "":
+	case f.NewestPoint == job.Point:
+		text += fmt.Sprintf(", and the repository had no later point %s ago", looked)
+	default:
+		text += fmt.Sprintf(", and %s behind point %s", span(f.BehindSeconds), f.NewestPoint)
+	}
+	return text
+}

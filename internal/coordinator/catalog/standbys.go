@@ -1,0 +1,306 @@
+package catalog
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/longshore-db/longshore/api"
+	"github.com/longshore-db/longshore/internal/pb"
+)
+
+// A standby keeps the tables of one recovery point hidden, and moves from point to point until it is promoted. It has no shards
+// of its own. It starts a restore, a load, of the tables that it lacks, and those stay hidden when that job reports them.
+// One command then makes a point the standby's: it renames tables, and discards those that the point lacks.
+//
+// These hold between any two commands:
+//
+//  1. No client has been told the id of a standby's table. So such a table needs no fence before it is renamed or discarded.
+//  2. Its tables up to Following.LastTable are exactly those of its point, less any that an operator has dropped. They hold their names.
+//  3. Its later tables belong to no point yet. One whose name was taken is staged, and has none.
+//  4. No table opens before the stage OPENING, and no point is applied from then on.
+
+// Standbys returns the standbys that run or have hidden tables, oldest first.
+func (c *Catalog) Standbys() []*pb.JobRecord { return byNumber(c.standbys) }
+
+// RunningStandbys returns the standbys that have not ended, oldest first.
+func (c *Catalog) RunningStandbys() []*pb.JobRecord {
+	return slices.DeleteFunc(c.Standbys(), func(job *pb.JobRecord) bool { return job.State != pb.JobRecord_RUNNING })
+}
+
+// Loads returns those of a standby's restores that have not ended or have failed, oldest first.
+func (c *Catalog) Loads(standby *pb.JobRecord) (loads []*pb.JobRecord) {
+	for _, job := range c.jobs {
+		if job.Standby == standby.Number && (job.State == pb.JobRecord_RUNNING || job.State == pb.JobRecord_FAILED) {
+			loads = append(loads, job)
+		}
+	}
+	slices.SortFunc(loads, compareNumbers)
+	return loads
+}
+
+// UnfinishedLoad returns the load of a standby that has tables to load, remove or report, or nil. There is one at most.
+func (c *Catalog) UnfinishedLoad(standby *pb.JobRecord) *pb.JobRecord {
+	for _, job := range c.jobs {
+		loads := job.State != pb.JobRecord_CANCELLED && (job.TablesDone < job.Tables || job.Cancelling != nil)
+		if job.Standby == standby.Number && (loads || c.Reporting(job)) {
+			return job
+		}
+	}
+	return nil
+}
+
+func (c *Catalog) indexStandby(job *pb.JobRecord) {
+	if c.standbys[job.Number] = job; job.State != pb.JobRecord_RUNNING && job.Following.Stage == pb.Following_DONE {
+		delete(c.standbys, job.Number)
+	}
+}
+
+func (c *Catalog) openStandby(job *pb.JobRecord) error {
+	if c.jobByID[job.Id] != nil {
+		return fmt.Errorf("opening a standby: %w", ErrStale)
+	}
+	c.number(job)
+	c.putJob(job)
+	return nil
+}
+
+// follows reports whether a standby may load tables and apply points. job may be nil.
+func follows(job *pb.JobRecord) bool {
+	return job != nil && job.State == pb.JobRecord_RUNNING && job.Following.Stage <= pb.Following_CATCHING_UP
+}
+
+// admitLoad lets a restore open for a standby, under the standby's controls. It forgets the loads that have ended, since
+// a point a minute would otherwise push all other jobs out of the list. The last stays, for a new leader to release its hold.
+func (c *Catalog) admitLoad(load *pb.JobRecord) error {
+	standby := c.standbys[load.Standby]
+	if !follows(standby) || c.UnfinishedLoad(standby) != nil {
+		return fmt.Errorf("opening a load for job %d: %w", load.Standby, ErrStale)
+	}
+	load.Held, load.RateLimit, load.Prefer = standby.Held, standby.RateLimit, standby.Prefer
+	ended := slices.DeleteFunc(c.Jobs(), func(job *pb.JobRecord) bool {
+		return job.Standby != standby.Number || job.State == pb.JobRecord_RUNNING || c.lateMembers[job.Number] > 0 || c.Reporting(job)
+	})
+	for _, job := range ended[:max(0, len(ended)-1)] {
+		c.forget(job)
+	}
+	return nil
+}
+
+func (c *Catalog) stepStandby(cmd *pb.StepStandby) error {
+	job := c.jobs[cmd.Job]
+	stale := fmt.Errorf("a step of standby %d: %w", cmd.Job, ErrStale)
+	if job.GetFollowing() == nil {
+		return stale
+	}
+	f, running := job.Following, job.State == pb.JobRecord_RUNNING
+	switch step := cmd.Step.(type) {
+	case *pb.StepStandby_Control:
+		return c.controlStandby(job, step.Control)
+	case *pb.StepStandby_Apply:
+		if follows(job) && c.UnfinishedLoad(job) == nil {
+			return c.applyPoint(job, step.Apply)
+		}
+	case *pb.StepStandby_CaughtUp:
+		f.CaughtUp = true
+		return nil
+	case *pb.StepStandby_Open:
+		if running && f.Stage == pb.Following_CATCHING_UP && step.Open == f.Promotions {
+			c.beginEnd(job, pb.Following_OPENING)
+			return nil
+		}
+	case *pb.StepStandby_NextPiece:
+		if running && (f.Stage == pb.Following_OPENING || f.Stage == pb.Following_DISCARDING) && !c.Removing(job) {
+			c.nextPiece(job)
+			return nil
+		}
+	case *pb.StepStandby_Succeed:
+		if running && f.Stage == pb.Following_DONE {
+			c.end(job, pb.JobRecord_SUCCEEDED)
+			return nil
+		}
+	}
+	return stale
+}
+
+// applyPoint changes all that it is to change, or nothing. It trusts only the catalog's own sums to show that the point is whole.
+func (c *Catalog) applyPoint(job *pb.JobRecord, cmd *pb.ApplyPoint) error {
+	leaves := map[uint64]bool{}
+	for _, id := range cmd.Leaving {
+		leaves[id] = true
+	}
+	var leaving, named []*pb.TableRecord
+	count, stored, sum := int64(0), int64(0), &pb.Totals{}
+	for t := range c.TablesOf(job) {
+		switch {
+		case t.State != pb.TableRecord_READY: // an operator is dropping it
+			continue
+		case leaves[t.Id]:
+			leaving = append(leaving, t)
+			continue
+		case t.Staged || cmd.Renamed[t.Id] != "":
+			named = append(named, t)
+		}
+		count, stored = count+1, stored+t.StoredBytes
+		sum.Add(t.Totals())
+	}
+	if count != cmd.Tables || !sum.Equal(cmd.Totals) {
+		return fmt.Errorf("the tables of job %s do not add up to point %s: %w", job.Id, cmd.Point, ErrStale)
+	}
+	for _, t := range named {
+		text := cmp.Or(cmd.Renamed[t.Id], t.Name)
+		if holder := c.Named(text); holder == nil {
+			if err := c.CheckUnclaimed(text); err != nil {
+				return err
+			}
+		} else if holder.State != pb.TableRecord_READY || !leaves[holder.Id] && cmd.Renamed[holder.Id] == "" {
+			return fmt.Errorf("point %s has a table named %q, and so has this cluster; rename or drop that one", cmd.Point, text)
+		}
+	}
+
+	c.discard(leaving)
+	for _, t := range named {
+		c.releaseNames(t)
+		c.tableChanged(t)
+	}
+	for _, t := range named {
+		t = proto.CloneOf(t)
+		t.Staged, t.Name = false, cmp.Or(cmd.Renamed[t.Id], t.Name)
+		c.addTable(t)
+	}
+	c.header.NamesRevision = c.header.Revision
+	if len(cmd.Renamed) > 0 {
+		c.header.Renames++
+	}
+	job.Point, job.Digest, job.Selection = cmd.Point, cmd.Digest, cmd.Selection
+	job.Tables, job.TablesWritten, job.Bytes, job.Verified = count, count, stored, sum
+	f := job.Following
+	f.Points, f.LastTable, f.CaughtUp = f.Points+1, c.header.LastTable, f.CaughtUp || f.Points > 0
+	return nil
+}
+
+// discard deletes tables of a standby, and frees their data.
+func (c *Catalog) discard(tables []*pb.TableRecord) {
+	for _, t := range tables {
+		c.uncount(t)
+		c.deleteTable(t)
+	}
+	c.freeTables(tables)
+}
+
+func (c *Catalog) controlStandby(job *pb.JobRecord, r *api.ControlJobRequest) error {
+	f := job.Following
+	promote, cancel := r.Action == api.ControlJobRequest_ACTION_PROMOTE, r.Action == api.ControlJobRequest_ACTION_CANCEL
+	opened := f.Stage == pb.Following_OPENING || f.Stage == pb.Following_DONE && job.State != pb.JobRecord_CANCELLED
+	switch {
+	case opened && promote && r.Rehearsal == f.Rehearsal, !opened && f.Stage > pb.Following_OPENING && cancel:
+		return nil
+	case opened:
+		return fmt.Errorf("job %s has been promoted%s, which cannot be changed or undone", job.Id, asRehearsal(f))
+	case f.Stage > pb.Following_OPENING:
+		return fmt.Errorf("job %s was cancelled with --discard; start a new one", job.Id)
+	case promote && c.Frozen():
+		return ErrFrozen
+	case promote && r.Now && job.Point == "":
+		return fmt.Errorf("job %s has not loaded a whole point yet, so it has none to open now; promote it without --now", job.Id)
+	case promote:
+		job.State, job.Held, job.EndedMs = pb.JobRecord_RUNNING, false, 0
+		if f.Stage, f.Now, f.Rehearsal, f.Promotions = pb.Following_CATCHING_UP, r.Now, r.Rehearsal, f.Promotions+1; r.Now {
+			c.beginEnd(job, pb.Following_OPENING)
+		}
+		c.controlLoads(job, &pb.ControlJob{Action: api.ControlJobRequest_ACTION_RESUME})
+	case cancel && r.Discard:
+		job.State, job.Held, job.EndedMs, f.LastTable = pb.JobRecord_RUNNING, false, 0, 0
+		c.beginEnd(job, pb.Following_DISCARDING)
+	case cancel:
+		c.cancelLoads(job)
+		if f.Stage = pb.Following_FOLLOWING; job.State == pb.JobRecord_RUNNING {
+			c.end(job, pb.JobRecord_CANCELLED)
+		}
+	default:
+		return c.steerStandby(job, r)
+	}
+	return nil
+}
+
+func asRehearsal(f *pb.Following) string {
+	if f.Rehearsal {
+		return " as a rehearsal"
+	}
+	return ""
+}
+
+// steerStandby carries out a command that means the same for a standby as for its loads.
+func (c *Catalog) steerStandby(job *pb.JobRecord, r *api.ControlJobRequest) error {
+	switch {
+	case r.Action == api.ControlJobRequest_ACTION_RESUME:
+		job.State, job.Held, job.EndedMs = pb.JobRecord_RUNNING, false, 0
+	case job.State == pb.JobRecord_CANCELLED:
+		return fmt.Errorf("job %s was cancelled; resume it first", job.Id)
+	case r.Action == api.ControlJobRequest_ACTION_PAUSE:
+		job.Held = true
+	case r.Action == api.ControlJobRequest_ACTION_LIMIT:
+		job.RateLimit = r.RateLimit
+	case r.Action == api.ControlJobRequest_ACTION_PREFER:
+		job.Prefer = r.Prefer
+	default:
+		return fmt.Errorf("job %s is a standby, which opens all its tables at once", job.Id)
+	}
+	c.controlLoads(job, &pb.ControlJob{Action: r.Action, RateLimit: r.RateLimit, Prefer: r.Prefer})
+	return nil
+}
+
+func (c *Catalog) controlLoads(standby *pb.JobRecord, cmd *pb.ControlJob) {
+	for _, load := range c.Loads(standby) {
+		if cmd.Job = load.Number; load.State == pb.JobRecord_RUNNING {
+			_ = c.controlJob(cmd) // only one that is being cancelled refuses
+		}
+	}
+}
+
+// cancelLoads cancels the loads whose tables belong to no point. Those of an applied point go on to make their third copies.
+func (c *Catalog) cancelLoads(standby *pb.JobRecord) {
+	for _, load := range c.Loads(standby) {
+		if load.FirstTable > standby.Following.LastTable {
+			c.cancel(load, true)
+		}
+	}
+}
+
+// Removing reports whether one of a standby's loads is still being cancelled.
+func (c *Catalog) Removing(standby *pb.JobRecord) bool {
+	return slices.ContainsFunc(c.Loads(standby), func(load *pb.JobRecord) bool { return load.Cancelling != nil })
+}
+
+func (c *Catalog) beginEnd(job *pb.JobRecord, stage pb.Following_Stage) {
+	c.cancelLoads(job)
+	job.Following.Stage, job.Following.NextTable = stage, job.FirstTable
+}
+
+// nextPiece opens the next of a standby's tables that belong to its point, and discards the next that do not.
+func (c *Catalog) nextPiece(job *pb.JobRecord) {
+	f := job.Following
+	tables := firstOf(c.tablesFrom(f.NextTable), cancelRecords)
+	var discarded []*pb.TableRecord
+	for _, t := range tables {
+		switch f.NextTable = t.Id + 1; {
+		case t.Standby != job.Number:
+		case t.State == pb.TableRecord_DROPPING:
+			c.editTable(t, func(t *pb.TableRecord) { t.Standby = 0 })
+		case t.Id > f.LastTable:
+			discarded = append(discarded, t)
+		default:
+			c.editTable(t, func(t *pb.TableRecord) { t.Job, t.Standby, t.Content, t.OpenedMs = job.Number, 0, nil, c.now })
+			job.TablesDone++
+		}
+	}
+	if c.discard(discarded); len(tables) == cancelRecords {
+		return
+	}
+	discarding := f.Stage == pb.Following_DISCARDING
+	if f.Stage, job.LoadedMs = pb.Following_DONE, c.now; discarding {
+		c.end(job, pb.JobRecord_CANCELLED)
+	}
+}

@@ -1,0 +1,65 @@
+package coordinator
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/longshore-db/longshore/api"
+	"github.com/longshore-db/longshore/internal/base/units"
+	"github.com/longshore-db/longshore/internal/coordinator/health"
+	"github.com/longshore-db/longshore/internal/coordinator/jobs"
+	"github.com/longshore-db/longshore/internal/pb"
+)
+
+// Freeze implements api.AdminServer.
+func (c *coordinator) Freeze(ctx context.Context, r *api.FreezeRequest) (*api.FreezeResponse, error) {
+	r.Token = jobs.TokenOrNew(r.Token)
+	l, err := c.confirmed(ctx)
+	if err == nil {
+		err = l.informed(ctx)
+	}
+	if err != nil {
+		return nil, err
+	}
+	stored := jobs.Get(l.host, (*health.View).StoredFreezes)
+	if err := l.commitOnce(ctx, r, &pb.Command{Kind: &pb.Command_SetFrozen{SetFrozen: &pb.SetFrozen{Frozen: !r.Unfreeze, Stored: stored}}}); err != nil {
+		return nil, err
+	}
+	count, err := l.awaitFreeze(ctx, !r.Unfreeze)
+	if err == nil && !r.Unfreeze {
+		err = refusal(l.propose(&pb.Command{Kind: &pb.Command_ConfirmFreeze{ConfirmFreeze: count}}))
+	}
+	return &api.FreezeResponse{FrozenUnixMs: jobs.Get(l.host, (*health.View).FrozenSince)}, err
+}
+
+// awaitFreeze returns the count of freezes, once enough nodes have stored it for the cluster to be as wanted. It waits for no node
+// that the shards can do without, since a commit needs another member, which passes the count on.
+func (l *leader) awaitFreeze(ctx context.Context, frozen bool) (count uint64, _ error) {
+	unlock := l.rlock()
+	for _, s := range l.sessions {
+		s.wake.Send()
+	}
+	unlock()
+	waiting, cancel := context.WithTimeout(ctx, changeTimeout)
+	defer cancel()
+	var obstacle string
+	err := l.await(waiting, func() bool {
+		switch count, obstacle = l.view.Freezes(), ""; {
+		case l.view.Frozen() != frozen || l.view.StoredFreezes() > count:
+			obstacle = "another command has undone this one"
+			return true
+		case frozen:
+			if s, nodes := l.view.MayStillWrite(); s != nil {
+				obstacle = fmt.Sprintf("the cluster refuses writes, but shard %d may still take some, since %s cannot be told; "+
+					"bring those nodes back and run the command again", s.Id, units.Some(nodes))
+			}
+		case len(l.view.Unaware()) > 0:
+			obstacle = "the cluster takes writes again, but " + units.Some(l.view.Unaware()) + " may not have heard of that"
+		}
+		return obstacle == ""
+	})
+	if obstacle != "" && ctx.Err() == nil && l.ctx.Err() == nil {
+		return 0, api.Errorf(api.Reason_REASON_OUTCOME_UNKNOWN, "%s", obstacle)
+	}
+	return count, l.explain(ctx, err)
+}

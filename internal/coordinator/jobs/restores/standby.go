@@ -1,0 +1,108 @@
+package restores
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/longshore-db/longshore/api"
+	"github.com/longshore-db/longshore/internal/coordinator/health"
+	"github.com/longshore-db/longshore/internal/coordinator/jobs"
+	"github.com/longshore-db/longshore/internal/coordinator/restore"
+	"github.com/longshore-db/longshore/internal/pb"
+	"github.com/longshore-db/longshore/internal/storage/repository"
+)
+
+// This file has what operators do with a standby. The catalog's standbys.go says what a standby is.
+
+// checkFollowable refuses a backup that no standby can apply.
+func checkFollowable(found located) error {
+	if found.point == "" {
+		return errors.New("only a repository can be followed, and this is a single backup; make one with `longshore backup --repo URL --every 1m`")
+	} else if lacks := found.root.Missing; lacks.Count > 0 {
+		return fmt.Errorf("the newest point, %s, lacks %v that had not been restored when it was taken, and a standby applies only whole points", found.point, lacks)
+	}
+	return nil
+}
+
+// openStandby records a standby, unless its first load would be refused.
+func (s *submission) openStandby(ctx context.Context) (*pb.JobRecord, *api.RestoreResponse, error) {
+	job := &pb.JobRecord{
+		Id: s.r.Id, Request: s.r, RateLimit: s.r.RateLimit, Prefer: s.r.Prefer, SubmittedMs: s.submitted.UnixMilli(),
+		Following: &pb.Following{Source: s.found.root.Point.Cluster},
+	}
+	response := &api.RestoreResponse{Unreadable: s.found.unreadable}
+	err := s.planInTurn(func() error {
+		if repeated, attached, err := s.attach(ctx, s.r, func() (located, error) { return s.found, nil }); repeated != nil || err != nil {
+			job, response = repeated, attached
+			return err
+		}
+		if _, _, err := s.CheckNames(job, s.m.Tables); err != nil {
+			return err
+		}
+		if _, err := s.scatterAll(s.r, s.m.Split.Shards); err != nil {
+			return err
+		}
+		if err := s.ProposeOnce(s.r, &pb.Command{Kind: &pb.Command_OpenStandby{OpenStandby: job}}); err != nil {
+			return err
+		}
+		s.Read(func(v *health.View) {
+			job, _ = findJob(v, s.r, nil)
+			s.startFollowers(v)
+		})
+		return nil
+	})
+	return job, response, err
+}
+
+// checkFollows refuses to let a standby of the same selection stand for r, unless it is following r's repository.
+func checkFollows(job *pb.JobRecord, r *api.RestoreRequest) error {
+	switch stage := job.Following.Stage; {
+	case !sameSet(job.URLs(), requestURLs(r)):
+		return fmt.Errorf("job %s follows other URLs; `longshore job show %[1]s` describes it", job.Id)
+	case stage != pb.Following_FOLLOWING:
+		return fmt.Errorf("job %s has been promoted or discarded, and follows no more; `longshore job show %[1]s` describes it", job.Id)
+	case job.State != pb.JobRecord_RUNNING:
+		return fmt.Errorf("job %s was cancelled, and has kept its tables; go on from those with `longshore job resume %[1]s`", job.Id)
+	}
+	return nil
+}
+
+// ControlStandby promotes, cancels or steers a standby. It waits for the tables to be gone after a discard, and for nothing else.
+func (rn *Runner) ControlStandby(ctx context.Context, job *pb.JobRecord, r *api.ControlJobRequest) error {
+	promote, cancel := r.Action == api.ControlJobRequest_ACTION_PROMOTE, r.Action == api.ControlJobRequest_ACTION_CANCEL
+	if r.RateLimit < 0 || (r.Now || r.Rehearsal) && !promote || r.Discard && !cancel {
+		return api.Errorf(api.Reason_REASON_INVALID, "a rate cannot be negative, and each option needs its own action")
+	}
+	control := &api.ControlJobRequest{Action: r.Action, RateLimit: r.RateLimit, Prefer: r.Prefer, Now: r.Now, Rehearsal: r.Rehearsal, Discard: r.Discard}
+	err := rn.ChangeOnce(r, func() ([]*pb.Command, error) {
+		return []*pb.Command{stepOf(job, &pb.StepStandby{Step: &pb.StepStandby_Control{Control: control}})}, nil
+	})
+	if rn.Read(rn.startFollowers); err != nil || !cancel {
+		return err
+	}
+	return rn.Await(ctx, func(v *health.View) bool { return !v.Removing(job) && job.Following.Stage != pb.Following_DISCARDING })
+}
+
+func stepOf(job *pb.JobRecord, step *pb.StepStandby) *pb.Command {
+	step.Job = job.Number
+	return &pb.Command{Kind: &pb.Command_StepStandby{StepStandby: step}}
+}
+
+func (rn *Runner) describeStandby(v *health.View, job *pb.JobRecord) *api.Job {
+	var notes restore.StandbyNotes
+	rn.mu.Lock()
+	if f := rn.followers[job.Number]; f != nil {
+		notes = f.notes
+	}
+	rn.mu.Unlock()
+	if load := v.UnfinishedLoad(job); load != nil {
+		notes.Load = rn.Describe(v, load)
+	}
+	if notes.Newest != "" && job.Point != "" {
+		notes.Behind = repository.TimeOf(notes.Newest).Sub(repository.TimeOf(job.Point))
+	}
+	status := restore.StandbyProgress(v, job, notes)
+	status.Locations = describeLocations(job)
+	return jobs.Complete(status, job)
+}

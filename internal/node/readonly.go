@@ -1,0 +1,50 @@
+package node
+
+import (
+	"fmt"
+
+	"github.com/longshore-db/longshore/api"
+)
+
+// An operator's freeze of the whole cluster is a count that is odd while it lasts: see the catalog's freezes.go. A node has it from
+// its orders, or from the other nodes, so one that is cut off from the coordinators learns it from the follower that it needs for a commit.
+
+var freezesKey = []byte("nfreezes")
+
+var (
+	errClusterFrozen = api.Errorf(api.Reason_REASON_FROZEN, "the cluster is frozen, so nothing was written; `longshore unfreeze` allows writes again")
+	errFrozenInWrite = api.Errorf(api.Reason_REASON_OUTCOME_UNKNOWN, "unavailable: the cluster was frozen during the write, which may or may not have been applied")
+)
+
+func (n *node) clusterFrozen() bool { return n.host.Announced()%2 == 1 }
+
+// recallFreezes must be called before any replica runs.
+func (n *node) recallFreezes() error {
+	var stored uint64
+	if err := readFixed(n.engine.LogDB(), freezesKey, &stored); err != nil {
+		return fmt.Errorf("read whether the cluster is frozen: %w", err)
+	}
+	n.storedFreezes.Store(stored)
+	n.host.Announce(stored)
+	return nil
+}
+
+// noteFreezes takes the count from a batch of orders. Each batch tries again to have it stored.
+func (n *node) noteFreezes(count uint64) {
+	if n.host.Announce(count); n.host.Announced() > n.storedFreezes.Load() {
+		n.heardChanged.Send()
+	}
+}
+
+// storeFreezes makes the count durable, after which the node reports it.
+func (n *node) storeFreezes() error {
+	count := n.host.Announced()
+	if count == n.storedFreezes.Load() {
+		return nil
+	}
+	err := storeFixed(n.engine.LogDB(), fixed{freezesKey, count})
+	if err == nil {
+		n.storedFreezes.Store(count)
+	}
+	return err
+}

@@ -1,0 +1,373 @@
+package whole_test
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/longshore-db/longshore/client"
+	"github.com/longshore-db/longshore/test/whole"
+)
+
+// tableNames are few, so that changes often reuse and exchange them.
+var tableNames = strings.Fields("a b c d e f")
+
+// contents are a cluster's tables: by name, the pairs of each.
+type contents map[string]map[string]string
+
+// A source is a cluster that changes at random, and remembers what each of its recovery points must hold.
+type source struct {
+	*whole.Cluster
+	url    string
+	now    contents
+	points map[string]contents
+	newest string
+}
+
+func newSource(w *whole.World, name string) *source {
+	s := &source{Cluster: w.NewCluster(name, 3), url: w.Store.URL("repo"), now: contents{}, points: map[string]contents{}}
+	for _, table := range tableNames[:3] {
+		s.put(table, "key", table)
+	}
+	return s
+}
+
+func (s *source) put(table, key, value string) {
+	if s.now[table] == nil {
+		s.Run("table", "create", table)
+		s.now[table] = map[string]string{}
+	}
+	s.Run("put", table, key, value)
+	s.now[table][key] = value
+}
+
+func (s *source) rename(from, to string) {
+	s.Run("table", "rename", from, to)
+	s.now[to] = s.now[from]
+	delete(s.now, from)
+}
+
+// change makes one random change. Keys and values are few, so that different tables often have the same pairs.
+func (s *source) change(random func(int) int) {
+	table, other := tableNames[random(len(tableNames))], tableNames[random(len(tableNames))]
+	key := fmt.Sprint("k", random(3))
+	switch kind := random(8); {
+	case kind < 3 || s.now[table] == nil:
+		s.put(table, key, fmt.Sprint(random(2)))
+	case kind == 3:
+		s.Run("delete", table, key)
+		delete(s.now[table], key)
+	case kind == 4 && len(s.now) > 1:
+		s.Run("table", "drop", table, "--yes")
+		delete(s.now, table)
+	case s.now[other] == nil:
+		s.rename(table, other)
+	case table != other:
+		s.rename(table, "spare")
+		s.rename(other, table)
+		s.rename("spare", other)
+	}
+}
+
+func (s *source) addPoint(flags ...string) {
+	s.Within(10*time.Minute, func() error { // a store that denies access gets a backup refused
+		backup := s.Start(append([]string{"backup", "--repo", s.url, "--json"}, flags...)...)
+		if backup.Err() == nil {
+			s.newest = jobOf(s.World, backup.Succeeds()).Point
+		}
+		return backup.Err()
+	})
+	s.points[s.newest] = contents{}
+	for table, pairs := range s.now {
+		s.points[s.newest][table] = maps.Clone(pairs)
+	}
+}
+
+type shownJob struct{ State, Reason, Point string }
+
+func jobOf(w *whole.World, output string) (job shownJob) {
+	w.Helper()
+	w.Must(json.Unmarshal([]byte(output), &job))
+	return job
+}
+
+// awaitJob waits until the standby is as wanted.
+func awaitJob(c *whole.Cluster, wanted func(shownJob) bool) {
+	c.Helper()
+	c.Within(5*time.Minute, func() error {
+		if job := jobOf(c.World, c.Run("job", "show", "standby", "--json")); !wanted(job) {
+			return fmt.Errorf("the standby is %+v", job)
+		}
+		return nil
+	})
+}
+
+func at(point string) func(shownJob) bool {
+	return func(job shownJob) bool { return job.Point == point && job.State == "running" }
+}
+
+func pausedFor(reason string) func(shownJob) bool {
+	return func(job shownJob) bool { return job.State == "paused" && strings.Contains(job.Reason, reason) }
+}
+
+// holds fails the test unless a cluster has exactly these tables, on every replica.
+func holds(c *whole.Cluster, prefix string, want contents) {
+	c.Helper()
+	reader, got := c.Client(client.WithTimeout(time.Minute)), contents{}
+	defer reader.Close()
+	for line := range strings.Lines(c.Run("tables", "--json")) {
+		var table struct{ Name string }
+		c.Must(json.Unmarshal([]byte(line), &table))
+		pairs := map[string]string{}
+		for pair, err := range reader.Scan(c.Context(), table.Name, client.Range{}) {
+			c.Must(err)
+			pairs[string(pair.Key)] = string(pair.Value)
+		}
+		got[strings.TrimPrefix(table.Name, prefix)] = pairs
+	}
+	if !maps.EqualFunc(got, want, maps.Equal) {
+		c.Fatalf("%s has %v, and should have %v", c.Name, got, want)
+	}
+	c.Within(5*time.Minute, func() error { return c.Start("verify").Err() })
+}
+
+func refused(command *whole.Command, t testing.TB, want string) {
+	t.Helper()
+	if status, _, stderr := command.Wait(); status == 0 || !strings.Contains(stderr, want) {
+		t.Fatalf("the command exited with %d, and said %q; want a refusal with %q", status, stderr, want)
+	}
+}
+
+// watchHidden tries to read and write every table, and fails the test if that works before promoted is set.
+func watchHidden(c *whole.Cluster, prefix string, promoted *atomic.Bool) (done chan struct{}) {
+	done, reader := make(chan struct{}), c.Client(client.WithTimeout(time.Second))
+	go func() {
+		defer close(done)
+		defer reader.Close()
+		for i := 0; !promoted.Load() && c.Context().Err() == nil; i++ {
+			table := prefix + tableNames[i%len(tableNames)]
+			if _, err := reader.Get(c.Context(), table, []byte("key")); (err == nil || errors.Is(err, client.ErrNoSuchKey)) && !promoted.Load() {
+				c.Errorf("%s is readable before the promotion", table)
+			}
+			time.Sleep(300 * time.Millisecond)
+		}
+	}()
+	return done
+}
+
+// Faults strike the standby and the store while it follows and while it is promoted. The source only waits for the store.
+func TestAStandbyOpensExactlyOnePointUnderFaults(t *testing.T) {
+	whole.RunSeeds(t, 8, func(w *whole.World) {
+		prefix, now, seeds := []string{"", "new/"}[w.Random.IntN(2)], w.Seed%2 == 0, w.Random.Perm(1000)
+		random := func(n int) int { // the faults have w.Random to themselves
+			seeds = append(seeds[1:], seeds[0])
+			return seeds[0] % n
+		}
+		s, c := newSource(w, "old"), w.NewCluster("new", 3+w.Random.IntN(4))
+		s.addPoint()
+		args := []string{"restore", s.url, "--follow", "--id", "standby"}
+		if prefix != "" {
+			args = append(args, "--prefix", prefix)
+		}
+		c.Run(args...)
+		var promoted atomic.Bool
+		watched, faulted := watchHidden(c, prefix, &promoted), make(chan struct{})
+		go func() {
+			defer close(faulted)
+			c.Inflict(2*time.Minute, whole.Faults...)
+		}()
+		for end := time.Now().Add(time.Duration(60+random(60)) * time.Second); time.Now().Before(end); time.Sleep(time.Duration(random(8000)) * time.Millisecond) {
+			for range random(4) {
+				s.change(random)
+			}
+			s.addPoint()
+		}
+		promoted.Store(true)
+		<-watched
+		args = []string{"job", "promote", "standby", "--json"}
+		if now {
+			defer w.Store.Silence()()
+			args = append(args, "--now")
+		}
+		promotion := c.Start(args...)
+		if <-faulted; promotion.Err() != nil { // the cluster may have been unavailable to it
+			promotion = c.Start(args...)
+		}
+		job := jobOf(w, promotion.Succeeds())
+		if !now && job.Point != s.newest {
+			w.Fatalf("the standby opened point %s, and the newest is %s", job.Point, s.newest)
+		}
+		holds(c, prefix, s.points[job.Point])
+	})
+}
+
+// follow returns a standby that has caught up with a new source.
+func follow(w *whole.World) (*source, *whole.Cluster) {
+	s, c := newSource(w, "old"), w.NewCluster("new", 3)
+	s.addPoint()
+	c.Run("restore", s.url, "--follow", "--id", "standby")
+	return s, c
+}
+
+func TestAStandbyLoadsOnlyTheTablesWhosePairsHaveChanged(t *testing.T) {
+	whole.Run(t, func(w *whole.World) {
+		s, c := follow(w)
+		ids := func() map[string]uint64 {
+			found := map[string]uint64{}
+			for line := range strings.Lines(c.Run("tables", "--json")) {
+				var table struct {
+					Name string
+					ID   uint64
+				}
+				w.Must(json.Unmarshal([]byte(line), &table))
+				found[table.Name] = table.ID
+			}
+			return found
+		}
+		before := ids()
+		s.rename("a", "spare")
+		s.rename("b", "a")
+		s.rename("spare", "b")
+		s.put("c", "key", "changed")
+		s.addPoint()
+		awaitJob(c, at(s.newest))
+		if after := ids(); after["a"] != before["b"] || after["b"] != before["a"] || after["c"] == before["c"] {
+			w.Errorf("the tables' ids went from %v to %v", before, after)
+		}
+		c.Run("job", "promote", "standby")
+		holds(c, "", s.now)
+	})
+}
+
+func TestAStandbyThatLosesItsStoreInMidPointOpensThePointBefore(t *testing.T) {
+	whole.Run(t, func(w *whole.World) {
+		s, c := follow(w)
+		whole, value := s.newest, make([]byte, 30_000)
+		for i := range value {
+			value[i] = byte('a' + w.Random.IntN(26))
+		}
+		s.put("a", "key", string(value))
+		s.put("new", "key", "new")
+		c.Run("job", "limit", "standby", "100B/s")
+		s.addPoint()
+		w.Within(time.Minute, func() error {
+			if tables := c.Run("tables"); !strings.Contains(tables, "new") {
+				return fmt.Errorf("the load has not begun: %s", tables)
+			}
+			return nil
+		})
+		defer w.Store.Silence()()
+		c.Run("job", "promote", "standby", "--now")
+		holds(c, "", s.points[whole])
+	})
+}
+
+func TestACancelledStandbyKeepsItsTablesUntilToldOtherwise(t *testing.T) {
+	whole.Run(t, func(w *whole.World) {
+		s, c := follow(w)
+		refused(c.Start("table", "drop", "a", "--yes"), w, "belongs to the standby")
+		c.Run("job", "cancel", "standby")
+		refused(c.Start("get", "a", "key"), w, "being restored")
+		refused(c.Start("restore", s.url, "--replace"), w, "being restored")
+		c.Run("table", "drop", "a", "--yes")
+		c.Run("job", "promote", "standby", "--rehearsal") // which loads that table again
+		holds(c, "", s.now)
+
+		c.Run("restore", s.url, "--follow", "--id", "second", "--prefix", "second/")
+		c.Run("job", "cancel", "second", "--discard")
+		refused(c.Start("job", "promote", "second", "--now"), w, "--discard")
+		holds(c, "", s.now)
+	})
+}
+
+func TestAStandbyGivesItsPointUpOnlyForALaterOneOfItsSource(t *testing.T) {
+	whole.Run(t, func(w *whole.World) {
+		s, c := follow(w)
+		other := newSource(w, "other")
+		other.put("a", "key", "test data")
+		other.addPoint("--take-over")
+		awaitJob(c, pausedFor("is from cluster"))
+		if status, stdout, _ := c.Start("status").Wait(); status == 0 || !strings.Contains(stdout, "is from cluster") {
+			w.Errorf("status exits with %d, and says %s", status, stdout)
+		}
+		c.Run("job", "promote", "standby", "--now")
+		holds(c, "", s.now)
+	})
+}
+
+func TestAStandbyWaitsForANameThatALiveTableHas(t *testing.T) {
+	whole.Run(t, func(w *whole.World) {
+		s, c := follow(w)
+		for _, change := range []func(){func() { s.rename("a", "own") }, func() { s.put("own", "key", "changed") }} {
+			c.Start("table", "create", "own").Wait() // the second time, it is still there
+			change()
+			s.addPoint()
+			time.Sleep(30 * time.Second)
+			awaitJob(c, pausedFor(`"own"`))
+		}
+		c.Run("table", "drop", "own", "--yes")
+		c.Run("job", "promote", "standby")
+		holds(c, "", s.now)
+	})
+}
+
+func TestAPromotionNowDiscardsWhatWasLoadedForTheNextPoint(t *testing.T) {
+	whole.Run(t, func(w *whole.World) {
+		s, c := follow(w)
+		first := s.newest
+		c.Run("table", "create", "own")
+		s.rename("a", "own") // which keeps the point from being applied
+		s.put("b", "key", "changed")
+		s.put("new", "key", "new")
+		s.addPoint()
+		awaitJob(c, pausedFor(`"own"`))
+		c.Run("job", "promote", "standby", "--now")
+		c.Run("table", "drop", "own", "--yes")
+		holds(c, "", s.points[first])
+	})
+}
+
+func TestAStandbyPassesOverADamagedPoint(t *testing.T) {
+	whole.Run(t, func(w *whole.World) {
+		s, c := follow(w)
+		objects := func() []string {
+			names, err := filepath.Glob(filepath.Join(w.Store.Dir, "repo/data/*/*/*/*/*"))
+			w.Must(err)
+			return names
+		}
+		c.Run("job", "pause", "standby")
+		before := objects()
+		s.put("d", "key", "new")
+		s.addPoint()
+		for _, name := range slices.DeleteFunc(objects(), func(name string) bool { return slices.Contains(before, name) }) {
+			w.Must(os.Remove(name))
+		}
+		c.Run("job", "resume", "standby")
+		awaitJob(c, pausedFor("is failed"))
+		s.addPoint("--full")
+		awaitJob(c, at(s.newest))
+		c.Run("job", "promote", "standby")
+		holds(c, "", s.now)
+	})
+}
+
+// Its success would open no table.
+func TestARestoreDoesNotAttachToAStandbysLoad(t *testing.T) {
+	whole.Run(t, func(w *whole.World) {
+		s, c := newSource(w, "old"), w.NewCluster("new", 3)
+		s.addPoint()
+		c.Run("restore", s.url, "--follow", "--id", "standby", "--rate-limit", "10B/s", "--detach")
+		time.Sleep(5 * time.Second)
+		refused(c.Start("restore", s.url, "--point", s.newest), w, "already taken")
+		refused(c.Start("restore", s.url, "--id", "restore-2"), w, "choose another --id")
+		refused(c.Start("job", "promote", "standby", "--now"), w, "not loaded a whole point")
+	})
+}
