@@ -7,12 +7,11 @@
 package api
 
 import (
+	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
+	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
-
-	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
-	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 )
 
 const (
@@ -1279,6 +1278,8 @@ type Job struct {
 	AsOfUnixMs int64 `protobuf:"varint,170,opt,name=as_of_unix_ms,json=asOfUnixMs,proto3" json:"as_of_unix_ms,omitempty"`
 	// Only in the answer to Restore or Backup: the job had ended before this command, which did nothing.
 	Repeated bool `protobuf:"varint,63,opt,name=repeated,proto3" json:"repeated,omitempty"`
+	// Only in the answer to Backup: an earlier command started the job.
+	Attached bool `protobuf:"varint,780,opt,name=attached,proto3" json:"attached,omitempty"`
 	// For a restore with `group_by`. A group is done or has failed when all its tables are or have.
 	Groups       int64 `protobuf:"varint,65,opt,name=groups,proto3" json:"groups,omitempty"`
 	GroupsDone   int64 `protobuf:"varint,66,opt,name=groups_done,json=groupsDone,proto3" json:"groups_done,omitempty"`
@@ -1626,6 +1627,13 @@ func (x *Job) GetAsOfUnixMs() int64 {
 func (x *Job) GetRepeated() bool {
 	if x != nil {
 		return x.Repeated
+	}
+	return false
+}
+
+func (x *Job) GetAttached() bool {
+	if x != nil {
+		return x.Attached
 	}
 	return false
 }
@@ -5413,7 +5421,7 @@ const file_api_admin_proto_rawDesc = "" +
 	"\x0fin_empty_folder\x18\xef\x03 \x01(\bR\rinEmptyFolder\";\n" +
 	"\rMissingTables\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\x03R\x05count\x12\x14\n" +
-	"\x05names\x18\x02 \x03(\tR\x05names\"\x8f\x10\n" +
+	"\x05names\x18\x02 \x03(\tR\x05names\"\xac\x10\n" +
 	"\x03Job\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04kind\x18\x02 \x01(\tR\x04kind\x12\x14\n" +
@@ -5461,7 +5469,8 @@ const file_api_admin_proto_rawDesc = "" +
 	"\tselection\x18> \x01(\v2\x17.longshore.v1.SelectionR\tselection\x12\"\n" +
 	"\ras_of_unix_ms\x18\xaa\x01 \x01(\x03R\n" +
 	"asOfUnixMs\x12\x1a\n" +
-	"\brepeated\x18? \x01(\bR\brepeated\x12\x16\n" +
+	"\brepeated\x18? \x01(\bR\brepeated\x12\x1b\n" +
+	"\battached\x18\x8c\x06 \x01(\bR\battached\x12\x16\n" +
 	"\x06groups\x18A \x01(\x03R\x06groups\x12\x1f\n" +
 	"\vgroups_done\x18B \x01(\x03R\n" +
 	"groupsDone\x12#\n" +

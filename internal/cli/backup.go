@@ -79,9 +79,14 @@ With --every, the job keeps adding points until it is cancelled. The command ret
 		if err != nil {
 			return err
 		}
-		if job.Repeated {
+		switch {
+		case job.Repeated:
 			env.logf("Job %s ended at %s. This command backed up nothing, and that backup lacks any later writes.", printable(job.Id), date(job.EndedUnixMs))
-		} else {
+		case job.Attached && job.EveryMs == 0 && request.Id != "":
+			env.logf("Attached to job %s, which was running already. Its backup may lack writes from after %s.", printable(job.Id), date(cmp.Or(job.AsOfUnixMs, job.StartedUnixMs)))
+		case job.Attached:
+			env.logf("Attached to job %s, which was running already.", printable(job.Id))
+		default:
 			env.logf("Job %s backs up %s.", printable(job.Id), counted(job.Tables, "table"))
 		}
 		if request.RateLimit != 0 && request.RateLimit != job.RateLimit && !job.Ended() {

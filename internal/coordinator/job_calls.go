@@ -82,7 +82,8 @@ func (c *coordinator) Backup(ctx context.Context, r *api.BackupRequest) (*api.Jo
 	defer l.lock()()
 	l.backups.Start(l.view)
 	described := l.describe(job)
-	described.Repeated = described.Ended() && job.Backup.Request.Token != r.Token
+	described.Attached = job.Backup.Request.Token != r.Token
+	described.Repeated = described.Attached && described.Ended()
 	return described, nil
 }
 

@@ -22,6 +22,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Every trial upload to Azure was stored](azure-trial-upload-is-stored.md)
 - [An Azure URL reached another account](azure-url-reaches-another-account.md)
 - [Cutting gRPC's back-off short could crash a process](backoff-reset-race.md)
+- [A repeated `backup --to` succeeded without the writes from before it](backup-attaches-in-silence.md)
 - [A backup held a state that its tables were never in](backup-holds-a-state-that-never-was.md)
 - [A backup straight into a mount point did not wait for its share](backup-into-a-mount-point.md)
 - [A backup left out a table that had opened before its point](backup-omits-an-opened-table.md)

@@ -111,7 +111,8 @@ func TestABackupIsAJob(t *testing.T) {
 
 	c.begin("cancelled")
 	c.refuses("is writing a backup there", "backup", "--to", c.UploadURL("cancelled"), "--tables", "table-01")
-	if id := c.run("backup", "--to", c.UploadURL("cancelled"), "--detach"); strings.TrimSpace(id) != "cancelled" {
+	c.refuses("may lack the latest writes", "backup", "--to", c.UploadURL("cancelled"), "--detach")
+	if id := c.run("backup", "--to", c.UploadURL("cancelled"), "--id", "cancelled", "--detach"); strings.TrimSpace(id) != "cancelled" {
 		t.Errorf("repeating the command gave job %q", id)
 	}
 	c.refuses("is a backup", "job", "first", "cancelled", "table-01")

@@ -35,7 +35,7 @@ func (c *Catalog) AdmitBackup(request *api.BackupRequest) error {
 		case r.Repository:
 			return fmt.Errorf("job %s is adding a point there, which may lack the latest writes; add another once `longshore job wait %[1]s` has returned", job.Id)
 		default:
-			return fmt.Errorf("job %s is writing a backup there; choose another URL, or cancel it", job.Id)
+			return fmt.Errorf("job %s is writing a backup there, which may lack the latest writes; follow it with `longshore job wait %[1]s`, or choose another URL", job.Id)
 		}
 	}
 	if len(running) >= MaxBackups {

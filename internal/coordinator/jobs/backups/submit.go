@@ -179,8 +179,8 @@ func findJob(v *health.View, r *api.BackupRequest) (*pb.JobRecord, error) {
 		}
 	}
 	for _, job := range v.RunningBackups() {
-		// A repository's URL is the same for every backup, and a point must hold all writes from before its command.
-		if r.Id == "" && same(job) && (!r.Repository || r.EveryMs > 0 || job.Backup.Phase == pb.BackupRecord_IDLE) {
+		// A backup must hold all writes from before its command, so only a job that has yet to set its backup point will do.
+		if r.Id == "" && same(job) && (r.EveryMs > 0 || job.Backup.Phase == pb.BackupRecord_IDLE) {
 			return job, nil
 		}
 	}
