@@ -88,6 +88,7 @@ Before you change an area, read its page. Each rule links to the [bug reports](b
 - [Finding and repairing damage that nobody reads](cluster/damage-at-rest.md)
 - [One list of problems for `status`, metrics and alerts](cluster/status.md)
 - [Cluster versions, and upgrades without an outage](cluster/versions.md)
+- [One migration instead of guesses about earlier releases](cluster/one-migration.md)
 - [Idle groups](cluster/idle-groups.md)
 - [Replication, read against the Raft library and Pebble](cluster/audit-raft.md)
 - [How coordinators found their group and rejoin it](cluster/coordinator-membership.md)

@@ -20,9 +20,7 @@ import (
 //   - Kept. Its keepers approve each leader, store each change and confirm each read: see package keptlog.
 //   - Blank. It has no keepers and no cluster id, and only lists its processes until an operator founds it: see founding.go.
 //     Coordinators whose disks were all lost start with one, so it stops while a node runs that has followed a founded catalog.
-//   - From a release without keepers. It serves nothing until it has appointed them, which it does once most of its
-//     nodes have shown that they know of nothing later. Most must then store the news before it accepts a change, so that
-//     a copy of the same disks cannot do likewise afterwards.
+//   - From a release without keepers. It gets them as the first step of its migration: see migration_keepers.go.
 
 const recoverAdvice = "run `longshore recover --catalog`"
 
@@ -38,7 +36,7 @@ func (c *coordinator) openLog(ctx context.Context) (_ *keptlog.Writer, err error
 			return nil, err
 		}
 	}
-	if err := c.versions.Require(version.Oldest); err != nil {
+	if err := c.versions.Require(version.Keepers); err != nil {
 		return nil, wait{err}
 	}
 	if err := c.kept.Settle(ctx); err != nil {
@@ -91,11 +89,6 @@ func advise(err error) error {
 	return err
 }
 
-// outdates reports whether a node has followed a later catalog than one that has no keepers.
-func outdates(h *pb.Hello, c *catalog.Catalog) bool {
-	return h.Cluster != 0 && (c.Cluster() == 0 || h.Cluster == c.Cluster() && (h.Lineage != 0 || h.SeenGen > c.Revision()))
-}
-
 // heardFrom takes in a node's hello, whether or not this coordinator leads.
 func (c *coordinator) heardFrom(h *pb.Hello) {
 	c.quorum.Relocate(h.GetName(), h.GetAddress())
@@ -131,62 +124,6 @@ func lacksCatalog(names []string) error {
 	slices.Sort(names)
 	return wait{fmt.Errorf("the coordinators' disks do not hold the catalog that nodes have followed (%s); leave the nodes' data as it is, and %s",
 		units.Some(slices.Compact(names)), recoverAdvice)}
-}
-
-// firstKeepers chooses keepers for a catalog that has none. It fails if any process knows of a later catalog.
-func (c *coordinator) firstKeepers(holders []keptlog.Holder) ([]*keeperpb.Keeper, error) {
-	c.mu.RLock()
-	defer c.mu.RUnlock()
-	var later []string
-	for _, h := range c.contacts.byAddress() {
-		if outdates(h, c.catalog) {
-			later = append(later, h.Name)
-		}
-	}
-	for _, h := range holders {
-		for _, held := range h.Copies {
-			if held.Promised > 0 {
-				later = append(later, h.Name)
-			}
-		}
-	}
-	if len(later) > 0 {
-		return nil, lacksCatalog(later)
-	}
-	if err := checkRebuilt(c.catalog, c.quorum.LastRebuild(), c.contacts.all()); err != nil {
-		return nil, wait{err}
-	}
-	return c.keepersAmong(holders, c.catalog), needMostNodes(c.catalog, holders)
-}
-
-// needMostNodes fails unless most of a catalog's nodes are among the holders.
-func needMostNodes(of *catalog.Catalog, holders []keptlog.Holder) error {
-	nodes := map[uint64]bool{} // by disk
-	for _, n := range of.Nodes() {
-		if n.State != pb.NodeRecord_GONE {
-			nodes[n.Disk] = true
-		}
-	}
-	present := len(slices.DeleteFunc(slices.Clone(holders), func(h keptlog.Holder) bool { return !nodes[h.Disk] }))
-	if len(nodes) > 0 && 2*present <= len(nodes) {
-		return wait{fmt.Errorf("the first start after an upgrade needs most of the nodes, and has %d of %d; start them, or if their disks are lost, %s", present, len(nodes), recoverAdvice)}
-	}
-	return nil
-}
-
-// announceUpgrade has most nodes store a promise for the first lineage of an earlier release's catalog, before that has any entry.
-func (c *coordinator) announceUpgrade(ctx context.Context) error {
-	head := c.kept.State.Head()
-	c.mu.RLock()
-	due := c.catalog.Cluster() != 0 && c.catalog.Lineage() == 0 && len(head.GetAncestors()) == 0
-	c.mu.RUnlock()
-	if !due {
-		return nil
-	}
-	informed := c.kept.Announce(ctx, c.findHolders(ctx))
-	c.mu.RLock()
-	defer c.mu.RUnlock()
-	return needMostNodes(c.catalog, informed)
 }
 
 // keepersAmong chooses a catalog's first keepers among those of the holders that belong to it, or that have followed no catalog.

@@ -18,12 +18,8 @@ import (
 // Only an operator knows which. So while such a node calls, this catalog serves and changes its own tables as always,
 // but does not say that any other table does not exist.
 
-const (
-	// strangersVersion is the cluster version from which the catalog records such nodes.
-	strangersVersion = 5
-	// strangerBeats is for how many beats a leader must have heard from none before it clears that record.
-	strangerBeats = 20
-)
+// strangerBeats is for how many beats a leader must have heard from no such node before it clears its record of them.
+const strangerBeats = 20
 
 // callingStrangers names some nodes of another catalog that have just called, or returns "". The caller holds the lock.
 func (c *coordinator) callingStrangers() string {
@@ -38,12 +34,12 @@ func (c *coordinator) callingStrangers() string {
 func (l *leader) noteStrangers() {
 	for quiet := 0; parallel.Sleep(l.ctx, beat); quiet++ {
 		unlock := l.rlock()
-		calling, noted, allowed := l.callingStrangers(), l.catalog.Strangers(), l.catalog.Version() >= strangersVersion
+		calling, noted := l.callingStrangers(), l.catalog.Strangers()
 		unlock()
 		if calling != "" {
 			quiet = 0
 		}
-		if allowed && (calling != "" && noted == "" || quiet >= strangerBeats && noted != "") {
+		if calling != "" && noted == "" || quiet >= strangerBeats && noted != "" {
 			_ = l.propose(&pb.Command{Kind: &pb.Command_NoteStrangers{NoteStrangers: calling}}) // the next beat tries again
 		}
 	}

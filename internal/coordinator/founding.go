@@ -30,8 +30,6 @@ const (
 	startWait = 15 * time.Second
 	// bindWait is how long it waits for the nodes to store the cluster's id.
 	bindWait = 30 * time.Second
-	// reportsCluster is the first version whose nodes set pb.Report.Cluster.
-	reportsCluster = 5
 )
 
 var errFewNodes = api.Errorf(api.Reason_REASON_UNAVAILABLE, "unavailable: a new cluster needs two nodes, and three for a table; start the nodes")
@@ -177,7 +175,7 @@ func (l *leader) awaitBindings(ctx context.Context, absentToo bool) (unbound []s
 		unbound = nil
 		for _, n := range l.view.Nodes() {
 			s := l.sessions[n.Name]
-			if s != nil && (s.cluster == l.view.Cluster() || s.hello.Versions.GetNewest() < reportsCluster) {
+			if s != nil && s.cluster == l.view.Cluster() {
 				bound[s.disk] = true
 			}
 			if !bound[n.Disk] && n.State != pb.NodeRecord_GONE && (s != nil || absentToo) {

@@ -14,6 +14,8 @@ import (
 //   - Bootstrap, Recover, PlanCatalogRecovery and RecoverCatalog, which end that state.
 //   - ListTables, ListShards and ListJobs, if it is not blank, for a request that sets accept_unconfirmed.
 //   - Session, if it is blank, for nodes that have followed no catalog.
+//
+// A catalog that awaits its migration serves only Recover, PlanCatalogRecovery and RecoverCatalog: see migration.go.
 
 var errBlank = api.Errorf(api.Reason_REASON_UNAVAILABLE, "unavailable: the coordinators have no catalog; if the cluster is new, run `longshore bootstrap`; "+
 	"if it ever had tables, start the nodes, leave the nodes' data as it is, and %s", recoverAdvice)
@@ -38,6 +40,23 @@ func (c *coordinator) confirmed(ctx context.Context) (*leader, error) {
 
 // confirmedOrBlank is confirmed, but also returns the leader of a blank catalog, which has no keepers to ask.
 func (c *coordinator) confirmedOrBlank(ctx context.Context) (*leader, error) {
+	l, err := c.confirmedInAnyState(ctx)
+	if err == nil && l.migration != nil {
+		return nil, l.migrationError()
+	}
+	return l, err
+}
+
+// confirmedOrMigrating is confirmed, but also returns the leader of a catalog that awaits its migration.
+func (c *coordinator) confirmedOrMigrating(ctx context.Context) (*leader, error) {
+	l, err := c.confirmedInAnyState(ctx)
+	if err == nil && !l.founded.Load() {
+		return nil, errBlank
+	}
+	return l, err
+}
+
+func (c *coordinator) confirmedInAnyState(ctx context.Context) (*leader, error) {
 	l, err := c.leading()
 	if err != nil {
 		return nil, err
@@ -53,17 +72,17 @@ func (c *coordinator) confirmedOrBlank(ctx context.Context) (*leader, error) {
 func (c *coordinator) confirmedUnless(ctx context.Context, acceptsUnconfirmed bool) (*leader, error) {
 	l, err := c.confirmed(ctx)
 	if err != nil && acceptsUnconfirmed {
-		if l := c.leaderWithFewKeepers(ctx); l != nil {
+		if l := c.leaderWithFewKeepers(ctx); l != nil && l.migration == nil {
 			return l, nil
 		}
 	}
 	return l, err
 }
 
-// confirmedByFewNodes is confirmed without the rule that most of the nodes among the keepers agree.
+// confirmedByFewNodes is confirmedOrMigrating without the rule that most of the nodes among the keepers agree.
 // Clones of these coordinators may have changed the catalog since, with the other nodes.
 func (c *coordinator) confirmedByFewNodes(ctx context.Context) (*leader, error) {
-	l, err := c.confirmed(ctx)
+	l, err := c.confirmedOrMigrating(ctx)
 	if err != nil {
 		if l := c.leaderWithFewKeepers(ctx); l != nil && c.unlessStalled(ctx, l.writer.ConfirmWithFewNodes) == nil {
 			return l, nil
@@ -88,7 +107,7 @@ func (c *coordinator) observing(ctx context.Context) (*leader, error) {
 	if err == nil {
 		return l, nil
 	}
-	if l = c.leader.Load(); l == nil || l.keepersNote() == nil || c.unlessStalled(ctx, c.quorum.Read) != nil {
+	if l = c.leader.Load(); l == nil || l.migration != nil || l.keepersNote() == nil || c.unlessStalled(ctx, c.quorum.Read) != nil {
 		return nil, err
 	}
 	return l, nil

@@ -239,33 +239,20 @@ func (l *leader) keeperFacts() problems.Keepers {
 
 // giveUpKeeper lets the catalog go on without a node that it waits for, and returns the risk in that.
 // If the catalog does not wait for the node, it does nothing.
-//
-// The absent nodes may know another history of the same lineage, which only terms tell apart. So it refuses
-// while the catalog has none. A forced recovery does the same job in a new lineage.
-func (c *coordinator) giveUpKeeper(ctx context.Context, name string, dryRun bool) (risks []string, _ error) {
+func (c *coordinator) giveUpKeeper(ctx context.Context, name string, dryRun bool) (risks []string) {
 	keepers := c.kept.State.Head().GetKeepers()
 	i := slices.IndexFunc(keepers, func(k *keeperpb.Keeper) bool { return k.Name == name && !k.Coordinator })
 	if i < 0 || !c.quorum.Leading() || c.checkNotOutdated() != nil {
-		return nil, nil
+		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, keeperLate)
 	defer cancel()
 	if lacking := c.kept.Reachable(ctx); lacking == nil || !lacking.OnlyNodes || !keptlog.Has(lacking.Missing, keepers[i].Disk) {
-		return nil, nil
-	}
-	if !c.hasTerms() {
-		return nil, fmt.Errorf("the catalog needs %s, and before `longshore upgrade finish` only a forced recovery can go on without it; "+
-			"start every node that can be started, run `longshore recover --catalog --force`, and then repeat this command", name)
+		return nil
 	}
 	if !dryRun {
 		c.contacts.giveUp(keepers[i].Disk)
 	}
 	return []string{fmt.Sprintf("The catalog will stop waiting for %s. If the coordinators' disks were rolled back or cloned, it goes on without the tables and changes "+
-		"that only absent nodes know of, among them nodes that it does not list. First start every node that can be started.", name)}, nil
-}
-
-func (c *coordinator) hasTerms() bool {
-	c.mu.RLock()
-	defer c.mu.RUnlock()
-	return c.catalog.Version() >= catalog.TermsVersion
+		"that only absent nodes know of, among them nodes that it does not list. First start every node that can be started.", name)}
 }

@@ -96,10 +96,7 @@ func TestANewLeaderKnowsWhatAnAbsentNodeKeeps(t *testing.T) {
 		}
 		return strings.Join(risks, " ")
 	}
-	if tell("/data/unused"); len(l.view.ReviewKept()) > 0 {
-		t.Error("it is recorded before the upgrade has finished")
-	}
-	l.apply(&pb.Command{Kind: &pb.Command_UseVersion{UseVersion: 5}})
+	tell("/data/unused")
 	for range 2 {
 		if risks := risksUnderNextLeader(); !strings.Contains(risks, "/data/unused") {
 			t.Errorf("the risks are %q", risks)
@@ -146,23 +143,6 @@ func TestNodesAreToldOfARecoveryLongAfterIt(t *testing.T) {
 	l.settle()
 	if got := l.view.Spare(&pb.HeldKeys{Keys: pb.SpanOf(s.Span())}); got.RecoveredGen != s.Gen || l.view.RecoveredGen() != s.Gen {
 		t.Errorf("after a recovery at gen %d, the answer is %v", s.Gen, got)
-	}
-}
-
-func TestNodesAreToldWhichCopiesOfTablesHaveBeenMergedAway(t *testing.T) {
-	l := newTestLeader(t)
-	s, table := l.shards()[0], l.view.Named("first").Id
-	for what, held := range map[string]struct {
-		start  []byte
-		merged bool
-	}{
-		"the whole shard":          {s.Start, false},
-		"its right part":           {keys.Encode(table, []byte("m")), true},
-		"a part that has no table": {keys.TableSpan(table).End, false},
-	} {
-		if got := l.view.Spare(&pb.HeldKeys{Keys: &pb.KeySpan{Start: held.start, End: s.End}}); got.Merged != held.merged {
-			t.Errorf("for %s, the answer is %v", what, got)
-		}
 	}
 }
 

@@ -40,7 +40,7 @@ func markKey(db *pebble.DB, hasKey bool) (bool, error) {
 	return false, nil
 }
 
-// noteBackupKey has the catalog remember that the cluster has had a key, as soon as its version allows.
+// noteBackupKey has the catalog remember that the cluster has had a key.
 func (l *leader) noteBackupKey() {
 	for ok := true; ok; ok = parallel.Sleep(l.ctx, beat) {
 		unlock := l.rlock()

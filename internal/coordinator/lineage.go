@@ -27,6 +27,8 @@ func checkLineage(h *pb.Hello, c *catalog.Catalog) error {
 	case h.Cluster != c.Cluster():
 		return replacedf("the data of %s, at %s, belongs to another catalog, so while it runs, tables that this one lacks are unavailable; "+
 			"start it with that one's coordinators; if they are lost, or this cluster was founded by mistake, `longshore recover --catalog` says how to bring it back; %s", h.Name, h.Address, advice)
+	case missedMigration(h, c):
+		return replacedf("%s, at %s, has a data folder from before cluster version 5, which missed the cluster's upgrade; %s", h.Name, h.Address, advice)
 	case c.Overlooks(h.Copies):
 		return replacedf("%s, at %s, holds tables that a %w; %s", h.Name, h.Address, errAhead, advice)
 	case includesActs(c, h, math.MaxUint64):
@@ -39,6 +41,12 @@ func checkLineage(h *pb.Hello, c *catalog.Catalog) error {
 	}
 	return fmt.Errorf("%s, at %s, has followed a later catalog than these coordinators have; if other coordinators have that one, stop these; otherwise %s",
 		h.Name, h.Address, advice)
+}
+
+// missedMigration reports whether a node's folder is older than any that the catalog can judge. The catalog of that time marked
+// neither its histories nor its recoveries, so nothing shows whether the folder has tables or writes that the cluster lacks.
+func missedMigration(h *pb.Hello, c *catalog.Catalog) bool {
+	return h.OldFolder && !c.AwaitsMigration()
 }
 
 // replacedf refuses a node whose catalog an operator has replaced by this one. The node then stops serving, and keeps its data.

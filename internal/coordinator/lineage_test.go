@@ -7,7 +7,6 @@ import (
 
 	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/internal/base/keys"
-	"github.com/longshore-db/longshore/internal/base/knownbug"
 	"github.com/longshore-db/longshore/internal/coordinator/catalog"
 	"github.com/longshore-db/longshore/internal/pb"
 )
@@ -93,13 +92,16 @@ func TestANodeThatJoinedInAnotherHistoryIsRefused(t *testing.T) {
 	}
 }
 
-// The fourth release gives keepers up without beginning a lineage.
+// The fourth release gives keepers up without beginning a lineage, so only the folder's age tells such a node from one that was away.
 func TestAListedNodeOfAHistoryThatTheFourthReleaseLeftIsRefused(t *testing.T) {
-	var err error
-	if checkLineage(&pb.Hello{Name: "n1", Disk: 1, Cluster: 7, Lineage: 1, SeenGen: 1100, HeardRevision: 1100}, secondHistoryWithoutTerms(t)) == nil {
-		err = errors.New("it is admitted")
+	c, h := secondHistoryWithoutTerms(t), &pb.Hello{Name: "n1", Disk: 1, Cluster: 7, Lineage: 1, SeenGen: 1100, HeardRevision: 1100, OldFolder: true}
+	if err := checkLineage(h, c); err != nil || ahead(h, c) {
+		t.Errorf("it cannot take part in the migration: %v", err)
 	}
-	knownbug.Expect(t, "A catalog that the fourth release continued from an old snapshot can make a returning node delete later tables", "admitted", err)
+	applyAt(t, c, 1201, migrateCommand)
+	if err := checkLineage(h, c); err == nil || !strings.Contains(err.Error(), "export --from-disk") || !ahead(h, c) {
+		t.Errorf("after the migration, it gets %v", err)
+	}
 }
 
 func TestAForcedCatalogSweepsNoBackupAndReusesNoID(t *testing.T) {

@@ -192,10 +192,7 @@ func (c *coordinator) Recover(ctx context.Context, r *api.RecoverRequest) (*api.
 			return nil, err
 		}
 	}
-	catalogRisks, err := c.giveUpKeeper(ctx, r.Gone, r.DryRun || role == api.RoleCoordinator)
-	if err != nil {
-		return nil, refusal(err)
-	}
+	catalogRisks := c.giveUpKeeper(ctx, r.Gone, r.DryRun || role == api.RoleCoordinator)
 	l, err := c.confirmedByFewNodes(ctx) // the change itself needs the keepers
 	if err != nil && r.DryRun && len(catalogRisks) > 0 {
 		return &api.RecoverResponse{Risks: append(catalogRisks, fmt.Sprintf("Shards may lose their majority or their last copy with %s. That cannot be checked while the catalog waits.", r.Gone))}, nil
@@ -223,7 +220,7 @@ func (l *leader) risksWithout(name string) (risks []string, err error) {
 	if v.Node(name) == nil {
 		return nil, raftgroup.ErrNotMember
 	}
-	if v.Status(name).Live {
+	if v.Status(name).Live || l.migration.hasArrived(v.Node(name)) {
 		l.contacts.takeBack(v.Node(name).Disk) // it may have returned since this or an earlier try gave it up
 		return nil, fmt.Errorf("%s is live; to retire it, run `longshore node remove %s`", name, name)
 	}

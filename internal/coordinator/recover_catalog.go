@@ -23,7 +23,7 @@ type recovery struct {
 
 // PlanCatalogRecovery implements api.AdminServer. The leader of the coordinators answers, or any one if they cannot have a leader.
 func (c *coordinator) PlanCatalogRecovery(ctx context.Context, _ *api.PlanCatalogRecoveryRequest) (*api.CatalogRecovery, error) {
-	if _, err := c.confirmed(ctx); err == nil {
+	if _, err := c.confirmedOrMigrating(ctx); err == nil {
 		if names := c.strangers(ctx); len(names) > 0 {
 			return &api.CatalogRecovery{Obstacle: otherCatalog(names)}, nil
 		}
@@ -110,7 +110,7 @@ func otherCatalog(names []string) string {
 
 // ahead reports whether a node has acted on changes that a copy of the catalog lacks.
 func ahead(h *pb.Hello, c *catalog.Catalog) bool {
-	return h.GetCluster() != 0 && (!includesActs(c, h, c.Revision()) || c.Overlooks(h.Copies) || joinedElsewhere(h, c))
+	return h.GetCluster() != 0 && (missedMigration(h, c) || !includesActs(c, h, c.Revision()) || c.Overlooks(h.Copies) || joinedElsewhere(h, c))
 }
 
 // forcingRisks says what going on from a copy may lose.
@@ -146,7 +146,7 @@ func (c *coordinator) forcingRisks(copied *catalog.Catalog, holders []keptlog.Ho
 
 // RecoverCatalog implements api.AdminServer. Each call takes the next step, and the caller repeats it until the catalog serves.
 func (c *coordinator) RecoverCatalog(ctx context.Context, request *api.RecoverCatalogRequest) (*api.RecoverCatalogResponse, error) {
-	if _, err := c.confirmed(ctx); err == nil {
+	if _, err := c.confirmedOrMigrating(ctx); err == nil {
 		return &api.RecoverCatalogResponse{}, nil
 	}
 	err := errors.New("the catalog is being recovered")

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/longshore-db/longshore/api"
@@ -35,13 +36,9 @@ func (c *coordinator) Revoke(ctx context.Context, r *api.RevokeRequest) (*api.Re
 	}
 	reply, err := once(ctx, l, r, func() (*api.RevokeResponse, error) {
 		return &api.RevokeResponse{AskedAll: true}, l.host.ChangeOnce(r, func() ([]*pb.Command, error) {
-			names, known := l.namesToRevoke(ctx, r)
+			known := r.Force || l.hasBeenSeen(ctx, r.Name)
 			defer l.rlock()()
-			var wanted []*api.Revocation
-			for _, name := range names {
-				wanted = append(wanted, &api.Revocation{Name: name, RevokedBy: by, RevokedUnixMs: time.Now().UnixMilli()})
-			}
-			added := l.view.NewRevocations(wanted)
+			added := l.view.NewRevocations([]*api.Revocation{{Name: r.Name, RevokedBy: by, RevokedUnixMs: time.Now().UnixMilli()}})
 			if len(added) > 0 && !known {
 				return nil, fmt.Errorf("nothing was revoked, since no running process has seen credentials named %q; "+
 					"check the name with `longshore cert show --cluster THEIR-FOLDER`, and if it is right, pass --force", r.Name)
@@ -72,34 +69,20 @@ func (c *coordinator) awaitRefusal(ctx context.Context, m member, name string) b
 	}
 }
 
-// signedNamesVersion is the cluster version from which every process knows a certificate that stores no name by the same one.
-const signedNamesVersion = 5
-
-// namesToRevoke returns the request's name and, while a process may go back to an earlier release, that release's names for
-// the same credentials. It also reports whether the request is forced, or a live process says that they have connected to it.
-func (c *coordinator) namesToRevoke(ctx context.Context, r *api.RevokeRequest) (names []string, known bool) {
-	names, known = []string{r.Name}, r.Force
-	upgrading := c.versions.InUse() < signedNamesVersion
-	if known && !upgrading {
-		return names, true
-	}
+// hasBeenSeen reports whether a live process says that credentials of the given name have connected to it.
+func (c *coordinator) hasBeenSeen(ctx context.Context, name string) bool {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	var mu sync.Mutex
+	var seen atomic.Bool
 	failing(ctx, c.members(), silence, func(ctx context.Context, m member) bool {
-		reply, err := pb.NewRevocationsClient(c.pool.Conn(m.address)).Seen(ctx, &pb.SeenNameRequest{Name: r.Name})
-		mu.Lock()
-		defer mu.Unlock()
-		if upgrading && len(reply.GetNames()) > len(names) {
-			names = reply.Names
-		}
-		if reply.GetSeen() || len(reply.GetNames()) > 0 {
-			known = true
+		reply, err := pb.NewRevocationsClient(c.pool.Conn(m.address)).Seen(ctx, &pb.SeenNameRequest{Name: name})
+		if len(reply.GetNames()) > 0 {
+			seen.Store(true)
 			cancel()
 		}
 		return err == nil
 	})
-	return names, known
+	return seen.Load()
 }
 
 // A member is a node or a coordinator.

@@ -12,6 +12,8 @@ import (
 	"github.com/longshore-db/longshore/internal/coordinator/catalog"
 	"github.com/longshore-db/longshore/internal/pb"
 	"github.com/longshore-db/longshore/internal/replication"
+	"github.com/longshore-db/longshore/internal/transport/rpc"
+	"github.com/longshore-db/longshore/internal/version"
 )
 
 const (
@@ -31,11 +33,16 @@ func (c *coordinator) Session(stream sessionStream) error {
 	}
 	if h := first.Hello; h.GetCluster() != 0 {
 		c.revocations.Hear(h.Cluster, h.Revocations) // a coordinator that has lost the catalog still takes operators' calls
+		// A node of the fifth release states its folder's format only in the handshake.
+		h.OldFolder = h.OldFolder || h.HeardTerm == 0 && rpc.CallerVersions(stream.Context()).GetOldest() < version.Oldest
 	}
 	c.heardFrom(first.Hello)
-	l, err := c.confirmedOrBlank(stream.Context())
+	l, err := c.confirmedInAnyState(stream.Context())
 	if err != nil {
 		return err
+	}
+	if l.migration != nil {
+		return l.meetForMigration(stream, first.Hello)
 	}
 	if err := l.adoptRevocations(first.Hello); err != nil {
 		return refusal(err)

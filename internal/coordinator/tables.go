@@ -162,9 +162,6 @@ func (l *leader) nextChange(r *api.ChangeTableRequest) (commands []*pb.Command, 
 	var shards []*pb.Shard
 	names := map[uint64]string{} // by shard: one of the tables that it holds
 	for _, t := range l.changing(r) {
-		if !begun {
-			stuck = cmp.Or(stuck, v.CheckFreeable(t))
-		}
 		for s := range v.ShardsIn(keys.TableSpan(t.Id)) {
 			if names[s.Id] == "" {
 				shards, names[s.Id] = append(shards, s), t.Name

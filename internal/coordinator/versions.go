@@ -33,13 +33,12 @@ func (c *coordinator) followVersion() error {
 	return err
 }
 
-// setFirstVersion gives a catalog that has no version the oldest one. That goes for a blank catalog too:
-// it may only stand in for a lost one, whose version is unknown until that is recovered.
+// setFirstVersion gives a blank catalog the oldest version. It may only stand in for a lost one, whose version is unknown until that is recovered.
 func (l *leader) setFirstVersion() error {
 	unlock := l.rlock()
 	inUse := l.catalog.Version()
 	unlock()
-	if err := l.versions.Err(); err != nil || inUse >= version.Oldest {
+	if err := l.versions.Err(); err != nil || inUse >= version.Oldest || !l.blank() {
 		return err
 	}
 	return l.propose(&pb.Command{Kind: &pb.Command_UseVersion{UseVersion: version.Oldest}})

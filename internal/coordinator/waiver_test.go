@@ -12,9 +12,9 @@ import (
 // A lostShard is the shard of the table "first" and of the old tables of a replacement. Two of its disks were emptied.
 type lostShard struct{ testLeader }
 
-func newLeaderWithOldTables(t *testing.T, version uint32) testLeader {
+func newLeaderWithOldTables(t *testing.T) testLeader {
 	l := newTestLeader(t)
-	l.apply(&pb.Command{Kind: &pb.Command_UseVersion{UseVersion: version}})
+	l.apply(&pb.Command{Kind: &pb.Command_UseVersion{UseVersion: 5}})
 	for _, name := range groupTables {
 		l.create(name)
 	}
@@ -22,8 +22,8 @@ func newLeaderWithOldTables(t *testing.T, version uint32) testLeader {
 	return l
 }
 
-func newLostShard(t *testing.T, version uint32) lostShard {
-	l := lostShard{newLeaderWithOldTables(t, version)}
+func newLostShard(t *testing.T) lostShard {
+	l := lostShard{newLeaderWithOldTables(t)}
 	for _, r := range l.shard().Replicas[1:] {
 		l.join(r.Node, 2)
 	}
@@ -51,34 +51,32 @@ func (l lostShard) passedOver(from, to string) bool {
 }
 
 func TestARecoveredShardWhoseNodeIsAwayIsNotPassedOver(t *testing.T) {
-	for _, version := range []uint32{4, 5} {
-		for _, waivedBefore := range []bool{false, true} {
-			for name, steps := range map[string][]func(lostShard){
-				"ordered":             nil,
-				"settled":             {lostShard.settle},
-				"copying":             {lostShard.addJoiners},
-				"settled and copying": {lostShard.settle, lostShard.addJoiners},
-			} {
-				l := newLostShard(t, version)
-				if waivedBefore && !l.passedOver("first", "second") {
-					t.Fatal("a rename waits for a lost shard")
-				}
-				l.salvageAll()
-				for _, step := range steps {
-					step(l)
-				}
-				l.view.Disconnect(l.shard().Replicas[0].Node)
-				lost := l.view.Lost(l.shard()) && steps != nil
-				if passed := l.passedOver(groupTables[0], "other"); passed || lost {
-					t.Errorf("version %d, waived before: %v, %s: passed over: %v, lost: %v", version, waivedBefore, name, passed, lost)
-				}
+	for _, waivedBefore := range []bool{false, true} {
+		for name, steps := range map[string][]func(lostShard){
+			"ordered":             nil,
+			"settled":             {lostShard.settle},
+			"copying":             {lostShard.addJoiners},
+			"settled and copying": {lostShard.settle, lostShard.addJoiners},
+		} {
+			l := newLostShard(t)
+			if waivedBefore && !l.passedOver("first", "second") {
+				t.Fatal("a rename waits for a lost shard")
+			}
+			l.salvageAll()
+			for _, step := range steps {
+				step(l)
+			}
+			l.view.Disconnect(l.shard().Replicas[0].Node)
+			lost := l.view.Lost(l.shard()) && steps != nil
+			if passed := l.passedOver(groupTables[0], "other"); passed || lost {
+				t.Errorf("waived before: %v, %s: passed over: %v, lost: %v", waivedBefore, name, passed, lost)
 			}
 		}
 	}
 }
 
 func TestAReplacementWaitsForARecoveredShardThatDoesNotReport(t *testing.T) {
-	l := newLostShard(t, 5)
+	l := newLostShard(t)
 	l.salvageAll()
 	l.addJoiners()
 	l.hear(l.shard(), 0, &pb.ReplicaReport{State: pb.ReplicaReport_RECOVERING})
@@ -95,7 +93,7 @@ func TestAReplacementWaitsForARecoveredShardThatDoesNotReport(t *testing.T) {
 }
 
 func TestAMissingReportWaivesNoFenceWhereTwoMembersAreLeft(t *testing.T) {
-	l := newLostShard(t, 5)
+	l := newLostShard(t)
 	l.addJoiners()
 	if !l.passedOver("first", "second") {
 		t.Fatal("a rename waits for a lost shard whose members have all reported")
@@ -106,7 +104,7 @@ func TestAMissingReportWaivesNoFenceWhereTwoMembersAreLeft(t *testing.T) {
 }
 
 func TestARebuiltShardIsNotLostAgainWhileItsNewVotersReportsAreLate(t *testing.T) {
-	l := newLostShard(t, 5)
+	l := newLostShard(t)
 	l.salvageAll()
 	l.addJoiners()
 	l.settle()
@@ -119,13 +117,9 @@ func TestARebuiltShardIsNotLostAgainWhileItsNewVotersReportsAreLate(t *testing.T
 
 func TestATableThatIsBeingReplacedShowsOnceItsOldTableHasGone(t *testing.T) {
 	for _, action := range []api.ChangeTableRequest_Action{drop, rename} {
-		l, name := newLeaderWithOldTables(t, 4), groupTables[0]
+		l, name := newLeaderWithOldTables(t), groupTables[0]
 		job, shards := l.publishGroup()
 		l.hearStored(l.shards()[0], catalog.Copies)
-		if _, _, stuck := l.nextChange(l.request(action, name, "aside")); stuck == nil {
-			t.Errorf("%v: it may begin before the upgrade is finished", action)
-		}
-		l.apply(&pb.Command{Kind: &pb.Command_UseVersion{UseVersion: 5}})
 		l.mustChange(action, name, "aside")
 		l.settle()
 		if _, err := l.locate(&api.LocateRequest{Table: name}); api.ReasonOf(err) != api.Reason_REASON_BEING_RESTORED {
@@ -145,7 +139,7 @@ func TestATableThatIsBeingReplacedShowsOnceItsOldTableHasGone(t *testing.T) {
 }
 
 func TestACancelInMidSwapOpensOldTablesThatHaveAShardDown(t *testing.T) {
-	l := newLeaderWithOldTables(t, 5)
+	l := newLeaderWithOldTables(t)
 	job, _ := l.publishGroup()
 	for _, s := range l.shards() {
 		l.hearStored(s, catalog.Copies)

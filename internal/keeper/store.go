@@ -172,7 +172,7 @@ func (s *Store) update(ctx context.Context, target *keeperpb.Target, change func
 		return nil, err
 	}
 	if s.Versions != nil {
-		if err := s.Versions.Require(version.Oldest); err != nil {
+		if err := s.Versions.Require(version.Keepers); err != nil {
 			return nil, err
 		}
 	}

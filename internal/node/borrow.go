@@ -71,7 +71,7 @@ func (n *node) borrow() {
 	for _, p := range n.readPeers().Peers {
 		addresses[p.Name] = p.Address
 	}
-	for parallel.Sleep(n.ctx, borrowPause) && !n.unwelcome.Load() {
+	for parallel.Sleep(n.ctx, borrowPause) && !n.unwelcome.Load() && !n.versions.OldFolder() {
 		request := &pb.LoanRequest{Node: n.cfg.Name, Disk: n.engine.DiskID(), RevocationsDigest: n.server.Revoked().Digest()}
 		n.mu.RLock()
 		following := n.orders.revision > 0

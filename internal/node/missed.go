@@ -14,8 +14,8 @@ import (
 // earlier snapshots, its group is sound but has other keys or fences than its record. So a replica that is behind
 // Shard.done_gen serves nothing, commits no order and fills no member. Usually it only lags, and its log ends that.
 //
-// The fourth release recorded no done_gen. Its splits and merges show in a replica's end. Its fences do not show, but they
-// only refuse what a name meant earlier, so a node asks again about names from before Header.done_gens_from. A disk goes
+// Orders from before Header.done_gens_from have no done_gen. A split or merge shows in a replica's end. A fence does not
+// show, but it only refuses what a name meant earlier, so a node asks again about names from that time. A disk goes
 // back only between runs, so a node that is already running keeps the names that it has.
 
 var errMissedOrder = errors.New("the shard's disks are older than the catalog")

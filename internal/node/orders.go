@@ -81,7 +81,7 @@ func (n *node) Hello() *pb.Hello {
 	defer n.mu.RUnlock()
 	run := n.host.Lineage()
 	return n.withHistory(&pb.Hello{
-		Name: n.cfg.Name, Address: n.cfg.Advertise, Zone: n.cfg.Zone, Versions: version.Supported(),
+		Name: n.cfg.Name, Address: n.cfg.Advertise, Zone: n.cfg.Zone, Versions: version.Supported(), OldFolder: n.versions.OldFolder(),
 		Disk: n.engine.DiskID(), Incarnation: n.host.Incarnation(), Cluster: n.binding.cluster,
 		Lineage: n.binding.lineage.ID, SeenGen: seen, Copies: copies, Revocations: n.revocations.Own().List(),
 		Epoch: run.Epoch, RepairedEpoch: run.Repaired, EarlierEpochs: run.Earlier,
@@ -163,6 +163,7 @@ func (n *node) Follow(batch *pb.Orders, first bool) error {
 		return err
 	}
 	n.noteHeard(batch, first)
+	n.noteMigration(batch.DoneGensFrom)
 	if batch.Cluster != 0 {
 		n.host.HearOfRevision(batch.Revision)
 		n.noteFreezes(batch.Freezes)

@@ -124,8 +124,7 @@ func (q *questions) Ask(request *pb.DeletionRequest) (decide func([]*pb.SpareKey
 
 func (q *questions) judgeReplica(r *replica, span keys.Span, answer *pb.SpareKeys) {
 	v := &verdict{span: span, spare: len(answer.Set().Gaps(span)) == 0}
-	recovered := q.n.lastRecovery(answer.GetRecoveredGen(), answer.GetMerged())
-	if (v.spare || r.isSurplus()) && q.n.saver.release(r.asOldCopy(span), recovered) != nil {
+	if (v.spare || r.isSurplus()) && q.n.saver.release(r.asOldCopy(span), answer.GetRecoveredGen()) != nil {
 		v.spare, v.unsaved = false, true
 	}
 	if r.verdict.Store(v); v.spare {
@@ -147,9 +146,8 @@ func (m *remnant) describe(span keys.Span) *pb.KeptCopy {
 func (q *questions) judgeRemnants(asked []remnant, answers []*pb.SpareKeys) {
 	spare := map[uint64]keys.Set{} // by the replica that they came from
 	for i, m := range asked {
-		recovered := q.n.lastRecovery(answers[i].GetRecoveredGen(), answers[i].GetMerged())
 		set := slices.DeleteFunc(answers[i].Set(), func(span keys.Span) bool {
-			return q.n.saver.release(q.n.remnants.asOldCopy(m, span), recovered) != nil
+			return q.n.saver.release(q.n.remnants.asOldCopy(m, span), answers[i].GetRecoveredGen()) != nil
 		})
 		spare[m.replica] = append(spare[m.replica], set...)
 		for _, span := range set.Gaps(m.state.Span) {
@@ -186,7 +184,7 @@ func (n *node) history() engine.History {
 }
 
 // checkTableMark refuses the orders of a catalog that lacks tables of which the disk has heard. Coordinators
-// must never admit such a node, so this is a second defence. The coordinators of earlier releases state no mark.
+// must never admit such a node, so this is a second defence.
 func (n *node) checkTableMark(batch *pb.Orders) error {
 	if batch.TableMark == 0 || batch.TableMark >= max(n.orders.tableMark, n.engine.Identity().TableMark) {
 		return nil

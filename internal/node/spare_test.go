@@ -1,7 +1,6 @@
 package node_test
 
 import (
-	"bytes"
 	"context"
 	"slices"
 	"testing"
@@ -35,7 +34,6 @@ func (c *fakeCatalog) CheckDeletion(_ context.Context, request *pb.DeletionReque
 		for _, s := range c.shards {
 			if s.Span().Overlaps(held.Keys.Span()) {
 				spare.RecoveredGen = max(spare.RecoveredGen, s.GetRecoveredGen())
-				spare.Merged = spare.Merged || bytes.Compare(s.Start, held.Keys.Start) < 0
 			}
 		}
 		for _, span := range needed.Gaps(held.Keys.Span()) {

@@ -1,7 +1,6 @@
 package node
 
 import (
-	"bytes"
 	"cmp"
 	"compress/gzip"
 	"errors"
@@ -22,7 +21,7 @@ import (
 
 // `recover --shard` goes on from one copy, which may be older or less sound than another. That the shard then serves proves
 // nothing about the copies from before. So before a node deletes one of those, or lets a snapshot replace it, it saves
-// the pairs in a file, in the form that `import` reads. Only an operator deletes that file.
+// the pairs in a file, in the form that `import` reads. Only an operator deletes that file. See also migration.go.
 
 // savePause is the least wait before a copy that could not be saved is tried again.
 const savePause = 5 * time.Second
@@ -37,24 +36,11 @@ var (
 type oldCopy struct {
 	replica, gen uint64
 	span         keys.Span
+	unpublished  bool // no client has used it
 	// capture returns its pairs, or nil if it has only a log, and visits in order the writes that they may lack.
 	capture func(use func(*pb.ShardWrite) error) (*engine.View, error)
 	// receipt is set instead for a snapshot that cannot be installed. Its files are saved as they are.
 	receipt string
-}
-
-// lastRecovery returns the gen at which a copy's keys may last have been recovered, given the one in their shards' records.
-//
-// Earlier releases recorded no recoveries, and a merge left no trace of the right shard's. So a copy whose keys have been merged
-// away counts as from before one, until the disk has had no copy to ask about since those releases' last checkpoint.
-func (n *node) lastRecovery(recorded uint64, merged bool) uint64 {
-	n.mu.RLock()
-	checkpoint := n.orders.doneGensFrom
-	n.mu.RUnlock()
-	if merged && checkpoint > recorded && n.engine.Identity().RecoveredGen < checkpoint {
-		return checkpoint
-	}
-	return recorded
 }
 
 // A saver saves unused copies in the background, one at a time. It is safe for concurrent use.
@@ -72,7 +58,7 @@ type saveKey struct {
 
 // release returns nil if c may be deleted, given the gen of the last recovery of its keys. Otherwise it has c saved, and says why that has not ended.
 func (s *saver) release(c oldCopy, recoveredGen uint64) error {
-	if c.gen >= recoveredGen {
+	if c.gen >= recoveredGen && !s.n.predatesMigration(c) {
 		return nil
 	}
 	key := saveKey{c.replica, c.gen, string(c.span.Start), string(c.span.End), c.receipt}
@@ -181,7 +167,7 @@ func (r *replica) asOldCopy(span keys.Span) oldCopy {
 	if s := r.unfinished.Load(); s != nil {
 		return s.asOldCopy()
 	}
-	c := oldCopy{replica: r.id, span: span, capture: r.captureWithLog}
+	c := oldCopy{replica: r.id, span: span, unpublished: !r.wasPublished(), capture: r.captureWithLog}
 	if state := r.state.Load(); state != nil && !r.isSurplus() {
 		c.gen = state.Gen
 	}
@@ -245,8 +231,7 @@ func (r *replica) releaseWay(span keys.Span, dead []*replica) (err error) {
 		return errors.New("the node has an earlier copy of the keys, and has yet to hear whether it may be replaced")
 	}
 	for _, c := range copies {
-		merged := r.state.Load() == nil && bytes.Compare(span.Start, c.span.Start) < 0 // otherwise this node took part in the merge
-		if unsaved := n.saver.release(c, n.lastRecovery(record.GetRecoveredGen(), merged)); unsaved != nil {
+		if unsaved := n.saver.release(c, record.GetRecoveredGen()); unsaved != nil {
 			err = unsaved
 		}
 	}

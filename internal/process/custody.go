@@ -5,9 +5,6 @@ import (
 	"strings"
 	"time"
 
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
-
 	"github.com/longshore-db/longshore/internal/base/parallel"
 	"github.com/longshore-db/longshore/internal/pb"
 	"github.com/longshore-db/longshore/internal/storage/engine"
@@ -104,9 +101,7 @@ func (c *Custodian) ask(ctx context.Context, history engine.History) (err error)
 	ctx, cancel := context.WithTimeout(ctx, askTimeout)
 	defer cancel()
 	answer, err := c.Control.CheckDeletion(ctx, request)
-	if status.Code(err) == codes.Unimplemented { // a leader of the fourth release proves nothing, but old copies must make way for new ones
-		answer = &pb.DeletionResponse{}
-	} else if err != nil {
+	if err != nil {
 		return err
 	}
 	c.reported = reports

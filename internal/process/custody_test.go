@@ -8,8 +8,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
 
 	"github.com/longshore-db/longshore/internal/pb"
 	"github.com/longshore-db/longshore/internal/storage/engine"
@@ -74,31 +72,5 @@ func TestWhatWasSetAsideGoesOnlyOnceItsOwnCatalogServesEveryShard(t *testing.T) 
 				t.Errorf("%v are left (%v)", left, err)
 			}
 		})
-	}
-}
-
-type fourthRelease struct{ pb.ControlClient }
-
-func (fourthRelease) CheckDeletion(context.Context, *pb.DeletionRequest, ...grpc.CallOption) (*pb.DeletionResponse, error) {
-	return nil, status.Error(codes.Unimplemented, "unknown method")
-}
-
-type nodeWithOneCopy struct{ verdicts []*pb.SpareKeys }
-
-func (n *nodeWithOneCopy) Ask(request *pb.DeletionRequest) func([]*pb.SpareKeys) {
-	request.Copies = append(request.Copies, &pb.HeldKeys{})
-	return func(verdicts []*pb.SpareKeys) { n.verdicts = verdicts }
-}
-
-func TestUnderALeaderOfTheFourthReleaseACopyIsJudgedAndKept(t *testing.T) {
-	disk, err := engine.OpenDisk(engine.Config{FS: vfs.NewMem(), Dir: "/data", Name: "a", Log: slog.New(slog.DiscardHandler)})
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer disk.Close()
-	node := &nodeWithOneCopy{}
-	err = (&Custodian{Disk: disk, Holder: node, Control: fourthRelease{}}).ask(t.Context(), engine.History{Cluster: 1})
-	if err != nil || len(node.verdicts) != 1 || len(node.verdicts[0].Set()) > 0 {
-		t.Errorf("got the verdicts %v (%v), want one that frees nothing", node.verdicts, err)
 	}
 }

@@ -175,9 +175,7 @@ func (r *Revocations) Known(_ context.Context, request *pb.KnownRevocationsReque
 	return &pb.RevocationList{Revocations: known, Cluster: cluster}, nil
 }
 
-// Seen implements pb.RevocationsServer. A leader of the fourth release reads only the field Seen, and revokes only the name
-// that it was given. So that field is false for credentials with several names, of which that release knows just one.
+// Seen implements pb.RevocationsServer.
 func (r *Revocations) Seen(_ context.Context, request *pb.SeenNameRequest) (*pb.SeenNameResponse, error) {
-	names := r.server.Seen(request.Name)
-	return &pb.SeenNameResponse{Seen: len(names) == 1, Names: names}, nil
+	return &pb.SeenNameResponse{Names: r.server.Seen(request.Name)}, nil
 }

@@ -22,9 +22,10 @@ type Folder interface {
 
 // A Gate holds what one process knows of the cluster's version. It is safe for concurrent use.
 type Gate struct {
-	folder  Folder
-	stopped context.Context
-	stop    context.CancelCauseFunc
+	folder     Folder
+	oldCluster bool
+	stopped    context.Context
+	stop       context.CancelCauseFunc
 
 	mu    sync.Mutex // held to raise inUse
 	inUse atomic.Uint32
@@ -38,10 +39,20 @@ func NewGate(folder Folder) *Gate {
 	return g
 }
 
+// NoteOldCluster says that the folder has followed a cluster, and does not show that to have reached the [Oldest] version.
+// Call it before the gate is shared.
+func (g *Gate) NoteOldCluster() { g.oldCluster = true }
+
+// OldFolder reports whether the folder is from before the [Oldest] version, and has yet to take part in a migration.
+func (g *Gate) OldFolder() bool { return g.oldCluster && g.folder.Format() < Oldest }
+
 // Versions returns the range that the process states in handshakes. It begins at the folder's format.
+// A process with an old folder works only with programs that can migrate it.
 func (g *Gate) Versions() *api.Versions {
 	v := Supported()
-	v.Oldest = max(v.Oldest, g.folder.Format())
+	if v.Oldest = max(v.Oldest, g.folder.Format()); g.OldFolder() {
+		v.Oldest = Migrating
+	}
 	return v
 }
 
@@ -49,14 +60,17 @@ func (g *Gate) Versions() *api.Versions {
 func (g *Gate) InUse() uint32 { return g.inUse.Load() }
 
 // Require marks the folder with a version, or stops the process if the program lacks that version.
-// It always marks at least [Oldest], so a process calls it before it first stores what an earlier release would misread.
+// It marks any but an old folder with at least [Oldest].
 func (g *Gate) Require(version uint32) error {
 	if version > Newest {
 		err := fmt.Errorf("the cluster needs version %d, and this program supports %s: %w", version, Format(Supported()), ErrTooOld)
 		g.Stop(err)
 		return err
 	}
-	if version = max(version, Oldest); version > g.folder.Format() {
+	if !g.OldFolder() {
+		version = max(version, Oldest)
+	}
+	if version > g.folder.Format() {
 		if err := g.folder.MarkFormat(version); err != nil {
 			return fmt.Errorf("mark the data folder with format %d: %w", version, err)
 		}

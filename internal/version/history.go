@@ -17,38 +17,8 @@ var introduced = map[protoreflect.FullName]uint32{
 	"longshore.internal.TableRecord.standby":  6,
 	"longshore.internal.TableRecord.content":  6,
 
-	"longshore.internal.Command.note_backup_key": 5,
-
-	"longshore.internal.Command.note_kept": 5,
-	"longshore.internal.NodeRecord.keeps":  5,
-
-	"longshore.internal.Command.record_history":      5,
-	"longshore.internal.BackupRecord.take_over_from": 5,
-
-	"longshore.internal.quorum.Roster.charter":  5,
-	"longshore.internal.Command.note_strangers": 5,
-	"longshore.internal.keeper.Keeper.run":      5,
-
-	"longshore.internal.BackupRecord.cut_revision": 5,
-	"longshore.internal.AddedPoint.cut_revision":   5,
-	"longshore.internal.Standing.full":             5,
-
-	"longshore.internal.JobRecord.selection_mark": 5,
-	"longshore.v1.Selection.omitted_patterns":     5,
-
-	"longshore.internal.Abandon.take_back":       5,
-	"longshore.internal.Freeze.split_size":       5,
-	"longshore.internal.Seal.rewritten_bytes":    5,
-	"longshore.internal.Content.rewritten_bytes": 5,
-
-	"longshore.internal.JobRecord.warnings":   5,
-	"longshore.internal.JobRecord.unreadable": 5,
-	"longshore.internal.Command.end_waiver":   5,
-	"longshore.internal.Batch.term":           5,
-	"longshore.internal.Command.fence_again":  5,
-	"longshore.internal.Salvage.node":         5,
-	"longshore.internal.Salvage.end":          5,
-	"longshore.internal.Salvage.rest":         5,
-
 	"longshore.internal.Replica.since_gen": 6,
+
+	"longshore.internal.Command.migrate":  6,
+	"longshore.internal.Header.migration": 6,
 }

@@ -11,6 +11,8 @@
 //  2. No folder is marked with V before the operator finishes the upgrade to V. The exception is a
 //     program's oldest version, which it uses without being told: see [Gate.Require].
 //  3. A process that still meets something which it does not know stops: see [Decode].
+//
+// A cluster below [Oldest] skips those steps. It is migrated in a full stop: see coordinator/migration.go.
 package version
 
 import (
@@ -28,8 +30,12 @@ import (
 const (
 	// Unstated is the version of the releases whose processes state none.
 	Unstated uint32 = 3
-	// Oldest is the oldest cluster version that this program can work in. It reads the data of older ones too.
-	Oldest uint32 = 4
+	// Keepers is the first version with keepers. A folder has at least this format before it holds any of their records.
+	Keepers uint32 = 4
+	// Oldest is the oldest cluster version that this program can work in. It migrates the data of older ones.
+	Oldest uint32 = 5
+	// Migrating is the first version whose programs have that migration, and the version that it leads to.
+	Migrating uint32 = 6
 )
 
 // Incompatible begins the text of each error that says that two programs cannot work together.
@@ -62,7 +68,7 @@ func OrUnstated(v *api.Versions) *api.Versions {
 	return v
 }
 
-// Format writes a range as "4" or "4-5".
+// Format writes a range as "5" or "5-6".
 func Format(v *api.Versions) string {
 	if v = OrUnstated(v); v.Oldest == v.Newest {
 		return fmt.Sprint(v.Oldest)
@@ -102,8 +108,8 @@ func CheckOverlap(caller, server *api.Versions) error {
 		return nil
 	}
 	advice := "start the older one with the newer release"
-	if min(caller.Newest, server.Newest) == Unstated {
-		advice = "these two releases cannot run side by side, so stop every process and then start them all with the same release"
+	if min(caller.Oldest, server.Oldest) < Oldest {
+		advice += fmt.Sprintf("; a cluster below version %d needs one full stop, so stop every process and then start them all with the same release", Oldest)
 	}
 	return fmt.Errorf(Incompatible+": the calling process supports cluster version %s and the called one version %s; %s (see docs/upgrade.md)",
 		Format(caller), Format(server), advice)

@@ -67,8 +67,12 @@ func TestAGateMarksTheFolderOnlyWhenTold(t *testing.T) {
 		t.Fatalf("a failed mark gave %v, version %d and the stop %v", err, g.InUse(), g.Err())
 	}
 	folder.err = nil
-	if err := g.Follow(0, 0); err != nil || folder.format != Oldest {
-		t.Fatalf("a catalog without versions gave %v and format %d", err, folder.format)
+	g.NoteOldCluster()
+	if err := g.Require(Keepers); err != nil || folder.format != Keepers || !g.OldFolder() || CheckOverlap(g.Versions(), &api.Versions{Oldest: Keepers, Newest: Oldest}) == nil {
+		t.Fatalf("a keeper's call gave %v, format %d and the versions %v", err, folder.format, g.Versions())
+	}
+	if err := g.Require(Oldest); err != nil || g.OldFolder() || g.Versions().Oldest != Oldest {
+		t.Fatalf("marking gave %v, format %d and the versions %v", err, folder.format, g.Versions())
 	}
 	if err := g.Follow(Newest+1, Oldest); !errors.Is(err, ErrTooOld) || !errors.Is(g.Err(), ErrTooOld) || folder.format != Oldest {
 		t.Fatalf("an unsupported version gave %v, format %d and the stop %v", err, folder.format, g.Err())

@@ -426,6 +426,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Nodes of a replaced cluster went on serving after they were refused](replaced-nodes-go-on.md)
 - [A scan of a table that was dropped and restored again said "being restored"](replaced-scan.md)
 - [A replacement ran again if its job was forgotten before `upgrade finish`](replacement-forgotten-in-mid-upgrade.md)
+- [A repeated `--replace` ran again once its table had been dropped and restored plainly](replacement-repeated-after-a-plain-restore.md)
 - [A replacement that was repeated at another URL erased writes](replacement-repeated-at-a-copy.md)
 - [A table that was being replaced showed nowhere once its old table was dropped](replacement-without-a-name.md)
 - [A node that had been called safe to stop was given new replicas](replicas-placed-on-maintained-nodes.md)
@@ -493,6 +494,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [One small disk refused a value that its shard had room for](small-disk-refuses-for-its-shard.md)
 - [A steady flow of small restores kept every restore from ending](small-restores-starve-every-job.md)
 - [A node that missed a split deleted the right half's last copy](snapshot-deletes-right-halfs-last-copy.md)
+- [A snapshot erased, unsaved, a copy whose shard the fourth release had recovered and merged](snapshot-erases-a-merged-copy.md)
 - [A snapshot on a forgotten connection waited for ever](snapshot-on-a-dead-connection.md)
 - [A shard that split at a restored file's last key could never be copied](split-at-a-files-last-key.md)
 - [After a missed split, `recover --shard` left two halves waiting for each other](split-halves-wait-for-each-other.md)

@@ -24,6 +24,6 @@ So while the catalog has no terms, `recover --gone` does not give up a keeper, a
 **Cost.** A node syncs once in 1,024 catalog changes. A forced recovery may refuse a node that only caught up in a lost term; its data is kept.
 In mid-upgrade, losing most of the nodes among the keepers takes a forced recovery, which fails running backups.
 
-**Still open.** A leader of the fourth release gives keepers up as it always did, and leaves nothing by which a later one could tell. Nor does anything mark a history that begins in mid-upgrade because more keepers were rolled back than [the limits](../../docs/catalog.md#limits) allow.
+**Closed later.** A leader of the fourth release gave keepers up and left no mark. [The migration](../cluster/one-migration.md) ended live clusters without terms, and with them the refusal of `recover --gone`.
 
-**Tests.** `TestAHelloNamesTheTermInWhichTheDiskLastActed`, `TestAHelloFromAnotherHistoryStopsTheCatalogWhateverItsRevision`, `TestANodeThatJoinedInAnotherHistoryIsRefused`. `TestInMidUpgradeKeepersAreGivenUpOnlyByAForcedRecovery` runs on real processes. `TestAListedNodeOfAHistoryThatTheFourthReleaseLeftIsRefused` is expected to fail.
+**Tests.** `TestAHelloNamesTheTermInWhichTheDiskLastActed`, `TestAHelloFromAnotherHistoryStopsTheCatalogWhateverItsRevision`, `TestANodeThatJoinedInAnotherHistoryIsRefused`. `TestAListedNodeOfAHistoryThatTheFourthReleaseLeftIsRefused` covers the last gap.

@@ -6,8 +6,9 @@
 
 **Cause.** The fourth release keeps nothing of a job that leaves the list, and a cluster at its version must store what it can read.
 
-**Fix.** None is possible for such ids: nothing tells them from new ones, and refusing all would leave no way to replace those tables. The manual says so. Ids that leave the list later are kept as hashes.
+**Fix.** Nothing tells such ids from new ones, and refusing all would leave no way to replace those tables. So at first the manual only said so.
+Now a replacement of a table whose job was forgotten before [the migration](../cluster/one-migration.md) needs `--keep-old`, with which a repeat discards nothing. Ids that leave the list later are kept as hashes.
 
-**Cost.** None.
+**Not covered.** A repeat of such a job, with its id, over a table that a later job has restored since. Refusing that would mean `--keep-old` for every replacement, for good.
 
-**Tests.** `TestARepeatedReplacementIsKnownOnceItsJobIsForgotten` covers the later ones.
+**Tests.** `TestOnlyJobsFromBeforeTheMigrationMayLackMarks`, and `TestARepeatedReplacementIsKnownOnceItsJobIsForgotten` for the later ones.

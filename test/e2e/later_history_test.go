@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 	"testing"
 
 	"github.com/longshore-db/longshore/client"
@@ -90,42 +89,4 @@ func TestAForcedRecoveryNeedsANodeAndTakesEmptyOnes(t *testing.T) {
 	o.fail("recover", "--catalog").says("nothing was changed", "--force")
 	o.run("recover", "--catalog", "--force", "--yes")
 	o.keepers()
-}
-
-// Until the upgrade is finished changes have no terms, so only a new lineage can show that node-2, a member in both histories, is of the lost one.
-func TestInMidUpgradeKeepersAreGivenUpOnlyByAForcedRecovery(t *testing.T) {
-	o := newOperator(t)
-	old := o.withRelease(fourthRelease)
-	old.up(4)
-	old.run("table", "create", "first")
-	old.keepers()
-	o.kill()
-	o.up(4)
-	o.eventually(func() error {
-		_, others := o.keepers()
-		return unless(len(others) == 0, "%v do not keep the catalog", others)
-	})
-	o.kill()
-	behind, snapshots := append([]string{"node-3", "node-4"}, allCoordinators...), map[string]string{}
-	for _, name := range behind {
-		snapshots[name] = o.snapshot(name)
-	}
-	o.up(4)
-	o.restore(o.importData("later", contents{"payroll": {"k": "of payroll"}}).url)
-	o.run("verify")
-	o.kill()
-	for name, snapshot := range snapshots {
-		o.rollBack(name, snapshot)
-	}
-	o.launch(behind...)
-	o.eventually(func() error {
-		gone := o.fail("recover", "--gone", "node-1", "--yes")
-		return unless(strings.Contains(gone.String(), "upgrade finish"), "%s", gone)
-	})
-	o.retry("recover", "--catalog", "--force", "--yes")
-	o.retry("recover", "--gone", "node-1", "--yes")
-	o.launch("node-1", "node-2")
-	o.awaitStatusWords(true, "Nodes that are refused")
-	o.kill()
-	o.run(append([]string{"export", "--allow-partial"}, o.fromDisk("node-1", "node-2")...)...).shows("of payroll")
 }

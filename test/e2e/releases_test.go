@@ -7,7 +7,6 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
-	"strings"
 	"testing"
 
 	"github.com/longshore-db/longshore/internal/version"
@@ -49,61 +48,6 @@ func TestEarlierReleasesBuild(t *testing.T) {
 	for _, commit := range []string{thirdRelease, fourthRelease, fifthRelease} {
 		o.withRelease(commit).run("--help").shows("restore")
 	}
-}
-
-// TestUpgradeFromTheThirdRelease makes the step from the third release during a restore, after trying the two releases side by side.
-func TestUpgradeFromTheThirdRelease(t *testing.T) {
-	o := newOperator(t)
-	s := o.generate("b", small)
-	old := o.withRelease(thirdRelease)
-	old.run("up", "--dir", o.dir, "--nodes", "6")
-	old.run("table", "create", "t")
-	old.run("put", "t", "a", "before")
-	o.store.hold(s.key(s.lastFile()))
-	old.run("restore", s.url, "--id", "j", "--detach")
-	o.eventually(func() error {
-		return unless(strings.Count(old.run("tables", "--json").stdout.String(), `"ready"`) > 1, "no table is restored")
-	})
-	o.fail("put", "t", "a", "by a newer client").says("incompatible releases")
-
-	for _, name := range []string{"coordinator-1", "node-1"} {
-		o.restartWith(binary, name)
-		o.awaitLog(name, "these two releases cannot run side by side")
-		if name == "coordinator-1" {
-			o.fail("nodes").says("cannot run side by side")
-		}
-		old.run("put", "t", name, "beside the new release")
-		o.must(o.processes().Stop(o.ctx, name))
-		old.run("up", "--dir", o.dir, "--nodes", "6") // a process that never joined can go back
-	}
-
-	// The full stop misses one node.
-	for _, p := range o.processes().Processes() {
-		if p.Name != "node-6" {
-			o.restartWith(binary, p.Name)
-		}
-	}
-	o.awaitLog("node-6", "these two releases cannot run side by side")
-	o.run("upgrade").shows("incompatible releases")
-	o.run("put", "t", "b", "without one node")
-	o.restartWith(binary, "node-6")
-	o.finishHeld()
-	o.wait("j")
-	o.awaitProblems()
-	o.checkVersions(version.Newest, version.Oldest)
-	old.run("put", "t", "c", "by an older client")
-	s.contents["t"] = map[string]string{
-		"a": "before", "b": "without one node", "c": "by an older client", "coordinator-1": "beside the new release", "node-1": "beside the new release",
-	}
-
-	for _, name := range []string{"coordinator-2", "node-2"} {
-		o.restartWith(old.program, name)
-		o.awaitLog(name, "a later release of Longshore wrote this data")
-		o.restartWith(binary, name)
-		o.awaitRejoined(name)
-	}
-	o.checkData(s.contents)
-	o.serveWithout(s, "node-1")
 }
 
 // TestUpgradeFromTheFifthRelease follows docs/upgrade.md beside clients, and goes back once on the way. The old program
@@ -185,29 +129,4 @@ func TestUpgradeFromTheFifthRelease(t *testing.T) {
 	o.restore(lastCopy, "--prefix", "last/")
 	o.awaitWhole()
 	o.checkData(want.add("slow/settled/", settled.contents).add("last/settled/", settled.contents))
-}
-
-func TestTwoEmptiedNodesOfThreeInMidUpgradeAreNamedAndRecovered(t *testing.T) {
-	o, want := newOperator(t), contents{}
-	old := o.withRelease(fourthRelease)
-	old.up(3)
-	old.createWithValue(want, "orders")
-	old.run("verify") // every replica has the write
-	old.keepers()
-	o.kill()
-	o.up(3)
-	o.checkVersions(version.Newest, 4)
-	o.run("verify")
-	o.loseDisks("node-2", "node-3")
-	o.launch("node-2", "node-3")
-	o.eventually(func() error {
-		status := o.start("status")
-		named := status.status() == 1 && strings.Count(status.stdout.String(), "(a process of that name runs with another disk)") == 2
-		return unless(named && !strings.Contains(status.stdout.String(), "Nodes that are away"), "%s", status)
-	})
-	o.fail("recover", "--catalog").says("--force")
-	o.run("recover", "--catalog", "--force", "--yes")
-	o.awaitProblems("shard_last_copy")
-	o.run("recover", "--shard", "all", "--yes")
-	o.checkExport(want)
 }

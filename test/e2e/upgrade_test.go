@@ -189,10 +189,12 @@ func (o *operator) awaitRejoined(name string, lasting ...string) {
 
 func (o *operator) awaitLog(name, text string) {
 	o.Helper()
-	o.eventually(func() error {
-		log, err := os.ReadFile(o.processes().LogFile(name))
-		return unless(strings.Contains(string(log), text), "the log of %s lacks %q (%v)", name, text, err)
-	})
+	o.eventually(func() error { return unless(o.hasLogged(name, text), "the log of %s lacks %q", name, text) })
+}
+
+func (o *operator) hasLogged(name, text string) bool {
+	log, _ := os.ReadFile(o.processes().LogFile(name)) // it may not exist yet
+	return strings.Contains(string(log), text)
 }
 
 // checkVersions checks what `nodes` and each process's metrics show.

@@ -64,6 +64,7 @@ type cluster struct {
 	ports               sync.Map    // by stored address, the real one
 	cutOff              atomic.Bool // cutOffNode cannot reach the store
 	key                 *backup.Key // the coordinators', from their next start
+	migrated            bool        // the set is from before version.Oldest
 	admin               api.AdminClient
 	client              *client.Client
 	stop                func()

@@ -112,7 +112,9 @@ func (c *cluster) unpack(path string) (want contents) {
 	}
 	folders, err := fs.Glob(os.DirFS(c.dir), "node-*")
 	c.must(err)
-	c.nodes = folders
+	marks, err := filepath.Glob(filepath.Join(c.dir, "*", "FORMAT-[5-9]"))
+	c.must(err)
+	c.nodes, c.migrated = folders, len(marks) == 0
 	if count := fewCoordinators[filepath.Base(path)]; count > 0 {
 		c.listCoordinators(coordinators[:count])
 	}

@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"strings"
 
 	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/backup"
@@ -82,8 +83,15 @@ func (c *cluster) checkJobs(model tables, s jobSet) {
 	if points < 2 {
 		c.Errorf("job %s has added %d points, want two or more", standing, points)
 	}
-	c.control(&api.ControlJobRequest{Id: standing, Action: api.ControlJobRequest_ACTION_RESUME})
-	c.until("there is another point", func() bool { return c.job(standing).Points > points })
+	resume := &api.ControlJobRequest{Id: standing, Action: api.ControlJobRequest_ACTION_RESUME}
+	if c.migrated { // the job is from before the cluster's key, and could not ask for plain text
+		if _, err := c.admin.ControlJob(c.ctx, resume); err == nil || !strings.Contains(err.Error(), "began without a backup key") {
+			c.Errorf("resuming job %s gave %v", standing, err)
+		}
+	} else {
+		c.control(resume)
+		c.until("there is another point", func() bool { return c.job(standing).Points > points })
+	}
 	c.control(&api.ControlJobRequest{Id: standing, Action: api.ControlJobRequest_ACTION_CANCEL})
 	c.wantTables("the newest point", c.newestPoint(standing, nil), s.Point)
 

@@ -83,6 +83,11 @@ func (c *cluster) revoke(r *records, name string) {
 // It cannot check the maintenance, which has run out in all but a new set.
 func (c *cluster) checkRecords(want contents) {
 	r := want.Records
+	if c.migrated {
+		c.start() // the migration needs every node
+		c.wantTables("the migrated cluster", c.read(), want.Cluster)
+		c.stop()
+	}
 	c.start(r.Absent)
 	c.wantTables("the cluster, without "+r.Absent+",", c.scan(), want.Cluster)
 	c.stop()

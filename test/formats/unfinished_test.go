@@ -46,7 +46,7 @@ func TestAnUnfinishedRebuildIsLeftToTheReleaseThatBeganIt(t *testing.T) {
 			serve(c.coordinators, coordinator.Run)
 			serve(c.nodes, node.Run)
 			running.Wait()
-			if marked, _ := filepath.Glob(filepath.Join(c.dir, "*", "FORMAT-4")); c.ctx.Err() != nil || len(marked) > 0 {
+			if marked, _ := filepath.Glob(filepath.Join(c.dir, "*", "FORMAT-[4-9]")); c.ctx.Err() != nil || len(marked) > 0 {
 				t.Errorf("waiting for a refusal gave %v, and left the marks %v", c.ctx.Err(), marked)
 			}
 			if held := c.readFolders(); len(held) != len(want.Cluster) {

@@ -250,9 +250,6 @@ func (r *Round) abandon(s *pb.Shard, lost *pb.Replica) bool {
 	return true
 }
 
-// takeBackVersion is the cluster version that added Abandon.take_back.
-const takeBackVersion = 5
-
 // takeBack returns a joiner's place to the leaving replica of its node, which is back on that one's disk. It waits until
 // every replica that does not vote has lost its disk. None can then be promoted, so the group is removing no voter.
 func (r *Round) takeBack(s *pb.Shard, lost *pb.Replica) bool {
@@ -260,7 +257,7 @@ func (r *Round) takeBack(s *pb.Shard, lost *pb.Replica) bool {
 	_, leading := v.Leader(s)
 	votes := func(o *pb.Replica) bool { return slices.Contains(leading.GetVoters(), o.GetId()) }
 	old := s.ReplicaOn(lost.Node, v.Node(lost.Node).Disk)
-	if v.Version() < takeBackVersion || leading.GetMembersGen() != s.Gen || len(leading.GetOutgoingVoters()) > 0 || votes(lost) || !votes(old) || !v.Sound(s, old) ||
+	if leading.GetMembersGen() != s.Gen || len(leading.GetOutgoingVoters()) > 0 || votes(lost) || !votes(old) || !v.Sound(s, old) ||
 		slices.ContainsFunc(s.Replicas, func(o *pb.Replica) bool { return o.Abandoned || !votes(o) && !v.DiskGone(o) }) {
 		return false
 	}

@@ -2,10 +2,7 @@ package catalog
 
 import "slices"
 
-// backupKeyVersion is the cluster version from which the catalog notes that the cluster has had a backup key.
-const backupKeyVersion = 5
-
-// HadBackupKey reports whether the cluster has ever had a backup key. Before [backupKeyVersion], only its jobs show that.
+// HadBackupKey reports whether the cluster has ever had a backup key. Until a leader has noted that, only its jobs show it.
 func (c *Catalog) HadBackupKey() bool {
 	if c.header.HadBackupKey {
 		return true
@@ -23,7 +20,7 @@ func (c *Catalog) NotedBackupKey() bool { return c.header.HadBackupKey }
 
 // MustNoteBackupKey reports whether a leader that has a key or not should propose to note that the cluster has had one.
 func (c *Catalog) MustNoteBackupKey(hasKey bool) bool {
-	return !c.header.HadBackupKey && c.header.Version >= backupKeyVersion && (hasKey || c.HadBackupKey())
+	return !c.header.HadBackupKey && (hasKey || c.HadBackupKey())
 }
 
 // LastAskedForPlaintext reports whether the latest backup asked for plain text.

@@ -189,6 +189,9 @@ func (c *Catalog) apply(command *pb.Command) error {
 	case *pb.Command_UseVersion:
 		c.useVersion(k.UseVersion)
 		return nil
+	case *pb.Command_Migrate:
+		c.migrate()
+		return nil
 	case *pb.Command_Maintain:
 		return c.maintain(k.Maintain)
 	case *pb.Command_LimitRepair:

@@ -17,8 +17,8 @@ import (
 // maxRecord bounds a checkpoint's records. The largest is a job that claims its names, at 8 bytes each.
 const maxRecord = 1 << 30
 
-// guardGensVersion is the cluster version that added recovered_gen, done_gen, done_gens_from and Command.fence_again.
-const guardGensVersion = 5
+// recordsGens is the cluster version from which every checkpoint has Shard.done_gen and Shard.recovered_gen.
+const recordsGens = 5
 
 // Low estimates of a record's size.
 const tableBytes, shardBytes = 32, 128
@@ -33,13 +33,8 @@ func (c *Catalog) Rewritten() int64 { return shardBytes * c.shardRewrites }
 
 // Capture returns a function that writes the catalog as it is now. Capturing
 // copies no table or shard, and the function may run while the catalog changes.
-//
-// The gens that guard against old disks are kept from the start of an upgrade, but the fourth release refuses a record with
-// a field that it does not know. So until the upgrade is finished, such a record is written twice: without those
-// fields, and then whole in an appendix, which follows the point at which that release stops reading.
 func (c *Catalog) Capture() func(io.Writer) error {
-	records := c.headerRecords()
-	header, hasAppendix := proto.CloneOf(c.header), c.Version() < guardGensVersion
+	records := []*pb.Record{{Kind: &pb.Record_Header{Header: proto.CloneOf(c.header)}}}
 	for _, n := range c.Nodes() {
 		records = append(records, &pb.Record{Kind: &pb.Record_Node{Node: proto.CloneOf(n)}})
 	}
@@ -67,21 +62,7 @@ func (c *Catalog) Capture() func(io.Writer) error {
 		}
 		unreported.Ascend(func(u *pb.Unreported) bool { return write(&pb.Record{Kind: &pb.Record_Unreported{Unreported: u}}) })
 		tables.Ascend(func(t *pb.TableRecord) bool { return write(&pb.Record{Kind: &pb.Record_Table{Table: t}}) })
-		var appendix []*pb.Shard
-		shards.Ascend(func(s *pb.Shard) bool {
-			if hasAppendix && (s.RecoveredGen != 0 || s.DoneGen != 0) {
-				appendix, s = append(appendix, s), proto.CloneOf(s)
-				s.RecoveredGen, s.DoneGen = 0, 0
-			}
-			return write(&pb.Record{Kind: &pb.Record_Shard{Shard: s}})
-		})
-		if hasAppendix {
-			write(&pb.Record{Kind: &pb.Record_End{End: false}})
-			write(&pb.Record{Kind: &pb.Record_Header{Header: header}})
-			for _, s := range appendix {
-				write(&pb.Record{Kind: &pb.Record_Shard{Shard: s}})
-			}
-		}
+		shards.Ascend(func(s *pb.Shard) bool { return write(&pb.Record{Kind: &pb.Record_Shard{Shard: s}}) })
 		if !write(&pb.Record{Kind: &pb.Record_End{End: true}}) {
 			return err
 		}
@@ -89,23 +70,10 @@ func (c *Catalog) Capture() func(io.Writer) error {
 	}
 }
 
-// headerRecords returns a copy of the header, followed by any marks that it may not hold yet: see [marksVersion].
-func (c *Catalog) headerRecords() []*pb.Record {
-	h := proto.CloneOf(c.header)
-	records := []*pb.Record{{Kind: &pb.Record_Header{Header: h}}}
-	if h.Version < guardGensVersion {
-		h.RecoveredGen, h.DoneGensFrom = 0, 0
-	}
-	if h.Version < marksVersion {
-		for _, mark := range h.ReplacementMarks {
-			records = append(records, &pb.Record{Kind: &pb.Record_AbandonedTable{AbandonedTable: &pb.TableRecord{Id: mark}}})
-		}
-		h.ReplacementMarks = nil
-	}
-	return records
-}
-
 // Read returns the catalog that a capture wrote.
+//
+// At cluster version 4, the fifth release hid its new fields from the fourth. It wrote each replacement mark as an abandoned
+// table of no job, and repeated the header and some shards, whole, in an appendix.
 func Read(from io.Reader) (*Catalog, error) {
 	c, r := New(), bufio.NewReader(from)
 	for inAppendix := false; ; {
@@ -141,10 +109,8 @@ func Read(from io.Reader) (*Catalog, error) {
 				inAppendix = true
 				continue
 			}
-			if !inAppendix && c.Version() < guardGensVersion {
-				c.header.DoneGensFrom = c.header.Revision
-				c.presumeRenamesDone()
-				c.presumeRecoveries()
+			if h := c.header; !inAppendix && h.Version < recordsGens && h.Migration == nil {
+				h.DoneGensFrom, h.RecoveredGen = h.Revision, h.Revision
 			}
 			return c, nil
 		default:

@@ -43,11 +43,6 @@ func totalsOf(tables ...*pb.TableRecord) *pb.Totals {
 	return sum
 }
 
-// seal starts a shard's Raft group, once the present run of each replica's
-// node has reported the same content, or that the replica is late.
-// StoresRewrittenSizes reports whether the cluster version lets a seal say what a rewrite has made of a shard's size.
-func (c *Catalog) StoresRewrittenSizes() bool { return c.Version() >= 5 }
-
 func (c *Catalog) seal(cmd *pb.Seal) error {
 	s, err := c.editLoading(cmd.Shard, cmd.Epoch)
 	if err != nil {

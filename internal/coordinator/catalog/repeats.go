@@ -13,11 +13,6 @@ import (
 // repeat of such a command however late it comes. A mark is a hash of one way to ask for a job again, and
 // outlives the job's record.
 
-// marksVersion is the cluster version from which a checkpoint has the marks in its header. The release before it refuses
-// a header with marks. Until then, each is therefore stored as the id of an abandoned table of no job, which that release
-// ignores and writes back. It makes no marks itself, so coordinators can differ in theirs, and no command may depend on them.
-const marksVersion = 5
-
 // mark hashes strings, lists of strings and numbers. Its results are stored, so it must never change.
 func mark(parts ...any) uint64 {
 	sum := sha256.Sum256(fmt.Appendf(nil, "%x", parts))
@@ -61,21 +56,22 @@ func (c *Catalog) keepMarks(job *pb.JobRecord) {
 	}
 }
 
+// LacksMarksOf reports whether a job is forgotten, and may have been before there were marks. Any id may then be a repeat of it.
+func (c *Catalog) LacksMarksOf(job uint64) bool {
+	migration := c.header.Migration
+	return job != 0 && c.jobs[job] == nil && c.DoneGensFrom() != 0 && (migration == nil || job <= migration.LastJob)
+}
+
 // RepeatedReplacement reports whether next, a job that has yet to open and would replace live tables that
 // the given jobs restored, may repeat an earlier one. It returns that job if it is still remembered.
-// An id that no such job has had always means a new job.
+// An id that no such job is known to have had means a new job.
 func (c *Catalog) RepeatedReplacement(next *pb.JobRecord, tablesJobs []uint64) (earlier *pb.JobRecord, repeated bool) {
 	if next.Id != "" {
 		return nil, slices.Contains(c.header.ReplacementMarks, idMark(next.Id))
 	}
 	sources, commands := sourceMarks(next), commandMarks(next)
 	for _, job := range slices.Backward(c.Jobs()) {
-		// A later job that replaced nothing found the name free, so the operator has dealt with this job's table.
-		untouched := func(number uint64) bool {
-			return number <= job.Number || c.jobs[number] == nil || hasReplaced(c.jobs[number])
-		}
-		if hasReplaced(job) && slices.ContainsFunc(tablesJobs, untouched) && shareAMark(sources, sourceMarks(job)) &&
-			(slices.Contains(tablesJobs, job.Number) || shareAMark(commands, commandMarks(job))) {
+		if hasReplaced(job) && shareAMark(sources, sourceMarks(job)) && (slices.Contains(tablesJobs, job.Number) || shareAMark(commands, commandMarks(job))) {
 			return job, true
 		}
 	}

@@ -51,14 +51,6 @@ func (c *Catalog) passNameOn(text string) {
 	c.addTable(t)
 }
 
-// CheckFreeable fails if dropping or renaming t now would leave its replacement without a name.
-func (c *Catalog) CheckFreeable(t *pb.TableRecord) error {
-	if staged := c.Table(c.reserved[t.Name]); staged != nil && c.Version() < passesNamesOn {
-		return fmt.Errorf("job %s is replacing table %q; wait for the job, cancel it, or run `longshore upgrade finish`", c.jobs[staged.Job].Id, t.Name)
-	}
-	return nil
-}
-
 // AwaitingSwap yields the tables of each group of a unit that has yet to be swapped in.
 func (c *Catalog) AwaitingSwap(u *pb.Unreported) iter.Seq[[]*pb.TableRecord] {
 	return func(yield func([]*pb.TableRecord) bool) {

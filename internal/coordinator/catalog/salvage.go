@@ -88,7 +88,7 @@ func (c *Catalog) goOnFrom(s *pb.Shard, survivor *pb.Replica, fence bool) {
 		}
 	}
 	s.Replicas, s.Leaving, s.Leader = replicas, nil, survivor.Id
-	if c.CanEndWaivers() {
+	if c.Version() >= 5 { // earlier entries must replay as they did
 		s.Lost = false
 	}
 	if fence {
@@ -104,31 +104,12 @@ func (c *Catalog) goOnFrom(s *pb.Shard, survivor *pb.Replica, fence bool) {
 }
 
 // noteRecovery records that s goes on from one copy at its present gen, so that nodes save every other one.
-// It needs no cluster version, since no command depends on it and Capture hides it from earlier releases.
 func (c *Catalog) noteRecovery(s *pb.Shard) {
 	s.RecoveredGen, c.header.RecoveredGen = s.Gen, s.Gen
 }
 
-// presumeRecoveries follows a checkpoint of an earlier release, which recorded no recoveries. Each replaced all members
-// but one, so a shard of which that is true counts as just recovered. So does the right half of a split, which does not show that.
-// Their present members have their gens, and are not affected. A merge leaves no sign in the record, so nodes look for one in their copies.
-func (c *Catalog) presumeRecoveries() {
-	c.header.RecoveredGen = c.header.Revision
-	for _, s := range slices.Collect(c.ShardsFrom(nil)) {
-		founders := slices.DeleteFunc(slices.Clone(s.Replicas), func(r *pb.Replica) bool { return r.Joiner || r.Incarnation == 0 })
-		if s.Published && len(founders) <= 1 {
-			s = proto.CloneOf(s)
-			s.RecoveredGen = s.Gen
-			c.putShard(s)
-		}
-	}
-}
-
 // RecoveredGen returns the last gen at which any shard may have been recovered, or zero.
 func (c *Catalog) RecoveredGen() uint64 { return c.header.RecoveredGen }
-
-// CanRecoverKept reports whether the cluster version has Salvage.node.
-func (c *Catalog) CanRecoverKept() bool { return c.Version() >= 5 }
 
 // vacantReplica returns a replica that only keeps a place in a record until repair fills it.
 func (c *Catalog) vacantReplica(node string) *pb.Replica {

@@ -306,34 +306,6 @@ func (c *Catalog) noteDone(s *pb.Shard) {
 	}
 }
 
-// presumeRenamesDone does what noteDone would have for the renames and swaps that an earlier release's checkpoint shows half done.
-// Their old names are still given out, so DoneGensFrom does not cover them. No shard's gen is below that of its fence.
-func (c *Catalog) presumeRenamesDone() {
-	c.tables.Ascend(func(t *pb.TableRecord) bool {
-		if t.State != pb.TableRecord_RENAMING || c.Version() == 0 {
-			return true
-		}
-		shards, ordered := slices.Collect(c.ShardsIn(keys.TableSpan(t.Id))), c.header.Revision
-		for _, s := range shards {
-			ordered = min(ordered, s.Gen)
-		}
-		for _, s := range shards {
-			if len(s.Fences) == 0 && s.Survivor == nil && s.DoneGen < ordered && (s.Settled || ordered < s.Gen) {
-				s = proto.CloneOf(s)
-				s.DoneGen = ordered
-				c.putShard(s)
-			}
-		}
-		return true
-	})
-}
-
-// DoneGensFrom returns the revision up to which shards may have carried out orders that their records do not show.
-func (c *Catalog) DoneGensFrom() uint64 { return c.header.DoneGensFrom }
-
-// CanFenceAgain reports whether the cluster version has Command.fence_again.
-func (c *Catalog) CanFenceAgain() bool { return c.Version() >= guardGensVersion }
-
 // settleFences counts a shard's committed fences while its members are still changing. A drop must
 // not wait for a copy, which may be waiting for the space that the drop would free.
 func (c *Catalog) settleFences(at *pb.ShardAt) error {
@@ -371,9 +343,6 @@ func (c *Catalog) waive(at *pb.ShardAt) error {
 	c.countFences(old.Fences)
 	return nil
 }
-
-// CanEndWaivers reports whether the cluster version lets a waiver end before its shard has settled.
-func (c *Catalog) CanEndWaivers() bool { return c.Version() >= 5 }
 
 // endWaiver makes later fences wait for a shard again.
 func (c *Catalog) endWaiver(at *pb.ShardAt) error {

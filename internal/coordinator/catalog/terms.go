@@ -10,9 +10,6 @@ import (
 // use the same numbers again. So each leader marks its changes with a random id, its term. The catalog lists its terms,
 // and a node remembers the last that it heard of. A term and a revision together name one history.
 
-// TermsVersion is the cluster version from which batches carry a term.
-const TermsVersion = 5
-
 // Term returns the term of the last change, or zero if no change has had one.
 func (c *Catalog) Term() uint64 {
 	if terms := c.header.Terms; len(terms) > 0 {

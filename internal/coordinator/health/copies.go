@@ -172,8 +172,8 @@ func (v *View) LastCopy(s *pb.Shard) (last *pb.Replica) {
 // lostNote says what can be done about a shard that has lost its majority.
 func (v *View) lostNote(s *pb.Shard) string {
 	lost := "has lost its majority"
-	if change := v.missedChange(s); change != "" {
-		lost = "has only disks from before " + change
+	if v.missedReshaping(s) {
+		lost = "has only disks from before a split or merge"
 	}
 	partial, lacked := v.partialCopy(s)
 	switch last, parts := v.LastCopy(s), v.Parts(s); {

@@ -61,10 +61,10 @@ func (v *View) stillKept(k *Kept) bool {
 	return n.Disk == k.nodeDisk && n.State != pb.NodeRecord_GONE
 }
 
-// HasToldKept reports whether a node is live, and has listed the copies that it keeps. Nodes of earlier releases keep none.
+// HasToldKept reports whether a node is live, and has listed the copies that it keeps.
 func (v *View) HasToldKept(node string) bool {
 	n := v.Status(node)
-	return n.Live && (n.toldKept || !v.CanRecoverKept())
+	return n.Live && n.toldKept
 }
 
 // String lists what is kept.
@@ -108,7 +108,7 @@ func (v *View) ReviewKept() (commands []*pb.Command) {
 		} else if k.mayStay() {
 			keeps = k.describe("")
 		}
-		if keeps != n.Keeps && v.CanRecoverKept() {
+		if keeps != n.Keeps {
 			commands = append(commands, &pb.Command{Kind: &pb.Command_NoteKept{NoteKept: &pb.NodeRecord{Name: n.Name, Disk: n.Disk, Keeps: keeps}}})
 		}
 	}
@@ -154,7 +154,7 @@ func (v *View) KeptCopy(s *pb.Shard) string {
 	if kept == nil {
 		return ""
 	}
-	if last := v.LastCopy(s); last != nil && (!v.CanRecoverKept() || !supersedes(kept, v.Report(s, last))) {
+	if last := v.LastCopy(s); last != nil && !supersedes(kept, v.Report(s, last)) {
 		return ""
 	}
 	return node
@@ -165,7 +165,7 @@ func (v *View) KeptCopy(s *pb.Shard) string {
 func (v *View) AwaitsComparison(s *pb.Shard) bool {
 	_, kept := v.latestKeptAt(s.Start)
 	last := v.LastCopy(s)
-	return kept != nil && last != nil && v.Report(s, last).GetCopy() == nil && v.CanRecoverKept() && v.cannotServe(s)
+	return kept != nil && last != nil && v.Report(s, last).GetCopy() == nil && v.cannotServe(s)
 }
 
 // supersedes reports whether a kept copy is later than that of the member which has made the report. Log positions

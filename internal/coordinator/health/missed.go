@@ -8,7 +8,6 @@ import (
 
 // A group whose disks have all gone back to before Shard.done_gen neither serves nor reports a leader. If it has the keys of its
 // record, its fences are ordered again. Otherwise it counts as lost, and `recover --shard` makes up for the split or merge.
-// Until an upgrade is finished, that command is also the only way to order the fences again.
 
 // missedOrder returns the member that has found its group to lack an order which it once carried out, and its report; or nils.
 func (v *View) missedOrder(s *pb.Shard) (*pb.Replica, *pb.ReplicaReport) {
@@ -26,18 +25,13 @@ func (v *View) missedOrder(s *pb.Shard) (*pb.Replica, *pb.ReplicaReport) {
 // MissedOnlyFences reports whether a shard's group lacks an order, and ordering its fences again can make up for that.
 func (v *View) MissedOnlyFences(s *pb.Shard) bool {
 	_, report := v.missedOrder(s)
-	return report != nil && report.End == nil && v.CanFenceAgain()
+	return report != nil && report.End == nil
 }
 
-// missedChange names the kind of order that a shard's group lacks, if only a recovery can make up for it; or returns "".
-func (v *View) missedChange(s *pb.Shard) string {
-	switch _, report := v.missedOrder(s); {
-	case report.GetEnd() != nil:
-		return "a split or merge"
-	case report != nil && !v.CanFenceAgain():
-		return "a table was created, dropped or renamed"
-	}
-	return ""
+// missedReshaping reports whether a shard's group lacks a split or merge, for which only a recovery can make up.
+func (v *View) missedReshaping(s *pb.Shard) bool {
+	_, report := v.missedOrder(s)
+	return report.GetEnd() != nil
 }
 
 // bestOfOldGroup returns the member to recover a shard from whose group lacks an order, or nil. Those that keep up with the leader

@@ -24,7 +24,7 @@ type Part struct {
 // a whole copy that is as late. Otherwise it returns nil. Their nodes may be away.
 func (v *View) Parts(s *pb.Shard) (parts []Part) {
 	survivor := s.Member(s.Survivor.GetReplica())
-	if len(v.kept) == 0 || !v.CanRecoverKept() || !s.Published || s.Reshaping() || survivor != nil && !v.Unrecoverable(s, survivor) {
+	if len(v.kept) == 0 || !s.Published || s.Reshaping() || survivor != nil && !v.Unrecoverable(s, survivor) {
 		return nil
 	}
 	rest := s.Span()

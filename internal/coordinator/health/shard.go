@@ -78,9 +78,9 @@ func (v *View) stranded(s *pb.Shard, r *pb.Replica) bool {
 	return parent != nil && bytes.Compare(parent.Start, s.Start) < 0 && (parent.Survivor != nil || v.Lost(parent))
 }
 
-// Lost reports whether too few of a sealed shard's voters remain for it ever to commit again, or all have a missedChange.
+// Lost reports whether too few of a sealed shard's voters remain for it ever to commit again, or all lack a split or merge.
 func (v *View) Lost(s *pb.Shard) bool {
-	if v.missedChange(s) != "" {
+	if v.missedReshaping(s) {
 		return true
 	}
 	voters := v.Voters(s, "")

@@ -1,7 +1,6 @@
 package health
 
 import (
-	"bytes"
 	"slices"
 
 	"github.com/longshore-db/longshore/internal/base/keys"
@@ -16,7 +15,6 @@ func (v *View) Spare(held *pb.HeldKeys) *pb.SpareKeys {
 	for s := range v.ShardsIn(span) {
 		inShards = append(inShards, s.Span())
 		answer.RecoveredGen = max(answer.RecoveredGen, s.GetRecoveredGen())
-		answer.Merged = answer.Merged || s.Published && bytes.Compare(s.Start, span.Start) < 0 && v.HasTables(span.Intersect(s.Span()))
 		if !s.Published && held.Unpublished { // no client has used it, and it is loaded again
 			spare.Add(span.Intersect(s.Span()))
 		} else if served, ok := v.served(s); ok && s.Published {

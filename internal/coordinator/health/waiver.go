@@ -19,7 +19,7 @@ func (v *View) ReviewWaiver(s *pb.Shard) *pb.Command {
 	switch proven := v.cannotServe(s); {
 	case proven && !s.Lost:
 		return &pb.Command{Kind: &pb.Command_Waive{Waive: catalog.At(s)}}
-	case !proven && s.Lost && v.CanEndWaivers():
+	case !proven && s.Lost:
 		return &pb.Command{Kind: &pb.Command_EndWaiver{EndWaiver: catalog.At(s)}}
 	}
 	return nil

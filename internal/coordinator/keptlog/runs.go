@@ -18,9 +18,6 @@ import (
 //
 // A Log.Large cluster may not wait for every node. It lists no runs, and so never goes on with a single node.
 
-// listsRuns is the first cluster version with keeperpb.Keeper.Run.
-const listsRuns = 5
-
 // oneNodeSuffices reports whether a quorum of the keepers can have less than half of their nodes.
 func oneNodeSuffices(keepers []*keeperpb.Keeper) bool {
 	coordinators := 0
@@ -72,7 +69,7 @@ func (t *term) excuses() Excuses {
 // withRuns returns the keepers with the runs that last answered for them, where a list needs those, and whether any is new.
 // The caller holds mu.
 func (t *term) withRuns(keepers []*keeperpb.Keeper) (_ []*keeperpb.Keeper, changed bool) {
-	if gate := t.State.gate; !oneNodeSuffices(keepers) || gate != nil && gate.InUse() < listsRuns {
+	if !oneNodeSuffices(keepers) {
 		return keepers, false
 	}
 	large := t.Large != nil && t.Large()

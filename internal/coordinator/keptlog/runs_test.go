@@ -13,7 +13,6 @@ import (
 
 	"github.com/longshore-db/longshore/internal/keeper"
 	"github.com/longshore-db/longshore/internal/keeper/keeperpb"
-	"github.com/longshore-db/longshore/internal/version"
 )
 
 // A smallCluster has three coordinators and three nodes as its keepers.
@@ -121,27 +120,6 @@ func TestALeaderStopsIfItsClonesWentOnWithTwoNodesThatThenLostTheirDisks(t *test
 		}
 	})
 }
-
-// No runs can be listed yet, so two nodes elect the clones. The originals see just what they would if there were no clones.
-func TestInMidUpgradeALeaderNeverGoesOnWithOneNodeOfThree(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		c := newSmallCluster(newWorld(t, 1, 6))
-		c.first.State.gate = version.NewGate(oldestFolder{})
-		writer := c.first.open()
-		time.Sleep(time.Second)
-		clone := c.cloneAll(2)
-		c.cutOff(1, c.nodes[:2])
-		c.cutOff(2, c.nodes[2:])
-		propose(t, clone.open(), "a")
-		if c.lose(c.nodes[:2]...); confirms(writer) {
-			t.Fatal("a read was confirmed without the clones' change")
-		}
-	})
-}
-
-type oldestFolder struct{ version.Folder }
-
-func (oldestFolder) Format() uint32 { return version.Oldest }
 
 func TestWithoutANodeCoordinatorsMayRestartTogetherOrRebootInTurn(t *testing.T) {
 	inSmallCluster(t, func(t *testing.T, c *smallCluster, writer *Writer) {

@@ -82,7 +82,7 @@ func (s *State) Apply(index uint64, command []byte) (any, error) {
 	}
 	if s.gate != nil {
 		// A release without keepers cannot read the step. A full disk must not break the replica, so the next step tries again.
-		_ = s.gate.Require(version.Oldest)
+		_ = s.gate.Require(version.Keepers)
 	}
 	step := &keeperpb.Step{}
 	if err := version.Decode(command[1:], step); err != nil {

@@ -24,9 +24,6 @@ import (
 // The list names each group by its charter. Old disks can bring a disbanded group back, and if the operator then goes
 // on with it, it takes a new charter, which no earlier list has.
 
-// charterVersion is the cluster version from which a roster can have a charter.
-const charterVersion = 5
-
 func charterOf(r *quorumpb.Roster) uint64 { return cmp.Or(r.GetCharter(), r.GetGroup()) }
 
 // electionTime is how long a group whose members answer is given to find a leader, before it counts as stuck.
@@ -112,7 +109,7 @@ func (q *Quorum) Disband() error {
 // RenewCharter, on the leader, frees the group from all earlier orders to disband it. It fails as Propose does.
 func (q *Quorum) RenewCharter(ctx context.Context) error {
 	old := q.store.Roster()
-	if old == nil || q.Versions.InUse() < charterVersion {
+	if old == nil {
 		return nil
 	}
 	next := following(old, "")

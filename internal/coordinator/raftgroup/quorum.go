@@ -134,6 +134,9 @@ func Open(cfg process.Config, server *rpc.Server, pool *rpc.Pool, state State) (
 	q := &Quorum{log: cfg.Log, listed: cfg.Folder.Coordinators, state: state, pool: pool, disk: disk, peers: newPeers()}
 	q.ctx, q.cancel = context.WithCancel(context.Background())
 	q.Versions = version.NewGate(disk)
+	if disk.Format() == version.Keepers { // the releases before that state no version, so nothing works with them anyway
+		q.Versions.NoteOldCluster()
+	}
 	server.CheckVersions(q.Versions, pool)
 	state.UseGate(q.Versions)
 	q.close = sync.OnceValue(q.shutDown)

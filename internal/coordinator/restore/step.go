@@ -66,9 +66,7 @@ func seal(v *health.View, s *pb.Shard) *pb.Command {
 		if report.ReadBack != nil {
 			seal.ReadBack = report.ReadBack
 		}
-		if v.StoresRewrittenSizes() {
-			seal.RewrittenBytes = max(seal.RewrittenBytes, report.RewrittenBytes)
-		}
+		seal.RewrittenBytes = max(seal.RewrittenBytes, report.RewrittenBytes)
 	}
 	if len(seal.Replicas) < len(s.Replicas) || seal.ReadBack == nil {
 		return nil

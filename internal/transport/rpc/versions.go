@@ -56,6 +56,9 @@ func (s *Server) checkCaller(ctx context.Context, right access.Right) error {
 	return api.Errorf(api.Reason_REASON_REFUSED, "%v", err)
 }
 
+// CallerVersions returns what the caller stated when it connected, or nil.
+func CallerVersions(ctx context.Context) *api.Versions { return callerOf(ctx).versions }
+
 // checkRequest refuses a request to a public service if it has a field that this release does not know.
 // Internal calls may have such fields, since a newer process sends only those that an older one may ignore.
 func checkRequest(method string, request any) error {

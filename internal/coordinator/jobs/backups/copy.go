@@ -30,9 +30,6 @@ const stalled = time.Second
 // livelyReports is how many reports in a row, at four a second, show that a copy does more than fill its socket's buffers.
 const livelyReports = 20
 
-// digestsVersion is the cluster version from which recovery points' file entries have the digests of their pairs.
-const digestsVersion = 5
-
 // copying is the work on one cut. Only the run's own goroutine uses it.
 type copying struct {
 	held    []*backupjob.Held
@@ -216,7 +213,7 @@ func (r *run) call(ctx context.Context, call *copyCall, news chan<- copyNews) {
 	b := r.job.Backup
 	order := &pb.CopyOrder{
 		Cut: b.Cut, Piece: call.Piece, Url: b.Request.Url, Id: backupjob.WriterID(b), FileSize: call.fileSize, Existing: backupjob.MountProof(b),
-		Point: b.Request.Repository, Key: r.key().ObjectKey(), Digests: b.Request.Repository && r.Versions.InUse() >= digestsVersion,
+		Point: b.Request.Repository, Key: r.key().ObjectKey(), Digests: b.Request.Repository,
 	}
 	if r.work.changes != nil && r.standing.next.onlyWritten[call.Piece] {
 		order.Since = r.standing.next.since[call.Node].GetPosition()

@@ -13,7 +13,6 @@ import (
 func (r *run) key() *backup.Key { return r.KeyFor(r.job.Backup.KeyId == "") }
 
 // checkMayWrite fails for a job that began without a key, and would go on in plain text unasked.
-// Until an upgrade is finished, a leader without a key lets it go on, as one of the earlier release would.
 func (rn *Runner) checkMayWrite(job *pb.JobRecord) error {
 	mayWrite := jobs.Get(rn, func(v *health.View) bool {
 		ended := job.State == pb.JobRecord_SUCCEEDED || job.State == pb.JobRecord_CANCELLED

@@ -11,9 +11,6 @@ import (
 
 // A backup carries the cluster's revocations, for a restore to take on.
 
-// revokedCountVersion is the cluster version from which a root counts the revocations, so that a restore notices a lost list.
-const revokedCountVersion = 5
-
 // storeRevocations adds the cluster's revocations to the job's backup or repository.
 func (r *run) storeRevocations(ctx context.Context, store objstore.RetryingStore) error {
 	return revoked.Add(ctx, store, r.key(), r.revocationList())
@@ -22,7 +19,7 @@ func (r *run) storeRevocations(ctx context.Context, store objstore.RetryingStore
 // countRevoked returns how many names the stored list will have, once the cluster's are added to it.
 func (r *run) countRevoked(ctx context.Context, store objstore.RetryingStore) backup.Revoked {
 	own := r.revocationList()
-	if len(own) == 0 || r.Versions.InUse() < revokedCountVersion {
+	if len(own) == 0 {
 		return nil
 	}
 	stored, _ := revoked.Read(ctx, store, r.key()) // without it, the count is only lower

@@ -56,16 +56,21 @@ func (rn *Runner) checkNotRepeated(next *pb.JobRecord, live []string) error {
 		})
 	}
 	var (
-		earlier  *pb.JobRecord
-		repeated bool
+		earlier            *pb.JobRecord
+		repeated, unmarked bool
 	)
 	rn.Read(func(v *health.View) {
-		earlier, repeated = v.RepeatedReplacement(next, slices.Collect(maps.Keys(restoredBy)))
+		numbers := slices.Collect(maps.Keys(restoredBy))
+		earlier, repeated = v.RepeatedReplacement(next, numbers)
+		unmarked = slices.ContainsFunc(numbers, v.LacksMarksOf)
 	})
 	const advice = "nothing was changed, since replacing them again would discard every later write. If that is what you want, pass a new --id"
 	switch {
 	case earlier != nil:
 		return fmt.Errorf("job %s has already replaced tables from this backup, URL or choice of recovery point, and `longshore job wait %[1]s` gives its result; %s", earlier.Id, advice)
+	case unmarked && (repeated || next.Request.KeepOld == ""):
+		return errors.New("some of these tables were restored by a job of an earlier release that is too old to be listed, and this command may repeat it; " +
+			"nothing was changed, since that would discard every later write. To replace them, pass a new --id and --keep-old PREFIX, and drop the old tables afterwards")
 	case repeated:
 		return fmt.Errorf("a job that is too old to be listed may have been given the same command for these tables; %s", advice)
 	}

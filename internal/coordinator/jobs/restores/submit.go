@@ -25,9 +25,6 @@ import (
 // defaultReadyCopies is how many replicas hold a table when it opens, unless the request says.
 const defaultReadyCopies = 2
 
-// warningsVersion is the cluster version from which a job's record keeps its warnings.
-const warningsVersion = 5
-
 // Check refuses a request that is wrong in itself, and normalizes any other.
 func Check(r *api.RestoreRequest) error {
 	if err := normalizeLocations(r); err != nil {
@@ -172,9 +169,7 @@ func (s *submission) plan() *pb.JobRecord {
 		job.Claims = catalog.Claims(r.Prefix, m.Tables)
 	}
 	job.Selection, job.Point, job.Standby = describeSelection(r, int64(len(m.Tables)), m.BackupTables, m.Excluded), m.Point, s.standby
-	if s.Versions.InUse() >= warningsVersion {
-		job.Warnings, job.Unreadable = s.warnings, s.found.unreadable
-	}
+	job.Warnings, job.Unreadable = s.warnings, s.found.unreadable
 	if m.Missing.Count > 0 {
 		job.BackupLacks = &api.MissingTables{Count: m.Missing.Count, Names: m.Missing.Names}
 	}

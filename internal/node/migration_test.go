@@ -14,23 +14,21 @@ import (
 	"github.com/longshore-db/longshore/internal/transport/route"
 )
 
-// These tests are about what an earlier release's checkpoint of the catalog does not record.
-
-// upgradeCatalog counts all changes so far as read from such a checkpoint, and returns its revision.
+// upgradeCatalog counts all changes so far as from before the migration, and returns its revision. It orders no fences.
 func (c *cluster) upgradeCatalog() (revision uint64) {
 	c.change(func() { c.upgradedAt, revision = c.revision, c.revision })
 	return revision
 }
 
-// withTwoShards returns a cluster in which d is empty, and the pairs of the right shard. Both shards are of table t1.
-func withTwoShards(t *testing.T) (c *cluster, right []string) {
+// withTwoShards returns a cluster in which d is empty, and the pairs of its two shards, which are of table t1.
+func withTwoShards(t *testing.T) (c *cluster, pairs []string) {
 	c = newCluster(t, "a", "b", "c", "d")
 	c.serve(1, 1, 1)
-	right = c.fill("t1", 4, "v")[2:]
+	pairs = c.fill("t1", 4, "v")
 	c.split(1, keys.Encode(1, []byte("k02")), 2)
 	c.awaitState(2, pb.ReplicaReport_RUNNING, "a", "b", "c")
 	c.agree(2, 2)
-	return c, right
+	return c, pairs
 }
 
 // mergeWithoutC has d replace c, which is stopped, and then merges the shards. A recovery would have left the same records.
@@ -66,7 +64,7 @@ func (c *cluster) awaitNothingToAsk(revision uint64, names ...string) {
 	}
 }
 
-func TestACopyThatWasMergedAwayBeforeTheUpgradeIsSaved(t *testing.T) {
+func TestACopyFromBeforeTheMigrationIsSavedBeforeItGoes(t *testing.T) {
 	for what, remove := range map[string]func(*cluster) []string{
 		"a spare replica": func(c *cluster) []string {
 			c.start("c")
@@ -83,20 +81,30 @@ func TestACopyThatWasMergedAwayBeforeTheUpgradeIsSaved(t *testing.T) {
 		},
 	} {
 		t.Run(what, func(t *testing.T) {
-			c, right := withTwoShards(t)
+			c, want := withTwoShards(t)
 			c.mergeWithoutC()
 			c.upgradeCatalog()
-			if got := remove(c); !slices.Equal(got, right) {
-				t.Errorf("it has saved %q, and should have saved %q", got, right)
+			if got := remove(c); !slices.Equal(got, want) {
+				t.Errorf("it has saved %q, and should have saved %q", got, want)
 			}
 		})
 	}
 }
 
-func TestACopyThatIsMergedAwayAfterTheUpgradeIsNotSaved(t *testing.T) {
-	c, _ := withTwoShards(t)
+func TestACopyThatWasFencedOrMadeAfterTheMigrationIsNotSaved(t *testing.T) {
+	c := newCluster(t, "a", "b", "c", "d")
+	c.serve(1, 1, 1)
+	c.fill("t1", 2, "v")
 	c.awaitNothingToAsk(c.upgradeCatalog(), "c")
-	c.mergeWithoutC()
+	c.order(1, func(s *pb.Shard) { s.Fences = []*pb.Fence{{Table: 1, Waived: true}} })
+	c.settle(1)
+	c.serve(2, 2, 1) // which has had no order, so that its gen is zero
+	c.fill("t2", 2, "v")
+	c.agree(1, 2)
+	c.agree(2, 2)
+	c.cut("c")
+	c.move(1, "c", "d")
+	c.move(2, "c", "d")
 	if got := c.returnAndFree(); len(got) > 0 {
 		t.Errorf("it has saved %q", got)
 	}

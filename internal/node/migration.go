@@ -1,0 +1,73 @@
+package node
+
+import (
+	"encoding/binary"
+	"errors"
+	"math"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/longshore-db/longshore/internal/version"
+)
+
+// Before cluster version 5 the catalog recorded no recoveries, so any copy from that time may have writes that its shard lacks.
+// The node saves such a copy before it goes. A copy is from that time if the disk had it when it first heard of the migration,
+// and it has applied no order since. The migration gives every shard one: see catalog/migration.go.
+
+// migrationKey is where the log database holds a migrationMark. Keys that begin with "nm" belong to remnants.
+var migrationKey = []byte("nfenced")
+
+// A migrationMark says which replicas the disk had when it heard of a migration. It is stored as it is declared, big-endian.
+type migrationMark struct {
+	Revision    uint64 // as in pb.Orders.DoneGensFrom
+	LastReplica uint64 // the highest id among its replicas and remnants
+}
+
+// checkAge finds out whether the folder is old. Terms began with version 5, so one shows that even if the format's mark is lost.
+func (n *node) checkAge() {
+	if n.binding.cluster != 0 && n.trail.heard.Term == 0 {
+		n.versions.NoteOldCluster()
+	}
+	if n.versions.OldFolder() {
+		n.log.Warn("the data folder is from before cluster version 5, so this node waits for the migration, which needs one full stop; see docs/upgrade.md")
+	}
+}
+
+// markForMigration ends that, on the order of a leader whose catalog awaits its migration.
+func (n *node) markForMigration() {
+	if err := n.versions.Require(version.Oldest); err != nil {
+		n.log.Warn("the migration waits for this node", "error", err)
+	}
+}
+
+// noteMigration takes in the revision of a batch's migration, before the batch creates any replica. Only that goroutine changes the mark.
+func (n *node) noteMigration(revision uint64) {
+	if revision <= n.migration.Revision {
+		return
+	}
+	mark := migrationMark{Revision: revision}
+	for _, m := range n.remnants.first(math.MaxInt) {
+		mark.LastReplica = max(mark.LastReplica, m.replica)
+	}
+	n.mu.Lock()
+	for _, replicas := range n.replicas {
+		for _, r := range replicas {
+			mark.LastReplica = max(mark.LastReplica, r.id)
+		}
+	}
+	n.migration = mark
+	n.mu.Unlock()
+	// If the mark is lost, the next run makes a higher one, and only saves more.
+	value, err := binary.Append(nil, binary.BigEndian, mark)
+	if err := errors.Join(err, n.engine.LogDB().Set(migrationKey, value, pebble.NoSync)); err != nil {
+		n.log.Debug("cannot store which replicas are from before the migration", "error", err)
+	}
+}
+
+// predatesMigration reports whether a copy that clients may have written to is from before the migration.
+func (n *node) predatesMigration(c oldCopy) bool {
+	n.mu.RLock()
+	defer n.mu.RUnlock()
+	revision := n.orders.doneGensFrom
+	return !c.unpublished && c.gen < revision && (c.replica <= n.migration.LastReplica || n.migration.Revision < revision)
+}
