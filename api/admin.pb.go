@@ -338,9 +338,11 @@ type RestoreRequest struct {
 	// Go ahead even if the recovery point cannot be held against prunes, as in a store that denies writes.
 	WithoutHold bool `protobuf:"varint,610,opt,name=without_hold,json=withoutHold,proto3" json:"without_hold,omitempty"`
 	// Keep the tables hidden, and go on applying the repository's new points until the job is promoted. Its kind is then standby.
-	Follow        bool `protobuf:"varint,700,opt,name=follow,proto3" json:"follow,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Follow bool `protobuf:"varint,700,opt,name=follow,proto3" json:"follow,omitempty"`
+	// Go ahead even if a location's list of revoked credentials cannot be read.
+	AllowMissingRevocations bool `protobuf:"varint,770,opt,name=allow_missing_revocations,json=allowMissingRevocations,proto3" json:"allow_missing_revocations,omitempty"`
+	unknownFields           protoimpl.UnknownFields
+	sizeCache               protoimpl.SizeCache
 }
 
 func (x *RestoreRequest) Reset() {
@@ -551,6 +553,13 @@ func (x *RestoreRequest) GetWithoutHold() bool {
 func (x *RestoreRequest) GetFollow() bool {
 	if x != nil {
 		return x.Follow
+	}
+	return false
+}
+
+func (x *RestoreRequest) GetAllowMissingRevocations() bool {
+	if x != nil {
+		return x.AllowMissingRevocations
 	}
 	return false
 }
@@ -2725,9 +2734,11 @@ type ControlJobRequest struct {
 	// With ACTION_PROMOTE: this is a drill, so the repository keeps its owner.
 	Rehearsal bool `protobuf:"varint,701,opt,name=rehearsal,proto3" json:"rehearsal,omitempty"`
 	// With ACTION_CANCEL of a standby: delete its tables. Otherwise they stay, hidden.
-	Discard       bool `protobuf:"varint,702,opt,name=discard,proto3" json:"discard,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Discard bool `protobuf:"varint,702,opt,name=discard,proto3" json:"discard,omitempty"`
+	// With `from`, as in RestoreRequest.
+	AllowMissingRevocations bool `protobuf:"varint,770,opt,name=allow_missing_revocations,json=allowMissingRevocations,proto3" json:"allow_missing_revocations,omitempty"`
+	unknownFields           protoimpl.UnknownFields
+	sizeCache               protoimpl.SizeCache
 }
 
 func (x *ControlJobRequest) Reset() {
@@ -2840,6 +2851,13 @@ func (x *ControlJobRequest) GetRehearsal() bool {
 func (x *ControlJobRequest) GetDiscard() bool {
 	if x != nil {
 		return x.Discard
+	}
+	return false
+}
+
+func (x *ControlJobRequest) GetAllowMissingRevocations() bool {
+	if x != nil {
+		return x.AllowMissingRevocations
 	}
 	return false
 }
@@ -5322,7 +5340,7 @@ var File_api_admin_proto protoreflect.FileDescriptor
 
 const file_api_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x0fapi/admin.proto\x12\flongshore.v1\"\x8b\x06\n" +
+	"\x0fapi/admin.proto\x12\flongshore.v1\"\xc8\x06\n" +
 	"\x0eRestoreRequest\x12\x10\n" +
 	"\x03url\x18\x01 \x01(\tR\x03url\x12\x19\n" +
 	"\amirrors\x18\x8c\x01 \x03(\tR\amirrors\x12\x0e\n" +
@@ -5354,7 +5372,8 @@ const file_api_admin_proto_rawDesc = "" +
 	"\vverify_only\x18\xf6\x03 \x01(\bR\n" +
 	"verifyOnly\x12\"\n" +
 	"\fwithout_hold\x18\xe2\x04 \x01(\bR\vwithoutHold\x12\x17\n" +
-	"\x06follow\x18\xbc\x05 \x01(\bR\x06follow\"\xd0\x02\n" +
+	"\x06follow\x18\xbc\x05 \x01(\bR\x06follow\x12;\n" +
+	"\x19allow_missing_revocations\x18\x82\x06 \x01(\bR\x17allowMissingRevocations\"\xd0\x02\n" +
 	"\x06Policy\x12!\n" +
 	"\ffixed_tokens\x18\x01 \x01(\rR\vfixedTokens\x12(\n" +
 	"\x10scatter_by_count\x18\x02 \x01(\bR\x0escatterByCount\x12\x19\n" +
@@ -5566,7 +5585,7 @@ const file_api_admin_proto_rawDesc = "" +
 	"\x10ListJobsResponse\x12%\n" +
 	"\x04jobs\x18\x01 \x03(\v2\x11.longshore.v1.JobR\x04jobs\x12\x12\n" +
 	"\x04next\x18\x02 \x01(\x04R\x04next\x12\x1a\n" +
-	"\brevision\x18d \x01(\x04R\brevision\"\xba\x04\n" +
+	"\brevision\x18d \x01(\x04R\brevision\"\xf7\x04\n" +
 	"\x11ControlJobRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12>\n" +
 	"\x06action\x18\x02 \x01(\x0e2&.longshore.v1.ControlJobRequest.ActionR\x06action\x12\x1d\n" +
@@ -5581,7 +5600,8 @@ const file_api_admin_proto_rawDesc = "" +
 	"\fwithout_hold\x18\x85\x05 \x01(\bR\vwithoutHold\x12\x11\n" +
 	"\x03now\x18\xbc\x05 \x01(\bR\x03now\x12\x1d\n" +
 	"\trehearsal\x18\xbd\x05 \x01(\bR\trehearsal\x12\x19\n" +
-	"\adiscard\x18\xbe\x05 \x01(\bR\adiscard\"\xbb\x01\n" +
+	"\adiscard\x18\xbe\x05 \x01(\bR\adiscard\x12;\n" +
+	"\x19allow_missing_revocations\x18\x82\x06 \x01(\bR\x17allowMissingRevocations\"\xbb\x01\n" +
 	"\x06Action\x12\x16\n" +
 	"\x12ACTION_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fACTION_PAUSE\x10\x01\x12\x11\n" +

@@ -105,6 +105,7 @@ Before you change an area, read its page. Each rule links to the [bug reports](b
 - [A cut that wakes no idle shard](cluster/a-cut-that-wakes-nobody.md)
 - [One port, and leaving a silent coordinator](cluster/transport.md)
 - [Broken paths](cluster/broken-paths.md)
+- [A name in each process's certificate](cluster/process-credentials.md)
 - [Limits in the certificate, and revocations that only grow](cluster/credentials.md)
 - [Admitting requests by bytes, and sharing out descriptors](cluster/admission.md)
 - [Deleting only on proof](cluster/deleting-on-proof.md)

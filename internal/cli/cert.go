@@ -23,17 +23,24 @@ func newCertIssueCommand(env *environment) *cobra.Command {
 	var holder trust.Holder
 	command := &cobra.Command{
 		Use:   "issue --role ROLE --to DIR",
-		Short: "Write a cluster folder for a client, a monitor, an operator or a node",
+		Short: "Write a cluster folder for a client, a monitor, an operator, a node or a coordinator",
 		Long: `Write a cluster folder with a new certificate, signed by the authority in --cluster.
 
 A client can only read and write tables. A monitor sees status, jobs and metrics, but no keys or
-values. An operator can do both, run jobs and manage the cluster. Nodes and coordinators use the
-node role. Repeating the command renews the folder's certificate, and keeps its cluster.json.`,
-		Example: `  longshore cert issue --cluster authority --role node --to node-credentials
+values. An operator can do both, run jobs and manage the cluster. Repeating the command renews the
+folder's certificate, and keeps its cluster.json.
+
+Give each node and coordinator a folder with its own --name, which passes for no other process and
+can be revoked alone. After a revocation, add a suffix, as in node-1@2. A node folder without a name
+passes for every node and coordinator.`,
+		Example: `  longshore cert issue --cluster authority --role node --name node-1 --to node-1
   longshore cert issue --cluster authority --role client --to app-credentials
   longshore cert issue --cluster authority --role client --name reports --tables 'billing/*' --read-only --ttl 30d --to reports`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
+			if holder.Coordinator = roleName == trust.CoordinatorKind; holder.Coordinator {
+				roleName = string(trust.Node)
+			}
 			role, err := trust.ParseRole(roleName)
 			if err != nil {
 				return usagef("--role: %w", err)
@@ -67,7 +74,9 @@ node role. Repeating the command renews the folder's certificate, and keeps its 
 			}
 			if trust.WasRevoked(dir, folder.Holder) {
 				env.logf("Warning: %q is revoked, so the cluster refuses these credentials too. Issue others under a new --name, into another folder unless this is the authority's.", folder.Name)
-			} else if unused == nil && role != trust.Node {
+			} else if folder.Name == trust.SharedName {
+				env.logf("These credentials pass for every node and coordinator. With --name, each process gets its own, which can be revoked alone.")
+			} else if unused == nil {
 				env.logf("A renewal keeps the name. If `longshore cert revocations` lists it, issue credentials under a new name, into another folder.")
 			}
 			if err := trust.RecordIssued(dir, folder.Holder); err != nil {
@@ -81,8 +90,8 @@ node role. Repeating the command renews the folder's certificate, and keeps its 
 				"Wrote %s to %s, valid until %s.", folder.Describe(), shellWord(to), folder.Expires.Format(time.RFC3339))
 		},
 	}
-	command.Flags().StringVar(&roleName, "role", "", "client, monitor, operator or node")
-	command.Flags().StringVar(&holder.Name, "name", "", "the `name` that logs show and that cert revoke takes (default: the role and a random number, kept at each renewal)")
+	command.Flags().StringVar(&roleName, "role", "", "client, monitor, operator, node or coordinator")
+	command.Flags().StringVar(&holder.Name, "name", "", "the `name` that logs show and that cert revoke takes; for a node or coordinator, that of the process (default for others: the role and a random number, kept at each renewal)")
 	command.Flags().StringArrayVar(&holder.Tables, "tables", nil, "limit a client to the tables that match this `glob` (repeatable)")
 	command.Flags().BoolVar(&holder.ReadOnly, "read-only", false, "let a client read, but not write")
 	command.Flags().StringVar(&ttl, "ttl", "", "how long the certificate lasts, as a `duration` such as 12h or 30d (default: 5 years)")
@@ -112,5 +121,5 @@ func newCertShowCommand(env *environment) *cobra.Command {
 }
 
 func describeFolder(dir string, f *trust.Folder) map[string]any {
-	return map[string]any{"dir": dir, "role": f.Role, "name": f.Name, "tables": append([]string{}, f.Tables...), "read_only": f.ReadOnly, "expires": f.Expires}
+	return map[string]any{"dir": dir, "role": f.Kind(), "name": f.Name, "tables": append([]string{}, f.Tables...), "read_only": f.ReadOnly, "expires": f.Expires}
 }

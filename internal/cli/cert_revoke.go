@@ -23,7 +23,10 @@ It succeeds once every process refuses the name. Otherwise it names the rest, an
 
 This cannot be undone, and also covers credentials that are issued under the name later.
 To catch a misspelling, the name must have been issued from the folder in --cluster, or have
-connected to a process that is still running. Any other is refused, unless --force is given.`,
+connected to a process that is still running. Any other is refused, unless --force is given.
+
+A revoked node or coordinator is shut out until it starts with other credentials. "shared-node" stands
+for all node credentials that have no name, and is refused while a process still uses those.`,
 		Example: "  longshore cert revoke billing",
 		Args:    cobra.ExactArgs(1),
 		PreRunE: func(_ *cobra.Command, args []string) error { return trust.CheckName(args[0]) },
@@ -52,7 +55,7 @@ connected to a process that is still running. Any other is refused, unless --for
 				"Revoked all credentials named %q. New ones need another name.", request.Name)
 		}),
 	}
-	command.Flags().BoolVar(&force, "force", false, "revoke the name even if nothing shows that credentials have it")
+	command.Flags().BoolVar(&force, "force", false, "revoke the name even if nothing shows that credentials have it, or if processes still share it")
 	return command
 }
 

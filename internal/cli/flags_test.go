@@ -109,6 +109,7 @@ func TestAFlagThatAnotherMakesVoidIsRefused(t *testing.T) {
 		"restore b --verify-only --prefix p":            "prefix",
 		"restore b --verify-only --ready-copies 1":      "ready-copies",
 		"restore b --verify-only --source peers":        "source",
+		"job resume j --allow-missing-revocations":      "--from",
 		"job resume j --without-hold":                   "--from",
 		"plan b --nodes 3 --emergency":                  "--disk",
 		"inspect b --backup-key k --plaintext":          "plaintext",

@@ -25,7 +25,7 @@ Once the coordinators and nodes are started, found the cluster with "longshore b
 
 For a cluster that exists already, --replaces takes the coordinators from one of its folders.`,
 		Example: `  longshore init --dir authority --coordinators c1.example:7400,c2.example:7400,c3.example:7400
-  longshore cert issue --cluster authority --role node --to node-credentials
+  longshore cert issue --cluster authority --role node --name node-1 --to node-1
   longshore init --dir new-authority --replaces authority`,
 		Args: cobra.NoArgs,
 		RunE: func(*cobra.Command, []string) error {
@@ -71,5 +71,5 @@ func initReplacement(env *environment, dir, old string) error {
 
 func reportAuthority(env *environment, dir string, coordinators []string) error {
 	return env.result(map[string]any{"dir": dir, "coordinators": coordinators},
-		"Made the authority. Next: longshore cert issue --cluster %s --role node --to DIR", shellWord(dir))
+		"Made the authority. Next: longshore cert issue --cluster %s --role coordinator --name NAME --to DIR", shellWord(dir))
 }

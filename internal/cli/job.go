@@ -92,6 +92,7 @@ waiting clients, and uses its earlier URLs for the files that the new one does n
 		},
 	})
 	command.Flags().StringVar(&request.From, "from", "", "`URL` of another copy of a restore's backup, to read first from now on")
+	command.Flags().BoolVar(&request.AllowMissingRevocations, "allow-missing-revocations", false, "with --from, go ahead even if the list of revoked credentials there cannot be read")
 	command.Flags().BoolVar(&request.WithoutHold, "without-hold", false, "with --from, go ahead even if the recovery point cannot be held there; stop all its prunes first")
 	return command
 }

@@ -27,7 +27,7 @@ func TestBadUsageExitsWithTwo(t *testing.T) {
 		"up --dir d --nodes 0":                            "--nodes",
 		"up":                                              "--dir",
 		"init --dir d --coordinators a,b,c":               "HOST:PORT",
-		"cert issue --role root --to d":                   "client, monitor, operator or node",
+		"cert issue --role root --to d":                   "client, monitor, operator, node or coordinator",
 		"recover":                                         "--gone",
 	} {
 		t.Run(line, func(t *testing.T) {

@@ -13,6 +13,9 @@ import (
 
 // CheckDeletion implements pb.ControlServer.
 func (c *coordinator) CheckDeletion(ctx context.Context, r *pb.DeletionRequest) (*pb.DeletionResponse, error) {
+	if err := rpc.CheckCaller(ctx, r.Name, rpc.Caller(ctx).Coordinator); err != nil && r.Name != "" {
+		return nil, err
+	}
 	l, err := c.confirmed(ctx)
 	if err != nil {
 		return nil, err

@@ -20,8 +20,8 @@ type jobLeader struct{ l *leader }
 
 // prepareJobs makes the runners of the leader's jobs. They do nothing until they inherit jobs or are given some.
 func (l *leader) prepareJobs() {
-	l.host = jobs.Host{Leader: jobLeader{l}, Config: l.Config, Versions: l.versions, HadKey: l.hadKey}
 	l.planning, l.naming = make(chan struct{}, 1), make(chan struct{}, 1)
+	l.host = jobs.Host{Leader: jobLeader{l}, Config: l.Config, Versions: l.versions, HadKey: l.hadKey, MemberCredentials: l.server.MemberNames}
 	l.restores, l.backups = restores.NewRunner(l.host), backups.NewRunner(l.host)
 }
 

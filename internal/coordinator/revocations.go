@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/internal/base/parallel"
+	"github.com/longshore-db/longshore/internal/base/units"
 	"github.com/longshore-db/longshore/internal/coordinator/catalog"
 	"github.com/longshore-db/longshore/internal/coordinator/jobs"
 	"github.com/longshore-db/longshore/internal/pb"
@@ -36,7 +38,10 @@ func (c *coordinator) Revoke(ctx context.Context, r *api.RevokeRequest) (*api.Re
 	}
 	reply, err := once(ctx, l, r, func() (*api.RevokeResponse, error) {
 		return &api.RevokeResponse{AskedAll: true}, l.host.ChangeOnce(r, func() ([]*pb.Command, error) {
-			known := r.Force || l.hasBeenSeen(ctx, r.Name)
+			if err := l.checkProcessRevocation(ctx, r); err != nil {
+				return nil, err
+			}
+			known := r.Force || r.Name == trust.SharedName || l.hasBeenSeen(ctx, r.Name)
 			defer l.rlock()()
 			added := l.view.NewRevocations([]*api.Revocation{{Name: r.Name, RevokedBy: by, RevokedUnixMs: time.Now().UnixMilli()}})
 			if len(added) > 0 && !known {
@@ -56,11 +61,37 @@ func (c *coordinator) Revoke(ctx context.Context, r *api.RevokeRequest) (*api.Re
 	return reply, nil
 }
 
-// awaitRefusal reports whether a process comes to refuse a name before ctx ends.
+// processRevocationsVersion is the cluster version from which every process refuses a node's or coordinator's revoked credentials.
+const processRevocationsVersion = 6
+
+// checkProcessRevocation refuses a revocation of processes' credentials that would not hold, or would stop more than the operator means to.
+func (c *coordinator) checkProcessRevocation(ctx context.Context, r *api.RevokeRequest) error {
+	members, shared := c.members(), r.Name == trust.SharedName
+	ofMember := slices.ContainsFunc(members, func(m member) bool { return m.name == trust.ProcessOf(r.Name) })
+	if (shared || ofMember) && c.versions.InUse() < processRevocationsVersion {
+		return errors.New("nothing was revoked, since the earlier release cannot refuse a node's or coordinator's credentials; first run `longshore upgrade finish`")
+	}
+	if shared && !r.Force && !c.revoked().Has(r.Name) {
+		users := failing(ctx, members, silence, func(ctx context.Context, m member) bool {
+			_, err := c.pool.Identify(ctx, m.address)
+			return err == nil && c.pool.Credentials(m.address).Name != trust.SharedName
+		})
+		if len(users) > 0 {
+			return fmt.Errorf("nothing was revoked, since these processes have yet to show credentials of their own: %s; "+
+				"restart each with a folder from `longshore cert issue --name`, or pass --force to shut them out", units.Some(users))
+		}
+	}
+	if r.Name == c.Folder.Name {
+		return fmt.Errorf("nothing was revoked, since %s leads the catalog with the credentials %q; first stop it, or restart it with others", c.Name, r.Name)
+	}
+	return nil
+}
+
+// awaitRefusal reports whether a process comes to refuse a name before ctx ends, or is itself shut out.
 func (c *coordinator) awaitRefusal(ctx context.Context, m member, name string) bool {
 	for {
 		known, _ := pb.NewRevocationsClient(c.pool.Conn(m.address)).Known(ctx, &pb.KnownRevocationsRequest{Name: name}) // it is asked again
-		if slices.ContainsFunc(known.GetRevocations(), func(r *api.Revocation) bool { return r.Name == name }) {
+		if slices.ContainsFunc(known.GetRevocations(), func(r *api.Revocation) bool { return r.Name == name }) || c.revoked().Has(c.pool.Credentials(m.address).Name) {
 			return true
 		}
 		if !parallel.Sleep(ctx, beat/4) {

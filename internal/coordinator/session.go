@@ -31,6 +31,9 @@ func (c *coordinator) Session(stream sessionStream) error {
 	if err != nil {
 		return err
 	}
+	if err := rpc.CheckCaller(stream.Context(), first.Hello.GetName(), false); err != nil {
+		return err
+	}
 	if h := first.Hello; h.GetCluster() != 0 {
 		c.revocations.Hear(h.Cluster, h.Revocations) // a coordinator that has lost the catalog still takes operators' calls
 		// A node of the fifth release states its folder's format only in the handshake.

@@ -202,7 +202,10 @@ type lender struct {
 }
 
 // Borrow implements pb.LoansServer.
-func (l lender) Borrow(_ context.Context, request *pb.LoanRequest) (*pb.Loan, error) {
+func (l lender) Borrow(ctx context.Context, request *pb.LoanRequest) (*pb.Loan, error) {
+	if err := rpc.CheckCaller(ctx, request.Node, false); err != nil {
+		return nil, err
+	}
 	n, o := l.n, &l.n.orders
 	n.mu.RLock()
 	defer n.mu.RUnlock()

@@ -15,7 +15,7 @@ import (
 var ErrInstall = errors.New("cannot install a snapshot")
 
 func (r *replica) admitSnapshot(a *arrival) bool {
-	if r.node == nil || a.message.GetTerm() < r.term || r.goesBack(a) || a.header.Fills && !r.logOnly() {
+	if r.node == nil || r.seatedElsewhere(a.header.Envelope.GetFrom(), a.header.From) || a.message.GetTerm() < r.term || r.goesBack(a) || a.header.Fills && !r.logOnly() {
 		return false
 	}
 	r.nodes[a.header.Envelope.From] = a.header.From

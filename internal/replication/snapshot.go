@@ -202,7 +202,7 @@ func (s snapshotServer) receive(w http.ResponseWriter, request *http.Request) er
 	defer cancel()
 	control := http.NewResponseController(w)
 	body := bufio.NewReader(deadlineReader{ctx, request.Body, control, h.span(snapshotSilence)})
-	return h.receiveSnapshot(ctx, body, func() {
+	return h.receiveSnapshot(ctx, body, func(from string) error { return h.config.Server.CheckPeer(ctx, from) }, func() {
 		cancel()
 		_ = control.SetReadDeadline(time.Now())
 	})
@@ -210,9 +210,12 @@ func (s snapshotServer) receive(w http.ResponseWriter, request *http.Request) er
 
 // receiveSnapshot reads a snapshot and offers it to its replica. If that replica halts meanwhile, or is
 // sent another snapshot, it calls interrupt, which must make reads of the body fail.
-func (h *Host) receiveSnapshot(ctx context.Context, body *bufio.Reader, interrupt func()) error {
+func (h *Host) receiveSnapshot(ctx context.Context, body *bufio.Reader, checkSender func(name string) error, interrupt func()) error {
 	a := &arrival{header: new(wire.SnapshotHeader), message: new(raftpb.Message)}
 	if err := protodelim.UnmarshalFrom(body, a.header); err != nil {
+		return err
+	}
+	if err := checkSender(a.header.From); err != nil {
 		return err
 	}
 	e := a.header.GetEnvelope()

@@ -25,7 +25,7 @@ func TestANewSnapshotEndsOneThatHasStalled(t *testing.T) {
 		body, w := io.Pipe()
 		t.Cleanup(func() { _ = w.Close() })
 		go func() {
-			ended <- follower.host.receiveSnapshot(t.Context(), bufio.NewReader(body), func() { _ = w.CloseWithError(errors.New("interrupted")) })
+			ended <- follower.host.receiveSnapshot(t.Context(), bufio.NewReader(body), func(string) error { return nil }, func() { _ = w.CloseWithError(errors.New("interrupted")) })
 		}()
 		_, err := protodelim.MarshalTo(w, header)
 		c.check(err)

@@ -5,12 +5,14 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/longshore-db/longshore/internal/replication/wire"
+	"github.com/longshore-db/longshore/internal/transport/rpc"
 )
 
 // This file is a host's service as a witness of other hosts' disks. It needs nothing but its own
@@ -30,7 +32,11 @@ type witnessedDisk struct {
 }
 
 // Note implements wire.RaftServer.
-func (s linkServer) Note(_ context.Context, request *wire.NoteRequest) (*wire.NoteReply, error) {
+func (s linkServer) Note(ctx context.Context, request *wire.NoteRequest) (*wire.NoteReply, error) {
+	name, coordinator := strings.CutPrefix(request.Disk, CoordinatorDisk)
+	if err := rpc.CheckCaller(ctx, name, coordinator); err != nil {
+		return nil, err
+	}
 	if !s.host.enter() {
 		return nil, ErrClosed
 	}

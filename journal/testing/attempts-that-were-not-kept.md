@@ -9,7 +9,7 @@ All ran only in a package's tests or simulation, and none on real processes.
 So `cert revoke` would have reported success while the holder could answer clients. Clients would need the list of revocations before they trust any server, and a plain gRPC client cannot get it.
 A holder can also change every table before it is revoked, so only a new authority and a check of the data end a leak.
 
-`TestANodesCredentialsCanBeRevoked`
+It was [done later](../cluster/process-credentials.md), with clients that learn the list.
 
 ## One client can take what all share
 

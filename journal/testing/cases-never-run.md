@@ -36,7 +36,7 @@ None of these is settled, and none has a marked test.
 - By reading, a copy from before a split is deleted unsaved if the fourth release [recovered only the right half, and merged it back](../bugs/recovery-forgotten-in-an-old-checkpoint.md).
 - By reading, `releaseWay` may delete a copy unsaved if a disk returns after its rolled-back twin took part in a merge.
 - By reading, `presumeRenamesDone` may block a shard that has a later order which it has not committed.
-- If the main store fails, and a lagging mirror lacks a later revocation, `restore --point` only warns. By reading, brief denials can hide the list of a backup whose root counts no revocations.
+- By reading, brief denials can hide the list of a backup whose root counts no revocations.
 - Once, a bucket that was emptied as a standing backup stored its root refused the copy back from another.
 - Once, with U+0001 in the prefix, `backup --repo` failed on the S3 emulator, and wrongly said that its hold had been released.
 - `lab chaos --seed 960072` failed once in the set-up of its trial `space`: no restored file was left before the drop, although every table had verified. Compactions had probably rewritten them all, so the lab would have failed a sound cluster. The other 199 seeds from 960001 passed.

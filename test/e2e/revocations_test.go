@@ -8,7 +8,6 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"sync/atomic"
 	"testing"
 
 	"github.com/longshore-db/longshore/api"
@@ -143,7 +142,7 @@ func TestANodeThatCannotKnowWhoIsRevokedServesNoKeys(t *testing.T) {
 	awaitAnswer(uninformed)
 }
 
-func TestRevocationsGoWithACopyThatPartlyFailsAndBlockNoRestore(t *testing.T) {
+func TestRevocationsGoWithACopyThatPartlyFails(t *testing.T) {
 	o := newOperator(t)
 	o.up(3)
 	o.createWithValue(contents{}, "orders")
@@ -162,16 +161,17 @@ func TestRevocationsGoWithACopyThatPartlyFailsAndBlockNoRestore(t *testing.T) {
 	o.forgetCluster()
 	o.up(3)
 	former.fail("restore", copied, "--dry-run").says("were revoked")
-	o.run("restore", repository, "--mirror", copied).says("cannot read the revocations", "the restore revokes")
+	o.fail("restore", repository, "--mirror", copied).says("cannot read the revocations", allowMissing)
+	o.run("restore", repository, "--mirror", copied, allowMissing).says("cannot read the revocations", "the restore revokes")
 	former.fail("get", "orders", "k").says("revoked")
 }
 
-func TestUnreadRevocationsRefuseARestoreOnlyIfTheWholeStoreFails(t *testing.T) {
+const allowMissing = "--allow-missing-revocations"
+
+func TestUnreadRevocationsRefuseARestore(t *testing.T) {
 	o := newOperator(t)
-	var down, cured atomic.Bool
 	from := o.behindProxy(o.generate("b", medium), func(r *http.Response) error {
-		list := strings.Contains(r.Request.URL.Path, "/revocations/")
-		if down.CompareAndSwap(false, list); list || down.Load() && !cured.Load() {
+		if strings.Contains(r.Request.URL.Path, "/revocations/") {
 			r.StatusCode = http.StatusInternalServerError
 			r.Header.Del("Content-Length")
 			defer r.Body.Close()
@@ -180,9 +180,34 @@ func TestUnreadRevocationsRefuseARestoreOnlyIfTheWholeStoreFails(t *testing.T) {
 		return nil
 	})
 	o.up(3)
-	o.fail("restore", from, "--detach").says("cannot read the revocations", "run the command again")
-	cured.Store(true)
-	o.run("restore", from, "--detach").says("cannot read the revocations")
+	o.fail("restore", from, "--detach").says("cannot read the revocations", "run the command again", allowMissing)
+	o.run("restore", from, "--detach", allowMissing).says("cannot read the revocations")
+}
+
+func TestALaggingMirrorDoesNotStandInForTheRevocations(t *testing.T) {
+	o := newOperator(t)
+	o.up(3)
+	o.createWithValue(contents{}, "orders")
+	former, main, mirror := o.issue("client", "former"), filepath.Join(o.work, "main"), filepath.Join(o.work, "mirror")
+	o.run("backup", "--repo", main)
+	o.run("backups", "copy", main, mirror)
+	point := decode[struct {
+		ID string `json:"id"`
+	}](o.run("backups", "list", mirror, "--json"))[0].ID
+	o.run("cert", "revoke", "former")
+	o.run("backup", "--repo", main, "--full")
+	o.run("backups", "prune", main, "--keep-last", "1")
+	o.loseDisks(slices.Concat(allCoordinators, nodeNames(3))...)
+	o.forgetCluster()
+	o.up(3)
+
+	restore := []string{"restore", main, "--mirror", mirror, "--point", point}
+	o.must(errors.Join(os.Rename(main, main+".away"), os.Mkdir(main, 0o700))) // as if its share were not mounted
+	o.fail(restore...).says("cannot read the revocations", allowMissing)
+	o.run(append(restore, "--dry-run", allowMissing)...)
+	o.must(errors.Join(os.Remove(main), os.Rename(main+".away", main)))
+	o.run(restore...).says("the restore revokes") // from the repository that no longer has the point
+	former.fail("get", "orders", "k").says("revoked")
 }
 
 func TestARestoreNoticesALostListOfRevocations(t *testing.T) {
@@ -198,7 +223,8 @@ func TestARestoreNoticesALostListOfRevocations(t *testing.T) {
 	o.run("backup", "--to", single)
 	for url, newest := range map[string]string{single: "000001.json.gz", repository: "000002.json.gz"} {
 		o.must(os.Remove(filepath.Join(url, "revocations", newest)))
-		o.run("restore", url, "--prefix", filepath.Base(url)).says("its newest list is lost", "of 2 revoked names")
+		o.fail("restore", url, "--prefix", filepath.Base(url)).says("its newest list is lost", "of 2 revoked names")
+		o.run("restore", url, "--prefix", filepath.Base(url), allowMissing).says("its newest list is lost")
 	}
 }
 

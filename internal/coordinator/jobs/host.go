@@ -23,6 +23,8 @@ type Host struct {
 	Versions *version.Gate
 	// HadKey says that this run of the process, or an earlier one on its disk, has had a backup key.
 	HadKey bool
+	// MemberCredentials names those that this process, and the others that are connected to it, use.
+	MemberCredentials func() []string
 }
 
 // Informed waits until a new leader has heard from the nodes that are live.

@@ -33,7 +33,7 @@ var networkChecks = []check{{
 }, {
 	kind:  "certificate_expiring",
 	title: "Certificates that expire within 30 days, or have expired",
-	next:  "Renew them with `longshore cert issue --role node`, and restart the processes one at a time.",
+	next:  "Renew them with the `longshore cert issue` that made each folder, and restart the processes one at a time.",
 	find:  func(f Facts) []subject { return subjectsOf(f.Network.Expiring) },
 }}
 

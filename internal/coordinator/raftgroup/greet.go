@@ -9,6 +9,7 @@ import (
 	"github.com/longshore-db/longshore/internal/base/parallel"
 	"github.com/longshore-db/longshore/internal/coordinator/raftgroup/quorumpb"
 	"github.com/longshore-db/longshore/internal/replication"
+	"github.com/longshore-db/longshore/internal/transport/rpc"
 )
 
 const (
@@ -74,7 +75,7 @@ func (q *Quorum) greet(ctx context.Context, address string) *quorumpb.Greeting {
 		return nil
 	}
 	timedOut := err != nil && limited.Err() != nil
-	if err != nil || q.hear(answer) != nil {
+	if err != nil || q.pool.Credentials(address).CheckIs(answer.Self.GetName(), true) != nil || q.hear(answer) != nil {
 		answer = nil
 	}
 	q.compareWith(q.peers.outcome(address).answer) // under steady writes, a follower may never have reached the latest
@@ -153,7 +154,10 @@ type service struct {
 	q *Quorum
 }
 
-func (s service) Greet(_ context.Context, greeting *quorumpb.Greeting) (*quorumpb.Greeting, error) {
+func (s service) Greet(ctx context.Context, greeting *quorumpb.Greeting) (*quorumpb.Greeting, error) {
+	if err := rpc.CheckCaller(ctx, greeting.Self.GetName(), true); err != nil {
+		return nil, err
+	}
 	if err := s.q.hear(greeting); err != nil {
 		return nil, err
 	}
@@ -163,5 +167,8 @@ func (s service) Greet(_ context.Context, greeting *quorumpb.Greeting) (*quorump
 }
 
 func (s service) Admit(ctx context.Context, request *quorumpb.AdmitRequest) (*quorumpb.Roster, error) {
+	if err := rpc.CheckCaller(ctx, request.Seat.GetName(), true); err != nil {
+		return nil, err
+	}
 	return s.q.admit(ctx, request)
 }

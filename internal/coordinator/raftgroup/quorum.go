@@ -172,7 +172,7 @@ func (q *Quorum) start(cfg process.Config, server *rpc.Server) (err error) {
 	}
 	q.empty = empty.Bytes()
 	q.host, err = replication.Open(replication.Config{
-		Name: cfg.Name, DiskName: "coordinator/" + cfg.Name, DB: q.disk.LogDB(), Server: server, Pool: q.pool, Log: cfg.Log, Beat: beat,
+		Name: cfg.Name, DiskName: replication.CoordinatorDisk + cfg.Name, DB: q.disk.LogDB(), Server: server, Pool: q.pool, Log: cfg.Log, Beat: beat,
 		LockID:       q.disk.LockID(),
 		Resolve:      q.AddressOf,
 		Full:         q.refusesFiles,

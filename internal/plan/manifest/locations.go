@@ -62,6 +62,14 @@ type Identity struct {
 	empty bool
 }
 
+// Lags reports whether the location has shown a repository that lacks the point.
+func (at Identity) Lags() bool {
+	return at.Err != nil && (at.state != nil || errors.Is(at.Err, repository.ErrNoPoint))
+}
+
+// Silent reports whether the location has failed to show what it holds.
+func (at Identity) Silent() bool { return at.Err != nil && !at.Lags() && !at.empty }
+
 // Identify reads the backup's root at each of urls, all at once. In copies of a repository, the choice
 // is made among the points of all, so a copy that lags gives an error and not an older point.
 func Identify(ctx context.Context, urls []string, options objstore.Options, key *backup.Key, choice repository.Choice) []Identity {
@@ -95,7 +103,7 @@ func identify(ctx context.Context, urls []string, options objstore.Options, key 
 			} else if ctx.Err() != nil {
 				err = context.Cause(ctx)
 			}
-			empty := len(urls) > 1 && choice.ID == "" && holdsNoPoints(ctx, urls[i], store, err)
+			empty := len(urls) > 1 && err != nil && holdsNoPoints(ctx, urls[i], store, err)
 			found[i] = Identity{urls[i], chosen.Backup, err, chosen.State, chosen.ID, empty}
 		})
 	}

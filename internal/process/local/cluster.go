@@ -232,6 +232,15 @@ func (c *Cluster) Nodes() []Process { return slices.Clone(c.processes[coordinato
 // DataDir returns the folder in which a process keeps its state.
 func (c *Cluster) DataDir(name string) string { return filepath.Join(c.dir, name) }
 
+// credentials returns a process's own cluster folder if one has been issued, or else the one that all share.
+func (c *Cluster) credentials(name string) string {
+	shared := filepath.Join(c.dir, credentialsDir)
+	if own := filepath.Join(shared, name); exists(own) {
+		return own
+	}
+	return shared
+}
+
 // LogFile returns the file to which a process's output is appended.
 func (c *Cluster) LogFile(name string) string { return filepath.Join(c.dir, name+".log") }
 

@@ -145,7 +145,7 @@ func (c *Cluster) command(p Process) (*exec.Cmd, error) {
 		}
 	}
 	command := exec.Command(binary, "serve", p.Role,
-		"--cluster", filepath.Join(c.dir, credentialsDir), "--data", c.DataDir(p.Name),
+		"--cluster", c.credentials(p.Name), "--data", c.DataDir(p.Name),
 		"--name", p.Name, "--zone", p.Zone, "--listen", p.Listen, "--advertise", p.Advertise)
 	if p.Role == Node {
 		// Each Go runtime would otherwise keep threads and caches for every core of the machine.

@@ -64,6 +64,8 @@ func (g *Grant) Require(right Right, what string) error {
 		return Denied("these credentials have a role or a limit that this release does not know")
 	case !slices.Contains(roles, g.Role):
 		return Denied("%s needs the %s role, and these credentials have the %s role", what, roles[0], g.Role)
+	case right == Internal && !g.MayCoordinate() && onlyForCoordinators(what):
+		return Denied("only a coordinator may call %s, and these are %s", what, g.Describe())
 	case right == Write && g.ReadOnly:
 		return Denied("the credentials %q are read-only", g.Name)
 	}

@@ -17,6 +17,12 @@ type Revoked struct {
 	digest uint64
 }
 
+// Hash stands for a name where that is not to be shown. A digest is the exclusive or of the names' hashes.
+func Hash(name string) uint64 {
+	sum := sha256.Sum256([]byte(name))
+	return binary.BigEndian.Uint64(sum[:])
+}
+
 // Has reports whether a name is revoked.
 func (r Revoked) Has(name string) bool { return r.names[name] }
 
@@ -45,9 +51,8 @@ func (r Revoked) With(more []*api.Revocation) Revoked {
 	maps.Copy(next.names, r.names)
 	for _, one := range more {
 		if !next.names[one.Name] {
-			sum := sha256.Sum256([]byte(one.Name))
 			next.list, next.names[one.Name] = append(next.list, one), true
-			next.digest ^= binary.BigEndian.Uint64(sum[:])
+			next.digest ^= Hash(one.Name)
 		}
 	}
 	return next

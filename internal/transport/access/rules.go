@@ -65,6 +65,11 @@ func Needs(method string, request any) Right {
 	return Internal
 }
 
+// onlyForCoordinators reports whether a method reads or changes the catalog's copies, or the coordinators' own group.
+func onlyForCoordinators(method string) bool {
+	return strings.HasPrefix(method, "/longshore.internal.keeper.") || strings.HasPrefix(method, "/longshore.internal.quorum.")
+}
+
 // NeedsAtLeast returns the right without which no request of a method is allowed. It is checked before the request is read.
 func NeedsAtLeast(method string) Right {
 	if method == api.Admin_LimitRepair_FullMethodName || method == api.Admin_Upgrade_FullMethodName {

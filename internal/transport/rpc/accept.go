@@ -196,6 +196,7 @@ func (s *Server) answerOpening(ctx context.Context, conn *tls.Conn, refusal erro
 		Name: s.self.Name, Address: s.self.Address, Coordinator: s.self.Coordinator, Incarnation: s.self.Incarnation, Padding: opening.Padding,
 		BackupKey: s.self.BackupKey,
 		Versions:  statedBy(s.gate),
+		Revoked:   s.tellRevoked(opening),
 	}
 	if refusal != nil {
 		welcome.Refusal = refusal.Error()

@@ -1,6 +1,7 @@
 package rpc
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"encoding/binary"
@@ -20,7 +21,8 @@ import (
 // path that loses only full-size packets fails when a connection is made and not when it is used.
 var padding = make([]byte, 9<<10)
 
-const maxOpening = 32 << 10
+// maxOpening has room for the padding, and for the hashes of as many names as a cluster can revoke.
+const maxOpening = 256 << 10
 
 // A Member is a node or coordinator, as it describes itself to those who connect to it.
 type Member struct {
@@ -53,9 +55,9 @@ func (m Member) checkBranch(opening *rpcpb.Opening) error {
 	return nil
 }
 
-// open makes the TLS handshake and the opening exchange on raw, and closes raw if they fail.
+// open makes the TLS handshake and the opening exchange on raw, which leads to addr, and closes raw if they fail.
 // The member is zero if the server does not describe itself.
-func (p *Pool) open(ctx context.Context, raw net.Conn, opening *rpcpb.Opening) (_ *tls.Conn, _ Member, err error) {
+func (p *Pool) open(ctx context.Context, addr string, raw net.Conn, opening *rpcpb.Opening) (_ *tls.Conn, _ Member, err error) {
 	stop := context.AfterFunc(ctx, func() { _ = raw.Close() })
 	defer func() {
 		if !stop() {
@@ -73,10 +75,14 @@ func (p *Pool) open(ctx context.Context, raw net.Conn, opening *rpcpb.Opening) (
 	if err := conn.HandshakeContext(ctx); err != nil {
 		return nil, Member{}, err
 	}
+	server := serverOf(conn)
+	if err := p.admitServer(addr, server); err != nil {
+		return nil, Member{}, err
+	}
 	if conn.ConnectionState().NegotiatedProtocol != protocolOpening {
 		return conn, Member{}, p.checkServer(nil)
 	}
-	opening.Versions, opening.Run = statedBy(p.gate), p.run
+	opening.Versions, opening.Run, opening.RevokedDigest = statedBy(p.gate), p.run, p.revoked.ask()
 	p.mu.RLock()
 	opening.Branch, opening.Cluster = p.self.branch(), p.cluster.Load()
 	p.mu.RUnlock()
@@ -89,7 +95,10 @@ func (p *Pool) open(ctx context.Context, raw net.Conn, opening *rpcpb.Opening) (
 	if welcome.Refusal != "" {
 		return nil, Member{}, errors.New(welcome.Refusal)
 	}
-	if err := p.checkServer(welcome.Versions); err != nil {
+	if p.revoked.hear(welcome.Revoked) {
+		p.closeRevoked()
+	}
+	if err := cmp.Or(p.revoked.check(server), checkWelcome(server, welcome), p.checkServer(welcome.Versions)); err != nil {
 		return nil, Member{}, err
 	}
 	return conn, Member{
@@ -98,8 +107,8 @@ func (p *Pool) open(ctx context.Context, raw net.Conn, opening *rpcpb.Opening) (
 	}, sent
 }
 
-// checkMember fails if the member that answered at addr is not the one that addr stands for. All
-// servers hold the same certificate, so TLS cannot tell. A cluster folder may list a coordinator
+// checkMember fails if the member that answered at addr is not the one that addr stands for. No
+// certificate has an address, so TLS cannot tell. A cluster folder may list a coordinator
 // under an address that it does not advertise, such as a proxy's.
 func (p *Pool) checkMember(addr string, m Member) error {
 	listed := p.folder.Coordinators

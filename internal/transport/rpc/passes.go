@@ -18,7 +18,7 @@ import (
 // and new ones are told why they are refused. Closing then ends whatever still runs: streams, waits and relays.
 const closeDelay = 2 * time.Second
 
-// A pass is one connection's grant, until its certificate is revoked or expires. A node's is never withdrawn.
+// A pass is one connection's grant, until its certificate is revoked or expires. A node's outlasts its expiry.
 type pass struct {
 	grant     *access.Grant
 	conn      io.Closer
@@ -44,7 +44,7 @@ func (p *pass) withdrawIfIn(revoked access.Revoked) {
 	}
 }
 
-// passes holds those of a server's open connections that can be withdrawn.
+// passes holds those of a server's open connections.
 type passes struct {
 	informed chan struct{} // if not nil, none is issued until it is closed
 	checked  chan struct{} // if not nil, none reads or writes keys until it is closed
@@ -58,18 +58,18 @@ type passes struct {
 // issue returns the pass of a connection that has shown a valid certificate.
 func (ps *passes) issue(conn *accepted, cert *x509.Certificate) *pass {
 	p := &pass{grant: access.GrantTo(trust.HolderOf(cert)), conn: conn}
-	if p.grant.Role == trust.Node {
-		return p
-	}
-	if ps.informed != nil {
-		select {
-		case <-ps.informed:
-		case <-conn.open.Done():
+	if p.grant.Role != trust.Node { // nodes must get in at once, since they bring the revocations
+		if ps.informed != nil {
+			select {
+			case <-ps.informed:
+			case <-conn.open.Done():
+			}
 		}
+		expiry := time.AfterFunc(time.Until(cert.NotAfter), func() {
+			p.withdraw(access.Denied("the caller's own certificate %s", trust.DescribeExpiry(cert.NotAfter, cert.NotAfter)))
+		})
+		context.AfterFunc(conn.open, func() { expiry.Stop() })
 	}
-	expiry := time.AfterFunc(time.Until(cert.NotAfter), func() {
-		p.withdraw(access.Denied("the caller's own certificate %s", trust.DescribeExpiry(cert.NotAfter, cert.NotAfter)))
-	})
 	ps.mu.Lock()
 	defer ps.mu.Unlock()
 	ps.open[p] = struct{}{}
@@ -80,7 +80,6 @@ func (ps *passes) issue(conn *accepted, cert *x509.Certificate) *pass {
 	}
 	p.withdrawIfIn(ps.revoked)
 	context.AfterFunc(conn.open, func() {
-		expiry.Stop()
 		ps.mu.Lock()
 		defer ps.mu.Unlock()
 		delete(ps.open, p)
@@ -126,12 +125,16 @@ func (s *Server) awaitChecked(ctx context.Context, right access.Right) error {
 		"if the cluster is new, run `longshore bootstrap`, or else see `longshore status`", s.self.Name)
 }
 
-// Revoke refuses some credentials from now on, on open connections too. It reports whether any was news.
+// Revoke refuses some credentials from now on, on open connections too, and in the process's pool. It reports whether any was news.
 func (s *Server) Revoke(revocations []*api.Revocation) bool {
-	if len(revocations) == 0 {
-		return false
+	news := len(revocations) > 0 && s.passes.revoke(revocations)
+	if news && s.pool != nil {
+		s.pool.closeRevoked()
 	}
-	ps := &s.passes
+	return news
+}
+
+func (ps *passes) revoke(revocations []*api.Revocation) (news bool) {
 	ps.mu.Lock()
 	defer ps.mu.Unlock()
 	if len(ps.revoked.Lacks(revocations)) == 0 {
@@ -156,6 +159,20 @@ func (s *Server) Revoked() access.Revoked {
 	s.passes.mu.Lock()
 	defer s.passes.mu.Unlock()
 	return s.passes.revoked
+}
+
+// MemberNames returns the names of the server's own credentials, and of those with which nodes and coordinators are connected to it.
+func (s *Server) MemberNames() []string {
+	s.passes.mu.Lock()
+	defer s.passes.mu.Unlock()
+	names := []string{s.folder.Name}
+	for p := range s.passes.open {
+		if p.grant.Role == trust.Node {
+			names = append(names, p.grant.Name)
+		}
+	}
+	slices.Sort(names)
+	return slices.Compact(names)
 }
 
 // Seen returns all the names of credentials with a name that have connected to the server, or nil if none ever have.

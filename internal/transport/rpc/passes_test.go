@@ -1,7 +1,6 @@
 package rpc_test
 
 import (
-	"errors"
 	"net/http"
 	"testing"
 	"time"
@@ -11,7 +10,6 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/longshore-db/longshore/api"
-	"github.com/longshore-db/longshore/internal/base/knownbug"
 	"github.com/longshore-db/longshore/internal/base/slowtest"
 	"github.com/longshore-db/longshore/internal/transport/rpc"
 	"github.com/longshore-db/longshore/internal/transport/trust"
@@ -88,24 +86,4 @@ func TestARevocationOfAFormerNameHolds(t *testing.T) {
 	if names := server.Seen("other"); len(names) != 3 {
 		t.Errorf("the server has seen the names %q", names)
 	}
-}
-
-func TestANodesCredentialsCanBeRevoked(t *testing.T) {
-	holder := trust.Holder{Name: "leaked", Role: trust.Node}
-	err := holder.Check()
-	if err == nil {
-		folders := trusttest.Folders(t)
-		leaked := folders.Issue(t, holder, time.Hour)
-		server, addr := serve(t, folders.Node, func(*rpc.Server) {})
-		server.Revoke([]*api.Revocation{{Name: holder.Name}})
-		_, leakedAddr := serve(t, leaked, func(*rpc.Server) {})
-		client := newPool(t, folders.Client, nil)
-		const check = grpc_health_v1.Health_Check_FullMethodName
-		if call(t, newPool(t, leaked, nil).Conn(addr), check) == codes.OK {
-			err = errors.New("they still pass for a caller")
-		} else if call(t, client.Conn(addr), check) == call(t, client.Conn(leakedAddr), check) {
-			err = errors.New("they still pass for a server")
-		}
-	}
-	knownbug.Expect(t, "A node's credentials pass for any node or coordinator, and cannot be revoked", "take no name", err)
 }

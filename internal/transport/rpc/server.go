@@ -204,6 +204,7 @@ func (s *Server) RegisterService(desc *grpc.ServiceDesc, impl any) {
 func (s *Server) Introduce(self Member, pool *Pool) {
 	s.self, s.pool = self, pool
 	rpcpb.RegisterPathsServer(s, paths{pool: pool})
+	pool.revoked.follow(s.Revoked)
 	pool.mu.Lock()
 	defer pool.mu.Unlock()
 	pool.self, pool.log = self, s.log

@@ -21,14 +21,6 @@ func fingerprintName(role Role, data []byte) string {
 
 func randomName(role Role) string { return fingerprintName(role, []byte(rand.Text())) }
 
-// fourthReleaseName returns the only name by which the fourth release knows a certificate.
-func fourthReleaseName(role Role, cert *x509.Certificate) string {
-	if CheckName(cert.Subject.CommonName) == nil {
-		return cert.Subject.CommonName
-	}
-	return fingerprintName(role, cert.Raw)
-}
-
 // formerNames returns the names under which the fourth release may have revoked a certificate that stores none.
 // That release hashed the whole certificate, whose signature its holder can rewrite: (r, s) and (r, n - s) both
 // verify, and parsers accept some padding. The issued bytes were one of those two, in their shortest encoding.

@@ -56,17 +56,6 @@ func TestRewritingASignatureChangesNoName(t *testing.T) {
 	}
 }
 
-func TestTheFourthReleaseKnowsARenewalByTheSameName(t *testing.T) {
-	authority, dir, issued, _ := unnamedFolder(t)
-	want := fmt.Sprintf("operator-%.6x", sha256.Sum256(issued.Raw))
-	for range 2 {
-		must(t, Issue(authority, Operator, dir))
-		if got := certificateIn(dir).Subject.CommonName; got != want {
-			t.Errorf("it sees %s, which a revocation of %s misses", got, want)
-		}
-	}
-}
-
 func TestRenewingKeepsEveryName(t *testing.T) {
 	authority, earlier, _, _ := unnamedFolder(t)
 	issued := t.TempDir()

@@ -2,7 +2,7 @@
 // the cluster's own authority, and one holder's certificate and key.
 //
 // Init makes the only folder that also holds the authority's key, and Issue makes the others from
-// it. A server is trusted because it holds a node certificate of the cluster, whatever its address.
+// it. A server is trusted because it holds a node certificate of the cluster, and is who that says.
 package trust
 
 import (

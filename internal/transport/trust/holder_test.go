@@ -44,7 +44,7 @@ func TestNoReleaseOverlooksALimit(t *testing.T) {
 
 func TestBadHoldersAreRefused(t *testing.T) {
 	for _, h := range []Holder{
-		{Role: Operator, ReadOnly: true}, {Role: Monitor, Tables: []string{"a"}}, {Role: Node, Name: "n"},
+		{Role: Operator, ReadOnly: true}, {Role: Monitor, Tables: []string{"a"}}, {Role: Node, Coordinator: true}, {Role: Client, Name: SharedName},
 		{Role: Client, Name: "client"}, {Role: Client, Name: "a b"}, {Role: Client, Name: "a\n"}, {Role: Client, Name: strings.Repeat("a", 65)},
 		{Role: Client, Tables: []string{""}}, {Role: Client, Tables: slices.Repeat([]string{"a"}, maxGlobs+1)},
 	} {

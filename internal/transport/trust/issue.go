@@ -84,7 +84,7 @@ func Issue(dir string, role Role, to string) error {
 
 // IssueTo writes a cluster folder for a holder into to, signed by the authority in dir. Issuing again into
 // a folder of the same cluster renews its certificate, and keeps its addresses and the authorities that it trusts.
-// Anyone else's credentials are never replaced. A new holder without a name gets a random one.
+// Anyone else's credentials are never replaced. A new holder without a name gets a random one, unless it has the node role.
 func IssueTo(dir string, h Holder, lifetime time.Duration, to string) error {
 	if err := h.Check(); err != nil {
 		return err
@@ -161,8 +161,10 @@ func certificateIn(dir string) *x509.Certificate {
 // holderFor returns whom to issue a folder's next certificate to. A renewal keeps the names and limits,
 // so that one revocation covers every copy that the folder has had.
 func holderFor(dir string, h Holder) (Holder, error) {
-	cert := certificateIn(dir)
-	had := HolderOf(cert)
+	had := HolderOf(certificateIn(dir))
+	if had.Name == SharedName {
+		had.Name = "" // as it is stored
+	}
 	sameName := h.Name == had.Name || h.Name == "" && generatedName.MatchString(had.Name)
 	switch {
 	case had.Role == "":
@@ -170,15 +172,12 @@ func holderFor(dir string, h Holder) (Holder, error) {
 			h.Name = randomName(h.Role)
 		}
 		return h, h.checkNewScope()
-	case had.Role != h.Role:
-		return h, fmt.Errorf("%s holds %s credentials, and renewing keeps the role; pass --role %[2]s, or choose another folder", dir, had.Role)
+	case had.Kind() != h.Kind():
+		return h, fmt.Errorf("%s holds %s credentials, and renewing keeps the role; pass --role %[2]s, or choose another folder", dir, had.Kind())
 	case !sameName && h.Name != "" && exists(dir, AuthorityKeyFile):
 		return h, nil // no revocation shuts out a copy of this folder, and some recoveries need it
 	case !sameName || *had.limits() != *h.limits():
 		return h, fmt.Errorf("%s holds %s, and renewing keeps the name and limits; pass the same ones, or choose another folder", dir, had.Describe())
-	}
-	if len(had.FormerNames) > 0 {
-		had.commonName = fourthReleaseName(had.Role, cert)
 	}
 	return had, nil
 }

@@ -15,10 +15,10 @@ const IssuedFile = "issued"
 // RevokedFile lists in the same way the names that were revoked with an authority's folder. It lacks those revoked with any other.
 const RevokedFile = "revoked"
 
-// RecordIssued adds a holder's name to the IssuedFile of an authority's folder. It leaves out one with former names:
-// until an upgrade is finished, those must be revoked too, and only a process that has seen the certificate knows them.
+// RecordIssued adds a holder's name to the IssuedFile of an authority's folder. It leaves out SharedName,
+// whose revocation the cluster must check.
 func RecordIssued(dir string, h Holder) error {
-	if len(h.FormerNames) > 0 {
+	if h.Name == SharedName {
 		return nil
 	}
 	return record(dir, IssuedFile, h.Name)

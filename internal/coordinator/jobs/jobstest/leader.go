@@ -41,7 +41,9 @@ func NewLeader(t testing.TB) *Leader {
 }
 
 // Host returns a host with this leader, and no settings.
-func (l *Leader) Host() jobs.Host { return jobs.Host{Leader: l} }
+func (l *Leader) Host() jobs.Host {
+	return jobs.Host{Leader: l, MemberCredentials: func() []string { return nil }}
+}
 
 // Apply is Propose for commands that must not be refused.
 func (l *Leader) Apply(commands ...*pb.Command) {

@@ -77,7 +77,7 @@ func (rn *Runner) join(ctx context.Context, job *pb.JobRecord, r *api.RestoreReq
 	if err != nil {
 		return nil, err
 	}
-	ofRevocations, err := rn.adoptRevocationsAt(ctx, job.Request, found.root, added)
+	ofRevocations, err := rn.adoptRevocationsAt(ctx, job.Request, located{urls: added, root: found.root}, r.AllowMissingRevocations)
 	if warnings = append(warnings, ofRevocations...); err != nil {
 		return nil, err
 	}

@@ -208,7 +208,7 @@ func (f *follower) fetch(ctx context.Context, at located) error {
 	if err != nil {
 		return fmt.Errorf("cannot read point %s: %w", at.point, err)
 	}
-	if _, err := f.adoptRevocationsAt(ctx, f.job.Request, at.root, at.urls); err != nil {
+	if _, err := f.adoptRevocationsAt(ctx, f.job.Request, at, f.job.Request.AllowMissingRevocations); err != nil {
 		return err
 	}
 	point := &readPoint{at, contents}

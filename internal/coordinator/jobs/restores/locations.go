@@ -43,10 +43,11 @@ func normalizeLocations(r *api.RestoreRequest) (err error) {
 type located struct {
 	urls       []string
 	digest     []byte
-	point      string            // its id, if it is a recovery point
-	root       *backup.Backup    // as in manifest.Identity
-	only       map[string][]byte // as in manifest.Request
-	unreadable []string          // a sentence for each location that is left out of urls
+	point      string              // its id, if it is a recovery point
+	root       *backup.Backup      // as in manifest.Identity
+	only       map[string][]byte   // as in manifest.Request
+	unreadable []string            // a sentence for each location that is left out of urls
+	failed     []manifest.Identity // those locations
 }
 
 // locateBackup finds the backup that a request means. If its locations are copies that have the point of an
@@ -83,7 +84,7 @@ func (rn *Runner) locateChoice(ctx context.Context, r *api.RestoreRequest, choic
 	for _, at := range identities {
 		switch {
 		case at.Err != nil:
-			firstErr = cmp.Or(firstErr, at.Err)
+			firstErr, found.failed = cmp.Or(firstErr, at.Err), append(found.failed, at)
 			found.unreadable = append(found.unreadable, pb.Sendable(fmt.Sprintf("cannot read the backup at %s: %v", objstore.Typed(at.URL), at.Err)))
 		case found.digest != nil && !bytes.Equal(at.Backup.Digest[:], found.digest):
 			return located{}, fmt.Errorf("%s holds a different backup than %s: its digest is %x, not %x; a mirror must be an exact copy",
@@ -127,7 +128,7 @@ func (rn *Runner) checkResumeFrom(ctx context.Context, job *pb.JobRecord, r *api
 	if warnings, err = rn.holdAtAdded(ctx, request, at.Backup, urls, urls, r.WithoutHold); err != nil {
 		return nil, err
 	}
-	more, err := rn.adoptRevocationsAt(ctx, request, at.Backup, urls)
+	more, err := rn.adoptRevocationsAt(ctx, request, located{urls: urls, root: at.Backup}, r.AllowMissingRevocations)
 	return append(warnings, more...), err
 }
 

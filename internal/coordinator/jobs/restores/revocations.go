@@ -13,7 +13,6 @@ import (
 	"github.com/longshore-db/longshore/internal/coordinator/health"
 	"github.com/longshore-db/longshore/internal/pb"
 	"github.com/longshore-db/longshore/internal/storage/objstore"
-	"github.com/longshore-db/longshore/internal/storage/repository"
 	"github.com/longshore-db/longshore/internal/storage/revoked"
 	"github.com/longshore-db/longshore/internal/transport/access"
 	"github.com/longshore-db/longshore/internal/transport/rpc"
@@ -23,47 +22,25 @@ import (
 // A restore takes on the revocations that its backup carries, if its cluster trusts the same authority.
 // Under another authority the same names belong to other credentials.
 
-// backupRevocations returns the revocations that a restore must add to the catalog. It refuses a caller who is among them.
-// A list that is lost or cannot be read gives only a warning, so that it cannot keep the data from being restored.
-// But an outage of the store refuses the restore, unless another location has given its list.
-func (rn *Runner) backupRevocations(ctx context.Context, r *api.RestoreRequest, b *backup.Backup, urls []string) (added []*api.Revocation, warnings []string, _ error) {
-	if r.VerifyOnly || len(urls) == 0 { // b is nil if a repeated command finds no location
+// backupRevocations returns the revocations that a restore must add to the catalog. It refuses a caller or a process that is among them.
+// Any list may be the only one with the latest, so one that cannot be read refuses the restore, unless r allows that.
+func (rn *Runner) backupRevocations(ctx context.Context, r *api.RestoreRequest, at located) (added []*api.Revocation, warnings []string, _ error) {
+	if r.VerifyOnly {
 		return nil, nil, nil
 	}
-	var (
-		found  access.Revoked
-		outage error
-		point  string
-	)
-	if b.Point != nil {
-		point = b.Point.ID
-	}
-	for _, url := range urls {
-		err := rn.WithStore(ctx, url, func(store objstore.RetryingStore) error {
-			read := func() error {
-				list, err := revoked.Read(ctx, store, rn.KeyFor(r.Plaintext))
-				found = found.With(revokedUnder(rn.Folder.Authorities, list))
-				return cmp.Or(err, list.CheckWhole(b.Revoked, rn.Folder.Authorities))
-			}
-			if read() == nil {
-				return nil
-			}
-			// The root was read a moment ago, so it shows whether the failure is the store's or the list's.
-			if _, err := backup.ReadDigest(ctx, repository.At(store, point)); err != nil {
-				outage = fmt.Errorf("cannot read the revocations at %s: %w; run the command again", objstore.Typed(url), err)
-				return err
-			}
-			return read()
-		})
-		if err != nil {
-			warnings = append(warnings, pb.Sendable(fmt.Sprintf("cannot read the revocations at %s: %v; check `longshore cert revocations`, and revoke again what is missing", objstore.Typed(url), err)))
+	found, unread := rn.readRevocations(ctx, r, at)
+	for _, err := range unread {
+		if !r.AllowMissingRevocations {
+			return nil, nil, fmt.Errorf("%w; revoked credentials might work again, so mend that and run the command again, or pass --allow-missing-revocations", err)
 		}
-	}
-	if outage != nil && len(warnings) == len(urls) {
-		return nil, nil, outage
+		warnings = append(warnings, pb.Sendable(fmt.Sprintf("%v; check `longshore cert revocations`, and revoke again what is missing", err)))
 	}
 	if caller := rpc.Caller(ctx); caller != nil && slices.ContainsFunc(caller.Names(), found.Has) {
 		return nil, nil, fmt.Errorf("the credentials %q were revoked in the cluster that made this backup; restore it with another operator's", caller.Name)
+	}
+	if used := slices.DeleteFunc(rn.MemberCredentials(), func(name string) bool { return !found.Has(name) }); len(used) > 0 {
+		return nil, nil, fmt.Errorf("the cluster that made this backup had revoked credentials that processes of this one use: %s; "+
+			"restart those with others, from `longshore cert issue --name NAME@2`", units.Some(used))
 	}
 	var known int
 	rn.Read(func(v *health.View) { added, known = v.NewRevocations(found.List()), len(v.Revocations()) })
@@ -80,9 +57,38 @@ func (rn *Runner) backupRevocations(ctx context.Context, r *api.RestoreRequest, 
 	return added, warnings, ctx.Err()
 }
 
-// adoptRevocationsAt takes on the revocations at a further location of a restore's backup.
-func (rn *Runner) adoptRevocationsAt(ctx context.Context, r *api.RestoreRequest, b *backup.Backup, urls []string) (warnings []string, _ error) {
-	added, warnings, err := rn.backupRevocations(ctx, r, b, urls)
+// readRevocations joins the lists of a backup's locations, and says which it could not read. A repository's list grows after its
+// points are made, so the locations that failed to give a point count too. All copies of a single backup have the same list.
+func (rn *Runner) readRevocations(ctx context.Context, r *api.RestoreRequest, at located) (found access.Revoked, unread []error) {
+	note := func(url string, err error) {
+		if err != nil {
+			unread = append(unread, fmt.Errorf("cannot read the revocations at %s: %w", objstore.Typed(url), err))
+		}
+	}
+	read := func(url string, counts backup.Revoked) error {
+		return rn.WithStore(ctx, url, func(store objstore.RetryingStore) error {
+			list, err := revoked.Read(ctx, store, rn.KeyFor(r.Plaintext))
+			found = found.With(revokedUnder(rn.Folder.Authorities, list))
+			return cmp.Or(err, list.CheckWhole(counts, rn.Folder.Authorities))
+		})
+	}
+	for _, url := range at.urls {
+		note(url, read(url, at.root.Revoked))
+	}
+	for _, other := range at.failed {
+		if at.point != "" && other.Lags() {
+			note(other.URL, read(other.URL, nil))
+		} else if at.point != "" && other.Silent() {
+			note(other.URL, other.Err)
+		}
+	}
+	return found, unread
+}
+
+// adoptRevocationsAt takes on the revocations at further locations of a job's backup. job is its request.
+func (rn *Runner) adoptRevocationsAt(ctx context.Context, job *api.RestoreRequest, at located, allowMissing bool) (warnings []string, _ error) {
+	r := &api.RestoreRequest{VerifyOnly: job.VerifyOnly, Plaintext: job.Plaintext, AllowMissingRevocations: allowMissing}
+	added, warnings, err := rn.backupRevocations(ctx, r, at)
 	if err == nil && len(added) > 0 {
 		err = rn.Propose(catalog.Revoke(added))
 	}

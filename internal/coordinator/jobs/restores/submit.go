@@ -138,7 +138,7 @@ func (s *submission) admit(ctx context.Context) error {
 	if err := s.CheckHasKey(); err != nil && !s.r.Plaintext {
 		return err
 	}
-	if s.revocations, s.warnings, err = s.backupRevocations(ctx, s.r, s.found.root, s.found.urls); err != nil {
+	if s.revocations, s.warnings, err = s.backupRevocations(ctx, s.r, s.found); err != nil {
 		return err
 	}
 	s.awaitRoom(ctx, s.r, m.Split.Shards)
@@ -159,7 +159,8 @@ func (s *submission) hold(ctx context.Context) error {
 // plan returns the record of the new job.
 func (s *submission) plan() *pb.JobRecord {
 	r, m := proto.CloneOf(s.r), s.m
-	r.WithoutHold = false // the job has no use for it
+	r.WithoutHold = false                                             // the job has no use for it
+	r.AllowMissingRevocations = r.AllowMissingRevocations && r.Follow // only a standby reads the lists again
 
 	if s.unheld && r.ReadyCopies < catalog.Copies { // a point that a prune may delete cannot stand in for a copy
 		r.ReadyCopies, s.warnings = catalog.Copies, append(s.warnings, "since its point has no hold, the job opens tables only with three copies")

@@ -215,7 +215,9 @@ type Opening struct {
 	// Random for each run of a node or coordinator, so that it recognises its own calls.
 	Run uint64 `protobuf:"fixed64,5,opt,name=run,proto3" json:"run,omitempty"`
 	// The cluster whose catalog the caller's data folder has followed; zero if none, or if the caller is a client.
-	Cluster       uint64 `protobuf:"fixed64,560,opt,name=cluster,proto3" json:"cluster,omitempty"`
+	Cluster uint64 `protobuf:"fixed64,560,opt,name=cluster,proto3" json:"cluster,omitempty"`
+	// Set by callers that are no node or coordinator: the digest of the revoked names that they have heard of.
+	RevokedDigest *uint64 `protobuf:"fixed64,770,opt,name=revoked_digest,json=revokedDigest,proto3,oneof" json:"revoked_digest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -299,6 +301,13 @@ func (x *Opening) GetCluster() uint64 {
 	return 0
 }
 
+func (x *Opening) GetRevokedDigest() uint64 {
+	if x != nil && x.RevokedDigest != nil {
+		return *x.RevokedDigest
+	}
+	return 0
+}
+
 // Welcome says who answers at an address.
 type Welcome struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -314,7 +323,9 @@ type Welcome struct {
 	// Set from cluster version 4 on.
 	Versions *api.Versions `protobuf:"bytes,7,opt,name=versions,proto3" json:"versions,omitempty"`
 	// The id of a coordinator's backup key, if it has one.
-	BackupKey     string `protobuf:"bytes,490,opt,name=backup_key,json=backupKey,proto3" json:"backup_key,omitempty"`
+	BackupKey string `protobuf:"bytes,490,opt,name=backup_key,json=backupKey,proto3" json:"backup_key,omitempty"`
+	// The hashes of all revoked names, if the Opening has another digest. The caller refuses servers that have those.
+	Revoked       []uint64 `protobuf:"fixed64,770,rep,packed,name=revoked,proto3" json:"revoked,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -405,6 +416,13 @@ func (x *Welcome) GetBackupKey() string {
 	return ""
 }
 
+func (x *Welcome) GetRevoked() []uint64 {
+	if x != nil {
+		return x.Revoked
+	}
+	return nil
+}
+
 var File_internal_transport_rpc_rpcpb_rpc_proto protoreflect.FileDescriptor
 
 const file_internal_transport_rpc_rpcpb_rpc_proto_rawDesc = "" +
@@ -414,7 +432,7 @@ const file_internal_transport_rpc_rpcpb_rpc_proto_rawDesc = "" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\"\x0f\n" +
 	"\rReachResponse\"#\n" +
 	"\aPadding\x12\x18\n" +
-	"\apadding\x18\x01 \x01(\fR\apadding\"\xb2\x02\n" +
+	"\apadding\x18\x01 \x01(\fR\apadding\"\xf2\x02\n" +
 	"\aOpening\x122\n" +
 	"\x03use\x18\x01 \x01(\x0e2 .longshore.transport.Opening.UseR\x03use\x12\x19\n" +
 	"\brelay_to\x18\x02 \x01(\tR\arelayTo\x12\x18\n" +
@@ -422,13 +440,15 @@ const file_internal_transport_rpc_rpcpb_rpc_proto_rawDesc = "" +
 	"\bversions\x18\x04 \x01(\v2\x16.longshore.v1.VersionsR\bversions\x12\x1b\n" +
 	"\x06branch\x18\f \x01(\x06H\x00R\x06branch\x88\x01\x01\x12\x10\n" +
 	"\x03run\x18\x05 \x01(\x06R\x03run\x12\x19\n" +
-	"\acluster\x18\xb0\x04 \x01(\x06R\acluster\"/\n" +
+	"\acluster\x18\xb0\x04 \x01(\x06R\acluster\x12+\n" +
+	"\x0erevoked_digest\x18\x82\x06 \x01(\x06H\x01R\rrevokedDigest\x88\x01\x01\"/\n" +
 	"\x03Use\x12\t\n" +
 	"\x05CHECK\x10\x00\x12\b\n" +
 	"\x04GRPC\x10\x01\x12\b\n" +
 	"\x04HTTP\x10\x02\x12\t\n" +
 	"\x05RELAY\x10\x03B\t\n" +
-	"\a_branchJ\x04\b\r\x10\x0e\"\x89\x02\n" +
+	"\a_branchB\x11\n" +
+	"\x0f_revoked_digestJ\x04\b\r\x10\x0e\"\xa4\x02\n" +
 	"\aWelcome\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12 \n" +
@@ -438,7 +458,8 @@ const file_internal_transport_rpc_rpcpb_rpc_proto_rawDesc = "" +
 	"\apadding\x18\x06 \x01(\fR\apadding\x122\n" +
 	"\bversions\x18\a \x01(\v2\x16.longshore.v1.VersionsR\bversions\x12\x1e\n" +
 	"\n" +
-	"backup_key\x18\xea\x03 \x01(\tR\tbackupKeyJ\x04\b\b\x10\t2\xe2\x01\n" +
+	"backup_key\x18\xea\x03 \x01(\tR\tbackupKey\x12\x19\n" +
+	"\arevoked\x18\x82\x06 \x03(\x06R\arevokedJ\x04\b\b\x10\t2\xe2\x01\n" +
 	"\x05Paths\x12N\n" +
 	"\x05Reach\x12!.longshore.transport.ReachRequest\x1a\".longshore.transport.ReachResponse\x12B\n" +
 	"\x04Echo\x12\x1c.longshore.transport.Padding\x1a\x1c.longshore.transport.Padding\x12E\n" +
