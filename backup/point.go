@@ -24,6 +24,8 @@ type Point struct {
 	Exclude []string `json:"exclude,omitempty"`
 	// Parent is the point that it was compared with, if any. Reading a point never needs its parent.
 	Parent string `json:"parent,omitempty"`
+	// Previous is the last point that was made before it, whatever its tables. Repositories of format 3 and earlier do not have it.
+	Previous string `json:"previous,omitempty"`
 	// Origin is the point without a parent that it descends from, unless it has none itself. A [Writer] sets it.
 	Origin string `json:"origin,omitempty"`
 	// AddedBytes is the size of the pages and data that were stored for it. A [Writer] sets it.
@@ -43,8 +45,8 @@ func (b *Backup) Origin() string {
 type RepositoryError struct {
 	// KeyID names the key of all the repository's points. It is empty if they are not encrypted.
 	KeyID string
-	// HasHistory says that the repository has been given a history.
-	HasHistory bool
+	// HasHistory says that the repository has been given a history, and Linked that its newer points name those before them.
+	HasHistory, Linked bool
 }
 
 func (RepositoryError) Error() string {
@@ -65,12 +67,20 @@ func RepositoryMarker(key *Key) []byte {
 	return envelope{Repository: true, KeyID: key.ID()}.encode()
 }
 
-// historyVersion is the version of the marker of a repository that keeps a history. Its points keep their own.
-const historyVersion = 3
+// The later versions of a repository's marker. Its points keep their own.
+const (
+	historyVersion = 3
+	linkedVersion  = 4
+)
 
 // HistoryMarker is [RepositoryMarker] for a repository that keeps a history. Releases that know none refuse it.
 func HistoryMarker(key *Key) []byte {
 	return envelope{Version: historyVersion, Repository: true, KeyID: key.ID()}.encode()
+}
+
+// LinkedMarker is [HistoryMarker] for a repository whose roots may have a [Point.Previous]. Releases that know none refuse it.
+func LinkedMarker(key *Key) []byte {
+	return envelope{Version: linkedVersion, Repository: true, KeyID: key.ID()}.encode()
 }
 
 func (e envelope) encode() []byte {
@@ -92,7 +102,7 @@ func parseEnvelope(stored []byte) (e envelope, err error) {
 	case err != nil:
 	case e.Format != formatName:
 		err = fmt.Errorf("its format is %q, not %q; check the backup's URL", e.Format, formatName)
-	case e.Repository && e.Version == historyVersion:
+	case e.Repository && (e.Version == historyVersion || e.Version == linkedVersion):
 	case e.Version < 1 || e.Version > Version:
 		err = fmt.Errorf("it has format version %d and this Longshore reads versions 1 to %d; use a release that reads it", e.Version, Version)
 	}
@@ -106,7 +116,7 @@ func unseal(stored []byte, key *Key) ([]byte, error) {
 		return nil, invalid("%s: %w", RootName, err)
 	}
 	if e.Repository {
-		return nil, RepositoryError{e.KeyID, e.Version > Version}
+		return nil, RepositoryError{e.KeyID, e.Version >= historyVersion, e.Version >= linkedVersion}
 	}
 	if err := key.Match(e.KeyID); err != nil || key == nil {
 		return stored, err

@@ -61,6 +61,7 @@ Before you change an area, read its page. Each rule links to the [bug reports](b
 - [Stores that fail files, change or are lost](restore/failing-stores.md)
 - [Keeping node memory flat](restore/node-memory.md)
 - [One history for each repository](restore/one-history.md)
+- [Only an operator changes a repository's owner](restore/owner-by-word.md)
 - [What prunes and copies read](restore/what-prunes-and-copies-read.md)
 - [Late requests](restore/late-requests.md)
 - [Every unfinished shard has a reason, and every simulation ends healed](restore/what-a-shard-waits-for.md)

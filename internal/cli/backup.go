@@ -44,7 +44,7 @@ With --every, the job keeps adding points until it is cancelled. The command ret
 	flags.StringVar(&repo, "repo", "", "`URL` of a repository to add a recovery point to; it is made if need be")
 	flags.DurationVar(&every, "every", 0, "with --repo, keep adding a point at this `interval`, such as 1m")
 	flags.BoolVar(&request.Full, "full", false, "with --repo, store everything anew and share nothing with earlier points")
-	flags.BoolVar(&request.TakeOver, "take-over", false, "with --repo, make this cluster the repository's owner, so that its points replace another cluster's")
+	flags.BoolVar(&request.TakeOver, "take-over", false, "with --repo, make this cluster the repository's owner, as the first backup after a disaster must; never put it in a schedule")
 	flags.BoolVar(&request.Plaintext, "plaintext", false, "do not encrypt, although the coordinators have a backup key")
 	excludes(command, "to", "repo")
 	addTablesFlags(command, &request.Tables, "back up only tables")

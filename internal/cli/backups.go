@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"strconv"
 	"strings"
 	"time"
@@ -129,14 +130,15 @@ func newBackupsPruneCommand(env *environment) *cobra.Command {
 		Long: `Delete the recovery points that no --keep flag keeps, and every object that no other point needs.
 
 A point goes only if the kept one that replaces it is as sound, so a prune reads the data in which they differ.
-The newest point always stays, and so does any that a running backup or restore holds. Points that were
+The newest point always stays, and so does any that a running backup or restore holds. The last point of
+each former owner stays until --delete names it. With no --keep flag, no other point goes. Points that were
 made with different --tables are counted apart. It is safe to interrupt a prune, and to run it beside
 backups, restores, copies and other prunes.`,
 		Example: `  longshore backups prune s3://backups/main --keep-within 2d --keep-daily 30 --dry-run
   longshore backups prune s3://backups/main --keep-last 10`,
 		Args: cobra.ExactArgs(1),
 		PreRunE: func(*cobra.Command, []string) error {
-			if o.Last < 0 || o.Daily < 0 || o.Retention == (repository.Retention{}) {
+			if o.Last < 0 || o.Daily < 0 || o.Retention == (repository.Retention{}) && len(o.Release)+len(o.Delete) == 0 {
 				return usagef("say what to keep, with a positive --keep-last, --keep-daily or --keep-within")
 			}
 			return nil
@@ -150,8 +152,18 @@ backups, restores, copies and other prunes.`,
 		return err
 	})
 	flags.StringArrayVar(&o.Release, "release", nil, "first delete this `hold` of a job or command that has gone for good (repeatable)")
+	flags.StringArrayVar(&o.Delete, "delete", nil, "delete the point with this `id`, whatever keeps it (repeatable)")
 	flags.BoolVar(&o.DryRun, "dry-run", false, "print what would be deleted, changing nothing")
 	runWithRepository(command, func(ctx context.Context, store objstore.RetryingStore, key *backup.Key, _ []string) error {
+		if o.Retention == (repository.Retention{}) {
+			if o.Last = math.MaxInt; len(o.Delete) == 0 {
+				if err := repository.Release(ctx, store, key, o.Release, o.DryRun); err != nil {
+					return err
+				}
+				return env.result(map[string]any{"released": o.Release, "dry_run": o.DryRun},
+					"%s %s.", map[bool]string{false: "Released", true: "Would release"}[o.DryRun], counted(len(o.Release), "hold"))
+			}
+		}
 		pruned, err := repository.Prune(ctx, store, key, o)
 		if err != nil {
 			return err
@@ -200,12 +212,18 @@ func (env *environment) printPruned(p repository.Pruned, dryRun bool) error {
 	for _, id := range p.Outside {
 		fmt.Fprintf(&text, "Left %s, which is disputed or not part of the repository's history. No rule has counted it.\n", id)
 	}
+	for _, id := range p.Former {
+		fmt.Fprintf(&text, "Left %s, which is a former owner's last point. Once you are sure that it is not needed, name it with --delete.\n", id)
+	}
 	holds := []string{}
 	for _, h := range p.Holds {
 		holds = append(holds, h.String())
 		fmt.Fprintf(&text, "Left the hold %s. If its owner has gone for good, name it with --release.\n", h)
 	}
-	report := map[string]any{"deleted": append([]string{}, p.Points...), "kept": p.Kept, "objects": p.Objects, "bytes": p.Bytes, "holds": holds, "dry_run": dryRun}
+	report := map[string]any{
+		"deleted": append([]string{}, p.Points...), "kept": p.Kept, "objects": p.Objects, "bytes": p.Bytes, "holds": holds,
+		"former_owners": append([]string{}, p.Former...), "dry_run": dryRun,
+	}
 	return env.result(report, "%s%s %s and %s (%s), leaving %s.", &text, verb,
 		counted(len(p.Points), "point"), counted(p.Objects, "object"), units.Size(p.Bytes), counted(p.Kept, "point"))
 }
@@ -222,7 +240,7 @@ TO can then be a --mirror of FROM.`,
 		Example: `  longshore backups copy s3://backups/main gs://offsite/main`,
 		Args:    cobra.ExactArgs(2),
 	}
-	command.Flags().BoolVar(&o.TakeOver, "take-over", false, "replace TO's history with FROM's if they differ, so that restores choose FROM's points")
+	command.Flags().BoolVar(&o.TakeOver, "take-over", false, "replace TO's history or owner with FROM's if they differ, so that restores choose FROM's points")
 	command.Flags().BoolVar(&o.SkipExisting, "skip-existing", false, "do not read the data of the backups that TO already has, and so miss damage to it")
 	runWithRepository(command, func(ctx context.Context, from objstore.RetryingStore, key *backup.Key, args []string) error {
 		return withDestination(ctx, args[1], func(to objstore.RetryingStore, url string) error {
@@ -230,12 +248,14 @@ TO can then be a --mirror of FROM.`,
 			if o.SkipExisting {
 				caveat = " What it already had was not checked."
 			}
-			o.Source, _ = objstore.NormalizeTyped(args[0]) // it has been opened, so it is valid
 			c, err := repository.CopyWith(ctx, from, to, key, o)
+			if c.SetAside > 0 {
+				env.logf("The take-over has set aside %s of TO's own. `longshore backups list` marks them, and only --point chooses them.", counted(c.SetAside, "point"))
+			}
 			if err != nil {
 				return fmt.Errorf("copy to %s: %w", url, err)
 			}
-			return env.result(map[string]int64{"backups": c.Backups, "objects": c.Objects, "bytes": c.Bytes},
+			return env.result(map[string]int64{"backups": c.Backups, "objects": c.Objects, "bytes": c.Bytes, "set_aside": c.SetAside},
 				"Copied %s and %s (%s) to %s.%s", counted(c.Backups, "backup"), counted(c.Objects, "object"), units.Size(c.Bytes), printable(url), caveat)
 		})
 	})

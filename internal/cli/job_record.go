@@ -26,6 +26,9 @@ func summarizeRecord(f *facts, job *api.Job) {
 	if job.Point != "" {
 		f.add("Point", "%s", job.Point)
 	}
+	if job.Point != "" && job.Kind == "restore" && job.State == api.JobSucceeded {
+		f.add("Backups", "a restore changes no repository's owner: after a disaster, the first `backup --repo` there needs --take-over")
+	}
 	if job.Digest != "" {
 		f.add("Digest", "%s", job.Digest)
 	}

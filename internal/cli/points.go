@@ -17,7 +17,7 @@ func addPointFlags(command *cobra.Command, choice *repository.Choice) {
 		choice.ID = id
 		return repository.CheckID(id)
 	})
-	flags.Func("as-of", "in a repository, use the newest recovery point at or before this `time`, such as 2027-01-08T09:30Z", func(text string) (err error) {
+	flags.Func("as-of", "in a repository, use the newest recovery point at or before this past `time`, such as 2027-01-08T09:30Z", func(text string) (err error) {
 		choice.AsOf, err = parseMoment(text)
 		return err
 	})

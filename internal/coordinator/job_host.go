@@ -21,7 +21,7 @@ type jobLeader struct{ l *leader }
 // prepareJobs makes the runners of the leader's jobs. They do nothing until they inherit jobs or are given some.
 func (l *leader) prepareJobs() {
 	l.planning, l.naming = make(chan struct{}, 1), make(chan struct{}, 1)
-	l.host = jobs.Host{Leader: jobLeader{l}, Config: l.Config, Versions: l.versions, HadKey: l.hadKey, MemberCredentials: l.server.MemberNames}
+	l.host = jobs.Host{Leader: jobLeader{l}, Config: l.Config, Versions: l.versions, HadKey: l.hadKey, MemberCredentials: l.server.MemberNames, Lock: l.ownLock()}
 	l.restores, l.backups = restores.NewRunner(l.host), backups.NewRunner(l.host)
 }
 
@@ -95,6 +95,8 @@ func (j jobLeader) CheckAccess(ctx context.Context, order *pb.Probe, majority bo
 }
 
 func (j jobLeader) CheckKeysAgree(ctx context.Context) error { return j.l.checkKeysAgree(ctx) }
+
+func (j jobLeader) Locks(ctx context.Context) []*pb.CoordinatorLock { return j.l.locks(ctx) }
 
 func (j jobLeader) StorePaths(url string) jobs.StorePaths { return pathsTo{j.l, url} }
 

@@ -138,7 +138,7 @@ func (x CutRequest_Step) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use CutRequest_Step.Descriptor instead.
 func (CutRequest_Step) EnumDescriptor() ([]byte, []int) {
-	return file_internal_pb_backup_proto_rawDescGZIP(), []int{8, 0}
+	return file_internal_pb_backup_proto_rawDescGZIP(), []int{9, 0}
 }
 
 // BackupRecord is the part of a JobRecord that only a backup has.
@@ -178,8 +178,10 @@ type BackupRecord struct {
 	Standing *Standing `protobuf:"bytes,493,opt,name=standing,proto3" json:"standing,omitempty"`
 	// The catalog's revision when the latest cut was taken, which orders cuts whatever the clocks said. Zero before cluster version 5.
 	CutRevision uint64 `protobuf:"varint,580,opt,name=cut_revision,json=cutRevision,proto3" json:"cut_revision,omitempty"`
-	// For a take-over: the repository's last term, or with no history its owner, when the job was submitted. Empty before cluster version 5.
-	TakeOverFrom  string `protobuf:"bytes,585,opt,name=take_over_from,json=takeOverFrom,proto3" json:"take_over_from,omitempty"`
+	// Only the fifth release sets and uses it.
+	TakeOverFrom string `protobuf:"bytes,585,opt,name=take_over_from,json=takeOverFrom,proto3" json:"take_over_from,omitempty"`
+	// The repository's last point before the present cut. Empty before cluster version 6.
+	Previous      string `protobuf:"bytes,680,opt,name=previous,proto3" json:"previous,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -361,6 +363,13 @@ func (x *BackupRecord) GetTakeOverFrom() string {
 	return ""
 }
 
+func (x *BackupRecord) GetPrevious() string {
+	if x != nil {
+		return x.Previous
+	}
+	return ""
+}
+
 // Standing is the state of a backup that adds one point after another. Each has its own folder.
 type Standing struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -472,7 +481,7 @@ type HistoryPosition struct {
 	Term  string                 `protobuf:"bytes,1,opt,name=term,proto3" json:"term,omitempty"`
 	// How many of the term's entries the cluster has stored, or was about to store.
 	Entries uint64 `protobuf:"varint,2,opt,name=entries,proto3" json:"entries,omitempty"`
-	// Another owner has followed so many of them.
+	// So many of them no longer give the right to add a point.
 	Surrendered   uint64 `protobuf:"varint,3,opt,name=surrendered,proto3" json:"surrendered,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -529,6 +538,60 @@ func (x *HistoryPosition) GetSurrendered() uint64 {
 	return 0
 }
 
+// Replaces those of the header's `original_locks` that have the same names.
+type NoteLocks struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Locks []*CoordinatorLock     `protobuf:"bytes,1,rep,name=locks,proto3" json:"locks,omitempty"`
+	// The cluster may be a copy of the one that has the other locks. Those are forgotten, and all its positions in histories lapse.
+	Anew          bool `protobuf:"varint,2,opt,name=anew,proto3" json:"anew,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NoteLocks) Reset() {
+	*x = NoteLocks{}
+	mi := &file_internal_pb_backup_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NoteLocks) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NoteLocks) ProtoMessage() {}
+
+func (x *NoteLocks) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_pb_backup_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NoteLocks.ProtoReflect.Descriptor instead.
+func (*NoteLocks) Descriptor() ([]byte, []int) {
+	return file_internal_pb_backup_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *NoteLocks) GetLocks() []*CoordinatorLock {
+	if x != nil {
+		return x.Locks
+	}
+	return nil
+}
+
+func (x *NoteLocks) GetAnew() bool {
+	if x != nil {
+		return x.Anew
+	}
+	return false
+}
+
 type AddedPoint struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Id          string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -548,7 +611,7 @@ type AddedPoint struct {
 
 func (x *AddedPoint) Reset() {
 	*x = AddedPoint{}
-	mi := &file_internal_pb_backup_proto_msgTypes[3]
+	mi := &file_internal_pb_backup_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -560,7 +623,7 @@ func (x *AddedPoint) String() string {
 func (*AddedPoint) ProtoMessage() {}
 
 func (x *AddedPoint) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_backup_proto_msgTypes[3]
+	mi := &file_internal_pb_backup_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -573,7 +636,7 @@ func (x *AddedPoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddedPoint.ProtoReflect.Descriptor instead.
 func (*AddedPoint) Descriptor() ([]byte, []int) {
-	return file_internal_pb_backup_proto_rawDescGZIP(), []int{3}
+	return file_internal_pb_backup_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *AddedPoint) GetId() string {
@@ -669,7 +732,7 @@ type StepBackup struct {
 
 func (x *StepBackup) Reset() {
 	*x = StepBackup{}
-	mi := &file_internal_pb_backup_proto_msgTypes[4]
+	mi := &file_internal_pb_backup_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -681,7 +744,7 @@ func (x *StepBackup) String() string {
 func (*StepBackup) ProtoMessage() {}
 
 func (x *StepBackup) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_backup_proto_msgTypes[4]
+	mi := &file_internal_pb_backup_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -694,7 +757,7 @@ func (x *StepBackup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StepBackup.ProtoReflect.Descriptor instead.
 func (*StepBackup) Descriptor() ([]byte, []int) {
-	return file_internal_pb_backup_proto_rawDescGZIP(), []int{4}
+	return file_internal_pb_backup_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *StepBackup) GetJob() uint64 {
@@ -880,7 +943,7 @@ type Piece struct {
 
 func (x *Piece) Reset() {
 	*x = Piece{}
-	mi := &file_internal_pb_backup_proto_msgTypes[5]
+	mi := &file_internal_pb_backup_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -892,7 +955,7 @@ func (x *Piece) String() string {
 func (*Piece) ProtoMessage() {}
 
 func (x *Piece) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_backup_proto_msgTypes[5]
+	mi := &file_internal_pb_backup_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -905,7 +968,7 @@ func (x *Piece) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Piece.ProtoReflect.Descriptor instead.
 func (*Piece) Descriptor() ([]byte, []int) {
-	return file_internal_pb_backup_proto_rawDescGZIP(), []int{5}
+	return file_internal_pb_backup_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Piece) GetNumber() int64 {
@@ -961,7 +1024,7 @@ type PieceTable struct {
 
 func (x *PieceTable) Reset() {
 	*x = PieceTable{}
-	mi := &file_internal_pb_backup_proto_msgTypes[6]
+	mi := &file_internal_pb_backup_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -973,7 +1036,7 @@ func (x *PieceTable) String() string {
 func (*PieceTable) ProtoMessage() {}
 
 func (x *PieceTable) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_backup_proto_msgTypes[6]
+	mi := &file_internal_pb_backup_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -986,7 +1049,7 @@ func (x *PieceTable) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PieceTable.ProtoReflect.Descriptor instead.
 func (*PieceTable) Descriptor() ([]byte, []int) {
-	return file_internal_pb_backup_proto_rawDescGZIP(), []int{6}
+	return file_internal_pb_backup_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *PieceTable) GetId() uint64 {
@@ -1012,7 +1075,7 @@ type CutName struct {
 
 func (x *CutName) Reset() {
 	*x = CutName{}
-	mi := &file_internal_pb_backup_proto_msgTypes[7]
+	mi := &file_internal_pb_backup_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1024,7 +1087,7 @@ func (x *CutName) String() string {
 func (*CutName) ProtoMessage() {}
 
 func (x *CutName) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_backup_proto_msgTypes[7]
+	mi := &file_internal_pb_backup_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1037,7 +1100,7 @@ func (x *CutName) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CutName.ProtoReflect.Descriptor instead.
 func (*CutName) Descriptor() ([]byte, []int) {
-	return file_internal_pb_backup_proto_rawDescGZIP(), []int{7}
+	return file_internal_pb_backup_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *CutName) GetCut() uint64 {
@@ -1065,7 +1128,7 @@ type CutRequest struct {
 
 func (x *CutRequest) Reset() {
 	*x = CutRequest{}
-	mi := &file_internal_pb_backup_proto_msgTypes[8]
+	mi := &file_internal_pb_backup_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1077,7 +1140,7 @@ func (x *CutRequest) String() string {
 func (*CutRequest) ProtoMessage() {}
 
 func (x *CutRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_backup_proto_msgTypes[8]
+	mi := &file_internal_pb_backup_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1090,7 +1153,7 @@ func (x *CutRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CutRequest.ProtoReflect.Descriptor instead.
 func (*CutRequest) Descriptor() ([]byte, []int) {
-	return file_internal_pb_backup_proto_rawDescGZIP(), []int{8}
+	return file_internal_pb_backup_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *CutRequest) GetStep() CutRequest_Step {
@@ -1147,7 +1210,7 @@ type WritePosition struct {
 
 func (x *WritePosition) Reset() {
 	*x = WritePosition{}
-	mi := &file_internal_pb_backup_proto_msgTypes[9]
+	mi := &file_internal_pb_backup_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1159,7 +1222,7 @@ func (x *WritePosition) String() string {
 func (*WritePosition) ProtoMessage() {}
 
 func (x *WritePosition) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_backup_proto_msgTypes[9]
+	mi := &file_internal_pb_backup_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1172,7 +1235,7 @@ func (x *WritePosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WritePosition.ProtoReflect.Descriptor instead.
 func (*WritePosition) Descriptor() ([]byte, []int) {
-	return file_internal_pb_backup_proto_rawDescGZIP(), []int{9}
+	return file_internal_pb_backup_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *WritePosition) GetLog() uint64 {
@@ -1200,7 +1263,7 @@ type NodePosition struct {
 
 func (x *NodePosition) Reset() {
 	*x = NodePosition{}
-	mi := &file_internal_pb_backup_proto_msgTypes[10]
+	mi := &file_internal_pb_backup_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1212,7 +1275,7 @@ func (x *NodePosition) String() string {
 func (*NodePosition) ProtoMessage() {}
 
 func (x *NodePosition) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_backup_proto_msgTypes[10]
+	mi := &file_internal_pb_backup_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1225,7 +1288,7 @@ func (x *NodePosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodePosition.ProtoReflect.Descriptor instead.
 func (*NodePosition) Descriptor() ([]byte, []int) {
-	return file_internal_pb_backup_proto_rawDescGZIP(), []int{10}
+	return file_internal_pb_backup_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *NodePosition) GetPosition() *WritePosition {
@@ -1255,7 +1318,7 @@ type WrittenSpans struct {
 
 func (x *WrittenSpans) Reset() {
 	*x = WrittenSpans{}
-	mi := &file_internal_pb_backup_proto_msgTypes[11]
+	mi := &file_internal_pb_backup_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1267,7 +1330,7 @@ func (x *WrittenSpans) String() string {
 func (*WrittenSpans) ProtoMessage() {}
 
 func (x *WrittenSpans) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_backup_proto_msgTypes[11]
+	mi := &file_internal_pb_backup_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1280,7 +1343,7 @@ func (x *WrittenSpans) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WrittenSpans.ProtoReflect.Descriptor instead.
 func (*WrittenSpans) Descriptor() ([]byte, []int) {
-	return file_internal_pb_backup_proto_rawDescGZIP(), []int{11}
+	return file_internal_pb_backup_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *WrittenSpans) GetComplete() bool {
@@ -1324,7 +1387,7 @@ type CutResponse struct {
 
 func (x *CutResponse) Reset() {
 	*x = CutResponse{}
-	mi := &file_internal_pb_backup_proto_msgTypes[12]
+	mi := &file_internal_pb_backup_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1336,7 +1399,7 @@ func (x *CutResponse) String() string {
 func (*CutResponse) ProtoMessage() {}
 
 func (x *CutResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_backup_proto_msgTypes[12]
+	mi := &file_internal_pb_backup_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1349,7 +1412,7 @@ func (x *CutResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CutResponse.ProtoReflect.Descriptor instead.
 func (*CutResponse) Descriptor() ([]byte, []int) {
-	return file_internal_pb_backup_proto_rawDescGZIP(), []int{12}
+	return file_internal_pb_backup_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *CutResponse) GetWriting() bool {
@@ -1404,7 +1467,7 @@ type HeldPiece struct {
 
 func (x *HeldPiece) Reset() {
 	*x = HeldPiece{}
-	mi := &file_internal_pb_backup_proto_msgTypes[13]
+	mi := &file_internal_pb_backup_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1416,7 +1479,7 @@ func (x *HeldPiece) String() string {
 func (*HeldPiece) ProtoMessage() {}
 
 func (x *HeldPiece) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_backup_proto_msgTypes[13]
+	mi := &file_internal_pb_backup_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1429,7 +1492,7 @@ func (x *HeldPiece) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeldPiece.ProtoReflect.Descriptor instead.
 func (*HeldPiece) Descriptor() ([]byte, []int) {
-	return file_internal_pb_backup_proto_rawDescGZIP(), []int{13}
+	return file_internal_pb_backup_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *HeldPiece) GetPiece() *Piece {
@@ -1461,7 +1524,7 @@ type CopyRequest struct {
 
 func (x *CopyRequest) Reset() {
 	*x = CopyRequest{}
-	mi := &file_internal_pb_backup_proto_msgTypes[14]
+	mi := &file_internal_pb_backup_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1473,7 +1536,7 @@ func (x *CopyRequest) String() string {
 func (*CopyRequest) ProtoMessage() {}
 
 func (x *CopyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_backup_proto_msgTypes[14]
+	mi := &file_internal_pb_backup_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1486,7 +1549,7 @@ func (x *CopyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyRequest.ProtoReflect.Descriptor instead.
 func (*CopyRequest) Descriptor() ([]byte, []int) {
-	return file_internal_pb_backup_proto_rawDescGZIP(), []int{14}
+	return file_internal_pb_backup_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *CopyRequest) GetOrder() *CopyOrder {
@@ -1541,7 +1604,7 @@ type CopyOrder struct {
 
 func (x *CopyOrder) Reset() {
 	*x = CopyOrder{}
-	mi := &file_internal_pb_backup_proto_msgTypes[15]
+	mi := &file_internal_pb_backup_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1553,7 +1616,7 @@ func (x *CopyOrder) String() string {
 func (*CopyOrder) ProtoMessage() {}
 
 func (x *CopyOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_backup_proto_msgTypes[15]
+	mi := &file_internal_pb_backup_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1566,7 +1629,7 @@ func (x *CopyOrder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyOrder.ProtoReflect.Descriptor instead.
 func (*CopyOrder) Descriptor() ([]byte, []int) {
-	return file_internal_pb_backup_proto_rawDescGZIP(), []int{15}
+	return file_internal_pb_backup_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *CopyOrder) GetCut() uint64 {
@@ -1663,7 +1726,7 @@ type CopyResponse struct {
 
 func (x *CopyResponse) Reset() {
 	*x = CopyResponse{}
-	mi := &file_internal_pb_backup_proto_msgTypes[16]
+	mi := &file_internal_pb_backup_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1675,7 +1738,7 @@ func (x *CopyResponse) String() string {
 func (*CopyResponse) ProtoMessage() {}
 
 func (x *CopyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_backup_proto_msgTypes[16]
+	mi := &file_internal_pb_backup_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1688,7 +1751,7 @@ func (x *CopyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyResponse.ProtoReflect.Descriptor instead.
 func (*CopyResponse) Descriptor() ([]byte, []int) {
-	return file_internal_pb_backup_proto_rawDescGZIP(), []int{16}
+	return file_internal_pb_backup_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *CopyResponse) GetTraffic() *api.Traffic {
@@ -1759,7 +1822,7 @@ type CopiedTable struct {
 
 func (x *CopiedTable) Reset() {
 	*x = CopiedTable{}
-	mi := &file_internal_pb_backup_proto_msgTypes[17]
+	mi := &file_internal_pb_backup_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1771,7 +1834,7 @@ func (x *CopiedTable) String() string {
 func (*CopiedTable) ProtoMessage() {}
 
 func (x *CopiedTable) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_backup_proto_msgTypes[17]
+	mi := &file_internal_pb_backup_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1784,7 +1847,7 @@ func (x *CopiedTable) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopiedTable.ProtoReflect.Descriptor instead.
 func (*CopiedTable) Descriptor() ([]byte, []int) {
-	return file_internal_pb_backup_proto_rawDescGZIP(), []int{17}
+	return file_internal_pb_backup_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *CopiedTable) GetId() uint64 {
@@ -1820,7 +1883,7 @@ type CopiedFile struct {
 
 func (x *CopiedFile) Reset() {
 	*x = CopiedFile{}
-	mi := &file_internal_pb_backup_proto_msgTypes[18]
+	mi := &file_internal_pb_backup_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1832,7 +1895,7 @@ func (x *CopiedFile) String() string {
 func (*CopiedFile) ProtoMessage() {}
 
 func (x *CopiedFile) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_backup_proto_msgTypes[18]
+	mi := &file_internal_pb_backup_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1845,7 +1908,7 @@ func (x *CopiedFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopiedFile.ProtoReflect.Descriptor instead.
 func (*CopiedFile) Descriptor() ([]byte, []int) {
-	return file_internal_pb_backup_proto_rawDescGZIP(), []int{18}
+	return file_internal_pb_backup_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *CopiedFile) GetFile() *File {
@@ -1886,6 +1949,7 @@ type StepBackup_Taken struct {
 	Excluded      int64    `protobuf:"varint,500,opt,name=excluded,proto3" json:"excluded,omitempty"`
 	ExcludedNames []string `protobuf:"bytes,501,rep,name=excluded_names,json=excludedNames,proto3" json:"excluded_names,omitempty"`
 	Parent        string   `protobuf:"bytes,490,opt,name=parent,proto3" json:"parent,omitempty"`
+	Previous      string   `protobuf:"bytes,680,opt,name=previous,proto3" json:"previous,omitempty"`
 	// As in Standing.
 	ChangesOnly bool    `protobuf:"varint,491,opt,name=changes_only,json=changesOnly,proto3" json:"changes_only,omitempty"`
 	HeldSeconds float64 `protobuf:"fixed64,492,opt,name=held_seconds,json=heldSeconds,proto3" json:"held_seconds,omitempty"`
@@ -1899,7 +1963,7 @@ type StepBackup_Taken struct {
 
 func (x *StepBackup_Taken) Reset() {
 	*x = StepBackup_Taken{}
-	mi := &file_internal_pb_backup_proto_msgTypes[19]
+	mi := &file_internal_pb_backup_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1911,7 +1975,7 @@ func (x *StepBackup_Taken) String() string {
 func (*StepBackup_Taken) ProtoMessage() {}
 
 func (x *StepBackup_Taken) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_backup_proto_msgTypes[19]
+	mi := &file_internal_pb_backup_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1924,7 +1988,7 @@ func (x *StepBackup_Taken) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StepBackup_Taken.ProtoReflect.Descriptor instead.
 func (*StepBackup_Taken) Descriptor() ([]byte, []int) {
-	return file_internal_pb_backup_proto_rawDescGZIP(), []int{4, 0}
+	return file_internal_pb_backup_proto_rawDescGZIP(), []int{5, 0}
 }
 
 func (x *StepBackup_Taken) GetTables() int64 {
@@ -2004,6 +2068,13 @@ func (x *StepBackup_Taken) GetParent() string {
 	return ""
 }
 
+func (x *StepBackup_Taken) GetPrevious() string {
+	if x != nil {
+		return x.Previous
+	}
+	return ""
+}
+
 func (x *StepBackup_Taken) GetChangesOnly() bool {
 	if x != nil {
 		return x.ChangesOnly
@@ -2048,7 +2119,7 @@ type StepBackup_Commit struct {
 
 func (x *StepBackup_Commit) Reset() {
 	*x = StepBackup_Commit{}
-	mi := &file_internal_pb_backup_proto_msgTypes[20]
+	mi := &file_internal_pb_backup_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2060,7 +2131,7 @@ func (x *StepBackup_Commit) String() string {
 func (*StepBackup_Commit) ProtoMessage() {}
 
 func (x *StepBackup_Commit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_backup_proto_msgTypes[20]
+	mi := &file_internal_pb_backup_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2073,7 +2144,7 @@ func (x *StepBackup_Commit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StepBackup_Commit.ProtoReflect.Descriptor instead.
 func (*StepBackup_Commit) Descriptor() ([]byte, []int) {
-	return file_internal_pb_backup_proto_rawDescGZIP(), []int{4, 1}
+	return file_internal_pb_backup_proto_rawDescGZIP(), []int{5, 1}
 }
 
 func (x *StepBackup_Commit) GetRoot() []byte {
@@ -2136,7 +2207,7 @@ var File_internal_pb_backup_proto protoreflect.FileDescriptor
 
 const file_internal_pb_backup_proto_rawDesc = "" +
 	"\n" +
-	"\x18internal/pb/backup.proto\x12\x12longshore.internal\x1a\x0fapi/admin.proto\x1a\x19internal/pb/cluster.proto\x1a\x17internal/pb/shard.proto\"\xf5\x05\n" +
+	"\x18internal/pb/backup.proto\x12\x12longshore.internal\x1a\x0fapi/admin.proto\x1a\x19internal/pb/cluster.proto\x1a\x17internal/pb/shard.proto\"\x92\x06\n" +
 	"\fBackupRecord\x125\n" +
 	"\arequest\x18\x01 \x01(\v2\x1b.longshore.v1.BackupRequestR\arequest\x12\x16\n" +
 	"\x06folder\x18\x02 \x01(\tR\x06folder\x12<\n" +
@@ -2161,7 +2232,8 @@ const file_internal_pb_backup_proto_rawDesc = "" +
 	"addedBytes\x129\n" +
 	"\bstanding\x18\xed\x03 \x01(\v2\x1c.longshore.internal.StandingR\bstanding\x12\"\n" +
 	"\fcut_revision\x18\xc4\x04 \x01(\x04R\vcutRevision\x12%\n" +
-	"\x0etake_over_from\x18\xc9\x04 \x01(\tR\ftakeOverFrom\";\n" +
+	"\x0etake_over_from\x18\xc9\x04 \x01(\tR\ftakeOverFrom\x12\x1b\n" +
+	"\bprevious\x18\xa8\x05 \x01(\tR\bprevious\";\n" +
 	"\x05Phase\x12\b\n" +
 	"\x04IDLE\x10\x00\x12\v\n" +
 	"\aCUTTING\x10\x01\x12\v\n" +
@@ -2180,7 +2252,10 @@ const file_internal_pb_backup_proto_rawDesc = "" +
 	"\x0fHistoryPosition\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\tR\x04term\x12\x18\n" +
 	"\aentries\x18\x02 \x01(\x04R\aentries\x12 \n" +
-	"\vsurrendered\x18\x03 \x01(\x04R\vsurrendered\"\x9a\x02\n" +
+	"\vsurrendered\x18\x03 \x01(\x04R\vsurrendered\"Z\n" +
+	"\tNoteLocks\x129\n" +
+	"\x05locks\x18\x01 \x03(\v2#.longshore.internal.CoordinatorLockR\x05locks\x12\x12\n" +
+	"\x04anew\x18\x02 \x01(\bR\x04anew\"\x9a\x02\n" +
 	"\n" +
 	"AddedPoint\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x17\n" +
@@ -2194,7 +2269,8 @@ const file_internal_pb_backup_proto_rawDesc = "" +
 	"\vshards_read\x18\b \x01(\x03R\n" +
 	"shardsRead\x12!\n" +
 	"\fheld_seconds\x18\t \x01(\x01R\vheldSeconds\x12\"\n" +
-	"\fcut_revision\x18\xc4\x04 \x01(\x04R\vcutRevision\"\xed\t\n" +
+	"\fcut_revision\x18\xc4\x04 \x01(\x04R\vcutRevision\"\x8a\n" +
+	"\n" +
 	"\n" +
 	"StepBackup\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x18\n" +
@@ -2209,7 +2285,7 @@ const file_internal_pb_backup_proto_rawDesc = "" +
 	"\x05leave\x18\n" +
 	" \x01(\tH\x00R\x05leave\x12\"\n" +
 	"\vnext_folder\x18\xea\x03 \x01(\tH\x00R\n" +
-	"nextFolder\x1a\xf2\x04\n" +
+	"nextFolder\x1a\x8f\x05\n" +
 	"\x05Taken\x12\x16\n" +
 	"\x06tables\x18\x01 \x01(\x03R\x06tables\x12\x16\n" +
 	"\x06shards\x18\x02 \x01(\x03R\x06shards\x12\x16\n" +
@@ -2221,7 +2297,8 @@ const file_internal_pb_backup_proto_rawDesc = "" +
 	"\x0ecluster_tables\x18\b \x01(\x03R\rclusterTables\x12\x1b\n" +
 	"\bexcluded\x18\xf4\x03 \x01(\x03R\bexcluded\x12&\n" +
 	"\x0eexcluded_names\x18\xf5\x03 \x03(\tR\rexcludedNames\x12\x17\n" +
-	"\x06parent\x18\xea\x03 \x01(\tR\x06parent\x12\"\n" +
+	"\x06parent\x18\xea\x03 \x01(\tR\x06parent\x12\x1b\n" +
+	"\bprevious\x18\xa8\x05 \x01(\tR\bprevious\x12\"\n" +
 	"\fchanges_only\x18\xeb\x03 \x01(\bR\vchangesOnly\x12\"\n" +
 	"\fheld_seconds\x18\xec\x03 \x01(\x01R\vheldSeconds\x12\x16\n" +
 	"\x06age_ms\x18\xed\x03 \x01(\x03R\x05ageMs\x12R\n" +
@@ -2353,88 +2430,91 @@ func file_internal_pb_backup_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_pb_backup_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_pb_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_internal_pb_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_internal_pb_backup_proto_goTypes = []any{
 	(BackupRecord_Phase)(0),   // 0: longshore.internal.BackupRecord.Phase
 	(CutRequest_Step)(0),      // 1: longshore.internal.CutRequest.Step
 	(*BackupRecord)(nil),      // 2: longshore.internal.BackupRecord
 	(*Standing)(nil),          // 3: longshore.internal.Standing
 	(*HistoryPosition)(nil),   // 4: longshore.internal.HistoryPosition
-	(*AddedPoint)(nil),        // 5: longshore.internal.AddedPoint
-	(*StepBackup)(nil),        // 6: longshore.internal.StepBackup
-	(*Piece)(nil),             // 7: longshore.internal.Piece
-	(*PieceTable)(nil),        // 8: longshore.internal.PieceTable
-	(*CutName)(nil),           // 9: longshore.internal.CutName
-	(*CutRequest)(nil),        // 10: longshore.internal.CutRequest
-	(*WritePosition)(nil),     // 11: longshore.internal.WritePosition
-	(*NodePosition)(nil),      // 12: longshore.internal.NodePosition
-	(*WrittenSpans)(nil),      // 13: longshore.internal.WrittenSpans
-	(*CutResponse)(nil),       // 14: longshore.internal.CutResponse
-	(*HeldPiece)(nil),         // 15: longshore.internal.HeldPiece
-	(*CopyRequest)(nil),       // 16: longshore.internal.CopyRequest
-	(*CopyOrder)(nil),         // 17: longshore.internal.CopyOrder
-	(*CopyResponse)(nil),      // 18: longshore.internal.CopyResponse
-	(*CopiedTable)(nil),       // 19: longshore.internal.CopiedTable
-	(*CopiedFile)(nil),        // 20: longshore.internal.CopiedFile
-	(*StepBackup_Taken)(nil),  // 21: longshore.internal.StepBackup.Taken
-	(*StepBackup_Commit)(nil), // 22: longshore.internal.StepBackup.Commit
-	nil,                       // 23: longshore.internal.StepBackup.Taken.PositionsEntry
-	nil,                       // 24: longshore.internal.CutRequest.MarkedEntry
-	nil,                       // 25: longshore.internal.CutResponse.IndexesEntry
-	nil,                       // 26: longshore.internal.CutResponse.MarkedEntry
-	(*api.BackupRequest)(nil), // 27: longshore.v1.BackupRequest
-	(*api.Traffic)(nil),       // 28: longshore.v1.Traffic
-	(*Totals)(nil),            // 29: longshore.internal.Totals
-	(*File)(nil),              // 30: longshore.internal.File
+	(*NoteLocks)(nil),         // 5: longshore.internal.NoteLocks
+	(*AddedPoint)(nil),        // 6: longshore.internal.AddedPoint
+	(*StepBackup)(nil),        // 7: longshore.internal.StepBackup
+	(*Piece)(nil),             // 8: longshore.internal.Piece
+	(*PieceTable)(nil),        // 9: longshore.internal.PieceTable
+	(*CutName)(nil),           // 10: longshore.internal.CutName
+	(*CutRequest)(nil),        // 11: longshore.internal.CutRequest
+	(*WritePosition)(nil),     // 12: longshore.internal.WritePosition
+	(*NodePosition)(nil),      // 13: longshore.internal.NodePosition
+	(*WrittenSpans)(nil),      // 14: longshore.internal.WrittenSpans
+	(*CutResponse)(nil),       // 15: longshore.internal.CutResponse
+	(*HeldPiece)(nil),         // 16: longshore.internal.HeldPiece
+	(*CopyRequest)(nil),       // 17: longshore.internal.CopyRequest
+	(*CopyOrder)(nil),         // 18: longshore.internal.CopyOrder
+	(*CopyResponse)(nil),      // 19: longshore.internal.CopyResponse
+	(*CopiedTable)(nil),       // 20: longshore.internal.CopiedTable
+	(*CopiedFile)(nil),        // 21: longshore.internal.CopiedFile
+	(*StepBackup_Taken)(nil),  // 22: longshore.internal.StepBackup.Taken
+	(*StepBackup_Commit)(nil), // 23: longshore.internal.StepBackup.Commit
+	nil,                       // 24: longshore.internal.StepBackup.Taken.PositionsEntry
+	nil,                       // 25: longshore.internal.CutRequest.MarkedEntry
+	nil,                       // 26: longshore.internal.CutResponse.IndexesEntry
+	nil,                       // 27: longshore.internal.CutResponse.MarkedEntry
+	(*api.BackupRequest)(nil), // 28: longshore.v1.BackupRequest
+	(*CoordinatorLock)(nil),   // 29: longshore.internal.CoordinatorLock
+	(*api.Traffic)(nil),       // 30: longshore.v1.Traffic
+	(*Totals)(nil),            // 31: longshore.internal.Totals
+	(*File)(nil),              // 32: longshore.internal.File
 }
 var file_internal_pb_backup_proto_depIdxs = []int32{
-	27, // 0: longshore.internal.BackupRecord.request:type_name -> longshore.v1.BackupRequest
+	28, // 0: longshore.internal.BackupRecord.request:type_name -> longshore.v1.BackupRequest
 	0,  // 1: longshore.internal.BackupRecord.phase:type_name -> longshore.internal.BackupRecord.Phase
 	3,  // 2: longshore.internal.BackupRecord.standing:type_name -> longshore.internal.Standing
-	5,  // 3: longshore.internal.Standing.newest:type_name -> longshore.internal.AddedPoint
-	5,  // 4: longshore.internal.Standing.whole:type_name -> longshore.internal.AddedPoint
-	5,  // 5: longshore.internal.Standing.full:type_name -> longshore.internal.AddedPoint
-	21, // 6: longshore.internal.StepBackup.taken:type_name -> longshore.internal.StepBackup.Taken
-	22, // 7: longshore.internal.StepBackup.commit:type_name -> longshore.internal.StepBackup.Commit
-	8,  // 8: longshore.internal.Piece.tables:type_name -> longshore.internal.PieceTable
-	1,  // 9: longshore.internal.CutRequest.step:type_name -> longshore.internal.CutRequest.Step
-	7,  // 10: longshore.internal.CutRequest.piece:type_name -> longshore.internal.Piece
-	11, // 11: longshore.internal.CutRequest.since:type_name -> longshore.internal.WritePosition
-	24, // 12: longshore.internal.CutRequest.marked:type_name -> longshore.internal.CutRequest.MarkedEntry
-	11, // 13: longshore.internal.NodePosition.position:type_name -> longshore.internal.WritePosition
-	11, // 14: longshore.internal.WrittenSpans.end:type_name -> longshore.internal.WritePosition
-	13, // 15: longshore.internal.CutResponse.written:type_name -> longshore.internal.WrittenSpans
-	25, // 16: longshore.internal.CutResponse.indexes:type_name -> longshore.internal.CutResponse.IndexesEntry
-	26, // 17: longshore.internal.CutResponse.marked:type_name -> longshore.internal.CutResponse.MarkedEntry
-	7,  // 18: longshore.internal.HeldPiece.piece:type_name -> longshore.internal.Piece
-	17, // 19: longshore.internal.CopyRequest.order:type_name -> longshore.internal.CopyOrder
-	19, // 20: longshore.internal.CopyRequest.earlier:type_name -> longshore.internal.CopiedTable
-	11, // 21: longshore.internal.CopyOrder.since:type_name -> longshore.internal.WritePosition
-	28, // 22: longshore.internal.CopyResponse.traffic:type_name -> longshore.v1.Traffic
-	19, // 23: longshore.internal.CopyResponse.tables:type_name -> longshore.internal.CopiedTable
-	29, // 24: longshore.internal.CopiedTable.totals:type_name -> longshore.internal.Totals
-	20, // 25: longshore.internal.CopiedTable.files:type_name -> longshore.internal.CopiedFile
-	30, // 26: longshore.internal.CopiedFile.file:type_name -> longshore.internal.File
-	29, // 27: longshore.internal.CopiedFile.totals:type_name -> longshore.internal.Totals
-	23, // 28: longshore.internal.StepBackup.Taken.positions:type_name -> longshore.internal.StepBackup.Taken.PositionsEntry
-	29, // 29: longshore.internal.StepBackup.Commit.totals:type_name -> longshore.internal.Totals
-	28, // 30: longshore.internal.StepBackup.Commit.traffic:type_name -> longshore.v1.Traffic
-	12, // 31: longshore.internal.StepBackup.Taken.PositionsEntry.value:type_name -> longshore.internal.NodePosition
-	10, // 32: longshore.internal.Backups.Cut:input_type -> longshore.internal.CutRequest
-	11, // 33: longshore.internal.Backups.Written:input_type -> longshore.internal.WritePosition
-	9,  // 34: longshore.internal.Backups.Pieces:input_type -> longshore.internal.CutName
-	16, // 35: longshore.internal.Backups.Copy:input_type -> longshore.internal.CopyRequest
-	9,  // 36: longshore.internal.Backups.Release:input_type -> longshore.internal.CutName
-	14, // 37: longshore.internal.Backups.Cut:output_type -> longshore.internal.CutResponse
-	13, // 38: longshore.internal.Backups.Written:output_type -> longshore.internal.WrittenSpans
-	15, // 39: longshore.internal.Backups.Pieces:output_type -> longshore.internal.HeldPiece
-	18, // 40: longshore.internal.Backups.Copy:output_type -> longshore.internal.CopyResponse
-	14, // 41: longshore.internal.Backups.Release:output_type -> longshore.internal.CutResponse
-	37, // [37:42] is the sub-list for method output_type
-	32, // [32:37] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	6,  // 3: longshore.internal.Standing.newest:type_name -> longshore.internal.AddedPoint
+	6,  // 4: longshore.internal.Standing.whole:type_name -> longshore.internal.AddedPoint
+	6,  // 5: longshore.internal.Standing.full:type_name -> longshore.internal.AddedPoint
+	29, // 6: longshore.internal.NoteLocks.locks:type_name -> longshore.internal.CoordinatorLock
+	22, // 7: longshore.internal.StepBackup.taken:type_name -> longshore.internal.StepBackup.Taken
+	23, // 8: longshore.internal.StepBackup.commit:type_name -> longshore.internal.StepBackup.Commit
+	9,  // 9: longshore.internal.Piece.tables:type_name -> longshore.internal.PieceTable
+	1,  // 10: longshore.internal.CutRequest.step:type_name -> longshore.internal.CutRequest.Step
+	8,  // 11: longshore.internal.CutRequest.piece:type_name -> longshore.internal.Piece
+	12, // 12: longshore.internal.CutRequest.since:type_name -> longshore.internal.WritePosition
+	25, // 13: longshore.internal.CutRequest.marked:type_name -> longshore.internal.CutRequest.MarkedEntry
+	12, // 14: longshore.internal.NodePosition.position:type_name -> longshore.internal.WritePosition
+	12, // 15: longshore.internal.WrittenSpans.end:type_name -> longshore.internal.WritePosition
+	14, // 16: longshore.internal.CutResponse.written:type_name -> longshore.internal.WrittenSpans
+	26, // 17: longshore.internal.CutResponse.indexes:type_name -> longshore.internal.CutResponse.IndexesEntry
+	27, // 18: longshore.internal.CutResponse.marked:type_name -> longshore.internal.CutResponse.MarkedEntry
+	8,  // 19: longshore.internal.HeldPiece.piece:type_name -> longshore.internal.Piece
+	18, // 20: longshore.internal.CopyRequest.order:type_name -> longshore.internal.CopyOrder
+	20, // 21: longshore.internal.CopyRequest.earlier:type_name -> longshore.internal.CopiedTable
+	12, // 22: longshore.internal.CopyOrder.since:type_name -> longshore.internal.WritePosition
+	30, // 23: longshore.internal.CopyResponse.traffic:type_name -> longshore.v1.Traffic
+	20, // 24: longshore.internal.CopyResponse.tables:type_name -> longshore.internal.CopiedTable
+	31, // 25: longshore.internal.CopiedTable.totals:type_name -> longshore.internal.Totals
+	21, // 26: longshore.internal.CopiedTable.files:type_name -> longshore.internal.CopiedFile
+	32, // 27: longshore.internal.CopiedFile.file:type_name -> longshore.internal.File
+	31, // 28: longshore.internal.CopiedFile.totals:type_name -> longshore.internal.Totals
+	24, // 29: longshore.internal.StepBackup.Taken.positions:type_name -> longshore.internal.StepBackup.Taken.PositionsEntry
+	31, // 30: longshore.internal.StepBackup.Commit.totals:type_name -> longshore.internal.Totals
+	30, // 31: longshore.internal.StepBackup.Commit.traffic:type_name -> longshore.v1.Traffic
+	13, // 32: longshore.internal.StepBackup.Taken.PositionsEntry.value:type_name -> longshore.internal.NodePosition
+	11, // 33: longshore.internal.Backups.Cut:input_type -> longshore.internal.CutRequest
+	12, // 34: longshore.internal.Backups.Written:input_type -> longshore.internal.WritePosition
+	10, // 35: longshore.internal.Backups.Pieces:input_type -> longshore.internal.CutName
+	17, // 36: longshore.internal.Backups.Copy:input_type -> longshore.internal.CopyRequest
+	10, // 37: longshore.internal.Backups.Release:input_type -> longshore.internal.CutName
+	15, // 38: longshore.internal.Backups.Cut:output_type -> longshore.internal.CutResponse
+	14, // 39: longshore.internal.Backups.Written:output_type -> longshore.internal.WrittenSpans
+	16, // 40: longshore.internal.Backups.Pieces:output_type -> longshore.internal.HeldPiece
+	19, // 41: longshore.internal.Backups.Copy:output_type -> longshore.internal.CopyResponse
+	15, // 42: longshore.internal.Backups.Release:output_type -> longshore.internal.CutResponse
+	38, // [38:43] is the sub-list for method output_type
+	33, // [33:38] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_internal_pb_backup_proto_init() }
@@ -2444,7 +2524,7 @@ func file_internal_pb_backup_proto_init() {
 	}
 	file_internal_pb_cluster_proto_init()
 	file_internal_pb_shard_proto_init()
-	file_internal_pb_backup_proto_msgTypes[4].OneofWrappers = []any{
+	file_internal_pb_backup_proto_msgTypes[5].OneofWrappers = []any{
 		(*StepBackup_Begin)(nil),
 		(*StepBackup_Taken_)(nil),
 		(*StepBackup_Abandon)(nil),
@@ -2461,7 +2541,7 @@ func file_internal_pb_backup_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_pb_backup_proto_rawDesc), len(file_internal_pb_backup_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   25,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -22,6 +22,7 @@ const (
 	Control_Session_FullMethodName         = "/longshore.internal.Control/Session"
 	Control_Manifest_FullMethodName        = "/longshore.internal.Control/Manifest"
 	Control_GetConnectivity_FullMethodName = "/longshore.internal.Control/GetConnectivity"
+	Control_GetLock_FullMethodName         = "/longshore.internal.Control/GetLock"
 	Control_CheckDeletion_FullMethodName   = "/longshore.internal.Control/CheckDeletion"
 )
 
@@ -40,6 +41,8 @@ type ControlClient interface {
 	Manifest(ctx context.Context, in *ManifestRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ManifestPart], error)
 	// GetConnectivity is answered by any coordinator, about itself.
 	GetConnectivity(ctx context.Context, in *ConnectivityRequest, opts ...grpc.CallOption) (*Connectivity, error)
+	// GetLock is answered by any coordinator, about itself, once it has applied a change of the leader that asks.
+	GetLock(ctx context.Context, in *LockRequest, opts ...grpc.CallOption) (*CoordinatorLock, error)
 	// CheckDeletion says which of the data that a process has no use for can be deleted: see process.Custodian.
 	CheckDeletion(ctx context.Context, in *DeletionRequest, opts ...grpc.CallOption) (*DeletionResponse, error)
 }
@@ -94,6 +97,16 @@ func (c *controlClient) GetConnectivity(ctx context.Context, in *ConnectivityReq
 	return out, nil
 }
 
+func (c *controlClient) GetLock(ctx context.Context, in *LockRequest, opts ...grpc.CallOption) (*CoordinatorLock, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(CoordinatorLock)
+	err := c.cc.Invoke(ctx, Control_GetLock_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *controlClient) CheckDeletion(ctx context.Context, in *DeletionRequest, opts ...grpc.CallOption) (*DeletionResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(DeletionResponse)
@@ -119,6 +132,8 @@ type ControlServer interface {
 	Manifest(*ManifestRequest, grpc.ServerStreamingServer[ManifestPart]) error
 	// GetConnectivity is answered by any coordinator, about itself.
 	GetConnectivity(context.Context, *ConnectivityRequest) (*Connectivity, error)
+	// GetLock is answered by any coordinator, about itself, once it has applied a change of the leader that asks.
+	GetLock(context.Context, *LockRequest) (*CoordinatorLock, error)
 	// CheckDeletion says which of the data that a process has no use for can be deleted: see process.Custodian.
 	CheckDeletion(context.Context, *DeletionRequest) (*DeletionResponse, error)
 	mustEmbedUnimplementedControlServer()
@@ -139,6 +154,9 @@ func (UnimplementedControlServer) Manifest(*ManifestRequest, grpc.ServerStreamin
 }
 func (UnimplementedControlServer) GetConnectivity(context.Context, *ConnectivityRequest) (*Connectivity, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetConnectivity not implemented")
+}
+func (UnimplementedControlServer) GetLock(context.Context, *LockRequest) (*CoordinatorLock, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetLock not implemented")
 }
 func (UnimplementedControlServer) CheckDeletion(context.Context, *DeletionRequest) (*DeletionResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method CheckDeletion not implemented")
@@ -200,6 +218,24 @@ func _Control_GetConnectivity_Handler(srv interface{}, ctx context.Context, dec 
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Control_GetLock_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(LockRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ControlServer).GetLock(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Control_GetLock_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ControlServer).GetLock(ctx, req.(*LockRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Control_CheckDeletion_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(DeletionRequest)
 	if err := dec(in); err != nil {
@@ -228,6 +264,10 @@ var Control_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "GetConnectivity",
 			Handler:    _Control_GetConnectivity_Handler,
+		},
+		{
+			MethodName: "GetLock",
+			Handler:    _Control_GetLock_Handler,
 		},
 		{
 			MethodName: "CheckDeletion",

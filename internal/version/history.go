@@ -11,11 +11,13 @@ var introduced = map[protoreflect.FullName]uint32{
 	"longshore.internal.Command.set_frozen":     6,
 	"longshore.internal.Command.confirm_freeze": 6,
 
-	"longshore.internal.Command.open_standby": 6,
-	"longshore.internal.Command.step_standby": 6,
-	"longshore.internal.JobRecord.standby":    6,
-	"longshore.internal.TableRecord.standby":  6,
-	"longshore.internal.TableRecord.content":  6,
+	"longshore.internal.Command.open_standby":      6,
+	"longshore.internal.Command.step_standby":      6,
+	"longshore.internal.JobRecord.standby":         6,
+	"longshore.internal.TableRecord.standby":       6,
+	"longshore.internal.TableRecord.content":       6,
+	"longshore.internal.Command.note_locks":        6,
+	"longshore.internal.StepBackup.Taken.previous": 6,
 
 	"longshore.internal.Replica.since_gen": 6,
 

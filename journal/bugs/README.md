@@ -17,6 +17,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Many archived or denied files held up other tables](archived-files-hold-up-other-tables.md)
 - [Three ways in which `--as-of` took a wrong point after a take-over](as-of-after-take-overs.md)
 - [`--as-of` took an older point in half a copy](as-of-in-half-a-copy.md)
+- [`--as-of` passed over a lost point](as-of-passes-over-a-lost-point.md)
 - [`--as-of` skipped a point that a copy had failed to bring](as-of-skips-a-middle-point.md)
 - [A deleted misdated point blocked restores from a copy with no history](awaited-misdated-point.md)
 - [Every trial upload to Azure was stored](azure-trial-upload-is-stored.md)
@@ -400,6 +401,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A refused removal of a coordinator happened afterwards](refused-removal-acts-later.md)
 - [A refused `recover --gone` still gave a keeper up](refused-removal-gives-a-keeper-up.md)
 - [A snapshot that was never installed erased a kept copy](refused-snapshot-erases-a-remnant.md)
+- [A rehearsal or a clone became a repository's owner](rehearsal-becomes-the-owner.md)
 - [A rehearsal's points still counted after the owner had taken its repository back](rehearsal-outlasts-a-take-over.md)
 - [A relay passed connections on to whatever had a former member's address](relay-dials-a-former-member.md)
 - [A remnant lacked the writes that followed a merge which its node had only logged](remnant-lacks-writes-after-a-merge.md)
@@ -546,6 +548,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A take-over of a lost history could be undone](take-over-of-a-lost-history.md)
 - [A thawed table stayed hidden among thousands of archived ones](thawed-table-waits.md)
 - [A job's time left was wrong by thousands of times](time-left-far-off.md)
+- [A timeout at the store counted as a refusal](timed-out-delete-counts-as-refused.md)
 - [A crash or a full disk in mid-restore left a node that never started again](torn-list-of-attached-files.md)
 - [A command's try could outlive the record of its answer](try-outlives-its-answer.md)
 - [A process and its clone both counted if a witness was rolled back while they ran](twins-beside-a-rolled-back-witness.md)

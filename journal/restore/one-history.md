@@ -1,5 +1,7 @@
 # One history for each repository
 
+The rules for who becomes the owner have since been [replaced](owner-by-word.md).
+
 ## The problem
 
 Who may add a point was guessed from table names, patterns, cluster ids and remembered jobs, and the newest point from clocks. Each counter-example had added a condition.

@@ -15,6 +15,10 @@ Each rule is followed by the bugs that taught it.
   - [A prune replaced a sound point by a damaged one](../bugs/prune-keeps-a-damaged-point.md)
 - **A request with no answer may still arrive.** A later try that succeeds does not change that, so leave word in the store.
   - [Holds, roots and deletions that came late](../restore/late-requests.md)
+  - [A timeout at the store counted as a refusal](../bugs/timed-out-delete-counts-as-refused.md)
+- **Infer no owner, and no missing point.** What two situations with opposite answers both show proves nothing. Ask the operator, or refuse.
+  - [A rehearsal or a clone became a repository's owner](../bugs/rehearsal-becomes-the-owner.md)
+  - [`--as-of` passed over a lost point](../bugs/as-of-passes-over-a-lost-point.md)
 - **One wrong answer is not damage.** Confirm it from another node, while the store serves the backup's root.
   - [A file that only one node lacked failed its table](../bugs/one-nodes-view-fails-table.md)
   - [`inspect --check` called a sound file damaged](../bugs/check-blames-sound-files.md)

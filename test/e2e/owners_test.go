@@ -5,7 +5,6 @@ import (
 	"errors"
 	"flag"
 	"fmt"
-	"maps"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -27,30 +26,26 @@ var ownerSeeds = flag.Uint64("owner-seeds", 2, "how many seeds TestNoMixOfComman
 type site struct {
 	*operator
 	name     string
-	made     map[*event]bool // as far as its catalog remembers
-	restored map[string]bool // by point
-	left     map[*vault]bool // it has been refused there as a former owner
-	snapshot *site
+	owns     map[*vault]*event // the take-overs and first points whose right it has
+	snapshot bool              // of its disks
 }
 
 // An event is the addition of a point.
 type event struct {
-	by           string
 	point, value string
-	old          bool // the fourth release has added it
-	takeOver     bool
-	pruned       bool // from any repository, so its time may choose an earlier point
+	claim        *event // the first of its owner's tenure
 }
 
 // A vault is a repository. Its events are its whole past, which no prune shortens.
 type vault struct {
 	dir    string
 	events []*event
+	copied bool // its history has come from a copy
 	// rejected has the events that take-overs have removed, here or in a repository that was then copied here.
 	rejected []*event
 }
 
-// A rivalry runs random commands of several clusters on three repositories, beside a naive model of their histories.
+// A rivalry runs random commands of several clusters on three repositories, beside a naive model that has one right outcome for each.
 type rivalry struct {
 	*operator // has the cluster that checks restores
 	*rand.Rand
@@ -121,7 +116,7 @@ func (r *rivalry) newName(kind string) string {
 }
 
 func (r *rivalry) newSite(o *operator) *site {
-	s := &site{operator: o.with(), name: r.newName("site"), made: map[*event]bool{}, left: map[*vault]bool{}, restored: map[string]bool{}}
+	s := &site{operator: o.with(), name: r.newName("site"), owns: map[*vault]*event{}}
 	s.dir += "-" + s.name
 	r.Cleanup(s.stopCluster)
 	s.up(3)
@@ -136,7 +131,7 @@ func (r *rivalry) upgradedSite() *site {
 		id := r.newName("job")
 		s.run("put", "orders", "key", id)
 		s.run("backup", "--repo", v.dir, "--tables", "orders", "--id", id, "--full")
-		if r.noteAdded(s, v, id, s.start("job", "wait", id, "--json")).old = true; i == 1 {
+		if r.noteAdded(s, v, id, s.start("job", "wait", id, "--json")); i == 1 {
 			r.rot(v)
 		}
 	}
@@ -144,6 +139,7 @@ func (r *rivalry) upgradedSite() *site {
 	s.program = ""
 	s.up(3)
 	s.retry("upgrade", "finish")
+	r.backUp(s, v, false)
 	r.copy(v, r.vaults[2], false)
 	return s
 }
@@ -169,12 +165,12 @@ func (r *rivalry) replace(s *site) {
 func (r *rivalry) takeSnapshot(s *site) {
 	s.kill()
 	r.must(os.CopyFS(s.dir+"-snapshot", os.DirFS(s.dir)))
-	s.snapshot = &site{made: maps.Clone(s.made), left: maps.Clone(s.left), restored: maps.Clone(s.restored)}
+	s.snapshot = true
 	s.up(3)
 }
 
 func (r *rivalry) goBackOrTakeSnapshot(s *site) {
-	if s.snapshot == nil {
+	if !s.snapshot {
 		r.takeSnapshot(s)
 		return
 	}
@@ -182,7 +178,7 @@ func (r *rivalry) goBackOrTakeSnapshot(s *site) {
 	s.kill()
 	r.must(os.RemoveAll(s.dir))
 	r.must(os.Rename(s.dir+"-snapshot", s.dir))
-	s.made, s.left, s.restored, s.snapshot = s.snapshot.made, s.snapshot.left, s.snapshot.restored, nil
+	s.owns, s.snapshot = map[*vault]*event{}, false
 	s.up(3)
 }
 
@@ -204,32 +200,16 @@ func (v *vault) newest() *event {
 	return v.events[len(v.events)-1]
 }
 
-// grownWithout reports whether v has grown from earlier, and neither by an event that has been rejected there, nor by
-// one that is suspect for the rejection of another of its site's, of which v has not heard.
-func (v *vault) grownWithout(earlier *vault, suspect func(e, rejected *event) bool) bool {
+// continues reports whether v has grown from earlier, by no event that has been rejected there.
+func (v *vault) continues(earlier *vault) bool {
 	n := len(earlier.events)
 	return len(v.events) >= n && slices.Equal(v.events[:n], earlier.events) &&
-		!slices.ContainsFunc(v.events[n:], func(e *event) bool {
-			return slices.ContainsFunc(earlier.rejected, func(r *event) bool {
-				return r == e || r.by == e.by && !slices.Contains(v.rejected, r) && suspect(e, r)
-			})
-		})
+		!slices.ContainsFunc(v.events[n:], func(e *event) bool { return slices.Contains(earlier.rejected, e) })
 }
 
-// continues reports whether v counts as a later state of earlier, given the command that has compared them. It must if the owner
-// has only gone on from a point after the rejected one, and must not if a site returns that earlier has no point of.
-// Between those lie failbacks and possible snapshots, which depend on elections that the model does not see.
-func (v *vault) continues(earlier *vault, compared *command) bool {
-	refused := compared.status() != 0 && unrelated.MatchString(compared.String())
-	return v.grownWithout(earlier, func(e, r *event) bool {
-		if !refused {
-			return !slices.ContainsFunc(earlier.events, func(kept *event) bool { return kept.by == e.by }) || r.takeOver && e.by != earlier.newest().by
-		}
-		return e.by != earlier.newest().by || e.takeOver || earlier.newest().point <= r.point
-	})
+func (s *site) isOwner(v *vault) bool {
+	return !v.copied && len(v.events) > 0 && s.owns[v] == v.newest().claim
 }
-
-var unrelated = regexp.MustCompile(`different histories|is not a copy of`)
 
 func (r *rivalry) open(v *vault) objstore.RetryingStore {
 	store, err := objstore.Open(r.ctx, v.dir, objstore.Options{})
@@ -260,50 +240,42 @@ func (r *rivalry) runSchedules(v *vault) {
 }
 
 func (r *rivalry) backUp(s *site, v *vault, takeOver bool, faults ...func()) {
-	owns := len(v.events) == 0 || s.made[v.newest()]
-	traces := slices.Concat(v.events, v.rejected, (&vault{dir: v.dir, events: r.events}).points()) // also the points that are set aside
-	former := slices.ContainsFunc(traces, func(e *event) bool { return e.by == s.name })
-	inherits := s.restored[v.newest().point] && slices.Contains(v.points(), v.newest()) && !former && len(s.left) == 0
+	allowed := takeOver || len(v.events) == 0 || s.isOwner(v)
 	id, full := r.newName("job"), r.IntN(4) == 0 || !r.isSound(v, v.newest())
-	r.Logf("%s of %s to %s: owns %v, inherits %v, takes over %v", id, s.name, filepath.Base(v.dir), owns, inherits, takeOver)
+	r.Logf("%s of %s to %s: allowed %v, takes over %v", id, s.name, filepath.Base(v.dir), allowed, takeOver)
 	s.retry("put", "orders", "key", id)
 	s.run("backup", "--repo", v.dir, "--tables", "orders", "--id", id, "--detach", fmt.Sprint("--full=", full), fmt.Sprint("--take-over=", takeOver))
 	for _, fault := range faults {
 		fault()
 	}
-	c := s.start("job", "wait", id, "--json")
-	if e := v.newest(); e.old && e.by == s.name && !owns { // with no history, that depends on whether it has taken a repository back
-		owns = c.status() == 0
-	}
-	if !owns && !inherits && !takeOver {
+	if c := s.start("job", "wait", id, "--json"); allowed {
+		r.noteAdded(s, v, id, c)
+	} else {
 		c.exits(1).says("--take-over")
-		for _, e := range v.events { // it now knows that it has been replaced
-			delete(s.made, e)
-		}
-		if former && !v.newest().old {
-			s.left[v] = true
-		}
-		return
 	}
-	delete(s.left, v)
-	r.noteAdded(s, v, id, c).takeOver = takeOver
 }
 
 // noteAdded records the point of a job that must succeed.
-func (r *rivalry) noteAdded(s *site, v *vault, id string, c *command) *event {
-	e := &event{by: s.name, value: id, point: decodeOne[struct {
+func (r *rivalry) noteAdded(s *site, v *vault, id string, c *command) {
+	e := &event{value: id, point: decodeOne[struct {
 		Point string `json:"point"`
 	}](c.exits(0)).Point}
-	r.events, v.events, s.made[e] = append(r.events, e), append(slices.Clone(v.events), e), true
-	return e
+	if !s.isOwner(v) {
+		s.owns[v] = e
+	}
+	e.claim = s.owns[v]
+	r.events, v.events, v.copied = append(r.events, e), append(slices.Clone(v.events), e), false
 }
 
 // misdate adds the point of a cluster whose clock is a month ahead, which is copied, and then deleted from the original.
 // No program has a setting for its clock, so the test stores that point itself.
 func (r *rivalry) misdate(s *site, v, other *vault) {
 	author := repositorytest.Owner
-	author.Cluster, author.TakeOver = backup.NewID(), true
-	e := &event{by: author.Cluster, value: r.newName("misdated")}
+	author.Cluster = backup.NewID()
+	r.must(repository.Create(r.ctx, r.open(v), nil))
+	r.must(author.TakeOver(r.ctx, r.open(v), nil, ""))
+	e := &event{value: r.newName("misdated")}
+	e.claim, v.copied = e, false
 	var err error
 	e.point, err = repositorytest.AddAs(r.ctx, r.open(v), author, 30*24*time.Hour, repositorytest.Tables{"orders": {"key": e.value}})
 	r.must(err)
@@ -312,9 +284,7 @@ func (r *rivalry) misdate(s *site, v, other *vault) {
 	r.copy(v, other, true)
 	r.must(os.Remove(v.root(e.point)))
 	r.backUp(s, v, true)
-	if r.copy(v, other, false); !slices.Equal(v.events, other.events) { // the first copy has ousted that site there
-		r.copy(v, other, true)
-	}
+	r.copy(v, other, false)
 }
 
 func (r *rivalry) rot(v *vault) {
@@ -349,14 +319,19 @@ func (r *rivalry) disturb(unsteady, v *vault, args ...string) {
 
 func (r *rivalry) prune(v *vault) {
 	sound, args := r.lastSound(v), []string{"backups", "prune", v.dir, "--keep-last", fmt.Sprint(1 + r.IntN(2))}
-	had := v.points()
+	lastOf := map[*event]*event{}
+	for _, e := range v.points() {
+		lastOf[e.claim] = e
+	}
 	r.disturb(v, v, args...)
 	c := r.start(args...)
 	if c.status(); r.lastSound(v) != sound {
 		r.Fatalf("a prune has removed the last sound point: %v", c)
 	}
-	for _, e := range had {
-		e.pruned = e.pruned || !slices.Contains(v.points(), e)
+	for _, e := range lastOf {
+		if !slices.Contains(v.points(), e) {
+			r.Fatalf("a prune has removed an owner's last point, %s: %v", e.point, c)
+		}
 	}
 }
 
@@ -370,9 +345,9 @@ func (r *rivalry) copy(from, to *vault, takeOver bool) {
 		r.Fatalf("a copy has harmed the last sound point: %v", c)
 	}
 	switch {
-	case to.continues(from, c) && !takeOver:
-	case from.continues(to, c) || takeOver:
-		to.events = from.events
+	case to.continues(from) && (!takeOver || from.continues(to)):
+	case takeOver || from.continues(to) && (to.copied || len(to.events) == 0 || from.newest().claim == to.newest().claim):
+		to.events, to.copied = from.events, true
 	default:
 		c.exits(1).says("different histories", "--take-over")
 		return
@@ -383,16 +358,16 @@ func (r *rivalry) copy(from, to *vault, takeOver bool) {
 	if r.checkTimes(to); c.status() != 0 {
 		c.says("not sound")
 	}
-	if e := from.newest(); from.continues(to, c) && r.isSound(from, e) && !r.isSound(to, e) {
+	if e := from.newest(); from.continues(to) && r.isSound(from, e) && !r.isSound(to, e) {
 		r.Fatalf("the copy lacks the newest point: %v", c)
 	}
 }
 
-// checkTimes checks that the time of a point that a copy has failed to bring chooses no other.
+// checkTimes checks that the time of a point that is missing chooses no other.
 func (r *rivalry) checkTimes(v *vault) {
 	for _, e := range v.events {
-		if at := repository.TimeOf(e.point); !e.pruned && !slices.Contains(v.points(), e) && at.Before(time.Now()) {
-			r.fail("inspect", v.dir, "--as-of", at.Format(time.RFC3339Nano)).says("no such recovery point")
+		if at := repository.TimeOf(e.point); !slices.Contains(v.points(), e) && at.Before(time.Now()) {
+			r.fail("inspect", v.dir, "--as-of", at.Format(time.RFC3339Nano)).says("--point")
 		}
 	}
 }
@@ -415,7 +390,6 @@ func (r *rivalry) restoreNewest(o *operator, want *event, sound bool, args ...st
 func (r *rivalry) restoreOn(s *site, v *vault) {
 	if e := v.newest(); r.isSound(v, e) {
 		r.restoreNewest(s.operator, e, true, v.dir)
-		s.restored[e.point] = true
 	}
 }
 
@@ -433,7 +407,7 @@ func (r *rivalry) checkRestores() {
 	if mirrored.status() == 0 {
 		r.start("job", "cancel", id).status() // it may have succeeded
 	}
-	if !ahead.continues(behind, mirrored) {
+	if !ahead.continues(behind) {
 		mirrored.exits(1).says("--point")
 	} else if e := ahead.newest(); slices.Contains(ahead.points(), e) || mirrored.status() == 0 {
 		mirrored.exits(0).says(e.point)

@@ -3,6 +3,7 @@ package e2e
 import (
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -19,7 +20,7 @@ func TestAMirrorOfAnotherRepositoryIsRefused(t *testing.T) {
 	h.dir += "-new"
 	h.up(3)
 	h.run("restore", continued)
-	h.run("backup", "--repo", continued)
+	h.run("backup", "--repo", continued, "--take-over")
 	h.run("backup", "--repo", unrelated)
 	h.fail("restore", h.repo.url, "--mirror", unrelated, "--prefix", "x/").says("is not a copy of")
 	h.run("restore", h.repo.url, "--mirror", continued, "--prefix", "x/")
@@ -131,8 +132,9 @@ func TestNoTimeChoosesARehearsalsPointOnceTheOwnerIsBack(t *testing.T) {
 	rehearsal.dir += "-rehearsal"
 	t.Cleanup(rehearsal.stopCluster)
 	rehearsal.up(3)
-	rehearsal.run("restore", h.repo.url)
-	rehearsal.run("backup", "--repo", h.repo.url)
+	rehearsal.run("restore", h.repo.url).shows("needs --take-over")
+	rehearsal.fail("backup", "--repo", h.repo.url).says("no restore changes that", "--take-over")
+	rehearsal.run("backup", "--repo", h.repo.url, "--take-over")
 	h.run("backups", "copy", h.repo.url, lagging)
 	h.fail("backup", "--repo", h.repo.url).says("--take-over")
 	h.run("restore", h.repo.url, "--prefix", "look/")
@@ -148,16 +150,18 @@ func TestNoTimeChoosesARehearsalsPointOnceTheOwnerIsBack(t *testing.T) {
 	h.run("restore", h.repo.url, "--prefix", "x/", "--point", all[1].ID)
 
 	rehearsal.run("backup", "--repo", h.repo.url, "--take-over")
-	h.fail(standing...).says("has used its --take-over", "job cancel standing")
-	h.run("job", "cancel", "standing")
-	h.run(standing[:len(standing)-2]...)
+	h.fail(standing...).says("has used its --take-over", "without --every")
+	h.run(standing[:4]...)
+	h.run(standing...)
+	h.run("backups", "prune", h.repo.url, "--keep-last", "1").shows("Left " + all[1].ID + ", which is a former owner's last point")
+	h.run("backups", "prune", h.repo.url, "--delete", all[1].ID).shows("Deleted "+all[1].ID, "Deleted 1 point")
 	rehearsal.fail("backup", "--repo", h.repo.url).says("taken the repository over")
 }
 
-func TestATakeOverThatWasNeverStoredLapsesWithTheNextOwner(t *testing.T) {
+func TestAJobThatHasYetToAddAPointTakesNothingFromTheNextOwner(t *testing.T) {
 	h := newHistory(newOperator(t), 1, 3)
 	h.run("backup", "--repo", h.repo.url)
-	// While a point is dated after its clock, the job stores no claim.
+	// While a point is dated after its clock, the job takes no cut.
 	misdated := h.repo.path("points/29990101-000000.000-00000000.json")
 	h.must(os.WriteFile(misdated, []byte("{}"), 0o600))
 	h.run("backup", "--repo", h.repo.url, "--take-over", "--id", "late", "--detach")
@@ -168,9 +172,66 @@ func TestATakeOverThatWasNeverStoredLapsesWithTheNextOwner(t *testing.T) {
 	next.dir += "-new"
 	t.Cleanup(next.stopCluster)
 	next.up(3)
-	next.run("restore", h.repo.url)
-	next.run("backup", "--repo", h.repo.url)
+	next.run("restore", h.repo.url, "--point", h.list()[0].ID)
+	next.run("backup", "--repo", h.repo.url, "--take-over")
 	h.up(3)
 	h.fail("job", "wait", "late").says("taken the repository over")
 	next.run("backup", "--repo", h.repo.url)
+}
+
+// A full point is dated at its cut, and stored after later ones.
+func TestNoTimePassesOverALostPointThatWasSlowToStore(t *testing.T) {
+	h := newHistory(newOperator(t), 1, 3)
+	h.run("backup", "--repo", h.repo.url, "--every", "1s", "--id", standingJob)
+	h.run("backup", "--repo", h.repo.url, "--full", "--id", "slow", "--rate-limit", "100B/s", "--detach")
+	var cut time.Time
+	h.eventually(func() error {
+		job := decodeOne[struct {
+			AsOf int64 `json:"as_of_unix_ms"`
+		}](h.run("job", "show", "slow", "--json"))
+		cut = time.UnixMilli(job.AsOf)
+		return unless(job.AsOf != 0, "the full backup has no cut")
+	})
+	h.awaitPoint()
+	h.run("job", "limit", "slow", "0")
+	h.run("job", "wait", "slow")
+	h.awaitPoint()
+	h.run("job", "cancel", standingJob)
+	all := h.list()
+	for i, p := range all[1:] {
+		h.run("inspect", h.repo.url, "--as-of", repository.TimeOf(p.ID).Add(-time.Millisecond).Format(time.RFC3339Nano)).shows(all[i].ID)
+	}
+	slow := slices.IndexFunc(all, func(p recoveryPoint) bool { return repository.TimeOf(p.ID).Equal(cut) })
+	h.must(os.Remove(h.repo.path("points/" + all[slow].ID + ".json")))
+	h.fail("restore", h.repo.url, "--prefix", "x/", "--as-of", all[slow].Time).says("--point " + all[slow-1].ID)
+	h.fail("restore", h.repo.url, "--replace", "--as-of", time.Now().Add(time.Hour).Format(time.RFC3339)).says("yet to come")
+}
+
+// A copy of a coordinator's folder has another lock, as the folder has after a reboot.
+func TestAClusterKeepsItsRepositoryUnlessAllItsCoordinatorsRebootAtOnce(t *testing.T) {
+	h := newHistory(newOperator(t), 1, 3)
+	h.run("backup", "--repo", h.repo.url, "--every", "8760h", "--id", standingJob)
+	reboot := func(names ...string) {
+		h.kill(names...)
+		for _, name := range names {
+			h.rollBack(name, h.snapshot(name))
+		}
+		h.up(3)
+	}
+	h.kill()
+	h.up(3)
+	h.run("backup", "--repo", h.repo.url)
+	for _, names := range [][]string{allCoordinators[:2], allCoordinators[2:], allCoordinators[:1]} {
+		reboot(names...)
+		h.awaitProblems()
+		h.run("backup", "--repo", h.repo.url)
+	}
+
+	reboot(allCoordinators...)
+	h.awaitStatusWords(true, "cannot be told from a copy of its disks", "--take-over")
+	h.fail("backup", "--repo", h.repo.url).says("cannot be told from a copy of its disks")
+	h.run("backup", "--repo", filepath.Join(h.work, "another"))
+	h.fail("backup", "--repo", h.repo.url).says("--take-over")
+	h.run("backup", "--repo", h.repo.url, "--take-over")
+	h.awaitProblems()
 }

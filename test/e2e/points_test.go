@@ -242,10 +242,10 @@ func (h *history) useKey(nodes int) string {
 func TestAPointStoresLittleAfterARenameOrARestore(t *testing.T) {
 	h := newHistory(newOperator(t), 1, 3)
 	full := h.addPoint(nil)
-	checkSmall := func(what string) recoveryPoint {
+	checkSmall := func(what string, flags ...string) recoveryPoint {
 		t.Helper()
 		h.writeUnevenly()
-		p := h.addPoint(nil)
+		p := h.addPoint(nil, flags...)
 		if p.AddedBytes > full.AddedBytes/20 {
 			t.Errorf("after %s, a point added %d bytes to %d", what, p.AddedBytes, full.AddedBytes)
 		}
@@ -258,7 +258,7 @@ func TestAPointStoresLittleAfterARenameOrARestore(t *testing.T) {
 	other := filepath.Join(h.work, "other")
 	h.run("backups", "copy", h.repo.url, other)
 	h.run("table", "create", "spare")
-	h.run("backup", "--repo", other, "--tables", "spare")
+	h.run("backup", "--repo", other, "--tables", "spare", "--take-over")
 
 	h.stopCluster()
 	h.dir += "-new"
@@ -277,7 +277,7 @@ func TestAPointStoresLittleAfterARenameOrARestore(t *testing.T) {
 	h.run("backup", "--repo", other)
 	h.run("table", "drop", "--tables", "*", "--yes")
 	h.now = contents{}.add(h.checkRestore(last.ID, h.repo.url), h.now)
-	last = checkSmall("a restore into a new cluster, under a prefix")
+	last = checkSmall("a restore into a new cluster, under a prefix", "--take-over")
 	if again := h.addPoint(nil, "--full"); again.AddedBytes < again.Bytes {
 		t.Errorf("--full added only %+v", again)
 	}
@@ -403,11 +403,11 @@ func TestAClusterThatReturnsLeavesTheFilesThatLaterPointsShare(t *testing.T) {
 	h.operator = second
 	h.up(3)
 	h.restore(h.repo.url)
-	child := h.addPoint(nil)
+	child := h.addPoint(nil, "--take-over")
 	holds := decodeOne[struct {
 		Holds []string `json:"holds"`
 	}](h.run("backups", "prune", h.repo.url, "--keep-last", "1", "--json")).Holds
-	h.run("backups", "prune", h.repo.url, "--keep-last", "1", "--release", holds[0]).shows("leaving 1 point")
+	h.run("backups", "prune", h.repo.url, "--keep-last", "1", "--release", holds[0], "--delete", h.list()[0].ID).shows("leaving 1 point")
 
 	first.up(3)
 	first.fail("job", "wait", "j")

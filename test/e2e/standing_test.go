@@ -151,18 +151,16 @@ func TestAReplacedClusterAddsNoMorePoints(t *testing.T) {
 	successor.fail("backup", "--repo", old.repo.url).says("another cluster", "--take-over") // as in a rehearsal
 
 	old.run("job", "pause", standingJob)
-	successor.eventually(func() error { // a point that had begun may still be added
-		successor.names++
-		successor.restore(old.repo.url, "--prefix", fmt.Sprint("try", successor.names, "/"))
-		c := successor.start("backup", "--repo", old.repo.url)
-		return unless(c.status() == 0, "%v", c)
-	})
+	successor.restore(old.repo.url, "--prefix", "again/")
+	successor.fail("backup", "--repo", old.repo.url).says("--take-over")
+	successor.run("backup", "--repo", old.repo.url, "--take-over")
 	successor.run(standing...)
 	successor.run("job", "pause", standingJob)
 	old.fail("backup", "--repo", old.repo.url).says("taken the repository over", "--take-over")
 	copied, stale, fresh := filepath.Join(old.work, "copy"), filepath.Join(old.work, "stale"), filepath.Join(old.work, "fresh")
 	old.run("backups", "copy", old.repo.url, copied)
-	old.fail("backup", "--repo", copied).says("taken the repository over")
+	old.fail("backup", "--repo", copied).says("a copy has no owner")
+	successor.fail("backup", "--repo", copied).says("a copy has no owner")
 	old.run("backup", "--repo", stale)
 	successor.run("backup", "--repo", fresh)
 	old.fail("backups", "copy", stale, fresh).says("--take-over")

@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"github.com/longshore-db/longshore/api"
@@ -26,6 +27,8 @@ type jobSet struct {
 	Name      string
 	Replacing tables // what the paused replacement is to swap in
 	Point     tables // what each recovery point of the paused standing backup holds
+	// Locked says that the catalog lists its coordinators' locks, as it does since format 6. An unpacked set is then a clone.
+	Locked bool
 }
 
 // addJobs leaves a finished and a paused job of each kind, a cancelled restore, and a drop of several tables.
@@ -65,7 +68,7 @@ func (c *cluster) addJobs(model tables, name string) jobSet {
 	c.control(&api.ControlJobRequest{Id: name + "-cancelled", Action: api.ControlJobRequest_ACTION_CANCEL})
 	c.hold(&api.RestoreRequest{Url: url, Id: name + "-verifying", VerifyOnly: true, Plaintext: true})
 	c.hold(&api.RestoreRequest{Url: url, Id: name + "-replacing", Prefix: prefix, Tables: []string{"c"}, Replace: true, KeepOld: "old/", Plaintext: true})
-	return jobSet{Name: name, Replacing: tables{prefix + "c": source["c"]}, Point: tables{prefix + "a": source["a"], prefix + "b": source["b"]}}
+	return jobSet{Name: name, Locked: true, Replacing: tables{prefix + "c": source["c"]}, Point: tables{prefix + "a": source["a"], prefix + "b": source["b"]}}
 }
 
 // checkJobs finishes the paused jobs of a set, and applies them to the model.
@@ -89,7 +92,9 @@ func (c *cluster) checkJobs(model tables, s jobSet) {
 			c.Errorf("resuming job %s gave %v", standing, err)
 		}
 	} else {
-		c.control(resume)
+		if c.control(resume); s.Locked {
+			c.takeOverFor(standing, s.Point)
+		}
 		c.until("there is another point", func() bool { return c.job(standing).Points > points })
 	}
 	c.control(&api.ControlJobRequest{Id: standing, Action: api.ControlJobRequest_ACTION_CANCEL})
@@ -100,6 +105,16 @@ func (c *cluster) checkJobs(model tables, s jobSet) {
 	for table, pairs := range s.Replacing {
 		model["old/"+table], model[table] = model[table], pairs
 	}
+}
+
+// takeOverFor lets the standing backup of a cluster on copied disks go on.
+func (c *cluster) takeOverFor(standing string, point tables) {
+	c.until("the job asks for a take-over", func() bool { return strings.Contains(c.job(standing).Reason, "--take-over") })
+	_, err := c.admin.Backup(c.ctx, &api.BackupRequest{
+		Url: urlOf(standing), Id: standing + "-again", Plaintext: true, Repository: true, TakeOver: true, Tables: slices.Collect(maps.Keys(point)),
+	})
+	c.must(err)
+	c.succeeds(standing + "-again")
 }
 
 // addLateJob leaves a paused restore with one table that is open and written to, although a replica holds only its log.

@@ -4,8 +4,11 @@ import (
 	"archive/zip"
 	"errors"
 	"os"
+	"slices"
 	"testing"
+	"time"
 
+	"github.com/longshore-db/longshore/backup/backuptest"
 	"github.com/longshore-db/longshore/internal/storage/repository"
 )
 
@@ -25,5 +28,35 @@ func TestASavedHistoryKeepsItsGapAndItsTakeOver(t *testing.T) {
 	}
 	if _, err := repository.Copy(t.Context(), later, main, nil); !errors.Is(err, repository.ErrDiverged) {
 		t.Errorf("a copy of the rejected history gave %v", err)
+	}
+}
+
+// Real clusters made these sets, with a point after each write. In "main", a made two points, b took over and made two,
+// and a took the repository back and made two. "west" was a copy with one point of a, to which b added two. A copy with
+// --take-over then brought two more of a, from the same time, and a plain one brought its last.
+func TestSavedTakeOversKeepEachOwnersLastPointAndGiveNoWrongOne(t *testing.T) {
+	for _, set := range []string{"owners-3.zip", "owners-4.zip"} {
+		dir, archive := t.TempDir(), value(zip.OpenReader("testdata/taken-over/"+set))
+		value(0, errors.Join(os.CopyFS(dir, archive), archive.Close()))
+		for name, want := range map[string]struct{ chosen, kept []int }{"main": {[]int{1, 4, 5}, []int{1, 3, 5}}, "west": {[]int{5}, []int{2, 5}}} {
+			store, _ := openRepository(t, dir, name)
+			ids := value(repository.IDs(t.Context(), store))
+			for i := 1; i < len(ids); i++ { // the formats differ on the time just after the last shared point
+				found, err := repository.Find(t.Context(), store, nil, repository.Choice{AsOf: repository.TimeOf(ids[i]).Add(time.Millisecond)})
+				if (err == nil) != slices.Contains(want.chosen, i) || err == nil && found.ID != ids[i] {
+					t.Errorf("in %s of %s, the time of point %d gave %s and %v", name, set, i, found.ID, err)
+				}
+			}
+			value(repository.Prune(t.Context(), store, nil, repository.PruneOptions{}))
+			value(repository.Prune(t.Context(), store, nil, repository.PruneOptions{}))
+			var kept []int
+			for _, id := range value(repository.IDs(t.Context(), store)) {
+				kept = append(kept, slices.Index(ids, id))
+				backuptest.Contents(t, value(repository.Open(t.Context(), store, nil, id)))
+			}
+			if !slices.Equal(kept, want.kept) {
+				t.Errorf("prunes of %s in %s kept the points %v, want %v", name, set, kept, want.kept)
+			}
+		}
 	}
 }

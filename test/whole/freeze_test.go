@@ -64,7 +64,12 @@ func TestAPlannedMoveLosesNoWriteUnderFaults(t *testing.T) {
 		w.Within(10*time.Minute, func() error { return old.Start("freeze").Err() })
 		clients.frozen.Store(true)
 		<-faulted
-		old.Run("backup", "--repo", url)
+		if status, _, stderr := old.Start("backup", "--repo", url).Wait(); status != 0 {
+			if !strings.Contains(stderr, "cannot be told from a copy of its disks") { // as after a power cut of all its coordinators
+				w.Fatal(stderr)
+			}
+			old.Run("backup", "--repo", url, "--take-over")
+		}
 		next.Run("job", "promote", "standby")
 		clients.stop()
 

@@ -312,6 +312,9 @@ func (c *Catalog) apply(command *pb.Command) error {
 	case *pb.Command_RecordHistory:
 		c.recordHistory(k.RecordHistory)
 		return nil
+	case *pb.Command_NoteLocks:
+		c.noteLocks(k.NoteLocks)
+		return nil
 	case *pb.Command_StepBackup:
 		return c.stepBackup(k.StepBackup)
 	}

@@ -20,8 +20,24 @@ func (c *Catalog) HistoryTerm(term string) *pb.HistoryPosition {
 	return nil
 }
 
-// HistoryTerms returns all those records. The caller must not change them.
-func (c *Catalog) HistoryTerms() []*pb.HistoryPosition { return c.header.Histories }
+// HasHistories reports whether the cluster has begun a term in any repository.
+func (c *Catalog) HasHistories() bool { return len(c.header.Histories) > 0 }
+
+// OriginalLocks returns the last lock at which each coordinator has been seen. The caller must not change them.
+func (c *Catalog) OriginalLocks() []*pb.CoordinatorLock { return c.header.OriginalLocks }
+
+func (c *Catalog) noteLocks(cmd *pb.NoteLocks) {
+	if cmd.Anew {
+		c.header.OriginalLocks = nil
+		for i, p := range c.header.Histories {
+			c.header.Histories[i] = &pb.HistoryPosition{Term: p.Term, Entries: p.Entries, Surrendered: p.Entries}
+		}
+	}
+	others := slices.DeleteFunc(slices.Clone(c.header.OriginalLocks), func(old *pb.CoordinatorLock) bool {
+		return slices.ContainsFunc(cmd.Locks, func(l *pb.CoordinatorLock) bool { return l.Name == old.Name })
+	})
+	c.header.OriginalLocks = append(others, cmd.Locks...)
+}
 
 func (c *Catalog) recordHistory(p *pb.HistoryPosition) {
 	known := c.HistoryTerm(p.Term)

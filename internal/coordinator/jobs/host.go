@@ -25,6 +25,8 @@ type Host struct {
 	HadKey bool
 	// MemberCredentials names those that this process, and the others that are connected to it, use.
 	MemberCredentials func() []string
+	// Lock is this coordinator's.
+	Lock *pb.CoordinatorLock
 }
 
 // Informed waits until a new leader has heard from the nodes that are live.

@@ -67,6 +67,8 @@ type Nodes interface {
 	CheckAccess(ctx context.Context, order *pb.Probe, majority bool) error
 	// CheckKeysAgree fails if another coordinator is known to have another backup key.
 	CheckKeysAgree(ctx context.Context) error
+	// Locks returns the lock of this coordinator, and those of the others that follow it and answer at once.
+	Locks(ctx context.Context) []*pb.CoordinatorLock
 	// StorePaths returns the tests of the nodes' paths to the store of a backup that is being written.
 	StorePaths(url string) StorePaths
 }

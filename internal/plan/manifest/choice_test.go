@@ -68,12 +68,33 @@ func TestAMirrorGivesNoPointThatWasGivenUpBeforeItsDate(t *testing.T) {
 		must(t, err)
 		return id
 	}
-	misdated := add(time.Hour)
+	misdated := add(-time.Hour) // the clock is three hours behind when it is right
 	must(t, errors.Join(os.CopyFS(lagging, os.DirFS(main)), os.Remove(filepath.Join(main, "points", misdated+".json"))))
-	right := add(0)
-	add(2 * time.Hour)
+	right := add(-3 * time.Hour)
+	add(0)
 	found := Identify(t.Context(), []string{main, lagging}, objstore.Options{}, nil, repository.Choice{AsOf: repository.TimeOf(misdated)})
 	if must(t, CheckChoice(t.Context(), found, objstore.Options{}, nil, backup.Selection{})); found[0].Err != nil || found[0].point != right || found[1].Err == nil {
 		t.Errorf("the locations are %+v", found)
+	}
+}
+
+func TestAMirrorAnswersForATimeOnlyWhatItsRootsShow(t *testing.T) {
+	main, lagging, longer := t.TempDir(), t.TempDir(), t.TempDir()
+	first := addPoint(t, main)
+	must(t, os.CopyFS(lagging, os.DirFS(main)))
+	time.Sleep(2 * time.Millisecond)
+	second := addPoint(t, main)
+	must(t, os.CopyFS(longer, os.DirFS(main)))
+	addPoint(t, main)
+	must(t, os.Remove(filepath.Join(main, "points", second+".json")))
+	choose := func(asOf time.Time, urls ...string) (string, error) {
+		found := Identify(t.Context(), urls, objstore.Options{}, nil, repository.Choice{AsOf: asOf})
+		return chosenPoint(found), CheckChoice(t.Context(), found, objstore.Options{}, nil, backup.Selection{})
+	}
+	if id, err := choose(repository.TimeOf(second), lagging, main); err == nil {
+		t.Errorf("a copy that lags gave %s", id)
+	}
+	if id, err := choose(repository.TimeOf(second).Add(-time.Millisecond), main, lagging, longer); id != first || err != nil {
+		t.Errorf("with a copy that has the next root, the choice gave %s and %v", id, err)
 	}
 }

@@ -58,6 +58,8 @@ type Identity struct {
 	// These are set if a repository's history was asked for the point, even if that cannot be opened.
 	state *repository.State
 	point string
+	final bool // as in [repository.Chosen]
+	asOf  time.Time
 	// empty says that the location has shown that it holds no repository.
 	empty bool
 }
@@ -104,7 +106,7 @@ func identify(ctx context.Context, urls []string, options objstore.Options, key 
 				err = context.Cause(ctx)
 			}
 			empty := len(urls) > 1 && err != nil && holdsNoPoints(ctx, urls[i], store, err)
-			found[i] = Identity{urls[i], chosen.Backup, err, chosen.State, chosen.ID, empty}
+			found[i] = Identity{urls[i], chosen.Backup, err, chosen.State, chosen.ID, chosen.Final, choice.AsOf, empty}
 		})
 	}
 	reads.Wait()

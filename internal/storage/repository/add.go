@@ -32,31 +32,37 @@ type Addition struct {
 
 func (a Addition) hold() Hold { return Hold{Kind: BackupHold, Owner: a.Folder, Attempt: a.Attempt} }
 
-// Begin holds the job's folders and the parent point, and returns that point's id. The parent is the newest point, or
-// [Addition.Origin] if the newest is of an earlier origin. It returns no id, and holds no point, if there is
-// no such point or full is set. It releases the holds of earlier attempts.
+// A Start says what a point follows. Either id may be empty.
+type Start struct {
+	// Parent is the point to compare with: the newest, or [Addition.Origin] if the newest is of an earlier origin.
+	Parent string
+	// Newest is the history's newest point, even if its root is missing. Unless another job takes a cut first, it is the [backup.Point.Previous].
+	Newest string
+}
+
+// Begin holds the job's folders and the parent point. With full, there is no parent. It releases the holds of earlier attempts.
 //
-// It first claims the repository, or fails with [ErrNotOwner].
+// It fails with [ErrNotOwner] unless the author owns the repository, or that is new.
 // It fails until now is past the newest point's time, so that points are in the order of their data with no time made up.
-func (a Addition) Begin(ctx context.Context, now func() time.Time, full bool) (parent string, _ error) {
+func (a Addition) Begin(ctx context.Context, now func() time.Time, full bool) (start Start, _ error) {
 	if err := Check(ctx, a.Store, a.Key); err != nil {
-		return "", err
+		return start, err
 	}
-	s, err := a.claim(ctx, now)
+	s, err := a.open(ctx, now)
 	if err != nil {
-		return "", err
+		return start, err
 	}
 	var b *backup.Backup
 	if ids := s.points(); !full && len(ids) > 0 {
-		parent, b, err = a.openParent(ctx, ids)
+		start.Parent, b, err = a.openParent(ctx, ids)
 	}
-	if err == nil {
+	if start.Newest = s.Newest; err == nil {
 		err = a.hold().Take(ctx, a.Store, b)
 	}
 	if a.Attempt--; err == nil && a.Attempt > 0 {
 		_ = a.Release(ctx) // the job tries again when it ends
 	}
-	return parent, err
+	return start, err
 }
 
 func (a Addition) openParent(ctx context.Context, ids []string) (id string, b *backup.Backup, err error) {
@@ -80,7 +86,7 @@ func (a Addition) Stamp(p *backup.Point) {
 }
 
 // Commit is [finalize.Root] for the point with the given id and parent. It also fails with [finalize.ErrIncomplete]
-// if an operator has released the attempt's hold, and with [ErrNotOwner] if another cluster has claimed the repository.
+// if an operator has released the attempt's hold, and with [ErrNotOwner] if another cluster has taken the repository over.
 func (a Addition) Commit(ctx context.Context, id, parent string, root []byte) (finalize.Result, error) {
 	hold := a.hold()
 	hold.Point = parent

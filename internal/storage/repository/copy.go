@@ -9,7 +9,6 @@ import (
 	"io/fs"
 	"maps"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
@@ -22,8 +21,8 @@ import (
 // rootTries bounds how often a copy stores a point's root. Each prune that had already chosen the point may delete it once.
 const rootTries = 4
 
-// Copied counts what a copy has stored. Backups counts points, or the single backup.
-type Copied struct{ Backups, Objects, Bytes int64 }
+// Copied counts what a copy has stored. Backups counts points, or the single backup. SetAside counts the points that its take-over has set aside.
+type Copied struct{ Backups, Objects, Bytes, SetAside int64 }
 
 // Copy stores in to whatever it lacks of the backup or repository in from, or has with other bytes. If it succeeds, it has
 // read or stored all that the backups in to need, and found that sound. Each root goes after all that it names.
@@ -38,8 +37,6 @@ type CopyOptions struct {
 	SkipExisting bool
 	// TakeOver gives the destination the source's history, where the copy would otherwise fail with [ErrDiverged].
 	TakeOver bool
-	// Source is the source's URL. That it lacks a point ends no wait for a copy from another URL.
-	Source string
 }
 
 // CopyWith is [Copy] with options.
@@ -104,7 +101,7 @@ func (c *copier) copyRepository(ctx context.Context) error {
 	}
 	for {
 		c.own = Hold{Kind: copyHold, Owner: backup.NewID()}
-		err := c.own.Take(ctx, c.to, nil)
+		err := c.takeHold(ctx)
 		if err == nil {
 			err = c.copyHeld(ctx)
 		}
@@ -112,6 +109,15 @@ func (c *copier) copyRepository(ctx context.Context) error {
 			return err
 		}
 	}
+}
+
+// takeHold stores the copy's hold. That also tries the conditional writes on which the destination's history rests.
+func (c *copier) takeHold(ctx context.Context) error {
+	err := backup.CheckConditional(ctx, c.to, c.own.object())
+	if errors.Is(err, objstore.ErrDenied) { // a store that lets nothing be replaced may refuse the second write so
+		return c.own.Take(ctx, c.to, nil)
+	}
+	return err
 }
 
 // copyHeld does the work of a copy that has its hold.
@@ -124,7 +130,7 @@ func (c *copier) copyHeld(ctx context.Context) error {
 		}
 	}
 	if err == nil {
-		err = c.readNotices(ctx, holds)
+		c.doomed, err = readNotices(ctx, c.to)
 	}
 	for _, step := range []func(context.Context) error{c.openPresent, c.survey, c.copyPoints, c.checkOthers} {
 		if err == nil {
@@ -138,25 +144,6 @@ func (c *copier) copyHeld(ctx context.Context) error {
 		return fmt.Errorf("%d of the points are not sound or cannot be copied, and the others are copied; the last of those: %w", len(c.failed), c.failed[len(c.failed)-1])
 	}
 	return err
-}
-
-func (c *copier) readNotices(ctx context.Context, l holdList) error {
-	c.doomed = map[string]Hold{}
-	for _, h := range l.holds {
-		if h.Kind != pruneHold || !l.stands(h) {
-			continue
-		}
-		names, err := readAll(ctx, c.to, h.object())
-		if absent(err) { // that prune has finished
-			continue
-		} else if err != nil {
-			return err
-		}
-		for name := range strings.SplitSeq(strings.TrimSpace(string(names)), "\n") {
-			c.doomed[name] = h
-		}
-	}
-	return nil
 }
 
 func (c *copier) openPresent(ctx context.Context) error {
@@ -192,25 +179,9 @@ func (c *copier) copyPoints(ctx context.Context) error {
 		if err != nil {
 			return err
 		} else if missed = c.notDone(wanted); len(missed) == 0 {
-			return c.narrowGap(ctx, from)
+			return nil
 		}
 	}
-}
-
-// narrowGap leaves in the destination's gaps only the points that the copy could not bring.
-func (c *copier) narrowGap(ctx context.Context, from *State) error {
-	to, err := extend(ctx, c.to, c.key, func(to *State) (*history, error) {
-		h := to.history
-		h.Gaps = gapsOfCopy(from, to, max(from.Newest, from.expected), false).until(h.Newest)
-		if slices.Equal(h.Gaps, to.Gaps) || to.number == 0 || !to.Continues(from) {
-			return nil, nil
-		}
-		return &h, nil
-	})
-	if err == nil && to.number == 0 {
-		forgetAwaited(ctx, c.to, from, to, c.options.TakeOver)
-	}
-	return err
 }
 
 // copyHistory has the destination's history cover the source's points, and returns the source's state.
@@ -227,28 +198,24 @@ func (c *copier) copyHistory(ctx context.Context) (*State, error) {
 	} else if len(from.points()) == 0 {
 		return nil, fmt.Errorf("%w: the source shows none", ErrNoPoint)
 	}
-	from.name = hexDigest([]byte(c.options.Source))[:16]
+	var counted []string
 	to, err := extend(ctx, c.to, c.key, func(to *State) (*history, error) {
 		if err := to.InferTerms(ctx, c.to, c.key); err != nil {
 			return nil, err
 		}
-		return follow(from, to, c.takeOver, c.arriving, c.clusterOf)
+		h, err := follow(from, to, c.takeOver, c.arriving)
+		if h != nil && c.takeOver {
+			counted, err = to.points(), c.doomed.checkNoRoots()
+		}
+		return h, err
 	})
-	if err == nil && to.number == 0 {
-		err = awaitMissing(ctx, c.to, from, to)
+	if err == nil {
+		c.copied.SetAside += int64(len(slices.DeleteFunc(counted, func(id string) bool { return !to.SetAside(id) })))
 	} else if errors.Is(err, ErrHistory) {
 		err = fmt.Errorf("at the destination: %w", err)
 	}
 	c.takeOver, c.source, c.follows = false, from, err == nil && (to.number == 0 || to.continues(from.history))
 	return from, err
-}
-
-// clusterOf returns the cluster that has added a point of the destination, or "" if that is not known.
-func (c *copier) clusterOf(id string) string {
-	if b := c.present[id]; b != nil {
-		return b.Point.Cluster
-	}
-	return ""
 }
 
 func (c *copier) notDone(ids []string) []string {
@@ -324,6 +291,9 @@ func (c *copier) releaseOthers(ctx context.Context, l holdList) (err error) {
 
 // copyPoint copies a point's objects, and then its root unless that is present.
 func (c *copier) copyPoint(ctx context.Context, b *backup.Backup) error {
+	if err := c.doomed.check(rootName(b.Point.ID)); err != nil {
+		return err
+	}
 	had, present := c.present[b.Point.ID]
 	same := had != nil && had.Digest == b.Digest
 	if err := c.mend(ctx, b, b.Data(), c.options.SkipExisting && same); err != nil || same {
@@ -348,9 +318,6 @@ func (c *copier) checkRoot(ctx context.Context, b *backup.Backup) error {
 // commitPoint stores the root of a point whose objects are all there. A second hold, which no other copy releases
 // before that root is stored, covers them from the check of the copy's own hold on.
 func (c *copier) commitPoint(ctx context.Context, b *backup.Backup) error {
-	if err := c.checkNotDoomed(rootName(b.Point.ID)); err != nil {
-		return err
-	}
 	h := Hold{Kind: commitHold, Owner: backup.NewID(), Point: b.Point.ID}
 	err := c.to.Put(ctx, h.object(), bytes.NewReader(b.Root()))
 	if err == nil {
@@ -398,7 +365,7 @@ func (c *copier) deleteTombstone(ctx context.Context, id string) error {
 	found, err := exists(ctx, c.to, tombstoneName(id)) // a copy needs no right to delete otherwise
 	if found {
 		if err = c.to.Delete(ctx, tombstoneName(id)); errors.Is(err, objstore.ErrDenied) {
-			return fmt.Errorf("%w it: %w", errDoomed, err)
+			return fmt.Errorf("%w it: %w", ErrPruning, err)
 		}
 	}
 	return err

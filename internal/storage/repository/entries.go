@@ -60,8 +60,12 @@ func decodeEntry(stored []byte) (h history, valid bool) {
 	if json.Unmarshal(stored, &e) != nil || e.SHA256 != hexDigest(e.History) {
 		return h, false
 	}
-	err := json.Unmarshal(e.History, &h, json.RejectUnknownMembers(true))
-	return h, err == nil
+	var read struct {
+		history
+		Gaps jsontext.Value `json:"gaps"` // of the fifth release; the roots show the same
+	}
+	err := json.Unmarshal(e.History, &read, json.RejectUnknownMembers(true))
+	return read.history, err == nil
 }
 
 // listEntries returns the entries' numbers, in order.
@@ -123,8 +127,9 @@ func readHistory(ctx context.Context, store Store, listed []string) (_ *State, e
 	}
 	s.expected = cmp.Or(s.Copied, s.Newest)
 	if s.number == 0 {
-		s.awaited, err = listAwaited(ctx, store)
-		s.expected, s.Gaps = max(s.expected, last(s.awaited).id), s.awaitedGaps()
+		s.expected, err = lastAwaited(ctx, store)
+		s.Newest = max(s.Newest, s.expected)
+		s.expected = s.Newest
 	} else if s.Newest != "" && !has(s.listed, s.Newest) {
 		err = s.findNewest(ctx, store)
 	}
@@ -197,46 +202,6 @@ func (s *State) readLastEntry(ctx context.Context, store Store) error {
 		"and at once back up or copy the right data there with --take-over", ErrHistory, entryName(s.number))
 }
 
-// InferTerms prepares for comparing histories. A repository with no entry gets a term for each cluster and selection,
-// in the order of their last points. One is disputed if an earlier owner has taken its selection back. That takes reading every root.
-func (s *State) InferTerms(ctx context.Context, store Store, key *backup.Key) error {
-	if s.number > 0 || s.Terms != nil {
-		return nil
-	}
-	selections, previous := map[string]string{}, ""
-	err := eachOf(ctx, store, key, s.listed, readable(func(b *backup.Backup) {
-		id := hexDigest([]byte(b.Point.Cluster + selectionOf(b.Point)))[:16]
-		next := term{Position: Position{Term: id}, Cluster: b.Point.Cluster, After: previous, Newest: b.Point.ID}
-		selections[id], previous = selectionOf(b.Point), b.Point.ID
-		if i := slices.IndexFunc(s.Terms, func(t term) bool { return t.Term == id }); i >= 0 {
-			next.After, next.TakeOver = s.Terms[i].After, s.Terms[i].TakeOver
-			for s.Terms = slices.Delete(s.Terms, i, i+1); i < len(s.Terms); i++ {
-				s.Terms[i].Disputed = s.Terms[i].Disputed || selections[s.Terms[i].Term] == selections[id]
-				next.TakeOver = next.TakeOver || s.Terms[i].Cluster != next.Cluster
-			}
-		}
-		s.Terms = append(s.Terms, next)
-	}))
-	for i := 1; i < len(s.Terms); i++ {
-		s.Terms[i].After = max(s.Terms[i].After, s.Terms[i-1].Newest)
-	}
-	return err
-}
-
-// Owner returns the last term or, with no history, the cluster of the newest readable point, or else "nobody".
-// Unlike its id, a cluster's terms are not those of its clones.
-func (s *State) Owner(ctx context.Context, store Store, key *backup.Key) (cluster string, err error) {
-	end := last(s.Terms)
-	if end.Entries > 0 {
-		return end.Term, nil
-	}
-	cluster = end.Cluster
-	for i := len(s.listed) - 1; s.Terms == nil && i >= 0 && cluster == "" && err == nil; i-- {
-		err = eachOf(ctx, store, key, s.listed[i:i+1], readable(func(b *backup.Backup) { cluster = b.Point.Cluster }))
-	}
-	return cmp.Or(cluster, "nobody"), err
-}
-
 // extend stores the history that change returns as the next entry, and looks again, until change returns nil.
 // That also finds out a write that succeeded only because a prune had freed its number.
 func extend(ctx context.Context, store Store, key *backup.Key, change func(*State) (*history, error)) (*State, error) {
@@ -257,6 +222,8 @@ func extend(ctx context.Context, store Store, key *backup.Key, change func(*Stat
 		}
 		if err == nil && s.number == 0 {
 			err = Check(ctx, store, key)
+		} else if err == nil && (s.number == 1 || next.Format > s.Format) { // the first entry's writer may have died before it did this
+			err = raiseMarker(ctx, store, key, next.Format)
 		}
 		if err != nil {
 			return nil, err
@@ -265,8 +232,8 @@ func extend(ctx context.Context, store Store, key *backup.Key, change func(*Stat
 		if err = store.PutNew(ctx, entryName(written), bytes.NewReader(stored)); err == nil {
 			err = store.PutNew(ctx, spareName(written), bytes.NewReader(stored))
 		}
-		if err == nil && written <= 2 { // the first entry's writer may have died here
-			err = raiseMarker(ctx, store, key)
+		if err == nil && written == 1 {
+			err = raiseMarker(ctx, store, key, next.Format)
 		}
 		if err != nil && !errors.Is(err, fs.ErrExist) {
 			return nil, err
@@ -274,12 +241,17 @@ func extend(ctx context.Context, store Store, key *backup.Key, change func(*Stat
 	}
 }
 
-// raiseMarker shuts out the releases that know no history. If the store lets nothing be replaced, their points show as unknown.
-func raiseMarker(ctx context.Context, store Store, key *backup.Key) error {
-	if marker, err := ReadMarker(ctx, store); err != nil || marker.HasHistory {
+// raiseMarker shuts out the releases that would misread a history of a format. If the store lets nothing be replaced,
+// the fourth release's points show as unknown, and the fifth takes the entries for damaged.
+func raiseMarker(ctx context.Context, store Store, key *backup.Key, format int) error {
+	raised := backup.HistoryMarker(key)
+	if format == linkedFormat {
+		raised = backup.LinkedMarker(key)
+	}
+	if marker, err := ReadMarker(ctx, store); err != nil || marker.Linked || marker.HasHistory && format != linkedFormat {
 		return err
 	}
-	_ = store.Put(ctx, backup.RootName, bytes.NewReader(backup.HistoryMarker(key))) // stores refuse that in many ways
+	_ = store.Put(ctx, backup.RootName, bytes.NewReader(raised)) // stores refuse that in many ways
 	return nil
 }
 

@@ -4,88 +4,95 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-
-	"github.com/longshore-db/longshore/backup"
+	"time"
 )
 
-// ErrDiverged means that neither of two repositories is a copy of the other, however old.
+// ErrDiverged means that a copy would replace its destination's history or owner, which takes an operator's word.
 var ErrDiverged = errors.New("the two repositories have different histories")
 
 // follow returns the history that the destination of a copy must have before it gets the source's points, or nil if it has that.
 // With takeOver, the source's history replaces any other, whose own points are set aside.
 // Those include the arriving ones, whose roots other copies may have sent.
-func follow(from, to *State, takeOver bool, arriving []string, clusterOf func(point string) string) (*history, error) {
+func follow(from, to *State, takeOver bool, arriving []string) (*history, error) {
 	wanted, newest := from.points(), last(to.points())
 	explained := !to.lost && (!to.unknown(newest) || has(wanted, newest))
-	foreignAfter, rejected := from.keepsUntil(to.history), slices.Concat(from.Rejected, to.Rejected)
-	beyond := slices.DeleteFunc(to.stillAwaited(), func(id string) bool { return !takeOver || id <= from.Newest })
-	ahead, behind := explained && to.Continues(from), explained && from.Continues(to) && len(beyond) == 0
+	ahead, behind := explained && to.Continues(from), explained && from.Continues(to)
 	switch {
-	case to.lost && !takeOver:
-		return nil, errHistoryLost
-	case ahead && from.number == 0 && to.number > 0 && from.expected > max(from.Newest, to.Newest) && !has(to.Aside, from.expected):
-		return nil, from.checkOwnerKnown() // its history would have to await that point too
-	case behind && to.number == 0 && len(rejected) > 0: // only an entry can hold those
-	case behind && slices.ContainsFunc(to.Aside, func(id string) bool { return has(wanted, id) }): // those count again
 	case ahead && (behind || !takeOver):
-		h := to.history
-		givenUp := slices.DeleteFunc(slices.Clone(wanted), func(id string) bool { return id == to.Highest && id > to.Newest || !to.GaveUp(from, id) })
-		h.Aside, h.Gaps, h.Rejected = to.asideWith(givenUp...), gapsOfCopy(from, to, newest, takeOver).until(h.Newest), to.rejecting(rejected)
-		if shared := min(from.Newest, to.keepsUntil(from.history)); last(from.Terms).Entries > 0 { // the source shows that those count
-			h.Aside = slices.DeleteFunc(h.Aside, func(id string) bool { return id <= shared && has(wanted, id) })
-		}
-		h.Terms = to.termsWithDisputesOf(from.history)
-		if to.number == 0 || len(h.Terms) == len(to.Terms) && slices.Equal(h.Aside, to.asideWith()) && slices.Equal(h.Gaps, to.Gaps) && slices.Equal(h.Rejected, to.Rejected) {
-			return nil, nil
-		}
-		return &h, nil
-	case behind:
-		if from.number == 0 && to.number == 0 {
-			return nil, nil
-		}
+		return to.keepFor(from), nil
 	case takeOver:
-		foreignAfter = from.sharedUntil(to.history)
-		for _, t := range to.Terms {
-			rejected = append(rejected, t.reach())
-		}
-	default:
+	case to.lost:
+		return nil, errHistoryLost
+	case !behind:
 		return nil, fmt.Errorf("%w: the destination %s, and the source %s; copy to another URL, or if the source has the right data, pass --take-over",
 			ErrDiverged, to.Describe(), from.Describe())
-	}
-	if err := from.checkOwnerKnown(); err != nil {
-		return nil, err
+	case to.Copied == "" && len(to.Terms) > 0 && !from.hasOwnerOf(to.history):
+		return nil, fmt.Errorf("%w: the destination %s, whose backups there would stop, since the source has been taken over by cluster %s; "+
+			"if the source has the right data, pass --take-over", ErrDiverged, to.Describe(), last(from.Terms).Cluster)
 	}
 	h := &history{
-		Terms: from.termsWithDisputesOf(to.history), Newest: from.Newest, Highest: max(from.Highest, from.Newest),
-		Copied: max(from.expected, last(wanted)), Rejected: from.rejecting(rejected),
-		Gaps: gapsOfCopy(from, to, min(newest, foreignAfter), takeOver).until(from.Newest),
+		Terms: from.termsWithDisputesOf(to.history), Newest: from.Newest, Highest: max(from.Highest, from.Newest), Copied: max(from.expected, last(wanted)),
 	}
-	known := slices.Concat(to.listed, to.asideWith(beyond...), arriving, []string{to.Newest}) // the newest's root may be on its way
+	shared := from.keepsUntil(to.history)
+	if !behind {
+		shared = from.sharedUntil(to.history)
+	}
+	known := slices.Concat(to.listed, to.asideWith(), arriving, []string{to.Newest}) // the newest's root may be on its way
 	h.Aside = slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(known))), func(id string) bool {
-		shared := id <= foreignAfter && !to.SetAside(id) || has(to.Aside, id) && h.regains(to.history, id, clusterOf(id))
-		return id == "" || has(wanted, id) || shared && !has(from.Aside, id)
+		return id == "" || has(wanted, id) || id <= shared && !to.SetAside(id) && !has(from.Aside, id)
 	})
+	var removed history
+	if !behind {
+		removed = to.beyond(shared, h.Aside)
+	}
+	h.remember(from.history, to.history, removed)
 	return h, nil
 }
 
-// checkOwnerKnown fails for a copy's source that has no entries and cannot show its newest point. Only that root names its owner.
-func (s *State) checkOwnerKnown() error {
-	const unknown = "nothing shows which cluster owns the source, since it has no history and"
-	switch {
-	case s.number > 0:
-	case s.expected > s.Newest:
-		return fmt.Errorf("%w: %s still awaits point %s; finish the copy into it, or to give up the points after %s, delete the objects that name them in its folder %s/",
-			ErrNoPoint, unknown, s.expected, s.Newest, awaitedFolder)
-	case last(s.Terms).Newest < s.Newest:
-		return fmt.Errorf("%w: %s its newest root is damaged; to give that point up, delete %s there", backup.ErrInvalid, unknown, rootName(s.Newest))
+// keepFor returns the history of a copy's destination that has all of its source's, or nil if that needs no change.
+func (s *State) keepFor(from *State) *history {
+	h, wanted := s.history, from.points()
+	h.Aside = s.asideWith(slices.DeleteFunc(slices.Clone(wanted), func(id string) bool { return id == s.Highest && id > s.Newest || !s.GaveUp(from, id) })...)
+	if shared := min(from.Newest, s.keepsUntil(from.history)); from.number > 0 { // the source shows that those count
+		h.Aside = slices.DeleteFunc(h.Aside, func(id string) bool { return id <= shared && has(wanted, id) })
 	}
-	return nil
+	h.Terms = s.termsWithDisputesOf(from.history)
+	h.remember(from.history)
+	if s.number == 0 || len(h.Terms) == len(s.Terms) && slices.Equal(h.Aside, s.asideWith()) && slices.Equal(h.Replaced, s.Replaced) &&
+		slices.EqualFunc(h.Overlaps, s.Overlaps, func(a, b period) bool { return a.From.Equal(b.From) && a.Until.Equal(b.Until) }) {
+		return nil
+	}
+	return &h
+}
+
+// beyond returns what a take-over removes from s: its terms, and the time from the last shared point until now.
+func (s *State) beyond(shared string, aside []string) (removed history) {
+	for _, t := range s.Terms {
+		removed.Replaced = append(removed.Replaced, term{Position: t.Position, Cluster: t.Cluster, Newest: t.Newest}) // the fifth release reads no other field
+	}
+	if i := slices.IndexFunc(aside, func(id string) bool { return !s.SetAside(id) }); i >= 0 {
+		since := TimeOf(shared).Add(time.Millisecond)
+		if shared == "" {
+			since = TimeOf(aside[i])
+		}
+		removed.Overlaps = []period{{since, time.Now().UTC().Truncate(time.Millisecond)}}
+	}
+	return removed
+}
+
+// hasOwnerOf reports whether h, which has grown from earlier, is still in the same tenure.
+func (h history) hasOwnerOf(earlier history) bool {
+	end := last(earlier.Terms)
+	if i := h.index(end.Term); i >= 0 {
+		return h.tenureOf(len(h.Terms)-1) <= i
+	}
+	return last(h.Terms).Cluster == end.Cluster
 }
 
 // Describe says where the history ends, as the predicate of a sentence.
 func (s *State) Describe() string {
 	text := "belongs to cluster " + last(s.Terms).Cluster
-	if newest := last(s.points()); newest != "" {
+	if newest := max(last(s.points()), s.expected); newest != "" {
 		text += " and ends with point " + newest
 	}
 	return text

@@ -1,20 +1,24 @@
 package repository
 
 import (
+	"cmp"
 	"slices"
+	"time"
 )
 
-// A repository has one history, which says who may add a point and which point is the newest. Each change to it is an
+// A repository has one history, which says who owns it and which point is the newest. Each change to it is an
 // entry: an object that holds the whole history, and is created under the next number by a conditional write.
 //
 //  1. An entry is stored before the root that it admits. So a reader that lists the points first finds them all in the history.
-//  2. A cluster records an entry's position in its catalog before it stores the entry, and extends only a history whose
-//     position it has recorded. Any other cluster must first claim the repository: see [Author].
+//  2. Only the owner adds points, and only an operator changes the owner: see owner.go.
 //  3. A backup takes its cut after that check, and once its clock is past the newest point. So the history's points sort by id.
 //  4. No two different entries share a position, in any repository. So positions show whether one history continues another.
 
 // keptTerms bounds the size of an entry. A copy that lags by more terms no longer counts as one.
 const keptTerms = 256
+
+// linkedFormat adds the point before each to its root, and the overlaps to the history. The fifth release reads only format 3.
+const linkedFormat = 4
 
 // A Position identifies a state of a history.
 type Position struct {
@@ -23,36 +27,44 @@ type Position struct {
 	Entries uint64 `json:"entries"`
 }
 
-// A term is a run of entries that one leading coordinator has stored.
+// A term is a run of entries that one leading coordinator has stored. A tenure is the run of terms of one owner.
 type term struct {
 	Position
 	Cluster string `json:"cluster"`
-	// Job is the folder of the backup that stored the first of them.
+	// Job is written and used only by the fifth release.
 	Job string `json:"job,omitempty"`
 	// After is the history's newest point before the term, and Newest that at its end.
 	After  string `json:"after,omitempty"`
 	Newest string `json:"newest,omitempty"`
 	// TakeOver means that an operator's take-over has begun the term.
 	TakeOver bool `json:"take_over,omitzero"`
-	// Disputed means that a take-over has gone back to data from before the term: see dispute.go.
+	// Disputed means that an earlier owner has taken the repository back since, so that both may have served at the time.
 	Disputed bool `json:"disputed,omitzero"`
+}
+
+// A period is a range of times, with both ends.
+type period struct {
+	From  time.Time `json:"from"`
+	Until time.Time `json:"until"`
 }
 
 // A history is what an entry holds.
 type history struct {
-	Terms []term `json:"terms"` // oldest first
+	// Format is zero for format 3. It never falls.
+	Format int    `json:"format,omitzero"`
+	Terms  []term `json:"terms"` // oldest first
 	// Newest is the point with the latest data. Its root may be yet to come, or deleted.
 	Newest string `json:"newest,omitempty"`
 	// Highest is the greatest id ever admitted. It is above Newest only if points have been given up, such as those of a clock that was ahead.
 	Highest string `json:"highest,omitempty"`
-	// Copied is set in an entry that a copy has stored. It is the last point that the copy is to bring.
+	// Copied is set if the history has come from a copy, and the repository so has no owner. It is the last point that the copy is to bring.
 	Copied string `json:"copied,omitempty"`
 	// Previous is the last point that ought to be there while a backup is still storing the root of Newest.
 	Previous string `json:"previous,omitempty"`
-	// Rejected has the terms that copies' take-overs have removed or shortened, as far as they had run: see rejected.go.
-	Rejected []reach `json:"rejected,omitempty"`
-	// Gaps last, whatever is added since, until copies have ended them.
-	Gaps gaps `json:"gaps,omitempty"`
+	// Replaced has the terms that copies' take-overs have removed or shortened, as far as they had run. Overlaps has the
+	// times in which those terms' clusters may have served. Every later entry keeps both, and every copy passes them on.
+	Replaced []term   `json:"rejected,omitempty"`
+	Overlaps []period `json:"overlaps,omitempty"`
 	// Aside has, in order, points in this store that are not part of the history. Copies do not pass them on.
 	Aside []string `json:"aside,omitempty"`
 }
@@ -65,16 +77,54 @@ func last[T any](list []T) (item T) {
 	return item
 }
 
-func (h history) find(id string) (term, bool) {
-	if i := slices.IndexFunc(h.Terms, func(t term) bool { return t.Term == id }); i >= 0 {
-		return h.Terms[i], true
-	}
-	return term{}, false
+// index returns the place of the term with the given id, or -1.
+func (h history) index(id string) int {
+	return slices.IndexFunc(h.Terms, func(t term) bool { return t.Term == id })
 }
 
-// continues reports whether h is earlier, or has grown from it.
+// termOf returns the place of the term that has added a point, or -1 if that is forgotten.
+func (h history) termOf(id string) int {
+	for i, t := range slices.Backward(h.Terms) {
+		if t.After < id {
+			return i
+		}
+	}
+	return -1
+}
+
+// tenureOf returns the place of the first term of the tenure that has the term at i.
+func (h history) tenureOf(i int) int {
+	for ; i > 0; i-- {
+		if t, before := h.Terms[i], h.Terms[i-1]; t.TakeOver || t.Cluster != before.Cluster || t.Disputed != before.Disputed {
+			break
+		}
+	}
+	return i
+}
+
+// trimmed returns the last [keptTerms] terms, and before them the first of each tenure, which prunes need.
+func (h history) trimmed() (terms []term) {
+	for i, t := range h.Terms {
+		if i >= len(h.Terms)-keptTerms || h.tenureOf(i) == i {
+			terms = append(terms, t)
+		}
+	}
+	return terms
+}
+
+// reaches reports whether h has all of a term.
+func (h history) reaches(t term) bool {
+	i := h.index(t.Term)
+	return i >= 0 && h.Terms[i].Entries >= t.Entries && (t.Entries > 0 || h.Terms[i].Newest >= t.Newest)
+}
+
+// continues reports whether h is earlier, or has grown from it by nothing that a take-over has removed there.
 func (h history) continues(earlier history) bool {
-	return len(earlier.Terms) == 0 || h.reaches(last(earlier.Terms).reach()) && !h.revives(earlier)
+	revived := func(t term) bool {
+		return !earlier.reaches(t) && (t.Entries > 0 || t.Newest > earlier.Newest) &&
+			slices.ContainsFunc(earlier.Replaced, func(r term) bool { return r.Term == t.Term })
+	}
+	return len(earlier.Terms) == 0 || h.reaches(last(earlier.Terms)) && !slices.ContainsFunc(h.Terms, revived)
 }
 
 // keepsUntil returns an id up to which h, which has grown from earlier, has given up none of its points. Giving one up begins a term.
@@ -93,11 +143,37 @@ func (h history) keepsUntil(earlier history) string {
 // since been given up shows nothing, since later points may have lower ids.
 func (h history) sharedUntil(other history) string {
 	for _, ours := range slices.Backward(h.Terms) {
-		if theirs, found := other.find(ours.Term); found && ours.Newest <= h.Newest && theirs.Newest <= other.Newest {
-			return min(ours.Newest, theirs.Newest)
+		if i := other.index(ours.Term); i >= 0 && ours.Newest <= h.Newest && other.Terms[i].Newest <= other.Newest {
+			return min(ours.Newest, other.Terms[i].Newest)
 		}
 	}
 	return ""
+}
+
+// overlaps returns the times in which the cluster of a replaced history may have served. Format 3 does not record their end.
+func (h history) overlaps() []period {
+	if h.Format < linkedFormat && len(h.Replaced) > 0 && len(h.Aside) > 0 {
+		return []period{{TimeOf(h.Aside[0]), TimeOf(h.Newest)}}
+	}
+	return h.Overlaps
+}
+
+// remember adds to h what take-overs have removed from other histories.
+func (h *history) remember(others ...history) {
+	var terms []term
+	var times []period
+	for _, other := range append(others, *h) {
+		h.Format, terms, times = max(h.Format, other.Format), append(terms, other.Replaced...), append(times, other.overlaps()...)
+	}
+	terms = slices.DeleteFunc(terms, h.reaches)
+	slices.SortFunc(terms, func(a, b term) int {
+		return cmp.Or(cmp.Compare(a.Term, b.Term), cmp.Compare(b.Entries, a.Entries), cmp.Compare(b.Newest, a.Newest))
+	})
+	h.Replaced = slices.CompactFunc(terms, func(a, b term) bool { return a.Term == b.Term })
+	if h.Format >= linkedFormat {
+		slices.SortFunc(times, func(a, b period) int { return cmp.Or(a.From.Compare(b.From), b.Until.Compare(a.Until)) })
+		h.Overlaps = slices.CompactFunc(times, func(a, b period) bool { return a.From.Equal(b.From) })
+	}
 }
 
 // A State is what one look at a repository has shown: its points, and then its history.
@@ -110,10 +186,20 @@ type State struct {
 	listed []string
 	// expected is the last point that ought to be listed. It is not the newest while a backup may still be storing that.
 	expected string
-	// awaited has, in order, the points that copies have named for want of a history: see awaited.go.
-	awaited []awaitedPoint
-	// name is set in a copy's source, and is the source of the gaps that the copy leaves.
-	name string
+}
+
+// Owner identifies the last tenure, even in a copy. It is never empty. Call [State.InferTerms] first.
+func (s *State) Owner() string {
+	if len(s.Terms) == 0 {
+		return "nobody"
+	}
+	return s.Terms[s.tenureOf(len(s.Terms)-1)].Term
+}
+
+// Disputed reports whether a point was added between two tenures of another owner.
+func (s *State) Disputed(id string) bool {
+	i := s.termOf(id)
+	return i >= 0 && s.Terms[i].Disputed && !s.SetAside(id)
 }
 
 // SetAside reports whether the history has gone on without a point. Only its id chooses such a point.
@@ -130,16 +216,11 @@ func (s *State) unknown(id string) bool {
 // points returns, oldest first, the listed points that are not set aside.
 func (s *State) points() []string { return slices.DeleteFunc(slices.Clone(s.listed), s.SetAside) }
 
-// aside returns the other listed points.
-func (s *State) aside() []string {
-	return slices.DeleteFunc(slices.Clone(s.listed), func(id string) bool { return !s.SetAside(id) })
-}
-
 // asideWith returns, in order, the listed points that are set aside, those whose roots may yet arrive, and more.
 func (s *State) asideWith(more ...string) []string {
-	ids, own := append(s.aside(), more...), s.points()
+	ids, own := append(slices.DeleteFunc(slices.Clone(s.listed), func(id string) bool { return !s.SetAside(id) }), more...), s.points()
 	for _, id := range s.Aside {
-		if len(own) == 0 || id > own[0] || s.Gaps.overlap(id, id) {
+		if len(own) == 0 || id > own[0] {
 			ids = append(ids, id)
 		}
 	}
@@ -152,8 +233,10 @@ func (s *State) Continues(earlier *State) bool {
 	// A take-over that replaced a lost history could not name its terms, but has set its points aside.
 	if slices.ContainsFunc(earlier.Aside, func(id string) bool { return id > earlier.Highest && has(s.listed, id) && !s.SetAside(id) }) {
 		return false
+	} else if earlier.number > 0 {
+		return s.continues(earlier.history)
 	}
-	return s.continues(earlier.history) || earlier.number == 0 && has(s.points(), earlier.Newest)
+	return (s.continues(earlier.history) || has(s.points(), last(earlier.listed))) && earlier.Newest <= max(s.Newest, s.Highest)
 }
 
 // GaveUp reports whether s, which has grown from earlier, has gone on without one of its points, such as a misdated one.

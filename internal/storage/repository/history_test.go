@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"maps"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -16,88 +15,6 @@ import (
 	"github.com/longshore-db/longshore/internal/storage/repository"
 	"github.com/longshore-db/longshore/internal/storage/repository/repositorytest"
 )
-
-// A cluster has the catalog and the leader's memory of one that adds points.
-type cluster struct {
-	t            *testing.T
-	id           string
-	positions    map[string]uint64
-	surrendered  map[string]uint64
-	restored     []string
-	partly       []string // the points of which it has restored some tables
-	added        string   // the point that it remembers adding
-	addedAt      string   // the URL of that
-	left         map[string]bool
-	takeOverFrom string
-	terms        *repository.Terms
-	url          string // by which it knows every repository
-	upgrading    bool
-	ahead        time.Duration // of its clock
-}
-
-func newCluster(t *testing.T, id string) *cluster {
-	return &cluster{t: t, id: id, positions: map[string]uint64{}, surrendered: map[string]uint64{}, left: map[string]bool{}, terms: new(repository.Terms)}
-}
-
-func (c *cluster) Record(p repository.Position) error {
-	c.positions[p.Term] = max(c.positions[p.Term], p.Entries)
-	return nil
-}
-
-func (c *cluster) Surrender(p repository.Position) error {
-	c.surrendered[p.Term] = max(c.surrendered[p.Term], p.Entries)
-	return nil
-}
-
-func (c *cluster) Recorded(p repository.Position) bool {
-	return c.surrendered[p.Term] < p.Entries && p.Entries <= c.positions[p.Term]
-}
-
-func (c *cluster) Began(term string) bool { return c.positions[term] > 0 }
-
-func (c *cluster) Restored(point string) bool { return slices.Contains(c.restored, point) }
-
-func (c *cluster) Sources() []string { return slices.Concat(c.restored, c.partly) }
-
-func (c *cluster) Added(point string) bool { return point == c.added }
-
-func (c *cluster) AddedTo(url string) bool { return url == c.addedAt && c.added != "" }
-
-func (c *cluster) HasLeft(url string) bool { return c.left[url] }
-
-func (c *cluster) HasLeftAny() bool {
-	return slices.Contains(slices.Collect(maps.Values(c.left)), true)
-}
-
-func (c *cluster) SetLeft(url string, left bool) error {
-	c.left[url] = left
-	return nil
-}
-
-// copyDisks returns a cluster that is started from copies of c's disks.
-func (c *cluster) copyDisks() *cluster {
-	copied := newCluster(c.t, c.id)
-	copied.positions, copied.restored = maps.Clone(c.positions), slices.Clone(c.restored)
-	copied.surrendered, copied.left = maps.Clone(c.surrendered), maps.Clone(c.left)
-	return copied
-}
-
-func (c *cluster) addPoint(s store, takeOver bool) (string, error) {
-	author := repository.Author{Cluster: c.id, URL: c.url, Ledger: c, Terms: c.terms, TakeOver: takeOver, TakeOverFrom: c.takeOverFrom, Upgrading: c.upgrading}
-	return repositorytest.AddAs(c.t.Context(), s, author, c.ahead, repositorytest.Tables{"t": {"key": backup.NewID()}})
-}
-
-func (c *cluster) add(s store) string      { return must(c.addPoint(s, false)) }
-func (c *cluster) takeOver(s store) string { return must(c.addPoint(s, true)) }
-func (c *cluster) restore(s store)         { c.restored = append(c.restored, newest(c.t, s)) }
-
-func (c *cluster) isRefused(s store) {
-	c.t.Helper()
-	objects := s.memory.Objects()
-	if _, err := c.addPoint(s, false); !errors.Is(err, repository.ErrNotOwner) || !maps.EqualFunc(objects, s.memory.Objects(), bytes.Equal) {
-		c.t.Fatalf("the backup of cluster %s gave %v, and left %d of %d objects", c.id, err, len(s.memory.Objects()), len(objects))
-	}
-}
 
 func newest(t *testing.T, s repository.Store) string {
 	return must(repository.Choose(t.Context(), s, nil, repository.Choice{})).Point.ID
@@ -131,60 +48,6 @@ func checkDiverged(t *testing.T, a, b store) {
 	}
 }
 
-func TestOnlyARestoreOfTheNewestPointPassesARepositoryOn(t *testing.T) {
-	for _, upgrading := range []bool{false, true} {
-		s, old, next := newStore(), newCluster(t, "old"), newCluster(t, "next")
-		old.upgrading, next.upgrading = upgrading, upgrading
-		old.add(s)
-		next.isRefused(s)
-		next.restore(s)
-		old.add(s)
-		next.isRefused(s)
-		next.restore(s)
-		next.add(s)
-		old.isRefused(s)
-		old.restore(s)
-		old.isRefused(s)
-		old.takeOver(s)
-		next.isRefused(s)
-		checkNewest(t, s, old.add(s))
-		if hasHistory := len(entries(s)) > 0; hasHistory == upgrading || bytes.Equal(s.memory.Objects()[backup.RootName], backup.HistoryMarker(nil)) != hasHistory {
-			t.Errorf("with upgrading %v, there are the entries %v and the marker %s", upgrading, entries(s), s.memory.Objects()[backup.RootName])
-		}
-	}
-}
-
-func TestARepositoryAndItsCopyGetAHistoryAfterAnUpgrade(t *testing.T) {
-	s, lost, c := newStore(), newCluster(t, "lost"), newCluster(t, "c")
-	lost.upgrading, c.upgrading = true, true
-	lost.add(s)
-	lagging, continued := copyOf(t, s), copyOf(t, s)
-	c.restore(s)
-	c.add(s)
-	lost.add(continued)
-	c.upgrading = false
-	id := c.add(s)
-	must(repository.Copy(t.Context(), s, lagging, nil))
-	checkNewest(t, lagging, id)
-	checkDiverged(t, s, continued)
-	lost.isRefused(s)
-	lost.upgrading = false
-	lost.restore(s)
-	lost.isRefused(s)
-}
-
-func TestACopyOfAClustersDisksIsAnotherCluster(t *testing.T) {
-	s, original := newStore(), newCluster(t, "same")
-	original.add(s)
-	twin, offsite := original.copyDisks(), copyOf(t, s)
-	original.add(s)
-	twin.add(offsite)
-	twin.isRefused(s)
-	twin.restore(s)
-	twin.isRefused(s)
-	checkDiverged(t, s, offsite)
-}
-
 // The replacement acts before each request of the old cluster's backup in turn.
 func TestNoPointOfAReplacedClusterBecomesTheNewest(t *testing.T) {
 	for at, reached := 0, true; reached; at++ {
@@ -208,11 +71,30 @@ func TestNoPointOfAReplacedClusterBecomesTheNewest(t *testing.T) {
 	}
 }
 
+func TestARepositoryAndItsCopyGetAHistoryAfterAnUpgrade(t *testing.T) {
+	s, lost, c := newStore(), newCluster(t, "lost"), newCluster(t, "c")
+	lost.release, c.release = 4, 4
+	lost.add(s)
+	lagging, continued := copyOf(t, s), clone(t.Context(), s)
+	c.add(s)
+	lost.add(continued)
+	for _, c.release = range []int{5, 0} {
+		id := c.add(s)
+		must(repository.Copy(t.Context(), s, lagging, nil))
+		checkNewest(t, lagging, id)
+		for _, s := range []store{s, lagging} {
+			if marker := must(repository.ReadMarker(t.Context(), s)); !marker.HasHistory || marker.Linked != (c.release == 0) {
+				t.Errorf("with release %d, the marker is %+v", c.release, marker)
+			}
+		}
+	}
+	checkDiverged(t, s, continued)
+}
+
 func TestAClaimStopsTheOldClusterBeforeTheFirstPointIsStored(t *testing.T) {
 	s, old, next := newStore(), newCluster(t, "old"), newCluster(t, "next")
 	old.add(s)
-	next.restore(s)
-	checkNewest(t, s, next.add(before(s, "put", "holds/", func() { old.isRefused(s) })))
+	checkNewest(t, s, next.takeOver(before(s, "put", "holds/", func() { old.isRefused(s) })))
 }
 
 func TestASlowStartGivesUpNoPointThatIsBeingStored(t *testing.T) {
@@ -250,39 +132,38 @@ func TestAClusterThatDiesAtAnyRequestBlocksNobody(t *testing.T) {
 			s, c := newStore(), newCluster(t, "old")
 			c.add(s)
 			_, err = c.addPoint(dyingAfter(s, life), false)
-			if c = c.copyDisks(); replaced {
+			if c.terms = new(repository.Terms); replaced {
 				c = newCluster(t, "next")
-				c.restore(s)
 			}
-			checkNewest(t, s, c.add(s))
+			checkNewest(t, s, must(c.addPoint(s, replaced)))
 		}
 	}
 }
 
 func TestACopyThatTakesOverSetsTheOtherPointsAside(t *testing.T) {
 	main, lost, next := newStore(), newCluster(t, "lost"), newCluster(t, "next")
-	lost.add(main)
+	first := lost.add(main)
 	offsite := copyOf(t, main)
-	next.restore(offsite)
 	between := lost.add(main)
-	want := next.add(offsite)
+	want := next.takeOver(offsite)
 	later := lost.add(main)
 	checkDiverged(t, main, offsite)
 	must(repository.CopyWith(t.Context(), offsite, main, nil, repository.CopyOptions{TakeOver: true}))
 	checkNewest(t, main, want)
 	lost.isRefused(main)
-	final := next.add(main)
-	for _, id := range []string{between, later} {
-		if b := must(repository.Choose(t.Context(), main, nil, repository.Choice{AsOf: repository.TimeOf(id)})); b.Point.ID == id {
-			t.Errorf("its time chooses point %s", id)
-		}
+	final := next.add(offsite)
+	if c := must(repository.Copy(t.Context(), offsite, main, nil)); c.Backups != 1 {
+		t.Errorf("the copy stored %+v", c)
 	}
-	if c := must(repository.Copy(t.Context(), main, offsite, nil)); c.Backups != 1 {
+	for _, id := range []string{between, later} {
+		checkRefuses(t, main, repository.TimeOf(id))
+	}
+	if c := must(repository.Copy(t.Context(), main, offsite, nil)); c.Backups != 0 {
 		t.Errorf("the copy back stored %+v", c)
 	}
 	must(repository.Prune(t.Context(), main, nil, keepLast(2)))
 	must(repository.Prune(t.Context(), main, nil, keepLast(2)))
-	if left := must(repository.IDs(t.Context(), main)); !slices.Equal(left, []string{want, later, final}) {
+	if left := must(repository.IDs(t.Context(), main)); !slices.Equal(left, []string{first, want, later, final}) {
 		t.Errorf("the prunes left %v", left)
 	}
 }
@@ -304,9 +185,8 @@ func TestNoPointOfALosingHistoryReplacesASharedOne(t *testing.T) {
 		}
 		must(repository.CopyWith(t.Context(), offsite, main, nil, repository.CopyOptions{TakeOver: true}))
 		must(repository.Prune(t.Context(), main, nil, keepLast(2)))
-		if b := must(repository.Choose(t.Context(), main, nil, repository.Choice{AsOf: repository.TimeOf(stale)})); b.Point.ID != shared {
-			t.Errorf("with misdated %v, the point before the take-over is %s, not %s", misdated, b.Point.ID, shared)
-		}
+		checkChooses(t, main, repository.TimeOf(shared), shared)
+		checkRefuses(t, main, repository.TimeOf(stale))
 	}
 }
 
@@ -318,25 +198,12 @@ func TestACopyThatDiesAtAnyRequestGivesNoOlderPoint(t *testing.T) {
 		if b, err := repository.Choose(t.Context(), to, nil, repository.Choice{}); err == nil && b.Point.ID != ids[2] {
 			t.Fatalf("after %d requests, the copy gives an older point", life)
 		}
-		if next.restored = ids[:2]; len(entries(to)) > 0 {
+		if len(entries(to)) > 0 {
 			next.isRefused(to)
 		}
 		must(repository.Copy(t.Context(), from, to, nil))
 		checkNewest(t, to, ids[2])
 	}
-}
-
-func TestAClusterGoesOnInARepositoryThatWasRefilledFromAnOldCopy(t *testing.T) {
-	main, c := newStore(), newCluster(t, "c")
-	c.add(main)
-	offsite := copyOf(t, main)
-	id := c.add(main)
-	must(repository.Copy(t.Context(), offsite, main, nil))
-	checkNewest(t, main, id)
-	main = copyOf(t, offsite)
-	id = c.add(main)
-	must(repository.Copy(t.Context(), main, offsite, nil))
-	checkNewest(t, offsite, id)
 }
 
 func TestAMisdatedPointThatWasGivenUpIsNotTheNewestInACopy(t *testing.T) {
@@ -421,36 +288,11 @@ func TestALostRootGivesNoOlderPoint(t *testing.T) {
 	}
 }
 
-func TestTheOwnersOwnTakeOverCannotFireLater(t *testing.T) {
-	s, old := newStore(), newCluster(t, "old")
-	old.add(s)
-	job := repository.Addition{Store: s, Folder: backup.NewID(), Attempt: 1, Author: repository.Author{Cluster: old.id, Ledger: old, Terms: old.terms, TakeOver: true}}
-	must(job.Begin(t.Context(), func() time.Time { return time.Now().Add(time.Second) }, false))
-	newCluster(t, "next").takeOver(s)
-	if _, err := job.Begin(t.Context(), time.Now, false); !errors.Is(err, repository.ErrNotOwner) {
-		t.Errorf("the next attempt gave %v", err)
-	}
-}
-
-func TestAReplacedClusterDoesNotOwnACopyThatLags(t *testing.T) {
-	s, old := newStore(), newCluster(t, "old")
-	old.add(s)
-	offsite := copyOf(t, s)
-	old.terms = new(repository.Terms) // another leader
-	old.add(s)
-	newCluster(t, "next").takeOver(s)
-	old.isRefused(s)
-	old.isRefused(offsite)
-	old.takeOver(offsite)
-	old.add(offsite)
-}
-
 func TestACopyTakesOverAHistoryThatHasGrownFromItsOwn(t *testing.T) {
 	main, c, rehearsal := newStore(), newCluster(t, "c"), newCluster(t, "rehearsal")
 	id := c.add(main)
 	offsite := copyOf(t, main)
-	rehearsal.restore(offsite)
-	rehearsal.add(offsite)
+	rehearsal.takeOver(offsite)
 	must(repository.CopyWith(t.Context(), main, offsite, nil, repository.CopyOptions{TakeOver: true}))
 	checkNewest(t, offsite, id)
 	rehearsal.isRefused(offsite)
@@ -458,7 +300,7 @@ func TestACopyTakesOverAHistoryThatHasGrownFromItsOwn(t *testing.T) {
 
 func TestOldRepositoriesOfOtherTablesAreNoCopies(t *testing.T) {
 	all, some, c := newStore(), newStore(), newCluster(t, "c")
-	c.upgrading = true
+	c.release = 4
 	c.add(all)
 	name := "points/" + c.add(some) + ".json"
 	root := bytes.Replace(some.memory.Objects()[name], []byte(`"cluster"`), []byte(`"include": ["t"], "cluster"`), 1)

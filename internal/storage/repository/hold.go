@@ -23,7 +23,6 @@ const (
 	commitHold  = "commit"
 	pruneHold   = "prune"
 	scanHold    = "scan"
-	savedHold   = "saved"
 	// A releaseMark stands for the deletion of its owner's holds, if the owner may not delete.
 	releaseMark = "released"
 )
@@ -135,7 +134,7 @@ func (h Hold) covers(other Hold) bool {
 }
 
 // keeps reports whether the hold's owner needs a point's root: to read the point, or to read back the one that it adds.
-func (h Hold) keeps(id string) bool { return h.Point == id && h.Kind != savedHold || h.adds(id) }
+func (h Hold) keeps(id string) bool { return h.Point == id || h.adds(id) }
 
 func (h Hold) adds(id string) bool {
 	return h.Kind == BackupHold && strings.HasSuffix(id, idSuffix(h.Owner))

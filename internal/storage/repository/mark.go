@@ -129,10 +129,7 @@ func (m *marker) markHold(ctx context.Context, h Hold) error {
 	if h.Point == "" || m.read[rootName(h.Point)] { // the hold has only a copy of that root
 		return nil
 	}
-	if err := m.markRoot(ctx, h.object(), true); h.Kind != savedHold || !absent(err) { // that kind may come and go many times
-		return err
-	}
-	return nil
+	return m.markRoot(ctx, h.object(), true)
 }
 
 // scan marks all that any point or job needs, now or later. The need for an object passes from a point to a hold, and

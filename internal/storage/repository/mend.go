@@ -17,17 +17,14 @@ import (
 	"github.com/longshore-db/longshore/internal/storage/objstore"
 )
 
-// errDoomed means that a copy cannot count on an object, since a prune may yet delete it.
-var errDoomed = errors.New("a prune of the destination is deleting")
-
 // isUnfit reports whether a copy has failed only for one point or object, and can go on with the others.
-func isUnfit(err error) bool { return isDamage(err) || errors.Is(err, errDoomed) }
+func isUnfit(err error) bool { return isDamage(err) || errors.Is(err, ErrPruning) }
 
 // A mender makes the objects of a copy's destination sound, from those of its source.
 type mender struct {
 	to     Store
 	key    *backup.Key
-	doomed map[string]Hold // objects that a prune of to has announced; "" stands for all
+	doomed notices         // of prunes of to
 	seen   map[string]bool // pages of which all that they name is sound or troubled
 
 	mu       sync.Mutex
@@ -48,14 +45,6 @@ func (m *mender) survey(ctx context.Context) error {
 	m.sizes, m.seen, m.troubled = map[string]int64{}, map[string]bool{}, map[string]failure{}
 	note := func(e objstore.Entry) { m.sizes[e.Name] = e.Size }
 	return cmp.Or(m.to.List(ctx, "pages", note), m.to.List(ctx, "data", note))
-}
-
-func (m *mender) checkNotDoomed(name string) error {
-	if h := cmp.Or(m.doomed[name], m.doomed[""]); h != (Hold{}) {
-		return fmt.Errorf("%w %s; repeat the copy once it has finished, or if it has stopped for good, "+
-			"run `longshore backups prune` there with --release %s", errDoomed, name, h)
-	}
-	return nil
 }
 
 // mend sees to it that the destination has, with the right bytes, all that b needs apart from its root. If trusted is
@@ -121,7 +110,7 @@ func (m *mender) mendObject(ctx context.Context, source backup.DataReader, exten
 	for _, e := range extents {
 		now[e.Offset] = true
 	}
-	err := m.checkNotDoomed(name)
+	err := m.doomed.check(name)
 	switch {
 	case err != nil, fits && (trusted || len(now) == known):
 	case slices.Equal(failed.extents, extents):

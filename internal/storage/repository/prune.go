@@ -3,6 +3,7 @@ package repository
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -15,7 +16,9 @@ type PruneOptions struct {
 	Retention
 	// Release names holds to delete first. Their owners must have gone for good.
 	Release []string
-	DryRun  bool
+	// Delete names points that go whatever the rules say, such as the last of a former owner.
+	Delete []string
+	DryRun bool
 }
 
 // Pruned says what a prune has deleted, or in a dry run would delete.
@@ -29,6 +32,8 @@ type Pruned struct {
 	Future []string
 	// Outside are the points that are disputed, or not part of the history. They too stay uncounted, until they are older than all others.
 	Outside []string
+	// Former are the points that stay only as the last of a former owner.
+	Former []string
 }
 
 // A pruner is one prune: first its choices, and then, in sweep.go, its deletions.
@@ -39,11 +44,9 @@ type pruner struct {
 
 	listed   pointList
 	holdList holdList
-	released []Hold            // the holds to delete
-	hidden   []string          // the ids of the roots to delete that have a tombstone
-	saved    map[string][]Hold // the holds in which other prunes have saved the roots of removed, by point
-	state    *State            // on which the choice rests
-	removed  []*backup.Backup  // the points of result
+	released []Hold   // the holds to delete
+	hidden   []string // the ids of the roots to delete that have a tombstone
+	state    *State   // on which the choice rests
 	// unsound is why the last of the kept points that cannot replace older ones cannot.
 	unsound error
 }
@@ -56,10 +59,7 @@ func Prune(ctx context.Context, store Store, key *backup.Key, o PruneOptions) (P
 	}
 	p := &pruner{marker: marker{store: store, key: key, ignored: map[string]bool{}, garbage: map[string]int64{}, read: map[string]bool{}}}
 	ctx, p.requests = watchRequests(ctx)
-	spent, err := p.settleSaved(ctx, o.DryRun)
-	if err == nil {
-		err = p.choose(ctx, o, spent)
-	}
+	err := p.choose(ctx, o)
 	if err == nil && !o.DryRun {
 		err = p.deleteChosen(ctx)
 	}
@@ -69,14 +69,26 @@ func Prune(ctx context.Context, store Store, key *backup.Key, o PruneOptions) (P
 	return p.result, cmp.Or(err, p.unsound)
 }
 
+// Release deletes the named holds, whose owners must have gone for good, and nothing else. It works beside any damage.
+func Release(ctx context.Context, store Store, key *backup.Key, names []string, dryRun bool) error {
+	p := &pruner{marker: marker{store: store, ignored: map[string]bool{}}}
+	if err := cmp.Or(Check(ctx, store, key), p.chooseHolds(ctx, names)); err != nil || dryRun {
+		return err
+	}
+	named := slices.DeleteFunc(p.released, func(h Hold) bool { return !slices.Contains(names, h.String()) })
+	return inParallel(ctx, named, func(h Hold) error { return h.drop(ctx, store) })
+}
+
 // choose decides what goes. It changes nothing, so a kept point that cannot be read costs no other.
-func (p *pruner) choose(ctx context.Context, o PruneOptions, spent map[Hold]bool) error {
+func (p *pruner) choose(ctx context.Context, o PruneOptions) error {
 	var points []*backup.Backup
 	state, err := p.readState(ctx)
 	if err != nil {
 		return err
 	}
-	err = eachOf(ctx, p.store, p.key, state.listed, func(_ string, b *backup.Backup, err error) error {
+	p.state = state
+	others := slices.DeleteFunc(slices.Clone(state.listed), func(id string) bool { return slices.Contains(o.Delete, id) })
+	err = eachOf(ctx, p.store, p.key, others, func(_ string, b *backup.Backup, err error) error {
 		points = append(points, b)
 		return err
 	})
@@ -84,7 +96,10 @@ func (p *pruner) choose(ctx context.Context, o PruneOptions, spent map[Hold]bool
 		p.listed, err = p.points(ctx)
 	}
 	if err == nil {
-		err = p.chooseHolds(ctx, o.Release, spent)
+		err = p.chooseHolds(ctx, o.Release)
+	}
+	if err == nil {
+		err = p.chooseNamed(o.Delete)
 	}
 	// The objects are listed before the roots and holds that may need them are read.
 	for _, folder := range []string{"pages", "data"} {
@@ -96,25 +111,42 @@ func (p *pruner) choose(ctx context.Context, o PruneOptions, spent map[Hold]bool
 		err = p.refuseCopies(ctx)
 	}
 	if err == nil {
-		err = p.choosePoints(ctx, o.Retention, state, points)
+		err = p.choosePoints(ctx, o.Retention, points)
 	}
 	if err != nil {
 		return err
 	}
-	var ids []string
-	for _, b := range points {
-		if ids = append(ids, b.Point.ID); p.ignored[rootName(b.Point.ID)] {
-			p.result.Points, p.removed = append(p.result.Points, b.Point.ID), append(p.removed, b)
-		}
-	}
-	p.result.Kept = len(points) - len(p.result.Points)
+	p.result.Points = slices.DeleteFunc(slices.Clone(state.listed), func(id string) bool { return !p.ignored[rootName(id)] })
+	p.result.Kept = len(state.listed) - len(p.result.Points)
 	p.hidden = slices.DeleteFunc(p.listed.hidden, p.held)
-	p.chooseSaved(state)
-	if err := p.mark(ctx, ids...); err != nil {
-		return err
+	return p.mark(ctx, state.listed...)
+}
+
+// chooseNamed has the roots of the points that an operator has named count as deleted.
+func (p *pruner) chooseNamed(ids []string) error {
+	for _, id := range ids {
+		switch {
+		case !has(p.state.listed, id):
+			return fmt.Errorf("%w: %.64s; `longshore backups list URL` shows those that it has", ErrNoPoint, id)
+		case id == last(p.state.points()):
+			return fmt.Errorf("point %s is the newest, which a prune never deletes; add another first", id)
+		case p.held(id):
+			return fmt.Errorf("a job holds point %s; let it end, or if it has gone for good, --release the hold that --dry-run shows", id)
+		}
+		p.ignored[rootName(id)] = true
 	}
-	p.state = state
-	return p.checkStands(ctx)
+	return nil
+}
+
+// checkChoiceStands fails if a take-over since the choice, which may have taken hours, has changed which points count.
+func (p *pruner) checkChoiceStands(ctx context.Context) error {
+	now, err := p.readState(ctx)
+	if err == nil && slices.ContainsFunc(now.listed, func(id string) bool {
+		return has(p.state.listed, id) && (now.SetAside(id) != p.state.SetAside(id) || now.Disputed(id) != p.state.Disputed(id))
+	}) {
+		return errors.New("the repository was taken over meanwhile, so nothing was deleted; repeat the prune")
+	}
+	return err
 }
 
 func (p *pruner) readState(ctx context.Context) (*State, error) {
@@ -127,8 +159,8 @@ func (p *pruner) readState(ctx context.Context) (*State, error) {
 	return s, s.InferTerms(ctx, p.store, p.key)
 }
 
-// chooseHolds picks the holds to delete: the named and the spent ones, those that were released, and those of other prunes' scans.
-func (p *pruner) chooseHolds(ctx context.Context, named []string, spent map[Hold]bool) (err error) {
+// chooseHolds picks the holds to delete: the named ones, those that were released, and those of other prunes' scans.
+func (p *pruner) chooseHolds(ctx context.Context, named []string) (err error) {
 	if p.holdList, err = readHolds(ctx, p.store); err != nil {
 		return err
 	}
@@ -141,7 +173,7 @@ func (p *pruner) chooseHolds(ctx context.Context, named []string, spent map[Hold
 	for _, h := range all {
 		switch {
 		case h.Kind == releaseMark && slices.ContainsFunc(all, h.covers): // it outlasts its holds by one prune
-		case h.Kind == scanHold || spent[h] || !p.holdList.stands(h) || slices.Contains(named, h.String()):
+		case h.Kind == scanHold || !p.holdList.stands(h) || slices.Contains(named, h.String()):
 			p.released, p.ignored[h.object()] = append(p.released, h), true
 		default:
 			p.result.Holds = append(p.result.Holds, h)
@@ -165,20 +197,20 @@ func (p *pruner) refuseCopies(ctx context.Context) error {
 
 // choosePoints has the roots of the points that go count as deleted. It must come before any marking, while the garbage is
 // still the whole listing.
-func (p *pruner) choosePoints(ctx context.Context, rules Retention, state *State, all []*backup.Backup) error {
+func (p *pruner) choosePoints(ctx context.Context, rules Retention, all []*backup.Backup) error {
 	var points []*backup.Point
 	opened, partial, now := map[string]*backup.Backup{}, map[string]bool{}, time.Now()
-	own := slices.DeleteFunc(state.points(), state.Disputed)
 	for _, b := range all {
 		if id := b.Point.ID; b.Point.Time.After(now) {
 			p.result.Future = append(p.result.Future, id)
-		} else if state.unknown(id) || (state.SetAside(id) || state.Disputed(id)) && (len(own) == 0 || id > own[0]) {
-			p.result.Outside = append(p.result.Outside, id)
 		} else {
 			points, opened[id], partial[id] = append(points, b.Point), b, b.Missing.Count > 0
 		}
 	}
-	replaced, newest := rules.replaced(points, partial), Retention{}.replaced(points, partial)
+	pinned := p.state.lastOfEachOwner(points, partial)
+	points = p.leaveOutside(points, rules, partial, pinned)
+	p.result.Former = slices.DeleteFunc(rules.expired(points, partial, nil), func(id string) bool { return !pinned[id] })
+	replaced, newest := rules.replaced(points, partial, pinned), Retention{}.replaced(points, partial, nil)
 	for _, point := range points {
 		var older []*backup.Backup
 		for _, id := range replaced[point.ID] {
@@ -193,6 +225,24 @@ func (p *pruner) choosePoints(ctx context.Context, rules Retention, state *State
 		}
 	}
 	return nil
+}
+
+// leaveOutside returns the points that the rules count. Those that are disputed or set aside take no other's place, so they
+// count only once they are older than all the others, apart from any that stay just for their former owners' sake.
+func (p *pruner) leaveOutside(points []*backup.Point, rules Retention, partial, pinned map[string]bool) []*backup.Point {
+	outside := func(b *backup.Point) bool {
+		return p.state.unknown(b.ID) || p.state.SetAside(b.ID) || p.state.Disputed(b.ID)
+	}
+	own := slices.DeleteFunc(slices.Clone(points), outside)
+	expired := rules.expired(own, partial, nil)
+	own = slices.DeleteFunc(own, func(b *backup.Point) bool { return pinned[b.ID] && has(expired, b.ID) })
+	return slices.DeleteFunc(points, func(b *backup.Point) bool {
+		left := outside(b) && (len(own) == 0 || b.ID > own[0].ID)
+		if left {
+			p.result.Outside = append(p.result.Outside, b.ID)
+		}
+		return left
+	})
 }
 
 // replace has the older points count as deleted if kept is as sound. Damage to a point that any rules would keep stops the prune.

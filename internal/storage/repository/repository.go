@@ -3,7 +3,6 @@
 //	manifest.json    a marker, which names the key
 //	points/ID.json   each point's root
 //	history/N.json   who may add a point, and which is the newest: see history.go
-//	awaited/NAME     with no history, the points that copies are to bring
 //	holds/NAME       what running jobs and commands need
 //	late/NAME        holds that have ended, but whose requests may still arrive
 //	pages/, data/    objects, in a folder for each backup job
@@ -17,7 +16,7 @@
 //  3. Only a prune deletes what a root may name. It deletes roots first, and then only objects that it listed before it read
 //     the remaining roots and holds. So either the job sees that the point is gone, or the prune sees the hold.
 //  4. Only a copy stores an object under a name that may have been deleted. A prune announces its deletions in a hold
-//     and then looks for copies, and a copy stores its hold and then looks for such announcements.
+//     and then looks for copies, and a copy stores its hold and then looks for such announcements: see notice.go.
 //  5. A prune makes its last reading of the roots and holds under a hold of its own, which any other prune deletes before
 //     it deletes a root. A prune that has lost that hold reads them again.
 package repository

@@ -43,7 +43,7 @@ func TestChoosingAPoint(t *testing.T) {
 	s, ids := filled(t, nil, 3)
 	second := repository.TimeOf(ids[1])
 	for choice, want := range map[repository.Choice]int{
-		{}: 2, {ID: ids[0]}: 0, {AsOf: second}: 1, {AsOf: second.Add(-time.Microsecond)}: 0, {AsOf: second.Add(time.Hour)}: 2,
+		{}: 2, {ID: ids[0]}: 0, {AsOf: second}: 1, {AsOf: second.Add(-time.Microsecond)}: 0, {AsOf: time.Now()}: 2,
 	} {
 		if got := checkPoint(t, must(repository.Choose(t.Context(), s, nil, choice))); got != want {
 			t.Errorf("%+v chose version %d, want %d", choice, got, want)
@@ -424,7 +424,7 @@ func TestAFullPointThatWasOvertakenIsTheNextParent(t *testing.T) {
 	check := func(origin, want string) {
 		t.Helper()
 		a := repository.Addition{Store: s, Author: repositorytest.Owner, Folder: backup.NewID(), Attempt: 1, Origin: func([]string) string { return origin }}
-		if parent := must(a.Begin(t.Context(), func() time.Time { return time.Now().Add(time.Hour) }, false)); parent != want {
+		if parent := must(a.Begin(t.Context(), func() time.Time { return time.Now().Add(time.Hour) }, false)).Parent; parent != want {
 			t.Errorf("with the origin %q, the parent is %q, want %q", origin, parent, want)
 		}
 	}

@@ -23,17 +23,45 @@ type Retention struct {
 	Within time.Duration
 }
 
-// expired returns the ids of the points that are not kept. Both lists go from the oldest.
-func (r Retention) expired(points []*backup.Point, partial map[string]bool) (ids []string) {
+// expired returns the ids of the points that are neither kept nor pinned. Both lists go from the oldest.
+func (r Retention) expired(points []*backup.Point, partial, pinned map[string]bool) (ids []string) {
 	kept := map[string]bool{}
 	r.keep(points, kept)
 	r.keep(slices.DeleteFunc(slices.Clone(points), func(p *backup.Point) bool { return partial[p.ID] }), kept)
 	for _, p := range points {
-		if !kept[p.ID] {
+		if !kept[p.ID] && !pinned[p.ID] {
 			ids = append(ids, p.ID)
 		}
 	}
 	return ids
+}
+
+// lastOfEachOwner returns the points that would stay if each tenure had a repository of its own, and no rule kept more.
+func (s *State) lastOfEachOwner(points []*backup.Point, partial map[string]bool) map[string]bool {
+	type tenure struct {
+		cluster  string
+		first    int    // its first term
+		replaced string // for points that are set aside, the end of their term
+	}
+	tenures, pinned := map[tenure][]*backup.Point{}, map[string]bool{}
+	for _, p := range points {
+		own := tenure{cluster: p.Cluster, first: s.tenureOf(s.termOf(p.ID))}
+		if s.SetAside(p.ID) {
+			own.first, own.replaced = 0, "unknown"
+			for _, t := range s.Replaced {
+				if t.Cluster == p.Cluster && t.Newest >= p.ID {
+					own.replaced = min(own.replaced, t.Newest)
+				}
+			}
+		}
+		tenures[own], pinned[p.ID] = append(tenures[own], p), true
+	}
+	for _, own := range tenures {
+		for _, id := range (Retention{}).expired(own, partial, nil) {
+			delete(pinned, id)
+		}
+	}
+	return pinned
 }
 
 // selectionOf identifies the patterns that chose a point's tables.
@@ -41,12 +69,12 @@ func selectionOf(p *backup.Point) string { return fmt.Sprintf("%q %q", p.Include
 
 // replaced has an entry for each kept point, with the expired points whose place it takes, from the oldest.
 // That is the next kept point of their series, or for a whole point the next whole one.
-func (r Retention) replaced(points []*backup.Point, partial map[string]bool) map[string][]string {
+func (r Retention) replaced(points []*backup.Point, partial, pinned map[string]bool) map[string][]string {
 	type kind struct {
 		selection string
 		partial   bool
 	}
-	expired, next, replaced := r.expired(points, partial), map[kind]string{}, map[string][]string{}
+	expired, next, replaced := r.expired(points, partial, pinned), map[kind]string{}, map[string][]string{}
 	for _, p := range slices.Backward(points) {
 		own := kind{selectionOf(p), partial[p.ID]}
 		if last := len(expired) - 1; last >= 0 && expired[last] == p.ID {

@@ -17,11 +17,11 @@ func TestRetention(t *testing.T) {
 	for rules, want := range map[Retention]string{
 		{}: "0123456", {Last: 3}: "01234", {Last: 99}: "", {Daily: 2}: "012346", {Within: 16 * time.Hour}: "01234", {Last: 2, Daily: 9}: "0134",
 	} {
-		if got := strings.Join(rules.expired(points, nil), ""); got != want {
+		if got := strings.Join(rules.expired(points, nil, nil), ""); got != want {
 			t.Errorf("with %+v, the points %s expire, want %s", rules, got, want)
 		}
 	}
-	if got := strings.Join(Retention{Daily: 1}.expired(points, map[string]bool{"5": true, "6": true, "7": true}), ""); got != "012356" {
+	if got := strings.Join(Retention{Daily: 1}.expired(points, map[string]bool{"5": true, "6": true, "7": true}, nil), ""); got != "012356" {
 		t.Errorf("with the last three partial, the points %s expire", got)
 	}
 }
@@ -29,7 +29,7 @@ func TestRetention(t *testing.T) {
 func TestAFullPointThatWasOvertakenIsKeptUntilOneDescendsFromIt(t *testing.T) {
 	points := []*backup.Point{{ID: "0"}, {ID: "1"}, {ID: "2", Origin: "0"}, {ID: "3", Origin: "0"}, {ID: "4", Origin: "1"}}
 	for n, want := range map[int]string{4: "02", 5: "0123"} {
-		if got := strings.Join(Retention{}.expired(points[:n], nil), ""); got != want {
+		if got := strings.Join(Retention{}.expired(points[:n], nil, nil), ""); got != want {
 			t.Errorf("of %d points, %s expire, want %s", n, got, want)
 		}
 	}
@@ -37,7 +37,7 @@ func TestAFullPointThatWasOvertakenIsKeptUntilOneDescendsFromIt(t *testing.T) {
 
 func TestOnlyAWholePointOfItsSeriesReplacesAWholeOne(t *testing.T) {
 	points := []*backup.Point{{ID: "0"}, {ID: "1"}, {ID: "2", Include: []string{"some"}}, {ID: "3"}, {ID: "4"}, {ID: "5"}}
-	if got := fmt.Sprint(Retention{}.replaced(points, map[string]bool{"1": true, "4": true, "5": true})); got != "map[2:[] 3:[0 1] 5:[4]]" {
+	if got := fmt.Sprint(Retention{}.replaced(points, map[string]bool{"1": true, "4": true, "5": true}, nil)); got != "map[2:[] 3:[0 1] 5:[4]]" {
 		t.Errorf("the points replace %s", got)
 	}
 }

@@ -136,6 +136,7 @@ func runSchedule(t *testing.T, seed uint64) {
 	ctx, source, shared := t.Context(), newStore(), newStore()
 	must(addTable(ctx, source, "orders"))
 	must(repository.Copy(ctx, source, shared, nil))
+	must(0, repositorytest.Owner.TakeOver(ctx, shared, nil, ""))
 	checks := newAudit(shared)
 	backUp := func(table string) func(repository.Store) error {
 		return func(s repository.Store) error { return second(addTable(ctx, s, table)) }

@@ -160,8 +160,6 @@ func versions(t *testing.T, s store, key *backup.Key) (held []int) {
 // entries returns the names of the history's entries and their spares, in order.
 func entries(s store) []string { return namesIn(s, "history/") }
 
-func awaited(s store) []string { return namesIn(s, "awaited/") }
-
 func namesIn(s store, folder string) []string {
 	return slices.DeleteFunc(slices.Sorted(maps.Keys(s.memory.Objects())), func(name string) bool { return !strings.HasPrefix(name, folder) })
 }

@@ -32,15 +32,13 @@ type sweep struct {
 // deleteChosen deletes the holds, only then the roots (see [marker.scan]), and last the objects.
 func (p *pruner) deleteChosen(ctx context.Context) error {
 	s := &sweep{pruner: p, notice: Hold{Kind: pruneHold, Owner: backup.NewID()}}
+	roots := slices.Concat(p.hidden, p.result.Points)
 	err := s.deleteHolds(ctx)
-	if err == nil {
-		err = s.deleteEach(ctx, p.hidden, s.deleteRoot)
+	if err == nil && len(roots)+len(p.garbage) > 0 {
+		err = s.begin(ctx)
 	}
-	save := err == nil && len(p.removed) > 0 && s.canSave(ctx)
-	for points := range slices.Chunk(p.removed, savedAtOnce) {
-		if err == nil {
-			err = s.deletePoints(ctx, points, save)
-		}
+	if err == nil {
+		err = s.deleteEach(ctx, roots, s.deleteRoot)
 	}
 	if clear(p.ignored); err == nil && s.denied != nil {
 		err = p.mark(ctx)
@@ -52,6 +50,21 @@ func (p *pruner) deleteChosen(ctx context.Context) error {
 		return fmt.Errorf("the store refused some deletions, which a later prune tries again; the others are done: %w", s.denied)
 	}
 	return err
+}
+
+// begin stores the prune's notice, and then checks that it may go on: see notice.go.
+func (s *sweep) begin(ctx context.Context) error {
+	s.announced = true
+	err := s.announce(ctx, s.doomed())
+	if err != nil { // the store may be full, and an empty notice stands for every object
+		err = s.announce(ctx, nil)
+	}
+	if err != nil {
+		return fmt.Errorf("store the prune's hold (if the store is too full even for that, first delete the root of a point that --dry-run lists): %w", err)
+	} else if err := s.refuseCopies(ctx); err != nil {
+		return err
+	}
+	return s.checkChoiceStands(ctx)
 }
 
 // deleteEach calls remove for several names at once. It goes on after a denial, as a retention policy gives for young objects.
@@ -97,11 +110,7 @@ func (s *sweep) deleteHolds(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	arrived, err := noLongerAwaited(ctx, s.store, s.listed.ids)
-	if err != nil {
-		return err
-	}
-	return inParallel(ctx, slices.Concat(entries, arrived, s.listed.scans), tidy)
+	return inParallel(ctx, slices.Concat(entries, s.listed.scans), tidy)
 }
 
 func (s *sweep) deleteRoot(ctx context.Context, id string) error {
@@ -113,20 +122,9 @@ func (s *sweep) deleteRoot(ctx context.Context, id string) error {
 	return s.store.Delete(ctx, rootName(id))
 }
 
-// deleteGarbage announces the garbage, checks once more that nothing needs it, and deletes it.
+// deleteGarbage checks once more that nothing needs the garbage, and deletes it.
 func (s *sweep) deleteGarbage(ctx context.Context) error {
-	s.announced = true
-	err := s.announce(ctx, slices.AppendSeq(s.pending(), maps.Keys(s.garbage)))
-	if err != nil { // the store may be full, and an empty notice stands for every object
-		err = s.announce(ctx, nil)
-	}
-	if err == nil {
-		err = s.refuseCopies(ctx)
-	}
-	if err == nil {
-		err = s.scan(ctx, s.requests)
-	}
-	if err != nil {
+	if err := s.scan(ctx, s.requests); err != nil {
 		return err
 	}
 	folders, unwanted := map[string]bool{}, map[string]bool{}
@@ -146,27 +144,23 @@ func (s *sweep) announce(ctx context.Context, names []string) error {
 	return s.store.Put(ctx, s.notice.object(), strings.NewReader(strings.Join(append(names, ""), "\n")))
 }
 
-// pending returns the roots and objects whose deletions got no answer, and so may yet take effect.
-func (s *sweep) pending() []string {
+// doomed returns the roots and objects that the prune deletes.
+func (s *sweep) doomed() []string {
 	names := slices.Collect(maps.Keys(s.garbage))
-	for _, id := range s.hidden {
+	for _, id := range slices.Concat(s.hidden, s.result.Points) {
 		names = append(names, rootName(id))
 	}
-	for _, b := range s.removed {
-		names = append(names, rootName(b.Point.ID))
-	}
-	return slices.DeleteFunc(names, func(name string) bool { return !s.requests.has(name) })
+	return names
 }
 
-// endNotice leaves only the pending deletions announced, even if the prune has failed or been interrupted.
+// endNotice leaves announced only the deletions that got no clear answer, and so may yet take effect.
+// It does so even if the prune has failed or been interrupted.
 func (s *sweep) endNotice(ctx context.Context) error {
-	if pending := s.pending(); len(pending) > 0 {
+	if pending := slices.DeleteFunc(s.doomed(), func(name string) bool { return !s.requests.has(name) }); len(pending) > 0 {
 		ctx, cancel := afterInterrupt(ctx)
 		defer cancel()
 		s.result.Holds = append(s.result.Holds, s.notice)
-		if err := s.announce(ctx, pending); !s.announced { // or else the first notice covers them
-			return err
-		}
+		_ = s.announce(ctx, pending) // or else the first notice covers them
 	} else if s.announced {
 		return s.requests.release(ctx, s.store, s.notice)
 	}

@@ -2,14 +2,12 @@ package backups
 
 import (
 	"context"
-	"crypto/sha256"
+	"errors"
 	"fmt"
 	"slices"
-	"strings"
+	"time"
 
 	"github.com/longshore-db/longshore/api"
-	"github.com/longshore-db/longshore/backup"
-	"github.com/longshore-db/longshore/internal/coordinator/catalog"
 	"github.com/longshore-db/longshore/internal/coordinator/health"
 	"github.com/longshore-db/longshore/internal/coordinator/jobs"
 	"github.com/longshore-db/longshore/internal/pb"
@@ -17,155 +15,84 @@ import (
 	"github.com/longshore-db/longshore/internal/storage/repository"
 )
 
-// historyVersion is the cluster version from which backups keep a history in their repository.
-const historyVersion = 5
+// linkedVersion is the cluster version from which each root names the point before it, and the catalog lists the coordinators' locks.
+const linkedVersion = 6
 
-// author describes the cluster to the job's repository.
-func (r *run) author() repository.Author { return r.authorOf(r.job.Backup) }
+func (rn *Runner) linked() bool { return rn.Versions.InUse() >= linkedVersion }
 
-func (rn *Runner) authorOf(b *pb.BackupRecord) repository.Author {
-	upgrading := rn.Versions.InUse() < historyVersion
-	// The claim comes before the first attempt, except during an upgrade, when only the first point makes it.
-	unclaimed := b.Attempt == 0 || upgrading && !catalog.HasPoints(b)
-	return repository.Author{
-		Cluster: rn.clusterID(), URL: b.Request.Url, Ledger: historyLedger{rn}, Terms: &rn.historyTerms,
-		TakeOver: b.Request.TakeOver && unclaimed, TakeOverFrom: b.TakeOverFrom, Upgrading: upgrading,
-		EarlyTakeOver: b.Request.TakeOver && b.TakeOverFrom == "" && !catalog.HasPoints(b),
-	}
+// Author describes the cluster to the repository at a normalized URL. Its TakeOver is an operator's word for that URL.
+func (rn *Runner) Author(url string) repository.Author {
+	return repository.Author{Cluster: rn.clusterID(), URL: url, Ledger: historyLedger{rn}, Terms: &rn.historyTerms, Linked: rn.linked()}
 }
 
-// noteOwner records in a new job from whom it may take its repository over.
-func (rn *Runner) noteOwner(ctx context.Context, store repository.Store, b *pb.BackupRecord, key *backup.Key) error {
-	if !b.Request.Repository || !b.Request.TakeOver || rn.Versions.InUse() < historyVersion {
-		return nil
-	}
-	s, err := repository.ReadState(ctx, store)
-	if err == nil {
-		b.TakeOverFrom, err = s.Owner(ctx, store, key)
-	}
-	return err
-}
-
-// checkStillOwner refuses to answer a new take-over with a running job that has used its own, and has been replaced since.
+// checkStillOwner refuses to answer a new take-over with a running job, if the cluster has lost the repository since that began.
 func (rn *Runner) checkStillOwner(ctx context.Context, job *pb.JobRecord, r *api.BackupRequest) error {
-	if !r.Repository || !r.TakeOver {
-		return nil
-	}
 	_, job = rn.Snapshot(job)
-	author := rn.authorOf(job.Backup)
-	if job.State != pb.JobRecord_RUNNING || job.Backup.Request.Token == r.Token || author.TakeOver || author.EarlyTakeOver {
+	if !r.Repository || !r.TakeOver || job.State != pb.JobRecord_RUNNING || job.Backup.Request.Token == r.Token {
 		return nil
 	}
 	return rn.withDestination(ctx, r, func(store objstore.RetryingStore) error {
-		if owns, err := (repository.Addition{Store: store, Key: rn.KeyFor(r.Plaintext), Author: author}).Owns(ctx); owns || err != nil {
-			return err
+		err := rn.Author(r.Url).CheckOwns(ctx, store)
+		if errors.Is(err, repository.ErrNotOwner) {
+			return fmt.Errorf("job %s has used its --take-over, and this cluster has lost the repository since; "+
+				"if it has the right data, repeat the command without --every and --id", job.Id)
 		}
-		return fmt.Errorf("job %s has used its --take-over, and this cluster has lost the repository since; "+
-			"if it has the right data, run `longshore job cancel %[1]s` and repeat the command, with a new --id if it has one", job.Id)
+		return err
 	})
+}
+
+// pointsAt returns the points that the remembered jobs, apart from one, have added at a URL or are storing there.
+func pointsAt(v *health.View, url string, except *pb.JobRecord) (ids []string) {
+	for _, job := range v.Jobs() {
+		if b := job.Backup; job != except && b.GetRequest().GetRepository() && objstore.SamePlace(b.Request.Url, url) {
+			if ids = append(ids, job.Point, b.Standing.GetNewest().GetId()); b.Phase >= pb.BackupRecord_COPYING {
+				ids = append(ids, repository.PointID(time.UnixMilli(job.PlannedMs), b.Folder))
+			}
+		}
+	}
+	return slices.DeleteFunc(ids, func(id string) bool { return id == "" })
+}
+
+// previousPoint returns the last point before a cut that is being taken, which another job may have cut since the
+// history was read, and may still be storing. It is empty while the fifth release may read the root.
+func (r *run) previousPoint(newest string, cut time.Time) string {
+	if !r.job.Backup.Request.Repository || !r.linked() {
+		return ""
+	}
+	for _, id := range jobs.Get(r, func(v *health.View) []string { return pointsAt(v, r.job.Backup.Request.Url, r.record) }) {
+		if !repository.TimeOf(id).After(cut) { // or else it was misdated, and has been given up
+			newest = max(newest, id)
+		}
+	}
+	return newest
 }
 
 // historyLedger is the catalog as a [repository.Ledger].
 type historyLedger struct{ *Runner }
 
-func (rn historyLedger) term(id string) *pb.HistoryPosition {
-	return jobs.Get(rn, func(v *health.View) *pb.HistoryPosition {
-		return v.HistoryTerm(id)
-	})
+func (l historyLedger) term(id string) *pb.HistoryPosition {
+	return jobs.Get(l, func(v *health.View) *pb.HistoryPosition { return v.HistoryTerm(id) })
 }
 
-func (rn historyLedger) save(p *pb.HistoryPosition) error {
-	return rn.Propose(&pb.Command{Kind: &pb.Command_RecordHistory{RecordHistory: p}})
+func (l historyLedger) Record(p repository.Position) error {
+	if !l.isListed(l.Lock) {
+		if err := l.noteLocks(true); err != nil {
+			return err
+		}
+	}
+	return l.Propose(&pb.Command{Kind: &pb.Command_RecordHistory{RecordHistory: &pb.HistoryPosition{Term: p.Term, Entries: p.Entries}}})
 }
 
-func (rn historyLedger) Record(p repository.Position) error {
-	return rn.save(&pb.HistoryPosition{Term: p.Term, Entries: p.Entries})
-}
-
-func (rn historyLedger) Recorded(p repository.Position) bool {
-	known := rn.term(p.Term)
+func (l historyLedger) Recorded(p repository.Position) bool {
+	known := l.term(p.Term)
 	return known.GetSurrendered() < p.Entries && p.Entries <= known.GetEntries()
 }
 
-func (rn historyLedger) Began(term string) bool { return rn.term(term) != nil }
+func (l historyLedger) Began(term string) bool { return l.term(term) != nil }
 
-func (rn historyLedger) Surrender(p repository.Position) error {
-	if known := rn.term(p.Term); known == nil || known.Surrendered >= p.Entries {
-		return nil
-	}
-	return rn.save(&pb.HistoryPosition{Term: p.Term, Surrendered: p.Entries})
-}
+func (l historyLedger) Original() bool { return l.isOriginal() }
 
-const departuresPrefix = "left-"
-
-// departures names a term whose entries count the cluster's departures from a URL, and its returns. The two alternate.
-func departures(url string) string {
-	return fmt.Sprintf("%s%.8x", departuresPrefix, sha256.Sum256([]byte(url)))
-}
-
-func (rn historyLedger) HasLeft(url string) bool { return rn.term(departures(url)).GetEntries()%2 == 1 }
-
-func (rn historyLedger) HasLeftAny() bool {
-	return jobs.Get(rn, func(v *health.View) bool {
-		return slices.ContainsFunc(v.HistoryTerms(), func(p *pb.HistoryPosition) bool {
-			return strings.HasPrefix(p.Term, departuresPrefix) && p.Entries%2 == 1
-		})
-	})
-}
-
-func (rn historyLedger) SetLeft(url string, left bool) error {
-	count := rn.term(departures(url)).GetEntries()
-	if hasLeft := count%2 == 1; hasLeft == left {
-		return nil
-	}
-	return rn.save(&pb.HistoryPosition{Term: departures(url), Entries: count + 1})
-}
-
-func (rn historyLedger) Restored(point string) bool {
-	return jobs.Get(rn, func(v *health.View) bool {
-		return slices.ContainsFunc(v.Jobs(), func(job *pb.JobRecord) bool {
-			return job.Point == point && tablesLeftOf(v, job) > 0 && job.Tables == job.Selection.GetBackupTables() && job.BackupLacks == nil
-		})
-	})
-}
-
-func (rn historyLedger) Sources() []string {
-	return jobs.Get(rn, func(v *health.View) (points []string) {
-		for _, job := range v.Jobs() {
-			if left := tablesLeftOf(v, job); left > 0 && (job.Request.Prefix == "" || left == v.TableCount()) {
-				points = append(points, job.Point)
-			}
-		}
-		return points
-	})
-}
-
-// tablesLeftOf counts the tables that the cluster still has from a job, if that has restored a point.
-func tablesLeftOf(v *health.View, job *pb.JobRecord) (count int) {
-	if job.Point == "" || job.Backup != nil || job.State != pb.JobRecord_SUCCEEDED || job.Request.VerifyOnly {
-		return 0
-	}
-	for t := range v.TablesOf(job) {
-		if t.State != pb.TableRecord_DROPPING {
-			count++
-		}
-	}
-	return count
-}
-
-func (rn historyLedger) Added(point string) bool {
-	return jobs.Get(rn, func(v *health.View) bool {
-		return slices.ContainsFunc(v.Jobs(), func(job *pb.JobRecord) bool {
-			return job.Backup != nil && (job.Point == point || job.Backup.Standing.GetNewest().GetId() == point)
-		})
-	})
-}
-
-func (rn historyLedger) AddedTo(url string) bool {
-	return jobs.Get(rn, func(v *health.View) bool {
-		return slices.ContainsFunc(v.Jobs(), func(job *pb.JobRecord) bool {
-			added := job.State == pb.JobRecord_SUCCEEDED || job.Backup.GetStanding().GetNewest() != nil
-			return added && job.Backup.GetRequest().GetRepository() && objstore.SamePlace(job.Backup.Request.Url, url)
-		})
-	})
+func (l historyLedger) Added(url, point string) bool {
+	ids := jobs.Get(l, func(v *health.View) []string { return pointsAt(v, url, nil) })
+	return point == "" && len(ids) > 0 || slices.Contains(ids, point)
 }

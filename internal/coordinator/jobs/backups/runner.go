@@ -21,6 +21,7 @@ import (
 type Runner struct {
 	jobs.Host
 	historyTerms repository.Terms
+	noting       sync.Mutex // held while the list of locks is changed
 
 	mu   sync.Mutex
 	runs map[uint64]*run // by job
@@ -32,6 +33,7 @@ func NewRunner(host jobs.Host) *Runner { return &Runner{Host: host, runs: map[ui
 // Inherit is Start for a new leader.
 func (rn *Runner) Inherit(v *health.View) {
 	rn.Start(v)
+	rn.Go(rn.keepLocks)
 	rn.mu.Lock()
 	defer rn.mu.Unlock()
 	for _, r := range rn.runs {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"strings"
 	"time"
 
 	"github.com/longshore-db/longshore/api"
@@ -29,16 +30,19 @@ func (w *Workload) AddPoints(ctx context.Context, random *rand.Rand) error {
 		w.sometime(ctx, random, 0.7)
 		slowEnded <- errors.Join(err, w.cancelBackup(ctx, slow.Id))
 	}()
-	err := w.withStore(ctx, name, func(store objstore.RetryingStore) error { return w.followPoints(ctx, store, standing.Url, tables) })
+	err := w.withStore(ctx, name, func(store objstore.RetryingStore) error { return w.followPoints(ctx, store, standing, tables) })
 	return errors.Join(err, w.cancelBackup(ctx, standing.Id), <-slowEnded)
 }
 
-func (w *Workload) followPoints(ctx context.Context, store repository.Store, url string, tables []*table) error {
+func (w *Workload) followPoints(ctx context.Context, store repository.Store, standing *api.BackupRequest, tables []*table) error {
 	seen := map[string]Written{}
 	var faultyUntil time.Time
 	for parallel.Sleep(ctx, w.slowed(500*time.Millisecond)) {
 		if !w.healed.Load() {
 			faultyUntil = time.Now()
+		}
+		if err := w.takeOverIfAsked(ctx, standing); err != nil {
+			return err
 		}
 		if _, err := repository.Prune(ctx, store, nil, repository.PruneOptions{Retention: repository.Retention{Last: 2}}); err != nil && len(seen) > 0 {
 			return fmt.Errorf("prune: %w", err)
@@ -56,7 +60,7 @@ func (w *Workload) followPoints(ctx context.Context, store repository.Store, url
 			if err != nil {
 				return err
 			}
-			point.URL, point.Point = url, id
+			point.URL, point.Point = standing.Url, id
 			if seen[id] = point; w.healed.Load() && at.After(faultyUntil) {
 				for _, id := range ids[:i+1] {
 					w.keep(seen[id])
@@ -66,6 +70,24 @@ func (w *Workload) followPoints(ctx context.Context, store repository.Store, url
 		}
 	}
 	return fmt.Errorf("the standing backup has added %d points, and none since the healing", len(seen))
+}
+
+// takeOverIfAsked does as an operator does after a power cut of all the coordinators.
+func (w *Workload) takeOverIfAsked(ctx context.Context, standing *api.BackupRequest) error {
+	if !w.healed.Load() {
+		return nil
+	}
+	job, _ := w.Admin.GetJob(ctx, &api.GetJobRequest{Id: standing.Id}) // the next round asks again
+	if !strings.Contains(job.GetReason(), repository.ErrMayBeClone.Error()) {
+		return nil
+	} else if job.State == api.JobFailed { // it had no point yet
+		defer w.Admin.ControlJob(ctx, &api.ControlJobRequest{Id: job.Id, Action: api.ControlJobRequest_ACTION_RESUME}) //nolint:errcheck // likewise
+	}
+	once := &api.BackupRequest{Url: standing.Url, Id: standing.Id + "-take-over", Tables: standing.Tables, Repository: true, TakeOver: true}
+	if _, err := w.Admin.GetJob(ctx, &api.GetJobRequest{Id: once.Id}); err == nil {
+		return nil
+	}
+	return w.submitBackup(ctx, once)
 }
 
 func (w *Workload) cancelBackup(ctx context.Context, id string) error {

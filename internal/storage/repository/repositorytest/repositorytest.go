@@ -24,27 +24,26 @@ func Add(ctx context.Context, store repository.Store, key *backup.Key, tables Ta
 	return job{author: Owner}.add(ctx, store, key, tables, fileSize, nil)
 }
 
+// AddBy is [Add] for a given cluster.
+func AddBy(ctx context.Context, store repository.Store, author repository.Author, tables Tables) (string, error) {
+	return job{author: author}.add(ctx, store, nil, tables, 1<<20, nil)
+}
+
 // AddAs is [Add] for a given cluster, whose clock may be ahead. It stores the point in full.
 func AddAs(ctx context.Context, store repository.Store, author repository.Author, ahead time.Duration, tables Tables) (string, error) {
 	return job{author, ahead, true}.add(ctx, store, nil, tables, 1<<20, nil)
 }
 
 // Owner is a cluster that has made every entry of every history.
-var Owner = repository.Author{Ledger: fullLedger{}, Terms: new(repository.Terms)}
+var Owner = repository.Author{Ledger: fullLedger{}, Terms: new(repository.Terms), Linked: true}
 
 type fullLedger struct{}
 
-func (fullLedger) Record(repository.Position) error    { return nil }
-func (fullLedger) Recorded(repository.Position) bool   { return true }
-func (fullLedger) Surrender(repository.Position) error { return nil }
-func (fullLedger) Began(string) bool                   { return true }
-func (fullLedger) Restored(string) bool                { return false }
-func (fullLedger) Sources() []string                   { return nil }
-func (fullLedger) Added(string) bool                   { return true }
-func (fullLedger) AddedTo(string) bool                 { return false }
-func (fullLedger) SetLeft(string, bool) error          { return nil }
-func (fullLedger) HasLeft(string) bool                 { return false }
-func (fullLedger) HasLeftAny() bool                    { return false }
+func (fullLedger) Record(repository.Position) error  { return nil }
+func (fullLedger) Recorded(repository.Position) bool { return true }
+func (fullLedger) Began(string) bool                 { return true }
+func (fullLedger) Original() bool                    { return true }
+func (fullLedger) Added(_, _ string) bool            { return true }
 
 // AddEdited is [Add] as a standing backup does it, with edits to the pages of a parent that has the same tables.
 func AddEdited(ctx context.Context, store repository.Store, key *backup.Key, tables Tables, fileSize int64, parent *backup.Editor) (string, error) {
@@ -65,12 +64,15 @@ func (j job) add(ctx context.Context, store repository.Store, key *backup.Key, t
 		return "", err
 	}
 	time.Sleep(time.Millisecond) // since the last point
-	parentID, err := a.Begin(ctx, j.now, j.full)
+	start, err := a.Begin(ctx, j.now, j.full)
 	if err != nil {
 		return "", errors.Join(err, a.Release(ctx))
 	}
-	point := &backup.Point{Time: j.now(), Cluster: j.author.Cluster, Parent: parentID}
-	parent, earlier, err := readParent(ctx, a, parentID)
+	point := &backup.Point{Time: j.now(), Cluster: j.author.Cluster, Parent: start.Parent}
+	if j.author.Linked {
+		point.Previous = start.Newest
+	}
+	parent, earlier, err := readParent(ctx, a, start.Parent)
 	if a.Stamp(point); err != nil {
 		return "", err
 	}
@@ -103,7 +105,7 @@ func (j job) add(ctx context.Context, store repository.Store, key *backup.Key, t
 		}
 		b, find, err := editor.Commit(ctx, store, id, *point, backup.Missing{})
 		if a.Find = find; err == nil {
-			_, err = a.Commit(ctx, point.ID, parentID, b.Root())
+			_, err = a.Commit(ctx, point.ID, start.Parent, b.Root())
 		}
 		return point.ID, errors.Join(err, a.Release(ctx))
 	}

@@ -1,0 +1,59 @@
+package backups
+
+import (
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/longshore-db/longshore/internal/base/parallel"
+	"github.com/longshore-db/longshore/internal/coordinator/health"
+	"github.com/longshore-db/longshore/internal/coordinator/jobs"
+	"github.com/longshore-db/longshore/internal/pb"
+)
+
+// A copy of a cluster's disks has all that the original has stored, and may run beside it. What it lacks is the coordinators'
+// locks on their data folders, which outlast a process but not a reboot. So the catalog lists those, and a cluster counts as
+// the original while any of its coordinators holds a listed lock. The leader then lists the others' too, so they may reboot in turn.
+// After all have rebooted at once, nothing tells the cluster from a copy, and only an operator's take-over lets it go on.
+
+// locksInterval is how often the leader looks for coordinators whose locks have changed.
+const locksInterval = time.Second
+
+// isOriginal reports whether the cluster runs on the disks that have recorded its positions in histories.
+// So does any that has yet to list its locks.
+func (rn *Runner) isOriginal() bool {
+	return len(rn.listedLocks()) == 0 || rn.isListed(rn.Lock) || rn.noteLocks(false) == nil && rn.isListed(rn.Lock)
+}
+
+func (rn *Runner) listedLocks() []*pb.CoordinatorLock {
+	return jobs.Get(rn, func(v *health.View) []*pb.CoordinatorLock { return v.OriginalLocks() })
+}
+
+func (rn *Runner) isListed(lock *pb.CoordinatorLock) bool {
+	return slices.ContainsFunc(rn.listedLocks(), func(listed *pb.CoordinatorLock) bool { return proto.Equal(listed, lock) })
+}
+
+// keepLocks keeps the list current, once the cluster has a repository to lose.
+func (rn *Runner) keepLocks() {
+	for ok := true; ok; ok = parallel.Sleep(rn.Context(), locksInterval) {
+		if jobs.Get(rn, func(v *health.View) bool { return v.HasHistories() || len(v.OriginalLocks()) > 0 }) {
+			_ = rn.noteLocks(false) // the next round tries again
+		}
+	}
+}
+
+// noteLocks lists the coordinators' present locks, if the cluster is the original. If it may not be, anew makes it count as that.
+func (rn *Runner) noteLocks(anew bool) error {
+	if !rn.linked() {
+		return nil
+	}
+	now := rn.Locks(rn.Context())
+	rn.noting.Lock()
+	defer rn.noting.Unlock()
+	original := len(rn.listedLocks()) == 0 || slices.ContainsFunc(now, rn.isListed)
+	if changed := slices.DeleteFunc(now, rn.isListed); len(changed) > 0 && (original || anew) {
+		return rn.Propose(&pb.Command{Kind: &pb.Command_NoteLocks{NoteLocks: &pb.NoteLocks{Locks: changed, Anew: !original}}})
+	}
+	return nil
+}
