@@ -33,7 +33,7 @@ type builder struct {
 // build stores the pairs that r reads, and returns their entries in order.
 func build(ctx context.Context, r *reader, a *attempt) ([]*entry, error) {
 	b := &builder{
-		sorter: sorter{dir: r.TempDir, fanIn: cmp.Or(r.fanIn, fanIn)},
+		sorter: sorter{dir: r.TempDir, fanIn: cmp.Or(r.fanIn, mergeFanIn())},
 		held:   new(chunk),
 		out: output{
 			inputs: r.inputs, onDuplicate: r.OnDuplicate,

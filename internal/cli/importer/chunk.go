@@ -4,8 +4,11 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/binary"
+	"math/bits"
 	"slices"
 	"sync"
+
+	"github.com/cockroachdb/crlib/crbytes"
 
 	"github.com/longshore-db/longshore/backup"
 )
@@ -116,8 +119,69 @@ func (c *chunk) addAll(other *chunk) {
 // at returns record i, in the chunk's present order.
 func (c *chunk) at(i int) record { return firstRecord(c.arena[c.order[i]:]) }
 
+// An abbreviation stands for a record in a sort. From the top, it has a few bytes of the sort key,
+// three bits for how many of those the key has, and the record's number.
+type abbreviation = uint64
+
+var freeAbbreviations = sync.Pool{New: func() any { return new([]abbreviation) }}
+
 func (c *chunk) sort() {
-	slices.SortFunc(c.order, func(a, b uint32) int { return record(c.arena[a:]).compare(c.arena[b:]) })
+	if slices.IsSortedFunc(c.order, func(a, b uint32) int { return record(c.arena[a:]).compare(c.arena[b:]) }) {
+		return
+	}
+	pooled := freeAbbreviations.Get().(*[]abbreviation)
+	defer freeAbbreviations.Put(pooled)
+	all, numberBits := (*pooled)[:0], bits.Len(uint(len(c.order)))
+	for i := range c.order {
+		all = append(all, abbreviation(i))
+	}
+	c.sortFrom(0, all, numberBits)
+	for i, a := range all {
+		all[i] = uint64(c.order[a&(1<<numberBits-1)])
+	}
+	for i, start := range all {
+		c.order[i] = uint32(start)
+	}
+	*pooled = all
+}
+
+// sortFrom sorts records whose sort keys agree up to a depth. It goes on a few bytes at a time, so most comparisons
+// are of two numbers that lie side by side, and no prefix that keys share is compared twice.
+func (c *chunk) sortFrom(depth int, records []abbreviation, numberBits int) {
+	const lengthBits, few, deepest = 3, 3, 512
+	step, numberMask := (64-lengthBits-numberBits)/8, uint64(1)<<numberBits-1
+	head := func(a abbreviation) record { return c.arena[c.order[a&numberMask]:] }
+	compare := func(a, b abbreviation) int { return head(a).compare(head(b)) }
+	if len(records) <= few || depth > deepest {
+		slices.SortFunc(records, compare)
+		return
+	}
+	shared := head(records[0]).sortKey()[depth:]
+	for i := len(records) - 1; i > 0 && len(shared) > 0; i-- {
+		shared = shared[:crbytes.CommonPrefix(shared, head(records[i]).sortKey()[depth:])]
+	}
+	depth += len(shared)
+	for i, a := range records {
+		key := head(a).sortKey()[depth:]
+		length := min(len(key), step)
+		if len(key) < 8 {
+			key = append(make([]byte, 0, 8), key...)[:8]
+		}
+		records[i] = binary.BigEndian.Uint64(key)&^(1<<(64-8*step)-1) | uint64(length)<<numberBits | a&numberMask
+	}
+	slices.Sort(records)
+	for len(records) > 0 {
+		n := 1
+		for n < len(records) && records[n]>>numberBits == records[0]>>numberBits {
+			n++
+		}
+		if length := int(records[0] >> numberBits % (1 << lengthBits)); n > 1 && length < step { // one key, so only the ranks differ
+			slices.SortFunc(records[:n], compare)
+		} else if n > 1 {
+			c.sortFrom(depth+step, records[:n], numberBits)
+		}
+		records = records[n:]
+	}
 }
 
 // each passes every record to use, in the chunk's present order.

@@ -2,7 +2,6 @@ package importer
 
 import (
 	"context"
-	"runtime"
 	"sync"
 	"sync/atomic"
 
@@ -12,9 +11,10 @@ import (
 )
 
 const (
-	chunkSize   = 8 << 20 // bytes of records per run
-	laneChunks  = 3       // that a lane may have sorted or be sorting, beside the one that it fills
-	maxLanes    = 8       // of streams, at once
+	chunkSize   = 8 << 20   // bytes of records per run
+	laneChunks  = 3         // that a lane may have sorted or be sorting, beside the one that it fills
+	maxLanes    = 8         // at once
+	laneBudget  = 384 << 20 // bytes for them all
 	queuedLanes = 1024
 )
 
@@ -49,7 +49,7 @@ type lane struct {
 
 // readInOrder calls startAll to start the lanes, and passes their chunks to collect. Of several errors, it returns the one that comes first in the input.
 func (s *lanes) readInOrder(ctx context.Context, startAll func(context.Context, *lanes) error, collect func(*chunk) error) error {
-	s.budget = limits.Buffer(s.streamMemory() * int64(min(runtime.GOMAXPROCS(0), maxLanes)))
+	s.budget = limits.Buffer(laneBudget)
 	s.memory, s.queue = semaphore.NewWeighted(s.budget), make(chan *lane, queuedLanes)
 	ctx, cancel := context.WithCancel(ctx)
 	s.ctx = ctx
@@ -80,7 +80,7 @@ func (s *lanes) streamMemory() int64 { return int64(s.chunkSize) * (laneChunks +
 
 // start waits for memory, and then calls read in a new lane.
 func (s *lanes) start(ctx context.Context, memory int64, read func(*lane) error) error {
-	memory = min(max(memory, s.budget/(4*maxLanes)), s.budget)
+	memory = min(max(memory, s.budget/maxLanes), s.budget)
 	if err := s.memory.Acquire(s.stopped, memory); err != nil {
 		return err
 	}

@@ -18,11 +18,11 @@ func merge(ctx context.Context, runs []*io.SectionReader, use func(record) error
 			heap.Push(&readers, reader)
 		}
 	}
-	var next record
+	var large []byte
 	for len(readers) > 0 && ctx.Err() == nil {
 		reader := readers[0]
-		var err error
-		if next, err = reader.whole(next); err != nil {
+		next, err := reader.take(&large)
+		if err != nil {
 			return err
 		}
 		if err := use(next); err != nil {

@@ -3,6 +3,7 @@ package importer
 import (
 	"bytes"
 	"context"
+	"runtime"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -14,7 +15,7 @@ import (
 )
 
 const (
-	fileBudget    = 128 << 20 // bytes of pairs being made into files
+	fileCores     = 8 // the most that compress files of the default size
 	parallelFiles = 64
 	batchBlock    = 1 << 20
 )
@@ -45,13 +46,15 @@ type output struct {
 
 	ctx     context.Context // ends with the first failure
 	workers *errgroup.Group
+	budget  int64 // bytes of pairs being made into files
 	memory  *semaphore.Weighted
 }
 
 // begin starts a sequence of entries, which [output.end] ends.
 func (o *output) begin(ctx context.Context) {
 	o.workers, o.ctx = errgroup.WithContext(ctx)
-	o.memory = semaphore.NewWeighted(limits.Buffer(fileBudget))
+	o.budget = limits.Buffer(DefaultFileSize * int64(min(max(runtime.GOMAXPROCS(0), fileCores/2), fileCores)))
+	o.memory = semaphore.NewWeighted(o.budget)
 	o.entries, o.table = nil, nil
 }
 
@@ -116,7 +119,7 @@ func (o *output) endFile() error {
 	if o.batch = (batch{}); gathered.bytes == 0 {
 		return nil
 	}
-	cost := min(max(gathered.bytes, fileBudget/parallelFiles), limits.Buffer(fileBudget))
+	cost := min(max(gathered.bytes, o.budget/parallelFiles), o.budget)
 	if err := o.memory.Acquire(o.ctx, cost); err != nil {
 		return err
 	}

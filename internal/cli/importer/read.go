@@ -134,6 +134,7 @@ func (r *reader) startPairs(ctx context.Context, lanes *lanes, i int, text *bufi
 			return err
 		}
 		if err := lanes.start(ctx, int64(2*lines.Size()), func(l *lane) error {
+			defer lines.Free()
 			if err := lines.GoodRecords(func(line int64, pair jsonl.Record) error {
 				return l.add(r.OnDuplicate.rank(i, line), pair.Table, pair.Key, pair.Value)
 			}, r.bad.setAside(r.inputs, i)); err != nil {

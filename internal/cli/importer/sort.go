@@ -8,10 +8,14 @@ import (
 	"sync"
 
 	"github.com/longshore-db/longshore/backup"
+	"github.com/longshore-db/longshore/internal/base/limits"
 )
 
-// fanIn is how many runs are merged at once.
-const fanIn = 256
+// mergeFanIn returns how many runs are merged at once. Each has a few blocks in memory.
+func mergeFanIn() int {
+	const most, perRun = 1024, 3 * runBlock
+	return int(limits.Buffer(most*perRun) / perRun)
+}
 
 // A sorter holds sorted runs in one temporary file, which it makes for the first.
 type sorter struct {
@@ -37,9 +41,7 @@ func (s *sorter) spillChunk(c *chunk) (err error) {
 	run := runBuffers.Get().(*bytes.Buffer)
 	defer runBuffers.Put(run)
 	run.Reset()
-	w := newRunWriter(run)
-	_ = c.each(func(r record) error { _, err := w.Write(r); return err }) // Close reports any error again
-	if err := w.Close(); err != nil {
+	if err := writeRun(run, c.each); err != nil {
 		return err
 	}
 	c.free()
@@ -76,12 +78,9 @@ func (s *sorter) mergePass(ctx context.Context) error {
 	defer old.file.Close()
 	s.spill, s.runs = spill, nil
 	for group := range slices.Chunk(oldRuns, s.fanIn) {
-		start, w := spill.size, newRunWriter(spill)
-		if err := merge(ctx, group, func(r record) error { _, err := w.Write(r); return spillError(err) }); err != nil {
+		start := spill.size
+		if err := writeRun(spill, func(use func(record) error) error { return merge(ctx, group, use) }); err != nil {
 			return err
-		}
-		if err := w.Close(); err != nil {
-			return spillError(err)
 		}
 		s.runs = append(s.runs, io.NewSectionReader(spill.file, start, spill.size-start))
 	}

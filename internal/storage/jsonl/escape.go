@@ -18,14 +18,18 @@ var escapes = func() (escapes [256]string) {
 	return escapes
 }()
 
-// nextEscape returns the index of the first byte that needs an escape, or len(text). It tests eight bytes at a time.
-func nextEscape(text []byte) (i int) {
+// markEscapes sets the high bit of the first of eight bytes that needs an escape, and of none before it.
+func markEscapes(word uint64) uint64 {
 	const ones, highBits = 0x0101010101010101, 0x8080808080808080
+	// Each subtraction sets the high bit of the bytes that it looks for. A borrow can mark others, but only later ones.
+	marked := (word - ' '*ones) | ((word ^ '"'*ones) - ones) | ((word ^ '\\'*ones) - ones)
+	return marked &^ word & highBits
+}
+
+// nextEscape returns the index of the first byte that needs an escape, or len(text).
+func nextEscape(text []byte) (i int) {
 	for ; i+8 <= len(text); i += 8 {
-		// Each subtraction sets the high bit of the bytes that it looks for. A borrow can mark others, but only later ones.
-		word := binary.LittleEndian.Uint64(text[i:])
-		marked := (word - ' '*ones) | ((word ^ '"'*ones) - ones) | ((word ^ '\\'*ones) - ones)
-		if marked = marked &^ word & highBits; marked != 0 {
+		if marked := markEscapes(binary.LittleEndian.Uint64(text[i:])); marked != 0 {
 			return i + bits.TrailingZeros64(marked)/8
 		}
 	}

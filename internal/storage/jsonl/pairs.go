@@ -38,7 +38,7 @@ type parser struct {
 	decoder           jsontext.Decoder
 	table, key, value field
 	scratch           []byte
-	lastTable         string // saves an allocation while the table stays the same
+	lastTable         string // saves an allocation and a check while the table stays the same
 }
 
 // A field is a part of the record being parsed.
@@ -49,9 +49,11 @@ type field struct {
 
 // parse decodes one line. The record's slices last until the next call.
 func (p *parser) parse(line []byte) (Record, error) {
-	p.table.present, p.key.present, p.value.present = false, false, false
-	if err := p.readObject(line); err != nil {
-		return Record{}, explain(err)
+	usual := p.readUsual(line)
+	if p.table.present, p.key.present, p.value.present = usual, usual, usual; !usual {
+		if err := p.readObject(line); err != nil {
+			return Record{}, explain(err)
+		}
 	}
 	switch {
 	case !p.table.present:
@@ -61,11 +63,14 @@ func (p *parser) parse(line []byte) (Record, error) {
 	case p.value.present && !p.key.present:
 		return Record{}, errors.New(`the record has a value but no "key"`)
 	}
-	if p.lastTable != string(p.table.data) {
+	if p.lastTable == "" || p.lastTable != string(p.table.data) {
+		if err := backup.CheckTableName(string(p.table.data)); err != nil {
+			return Record{}, err
+		}
 		p.lastTable = string(p.table.data)
 	}
-	if err := backup.CheckTableName(p.lastTable); err != nil || !p.key.present {
-		return Record{Table: p.lastTable}, err
+	if !p.key.present {
+		return Record{Table: p.lastTable}, nil
 	}
 	return Record{Table: p.lastTable, Key: p.key.data, Value: p.value.data}, backup.CheckPair(p.key.data, p.value.data)
 }

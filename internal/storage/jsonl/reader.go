@@ -7,6 +7,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
+	"sync"
 
 	"github.com/longshore-db/longshore/backup"
 )
@@ -91,7 +93,11 @@ func (r *Reader) Next(size int) (Chunk, error) {
 			return Chunk{}, err
 		}
 	}
-	buffer := bytes.NewBuffer(make([]byte, 0, size+r.in.Size()))
+	var memory []byte
+	if freed, ok := freeTexts.Get().(*[]byte); ok {
+		memory = *freed
+	}
+	buffer := bytes.NewBuffer(slices.Grow(memory[:0], size+r.in.Size()))
 	_, err := io.CopyN(buffer, r.in, int64(size))
 	text := buffer.Bytes()
 	chunk := Chunk{firstLine: r.lines + 1, encoding: r.encoding}
@@ -115,6 +121,11 @@ func (r *Reader) Next(size int) (Chunk, error) {
 	return chunk, nil
 }
 
+var freeTexts sync.Pool
+
+// Free lets later chunks use this one's memory.
+func (c Chunk) Free() { freeTexts.Put(&c.text) }
+
 // Size is the chunk's length in bytes. Its keys and values are no longer.
 func (c Chunk) Size() int { return len(c.text) }
 
@@ -133,7 +144,10 @@ func (c Chunk) GoodRecords(each func(line int64, record Record) error, setAside 
 			setAside = nil
 		}
 		// Any line may have a mark, since files get concatenated.
-		line = bytes.TrimRight(bytes.TrimPrefix(line, []byte(byteOrderMark)), whitespace)
+		line = bytes.TrimSuffix(bytes.TrimPrefix(line, []byte(byteOrderMark)), []byte("\n"))
+		if len(line) > 0 && line[len(line)-1] <= ' ' {
+			line = bytes.TrimRight(line, whitespace)
+		}
 		if len(line) == 0 {
 			continue
 		}

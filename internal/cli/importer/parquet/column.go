@@ -1,8 +1,12 @@
 package parquet
 
 import (
+	"bufio"
 	"errors"
 	"fmt"
+	"io"
+
+	"github.com/parquet-go/parquet-go/format"
 )
 
 // A cursor goes through one column of a row group. Each entry has two levels, which place it in its row, and a value
@@ -10,6 +14,12 @@ import (
 type cursor struct {
 	pageReader
 	entry, value int // the current ones' numbers in the page
+}
+
+// open starts on a column chunk. It keeps the memory of the last one.
+func (c *cursor) open(leaf *node, chunk *format.ColumnMetaData, in io.Reader) {
+	c.leaf, c.in, c.codec, c.unread = leaf, bufio.NewReader(in), chunk.Codec, chunk.NumValues
+	c.entry, c.entries, c.dictionary = 0, 0, values{}
 }
 
 // more reports whether the column has another entry.

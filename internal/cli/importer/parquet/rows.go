@@ -1,7 +1,6 @@
 package parquet
 
 import (
-	"bufio"
 	"bytes"
 	"errors"
 	"fmt"
@@ -65,7 +64,7 @@ func (r *rowReader) open(group *format.RowGroup, held *block) {
 		if in.rest = held.slice(start, end); in.rest == nil {
 			in.fetchNext(start)
 		}
-		r.cursors[leaf.column] = cursor{pageReader: pageReader{leaf: leaf, in: bufio.NewReader(in), codec: chunk.Codec, unread: chunk.NumValues}}
+		r.cursors[leaf.column].open(leaf, chunk, in)
 	}
 }
 
