@@ -29,6 +29,7 @@ type attempt struct {
 	dataFolder string   // holds every file that its root names
 	parts      []string // the attempts that stored those files, if it is a join
 	toLearn    string   // tells the user how to learn an unknown outcome
+	begun      bool     // it may have stored its mark
 	rootSent   bool     // or, for a part, its receipt
 }
 
@@ -49,13 +50,13 @@ var (
 	cancelPattern = regexp.MustCompile("^" + cancelName(idPattern) + "$")
 )
 
-// begin stores the mark, in a way that also shows whether the store could keep one root from replacing another.
+// begin stores the mark, unless it has, in a way that also shows whether the store could keep one root from replacing another.
 func (a *attempt) begin(ctx context.Context) error {
-	err := backup.CheckConditional(ctx, a.Store, markName(a.id))
-	if err != nil {
-		_ = a.discard(ctx) // at most the mark is left, and err says what is wrong with the store
+	if a.begun {
+		return nil
 	}
-	return err
+	a.begun = true
+	return backup.CheckConditional(ctx, a.Store, markName(a.id))
 }
 
 // PutNew is how the manifest's writer sends the root.
@@ -106,6 +107,9 @@ func (a *attempt) findMark(ctx context.Context) error {
 
 // fail deletes the attempt's objects unless its root may have landed, and returns what to report.
 func (a *attempt) fail(ctx context.Context, cause error) error {
+	if !a.begun {
+		return cause
+	}
 	if a.rootSent && !errors.Is(cause, backup.ErrExists) {
 		return fmt.Errorf("outcome unknown: %w; %s", cause, a.toLearn)
 	}

@@ -37,7 +37,7 @@ func build(ctx context.Context, r *reader, a *attempt) ([]*entry, error) {
 		held:   new(chunk),
 		out: output{
 			inputs: r.inputs, onDuplicate: r.OnDuplicate,
-			store: a.Store, key: r.Key.ObjectKey(), id: a.id, fileSize: limits.Buffer(cmp.Or(r.FileSize, DefaultFileSize)),
+			attempt: a, key: r.Key.ObjectKey(), fileSize: limits.Buffer(cmp.Or(r.FileSize, DefaultFileSize)),
 		},
 	}
 	b.lanes.sorter, b.lanes.chunkSize = &b.sorter, cmp.Or(r.chunkSize, int(limits.Buffer(heldChunks*chunkSize)/heldChunks))
@@ -145,7 +145,7 @@ func (b *builder) passEarly(limit []byte) error {
 func (b *builder) readEarly(e *entry) error {
 	b.readBack, b.next = chunk{arena: b.readBack.arena[:0], order: b.readBack.order[:0]}, 0
 	b.replaced = append(b.replaced, e.Name)
-	return backup.DataReader{Source: b.out.store, Key: b.out.key}.ReadFile(b.out.ctx, e.File, func(key, value []byte) {
+	return backup.DataReader{Source: b.out.attempt, Key: b.out.key}.ReadFile(b.out.ctx, e.File, func(key, value []byte) {
 		b.readBack.add(e.rank|inexactRank, e.Table, key, value)
 	})
 }

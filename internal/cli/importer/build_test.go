@@ -30,6 +30,14 @@ func TestSortedInputNeedsNoTemporaryFile(t *testing.T) {
 	wantError(t, err, "--temp-dir")
 }
 
+func TestAMistakeAtTheStartOfTheInputStoresNothingAtAll(t *testing.T) {
+	_, err := Import(t.Context(), stream(strings.NewReader("a,b\n1,2\n")), hookedStore{new(memory), func(name string) error {
+		t.Errorf("%s was stored", name)
+		return nil
+	}}, keyedBy("id"))
+	wantError(t, err, "no column")
+}
+
 func TestInputThatIsSortedOnlyAtItsStart(t *testing.T) {
 	for seed := range uint64(40) {
 		random, rule := rand.New(rand.NewPCG(seed, 0)), []OnDuplicate{KeepFirst, KeepLast}[seed%2]

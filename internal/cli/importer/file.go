@@ -49,6 +49,10 @@ func (o object) readAt(ctx context.Context, p []byte, offset int64) (int, error)
 	return n, err
 }
 
+func (in Input) readerAt(ctx context.Context) io.ReaderAt {
+	return readerAt(func(p []byte, offset int64) (int, error) { return in.file.readAt(ctx, p, offset) })
+}
+
 // readerAt makes an [io.ReaderAt] of a function.
 type readerAt func(p []byte, offset int64) (int, error)
 

@@ -104,7 +104,7 @@ func checkAbsent(ctx context.Context, store Store) error {
 	return err
 }
 
-// store begins the attempt, and stores the inputs' data files and bad rows. If it fails, it has deleted the data files.
+// store stores the inputs' data files and bad rows. If it fails, it has deleted the data files.
 // A repeated attempt is one whose work may have been done before.
 func (a *attempt) store(ctx context.Context, inputs []Input, o Options, repeated bool) (r *reader, entries []*entry, err error) {
 	if o.FileSize < 0 || o.FileSize > MaxFileSize {
@@ -115,10 +115,10 @@ func (a *attempt) store(ctx context.Context, inputs []Input, o Options, repeated
 		return nil, nil, err
 	}
 	defer r.bad.close()
-	if err := a.begin(ctx); err != nil {
-		return nil, nil, err
+	if entries, err = build(ctx, r, a); err == nil {
+		err = r.checkFooters(ctx)
 	}
-	if entries, err = build(ctx, r, a); err == nil && o.Recheck != nil {
+	if err == nil && o.Recheck != nil {
 		err = o.Recheck(ctx)
 	}
 	if err == nil {
@@ -143,6 +143,9 @@ func (a *attempt) commit(ctx context.Context, entries []*entry, o Options) (*bac
 }
 
 func (a *attempt) writeManifest(ctx context.Context, entries []*entry) (*backup.Backup, error) {
+	if err := a.begin(ctx); err != nil {
+		return nil, err
+	}
 	manifest, err := backup.CreateWith(ctx, a, a.id, backup.Options{Key: a.key})
 	if err != nil {
 		return nil, err

@@ -43,9 +43,6 @@ func Join(ctx context.Context, store Store, o Options) (Result, error) {
 	for _, r := range receipts {
 		a.parts, badRows = append(a.parts, r.Attempt), badRows+r.BadRows
 	}
-	if err := a.begin(ctx); err != nil {
-		return Result{}, err
-	}
 	b, err := a.commit(ctx, entries, o)
 	if errors.Is(err, finalize.ErrIncomplete) {
 		if i := slices.IndexFunc(a.parts, func(id string) bool { return strings.Contains(err.Error(), "data/"+id+"/") }); i >= 0 {

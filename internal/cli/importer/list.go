@@ -71,7 +71,7 @@ func (l *Listing) CheckUnchanged(ctx context.Context) error {
 	for _, f := range l.folders {
 		entries, err := f.list(ctx)
 		if err == nil {
-			entries, _, err = dataFiles(entries)
+			entries, err = dataFiles(entries)
 		}
 		if err == nil && !slices.Equal(entries, f.entries) {
 			err = errors.New("its files changed during the import; import it once nothing writes to it")
@@ -208,9 +208,8 @@ func listPrefix(ctx context.Context, store objstore.RetryingStore, prefix string
 
 func (l *Listing) addFolder(ctx context.Context, f folder, input func(objstore.Entry) Input) error {
 	entries, err := f.list(ctx)
-	var finished bool
 	if err == nil {
-		f.entries, finished, err = dataFiles(entries)
+		f.entries, err = dataFiles(entries)
 	}
 	if err == nil && len(f.entries) == 0 {
 		err = errors.New("the folder has no data files")
@@ -218,9 +217,18 @@ func (l *Listing) addFolder(ctx context.Context, f folder, input func(objstore.E
 	if err != nil {
 		return fmt.Errorf("%s: %w", f.name, err)
 	}
+	finished := map[string]bool{}
+	for _, e := range entries {
+		if path.Base(e.Name) == "_SUCCESS" {
+			finished[path.Dir(e.Name)] = true
+		}
+	}
 	for _, e := range f.entries {
 		in := input(e)
-		in.listed, in.finished = true, finished
+		in.listed = true
+		for name := e.Name; name != "." && !in.finished; name = path.Dir(name) {
+			in.finished = finished[path.Dir(name)]
+		}
 		l.Inputs = append(l.Inputs, in)
 	}
 	l.folders = append(l.folders, f)
@@ -239,8 +247,8 @@ func isHidden(name string) bool {
 	return name[0] == '.' || name[0] == '_' && !strings.Contains(name, "=") || strings.HasSuffix(name, "_$folder$") || name == "manifest"
 }
 
-// dataFiles returns the entries of a folder that hold data, in order, and whether a job has marked the folder as finished.
-func dataFiles(entries []objstore.Entry) (files []objstore.Entry, finished bool, _ error) {
+// dataFiles returns the entries of a folder that hold data, in order.
+func dataFiles(entries []objstore.Entry) (files []objstore.Entry, _ error) {
 	names := map[string]bool{} // of files and folders
 	for _, e := range entries {
 		for name := path.Dir(e.Name); name != "." && !names[name+"/"]; name = path.Dir(name) {
@@ -253,17 +261,17 @@ func dataFiles(entries []objstore.Entry) (files []objstore.Entry, finished bool,
 		folder, base := path.Split(e.Name)
 		job, started := strings.CutPrefix(base, "_started_") // Databricks
 		if slices.ContainsFunc(parts, unfinishedName.MatchString) || started && !names[folder+"_committed_"+job] {
-			return nil, false, fmt.Errorf("%s shows that the job which writes here is still running, or has failed; import the output of a job that has finished", e.Name)
+			return nil, fmt.Errorf("%s shows that the job which writes here is still running, or has failed; import the output of a job that has finished", e.Name)
 		}
 		if slices.ContainsFunc(parts, tableLogName.MatchString) {
-			return nil, false, fmt.Errorf("%s is a table's log, which says which of these files count, and is not read; write the table out as plain Parquet", e.Name)
+			return nil, fmt.Errorf("%s is a table's log, which says which of these files count, and is not read; write the table out as plain Parquet", e.Name)
 		}
 		if !slices.ContainsFunc(parts, isHidden) && (e.Size > 0 || !names[e.Name+"/"]) {
 			files = append(files, e)
 		}
 	}
 	slices.SortFunc(files, func(a, b objstore.Entry) int { return compareNames(a.Name, b.Name) })
-	return files, names["_SUCCESS"], nil
+	return files, nil
 }
 
 // compareNames orders names with the numbers in them by value, so that data_9 comes before data_10.

@@ -74,6 +74,17 @@ func TestAFolderIsReadAsAJobLeavesIt(t *testing.T) {
 	}
 }
 
+func TestSparksOutputWithoutItsMarkerGetsAWarning(t *testing.T) {
+	const name = "/n=1/part-00000-7dc44680-878d-41c9-aa79-74827783426f.c000.csv"
+	var warning error
+	o := keyedBy("id")
+	o.Warn = func(err error) { warning = err }
+	_, err := importTable(t, list(t, writeFolder(t, map[string]string{"a/_SUCCESS": "", "a" + name: "id\n1\n", "b" + name: "id\n2\n"})), o)
+	if wantError(t, warning, "b"+name, "no _SUCCESS"); err != nil {
+		t.Error(err)
+	}
+}
+
 func TestAFolderThatMayNotBeAWholeTableIsRefused(t *testing.T) {
 	for name, want := range map[string]string{
 		"_temporary/0/part-2.csv": "still running", "a=1/_temporary/x": "still running", ".spark-staging-1/x": "still running", "_started_7": "still running",

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -33,7 +34,8 @@ type Input struct {
 	finished   bool // that job has marked the folder so
 
 	share   parquet.Share // if several parts read it
-	hasRows bool          // it has turned out to be Parquet, which has no lines
+	ending  parquet.Ending
+	hasRows bool // it has turned out to be Parquet, which has no lines
 }
 
 // A shell may make a byte-order mark and a line end of no output, in UTF-8 or UTF-16.
@@ -81,6 +83,13 @@ func (in Input) read(ctx context.Context, use func(*bufio.Reader) error) error {
 }
 
 func (in Input) namedParquet() bool { return strings.EqualFold(filepath.Ext(in.Name), ".parquet") }
+
+var sparkName = regexp.MustCompile(`/part-\d+-[-0-9a-f]{36}[-.]c\d+[^/]*$`)
+
+// lacksItsMarker reports whether Spark wrote the file, and has not marked its folder as finished.
+func (in Input) lacksItsMarker() bool {
+	return in.listed && !in.finished && sparkName.MatchString(in.Name)
+}
 
 // extension returns the name's extension, before that of any compression and in lower case.
 func (in Input) extension() string {

@@ -29,9 +29,8 @@ type entry struct {
 
 // An output cuts sorted records into files, and stores them in the background.
 type output struct {
-	store       Store
+	attempt     *attempt
 	key         backup.ObjectKey
-	id          string
 	fileSize    int64
 	inputs      []Input
 	onDuplicate OnDuplicate
@@ -115,9 +114,12 @@ func (o *output) keep(e *entry) error {
 
 // endFile starts storing the gathered pairs, if there are any.
 func (o *output) endFile() error {
-	gathered, name := o.batch, backup.DataName(o.id, o.files)
+	gathered, name := o.batch, backup.DataName(o.attempt.id, o.files)
 	if o.batch = (batch{}); gathered.bytes == 0 {
 		return nil
+	}
+	if err := o.attempt.begin(o.ctx); err != nil {
+		return err
 	}
 	cost := min(max(gathered.bytes, o.budget/parallelFiles), o.budget)
 	if err := o.memory.Acquire(o.ctx, cost); err != nil {
@@ -127,7 +129,7 @@ func (o *output) endFile() error {
 	o.entries, o.files = append(o.entries, e), o.files+1
 	o.workers.Go(func() (err error) {
 		defer o.memory.Release(cost)
-		e.File, err = gathered.store(o.ctx, o.store, o.key, name)
+		e.File, err = gathered.store(o.ctx, o.attempt, o.key, name)
 		return err
 	})
 	return nil

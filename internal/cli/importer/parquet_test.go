@@ -78,6 +78,7 @@ func TestParquetThatOtherProgramsWrote(t *testing.T) {
 	}
 	for name, test := range map[string]func(*testing.T, string){
 		"reads as it does there": testSameRows, "bad rows": testBadParquetRows, "schemas": testSchemas, "damage": testDamage, "parts": testPartsOfOneFile,
+		"replaced": testReplacedFile,
 	} {
 		t.Run(name, func(t *testing.T) { test(t, dir) })
 	}
@@ -165,6 +166,14 @@ func testDamage(t *testing.T, dir string) {
 			file[i] ^= 1 << (i % 8)
 		}
 	}
+}
+
+func testReplacedFile(t *testing.T, dir string) {
+	data, _ := os.ReadFile(dir + "/arrow-large.parquet")
+	path := writeFolder(t, map[string]string{"a.parquet": string(data)}) + "/a.parquet"
+	data[len(data)-100_000]++
+	_, err := Import(t.Context(), list(t, path), hookedStore{new(memory), func(string) error { return os.WriteFile(path, data, 0o600) }}, keyedBy("id"))
+	wantError(t, err, "a.parquet: the file changed")
 }
 
 func testPartsOfOneFile(t *testing.T, dir string) {

@@ -178,6 +178,9 @@ func (a *attempt) sendReceipt(ctx context.Context, r *receipt) (*receipt, error)
 	if err := errors.Join(json.MarshalWrite(zip, r), zip.Close()); err != nil {
 		return nil, err
 	}
+	if err := a.begin(ctx); err != nil {
+		return nil, err
+	}
 	// This is not repeated with the write. By then a root may be there because the join has used this very receipt.
 	if err := backup.CheckAbsent(ctx, a); err != nil {
 		return nil, err

@@ -9,6 +9,8 @@ import (
 	"slices"
 	"sync"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/longshore-db/longshore/internal/cli/importer/parquet"
 	"github.com/longshore-db/longshore/internal/cli/importer/records"
 	"github.com/longshore-db/longshore/internal/storage/jsonl"
@@ -38,6 +40,9 @@ type examined struct {
 
 // startAll starts the lanes of every input, in order.
 func (r *reader) startAll(ctx context.Context, lanes *lanes) error {
+	if i := slices.IndexFunc(r.inputs, Input.lacksItsMarker); i >= 0 {
+		r.warn(fmt.Errorf("Spark wrote %s, and no _SUCCESS file shows that its job finished", r.inputs[i].Name)) //nolint:staticcheck // a name
+	}
 	var ahead []chan examined
 	for i := range r.inputs {
 		for next := i + len(ahead); len(ahead) < footersAhead && next < len(r.inputs); next++ {
@@ -76,7 +81,7 @@ func (r *reader) examine(ctx context.Context, in Input) (*parquet.File, error) {
 	if in.file == nil || in.size < 0 || in.size == 0 && !in.namedParquet() {
 		return nil, nil
 	}
-	source := readerAt(func(p []byte, offset int64) (int, error) { return in.file.readAt(ctx, p, offset) })
+	source := in.readerAt(ctx)
 	if !in.namedParquet() {
 		head := make([]byte, parquet.MagicSize)
 		if _, err := source.ReadAt(head, 0); err != nil && !errors.Is(err, io.EOF) {
@@ -92,7 +97,7 @@ func (r *reader) examine(ctx context.Context, in Input) (*parquet.File, error) {
 }
 
 func (r *reader) startParquet(ctx context.Context, lanes *lanes, i int, file *parquet.File) error {
-	r.inputs[i].hasRows = true
+	r.inputs[i].hasRows, r.inputs[i].ending = true, file.Ending()
 	for _, section := range file.Sections(r.inputs[i].share) {
 		if err := lanes.start(ctx, lanes.streamMemory()+section.Memory, func(l *lane) error {
 			if err := section.Read(r.request(l, i)); err != nil {
@@ -104,6 +109,23 @@ func (r *reader) startParquet(ctx context.Context, lanes *lanes, i int, file *pa
 		}
 	}
 	return nil
+}
+
+// checkFooters fails if a Parquet file has changed since it was opened.
+func (r *reader) checkFooters(ctx context.Context) error {
+	var checks errgroup.Group
+	checks.SetLimit(footersAhead)
+	for _, in := range r.inputs {
+		if in.hasRows && in.file != nil {
+			checks.Go(func() error {
+				if err := in.ending.Check(in.readerAt(ctx)); err != nil {
+					return fmt.Errorf("%s: %w", in.Name, err)
+				}
+				return nil
+			})
+		}
+	}
+	return checks.Wait()
 }
 
 // readStream is [Input.Read], but passes over a folder's empty parts.

@@ -8,6 +8,7 @@ package parquet
 import (
 	"bytes"
 	"cmp"
+	"crypto/sha256"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -91,6 +92,27 @@ func (f *File) readFooter(size int64) error {
 		return fmt.Errorf("the file is damaged: it counts %d rows, and its row groups have %d", f.footer.NumRows, rows)
 	}
 	return nil
+}
+
+// An Ending is the digest of a file's last bytes. The zero value is for a file that was read all at once.
+type Ending struct {
+	start  int64
+	digest [sha256.Size]byte
+}
+
+// Ending returns the file's as it was opened.
+func (f *File) Ending() Ending { return Ending{f.tail.start, sha256.Sum256(f.tail.data)} }
+
+// Check fails if a file no longer ends so. Reads of one that has been replaced could have mixed the two.
+func (e Ending) Check(source io.ReaderAt) error {
+	if e.start == 0 {
+		return nil
+	}
+	tail, err := fetch(source, e.start, e.start+tailSize)
+	if err == nil && sha256.Sum256(tail.data) != e.digest {
+		err = errors.New("the file changed during the import; import it once nothing writes to it")
+	}
+	return err
 }
 
 // choose finds the nodes of the key and the value.
