@@ -53,7 +53,7 @@ The expected time comes from reading a sample of the data files for two seconds.
 			if err != nil {
 				return err
 			}
-			request.URL, request.Key = args[0], key
+			request.URL, request.Key, request.Dial = args[0], key, env.dial
 			m, err := manifest.Load(command.Context(), request)
 			if err != nil {
 				return err

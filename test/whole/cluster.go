@@ -34,13 +34,14 @@ type Cluster struct {
 	Admin    api.AdminClient
 	// Exited is told of a process that ends by itself. At first it fails the test.
 	Exited func(*Machine, error)
+	// MayBeDamaged lets every process log damage that no fault explains.
+	MayBeDamaged bool
 
 	excuses damage.Excuses
 
 	mu       sync.Mutex
 	machines Machines
 	held     map[*Machine]bool // by a fault, which alone may stop or start them
-	victims  Machines          // the only ones whose disks faults may lose
 }
 
 // NewCluster starts and founds a cluster.
@@ -85,7 +86,7 @@ func (c *Cluster) add(role string) *Machine {
 	index := len(c.machines.withRole(role))
 	m := &Machine{
 		Host: c.Network.NewHost(), Name: fmt.Sprint(role, "-", index+1), Role: role, Zone: fmt.Sprint("zone-", index%zones+1),
-		Credentials: filepath.Join(c.Dir, "node-credentials"), cluster: c, size: diskSize,
+		Credentials: filepath.Join(c.Dir, "credentials"), cluster: c, size: diskSize,
 	}
 	m.Data, m.LogFile, m.changed.L = filepath.Join(c.Dir, m.Name), filepath.Join(c.Dir, m.Name+".log"), &m.mu
 	c.machines = append(c.machines, m)
@@ -165,6 +166,19 @@ func (c *Cluster) Leader() *Machine {
 	return nil
 }
 
+// AwaitLive returns once the leading coordinator counts every member as live, but for those that are gone.
+func (c *Cluster) AwaitLive(ctx context.Context) error {
+	return workload.Retry(ctx, func() error {
+		reply, err := c.Admin.ListNodes(ctx, &api.ListNodesRequest{})
+		for _, member := range reply.GetNodes() {
+			if !member.Live && member.State != api.NodeGone {
+				return fmt.Errorf("%s is not live", member.Name)
+			}
+		}
+		return err
+	})
+}
+
 // Client opens a client on the operator's host.
 func (c *Cluster) Client(options ...client.Option) *client.Client {
 	c.Helper()
@@ -206,7 +220,7 @@ func (c *Cluster) Workload(config workload.Config) *workload.Workload {
 
 // end looks for damage in the logs. After a failure it saves the cluster's own account of itself, and the disks.
 func (c *Cluster) end() {
-	for _, m := range c.Machines() {
+	for _, m := range c.Machines().Where(func(*Machine) bool { return !c.MayBeDamaged }) {
 		for _, line := range c.excuses.Unexplained(m.LogFile) {
 			c.Errorf("%s of %s found damage that no fault explains: %s", m, c.Name, line)
 		}

@@ -18,10 +18,11 @@ const (
 
 // A pipe carries bytes one way. The network's lock guards it.
 type pipe struct {
-	from, to *Host
-	changed  sync.Cond
-	queue    []segment
-	unread   int
+	from, to  *Host
+	changed   sync.Cond
+	queue     []segment
+	unread    int
+	lastWrite time.Time
 
 	readBy, writeBy            time.Time // the deadlines
 	writerClosed, readerClosed bool
@@ -117,8 +118,11 @@ func (c *conn) Write(b []byte) (int, error) {
 		case len(b) == 0, p.readerClosed && p.passes(0):
 			return len(b), nil
 		case p.unread < window || len(b) <= alertLength:
-			p.queue, p.unread = append(p.queue, segment{slices.Clone(b), time.Now().Add(latency)}), p.unread+len(b)
-			p.from.net.traffic.Messages++
+			now := time.Now()
+			if !now.Equal(p.lastWrite) {
+				p.from.net.traffic.Messages++
+			}
+			p.queue, p.unread, p.lastWrite = append(p.queue, segment{slices.Clone(b), now.Add(latency)}), p.unread+len(b), now
 			p.from.net.traffic.Bytes += int64(len(b))
 			p.changed.Broadcast()
 			return len(b), nil

@@ -5,6 +5,8 @@ import (
 	"os"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/longshore-db/longshore/internal/lab/chaos/damage"
 	"github.com/longshore-db/longshore/internal/storage/memdisk"
 )
@@ -49,11 +51,32 @@ func (m *Machine) slowDown(change func()) {
 	m.changed.Broadcast()
 }
 
-func (m *Machine) awaitDisk(l *life, sync bool) {
-	if !SlowDisks {
-		return
+// A crash ends the process in the middle of its work.
+type crash struct {
+	changesLeft int
+	loss        memdisk.Loss
+}
+
+// CrashAt ends the process just before the count-th change or sync of its disk from now, unless cancel is called first.
+// Work takes no time, so other faults only strike between one task and the next.
+func (m *Machine) CrashAt(count int, loss memdisk.Loss) (cancel func()) {
+	set := func(c *crash) {
+		m.mu.Lock()
+		defer m.mu.Unlock()
+		m.crash = c
 	}
+	set(&crash{count, loss})
+	return func() { set(nil) }
+}
+
+// awaitDisk is called ahead of each change or sync of a life's disk.
+func (m *Machine) awaitDisk(l *life, sync bool) {
 	m.mu.Lock()
+	if c := m.crash; c != nil && m.life == l {
+		if c.changesLeft--; c.changesLeft == 0 {
+			m.endLocked(c.loss)
+		}
+	}
 	for m.frozen > 0 && m.life == l {
 		m.changed.Wait()
 	}
@@ -62,6 +85,16 @@ func (m *Machine) awaitDisk(l *life, sync bool) {
 	if sync {
 		time.Sleep(delay)
 	}
+}
+
+// Disk returns the file system that now holds Data.
+func (m *Machine) Disk() vfs.FS {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.life == nil {
+		return vfs.Default
+	}
+	return m.life.disk
 }
 
 // CopyDisk takes a snapshot of the disk, and returns the real folder that holds it.

@@ -1,6 +1,7 @@
 package whole
 
 import (
+	"math/rand/v2"
 	"time"
 
 	"github.com/longshore-db/longshore/internal/lab/chaos/damage"
@@ -15,6 +16,8 @@ var Faults = []Fault{
 	{"power cut", func(s *Strike) { s.Down(s.Aim(), (*Machine).CutPower) }},
 	{"torn power cut", tear},
 	{"crash loop", crashLoop},
+	{"crash in mid-work", func(s *Strike) { crashAmidWrites(s, false) }},
+	{"crash in start-up", func(s *Strike) { crashAmidWrites(s, true) }},
 	{"pause", func(s *Strike) { s.During(s.Aim(), func(m *Machine) func() { m.Pause(); return m.Resume }) }},
 
 	{"partition", func(s *Strike) { s.Between(s.Network.Partition) }},
@@ -53,6 +56,9 @@ var Faults = []Fault{
 	}},
 }
 
+// crashWithin is somewhat more changes and syncs than a process makes as it starts.
+const crashWithin = 100
+
 var storeFaults = []emulator.Faults{
 	{Down: true}, {Denied: true}, {SlowDown: true}, {Errors: 0.5}, {Cuts: 0.5}, {Flips: 0.1}, {Unservable: 0.2}, {Stalls: 0.3, StallFor: 3 * time.Second},
 }
@@ -82,6 +88,31 @@ func crashLoop(s *Strike) {
 		targets.Each((*Machine).Kill)
 		targets.Each((*Machine).Start)
 	}
+}
+
+// crashAmidWrites has each process killed, or its power cut, at some write to its disk, and so again after each start.
+func crashAmidWrites(s *Strike, restartFirst bool) {
+	targets, randoms := s.Hold(s.Aim()), map[*Machine]*rand.Rand{}
+	for _, m := range targets {
+		randoms[m] = split(s.Random)
+	}
+	s.Begin(targets)
+	end := time.Now().Add(min(s.Lasts, 15*time.Second))
+	targets.Each(func(m *Machine) {
+		if restartFirst {
+			m.Kill()
+		}
+		for random := randoms[m]; time.Now().Before(end); {
+			torn := memdisk.Loss{Names: random.IntN(2) == 0, Blocks: 0.5, Random: split(random)}
+			cancel := m.CrashAt(1+random.IntN(crashWithin), pick(random, []memdisk.Loss{{}, memdisk.PowerCut, torn}))
+			m.Start()
+			for again := true; again; again = m.Running() && time.Now().Before(end) {
+				time.Sleep(200 * time.Millisecond)
+			}
+			cancel()
+		}
+		m.Start()
+	})
 }
 
 // rollBack restarts a process on an earlier snapshot of its disk.

@@ -42,8 +42,10 @@ type Machine struct {
 	life         *life  // nil while no process runs
 	powerOn      func() // set while the power is off
 	resume       func() // set while the process is paused
+	boots        int
 	size, others int64
 	syncDelay    time.Duration
+	crash        *crash
 	frozen       int // how many faults keep the disk from answering
 }
 
@@ -77,6 +79,7 @@ func (m *Machine) Start() {
 	}
 	l := &life{program: m.NewProgram(), disk: memdisk.New(m.size), over: make(chan struct{})}
 	l.disk.Resize(m.size, m.others)
+	l.disk.Boot = fmt.Sprint(m.IP, " ", m.boots)
 	l.disk.Before = func(sync bool) { m.awaitDisk(l, sync) }
 	folder, err := trust.Load(m.Credentials)
 	if err == nil {
@@ -134,10 +137,16 @@ func (m *Machine) end(l *life, loss memdisk.Loss) bool {
 	if m.life == nil || l != nil && l != m.life {
 		return false
 	}
-	l, m.life = m.life, nil
+	m.endLocked(loss)
+	return true
+}
+
+func (m *Machine) endLocked(loss memdisk.Loss) {
+	l := m.life
+	m.life = nil
 	unplugged := loss != memdisk.Loss{}
 	if unplugged {
-		m.powerOn = m.Silence()
+		m.powerOn, m.boots = m.Silence(), m.boots+1
 	}
 	// The network goes first, so that nothing is confirmed which the saved disk lacks.
 	l.program.end(unplugged)
@@ -148,7 +157,6 @@ func (m *Machine) end(l *life, loss memdisk.Loss) bool {
 	m.unpause()
 	m.changed.Broadcast()
 	close(l.over)
-	return true
 }
 
 // Kill ends the process as kill -9 does. Its connections close, and its disk keeps all that was written.

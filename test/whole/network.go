@@ -28,7 +28,8 @@ type Network struct {
 	traffic   Traffic
 }
 
-// Traffic counts the writes to all connections, and their bytes.
+// Traffic counts what all connections have carried. The writes to a connection at one instant are one message,
+// since how they are batched depends on the order of goroutines.
 type Traffic struct{ Messages, Bytes int64 }
 
 // A Host is a machine as the network sees it.

@@ -2,6 +2,7 @@ package whole
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"flag"
 	"fmt"
@@ -11,6 +12,7 @@ import (
 	"runtime/debug"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -60,22 +62,53 @@ func RunSeeds(t *testing.T, count uint64, scenario func(*World), more ...uint64)
 	}
 }
 
-func run(t *testing.T, seed uint64, scenario func(*World), flags ...string) {
+func run(t *testing.T, seed uint64, scenario func(*World), flags ...string) (output string) {
 	t.Helper()
 	slowtest.SkipIfShort(t)
 	t.Parallel()
 	if *inside {
 		simulate(t, seed, scenario)
-	} else {
-		Apart(t, flags...)
+		return ""
+	}
+	return apart(t, flags...)
+}
+
+// Inside reports whether this is a process that runs one scenario.
+func Inside() bool { return *inside }
+
+// Sample runs a scenario with each of the seeds from 1 to count, and gives judge what they return, unless one fails.
+// The results pass through JSON.
+func Sample[T any](t *testing.T, count int, scenario func(*World) T, judge func([]T)) {
+	t.Helper()
+	slowtest.SkipIfShort(t)
+	t.Parallel()
+	const mark = "result: "
+	results := make([]T, count)
+	var done atomic.Int64
+	t.Cleanup(func() {
+		if int(done.Load()) == count && !*inside {
+			judge(results)
+		}
+	})
+	for i := range count {
+		t.Run(fmt.Sprint(i+1), func(t *testing.T) {
+			output := run(t, uint64(i+1), func(w *World) {
+				result, err := json.Marshal(scenario(w))
+				w.Must(err)
+				w.Log(mark + string(result))
+			})
+			if _, result, _ := strings.Cut(output, mark); !*inside {
+				if err := json.NewDecoder(strings.NewReader(result)).Decode(&results[i]); err != nil {
+					t.Fatal(err)
+				}
+				done.Add(1)
+			}
+		})
 	}
 }
 
-// Inside reports whether this is the process that simulates.
-func Inside() bool { return *inside }
-
-// Apart runs t again in a process that simulates, passes its verdict on, and returns its output.
-func Apart(t *testing.T, flags ...string) string {
+// apart runs t again in a process that simulates, passes its verdict on, and returns its output.
+func apart(t *testing.T, flags ...string) string {
 	t.Helper()
 	var pattern []string
 	for name := range strings.SplitSeq(t.Name(), "/") {

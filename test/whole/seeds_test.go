@@ -1,7 +1,9 @@
 package whole_test
 
 import (
+	"context"
 	"fmt"
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -40,6 +42,12 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 		w.Store.SetCaps(load.StoreRate(), 0)
 		load.Start(ctx)
 		load.Go(ctx, "recovery points", load.AddPoints)
+		if change := w.Random.IntN(2 * len(memberChanges)); change < len(memberChanges) && len(c.Nodes()) > 3 {
+			load.Go(ctx, "changing the members", func(ctx context.Context, random *rand.Rand) error {
+				time.Sleep(time.Duration(random.Int64N(int64(length))))
+				return memberChanges[change](ctx, c, load)
+			})
+		}
 		c.Inflict(length, whole.Faults...)
 		w.Store.SetCaps(0, 0)
 		if !load.Finish(ctx, nil) {
@@ -58,4 +66,34 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 		}
 		w.Logf("%v: %+v", w.Record.Now(), history.Count(w.Record.Events()))
 	})
+}
+
+// memberChanges add a node, retire one, and give up one that has died.
+var memberChanges = []func(context.Context, *whole.Cluster, *workload.Workload) error{
+	func(ctx context.Context, c *whole.Cluster, load *workload.Workload) error {
+		added := c.AddNode()
+		added.Start()
+		return workload.Retry(ctx, func() error { return load.FindNodes(ctx, added.Name) })
+	},
+	func(ctx context.Context, c *whole.Cluster, _ *workload.Workload) error {
+		last := c.Nodes()[len(c.Nodes())-1]
+		if err := insist(ctx, c, "node", "drain", last.Name); err != nil {
+			return err
+		}
+		c.Spare(last)
+		defer last.Kill()
+		return insist(ctx, c, "node", "remove", last.Name)
+	},
+	func(ctx context.Context, c *whole.Cluster, _ *workload.Workload) error {
+		victim := c.Victims()[1]
+		c.Spare(victim)
+		victim.CutPower()
+		c.Record.Addf(history.Fault, "lose %s for good", victim)
+		return insist(ctx, c, "recover", "--gone", victim.Name, "--yes")
+	},
+}
+
+// insist repeats a command until it succeeds.
+func insist(ctx context.Context, c *whole.Cluster, args ...string) error {
+	return workload.Retry(ctx, func() error { return c.Start(args...).Err() })
 }

@@ -40,9 +40,6 @@ const longestStrike = 150 * time.Second
 // That takes about as long as given, and at most twice that.
 func (c *Cluster) Inflict(length time.Duration, faults ...Fault) {
 	random := split(c.Random)
-	if zone := 1 + random.IntN(zones); c.victims == nil {
-		c.victims = c.Zone(zone)[:2]
-	}
 	for planned := time.Duration(0); planned < length; {
 		var round sync.WaitGroup
 		var lasts time.Duration
@@ -82,8 +79,18 @@ func (s *Strike) Aim() Machines {
 	return coordinator
 }
 
-// Victim chooses between the one node and the one coordinator whose disks may be lost, so that no group loses two.
-func (s *Strike) Victim() Machines { return Machines{pick(s.Random, s.victims)} }
+// Victims returns the one coordinator and the one node whose disks may be lost, so that no group loses two.
+func (c *Cluster) Victims() Machines { return c.Zone(1 + int(c.Seed%zones))[:2] }
+
+// Spare waits until no strike holds a machine, and keeps all later ones from stopping or starting it.
+func (c *Cluster) Spare(m *Machine) {
+	for len((&Strike{Cluster: c}).Hold(Machines{m})) == 0 {
+		time.Sleep(50 * time.Millisecond)
+	}
+}
+
+// Victim chooses one of the Victims.
+func (s *Strike) Victim() Machines { return Machines{pick(s.Random, s.Victims())} }
 
 // Hold returns those of the machines that run and that no other strike holds, and holds them until this one ends.
 func (s *Strike) Hold(wanted Machines) Machines {

@@ -55,21 +55,22 @@ func (c Config) Check() error {
 
 // Meter holds the caps and counters of a whole store.
 type Meter struct {
-	in, out, admitted                   links.Bucket
-	requests, throttled, faulted, bytes atomic.Int64
+	in, out, admitted                             links.Bucket
+	requests, throttled, faulted, bytes, received atomic.Int64
 }
 
 // Stats counts what a store has done.
 type Stats struct {
 	Requests  int64 `json:"requests"`  // all S3 requests, refused ones too
 	Bytes     int64 `json:"bytes"`     // of objects, sent to readers
+	Received  int64 `json:"received"`  // bytes of requests' bodies, as they announced
 	Throttled int64 `json:"throttled"` // requests refused for their rate
 	Faults    int64 `json:"faults"`    // requests that met an injected fault
 }
 
 // Stats returns the counters.
 func (m *Meter) Stats() Stats {
-	return Stats{m.requests.Load(), m.bytes.Load(), m.throttled.Load(), m.faulted.Load()}
+	return Stats{m.requests.Load(), m.bytes.Load(), m.received.Load(), m.throttled.Load(), m.faulted.Load()}
 }
 
 // Server is the emulator. Its methods are safe for concurrent use.
@@ -140,6 +141,7 @@ func (s *Server) handle(w http.ResponseWriter, req *http.Request) {
 		return
 	}
 	s.requests.Add(1)
+	s.received.Add(max(req.ContentLength, 0))
 	r := &request{Request: req, w: w}
 	r.bucket, r.key, _ = strings.Cut(strings.TrimPrefix(req.URL.Path, "/"), "/")
 	r.fate = s.draw(r)

@@ -155,7 +155,7 @@ func TestChunkedUploadsAndBadRequests(t *testing.T) {
 	var stats emulator.Stats
 	_, reply, err := call("GET", e.Endpoint+"/_stats", "")
 	check(errors.Join(err, json.Unmarshal([]byte(reply), &stats)))
-	if stats != (emulator.Stats{Requests: 7, Bytes: 6}) {
+	if stats != (emulator.Stats{Requests: 7, Bytes: 6, Received: 130}) {
 		t.Errorf("stats: %s", reply)
 	}
 }

@@ -9,9 +9,7 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// LockID names the lock that this process holds on its directory, or is "" if that cannot be told. Two processes with the
-// same LockID cannot have the disk open at once. A copy of the directory has another, and so has the directory after a reboot.
-func (d *Disk) LockID() string {
+func (d *Disk) systemLockID() string {
 	boot, err := os.ReadFile("/proc/sys/kernel/random/boot_id")
 	if err != nil || vfs.Root(d.fs) != vfs.Default {
 		return ""

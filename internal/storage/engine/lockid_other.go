@@ -2,5 +2,5 @@
 
 package engine
 
-// LockID is "", as only Linux names its boots in a way that this package reads.
-func (*Disk) LockID() string { return "" }
+// systemLockID is "", as only Linux names its boots in a way that this package reads.
+func (*Disk) systemLockID() string { return "" }

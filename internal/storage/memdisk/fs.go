@@ -1,6 +1,7 @@
 package memdisk
 
 import (
+	"fmt"
 	"io"
 	"io/fs"
 	"maps"
@@ -20,6 +21,8 @@ import (
 type FS struct {
 	// Before, if set, is called ahead of each change and sync, with no lock held. It may sleep.
 	Before func(sync bool)
+	// Boot names the machine, and its run since it last lost power.
+	Boot string
 
 	mu           sync.Mutex
 	root         *inode
@@ -251,6 +254,15 @@ func (f *FS) Lock(name string) (io.Closer, error) {
 	}
 	f.locked[name] = true
 	return fileLock{f, name}, nil
+}
+
+// LockID names a lock file in this boot. Its time of change, which Save and Load keep, tells it from a copy.
+func (f *FS) LockID(name string) string {
+	info, err := f.Stat(name)
+	if err != nil {
+		return ""
+	}
+	return fmt.Sprint(f.Boot, " ", info.ModTime().UnixNano())
 }
 
 type fileLock struct {
