@@ -20,6 +20,9 @@ tests_with() {
 # simulated matches the tests of replication that run in its simulation, and so in one goroutine.
 simulated=$(tests_with internal/replication '[*]world|simulate[(]|runSeeds')
 
+# simulated_e2e matches the tests of test/e2e that run on a simulated clock.
+simulated_e2e=$(tests_with test/e2e 'simulate[(]|withEachSetting')
+
 # concurrent_e2e matches the tests of test/e2e that run a node, or clients in several goroutines, inside the
 # test's own program. In the others, the race detector would only watch data being made and compared.
 concurrent_e2e=$(tests_with test/e2e \
@@ -30,7 +33,7 @@ measuring_e2e='StaysNearTheBudget|StayWithinASmall'
 
 # faults_e2e matches the tests of test/e2e that run again on servers built with the race detector.
 faults_e2e='KillInMidRestore|StandingBackupRestoresExactly|ReplacedAtOneMomentUnderFaults|EmptyAndOldDisks|ACoordinatorIsReplaced'
-faults_e2e+='|AShardIsRebuiltFromItsLastCopy|KeepTheirCountsThroughCrashes|OpenTablesOutliveANodeAndItsDisk'
+faults_e2e+='|AShardIsRebuiltFromItsLastCopy|KeepTheirCountsThroughCrashes'
 faults_e2e+='|ShardsSplitUnderLoad|DroppingNineTablesInTen|AKeeperThatMissedTheEnds|MixedUpFolders'
 
 # go_test is `go test`, but also names each test that it skips. It leaves a record in the folder of logs.
@@ -72,10 +75,23 @@ check_pure() { go_test -timeout 30m "${pure[@]}"; }
 
 check_simulated() { go_test -timeout 30m ./internal/replication -run "$simulated"; }
 
-# check_whole runs the whole system on a simulated clock, with slow disks.
-check_whole() {
+# test_with_slow_disks runs simulations, in which disks can then be slow. Each takes about a core.
+test_with_slow_disks() {
   read -ra slow_disks <<<"$(test/whole/slowdisks.sh)"
-  go_test "${slow_disks[@]}" -timeout 60m ./test/whole
+  go_test "${slow_disks[@]}" -timeout 60m "$@"
+}
+
+check_whole() { test_with_slow_disks ./test/whole; }
+
+check_scenarios() { test_with_slow_disks ./test/e2e -run "$simulated_e2e"; }
+
+# check_races runs, with every server under the race detector, the simulated tests that have concurrent clients, and one seed of each kind.
+check_races() {
+  local status=0
+  both=$(tr '|' '\n' <<<"$simulated_e2e" | grep -E "^.(${concurrent_e2e//[$^]/}|TestOpenTablesOutliveANodeAndItsDisk).$" | paste -s -d '|' -)
+  test_with_slow_disks -race ./test/e2e -run "$both" || status=1
+  test_with_slow_disks -race ./test/whole -run 'Faults$/^1$' || status=1
+  return $status
 }
 
 # check_compile fills Go's build cache, so that the compiler does not compete with later tests.
@@ -98,13 +114,13 @@ check_race() {
 
 check_processes() { test_with_race -p 1 "${processes[@]}" -skip '^TestLarge$'; }
 
-check_e2e() { go_test -timeout 30m ./test/e2e -skip "$concurrent_e2e|$measuring_e2e"; }
+check_e2e() { go_test -timeout 30m ./test/e2e -skip "$simulated_e2e|$concurrent_e2e|$measuring_e2e"; }
 
 # check_concurrent runs what check_simulated and check_e2e leave to the race detector.
 check_concurrent() {
   local status=0
   test_with_race ./internal/replication -skip "$simulated" || status=1
-  test_with_race ./test/e2e -run "$concurrent_e2e" -parallel $((cores < 4 ? cores : 4)) || status=1
+  test_with_race ./test/e2e -run "$concurrent_e2e" -skip "$simulated_e2e" -parallel $((cores < 4 ? cores : 4)) || status=1
   return $status
 }
 

@@ -11,11 +11,12 @@ import (
 
 // TestAPowerCutFromWhichOneDoesNotReturn needs no operator, for a node or a coordinator.
 func TestAPowerCutFromWhichOneDoesNotReturn(t *testing.T) {
-	o := newOperator(t)
-	s := o.restored(6, small)
-	for _, absent := range []string{"node-1", "coordinator-1"} {
-		o.serveWithout(s, absent)
-	}
+	simulate(t, func(o *operator) {
+		s := o.restored(6, small)
+		for _, absent := range []string{"node-1", "coordinator-1"} {
+			o.serveWithout(s, absent)
+		}
+	})
 }
 
 // serveWithout kills every process, starts all but one, and checks the data. Then it starts that one too.
@@ -40,20 +41,21 @@ func (o *operator) serveWithout(s sample, absent string) {
 }
 
 // witnessed fails until a process has logged its choice of witnesses.
-func (o *operator) witnessed(cluster *local.Cluster, p local.Process) error {
+func (o *operator) witnessed(cluster processes, p local.Process) error {
 	log, err := os.ReadFile(cluster.LogFile(p.Name))
 	return unless(bytes.Contains(log, []byte("choosing new witnesses")), "%s has no witnesses (%v)", p.Name, err)
 }
 
 // Three nodes are too few to witness each other's disks, so a restarted one must hear from both others.
 func TestStatusNamesAShardThatMustWait(t *testing.T) {
-	o := newOperator(t)
-	o.restored(3, small)
-	o.kill("node-1", "node-2")
-	o.must(o.processes().Start("node-2"))
-	o.eventually(func() error {
-		status := o.start("status")
-		status.status()
-		return unless(strings.Contains(status.String(), "node-2 waits for node-1"), "%v", status)
+	simulate(t, func(o *operator) {
+		o.restored(3, small)
+		o.kill("node-1", "node-2")
+		o.must(o.processes().Start("node-2"))
+		o.eventually(func() error {
+			status := o.start("status")
+			status.status()
+			return unless(strings.Contains(status.String(), "node-2 waits for node-1"), "%v", status)
+		})
 	})
 }

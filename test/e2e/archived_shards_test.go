@@ -4,9 +4,6 @@ import (
 	"io"
 	"maps"
 	"net/http"
-	"net/http/httptest"
-	"net/http/httputil"
-	"net/url"
 	"path"
 	"path/filepath"
 	"slices"
@@ -18,47 +15,45 @@ import (
 // The leader reads one byte of each deferred table in each of its rounds, so the store can count the rounds.
 func TestAServedTableWaitsFewRoundsBehindArchivedShards(t *testing.T) {
 	const maxRounds = 12
-	o := newOperator(t)
-	o.run("lab", "gen", "--to", filepath.Join(o.store.dir, "b"), "--tables", "400", "--files", "400", "--bytes", "600MB",
-		"--distinct", "20MB", "--uniform-tables", "--uniform-files")
-	s := o.describe("b", nil)
-	last := slices.Max(slices.Collect(maps.Keys(s.files)))
-	target, err := url.Parse(o.store.endpoint)
-	o.must(err)
-	served := http.Handler(httputil.NewSingleHostReverseProxy(target))
-	archived := http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
-		w.WriteHeader(http.StatusForbidden)
-		_, _ = io.WriteString(w, "<Error><Code>InvalidObjectState</Code></Error>")
-	})
+	simulate(t, func(o *operator) {
+		o.run("lab", "gen", "--to", filepath.Join(o.store.dir, "b"), "--tables", "400", "--files", "400", "--bytes", "600MB",
+			"--distinct", "20MB", "--uniform-tables", "--uniform-files")
+		s := o.describe("b", nil)
+		last := slices.Max(slices.Collect(maps.Keys(s.files)))
+		served := http.Handler(o.proxy())
+		archived := http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+			w.WriteHeader(http.StatusForbidden)
+			_, _ = io.WriteString(w, "<Error><Code>InvalidObjectState</Code></Error>")
+		})
 
-	var mu sync.Mutex
-	probes, rounds, downloaded := map[string]int{}, 0, false
-	gateway := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		file, probe, store := path.Base(r.URL.Path), r.Header.Get("Range") == "bytes=0-0", served
-		mu.Lock()
-		if file == path.Base(s.files[last][0]) {
-			downloaded = downloaded || !probe
-		} else if strings.HasSuffix(file, ".sst") {
-			if store = archived; probe && !downloaded {
-				probes[file]++
-				rounds = max(rounds, probes[file])
+		var mu sync.Mutex
+		probes, rounds, downloaded := map[string]int{}, 0, false
+		gateway := o.through(s, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			file, probe, store := path.Base(r.URL.Path), r.Header.Get("Range") == "bytes=0-0", served
+			mu.Lock()
+			if file == path.Base(s.files[last][0]) {
+				downloaded = downloaded || !probe
+			} else if strings.HasSuffix(file, ".sst") {
+				if store = archived; probe && !downloaded {
+					probes[file]++
+					rounds = max(rounds, probes[file])
+				}
 			}
-		}
-		mu.Unlock()
-		store.ServeHTTP(w, r)
-	}))
-	t.Cleanup(gateway.Close)
+			mu.Unlock()
+			store.ServeHTTP(w, r)
+		}))
 
-	o.up(3)
-	o.run("restore", strings.Replace(s.url, o.store.endpoint, gateway.URL, 1), "--shard-size", "2MiB", "--detach")
-	o.eventually(func() error {
-		mu.Lock()
-		defer mu.Unlock()
-		if rounds > maxRounds {
-			t.Fatalf("after %d rounds, no node has asked for the file of %s", rounds, last)
-		}
-		return unless(downloaded, "no node has asked for the file of %s", last)
+		o.up(3)
+		o.run("restore", gateway, "--shard-size", "2MiB", "--detach")
+		o.eventually(func() error {
+			mu.Lock()
+			defer mu.Unlock()
+			if rounds > maxRounds {
+				o.Fatalf("after %d rounds, no node has asked for the file of %s", rounds, last)
+			}
+			return unless(downloaded, "no node has asked for the file of %s", last)
+		})
+		o.run("table", "wait", last)
+		o.Logf("%s opened after %d rounds", last, rounds)
 	})
-	o.run("table", "wait", last)
-	o.Logf("%s opened after %d rounds", last, rounds)
 }

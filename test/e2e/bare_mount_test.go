@@ -39,10 +39,11 @@ func TestNothingIsWrittenBeneathABareMountPoint(t *testing.T) {
 }
 
 func TestACancelledBackupToAFolderCanBeRepeated(t *testing.T) {
-	o := newOperator(t)
-	o.restored(3, small)
-	to := filepath.Join(o.work, "monday")
-	o.run("backup", "--to", to, "--id", "first", "--rate-limit", "1kB/s", "--detach")
-	o.run("job", "cancel", "first")
-	o.run("backup", "--to", to)
+	simulate(t, func(o *operator) {
+		o.restored(3, small)
+		to := filepath.Join(o.work, "monday")
+		o.run("backup", "--to", to, "--id", "first", "--rate-limit", "1kB/s", "--detach")
+		o.run("job", "cancel", "first")
+		o.run("backup", "--to", to)
+	})
 }

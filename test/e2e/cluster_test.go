@@ -1,14 +1,16 @@
 package e2e
 
 import (
+	"context"
 	"fmt"
-	"io/fs"
 	"os"
 	"path/filepath"
 	"regexp"
 	"slices"
 	"strconv"
 	"strings"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/client"
@@ -106,12 +108,39 @@ func (o *operator) leadingCoordinator() (name string) {
 // up starts what is not running of a cluster of so many nodes.
 func (o *operator) up(nodes int, flags ...string) {
 	o.Helper()
+	if o.simulated != nil {
+		if o.dir != o.simulated.Dir() {
+			o.simulated = newSimulatedCluster(o.simulated.World, filepath.Base(o.dir))
+		}
+		o.simulated.grow(nodes, flags...)
+		o.must(o.simulated.up(o.ctx, nodes))
+		return
+	}
 	o.run(append([]string{"up", "--dir", o.dir, "--nodes", strconv.Itoa(nodes)}, flags...)...)
 }
 
-// processes gives the means to signal the cluster's processes, and to start one alone.
-func (o *operator) processes() *local.Cluster {
+// processes is the means to signal the cluster's processes, and to start one alone, as local.Cluster has them.
+type processes interface {
+	Processes() []local.Process
+	Coordinators() []local.Process
+	Nodes() []local.Process
+	DataDir(name string) string
+	LogFile(name string) string
+	Pid(name string) (int, error)
+	Start(name string) error
+	Stop(ctx context.Context, name string) error
+	Kill(name string) error
+	Pause(name string) error
+	Resume(name string) error
+	Up(context.Context) error
+	Down(context.Context) error
+}
+
+func (o *operator) processes() processes {
 	o.Helper()
+	if o.simulated != nil {
+		return o.simulated
+	}
 	cluster, err := local.Open(o.dir, local.Options{Binary: binary})
 	o.must(err)
 	return cluster
@@ -156,7 +185,7 @@ func (o *operator) stopCluster() {
 
 func (o *operator) client() *client.Client {
 	o.Helper()
-	c, err := client.Open(o.dir, client.WithTimeout(testTimeout))
+	c, err := client.Open(o.dir, client.WithTimeout(testTimeout), client.WithDialer(o.dial))
 	o.must(err)
 	o.Cleanup(func() { o.must(c.Close()) })
 	return c
@@ -261,15 +290,20 @@ func (o *operator) awaitShape() {
 
 // files returns the size of each file that a process keeps, by path.
 func (o *operator) files(name string) map[string]int64 {
-	sizes := map[string]int64{}
-	// Files come and go under the walk.
-	_ = filepath.WalkDir(filepath.Join(o.dir, name), func(path string, entry fs.DirEntry, err error) error {
-		if err == nil && !entry.IsDir() {
-			if info, err := entry.Info(); err == nil {
+	disk, sizes := vfs.Default, map[string]int64{}
+	if o.simulated != nil {
+		disk = o.simulated.Machine(name).Disk()
+	}
+	for pending := []string{filepath.Join(o.dir, name)}; len(pending) > 0; pending = pending[1:] {
+		entries, _ := disk.List(pending[0]) // files come and go under the walk
+		for _, entry := range entries {
+			path := filepath.Join(pending[0], entry)
+			if info, err := disk.Stat(path); err == nil && info.IsDir() {
+				pending = append(pending, path)
+			} else if err == nil {
 				sizes[path] = info.Size()
 			}
 		}
-		return nil
-	})
+	}
 	return sizes
 }

@@ -2,7 +2,6 @@ package e2e
 
 import (
 	"fmt"
-	"os"
 	"strings"
 	"testing"
 )
@@ -57,24 +56,25 @@ func TestKillInMidRestore(t *testing.T) {
 }
 
 func TestAJobOutlivesItsCommand(t *testing.T) {
-	o := newOperator(t)
-	s := o.generate("b", medium)
-	o.up(3)
-	o.store.hold(s.key(s.lastFile()))
-	first, second := o.startRestore(s.url), o.startRestore(s.url)
-	o.eventually(func() error { return unless(len(o.tablesIn("ready")) > 0, "no table is ready") })
-	o.must(first.cmd.Process.Kill())
-	o.must(second.cmd.Process.Signal(os.Interrupt))
-	second.exits(1)
+	simulate(t, func(o *operator) {
+		s := o.generate("b", medium)
+		o.up(3)
+		o.store.hold(s.key(s.lastFile()))
+		first, second := o.startRestore(s.url), o.startRestore(s.url)
+		o.eventually(func() error { return unless(len(o.tablesIn("ready")) > 0, "no table is ready") })
+		first.kill()
+		second.interrupt()
+		second.exits(1)
 
-	again := decodeOne[job](o.run("restore", s.url, "--detach", "--json"))
-	o.store.release()
-	o.wait(again.ID)
-	if jobs := o.jobs(); len(jobs) != 1 {
-		t.Errorf("three like commands made the jobs %v", jobs)
-	}
-	o.checkShape()
-	o.checkData(s.contents)
+		again := decodeOne[job](o.run("restore", s.url, "--detach", "--json"))
+		o.store.release()
+		o.wait(again.ID)
+		if jobs := o.jobs(); len(jobs) != 1 {
+			o.Errorf("three like commands made the jobs %v", jobs)
+		}
+		o.checkShape()
+		o.checkData(s.contents)
+	})
 }
 
 // TestKillWhileThePlanIsWritten has a plan that takes many catalog writes, and kills the leader as soon as the job exists.
@@ -99,13 +99,15 @@ func TestKillWhileThePlanIsWritten(t *testing.T) {
 
 // No table has been created, and no command follows the restart that could found the cluster again.
 func TestAnIdleClusterOutlivesACrashAsBootstrapReturns(t *testing.T) {
-	o, want := newOperator(t), contents{}
-	all := o.blankCluster(3)
-	o.launch(all...)
-	o.run("nodes", "--wait", "3")
-	o.run("bootstrap")
-	o.kill()
-	o.launch(all...)
-	o.createWithValue(want, "orders")
-	o.checkData(want)
+	simulate(t, func(o *operator) {
+		want := contents{}
+		all := o.blankCluster(3)
+		o.launch(all...)
+		o.run("nodes", "--wait", "3")
+		o.run("bootstrap")
+		o.kill()
+		o.launch(all...)
+		o.createWithValue(want, "orders")
+		o.checkData(want)
+	})
 }

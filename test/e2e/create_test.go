@@ -12,15 +12,16 @@ import (
 )
 
 func TestACreateWaitsUntilItsShardHasStoredTheTable(t *testing.T) {
-	o := newOperator(t)
-	o.up(6) // without two of three, the catalog would wait too
-	o.run("table", "create", "first")
-	o.kill(o.shards()[0].Replicas[:2]...)
-	if create := o.start("table", "create", "second"); create.status() == 0 || !strings.Contains(create.stderr.String(), "will complete by itself") {
-		t.Errorf("with its shard down: %v", create)
-	}
-	o.up(6)
-	o.run("put", "second", "k", "v")
+	simulate(t, func(o *operator) {
+		o.up(6) // without two of three, the catalog would wait too
+		o.run("table", "create", "first")
+		o.kill(o.shards()[0].Replicas[:2]...)
+		if create := o.start("table", "create", "second"); create.status() == 0 || !strings.Contains(create.stderr.String(), "will complete by itself") {
+			o.Errorf("with its shard down: %v", create)
+		}
+		o.up(6)
+		o.run("put", "second", "k", "v")
+	})
 }
 
 // Creates arrive faster than their shard can commit an order, and go on until one in their midst has returned.

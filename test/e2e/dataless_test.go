@@ -36,28 +36,30 @@ func (o *operator) checkDeleted(key string) {
 }
 
 func TestADeleteGoesOnWhenWhatAFullDiskHasMissedDoesNotFit(t *testing.T) {
-	o := newOperator(t)
-	_, left := o.outrunFullDisk(24)
-	o.run("delete", "t", "0", "--timeout", "20s")
+	simulate(t, func(o *operator) {
+		_, left := o.outrunFullDisk(24)
+		o.run("delete", "t", "0", "--timeout", "20s")
 
-	// The delete is then only in the full disk's log.
-	o.kill(left, "node-3")
-	o.wipe(left)
-	o.upCramped(3, 1<<30, "node-3")
-	o.run("get", "t", "missed")
-	o.checkDeleted("0")
-	o.retry("verify")
+		// The delete is then only in the full disk's log.
+		o.kill(left, "node-3")
+		o.wipe(left)
+		o.upCramped(3, 1<<30, "node-3")
+		o.run("get", "t", "missed")
+		o.checkDeleted("0")
+		o.retry("verify")
+	})
 }
 
 // Here the leader still has the log that node-3 lacks.
 func TestADropFreesAFullDiskThatHasNoRoomForWhatItHasMissed(t *testing.T) {
-	o := newOperator(t)
-	o.outrunFullDisk(12)
-	o.run("delete", "t", "early")
-	o.checkDeleted("early")
-	o.run("table", "drop", "t")
-	o.eventually(func() error {
-		return unless(o.dataBytes("node-3") < mib, "node-3 still has %d bytes", o.dataBytes("node-3"))
+	simulate(t, func(o *operator) {
+		o.outrunFullDisk(12)
+		o.run("delete", "t", "early")
+		o.checkDeleted("early")
+		o.run("table", "drop", "t")
+		o.eventually(func() error {
+			return unless(o.dataBytes("node-3") < mib, "node-3 still has %d bytes", o.dataBytes("node-3"))
+		})
 	})
 }
 
@@ -80,48 +82,50 @@ func TestAReplicaWithNoRoomKeepsItsOldCopyAndNeverPassesItForWhole(t *testing.T)
 }
 
 func TestARecoveryKeepsTheWritesThatItsSurvivorHoldsOnlyInItsLog(t *testing.T) {
-	o := newOperator(t)
-	killed, left := o.outrunFullDisk(24)
-	o.run("delete", "t", "early", "--timeout", "20s")
-	o.kill(left, "node-3")
-	for _, folders := range [][]string{{"node-3"}, {"node-3", killed}} {
-		pairs := o.run(append([]string{"export", "--allow-partial"}, o.fromDisk(folders...)...)...).stdout.String()
-		if strings.Contains(pairs, `"early"`) || !strings.Contains(pairs, `"large"`) {
-			t.Errorf("the export of %v has the deleted key, or lacks an old one", folders)
+	simulate(t, func(o *operator) {
+		killed, left := o.outrunFullDisk(24)
+		o.run("delete", "t", "early", "--timeout", "20s")
+		o.kill(left, "node-3")
+		for _, folders := range [][]string{{"node-3"}, {"node-3", killed}} {
+			pairs := o.run(append([]string{"export", "--allow-partial"}, o.fromDisk(folders...)...)...).stdout.String()
+			if strings.Contains(pairs, `"early"`) || !strings.Contains(pairs, `"large"`) {
+				o.Errorf("the export of %v has the deleted key, or lacks an old one", folders)
+			}
 		}
-	}
-	o.wipe(left)
-	o.wipe(killed)
-	o.launch(nodeNames(3)...)
-	o.awaitLastCopies()
-	o.eventually(func() error {
-		plan := o.start("recover", "--shard", "all", "--dry-run")
-		return unless(plan.status() == 0 && strings.Contains(plan.String(), "while its disk was full"), "%s", plan)
+		o.wipe(left)
+		o.wipe(killed)
+		o.launch(nodeNames(3)...)
+		o.awaitLastCopies()
+		o.eventually(func() error {
+			plan := o.start("recover", "--shard", "all", "--dry-run")
+			return unless(plan.status() == 0 && strings.Contains(plan.String(), "while its disk was full"), "%s", plan)
+		})
+		if status := o.fail("status", "--json"); strings.Contains(status.stdout.String(), "shard_no_copy") {
+			o.Errorf("the operator is told to drop the table: %s", status)
+		}
+		o.retry("recover", "--shard", "all", "--yes")
+		o.run("get", "t", "large")
+		o.checkDeleted("early")
 	})
-	if status := o.fail("status", "--json"); strings.Contains(status.stdout.String(), "shard_no_copy") {
-		t.Errorf("the operator is told to drop the table: %s", status)
-	}
-	o.retry("recover", "--shard", "all", "--yes")
-	o.run("get", "t", "large")
-	o.checkDeleted("early")
 }
 
 func TestARecoveryWaitsUntilItsSurvivorHasRoomForTheWritesInItsLog(t *testing.T) {
-	o := newOperator(t)
-	killed, left := o.outrunFullDisk(24)
-	o.run("delete", "t", "early", "--timeout", "20s")
-	for i := range 10 {
-		o.retry("delete", "t", fmt.Sprint(i, strings.Repeat("k", 60_000)))
-	}
-	o.kill(left)
-	room := filepath.Join(o.work, "room")
-	o.must(os.Truncate(room, mib))
-	o.wipe(left)
-	o.wipe(killed)
-	o.launch(left, killed)
-	o.awaitLastCopies()
-	o.fail("recover", "--shard", "all", "--yes").says("once you free space on node-3")
-	o.must(os.Truncate(room, 1<<30))
-	o.retry("get", "t", "large")
-	o.checkDeleted("early")
+	simulate(t, func(o *operator) {
+		killed, left := o.outrunFullDisk(24)
+		o.run("delete", "t", "early", "--timeout", "20s")
+		for i := range 10 {
+			o.retry("delete", "t", fmt.Sprint(i, strings.Repeat("k", 60_000)))
+		}
+		o.kill(left)
+		room := filepath.Join(o.work, "room")
+		o.must(os.Truncate(room, mib))
+		o.wipe(left)
+		o.wipe(killed)
+		o.launch(left, killed)
+		o.awaitLastCopies()
+		o.fail("recover", "--shard", "all", "--yes").says("once you free space on node-3")
+		o.must(os.Truncate(room, 1<<30))
+		o.retry("get", "t", "large")
+		o.checkDeleted("early")
+	})
 }

@@ -15,19 +15,20 @@ import (
 func TestADenialWithoutTheRightToListPausesTheJob(t *testing.T) {
 	// The cluster is denied 55 requests a second at most, so these take 30 s or more.
 	const denials = 1700
-	o := newOperator(t)
-	s := o.generate("b", medium)
-	from := o.withoutListing(s)
-	o.up(3)
-	o.store.SetFaults(emulator.Faults{Match: ".sst", Denied: true})
-	restore := o.startRestore(from, "--id", "j")
-	j := o.awaitJob("j", func(j job) bool { return j.State == "failed" || o.store.Stats().Faults >= denials && j.Seconds > 30 })
-	if t.Logf("%d denials took %.0f s", denials, j.Seconds); !pausedFor("denied")(j) {
-		t.Fatalf("the job is %+v", j)
-	}
-	o.store.SetFaults(emulator.Faults{})
-	o.succeeds(restore)
-	o.checkData(s.contents)
+	simulate(t, func(o *operator) {
+		s := o.generate("b", medium)
+		from := o.withoutListing(s)
+		o.up(3)
+		o.store.SetFaults(emulator.Faults{Match: ".sst", Denied: true})
+		restore := o.startRestore(from, "--id", "j")
+		j := o.awaitJob("j", func(j job) bool { return j.State == "failed" || o.store.Stats().Faults >= denials && j.Seconds > 30 })
+		if o.Logf("%d denials took %.0f s", denials, j.Seconds); !pausedFor("denied")(j) {
+			o.Fatalf("the job is %+v", j)
+		}
+		o.store.SetFaults(emulator.Faults{})
+		o.succeeds(restore)
+		o.checkData(s.contents)
+	})
 }
 
 // countingTries returns a URL for a backup, and a function that gives the most downloads and the most
@@ -55,51 +56,53 @@ func TestManyArchivedFilesHoldUpNoOtherTable(t *testing.T) {
 	// The nodes try a file 15 times in the first 1.5 s, and then 1.5 times a second. Once its table is deferred,
 	// the leader probes it once a second instead. So an idle machine passes this many tries within 20 s.
 	const mostTries, triesPerProbe = 40, 1.5
-	o := newOperator(t)
-	s := o.generate("b", medium)
-	o.up(3)
-	const archived = "1.sst" // a tenth of the files
-	sound := slices.DeleteFunc(s.names(), func(name string) bool {
-		return slices.ContainsFunc(s.files[name], func(file string) bool { return strings.Contains(file, archived) })
-	})
-	o.store.SetFaults(emulator.Faults{Match: archived, Archived: true})
-	from, refused := o.countingTries(s)
-	restore := o.startRestore(from, "--id", "j")
-	waits := func(j job) bool {
-		return j.TablesDone == len(sound) && pausedFor("archived")(j) && pausedFor(archived)(j)
-	}
-	var downloads, probes int // from before the job was last read
-	o.awaitJob("j", func(j job) bool {
-		if j.TablesDone != len(sound) && float64(downloads)+triesPerProbe*float64(probes) > mostTries {
-			t.Fatalf("%d tables have no archived file, but after %d downloads and %d probes of one the job is %+v", len(sound), downloads, probes, j)
+	simulate(t, func(o *operator) {
+		s := o.generate("b", medium)
+		o.up(3)
+		const archived = "1.sst" // a tenth of the files
+		sound := slices.DeleteFunc(s.names(), func(name string) bool {
+			return slices.ContainsFunc(s.files[name], func(file string) bool { return strings.Contains(file, archived) })
+		})
+		o.store.SetFaults(emulator.Faults{Match: archived, Archived: true})
+		from, refused := o.countingTries(s)
+		restore := o.startRestore(from, "--id", "j")
+		waits := func(j job) bool {
+			return j.TablesDone == len(sound) && pausedFor("archived")(j) && pausedFor(archived)(j)
 		}
-		downloads, probes = refused()
-		return j.TablesDone == len(sound)
+		var downloads, probes int // from before the job was last read
+		o.awaitJob("j", func(j job) bool {
+			if j.TablesDone != len(sound) && float64(downloads)+triesPerProbe*float64(probes) > mostTries {
+				o.Fatalf("%d tables have no archived file, but after %d downloads and %d probes of one the job is %+v", len(sound), downloads, probes, j)
+			}
+			downloads, probes = refused()
+			return j.TablesDone == len(sound)
+		})
+		o.Logf("the other tables opened within %d downloads and %d probes of an archived file", downloads, probes)
+		o.awaitJob("j", waits)
+		if failed := o.tablesIn("failed"); len(failed) > 0 {
+			o.Fatalf("%v have failed", failed)
+		}
+		waiter := o.start("table", "wait", "*")
+		o.run("tables").shows("archived")
+		o.kill(o.leadingCoordinator())
+		o.awaitJob("j", waits)
+		o.store.SetFaults(emulator.Faults{})
+		o.succeeds(restore)
+		waiter.exits(0)
+		o.checkData(s.contents)
 	})
-	t.Logf("the other tables opened within %d downloads and %d probes of an archived file", downloads, probes)
-	o.awaitJob("j", waits)
-	if failed := o.tablesIn("failed"); len(failed) > 0 {
-		t.Fatalf("%v have failed", failed)
-	}
-	waiter := o.start("table", "wait", "*")
-	o.run("tables").shows("archived")
-	o.kill(o.leadingCoordinator())
-	o.awaitJob("j", waits)
-	o.store.SetFaults(emulator.Faults{})
-	o.succeeds(restore)
-	waiter.exits(0)
-	o.checkData(s.contents)
 }
 
 func TestAJobThatWaitsForAThawNamesLaterTrouble(t *testing.T) {
-	o := newOperator(t)
-	s := o.generate("b", medium)
-	o.up(3)
-	o.store.SetFaults(emulator.Faults{Match: "1.sst", Archived: true})
-	restore := o.startRestore(s.url, "--id", "j")
-	o.awaitJob("j", pausedFor("wait until the store serves"))
-	o.store.SetFaults(emulator.Faults{Expired: true})
-	o.awaitJob("j", pausedFor("credentials have expired"))
-	o.store.SetFaults(emulator.Faults{})
-	o.succeeds(restore)
+	simulate(t, func(o *operator) {
+		s := o.generate("b", medium)
+		o.up(3)
+		o.store.SetFaults(emulator.Faults{Match: "1.sst", Archived: true})
+		restore := o.startRestore(s.url, "--id", "j")
+		o.awaitJob("j", pausedFor("wait until the store serves"))
+		o.store.SetFaults(emulator.Faults{Expired: true})
+		o.awaitJob("j", pausedFor("credentials have expired"))
+		o.store.SetFaults(emulator.Faults{})
+		o.succeeds(restore)
+	})
 }

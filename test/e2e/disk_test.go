@@ -46,26 +46,30 @@ func (f crampedFS) GetDiskUsage(string) (vfs.DiskUsage, error) {
 	return vfs.DiskUsage{AvailBytes: f.free(), UsedBytes: 1<<30 - f.free(), TotalBytes: 1 << 30}, nil
 }
 
-func runCrampedNode(description string) error {
-	var n crampedNode
-	if err := json.Unmarshal([]byte(description), &n); err != nil {
-		return err
-	}
+// cramp gives a disk as many free bytes as the file room is long.
+func cramp(disk vfs.FS, room string) vfs.FS {
 	free := func() uint64 {
-		info, err := os.Stat(n.Room)
+		info, err := os.Stat(room)
 		if err != nil {
 			panic(err)
 		}
 		return uint64(info.Size())
 	}
-	files := errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(op errorfs.Op) error {
+	return crampedFS{errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
 		grows := []errorfs.OpKind{errorfs.OpCreate, errorfs.OpFileWrite, errorfs.OpFileWriteAt, errorfs.OpFilePreallocate}
 		inLog := filepath.Base(filepath.Dir(op.Path)) == "log"
 		if slices.Contains(grows, op.Kind) && (free() == 0 || free() == lastPage && !inLog) {
 			return &os.PathError{Op: "write", Path: op.Path, Err: syscall.ENOSPC}
 		}
 		return nil
-	}))
+	})), free}
+}
+
+func runCrampedNode(description string) error {
+	var n crampedNode
+	if err := json.Unmarshal([]byte(description), &n); err != nil {
+		return err
+	}
 	folder, err := trust.Load(filepath.Join(n.Cluster, "credentials"))
 	listener, listenErr := net.Listen("tcp", n.Listen)
 	if err := errors.Join(err, listenErr); err != nil {
@@ -73,7 +77,7 @@ func runCrampedNode(description string) error {
 	}
 	return node.Run(context.Background(), process.Config{
 		Name: n.Name, Data: n.Data, Advertise: n.Advertise, Zone: n.Zone, Listener: listener, Folder: folder,
-		Dial: new(net.Dialer).DialContext, FS: crampedFS{files, free}, Log: slog.New(slog.NewJSONHandler(os.Stderr, nil)),
+		Dial: new(net.Dialer).DialContext, FS: cramp(vfs.Default, n.Room), Log: slog.New(slog.NewJSONHandler(os.Stderr, nil)),
 	})
 }
 
@@ -84,6 +88,15 @@ func (o *operator) upCramped(nodes int, room int64, cramped ...string) (setRoom 
 	o.must(os.WriteFile(path, nil, 0o600))
 	setRoom = func(room int64) { o.must(os.Truncate(path, room)) }
 	setRoom(room)
+	if o.simulated != nil {
+		o.needsSlowDisks()
+		o.simulated.grow(nodes)
+		for _, name := range cramped {
+			o.simulated.Machine(name).Configure = func(c *process.Config) { c.FS = cramp(c.FS, path) }
+		}
+		o.up(nodes)
+		return setRoom
+	}
 	self, err := os.Executable()
 	o.must(err)
 	cluster, err := local.Open(o.dir, local.Options{Nodes: nodes, Binary: binary, Launch: func(p local.Process, cmd *exec.Cmd) {
@@ -142,46 +155,51 @@ func (o *operator) storedBytes(s sample, tables ...string) (total int64) {
 }
 
 func TestDisksThatAreTooSmallOrFillUp(t *testing.T) {
-	o := newOperator(t)
-	s := o.generate("b", medium)
-	setRoom := o.upCramped(3, 1<<30, "node-1", "node-2", "node-3")
-	awaitDryRun := func(status int) {
-		o.eventually(func() error {
-			dry := o.start("restore", s.url, "--dry-run")
-			return unless(dry.status() == status, "%s", dry)
-		})
-	}
-	awaitDryRun(0)
-	setRoom(10 * mib) // within the nodes' reserve, so they report none
-	awaitDryRun(1)
-	o.fail("restore", s.url).says("disks are too small", "72 MiB", "node-1")
-	o.checkUntouched()
+	simulate(t, func(o *operator) {
+		s := o.generate("b", medium)
+		setRoom := o.upCramped(3, 1<<30, "node-1", "node-2", "node-3")
+		awaitDryRun := func(status int) {
+			o.eventually(func() error {
+				dry := o.start("restore", s.url, "--dry-run")
+				return unless(dry.status() == status, "%s", dry)
+			})
+		}
+		awaitDryRun(0)
+		setRoom(10 * mib) // within the nodes' reserve, so they report none
+		awaitDryRun(1)
+		o.fail("restore", s.url).says("disks are too small", "72 MiB", "node-1")
+		o.checkUntouched()
 
-	setRoom(1 << 30)
-	awaitDryRun(0)
-	restore := o.startHeld(s)
-	ready := o.tablesIn("ready")[0]
-	setRoom(0)
-	o.finishHeld()
-	o.awaitJob("j", pausedFor("disk"))
-	o.checkExport(s.only(ready), "--tables", ready)
-	setRoom(1 << 30)
-	o.succeeds(restore)
-	o.checkShape()
-	o.checkData(s.contents)
-	o.awaitDisk(3*o.storedBytes(s, s.names()...), nodeNames(3)...)
+		setRoom(1 << 30)
+		awaitDryRun(0)
+		restore := o.startHeld(s)
+		ready := o.tablesIn("ready")[0]
+		setRoom(0)
+		o.finishHeld()
+		o.awaitJob("j", pausedFor("disk"))
+		o.checkExport(s.only(ready), "--tables", ready)
+		setRoom(1 << 30)
+		o.succeeds(restore)
+		o.checkShape()
+		o.checkData(s.contents)
+		o.awaitDisk(3*o.storedBytes(s, s.names()...), nodeNames(3)...)
+	})
 }
 
 // Six of seven nodes can hold and lead this backup's 28 shards within 1.25 times the mean. Not every count of shards allows that.
 func TestOneFullDiskDoesNotHoldUpAJob(t *testing.T) {
 	larger := medium
 	larger.Bytes = 36 * mib
-	newOperator(t).restoreAsOneDiskFills(7, larger)
+	simulate(t, func(o *operator) {
+		o.restoreAsOneDiskFills(7, larger)
+	})
 }
 
 // Four of five cannot with this backup's 19 shards, which are too small to split, so a few are merged.
 func TestOneFullDiskOfFiveDoesNotHoldUpAJob(t *testing.T) {
-	newOperator(t).restoreAsOneDiskFills(5, medium)
+	simulate(t, func(o *operator) {
+		o.restoreAsOneDiskFills(5, medium)
+	})
 }
 
 func (o *operator) restoreAsOneDiskFills(nodes int, c gen.Config) {
@@ -198,35 +216,37 @@ func (o *operator) restoreAsOneDiskFills(nodes int, c gen.Config) {
 }
 
 func TestShardsAreSplitToMeetTheBoundsBesideAFullDisk(t *testing.T) {
-	o := newOperator(t)
-	tables := contents{}
-	for i := range 7 {
-		tables[fmt.Sprint("t", i)] = map[string]string{"a": string(incompressible(3 * mib / 2)), "b": string(incompressible(3 * mib / 2))}
-	}
-	s := o.importData("b", tables)
-	o.upCramped(5, mib, "node-1")
-	o.awaitFullNode()
-	o.restore(s.url, "--shard-size", "3MiB")
-	o.must(o.inShape("node-1"))
-	if shards := o.shards(); len(shards) != 8 {
-		t.Errorf("one of seven shards should have been split: %+v", shards)
-	}
-	o.checkData(s.contents)
+	simulate(t, func(o *operator) {
+		tables := contents{}
+		for i := range 7 {
+			tables[fmt.Sprint("t", i)] = map[string]string{"a": string(incompressible(3 * mib / 2)), "b": string(incompressible(3 * mib / 2))}
+		}
+		s := o.importData("b", tables)
+		o.upCramped(5, mib, "node-1")
+		o.awaitFullNode()
+		o.restore(s.url, "--shard-size", "3MiB")
+		o.must(o.inShape("node-1"))
+		if shards := o.shards(); len(shards) != 8 {
+			o.Errorf("one of seven shards should have been split: %+v", shards)
+		}
+		o.checkData(s.contents)
+	})
 }
 
 // Three of four nodes cannot: they would hold 1.33 times the mean.
 func TestOnlyAnEmergencyEndsUnbalancedBesideAFullDisk(t *testing.T) {
-	o := newOperator(t)
-	s := o.generate("b", medium)
-	o.upCramped(4, mib, "node-1")
-	o.eventually(func() error {
-		dry := o.start("restore", s.url, "--dry-run")
-		return unless(dry.status() == 1, "%s", dry)
+	simulate(t, func(o *operator) {
+		s := o.generate("b", medium)
+		o.upCramped(4, mib, "node-1")
+		o.eventually(func() error {
+			dry := o.start("restore", s.url, "--dry-run")
+			return unless(dry.status() == 1, "%s", dry)
+		})
+		o.fail("restore", s.url).says("too small to stay balanced", "node-1", "--emergency")
+		o.checkUntouched()
+		o.run("restore", s.url, "--emergency").shows("ended past the bounds")
+		o.checkData(s.contents)
 	})
-	o.fail("restore", s.url).says("too small to stay balanced", "node-1", "--emergency")
-	o.checkUntouched()
-	o.run("restore", s.url, "--emergency").shows("ended past the bounds")
-	o.checkData(s.contents)
 }
 
 func scribble(b []byte) []byte {
@@ -258,41 +278,43 @@ func (o *operator) awaitRepair() {
 }
 
 func TestLocalDamageInMidRestore(t *testing.T) {
-	o := newOperator(t)
-	s := o.generate("b", medium)
-	o.up(3)
-	restore := o.startHeld(s)
-	o.awaitJob("j", func(j job) bool { return j.BytesDone > j.Bytes/2 })
-	o.damageDisk("node-1", "packs/*.pack", scribble)
-	o.up(3)
-	o.finishHeld()
-	o.succeeds(restore)
-	o.checkExport(s.contents)
-	o.awaitRepair()
+	simulate(t, func(o *operator) {
+		s := o.generate("b", medium)
+		o.up(3)
+		restore := o.startHeld(s)
+		o.awaitJob("j", func(j job) bool { return j.BytesDone > j.Bytes/2 })
+		o.damageDisk("node-1", "packs/*.pack", scribble)
+		o.up(3)
+		o.finishHeld()
+		o.succeeds(restore)
+		o.checkExport(s.contents)
+		o.awaitRepair()
+	})
 }
 
 // TestDamagedLocalFiles checks that reads stay right, and that the replicas are rebuilt with no operator step.
 func TestDamagedLocalFiles(t *testing.T) {
-	o := newOperator(t)
-	s := o.restored(3, gen.Config{Tables: 12, Files: 40, Bytes: 6 * mib, Seed: 4})
-	for i, c := range []struct {
-		process, files string
-		damage         func([]byte) []byte
-	}{
-		{"node-1", "packs/*.pack", scribble},
-		{"node-2", "packs/*.pack", remove},
-		{"node-3", "packs/*.pack", cutInHalf},
-		{"node-3", "data/*.sst", scribble}, // its repair has rewritten the files that clients had written to
-		{"node-2", "data/MANIFEST-*", cutInHalf},
-		{"node-3", "log/*.log", remove},
-		{"coordinator-1", "log/*", scribble},
-	} {
-		t.Logf("damaging %s of %s", c.files, c.process)
-		o.damageDisk(c.process, c.files, c.damage)
-		o.up(3)
-		o.checkExport(s.contents)
-		o.awaitRepair()
-		o.overwrite(s, fmt.Sprint(i))
-	}
-	o.checkData(s.contents)
+	simulate(t, func(o *operator) {
+		s := o.restored(3, gen.Config{Tables: 12, Files: 40, Bytes: 6 * mib, Seed: 4})
+		for i, c := range []struct {
+			process, files string
+			damage         func([]byte) []byte
+		}{
+			{"node-1", "packs/*.pack", scribble},
+			{"node-2", "packs/*.pack", remove},
+			{"node-3", "packs/*.pack", cutInHalf},
+			{"node-3", "data/*.sst", scribble}, // its repair has rewritten the files that clients had written to
+			{"node-2", "data/MANIFEST-*", cutInHalf},
+			{"node-3", "log/*.log", remove},
+			{"coordinator-1", "log/*", scribble},
+		} {
+			o.Logf("damaging %s of %s", c.files, c.process)
+			o.damageDisk(c.process, c.files, c.damage)
+			o.up(3)
+			o.checkExport(s.contents)
+			o.awaitRepair()
+			o.overwrite(s, fmt.Sprint(i))
+		}
+		o.checkData(s.contents)
+	})
 }

@@ -21,7 +21,7 @@ func (o *operator) explainFailure(cluster *local.Cluster) {
 	for _, c := range []*command{last.start("status"), last.start("nodes"), last.start("jobs", "--json"), last.start("shards")} {
 		c.status()
 		output := c.stdout.String() + c.stderr.String()
-		o.Logf("%s:\n%.1500s", c.cmd.Args[1], output)
+		o.Logf("%s:\n%.1500s", c.args[0], output)
 		whole += output
 	}
 	if err := os.WriteFile(filepath.Join(o.work, "status.txt"), []byte(whole), 0o600); err != nil {

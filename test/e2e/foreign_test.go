@@ -45,23 +45,24 @@ func (o *operator) writeSimplest(prefix string, data contents) sample {
 
 // Every file must be split, and its parts moved. The restart has the nodes measure them all again.
 func TestTheSimplestFilesOutlastCrashesSplitsAndMoves(t *testing.T) {
-	o := newOperator(t)
-	data := contents{"a": {}, "b": {}}
-	for i := range 1200 {
-		data[data.names()[i%2]][fmt.Sprintf("k%04d", i)] = noise(uint64(i), 20_000)
-	}
-	s := o.writeSimplest("b", data)
-	o.up(4)
-	restore := o.startHeld(s, "--shard-size", "4MiB")
-	o.kill("node-2")
-	o.up(5)
-	o.finishHeld()
-	o.succeeds(restore)
+	simulate(t, func(o *operator) {
+		data := contents{"a": {}, "b": {}}
+		for i := range 1200 {
+			data[data.names()[i%2]][fmt.Sprintf("k%04d", i)] = noise(uint64(i), 20_000)
+		}
+		s := o.writeSimplest("b", data)
+		o.up(4)
+		restore := o.startHeld(s, "--shard-size", "4MiB")
+		o.kill("node-2")
+		o.up(5)
+		o.finishHeld()
+		o.succeeds(restore)
 
-	o.kill()
-	o.up(5)
-	o.run("node", "drain", "node-1")
-	later := o.importData("later", tiny)
-	o.restore(later.url)
-	o.checkData(data.add("", later.contents))
+		o.kill()
+		o.up(5)
+		o.run("node", "drain", "node-1")
+		later := o.importData("later", tiny)
+		o.restore(later.url)
+		o.checkData(data.add("", later.contents))
+	})
 }

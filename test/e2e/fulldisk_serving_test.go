@@ -75,58 +75,61 @@ func incompressible(size int) []byte {
 }
 
 func TestReadsGoOnWhileADeleteWaitsForRoom(t *testing.T) {
-	o := newTidyOperator(t)
-	s := o.importData("b", tiny)
-	setRoom := o.upCramped(3, 1<<30, "node-1", "node-2")
-	o.restore(s.url)
-	o.run("table", "create", "t")
-	o.run("put", "t", "k", "v")
-	time.Sleep(3 * time.Second) // for the nodes' own writes to end
-	setRoom(0)
-	o.awaitFullNode()
-	o.run("get", "orders", "1")
+	simulate(t, func(o *operator) {
+		s := o.importData("b", tiny)
+		setRoom := o.upCramped(3, 1<<30, "node-1", "node-2")
+		o.restore(s.url)
+		o.run("table", "create", "t")
+		o.run("put", "t", "k", "v")
+		time.Sleep(3 * time.Second) // for the nodes' own writes to end
+		setRoom(0)
+		o.awaitFullNode()
+		o.run("get", "orders", "1")
 
-	t.Log(o.start("delete", "t", "k", "--timeout", "4s")) // it may wait or be refused
-	for range 3 {
-		time.Sleep(3 * time.Second) // leaders take some seconds to give up
-		o.run("get", "orders", "1", "--timeout", "10s")
-	}
+		o.Log(o.start("delete", "t", "k", "--timeout", "4s")) // it may wait or be refused
+		for range 3 {
+			time.Sleep(3 * time.Second) // leaders take some seconds to give up
+			o.run("get", "orders", "1", "--timeout", "10s")
+		}
+	})
 }
 
 func TestReadsGoOnWhileADropWaitsForRoom(t *testing.T) {
-	o := newTidyOperator(t)
-	setRoom := o.upCramped(3, 1<<30, nodeNames(3)...)
-	for _, table := range []string{"keep", "junk"} {
-		o.run("table", "create", table)
-		o.run("put", table, "k", "v")
-	}
-	if shards := o.shards(); len(shards) != 1 {
-		t.Fatalf("the two tables should share a shard: %+v", shards)
-	}
-	setRoom(lastPage)
-	o.awaitFullNode()
+	simulate(t, func(o *operator) {
+		setRoom := o.upCramped(3, 1<<30, nodeNames(3)...)
+		for _, table := range []string{"keep", "junk"} {
+			o.run("table", "create", table)
+			o.run("put", table, "k", "v")
+		}
+		if shards := o.shards(); len(shards) != 1 {
+			o.Fatalf("the two tables should share a shard: %+v", shards)
+		}
+		setRoom(lastPage)
+		o.awaitFullNode()
 
-	drop := o.start("table", "drop", "junk")
-	for range 3 {
-		time.Sleep(time.Second)
-		o.run("get", "keep", "k", "--timeout", "10s")
-	}
-	setRoom(1 << 30)
-	if drop.status() != 0 {
-		t.Errorf("once there is room: %s", drop)
-	}
+		drop := o.start("table", "drop", "junk")
+		for range 3 {
+			time.Sleep(time.Second)
+			o.run("get", "keep", "k", "--timeout", "10s")
+		}
+		setRoom(1 << 30)
+		if drop.status() != 0 {
+			o.Errorf("once there is room: %s", drop)
+		}
+	})
 }
 
 func TestTwoDisksWithNoFreeByteServeReadsAfterTheLeaderCrashes(t *testing.T) {
-	o := newTidyOperator(t)
-	setRoom := o.upCramped(3, 1<<30, nodeNames(3)...)
-	o.run("table", "create", "t")
-	o.run("put", "t", "k", "v")
-	leader := o.shards()[0].Leader
-	setRoom(0)
-	o.awaitFullNode()
-	o.kill(leader)
-	o.run("get", "t", "k", "--timeout", "20s")
+	simulate(t, func(o *operator) {
+		setRoom := o.upCramped(3, 1<<30, nodeNames(3)...)
+		o.run("table", "create", "t")
+		o.run("put", "t", "k", "v")
+		leader := o.shards()[0].Leader
+		setRoom(0)
+		o.awaitFullNode()
+		o.kill(leader)
+		o.run("get", "t", "k", "--timeout", "20s")
+	})
 }
 
 func TestDeletingEveryKeyMakesRoomOnFullDisks(t *testing.T) {
@@ -195,69 +198,72 @@ func freeADiskThatHasMissedAPut(t *testing.T, free func(*operator, *client.Clien
 }
 
 func TestReadsGoOnWithOneFullDiskAndOneCrashedNode(t *testing.T) {
-	o := newTidyOperator(t)
-	setRoom := o.upCramped(3, 1<<30, "node-3")
-	o.run("table", "create", "t")
-	o.run("put", "t", "small", "v")
-	setRoom(30 * mib) // 97% full
-	o.awaitFullNode()
-	c, value := o.client(), incompressible(mib)
-	for range 24 { // more than the log that is kept for a member that is away
-		o.must(c.Put(o.ctx, "t", []byte("large"), value))
-	}
-	time.Sleep(8 * time.Second) // for the others to cut their logs
-	o.run("get", "t", "small")
+	simulate(t, func(o *operator) {
+		setRoom := o.upCramped(3, 1<<30, "node-3")
+		o.run("table", "create", "t")
+		o.run("put", "t", "small", "v")
+		setRoom(30 * mib) // 97% full
+		o.awaitFullNode()
+		c, value := o.client(), incompressible(mib)
+		for range 24 { // more than the log that is kept for a member that is away
+			o.must(c.Put(o.ctx, "t", []byte("large"), value))
+		}
+		time.Sleep(8 * time.Second) // for the others to cut their logs
+		o.run("get", "t", "small")
 
-	o.kill(o.shards()[0].Leader)
-	o.run("get", "t", "small", "--timeout", "12s")
-	o.run("delete", "t", "large", "--timeout", "30s")
+		o.kill(o.shards()[0].Leader)
+		o.run("get", "t", "small", "--timeout", "12s")
+		o.run("delete", "t", "large", "--timeout", "30s")
+	})
 }
 
 func TestReadsGoOnWhenWhatAFullDiskHasMissedDoesNotFit(t *testing.T) {
-	o := newTidyOperator(t)
-	setRoom := o.upCramped(3, 1<<30, "node-3")
-	o.run("table", "create", "t")
-	o.run("put", "t", "small", "v")
-	setRoom(10 * mib)
-	o.awaitFullNode()
-	c := o.client()
-	for i := range 24 {
-		o.must(c.Put(o.ctx, "t", fmt.Append(nil, i), incompressible(mib)))
-	}
-	o.run("put", "t", "missed", "v")
-	time.Sleep(8 * time.Second) // for the others to cut their logs
+	simulate(t, func(o *operator) {
+		setRoom := o.upCramped(3, 1<<30, "node-3")
+		o.run("table", "create", "t")
+		o.run("put", "t", "small", "v")
+		setRoom(10 * mib)
+		o.awaitFullNode()
+		c := o.client()
+		for i := range 24 {
+			o.must(c.Put(o.ctx, "t", fmt.Append(nil, i), incompressible(mib)))
+		}
+		o.run("put", "t", "missed", "v")
+		time.Sleep(8 * time.Second) // for the others to cut their logs
 
-	o.kill(o.shards()[0].Leader)
-	o.run("get", "t", "small", "--timeout", "12s")
-	o.run("get", "t", "missed")
+		o.kill(o.shards()[0].Leader)
+		o.run("get", "t", "small", "--timeout", "12s")
+		o.run("get", "t", "missed")
+	})
 }
 
 func TestAFullDiskDoesNotKeepFreezingAShard(t *testing.T) {
-	o := newTidyOperator(t)
-	left := o.importData("left", contents{"a1": {"k": "v"}, "a2": {"k": string(incompressible(mib)), "l": string(incompressible(mib))}})
-	right := o.importData("right", contents{"b": {"k": string(incompressible(mib)), "l": string(incompressible(mib)), "small": "v"}})
-	setRoom := o.upCramped(3, 1<<30, "node-3")
-	o.restore(left.url, "--shard-size", "64MiB")
-	o.restore(right.url, "--shard-size", "64MiB")
-	setRoom(40 * mib) // 96% full
-	o.awaitFullNode()
-	if shards := o.shards(); len(shards) != 2 {
-		t.Fatalf("each backup should have a shard: %+v", shards)
-	}
-	o.run("put", "b", "missed", "v")
-
-	o.run("table", "drop", "a2") // leaves the left shard small enough to merge
-	var refused time.Time
-	for end := time.Now().Add(30 * time.Second); time.Now().Before(end); time.Sleep(100 * time.Millisecond) {
-		get := o.start("get", "b", "small", "--timeout", "2s")
-		switch {
-		case get.status() == 0:
-		case refused.IsZero():
-			refused = time.Now()
-		case time.Since(refused) > 10*time.Second:
-			t.Fatalf("a read failed again %v after the first that did: %s", time.Since(refused).Round(time.Second), get)
+	simulate(t, func(o *operator) {
+		left := o.importData("left", contents{"a1": {"k": "v"}, "a2": {"k": string(incompressible(mib)), "l": string(incompressible(mib))}})
+		right := o.importData("right", contents{"b": {"k": string(incompressible(mib)), "l": string(incompressible(mib)), "small": "v"}})
+		setRoom := o.upCramped(3, 1<<30, "node-3")
+		o.restore(left.url, "--shard-size", "64MiB")
+		o.restore(right.url, "--shard-size", "64MiB")
+		setRoom(40 * mib) // 96% full
+		o.awaitFullNode()
+		if shards := o.shards(); len(shards) != 2 {
+			o.Fatalf("each backup should have a shard: %+v", shards)
 		}
-	}
+		o.run("put", "b", "missed", "v")
+
+		o.run("table", "drop", "a2") // leaves the left shard small enough to merge
+		var refused time.Time
+		for end := time.Now().Add(30 * time.Second); time.Now().Before(end); time.Sleep(100 * time.Millisecond) {
+			get := o.start("get", "b", "small", "--timeout", "2s")
+			switch {
+			case get.status() == 0:
+			case refused.IsZero():
+				refused = time.Now()
+			case time.Since(refused) > 10*time.Second:
+				o.Fatalf("a read failed again %v after the first that did: %s", time.Since(refused).Round(time.Second), get)
+			}
+		}
+	})
 }
 
 func TestAFullDiskTakesNoMoreMissedPutsThanFit(t *testing.T) {

@@ -16,45 +16,47 @@ import (
 var fewTables = gen.Config{Tables: 4, Files: 12, Bytes: 6 * mib, Seed: 4}
 
 func TestFullDisksRefusePutsAndNothingElse(t *testing.T) {
-	o := newOperator(t)
-	s := o.generate("b", fewTables)
-	setRoom := o.upCramped(3, 1<<30, nodeNames(3)...)
-	o.restore(s.url)
-	o.run("table", "create", "t")
-	o.run("put", "t", "old", "v")
+	simulate(t, func(o *operator) {
+		s := o.generate("b", fewTables)
+		setRoom := o.upCramped(3, 1<<30, nodeNames(3)...)
+		o.restore(s.url)
+		o.run("table", "create", "t")
+		o.run("put", "t", "old", "v")
 
-	setRoom(40 * mib) // 96% full
-	c := o.client()
-	o.eventually(func() error {
-		err := c.Put(o.ctx, "t", []byte("k"), nil)
-		return unless(errors.Is(err, client.ErrDiskFull), "a put gives %v", err)
+		setRoom(40 * mib) // 96% full
+		c := o.client()
+		o.eventually(func() error {
+			err := c.Put(o.ctx, "t", []byte("k"), nil)
+			return unless(errors.Is(err, client.ErrDiskFull), "a put gives %v", err)
+		})
+		o.fail("put", "t", "refused", "v").says("disk full", "node-", "drop tables")
+		o.fail("get", "t", "refused").says("no such key")
+		o.run("delete", "t", "old")
+		o.fail("get", "t", "old").says("no such key")
+		o.checkExport(s.only(s.names()[0]), "--tables", s.names()[0])
+		for _, table := range s.names() {
+			o.run("table", "drop", table)
+		}
+		o.awaitDisk(0, nodeNames(3)...)
+
+		setRoom(1 << 30)
+		o.eventually(func() error { return c.Put(o.ctx, "t", []byte("k"), nil) })
 	})
-	o.fail("put", "t", "refused", "v").says("disk full", "node-", "drop tables")
-	o.fail("get", "t", "refused").says("no such key")
-	o.run("delete", "t", "old")
-	o.fail("get", "t", "old").says("no such key")
-	o.checkExport(s.only(s.names()[0]), "--tables", s.names()[0])
-	for _, table := range s.names() {
-		o.run("table", "drop", table)
-	}
-	o.awaitDisk(0, nodeNames(3)...)
-
-	setRoom(1 << 30)
-	o.eventually(func() error { return c.Put(o.ctx, "t", []byte("k"), nil) })
 }
 
 func TestOneFullDiskRefusesNoPut(t *testing.T) {
-	o := newOperator(t)
-	s := o.generate("b", fewTables)
-	setRoom := o.upCramped(3, 1<<30, "node-1")
-	o.restore(s.url)
-	setRoom(40 * mib)
-	for _, value := range []string{"first", "second", "third"} {
-		o.overwrite(s, value)
-	}
-	setRoom(1 << 30)
-	o.awaitRepair()
-	o.checkData(s.contents)
+	simulate(t, func(o *operator) {
+		s := o.generate("b", fewTables)
+		setRoom := o.upCramped(3, 1<<30, "node-1")
+		o.restore(s.url)
+		setRoom(40 * mib)
+		for _, value := range []string{"first", "second", "third"} {
+			o.overwrite(s, value)
+		}
+		setRoom(1 << 30)
+		o.awaitRepair()
+		o.checkData(s.contents)
+	})
 }
 
 func TestWhatWasSetAsideIsKeptOnlyWhileItMayBeNeeded(t *testing.T) {

@@ -169,34 +169,35 @@ func TestALaterCopyThatARecoveryMissedIsLeftToTheOperator(t *testing.T) {
 }
 
 func TestSpaceComesBackOnANodeThatWasAway(t *testing.T) {
-	o := newOperator(t)
-	s := o.restored(3, fewTables)
-	whileAway := func(change func()) {
-		o.eventually(func() error { return unless(o.dataBytes("node-1") > mib, "node-1 has nothing to free") })
-		o.kill("node-1")
-		change()
-		o.launch("node-1")
-		o.awaitDisk(0, "node-1")
-	}
-	dropAll := func() {
-		for _, table := range o.tables() {
-			o.retry("table", "drop", table.Name)
+	simulate(t, func(o *operator) {
+		s := o.restored(3, fewTables)
+		whileAway := func(change func()) {
+			o.eventually(func() error { return unless(o.dataBytes("node-1") > mib, "node-1 has nothing to free") })
+			o.kill("node-1")
+			change()
+			o.launch("node-1")
+			o.awaitDisk(0, "node-1")
 		}
-	}
-	whileAway(dropAll)
+		dropAll := func() {
+			for _, table := range o.tables() {
+				o.retry("table", "drop", table.Name)
+			}
+		}
+		whileAway(dropAll)
 
-	restore := o.startHeld(o.generate("cancelled", medium))
-	whileAway(func() {
-		o.run("job", "cancel", "j")
-		restore.status()
-		o.finishHeld()
-		dropAll()
+		restore := o.startHeld(o.generate("cancelled", medium))
+		whileAway(func() {
+			o.run("job", "cancel", "j")
+			restore.status()
+			o.finishHeld()
+			dropAll()
+		})
+
+		o.restore(s.url)
+		o.up(4)
+		whileAway(func() { o.retry("node", "drain", "node-1") })
+		o.checkData(s.contents)
 	})
-
-	o.restore(s.url)
-	o.up(4)
-	whileAway(func() { o.retry("node", "drain", "node-1") })
-	o.checkData(s.contents)
 }
 
 func TestABlankCatalogHasNoUnreadableDiskSetAside(t *testing.T) {

@@ -71,7 +71,9 @@ func TestAShardIsRebuiltFromItsLastCopy(t *testing.T) { newOperator(t).rebuildFr
 
 // Each of six nodes keeps the catalog, so that waits for the last copy's node too.
 func TestAShardOnThreeOfTheCatalogsKeepersIsRebuiltFromItsLastCopy(t *testing.T) {
-	newOperator(t).rebuildFromLastCopy(6)
+	simulate(t, func(o *operator) {
+		o.rebuildFromLastCopy(6)
+	})
 }
 
 func (o *operator) rebuildFromLastCopy(nodes int) {
@@ -128,24 +130,25 @@ func (o *operator) rebuildFromLastCopy(nodes int) {
 }
 
 func TestTablesShowOnlyWhatIsSo(t *testing.T) {
-	o := newOperator(t)
-	s := o.generate("b", medium)
-	o.up(3)
-	o.run("table", "create", "made")
-	o.run("put", "made", "k", "v")
-	if row := strings.Fields(strings.Split(o.run("tables").stdout.String(), "\n")[1]); !slices.Equal(row, []string{"made", "ready", "-", "-", "-"}) {
-		t.Errorf("a table that holds a key is shown as %q", row)
-	}
-	o.run("tables", "--json").prints(`{"name":"made","id":1,"state":"ready","keys":null,"bytes":null,"checksum":null}` + "\n")
-
-	o.run("restore", s.url, "--rate-limit", "10kB/s", "--detach")
-	for _, n := range decode[struct {
-		Role    string `json:"role"`
-		Stored  int64  `json:"stored_bytes"`
-		Planned int64  `json:"planned_bytes"`
-	}](o.run("nodes", "--json")) {
-		if n.Role == "node" && n.Stored >= n.Planned/2 {
-			t.Errorf("a node that has hardly begun to load is %+v", n)
+	simulate(t, func(o *operator) {
+		s := o.generate("b", medium)
+		o.up(3)
+		o.run("table", "create", "made")
+		o.run("put", "made", "k", "v")
+		if row := strings.Fields(strings.Split(o.run("tables").stdout.String(), "\n")[1]); !slices.Equal(row, []string{"made", "ready", "-", "-", "-"}) {
+			o.Errorf("a table that holds a key is shown as %q", row)
 		}
-	}
+		o.run("tables", "--json").prints(`{"name":"made","id":1,"state":"ready","keys":null,"bytes":null,"checksum":null}` + "\n")
+
+		o.run("restore", s.url, "--rate-limit", "10kB/s", "--detach")
+		for _, n := range decode[struct {
+			Role    string `json:"role"`
+			Stored  int64  `json:"stored_bytes"`
+			Planned int64  `json:"planned_bytes"`
+		}](o.run("nodes", "--json")) {
+			if n.Role == "node" && n.Stored >= n.Planned/2 {
+				o.Errorf("a node that has hardly begun to load is %+v", n)
+			}
+		}
+	})
 }

@@ -102,7 +102,9 @@ func (e early) awaitFilled() {
 func withEachSetting(t *testing.T, nodes int, test func(e early, copies string)) {
 	t.Parallel()
 	for _, copies := range []string{"1", "2"} {
-		t.Run(copies, func(t *testing.T) { test(betweenPasses(newOperator(t), nodes, copies), copies) })
+		t.Run(copies, func(t *testing.T) {
+			simulate(t, func(o *operator) { test(betweenPasses(o, nodes, copies), copies) })
+		})
 	}
 }
 
@@ -120,18 +122,20 @@ func TestOpenTablesOutliveANodeAndItsDisk(t *testing.T) {
 }
 
 func TestOpenTablesOutliveAZone(t *testing.T) {
-	e := betweenPasses(newOperator(t), 6, "2")
-	e.store.SetFaults(emulator.Faults{Down: true})
-	for _, m := range e.members() {
-		if m.Zone == "zone-1" {
-			e.kill(m.Name)
+	simulate(t, func(o *operator) {
+		e := betweenPasses(o, 6, "2")
+		e.store.SetFaults(emulator.Faults{Down: true})
+		for _, m := range e.members() {
+			if m.Zone == "zone-1" {
+				e.kill(m.Name)
+			}
 		}
-	}
-	e.write("after")
-	e.checkOpen()
-	e.store.SetFaults(emulator.Faults{})
-	e.up(6)
-	e.finish()
+		e.write("after")
+		e.checkOpen()
+		e.store.SetFaults(emulator.Faults{})
+		e.up(6)
+		e.finish()
+	})
 }
 
 func TestOpenTablesGetTheirCopiesWithoutTheBackup(t *testing.T) {
@@ -170,53 +174,58 @@ func TestOpenTablesOutliveACrashOfEverything(t *testing.T) {
 }
 
 func TestALateReplicaAndTheBackupOutliveTwoDisks(t *testing.T) {
-	e := betweenPasses(newOperator(t), 3, "2")
-	late, _, _ := strings.Cut(e.lateShard().Note, " ")
-	others := slices.DeleteFunc(nodeNames(3), func(name string) bool { return name == late })
-	e.run("verify") // by now every member has the writes
-	e.loseDisks(others...)
-	e.launch(others...)
-	e.retry("recover", "--shard", "all", "--yes") // it is refused until both nodes have shown their empty disks
-	lost := e.tablesIn("unavailable")
-	e.must(unless(len(lost) == 0, "these tables are still unavailable: %v", lost))
-	e.checkOpen()
-	e.finish()
+	simulate(t, func(o *operator) {
+		e := betweenPasses(o, 3, "2")
+		late, _, _ := strings.Cut(e.lateShard().Note, " ")
+		others := slices.DeleteFunc(nodeNames(3), func(name string) bool { return name == late })
+		e.run("verify") // by now every member has the writes
+		e.loseDisks(others...)
+		e.launch(others...)
+		e.retry("recover", "--shard", "all", "--yes") // it is refused until both nodes have shown their empty disks
+		lost := e.tablesIn("unavailable")
+		e.must(unless(len(lost) == 0, "these tables are still unavailable: %v", lost))
+		e.checkOpen()
+		e.finish()
+	})
 }
 
 func TestALongLogFillsItsLateReplica(t *testing.T) {
-	e := betweenPasses(newOperator(t), 3, "2")
-	var before []shard
-	e.eventually(func() error { // for seals that were under way at the pause
-		now := slices.DeleteFunc(e.shards(), func(s shard) bool { return s.State != "serving" || s.Note != "" })
-		defer func() { before = now }()
-		return unless(before != nil && len(now) == len(before), "shards are still changing")
+	simulate(t, func(o *operator) {
+		e := betweenPasses(o, 3, "2")
+		var before []shard
+		e.eventually(func() error { // for seals that were under way at the pause
+			now := slices.DeleteFunc(e.shards(), func(s shard) bool { return s.State != "serving" || s.Note != "" })
+			defer func() { before = now }()
+			return unless(before != nil && len(now) == len(before), "shards are still changing")
+		})
+		c, value := e.client(), noise(1, 256<<10)
+		for range 70 {
+			e.must(c.Put(e.ctx, e.largest(), []byte("hot"), []byte(value)))
+		}
+		e.open[e.largest()]["hot"] = value
+		e.eventually(func() error {
+			full := slices.DeleteFunc(e.shards(), func(s shard) bool { return s.State != "serving" || s.Note != "" })
+			return unless(len(full) > len(before), "no further shard has three copies")
+		})
+		e.finish()
 	})
-	c, value := e.client(), noise(1, 256<<10)
-	for range 70 {
-		e.must(c.Put(e.ctx, e.largest(), []byte("hot"), []byte(value)))
-	}
-	e.open[e.largest()]["hot"] = value
-	e.eventually(func() error {
-		full := slices.DeleteFunc(e.shards(), func(s shard) bool { return s.State != "serving" || s.Note != "" })
-		return unless(len(full) > len(before), "no further shard has three copies")
-	})
-	e.finish()
 }
 
 func TestAnOverlongLogIsEndedWhateverTheLimits(t *testing.T) {
-	o := newOperator(t)
-	e := betweenPasses(o, 3, "2")
-	o.run("repair", "limit", "1kB/s")
-	c, value := e.client(), noise(1, 256<<10)
-	for range 120 {
-		e.must(c.Put(e.ctx, e.largest(), []byte("hot"), []byte(value)))
-	}
-	e.open[e.largest()]["hot"] = value
-	for _, node := range nodeNames(3) {
-		e.awaitLateLogs(node, 8*mib)
-	}
-	o.run("repair", "limit", "0")
-	e.finish()
+	simulate(t, func(o *operator) {
+		e := betweenPasses(o, 3, "2")
+		o.run("repair", "limit", "1kB/s")
+		c, value := e.client(), noise(1, 256<<10)
+		for range 120 {
+			e.must(c.Put(e.ctx, e.largest(), []byte("hot"), []byte(value)))
+		}
+		e.open[e.largest()]["hot"] = value
+		for _, node := range nodeNames(3) {
+			e.awaitLateLogs(node, 8*mib)
+		}
+		o.run("repair", "limit", "0")
+		e.finish()
+	})
 }
 
 var lateLogMetric = regexp.MustCompile(`(?m)^longshore_node_late_log_bytes (\S+)$`)
@@ -248,113 +257,127 @@ func TestANodesLateReplicasKeepToTheirShareOfItsDisk(t *testing.T) {
 }
 
 func TestAShardWithALateReplicaStillSplits(t *testing.T) {
-	e := betweenPasses(newOperator(t), 3, "2", "--shard-size", "2MiB")
-	c, before := e.client(), len(e.shards())
-	for i := range 32 {
-		key, value := fmt.Sprint("hot", i), noise(uint64(i), 128<<10)
-		e.eventually(func() error { return c.Put(e.ctx, e.largest(), []byte(key), []byte(value)) })
-		e.open[e.largest()][key] = value
-	}
-	e.eventually(func() error { return unless(len(e.shards()) > before, "no shard has split") })
-	e.finish()
+	simulate(t, func(o *operator) {
+		e := betweenPasses(o, 3, "2", "--shard-size", "2MiB")
+		c, before := e.client(), len(e.shards())
+		for i := range 32 {
+			key, value := fmt.Sprint("hot", i), noise(uint64(i), 128<<10)
+			e.eventually(func() error { return c.Put(e.ctx, e.largest(), []byte(key), []byte(value)) })
+			e.open[e.largest()][key] = value
+		}
+		e.eventually(func() error { return unless(len(e.shards()) > before, "no shard has split") })
+		e.finish()
+	})
 }
 
 func TestTablesChangeAndAreBackedUpBetweenThePasses(t *testing.T) {
-	o := newOperator(t)
-	e := early{operator: o, sample: o.generate("b", medium)}
-	small := slices.SortedFunc(maps.Keys(e.contents), func(a, b string) int { return len(e.contents[a]) - len(e.contents[b]) })[5:8]
-	o.up(3)
-	o.run("restore", e.url, "--id", "j", "--detach", "--ready-copies", "2", "--source", "store", "--rate-limit", "3MB/s")
-	o.run(append([]string{"table", "wait"}, small...)...)
-	o.run("job", "pause", "j")
-	o.run("job", "limit", "j", "0")
-	o.run("put", small[0], "k", "dropped with its table")
-	o.run("table", "drop", small[0], "--yes")
-	o.run("table", "rename", small[1], "renamed")
-	o.run("put", "renamed", "k", "v")
-	e.contents["renamed"] = e.contents[small[1]]
-	e.contents["renamed"]["k"] = "v"
-	delete(e.contents, small[0])
-	delete(e.contents, small[1])
-	o.run("verify", "--tables", "renamed").says("fewer than three")
-	o.run("backup", "--to", o.store.url("copy"), "--tables", "renamed")
-	o.run("restore", o.store.url("copy"), "--id", "copy", "--prefix", "copy/", "--detach")
-	o.run("table", "wait", "copy/renamed")
-	e.add("copy/", e.only("renamed"))
-	e.finish()
+	simulate(t, func(o *operator) {
+		e := early{operator: o, sample: o.generate("b", medium)}
+		small := slices.SortedFunc(maps.Keys(e.contents), func(a, b string) int { return len(e.contents[a]) - len(e.contents[b]) })[5:8]
+		o.up(3)
+		o.run("restore", e.url, "--id", "j", "--detach", "--ready-copies", "2", "--source", "store", "--rate-limit", "3MB/s")
+		o.run(append([]string{"table", "wait"}, small...)...)
+		o.run("job", "pause", "j")
+		o.run("job", "limit", "j", "0")
+		o.run("put", small[0], "k", "dropped with its table")
+		o.run("table", "drop", small[0], "--yes")
+		o.run("table", "rename", small[1], "renamed")
+		o.run("put", "renamed", "k", "v")
+		e.contents["renamed"] = e.contents[small[1]]
+		e.contents["renamed"]["k"] = "v"
+		delete(e.contents, small[0])
+		delete(e.contents, small[1])
+		o.run("verify", "--tables", "renamed").says("fewer than three")
+		o.run("backup", "--to", o.store.url("copy"), "--tables", "renamed")
+		o.run("restore", o.store.url("copy"), "--id", "copy", "--prefix", "copy/", "--detach")
+		o.run("table", "wait", "copy/renamed")
+		e.add("copy/", e.only("renamed"))
+		e.finish()
+	})
 }
 
 func TestACancelledJobStillLoadsShardsThatHaveLostTheirOnlyCopy(t *testing.T) {
-	e := betweenPasses(newOperator(t), 6, "1")
-	e.loseDisks(e.lateShard().Leader)
-	e.up(6)
-	e.run("job", "cancel", "j")
-	e.kill(e.leadingCoordinator())
-	e.awaitFilled()
+	simulate(t, func(o *operator) {
+		e := betweenPasses(o, 6, "1")
+		e.loseDisks(e.lateShard().Leader)
+		e.up(6)
+		e.run("job", "cancel", "j")
+		e.kill(e.leadingCoordinator())
+		e.awaitFilled()
+	})
 }
 
 func TestATableWithNeitherACopyNorItsBackupCanBeDropped(t *testing.T) {
-	e := betweenPasses(newOperator(t), 3, "1")
-	e.must(os.RemoveAll(e.sample.dir))
-	e.loseDisks("node-1")
-	e.up(3)
-	e.run("job", "cancel", "j")
-	e.retry("table", "drop", e.largest(), "--yes")
+	simulate(t, func(o *operator) {
+		e := betweenPasses(o, 3, "1")
+		e.must(os.RemoveAll(e.sample.dir))
+		e.loseDisks("node-1")
+		e.up(3)
+		e.run("job", "cancel", "j")
+		e.retry("table", "drop", e.largest(), "--yes")
+	})
 }
 
 func TestExportFromDisksReadsALateReplicasLog(t *testing.T) {
-	e := betweenPasses(newOperator(t), 3, "2")
-	e.run("repair", "limit", "1kB/s")
-	e.kill("node-2")
-	e.write("without node-2")
-	e.kill(slices.Concat(allCoordinators, []string{"node-1", "node-3"})...)
-	flags := []string{"--tables", e.largest()}
-	for _, name := range append([]string{"node-2", "node-3"}, allCoordinators...) {
-		flags = append(flags, "--from-disk", e.processes().DataDir(name))
-	}
-	e.checkExport(e.open.only(e.largest()), flags...)
+	simulate(t, func(o *operator) {
+		e := betweenPasses(o, 3, "2")
+		e.run("repair", "limit", "1kB/s")
+		e.kill("node-2")
+		e.write("without node-2")
+		e.kill(slices.Concat(allCoordinators, []string{"node-1", "node-3"})...)
+		flags := []string{"--tables", e.largest()}
+		for _, name := range append([]string{"node-2", "node-3"}, allCoordinators...) {
+			flags = append(flags, "--from-disk", e.processes().DataDir(name))
+		}
+		e.checkExport(e.open.only(e.largest()), flags...)
+	})
 }
 
 func TestDamageThatKeepsAShardFromLoadingAgainIsNamed(t *testing.T) {
-	e := betweenPasses(newOperator(t), 3, "1")
-	var undo []func()
-	for _, file := range e.sample.files[e.largest()] {
-		undo = append(undo, e.edit(e.path(file), flipABit))
-	}
-	e.loseDisks("node-1")
-	e.up(3)
-	e.run("job", "resume", "j")
-	e.awaitJob("j", pausedFor("has the SHA-256"))
-	for _, putBack := range undo {
-		putBack()
-	}
-	e.finish()
+	simulate(t, func(o *operator) {
+		e := betweenPasses(o, 3, "1")
+		var undo []func()
+		for _, file := range e.sample.files[e.largest()] {
+			undo = append(undo, e.edit(e.path(file), flipABit))
+		}
+		e.loseDisks("node-1")
+		e.up(3)
+		e.run("job", "resume", "j")
+		e.awaitJob("j", pausedFor("has the SHA-256"))
+		for _, putBack := range undo {
+			putBack()
+		}
+		e.finish()
+	})
 }
 
 func TestACancelledJobTakesAnotherCopyForShardsThatNeedIt(t *testing.T) {
-	e := betweenPasses(newOperator(t), 3, "1")
-	e.must(os.Rename(e.sample.dir, filepath.Join(e.store.dir, "copy")))
-	e.loseDisks("node-1")
-	e.up(3)
-	e.run("job", "cancel", "j")
-	e.run("job", "resume", "j", "--from", e.store.url("copy"))
-	e.awaitFilled()
-	e.fail("job", "resume", "j", "--from", e.store.url("copy")).says("cancelled")
+	simulate(t, func(o *operator) {
+		e := betweenPasses(o, 3, "1")
+		e.must(os.Rename(e.sample.dir, filepath.Join(e.store.dir, "copy")))
+		e.loseDisks("node-1")
+		e.up(3)
+		e.run("job", "cancel", "j")
+		e.run("job", "resume", "j", "--from", e.store.url("copy"))
+		e.awaitFilled()
+		e.fail("job", "resume", "j", "--from", e.store.url("copy")).says("cancelled")
+	})
 }
 
 // Sealed shards move while the job runs: first from the backup, and after writes, which shorten their logs, perhaps by snapshots.
 func TestReplicasThatMoveInARunningJobAreWhole(t *testing.T) {
-	o := newOperator(t)
-	b := o.generate("b", medium)
-	o.up(6, "--zones", "3")
-	o.run("restore", b.url, "--id", "j", "--detach", "--first", b.largest(), "--source", "store", "--rate-limit", "6MB/s")
-	o.run("table", "wait", b.largest())
-	e := early{operator: o, sample: b, open: b.only(b.largest())}
-	o.store.SetFaults(emulator.Faults{Match: ".sst", Stalls: 1, StallFor: 2 * time.Second})
-	o.run("job", "limit", "j", "0")
-	o.run("node", "drain", "node-1")
-	e.write("meanwhile")
-	o.run("node", "drain", "node-2")
-	o.store.SetFaults(emulator.Faults{})
-	e.finish()
+	simulate(t, func(o *operator) {
+		b := o.generate("b", medium)
+		o.up(6, "--zones", "3")
+		o.run("restore", b.url, "--id", "j", "--detach", "--first", b.largest(), "--source", "store", "--rate-limit", "6MB/s")
+		o.run("table", "wait", b.largest())
+		e := early{operator: o, sample: b, open: b.only(b.largest())}
+		o.store.SetFaults(emulator.Faults{Match: ".sst", Stalls: 1, StallFor: 2 * time.Second})
+		o.run("job", "limit", "j", "0")
+		o.run("node", "drain", "node-1")
+		e.write("meanwhile")
+		o.run("node", "drain", "node-2")
+		o.store.SetFaults(emulator.Faults{})
+		e.finish()
+	})
 }

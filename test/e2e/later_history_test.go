@@ -33,60 +33,65 @@ func (o *operator) outgrow(want contents) (snapshots map[string]string, laterNod
 }
 
 func TestOldCoordinatorsAndAFormerKeeperWaitForNodesThatTheyNeverKnew(t *testing.T) {
-	o, want := newOperator(t), contents{}
-	snapshots, laterNodes := o.outgrow(want)
-	for name, snapshot := range snapshots {
-		o.rollBack(name, snapshot)
-	}
-	o.loseDisks("node-1", "node-2")
-	o.launch(slices.Concat(allCoordinators, nodeNames(3))...)
-	o.checkCatalogIsSilent().says("most of the nodes", "node-1, node-2")
-	o.launch(laterNodes...)
-	o.eventually(func() error {
-		_, err := o.getAfresh(o.dir, "payroll", "k")
-		if errors.Is(err, client.ErrNoSuchTable) {
-			t.Fatal(err)
+	simulate(t, func(o *operator) {
+		want := contents{}
+		snapshots, laterNodes := o.outgrow(want)
+		for name, snapshot := range snapshots {
+			o.rollBack(name, snapshot)
 		}
-		return err
+		o.loseDisks("node-1", "node-2")
+		o.launch(slices.Concat(allCoordinators, nodeNames(3))...)
+		o.checkCatalogIsSilent().says("most of the nodes", "node-1, node-2")
+		o.launch(laterNodes...)
+		o.eventually(func() error {
+			_, err := o.getAfresh(o.dir, "payroll", "k")
+			if errors.Is(err, client.ErrNoSuchTable) {
+				o.Fatal(err)
+			}
+			return err
+		})
+		o.checkExport(want)
 	})
-	o.checkExport(want)
 }
 
 // Every process of the small cluster goes back, which nothing can notice. Its revisions then overtake those of the later nodes.
 func TestACatalogThatWentOnFromAnOldStateStopsForALaterNode(t *testing.T) {
-	o, want := newOperator(t), contents{}
-	snapshots, laterNodes := o.outgrow(want)
-	for name, snapshot := range snapshots {
-		o.rollBack(name, snapshot)
-	}
-	o.launch(nodeNames(3)...)
-	for election := range 5 {
-		o.kill(allCoordinators...)
-		o.launch(allCoordinators...)
-		o.run("table", "create", fmt.Sprint("other", election))
-	}
-	o.launch(laterNodes...)
-	o.eventually(func() error {
-		_, err := o.getAfresh(o.dir, "payroll", "k")
-		return unless(errors.Is(err, client.ErrUnavailable), "a look-up gave %v", err)
-	})
-	o.checkCatalogIsSilent().says("have followed a later catalog")
+	simulate(t, func(o *operator) {
+		want := contents{}
+		snapshots, laterNodes := o.outgrow(want)
+		for name, snapshot := range snapshots {
+			o.rollBack(name, snapshot)
+		}
+		o.launch(nodeNames(3)...)
+		for election := range 5 {
+			o.kill(allCoordinators...)
+			o.launch(allCoordinators...)
+			o.run("table", "create", fmt.Sprint("other", election))
+		}
+		o.launch(laterNodes...)
+		o.eventually(func() error {
+			_, err := o.getAfresh(o.dir, "payroll", "k")
+			return unless(errors.Is(err, client.ErrUnavailable), "a look-up gave %v", err)
+		})
+		o.checkCatalogIsSilent().says("have followed a later catalog")
 
-	o.loseDisks(slices.Concat(allCoordinators, nodeNames(3))...)
-	o.launch(allCoordinators...)
-	o.run("recover", "--catalog")
-	o.checkExport(want)
+		o.loseDisks(slices.Concat(allCoordinators, nodeNames(3))...)
+		o.launch(allCoordinators...)
+		o.run("recover", "--catalog")
+		o.checkExport(want)
+	})
 }
 
 func TestAForcedRecoveryNeedsANodeAndTakesEmptyOnes(t *testing.T) {
-	o := newOperator(t)
-	o.up(3)
-	o.run("table", "create", "first")
-	o.keepers()
-	o.loseDisks(nodeNames(3)...)
-	o.fail("recover", "--catalog", "--force", "--yes").says("nothing was changed", "needs a node")
-	o.launch(nodeNames(3)...)
-	o.fail("recover", "--catalog").says("nothing was changed", "--force")
-	o.run("recover", "--catalog", "--force", "--yes")
-	o.keepers()
+	simulate(t, func(o *operator) {
+		o.up(3)
+		o.run("table", "create", "first")
+		o.keepers()
+		o.loseDisks(nodeNames(3)...)
+		o.fail("recover", "--catalog", "--force", "--yes").says("nothing was changed", "needs a node")
+		o.launch(nodeNames(3)...)
+		o.fail("recover", "--catalog").says("nothing was changed", "--force")
+		o.run("recover", "--catalog", "--force", "--yes")
+		o.keepers()
+	})
 }

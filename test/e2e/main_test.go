@@ -14,6 +14,7 @@ import (
 
 	_ "github.com/longshore-db/longshore/internal/cli" // so that a change to the program voids cached results
 	"github.com/longshore-db/longshore/internal/storage/objstore/objstoretest"
+	"github.com/longshore-db/longshore/test/whole"
 )
 
 var (
@@ -38,8 +39,8 @@ func runTests(m *testing.M) error {
 	if state := os.Getenv(proxiesVariable); state != "" {
 		return runProxies(state)
 	}
-	if flag.Parse(); testing.Short() {
-		m.Run() // every test skips itself, so the program is not built
+	if flag.Parse(); testing.Short() || whole.Inside() {
+		m.Run() // the tests skip themselves, or do not need the program
 		return nil
 	}
 	if memory := os.Getenv(memoryVariable); memory != "" {

@@ -70,7 +70,7 @@ func TestWatchingARestore(t *testing.T) {
 
 	folder, err := trust.Load(o.dir)
 	o.must(err)
-	pool := rpc.NewPool(folder, nil)
+	pool := rpc.NewPool(folder, o.dial)
 	defer pool.Close()
 	var metrics string
 	for _, m := range o.members() {

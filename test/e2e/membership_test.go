@@ -54,35 +54,37 @@ func (o *operator) awaitWhole() {
 }
 
 func TestADeadNodesWorkGoesToOthers(t *testing.T) {
-	o := newOperator(t)
-	s := o.generate("b", medium)
-	o.up(5)
-	restore := o.startHeld(s)
-	o.kill("node-2")
-	o.finishHeld()
-	o.succeeds(restore)
-	o.checkShape()
-	o.checkData(s.contents)
+	simulate(t, func(o *operator) {
+		s := o.generate("b", medium)
+		o.up(5)
+		restore := o.startHeld(s)
+		o.kill("node-2")
+		o.finishHeld()
+		o.succeeds(restore)
+		o.checkShape()
+		o.checkData(s.contents)
 
-	o.overwrite(s, "while it was away")
-	o.up(5)
-	o.awaitWhole()
-	o.checkData(s.contents)
+		o.overwrite(s, "while it was away")
+		o.up(5)
+		o.awaitWhole()
+		o.checkData(s.contents)
+	})
 }
 
 func TestAJobWaitsForAThirdNode(t *testing.T) {
-	o := newOperator(t)
-	s := o.generate("b", small)
-	o.up(3)
-	restore := o.startHeld(s)
-	o.kill("node-3")
-	o.finishHeld()
-	o.awaitJob("j", pausedFor("node-3"))
-	o.wipe("node-3")
-	o.up(3)
-	o.succeeds(restore)
-	o.checkShape()
-	o.checkData(s.contents)
+	simulate(t, func(o *operator) {
+		s := o.generate("b", small)
+		o.up(3)
+		restore := o.startHeld(s)
+		o.kill("node-3")
+		o.finishHeld()
+		o.awaitJob("j", pausedFor("node-3"))
+		o.wipe("node-3")
+		o.up(3)
+		o.succeeds(restore)
+		o.checkShape()
+		o.checkData(s.contents)
+	})
 }
 
 func TestAPausedCoordinatorAndNodeWakeLate(t *testing.T) {
@@ -105,15 +107,16 @@ func TestAPausedCoordinatorAndNodeWakeLate(t *testing.T) {
 }
 
 func TestRestoreIntoABusyClusterThatHasJustGrown(t *testing.T) {
-	o := newOperator(t)
-	s := o.restored(3, medium)
-	stop := o.keepBusy(s.contents, 100, s.largest(), s.names()[0])
-	more := o.generate("more", small)
-	o.up(6)
-	o.restore(more.url, "--prefix", "more/")
-	o.checkShape()
-	stop()
-	o.checkData(s.add("more/", more.contents))
+	simulate(t, func(o *operator) {
+		s := o.restored(3, medium)
+		stop := o.keepBusy(s.contents, 100, s.largest(), s.names()[0])
+		more := o.generate("more", small)
+		o.up(6)
+		o.restore(more.url, "--prefix", "more/")
+		o.checkShape()
+		stop()
+		o.checkData(s.add("more/", more.contents))
+	})
 }
 
 func TestEmptyAndOldDisks(t *testing.T) {
@@ -161,31 +164,32 @@ func TestEmptyAndOldDisks(t *testing.T) {
 }
 
 func TestRecoverEndsTheWaitForALostNode(t *testing.T) {
-	o := newOperator(t)
-	s := o.restored(3, small)
-	o.fail("recover", "--yes", "--gone", "node-3").says("live")
-	o.fail("recover", "--yes", "--gone", "nobody").says("nobody")
-	o.kill("node-3")
-	o.overwrite(s, "new")
-	o.kill("node-2")
-	o.must(o.processes().Start("node-2"))
-	waits := func() error {
-		shards := o.shards()
-		return unless(!slices.ContainsFunc(shards, func(s shard) bool {
-			return s.State != "unavailable" || !strings.Contains(s.Note, "recover --gone node-3")
-		}), "the shards are %+v", shards)
-	}
-	o.eventually(waits)
-	if dry := o.run("recover", "--gone", "node-3", "--dry-run"); !strings.Contains(dry.stdout.String(), "may lose") {
-		t.Errorf("no risk is named: %s", dry)
-	}
-	o.must(waits())
+	simulate(t, func(o *operator) {
+		s := o.restored(3, small)
+		o.fail("recover", "--yes", "--gone", "node-3").says("live")
+		o.fail("recover", "--yes", "--gone", "nobody").says("nobody")
+		o.kill("node-3")
+		o.overwrite(s, "new")
+		o.kill("node-2")
+		o.must(o.processes().Start("node-2"))
+		waits := func() error {
+			shards := o.shards()
+			return unless(!slices.ContainsFunc(shards, func(s shard) bool {
+				return s.State != "unavailable" || !strings.Contains(s.Note, "recover --gone node-3")
+			}), "the shards are %+v", shards)
+		}
+		o.eventually(waits)
+		if dry := o.run("recover", "--gone", "node-3", "--dry-run"); !strings.Contains(dry.stdout.String(), "may lose") {
+			o.Errorf("no risk is named: %s", dry)
+		}
+		o.must(waits())
 
-	o.run("recover", "--yes", "--gone", "node-3").says("may lose")
-	o.overwrite(s, "newer")
-	o.up(4)
-	o.awaitWhole()
-	o.checkData(s.contents)
+		o.run("recover", "--yes", "--gone", "node-3").says("may lose")
+		o.overwrite(s, "newer")
+		o.up(4)
+		o.awaitWhole()
+		o.checkData(s.contents)
+	})
 }
 
 func TestACoordinatorIsReplaced(t *testing.T) {
@@ -220,59 +224,61 @@ func TestACoordinatorIsReplaced(t *testing.T) {
 }
 
 func TestDrainAndRemove(t *testing.T) {
-	o := newOperator(t)
-	s := o.restored(5, medium)
-	stop := o.keepBusy(s.contents, 100, s.largest(), s.names()[0])
-	o.run("node", "drain", "node-1")
-	for _, s := range o.shards() {
-		if slices.Contains(s.Replicas, "node-1") {
-			t.Errorf("the drained node holds %+v", s)
+	simulate(t, func(o *operator) {
+		s := o.restored(5, medium)
+		stop := o.keepBusy(s.contents, 100, s.largest(), s.names()[0])
+		o.run("node", "drain", "node-1")
+		for _, s := range o.shards() {
+			if slices.Contains(s.Replicas, "node-1") {
+				o.Errorf("the drained node holds %+v", s)
+			}
 		}
-	}
-	o.awaitDisk(0, "node-1")
-	o.run("node", "remove", "node-1")
-	o.kill("node-2")
-	o.run("node", "remove", "node-2")
-	o.fail("node", "drain", "node-3").says("add a node")
-	o.fail("node", "remove", "nobody").says("nobody")
-	stop()
-	o.up(5) // must not wait for the removed, or take them back
-	o.awaitWhole()
-	if live := o.shape().Live; len(live) != 3 {
-		t.Errorf("the active nodes are %v", live)
-	}
-	o.checkData(s.contents)
+		o.awaitDisk(0, "node-1")
+		o.run("node", "remove", "node-1")
+		o.kill("node-2")
+		o.run("node", "remove", "node-2")
+		o.fail("node", "drain", "node-3").says("add a node")
+		o.fail("node", "remove", "nobody").says("nobody")
+		stop()
+		o.up(5) // must not wait for the removed, or take them back
+		o.awaitWhole()
+		if live := o.shape().Live; len(live) != 3 {
+			o.Errorf("the active nodes are %v", live)
+		}
+		o.checkData(s.contents)
+	})
 }
 
 func TestALostMajority(t *testing.T) {
-	o := newOperator(t)
-	s := o.restored(6, medium)
-	victims := o.shards()[0].Replicas[:2]
-	o.kill(victims...)
-	o.wipe(victims[0])
-	o.must(o.processes().Start(victims[0]))
-	o.eventually(func() error { return unless(len(o.tablesIn("unavailable")) > 0, "no table is unavailable") })
-	o.run("recover", "--yes", "--gone", victims[1]).says("majority")
-	o.eventually(func() error {
-		shards := o.shards()
-		return unless(!slices.ContainsFunc(shards, func(s shard) bool {
-			return s.Note != "" && !strings.Contains(s.Note, "lost its majority")
-		}), "the shards are %+v", shards)
-	})
-	lost := o.tablesIn("unavailable")
-	read := o.start("scan", lost[0])
-	export := o.start("export")
-	read.exits(1).says("unavailable")
-	export.exits(1).says("unavailable")
+	simulate(t, func(o *operator) {
+		s := o.restored(6, medium)
+		victims := o.shards()[0].Replicas[:2]
+		o.kill(victims...)
+		o.wipe(victims[0])
+		o.must(o.processes().Start(victims[0]))
+		o.eventually(func() error { return unless(len(o.tablesIn("unavailable")) > 0, "no table is unavailable") })
+		o.run("recover", "--yes", "--gone", victims[1]).says("majority")
+		o.eventually(func() error {
+			shards := o.shards()
+			return unless(!slices.ContainsFunc(shards, func(s shard) bool {
+				return s.Note != "" && !strings.Contains(s.Note, "lost its majority")
+			}), "the shards are %+v", shards)
+		})
+		lost := o.tablesIn("unavailable")
+		read := o.start("scan", lost[0])
+		export := o.start("export")
+		read.exits(1).says("unavailable")
+		export.exits(1).says("unavailable")
 
-	var flags []string
-	for _, name := range lost {
-		o.run("table", "drop", name)
-		flags = append(flags, "--tables", name)
-	}
-	o.restore(s.url, flags...)
-	o.awaitWhole()
-	o.checkData(s.contents)
+		var flags []string
+		for _, name := range lost {
+			o.run("table", "drop", name)
+			flags = append(flags, "--tables", name)
+		}
+		o.restore(s.url, flags...)
+		o.awaitWhole()
+		o.checkData(s.contents)
+	})
 }
 
 func TestNodesReturnAtNewAddresses(t *testing.T) {
@@ -298,26 +304,27 @@ func TestNodesReturnAtNewAddresses(t *testing.T) {
 
 // The second call stands for a first try that was held up, and arrives once the cause of the refusal has gone.
 func TestARefusedRemovalOfACoordinatorNeverTakesEffect(t *testing.T) {
-	o := newOperator(t)
-	o.up(3)
-	admin := o.adminAPI()
-	remove := &api.ChangeNodeRequest{Action: api.ChangeNodeRequest_ACTION_REMOVE, Name: "coordinator-1", Token: 1}
-	try := func() {
-		if _, err := admin.ChangeNode(o.ctx, remove); api.ReasonOf(err) != api.Reason_REASON_REFUSED {
-			t.Fatalf("the removal gave %v", err)
+	simulate(t, func(o *operator) {
+		o.up(3)
+		admin := o.adminAPI()
+		remove := &api.ChangeNodeRequest{Action: api.ChangeNodeRequest_ACTION_REMOVE, Name: "coordinator-1", Token: 1}
+		try := func() {
+			if _, err := admin.ChangeNode(o.ctx, remove); api.ReasonOf(err) != api.Reason_REASON_REFUSED {
+				o.Fatalf("the removal gave %v", err)
+			}
 		}
-	}
-	o.kill("coordinator-3")
-	try()
-	o.up(3)
-	try()
-	listed := func() bool {
-		return slices.ContainsFunc(o.members(), func(m member) bool { return m.Name == remove.Name })
-	}
-	if !listed() {
-		t.Fatal("a refused removal took effect")
-	}
-	if o.run("node", "remove", remove.Name); listed() {
-		t.Error("a new removal had no effect")
-	}
+		o.kill("coordinator-3")
+		try()
+		o.up(3)
+		try()
+		listed := func() bool {
+			return slices.ContainsFunc(o.members(), func(m member) bool { return m.Name == remove.Name })
+		}
+		if !listed() {
+			o.Fatal("a refused removal took effect")
+		}
+		if o.run("node", "remove", remove.Name); listed() {
+			o.Error("a new removal had no effect")
+		}
+	})
 }

@@ -86,34 +86,35 @@ func TestAVolumeThatAppearsUnderARunningProcessIsLeftAlone(t *testing.T) {
 }
 
 func TestTwoNodesReturnToTheirOwnDisks(t *testing.T) {
-	o := newOperator(t)
-	s := o.restored(3, oneFile)
-	o.run("repair", "limit", "10kB/s")
-	cluster, victims := o.processes(), o.followers()
-	for _, name := range victims {
-		o.kill(name)
-		o.must(os.Rename(cluster.DataDir(name), cluster.DataDir(name)+".own"))
-		o.must(cluster.Start(name))
-		o.eventually(func() error {
-			note := o.shards()[0].Note
-			return unless(strings.Contains(note, "copying to "+name) || strings.Contains(note, "lost its majority"), "the shard: %s", note)
-		})
-	}
-	for _, name := range victims {
-		o.kill(name)
-		o.wipe(name)
-		o.must(os.Rename(cluster.DataDir(name)+".own", cluster.DataDir(name)))
-		o.must(cluster.Start(name))
-		if name == victims[0] {
+	simulate(t, func(o *operator) {
+		s := o.restored(3, oneFile)
+		o.run("repair", "limit", "10kB/s")
+		cluster, victims := o.processes(), o.followers()
+		for _, name := range victims {
+			o.kill(name)
+			o.must(os.Rename(cluster.DataDir(name), cluster.DataDir(name)+".own"))
+			o.must(cluster.Start(name))
 			o.eventually(func() error {
 				note := o.shards()[0].Note
-				return unless(strings.Contains(note, "copying to "+victims[1]), "the shard: %s", note)
+				return unless(strings.Contains(note, "copying to "+name) || strings.Contains(note, "lost its majority"), "the shard: %s", note)
 			})
 		}
-	}
-	o.retry("repair", "limit", "0")
-	o.awaitWhole()
-	o.checkData(s.contents)
+		for _, name := range victims {
+			o.kill(name)
+			o.wipe(name)
+			o.must(os.Rename(cluster.DataDir(name)+".own", cluster.DataDir(name)))
+			o.must(cluster.Start(name))
+			if name == victims[0] {
+				o.eventually(func() error {
+					note := o.shards()[0].Note
+					return unless(strings.Contains(note, "copying to "+victims[1]), "the shard: %s", note)
+				})
+			}
+		}
+		o.retry("repair", "limit", "0")
+		o.awaitWhole()
+		o.checkData(s.contents)
+	})
 }
 
 func TestAFolderThatWasSetAsideIsExported(t *testing.T) {
@@ -139,25 +140,26 @@ func TestAFolderThatWasSetAsideIsExported(t *testing.T) {
 }
 
 func TestAFolderOfAnotherClusterRevokesNothing(t *testing.T) {
-	o := newOperator(t)
-	o.up(4)
-	o.run("cert", "revoke", "app", "--force")
-	o.run("table", "create", "t")
-	o.kill()
-	rollBack := o.copyDisk("node-4")
-	for _, p := range o.processes().Processes() {
-		o.wipe(p.Name)
-		o.must(o.processes().Start(p.Name))
-	}
-	o.forgetCluster()
-	o.retry("bootstrap")
-	o.kill("node-4")
-	rollBack()
-	o.must(o.processes().Start("node-4"))
-	o.awaitInLog("node-4", "belongs to another catalog", 1)
-	if list := o.run("cert", "revocations"); strings.Contains(list.stdout.String(), "app") {
-		t.Fatal(list)
-	}
+	simulate(t, func(o *operator) {
+		o.up(4)
+		o.run("cert", "revoke", "app", "--force")
+		o.run("table", "create", "t")
+		o.kill()
+		rollBack := o.copyDisk("node-4")
+		for _, p := range o.processes().Processes() {
+			o.wipe(p.Name)
+			o.must(o.processes().Start(p.Name))
+		}
+		o.forgetCluster()
+		o.retry("bootstrap")
+		o.kill("node-4")
+		rollBack()
+		o.must(o.processes().Start("node-4"))
+		o.awaitInLog("node-4", "belongs to another catalog", 1)
+		if list := o.run("cert", "revocations"); strings.Contains(list.stdout.String(), "app") {
+			o.Fatal(list)
+		}
+	})
 }
 
 // A folder of an earlier release has no identity, and without replicas nothing else in it names its node.

@@ -31,25 +31,26 @@ func TestRemovingACoordinatorLeavesANodeOfTheSameNameAlone(t *testing.T) {
 }
 
 func TestARepeatedRemovalLeavesTheSuccessorAlone(t *testing.T) {
-	o := newOperator(t)
-	o.up(4)
-	admin := o.adminAPI()
-	for i, name := range []string{"node-4", "coordinator-3"} {
-		request := &api.ChangeNodeRequest{Action: api.ChangeNodeRequest_ACTION_REMOVE, Name: name, Token: uint64(i + 1)}
-		remove := func() error {
-			reply, err := admin.ChangeNode(o.ctx, request)
-			return errors.Join(err, unless(reply.GetReplicasLeft() == 0, "it waits: %v", reply))
+	simulate(t, func(o *operator) {
+		o.up(4)
+		admin := o.adminAPI()
+		for i, name := range []string{"node-4", "coordinator-3"} {
+			request := &api.ChangeNodeRequest{Action: api.ChangeNodeRequest_ACTION_REMOVE, Name: name, Token: uint64(i + 1)}
+			remove := func() error {
+				reply, err := admin.ChangeNode(o.ctx, request)
+				return errors.Join(err, unless(reply.GetReplicasLeft() == 0, "it waits: %v", reply))
+			}
+			serves := func() error {
+				members := o.members()
+				return unless(slices.ContainsFunc(members, func(m member) bool { return m.Name == name && m.Live && m.State == api.NodeActive }), "%+v", members)
+			}
+			o.eventually(remove)
+			o.kill(name)
+			o.wipe(name)
+			o.must(o.processes().Start(name))
+			o.eventually(serves)
+			o.eventually(remove)
+			o.eventually(serves)
 		}
-		serves := func() error {
-			members := o.members()
-			return unless(slices.ContainsFunc(members, func(m member) bool { return m.Name == name && m.Live && m.State == api.NodeActive }), "%+v", members)
-		}
-		o.eventually(remove)
-		o.kill(name)
-		o.wipe(name)
-		o.must(o.processes().Start(name))
-		o.eventually(serves)
-		o.eventually(remove)
-		o.eventually(serves)
-	}
+	})
 }

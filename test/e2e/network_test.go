@@ -150,27 +150,28 @@ func TestUnreachableNodesAndClonesAreRefusedAndNamed(t *testing.T) {
 }
 
 func TestACertificateThatExpiresSoonIsNamed(t *testing.T) {
-	o := newOperator(t)
-	s := o.importData("b", tiny)
-	o.up(3)
-	o.kill()
-	folders, err := filepath.Glob(filepath.Join(o.dir, "*", trust.CertificateFile))
-	o.must(err)
-	authority, err := tls.LoadX509KeyPair(filepath.Join(o.dir, trust.AuthorityFile), filepath.Join(o.dir, trust.AuthorityKeyFile))
-	o.must(err)
-	for _, path := range folders {
-		pair, err := tls.LoadX509KeyPair(path, filepath.Join(filepath.Dir(path), trust.KeyFile))
+	simulate(t, func(o *operator) {
+		s := o.importData("b", tiny)
+		o.up(3)
+		o.kill()
+		folders, err := filepath.Glob(filepath.Join(o.dir, "*", trust.CertificateFile))
 		o.must(err)
-		pair.Leaf.NotAfter = time.Now().Add(time.Hour)
-		der, err := x509.CreateCertificate(rand.Reader, pair.Leaf, authority.Leaf, pair.Leaf.PublicKey, authority.PrivateKey)
+		authority, err := tls.LoadX509KeyPair(filepath.Join(o.dir, trust.AuthorityFile), filepath.Join(o.dir, trust.AuthorityKeyFile))
 		o.must(err)
-		o.must(os.WriteFile(path, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: der}), 0o600))
-	}
-	o.up(3)
-	o.awaitProblems("certificate_expiring").shows("node-1")
-	o.run("restore", s.url, "--dry-run").shows("the certificate of", "expires at")
-	log, err := os.ReadFile(o.processes().LogFile("node-1"))
-	if err != nil || !strings.Contains(string(log), "certificate expires at") {
-		t.Errorf("the node's log does not mention it (%v): %s", err, log)
-	}
+		for _, path := range folders {
+			pair, err := tls.LoadX509KeyPair(path, filepath.Join(filepath.Dir(path), trust.KeyFile))
+			o.must(err)
+			pair.Leaf.NotAfter = time.Now().Add(time.Hour)
+			der, err := x509.CreateCertificate(rand.Reader, pair.Leaf, authority.Leaf, pair.Leaf.PublicKey, authority.PrivateKey)
+			o.must(err)
+			o.must(os.WriteFile(path, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: der}), 0o600))
+		}
+		o.up(3)
+		o.awaitProblems("certificate_expiring").shows("node-1")
+		o.run("restore", s.url, "--dry-run").shows("the certificate of", "expires at")
+		log, err := os.ReadFile(o.processes().LogFile("node-1"))
+		if err != nil || !strings.Contains(string(log), "certificate expires at") {
+			o.Errorf("the node's log does not mention it (%v): %s", err, log)
+		}
+	})
 }

@@ -50,66 +50,70 @@ func (o *operator) mergeTwoShards() {
 }
 
 func TestAShardWhoseDisksAllMissedAMergeWaitsToBeRecovered(t *testing.T) {
-	o := newOperator(t)
-	want := o.upWithTwoShards(3)
-	o.withNodesRolledBack(3, o.mergeTwoShards)
-	o.awaitLastCopies()
-	o.retry("recover", "--yes", "--shard", "all")
-	o.checkRecovered(want, "right")
+	simulate(t, func(o *operator) {
+		want := o.upWithTwoShards(3)
+		o.withNodesRolledBack(3, o.mergeTwoShards)
+		o.awaitLastCopies()
+		o.retry("recover", "--yes", "--shard", "all")
+		o.checkRecovered(want, "right")
+	})
 }
 
 func TestAShardWhoseDisksAllMissedASplitWaitsToBeRecovered(t *testing.T) {
-	o := newOperator(t)
-	want := contents{"t": {}}
-	for i := range uint64(160) {
-		want["t"][fmt.Sprintf("k%04d", i)] = noise(i, 10_000)
-	}
-	o.up(3)
-	o.restore(o.importData("a", want).url, "--shard-size", "2MiB")
-	o.withNodesRolledBack(3, func() {
-		c := o.client()
-		for i := range uint64(15) {
-			o.eventually(func() error {
-				return o.write(c, map[string]string{}, "t", fmt.Sprintf("k%04dx", 10*i), noise(i, 200_000))
-			})
+	simulate(t, func(o *operator) {
+		want := contents{"t": {}}
+		for i := range uint64(160) {
+			want["t"][fmt.Sprintf("k%04d", i)] = noise(i, 10_000)
 		}
-		o.eventually(func() error { return unless(len(o.shards()) > 1, "the shard has not split") })
+		o.up(3)
+		o.restore(o.importData("a", want).url, "--shard-size", "2MiB")
+		o.withNodesRolledBack(3, func() {
+			c := o.client()
+			for i := range uint64(15) {
+				o.eventually(func() error {
+					return o.write(c, map[string]string{}, "t", fmt.Sprintf("k%04dx", 10*i), noise(i, 200_000))
+				})
+			}
+			o.eventually(func() error { return unless(len(o.shards()) > 1, "the shard has not split") })
+		})
+		o.awaitLastCopies()
+		o.fail("put", "t", "zzz", "v", "--timeout", "2s")
+		o.run("recover", "--yes", "--shard", "all")
+		o.checkRecovered(want, "t")
 	})
-	o.awaitLastCopies()
-	o.fail("put", "t", "zzz", "v", "--timeout", "2s")
-	o.run("recover", "--yes", "--shard", "all")
-	o.checkRecovered(want, "t")
 }
 
 func TestAShardWhoseDisksAllMissedARenameIsFencedAgain(t *testing.T) {
-	o := newOperator(t)
-	o.upWithValue("old")
-	idle, want := o.client(), contents{"archive": {"key": "old"}, "t": {}}
-	o.must(o.write(idle, want["archive"], "t", "early", "v"))
-	o.withNodesRolledBack(3, func() {
-		o.run("table", "rename", "t", "archive")
-		o.run("table", "create", "t")
+	simulate(t, func(o *operator) {
+		o.upWithValue("old")
+		idle, want := o.client(), contents{"archive": {"key": "old"}, "t": {}}
+		o.must(o.write(idle, want["archive"], "t", "early", "v"))
+		o.withNodesRolledBack(3, func() {
+			o.run("table", "rename", "t", "archive")
+			o.run("table", "create", "t")
+		})
+		o.awaitWhole()
+		o.eventually(func() error { return o.write(idle, want["t"], "t", "late", "v") })
+		o.checkData(want)
 	})
-	o.awaitWhole()
-	o.eventually(func() error { return o.write(idle, want["t"], "t", "late", "v") })
-	o.checkData(want)
 }
 
 func TestAMissedMergeOfShardsOnDifferentNodesIsRecovered(t *testing.T) {
-	o := newOperator(t)
-	want := o.upWithTwoShards(6)
-	o.eventually(func() error {
-		shards := o.shards()
-		shared := slices.ContainsFunc(shards[0].Replicas, func(node string) bool { return slices.Contains(shards[1].Replicas, node) })
-		return unless(!shared, "the shards share a node: %+v", shards)
+	simulate(t, func(o *operator) {
+		want := o.upWithTwoShards(6)
+		o.eventually(func() error {
+			shards := o.shards()
+			shared := slices.ContainsFunc(shards[0].Replicas, func(node string) bool { return slices.Contains(shards[1].Replicas, node) })
+			return unless(!shared, "the shards share a node: %+v", shards)
+		})
+		o.awaitWhole()
+		o.withNodesRolledBack(6, o.mergeTwoShards)
+		o.awaitLastCopies()
+		o.retry("recover", "--yes", "--shard", "all")
+		for table, pairs := range want {
+			o.must(o.write(o.client(), pairs, table, "zz", "after the recovery"))
+		}
+		o.awaitWhole()
+		o.checkData(want)
 	})
-	o.awaitWhole()
-	o.withNodesRolledBack(6, o.mergeTwoShards)
-	o.awaitLastCopies()
-	o.retry("recover", "--yes", "--shard", "all")
-	for table, pairs := range want {
-		o.must(o.write(o.client(), pairs, table, "zz", "after the recovery"))
-	}
-	o.awaitWhole()
-	o.checkData(want)
 }

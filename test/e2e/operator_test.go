@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"github.com/longshore-db/longshore/internal/base/slowtest"
+	"github.com/longshore-db/longshore/internal/transport/rpc"
 )
 
 // testTimeout is how long any one command or condition may take. It only turns a hang into a failure.
@@ -34,6 +35,10 @@ type operator struct {
 	program string
 	// exempt holds the nodes that jobs have named as slow, absent or added since the last checkShape.
 	exempt []string
+
+	// These are nil unless the test is simulated.
+	simulated *simulatedCluster
+	dial      rpc.DialFunc
 }
 
 // newOperator makes t parallel, and gives it a store and a folder for a cluster.
@@ -125,10 +130,14 @@ func unless(ok bool, format string, args ...any) error {
 // command is one run of the program.
 type command struct {
 	o      *operator
-	cmd    *exec.Cmd
+	args   []string
+	cmd    *exec.Cmd // nil in a simulation
 	stdout transcript
 	stderr transcript
 	done   chan struct{}
+
+	kill, interrupt func()
+	exitStatus      int // once it is done
 }
 
 // transcript is output that may be read while it grows.
@@ -153,13 +162,21 @@ func (t *transcript) String() string {
 func (o *operator) start(args ...string) *command {
 	o.Helper()
 	ctx, cancel := context.WithTimeout(o.ctx, 2*testTimeout)
-	c := &command{o: o, cmd: exec.CommandContext(ctx, cmp.Or(o.program, binary), args...), done: make(chan struct{})}
-	c.cmd.Dir, c.cmd.Stdout, c.cmd.Stderr = o.work, &c.stdout, &c.stderr
-	c.cmd.Env = slices.Concat(os.Environ(), []string{"LONGSHORE_CLUSTER=" + o.dir}, o.env)
 	o.Cleanup(cancel)
+	c := &command{o: o, args: args, done: make(chan struct{})}
+	if o.simulated != nil {
+		o.startSimulated(ctx, c)
+		return c
+	}
+	c.cmd = exec.CommandContext(ctx, cmp.Or(o.program, binary), args...)
+	c.cmd.Dir, c.cmd.Stdout, c.cmd.Stderr = o.work, &c.stdout, &c.stderr
+	c.cmd.Env = slices.Concat(os.Environ(), []string{clusterVariable + "=" + o.dir}, o.env)
 	o.must(c.cmd.Start())
+	c.kill = func() { _ = c.cmd.Process.Kill() } // it may have ended
+	c.interrupt = func() { o.must(c.cmd.Process.Signal(os.Interrupt)) }
 	go func() {
-		_ = c.cmd.Wait() // status reads the result
+		_ = c.cmd.Wait() // the status says all
+		c.exitStatus = c.cmd.ProcessState.ExitCode()
 		close(c.done)
 	}()
 	return c
@@ -199,15 +216,16 @@ func (c *command) status() int {
 	select {
 	case <-c.done:
 	case <-time.After(testTimeout):
-		_ = c.cmd.Process.Kill() // the status then shows it
+		c.kill()
 		<-c.done
+		c.exitStatus = -1
 	}
-	return c.cmd.ProcessState.ExitCode()
+	return c.exitStatus
 }
 
 func (c *command) String() string {
 	status := c.status()
-	return fmt.Sprintf("%.300q exited with %d\nstdout: %.2000s\nstderr: %.4000s", c.cmd.Args[1:], status, &c.stdout, &c.stderr)
+	return fmt.Sprintf("%.300q exited with %d\nstdout: %.2000s\nstderr: %.4000s", c.args, status, &c.stdout, &c.stderr)
 }
 
 func (c *command) exits(status int) *command {
@@ -256,7 +274,7 @@ func decode[T any](c *command) (all []T) {
 		c.o.must(json.Unmarshal(line, &value))
 		for _, field := range reflect.VisibleFields(reflect.TypeFor[T]()) {
 			if name := field.Tag.Get("json"); fields[name] == nil {
-				c.o.Fatalf("%q has no field %q: %s", c.cmd.Args[1:], name, line)
+				c.o.Fatalf("%q has no field %q: %s", c.args, name, line)
 			}
 		}
 		all = append(all, value)

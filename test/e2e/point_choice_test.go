@@ -12,35 +12,39 @@ import (
 )
 
 func TestAMirrorOfAnotherRepositoryIsRefused(t *testing.T) {
-	h := newHistory(newOperator(t), 1, 3)
-	h.run("backup", "--repo", h.repo.url)
-	continued, unrelated := filepath.Join(h.work, "continued"), filepath.Join(h.work, "unrelated")
-	h.run("backups", "copy", h.repo.url, continued)
-	h.stopCluster()
-	h.dir += "-new"
-	h.up(3)
-	h.run("restore", continued)
-	h.run("backup", "--repo", continued, "--take-over")
-	h.run("backup", "--repo", unrelated)
-	h.fail("restore", h.repo.url, "--mirror", unrelated, "--prefix", "x/").says("is not a copy of")
-	h.run("restore", h.repo.url, "--mirror", continued, "--prefix", "x/")
+	simulate(t, func(o *operator) {
+		h := newHistory(o, 1, 3)
+		h.run("backup", "--repo", h.repo.url)
+		continued, unrelated := filepath.Join(h.work, "continued"), filepath.Join(h.work, "unrelated")
+		h.run("backups", "copy", h.repo.url, continued)
+		h.stopCluster()
+		h.dir += "-new"
+		h.up(3)
+		h.run("restore", continued)
+		h.run("backup", "--repo", continued, "--take-over")
+		h.run("backup", "--repo", unrelated)
+		h.fail("restore", h.repo.url, "--mirror", unrelated, "--prefix", "x/").says("is not a copy of")
+		h.run("restore", h.repo.url, "--mirror", continued, "--prefix", "x/")
+	})
 }
 
 func TestARestoreWithoutAHoldOpensNoTableEarlyAndTakesItLater(t *testing.T) {
-	h := newHistory(newOperator(t), 1, 3)
-	repo := filepath.Join(h.work, "main")
-	h.run("backup", "--repo", repo)
-	holds := filepath.Join(repo, "holds")
-	h.must(os.RemoveAll(holds))
-	h.must(os.WriteFile(holds, nil, 0o600)) // no hold can be stored under a file
-	h.fail("restore", repo, "--prefix", "x/", "--id", "back").says("a prune could delete it", "--without-hold")
-	h.run("restore", repo, "--prefix", "x/", "--id", "back", "--rate-limit", "10kB/s", "--detach", "--without-hold").says("cannot hold", "only with three copies")
-	h.run("restore", repo, "--prefix", "x/", "--id", "back", "--rate-limit", "10kB/s", "--detach") // it attaches
-	h.run("job", "show", "back", "--json").shows(`"ready_copies":3`)
-	h.must(os.Remove(holds))
-	h.awaitJob("back", func(job) bool {
-		found, _ := filepath.Glob(filepath.Join(holds, "restore-*"))
-		return len(found) > 0
+	simulate(t, func(o *operator) {
+		h := newHistory(o, 1, 3)
+		repo := filepath.Join(h.work, "main")
+		h.run("backup", "--repo", repo)
+		holds := filepath.Join(repo, "holds")
+		h.must(os.RemoveAll(holds))
+		h.must(os.WriteFile(holds, nil, 0o600)) // no hold can be stored under a file
+		h.fail("restore", repo, "--prefix", "x/", "--id", "back").says("a prune could delete it", "--without-hold")
+		h.run("restore", repo, "--prefix", "x/", "--id", "back", "--rate-limit", "10kB/s", "--detach", "--without-hold").says("cannot hold", "only with three copies")
+		h.run("restore", repo, "--prefix", "x/", "--id", "back", "--rate-limit", "10kB/s", "--detach") // it attaches
+		h.run("job", "show", "back", "--json").shows(`"ready_copies":3`)
+		h.must(os.Remove(holds))
+		h.awaitJob("back", func(job) bool {
+			found, _ := filepath.Glob(filepath.Join(holds, "restore-*"))
+			return len(found) > 0
+		})
 	})
 }
 
@@ -56,106 +60,118 @@ func (h *history) backUpWithReadOnlyCopy() (repo, readOnly string) {
 }
 
 func TestAJobMovesToItsMirrorWithoutAHoldOnlyByConsent(t *testing.T) {
-	h := newHistory(newOperator(t), 1, 3)
-	repo, readOnly := h.backUpWithReadOnlyCopy()
-	h.run("restore", repo, "--mirror", readOnly, "--prefix", "x/", "--id", "back", "--rate-limit", "1kB/s", "--detach")
-	h.run("job", "pause", "back")
-	h.must(os.Rename(repo, repo+"-lost"))
-	h.fail("restore", readOnly, "--prefix", "x/", "--id", "back", "--detach").says("--without-hold")
-	h.run("restore", readOnly, "--prefix", "x/", "--id", "back", "--detach", "--without-hold").says("prune nothing")
-	h.run("restore", readOnly, "--prefix", "x/", "--id", "back", "--detach") // it attaches, and moves nothing
-	h.run("job", "limit", "back", "0")
-	h.run("job", "resume", "back")
-	h.run("job", "wait", "back")
+	simulate(t, func(o *operator) {
+		h := newHistory(o, 1, 3)
+		repo, readOnly := h.backUpWithReadOnlyCopy()
+		h.run("restore", repo, "--mirror", readOnly, "--prefix", "x/", "--id", "back", "--rate-limit", "1kB/s", "--detach")
+		h.run("job", "pause", "back")
+		h.must(os.Rename(repo, repo+"-lost"))
+		h.fail("restore", readOnly, "--prefix", "x/", "--id", "back", "--detach").says("--without-hold")
+		h.run("restore", readOnly, "--prefix", "x/", "--id", "back", "--detach", "--without-hold").says("prune nothing")
+		h.run("restore", readOnly, "--prefix", "x/", "--id", "back", "--detach") // it attaches, and moves nothing
+		h.run("job", "limit", "back", "0")
+		h.run("job", "resume", "back")
+		h.run("job", "wait", "back")
+	})
 }
 
 func TestAJobMovesToACopyWithoutAHoldOnlyByConsent(t *testing.T) {
-	h := newHistory(newOperator(t), 1, 3)
-	repo, readOnly := h.backUpWithReadOnlyCopy()
-	h.run("restore", repo, "--prefix", "x/", "--id", "back", "--rate-limit", "1kB/s", "--detach")
-	h.run("job", "pause", "back")
-	h.must(os.Rename(repo, repo+"-lost"))
-	h.fail("restore", readOnly, "--prefix", "x/", "--id", "back", "--rate-limit", "1kB/s", "--detach").says("--without-hold")
-	h.fail("job", "resume", "back", "--from", readOnly).says("--without-hold")
-	h.run("job", "resume", "back", "--from", readOnly, "--without-hold").says("prune nothing", "three copies")
-	h.run("job", "limit", "back", "0")
-	h.run("job", "wait", "back")
+	simulate(t, func(o *operator) {
+		h := newHistory(o, 1, 3)
+		repo, readOnly := h.backUpWithReadOnlyCopy()
+		h.run("restore", repo, "--prefix", "x/", "--id", "back", "--rate-limit", "1kB/s", "--detach")
+		h.run("job", "pause", "back")
+		h.must(os.Rename(repo, repo+"-lost"))
+		h.fail("restore", readOnly, "--prefix", "x/", "--id", "back", "--rate-limit", "1kB/s", "--detach").says("--without-hold")
+		h.fail("job", "resume", "back", "--from", readOnly).says("--without-hold")
+		h.run("job", "resume", "back", "--from", readOnly, "--without-hold").says("prune nothing", "three copies")
+		h.run("job", "limit", "back", "0")
+		h.run("job", "wait", "back")
+	})
 }
 
 func TestARestoreThatEndsWhileItsFolderIsAwayReleasesItsHoldLater(t *testing.T) {
-	h := newHistory(newOperator(t), 1, 3)
-	repo, mirror := filepath.Join(h.work, "main"), filepath.Join(h.work, "mirror")
-	h.run("backup", "--repo", repo)
-	h.run("backups", "copy", repo, mirror)
-	h.run("restore", repo, "--mirror", mirror, "--prefix", "x/", "--id", "back", "--rate-limit", "1kB/s", "--detach")
-	awaitRelease := func(dir string) {
-		h.eventually(func() error {
-			found, _ := filepath.Glob(filepath.Join(dir, "holds", "restore-*"))
-			return unless(len(found) == 0, "%v stand", found)
-		})
-	}
-	h.must(os.Rename(repo, repo+"-away"))
-	h.run("job", "cancel", "back")
-	awaitRelease(mirror)
-	h.must(os.Rename(repo+"-away", repo))
-	awaitRelease(repo)
+	simulate(t, func(o *operator) {
+		h := newHistory(o, 1, 3)
+		repo, mirror := filepath.Join(h.work, "main"), filepath.Join(h.work, "mirror")
+		h.run("backup", "--repo", repo)
+		h.run("backups", "copy", repo, mirror)
+		h.run("restore", repo, "--mirror", mirror, "--prefix", "x/", "--id", "back", "--rate-limit", "1kB/s", "--detach")
+		awaitRelease := func(dir string) {
+			h.eventually(func() error {
+				found, _ := filepath.Glob(filepath.Join(dir, "holds", "restore-*"))
+				return unless(len(found) == 0, "%v stand", found)
+			})
+		}
+		h.must(os.Rename(repo, repo+"-away"))
+		h.run("job", "cancel", "back")
+		awaitRelease(mirror)
+		h.must(os.Rename(repo+"-away", repo))
+		awaitRelease(repo)
+	})
 }
 
 func TestAnEmptyClusterWithOtherPatternsAddsNoPoint(t *testing.T) {
-	h := newHistory(newOperator(t), 1, 3)
-	h.run("backup", "--repo", h.repo.url)
-	h.stopCluster()
-	h.dir += "-new"
-	h.up(3)
-	h.run("table", "create", "heartbeat")
-	h.fail("backup", "--repo", h.repo.url, "--exclude", "scratch/*").says("another cluster")
+	simulate(t, func(o *operator) {
+		h := newHistory(o, 1, 3)
+		h.run("backup", "--repo", h.repo.url)
+		h.stopCluster()
+		h.dir += "-new"
+		h.up(3)
+		h.run("table", "create", "heartbeat")
+		h.fail("backup", "--repo", h.repo.url, "--exclude", "scratch/*").says("another cluster")
+	})
 }
 
 func TestAPartialPointIsRestoredOnlyByItsID(t *testing.T) {
-	h := newHistory(newOperator(t), 1, 3)
-	h.run("backup", "--repo", h.repo.url)
-	h.run("table", "drop", "large", "--yes")
-	h.run("backup", "--repo", h.repo.url)
-	h.run("restore", h.repo.url, "--point", h.list()[0].ID, "--tables", "large", "--rate-limit", "1kB/s", "--detach")
-	h.run("backup", "--repo", h.repo.url, "--allow-partial")
-	h.fail("restore", h.repo.url, "--prefix", "x/").says("lacks the tables", "large", "partial")
-	h.run("restore", h.repo.url, "--prefix", "x/", "--tables", "small", "--dry-run")
-	h.run("restore", h.repo.url, "--prefix", "x/", "--point", h.list()[2].ID, "--dry-run")
-	h.must(os.Remove(h.repo.path("points/" + h.list()[1].ID + ".json")))
-	h.fail("restore", h.repo.url, "--prefix", "x/").says("large", "the earlier point "+h.list()[0].ID)
+	simulate(t, func(o *operator) {
+		h := newHistory(o, 1, 3)
+		h.run("backup", "--repo", h.repo.url)
+		h.run("table", "drop", "large", "--yes")
+		h.run("backup", "--repo", h.repo.url)
+		h.run("restore", h.repo.url, "--point", h.list()[0].ID, "--tables", "large", "--rate-limit", "1kB/s", "--detach")
+		h.run("backup", "--repo", h.repo.url, "--allow-partial")
+		h.fail("restore", h.repo.url, "--prefix", "x/").says("lacks the tables", "large", "partial")
+		h.run("restore", h.repo.url, "--prefix", "x/", "--tables", "small", "--dry-run")
+		h.run("restore", h.repo.url, "--prefix", "x/", "--point", h.list()[2].ID, "--dry-run")
+		h.must(os.Remove(h.repo.path("points/" + h.list()[1].ID + ".json")))
+		h.fail("restore", h.repo.url, "--prefix", "x/").says("large", "the earlier point "+h.list()[0].ID)
+	})
 }
 
 func TestNoTimeChoosesARehearsalsPointOnceTheOwnerIsBack(t *testing.T) {
-	h := newHistory(newOperator(t), 1, 3)
-	h.run("backup", "--repo", h.repo.url)
-	rehearsal, lagging := h.with(), filepath.Join(h.work, "lagging")
-	rehearsal.dir += "-rehearsal"
-	t.Cleanup(rehearsal.stopCluster)
-	rehearsal.up(3)
-	rehearsal.run("restore", h.repo.url).shows("needs --take-over")
-	rehearsal.fail("backup", "--repo", h.repo.url).says("no restore changes that", "--take-over")
-	rehearsal.run("backup", "--repo", h.repo.url, "--take-over")
-	h.run("backups", "copy", h.repo.url, lagging)
-	h.fail("backup", "--repo", h.repo.url).says("--take-over")
-	h.run("restore", h.repo.url, "--prefix", "look/")
-	standing := []string{"backup", "--repo", h.repo.url, "--take-over", "--every", "8760h", "--id", "standing"}
-	h.run(standing...)
-	h.run(standing...)
-	h.run("backups", "list", h.repo.url).shows("disputed")
-	all := h.list()
-	then := repository.TimeOf(all[1].ID).Format(time.RFC3339Nano)
-	for _, urls := range [][]string{{h.repo.url}, {lagging, "--mirror", h.repo.url}} {
-		h.fail(append([]string{"restore", "--prefix", "x/", "--as-of", then}, urls...)...).says("disputed", "--point "+all[1].ID, "--point "+all[0].ID)
-	}
-	h.run("restore", h.repo.url, "--prefix", "x/", "--point", all[1].ID)
+	simulate(t, func(o *operator) {
+		h := newHistory(o, 1, 3)
+		h.run("backup", "--repo", h.repo.url)
+		rehearsal, lagging := h.with(), filepath.Join(h.work, "lagging")
+		rehearsal.dir += "-rehearsal"
+		o.Cleanup(rehearsal.stopCluster)
+		rehearsal.up(3)
+		rehearsal.run("restore", h.repo.url).shows("needs --take-over")
+		rehearsal.fail("backup", "--repo", h.repo.url).says("no restore changes that", "--take-over")
+		rehearsal.run("backup", "--repo", h.repo.url, "--take-over")
+		h.run("backups", "copy", h.repo.url, lagging)
+		h.fail("backup", "--repo", h.repo.url).says("--take-over")
+		h.run("restore", h.repo.url, "--prefix", "look/")
+		standing := []string{"backup", "--repo", h.repo.url, "--take-over", "--every", "8760h", "--id", "standing"}
+		h.run(standing...)
+		h.run(standing...)
+		h.run("backups", "list", h.repo.url).shows("disputed")
+		all := h.list()
+		then := repository.TimeOf(all[1].ID).Format(time.RFC3339Nano)
+		for _, urls := range [][]string{{h.repo.url}, {lagging, "--mirror", h.repo.url}} {
+			h.fail(append([]string{"restore", "--prefix", "x/", "--as-of", then}, urls...)...).says("disputed", "--point "+all[1].ID, "--point "+all[0].ID)
+		}
+		h.run("restore", h.repo.url, "--prefix", "x/", "--point", all[1].ID)
 
-	rehearsal.run("backup", "--repo", h.repo.url, "--take-over")
-	h.fail(standing...).says("has used its --take-over", "without --every")
-	h.run(standing[:4]...)
-	h.run(standing...)
-	h.run("backups", "prune", h.repo.url, "--keep-last", "1").shows("Left " + all[1].ID + ", which is a former owner's last point")
-	h.run("backups", "prune", h.repo.url, "--delete", all[1].ID).shows("Deleted "+all[1].ID, "Deleted 1 point")
-	rehearsal.fail("backup", "--repo", h.repo.url).says("taken the repository over")
+		rehearsal.run("backup", "--repo", h.repo.url, "--take-over")
+		h.fail(standing...).says("has used its --take-over", "without --every")
+		h.run(standing[:4]...)
+		h.run(standing...)
+		h.run("backups", "prune", h.repo.url, "--keep-last", "1").shows("Left " + all[1].ID + ", which is a former owner's last point")
+		h.run("backups", "prune", h.repo.url, "--delete", all[1].ID).shows("Deleted "+all[1].ID, "Deleted 1 point")
+		rehearsal.fail("backup", "--repo", h.repo.url).says("taken the repository over")
+	})
 }
 
 func TestAJobThatHasYetToAddAPointTakesNothingFromTheNextOwner(t *testing.T) {

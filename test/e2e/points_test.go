@@ -240,85 +240,89 @@ func (h *history) useKey(nodes int) string {
 }
 
 func TestAPointStoresLittleAfterARenameOrARestore(t *testing.T) {
-	h := newHistory(newOperator(t), 1, 3)
-	full := h.addPoint(nil)
-	checkSmall := func(what string, flags ...string) recoveryPoint {
-		t.Helper()
-		h.writeUnevenly()
-		p := h.addPoint(nil, flags...)
-		if p.AddedBytes > full.AddedBytes/20 {
-			t.Errorf("after %s, a point added %d bytes to %d", what, p.AddedBytes, full.AddedBytes)
+	simulate(t, func(o *operator) {
+		h := newHistory(o, 1, 3)
+		full := h.addPoint(nil)
+		checkSmall := func(what string, flags ...string) recoveryPoint {
+			o.Helper()
+			h.writeUnevenly()
+			p := h.addPoint(nil, flags...)
+			if p.AddedBytes > full.AddedBytes/20 {
+				o.Errorf("after %s, a point added %d bytes to %d", what, p.AddedBytes, full.AddedBytes)
+			}
+			return p
 		}
-		return p
-	}
-	checkSmall("a few writes")
-	h.changeTables(1)
-	last := checkSmall("renames")
+		checkSmall("a few writes")
+		h.changeTables(1)
+		last := checkSmall("renames")
 
-	other := filepath.Join(h.work, "other")
-	h.run("backups", "copy", h.repo.url, other)
-	h.run("table", "create", "spare")
-	h.run("backup", "--repo", other, "--tables", "spare", "--take-over")
+		other := filepath.Join(h.work, "other")
+		h.run("backups", "copy", h.repo.url, other)
+		h.run("table", "create", "spare")
+		h.run("backup", "--repo", other, "--tables", "spare", "--take-over")
 
-	h.stopCluster()
-	h.dir += "-new"
-	h.up(3)
-	h.client = h.operator.client()
-	for name := range h.now { // as applications might
-		h.run("table", "create", name)
-	}
-	h.run("restore", h.repo.url, "--verify-only")
-	h.fail("backup", "--repo", h.repo.url).says("another cluster", "--take-over")
-	h.fail("backup", "--repo", h.repo.url, "--full").says("another cluster")
-	h.fail("restore", other).says("lacks the tables", "--point")
-	h.run("restore", other, "--tables", "spare") // its newest point has only the spare table
-	h.fail("backup", "--repo", other).says("another cluster")
-	h.run("backup", "--repo", other, "--take-over")
-	h.run("backup", "--repo", other)
-	h.run("table", "drop", "--tables", "*", "--yes")
-	h.now = contents{}.add(h.checkRestore(last.ID, h.repo.url), h.now)
-	last = checkSmall("a restore into a new cluster, under a prefix", "--take-over")
-	if again := h.addPoint(nil, "--full"); again.AddedBytes < again.Bytes {
-		t.Errorf("--full added only %+v", again)
-	}
-	beside := h.checkRestore(last.ID, h.repo.url, "--point", last.ID)
-	for name, pairs := range h.points[last.ID] {
-		h.now[beside+name] = maps.Clone(pairs)
-	}
-	h.checkRestore(checkSmall("a restore beside the live tables").ID, h.repo.url)
-	h.run("backup", "--repo", h.repo.url, "--tables", beside+"*")
-	h.run("inspect", h.repo.url).says("only the tables that match " + beside)
-	h.fail("restore", h.repo.url, "--prefix", "some/").says("lacks the tables")
-	h.fail("plan", h.repo.url, "--nodes", "3").says("lacks the tables")
-	all := h.list()
-	h.run("restore", h.repo.url, "--prefix", "some/", "--point", all[len(all)-1].ID).says("only the tables that match " + beside)
+		h.stopCluster()
+		h.dir += "-new"
+		h.up(3)
+		h.client = h.operator.client()
+		for name := range h.now { // as applications might
+			h.run("table", "create", name)
+		}
+		h.run("restore", h.repo.url, "--verify-only")
+		h.fail("backup", "--repo", h.repo.url).says("another cluster", "--take-over")
+		h.fail("backup", "--repo", h.repo.url, "--full").says("another cluster")
+		h.fail("restore", other).says("lacks the tables", "--point")
+		h.run("restore", other, "--tables", "spare") // its newest point has only the spare table
+		h.fail("backup", "--repo", other).says("another cluster")
+		h.run("backup", "--repo", other, "--take-over")
+		h.run("backup", "--repo", other)
+		h.run("table", "drop", "--tables", "*", "--yes")
+		h.now = contents{}.add(h.checkRestore(last.ID, h.repo.url), h.now)
+		last = checkSmall("a restore into a new cluster, under a prefix", "--take-over")
+		if again := h.addPoint(nil, "--full"); again.AddedBytes < again.Bytes {
+			o.Errorf("--full added only %+v", again)
+		}
+		beside := h.checkRestore(last.ID, h.repo.url, "--point", last.ID)
+		for name, pairs := range h.points[last.ID] {
+			h.now[beside+name] = maps.Clone(pairs)
+		}
+		h.checkRestore(checkSmall("a restore beside the live tables").ID, h.repo.url)
+		h.run("backup", "--repo", h.repo.url, "--tables", beside+"*")
+		h.run("inspect", h.repo.url).says("only the tables that match " + beside)
+		h.fail("restore", h.repo.url, "--prefix", "some/").says("lacks the tables")
+		h.fail("plan", h.repo.url, "--nodes", "3").says("lacks the tables")
+		all := h.list()
+		h.run("restore", h.repo.url, "--prefix", "some/", "--point", all[len(all)-1].ID).says("only the tables that match " + beside)
 
-	h.run("plan", h.repo.url, "--nodes", "3", "--as-of", last.Time).shows(last.ID)
-	h.run("restore", h.repo.url, "--point", last.ID, "--prefix", "x/", "--dry-run").shows(last.ID)
-	h.fail("restore", h.repo.url, "--as-of", "2001-01-01T00:00Z").says("its oldest is of " + full.Time)
-	h.start("restore", h.repo.url, "--as-of", "2027-01-01 00:00").exits(2).says("zone")
-	h.start("backups", "prune", h.repo.url).exits(2).says("--keep-last")
-	h.fail("backup", "--to", h.repo.url).says("never overwritten")
-	single := strings.Replace(h.repo.url, "/repo", "/first", 1)
-	h.fail("backup", "--repo", single).says("single backup")
-	h.fail("restore", single, "--point", last.ID).says("single backup")
+		h.run("plan", h.repo.url, "--nodes", "3", "--as-of", last.Time).shows(last.ID)
+		h.run("restore", h.repo.url, "--point", last.ID, "--prefix", "x/", "--dry-run").shows(last.ID)
+		h.fail("restore", h.repo.url, "--as-of", "2001-01-01T00:00Z").says("its oldest is of " + full.Time)
+		h.start("restore", h.repo.url, "--as-of", "2027-01-01 00:00").exits(2).says("zone")
+		h.start("backups", "prune", h.repo.url).exits(2).says("--keep-last")
+		h.fail("backup", "--to", h.repo.url).says("never overwritten")
+		single := strings.Replace(h.repo.url, "/repo", "/first", 1)
+		h.fail("backup", "--repo", single).says("single backup")
+		h.fail("restore", single, "--point", last.ID).says("single backup")
+	})
 }
 
 func TestPointsOfTheLargestKeysAndValuesInAFolder(t *testing.T) {
-	h := newHistory(newOperator(t), 1, 3)
-	h.repo.url = filepath.Join(h.work, "a folder")
-	long := func(n int) string { return historyKey(n) + strings.Repeat("\xff", backup.MaxKey-len(historyKey(n))) }
-	h.addPoint(nil)
-	for _, changes := range []map[string]string{
-		{long(5): strings.Repeat("v", backup.MaxValue), long(historyKeys): "last", "\x00": "first"},
-		{long(6): strings.Repeat("w", backup.MaxValue), long(historyKeys): ""}, // too much for one file's lists
-	} {
-		h.write("large", changes)
-		prefix := h.checkRestore(h.addPoint(nil).ID, h.repo.url)
-		for name := range h.now {
-			h.run("table", "drop", prefix+name, "--yes")
+	simulate(t, func(o *operator) {
+		h := newHistory(o, 1, 3)
+		h.repo.url = filepath.Join(h.work, "a folder")
+		long := func(n int) string { return historyKey(n) + strings.Repeat("\xff", backup.MaxKey-len(historyKey(n))) }
+		h.addPoint(nil)
+		for _, changes := range []map[string]string{
+			{long(5): strings.Repeat("v", backup.MaxValue), long(historyKeys): "last", "\x00": "first"},
+			{long(6): strings.Repeat("w", backup.MaxValue), long(historyKeys): ""}, // too much for one file's lists
+		} {
+			h.write("large", changes)
+			prefix := h.checkRestore(h.addPoint(nil).ID, h.repo.url)
+			for name := range h.now {
+				h.run("table", "drop", prefix+name, "--yes")
+			}
 		}
-	}
+	})
 }
 
 func TestDamageToAPointFailsItsRestoreUntilItIsMended(t *testing.T) {
@@ -347,82 +351,86 @@ func TestDamageToAPointFailsItsRestoreUntilItIsMended(t *testing.T) {
 }
 
 func TestJobsHoldTheirPointsAgainstPruningUntilTheyEnd(t *testing.T) {
-	h := newHistory(newOperator(t), 1, 3)
-	h.addPoint(nil)
-	h.writeUnevenly()
-	wanted := h.addPoint(nil)
-	newest, copied := h.addPoint(nil, "--full"), filepath.Join(h.work, "copy")
-	h.run("backups", "copy", h.repo.url, copied)
-	for _, url := range []string{h.repo.url, copied} {
-		h.run("restore", url, "--point", wanted.ID, "--prefix", "old/", "--id", "j", "--rate-limit", "1kB/s", "--detach")
-		h.run("backups", "prune", url, "--keep-last", "1").shows("leaving 2 points", "restore-")
-	}
-	repeated := []string{"restore", h.repo.url, "--prefix", "new/", "--id", "k", "--rate-limit", "1kB/s", "--detach"}
-	h.run(repeated...)
-	h.addPoint(nil, "--allow-partial")
-	h.kill(h.leadingCoordinator())
-	h.up(3)
-	h.run(repeated...).says("Attached", newest.ID)
-	h.run("job", "cancel", "k")
-	h.run("job", "limit", "j", "0")
-	h.wait("j")
-	h.checkExport(contents{}.add("old/", h.points[wanted.ID]), "--tables", "old/*")
+	simulate(t, func(o *operator) {
+		h := newHistory(o, 1, 3)
+		h.addPoint(nil)
+		h.writeUnevenly()
+		wanted := h.addPoint(nil)
+		newest, copied := h.addPoint(nil, "--full"), filepath.Join(h.work, "copy")
+		h.run("backups", "copy", h.repo.url, copied)
+		for _, url := range []string{h.repo.url, copied} {
+			h.run("restore", url, "--point", wanted.ID, "--prefix", "old/", "--id", "j", "--rate-limit", "1kB/s", "--detach")
+			h.run("backups", "prune", url, "--keep-last", "1").shows("leaving 2 points", "restore-")
+		}
+		repeated := []string{"restore", h.repo.url, "--prefix", "new/", "--id", "k", "--rate-limit", "1kB/s", "--detach"}
+		h.run(repeated...)
+		h.addPoint(nil, "--allow-partial")
+		h.kill(h.leadingCoordinator())
+		h.up(3)
+		h.run(repeated...).says("Attached", newest.ID)
+		h.run("job", "cancel", "k")
+		h.run("job", "limit", "j", "0")
+		h.wait("j")
+		h.checkExport(contents{}.add("old/", h.points[wanted.ID]), "--tables", "old/*")
 
-	h.fail("restore", h.repo.url, "--point", wanted.ID).says("already taken")
-	h.run("backup", "--repo", h.repo.url, "--full", "--id", "b", "--rate-limit", "100kB/s", "--detach")
-	h.awaitJob("b", func(j job) bool { return j.Bytes > 0 })
-	h.fail("backup", "--repo", h.repo.url, "--full").says("job wait b") // its point would lack the latest writes
-	h.run("job", "cancel", "b")
-	h.eventually(func() error {
-		holds, _ := os.ReadDir(h.repo.path("holds"))
-		return unless(len(holds) == 0, "the holds %v are left", holds)
+		h.fail("restore", h.repo.url, "--point", wanted.ID).says("already taken")
+		h.run("backup", "--repo", h.repo.url, "--full", "--id", "b", "--rate-limit", "100kB/s", "--detach")
+		h.awaitJob("b", func(j job) bool { return j.Bytes > 0 })
+		h.fail("backup", "--repo", h.repo.url, "--full").says("job wait b") // its point would lack the latest writes
+		h.run("job", "cancel", "b")
+		h.eventually(func() error {
+			holds, _ := os.ReadDir(h.repo.path("holds"))
+			return unless(len(holds) == 0, "the holds %v are left", holds)
+		})
+
+		h.store.SetFaults(emulator.Faults{ReadOnly: true})
+		h.fail("restore", h.repo.url, "--point", wanted.ID, "--prefix", "read-only/").says("--without-hold")
+		h.run("restore", h.repo.url, "--point", wanted.ID, "--verify-only").says("prune nothing")
+		h.run("restore", h.repo.url, "--point", wanted.ID, "--prefix", "read-only/", "--without-hold").says("prune nothing")
+		h.store.SetFaults(emulator.Faults{})
+		h.run("backups", "prune", h.repo.url, "--keep-last", "1").shows("leaving 2 points") // the partial one, and the last whole one
 	})
-
-	h.store.SetFaults(emulator.Faults{ReadOnly: true})
-	h.fail("restore", h.repo.url, "--point", wanted.ID, "--prefix", "read-only/").says("--without-hold")
-	h.run("restore", h.repo.url, "--point", wanted.ID, "--verify-only").says("prune nothing")
-	h.run("restore", h.repo.url, "--point", wanted.ID, "--prefix", "read-only/", "--without-hold").says("prune nothing")
-	h.store.SetFaults(emulator.Faults{})
-	h.run("backups", "prune", h.repo.url, "--keep-last", "1").shows("leaving 2 points") // the partial one, and the last whole one
 }
 
 func TestAClusterThatReturnsLeavesTheFilesThatLaterPointsShare(t *testing.T) {
-	h := newHistory(newOperator(t), 1, 3)
-	h.store.SetFaults(emulator.Faults{Match: "/points/2", Flips: 1}) // the root arrives, but cannot be read back
-	h.run("backup", "--repo", h.repo.url, "--id", "j", "--detach")
-	h.eventually(func() error {
-		roots, _ := filepath.Glob(h.repo.path("points/*.json"))
-		return unless(len(roots) == 1, "there is no root")
-	})
-	h.kill()
-	h.store.SetFaults(emulator.Faults{})
-
-	first, second := h.operator, h.with()
-	second.dir += "-new"
-	t.Cleanup(second.stopCluster)
-	h.operator = second
-	h.up(3)
-	h.restore(h.repo.url)
-	child := h.addPoint(nil, "--take-over")
-	holds := decodeOne[struct {
-		Holds []string `json:"holds"`
-	}](h.run("backups", "prune", h.repo.url, "--keep-last", "1", "--json")).Holds
-	h.run("backups", "prune", h.repo.url, "--keep-last", "1", "--release", holds[0], "--delete", h.list()[0].ID).shows("leaving 1 point")
-
-	first.up(3)
-	first.fail("job", "wait", "j")
-	resume := func() {
-		first.eventually(func() error {
-			return unless(!strings.Contains(first.job("j").Reason, "being deleted"), "the job is deleting")
+	simulate(t, func(o *operator) {
+		h := newHistory(o, 1, 3)
+		h.store.SetFaults(emulator.Faults{Match: "/points/2", Flips: 1}) // the root arrives, but cannot be read back
+		h.run("backup", "--repo", h.repo.url, "--id", "j", "--detach")
+		h.eventually(func() error {
+			roots, _ := filepath.Glob(h.repo.path("points/*.json"))
+			return unless(len(roots) == 1, "there is no root")
 		})
-		first.run("job", "resume", "j")
-	}
-	resume()
-	first.fail("job", "wait", "j").says("taken the repository over")
-	first.run("backup", "--repo", h.repo.url, "--take-over")
-	resume()
-	first.wait("j") // a job that succeeds also deletes what its earlier attempts left
-	h.run("inspect", h.repo.url, "--point", child.ID, "--check")
+		h.kill()
+		h.store.SetFaults(emulator.Faults{})
+
+		first, second := h.operator, h.with()
+		second.dir += "-new"
+		o.Cleanup(second.stopCluster)
+		h.operator = second
+		h.up(3)
+		h.restore(h.repo.url)
+		child := h.addPoint(nil, "--take-over")
+		holds := decodeOne[struct {
+			Holds []string `json:"holds"`
+		}](h.run("backups", "prune", h.repo.url, "--keep-last", "1", "--json")).Holds
+		h.run("backups", "prune", h.repo.url, "--keep-last", "1", "--release", holds[0], "--delete", h.list()[0].ID).shows("leaving 1 point")
+
+		first.up(3)
+		first.fail("job", "wait", "j")
+		resume := func() {
+			first.eventually(func() error {
+				return unless(!strings.Contains(first.job("j").Reason, "being deleted"), "the job is deleting")
+			})
+			first.run("job", "resume", "j")
+		}
+		resume()
+		first.fail("job", "wait", "j").says("taken the repository over")
+		first.run("backup", "--repo", h.repo.url, "--take-over")
+		resume()
+		first.wait("j") // a job that succeeds also deletes what its earlier attempts left
+		h.run("inspect", h.repo.url, "--point", child.ID, "--check")
+	})
 }
 
 func TestEncryptedBackupsNeedTheirKeyAndNeverStoreIt(t *testing.T) {

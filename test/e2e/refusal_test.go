@@ -164,15 +164,16 @@ func TestRefusalsChangeNothing(t *testing.T) {
 }
 
 func TestAnEarlierSuccessIsRepeatedOnlyForTheSameBackup(t *testing.T) {
-	o := newOperator(t)
-	s := o.importData("b", tiny)
-	o.up(3)
-	first := o.restore(s.url, "--id", "monday")
-	o.store.SetFaults(emulator.Faults{Denied: true})
-	o.fail("restore", s.url, "--id", "monday").says("cannot tell", "job show monday")
-	o.store.SetFaults(emulator.Faults{})
-	o.edit(s.path(backup.RootName), remove)
-	if again := o.restore(s.url, "--id", "monday"); again != first {
-		t.Errorf("with the backup deleted, the same --id gave %+v, and then %+v", first, again)
-	}
+	simulate(t, func(o *operator) {
+		s := o.importData("b", tiny)
+		o.up(3)
+		first := o.restore(s.url, "--id", "monday")
+		o.store.SetFaults(emulator.Faults{Denied: true})
+		o.fail("restore", s.url, "--id", "monday").says("cannot tell", "job show monday")
+		o.store.SetFaults(emulator.Faults{})
+		o.edit(s.path(backup.RootName), remove)
+		if again := o.restore(s.url, "--id", "monday"); again != first {
+			o.Errorf("with the backup deleted, the same --id gave %+v, and then %+v", first, again)
+		}
+	})
 }

@@ -166,35 +166,36 @@ func TestGroupsAreReplacedAtOneMomentUnderFaults(t *testing.T) {
 }
 
 func TestAReplacementThatFailsOrIsCancelledLeavesTheOldTables(t *testing.T) {
-	o := newOperator(t)
-	old, fresh := generation(0), o.importData("b1", generation(1), "--file-size", "256KiB")
-	delete(old, "tenant0/settings")
-	o.up(3)
-	o.restore(o.importData("b0", old).url)
-	o.start("restore", fresh.url, "--keep-old", "old/").exits(2).says("--replace")
-	o.run("table", "create", "taken/tenant1/orders")
-	o.fail("restore", fresh.url, "--replace", "--keep-old", "taken/").says("taken/tenant1/orders", "--keep-old")
-	o.run("table", "drop", "taken/tenant1/orders")
+	simulate(t, func(o *operator) {
+		old, fresh := generation(0), o.importData("b1", generation(1), "--file-size", "256KiB")
+		delete(old, "tenant0/settings")
+		o.up(3)
+		o.restore(o.importData("b0", old).url)
+		o.start("restore", fresh.url, "--keep-old", "old/").exits(2).says("--replace")
+		o.run("table", "create", "taken/tenant1/orders")
+		o.fail("restore", fresh.url, "--replace", "--keep-old", "taken/").says("taken/tenant1/orders", "--keep-old")
+		o.run("table", "drop", "taken/tenant1/orders")
 
-	repair := o.edit(fresh.path(fresh.files["tenant1/orders"][0]), flipABit)
-	o.fail("restore", fresh.url, "--id", "j", "--group-by", "/", "--replace", "--keep-old", "old/")
-	failed := old.only("tenant1/orders", "tenant1/settings")
-	kept := old.only("tenant0/orders", "tenant2/orders", "tenant2/settings", "tenant3/orders", "tenant3/settings")
-	want := generation(1).add("", failed).add("old/", kept)
-	o.checkData(want)
-	o.fail("table", "create", "old/tenant1/orders").says("job j")
-	o.fail("restore", fresh.url, "--id", "other", "--replace").says("job j")
-	repo := strings.Replace(fresh.url, "/b1", "/repo", 1)
-	o.run("backup", "--repo", repo) // of the tables that serve
+		repair := o.edit(fresh.path(fresh.files["tenant1/orders"][0]), flipABit)
+		o.fail("restore", fresh.url, "--id", "j", "--group-by", "/", "--replace", "--keep-old", "old/")
+		failed := old.only("tenant1/orders", "tenant1/settings")
+		kept := old.only("tenant0/orders", "tenant2/orders", "tenant2/settings", "tenant3/orders", "tenant3/settings")
+		want := generation(1).add("", failed).add("old/", kept)
+		o.checkData(want)
+		o.fail("table", "create", "old/tenant1/orders").says("job j")
+		o.fail("restore", fresh.url, "--id", "other", "--replace").says("job j")
+		repo := strings.Replace(fresh.url, "/b1", "/repo", 1)
+		o.run("backup", "--repo", repo) // of the tables that serve
 
-	o.run("job", "cancel", "j")
-	o.checkData(want)
-	repair()
-	o.restore(fresh.url, "--replace", "--id", "again")
-	o.checkData(generation(1).add("old/", kept))
-	o.restore(repo, "--replace")
-	o.checkData(want)
-	o.awaitShape()
+		o.run("job", "cancel", "j")
+		o.checkData(want)
+		repair()
+		o.restore(fresh.url, "--replace", "--id", "again")
+		o.checkData(generation(1).add("old/", kept))
+		o.restore(repo, "--replace")
+		o.checkData(want)
+		o.awaitShape()
+	})
 }
 
 func TestAnEncryptedPointIsVerifiedAndPutBackFromAMirror(t *testing.T) {

@@ -110,19 +110,20 @@ func TestThreeTinyTables(t *testing.T) {
 }
 
 func TestSelectionsAndLocalPaths(t *testing.T) {
-	o := newOperator(t)
-	data := contents{"db1/a": {"k": "1"}, "db1/b": {"k": "2"}, "db1/tmp": {"k": "3"}, "db2/a": {"k": "4"}, "other": {}}
-	s := o.importData("some", data)
-	o.up(3)
-	o.restore(s.dir, "--tables", "db1/*", "--tables", "other", "--exclude", "*tmp")
-	want := data.only("db1/a", "db1/b", "other")
-	o.checkData(want)
-	o.restore("file://"+s.dir, "--prefix", "again/")
-	relative, err := filepath.Rel(o.work, s.dir)
-	o.must(err)
-	o.restore(relative, "--tables", "other", "--prefix", "only an empty table/")
-	o.checkShape()
-	o.checkData(want.add("again/", data).add("only an empty table/", data.only("other")))
+	simulate(t, func(o *operator) {
+		data := contents{"db1/a": {"k": "1"}, "db1/b": {"k": "2"}, "db1/tmp": {"k": "3"}, "db2/a": {"k": "4"}, "other": {}}
+		s := o.importData("some", data)
+		o.up(3)
+		o.restore(s.dir, "--tables", "db1/*", "--tables", "other", "--exclude", "*tmp")
+		want := data.only("db1/a", "db1/b", "other")
+		o.checkData(want)
+		o.restore("file://"+s.dir, "--prefix", "again/")
+		relative, err := filepath.Rel(o.work, s.dir)
+		o.must(err)
+		o.restore(relative, "--tables", "other", "--prefix", "only an empty table/")
+		o.checkShape()
+		o.checkData(want.add("again/", data).add("only an empty table/", data.only("other")))
+	})
 }
 
 func TestSixtyFourThousandTables(t *testing.T) {
@@ -202,55 +203,56 @@ func (o *operator) checkPlannedShards(s sample, nodes int) {
 // TestAPollingClient checks P2: each table goes from absent, to being restored, to whole, and never back.
 func TestAPollingClient(t *testing.T) {
 	const absent, restoring, whole = 0, 1, 2
-	o := newOperator(t)
-	s := o.generate("b", medium)
-	o.up(4)
-	clients := []*client.Client{o.client(), o.client()}
-	stages, seen := map[string]int{}, map[int]bool{}
-	poll := func() {
-		for i, name := range s.names() {
-			clients[0], clients[1] = clients[1], clients[0] // what one has seen binds the other
-			got, err := o.scan(clients[i%2], name)
-			stage := whole
-			switch {
-			case errors.Is(err, client.ErrNoSuchTable) && len(got) == 0:
-				stage = absent
-			case errors.Is(err, client.ErrBeingRestored) && len(got) == 0:
-				stage = restoring
-			default:
-				o.must(errors.Join(err, compare(name, got, s.contents[name])))
+	simulate(t, func(o *operator) {
+		s := o.generate("b", medium)
+		o.up(4)
+		clients := []*client.Client{o.client(), o.client()}
+		stages, seen := map[string]int{}, map[int]bool{}
+		poll := func() {
+			for i, name := range s.names() {
+				clients[0], clients[1] = clients[1], clients[0] // what one has seen binds the other
+				got, err := o.scan(clients[i%2], name)
+				stage := whole
+				switch {
+				case errors.Is(err, client.ErrNoSuchTable) && len(got) == 0:
+					stage = absent
+				case errors.Is(err, client.ErrBeingRestored) && len(got) == 0:
+					stage = restoring
+				default:
+					o.must(errors.Join(err, compare(name, got, s.contents[name])))
+				}
+				if stage < stages[name] {
+					o.Fatalf("table %s went back from stage %d to %d", name, stages[name], stage)
+				}
+				stages[name], seen[stage] = stage, true
 			}
-			if stage < stages[name] {
-				t.Fatalf("table %s went back from stage %d to %d", name, stages[name], stage)
-			}
-			stages[name], seen[stage] = stage, true
 		}
-	}
-	poll()
-	o.store.SetCaps(24*mib, 0)
-	o.store.hold(s.key(s.lastFile()))
-	restore := o.startRestore(s.url)
-	for restore.running() && !seen[whole] {
 		poll()
-	}
-	for _, args := range [][]string{{"get", s.largest(), "k"}, {"put", s.largest(), "k", "v"}, {"delete", s.largest(), "k"}, {"scan", s.largest()}} {
-		o.fail(args...).says("being restored").prints("")
-	}
-	if state := o.tablesIn("restoring"); !strings.Contains(fmt.Sprint(state), s.largest()) {
-		t.Errorf("the tables being restored are %v, want %s among them", state, s.largest())
-	}
-	o.store.release()
-	for restore.running() {
+		o.store.SetCaps(24*mib, 0)
+		o.store.hold(s.key(s.lastFile()))
+		restore := o.startRestore(s.url)
+		for restore.running() && !seen[whole] {
+			poll()
+		}
+		for _, args := range [][]string{{"get", s.largest(), "k"}, {"put", s.largest(), "k", "v"}, {"delete", s.largest(), "k"}, {"scan", s.largest()}} {
+			o.fail(args...).says("being restored").prints("")
+		}
+		if state := o.tablesIn("restoring"); !strings.Contains(fmt.Sprint(state), s.largest()) {
+			o.Errorf("the tables being restored are %v, want %s among them", state, s.largest())
+		}
+		o.store.release()
+		for restore.running() {
+			poll()
+		}
+		o.succeeds(restore)
+		for name := range stages {
+			stages[name] = whole
+		}
 		poll()
-	}
-	o.succeeds(restore)
-	for name := range stages {
-		stages[name] = whole
-	}
-	poll()
-	if len(seen) != 3 {
-		t.Errorf("saw only the stages %v", seen)
-	}
+		if len(seen) != 3 {
+			o.Errorf("saw only the stages %v", seen)
+		}
+	})
 }
 
 func (o *operator) scan(c *client.Client, table string) (map[string]string, error) {

@@ -15,38 +15,41 @@ import (
 )
 
 func TestCoordinatorsOnOldDisksObeyNoRevokedOperator(t *testing.T) {
-	o := newOperator(t)
-	o.up(3)
-	former := o.issue("operator", "former")
-	o.kill()
-	old := map[string]string{}
-	for _, name := range append([]string{"node-1"}, allCoordinators...) {
-		old[name] = o.snapshot(name)
-	}
-	o.up(3)
-	o.run("cert", "revoke", "former")
-	o.kill()
-	for name, disk := range old {
-		o.rollBack(name, disk)
-		o.launch(name)
-	}
-	for _, args := range [][]string{{"recover", "--catalog", "--force", "--yes"}, {"recover", "--gone", "node-2", "--yes"}} {
-		o.eventually(func() error { // until the processes have met
-			recovery := former.fail(args...)
-			return unless(strings.Contains(recovery.stderr.String(), "may have missed revocations"), "%s", recovery)
-		})
-	}
-	o.run("recover", "--catalog", "--force", "--yes") // this folder has the authority's key
+	simulate(t, func(o *operator) {
+		o.up(3)
+		former := o.issue("operator", "former")
+		o.kill()
+		old := map[string]string{}
+		for _, name := range append([]string{"node-1"}, allCoordinators...) {
+			old[name] = o.snapshot(name)
+		}
+		o.up(3)
+		o.run("cert", "revoke", "former")
+		o.kill()
+		for name, disk := range old {
+			o.rollBack(name, disk)
+			o.launch(name)
+		}
+		for _, args := range [][]string{{"recover", "--catalog", "--force", "--yes"}, {"recover", "--gone", "node-2", "--yes"}} {
+			o.eventually(func() error { // until the processes have met
+				recovery := former.fail(args...)
+				return unless(strings.Contains(recovery.stderr.String(), "may have missed revocations"), "%s", recovery)
+			})
+		}
+		o.run("recover", "--catalog", "--force", "--yes") // this folder has the authority's key
+	})
 }
 
 func TestAnOperatorWithoutTheAuthoritysKeyRecoversOnceMostNodesAnswer(t *testing.T) {
-	o, want := newOperator(t), contents{}
-	o.up(3)
-	o.createWithValue(want, "orders")
-	o.loseDisks(allCoordinators...)
-	o.launch(allCoordinators...)
-	o.issue("operator", "alice").run("recover", "--catalog", "--force", "--yes")
-	o.checkExport(want)
+	simulate(t, func(o *operator) {
+		want := contents{}
+		o.up(3)
+		o.createWithValue(want, "orders")
+		o.loseDisks(allCoordinators...)
+		o.launch(allCoordinators...)
+		o.issue("operator", "alice").run("recover", "--catalog", "--force", "--yes")
+		o.checkExport(want)
+	})
 }
 
 // A follower that is told of a name does not put it in the log. So the others are as ignorant as one whose disk is stuck.
@@ -75,71 +78,73 @@ func TestACoordinatorLearnsRevocationsWithoutItsLog(t *testing.T) {
 }
 
 func TestRevocationsOutlastARestoreOntoNewDisks(t *testing.T) {
-	o := newOperator(t)
-	o.up(3)
-	o.createWithValue(contents{}, "orders")
-	app, former := o.issue("client", "app"), o.issue("operator", "former")
-	single, repository, copied := filepath.Join(o.work, "single"), filepath.Join(o.work, "repository"), filepath.Join(o.work, "copy")
-	for _, name := range []string{"app", "former"} {
-		o.run("cert", "revoke", name)
-		o.run("backup", "--repo", repository)
-	}
-	o.run("cert", "issue", "--role", "client", "--name", "app", "--to", app.dir).says(`"app" is revoked`)
-	o.run("backup", "--to", single)
-	o.run("backups", "prune", repository, "--keep-last", "1")
-	o.run("backups", "copy", repository, copied)
-
-	for _, url := range []string{single, copied} {
-		o.loseDisks(slices.Concat(allCoordinators, nodeNames(3))...)
-		o.forgetCluster()
+	simulate(t, func(o *operator) {
 		o.up(3)
-		former.fail("restore", url).says("were revoked")
-		o.restore(url)
-		app.fail("get", "orders", "k").says("revoked")
-	}
-	o.kill()
+		o.createWithValue(contents{}, "orders")
+		app, former := o.issue("client", "app"), o.issue("operator", "former")
+		single, repository, copied := filepath.Join(o.work, "single"), filepath.Join(o.work, "repository"), filepath.Join(o.work, "copy")
+		for _, name := range []string{"app", "former"} {
+			o.run("cert", "revoke", name)
+			o.run("backup", "--repo", repository)
+		}
+		o.run("cert", "issue", "--role", "client", "--name", "app", "--to", app.dir).says(`"app" is revoked`)
+		o.run("backup", "--to", single)
+		o.run("backups", "prune", repository, "--keep-last", "1")
+		o.run("backups", "copy", repository, copied)
 
-	other := *o
-	other.dir = filepath.Join(o.work, "other")
-	o.Cleanup(other.stopCluster)
-	other.up(3)
-	other.restore(single)
-	if listed := decode[struct{}](other.run("cert", "revocations", "--json")); len(listed) != 0 {
-		t.Errorf("a cluster with another authority has %d revocations", len(listed))
-	}
+		for _, url := range []string{single, copied} {
+			o.loseDisks(slices.Concat(allCoordinators, nodeNames(3))...)
+			o.forgetCluster()
+			o.up(3)
+			former.fail("restore", url).says("were revoked")
+			o.restore(url)
+			app.fail("get", "orders", "k").says("revoked")
+		}
+		o.kill()
+
+		other := *o
+		other.dir = filepath.Join(o.work, "other")
+		o.Cleanup(other.stopCluster)
+		other.up(3)
+		other.restore(single)
+		if listed := decode[struct{}](other.run("cert", "revocations", "--json")); len(listed) != 0 {
+			o.Errorf("a cluster with another authority has %d revocations", len(listed))
+		}
+	})
 }
 
 func TestANodeThatCannotKnowWhoIsRevokedServesNoKeys(t *testing.T) {
-	o := newOperator(t)
-	o.up(3)
-	o.createWithValue(contents{}, "orders")
-	former := o.issue("client", "former")
-	o.run("cert", "revoke", "former")
-	kv := api.NewKVClient(o.connectAs(former, "node-1"))
-	o.kill(allCoordinators...)
-	o.loseDisks("node-1")
-	o.launch("node-1")
-	awaitAnswer := func(words string) {
-		o.eventually(func() error {
-			_, err := kv.Get(o.ctx, &api.GetRequest{Table: "orders", Key: []byte("k")})
-			if err == nil {
-				t.Fatal("the revoked client has read a value")
-			}
-			return unless(strings.Contains(err.Error(), words), "node-1 answers %v", err)
-		})
-	}
-	const uninformed = "has not heard from the catalog"
-	awaitAnswer(uninformed)
-	o.launch(allCoordinators...)
-	awaitAnswer("revoked")
+	simulate(t, func(o *operator) {
+		o.up(3)
+		o.createWithValue(contents{}, "orders")
+		former := o.issue("client", "former")
+		o.run("cert", "revoke", "former")
+		kv := api.NewKVClient(o.connectAs(former, "node-1"))
+		o.kill(allCoordinators...)
+		o.loseDisks("node-1")
+		o.launch("node-1")
+		awaitAnswer := func(words string) {
+			o.eventually(func() error {
+				_, err := kv.Get(o.ctx, &api.GetRequest{Table: "orders", Key: []byte("k")})
+				if err == nil {
+					o.Fatal("the revoked client has read a value")
+				}
+				return unless(strings.Contains(err.Error(), words), "node-1 answers %v", err)
+			})
+		}
+		const uninformed = "has not heard from the catalog"
+		awaitAnswer(uninformed)
+		o.launch(allCoordinators...)
+		awaitAnswer("revoked")
 
-	// Blank coordinators answer it and give it a session, but know no more than it does.
-	o.kill()
-	blank := append([]string{"node-1"}, allCoordinators...)
-	o.loseDisks(blank...)
-	o.launch(blank...)
-	o.run("nodes", "--wait", "1")
-	awaitAnswer(uninformed)
+		// Blank coordinators answer it and give it a session, but know no more than it does.
+		o.kill()
+		blank := append([]string{"node-1"}, allCoordinators...)
+		o.loseDisks(blank...)
+		o.launch(blank...)
+		o.run("nodes", "--wait", "1")
+		awaitAnswer(uninformed)
+	})
 }
 
 func TestRevocationsGoWithACopyThatPartlyFails(t *testing.T) {
@@ -211,42 +216,45 @@ func TestALaggingMirrorDoesNotStandInForTheRevocations(t *testing.T) {
 }
 
 func TestARestoreNoticesALostListOfRevocations(t *testing.T) {
-	o := newOperator(t)
-	o.up(3)
-	o.createWithValue(contents{}, "orders")
-	single, repository := filepath.Join(o.work, "single"), filepath.Join(o.work, "repository")
-	for _, name := range []string{"first", "second"} {
-		o.issue("client", name)
-		o.run("cert", "revoke", name)
-		o.run("backup", "--repo", repository)
-	}
-	o.run("backup", "--to", single)
-	for url, newest := range map[string]string{single: "000001.json.gz", repository: "000002.json.gz"} {
-		o.must(os.Remove(filepath.Join(url, "revocations", newest)))
-		o.fail("restore", url, "--prefix", filepath.Base(url)).says("its newest list is lost", "of 2 revoked names")
-		o.run("restore", url, "--prefix", filepath.Base(url), allowMissing).says("its newest list is lost")
-	}
+	simulate(t, func(o *operator) {
+		o.up(3)
+		o.createWithValue(contents{}, "orders")
+		single, repository := filepath.Join(o.work, "single"), filepath.Join(o.work, "repository")
+		for _, name := range []string{"first", "second"} {
+			o.issue("client", name)
+			o.run("cert", "revoke", name)
+			o.run("backup", "--repo", repository)
+		}
+		o.run("backup", "--to", single)
+		for url, newest := range map[string]string{single: "000001.json.gz", repository: "000002.json.gz"} {
+			o.must(os.Remove(filepath.Join(url, "revocations", newest)))
+			o.fail("restore", url, "--prefix", filepath.Base(url)).says("its newest list is lost", "of 2 revoked names")
+			o.run("restore", url, "--prefix", filepath.Base(url), allowMissing).says("its newest list is lost")
+		}
+	})
 }
 
 func TestAFurtherCopyOfARestoresBackupBringsItsRevocations(t *testing.T) {
-	h := newHistory(newOperator(t), 1, 3)
-	first, second := filepath.Join(h.work, "first"), filepath.Join(h.work, "second")
-	h.run("backup", "--repo", h.repo.url)
-	h.run("backups", "copy", h.repo.url, first)
-	point := decode[struct {
-		ID string `json:"id"`
-	}](h.run("backups", "list", first, "--json"))[0].ID
-	for _, name := range []string{"earlier", "later"} {
-		h.run("backups", "copy", h.repo.url, second)
-		h.issue("client", name)
-		h.run("cert", "revoke", name)
+	simulate(t, func(o *operator) {
+		h := newHistory(o, 1, 3)
+		first, second := filepath.Join(h.work, "first"), filepath.Join(h.work, "second")
 		h.run("backup", "--repo", h.repo.url)
-	}
-	h.loseDisks(slices.Concat(allCoordinators, nodeNames(3))...)
-	h.forgetCluster()
-	h.up(3)
-	h.run("restore", first, "--point", point, "--id", "j", "--rate-limit", "1kB/s", "--detach")
-	h.run("restore", second, "--point", point, "--id", "j", "--detach").says("the restore revokes", "earlier")
-	h.run("job", "resume", "j", "--from", h.repo.url)
-	h.run("cert", "revocations").shows("later")
+		h.run("backups", "copy", h.repo.url, first)
+		point := decode[struct {
+			ID string `json:"id"`
+		}](h.run("backups", "list", first, "--json"))[0].ID
+		for _, name := range []string{"earlier", "later"} {
+			h.run("backups", "copy", h.repo.url, second)
+			h.issue("client", name)
+			h.run("cert", "revoke", name)
+			h.run("backup", "--repo", h.repo.url)
+		}
+		h.loseDisks(slices.Concat(allCoordinators, nodeNames(3))...)
+		h.forgetCluster()
+		h.up(3)
+		h.run("restore", first, "--point", point, "--id", "j", "--rate-limit", "1kB/s", "--detach")
+		h.run("restore", second, "--point", point, "--id", "j", "--detach").says("the restore revokes", "earlier")
+		h.run("job", "resume", "j", "--from", h.repo.url)
+		h.run("cert", "revocations").shows("later")
+	})
 }

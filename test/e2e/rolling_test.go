@@ -62,73 +62,76 @@ func TestARollingRestartFailsNoRequest(t *testing.T) {
 }
 
 func TestMaintenanceWaitsUntilANodeIsSafeToStop(t *testing.T) {
-	o := newOperator(t)
-	o.up(3)
-	o.run("table", "create", "t")
-	o.fail("node", "maintain", "node-9").says("no node")
-	o.fail("node", "maintain", "node-1", "--for", "999h").says("drain")
-	o.run("node", "maintain", "node-1")
-	o.run("nodes").shows("under maintenance")
-	second := o.start("node", "maintain", "node-2")
-	o.eventually(func() error {
-		return unless(strings.Contains(second.stderr.String(), "Do not stop"), "it says %s", &second.stderr)
+	simulate(t, func(o *operator) {
+		o.up(3)
+		o.run("table", "create", "t")
+		o.fail("node", "maintain", "node-9").says("no node")
+		o.fail("node", "maintain", "node-1", "--for", "999h").says("drain")
+		o.run("node", "maintain", "node-1")
+		o.run("nodes").shows("under maintenance")
+		second := o.start("node", "maintain", "node-2")
+		o.eventually(func() error {
+			return unless(strings.Contains(second.stderr.String(), "Do not stop"), "it says %s", &second.stderr)
+		})
+		o.run("node", "maintain", "node-1", "--end")
+		second.exits(0).says("node-1")
 	})
-	o.run("node", "maintain", "node-1", "--end")
-	second.exits(0).says("node-1")
 }
 
 func TestTwoNodesThatAwaitMaintenanceTakeTurns(t *testing.T) {
-	o := newOperator(t)
-	o.up(3)
-	o.run("table", "create", "t")
-	o.run("node", "maintain", "node-3")
-	waiting := map[string]*command{}
-	for _, name := range nodeNames(2) {
-		waiting[name] = o.start("node", "maintain", name)
-		waiting[name].awaitSaying("Do not stop")
-	}
-	o.run("node", "maintain", "node-3", "--end")
-	first, second := "node-1", "node-2"
-	o.eventually(func() error {
-		first, second = second, first
-		return unless(!waiting[first].running(), "each waits for the other")
+	simulate(t, func(o *operator) {
+		o.up(3)
+		o.run("table", "create", "t")
+		o.run("node", "maintain", "node-3")
+		waiting := map[string]*command{}
+		for _, name := range nodeNames(2) {
+			waiting[name] = o.start("node", "maintain", name)
+			waiting[name].awaitSaying("Do not stop")
+		}
+		o.run("node", "maintain", "node-3", "--end")
+		first, second := "node-1", "node-2"
+		o.eventually(func() error {
+			first, second = second, first
+			return unless(!waiting[first].running(), "each waits for the other")
+		})
+		waiting[first].exits(0)
+		again := o.start("node", "maintain", second)
+		again.awaitSaying("Do not stop")
+		o.run("node", "maintain", first, "--end")
+		waiting[second].exits(0)
+		again.exits(0)
 	})
-	waiting[first].exits(0)
-	again := o.start("node", "maintain", second)
-	again.awaitSaying("Do not stop")
-	o.run("node", "maintain", first, "--end")
-	waiting[second].exits(0)
-	again.exits(0)
 }
 
 func TestRepairKeepsToItsLimit(t *testing.T) {
-	o := newOperator(t)
-	s := o.generate("b", medium)
-	o.up(4)
-	o.restore(s.url)
-	o.run("repair", "limit").shows("no limit")
-	o.run("repair", "limit", "1kB/s").shows("1.00 kB/s")
-	o.start("repair", "limit", "fast").exits(2)
-	o.run("repair", "limit").shows("1.00 kB/s")
-	drain := o.start("node", "drain", "node-1")
-	// The command says how far it is every few seconds, and without the limit would end sooner than that.
-	o.eventually(func() error {
-		return unless(strings.Count(drain.stderr.String(), "still holds") >= 2 || !drain.running(), "it says %s", &drain.stderr)
-	})
-	if !drain.running() {
-		t.Fatalf("megabytes moved at 1 kB/s: %s", drain)
-	}
-	// Table changes do not wait for the copies.
-	kept := s.largest()
-	for _, name := range s.names() {
-		if name != kept {
-			o.run("table", "drop", name)
+	simulate(t, func(o *operator) {
+		s := o.generate("b", medium)
+		o.up(4)
+		o.restore(s.url)
+		o.run("repair", "limit").shows("no limit")
+		o.run("repair", "limit", "1kB/s").shows("1.00 kB/s")
+		o.start("repair", "limit", "fast").exits(2)
+		o.run("repair", "limit").shows("1.00 kB/s")
+		drain := o.start("node", "drain", "node-1")
+		// The command says how far it is every few seconds, and without the limit would end sooner than that.
+		o.eventually(func() error {
+			return unless(strings.Count(drain.stderr.String(), "still holds") >= 2 || !drain.running(), "it says %s", &drain.stderr)
+		})
+		if !drain.running() {
+			o.Fatalf("megabytes moved at 1 kB/s: %s", drain)
 		}
-	}
-	o.run("table", "rename", kept, "renamed")
-	o.fail("get", kept, "key").says("no such table")
-	o.run("table", "rename", "renamed", kept)
-	o.run("repair", "limit", "0")
-	drain.exits(0)
-	o.checkData(s.only(kept))
+		// Table changes do not wait for the copies.
+		kept := s.largest()
+		for _, name := range s.names() {
+			if name != kept {
+				o.run("table", "drop", name)
+			}
+		}
+		o.run("table", "rename", kept, "renamed")
+		o.fail("get", kept, "key").says("no such table")
+		o.run("table", "rename", "renamed", kept)
+		o.run("repair", "limit", "0")
+		drain.exits(0)
+		o.checkData(s.only(kept))
+	})
 }

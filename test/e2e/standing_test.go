@@ -106,73 +106,77 @@ func TestEveryKeptPointOfAStandingBackupRestoresExactly(t *testing.T) {
 
 // A full point is dated at its cut, so the standing backup has newer ones by the time that it is stored.
 func TestAFullBackupKeepsDamageOutOfAStandingBackupsLaterPoints(t *testing.T) {
-	h := newHistory(newOperator(t), 1, 3)
-	h.run("backup", "--repo", h.repo.url, "--every", "1s", "--id", standingJob)
-	bundles, err := filepath.Glob(h.repo.path("data/*/*/*/*/*.bundle"))
-	h.must(err)
-	for _, name := range bundles {
-		data, err := os.ReadFile(name)
+	simulate(t, func(o *operator) {
+		h := newHistory(o, 1, 3)
+		h.run("backup", "--repo", h.repo.url, "--every", "1s", "--id", standingJob)
+		bundles, err := filepath.Glob(h.repo.path("data/*/*/*/*/*.bundle"))
 		h.must(err)
-		h.must(os.WriteFile(name, make([]byte, len(data)), 0o600))
-	}
-	if h.start("inspect", h.repo.url, "--check").status() == 0 {
-		t.Fatal("the point is not damaged")
-	}
+		for _, name := range bundles {
+			data, err := os.ReadFile(name)
+			h.must(err)
+			h.must(os.WriteFile(name, make([]byte, len(data)), 0o600))
+		}
+		if h.start("inspect", h.repo.url, "--check").status() == 0 {
+			o.Fatal("the point is not damaged")
+		}
 
-	h.run("backup", "--repo", h.repo.url, "--full", "--id", "full", "--rate-limit", "100B/s", "--detach")
-	h.eventually(func() error {
-		job := decodeOne[struct {
-			AsOf int64 `json:"as_of_unix_ms"`
-		}](h.run("job", "show", "full", "--json"))
-		return unless(job.AsOf != 0, "the full backup has no cut")
+		h.run("backup", "--repo", h.repo.url, "--full", "--id", "full", "--rate-limit", "100B/s", "--detach")
+		h.eventually(func() error {
+			job := decodeOne[struct {
+				AsOf int64 `json:"as_of_unix_ms"`
+			}](h.run("job", "show", "full", "--json"))
+			return unless(job.AsOf != 0, "the full backup has no cut")
+		})
+		h.awaitPoint()
+		h.run("job", "limit", "full", "0")
+		h.run("job", "wait", "full")
+		h.awaitPoint()
+		h.run("inspect", h.repo.url, "--check")
+		full := slices.DeleteFunc(h.list(), func(p recoveryPoint) bool { return p.AddedBytes < p.Bytes/2 })
+		if len(full) != 2 {
+			o.Errorf("these points were stored in full: %+v", full)
+		}
 	})
-	h.awaitPoint()
-	h.run("job", "limit", "full", "0")
-	h.run("job", "wait", "full")
-	h.awaitPoint()
-	h.run("inspect", h.repo.url, "--check")
-	full := slices.DeleteFunc(h.list(), func(p recoveryPoint) bool { return p.AddedBytes < p.Bytes/2 })
-	if len(full) != 2 {
-		t.Errorf("these points were stored in full: %+v", full)
-	}
 }
 
 func TestAReplacedClusterAddsNoMorePoints(t *testing.T) {
-	old := newHistory(newOperator(t), 1, 3)
-	standing := []string{"backup", "--repo", old.repo.url, "--every", "1s", "--id", standingJob}
-	old.run(standing...)
-	successor := *old
-	successor.operator = old.with()
-	successor.dir += "-new"
-	t.Cleanup(successor.stopCluster)
-	successor.up(3)
-	successor.restore(old.repo.url)
-	old.awaitPoint()
-	successor.fail("backup", "--repo", old.repo.url).says("another cluster", "--take-over") // as in a rehearsal
+	simulate(t, func(o *operator) {
+		old := newHistory(o, 1, 3)
+		standing := []string{"backup", "--repo", old.repo.url, "--every", "1s", "--id", standingJob}
+		old.run(standing...)
+		successor := *old
+		successor.operator = old.with()
+		successor.dir += "-new"
+		o.Cleanup(successor.stopCluster)
+		successor.up(3)
+		successor.restore(old.repo.url)
+		old.awaitPoint()
+		successor.fail("backup", "--repo", old.repo.url).says("another cluster", "--take-over") // as in a rehearsal
 
-	old.run("job", "pause", standingJob)
-	successor.restore(old.repo.url, "--prefix", "again/")
-	successor.fail("backup", "--repo", old.repo.url).says("--take-over")
-	successor.run("backup", "--repo", old.repo.url, "--take-over")
-	successor.run(standing...)
-	successor.run("job", "pause", standingJob)
-	old.fail("backup", "--repo", old.repo.url).says("taken the repository over", "--take-over")
-	copied, stale, fresh := filepath.Join(old.work, "copy"), filepath.Join(old.work, "stale"), filepath.Join(old.work, "fresh")
-	old.run("backups", "copy", old.repo.url, copied)
-	old.fail("backup", "--repo", copied).says("a copy has no owner")
-	successor.fail("backup", "--repo", copied).says("a copy has no owner")
-	old.run("backup", "--repo", stale)
-	successor.run("backup", "--repo", fresh)
-	old.fail("backups", "copy", stale, fresh).says("--take-over")
-	old.fail("backup", "--repo", fresh, "--tables", "*").says("--take-over")
-	old.run("backups", "copy", stale, fresh, "--take-over")
-	old.run("job", "resume", standingJob)
-	old.awaitJob(standingJob, func(j job) bool { return strings.Contains(j.Reason, "taken the repository over") })
-	old.run("job", "cancel", standingJob)
-	old.run("backup", "--repo", old.repo.url, "--take-over")
-	old.run("backup", "--repo", old.repo.url)
-	// No restore gives the repository back to a cluster that has lost it.
-	successor.restore(old.repo.url, "--prefix", "last/")
-	successor.run("job", "resume", standingJob)
-	successor.awaitJob(standingJob, func(j job) bool { return strings.Contains(j.Reason, "taken the repository over") })
+		old.run("job", "pause", standingJob)
+		successor.restore(old.repo.url, "--prefix", "again/")
+		successor.fail("backup", "--repo", old.repo.url).says("--take-over")
+		successor.run("backup", "--repo", old.repo.url, "--take-over")
+		successor.run(standing...)
+		successor.run("job", "pause", standingJob)
+		old.fail("backup", "--repo", old.repo.url).says("taken the repository over", "--take-over")
+		copied, stale, fresh := filepath.Join(old.work, "copy"), filepath.Join(old.work, "stale"), filepath.Join(old.work, "fresh")
+		old.run("backups", "copy", old.repo.url, copied)
+		old.fail("backup", "--repo", copied).says("a copy has no owner")
+		successor.fail("backup", "--repo", copied).says("a copy has no owner")
+		old.run("backup", "--repo", stale)
+		successor.run("backup", "--repo", fresh)
+		old.fail("backups", "copy", stale, fresh).says("--take-over")
+		old.fail("backup", "--repo", fresh, "--tables", "*").says("--take-over")
+		old.run("backups", "copy", stale, fresh, "--take-over")
+		old.run("job", "resume", standingJob)
+		old.awaitJob(standingJob, func(j job) bool { return strings.Contains(j.Reason, "taken the repository over") })
+		old.run("job", "cancel", standingJob)
+		old.run("backup", "--repo", old.repo.url, "--take-over")
+		old.run("backup", "--repo", old.repo.url)
+		// No restore gives the repository back to a cluster that has lost it.
+		successor.restore(old.repo.url, "--prefix", "last/")
+		successor.run("job", "resume", standingJob)
+		successor.awaitJob(standingJob, func(j job) bool { return strings.Contains(j.Reason, "taken the repository over") })
+	})
 }

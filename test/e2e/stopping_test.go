@@ -45,36 +45,39 @@ func (c *command) warns(other string) {
 }
 
 func TestMaintenanceLeavesEnoughWitnesses(t *testing.T) {
-	o := newOperator(t)
-	members, idle := o.upWitnessed()
-	for _, name := range []string{members[0], idle[0]} {
-		o.run("node", "maintain", name)
-		o.kill(name)
-	}
-	o.run("put", "t", "k", "v", "--timeout", testTimeout.String()) // needs the witnesses of the other two members
-	third := o.start("node", "maintain", idle[1])
-	third.warns(idle[0])
-	o.must(o.processes().Start(idle[0]))
-	o.run("node", "maintain", idle[0], "--end")
-	third.exits(0)
+	simulate(t, func(o *operator) {
+		members, idle := o.upWitnessed()
+		for _, name := range []string{members[0], idle[0]} {
+			o.run("node", "maintain", name)
+			o.kill(name)
+		}
+		o.run("put", "t", "k", "v", "--timeout", testTimeout.String()) // needs the witnesses of the other two members
+		third := o.start("node", "maintain", idle[1])
+		third.warns(idle[0])
+		o.must(o.processes().Start(idle[0]))
+		o.run("node", "maintain", idle[0], "--end")
+		third.exits(0)
+	})
 }
 
 func TestADrainWaitsForAnAbsentNodeThatItWitnesses(t *testing.T) {
-	o := newOperator(t)
-	members, idle := o.upWitnessed()
-	o.kill(members[0])
-	o.run("put", "t", "k", "v", "--timeout", testTimeout.String())
-	drain := o.start("node", "drain", idle[0])
-	drain.warns(members[0])
-	o.must(o.processes().Start(members[0]))
-	drain.exits(0)
+	simulate(t, func(o *operator) {
+		members, idle := o.upWitnessed()
+		o.kill(members[0])
+		o.run("put", "t", "k", "v", "--timeout", testTimeout.String())
+		drain := o.start("node", "drain", idle[0])
+		drain.warns(members[0])
+		o.must(o.processes().Start(members[0]))
+		drain.exits(0)
+	})
 }
 
 func TestStatusAsksForARemovedCoordinatorsSuccessor(t *testing.T) {
-	o := newOperator(t)
-	o.up(3)
-	o.run("node", "remove", "coordinator-3")
-	o.awaitProblems("too_few_coordinators").exits(1)
+	simulate(t, func(o *operator) {
+		o.up(3)
+		o.run("node", "remove", "coordinator-3")
+		o.awaitProblems("too_few_coordinators").exits(1)
+	})
 }
 
 func TestALowLimitOnOpenFilesIsRefused(t *testing.T) {
@@ -87,42 +90,44 @@ func TestALowLimitOnOpenFilesIsRefused(t *testing.T) {
 }
 
 func TestADrainIsRefusedIfMaintenanceCountsOnItsWitness(t *testing.T) {
-	o := newOperator(t)
-	members, idle := o.upWitnessed()
-	o.run("node", "maintain", members[0])
-	o.run("node", "maintain", idle[0])
-	o.fail("node", "drain", idle[1]).says(members[0], idle[0], "end that maintenance")
-	o.run("node", "maintain", idle[0], "--end")
-	o.run("node", "drain", idle[1])
+	simulate(t, func(o *operator) {
+		members, idle := o.upWitnessed()
+		o.run("node", "maintain", members[0])
+		o.run("node", "maintain", idle[0])
+		o.fail("node", "drain", idle[1]).says(members[0], idle[0], "end that maintenance")
+		o.run("node", "maintain", idle[0], "--end")
+		o.run("node", "drain", idle[1])
+	})
 }
 
 func TestCheckingMaintenanceChangesNothingAndIsNotAudited(t *testing.T) {
-	o := newOperator(t)
-	o.up(3)
-	admin := o.adminAPI()
-	check := func(action api.ChangeNodeRequest_Action) error {
-		_, err := admin.ChangeNode(o.ctx, &api.ChangeNodeRequest{Action: action, Name: "node-1", MaintenanceMs: time.Hour.Milliseconds(), CheckOnly: true})
-		return err
-	}
-	if err := check(api.ChangeNodeRequest_ACTION_MAINTAIN); api.ReasonOf(err) != api.Reason_REASON_REFUSED {
-		t.Errorf("checking a node that is not under maintenance gave %v", err)
-	}
-	if err := check(api.ChangeNodeRequest_ACTION_DRAIN); api.ReasonOf(err) != api.Reason_REASON_INVALID {
-		t.Errorf("a drain that would not be audited gave %v", err)
-	}
-	o.run("node", "maintain", "node-1")
-	o.must(check(api.ChangeNodeRequest_ACTION_MAINTAIN))
+	simulate(t, func(o *operator) {
+		o.up(3)
+		admin := o.adminAPI()
+		check := func(action api.ChangeNodeRequest_Action) error {
+			_, err := admin.ChangeNode(o.ctx, &api.ChangeNodeRequest{Action: action, Name: "node-1", MaintenanceMs: time.Hour.Milliseconds(), CheckOnly: true})
+			return err
+		}
+		if err := check(api.ChangeNodeRequest_ACTION_MAINTAIN); api.ReasonOf(err) != api.Reason_REASON_REFUSED {
+			o.Errorf("checking a node that is not under maintenance gave %v", err)
+		}
+		if err := check(api.ChangeNodeRequest_ACTION_DRAIN); api.ReasonOf(err) != api.Reason_REASON_INVALID {
+			o.Errorf("a drain that would not be audited gave %v", err)
+		}
+		o.run("node", "maintain", "node-1")
+		o.must(check(api.ChangeNodeRequest_ACTION_MAINTAIN))
 
-	var logs []byte
-	for _, name := range allCoordinators {
-		text, err := os.ReadFile(o.processes().LogFile(name))
-		o.must(err)
-		logs = append(logs, text...)
-	}
-	announced, checked := bytes.Contains(logs, []byte("ACTION_MAINTAIN")), bytes.Contains(logs, []byte("check_only"))
-	if !announced || checked {
-		t.Errorf("the announcement was logged: %v; a check was logged: %v", announced, checked)
-	}
+		var logs []byte
+		for _, name := range allCoordinators {
+			text, err := os.ReadFile(o.processes().LogFile(name))
+			o.must(err)
+			logs = append(logs, text...)
+		}
+		announced, checked := bytes.Contains(logs, []byte("ACTION_MAINTAIN")), bytes.Contains(logs, []byte("check_only"))
+		if !announced || checked {
+			o.Errorf("the announcement was logged: %v; a check was logged: %v", announced, checked)
+		}
+	})
 }
 
 func TestMaintenanceWaitsForAPlanThatIsBeingWritten(t *testing.T) {

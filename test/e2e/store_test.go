@@ -3,8 +3,12 @@ package e2e
 import (
 	"errors"
 	"net"
+	"net/http"
+	"net/http/httputil"
+	"net/url"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync"
 
 	"github.com/longshore-db/longshore/internal/lab/emulator"
@@ -35,8 +39,8 @@ func (g gated) Open(bucket, key string) (emulator.Object, error) {
 
 func (o *operator) newStore() *store {
 	root := emulator.Dir(filepath.Join(o.work, "store"))
-	l, err := net.Listen("tcp", "127.0.0.1:0")
-	o.must(errors.Join(err, os.Mkdir(string(root), 0o700), root.MakeBucket(bucket)))
+	l := o.listen()
+	o.must(errors.Join(os.MkdirAll(string(root), 0o700), root.MakeBucket(bucket)))
 	s := &store{endpoint: "http://" + l.Addr().String(), dir: filepath.Join(string(root), bucket)}
 	s.Server = emulator.New(gated{root, &s.gates}, emulator.Config{})
 	served := make(chan error)
@@ -46,6 +50,33 @@ func (o *operator) newStore() *store {
 		o.must(errors.Join(s.Close(), <-served))
 	})
 	return s
+}
+
+// listen takes a free port that the cluster can reach.
+func (o *operator) listen() net.Listener {
+	if o.simulated != nil {
+		return o.simulated.Network.NewHost().NewProgram().Listen(80)
+	}
+	l, err := net.Listen("tcp", "127.0.0.1:0")
+	o.must(err)
+	return l
+}
+
+// proxy returns a handler that passes requests on to the store.
+func (o *operator) proxy() *httputil.ReverseProxy {
+	target, err := url.Parse(o.store.endpoint)
+	o.must(err)
+	proxy := httputil.NewSingleHostReverseProxy(target)
+	proxy.Transport = &http.Transport{DialContext: o.dial}
+	return proxy
+}
+
+// through returns a URL of s at which a gateway answers.
+func (o *operator) through(s sample, gateway http.Handler) string {
+	l, server := o.listen(), &http.Server{Handler: gateway}
+	go func() { _ = server.Serve(l) }() // ends with the test
+	o.Cleanup(func() { o.must(server.Close()) })
+	return strings.Replace(s.url, o.store.endpoint, "http://"+l.Addr().String(), 1)
 }
 
 func (s *store) url(prefix string) string {

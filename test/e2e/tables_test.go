@@ -8,77 +8,80 @@ import (
 )
 
 func TestCheckARestoreAndSwapItIn(t *testing.T) {
-	o := newOperator(t)
-	s := o.importData("b", tiny)
-	o.up(3)
-	o.run("table", "create", "users")
-	o.fail("table", "create", "users").says("users")
-	o.run("put", "users", "stray", "old")
-	o.run("put", "users", "2", "old")
-	o.run("delete", "users", "2") // a marker that must not hide the restored pair
-	stale := o.client()
-	_, err := stale.Get(o.ctx, "users", []byte("stray"))
-	o.must(err)
+	simulate(t, func(o *operator) {
+		s := o.importData("b", tiny)
+		o.up(3)
+		o.run("table", "create", "users")
+		o.fail("table", "create", "users").says("users")
+		o.run("put", "users", "stray", "old")
+		o.run("put", "users", "2", "old")
+		o.run("delete", "users", "2") // a marker that must not hide the restored pair
+		stale := o.client()
+		_, err := stale.Get(o.ctx, "users", []byte("stray"))
+		o.must(err)
 
-	o.restore(s.url, "--prefix", "new/")
-	o.fail("table", "rename", "new/users", "users").says("users")
-	o.fail("table", "rename", "nothing", "other").says("no such table")
-	o.fail("table", "drop", "nothing").says("no such table")
-	o.run("table", "rename", "users", "old/users")
-	o.run("table", "rename", "new/users", "users")
-	o.fail("get", "new/users", "2").says("no such table")
-	got, err := o.scan(stale, "users")
-	o.must(err)
-	o.must(compare("users", got, tiny["users"]))
-	o.run("get", "old/users", "stray").prints("old\n")
+		o.restore(s.url, "--prefix", "new/")
+		o.fail("table", "rename", "new/users", "users").says("users")
+		o.fail("table", "rename", "nothing", "other").says("no such table")
+		o.fail("table", "drop", "nothing").says("no such table")
+		o.run("table", "rename", "users", "old/users")
+		o.run("table", "rename", "new/users", "users")
+		o.fail("get", "new/users", "2").says("no such table")
+		got, err := o.scan(stale, "users")
+		o.must(err)
+		o.must(compare("users", got, tiny["users"]))
+		o.run("get", "old/users", "stray").prints("old\n")
 
-	o.run("table", "drop", "old/users")
-	o.run("table", "drop", "new/orders")
-	o.run("table", "create", "new/orders")
-	o.run("table", "drop", "users")
-	o.restore(s.url, "--tables", "users")
-	o.awaitShape()
-	o.checkData(contents{"users": tiny["users"], "new/orders": {}, "new/empty": {}})
+		o.run("table", "drop", "old/users")
+		o.run("table", "drop", "new/orders")
+		o.run("table", "create", "new/orders")
+		o.run("table", "drop", "users")
+		o.restore(s.url, "--tables", "users")
+		o.awaitShape()
+		o.checkData(contents{"users": tiny["users"], "new/orders": {}, "new/empty": {}})
+	})
 }
 
 func TestATableThatIsBeingRestoredCannotBeChanged(t *testing.T) {
-	o := newOperator(t)
-	s := o.generate("b", small)
-	o.up(3)
-	restore := o.startHeld(s)
-	o.fail("table", "create", s.largest())
-	o.fail("table", "drop", s.largest()).says("being restored")
-	o.fail("table", "rename", s.largest(), "other").says("being restored")
+	simulate(t, func(o *operator) {
+		s := o.generate("b", small)
+		o.up(3)
+		restore := o.startHeld(s)
+		o.fail("table", "create", s.largest())
+		o.fail("table", "drop", s.largest()).says("being restored")
+		o.fail("table", "rename", s.largest(), "other").says("being restored")
 
-	// One that is already reported is the operator's, and the job must not bring it back.
-	ready := o.tablesIn("ready")[0]
-	o.run("table", "drop", ready)
-	delete(s.contents, ready)
-	o.kill()
-	o.up(3)
-	o.finishHeld()
-	o.succeeds(restore)
-	o.checkData(s.contents)
+		// One that is already reported is the operator's, and the job must not bring it back.
+		ready := o.tablesIn("ready")[0]
+		o.run("table", "drop", ready)
+		delete(s.contents, ready)
+		o.kill()
+		o.up(3)
+		o.finishHeld()
+		o.succeeds(restore)
+		o.checkData(s.contents)
+	})
 }
 
 func TestManyCreatedTablesShareAShard(t *testing.T) {
-	o := newOperator(t)
-	o.up(4)
-	want := contents{}
-	for batch := range 5 {
-		var commands []*command
-		for i := range 8 {
-			name := fmt.Sprint("t", batch, i)
-			commands, want[name] = append(commands, o.start("table", "create", name)), map[string]string{}
+	simulate(t, func(o *operator) {
+		o.up(4)
+		want := contents{}
+		for batch := range 5 {
+			var commands []*command
+			for i := range 8 {
+				name := fmt.Sprint("t", batch, i)
+				commands, want[name] = append(commands, o.start("table", "create", name)), map[string]string{}
+			}
+			for _, c := range commands {
+				c.exits(0)
+			}
 		}
-		for _, c := range commands {
-			c.exits(0)
+		if shards := o.shards(); len(shards) != 1 {
+			o.Errorf("the shards are %v, want one", shards)
 		}
-	}
-	if shards := o.shards(); len(shards) != 1 {
-		t.Errorf("the shards are %v, want one", shards)
-	}
-	o.checkData(want)
+		o.checkData(want)
+	})
 }
 
 func TestShardsSplitUnderLoadBesideARestore(t *testing.T) {
@@ -106,48 +109,50 @@ func TestShardsSplitUnderLoadBesideARestore(t *testing.T) {
 }
 
 func TestAnOversizedFileIsSplitAfterItsRestore(t *testing.T) {
-	o := newOperator(t)
-	want := contents{"t": {}}
-	for i := range 1600 {
-		want["t"][fmt.Sprint(i)] = noise(uint64(i), 10<<10)
-	}
-	s := o.importData("b", want, "--file-size", "64MiB")
-	o.must(unless(len(s.files["t"]) == 1, "the files are %v", s.files))
-	o.up(4)
-	o.restore(s.url, "--shard-size", "2MiB")
-	for _, s := range o.shards() {
-		o.must(unless(s.StoredBytes <= 3*mib, "%+v is too large", s))
-	}
-	o.checkShape()
-	o.checkData(want)
+	simulate(t, func(o *operator) {
+		want := contents{"t": {}}
+		for i := range 1600 {
+			want["t"][fmt.Sprint(i)] = noise(uint64(i), 10<<10)
+		}
+		s := o.importData("b", want, "--file-size", "64MiB")
+		o.must(unless(len(s.files["t"]) == 1, "the files are %v", s.files))
+		o.up(4)
+		o.restore(s.url, "--shard-size", "2MiB")
+		for _, s := range o.shards() {
+			o.must(unless(s.StoredBytes <= 3*mib, "%+v is too large", s))
+		}
+		o.checkShape()
+		o.checkData(want)
+	})
 }
 
 func TestAHundredTinyRestores(t *testing.T) {
-	o := newOperator(t)
-	want := contents{}
-	for i := range 100 {
-		want[fmt.Sprint("t", i)] = map[string]string{"k": noise(uint64(i), 30<<10)}
-	}
-	s := o.importData("b", want)
-	o.up(5)
-	names := want.names()
-	for _, name := range names[:10] {
-		o.restore(s.url, "--tables", name)
+	simulate(t, func(o *operator) {
+		want := contents{}
+		for i := range 100 {
+			want[fmt.Sprint("t", i)] = map[string]string{"k": noise(uint64(i), 30<<10)}
+		}
+		s := o.importData("b", want)
+		o.up(5)
+		names := want.names()
+		for _, name := range names[:10] {
+			o.restore(s.url, "--tables", name)
+			o.checkShape()
+		}
+		// Together, the rest take less time and are no easier.
+		for batch := range 9 {
+			var restores []*command
+			for _, name := range names[10*batch+10:][:10] {
+				restores = append(restores, o.startRestore(s.url, "--tables", name))
+			}
+			for _, restore := range restores {
+				o.succeeds(restore)
+			}
+		}
 		o.checkShape()
-	}
-	// Together, the rest take less time and are no easier.
-	for batch := range 9 {
-		var restores []*command
-		for _, name := range names[10*batch+10:][:10] {
-			restores = append(restores, o.startRestore(s.url, "--tables", name))
-		}
-		for _, restore := range restores {
-			o.succeeds(restore)
-		}
-	}
-	o.checkShape()
-	o.checkData(want)
-	o.awaitDisk(3*o.storedBytes(s, names...)*3/2, nodeNames(5)...)
+		o.checkData(want)
+		o.awaitDisk(3*o.storedBytes(s, names...)*3/2, nodeNames(5)...)
+	})
 }
 
 func TestDroppingNineTablesInTen(t *testing.T) {
@@ -183,14 +188,15 @@ func TestDroppingNineTablesInTen(t *testing.T) {
 }
 
 func TestDroppingEverythingFreesTheDisk(t *testing.T) {
-	o := newOperator(t)
-	s := o.restored(3, gen.Config{Tables: 3, Files: 30, Bytes: 12 * mib, Seed: 5})
-	for _, name := range s.names() {
-		o.run("table", "drop", name)
-	}
-	o.awaitDisk(0, nodeNames(3)...)
-	o.awaitShape()
-	o.restore(s.url)
-	o.checkShape()
-	o.checkData(s.contents)
+	simulate(t, func(o *operator) {
+		s := o.restored(3, gen.Config{Tables: 3, Files: 30, Bytes: 12 * mib, Seed: 5})
+		for _, name := range s.names() {
+			o.run("table", "drop", name)
+		}
+		o.awaitDisk(0, nodeNames(3)...)
+		o.awaitShape()
+		o.restore(s.url)
+		o.checkShape()
+		o.checkData(s.contents)
+	})
 }

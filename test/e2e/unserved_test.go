@@ -5,9 +5,6 @@ import (
 	"io"
 	"math/rand/v2"
 	"net/http"
-	"net/http/httptest"
-	"net/http/httputil"
-	"net/url"
 	"os"
 	"path"
 	"strings"
@@ -68,42 +65,40 @@ var manners = []manner{
 }
 
 func TestFilesThatAreNotServedInAnyMannerHoldUpOnlyTheirTables(t *testing.T) {
-	o := newOperator(t)
-	s := o.generate("b", medium)
-	failing, tables := map[string]http.HandlerFunc{}, s.names()
-	for i, fail := range manners {
-		files := s.files[tables[3*i]]
-		data, err := os.ReadFile(s.path(files[len(files)-1]))
-		o.must(err)
-		failing[path.Base(files[len(files)-1])] = func(w http.ResponseWriter, r *http.Request) { fail(w, r, string(data)) }
-	}
-	store, err := url.Parse(o.store.endpoint)
-	o.must(err)
-	var cured atomic.Bool
-	proxy := httputil.NewSingleHostReverseProxy(store)
-	gateway := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if fail := failing[path.Base(r.URL.Path)]; fail != nil && !cured.Load() {
-			fail(w, r)
-		} else {
-			proxy.ServeHTTP(w, r)
+	simulate(t, func(o *operator) {
+		s := o.generate("b", medium)
+		failing, tables := map[string]http.HandlerFunc{}, s.names()
+		for i, fail := range manners {
+			files := s.files[tables[3*i]]
+			data, err := os.ReadFile(s.path(files[len(files)-1]))
+			o.must(err)
+			failing[path.Base(files[len(files)-1])] = func(w http.ResponseWriter, r *http.Request) { fail(w, r, string(data)) }
 		}
-	}))
-	t.Cleanup(gateway.Close)
+		var cured atomic.Bool
+		proxy := o.proxy()
+		gateway := o.through(s, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if fail := failing[path.Base(r.URL.Path)]; fail != nil && !cured.Load() {
+				fail(w, r)
+			} else {
+				proxy.ServeHTTP(w, r)
+			}
+		}))
 
-	o.up(3)
-	restore := o.startRestore(strings.Replace(s.url, o.store.endpoint, gateway.URL, 1), "--id", "j")
-	o.awaitJob("j", func(j job) bool {
-		return j.TablesDone == len(tables)-len(manners) && pausedFor(fmt.Sprint(len(manners), " of ", len(tables), " tables wait"))(j)
+		o.up(3)
+		restore := o.startRestore(gateway, "--id", "j")
+		o.awaitJob("j", func(j job) bool {
+			return j.TablesDone == len(tables)-len(manners) && pausedFor(fmt.Sprint(len(manners), " of ", len(tables), " tables wait"))(j)
+		})
+		listing := o.run("tables")
+		for file := range failing {
+			listing.shows(file)
+		}
+		o.run("job", "show", "j").shows(" 0 throttled")
+		if progress := restore.stderr.String(); strings.Contains(progress, "throttling") {
+			o.Errorf("the job blames throttling: %s", progress)
+		}
+		cured.Store(true)
+		o.succeeds(restore)
+		o.checkData(s.contents)
 	})
-	listing := o.run("tables")
-	for file := range failing {
-		listing.shows(file)
-	}
-	o.run("job", "show", "j").shows(" 0 throttled")
-	if progress := restore.stderr.String(); strings.Contains(progress, "throttling") {
-		t.Errorf("the job blames throttling: %s", progress)
-	}
-	cured.Store(true)
-	o.succeeds(restore)
-	o.checkData(s.contents)
 }

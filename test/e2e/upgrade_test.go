@@ -233,7 +233,7 @@ func (o *operator) createTables(n int) contents {
 // failNoRequest writes new keys into each table and reads them back, until stop is called, and adds them to want.
 // Unlike keepBusy it repeats nothing and keeps the client's default timeout, so any error fails the test.
 func (o *operator) failNoRequest(want contents) (stop func()) {
-	c, err := client.Open(o.dir)
+	c, err := client.Open(o.dir, client.WithDialer(o.dial))
 	o.must(err)
 	var stopped atomic.Bool
 	var clients sync.WaitGroup

@@ -9,20 +9,21 @@ import (
 )
 
 func TestVerifyWaitsForAnAbsentNodeOnlyOnce(t *testing.T) {
-	o := newOperator(t)
-	s := o.generate("b", gen.FixedFiles(40, 48*mib, 1200<<10, 1))
-	o.up(3)
-	o.restore(s.url, "--shard-size", "1200KiB")
-	o.kill("node-1")
-	// Waiting for each shard, three at a time, takes at least 15 s for every three.
-	shards := len(o.shards())
-	ctx, cancel := context.WithTimeout(o.ctx, time.Duration(shards/3-1)*15*time.Second)
-	defer cancel()
-	verify := o.start("verify")
-	for verify.running() {
-		if time.Sleep(100 * time.Millisecond); ctx.Err() != nil {
-			t.Fatalf("it has waited for each of the %d shards", shards)
+	simulate(t, func(o *operator) {
+		s := o.generate("b", gen.FixedFiles(40, 48*mib, 1200<<10, 1))
+		o.up(3)
+		o.restore(s.url, "--shard-size", "1200KiB")
+		o.kill("node-1")
+		// Waiting for each shard, three at a time, takes at least 15 s for every three.
+		shards := len(o.shards())
+		ctx, cancel := context.WithTimeout(o.ctx, time.Duration(shards/3-1)*15*time.Second)
+		defer cancel()
+		verify := o.start("verify")
+		for verify.running() {
+			if time.Sleep(100 * time.Millisecond); ctx.Err() != nil {
+				o.Fatalf("it has waited for each of the %d shards", shards)
+			}
 		}
-	}
-	verify.exits(1).shows("node-1")
+		verify.exits(1).shows("node-1")
+	})
 }

@@ -49,21 +49,22 @@ func TestTheManualsServiceStartsDuringARestore(t *testing.T) {
 }
 
 func TestTableWait(t *testing.T) {
-	o := newOperator(t)
-	s := o.tenants()
-	o.up(3)
-	o.run("cert", "issue", "--role", "client", "--to", "app")
-	o.fail("table", "wait", "acme/*", "--timeout", "300ms", "--cluster", "app").says("gave up", "not ready")
-	o.fail("table", "wait", "").says("empty")
+	simulate(t, func(o *operator) {
+		s := o.tenants()
+		o.up(3)
+		o.run("cert", "issue", "--role", "client", "--to", "app")
+		o.fail("table", "wait", "acme/*", "--timeout", "300ms", "--cluster", "app").says("gave up", "not ready")
+		o.fail("table", "wait", "").says("empty")
 
-	repair := o.edit(s.path(s.lastFile()), flipABit)
-	wait := o.start("table", "wait", "acme/*", "--cluster", "app")
-	o.fail("restore", s.url, "--id", "j")
-	wait.exits(1).says("has failed in job j")
-	repair()
-	o.run("job", "resume", "j")
-	o.run("table", "wait", "acme/*", "--cluster", "app").prints("Ready: 2 tables.\n")
-	o.checkExport(s.contents)
+		repair := o.edit(s.path(s.lastFile()), flipABit)
+		wait := o.start("table", "wait", "acme/*", "--cluster", "app")
+		o.fail("restore", s.url, "--id", "j")
+		wait.exits(1).says("has failed in job j")
+		repair()
+		o.run("job", "resume", "j")
+		o.run("table", "wait", "acme/*", "--cluster", "app").prints("Ready: 2 tables.\n")
+		o.checkExport(s.contents)
+	})
 }
 
 // callsOf returns how often the leading coordinator has served a method of the Directory.
@@ -78,36 +79,37 @@ func (o *operator) callsOf(method string) (calls int) {
 }
 
 func TestClientsThatWaitAndRetrySpareTheLeader(t *testing.T) {
-	o := newOperator(t)
-	s := o.tenants()
-	o.up(3)
-	o.run("restore", s.url, "--id", "j", "--rate-limit", "1kB/s", "--detach")
-	c := o.client()
-	get := func() error { _, err := c.Get(o.ctx, "acme/orders", []byte("1001")); return err }
-	o.eventually(func() error { return unless(errors.Is(get(), client.ErrBeingRestored), "the table is not planned yet") })
+	simulate(t, func(o *operator) {
+		s := o.tenants()
+		o.up(3)
+		o.run("restore", s.url, "--id", "j", "--rate-limit", "1kB/s", "--detach")
+		c := o.client()
+		get := func() error { _, err := c.Get(o.ctx, "acme/orders", []byte("1001")); return err }
+		o.eventually(func() error { return unless(errors.Is(get(), client.ErrBeingRestored), "the table is not planned yet") })
 
-	var waiters sync.WaitGroup
-	for range 500 {
-		waiters.Go(func() {
-			if _, err := c.WaitTables(o.ctx, "acme/*"); err != nil {
-				t.Error(err)
-			} else if err := get(); err != nil {
-				t.Errorf("after the wait: %v", err)
-			}
-		})
-	}
-	const retries = 30
-	for range retries {
-		if err := get(); !errors.Is(err, client.ErrBeingRestored) {
-			t.Error(err)
+		var waiters sync.WaitGroup
+		for range 500 {
+			waiters.Go(func() {
+				if _, err := c.WaitTables(o.ctx, "acme/*"); err != nil {
+					o.Error(err)
+				} else if err := get(); err != nil {
+					o.Errorf("after the wait: %v", err)
+				}
+			})
 		}
-	}
-	if calls := o.callsOf("Locate"); calls > retries/2 {
-		t.Errorf("%d retries made %d look-ups at the leader", retries, calls)
-	}
-	o.run("job", "limit", "j", "0")
-	waiters.Wait()
-	if waits, asks := o.callsOf("WaitTables"), o.callsOf("ListServers"); waits > 0 || asks > 5 {
-		t.Errorf("the leader served %d waits, and named nodes %d times", waits, asks)
-	}
+		const retries = 30
+		for range retries {
+			if err := get(); !errors.Is(err, client.ErrBeingRestored) {
+				o.Error(err)
+			}
+		}
+		if calls := o.callsOf("Locate"); calls > retries/2 {
+			o.Errorf("%d retries made %d look-ups at the leader", retries, calls)
+		}
+		o.run("job", "limit", "j", "0")
+		waiters.Wait()
+		if waits, asks := o.callsOf("WaitTables"), o.callsOf("ListServers"); waits > 0 || asks > 5 {
+			o.Errorf("the leader served %d waits, and named nodes %d times", waits, asks)
+		}
+	})
 }

@@ -54,38 +54,39 @@ func (o *operator) awaitSixthWitnesses() {
 
 // Each zone is lost as soon as every shard has its three copies again, with no time allowed for witnesses.
 func TestEachZoneMayBeLostInTurnAfterANodeWasDestroyed(t *testing.T) {
-	o := newOperator(t)
-	s := o.generate("b", manyShards)
-	o.up(3*zoneSize, "--zones", "3")
-	restore := o.startHeld(s, "--shard-size", "2MiB")
-	destroyed := o.inZone("zone-1", "node")[0]
-	o.kill(destroyed)
-	o.finishHeld()
-	o.succeeds(restore)
+	simulate(t, func(o *operator) {
+		s := o.generate("b", manyShards)
+		o.up(3*zoneSize, "--zones", "3")
+		restore := o.startHeld(s, "--shard-size", "2MiB")
+		destroyed := o.inZone("zone-1", "node")[0]
+		o.kill(destroyed)
+		o.finishHeld()
+		o.succeeds(restore)
 
-	for i := range 3 {
-		zone := fmt.Sprint("zone-", i+1)
-		lost := slices.DeleteFunc(o.inZone(zone, "node", "coordinator"), func(name string) bool { return name == destroyed })
-		o.kill(lost...)
-		for table, pairs := range s.contents {
-			o.run("put", table, "without", zone)
-			pairs["without"] = zone
+		for i := range 3 {
+			zone := fmt.Sprint("zone-", i+1)
+			lost := slices.DeleteFunc(o.inZone(zone, "node", "coordinator"), func(name string) bool { return name == destroyed })
+			o.kill(lost...)
+			for table, pairs := range s.contents {
+				o.run("put", table, "without", zone)
+				pairs["without"] = zone
+			}
+			o.checkExport(s.contents)
+			o.awaitSixthWitnesses()
+			for _, name := range lost {
+				o.must(o.processes().Start(name))
+			}
+			o.eventually(func() error {
+				troubled := slices.DeleteFunc(o.shards(), func(s shard) bool { return s.State == "serving" && s.Note == "" })
+				return unless(len(troubled) == 0, "after %s returned, some shards are %v", zone, troubled)
+			})
+			o.must(o.poll(30*time.Second, func() error {
+				status := o.start("status", "--json")
+				status.status()
+				said := status.stdout.String() // an answer from the leader names the destroyed node
+				return unless(strings.Contains(said, "node_away") && !strings.Contains(said, "zone_needed"), "after %s returned, %s", zone, status)
+			}))
 		}
-		o.checkExport(s.contents)
-		o.awaitSixthWitnesses()
-		for _, name := range lost {
-			o.must(o.processes().Start(name))
-		}
-		o.eventually(func() error {
-			troubled := slices.DeleteFunc(o.shards(), func(s shard) bool { return s.State == "serving" && s.Note == "" })
-			return unless(len(troubled) == 0, "after %s returned, some shards are %v", zone, troubled)
-		})
-		o.must(o.poll(30*time.Second, func() error {
-			status := o.start("status", "--json")
-			status.status()
-			said := status.stdout.String() // an answer from the leader names the destroyed node
-			return unless(strings.Contains(said, "node_away") && !strings.Contains(said, "zone_needed"), "after %s returned, %s", zone, status)
-		}))
-	}
-	o.checkData(s.contents)
+		o.checkData(s.contents)
+	})
 }

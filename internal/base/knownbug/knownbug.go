@@ -64,13 +64,12 @@ func listed() ([]string, error) {
 	return titles, nil
 }
 
-// moduleRoot returns the nearest folder at or above the working one that has a go.mod.
+// startedIn is the folder of the package under test, which a test may leave.
+var startedIn, _ = os.Getwd()
+
+// moduleRoot returns the nearest folder at or above that one that has a go.mod.
 func moduleRoot() (string, error) {
-	dir, err := os.Getwd()
-	if err != nil {
-		return "", err
-	}
-	for ; dir != filepath.Dir(dir); dir = filepath.Dir(dir) {
+	for dir := startedIn; dir != filepath.Dir(dir); dir = filepath.Dir(dir) {
 		if _, err := os.Stat(filepath.Join(dir, "go.mod")); err == nil {
 			return dir, nil
 		}
