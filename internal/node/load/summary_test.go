@@ -4,15 +4,12 @@ import (
 	"bytes"
 	"strings"
 	"testing"
-
-	"github.com/longshore-db/longshore/internal/version"
 )
 
 func TestEveryReplicaKeepsItsFilesSummaries(t *testing.T) {
 	w := newWorld(t)
 	s := w.shard(1, 1, 3, 40)
 	for _, n := range []*node{w.node(1), w.node(2)} {
-		must(t, n.Engine.MarkFormat(version.Newest))
 		n.load(s)
 		view, err := n.seal(s).View()
 		must(t, err)

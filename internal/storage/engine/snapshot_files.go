@@ -35,7 +35,7 @@ func (v *View) sendFiles(ctx context.Context, out *frameWriter, files []*pebble.
 		if err := out.frame(frameFile, slices.Concat(binary.BigEndian.AppendUint32(header, uint32(len(first))), first, last)); err != nil {
 			return err
 		}
-		if summary := summaryOf(file); summary != nil { // then the whole cluster knows summaryFormat
+		if summary := summaryOf(file); summary != nil {
 			payload, _ := binary.Append(nil, binary.BigEndian, summary) // its size is fixed
 			if err := out.frame(frameFileSummary, payload); err != nil {
 				return err

@@ -24,7 +24,6 @@ func receiveCopy(t *testing.T, view *View) (*Lease, vfs.FS) {
 	check(t, view.Stream(t.Context(), &stream))
 	disk := vfs.NewMem()
 	e := openSwept(t, disk)
-	check(t, e.MarkFormat(view.engine.Format()))
 	check(t, must(e.Claim(view.Span())).Install(must(e.Stage(t.Context(), &stream, space.Loads))))
 	check(t, e.Close())
 	return must(open(t, testConfig(disk)).Claim(view.Span())), disk

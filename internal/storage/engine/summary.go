@@ -11,9 +11,6 @@ import (
 	"github.com/longshore-db/longshore/internal/base/keys"
 )
 
-// summaryFormat is the first format in which an attached file's name may end in a summary.
-const summaryFormat = 4
-
 // A Summary is what a restore has verified about a data file. It lets a backup store the file again without
 // decoding it or computing its SHA-256.
 //

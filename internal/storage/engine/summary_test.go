@@ -14,10 +14,9 @@ import (
 	"github.com/longshore-db/longshore/internal/base/keys"
 )
 
-// summarized attaches three files of 1,000 pairs, with their summaries, on a disk of some format.
-func summarized(t *testing.T, fs vfs.FS, format uint32) (*Lease, []File) {
+// summarized attaches three files of 1,000 pairs, with their summaries.
+func summarized(t *testing.T, fs vfs.FS) (*Lease, []File) {
 	e, data := openSwept(t, fs), randomTables(1, 1, 1, 3000, 20)
-	check(t, e.MarkFormat(format))
 	packed, _ := backupFiles(data, 1000)
 	pack, files := newPack(e, data, 1000)
 	for i, f := range files {
@@ -39,7 +38,7 @@ func summarizedFiles(t *testing.T, lease *Lease) (files []UnchangedFile) {
 }
 
 func TestASummaryOutlastsAMoveAndARestart(t *testing.T) {
-	lease, attached := summarized(t, vfs.NewMem(), summaryFormat)
+	lease, attached := summarized(t, vfs.NewMem())
 	moved, _ := receiveCopy(t, must(lease.View()))
 	files := summarizedFiles(t, moved)
 	if len(files) != len(attached) {
@@ -64,7 +63,7 @@ func TestAFileThatIsCutOrWrittenHasNoSummary(t *testing.T) {
 			"drop":   func(l *Lease) []*Lease { return must([]*Lease{l}, l.Drop(keys.Span{Start: key, End: successor(key)})) },
 			"delete": func(l *Lease) []*Lease { return must([]*Lease{l}, l.Delete(key)) },
 		} {
-			lease, attached := summarized(t, vfs.NewMem(), summaryFormat)
+			lease, attached := summarized(t, vfs.NewMem())
 			var left []Summary
 			for _, part := range change(lease) {
 				for _, f := range summarizedFiles(t, part) {
@@ -81,7 +80,7 @@ func TestAFileThatIsCutOrWrittenHasNoSummary(t *testing.T) {
 func TestASummaryShowsDamageAnywhereInItsFile(t *testing.T) {
 	for _, share := range []float64{0, 0.5, 0.9999} {
 		fs := vfs.NewMem()
-		lease, _ := summarized(t, fs, summaryFormat)
+		lease, _ := summarized(t, fs)
 		files, failures := summarizedFiles(t, lease), 0
 		pack := must(fs.OpenReadWrite(filesIn(fs, packDir, packSuffix)[0], vfs.WriteCategoryUnspecified))
 		at, b := int64(share*float64(must(pack.Stat()).Size())), []byte{0}
@@ -96,11 +95,5 @@ func TestASummaryShowsDamageAnywhereInItsFile(t *testing.T) {
 		if failures != 1 {
 			t.Errorf("with a bit flipped at %d, %d files fail", at, failures)
 		}
-	}
-}
-
-func TestADiskOfAnEarlierFormatGetsNoSummaries(t *testing.T) {
-	if lease, _ := summarized(t, vfs.NewMem(), summaryFormat-1); len(summarizedFiles(t, lease)) > 0 {
-		t.Error("an earlier release could not read the files' names")
 	}
 }
