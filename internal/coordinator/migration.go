@@ -31,6 +31,10 @@ var migrateCommand = &pb.Command{Kind: &pb.Command_Migrate{Migrate: true}}
 func (l *leader) migrateInFullStop() {
 	defer l.resign()
 	for logged := ""; ; {
+		if err := l.checkFullStop(); err != nil {
+			l.versions.Stop(err)
+			return
+		}
 		unlock := l.rlock()
 		waiting := l.awaitedNodes()
 		unlock()
@@ -54,6 +58,18 @@ func (l *leader) migrateInFullStop() {
 			return
 		}
 	}
+}
+
+// checkFullStop fails if this coordinator has joined a cluster that an earlier release still runs, and would hold that up.
+// One with an empty folder can, since it learns the cluster's version only from the log.
+func (l *leader) checkFullStop() error {
+	for _, seat := range l.quorum.Answering() {
+		if stated := l.pool.Versions(seat.Address); stated != nil && stated.Newest < version.Migrating {
+			return fmt.Errorf("%s: %s runs an earlier release, and a cluster below version %d needs one full stop; "+
+				"stop every process and then start them all with the same release (see docs/upgrade.md)", version.Incompatible, seat.Name, version.Oldest)
+		}
+	}
+	return nil
 }
 
 // migrateInService migrates a catalog that the fifth release took to version 5, once the next upgrade is finished.

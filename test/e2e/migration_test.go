@@ -107,6 +107,26 @@ func TestUpgradeFromBeforeVersion5(t *testing.T) {
 	}
 }
 
+func TestAnEmptyCoordinatorOfThisReleaseDoesNotHoldUpAClusterAtVersion4(t *testing.T) {
+	o := newOperator(t)
+	fourth, fifth := o.withRelease(fourthRelease), o.withRelease(fifthRelease)
+	fourth.upWithValue("old")
+	o.kill()
+	fifth.up(3)
+	o.loseDisks("coordinator-1")
+	o.launch("coordinator-1")
+	fifth.awaitRejoined("coordinator-1")
+	const refusal = "needs one full stop"
+	for i := 0; !o.hasLogged("coordinator-1", refusal); i++ { // until it has been elected
+		o.restartWith(fifth.program, allCoordinators[1+i%2])
+		o.eventually(func() error {
+			return unless(fifth.start("status").status() == 0 || o.hasLogged("coordinator-1", refusal), "a process is away")
+		})
+	}
+	o.restartWith(fifth.program, "coordinator-1")
+	fifth.retry("table", "create", "afterwards")
+}
+
 func TestAFolderThatMissedTheMigrationIsRefusedAndCanBeExported(t *testing.T) {
 	o, want := newOperator(t), contents{}
 	old := o.withRelease(fourthRelease)
@@ -222,7 +242,7 @@ func TestAShardThatMissedAMergeOfTheFourthReleaseWaitsToBeRecovered(t *testing.T
 
 func TestAShardThatMissedARenameOfTheFourthReleaseTakesNoWritesForTheNewTable(t *testing.T) {
 	t.Parallel()
-	for name, inCheckpoint := range map[string]bool{"in the log": false, "in a checkpoint": true} {
+	for name, checkpointBy := range map[string]string{"in the log": "", "in a checkpoint": fourthRelease, "in an appendix": fifthRelease} {
 		t.Run(name, func(t *testing.T) {
 			o := newOperator(t)
 			old := o.withRelease(fourthRelease)
@@ -231,7 +251,13 @@ func TestAShardThatMissedARenameOfTheFourthReleaseTakesNoWritesForTheNewTable(t 
 			o.must(o.write(idle, want["archive"], "t", "early", "v"))
 			o.upgradeWithNodesRolledBack(old, func() {
 				old.run("table", "rename", "t", "archive")
-				if old.run("table", "create", "t"); inCheckpoint {
+				old.run("table", "create", "t")
+				if checkpointBy == fifthRelease {
+					o.kill()
+					old.program = o.withRelease(fifthRelease).program
+					old.up(3)
+				}
+				if checkpointBy != "" {
 					old.checkpointCatalog()
 				}
 			})
