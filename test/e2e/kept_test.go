@@ -76,6 +76,7 @@ func TestWhatEveryProcessHasSetAsideOutlastsANewCluster(t *testing.T) {
 	for i, folder := range aside {
 		o.must(os.Rename(folder, filepath.Join(o.work, fmt.Sprint("aside-", i))))
 	}
+	o.forgetCluster()
 	o.up(3)
 	o.kill()
 	for i, folder := range aside {
