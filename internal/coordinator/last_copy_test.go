@@ -182,16 +182,3 @@ func TestASurvivorTakesNoLostHalfThatNobodyHasRecovered(t *testing.T) {
 		t.Errorf("unasked, it orders %v", fit)
 	}
 }
-
-func TestASurvivorsRecordShutsOutItsEarlierDisks(t *testing.T) {
-	l := newTestLeader(t)
-	left, _ := l.halves()
-	survivor := left.Replicas[0].Id
-	for _, version := range []uint32{5, 6} { // the logs of version 5 replay as they did
-		l.apply(&pb.Command{Kind: &pb.Command_UseVersion{UseVersion: version}})
-		l.apply(&pb.Command{Kind: &pb.Command_Salvage{Salvage: &pb.Salvage{At: catalog.At(l.view.Shard(left.Id)), Replica: survivor}}})
-		if s := l.view.Shard(left.Id); (s.Member(survivor).SinceGen == s.Gen) != (version == 6) {
-			t.Errorf("at version %d, the record is %v", version, s)
-		}
-	}
-}

@@ -13,7 +13,7 @@ import (
 func (c *cluster) salvage(id uint64, name string) {
 	c.order(id, func(s *pb.Shard) {
 		s.Replicas = slices.DeleteFunc(s.Replicas, func(r *pb.Replica) bool { return r.Node != name })
-		s.Leader, s.RecoveredGen, s.Replicas[0].SinceGen = s.Replicas[0].Id, s.Gen, s.Gen
+		s.Leader, s.RecoveredGen = s.Replicas[0].Id, s.Gen
 		s.Survivor = &pb.Survivor{Replica: s.Leader, Incarnation: c.hellos[name].Incarnation, Gen: s.Gen}
 	})
 }

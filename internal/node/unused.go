@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"slices"
 	"sync"
 	"time"
 
@@ -135,16 +136,20 @@ func writePairs(w io.Writer, stored Pairs, writes []*pb.ShardWrite) error {
 	return out.Close()
 }
 
-// predates reports whether r has the id of a member of record, but is from before that member went on alone. It is then another
-// disk of the same node, and may have writes that the group never had. Until the order is known to be carried out, any disk may yet be the one.
+// predates reports whether r has the id of a member of record, but is from before the shard's last recovery. It is then another disk of
+// the survivor's node, and may have writes that the group never had. A recovery replaces every other member, so r knows none that are left.
+// Until the order is known to be carried out, any disk may yet be the one that goes on.
 func (n *node) predates(r *replica, record *pb.Shard) bool {
-	since := record.Member(r.id).GetSinceGen()
+	since := cmp.Or(record.Survivor.GetGen(), record.RecoveredGen)
 	if since == 0 || n.survives(record, r.id) || record.Survivor != nil && len(record.Leaving) == 0 {
 		return false
 	}
 	status, state := r.status(), r.state.Load()
+	if len(status.Voters) == 0 || status.Gen >= since || state != nil && state.Gen >= since {
+		return false
+	}
 	splitOff := status.Gen == 0 && len(status.Voters) == 1 // by the survivor itself, from an order that was already in its log
-	return len(status.Voters) > 0 && !splitOff && status.Gen < since && (state == nil || state.Gen < since)
+	return !splitOff && !slices.ContainsFunc(status.Voters, func(m replication.Member) bool { return m.ID != r.id && record.Member(m.ID) != nil })
 }
 
 // setAside keeps a replica that predates its record out of the group. It is reported as broken, and its pairs stay as a remnant.

@@ -119,7 +119,7 @@ func TestACopyFromAfterARecoveryIsNotSaved(t *testing.T) {
 func TestALaterDiskOfTheSurvivorIsSavedAndReplaced(t *testing.T) {
 	for what, writes := range map[string]int{"a short log": 4, "a longer log than the group's": 60} {
 		t.Run(what, func(t *testing.T) {
-			c, later := returnALaterDisk(t, writes, true)
+			c, later := returnALaterDisk(t, writes)
 			c.awaitState(1, pb.ReplicaReport_BROKEN, "c")
 			c.move(1, "c", "c")
 			c.agree(1, 3)
@@ -128,13 +128,9 @@ func TestALaterDiskOfTheSurvivorIsSavedAndReplaced(t *testing.T) {
 			}
 		})
 	}
-	t.Run("a recovery at cluster version 5", func(t *testing.T) {
-		c, later := returnALaterDisk(t, 4, false)
-		c.await("c has saved its copy", func() bool { return slices.Equal(c.unusedPairs("c"), later) })
-	})
 }
 
-func returnALaterDisk(t *testing.T, writes int, marked bool) (_ *cluster, later []string) {
+func returnALaterDisk(t *testing.T, writes int) (_ *cluster, later []string) {
 	c := newCluster(t, "a", "b", "c")
 	c.serve(1, 1, 1)
 	c.fill("t1", 3, "old")
@@ -154,18 +150,29 @@ func returnALaterDisk(t *testing.T, writes int, marked bool) (_ *cluster, later 
 		c.addJoiner(1, name)
 		c.settle(1)
 	}
-	if !marked {
-		c.order(1, func(s *pb.Shard) { s.Replicas[0].SinceGen = 0 })
-		for range 20 { // so that the group's log is the longer one
-			c.fill("t1", 3, "old")
-		}
-		c.move(1, "a", "a")
-		c.move(1, "b", "b")
-	}
 	c.cut("a", "b", "c")
 	c.machines["c"].disk = found
 	for _, name := range []string{"c", "a", "b"} {
 		c.start(name)
 	}
 	return c, later
+}
+
+// A merge hands a recovery's gen to a shard that may never have been recovered.
+func TestALaggingMemberSavesACopyFromBeforeARecoveryAndCatchesUp(t *testing.T) {
+	c := newCluster(t, "a", "b", "c", "d")
+	c.serve(1, 1, 1)
+	old := c.fill("t1", 3, "old")
+	c.agree(1, 3)
+	c.cut("c")
+	want := c.fill("t1", 4, "new")
+	c.move(1, "a", "d") // d's log begins too late for c
+	c.order(1, func(s *pb.Shard) { s.RecoveredGen = s.Gen })
+	c.settle(1)
+	c.wipe("b") // so that only a snapshot from d can fill c
+	c.start("c")
+	c.expect("t1", want)
+	if got := c.unusedPairs("c"); !slices.Equal(got, old) {
+		t.Errorf("the node has saved %v", got)
+	}
 }

@@ -19,8 +19,6 @@ var introduced = map[protoreflect.FullName]uint32{
 	"longshore.internal.Command.note_locks":        6,
 	"longshore.internal.StepBackup.Taken.previous": 6,
 
-	"longshore.internal.Replica.since_gen": 6,
-
 	"longshore.internal.Command.migrate":  6,
 	"longshore.internal.Header.migration": 6,
 }

@@ -3,6 +3,5 @@
 - **Found by** an independent test.
 - **How it showed.** `recover --shard` went on from last night's image of a node's disk. The real disk was put back while all nodes were stopped. A snapshot replaced its copy, which had the only copy of an acknowledged write. With a longer log, the replica stayed stuck instead.
 - **Cause.** The survivor keeps its id, so that disk passed for a lagging member. The check before a snapshot covered other replicas and remnants, but not the replica's own copy.
-- **Fix.** That check covers the replica's own copy. And the record says [since which gen the survivor is that member](../cluster/installs.md#telling-a-survivors-disks-apart), so that an earlier disk never joins the group: it becomes a remnant, is reported as broken, and is saved before it goes.
-- **Still open.** A recovery from before cluster version 6 has only the first guard. Such a disk with a longer log stays out of its group, with its data, until its node is drained. One whose only further entries are not known to be committed has them overwritten.
-- **Test.** `TestALaterDiskOfTheSurvivorIsSavedAndReplaced`.
+- **Fix.** That check covers the replica's own copy. And a replica that [is from before the recovery](../cluster/installs.md#telling-a-survivors-disks-apart) never joins the group: it becomes a remnant, is reported as broken, and is saved before it goes.
+- **Tests.** `TestALaterDiskOfTheSurvivorIsSavedAndReplaced` and `TestALaggingMemberSavesACopyFromBeforeARecoveryAndCatchesUp`.

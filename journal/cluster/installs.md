@@ -46,6 +46,9 @@ It works in place: reloading the replica for each try would have cut off the lea
 |---|---|
 | Check the replica's own copy before a snapshot | Done, but not enough. A longer log is never sent a snapshot, and an uncommitted tail is overwritten by plain appends |
 | Give every survivor a new id | The survivor would have to become a remnant and be revived. Its log, missed splits and merges, and logs without data all belong to the old id, so most of recovery would have been rewritten |
-| Compare the copy's gen with the shard's last recovery | A merge hands that gen to a shard that was never recovered, whose lagging member would be thrown out |
 | The jump of 2^20 in the term | Two recoveries from one image reach the same term |
-| **Record on the survivor the gen of its order** | Chosen: `Replica.since_gen`, from cluster version 6. With the id it names the member as exactly as a new id would |
+| Record on the survivor the gen of its order | Built first, and exact. But it needs cluster version 6, so it did nothing for a shard that the fifth release had recovered |
+| Compare the copy's gen with the shard's last recovery | A merge hands that gen to a shard that was never recovered, whose lagging member would be thrown out |
+| **The same, if the copy also knows none of the other members** | Chosen. A recovery replaces them all, so no earlier disk passes, and nothing new is stored |
+
+The cost: a member that was away while its shard absorbed a recovered one, and while both others were replaced, is replaced too. It needed a whole snapshot anyway, but its vote is gone until then.

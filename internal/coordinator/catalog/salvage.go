@@ -96,9 +96,6 @@ func (c *Catalog) goOnFrom(s *pb.Shard, survivor *pb.Replica, fence bool) {
 	}
 	c.order(s)
 	s.Survivor = &pb.Survivor{Replica: survivor.Id, Incarnation: c.nodes[survivor.Node].Incarnation, Gen: s.Gen}
-	if c.Version() >= 6 {
-		survivor.SinceGen = s.Gen
-	}
 	c.noteRecovery(s)
 	c.putShard(s)
 }
