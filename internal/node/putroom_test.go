@@ -11,6 +11,7 @@ import (
 
 	"github.com/longshore-db/longshore/internal/base/keys"
 	"github.com/longshore-db/longshore/internal/node/shard"
+	"github.com/longshore-db/longshore/internal/replication"
 	"github.com/longshore-db/longshore/internal/storage/engine"
 	"github.com/longshore-db/longshore/internal/storage/space"
 )
@@ -80,7 +81,7 @@ func withFrozenReplica(t *testing.T, test func(t *testing.T, r *replica, write f
 	}
 	t.Cleanup(func() { _ = e.Close() })
 	synctest.Test(t, func(t *testing.T) {
-		r := &replica{n: &node{engine: e}}
+		r := &replica{n: &node{engine: e, host: new(replication.Host)}}
 		r.state.Store(&shard.State{Span: keys.TableSpan(1), Gen: 1, FrozenFor: 2})
 		test(t, r, func(bytes int) error {
 			key := keys.Encode(1, []byte("k"))
