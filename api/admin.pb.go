@@ -7,11 +7,12 @@
 package api
 
 import (
-	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
-	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
+
+	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
+	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 )
 
 const (
@@ -1821,8 +1822,13 @@ type Following struct {
 	// The id of the restore that is loading tables for it, if any.
 	Load string `protobuf:"bytes,5,opt,name=load,proto3" json:"load,omitempty"`
 	// It has been told to open its tables, and whether without a look at the store.
-	Promoted      bool `protobuf:"varint,6,opt,name=promoted,proto3" json:"promoted,omitempty"`
-	Now           bool `protobuf:"varint,7,opt,name=now,proto3" json:"now,omitempty"`
+	Promoted bool `protobuf:"varint,6,opt,name=promoted,proto3" json:"promoted,omitempty"`
+	Now      bool `protobuf:"varint,7,opt,name=now,proto3" json:"now,omitempty"`
+	// The source was frozen when the applied point was taken, so that point has every write that it had acknowledged.
+	Frozen bool `protobuf:"varint,8,opt,name=frozen,proto3" json:"frozen,omitempty"`
+	// Its promotion is to make this cluster the repository's owner, and has done so. If not yet, the next backup there does.
+	TakesOver     bool `protobuf:"varint,9,opt,name=takes_over,json=takesOver,proto3" json:"takes_over,omitempty"`
+	TookOver      bool `protobuf:"varint,10,opt,name=took_over,json=tookOver,proto3" json:"took_over,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1902,6 +1908,27 @@ func (x *Following) GetPromoted() bool {
 func (x *Following) GetNow() bool {
 	if x != nil {
 		return x.Now
+	}
+	return false
+}
+
+func (x *Following) GetFrozen() bool {
+	if x != nil {
+		return x.Frozen
+	}
+	return false
+}
+
+func (x *Following) GetTakesOver() bool {
+	if x != nil {
+		return x.TakesOver
+	}
+	return false
+}
+
+func (x *Following) GetTookOver() bool {
+	if x != nil {
+		return x.TookOver
 	}
 	return false
 }
@@ -5517,7 +5544,7 @@ const file_api_admin_proto_rawDesc = "" +
 	"\x0ftables_replaced\x18\xf4\x03 \x01(\x03R\x0etablesReplaced\x12\x1a\n" +
 	"\bkeep_old\x18\xf5\x03 \x01(\tR\akeepOld\x126\n" +
 	"\tfollowing\x18\xbc\x05 \x01(\v2\x17.longshore.v1.FollowingR\tfollowing\x12\x19\n" +
-	"\astandby\x18\xbd\x05 \x01(\tR\astandby\"\xda\x01\n" +
+	"\astandby\x18\xbd\x05 \x01(\tR\astandby\"\xae\x02\n" +
 	"\tFollowing\x12!\n" +
 	"\fnewest_point\x18\x01 \x01(\tR\vnewestPoint\x12$\n" +
 	"\x0elooked_unix_ms\x18\x02 \x01(\x03R\flookedUnixMs\x12%\n" +
@@ -5525,7 +5552,12 @@ const file_api_admin_proto_rawDesc = "" +
 	"\tcaught_up\x18\x04 \x01(\bR\bcaughtUp\x12\x12\n" +
 	"\x04load\x18\x05 \x01(\tR\x04load\x12\x1a\n" +
 	"\bpromoted\x18\x06 \x01(\bR\bpromoted\x12\x10\n" +
-	"\x03now\x18\a \x01(\bR\x03now\"N\n" +
+	"\x03now\x18\a \x01(\bR\x03now\x12\x16\n" +
+	"\x06frozen\x18\b \x01(\bR\x06frozen\x12\x1d\n" +
+	"\n" +
+	"takes_over\x18\t \x01(\bR\ttakesOver\x12\x1b\n" +
+	"\ttook_over\x18\n" +
+	" \x01(\bR\btookOver\"N\n" +
 	"\x06Reload\x12!\n" +
 	"\fnode_seconds\x18\x01 \x01(\x01R\vnodeSeconds\x12!\n" +
 	"\fzone_seconds\x18\x02 \x01(\x01R\vzoneSeconds\"A\n" +

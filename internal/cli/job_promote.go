@@ -58,3 +58,21 @@ func describeFollowing(job *api.Job, now time.Time) string {
 	}
 	return text
 }
+
+// summarizePromotion says whether writes may have been left behind, and who owns the repository.
+func summarizePromotion(f *facts, following *api.Following) {
+	if following.Frozen {
+		f.add("Source", "frozen at that point, which has every write that it had acknowledged")
+	} else {
+		f.add("Source", "not frozen at that point, so any later writes are not here")
+	}
+	switch {
+	case following.TookOver:
+		f.add("Backups", "the promotion took the repository over, so only this cluster can add points")
+	case following.TakesOver:
+		f.add("Backups", "the promotion did not take the repository over, so the old cluster could still add points; "+
+			"this cluster's next `backup --repo` there takes it over, unless it has had another owner since")
+	default:
+		f.add("Backups", "the repository keeps its owner")
+	}
+}

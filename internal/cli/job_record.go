@@ -26,8 +26,10 @@ func summarizeRecord(f *facts, job *api.Job) {
 	if job.Point != "" {
 		f.add("Point", "%s", job.Point)
 	}
-	if job.Point != "" && job.Kind == "restore" && job.State == api.JobSucceeded {
+	if job.Point != "" && job.Kind == "restore" && job.Standby == "" && job.State == api.JobSucceeded {
 		f.add("Backups", "a restore changes no repository's owner: after a disaster, the first `backup --repo` there needs --take-over")
+	} else if job.Following != nil && job.State == api.JobSucceeded {
+		summarizePromotion(f, job.Following)
 	}
 	if job.Digest != "" {
 		f.add("Digest", "%s", job.Digest)

@@ -22,7 +22,8 @@ type jobLeader struct{ l *leader }
 func (l *leader) prepareJobs() {
 	l.planning, l.naming = make(chan struct{}, 1), make(chan struct{}, 1)
 	l.host = jobs.Host{Leader: jobLeader{l}, Config: l.Config, Versions: l.versions, HadKey: l.hadKey, MemberCredentials: l.server.MemberNames, Lock: l.ownLock()}
-	l.restores, l.backups = restores.NewRunner(l.host), backups.NewRunner(l.host)
+	l.backups = backups.NewRunner(l.host)
+	l.restores = restores.NewRunner(l.host, l.backups)
 }
 
 func (j jobLeader) Context() context.Context { return j.l.ctx }

@@ -7,12 +7,14 @@
 package pb
 
 import (
-	api "github.com/longshore-db/longshore/api"
-	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
-	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
+
+	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
+	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
+
+	api "github.com/longshore-db/longshore/api"
 )
 
 const (
@@ -181,7 +183,9 @@ type BackupRecord struct {
 	// Only the fifth release sets and uses it.
 	TakeOverFrom string `protobuf:"bytes,585,opt,name=take_over_from,json=takeOverFrom,proto3" json:"take_over_from,omitempty"`
 	// The repository's last point before the present cut. Empty before cluster version 6.
-	Previous      string `protobuf:"bytes,680,opt,name=previous,proto3" json:"previous,omitempty"`
+	Previous string `protobuf:"bytes,680,opt,name=previous,proto3" json:"previous,omitempty"`
+	// The cluster was frozen all through the cut.
+	Frozen        bool `protobuf:"varint,700,opt,name=frozen,proto3" json:"frozen,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -368,6 +372,13 @@ func (x *BackupRecord) GetPrevious() string {
 		return x.Previous
 	}
 	return ""
+}
+
+func (x *BackupRecord) GetFrozen() bool {
+	if x != nil {
+		return x.Frozen
+	}
+	return false
 }
 
 // Standing is the state of a backup that adds one point after another. Each has its own folder.
@@ -1950,6 +1961,7 @@ type StepBackup_Taken struct {
 	ExcludedNames []string `protobuf:"bytes,501,rep,name=excluded_names,json=excludedNames,proto3" json:"excluded_names,omitempty"`
 	Parent        string   `protobuf:"bytes,490,opt,name=parent,proto3" json:"parent,omitempty"`
 	Previous      string   `protobuf:"bytes,680,opt,name=previous,proto3" json:"previous,omitempty"`
+	Frozen        bool     `protobuf:"varint,700,opt,name=frozen,proto3" json:"frozen,omitempty"`
 	// As in Standing.
 	ChangesOnly bool    `protobuf:"varint,491,opt,name=changes_only,json=changesOnly,proto3" json:"changes_only,omitempty"`
 	HeldSeconds float64 `protobuf:"fixed64,492,opt,name=held_seconds,json=heldSeconds,proto3" json:"held_seconds,omitempty"`
@@ -2073,6 +2085,13 @@ func (x *StepBackup_Taken) GetPrevious() string {
 		return x.Previous
 	}
 	return ""
+}
+
+func (x *StepBackup_Taken) GetFrozen() bool {
+	if x != nil {
+		return x.Frozen
+	}
+	return false
 }
 
 func (x *StepBackup_Taken) GetChangesOnly() bool {
@@ -2207,7 +2226,7 @@ var File_internal_pb_backup_proto protoreflect.FileDescriptor
 
 const file_internal_pb_backup_proto_rawDesc = "" +
 	"\n" +
-	"\x18internal/pb/backup.proto\x12\x12longshore.internal\x1a\x0fapi/admin.proto\x1a\x19internal/pb/cluster.proto\x1a\x17internal/pb/shard.proto\"\x92\x06\n" +
+	"\x18internal/pb/backup.proto\x12\x12longshore.internal\x1a\x0fapi/admin.proto\x1a\x19internal/pb/cluster.proto\x1a\x17internal/pb/shard.proto\"\xab\x06\n" +
 	"\fBackupRecord\x125\n" +
 	"\arequest\x18\x01 \x01(\v2\x1b.longshore.v1.BackupRequestR\arequest\x12\x16\n" +
 	"\x06folder\x18\x02 \x01(\tR\x06folder\x12<\n" +
@@ -2233,7 +2252,8 @@ const file_internal_pb_backup_proto_rawDesc = "" +
 	"\bstanding\x18\xed\x03 \x01(\v2\x1c.longshore.internal.StandingR\bstanding\x12\"\n" +
 	"\fcut_revision\x18\xc4\x04 \x01(\x04R\vcutRevision\x12%\n" +
 	"\x0etake_over_from\x18\xc9\x04 \x01(\tR\ftakeOverFrom\x12\x1b\n" +
-	"\bprevious\x18\xa8\x05 \x01(\tR\bprevious\";\n" +
+	"\bprevious\x18\xa8\x05 \x01(\tR\bprevious\x12\x17\n" +
+	"\x06frozen\x18\xbc\x05 \x01(\bR\x06frozen\";\n" +
 	"\x05Phase\x12\b\n" +
 	"\x04IDLE\x10\x00\x12\v\n" +
 	"\aCUTTING\x10\x01\x12\v\n" +
@@ -2269,7 +2289,7 @@ const file_internal_pb_backup_proto_rawDesc = "" +
 	"\vshards_read\x18\b \x01(\x03R\n" +
 	"shardsRead\x12!\n" +
 	"\fheld_seconds\x18\t \x01(\x01R\vheldSeconds\x12\"\n" +
-	"\fcut_revision\x18\xc4\x04 \x01(\x04R\vcutRevision\"\x8a\n" +
+	"\fcut_revision\x18\xc4\x04 \x01(\x04R\vcutRevision\"\xa3\n" +
 	"\n" +
 	"\n" +
 	"StepBackup\x12\x10\n" +
@@ -2285,7 +2305,7 @@ const file_internal_pb_backup_proto_rawDesc = "" +
 	"\x05leave\x18\n" +
 	" \x01(\tH\x00R\x05leave\x12\"\n" +
 	"\vnext_folder\x18\xea\x03 \x01(\tH\x00R\n" +
-	"nextFolder\x1a\x8f\x05\n" +
+	"nextFolder\x1a\xa8\x05\n" +
 	"\x05Taken\x12\x16\n" +
 	"\x06tables\x18\x01 \x01(\x03R\x06tables\x12\x16\n" +
 	"\x06shards\x18\x02 \x01(\x03R\x06shards\x12\x16\n" +
@@ -2298,7 +2318,8 @@ const file_internal_pb_backup_proto_rawDesc = "" +
 	"\bexcluded\x18\xf4\x03 \x01(\x03R\bexcluded\x12&\n" +
 	"\x0eexcluded_names\x18\xf5\x03 \x03(\tR\rexcludedNames\x12\x17\n" +
 	"\x06parent\x18\xea\x03 \x01(\tR\x06parent\x12\x1b\n" +
-	"\bprevious\x18\xa8\x05 \x01(\tR\bprevious\x12\"\n" +
+	"\bprevious\x18\xa8\x05 \x01(\tR\bprevious\x12\x17\n" +
+	"\x06frozen\x18\xbc\x05 \x01(\bR\x06frozen\x12\"\n" +
 	"\fchanges_only\x18\xeb\x03 \x01(\bR\vchangesOnly\x12\"\n" +
 	"\fheld_seconds\x18\xec\x03 \x01(\x01R\vheldSeconds\x12\x16\n" +
 	"\x06age_ms\x18\xed\x03 \x01(\x03R\x05ageMs\x12R\n" +

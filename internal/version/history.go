@@ -8,8 +8,9 @@ const latest uint32 = 6
 // introduced gives the version that added each command, field or enum value of a log entry, such as
 // "longshore.internal.ShardCommand.batch". It needs no entries for [Oldest] and earlier versions.
 var introduced = map[protoreflect.FullName]uint32{
-	"longshore.internal.Command.set_frozen":     6,
-	"longshore.internal.Command.confirm_freeze": 6,
+	"longshore.internal.StepBackup.Taken.frozen": 6,
+	"longshore.internal.Command.set_frozen":      6,
+	"longshore.internal.Command.confirm_freeze":  6,
 
 	"longshore.internal.Command.open_standby":      6,
 	"longshore.internal.Command.step_standby":      6,

@@ -70,7 +70,9 @@ func TestAPlannedMoveLosesNoWriteUnderFaults(t *testing.T) {
 			}
 			old.Run("backup", "--repo", url, "--take-over")
 		}
-		next.Run("job", "promote", "standby")
+		if summary := next.Run("job", "promote", "standby"); !strings.Contains(summary, "every write that it had acknowledged") {
+			w.Errorf("the summary is %s", summary)
+		}
 		clients.stop()
 
 		db := next.Client()

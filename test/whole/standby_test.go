@@ -371,3 +371,52 @@ func TestARestoreDoesNotAttachToAStandbysLoad(t *testing.T) {
 		refused(c.Start("job", "promote", "standby", "--now"), w, "not loaded a whole point")
 	})
 }
+
+func TestAPromotionTakesTheRepositoryOver(t *testing.T) {
+	for flags, takesOver := range map[string]bool{"": true, "--now": true, "--rehearsal": false, "--now --rehearsal": false} {
+		t.Run(flags, func(t *testing.T) {
+			whole.Run(t, func(w *whole.World) {
+				s, c := follow(w)
+				summary := c.Run(append([]string{"job", "promote", "standby"}, strings.Fields(flags)...)...)
+				if flags == "" {
+					refused(s.Start("backup", "--repo", s.url), w, "has taken the repository over")
+				}
+				if !strings.Contains(summary, "not frozen") || strings.Contains(summary, "took the repository over") != (flags == "") {
+					w.Errorf("the summary is %s", summary)
+				}
+				if !takesOver {
+					refused(c.Start("backup", "--repo", s.url), w, "--take-over")
+					s.addPoint()
+					return
+				}
+				var point struct {
+					Bytes int64
+					Added int64 `json:"added_bytes"`
+				}
+				if w.Must(json.Unmarshal([]byte(c.Run("backup", "--repo", s.url, "--json")), &point)); point.Added >= point.Bytes {
+					w.Errorf("the first point is not incremental: %+v", point)
+				}
+				refused(s.Start("backup", "--repo", s.url), w, "has taken the repository over")
+				s.addPoint("--take-over")
+				refused(c.Start("backup", "--repo", s.url), w, "has taken the repository over")
+			})
+		})
+	}
+}
+
+func TestAPromotionTakesNothingFromALaterOwner(t *testing.T) {
+	whole.Run(t, func(w *whole.World) {
+		s, c := follow(w)
+		first, some := w.NewCluster("first", 3), w.NewCluster("some", 3)
+		first.Run("restore", s.url, "--follow", "--id", "standby")
+		some.Run("restore", s.url, "--follow", "--id", "standby", "--exclude", "a")
+		some.Run("job", "promote", "standby")
+		s.addPoint()
+		first.Run("job", "promote", "standby")
+		c.Run("job", "promote", "standby", "--detach")
+		awaitJob(c, pausedFor("another cluster has taken the repository over"))
+		c.Run("job", "promote", "standby", "--now")
+		refused(c.Start("backup", "--repo", s.url), w, "--take-over")
+		first.Run("backup", "--repo", s.url)
+	})
+}

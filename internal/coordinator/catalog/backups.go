@@ -107,7 +107,7 @@ func (c *Catalog) stepBackup(cmd *pb.StepBackup) error {
 		}
 	case *pb.StepBackup_Taken_:
 		b.Phase, b.Pieces, b.Written, b.Left = pb.BackupRecord_COPYING, step.Taken.Pieces, true, ""
-		if b.Parent, b.Previous = step.Taken.Parent, step.Taken.Previous; b.Standing != nil {
+		if b.Parent, b.Previous, b.Frozen = step.Taken.Parent, step.Taken.Previous, step.Taken.Frozen; b.Standing != nil {
 			b.Standing.ChangesOnly, b.Standing.HeldSeconds = step.Taken.ChangesOnly, step.Taken.HeldSeconds
 		}
 		if c.header.Version >= cutOrderVersion {

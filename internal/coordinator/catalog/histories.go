@@ -29,6 +29,7 @@ func (c *Catalog) OriginalLocks() []*pb.CoordinatorLock { return c.header.Origin
 func (c *Catalog) noteLocks(cmd *pb.NoteLocks) {
 	if cmd.Anew {
 		c.header.OriginalLocks = nil
+		c.forgetPromotions()
 		for i, p := range c.header.Histories {
 			c.header.Histories[i] = &pb.HistoryPosition{Term: p.Term, Entries: p.Entries, Surrendered: p.Entries}
 		}

@@ -52,6 +52,28 @@ func (c *Catalog) UnfinishedLoad(standby *pb.JobRecord) *pb.JobRecord {
 	return nil
 }
 
+// TakesOver reports whether a standby's promotion makes the cluster the owner of its repository. That takes all the
+// tables under their own names, since the cluster's points are to stand in for the source's.
+func TakesOver(standby *pb.JobRecord) bool {
+	r := standby.Request
+	return !standby.Following.Rehearsal && len(r.Tables)+len(r.Exclude) == 0 && r.Prefix == ""
+}
+
+// Promoted reports whether a standby has begun to open its tables.
+func Promoted(standby *pb.JobRecord) bool {
+	stage := standby.Following.Stage
+	return stage == pb.Following_OPENING || stage == pb.Following_DONE && standby.State != pb.JobRecord_CANCELLED
+}
+
+// forgetPromotions takes from promoted standbys the right to take their repositories over, which a copy of the cluster's disks must not inherit.
+func (c *Catalog) forgetPromotions() {
+	for _, job := range c.jobs {
+		if job.Following != nil && Promoted(job) {
+			job.Following.Owner = ""
+		}
+	}
+}
+
 func (c *Catalog) indexStandby(job *pb.JobRecord) {
 	if c.standbys[job.Number] = job; job.State != pb.JobRecord_RUNNING && job.Following.Stage == pb.Following_DONE {
 		delete(c.standbys, job.Number)
@@ -105,6 +127,14 @@ func (c *Catalog) stepStandby(cmd *pb.StepStandby) error {
 		}
 	case *pb.StepStandby_CaughtUp:
 		f.CaughtUp = true
+		return nil
+	case *pb.StepStandby_Owner:
+		if follows(job) {
+			f.Owner = step.Owner
+			return nil
+		}
+	case *pb.StepStandby_TookOver:
+		f.TookOver = true
 		return nil
 	case *pb.StepStandby_Open:
 		if running && f.Stage == pb.Following_CATCHING_UP && step.Open == f.Promotions {
@@ -177,6 +207,7 @@ func (c *Catalog) applyPoint(job *pb.JobRecord, cmd *pb.ApplyPoint) error {
 	job.Point, job.Digest, job.Selection = cmd.Point, cmd.Digest, cmd.Selection
 	job.Tables, job.TablesWritten, job.Bytes, job.Verified = count, count, stored, sum
 	f := job.Following
+	f.Frozen = cmd.Frozen
 	f.Points, f.LastTable, f.CaughtUp = f.Points+1, c.header.LastTable, f.CaughtUp || f.Points > 0
 	return nil
 }
@@ -193,7 +224,7 @@ func (c *Catalog) discard(tables []*pb.TableRecord) {
 func (c *Catalog) controlStandby(job *pb.JobRecord, r *api.ControlJobRequest) error {
 	f := job.Following
 	promote, cancel := r.Action == api.ControlJobRequest_ACTION_PROMOTE, r.Action == api.ControlJobRequest_ACTION_CANCEL
-	opened := f.Stage == pb.Following_OPENING || f.Stage == pb.Following_DONE && job.State != pb.JobRecord_CANCELLED
+	opened := Promoted(job)
 	switch {
 	case opened && promote && r.Rehearsal == f.Rehearsal, !opened && f.Stage > pb.Following_OPENING && cancel:
 		return nil
@@ -207,6 +238,7 @@ func (c *Catalog) controlStandby(job *pb.JobRecord, r *api.ControlJobRequest) er
 		return fmt.Errorf("job %s has not loaded a whole point yet, so it has none to open now; promote it without --now", job.Id)
 	case promote:
 		job.State, job.Held, job.EndedMs = pb.JobRecord_RUNNING, false, 0
+		f.TookOver = false // another cluster may have done so since
 		if f.Stage, f.Now, f.Rehearsal, f.Promotions = pb.Following_CATCHING_UP, r.Now, r.Rehearsal, f.Promotions+1; r.Now {
 			c.beginEnd(job, pb.Following_OPENING)
 		}

@@ -92,7 +92,7 @@ func StandbyProgress(v *health.View, job *pb.JobRecord, notes StandbyNotes) *api
 		Seconds: pb.Seconds(job.SubmittedMs, cmp.Or(job.EndedMs, v.Now.UnixMilli())), StartedUnixMs: job.SubmittedMs, SecondsLeft: -1,
 		Following: &api.Following{
 			NewestPoint: notes.Newest, BehindSeconds: max(0, notes.Behind.Seconds()), CaughtUp: f.CaughtUp, Load: notes.Load.GetId(), Now: f.Now,
-			Promoted: f.Stage == pb.Following_CATCHING_UP || f.Stage == pb.Following_OPENING || f.Stage == pb.Following_DONE && job.State != pb.JobRecord_CANCELLED,
+			Promoted: f.Stage == pb.Following_CATCHING_UP || catalog.Promoted(job), Frozen: f.Frozen, TakesOver: catalog.TakesOver(job), TookOver: f.TookOver,
 		},
 	}
 	if notes.Newest != "" {

@@ -69,6 +69,14 @@ func (at Identity) Lags() bool {
 	return at.Err != nil && (at.state != nil || errors.Is(at.Err, repository.ErrNoPoint))
 }
 
+// Tenure returns the repository's [repository.State.Owner] if that is a tenure of the given cluster, and otherwise "".
+func (at Identity) Tenure(cluster string) string {
+	if at.state == nil || at.state.OwnerCluster() != cluster {
+		return ""
+	}
+	return at.state.Owner()
+}
+
 // Silent reports whether the location has failed to show what it holds.
 func (at Identity) Silent() bool { return at.Err != nil && !at.Lags() && !at.empty }
 

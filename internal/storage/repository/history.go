@@ -196,6 +196,9 @@ func (s *State) Owner() string {
 	return s.Terms[s.tenureOf(len(s.Terms)-1)].Term
 }
 
+// OwnerCluster returns the cluster of the last tenure, or "". Call [State.InferTerms] first.
+func (s *State) OwnerCluster() string { return last(s.Terms).Cluster }
+
 // Disputed reports whether a point was added between two tenures of another owner.
 func (s *State) Disputed(id string) bool {
 	i := s.termOf(id)

@@ -83,8 +83,10 @@ func (rn *Runner) Submit(ctx context.Context, r *api.BackupRequest) (*pb.JobReco
 		job.Tables, job.Shards = plan.Tables, plan.Shards
 	}
 	err = rn.withDestination(ctx, r, func(store objstore.RetryingStore) error {
-		if err := tryStore(ctx, store, job.Backup, key); err != nil || !r.Repository || !r.TakeOver {
+		if err := tryStore(ctx, store, job.Backup, key); err != nil || !r.Repository {
 			return err
+		} else if !r.TakeOver {
+			return rn.usePromotion(ctx, store, r.Url, key)
 		}
 		return rn.Author(r.Url).TakeOver(ctx, store, key, "")
 	})

@@ -15,6 +15,7 @@ import (
 	"github.com/longshore-db/longshore/backup"
 	"github.com/longshore-db/longshore/internal/base/keys"
 	"github.com/longshore-db/longshore/internal/base/parallel"
+	"github.com/longshore-db/longshore/internal/coordinator/catalog"
 	"github.com/longshore-db/longshore/internal/coordinator/health"
 	"github.com/longshore-db/longshore/internal/coordinator/jobs"
 	"github.com/longshore-db/longshore/internal/coordinator/restore"
@@ -27,6 +28,8 @@ const (
 	// lookEvery is how often a standby looks for a new point, and lookTimeout how long the store has to name one.
 	lookEvery   = 2 * time.Second
 	lookTimeout = 20 * time.Second
+	// takeOverTimeout is how long a promotion waits for the store to let it take the repository over.
+	takeOverTimeout = 10 * time.Second
 )
 
 var followBackoff = parallel.Backoff{First: 250 * time.Millisecond, Most: 10 * time.Second}
@@ -44,6 +47,8 @@ type follower struct {
 	next *readPoint
 	// whole is the point that this follower has found the standby to have. An operator may have dropped tables before it began.
 	whole string
+	// claimed counts the promotions for which it has tried to take the repository over.
+	claimed uint64
 }
 
 // A readPoint is a recovery point whose manifest has been read.
@@ -136,8 +141,32 @@ func (f *follower) step(ctx context.Context) (rest time.Duration, _ error) {
 		return 0, f.advance(&pb.StepStandby{Step: &pb.StepStandby_NextPiece{NextPiece: true}})
 	case f.job.Held:
 		return time.Hour, nil
+	case stage == pb.Following_CATCHING_UP && catalog.TakesOver(f.job) && f.claimed < f.job.Following.Promotions:
+		return 0, f.takeOver(ctx)
 	}
 	return f.follow(ctx)
+}
+
+// takeOver comes before a promotion's last look at the repository, so that the source can add no later point. If the store does not
+// allow it now, the tables must open all the same, and the cluster's next backup tries again.
+func (f *follower) takeOver(ctx context.Context) error {
+	limited, cancel := context.WithTimeout(ctx, takeOverTimeout)
+	defer cancel()
+	r := f.job.Request
+	switch err := f.owner.TakeOverFrom(limited, r.Url, f.KeyFor(r.Plaintext), f.job.Following.Source); {
+	case errors.Is(err, repository.ErrNotOwner):
+		return fmt.Errorf("another cluster has taken the repository over, and may be serving; to open the tables all the same, run `longshore job promote %s --now`", f.job.Id)
+	case ctx.Err() != nil:
+		return ctx.Err()
+	case err != nil:
+		f.Log.Warn("a standby cannot take its repository over", "job", f.job.Id, "error", err)
+	default:
+		if err := f.advance(&pb.StepStandby{Step: &pb.StepStandby_TookOver{TookOver: true}}); err != nil {
+			return err
+		}
+	}
+	f.claimed = f.job.Following.Promotions
+	return nil
 }
 
 // follow moves the standby one step towards the repository's newest point.
@@ -198,6 +227,10 @@ func (f *follower) look(ctx context.Context) (located, error) {
 		return newest, fmt.Errorf("the newest point, %s, is from cluster %s, and the standby follows %s; "+advice, newest.point, newest.root.Point.Cluster, source, f.job.Id)
 	case newest.point < f.job.Point:
 		return newest, fmt.Errorf("the repository's newest point, %s, is older than the standby's; "+advice, newest.point, f.job.Id)
+	case newest.tenure != "" && newest.tenure != f.job.Following.Owner:
+		if err := f.advance(&pb.StepStandby{Step: &pb.StepStandby_Owner{Owner: newest.tenure}}); err != nil {
+			return newest, err
+		}
 	}
 	return newest, checkFollowable(newest)
 }
@@ -236,6 +269,7 @@ func (f *follower) apply(p *readPoint) (lacking map[string][]byte, _ error) {
 	}
 	if p.point != f.job.Point || len(d.Apply.Leaving)+len(d.Apply.Renamed) > 0 || f.hasLoaded() {
 		d.Apply.Point, d.Apply.Digest, d.Apply.Selection = p.point, p.digest, describeSelection(r, int64(len(p.Tables)), p.BackupTables, p.Excluded)
+		d.Apply.Frozen = p.root.Point.Frozen
 		if err := f.advance(&pb.StepStandby{Step: &pb.StepStandby_Apply{Apply: d.Apply}}); err != nil {
 			return nil, err
 		}

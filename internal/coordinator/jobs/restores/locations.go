@@ -46,6 +46,7 @@ type located struct {
 	point      string              // its id, if it is a recovery point
 	root       *backup.Backup      // as in manifest.Identity
 	only       map[string][]byte   // as in manifest.Request
+	tenure     string              // of the point's cluster, if that owns the repository at the first of urls
 	unreadable []string            // a sentence for each location that is left out of urls
 	failed     []manifest.Identity // those locations
 }
@@ -90,6 +91,9 @@ func (rn *Runner) locateChoice(ctx context.Context, r *api.RestoreRequest, choic
 			return located{}, fmt.Errorf("%s holds a different backup than %s: its digest is %x, not %x; a mirror must be an exact copy",
 				objstore.Typed(at.URL), objstore.Typed(found.urls[0]), at.Backup.Digest[:], found.digest)
 		default:
+			if found.urls == nil && at.Backup.Point != nil {
+				found.tenure = at.Tenure(at.Backup.Point.Cluster)
+			}
 			found.urls, found.digest, found.root = append(found.urls, at.URL), at.Backup.Digest[:], at.Backup
 		}
 	}

@@ -14,8 +14,10 @@
 package restores
 
 import (
+	"context"
 	"sync"
 
+	"github.com/longshore-db/longshore/backup"
 	"github.com/longshore-db/longshore/internal/coordinator/health"
 	"github.com/longshore-db/longshore/internal/coordinator/jobs"
 )
@@ -23,6 +25,7 @@ import (
 // A Runner runs the restores of one leadership. It is safe for concurrent use.
 type Runner struct {
 	jobs.Host
+	owner      Owner
 	submitting chan struct{} // holds a token for the new restore whose turn it is to plan
 	listing    chan struct{} // holds a token for each stream that is reading file entries
 
@@ -31,9 +34,15 @@ type Runner struct {
 	followers map[uint64]*follower // by job
 }
 
+// An Owner makes the cluster the owner of the repository that a standby has followed. The runner of backups is one.
+type Owner interface {
+	TakeOverFrom(ctx context.Context, url string, key *backup.Key, source string) error
+	NoteOriginal() error
+}
+
 // NewRunner returns a Runner that has no jobs yet.
-func NewRunner(host jobs.Host) *Runner {
-	return &Runner{Host: host, submitting: make(chan struct{}, 1), listing: make(chan struct{}, listers), runs: map[uint64]*run{}, followers: map[uint64]*follower{}}
+func NewRunner(host jobs.Host, owner Owner) *Runner {
+	return &Runner{Host: host, owner: owner, submitting: make(chan struct{}, 1), listing: make(chan struct{}, listers), runs: map[uint64]*run{}, followers: map[uint64]*follower{}}
 }
 
 // Inherit carries on the restores of earlier leaders.

@@ -11,7 +11,7 @@ import (
 func TestAnOperatorsCommandDoesNotWaitForAQueueOfRestores(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const restores, planTime = 300, time.Second
-		rn, began := NewRunner(jobstest.NewLeader(t).Host()), time.Now()
+		rn, began := NewRunner(jobstest.NewLeader(t).Host(), nil), time.Now()
 		for range restores {
 			go func() {
 				_ = rn.planInTurn(func() error {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"github.com/longshore-db/longshore/api"
+	"github.com/longshore-db/longshore/internal/coordinator/catalog"
 	"github.com/longshore-db/longshore/internal/coordinator/health"
 	"github.com/longshore-db/longshore/internal/coordinator/jobs"
 	"github.com/longshore-db/longshore/internal/coordinator/restore"
@@ -76,6 +77,11 @@ func (rn *Runner) ControlStandby(ctx context.Context, job *pb.JobRecord, r *api.
 	}
 	control := &api.ControlJobRequest{Action: r.Action, RateLimit: r.RateLimit, Prefer: r.Prefer, Now: r.Now, Rehearsal: r.Rehearsal, Discard: r.Discard}
 	err := rn.ChangeOnce(r, func() ([]*pb.Command, error) {
+		if promote && !r.Rehearsal && !jobs.Get(rn, func(*health.View) bool { return catalog.Promoted(job) }) {
+			if err := rn.owner.NoteOriginal(); err != nil {
+				return nil, err
+			}
+		}
 		return []*pb.Command{stepOf(job, &pb.StepStandby{Step: &pb.StepStandby_Control{Control: control}})}, nil
 	})
 	if rn.Read(rn.startFollowers); err != nil || !cancel {

@@ -1,0 +1,61 @@
+package backups
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/longshore-db/longshore/backup"
+	"github.com/longshore-db/longshore/internal/coordinator/catalog"
+	"github.com/longshore-db/longshore/internal/coordinator/health"
+	"github.com/longshore-db/longshore/internal/coordinator/jobs"
+	"github.com/longshore-db/longshore/internal/storage/objstore"
+	"github.com/longshore-db/longshore/internal/storage/repository"
+)
+
+// A standby's promotion is an operator's word, like --take-over, for the repository that it has followed.
+
+// TakeOverFrom makes the cluster the owner of a repository. It fails with [repository.ErrNotOwner] if a third cluster owns it.
+func (rn *Runner) TakeOverFrom(ctx context.Context, url string, key *backup.Key, source string) error {
+	return jobs.UseStore(ctx, url, objstore.Options{Dial: rn.Dial, Existing: "."}, func(store objstore.RetryingStore) error {
+		author := rn.Author(url)
+		s, err := repository.ReadState(ctx, store)
+		if err == nil {
+			err = s.InferTerms(ctx, store, key)
+		}
+		if err != nil {
+			return err
+		} else if owner := s.OwnerCluster(); owner != source && owner != author.Cluster {
+			return fmt.Errorf("%w: cluster %s has taken it over", repository.ErrNotOwner, owner)
+		}
+		return author.TakeOver(ctx, store, key, s.Owner())
+	})
+}
+
+// NoteOriginal has the cluster count as the one to which a promotion is about to be said, and no later copy of its disks.
+func (rn *Runner) NoteOriginal() error {
+	if rn.isListed(rn.Lock) {
+		return nil
+	}
+	return rn.noteLocks(true)
+}
+
+// usePromotion takes a repository over for a standby that could not do so when it was promoted, unless the owner has changed since.
+func (rn *Runner) usePromotion(ctx context.Context, store repository.Store, url string, key *backup.Key) error {
+	from := jobs.Get(rn, func(v *health.View) string {
+		for _, job := range slices.Backward(v.Jobs()) {
+			if f := job.Following; f != nil && catalog.Promoted(job) && catalog.TakesOver(job) && objstore.SamePlace(job.Request.Url, url) {
+				return f.Owner
+			}
+		}
+		return ""
+	})
+	if from == "" || !rn.isOriginal() {
+		return nil
+	}
+	if err := rn.Author(url).TakeOver(ctx, store, key, from); !errors.Is(err, repository.ErrNotOwner) { // the job will say who owns it
+		return err
+	}
+	return nil
+}
