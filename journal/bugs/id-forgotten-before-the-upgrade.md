@@ -11,4 +11,4 @@ Now a replacement of a table whose job was forgotten before [the migration](../c
 
 **Not covered.** A repeat of such a job, with its id, over a table that a later job has restored since. Refusing that would mean `--keep-old` for every replacement, for good.
 
-**Tests.** `TestOnlyJobsFromBeforeTheMigrationMayLackMarks`, and `TestARepeatedReplacementIsKnownOnceItsJobIsForgotten` for the later ones.
+**Tests.** `TestATableOfAJobThatTheFourthReleaseForgotIsReplacedOnlyWithKeepOld`, `TestOnlyJobsFromBeforeTheMigrationMayLackMarks`, and `TestARepeatedReplacementIsKnownOnceItsJobIsForgotten` for the later ones.
