@@ -1541,6 +1541,7 @@ type LocateResponse struct {
 	// The fields above, but for the routes, under the cluster's signature. A direct request that
 	// carries it as the metadata `longshore-table-bin` is served even while the catalog is down.
 	// If the reply has a trailer of that name, its value is to be sent from then on.
+	// One from another cluster, or from before a rollback, gets REASON_WRONG_NODE.
 	SignedTable   []byte `protobuf:"bytes,5,opt,name=signed_table,json=signedTable,proto3" json:"signed_table,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

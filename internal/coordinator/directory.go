@@ -75,8 +75,11 @@ func (l *leader) locate(r *api.LocateRequest) (*api.LocateResponse, error) {
 		return nil, api.Errorf(api.Reason_REASON_UNAVAILABLE, "unavailable: table %q is being replaced, dropped or renamed", r.Table)
 	}
 	response := &api.LocateResponse{TableId: t.Id, Version: version, MinRevision: t.MinRevision}
-	response.SignedTable = names.Key{Cluster: l.view.Cluster(), Lineage: l.view.Lineage()}.Sign(r.Table,
-		names.Table{ID: t.Id, Version: version, MinRevision: t.MinRevision, AsOf: l.view.Revision()})
+	table := names.Table{ID: t.Id, Version: version, MinRevision: t.MinRevision, AsOf: l.view.Revision()}
+	if l.view.Version() >= names.TermsVersion {
+		table.SetTerms(l.view.Terms())
+	}
+	response.SignedTable = names.Key{Cluster: l.view.Cluster(), Lineage: l.view.Lineage()}.Sign(r.Table, table)
 	size := 0
 	for s := range l.view.ShardsIn(keys.Span{Start: keys.Encode(t.Id, r.Key), End: keys.TableSpan(t.Id).End}) {
 		if len(response.Routes) >= int(min(r.Limit, maxRoutes)) || size > messageBytes {

@@ -36,7 +36,7 @@ type session struct {
 	jobs   map[uint64]*pb.JobOrder // as last sent
 	probes []*pb.Probe
 
-	revocations int // how many of the catalog's have been sent
+	revocations, terms int // how many of the catalog's have been sent
 
 	witnesses        *pb.Witnesses // as last sent
 	witnessesCurrent bool          // none of those has changed since
@@ -73,6 +73,7 @@ func (s *session) collect(v *health.View, jobs []*pb.JobOrder) *pb.Orders {
 	orders := &pb.Orders{Revision: v.Revision(), Cluster: v.Cluster(), Probes: s.probes, Cuts: v.Cuts(), RepairLimit: v.RepairLimitFor(s.node)}
 	orders.IdFloor, orders.Lineage, orders.Forks = v.IDFloor(), v.Lineage(), v.Forks()
 	orders.Term, orders.Freezes = v.Term(), v.Freezes()
+	orders.Terms, s.terms = v.Terms()[s.terms:], len(v.Terms())
 	orders.TableMark, orders.RecoveredGen = v.TableMark(), v.RecoveredGen()
 	orders.DoneGensFrom, orders.ExactEnds = v.DoneGensFrom(), !v.RebuiltByEarlierRelease()
 	orders.DiskMayBeOld = len(v.Node(s.node).GetEpochs()) > 1

@@ -85,6 +85,7 @@ func (n *node) setBinding(b binding) {
 	defer n.mu.Unlock()
 	n.binding = b
 	n.names.Follow(names.Key{Cluster: b.cluster, Lineage: b.lineage.ID})
+	n.followTerms(n.orders.terms, n.versions.InUse())
 }
 
 // checkFork fails unless the batch's lineage includes all that the disk has acted on in its own.

@@ -147,6 +147,9 @@ func (n *node) takeLoans(loans []*pb.Loan) {
 	}
 	for _, loan := range loans {
 		o.meet(loan.Peers)
+		if len(loan.Terms) > len(o.terms) {
+			n.followTerms(loan.Terms, n.versions.InUse())
+		}
 		o.exactEnds, o.doneGensFrom = o.exactEnds || loan.ExactEnds, max(o.doneGensFrom, loan.DoneGensFrom)
 		for _, lent := range loan.Shards {
 			if lent.Revision >= o.borrowed[lent.Record.Id] { // a lender that has itself borrowed comes first, however late its records
@@ -211,6 +214,7 @@ func (l lender) Borrow(ctx context.Context, request *pb.LoanRequest) (*pb.Loan, 
 	defer n.mu.RUnlock()
 	loan, size := &pb.Loan{Revision: o.revision, Borrower: o.peers[request.Node], Peers: slices.Collect(maps.Values(o.peers))}, 0
 	loan.DoneGensFrom, loan.ExactEnds = o.doneGensFrom, o.exactEnds
+	loan.Terms = o.terms
 	loan.Revocations = n.server.Revoked().Unless(request.RevocationsDigest)
 	for _, id := range request.Shards {
 		r, record := n.named(id), o.records[id]

@@ -106,6 +106,7 @@ func (c *fakeCatalog) orders(hello *pb.Hello, sent map[uint64]*pb.Shard) *pb.Ord
 	defer c.mu.Unlock()
 	orders := &pb.Orders{Revision: c.revision, Cluster: c.cluster, Lineage: c.lineage, Forks: c.forks, TableMark: c.tableMark, Probes: c.probes}
 	orders.RequiredVersion, orders.Version = c.version, c.version
+	orders.Terms = []*pb.Term{{Id: 1}} // a repeat does no harm
 	orders.DoneGensFrom, orders.RecoveredGen, orders.ExactEnds = c.upgradedAt, c.upgradedAt, c.upgradedAt > 0
 	c.probes, c.admitted[hello.Name] = nil, []uint64{hello.Epoch}
 	for _, h := range c.hellos {
@@ -140,7 +141,7 @@ func (c *fakeCatalog) Locate(_ context.Context, request *api.LocateRequest) (*ap
 	}
 	response := proto.CloneOf(table)
 	response.SignedTable = names.Key{Cluster: c.cluster, Lineage: c.lineage}.Sign(request.Table,
-		names.Table{ID: table.TableId, Version: table.Version, MinRevision: table.MinRevision, AsOf: c.revision})
+		names.Table{ID: table.TableId, Version: table.Version, MinRevision: table.MinRevision, AsOf: c.revision, Term: 1})
 	rest := keys.Span{Start: keys.Encode(table.TableId, request.Key), End: keys.TableSpan(table.TableId).End}
 	for _, s := range slices.SortedFunc(maps.Values(c.shards), func(a, b *pb.Shard) int { return bytes.Compare(a.Start, b.Start) }) {
 		if s.Span().Overlaps(rest) && len(response.Routes) < int(request.Limit) {

@@ -11,6 +11,7 @@ import (
 	"github.com/longshore-db/longshore/internal/pb"
 	"github.com/longshore-db/longshore/internal/plan/probe"
 	"github.com/longshore-db/longshore/internal/storage/space"
+	"github.com/longshore-db/longshore/internal/transport/names"
 	"github.com/longshore-db/longshore/internal/version"
 )
 
@@ -28,6 +29,7 @@ type orders struct {
 	namesFrom     uint64        // doneGensFrom as of the first batch or loan: see missed.go
 	sessions      uint64        // how many have begun
 	advanced      chan struct{} // closed and replaced when revision rises
+	terms         []*pb.Term    // the catalog's, in order
 	records       map[uint64]*pb.Shard
 	halves        map[uint64]*pb.Shard // the records that order a split, by the right half's id
 	peers         map[string]*pb.Peer
@@ -179,7 +181,9 @@ func (n *node) Follow(batch *pb.Orders, first bool) error {
 		removed = slices.AppendSeq(removed, maps.Keys(o.records))
 		clear(o.borrowed)
 		o.sessions++
+		o.terms = nil
 	}
+	n.followTerms(append(o.terms, batch.Terms...), batch.Version)
 	if o.revision == 0 { // the catalog would never correct a borrowed peer that it does not send
 		o.peers, o.gone = map[string]*pb.Peer{}, nil
 	}
@@ -228,6 +232,12 @@ func (n *node) Follow(batch *pb.Orders, first bool) error {
 		n.work.kick(id)
 	}
 	return nil
+}
+
+// followTerms says which of the catalog's signed answers the node may believe. n.mu is held.
+func (n *node) followTerms(terms []*pb.Term, clusterVersion uint32) {
+	n.orders.terms = terms
+	n.names.FollowHistory(names.History{Terms: terms, Required: clusterVersion >= names.TermsVersion})
 }
 
 func (n *node) followJobs(batch *pb.Orders, first bool) {

@@ -67,6 +67,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A clean stop cut off a write that arrived late](clean-stop-cuts-off-a-late-write.md)
 - [Clean-up removed a link to a directory](clean-up-removes-link.md)
 - [Clean-up deleted the files of a backup that had a root](clean-up-without-proof.md)
+- [A client followed a reused address into another cluster](client-follows-an-address-into-another-cluster.md)
 - [Clients queue longer at a slow disk](clients-queue-longer-at-a-slow-disk.md)
 - [Coordinators and their clones deposed each other for ever](cloned-coordinators-duel.md)
 - [The original of a cloned witness could prove an old disk](cloned-witness.md)
@@ -291,6 +292,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A multi-get of one key group returned part of an atomic batch](multi-get-divides-a-group.md)
 - [A multi-get made a node call its sound data damaged](multi-get-reads-ahead.md)
 - [`[[:digit:]]` in a glob silently meant something else](named-class-in-a-glob.md)
+- [After a rollback of the whole cluster, a running client read and overwrote another table](names-outlive-a-rollback.md)
 - [An empty namesake hid a lost cluster's last node from `bootstrap`](namesake-hides-a-survivor.md)
 - [A change of leader let a refused namesake displace a healthy node](namesake-wins-at-failover.md)
 - [Refused namesakes made sound keepers count as lost](namesakes-excuse-the-keepers.md)

@@ -25,5 +25,8 @@ Each rule is followed by the bugs that taught it.
 - **A table's name can change hands.** Tie an operation of several requests to the table's id.
   - [`Ranges` answered for a table that was gone, and its ranges could mix two tables](../bugs/ranges-of-another-table.md)
   - [A scan of a table that was dropped and restored again said "being restored"](../bugs/replaced-scan.md)
+- **Addresses pass to other clusters, and a rollback uses ids again.** Check whose a cached answer is, and send its holder back to its own coordinators.
+  - [A client followed a reused address into another cluster](../bugs/client-follows-an-address-into-another-cluster.md)
+  - [After a rollback, a running client read and overwrote another table](../bugs/names-outlive-a-rollback.md)
 - **Access checks must work without the catalog.** Each process stores the revoked names itself, and enforces them from its start.
   - [A restarted coordinator forgot revocations](../testing/credentials.md#findings)

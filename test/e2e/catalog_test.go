@@ -438,6 +438,7 @@ func (o *operator) growFromOneCoordinator(want contents) (rollBack func()) {
 	listAllThree := o.edit(filepath.Join(o.dir, "credentials", "cluster.json"), func([]byte) []byte { return alone })
 	early := append([]string{"coordinator-1"}, nodeNames(3)...)
 	o.launch(early...)
+	tellTheOperator := o.edit(filepath.Join(o.dir, "cluster.json"), func([]byte) []byte { return alone })
 	o.run("nodes", "--wait", "3")
 	o.run("bootstrap")
 	o.createWithValue(want, "first")
@@ -445,6 +446,7 @@ func (o *operator) growFromOneCoordinator(want contents) (rollBack func()) {
 	o.kill()
 	rollBack = o.copyDisk("coordinator-1")
 	listAllThree()
+	tellTheOperator()
 	o.up(9)
 	return rollBack
 }

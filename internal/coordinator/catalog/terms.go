@@ -18,6 +18,9 @@ func (c *Catalog) Term() uint64 {
 	return 0
 }
 
+// Terms returns all the terms, in order. The caller must not change them.
+func (c *Catalog) Terms() []*pb.Term { return c.header.Terms }
+
 // noteTerm is called before a batch raises the revision.
 func (c *Catalog) noteTerm(id, revision uint64) {
 	if id != 0 && id != c.Term() {
@@ -27,14 +30,7 @@ func (c *Catalog) noteTerm(id, revision uint64) {
 
 // IncludesTerm reports whether the catalog has a term's changes up to a revision. Term zero is what came before the first.
 func (c *Catalog) IncludesTerm(id, revision uint64) bool {
-	last := c.header.Revision
-	for _, term := range slices.Backward(c.header.Terms) {
-		if term.Id == id {
-			return revision <= last
-		}
-		last = term.Previous
-	}
-	return id == 0 && revision <= last
+	return pb.IncludesTerm(c.header.Terms, c.header.Revision, id, revision)
 }
 
 // skipped reports whether a revision lies between two terms, so that only another history can have used it.

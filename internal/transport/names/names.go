@@ -7,12 +7,12 @@
 //
 // A request may bring such an answer with it, which the catalog gave to its sender
 // and signed. It is remembered like the node's own, if it is the later of the two.
-// Otherwise the reply takes the node's answer back to the sender.
+// Otherwise the reply takes the node's answer back to the sender. A request whose answer is from
+// another cluster, or from a history of the catalog that the node does not know, is not served.
 package names
 
 import (
 	"context"
-	"crypto/hmac"
 	"errors"
 	"sync"
 	"time"
@@ -31,12 +31,18 @@ const (
 	lookupTimeout = 5 * time.Second
 )
 
-var errNotFollowed = errors.New("this node does not follow it")
+var (
+	errNotFollowed = errors.New("this node does not follow it")
+	// errForeign has the sender ask its own coordinators, which may not be this node's.
+	errForeign = api.Errorf(api.Reason_REASON_WRONG_NODE,
+		"unavailable: the table was looked up in another cluster, or in a history of the catalog that this node has not heard of; locate it again")
+)
 
 // Table is a ready table, as api.LocateResponse describes it.
 type Table struct {
 	ID, Version, MinRevision uint64
 	AsOf                     uint64 // the catalog's revision when it said so
+	Term, PriorTerm          uint64 // of that revision, and the one before; zero before TermsVersion
 }
 
 // An answer is a table together with the catalog's signature of it.
@@ -52,8 +58,9 @@ type Cache struct {
 	revalidating sync.Map // the names that Revalidate is checking
 	checks       sync.WaitGroup
 
-	mu  sync.Mutex // keeps a signed answer from being added after its key has changed
-	key Key        // zero until Follow
+	mu      sync.Mutex // keeps a signed answer from being added after its key has changed
+	key     Key        // zero until Follow
+	history History
 }
 
 // New returns an empty cache that asks directory.
@@ -69,24 +76,36 @@ func New(directory route.Catalog) *Cache {
 // are fit for a client.
 func (c *Cache) Get(ctx context.Context, name string) (Table, error) {
 	remembered, known := c.ready.Get(name)
-	table := remembered.Table
 	for _, signed := range metadata.ValueFromIncomingContext(ctx, route.SignedTableHeader) {
-		// A later answer that does not pass may be from a catalog that has replaced the node's, so the node asks.
-		if told := readSigned([]byte(signed)); told.AsOf > table.AsOf {
-			table, known = told, c.accept(name, told, []byte(signed))
+		if signed == remembered.signed || signed == "" {
+			continue
+		}
+		switch told := readSigned([]byte(signed)); {
+		case known && told.AsOf <= remembered.AsOf && c.followedKey().signs(name, []byte(signed)):
+		case c.accept(name, []byte(signed)):
+			return told, nil
+		default:
+			return Table{}, errForeign
 		}
 	}
 	if known {
-		return table, nil
+		return remembered.Table, nil
 	}
 	return c.Confirm(ctx, name)
 }
 
-// accept remembers a table if the catalog that the node follows has signed it.
-func (c *Cache) accept(name string, table Table, signed []byte) bool {
+func (c *Cache) followedKey() Key {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.key == (Key{}) || !hmac.Equal(signed, c.key.Sign(name, table)) {
+	return c.key
+}
+
+// accept remembers a table if the catalog that the node follows has signed it, in its present history.
+func (c *Cache) accept(name string, signed []byte) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	table := readSigned(signed)
+	if !c.key.signs(name, signed) || !c.history.has(table) {
 		return false
 	}
 	c.ready.Add(name, answer{table, string(signed)})
@@ -98,7 +117,7 @@ func (c *Cache) accept(name string, table Table, signed []byte) bool {
 func (c *Cache) UpdateSender(ctx context.Context, name string) {
 	remembered, known := c.ready.Peek(name)
 	for _, signed := range metadata.ValueFromIncomingContext(ctx, route.SignedTableHeader) {
-		if known && signed != remembered.signed && readSigned([]byte(signed)).AsOf <= remembered.AsOf {
+		if known && signed != remembered.signed && readSigned([]byte(signed)).AsOf <= remembered.AsOf && c.followedKey().signs(name, []byte(signed)) {
 			_ = grpc.SetTrailer(ctx, metadata.Pairs(route.SignedTableHeader, remembered.signed)) // fails only if the call has ended
 		}
 	}
@@ -114,15 +133,25 @@ func (c *Cache) Follow(key Key) {
 	c.key = key
 }
 
+// FollowHistory takes in the catalog's terms. Once those are required it drops the answers without one, so that
+// their senders get new ones while the catalog is up.
+func (c *Cache) FollowHistory(history History) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if history.Required != c.history.Required {
+		c.ready.Purge()
+	}
+	c.history = history
+}
+
 // Confirm is Get, but always asks the catalog.
 func (c *Cache) Confirm(ctx context.Context, name string) (Table, error) {
 	ctx, cancel := context.WithTimeout(ctx, lookupTimeout)
 	defer cancel()
 	found, err := c.directory.Locate(ctx, &api.LocateRequest{Table: name})
 	if err == nil {
-		table := Table{ID: found.TableId, Version: found.Version, MinRevision: found.MinRevision, AsOf: readSigned(found.SignedTable).AsOf}
-		if c.accept(name, table, found.SignedTable) {
-			return table, nil
+		if c.accept(name, found.SignedTable) {
+			return readSigned(found.SignedTable), nil
 		}
 		c.ready.Remove(name)
 		err = errNotFollowed

@@ -10,6 +10,7 @@ import (
 	"google.golang.org/grpc/metadata"
 
 	"github.com/longshore-db/longshore/api"
+	"github.com/longshore-db/longshore/internal/pb"
 	"github.com/longshore-db/longshore/internal/transport/route"
 )
 
@@ -93,5 +94,44 @@ func TestASenderWithAnEarlierAnswerIsGivenTheLaterOne(t *testing.T) {
 	expect("the first answer", first)
 	expect("a later one", second)
 	expect("the earlier one again", first, second)
-	expect("from before a forced recovery", string(Key{Cluster: 7}.Sign("t", Table{ID: 4, AsOf: 5})), second)
+}
+
+func TestAnAnswerFromElsewhereSendsItsSenderBackToItsCatalog(t *testing.T) {
+	key := Key{Cluster: 7, Lineage: 1}
+	terms := []*pb.Term{{Id: 1, First: 1}, {Id: 2, Previous: 20, First: 100}}
+	for what, test := range map[string]struct {
+		key      Key
+		table    Table
+		believed bool
+	}{
+		"an earlier term":                  {key, Table{AsOf: 20, Term: 1}, true},
+		"a revision not heard of yet":      {key, Table{AsOf: 150, Term: 2, PriorTerm: 1}, true},
+		"the next term":                    {key, Table{AsOf: 200, Term: 3, PriorTerm: 2}, true},
+		"the abandoned end of a term":      {key, Table{AsOf: 21, Term: 1}, false},
+		"an abandoned term":                {key, Table{AsOf: 100, Term: 9, PriorTerm: 1}, false},
+		"no term":                          {key, Table{AsOf: 20}, false},
+		"another cluster":                  {Key{Cluster: 8, Lineage: 1}, Table{AsOf: 20, Term: 1}, false},
+		"another cluster, at an early age": {Key{Cluster: 8, Lineage: 1}, Table{AsOf: 5, Term: 1}, false},
+		"another lineage":                  {Key{Cluster: 7}, Table{AsOf: 5, Term: 1}, false},
+	} {
+		cache := New(signingCatalog(key))
+		cache.Follow(key)
+		cache.FollowHistory(History{Terms: terms, Required: true})
+		own := Table{ID: 4, AsOf: 10, Term: 1}
+		cache.accept("t", key.Sign("t", own))
+		stream := new(trailerStream)
+		ctx := metadata.NewIncomingContext(grpc.NewContextWithServerTransportStream(t.Context(), stream),
+			metadata.Pairs(route.SignedTableHeader, string(test.key.Sign("t", test.table))))
+		got, err := cache.Get(ctx, "t")
+		cache.UpdateSender(ctx, "t")
+		if test.believed {
+			if got != test.table || err != nil {
+				t.Errorf("%s: got %+v, %v", what, got, err)
+			}
+			continue
+		}
+		if kept, _ := cache.Get(t.Context(), "t"); api.ReasonOf(err) != api.Reason_REASON_WRONG_NODE || kept != own || stream.trailer != nil {
+			t.Errorf("%s: got %v and the trailer %q, and the node remembers %+v", what, err, stream.trailer, kept)
+		}
+	}
 }

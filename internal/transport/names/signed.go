@@ -16,10 +16,18 @@ type Key struct{ Cluster, Lineage uint64 }
 // Sign returns api.LocateResponse's signed_table: the table, and a code that ties it to the name and the key.
 func (k Key) Sign(name string, t Table) []byte {
 	signed := numbers(t.ID, t.Version, t.MinRevision, t.AsOf)
+	if t.Term != 0 {
+		signed = append(signed, numbers(t.Term, t.PriorTerm)...)
+	}
 	code := hmac.New(sha256.New, numbers(k.Cluster, k.Lineage))
 	code.Write(signed)
 	code.Write([]byte(name))
 	return code.Sum(signed)[:len(signed)+signatureSize]
+}
+
+// signs reports whether signed is the key's answer for a name.
+func (k Key) signs(name string, signed []byte) bool {
+	return k != Key{} && hmac.Equal(signed, k.Sign(name, readSigned(signed)))
 }
 
 // readSigned returns the table in a result of Sign, unchecked. It is zero if signed is too short.
@@ -28,7 +36,11 @@ func readSigned(signed []byte) Table {
 		return Table{}
 	}
 	at := func(i int) uint64 { return binary.BigEndian.Uint64(signed[8*i:]) }
-	return Table{ID: at(0), Version: at(1), MinRevision: at(2), AsOf: at(3)}
+	t := Table{ID: at(0), Version: at(1), MinRevision: at(2), AsOf: at(3)}
+	if len(signed) >= 6*8+signatureSize {
+		t.Term, t.PriorTerm = at(4), at(5)
+	}
+	return t
 }
 
 func numbers(all ...uint64) (encoded []byte) {

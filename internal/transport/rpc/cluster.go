@@ -2,6 +2,10 @@ package rpc
 
 import (
 	"context"
+	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
+	"slices"
 	"strings"
 
 	"google.golang.org/grpc"
@@ -9,10 +13,13 @@ import (
 	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/internal/transport/access"
 	"github.com/longshore-db/longshore/internal/transport/rpc/rpcpb"
+	"github.com/longshore-db/longshore/internal/transport/trust"
 )
 
 // Two clusters may share credentials, names and addresses, and they number their shards and tables alike.
 // So each connection of a node or coordinator states its cluster, and no process takes a call from another.
+// A client has only its cluster folder, which means whatever cluster has most of the coordinators' addresses in it.
+// So it follows a cluster that is founded again in the same place, but not one that has been given a single old address.
 
 // crossesClusters reports whether a method only lets a coordinator find out whose a process is, so that it can tell the operator.
 // The leader refuses another cluster's session itself, and a keeper's list of its copies changes nothing.
@@ -54,4 +61,68 @@ func (s *Server) checkCluster(ctx context.Context, right access.Right) error {
 		return api.Errorf(api.Reason_REASON_UNAVAILABLE, "unavailable: %s has not joined a cluster yet", s.self.Name)
 	}
 	return nil
+}
+
+// tagOf returns rpcpb.Welcome's cluster_tag.
+func tagOf(cluster uint64) uint64 {
+	if cluster == 0 {
+		return 0
+	}
+	sum := sha256.Sum256(binary.BigEndian.AppendUint64([]byte("cluster tag"), cluster))
+	return binary.BigEndian.Uint64(sum[:])
+}
+
+// checkFoldersCluster fails unless the server at addr is of the cluster that the pool's folder means. The process's own cluster
+// passes too, as does the one whose coordinator last passed, since the coordinators may have moved since the folder was read.
+// A node or coordinator checks only its coordinators' addresses, and leaves the rest to checkCluster.
+func (p *Pool) checkFoldersCluster(ctx context.Context, addr string, m *rpcpb.Welcome) error {
+	listed := p.folder.Coordinators
+	known := m.GetClusterTag() != 0 && (m.ClusterTag == p.clusterTag.Load() || m.ClusterTag == tagOf(p.cluster.Load()))
+	if known || len(m.GetCoordinators()) == 0 || p.folder.Role == trust.Node && !slices.Contains(listed, addr) {
+		return nil
+	}
+	if !mostlyIn(listed, m.Coordinators) && !p.mostlyLeadsTo(ctx, m) {
+		return fmt.Errorf("that address leads to %s of another cluster, whose coordinators are %s; if this cluster's have moved, correct %s",
+			m.Name, strings.Join(m.Coordinators, ", "), trust.ConfigFile)
+	}
+	if m.Coordinator && m.ClusterTag != 0 {
+		p.clusterTag.Store(m.ClusterTag)
+	}
+	return nil
+}
+
+// mostlyIn reports whether over half of some addresses are in a list.
+func mostlyIn(addresses, list []string) bool {
+	others := slices.DeleteFunc(slices.Clone(addresses), func(a string) bool { return slices.Contains(list, a) })
+	return 2*len(others) < len(addresses)
+}
+
+// mostlyLeadsTo reports whether over half of the folder's addresses lead into m's cluster, as those of its proxies do.
+func (p *Pool) mostlyLeadsTo(ctx context.Context, m *rpcpb.Welcome) bool {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	listed := p.folder.Coordinators
+	votes := make(chan bool, len(listed))
+	for _, addr := range listed {
+		go func() { votes <- slices.Contains(m.Coordinators, addr) || p.leadsToPeerOf(ctx, addr, m) }()
+	}
+	count := map[bool]int{}
+	for 2*count[true] <= len(listed) && 2*count[false] < len(listed) {
+		count[<-votes]++
+	}
+	return 2*count[true] > len(listed)
+}
+
+// leadsToPeerOf reports whether the server at addr has m's cluster or, if either has none yet, most of its coordinators.
+func (p *Pool) leadsToPeerOf(ctx context.Context, addr string, m *rpcpb.Welcome) bool {
+	raw, err := p.dialRaw(ctx, addr, "")
+	if err != nil {
+		return false
+	}
+	defer raw.Close()
+	_, found, _ := p.open(ctx, addr, raw, &rpcpb.Opening{Use: rpcpb.Opening_CHECK})
+	if tag := found.welcome.GetClusterTag(); tag != 0 && m.ClusterTag != 0 {
+		return tag == m.ClusterTag
+	}
+	return mostlyIn(m.Coordinators, found.welcome.GetCoordinators())
 }

@@ -36,6 +36,8 @@ type Member struct {
 	Branch uint64
 	// Versions is what it stated in the handshake, or nil. Introduce ignores it.
 	Versions *api.Versions
+
+	welcome *rpcpb.Welcome // all that it said; nil in the argument of Introduce
 }
 
 // branch returns what m states in an Opening, which is nil unless it is a node.
@@ -103,7 +105,7 @@ func (p *Pool) open(ctx context.Context, addr string, raw net.Conn, opening *rpc
 	}
 	return conn, Member{
 		Name: welcome.Name, Address: welcome.Address, Coordinator: welcome.Coordinator, Incarnation: welcome.Incarnation,
-		BackupKey: welcome.BackupKey, Versions: welcome.Versions,
+		BackupKey: welcome.BackupKey, Versions: welcome.Versions, welcome: welcome,
 	}, sent
 }
 

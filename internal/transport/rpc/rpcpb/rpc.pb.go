@@ -325,7 +325,11 @@ type Welcome struct {
 	// The id of a coordinator's backup key, if it has one.
 	BackupKey string `protobuf:"bytes,490,opt,name=backup_key,json=backupKey,proto3" json:"backup_key,omitempty"`
 	// The hashes of all revoked names, if the Opening has another digest. The caller refuses servers that have those.
-	Revoked       []uint64 `protobuf:"fixed64,770,rep,packed,name=revoked,proto3" json:"revoked,omitempty"`
+	Revoked []uint64 `protobuf:"fixed64,770,rep,packed,name=revoked,proto3" json:"revoked,omitempty"`
+	// The coordinators that its cluster folder lists. Empty before the sixth release.
+	Coordinators []string `protobuf:"bytes,780,rep,name=coordinators,proto3" json:"coordinators,omitempty"`
+	// A hash of its cluster's id, which clients must not learn; zero if it has joined none.
+	ClusterTag    uint64 `protobuf:"fixed64,781,opt,name=cluster_tag,json=clusterTag,proto3" json:"cluster_tag,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -423,6 +427,20 @@ func (x *Welcome) GetRevoked() []uint64 {
 	return nil
 }
 
+func (x *Welcome) GetCoordinators() []string {
+	if x != nil {
+		return x.Coordinators
+	}
+	return nil
+}
+
+func (x *Welcome) GetClusterTag() uint64 {
+	if x != nil {
+		return x.ClusterTag
+	}
+	return 0
+}
+
 var File_internal_transport_rpc_rpcpb_rpc_proto protoreflect.FileDescriptor
 
 const file_internal_transport_rpc_rpcpb_rpc_proto_rawDesc = "" +
@@ -448,7 +466,7 @@ const file_internal_transport_rpc_rpcpb_rpc_proto_rawDesc = "" +
 	"\x04HTTP\x10\x02\x12\t\n" +
 	"\x05RELAY\x10\x03B\t\n" +
 	"\a_branchB\x11\n" +
-	"\x0f_revoked_digestJ\x04\b\r\x10\x0e\"\xa4\x02\n" +
+	"\x0f_revoked_digestJ\x04\b\r\x10\x0e\"\xeb\x02\n" +
 	"\aWelcome\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12 \n" +
@@ -459,7 +477,10 @@ const file_internal_transport_rpc_rpcpb_rpc_proto_rawDesc = "" +
 	"\bversions\x18\a \x01(\v2\x16.longshore.v1.VersionsR\bversions\x12\x1e\n" +
 	"\n" +
 	"backup_key\x18\xea\x03 \x01(\tR\tbackupKey\x12\x19\n" +
-	"\arevoked\x18\x82\x06 \x03(\x06R\arevokedJ\x04\b\b\x10\t2\xe2\x01\n" +
+	"\arevoked\x18\x82\x06 \x03(\x06R\arevoked\x12#\n" +
+	"\fcoordinators\x18\x8c\x06 \x03(\tR\fcoordinators\x12 \n" +
+	"\vcluster_tag\x18\x8d\x06 \x01(\x06R\n" +
+	"clusterTagJ\x04\b\b\x10\t2\xe2\x01\n" +
 	"\x05Paths\x12N\n" +
 	"\x05Reach\x12!.longshore.transport.ReachRequest\x1a\".longshore.transport.ReachResponse\x12B\n" +
 	"\x04Echo\x12\x1c.longshore.transport.Padding\x1a\x1c.longshore.transport.Padding\x12E\n" +
