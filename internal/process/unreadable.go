@@ -19,7 +19,7 @@ func (c Config) giveUpIfSpared(ctx context.Context, cause error) {
 	answer, _ := pb.NewControlClient(rpc.NewLeader(pool, c.Folder.Coordinators)).CheckDeletion(ctx, &pb.DeletionRequest{Disk: id.Disk, SetAside: []string{"its data folder"}})
 	if !vouches(answer, id) || !answer.AllServed {
 		c.Log.Error("the disk cannot be read, and the cluster may need what it holds; opening it again. "+
-			"If the fault is a lasting one and the cluster waits for this process, stop it, empty its data folder and start it again", "error", cause)
+			"If the fault is a lasting one and the cluster waits for this process, stop it and start it on a new data folder. Keep this one, which may have the last copy of some writes", "error", cause)
 		return
 	}
 	c.Log.Error("the disk cannot be read, and the cluster serves without it; setting it aside", "error", cause)

@@ -10,6 +10,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Pebble's absurd size for part of a file cost a disk its reserve](absurd-size-lost-the-reserve.md)
 - [The log of operators' actions could be false, or off](action-log-untrue-or-off.md)
 - [`status` advised dropping a table that the last disk had whole](advice-drops-a-whole-table.md)
+- [The advice for one lost shard deleted the writes in a table's other shards](advice-drops-sound-shards.md)
 - [The advice for getting one dropped table back replaced all the others](advice-replaces-every-table.md)
 - [After a catalog rebuild, the advised recovery brought a dropped table back](advised-recovery-revives-dropped-table.md)
 - [A catalog that went on from an old snapshot admitted the later history's nodes](another-history-is-admitted.md)

@@ -144,7 +144,7 @@ func (c *Catalog) releaseNames(t *pb.TableRecord) {
 // checkFree refuses a name that is taken, or that a job may be about to claim.
 func (c *Catalog) checkFree(text string) error {
 	if c.Named(text) != nil {
-		return fmt.Errorf("table %q already exists; drop it or choose another name", text)
+		return fmt.Errorf("table %q already exists; choose another name, or rename that table", text)
 	}
 	return c.CheckUnclaimed(text)
 }

@@ -169,6 +169,9 @@ func (v *View) LastCopy(s *pb.Shard) (last *pb.Replica) {
 	return last
 }
 
+// keepingTheRest says how to restore a table that has lost a shard. A drop would also delete the later writes in its other shards.
+const keepingTheRest = "with `--replace --keep-old old/`, copy back the later writes that other shards hold of the old tables, and only then drop those"
+
 // lostNote says what can be done about a shard that has lost its majority.
 func (v *View) lostNote(s *pb.Shard) string {
 	lost := "has lost its majority"
@@ -190,10 +193,10 @@ func (v *View) lostNote(s *pb.Shard) string {
 		if len(lacked) > maxNamed {
 			lacked = append(lacked[:maxNamed], fmt.Sprintf("the %d that this note will then name", len(lacked)-maxNamed))
 		}
-		return fmt.Sprintf("%s, and the copy on %s lacks some tables; if no other node can be started, drop only %s, and then run `longshore recover --shard %d`",
+		return fmt.Sprintf("%s, and the copy on %s lacks some tables; if no other node can be started, restore only %s "+keepingTheRest+"; after that, run `longshore recover --shard %d`",
 			lost, partial.Node, strings.Join(lacked, ", "), s.Id)
 	case last == nil:
-		return lost + ", and no whole copy is left; " + v.stepsBeforeDrop(s) + "drop its tables and restore them again"
+		return lost + ", and no whole copy is left; " + v.stepsBeforeDrop(s) + "restore its tables " + keepingTheRest
 	case !v.Status(last.Node).Live:
 		return fmt.Sprintf("%s; start %s, which has its last copy, and run `longshore recover --shard %d`", lost, last.Node, s.Id)
 	case v.SurvivorLacksRoom(s):

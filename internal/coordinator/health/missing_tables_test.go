@@ -23,7 +23,7 @@ func TestAdviceNamesOnlyTheTablesThatTheLastCopyLacks(t *testing.T) {
 	for _, r := range s.Replicas {
 		v.plantReport(s, r, pb.ReplicaReport_BROKEN)
 	}
-	if note := v.Note(s); !strings.Contains(note, "drop its tables") {
+	if note := v.Note(s); !strings.Contains(note, "restore its tables") {
 		t.Fatalf("with no copy the note is %q", note)
 	}
 
@@ -31,7 +31,7 @@ func TestAdviceNamesOnlyTheTablesThatTheLastCopyLacks(t *testing.T) {
 	gap := keys.TableSpan(lacked.Id)
 	last := v.Report(s, s.Replicas[2])
 	last.State, last.CoversSpan, last.Gaps = pb.ReplicaReport_RUNNING, true, []*pb.KeySpan{{Start: gap.Start, End: gap.End}}
-	if note := v.Note(s); !strings.Contains(note, `drop only "lacked"`) || strings.Contains(note, "drop its tables") {
+	if note := v.Note(s); !strings.Contains(note, `restore only "lacked" with`) || strings.Contains(note, "restore its tables") {
 		t.Errorf("with a copy of one table the note is %q", note)
 	}
 }

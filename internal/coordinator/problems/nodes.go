@@ -75,7 +75,7 @@ var nodeChecks = []check{{
 }, {
 	kind:  "node_full",
 	title: "Nodes whose disks are too full to take more replicas",
-	next:  "Drop tables, free other space or inodes on those disks, or add nodes. Replicas move away where others have room.",
+	next:  "Free other space or inodes on those disks, add nodes, or drop tables that you no longer need. Replicas move away where others have room.",
 
 	lacksRoom: true,
 	find: eachNode(func(f Facts, name string) (string, bool) {

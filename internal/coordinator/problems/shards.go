@@ -28,7 +28,8 @@ var shardChecks = []check{{
 	title: "Shards with no whole copy",
 	next: "If a node has started without its data volume, stop it, mount the volume and start it again. " +
 		"If `longshore shards` names input/output errors, mend the disks first: copies are read again by themselves. " +
-		"If it names data to save, do that first. If it names tables to drop, drop only those. Otherwise drop the tables that `longshore tables` shows as unavailable for this reason, and restore them from a backup.",
+		"If it names data to save, do that first. Then restore the tables that it names, or else those that `longshore tables` shows as unavailable for this reason, with `longshore restore URL --tables NAME --replace --keep-old old/`. " +
+		"Drop no table yet: its other shards still have their writes since the backup. Copy those back from the tables under old/, and drop these last.",
 	count: shardsIn(health.HasNoWholeCopy, nil),
 }, {
 	kind:  "data_kept",
@@ -40,7 +41,7 @@ var shardChecks = []check{{
 }, {
 	kind:  "shard_no_room",
 	title: "Shards with a replica that must move, and no disk with room for it",
-	next:  "Add nodes, drop tables or free disk space.",
+	next:  "Add nodes, free disk space, or drop tables that you no longer need.",
 	find:  func(f Facts) []subject { return shardSubjects(slices.Sorted(maps.Keys(f.Unplaced))) },
 
 	lacksRoom: true,

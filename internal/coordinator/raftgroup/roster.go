@@ -53,7 +53,7 @@ func founding(group uint64, founders []*quorumpb.Seat) (*quorumpb.Roster, error)
 				twin.Address, founder.Address, founder.Name)
 		}
 		if twin := withDisk(r.Members, founder.Disk); twin != nil {
-			return nil, fmt.Errorf("the data folders of the coordinators at %s and %s are copies of one; empty them", twin.Address, founder.Address)
+			return nil, fmt.Errorf("the data folders of the coordinators at %s and %s are copies of one; move them away, and start each on an empty folder", twin.Address, founder.Address)
 		}
 		r = admitting(r, founder)
 	}

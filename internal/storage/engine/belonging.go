@@ -26,7 +26,7 @@ const (
 )
 
 // ErrForeignFolder refuses a data directory with a folder that belongs to another one. No data has been changed.
-var ErrForeignFolder = errors.New("it belongs to another data folder; put each volume back, or empty the whole data folder to have it refilled")
+var ErrForeignFolder = errors.New("it belongs to another data folder; put each volume back, or keep them all and start on a new data folder to have it refilled")
 
 func (d *Disk) ownerFile() string { return ownerFileOf(d.id) }
 

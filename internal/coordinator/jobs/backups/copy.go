@@ -144,7 +144,7 @@ func (r *run) copyPieces(ctx context.Context) (orphan *backupjob.Held, err error
 		select {
 		case n := <-news:
 			if status.Code(n.err) == codes.OutOfRange { // every replica has that pair
-				return nil, fatal{fmt.Errorf("in shard %d, %s; leave its table out, or drop it", w.held[n.call.Piece].Shard, words(n.err))}
+				return nil, fatal{fmt.Errorf("in shard %d, %s; leave its table out with --exclude", w.held[n.call.Piece].Shard, words(n.err))}
 			}
 			if w.board.Current(n.call.Copy) && w.suspectsStorePath(n) {
 				paths.Suspect(n.call.Node, n.GetRefusedBytes())

@@ -33,9 +33,9 @@ func (rn *Runner) CheckNames(job *pb.JobRecord, tables []backup.Table) (revision
 	switch {
 	case err != nil:
 	case len(taken) > 0 && (r.Follow || job.Standby != 0):
-		err = fmt.Errorf("the standby needs these table names, which are taken: %s; rename or drop those tables, or follow with --prefix or --exclude", someNames(taken))
+		err = fmt.Errorf("the standby needs these table names, which are taken: %s; rename those tables, or follow with --prefix or --exclude", someNames(taken))
 	case len(taken) > 0 && !r.Replace:
-		err = fmt.Errorf("these table names are already taken: %s; use --prefix, --exclude or --replace, or drop the tables", someNames(taken))
+		err = fmt.Errorf("these table names are already taken: %s; use --prefix, --exclude, or --replace with --keep-old", someNames(taken))
 	case r.KeepOld != "":
 		err = rn.checkKeptNames(r.KeepOld, taken, names)
 	}
@@ -94,7 +94,7 @@ func (rn *Runner) checkKeptNames(prefix string, old, restored []string) error {
 		}
 	}
 	if len(taken) > 0 {
-		return fmt.Errorf("these names for the old tables are already taken: %s; choose another --keep-old, or drop the tables", someNames(taken))
+		return fmt.Errorf("these names for the old tables are already taken: %s; choose another --keep-old", someNames(taken))
 	}
 	return nil
 }
