@@ -2,6 +2,8 @@ package whole_test
 
 import (
 	"crypto/rand"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -26,6 +28,24 @@ func TestARepeatedBackupHoldsTheWritesFromBeforeItOrIsRefused(t *testing.T) {
 		}
 		if status, _, stderr := c.Start(append(backup, "--id", "first")...).Wait(); status != 0 || !strings.Contains(stderr, "may lack writes") {
 			w.Fatalf("the repeat with the job's id exits with %d: %s", status, stderr)
+		}
+	})
+}
+
+func TestARepeatedRestoreWhoseRepositoryIsGoneTakesNoUnrelatedMirror(t *testing.T) {
+	whole.Run(t, func(w *whole.World) {
+		c := w.NewCluster("main", 3)
+		createWith(c, "orders", "open")
+		repo, other := w.Store.URL("repo"), w.Store.URL("other")
+		c.Run("backup", "--repo", repo)
+		c.Run("put", "orders", "k", "shipped")
+		c.Run("backup", "--repo", other)
+		restore := []string{"restore", repo, "--prefix", "copy/", "--id", "job"}
+		c.Run(restore...)
+		w.Must(os.RemoveAll(filepath.Join(w.Store.Dir, "repo")))
+		c.Run(restore...)
+		if status, _, stderr := c.Start(append(restore, "--mirror", other)...).Wait(); status == 0 || !strings.Contains(stderr, "cannot tell") {
+			w.Errorf("the repeat with a mirror exits with %d: %s", status, stderr)
 		}
 	})
 }

@@ -53,7 +53,10 @@ func (rn *Runner) join(ctx context.Context, job *pb.JobRecord, r *api.RestoreReq
 		added, movedTo []string
 	)
 	rn.Read(func(*health.View) {
-		known = slices.Contains(job.URLs(), r.Url) && (sameChoice(job.Request, r) || r.Point != "" && r.Point == job.Point)
+		isNew := func(url string) bool {
+			return !slices.Contains(job.URLs(), url) && !slices.Contains(requestURLs(job.Request), url)
+		}
+		known = slices.Contains(job.URLs(), r.Url) && !slices.ContainsFunc(requestURLs(r), isNew) && (sameChoice(job.Request, r) || r.Point != "" && r.Point == job.Point)
 		commands, tooMany = readFirst(job, found.urls...)
 		added = slices.DeleteFunc(slices.Clone(found.urls), func(url string) bool { return slices.Contains(job.URLs(), url) || cannotGoOn(job) })
 		if movedTo = added; len(added) == 0 && len(commands) > 0 && !cannotGoOn(job) { // it moves to mirrors that it already has
