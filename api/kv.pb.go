@@ -1828,7 +1828,9 @@ type Table struct {
 	// While it is restoring, about how long until it opens. Zero if that is not known.
 	SecondsLeft float64 `protobuf:"fixed64,10,opt,name=seconds_left,json=secondsLeft,proto3" json:"seconds_left,omitempty"`
 	// 1 or 2 while a restore has yet to give some of an open table its three copies: how many all of it has. Otherwise zero.
-	Copies        uint32 `protobuf:"varint,480,opt,name=copies,proto3" json:"copies,omitempty"`
+	Copies uint32 `protobuf:"varint,480,opt,name=copies,proto3" json:"copies,omitempty"`
+	// As in LocateResponse, for this name. Zero from the fifth release.
+	Version       uint64 `protobuf:"varint,780,opt,name=version,proto3" json:"version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1929,6 +1931,13 @@ func (x *Table) GetSecondsLeft() float64 {
 func (x *Table) GetCopies() uint32 {
 	if x != nil {
 		return x.Copies
+	}
+	return 0
+}
+
+func (x *Table) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
 	}
 	return 0
 }
@@ -2301,7 +2310,7 @@ const file_api_kv_proto_rawDesc = "" +
 	"\x12accept_unconfirmed\x18\xd3\x04 \x01(\bR\x11acceptUnconfirmed\"Y\n" +
 	"\x12ListTablesResponse\x12+\n" +
 	"\x06tables\x18\x01 \x03(\v2\x13.longshore.v1.TableR\x06tables\x12\x16\n" +
-	"\x06naming\x18\x02 \x01(\x04R\x06naming\"\xf5\x01\n" +
+	"\x06naming\x18\x02 \x01(\x04R\x06naming\"\x90\x02\n" +
 	"\x05Table\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\tR\x05state\x12\x12\n" +
@@ -2313,7 +2322,8 @@ const file_api_kv_proto_rawDesc = "" +
 	"\acreated\x18\b \x01(\bR\acreated\x12!\n" +
 	"\fseconds_left\x18\n" +
 	" \x01(\x01R\vsecondsLeft\x12\x17\n" +
-	"\x06copies\x18\xe0\x03 \x01(\rR\x06copies\"a\n" +
+	"\x06copies\x18\xe0\x03 \x01(\rR\x06copies\x12\x19\n" +
+	"\aversion\x18\x8c\x06 \x01(\x04R\aversion\"a\n" +
 	"\x11WaitTablesRequest\x12\x1a\n" +
 	"\bpatterns\x18\x01 \x03(\tR\bpatterns\x120\n" +
 	"\aawaited\x18\x02 \x01(\v2\x16.longshore.v1.TableSetR\aawaited\"^\n" +

@@ -29,8 +29,10 @@ const relistPause = 100 * time.Millisecond
 type Table struct {
 	Name string
 	// ID is never reused: a table that is dropped and restored again has a new one.
-	ID    uint64
-	State string
+	ID uint64
+	// Version begins at zero, and rises when the table is renamed or about to be replaced.
+	Version uint64
+	State   string
 	// Keys, Bytes and Checksum are the backup's. Later writes do not change them.
 	Keys, Bytes, Checksum uint64
 	// Created says that the table came from no backup, so those three say nothing about it.
@@ -64,7 +66,7 @@ func (c *Client) Tables(ctx context.Context, globs ...string) iter.Seq2[Table, e
 			for _, t := range tables {
 				l.request.After = t.Name
 				table := Table{Name: t.Name, ID: t.Id, State: t.State, Keys: t.Keys, Bytes: t.Bytes, Checksum: t.Checksum, Created: t.Created, Reason: t.Reason}
-				table.OpensIn, table.Copies = duration(t.SecondsLeft), int(t.Copies)
+				table.OpensIn, table.Copies, table.Version = duration(t.SecondsLeft), int(t.Copies), t.Version
 				if !yield(table, nil) {
 					return
 				}

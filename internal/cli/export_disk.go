@@ -52,7 +52,7 @@ func (e diskExport) run(ctx context.Context, env *environment, out io.Writer) (e
 		env.logf("Warning: %s.", warning)
 	}
 	if unnamed := namesWhere(tables, func(t fromdisk.Table) bool { return !t.Named }); len(unnamed) > 0 {
-		env.logf("Tables whose present names are not in the folders are called by their ids: %s. Add a keeper's folder, or --names.", units.Some(unnamed))
+		env.logf("Tables whose present names are not in the folders are called by their ids: %s. Add a keeper's folder, or --names from after their last rename.", units.Some(unnamed))
 	}
 	if len(e.globs) == 0 && e.namesFile == "" {
 		env.logf("Unless a folder is a present keeper's, the cluster may have had other tables too.")
@@ -101,7 +101,7 @@ func (env *environment) noteLaterCatalogs(ctx context.Context, folders *fromdisk
 	}
 }
 
-// diskTables lists the folders' tables under the catalog's names, unless their shards show those to be outdated, or else the given ones.
+// diskTables lists the folders' tables under the catalog's names, or else the given ones.
 // A table that the catalog had not opened is not whole, whatever its shards hold.
 func diskTables(folders *fromdisk.Folders, kept *catalog.Catalog, given map[uint64]fromdisk.Record) []fromdisk.Table {
 	unfinished := func(t *pb.TableRecord) bool {
@@ -110,13 +110,7 @@ func diskTables(folders *fromdisk.Folders, kept *catalog.Catalog, given map[uint
 	records := map[uint64]fromdisk.Record{}
 	for name, id := range kept.NamesFrom("") {
 		t := kept.Table(id)
-		version := t.GetVersion()
-		if t.GetState() == pb.TableRecord_RENAMING {
-			version-- // the record has its old name, and the version of the new one
-		}
-		if !folders.RenamedSince(id, version) {
-			records[id] = fromdisk.Record{Name: name, Opened: !unfinished(t)}
-		}
+		records[id] = fromdisk.Record{Name: name, Version: t.NamedVersion(), Opened: !unfinished(t)}
 	}
 	folders.NoteFormerMembers(kept.HasLeft)
 	tables := folders.Tables(records, given)
@@ -182,7 +176,7 @@ func readTableNames(path string) (map[uint64]fromdisk.Record, error) {
 		} else if err != nil || row.ID == 0 || row.Name == "" {
 			return nil, fmt.Errorf("%s: object %d is not a table with an id and a name, as `longshore tables --json` prints it", path, len(names)+1)
 		}
-		names[row.ID] = fromdisk.Record{Name: row.Name, Opened: row.State == "ready"}
+		names[row.ID] = fromdisk.Record{Name: row.Name, Version: row.Version, Opened: row.State == "ready"}
 	}
 }
 

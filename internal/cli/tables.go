@@ -19,6 +19,7 @@ import (
 type tableRow struct {
 	Name     string  `json:"name"`
 	ID       uint64  `json:"id"`
+	Version  uint64  `json:"version"`
 	State    string  `json:"state"`
 	Keys     *uint64 `json:"keys"`
 	Bytes    *uint64 `json:"bytes"`
@@ -109,7 +110,7 @@ func (env *environment) printUnconfirmedTables(ctx context.Context, list *listin
 	for _, page := range pages {
 		for _, t := range page.Tables {
 			table := client.Table{
-				Name: t.Name, ID: t.Id, State: t.State, Reason: t.Reason, Copies: int(t.Copies),
+				Name: t.Name, ID: t.Id, Version: t.Version, State: t.State, Reason: t.Reason, Copies: int(t.Copies),
 				Keys: t.Keys, Bytes: t.Bytes, Checksum: t.Checksum, Created: t.Created,
 			}
 			if err := addTable(list, table); err != nil {
@@ -122,7 +123,7 @@ func (env *environment) printUnconfirmedTables(ctx context.Context, list *listin
 
 func addTable(list *listing, t client.Table) error {
 	row := tableRow{Name: t.Name, ID: t.ID, State: t.State, Reason: t.Reason, SecondsLeft: t.OpensIn.Round(time.Millisecond).Seconds()}
-	row.Copies = t.Copies
+	row.Version, row.Copies = t.Version, t.Copies
 	if !t.Created {
 		row.Keys, row.Bytes, row.Checksum = &t.Keys, &t.Bytes, new(fmt.Sprintf("%016x", t.Checksum))
 	}

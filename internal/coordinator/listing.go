@@ -187,6 +187,7 @@ func (ls *lister) describe(layout *catalog.Catalog, jobs map[uint64]string, name
 		return &pb.ListedTable{Table: &api.Table{Name: name}}
 	}
 	row := &api.Table{Id: t.Id, Name: t.Name, State: api.TableReady, Keys: t.Keys, Bytes: t.Bytes, Checksum: t.Checksum, Created: t.Job == 0}
+	row.Version = t.NamedVersion()
 	listed := &pb.ListedTable{Table: row, FirstId: t.FirstId}
 	switch t.Shown() {
 	case pb.TableRecord_RESTORING:

@@ -12,3 +12,11 @@ func (t *TableRecord) Shown() TableRecord_State {
 
 // HiddenBy returns the number of the job that opens the table: its standby, or else the restore that loads it.
 func (t *TableRecord) HiddenBy() uint64 { return cmp.Or(t.GetStandby(), t.GetJob()) }
+
+// NamedVersion returns the version that the table has under its Name. In mid-rename, the record has that of the next name.
+func (t *TableRecord) NamedVersion() uint64 {
+	if t.GetState() == TableRecord_RENAMING {
+		return t.Version - 1
+	}
+	return t.GetVersion()
+}

@@ -293,6 +293,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A multi-get of one key group returned part of an atomic batch](multi-get-divides-a-group.md)
 - [A multi-get made a node call its sound data damaged](multi-get-reads-ahead.md)
 - [`[[:digit:]]` in a glob silently meant something else](named-class-in-a-glob.md)
+- [`export --from-disk --names` gave a replaced table under the live one's name](names-file-labels-the-old-table.md)
 - [After a rollback of the whole cluster, a running client read and overwrote another table](names-outlive-a-rollback.md)
 - [An empty namesake hid a lost cluster's last node from `bootstrap`](namesake-hides-a-survivor.md)
 - [A change of leader let a refused namesake displace a healthy node](namesake-wins-at-failover.md)
@@ -421,6 +422,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Beside a full disk, repair deleted a voter that the shard needed](repair-deleted-a-needed-voter.md)
 - [Repair deleted a copy that it could not replace](repair-deleted-good-copies.md)
 - [A repair doubled a shard up just as a merge made room](repair-ignores-merge-in-its-batch.md)
+- [A repeated restore whose repository was gone accepted an unrelated `--mirror`](repeat-accepts-an-unrelated-mirror.md)
 - [A repeated command took the success of a job that did less](repeat-attaches-to-a-lesser-job.md)
 - [Repeating `restore --replace` erased every later write](repeated-replace-erases-writes.md)
 - [Repeating a restore with another copy did not take on its revocations](repeated-restore-skips-revocations.md)

@@ -273,13 +273,14 @@ const (
 
 // A Record is what a catalog, or a list of its tables, said of a table at some time.
 type Record struct {
-	Name string
+	Name    string
+	Version uint64 // that the table had under that name
 	// Opened says that the table had become ready. Shards of earlier releases store nothing about an empty table.
 	Opened bool
 }
 
-// RenamedSince reports whether a table's shards show that it has been renamed or dropped since it had the given version.
-func (f *Folders) RenamedSince(table, version uint64) bool {
+// renamedSince reports whether a table's shards show that it has been renamed or dropped since it had the given version.
+func (f *Folders) renamedSince(table, version uint64) bool {
 	span := keys.TableSpan(table)
 	from, to := f.held.Meeting(span)
 	return slices.ContainsFunc(f.held[from:to], func(held keys.Span) bool {
@@ -298,7 +299,8 @@ type Table struct {
 	Missing []keys.Span
 }
 
-// Tables lists the tables that are not dropped, in order of name. Each source has records by id, and the first to have a name counts.
+// Tables lists the tables that are not dropped, in order of name. Each source has records by id, and the first to have a name counts,
+// unless the table's shards show that name to be outdated.
 func (f *Folders) Tables(sources ...map[uint64]Record) (tables []Table) {
 	known, taken := map[uint64]string{}, map[string]bool{}
 	claim := func(id uint64, name string) {
@@ -308,7 +310,9 @@ func (f *Folders) Tables(sources ...map[uint64]Record) (tables []Table) {
 	}
 	for _, records := range sources {
 		for _, id := range slices.Sorted(maps.Keys(records)) {
-			claim(id, records[id].Name)
+			if r := records[id]; !f.renamedSince(id, r.Version) {
+				claim(id, r.Name)
+			}
 		}
 	}
 	ids := slices.AppendSeq(slices.Collect(maps.Keys(known)), maps.Keys(f.ids))

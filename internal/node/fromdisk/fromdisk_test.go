@@ -64,6 +64,7 @@ func TestARecoveredCopyComesBeforeOneThatWasLeftBehindInAHigherTerm(t *testing.T
 
 func TestNoTwoTablesGetOneName(t *testing.T) {
 	f := &Folders{held: keys.Set{keys.TablesSpan(1, 4)}, dropped: keys.Set{keys.TableSpan(4)}, ids: map[uint64]bool{1: true, 2: true, 3: true}}
+	f.sources = map[string]offer{string(f.held[0].Start): {Copy: node.Copy{State: &shard.State{Span: f.held[0]}}}}
 	kept := map[uint64]Record{1: {Name: "a"}, 4: {Name: "table-2"}}
 	given := map[uint64]Record{1: {Name: "z"}, 2: {Name: "a"}, 3: {Name: "table-2"}, 9: {Name: "b"}}
 	var got string

@@ -75,6 +75,7 @@ func TestASpanThatCoversATableDoesNotMakeItWhole(t *testing.T) {
 		unsure: keys.Set{keys.TableSpan(2)}, unpublished: keys.Set{keys.TableSpan(3)},
 	}
 	want := map[uint64]string{1: "", 2: NoMajority, 3: Unfinished, 4: NotStored, 5: ""}
+	f.sources = map[string]offer{string(f.held[0].Start): {Copy: node.Copy{State: &shard.State{Span: f.held[0]}}}}
 	tables := f.Tables(map[uint64]Record{4: {Name: "failed"}, 5: {Name: "empty", Opened: true}})
 	if len(tables) != len(want) {
 		t.Fatalf("got %+v", tables)

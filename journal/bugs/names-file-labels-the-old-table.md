@@ -1,0 +1,8 @@
+# `export --from-disk --names` gave a replaced table under the live one's name
+
+- **Found by** an independent test.
+- **How it showed.** The names were saved before a `restore --replace --keep-old`. The export of `orders` exited with 0, and printed the table that had been replaced.
+- **Cause.** Only the names in a catalog's copy were checked against the shards' fences. A file had no versions to check.
+- **Fix.** `tables --json` prints versions, and `fromdisk` checks every name in one place. A file without them names only tables that were never renamed.
+- **Still open.** A file does not say which cluster it is of, and ids are small numbers in every cluster.
+- **Test.** `TestAnOutdatedCatalogGivesNoTableTheNameOfAnother` in `test/e2e`.
