@@ -26,9 +26,12 @@ func (c *Catalog) HasHistories() bool { return len(c.header.Histories) > 0 }
 // OriginalLocks returns the last lock at which each coordinator has been seen. The caller must not change them.
 func (c *Catalog) OriginalLocks() []*pb.CoordinatorLock { return c.header.OriginalLocks }
 
+// BeganAnew reports whether the cluster has ever gone on although it could not be told from a copy of its disks.
+func (c *Catalog) BeganAnew() bool { return c.header.BeganAnew }
+
 func (c *Catalog) noteLocks(cmd *pb.NoteLocks) {
 	if cmd.Anew {
-		c.header.OriginalLocks = nil
+		c.header.OriginalLocks, c.header.BeganAnew = nil, true
 		c.forgetPromotions()
 		for i, p := range c.header.Histories {
 			c.header.Histories[i] = &pb.HistoryPosition{Term: p.Term, Entries: p.Entries, Surrendered: p.Entries}

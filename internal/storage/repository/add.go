@@ -22,6 +22,8 @@ type Addition struct {
 	// Folder is the job's, from [backup.NewID]. Its writers' ids are FOLDER/ATTEMPT/ID, each with a new ID.
 	Folder  string
 	Attempt uint64
+	// Standing says that the job has added points before. It then claims no emptied repository, since nobody has asked for that.
+	Standing bool
 	// Origin, if set, takes the repository's points, and returns one that was stored in full, which may have been pruned, or "".
 	// The new one shares no object with a point of an earlier origin.
 	// A full point is dated at its cut, so others that were added while it was being stored are newer, and may be damaged.

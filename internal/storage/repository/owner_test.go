@@ -141,6 +141,16 @@ func TestTheFirstBackupOwnsANewRepositoryBeforeItHasAPoint(t *testing.T) {
 	checkNewest(t, s, newCluster(t, "first").add(before(s, "put", "data/", func() { newCluster(t, "second").isRefused(s) })))
 }
 
+// A clone's job, or a replaced cluster's, would otherwise race the operator who refills the repository.
+func TestAStandingBackupClaimsNoEmptiedRepository(t *testing.T) {
+	s := newStore()
+	must(0, repository.Create(t.Context(), s, nil))
+	job := repository.Addition{Store: s, Author: newCluster(t, "c").author(s), Folder: backup.NewID(), Attempt: 1, Standing: true}
+	if _, err := job.Begin(t.Context(), time.Now, false); !errors.Is(err, repository.ErrNotOwner) || len(entries(s)) > 0 {
+		t.Errorf("the job gave %v", err)
+	}
+}
+
 func TestNoCopyPassesOnTheRightToAdd(t *testing.T) {
 	for _, release := range []int{4, 5, 0} {
 		main, owner := newStore(), newCluster(t, "owner")

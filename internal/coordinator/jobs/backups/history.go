@@ -94,5 +94,9 @@ func (l historyLedger) Original() bool { return l.isOriginal() }
 
 func (l historyLedger) Added(url, point string) bool {
 	ids := jobs.Get(l, func(v *health.View) []string { return pointsAt(v, url, nil) })
-	return point == "" && len(ids) > 0 || slices.Contains(ids, point)
+	if point == "" {
+		return len(ids) > 0
+	}
+	// With no history, no position could have lapsed in this repository's name.
+	return slices.Contains(ids, point) && !jobs.Get(l, func(v *health.View) bool { return v.BeganAnew() })
 }

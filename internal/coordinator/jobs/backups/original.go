@@ -37,10 +37,16 @@ func (rn *Runner) isListed(lock *pb.CoordinatorLock) bool {
 // keepLocks keeps the list current, once the cluster has a repository to lose.
 func (rn *Runner) keepLocks() {
 	for ok := true; ok; ok = parallel.Sleep(rn.Context(), locksInterval) {
-		if jobs.Get(rn, func(v *health.View) bool { return v.HasHistories() || len(v.OriginalLocks()) > 0 }) {
+		if jobs.Get(rn, mayOwnRepository) {
 			_ = rn.noteLocks(false) // the next round tries again
 		}
 	}
+}
+
+// mayOwnRepository also looks at the jobs, which are all that shows who owns a repository with no history.
+func mayOwnRepository(v *health.View) bool {
+	return len(v.OriginalLocks()) > 0 || v.HasHistories() ||
+		slices.ContainsFunc(v.Jobs(), func(job *pb.JobRecord) bool { return job.Backup.GetRequest().GetRepository() })
 }
 
 // noteLocks lists the coordinators' present locks, if the cluster is the original. If it may not be, anew makes it count as that.
