@@ -101,7 +101,7 @@ func (c *copier) copyRepository(ctx context.Context) error {
 	}
 	for {
 		c.own = Hold{Kind: copyHold, Owner: backup.NewID()}
-		err := c.takeHold(ctx)
+		err := c.own.Take(ctx, c.to, nil)
 		if err == nil {
 			err = c.copyHeld(ctx)
 		}
@@ -111,11 +111,16 @@ func (c *copier) copyRepository(ctx context.Context) error {
 	}
 }
 
-// takeHold stores the copy's hold. That also tries the conditional writes on which the destination's history rests.
-func (c *copier) takeHold(ctx context.Context) error {
-	err := backup.CheckConditional(ctx, c.to, c.own.object())
-	if errors.Is(err, objstore.ErrDenied) { // a store that lets nothing be replaced may refuse the second write so
-		return c.own.Take(ctx, c.to, nil)
+// tryConditionalWrites checks a destination that has yet to get its history, which rests on them.
+func (c *copier) tryConditionalWrites(ctx context.Context) error {
+	if numbers, err := listEntries(ctx, c.to); err != nil || len(numbers) > 0 {
+		return err
+	}
+	folder := "pages/" + c.own.Owner
+	err := backup.CheckConditional(ctx, c.to, folder+"/0/"+c.own.Owner+"/probe")
+	_ = c.to.Sweep(ctx, folder, func(string) bool { return false }) // or else a prune does
+	if errors.Is(err, objstore.ErrDenied) {                         // a store that lets nothing be replaced may refuse the second write so
+		return nil
 	}
 	return err
 }
@@ -132,7 +137,7 @@ func (c *copier) copyHeld(ctx context.Context) error {
 	if err == nil {
 		c.doomed, err = readNotices(ctx, c.to)
 	}
-	for _, step := range []func(context.Context) error{c.openPresent, c.survey, c.copyPoints, c.checkOthers} {
+	for _, step := range []func(context.Context) error{c.tryConditionalWrites, c.openPresent, c.survey, c.copyPoints, c.checkOthers} {
 		if err == nil {
 			err = step(ctx)
 		}
