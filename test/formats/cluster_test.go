@@ -217,7 +217,7 @@ func (c *cluster) commit(batch *client.Batch) {
 	c.must(err)
 }
 
-// scan returns every pair of the tables that are not being restored.
+// scan returns every pair of the tables that are not hidden by a restore or a standby.
 func (c *cluster) scan() tables {
 	c.Helper()
 	all := tables{}

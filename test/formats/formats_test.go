@@ -27,13 +27,14 @@ var fewCoordinators = map[string]int{"format-3-one-coordinator.zip": 1, "format-
 
 // contents comes from what was put in, never from reading it back. Its fields are never renamed.
 type contents struct {
-	Backups map[string]tables
-	Cluster tables
-	Jobs    map[string]string // by id, the state
-	Records *records          // nil in format 1
-	Held    *pausedJob        // nil in format-3 and before
-	JobSets []jobSet          // nil before format 4
-	Late    tables            // what lateJob has yet to open, if the set has it
+	Backups  map[string]tables
+	Cluster  tables
+	Jobs     map[string]string // by id, the state
+	Records  *records          // nil in format 1
+	Held     *pausedJob        // nil in format-3 and before
+	JobSets  []jobSet          // nil before format 4
+	Late     tables            // what lateJob has yet to open, if the set has it
+	Standbys map[string]tables // by id, what each holds; nil before format 6
 }
 
 func TestEverySavedSetOpens(t *testing.T) {
@@ -78,6 +79,9 @@ func checkSet(t *testing.T, path string) {
 	}
 	for _, jobs := range want.JobSets {
 		c.checkJobs(want.Cluster, jobs)
+	}
+	for id, held := range want.Standbys {
+		c.promote(want.Cluster, id, held)
 	}
 	c.wantTables("the cluster", c.read(), want.Cluster)
 	for id, state := range want.Jobs {

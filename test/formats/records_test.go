@@ -3,6 +3,7 @@ package formats
 import (
 	"errors"
 	"io"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -16,7 +17,7 @@ import (
 // This file writes and checks what data folders hold since format 2.
 
 const (
-	partialBackup = "partial" // lacks the tables of the paused jobs
+	partialBackup = "partial" // lacks the tables of the paused jobs and standbys
 	openedJob     = "large"   // its table's opening time is checked
 )
 
@@ -114,6 +115,9 @@ func (c *cluster) checkRecords(want contents) {
 		for name, pairs := range job.Tables {
 			want.Cluster[name], lacking = pairs, append(lacking, name)
 		}
+	}
+	for _, held := range want.Standbys {
+		lacking = slices.AppendSeq(lacking, maps.Keys(held))
 	}
 	slices.Sort(lacking)
 	partial, err := backup.Open(c.ctx, c.openBackup(partialBackup))

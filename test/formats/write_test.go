@@ -99,6 +99,7 @@ func (c *cluster) fill(full bool) contents {
 	c.change(now, api.ChangeTableRequest_ACTION_CREATE, "créée", "")
 	c.change(now, api.ChangeTableRequest_ACTION_RENAME, "créée", "created")
 	edit(flushedValue, 3)
+	want.Standbys = map[string]tables{"early-standby": c.addStandby(now, "early-standby", "created")}
 	if full {
 		want.JobSets = append(want.JobSets, c.addJobs(now, "early"))
 	}
@@ -112,6 +113,7 @@ func (c *cluster) fill(full bool) contents {
 	now["logged/attached"] = maps.Clone(large["attached"])
 	c.change(now, api.ChangeTableRequest_ACTION_DROP, "dropped", "")
 	c.change(now, api.ChangeTableRequest_ACTION_CREATE, "never written", "")
+	want.Standbys["late-standby"] = c.addStandby(now, "late-standby", "attached")
 	if full {
 		want.JobSets = append(want.JobSets, c.addJobs(now, "late"))
 	}
