@@ -105,6 +105,8 @@ func (env *environment) awaitJob(ctx context.Context, a *admin, job *api.Job, sa
 		display.show(job, outage, time.Now())
 		latest, err := ask(ctx, pollTimeout, a.GetJob, &api.GetJobRequest{Id: job.Id, WaitMs: uint32(followInterval.Milliseconds())})
 		switch outage = err; {
+		case err == nil && latest.StartedUnixMs != job.StartedUnixMs:
+			return nil, fmt.Errorf("job %s is gone, and another job has its id, as when the cluster is put back on a snapshot or replaced; see `longshore jobs`", job.Id)
 		case err == nil:
 			job = latest
 		case ctx.Err() != nil:

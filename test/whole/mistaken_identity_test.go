@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/longshore-db/longshore/client"
+	"github.com/longshore-db/longshore/internal/lab/gen"
 	"github.com/longshore-db/longshore/internal/transport/trust"
 	"github.com/longshore-db/longshore/test/whole"
 )
@@ -179,5 +180,24 @@ func TestAClientFollowsAClusterThatIsFoundedAgainInItsPlace(t *testing.T) {
 		createWith(c, "salaries", "secret")
 		createWith(c, "orders", "restored")
 		reads(w, app, "orders", "restored")
+	})
+}
+
+func TestAFollowerDoesNotTakeALaterJobOfTheSameIDForItsOwn(t *testing.T) {
+	whole.Run(t, func(w *whole.World) {
+		url, _ := w.Store.Generate("b", gen.Config{Tables: 2, Files: 4, Bytes: 1 << 20, Seed: w.Seed})
+		c := w.NewCluster("main", 3)
+		createWith(c, "base", "v")
+		rollBack := snapshot(c)
+		follower := c.Start("restore", url, "--rate-limit", "1KB/s", "--id", "job")
+		time.Sleep(10 * time.Second)
+		mend := w.Network.Partition([]*whole.Host{c.Operator}, c.Machines().Hosts())
+		rollBack()
+		c.Operator = w.Network.NewHost()
+		c.Run("restore", url, "--prefix", "other/", "--id", "job")
+		mend()
+		if status, _, stderr := follower.Wait(); status == 0 || !strings.Contains(stderr, "another job") {
+			w.Errorf("the first restore exits with %d: %s", status, stderr)
+		}
 	})
 }
