@@ -13,8 +13,8 @@ import (
 
 // mergeFanIn returns how many runs are merged at once. Each has a few blocks in memory.
 func mergeFanIn() int {
-	const most, perRun = 1024, 3 * runBlock
-	return int(limits.Buffer(most*perRun) / perRun)
+	const fewest, most, perRun = 256, 1024, 3 * runBlock
+	return max(fewest, int(limits.Buffer(most*perRun)/perRun))
 }
 
 // A sorter holds sorted runs in one temporary file, which it makes for the first.

@@ -161,8 +161,7 @@ type objectParser struct {
 	*Columns
 	partitions []field
 	encoding   jsonl.Encoding
-	object     bytes.Buffer
-	decoder    jsontext.Decoder
+	object     []byte  // without white space
 	fields     []field // of the record, and then of the objects in it that have been searched
 	forms      []Form
 	text       []byte
@@ -190,8 +189,8 @@ func (p *objectParser) parse(object jsontext.Value) (err error) {
 	if err := p.encoding.Check(object); err != nil {
 		return err
 	}
-	p.fields = p.fields[:0]
-	own := p.split(object)
+	p.object, p.fields = appendCompact(p.object[:0], object), p.fields[:0]
+	own := p.split(p.object)
 	if isDeletion(own) {
 		return jsonl.ErrDeletion
 	}
@@ -212,9 +211,7 @@ func (p *objectParser) parse(object jsontext.Value) (err error) {
 		p.value, err = textOf(p.value, value)
 		return err
 	}
-	if p.value, err = textOf(p.value, object); err != nil {
-		return err
-	}
+	p.value = append(p.value[:0], p.object...)
 	for i := len(own); i < len(all); i++ {
 		if p.value = p.value[:len(p.value)-1]; i > 0 {
 			p.value = append(p.value, ',')
@@ -253,23 +250,17 @@ func isDeletion(fields []field) bool {
 	return string(valueIn(fields, "delete")) == "true" && valueIn(fields, "table") != nil && (valueIn(fields, "key") != nil || valueIn(fields, "key_base64") != nil)
 }
 
-// split adds the fields of an object to p.fields, and returns them. The object is valid, so no read can fail.
-func (p *objectParser) split(object jsontext.Value) []field {
-	// The decoder reads a bytes.Buffer in place. Repeated names have been refused already.
-	p.object = *bytes.NewBuffer(object)
-	p.decoder.Reset(&p.object, jsontext.AllowDuplicateNames(true))
-	next := func() jsontext.Value {
-		value, _ := p.decoder.ReadValue()
-		return object[int(p.decoder.InputOffset())-len(value) : p.decoder.InputOffset()]
-	}
+// split adds the fields of a compact object to p.fields, and returns them.
+func (p *objectParser) split(object []byte) []field {
 	start := len(p.fields)
-	for _, _ = p.decoder.ReadToken(); p.decoder.PeekKind() == '"'; {
-		quoted := next()
-		name := quoted[1 : len(quoted)-1]
+	for rest := object[1:]; len(rest) > 0 && rest[0] == '"'; {
+		colon := stringEnd(rest)
+		name, value := rest[1:colon-1], rest[colon+1:]
 		if bytes.IndexByte(name, '\\') >= 0 {
-			name, _ = jsontext.AppendUnquote(nil, quoted)
+			name, _ = jsontext.AppendUnquote(nil, rest[:colon]) // cannot fail for a valid string
 		}
-		p.fields = append(p.fields, field{name, next()})
+		end := valueEnd(value)
+		p.fields, rest = append(p.fields, field{name, value[:end]}), value[end+1:]
 	}
 	return p.fields[start:]
 }
@@ -296,10 +287,10 @@ func valueIn(fields []field, name string) jsontext.Value {
 	return nil
 }
 
-// textOf returns a string's text, or any other value as written but for white space, in buffer if it fits.
+// textOf returns a string's text, or any other value as it is, in buffer if it fits.
 func textOf(buffer []byte, value jsontext.Value) ([]byte, error) {
 	if value.Kind() == '"' {
 		return jsontext.AppendUnquote(buffer[:0], value)
 	}
-	return jsontext.AppendFormat(buffer[:0], value, jsontext.PreserveRawStrings(true), jsontext.AllowDuplicateNames(true))
+	return append(buffer[:0], value...), nil
 }
