@@ -142,6 +142,7 @@ Before you change an area, read its page. Each rule links to the [bug reports](b
 - [Fault tests for trouble that lasts](testing/lasting-faults.md)
 - [Kills and real power cuts during start-up and loads](testing/kills-and-power-cuts.md)
 - [Importing CSV, TSV and JSON records](testing/importing-records.md)
+- [Importing Parquet, in parts](testing/importing-parquet.md)
 - [The classic baseline](testing/classic-baseline.md)
 - [Where the command line was slower than the Go client](testing/client-speed.md)
 - [An independent check of the promises](testing/independent-check.md)
