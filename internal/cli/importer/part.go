@@ -214,7 +214,7 @@ func readReceipt(ctx context.Context, store backup.Source, key *backup.Key, numb
 		err = json.UnmarshalRead(zip, r, json.RejectUnknownMembers(true))
 	}
 	if err != nil || r.Version != receiptVersion || r.Number != number {
-		return nil, fmt.Errorf("part %d cannot be read: it was stored with another --backup-key or by another release, or is damaged; %s", number, toRedo(number))
+		return nil, fmt.Errorf("part %d cannot be read: it was stored with another --backup-key or by another release, or is damaged; give every part and the join the same key, or else %s", number, toRedo(number))
 	}
 	return r, nil
 }
