@@ -420,3 +420,15 @@ func TestAPromotionTakesNothingFromALaterOwner(t *testing.T) {
 		first.Run("backup", "--repo", s.url)
 	})
 }
+
+func TestAPromotionTakesARepositoryOverOnlyOnce(t *testing.T) {
+	whole.RunSeeds(t, 2, func(w *whole.World) {
+		s, c := follow(w)
+		saved := w.Store.URL("saved")
+		c.Run("backups", "copy", s.url, saved)
+		c.Run([]string{"job", "promote", "standby", "--now"}[:3+w.Seed%2]...)
+		c.Run("backup", "--repo", s.url)
+		c.Run("backups", "copy", saved, s.url, "--take-over")
+		refused(c.Start("backup", "--repo", s.url), w, "--take-over")
+	})
+}

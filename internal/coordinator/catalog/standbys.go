@@ -129,12 +129,12 @@ func (c *Catalog) stepStandby(cmd *pb.StepStandby) error {
 		f.CaughtUp = true
 		return nil
 	case *pb.StepStandby_Owner:
-		if follows(job) {
+		if follows(job) && !f.TookOver || step.Owner == "" {
 			f.Owner = step.Owner
 			return nil
 		}
 	case *pb.StepStandby_TookOver:
-		f.TookOver = true
+		f.TookOver, f.Owner = true, ""
 		return nil
 	case *pb.StepStandby_Open:
 		if running && f.Stage == pb.Following_CATCHING_UP && step.Open == f.Promotions {

@@ -42,20 +42,24 @@ func (rn *Runner) NoteOriginal() error {
 }
 
 // usePromotion takes a repository over for a standby that could not do so when it was promoted, unless the owner has changed since.
+// That works once, as a copy may bring the source's tenure back.
 func (rn *Runner) usePromotion(ctx context.Context, store repository.Store, url string, key *backup.Key) error {
-	from := jobs.Get(rn, func(v *health.View) string {
-		for _, job := range slices.Backward(v.Jobs()) {
+	var (
+		standby uint64
+		from    string
+	)
+	rn.Read(func(v *health.View) {
+		for _, job := range v.Jobs() {
 			if f := job.Following; f != nil && catalog.Promoted(job) && catalog.TakesOver(job) && objstore.SamePlace(job.Request.Url, url) {
-				return f.Owner
+				standby, from = job.Number, f.Owner
 			}
 		}
-		return ""
 	})
 	if from == "" || !rn.isOriginal() {
 		return nil
 	}
-	if err := rn.Author(url).TakeOver(ctx, store, key, from); !errors.Is(err, repository.ErrNotOwner) { // the job will say who owns it
+	if err := rn.Author(url).TakeOver(ctx, store, key, from); err != nil && !errors.Is(err, repository.ErrNotOwner) { // the job will say who owns it
 		return err
 	}
-	return nil
+	return rn.Propose(&pb.Command{Kind: &pb.Command_StepStandby{StepStandby: &pb.StepStandby{Job: standby, Step: &pb.StepStandby_Owner{}}}})
 }

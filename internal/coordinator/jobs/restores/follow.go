@@ -227,7 +227,7 @@ func (f *follower) look(ctx context.Context) (located, error) {
 		return newest, fmt.Errorf("the newest point, %s, is from cluster %s, and the standby follows %s; "+advice, newest.point, newest.root.Point.Cluster, source, f.job.Id)
 	case newest.point < f.job.Point:
 		return newest, fmt.Errorf("the repository's newest point, %s, is older than the standby's; "+advice, newest.point, f.job.Id)
-	case newest.tenure != "" && newest.tenure != f.job.Following.Owner:
+	case newest.tenure != "" && newest.tenure != f.job.Following.Owner && !f.job.Following.TookOver:
 		if err := f.advance(&pb.StepStandby{Step: &pb.StepStandby_Owner{Owner: newest.tenure}}); err != nil {
 			return newest, err
 		}
