@@ -27,7 +27,7 @@ type Point struct {
 	// Previous is the last point that was made before it, whatever its tables. Repositories of format 3 and earlier do not have it.
 	Previous string `json:"previous,omitempty"`
 	// Frozen says that the cluster could acknowledge no writes when the point was taken.
-	Frozen bool `json:"frozen,omitempty"`
+	Frozen bool `json:"frozen,omitzero"`
 	// Origin is the point without a parent that it descends from, unless it has none itself. A [Writer] sets it.
 	Origin string `json:"origin,omitempty"`
 	// AddedBytes is the size of the pages and data that were stored for it. A [Writer] sets it.
