@@ -33,22 +33,31 @@ var allowedCores = sync.OnceValues(func() ([]uint64, error) {
 })
 
 // coresOf returns the cores of the node with that index. On a small machine, nodes share cores.
-func (r *run) coresOf(index int) (cores []int) {
+func (r *run) coresOf(index int) (cores []uint64) {
 	for i := range min(r.scenario.Cores, len(r.cores)) {
-		cores = append(cores, int(r.cores[(index*r.scenario.Cores+i)%len(r.cores)]))
+		cores = append(cores, r.cores[(index*r.scenario.Cores+i)%len(r.cores)])
 	}
 	return cores
 }
 
 // pin makes a command run on the cores of the node with that index.
 func (r *run) pin(index int, command *exec.Cmd) {
-	var cores []string
-	for _, core := range r.coresOf(index) {
-		cores = append(cores, strconv.Itoa(core))
-	}
-	command.Args = slices.Concat([]string{taskset, "--cpu-list", strings.Join(cores, ","), command.Path}, command.Args[1:])
-	command.Path, command.Err = exec.LookPath(taskset)
+	runOn(r.coresOf(index), command)
 	command.Env = append(command.Env, "GOMAXPROCS=") // as on a machine of that size
+}
+
+// runOn makes a command run on those cores.
+func runOn(cores []uint64, command *exec.Cmd) {
+	command.Args = slices.Concat([]string{taskset, "--cpu-list", coreList(cores), command.Path}, command.Args[1:])
+	command.Path, command.Err = exec.LookPath(taskset)
+}
+
+func coreList(cores []uint64) string {
+	var list []string
+	for _, core := range cores {
+		list = append(list, strconv.FormatUint(core, 10))
+	}
+	return strings.Join(list, ",")
 }
 
 func (r *run) pinNode(p local.Process, command *exec.Cmd) {
