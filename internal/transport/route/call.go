@@ -259,6 +259,8 @@ func (c *call) try(ctx context.Context, address string, options []grpc.CallOptio
 		case errors.Is(cause, rpc.ErrSilent):
 			err = status.Error(codes.Unavailable, cause.Error())
 		}
+		replicas := c.route.addresses
+		c.router.pool.PreferRelays(address, func() []string { return replicas })
 		c.router.suspects.noteFailure(address, tryCtx.Err() != nil || status.Code(err) == codes.DeadlineExceeded)
 	} else {
 		c.router.suspects.noteAnswer(address)

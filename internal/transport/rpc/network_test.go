@@ -27,11 +27,12 @@ type network struct {
 
 	mu       sync.Mutex
 	resolves map[string]string // from a name to where it listens
-	largest  map[path]int      // the longest write that gets through; absent if the path is sound
-	resets   map[path]bool     // their connections are reset once they have sent 60 kB
-	drops    map[path]bool     // theirs lose everything from then on
-	extra    int64             // bytes that they may send beyond the 60 kB
-	epoch    atomic.Int32      // connections of an earlier one are forgotten
+	dialed   map[path]bool
+	largest  map[path]int  // the longest write that gets through; absent if the path is sound
+	resets   map[path]bool // their connections are reset once they have sent 60 kB
+	drops    map[path]bool // theirs lose everything from then on
+	extra    int64         // bytes that they may send beyond the 60 kB
+	epoch    atomic.Int32  // connections of an earlier one are forgotten
 }
 
 type path struct{ from, to string }
@@ -54,17 +55,11 @@ func (n named) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 // newNetwork starts members that have each called every other. Those named as coordinators are listed in the folders.
 func newNetwork(t *testing.T, nodes []string, coordinators ...string) *network {
 	t.Parallel()
-	n := &network{t: t, folders: trusttest.Folders(t), pools: map[string]*rpc.Pool{}, resolves: map[string]string{}, largest: map[path]int{}}
+	n := &network{t: t, folders: trusttest.Folders(t), pools: map[string]*rpc.Pool{}, resolves: map[string]string{}, largest: map[path]int{}, dialed: map[path]bool{}}
 	n.folders.Node.Coordinators, n.folders.Client.Coordinators = coordinators, coordinators
 	names := append(nodes, coordinators...)
 	for i, name := range names {
-		pool := n.pool(name, n.folders.Node)
-		_, addr := serve(t, n.folders.Node, func(s *rpc.Server) {
-			s.Introduce(rpc.Member{Name: name, Address: name, Coordinator: i >= len(nodes)}, pool)
-			api.RegisterKVServer(s, named{name: name})
-			s.Handle("/upload", access.Internal, named{name: name})
-		})
-		n.resolves[name] = addr
+		n.add(name, i >= len(nodes))
 	}
 	for _, from := range names {
 		for _, to := range names {
@@ -76,10 +71,22 @@ func newNetwork(t *testing.T, nodes []string, coordinators ...string) *network {
 	return n
 }
 
+// add starts a member.
+func (n *network) add(name string, coordinator bool) {
+	pool := n.pool(name, n.folders.Node)
+	_, addr := serve(n.t, n.folders.Node, func(s *rpc.Server) {
+		s.Introduce(rpc.Member{Name: name, Address: name, Coordinator: coordinator}, pool)
+		api.RegisterKVServer(s, named{name: name})
+		s.Handle("/upload", access.Internal, named{name: name})
+	})
+	n.change(func() { n.resolves[name] = addr })
+}
+
 func (n *network) pool(name string, folder *trust.Folder) *rpc.Pool {
 	n.pools[name] = newPool(n.t, folder, func(ctx context.Context, network, to string) (net.Conn, error) {
 		n.mu.Lock()
 		addr := n.resolves[to]
+		n.dialed[path{name, to}] = true
 		n.mu.Unlock()
 		if addr == "" {
 			return nil, &net.DNSError{Name: to, Err: "no such host", IsNotFound: true}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"net"
 	"net/http"
@@ -265,6 +266,29 @@ func TestASlowDialCausesNoFurtherHandshakes(t *testing.T) {
 		defer cancel()
 		if _, err := pool.Identify(ctx, memberA); err == nil || dials.Load() != 1 {
 			t.Errorf("%d dials ended with %v", dials.Load(), err)
+		}
+	})
+}
+
+// Of the many members that a calls, only the last has called b.
+func TestInALargeClusterANeighbourRelaysAndNoStrangerDials(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	n, neighbour := newNetwork(t, []string{memberA, memberB}), ""
+	for i := range 60 {
+		neighbour = fmt.Sprint("m", i, ":1")
+		n.add(neighbour, false)
+		n.reach(memberA, neighbour)
+	}
+	n.reach(neighbour, memberB)
+	n.change(func() { n.largest[path{memberA, memberB}] = 0 })
+	n.pools[memberA].PreferRelays(memberB, func() []string { return []string{memberB, neighbour} })
+	n.reach(memberA, memberB)
+	n.awaitFault(memberA, rpc.Fault{Address: memberB, Via: neighbour})
+	n.change(func() {
+		for p := range n.dialed {
+			if p.to == memberB && p.from != memberA && p.from != neighbour {
+				t.Errorf("%s has dialed %s, which is no partner of its", p.from, p.to)
+			}
 		}
 	})
 }

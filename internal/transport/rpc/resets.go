@@ -60,8 +60,9 @@ func (l *link) relayIfPathResets() {
 	if l.isSuspect() || !l.resetsOnlyLargeCalls(ctx) {
 		return
 	}
-	for _, via := range l.pool.relayCandidates(l) {
-		if l.pool.Reach(ctx, via, l.addr) != nil {
+	candidates, request := l.pool.relayCandidates(l, true)
+	for _, via := range candidates {
+		if l.pool.askToRelay(ctx, via, request) != nil {
 			continue
 		}
 		result := l.dial(ctx, via, rpcpb.Opening_CHECK)

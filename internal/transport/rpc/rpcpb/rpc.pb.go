@@ -78,10 +78,12 @@ func (Opening_Use) EnumDescriptor() ([]byte, []int) {
 }
 
 type ReachRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Address       string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Address string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
+	// The server fails at once, and dials nothing, unless it has a direct connection to the address.
+	OnlyIfConnected bool `protobuf:"varint,2,opt,name=only_if_connected,json=onlyIfConnected,proto3" json:"only_if_connected,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ReachRequest) Reset() {
@@ -119,6 +121,13 @@ func (x *ReachRequest) GetAddress() string {
 		return x.Address
 	}
 	return ""
+}
+
+func (x *ReachRequest) GetOnlyIfConnected() bool {
+	if x != nil {
+		return x.OnlyIfConnected
+	}
+	return false
 }
 
 type ReachResponse struct {
@@ -445,9 +454,10 @@ var File_internal_transport_rpc_rpcpb_rpc_proto protoreflect.FileDescriptor
 
 const file_internal_transport_rpc_rpcpb_rpc_proto_rawDesc = "" +
 	"\n" +
-	"&internal/transport/rpc/rpcpb/rpc.proto\x12\x13longshore.transport\x1a\x0fapi/admin.proto\"(\n" +
+	"&internal/transport/rpc/rpcpb/rpc.proto\x12\x13longshore.transport\x1a\x0fapi/admin.proto\"T\n" +
 	"\fReachRequest\x12\x18\n" +
-	"\aaddress\x18\x01 \x01(\tR\aaddress\"\x0f\n" +
+	"\aaddress\x18\x01 \x01(\tR\aaddress\x12*\n" +
+	"\x11only_if_connected\x18\x02 \x01(\bR\x0fonlyIfConnected\"\x0f\n" +
 	"\rReachResponse\"#\n" +
 	"\aPadding\x12\x18\n" +
 	"\apadding\x18\x01 \x01(\fR\apadding\"\xf2\x02\n" +
