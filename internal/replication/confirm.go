@@ -77,6 +77,7 @@ type confirmation struct {
 	agreed, firm        []uint64 // replicas
 	pause               float64  // before it asks again, in beats
 	stopTimer           func() bool
+	askedFirmly         map[uint64]moment // by replica: when it was last asked for a firm answer
 
 	// tail is set for leaderless reads. The term is then that of its end, and refused are the replicas that have said no.
 	tail    *logTail
@@ -167,8 +168,24 @@ func (g *Group) askVoters(c *confirmation, late bool) {
 		if c.tail != nil {
 			question.Term, question.Answer = 0, &wire.Answer{LogTerm: c.tail.end.term, LogIndex: c.tail.end.index}
 		}
-		peers[i].send(question)
+		if !late || g.mayAskFirmly(c, s.Id, peers[i]) {
+			peers[i].send(question)
+		}
 	}
+}
+
+// mayAskFirmly reports whether a voter has read any earlier request of the round for a firm answer, and if so notes another.
+func (g *Group) mayAskFirmly(c *confirmation, voter uint64, p *peer) bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if p.hasYetToRead(c.askedFirmly[voter]) {
+		return false
+	}
+	if c.askedFirmly == nil {
+		c.askedFirmly = map[uint64]moment{}
+	}
+	c.askedFirmly[voter] = g.host.moment()
+	return true
 }
 
 // settleLocked answers a round's reads if it can, and reports whether it did.

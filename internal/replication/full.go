@@ -66,9 +66,7 @@ func (h *Host) noteAppended(entries []*raftpb.Entry) {
 // setFullLocked records whether the peer's disk is full, and has the groups act on a change.
 func (p *peer) setFullLocked(full bool) {
 	if p.full.Swap(full) != full {
-		for g := range p.watchers {
-			g.wake()
-		}
+		p.wakeWatchersLocked()
 	}
 }
 

@@ -30,7 +30,7 @@ type letter struct {
 
 func (l letter) size() int64 { return int64(len(l.Raft)) + itemOverhead }
 
-// resync tells the replica that messages to or from a node may have been lost.
+// resync tells the replica that messages to or from a node may have been lost. The caller wakes it.
 func (g *Group) resync(node string, restarted bool) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
@@ -38,7 +38,6 @@ func (g *Group) resync(node string, restarted bool) {
 		g.mail.resyncs = map[string]bool{}
 	}
 	g.mail.resyncs[node] = g.mail.resyncs[node] || restarted
-	g.wakeLocked()
 }
 
 // receive reports whether the replica has been started. Without room it drops the
@@ -98,6 +97,7 @@ func (g *Group) wake() {
 
 func (g *Group) wakeLocked() {
 	g.mail.any = true
+	g.hasNews.Store(false)
 	if !g.draining {
 		g.draining = true
 		g.host.env.spawn(g.name, g.drain)
@@ -108,7 +108,9 @@ func (g *Group) drain() {
 	for {
 		g.mu.Lock()
 		work := g.mail
-		g.mail, g.draining = mail{}, work.any
+		if g.draining = work.any; work.any {
+			g.mail = mail{}
+		}
 		g.mu.Unlock()
 		if !work.any {
 			return

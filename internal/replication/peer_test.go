@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"context"
 	"log/slog"
 	"testing"
 	"time"
@@ -21,7 +22,7 @@ func TestHostsSendFramesAtTheSameInstants(t *testing.T) {
 
 // watchedPeer returns the one peer of a host that has no timers and no links.
 func watchedPeer() *peer {
-	h := &Host{config: Config{Name: "a", Log: slog.New(slog.DiscardHandler)}, turns: newTurns()}
+	h := &Host{config: Config{Name: "a", Beat: defaultBeat, Log: slog.New(slog.DiscardHandler)}, turns: newTurns(), env: new(system)}
 	h.runs.admitted = make(chan struct{})
 	close(h.runs.admitted)
 	h.stamps.host = h
@@ -30,6 +31,9 @@ func watchedPeer() *peer {
 	p := &peer{host: h, node: "b", wake: parallel.NewSignal(), watchers: map[*Group]struct{}{watcher: {}}}
 	h.peers = map[string]*peer{p.node: p}
 	p.live.Store(true)
+	p.connected.Store(true)
+	p.read.Store(nothingRead)
+	p.ctx, h.began = context.Background(), time.Now()
 	return p
 }
 

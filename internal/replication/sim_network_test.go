@@ -32,6 +32,8 @@ type simConnection struct {
 	frames   []*wire.Frame
 	moving   bool // a delivery is scheduled
 	closed   bool
+	// lagsUntil is when the last frame that was sent leaves the queue of world.lag.
+	lagsUntil time.Duration
 }
 
 func (w *world) reaches(from, to *simNode) bool { return !w.cuts[[2]*simNode{from, to}] }
@@ -84,8 +86,20 @@ func (l *simLink) send() {
 
 // Send implements wire.Raft_LinkClient.
 func (c *simConnection) Send(frame *wire.Frame) error {
-	c.frames = append(c.frames, frame)
-	c.move(c.from.w.delay())
+	w := c.from.w
+	if w.shape.mixed && (c.from.name == "a" || c.to.name == "a") {
+		frame.Sent, frame.Read = 0, noReceipts
+	}
+	arrive := func() {
+		c.frames = append(c.frames, frame)
+		c.move(w.delay())
+	}
+	if w.lag == nil {
+		arrive()
+		return nil
+	}
+	c.lagsUntil = max(c.lagsUntil, w.clock+w.lag(c, frame))
+	w.at(c.lagsUntil-w.clock, arrive)
 	return nil
 }
 

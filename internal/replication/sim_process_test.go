@@ -93,6 +93,7 @@ func (w *world) boot(n *simNode) {
 	}
 	if w.shape.fewTurns {
 		p.host.turns.limits = [priorities]int{1, 1, 1, 1}
+		p.host.sweep.batch = 1
 	}
 	n.process = p
 	p.execute(p.reopenAll)

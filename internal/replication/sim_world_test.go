@@ -6,6 +6,8 @@ import (
 	"io"
 	"math/rand/v2"
 	"time"
+
+	"github.com/longshore-db/longshore/internal/replication/wire"
 )
 
 // A world is one seed of the simulation: real Hosts on one goroutine, with a simulated clock,
@@ -31,8 +33,10 @@ type world struct {
 	careless bool
 	earliest map[string]simImage // each node's disk before it had witnesses
 	cuts     map[[2]*simNode]bool
-	catalog  simCatalog
-	clients  simClients
+	// lag, if set, sees each frame that is sent, and returns how long it waits in a queue.
+	lag     func(*simConnection, *wire.Frame) time.Duration
+	catalog simCatalog
+	clients simClients
 
 	leaders map[[2]uint64]uint64 // by group and term: the run that led
 	applied map[[2]uint64]string // by group and index: the command
@@ -53,6 +57,8 @@ type worldShape struct {
 	fewTurns bool
 	// preserves makes snapshots outlast a crash, as they do once a cluster's upgrade is finished.
 	preserves bool
+	// mixed leaves the first node without receipts, like one of the fifth release.
+	mixed bool
 }
 
 // simCounts says how much a seed exercised.
@@ -79,7 +85,7 @@ func newWorld(seed uint64, trace io.Writer) *world {
 	w.shape = worldShape{
 		nodes: pick(w, 3, 4, 6, 6, 6, 7, 9), zones: 3, latency: pick(w, time.Millisecond, 5*time.Millisecond, 40*time.Millisecond),
 		keptLog: pick[int64](w, 0, 1000, keptLog), joinEarly: w.chance(0.5), appoints: seed%4 == 1 || *simAppoints, fewTurns: seed%3 == 0,
-		replaySlice: []uint64{replaySlice, 1}[seed/4%2], preserves: seed%7 != 0,
+		replaySlice: []uint64{replaySlice, 1}[seed/4%2], preserves: seed%7 != 0, mixed: seed%5 == 0,
 	}
 	for i := range w.shape.nodes {
 		w.nodes = append(w.nodes, &simNode{name: string(rune('a' + i)), zone: fmt.Sprint(i % w.shape.zones)})

@@ -131,11 +131,7 @@ func (s *stamps) isGone(name string) bool {
 	return slices.Contains(s.gone, name)
 }
 
-func (h *Host) announceProof() {
-	for _, g := range h.replicas() {
-		g.wake()
-	}
-}
+func (h *Host) announceProof() { h.wakeInSweep(slices.Values(h.replicas())) }
 
 // next returns the first stamp that will follow all that has been written, or nil if the disk has no
 // witnesses. Such a disk is never proven after a restart, so its promises need no stamp.

@@ -65,6 +65,54 @@ func TestATurnThatLastsTooLongIsPassedOn(t *testing.T) {
 	}
 }
 
+// takeAll queues so many groups, and returns them.
+func (t *turns) takeAll(n int, p priority) (groups []*Group) {
+	for range n {
+		groups = append(groups, waiter())
+		t.take(groups[len(groups)-1], p, 0)
+	}
+	return groups
+}
+
+func TestLateTimersLeaveFewerTurnsExceptForRequests(t *testing.T) {
+	turns := newTurns()
+	turns.takeAll(1000, campaigning)
+	for _, step := range []struct {
+		late time.Duration
+		want int
+	}{{punctual, 64}, {3 * punctual, 8}, {time.Minute, 1}, {0, 64}, {time.Second, 1}} {
+		for range 50 {
+			turns.pace.note(step.late)
+		}
+		clear(turns.holders)
+		if turns.beat(); len(turns.holders) != step.want {
+			t.Errorf("with timers that are %v late there are %d turns, want %d", step.late, len(turns.holders), step.want)
+		}
+	}
+	if turns.takeAll(100, requested); len(turns.holders) != 101 {
+		t.Errorf("%d of 100 requested groups have a turn", len(turns.holders)-1)
+	}
+}
+
+func TestATurnLastsWhileItsMessageIsUnread(t *testing.T) {
+	for readAfter, want := range map[int]int{0: turnBeats, 7: 7 + turnBeats, 10 * longestTurn: longestTurn + 1} {
+		p, turns := watchedPeer(), newTurns()
+		turns.limits[routine] = 1
+		groups := turns.takeAll(2, routine)
+		groups[0].unread.add(message{p, p.host.moment()})
+		beats := 0
+		for ; !groups[1].mail.any && beats < 1000; beats++ {
+			if beats == readAfter {
+				p.read.Store(p.host.moment())
+			}
+			turns.beat()
+		}
+		if beats != want {
+			t.Errorf("with a message that is read after %d beats, the turn lasted %d, want %d", readAfter, beats, want)
+		}
+	}
+}
+
 func (t *turns) setLimits(limits [priorities]int) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
