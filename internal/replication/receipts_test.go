@@ -20,6 +20,7 @@ import (
 // is repeated before the last has arrived. identify returns "" for an envelope that is of no interest. The result counts the others.
 func (w *world) slowLinks(identify func(*wire.Envelope) string) (seen *int) {
 	w.clients.stopped, w.shape.mixed, seen = true, false, new(int)
+	w.hurryFills(0) // a member that gets its data says so, which is a reason for another try
 	w.awaitWhole()
 	var lag time.Duration
 	arrives := map[string]time.Duration{}

@@ -153,6 +153,33 @@ func TestARequestedGroupElectsAheadOfTheQueue(t *testing.T) {
 	c.awaitLeader(2, "abc")
 }
 
+// A client asks one member after the other. Both have long been due to campaign, and would split the vote.
+func TestMembersThatARequestTakesOutOfTheQueueStandInTurn(t *testing.T) {
+	playScript(t, 3, func(w *world, r *simRecord) {
+		w.clients.stopped = true
+		w.awaitWhole()
+		members := w.leaderFirst(r)
+		var groups []*Group
+		for _, member := range r.want.Members {
+			if m := w.machineOf(r, member); member.Node != members[0].name {
+				m.p.host.turns.limits, groups = [priorities]int{requested: 1}, append(groups, m.handle)
+			}
+		}
+		term := groups[0].Status().Term
+		w.crash(members[0])
+		w.runFor(10 * time.Second)
+		for _, g := range groups {
+			w.node(g.host.config.Name).process.execute(func() { _ = g.CheckLeader() })
+		}
+		if !w.runUntil(time.Minute, func() bool { return w.leads(r) }) || groups[0].Status().Term != term+1 {
+			w.failf("the election took %d terms", groups[0].Status().Term-term)
+		}
+		for _, g := range groups {
+			g.host.turns.limits = turnsAtOnce
+		}
+	})
+}
+
 func TestReplicasGiveUpTheirTurnsOnceTheirGroupsAreWhole(t *testing.T) {
 	playScript(t, 3, func(w *world, r *simRecord) {
 		w.powerCut()
