@@ -139,6 +139,7 @@
 //
 // Groups do not tick. Hosts that share a group exchange small frames, and a group
 // wakes only for a request, a lagging member, or a change in a peer's liveness.
-// When thousands wake at once they take turns, and those that requests wait for go first (turns.go).
+// Thousands never wake at once (sweep.go). They take turns, those that requests wait for go first (turns.go), and the
+// rest slow down on a host that is short of CPU (pace.go). No message is repeated while it is unread (receipts.go).
 // Clocks decide when to act, never whether an action is safe.
 package replication
