@@ -92,13 +92,27 @@ func advise(err error) error {
 // heardFrom takes in a node's hello, whether or not this coordinator leads.
 func (c *coordinator) heardFrom(h *pb.Hello) {
 	c.quorum.Relocate(h.GetName(), h.GetAddress())
-	c.contacts.note(h)
+	if c.contacts.note(h); c.awaitsKeepersPlace(h) {
+		c.contacts.noteFresh(h.Disk)
+	}
 	if l := c.leader.Load(); l != nil && h.GetCluster() != 0 && c.kept.State.Head() == nil {
 		l.resign()
 	}
 	if l := c.leader.Load(); l != nil && c.outdatedBy(h) {
 		l.resign()
 	}
+}
+
+// awaitsKeepersPlace reports whether the catalog has admitted the caller's disk, and still lists the node's former disk as a keeper.
+// The run that saw the new disk call while it was empty may have ended.
+func (c *coordinator) awaitsKeepersPlace(h *pb.Hello) bool {
+	former := func(k *keeperpb.Keeper) bool { return !k.Coordinator && k.Name == h.GetName() && k.Disk != h.GetDisk() }
+	if !slices.ContainsFunc(c.kept.State.Head().GetKeepers(), former) {
+		return false
+	}
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	return h.Cluster == c.catalog.Cluster() && c.catalog.Node(h.Name).GetDisk() == h.Disk
 }
 
 func (c *coordinator) blank() bool {

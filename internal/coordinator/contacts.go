@@ -57,6 +57,12 @@ func (k *contacts) note(h *pb.Hello) {
 	}
 }
 
+func (k *contacts) noteFresh(disk uint64) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	k.fresh[disk] = true
+}
+
 func (k *contacts) noteAnswer(disk uint64, address string) {
 	k.mu.Lock()
 	defer k.mu.Unlock()

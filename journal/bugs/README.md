@@ -9,6 +9,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A node aborted at start with a low limit on open files](abort-with-few-descriptors.md)
 - [Pebble's absurd size for part of a file cost a disk its reserve](absurd-size-lost-the-reserve.md)
 - [The log of operators' actions could be false, or off](action-log-untrue-or-off.md)
+- [A power cut just after an emptied node had joined stopped a small cluster's catalog](admitted-empty-disk-stops-the-catalog.md)
 - [`status` advised dropping a table that the last disk had whole](advice-drops-a-whole-table.md)
 - [The advice for one lost shard deleted the writes in a table's other shards](advice-drops-sound-shards.md)
 - [The advice for getting one dropped table back replaced all the others](advice-replaces-every-table.md)
