@@ -225,7 +225,11 @@ func (l *leader) keeperFacts() problems.Keepers {
 	var everyone []keptlog.Candidate
 	for _, n := range l.view.Nodes() {
 		if n.State != pb.NodeRecord_GONE && n.State != pb.NodeRecord_DRAINING {
-			everyone = append(everyone, keptlog.Candidate{Keeper: nodeKeeper(n)})
+			candidate := keptlog.Candidate{Keeper: nodeKeeper(n)}
+			if l.keeps(n.Name, false) && !l.view.Status(n.Name).Live {
+				candidate.Fitness = keptlog.Absent
+			}
+			everyone = append(everyone, candidate)
 		}
 	}
 	for _, seat := range l.quorum.Seated() {

@@ -104,6 +104,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`import` turned many rows of a database's TSV into one cell](database-tsv-loses-rows.md)
 - [A replica that went on with the log alone kept only half of its old copy](dataless-replica-drops-a-frozen-neighbour.md)
 - [Callers with short deadlines kept a dead connection for 20 s](dead-connection-kept.md)
+- [`status` did not warn of a needed zone while a dead keeper awaited its replacement](dead-keeper-hides-a-needed-zone.md)
 - [Losing a zone after a node had died left shards unavailable](dead-witness-kept.md)
 - [A put that ran out of time did not always match `context.DeadlineExceeded`](deadline-not-matched.md)
 - [Reading a manifest left up to 4 MiB in use for each core](decoder-keeps-page-buffers.md)

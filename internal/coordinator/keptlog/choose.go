@@ -73,18 +73,25 @@ func chooseByZone(current []*keeperpb.Keeper, candidates []Candidate) []*keeperp
 }
 
 // NeededZones returns the zones that the current keepers cannot do without, if a better choice could do without any.
+// Keepers that are absent candidates count as lost already.
 func NeededZones(current []*keeperpb.Keeper, candidates []Candidate) []string {
-	if needed := neededZones(current); len(needed) > 0 && survivesAnyZone(Choose(current, candidates)) {
+	var absent []*keeperpb.Keeper
+	for _, c := range candidates {
+		if c.Fitness == Absent {
+			absent = append(absent, c.Keeper)
+		}
+	}
+	if needed := neededZones(current, absent); len(needed) > 0 && len(neededZones(Choose(current, candidates), absent)) == 0 {
 		return needed
 	}
 	return nil
 }
 
-func survivesAnyZone(keepers []*keeperpb.Keeper) bool { return len(neededZones(keepers)) == 0 }
+func survivesAnyZone(keepers []*keeperpb.Keeper) bool { return len(neededZones(keepers, nil)) == 0 }
 
 // neededZones returns the zones of nodes without which no quorum is left. Coordinators that
 // are in none of those are taken to have been given no zone, and one of them may then stand in each.
-func neededZones(keepers []*keeperpb.Keeper) (needed []string) {
+func neededZones(keepers, absent []*keeperpb.Keeper) (needed []string) {
 	zones := map[string]bool{}
 	for _, k := range keepers {
 		if !k.Coordinator {
@@ -93,7 +100,9 @@ func neededZones(keepers []*keeperpb.Keeper) (needed []string) {
 	}
 	unplaced := slices.IndexFunc(keepers, func(k *keeperpb.Keeper) bool { return !zones[k.Zone] })
 	for _, zone := range slices.Sorted(maps.Keys(zones)) {
-		left := func(k *keeperpb.Keeper) bool { return k.Zone != zone && (unplaced < 0 || k != keepers[unplaced]) }
+		left := func(k *keeperpb.Keeper) bool {
+			return k.Zone != zone && !Has(absent, k.Disk) && (unplaced < 0 || k != keepers[unplaced])
+		}
 		if Excuses(nil).shortfall(keepers, left) != nil {
 			needed = append(needed, zone)
 		}

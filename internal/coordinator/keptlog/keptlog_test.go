@@ -251,6 +251,8 @@ func TestAZoneIsNeededOnlyIfOtherKeepersWouldDoWithoutIt(t *testing.T) {
 		{"spread", "a1 a2 b1 b2 c1 c2", "a1 a2 a3 b1 b2 b3 c1 c2", ""},
 		{"chosen while a zone was away", "a1 a2 a3 b1 b2 b3", "a1 a2 a3 b1 b2 b3 c1 c2", "a b"},
 		{"or while it came back", "a1 a2 a3 b1 b2 c1", "a1 a2 a3 b1 b2 b3 c1 c2", "a"},
+		{"one has died, and has yet to be replaced", "a1 a2 b1 b2 c1 c2", "a1! a2 a3 b1 b2 c1 c2", "b c"},
+		{"nobody can replace it", "a1 a2 b1 b2 c1 c2", "a1! a2 b1 b2 c1 c2", ""},
 		{"two zones", "a1 a2 a3 b1 b2 b3", "a1 a2 a3 b1 b2 b3", ""},
 		{"one zone", "a1 a2 a3 A1 A2 A3", "a1 a2 a3 A1 A2 A3", ""},
 	} {
