@@ -78,7 +78,7 @@ func TestARestoreCountsOnSpaceThatIsComingBack(t *testing.T) {
 		setRoom := o.upCramped(3, 1<<30, nodeNames(3)...)
 		o.restore(s.url)
 		o.run("backup", "--to", filepath.Join(o.work, "k"), "--id", "nightly", "--rate-limit", "100kB/s", "--detach")
-		o.awaitJob("nightly", func(j job) bool { return j.Tables > 0 })
+		o.awaitJob("nightly", func(j job) bool { return j.Phase == "copy" }) // the nodes have taken the snapshot
 		setRoom(20 * mib)
 		o.eventually(func() error {
 			dry := o.start("restore", s.url, "--prefix", "again-", "--dry-run")
@@ -102,7 +102,7 @@ func TestTheLastNodeWithABackupsSnapshotIsNotSafeToStop(t *testing.T) {
 		o.up(3)
 		o.restore(o.generate("b", medium).url)
 		o.run("backup", "--to", filepath.Join(o.work, "k"), "--id", "nightly", "--rate-limit", "100kB/s", "--detach")
-		o.awaitJob("nightly", func(j job) bool { return j.Tables > 0 })
+		o.awaitJob("nightly", func(j job) bool { return j.Phase == "copy" })
 		for _, node := range nodeNames(2) {
 			o.kill(node)
 			o.up(3)
