@@ -7,11 +7,15 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/longshore-db/longshore/internal/lab/links"
 )
 
 const (
 	// window is how many unread bytes make a writer wait.
 	window = 256 << 10
+	// chunk is the most that a capped link delivers at once.
+	chunk = 16 << 10
 	// alertLength is the most that is written without a wait, so that closing a TLS connection never waits under a mutex.
 	alertLength = 64
 )
@@ -22,6 +26,8 @@ type pipe struct {
 	changed   sync.Cond
 	queue     []segment
 	unread    int
+	carrying  bool
+	carried   int // bytes at the head of the queue, on a capped link
 	lastWrite time.Time
 
 	readBy, writeBy            time.Time // the deadlines
@@ -87,15 +93,29 @@ func (c *conn) Read(b []byte) (int, error) {
 			if wake.IsZero() || p.queue[0].arrives.Before(wake) {
 				wake = p.queue[0].arrives
 			}
-		case p.passes(len(p.queue[0].data)):
+		case !p.passes(len(p.queue[0].data)), p.carrying:
+		case p.carried > 0 || p.from.rate == 0 && p.to.rate == 0:
 			return p.take(b), nil
+		default:
+			p.carrying = true
+			go p.carry(min(len(p.queue[0].data), chunk))
 		}
 		p.wait(wake)
 	}
 }
 
+// carry waits for the hosts' links to carry some bytes. A read does not wait for them itself, since a close must end it at once.
+func (p *pipe) carry(length int) {
+	links.Path{&p.from.out, &p.to.in}.Carry(length)
+	p.set(func() { p.carrying, p.carried = false, length })
+}
+
 func (p *pipe) take(b []byte) int {
+	if p.carried > 0 {
+		b = b[:min(len(b), p.carried)]
+	}
 	n := copy(b, p.queue[0].data)
+	p.carried = max(p.carried-n, 0)
 	if p.queue[0].data = p.queue[0].data[n:]; len(p.queue[0].data) == 0 {
 		p.queue[0], p.queue = segment{}, p.queue[1:]
 	}

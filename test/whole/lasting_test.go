@@ -21,6 +21,10 @@ var lastingFaults = []struct {
 }{
 	{"broken path", false, func(c *whole.Cluster, random *rand.Rand) func() { return breakPath(c, random, c.Network.Cut) }},
 	{"large packets", false, func(c *whole.Cluster, random *rand.Rand) func() { return breakPath(c, random, c.Network.CutLarge) }},
+	{"no path to the store", false, func(c *whole.Cluster, random *rand.Rand) func() {
+		return c.Network.Partition([]*whole.Host{anyNode(c, random).Host}, []*whole.Host{c.Store.Host})
+	}},
+	{"nearly full disk", false, func(c *whole.Cluster, random *rand.Rand) func() { return anyNode(c, random).FillDisk(99) }},
 	{"forgotten connections", false, func(c *whole.Cluster, _ *rand.Rand) func() { c.Network.Forget(); return func() {} }},
 	{"dead leader", false, func(c *whole.Cluster, _ *rand.Rand) func() { m := c.Leader(); m.CutPower(); return m.Start }},
 	{"dead node", false, func(c *whole.Cluster, random *rand.Rand) func() {
@@ -29,6 +33,7 @@ var lastingFaults = []struct {
 		return m.Start
 	}},
 	{"frozen disk", true, func(c *whole.Cluster, random *rand.Rand) func() { return anyNode(c, random).FreezeDisk() }},
+	{"frozen disk of the leader", true, func(c *whole.Cluster, _ *rand.Rand) func() { return c.Leader().FreezeDisk() }},
 	{"slow syncs", true, func(c *whole.Cluster, random *rand.Rand) func() {
 		m := anyNode(c, random)
 		m.DelaySyncs(100 * time.Millisecond << random.IntN(5))

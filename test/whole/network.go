@@ -37,6 +37,7 @@ type Host struct {
 	IP string
 
 	net     *Network
+	rate    int64
 	in, out links.Bucket
 	silent  int // how many faults keep it from sending and receiving
 }
@@ -118,6 +119,7 @@ func (n *Network) passes(from, to *Host, length int) bool {
 
 // SetRate caps the host's link in each direction, in bytes a second. Zero lifts the cap.
 func (h *Host) SetRate(rate int64) {
+	h.net.change(func() { h.rate = rate })
 	h.in.SetRate(rate)
 	h.out.SetRate(rate)
 }
@@ -189,10 +191,9 @@ func (p *Program) Dial(ctx context.Context, _, address string) (net.Conn, error)
 	return p.own(&conn{in: back, out: there, local: local, remote: l.address}), nil
 }
 
-// own returns c, with what it reads charged to the links of both hosts.
 func (p *Program) own(c *conn) net.Conn {
 	c.owner, p.open[c] = p, true
-	return links.Pace(c, links.Path{&c.in.from.out, &c.in.to.in}, nil)
+	return c
 }
 
 func tcpAddress(address string) net.Addr {

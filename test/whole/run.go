@@ -23,10 +23,11 @@ import (
 )
 
 var (
-	firstSeed = flag.Uint64("seed", 0, "simulate from this seed on, in place of the usual seeds")
-	seedCount = flag.Uint64("seeds", 1, "how many seeds to simulate with -seed")
-	keep      = flag.Bool("keep", false, "keep the logs of simulations that pass")
-	inside    = flag.Bool("inside", false, "simulate in this process, as a profiler or debugger needs; name a single test")
+	firstSeed  = flag.Uint64("seed", 0, "simulate from this seed on, in place of the usual seeds")
+	seedCount  = flag.Uint64("seeds", 1, "how many seeds to simulate with -seed")
+	onlyFaults = flag.String("faults", "", "inflict only these kinds of fault, with commas between them")
+	keep       = flag.Bool("keep", false, "keep the logs of simulations that pass")
+	inside     = flag.Bool("inside", false, "simulate in this process, as a profiler or debugger needs; name a single test")
 )
 
 const (
@@ -115,6 +116,9 @@ func apart(t *testing.T, flags ...string) string {
 		pattern = append(pattern, "^"+regexp.QuoteMeta(name)+"$")
 	}
 	only := strings.Join(pattern, "/")
+	if *onlyFaults != "" {
+		flags = append(flags, "-faults="+*onlyFaults)
+	}
 	ctx := t.Context()
 	if deadline, ok := t.Deadline(); ok {
 		var cancel func()
@@ -132,7 +136,7 @@ func apart(t *testing.T, flags ...string) string {
 			build = "$(../whole/slowdisks.sh) "
 		}
 		dir, _ := os.Getwd() // only for the message
-		t.Fatalf("%v\n%.20000s\nTo replay it: cd %s && go test %s-count 1 -run '%s' %s", err, output, dir, build, only, strings.Join(flags, " "))
+		t.Fatalf("%v\n%.20000s\nTo replay it: cd %s && go test %s-count 1 -run '%s'", err, output, dir, build, strings.Join(slices.Concat([]string{only}, flags), "' '"))
 	case strings.Contains(string(raw), "--- SKIP: "+t.Name()):
 		t.Skip(output)
 	case !strings.Contains(string(raw), "--- PASS: "+t.Name()):

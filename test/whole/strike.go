@@ -3,6 +3,7 @@ package whole
 import (
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -18,7 +19,11 @@ type Fault struct {
 // Named returns some of the Faults.
 func Named(names ...string) (faults []Fault) {
 	for _, name := range names {
-		faults = append(faults, Faults[slices.IndexFunc(Faults, func(f Fault) bool { return f.Name == name })])
+		i := slices.IndexFunc(Faults, func(f Fault) bool { return f.Name == name })
+		if i < 0 {
+			panic("there is no fault called " + name)
+		}
+		faults = append(faults, Faults[i])
 	}
 	return faults
 }
@@ -39,6 +44,9 @@ const longestStrike = 150 * time.Second
 // Inflict draws rounds of up to three overlapping faults, with calms between them, and returns once all are mended.
 // That takes about as long as given, and at most twice that.
 func (c *Cluster) Inflict(length time.Duration, faults ...Fault) {
+	if *onlyFaults != "" {
+		faults = Named(strings.Split(*onlyFaults, ",")...)
+	}
 	random := split(c.Random)
 	for planned := time.Duration(0); planned < length; {
 		var round sync.WaitGroup

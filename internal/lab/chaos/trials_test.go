@@ -3,7 +3,6 @@ package chaos_test
 import (
 	"cmp"
 	"flag"
-	"slices"
 	"testing"
 
 	"github.com/longshore-db/longshore/internal/lab/chaos"
@@ -14,13 +13,13 @@ var allTrials = flag.Bool("trials", false, "run a seed of every trial, which tak
 // failedOnce holds a seed for each trial that has found a bug. journal/testing/lasting-faults.md says which.
 var failedOnce = map[string]uint64{"rot": 101007, "forgotten connections": 100201, "small disks": 100301, "slow syncs": 460118, "zone outage": 460074}
 
-// TestTrials runs one trial of the network and one of disks, or with -trials all of them.
+// TestTrials runs the trials on real processes. test/whole has lasting faults on a simulated clock, which every run of the tests covers.
 func TestTrials(t *testing.T) {
+	if !*allTrials {
+		t.Skip("needs -trials")
+	}
 	t.Parallel()
 	for _, name := range chaos.Trials() {
-		if !*allTrials && !slices.Contains([]string{"broken path", "frozen disk"}, name) {
-			continue
-		}
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			mustPass(t, chaos.Options{Seed: cmp.Or(failedOnce[name], 1), Trial: name})

@@ -60,13 +60,6 @@ func (f *FS) Resize(size, others int64) {
 	f.size, f.others = size, others
 }
 
-// Used returns the bytes that the files take.
-func (f *FS) Used() int64 {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	return f.used
-}
-
 // GetDiskUsage implements vfs.FS.
 func (f *FS) GetDiskUsage(string) (vfs.DiskUsage, error) {
 	f.mu.Lock()
