@@ -25,19 +25,25 @@ const (
 
 func newDemoCommand(env *environment) *cobra.Command {
 	data := gen.Config{Bytes: 200e6}
+	var standby bool
 	command := &cobra.Command{
 		Use:   "demo",
 		Short: "Restore a generated backup into a throwaway cluster",
 		Long: `Generate a backup, start a store emulator and a cluster of six nodes, restore the backup, read
 every key back, and clean up. It uses only loopback and the temporary folder, where it needs four
-times the backup's size.`,
+times the backup's size.
+
+With --standby it then moves to a second cluster, which follows the first one's backups, and times the outage.
+That needs about twice the room.`,
 		Example: `  longshore demo
-  longshore demo --tables 20000 --bytes 1GB`,
+  longshore demo --tables 20000 --bytes 1GB
+  longshore demo --standby`,
 		Args: cobra.NoArgs,
 	}
 	flags := command.Flags()
 	flags.IntVar(&data.Tables, "tables", 1000, "number of tables")
 	flags.Var((*units.SizeFlag)(&data.Bytes), "bytes", "size of the backup")
+	flags.BoolVar(&standby, "standby", false, "then switch to a standby cluster, and check every key there")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		data.Files, data.Seed = demoFilesPerTable*int64(data.Tables), rand.Uint64()
 		dataset, err := gen.New(data)
@@ -48,7 +54,7 @@ times the backup's size.`,
 		r, err := rig.Start(command.Context(), rig.Config{Nodes: demoNodes, Zones: demoZones, Backups: []gen.Config{data}, Store: store, Logf: env.logf})
 		if err == nil {
 			env.logf("The store emulator answers in %v and is capped at %s.", store.Latency, units.Rate(store.Bandwidth))
-			err = errors.Join(env.demo(command.Context(), r), r.Close())
+			err = errors.Join(env.demo(command.Context(), r, standby), r.Close())
 		}
 		if command.Context().Err() != nil {
 			return errors.New("interrupted; the demo's cluster and files are gone")
@@ -58,7 +64,7 @@ times the backup's size.`,
 	return command
 }
 
-func (env *environment) demo(ctx context.Context, r *rig.Rig) error {
+func (env *environment) demo(ctx context.Context, r *rig.Rig, standby bool) error {
 	env.cluster = r.Cluster.Dir()
 	a, err := env.connect()
 	if err != nil {
@@ -77,6 +83,9 @@ func (env *environment) demo(ctx context.Context, r *rig.Rig) error {
 	}
 	if err := errors.Join(shape.CheckCompact(b.Tables), shape.CheckBalanced(), r.ReadBack(ctx, b, "")); err != nil {
 		return fmt.Errorf("the restored cluster is wrong: %w", err)
+	}
+	if standby {
+		return env.demoSwitch(ctx, r)
 	}
 	return env.result(map[string]any{"verified": true, "tables": b.Tables, "keys": b.Keys},
 		"All %s in %s read back exactly, and the cluster is compact and balanced.\nTo keep a cluster, run `longshore up --dir cluster`.",

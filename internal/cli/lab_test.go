@@ -55,6 +55,15 @@ func TestLabStoreTakesAndServesABackup(t *testing.T) {
 	}
 }
 
+func TestDemoSwitchesToAStandby(t *testing.T) {
+	scratch := t.TempDir()
+	t.Setenv("TMPDIR", scratch)
+	transcribe(t.Context(), t, "demo", "--standby", "--tables", "60", "--bytes", "10MB").want(0, "60 tables, and the last write")
+	if left, _ := filepath.Glob(filepath.Join(scratch, "longshore-lab-*")); len(left) > 0 {
+		t.Errorf("the demo left %v", left)
+	}
+}
+
 func TestDemoChecksItsKeysAndCleansUp(t *testing.T) {
 	scratch := t.TempDir()
 	t.Setenv("TMPDIR", scratch)
