@@ -9,6 +9,8 @@ import (
 	"net/http"
 
 	"github.com/spf13/cobra"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/client"
@@ -19,7 +21,7 @@ func newUICommand(env *environment) *cobra.Command {
 	var listen string
 	command := &cobra.Command{
 		Use:   "ui",
-		Short: "Serve a read-only web page of jobs, nodes, shards and tables",
+		Short: "Serve a read-only web page of problems, jobs, nodes, shards and tables",
 		Long: `Serve a read-only web page on this machine, print its address, and run until Ctrl-C.
 
 The address holds a secret that is new for each run. The page listens only on loopback: to see it
@@ -73,9 +75,13 @@ func (w watched) Jobs(ctx context.Context) ([]*api.Job, error) {
 	return w.admin.jobs(ctx, pollTimeout, &api.ListJobsRequest{})
 }
 
-func (w watched) Nodes(ctx context.Context) ([]*api.Node, error) {
-	reply, err := ask(ctx, pollTimeout, w.admin.ListNodes, &api.ListNodesRequest{})
-	return reply.GetNodes(), err
+func (w watched) Status(ctx context.Context) (*api.StatusResponse, error) {
+	reply, err := ask(ctx, statusTimeout, w.admin.Status, &api.StatusRequest{})
+	if unavailable(err) || status.Code(err) == codes.DeadlineExceeded {
+		problem := noLeader(w.admin, err)
+		return nil, fmt.Errorf("%s. %s", problem.Summary, problem.NextStep)
+	}
+	return reply, err
 }
 
 func (w watched) Shards(ctx context.Context) (shards []*api.Shard, _ error) {

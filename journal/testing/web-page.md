@@ -25,3 +25,21 @@ asks, and rests nine times as long as a listing took, up to a minute. Shards are
 Cells are coloured against the median, in five steps. A scale from least to most would paint a healthy cluster's noise in
 every colour. Here a healthy cluster is one colour, and in the test's picture of 1,000 nodes the slow one and the dead one
 stand out at once. They are also listed by name, since a cell is too small to label.
+
+## Stale and partial things
+
+The page once judged the cluster from its jobs and nodes, and so stayed green with 945 tables unavailable. It now shows the
+problems of the `Status` call, and judges nothing itself. Status and jobs are read apart, because a cluster whose catalog is
+unavailable cannot list its jobs, but can say why.
+
+| A reading is stale when | Verdict |
+|---|---|
+| Its last try failed | The first rule. A call that hangs looks current until its timeout, which is 12 s for `Status` |
+| It is older than a fixed time | Not tried: a large listing rests for up to a minute on purpose, and would turn grey each time |
+| **Its last try failed, or the next is 3 s slower than the last was** | One rule for every part |
+
+A stale part turns grey and gives its age. The header and the problems are emptied instead, since "3 of 3 live" reads as a
+verdict in any colour.
+
+The top panel went to the newest unfinished job, which a standing backup or a standby's load nearly always is. Jobs are now
+ranked (`foremost` in `page/jobs.js`), and those two have a line of their own above it, so they need the panel only when in trouble.

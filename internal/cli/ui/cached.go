@@ -14,6 +14,8 @@ const (
 	// restFactor keeps the coordinator's work for a large listing to about a tenth of the time.
 	restFactor = 9
 	maxRest    = time.Minute
+	// patience is how much longer than the last one a reading may take, before that one is stale.
+	patience = 3 * time.Second
 )
 
 // cached is the last reading of something in the cluster. Asking never waits for the cluster, and
@@ -34,21 +36,23 @@ type reading[T any] struct {
 	Value T       `json:"value"` // nil until a reading has succeeded
 	Age   float64 `json:"age"`   // of Value, in seconds
 	Error string  `json:"error"` // of the latest try
+	Stale bool    `json:"stale"` // the latest try has failed, or its successor is overdue
 }
 
 func newCached[T any](ctx context.Context, read func(context.Context) (T, error)) *cached[T] {
-	return &cached[T]{ctx: ctx, read: read, at: time.Now()}
+	return &cached[T]{ctx: ctx, read: read, at: time.Now(), due: time.Now()}
 }
 
 // get returns the last reading, and starts the next if it is due.
 func (c *cached[T]) get() reading[T] {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if !c.busy && time.Now().After(c.due) {
+	if !c.busy && !time.Now().Before(c.due) {
 		c.busy = true
 		go c.refresh()
 	}
 	c.last.Age = time.Since(c.at).Seconds()
+	c.last.Stale = c.last.Error != "" || time.Since(c.due) > c.cost+patience
 	return c.last
 }
 

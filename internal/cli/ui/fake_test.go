@@ -8,6 +8,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"sync/atomic"
+	"time"
 
 	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/client"
@@ -20,6 +21,7 @@ var awkwardNames = []string{`<img src=x onerror="document.title='run'">`, "<b>bo
 type fakeCluster struct {
 	nodes, tables int
 	down          atomic.Bool
+	calm          atomic.Bool // the restore has succeeded
 }
 
 const fakeSeconds = 2400
@@ -43,12 +45,52 @@ func (f *fakeCluster) Jobs(context.Context) ([]*api.Job, error) {
 	}
 	failed := &api.Job{
 		Id: "<i>drill</i>", Kind: "restore", State: "failed", Url: "s3://backups/sunday", Seconds: 95, Reason: "data/7.sst is damaged",
-		Bytes: 5e12, BytesDone: 4.9e12, Tables: 40, TablesDone: 39, TablesFailed: 1,
+		Bytes: 5e12, BytesDone: 4.9e12, Tables: 40, TablesDone: 39, TablesFailed: 1, StartedUnixMs: 1.7e12, EndedUnixMs: 1.7e12 + 95e3,
 	}
-	return []*api.Job{failed, fakeJob(fakeSeconds)}, nil
+	partial := &api.Job{
+		Id: "early", Kind: "backup", State: "succeeded", Url: "s3://backups/early", Point: "p1", Bytes: 2e9, BytesDone: 2e9, AddedBytes: 7e6,
+		StartedUnixMs: 1.7e12, BackupLacks: &api.MissingTables{Count: 3, Names: awkwardNames[:1]},
+		Selection: &api.Selection{Tables: []string{"depot-*"}, BackupTables: 50, NotSelected: 10},
+	}
+	restore, jobs := fakeJob(fakeSeconds), standingJobs()
+	if f.calm.Load() {
+		restore.State = "succeeded"
+		jobs = append(jobs, &api.Job{Id: "later", Kind: "backup", State: "running"})
+	}
+	return append([]*api.Job{partial, failed, restore}, jobs...), nil
 }
 
-func (f *fakeCluster) Nodes(context.Context) (nodes []*api.Node, _ error) {
+// standingJobs are newer than the others, and never end.
+func standingJobs() []*api.Job {
+	ago := func(d time.Duration) int64 { return time.Now().Add(-d).UnixMilli() }
+	return []*api.Job{
+		{
+			Id: "spare", Kind: "standby", State: "running", Phase: "load", Url: "s3://backups/east", Points: 12, Point: "p12", AsOfUnixMs: ago(3 * time.Hour),
+			Bytes: 4e9, BytesDone: 1e9, Bottleneck: "held to the job's rate limit", StartedUnixMs: ago(9 * time.Hour),
+			Following: &api.Following{NewestPoint: "p14", LookedUnixMs: ago(0), BehindSeconds: 7200, Load: "spare-13"},
+		},
+		{Id: "spare-12", Kind: "restore", State: "succeeded", Standby: "spare"},
+		{Id: "spare-13", Kind: "restore", State: "running", Standby: "spare", Bytes: 4e9, BytesDone: 1e9, StartedUnixMs: ago(time.Hour)},
+		{
+			Id: "hourly", Kind: "backup", State: "paused", Reason: "the store does not answer", Url: "s3://backups/main",
+			EveryMs: 3600e3, Points: 7, Point: "p7", AsOfUnixMs: ago(2 * time.Hour), Tables: 40, StartedUnixMs: ago(9 * time.Hour),
+		},
+	}
+}
+
+func (f *fakeCluster) Status(context.Context) (*api.StatusResponse, error) {
+	if f.down.Load() {
+		return nil, errors.New("no coordinator leads")
+	}
+	jobs := standingJobs()
+	return &api.StatusResponse{Nodes: f.members(), Jobs: jobs, LastBackup: jobs[3], Problems: []*api.Problem{
+		{Kind: "job_failed", Subjects: []string{"<i>drill</i>"}, Summary: "Jobs that have failed: <i>drill</i>", NextStep: "Run `longshore job resume ID`.", NeedsOperator: true},
+		{Kind: "job_paused", Subjects: []string{"hourly"}, Summary: "Jobs that are paused: hourly", NextStep: "Fix what is named.", NeedsOperator: true},
+		{Kind: "node_away", Subjects: []string{"node-404"}, Summary: "Nodes that are away: node-404", NextStep: "Start it."},
+	}}, nil
+}
+
+func (f *fakeCluster) members() (nodes []*api.Node) {
 	for i := range 3 {
 		nodes = append(nodes, &api.Node{Name: fmt.Sprint("coordinator-", i+1), Role: "coordinator", Live: true, Leader: i == 1})
 	}
@@ -63,7 +105,7 @@ func (f *fakeCluster) Nodes(context.Context) (nodes []*api.Node, _ error) {
 			State: "active", Live: i != 404, Replicas: 3360, Leaders: 1120, StoredBytes: 9e11, FreeBytes: 2e12, Rate: rate,
 		})
 	}
-	return nodes, nil
+	return nodes
 }
 
 func (f *fakeCluster) Shards(context.Context) (shards []*api.Shard, _ error) {

@@ -2,7 +2,6 @@ package ui
 
 import (
 	"cmp"
-	"context"
 	"math/bits"
 	"slices"
 	"sync"
@@ -10,22 +9,6 @@ import (
 	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/internal/plan"
 )
-
-// status is what changes by the second. In JSON, a message's zero fields are left out.
-type status struct {
-	Jobs  []*api.Job  `json:"jobs"`
-	Nodes []*api.Node `json:"nodes"`
-}
-
-func readStatus(ctx context.Context, cluster Cluster, h *history) (*status, error) {
-	jobs, err := cluster.Jobs(ctx)
-	if err != nil {
-		return nil, err
-	}
-	h.record(jobs)
-	nodes, err := cluster.Nodes(ctx)
-	return &status{jobs, nodes}, err
-}
 
 // maxPoints bounds a job's chart, however long the job runs.
 const maxPoints = 600

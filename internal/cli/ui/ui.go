@@ -18,6 +18,7 @@ import (
 	"net/url"
 	"path"
 	"strings"
+	"time"
 
 	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/client"
@@ -28,8 +29,8 @@ var page embed.FS
 
 // Cluster is all that the page can ask of a cluster. Each call gives up by itself in an outage.
 type Cluster interface {
+	Status(context.Context) (*api.StatusResponse, error)
 	Jobs(context.Context) ([]*api.Job, error)
-	Nodes(context.Context) ([]*api.Node, error)
 	Shards(context.Context) ([]*api.Shard, error)
 	// Tables yields every table, in order of name.
 	Tables(context.Context) iter.Seq2[client.Table, error]
@@ -40,7 +41,8 @@ type Server struct {
 	token   string
 	mux     *http.ServeMux
 	history history
-	status  *cached[*status]
+	status  *cached[*api.StatusResponse]
+	jobs    *cached[[]*api.Job]
 	shards  *cached[*shardSummary]
 	tables  *cached[*tableIndex]
 }
@@ -48,13 +50,21 @@ type Server struct {
 // New returns a server that watches the cluster until ctx ends.
 func New(ctx context.Context, cluster Cluster) *Server {
 	s := &Server{token: rand.Text(), mux: http.NewServeMux()}
-	s.status = newCached(ctx, func(ctx context.Context) (*status, error) { return readStatus(ctx, cluster, &s.history) })
+	// Each is read by itself, since a cluster that cannot list its jobs may still say why.
+	s.status = newCached(ctx, cluster.Status)
+	s.jobs = newCached(ctx, func(ctx context.Context) ([]*api.Job, error) {
+		jobs, err := cluster.Jobs(ctx)
+		if err == nil {
+			s.history.record(jobs)
+		}
+		return append([]*api.Job{}, jobs...), err // not nil, which means that nothing has been read
+	})
 	s.shards = newCached(ctx, func(ctx context.Context) (*shardSummary, error) {
 		shards, err := cluster.Shards(ctx)
 		return summarizeShards(shards), err
 	})
 	s.tables = newCached(ctx, func(ctx context.Context) (*tableIndex, error) { return indexTables(cluster.Tables(ctx)) })
-	go s.status.keepFresh() // so that the chart has no gap while the page is closed
+	go s.jobs.keepFresh() // so that the chart has no gap while the page is closed
 
 	s.mux.HandleFunc("GET /api/status", s.serveStatus)
 	s.mux.HandleFunc("GET /api/tables", s.serveTables)
@@ -102,12 +112,15 @@ func IsLoopback(hostPort string) bool {
 }
 
 func (s *Server) serveStatus(w http.ResponseWriter, r *http.Request) {
-	reply(w, map[string]any{"status": s.status.get(), "shards": s.shards.get(), "history": s.history.of(r.FormValue("job"))})
+	reply(w, map[string]any{
+		"now":    time.Now().UnixMilli(), // the browser may be on a machine with another clock
+		"status": s.status.get(), "jobs": s.jobs.get(), "shards": s.shards.get(), "history": s.history.of(r.FormValue("job")),
+	})
 }
 
 func (s *Server) serveTables(w http.ResponseWriter, r *http.Request) {
 	index := s.tables.get()
-	found := reading[*matches]{Age: index.Age, Error: index.Error}
+	found := reading[*matches]{Age: index.Age, Error: index.Error, Stale: index.Stale}
 	if index.Value != nil {
 		found.Value = index.Value.search(r.FormValue("text"), r.FormValue("state"))
 	}

@@ -1,6 +1,7 @@
 package ui
 
 import (
+	"context"
 	"flag"
 	"math"
 	"net/http"
@@ -9,6 +10,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/client"
@@ -46,6 +49,30 @@ func TestOnlyTheWholeAddressOpensThePage(t *testing.T) {
 			t.Errorf("the refusal of %s tells the token", c.url)
 		}
 	}
+}
+
+func TestAReadingIsStaleWhileTheNextHangs(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		answers := make(chan int, 1)
+		defer close(answers)
+		c := newCached(t.Context(), func(context.Context) (int, error) { return <-answers, nil })
+		check := func(value int, stale bool) {
+			t.Helper()
+			c.get()
+			synctest.Wait()
+			if r := c.get(); r.Value != value || r.Stale != stale {
+				t.Errorf("got %+v, want %d with stale %v", r, value, stale)
+			}
+		}
+		answers <- 1
+		check(1, false)
+		time.Sleep(leastRest + patience/2)
+		check(1, false)
+		time.Sleep(patience)
+		check(1, true)
+		answers <- 2
+		check(2, false)
+	})
 }
 
 func TestIsLoopback(t *testing.T) {
@@ -109,6 +136,7 @@ func TestThePageInABrowser(t *testing.T) {
 	mux := http.NewServeMux()
 	mux.Handle("/", s)
 	mux.HandleFunc("/outage/{down}", func(_ http.ResponseWriter, r *http.Request) { cluster.down.Store(r.PathValue("down") == "on") })
+	mux.HandleFunc("/calm", func(http.ResponseWriter, *http.Request) { cluster.calm.Store(true) })
 	server := httptest.NewServer(mux)
 	defer server.Close()
 	output, err := exec.CommandContext(t.Context(), node, "testdata/browser.js", chromium, server.URL+s.Path(), *screenshots).CombinedOutput()

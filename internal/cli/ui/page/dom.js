@@ -32,17 +32,36 @@ export function svg(tag, attributes, ...children) {
   return element;
 }
 
+/** @param {Node} node */
+const keyOf = (node) => (node instanceof HTMLElement ? node.dataset.key : undefined);
+
 /**
- * Replaces an element's children only if they differ, which keeps a selection or the focus.
+ * Makes an element's children look like the given ones. It changes those that it has in place, which keeps
+ * the focus, a selection and a click that is under way. A child with a data-key stands only for the same key.
  * @param {Element} parent
  * @param {Child[]} children
  */
 export function fill(parent, ...children) {
-  const next = /** @type {Element} */ (parent.cloneNode());
-  next.append(...children);
-  const [was, now] = [[...parent.childNodes], [...next.childNodes]];
-  if (was.length !== now.length) return parent.replaceChildren(...now);
-  now.forEach((child, i) => child.isEqualNode(was[i]) || was[i].replaceWith(child));
+  const wanted = children.map((child) => (typeof child === "string" ? new Text(child) : child));
+  const keys = new Set(wanted.map(keyOf));
+  for (const old of [...parent.childNodes]) if (!keys.has(keyOf(old))) old.remove();
+  wanted.forEach((child, i) => {
+    const old = parent.childNodes[i] ?? null;
+    if (old?.nodeName !== child.nodeName || keyOf(old) !== keyOf(child)) parent.insertBefore(child, old);
+    else if (!old.isEqualNode(child)) update(old, child);
+  });
+  while (parent.childNodes.length > wanted.length) parent.lastChild?.remove();
+}
+
+/**
+ * @param {Node} old
+ * @param {Node} next of the same kind
+ */
+function update(old, next) {
+  if (!(old instanceof Element && next instanceof Element)) return void (old.nodeValue = next.nodeValue);
+  for (const name of old.getAttributeNames()) if (!next.hasAttribute(name)) old.removeAttribute(name);
+  for (const { name, value } of next.attributes) old.setAttribute(name, value);
+  fill(old, ...next.childNodes);
 }
 
 /**
@@ -55,8 +74,17 @@ export const printable = (text) =>
 /** Shows a name that a user chose. */
 export const named = (text = "") => el("span", "name", printable(text));
 
-/** @param {string} state */
-export const pill = (state) => el("span", `pill ${state}`, state);
+/**
+ * @param {string} state
+ * @param {string} tone the state whose colour it has
+ */
+export const pill = (state, tone = state) => el("span", `pill ${tone}`, state);
+
+/**
+ * @param {string} value
+ * @param {Child[]} label
+ */
+export const figure = (value, ...label) => el("div", "", el("strong", "", value), el("span", "quiet", ...label));
 
 export const count = (n = 0) => Math.round(n).toLocaleString("en-US");
 
@@ -89,6 +117,16 @@ export function span(seconds = 0) {
   if (whole < 60) return `${whole}s`;
   return whole < 3600 ? `${Math.floor(whole / 60)}m${two(whole)}s` : `${Math.floor(whole / 3600)}h${two(whole / 60)}m`;
 }
+
+/**
+ * Writes the time between two Unix times in milliseconds.
+ * @param {number | undefined} then
+ * @param {number} now
+ */
+export const since = (then, now) => span(Math.max(0, now - (then ?? 0)) / 1000);
+
+/** Writes a Unix time in milliseconds as the command line does. */
+export const date = (ms = 0) => new Date(ms).toISOString().replace(/\.\d+/, "");
 
 /**
  * Words counts by state, the commonest first.

@@ -1,25 +1,30 @@
 // Polls the server, and hands each part of its answers to the module that draws it.
 import { showShards, showThroughput } from "./charts.js";
-import { byId, field, fill, printable, span } from "./dom.js";
-import { listJobs, percent, showJob, unfinished } from "./jobs.js";
+import { byId, field, printable, span } from "./dom.js";
+import { showPoints, showProblems, verdict } from "./health.js";
+import { foremost, headline, listJobs, showJob } from "./jobs.js";
 import { showNode, showNodes } from "./nodes.js";
 import { showTables } from "./tables.js";
 
 /**
  * @template T
- * @typedef {{value: T | null, age: number, error: string}} Reading
+ * @typedef {{value: T | null, age: number, error: string, stale: boolean}} Reading
  */
 /**
- * @typedef {object} Status
- * @property {Reading<{jobs: import("./jobs.js").Job[] | null, nodes: import("./nodes.js").Member[]}>} status
+ * @typedef {object} Answer
+ * @property {number} now the server's Unix time in milliseconds
+ * @property {Reading<import("./health.js").Status>} status
+ * @property {Reading<import("./jobs.js").Job[]>} jobs
  * @property {Reading<import("./charts.js").Shards>} shards
  * @property {import("./charts.js").Point[] | null} history of the job that was asked for
  */
 
 const POLL_MS = 1000;
-const TIMEOUT_MS = 10_000;
+const TIMEOUT_MS = 5000;
+/** A reading older than this many seconds says so. */
+const OLD = 5;
 
-/** The job that the user picked. Without one, the page follows the newest, and unfinished jobs first. */
+/** The job that the user picked. Without one, the page shows the foremost. */
 let picked = "";
 let charted = "";
 /** @type {string | undefined} */
@@ -27,12 +32,20 @@ let pointed;
 /** @type {import("./nodes.js").Member[]} */
 let members = [];
 
-/** @param {string} text */
-function showTrouble(text) {
-  fill(byId("trouble"), printable(text));
-  byId("trouble").hidden = !text;
-  document.querySelector("main")?.classList.toggle("stale", text !== "");
-  if (text) document.title = "No answer · Longshore";
+/**
+ * Says on each section that is drawn from a reading how old that is, and greys it out if it is stale.
+ * @param {string} name
+ * @param {Reading<unknown> | null} reading null if the page has lost its server
+ */
+function showAge(name, reading) {
+  const { value, age, error, stale } = reading ?? { value: null, age: 0, error: "", stale: true };
+  const why = error && byId("trouble").hidden ? `: ${printable(error)}` : ""; // an outage is explained once, at the top
+  const note = stale ? `Not current${value ? `, as of ${span(age)} ago` : ""}${why}` : value && age > OLD ? `As of ${span(age)} ago` : "";
+  for (const section of document.querySelectorAll(`[data-from=${name}]`)) {
+    section.classList.toggle("stale", stale);
+    if (note) section.setAttribute("data-age", note);
+    else section.removeAttribute("data-age");
+  }
 }
 
 /**
@@ -40,7 +53,7 @@ function showTrouble(text) {
  * @template T
  * @param {string} path
  * @param {() => Record<string, string>} query
- * @param {(answer: T) => void} show
+ * @param {(answer: T | null) => void} show gets null if the server does not answer
  * @returns {() => Promise<void>} asks again at once; an earlier question's answer is then dropped
  */
 function poll(path, query, show) {
@@ -53,31 +66,51 @@ function poll(path, query, show) {
       .catch(() => null);
     if (mine !== latest) return;
     timer = window.setTimeout(ask, POLL_MS);
-    if (answer) show(answer);
-    else showTrouble("This page has lost its server. Run `longshore ui` again, and open the new address. Jobs are not affected.");
+    show(answer);
   }
   ask();
   return ask;
 }
 
-/** @param {Status} answer */
-function showStatus({ status, shards, history }) {
-  showTrouble(status.error && `No answer from the cluster for ${span(status.age)}: ${status.error}`);
-  if (!status.value) return;
-  const jobs = status.value.jobs ?? [];
-  const job = jobs.find((j) => j.id === picked) ?? jobs.findLast(unfinished) ?? jobs.at(-1);
-  if (!status.error) document.title = job ? `${percent(job)}% ${job.state} · Longshore` : "Longshore";
-  showJob(job);
-  listJobs(jobs, job);
-  members = status.value.nodes;
-  showNodes(members, pointed);
+/** @param {Answer | null} answer */
+function showStatus(answer) {
+  showProblems(answer && answer.status);
+  for (const name of /** @type {const} */ (["status", "jobs", "shards"])) showAge(name, answer && answer[name]);
+  if (!answer) return void (document.title = "No answer · Longshore");
+
+  const { now, status, jobs, shards, history } = answer;
+  const job = jobs.value?.find((j) => j.id === picked) ?? foremost(jobs.value ?? [], status.value?.problems ?? []);
+  const titles = status.stale ? ["No answer"] : [verdict(status.value), job && !jobs.stale && headline(job)];
+  document.title = [...titles, "Longshore"].filter(Boolean).join(" · ");
+  if (status.value) {
+    showPoints(status.value, now);
+    members = status.value.nodes ?? [];
+    showNodes(members, pointed);
+  }
+  if (jobs.value) {
+    showJob(job, picked, now);
+    listJobs(jobs.value, job, picked);
+  }
   if (shards.value) showShards(shards.value);
   if (job && job.id !== charted) {
     charted = job.id;
+    showThroughput([]);
     askStatus();
   } else {
     showThroughput(history ?? []);
   }
+}
+
+/** @param {Reading<import("./tables.js").Matches> | null} answer */
+function showMatches(answer) {
+  showAge("tables", answer);
+  if (answer) showTables(answer.value);
+}
+
+/** @param {string} id of a job, or "" for none */
+function pick(id) {
+  picked = id;
+  askStatus();
 }
 
 /**
@@ -88,16 +121,18 @@ function showStatus({ status, shards, history }) {
 const dataOf = (event, name) => /** @type {Element} */ (event.target).closest(`[data-${name}]`)?.getAttribute(`data-${name}`);
 
 const askStatus = poll("api/status", () => ({ job: charted }), showStatus);
-const askTables = poll("api/tables", () => ({ text: field("search").value, state: field("state").value }), showTables);
+const askTables = poll("api/tables", () => ({ text: field("search").value, state: field("state").value }), showMatches);
 
 byId("search").addEventListener("input", askTables);
 byId("state").addEventListener("change", askTables);
 byId("measure").addEventListener("change", () => showNodes(members, pointed));
 byId("jobs").addEventListener("click", (event) => {
-  picked = dataOf(event, "job") ?? picked;
-  askStatus();
-  byId("job").scrollIntoView({ block: "nearest" });
+  const id = dataOf(event, "key");
+  if (!id) return;
+  pick(id === picked ? "" : id);
+  if (picked) byId("job").scrollIntoView({ block: "nearest" });
 });
+byId("job").addEventListener("click", (event) => dataOf(event, "key") === "unpick" && pick(""));
 byId("heat").addEventListener("pointerover", (event) => {
   pointed = dataOf(event, "node") ?? pointed;
   showNode(members.find((m) => m.name === pointed));

@@ -38,15 +38,18 @@ const order = new Intl.Collator("en", { numeric: true }).compare;
  */
 const swatch = (shade, text) => el("span", "", el("i", `swatch ${shade}`), text);
 
+/** @param {Member[]} members */
+export function describeCoordinators(members) {
+  const coordinators = members.filter((m) => m.role === "coordinator" && m.state !== "gone");
+  const leader = printable(coordinators.find((c) => c.leader)?.name ?? "none");
+  return `${coordinators.filter((c) => c.live).length} of ${counted(coordinators.length, "coordinator")} live; ${leader} leads`;
+}
+
 /**
  * @param {Member[]} members
  * @param {string | undefined} pointed the name of the node under the pointer
  */
 export function showNodes(members, pointed) {
-  const coordinators = members.filter((m) => m.role === "coordinator");
-  const leader = printable(coordinators.find((c) => c.leader)?.name ?? "none");
-  fill(byId("coordinators"), `${coordinators.filter((c) => c.live).length} of ${counted(coordinators.length, "coordinator")} live; ${leader} leads`);
-
   const nodes = members.filter((m) => m.role === "node" && m.state !== "gone");
   nodes.sort((a, b) => order(a.zone ?? "", b.zone ?? "") || order(a.name, b.name));
   const live = nodes.filter((n) => n.live);

@@ -1,15 +1,12 @@
 // The table search's results.
-import { byId, count, counted, el, fill, named, pill, printable, size, span, tally } from "./dom.js";
+import { byId, count, counted, el, fill, named, pill, printable, size, tally } from "./dom.js";
 
 /** @typedef {{name: string, state: string, reason: string, keys: number, bytes: number, checksum: string}} Table */
 /** @typedef {{count: number, states: Record<string, number>, rows: Table[]}} Matches */
 
-/** A list older than this many seconds says so. */
-const OLD = 5;
-
-/** @param {import("./main.js").Reading<Matches>} reading */
-export function showTables({ value: found, age, error }) {
-  if (!found) return fill(byId("found"), printable(error) || "Listing the tables…");
+/** @param {Matches | null} found */
+export function showTables(found) {
+  if (!found) return fill(byId("found"), "Listing the tables…");
   fill(byId("table-count"), tally(found.states));
   // The figures are the backup's. A table that began empty may hold data by now, so it shows none.
   const rows = found.rows.map((table) =>
@@ -25,5 +22,5 @@ export function showTables({ value: found, age, error }) {
   );
   fill(byId("tables"), ...rows);
   const shown = rows.length < found.count ? `The first ${rows.length} of ` : "";
-  fill(byId("found"), shown + counted(found.count, "table") + (age > OLD ? `, as listed ${span(age)} ago` : ""));
+  fill(byId("found"), shown + counted(found.count, "table"));
 }

@@ -19,7 +19,10 @@ try {
    */
   const shows = (selector, hasText) => page.locator(selector, { hasText }).first().waitFor();
   /** @param {string} name */
-  const snap = async (name) => screenshots && page.screenshot({ path: `${screenshots}/${name}.png`, fullPage: true });
+  async function snap(name) {
+    await page.evaluate(() => scrollTo(0, 0));
+    if (screenshots) await page.screenshot({ path: `${screenshots}/${name}.png`, fullPage: true });
+  }
 
   await page.goto(url);
   await shows("#job", "node-17 runs at 11% of its peers");
@@ -27,6 +30,14 @@ try {
   await shows("#throughput", "60 GB/s");
   await shows("#shard-count", "100,000 serving, 1 loading; 1 small");
   await shows("#found", "The first 100 of 1,000,000 tables");
+
+  await shows("#problems .failed", "Jobs that have failed: <i>drill</i>");
+  await shows("#problems .paused", "Note: Nodes that are away: node-404");
+  await shows("#points", /^2h0\dm oldLast good backup/);
+  await shows("#points", /3h0\dm oldStandby spare.*2h00m behind point p14.*held to the job's rate limit/);
+  await page.waitForFunction(() => document.title === "2 problems · 47% running · Longshore");
+  await shows("#jobs", "and 1 finished load of standbys");
+  await shows("[data-key=early]", /partial.*2023-11-14T22:13:20Z.*added 7 MB.*--tables depot-\*/);
 
   assert.equal(await page.locator(".cell").count(), 1000);
   assert.deepEqual(await page.locator(".cell.far-below, .cell.down").allTextContents(), ["node-17\n20 MB/s", "node-404\ndown"]);
@@ -59,19 +70,36 @@ try {
   await page.getByRole("button", { name: "<i>drill</i>" }).click();
   await shows("#job", "data/7.sst is damaged");
   assert.equal(await page.locator("#job h2").textContent(), "<i>drill</i>");
-  await page.getByRole("button", { name: "monday" }).click();
+  await page.getByRole("button", { name: "Unpick" }).click();
+  await shows("#job h2", "monday");
+  await page.click("[data-key=early]");
+  await shows("#job .notice", `lacks 3 tables that had not been restored when it was taken: <img src=x`);
+  await shows("#job", "10 of 50 tables left out");
+  assert.equal(await page.locator("#job .succeeded, main i:not(.swatch), main img").count(), 0);
+  await page.click("[data-key=early]");
+  await shows("#job h2", "monday");
   await shows("#throughput", "60 GB/s");
   await page.emulateMedia({ colorScheme: "dark" });
   await snap("dark");
 
-  await fetch(new URL("/outage/on", url));
-  await shows("#trouble", "no coordinator leads");
-  await fetch(new URL("/outage/off", url));
-  await page.locator("#trouble").waitFor({ state: "hidden" });
+  // The focused job changes, and another is listed before it. The failed restore then needs attention most.
+  await page.focus("[data-key=monday]");
+  await fetch(new URL("/calm", url));
+  await shows("#jobs", "later");
+  await shows("#job h2", "<i>drill</i>");
+  assert.match(await page.evaluate(() => document.activeElement?.textContent ?? ""), /^mondaysucceeded/);
 
-  await page.setViewportSize({ width: 420, height: 800 });
+  await page.setViewportSize({ width: 390, height: 800 });
   await page.waitForFunction(() => document.documentElement.scrollWidth <= innerWidth);
   await snap("narrow");
+  await page.locator("#jobs").scrollIntoViewIfNeeded();
+  await fetch(new URL("/outage/on", url));
+  await shows("#problems", "no coordinator leads");
+  await page.locator(".stale #job").waitFor();
+  assert.doesNotMatch((await page.textContent("header")) ?? "", /live/);
+  assert.ok(await page.evaluate(() => scrollY > 0 && (document.getElementById("trouble")?.getBoundingClientRect().top ?? 0) > 0));
+  await fetch(new URL("/outage/off", url));
+  await page.locator("#trouble").waitFor({ state: "hidden" });
   assert.deepEqual(problems, []);
 } finally {
   await browser.close();
