@@ -1313,6 +1313,10 @@ type Job struct {
 	Points  int64 `protobuf:"varint,493,opt,name=points,proto3" json:"points,omitempty"`
 	// The shards that the point had to read.
 	ShardsRead int64 `protobuf:"varint,494,opt,name=shards_read,json=shardsRead,proto3" json:"shards_read,omitempty"`
+	// Those of them that it read whole, because no replica knew which keys had been written.
+	ShardsCompared int64 `protobuf:"varint,730,opt,name=shards_compared,json=shardsCompared,proto3" json:"shards_compared,omitempty"`
+	// Set for a week after an audit has found that earlier points lack a change.
+	MissedChange string `protobuf:"bytes,731,opt,name=missed_change,json=missedChange,proto3" json:"missed_change,omitempty"`
 	// No write waited longer for the point than this.
 	HeldSeconds float64 `protobuf:"fixed64,495,opt,name=held_seconds,json=heldSeconds,proto3" json:"held_seconds,omitempty"`
 	// For a restore: how many replicas hold a table when it opens.
@@ -1736,6 +1740,20 @@ func (x *Job) GetShardsRead() int64 {
 		return x.ShardsRead
 	}
 	return 0
+}
+
+func (x *Job) GetShardsCompared() int64 {
+	if x != nil {
+		return x.ShardsCompared
+	}
+	return 0
+}
+
+func (x *Job) GetMissedChange() string {
+	if x != nil {
+		return x.MissedChange
+	}
+	return ""
 }
 
 func (x *Job) GetHeldSeconds() float64 {
@@ -5466,7 +5484,7 @@ const file_api_admin_proto_rawDesc = "" +
 	"\x0fin_empty_folder\x18\xef\x03 \x01(\bR\rinEmptyFolder\";\n" +
 	"\rMissingTables\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\x03R\x05count\x12\x14\n" +
-	"\x05names\x18\x02 \x03(\tR\x05names\"\xac\x10\n" +
+	"\x05names\x18\x02 \x03(\tR\x05names\"\xfc\x10\n" +
 	"\x03Job\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04kind\x18\x02 \x01(\tR\x04kind\x12\x14\n" +
@@ -5533,7 +5551,9 @@ const file_api_admin_proto_rawDesc = "" +
 	"\bevery_ms\x18\xec\x03 \x01(\x03R\aeveryMs\x12\x17\n" +
 	"\x06points\x18\xed\x03 \x01(\x03R\x06points\x12 \n" +
 	"\vshards_read\x18\xee\x03 \x01(\x03R\n" +
-	"shardsRead\x12\"\n" +
+	"shardsRead\x12(\n" +
+	"\x0fshards_compared\x18\xda\x05 \x01(\x03R\x0eshardsCompared\x12$\n" +
+	"\rmissed_change\x18\xdb\x05 \x01(\tR\fmissedChange\x12\"\n" +
 	"\fheld_seconds\x18\xef\x03 \x01(\x01R\vheldSeconds\x12\"\n" +
 	"\fready_copies\x18\xe0\x03 \x01(\rR\vreadyCopies\x12$\n" +
 	"\rlate_replicas\x18\xe1\x03 \x01(\x03R\flateReplicas\x12$\n" +

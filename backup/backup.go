@@ -6,10 +6,10 @@
 // docs/backup-format.md specifies every byte.
 //
 // A recovery point is a backup that shares its prefix and its data files with others, and may apply
-// [Changes] on top of each file. Any backup may be encrypted with a [Key].
+// [Changes] on top of each file, and on top of those each [Slice] of a range of keys. Any backup may be encrypted with a [Key].
 //
 // To read one, [Open] it, select [Backup.Tables] and stream their
-// [Backup.Files]. To write one, make data files with [FileWriter], on any number
+// [Backup.Files], or their pairs with [Backup.ReadTable]. To write one, make data files with [FileWriter], on any number
 // of machines, and hand their entries to the [Writer] that [Create] returns.
 package backup
 
@@ -71,14 +71,19 @@ type Store interface {
 }
 
 // A Table is a manifest's entry for one table. Its totals come from the data's
-// source, and must equal the sum over its files.
+// source, and must equal the sum over its files and slices.
 type Table struct {
 	Name string
 	Totals
-	StoredBytes int64  // the sum of its files' sizes
+	StoredBytes int64  // the sum of its files' and slices' sizes
 	SourceID    uint64 // in a recovery point, the table's id in the cluster that it came from
 	FirstFile   int64  // position of its first file among all the backup's file entries
 	Files       int64  // 0 for an empty table
+
+	// The rest is only in recovery points.
+	Slices SliceTotals
+	// ChangedIn is the id of the last point that may have changed its pairs. It is empty unless the table has had slices.
+	ChangedIn string
 }
 
 // A File is a manifest's entry for one data file, which holds at least one pair.
@@ -94,7 +99,7 @@ type File struct {
 	Offset  int64    // of the data file, if Name is a bundle
 	Hashes  *Extent  // the data file's hash list, if it has one
 	Changes *Changes // if set, the bounds cover the changed keys too, and the totals are those of the result
-	// PairsSHA256 is the digest of the entry's pairs, after any changes. It is zero in the points of the fourth release.
+	// PairsSHA256 is the digest of the entry's pairs, after any changes. It is zero after a fold, and in the points of the fourth release.
 	PairsSHA256 [32]byte
 }
 

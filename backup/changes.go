@@ -43,6 +43,8 @@ type Changes struct {
 	// The bounds and totals of the data file alone.
 	BaseFirstKey, BaseLastKey []byte
 	BaseTotals                Totals
+	// ListBytes is the decompressed size of the lists. A fold sets it, and takes the entry's PairsSHA256 away.
+	ListBytes int64
 }
 
 // Extent returns where the data file itself is stored.
@@ -112,6 +114,8 @@ func (f *File) check() error {
 	case f.Changes == nil:
 	case lists < 1 || lists > MaxChangeLists:
 		problem = fmt.Errorf("it has %d change lists, outside 1 to %d", lists, MaxChangeLists)
+	case f.Changes.ListBytes < 0 || f.Changes.ListBytes > MaxListBytes:
+		problem = fmt.Errorf("its change lists cannot decompress to %d bytes", f.Changes.ListBytes)
 	case f.Keys < 1 || f.Bytes < f.Keys || f.Bytes > maxCount:
 		problem = fmt.Errorf("it cannot hold %d keys in %d bytes", f.Keys, f.Bytes)
 	case bytes.Compare(f.FirstKey, base.FirstKey) > 0 || bytes.Compare(f.LastKey, base.LastKey) < 0:
@@ -178,12 +182,13 @@ type extentLine struct {
 }
 
 type changesLine struct {
-	Lists    []extentLine `json:"lists"`
-	FirstKey []byte       `json:"base_first_key_base64"`
-	LastKey  []byte       `json:"base_last_key_base64"`
-	Keys     uint64       `json:"base_keys"`
-	Bytes    uint64       `json:"base_bytes"`
-	Checksum hexChecksum  `json:"base_checksum"`
+	Lists     []extentLine `json:"lists"`
+	FirstKey  []byte       `json:"base_first_key_base64"`
+	LastKey   []byte       `json:"base_last_key_base64"`
+	Keys      uint64       `json:"base_keys"`
+	Bytes     uint64       `json:"base_bytes"`
+	Checksum  hexChecksum  `json:"base_checksum"`
+	ListBytes int64        `json:"list_bytes,omitzero"`
 }
 
 func (e *Extent) line() *extentLine {
@@ -204,7 +209,7 @@ func (c *Changes) line() *changesLine {
 	if c == nil {
 		return nil
 	}
-	l := &changesLine{nil, c.BaseFirstKey, c.BaseLastKey, c.BaseTotals.Keys, c.BaseTotals.Bytes, hexChecksum(c.BaseTotals.Checksum)}
+	l := &changesLine{nil, c.BaseFirstKey, c.BaseLastKey, c.BaseTotals.Keys, c.BaseTotals.Bytes, hexChecksum(c.BaseTotals.Checksum), c.ListBytes}
 	for _, list := range c.Lists {
 		l.Lists = append(l.Lists, *list.line())
 	}
@@ -215,7 +220,7 @@ func (l *changesLine) changes() *Changes {
 	if l == nil {
 		return nil
 	}
-	c := &Changes{nil, l.FirstKey, l.LastKey, Totals{l.Keys, l.Bytes, uint64(l.Checksum)}}
+	c := &Changes{nil, l.FirstKey, l.LastKey, Totals{l.Keys, l.Bytes, uint64(l.Checksum)}, l.ListBytes}
 	for _, list := range l.Lists {
 		c.Lists = append(c.Lists, *list.extent())
 	}

@@ -17,7 +17,8 @@ type DataReader struct {
 	Source Source
 	Key    ObjectKey
 
-	checkRoot func(context.Context) error // may be nil: see readVerified
+	checkRoot  func(context.Context) error // may be nil: see readVerified
+	prefetched map[Extent][]byte
 }
 
 // ReadFile reads a data file into memory and verifies it against its entry: size,
@@ -85,6 +86,9 @@ func (r DataReader) ReadLists(ctx context.Context, extents ...Extent) ([]*List, 
 
 // ReadExtent returns an extent's decrypted bytes, which have the right size and SHA-256.
 func (r DataReader) ReadExtent(ctx context.Context, e Extent) ([]byte, error) {
+	if data := r.prefetched[e]; data != nil {
+		return bytes.Clone(data), nil
+	}
 	data, err := r.readVerified(ctx, e)
 	if _, wrong := errors.AsType[mismatch](err); wrong {
 		return nil, damaged(e.Name, err)
@@ -126,13 +130,15 @@ func (r DataReader) ReadObject(ctx context.Context, extents []Extent) ([]byte, e
 }
 
 // checkFile is ReadFile, and also checks what only the next recovery point reads: the digest of the pairs, and the hash list.
-func (r DataReader) checkFile(ctx context.Context, f File) error {
+func (r DataReader) checkFile(ctx context.Context, f File, each func(key, value []byte)) error {
 	var pairs Digester
-	var each func(key, value []byte)
-	if f.HasDigest() {
-		each = pairs.Add
-	}
-	switch err := r.ReadFile(ctx, f, each); {
+	digested := f.HasDigest()
+	err := r.ReadFile(ctx, f, func(key, value []byte) {
+		if each(key, value); digested {
+			pairs.Add(key, value)
+		}
+	})
+	switch {
 	case err != nil:
 		return err
 	case pairs.Sum() != f.PairsSHA256:
@@ -148,10 +154,20 @@ func (r DataReader) checkFile(ctx context.Context, f File) error {
 	for record := hashes.Next(); record != nil; record = hashes.Next() {
 		left.Keys, left.Checksum = left.Keys-1, left.Checksum-record.Hash()
 	}
-	if left.Keys != 0 || left.Checksum != 0 && !f.HasDigest() {
+	if left.Keys != 0 || left.Checksum != 0 && !f.Salted() {
 		return damaged(f.Hashes.Name, fmt.Errorf("its hashes do not add up to the checksum of %s", f.Name))
 	}
 	return nil
 }
 
-func damaged(name string, cause error) error { return fmt.Errorf("%w %s: %w", ErrDamaged, name, cause) }
+// damage is an [ErrDamaged] error about one object.
+type damage struct {
+	error
+	name string
+}
+
+func (d damage) Unwrap() error { return d.error }
+
+func damaged(name string, cause error) error {
+	return damage{fmt.Errorf("%w %s: %w", ErrDamaged, name, cause), name}
+}

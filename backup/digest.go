@@ -34,7 +34,7 @@ func (d *Digester) Sum() (sum [32]byte) {
 }
 
 // SaltedHash returns the function that makes the hashes of a hash list in the named bundle, for an entry
-// with a PairsSHA256. It is for one goroutine. The salt is the random id of the bundle's writer,
+// that is [File.Salted]. It is for one goroutine. The salt is the random id of the bundle's writer,
 // which is chosen after the pairs are, so a client cannot prepare two values with one hash.
 func SaltedHash(bundle string) func(key, value []byte) uint64 {
 	salt, h := path.Base(path.Dir(path.Dir(bundle))), sha256.New()
@@ -51,3 +51,6 @@ func SaltedHash(bundle string) func(key, value []byte) uint64 {
 
 // HasDigest reports whether the entry has a PairsSHA256.
 func (f *File) HasDigest() bool { return f.PairsSHA256 != [32]byte{} }
+
+// Salted reports whether the entry's hash list, if it has one, was made by [SaltedHash]. Those of the fourth release were not.
+func (f *File) Salted() bool { return f.HasDigest() || f.Changes != nil && f.Changes.ListBytes > 0 }

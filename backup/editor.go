@@ -2,10 +2,12 @@ package backup
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"slices"
+	"sort"
 	"strings"
 )
 
@@ -17,10 +19,12 @@ const (
 
 // An Editor writes one recovery point after another, each as changes to the last. Its work follows the entries that
 // change: a point names the last one's pages, and stores edits to them. It keeps the entries in a spool, and
-// 32 bytes for each in memory. It must not be used after an error, nor concurrently.
+// 32 bytes for each in memory, beside its [Slices]. It must not be used after an error, nor concurrently.
 type Editor struct {
 	// Revoked is recorded in the next root.
 	Revoked Revoked
+	// Listed has points list their changes, which allows slices and takes version 4. Set it ahead of a point's edits.
+	Listed bool
 
 	last          *Backup
 	key           *Key
@@ -28,14 +32,20 @@ type Editor struct {
 	loaded        int64 // the spool's size at first
 	tables, files editList
 	sum           Summary
-	touched       map[*Table]bool
-	added         []Extent // of the entries added since the last point
+	slices        editedSlices
 	audited       struct{ leaf, index int }
+
+	// Since the last point, these tables have had another entry, other pairs, and unlisted changes to all their keys.
+	touched, changed, unlisted map[*Table]bool
+	// replaced has the ranges that have been replaced since, and reached those that have lost files or slices thereby.
+	replaced, reached map[*Table][]keyRange
+	added             []Extent // of the entries and slices added since
 }
 
 // Edit reads all of a recovery point's manifest into an empty spool. key is the point's.
 func Edit(ctx context.Context, b *Backup, key *Key, spool Spool) (*Editor, error) {
-	e := &Editor{last: b, key: key, spool: lineSpool{file: spool}, sum: b.Summary, touched: map[*Table]bool{}}
+	e := &Editor{last: b, key: key, spool: lineSpool{file: spool}, sum: b.Summary, Listed: b.root.Version >= slicesVersion}
+	e.beginPoint()
 	tables, err := b.Tables(ctx, Selection{})
 	if err != nil {
 		return nil, err
@@ -48,13 +58,28 @@ func Edit(ctx context.Context, b *Backup, key *Key, spool Spool) (*Editor, error
 		}
 		addTable(l)
 	}
-	err = b.Files(ctx, tables, func(table int, f File) error {
+	for _, p := range b.root.SlicePages {
+		e.slices.pages = append(e.slices.pages, keptPage{p, make([]*sliceRange, p.Entries)})
+	}
+	e.slices.Slices, err = b.readSlices(ctx, tables, func(page, line int, r *sliceRange) {
+		e.slices.pages[page].ranges[line] = r
+		e.slices.loaded(r)
+	})
+	if err != nil {
+		return nil, err
+	}
+	err = b.BaseFiles(ctx, tables, func(table int, f File) error {
 		l, err := e.spool.add(&tables[table], textOf(f.line()), f.SHA256[:])
 		addFile(l)
 		return err
 	})
 	e.loaded = e.spool.written
 	return e, err
+}
+
+func (e *Editor) beginPoint() {
+	e.touched, e.changed, e.unlisted = map[*Table]bool{}, map[*Table]bool{}, map[*Table]bool{}
+	e.replaced, e.reached, e.added = map[*Table][]keyRange{}, map[*Table][]keyRange{}, nil
 }
 
 // Last returns the point that the Editor has read, or written last.
@@ -80,6 +105,14 @@ func (e *Editor) table(name string) (*Table, *cursor) {
 		return l.table, c
 	}
 	return nil, c
+}
+
+func (e *Editor) tableFrom(name string, sourceID uint64) (*Table, error) {
+	t, _ := e.table(name)
+	if t == nil || t.SourceID != sourceID {
+		return nil, fmt.Errorf("the point has no table %q with the id %d", name, sourceID)
+	}
+	return t, nil
 }
 
 func (e *Editor) file(l line) (f File, err error) {
@@ -138,17 +171,19 @@ func (e *Editor) AddTable(name string, sourceID uint64) error {
 	t := &Table{Name: name, SourceID: sourceID}
 	c.insert(line{table: t})
 	e.touched[t] = true
+	e.noteUnlisted(t, keyRange{})
 	e.sum.Tables++
 	return nil
 }
 
-// DropTable removes a table and its files.
+// DropTable removes a table, its files and its slices.
 func (e *Editor) DropTable(name string) error {
 	t, c := e.table(name)
 	if t == nil {
 		return fmt.Errorf("the point has no table %q", name)
 	}
-	_, _, err := e.Replace(name, t.SourceID, nil, nil, nil, Totals{})
+	e.dropSlices(t, keyRange{})
+	_, _, err := e.replaceFiles(t, keyRange{}, nil)
 	c.remove()
 	c.close()
 	delete(e.touched, t)
@@ -156,44 +191,95 @@ func (e *Editor) DropTable(name string) error {
 	return err
 }
 
-// Replace puts files in the place of those that [Editor.Files] returns. They must lie within the range, and add up to
-// totals, which are counted from their source. It returns the first and last key of the files that were there. If those
-// lie outside the range, the caller must replace the ranges that they reach into as well.
-func (e *Editor) Replace(table string, sourceID uint64, start, end []byte, files []File, totals Totals) (first, last []byte, _ error) {
-	t, _ := e.table(table)
-	if t == nil || t.SourceID != sourceID {
-		return nil, nil, fmt.Errorf("the point has no table %q with the id %d", table, sourceID)
+// Replace puts files in the place of a range's files and slices. They must lie within the range, and add up to totals, which
+// are counted from their source. If the old ones reach outside it, the same point must replace those other keys as well.
+func (e *Editor) Replace(r Range, files []File, totals Totals) error {
+	t, reach, edited, _, err := e.replace(r, files, totals)
+	if err == nil && edited {
+		e.noteUnlisted(t, reach)
 	}
-	if err := checkRange(files, start, end, totals); err != nil {
-		return nil, nil, fmt.Errorf("table %q: %w", table, err)
+	return err
+}
+
+// Fold is [Editor.Replace] with files that ought to have just the pairs that the range has now. It reports whether
+// their totals show otherwise.
+func (e *Editor) Fold(r Range, files []File, totals Totals) (differs bool, _ error) {
+	t, reach, _, differs, err := e.replace(r, files, totals)
+	if err == nil && !reach.equal(keyRange{r.Start, r.End}) {
+		err = fmt.Errorf("a file or slice of table %q reaches outside a range that is folded", r.Table)
+	} else if err == nil && differs {
+		e.noteUnlisted(t, reach)
 	}
-	c, err := e.seekFile(table, start)
+	return differs, err
+}
+
+// replace returns the keys that it has affected, whether it has changed any entry or slice, and whether it has changed the table's totals.
+func (e *Editor) replace(r Range, files []File, totals Totals) (t *Table, reach keyRange, edited, differs bool, err error) {
+	if t, err = e.tableFrom(r.Table, r.SourceID); err != nil {
+		return nil, reach, false, false, err
+	}
+	if err := checkRange(files, r.Start, r.End, totals); err != nil {
+		return nil, reach, false, false, fmt.Errorf("table %q: %w", r.Table, err)
+	}
+	keys, before := keyRange{r.Start, r.End}, t.Totals
+	sliced, dropped := e.dropSlices(t, keys)
+	reach, edited, err = e.replaceFiles(t, keys, files)
+	if reach = reach.join(sliced); !reach.equal(keys) {
+		e.reached[t] = append(e.reached[t], reach)
+	}
+	e.replaced[t] = append(e.replaced[t], keys)
+	return t, reach, edited || dropped, t.Totals != before, err
+}
+
+// replaceFiles returns the least range that has the keys and the files that were there, and whether those were any others.
+func (e *Editor) replaceFiles(t *Table, keys keyRange, files []File) (reach keyRange, edited bool, _ error) {
+	c, err := e.seekFile(t.Name, keys.start)
 	if err != nil {
-		return nil, nil, err
+		return reach, false, err
 	}
 	defer c.close()
-	for {
-		old, err := e.fileAt(c, table, end)
+	for reach = keys; ; {
+		old, err := e.fileAt(c, t.Name, keys.end)
 		if err != nil || old == nil && len(files) == 0 {
-			return first, last, err
+			return reach, edited, err
 		}
 		if old == nil || len(files) > 0 && bytes.Compare(files[0].FirstKey, old.FirstKey) < 0 {
 			if err := e.insertFile(c, t, &files[0]); err != nil {
-				return nil, nil, err
+				return reach, true, err
 			}
-			files = files[1:]
+			files, edited = files[1:], true
 			continue
 		}
-		if last = old.LastKey; first == nil {
-			first = old.FirstKey
-		}
+		reach = reach.join(around(old.FirstKey, old.LastKey))
 		if len(files) > 0 && bytes.Equal(textOf(old.line()), textOf(files[0].line())) {
 			c.index, files = c.index+1, files[1:]
 		} else {
 			c.remove()
-			e.count(t, old, -1)
+			e.countFile(t, old, -1)
+			edited = true
 		}
 	}
+}
+
+// checkReplaced fails if a file or slice has been removed, and not all of its keys have been replaced.
+func (e *Editor) checkReplaced() error {
+	for t, reached := range e.reached {
+		var runs []keyRange // that neither overlap nor touch
+		for _, r := range slices.SortedFunc(slices.Values(e.replaced[t]), func(a, b keyRange) int { return bytes.Compare(a.start, b.start) }) {
+			if last := len(runs) - 1; last >= 0 && (runs[last].reaches(r.start) || bytes.Equal(runs[last].end, r.start)) {
+				runs[last] = runs[last].join(r)
+			} else {
+				runs = append(runs, r)
+			}
+		}
+		for _, r := range reached {
+			run := runs[sort.Search(len(runs), func(i int) bool { return runs[i].reaches(r.start) })] // r has a range that was replaced
+			if !run.join(r).equal(run) {
+				return fmt.Errorf("a file or slice of table %q reaches from a range that was replaced into one that was not", t.Name)
+			}
+		}
+	}
+	return nil
 }
 
 // checkRange checks files that are to be all of a table's within a range.
@@ -217,30 +303,37 @@ func checkRange(files []File, start, end []byte, totals Totals) error {
 func (e *Editor) insertFile(c *cursor, t *Table, f *File) error {
 	l, err := e.spool.add(t, textOf(f.line()), f.SHA256[:])
 	c.insert(l)
-	e.count(t, f, 1)
+	e.countFile(t, f, 1)
 	e.added = append(e.added, f.Extents()...)
 	return err
 }
 
-// count adds a file to the sums, or with a sign of -1 takes it out.
-func (e *Editor) count(t *Table, f *File, sign int64) {
-	totals := Totals{uint64(sign) * f.Keys, uint64(sign) * f.Bytes, uint64(sign) * f.Checksum}
-	t.Add(totals)
-	e.sum.Add(totals)
-	t.Files, t.StoredBytes = t.Files+sign, t.StoredBytes+sign*f.StoredBytes()
-	e.sum.Files, e.sum.StoredBytes = e.sum.Files+sign, e.sum.StoredBytes+sign*f.StoredBytes()
+// countFile adds a file to the sums, or with a sign of -1 takes it out.
+func (e *Editor) countFile(t *Table, f *File, sign int64) {
+	t.Files, e.sum.Files = t.Files+sign, e.sum.Files+sign
+	e.count(t, f.Totals, f.StoredBytes(), sign)
+}
+
+func (e *Editor) count(t *Table, totals Totals, stored, sign int64) {
+	t.Add(totals.times(sign))
+	e.sum.Add(totals.times(sign))
+	t.StoredBytes, e.sum.StoredBytes = t.StoredBytes+sign*stored, e.sum.StoredBytes+sign*stored
 	e.touched[t] = true
 }
 
 // Commit stores the pages of the next point under id, as a [Writer] would, and returns the point without storing its root.
 // It also returns what the caller should first find in the store: all that is new, and some of the rest in turn.
 func (e *Editor) Commit(ctx context.Context, store Store, id string, point Point, missing Missing) (_ *Backup, find []Extent, _ error) {
-	if err := e.writeTouched(); err != nil {
+	if err := cmp.Or(e.checkReplaced(), e.writeTouched(point.ID)); err != nil {
 		return nil, nil, err
 	}
 	uploads := newPageUploads(ctx, store, Options{Key: e.key, Parent: e.last})
 	defer uploads.stop()
 	tableEdits, err := e.tables.store(&e.spool, uploads, "pages/"+id+"/tables")
+	if err != nil {
+		return nil, nil, err
+	}
+	slicePages, err := e.slices.store(uploads, "pages/"+id+"/slices")
 	if err != nil {
 		return nil, nil, err
 	}
@@ -255,7 +348,9 @@ func (e *Editor) Commit(ctx context.Context, store Store, id string, point Point
 		return nil, nil, errors.New("the point has no table")
 	}
 	r := e.root(tableEdits, fileEdits)
-	r.Revoked = e.Revoked
+	if r.Revoked, r.SlicePages = e.Revoked, slicePages(); e.Listed {
+		r.Version = slicesVersion
+	}
 	r.Point, r.Missing, point.Origin, point.AddedBytes = &point, missing, e.last.Origin(), 0
 	folder, _, _ := strings.Cut(id, "/")
 	for _, p := range r.pages() {
@@ -271,15 +366,18 @@ func (e *Editor) Commit(ctx context.Context, store Store, id string, point Point
 	if err != nil {
 		return nil, nil, err
 	}
-	e.last, e.added = r.opened(store, data, e.key), nil
+	e.last = r.opened(store, data, e.key)
+	e.beginPoint()
 	old, err := e.audit()
-	return e.last, append(append(find, old...), r.pages()[0].extent()), err
+	return e.last, slices.Concat(find, old, e.slices.audit(), []Extent{r.pages()[0].extent()}), err
 }
 
 // writeTouched gives new lines to the tables whose totals have changed.
-func (e *Editor) writeTouched() error {
-	defer clear(e.touched)
+func (e *Editor) writeTouched(point string) error {
 	for t := range e.touched {
+		if e.changed[t] {
+			t.ChangedIn = point
+		}
 		l, err := e.spool.add(t, textOf(t.line()), []byte(t.Name))
 		if err := errors.Join(err, t.check()); err != nil {
 			return err

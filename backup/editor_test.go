@@ -90,14 +90,13 @@ func (e *editing) rewrite(table string, from, to int, choose func(slot int, old 
 			files = append(files, *f)
 		}
 	}
-	_, _, err := e.Replace(table, 0, slotKey(from), slotKey(to), files, sumOf(files))
-	check(e.TB, err)
+	check(e.TB, e.Replace(backup.Range{Table: table, Start: slotKey(from), End: slotKey(to)}, files, sumOf(files)))
 	e.tables[table] = slices.Replace(e.tables[table], i, j, files...)
 }
 
 // commit writes the next point, and opens it from the store.
 func (e *editing) commit() (*backup.Backup, []backup.Extent) {
-	b, find, err := e.Commit(e.Context(), e.store, e.folder, backup.Point{}, backup.Missing{})
+	b, find, err := e.Commit(e.Context(), e.store, e.folder, backup.Point{ID: e.folder}, backup.Missing{})
 	check(e.TB, err)
 	check(e.TB, e.store.Put(e.Context(), backup.RootName, bytes.NewReader(b.Root())))
 	e.folder = backup.NewID()
@@ -145,8 +144,7 @@ func TestEditedPointsMatchAModel(t *testing.T) {
 				for _, name := range names[first:min(len(names), first+1+round/10*1200)] {
 					next := fmt.Sprint(strings.Repeat("z", round%2), round, name)
 					check(t, errors.Join(e.DropTable(name), e.AddTable(next, 0)))
-					_, _, err := e.Replace(next, 0, nil, nil, e.tables[name], sumOf(e.tables[name]))
-					check(t, err)
+					check(t, e.Replace(backup.Range{Table: next}, e.tables[name], sumOf(e.tables[name])))
 					e.tables[next] = e.tables[name]
 					delete(e.tables, name)
 				}
@@ -198,13 +196,13 @@ func TestScatteredChangesStoreLittleAndOldFilesAreCheckedInTurn(t *testing.T) {
 func TestAnEditorRefusesFilesThatDoNotFit(t *testing.T) {
 	e := newEditing(t, nil, 1, 10)
 	files := []backup.File{e.file(3)}
-	if _, _, err := e.Replace("table00000", 0, slotKey(4), nil, files, sumOf(files)); err == nil {
+	if err := e.Replace(backup.Range{Table: "table00000", Start: slotKey(4)}, files, sumOf(files)); err == nil {
 		t.Error("it took a file outside its range")
 	}
-	if _, _, err := e.Replace("table00000", 0, slotKey(3), slotKey(4), nil, sumOf(files)); err == nil {
+	if err := e.Replace(backup.Range{Table: "table00000", Start: slotKey(3), End: slotKey(4)}, nil, sumOf(files)); err == nil {
 		t.Error("it took a range that has lost a file")
 	}
-	if _, _, err := e.Replace("table00000", 7, slotKey(3), slotKey(4), files, sumOf(files)); err == nil {
+	if err := e.Replace(backup.Range{Table: "table00000", SourceID: 7, Start: slotKey(3), End: slotKey(4)}, files, sumOf(files)); err == nil {
 		t.Error("it took another table's file")
 	}
 }

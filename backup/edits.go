@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync"
 
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
@@ -40,13 +39,13 @@ type listEdits struct {
 	pages  []*page // that hold them
 	edited map[int]bool
 
-	mu     sync.Mutex
-	byPage map[int][]edit
+	reading chan struct{} // holds a token while byPage is used
+	byPage  map[int][]edit
 }
 
 // linkEdits checks the references to a list's edit pages, and tells its edited pages where those are.
 func (r *root) linkEdits(list []*page, editPages []page, names map[string]bool) error {
-	edits := &listEdits{edited: map[int]bool{}}
+	edits := &listEdits{edited: map[int]bool{}, reading: make(chan struct{}, 1)}
 	for i := range editPages {
 		p := &editPages[i]
 		if err := p.check(names, true); err != nil {
@@ -73,8 +72,8 @@ func (r *root) linkEdits(list []*page, editPages []page, names map[string]bool) 
 
 // of returns the edits of the page at a position.
 func (l *listEdits) of(ctx context.Context, b *Backup, position int) ([]edit, error) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
+	l.reading <- struct{}{}
+	defer func() { <-l.reading }()
 	if l.byPage != nil {
 		return l.byPage[position], nil
 	}

@@ -11,13 +11,15 @@ import (
 
 // tableLine is one line of a table page.
 type tableLine struct {
-	Name        string      `json:"name"`
-	Files       int64       `json:"files"`
-	StoredBytes int64       `json:"stored_bytes"`
-	Keys        uint64      `json:"keys"`
-	Bytes       uint64      `json:"bytes"`
-	Checksum    hexChecksum `json:"checksum"`
-	SourceID    uint64      `json:"source_id,omitzero,string"`
+	Name        string          `json:"name"`
+	Files       int64           `json:"files"`
+	StoredBytes int64           `json:"stored_bytes"`
+	Keys        uint64          `json:"keys"`
+	Bytes       uint64          `json:"bytes"`
+	Checksum    hexChecksum     `json:"checksum"`
+	SourceID    uint64          `json:"source_id,omitzero,string"`
+	Slices      sliceTotalsLine `json:"slices,omitzero"`
+	ChangedIn   string          `json:"changed_in,omitempty"`
 }
 
 // fileLine is one line of a file page.
@@ -37,7 +39,8 @@ type fileLine struct {
 }
 
 func (t *Table) line() any {
-	return &tableLine{t.Name, t.Files, t.StoredBytes, t.Keys, t.Bytes, hexChecksum(t.Checksum), t.SourceID}
+	slices := sliceTotalsLine{t.Slices.Count, t.Slices.StoredBytes, deltaOf(t.Slices.Delta)}
+	return &tableLine{t.Name, t.Files, t.StoredBytes, t.Keys, t.Bytes, hexChecksum(t.Checksum), t.SourceID, slices, t.ChangedIn}
 }
 
 func (f *File) line() any {
@@ -50,6 +53,7 @@ func parseTable(line []byte, t *Table) error {
 		return err
 	}
 	*t = Table{Name: l.Name, SourceID: l.SourceID, Files: l.Files, StoredBytes: l.StoredBytes, Totals: Totals{l.Keys, l.Bytes, uint64(l.Checksum)}}
+	t.Slices, t.ChangedIn = SliceTotals{l.Slices.Count, l.Slices.StoredBytes, l.Slices.Delta.totals()}, l.ChangedIn
 	return t.check()
 }
 
@@ -62,15 +66,28 @@ func parseFile(line []byte, f *File) error {
 	return f.check()
 }
 
+// Base returns the entry of the table without its slices, which is the sum over its files.
+func (t *Table) Base() Table {
+	base := *t
+	base.Subtract(t.Slices.Delta)
+	base.StoredBytes, base.Slices = t.StoredBytes-t.Slices.StoredBytes, SliceTotals{}
+	return base
+}
+
 // check refuses an entry that no real table could have.
 func (t *Table) check() error {
 	if err := CheckTableName(t.Name); err != nil {
 		return err
 	}
-	if !inRange(t.Files) || !inRange(t.StoredBytes) || t.Keys > maxCount || t.Bytes > maxCount {
+	base := t.Base()
+	if !inRange(t.Files) || !inRange(t.StoredBytes) || t.Keys > maxCount || t.Bytes > maxCount ||
+		!inRange(t.Slices.Count) || !inRange(t.Slices.StoredBytes) || !inRange(base.StoredBytes) || base.Bytes > maxCount {
 		return fmt.Errorf("table %q has a count that is out of range", t.Name)
 	}
-	if t.Files == 0 && (t.Totals != Totals{} || t.StoredBytes != 0) {
+	if t.Slices != (SliceTotals{}) && (t.Slices.Count == 0 || t.ChangedIn == "") {
+		return fmt.Errorf("table %q does not say how many slices it has, or when it last changed", t.Name)
+	}
+	if t.Files == 0 && (base.Totals != Totals{} || base.StoredBytes != 0) {
 		return fmt.Errorf("table %q has no files, but its totals are not zero", t.Name)
 	}
 	return nil
@@ -148,7 +165,8 @@ func (r *fileRun) add(f *File) error {
 
 // end checks that the run's files make up t, and starts a new run.
 func (r *fileRun) end(t *Table) error {
-	if want := (tally{t.Totals, t.StoredBytes}); r.tally != want {
+	base := t.Base()
+	if want := (tally{base.Totals, base.StoredBytes}); r.tally != want {
 		return fmt.Errorf("table %q has %s, but its files add up to %s", t.Name, want.describe(), r.describe())
 	}
 	*r = fileRun{lastKey: r.lastKey}

@@ -16,7 +16,42 @@ import (
 //
 // Overlaps, wrong totals and repeated names may come to light after some calls:
 // act on what each received only once Files has returned nil.
+//
+// It refuses a table that has slices, whose files lack its latest changes. Use [Backup.ReadTable], or
+// [Backup.BaseFiles] and [Backup.Slices].
 func (b *Backup) Files(ctx context.Context, tables []Table, each func(table int, f File) error) error {
+	if i := slices.IndexFunc(tables, func(t Table) bool { return t.Slices.Count > 0 }); i >= 0 {
+		return fmt.Errorf("table %q has slices on top of its files; read it with ReadTable", tables[i].Name)
+	}
+	return b.BaseFiles(ctx, tables, each)
+}
+
+// InUse checks every rule of the manifest for some tables, and calls each for the extents of their files and slices.
+// Unlike [Backup.Extents], it leaves out pages, and what only removed or folded lines name.
+func (b *Backup) InUse(ctx context.Context, tables []Table, each func(Extent) error) error {
+	index, err := b.Slices(ctx, tables)
+	if err != nil {
+		return err
+	}
+	for all := range index.Each {
+		for i := range all {
+			if err := each(all[i].Extent); err != nil {
+				return err
+			}
+		}
+	}
+	return b.BaseFiles(ctx, tables, func(_ int, f File) error {
+		for _, e := range f.Extents() {
+			if err := each(e); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+// BaseFiles is [Backup.Files] for a caller that knows of slices.
+func (b *Backup) BaseFiles(ctx context.Context, tables []Table, each func(table int, f File) error) error {
 	if b.Point != nil { // its files share bundles, and a table shares files with its restored copy
 		return b.walkFiles(ctx, tables, each)
 	}

@@ -39,6 +39,15 @@ func (l *List) PutHash(key []byte, hash uint64) {
 
 const hashSize = 8
 
+// Add appends a put or a deletion.
+func (l *List) Add(r *Record) {
+	if r.Deleted {
+		l.Delete(r.Key)
+	} else {
+		l.Put(r.Key, r.Value)
+	}
+}
+
 // Delete appends a deletion, whose key must be greater than all before it.
 func (l *List) Delete(key []byte) { l.addKey(key, 0) }
 
@@ -137,16 +146,26 @@ func (p *ListParser) Parse(stored ...[]byte) (lists []*List, _ error) {
 	return lists, nil
 }
 
-func parseList(data []byte) (*List, error) {
+var errMalformed = errors.New("the list has a malformed record, or one that is out of order")
+
+// openList returns a reader before the first record of a decompressed list.
+func openList(data []byte) (*listReader, error) {
 	size, n := binary.Uvarint(data)
 	if n <= 0 || size == 0 || size > uint64(len(data)-n) {
 		return nil, errors.New("the list is empty or cut short")
 	}
-	l := &List{keys: data[n : n+int(size)], values: data[n+int(size):]}
-	r := listReader{keys: l.keys, values: l.values}
+	return &listReader{keys: data[n : n+int(size)], values: data[n+int(size):]}, nil
+}
+
+func parseList(data []byte) (*List, error) {
+	r, err := openList(data)
+	if err != nil {
+		return nil, err
+	}
+	l := &List{keys: r.keys, values: r.values}
 	for len(r.keys) > 0 {
 		if !r.next() {
-			return nil, errors.New("the list has a malformed record, or one that is out of order")
+			return nil, errMalformed
 		}
 	}
 	if len(r.values) > 0 {

@@ -69,7 +69,7 @@ func RepositoryMarker(key *Key) []byte {
 	return envelope{Repository: true, KeyID: key.ID()}.encode()
 }
 
-// The later versions of a repository's marker. Its points keep their own.
+// The later versions of a repository's marker. Its points keep their own, which is 2 or [slicesVersion].
 const (
 	historyVersion = 3
 	linkedVersion  = 4
@@ -104,9 +104,9 @@ func parseEnvelope(stored []byte) (e envelope, err error) {
 	case err != nil:
 	case e.Format != formatName:
 		err = fmt.Errorf("its format is %q, not %q; check the backup's URL", e.Format, formatName)
-	case e.Repository && (e.Version == historyVersion || e.Version == linkedVersion):
+	case e.Repository && e.Version == historyVersion, e.Version == linkedVersion:
 	case e.Version < 1 || e.Version > Version:
-		err = fmt.Errorf("it has format version %d and this Longshore reads versions 1 to %d; use a release that reads it", e.Version, Version)
+		err = fmt.Errorf("it has format version %d and this Longshore reads versions 1 to %d; use a release that reads it", e.Version, linkedVersion)
 	}
 	return e, err
 }

@@ -97,10 +97,12 @@ func (r *root) opened(src Source, stored []byte, key *Key) *Backup {
 func (b *Backup) Root() []byte { return b.stored }
 
 // Data returns a reader of the backup's data files.
-func (b *Backup) Data() DataReader { return DataReader{b.src, b.key, b.checkRoot} }
+func (b *Backup) Data() DataReader {
+	return DataReader{Source: b.src, Key: b.key, checkRoot: b.checkRoot}
+}
 
 // Extents calls each for everything that the root leads to: the pages, and the data that they name, even in a line that an
-// edit removes. It leaves out the pages in seen and what they name, and adds those that it has read. So points that share
+// edit removes or that is folded. It leaves out the pages in seen and what they name, and adds those that it has read. So points that share
 // pages cost little more than one.
 func (b *Backup) Extents(ctx context.Context, seen map[string]bool, each func(Extent)) error {
 	return ExtentsOf(ctx, []*Backup{b}, seen, each)
@@ -141,6 +143,19 @@ func ExtentsOf(ctx context.Context, points []*Backup, seen map[string]bool, each
 		return err
 	}
 	if err := read(unseen(func(r *root) []*page { return pointers(r.FileEdits) }), parseInsertedFile); err != nil {
+		return err
+	}
+	slicePages := unseen((*root).slicePages)
+	err := readPages(ctx, b, slicePages, parseSlice, func(i int, lines []listedSlice) error {
+		for _, s := range lines {
+			if s.Name != "" {
+				each(s.Extent)
+			}
+		}
+		seen[identify(slicePages[i])] = true
+		return nil
+	})
+	if err != nil {
 		return err
 	}
 	// Table pages name no data, but a point that has lost one cannot be restored, and must not pass for whole.
@@ -230,6 +245,9 @@ func (b *Backup) readTables(ctx context.Context, wanted func(*tablePage) bool) (
 	err := readPages(ctx, b, pages, parseTable, func(i int, tables []Table) error {
 		if err := chosen[i].link(tables, &sum); err != nil {
 			return invalid("page %s: %w", chosen[i].Name, err)
+		}
+		if b.root.Version < slicesVersion && slices.ContainsFunc(tables, func(t Table) bool { return t.ChangedIn != "" }) {
+			return invalid("page %s: %w", chosen[i].Name, errOnlyInVersion4)
 		}
 		parts = append(parts, tables)
 		return nil

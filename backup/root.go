@@ -14,8 +14,8 @@ import (
 const (
 	// RootName is the object whose presence makes a backup whole.
 	RootName = "manifest.json"
-	// Version is the newest version of the format. This package writes it only for recovery points and
-	// encrypted backups, so that earlier releases can read the rest.
+	// Version is that of recovery points without slices, and of encrypted backups. This package writes all
+	// others as version 1, so that earlier releases can read them.
 	Version = 2
 
 	formatName     = "longshore-backup"
@@ -41,6 +41,7 @@ type root struct {
 	FilePages   []page      `json:"file_pages"`
 	TableEdits  []page      `json:"table_edits,omitempty"`
 	FileEdits   []page      `json:"file_edits,omitempty"`
+	SlicePages  []slicePage `json:"slice_pages,omitempty"`
 	Missing     Missing     `json:"missing_tables,omitzero"`
 	Point       *Point      `json:"point,omitzero"`
 	Revoked     Revoked     `json:"revoked_names,omitempty"`
@@ -127,7 +128,7 @@ func (r *root) link() error {
 	if owned != r.Files || listed != r.Files {
 		return fmt.Errorf("it counts %d files, but its tables own %d and its pages list %d", r.Files, owned, listed)
 	}
-	return errors.Join(r.linkEdits(r.tablePages(), r.TableEdits, names), r.linkEdits(pointers(r.FilePages), r.FileEdits, names))
+	return errors.Join(r.linkEdits(r.tablePages(), r.TableEdits, names), r.linkEdits(pointers(r.FilePages), r.FileEdits, names), r.linkSlices(names))
 }
 
 // encode links the root, and returns it as it is stored.
@@ -144,7 +145,7 @@ func (r *root) encode(key *Key) ([]byte, error) {
 
 // pages returns every page that the root names.
 func (r *root) pages() []*page {
-	return slices.Concat(r.tablePages(), pointers(r.TableEdits), pointers(r.FilePages), pointers(r.FileEdits))
+	return slices.Concat(r.tablePages(), pointers(r.TableEdits), pointers(r.FilePages), pointers(r.FileEdits), r.slicePages())
 }
 
 func (r *root) tablePages() (pages []*page) {

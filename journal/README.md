@@ -23,6 +23,7 @@ Before you change an area, read its page. Each rule links to the [bug reports](b
 - [The backup format](restore/backup-format.md)
 - [Recovery points: files with changes on top](restore/recovery-points.md)
 - [A recovery point every minute](restore/a-point-every-minute.md)
+- [Recovery points from changed keys](restore/points-from-keys.md)
 - [A standby as a series of hidden restores](restore/standby.md)
 - [Prunes that race](restore/prunes-that-race.md)
 - [Split keys](restore/split-keys.md)

@@ -142,14 +142,11 @@ func Contents(t testing.TB, b *backup.Backup) map[string]map[string]string {
 	}
 	contents := map[string]map[string]string{}
 	for _, table := range tables {
-		contents[table.Name] = map[string]string{}
-	}
-	err = b.Files(t.Context(), tables, func(table int, f backup.File) error {
-		pairs := contents[tables[table].Name]
-		return b.Data().ReadFile(t.Context(), f, func(key, value []byte) { pairs[string(key)] = string(value) })
-	})
-	if err != nil {
-		t.Fatal(err)
+		pairs := map[string]string{}
+		if err := b.ReadTable(t.Context(), table, func(key, value []byte) { pairs[string(key)] = string(value) }); err != nil {
+			t.Fatal(err)
+		}
+		contents[table.Name] = pairs
 	}
 	return contents
 }

@@ -17,7 +17,10 @@ func newFreezeCommand(env *environment) *cobra.Command {
 		Short: "Stop all writes, so that the next backup has every one",
 		Long: `Stop all writes, and return once the cluster can acknowledge no more.
 
-Reads and backups go on. No table can be created, dropped, renamed or restored. That lasts through restarts, until unfreeze.`,
+Reads and backups go on. No table can be created, dropped, renamed or restored. That lasts through restarts, until unfreeze.
+
+First, while clients still write, each standing backup adds points until one has been quick, so that the next is too.
+To freeze without that wait, pause the backup with job pause.`,
 		Example: "  longshore freeze && longshore backup --repo s3://backups/main",
 		Args:    cobra.NoArgs,
 		RunE: env.withAdmin(func(ctx context.Context, a *admin, _ []string) error {

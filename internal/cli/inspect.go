@@ -115,7 +115,7 @@ func (i inspection) run(ctx context.Context, env *environment, store repository.
 			}
 		})
 	} else if !i.list {
-		err = b.Files(ctx, tables, func(int, backup.File) error { return nil })
+		err = b.InUse(ctx, tables, func(backup.Extent) error { return nil })
 	}
 	if err != nil {
 		return err

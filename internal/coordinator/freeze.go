@@ -18,6 +18,9 @@ func (c *coordinator) Freeze(ctx context.Context, r *api.FreezeRequest) (*api.Fr
 	if err == nil {
 		err = l.informed(ctx)
 	}
+	if err == nil && !r.Unfreeze && !jobs.Get(l.host, (*health.View).Frozen) { // while clients can still write
+		err = l.explain(ctx, l.backups.CatchUp(ctx))
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -3,7 +3,6 @@ package node
 import (
 	"context"
 
-	"github.com/longshore-db/longshore/internal/node/shard"
 	"github.com/longshore-db/longshore/internal/node/upload"
 	"github.com/longshore-db/longshore/internal/pb"
 )
@@ -22,13 +21,8 @@ func (n *node) replicaToCut(shard uint64) upload.Replica {
 	return cutReplica{r}
 }
 
-// noteBatch tells standing backups that a batch's pairs are about to change.
-func (r *replica) noteBatch(batch shard.Batch) {
-	state := r.state.Load()
-	for _, w := range batch.Writes {
-		r.n.writes.Note(&r.noted, &state.Span, w.Key)
-	}
-}
+// noteWrite tells standing backups that the shard is about to be written.
+func (r *replica) noteWrite() { r.n.writes.Note(&r.noted, &r.state.Load().Span) }
 
 // pin returns the replica's pairs as they are now, or nil if it has none.
 func (r *replica) pin() *upload.Pairs {
@@ -38,7 +32,7 @@ func (r *replica) pin() *upload.Pairs {
 	if r.lease == nil || r.spoiled {
 		return nil
 	}
-	view, err := r.lease.View()
+	view, err := r.lease.TrackedView()
 	if err != nil {
 		return nil
 	}

@@ -86,7 +86,6 @@ func (s *staged) Install(index uint64) error {
 // replaceCopies returns a lease on the snapshot's pairs. If it fails, the earlier copies are remnants. r.mu is held.
 func (s *staged) replaceCopies() (lease *engine.Lease, err error) {
 	r := s.r
-	r.n.writes.NoteSnapshot(&s.state.Span)
 	if s.lease != nil {
 		if err = s.lease.Install(s.data); err == nil {
 			lease, s.lease = s.lease, nil

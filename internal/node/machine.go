@@ -69,7 +69,7 @@ func (r *replica) applyBatch(batch shard.Batch) (refusal, err error) {
 		r.written = true
 		r.deleteMark()
 	}
-	r.noteBatch(batch)
+	r.noteWrite()
 	err = r.lease.Write(batch.Writes...) // first, or a measurement could clear its count without seeing it
 	if r.sizes.wrote(batch.Size()) {
 		r.n.work.kick(r.shard)

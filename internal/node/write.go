@@ -40,7 +40,7 @@ func (t target) write(ctx context.Context, batch shard.Batch, premise *replicati
 		return err
 	}
 	defer release()
-	end := r.n.gate.Pass(r.shard, spanOf(batch.Writes), func() { r.noteBatch(batch) })
+	end := r.n.gate.Pass(r.shard, spanOf(batch.Writes), r.noteWrite)
 	// The log would refuse the write too, but the merge may remove the replica before it has said so.
 	if err := r.state.Load().AdmitBatch(batch); errors.Is(err, shard.ErrFrozen) {
 		end()

@@ -138,7 +138,7 @@ func (x CutRequest_Step) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use CutRequest_Step.Descriptor instead.
 func (CutRequest_Step) EnumDescriptor() ([]byte, []int) {
-	return file_internal_pb_backup_proto_rawDescGZIP(), []int{9, 0}
+	return file_internal_pb_backup_proto_rawDescGZIP(), []int{10, 0}
 }
 
 // BackupRecord is the part of a JobRecord that only a backup has.
@@ -393,7 +393,16 @@ type Standing struct {
 	ChangesOnly bool    `protobuf:"varint,6,opt,name=changes_only,json=changesOnly,proto3" json:"changes_only,omitempty"`
 	HeldSeconds float64 `protobuf:"fixed64,7,opt,name=held_seconds,json=heldSeconds,proto3" json:"held_seconds,omitempty"`
 	// The newest point that had no parent. Unset before cluster version 5.
-	Full          *AddedPoint `protobuf:"bytes,580,opt,name=full,proto3" json:"full,omitempty"`
+	Full *AddedPoint `protobuf:"bytes,580,opt,name=full,proto3" json:"full,omitempty"`
+	// The cut of the newest point, unless a point has failed since. Nodes note which keys are written after it.
+	// This and the fields below are unset before cluster version 6.
+	Baseline uint64 `protobuf:"fixed64,730,opt,name=baseline,proto3" json:"baseline,omitempty"`
+	// Of the point that is being committed.
+	ShardsCompared int64  `protobuf:"varint,731,opt,name=shards_compared,json=shardsCompared,proto3" json:"shards_compared,omitempty"`
+	Audit          *Audit `protobuf:"bytes,732,opt,name=audit,proto3" json:"audit,omitempty"`
+	// The last shard whose pairs were not those that the points before had, and the Unix time at which that was found.
+	MissedShard   uint64 `protobuf:"varint,733,opt,name=missed_shard,json=missedShard,proto3" json:"missed_shard,omitempty"`
+	MissedMs      int64  `protobuf:"varint,734,opt,name=missed_ms,json=missedMs,proto3" json:"missed_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -484,6 +493,95 @@ func (x *Standing) GetFull() *AddedPoint {
 	return nil
 }
 
+func (x *Standing) GetBaseline() uint64 {
+	if x != nil {
+		return x.Baseline
+	}
+	return 0
+}
+
+func (x *Standing) GetShardsCompared() int64 {
+	if x != nil {
+		return x.ShardsCompared
+	}
+	return 0
+}
+
+func (x *Standing) GetAudit() *Audit {
+	if x != nil {
+		return x.Audit
+	}
+	return nil
+}
+
+func (x *Standing) GetMissedShard() uint64 {
+	if x != nil {
+		return x.MissedShard
+	}
+	return 0
+}
+
+func (x *Standing) GetMissedMs() int64 {
+	if x != nil {
+		return x.MissedMs
+	}
+	return 0
+}
+
+// Audit says when which shard is next to be compared with the points, whether or not it has been written.
+type Audit struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A cluster key. It is empty for the first shard.
+	Key           []byte `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	DueMs         int64  `protobuf:"varint,2,opt,name=due_ms,json=dueMs,proto3" json:"due_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Audit) Reset() {
+	*x = Audit{}
+	mi := &file_internal_pb_backup_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Audit) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Audit) ProtoMessage() {}
+
+func (x *Audit) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_pb_backup_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Audit.ProtoReflect.Descriptor instead.
+func (*Audit) Descriptor() ([]byte, []int) {
+	return file_internal_pb_backup_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Audit) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *Audit) GetDueMs() int64 {
+	if x != nil {
+		return x.DueMs
+	}
+	return 0
+}
+
 // Identifies an entry of a repository's history: see repository/history.go.
 type HistoryPosition struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -498,7 +596,7 @@ type HistoryPosition struct {
 
 func (x *HistoryPosition) Reset() {
 	*x = HistoryPosition{}
-	mi := &file_internal_pb_backup_proto_msgTypes[2]
+	mi := &file_internal_pb_backup_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -510,7 +608,7 @@ func (x *HistoryPosition) String() string {
 func (*HistoryPosition) ProtoMessage() {}
 
 func (x *HistoryPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_backup_proto_msgTypes[2]
+	mi := &file_internal_pb_backup_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -523,7 +621,7 @@ func (x *HistoryPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryPosition.ProtoReflect.Descriptor instead.
 func (*HistoryPosition) Descriptor() ([]byte, []int) {
-	return file_internal_pb_backup_proto_rawDescGZIP(), []int{2}
+	return file_internal_pb_backup_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *HistoryPosition) GetTerm() string {
@@ -559,7 +657,7 @@ type NoteLocks struct {
 
 func (x *NoteLocks) Reset() {
 	*x = NoteLocks{}
-	mi := &file_internal_pb_backup_proto_msgTypes[3]
+	mi := &file_internal_pb_backup_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -571,7 +669,7 @@ func (x *NoteLocks) String() string {
 func (*NoteLocks) ProtoMessage() {}
 
 func (x *NoteLocks) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_backup_proto_msgTypes[3]
+	mi := &file_internal_pb_backup_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -584,7 +682,7 @@ func (x *NoteLocks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NoteLocks.ProtoReflect.Descriptor instead.
 func (*NoteLocks) Descriptor() ([]byte, []int) {
-	return file_internal_pb_backup_proto_rawDescGZIP(), []int{3}
+	return file_internal_pb_backup_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *NoteLocks) GetLocks() []*CoordinatorLock {
@@ -613,14 +711,16 @@ type AddedPoint struct {
 	ShardsRead  int64                  `protobuf:"varint,8,opt,name=shards_read,json=shardsRead,proto3" json:"shards_read,omitempty"`
 	HeldSeconds float64                `protobuf:"fixed64,9,opt,name=held_seconds,json=heldSeconds,proto3" json:"held_seconds,omitempty"`
 	// As in BackupRecord.
-	CutRevision   uint64 `protobuf:"varint,580,opt,name=cut_revision,json=cutRevision,proto3" json:"cut_revision,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	CutRevision uint64 `protobuf:"varint,580,opt,name=cut_revision,json=cutRevision,proto3" json:"cut_revision,omitempty"`
+	// Those of `shards_read` whose written keys no replica knew.
+	ShardsCompared int64 `protobuf:"varint,730,opt,name=shards_compared,json=shardsCompared,proto3" json:"shards_compared,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *AddedPoint) Reset() {
 	*x = AddedPoint{}
-	mi := &file_internal_pb_backup_proto_msgTypes[4]
+	mi := &file_internal_pb_backup_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -632,7 +732,7 @@ func (x *AddedPoint) String() string {
 func (*AddedPoint) ProtoMessage() {}
 
 func (x *AddedPoint) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_backup_proto_msgTypes[4]
+	mi := &file_internal_pb_backup_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -645,7 +745,7 @@ func (x *AddedPoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddedPoint.ProtoReflect.Descriptor instead.
 func (*AddedPoint) Descriptor() ([]byte, []int) {
-	return file_internal_pb_backup_proto_rawDescGZIP(), []int{4}
+	return file_internal_pb_backup_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *AddedPoint) GetId() string {
@@ -718,6 +818,13 @@ func (x *AddedPoint) GetCutRevision() uint64 {
 	return 0
 }
 
+func (x *AddedPoint) GetShardsCompared() int64 {
+	if x != nil {
+		return x.ShardsCompared
+	}
+	return 0
+}
+
 // StepBackup moves a backup on, if it is still at the given attempt.
 type StepBackup struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -741,7 +848,7 @@ type StepBackup struct {
 
 func (x *StepBackup) Reset() {
 	*x = StepBackup{}
-	mi := &file_internal_pb_backup_proto_msgTypes[5]
+	mi := &file_internal_pb_backup_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -753,7 +860,7 @@ func (x *StepBackup) String() string {
 func (*StepBackup) ProtoMessage() {}
 
 func (x *StepBackup) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_backup_proto_msgTypes[5]
+	mi := &file_internal_pb_backup_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -766,7 +873,7 @@ func (x *StepBackup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StepBackup.ProtoReflect.Descriptor instead.
 func (*StepBackup) Descriptor() ([]byte, []int) {
-	return file_internal_pb_backup_proto_rawDescGZIP(), []int{5}
+	return file_internal_pb_backup_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *StepBackup) GetJob() uint64 {
@@ -952,7 +1059,7 @@ type Piece struct {
 
 func (x *Piece) Reset() {
 	*x = Piece{}
-	mi := &file_internal_pb_backup_proto_msgTypes[6]
+	mi := &file_internal_pb_backup_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -964,7 +1071,7 @@ func (x *Piece) String() string {
 func (*Piece) ProtoMessage() {}
 
 func (x *Piece) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_backup_proto_msgTypes[6]
+	mi := &file_internal_pb_backup_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -977,7 +1084,7 @@ func (x *Piece) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Piece.ProtoReflect.Descriptor instead.
 func (*Piece) Descriptor() ([]byte, []int) {
-	return file_internal_pb_backup_proto_rawDescGZIP(), []int{6}
+	return file_internal_pb_backup_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Piece) GetNumber() int64 {
@@ -1033,7 +1140,7 @@ type PieceTable struct {
 
 func (x *PieceTable) Reset() {
 	*x = PieceTable{}
-	mi := &file_internal_pb_backup_proto_msgTypes[7]
+	mi := &file_internal_pb_backup_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1045,7 +1152,7 @@ func (x *PieceTable) String() string {
 func (*PieceTable) ProtoMessage() {}
 
 func (x *PieceTable) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_backup_proto_msgTypes[7]
+	mi := &file_internal_pb_backup_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1058,7 +1165,7 @@ func (x *PieceTable) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PieceTable.ProtoReflect.Descriptor instead.
 func (*PieceTable) Descriptor() ([]byte, []int) {
-	return file_internal_pb_backup_proto_rawDescGZIP(), []int{7}
+	return file_internal_pb_backup_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *PieceTable) GetId() uint64 {
@@ -1084,7 +1191,7 @@ type CutName struct {
 
 func (x *CutName) Reset() {
 	*x = CutName{}
-	mi := &file_internal_pb_backup_proto_msgTypes[8]
+	mi := &file_internal_pb_backup_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1096,7 +1203,7 @@ func (x *CutName) String() string {
 func (*CutName) ProtoMessage() {}
 
 func (x *CutName) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_backup_proto_msgTypes[8]
+	mi := &file_internal_pb_backup_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1109,7 +1216,7 @@ func (x *CutName) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CutName.ProtoReflect.Descriptor instead.
 func (*CutName) Descriptor() ([]byte, []int) {
-	return file_internal_pb_backup_proto_rawDescGZIP(), []int{8}
+	return file_internal_pb_backup_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *CutName) GetCut() uint64 {
@@ -1130,14 +1237,16 @@ type CutRequest struct {
 	Since *WritePosition `protobuf:"bytes,490,opt,name=since,proto3" json:"since,omitempty"`
 	// With CHECK: the shards to check, and whether each needs a mark even if it has not changed.
 	// With KEEP: the shards whose pins at the mark count.
-	Marked        map[uint64]bool `protobuf:"bytes,6,rep,name=marked,proto3" json:"marked,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	Marked map[uint64]bool `protobuf:"bytes,6,rep,name=marked,proto3" json:"marked,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// With KEEP, `cut` and `revision`: keep the pins as baselines too.
+	Tracking      *Tracking `protobuf:"bytes,730,opt,name=tracking,proto3" json:"tracking,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CutRequest) Reset() {
 	*x = CutRequest{}
-	mi := &file_internal_pb_backup_proto_msgTypes[9]
+	mi := &file_internal_pb_backup_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1149,7 +1258,7 @@ func (x *CutRequest) String() string {
 func (*CutRequest) ProtoMessage() {}
 
 func (x *CutRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_backup_proto_msgTypes[9]
+	mi := &file_internal_pb_backup_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1162,7 +1271,7 @@ func (x *CutRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CutRequest.ProtoReflect.Descriptor instead.
 func (*CutRequest) Descriptor() ([]byte, []int) {
-	return file_internal_pb_backup_proto_rawDescGZIP(), []int{9}
+	return file_internal_pb_backup_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *CutRequest) GetStep() CutRequest_Step {
@@ -1207,6 +1316,68 @@ func (x *CutRequest) GetMarked() map[uint64]bool {
 	return nil
 }
 
+func (x *CutRequest) GetTracking() *Tracking {
+	if x != nil {
+		return x.Tracking
+	}
+	return nil
+}
+
+// Tracking has a node note which keys are written after a cut.
+type Tracking struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The cut of the parent point, or zero. The baselines of the shards that this cut leaves out still hold.
+	Parent uint64 `protobuf:"fixed64,1,opt,name=parent,proto3" json:"parent,omitempty"`
+	// All the cut's shards, on any node, in ascending order. Each is given by how far its id is above the one before.
+	ShardGaps     []uint64 `protobuf:"varint,2,rep,packed,name=shard_gaps,json=shardGaps,proto3" json:"shard_gaps,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Tracking) Reset() {
+	*x = Tracking{}
+	mi := &file_internal_pb_backup_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Tracking) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Tracking) ProtoMessage() {}
+
+func (x *Tracking) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_pb_backup_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Tracking.ProtoReflect.Descriptor instead.
+func (*Tracking) Descriptor() ([]byte, []int) {
+	return file_internal_pb_backup_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *Tracking) GetParent() uint64 {
+	if x != nil {
+		return x.Parent
+	}
+	return 0
+}
+
+func (x *Tracking) GetShardGaps() []uint64 {
+	if x != nil {
+		return x.ShardGaps
+	}
+	return nil
+}
+
 // WritePosition is a place in the list of what one run of a node has written.
 type WritePosition struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1219,7 +1390,7 @@ type WritePosition struct {
 
 func (x *WritePosition) Reset() {
 	*x = WritePosition{}
-	mi := &file_internal_pb_backup_proto_msgTypes[10]
+	mi := &file_internal_pb_backup_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1231,7 +1402,7 @@ func (x *WritePosition) String() string {
 func (*WritePosition) ProtoMessage() {}
 
 func (x *WritePosition) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_backup_proto_msgTypes[10]
+	mi := &file_internal_pb_backup_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1244,7 +1415,7 @@ func (x *WritePosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WritePosition.ProtoReflect.Descriptor instead.
 func (*WritePosition) Descriptor() ([]byte, []int) {
-	return file_internal_pb_backup_proto_rawDescGZIP(), []int{10}
+	return file_internal_pb_backup_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *WritePosition) GetLog() uint64 {
@@ -1272,7 +1443,7 @@ type NodePosition struct {
 
 func (x *NodePosition) Reset() {
 	*x = NodePosition{}
-	mi := &file_internal_pb_backup_proto_msgTypes[11]
+	mi := &file_internal_pb_backup_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1284,7 +1455,7 @@ func (x *NodePosition) String() string {
 func (*NodePosition) ProtoMessage() {}
 
 func (x *NodePosition) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_backup_proto_msgTypes[11]
+	mi := &file_internal_pb_backup_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1297,7 +1468,7 @@ func (x *NodePosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodePosition.ProtoReflect.Descriptor instead.
 func (*NodePosition) Descriptor() ([]byte, []int) {
-	return file_internal_pb_backup_proto_rawDescGZIP(), []int{11}
+	return file_internal_pb_backup_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *NodePosition) GetPosition() *WritePosition {
@@ -1327,7 +1498,7 @@ type WrittenSpans struct {
 
 func (x *WrittenSpans) Reset() {
 	*x = WrittenSpans{}
-	mi := &file_internal_pb_backup_proto_msgTypes[12]
+	mi := &file_internal_pb_backup_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1339,7 +1510,7 @@ func (x *WrittenSpans) String() string {
 func (*WrittenSpans) ProtoMessage() {}
 
 func (x *WrittenSpans) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_backup_proto_msgTypes[12]
+	mi := &file_internal_pb_backup_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1352,7 +1523,7 @@ func (x *WrittenSpans) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WrittenSpans.ProtoReflect.Descriptor instead.
 func (*WrittenSpans) Descriptor() ([]byte, []int) {
-	return file_internal_pb_backup_proto_rawDescGZIP(), []int{12}
+	return file_internal_pb_backup_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *WrittenSpans) GetComplete() bool {
@@ -1389,14 +1560,16 @@ type CutResponse struct {
 	// From CHECK: the shards that the node leads, and whether the pin at the mark counts.
 	Marked map[uint64]bool `protobuf:"bytes,4,rep,name=marked,proto3" json:"marked,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// From CHECK: why neither pin of some shard can be shown to be right.
-	Failure       string `protobuf:"bytes,5,opt,name=failure,proto3" json:"failure,omitempty"`
+	Failure string `protobuf:"bytes,5,opt,name=failure,proto3" json:"failure,omitempty"`
+	// From KEEP with `tracking`: the pinned shards of which the node knows the keys that were written since the parent.
+	Known         []uint64 `protobuf:"varint,730,rep,packed,name=known,proto3" json:"known,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CutResponse) Reset() {
 	*x = CutResponse{}
-	mi := &file_internal_pb_backup_proto_msgTypes[13]
+	mi := &file_internal_pb_backup_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1408,7 +1581,7 @@ func (x *CutResponse) String() string {
 func (*CutResponse) ProtoMessage() {}
 
 func (x *CutResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_backup_proto_msgTypes[13]
+	mi := &file_internal_pb_backup_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1421,7 +1594,7 @@ func (x *CutResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CutResponse.ProtoReflect.Descriptor instead.
 func (*CutResponse) Descriptor() ([]byte, []int) {
-	return file_internal_pb_backup_proto_rawDescGZIP(), []int{13}
+	return file_internal_pb_backup_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *CutResponse) GetWriting() bool {
@@ -1466,6 +1639,13 @@ func (x *CutResponse) GetFailure() string {
 	return ""
 }
 
+func (x *CutResponse) GetKnown() []uint64 {
+	if x != nil {
+		return x.Known
+	}
+	return nil
+}
+
 type HeldPiece struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Piece         *Piece                 `protobuf:"bytes,1,opt,name=piece,proto3" json:"piece,omitempty"`
@@ -1476,7 +1656,7 @@ type HeldPiece struct {
 
 func (x *HeldPiece) Reset() {
 	*x = HeldPiece{}
-	mi := &file_internal_pb_backup_proto_msgTypes[14]
+	mi := &file_internal_pb_backup_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1488,7 +1668,7 @@ func (x *HeldPiece) String() string {
 func (*HeldPiece) ProtoMessage() {}
 
 func (x *HeldPiece) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_backup_proto_msgTypes[14]
+	mi := &file_internal_pb_backup_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1501,7 +1681,7 @@ func (x *HeldPiece) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeldPiece.ProtoReflect.Descriptor instead.
 func (*HeldPiece) Descriptor() ([]byte, []int) {
-	return file_internal_pb_backup_proto_rawDescGZIP(), []int{14}
+	return file_internal_pb_backup_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *HeldPiece) GetPiece() *Piece {
@@ -1533,7 +1713,7 @@ type CopyRequest struct {
 
 func (x *CopyRequest) Reset() {
 	*x = CopyRequest{}
-	mi := &file_internal_pb_backup_proto_msgTypes[15]
+	mi := &file_internal_pb_backup_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1545,7 +1725,7 @@ func (x *CopyRequest) String() string {
 func (*CopyRequest) ProtoMessage() {}
 
 func (x *CopyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_backup_proto_msgTypes[15]
+	mi := &file_internal_pb_backup_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1558,7 +1738,7 @@ func (x *CopyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyRequest.ProtoReflect.Descriptor instead.
 func (*CopyRequest) Descriptor() ([]byte, []int) {
-	return file_internal_pb_backup_proto_rawDescGZIP(), []int{15}
+	return file_internal_pb_backup_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *CopyRequest) GetOrder() *CopyOrder {
@@ -1603,17 +1783,17 @@ type CopyOrder struct {
 	Point bool `protobuf:"varint,490,opt,name=point,proto3" json:"point,omitempty"`
 	// As in ManifestPart.
 	Key []byte `protobuf:"bytes,491,opt,name=key,proto3" json:"key,omitempty"`
-	// If set, the earlier entries differ from the piece only by the writes that the node has applied since.
-	Since *WritePosition `protobuf:"bytes,492,opt,name=since,proto3" json:"since,omitempty"`
-	// For increment.Writer.Digests.
-	Digests       bool `protobuf:"varint,610,opt,name=digests,proto3" json:"digests,omitempty"`
+	// The same as `point`. Only the fifth release reads it.
+	Digests bool `protobuf:"varint,610,opt,name=digests,proto3" json:"digests,omitempty"`
+	// If set, it takes the place of `piece`.
+	Batch         *CopyOrder_Batch `protobuf:"bytes,730,opt,name=batch,proto3" json:"batch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CopyOrder) Reset() {
 	*x = CopyOrder{}
-	mi := &file_internal_pb_backup_proto_msgTypes[16]
+	mi := &file_internal_pb_backup_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1625,7 +1805,7 @@ func (x *CopyOrder) String() string {
 func (*CopyOrder) ProtoMessage() {}
 
 func (x *CopyOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_backup_proto_msgTypes[16]
+	mi := &file_internal_pb_backup_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1638,7 +1818,7 @@ func (x *CopyOrder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyOrder.ProtoReflect.Descriptor instead.
 func (*CopyOrder) Descriptor() ([]byte, []int) {
-	return file_internal_pb_backup_proto_rawDescGZIP(), []int{16}
+	return file_internal_pb_backup_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *CopyOrder) GetCut() uint64 {
@@ -1697,18 +1877,18 @@ func (x *CopyOrder) GetKey() []byte {
 	return nil
 }
 
-func (x *CopyOrder) GetSince() *WritePosition {
-	if x != nil {
-		return x.Since
-	}
-	return nil
-}
-
 func (x *CopyOrder) GetDigests() bool {
 	if x != nil {
 		return x.Digests
 	}
 	return false
+}
+
+func (x *CopyOrder) GetBatch() *CopyOrder_Batch {
+	if x != nil {
+		return x.Batch
+	}
+	return nil
 }
 
 // CopyResponse tells of progress a few times a second, and then of the result.
@@ -1728,14 +1908,16 @@ type CopyResponse struct {
 	// The copy has just made, sent or read bytes, or waits for a rate limit.
 	Active bool `protobuf:"varint,610,opt,name=active,proto3" json:"active,omitempty"`
 	// Since the last message: the size of the largest upload that has failed several times.
-	RefusedBytes  int64 `protobuf:"varint,640,opt,name=refused_bytes,json=refusedBytes,proto3" json:"refused_bytes,omitempty"`
+	RefusedBytes int64 `protobuf:"varint,640,opt,name=refused_bytes,json=refusedBytes,proto3" json:"refused_bytes,omitempty"`
+	// With `done`: the pieces of a batch that the node cannot store from their keys. None of `tables` is theirs.
+	Unknown       []int64 `protobuf:"varint,730,rep,packed,name=unknown,proto3" json:"unknown,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CopyResponse) Reset() {
 	*x = CopyResponse{}
-	mi := &file_internal_pb_backup_proto_msgTypes[17]
+	mi := &file_internal_pb_backup_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1747,7 +1929,7 @@ func (x *CopyResponse) String() string {
 func (*CopyResponse) ProtoMessage() {}
 
 func (x *CopyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_backup_proto_msgTypes[17]
+	mi := &file_internal_pb_backup_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1760,7 +1942,7 @@ func (x *CopyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyResponse.ProtoReflect.Descriptor instead.
 func (*CopyResponse) Descriptor() ([]byte, []int) {
-	return file_internal_pb_backup_proto_rawDescGZIP(), []int{17}
+	return file_internal_pb_backup_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *CopyResponse) GetTraffic() *api.Traffic {
@@ -1819,19 +2001,32 @@ func (x *CopyResponse) GetRefusedBytes() int64 {
 	return 0
 }
 
+func (x *CopyResponse) GetUnknown() []int64 {
+	if x != nil {
+		return x.Unknown
+	}
+	return nil
+}
+
 type CopiedTable struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	// Counted as the pairs left the engine, apart from the files. Set in one of a table's entries.
-	Totals        *Totals       `protobuf:"bytes,2,opt,name=totals,proto3" json:"totals,omitempty"`
-	Files         []*CopiedFile `protobuf:"bytes,3,rep,name=files,proto3" json:"files,omitempty"`
+	Totals *Totals       `protobuf:"bytes,2,opt,name=totals,proto3" json:"totals,omitempty"`
+	Files  []*CopiedFile `protobuf:"bytes,3,rep,name=files,proto3" json:"files,omitempty"`
+	// These are only for a batch.
+	Piece int64 `protobuf:"varint,730,opt,name=piece,proto3" json:"piece,omitempty"`
+	// In a request, those that are to be folded. In a response, the new one, if any, in one of the table's entries.
+	Slices []*Slice `protobuf:"bytes,731,rep,name=slices,proto3" json:"slices,omitempty"`
+	// The totals and files are those of a fold. Set with `totals`.
+	Folded        bool `protobuf:"varint,732,opt,name=folded,proto3" json:"folded,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CopiedTable) Reset() {
 	*x = CopiedTable{}
-	mi := &file_internal_pb_backup_proto_msgTypes[18]
+	mi := &file_internal_pb_backup_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1843,7 +2038,7 @@ func (x *CopiedTable) String() string {
 func (*CopiedTable) ProtoMessage() {}
 
 func (x *CopiedTable) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_backup_proto_msgTypes[18]
+	mi := &file_internal_pb_backup_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1856,7 +2051,7 @@ func (x *CopiedTable) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopiedTable.ProtoReflect.Descriptor instead.
 func (*CopiedTable) Descriptor() ([]byte, []int) {
-	return file_internal_pb_backup_proto_rawDescGZIP(), []int{18}
+	return file_internal_pb_backup_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *CopiedTable) GetId() uint64 {
@@ -1880,6 +2075,27 @@ func (x *CopiedTable) GetFiles() []*CopiedFile {
 	return nil
 }
 
+func (x *CopiedTable) GetPiece() int64 {
+	if x != nil {
+		return x.Piece
+	}
+	return 0
+}
+
+func (x *CopiedTable) GetSlices() []*Slice {
+	if x != nil {
+		return x.Slices
+	}
+	return nil
+}
+
+func (x *CopiedTable) GetFolded() bool {
+	if x != nil {
+		return x.Folded
+	}
+	return false
+}
+
 type CopiedFile struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	File   *File                  `protobuf:"bytes,1,opt,name=file,proto3" json:"file,omitempty"`
@@ -1892,7 +2108,7 @@ type CopiedFile struct {
 
 func (x *CopiedFile) Reset() {
 	*x = CopiedFile{}
-	mi := &file_internal_pb_backup_proto_msgTypes[19]
+	mi := &file_internal_pb_backup_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1904,7 +2120,7 @@ func (x *CopiedFile) String() string {
 func (*CopiedFile) ProtoMessage() {}
 
 func (x *CopiedFile) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_backup_proto_msgTypes[19]
+	mi := &file_internal_pb_backup_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1917,7 +2133,7 @@ func (x *CopiedFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopiedFile.ProtoReflect.Descriptor instead.
 func (*CopiedFile) Descriptor() ([]byte, []int) {
-	return file_internal_pb_backup_proto_rawDescGZIP(), []int{19}
+	return file_internal_pb_backup_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *CopiedFile) GetFile() *File {
@@ -1973,7 +2189,7 @@ type StepBackup_Taken struct {
 
 func (x *StepBackup_Taken) Reset() {
 	*x = StepBackup_Taken{}
-	mi := &file_internal_pb_backup_proto_msgTypes[20]
+	mi := &file_internal_pb_backup_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1985,7 +2201,7 @@ func (x *StepBackup_Taken) String() string {
 func (*StepBackup_Taken) ProtoMessage() {}
 
 func (x *StepBackup_Taken) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_backup_proto_msgTypes[20]
+	mi := &file_internal_pb_backup_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1998,7 +2214,7 @@ func (x *StepBackup_Taken) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StepBackup_Taken.ProtoReflect.Descriptor instead.
 func (*StepBackup_Taken) Descriptor() ([]byte, []int) {
-	return file_internal_pb_backup_proto_rawDescGZIP(), []int{5, 0}
+	return file_internal_pb_backup_proto_rawDescGZIP(), []int{6, 0}
 }
 
 func (x *StepBackup_Taken) GetTables() int64 {
@@ -2121,22 +2337,26 @@ func (x *StepBackup_Taken) GetPositions() map[string]*NodePosition {
 }
 
 type StepBackup_Commit struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Root          []byte                 `protobuf:"bytes,1,opt,name=root,proto3" json:"root,omitempty"`
-	Pages         string                 `protobuf:"bytes,2,opt,name=pages,proto3" json:"pages,omitempty"`
-	Files         int64                  `protobuf:"varint,3,opt,name=files,proto3" json:"files,omitempty"`
-	Bytes         int64                  `protobuf:"varint,4,opt,name=bytes,proto3" json:"bytes,omitempty"`
-	Totals        *Totals                `protobuf:"bytes,5,opt,name=totals,proto3" json:"totals,omitempty"`
-	Traffic       *api.Traffic           `protobuf:"bytes,6,opt,name=traffic,proto3" json:"traffic,omitempty"`
-	Point         string                 `protobuf:"bytes,490,opt,name=point,proto3" json:"point,omitempty"`
-	AddedBytes    int64                  `protobuf:"varint,491,opt,name=added_bytes,json=addedBytes,proto3" json:"added_bytes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Root       []byte                 `protobuf:"bytes,1,opt,name=root,proto3" json:"root,omitempty"`
+	Pages      string                 `protobuf:"bytes,2,opt,name=pages,proto3" json:"pages,omitempty"`
+	Files      int64                  `protobuf:"varint,3,opt,name=files,proto3" json:"files,omitempty"`
+	Bytes      int64                  `protobuf:"varint,4,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	Totals     *Totals                `protobuf:"bytes,5,opt,name=totals,proto3" json:"totals,omitempty"`
+	Traffic    *api.Traffic           `protobuf:"bytes,6,opt,name=traffic,proto3" json:"traffic,omitempty"`
+	Point      string                 `protobuf:"bytes,490,opt,name=point,proto3" json:"point,omitempty"`
+	AddedBytes int64                  `protobuf:"varint,491,opt,name=added_bytes,json=addedBytes,proto3" json:"added_bytes,omitempty"`
+	// As in Standing. The last two are unset if they stay the same.
+	ShardsCompared int64  `protobuf:"varint,731,opt,name=shards_compared,json=shardsCompared,proto3" json:"shards_compared,omitempty"`
+	Audit          *Audit `protobuf:"bytes,732,opt,name=audit,proto3" json:"audit,omitempty"`
+	MissedShard    uint64 `protobuf:"varint,733,opt,name=missed_shard,json=missedShard,proto3" json:"missed_shard,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *StepBackup_Commit) Reset() {
 	*x = StepBackup_Commit{}
-	mi := &file_internal_pb_backup_proto_msgTypes[21]
+	mi := &file_internal_pb_backup_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2148,7 +2368,7 @@ func (x *StepBackup_Commit) String() string {
 func (*StepBackup_Commit) ProtoMessage() {}
 
 func (x *StepBackup_Commit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_backup_proto_msgTypes[21]
+	mi := &file_internal_pb_backup_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2161,7 +2381,7 @@ func (x *StepBackup_Commit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StepBackup_Commit.ProtoReflect.Descriptor instead.
 func (*StepBackup_Commit) Descriptor() ([]byte, []int) {
-	return file_internal_pb_backup_proto_rawDescGZIP(), []int{5, 1}
+	return file_internal_pb_backup_proto_rawDescGZIP(), []int{6, 1}
 }
 
 func (x *StepBackup_Commit) GetRoot() []byte {
@@ -2220,6 +2440,82 @@ func (x *StepBackup_Commit) GetAddedBytes() int64 {
 	return 0
 }
 
+func (x *StepBackup_Commit) GetShardsCompared() int64 {
+	if x != nil {
+		return x.ShardsCompared
+	}
+	return 0
+}
+
+func (x *StepBackup_Commit) GetAudit() *Audit {
+	if x != nil {
+		return x.Audit
+	}
+	return nil
+}
+
+func (x *StepBackup_Commit) GetMissedShard() uint64 {
+	if x != nil {
+		return x.MissedShard
+	}
+	return 0
+}
+
+// Batch has a node store a slice for each of some pieces' tables that has changed. It also folds each table for
+// which `earlier` has slices. It reads only the written keys, and the files that it stores anew.
+type CopyOrder_Batch struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As in Tracking.
+	Parent        uint64  `protobuf:"fixed64,1,opt,name=parent,proto3" json:"parent,omitempty"`
+	Pieces        []int64 `protobuf:"varint,2,rep,packed,name=pieces,proto3" json:"pieces,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CopyOrder_Batch) Reset() {
+	*x = CopyOrder_Batch{}
+	mi := &file_internal_pb_backup_proto_msgTypes[28]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CopyOrder_Batch) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CopyOrder_Batch) ProtoMessage() {}
+
+func (x *CopyOrder_Batch) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_pb_backup_proto_msgTypes[28]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CopyOrder_Batch.ProtoReflect.Descriptor instead.
+func (*CopyOrder_Batch) Descriptor() ([]byte, []int) {
+	return file_internal_pb_backup_proto_rawDescGZIP(), []int{18, 0}
+}
+
+func (x *CopyOrder_Batch) GetParent() uint64 {
+	if x != nil {
+		return x.Parent
+	}
+	return 0
+}
+
+func (x *CopyOrder_Batch) GetPieces() []int64 {
+	if x != nil {
+		return x.Pieces
+	}
+	return nil
+}
+
 var File_internal_pb_backup_proto protoreflect.FileDescriptor
 
 const file_internal_pb_backup_proto_rawDesc = "" +
@@ -2257,7 +2553,7 @@ const file_internal_pb_backup_proto_rawDesc = "" +
 	"\aCUTTING\x10\x01\x12\v\n" +
 	"\aCOPYING\x10\x02\x12\x0e\n" +
 	"\n" +
-	"COMMITTING\x10\x03\"\xbd\x02\n" +
+	"COMMITTING\x10\x03\"\xf8\x03\n" +
 	"\bStanding\x12\x16\n" +
 	"\x06points\x18\x01 \x01(\x03R\x06points\x126\n" +
 	"\x06newest\x18\x02 \x01(\v2\x1e.longshore.internal.AddedPointR\x06newest\x124\n" +
@@ -2266,14 +2562,22 @@ const file_internal_pb_backup_proto_rawDesc = "" +
 	"\btried_ms\x18\x05 \x01(\x03R\atriedMs\x12!\n" +
 	"\fchanges_only\x18\x06 \x01(\bR\vchangesOnly\x12!\n" +
 	"\fheld_seconds\x18\a \x01(\x01R\vheldSeconds\x123\n" +
-	"\x04full\x18\xc4\x04 \x01(\v2\x1e.longshore.internal.AddedPointR\x04full\"a\n" +
+	"\x04full\x18\xc4\x04 \x01(\v2\x1e.longshore.internal.AddedPointR\x04full\x12\x1b\n" +
+	"\bbaseline\x18\xda\x05 \x01(\x06R\bbaseline\x12(\n" +
+	"\x0fshards_compared\x18\xdb\x05 \x01(\x03R\x0eshardsCompared\x120\n" +
+	"\x05audit\x18\xdc\x05 \x01(\v2\x19.longshore.internal.AuditR\x05audit\x12\"\n" +
+	"\fmissed_shard\x18\xdd\x05 \x01(\x04R\vmissedShard\x12\x1c\n" +
+	"\tmissed_ms\x18\xde\x05 \x01(\x03R\bmissedMs\"0\n" +
+	"\x05Audit\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\fR\x03key\x12\x15\n" +
+	"\x06due_ms\x18\x02 \x01(\x03R\x05dueMs\"a\n" +
 	"\x0fHistoryPosition\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\tR\x04term\x12\x18\n" +
 	"\aentries\x18\x02 \x01(\x04R\aentries\x12 \n" +
 	"\vsurrendered\x18\x03 \x01(\x04R\vsurrendered\"Z\n" +
 	"\tNoteLocks\x129\n" +
 	"\x05locks\x18\x01 \x03(\v2#.longshore.internal.CoordinatorLockR\x05locks\x12\x12\n" +
-	"\x04anew\x18\x02 \x01(\bR\x04anew\"\x9a\x02\n" +
+	"\x04anew\x18\x02 \x01(\bR\x04anew\"\xc4\x02\n" +
 	"\n" +
 	"AddedPoint\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x17\n" +
@@ -2287,8 +2591,8 @@ const file_internal_pb_backup_proto_rawDesc = "" +
 	"\vshards_read\x18\b \x01(\x03R\n" +
 	"shardsRead\x12!\n" +
 	"\fheld_seconds\x18\t \x01(\x01R\vheldSeconds\x12\"\n" +
-	"\fcut_revision\x18\xc4\x04 \x01(\x04R\vcutRevision\"\xa3\n" +
-	"\n" +
+	"\fcut_revision\x18\xc4\x04 \x01(\x04R\vcutRevision\x12(\n" +
+	"\x0fshards_compared\x18\xda\x05 \x01(\x03R\x0eshardsCompared\"\xa3\v\n" +
 	"\n" +
 	"StepBackup\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x18\n" +
@@ -2324,7 +2628,7 @@ const file_internal_pb_backup_proto_rawDesc = "" +
 	"\tpositions\x18\xee\x03 \x03(\v23.longshore.internal.StepBackup.Taken.PositionsEntryR\tpositions\x1a^\n" +
 	"\x0ePositionsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x126\n" +
-	"\x05value\x18\x02 \x01(\v2 .longshore.internal.NodePositionR\x05value:\x028\x01\x1a\xfc\x01\n" +
+	"\x05value\x18\x02 \x01(\v2 .longshore.internal.NodePositionR\x05value:\x028\x01\x1a\xfc\x02\n" +
 	"\x06Commit\x12\x12\n" +
 	"\x04root\x18\x01 \x01(\fR\x04root\x12\x14\n" +
 	"\x05pages\x18\x02 \x01(\tR\x05pages\x12\x14\n" +
@@ -2334,7 +2638,10 @@ const file_internal_pb_backup_proto_rawDesc = "" +
 	"\atraffic\x18\x06 \x01(\v2\x15.longshore.v1.TrafficR\atraffic\x12\x15\n" +
 	"\x05point\x18\xea\x03 \x01(\tR\x05point\x12 \n" +
 	"\vadded_bytes\x18\xeb\x03 \x01(\x03R\n" +
-	"addedBytesB\x06\n" +
+	"addedBytes\x12(\n" +
+	"\x0fshards_compared\x18\xdb\x05 \x01(\x03R\x0eshardsCompared\x120\n" +
+	"\x05audit\x18\xdc\x05 \x01(\v2\x19.longshore.internal.AuditR\x05audit\x12\"\n" +
+	"\fmissed_shard\x18\xdd\x05 \x01(\x04R\vmissedShardB\x06\n" +
 	"\x04step\"\xab\x01\n" +
 	"\x05Piece\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x03R\x06number\x12\x14\n" +
@@ -2348,7 +2655,7 @@ const file_internal_pb_backup_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\"\x1b\n" +
 	"\aCutName\x12\x10\n" +
-	"\x03cut\x18\x01 \x01(\x06R\x03cut\"\xa9\x03\n" +
+	"\x03cut\x18\x01 \x01(\x06R\x03cut\"\xe4\x03\n" +
 	"\n" +
 	"CutRequest\x127\n" +
 	"\x04step\x18\x01 \x01(\x0e2#.longshore.internal.CutRequest.StepR\x04step\x12\x10\n" +
@@ -2356,7 +2663,8 @@ const file_internal_pb_backup_proto_rawDesc = "" +
 	"\brevision\x18\x03 \x01(\x04R\brevision\x12/\n" +
 	"\x05piece\x18\x04 \x01(\v2\x19.longshore.internal.PieceR\x05piece\x128\n" +
 	"\x05since\x18\xea\x03 \x01(\v2!.longshore.internal.WritePositionR\x05since\x12B\n" +
-	"\x06marked\x18\x06 \x03(\v2*.longshore.internal.CutRequest.MarkedEntryR\x06marked\x1a9\n" +
+	"\x06marked\x18\x06 \x03(\v2*.longshore.internal.CutRequest.MarkedEntryR\x06marked\x129\n" +
+	"\btracking\x18\xda\x05 \x01(\v2\x1c.longshore.internal.TrackingR\btracking\x1a9\n" +
 	"\vMarkedEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\bR\x05value:\x028\x01\"D\n" +
@@ -2366,7 +2674,11 @@ const file_internal_pb_backup_proto_rawDesc = "" +
 	"\x04HOLD\x10\x02\x12\v\n" +
 	"\aRELEASE\x10\x03\x12\t\n" +
 	"\x05CHECK\x10\x04\x12\b\n" +
-	"\x04KEEP\x10\x05J\x04\b\x05\x10\x06\";\n" +
+	"\x04KEEP\x10\x05J\x04\b\x05\x10\x06\"A\n" +
+	"\bTracking\x12\x16\n" +
+	"\x06parent\x18\x01 \x01(\x06R\x06parent\x12\x1d\n" +
+	"\n" +
+	"shard_gaps\x18\x02 \x03(\x04R\tshardGaps\";\n" +
 	"\rWritePosition\x12\x10\n" +
 	"\x03log\x18\x01 \x01(\x06R\x03log\x12\x18\n" +
 	"\aentries\x18\x02 \x01(\x04R\aentries\"o\n" +
@@ -2376,14 +2688,15 @@ const file_internal_pb_backup_proto_rawDesc = "" +
 	"\fWrittenSpans\x12\x1a\n" +
 	"\bcomplete\x18\x01 \x01(\bR\bcomplete\x12\x16\n" +
 	"\x06bounds\x18\x02 \x03(\fR\x06bounds\x123\n" +
-	"\x03end\x18\x03 \x01(\v2!.longshore.internal.WritePositionR\x03end\"\xa5\x03\n" +
+	"\x03end\x18\x03 \x01(\v2!.longshore.internal.WritePositionR\x03end\"\xbc\x03\n" +
 	"\vCutResponse\x12\x18\n" +
 	"\awriting\x18\x01 \x01(\bR\awriting\x12;\n" +
 	"\awritten\x18\xea\x03 \x01(\v2 .longshore.internal.WrittenSpansR\awritten\x12F\n" +
 	"\aindexes\x18\x02 \x03(\v2,.longshore.internal.CutResponse.IndexesEntryR\aindexes\x12!\n" +
 	"\fheld_seconds\x18\x03 \x01(\x01R\vheldSeconds\x12C\n" +
 	"\x06marked\x18\x04 \x03(\v2+.longshore.internal.CutResponse.MarkedEntryR\x06marked\x12\x18\n" +
-	"\afailure\x18\x05 \x01(\tR\afailure\x1a:\n" +
+	"\afailure\x18\x05 \x01(\tR\afailure\x12\x15\n" +
+	"\x05known\x18\xda\x05 \x03(\x04R\x05known\x1a:\n" +
 	"\fIndexesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1a9\n" +
@@ -2398,7 +2711,7 @@ const file_internal_pb_backup_proto_rawDesc = "" +
 	"\x06paused\x18\x02 \x01(\bR\x06paused\x12\x1d\n" +
 	"\n" +
 	"rate_limit\x18\x03 \x01(\x03R\trateLimit\x12:\n" +
-	"\aearlier\x18\xea\x03 \x03(\v2\x1f.longshore.internal.CopiedTableR\aearlier\"\x8d\x02\n" +
+	"\aearlier\x18\xea\x03 \x03(\v2\x1f.longshore.internal.CopiedTableR\aearlier\"\xd0\x02\n" +
 	"\tCopyOrder\x12\x10\n" +
 	"\x03cut\x18\x01 \x01(\x06R\x03cut\x12\x14\n" +
 	"\x05piece\x18\x02 \x01(\x03R\x05piece\x12\x10\n" +
@@ -2407,9 +2720,12 @@ const file_internal_pb_backup_proto_rawDesc = "" +
 	"\tfile_size\x18\x05 \x01(\x03R\bfileSize\x12\x1a\n" +
 	"\bexisting\x18\x06 \x01(\tR\bexisting\x12\x15\n" +
 	"\x05point\x18\xea\x03 \x01(\bR\x05point\x12\x11\n" +
-	"\x03key\x18\xeb\x03 \x01(\fR\x03key\x128\n" +
-	"\x05since\x18\xec\x03 \x01(\v2!.longshore.internal.WritePositionR\x05since\x12\x19\n" +
-	"\adigests\x18\xe2\x04 \x01(\bR\adigests\"\xad\x02\n" +
+	"\x03key\x18\xeb\x03 \x01(\fR\x03key\x12\x19\n" +
+	"\adigests\x18\xe2\x04 \x01(\bR\adigests\x12:\n" +
+	"\x05batch\x18\xda\x05 \x01(\v2#.longshore.internal.CopyOrder.BatchR\x05batch\x1a7\n" +
+	"\x05Batch\x12\x16\n" +
+	"\x06parent\x18\x01 \x01(\x06R\x06parent\x12\x16\n" +
+	"\x06pieces\x18\x02 \x03(\x03R\x06piecesJ\x06\b\xec\x03\x10\xed\x03\"\xc8\x02\n" +
 	"\fCopyResponse\x12/\n" +
 	"\atraffic\x18\x01 \x01(\v2\x15.longshore.v1.TrafficR\atraffic\x12\x18\n" +
 	"\atrouble\x18\x02 \x01(\tR\atrouble\x127\n" +
@@ -2419,11 +2735,15 @@ const file_internal_pb_backup_proto_rawDesc = "" +
 	"\n" +
 	"kept_bytes\x18\xea\x03 \x01(\x03R\tkeptBytes\x12\x17\n" +
 	"\x06active\x18\xe2\x04 \x01(\bR\x06active\x12$\n" +
-	"\rrefused_bytes\x18\x80\x05 \x01(\x03R\frefusedBytes\"\x87\x01\n" +
+	"\rrefused_bytes\x18\x80\x05 \x01(\x03R\frefusedBytes\x12\x19\n" +
+	"\aunknown\x18\xda\x05 \x03(\x03R\aunknown\"\xeb\x01\n" +
 	"\vCopiedTable\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x122\n" +
 	"\x06totals\x18\x02 \x01(\v2\x1a.longshore.internal.TotalsR\x06totals\x124\n" +
-	"\x05files\x18\x03 \x03(\v2\x1e.longshore.internal.CopiedFileR\x05files\"\x92\x01\n" +
+	"\x05files\x18\x03 \x03(\v2\x1e.longshore.internal.CopiedFileR\x05files\x12\x15\n" +
+	"\x05piece\x18\xda\x05 \x01(\x03R\x05piece\x122\n" +
+	"\x06slices\x18\xdb\x05 \x03(\v2\x19.longshore.internal.SliceR\x06slices\x12\x17\n" +
+	"\x06folded\x18\xdc\x05 \x01(\bR\x06folded\"\x92\x01\n" +
 	"\n" +
 	"CopiedFile\x12,\n" +
 	"\x04file\x18\x01 \x01(\v2\x18.longshore.internal.FileR\x04file\x122\n" +
@@ -2449,91 +2769,99 @@ func file_internal_pb_backup_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_pb_backup_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_pb_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_internal_pb_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_internal_pb_backup_proto_goTypes = []any{
 	(BackupRecord_Phase)(0),   // 0: longshore.internal.BackupRecord.Phase
 	(CutRequest_Step)(0),      // 1: longshore.internal.CutRequest.Step
 	(*BackupRecord)(nil),      // 2: longshore.internal.BackupRecord
 	(*Standing)(nil),          // 3: longshore.internal.Standing
-	(*HistoryPosition)(nil),   // 4: longshore.internal.HistoryPosition
-	(*NoteLocks)(nil),         // 5: longshore.internal.NoteLocks
-	(*AddedPoint)(nil),        // 6: longshore.internal.AddedPoint
-	(*StepBackup)(nil),        // 7: longshore.internal.StepBackup
-	(*Piece)(nil),             // 8: longshore.internal.Piece
-	(*PieceTable)(nil),        // 9: longshore.internal.PieceTable
-	(*CutName)(nil),           // 10: longshore.internal.CutName
-	(*CutRequest)(nil),        // 11: longshore.internal.CutRequest
-	(*WritePosition)(nil),     // 12: longshore.internal.WritePosition
-	(*NodePosition)(nil),      // 13: longshore.internal.NodePosition
-	(*WrittenSpans)(nil),      // 14: longshore.internal.WrittenSpans
-	(*CutResponse)(nil),       // 15: longshore.internal.CutResponse
-	(*HeldPiece)(nil),         // 16: longshore.internal.HeldPiece
-	(*CopyRequest)(nil),       // 17: longshore.internal.CopyRequest
-	(*CopyOrder)(nil),         // 18: longshore.internal.CopyOrder
-	(*CopyResponse)(nil),      // 19: longshore.internal.CopyResponse
-	(*CopiedTable)(nil),       // 20: longshore.internal.CopiedTable
-	(*CopiedFile)(nil),        // 21: longshore.internal.CopiedFile
-	(*StepBackup_Taken)(nil),  // 22: longshore.internal.StepBackup.Taken
-	(*StepBackup_Commit)(nil), // 23: longshore.internal.StepBackup.Commit
-	nil,                       // 24: longshore.internal.StepBackup.Taken.PositionsEntry
-	nil,                       // 25: longshore.internal.CutRequest.MarkedEntry
-	nil,                       // 26: longshore.internal.CutResponse.IndexesEntry
-	nil,                       // 27: longshore.internal.CutResponse.MarkedEntry
-	(*api.BackupRequest)(nil), // 28: longshore.v1.BackupRequest
-	(*CoordinatorLock)(nil),   // 29: longshore.internal.CoordinatorLock
-	(*api.Traffic)(nil),       // 30: longshore.v1.Traffic
-	(*Totals)(nil),            // 31: longshore.internal.Totals
-	(*File)(nil),              // 32: longshore.internal.File
+	(*Audit)(nil),             // 4: longshore.internal.Audit
+	(*HistoryPosition)(nil),   // 5: longshore.internal.HistoryPosition
+	(*NoteLocks)(nil),         // 6: longshore.internal.NoteLocks
+	(*AddedPoint)(nil),        // 7: longshore.internal.AddedPoint
+	(*StepBackup)(nil),        // 8: longshore.internal.StepBackup
+	(*Piece)(nil),             // 9: longshore.internal.Piece
+	(*PieceTable)(nil),        // 10: longshore.internal.PieceTable
+	(*CutName)(nil),           // 11: longshore.internal.CutName
+	(*CutRequest)(nil),        // 12: longshore.internal.CutRequest
+	(*Tracking)(nil),          // 13: longshore.internal.Tracking
+	(*WritePosition)(nil),     // 14: longshore.internal.WritePosition
+	(*NodePosition)(nil),      // 15: longshore.internal.NodePosition
+	(*WrittenSpans)(nil),      // 16: longshore.internal.WrittenSpans
+	(*CutResponse)(nil),       // 17: longshore.internal.CutResponse
+	(*HeldPiece)(nil),         // 18: longshore.internal.HeldPiece
+	(*CopyRequest)(nil),       // 19: longshore.internal.CopyRequest
+	(*CopyOrder)(nil),         // 20: longshore.internal.CopyOrder
+	(*CopyResponse)(nil),      // 21: longshore.internal.CopyResponse
+	(*CopiedTable)(nil),       // 22: longshore.internal.CopiedTable
+	(*CopiedFile)(nil),        // 23: longshore.internal.CopiedFile
+	(*StepBackup_Taken)(nil),  // 24: longshore.internal.StepBackup.Taken
+	(*StepBackup_Commit)(nil), // 25: longshore.internal.StepBackup.Commit
+	nil,                       // 26: longshore.internal.StepBackup.Taken.PositionsEntry
+	nil,                       // 27: longshore.internal.CutRequest.MarkedEntry
+	nil,                       // 28: longshore.internal.CutResponse.IndexesEntry
+	nil,                       // 29: longshore.internal.CutResponse.MarkedEntry
+	(*CopyOrder_Batch)(nil),   // 30: longshore.internal.CopyOrder.Batch
+	(*api.BackupRequest)(nil), // 31: longshore.v1.BackupRequest
+	(*CoordinatorLock)(nil),   // 32: longshore.internal.CoordinatorLock
+	(*api.Traffic)(nil),       // 33: longshore.v1.Traffic
+	(*Totals)(nil),            // 34: longshore.internal.Totals
+	(*Slice)(nil),             // 35: longshore.internal.Slice
+	(*File)(nil),              // 36: longshore.internal.File
 }
 var file_internal_pb_backup_proto_depIdxs = []int32{
-	28, // 0: longshore.internal.BackupRecord.request:type_name -> longshore.v1.BackupRequest
+	31, // 0: longshore.internal.BackupRecord.request:type_name -> longshore.v1.BackupRequest
 	0,  // 1: longshore.internal.BackupRecord.phase:type_name -> longshore.internal.BackupRecord.Phase
 	3,  // 2: longshore.internal.BackupRecord.standing:type_name -> longshore.internal.Standing
-	6,  // 3: longshore.internal.Standing.newest:type_name -> longshore.internal.AddedPoint
-	6,  // 4: longshore.internal.Standing.whole:type_name -> longshore.internal.AddedPoint
-	6,  // 5: longshore.internal.Standing.full:type_name -> longshore.internal.AddedPoint
-	29, // 6: longshore.internal.NoteLocks.locks:type_name -> longshore.internal.CoordinatorLock
-	22, // 7: longshore.internal.StepBackup.taken:type_name -> longshore.internal.StepBackup.Taken
-	23, // 8: longshore.internal.StepBackup.commit:type_name -> longshore.internal.StepBackup.Commit
-	9,  // 9: longshore.internal.Piece.tables:type_name -> longshore.internal.PieceTable
-	1,  // 10: longshore.internal.CutRequest.step:type_name -> longshore.internal.CutRequest.Step
-	8,  // 11: longshore.internal.CutRequest.piece:type_name -> longshore.internal.Piece
-	12, // 12: longshore.internal.CutRequest.since:type_name -> longshore.internal.WritePosition
-	25, // 13: longshore.internal.CutRequest.marked:type_name -> longshore.internal.CutRequest.MarkedEntry
-	12, // 14: longshore.internal.NodePosition.position:type_name -> longshore.internal.WritePosition
-	12, // 15: longshore.internal.WrittenSpans.end:type_name -> longshore.internal.WritePosition
-	14, // 16: longshore.internal.CutResponse.written:type_name -> longshore.internal.WrittenSpans
-	26, // 17: longshore.internal.CutResponse.indexes:type_name -> longshore.internal.CutResponse.IndexesEntry
-	27, // 18: longshore.internal.CutResponse.marked:type_name -> longshore.internal.CutResponse.MarkedEntry
-	8,  // 19: longshore.internal.HeldPiece.piece:type_name -> longshore.internal.Piece
-	18, // 20: longshore.internal.CopyRequest.order:type_name -> longshore.internal.CopyOrder
-	20, // 21: longshore.internal.CopyRequest.earlier:type_name -> longshore.internal.CopiedTable
-	12, // 22: longshore.internal.CopyOrder.since:type_name -> longshore.internal.WritePosition
-	30, // 23: longshore.internal.CopyResponse.traffic:type_name -> longshore.v1.Traffic
-	20, // 24: longshore.internal.CopyResponse.tables:type_name -> longshore.internal.CopiedTable
-	31, // 25: longshore.internal.CopiedTable.totals:type_name -> longshore.internal.Totals
-	21, // 26: longshore.internal.CopiedTable.files:type_name -> longshore.internal.CopiedFile
-	32, // 27: longshore.internal.CopiedFile.file:type_name -> longshore.internal.File
-	31, // 28: longshore.internal.CopiedFile.totals:type_name -> longshore.internal.Totals
-	24, // 29: longshore.internal.StepBackup.Taken.positions:type_name -> longshore.internal.StepBackup.Taken.PositionsEntry
-	31, // 30: longshore.internal.StepBackup.Commit.totals:type_name -> longshore.internal.Totals
-	30, // 31: longshore.internal.StepBackup.Commit.traffic:type_name -> longshore.v1.Traffic
-	13, // 32: longshore.internal.StepBackup.Taken.PositionsEntry.value:type_name -> longshore.internal.NodePosition
-	11, // 33: longshore.internal.Backups.Cut:input_type -> longshore.internal.CutRequest
-	12, // 34: longshore.internal.Backups.Written:input_type -> longshore.internal.WritePosition
-	10, // 35: longshore.internal.Backups.Pieces:input_type -> longshore.internal.CutName
-	17, // 36: longshore.internal.Backups.Copy:input_type -> longshore.internal.CopyRequest
-	10, // 37: longshore.internal.Backups.Release:input_type -> longshore.internal.CutName
-	15, // 38: longshore.internal.Backups.Cut:output_type -> longshore.internal.CutResponse
-	14, // 39: longshore.internal.Backups.Written:output_type -> longshore.internal.WrittenSpans
-	16, // 40: longshore.internal.Backups.Pieces:output_type -> longshore.internal.HeldPiece
-	19, // 41: longshore.internal.Backups.Copy:output_type -> longshore.internal.CopyResponse
-	15, // 42: longshore.internal.Backups.Release:output_type -> longshore.internal.CutResponse
-	38, // [38:43] is the sub-list for method output_type
-	33, // [33:38] is the sub-list for method input_type
-	33, // [33:33] is the sub-list for extension type_name
-	33, // [33:33] is the sub-list for extension extendee
-	0,  // [0:33] is the sub-list for field type_name
+	7,  // 3: longshore.internal.Standing.newest:type_name -> longshore.internal.AddedPoint
+	7,  // 4: longshore.internal.Standing.whole:type_name -> longshore.internal.AddedPoint
+	7,  // 5: longshore.internal.Standing.full:type_name -> longshore.internal.AddedPoint
+	4,  // 6: longshore.internal.Standing.audit:type_name -> longshore.internal.Audit
+	32, // 7: longshore.internal.NoteLocks.locks:type_name -> longshore.internal.CoordinatorLock
+	24, // 8: longshore.internal.StepBackup.taken:type_name -> longshore.internal.StepBackup.Taken
+	25, // 9: longshore.internal.StepBackup.commit:type_name -> longshore.internal.StepBackup.Commit
+	10, // 10: longshore.internal.Piece.tables:type_name -> longshore.internal.PieceTable
+	1,  // 11: longshore.internal.CutRequest.step:type_name -> longshore.internal.CutRequest.Step
+	9,  // 12: longshore.internal.CutRequest.piece:type_name -> longshore.internal.Piece
+	14, // 13: longshore.internal.CutRequest.since:type_name -> longshore.internal.WritePosition
+	27, // 14: longshore.internal.CutRequest.marked:type_name -> longshore.internal.CutRequest.MarkedEntry
+	13, // 15: longshore.internal.CutRequest.tracking:type_name -> longshore.internal.Tracking
+	14, // 16: longshore.internal.NodePosition.position:type_name -> longshore.internal.WritePosition
+	14, // 17: longshore.internal.WrittenSpans.end:type_name -> longshore.internal.WritePosition
+	16, // 18: longshore.internal.CutResponse.written:type_name -> longshore.internal.WrittenSpans
+	28, // 19: longshore.internal.CutResponse.indexes:type_name -> longshore.internal.CutResponse.IndexesEntry
+	29, // 20: longshore.internal.CutResponse.marked:type_name -> longshore.internal.CutResponse.MarkedEntry
+	9,  // 21: longshore.internal.HeldPiece.piece:type_name -> longshore.internal.Piece
+	20, // 22: longshore.internal.CopyRequest.order:type_name -> longshore.internal.CopyOrder
+	22, // 23: longshore.internal.CopyRequest.earlier:type_name -> longshore.internal.CopiedTable
+	30, // 24: longshore.internal.CopyOrder.batch:type_name -> longshore.internal.CopyOrder.Batch
+	33, // 25: longshore.internal.CopyResponse.traffic:type_name -> longshore.v1.Traffic
+	22, // 26: longshore.internal.CopyResponse.tables:type_name -> longshore.internal.CopiedTable
+	34, // 27: longshore.internal.CopiedTable.totals:type_name -> longshore.internal.Totals
+	23, // 28: longshore.internal.CopiedTable.files:type_name -> longshore.internal.CopiedFile
+	35, // 29: longshore.internal.CopiedTable.slices:type_name -> longshore.internal.Slice
+	36, // 30: longshore.internal.CopiedFile.file:type_name -> longshore.internal.File
+	34, // 31: longshore.internal.CopiedFile.totals:type_name -> longshore.internal.Totals
+	26, // 32: longshore.internal.StepBackup.Taken.positions:type_name -> longshore.internal.StepBackup.Taken.PositionsEntry
+	34, // 33: longshore.internal.StepBackup.Commit.totals:type_name -> longshore.internal.Totals
+	33, // 34: longshore.internal.StepBackup.Commit.traffic:type_name -> longshore.v1.Traffic
+	4,  // 35: longshore.internal.StepBackup.Commit.audit:type_name -> longshore.internal.Audit
+	15, // 36: longshore.internal.StepBackup.Taken.PositionsEntry.value:type_name -> longshore.internal.NodePosition
+	12, // 37: longshore.internal.Backups.Cut:input_type -> longshore.internal.CutRequest
+	14, // 38: longshore.internal.Backups.Written:input_type -> longshore.internal.WritePosition
+	11, // 39: longshore.internal.Backups.Pieces:input_type -> longshore.internal.CutName
+	19, // 40: longshore.internal.Backups.Copy:input_type -> longshore.internal.CopyRequest
+	11, // 41: longshore.internal.Backups.Release:input_type -> longshore.internal.CutName
+	17, // 42: longshore.internal.Backups.Cut:output_type -> longshore.internal.CutResponse
+	16, // 43: longshore.internal.Backups.Written:output_type -> longshore.internal.WrittenSpans
+	18, // 44: longshore.internal.Backups.Pieces:output_type -> longshore.internal.HeldPiece
+	21, // 45: longshore.internal.Backups.Copy:output_type -> longshore.internal.CopyResponse
+	17, // 46: longshore.internal.Backups.Release:output_type -> longshore.internal.CutResponse
+	42, // [42:47] is the sub-list for method output_type
+	37, // [37:42] is the sub-list for method input_type
+	37, // [37:37] is the sub-list for extension type_name
+	37, // [37:37] is the sub-list for extension extendee
+	0,  // [0:37] is the sub-list for field type_name
 }
 
 func init() { file_internal_pb_backup_proto_init() }
@@ -2543,7 +2871,7 @@ func file_internal_pb_backup_proto_init() {
 	}
 	file_internal_pb_cluster_proto_init()
 	file_internal_pb_shard_proto_init()
-	file_internal_pb_backup_proto_msgTypes[5].OneofWrappers = []any{
+	file_internal_pb_backup_proto_msgTypes[6].OneofWrappers = []any{
 		(*StepBackup_Begin)(nil),
 		(*StepBackup_Taken_)(nil),
 		(*StepBackup_Abandon)(nil),
@@ -2560,7 +2888,7 @@ func file_internal_pb_backup_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_pb_backup_proto_rawDesc), len(file_internal_pb_backup_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   26,
+			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -42,6 +42,7 @@ type BackupsClient interface {
 	Pieces(ctx context.Context, in *CutName, opts ...grpc.CallOption) (grpc.ServerStreamingClient[HeldPiece], error)
 	// Copy writes one piece to the store, or repeats the answer if the node has
 	// done so. It fails with WRONG_NODE if the node will never have the piece.
+	// With a Batch, it writes the changed keys of many.
 	Copy(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[CopyRequest, CopyResponse], error)
 	// Release forgets a cut, and returns once the node writes nothing more of it.
 	Release(ctx context.Context, in *CutName, opts ...grpc.CallOption) (*CutResponse, error)
@@ -136,6 +137,7 @@ type BackupsServer interface {
 	Pieces(*CutName, grpc.ServerStreamingServer[HeldPiece]) error
 	// Copy writes one piece to the store, or repeats the answer if the node has
 	// done so. It fails with WRONG_NODE if the node will never have the piece.
+	// With a Batch, it writes the changed keys of many.
 	Copy(grpc.BidiStreamingServer[CopyRequest, CopyResponse]) error
 	// Release forgets a cut, and returns once the node writes nothing more of it.
 	Release(context.Context, *CutName) (*CutResponse, error)

@@ -12,6 +12,17 @@ var introduced = map[protoreflect.FullName]uint32{
 	"longshore.internal.Command.set_frozen":      6,
 	"longshore.internal.Command.confirm_freeze":  6,
 
+	"longshore.internal.TableRecord.sliced_as":             6,
+	"longshore.internal.Standing.baseline":                 6,
+	"longshore.internal.Standing.shards_compared":          6,
+	"longshore.internal.Standing.audit":                    6,
+	"longshore.internal.Standing.missed_shard":             6,
+	"longshore.internal.Standing.missed_ms":                6,
+	"longshore.internal.AddedPoint.shards_compared":        6,
+	"longshore.internal.StepBackup.Commit.shards_compared": 6,
+	"longshore.internal.StepBackup.Commit.audit":           6,
+	"longshore.internal.StepBackup.Commit.missed_shard":    6,
+
 	"longshore.internal.Command.open_standby":      6,
 	"longshore.internal.Command.step_standby":      6,
 	"longshore.internal.JobRecord.standby":         6,

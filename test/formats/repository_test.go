@@ -82,6 +82,15 @@ func TestNewRepositories(t *testing.T) {
 		if saved[name][id] = many; len(value(filepath.Glob(filepath.Join(dir, name, "pages/*/*/*/*-edits-*")))) < 2 {
 			t.Errorf("%s has no edits", name)
 		}
+		// Slices pile up on three tables, and those of one are folded on the way.
+		for round, fold := range []string{"", "", "orders", ""} {
+			before := many
+			many = maps.Clone(many)
+			many["orders"], many["t1"], many["t2"] = maps.Clone(many["orders"]), map[string]string{fmt.Sprint(round % 2): "sliced"}, map[string]string{}
+			many["orders"]["key0100"], many["orders"][fmt.Sprint("a", round)] = fmt.Sprint(round), ""
+			delete(many["orders"], fmt.Sprint("key020", round))
+			saved[name][value(repositorytest.AddSliced(t.Context(), store, key, before, many, editor, fold))] = many
+		}
 		value(0, spool.Close())
 	}
 	var encoded bytes.Buffer
@@ -116,6 +125,12 @@ func checkRepositories(t *testing.T, dir string) {
 			if !maps.EqualFunc(backuptest.Contents(t, value(repository.Open(t.Context(), store, key, id))), want, maps.Equal) {
 				t.Errorf("point %s of %s reads wrong", id, name)
 			}
+			b := value(repository.Open(t.Context(), store, key, id))
+			value(0, b.Check(t.Context(), value(b.Tables(t.Context(), backup.Selection{})), func(_ int, _ backup.File, damage error) {
+				if damage != nil {
+					t.Errorf("point %s of %s: %v", id, name, damage)
+				}
+			}))
 			if !maps.EqualFunc(readAsDocumented(t, os.DirFS(filepath.Join(dir, name)), savedKeys[name], id), want, maps.Equal) {
 				t.Errorf("point %s of %s reads wrong by the rules of docs/backup-format.md", id, name)
 			}
@@ -140,6 +155,8 @@ func readAsDocumented(t *testing.T, dir fs.FS, keyFile, id string) repositorytes
 		Offset, Size int64
 		Files        int
 		Changes      struct{ Lists []extent }
+		Table        string
+		Folded       []byte `json:"folded_base64"`
 	}
 	var root struct {
 		Sealed     []byte   `json:"sealed_base64"`
@@ -147,6 +164,7 @@ func readAsDocumented(t *testing.T, dir fs.FS, keyFile, id string) repositorytes
 		FilePages  []extent `json:"file_pages"`
 		TableEdits []extent `json:"table_edits"`
 		FileEdits  []extent `json:"file_edits"`
+		SlicePages []extent `json:"slice_pages"`
 	}
 	secret := value(hex.DecodeString(strings.TrimPrefix(keyFile, "LONGSHORE-BACKUP-KEY-")))
 	derive := func(key []byte, text string) []byte { return value(hkdf.Expand(sha256.New, key, text, 32)) }
@@ -203,6 +221,13 @@ func readAsDocumented(t *testing.T, dir fs.FS, keyFile, id string) repositorytes
 			}
 		}
 		tables[table.Name], files = pairs, files[table.Files:]
+	}
+	for _, page := range root.SlicePages {
+		for line, slice := range entries([]extent{page}, nil) {
+			if slice.Name != "" && (page.Folded == nil || page.Folded[line/8]&(1<<(line%8)) == 0) {
+				applyAsDocumented(tables[slice.Table], bytes.NewBuffer(value(zstd.DecodeTo(nil, read(slice)))))
+			}
+		}
 	}
 	return tables
 }

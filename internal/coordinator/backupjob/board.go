@@ -37,6 +37,7 @@ const slowStoreRatio = 3
 // by the rule of package schedule, as a restore's replicas do.
 type Board struct {
 	tasks   []*task
+	byPiece map[int64]*task
 	workers map[string]*worker
 	names   []string  // of the workers, sorted
 	left    int       // tasks that are not done
@@ -83,12 +84,13 @@ type Copy struct {
 	silence time.Duration
 }
 
-// NewBoard plans the work. Piece i is held[i].
+// NewBoard plans the work on some pieces.
 func NewBoard(held []*Held) *Board {
-	b := &Board{workers: map[string]*worker{}, left: len(held)}
+	b := &Board{workers: map[string]*worker{}, byPiece: map[int64]*task{}, left: len(held)}
 	for _, h := range held {
 		b.bytes += h.Bytes
 		b.tasks = append(b.tasks, &task{Held: h, size: h.Bytes + fileCost*int64(len(h.Tables))})
+		b.byPiece[h.Number] = b.tasks[len(b.tasks)-1]
 	}
 	largest := slices.SortedStableFunc(slices.Values(b.tasks), func(x, y *task) int { return cmp.Compare(y.size, x.size) })
 	for _, t := range largest {
@@ -179,11 +181,11 @@ func (w *worker) next() *task {
 }
 
 // Current reports whether a copy is still wanted. The methods below take no other.
-func (b *Board) Current(c *Copy) bool { return b.tasks[c.Piece].copy == c }
+func (b *Board) Current(c *Copy) bool { return b.byPiece[c.Piece].copy == c }
 
 // Sent notes that a copy has stored more bytes, or just that its node answers.
 func (b *Board) Sent(c *Copy, bytes int64) {
-	t := b.tasks[c.Piece]
+	t := b.byPiece[c.Piece]
 	if bytes > 0 {
 		b.slowest, c.silence = max(b.slowest, c.silence), 0
 		t.owner.cutOff = time.Time{} // a full link can fail a test of its path
@@ -199,13 +201,13 @@ func (b *Board) Sent(c *Copy, bytes int64) {
 // Once all of a node's copies have, other nodes may take them.
 func (b *Board) Waited(c *Copy, silence time.Duration) (stalled bool) {
 	c.silence = max(c.silence, silence)
-	c.stalled = silence >= storeSilence.After(len(b.tasks[c.Piece].tooSlow))+slowStoreRatio*b.slowest
+	c.stalled = silence >= storeSilence.After(len(b.byPiece[c.Piece].tooSlow))+slowStoreRatio*b.slowest
 	return c.stalled
 }
 
 // Finish notes that a copy is complete.
 func (b *Board) Finish(c *Copy) {
-	t := b.tasks[c.Piece]
+	t := b.byPiece[c.Piece]
 	t.stop()
 	t.give(nil)
 	t.done = true
@@ -226,7 +228,7 @@ const (
 
 // Fail frees a copy's piece for another try.
 func (b *Board) Fail(c *Copy, why Failure, now time.Time) {
-	t, w := b.tasks[c.Piece], b.workers[c.Node]
+	t, w := b.byPiece[c.Piece], b.workers[c.Node]
 	t.stop()
 	if why == Lost {
 		t.give(nil)

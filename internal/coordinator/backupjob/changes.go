@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/longshore-db/longshore/backup"
 	"github.com/longshore-db/longshore/internal/base/keys"
 	"github.com/longshore-db/longshore/internal/coordinator/catalog"
 	"github.com/longshore-db/longshore/internal/pb"
@@ -59,7 +60,6 @@ func (p *Plan) Next(layout *catalog.Catalog, b *pb.BackupRecord, changed map[uin
 			next.Changes.New = append(next.Changes.New, now)
 		}
 	}
-	byName := func(a, b *pb.TableRecord) int { return cmp.Compare(a.Name, b.Name) }
 	slices.SortFunc(next.Changes.Gone, byName)
 	slices.SortFunc(next.Changes.New, byName)
 	if len(changed) > 0 {
@@ -90,18 +90,62 @@ func (p *Plan) AddSpan(span keys.Span) {
 	}
 }
 
-// OnlyWritten says for each piece whether nothing but writes can have changed it, given the catalog's changes since
-// the last point. A replica that has pinned the piece has applied all of those, so it knows which files to read.
-func (p *Plan) OnlyWritten(changed *catalog.Changes) []bool {
-	only := make([]bool, len(p.Pieces))
-	for i, piece := range p.Pieces {
-		_, reshaped := changed.Shards[piece.Shard]
-		only[i] = !reshaped && !slices.ContainsFunc(piece.Tables, func(t *pb.PieceTable) bool {
-			_, found := changed.Tables[t.Id]
-			return found
-		})
+// Unbased has a plan of all shards count as changes to the last point, of which nothing else is known. Call [Plan.Rebase] once that has been read.
+func (p *Plan) Unbased() { p.Changes, p.unbased = &TableChanges{}, true }
+
+// Rebase fills in the changes of a plan that is [Plan.Unbased], from the tables of the last point, which is this cluster's.
+func (p *Plan) Rebase(parent func() []backup.Table) {
+	if !p.unbased {
+		return
 	}
-	return only
+	now := map[uint64]string{}
+	for _, piece := range p.Pieces {
+		for _, t := range piece.Tables {
+			now[t.Id] = t.Name
+		}
+	}
+	for _, t := range parent() {
+		if now[t.SourceID] == t.Name {
+			delete(now, t.SourceID)
+		} else {
+			p.Changes.Gone = append(p.Changes.Gone, &pb.TableRecord{Id: t.SourceID, Name: t.Name})
+		}
+	}
+	for id := range now {
+		p.Changes.New = append(p.Changes.New, p.layout.Table(id))
+	}
+	slices.SortFunc(p.Changes.New, byName)
+	p.unbased = false
+}
+
+func byName(a, b *pb.TableRecord) int { return cmp.Compare(a.Name, b.Name) }
+
+// ShardGaps returns the plan's shards as in [pb.Tracking].
+func (p *Plan) ShardGaps() []uint64 {
+	gaps := slices.Sorted(maps.Keys(p.added))
+	for i := len(gaps) - 1; i > 0; i-- {
+		gaps[i] -= gaps[i-1]
+	}
+	return gaps
+}
+
+// Keyed returns, in key order, the pieces that may be stored from their written keys. The parent has all their tables, by the same names.
+func Keyed(held []*Held, changes *TableChanges) (pieces []*Held) {
+	isNew := map[uint64]bool{}
+	for _, t := range changes.New {
+		isNew[t.Id] = true
+	}
+	for _, h := range held {
+		if len(h.Knowing) > 0 && !slices.ContainsFunc(h.Tables, func(t *pb.PieceTable) bool { return isNew[t.Id] }) {
+			pieces = append(pieces, h)
+		}
+	}
+	return InKeyOrder(pieces)
+}
+
+// InKeyOrder returns pieces in the order of their keys.
+func InKeyOrder(held []*Held) []*Held {
+	return slices.SortedFunc(slices.Values(held), func(a, b *Held) int { return bytes.Compare(a.Start, b.Start) })
 }
 
 // StandsAfter is [Plan.Stands], given the changes between the two layouts. It also fails if a shard that
@@ -133,28 +177,4 @@ func (p *Plan) selectsAny(s *pb.Shard) bool {
 		}
 	}
 	return false
-}
-
-// Covered is the keys of a cut's pieces, as spans in order that do not touch.
-type Covered []keys.Span
-
-// Cover returns the keys of pieces.
-func Cover(held []*Held) (covered Covered) {
-	for _, h := range slices.SortedFunc(slices.Values(held), func(a, b *Held) int { return bytes.Compare(a.Start, b.Start) }) {
-		if last := len(covered) - 1; last >= 0 && bytes.Equal(covered[last].End, h.Start) {
-			covered[last].End = h.End
-		} else {
-			covered = append(covered, keys.Span{Start: h.Start, End: h.End})
-		}
-	}
-	return covered
-}
-
-// Has reports whether the pieces have all the keys from first to last.
-func (c Covered) Has(first, last []byte) bool {
-	i, found := slices.BinarySearchFunc(c, last, func(s keys.Span, key []byte) int { return bytes.Compare(s.End, key) })
-	if found {
-		i++
-	}
-	return i < len(c) && c[i].Contains(first)
 }

@@ -4,6 +4,8 @@
 //
 //	plan.go      choose the tables, and divide them into pieces by shard
 //	changes.go   choose only the shards that have changed since the last point
+//	batches.go   share out the pieces whose written keys are known
+//	audit.go     choose the shards to compare all the same
 //	board.go     share the pieces among the replicas that pinned them
 //	holders.go   know which nodes the snapshot cannot do without
 //	manifest.go  join the copied pieces into a manifest; name the objects
@@ -57,6 +59,7 @@ type Plan struct {
 	included func(name string) bool
 	match    func(name string) bool
 	added    map[uint64]bool // shards
+	unbased  bool            // Changes is yet to be filled in
 	shares   []float64       // each piece's part of its shard's size
 }
 
@@ -273,6 +276,8 @@ type Held struct {
 	Nodes []string
 	// CopiedBy is a node that has already copied it, if any.
 	CopiedBy string
+	// Knowing are those of Nodes that know which of its keys have been written since the parent point.
+	Knowing []string
 }
 
 // Place returns who is to pin each piece from the given one on, or why no cut can be taken now. It calls yield now and then, and

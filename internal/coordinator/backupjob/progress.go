@@ -50,6 +50,9 @@ func Progress(job *pb.JobRecord, notes Notes, now time.Time) *api.Job {
 	}
 	if b.Standing != nil {
 		describeStanding(p, b)
+		if at := time.UnixMilli(b.Standing.MissedMs); b.Standing.MissedShard != 0 && job.State == pb.JobRecord_RUNNING && now.Sub(at) < AuditPeriod {
+			p.MissedChange = fmt.Sprintf("shard %d was not as the points before %s had it", b.Standing.MissedShard, at.UTC().Format(time.RFC3339))
+		}
 	}
 	if job.State != pb.JobRecord_RUNNING {
 		p.Reason = endReason(job, notes)
@@ -92,6 +95,7 @@ func describeStanding(p *api.Job, b *pb.BackupRecord) {
 func DescribePoint(p *api.Job, point *pb.AddedPoint) {
 	p.Point, p.AsOfUnixMs, p.Digest = point.GetId(), point.GetTimeMs(), hex.EncodeToString(point.GetDigest())
 	p.AddedBytes, p.ShardsRead, p.HeldSeconds = point.GetAddedBytes(), point.GetShardsRead(), point.GetHeldSeconds()
+	p.ShardsCompared = point.GetShardsCompared()
 }
 
 func endReason(job *pb.JobRecord, notes Notes) string {

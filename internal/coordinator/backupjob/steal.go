@@ -42,12 +42,12 @@ func (b *Board) steal(now time.Time, limit int64) {
 	}
 	b.stolen = now
 	allowed := func(m schedule.Move) bool {
-		t := b.tasks[m.Task.Order.Shard]
+		t := b.byPiece[int64(m.Task.Order.Shard)]
 		mayRestart := (limit == 0 || b.lags(t)) && !slices.Contains(t.tooSlow, b.workers[m.To.Name]) && usual > 0 && b.workers[m.To.Name].running == 0
 		return slices.Contains(t.holders, b.workers[m.To.Name]) && (t.copy == nil || t.copy.stalled || mayRestart) && (t.size > 0 || m.From.Stalled)
 	}
 	for m := range schedule.Moves(workers, allowed) {
-		t := b.tasks[m.Task.Order.Shard]
+		t := b.byPiece[int64(m.Task.Order.Shard)]
 		if t.copy != nil {
 			t.tooSlow = append(t.tooSlow, t.owner)
 			t.stop()

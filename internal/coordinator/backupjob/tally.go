@@ -57,11 +57,16 @@ func NewTally(held []*Held) *Tally {
 
 // Count adds a copy's traffic.
 func (t *Tally) Count(piece int64, more *api.Traffic) {
+	t.CountBatch(more)
+	t.set(piece, t.sent[piece]+more.GetStoreBytes())
+}
+
+// CountBatch adds the traffic of a batch.
+func (t *Tally) CountBatch(more *api.Traffic) {
 	t.Traffic.StoreBytes += more.GetStoreBytes()
 	t.Traffic.Requests += more.GetRequests()
 	t.Traffic.Retries += more.GetRetries()
 	t.Traffic.Throttled += more.GetThrottled()
-	t.set(piece, t.sent[piece]+more.GetStoreBytes())
 }
 
 // Keep counts bytes that a copy has taken over from the parent point.

@@ -132,7 +132,9 @@ func (c *Catalog) stepBackup(cmd *pb.StepBackup) error {
 		b.Phase, b.Root, b.Pages = pb.BackupRecord_COMMITTING, commit.Root, commit.Pages
 		job.Files, job.Bytes, job.Verified, job.LoadedMs = commit.Files, commit.Bytes, commit.Totals, c.now
 		job.Point, b.AddedBytes = commit.Point, commit.AddedBytes
-		job.Outcome = &pb.Outcome{Traffic: commit.Traffic}
+		if job.Outcome = (&pb.Outcome{Traffic: commit.Traffic}); b.Standing != nil {
+			c.noteChecks(b.Standing, commit)
+		}
 	case *pb.StepBackup_Succeed:
 		digest := sha256.Sum256(b.Root)
 		job.Digest, b.Phase, b.Root = digest[:], pb.BackupRecord_IDLE, nil
@@ -140,7 +142,9 @@ func (c *Catalog) stepBackup(cmd *pb.StepBackup) error {
 	case *pb.StepBackup_NextFolder:
 		c.addPoint(job, step.NextFolder)
 	case *pb.StepBackup_Fail:
-		b.Failure = step.Fail
+		if b.Failure = step.Fail; b.Standing != nil {
+			b.Standing.Baseline = 0 // the next point compares and checks everything
+		}
 		if countHeldAttempt(b); HasPoints(b) {
 			c.awaitNextPoint(job, c.now)
 		} else {

@@ -1,12 +1,39 @@
 package catalog
 
 import (
+	"cmp"
 	"crypto/sha256"
 
 	"github.com/longshore-db/longshore/internal/pb"
 )
 
 // A standing backup takes the steps of any other for each of its points, and then returns to IDLE.
+
+// baselineVersion is the cluster version from which nodes note the keys that are written after a point.
+const baselineVersion = 6
+
+// BaselineCuts returns the cuts after which nodes must note the written keys: those of standing backups' newest and next points.
+func (c *Catalog) BaselineCuts() (cuts []uint64) {
+	for _, job := range c.backups {
+		if b := job.Backup; b.Standing != nil && job.State == pb.JobRecord_RUNNING {
+			if b.Standing.Baseline != 0 {
+				cuts = append(cuts, b.Standing.Baseline)
+			}
+			if b.Phase != pb.BackupRecord_IDLE {
+				cuts = append(cuts, b.Cut)
+			}
+		}
+	}
+	return cuts
+}
+
+// noteChecks records what a point has compared, and what it has found thereby.
+func (c *Catalog) noteChecks(s *pb.Standing, commit *pb.StepBackup_Commit) {
+	s.ShardsCompared, s.Audit = commit.ShardsCompared, cmp.Or(commit.Audit, s.Audit)
+	if commit.MissedShard != 0 {
+		s.MissedShard, s.MissedMs = commit.MissedShard, c.now
+	}
+}
 
 // HasPoints reports whether a standing backup has added its first point. From then on it outlasts every failure.
 func HasPoints(b *pb.BackupRecord) bool { return b.Standing.GetPoints() > 0 }
@@ -16,7 +43,10 @@ func (c *Catalog) addPoint(job *pb.JobRecord, nextFolder string) {
 	b, s, digest := job.Backup, job.Backup.Standing, sha256.Sum256(job.Backup.Root)
 	s.Points, s.Newest = s.Points+1, &pb.AddedPoint{
 		Id: job.Point, TimeMs: job.PlannedMs, Digest: digest[:], Tables: job.Tables, Files: job.Files, Bytes: job.Bytes,
-		AddedBytes: b.AddedBytes, ShardsRead: job.Shards, HeldSeconds: s.HeldSeconds, CutRevision: b.CutRevision,
+		AddedBytes: b.AddedBytes, ShardsRead: job.Shards, HeldSeconds: s.HeldSeconds, CutRevision: b.CutRevision, ShardsCompared: s.ShardsCompared,
+	}
+	if c.header.Version >= baselineVersion {
+		s.Baseline = b.Cut
 	}
 	if b.Parent == "" && c.header.Version >= cutOrderVersion {
 		s.Full = s.Newest

@@ -27,7 +27,21 @@ var jobChecks = []check{{
 	title: "Jobs that make no progress",
 	next:  "Fix what is named here or by `longshore job show ID`, and the job goes on by itself.",
 	find:  stalledJobs,
+}, {
+	kind:  "point_missed_change",
+	title: "Standing backups whose earlier points lack a change",
+	next:  "Points from then on have it. Run `longshore verify` to see whether replicas differ, and report this as a bug. It is shown for a week, or until the job is cancelled.",
+	find:  missedChanges,
 }}
+
+func missedChanges(f Facts) (subjects []subject) {
+	for _, job := range f.Jobs {
+		if job.MissedChange != "" {
+			subjects = append(subjects, subject{job.Id, job.MissedChange})
+		}
+	}
+	return subjects
+}
 
 // pausedJobs leaves out those that only wait their turn. Whatever holds up the jobs ahead is a problem of theirs.
 func pausedJobs(f Facts) []subject {

@@ -118,6 +118,9 @@ func TableBatches(job *pb.JobRecord, tables []backup.Table, contents map[string]
 					Name: job.Request.Prefix + t.Name, Keys: t.Keys, Bytes: t.Bytes, Checksum: t.Checksum,
 					StoredBytes: t.StoredBytes, FirstFile: t.FirstFile, Files: t.Files, Content: contents[t.Name],
 				})
+				if t.Slices.Count > 0 {
+					add.Tables[len(add.Tables)-1].SlicedAs = t.Name
+				}
 			}
 			position += int64(len(chunk))
 			if !yield(&pb.Command{Kind: &pb.Command_AddTables{AddTables: add}}) {

@@ -63,6 +63,7 @@ func addPoints(add adder, even, storeBound Scenario) {
 	add("layers/backup", "a point after 1% of the keys of even have changed", s,
 		atMost(addedOverChanged, 1.2), atMost(storeCopies, 0.1), atMost(fullPointCPUPerGB, 3))
 	addStanding(add)
+	addScattered(add)
 	s = with(uncapped, (*run).restoreEncrypted)
 	s.Encrypted = true
 	add("encrypted", "large files with no caps, encrypted and plain in turn", s, atMost(secondsOverPlain, 1.05), atMost(cpuOverPlain, 1.05))
@@ -142,24 +143,32 @@ func pairAt(d *gen.Dataset) (func(position int64) (table int, n int64), int64) {
 	}, starts[d.Tables]
 }
 
-// change writes to a share of the keys, chosen uniformly: eight in ten are updates, one is an insert and one a deletion.
-func (r *run) change(share float64, random *rand.Rand) error {
+// changer returns a function that makes a write to the pair at a position: eight in ten are updates, one is an insert and one a deletion.
+func (r *run) changer(random *rand.Rand) func(position int64) func(context.Context) error {
 	d := r.backup.Dataset
-	locate, pairs := pairAt(d)
-	writes, ctx := errgroup.WithContext(r.ctx)
-	writes.SetLimit(parallelWrites)
-	for range int(share * float64(pairs)) {
-		t, n := locate(random.Int64N(pairs))
+	locate, _ := pairAt(d)
+	return func(position int64) func(context.Context) error {
+		t, n := locate(position)
 		key, _ := d.Pair(t, n)
 		_, value := d.Pair(t, random.Int64())
 		switch random.IntN(10) {
 		case 0:
-			writes.Go(func() error { return r.Client.Delete(ctx, d.TableName(t), key) })
+			return func(ctx context.Context) error { return r.Client.Delete(ctx, d.TableName(t), key) }
 		case 1:
-			writes.Go(func() error { return r.Client.Put(ctx, d.TableName(t), append(key, '+'), value) })
-		default:
-			writes.Go(func() error { return r.Client.Put(ctx, d.TableName(t), key, value) })
+			key = append(key, '+')
 		}
+		return func(ctx context.Context) error { return r.Client.Put(ctx, d.TableName(t), key, value) }
+	}
+}
+
+// change writes to a share of the keys, chosen uniformly.
+func (r *run) change(share float64, random *rand.Rand) error {
+	_, pairs := pairAt(r.backup.Dataset)
+	writes, ctx := errgroup.WithContext(r.ctx)
+	writes.SetLimit(parallelWrites)
+	for i, next := 0, r.changer(random); i < int(share*float64(pairs)); i++ {
+		write := next(random.Int64N(pairs))
+		writes.Go(func() error { return write(ctx) })
 	}
 	return writes.Wait()
 }
@@ -182,10 +191,14 @@ func (r *run) addLayer(*api.RestoreRequest) error {
 	return err
 }
 
-// restoreLayers times a restore of the last of 100 points.
+// restoreLayers times a restore of the last of 100 points, which a standing backup adds when it is asked to.
 func (r *run) restoreLayers(request *api.RestoreRequest) error {
 	const points, share = 100, 0.1
 	err := r.beginRepository()
+	var standing *api.Job
+	if err == nil {
+		standing, err = r.standBy(365 * 24 * time.Hour)
+	}
 	r.options.Logf("Changing the tables and adding %d points, untimed.", points)
 	var last *api.Job
 	var added int64
@@ -195,11 +208,11 @@ func (r *run) restoreLayers(request *api.RestoreRequest) error {
 			added += last.GetAddedBytes()
 		}
 	}
-	if err != nil {
+	if err = cmp.Or(err, r.cancelJob(standing.GetId())); err != nil {
 		return err
 	}
 	r.set(addedOverChanged, float64(added)/(share*float64(r.Bytes)))
-	r.set("last_point_seconds", last.Seconds)
+	r.set(lastPointSeconds, last.Seconds)
 	if r.Bytes = last.Bytes; r.FloorSeconds != nil {
 		*r.FloorSeconds = r.scenario.Floor(r.Bytes).Seconds()
 	}

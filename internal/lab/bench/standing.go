@@ -102,7 +102,7 @@ func (r *run) addPointsEveryMinute() error {
 	}
 	r.set("coordinator_cpu_seconds_a_minute", between(usage, r.readUsage(), r.Cluster.Coordinators()).mostCPU/2)
 	r.set("point_added_mb", float64(job.AddedBytes)/mb)
-	if _, err := r.Admin.ControlJob(r.ctx, &api.ControlJobRequest{Id: job.Id, Action: api.ControlJobRequest_ACTION_CANCEL}); err != nil {
+	if err := r.cancelJob(job.Id); err != nil {
 		return err
 	}
 	after := c.rateDuring(func() { parallel.Sleep(r.ctx, alone) })
@@ -128,30 +128,18 @@ func (r *run) restartLeadingCoordinator() error {
 
 // awaitPoint returns a standing job once it has one more point, and records the worst figures of its points.
 func (c *counting) awaitPoint(last *api.Job, err error) (*api.Job, error) {
-	ctx, cancel := context.WithTimeout(c.ctx, timeoutBase+time.Minute)
-	defer cancel()
-	job := last
-	for err == nil && job.Points == last.Points {
-		if parallel.Sleep(ctx, pollInterval); job.Ended() {
-			return job, fmt.Errorf("the standing backup has ended: %s", describe(job))
-		}
-		phase := job.Phase
-		if job, err = c.Admin.GetJob(ctx, &api.GetJobRequest{Id: last.Id}); err == nil && job.Points == 0 && job.Phase != phase {
-			c.options.Logf("The first point is in its %s phase after %.1f s.", job.Phase, job.Seconds)
-		}
-	}
+	job, err := c.nextPoint(last, err)
 	if err != nil {
 		return job, err
 	}
 	age := time.Since(time.UnixMilli(job.AsOfUnixMs)).Seconds()
 	c.options.Logf("Point %d read %d shards, held writes for %.3f s, and was stored after %.1f s.", job.Points, job.ShardsRead, job.HeldSeconds, age)
-	worst := func(figure string, value float64) { c.set(figure, max(c.Figures[figure], value)) }
-	if worst(heldSeconds, job.HeldSeconds); job.Points > 1 {
-		worst("point_seconds", age)
-		worst(readOverWritten, float64(job.ShardsRead)/float64(len(c.numbers)))
+	if c.setWorst(heldSeconds, job.HeldSeconds); job.Points > 1 {
+		c.setWorst(pointSeconds, age)
+		c.setWorst(readOverWritten, float64(job.ShardsRead)/float64(len(c.numbers)))
 	}
 	if job.Points > 2 {
-		worst(pointAge, time.Since(time.UnixMilli(last.AsOfUnixMs)).Seconds())
+		c.setWorst(pointAge, time.Since(time.UnixMilli(last.AsOfUnixMs)).Seconds())
 	}
 	return job, nil
 }
@@ -188,5 +176,5 @@ func (c *counting) check(point string, least []int64) error {
 			return fmt.Errorf("point %s lacks the writes up to %d of table %s", point, least[i], c.table(i))
 		}
 	}
-	return b.Files(c.ctx, tables, func(int, backup.File) error { return nil })
+	return b.InUse(c.ctx, tables, func(backup.Extent) error { return nil })
 }

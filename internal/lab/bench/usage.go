@@ -24,6 +24,8 @@ type cost struct {
 	cpu     float64 // seconds
 	peak    uint64  // resident bytes
 	written uint64  // to disk
+	// These count all reads, also of sockets and of the page cache.
+	readCalls, readBytes uint64
 }
 
 func readCost(pid int) (c cost, ok bool) {
@@ -34,7 +36,7 @@ func readCost(pid int) (c cost, ok bool) {
 	stat, statErr := p.Stat()
 	status, statusErr := p.NewStatus()
 	io, _ := p.IO() // not every kernel counts it
-	return cost{stat.CPUTime(), status.VmHWM, io.WriteBytes}, statErr == nil && statusErr == nil
+	return cost{stat.CPUTime(), status.VmHWM, io.WriteBytes, io.SyscR, io.RChar}, statErr == nil && statusErr == nil
 }
 
 // usage remembers the last cost read of each process, so that a killed one still counts.

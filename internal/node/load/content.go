@@ -13,8 +13,9 @@ import (
 type content struct {
 	epoch   uint64
 	tables  []table // in id order
-	entries []entry // the data files in key order, and then their change lists
+	entries []entry // the data files in key order, then their change lists, and then the slices
 	lists   int     // how many of the entries are change lists
+	slices  []entry // in the order of pb.TableFiles
 	key     backup.ObjectKey
 	size    int64
 	bounds  int64 // the bytes of the entries' first and last keys
@@ -22,9 +23,10 @@ type content struct {
 }
 
 type table struct {
-	id         uint64
-	expected   backup.Totals
-	first, end int // its entries
+	id uint64
+	// expected includes sliced, which is the sum of its slices. That counts their changes outside the shard too.
+	expected, sliced backup.Totals
+	first, end       int // its entries
 }
 
 type entry struct {
@@ -32,6 +34,7 @@ type entry struct {
 	table uint64
 	// For a change list: the position of its data file among the entries, and its own among that file's lists, from 1.
 	owner, list int
+	slice       *pb.Slice // if it is one
 }
 
 func (c *content) add(part *pb.ManifestPart) error {
@@ -55,6 +58,14 @@ func (c *content) add(part *pb.ManifestPart) error {
 			c.size += f.Size
 			c.bounds += int64(len(f.FirstKey) + len(f.LastKey))
 		}
+		for _, s := range t.Slices {
+			if s.File.GetSize() <= 0 || len(s.File.Sha256) != sha256.Size {
+				return fmt.Errorf("a slice in %s has no size or no hash", s.File.GetName())
+			}
+			c.slices = append(c.slices, entry{File: s.File, table: t.Id, slice: s})
+			c.size += s.File.Size
+			last.sliced.Add(s.Delta.Plain())
+		}
 		last.end = len(c.entries)
 	}
 	return nil
@@ -63,6 +74,10 @@ func (c *content) add(part *pb.ManifestPart) error {
 // complete follows the last add, and returns c.
 func (c *content) complete() *content {
 	c.addLists()
+	c.entries = append(c.entries, c.slices...)
+	for i := range c.tables {
+		c.tables[i].expected.Add(c.tables[i].sliced)
+	}
 	c.digest = c.sum()
 	return c
 }

@@ -22,8 +22,10 @@ type record struct {
 	Span                  keys.Span
 	Stored                int64
 	Rewritten             int64 `json:",omitempty"` // the stored bytes, if the files were rewritten
-	Digest                []byte
-	ReadBack              *backup.Totals // nil if this replica has not read back
+	// Outside is what the shard's slices add to their table's totals beyond the span.
+	Outside  backup.Totals `json:",omitzero"`
+	Digest   []byte
+	ReadBack *backup.Totals // nil if this replica has not read back
 }
 
 func recordKey(shard, replica uint64) []byte {

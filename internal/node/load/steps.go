@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/longshore-db/longshore/api"
+	"github.com/longshore-db/longshore/backup"
 	"github.com/longshore-db/longshore/internal/base/parallel"
 	"github.com/longshore-db/longshore/internal/pb"
 	"github.com/longshore-db/longshore/internal/storage/engine"
@@ -66,7 +67,10 @@ func (l *Loader) start(r *replica, listed <-chan *content) context.Context {
 // load makes one attempt to take a listed replica to its report.
 func (l *Loader) load(ctx context.Context, r *replica, o order, c *content) error {
 	rewritten := o.rewrites(c)
-	if r.record == nil || !bytes.Equal(r.record.Digest, c.digest) {
+	var outside backup.Totals
+	if r.record != nil && bytes.Equal(r.record.Digest, c.digest) {
+		outside = r.record.Outside
+	} else {
 		if err := l.unload(r); err != nil {
 			return err
 		}
@@ -88,7 +92,7 @@ func (l *Loader) load(ctx context.Context, r *replica, o order, c *content) erro
 		if err := l.attach(ctx, r, o, d); err != nil {
 			return l.handleVerifyFailure(ctx, r, err)
 		}
-		if err := l.applyChanges(ctx, r.lease, d); err != nil {
+		if outside, err = l.applyChanges(ctx, r.lease, d); err != nil {
 			if errors.Is(err, errLocalCopy) {
 				l.discard(r)
 			}
@@ -99,12 +103,12 @@ func (l *Loader) load(ctx context.Context, r *replica, o order, c *content) erro
 	if err := l.resupply(ctx, r, o, c); err != nil {
 		return err
 	}
-	rec := &record{Shard: r.shardID, Replica: r.id, Epoch: c.epoch, Span: r.span, Stored: c.size, Digest: c.digest}
+	rec := &record{Shard: r.shardID, Replica: r.id, Epoch: c.epoch, Span: r.span, Stored: c.size, Digest: c.digest, Outside: outside}
 	var reads bool
 	// No SHA-256 covers a rewritten file, so each replica reads its own back.
 	l.locked(func() { reads = r.active() && (r.readsBack() || rewritten) })
 	if reads {
-		totals, err := l.readBack(ctx, r.lease, c, c.readsBackByFile(o))
+		totals, err := l.readBack(ctx, r.lease, c, outside, c.readsBackByFile(o))
 		if err != nil {
 			return l.handleVerifyFailure(ctx, r, err)
 		}
@@ -149,7 +153,7 @@ func (l *Loader) attach(ctx context.Context, r *replica, o order, d *download) e
 		return err
 	}
 	l.locked(func() { r.lease, r.span = lease, span })
-	if len(d.files) == 0 {
+	if len(d.dataFiles()) == 0 {
 		return nil
 	}
 	files := make([]engine.File, len(d.dataFiles()))

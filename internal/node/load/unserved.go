@@ -58,7 +58,7 @@ func (j *job) unserved(now time.Time) (files []*pb.UnservedFile) {
 				Shard: d.replica.shardID, Table: f.table, Index: int64(position - d.tables[i].first), List: int64(f.list),
 				From: stuck.last.from, To: stuck.last.to, WrongHash: whole,
 			})
-			if len(files) == maxUnserved {
+			if files[len(files)-1].Slice = f.slice.GetFile(); len(files) == maxUnserved {
 				return files
 			}
 		}

@@ -34,11 +34,12 @@ func (m mismatch) Error() string { return m[0].Reason }
 // readsBackByFile reports whether a read-back checks each file's totals too. No shard is sealed without
 // one, so every replica may then keep those totals for later backups.
 func (c *content) readsBackByFile(o order) bool {
-	return c.lists == 0 && len(c.entries) > 0 && c.entries[0].Totals != nil && !o.rewrites(c)
+	return c.lists+len(c.slices) == 0 && len(c.entries) > 0 && c.entries[0].Totals != nil && !o.rewrites(c)
 }
 
 // readBack sums the whole span through the engine, and compares each table with the backup's totals.
-func (l *Loader) readBack(ctx context.Context, lease *engine.Lease, c *content, byFile bool) (sum backup.Totals, err error) {
+// outside is from [Loader.applyChanges].
+func (l *Loader) readBack(ctx context.Context, lease *engine.Lease, c *content, outside backup.Totals, byFile bool) (sum backup.Totals, err error) {
 	l.locked(func() { l.unread += c.size })
 	defer l.locked(func() { l.unread -= c.size; l.poke() })
 	if c.size >= l.longReadBack {
@@ -57,7 +58,7 @@ func (l *Loader) readBack(ctx context.Context, lease *engine.Lease, c *content, 
 	}
 	var wrong mismatch
 	for _, t := range c.tables {
-		if found[t.id] != t.expected {
+		if t.expected.Subtract(outside); found[t.id] != t.expected {
 			wrong = append(wrong, &pb.Damage{Table: t.id, Reason: c.describeMismatch(t, found[t.id])})
 		} else if byFile {
 			wrong = append(wrong, c.firstWrongFile(t, ranges)...)
@@ -139,6 +140,9 @@ func (c *content) describeMismatch(t table, found backup.Totals) string {
 	for _, e := range c.entries[t.first:t.end] {
 		names = append(names, e.Name)
 	}
+	if t.sliced != (backup.Totals{}) {
+		names = append([]string{"the table's slices"}, names...)
+	}
 	return fmt.Sprintf("reading back %s gives %d keys, %d bytes and checksum %016x, and the manifest says %d, %d and %016x",
 		abridge(names, ", "), found.Keys, found.Bytes, found.Checksum, t.expected.Keys, t.expected.Bytes, t.expected.Checksum)
 }
@@ -207,7 +211,7 @@ func (d *download) plain(ctx context.Context, t table) bool {
 // inspectTable says what is wrong with those of a table's files that are checked or damaged, if anything.
 func (d *download) inspectTable(ctx context.Context, t table) (string, error) {
 	reasons := d.listDamage(t)
-	t.expected = d.baseTotals(t)
+	t.expected, t.sliced = d.baseTotals(t), backup.Totals{}
 	var totals backup.Totals
 	whole := true
 	for i := t.first; i < t.end && ctx.Err() == nil; i++ {

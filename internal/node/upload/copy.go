@@ -15,7 +15,6 @@ import (
 
 	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/backup"
-	"github.com/longshore-db/longshore/internal/base/keys"
 	"github.com/longshore-db/longshore/internal/pace/budget"
 	"github.com/longshore-db/longshore/internal/pb"
 	"github.com/longshore-db/longshore/internal/storage/increment"
@@ -38,55 +37,94 @@ type copyStream = grpc.BidiStreamingServer[pb.CopyRequest, pb.CopyResponse]
 
 func lost(why string) error { return api.Errorf(api.Reason_REASON_WRONG_NODE, "%s", why) }
 
+// A place is one table's part of a piece. Outside a batch, the piece is given as 0.
+type place struct {
+	piece int64
+	table uint64
+}
+
+// entries is what the parent point has in one place.
+type entries struct {
+	files  []backup.File
+	slices []backup.Slice
+}
+
 // Copy implements pb.BackupsServer.
 func (s *Server) Copy(stream copyStream) error {
 	first, earlier, err := receiveOrder(stream)
 	if err != nil {
 		return err
 	}
-	s.mu.Lock()
-	c := s.cuts[first.Order.GetCut()]
-	if c == nil || c.ctx.Err() != nil || c.pieces[first.Order.Piece] == nil {
-		s.mu.Unlock()
+	c, pieces := s.use(first.Order)
+	if c == nil {
 		return lost("the node does not have the cut")
 	}
-	p := c.pieces[first.Order.Piece]
-	copied, tables := p.copied, p.tables
-	c.users.Add(1)
-	s.mu.Unlock()
 	defer c.users.Done()
-
-	if !copied {
-		if tables, err = s.copy(c, p, first, earlier, stream); err != nil {
+	result := new(pb.CopyResponse)
+	if first.Order.Batch != nil {
+		err = s.copy(c, first, stream, func(ctx context.Context, m *fileMaker) (err error) {
+			result.Tables, result.Unknown, err = m.writeBatch(ctx, pieces, earlier)
 			return err
-		}
-		s.mu.Lock()
-		p.copied, p.tables = true, tables
-		s.mu.Unlock()
+		})
+	} else {
+		result.Tables, err = s.copyPiece(c, pieces[0].piece, first, earlier, stream)
 	}
-	return sendTables(stream, tables)
+	if err != nil {
+		return err
+	}
+	return sendResult(stream, result)
 }
 
-// receiveOrder returns the first message that has no entries, and the entries before it, by table.
-func receiveOrder(stream copyStream) (*pb.CopyRequest, map[uint64][]backup.File, error) {
-	earlier := map[uint64][]backup.File{}
+// use returns an order's cut, with one more user, and its pieces. It returns nil if the node lacks any of them.
+func (s *Server) use(order *pb.CopyOrder) (_ *cut, pieces []keyedPiece) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	c, numbers := s.cuts[order.GetCut()], []int64{order.GetPiece()}
+	if c == nil || c.ctx.Err() != nil {
+		return nil, nil
+	} else if order.Batch != nil {
+		numbers = order.Batch.Pieces
+	}
+	for _, number := range numbers {
+		p := c.pieces[number]
+		if p == nil {
+			return nil, nil
+		}
+		pieces = append(pieces, keyedPiece{p, s.baseline(order.Batch.GetParent(), p.Shard)})
+	}
+	c.users.Add(1)
+	return c, pieces
+}
+
+// receiveOrder returns the first message that has no entries, and the entries before it.
+func receiveOrder(stream copyStream) (*pb.CopyRequest, map[place]entries, error) {
+	earlier := map[place]entries{}
 	for {
 		request, err := stream.Recv()
 		if len(request.GetEarlier()) == 0 {
 			return request, earlier, err
 		}
 		for _, t := range request.Earlier {
+			e := earlier[place{t.Piece, t.Id}]
 			for _, f := range t.Files {
-				earlier[t.Id] = append(earlier[t.Id], repository.Entry(f))
+				e.files = append(e.files, repository.Entry(f))
 			}
+			for _, s := range t.Slices {
+				e.slices = append(e.slices, repository.SliceOf(s))
+			}
+			earlier[place{t.Piece, t.Id}] = e
 		}
 	}
 }
 
-func (s *Server) copy(c *cut, p *piece, first *pb.CopyRequest, earlier map[uint64][]backup.File, stream copyStream) ([]*pb.CopiedTable, error) {
-	ctx, cancel := context.WithCancel(stream.Context())
-	defer cancel()
-	defer context.AfterFunc(c.ctx, cancel)()
+// copyPiece stores one piece, unless the node has done so.
+func (s *Server) copyPiece(c *cut, p *piece, first *pb.CopyRequest, earlier map[place]entries, stream copyStream) ([]*pb.CopiedTable, error) {
+	s.mu.Lock()
+	copied, kept := p.copied, p.tables
+	s.mu.Unlock()
+	if copied {
+		return kept, nil
+	}
 	select {
 	case <-p.pin.settled:
 	case <-time.After(markTimeout):
@@ -95,9 +133,28 @@ func (s *Server) copy(c *cut, p *piece, first *pb.CopyRequest, earlier map[uint6
 	if p.pin.view == nil {
 		return nil, lost("the replica missed the cut")
 	}
+	var tables []*pb.CopiedTable
+	err := s.copy(c, first, stream, func(ctx context.Context, m *fileMaker) (err error) {
+		tables, err = m.writeFiles(ctx, p.pin.view, p.Piece, earlier)
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	p.copied, p.tables = true, tables
+	return tables, nil
+}
+
+// copy calls write, and reports on it meanwhile. After an error, write may still be running.
+func (s *Server) copy(c *cut, first *pb.CopyRequest, stream copyStream, write func(context.Context, *fileMaker) error) error {
+	ctx, cancel := context.WithCancel(stream.Context())
+	defer cancel()
+	defer context.AfterFunc(c.ctx, cancel)()
 	remounts := c.remounts()
 	if c.hung.Load() > 0 && c.hungOn.Load() == remounts { // another would only take more memory, and keep its piece from a node that is well
-		return nil, errHung
+		return errHung
 	}
 	var limit budget.Limit
 	limit.Set(first.RateLimit, first.Paused)
@@ -109,17 +166,13 @@ func (s *Server) copy(c *cut, p *piece, first *pb.CopyRequest, earlier map[uint6
 
 	meter := &meter{pulse: &pulse{}, cut: c}
 	maker := &fileMaker{
-		order: first.Order, earlier: earlier, store: objstore.Retrying(meter).Sharing(&c.uploadTimeout),
+		order: first.Order, store: objstore.Retrying(meter).Sharing(&c.uploadTimeout),
 		window: newWindow(max(first.Order.FileSize, increment.BundleSize), int(c.width.Load())),
 		kept:   func(n int64) { meter.kept.Add(n) },
 		pace: func(ctx context.Context, n int) error {
 			return meter.pulse.during(func() error { return cmp.Or(limit.Wait(ctx, int64(n)), s.config.Link.Wait(ctx, int64(n))) })
 		},
 	}
-	if since := first.Order.Since; since != nil {
-		maker.unwritten = s.config.Writes.unwritten(since, keys.Span{Start: p.Start, End: p.End})
-	}
-	var tables []*pb.CopiedTable
 	var err error
 	written := make(chan struct{})
 	c.users.Add(1)
@@ -128,7 +181,7 @@ func (s *Server) copy(c *cut, p *piece, first *pb.CopyRequest, earlier map[uint6
 		defer close(written)
 		defer maker.read()
 		if meter.Store, err = s.open(c, first.Order); err == nil {
-			tables, err = maker.writeFiles(ctx, p.pin.view, p.Piece)
+			err = write(ctx, maker)
 			c.width.Store(int64(maker.window.width))
 		}
 	})
@@ -150,14 +203,14 @@ func (s *Server) copy(c *cut, p *piece, first *pb.CopyRequest, earlier map[uint6
 					c.maxSilence.Store(2 * maxSilence) // the call has returned, so the store may only be slow
 					c.hung.Add(-1)
 				}()
-				return nil, errHung
+				return errHung
 			}
 		case <-written:
 			_ = stream.Send(meter.report())
 			if errors.Is(err, errUnreadable) && ctx.Err() == nil {
-				return nil, lost(err.Error())
+				return lost(err.Error())
 			}
-			return tables, err
+			return err
 		}
 	}
 }
@@ -184,24 +237,27 @@ func (c *cut) remounts() int64 {
 	return 0
 }
 
-// sendTables sends a piece's result in messages of bounded size.
-func sendTables(stream copyStream, tables []*pb.CopiedTable) error {
+// sendResult sends a copy's result in messages of bounded size.
+func sendResult(stream copyStream, result *pb.CopyResponse) error {
 	response, size := &pb.CopyResponse{}, 0
-	for _, table := range tables {
-		part := &pb.CopiedTable{Id: table.Id, Totals: table.Totals}
-		response.Tables = append(response.Tables, part)
-		for _, file := range table.Files {
-			if size > messageBytes {
+	for _, table := range result.Tables {
+		part := &pb.CopiedTable{Id: table.Id, Piece: table.Piece, Totals: table.Totals, Slices: table.Slices, Folded: table.Folded}
+		for left := table.Files; ; part = (&pb.CopiedTable{Id: table.Id, Piece: table.Piece}) {
+			for size += proto.Size(part); len(left) > 0 && size <= messageBytes; left = left[1:] {
+				part.Files, size = append(part.Files, left[0]), size+proto.Size(left[0])
+			}
+			if response.Tables = append(response.Tables, part); size > messageBytes {
 				if err := stream.Send(response); err != nil {
 					return err
 				}
-				part = &pb.CopiedTable{Id: table.Id}
-				response, size = &pb.CopyResponse{Tables: []*pb.CopiedTable{part}}, 0
+				response, size = &pb.CopyResponse{}, 0
 			}
-			part.Files, size = append(part.Files, file), size+proto.Size(file)
+			if len(left) == 0 {
+				break
+			}
 		}
 	}
-	response.Done = true
+	response.Done, response.Unknown = true, result.Unknown
 	return stream.Send(response)
 }
 

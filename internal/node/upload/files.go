@@ -31,59 +31,74 @@ var errUnreadable = errors.New("the replica's pairs cannot be read")
 // maxUnchangedFile bounds the memory for a restored file that is stored as it is.
 const maxUnchangedFile = 128 << 20
 
-// A fileMaker turns one piece's pairs into stored files.
+// A fileMaker turns pairs into stored files, for one order.
 type fileMaker struct {
-	order   *pb.CopyOrder
-	earlier map[uint64][]backup.File // the parent point's entries, by table
-	store   objstore.RetryingStore
-	pace    func(ctx context.Context, n int) error // returns once n more bytes may be written
-	window  *window
-	kept    func(n int64)
-	read    func() // called once the view is no longer needed, though uploads may still hang
-	// unwritten, if set, tells the ranges of cluster keys that are as in earlier.
-	unwritten func(first, last []byte) bool
+	order  *pb.CopyOrder
+	store  objstore.RetryingStore
+	pace   func(ctx context.Context, n int) error // returns once n more bytes may be written
+	window *window
+	kept   func(n int64)
+	read   func() // called once the view is no longer needed, though uploads may still hang
 }
 
-// writeFiles stores a piece, and returns the entries of its tables that have pairs. It fails with the code
+// writeFiles stores a piece, and returns the entries of its tables that have pairs.
+func (m *fileMaker) writeFiles(ctx context.Context, from *engine.View, p *pb.Piece, earlier map[place]entries) (tables []*pb.CopiedTable, err error) {
+	work := make([]increment.Table, len(p.Tables))
+	err = m.write(ctx, func(ctx context.Context, w *increment.Writer) error {
+		source := sourceOf(ctx, from, p)
+		for i, t := range p.Tables {
+			work[i] = increment.Table{Source: source(t.Id), Earlier: earlier[place{table: t.Id}].files}
+		}
+		return w.Write(ctx, work)
+	})
+	for i := range work {
+		if work[i].Totals.Keys > 0 {
+			tables = append(tables, describe(&pb.CopiedTable{Id: p.Tables[i].Id}, &work[i]))
+		}
+	}
+	return tables, err
+}
+
+// write calls use with a writer, and returns once all that it has made is stored. It fails with the code
 // OutOfRange at a pair that no backup can hold.
-func (m *fileMaker) writeFiles(ctx context.Context, from *engine.View, p *pb.Piece) (tables []*pb.CopiedTable, err error) {
+func (m *fileMaker) write(ctx context.Context, use func(context.Context, *increment.Writer) error) error {
 	uploads, ctx := errgroup.WithContext(ctx)
 	w := &increment.Writer{
-		ID: m.order.Id, FileSize: m.order.FileSize, Point: m.order.Point, Digests: m.order.Digests,
+		ID: m.order.Id, FileSize: m.order.FileSize, Point: m.order.Point,
 		Reader: backup.DataReader{Source: m.store, Key: m.order.Key},
 		Kept:   m.kept,
 		Pace:   func(n int) error { return m.pace(ctx, n) },
 		Store:  func(name string, data, sha256 []byte) error { return m.upload(ctx, uploads, name, data, sha256) },
 	}
-	unchanged := sync.OnceValue(func() []engine.UnchangedFile { return from.UnchangedFiles(ctx) })
-	work := make([]increment.Table, len(p.Tables))
-	for i, t := range p.Tables {
-		span := keys.TableSpan(t.Id).Intersect(keys.Span{Start: p.Start, End: p.End})
-		work[i] = increment.Table{Source: tableSource{ctx, from, t.Id, span, unchanged}, Earlier: m.earlier[t.Id]}
-		if m.unwritten != nil {
-			work[i].Unwritten = func(first, last []byte) bool { return m.unwritten(keys.Encode(t.Id, first), keys.Encode(t.Id, last)) }
-		}
-	}
 	uploads.Go(func() error {
 		defer m.read()
-		return w.Write(ctx, work)
+		return use(ctx, w)
 	})
-	if err = uploads.Wait(); err != nil {
+	err := uploads.Wait()
+	if err != nil {
 		m.undo(ctx, w.Names)
 	}
 	if errors.Is(err, increment.ErrPair) {
-		return nil, status.Error(codes.OutOfRange, err.Error())
+		return status.Error(codes.OutOfRange, err.Error())
 	}
-	for i, t := range work {
-		table := &pb.CopiedTable{Id: p.Tables[i].Id, Totals: pb.TotalsOf(t.Totals)}
-		for _, f := range t.Files {
-			table.Files = append(table.Files, repository.Message(&f))
-		}
-		if t.Totals.Keys > 0 {
-			tables = append(tables, table)
-		}
+	return err
+}
+
+// describe gives result the entries and totals of a table that has been written, and returns it.
+func describe(result *pb.CopiedTable, t *increment.Table) *pb.CopiedTable {
+	result.Totals = pb.TotalsOf(t.Totals)
+	for i := range t.Files {
+		result.Files = append(result.Files, repository.Message(&t.Files[i]))
 	}
-	return tables, err
+	return result
+}
+
+// sourceOf returns a function that gives the source of each of a piece's tables.
+func sourceOf(ctx context.Context, from *engine.View, p *pb.Piece) func(table uint64) increment.Source {
+	unchanged := sync.OnceValue(func() []engine.UnchangedFile { return from.UnchangedFiles(ctx) })
+	return func(table uint64) increment.Source {
+		return tableSource{ctx, from, table, keys.TableSpan(table).Intersect(keys.Span{Start: p.Start, End: p.End}), unchanged}
+	}
 }
 
 // upload starts storing an object, once the window has room.

@@ -29,7 +29,7 @@ func TestAPairBeyondTheLimitsFailsACopyForGood(t *testing.T) {
 	defer view.Close()
 	maker := &fileMaker{order: &pb.CopyOrder{}, read: func() {}}
 	piece := &pb.Piece{Start: view.Span().Start, End: view.Span().End, Tables: []*pb.PieceTable{{Id: 1}}}
-	if _, err := maker.writeFiles(t.Context(), view, piece); status.Code(err) != codes.OutOfRange {
+	if _, err := maker.writeFiles(t.Context(), view, piece, nil); status.Code(err) != codes.OutOfRange {
 		t.Errorf("the copy ended with %v", err)
 	}
 }

@@ -131,11 +131,13 @@ func (p *pinning) dropMark() (early *Pairs) {
 	return p.early
 }
 
-// keep hands c the pairs that the shard's leader has chosen, and lets go of the others. The caller holds the Server's lock.
-func (p *pinning) keep(c *cut, marked bool) *pin {
+// keep hands c the pairs that the shard's leader has chosen, and lets go of the others. It shows their view to
+// settled under the Server's lock, which the caller holds.
+func (p *pinning) keep(c *cut, marked bool, lock sync.Locker, settled func(*engine.View)) *pin {
 	kept := &pin{settled: make(chan struct{})}
 	if !marked {
 		kept.view = p.dropMark().View
+		settled(kept.view)
 		close(kept.settled)
 		return kept
 	}
@@ -145,6 +147,9 @@ func (p *pinning) keep(c *cut, marked bool) *pin {
 		defer context.AfterFunc(c.ctx, p.stop)()
 		if pairs := p.atMark(); pairs != nil {
 			kept.view = pairs.View
+			lock.Lock()
+			defer lock.Unlock()
+			settled(kept.view)
 		}
 	})
 	return kept

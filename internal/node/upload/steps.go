@@ -14,6 +14,7 @@ import (
 	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/internal/base/keys"
 	"github.com/longshore-db/longshore/internal/pb"
+	"github.com/longshore-db/longshore/internal/storage/engine"
 )
 
 // checksAtOnce bounds the shards that a node checks at a time, so that clients' requests do not queue behind thousands.
@@ -107,7 +108,8 @@ func (t *steps) pin(first *pb.Piece, mark uint64) (_ *pinning, index uint64) {
 		return nil, 0
 	}
 	early, index := t.pinInTime(first.Shard, r)
-	if early == nil {
+	if early == nil || index == 0 { // the coordinator takes that index for no pin
+		early.Close()
 		return nil, 0
 	}
 	watch, stop := r.Watch(mark)
@@ -134,7 +136,7 @@ func (t *steps) take(ctx context.Context, request *pb.CutRequest) (_ *pb.CutResp
 	case pb.CutRequest_CHECK:
 		t.check(ctx, request.Marked, response)
 	case pb.CutRequest_KEEP:
-		err = t.keep(request.Marked)
+		err = t.keep(request, response)
 	}
 	return response, err
 }
@@ -195,15 +197,21 @@ func (t *steps) check(ctx context.Context, needsMark map[uint64]bool, response *
 	}
 }
 
-func (t *steps) keep(marked map[uint64]bool) error {
+func (t *steps) keep(request *pb.CutRequest, response *pb.CutResponse) error {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	c := t.cut
 	if c != nil && c.ctx.Err() != nil {
 		return errGivenUp
 	}
+	if request.Tracking != nil {
+		t.track(request)
+	}
 	for shard, p := range t.pins {
-		c.pins[shard] = p.keep(c, marked[shard])
+		c.pins[shard] = p.keep(c, request.Marked[shard], &t.mu, func(view *engine.View) { t.noteBaseline(p.mark, shard, view) })
+		if t.baseline(request.Tracking.GetParent(), shard).Known() {
+			response.Known = append(response.Known, shard)
+		}
 	}
 	for _, p := range t.pieces {
 		c.pieces[p.Number] = &piece{Piece: p, pin: c.pins[p.Shard]}

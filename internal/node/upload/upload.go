@@ -2,7 +2,7 @@
 // cut (steps.go, gate.go, pinning.go), and writes pieces of them to the store as sorted files
 // (copy.go, files.go) at a pace that the job's limit, the node's budgets
 // for background work and its link (window.go) allow. For a standing backup, it
-// also lists which keys have been written (written.go).
+// also lists which shards have been written (written.go), knows which of their keys (baselines.go), and stores only those (batch.go).
 //
 // Nothing here is durable. A node that restarts has lost its part of every cut,
 // and says so; the other replicas still have theirs.
@@ -11,6 +11,7 @@ package upload
 import (
 	"cmp"
 	"context"
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -50,8 +51,10 @@ type Server struct {
 	stuckPins  sync.Map       // the shards whose replicas have yet to return from a Pin that was given up
 	maxSilence int            // reports, before a copy counts as hung
 
-	mu   sync.Mutex // also guards the cuts' pins and pieces
-	cuts map[uint64]*cut
+	mu        sync.Mutex // also guards the cuts' pins and pieces
+	cuts      map[uint64]*cut
+	baselines map[uint64]*baselines // by cut
+	renewing  atomic.Bool
 }
 
 // A cut is what the node has of one attempt at a backup.
@@ -86,6 +89,20 @@ type pin struct {
 	view    *engine.View // once settled; nil if the replica missed the mark
 }
 
+// viewBy returns the view, or nil if the replica has missed the mark or has yet to reach it when ctx ends.
+func (p *pin) viewBy(ctx context.Context) *engine.View {
+	select {
+	case <-p.settled:
+	case <-ctx.Done():
+	}
+	select {
+	case <-p.settled:
+		return p.view
+	default:
+		return nil
+	}
+}
+
 type piece struct {
 	*pb.Piece
 	pin    *pin
@@ -96,7 +113,7 @@ type piece struct {
 // New returns a Server that holds no cut.
 func New(config Config) *Server {
 	config.Link = cmp.Or(config.Link, new(budget.Budget))
-	return &Server{config: config, maxSilence: hangReports, cuts: map[uint64]*cut{}}
+	return &Server{config: config, maxSilence: hangReports, cuts: map[uint64]*cut{}, baselines: map[uint64]*baselines{}}
 }
 
 // Keep forgets the cuts that the catalog, at the given revision, no longer needs. It does not block.
@@ -110,8 +127,9 @@ func (s *Server) Keep(revision uint64, needed []uint64) {
 	}
 }
 
-// Close forgets every cut, and waits until their views are closed.
+// Close forgets every cut and baseline, and waits until their views are closed.
 func (s *Server) Close() {
+	s.KeepBaselines(math.MaxUint64, nil)
 	s.mu.Lock()
 	for _, c := range s.cuts {
 		c.end()

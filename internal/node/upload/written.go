@@ -14,8 +14,6 @@ import (
 const (
 	// A log that passes maxLogged entries forgets its older half.
 	maxLogged = 1 << 17
-	// Only the newest keyedEntries say which keys of their spans were written.
-	keyedEntries = 4096
 	// maxListedBytes bounds one answer.
 	maxListedBytes = 3 << 20
 )
@@ -41,27 +39,14 @@ type Noted struct{ last atomic.Pointer[note] }
 type note struct {
 	span   *keys.Span
 	period uint64
-	keys   keySet
-	// snapshot says that the pairs came from another member.
-	snapshot bool
 }
 
-// Note must be called before a replica writes the pair with a key, or with nil any pair in span. span must never change.
-func (l *WriteLog) Note(noted *Noted, span *keys.Span, key []byte) {
-	last := noted.last.Load()
-	if last == nil || last.span != span || last.period != l.period.Load() {
-		last = l.add(&note{span: span})
-		noted.last.Store(last)
+// Note must be called before a replica writes any pair in span, which must never change. A snapshot needs no note,
+// since each write in it is in the log of the member that first applied it.
+func (l *WriteLog) Note(noted *Noted, span *keys.Span) {
+	if last := noted.last.Load(); last == nil || last.span != span || last.period != l.period.Load() {
+		noted.last.Store(l.add(&note{span: span}))
 	}
-	if last.period > 0 { // nobody can ask about the time before the first position
-		last.keys.add(key)
-	}
-}
-
-// NoteSnapshot must be called before a replica installs a snapshot. Any of this node's pairs in span may then change.
-// But the span is not listed as written, since each write in the snapshot is in the log of the member that first applied it.
-func (l *WriteLog) NoteSnapshot(span *keys.Span) {
-	l.add(&note{span: span, snapshot: true}).keys.add(nil)
 }
 
 func (l *WriteLog) add(n *note) *note {
@@ -69,9 +54,6 @@ func (l *WriteLog) add(n *note) *note {
 	defer l.mu.Unlock()
 	if len(l.entries) == maxLogged {
 		l.entries, l.forgotten = slices.Delete(l.entries, 0, maxLogged/2), l.forgotten+maxLogged/2
-	}
-	if old := len(l.entries) - keyedEntries; old >= 0 {
-		l.entries[old].keys.add(nil)
 	}
 	n.period = l.period.Load()
 	l.entries = append(l.entries, n)
@@ -84,21 +66,6 @@ func (l *WriteLog) from(p *pb.WritePosition) ([]*note, bool) {
 		return nil, false
 	}
 	return l.entries[p.Entries-l.forgotten:], true
-}
-
-// unwritten returns a test of whether no key from first to last, within span, has been written since a position that
-// Written has returned. It returns nil if it cannot tell.
-func (l *WriteLog) unwritten(since *pb.WritePosition, span keys.Span) func(first, last []byte) bool {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	entries, known := l.from(since)
-	if !known {
-		return nil
-	}
-	entries = slices.DeleteFunc(slices.Clone(entries), func(n *note) bool { return !n.span.Overlaps(span) })
-	return func(first, last []byte) bool {
-		return !slices.ContainsFunc(entries, func(n *note) bool { return n.keys.mayHave(first, last) })
-	}
 }
 
 // since lists the spans that were noted from a position on. If it begins a period, every later write is noted
@@ -120,7 +87,7 @@ func (l *WriteLog) since(from *pb.WritePosition, beginPeriod bool) *pb.WrittenSp
 	listed, size := map[[2]string]bool{}, 0
 	for _, n := range entries {
 		span := n.span
-		if name := [2]string{string(span.Start), string(span.End)}; !n.snapshot && !listed[name] {
+		if name := [2]string{string(span.Start), string(span.End)}; !listed[name] {
 			listed[name], written.Bounds = true, append(written.Bounds, span.Start, span.End)
 			if size += len(span.Start) + len(span.End); size > maxListedBytes {
 				return &pb.WrittenSpans{End: written.End}

@@ -71,8 +71,9 @@ type Manifest struct {
 	// Only is the request's.
 	Only map[string][]byte
 
-	spool *spool
-	key   *backup.Key
+	spool  *spool
+	slices *backup.Slices
+	key    *backup.Key
 }
 
 // ObjectKey returns what decrypts the backup's files.
@@ -112,6 +113,9 @@ func load(ctx context.Context, b *backup.Backup, r Request, first plan.Ranking) 
 	if b.Point != nil {
 		m.Point, m.Scope = b.Point.ID, b.Point.Scope()
 	}
+	if m.slices, err = b.Slices(ctx, tables); err != nil {
+		return nil, pageError{err}
+	}
 	if r.SpoolPath != "" {
 		if m.spool, err = createSpool(r.SpoolFS, r.SpoolPath); err != nil {
 			return nil, err
@@ -150,7 +154,7 @@ func describe(tables []backup.Table, first plan.Ranking, separator string) ([]pl
 	sizes := make([]plan.Table, len(tables))
 	for i, t := range tables {
 		sizes[i] = plan.Table{
-			Stored: t.StoredBytes, Logical: int64(t.Bytes), FirstFile: t.FirstFile, Files: t.Files,
+			Stored: t.StoredBytes, Logical: int64(max(t.Bytes, t.Base().Bytes)), FirstFile: t.FirstFile, Files: t.Files,
 			Rank: first.Rank(t.Name), Grouped: separator != "", Group: plan.GroupName(t.Name, separator),
 		}
 	}
@@ -159,16 +163,21 @@ func describe(tables []backup.Table, first plan.Ranking, separator string) ([]pl
 
 // split streams the tables' file entries into the splitter and the spool.
 func (m *Manifest) split(ctx context.Context, b *backup.Backup, tables []backup.Table, splitter *plan.Splitter) (plan.Split, error) {
-	current := -1
-	err := b.Files(ctx, tables, func(table int, f backup.File) error {
-		splitter.Add(table, plan.File{Stored: f.StoredBytes(), Logical: int64(f.Bytes), FirstKey: f.FirstKey, LastKey: f.LastKey})
+	current, position := -1, int64(0)
+	err := b.BaseFiles(ctx, tables, func(table int, f backup.File) error {
+		t := &tables[table]
+		if position++; table != current {
+			current, position = table, 0
+		}
+		share := func(total int64) int64 { return (total + position) / t.Files } // a table's slices count as spread evenly over its files
+		stored, logical := f.StoredBytes()+share(t.Slices.StoredBytes), int64(f.Bytes)+share(max(int64(t.Slices.Delta.Bytes), 0))
+		splitter.Add(table, plan.File{Stored: stored, Logical: logical, FirstKey: f.FirstKey, LastKey: f.LastKey})
 		m.Sample.Add(f.Name, f.Size)
 		if m.spool == nil {
 			return nil
 		}
-		if table != current {
-			current = table
-			m.spool.beginBlock(tables[table].FirstFile)
+		if position == 0 {
+			m.spool.beginBlock(t.FirstFile)
 		}
 		return m.spool.add(&f)
 	})
@@ -188,6 +197,16 @@ func (m *Manifest) Files(firstFile, n int64) ([]*pb.File, *pb.Totals, error) {
 		return nil, nil, errors.New("the manifest was loaded without a spool")
 	}
 	return m.spool.read(firstFile, n)
+}
+
+// Slices is [backup.Slices.In] for a selected table.
+func (m *Manifest) Slices(table string, start, end []byte) []backup.Slice {
+	return m.slices.In(table, start, end)
+}
+
+// HasSlices reports whether any selected table has slices.
+func (m *Manifest) HasSlices() bool {
+	return slices.ContainsFunc(m.Tables, func(t backup.Table) bool { return t.Slices.Count > 0 })
 }
 
 // Close deletes the spool.

@@ -113,14 +113,35 @@ func (r *Round) Served(ctx context.Context, firstFile, n int64) (served int64, _
 	return served, nil
 }
 
-// Repeat sends the request that a node reports as failing, for the file at a position in the backup.
+// SlicesServed is [Round.Served] for a table's slices. It asks for one in each segment, and for those that have been unserved.
+func (r *Round) SlicesServed(ctx context.Context, table string, start, end []byte) error {
+	all, segments := r.manifest.Slices(table, start, end), map[string]bool{}
+	r.mu.Lock()
+	all = slices.DeleteFunc(all, func(s backup.Slice) bool {
+		_, unserved := r.unserved[s.Extent]
+		asked := segments[s.Name]
+		segments[s.Name] = true
+		return asked && !unserved
+	})
+	r.mu.Unlock()
+	return parallel.Ordered(ctx, len(all), ParallelProbes,
+		func(ctx context.Context, i int) (struct{}, error) {
+			return struct{}{}, r.probe(ctx, firstByte(repository.SliceMessage(&all[i]).File))
+		},
+		func(int, struct{}) error { return nil })
+}
+
+// Repeat sends the request that a node reports as failing, for a slice or the file at a position in the backup.
 func (r *Round) Repeat(ctx context.Context, position int64, report *pb.UnservedFile) error {
-	files, _, err := r.manifest.Files(position, 1)
-	if err != nil {
-		return err
+	f := report.Slice
+	if f == nil {
+		files, _, err := r.manifest.Files(position, 1)
+		if err != nil {
+			return err
+		}
+		all := withLists(files[0])
+		f = all[min(max(report.List, 0), int64(len(all)-1))]
 	}
-	all := withLists(files[0])
-	f := all[min(max(report.List, 0), int64(len(all)-1))]
 	if report.WrongHash {
 		return r.probe(ctx, query{File: f, to: f.Size, hashed: true})
 	}

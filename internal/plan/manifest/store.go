@@ -121,9 +121,16 @@ func readFile(ctx context.Context, store objstore.RetryingStore, f *pb.File) (pr
 	return "", nil
 }
 
-// allFiles yields the entries of the selected files and their change lists. An error ends it.
+// allFiles yields the entries of the selected files, their change lists and the slices. An error ends it.
 func (m *Manifest) allFiles() iter.Seq2[*pb.File, error] {
 	return func(yield func(*pb.File, error) bool) {
+		for all := range m.slices.Each {
+			for i := range all {
+				if !yield(repository.SliceMessage(&all[i]).File, nil) {
+					return
+				}
+			}
+		}
 		for _, t := range m.Tables {
 			for at := int64(0); at < t.Files; at += blockFiles {
 				files, _, err := m.Files(t.FirstFile+at, min(blockFiles, t.Files-at))

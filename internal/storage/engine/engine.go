@@ -87,11 +87,13 @@ type Engine struct {
 	externalIngests batcher[pebble.ExternalFile]
 	localIngests    batcher[string]
 
-	ctx    context.Context // ends when Close begins
-	cancel context.CancelFunc
-	gate   sync.RWMutex   // orders enter against Close
-	busy   sync.WaitGroup // operations in progress
-	views  sync.Map       // the set of *View that are open or being walked
+	ctx        context.Context // ends when Close begins
+	cancel     context.CancelFunc
+	gate       sync.RWMutex   // orders enter against Close
+	busy       sync.WaitGroup // operations in progress
+	baselines  sync.Map       // the set of *Baseline that have a view
+	notedBytes atomic.Int64   // that all baselines' keys take in memory
+	views      sync.Map       // the set of *View that are open or being walked
 }
 
 // Open opens the engine in cfg.Dir, creating it if need be. If either database is corrupt or has

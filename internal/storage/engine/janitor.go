@@ -111,6 +111,7 @@ func (e *Engine) tidy(rewrite bool) error {
 		return err
 	}
 	defer e.leave()
+	e.shedBaselines()
 	failures := errors.Join(e.packs.deleteUnused(e.data), e.deleteUnreachable())
 	if rewrite {
 		failures = errors.Join(failures, e.rewriteWasteful())

@@ -134,6 +134,9 @@ func (l *Lease) Write(writes ...keys.Write) error {
 		}
 		l.writing.RLock()
 		defer l.writing.RUnlock()
+		l.notes.writing.RLock()
+		defer l.notes.writing.RUnlock()
+		l.notes.add(batch.writes)
 		l.untouched.Store(false)
 		if batch.size > largestBuffered {
 			l.drain()

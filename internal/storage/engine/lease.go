@@ -39,6 +39,7 @@ type Lease struct {
 	// written counts the bytes of writes since the disk was last full. Each may have replaced a pair.
 	written atomic.Int64
 	live    liveSize
+	notes   notes
 
 	reporting sync.Mutex // taken before mu
 	reported  time.Time  // when the owner was last told of damage
@@ -66,6 +67,7 @@ func (l *Lease) exclusively(change func() error) error {
 	}
 	l.drain()
 	l.changes.Add(1)
+	l.notes.forget()
 	return change()
 }
 

@@ -26,6 +26,8 @@ type View struct {
 	changes int64
 	// keepsPacks is set if packs would have been deleted but for this view.
 	keepsPacks atomic.Bool
+	// tracking, unless it is nil, notes the keys that have been written since.
+	tracking atomic.Pointer[Baseline]
 
 	mu     sync.Mutex
 	origin *pebble.Iterator // only ever cloned; nil once closed
@@ -35,13 +37,19 @@ type View struct {
 // View captures the lease's contents. It reads nothing, so it is cheap.
 func (l *Lease) View() (view *View, err error) {
 	err = l.shared(func() error {
-		l.swapping.RLock()
-		defer l.swapping.RUnlock()
-		if view, err = l.newView(); err == nil {
-			view.lease, view.changes = l, l.changes.Load()
-		}
+		view, err = l.heldView()
 		return err
 	})
+	return view, err
+}
+
+// heldView is View for a caller that shares the lease.
+func (l *Lease) heldView() (view *View, err error) {
+	l.swapping.RLock()
+	defer l.swapping.RUnlock()
+	if view, err = l.newView(); err == nil {
+		view.lease, view.changes = l, l.changes.Load()
+	}
 	return view, err
 }
 
@@ -61,6 +69,7 @@ func (v *View) Span() keys.Span { return v.span }
 
 // Close lets go of the view's data. Walks in progress are not affected. It may be repeated.
 func (v *View) Close() {
+	v.StopTracking()
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	if v.origin != nil {
@@ -131,12 +140,16 @@ func (e *Engine) interrupted(ctx context.Context) error {
 
 // iterator begins a walk, which the caller ends with endWalk.
 func (v *View) iterator(span keys.Span) (*pebble.Iterator, error) {
+	return v.walker(context.Background(), &pebble.IterOptions{LowerBound: span.Start, UpperBound: span.End})
+}
+
+func (v *View) walker(ctx context.Context, options *pebble.IterOptions) (*pebble.Iterator, error) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	if v.origin == nil {
 		return nil, ErrClosed
 	}
-	iter, err := v.origin.Clone(pebble.CloneOptions{IterOptions: &pebble.IterOptions{LowerBound: span.Start, UpperBound: span.End}})
+	iter, err := v.origin.CloneWithContext(ctx, pebble.CloneOptions{IterOptions: options})
 	if err == nil {
 		v.walks++
 	}

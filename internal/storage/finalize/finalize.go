@@ -97,7 +97,7 @@ func Check(ctx context.Context, store Store, b *backup.Backup, folder string) (s
 		return nil, err
 	}
 	var files fileSet
-	if err := b.Files(ctx, tables, func(_ int, f backup.File) error { return files.Expect(f.Extents()...) }); err != nil {
+	if err := b.InUse(ctx, tables, func(e backup.Extent) error { return files.Expect(e) }); err != nil {
 		return nil, err
 	}
 	listed := folder
@@ -122,11 +122,8 @@ func Check(ctx context.Context, store Store, b *backup.Backup, folder string) (s
 func findUnlisted(ctx context.Context, store Store, b *backup.Backup, tables []backup.Table, files *fileSet) error {
 	asking, ctx := errgroup.WithContext(ctx)
 	asking.SetLimit(sizesAtOnce)
-	err := b.Files(ctx, tables, func(_ int, f backup.File) error {
-		for _, e := range f.Extents() {
-			if files.Listed(e.Name) {
-				continue
-			}
+	err := b.InUse(ctx, tables, func(e backup.Extent) error {
+		if !files.Listed(e.Name) {
 			asking.Go(func() error { return find(ctx, store, e) })
 		}
 		return ctx.Err()

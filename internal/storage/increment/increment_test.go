@@ -68,9 +68,11 @@ type world struct {
 	pairs
 	store     memory
 	fileSize  int64
-	files     []backup.File // of the last point
-	unwritten func(first, last []byte) bool
-	upgrading bool // points have no digests yet
+	files     []backup.File     // of the last point
+	upgrading bool              // points lose their digests, as if the fourth release had made them
+	last      map[string]string // the pairs of the last point
+	// stored, if set, has the pairs of the last point, and the next is a fold of the changes since.
+	stored map[string]string
 }
 
 func newWorld(t *testing.T, seed uint64, keys int, fileSize int64) *world {
@@ -98,14 +100,14 @@ func (w *world) point() {
 	w.sorted, w.store.written = slices.Sorted(maps.Keys(w.values)), 0
 	w.store.read.Store(0)
 	writer := &Writer{
-		ID: backup.NewID(), FileSize: w.fileSize, Point: true, Digests: !w.upgrading, Reader: w.store.reader(), Pace: func(int) error { return nil },
+		ID: backup.NewID(), FileSize: w.fileSize, Point: true, Reader: w.store.reader(), Pace: func(int) error { return nil },
 		Store: func(name string, data, _ []byte) error {
 			w.store.key.Apply(name, 0, data)
 			w.store.objects[name], w.store.written = data, w.store.written+len(data)
 			return nil
 		},
 	}
-	tables := []Table{{Source: &w.pairs, Earlier: w.files, Unwritten: w.unwritten}}
+	tables := []Table{{Source: &w.pairs, Earlier: w.files, Changes: w.changes()}}
 	if err := writer.Write(w.Context(), tables); err != nil {
 		w.Fatal(err)
 	}
@@ -119,26 +121,56 @@ func (w *world) point() {
 		if i > 0 && bytes.Compare(files[i-1].LastKey, f.FirstKey) >= 0 || len(f.ChangeLists()) > MaxLists || f.StoredBytes() > f.Size*5/4 {
 			w.Fatalf("file %d overlaps the one before, or has too many changes: %+v", i, f)
 		}
-		sum.Add(f.Totals)
+		if sum.Add(f.Totals); w.upgrading {
+			files[i].PairsSHA256 = [32]byte{}
+		}
 	}
-	if w.files = files; !maps.Equal(got, w.values) || sum != totals {
+	if w.files, w.last = files, got; !maps.Equal(got, w.values) || sum != totals {
 		w.Fatalf("the point has %d pairs with totals %v, which differ from the table's %d with %v", len(got), sum, len(w.values), totals)
 	}
 }
 
-func TestFilesThatAreKnownToBeUnwrittenAreNotRead(t *testing.T) {
+// changes returns how the pairs differ from the stored ones, if those are known.
+func (w *world) changes() (changes []backup.Change) {
+	if w.stored == nil {
+		return nil
+	}
+	for _, key := range slices.Compact(slices.Sorted(slices.Values(slices.AppendSeq(slices.Clone(w.sorted), maps.Keys(w.stored))))) {
+		old, had := w.stored[key]
+		value, has := w.values[key]
+		if c := (backup.Change{Record: backup.Record{Key: []byte(key), Value: []byte(value), Deleted: !has}}); had != has || old != value {
+			if had {
+				c.Old.AddPair(c.Key, []byte(old))
+			}
+			changes = append(changes, c)
+		}
+	}
+	return changes
+}
+
+func (w *world) foldAfter(change func()) {
+	w.stored = maps.Clone(w.values)
+	change()
+	w.point()
+	w.stored = nil
+}
+
+func TestAFoldReadsNoPairsAndAComparisonThenStoresNothing(t *testing.T) {
 	w := newWorld(t, 1, 4000, 32<<10)
 	w.point()
-	inside, between := keyAt(15), string(w.files[5].LastKey)+"+"
-	w.values[inside], w.values[between], w.visited = "new", "new", 0
-	w.unwritten = func(first, last []byte) bool { return inside < string(first) || inside > string(last) }
-	if w.point(); w.visited > len(w.values)/4 {
-		t.Errorf("it read %d pairs of %d", w.visited, len(w.values))
+	for round := range MaxLists {
+		w.visited = 0
+		if w.foldAfter(func() { w.put(10 * round); w.put(20_000 + round*10) }); w.visited > 0 || w.store.read.Load() > 0 {
+			t.Fatalf("fold %d has read %d pairs, and %d bytes from the store", round, w.visited, w.store.read.Load())
+		}
+	}
+	if w.point(); w.store.written > 0 || !w.files[0].HasDigest() {
+		t.Errorf("the comparison has stored %d bytes, or left an entry without its digest", w.store.written)
 	}
 }
 
 func TestEveryPointReadsBackAsTheTable(t *testing.T) {
-	for name, rounds := range map[string]int{"with digests": 0, "across an upgrade": 5, "without digests": 60} {
+	for name, rounds := range map[string]int{"with digests": 0, "across an upgrade": 5} {
 		t.Run(name, func(t *testing.T) { checkEveryPointReadsBack(t, rounds) })
 	}
 }
@@ -151,6 +183,9 @@ func checkEveryPointReadsBack(t *testing.T, upgradingRounds int) {
 			busy := rand.NewZipf(w.Rand, 1.1, 1, 9999)
 			for round := range 60 {
 				w.upgrading = round < upgradingRounds
+				if w.stored = nil; seed%2 == 1 && w.IntN(5) > 0 {
+					w.stored = maps.Clone(w.values)
+				}
 				switch from := w.IntN(top); w.IntN(12) {
 				case 0:
 					for n := range w.IntN(3000) {
@@ -163,7 +198,7 @@ func checkEveryPointReadsBack(t *testing.T, upgradingRounds int) {
 						w.put(-top)
 					}
 				case 2: // a split cuts a file, so no part of the table is given its entry
-					w.files = slices.Delete(w.files, 0, min(1, len(w.files)))
+					w.files, w.stored = slices.Delete(w.files, 0, min(1, len(w.files))), nil
 				case 3:
 					w.values[keyAt(from)], w.values[keyAt(from)+"\x00"] = "", ""
 				}
@@ -246,13 +281,7 @@ func TestAnUntouchedFileIsStoredAsItIs(t *testing.T) {
 }
 
 func TestAFileWithKnownTotalsIsNeitherScannedNorHashed(t *testing.T) {
-	t.Run("with digests", func(t *testing.T) { checkKnownTotals(t, false) })
-	t.Run("without digests", func(t *testing.T) { checkKnownTotals(t, true) })
-}
-
-func checkKnownTotals(t *testing.T, upgrading bool) {
 	w := newWorld(t, 1, 1500, 32<<10)
-	w.upgrading = upgrading
 	w.point()
 	original, damaged := w.files, 2
 	for i, f := range original {
@@ -272,8 +301,7 @@ func checkKnownTotals(t *testing.T, upgrading bool) {
 		})
 	}
 	w.files, w.visited = nil, 0
-	if w.point(); w.visited != int(original[damaged].Keys) || w.files[0].PairsSHA256 != original[0].PairsSHA256 ||
-		upgrading && w.files[0].Hashes.SHA256 != original[0].Hashes.SHA256 {
+	if w.point(); w.visited != int(original[damaged].Keys) || w.files[0].PairsSHA256 != original[0].PairsSHA256 {
 		t.Errorf("a full point read %d pairs, or has the wrong hashes", w.visited)
 	}
 	w.values[string(original[0].LastKey)+"+"], w.visited = "between two files", 0
@@ -317,8 +345,14 @@ func TestAChangeThatKeepsTheChecksumIsStored(t *testing.T) {
 		t.Fatal("the values do not collide")
 	}
 	for name, also := range map[string]func(*world){
-		"alone":               func(*world) {},
-		"beside another":      func(w *world) { w.put(510) },
+		"alone":          func(*world) {},
+		"beside another": func(w *world) { w.put(510) },
+		"after a fold": func(w *world) {
+			value := w.values[key]
+			w.values[key] = w.last[key]
+			w.foldAfter(func() { w.put(510) })
+			w.values[key] = value
+		},
 		"without a hash list": func(w *world) { w.put(510); w.files[0].Hashes = nil },
 		"in a restored file": func(w *world) {
 			f := w.files[0]

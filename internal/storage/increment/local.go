@@ -45,7 +45,7 @@ func (t *table) readLocal(ctx context.Context, local LocalFile, data []byte) (f 
 		// A restore verifies the pairs, but not that their bounds are exact.
 		first, last, err := backup.ScanEnds(ctx, bytes.NewReader(data), local.Size)
 		sound = err == nil && bytes.Equal(first, local.FirstKey) && bytes.Equal(last, local.LastKey)
-		return local.File, sound && (!t.Digests && !t.mayListHashes(&local.File) || local.Each(data, t.noteHash) == nil)
+		return local.File, sound && (!t.Point || local.Each(data, t.noteHash) == nil)
 	}
 	if _, columnar := backup.CountRecords(ctx, bytes.NewReader(data), local.Size); !columnar {
 		return f, false

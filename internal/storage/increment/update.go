@@ -34,6 +34,8 @@ type step struct {
 	old       *backup.File
 	now       backup.Totals
 	unchanged bool // the range has just old's pairs
+	// folded, unless it is empty, is all that has changed in the range.
+	folded []backup.Change
 }
 
 // plan divides the source's keys among the earlier entries and new files.
@@ -90,14 +92,13 @@ func (t *table) large(start, end []byte) (bool, error) {
 
 // count finds the range's totals, and whether it has changed.
 func (s *step) count() (err error) {
-	var known []LocalFile
-	var present bool // old's pairs are known to be in the range, so that only others can have joined them
-	if s.Unwritten == nil {
-		known = slices.DeleteFunc(s.Source.Files(s.start, s.end), func(f LocalFile) bool { return f.Keys == 0 })
-		present = len(known) == 1 && known[0].SHA256 == s.old.SHA256 && s.old.Changes == nil
-	} else if present = s.Unwritten(s.old.FirstKey, s.old.LastKey); present {
-		known = []LocalFile{{File: *s.old}}
+	if len(s.Changes) > 0 {
+		s.countFolded()
+		return s.Pace(0)
 	}
+	known := slices.DeleteFunc(s.Source.Files(s.start, s.end), func(f LocalFile) bool { return f.Keys == 0 })
+	// If old's pairs are known to be in the range, only others can have joined them.
+	present := len(known) == 1 && known[0].SHA256 == s.old.SHA256 && s.old.Changes == nil
 	if len(known) > 0 {
 		s.now, err = s.sum(s.start, s.end, known, nil)
 		s.unchanged = s.now == s.old.Totals
@@ -118,15 +119,13 @@ func (s *step) readAll() (err error) {
 		pairs = new(backup.Digester)
 	}
 	s.now, err = s.sum(s.start, s.end, nil, pairs)
-	s.unchanged = s.now == s.old.Totals && s.comparable() && (pairs == nil || pairs.Sum() == s.old.PairsSHA256)
+	s.unchanged = s.now == s.old.Totals && pairs != nil && pairs.Sum() == s.old.PairsSHA256 // a client can make checksums equal
 	return err
 }
 
-func (s *step) comparable() bool { return s.old.HasDigest() == s.Digests }
-
-// worthComparing reports whether the step's file has changed, and may well cost less to patch than to write anew.
+// worthComparing reports whether the step's file may have changed, and may well cost less to patch than to write anew.
 func (s *step) worthComparing() bool {
-	if s.old == nil || s.unchanged || !s.comparable() {
+	if s.old == nil || s.unchanged || !s.old.Salted() {
 		return false
 	}
 	base := s.old.Base()
@@ -138,6 +137,8 @@ func (s *step) readBytes() int64 {
 	switch {
 	case !s.worthComparing():
 		return 0
+	case len(s.folded) > 0:
+		return s.old.StoredBytes() - s.old.Size
 	case s.old.Hashes == nil:
 		return s.old.StoredBytes()
 	}
@@ -145,7 +146,7 @@ func (s *step) readBytes() int64 {
 }
 
 // take stores the step's range. e is nil unless the pairs are to be compared with it.
-func (s *step) take(ctx context.Context, e *earlier) (err error) {
+func (s *step) take(ctx context.Context, e *earlier) error {
 	var updated *backup.File
 	switch {
 	case s.old == nil:
@@ -153,7 +154,13 @@ func (s *step) take(ctx context.Context, e *earlier) (err error) {
 	case s.unchanged:
 		updated = s.old
 	case e != nil:
-		if updated, err = s.patch(e); err != nil && !errors.Is(err, errEnough) && !errors.Is(err, backup.ErrDamaged) {
+		patch := s.patch
+		if len(s.folded) > 0 {
+			patch = s.fold
+		}
+		if patched, err := patch(e); err == nil {
+			updated = patched
+		} else if !errors.Is(err, errEnough) && !errors.Is(err, backup.ErrDamaged) {
 			return err
 		}
 	}
@@ -166,32 +173,59 @@ func (s *step) take(ctx context.Context, e *earlier) (err error) {
 	return nil
 }
 
-// patch returns the step's entry with one more change list. It fails with errEnough if new files would be better.
+// patch returns the step's entry with its digest, and one more change list if it has changed. It fails with errEnough if new files would be better.
 func (s *step) patch(e *earlier) (*backup.File, error) {
-	old, base := *s.old, s.old.Base()
+	old := *s.old
 	d, pairs := newDiffer(e, &old), backup.Digester{}
 	err := s.Source.Each(s.start, s.end, func(key, value []byte) error {
-		if s.Digests {
-			pairs.Add(key, value)
-		}
+		pairs.Add(key, value)
 		return d.add(key, value)
 	})
 	if err != nil {
 		return nil, err
 	}
-	if d.finish(); d.keysBefore != old.Keys || !s.Digests && d.checksumBefore != old.Checksum || d.changes.Empty() {
+	if d.finish(); d.keysBefore != old.Keys || d.changes.Empty() && (old.HasDigest() || s.now != old.Totals) {
 		return nil, backup.ErrDamaged // the lists do not describe the pairs that the entry counts
 	}
-	kept, stored, size := mergeNewest(old.ChangeLists(), append(e.changes, &d.changes))
-	f := old
-	f.FirstKey, f.LastKey, f.Totals, f.PairsSHA256 = d.first, d.last, s.now, pairs.Sum()
-	f.Changes = &backup.Changes{Lists: kept, BaseFirstKey: base.FirstKey, BaseLastKey: base.LastKey, BaseTotals: base.Totals}
-	if size > backup.MaxListBytes || f.StoredBytes()+int64(len(stored)) > base.Size+base.Size/changeShare {
-		return nil, errEnough
+	f := s.withLists(old.ChangeLists())
+	if f.FirstKey, f.LastKey, f.PairsSHA256 = d.first, d.last, pairs.Sum(); d.changes.Empty() {
+		return f, nil
+	}
+	stored := d.changes.Encode()
+	keep := listsToKeep(old.ChangeLists(), len(stored), 1)
+	_, err = s.appendList(f, e.changes[keep:], &d.changes, stored, listBytes(e.changes), 1)
+	return f, err
+}
+
+// withLists returns the step's entry with its new totals, some change lists, and no digest.
+func (s *step) withLists(lists []backup.Extent) *backup.File {
+	f, base := *s.old, s.old.Base()
+	f.Totals, f.PairsSHA256 = s.now, [32]byte{}
+	f.Changes = &backup.Changes{Lists: lists, BaseFirstKey: base.FirstKey, BaseLastKey: base.LastKey, BaseTotals: base.Totals}
+	return &f
+}
+
+// appendList gives f, whose lists decompress to size, another one. That takes in the newest few, whose contents are in merge.
+// It returns the new size, or fails with errEnough if the lists would pass a share of their limit.
+func (s *step) appendList(f *backup.File, merge []*backup.List, list *backup.List, stored []byte, size int64, share float64) (int64, error) {
+	if len(merge) > 0 {
+		list = merged(append(slices.Clip(merge), list), (*backup.List).Put)
+		stored, f.Changes.Lists = list.Encode(), f.Changes.Lists[:len(f.Changes.Lists)-len(merge)]
+	}
+	size += int64(list.Size()) - listBytes(merge)
+	if size > backup.MaxListBytes || f.StoredBytes()+int64(len(stored)) > f.Size+int64(share*float64(f.Size/changeShare)) {
+		return 0, errEnough
 	}
 	added, err := s.addList(&s.changes, stored)
-	f.Changes.Lists = append(slices.Clip(kept), added)
-	return &f, err
+	f.Changes.Lists = append(slices.Clip(f.Changes.Lists), added)
+	return size, err
+}
+
+func listBytes(lists []*backup.List) (size int64) {
+	for _, list := range lists {
+		size += int64(list.Size())
+	}
+	return size
 }
 
 // earlier describes an entry's pairs: the hashes of its data file's, and its change lists.
@@ -199,6 +233,10 @@ type earlier struct {
 	hashes  *backup.List
 	changes []*backup.List
 	hash    func(key, value []byte) uint64 // that made the hashes
+	// A fold has only the newest lists, which it is to merge with its own, and the decompressed size of all.
+	size   int64
+	own    *backup.List
+	stored []byte // of own
 }
 
 // readEarlier returns nil if the step's file is not worth comparing, or is damaged. Writing its range anew then
@@ -207,11 +245,12 @@ func (s *step) readEarlier(ctx context.Context) (_ *earlier, err error) {
 	if !s.worthComparing() {
 		return nil, nil
 	}
-	e := &earlier{hashes: new(backup.List), hash: backup.PairHash}
-	if s.Digests && s.old.Hashes != nil {
+	if len(s.folded) > 0 {
+		return s.readMerged(ctx)
+	}
+	e := &earlier{hashes: new(backup.List), hash: backup.SaltedHash(backup.BundleName(s.ID, 0))}
+	if s.old.Hashes != nil {
 		e.hash = backup.SaltedHash(s.old.Hashes.Name)
-	} else if s.Digests {
-		e.hash = backup.SaltedHash(backup.BundleName(s.ID, 0))
 	}
 	var reading errgroup.Group
 	reading.Go(func() (err error) {
@@ -242,24 +281,17 @@ func merged(lists []*backup.List, put func(to *backup.List, key, value []byte)) 
 	return result
 }
 
-// mergeNewest takes a file's stored lists, and their contents followed by a new list. It returns the stored lists
-// to keep, the list to store after them, and the decompressed size of them all.
+// listsToKeep returns how many of a file's lists stay as they are, when it gains one of the given stored size.
 //
-// A file that would pass MaxLists has its newest lists merged, back to one that is larger than all after it. Over
+// A file that would pass MaxLists has its newest lists merged, back to one of which a share is larger than all after it. Over
 // a hundred equal points, that stores each change about three times.
-func mergeNewest(extents []backup.Extent, lists []*backup.List) (kept []backup.Extent, stored []byte, size int) {
-	keep, newest := len(extents), lists[len(extents)]
-	if stored = newest.Encode(); keep >= MaxLists {
-		for sum := int64(len(stored)); keep >= MaxLists || keep > 0 && extents[keep-1].Size <= sum; keep-- {
-			sum += extents[keep-1].Size
+func listsToKeep(lists []backup.Extent, added int, share float64) (keep int) {
+	if keep = len(lists); keep >= MaxLists {
+		for sum := int64(added); keep >= MaxLists || keep > 0 && share*float64(lists[keep-1].Size) <= float64(sum); keep-- {
+			sum += lists[keep-1].Size
 		}
-		newest = merged(lists[keep:], (*backup.List).Put)
-		stored = newest.Encode()
 	}
-	for _, list := range lists[:keep] {
-		size += list.Size()
-	}
-	return extents[:keep], stored, size + newest.Size()
+	return keep
 }
 
 // A differ compares pairs, as they go by, with the hashes of the pairs that there were before.
@@ -274,8 +306,7 @@ type differ struct {
 	changes backup.List
 	// first and last are bounds, which grow to cover the changes.
 	first, last []byte
-	// These sum up the earlier pairs.
-	keysBefore, checksumBefore uint64
+	keysBefore  uint64 // counts the earlier pairs
 }
 
 func newDiffer(e *earlier, old *backup.File) *differ {
@@ -303,7 +334,7 @@ func (d *differ) advance() {
 		d.next = d.before.Next()
 	}
 	if d.next != nil {
-		d.keysBefore, d.checksumBefore = d.keysBefore+1, d.checksumBefore+d.next.Hash()
+		d.keysBefore++
 	}
 }
 

@@ -8,6 +8,8 @@
 //  2. Otherwise the pairs are compared with the file's hash list and change lists, and it gains a change list.
 //  3. If its lists have grown too large, or cannot be read, the range is written as new files.
 //
+// A caller that knows which keys have changed stores them as slices, and now and then has those folded: see fold.go.
+//
 // The package does no I/O of its own.
 package increment
 
@@ -49,7 +51,7 @@ type Source interface {
 	Files(start, end []byte) []LocalFile
 }
 
-// A Writer stores some tables, which share its bundles. It is for one call of [Writer.Write].
+// A Writer stores some tables, which share its bundles. It must not be used after an error.
 type Writer struct {
 	// ID goes into the objects' names: see [backup.DataName].
 	ID string
@@ -57,9 +59,6 @@ type Writer struct {
 	FileSize int64
 	// Point allows bundles and lists, which only a recovery point may have.
 	Point bool
-	// Digests has a point compare pairs by SHA-256, and not only by their checksums, which a client can make equal.
-	// An earlier entry that was made the other way cannot be compared, and is kept only if it is known to be unchanged.
-	Digests bool
 	// Reader reads what the earlier point's entries name.
 	Reader backup.DataReader
 	// Pace is told of bytes as they are made, and at least once for each file. It may block.
@@ -71,8 +70,8 @@ type Writer struct {
 
 	// Names lists the objects that have been begun.
 	Names []string
-	// Change lists are soon merged or dropped, so they do not share a bundle with files.
-	files, changes bundle
+	// Change lists are soon merged or dropped, and slices sooner, so they do not share a bundle with files.
+	files, changes, segment bundle
 	// These describe the file that is being stored.
 	hashes backup.List
 	pairs  backup.Digester
@@ -84,19 +83,17 @@ type Table struct {
 	Source Source
 	// Earlier holds entries of an earlier point, in key order, that lie within the source's part of the table.
 	Earlier []backup.File
-	// Unwritten, if set, says that the pairs from first to last are known to be the earlier point's, which spares reading them.
-	Unwritten func(first, last []byte) bool
+	// Changes, unless it is empty, has in key order all that the source differs in from Earlier. They are folded into the entries.
+	Changes []backup.Change
 
-	// [Writer.Write] sets the table's entries, and the totals of its pairs as they left the source.
+	// [Writer.Write] sets the table's entries, and the totals of its pairs as they left the source, or as Changes make them.
 	Files  []backup.File
 	Totals backup.Totals
 }
 
 // Write stores tables. It first finds the files that have changed, so that it can read ahead what it needs of them.
 func (w *Writer) Write(ctx context.Context, tables []Table) error {
-	if w.hash = backup.PairHash; w.Digests {
-		w.hash = backup.SaltedHash(backup.BundleName(w.ID, 0))
-	}
+	w.hash = backup.SaltedHash(backup.BundleName(w.ID, 0))
 	var steps []step
 	for i := range tables {
 		more, err := (&table{Writer: w, Table: &tables[i]}).plan()
@@ -193,7 +190,7 @@ func (t *table) noteHash(key, value []byte) {
 	if t.Point && t.hashes.Size() <= backup.MaxListBytes {
 		t.hashes.PutHash(key, t.hash(key, value))
 	}
-	if t.Digests {
+	if t.Point {
 		t.pairs.Add(key, value)
 	}
 }

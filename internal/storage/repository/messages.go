@@ -26,7 +26,7 @@ func ChangesMessage(f *backup.File) *pb.Changes {
 	if f.Changes == nil {
 		return nil
 	}
-	m := &pb.Changes{Base: pb.TotalsOf(f.Changes.BaseTotals), Changed: pb.TotalsOf(f.Totals), FirstKey: f.FirstKey, LastKey: f.LastKey}
+	m := &pb.Changes{Base: pb.TotalsOf(f.Changes.BaseTotals), Changed: pb.TotalsOf(f.Totals), FirstKey: f.FirstKey, LastKey: f.LastKey, ListBytes: f.Changes.ListBytes}
 	for _, list := range f.Changes.Lists {
 		m.Lists = append(m.Lists, extentMessage(list))
 	}
@@ -46,7 +46,7 @@ func Entry(m *pb.CopiedFile) backup.File {
 		f.Hashes = new(ExtentOf(m.File.Hashes))
 	}
 	if c := m.File.Changes; c != nil {
-		f.Changes = &backup.Changes{BaseFirstKey: f.FirstKey, BaseLastKey: f.LastKey, BaseTotals: c.Base.Plain()}
+		f.Changes = &backup.Changes{BaseFirstKey: f.FirstKey, BaseLastKey: f.LastKey, BaseTotals: c.Base.Plain(), ListBytes: c.ListBytes}
 		f.FirstKey, f.LastKey = c.FirstKey, c.LastKey
 		for _, list := range c.Lists {
 			f.Changes.Lists = append(f.Changes.Lists, ExtentOf(list))
@@ -60,4 +60,14 @@ func ExtentOf(m *pb.File) backup.Extent {
 	e := backup.Extent{Name: m.Name, Offset: m.Offset, Size: m.Size}
 	copy(e.SHA256[:], m.Sha256)
 	return e
+}
+
+// SliceMessage returns a slice's description as processes send it to each other.
+func SliceMessage(s *backup.Slice) *pb.Slice {
+	return &pb.Slice{File: extentMessage(s.Extent), Start: s.Start, End: s.End, Weight: s.Weight, Delta: pb.TotalsOf(s.Delta)}
+}
+
+// SliceOf undoes [SliceMessage].
+func SliceOf(m *pb.Slice) backup.Slice {
+	return backup.Slice{Extent: ExtentOf(m.File), Start: m.Start, End: m.End, Weight: m.Weight, Delta: m.Delta.Plain()}
 }

@@ -55,7 +55,9 @@ func (r *run) writeManifest(ctx context.Context, store objstore.RetryingStore) (
 	if err != nil {
 		return err
 	}
-	step.Traffic = r.work.tally.Traffic
+	if step.Traffic = r.work.tally.Traffic; r.standing.present(r.job.Backup) != nil {
+		r.noteChecks(step)
+	}
 	return r.advance(&pb.StepBackup{Step: &pb.StepBackup_Commit_{Commit: step}})
 }
 

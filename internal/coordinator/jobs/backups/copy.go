@@ -39,7 +39,8 @@ type copying struct {
 	// earlier has the parent point's file entries, once they have been read. parent is then that point, unless changes is set.
 	parent   *backup.Backup
 	earlier  *entrySpool
-	board    *backupjob.Board
+	keyed    *keyedWork       // nil unless changes is set
+	board    *backupjob.Board // of the pieces that are left to compare, once that is known
 	tally    *backupjob.Tally
 	calls    map[*backupjob.Copy]*copyCall
 	troubles map[string]string // by node
@@ -54,6 +55,7 @@ type copying struct {
 // A copyCall is one Copy call to a node.
 type copyCall struct {
 	*backupjob.Copy
+	batch    *pb.CopyOrder_Batch // if set, only the Node of Copy means anything
 	fileSize int64
 	cancel   func()
 	pace     *pb.CopyRequest      // the latest
@@ -79,7 +81,7 @@ func (r *run) beginWork(held []*backupjob.Held) {
 	r.holders = holders
 	r.mu.Unlock()
 	r.work = &copying{
-		held: held, entries: newEntrySpool(r.FS, r.Spools(), len(held)), board: backupjob.NewBoard(held), tally: backupjob.NewTally(held),
+		held: held, entries: newEntrySpool(r.FS, r.Spools(), len(held)), tally: backupjob.NewTally(held),
 		calls: map[*backupjob.Copy]*copyCall{}, troubles: map[string]string{}, futile: map[int64]int64{}, moved: time.Now(),
 	}
 }
@@ -88,7 +90,7 @@ func (r *run) endWork() {
 	if r.work == nil {
 		return
 	}
-	if err := errors.Join(r.work.entries.close(), r.work.earlier.close()); err != nil {
+	if err := errors.Join(r.work.entries.close(), r.work.earlier.close(), r.work.keyed.close()); err != nil {
 		r.Log.Warn("cannot delete a backup's file entries", "job", r.job.Id, "error", err)
 	}
 	r.work = nil
@@ -107,8 +109,19 @@ func (r *run) copy(ctx context.Context, store objstore.RetryingStore) error {
 		}
 		r.beginWork(held)
 	}
+	if err := r.copyKeys(ctx, store); err != nil {
+		return err
+	}
 	if err := r.readParent(ctx, store); err != nil {
 		return err
+	}
+	if w := r.work; w.board == nil {
+		w.board = backupjob.NewBoard(r.compared())
+		for _, h := range w.held {
+			if !r.compares(h) {
+				w.tally.Finish(h.Number, nil)
+			}
+		}
 	}
 	orphan, err := r.copyPieces(ctx)
 	if err != nil {
@@ -190,20 +203,23 @@ func (r *run) steer(now time.Time) (started []*copyCall) {
 			delete(w.calls, c)
 		}
 	}
-	if pace.RateLimit > 0 {
-		pace.RateLimit = max(1, pace.RateLimit/int64(max(1, len(w.calls))))
-	}
 	for _, call := range w.calls {
-		if call.pace == nil || call.pace.Paused != pace.Paused || call.pace.RateLimit != pace.RateLimit {
-			select {
-			case <-call.paces:
-			default:
-			}
-			call.pace = pace
-			call.paces <- pace
-		}
+		call.setPace(pace, len(w.calls))
 	}
 	return started
+}
+
+// setPace gives a call its share of the job's pace.
+func (call *copyCall) setPace(job *pb.CopyRequest, calls int) {
+	rate := min(job.RateLimit, max(1, job.RateLimit/int64(calls)))
+	if call.pace == nil || call.pace.Paused != job.Paused || call.pace.RateLimit != rate {
+		select {
+		case <-call.paces:
+		default:
+		}
+		call.pace = &pb.CopyRequest{Paused: job.Paused, RateLimit: rate}
+		call.paces <- call.pace
+	}
 }
 
 // call passes paces to a node and its answers back, until the copy ends.
@@ -213,16 +229,19 @@ func (r *run) call(ctx context.Context, call *copyCall, news chan<- copyNews) {
 	b := r.job.Backup
 	order := &pb.CopyOrder{
 		Cut: b.Cut, Piece: call.Piece, Url: b.Request.Url, Id: backupjob.WriterID(b), FileSize: call.fileSize, Existing: backupjob.MountProof(b),
-		Point: b.Request.Repository, Key: r.key().ObjectKey(), Digests: b.Request.Repository,
-	}
-	if r.work.changes != nil && r.standing.next.onlyWritten[call.Piece] {
-		order.Since = r.standing.next.since[call.Node].GetPosition()
+		Point: b.Request.Repository, Key: r.key().ObjectKey(), Digests: b.Request.Repository, Batch: call.batch,
 	}
 	stream, err := node.Copy(watched)
-	if err == nil {
-		if err := r.work.sendEarlier(call.Piece, stream.Send); err != nil {
+	if err == nil && call.batch != nil {
+		if err = r.work.keyed.earlier.send(stream.Send, call.batch.Pieces...); err != nil {
+			err = api.Errorf(api.Reason_REASON_WRONG_NODE, "%v", err) // so that the pieces are compared in the end
+		}
+	} else if err == nil {
+		if err := r.work.earlier.send(stream.Send, call.Piece); err != nil {
 			r.Log.Warn("a piece will be stored in full, as its earlier entries cannot be read", "job", r.job.Id, "error", err)
 		}
+	}
+	if err == nil {
 		go func() {
 			for ; ; order = nil {
 				select {
@@ -255,25 +274,34 @@ func (w *copying) suspectsStorePath(n copyNews) bool {
 	return w.board.Waited(n.call.Copy, time.Duration(n.GetStoreSilentMs())*time.Millisecond) || status.Code(n.err) == codes.Unknown || n.GetRefusedBytes() > 0
 }
 
+// failureOf sorts the error that has ended a call, and says what the operator is to hear of it, if anything.
+func failureOf(err error) (_ backupjob.Failure, trouble string) {
+	switch {
+	case api.ReasonOf(err) == api.Reason_REASON_WRONG_NODE:
+		return backupjob.Lost, ""
+	case status.Code(err) == codes.Unknown:
+		return backupjob.Troubled, words(err)
+	}
+	return backupjob.Silent, "the node does not answer, or is catching up"
+}
+
 // take notes a node's news, and reports whether its copy has ended.
 func (w *copying) take(n copyNews, now time.Time) (ended bool) {
 	c := n.call.Copy
 	switch {
 	case !w.board.Current(c):
 		return false
-	case api.ReasonOf(n.err) == api.Reason_REASON_WRONG_NODE:
-		w.board.Fail(c, backupjob.Lost, now)
-	case status.Code(n.err) == codes.Unknown:
-		w.board.Fail(c, backupjob.Troubled, now)
-		w.troubles[c.Node] = words(n.err)
-		most, retried := w.futile[c.Piece]
-		if retried {
-			most = max(most, n.call.stored)
-		}
-		w.futile[c.Piece] = most
 	case n.err != nil:
-		w.board.Fail(c, backupjob.Silent, now)
-		w.troubles[c.Node] = "the node does not answer, or is catching up"
+		why, trouble := failureOf(n.err)
+		if w.board.Fail(c, why, now); trouble != "" {
+			w.troubles[c.Node] = trouble
+		}
+		if most, retried := w.futile[c.Piece]; why == backupjob.Troubled {
+			if retried {
+				most = max(most, n.call.stored)
+			}
+			w.futile[c.Piece] = most
+		}
 	default:
 		w.board.Sent(c, n.Traffic.GetStoreBytes()+n.KeptBytes)
 		w.tally.Keep(c.Piece, n.KeptBytes)

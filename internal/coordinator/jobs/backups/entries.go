@@ -75,6 +75,42 @@ func (s *entrySpool) read(part spooledPart) (*pb.CopiedTable, error) {
 	return table, proto.Unmarshal(data, table)
 }
 
+// send sends the entries of some pieces to a node. s may be nil.
+func (s *entrySpool) send(send func(*pb.CopyRequest) error, pieces ...int64) error {
+	if s == nil {
+		return nil
+	}
+	for _, piece := range pieces {
+		for _, part := range s.parts[piece] {
+			table, err := s.read(part)
+			if err != nil {
+				return err
+			}
+			if send(&pb.CopyRequest{Earlier: []*pb.CopiedTable{table}}) != nil {
+				return nil // Recv has the cause
+			}
+		}
+	}
+	return nil
+}
+
+// tables returns a piece's entries by table, each joined from its parts.
+func (s *entrySpool) tables(piece int64) (map[uint64]*pb.CopiedTable, error) {
+	tables := map[uint64]*pb.CopiedTable{}
+	for _, part := range s.parts[piece] {
+		copied, err := s.read(part)
+		if err != nil {
+			return nil, err
+		}
+		if first := tables[part.table]; first != nil {
+			first.Files = append(first.Files, copied.Files...)
+		} else {
+			tables[part.table] = copied
+		}
+	}
+	return tables, nil
+}
+
 // each passes the backup to file and table in the order of a manifest: tables by name, each after its files.
 func (s *entrySpool) each(held []*backupjob.Held, file func(backup.File) error, table func(id uint64, name string, totals backup.Totals) error) error {
 	partsOf := map[uint64][]spooledPart{}

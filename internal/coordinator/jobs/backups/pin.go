@@ -72,6 +72,8 @@ type cutShard struct {
 	index uint64   // of their pins
 	// marked says that the cut has the shard as of its mark, because the pins differ or it has changed since.
 	marked bool
+	// knowing are the nodes that know which of its keys have been written since the parent point.
+	knowing []string
 }
 
 // pin has the replicas pin the cut's pieces as of one moment. Shards that the vouching nodes list meanwhile are added.
@@ -184,7 +186,7 @@ func (p *pinning) check(ctx context.Context) error {
 	unchecked := maps.Clone(p.shards)
 	// A node that leads nothing takes the step once too, since it may skip none.
 	asked := func(n *cutNode) bool { return n.marked != nil || n.last != pb.CutRequest_CHECK }
-	for progressed := time.Now(); len(unchecked) > 0; {
+	for progressed, first := time.Now(), p.cut.tracking != nil; len(unchecked) > 0 || first; first = false {
 		if err := p.ReadInPieces(func(v *health.View, pause func() error) error { return p.askLeaders(v, pause, unchecked) }); err != nil {
 			return err
 		} else if err := p.step(ctx, pb.CutRequest_CHECK, asked); err != nil {
@@ -236,6 +238,9 @@ func (p *pinning) keep(ctx context.Context) error {
 			p.nodes[node].mention(id, true)
 		}
 	}
+	if p.cut.tracking != nil {
+		p.cut.tracking.ShardGaps = p.cut.ShardGaps()
+	}
 	if err := p.step(ctx, pb.CutRequest_KEEP, func(n *cutNode) bool { return n.last == pb.CutRequest_CHECK }); err != nil {
 		return err
 	}
@@ -243,12 +248,17 @@ func (p *pinning) keep(ctx context.Context) error {
 		if n.err != nil {
 			p.Log.Info("a node has dropped out of a cut", "job", p.job.Id, "node", name, "error", n.err)
 		}
+		for _, id := range n.answer.GetKnown() {
+			if s := p.shards[id]; s != nil && slices.Contains(s.nodes, name) {
+				s.knowing = append(s.knowing, name)
+			}
+		}
 	}
 	for _, h := range p.cut.held {
 		h.Nodes = slices.DeleteFunc(h.Nodes, func(node string) bool {
 			return p.nodes[node].err != nil || !slices.Contains(p.shards[h.Shard].nodes, node)
 		})
-		if len(h.Nodes) == 0 {
+		if h.Knowing = p.shards[h.Shard].knowing; len(h.Nodes) == 0 {
 			return p.blameNodes(fmt.Errorf("no node has pinned shard %d", h.Shard))
 		}
 	}
@@ -276,6 +286,8 @@ func (p *pinning) step(ctx context.Context, step pb.CutRequest_Step, asked func(
 		request := &pb.CutRequest{Step: step, Marked: n.marked}
 		if n.marked, n.last = nil, step; step <= pb.CutRequest_RELEASE {
 			request.Since = n.written.GetEnd()
+		} else if step == pb.CutRequest_KEEP {
+			request.Cut, request.Revision, request.Tracking = p.job.Backup.Cut, p.revision, p.cut.tracking
 		}
 		calls.Go(func() {
 			if n.err = p.ask(ctx, n, request); n.err != nil && request.Since != nil || n.answer.GetFailure() != "" {

@@ -2,6 +2,7 @@
 //
 // A backup begins in submit.go. Then run.go takes it through cut.go, copy.go and commit.go, or sweep.go if an
 // attempt is given up. point.go has what a repository adds to those steps, and standing.go how one point follows another.
+// keys.go stores such a point from its changed keys, and hurry.go serves those who need one now.
 package backups
 
 import (

@@ -28,15 +28,20 @@ type standing struct {
 	last, next *pointCut
 	// manifest, unless it is nil, holds the entries of the point that it has read or written last.
 	manifest *editedManifest
+	// cutFailed says that the last try at a cut has failed, perhaps for the sake of a shard that could have waited.
+	cutFailed bool
 }
 
 // A pointCut is what a run remembers of a cut that it has taken.
 type pointCut struct {
 	cut  uint64
 	plan *backupjob.Plan
-	// onlyWritten says, by piece, that nothing but writes can have changed it since the nodes' positions in since.
-	onlyWritten []bool
-	since       map[string]*pb.NodePosition
+	// upkeep says that the point also does work that can wait: folds that are not urgent, and the audit.
+	upkeep bool
+	// audited has the shards that are compared although their keys are known. audit, if set, is where the audit then stands.
+	audited map[uint64]bool
+	audit   *pb.Audit
+	point   *storedPoint // as far as it has got
 	// find is what the store must have before the point's root is stored, or nil for all that the root names.
 	find []backup.Extent
 }
@@ -57,6 +62,7 @@ func untilDue(job *pb.JobRecord) time.Duration {
 // A standingCut is one try at a standing backup's cut.
 type standingCut struct {
 	*run
+	parent    string
 	last      *catalog.Baseline           // nil if every shard is to be cut
 	positions map[string]*pb.NodePosition // by node, from before the cut
 	// vouching has what each node has written since the last point, if it can tell.
@@ -66,7 +72,7 @@ type standingCut struct {
 // beginStandingCut asks the nodes what they have written.
 func (r *run) beginStandingCut(ctx context.Context, parent string) (*standingCut, error) {
 	r.standing.next = nil
-	c := &standingCut{run: r, positions: map[string]*pb.NodePosition{}, vouching: map[string]*pb.WrittenSpans{}}
+	c := &standingCut{run: r, parent: parent, positions: map[string]*pb.NodePosition{}, vouching: map[string]*pb.WrittenSpans{}}
 	if last, _ := r.baselines(); last != nil && last.Point == parent {
 		c.last = last
 	}
@@ -100,6 +106,7 @@ func (r *run) baselines() (point, attempt *catalog.Baseline) {
 
 // take is [run.takeCut] for a standing backup.
 func (c *standingCut) take(ctx context.Context) (_ *takenCut, err error) {
+	defer func() { c.standing.cutFailed = err != nil }()
 	if err := c.beginAttempt(); err != nil {
 		return nil, err
 	}
@@ -111,6 +118,11 @@ func (c *standingCut) take(ctx context.Context) (_ *takenCut, err error) {
 	if taken.Plan, err = c.plan(attempt.Layout); err != nil {
 		return nil, err
 	}
+	next := &pointCut{cut: attempt.Cut, plan: taken.Plan, audited: map[uint64]bool{}}
+	if c.linked() {
+		taken.tracking = &pb.Tracking{Parent: c.baseline()}
+		c.addUpkeep(next, attempt.Layout)
+	}
 	if _, err := c.place(taken); err != nil {
 		return nil, err
 	}
@@ -118,30 +130,58 @@ func (c *standingCut) take(ctx context.Context) (_ *takenCut, err error) {
 		return nil, err
 	}
 	c.Update(func(v *health.View) { err = c.accept(v, taken, attempt) })
+	if err == nil {
+		c.standing.next = next
+	}
 	return taken, err
 }
 
-// accept makes a pinned cut the next point's, if it still has all that may have changed.
+// baseline returns the parent point's cut, if nodes have been noting the keys that were written since, or else 0.
+func (c *standingCut) baseline() uint64 {
+	if s := c.job.Backup.Standing; s.Newest.GetId() == c.parent {
+		return s.Baseline
+	}
+	return 0
+}
+
+// addUpkeep adds the shards that are due for a fold or an audit. A frozen cluster's points have none, since its clients wait for them.
+func (c *standingCut) addUpkeep(next *pointCut, layout *catalog.Catalog) {
+	var shards int
+	c.Read(func(v *health.View) { next.upkeep, shards = !v.Frozen() && !c.standing.cutFailed, v.ShardCount() })
+	if !next.upkeep {
+		return
+	}
+	if m := c.standing.manifest; next.plan.Changes != nil && m != nil && m.Last().Point.ID == c.parent {
+		for _, due := range m.Due(false) {
+			next.plan.AddSpan(keys.Around(keys.Encode(due.SourceID, due.Start)))
+		}
+	}
+	b := c.job.Backup
+	var due []*pb.Shard
+	due, next.audit = backupjob.DueAudits(layout, shards, b.Standing.Audit, time.Duration(b.Request.EveryMs)*time.Millisecond, time.Now())
+	for _, s := range due {
+		next.plan.AddShard(s)
+		next.audited[s.Id] = true
+	}
+}
+
+// accept fails unless a pinned cut still has all that may have changed.
 func (c *standingCut) accept(v *health.View, taken *takenCut, attempt *catalog.Baseline) error {
 	for node := range c.vouching {
 		if c.positions[node].Incarnation != v.Node(node).GetIncarnation() {
 			return fmt.Errorf("%s has restarted", node)
 		}
 	}
-	if err := taken.StandsAfter(v.Layout(), attempt.Changed, c.vouches); err != nil {
-		return err
-	}
-	next := &pointCut{cut: attempt.Cut, plan: taken.Plan}
-	if c.last != nil {
-		next.onlyWritten, next.since = taken.OnlyWritten(c.last.Changed), c.last.Positions
-	}
-	c.standing.next = next
-	return nil
+	return taken.StandsAfter(v.Layout(), attempt.Changed, c.vouches)
 }
 
 func (c *standingCut) plan(layout *catalog.Catalog) (*backupjob.Plan, error) {
 	if c.last == nil {
-		return backupjob.NewPlan(layout, c.job.Backup)
+		plan, err := backupjob.NewPlan(layout, c.job.Backup)
+		if err == nil && c.baseline() != 0 { // only this coordinator has forgotten
+			plan.Unbased()
+		}
+		return plan, err
 	}
 	last, err := c.lastPlan()
 	if err != nil {
@@ -209,6 +249,22 @@ func (s *standing) present(b *pb.BackupRecord) *pointCut {
 	return s.next
 }
 
+// noteChecks completes the step that commits a point of the run's own cut.
+func (r *run) noteChecks(step *pb.StepBackup_Commit) {
+	cut, compared := r.standing.next, map[uint64]bool{}
+	for _, h := range r.work.held {
+		if !r.work.keyed.has(h.Number) {
+			compared[h.Shard] = true
+		}
+	}
+	if r.linked() {
+		step.ShardsCompared, step.Audit = int64(len(compared)), cut.audit
+	}
+	if cut.point != nil {
+		cut.point.commit = step
+	}
+}
+
 // addPoint records a point that is stored, and makes it the one that the next is compared with.
 func (r *run) addPoint() error {
 	if err := r.advance(&pb.StepBackup{Step: &pb.StepBackup_NextFolder{NextFolder: backup.NewID()}}); err != nil {
@@ -219,7 +275,11 @@ func (r *run) addPoint() error {
 		s.last.find = nil
 		s.last.plan.Forget()
 	}
-	r.note(func(n *backupjob.Notes) { *n = backupjob.Notes{} })
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.notes = (backupjob.Notes{}); s.last != nil && s.last.point != nil && s.last.point.commit != nil {
+		r.stored = s.last.point
+	}
 	return nil
 }
 

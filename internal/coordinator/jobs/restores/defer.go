@@ -118,6 +118,7 @@ type look struct {
 	shard       *pb.Shard        // that is loading the files, if any
 	first, left int64            // the files that have yet to be served
 	reported    *pb.UnservedFile // if set, the question is only about this request
+	whole       bool             // those files and the slices have been served
 	refusal     error
 }
 
@@ -246,7 +247,14 @@ func (k *look) ask(ctx context.Context, round *manifest.Round) error {
 		return round.Repeat(ctx, k.first+k.reported.Index, k.reported)
 	}
 	served, err := round.Served(ctx, k.first, k.left)
-	k.first, k.left = k.first+served, k.left-served
+	if k.first, k.left = k.first+served, k.left-served; err == nil && k.table.SlicedAs != "" {
+		var start, end []byte
+		if k.shard != nil {
+			start, end = k.shard.Span().Within(k.table.Id)
+		}
+		err = round.SlicesServed(ctx, k.table.SlicedAs, start, end)
+	}
+	k.whole = err == nil
 	return err
 }
 
@@ -270,7 +278,7 @@ func (w *unservedWatch) readmit(looks []*look) error {
 	readable := map[uint64]bool{}
 	w.served = map[uint64]int64{}
 	for _, k := range looks {
-		if w.served[k.table.Id] = k.table.Files - k.left; k.left == 0 {
+		if w.served[k.table.Id] = k.table.Files - k.left; k.whole {
 			readable[k.table.Id] = true
 		}
 	}
@@ -283,7 +291,7 @@ func (w *unservedWatch) readmit(looks []*look) error {
 	return w.Plan(func() error {
 		commands, err := jobs.Try(w, func(v *health.View) ([]*pb.Command, error) { return restore.Readmit(v, w.run.job, readable) })
 		if err != nil {
-			w.noteRefusal(looks[slices.IndexFunc(looks, func(k *look) bool { return k.left == 0 })].table, err)
+			w.noteRefusal(looks[slices.IndexFunc(looks, func(k *look) bool { return k.whole })].table, err)
 		}
 		if len(commands) == 0 {
 			return err

@@ -12,6 +12,7 @@ import (
 	"github.com/longshore-db/longshore/internal/coordinator/health"
 	"github.com/longshore-db/longshore/internal/pb"
 	"github.com/longshore-db/longshore/internal/plan/manifest"
+	"github.com/longshore-db/longshore/internal/storage/repository"
 )
 
 // A shard's entries are read partFiles at a time, and sent in messages of about partBytes.
@@ -94,37 +95,55 @@ func (rn *Runner) sendList(list fileList, stream grpc.ServerStreamingServer[pb.M
 // once, over a link that may be slow, so whatever one stream holds is held a thousand times.
 func sendFiles(m *manifest.Manifest, s *pb.Shard, tables []*pb.TableRecord, send func(*pb.ManifestPart) error) error {
 	part, size := &pb.ManifestPart{}, 0
-	for _, t := range tables {
-		next, left, expected := t.FirstFile, t.Files, t.Totals()
-		if s.Content.Piece {
-			next, left, expected = s.Content.FirstFile, s.Content.Files, &pb.Totals{}
+	// room returns the entry of the part's last table, with room for one more message.
+	room := func(m proto.Message) (*pb.TableFiles, error) {
+		entry := part.Tables[len(part.Tables)-1]
+		if size > partBytes {
+			if err := send(part); err != nil {
+				return nil, err
+			}
+			entry = &pb.TableFiles{Id: entry.Id}
+			part, size = &pb.ManifestPart{Tables: []*pb.TableFiles{entry}}, 0
 		}
-		for more := true; more; more = left > 0 {
+		size += proto.Size(m)
+		return entry, nil
+	}
+	for _, t := range tables {
+		part.Tables = append(part.Tables, &pb.TableFiles{Id: t.Id})
+		next, left, expected := t.FirstFile, t.Files, &pb.Totals{}
+		if s.Content.Piece {
+			next, left = s.Content.FirstFile, s.Content.Files
+		}
+		for left > 0 {
 			count := min(left, partFiles)
 			files, sum, err := m.Files(next, count)
 			if err != nil {
 				return err
 			}
-			if s.Content.Piece {
-				expected.Add(sum)
-			}
-			entry := &pb.TableFiles{Id: t.Id}
-			if next, left = next+count, left-count; left == 0 {
-				entry.Expected = expected
-			}
-			part.Tables = append(part.Tables, entry)
+			next, left = next+count, left-count
+			expected.Add(sum)
 			for _, f := range files {
-				if size > partBytes {
-					if err := send(part); err != nil {
-						return err
-					}
-					entry = &pb.TableFiles{Id: t.Id, Expected: entry.Expected}
-					part, size = &pb.ManifestPart{Tables: []*pb.TableFiles{entry}}, 0
+				entry, err := room(f)
+				if err != nil {
+					return err
 				}
 				entry.Files = append(entry.Files, f)
-				size += proto.Size(f)
 			}
 		}
+		if t.SlicedAs != "" {
+			start, end := s.Span().Within(t.Id)
+			for _, slice := range m.Slices(t.SlicedAs, start, end) {
+				message := repository.SliceMessage(&slice)
+				entry, err := room(message)
+				if err != nil {
+					return err
+				}
+				entry.Slices = append(entry.Slices, message)
+			}
+		} else if !s.Content.Piece {
+			expected = t.Totals()
+		}
+		part.Tables[len(part.Tables)-1].Expected = expected
 	}
 	part.Last = true
 	return send(part)

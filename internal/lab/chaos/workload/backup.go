@@ -46,9 +46,10 @@ func (w *Workload) recordBackup(ctx context.Context, store backup.Source, id str
 	for _, t := range tables {
 		differs[t.name] = t.differ("", "")
 	}
-	err := eachFile(ctx, store, names(tables), func(table string, f backup.File) error {
-		return backup.ReadFile(ctx, store, f, differs[table].add)
-	})
+	stored, entries, err := openTables(ctx, store, names(tables))
+	for i := 0; i < len(entries) && err == nil; i++ {
+		err = stored.ReadTable(ctx, entries[i], differs[entries[i].Name].add)
+	}
 	if err != nil {
 		return b, fmt.Errorf("read the finished backup %s: %w", id, err)
 	}

@@ -282,13 +282,18 @@ func (w *Workload) damage(ctx context.Context, random *rand.Rand) (repair func()
 	return func() error { return flip(history.Repair) }, flip(history.Damage)
 }
 
-// eachFile visits the files of some tables of a backup, in order.
-func eachFile(ctx context.Context, source backup.Source, include []string, visit func(table string, f backup.File) error) error {
+func openTables(ctx context.Context, source backup.Source, include []string) (*backup.Backup, []backup.Table, error) {
 	b, err := backup.Open(ctx, source)
 	if err != nil {
-		return err
+		return nil, nil, err
 	}
 	tables, err := b.Tables(ctx, backup.Selection{Include: include})
+	return b, tables, err
+}
+
+// eachFile visits the files of some tables of a backup, in order.
+func eachFile(ctx context.Context, source backup.Source, include []string, visit func(table string, f backup.File) error) error {
+	b, tables, err := openTables(ctx, source, include)
 	if err != nil {
 		return err
 	}

@@ -3,6 +3,7 @@ package repositorytest
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -31,7 +32,7 @@ func AddBy(ctx context.Context, store repository.Store, author repository.Author
 
 // AddAs is [Add] for a given cluster, whose clock may be ahead. It stores the point in full.
 func AddAs(ctx context.Context, store repository.Store, author repository.Author, ahead time.Duration, tables Tables) (string, error) {
-	return job{author, ahead, true}.add(ctx, store, nil, tables, 1<<20, nil)
+	return job{author: author, ahead: ahead, full: true}.add(ctx, store, nil, tables, 1<<20, nil)
 }
 
 // Owner is a cluster that has made every entry of every history.
@@ -50,10 +51,18 @@ func AddEdited(ctx context.Context, store repository.Store, key *backup.Key, tab
 	return job{author: Owner}.add(ctx, store, key, tables, fileSize, parent)
 }
 
+// AddSliced is [AddEdited] for a backup that knows the changed keys: those in which tables differ from the parent's, which were before.
+// It folds the slices of the named table, if any.
+func AddSliced(ctx context.Context, store repository.Store, key *backup.Key, before, tables Tables, parent *backup.Editor, fold string) (string, error) {
+	return job{author: Owner, before: before, fold: fold}.add(ctx, store, key, tables, 1<<20, parent)
+}
+
 type job struct {
 	author repository.Author
 	ahead  time.Duration
 	full   bool
+	before Tables
+	fold   string
 }
 
 func (j job) now() time.Time { return time.Now().Add(j.ahead) }
@@ -83,7 +92,7 @@ func (j job) add(ctx context.Context, store repository.Store, key *backup.Key, t
 	}
 	defer manifest.Abort()
 	data := &increment.Writer{
-		ID: id, FileSize: fileSize, Point: true, Digests: true, Reader: backup.DataReader{Source: store, Key: key.ObjectKey()}, Pace: func(int) error { return nil },
+		ID: id, FileSize: fileSize, Point: true, Reader: backup.DataReader{Source: store, Key: key.ObjectKey()}, Pace: func(int) error { return nil },
 		Store: func(name string, data, _ []byte) error {
 			key.ObjectKey().Apply(name, 0, data)
 			return store.Put(ctx, name, bytes.NewReader(data))
@@ -94,15 +103,18 @@ func (j job) add(ctx context.Context, store repository.Store, key *backup.Key, t
 	for _, name := range names {
 		work = append(work, increment.Table{Source: source{tables[name], slices.Sorted(maps.Keys(tables[name]))}, Earlier: earlier[name]})
 	}
-	if err := data.Write(ctx, work); err != nil {
+	if j.before != nil {
+		err = j.slice(ctx, data, editor, names, work)
+	} else {
+		err = data.Write(ctx, work)
+		for i := 0; i < len(work) && editor != nil && err == nil; i++ {
+			err = editor.Replace(backup.Range{Table: names[i]}, work[i].Files, work[i].Totals)
+		}
+	}
+	if err != nil {
 		return "", err
 	}
 	if editor != nil {
-		for i, t := range work {
-			if _, _, err := editor.Replace(names[i], 0, nil, nil, t.Files, t.Totals); err != nil {
-				return "", err
-			}
-		}
 		b, find, err := editor.Commit(ctx, store, id, *point, backup.Missing{})
 		if a.Find = find; err == nil {
 			_, err = a.Commit(ctx, point.ID, start.Parent, b.Root())
@@ -118,6 +130,39 @@ func (j job) add(ctx context.Context, store repository.Store, key *backup.Key, t
 	return point.ID, a.Release(ctx)
 }
 
+// slice gives each table that has changed a slice, and folds one.
+func (j job) slice(ctx context.Context, data *increment.Writer, editor *backup.Editor, names []string, work []increment.Table) error {
+	editor.Listed = true
+	for i, name := range names {
+		var changes []backup.Change
+		for key, value := range j.before[name] {
+			c := backup.Change{Record: backup.Record{Key: []byte(key), Deleted: true}}
+			c.Old.AddPair(c.Key, []byte(value))
+			changes = append(changes, c)
+		}
+		for key, value := range work[i].Source.(source).pairs {
+			changes = append(changes, backup.Change{Record: backup.Record{Key: []byte(key), Value: []byte(value)}})
+		}
+		changes = slices.DeleteFunc(backup.Net(changes), func(c backup.Change) bool { return backup.Delta([]backup.Change{c}) == backup.Totals{} })
+		earlier, err := data.Reader.ReadSlices(ctx, editor.Slices(name, nil, nil))
+		if err == nil && len(changes) > 0 {
+			var s backup.Slice
+			s, err = data.AddSlice(nil, nil, changes)
+			err = cmp.Or(err, editor.AddSlice(name, 0, s))
+		}
+		if err == nil && name == j.fold {
+			work[i].Changes = backup.Net(append(earlier, changes...))
+			if err = data.Write(ctx, work[i:i+1]); err == nil {
+				_, err = editor.Fold(backup.Range{Table: name}, work[i].Files, work[i].Totals)
+			}
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return data.EndSegment()
+}
+
 func readParent(ctx context.Context, a repository.Addition, id string) (*backup.Backup, map[string][]backup.File, error) {
 	if id == "" {
 		return nil, nil, nil
@@ -128,7 +173,7 @@ func readParent(ctx context.Context, a repository.Addition, id string) (*backup.
 	}
 	tables, err := b.Tables(ctx, backup.Selection{})
 	files := map[string][]backup.File{}
-	return b, files, errors.Join(err, b.Files(ctx, tables, func(i int, f backup.File) error {
+	return b, files, errors.Join(err, b.BaseFiles(ctx, tables, func(i int, f backup.File) error {
 		files[tables[i].Name] = append(files[tables[i].Name], f)
 		return nil
 	}))

@@ -1,0 +1,96 @@
+package upload
+
+import (
+	"slices"
+
+	"github.com/longshore-db/longshore/internal/pb"
+	"github.com/longshore-db/longshore/internal/storage/engine"
+)
+
+// A standing backup stores only the keys that have changed since its last point. A replica can tell which those are if it has
+// a baseline under that point's cut: the shard's pairs as the point has them, and the keys that have been written since. It has one if:
+//
+//  1. it was pinned by that cut, or
+//  2. that cut left the shard out, and it had one under the cut of that point's parent.
+//
+// Every node hears of all the shards in a cut, so a replica that has missed its shard's pin loses its baseline, whatever it
+// knows of its own state. A node that has missed a cut has no baseline under it. Either way another replica stands in, or the
+// shard is compared.
+
+// baselines are those under one cut. A shard that cuts leave out shares its baseline with the earlier ones.
+type baselines struct {
+	revision uint64 // of a catalog that listed the cut
+	byShard  map[uint64]*engine.Baseline
+}
+
+// baseline returns a shard's baseline under a cut, or nil. The caller holds the lock.
+func (s *Server) baseline(cut, shard uint64) *engine.Baseline {
+	if under := s.baselines[cut]; under != nil {
+		return under.byShard[shard]
+	}
+	return nil
+}
+
+// track begins the baselines under a cut, with those of the shards that it leaves out. The caller holds the lock.
+func (s *Server) track(request *pb.CutRequest) {
+	cut, shard := make([]uint64, len(request.Tracking.ShardGaps)), uint64(0)
+	for i, gap := range request.Tracking.ShardGaps {
+		shard += gap
+		cut[i] = shard
+	}
+	next := &baselines{revision: request.Revision, byShard: map[uint64]*engine.Baseline{}}
+	var carried []*engine.Baseline
+	if parent := s.baselines[request.Tracking.Parent]; parent != nil {
+		for shard, b := range parent.byShard {
+			if _, found := slices.BinarySearch(cut, shard); !found && b.Known() {
+				next.byShard[shard], carried = b, append(carried, b)
+			}
+		}
+	}
+	if s.baselines[request.Cut] = next; s.renewing.CompareAndSwap(false, true) {
+		s.ending.Go(func() {
+			defer s.renewing.Store(false)
+			for _, b := range carried {
+				b.Renew()
+			}
+		})
+	}
+}
+
+// noteBaseline takes the view that a cut has of a shard. The caller holds the lock.
+func (s *Server) noteBaseline(cut, shard uint64, view *engine.View) {
+	if under := s.baselines[cut]; under == nil {
+		view.StopTracking()
+	} else if b := view.Baseline(); b != nil {
+		under.byShard[shard] = b
+	}
+}
+
+// KeepBaselines is [Server.Keep] for baselines.
+func (s *Server) KeepBaselines(revision uint64, needed []uint64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	var unused []*engine.Baseline
+	for cut, under := range s.baselines {
+		if under.revision > revision || slices.Contains(needed, cut) {
+			continue
+		}
+		delete(s.baselines, cut)
+		for shard, b := range under.byShard {
+			shared := false
+			for other := range s.baselines {
+				shared = shared || s.baseline(other, shard) == b
+			}
+			if !shared {
+				unused = append(unused, b)
+			}
+		}
+	}
+	if len(unused) > 0 {
+		s.ending.Go(func() {
+			for _, b := range unused {
+				b.Close()
+			}
+		})
+	}
+}

@@ -1,0 +1,175 @@
+package upload
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/longshore-db/longshore/backup"
+	"github.com/longshore-db/longshore/internal/base/keys"
+	"github.com/longshore-db/longshore/internal/base/parallel"
+	"github.com/longshore-db/longshore/internal/pb"
+	"github.com/longshore-db/longshore/internal/storage/engine"
+	"github.com/longshore-db/longshore/internal/storage/increment"
+	"github.com/longshore-db/longshore/internal/storage/repository"
+)
+
+const (
+	// lookUpsAtOnce is how many pieces have their keys read at a time, which keeps a disk busy.
+	lookUpsAtOnce = 8
+	// foldedAtOnce is about the weight of the changes that are folded together, so that neighbouring slices share requests.
+	foldedAtOnce = 16 << 20
+)
+
+var errTooMany = errors.New("the piece has more changes than a slice may hold")
+
+// A keyedPiece is a piece of a batch.
+type keyedPiece struct {
+	*piece
+	baseline *engine.Baseline // may be nil
+}
+
+// A batchWriter stores the changed keys of many pieces in one segment.
+type batchWriter struct {
+	earlier map[place]entries
+	writer  *increment.Writer
+	tables  []*pb.CopiedTable
+	unknown []int64
+
+	folds  []fold // that have yet to be made
+	weight int64  // of their changes
+}
+
+// A fold is that of one table's part of a piece.
+type fold struct {
+	increment.Table
+	slices []backup.Slice
+	result *pb.CopiedTable
+}
+
+// writeBatch stores pieces from their written keys. It returns their tables that have changed or been folded, and
+// the pieces that it cannot store so.
+func (m *fileMaker) writeBatch(ctx context.Context, pieces []keyedPiece, earlier map[place]entries) (_ []*pb.CopiedTable, unknown []int64, _ error) {
+	b := &batchWriter{earlier: earlier}
+	settling, stop := context.WithTimeout(ctx, markTimeout)
+	defer stop()
+	err := m.write(ctx, func(ctx context.Context, w *increment.Writer) error {
+		b.writer = w
+		err := parallel.Ordered(ctx, len(pieces), lookUpsAtOnce,
+			func(ctx context.Context, i int) (map[uint64][]backup.Change, error) {
+				return m.lookUp(ctx, settling, pieces[i]), cmp.Or(m.pace(ctx, 0), ctx.Err())
+			},
+			func(i int, changes map[uint64][]backup.Change) error { return b.add(ctx, pieces[i].piece, changes) })
+		if err == nil {
+			err = b.fold(ctx)
+		}
+		if err != nil {
+			return err
+		}
+		return w.EndSegment()
+	})
+	slices.Sort(b.unknown)
+	return slices.DeleteFunc(b.tables, func(t *pb.CopiedTable) bool {
+		_, found := slices.BinarySearch(b.unknown, t.Piece)
+		return found
+	}), b.unknown, err
+}
+
+// lookUp returns a piece's changes by table, or nil if it cannot tell them. A comparison meets any lasting error again.
+func (m *fileMaker) lookUp(ctx, settling context.Context, p keyedPiece) map[uint64][]backup.Change {
+	view := p.pin.viewBy(settling)
+	if view == nil {
+		return nil
+	}
+	changes, left := map[uint64][]backup.Change{}, int64(backup.MaxSliceWeight)
+	for _, t := range p.Tables {
+		changes[t.Id] = nil
+	}
+	err := p.baseline.Changes(ctx, view, keys.Span{Start: p.Start, End: p.End}, func(table uint64, c backup.Change) error {
+		if earlier, selected := changes[table]; selected {
+			changes[table], left = append(earlier, c), left-c.Weight()
+		}
+		if left < 0 {
+			return errTooMany
+		}
+		return errors.Join(backup.CheckPair(c.Key, c.Value), m.pace(ctx, 0))
+	})
+	if err != nil {
+		return nil
+	}
+	return changes
+}
+
+// add stores a piece's changes, unless they are nil, and queues its folds.
+func (b *batchWriter) add(ctx context.Context, p *piece, changes map[uint64][]backup.Change) error {
+	if changes == nil {
+		b.unknown = append(b.unknown, p.Number)
+		return nil
+	}
+	source := sourceOf(ctx, p.pin.view, p.Piece)
+	for _, t := range p.Tables {
+		earlier, own := b.earlier[place{p.Number, t.Id}], changes[t.Id]
+		if len(own)+len(earlier.slices) == 0 {
+			continue
+		}
+		result := &pb.CopiedTable{Id: t.Id, Piece: p.Number}
+		if b.tables = append(b.tables, result); len(own) > 0 {
+			start, end := keys.Span{Start: p.Start, End: p.End}.Within(t.Id)
+			slice, err := b.writer.AddSlice(start, end, own)
+			if err != nil {
+				return err
+			}
+			result.Slices = []*pb.Slice{repository.SliceMessage(&slice)}
+			if len(earlier.slices) > 0 {
+				b.weight += slice.Weight
+			}
+		}
+		if len(earlier.slices) > 0 {
+			b.folds = append(b.folds, fold{increment.Table{Source: source(t.Id), Earlier: earlier.files, Changes: own}, earlier.slices, result})
+			for _, s := range earlier.slices {
+				b.weight += s.Weight
+			}
+		}
+	}
+	if b.weight < foldedAtOnce {
+		return nil
+	}
+	return b.fold(ctx)
+}
+
+// fold makes the folds that wait. A piece whose slices are damaged is left to be compared, which needs none of them.
+func (b *batchWriter) fold(ctx context.Context) error {
+	var extents []backup.Extent
+	for _, f := range b.folds {
+		for _, s := range f.slices {
+			extents = append(extents, s.Extent)
+		}
+	}
+	reader, err := b.writer.Reader.Prefetch(ctx, extents)
+	if err != nil {
+		return err
+	}
+	var work []increment.Table
+	var results []*pb.CopiedTable
+	for _, f := range b.folds {
+		earlier, err := reader.ReadSlices(ctx, f.slices)
+		if errors.Is(err, backup.ErrDamaged) {
+			b.unknown = append(b.unknown, f.result.Piece)
+			continue
+		} else if err != nil {
+			return err
+		}
+		f.Changes = backup.Net(append(earlier, f.Changes...))
+		work, results = append(work, f.Table), append(results, f.result)
+	}
+	b.folds, b.weight = nil, 0
+	if err := b.writer.Write(ctx, work); err != nil {
+		return err
+	}
+	for i, result := range results {
+		result.Folded = true
+		describe(result, &work[i])
+	}
+	return nil
+}

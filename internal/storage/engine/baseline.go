@@ -1,0 +1,292 @@
+package engine
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/longshore-db/longshore/backup"
+	"github.com/longshore-db/longshore/internal/base/keys"
+	"github.com/longshore-db/longshore/internal/base/limits"
+	"github.com/longshore-db/longshore/internal/storage/space"
+)
+
+// A lease's pairs change only through Lease.Write and Lease.exclusively. The first notes its keys in every baseline
+// before it writes them, and the second closes every baseline. So an open one has every key that has changed, and
+// a closed one says that it does not know.
+
+// ErrUnknown means that a baseline cannot tell which keys have been written.
+var ErrUnknown = errors.New("the written keys are not known")
+
+const (
+	// A baseline is closed once it has mostNotedKeys, or if all of them take over 1/memoryPerNotedByte of the memory.
+	mostNotedKeys      = 1 << 18
+	memoryPerNotedByte = 16
+	notedKeyOverhead   = 48
+	// lookUpCost is about how many bytes finding a key's old value reads from the disk.
+	lookUpCost = 16 << 10
+	// A view that is younger than staleView is not closed for the sake of disk space.
+	staleView = 3 * time.Minute
+)
+
+// notes holds a lease's open baselines.
+type notes struct {
+	// writing is shared by writes from before their note until they can be read. A tracked view is taken with none under way.
+	writing sync.RWMutex
+
+	mu   sync.Mutex // also guards the baselines' fields
+	open []*Baseline
+}
+
+// A Baseline is a lease's contents at one moment, and the keys that have been written since. Like a view, it keeps
+// files on the disk until it is closed. A nil one is closed.
+type Baseline struct {
+	lease   *Lease
+	written map[string]struct{} // nil once it is closed
+	bytes   int64
+	view    *View // nil until [View.Baseline]
+	taken   time.Time
+	tables  int64 // the engine's count of changes to its tables, when the view was taken
+}
+
+// add notes the keys of some writes.
+func (n *notes) add(writes []keys.Write) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	for i := len(n.open) - 1; i >= 0; i-- {
+		b, added := n.open[i], int64(0)
+		for _, w := range writes {
+			if _, found := b.written[string(w.Key)]; !found {
+				b.written[string(w.Key)] = struct{}{}
+				added += int64(len(w.Key) + notedKeyOverhead)
+			}
+		}
+		if b.bytes += added; b.lease.engine.notedBytes.Add(added) > limits.Memory()/memoryPerNotedByte || len(b.written) > mostNotedKeys {
+			if view := b.close(); view != nil {
+				go view.Close() // that may wait for the disk
+			}
+		}
+	}
+}
+
+// forget closes every baseline.
+func (n *notes) forget() {
+	n.mu.Lock()
+	open := slices.Clone(n.open)
+	n.mu.Unlock()
+	for _, b := range open {
+		b.Close()
+	}
+}
+
+// close returns the view, if any, which the caller closes. It needs the notes' lock.
+func (b *Baseline) close() (view *View) {
+	n, e := &b.lease.notes, b.lease.engine
+	n.open = slices.DeleteFunc(n.open, func(other *Baseline) bool { return other == b })
+	e.notedBytes.Add(-b.bytes)
+	e.baselines.Delete(b)
+	view, b.view, b.written, b.bytes = b.view, nil, nil, 0
+	return view
+}
+
+// Close lets go of the contents and the keys. It may be repeated.
+func (b *Baseline) Close() {
+	if b == nil {
+		return
+	}
+	b.lease.notes.mu.Lock()
+	view := b.close()
+	b.lease.notes.mu.Unlock()
+	if view != nil {
+		view.Close()
+	}
+}
+
+// Known reports whether the baseline is open.
+func (b *Baseline) Known() bool {
+	if b == nil {
+		return false
+	}
+	b.lease.notes.mu.Lock()
+	defer b.lease.notes.mu.Unlock()
+	return b.written != nil
+}
+
+// TrackedView is [Lease.View], and also notes the keys that are written from then on, for [View.Baseline].
+func (l *Lease) TrackedView() (view *View, err error) {
+	err = l.betweenWrites(func(v *View, tables int64) {
+		b := &Baseline{lease: l, written: map[string]struct{}{}, taken: time.Now(), tables: tables}
+		view, l.notes.open = v, append(l.notes.open, b)
+		v.tracking.Store(b)
+	})
+	return view, err
+}
+
+// betweenWrites takes a view while no write is under way, and calls use under the notes' lock before another begins.
+func (l *Lease) betweenWrites(use func(_ *View, tables int64)) error {
+	return l.shared(func() error {
+		l.notes.writing.Lock()
+		defer l.notes.writing.Unlock()
+		tables := l.engine.tables.changes.Load()
+		view, err := l.heldView()
+		if err == nil {
+			l.notes.mu.Lock()
+			defer l.notes.mu.Unlock()
+			use(view, tables)
+		}
+		return err
+	})
+}
+
+// StopTracking forgets the keys that a tracked view has noted, unless a baseline has taken them.
+func (v *View) StopTracking() { v.tracking.Swap(nil).Close() }
+
+// Baseline returns the contents of a tracked view and the keys that are written after it. They outlast the view. It may be called once.
+func (v *View) Baseline() *Baseline {
+	b := v.tracking.Swap(nil)
+	if b == nil {
+		return nil
+	}
+	own := v.clone()
+	b.lease.notes.mu.Lock()
+	open := own != nil && b.written != nil
+	if open {
+		b.view = own
+		v.engine.baselines.Store(b, nil)
+	}
+	b.lease.notes.mu.Unlock()
+	if !open {
+		if b.Close(); own != nil {
+			own.Close()
+		}
+		return nil
+	}
+	v.engine.janitor.remind()
+	return b
+}
+
+// clone returns another view of the same contents, or nil if v is closed.
+func (v *View) clone() *View {
+	if v.engine.enter() != nil {
+		return nil
+	}
+	defer v.engine.leave()
+	origin, err := v.iterator(v.span)
+	if err != nil {
+		return nil
+	}
+	defer v.endWalk()
+	view := &View{engine: v.engine, span: v.span, buffered: v.buffered, origin: origin}
+	v.engine.views.Store(view, nil)
+	return view
+}
+
+// Renew lets go of the files that only an unwritten baseline still keeps, by taking its view again.
+func (b *Baseline) Renew() {
+	n := &b.lease.notes
+	stale := func() bool {
+		return b.view != nil && len(b.written) == 0 && b.tables != b.lease.engine.tables.changes.Load()
+	}
+	n.mu.Lock()
+	due := stale()
+	n.mu.Unlock()
+	if !due {
+		return
+	}
+	var unused *View
+	_ = b.lease.betweenWrites(func(view *View, tables int64) { // a failure leaves the baseline as it was
+		if unused = view; stale() {
+			unused, b.view, b.tables, b.taken = b.view, view, tables, time.Now()
+		}
+	})
+	if unused != nil {
+		unused.Close()
+	}
+}
+
+// shedBaselines closes those that have waited long for a point, if the files that views keep crowd the disk.
+func (e *Engine) shedBaselines() {
+	crowded := sync.OnceValue(func() bool {
+		usage, err := e.Usage()
+		return err == nil && int64(e.data.Metrics().Table.ZombieSize) > max(usage.Room(space.Loads), usage.Room(space.Writes)/4)
+	})
+	for key := range e.baselines.Range {
+		b := key.(*Baseline)
+		e.janitor.remind()
+		b.lease.notes.mu.Lock()
+		old := time.Since(b.taken) > staleView
+		b.lease.notes.mu.Unlock()
+		if old && crowded() {
+			b.Close()
+		}
+	}
+}
+
+// Changes calls visit, in key order, for each key in span whose pair differs between the baseline and a later view of
+// the same lease. The keys that it gives lack their table's id, which Old leaves out too. It stops at the first error of
+// visit, and reads within the disk's budget. It fails with [ErrUnknown] or [ErrClosed] if the baseline is closed.
+func (b *Baseline) Changes(ctx context.Context, later *View, span keys.Span, visit func(table uint64, c backup.Change) error) error {
+	if b == nil || later.lease != b.lease {
+		return ErrUnknown
+	}
+	var written []string
+	b.lease.notes.mu.Lock()
+	earlier := b.view
+	for key := range b.written {
+		if key >= string(span.Start) && key < string(span.End) {
+			written = append(written, key)
+		}
+	}
+	b.lease.notes.mu.Unlock()
+	if earlier == nil {
+		return ErrUnknown
+	}
+	slices.Sort(written)
+	for _, text := range written {
+		key := []byte(text)
+		table, own := keys.Decode(key)
+		c, same := backup.Change{Record: backup.Record{Key: own}}, false
+		err := later.get(key, func(value []byte, found bool) { c.Value, c.Deleted = bytes.Clone(value), !found })
+		if err == nil {
+			err = earlier.get(key, func(value []byte, found bool) {
+				if same = found != c.Deleted && bytes.Equal(value, c.Value); found && !same {
+					c.Old.AddPair(own, value)
+				}
+			})
+		}
+		if err = cmp.Or(err, later.engine.budget.Wait(ctx, lookUpCost), ctx.Err()); err == nil && !same {
+			err = visit(table, c)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// get calls use with the value of a key in the view's span, unless it fails. use must not keep the value.
+func (v *View) get(key []byte, use func(value []byte, found bool)) error {
+	e := v.engine
+	if err := e.enter(); err != nil {
+		return err
+	}
+	defer e.leave()
+	if w := v.buffered.get(key); w != nil {
+		use(w.Value, !w.Delete)
+		return nil
+	}
+	iter, err := v.walker(lookupContext, onlyKey(key))
+	if err != nil {
+		return err
+	}
+	defer v.endWalk()
+	e.cache.noteRead()
+	if err := seekOnce(iter, key, use); err != nil {
+		return e.readError(v.span, err)
+	}
+	return nil
+}

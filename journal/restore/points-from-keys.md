@@ -1,0 +1,61 @@
+# Recovery points from changed keys
+
+## The problem
+
+[A point every minute](a-point-every-minute.md) held only for a nearly idle cluster. A standing backup read every file that had taken a write, twice.
+With 1.3 GB in 40 files, 65 scattered writes a point cost 9 s and 2.4 GB of reads. The target is 36 TB and 30,000 scattered writes a second, where every file is written in every minute, and a point would take 69 minutes.
+
+## Knowing the keys
+
+These figures are from prototypes, in single runs.
+
+| Option | Verdict |
+|---|---|
+| A durable record beside each write | It raised a write from 7 to 12 µs, and a restart still loses the old values |
+| The Raft log | It lacks old values, and is trimmed early |
+| Pebble's upper levels | Compactions drop tombstones |
+| Reading the old value with each write | A read from the disk on all three replicas, in the write's path |
+| **A set of keys in memory, and a view from the last point** | No measurable time. With 754 GB attached, a node's 12,000 keys took 1.5 to 2.1 reads each, or 4.4 with cold files |
+
+A restore checks totals, so a point needs the size and hash of each pair that a change replaces. That is what the old view is for.
+
+The keys are noted in `Lease.Write`, and `Lease.exclusively` closes every baseline. Those are the only two ways in which a lease's pairs change, so no caller can forget either.
+The first plan kept notes by node, through splits and merges. But a split divides files and slices too, and the comparison that deals with those was there already. So a reshaped shard is compared once.
+
+That plan also had an idle replica drop its view, and take another before its next write. Views from all over an interval then keep every memtable of that interval, without bound during a long point.
+So all views are taken at the cut, and an unwritten one is taken again at each point if the tables have changed.
+
+**Which point a baseline belongs to** was the subtle part. A follower that missed one cut still has a good view and all its keys, but from the point before, and its changes would count twice.
+Neither log indexes nor membership survive a forced recovery as proof. So every node hears of all the shards in each cut, about a byte each, and carries a baseline on only if its shard was left out.
+The catalog has the newest point's cut, so a restarted leader needs nothing else.
+
+## Storing them
+
+| Option | Verdict |
+|---|---|
+| A list for each changed file, as before | 887,000 entries change in a point: 485 MB of manifest and 267 CPU-seconds of the leader |
+| Segments in blocks that span shards, and a mark in each file entry of the last point that it includes | The first plan. A block's bounds overlap those of 150 others, so a shard takes 9,000 requests, or each node a cache of all segments, beside the loader's own downloads. Tables with no file, and emptied files, need rules for whose mark counts |
+| **A slice for each table in each shard, with its own digest, and a bit in the root once it is folded** | The loader fetches a slice like a change list, with its mirrors, peers and proofs of damage. File entries know nothing of slices. Each slice's sum is in the manifest, so a lost or repeated one is refused before anything loads, and a comparison can drop slices unread, which also heals a lost segment. It costs a digest for each shard and point |
+
+| Who folds | Verdict |
+|---|---|
+| One node, from the store alone, beside the points | It needs a hold of its own, and a rule for adopting entries that a point has rewritten meanwhile |
+| The rolling comparison | One mechanism less. But at a tenth of the disks' time a round takes 690 points, and a restore 150 million more requests |
+| **The node that stores the shard's keys, within the point** | It has the view for files that must be written anew. A shard goes to the same node at every point, so its slices lie side by side with its neighbours', and share requests |
+
+A fold takes the oldest slices, a sixtieth of the ranges a point. That needs no cursor, so a new leader goes on where the old one was.
+A fold whose totals are not those of its changes is not trusted: the shard is compared in the same point.
+
+The audit is an ordinary comparison of a shard whose keys are known. Its totals then show whether a write was missed. It goes through idle shards too, so it also checks the evidence on which those are left out.
+
+A single backup beside a standing one could have used the same baselines. It would still have read the whole manifest and cut every shard, and its point would have cost the standing job its parent. So it asks that job for a point, and records it as its own.
+
+## What went wrong
+
+A list that passed its limit returned its half-made entry together with the error that asks for new files, and the caller kept the entry. The model test of `increment` and every seed of the simulation found it at once.
+
+## Results
+
+`TestEveryPointHasWhatClientsWroteUnderFaults` reads every point, and compares it with what the clients had written. [Performance](../../docs/performance.md#recovery-points) has the figures.
+
+Not built: keeping a baseline through a split, a drop or a rename, each of which costs its shards one comparison.
