@@ -11,6 +11,8 @@ import (
 	"github.com/longshore-db/longshore/internal/base/keys"
 	"github.com/longshore-db/longshore/internal/coordinator/catalog"
 	"github.com/longshore-db/longshore/internal/coordinator/health"
+	"github.com/longshore-db/longshore/internal/keeper"
+	"github.com/longshore-db/longshore/internal/keeper/keeperpb"
 	"github.com/longshore-db/longshore/internal/pb"
 )
 
@@ -22,7 +24,7 @@ type testLeader struct {
 
 // newTestLeader returns a leader of three nodes, with one ready table, "first".
 func newTestLeader(t *testing.T) testLeader {
-	l := testLeader{&leader{coordinator: &coordinator{catalog: catalog.New(), contacts: newContacts()}}, t}
+	l := testLeader{&leader{coordinator: &coordinator{catalog: catalog.New(), contacts: newContacts(), copies: &keeper.Store{Run: &keeperpb.Run{}}}}, t}
 	l.prepareJobs()
 	l.ctx, l.resign = context.WithCancel(t.Context())
 	l.view = health.New(l.catalog, time.Now())
