@@ -12,7 +12,21 @@ import (
 
 // A Selection picks the tables that match some Include pattern (all of them, if
 // there is none) and no Exclude pattern.
-type Selection struct{ Include, Exclude []string }
+type Selection struct {
+	Include, Exclude []string
+	// Lenient allows patterns that match nothing, as long as some table is picked.
+	Lenient bool
+}
+
+// Matcher returns the test of whether the selection picks a table.
+func (s Selection) Matcher() (func(table string) bool, error) {
+	include, err := CompileGlobs(s.Include)
+	if err != nil {
+		return nil, err
+	}
+	exclude, err := CompileGlobs(s.Exclude)
+	return func(table string) bool { return (len(s.Include) == 0 || include.Match(table)) && !exclude.Match(table) }, err
+}
 
 // Globs is a set of shell-style patterns for table names. "*" matches any text,
 // "/" included; "?" one character; "[a-z]" and "[!a-z]" one character in or out

@@ -206,8 +206,9 @@ func (b *Backup) Select(ctx context.Context, selection Selection) (_ []Table, ex
 		for i := 0; i < len(tables) && yield(tables[i].Name); i++ {
 		}
 	}
+	excused := selection.Lenient && slices.ContainsFunc(tables, func(t Table) bool { return all || include.Match(t.Name) })
 	for _, globs := range []Globs{include, exclude} {
-		if err := globs.CheckMatched(names); err != nil {
+		if err := globs.CheckMatched(names); err != nil && !excused {
 			return nil, nil, fmt.Errorf("%w in the backup; `longshore inspect URL --list` shows its tables", err)
 		}
 	}

@@ -25,8 +25,8 @@ type followFlags struct {
 	wait string
 	// firstPoint says not to wait for the end of a standing backup.
 	firstPoint bool
-	// caughtUp says not to wait for the end of a standby.
-	caughtUp bool
+	// caughtUp, if set, says when not to wait for the end of a standby.
+	caughtUp func(*api.Job) bool
 }
 
 func (f *followFlags) addReport(command *cobra.Command) {
@@ -47,7 +47,7 @@ func (f *followFlags) addWait(command *cobra.Command) {
 
 // satisfied reports whether the command has nothing more to wait for.
 func (f followFlags) satisfied(job *api.Job) bool {
-	return job.Ended() || f.wait == "tables" && job.TablesDone == job.Tables || f.firstPoint && job.Points > 0 || f.caughtUp && job.Following.GetCaughtUp()
+	return job.Ended() || f.wait == "tables" && job.TablesDone == job.Tables || f.firstPoint && job.Points > 0 || f.caughtUp != nil && f.caughtUp(job)
 }
 
 // check finds a mistyped flag or report path before the job, and not hours later.

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math/rand/v2"
@@ -62,7 +63,7 @@ func describeFollowing(job *api.Job, now time.Time) string {
 // summarizePromotion says whether writes may have been left behind, and who owns the repository.
 func summarizePromotion(f *facts, following *api.Following) {
 	if following.Frozen {
-		f.add("Source", "frozen at that point, which has every write that it had acknowledged")
+		f.add("Source", "frozen at that point, which has every write that it had acknowledged, unless it has been unfrozen since")
 	} else {
 		f.add("Source", "not frozen at that point, so any later writes are not here")
 	}
@@ -74,5 +75,15 @@ func summarizePromotion(f *facts, following *api.Following) {
 			"this cluster's next `backup --repo` there takes it over, unless it has had another owner since")
 	default:
 		f.add("Backups", "the repository keeps its owner")
+	}
+}
+
+// catchesUp returns a test of whether a standby has caught up, and has the point that was the newest when the test first heard of one.
+// One that has caught up before, and is paused now, is not waited for.
+func catchesUp() func(*api.Job) bool {
+	var wanted string
+	return func(job *api.Job) bool {
+		wanted = cmp.Or(wanted, job.Following.GetNewestPoint())
+		return job.Following.GetCaughtUp() && (wanted != "" && job.Point >= wanted || job.State == api.JobPaused)
 	}
 }

@@ -30,6 +30,13 @@ Equal totals do not prove equal pairs. With digests, renames, exchanged names an
 **A promotion counts only a look that began after it.** The first version had one step, "this point is the newest", which opened a promoted standby. A look from just before
 the promotion could then have opened a point without the last writes. It was found by reading. The step now names the promotion that it answers.
 
+**The take-over comes last.** It first came before the promotion's look, so that the source could add nothing later. An independent test then found three faults:
+a promotion that paused on a damaged point had already stopped the source's backups; one that named a lagging copy first forked it from its mirror;
+and a former owner's take-over disputed the very points that it was following. Now it catches up, takes over, applies whatever came meanwhile, and disputes nothing.
+
+**No load waits for the one before.** To keep loads from piling up, the next one first waited until the last had ended. With a zone away that is an hour,
+in which the standby aged in silence. A new load now ends those that only wait for balance.
+
 ## What it costs
 
 Each point reads the whole manifest, and compares all tables, though off the leader's lock. Applying it adds up all the standby's tables under the lock.

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/longshore-db/longshore/client"
+	"github.com/longshore-db/longshore/internal/lab/emulator"
 	"github.com/longshore-db/longshore/test/whole"
 )
 
@@ -430,5 +431,128 @@ func TestAPromotionTakesARepositoryOverOnlyOnce(t *testing.T) {
 		c.Run("backup", "--repo", s.url)
 		c.Run("backups", "copy", saved, s.url, "--take-over")
 		refused(c.Start("backup", "--repo", s.url), w, "--take-over")
+	})
+}
+
+func TestAMoveBackDisputesNoPoint(t *testing.T) {
+	whole.Run(t, func(w *whole.World) {
+		s, c := follow(w)
+		c.Run("job", "promote", "standby")
+		c.Run("backup", "--repo", s.url)
+		s.Run("table", "drop", "--tables", "*", "--yes")
+		s.Run("restore", s.url, "--follow", "--id", "back")
+		c.Run("put", "a", "key", "later")
+		s.now["a"]["key"] = "later"
+		c.Run("backup", "--repo", s.url)
+		s.Run("job", "promote", "back")
+		holds(s.Cluster, "", s.now)
+		s.Run("inspect", s.url)
+	})
+}
+
+func TestAPromotionTakesOverTheOriginalAndNotItsLaggingCopy(t *testing.T) {
+	whole.Run(t, func(w *whole.World) {
+		s, c, near := newSource(w, "old"), w.NewCluster("new", 3), w.Store.URL("near")
+		s.addPoint()
+		c.Run("backups", "copy", s.url, near)
+		c.Run("restore", near, "--mirror", s.url, "--follow", "--id", "standby")
+		s.put("a", "key", "last")
+		s.addPoint()
+		c.Run("job", "promote", "standby")
+		holds(c, "", s.now)
+		c.Run("backup", "--repo", s.url)
+		c.Run("backups", "copy", s.url, near)
+	})
+}
+
+func TestAPromotionThatCannotEndLeavesTheSourceItsRepository(t *testing.T) {
+	whole.Run(t, func(w *whole.World) {
+		s, c := follow(w)
+		c.Run("table", "create", "own")
+		s.rename("a", "own")
+		s.addPoint()
+		c.Run("job", "promote", "standby", "--detach")
+		awaitJob(c, pausedFor(`"own"`))
+		refused(c.Start("restore", s.url, "--follow", "--id", "standby"), w, "promoted")
+		s.addPoint()
+	})
+}
+
+// Each load takes longer than the source's interval, so the standby never has the newest point.
+func TestAPromotionEndsBesideASourceThatKeepsAddingPoints(t *testing.T) {
+	whole.RunSeeds(t, 2, func(w *whole.World) {
+		s, c := follow(w)
+		c.Run("job", "limit", "standby", "100B/s")
+		s.Run("backup", "--repo", s.url, "--every", "2s")
+		clients := startWriters(s.Cluster)
+		defer clients.stop()
+		time.Sleep(10 * time.Second)
+		job := jobOf(w, c.Run([]string{"job", "promote", "standby", "--json", "--rehearsal"}[:4+w.Seed%2]...))
+		if newest := s.Run("inspect", s.url); w.Seed%2 == 0 && !strings.Contains(newest, job.Point) {
+			w.Errorf("the standby opened %s, and the repository has %s", job.Point, newest)
+		}
+	})
+}
+
+func TestAStandbyGoesOnWhileAnEarlierLoadCannotEnd(t *testing.T) {
+	whole.Run(t, func(w *whole.World) {
+		s, c := newSource(w, "old"), w.NewCluster("new", 6)
+		s.addPoint()
+		c.Run("restore", s.url, "--follow", "--id", "standby")
+		c.Zone(1).Each((*whole.Machine).Kill)
+		for i := range 4 {
+			s.put("a", "key", fmt.Sprint(i))
+			s.addPoint()
+			awaitJob(c, func(job shownJob) bool { return job.Point == s.newest })
+		}
+		if jobs := c.Run("jobs"); strings.Count(jobs, "restore-") > 3 {
+			w.Errorf("the loads pile up: %s", jobs)
+		}
+	})
+}
+
+func TestAStandbyKeepsTheTablesThatABackupLeftOut(t *testing.T) {
+	whole.Run(t, func(w *whole.World) {
+		s, c := follow(w)
+		w.Must(os.RemoveAll(filepath.Join(w.Store.Dir, "repo")))
+		s.Run("backup", "--repo", s.url, "--tables", "a", "--take-over")
+		awaitJob(c, pausedFor("left out the table"))
+		c.Run("job", "promote", "standby", "--now")
+		holds(c, "", s.now)
+	})
+}
+
+func TestAStandbyOutlastsAMirrorAndAPattern(t *testing.T) {
+	whole.Run(t, func(w *whole.World) {
+		s, c, vault := newSource(w, "old"), w.NewCluster("new", 3), w.NewStore("vault", emulator.Config{})
+		s.addPoint()
+		c.Run("backups", "copy", s.url, vault.URL("copy"))
+		c.Run("restore", s.url, "--mirror", vault.URL("copy"), "--follow", "--id", "standby", "--tables", "a", "--tables", "b", "--tables", "c")
+		defer vault.Silence()()
+		s.Run("table", "drop", "b", "--yes")
+		delete(s.now, "b")
+		s.put("a", "key", "last")
+		s.addPoint()
+		c.Run("job", "promote", "standby")
+		holds(c, "", s.now)
+	})
+}
+
+func TestAStandbyGoesOnBesideARestoreAtItsSource(t *testing.T) {
+	whole.Run(t, func(w *whole.World) {
+		s, c := follow(w)
+		s.Run("restore", s.url, "--prefix", "before/", "--id", "side", "--rate-limit", "1B/s", "--detach")
+		s.put("a", "key", "last")
+		s.addPoint("--allow-partial")
+		awaitJob(c, at(s.newest))
+
+		s.Run("table", "drop", "b", "--yes")
+		s.Run("table", "drop", "c", "--yes")
+		s.Run("restore", s.url, "--tables", "b", "--tables", "c", "--rate-limit", "1B/s", "--detach")
+		s.addPoint("--allow-partial")
+		awaitJob(c, pausedFor(`left out the table "b"`))
+		c.Run("job", "promote", "standby", "--now")
+		refused(c.Start("job", "promote", "standby"), w, "--now")
+		holds(c, "", s.now)
 	})
 }

@@ -102,6 +102,11 @@ func (c *Catalog) admitLoad(load *pb.JobRecord) error {
 		return fmt.Errorf("opening a load for job %d: %w", load.Standby, ErrStale)
 	}
 	load.Held, load.RateLimit, load.Prefer = standby.Held, standby.RateLimit, standby.Prefer
+	for _, job := range c.Loads(standby) {
+		if c.lateMembers[job.Number] == 0 { // it only waits for the cluster to be balanced, as the new one will
+			c.end(job, pb.JobRecord_CANCELLED)
+		}
+	}
 	ended := slices.DeleteFunc(c.Jobs(), func(job *pb.JobRecord) bool {
 		return job.Standby != standby.Number || job.State == pb.JobRecord_RUNNING || c.lateMembers[job.Number] > 0 || c.Reporting(job)
 	})
@@ -129,12 +134,12 @@ func (c *Catalog) stepStandby(cmd *pb.StepStandby) error {
 		f.CaughtUp = true
 		return nil
 	case *pb.StepStandby_Owner:
-		if follows(job) && !f.TookOver || step.Owner == "" {
-			f.Owner = step.Owner
+		if follows(job) || step.Owner == "" {
+			f.Owner, f.TookOver = step.Owner, f.TookOver && step.Owner == ""
 			return nil
 		}
 	case *pb.StepStandby_TookOver:
-		f.TookOver, f.Owner = true, ""
+		f.TookOver, f.Owner, f.Claimed = true, "", step.TookOver
 		return nil
 	case *pb.StepStandby_Open:
 		if running && f.Stage == pb.Following_CATCHING_UP && step.Open == f.Promotions {
@@ -207,7 +212,7 @@ func (c *Catalog) applyPoint(job *pb.JobRecord, cmd *pb.ApplyPoint) error {
 	job.Point, job.Digest, job.Selection = cmd.Point, cmd.Digest, cmd.Selection
 	job.Tables, job.TablesWritten, job.Bytes, job.Verified = count, count, stored, sum
 	f := job.Following
-	f.Frozen = cmd.Frozen
+	f.Frozen, job.BackupLacks = cmd.Frozen, cmd.Lacks
 	f.Points, f.LastTable, f.CaughtUp = f.Points+1, c.header.LastTable, f.CaughtUp || f.Points > 0
 	return nil
 }
@@ -226,10 +231,10 @@ func (c *Catalog) controlStandby(job *pb.JobRecord, r *api.ControlJobRequest) er
 	promote, cancel := r.Action == api.ControlJobRequest_ACTION_PROMOTE, r.Action == api.ControlJobRequest_ACTION_CANCEL
 	opened := Promoted(job)
 	switch {
-	case opened && promote && r.Rehearsal == f.Rehearsal, !opened && f.Stage > pb.Following_OPENING && cancel:
+	case opened && promote && r.Rehearsal == f.Rehearsal && (r.Now || !f.Now), !opened && f.Stage > pb.Following_OPENING && cancel:
 		return nil
 	case opened:
-		return fmt.Errorf("job %s has been promoted%s, which cannot be changed or undone", job.Id, asRehearsal(f))
+		return fmt.Errorf("job %s has been promoted, by `job promote%s`, which cannot be changed or undone", job.Id, promotionFlags(f))
 	case f.Stage > pb.Following_OPENING:
 		return fmt.Errorf("job %s was cancelled with --discard; start a new one", job.Id)
 	case promote && c.Frozen():
@@ -238,7 +243,6 @@ func (c *Catalog) controlStandby(job *pb.JobRecord, r *api.ControlJobRequest) er
 		return fmt.Errorf("job %s has not loaded a whole point yet, so it has none to open now; promote it without --now", job.Id)
 	case promote:
 		job.State, job.Held, job.EndedMs = pb.JobRecord_RUNNING, false, 0
-		f.TookOver = false // another cluster may have done so since
 		if f.Stage, f.Now, f.Rehearsal, f.Promotions = pb.Following_CATCHING_UP, r.Now, r.Rehearsal, f.Promotions+1; r.Now {
 			c.beginEnd(job, pb.Following_OPENING)
 		}
@@ -257,11 +261,14 @@ func (c *Catalog) controlStandby(job *pb.JobRecord, r *api.ControlJobRequest) er
 	return nil
 }
 
-func asRehearsal(f *pb.Following) string {
-	if f.Rehearsal {
-		return " as a rehearsal"
+func promotionFlags(f *pb.Following) (flags string) {
+	if f.Now {
+		flags += " --now"
 	}
-	return ""
+	if f.Rehearsal {
+		flags += " --rehearsal"
+	}
+	return flags
 }
 
 // steerStandby carries out a command that means the same for a standby as for its loads.
@@ -309,6 +316,7 @@ func (c *Catalog) Removing(standby *pb.JobRecord) bool {
 func (c *Catalog) beginEnd(job *pb.JobRecord, stage pb.Following_Stage) {
 	c.cancelLoads(job)
 	job.Following.Stage, job.Following.NextTable = stage, job.FirstTable
+	job.Verified = &pb.Totals{} // of the tables that open
 }
 
 // nextPiece opens the next of a standby's tables that belong to its point, and discards the next that do not.
@@ -326,6 +334,7 @@ func (c *Catalog) nextPiece(job *pb.JobRecord) {
 		default:
 			c.editTable(t, func(t *pb.TableRecord) { t.Job, t.Standby, t.Content, t.OpenedMs = job.Number, 0, nil, c.now })
 			job.TablesDone++
+			job.Verified.Add(t.Totals())
 		}
 	}
 	if c.discard(discarded); len(tables) == cancelRecords {

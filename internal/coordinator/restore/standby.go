@@ -98,7 +98,7 @@ func StandbyProgress(v *health.View, job *pb.JobRecord, notes StandbyNotes) *api
 	if notes.Newest != "" {
 		p.Following.LookedUnixMs = notes.Looked.UnixMilli()
 	}
-	if p.TablesDone == p.Tables { // which is the whole point only if nobody has dropped any of it
+	if p.BackupLacks = job.BackupLacks; p.TablesDone > 0 {
 		p.KeysVerified, p.Checksum = job.Verified.GetKeys(), job.Verified.GetChecksum()
 	}
 	if load := notes.Load; load != nil {
@@ -112,6 +112,9 @@ func StandbyProgress(v *health.View, job *pb.JobRecord, notes StandbyNotes) *api
 	case job.State == pb.JobRecord_CANCELLED && f.Stage != pb.Following_DONE:
 		p.Phase, p.Reason = "done", fmt.Sprintf("its tables stay hidden: `longshore job resume %s` follows again, `longshore job promote %[1]s` opens them, "+
 			"and `longshore job cancel %[1]s --discard` deletes them", job.Id)
+		if f.TookOver {
+			p.Reason += "; its promotion took the repository over, so the source's next backup needs --take-over"
+		}
 		return p
 	case job.State != pb.JobRecord_RUNNING:
 		p.Phase = "done"

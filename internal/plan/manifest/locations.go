@@ -77,6 +77,17 @@ func (at Identity) Tenure(cluster string) string {
 	return at.state.Owner()
 }
 
+// ShowedHistory reports whether the location's history could be read, even if its point could not.
+func (at Identity) ShowedHistory() bool { return at.state != nil }
+
+// Rejects reports whether the location's history has disputed a point, or gone on without it.
+func (at Identity) Rejects(point string) bool {
+	return at.state != nil && (at.state.Disputed(point) || at.state.SetAside(point))
+}
+
+// IsCopy reports whether `backups copy` has filled the location, so that no cluster adds to it.
+func (at Identity) IsCopy() bool { return at.state != nil && at.state.Copied != "" }
+
 // Silent reports whether the location has failed to show what it holds.
 func (at Identity) Silent() bool { return at.Err != nil && !at.Lags() && !at.empty }
 

@@ -25,7 +25,7 @@ func (s *State) CheckCovers(ctx context.Context, store Store, key *backup.Key, b
 	} else if why == "" {
 		return nil
 	}
-	isWanted, err := matcher(wanted)
+	isWanted, err := wanted.Matcher()
 	if err != nil {
 		return err
 	}
@@ -68,7 +68,7 @@ func (s *State) CheckCovers(ctx context.Context, store Store, key *backup.Key, b
 
 // leftOutOf returns a test for the tables that a point lacks although its cluster may have had them.
 func leftOutOf(ctx context.Context, store Store, key *backup.Key, b *backup.Backup) (func(table string) bool, error) {
-	isSelected, err := matcher(backup.Selection{Include: b.Point.Include, Exclude: b.Point.Exclude})
+	isSelected, err := backup.Selection{Include: b.Point.Include, Exclude: b.Point.Exclude}.Matcher()
 	if err != nil || b.Missing.Count == 0 {
 		return func(table string) bool { return !isSelected(table) }, err
 	}
@@ -83,13 +83,4 @@ func leftOutOf(ctx context.Context, store Store, key *backup.Key, b *backup.Back
 	return func(table string) bool {
 		return !present[table] && (!isSelected(table) || !allNamed || slices.Contains(b.Missing.Names, table))
 	}, err
-}
-
-func matcher(s backup.Selection) (func(table string) bool, error) {
-	include, err := backup.CompileGlobs(s.Include)
-	if err != nil {
-		return nil, err
-	}
-	exclude, err := backup.CompileGlobs(s.Exclude)
-	return func(table string) bool { return (len(s.Include) == 0 || include.Match(table)) && !exclude.Match(table) }, err
 }

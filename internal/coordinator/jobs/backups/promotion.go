@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/longshore-db/longshore/backup"
 	"github.com/longshore-db/longshore/internal/coordinator/catalog"
@@ -19,7 +20,7 @@ import (
 // TakeOverFrom makes the cluster the owner of a repository. It fails with [repository.ErrNotOwner] if a third cluster owns it.
 func (rn *Runner) TakeOverFrom(ctx context.Context, url string, key *backup.Key, source string) error {
 	return jobs.UseStore(ctx, url, objstore.Options{Dial: rn.Dial, Existing: "."}, func(store objstore.RetryingStore) error {
-		author := rn.Author(url)
+		author := rn.follower(url)
 		s, err := repository.ReadState(ctx, store)
 		if err == nil {
 			err = s.InferTerms(ctx, store, key)
@@ -31,6 +32,12 @@ func (rn *Runner) TakeOverFrom(ctx context.Context, url string, key *backup.Key,
 		}
 		return author.TakeOver(ctx, store, key, s.Owner())
 	})
+}
+
+func (rn *Runner) follower(url string) repository.Author {
+	author := rn.Author(url)
+	author.Follows = true
+	return author
 }
 
 // NoteOriginal has the cluster count as the one to which a promotion is about to be said, and no later copy of its disks.
@@ -48,9 +55,10 @@ func (rn *Runner) usePromotion(ctx context.Context, store repository.Store, url 
 		standby uint64
 		from    string
 	)
+	here := func(other string) bool { return objstore.SamePlace(other, url) }
 	rn.Read(func(v *health.View) {
 		for _, job := range v.Jobs() {
-			if f := job.Following; f != nil && catalog.Promoted(job) && catalog.TakesOver(job) && objstore.SamePlace(job.Request.Url, url) {
+			if f := job.Following; f != nil && catalog.Promoted(job) && catalog.TakesOver(job) && slices.ContainsFunc(job.URLs(), here) {
 				standby, from = job.Number, f.Owner
 			}
 		}
@@ -58,7 +66,7 @@ func (rn *Runner) usePromotion(ctx context.Context, store repository.Store, url 
 	if from == "" || !rn.isOriginal() {
 		return nil
 	}
-	if err := rn.Author(url).TakeOver(ctx, store, key, from); err != nil && !errors.Is(err, repository.ErrNotOwner) { // the job will say who owns it
+	if err := rn.follower(url).TakeOver(ctx, store, key, from); err != nil && !errors.Is(err, repository.ErrNotOwner) { // the job will say who owns it
 		return err
 	}
 	return rn.Propose(&pb.Command{Kind: &pb.Command_StepStandby{StepStandby: &pb.StepStandby{Job: standby, Step: &pb.StepStandby_Owner{}}}})

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -20,6 +22,7 @@ import (
 	"github.com/longshore-db/longshore/internal/coordinator/jobs"
 	"github.com/longshore-db/longshore/internal/coordinator/restore"
 	"github.com/longshore-db/longshore/internal/pb"
+	"github.com/longshore-db/longshore/internal/plan"
 	"github.com/longshore-db/longshore/internal/plan/manifest"
 	"github.com/longshore-db/longshore/internal/storage/repository"
 )
@@ -47,8 +50,16 @@ type follower struct {
 	next *readPoint
 	// whole is the point that this follower has found the standby to have. An operator may have dropped tables before it began.
 	whole string
-	// claimed counts the promotions for which it has tried to take the repository over.
-	claimed uint64
+	// goal is the first point that it has found newest since a promotion.
+	goal goal
+}
+
+// A goal is what one promotion has to reach. Only a take-over stops the source's points, so none must wait for the very newest before that.
+type goal struct {
+	promotion uint64
+	point     string
+	// unclaimed says that the store has not allowed the take-over.
+	unclaimed bool
 }
 
 // A readPoint is a recovery point whose manifest has been read.
@@ -141,43 +152,47 @@ func (f *follower) step(ctx context.Context) (rest time.Duration, _ error) {
 		return 0, f.advance(&pb.StepStandby{Step: &pb.StepStandby_NextPiece{NextPiece: true}})
 	case f.job.Held:
 		return time.Hour, nil
-	case stage == pb.Following_CATCHING_UP && catalog.TakesOver(f.job) && f.claimed < f.job.Following.Promotions:
-		return 0, f.takeOver(ctx)
 	}
 	return f.follow(ctx)
 }
 
-// takeOver comes before a promotion's last look at the repository, so that the source can add no later point. If the store does not
-// allow it now, the tables must open all the same, and the cluster's next backup tries again.
-func (f *follower) takeOver(ctx context.Context) error {
-	limited, cancel := context.WithTimeout(ctx, takeOverTimeout)
-	defer cancel()
-	r := f.job.Request
-	switch err := f.owner.TakeOverFrom(limited, r.Url, f.KeyFor(r.Plaintext), f.job.Following.Source); {
-	case errors.Is(err, repository.ErrNotOwner):
-		return fmt.Errorf("another cluster has taken the repository over, and may be serving; to open the tables all the same, run `longshore job promote %s --now`", f.job.Id)
-	case ctx.Err() != nil:
-		return ctx.Err()
-	case err != nil:
-		f.Log.Warn("a standby cannot take its repository over", "job", f.job.Id, "error", err)
-	default:
-		if err := f.advance(&pb.StepStandby{Step: &pb.StepStandby_TookOver{TookOver: true}}); err != nil {
+// promote takes the next step of a promotion whose goal has been applied. It takes the repository over only now, so that a promotion
+// which cannot end does the source no harm. Then it applies any point that came first, and opens the tables.
+func (f *follower) promote(ctx context.Context, newest located) error {
+	const advice = "to open the tables all the same, run `longshore job promote %s%s`"
+	state := f.job.Following
+	switch claims := catalog.TakesOver(f.job) && !f.goal.unclaimed; {
+	case claims && state.Claimed < state.Promotions:
+		if err := f.takeOver(ctx, newest.home.URL); !errors.Is(err, repository.ErrNotOwner) {
 			return err
 		}
+		return fmt.Errorf("another cluster has taken the repository over, and may be serving; "+advice, f.job.Id, " --now")
+	case claims && newest.home.Tenure(state.Source) != "" && state.Source != f.clusterID():
+		return fmt.Errorf("the source has taken the repository back since the promotion; "+advice, f.job.Id, "")
+	case claims && newest.point != f.whole:
+		return f.fetch(ctx, newest)
 	}
-	f.claimed = f.job.Following.Promotions
+	return f.advance(&pb.StepStandby{Step: &pb.StepStandby_Open{Open: state.Promotions}})
+}
+
+// takeOver does not wait long for the store. The tables must open all the same, and the cluster's next backup tries again.
+func (f *follower) takeOver(ctx context.Context, url string) error {
+	limited, cancel := context.WithTimeout(ctx, takeOverTimeout)
+	defer cancel()
+	err := f.owner.TakeOverFrom(limited, url, f.KeyFor(f.job.Request.Plaintext), f.job.Following.Source)
+	if err == nil {
+		return f.advance(&pb.StepStandby{Step: &pb.StepStandby_TookOver{TookOver: f.job.Following.Promotions}})
+	} else if ctx.Err() != nil || errors.Is(err, repository.ErrNotOwner) {
+		return err
+	}
+	f.Log.Warn("a standby cannot take its repository over", "job", f.job.Id, "error", err)
+	f.goal.unclaimed = true
 	return nil
 }
 
 // follow moves the standby one step towards the repository's newest point.
 func (f *follower) follow(ctx context.Context) (rest time.Duration, _ error) {
-	var (
-		load     *pb.JobRecord
-		settling bool
-	)
-	f.Read(func(v *health.View) {
-		load, settling = proto.CloneOf(v.UnfinishedLoad(f.record)), len(v.Loads(f.record)) > 0
-	})
+	load := jobs.Get(f, func(v *health.View) *pb.JobRecord { return proto.CloneOf(v.UnfinishedLoad(f.record)) })
 	if load == nil && f.next != nil { // this needs no store
 		next := f.next
 		f.next = nil
@@ -187,6 +202,9 @@ func (f *follower) follow(ctx context.Context) (rest time.Duration, _ error) {
 	}
 	newest, err := f.look(ctx)
 	promoted := f.job.Following.Stage == pb.Following_CATCHING_UP
+	if promotion := f.job.Following.Promotions; promoted && err == nil && f.goal.promotion != promotion {
+		f.goal = goal{promotion: promotion, point: newest.point}
+	}
 	switch {
 	case err != nil && load == nil:
 		return 0, err
@@ -197,11 +215,11 @@ func (f *follower) follow(ctx context.Context) (rest time.Duration, _ error) {
 		defer cancel()
 		_ = f.Await(ctx, func(v *health.View) bool { return v.UnfinishedLoad(f.record) == nil }) // the next step looks again
 		return 0, nil
-	case newest.point == f.whole && promoted:
-		return 0, f.advance(&pb.StepStandby{Step: &pb.StepStandby_Open{Open: f.job.Following.Promotions}})
+	case promoted && f.whole >= f.goal.point:
+		return 0, f.promote(ctx, newest)
 	case newest.point == f.whole && !f.job.Following.CaughtUp:
 		return 0, f.advance(&pb.StepStandby{Step: &pb.StepStandby_CaughtUp{CaughtUp: true}})
-	case newest.point == f.whole, settling && !promoted && f.job.Following.CaughtUp: // loads that cannot end must not pile up
+	case newest.point == f.whole:
 		return lookEvery, nil
 	}
 	return 0, f.fetch(ctx, newest)
@@ -212,23 +230,34 @@ func (f *follower) look(ctx context.Context) (located, error) {
 	ctx, cancel := context.WithTimeout(ctx, lookTimeout)
 	defer cancel()
 	began := time.Now()
-	newest, err := f.locateChoice(ctx, f.job.Request, repository.Choice{})
+	found := f.identify(ctx, f.job.Request, repository.Choice{})
+	// No copy is ahead of its original, and until a promotion any later point is better than none. So a silent location need not count.
+	if slices.ContainsFunc(found, func(at manifest.Identity) bool {
+		return at.Err == nil && (!at.IsCopy() || f.job.Following.Stage == pb.Following_FOLLOWING)
+	}) {
+		found = slices.DeleteFunc(found, func(at manifest.Identity) bool { return at.Silent() && !at.ShowedHistory() })
+	}
+	newest, err := f.locateAmong(ctx, f.job.Request, repository.Choice{}, found, true)
 	if errors.Is(err, context.DeadlineExceeded) {
-		return newest, fmt.Errorf("the store has not named its newest point within %v", lookTimeout)
-	} else if err != nil {
-		return newest, fmt.Errorf("cannot find the newest point: %w", err)
+		err = fmt.Errorf("the store has not answered within %v", lookTimeout)
+	}
+	if err != nil {
+		return newest, fmt.Errorf("cannot find the newest point: %w; a standby takes no --point, but `longshore job promote %s --now` opens the one that it has", err, f.job.Id)
 	}
 	f.note(func(n *restore.StandbyNotes) { n.Newest, n.Looked = newest.point, began })
 	// The standby may be the last copy of its point, so it gives that up only for a later one of the same cluster.
 	const advice = "`longshore job promote %s --now` opens the point that it has, or cancel it with --discard and follow anew"
-	switch source := f.job.Following.Source; {
+	source := f.job.Following.Source
+	switch tenure := newest.home.Tenure(source); {
 	case newest.point == "":
 	case newest.root.Point.Cluster != source:
 		return newest, fmt.Errorf("the newest point, %s, is from cluster %s, and the standby follows %s; "+advice, newest.point, newest.root.Point.Cluster, source, f.job.Id)
+	case f.job.Point != "" && newest.home.Rejects(f.job.Point):
+		return newest, fmt.Errorf("a take-over has gone on without the standby's point; "+advice, f.job.Id)
 	case newest.point < f.job.Point:
 		return newest, fmt.Errorf("the repository's newest point, %s, is older than the standby's; "+advice, newest.point, f.job.Id)
-	case newest.tenure != "" && newest.tenure != f.job.Following.Owner && !f.job.Following.TookOver:
-		if err := f.advance(&pb.StepStandby{Step: &pb.StepStandby_Owner{Owner: newest.tenure}}); err != nil {
+	case tenure != "" && tenure != f.job.Following.Owner:
+		if err := f.advance(&pb.StepStandby{Step: &pb.StepStandby_Owner{Owner: tenure}}); err != nil {
 			return newest, err
 		}
 	}
@@ -258,7 +287,11 @@ func (f *follower) fetch(ctx context.Context, at located) error {
 // apply makes a point the standby's, or returns the tables that it lacks for that.
 func (f *follower) apply(p *readPoint) (lacking map[string][]byte, _ error) {
 	r := f.job.Request
-	d := restore.Compare(f.Layout(), f.job.Number, math.MaxInt64, r.Prefix, p.Tables)
+	layout := f.Layout()
+	if err := checkCovers(layout, f.job, p); err != nil {
+		return nil, err
+	}
+	d := restore.Compare(layout, f.job.Number, math.MaxInt64, r.Prefix, p.Tables)
 	if len(d.Lacking) > 0 {
 		return d.Lacking, nil
 	}
@@ -269,7 +302,9 @@ func (f *follower) apply(p *readPoint) (lacking map[string][]byte, _ error) {
 	}
 	if p.point != f.job.Point || len(d.Apply.Leaving)+len(d.Apply.Renamed) > 0 || f.hasLoaded() {
 		d.Apply.Point, d.Apply.Digest, d.Apply.Selection = p.point, p.digest, describeSelection(r, int64(len(p.Tables)), p.BackupTables, p.Excluded)
-		d.Apply.Frozen = p.root.Point.Frozen
+		if d.Apply.Frozen = p.root.Point.Frozen; p.root.Missing.Count > 0 {
+			d.Apply.Lacks = &api.MissingTables{Count: p.root.Missing.Count, Names: p.root.Missing.Names}
+		}
 		if err := f.advance(&pb.StepStandby{Step: &pb.StepStandby_Apply{Apply: d.Apply}}); err != nil {
 			return nil, err
 		}
@@ -277,6 +312,26 @@ func (f *follower) apply(p *readPoint) (lacking map[string][]byte, _ error) {
 	}
 	f.whole = p.point
 	return nil, nil
+}
+
+// checkCovers refuses a point that may have left out a table which the standby has. Only a backup that would have taken a table shows that it was dropped.
+func checkCovers(layout *catalog.Catalog, standby *pb.JobRecord, p *readPoint) error {
+	point, missing := p.root.Point, p.root.Missing
+	selected, err := backup.Selection{Include: point.Include, Exclude: point.Exclude}.Matcher()
+	if err != nil || point.Scope() == "" && missing.Count == 0 {
+		return err
+	}
+	for t := range layout.TablesIn(keys.TablesSpan(0, math.MaxInt64)) {
+		if t.Standby != standby.Number {
+			continue
+		}
+		name := strings.TrimPrefix(t.Name, standby.Request.Prefix)
+		_, present := slices.BinarySearchFunc(p.Tables, name, func(t plan.Content, name string) int { return strings.Compare(t.Name, name) })
+		if !present && (!selected(name) || slices.Contains(missing.Names, name) || missing.Count > int64(len(missing.Names))) {
+			return fmt.Errorf("the backup of point %s may have left out the table %q, which the standby has, so it waits for a point with all its tables", point.ID, name)
+		}
+	}
+	return nil
 }
 
 // hasLoaded reports whether the standby has tables that belong to no point.
@@ -332,4 +387,8 @@ func (f *follower) finish(ctx context.Context) error {
 		return errors.New(unserved)
 	}
 	return f.advance(&pb.StepStandby{Step: &pb.StepStandby_Succeed{Succeed: true}})
+}
+
+func (f *follower) clusterID() string {
+	return fmt.Sprintf("%016x", jobs.Get(f, (*health.View).Cluster))
 }

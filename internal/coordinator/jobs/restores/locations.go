@@ -41,12 +41,15 @@ func normalizeLocations(r *api.RestoreRequest) (err error) {
 
 // located says where a backup can be read.
 type located struct {
-	urls       []string
-	digest     []byte
-	point      string              // its id, if it is a recovery point
-	root       *backup.Backup      // as in manifest.Identity
-	only       map[string][]byte   // as in manifest.Request
-	tenure     string              // of the point's cluster, if that owns the repository at the first of urls
+	urls   []string
+	digest []byte
+	point  string            // its id, if it is a recovery point
+	root   *backup.Backup    // as in manifest.Identity
+	only   map[string][]byte // as in manifest.Request
+	// followed says that a standby has begun with an earlier point, so its patterns need no longer all match.
+	followed bool
+	// home is the first of urls that is no copy, or else the first of all.
+	home       manifest.Identity
 	unreadable []string            // a sentence for each location that is left out of urls
 	failed     []manifest.Identity // those locations
 }
@@ -73,12 +76,20 @@ func (rn *Runner) locateBackup(ctx context.Context, r *api.RestoreRequest) (loca
 }
 
 // locateChoice finds which of a request's locations can be read. It fails if none can, or if two hold different backups.
-func (rn *Runner) locateChoice(ctx context.Context, r *api.RestoreRequest, choice repository.Choice) (found located, _ error) {
+func (rn *Runner) locateChoice(ctx context.Context, r *api.RestoreRequest, choice repository.Choice) (located, error) {
+	return rn.locateAmong(ctx, r, choice, rn.identify(ctx, r, choice), false)
+}
+
+func (rn *Runner) identify(ctx context.Context, r *api.RestoreRequest, choice repository.Choice) []manifest.Identity {
+	return manifest.Identify(ctx, requestURLs(r), objstore.Options{Dial: rn.Dial}, rn.KeyFor(r.Plaintext), choice)
+}
+
+func (rn *Runner) locateAmong(ctx context.Context, r *api.RestoreRequest, choice repository.Choice, identities []manifest.Identity, followed bool) (found located, _ error) {
 	var firstErr error
+	found.followed = followed
 	options, key := objstore.Options{Dial: rn.Dial}, rn.KeyFor(r.Plaintext)
-	identities := manifest.Identify(ctx, requestURLs(r), options, key, choice)
 	if choice.ID == "" {
-		if err := manifest.CheckChoice(ctx, identities, options, key, backup.Selection{Include: r.Tables, Exclude: r.Exclude}); err != nil {
+		if err := manifest.CheckChoice(ctx, identities, options, key, backup.Selection{Include: r.Tables, Exclude: r.Exclude, Lenient: followed}); err != nil {
 			return located{}, err
 		}
 	}
@@ -91,8 +102,8 @@ func (rn *Runner) locateChoice(ctx context.Context, r *api.RestoreRequest, choic
 			return located{}, fmt.Errorf("%s holds a different backup than %s: its digest is %x, not %x; a mirror must be an exact copy",
 				objstore.Typed(at.URL), objstore.Typed(found.urls[0]), at.Backup.Digest[:], found.digest)
 		default:
-			if found.urls == nil && at.Backup.Point != nil {
-				found.tenure = at.Tenure(at.Backup.Point.Cluster)
+			if found.urls == nil || found.home.IsCopy() && !at.IsCopy() {
+				found.home = at
 			}
 			found.urls, found.digest, found.root = append(found.urls, at.URL), at.Backup.Digest[:], at.Backup
 		}

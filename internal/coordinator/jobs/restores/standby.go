@@ -20,8 +20,6 @@ import (
 func checkFollowable(found located) error {
 	if found.point == "" {
 		return errors.New("only a repository can be followed, and this is a single backup; make one with `longshore backup --repo URL --every 1m`")
-	} else if lacks := found.root.Missing; lacks.Count > 0 {
-		return fmt.Errorf("the newest point, %s, lacks %v that had not been restored when it was taken, and a standby applies only whole points", found.point, lacks)
 	}
 	return nil
 }
