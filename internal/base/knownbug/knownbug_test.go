@@ -24,7 +24,9 @@ func (r *recorder) Skipf(string, ...any)  { r.outcome = "is skipped" }
 func (*recorder) Logf(string, ...any) {}
 
 func TestOnlyTheKnownSymptomIsExcused(t *testing.T) {
-	t.Chdir(t.TempDir())
+	defer func(dir string) { startedIn = dir }(startedIn)
+	startedIn = t.TempDir()
+	t.Chdir(startedIn)
 	if err := errors.Join(
 		os.WriteFile("go.mod", nil, 0o600),
 		os.WriteFile("README.md", []byte("- **A feature.** It works.\n"), 0o600),
