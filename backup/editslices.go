@@ -86,7 +86,13 @@ func (e *Editor) Slices(table string, start, end []byte) []Slice {
 	return e.slices.In(table, start, end)
 }
 
-// AddSlice applies a slice on top of a table. Its range must be that of the table's other slices, or share no key with theirs.
+// Fits reports whether a range is that of some of a table's slices, or shares no key with any.
+func (e *Editor) Fits(table string, start, end []byte) bool {
+	found := e.slices.overlapping(table, keyRange{start, end})
+	return len(found) == 0 || found[0].equal(keyRange{start, end})
+}
+
+// AddSlice applies a slice on top of a table. Its range must be one that [Editor.Fits].
 // If that range is [Editor.Due], the same point must also fold or replace it.
 func (e *Editor) AddSlice(table string, sourceID uint64, s Slice) error {
 	t, err := e.tableFrom(table, sourceID)

@@ -164,7 +164,7 @@ func TestAnEditorLosesNoKeysOfASliceOrFileThatItReplacesInPart(t *testing.T) {
 		e := newSliced(t, nil)
 		if c.sliced {
 			check(t, e.AddSlice("t", 0, e.slice("", "", change("x", "", "1"))))
-			if e.AddSlice("t", 0, e.slice("k", "", change("y", "", "1"))) == nil {
+			if e.Fits("t", []byte("k"), nil) || !e.Fits("t", nil, nil) || e.AddSlice("t", 0, e.slice("k", "", change("y", "", "1"))) == nil {
 				t.Error("it took slices whose ranges overlap")
 			}
 		}

@@ -54,6 +54,8 @@ A single backup beside a standing one could have used the same baselines. It wou
 
 A list that passed its limit returned its half-made entry together with the error that asks for new files, and the caller kept the entry. The model test of `increment` and every seed of the simulation found it at once.
 
+A single backup that waited for the standing job's point still counted as not yet cut, so a second command could join it and get a point that lacked its writes. Reading the code found that. The job now begins an attempt first.
+
 ## Results
 
 `TestEveryPointHasWhatClientsWroteUnderFaults` reads every point, and compares it with what the clients had written. [Performance](../../docs/performance.md#recovery-points) has the figures.

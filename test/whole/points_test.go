@@ -480,6 +480,17 @@ func TestASingleBackupTakesAStandingBackupsNextPointAtOnce(t *testing.T) {
 				w.Errorf("point %d has the value %q", i, got)
 			}
 		}
+		// A second command does not join one whose point may have been cut. A rate limit on the standing backup is no reason to compare.
+		s.Run("job", "limit", "standing", "1kB/s")
+		s.Run("put", s.data.TableName(0), "large", fmt.Sprint(w.Random.Perm(5000)))
+		first := s.Start("backup", "--repo", s.url, "--json")
+		time.Sleep(2 * time.Second)
+		refused(s.Start("backup", "--repo", s.url), w.T, "may lack the latest writes")
+		s.Run("job", "limit", "standing", "0")
+		if point := jobOf(w, first.Succeeds()).Point; point != s.job().Point {
+			w.Errorf("beside a rate limit, the backup has its own point %s", point)
+		}
+
 		// One that asks for something else, or finds the job paused, makes its own.
 		other := jobOf(w, s.Run("backup", "--repo", s.url, "--full", "--json")).Point
 		s.Run("job", "pause", "standing")

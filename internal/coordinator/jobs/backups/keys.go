@@ -67,7 +67,7 @@ func (r *run) copyKeys(ctx context.Context, store objstore.RetryingStore) error 
 	var pieces []*backupjob.Held
 	err := r.editParent(ctx, store, func(parent *backup.Editor) error {
 		r.standing.next.plan.Rebase(parent.Tables)
-		pieces = backupjob.Keyed(w.held, w.changes)
+		pieces = slices.DeleteFunc(backupjob.Keyed(w.held, w.changes), func(h *backupjob.Held) bool { return !fits(parent, h) })
 		return r.spoolFolds(parent, pieces)
 	})
 	if err == nil {
@@ -75,6 +75,14 @@ func (r *run) copyKeys(ctx context.Context, store objstore.RetryingStore) error 
 	}
 	w.keyed.ended = err == nil
 	return err
+}
+
+// fits reports whether a piece has the bounds of the parent's slices. A shard that merged just as the parent was cut has a baseline with others.
+func fits(parent *backup.Editor, piece *backupjob.Held) bool {
+	return !slices.ContainsFunc(piece.Tables, func(t *pb.PieceTable) bool {
+		start, end := rangeOf(piece, t.Id)
+		return !parent.Fits(t.Name, start, end)
+	})
 }
 
 // spoolFolds chooses the places to fold. An audit replaces slices anyway.
