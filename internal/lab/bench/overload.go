@@ -15,6 +15,7 @@ import (
 
 	"github.com/prometheus/procfs"
 
+	"github.com/longshore-db/longshore/internal/base/parallel"
 	"github.com/longshore-db/longshore/internal/lab/gen"
 	"github.com/longshore-db/longshore/internal/lab/links"
 	"github.com/longshore-db/longshore/internal/process/local"
@@ -27,6 +28,8 @@ const (
 	// In an overload, a client starts so many requests a second. Each is a put and a get, within one deadline.
 	overloadRate     = 10
 	overloadDeadline = 5 * time.Second
+	// restAfterRestore lets the nodes do what follows a restore while they still have all the cores.
+	restAfterRestore = 25 * time.Second
 )
 
 // addOverload adds the rows in which a fault gives the nodes far more work than their cores can do at once.
@@ -41,6 +44,7 @@ func addOverload(add adder) {
 
 // endureOverload crowds the nodes onto a few cores, and counts the requests that succeed after each of three faults.
 func (r *run) endureOverload() (err error) {
+	parallel.Sleep(r.ctx, restAfterRestore)
 	if err := r.crowd(r.cores[:r.scenario.CrowdCores], r.cores[r.scenario.CrowdCores:]); err != nil {
 		return err
 	}
@@ -139,11 +143,12 @@ func (r *run) countServed(stage string, began time.Time, grace, lasts time.Durat
 		return err
 	})
 	share, sockets := served/max(counted, 1), r.mostSockets()
-	r.options.Logf("In the stage %s, %.1f%% of the requests succeeded from %v on. %v", stage, 100*share, grace, seen)
+	cores := between(before, r.readUsage(), r.Cluster.Nodes()).cpu / time.Since(from).Seconds()
+	r.options.Logf("In the stage %s, the nodes used %.1f cores, and %.1f%% of the requests succeeded from %v on. %v", stage, cores, 100*share, grace, seen)
 	r.set(stage+"_"+servedShare, share)
 	r.set(stage+"_last_failure_seconds", lastFailed.Seconds())
 	r.set(stage+"_median_seconds", seen.percentile(50).Seconds())
-	r.set(stage+"_node_cores", between(before, r.readUsage(), r.Cluster.Nodes()).cpu/time.Since(from).Seconds())
+	r.set(stage+"_node_cores", cores)
 	r.set(nodeSockets, max(r.Figures[nodeSockets], float64(sockets)))
 	if least, ok := r.Figures[servedShare]; !ok || share < least {
 		r.set(servedShare, share)
