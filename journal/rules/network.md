@@ -15,6 +15,7 @@ Each rule is followed by the bugs that taught it.
 - **Failure detection and retries must not add to an overload.** Probe less often when every path is slow. Bound retries for the whole process, since calls pile up.
   - [A large cluster on starved machines never started](../bugs/connection-storm.md)
   - [Retries kept an outage going after its cause had gone](../bugs/retry-storm.md)
+  - [Tests of paths and searches for relays fed an overload](../scale/overload.md)
 - **No client may hold all of a shared budget.** Count bytes that wait for a client apart from the node's own work.
   - [One client could hold a node's whole budget](../bugs/one-client-holds-the-budget.md)
   - [One paused client with thousands of reads in flight could stop all requests to a node](../bugs/paused-client-holds-every-call.md)

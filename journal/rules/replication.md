@@ -44,5 +44,7 @@ Each rule is followed by the bugs that taught it.
   - [A key did not serve for 15 s behind a leader with slow syncs](../bugs/slow-leader-keeps-writing.md)
 - **Thousands of groups must not begin at once.** Queue them, with those that a client waits for first.
   - [A zone's return held puts up for 7 s](../scale/taking-turns.md)
+- **The work that a fault causes must not grow because answers are slow.** Repeat nothing that is unread, and count waking a replica as work.
+  - [An overload outlasted its cause](../scale/overload.md)
 - **A shared flag can change between two readings.** The second must not rely on the first.
   - [A node crashed when three disks filled at the same moment](../bugs/full-leader-finds-no-successor.md)
