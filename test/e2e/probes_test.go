@@ -6,6 +6,8 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
+	"strings"
 	"testing"
 
 	"github.com/longshore-db/longshore/internal/process/local"
@@ -92,6 +94,7 @@ func TestTheKubernetesManifestsUseFlagsThatExist(t *testing.T) {
 			args = append(args, regexp.MustCompile(`\$\(\w+\)`).ReplaceAllString(string(flag[1]), "x"))
 		}
 		// The flags are checked first, with status 2. The missing folder then ends the process before it listens.
-		o.fail(append(args, "--cluster", "no-credentials")...).says("no-credentials")
+		args[slices.IndexFunc(args, func(arg string) bool { return strings.HasPrefix(arg, "--cluster=") })] = "--cluster=no-credentials"
+		o.fail(args...).says("no-credentials")
 	}
 }

@@ -64,6 +64,7 @@ type mixUp struct {
 func (m *mixUps) play() {
 	m.names = slices.Concat(allCoordinators, nodeNames(mixUpNodes))
 	m.foreign = m.newCluster(contents{}, "foreign")
+	m.forgetCluster()
 	m.own = m.newCluster(m.want, "own")
 	for round := range 3 {
 		m.saveSnapshots()
