@@ -218,6 +218,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`import` took a cell's CR for a line end](import-drops-a-carriage-return.md)
 - [`import` dropped a CR at the start of a row](import-drops-a-leading-cr.md)
 - [`import` dropped line 10,001 of a valid CSV file](import-drops-line-10001.md)
+- [`import` took one partition of a Delta table, with its deleted rows](import-of-a-partition.md)
 - [`import` still misread databases' files](import-still-misreads-databases.md)
 - [An import deleted an earlier backup](import-sweeps-earlier-backup.md)
 - [An import succeeded onto the local disk if its share went away while it read](import-under-an-unmounted-share.md)
@@ -227,6 +228,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [An interrupted forced recovery deposed every later leader](interrupted-recovery-deposes-leaders.md)
 - [A job called a table restored before its replicas had stored that, and a rebuild deleted it](job-counts-a-table-not-yet-stored.md)
 - [A job that waited for a zone had shards doubled up meanwhile](job-doubles-up-beside-an-outage.md)
+- [The join made one table of halves of two exports](join-mixes-two-inputs.md)
 - [`--keep-within 6m` kept six minutes](keep-within-takes-months-for-minutes.md)
 - [`node remove` and `node maintain` let go of nodes that the catalog needed](keeper-is-let-go.md)
 - [`status` named the absent keepers, but not the absent witnesses](keepers-hide-witnesses.md)
@@ -460,6 +462,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A revocation in mid-upgrade missed the old release's nodes](revocation-misses-the-old-release.md)
 - [`cert revoke` reported success while nodes still served the name](revoke-succeeds-too-early.md)
 - [Revoked credentials without a name could give themselves another](revoked-certificate-renames-itself.md)
+- [Revoking two coordinators stopped the catalog, and nothing said why](revoked-coordinators-look-absent.md)
 - [A revoked operator forced a recovery of the catalog](revoked-operator-forces-a-recovery.md)
 - [Rot in a large value stalled its readers for minutes](rot-in-a-large-value.md)
 - [A rotten root gave a repository with no history to any cluster](rotten-root-hands-a-repository-over.md)

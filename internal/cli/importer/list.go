@@ -25,6 +25,7 @@ type Listing struct {
 	Inputs  []Input
 	folders []folder
 	buckets map[string]objstore.Store // by URL
+	outside map[string]bool           // the folders, by path or URL, that checkEnclosing has passed
 }
 
 // A folder is a directory or a prefix, as it was when it was listed.
@@ -36,7 +37,7 @@ type folder struct {
 
 // List finds every input, so that a missing one is reported before any is read. The caller closes the listing.
 func List(ctx context.Context, arguments []string, stdin io.Reader) (*Listing, error) {
-	l := &Listing{buckets: map[string]objstore.Store{}}
+	l := &Listing{buckets: map[string]objstore.Store{}, outside: map[string]bool{}}
 	for i, argument := range arguments {
 		var err error
 		switch {
@@ -66,7 +67,7 @@ func (l *Listing) Close() {
 	}
 }
 
-// CheckUnchanged fails if a folder has gained or lost a file since it was listed, or one has another size.
+// CheckUnchanged fails if a folder has gained or lost a file since it was listed, or one has changed.
 func (l *Listing) CheckUnchanged(ctx context.Context) error {
 	for _, f := range l.folders {
 		entries, err := f.list(ctx)
@@ -85,6 +86,17 @@ func (l *Listing) CheckUnchanged(ctx context.Context) error {
 
 func (l *Listing) addPath(ctx context.Context, name string) error {
 	info, err := os.Stat(name)
+	if err != nil {
+		return err
+	}
+	if !info.IsDir() && !info.Mode().IsRegular() {
+		l.Inputs = append(l.Inputs, Input{Name: name})
+		return nil
+	}
+	place, err := realPath(name)
+	if err == nil {
+		err = l.checkEnclosing(ctx, "", place, !info.IsDir(), localHolds)
+	}
 	switch {
 	case err != nil:
 		return err
@@ -92,15 +104,28 @@ func (l *Listing) addPath(ctx context.Context, name string) error {
 		list := func(context.Context) ([]objstore.Entry, error) { return walk(name, "") }
 		return l.addFolder(ctx, folder{name: name, list: list}, func(e objstore.Entry) Input {
 			file := strings.TrimSuffix(name, "/") + "/" + e.Name
-			return Input{Name: file, file: localFile(file), size: e.Size, partitions: partitionsOf(file)}
+			return Input{Name: file, file: localFile(file), size: e.Size, place: path.Join(place, e.Name), version: e.ETag, partitions: partitionsOf(file)}
 		})
-	case info.Mode().IsRegular():
-		l.Inputs = append(l.Inputs, Input{Name: name, file: localFile(name), size: info.Size(), partitions: partitionsOf(name), alone: true})
-	default:
-		l.Inputs = append(l.Inputs, Input{Name: name})
 	}
+	l.Inputs = append(l.Inputs, Input{Name: name, file: localFile(name), size: info.Size(), place: place, version: versionOf(info), partitions: partitionsOf(name), alone: true})
 	return nil
 }
+
+// realPath returns the absolute path of a file, with no links. That of /dev/stdin may lead to a deleted file, which keeps its name.
+func realPath(name string) (string, error) {
+	dir, err := os.Getwd()
+	if !filepath.IsAbs(name) {
+		if err != nil {
+			return "", err
+		}
+		name = dir + "/" + name
+	}
+	resolved, _ := filepath.EvalSymlinks(name)
+	return cmp.Or(resolved, name), nil
+}
+
+// versionOf stands for a file's ETag. It has whole seconds, which any copy that keeps times has too.
+func versionOf(info fs.FileInfo) string { return fmt.Sprint(info.ModTime().Unix()) }
 
 // walk lists the files under a folder of root, through any links. It lists a hidden folder by its name alone.
 func walk(root, folder string) (entries []objstore.Entry, _ error) {
@@ -121,7 +146,7 @@ func walk(root, folder string) (entries []objstore.Entry, _ error) {
 		case info.IsDir():
 			under, err = walk(root, name)
 		case info.Mode().IsRegular():
-			under = []objstore.Entry{{Name: name, Size: info.Size()}}
+			under = []objstore.Entry{{Name: name, Size: info.Size(), ETag: versionOf(info)}}
 		default:
 			err = fmt.Errorf("%s is neither a file nor a folder", filepath.Join(root, name))
 		}
@@ -162,22 +187,27 @@ func (l *Listing) addURL(ctx context.Context, typed string) error {
 		l.buckets[bucket.String()] = store
 	}
 	store := objstore.Retrying(l.buckets[bucket.String()])
-	input := func(name string, size int64) Input {
-		return Input{Name: bucket.Scheme + "://" + bucket.Host + "/" + name, file: object{store, name}, size: size, partitions: partitionsOf(name)}
+	root := bucket.Scheme + "://" + bucket.Host
+	input := func(name string, e objstore.Entry) Input {
+		place := root + "/" + name
+		return Input{Name: place, file: object{store, name}, size: e.Size, place: place, version: e.ETag, partitions: partitionsOf(name)}
 	}
 	var asObject error
 	if before, _, _ := strings.Cut(typed, "?"); name != "" && !strings.HasSuffix(before, "/") {
-		var size int64
-		if size, asObject = store.Size(ctx, name); asObject == nil {
-			in := input(name, size)
+		var e objstore.Entry
+		if e, asObject = store.Stat(ctx, name); asObject == nil {
+			in := input(name, e)
 			in.alone = true
 			l.Inputs = append(l.Inputs, in)
-			return nil
+			return l.checkEnclosing(ctx, root, "/"+name, true, bucketHolds(store))
 		}
 		// S3 denies a missing object to those who may list only some prefixes. Some stores keep an empty object for a folder.
 		if !errors.Is(asObject, fs.ErrNotExist) && !errors.Is(asObject, objstore.ErrDenied) && !errors.Is(asObject, objstore.ErrOutOfRange) {
 			return asObject
 		}
+	}
+	if err := l.checkEnclosing(ctx, root, "/"+name, false, bucketHolds(store)); err != nil {
+		return err
 	}
 	list := func(ctx context.Context) ([]objstore.Entry, error) {
 		entries, err := listPrefix(ctx, store, name)
@@ -191,12 +221,12 @@ func (l *Listing) addURL(ctx context.Context, typed string) error {
 		}
 		return nil, errors.New("there is no such object, and none in a folder of that name; give a whole name, without wildcards")
 	}
-	return l.addFolder(ctx, folder{name: input(name, 0).Name, list: list}, func(e objstore.Entry) Input { return input(path.Join(name, e.Name), e.Size) })
+	return l.addFolder(ctx, folder{name: root + "/" + name, list: list}, func(e objstore.Entry) Input { return input(path.Join(name, e.Name), e) })
 }
 
 func listPrefix(ctx context.Context, store objstore.RetryingStore, prefix string) (entries []objstore.Entry, err error) {
 	add := func(e objstore.Entry) {
-		entries = append(entries, objstore.Entry{Name: strings.TrimPrefix(e.Name, prefix+"/"), Size: e.Size})
+		entries = append(entries, objstore.Entry{Name: strings.TrimPrefix(e.Name, prefix+"/"), Size: e.Size, ETag: e.ETag})
 	}
 	if prefix == "" {
 		err = store.ListRange(ctx, "", "\xff", add) // UTF-8 has no such byte
@@ -242,6 +272,14 @@ var (
 	tableLogName = regexp.MustCompile(`^(_delta_log|\.hoodie|_spark_metadata|.*\.metadata\.json)$`)
 )
 
+func unfinishedError(sign string) error {
+	return fmt.Errorf("%s shows that the job which writes here is still running, or has failed; import the output of a job that has finished", sign)
+}
+
+func tableLogError(log string) error {
+	return fmt.Errorf("%s is a table's log, which says which of these files count, and is not read; write the table out as plain Parquet", log)
+}
+
 // isHidden follows Hadoop and Spark, whose markers and checksums have such names. Redshift writes a manifest.
 func isHidden(name string) bool {
 	return name[0] == '.' || name[0] == '_' && !strings.Contains(name, "=") || strings.HasSuffix(name, "_$folder$") || name == "manifest"
@@ -261,10 +299,10 @@ func dataFiles(entries []objstore.Entry) (files []objstore.Entry, _ error) {
 		folder, base := path.Split(e.Name)
 		job, started := strings.CutPrefix(base, "_started_") // Databricks
 		if slices.ContainsFunc(parts, unfinishedName.MatchString) || started && !names[folder+"_committed_"+job] {
-			return nil, fmt.Errorf("%s shows that the job which writes here is still running, or has failed; import the output of a job that has finished", e.Name)
+			return nil, unfinishedError(e.Name)
 		}
 		if slices.ContainsFunc(parts, tableLogName.MatchString) {
-			return nil, fmt.Errorf("%s is a table's log, which says which of these files count, and is not read; write the table out as plain Parquet", e.Name)
+			return nil, tableLogError(e.Name)
 		}
 		if !slices.ContainsFunc(parts, isHidden) && (e.Size > 0 || !names[e.Name+"/"]) {
 			files = append(files, e)

@@ -8,6 +8,9 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"github.com/longshore-db/longshore/internal/lab/emulator"
+	"github.com/longshore-db/longshore/internal/storage/objstore/objstoretest"
 )
 
 func writeFolder(t *testing.T, files map[string]string) string {
@@ -121,5 +124,39 @@ func TestNumbersInNamesSortByValue(t *testing.T) {
 				t.Errorf("%s is not before %s", a, b)
 			}
 		}
+	}
+}
+
+// inBothPlaces writes files into the folder of an emulated bucket. It returns that, and what gives a name's path and its URL.
+func inBothPlaces(t *testing.T, files map[string]string) (dir string, places []func(name string) string) {
+	objstoretest.SetEnv(t)
+	e := objstoretest.Emulator(t, emulator.Config{})
+	if err := os.CopyFS(e.Dir, os.DirFS(writeFolder(t, files))); err != nil {
+		t.Fatal(err)
+	}
+	return e.Dir, []func(string) string{
+		func(name string) string { return e.Dir + "/" + name },
+		func(name string) string { return strings.Replace(e.URL, "?", "/"+name+"?", 1) },
+	}
+}
+
+func TestPartOfATableIsRefusedAsTheWholeIs(t *testing.T) {
+	files := map[string]string{}
+	for _, name := range []string{
+		"delta/_delta_log/0.json", "delta/1.csv", "delta/day=1/1.csv", "hudi/.hoodie/a", "hudi/2024/01/1.csv", "ice/metadata/v1.metadata.json", "ice/data/ab/1.csv",
+		"job/_temporary/0/a", "job/1.csv", "job/a=1/b=2/1.csv", "job/another/1.csv", "plain/metadata/notes.json", "plain/data/1.csv",
+	} {
+		files[name] = "id\n1\n"
+	}
+	_, places := inBothPlaces(t, files)
+	for _, place := range places {
+		for name, want := range map[string]string{
+			"delta/1.csv": "table's log", "delta/day=1": "table's log", "hudi/2024/01": "table's log", "ice/data": "table's log", "ice/data/ab/1.csv": "table's log",
+			"job/1.csv": "still running", "job/a=1/b=2": "still running", "job/a=1/b=2/1.csv": "still running",
+		} {
+			_, err := List(t.Context(), []string{place(name)}, nil)
+			wantError(t, err, want)
+		}
+		list(t, place("job/another"), place("job/another/1.csv"), place("plain/data"))
 	}
 }

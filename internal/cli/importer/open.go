@@ -26,8 +26,10 @@ type Input struct {
 	Reader io.Reader
 
 	// [List] sets these.
-	file       file  // nil for a stream
-	size       int64 // of file; negative if the store does not say
+	file       file   // nil for a stream
+	size       int64  // of file; negative if the store does not say
+	place      string // its absolute path or URL
+	version    string // changes whenever it is written to
 	partitions []records.Partition
 	alone      bool // it was named by itself, so unless it is Parquet it takes no partitions
 	listed     bool // found in a folder, where a job may leave empty parts

@@ -9,7 +9,6 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
-	"path"
 	"slices"
 
 	"github.com/go-json-experiment/json"
@@ -78,7 +77,7 @@ func (s settings) difference(other settings) string {
 	}{
 		{fmt.Sprintf("number of parts (%d and %d)", s.Parts, other.Parts), s.Parts == other.Parts},
 		{"--own-input", (s.Input == "") == (other.Input == "")},
-		{fmt.Sprintf("input (%s, and %s), as they may only with --own-input", s.Input, other.Input), s.Input == other.Input},
+		{fmt.Sprintf("input (%s, and %s), which must have the same paths and times of change, unless --own-input is given", s.Input, other.Input), s.Input == other.Input},
 		{"--table", s.Table == other.Table},
 		{"--key", slices.Equal(s.Columns.Key, other.Columns.Key)},
 		{"--value", s.Columns.Value == other.Columns.Value},
@@ -147,11 +146,11 @@ func ImportPart(ctx context.Context, inputs []Input, store Store, part Part, o O
 	return stored, nil
 }
 
-// describe tells lists of inputs apart by their files' names and sizes, wherever the files are mounted.
+// describe tells lists of inputs apart by their files' places, sizes and versions.
 func describe(inputs []Input) string {
 	digest := sha256.New()
 	for _, in := range inputs {
-		_, _ = fmt.Fprintf(digest, "%q %v %d\n", path.Base(in.Name), in.partitions, in.size) // hashing cannot fail
+		_, _ = fmt.Fprintf(digest, "%q %q %v %d\n", in.place, in.version, in.partitions, in.size) // hashing cannot fail
 	}
 	return fmt.Sprintf("%d files with digest %.8x", len(inputs), digest.Sum(nil))
 }

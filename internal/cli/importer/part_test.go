@@ -9,6 +9,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/longshore-db/longshore/backup"
 	"github.com/longshore-db/longshore/backup/backuptest"
@@ -89,6 +90,23 @@ func TestTheJoinRefusesPartsThatDoNotMakeOneWhole(t *testing.T) {
 		_, err := Join(t.Context(), &store, o)
 		if wantError(t, err, want); len(store.Objects()) != before {
 			t.Errorf("the join that gave %v changed the store", err)
+		}
+	}
+}
+
+func TestInputsOfTheSameNamesAndSizesAreToldApart(t *testing.T) {
+	dir, places := inBothPlaces(t, map[string]string{"monday/1.csv": "id\n1\n", "tuesday/1.csv": "id\n2\n"})
+	changed := time.Now()
+	for _, place := range places {
+		for _, name := range []string{"", "/1.csv"} {
+			monday := describe(list(t, place("monday"+name)))
+			if monday != describe(list(t, place("monday"+name))) || monday == describe(list(t, place("tuesday"+name))) {
+				t.Errorf("%s differs from itself, or passes for another", place("monday"+name))
+			}
+			changed = changed.Add(time.Minute)
+			if err := os.Chtimes(dir+"/monday/1.csv", changed, changed); err != nil || monday == describe(list(t, place("monday"+name))) {
+				t.Errorf("%s is the same once it is written again (%v)", place("monday"+name), err)
+			}
 		}
 	}
 }

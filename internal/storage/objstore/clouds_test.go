@@ -150,10 +150,10 @@ func TestGoogleCallsAnObjectMissingOnlyWithProof(t *testing.T) {
 func TestAListingGoesOnAfterAnEmptyPage(t *testing.T) {
 	objstoretest.SetEnv(t)
 	for scheme, pages := range map[string][2]string{
-		"gs": {`{"kind": "storage#objects", "nextPageToken": "second"}`, `{"kind": "storage#objects", "items": [{"name": "p/data/d/x", "size": "7"}]}`},
+		"gs": {`{"kind": "storage#objects", "nextPageToken": "second"}`, `{"kind": "storage#objects", "items": [{"name": "p/data/d/x", "size": "7", "etag": "e"}]}`},
 		"azblob": {"<EnumerationResults><Blobs/><NextMarker>second</NextMarker></EnumerationResults>", `<EnumerationResults><Blobs>
 			<Blob><Name>p/data/d</Name><Properties><ResourceType>directory</ResourceType></Properties></Blob>
-			<Blob><Name>p/data/d/x</Name><Properties><Content-Length>7</Content-Length><AccessTier>Archive</AccessTier></Properties></Blob>
+			<Blob><Name>p/data/d/x</Name><Properties><Content-Length>7</Content-Length><AccessTier>Archive</AccessTier><Etag>e</Etag></Properties></Blob>
 			</Blobs><NextMarker/></EnumerationResults>`},
 	} {
 		s := open(t, objstoretest.URL(scheme, "p", serve(t, func(w http.ResponseWriter, r *http.Request) {
@@ -161,7 +161,7 @@ func TestAListingGoesOnAfterAnEmptyPage(t *testing.T) {
 		})))
 		var got []objstore.Entry
 		err := objstore.Retrying(s).List(t.Context(), "data", func(e objstore.Entry) { got = append(got, e) })
-		if want := (objstore.Entry{Name: "data/d/x", Size: 7, Cold: scheme == "azblob"}); err != nil || len(got) != 1 || got[0] != want {
+		if want := (objstore.Entry{Name: "data/d/x", Size: 7, Cold: scheme == "azblob", ETag: "e"}); err != nil || len(got) != 1 || got[0] != want {
 			t.Errorf("%s listed %v, %v", scheme, got, err)
 		}
 	}

@@ -84,7 +84,7 @@ func (d dirStore) open(ctx context.Context, name, path string, offset, length in
 	if rest := info.Size() - offset; length < 0 || length > rest {
 		length = rest
 	}
-	return Object{&fileBody{ctx: ctx, store: d, f: f, next: offset, end: offset + length}, info.Size()}, nil
+	return Object{ReadCloser: &fileBody{ctx: ctx, store: d, f: f, next: offset, end: offset + length}, Size: info.Size()}, nil
 }
 
 // maxFileRead bounds one read of a file, and so the buffer that a call on a dead mount keeps.

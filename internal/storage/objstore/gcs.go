@@ -165,7 +165,7 @@ func (g *gcsBucket) delete(ctx context.Context, key string) error {
 }
 
 func (g *gcsBucket) list(ctx context.Context, prefix, after, token string) (page []Entry, next string, err error) {
-	query := url.Values{"fields": {"kind,nextPageToken,items(name,size)"}, "prettyPrint": {"false"}}
+	query := url.Values{"fields": {"kind,nextPageToken,items(name,size,etag)"}, "prettyPrint": {"false"}}
 	for name, value := range map[string]string{"prefix": prefix, "startOffset": after, "pageToken": token} {
 		if value != "" {
 			query.Set(name, value)
@@ -177,7 +177,10 @@ func (g *gcsBucket) list(ctx context.Context, prefix, after, token string) (page
 	}
 	var reply struct {
 		Kind, NextPageToken string
-		Items               []gcsObject
+		Items               []struct {
+			gcsObject
+			ETag string
+		}
 	}
 	if err := g.call(req, &reply); err != nil {
 		return nil, "", err
@@ -186,7 +189,7 @@ func (g *gcsBucket) list(ctx context.Context, prefix, after, token string) (page
 		return nil, "", errForeignAnswer
 	}
 	for _, o := range reply.Items {
-		page = append(page, Entry{Name: o.Name, Size: o.Size}) // every storage class can be read at once
+		page = append(page, Entry{Name: o.Name, Size: o.Size, ETag: o.ETag}) // every storage class can be read at once
 	}
 	return page, reply.NextPageToken, nil
 }

@@ -22,6 +22,8 @@ type Entry struct {
 	Size int64
 	// Cold says that the object's storage class is one from which it may have to be thawed before a read.
 	Cold bool
+	// ETag changes whenever the object's contents do. A directory gives none.
+	ETag string
 }
 
 // A lister is a Store that can list a folder, as all that Open returns can.

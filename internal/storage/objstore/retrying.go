@@ -60,16 +60,22 @@ func (p RetryingStore) Get(ctx context.Context, name string) (io.ReadCloser, err
 }
 
 // Size returns an object's size, or [UnknownSize]. It needs only the right to read.
-func (p RetryingStore) Size(ctx context.Context, name string) (size int64, err error) {
+func (p RetryingStore) Size(ctx context.Context, name string) (int64, error) {
+	e, err := p.Stat(ctx, name)
+	return e.Size, err
+}
+
+// Stat is like Size, and also returns the object's ETag.
+func (p RetryingStore) Stat(ctx context.Context, name string) (e Entry, err error) {
 	err = retry(ctx, func(w *watchdog) error {
 		object, err := p.store.Read(w.ctx, name, 0, 1)
 		if err == nil {
-			size = object.Size
+			e = Entry{Name: name, Size: object.Size, ETag: object.ETag}
 			_ = object.Close() // nothing more is wanted from it
 		}
 		return err
 	})
-	return size, err
+	return e, err
 }
 
 // PutNew stores an object, or fails with fs.ErrExist if another write has taken the name.

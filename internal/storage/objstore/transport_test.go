@@ -71,7 +71,7 @@ func (slowToAnswer) Read(ctx context.Context, _ string, _, _ int64) (Object, err
 	if !parallel.Sleep(ctx, 20*time.Second) {
 		return Object{}, ctx.Err()
 	}
-	return Object{io.NopCloser(strings.NewReader("x")), 1}, nil
+	return Object{ReadCloser: io.NopCloser(strings.NewReader("x")), Size: 1}, nil
 }
 
 func TestTheTimeoutGrowsForAStoreThatIsSlowToAnswer(t *testing.T) {
