@@ -78,6 +78,8 @@ passes for every node and coordinator.`,
 				env.logf("These credentials pass for every node and coordinator. With --name, each process gets its own, which can be revoked alone.")
 			} else if unused == nil {
 				env.logf("A renewal keeps the name. If `longshore cert revocations` lists it, issue credentials under a new name, into another folder.")
+			} else if folder.IsNew() {
+				env.logf("This is the first operator's folder, so run `longshore bootstrap` with it, and not with the authority's.")
 			}
 			if err := trust.RecordIssued(dir, folder.Holder); err != nil {
 				env.logf("The name was not recorded (%v), so `longshore cert revoke` needs --force while the credentials are not in use.", err)

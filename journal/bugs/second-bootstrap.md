@@ -10,6 +10,8 @@ with a random code, and `--found-again CODE` permits one more founding. So the f
 |---|---|
 | Record the cluster's id at the founding | Folders of earlier releases have no record, and would found again. It also needs the id in the protocol |
 | Let the coordinator refuse, on a field of the request | The previous release refuses an unknown field, so `bootstrap` would fail during an upgrade |
-| Move the permit to the first operator's folder that is issued | Exact, but a deployment that founds from the authority's folder, or from a second operator's, would be refused |
+| Copy the permit to each operator's folder that is issued before the founding | Built first. An independent test showed that an offline authority never hears of the founding, so a folder that it issued years later founded again |
 
-**What is left.** A folder that was made before the founding, and has not been used since, is still new. So are those issued from it.
+So the permit now moves to the first operator's folder that is issued. A deployment that then founds from the authority's folder, or from a second operator's, is refused and told which to use.
+
+**What is left.** A copy of the new folder that has not been used since the founding is still new.

@@ -47,7 +47,9 @@ func TestAFolderFoundsOnce(t *testing.T) {
 		o.run("cert", "issue", "--role", "operator", "--to", name)
 		return filepath.Join(o.work, name)
 	}
-	founder, admin, reader, released := issue("founder"), issue("admin"), issue("reader"), issue("released")
+	founder, unused, released := issue("founder"), issue("unused"), issue("released")
+	admin, reader := filepath.Join(o.work, "admin"), filepath.Join(o.work, "reader")
+	o.must(errors.Join(os.CopyFS(admin, os.DirFS(founder)), os.CopyFS(reader, os.DirFS(founder))))
 	o.must(os.Remove(filepath.Join(released, trust.FoundingFile))) // as an earlier release left it
 	o.launch(all...)
 	o.run("nodes", "--wait", "3", "--cluster", founder)
@@ -55,8 +57,7 @@ func TestAFolderFoundsOnce(t *testing.T) {
 	o.run("bootstrap", "--cluster", released).prints("The cluster is founded already, and serves.\n")
 	o.run("jobs", "--cluster", admin)
 	o.run("tables", "--cluster", reader)
-	o.createWithValue(contents{}, "orders")
-	later := issue("later")
+	later := issue("later") // by an authority that has heard of no founding
 
 	loseAll := func() {
 		o.loseDisks(all...)
@@ -64,7 +65,7 @@ func TestAFolderFoundsOnce(t *testing.T) {
 		o.run("nodes", "--wait", "3")
 	}
 	loseAll()
-	for _, folder := range []string{founder, admin, reader, released, later} {
+	for _, folder := range []string{o.dir, founder, admin, reader, unused, released, later} {
 		o.fail("bootstrap", "--cluster", folder).says("no cluster was founded", "--found-again")
 	}
 	code := o.foundAgain("up", "--dir", o.dir)

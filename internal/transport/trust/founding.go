@@ -11,8 +11,8 @@ import (
 
 // Processes that have lost their disks look like new ones, so it is the operator's folder that tells a first founding from a second.
 
-// FoundingFile says "new" in a folder that may found a cluster. Init writes that, and operators' folders that are issued meanwhile
-// inherit it. Once the folder has met a founded cluster, the file holds a random code instead, which permits one more founding.
+// FoundingFile says "new" in a folder that may found a cluster. Init writes that, and hands it on to the first operator's folder
+// that is issued. Once the folder has done so, or met a founded cluster, the file holds a random code instead, which permits one more founding.
 // A folder without the file, such as an earlier release's, is not new.
 const FoundingFile = "founding"
 
@@ -47,8 +47,19 @@ func (f *Folder) IsNew() bool { return foundingCode(f.dir) == newFolder }
 
 // RecordFounded notes that the folder's cluster has been founded, which voids any earlier code.
 func (f *Folder) RecordFounded() error {
-	if err := writeFounding(f.dir, strings.ToLower(rand.Text()[:8])); err != nil {
+	if err := writeNewCode(f.dir); err != nil {
 		return fmt.Errorf("record that the cluster is founded: %w", err)
+	}
+	return nil
+}
+
+func writeNewCode(dir string) error { return writeFounding(dir, strings.ToLower(rand.Text()[:8])) }
+
+// handOnFounding lets one folder found the cluster in place of another, if that is new and can be written to.
+// An authority's folder that is kept offline never learns of the founding, so a copy of its mark would last for ever.
+func handOnFounding(from, to string) error {
+	if foundingCode(from) == newFolder && writeNewCode(from) == nil {
+		return MarkNew(to)
 	}
 	return nil
 }
@@ -59,17 +70,15 @@ func (f *Folder) CheckMayFound(again string) error {
 	if again == code {
 		return nil
 	}
-	why := "has had a cluster"
-	switch code {
-	case newFolder:
+	why := "may have had a cluster"
+	if code == newFolder {
 		file, err := os.OpenFile(filepath.Join(f.dir, FoundingFile), os.O_WRONLY, 0)
 		if err == nil {
 			return file.Close()
 		}
 		why = "cannot be written to, so it may have had a cluster"
-	case noCode:
-		why = "may have had a cluster"
 	}
 	return fmt.Errorf("the folder %s %s, whose tables a new one would deny. Start the machines that have its data, and if need be run `longshore recover --catalog`. "+
+		"If there has never been one, use the first operator's folder that was issued, which took the founding over from the authority's. "+
 		"Only if no data is left that you want, repeat the command with --found-again %s", f.dir, why, code)
 }

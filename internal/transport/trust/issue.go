@@ -119,9 +119,9 @@ func IssueTo(dir string, h Holder, lifetime time.Duration, to string) error {
 	case err == nil:
 		err = writeCredentials(to, &authority, h, lifetime)
 	case errors.Is(err, fs.ErrNotExist):
-		inherits := h.Role == Operator && foundingCode(dir) == newFolder && !exists(to, CertificateFile)
-		if err = writeFolder(to, &authority, h, lifetime, cfg); err == nil && inherits {
-			err = MarkNew(to)
+		newOperator := h.Role == Operator && !exists(to, CertificateFile)
+		if err = writeFolder(to, &authority, h, lifetime, cfg); err == nil && newOperator {
+			err = handOnFounding(dir, to)
 		}
 	default:
 		return fmt.Errorf("%w; correct it, or delete it to get the authority's", err)
