@@ -1,7 +1,9 @@
 package cli
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"strings"
 	"time"
@@ -89,12 +91,16 @@ func (a *admin) planRecovery(ctx context.Context) (*api.CatalogRecovery, error) 
 }
 
 // anyCoordinator fails unless a coordinator answers within reachTimeout, whether or not it leads.
-func (a *admin) anyCoordinator(ctx context.Context) (err error) {
-	for i, began := 0, time.Now(); time.Since(began) < reachTimeout && ctx.Err() == nil; i++ {
-		if _, err = a.identify(ctx, a.coordinators[i%len(a.coordinators)]); err == nil {
+func (a *admin) anyCoordinator(ctx context.Context) error {
+	causes := make([]error, len(a.coordinators))
+	for try, began := 0, time.Now(); time.Since(began) < reachTimeout && ctx.Err() == nil; try++ {
+		i := try % len(causes)
+		_, err := a.identify(ctx, a.coordinators[i])
+		if err == nil {
 			return nil
 		}
+		causes[i] = fmt.Errorf("  %s: %w", a.coordinators[i], err)
 		parallel.Sleep(ctx, retryPause)
 	}
-	return fmt.Errorf("nothing was changed: no coordinator answers; start all three, with empty data folders where the disks are lost: %w", err)
+	return fmt.Errorf("nothing was changed: no coordinator can be reached; start any that is down, with an empty data folder if its disk is lost:\n%w", cmp.Or(errors.Join(causes...), ctx.Err()))
 }

@@ -30,7 +30,7 @@ func (l *leader) listNodes(ctx context.Context) (*api.ListNodesResponse, error) 
 	for _, m := range l.quorum.Members(ctx) {
 		response.Nodes = append(response.Nodes, &api.Node{
 			Name: m.Name, Role: api.RoleCoordinator, Zone: m.Zone, Address: m.Address, State: api.NodeActive,
-			Live: m.Live && m.Running, Leader: m.Leader, Note: cmp.Or(removedNote(m), waitNote(m), diskNote(m)), Versions: l.pool.Versions(m.Address),
+			Live: m.Live && m.Running, Leader: m.Leader, Note: cmp.Or(removedNote(m), l.revokedNote(m.Address), waitNote(m), diskNote(m)), Versions: l.pool.Versions(m.Address),
 		})
 	}
 	defer l.rlock()()

@@ -14,6 +14,7 @@ import (
 	"github.com/longshore-db/longshore/internal/base/units"
 	"github.com/longshore-db/longshore/internal/coordinator/catalog"
 	"github.com/longshore-db/longshore/internal/coordinator/jobs"
+	"github.com/longshore-db/longshore/internal/coordinator/raftgroup/quorumpb"
 	"github.com/longshore-db/longshore/internal/pb"
 	"github.com/longshore-db/longshore/internal/transport/rpc"
 	"github.com/longshore-db/longshore/internal/transport/trust"
@@ -84,7 +85,40 @@ func (c *coordinator) checkProcessRevocation(ctx context.Context, r *api.RevokeR
 	if r.Name == c.Folder.Name {
 		return fmt.Errorf("nothing was revoked, since %s leads the catalog with the credentials %q; first stop it, or restart it with others", c.Name, r.Name)
 	}
+	seats := slices.DeleteFunc(slices.Clone(c.quorum.Seated()), func(s *quorumpb.Seat) bool { return s.Name == c.Name })
+	uses := func(s *quorumpb.Seat) bool { return c.pool.Credentials(s.Address).Name == r.Name }
+	if r.Force || !slices.ContainsFunc(seats, uses) {
+		return nil
+	}
+	left := 1
+	for _, s := range seats {
+		if !uses(s) && c.revokedNote(s.Address) == "" && slices.ContainsFunc(c.quorum.Answering(), func(a *quorumpb.Seat) bool { return a.Name == s.Name }) {
+			left++
+		}
+	}
+	if 2*left <= len(seats)+1 {
+		return fmt.Errorf("nothing was revoked, since the catalog would stop without the coordinator that uses %q; "+
+			"first start the others, with new credentials if theirs are revoked, or pass --force", r.Name)
+	}
 	return nil
+}
+
+// revokedNote says that the process at an address is refused for its credentials, or returns "".
+func (c *coordinator) revokedNote(address string) string {
+	if name := c.pool.Credentials(address).Name; name != "" && c.revoked().Has(name) {
+		return fmt.Sprintf("its credentials, %q, are revoked; start it with new ones, under another name", name)
+	}
+	return ""
+}
+
+// revokedCoordinatorsNote names the coordinators that look absent because they are revoked, if there are any.
+func (c *coordinator) revokedCoordinatorsNote() (notes *string) {
+	for _, s := range c.quorum.Seated() {
+		if note := c.revokedNote(s.Address); note != "" {
+			notes = bothNotes(notes, new(s.Name+" is refused: "+note))
+		}
+	}
+	return notes
 }
 
 // awaitRefusal reports whether a process comes to refuse a name before ctx ends, or is itself shut out.

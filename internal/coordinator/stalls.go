@@ -52,7 +52,7 @@ func (c *coordinator) explainStalls(ctx context.Context) {
 		} else if c.quorum.Leading() {
 			note = cmp.Or(note, c.obstacle.Load())
 		}
-		if mismatch := c.mismatchNote(); mismatch != nil && c.quorum.Leader() == "" {
+		if mismatch := bothNotes(c.mismatchNote(), c.revokedCoordinatorsNote()); mismatch != nil && c.quorum.Leader() == "" {
 			note = mismatch
 		} else if note != nil {
 			note = bothNotes(mismatch, note)

@@ -5,5 +5,6 @@
 - **Cause.** Only nodes and coordinators stated their cluster. A node that could not check a request's signed name looked the name up in its own catalog.
 - **Fix.** Such a request gets `WRONG_NODE`, which also protects clients of the fifth release. And each server states its coordinators and a hash of its cluster's id when a connection opens, so that the caller can tell whether it has most of the addresses in the caller's folder (`internal/transport/rpc/cluster.go`).
 - **Rejected.** Storing the cluster's id in the folder, or keeping to the first cluster met: applications' folders are read-only copies, and their clients must follow when a lost cluster is founded again.
+- **A flaw in that fix.** With two of three proxies down, the third coordinator was called another cluster's. It is still refused, since nothing shows whose it is, but the error now says that, and which addresses are silent.
 - **Still open.** A cluster that is given two of the three addresses cannot be told from such a replacement.
 - **Tests.** `TestAClientDoesNotFollowANodesAddressIntoAnotherCluster`, `TestNoCommandFollowsACoordinatorsAddressIntoAnotherCluster` and `TestAClientFollowsAClusterThatIsFoundedAgainInItsPlace` in `test/whole`; `TestAFolderMeansTheClusterAtMostOfItsAddresses`.

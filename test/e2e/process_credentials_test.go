@@ -56,6 +56,7 @@ func TestAClusterMovesToNamedCredentialsAndRevokesSome(t *testing.T) {
 		o.run("cert", "revoke", name)
 		o.createWithValue(want, "without-"+name)
 		o.awaitStatusWords(true, name)
+		o.awaitStatusWords(true, "revoked")
 		o.restartAs(name + "@2")
 	}
 	o.awaitRepair()
@@ -70,6 +71,20 @@ func TestAClusterMovesToNamedCredentialsAndRevokesSome(t *testing.T) {
 	o.fail("restore", backup).says("processes of this one use: node-2;")
 	o.restartAs("node-2@2")
 	o.restore(backup)
+}
+
+func TestRevokingMostCoordinatorsNeedsForceAndIsNamed(t *testing.T) {
+	o := newOperator(t)
+	o.up(3)
+	for _, name := range allCoordinators {
+		o.restartAs(name)
+	}
+	leader := o.leadingCoordinator()
+	others := slices.DeleteFunc(slices.Clone(allCoordinators), func(name string) bool { return name == leader })
+	o.retry("cert", "revoke", others[0])
+	o.fail("cert", "revoke", others[1]).says("nothing was revoked")
+	o.start("cert", "revoke", others[1], "--force").status() // the catalog may stop before it answers
+	o.awaitStatusWords(true, "are revoked; start it with new ones")
 }
 
 func TestNamedCredentialsPassForNoOtherProcess(t *testing.T) {

@@ -81,9 +81,10 @@ func (p *Pool) checkFoldersCluster(ctx context.Context, addr string, m *rpcpb.We
 	if known || len(m.GetCoordinators()) == 0 || p.folder.Role == trust.Node && !slices.Contains(listed, addr) {
 		return nil
 	}
-	if !mostlyIn(listed, m.Coordinators) && !p.mostlyLeadsTo(ctx, m) {
-		return fmt.Errorf("that address leads to %s of another cluster, whose coordinators are %s; if this cluster's have moved, correct %s",
-			m.Name, strings.Join(m.Coordinators, ", "), trust.ConfigFile)
+	if !mostlyIn(listed, m.Coordinators) {
+		if err := p.checkMostlyLeadsTo(ctx, m); err != nil {
+			return err
+		}
 	}
 	if m.Coordinator && m.ClusterTag != 0 {
 		p.clusterTag.Store(m.ClusterTag)
@@ -97,32 +98,54 @@ func mostlyIn(addresses, list []string) bool {
 	return 2*len(others) < len(addresses)
 }
 
-// mostlyLeadsTo reports whether over half of the folder's addresses lead into m's cluster, as those of its proxies do.
-func (p *Pool) mostlyLeadsTo(ctx context.Context, m *rpcpb.Welcome) bool {
+// checkMostlyLeadsTo fails unless over half of the folder's addresses lead into m's cluster, as those of its proxies do.
+func (p *Pool) checkMostlyLeadsTo(ctx context.Context, m *rpcpb.Welcome) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	type vote struct {
+		addr           string
+		same, answered bool
+	}
 	listed := p.folder.Coordinators
-	votes := make(chan bool, len(listed))
+	votes := make(chan vote, len(listed))
 	for _, addr := range listed {
-		go func() { votes <- slices.Contains(m.Coordinators, addr) || p.leadsToPeerOf(ctx, addr, m) }()
+		go func() {
+			v := vote{addr, true, true}
+			if !slices.Contains(m.Coordinators, addr) {
+				v.same, v.answered = p.leadsToPeerOf(ctx, addr, m)
+			}
+			votes <- v
+		}()
 	}
-	count := map[bool]int{}
-	for 2*count[true] <= len(listed) && 2*count[false] < len(listed) {
-		count[<-votes]++
+	count, own := map[bool]int{}, strings.Join(m.Coordinators, ", ")
+	var silent []string
+	for range listed {
+		if v := <-votes; v.answered {
+			count[v.same]++
+		} else {
+			silent = append(silent, v.addr)
+		}
+		if 2*count[true] > len(listed) {
+			return nil
+		} else if 2*count[false] >= len(listed) {
+			return fmt.Errorf("that address leads to %s of another cluster, whose coordinators are %s; if this cluster's have moved, correct %s", m.Name, own, trust.ConfigFile)
+		}
 	}
-	return 2*count[true] > len(listed)
+	slices.Sort(silent)
+	return fmt.Errorf("%s answers, but may be of another cluster: its coordinators are %s, and nothing answers at %s to show that %s means those; "+
+		"start the coordinators there, or list this cluster's own addresses in that file", m.Name, own, strings.Join(silent, ", "), trust.ConfigFile)
 }
 
 // leadsToPeerOf reports whether the server at addr has m's cluster or, if either has none yet, most of its coordinators.
-func (p *Pool) leadsToPeerOf(ctx context.Context, addr string, m *rpcpb.Welcome) bool {
+func (p *Pool) leadsToPeerOf(ctx context.Context, addr string, m *rpcpb.Welcome) (same, answered bool) {
 	raw, err := p.dialRaw(ctx, addr, "")
 	if err != nil {
-		return false
+		return false, false
 	}
 	defer raw.Close()
 	_, found, _ := p.open(ctx, addr, raw, &rpcpb.Opening{Use: rpcpb.Opening_CHECK})
 	if tag := found.welcome.GetClusterTag(); tag != 0 && m.ClusterTag != 0 {
-		return tag == m.ClusterTag
+		return tag == m.ClusterTag, true
 	}
-	return mostlyIn(m.Coordinators, found.welcome.GetCoordinators())
+	return mostlyIn(m.Coordinators, found.welcome.GetCoordinators()), found.welcome != nil
 }

@@ -2,6 +2,7 @@ package rpc_test
 
 import (
 	"context"
+	"fmt"
 	"net"
 	"strings"
 	"sync"
@@ -52,6 +53,9 @@ func TestAFolderMeansTheClusterAtMostOfItsAddresses(t *testing.T) {
 	expect("a cluster that has replaced its own", running, "a:1", true)
 	place("a:1", "x:1", 4, "x:1", "y:1", "z:1")
 	expect("one proxy", fresh(), "a:1", false)
+	if _, err := fresh().Identify(testContext(t), "a:1"); !strings.Contains(fmt.Sprint(err), "nothing answers at b:1, c:1") {
+		t.Errorf("one proxy, while the others are down: %v", err)
+	}
 	place("b:1", "y:1", 4, "x:1", "y:1", "z:1")
 	expect("two proxies", fresh(), "a:1", true)
 }
