@@ -8,8 +8,15 @@ import (
 )
 
 func settingAside(t *testing.T, o Options) Options {
-	o.BadRows = filepath.Join(t.TempDir(), "bad.jsonl")
+	o.BadRows = filepath.Join(writeFolder(t, map[string]string{".keep": ""}), "bad.jsonl")
 	return o
+}
+
+func TestBadRowsAreNotWrittenBeneathAnUnmountedShare(t *testing.T) {
+	o := keyedBy("id")
+	o.BadRows = filepath.Join(t.TempDir(), "bad.jsonl")
+	_, err := importTable(t, stream(strings.NewReader("id,v\n1,a\n2\n")), o)
+	wantError(t, err, "--bad-rows", "mounted")
 }
 
 func TestBadRowsAreSetAsideWithTheirPlaceAndText(t *testing.T) {

@@ -280,9 +280,12 @@ func tableLogError(log string) error {
 	return fmt.Errorf("%s is a table's log, which says which of these files count, and is not read; write the table out as plain Parquet", log)
 }
 
-// isHidden follows Hadoop and Spark, whose markers and checksums have such names. Redshift writes a manifest.
+// redshiftManifest is a file that lists the others.
+const redshiftManifest = "manifest"
+
+// isHidden follows Hadoop and Spark, whose markers and checksums have such names.
 func isHidden(name string) bool {
-	return name[0] == '.' || name[0] == '_' && !strings.Contains(name, "=") || strings.HasSuffix(name, "_$folder$") || name == "manifest"
+	return name[0] == '.' || name[0] == '_' && !strings.Contains(name, "=") || strings.HasSuffix(name, "_$folder$")
 }
 
 // dataFiles returns the entries of a folder that hold data, in order.
@@ -304,7 +307,7 @@ func dataFiles(entries []objstore.Entry) (files []objstore.Entry, _ error) {
 		if slices.ContainsFunc(parts, tableLogName.MatchString) {
 			return nil, tableLogError(e.Name)
 		}
-		if !slices.ContainsFunc(parts, isHidden) && (e.Size > 0 || !names[e.Name+"/"]) {
+		if !slices.ContainsFunc(parts, isHidden) && base != redshiftManifest && (e.Size > 0 || !names[e.Name+"/"]) {
 			files = append(files, e)
 		}
 	}

@@ -77,6 +77,13 @@ func TestAFolderIsReadAsAJobLeavesIt(t *testing.T) {
 	}
 }
 
+func TestAFolderNamedManifestIsRead(t *testing.T) {
+	_, places := inBothPlaces(t, map[string]string{"in/invoice/1.csv": "id\n1\n", "in/manifest/1.csv": "id\n2\n"})
+	for _, place := range places {
+		wantTable(t, list(t, place("in")), keyedBy("id"), map[string]string{"1": `{"id":"1"}`, "2": `{"id":"2"}`})
+	}
+}
+
 func TestSparksOutputWithoutItsMarkerGetsAWarning(t *testing.T) {
 	const name = "/n=1/part-00000-7dc44680-878d-41c9-aa79-74827783426f.c000.csv"
 	var warning error
