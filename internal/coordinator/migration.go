@@ -118,7 +118,7 @@ func (l *leader) meetForMigration(stream sessionStream, h *pb.Hello) error {
 
 // hasArrived reports whether a node has come for the migration with its listed disk. m may be nil.
 func (m *migration) hasArrived(n *pb.NodeRecord) bool {
-	if m == nil {
+	if m == nil || n == nil {
 		return false
 	}
 	refused, called := m.arrivals.Load(n.Disk)

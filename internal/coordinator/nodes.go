@@ -57,6 +57,7 @@ func (l *leader) listNodes(ctx context.Context) (*api.ListNodesResponse, error) 
 		if symptom := l.view.Symptom(n.Name); symptom != "" {
 			node.Note = "failing: " + symptom
 		}
+		node.Note = cmp.Or(l.revokedNote(n.Address), node.Note)
 		response.Nodes = append(response.Nodes, node)
 	}
 	for _, n := range response.Nodes {
@@ -220,7 +221,8 @@ func (l *leader) risksWithout(name string) (risks []string, err error) {
 	if v.Node(name) == nil {
 		return nil, raftgroup.ErrNotMember
 	}
-	if v.Status(name).Live || l.migration.hasArrived(v.Node(name)) {
+	present := func(node string) bool { return v.Status(node).Live || l.migration.hasArrived(v.Node(node)) }
+	if present(name) {
 		l.contacts.takeBack(v.Node(name).Disk) // it may have returned since this or an earlier try gave it up
 		return nil, fmt.Errorf("%s is live; to retire it, run `longshore node remove %s`", name, name)
 	}
@@ -240,7 +242,7 @@ func (l *leader) risksWithout(name string) (risks []string, err error) {
 			last++
 		case others < 2:
 			doomed++
-		case slices.ContainsFunc(s.Replicas, func(r *pb.Replica) bool { return r.Node != name && !v.Status(r.Node).Live }):
+		case slices.ContainsFunc(s.Replicas, func(r *pb.Replica) bool { return r.Node != name && !present(r.Node) }):
 			frail++
 		default:
 			waiting++

@@ -16,6 +16,7 @@ import (
 	"github.com/longshore-db/longshore/internal/coordinator/jobs"
 	"github.com/longshore-db/longshore/internal/coordinator/raftgroup/quorumpb"
 	"github.com/longshore-db/longshore/internal/pb"
+	"github.com/longshore-db/longshore/internal/process"
 	"github.com/longshore-db/longshore/internal/transport/rpc"
 	"github.com/longshore-db/longshore/internal/transport/trust"
 )
@@ -62,22 +63,15 @@ func (c *coordinator) Revoke(ctx context.Context, r *api.RevokeRequest) (*api.Re
 	return reply, nil
 }
 
-// processRevocationsVersion is the cluster version from which every process refuses a node's or coordinator's revoked credentials.
-const processRevocationsVersion = 6
-
 // checkProcessRevocation refuses a revocation of processes' credentials that would not hold, or would stop more than the operator means to.
 func (c *coordinator) checkProcessRevocation(ctx context.Context, r *api.RevokeRequest) error {
 	members, shared := c.members(), r.Name == trust.SharedName
 	ofMember := slices.ContainsFunc(members, func(m member) bool { return m.name == trust.ProcessOf(r.Name) })
-	if (shared || ofMember) && c.versions.InUse() < processRevocationsVersion {
+	if (shared || ofMember) && c.versions.InUse() < process.ProcessRevocationsVersion {
 		return errors.New("nothing was revoked, since the earlier release cannot refuse a node's or coordinator's credentials; first run `longshore upgrade finish`")
 	}
 	if shared && !r.Force && !c.revoked().Has(r.Name) {
-		users := failing(ctx, members, silence, func(ctx context.Context, m member) bool {
-			_, err := c.pool.Identify(ctx, m.address)
-			return err == nil && c.pool.Credentials(m.address).Name != trust.SharedName
-		})
-		if len(users) > 0 {
+		if users := c.usersOfShared(ctx); len(users) > 0 {
 			return fmt.Errorf("nothing was revoked, since these processes have yet to show credentials of their own: %s; "+
 				"restart each with a folder from `longshore cert issue --name`, or pass --force to shut them out", units.Some(users))
 		}
@@ -87,7 +81,7 @@ func (c *coordinator) checkProcessRevocation(ctx context.Context, r *api.RevokeR
 	}
 	seats := slices.DeleteFunc(slices.Clone(c.quorum.Seated()), func(s *quorumpb.Seat) bool { return s.Name == c.Name })
 	uses := func(s *quorumpb.Seat) bool { return c.pool.Credentials(s.Address).Name == r.Name }
-	if r.Force || !slices.ContainsFunc(seats, uses) {
+	if shared || !slices.ContainsFunc(seats, uses) {
 		return nil
 	}
 	left := 1
@@ -98,7 +92,27 @@ func (c *coordinator) checkProcessRevocation(ctx context.Context, r *api.RevokeR
 	}
 	if 2*left <= len(seats)+1 {
 		return fmt.Errorf("nothing was revoked, since the catalog would stop without the coordinator that uses %q; "+
-			"first start the others, with new credentials if theirs are revoked, or pass --force", r.Name)
+			"first restart it with others, or start the other coordinators, with new credentials if theirs are revoked", r.Name)
+	}
+	return nil
+}
+
+// usersOfShared names the processes that do not show credentials of their own.
+func (c *coordinator) usersOfShared(ctx context.Context) []string {
+	return failing(ctx, c.members(), silence, func(ctx context.Context, m member) bool {
+		_, err := c.pool.Identify(ctx, m.address)
+		return err == nil && c.pool.Credentials(m.address).Name != trust.SharedName
+	})
+}
+
+// checkUpgradeShutsNobodyOut fails if the fifth release has recorded a revocation of credentials that processes still use.
+func (l *leader) checkUpgradeShutsNobodyOut(ctx context.Context) error {
+	if !l.revocations.Own().Has(trust.SharedName) {
+		return nil
+	}
+	if users := l.usersOfShared(ctx); len(users) > 0 {
+		return fmt.Errorf("the upgrade is not finished, since it would put the revocation of %s into force, and these processes have yet to show credentials of their own: %s; "+
+			"restart each with a folder from `longshore cert issue --name`", trust.SharedName, units.Some(users))
 	}
 	return nil
 }

@@ -30,6 +30,9 @@ func (c *coordinator) Upgrade(ctx context.Context, r *api.UpgradeRequest) (*api.
 	switch {
 	case !r.Finish:
 	case step != nil:
+		if err := l.checkUpgradeShutsNobodyOut(ctx); err != nil {
+			return nil, refusal(err)
+		}
 		if err := l.propose(step); err != nil {
 			return nil, refusal(err)
 		}

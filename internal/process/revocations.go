@@ -16,6 +16,7 @@ import (
 	"github.com/longshore-db/longshore/internal/pb"
 	"github.com/longshore-db/longshore/internal/transport/access"
 	"github.com/longshore-db/longshore/internal/transport/rpc"
+	"github.com/longshore-db/longshore/internal/transport/trust"
 )
 
 // revocationsPause is how often a process that does not hear from the catalog asks others, and how long it waits for the answers.
@@ -74,7 +75,7 @@ func (r *Revocations) Load(db pebble.Reader) error {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.own = r.own.With(stored.Revocations)
-	r.server.Revoke(stored.Revocations)
+	r.server.Revoke(r.inForce(stored.Revocations))
 	return nil
 }
 
@@ -93,7 +94,19 @@ func (r *Revocations) Hear(cluster uint64, heard []*api.Revocation) {
 	default:
 		return
 	}
-	r.server.Revoke(heard)
+	r.server.Revoke(r.inForce(heard))
+}
+
+// ProcessRevocationsVersion is the cluster version from which every process refuses a node's or coordinator's revoked credentials.
+const ProcessRevocationsVersion = 6
+
+// inForce leaves out a revocation of the shared credentials while the folder is below that version. The fifth release records
+// one and goes on using them, so it would shut out each process as that is upgraded.
+func (r *Revocations) inForce(all []*api.Revocation) []*api.Revocation {
+	if r.server.Versions().Oldest >= ProcessRevocationsVersion {
+		return all
+	}
+	return slices.DeleteFunc(slices.Clone(all), func(one *api.Revocation) bool { return one.Name == trust.SharedName })
 }
 
 func (r *Revocations) keepLocked(heard []*api.Revocation) {
@@ -110,7 +123,7 @@ func (r *Revocations) Join(cluster uint64) {
 	if cluster != 0 && cluster != r.cluster {
 		r.keepLocked(r.others[cluster].List())
 		r.cluster, r.others = cluster, nil
-		r.server.RevokeOnly(r.own)
+		r.server.RevokeOnly(access.Revoked{}.With(r.inForce(r.own.List())))
 	}
 }
 
@@ -143,6 +156,9 @@ func (r *Revocations) Poll(ctx context.Context, sources func() []string, hearsCa
 	r.ask(ctx, sources())
 	r.asked()
 	for parallel.Sleep(ctx, revocationsPause) {
+		if own := r.Own(); own.Has(trust.SharedName) && !r.server.Revoked().Has(trust.SharedName) {
+			r.server.Revoke(r.inForce(own.List())) // the upgrade may have finished
+		}
 		if !hearsCatalog() {
 			r.ask(ctx, sources())
 		}

@@ -2,5 +2,5 @@
 
 - **Found by** an independent test.
 - **How it showed.** Both commands succeeded. `status` then advised starting coordinators that were running.
-- **Fix.** A revocation that leaves no majority needs `--force`. The list of nodes, and the answer of a coordinator without a leader, name revoked coordinators.
-- **Test.** `TestRevokingMostCoordinatorsNeedsForceAndIsNamed`.
+- **Fix.** A revocation that leaves no majority is refused. The list of nodes, and the answer of a coordinator without a leader, name revoked coordinators.
+- **Test.** `TestMostCoordinatorsCannotBeRevokedAndARevokedOneIsNamed`.

@@ -47,10 +47,9 @@ func TestAFolderFoundsOnce(t *testing.T) {
 		o.run("cert", "issue", "--role", "operator", "--to", name)
 		return filepath.Join(o.work, name)
 	}
-	founder, unused, released := issue("founder"), issue("unused"), issue("released")
+	founder, unused, released := issue("founder"), issue("unused"), issue("released") // only the first has a mark, which no earlier release made
 	admin, reader := filepath.Join(o.work, "admin"), filepath.Join(o.work, "reader")
 	o.must(errors.Join(os.CopyFS(admin, os.DirFS(founder)), os.CopyFS(reader, os.DirFS(founder))))
-	o.must(os.Remove(filepath.Join(released, trust.FoundingFile))) // as an earlier release left it
 	o.launch(all...)
 	o.run("nodes", "--wait", "3", "--cluster", founder)
 	o.run("bootstrap", "--cluster", founder)

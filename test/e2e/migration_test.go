@@ -148,6 +148,20 @@ func TestAFolderThatMissedTheMigrationIsRefusedAndCanBeExported(t *testing.T) {
 	o.run(append([]string{"export", "--allow-partial"}, o.fromDisk("node-3")...)...).shows("of orders")
 }
 
+func TestTheRisksOfGivingUpANodeCountThoseThatHaveComeForTheMigration(t *testing.T) {
+	o := newOperator(t)
+	old := o.withRelease(fourthRelease)
+	old.up(3)
+	old.createWithValue(contents{}, "orders")
+	old.keepers()
+	o.kill()
+	o.launch(slices.Concat(allCoordinators, nodeNames(2))...)
+	o.awaitMigrationNote("which waits for node-3;")
+	if risks := o.run("recover", "--gone", "node-3", "--dry-run").String(); !strings.Contains(risks, "will stop waiting for node-3") {
+		t.Errorf("with only that node away, the risks are: %s", risks)
+	}
+}
+
 func TestTheMigrationGoesOnOnceEmptiedNodesAreGivenUp(t *testing.T) {
 	o, want := newOperator(t), contents{}
 	old := o.withRelease(fourthRelease)

@@ -56,7 +56,7 @@ func TestAClusterMovesToNamedCredentialsAndRevokesSome(t *testing.T) {
 		o.run("cert", "revoke", name)
 		o.createWithValue(want, "without-"+name)
 		o.awaitStatusWords(true, name)
-		o.awaitStatusWords(true, "revoked")
+		o.run("nodes").shows("are revoked")
 		o.restartAs(name + "@2")
 	}
 	o.awaitRepair()
@@ -73,7 +73,7 @@ func TestAClusterMovesToNamedCredentialsAndRevokesSome(t *testing.T) {
 	o.restore(backup)
 }
 
-func TestRevokingMostCoordinatorsNeedsForceAndIsNamed(t *testing.T) {
+func TestMostCoordinatorsCannotBeRevokedAndARevokedOneIsNamed(t *testing.T) {
 	o := newOperator(t)
 	o.up(3)
 	for _, name := range allCoordinators {
@@ -82,9 +82,10 @@ func TestRevokingMostCoordinatorsNeedsForceAndIsNamed(t *testing.T) {
 	leader := o.leadingCoordinator()
 	others := slices.DeleteFunc(slices.Clone(allCoordinators), func(name string) bool { return name == leader })
 	o.retry("cert", "revoke", others[0])
-	o.fail("cert", "revoke", others[1]).says("nothing was revoked")
-	o.start("cert", "revoke", others[1], "--force").status() // the catalog may stop before it answers
 	o.awaitStatusWords(true, "are revoked; start it with new ones")
+	o.fail("cert", "revoke", others[1]).says("nothing was revoked")
+	o.kill(others[1])
+	o.awaitStatusWords(true, others[0]+" is refused")
 }
 
 func TestNamedCredentialsPassForNoOtherProcess(t *testing.T) {
@@ -152,5 +153,27 @@ func TestProcessesTakeNamedCredentialsInMidUpgrade(t *testing.T) {
 	}
 	o.run("upgrade", "finish")
 	o.run("cert", "revoke", "node-1")
+	o.checkExport(want)
+}
+
+func TestTheFifthReleasesRevocationOfSharedCredentialsWaitsForTheUpgrade(t *testing.T) {
+	o, want := newOperator(t), contents{}
+	old, all := o.withRelease(fifthRelease), slices.Concat(allCoordinators, nodeNames(3))
+	old.up(3)
+	old.run("cert", "revoke", trust.SharedName, "--force")
+	old.roll(binary, all...)
+	o.createWithValue(want, "orders")
+	o.fail("upgrade", "finish").says(trust.SharedName, "node-1")
+	for _, name := range all {
+		o.issueOwn(name)
+		o.roll(binary, name)
+	}
+	o.run("upgrade", "finish")
+	shared := *o
+	shared.dir = filepath.Join(o.dir, "credentials")
+	o.eventually(func() error {
+		get := shared.start("get", "orders", "k")
+		return unless(get.status() != 0 && strings.Contains(get.String(), "revoked"), "%s", get)
+	})
 	o.checkExport(want)
 }

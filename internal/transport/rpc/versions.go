@@ -40,6 +40,9 @@ func statedBy(gate *version.Gate) *api.Versions {
 	return gate.Versions()
 }
 
+// Versions returns the range that the server states.
+func (s *Server) Versions() *api.Versions { return statedBy(s.gate) }
+
 // checkCaller refuses an internal call from a process that shares no version with this one.
 func (s *Server) checkCaller(ctx context.Context, right access.Right) error {
 	if right != access.Internal || s.gate == nil || callerOf(ctx).run == s.run {
