@@ -334,6 +334,7 @@ type RestoreRequest struct {
 	// With `replace`: keep each old table, with this before its name. If empty, old tables are deleted.
 	KeepOld string `protobuf:"bytes,501,opt,name=keep_old,json=keepOld,proto3" json:"keep_old,omitempty"`
 	// Have the nodes load and check one copy of each table, and keep nothing. The job's kind is then verify.
+	// It is refused beside `prefix`, `group_by`, `ready_copies`, `source` or `allow_missing_revocations`.
 	VerifyOnly bool `protobuf:"varint,502,opt,name=verify_only,json=verifyOnly,proto3" json:"verify_only,omitempty"`
 	// Go ahead even if the recovery point cannot be held against prunes, as in a store that denies writes.
 	WithoutHold bool `protobuf:"varint,610,opt,name=without_hold,json=withoutHold,proto3" json:"without_hold,omitempty"`

@@ -7,8 +7,7 @@
 **Cause.** The fourth release keeps nothing of a job that leaves the list, and a cluster at its version must store what it can read.
 
 **Fix.** Nothing tells such ids from new ones, and refusing all would leave no way to replace those tables. So at first the manual only said so.
-Now a replacement of a table whose job was forgotten before [the migration](../cluster/one-migration.md) needs `--keep-old`, with which a repeat discards nothing. Ids that leave the list later are kept as hashes.
+A first fix asked for `--keep-old` if the table's own job was forgotten. That missed a table which a later job had restored since, and a repeat with that flag still took the live table back.
+Now, if jobs were missing at [the migration](../cluster/one-migration.md), every replacement needs an id that ends in a hash of the cluster's id. No earlier release showed that, so no forgotten job had it. Ids that leave the list later are kept as hashes.
 
-**Not covered.** A repeat of such a job, with its id, over a table that a later job has restored since. Refusing that would mean `--keep-old` for every replacement, for good.
-
-**Tests.** `TestATableOfAJobThatTheFourthReleaseForgotIsReplacedOnlyWithKeepOld`, `TestOnlyJobsFromBeforeTheMigrationMayLackMarks`, and `TestARepeatedReplacementIsKnownOnceItsJobIsForgotten` for the later ones.
+**Tests.** `TestAReplacementNeedsAnIDThatTheFourthReleaseCannotHaveForgotten`, `TestOnlyJobsThatWereForgottenBeforeTheMigrationMayLackMarks`, and `TestARepeatedReplacementIsKnownOnceItsJobIsForgotten` for the later ones.

@@ -30,7 +30,7 @@ func (c *Catalog) MigratesInService() bool {
 func (c *Catalog) migrate() {
 	h := c.header
 	if h.Migration == nil {
-		h.Migration, h.DoneGensFrom, h.RecoveredGen = &pb.Migration{LastJob: h.LastJob}, h.Revision, h.Revision
+		h.Migration, h.DoneGensFrom, h.RecoveredGen = &pb.Migration{ForgotJobs: c.hasForgottenJobs()}, h.Revision, h.Revision
 		h.RequiredVersion = max(h.RequiredVersion, version.Migrating)
 	}
 	if h.Migration.Done {

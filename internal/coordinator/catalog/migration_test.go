@@ -105,16 +105,18 @@ func TestTheMigrationFencesEveryPublishedShardAndDropsNothing(t *testing.T) {
 	}
 }
 
-func TestOnlyJobsFromBeforeTheMigrationMayLackMarks(t *testing.T) {
-	listed := &pb.Record{Kind: &pb.Record_Job{Job: &pb.JobRecord{Id: "listed", Number: 2, State: pb.JobRecord_SUCCEEDED, Request: &api.RestoreRequest{}}}}
-	old := readRecords(t, headerRecord(&pb.Header{Cluster: 1, Version: 4, Revision: 9, LastJob: 2}), listed)
-	migrateOnce(old)
-	for job, want := range []bool{false, true, false, false} { // none, forgotten, listed, and forgotten later
-		if got := old.LacksMarksOf(uint64(job)); got != want {
-			t.Errorf("job %d: got %v", job, got)
+func TestOnlyJobsThatWereForgottenBeforeTheMigrationMayLackMarks(t *testing.T) {
+	listed := &pb.Record{Kind: &pb.Record_Job{Job: &pb.JobRecord{Id: "listed", Number: 1, State: pb.JobRecord_SUCCEEDED, Request: &api.RestoreRequest{}}}}
+	for lastJob, lacks := range map[uint64]bool{1: false, 2: true} {
+		c := readRecords(t, headerRecord(&pb.Header{Cluster: 1, Version: 4, Revision: 9, LastJob: lastJob}), listed)
+		before := c.NewIDSuffix()
+		migrateOnce(c)
+		c.forget(c.Job(1))
+		if after := restart(t, c).NewIDSuffix(); after != before || (after != "") != lacks {
+			t.Errorf("with one of %d jobs listed, the suffix is %q, and then %q", lastJob, before, after)
 		}
 	}
-	if readRecords(t, headerRecord(&pb.Header{Cluster: 1, Version: 5, Revision: 9, LastJob: 2})).LacksMarksOf(1) {
+	if readRecords(t, headerRecord(&pb.Header{Cluster: 1, Version: 5, Revision: 9, LastJob: 2})).NewIDSuffix() != "" {
 		t.Error("a cluster that has always kept marks lacks some")
 	}
 }

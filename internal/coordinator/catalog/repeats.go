@@ -56,10 +56,16 @@ func (c *Catalog) keepMarks(job *pb.JobRecord) {
 	}
 }
 
-// LacksMarksOf reports whether a job is forgotten, and may have been before there were marks. Any id may then be a repeat of it.
-func (c *Catalog) LacksMarksOf(job uint64) bool {
+func (c *Catalog) hasForgottenJobs() bool { return uint64(len(c.jobs)) < c.header.LastJob }
+
+// NewIDSuffix returns "" unless jobs may have been forgotten before there were marks. Any command may then repeat one of them,
+// unless its id ends in the result, which no earlier release has shown.
+func (c *Catalog) NewIDSuffix() string {
 	migration := c.header.Migration
-	return job != 0 && c.jobs[job] == nil && c.DoneGensFrom() != 0 && (migration == nil || job <= migration.LastJob)
+	if migration.GetForgotJobs() || migration == nil && c.DoneGensFrom() != 0 && c.hasForgottenJobs() {
+		return fmt.Sprintf("-%06x", mark("suffix", c.Cluster())>>40)
+	}
+	return ""
 }
 
 // RepeatedReplacement reports whether next, a job that has yet to open and would replace live tables that

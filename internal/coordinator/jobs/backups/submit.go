@@ -46,6 +46,9 @@ func Check(r *api.BackupRequest) (err error) {
 	if r.Full && !r.Repository {
 		return errors.New("only a backup to a repository can be anything but full")
 	}
+	if r.TakeOver && !r.Repository {
+		return errors.New("only a repository can be taken over")
+	}
 	if r.EveryMs != 0 && (!r.Repository || r.EveryMs < time.Second.Milliseconds() || r.EveryMs > longestEvery.Milliseconds()) {
 		return errors.New("a standing backup needs a repository, and an interval from 1s to 8760h")
 	}

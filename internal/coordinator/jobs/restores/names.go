@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 
 	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/backup"
@@ -56,22 +57,22 @@ func (rn *Runner) checkNotRepeated(next *pb.JobRecord, live []string) error {
 		})
 	}
 	var (
-		earlier            *pb.JobRecord
-		repeated, unmarked bool
+		earlier  *pb.JobRecord
+		repeated bool
+		suffix   string
 	)
 	rn.Read(func(v *health.View) {
-		numbers := slices.Collect(maps.Keys(restoredBy))
-		earlier, repeated = v.RepeatedReplacement(next, numbers)
-		unmarked = slices.ContainsFunc(numbers, v.LacksMarksOf)
+		earlier, repeated = v.RepeatedReplacement(next, slices.Collect(maps.Keys(restoredBy)))
+		suffix = v.NewIDSuffix()
 	})
-	const advice = "nothing was changed, since replacing them again would discard every later write. If that is what you want, pass a new --id"
+	advice := "nothing was changed, since replacing them again would discard every later write. If that is what you want, pass a new --id"
+	if suffix != "" {
+		advice += " that ends in " + suffix
+	}
 	switch {
 	case earlier != nil:
 		return fmt.Errorf("job %s has already replaced tables from this backup, URL or choice of recovery point, and `longshore job wait %[1]s` gives its result; %s", earlier.Id, advice)
-	case unmarked && (repeated || next.Request.KeepOld == ""):
-		return errors.New("some of these tables were restored by a job of an earlier release that is too old to be listed, and this command may repeat it; " +
-			"nothing was changed, since that would discard every later write. To replace them, pass a new --id and --keep-old PREFIX, and drop the old tables afterwards")
-	case repeated:
+	case repeated, !strings.HasSuffix(next.Id, suffix):
 		return fmt.Errorf("a job that is too old to be listed may have been given the same command for these tables; %s", advice)
 	}
 	return nil

@@ -14,11 +14,12 @@ import (
 	"github.com/longshore-db/longshore/internal/pb"
 )
 
-func TestATableOfAJobThatTheFourthReleaseForgotIsReplacedOnlyWithKeepOld(t *testing.T) {
+func TestAReplacementNeedsAnIDThatTheFourthReleaseCannotHaveForgotten(t *testing.T) {
 	var checkpoint bytes.Buffer
 	for _, record := range []*pb.Record{
 		{Kind: &pb.Record_Header{Header: &pb.Header{Cluster: 1, Version: 4, Revision: 9, LastJob: 2000}}},
-		{Kind: &pb.Record_Table{Table: &pb.TableRecord{Id: 1, Name: "orders", State: pb.TableRecord_READY, Job: 1}}},
+		{Kind: &pb.Record_Table{Table: &pb.TableRecord{Id: 1, Name: "orders", State: pb.TableRecord_READY, Job: 2000}}},
+		{Kind: &pb.Record_Job{Job: &pb.JobRecord{Id: "later", Number: 2000, State: pb.JobRecord_SUCCEEDED, Request: &api.RestoreRequest{}}}},
 		{Kind: &pb.Record_End{End: true}},
 	} {
 		_, _ = protodelim.MarshalTo(&checkpoint, record) // or reading it fails
@@ -30,9 +31,20 @@ func TestATableOfAJobThatTheFourthReleaseForgotIsReplacedOnlyWithKeepOld(t *test
 	l := jobstest.NewLeader(t)
 	l.View = health.New(old, time.Now())
 	l.Apply(&pb.Command{Kind: &pb.Command_Migrate{Migrate: true}})
-	for request, refused := range map[*api.RestoreRequest]bool{{Id: "any"}: true, {KeepOld: "old/"}: true, {Id: "any", KeepOld: "old/"}: false} {
+	for request, refused := range map[*api.RestoreRequest]bool{{}: true, {Id: "any"}: true, {Id: "any", KeepOld: "old/"}: true, {Id: "any" + old.NewIDSuffix()}: false} {
 		if err := NewRunner(l.Host(), nil).checkNotRepeated(&pb.JobRecord{Id: request.Id, Request: request}, []string{"orders"}); (err != nil) != refused {
 			t.Errorf("%v gives %v", request, err)
+		}
+	}
+}
+
+func TestARequestThatOnlyVerifiesIsRefusedWithOptionsThatItWouldDrop(t *testing.T) {
+	for r, refused := range map[*api.RestoreRequest]bool{
+		{}: false, {Prefix: "p"}: true, {GroupBy: "/"}: true, {ReadyCopies: 2}: true, {Source: api.Source_SOURCE_PEERS}: true, {AllowMissingRevocations: true}: true,
+	} {
+		r.Url, r.VerifyOnly = "file:///backup", true
+		if err := Check(r); (err != nil) != refused {
+			t.Errorf("%v gives %v", r, err)
 		}
 	}
 }

@@ -42,14 +42,17 @@ func Check(r *api.RestoreRequest) error {
 	if r.Follow && (r.Point != "" || r.AsOfUnixMs != 0 || r.Replace || r.VerifyOnly || r.GroupBy != "" || len(r.First) > 0) {
 		return errors.New("a standby follows the newest point and opens all its tables at once, so it takes no point, time, order or groups, and neither replaces nor only verifies")
 	}
-	if r.ReadyCopies = cmp.Or(r.ReadyCopies, defaultReadyCopies); r.ReadyCopies > catalog.Copies {
-		return fmt.Errorf("tables can open with 1, 2 or 3 copies, not %d", r.ReadyCopies)
-	}
 	if r.VerifyOnly {
 		if r.Replace || r.DryRun {
 			return errors.New("a restore that only verifies cannot replace tables, and has no dry run")
 		}
-		r.Prefix, r.GroupBy, r.ReadyCopies = "", "", catalog.Copies // no table opens
+		if r.Prefix != "" || r.GroupBy != "" || r.ReadyCopies != 0 || r.Source != api.Source_SOURCE_AUTO || r.AllowMissingRevocations {
+			return errors.New("a restore that only verifies opens no table, loads one copy and revokes nothing, so it takes no prefix, group_by, ready_copies, source or allow_missing_revocations")
+		}
+		r.ReadyCopies = catalog.Copies
+	}
+	if r.ReadyCopies = cmp.Or(r.ReadyCopies, defaultReadyCopies); r.ReadyCopies > catalog.Copies {
+		return fmt.Errorf("tables can open with 1, 2 or 3 copies, not %d", r.ReadyCopies)
 	}
 	r.Token = jobs.TokenOrNew(r.Token)
 	return jobs.CheckID(r.Id)
