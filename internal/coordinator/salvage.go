@@ -191,7 +191,7 @@ func survivorOf(v *health.View, id uint64) (*pb.Replica, error) {
 	if node := v.KeptCopy(s); node != "" {
 		last = &pb.Replica{Node: node}
 	}
-	if !s.Published || last == nil || !v.Status(last.Node).Live || last.Id != 0 && v.SurvivorLacksRoom(s) {
+	if !s.Published || last == nil || !v.Status(last.Node).Live || last.Id != 0 && v.SurvivorIsHeldUp(s) {
 		return nil, fmt.Errorf("shard %d %s", id, v.Note(s))
 	}
 	if last.Id != 0 && (v.Report(s, last) == nil || v.AwaitsComparison(s)) {

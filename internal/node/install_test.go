@@ -92,6 +92,15 @@ func TestTheOldCopyOutlastsADamagedSnapshot(t *testing.T) {
 	c.await("the snapshot has gone", func() bool { return len(c.stagedFiles("c")) == 0 })
 }
 
+func TestARecoveryThatWaitsForASnapshotToBeSavedSaysWhy(t *testing.T) {
+	c, _, _, _ := failAnInstall(t)
+	c.salvage(1, "c")
+	c.await("c reports the cause", func() bool {
+		report := c.reports["c"][1]
+		return report.GetState() == pb.ReplicaReport_JOINING && report.Remnant && strings.Contains(report.Note, syscall.EIO.Error())
+	})
+}
+
 func TestASnapshotThatCannotBeInstalledGoesOnlyOnceItIsSpare(t *testing.T) {
 	c, _, _, _ := failAnInstall(t)
 	c.change(func() {

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"math"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -64,8 +65,46 @@ func (n *node) noteMigration(revision uint64) {
 	}
 }
 
-// predatesMigration reports whether a copy that clients may have written to is from before the migration.
+// The fifth release may have taken a cluster to version 5 and left no sign that it was ever below, so that there is no migration.
+// It has since judged every copy on the disk, but one that it kept may be of another history than the catalog's. So the node
+// also saves the remnants that it inherits from an earlier release, unless it still has the replica that they came from.
+
+// inheritedKey is where the log database lists the replica ids of those remnants. The first run of this release stores it.
+var inheritedKey = []byte("ninherited")
+
+// recallInherited sets n.inherited, once the remnants have been read.
+func (n *node) recallInherited() error {
+	db := n.engine.LogDB()
+	value, closer, err := db.Get(inheritedKey)
+	if err == nil {
+		defer closer.Close()
+		n.inherited = make([]uint64, len(value)/8)
+		_, err = binary.Decode(value, binary.BigEndian, n.inherited)
+	}
+	if !errors.Is(err, pebble.ErrNotFound) {
+		return err
+	}
+	running := map[uint64]bool{}
+	for _, s := range n.host.Stored() {
+		running[s.Replica] = true
+	}
+	for _, m := range n.remnants.first(math.MaxInt) {
+		if !running[m.replica] {
+			n.inherited, value = append(n.inherited, m.replica), binary.BigEndian.AppendUint64(value, m.replica)
+		}
+	}
+	// If the list is lost, the next run makes a longer one, and only saves more.
+	if err := db.Set(inheritedKey, value, pebble.NoSync); err != nil {
+		n.log.Debug("cannot store which remnants are from an earlier release", "error", err)
+	}
+	return nil
+}
+
+// predatesMigration reports whether a copy that clients may have written to is from before the migration, or inherited.
 func (n *node) predatesMigration(c oldCopy) bool {
+	if slices.Contains(n.inherited, c.replica) {
+		return true
+	}
 	n.mu.RLock()
 	defer n.mu.RUnlock()
 	revision := n.orders.doneGensFrom

@@ -1,10 +1,13 @@
 package node_test
 
 import (
+	"errors"
+	"log/slog"
 	"slices"
 	"strings"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2"
 	"google.golang.org/grpc/metadata"
 
 	"github.com/longshore-db/longshore/api"
@@ -107,6 +110,30 @@ func TestACopyThatWasFencedOrMadeAfterTheMigrationIsNotSaved(t *testing.T) {
 	c.move(2, "c", "d")
 	if got := c.returnAndFree(); len(got) > 0 {
 		t.Errorf("it has saved %q", got)
+	}
+}
+
+func TestOnlyARemnantFromAnEarlierReleaseIsSavedWithoutAMigration(t *testing.T) {
+	for release, inherited := range map[string]bool{"the fifth release": true, "this release": false} {
+		t.Run(release, func(t *testing.T) {
+			c, want := withTwoShards(t)
+			c.mergeWithoutC()
+			c.change(func() { c.doubts = true })
+			c.start("c")
+			c.awaitKept(2, "c")
+			c.cut("c")
+			if !inherited {
+				want = nil
+			} else {
+				e := must(engine.Open(engine.Config{FS: c.machines["c"].disk, Dir: "/data", Log: slog.New(slog.DiscardHandler)}))
+				if err := errors.Join(e.LogDB().Delete([]byte("ninherited"), pebble.Sync), e.Close()); err != nil {
+					t.Fatal(err)
+				}
+			}
+			if got := c.returnAndFree(); !slices.Equal(got, want) {
+				t.Errorf("it has saved %q, and should have saved %q", got, want)
+			}
+		})
 	}
 }
 

@@ -28,7 +28,9 @@ import (
 const savePause = 5 * time.Second
 
 var (
-	errSaving   = errors.New("that is under way")
+	errSaving = errors.New("that is under way")
+	// errUnsaved is matched only once a try has failed.
+	errUnsaved  = errors.New("the node must first save a copy that `recover --shard` did not use")
 	errPredates = errors.New("this copy is from before `recover --shard`, which went on from another")
 	errNoPairs  = errors.New("it has no pairs")
 )
@@ -67,10 +69,14 @@ func (s *saver) release(c oldCopy, recoveredGen uint64) error {
 	if !begun {
 		s.n.tasks.Go(func() { s.run(key, c) })
 	}
-	if err, unsaved := result.(error); unsaved {
-		return fmt.Errorf("the node must first save a copy that `recover --shard` did not use: %s", err.Error()) // damage in it is not the snapshot's
+	switch err, _ := result.(error); {
+	case err == nil:
+		return nil
+	case errors.Is(err, errSaving):
+		return fmt.Errorf("%s: %w", errUnsaved.Error(), err)
+	default:
+		return fmt.Errorf("%w: %s", errUnsaved, err.Error()) // damage in it is not the snapshot's
 	}
-	return nil
 }
 
 func (s *saver) run(key saveKey, c oldCopy) {

@@ -28,7 +28,7 @@ These were weighed by reasoning; only the chosen ones were built.
 | Set `recovered_gen` on every shard | A copy of a dropped table has no shard, and a split half starts afresh. One revision for the cluster covers both, and the fifth release already passes it on in orders and loans |
 | Order all fences, tombstones too | It deletes the pairs of ids that have no table, unsaved. A forced recovery of a third-release catalog can leave such pairs. Names from before the migration are looked up again instead |
 | One command for all shards | It holds the lock for every shard, and in service wakes them all at once |
-| Migrate every cluster at version 6 | It would also cover a second history that the fourth release began, if no checkpoint of that release was ever read and a node still keeps a copy from it. But every cluster would pay a commit in each shard, and the shards of a restore under way would count as old for good |
+| Migrate every cluster at version 6 | Every cluster would pay a commit in each shard, and the shards of a restore under way would count as old for good. It would also come too late for [a copy from a second history](../bugs/inherited-copy-goes-unsaved.md), which may go before `upgrade finish` |
 | Count an empty disk under a listed name as present | An unmounted volume would make the real folder miss the migration. It takes `recover --gone` |
 | Tell old folders by their hello alone | A node that stops just after `upgrade finish` has heard no term either. The folder's format decides, and a term excuses a lost mark |
 

@@ -105,10 +105,15 @@ func (v *View) UnreadableWithout(s *pb.Shard, node string) bool {
 	return damaged
 }
 
-// SurvivorLacksRoom reports whether a recovery waits because its survivor holds only the log, and has no room to apply that.
-func (v *View) SurvivorLacksRoom(s *pb.Shard) bool {
+// SurvivorIsHeldUp reports whether a recovery waits for its survivor's disk. Either the survivor holds only the log, and has no
+// room to apply that, or it is empty, and cannot save a snapshot before it goes back to its earlier copy.
+func (v *View) SurvivorIsHeldUp(s *pb.Shard) bool {
 	r := s.Member(s.Survivor.GetReplica())
-	return r != nil && v.Report(s, r).GetDataless() && v.Report(s, r).Note != ""
+	if r == nil {
+		return false
+	}
+	report := v.Report(s, r)
+	return report.GetNote() != "" && (report.Dataless || report.Remnant && report.State == pb.ReplicaReport_JOINING)
 }
 
 // keepsOldCopy reports whether a member that holds only the log also has a whole earlier copy, from which the shard can be recovered.
@@ -199,8 +204,12 @@ func (v *View) lostNote(s *pb.Shard) string {
 		return lost + ", and no whole copy is left; " + v.stepsBeforeDrop(s) + "restore its tables " + keepingTheRest
 	case !v.Status(last.Node).Live:
 		return fmt.Sprintf("%s; start %s, which has its last copy, and run `longshore recover --shard %d`", lost, last.Node, s.Id)
-	case v.SurvivorLacksRoom(s):
-		return fmt.Sprintf("%s, and is recovered once you free space on %s, which must %s", lost, last.Node, v.Report(s, s.Member(s.Survivor.Replica)).Note)
+	case v.SurvivorIsHeldUp(s):
+		report := v.Report(s, s.Member(s.Survivor.Replica))
+		if report.Dataless {
+			return fmt.Sprintf("%s, and is recovered once you free space on %s, which must %s", lost, last.Node, report.Note)
+		}
+		return fmt.Sprintf("%s, and is recovered once you free space on %s or mend its disk; %s", lost, last.Node, report.Note)
 	case v.AwaitsComparison(s):
 		return fmt.Sprintf("%s; run `longshore recover --shard %d` to rebuild it from its copy on %s, unless a node has kept a later one", lost, s.Id, last.Node)
 	default:

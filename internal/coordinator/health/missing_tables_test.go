@@ -35,3 +35,20 @@ func TestAdviceNamesOnlyTheTablesThatTheLastCopyLacks(t *testing.T) {
 		t.Errorf("with a copy of one table the note is %q", note)
 	}
 }
+
+func TestARecoveryThatWaitsForItsSurvivorsDiskSaysWhy(t *testing.T) {
+	v := witnessedView()
+	v.command(&pb.Command{Kind: &pb.Command_ChangeTable{ChangeTable: &pb.ChangeTable{
+		Request: &api.ChangeTableRequest{Token: 1, Name: "t", Action: api.ChangeTableRequest_ACTION_CREATE}, Nodes: []string{"a", "b", "c"},
+	}}})
+	s := v.Home()
+	s.State, s.Published, s.Survivor = pb.Shard_SEALED, true, &pb.Survivor{Replica: s.Replicas[2].Id}
+	for _, r := range s.Replicas {
+		v.plantReport(s, r, pb.ReplicaReport_BROKEN)
+	}
+	last := v.Report(s, s.Replicas[2])
+	last.State, last.Remnant, last.Note = pb.ReplicaReport_JOINING, true, "input/output error"
+	if note := v.Note(s); !strings.Contains(note, "mend its disk; input/output error") {
+		t.Errorf("the note is %q", note)
+	}
+}
