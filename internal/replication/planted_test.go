@@ -14,7 +14,7 @@ import (
 var plantedSeeds = flag.String("planted-seeds", "", "run TestPlantedBugs, with this many seeds for each bug")
 
 // simulations matches the random simulation and the scripted ones.
-const simulations = "^TestSimulation$|^TestLeaderlessReads|^TestConditionalWrites|^TestAnOriginal|^TestANewMemberRefuses|^TestADiskIsNotProvenBy|^TestAStampFrom|^TestAReplacedWitness|^TestAWitnessThatIsRolled|^TestACopyFromJust|^TestTwinsBeside|^TestAWitnessEnds"
+const simulations = "^TestSimulation$|^TestLeaderlessReads|^TestConditionalWrites|^TestAnOriginal|^TestANewMemberRefuses|^TestADiskIsNotProvenBy|^TestAStampFrom|^TestAReplacedWitness|^TestAWitnessThatIsRolled|^TestACopyFromJust|^TestTwinsBeside|^TestAWitnessEnds|^TestASlowSnapshot"
 
 // A plantedBug replaces one piece of a source file.
 type plantedBug struct{ name, file, right, wrong string }

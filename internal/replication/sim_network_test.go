@@ -187,7 +187,7 @@ func (p *simProcess) transfer(ctx context.Context, g *Group, l *leadership, to u
 		defer image.Close()
 		var body bytes.Buffer
 		must(writeSnapshot(ctx, &body, header, image))
-		p.at(p.w.delay(), func() {
+		p.at(p.w.delay()+p.w.shape.snapshotTime, func() {
 			p.request(p.route(header.To), 4*defaultBeat, func(to *simProcess) error {
 				return to.host.receiveSnapshot(context.Background(), bufio.NewReaderSize(&body, 64), func(string) error { return nil }, func() {})
 			}, finish)

@@ -47,6 +47,7 @@ type world struct {
 type worldShape struct {
 	nodes, zones int
 	latency      time.Duration // the most that a message or a round usually takes
+	snapshotTime time.Duration // what a snapshot takes on top
 	keptLog      int64
 	replaySlice  uint64
 	// joinEarly makes a host join a split's new group without waiting for its own parent replica.

@@ -60,6 +60,7 @@ linearizable, a replica that breaks on a sound disk, replicas that end unequal, 
 | A member without data sends snapshots | 14 of 3,000 |
 | A member without data never stands | 5 of 4,000 |
 | A filled member skips its log | 21 of 93 |
+| A member that a snapshot fills skips the later entries | 22 of 62, with snapshots that take eight beats. The usual seeds missed it |
 
 The rows come from several versions of the spells. The child that never recovers was once missed in 6,000 seeds, until a spell crashed the
 last holder at the moment of the second spawn. The 200 seeds that CI runs would miss the rarer ones, so run thousands after a change.
