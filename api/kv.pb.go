@@ -1245,7 +1245,10 @@ type ScanRequest struct {
 	// Leaves out a pair that is larger than a page, for a caller that reads ahead in bounded memory.
 	Small bool `protobuf:"varint,7,opt,name=small,proto3" json:"small,omitempty"`
 	// Asks for `divisions`, which cost about as much as a few pages.
-	Divide        bool `protobuf:"varint,8,opt,name=divide,proto3" json:"divide,omitempty"`
+	Divide bool `protobuf:"varint,8,opt,name=divide,proto3" json:"divide,omitempty"`
+	// As in the last page, beside `table_id`. The scan then also fails with NO_SUCH_TABLE if the whole cluster has since gone
+	// back to a snapshot, after which an id may mean another table.
+	History       []byte `protobuf:"bytes,790,opt,name=history,proto3" json:"history,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1336,6 +1339,13 @@ func (x *ScanRequest) GetDivide() bool {
 	return false
 }
 
+func (x *ScanRequest) GetHistory() []byte {
+	if x != nil {
+		return x.History
+	}
+	return nil
+}
+
 type Pair struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Key           []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
@@ -1398,7 +1408,9 @@ type ScanResponse struct {
 	Large bool `protobuf:"varint,4,opt,name=large,proto3" json:"large,omitempty"`
 	// Ascending keys, after `next` and before the request's `end`, which divide some of what follows into parts of a few
 	// pages each. A caller may read those at once. The sizes are estimates, and the keys need not exist.
-	Divisions     [][]byte `protobuf:"bytes,5,rep,name=divisions,proto3" json:"divisions,omitempty"`
+	Divisions [][]byte `protobuf:"bytes,5,rep,name=divisions,proto3" json:"divisions,omitempty"`
+	// For the next page's request. It is opaque, and empty before cluster version 6.
+	History       []byte `protobuf:"bytes,790,opt,name=history,proto3" json:"history,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1464,6 +1476,13 @@ func (x *ScanResponse) GetLarge() bool {
 func (x *ScanResponse) GetDivisions() [][]byte {
 	if x != nil {
 		return x.Divisions
+	}
+	return nil
+}
+
+func (x *ScanResponse) GetHistory() []byte {
+	if x != nil {
+		return x.History
 	}
 	return nil
 }
@@ -2269,7 +2288,7 @@ const file_api_kv_proto_rawDesc = "" +
 	"\x0eOUTCOME_FAILED\x10\x00\x12\x11\n" +
 	"\rOUTCOME_FOUND\x10\x01\x12\x12\n" +
 	"\x0eOUTCOME_ABSENT\x10\x02\x12\x13\n" +
-	"\x0fOUTCOME_OMITTED\x10\x03\"\xc2\x01\n" +
+	"\x0fOUTCOME_OMITTED\x10\x03\"\xdd\x01\n" +
 	"\vScanRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\fR\x05start\x12\x10\n" +
@@ -2278,16 +2297,18 @@ const file_api_kv_proto_rawDesc = "" +
 	"\x06direct\x18\x05 \x01(\bR\x06direct\x12\x19\n" +
 	"\btable_id\x18\x06 \x01(\x04R\atableId\x12\x14\n" +
 	"\x05small\x18\a \x01(\bR\x05small\x12\x16\n" +
-	"\x06divide\x18\b \x01(\bR\x06divide\".\n" +
+	"\x06divide\x18\b \x01(\bR\x06divide\x12\x19\n" +
+	"\ahistory\x18\x96\x06 \x01(\fR\ahistory\".\n" +
 	"\x04Pair\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value\"\x9b\x01\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value\"\xb6\x01\n" +
 	"\fScanResponse\x12(\n" +
 	"\x05pairs\x18\x01 \x03(\v2\x12.longshore.v1.PairR\x05pairs\x12\x12\n" +
 	"\x04next\x18\x02 \x01(\fR\x04next\x12\x19\n" +
 	"\btable_id\x18\x03 \x01(\x04R\atableId\x12\x14\n" +
 	"\x05large\x18\x04 \x01(\bR\x05large\x12\x1c\n" +
-	"\tdivisions\x18\x05 \x03(\fR\tdivisions\"M\n" +
+	"\tdivisions\x18\x05 \x03(\fR\tdivisions\x12\x19\n" +
+	"\ahistory\x18\x96\x06 \x01(\fR\ahistory\"M\n" +
 	"\rLocateRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x14\n" +

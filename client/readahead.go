@@ -51,7 +51,7 @@ func (c *Client) pagesAhead(ctx context.Context, whole *api.ScanRequest) iter.Se
 					return
 				case result.page.GetLarge():
 					stop()
-					c.pages(ctx, &api.ScanRequest{Table: whole.Table, TableId: result.page.TableId, Start: result.page.Next, End: whole.End}, 0)(yield)
+					c.pages(ctx, &api.ScanRequest{Table: whole.Table, TableId: result.page.TableId, History: result.page.History, Start: result.page.Next, End: whole.End}, 0)(yield)
 					return
 				case result.err != nil:
 					stop() // first, since the caller may try again before it returns
@@ -70,7 +70,7 @@ func (c *Client) pagesAhead(ctx context.Context, whole *api.ScanRequest) iter.Se
 
 // startParts queues parts that cover a scan. It stops early only after an error or a large pair, or if ctx ends.
 func (c *Client) startParts(ctx context.Context, whole *api.ScanRequest, parts chan<- scanPart, readers *sync.WaitGroup) {
-	rest := &api.ScanRequest{Table: whole.Table, TableId: whole.TableId, Start: whole.Start, End: whole.End, Small: true}
+	rest := &api.ScanRequest{Table: whole.Table, TableId: whole.TableId, History: whole.History, Start: whole.Start, End: whole.End, Small: true}
 	for {
 		began := time.Now()
 		page, err := request(ctx, c, c.router.Scan, rest)
@@ -81,13 +81,13 @@ func (c *Client) startParts(ctx context.Context, whole *api.ScanRequest, parts c
 		if !send(ctx, parts, first) || err != nil || page.Large || len(page.Next) == 0 {
 			return
 		}
-		rest.Start, rest.TableId = page.Next, page.TableId
+		rest.Start, rest.TableId, rest.History = page.Next, page.TableId, page.History
 		for _, end := range page.Divisions {
 			part := make(scanPart, partPages)
 			if !send(ctx, parts, part) {
 				return
 			}
-			pages := c.pages(ctx, &api.ScanRequest{Table: rest.Table, TableId: rest.TableId, Start: rest.Start, End: end, Small: true}, 0)
+			pages := c.pages(ctx, &api.ScanRequest{Table: rest.Table, TableId: rest.TableId, History: rest.History, Start: rest.Start, End: end, Small: true}, 0)
 			readers.Go(func() {
 				defer close(part)
 				pages(func(page *api.ScanResponse, err error) bool { return send(ctx, part, scanResult{page, err}) })

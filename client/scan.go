@@ -23,6 +23,8 @@ type Range struct {
 	// ReadAhead makes a long scan several times as fast, by reading up to about 25 MiB ahead of the caller, in
 	// parallel. A page may then be older than the one before it. A scan with a Limit never reads ahead.
 	ReadAhead bool
+
+	history []byte // in which TableID was looked up, if by Ranges
 }
 
 // Prefix returns the range of the keys that begin with prefix.
@@ -62,7 +64,7 @@ func (c *Client) Scan(ctx context.Context, table string, r Range) iter.Seq2[Pair
 // arrives. A page may be empty.
 func (c *Client) ScanPages(ctx context.Context, table string, r Range) iter.Seq2[[]Pair, error] {
 	return func(yield func([]Pair, error) bool) {
-		whole := &api.ScanRequest{Table: table, Start: r.Start, End: r.End, TableId: r.TableID}
+		whole := &api.ScanRequest{Table: table, Start: r.Start, End: r.End, TableId: r.TableID, History: r.history}
 		responses := c.pages(ctx, whole, r.Limit)
 		if r.ReadAhead && r.Limit <= 0 {
 			responses = c.pagesAhead(ctx, whole)
@@ -94,7 +96,7 @@ func (c *Client) pages(ctx context.Context, next *api.ScanRequest, limit int) it
 			if !yield(page, err) || err != nil || page.Large || len(page.Next) == 0 || limit > 0 && left <= 0 {
 				return
 			}
-			next.Start, next.TableId = page.Next, page.TableId
+			next.Start, next.TableId, next.History = page.Next, page.TableId, page.History
 		}
 	}
 }
@@ -107,7 +109,7 @@ func (c *Client) Ranges(ctx context.Context, table string) ([]Range, error) {
 	if err != nil {
 		return nil, err
 	}
-	ranges := slices.Repeat([]Range{{TableID: found.TableID}}, len(found.Keys)+1)
+	ranges := slices.Repeat([]Range{{TableID: found.TableID, history: found.History}}, len(found.Keys)+1)
 	for i, edge := range found.Keys {
 		edge = append([]byte(nil), edge...) // the router keeps its own
 		ranges[i].End, ranges[i+1].Start = edge, edge

@@ -79,7 +79,7 @@ of any of its shards.`,
 // its nodes by some seconds, so it is waited for.
 func (env *environment) checkExportedAll(ctx context.Context, timeout time.Duration, onlyWarn bool) error {
 	for deadline := time.Now().Add(timeout); ; {
-		switch err := env.checkOnlyCatalog(ctx); {
+		switch _, err := env.checkOnlyCatalog(ctx); {
 		case err == nil:
 			return nil
 		case onlyWarn:

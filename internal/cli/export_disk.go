@@ -9,6 +9,7 @@ import (
 	"io"
 	"os"
 	"slices"
+	"sync"
 
 	"github.com/longshore-db/longshore/backup"
 	"github.com/longshore-db/longshore/internal/base/units"
@@ -17,6 +18,7 @@ import (
 	"github.com/longshore-db/longshore/internal/node/fromdisk"
 	"github.com/longshore-db/longshore/internal/pb"
 	"github.com/longshore-db/longshore/internal/storage/jsonl"
+	"github.com/longshore-db/longshore/internal/transport/rpc"
 )
 
 // diskExport is `export --from-disk`.
@@ -31,15 +33,15 @@ func (e diskExport) run(ctx context.Context, env *environment, out io.Writer) (e
 	if err != nil {
 		return err
 	}
-	names, err := readTableNames(e.namesFile)
-	if err != nil {
-		return err
-	}
 	folders, err := fromdisk.Open(e.dirs)
 	if err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, folders.Close()) }()
+	names, err := env.readTableNames(e.namesFile, tagText(rpc.TagOf(folders.Cluster)))
+	if err != nil {
+		return err
+	}
 	env.noteLaterCatalogs(ctx, folders)
 	tables := diskTables(folders, env.keptCatalog(ctx, folders), names)
 	if err := globs.CheckMatched(slices.Values(namesWhere(tables, func(fromdisk.Table) bool { return true }))); err != nil {
@@ -158,8 +160,8 @@ func printDiskTables(ctx context.Context, to io.Writer, folders *fromdisk.Folder
 	return out.Flush()
 }
 
-// readTableNames reads the output of `tables --json`, unless path is empty.
-func readTableNames(path string) (map[uint64]fromdisk.Record, error) {
+// readTableNames reads the output of `tables --json`, unless path is empty. It refuses that of another cluster than the one with the given tag.
+func (env *environment) readTableNames(path, cluster string) (map[uint64]fromdisk.Record, error) {
 	names := map[uint64]fromdisk.Record{}
 	if path == "" {
 		return names, nil
@@ -169,12 +171,20 @@ func readTableNames(path string) (map[uint64]fromdisk.Record, error) {
 		return nil, err
 	}
 	defer file.Close()
+	warn := sync.OnceFunc(func() {
+		env.logf("Warning: nothing shows that %s is of these folders' cluster. Another's would give their tables the wrong names.", printable(path))
+	})
 	for decoder := json.NewDecoder(file); ; {
 		var row tableRow
 		if err := decoder.Decode(&row); errors.Is(err, io.EOF) {
 			return names, nil
 		} else if err != nil || row.ID == 0 || row.Name == "" {
 			return nil, fmt.Errorf("%s: object %d is not a table with an id and a name, as `longshore tables --json` prints it", path, len(names)+1)
+		}
+		if row.Cluster == "" || cluster == "" {
+			warn()
+		} else if row.Cluster != cluster {
+			return nil, fmt.Errorf("%s lists the tables of another cluster than these folders', where the same ids mean other tables; give this cluster's list, or leave --names out", path)
 		}
 		names[row.ID] = fromdisk.Record{Name: row.Name, Version: row.Version, Opened: row.State == "ready"}
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -29,6 +30,8 @@ type tableRow struct {
 	SecondsLeft float64 `json:"seconds_left,omitempty"`
 	// Copies is set while a ready table has fewer than three.
 	Copies int `json:"copies,omitempty"`
+	// Cluster says whose ids these are, if a coordinator has said. See tagText.
+	Cluster string `json:"cluster,omitempty"`
 }
 
 func newTablesCommand(env *environment) *cobra.Command {
@@ -45,6 +48,7 @@ table that began empty shows none. "longshore verify" counts what a table holds 
 		RunE: func(command *cobra.Command, _ []string) error {
 			return flags.withClient(env, func(c *client.Client) error {
 				list := env.list("NAME", "STATE", "BACKUP KEYS", "BACKUP BYTES", "BACKUP CHECKSUM")
+				onlyCatalog := sync.OnceValues(func() (string, error) { return env.checkOnlyCatalog(command.Context()) })
 				listed := false
 				for t, err := range c.Tables(command.Context(), globs...) {
 					if err != nil && !listed {
@@ -53,14 +57,15 @@ table that began empty shows none. "longshore verify" counts what a table holds 
 						return err
 					}
 					listed = true
-					if err := addTable(list, t); err != nil {
+					cluster, _ := onlyCatalog()
+					if err := addTable(list, t, cluster); err != nil {
 						return err
 					}
 				}
 				if err := list.flush(); err != nil {
 					return err
 				}
-				if err := env.checkOnlyCatalog(command.Context()); err != nil {
+				if _, err := onlyCatalog(); err != nil {
 					env.logf("Warning: %v.", err)
 				}
 				return nil
@@ -73,20 +78,31 @@ table that began empty shows none. "longshore verify" counts what a table holds 
 }
 
 // withDirectory calls use with the leading coordinator.
-func (env *environment) withDirectory(use func(api.DirectoryClient) error) error {
+// It also returns the tag of its cluster, if known.
+func (env *environment) withDirectory(use func(api.DirectoryClient) error) (cluster string, _ error) {
 	folder, err := env.folder()
 	if err != nil {
-		return err
+		return "", err
 	}
 	pool := rpc.NewPool(folder, env.dial)
 	defer pool.Close()
-	return use(api.NewDirectoryClient(rpc.NewLeader(pool, folder.Coordinators)))
+	err = use(api.NewDirectoryClient(rpc.NewLeader(pool, folder.Coordinators)))
+	return tagText(pool.ClusterTag()), err
+}
+
+// tagText writes a result of [rpc.TagOf]. It is empty for zero.
+func tagText(tag uint64) string {
+	if tag == 0 {
+		return ""
+	}
+	return fmt.Sprintf("%016x", tag)
 }
 
 var errOtherCatalog = errors.New("running nodes belong to another catalog, whose tables are left out; `longshore status` names them")
 
 // checkOnlyCatalog returns errOtherCatalog if the coordinators know of one. Their silence fails no listing that they have given.
-func (env *environment) checkOnlyCatalog(ctx context.Context) error {
+// It also returns their cluster's tag, if known.
+func (env *environment) checkOnlyCatalog(ctx context.Context) (cluster string, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
 	defer cancel()
 	return env.withDirectory(func(leader api.DirectoryClient) error {
@@ -100,7 +116,7 @@ func (env *environment) checkOnlyCatalog(ctx context.Context) error {
 // printUnconfirmedTables asks the leading coordinator directly, since the client takes no list that may be out of date.
 func (env *environment) printUnconfirmedTables(ctx context.Context, list *listing, globs []string) error {
 	var pages []*api.ListTablesResponse
-	err := env.withDirectory(func(leader api.DirectoryClient) (err error) {
+	cluster, err := env.withDirectory(func(leader api.DirectoryClient) (err error) {
 		pages, err = receiveAll(ctx, leader.ListTables, &api.ListTablesRequest{Patterns: globs, AcceptUnconfirmed: true})
 		return err
 	})
@@ -113,7 +129,7 @@ func (env *environment) printUnconfirmedTables(ctx context.Context, list *listin
 				Name: t.Name, ID: t.Id, Version: t.Version, State: t.State, Reason: t.Reason, Copies: int(t.Copies),
 				Keys: t.Keys, Bytes: t.Bytes, Checksum: t.Checksum, Created: t.Created,
 			}
-			if err := addTable(list, table); err != nil {
+			if err := addTable(list, table, cluster); err != nil {
 				return err
 			}
 		}
@@ -121,9 +137,9 @@ func (env *environment) printUnconfirmedTables(ctx context.Context, list *listin
 	return list.flush()
 }
 
-func addTable(list *listing, t client.Table) error {
+func addTable(list *listing, t client.Table, cluster string) error {
 	row := tableRow{Name: t.Name, ID: t.ID, State: t.State, Reason: t.Reason, SecondsLeft: t.OpensIn.Round(time.Millisecond).Seconds()}
-	row.Version, row.Copies = t.Version, t.Copies
+	row.Version, row.Copies, row.Cluster = t.Version, t.Copies, cluster
 	if !t.Created {
 		row.Keys, row.Bytes, row.Checksum = &t.Keys, &t.Bytes, new(fmt.Sprintf("%016x", t.Checksum))
 	}

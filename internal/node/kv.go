@@ -88,9 +88,14 @@ func (s *kv) Scan(ctx context.Context, request *api.ScanRequest) (page *api.Scan
 		return s.router.Scan(ctx, request)
 	}
 	defer s.observe("scan", time.Now(), &err)
+	if err := s.n.names.CheckHistory(ctx, request.Table, request.History); err != nil {
+		return nil, err
+	}
 	err = s.n.serve(ctx, request.Table, request.Start, request.TableId, func(t target) error {
 		return t.read(ctx, scanSpan(t.table.ID, request), func(state *shard.State, lease *engine.Lease) (err error) {
-			page, err = scanPage(ctx, lease, state.Span, t.table.ID, request)
+			if page, err = scanPage(ctx, lease, state.Span, t.table.ID, request); err == nil {
+				page.History = t.table.History()
+			}
 			return err
 		})
 	})

@@ -217,12 +217,14 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [An id that the fourth release had forgotten replaces tables again](id-forgotten-before-the-upgrade.md)
 - [`import` took a cell's CR for a line end](import-drops-a-carriage-return.md)
 - [`import` dropped a CR at the start of a row](import-drops-a-leading-cr.md)
+- [`import` left out a folder named `manifest`](import-drops-a-manifest-folder.md)
 - [`import` dropped line 10,001 of a valid CSV file](import-drops-line-10001.md)
 - [`import` took one partition of a Delta table, with its deleted rows](import-of-a-partition.md)
 - [`import` still misread databases' files](import-still-misreads-databases.md)
 - [An import deleted an earlier backup](import-sweeps-earlier-backup.md)
 - [An import succeeded onto the local disk if its share went away while it read](import-under-an-unmounted-share.md)
 - [An import needed the right to list, and found out after its upload](import-without-listing.md)
+- [A copy from a second history of the fourth release could go unsaved](inherited-copy-goes-unsaved.md)
 - [An interrupted prune deletes a point that a take-over keeps](interrupted-prune-loses-a-point.md)
 - [After an interrupted prune, copies brought no new point](interrupted-prune-stops-copies.md)
 - [An interrupted forced recovery deposed every later leader](interrupted-recovery-deposes-leaders.md)
@@ -583,6 +585,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [The operator's backup key was ignored](ignored-backup-key.md)
 - [`up` started nothing on a full disk](up-on-a-full-disk.md)
 - [A replacement stayed invisible after an upgrade](upgrade-leaves-a-table-unnamed.md)
+- [A rolling upgrade shut every process out, if the fifth release had revoked `shared-node`](upgrade-shuts-every-process-out.md)
 - [At an upgrade, an unmounted `packs/` passed for damage](upgrade-with-packs-unmounted.md)
 - [A node that could read the store but not upload was not named, and could pause a backup (partly open)](upload-path-not-named.md)
 - [`--verify-only` passed a backup that was already broken](verify-counts-earlier-reads.md)

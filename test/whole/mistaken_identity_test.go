@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"iter"
 	"os"
 	"path/filepath"
 	"strings"
@@ -198,6 +199,52 @@ func TestAFollowerDoesNotTakeALaterJobOfTheSameIDForItsOwn(t *testing.T) {
 		mend()
 		if status, _, stderr := follower.Wait(); status == 0 || !strings.Contains(stderr, "another job") {
 			w.Errorf("the first restore exits with %d: %s", status, stderr)
+		}
+	})
+}
+
+func TestAScanDoesNotGoOnInATableOfALaterHistory(t *testing.T) {
+	whole.Run(t, func(w *whole.World) {
+		c := w.NewCluster("main", 3)
+		createWith(c, "base", "v")
+		rollBack, app := snapshot(c), c.Client()
+		createWith(c, "orders", "v")
+		for _, key := range []string{"a", "b", "c"} {
+			w.Must(app.Put(w.Context(), "orders", []byte(key), make([]byte, 2<<20))) // a page each
+		}
+		ranges, err := c.Client().Ranges(w.Context(), "orders")
+		w.Must(err)
+		next, stop := iter.Pull2(app.Scan(w.Context(), "orders", client.Range{}))
+		defer stop()
+		_, err, _ = next()
+		w.Must(err)
+		rollBack()
+		createWith(c, "orders", "of another table")
+		if pair, err, _ := next(); !errors.Is(err, client.ErrNoSuchTable) {
+			w.Errorf("the scan goes on with %.20q, %v", pair.Value, err)
+		}
+		for pair, err := range app.Scan(w.Context(), "orders", ranges[0]) {
+			if !errors.Is(err, client.ErrNoSuchTable) {
+				w.Errorf("a range of the earlier table gives %.20q, %v", pair.Value, err)
+			}
+		}
+		c.Run("scan", "orders")
+	})
+}
+
+func TestANamesFileOfAnotherClusterIsRefused(t *testing.T) {
+	whole.Run(t, func(w *whole.World) {
+		c, drill := w.NewCluster("main", 3), w.NewCluster("drill", 3)
+		createWith(c, "salaries", "secret")
+		createWith(drill, "orders", "open")
+		own, other := filepath.Join(c.Dir, "names.json"), filepath.Join(drill.Dir, "names.json")
+		w.Must(os.WriteFile(own, []byte(c.Run("tables", "--json")), 0o600))
+		w.Must(os.WriteFile(other, []byte(drill.Run("tables", "--json")), 0o600))
+		c.Machines().Each((*whole.Machine).Stop)
+		data := c.Machine("node-1").Data
+		c.Run("export", "--from-disk", data, "--list", "--names", own)
+		if err := c.Start("export", "--from-disk", data, "--list", "--names", other).Err(); !strings.Contains(fmt.Sprint(err), "another cluster") {
+			w.Errorf("the drill's names give %v", err)
 		}
 	})
 }

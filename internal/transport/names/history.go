@@ -1,9 +1,11 @@
 package names
 
 import (
+	"context"
 	"math"
 
 	"github.com/longshore-db/longshore/internal/pb"
+	"github.com/longshore-db/longshore/internal/transport/route"
 )
 
 // A cluster that is put back on a snapshot keeps its key, and gives out the same ids and revisions again, while clients
@@ -35,4 +37,31 @@ func (h History) has(t Table) bool {
 		return !h.Required
 	}
 	return len(h.Terms) > 0 && t.PriorTerm == h.Terms[len(h.Terms)-1].Id || pb.IncludesTerm(h.Terms, math.MaxUint64, t.Term, t.AsOf)
+}
+
+// History returns api.ScanResponse's history, which has the form of a signed answer.
+func (t Table) History() []byte {
+	if t.Term == 0 {
+		return nil
+	}
+	return append(numbers(t.ID, t.Version, t.MinRevision, t.AsOf, t.Term, t.PriorTerm), make([]byte, signatureSize)...)
+}
+
+// CheckHistory fails unless the answer under which a scan's earlier pages were read is of the catalog's present history.
+func (c *Cache) CheckHistory(ctx context.Context, name string, history []byte) error {
+	earlier := readSigned(history)
+	if earlier.Term == 0 || c.knownHistory().has(earlier) {
+		return nil
+	}
+	// The node may only be behind. An answer that it accepts now shows that it is not.
+	if _, err := c.Confirm(ctx, name); err != nil || c.knownHistory().has(earlier) {
+		return err
+	}
+	return route.ScannedTableGone(name)
+}
+
+func (c *Cache) knownHistory() History {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.history
 }

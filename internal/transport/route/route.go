@@ -107,7 +107,7 @@ func (r *Router) Scan(ctx context.Context, request *api.ScanRequest) (*api.ScanR
 	onlySmall := ctx.Value(smallPairsKey{}) != nil
 	direct := &api.ScanRequest{
 		Table: request.Table, Start: request.Start, End: request.End, Limit: request.Limit, TableId: request.TableId, Direct: true,
-		Small: request.Small || onlySmall, Divide: request.Divide,
+		Small: request.Small || onlySmall, Divide: request.Divide, History: request.History,
 	}
 	page, err := send(ctx, call{router: r, table: request.Table, key: request.Start}, api.KVClient.Scan, direct)
 	if RestoringAnother(err, request.TableId) {
@@ -131,9 +131,13 @@ func ScannedTableGone(name string) error {
 	return api.Errorf(api.Reason_REASON_NO_SUCH_TABLE, "no such table: %q was replaced, dropped or renamed during the scan", name)
 }
 
+// termlessSigned is the length of a signed table before cluster version 6, when some nodes refuse a scan that has a history.
+const termlessSigned = 48
+
 // Boundaries says how a table is divided.
 type Boundaries struct {
 	TableID uint64
+	History []byte   // for api.ScanRequest
 	Keys    [][]byte // at which its second and later shards begin
 }
 
@@ -151,13 +155,16 @@ func (r *Router) Boundaries(ctx context.Context, table string) (*Boundaries, err
 		}
 		if c.key == nil {
 			found.TableID = c.route.table
+			if signed := *c.route.signed.Load(); len(signed) > termlessSigned {
+				found.History = []byte(signed)
+			}
 			if !c.located {
 				// The cached id may be a dropped table's. A shard's leader knows; no key lies in this range.
 				page, err := r.Scan(ctx, &api.ScanRequest{Table: table, End: []byte{0}})
 				if err != nil {
 					return nil, err
 				}
-				found.TableID = page.TableId
+				found.TableID, found.History = page.TableId, page.History
 			}
 		}
 		if len(c.route.end) == 0 {

@@ -63,8 +63,11 @@ func (s *Server) checkCluster(ctx context.Context, right access.Right) error {
 	return nil
 }
 
-// tagOf returns rpcpb.Welcome's cluster_tag.
-func tagOf(cluster uint64) uint64 {
+// ClusterTag returns the tag of the cluster whose coordinator the pool reached last, or zero if none has stated one.
+func (p *Pool) ClusterTag() uint64 { return p.clusterTag.Load() }
+
+// TagOf returns rpcpb.Welcome's cluster_tag, which tells clusters apart without showing their ids.
+func TagOf(cluster uint64) uint64 {
 	if cluster == 0 {
 		return 0
 	}
@@ -77,7 +80,7 @@ func tagOf(cluster uint64) uint64 {
 // A node or coordinator checks only its coordinators' addresses, and leaves the rest to checkCluster.
 func (p *Pool) checkFoldersCluster(ctx context.Context, addr string, m *rpcpb.Welcome) error {
 	listed := p.folder.Coordinators
-	known := m.GetClusterTag() != 0 && (m.ClusterTag == p.clusterTag.Load() || m.ClusterTag == tagOf(p.cluster.Load()))
+	known := m.GetClusterTag() != 0 && (m.ClusterTag == p.clusterTag.Load() || m.ClusterTag == TagOf(p.cluster.Load()))
 	if known || len(m.GetCoordinators()) == 0 || p.folder.Role == trust.Node && !slices.Contains(listed, addr) {
 		return nil
 	}
