@@ -9,6 +9,7 @@ import (
 
 	"github.com/longshore-db/longshore/internal/base/parallel"
 	"github.com/longshore-db/longshore/internal/coordinator/catalog"
+	"github.com/longshore-db/longshore/internal/coordinator/health"
 	"github.com/longshore-db/longshore/internal/coordinator/keptlog"
 	"github.com/longshore-db/longshore/internal/coordinator/problems"
 	"github.com/longshore-db/longshore/internal/coordinator/raftgroup/quorumpb"
@@ -95,7 +96,7 @@ func (l *leader) runningCandidates() []keptlog.Candidate {
 		if c.Coordinator {
 			return greetings[c.Name] == nil
 		}
-		return !l.view.Dependable(c.Name)
+		return !l.view.NodeVerdict(c.Name).Fit(health.ToStandIn)
 	})
 }
 
@@ -144,7 +145,7 @@ func (l *leader) keeperCandidatesLocked(late []*keeperpb.Keeper) (candidates []k
 	}
 	for _, n := range l.view.Nodes() {
 		if n.State != pb.NodeRecord_GONE {
-			add(nodeKeeper(n), l.plannedFitness(n), l.view.Status(n.Name).Live, l.view.DiskTrouble(n.Name) != pb.DiskReport_OK)
+			add(nodeKeeper(n), l.plannedFitness(n), l.view.Status(n.Name).Live, !l.view.NodeVerdict(n.Name).Fit(health.ToStorePuts))
 		}
 	}
 	for _, seat := range l.quorum.Seated() {
@@ -156,11 +157,10 @@ func (l *leader) keeperCandidatesLocked(late []*keeperpb.Keeper) (candidates []k
 
 // plannedFitness says how near a node is to being stopped by an operator. The caller holds the lock.
 func (l *leader) plannedFitness(n *pb.NodeRecord) keptlog.Fitness {
-	maintained := l.view.Maintenance(n.Name) > 0
-	switch {
-	case l.view.Retired(n.Name), maintained && !l.view.Status(n.Name).ToldToStay:
+	switch verdict := l.view.NodeVerdict(n.Name); {
+	case verdict.Is(health.NodeRetired | health.NodeMayStop):
 		return keptlog.Leaving
-	case n.State == pb.NodeRecord_DRAINING, maintained:
+	case verdict.Is(health.NodeDraining | health.NodeMaintained):
 		return keptlog.Waiting
 	}
 	return keptlog.Fit

@@ -89,7 +89,7 @@ func TestAFormerLeaderTakesALaterNodeForAbsent(t *testing.T) {
 	l.resign()
 	l.catalog.Watch(nil)
 	l.apply(&pb.Command{Kind: &pb.Command_Register{Register: &pb.NodeRecord{Name: "late", Address: "a:1", Disk: 9}}})
-	if absent := l.view.Absent(); l.view.Status("late").Live || l.view.Staying("late") || len(absent) != 1 || absent[0] != "late" {
+	if absent := l.view.Absent(); l.view.Status("late").Live || l.view.NodeVerdict("late").Fit(health.ToStayUp) || len(absent) != 1 || absent[0] != "late" {
 		t.Errorf("the absent nodes are %v", absent)
 	}
 }

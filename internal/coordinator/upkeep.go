@@ -63,7 +63,7 @@ func (l *leader) testDisksBeside(ctx context.Context, node string) []string {
 	asked := map[string]bool{}
 	unlock := l.rlock()
 	for name, s := range l.sessions {
-		if name != node && l.view.MayRepairBeside(name) && s.hello.Versions.GetNewest() >= makesTestWrites {
+		if name != node && l.view.NodeVerdict(name).Fit(health.ToVoteInRepair) && s.hello.Versions.GetNewest() >= makesTestWrites {
 			asked[name] = true
 		}
 	}

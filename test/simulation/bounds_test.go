@@ -11,6 +11,7 @@ import (
 	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/internal/base/slowtest"
 	"github.com/longshore-db/longshore/internal/coordinator/balance"
+	"github.com/longshore-db/longshore/internal/coordinator/health"
 	"github.com/longshore-db/longshore/internal/coordinator/restore"
 	"github.com/longshore-db/longshore/internal/pb"
 	"github.com/longshore-db/longshore/internal/plan"
@@ -38,7 +39,7 @@ func (w *world) checkBounds() {
 		w.t.Fatalf("%d shards are small", small)
 	}
 	for _, counts := range []map[string]int{replicas, leaders} {
-		usable := slices.DeleteFunc(w.view.Usable(), func(n *pb.NodeRecord) bool { return w.view.Failing(n.Name) })
+		usable := slices.DeleteFunc(w.view.Usable(), func(n *pb.NodeRecord) bool { return w.view.NodeVerdict(n.Name).Is(health.NodeFailing) })
 		var live []int
 		var mean float64
 		for _, n := range usable {

@@ -9,6 +9,7 @@ import (
 	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/internal/base/slowtest"
 	"github.com/longshore-db/longshore/internal/coordinator/balance"
+	"github.com/longshore-db/longshore/internal/coordinator/health"
 	"github.com/longshore-db/longshore/internal/coordinator/restore"
 	"github.com/longshore-db/longshore/internal/pb"
 	"github.com/longshore-db/longshore/internal/storage/space"
@@ -111,7 +112,7 @@ func TestANodeThatFailsBrieflyDoublesUpNoShard(t *testing.T) {
 		w.finish(w.submitRequest("a", slices.Repeat([]int64{2 << 20}, 14+int(seed)), &api.RestoreRequest{Id: "a", ShardSize: 2 << 20}))
 		w.rest()
 		w.nodes["node-4"].disk.syncDelay = time.Second
-		w.until("the node fail", func() bool { return w.view.Failing("node-4") })
+		w.until("the node fail", func() bool { return w.view.NodeVerdict("node-4").Is(health.NodeFailing) })
 		w.addNode("zone-0")
 		for range 30 * time.Second / stepTime {
 			if w.step(); w.doubledUp() > 0 {

@@ -110,7 +110,7 @@ func TestAJobEndsBesideAFailingNodeAndNamesIt(t *testing.T) {
 
 				bad.flaw = ""
 				w.start(bad)
-				w.until("the repaired node trusted again", func() bool { return !w.view.Failing(name) })
+				w.until("the repaired node trusted again", func() bool { return !w.view.NodeVerdict(name).Is(health.NodeFailing) })
 				w.rest()
 				w.checkEven()
 			})
@@ -122,17 +122,17 @@ func TestEachChangeOfAVerdictIsReportedOnce(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 1, 6, 3)
 	w.finish(w.submit("a", []int64{200 << 20}))
-	var verdicts []health.Verdict
-	w.view.OnVerdict = func(node string, verdict health.Verdict, symptom string) {
-		if verdicts = append(verdicts, verdict); node != "node-2" || !strings.Contains(symptom, "disk") {
+	var verdicts []health.NodeVerdict
+	w.view.OnBlame = func(node string, verdict health.NodeVerdict, symptom string) {
+		if verdicts = append(verdicts, verdict&(health.NodeWritesLate|health.NodeFailing)); node != "node-2" || !strings.Contains(symptom, "disk") {
 			t.Errorf("a verdict on %s, because %s", node, symptom)
 		}
 	}
 	w.nodes["node-2"].disk.syncDelay = time.Second
-	w.until("the node is failing", func() bool { return w.view.Failing("node-2") })
+	w.until("the node is failing", func() bool { return w.view.NodeVerdict("node-2").Is(health.NodeFailing) })
 	w.nodes["node-2"].disk.syncDelay = 0
-	w.until("it is trusted again", func() bool { return !w.view.Failing("node-2") })
-	if want := []health.Verdict{health.WritesLate, health.Failing, health.Working}; !slices.Equal(verdicts, want) {
+	w.until("it is trusted again", func() bool { return !w.view.NodeVerdict("node-2").Is(health.NodeFailing) })
+	if want := []health.NodeVerdict{health.NodeWritesLate, health.NodeFailing, 0}; !slices.Equal(verdicts, want) {
 		t.Errorf("the verdicts were %v, want %v", verdicts, want)
 	}
 }
@@ -208,7 +208,7 @@ func TestAJobEndsOnThreeNodesOfWhichOneIsFailing(t *testing.T) {
 	w := newWorld(t, 1, 3, 3)
 	w.finish(w.submit("a", []int64{600 << 20}))
 	w.nodes["node-2"].disk.syncDelay = time.Second
-	w.until("the node failing", func() bool { return w.view.Failing("node-2") })
+	w.until("the node failing", func() bool { return w.view.NodeVerdict("node-2").Is(health.NodeFailing) })
 	w.shrink(slices.Collect(w.catalog.ShardsFrom(nil))[:4]...)
 	w.finish(w.submit("b", w.heavyTail(100, 60<<20)))
 }
@@ -219,7 +219,7 @@ func TestAJobDoesNotAwaitAFailingNodesZone(t *testing.T) {
 	w := newWorld(t, 1, 5, 3)
 	w.finish(w.submit("a", []int64{600 << 20}))
 	w.nodes["node-3"].disk.syncDelay = time.Second
-	w.until("the node failing", func() bool { return w.view.Failing("node-3") })
+	w.until("the node failing", func() bool { return w.view.NodeVerdict("node-3").Is(health.NodeFailing) })
 	w.shrink(slices.Collect(w.catalog.ShardsFrom(nil))[:4]...)
 	w.finish(w.submit("b", []int64{20 << 20}))
 }
@@ -370,7 +370,7 @@ func TestTheBalanceBoundHoldsForAFailingNodeToo(t *testing.T) {
 	w := newWorld(t, 1, 3, 3)
 	w.finish(w.submit("a", []int64{600 << 20}))
 	w.nodes["node-2"].disk.syncDelay = time.Second
-	w.until("the node failing", func() bool { return w.view.Failing("node-2") })
+	w.until("the node failing", func() bool { return w.view.NodeVerdict("node-2").Is(health.NodeFailing) })
 	for i := range 6 {
 		w.addNode(fmt.Sprint("zone-", i%3))
 	}
@@ -388,7 +388,7 @@ func TestASummaryNamesANodeThatBeganToFail(t *testing.T) {
 	w := newWorld(t, 1, 3, 3)
 	job := w.submit("a", []int64{2 << 30})
 	w.nodes["node-2"].disk.syncDelay = time.Second
-	if w.finish(job); !w.view.Failing("node-2") || !slices.Equal(job.ExemptNodes, []string{"node-2"}) {
+	if w.finish(job); !w.view.NodeVerdict("node-2").Is(health.NodeFailing) || !slices.Equal(job.ExemptNodes, []string{"node-2"}) {
 		t.Errorf("the job names %v, and reports %v", job.ExemptNodes, job.Outcome.Balance)
 	}
 }

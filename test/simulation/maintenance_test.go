@@ -117,7 +117,7 @@ func TestNoShardIsPlacedOnTwoNodesUnderMaintenance(t *testing.T) {
 		}
 	}
 	check := func(what string, nodes ...string) {
-		if len(slices.DeleteFunc(slices.Clone(nodes), w.view.Staying)) > 1 {
+		if len(slices.DeleteFunc(slices.Clone(nodes), func(node string) bool { return w.view.NodeVerdict(node).Fit(health.ToStayUp) })) > 1 {
 			t.Fatalf("%s has a shard on %v", what, nodes)
 		}
 	}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/internal/coordinator/balance"
+	"github.com/longshore-db/longshore/internal/coordinator/health"
 	"github.com/longshore-db/longshore/internal/coordinator/restore"
 	"github.com/longshore-db/longshore/internal/pb"
 )
@@ -34,8 +35,8 @@ func TestASecondPassWithoutRoomMovesOrSaysWhy(t *testing.T) {
 		steps := w.until("the late replicas leave, or the job say why not", func() bool {
 			return w.view.Status("node-1").Backlog() == 0 || strings.Contains(balance.Obstacle(w.view, job), "no disk has room")
 		})
-		if stuck := w.view.Status("node-1").Backlog() > 0; stuck != (nodes == 3) || steps > pass || w.view.Failing("node-1") {
-			t.Errorf("with %d nodes, after %d steps of a pass of %d: stuck is %v, and failing %v", nodes, steps, pass, stuck, w.view.Failing("node-1"))
+		if stuck := w.view.Status("node-1").Backlog() > 0; stuck != (nodes == 3) || steps > pass || w.view.NodeVerdict("node-1").Is(health.NodeFailing) {
+			t.Errorf("with %d nodes, after %d steps of a pass of %d: stuck is %v, and failing %v", nodes, steps, pass, stuck, w.view.NodeVerdict("node-1").Is(health.NodeFailing))
 		}
 		full.disk = disk{}
 		if w.finish(job); job.State != pb.JobRecord_SUCCEEDED {

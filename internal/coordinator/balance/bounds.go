@@ -51,7 +51,7 @@ func (b *Balancer) replaceAbsent(c *census) {
 	v, grace := c.View, c.newGrace().least
 	over, _ := c.overfullFailing()
 	for _, n := range v.Nodes() {
-		failing := v.Failing(n.Name) && c.byName[n.Name] == nil
+		failing := v.NodeVerdict(n.Name).Is(health.NodeFailing) && c.byName[n.Name] == nil
 		if v.Away(n.Name) <= 0 && !failing || b.awaited(v, n) || len(c.Targets) < catalog.Copies {
 			continue
 		}
@@ -119,7 +119,7 @@ func (c *census) absentHolders() (names []string) {
 // expired returns the members whose certificates have expired.
 func (c *census) expired() (names []string) {
 	for _, m := range c.members {
-		if c.View.Expired(m.Name) {
+		if c.View.NodeVerdict(m.Name).Is(health.NodeExpired) {
 			names = append(names, m.Name)
 		}
 	}

@@ -47,7 +47,7 @@ func leaderProvenWhole(v *health.View, s *pb.Shard, unreadable *pb.Replica) bool
 // need a snapshot, have a full disk, or have been called safe to stop.
 func othersSuffice(v *health.View, s *pb.Shard, replica *pb.Replica) bool {
 	return !slices.ContainsFunc(s.Replicas, func(r *pb.Replica) bool {
-		return r != replica && (r.Late || !v.CaughtUp(s, r) || !v.MayRepairBeside(r.Node) || !v.TakesWrites(r.Node))
+		return r != replica && (r.Late || !v.CaughtUp(s, r) || !v.NodeVerdict(r.Node).Fit(health.ToVoteInRepair|health.ToStorePuts))
 	})
 }
 

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/longshore-db/longshore/internal/coordinator/health"
 	"github.com/longshore-db/longshore/internal/pb"
 )
 
@@ -37,7 +38,9 @@ func (c *census) busiestDraining(count metric) (busiest *member, mean float64) {
 
 // overfullFailing returns the failing nodes that hold more replicas than the balance bound allows, and that maximum.
 func (c *census) overfullFailing() (over []*member, most int) {
-	failing := c.holders(func(n *pb.NodeRecord) bool { return c.View.Failing(n.Name) && n.State == pb.NodeRecord_ACTIVE })
+	failing := c.holders(func(n *pb.NodeRecord) bool {
+		return c.View.NodeVerdict(n.Name).Is(health.NodeFailing) && n.State == pb.NodeRecord_ACTIVE
+	})
 	over = slices.SortedFunc(maps.Values(failing), func(a, b *member) int { return strings.Compare(a.Name, b.Name) })
 	most = Most(holding.mean(slices.Concat(c.members, over)), MaxSkew)
 	return slices.DeleteFunc(over, func(m *member) bool { return m.holding <= most }), most

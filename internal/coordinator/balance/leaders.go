@@ -45,10 +45,10 @@ func (c *census) spreadLeaders() {
 // replaceLeader returns the command that plans another leader for s, if the planned one's node may not lead.
 // It prefers the real leader, which then stops trying to hand over.
 func replaceLeader(v *health.View, s *pb.Shard) *pb.Command {
-	if v.MayLead(s.Member(s.Leader).Node) {
+	if v.NodeVerdict(s.Member(s.Leader).Node).Fit(health.ToLead) {
 		return nil
 	}
-	able := slices.DeleteFunc(slices.Clone(s.Replicas), func(r *pb.Replica) bool { return !v.MayLead(r.Node) || !v.Sound(s, r) })
+	able := slices.DeleteFunc(slices.Clone(s.Replicas), func(r *pb.Replica) bool { return !v.NodeVerdict(r.Node).Fit(health.ToLead) || !v.Sound(s, r) })
 	if len(able) == 0 {
 		return nil
 	}
@@ -105,7 +105,7 @@ func (c *census) offer(e *entry) {
 	from := e.lead
 	for _, r := range e.Replicas {
 		to := c.byName[r.Node]
-		if to == nil || to == from || !c.View.Sound(e.Shard, r) || !c.View.MayLead(r.Node) {
+		if to == nil || to == from || !c.View.Sound(e.Shard, r) || !c.View.NodeVerdict(r.Node).Fit(health.ToLead) {
 			continue
 		}
 		i := slices.IndexFunc(from.handoffs, func(h *handoff) bool { return h.to == to })

@@ -3,6 +3,7 @@ package balance
 import (
 	"slices"
 
+	"github.com/longshore-db/longshore/internal/coordinator/health"
 	"github.com/longshore-db/longshore/internal/pb"
 )
 
@@ -12,7 +13,7 @@ import (
 // canSpare reports whether s would keep its majority if t replaced from and then stopped for maintenance.
 func (r *Round) canSpare(s *pb.Shard, from *pb.Replica, t *Target) bool {
 	return r.View.Maintenance(t.Name) == 0 ||
-		!slices.ContainsFunc(s.Replicas, func(o *pb.Replica) bool { return o != from && !r.View.Staying(o.Node) })
+		!slices.ContainsFunc(s.Replicas, func(o *pb.Replica) bool { return o != from && !r.View.NodeVerdict(o.Node).Fit(health.ToStayUp) })
 }
 
 // secondUnderMaintenance reports whether t is under maintenance, and so is one of a new shard's team.

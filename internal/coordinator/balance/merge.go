@@ -75,7 +75,7 @@ func (c *census) awaitsMerge(e *entry) bool {
 // A full disk could leave it paused for good.
 func (c *census) viable(e *entry) bool {
 	unfit := func(r *pb.Replica) bool {
-		return c.byName[r.Node] == nil || c.View.DiskTrouble(r.Node) == pb.DiskReport_FULL
+		return c.byName[r.Node] == nil || !c.View.NodeVerdict(r.Node).Fit(health.ToStorePuts)
 	}
 	return c.View.Serves(e.Shard) && !c.View.Lags(e.Shard) && c.View.OtherEnd(e.Shard) == nil && !slices.ContainsFunc(e.Replicas, unfit)
 }
@@ -155,7 +155,7 @@ func (b *Balancer) join(c *census, pairs []pair) {
 			if b.Holding(c.View) {
 				continue
 			}
-			if slices.ContainsFunc(right.Replicas, func(r *pb.Replica) bool { return c.View.Overdue(r.Node) }) {
+			if slices.ContainsFunc(right.Replicas, func(r *pb.Replica) bool { return c.View.NodeVerdict(r.Node).Is(health.NodeOverdue) }) {
 				continue // it would pause the shard until it is called off
 			}
 			merge := &pb.BeginMerge{Left: catalog.At(left.Shard), Right: catalog.At(right.Shard), LimitMs: b.freezeLimit.Milliseconds()}

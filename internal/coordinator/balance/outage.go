@@ -38,7 +38,7 @@ func (b *Balancer) awaited(v *health.View, n *pb.NodeRecord) bool {
 func (r *Round) awaitsNodes() bool {
 	v := r.View
 	mayReturn := func(node string) bool {
-		return v.Away(node) <= AbsenceTimeout && !v.Failing(node) || v.Maintenance(node) > 0
+		return v.Away(node) <= AbsenceTimeout && !v.NodeVerdict(node).Is(health.NodeFailing) || v.Maintenance(node) > 0
 	}
 	return slices.ContainsFunc(v.Absent(), mayReturn) ||
 		slices.ContainsFunc(slices.Collect(maps.Values(v.ZoneOutages())), func(length time.Duration) bool { return length < ZoneAbsenceTimeout })

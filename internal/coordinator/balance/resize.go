@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/longshore-db/longshore/internal/coordinator/catalog"
+	"github.com/longshore-db/longshore/internal/coordinator/health"
 	"github.com/longshore-db/longshore/internal/pb"
 	"github.com/longshore-db/longshore/internal/plan"
 )
@@ -58,7 +59,7 @@ func (c *census) resize() bool {
 func (c *census) capacities() (all []plan.Capacity) {
 	size := int64(storedBytes.sum(c.members) / max(1, replicas.sum(c.members)))
 	for _, m := range c.members {
-		all = append(all, plan.Capacity{Replicas: m.count + plan.Fitting(m.Room, size), Leads: c.View.MayLead(m.Name)})
+		all = append(all, plan.Capacity{Replicas: m.count + plan.Fitting(m.Room, size), Leads: c.View.NodeVerdict(m.Name).Fit(health.ToLead)})
 	}
 	return all
 }

@@ -51,7 +51,9 @@ func (c *census) allAwaitNodes(jobs []*pb.JobRecord) bool {
 // left out of the mean, so the nodes of other zones look fuller than they will once it has recovered.
 func (c *census) awaitsRecovery() bool {
 	v := c.View
-	return slices.ContainsFunc(v.Absent(), func(node string) bool { return v.Failing(node) && v.FailingFor(node) <= AbsenceTimeout })
+	return slices.ContainsFunc(v.Absent(), func(node string) bool {
+		return v.NodeVerdict(node).Is(health.NodeFailing) && v.FailingFor(node) <= AbsenceTimeout
+	})
 }
 
 // resort says which moves shift may make. Each allows those before it.
@@ -89,7 +91,7 @@ func (c *census) shift(b bounds, allowed resort) (moved bool) {
 				}
 				c.step()
 				if !c.mayCopyTo(to.Target, c.mostFilling) {
-					c.moving = c.moving || c.View.Overdue(to.Name) // so that no worse move is made instead
+					c.moving = c.moving || c.View.NodeVerdict(to.Name).Is(health.NodeOverdue) // so that no worse move is made instead
 					continue
 				}
 				if c.onlyDoubled(from, to, allowed) && len(c.doubledOn(from)) == 0 {

@@ -130,7 +130,7 @@ func (r *Round) Full() bool { return len(r.Commands) >= 2048 }
 // mayCopyTo reports whether a copy that can wait should be sent to t now, if up to most may be on their way there.
 // One to a node that is overdue would tie its shard up until that counts as failing, and then be made again.
 func (r *Round) mayCopyTo(t *Target, most int) bool {
-	return t.Filling < most && !r.View.Overdue(t.Name)
+	return t.Filling < most && !r.View.NodeVerdict(t.Name).Is(health.NodeOverdue)
 }
 
 // Crowded reports whether one more replica would put t past the balance bound.

@@ -24,7 +24,7 @@ func (c *census) spreadZones() (pending bool) {
 		}
 		return -1
 	})
-	order = slices.DeleteFunc(order, func(m *member) bool { return c.View.Failing(m.Name) })
+	order = slices.DeleteFunc(order, func(m *member) bool { return c.View.NodeVerdict(m.Name).Is(health.NodeFailing) })
 	search := roomSearch{census: c, order: order, most: c.required(replicas).most, failures: 256 + 4*len(order)}
 	pending = find(c.in(health.IsUnsettled), c.movingApart) != nil
 	for e := range c.in(improvable(c.zones)) {
@@ -78,7 +78,7 @@ func (c *census) movingApart(e *entry) bool {
 	}
 	return !slices.ContainsFunc(e.Replicas, func(r *pb.Replica) bool {
 		m, report := c.byName[r.Node], v.Report(e.Shard, r)
-		return m == nil || v.Failing(r.Node) && v.Unfilled(e.Shard, r) || c.Clashes(e.Shard, r, m.Zone) > 0 ||
+		return m == nil || v.NodeVerdict(r.Node).Is(health.NodeFailing) && v.Unfilled(e.Shard, r) || c.Clashes(e.Shard, r, m.Zone) > 0 ||
 			len(report.GetStuckCopies()) > 0 || report.GetAwaitsNeighbours()
 	})
 }
@@ -166,7 +166,9 @@ func (b *Balancer) spreadZonesWhileLoading(r *Round) {
 		return
 	}
 	b.nextZonePass = v.Now.Add(pause)
-	open := slices.DeleteFunc(slices.Clone(r.Targets), func(t *Target) bool { return r.Crowded(t) || t.Room <= 0 || !v.Steady(t.Name) })
+	open := slices.DeleteFunc(slices.Clone(r.Targets), func(t *Target) bool {
+		return r.Crowded(t) || t.Room <= 0 || !v.NodeVerdict(t.Name).Fit(health.ToTakeExtraWork)
+	})
 	if len(open) == 0 {
 		return
 	}

@@ -90,7 +90,7 @@ func finishing(v *health.View, s *pb.Shard) bool {
 // soundDisks counts the replicas of s whose disks take writes. A shard on full ones serves reads, while its orders may wait for room.
 func soundDisks(v *health.View, s *pb.Shard) (count int) {
 	for _, r := range s.Replicas {
-		if v.DiskTrouble(r.Node) == pb.DiskReport_OK {
+		if v.NodeVerdict(r.Node).Fit(health.ToStorePuts) {
 			count++
 		}
 	}

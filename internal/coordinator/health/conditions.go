@@ -86,7 +86,7 @@ func (v *View) classify(s *pb.Shard) Standing {
 	if len(s.Leaving) > 0 {
 		st.holders = v.Holders(s)
 	}
-	if planned := s.Member(s.Leader); planned != nil && planned != leader && v.Status(planned.Node).present() && v.MayLead(planned.Node) {
+	if planned := s.Member(s.Leader); planned != nil && planned != leader && v.Status(planned.Node).present() && v.NodeVerdict(planned.Node).Fit(ToLead) {
 		switch report := v.Report(s, planned); {
 		case report.GetState() == pb.ReplicaReport_RUNNING && leader != nil:
 			st.Lead = planned

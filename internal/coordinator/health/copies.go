@@ -27,16 +27,6 @@ func (v *View) Sound(s *pb.Shard, r *pb.Replica) bool {
 	return v.Runs(s, r) && !r.Late && !v.Unreadable(s, r)
 }
 
-// MayLead reports whether a node should lead shards. One with an expired certificate or a full disk would refuse to.
-// A draining node hands its leads over at once, since its replicas may take hours to leave.
-func (v *View) MayLead(node string) bool {
-	n := v.Status(node)
-	return !v.Expired(node) && n.diskState != pb.DiskReport_FULL && !v.Failing(node) && !n.writesLate() && v.Node(node).State != pb.NodeRecord_DRAINING
-}
-
-// Expired reports whether a node's certificate has expired.
-func (v *View) Expired(node string) bool { return v.Status(node).expired(v.Now) }
-
 // CaughtUp reports whether a replica runs, and its leader does not say that it is too far behind to help a commit.
 func (v *View) CaughtUp(s *pb.Shard, r *pb.Replica) bool {
 	_, leading := v.Leader(s)

@@ -21,7 +21,7 @@ func (v *View) takeDisk(node string, report *pb.DiskReport) {
 	}
 	n.Disk, n.diskState = space.Usage{Total: report.Total, Used: report.Used}, report.State
 	n.account.syncDelay = time.Duration(report.SyncDelayMs) * time.Millisecond
-	if waiting := report.Unresponsive || n.WritesStuck; waiting {
+	if waiting := report.Unresponsive || n.writeStuck; waiting {
 		n.account.queues[orderWrite].count = 1
 	} else if n.writeWaiting() {
 		n.account.queues[orderWrite].count = 0
@@ -41,25 +41,17 @@ func (n *Status) stuck() bool {
 	return n.diskState == pb.DiskReport_FROZEN || n.diskState == pb.DiskReport_READ_ONLY
 }
 
-// present reports whether the node is live and can do its work.
+// present reports whether the node is in none of the conditions of nodeAway. Each read of a report asks, so it works out no verdict.
 func (n *Status) present() bool { return n.Live && !n.stuck() }
 
-// DiskTrouble returns what a live node says is wrong with its disk, or pb.DiskReport_OK.
-func (v *View) DiskTrouble(node string) pb.DiskReport_State {
-	if n := v.Status(node); n.Live {
-		return n.diskState
-	}
-	return pb.DiskReport_OK
-}
-
-// DiskNote says in words what is wrong with a live node's disk; empty if nothing.
-func (v *View) DiskNote(node string) string {
-	switch v.DiskTrouble(node) {
-	case pb.DiskReport_FULL:
+// diskNote says in words why a node is not fit ToStorePuts, or is empty.
+func (v *View) diskNote(node string) string {
+	switch verdict := v.NodeVerdict(node); {
+	case verdict.Is(NodeDiskFull):
 		return fmt.Sprintf("the disk of %s is full (%d%%)", node, v.Status(node).Disk.Percent())
-	case pb.DiskReport_FROZEN:
+	case verdict.Is(NodeDiskFrozen):
 		return fmt.Sprintf("the disk of %s is frozen", node)
-	case pb.DiskReport_READ_ONLY:
+	case verdict.Is(NodeDiskReadOnly):
 		return fmt.Sprintf("the disk of %s is read-only", node)
 	default:
 		return ""

@@ -19,7 +19,7 @@ import (
 // works around it until it has behaved for a probation period. If half of the nodes are in debt, the cause is
 // not theirs, and all but those with late disks start afresh.
 //
-// The verdict only steers placement. A failing node still votes and serves, and its reports still count.
+// That only steers placement. A failing node still votes and serves, and its reports still count.
 
 const (
 	debtLimit = 10 * time.Second
@@ -102,31 +102,7 @@ type account struct {
 	probation    time.Duration // of its last verdict; zero once that is forgiven
 	excluded     bool          // it is failing, and enough other nodes can take replicas
 
-	// These are as of the last Judge.
-	mayLead bool
-	verdict Verdict
-}
-
-// A Verdict says how well a node gets its orders done.
-type Verdict int
-
-const (
-	// Working is the verdict on every node that has neither of the others.
-	Working Verdict = iota
-	// WritesLate is that on a node that is not yet failing, and whose leaders move because of its disk.
-	WritesLate
-	// Failing is that on a node that the cluster works around.
-	Failing
-)
-
-func (v *View) verdictOn(node string) Verdict {
-	switch {
-	case v.Failing(node):
-		return Failing
-	case v.Status(node).writesLate():
-		return WritesLate
-	}
-	return Working
+	verdict NodeVerdict // as of the last Judge
 }
 
 func (a *account) charge(cost time.Duration, symptom string) {
@@ -301,7 +277,7 @@ func (v *View) giveVerdicts(mostAreSound bool) {
 	for _, record := range v.Nodes() {
 		n := v.Status(record.Name)
 		a := &n.account
-		switch failing := v.Failing(record.Name); {
+		switch failing := n.failing(); {
 		case a.excused(mostAreSound) || record.State == pb.NodeRecord_GONE || failing && a.clean >= a.probation:
 			a.failingSince = time.Time{}
 		case !failing && a.debt >= debtLimit:
@@ -309,19 +285,21 @@ func (v *View) giveVerdicts(mostAreSound bool) {
 		case a.clean >= a.probation+maxProbation:
 			a.probation = 0
 		}
-		if record.State == pb.NodeRecord_ACTIVE && n.present() && !v.Failing(record.Name) {
+		if record.State == pb.NodeRecord_ACTIVE && n.present() && !n.failing() {
 			takers++
 		}
 	}
 	for _, record := range v.Nodes() {
-		a := &v.Status(record.Name).account
-		a.excluded = v.Failing(record.Name) && takers >= catalog.Copies
-		mayLead, verdict := v.MayLead(record.Name), v.verdictOn(record.Name)
-		if verdict != a.verdict && v.OnVerdict != nil {
-			v.OnVerdict(record.Name, verdict, a.symptom)
+		n := v.Status(record.Name)
+		a := &n.account
+		a.excluded = n.failing() && takers >= catalog.Copies
+		was := a.verdict
+		a.verdict = v.verdictOn(record)
+		blameChanged := (was ^ a.verdict).Is(NodeWritesLate | NodeFailing)
+		if blameChanged && v.OnBlame != nil {
+			v.OnBlame(record.Name, a.verdict, a.symptom)
 		}
-		if mayLead != a.mayLead || verdict != a.verdict {
-			a.mayLead, a.verdict = mayLead, verdict
+		if blameChanged || was.Fit(ToLead) != a.verdict.Fit(ToLead) {
 			v.touchAll(record.Name)
 		}
 	}
@@ -334,12 +312,12 @@ func (v *View) NoteLateHold(node string) {
 	}
 }
 
-// Failing reports whether a node has lately not got its orders done. It may be present or not.
-func (v *View) Failing(node string) bool { return !v.Status(node).account.failingSince.IsZero() }
+// failing reports whether the node has lately not got its orders done. It may be present or not.
+func (n *Status) failing() bool { return !n.account.failingSince.IsZero() }
 
 // FailingFor returns for how long a failing node has held the cluster up, or zero for any other.
 func (v *View) FailingFor(node string) time.Duration {
-	if !v.Failing(node) {
+	if !v.Status(node).failing() {
 		return 0
 	}
 	return debtLimit + v.Now.Sub(v.Status(node).account.failingSince)
@@ -347,7 +325,7 @@ func (v *View) FailingFor(node string) time.Duration {
 
 // Symptom says what a failing node does not get done. It is empty for any other, and for one that has since stayed away.
 func (v *View) Symptom(node string) string {
-	if !v.Failing(node) || v.Away(node) > schedule.Memory || v.Status(node).stuck() {
+	if !v.Status(node).failing() || v.Away(node) > schedule.Memory || v.Status(node).stuck() {
 		return ""
 	}
 	return v.Status(node).account.symptom
@@ -363,29 +341,10 @@ func (v *View) FailingNotes() (notes []string) {
 	return notes
 }
 
-// Overdue reports whether a node's disk does not answer, or it is late with an order and not yet failing.
-// That may be a passing delay, so it only puts off work that can wait. A disk that is known to be slow is not waited for.
-func (v *View) Overdue(node string) bool {
-	n := v.Status(node)
-	return n.writeWaiting() && !n.account.slowness.disk || n.account.firstOverdue() >= 0 && !v.Failing(node)
-}
-
-// writesLate reports whether a node's disk is late now, and has been for more than a moment. Every client of the shards that
-// it leads then waits, and leaders are cheap to move, so that does not wait for a verdict.
-func (n *Status) writesLate() bool {
-	return n.account.queues[orderWrite].overdue && n.account.debt >= debtLimit/4
-}
-
-// Steady reports whether a node is present, and has lately had no more against it than a single restart.
-func (v *View) Steady(node string) bool {
-	n := v.Status(node)
-	return n.present() && !v.Failing(node) && (n.account.debt <= lapseCost || n.account.clean >= minProbation)
-}
-
 // HeldUp returns for how long a replica has been of no use to its shard: for its node's absence or, if that is
 // failing and the shard lacks something from it, since its trouble began. Restarts do not reset the latter.
 func (v *View) HeldUp(s *pb.Shard, r *pb.Replica) time.Duration {
-	if v.Failing(r.Node) && (!v.Status(r.Node).present() || s.State == pb.Shard_LOADING && v.Left(s, r) > 0 || v.waitsFor(s, r)) {
+	if v.Status(r.Node).failing() && (!v.Status(r.Node).present() || s.State == pb.Shard_LOADING && v.Left(s, r) > 0 || v.waitsFor(s, r)) {
 		return max(v.Away(r.Node), v.FailingFor(r.Node))
 	}
 	return v.Away(r.Node)

@@ -45,7 +45,7 @@ func (h *handover) failsWithin(span time.Duration, share float64) bool {
 		h.Now = h.Now.Add(tick)
 		h.sessionAge += time.Duration(share * float64(tick))
 		h.Take(h.successor.Node, &pb.Report{SessionAgeUs: h.sessionAge.Microseconds()})
-		if h.Judge(); h.Failing(h.successor.Node) {
+		if h.Judge(); h.Status(h.successor.Node).failing() {
 			return true
 		}
 	}

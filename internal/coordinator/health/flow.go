@@ -46,8 +46,10 @@ func (f Flow) TypicalRates(span time.Duration) (bytes, files float64) {
 	return bytes, files
 }
 
-// Steady returns for how long the job has been measured under its present rate limit, and beside as many other jobs as now.
-func (f Flow) Steady() time.Duration { return min(f.bytes.Measured(), f.measured.Sub(f.jobsChanged)) }
+// MeasuredAlike returns for how long the job has been measured under its present rate limit, and beside as many other jobs as now.
+func (f Flow) MeasuredAlike() time.Duration {
+	return min(f.bytes.Measured(), f.measured.Sub(f.jobsChanged))
+}
 
 // measure adds one node's progress. Rates from before a pause or a new limit predict nothing, so they are forgotten.
 func (f *Flow) measure(now time.Time, bytes, files int64, running bool, limit int64, jobs int) {

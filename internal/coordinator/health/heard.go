@@ -11,7 +11,7 @@ import (
 // so a view can be Informed while it has heard of few shards.
 func (v *View) Heard(s *pb.Shard) bool {
 	silent := func(r *pb.Replica) bool {
-		return v.Status(r.Node).present() && !v.Failing(r.Node) && !v.DiskGone(r) && v.lastReport(s, r) == nil
+		return v.Status(r.Node).present() && !v.Status(r.Node).failing() && !v.DiskGone(r) && v.lastReport(s, r) == nil
 	}
 	if leader, _ := v.Leader(s); leader == nil {
 		return v.Unavailable(s) && !slices.ContainsFunc(s.Replicas, silent)

@@ -24,7 +24,7 @@ func (v *View) LacksData(s *pb.Shard) bool {
 	}
 	leader, _ := v.Leader(s)
 	return !slices.ContainsFunc(s.Members(), func(r *pb.Replica) bool {
-		return v.mayHaveData(s, r) && v.Away(r.Node) <= 0 && !v.Unreadable(s, r) && (leader != nil || v.DiskTrouble(r.Node) != pb.DiskReport_FULL)
+		return v.mayHaveData(s, r) && v.Away(r.Node) <= 0 && !v.Unreadable(s, r) && (leader != nil || v.NodeVerdict(r.Node).Fit(ToStorePuts))
 	})
 }
 

@@ -20,28 +20,22 @@ type Reliance struct {
 
 // Maintenance returns how much is left of an active node's announced maintenance, or zero.
 func (v *View) Maintenance(node string) time.Duration {
-	if n := v.Node(node); n.MaintenanceUntilMs != 0 && n.State == pb.NodeRecord_ACTIVE && !v.waitsItsTurn(node) {
+	waitsItsTurn := v.firstToStop != "" && v.firstToStop != node && v.Status(node).ToldToStay
+	if n := v.Node(node); n.MaintenanceUntilMs != 0 && n.State == pb.NodeRecord_ACTIVE && !waitsItsTurn {
 		return max(0, time.UnixMilli(n.MaintenanceUntilMs).Sub(v.Now))
 	}
 	return 0
 }
 
-// Staying reports whether a node is present, and nobody has been told that it may be stopped.
-func (v *View) Staying(node string) bool {
-	return v.Node(node) != nil && v.Status(node).present() && v.Maintenance(node) == 0 && !v.Retired(node)
-}
-
-// Dependable reports whether a node is staying, and gets its orders done.
-func (v *View) Dependable(node string) bool { return v.Staying(node) && v.responsive(node) }
-
-func (v *View) responsive(node string) bool {
-	return !v.Status(node).writeWaiting() && !v.Failing(node) && !slices.Contains(v.discounted, node)
-}
-
-// Discount makes nodes that have just failed a test write not Dependable, until undo is called.
+// Discount makes nodes that have just failed a test write count as NodeWriteWaiting, until undo is called.
 func (v *View) Discount(nodes []string) (undo func()) {
-	v.discounted = nodes
-	return func() { v.discounted = nil }
+	set := func(discounted bool) {
+		for _, node := range nodes {
+			v.Status(node).discounted = discounted
+		}
+	}
+	set(true)
+	return func() { set(false) }
 }
 
 // PutFirst has the maintenance of other nodes count as not begun if they were last told to stay, until undo is called.
@@ -49,17 +43,6 @@ func (v *View) Discount(nodes []string) (undo func()) {
 func (v *View) PutFirst(node string) (undo func()) {
 	v.firstToStop = node
 	return func() { v.firstToStop = "" }
-}
-
-func (v *View) waitsItsTurn(node string) bool {
-	return v.firstToStop != "" && v.firstToStop != node && v.Status(node).ToldToStay
-}
-
-// MayRepairBeside reports whether repair may count on a node's vote for now. That includes one whose maintenance
-// has yet to be called safe, since it may be waiting for that very repair.
-func (v *View) MayRepairBeside(node string) bool {
-	n := v.Status(node)
-	return v.Dependable(node) || v.Maintenance(node) > 0 && n.ToldToStay && n.present() && v.responsive(node)
 }
 
 // AtRiskWithout counts the shards that could stop serving if a node stopped, and names the other nodes that they cannot count on.
@@ -77,13 +60,10 @@ func (v *View) AtRiskWithout(node string, coordinators map[string]Reliance) (sha
 	return int64(len(risked)), slices.Sorted(maps.Keys(names))
 }
 
-// riskWitnesses adds to AtRiskWithout's sets what follows from a node's absence as a witness. A draining
-// witness is not counted on, since one under maintenance may take its place.
+// riskWitnesses adds to AtRiskWithout's sets what follows from a node's absence as a witness.
 func (v *View) riskWitnesses(node string, coordinators map[string]Reliance, risked map[uint64]struct{}, names map[string]bool) {
 	gone := func(name string) bool { return v.Node(name).GetState() == pb.NodeRecord_GONE }
-	unsure := func(name string) bool {
-		return name == node || !v.Dependable(name) || v.Node(name).State == pb.NodeRecord_DRAINING
-	}
+	unsure := func(name string) bool { return name == node || !v.NodeVerdict(name).Fit(ToStandInAsWitness) }
 	lacksWitnesses := func(r Reliance) bool {
 		lacking := replication.Lacking(r.Witnesses, gone, unsure)
 		for _, name := range lacking {
@@ -93,7 +73,7 @@ func (v *View) riskWitnesses(node string, coordinators map[string]Reliance, risk
 	}
 	for _, n := range v.Nodes() {
 		held := v.Holding(n.Name).Shards
-		if n.Name != node && v.Staying(n.Name) && lacksWitnesses(v.Status(n.Name).reliance) {
+		if n.Name != node && v.NodeVerdict(n.Name).Fit(ToStayUp) && lacksWitnesses(v.Status(n.Name).reliance) {
 			if maps.Copy(risked, held); len(held) == 0 {
 				risked[0] = struct{}{} // it may be given shards at any time
 			}
@@ -108,7 +88,7 @@ func (v *View) riskWitnesses(node string, coordinators map[string]Reliance, risk
 
 // MaintainedRelyingOn names the nodes under maintenance that would no longer be safe to stop if a witness were drained.
 func (v *View) MaintainedRelyingOn(witness string, coordinators map[string]Reliance) []string {
-	if !v.Dependable(witness) || v.Node(witness).State != pb.NodeRecord_ACTIVE {
+	if !v.NodeVerdict(witness).Fit(ToStandInAsWitness) {
 		return nil
 	}
 	names := map[string]bool{}
@@ -133,7 +113,7 @@ func (v *View) lackingMembers(s *pb.Shard, node string) (names []string) {
 		return names
 	}
 	holders := slices.DeleteFunc(v.Holders(s), func(r *pb.Replica) bool { return r.Node == node })
-	unsure := slices.DeleteFunc(slices.Clone(holders), func(r *pb.Replica) bool { return v.CaughtUp(s, r) && !r.Late && v.Dependable(r.Node) })
+	unsure := slices.DeleteFunc(slices.Clone(holders), func(r *pb.Replica) bool { return v.CaughtUp(s, r) && !r.Late && v.NodeVerdict(r.Node).Fit(ToStandIn) })
 	if len(holders)-len(unsure) <= catalog.Copies/2 {
 		names = append(names, node) // so that the list is not empty
 		for _, r := range unsure {
@@ -150,9 +130,9 @@ func (v *View) lackingAbilities(s *pb.Shard, node string) (names []string) {
 		needs int
 		has   func(*pb.Replica) bool
 	}{
-		{1, func(r *pb.Replica) bool { return !v.Unreadable(s, r) }},                      // to read every key
-		{1, func(r *pb.Replica) bool { return !v.Status(r.Node).expired(v.Now) }},         // to take new connections
-		{catalog.Copies/2 + 1, func(r *pb.Replica) bool { return v.TakesWrites(r.Node) }}, // to commit puts
+		{1, func(r *pb.Replica) bool { return !v.Unreadable(s, r) }},                                       // to read every key
+		{1, func(r *pb.Replica) bool { return !v.NodeVerdict(r.Node).Is(NodeExpired) }},                    // to take new connections
+		{catalog.Copies/2 + 1, func(r *pb.Replica) bool { return v.NodeVerdict(r.Node).Fit(ToStorePuts) }}, // to commit puts
 	} {
 		var unable []string
 		own, others := 0, 0
@@ -173,17 +153,6 @@ func (v *View) lackingAbilities(s *pb.Shard, node string) (names []string) {
 	return names
 }
 
-// TakesWrites reports whether a node's disk is not known to be full, frozen or read-only.
-func (v *View) TakesWrites(node string) bool { return v.DiskTrouble(node) == pb.DiskReport_OK }
-
-// expired reports whether the node's certificate has expired. It then keeps only the connections that it has.
-func (n *Status) expired(now time.Time) bool { return n.expiresUnix != 0 && now.Unix() > n.expiresUnix }
-
-// Retired reports whether a node has been removed, or drained until it is empty.
-func (v *View) Retired(node string) bool {
-	return v.Node(node).State != pb.NodeRecord_ACTIVE && len(v.Holding(node).Shards) == 0
-}
-
 // RelyingOn names the processes that have a node as a witness, or may. That includes absent ones: to change
 // its witnesses when it returns, a process needs a quorum of those that it had.
 func (v *View) RelyingOn(node string, coordinators map[string]Reliance) (names []string) {
@@ -193,7 +162,7 @@ func (v *View) RelyingOn(node string, coordinators map[string]Reliance) (names [
 		if n.State == pb.NodeRecord_GONE {
 			continue
 		}
-		if known++; n.Name != node && !v.Retired(n.Name) {
+		if known++; n.Name != node && !v.NodeVerdict(n.Name).Is(NodeRetired) {
 			processes[n.Name] = v.Status(n.Name).reliance
 		}
 	}

@@ -107,7 +107,7 @@ func (v *View) owedWhileServing(s *pb.Shard, r *pb.Replica) (kind orderKind, byt
 	report := v.Report(s, r)
 	leader, leading := v.Leader(s)
 	switch {
-	case v.Failing(leader.Node) && r != leader:
+	case v.Status(leader.Node).failing() && r != leader:
 		return 0, 0, false // every order needs the leader's help
 	case v.copyWasGivenUp(s):
 		// Either end can hold a copy up. The first receiver has been blamed, so the sender answers for the second.
@@ -117,10 +117,10 @@ func (v *View) owedWhileServing(s *pb.Shard, r *pb.Replica) (kind orderKind, byt
 			bytes = s.StoredBytes
 		}
 		noRoom := r.Late && v.Status(r.Node).Disk.Room(DiskLimit(v.Job(s.Job))) < s.StoredBytes // the balancer moves it, or says why not
-		return orderCopy, bytes, !noRoom && !report.GetAwaitsNeighbours() && v.TakesWrites(r.Node) && !v.Unreadable(s, leader)
+		return orderCopy, bytes, !noRoom && !report.GetAwaitsNeighbours() && v.NodeVerdict(r.Node).Fit(ToStorePuts) && !v.Unreadable(s, leader)
 	case report.GetState() != pb.ReplicaReport_RUNNING:
-		return orderRun, 0, !slices.ContainsFunc(report.GetWaitingFor(), func(node string) bool { return !v.Dependable(node) })
-	case r.Late && !report.Filled && v.Failing(r.Node):
+		return orderRun, 0, !slices.ContainsFunc(report.GetWaitingFor(), func(node string) bool { return !v.NodeVerdict(node).Fit(ToStandIn) })
+	case r.Late && !report.Filled && v.Status(r.Node).failing():
 		return orderLoad, s.StoredBytes, true // it keeps no table waiting, but it does the job
 	case s.Freeze != nil:
 		frozen := func(o *pb.Replica) bool { return v.Report(s, o).GetFrozenGen() == s.Gen }
@@ -130,16 +130,16 @@ func (v *View) owedWhileServing(s *pb.Shard, r *pb.Replica) (kind orderKind, byt
 			bytes = s.StoredBytes
 		}
 		return orderCommit, bytes, (!s.Settled || report.Measuring) && len(s.Leaving) == 0 && s.Survivor == nil && !v.Unreadable(s, r) &&
-			allOthers(s, r, func(o *pb.Replica) bool { return v.CaughtUp(s, o) && v.TakesWrites(o.Node) })
+			allOthers(s, r, func(o *pb.Replica) bool { return v.CaughtUp(s, o) && v.NodeVerdict(o.Node).Fit(ToStorePuts) })
 	default:
-		return orderLead, 0, r.Id == s.Leader && len(s.Leaving) == 0 && v.MayLead(r.Node) && !v.Unreadable(s, r) && !leading.HandoverQueued
+		return orderLead, 0, r.Id == s.Leader && len(s.Leaving) == 0 && v.NodeVerdict(r.Node).Fit(ToLead) && !v.Unreadable(s, r) && !leading.HandoverQueued
 	}
 }
 
 // copyWasGivenUp reports whether s is replacing a replica that never arrived on a node that is present and failing.
 func (v *View) copyWasGivenUp(s *pb.Shard) bool {
 	return slices.ContainsFunc(s.Leaving, func(r *pb.Replica) bool {
-		return v.Failing(r.Node) && v.Report(s, r).GetState() == pb.ReplicaReport_JOINING
+		return v.Status(r.Node).failing() && v.Report(s, r).GetState() == pb.ReplicaReport_JOINING
 	})
 }
 

@@ -51,7 +51,7 @@ func (v *View) Healthy(s *pb.Shard) bool {
 // leftOut reports whether a failing node's replica runs, but has never heard from the shard's leader.
 // The node may be cut off from the others, which takes longer to establish than that it is failing.
 func (v *View) leftOut(s *pb.Shard, r *pb.Replica) bool {
-	if !v.Failing(r.Node) {
+	if !v.Status(r.Node).failing() {
 		return false
 	}
 	_, leading := v.Leader(s)

@@ -50,7 +50,7 @@ func (v *View) MissedFreeze(right *pb.Shard) {
 // Slowness says what a node that is present and not failing is slow at. It is empty for any other.
 func (v *View) Slowness(node string) string {
 	switch n := v.Status(node); {
-	case !n.present() || v.Failing(node):
+	case !n.present() || n.failing():
 		return ""
 	case n.account.slowness.disk && n.account.syncDelay > slowDiskSync:
 		return "its disk takes " + n.account.syncDelay.Round(100*time.Millisecond).String() + " to write"

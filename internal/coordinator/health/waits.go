@@ -132,8 +132,8 @@ func (v *View) memberTrouble(s *pb.Shard, r *pb.Replica, leading *pb.ReplicaRepo
 		return waitOn(AwaitsReplacement, r.Node, "the replica on %s is lost: %s", report.GetNote())
 	case !v.Status(r.Node).Live:
 		return waitOn(AwaitsNode, r.Node, "%s is away")
-	case v.DiskNote(r.Node) != "":
-		return Wait{AwaitsNode, r.Node, v.DiskNote(r.Node)}
+	case v.diskNote(r.Node) != "":
+		return Wait{AwaitsNode, r.Node, v.diskNote(r.Node)}
 	case v.Symptom(r.Node) != "":
 		return waitOn(AwaitsNode, r.Node, "%s is failing")
 	case report.GetDataless():

@@ -60,7 +60,7 @@ func (v *View) witnessNote(s *pb.Shard) string {
 // AbsentCandidates names, in order, the nodes that may be offered as witnesses and are away, or have only just returned.
 func (v *View) AbsentCandidates() (names []string) {
 	for _, n := range v.Nodes() {
-		if !v.Steady(n.Name) && !v.Retired(n.Name) {
+		if verdict := v.verdictOn(n); !verdict.Fit(ToTakeExtraWork) && !verdict.Is(NodeRetired) {
 			names = append(names, n.Name)
 		}
 	}
@@ -74,7 +74,7 @@ func (v *View) ZonesNeededAsWitnesses(coordinators map[string]Reliance) map[stri
 	processes, zones := map[string]Reliance{}, map[string]bool{}
 	maps.Copy(processes, coordinators)
 	for _, n := range v.Nodes() {
-		if v.Retired(n.Name) {
+		if v.NodeVerdict(n.Name).Is(NodeRetired) {
 			continue
 		}
 		if zones[n.Zone] = true; v.Status(n.Name).present() {

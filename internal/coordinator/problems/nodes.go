@@ -9,6 +9,7 @@ import (
 
 	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/internal/coordinator/catalog"
+	"github.com/longshore-db/longshore/internal/coordinator/health"
 	"github.com/longshore-db/longshore/internal/pb"
 	"github.com/longshore-db/longshore/internal/storage/space"
 )
@@ -80,7 +81,7 @@ var nodeChecks = []check{{
 	lacksRoom: true,
 	find: eachNode(func(f Facts, name string) (string, bool) {
 		status := f.Status(name)
-		full := f.DiskTrouble(name) == pb.DiskReport_FULL || status.Live && status.Disk.Above(space.Shed)
+		full := f.NodeVerdict(name).Is(health.NodeDiskFull) || status.Live && status.Disk.Above(space.Shed)
 		return fmt.Sprintf("%d%%", status.Disk.Percent()), full
 	}),
 }, {
@@ -88,11 +89,14 @@ var nodeChecks = []check{{
 	title: "Nodes whose disks take no writes",
 	next:  "Repair or replace those disks; the nodes' logs say more. One that is frozen or read-only counts as away, and its replicas are replaced.",
 	find: eachNode(func(f Facts, name string) (string, bool) {
-		words := map[pb.DiskReport_State]string{pb.DiskReport_FROZEN: "frozen", pb.DiskReport_READ_ONLY: "read-only"}
-		if detail, stuck := words[f.DiskTrouble(name)]; stuck {
-			return detail, true
+		switch verdict := f.NodeVerdict(name); {
+		case verdict.Is(health.NodeDiskFrozen):
+			return "frozen", true
+		case verdict.Is(health.NodeDiskReadOnly):
+			return "read-only", true
+		default:
+			return "a write has waited for 20 s", verdict.Is(health.NodeWriteStuck)
 		}
-		return "a write has waited for 20 s", f.Status(name).Live && f.Status(name).WritesStuck
 	}),
 }, {
 	kind:  "node_failing",

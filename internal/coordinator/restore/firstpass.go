@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/longshore-db/longshore/internal/coordinator/catalog"
+	"github.com/longshore-db/longshore/internal/coordinator/health"
 	"github.com/longshore-db/longshore/internal/coordinator/schedule"
 	"github.com/longshore-db/longshore/internal/pb"
 )
@@ -63,7 +64,7 @@ func (s *stealing) postponeOne(from *schedule.Worker, zones map[string]*zoneShar
 		}
 		replica, late := replicaOf(shard, from.Name), shard.Replicas[slices.IndexFunc(shard.Replicas, (*pb.Replica).GetLate)]
 		to := s.named[late.Node]
-		if replica.Late || replica.Id == shard.Leader || to == nil || to.Stalled || !s.View.Steady(to.Name) || !s.View.LoadOrder(shard, late).SecondPass() {
+		if replica.Late || replica.Id == shard.Leader || to == nil || to.Stalled || !s.View.NodeVerdict(to.Name).Fit(health.ToTakeExtraWork) || !s.View.LoadOrder(shard, late).SecondPass() {
 			continue
 		}
 		zone := s.targets[to.Name].Zone

@@ -33,7 +33,7 @@ func stepLate(v *health.View, s *pb.Shard) (commands []*pb.Command) {
 // urgency returns how soon a shard needs its late replicas: soon if it must split, cannot count on one of its copies, or has both in one zone.
 func urgency(v *health.View, s *pb.Shard) pb.Urgency {
 	atRisk := func(r *pb.Replica) bool {
-		return v.Maintenance(r.Node) > 0 || !r.Late && (v.Away(r.Node) > 0 || v.Unrecoverable(s, r) || v.Unreadable(s, r) || !v.MayLead(r.Node))
+		return v.Maintenance(r.Node) > 0 || !r.Late && (v.Away(r.Node) > 0 || v.Unrecoverable(s, r) || v.Unreadable(s, r) || !v.NodeVerdict(r.Node).Fit(health.ToLead))
 	}
 	_, leading := v.Leader(s)
 	splitDue := leading.GetSizes().GetMiddle() != nil && s.WantsSplit(leading.Sizes.Stored)

@@ -2,6 +2,7 @@ package restore
 
 import (
 	"github.com/longshore-db/longshore/internal/coordinator/catalog"
+	"github.com/longshore-db/longshore/internal/coordinator/health"
 	"github.com/longshore-db/longshore/internal/coordinator/schedule"
 	"github.com/longshore-db/longshore/internal/pb"
 )
@@ -52,7 +53,7 @@ func (s *stealing) shiftLeads() {
 		}
 		for _, r := range shard.Replicas {
 			to, zone := s.named[r.Node], zones[s.View.Node(r.Node).Zone]
-			if !r.Late && to != nil && !to.Stalled && s.View.MayLead(r.Node) && leads(r.Node)+1 <= mostLeads*mean && own.gains(zone, task.Size, leadLag) {
+			if !r.Late && to != nil && !to.Stalled && s.View.NodeVerdict(r.Node).Fit(health.ToLead) && leads(r.Node)+1 <= mostLeads*mean && own.gains(zone, task.Size, leadLag) {
 				s.Add(&pb.Command{Kind: &pb.Command_Lead{Lead: &pb.Lead{Shard: shard.Id, Replica: r.Id}}}, shard)
 				gained[r.Node]++
 				break

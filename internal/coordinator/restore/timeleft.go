@@ -22,7 +22,7 @@ const (
 // single nodes' speeds, so it counts only if the whole job's rate, over as long as it looks ahead, bears it out.
 func timeLeft(v *health.View, job *pb.JobRecord) float64 {
 	flow := v.Flow(job.Number)
-	longest := min(max(schedule.Recent, flow.Steady()), longestSpan)
+	longest := min(max(schedule.Recent, flow.MeasuredAlike()), longestSpan)
 	left, share := timeLeftAtPresentSpeeds(v, job, longest), sharingFactor(v, job)
 	if left == 0 {
 		left, share = timeLeftAtMeanRate(v, job), 1

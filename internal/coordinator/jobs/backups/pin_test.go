@@ -10,6 +10,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/longshore-db/longshore/internal/coordinator/backupjob"
+	"github.com/longshore-db/longshore/internal/coordinator/health"
 	"github.com/longshore-db/longshore/internal/pb"
 )
 
@@ -67,7 +68,7 @@ func TestASlowNodeLengthensTheOthersHoldsOnlyOnce(t *testing.T) {
 				}
 			}
 		}
-		if l.View.Judge(); l.View.Failing("node-0") {
+		if l.View.Judge(); l.View.NodeVerdict("node-0").Is(health.NodeFailing) {
 			t.Error("a node that has failed no cut is called failing")
 		}
 	})
@@ -82,7 +83,7 @@ func TestASlowNodeThatKeepsFailingCutsLosesItsLeaders(t *testing.T) {
 			p.nodes["node-0"].answer = &pb.CutResponse{Failure: "its hold has run out"}
 			p.noteSlowNodes()
 		}
-		if l.View.Judge(); l.View.MayLead("node-0") || !l.View.MayLead("node-1") {
+		if l.View.Judge(); l.View.NodeVerdict("node-0").Fit(health.ToLead) || !l.View.NodeVerdict("node-1").Fit(health.ToLead) {
 			t.Errorf("the failing nodes are %q", l.View.FailingNotes())
 		}
 	})
