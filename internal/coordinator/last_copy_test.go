@@ -135,8 +135,8 @@ func TestARebuiltShardIsNotLostAgainWhenItsLeaderReportsANewVoterFirst(t *testin
 	l.hear(s, 1, &pb.ReplicaReport{State: pb.ReplicaReport_JOINING})
 	l.hear(s, 0, &pb.ReplicaReport{State: pb.ReplicaReport_RUNNING, Leading: true, CoversSpan: true, Voters: []uint64{s.Replicas[0].Id, s.Replicas[1].Id}})
 	l.hear(s, 2, &pb.ReplicaReport{State: pb.ReplicaReport_JOINING})
-	if v := l.view; v.Lost(s) || v.Unavailable(s) || !v.Serves(s) {
-		t.Errorf("lost: %v, unavailable: %v, serves: %v", v.Lost(s), v.Unavailable(s), v.Serves(s))
+	if v := l.view; v.Lost(s) || v.Availability(s).Unavailable() || !v.Availability(s).Serves() {
+		t.Errorf("lost: %v, unavailable: %v, serves: %v", v.Lost(s), v.Availability(s).Unavailable(), v.Availability(s).Serves())
 	}
 	if l.join(s.Replicas[1].Node, 3); !l.view.Lost(s) {
 		t.Error("the shard is not lost with the new voter's disk")

@@ -237,7 +237,7 @@ func (l *leader) risksWithout(name string) (risks []string, err error) {
 			onlyLoaded++
 		}
 		switch {
-		case !s.Published || v.Serves(s):
+		case !s.Published || v.Availability(s).Serves():
 		case others == 0:
 			last++
 		case others < 2:

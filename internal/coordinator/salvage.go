@@ -103,7 +103,7 @@ func planSalvage(v *health.View, r *api.RecoverRequest) (response *api.RecoverRe
 	for _, id := range slices.Compact(ids) {
 		s := v.Shard(id)
 		if !r.DryRun && (s == nil || !v.Lost(s)) { // an earlier call has done its work
-			if s != nil && !v.Serves(s) {
+			if s != nil && !v.Availability(s).Serves() {
 				response.Shards = append(response.Shards, id)
 			}
 			continue

@@ -60,12 +60,8 @@ func (l *leader) describeShard(s *pb.Shard) *api.Shard {
 		shard.State, shard.Leader = "loading", s.Member(s.Leader).Node
 	case s.State == pb.Shard_DAMAGED:
 		shard.State = "damaged"
-	case v.Serves(s) || v.ServedByLeft(s):
-		shard.State = "serving"
-	case v.Unavailable(s):
-		shard.State = "unavailable"
 	default:
-		shard.State = "electing"
+		shard.State = v.Availability(s).Word()
 	}
 	return shard
 }

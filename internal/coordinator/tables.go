@@ -16,6 +16,7 @@ import (
 	"github.com/longshore-db/longshore/internal/base/parallel"
 	"github.com/longshore-db/longshore/internal/coordinator/balance"
 	"github.com/longshore-db/longshore/internal/coordinator/catalog"
+	"github.com/longshore-db/longshore/internal/coordinator/health"
 	"github.com/longshore-db/longshore/internal/coordinator/jobs"
 	"github.com/longshore-db/longshore/internal/pb"
 )
@@ -180,7 +181,7 @@ func (l *leader) nextChange(r *api.ChangeTableRequest) (commands []*pb.Command, 
 		}
 		switch {
 		case review.GetWaive() != nil || v.Waived(s):
-		case v.Down(s):
+		case v.Availability(s) == health.Down:
 			stuck = fmt.Errorf("shard %d of table %q cannot commit (%s); bring its nodes back, "+
 				"or give them up with `longshore recover --gone NODE`", s.Id, name, v.Note(s))
 		case s.Lost:

@@ -110,8 +110,8 @@ func TestARebuiltShardIsNotLostAgainWhileItsNewVotersReportsAreLate(t *testing.T
 	l.settle()
 	s := l.shard()
 	l.hear(s, 0, &pb.ReplicaReport{State: pb.ReplicaReport_RUNNING, Leading: true, CoversSpan: true})
-	if v := l.view; v.Lost(s) || v.Unavailable(s) || !v.Serves(s) {
-		t.Errorf("lost: %v, unavailable: %v, serves: %v", v.Lost(s), v.Unavailable(s), v.Serves(s))
+	if v := l.view; v.Lost(s) || v.Availability(s).Unavailable() || !v.Availability(s).Serves() {
+		t.Errorf("lost: %v, unavailable: %v, serves: %v", v.Lost(s), v.Availability(s).Unavailable(), v.Availability(s).Serves())
 	}
 }
 

@@ -25,7 +25,7 @@ func TestAShardThatWaitsForWitnessesIsNotListedAsServing(t *testing.T) {
 				kinds = append(kinds, p.Kind)
 			}
 		}
-		if serves := l.view.Serves(s); !slices.Equal(kinds, want) || serves == slices.Contains(want, "shard_unavailable") {
+		if serves := l.view.Availability(s).Serves(); !slices.Equal(kinds, want) || serves == slices.Contains(want, "shard_unavailable") {
 			t.Errorf("%s: the problems are %v, and serving is %v", when, kinds, serves)
 		}
 	}

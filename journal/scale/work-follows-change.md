@@ -14,7 +14,7 @@ again, under the leader's one lock, how every shard stood.
 | Skip the census unless something has changed | Not built. One split would still cost a pass over all shards |
 | Classify a shard as each report arrives | Not built. Readers would be exact, but each shard would be judged three times, and a node's death would be one long hold |
 | Let nodes sum up for their shards | Not built. One leader proved enough for 1.1 million |
-| **Queue a shard when it changes, classify it in pieces, and keep sets and sums** | Chosen: `health/standing.go` |
+| **Queue a shard when it changes, classify it in pieces, and keep sets and sums** | Chosen: `health/index.go` |
 
 The price is that `status` lags by the queue when thousands of shards have just changed. A job's success drains the queue first.
 The census takes its counts from the sums, and looks at shards only while it seeks one to move. Repair sweeps a bounded number in

@@ -14,8 +14,8 @@ import (
 
 // These tests judge a job's success by what the modelled nodes have, and not by what the catalog plans for them.
 
-// standing counts, by node, the replicas that have their data and the shards that they lead.
-func (w *world) standing() (replicas, leaders map[string]int) {
+// liveCounts counts, by node, the replicas that have their data and the shards that they lead.
+func (w *world) liveCounts() (replicas, leaders map[string]int) {
 	replicas, leaders = map[string]int{}, map[string]int{}
 	for s := range w.catalog.ShardsFrom(nil) {
 		running := w.running(s) // leaving replicas come last
@@ -39,7 +39,7 @@ func TestAJobWaitsUntilANewNodeHasItsMinimum(t *testing.T) {
 		w.step()
 		job := w.submit("b", []int64{2 << 20})
 		w.finish(job)
-		replicas, _ := w.standing()
+		replicas, _ := w.liveCounts()
 		least := catalog.Copies * w.catalog.ShardCount() / len(w.names) / 2
 		if name := added.record.Name; replicas[name] < least && !slices.Contains(job.ExemptNodes, name) {
 			t.Errorf("seed %d: the nodes have %v, and the minimum is %d", seed, replicas, least)
@@ -68,7 +68,7 @@ func TestAJobWaitsUntilDrainingNodesAreWithinTheMaximum(t *testing.T) {
 		w, draining := replaceFleet(t, seed)
 		w.steps(int(seed))
 		w.finish(w.submit("b", []int64{2 << 20}))
-		replicas, leaders := w.standing()
+		replicas, leaders := w.liveCounts()
 		mean := float64(w.catalog.ShardCount()) / float64(len(w.view.Usable()))
 		for _, name := range draining {
 			if replicas[name] > balance.Most(catalog.Copies*mean, balance.MaxSkew) || leaders[name] > balance.Most(mean, balance.MaxSkew) {
@@ -103,7 +103,7 @@ func TestAJobDoesNotWaitForADrainingNodeWithinTheMaximum(t *testing.T) {
 	w.slowCopies = true
 	w.drain("node-1")
 	w.finish(w.submit("b", []int64{2 << 20}))
-	if replicas, _ := w.standing(); replicas["node-1"] == 0 {
+	if replicas, _ := w.liveCounts(); replicas["node-1"] == 0 {
 		t.Error("the job waited for the whole drain")
 	}
 }

@@ -78,7 +78,7 @@ func (w *world) waits() (left []string) {
 	}
 	for s := range w.catalog.ShardsFrom(nil) {
 		switch waits := w.view.Waits(s); {
-		case len(waits) == 0 && (!s.Published || !w.view.Full(s)):
+		case len(waits) == 0 && (!s.Published || w.view.Availability(s) != health.Complete):
 			w.t.Fatalf("an unfinished shard waits for nothing: %v", s)
 		case len(waits) > 0 && waits[0].Reason != health.AwaitsRecovery && (s.Published || !lost):
 			left = append(left, fmt.Sprintf("shard %d: %s", s.Id, w.view.Explain(s)))

@@ -83,7 +83,7 @@ func TestShardsWithoutDataAreLoadedFirst(t *testing.T) {
 	w, job, pass := betweenPasses(t, 9, 1)
 	w.wipe(w.nodes["node-1"])
 	w.elect() // which never hears from that node
-	if steps := w.until("every shard serve", func() bool { return w.every(w.view.Serves) }); steps > pass/2 {
+	if steps := w.until("every shard serve", func() bool { return w.every(func(s *pb.Shard) bool { return w.view.Availability(s).Serves() }) }); steps > pass/2 {
 		t.Errorf("that took %d steps, and a whole pass %d", steps, pass)
 	}
 	if w.finish(job); job.State != pb.JobRecord_SUCCEEDED {

@@ -23,7 +23,7 @@ func sixFullNodes(t *testing.T) *world {
 func TestAReturningNodeGetsOneShareOfLeaders(t *testing.T) {
 	t.Parallel()
 	w := sixFullNodes(t)
-	_, before := w.standing()
+	_, before := w.liveCounts()
 	n := w.nodes["node-1"]
 	w.stop(n)
 	for _, r := range n.replicas {
@@ -39,7 +39,7 @@ func TestAReturningNodeGetsOneShareOfLeaders(t *testing.T) {
 		}
 		w.hear()
 		w.hear() // the leaders that have handed over say so
-		_, leaders := w.standing()
+		_, leaders := w.liveCounts()
 		most = max(most, leaders["node-1"])
 		w.steps(4)
 	}
@@ -58,7 +58,7 @@ func TestLeadersAreEvenedOutWhileANewNodeFills(t *testing.T) {
 	w.slowCopies = true
 	w.addNode("zone-0").speed = 1000
 	w.steps(20)
-	if _, leaders := w.standing(); slices.Max(slices.Collect(maps.Values(leaders))) > w.catalog.ShardCount()/6*11/10 {
+	if _, leaders := w.liveCounts(); slices.Max(slices.Collect(maps.Values(leaders))) > w.catalog.ShardCount()/6*11/10 {
 		t.Errorf("the nodes lead %v", leaders)
 	}
 }

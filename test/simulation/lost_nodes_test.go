@@ -6,6 +6,7 @@ import (
 
 	"github.com/longshore-db/longshore/internal/base/slowtest"
 	"github.com/longshore-db/longshore/internal/coordinator/balance"
+	"github.com/longshore-db/longshore/internal/coordinator/health"
 	"github.com/longshore-db/longshore/internal/pb"
 )
 
@@ -76,7 +77,7 @@ func TestALostReplicaOfARestoringShardIsLoadedFromTheBackup(t *testing.T) {
 			}
 			return job.State != pb.JobRecord_RUNNING
 		})
-		if refilled != (limit == 0) || job.State != pb.JobRecord_SUCCEEDED || !w.every(w.view.Full) {
+		if refilled != (limit == 0) || job.State != pb.JobRecord_SUCCEEDED || !w.every(func(s *pb.Shard) bool { return w.view.Availability(s) == health.Complete }) {
 			t.Errorf("with a rate limit of %d the job is %v; from the backup: %t", limit, job.State, refilled)
 		}
 	}

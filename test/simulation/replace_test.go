@@ -157,7 +157,7 @@ func TestNoSwapBeginsWhileTheJobIsPausedOrTheNewShardIsDown(t *testing.T) {
 	}
 	w.hear()
 	w.control(job, api.ControlJobRequest_ACTION_RESUME)
-	if commands := restore.Report(w.view); !w.view.Serves(shards[0]) || len(commands) > 0 {
+	if commands := restore.Report(w.view); !w.view.Availability(shards[0]).Serves() || len(commands) > 0 {
 		t.Fatalf("with the shards %v, the job orders %v", shards, commands)
 	}
 	for _, name := range w.names {

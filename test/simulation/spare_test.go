@@ -32,7 +32,7 @@ func TestRepairKeepsALeavingVoterUntilItsGroupHasLetItGo(t *testing.T) {
 				if n := w.nodes[leaving.Node]; s.Member(leaving.Id) != nil && n.replicas[s.Id].id != leaving.Id {
 					t.Fatalf("the leaving replica was deleted while it could have a vote: %v", s)
 				}
-				return w.view.Healthy(s)
+				return w.view.Availability(s).Healthy()
 			})
 		})
 	}

@@ -168,7 +168,7 @@ func TestTableWithALostShardCanBeDropped(t *testing.T) {
 	w.rest()
 	table := w.catalog.Named("a/0000000")
 	for _, s := range slices.Collect(w.catalog.ShardsIn(keys.TableSpan(table.Id))) {
-		if !w.view.Lost(s) || !w.view.Down(s) {
+		if !w.view.Lost(s) || w.view.Availability(s) != health.Down {
 			t.Fatalf("shard %d is not seen as lost", s.Id)
 		}
 		w.must(&pb.Command{Kind: &pb.Command_Waive{Waive: catalog.At(s)}})

@@ -86,7 +86,7 @@ func TestAShardThatComesBackIsNoLongerLost(t *testing.T) {
 		w.start(n)
 	}
 	w.rest()
-	if s = w.catalog.Shard(s.Id); s.Lost || !w.view.Healthy(s) {
+	if s = w.catalog.Shard(s.Id); s.Lost || !w.view.Availability(s).Healthy() {
 		t.Errorf("drops and renames would not wait for %v", s)
 	}
 }

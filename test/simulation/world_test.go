@@ -204,7 +204,7 @@ func (w *world) until(what string, done func() bool) int {
 	}
 	_, waits := restore.Census(w.view, w.balancer)
 	for s := range w.catalog.ShardsFrom(nil) {
-		if !w.view.Healthy(s) {
+		if !w.view.Availability(s).Healthy() {
 			w.t.Logf("not healthy: %s: %v", w.view.Note(s), s)
 		}
 	}

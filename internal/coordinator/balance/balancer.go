@@ -101,7 +101,7 @@ func (b *Balancer) Step(v *health.View, s *pb.Shard) *pb.Command {
 		return &pb.Command{Kind: &pb.Command_SettleFences{SettleFences: catalog.At(s)}}
 	}
 	// A member that lags would have no replica of the right half, and so no vote there.
-	if middle := report.Sizes.GetMiddle(); middle != nil && s.WantsSplit(stored) && s.Published && !s.KeepSmall && v.Full(s) && !v.Lags(s) {
+	if middle := report.Sizes.GetMiddle(); middle != nil && s.WantsSplit(stored) && s.Published && !s.KeepSmall && v.Availability(s) == health.Complete && !v.Lags(s) {
 		if b.Holding(v) {
 			b.postponed[s.Id] = struct{}{}
 			return nil

@@ -62,7 +62,7 @@ func (b *Balancer) replaceAbsent(c *census) {
 			if failing && (overfull || c.awaitsMerge(e)) {
 				away = max(away, v.FailingFor(n.Name))
 			}
-			if away <= 0 || !v.Serves(e.Shard) {
+			if away <= 0 || !e.serves {
 				continue
 			}
 			if away > grace && !c.Full() && !c.Busy(e.Shard) && !e.Reshaping() {
@@ -74,8 +74,8 @@ func (b *Balancer) replaceAbsent(c *census) {
 	}
 }
 
-// standingCounts are the counts that the balance bound limits: what nodes have now, whatever is planned for them.
-var standingCounts = []struct {
+// boundedCounts are the counts that the balance bound limits: what nodes have now, whatever is planned for them.
+var boundedCounts = []struct {
 	words string
 	metric
 }{{"holds %d replicas", holding}, {"leads %d shards", leading}}
@@ -87,7 +87,7 @@ func (c *census) breach(small int64) string {
 		return fmt.Sprintf("%d shards are under 1 MiB, and the bound is %d", small, most)
 	}
 	absent := len(c.absentHolders()) > 0
-	for _, count := range standingCounts {
+	for _, count := range boundedCounts {
 		b := c.required(count.metric)
 		for _, m := range c.members {
 			if n := count.of(m); n > b.most || absent && b.under(m, n) && slices.Contains(c.sharing(count.metric), m) {

@@ -48,7 +48,7 @@ func (c *census) overfullFailing() (over []*member, most int) {
 
 // drainingBreach says, with the numbers, which draining node is over the balance bound's maximum, or is empty.
 func (c *census) drainingBreach() string {
-	for _, count := range standingCounts {
+	for _, count := range boundedCounts {
 		if m, mean := c.busiestDraining(count.metric); m != nil && count.of(m) > Most(mean, MaxSkew) {
 			return fmt.Sprintf("%s is draining and still "+count.words+", and the bound is %d", m.Name, count.of(m), Most(mean, MaxSkew))
 		}

@@ -12,16 +12,19 @@ import (
 // A census takes its counts from the view, and looks at a shard only when it seeks one to move or merge.
 // The iterators here yield the leader's lock as they go.
 
-// entry is one shard in a census.
+// entry is one shard in a census, as its verdict had it.
 type entry struct {
 	*pb.Shard
-	stored   int64
-	small    bool
-	surplus  bool // it is to be merged though it is not small; see resize
-	healthy  bool
-	splitDue bool
-	merging  bool    // it is small, and is to follow a neighbour onto that one's nodes
-	lead     *member // the planned leader if it runs and may lead, or else the real one; may be nil
+	stored    int64
+	small     bool
+	surplus   bool // it is to be merged though it is not small; see resize
+	healthy   bool // it is health.Complete
+	serves    bool
+	keepsUp   bool // it serves, and no member lags
+	doubledUp bool
+	splitDue  bool
+	merging   bool    // it is small, and is to follow a neighbour onto that one's nodes
+	lead      *member // the planned leader if it runs and may lead, or else the real one; may be nil
 }
 
 // entry returns a shard's entry, which is the same throughout a census, or nil if it is not part of the census.
@@ -30,12 +33,14 @@ func (c *census) entry(id uint64) *entry {
 	if known {
 		return e
 	}
-	st := c.View.Standing(c.View.Shard(id))
-	if _, loading := slices.BinarySearch(c.loading, st.GetJob()); st.GetPublished() && !loading {
+	verdict := c.View.ShardVerdict(c.View.Shard(id))
+	if _, loading := slices.BinarySearch(c.loading, verdict.GetJob()); verdict.GetPublished() && !loading {
 		e = &entry{
-			Shard: st.Shard, stored: st.Stored, lead: c.byName[st.Lead.GetNode()],
-			small: st.Has(health.IsSmall), healthy: !st.Has(health.IsUnhealthy) && !st.HasLate(), splitDue: c.settling && st.Has(health.IsSplitDue),
+			Shard: verdict.Shard, stored: verdict.Stored, lead: c.byName[verdict.Lead.GetNode()],
+			healthy: verdict.Availability == health.Complete, serves: verdict.Availability.Serves(), doubledUp: verdict.Has(health.IsDoubledUp),
+			small: verdict.Has(health.IsSmall), splitDue: c.settling && verdict.Has(health.IsSplitDue),
 		}
+		e.keepsUp = e.serves && !verdict.Has(health.HasLaggingMember)
 	}
 	c.entries[id] = e
 	return e

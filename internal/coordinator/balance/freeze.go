@@ -45,7 +45,7 @@ func (b *Balancer) stepMerge(v *health.View, right *pb.Shard) *pb.Command {
 	if !v.CanAbsorb(right) || v.OtherEnd(right) != nil || v.OtherEnd(v.Shard(right.Freeze.Left)) != nil {
 		return abort
 	}
-	ready := v.Healthy(v.Shard(right.Freeze.Left))
+	ready := v.Availability(v.Shard(right.Freeze.Left)).Healthy()
 	for _, r := range right.Replicas {
 		if v.Away(r.Node) > 0 || v.Unrecoverable(right, r) {
 			return abort

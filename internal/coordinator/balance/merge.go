@@ -77,15 +77,15 @@ func (c *census) viable(e *entry) bool {
 	unfit := func(r *pb.Replica) bool {
 		return c.byName[r.Node] == nil || !c.View.NodeVerdict(r.Node).Fit(health.ToStorePuts)
 	}
-	return c.View.Serves(e.Shard) && !c.View.Lags(e.Shard) && c.View.OtherEnd(e.Shard) == nil && !slices.ContainsFunc(e.Replicas, unfit)
+	return e.keepsUp && c.View.OtherEnd(e.Shard) == nil && !slices.ContainsFunc(e.Replicas, unfit)
 }
 
 // better reports whether a is a better partner than b for e. One that is not doubled up in a zone
 // comes first. Next comes one that is not small, or a row of tiny shards that keeps growing would merge only
 // with each other, and stay small. Shared nodes count next, so a pair that has begun to move together stays a pair.
 func (c *census) better(e, a, b *entry) bool {
-	if doubledA, doubledB := c.View.DoubledUp(a.Shard), c.View.DoubledUp(b.Shard); doubledA != doubledB {
-		return doubledB
+	if a.doubledUp != b.doubledUp {
+		return b.doubledUp
 	}
 	if e.small && a.small != b.small {
 		return b.small
@@ -108,7 +108,7 @@ func (c *census) canMeet(small, partner *entry) bool {
 // the partner is. If the partner's other nodes have no room, the partner leaves one of them instead.
 func (c *census) approach(small, partner *entry) (mover *entry, from *pb.Replica, to *Target) {
 	harm := 1
-	if c.View.DoubledUp(partner.Shard) {
+	if partner.doubledUp {
 		harm = catalog.Copies
 	}
 	for _, r := range apart(small, partner) {

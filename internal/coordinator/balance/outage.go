@@ -58,7 +58,7 @@ func (r *Round) mayWaitForZone(s *pb.Shard, from *pb.Replica) bool {
 func NodesWithoutRoom(v *health.View, job *pb.JobRecord) map[string]bool {
 	nodes := map[string]bool{}
 	for id, node := range v.Unplaced {
-		if s := v.Shard(id); s != nil && Owns(job, s) && (s.State == pb.Shard_LOADING || !v.Full(s)) {
+		if s := v.Shard(id); s != nil && Owns(job, s) && (s.State == pb.Shard_LOADING || v.Availability(s) != health.Complete) {
 			nodes[node] = true
 		}
 	}

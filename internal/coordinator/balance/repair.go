@@ -182,7 +182,7 @@ func (b *Balancer) unfit(v *health.View, s *pb.Shard, replica *pb.Replica, p gra
 // holds no client data yet, it starts again from the backup.
 func (r *Round) replace(s *pb.Shard, from *pb.Replica) bool {
 	v := r.View
-	if s.State == pb.Shard_SEALED && (!v.Serves(s) || v.AllUnreadable(s)) {
+	if s.State == pb.Shard_SEALED && (!v.Availability(s).Serves() || v.AllUnreadable(s)) {
 		return r.rebuild(s)
 	}
 	// Weighing every target for every absent replica is slow, and finds nothing while those of its zone are all busy.

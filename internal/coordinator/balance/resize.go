@@ -25,7 +25,7 @@ func (c *census) resize() bool {
 	var fit, divisible []*entry
 	var underWay bool
 	for e := range c.from(nil) {
-		if e.KeepSmall || !c.View.Serves(e.Shard) || c.View.Lags(e.Shard) {
+		if e.KeepSmall || !e.keepsUp {
 			continue
 		}
 		underWay = underWay || e.Reshaping() && c.viable(e) || e.Halve && e.splitDue && e.healthy

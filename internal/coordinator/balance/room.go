@@ -81,7 +81,7 @@ func (r *Round) moveUnloaded(from *Target) {
 		return
 	}
 	shards := r.shardsOn(from, func(s *pb.Shard, replica *pb.Replica) int64 {
-		if s.State != pb.Shard_LOADING && (!replica.Late || !v.Serves(s)) || v.Left(s, replica) <= 1 { // with one byte left, it is only being attached
+		if s.State != pb.Shard_LOADING && (!replica.Late || !v.Availability(s).Serves()) || v.Left(s, replica) <= 1 { // with one byte left, it is only being attached
 			return 0
 		}
 		return 1 + 100*v.Left(s, replica)/max(1, s.StoredBytes)
@@ -118,7 +118,7 @@ func (b *Balancer) shed(r *Round, from *Target) {
 		return
 	}
 	shards := r.shardsOn(from, func(s *pb.Shard, _ *pb.Replica) int64 {
-		if stored, _ := v.Sizes(s); s.State == pb.Shard_SEALED && s.Settled && v.Serves(s) {
+		if stored, _ := v.Sizes(s); s.Settled && v.Availability(s).Serves() {
 			return stored
 		}
 		return 0

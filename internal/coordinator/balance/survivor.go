@@ -23,7 +23,7 @@ func fitSurvivor(v *health.View, s *pb.Shard, end []byte) *pb.Command {
 		taking = taking && copyless && next.Freeze == nil && next.Absorb == nil && (!grown || last != nil)
 		if taking {
 			fit.Neighbours, fit.Gather = append(fit.Neighbours, catalog.At(next)), grown
-		} else if !v.Serves(next) {
+		} else if !v.Availability(next).Serves() {
 			v.Touch(s.Id) // to look again
 			return nil
 		}

@@ -106,7 +106,7 @@ func exempt(jobs []*pb.JobRecord, node string) bool {
 func Filling(v *health.View, n *pb.NodeRecord) (count int) {
 	for id := range v.Holding(n.Name).Moving {
 		s := v.Shard(id)
-		if r := s.ReplicaOn(n.Name, n.Disk); v.Unfilled(s, r) && v.Serves(s) && !v.Report(s, r).GetAwaitsNeighbours() {
+		if r := s.ReplicaOn(n.Name, n.Disk); v.Unfilled(s, r) && v.Availability(s).Serves() && !v.Report(s, r).GetAwaitsNeighbours() {
 			count++
 		}
 	}

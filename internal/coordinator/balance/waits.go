@@ -67,7 +67,7 @@ func (c *census) evenAtWorst() bool {
 	mayLead, most := map[*member]int{}, c.required(leading).most
 	for e := range c.in(health.IsUnheard) {
 		for _, r := range e.Members() {
-			if m := c.byName[r.Node]; m != nil && r != c.View.Standing(e.Shard).Leader {
+			if m := c.byName[r.Node]; m != nil && r != c.View.ShardVerdict(e.Shard).Leader {
 				if mayLead[m]++; m.leading+mayLead[m] > most {
 					return false
 				}

@@ -73,7 +73,7 @@ func improvable(zones int) health.Condition {
 // movingApart reports whether e is doubled up only until copies end that a job can wait for.
 func (c *census) movingApart(e *entry) bool {
 	v := c.View
-	if _, unplaced := v.Unplaced[e.Id]; unplaced || e.Settled || !v.DoubledUp(e.Shard) || !v.Serves(e.Shard) {
+	if _, unplaced := v.Unplaced[e.Id]; unplaced || e.Settled || !e.doubledUp || !e.serves {
 		return false
 	}
 	return !slices.ContainsFunc(e.Replicas, func(r *pb.Replica) bool {
@@ -145,7 +145,7 @@ func (s *roomSearch) find(queue []*hop, start *member) []*hop {
 
 // doubled returns the fullest node on which e shares a zone with another of its replicas, or nils.
 func (c *census) doubled(e *entry) (on *member, replica *pb.Replica) {
-	if !e.healthy || e.merging || c.Busy(e.Shard) || !c.View.DoubledUp(e.Shard) {
+	if !e.healthy || e.merging || c.Busy(e.Shard) || !e.doubledUp {
 		return nil, nil
 	}
 	for _, r := range e.Replicas {
@@ -180,7 +180,7 @@ func (b *Balancer) spreadZonesWhileLoading(r *Round) {
 			return
 		}
 		for _, from := range s.Replicas {
-			if r.Full() || r.Busy(s) || !s.Published || !v.Healthy(s) || r.Clashes(s, from, v.Node(from.Node).Zone) == 0 {
+			if r.Full() || r.Busy(s) || !s.Published || !v.Availability(s).Healthy() || r.Clashes(s, from, v.Node(from.Node).Zone) == 0 {
 				continue
 			}
 			to := r.BestOf(open, s, from, func(t *Target) float64 {

@@ -84,7 +84,7 @@ func (r *round) atRest(v *health.View) bool {
 // A copy to a new member may take minutes, and is not repeated.
 func finishing(v *health.View, s *pb.Shard) bool {
 	copying := slices.ContainsFunc(s.Replicas, func(r *pb.Replica) bool { return !v.Runs(s, r) })
-	return (len(s.Fences) > 0 || !s.Settled && !copying || aboutToAbsorb(v, s)) && v.Serves(s) && soundDisks(v, s) > catalog.Copies/2
+	return (len(s.Fences) > 0 || !s.Settled && !copying || aboutToAbsorb(v, s)) && v.Availability(s).Serves() && soundDisks(v, s) > catalog.Copies/2
 }
 
 // soundDisks counts the replicas of s whose disks take writes. A shard on full ones serves reads, while its orders may wait for room.

@@ -14,19 +14,20 @@ type Condition int
 
 // These can hold for any shard.
 const (
-	IsDoubledUp   Condition = iota // see DoubledUp
-	IsNotServing                   // it is sealed; see Serves
-	IsLost                         // see Lost
-	HasStuckCopy                   // see StuckCopies
-	AwaitsCatchUp                  // a majority runs, and still cannot commit
-	IsHeldBack                     // see heldBack
+	IsDoubledUp      Condition = iota // see DoubledUp
+	IsNotServing                      // it is sealed; see Availability.Serves
+	IsLost                            // see Lost
+	HasStuckCopy                      // see StuckCopies
+	AwaitsCatchUp                     // a majority runs, and still cannot commit
+	HasLaggingMember                  // see Lags
+	IsHeldBack                        // see heldBack
 
 	firstPublishedCondition
 )
 
 // These hold only for published shards.
 const (
-	IsUnhealthy      = firstPublishedCondition + iota // see Healthy
+	IsUnhealthy      = firstPublishedCondition + iota // see Availability.Healthy
 	IsUnheard                                         // it is unhealthy; see Heard
 	IsStopped                                         // it is Unavailable, and not lost
 	IsUnreadable                                      // it is Unavailable or AllUnreadable
@@ -59,42 +60,42 @@ func (set *conditions) add(c Condition, holds bool) {
 	}
 }
 
-// classify works out how a shard stands now.
-func (v *View) classify(s *pb.Shard) Standing {
-	st := Standing{Shard: s}
-	set := &st.conditions
+// classify works out a shard's verdict.
+func (v *View) classify(s *pb.Shard) ShardVerdict {
+	a := v.Availability(s)
+	verdict := ShardVerdict{Shard: s, Availability: a}
+	set := &verdict.conditions
 	set.add(IsDoubledUp, v.DoubledUp(s))
-	set.add(IsHeldBack, v.heldBack(s))
-	if s.State != pb.Shard_SEALED {
-		v.noteService(s, true)
-		return st
+	set.add(IsHeldBack, v.heldBack(s, a))
+	if v.noteService(s, a); a == Unsealed {
+		return verdict
 	}
-	serves := v.Serves(s)
+	serves := a.Serves()
 	set.add(IsNotServing, !serves)
-	whole := v.whole(s)
-	if v.noteService(s, serves || whole); !whole {
-		v.addTrouble(set, s, serves)
+	set.add(HasLaggingMember, v.Lags(s))
+	if !a.Healthy() || set.has(HasLaggingMember) {
+		v.addTrouble(set, s, a)
 	}
 	if !s.Published {
-		return st
+		return verdict
 	}
-	served, sound := v.served(s)
+	served, sound := v.served(s, a)
 	set.add(NeedsOldCopies, !sound || !bytes.Equal(served.End, s.End))
 	leader, leading := v.Leader(s)
 	stored, logical := v.Sizes(s)
-	st.Stored, st.Leader, st.Lead, st.holders = stored, leader, leader, s.Replicas
+	verdict.Stored, verdict.Leader, verdict.Lead, verdict.holders = stored, leader, leader, s.Replicas
 	if len(s.Leaving) > 0 {
-		st.holders = v.Holders(s)
+		verdict.holders = v.Holders(s)
 	}
 	if planned := s.Member(s.Leader); planned != nil && planned != leader && v.Status(planned.Node).present() && v.NodeVerdict(planned.Node).Fit(ToLead) {
 		switch report := v.Report(s, planned); {
 		case report.GetState() == pb.ReplicaReport_RUNNING && leader != nil:
-			st.Lead = planned
+			verdict.Lead = planned
 		case report.GetState() == pb.ReplicaReport_RUNNING, report.GetState() == pb.ReplicaReport_RECOVERING, report == nil && !v.DiskGone(planned):
-			st.Due = planned
+			verdict.Due = planned
 		}
 	}
-	set.add(IsHandingOver, st.Lead != leader)
+	set.add(IsHandingOver, verdict.Lead != leader)
 	set.add(IsUnsettled, !s.Settled && serves)
 	set.add(IsUnannounced, leading.GetUnpublished())
 	set.add(IsInOneZone, set.has(IsDoubledUp) && v.inOneZone(s.Replicas))
@@ -103,39 +104,52 @@ func (v *View) classify(s *pb.Shard) Standing {
 	set.add(IsMergeDue, set.has(IsSmall) && !s.KeepSmall)
 	set.add(IsSplitDue, serves && splitDue(s, leading, stored))
 	set.add(HasOtherEnd, v.OtherEnd(s) != nil)
-	return st
+	return verdict
 }
 
 func buries(f *pb.Fence) bool { return f.Version == pb.Tombstone }
 
 // addTrouble adds the conditions of a sealed shard that is unhealthy, or has a member that lags.
-func (v *View) addTrouble(set *conditions, s *pb.Shard, serves bool) {
-	lost := v.Lost(s)
+func (v *View) addTrouble(set *conditions, s *pb.Shard, a Availability) {
+	lost, serves, unavailable := v.Lost(s), a.Serves(), a.Unavailable()
 	set.add(IsLost, lost)
-	set.add(AwaitsCatchUp, (!serves || v.Lags(s)) && v.awaitsCatchUp(s))
+	if !serves || set.has(HasLaggingMember) {
+		// A new leader does not report as one until it has committed an entry.
+		set.add(AwaitsCatchUp, countMembers(s, v.Runs) > catalog.Copies/2 && (unavailable || countMembers(s, v.CaughtUp) <= catalog.Copies/2))
+	}
 	set.add(HasStuckCopy, len(v.StuckCopies(s)) > 0)
 	if !s.Published {
 		return
 	}
-	unavailable, damaged := v.Unavailable(s), v.AllUnreadable(s)
-	set.add(IsUnhealthy, !v.Healthy(s))
+	damaged := v.AllUnreadable(s)
+	set.add(IsUnhealthy, !a.Healthy())
 	set.add(IsUnheard, set.has(IsUnhealthy) && !v.Heard(s))
 	set.add(IsStopped, unavailable && !lost)
 	set.add(IsUnreadable, unavailable || damaged)
 	set.add(HasOneCopy, lost && (v.LastCopy(s) != nil || v.Reloading(s) || v.KeptCopy(s) != "" || v.Parts(s) != nil))
 	set.add(HasNoWholeCopy, lost && !set.has(HasOneCopy) || damaged && !v.keepsOldCopy(s))
 	set.add(IsShortOfCopy, serves && !damaged && (v.soundCopies(s) < catalog.Copies && !v.endsMove(s) || len(v.absentVoters(s)) > 0))
-	if unavailable {
+	if a == Down {
 		waiter, _ := v.AwaitedAbsentNode(s)
-		set.add(AwaitsAbsentNode, waiter != "" && v.Down(s))
+		set.add(AwaitsAbsentNode, waiter != "")
 	}
+}
+
+// countMembers counts the members of s that pass a test.
+func countMembers(s *pb.Shard, test func(*pb.Shard, *pb.Replica) bool) (count int) {
+	for _, r := range s.Members() {
+		if test(s, r) {
+			count++
+		}
+	}
+	return count
 }
 
 // soundCopies counts the members that are Sound and CaughtUp.
 func (v *View) soundCopies(s *pb.Shard) (count int) {
 	_, leading := v.Leader(s)
 	for _, r := range s.Members() {
-		if v.Sound(s, r) && !slices.Contains(leading.GetLagging(), r.Node) {
+		if v.Sound(s, r) && !lags(leading, r) {
 			count++
 		}
 	}

@@ -1,21 +1,14 @@
 package health
 
 import (
-	"bytes"
 	"fmt"
 	"maps"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/longshore-db/longshore/internal/base/units"
-	"github.com/longshore-db/longshore/internal/coordinator/catalog"
 	"github.com/longshore-db/longshore/internal/pb"
 )
-
-// electionTime is how long a shard may go without a leader before it counts as unavailable. It
-// covers a handover, and reports that are still on their way.
-const electionTime = 3 * time.Second
 
 // Unreadable reports whether a replica has found damage in its data. Such a replica still votes.
 func (v *View) Unreadable(s *pb.Shard, r *pb.Replica) bool {
@@ -30,7 +23,12 @@ func (v *View) Sound(s *pb.Shard, r *pb.Replica) bool {
 // CaughtUp reports whether a replica runs, and its leader does not say that it is too far behind to help a commit.
 func (v *View) CaughtUp(s *pb.Shard, r *pb.Replica) bool {
 	_, leading := v.Leader(s)
-	return v.Runs(s, r) && !slices.Contains(leading.GetLagging(), r.Node)
+	return v.Runs(s, r) && !lags(leading, r)
+}
+
+// lags reports whether a leader's report, which may be nil, says that a member is too far behind to help a commit.
+func lags(leading *pb.ReplicaReport, r *pb.Replica) bool {
+	return slices.Contains(leading.GetLagging(), r.Node)
 }
 
 // RepairLimitFor returns the operator's limit on what a node receives in snapshots. There is none while one of its shards
@@ -46,25 +44,11 @@ func (v *View) RepairLimitFor(node string) int64 {
 		ids = slices.Values(v.index.next(AwaitsCatchUp, 0, count))
 	}
 	for id := range ids {
-		if _, holds := held[id]; holds && v.Standing(v.Shard(id)).Has(AwaitsCatchUp) {
+		if _, holds := held[id]; holds && v.ShardVerdict(v.Shard(id)).Has(AwaitsCatchUp) {
 			return 0
 		}
 	}
 	return v.RepairLimit()
-}
-
-func (v *View) awaitsCatchUp(s *pb.Shard) bool {
-	running, caughtUp := 0, 0
-	for _, r := range s.Members() {
-		if v.Runs(s, r) {
-			running++
-		}
-		if v.CaughtUp(s, r) {
-			caughtUp++
-		}
-	}
-	// A new leader does not report as one until it has committed an entry.
-	return running > catalog.Copies/2 && (caughtUp <= catalog.Copies/2 || v.Unavailable(s))
 }
 
 // Lags reports whether a shard's leader says that some member is too far behind to help a commit.
@@ -72,9 +56,6 @@ func (v *View) Lags(s *pb.Shard) bool {
 	_, leading := v.Leader(s)
 	return len(leading.GetLagging()) > 0
 }
-
-// whole reports whether a shard is Healthy, and no member lags. One that lags must not keep the shard from moving.
-func (v *View) whole(s *pb.Shard) bool { return v.Healthy(s) && !v.Lags(s) }
 
 // AllUnreadable reports whether every copy of a shard that is left has damage, so that none can fill a new one.
 func (v *View) AllUnreadable(s *pb.Shard) bool { return v.UnreadableWithout(s, "") }
@@ -123,7 +104,7 @@ func (v *View) ledAlone(s *pb.Shard) bool {
 	}
 	other := func(r *pb.Replica) bool {
 		joining := r.GetJoiner() && !r.Abandoned && !v.Unrecoverable(s, r) && v.Report(s, r).GetState() == pb.ReplicaReport_JOINING
-		return r != leader && (!joining || slices.Contains(report.Lagging, r.Node))
+		return r != leader && (!joining || lags(report, r))
 	}
 	if len(report.Voters) < 2 { // it names them only while members change
 		return len(s.Leaving) == 0 && !slices.ContainsFunc(s.Replicas, other)
@@ -233,23 +214,6 @@ func (v *View) partialCopy(s *pb.Shard) (best *pb.Replica, lacked []string) {
 		}
 	}
 	return best, lacked
-}
-
-// Unavailable reports whether a sealed shard cannot be read: it is Down, or has been without a
-// leader for longer than an election takes, for whatever reason.
-func (v *View) Unavailable(s *pb.Shard) bool {
-	since := v.unservedSince(s.Id)
-	return v.Down(s) || !since.IsZero() && v.Now.Sub(since) > electionTime && !v.Serves(s) && !v.ServedByLeft(s)
-}
-
-// ServedByLeft reports whether the shard that s is being merged into already serves its keys. The replicas of s have then stopped.
-func (v *View) ServedByLeft(s *pb.Shard) bool {
-	if !v.Absorbing(s) {
-		return false
-	}
-	left := v.Shard(s.Freeze.Left)
-	_, report := v.Leader(left)
-	return v.Serves(left) && bytes.Equal(report.GetEnd(), left.Absorb.End)
 }
 
 // StoredBytes returns the bytes of a node's replicas, without what a restore has yet to load.

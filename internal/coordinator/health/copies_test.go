@@ -27,16 +27,16 @@ func TestAShardThatStaysWithoutALeaderIsUnavailable(t *testing.T) {
 		v.plantReport(s, r, pb.ReplicaReport_RUNNING)
 		s.Replicas = append(s.Replicas, r)
 	}
-	v.noteService(s, v.Serves(s))
-	if v.Unavailable(s) {
+	v.noteService(s, v.Availability(s))
+	if v.Availability(s).Unavailable() {
 		t.Error("an election that has just begun counts as an outage")
 	}
 	v.Now = v.Now.Add(2 * electionTime)
-	if !v.Unavailable(s) {
+	if !v.Availability(s).Unavailable() {
 		t.Error("a shard with no leader counts as available")
 	}
 	v.Report(s, s.Replicas[1]).Leading = true
-	if v.Unavailable(s) {
+	if v.Availability(s).Unavailable() {
 		t.Error("a shard with a leader counts as unavailable")
 	}
 }
@@ -59,15 +59,15 @@ func TestAShardIsAvailableWhileTheOneThatAbsorbedItServes(t *testing.T) {
 	leader := v.Report(left, left.Replicas[0])
 	v.index.shards.add(right.Id)
 	leader.Leading = true
-	v.noteService(right, v.Serves(right))
+	v.noteService(right, v.Availability(right))
 	v.Now = v.Now.Add(2 * electionTime)
-	if !v.Unavailable(right) {
+	if !v.Availability(right).Unavailable() {
 		t.Error("a frozen shard with no leader counts as available")
 	}
-	if leader.End = right.End; v.Unavailable(right) {
+	if leader.End = right.End; v.Availability(right).Unavailable() {
 		t.Error("keys that the left shard serves count as unavailable")
 	}
-	if leader.Leading = false; !v.Unavailable(right) {
+	if leader.Leading = false; !v.Availability(right).Unavailable() {
 		t.Error("they count as available although the left shard has no leader")
 	}
 }
@@ -99,7 +99,7 @@ func TestTheEndOfAMoveLeavesNoShardShortOfACopy(t *testing.T) {
 		}
 		s.Replicas, s.Leaving = members[:catalog.Copies], members[catalog.Copies:]
 		var set conditions
-		if v.addTrouble(&set, s, true); set.has(IsShortOfCopy) != c.short {
+		if v.addTrouble(&set, s, Degraded); set.has(IsShortOfCopy) != c.short {
 			t.Errorf("%+v: being short of a copy is %v", c, !c.short)
 		}
 	}

@@ -14,7 +14,7 @@ func (v *View) Heard(s *pb.Shard) bool {
 		return v.Status(r.Node).present() && !v.Status(r.Node).failing() && !v.DiskGone(r) && v.lastReport(s, r) == nil
 	}
 	if leader, _ := v.Leader(s); leader == nil {
-		return v.Unavailable(s) && !slices.ContainsFunc(s.Replicas, silent)
+		return v.Availability(s).Unavailable() && !slices.ContainsFunc(s.Replicas, silent)
 	}
 	return !slices.ContainsFunc(s.Replicas, silent)
 }

@@ -13,9 +13,6 @@ func (v *View) LoadOrder(s *pb.Shard, r *pb.Replica) pb.LoadOrder {
 	return s.LoadOrderOf(r, r.Late && v.lastReport(s, r).GetOnePass())
 }
 
-// Full reports whether a shard is Healthy, and all its members have the data.
-func (v *View) Full(s *pb.Shard) bool { return v.Healthy(s) && !s.HasLate() }
-
 // LacksData reports whether a sealed shard cannot serve until a late replica has loaded, or a node returns.
 // A copy on a full disk may be too far behind to lead, so it counts only while the shard has a leader.
 func (v *View) LacksData(s *pb.Shard) bool {

@@ -1,8 +1,6 @@
 package health
 
 import (
-	"slices"
-
 	"github.com/longshore-db/longshore/internal/pb"
 )
 
@@ -42,7 +40,7 @@ func (v *View) bestOfOldGroup(s *pb.Shard) (best *pb.Replica) {
 		return nil
 	}
 	for _, r := range append([]*pb.Replica{leader}, s.Members()...) {
-		if !v.Runs(s, r) || r.Abandoned || r.Late || !v.covers(s, v.Report(s, r)) || slices.Contains(leading.Lagging, r.Node) {
+		if !v.Runs(s, r) || r.Abandoned || r.Late || !v.covers(s, v.Report(s, r)) || lags(leading, r) {
 			continue
 		}
 		if best == nil || compareParts(v.keptIn(r.Disk, s.Span()), v.keptIn(best.Disk, s.Span())) > 0 {

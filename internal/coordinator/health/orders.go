@@ -81,7 +81,7 @@ func (v *View) retrackOrders(shard uint64) {
 // ordersOf returns what the replicas of s, which may be nil, owe.
 func (v *View) ordersOf(s *pb.Shard) (orders []order) {
 	owes := v.owedWhileLoading
-	if s.GetState() == pb.Shard_SEALED && v.Serves(s) && !v.Absorbing(s) {
+	if s.GetState() == pb.Shard_SEALED && v.serves(s) && !v.Absorbing(s) {
 		owes = v.owedWhileServing
 	} else if s.GetState() != pb.Shard_LOADING {
 		return nil
@@ -112,7 +112,7 @@ func (v *View) owedWhileServing(s *pb.Shard, r *pb.Replica) (kind orderKind, byt
 	case v.copyWasGivenUp(s):
 		// Either end can hold a copy up. The first receiver has been blamed, so the sender answers for the second.
 		return orderCommit, s.StoredBytes * parallelOrders, r == leader && v.RepairLimit() == 0
-	case v.Unfilled(s, r) || r.Late && leading.StuckCopies[r.Node] != "" || report.GetState() == pb.ReplicaReport_JOINING || slices.Contains(leading.Lagging, r.Node):
+	case v.Unfilled(s, r) || r.Late && leading.StuckCopies[r.Node] != "" || report.GetState() == pb.ReplicaReport_JOINING || lags(leading, r):
 		if _, stuck := leading.StuckCopies[r.Node]; !stuck {
 			bytes = s.StoredBytes
 		}

@@ -32,32 +32,6 @@ func (v *View) Leader(s *pb.Shard) (leader *pb.Replica, report *pb.ReplicaReport
 	return leader, report
 }
 
-// Healthy reports whether a shard has a leader, all its replicas running and readable, and no order or stuck copy pending.
-func (v *View) Healthy(s *pb.Shard) bool {
-	if s.State != pb.Shard_SEALED || !s.Settled {
-		return false
-	}
-	led := false
-	for _, r := range s.Replicas {
-		report := v.Report(s, r)
-		if report.GetState() != pb.ReplicaReport_RUNNING || r.Abandoned || report.Unreadable != "" || len(report.StuckCopies) > 0 || v.leftOut(s, r) {
-			return false
-		}
-		led = led || report.Leading
-	}
-	return led
-}
-
-// leftOut reports whether a failing node's replica runs, but has never heard from the shard's leader.
-// The node may be cut off from the others, which takes longer to establish than that it is failing.
-func (v *View) leftOut(s *pb.Shard, r *pb.Replica) bool {
-	if !v.Status(r.Node).failing() {
-		return false
-	}
-	_, leading := v.Leader(s)
-	return v.Report(s, r).GetTerm() < leading.GetTerm()
-}
-
 // Voters counts the members of a shard that could ever vote again, leaving out one node if it is named.
 func (v *View) Voters(s *pb.Shard, without string) (count int) {
 	for _, r := range s.Members() {
@@ -166,32 +140,13 @@ func (v *View) lackedTables(s *pb.Shard, report *pb.ReplicaReport) (names []stri
 	return slices.Compact(names)
 }
 
-// Serves reports whether a sealed shard can answer clients, as far as is known.
-func (v *View) Serves(s *pb.Shard) bool {
-	leader, report := v.Leader(s)
-	return leader != nil && missedSplitNote(s, report) == "" && v.enoughRun(s)
-}
-
-// MayServe reports whether a sealed shard serves, or only lacks a leader.
-func (v *View) MayServe(s *pb.Shard) bool {
-	_, report := v.Leader(s)
-	return missedSplitNote(s, report) == "" && v.enoughRun(s)
-}
-
-func (v *View) enoughRun(s *pb.Shard) bool {
-	running := 0
-	for _, r := range s.Members() {
-		if v.Runs(s, r) {
-			running++
-		}
+// missedSplitNote explains a recovered shard whose last copy has other bounds than its record, or returns "".
+func (v *View) missedSplitNote(s *pb.Shard) string {
+	if s.Survivor == nil {
+		return ""
 	}
-	return v.decides(s, running)
-}
-
-// missedSplitNote explains a recovered shard whose last copy has other bounds than its record, or returns "". report is its leader's, or nil.
-func missedSplitNote(s *pb.Shard, report *pb.ReplicaReport) string {
-	end := report.GetEnd()
-	if s.Survivor != nil && (!s.Reshaping() && end != nil || !s.Merging() && bytes.Compare(end, s.End) > 0) {
+	_, report := v.Leader(s)
+	if end := report.GetEnd(); !s.Reshaping() && end != nil || !s.Merging() && bytes.Compare(end, s.End) > 0 {
 		return "its last copy has missed a split, and waits for the shards that came of it to serve or be recovered"
 	}
 	return ""
@@ -227,20 +182,6 @@ func (v *View) StuckCopies(s *pb.Shard) (notes []string) {
 		}
 	}
 	return notes
-}
-
-// Down reports whether a sealed shard cannot serve until a node returns. An
-// election, or a report that is still on its way, does not count.
-func (v *View) Down(s *pb.Shard) bool {
-	able := 0
-	for _, r := range s.Members() {
-		report := v.Report(s, r)
-		waits := slices.ContainsFunc(report.GetWaitingFor(), func(node string) bool { return v.Status(node) != nil && v.Away(node) > 0 })
-		if v.Away(r.Node) <= 0 && !v.Unrecoverable(s, r) && !waits && report.GetState() != pb.ReplicaReport_JOINING {
-			able++
-		}
-	}
-	return s.State == pb.Shard_SEALED && (!v.decides(s, able) || v.LacksData(s) && !v.Serves(s))
 }
 
 // Holders returns a shard's replicas as they stand: until its replacement has

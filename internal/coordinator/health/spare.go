@@ -17,7 +17,7 @@ func (v *View) Spare(held *pb.HeldKeys) *pb.SpareKeys {
 		answer.RecoveredGen = max(answer.RecoveredGen, s.GetRecoveredGen())
 		if !s.Published && held.Unpublished { // no client has used it, and it is loaded again
 			spare.Add(span.Intersect(s.Span()))
-		} else if served, ok := v.served(s); ok && s.Published {
+		} else if served, ok := v.served(s, v.Availability(s)); ok && s.Published {
 			spare.Add(span.Intersect(served))
 		}
 	}
@@ -33,13 +33,13 @@ func (v *View) Spare(held *pb.HeldKeys) *pb.SpareKeys {
 }
 
 // served returns the keys of a shard that its leader serves from a sound copy. One that has missed a merge has fewer than its record.
-func (v *View) served(s *pb.Shard) (_ keys.Span, ok bool) {
+func (v *View) served(s *pb.Shard, a Availability) (_ keys.Span, ok bool) {
 	span := s.Span()
 	leader, report := v.Leader(s)
 	if end := report.GetEnd(); end != nil {
 		span = span.Intersect(keys.Span{Start: s.Start, End: end})
 	}
-	return span, v.Serves(s) && v.Sound(s, leader)
+	return span, a.Serves() && v.Sound(s, leader)
 }
 
 // AllServed reports whether all the keys of every published shard are served from a sound copy. The shards must be classified.

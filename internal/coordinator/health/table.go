@@ -15,7 +15,7 @@ const pageShards = 64
 
 // tracked is what the view knows of one shard.
 type tracked struct {
-	Standing
+	ShardVerdict
 	reports  []heldReport // at most one for each node
 	owed     []order      // see trackOrders
 	unserved time.Time    // since when it has been sealed, and had no leader with a majority; or zero

@@ -93,7 +93,7 @@ func (v *View) troubles(s *pb.Shard) []Wait {
 		return []Wait{{Reason: AwaitsRecovery, Words: v.lostNote(s)}}
 	}
 	_, leading := v.Leader(s)
-	waits := []Wait{{Reason: AwaitsOtherHalves, Words: missedSplitNote(s, leading)}, {Reason: AwaitsWitnesses, Words: v.witnessNote(s)}}
+	waits := []Wait{{Reason: AwaitsOtherHalves, Words: v.missedSplitNote(s)}, {Reason: AwaitsWitnesses, Words: v.witnessNote(s)}}
 	var awaited []string
 	for _, r := range s.Members() {
 		if w := v.memberTrouble(s, r, leading); w.Reason == AwaitsWitnesses {
@@ -146,7 +146,7 @@ func (v *View) memberTrouble(s *pb.Shard, r *pb.Replica, leading *pb.ReplicaRepo
 		return waitOn(AwaitsCopy, r.Node, "copying to %s")
 	case report.GetState() == pb.ReplicaReport_RECOVERING:
 		return Wait{Reason: AwaitsWitnesses, Node: r.Node}
-	case slices.Contains(leading.GetLagging(), r.Node):
+	case lags(leading, r):
 		return waitOn(AwaitsLog, r.Node, "%s is catching up")
 	case r.Late && s.State == pb.Shard_SEALED:
 		return waitOn(AwaitsLateLoad, r.Node, "%s has yet to load its copy: %s", report.GetNote())
@@ -199,9 +199,9 @@ func (v *View) stillLoading(s *pb.Shard) *pb.Replica {
 }
 
 // heldBack reports whether a shard keeps its tables hidden although its first pass has been loaded.
-func (v *View) heldBack(s *pb.Shard) bool {
+func (v *View) heldBack(s *pb.Shard, a Availability) bool {
 	if s.State == pb.Shard_LOADING {
 		return v.stillLoading(s) == nil
 	}
-	return s.State == pb.Shard_SEALED && !s.Published && (!v.Healthy(s) || v.CopiesShareZone(s))
+	return s.State == pb.Shard_SEALED && !s.Published && (!a.Healthy() || v.CopiesShareZone(s))
 }

@@ -50,7 +50,7 @@ func (v *View) decides(s *pb.Shard, members int) bool {
 // witnessNote says which witnesses a shard waits for, or is "".
 func (v *View) witnessNote(s *pb.Shard) string {
 	r := v.unwitnessed(s)
-	if r == nil || !v.Down(s) {
+	if r == nil || v.Availability(s) != Down {
 		return ""
 	}
 	return fmt.Sprintf("%s waits for its witnesses %s (for one that will never return, run `longshore recover --gone NAME`)",

@@ -60,7 +60,7 @@ func (p *Progress) Excuse(id string) { delete(p.jobs, id) }
 func copying(v *health.View) bool {
 	for _, n := range v.Usable() {
 		for id := range v.Holding(n.Name).Moving {
-			if s := v.Shard(id); v.Unfilled(s, s.ReplicaOn(n.Name, n.Disk)) && v.Serves(s) {
+			if s := v.Shard(id); v.Unfilled(s, s.ReplicaOn(n.Name, n.Disk)) && v.Availability(s).Serves() {
 				return true
 			}
 		}

@@ -29,7 +29,7 @@ func Step(v *health.View, shards []*pb.Shard) (commands []*pb.Command) {
 			if seal := command.GetSeal(); seal != nil && !counted[s.Job] {
 				seal.Traffic, counted[s.Job] = proto.CloneOf(v.Flow(s.Job).Traffic), true
 			}
-		case s.State == pb.Shard_SEALED && !s.Published && v.Healthy(s) && !tried[s.UnitID()]:
+		case !s.Published && v.Availability(s).Healthy() && !tried[s.UnitID()]:
 			tried[s.UnitID()] = true
 			command = publish(v, s)
 		}
@@ -88,7 +88,7 @@ func publish(v *health.View, s *pb.Shard) *pb.Command {
 		return nil
 	}
 	unit := v.Unit(s)
-	if slices.ContainsFunc(unit, func(s *pb.Shard) bool { return !v.Healthy(s) || v.CopiesShareZone(s) }) {
+	if slices.ContainsFunc(unit, func(s *pb.Shard) bool { return !v.Availability(s).Healthy() || v.CopiesShareZone(s) }) {
 		return nil
 	}
 	publish := &pb.Publish{ReportLater: true}

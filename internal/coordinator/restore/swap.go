@@ -88,7 +88,7 @@ func (w *swapping) begin(u *pb.Unreported) []uint64 {
 // notServing returns a shard in span that does not serve, or nil.
 func notServing(v *health.View, span keys.Span) *pb.Shard {
 	for s := range v.ShardsIn(span) {
-		if !v.Serves(s) {
+		if !v.Availability(s).Serves() {
 			return s
 		}
 	}
@@ -111,7 +111,7 @@ func canFence(v *health.View, s *pb.Shard) bool {
 	if s.Lost {
 		return v.Waived(s)
 	}
-	return len(s.Fences) == 0 && !s.Reshaping() && v.Serves(s) && !v.LacksRoomForOrders(s)
+	return len(s.Fences) == 0 && !s.Reshaping() && v.Availability(s).Serves() && !v.LacksRoomForOrders(s)
 }
 
 // swapObstacle says what keeps a group of a unit from being swapped in, or is empty.

@@ -10,10 +10,10 @@ import (
 	"github.com/longshore-db/longshore/internal/pb"
 )
 
-// This file keeps how each shard stands, so that the leader's work follows what has changed and not what exists.
+// This file keeps a verdict on each shard, so that the leader's work follows what has changed and not what exists.
 //
 // Whatever changes a shard's record, its reports or one of its nodes calls Touch, which only queues it. Classify then
-// works out its Standing, and updates the set for each Condition and the Share of each node. Readers use those sets and
+// works out its ShardVerdict, and updates the set for each Condition and the Share of each node. Readers use those sets and
 // sums. They lag by the queue, so a decision that must be exact calls ClassifyAll first.
 //
 // A shard that does not serve also depends on time, and on other shards, tables and nodes. review queues those again.
@@ -25,26 +25,28 @@ const (
 	reviewShards = 256
 )
 
-// Standing is a shard as it was when last classified. Its sizes and leaders are set only if it is published.
-type Standing struct {
+// A ShardVerdict is a shard's availability and conditions when it was last classified. Its sizes and leaders are set only if it is published.
+type ShardVerdict struct {
 	*pb.Shard
+	Availability Availability
+	conditions   conditions
+
 	Stored int64
 	// Leader is the replica that leads, or nil. Lead is the one that soon will: the planned one if that can take over, or else Leader.
 	Leader, Lead *pb.Replica
 	// Due is the planned leader if its node is back but it has yet to start or the shard has yet to elect, or else nil.
 	Due *pb.Replica
 
-	holders    []*pb.Replica
-	conditions conditions
+	holders []*pb.Replica
 }
 
 // Has reports whether the shard is in a condition.
-func (st Standing) Has(c Condition) bool { return st.conditions.has(c) }
+func (verdict ShardVerdict) Has(c Condition) bool { return verdict.conditions.has(c) }
 
-// sharesLike reports whether two standings of a shard have the same part in every Tally.
-func (st Standing) sharesLike(o Standing) bool {
-	return st.Shard == o.Shard && st.Stored == o.Stored && st.conditions == o.conditions &&
-		st.Leader == o.Leader && st.Lead == o.Lead && st.Due == o.Due && slices.Equal(st.holders, o.holders)
+// sharesLike reports whether two verdicts of a shard have the same part in every Tally.
+func (verdict ShardVerdict) sharesLike(o ShardVerdict) bool {
+	return verdict.Shard == o.Shard && verdict.Stored == o.Stored && verdict.conditions == o.conditions &&
+		verdict.Leader == o.Leader && verdict.Lead == o.Lead && verdict.Due == o.Due && slices.Equal(verdict.holders, o.holders)
 }
 
 // Share is a node's part of some published shards.
@@ -88,15 +90,15 @@ func (t *Tally) Share(node string) *Share {
 }
 
 // Remove takes away a shard that t counts, as it stands now.
-func (t *Tally) Remove(st Standing) { t.addShard(st, -1) }
+func (t *Tally) Remove(verdict ShardVerdict) { t.addShard(verdict, -1) }
 
 // addShard adds a shard, or with sign -1 takes it away.
-func (t *Tally) addShard(st Standing, sign int) {
+func (t *Tally) addShard(verdict ShardVerdict, sign int) {
 	t.Shards += sign
-	if st.Has(IsSmall) {
+	if verdict.Has(IsSmall) {
 		t.Small += sign
 	}
-	if st.Has(IsDoubledUp) {
+	if verdict.Has(IsDoubledUp) {
 		t.DoubledUp += sign
 	}
 	one := func(holds bool) int {
@@ -105,11 +107,11 @@ func (t *Tally) addShard(st Standing, sign int) {
 		}
 		return 0
 	}
-	for i, r := range st.Members() {
-		stays := one(i < len(st.Replicas))
+	for i, r := range verdict.Members() {
+		stays := one(i < len(verdict.Replicas))
 		t.Share(r.Node).add(Share{
-			Replicas: stays, Healthy: stays * one(!st.Has(IsUnhealthy)), Bytes: int64(stays) * st.Stored, Holding: one(slices.Contains(st.holders, r)),
-			Leads: one(r == st.Lead), Leading: one(r == st.Leader), Due: one(r == st.Due),
+			Replicas: stays, Healthy: stays * one(!verdict.Has(IsUnhealthy)), Bytes: int64(stays) * verdict.Stored, Holding: one(slices.Contains(verdict.holders, r)),
+			Leads: one(r == verdict.Lead), Leading: one(r == verdict.Leader), Due: one(r == verdict.Due),
 		}, sign)
 	}
 }
@@ -123,7 +125,7 @@ func (t *Tally) add(other *Tally, sign int) {
 	}
 }
 
-// index holds the standings of all shards.
+// index holds the verdicts of all shards.
 type index struct {
 	shards shardTable
 
@@ -149,10 +151,10 @@ func newIndex() index {
 	return x
 }
 
-// put replaces a shard's standing. The zero Standing is that of a shard that is new or deleted.
-func (x *index) put(id uint64, t *tracked, now Standing) {
-	was := t.Standing
-	t.Standing = now
+// put replaces a shard's verdict. The zero ShardVerdict is that of a shard that is new or deleted.
+func (x *index) put(id uint64, t *tracked, now ShardVerdict) {
+	was := t.ShardVerdict
+	t.ShardVerdict = now
 	for c := range conditionCount {
 		if now.Has(c) && !was.Has(c) {
 			x.in[c].ReplaceOrInsert(id)
@@ -166,23 +168,23 @@ func (x *index) put(id uint64, t *tracked, now Standing) {
 	}
 }
 
-func (x *index) tally(st Standing, sign int) {
-	if !st.GetPublished() {
+func (x *index) tally(verdict ShardVerdict, sign int) {
+	if !verdict.GetPublished() {
 		return
 	}
-	job := x.byJob[st.Job]
+	job := x.byJob[verdict.Job]
 	if job == nil {
 		job = newTally()
-		x.byJob[st.Job] = job
+		x.byJob[verdict.Job] = job
 	}
-	x.total.addShard(st, sign)
-	if job.addShard(st, sign); job.Shards == 0 {
-		delete(x.byJob, st.Job)
+	x.total.addShard(verdict, sign)
+	if job.addShard(verdict, sign); job.Shards == 0 {
+		delete(x.byJob, verdict.Job)
 	}
 }
 
 func (x *index) delete(id uint64) {
-	x.put(id, x.shards.get(id), Standing{})
+	x.put(id, x.shards.get(id), ShardVerdict{})
 	x.shards.delete(id)
 }
 
@@ -208,7 +210,7 @@ func (v *View) Touched(limit int) (shards []*pb.Shard, more bool) {
 	return shards, more
 }
 
-// Classify brings up to limit standings up to date, and reports whether more remain.
+// Classify brings up to limit verdicts up to date, and reports whether more remain.
 func (v *View) Classify(limit int) (more bool) {
 	x := &v.index
 	for _, id := range x.shards.take(unclassified, limit) {
@@ -220,14 +222,14 @@ func (v *View) Classify(limit int) (more bool) {
 	return x.shards.waiting(unclassified)
 }
 
-// ClassifyAll brings every standing up to date. It calls yield between pieces, and the view may change during that call.
+// ClassifyAll brings every verdict up to date. It calls yield between pieces, and the view may change during that call.
 func (v *View) ClassifyAll(yield func()) {
 	for v.Classify(PieceShards) {
 		yield()
 	}
 }
 
-// Refresh does one piece of the work that keeps standings up to date, for a reader that cannot wait for
+// Refresh does one piece of the work that keeps verdicts up to date, for a reader that cannot wait for
 // the leader's next turn. That is all of it, unless thousands of shards have just changed.
 func (v *View) Refresh() {
 	v.review()
@@ -255,8 +257,8 @@ func (v *View) review() {
 }
 
 // noteService keeps since when a sealed shard has not served.
-func (v *View) noteService(s *pb.Shard, serves bool) {
-	if t := v.index.shards.get(s.Id); serves {
+func (v *View) noteService(s *pb.Shard, a Availability) {
+	if t := v.index.shards.get(s.Id); a == Unsealed || a.Serves() {
 		t.unserved = time.Time{}
 	} else if t.unserved.IsZero() {
 		t.unserved = v.Now
@@ -306,19 +308,19 @@ func (v *View) LostShards() []*pb.Shard {
 	v.ClassifyAll(func() {})
 	shards := slices.Collect(v.In(IsLost))
 	for s := range v.In(IsNotServing) { // one may have been lost with the shard that it came from, and not be reviewed yet
-		if !v.Standing(s).Has(IsLost) {
+		if !v.ShardVerdict(s).Has(IsLost) {
 			shards = append(shards, s)
 		}
 	}
 	return slices.DeleteFunc(shards, func(s *pb.Shard) bool { return !v.Lost(s) })
 }
 
-// Standing returns how a shard stood when it was last classified. Its Shard is nil if it never was, or s is nil.
-func (v *View) Standing(s *pb.Shard) Standing {
+// ShardVerdict returns the verdict from when a shard was last classified. Its Shard is nil if it never was, or s is nil.
+func (v *View) ShardVerdict(s *pb.Shard) ShardVerdict {
 	if t := v.index.shards.get(s.GetId()); t != nil {
-		return t.Standing
+		return t.ShardVerdict
 	}
-	return Standing{}
+	return ShardVerdict{}
 }
 
 // Tally sums up the published shards, without those of some jobs. It costs time in nodes.
