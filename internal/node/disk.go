@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/longshore-db/longshore/internal/pb"
+	"github.com/longshore-db/longshore/internal/storage/engine"
 	"github.com/longshore-db/longshore/internal/storage/space"
 )
 
@@ -20,11 +21,12 @@ func (n *node) measureDisk(how func() (space.Usage, error)) space.Usage {
 }
 
 func (n *node) diskReport(usage space.Usage) *pb.DiskReport {
-	report := &pb.DiskReport{Total: usage.Total, Used: usage.Used, Unresponsive: n.engine.Unresponsive(), SyncDelayMs: n.engine.SyncDelay().Milliseconds()}
+	state := n.engine.State()
+	report := &pb.DiskReport{Total: usage.Total, Used: usage.Used, Unresponsive: state.Silent(), SyncDelayMs: n.engine.SyncDelay().Milliseconds()}
 	switch {
-	case n.engine.Frozen():
+	case state == engine.DiskFrozen:
 		report.State = pb.DiskReport_FROZEN
-	case n.engine.ReadOnly():
+	case state == engine.DiskReadOnly:
 		report.State = pb.DiskReport_READ_ONLY
 	case usage.Above(space.Writes):
 		report.State = pb.DiskReport_FULL
@@ -53,5 +55,5 @@ func (n *node) full() bool { return n.usage().Above(space.Writes) }
 func (n *node) takesNoWrites() bool {
 	const timeToElect = 10 * time.Second
 	lacked := n.lackedRoom.Load()
-	return n.engine.Frozen() || n.engine.ReadOnly() || lacked != nil && time.Since(*lacked) < timeToElect
+	return n.engine.State().Failed() || lacked != nil && time.Since(*lacked) < timeToElect
 }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"github.com/longshore-db/longshore/internal/base/parallel"
+	"github.com/longshore-db/longshore/internal/storage/engine"
 	"github.com/longshore-db/longshore/internal/storage/space"
 )
 
@@ -22,11 +23,9 @@ func (q *Quorum) usage() space.Usage {
 // diskTrouble completes "its disk is ...", or returns "" if nothing is wrong. The limits are those
 // at which a node's disk needs an operator.
 func (q *Quorum) diskTrouble() string {
-	switch usage := q.usage(); {
-	case q.disk.Frozen():
-		return "frozen"
-	case q.disk.ReadOnly():
-		return "read-only"
+	switch usage, state := q.usage(), q.disk.State(); {
+	case state.Failed():
+		return state.String()
 	case usage.Above(space.Shed):
 		return fmt.Sprintf("%d%% full", usage.Percent())
 	case q.host.WritesStuck():
@@ -38,13 +37,15 @@ func (q *Quorum) diskTrouble() string {
 
 // refusesFiles implements replication.Config.Full. It makes a leader with a full or read-only disk hand over, if the
 // other two are healthy.
-func (q *Quorum) refusesFiles() bool { return q.disk.ReadOnly() || q.usage().Above(space.Writes) }
+func (q *Quorum) refusesFiles() bool {
+	return q.disk.State() == engine.DiskReadOnly || q.usage().Above(space.Writes)
+}
 
 // testUnresponsiveDisk has the replication host write to the log whenever the disk seems to hang.
 // The host gives up leading if that write hangs too, and tolerates a disk that is only slow.
 func (q *Quorum) testUnresponsiveDisk() {
 	for parallel.Sleep(q.ctx, beat) {
-		if q.disk.Unresponsive() {
+		if q.disk.State().Silent() {
 			q.host.TestDisk()
 		}
 	}

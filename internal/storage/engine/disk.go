@@ -87,11 +87,11 @@ type Disk struct {
 	journaled      atomic.Int64 // bytes written to the databases' journals since they were opened
 	memTableMemory int64        // the largest memtable that the memory allows, or 0 where no client writes
 
-	awaited                        atomic.Pointer[volume] // the volume on which the probe is working
-	frozen, readOnly, unresponsive atomic.Bool
-	syncDelay                      atomic.Int64 // a time.Duration
-	logSuspect                     atomic.Bool  // background work on the log database has met an I/O error
-	readFailures                   atomic.Int64 // counts the reads of a database's files that have failed or met damage
+	awaited      atomic.Pointer[volume] // the volume on which the probe is working
+	state        atomic.Int32           // a DiskState
+	syncDelay    atomic.Int64           // a time.Duration
+	logSuspect   atomic.Bool            // background work on the log database has met an I/O error
+	readFailures atomic.Int64           // counts the reads of a database's files that have failed or met damage
 
 	budget budget.Budget
 

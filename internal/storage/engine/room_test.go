@@ -4,12 +4,14 @@ import (
 	"bytes"
 	"errors"
 	"io/fs"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"strings"
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -143,16 +145,45 @@ func TestOnlyASilentDiskIsFrozen(t *testing.T) {
 		}
 	}
 	for range 10 {
-		if pass(frozenTicks - 2); e.Frozen() {
+		if pass(frozenTicks - 2); e.State() == DiskFrozen {
 			t.Fatal("a disk that still finishes writes counts as frozen")
 		}
 		must(pack.WriteAt([]byte{1}, 0))
 	}
-	eventually(t, "the silent disk counts as frozen", func() bool { pass(1); return e.Frozen() })
+	eventually(t, "the silent disk counts as frozen", func() bool { pass(1); return e.State() == DiskFrozen })
 	probed <- nil
-	if <-done; e.Frozen() {
+	if <-done; e.State() != DiskWorking {
 		t.Fatal("the disk answered, and still counts as frozen")
 	}
+}
+
+func TestADiskHasTheWorstOfItsStates(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		d := &Disk{log: slog.New(slog.DiscardHandler)}
+		v := &volume{}
+		d.awaited.Store(v)
+		for _, before := range []DiskState{DiskWorking, DiskReadOnly} {
+			d.setState(before)
+			probed, ticks := make(chan error), make(chan time.Time)
+			go d.awaitProbe(probed, ticks)
+			wantAfter := func(count int, want DiskState) {
+				t.Helper()
+				for range count {
+					ticks <- time.Time{}
+				}
+				if synctest.Wait(); d.State() != want {
+					t.Errorf("a disk that was %v is %v, want %v", before, d.State(), want)
+				}
+			}
+			wantAfter(frozenTicks-1, max(before, DiskUnresponsive))
+			wantAfter(1, DiskFrozen)
+			v.answers.Add(1)
+			wantAfter(1, before)
+			probed <- nil
+			wantAfter(0, DiskWorking)
+		}
+	})
 }
 
 func TestAReadOnlyDiskIsNoticedAndWaitedFor(t *testing.T) {
@@ -172,12 +203,12 @@ func TestAReadOnlyDiskIsNoticedAndWaitedFor(t *testing.T) {
 	readOnly.Store(true)
 	synced := make(chan error)
 	go func() { synced <- e.SyncData() }()
-	if probe(); !e.ReadOnly() {
+	if probe(); e.State() != DiskReadOnly {
 		t.Error("the read-only disk was not noticed")
 	}
 	readOnly.Store(false)
 	check(t, <-synced)
-	if probe(); e.ReadOnly() {
+	if probe(); e.State() != DiskWorking {
 		t.Error("the disk takes writes again, and still counts as read-only")
 	}
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -24,13 +23,42 @@ const (
 	retestDelay = 100 * time.Millisecond
 )
 
-// Frozen reports whether one of the disk's volumes has stopped answering. One that is slow or busy is not
-// frozen for as long as any write or sync on it finishes now and then. It needs Watch.
-func (d *Disk) Frozen() bool { return d.frozen.Load() }
+// A DiskState says whether a disk takes writes. The states are listed from best to worst.
+type DiskState int32
 
-// Unresponsive reports whether a test write is waiting, and no write or sync has finished on its volume for a
-// second. A disk that stays unresponsive becomes frozen. It needs Watch.
-func (d *Disk) Unresponsive() bool { return d.unresponsive.Load() }
+const (
+	// DiskWorking is a disk that finishes writes, however slowly: see SyncDelay.
+	DiskWorking DiskState = iota
+	// DiskUnresponsive is one whose test write is waiting on a volume where no write or sync has finished for a second.
+	DiskUnresponsive
+	// DiskReadOnly is one whose file system refused the last test write as read-only.
+	DiskReadOnly
+	// DiskFrozen is one that has stayed unresponsive for 20 s.
+	DiskFrozen
+)
+
+func (s DiskState) String() string {
+	return [...]string{"working", "unresponsive", "read-only", "frozen"}[s]
+}
+
+// Failed reports whether the disk takes no writes at all. An unresponsive one may only have paused.
+func (s DiskState) Failed() bool { return s > DiskUnresponsive }
+
+// Silent reports whether the disk has stopped answering, briefly or for long.
+func (s DiskState) Silent() bool { return s == DiskUnresponsive || s == DiskFrozen }
+
+// State returns the disk's state. It needs Watch.
+func (d *Disk) State() DiskState { return DiskState(d.state.Load()) }
+
+func (d *Disk) setState(now DiskState) {
+	switch was := DiskState(d.state.Swap(int32(now))); {
+	case now == was:
+	case now.Failed():
+		d.log.Error("the disk is "+now.String(), "dir", d.dir)
+	case was.Failed():
+		d.log.Info("the disk is no longer "+was.String(), "dir", d.dir)
+	}
+}
 
 // SyncDelay returns how long the last test write took, less the time that other writes to its volume explain.
 // It is large for a disk that is slow, and not for one that is busy. It needs Watch.
@@ -38,9 +66,6 @@ func (d *Disk) SyncDelay() time.Duration { return time.Duration(d.syncDelay.Load
 
 // Slow reports whether SyncDelay is more than a sound disk's would be.
 func (d *Disk) Slow() bool { return d.SyncDelay() > 2*retestDelay }
-
-// ReadOnly reports whether the file system refused the last test write as read-only. It needs Watch.
-func (d *Disk) ReadOnly() bool { return d.readOnly.Load() }
 
 // Watch tests the disk with a small write every few seconds, maintains its reserve, and checks the log
 // database when its background work has met a read error. It returns when ctx ends, and must do so before Close.
@@ -71,13 +96,15 @@ func (d *Disk) Watch(ctx context.Context) {
 
 // awaitProbe judges the volume for which the probe waits by that volume's answers alone, since another's say nothing about it.
 func (d *Disk) awaitProbe(probed <-chan error, ticks <-chan time.Time) {
-	v := d.awaited.Load()
+	v, before := d.awaited.Load(), d.State()
 	for seen, quiet := v.answers.Load(), 0; ; {
 		select {
 		case err := <-probed:
-			d.unresponsive.Store(false)
-			d.setFault(&d.frozen, false, "frozen")
-			d.setFault(&d.readOnly, errors.Is(err, syscall.EROFS), "read-only")
+			if errors.Is(err, syscall.EROFS) {
+				d.setState(DiskReadOnly)
+			} else {
+				d.setState(DiskWorking)
+			}
 			return
 		case <-ticks:
 			if now := d.awaited.Load(); now != v || now.answers.Load() != seen {
@@ -85,18 +112,15 @@ func (d *Disk) awaitProbe(probed <-chan error, ticks <-chan time.Time) {
 			} else {
 				quiet++
 			}
-			d.unresponsive.Store(quiet > 0)
-			d.setFault(&d.frozen, quiet >= frozenTicks, "frozen")
+			switch {
+			case quiet >= frozenTicks:
+				d.setState(DiskFrozen)
+			case quiet > 0:
+				d.setState(max(before, DiskUnresponsive))
+			default:
+				d.setState(before)
+			}
 		}
-	}
-}
-
-func (d *Disk) setFault(flag *atomic.Bool, present bool, fault string) {
-	switch was := flag.Swap(present); {
-	case present && !was:
-		d.log.Error("the disk is "+fault, "dir", d.dir)
-	case was && !present:
-		d.log.Info("the disk is no longer "+fault, "dir", d.dir)
 	}
 }
 

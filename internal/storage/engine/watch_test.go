@@ -45,17 +45,17 @@ func TestEachVolumeIsJudgedByItsOwnAnswers(t *testing.T) {
 			}()
 			for range 2 * frozenTicks {
 				check(t, own.Sync())
-				if ticks <- (time.Time{}); e.Frozen() {
+				if ticks <- (time.Time{}); e.State() == DiskFrozen {
 					t.Fatal("a volume that still finishes syncs counts as frozen")
 				}
 			}
 			eventually(t, "the silent volume counts as frozen beside a busy one", func() bool {
 				check(t, other.Sync())
 				ticks <- time.Time{}
-				return e.Frozen() && e.Unresponsive()
+				return e.State() == DiskFrozen
 			})
 			close(disk.thaw)
-			if <-done; e.Frozen() || e.Unresponsive() {
+			if <-done; e.State() != DiskWorking {
 				t.Fatal("the volume answered, and still counts as silent")
 			}
 		})
