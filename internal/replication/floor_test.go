@@ -36,7 +36,7 @@ func TestABrokenReplicaWithTheLongestLogBlocksNoElection(t *testing.T) {
 				g := m.handle
 				g.call(func() {
 					r, a := g.replica, g.replica.peers["a"]
-					answered = r.standing == trusted || a != nil && a.live.Load() && r.recovery != nil && r.recovery.answers["a"] != nil
+					answered = r.trust == trusted || a != nil && a.live.Load() && r.recovery != nil && r.recovery.answers["a"] != nil
 				})
 			}
 			return answered

@@ -91,7 +91,7 @@ func (r *replica) goOnAlone(gen uint64, prepare func(*pebble.Batch)) {
 		r.log.makeSoleMember(gen)
 		r.log.putRecord(b)
 	})
-	r.standing, r.recovery, r.verdict = trusted, nil, verdict{}
+	r.trust, r.recovery, r.verdict = trusted, nil, verdict{}
 	r.askAlarm, r.electAlarm, r.eager = alarm{}, alarm{}, true
 	r.rosterChanged()
 	r.startNode()

@@ -142,7 +142,7 @@ func (r *replica) resumeInstall(staged DurableStaged) error {
 		return err
 	}
 	r.g.noteProgress(hard.commit, r.log.applied)
-	if r.standing == unvouched && isVoter(r.seat(r.id)) {
+	if r.trust == unvouched && isVoter(r.seat(r.id)) {
 		r.beginRecovery()
 	} else if r.node != nil {
 		r.startNode()

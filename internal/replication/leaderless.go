@@ -86,7 +86,7 @@ func (r *replica) setTail(tail *logTail) {
 }
 
 // showsItsLog reports whether the end in the replica's summary covers every entry that a leader may count on it to have.
-func (r *replica) showsItsLog() bool { return r.standing == trusted && isVoter(r.seat(r.id)) }
+func (r *replica) showsItsLog() bool { return r.trust == trusted && isVoter(r.seat(r.id)) }
 
 // cannotElect reports whether stalled disks, its members' or their witnesses', may keep the group from electing a leader. It does not ask whether there
 // is one, since a replica that is stuck in a write goes on naming the last, even after that one's host has restarted.

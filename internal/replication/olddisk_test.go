@@ -201,7 +201,7 @@ func TestAnOldDiskDoesNotUpholdADeposedLeader(t *testing.T) {
 		b.beat()
 		b.greet()
 		g := c.replica("b", 1).handle
-		g.call(func() { answered = g.replica.standing != asking })
+		g.call(func() { answered = g.replica.trust != asking })
 		return answered || !c.process("a").host.sleep(t.Context(), 1)
 	})
 	c.expectNoReadFrom("a")

@@ -72,7 +72,7 @@ var plantedBugs = []plantedBug{
 	{"a follower sleeps through its leader's death", "asleep.go", " && r.live(r.leader)", ""},
 
 	{"a member without data sends snapshots", "log.go", " || l.record.LogOnly {", " {"},
-	{"a member without data never stands", "election.go", "case voter && r.standing == trusted:", "case voter && r.standing == trusted && !r.logOnly():"},
+	{"a member without data never stands", "election.go", "case voter && r.trust == trusted:", "case voter && r.trust == trusted && !r.logOnly():"},
 	{"a checkpoint counts the commands that a member without data skipped", "checkpoint.go", "g.Status().Written()", "g.Status().Applied"},
 	{"a filled member skips its log", "logonly.go", "r.replayFrom(r.log.record.Applied,", "r.replayFrom(r.log.applied,"},
 	{"a member that a snapshot fills skips the later entries", "logonly.go", "r.replayFrom(index, a.header", "r.replayFrom(r.log.applied, a.header"},

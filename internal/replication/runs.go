@@ -175,8 +175,8 @@ func (r *runs) latest(name string) uint64 {
 	return LatestEpoch(r.known[name])
 }
 
-// standing reports whether the latest run of a name is known durably, and whether it fails to account for another.
-func (r *runs) standing(name string) (stored, unaccounted bool) {
+// status reports whether the latest run of a name is known durably, and whether it fails to account for another.
+func (r *runs) status(name string) (stored, unaccounted bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	return !r.unstored[name], len(r.known[name]) > 1
@@ -288,7 +288,7 @@ func (r *runs) storeSoon() {
 // all earlier runs of its own, so the question is put off until that would outlast a crash.
 func (h *Host) answer(from *peer, question *wire.Envelope) {
 	from.mu.Lock()
-	stored, unaccounted := h.runs.standing(from.node)
+	stored, unaccounted := h.runs.status(from.node)
 	from.putOff = from.putOff || !stored
 	from.mu.Unlock()
 	if !stored {

@@ -77,7 +77,7 @@ func (h *Host) note(request *wire.NoteRequest) (reply *wire.NoteReply, err error
 		if request.Stamp == nil {
 			return
 		}
-		if stored, _ := h.runs.standing(request.Disk); !stored {
+		if stored, _ := h.runs.status(request.Disk); !stored {
 			must(h.runs.store())
 		}
 		proven := request.ProvenTo == h.incarnation

@@ -113,34 +113,34 @@ func ImportPart(ctx context.Context, inputs []Input, store Store, part Part, o O
 	if err := checkAbsent(ctx, store); err != nil {
 		return Stored{}, err
 	}
-	standing, err := readReceipt(ctx, store, o.Key, part.Number)
+	onRecord, err := readReceipt(ctx, store, o.Key, part.Number)
 	if err == nil {
-		err = mine.checkSettings(standing)
+		err = mine.checkSettings(onRecord)
 	}
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return Stored{}, err
 	}
 	a := newAttempt(store, o.Key)
 	a.toLearn = "run the part again"
-	r, entries, err := a.store(ctx, inputs, o, standing != nil)
+	r, entries, err := a.store(ctx, inputs, o, onRecord != nil)
 	if err != nil {
 		return Stored{}, err
 	}
 	mine.Attempt, mine.Forms, mine.BadRows, mine.Entries = a.id, r.forms, r.bad.count(), entries
-	if standing, err = a.sendReceipt(ctx, mine); err != nil {
+	if onRecord, err = a.sendReceipt(ctx, mine); err != nil {
 		return Stored{}, a.fail(ctx, err)
 	}
-	stored := Stored{Summary: backup.Summarize(tablesOf(entries)), Inputs: len(inputs), BadRows: mine.BadRows, Repeated: standing.Attempt != a.id}
+	stored := Stored{Summary: backup.Summarize(tablesOf(entries)), Inputs: len(inputs), BadRows: mine.BadRows, Repeated: onRecord.Attempt != a.id}
 	if !stored.Repeated {
 		return stored, nil
 	}
 	if err := a.discard(ctx); err != nil {
 		o.warn(err)
 	}
-	if err := mine.checkSettings(standing); err != nil {
+	if err := mine.checkSettings(onRecord); err != nil {
 		return Stored{}, err
 	}
-	if !slices.EqualFunc(tablesOf(entries), tablesOf(standing.Entries), func(a, b backup.Table) bool { return a.Name == b.Name && a.Totals == b.Totals }) {
+	if !slices.EqualFunc(tablesOf(entries), tablesOf(onRecord.Entries), func(a, b backup.Table) bool { return a.Name == b.Name && a.Totals == b.Totals }) {
 		return Stored{}, fmt.Errorf("part %d has been stored already, with other pairs; %s", part.Number, toRedo(part.Number))
 	}
 	return stored, nil
@@ -155,8 +155,8 @@ func describe(inputs []Input) string {
 	return fmt.Sprintf("%d files with digest %.8x", len(inputs), digest.Sum(nil))
 }
 
-func (r *receipt) checkSettings(standing *receipt) error {
-	if what := standing.Settings.difference(r.Settings); what != "" {
+func (r *receipt) checkSettings(onRecord *receipt) error {
+	if what := onRecord.Settings.difference(r.Settings); what != "" {
 		return fmt.Errorf("part %d has been stored already, and that run and this one differ in %s; %s", r.Number, what, toRedo(r.Number))
 	}
 	return nil

@@ -57,7 +57,7 @@ var plants = []struct {
 	}, nil, []string{"P7"}},
 	{"voting from an old disk", []edit{{
 		"replication/replica.go", "case voter || r.logPromotesEarlierRun():", `case voter:
-		r.standing = trusted
+		r.trust = trusted
 		r.startNode()
 		case r.logPromotesEarlierRun():`,
 	}}, []string{"ambush"}, []string{"P7", "P2", "P3"}},
