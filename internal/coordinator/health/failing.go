@@ -219,7 +219,12 @@ func (a *account) excused(mostAreSound bool) bool {
 }
 
 func (a *account) firstOverdue() int {
-	return slices.IndexFunc(a.queues[:], func(q orderQueue) bool { return q.overdue })
+	for kind := range a.queues {
+		if a.queues[kind].overdue {
+			return kind
+		}
+	}
+	return -1
 }
 
 // markOverdue adds step to a node's waits, and notes which are too long.

@@ -74,10 +74,11 @@ func (v *View) ZonesNeededAsWitnesses(coordinators map[string]Reliance) map[stri
 	processes, zones := map[string]Reliance{}, map[string]bool{}
 	maps.Copy(processes, coordinators)
 	for _, n := range v.Nodes() {
-		if v.NodeVerdict(n.Name).Is(NodeRetired) {
+		verdict := v.verdictOn(n)
+		if verdict.Is(NodeRetired) {
 			continue
 		}
-		if zones[n.Zone] = true; v.Status(n.Name).present() {
+		if zones[n.Zone] = true; !verdict.Is(nodeAway) {
 			processes[n.Name] = v.Status(n.Name).reliance
 		}
 	}

@@ -11,7 +11,6 @@ import (
 	"github.com/longshore-db/longshore/internal/coordinator/catalog"
 	"github.com/longshore-db/longshore/internal/coordinator/health"
 	"github.com/longshore-db/longshore/internal/pb"
-	"github.com/longshore-db/longshore/internal/storage/space"
 )
 
 // DiskNotePrefix begins the note of a coordinator that has trouble with its disk.
@@ -46,19 +45,20 @@ var nodeChecks = []check{{
 	kind:  "node_away",
 	title: "Nodes that are away",
 	next:  "Start them; meanwhile the cluster replaces their replicas. For one that will never return, run `longshore node remove NAME`.",
-	find: eachNode(func(f Facts, name string) (string, bool) {
-		away := f.Away(name)
+	find: nodesIn(health.NodeDisconnected, func(f Facts, name string, verdict health.NodeVerdict) string {
 		refused := slices.Contains(f.Network.Ahead, name) || slices.Contains(f.Keepers.Emptied, name)
-		return "for " + away.Round(time.Second).String(), away > 0 && !f.Status(name).Live && f.Maintenance(name) == 0 && !refused
+		if away := f.Away(name); away > 0 && !verdict.Is(health.NodeMaintained) && !refused {
+			return "for " + away.Round(time.Second).String()
+		}
+		return ""
 	}),
 }, {
 	kind:      "node_maintenance",
 	title:     "Nodes under maintenance",
 	next:      "Their replicas are not replaced while they are away. When one is back, run `longshore node maintain NAME --end`.",
 	automatic: true,
-	find: eachNode(func(f Facts, name string) (string, bool) {
-		left := f.Maintenance(name)
-		return "for another " + left.Round(time.Second).String(), left > 0
+	find: nodesIn(health.NodeMaintained, func(f Facts, name string, _ health.NodeVerdict) string {
+		return "for another " + f.Maintenance(name).Round(time.Second).String()
 	}),
 }, {
 	kind:  "zone_away",
@@ -79,32 +79,28 @@ var nodeChecks = []check{{
 	next:  "Free other space or inodes on those disks, add nodes, or drop tables that you no longer need. Replicas move away where others have room.",
 
 	lacksRoom: true,
-	find: eachNode(func(f Facts, name string) (string, bool) {
-		status := f.Status(name)
-		full := f.NodeVerdict(name).Is(health.NodeDiskFull) || status.Live && status.Disk.Above(space.Shed)
-		return fmt.Sprintf("%d%%", status.Disk.Percent()), full
+	find: nodesIn(health.NodeShortOfRoom|health.NodeDiskFull, func(f Facts, name string, _ health.NodeVerdict) string {
+		return fmt.Sprintf("%d%%", f.Status(name).Disk.Percent())
 	}),
 }, {
 	kind:  "node_disk_stuck",
 	title: "Nodes whose disks take no writes",
 	next:  "Repair or replace those disks; the nodes' logs say more. One that is frozen or read-only counts as away, and its replicas are replaced.",
-	find: eachNode(func(f Facts, name string) (string, bool) {
-		switch verdict := f.NodeVerdict(name); {
+	find: nodesIn(health.NodeDiskFrozen|health.NodeDiskReadOnly|health.NodeWriteStuck, func(_ Facts, _ string, verdict health.NodeVerdict) string {
+		switch {
 		case verdict.Is(health.NodeDiskFrozen):
-			return "frozen", true
+			return "frozen"
 		case verdict.Is(health.NodeDiskReadOnly):
-			return "read-only", true
+			return "read-only"
 		default:
-			return "a write has waited for 20 s", verdict.Is(health.NodeWriteStuck)
+			return "a write has waited for 20 s"
 		}
 	}),
 }, {
 	kind:  "node_failing",
 	title: "Nodes that do not get their work done",
 	next:  "Check their logs, disks and links. Meanwhile they lead nothing, and replicas that hold up a job move to other nodes. To give one up, run `longshore node remove NAME`.",
-	find: eachNode(func(f Facts, name string) (string, bool) {
-		return f.Symptom(name), f.Symptom(name) != ""
-	}),
+	find:  nodesIn(health.NodeFailing, func(f Facts, name string, _ health.NodeVerdict) string { return f.Symptom(name) }),
 }, {
 	kind:      "node_slow",
 	title:     "Nodes that are slow, and that the others cannot stand in for",
@@ -139,6 +135,23 @@ var nodeChecks = []check{{
 		return nil
 	},
 }}
+
+// nodesIn makes a check's find from the nodes that are in any of some conditions, and have not been removed.
+// It leaves out one for which detail is empty.
+func nodesIn(conditions health.NodeVerdict, detail func(f Facts, name string, verdict health.NodeVerdict) string) func(Facts) []subject {
+	return func(f Facts) (subjects []subject) {
+		for i, verdict := range f.verdicts {
+			if !verdict.Is(conditions) || verdict.Is(health.NodeRemoved) {
+				continue
+			}
+			name := f.Nodes()[i].Name
+			if words := detail(f, name, verdict); words != "" {
+				subjects = append(subjects, subject{name, words})
+			}
+		}
+		return subjects
+	}
+}
 
 // eachNode makes a check's find from a test of one node that has not been removed.
 func eachNode(test func(f Facts, name string) (detail string, found bool)) func(Facts) []subject {

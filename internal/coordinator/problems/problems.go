@@ -35,6 +35,8 @@ type Facts struct {
 	CoordinatorWitnesses map[string]health.Reliance
 	// Unwitnessed names the processes that can have no witnesses, in a cluster that is large enough for them.
 	Unwitnessed []string
+
+	verdicts []health.NodeVerdict // in the order of Nodes; List fills it
 }
 
 // A subject is something that has a problem, such as a node.
@@ -62,6 +64,9 @@ type check struct {
 // List returns one entry for every kind of problem, with a count of zero if nothing has it.
 // Those that need an operator come first.
 func List(f Facts) []*api.Problem {
+	for _, n := range f.Nodes() {
+		f.verdicts = append(f.verdicts, f.NodeVerdict(n.Name))
+	}
 	var urgent, automatic []*api.Problem
 	for _, c := range slices.Concat(keeperChecks, nodeChecks, networkChecks, shardChecks, waitingChecks, jobChecks) {
 		if problem := c.run(f); c.automatic {
