@@ -7,8 +7,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/longshore-db/longshore/client"
 	"github.com/longshore-db/longshore/internal/lab/chaos/history"
 	"github.com/longshore-db/longshore/internal/lab/chaos/workload"
+	"github.com/longshore-db/longshore/internal/lab/gen"
 	"github.com/longshore-db/longshore/test/whole"
 )
 
@@ -87,5 +89,28 @@ func TestEveryShardServesThroughLastingFaults(t *testing.T) {
 			mend()
 			return errors.Join(err, load.Serve(ctx))
 		})
+	})
+}
+
+// An idle connection's death shows only when it is used, after 2.5 s. A client must not find out about each in turn.
+func TestAClientReplacesAllItsForgottenConnectionsTogether(t *testing.T) {
+	whole.Run(t, func(w *whole.World) {
+		url, data := w.Store.Generate("b", gen.Config{Tables: 12, Files: 12, Bytes: 16 << 20, UniformTables: true, Seed: 1})
+		c := w.NewCluster("main", 6)
+		c.Run("restore", url, "--shard-size", "1MiB")
+		reader := c.Client(client.WithTimeout(time.Minute))
+		readAll := func() {
+			for table := range data.Tables {
+				key, _ := data.Pair(table, 0)
+				_, err := reader.Get(w.Context(), data.TableName(table), key)
+				w.Must(err)
+			}
+		}
+		readAll()
+		w.Network.Forget()
+		began := time.Now()
+		if readAll(); time.Since(began) > 6*time.Second {
+			w.Errorf("reading from each node in turn took %v", time.Since(began))
+		}
 	})
 }
