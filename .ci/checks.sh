@@ -85,14 +85,14 @@ check_whole() { test_with_slow_disks ./test/whole; }
 
 check_scenarios() { test_with_slow_disks ./test/e2e -run "$simulated_e2e"; }
 
-# check_races runs, with every server under the race detector, the simulated tests that have concurrent clients, and one seed of each kind.
+# check_races runs the simulated tests that have concurrent clients again, with every server under the race detector.
 check_races() {
-  local status=0
   both=$(tr '|' '\n' <<<"$simulated_e2e" | grep -E "^.(${concurrent_e2e//[$^]/}|TestOpenTablesOutliveANodeAndItsDisk).$" | paste -s -d '|' -)
-  test_with_slow_disks -race ./test/e2e -run "$both" || status=1
-  test_with_slow_disks -race ./test/whole -run 'Faults$/^1$' || status=1
-  return $status
+  test_with_slow_disks -race ./test/e2e -run "$both"
 }
+
+# check_raced_seeds does that for one seed of each test with random faults.
+check_raced_seeds() { test_with_slow_disks -race ./test/whole -run 'Faults$/^1$'; }
 
 # check_compile fills Go's build cache, so that the compiler does not compete with later tests.
 check_compile() {
