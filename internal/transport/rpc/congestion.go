@@ -35,7 +35,8 @@ func (c *congestion) note(began, now time.Time) {
 	c.recent[len(c.recent)-1] = handshake{now, now.Sub(began)}
 }
 
-// delay returns how much longer than slowDial the median recent handshake took.
+// delay returns how much longer than slowDial the median recent handshake took, or the last one if that was quicker.
+// Those that waited for a paused or absent member all end as it returns, and say nothing about load.
 func (c *congestion) delay(now time.Time) time.Duration {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -53,7 +54,7 @@ func (c *congestion) delayLocked(now time.Time) time.Duration {
 		return 0
 	}
 	slices.Sort(took)
-	return max(0, took[(len(took)-1)/2]-slowDial)
+	return max(0, min(took[(len(took)-1)/2], c.recent[len(c.recent)-1].took)-slowDial)
 }
 
 // takeTurn reports whether a test or search may begin now, and if so counts it as begun.
