@@ -24,6 +24,8 @@ Each rule is followed by the bugs that taught it.
   - [`node maintain` called nodes safe to stop that were not](../bugs/safe-to-stop-was-not.md)
   - [A member that needed a snapshot counted as running](../bugs/lagging-member-counted-as-running.md)
   - [`node maintain` counted on a member whose disk had just frozen](../bugs/maintain-counted-on-a-frozen-disk.md)
+- **Ask for a verdict, and combine no faults in the caller.** A new trouble is a condition of `NodeVerdict`, or a step of `Availability`.
+  - [Which differences between the verdicts are deliberate](../cluster/verdicts.md)
 - **"Safe to stop" binds later decisions.** Plans, repair and balancing must all respect it.
   - [A plan placed shards on two nodes that had just been called safe to stop](../bugs/plan-ignores-new-maintenance.md)
   - [Repair deleted a voter while another member had been called safe to stop](../bugs/repair-beside-maintenance.md)
