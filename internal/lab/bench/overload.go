@@ -3,7 +3,6 @@ package bench
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"os"
@@ -43,13 +42,11 @@ func addOverload(add adder) {
 }
 
 // endureOverload crowds the nodes onto a few cores, and counts the requests that succeed after each of three faults.
-func (r *run) endureOverload() (err error) {
+func (r *run) endureOverload() error {
 	parallel.Sleep(r.ctx, restAfterRestore)
 	if err := r.crowd(r.cores[:r.scenario.CrowdCores], r.cores[r.scenario.CrowdCores:]); err != nil {
 		return err
 	}
-	defer func() { err = errors.Join(err, r.crowd(r.cores, r.cores)) }() // for the checks
-	var began time.Time
 	for _, stage := range []struct {
 		name         string
 		begin        func() (began time.Time, _ error)
@@ -61,14 +58,17 @@ func (r *run) endureOverload() (err error) {
 		{"restarted", func() (time.Time, error) { return r.killAndStart(r.Cluster.Processes()) }, 30 * time.Second, time.Minute},
 	} {
 		r.options.Logf("Beginning the stage %s.", stage.name)
-		if began, err = stage.begin(); err != nil {
+		began, err := stage.begin()
+		if err != nil {
 			return fmt.Errorf("%s: %w", stage.name, err)
 		}
 		r.countServed(stage.name, began, stage.grace, stage.lasts)
 	}
-	if err := r.timeUntilAllServe(began); err != nil {
-		r.options.Logf("Not every shard serves yet: %v", err) // which is slow, and not wrong
+	// The checks need every shard, and those that nobody has asked for may still be waiting for a core.
+	if err := r.crowd(r.cores, r.cores); err != nil {
+		return err
 	}
+	r.note(r.timeUntilAllServe(time.Now()))
 	return nil
 }
 
