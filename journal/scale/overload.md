@@ -44,7 +44,7 @@ The first run was the worst in nearly every row, the release's too; we did not f
 The goal is 99. Three cores met it in eight stages of nine, and **two cores miss it**. No part is enough by itself. Receipts matter least while the others keep the queues short, and most in the run where they did not.
 Slots and relays were not measured apart, nor were the changes to elections below.
 
-The row `overload/2-cores` of `longshore lab bench` cuts through the lab's proxies, which go on accepting connections. On a busy machine, one run served 86, 75 and 91%.
+The row `overload/2-cores` of `longshore lab bench` cuts through the lab's proxies, which go on accepting connections. On a busy machine, one run served 86, 75 and 91%, and its fullest node had 301 sockets at the end of some stage.
 Its first form began straight after the restore, and failed requests with no fault: ten seconds later the nodes' own follow-up work filled the cores. It now rests first.
 
 ## What it costs an ordinary failover
@@ -60,7 +60,8 @@ Six nodes held 2,400 shards on the simulated clock of `test/whole`, where CPU ta
 On real processes, with 6,000 shards and eight cores, the p90 of requests from 3 to 6 s after a node was paused was 11 to 22 ms, against the release's 10 to 11. With round trips of 60 ms it was 0.60 s for both. Those runs also timed all shards, but with a check that could pass too early.
 
 On a machine that is short of CPU, the shards that nobody asks for wait. A minute after the restart on three cores, `status` still listed 14,000 to 18,000 as unavailable, although every request succeeded. [Sleeping shards](sleeping-shards.md) would end that.
-A restore that fills its nodes' cores slows their handovers and unrequested elections too. That was not measured.
+A restore that fills its nodes' cores slows their handovers and unrequested elections too, but `many-shards --scale 0.1` on four cores of a busy machine showed no loss. In three runs each, in turn,
+its restore took 14.1, 14.0 and 14.7 s, against 15.3, 15.7 and 15.0 with every part switched off. Its failover took 3.7, 3.4 and 4.4 s, against 4.2, 4.3 and 4.6.
 
 ## What failed
 
