@@ -20,7 +20,7 @@ type jobLeader struct{ l *leader }
 
 // prepareJobs makes the runners of the leader's jobs. They do nothing until they inherit jobs or are given some.
 func (l *leader) prepareJobs() {
-	l.planning, l.naming = make(chan struct{}, 1), make(chan struct{}, 1)
+	l.planning = make(chan struct{}, 1)
 	l.host = jobs.Host{Leader: jobLeader{l}, Config: l.Config, Versions: l.versions, HadKey: l.hadKey, MemberCredentials: l.server.MemberNames, Lock: l.ownLock()}
 	l.backups = backups.NewRunner(l.host)
 	l.restores = restores.NewRunner(l.host, l.backups)
@@ -71,8 +71,8 @@ func (j jobLeader) Plan(place func() error) error {
 }
 
 func (j jobLeader) KeepNames(use func() error) error {
-	j.l.naming <- struct{}{}
-	defer func() { <-j.l.naming }()
+	j.l.naming.Lock()
+	defer j.l.naming.Unlock()
 	return use()
 }
 

@@ -52,8 +52,8 @@ func (l *leader) runRounds() {
 
 // runRound holds naming until the round has ended, so that a backup's cut finds no rename half done.
 func (l *leader) runRound(first roundRequest) {
-	l.naming <- struct{}{}
-	defer func() { <-l.naming }()
+	l.naming.Lock()
+	defer l.naming.Unlock()
 	commands := l.commitRound(l.withWaiting(first))
 	unlock := l.lock()
 	l.decider.BeginRound(commands)

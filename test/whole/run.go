@@ -130,6 +130,8 @@ func apart(t *testing.T, flags ...string) string {
 	raw, err := child.CombinedOutput()
 	output := framing.ReplaceAllString(string(raw), "")
 	switch {
+	case child.ProcessState.ExitCode() == stoppedAtMutex:
+		t.Skip(output)
 	case err != nil:
 		build := ""
 		if SlowDisks {

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/longshore-db/longshore/api"
+	"github.com/longshore-db/longshore/internal/base/parallel"
 	"github.com/longshore-db/longshore/internal/coordinator/backupjob"
 	"github.com/longshore-db/longshore/internal/coordinator/health"
 	"github.com/longshore-db/longshore/internal/coordinator/jobs"
@@ -22,7 +23,7 @@ import (
 type Runner struct {
 	jobs.Host
 	historyTerms repository.Terms
-	noting       sync.Mutex // held while the list of locks is changed
+	noting       parallel.QueueLock // held while the list of locks is changed
 
 	mu   sync.Mutex
 	runs map[uint64]*run // by job
