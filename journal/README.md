@@ -142,6 +142,7 @@ Before you change an area, read its page. Each rule links to the [bug reports](b
 ## Tools and tests
 
 - [Test tiers, and CI in stages](testing/tiers.md)
+- [The whole system on a simulated clock](testing/whole-system.md)
 - [Fault tests](testing/chaos.md)
 - [Fault tests for trouble that lasts](testing/lasting-faults.md)
 - [Kills and real power cuts during start-up and loads](testing/kills-and-power-cuts.md)

@@ -213,3 +213,9 @@ These are unchanged.
 
 Two more failed once each beside a load of 170 to 210, and are unchanged too. `TestANewSet` was still making progress at its limit of three minutes.
 In `TestTrials/broken_path` a key did not serve for 10 s, while all reads took 1 to 3 s on average, and no process logged a fault.
+
+## Moved to a simulated clock
+
+About two thirds of `test/e2e` now run [on a simulated clock](../testing/whole-system.md), where load cannot fail them. Among them are `TestOneFullDiskDoesNotHoldUpAJob`, `TestOpenTablesOutliveANodeAndItsDisk`,
+the two tests of refusals and `TestWithoutAZoneNodesRestartInTurnWithOrWithoutTheCatalog`. The simulation's lasting faults replace `TestTrials/broken_path` and `TestTrials/frozen_disk` in CI.
+The tests of `replication`, `node`, `engine` and `backupjob` on this page still use real time.
