@@ -44,8 +44,13 @@ func failAnInstall(t *testing.T) (c *cluster, old, snapshot []string, mended *at
 	c.start("c")
 	c.await("an install has failed", failed.Load)
 	c.cut("d", "e")
-	c.awaitRemnant(1, "c", true)
+	c.await("c has started over, and has a remnant", func() bool { return isEmptyWithRemnant(c.reports["c"][1]) })
 	return c, old, snapshot, mended
+}
+
+// isEmptyWithRemnant accepts a replica that is recovering, as it is if it has heard from its leader since it started over.
+func isEmptyWithRemnant(report *pb.ReplicaReport) bool {
+	return report.GetRemnant() && (report.State == pb.ReplicaReport_JOINING || report.State == pb.ReplicaReport_RECOVERING)
 }
 
 func (c *cluster) stagedFiles(name string) []string {
@@ -97,7 +102,7 @@ func TestARecoveryThatWaitsForASnapshotToBeSavedSaysWhy(t *testing.T) {
 	c.salvage(1, "c")
 	c.await("c reports the cause", func() bool {
 		report := c.reports["c"][1]
-		return report.GetState() == pb.ReplicaReport_JOINING && report.Remnant && strings.Contains(report.Note, syscall.EIO.Error())
+		return isEmptyWithRemnant(report) && strings.Contains(report.Note, syscall.EIO.Error())
 	})
 }
 

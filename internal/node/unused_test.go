@@ -172,6 +172,7 @@ func TestALaggingMemberSavesACopyFromBeforeARecoveryAndCatchesUp(t *testing.T) {
 	c.wipe("b") // so that only a snapshot from d can fill c
 	c.start("c")
 	c.expect("t1", want)
+	c.put("t1", "last", "v") // a read needs only c's answer, and a write needs it to be filled
 	if got := c.unusedPairs("c"); !slices.Equal(got, old) {
 		t.Errorf("the node has saved %v", got)
 	}

@@ -84,7 +84,7 @@ func (v *View) SurvivorIsHeldUp(s *pb.Shard) bool {
 		return false
 	}
 	report := v.Report(s, r)
-	return report.GetNote() != "" && (report.Dataless || report.Remnant && report.State == pb.ReplicaReport_JOINING)
+	return report.GetNote() != "" && (report.Dataless || report.Remnant && (report.State == pb.ReplicaReport_JOINING || report.State == pb.ReplicaReport_RECOVERING))
 }
 
 // keepsOldCopy reports whether a member that holds only the log also has a whole earlier copy, from which the shard can be recovered.
