@@ -158,7 +158,7 @@ func TestNoCommandFollowsACoordinatorsAddressIntoAnotherCluster(t *testing.T) {
 				reads(w, c.Client(), "orders", "open")
 
 				c.Machines().Each((*whole.Machine).Kill)
-				if status, _, stderr := c.Start("table", "drop", "orders").Wait(); status == 0 || !strings.Contains(stderr, "of another cluster") {
+				if status, _, stderr := c.Start("table", "drop", "orders").Wait(); status == 0 || !strings.Contains(stderr, "may not be this cluster's") {
 					w.Errorf("with its own cluster down, a drop exits with %d: %s", status, stderr)
 				}
 				reads(w, drill.Client(), "orders", "of the drill")

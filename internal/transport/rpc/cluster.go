@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"google.golang.org/grpc"
 
@@ -64,7 +65,7 @@ func (s *Server) checkCluster(ctx context.Context, right access.Right) error {
 }
 
 // ClusterTag returns the tag of the cluster whose coordinator the pool reached last, or zero if none has stated one.
-func (p *Pool) ClusterTag() uint64 { return p.clusterTag.Load() }
+func (p *Pool) ClusterTag() uint64 { return p.lastCoordinator.Load().GetClusterTag() }
 
 // TagOf returns rpcpb.Welcome's cluster_tag, which tells clusters apart without showing their ids.
 func TagOf(cluster uint64) uint64 {
@@ -76,23 +77,40 @@ func TagOf(cluster uint64) uint64 {
 }
 
 // checkFoldersCluster fails unless the server at addr is of the cluster that the pool's folder means. The process's own cluster
-// passes too, as does the one whose coordinator last passed, since the coordinators may have moved since the folder was read.
-// A node or coordinator checks only its coordinators' addresses, and leaves the rest to checkCluster.
+// passes too. A node or coordinator checks only its coordinators' addresses, and leaves the rest to checkCluster.
+//
+// The coordinators may have moved since the folder was read, so the pool also goes by the one that passed last. Its tag is
+// not enough, since a cluster that was started from copies of the disks has that too. That one has other coordinators.
 func (p *Pool) checkFoldersCluster(ctx context.Context, addr string, m *rpcpb.Welcome) error {
-	listed := p.folder.Coordinators
-	known := m.GetClusterTag() != 0 && (m.ClusterTag == p.clusterTag.Load() || m.ClusterTag == TagOf(p.cluster.Load()))
-	if known || len(m.GetCoordinators()) == 0 || p.folder.Role == trust.Node && !slices.Contains(listed, addr) {
+	listed, last := p.folder.Coordinators, p.lastCoordinator.Load()
+	sameTag := m.GetClusterTag() != 0 && m.ClusterTag == last.GetClusterTag()
+	switch {
+	case len(m.GetCoordinators()) == 0:
 		return nil
-	}
-	if !mostlyIn(listed, m.Coordinators) {
-		if err := p.checkMostlyLeadsTo(ctx, m); err != nil {
+	case m.ClusterTag != 0 && m.ClusterTag == TagOf(p.cluster.Load()):
+	case p.folder.Role == trust.Node && !slices.Contains(listed, addr):
+		return nil
+	case mostlyIn(listed, m.Coordinators), sameTag && mostlyIn(last.Coordinators, m.Coordinators):
+	default:
+		mayHaveMoved := sameTag && slices.ContainsFunc(last.Coordinators, func(a string) bool { return slices.Contains(m.Coordinators, a) })
+		if err := p.checkMostlyLeadsTo(ctx, m, mayHaveMoved); err != nil {
 			return err
 		}
 	}
 	if m.Coordinator && m.ClusterTag != 0 {
-		p.clusterTag.Store(m.ClusterTag)
+		p.lastCoordinator.Store(m)
 	}
 	return nil
+}
+
+// coordinators returns the addresses that the server states. A node's own list may be out of date, so it repeats its coordinator's.
+func (s *Server) coordinators() []string {
+	if s.pool != nil && !s.self.Coordinator {
+		if last := s.pool.lastCoordinator.Load(); last != nil && last.ClusterTag == TagOf(s.cluster.Load()) {
+			return last.Coordinators
+		}
+	}
+	return s.folder.Coordinators
 }
 
 // mostlyIn reports whether over half of some addresses are in a list.
@@ -101,10 +119,16 @@ func mostlyIn(addresses, list []string) bool {
 	return 2*len(others) < len(addresses)
 }
 
+const movedWait = time.Second
+
 // checkMostlyLeadsTo fails unless over half of the folder's addresses lead into m's cluster, as those of its proxies do.
-func (p *Pool) checkMostlyLeadsTo(ctx context.Context, m *rpcpb.Welcome) error {
+// If its coordinators may have moved, it is enough that no half of them shows another within movedWait.
+func (p *Pool) checkMostlyLeadsTo(ctx context.Context, m *rpcpb.Welcome, mayHaveMoved bool) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	if mayHaveMoved {
+		defer time.AfterFunc(movedWait, cancel).Stop()
+	}
 	type vote struct {
 		addr           string
 		same, answered bool
@@ -134,12 +158,15 @@ func (p *Pool) checkMostlyLeadsTo(ctx context.Context, m *rpcpb.Welcome) error {
 			return fmt.Errorf("that address leads to %s of another cluster, whose coordinators are %s; if this cluster's have moved, correct %s", m.Name, own, trust.ConfigFile)
 		}
 	}
+	if mayHaveMoved {
+		return nil
+	}
 	slices.Sort(silent)
-	return fmt.Errorf("%s answers, but may be of another cluster: its coordinators are %s, and nothing answers at %s to show that %s means those; "+
+	return fmt.Errorf("%s answers, but may not be this cluster's: its coordinators are %s, and nothing answers at %s, which %s lists; "+
 		"start the coordinators there, or list this cluster's own addresses in that file", m.Name, own, strings.Join(silent, ", "), trust.ConfigFile)
 }
 
-// leadsToPeerOf reports whether the server at addr has m's cluster or, if either has none yet, most of its coordinators.
+// leadsToPeerOf reports whether the server at addr has most of m's coordinators, and its cluster if both have one.
 func (p *Pool) leadsToPeerOf(ctx context.Context, addr string, m *rpcpb.Welcome) (same, answered bool) {
 	raw, err := p.dialRaw(ctx, addr, "")
 	if err != nil {
@@ -147,8 +174,8 @@ func (p *Pool) leadsToPeerOf(ctx context.Context, addr string, m *rpcpb.Welcome)
 	}
 	defer raw.Close()
 	_, found, _ := p.open(ctx, addr, raw, &rpcpb.Opening{Use: rpcpb.Opening_CHECK})
-	if tag := found.welcome.GetClusterTag(); tag != 0 && m.ClusterTag != 0 {
-		return tag == m.ClusterTag, true
+	if tag := found.welcome.GetClusterTag(); tag != 0 && m.ClusterTag != 0 && tag != m.ClusterTag {
+		return false, true
 	}
 	return mostlyIn(m.Coordinators, found.welcome.GetCoordinators()), found.welcome != nil
 }

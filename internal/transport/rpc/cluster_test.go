@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"github.com/longshore-db/longshore/internal/transport/rpc"
+	"github.com/longshore-db/longshore/internal/transport/trust"
 	"github.com/longshore-db/longshore/internal/transport/trust/trusttest"
 )
 
@@ -34,7 +35,7 @@ func TestAFolderMeansTheClusterAtMostOfItsAddresses(t *testing.T) {
 	}
 	expect := func(what string, pool *rpc.Pool, address string, passes bool) {
 		t.Helper()
-		if _, err := pool.Identify(testContext(t), address); (err == nil) != passes || err != nil && !strings.Contains(err.Error(), "another cluster") {
+		if _, err := pool.Identify(testContext(t), address); (err == nil) != passes || err != nil && !strings.Contains(err.Error(), trust.ConfigFile) {
 			t.Errorf("%s: %v", what, err)
 		}
 	}
@@ -58,4 +59,46 @@ func TestAFolderMeansTheClusterAtMostOfItsAddresses(t *testing.T) {
 	}
 	place("b:1", "y:1", 4, "x:1", "y:1", "z:1")
 	expect("two proxies", fresh(), "a:1", true)
+}
+
+func TestACopyOfAClusterIsToldApartByItsCoordinators(t *testing.T) {
+	folders := trusttest.Folders(t, "a:1", "b:1", "c:1")
+	var servers sync.Map
+	dial := func(ctx context.Context, network, address string) (net.Conn, error) {
+		if listens, ok := servers.Load(address); ok {
+			return new(net.Dialer).DialContext(ctx, network, listens.(string))
+		}
+		return nil, syscall.ECONNREFUSED
+	}
+	place := func(address string, coordinator bool, coordinators ...string) (pool *rpc.Pool) {
+		folder := *folders.Node
+		folder.Coordinators = coordinators
+		_, listens := serve(t, &folder, func(s *rpc.Server) {
+			pool = newPool(t, &folder, dial)
+			s.Introduce(rpc.Member{Name: address, Address: address, Coordinator: coordinator}, pool)
+			s.SetCluster(1, pool)
+		})
+		servers.Store(address, listens)
+		return pool
+	}
+	expect := func(what string, pool *rpc.Pool, address string, passes bool) {
+		t.Helper()
+		if _, err := pool.Identify(testContext(t), address); (err == nil) != passes {
+			t.Errorf("%s: %v", what, err)
+		}
+	}
+	for _, address := range []string{"a:1", "b:1", "c:1"} {
+		place(address, true, "a:1", "b:1", "c:1")
+	}
+	app := newPool(t, folders.Client, dial)
+	expect("its own coordinator", app, "a:1", true)
+	place("n:1", false, "x:1", "y:1", "z:1")
+	expect("the copy's node", app, "n:1", false)
+	place("a:1", true, "a:1", "y:1", "z:1")
+	expect("the copy's coordinator, at an old address", app, "a:1", false)
+	expect("a node with an outdated folder reaches its coordinator", place("m:1", false, "b:1", "old:1", "older:1"), "b:1", true)
+	expect("that node", app, "m:1", true)
+	servers.Delete("b:1")
+	servers.Delete("c:1")
+	expect("the copy's node, with the coordinators down", app, "n:1", false)
 }
