@@ -23,7 +23,9 @@ type change struct {
 	by     string
 	point  string
 	claim  *change // which began its tenure
-	linked bool    // its root names the point before
+	linked bool    // it is of format 4, whose roots name the point before
+	// rootless is set, and point is empty, if its backup was killed between its entry and its root.
+	rootless bool
 	// passes has, for a claim, the tenures since its cluster's last.
 	passes []*change
 }
@@ -37,7 +39,11 @@ type site struct {
 }
 
 // A rivalry is the time of a history that a copy's take-over has replaced. Between fork and first, it had no point that is left.
-type rivalry struct{ fork, first, until time.Time }
+type rivalry struct {
+	fork, first, until time.Time
+	// untimed is set if both histories were of format 3, which does not record these times.
+	untimed bool
+}
 
 // A place is a repository, and a naive model of its history that forgets nothing.
 type place struct {
@@ -47,6 +53,8 @@ type place struct {
 	copied    bool // the history has come from a copy
 	rejected  map[*change]bool
 	rivalries []rivalry
+	// doubted has the history's points that a copy could not vouch for. Aside has those of them that it has set aside.
+	doubted, aside []*change
 }
 
 func newPlace(name string) place {
@@ -54,6 +62,18 @@ func newPlace(name string) place {
 }
 
 func (p *place) stores(c *change) bool { return p.memory.Objects()["points/"+c.point+".json"] != nil }
+
+// data returns the names of a point's data files.
+func (p *place) data(c *change) []string {
+	return namesIn(p.store, "data/"+c.point[strings.LastIndex(c.point, "-")+1:])
+}
+
+func (p *place) rotten(c *change) bool { return p.stores(c) && len(p.data(c)) == 0 }
+
+// counted returns the points of p's history that it stores, and that no copy has set aside.
+func (p *place) counted() []*change {
+	return slices.DeleteFunc(pointsOf(p.changes), func(c *change) bool { return !p.stores(c) || slices.Contains(p.aside, c) })
+}
 
 func (p *place) claim() *change {
 	if len(p.changes) == 0 {
@@ -97,13 +117,18 @@ func TestNoChainOfCopiesGivesAWrongPoint(t *testing.T) {
 			}
 			first := l.newSite(newCluster(t, "first"))
 			first.release = []int{0, 4, 5}[seed%3]
-			for range 3 {
-				l.backUp(first, l.places[0], false, false)
+			l.backUp(first, l.places[0], false, "")
+			for range 15 {
+				if first.release == 4 {
+					l.stepWithNoHistory(first)
+				} else {
+					l.step()
+				}
 			}
-			l.copy(l.places[0], l.places[1], false)
-			first.release = 0
-			l.backUp(first, l.places[0], false, false)
-			l.copy(l.places[0], l.places[1], false)
+			for _, s := range l.sites {
+				s.release = 0
+			}
+			l.backUp(first, l.places[0], false, "")
 			for range 60 {
 				l.step()
 			}
@@ -119,17 +144,19 @@ func (l *lineage) newSite(c *cluster) *site {
 func (l *lineage) step() {
 	order, s := l.Perm(len(l.places)), l.sites[l.IntN(len(l.sites))]
 	p, other := l.places[order[0]], l.places[order[1]]
-	switch step := l.IntN(26); {
+	switch step := l.IntN(27); {
 	case step < 6: // every schedule runs
 		for _, i := range l.Perm(len(l.sites)) {
 			if len(p.changes) > 0 || l.IntN(8) == 0 {
-				l.backUp(l.sites[i], p, false, l.IntN(6) == 0)
+				l.backUp(l.sites[i], p, false, l.fatalObject())
 			}
 		}
 	case step < 9:
-		l.backUp(s, p, true, l.IntN(6) == 0)
+		l.backUp(s, p, true, l.fatalObject())
 	case step < 10:
-		l.backUp(l.newSite(newCluster(l.T, fmt.Sprint("cluster", len(l.sites)))), p, true, false)
+		stranger := l.newSite(newCluster(l.T, fmt.Sprint("cluster", len(l.sites))))
+		stranger.release = s.release
+		l.backUp(stranger, p, true, "")
 	case step < 11:
 		l.newSite(s.copyDisks()).made = maps.Clone(s.made)
 	case step < 12: // a power cut
@@ -147,16 +174,46 @@ func (l *lineage) step() {
 			p.memory.Remove("points/" + id + ".json")
 		}
 	case step < 25:
+		l.rot(p)
+	case step < 26:
 		l.Logf("%s is emptied, and another program copies %s to it", p.name, other.name)
-		*p = place{clone(l.Context(), other.store), p.name, other.changes, other.copied, maps.Clone(other.rejected), other.rivalries}
+		*p = place{clone(l.Context(), other.store), p.name, other.changes, other.copied, maps.Clone(other.rejected), other.rivalries, other.doubted, other.aside}
 		l.forget(p)
 	default:
 		l.Logf("%s is emptied", p.name)
 		*p = newPlace(p.name)
 	}
-	time.Sleep(2 * time.Millisecond)
-	l.checkChoices(p)
-	l.checkChoices(other)
+	l.checkChoices(p, other)
+}
+
+// stepWithNoHistory runs a command while the fourth release adds to the first repository.
+func (l *lineage) stepWithNoHistory(owner *site) {
+	order := l.Perm(len(l.places))
+	p, other := l.places[order[0]], l.places[order[1]]
+	switch step := l.IntN(10); {
+	case step < 4:
+		l.backUp(owner, l.places[0], false, l.fatalObject())
+	case step < 8 && other != l.places[0]: // a copy would give it a history
+		l.copy(p, other, step == 7)
+	case step < 9:
+		l.prune(p)
+	default:
+		l.rot(p)
+	}
+	l.checkChoices(l.places...)
+}
+
+// fatalObject returns the prefix of the object at which a backup is killed, and mostly "".
+func (l *lineage) fatalObject() string {
+	return map[int]string{0: "data/", 1: "points/"}[l.IntN(8)]
+}
+
+func (l *lineage) rot(p *place) {
+	if points := pointsOf(p.changes); len(points) > 0 {
+		c := points[l.IntN(len(points))]
+		l.Logf("%s loses the data of %s", p.name, c.point)
+		remove(l.T, p.store, p.data(c)...)
+	}
 }
 
 // forget has the model's sites know p by a new URL, as the real ones do.
@@ -166,11 +223,11 @@ func (l *lineage) forget(p *place) {
 	}
 }
 
-func (l *lineage) backUp(s *site, p *place, takeOver, killed bool) {
+func (l *lineage) backUp(s *site, p *place, takeOver bool, fatalObject string) {
 	time.Sleep(2 * time.Millisecond)
-	view, owns := p.store, !p.copied && s.owns[p.claim()] == p
+	view, owns, killed := p.store, !p.copied && s.owns[p.claim()] == p, fatalObject != ""
 	if killed {
-		view = dyingAt(view, "data/")
+		view = dyingAt(view, fatalObject)
 	}
 	id, err := s.addPoint(view, takeOver)
 	l.Logf("%s adds to %s, taking over %v: %s %.60v", s.id, p.name, takeOver, id, err)
@@ -179,15 +236,19 @@ func (l *lineage) backUp(s *site, p *place, takeOver, killed bool) {
 	} else if !allowed {
 		return
 	}
-	add := func(c *change) { p.changes, s.made[c] = append(slices.Clone(p.changes), c), true }
+	add := func(c *change) {
+		p.changes, s.made[c], c.linked = append(slices.Clone(p.changes), c), true, s.release == 0
+	}
 	if !owns {
 		c := &change{by: s.id, passes: s.passesOver(p)}
 		c.claim, s.owns[c], p.copied = c, p, false
 		add(c)
 	}
 	if !killed {
-		l.points = append(l.points, &change{by: s.id, point: id, claim: p.claim(), linked: s.release == 0})
+		l.points = append(l.points, &change{by: s.id, point: id, claim: p.claim()})
 		add(l.points[len(l.points)-1])
+	} else if fatalObject == "points/" && s.release != 4 {
+		add(&change{by: s.id, claim: p.claim(), rootless: true})
 	}
 }
 
@@ -203,20 +264,12 @@ func (s *site) passesOver(p *place) []*change {
 	return nil
 }
 
-// counted returns the points of p's history that it stores, and has not set aside. A source that had lost one leaves it aside.
-func (l *lineage) counted(p *place) []*change {
-	if len(p.changes) == 0 {
-		return nil
-	}
-	state := must(repository.ReadState(l.Context(), p))
-	return slices.DeleteFunc(pointsOf(p.changes), func(c *change) bool { return !p.stores(c) || state.SetAside(c.point) })
-}
-
 func (l *lineage) copy(from, to *place, takeOver bool) {
-	wanted, had := l.counted(from), l.counted(to)
+	wanted, had := from.counted(), to.counted()
 	if len(wanted) == 0 {
 		return
 	}
+	damaged := slices.ContainsFunc(wanted, from.rotten) || slices.ContainsFunc(l.points, to.rotten)
 	var puts atomic.Int64
 	life := l.Int64N(24)
 	_, err := repository.CopyWith(l.Context(), from, to.with(func(op, name string) error {
@@ -228,7 +281,7 @@ func (l *lineage) copy(from, to *place, takeOver bool) {
 	l.Logf("copy from %s to %s, taking over %v: %.60v", from.name, to.name, takeOver, err)
 	ahead, behind := to.continues(from), from.continues(to)
 	ousts := !to.copied && len(to.changes) > 0 && from.claim() != to.claim()
-	if allowed := takeOver || ahead || behind && !ousts; errors.Is(err, repository.ErrDiverged) == allowed || allowed && err != nil && !errors.Is(err, errKilled) {
+	if allowed := takeOver || ahead || behind && !ousts; errors.Is(err, repository.ErrDiverged) == allowed || allowed && err != nil && !errors.Is(err, errKilled) && !damaged {
 		l.Fatalf("the copy gave %v, and the model allows it: %v", err, allowed)
 	} else if !allowed {
 		return
@@ -236,10 +289,14 @@ func (l *lineage) copy(from, to *place, takeOver bool) {
 	maps.Copy(to.rejected, from.rejected)
 	to.rivalries = slices.Concat(to.rivalries, from.rivalries)
 	if !ahead || takeOver && !behind {
+		to.doubted = slices.Concat(to.doubted, from.doubted, slices.DeleteFunc(pointsOf(from.changes), func(c *change) bool { return slices.Contains(to.changes, c) || !to.rejected[c] }))
 		l.replace(to, from.changes, had)
 	}
+	to.doubted = slices.DeleteFunc(slices.Clone(to.doubted), func(c *change) bool { return slices.Contains(wanted, c) })
+	state := must(repository.ReadState(l.Context(), to))
+	to.aside = slices.DeleteFunc(slices.Clone(to.doubted), func(c *change) bool { return !state.SetAside(c.point) })
 	maps.DeleteFunc(to.rejected, func(c *change, _ bool) bool { return slices.Contains(to.changes, c) })
-	if now := l.counted(to); err == nil && slices.ContainsFunc(wanted, func(c *change) bool { return !slices.Contains(now, c) }) {
+	if now := to.counted(); err == nil && slices.ContainsFunc(wanted, func(c *change) bool { return !slices.Contains(now, c) || to.rotten(c) }) {
 		l.Fatal("the copy lacks a point")
 	}
 }
@@ -254,14 +311,16 @@ func (l *lineage) replace(p *place, changes, had []*change) {
 			r.first = repository.TimeOf(c.point)
 		}
 	}
-	if slices.ContainsFunc(pointsOf(p.changes), func(c *change) bool { return !slices.Contains(changes, c) }) {
+	if !slices.ContainsFunc(slices.Concat(p.changes, changes), func(c *change) bool { return c.linked }) && slices.ContainsFunc(p.changes, func(c *change) bool { return !slices.Contains(changes, c) }) {
+		p.rivalries = append(p.rivalries, rivalry{r.fork, r.until.Add(time.Hour), r.until, true})
+	} else if slices.ContainsFunc(p.changes, func(c *change) bool { return c.claim != c && !slices.Contains(changes, c) }) {
 		p.rivalries = append(p.rivalries, r)
 	}
 	p.changes, p.copied = changes, true
 }
 
 func (l *lineage) prune(p *place) {
-	counted, options := l.counted(p), keepLast(1+l.IntN(3))
+	counted, options := p.counted(), keepLast(1+l.IntN(3))
 	if len(counted) == 0 {
 		return
 	}
@@ -275,20 +334,29 @@ func (l *lineage) prune(p *place) {
 		}
 	}
 	counted = slices.DeleteFunc(counted, p.disputes)
+	damaged := slices.ContainsFunc(l.points, p.rotten)
 	pruned, err := repository.Prune(l.Context(), p, nil, options)
 	l.Logf("prune %s to %d: %v %v", p.name, options.Last, pruned.Points, err)
 	for _, c := range slices.AppendSeq(counted[max(len(counted)-options.Last, 0):], maps.Values(lastOf)) {
-		if err != nil || !p.stores(c) {
+		if err != nil && !damaged || !p.stores(c) {
 			l.Fatalf("the prune has failed, or deleted %s", c.point)
 		}
 	}
 }
 
-// checkChoices checks the default choice, and those for the times of all points and just before them.
-func (l *lineage) checkChoices(p *place) {
-	if counted := l.counted(p); len(p.changes) > 0 {
+// checkChoices checks which points are set aside, the default choice, and those for the times of all points and just before them.
+func (l *lineage) checkChoices(places ...*place) {
+	time.Sleep(2 * time.Millisecond)
+	for _, p := range places {
+		if len(p.changes) == 0 {
+			continue
+		}
+		counted, state := p.counted(), must(repository.ReadState(l.Context(), p))
 		l.checkChoice(p, counted, time.Time{})
 		for _, c := range l.points {
+			if aside := state.SetAside(c.point); p.stores(c) && aside == slices.Contains(counted, c) {
+				l.Fatalf("%s has set %s aside: %v, unlike the model", p.name, c.point, aside)
+			}
 			l.checkChoice(p, counted, repository.TimeOf(c.point))
 			l.checkChoice(p, counted, justBefore(c.point))
 		}
@@ -298,9 +366,12 @@ func (l *lineage) checkChoices(p *place) {
 // checkChoice checks that a time chooses the history's last point until then, if that can be shown, and is otherwise refused.
 func (l *lineage) checkChoice(p *place, counted []*change, asOf time.Time) {
 	var right, next *change
-	for _, c := range pointsOf(p.changes) {
-		if asOf.IsZero() || !repository.TimeOf(c.point).After(asOf) {
-			right = c
+	var rootless bool // between those two, where it looks like a lost point
+	for _, c := range p.changes {
+		if c.point == "" {
+			rootless = rootless || c.rootless && next == nil
+		} else if asOf.IsZero() || !repository.TimeOf(c.point).After(asOf) {
+			right, rootless = c, false
 		} else if next == nil {
 			next = c
 		}
@@ -309,7 +380,10 @@ func (l *lineage) checkChoice(p *place, counted []*change, asOf time.Time) {
 		return !asOf.IsZero() && slices.ContainsFunc(p.rivalries, func(r rivalry) bool { return !asOf.Before(from(r)) && !asOf.After(r.until) })
 	}
 	may := slices.Contains(counted, right) && !p.disputes(right) && !within(func(r rivalry) time.Time { return r.first })
-	shown := may && (next == nil || asOf.Equal(repository.TimeOf(right.point)) || next.linked && slices.Contains(counted, next))
+	shown := may && (asOf.Equal(repository.TimeOf(right.point)) || !rootless && (next == nil || next.linked && slices.Contains(counted, next)))
+	if shown && !asOf.IsZero() && !right.linked {
+		shown = !slices.ContainsFunc(p.rivalries, func(r rivalry) bool { return r.untimed })
+	}
 	found, err := repository.Find(l.Context(), p, nil, repository.Choice{AsOf: asOf})
 	if err == nil && (!may || found.ID != right.point) || err != nil && shown && !within(func(r rivalry) time.Time { return r.fork }) {
 		l.Fatalf("%s gives %s and %v for the time %v, where the model has %+v", p.name, found.ID, err, asOf, right)

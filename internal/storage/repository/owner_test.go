@@ -85,7 +85,7 @@ func (c *cluster) addPoint(s store, takeOver bool) (string, error) {
 		c.added[author.URL] = append(slices.Clone(c.added[author.URL]), id)
 	}
 	if c.release == 4 {
-		removeHistory(c.t, s)
+		removeHistory(c.t, store{s.memory, newStore().before}) // s may have been killed
 	}
 	return id, err
 }
