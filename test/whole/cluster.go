@@ -140,6 +140,11 @@ func (c *Cluster) Nodes() Machines { return c.Machines().withRole(local.Node) }
 // Coordinators returns the coordinators.
 func (c *Cluster) Coordinators() Machines { return c.Machines().withRole(local.Coordinator) }
 
+// AllRebooted reports whether every coordinator has lost its power or its disk. Only then may the cluster take itself for a clone.
+func (c *Cluster) AllRebooted() bool {
+	return len(c.Coordinators().Where(func(m *Machine) bool { return !m.rebooted.Load() })) == 0
+}
+
 // Zone returns the machines of zone 1, 2 or 3.
 func (c *Cluster) Zone(number int) Machines {
 	return c.Machines().Where(func(m *Machine) bool { return m.Zone == fmt.Sprint("zone-", number) })

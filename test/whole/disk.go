@@ -117,6 +117,7 @@ func (m *Machine) CopyDisk() (image string) {
 func (m *Machine) ReplaceDisk(image string) {
 	m.Kill()
 	m.Excuse(damage.LostDisk)
+	m.rebooted.Store(true)
 	err := os.RemoveAll(m.Data)
 	if image != "" {
 		err = errors.Join(err, os.CopyFS(m.Data, os.DirFS(image)))

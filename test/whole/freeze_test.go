@@ -65,7 +65,7 @@ func TestAPlannedMoveLosesNoWriteUnderFaults(t *testing.T) {
 		clients.frozen.Store(true)
 		<-faulted
 		if status, _, stderr := old.Start("backup", "--repo", url).Wait(); status != 0 {
-			if !strings.Contains(stderr, "cannot be told from a copy of its disks") { // as after a power cut of all its coordinators
+			if !strings.Contains(stderr, "cannot be told from a copy of its disks") || !old.AllRebooted() {
 				w.Fatal(stderr)
 			}
 			old.Run("backup", "--repo", url, "--take-over")

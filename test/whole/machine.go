@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"os"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/longshore-db/longshore/internal/coordinator"
@@ -35,7 +36,8 @@ type Machine struct {
 	// Configure, if set, may change the settings of each start.
 	Configure func(*process.Config)
 
-	cluster *Cluster
+	cluster  *Cluster
+	rebooted atomic.Bool // or given another disk
 
 	mu           sync.Mutex
 	changed      sync.Cond
@@ -147,6 +149,7 @@ func (m *Machine) endLocked(loss memdisk.Loss) {
 	unplugged := loss != memdisk.Loss{}
 	if unplugged {
 		m.powerOn, m.boots = m.Silence(), m.boots+1
+		m.rebooted.Store(true)
 	}
 	// The network goes first, so that nothing is confirmed which the saved disk lacks.
 	l.program.end(unplugged)

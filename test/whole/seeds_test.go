@@ -41,7 +41,7 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 		})
 		w.Store.SetCaps(load.StoreRate(), 0)
 		load.Start(ctx)
-		load.Go(ctx, "recovery points", load.AddPoints)
+		load.Go(ctx, "recovery points", func(ctx context.Context, random *rand.Rand) error { return load.AddPoints(ctx, random, c.AllRebooted) })
 		if change := w.Random.IntN(2 * len(memberChanges)); change < len(memberChanges) && len(c.Nodes()) > 3 {
 			load.Go(ctx, "changing the members", func(ctx context.Context, random *rand.Rand) error {
 				time.Sleep(time.Duration(random.Int64N(int64(length))))

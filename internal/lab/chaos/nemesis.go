@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -41,6 +42,7 @@ type nemesis struct {
 
 	excuses  damage.Excuses
 	broken   [2]links.Host // the ends of the path that the trial has broken
+	rebooted sync.Map      // the names of the processes whose power was cut or whose disk was changed
 	mostFill atomic.Int64  // the percentage that no small disk may reach now
 
 	mu      sync.Mutex
@@ -182,6 +184,9 @@ func (n *nemesis) crash(names []string, change func(dir string) error, wait func
 	n.noticeCrashes(names)
 	err := each(names, n.Kill)
 	if change != nil {
+		for _, name := range names {
+			n.rebooted.Store(name, true)
+		}
 		err = errors.Join(err, each(names, func(name string) error { return change(n.DataDir(name)) }))
 	}
 	if wait != nil {
@@ -189,6 +194,14 @@ func (n *nemesis) crash(names []string, change func(dir string) error, wait func
 	}
 	time.Sleep(50 * time.Millisecond) // A killed process gives up its lock just before its port.
 	return errors.Join(err, each(names, n.Start))
+}
+
+// allRebooted reports whether every coordinator has lost its power or its disk. Outside Linux, every restart counts as a reboot.
+func (n *nemesis) allRebooted() bool {
+	return runtime.GOOS != "linux" || len(n.matching(func(p local.Process) bool {
+		_, rebooted := n.rebooted.Load(p.Name)
+		return p.Role == local.Coordinator && !rebooted
+	})) == 0
 }
 
 // inData calls do with the data folder of each process.

@@ -26,8 +26,8 @@ const (
 	spaceTime = 3 * time.Minute
 )
 
-func (*nemesis) addPoints(ctx context.Context, random *rand.Rand, w *workload.Workload) error {
-	return w.AddPoints(ctx, random)
+func (n *nemesis) addPoints(ctx context.Context, random *rand.Rand, w *workload.Workload) error {
+	return w.AddPoints(ctx, random, n.allRebooted)
 }
 
 // replaceInTurn replaces a coordinator, and then empties a disk in each zone, each once the last is repaired.
