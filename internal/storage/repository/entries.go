@@ -187,19 +187,27 @@ func (s *State) readLastEntry(ctx context.Context, store Store) error {
 		} else if number > s.number {
 			s.number, reads = number, 0
 		}
-		for _, name := range []string{entryName(s.number), spareName(s.number)} {
-			stored, err := readAll(ctx, store, name)
-			if err != nil && !absent(err) && !isBadSector(err) && !errors.Is(err, objstore.ErrOutOfRange) { // a prune deletes it once there are later ones
-				return fmt.Errorf("read the history: %w", err)
-			}
-			if h, valid := decodeEntry(stored); valid {
-				s.history = h
-				return nil
-			}
+		if stored, h, err := readEntry(ctx, store, s.number); stored != nil || err != nil {
+			s.history = h
+			return err
 		}
 	}
 	return fmt.Errorf("%w: neither %s nor its spare is as it was written, so restores need --point; to go on, delete both, "+
 		"and at once back up or copy the right data there with --take-over", ErrHistory, entryName(s.number))
+}
+
+// readEntry returns the bytes and the history of an entry or its spare. The bytes are nil if neither is sound.
+func readEntry(ctx context.Context, store Store, number uint64) ([]byte, history, error) {
+	for _, name := range []string{entryName(number), spareName(number)} {
+		stored, err := readAll(ctx, store, name)
+		if err != nil && !absent(err) && !isBadSector(err) && !errors.Is(err, objstore.ErrOutOfRange) { // a prune deletes it once there are later ones
+			return nil, history{}, fmt.Errorf("read the history: %w", err)
+		}
+		if h, valid := decodeEntry(stored); valid {
+			return stored, h, nil
+		}
+	}
+	return nil, history{}, nil
 }
 
 // extend stores the history that change returns as the next entry, and looks again, until change returns nil.

@@ -153,7 +153,7 @@ func (h history) sharedUntil(other history) string {
 // overlaps returns the times in which the cluster of a replaced history may have served. Format 3 does not record their end.
 func (h history) overlaps() []period {
 	if h.Format < linkedFormat && len(h.Replaced) > 0 && len(h.Aside) > 0 {
-		return []period{{TimeOf(h.Aside[0]), TimeOf(h.Newest)}}
+		return []period{{TimeOf(h.Aside[0]), TimeOf(max(h.Newest, last(h.Aside)))}}
 	}
 	return h.Overlaps
 }
