@@ -20,6 +20,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Three ways in which `--as-of` took a wrong point after a take-over](as-of-after-take-overs.md)
 - [`--as-of` took an older point in half a copy](as-of-in-half-a-copy.md)
 - [`--as-of` passed over a lost point](as-of-passes-over-a-lost-point.md)
+- [A history that was lost and replaced returned through another copy](lost-history-returns-through-a-copy.md)
 - [`--as-of` skipped a point that a copy had failed to bring](as-of-skips-a-middle-point.md)
 - [A deleted misdated point blocked restores from a copy with no history](awaited-misdated-point.md)
 - [Every trial upload to Azure was stored](azure-trial-upload-is-stored.md)

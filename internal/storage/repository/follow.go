@@ -70,6 +70,9 @@ func (s *State) beyond(shared string, aside []string) (removed history) {
 	for _, t := range s.Terms {
 		removed.Replaced = append(removed.Replaced, term{Position: t.Position, Cluster: t.Cluster, Newest: t.Newest}) // the fifth release reads no other field
 	}
+	if s.lost && len(aside) > 0 {
+		removed.Replaced = []term{{Position: Position{Term: lostTerms + aside[0]}, Newest: last(aside)}}
+	}
 	if i := slices.IndexFunc(aside, func(id string) bool { return !s.SetAside(id) }); i >= 0 {
 		since := TimeOf(shared).Add(time.Millisecond)
 		if shared == "" {

@@ -3,6 +3,7 @@ package repository
 import (
 	"cmp"
 	"slices"
+	"strings"
 	"time"
 )
 
@@ -233,13 +234,23 @@ func (s *State) asideWith(more ...string) []string {
 
 // Continues reports whether s has the history of earlier, or one that has grown from it. Call [State.InferTerms] on both first.
 func (s *State) Continues(earlier *State) bool {
-	// A take-over that replaced a lost history could not name its terms, but has set its points aside.
-	if slices.ContainsFunc(earlier.Aside, func(id string) bool { return id > earlier.Highest && has(s.listed, id) && !s.SetAside(id) }) {
+	if slices.ContainsFunc(s.listed, func(id string) bool { return id > earlier.Highest && earlier.rejects(id) && !s.SetAside(id) }) {
 		return false
 	} else if earlier.number > 0 {
 		return s.continues(earlier.history)
 	}
 	return (s.continues(earlier.history) || has(s.points(), last(earlier.listed))) && earlier.Newest <= max(s.Newest, s.Highest)
+}
+
+// lostTerms begins the id of a replaced term that stands for those of a lost history. The rest is the first point that was set aside.
+const lostTerms = "lost-"
+
+// rejects reports whether a point has been set aside here, or may be of a lost history that a take-over has replaced anywhere.
+func (h history) rejects(id string) bool {
+	return has(h.Aside, id) || slices.ContainsFunc(h.Replaced, func(t term) bool {
+		first, lost := strings.CutPrefix(t.Term, lostTerms)
+		return lost && first <= id && id <= t.Newest
+	})
 }
 
 // GaveUp reports whether s, which has grown from earlier, has gone on without one of its points, such as a misdated one.

@@ -1,0 +1,85 @@
+package repository_test
+
+import (
+	"errors"
+	"testing"
+
+	"github.com/longshore-db/longshore/internal/storage/repository"
+)
+
+func TestALateTakeOverOustsNoCloneOfItsCluster(t *testing.T) {
+	s, lost := newStore(), newCluster(t, "lost")
+	newCluster(t, "former").add(s)
+	from := must(repository.ReadState(t.Context(), s)).Owner()
+	lost.copyDisks().takeOver(s)
+	if err := lost.author(s).TakeOver(t.Context(), s, nil, from); !errors.Is(err, repository.ErrNotOwner) {
+		t.Fatalf("the late take-over gave %v", err)
+	}
+}
+
+func TestATakeOverOfALostHistoryIsPassedOn(t *testing.T) {
+	main, owner := newStore(), newCluster(t, "owner")
+	owner.add(main)
+	vault := copyOf(t, main)
+	owner.add(main)
+	ahead := copyOf(t, main)
+	offsite := rehearse(t, main, "rehearsal", 0)
+	remove(t, main, entries(main)...)
+	replaceHistory(t, vault, main)
+	must(repository.Copy(t.Context(), main, vault, nil))
+	checkDiverged(t, offsite, main)
+	checkDiverged(t, offsite, vault)
+	checkDiverged(t, ahead, vault)
+	next := owner.takeOver(vault)
+	must(repository.Copy(t.Context(), vault, main, nil))
+	checkNewest(t, main, next)
+}
+
+func TestTakingARepositoryBackTwiceDisputesBothOwnersPoints(t *testing.T) {
+	s, old, next := newStore(), newCluster(t, "old"), newCluster(t, "next")
+	old.add(s)
+	right := next.takeOver(s)
+	mistaken := old.takeOver(s)
+	checkTimes(t, s, right)
+	next.takeOver(s)
+	checkTimes(t, s, right, mistaken)
+}
+
+// Copies run one way, so the owner's repository never hears that its twin has been ousted.
+func TestAnOwnerGoesOnAfterItsTwinIsOusted(t *testing.T) {
+	for _, release := range []int{4, 5, 0} {
+		main, owner := newStore(), newCluster(t, "owner")
+		owner.release = release
+		owner.add(main)
+		offsite := copyOf(t, main)
+		owner.release = 0
+		owner.copyDisks().takeOver(offsite)
+		replaceHistory(t, main, offsite)
+		for range 3 {
+			right := owner.add(main)
+			must(repository.Copy(t.Context(), main, offsite, nil))
+			checkNewest(t, offsite, right)
+			owner.terms = new(repository.Terms) // another leader
+		}
+	}
+}
+
+// A standby goes on from a vault that lags, whose history then replaces that of the main repository.
+func TestAFailbackCanBeCopied(t *testing.T) {
+	for _, release := range []int{4, 5, 0} {
+		main, first := newStore(), newCluster(t, "first")
+		first.release = release
+		first.add(main)
+		vault := copyOf(t, main)
+		first.add(main)
+		newCluster(t, "standby").takeOver(vault)
+		replaceHistory(t, vault, main)
+		first.release = 0
+		for _, add := range []func(store) string{first.takeOver, first.add} {
+			right := add(vault)
+			must(repository.Copy(t.Context(), vault, main, nil))
+			checkNewest(t, main, right)
+			first.terms = new(repository.Terms)
+		}
+	}
+}
