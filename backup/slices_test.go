@@ -240,24 +240,29 @@ func BenchmarkASlicedPoint(b *testing.B) {
 		}
 		return f
 	}
-	var pages int64
+	var pages, sliced int64
 	point := func() {
 		e.writeShards(shards, slots, random, fold)
 		folder := e.folder
 		_, find := e.commit()
+		counted := map[string]bool{}
 		for _, x := range find {
-			if strings.HasPrefix(x.Name, "pages/"+folder) {
-				pages += x.Size
+			if strings.HasPrefix(x.Name, "pages/"+folder) && !counted[x.Name] {
+				pages, counted[x.Name] = pages+x.Size, true
+				if strings.Contains(x.Name, "/slices-") {
+					sliced += x.Size
+				}
 			}
 		}
 	}
 	for range warmUp {
 		point()
 	}
-	for pages = 0; b.Loop(); {
+	for pages, sliced = 0, 0; b.Loop(); {
 		point()
 	}
 	b.ReportMetric(float64(pages)/float64(b.N)/1e6, "manifest-MB/op")
+	b.ReportMetric(float64(sliced)/float64(b.N)/1e6, "slice-pages-MB/op")
 	b.ReportMetric(float64(len(e.Last().Root())), "root-bytes")
 	began := time.Now()
 	must(e.Last().Slices(b.Context(), e.Tables()))

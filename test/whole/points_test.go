@@ -20,6 +20,7 @@ import (
 	"github.com/longshore-db/longshore/backup/backuptest"
 	"github.com/longshore-db/longshore/client"
 	"github.com/longshore-db/longshore/internal/base/parallel"
+	"github.com/longshore-db/longshore/internal/lab/emulator"
 	"github.com/longshore-db/longshore/internal/lab/gen"
 	"github.com/longshore-db/longshore/internal/plan/manifest"
 	"github.com/longshore-db/longshore/internal/storage/objstore"
@@ -40,7 +41,7 @@ func newStanding(w *whole.World, nodes int, config gen.Config, every string) *st
 	s := &standing{Cluster: w.NewCluster("main", nodes), url: w.Store.URL("repo"), dir: filepath.Join(w.Store.Dir, "repo")}
 	var url string
 	url, s.data = w.Store.Generate("b", config)
-	s.Run("restore", url, "--shard-size", "1MiB")
+	s.Run("restore", url, "--shard-size", fmt.Sprint(max(1, config.Bytes>>20/12), "MiB"))
 	s.Run("backup", "--repo", s.url, "--every", every, "--id", "standing")
 	store, err := objstore.Open(w.Context(), s.dir, objstore.Options{})
 	w.Must(err)
@@ -496,6 +497,81 @@ func TestASingleBackupTakesAStandingBackupsNextPointAtOnce(t *testing.T) {
 		s.Run("job", "pause", "standing")
 		if own := jobOf(w, s.Run("backup", "--repo", s.url, "--json")).Point; own == other || slices.Contains([]string{own, other}, s.job().Point) {
 			w.Errorf("the backups have the points %s and %s, and the standing one %s", other, own, s.job().Point)
+		}
+	})
+}
+
+// writePoints scatters writes over all the tables for some points, and returns the last and what it must hold.
+func (s *standing) writePoints(points int) (id string, want contents) {
+	var scribes []*scribe
+	for table := range s.data.Tables {
+		scribes = append(scribes, s.newScribe(table))
+	}
+	for range points {
+		for i := range 60 {
+			scribes[i%len(scribes)].scatter()
+		}
+		id = jobOf(s.World, s.Run("backup", "--repo", s.url, "--json")).Point
+	}
+	want = contents{}
+	for _, scribe := range scribes {
+		want[scribe.name] = scribe.pairs
+		scribe.client.Close()
+	}
+	return id, want
+}
+
+// The restore's shards are smaller than the source's, so each takes only a part of its slices.
+func TestARestoreOfSlicesOutlastsFaults(t *testing.T) {
+	whole.RunSeeds(t, 4, func(w *whole.World) {
+		s := newStanding(w, 3, gen.Config{Tables: 2, Files: 100, Bytes: 36 << 20, Seed: w.Seed, UniformTables: true}, "24h")
+		_, want := s.writePoints(8)
+		s.Machines().Each((*whole.Machine).Kill)
+		c := w.NewCluster("second", 3+w.Random.IntN(3))
+		w.Store.SetCaps(1<<20, 0)
+		c.Run("restore", s.url, "--shard-size", "1MiB", "--id", "job", "--detach", "--source", []string{"auto", "store", "peers"}[w.Seed%3])
+		follower := c.Start("job", "wait", "job")
+		c.Inflict(time.Minute, whole.Faults...)
+		w.Store.SetCaps(0, 0)
+		follower.Succeeds()
+		if !maps.EqualFunc(scanAll(c, ""), want, maps.Equal) {
+			w.Error("the restored tables differ")
+		}
+	})
+}
+
+func TestALostSegmentFailsOnlyItsTablesUntilTheirFold(t *testing.T) {
+	whole.Run(t, func(w *whole.World) {
+		s := newStanding(w, 3, gen.Config{Tables: 2, Files: 8, Bytes: 400 << 10, Seed: w.Seed, UniformTables: true}, "1s")
+		table, other := s.data.TableName(0), s.data.TableName(1)
+		s.Run("put", table, "key", "value")
+		job, _ := s.nextPoint()
+		b := s.open(job.Point)
+		tables, err := b.Tables(w.Context(), backup.Selection{})
+		w.Must(err)
+		index, err := b.Slices(w.Context(), tables)
+		w.Must(err)
+		segment := index.In(table, nil, nil)[0].Name
+
+		// One that the store will not serve only defers its table.
+		w.Store.SetFaults(emulator.Faults{Match: segment, Errors: 1})
+		s.Run("restore", s.url, "--point", job.Point, "--prefix", "deferred/", "--id", "deferred", "--detach")
+		s.Run("table", "wait", "deferred/"+other)
+		w.Store.SetFaults(emulator.Faults{})
+		s.Run("job", "wait", "deferred")
+		s.Run("table", "drop", "--tables", "deferred/*", "--yes")
+
+		w.Must(os.Remove(filepath.Join(s.dir, segment)))
+		refused(s.Start("inspect", s.url, "--point", job.Point, "--check"), w.T, segment)
+		refused(s.Start("restore", s.url, "--point", job.Point, "--prefix", "lost/", "--dry-run"), w.T, segment)
+		refused(s.Start("restore", s.url, "--point", job.Point, "--prefix", "lost/"), w.T, segment)
+		if restored := scanAll(s.Cluster, "lost/"+other); len(restored) != 1 {
+			w.Errorf("table %s was not restored", other)
+		}
+		time.Sleep(90 * time.Second)
+		s.Run("inspect", s.url, "--check")
+		if got := backuptest.Contents(w.T, s.open(s.job().Point))[table]["key"]; got != "value" {
+			w.Errorf("after the fold, the key has %q", got)
 		}
 	})
 }
