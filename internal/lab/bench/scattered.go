@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"strings"
 	"sync"
 	"time"
 
@@ -111,7 +112,6 @@ func (r *run) addScatteredPoints(*api.RestoreRequest) error {
 			r.setWorst(pointAge, time.Since(time.UnixMilli(last.AsOfUnixMs)).Seconds())
 		}
 	}
-	r.set(pointAge, 0)
 	next("the first")
 	r.set(pointAge, 0) // the first point's age includes its own copying
 	for range steadyPoints {
@@ -163,8 +163,11 @@ func (r *run) noteManifest(job *api.Job) error {
 	}
 	const folderDigits = 8 // that end a point's id
 	var size int64
-	err = objstore.Retrying(store).ListRange(r.ctx, "pages/"+job.Point[len(job.Point)-folderDigits:], "pages/"+job.Point[len(job.Point)-folderDigits:]+"~",
-		func(e objstore.Entry) { size += e.Size })
+	err = objstore.Retrying(store).List(r.ctx, "pages", func(e objstore.Entry) {
+		if strings.HasPrefix(e.Name, "pages/"+job.Point[len(job.Point)-folderDigits:]) {
+			size += e.Size
+		}
+	})
 	r.set("point_manifest_mb", float64(size)/mb)
 	r.set("point_added_mb", float64(job.AddedBytes)/mb)
 	return errors.Join(err, store.Close())
