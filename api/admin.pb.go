@@ -1316,8 +1316,8 @@ type Job struct {
 	ShardsRead int64 `protobuf:"varint,494,opt,name=shards_read,json=shardsRead,proto3" json:"shards_read,omitempty"`
 	// Those of them that it read whole, because no replica knew which keys had been written.
 	ShardsCompared int64 `protobuf:"varint,730,opt,name=shards_compared,json=shardsCompared,proto3" json:"shards_compared,omitempty"`
-	// Set for a week after an audit has found that earlier points lack a change.
-	MissedChange string `protobuf:"bytes,731,opt,name=missed_change,json=missedChange,proto3" json:"missed_change,omitempty"`
+	// Set for a week after the job has found that its earlier points lack a change, or are damaged.
+	EarlierFlaw string `protobuf:"bytes,731,opt,name=earlier_flaw,json=earlierFlaw,proto3" json:"earlier_flaw,omitempty"`
 	// No write waited longer for the point than this.
 	HeldSeconds float64 `protobuf:"fixed64,495,opt,name=held_seconds,json=heldSeconds,proto3" json:"held_seconds,omitempty"`
 	// For a restore: how many replicas hold a table when it opens.
@@ -1750,9 +1750,9 @@ func (x *Job) GetShardsCompared() int64 {
 	return 0
 }
 
-func (x *Job) GetMissedChange() string {
+func (x *Job) GetEarlierFlaw() string {
 	if x != nil {
-		return x.MissedChange
+		return x.EarlierFlaw
 	}
 	return ""
 }
@@ -3748,7 +3748,9 @@ type FreezeRequest struct {
 	Unfreeze bool   `protobuf:"varint,1,opt,name=unfreeze,proto3" json:"unfreeze,omitempty"`
 	Token    uint64 `protobuf:"fixed64,2,opt,name=token,proto3" json:"token,omitempty"`
 	// As in ChangeTableRequest.
-	Since         uint64 `protobuf:"varint,100,opt,name=since,proto3" json:"since,omitempty"`
+	Since uint64 `protobuf:"varint,100,opt,name=since,proto3" json:"since,omitempty"`
+	// Do not first wait for a quick point of each standing backup.
+	Now           bool `protobuf:"varint,730,opt,name=now,proto3" json:"now,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3802,6 +3804,13 @@ func (x *FreezeRequest) GetSince() uint64 {
 		return x.Since
 	}
 	return 0
+}
+
+func (x *FreezeRequest) GetNow() bool {
+	if x != nil {
+		return x.Now
+	}
+	return false
 }
 
 type FreezeResponse struct {
@@ -5485,7 +5494,7 @@ const file_api_admin_proto_rawDesc = "" +
 	"\x0fin_empty_folder\x18\xef\x03 \x01(\bR\rinEmptyFolder\";\n" +
 	"\rMissingTables\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\x03R\x05count\x12\x14\n" +
-	"\x05names\x18\x02 \x03(\tR\x05names\"\xfc\x10\n" +
+	"\x05names\x18\x02 \x03(\tR\x05names\"\xfa\x10\n" +
 	"\x03Job\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04kind\x18\x02 \x01(\tR\x04kind\x12\x14\n" +
@@ -5553,8 +5562,8 @@ const file_api_admin_proto_rawDesc = "" +
 	"\x06points\x18\xed\x03 \x01(\x03R\x06points\x12 \n" +
 	"\vshards_read\x18\xee\x03 \x01(\x03R\n" +
 	"shardsRead\x12(\n" +
-	"\x0fshards_compared\x18\xda\x05 \x01(\x03R\x0eshardsCompared\x12$\n" +
-	"\rmissed_change\x18\xdb\x05 \x01(\tR\fmissedChange\x12\"\n" +
+	"\x0fshards_compared\x18\xda\x05 \x01(\x03R\x0eshardsCompared\x12\"\n" +
+	"\fearlier_flaw\x18\xdb\x05 \x01(\tR\vearlierFlaw\x12\"\n" +
 	"\fheld_seconds\x18\xef\x03 \x01(\x01R\vheldSeconds\x12\"\n" +
 	"\fready_copies\x18\xe0\x03 \x01(\rR\vreadyCopies\x12$\n" +
 	"\rlate_replicas\x18\xe1\x03 \x01(\x03R\flateReplicas\x12$\n" +
@@ -5743,11 +5752,12 @@ const file_api_admin_proto_rawDesc = "" +
 	"waitingFor\x12\x19\n" +
 	"\abackups\x18\xaa\x01 \x03(\tR\abackups\x12+\n" +
 	"\x11needed_by_catalog\x18\xba\x04 \x01(\bR\x0fneededByCatalog\x12\x15\n" +
-	"\x05keeps\x18\x85\x05 \x01(\tR\x05keeps\"W\n" +
+	"\x05keeps\x18\x85\x05 \x01(\tR\x05keeps\"j\n" +
 	"\rFreezeRequest\x12\x1a\n" +
 	"\bunfreeze\x18\x01 \x01(\bR\bunfreeze\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\x06R\x05token\x12\x14\n" +
-	"\x05since\x18d \x01(\x04R\x05since\"6\n" +
+	"\x05since\x18d \x01(\x04R\x05since\x12\x11\n" +
+	"\x03now\x18\xda\x05 \x01(\bR\x03now\"6\n" +
 	"\x0eFreezeResponse\x12$\n" +
 	"\x0efrozen_unix_ms\x18\x01 \x01(\x03R\ffrozenUnixMs\"s\n" +
 	"\x12LimitRepairRequest\x12\"\n" +

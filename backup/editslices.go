@@ -4,7 +4,9 @@ import (
 	"bytes"
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
+	"unique"
 )
 
 const (
@@ -25,8 +27,8 @@ type editedSlices struct {
 	full  []*sliceRange
 	// owed is foldShare times the number of ranges that are due.
 	owed int
-	// checked is the position of the page that was last looked for in the store.
-	checked int
+	// checked is the name of the page or segment that was last looked for in the store.
+	checked string
 }
 
 // A keptPage is a slice page and the range of each line, or nil for one that has never applied.
@@ -192,11 +194,29 @@ func (p *keptPage) reference() slicePage {
 	return reference
 }
 
-// audit returns the extent of one page after another, if there is any.
-func (s *editedSlices) audit() []Extent {
-	if len(s.pages) == 0 {
-		return nil
+// audit returns the next few of the pages and segments in use, so that each is looked for twice before it is folded.
+func (s *editedSlices) audit() (extents []Extent) {
+	ends := map[unique.Handle[string]]int32{}
+	s.ranges.Ascend(func(r *sliceRange) bool {
+		for i := range r.slices {
+			if p := &r.slices[i]; p.offset+p.size > ends[p.name] {
+				ends[p.name] = p.offset + p.size
+			}
+		}
+		return true
+	})
+	objects := map[string]Extent{}
+	for name, end := range ends {
+		objects[name.Value()] = Extent{Name: name.Value(), Size: int64(end)}
 	}
-	s.checked = (s.checked + 1) % len(s.pages)
-	return []Extent{s.pages[s.checked].extent()}
+	for _, p := range s.pages {
+		objects[p.Name] = p.extent()
+	}
+	names := slices.Sorted(maps.Keys(objects))
+	next, _ := slices.BinarySearch(names, s.checked+"\x00")
+	for i := range min(len(names), max(auditFiles, 2*len(names)/foldShare+1)) {
+		s.checked = names[(next+i)%len(names)]
+		extents = append(extents, objects[s.checked])
+	}
+	return extents
 }

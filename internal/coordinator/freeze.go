@@ -18,7 +18,7 @@ func (c *coordinator) Freeze(ctx context.Context, r *api.FreezeRequest) (*api.Fr
 	if err == nil {
 		err = l.informed(ctx)
 	}
-	if err == nil && !r.Unfreeze && !jobs.Get(l.host, (*health.View).Frozen) { // while clients can still write
+	if err == nil && !r.Unfreeze && !r.Now && !jobs.Get(l.host, (*health.View).Frozen) { // while clients can still write
 		err = l.explain(ctx, l.backups.CatchUp(ctx))
 	}
 	if err != nil {

@@ -400,9 +400,9 @@ type Standing struct {
 	// Of the point that is being committed.
 	ShardsCompared int64  `protobuf:"varint,731,opt,name=shards_compared,json=shardsCompared,proto3" json:"shards_compared,omitempty"`
 	Audit          *Audit `protobuf:"bytes,732,opt,name=audit,proto3" json:"audit,omitempty"`
-	// The last shard whose pairs were not those that the points before had, and the Unix time at which that was found.
-	MissedShard   uint64 `protobuf:"varint,733,opt,name=missed_shard,json=missedShard,proto3" json:"missed_shard,omitempty"`
-	MissedMs      int64  `protobuf:"varint,734,opt,name=missed_ms,json=missedMs,proto3" json:"missed_ms,omitempty"`
+	// What has last been found wrong with the earlier points, and the Unix time of the point that is free of it.
+	Flaw          string `protobuf:"bytes,735,opt,name=flaw,proto3" json:"flaw,omitempty"`
+	FlawMs        int64  `protobuf:"varint,734,opt,name=flaw_ms,json=flawMs,proto3" json:"flaw_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -514,16 +514,16 @@ func (x *Standing) GetAudit() *Audit {
 	return nil
 }
 
-func (x *Standing) GetMissedShard() uint64 {
+func (x *Standing) GetFlaw() string {
 	if x != nil {
-		return x.MissedShard
+		return x.Flaw
 	}
-	return 0
+	return ""
 }
 
-func (x *Standing) GetMissedMs() int64 {
+func (x *Standing) GetFlawMs() int64 {
 	if x != nil {
-		return x.MissedMs
+		return x.FlawMs
 	}
 	return 0
 }
@@ -1910,7 +1910,9 @@ type CopyResponse struct {
 	// Since the last message: the size of the largest upload that has failed several times.
 	RefusedBytes int64 `protobuf:"varint,640,opt,name=refused_bytes,json=refusedBytes,proto3" json:"refused_bytes,omitempty"`
 	// With `done`: the pieces of a batch that the node cannot store from their keys. None of `tables` is theirs.
-	Unknown       []int64 `protobuf:"varint,730,rep,packed,name=unknown,proto3" json:"unknown,omitempty"`
+	Unknown []int64 `protobuf:"varint,730,rep,packed,name=unknown,proto3" json:"unknown,omitempty"`
+	// Those of them whose earlier slices are damaged.
+	Damaged       []int64 `protobuf:"varint,731,rep,packed,name=damaged,proto3" json:"damaged,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2004,6 +2006,13 @@ func (x *CopyResponse) GetRefusedBytes() int64 {
 func (x *CopyResponse) GetUnknown() []int64 {
 	if x != nil {
 		return x.Unknown
+	}
+	return nil
+}
+
+func (x *CopyResponse) GetDamaged() []int64 {
+	if x != nil {
+		return x.Damaged
 	}
 	return nil
 }
@@ -2349,7 +2358,7 @@ type StepBackup_Commit struct {
 	// As in Standing. The last two are unset if they stay the same.
 	ShardsCompared int64  `protobuf:"varint,731,opt,name=shards_compared,json=shardsCompared,proto3" json:"shards_compared,omitempty"`
 	Audit          *Audit `protobuf:"bytes,732,opt,name=audit,proto3" json:"audit,omitempty"`
-	MissedShard    uint64 `protobuf:"varint,733,opt,name=missed_shard,json=missedShard,proto3" json:"missed_shard,omitempty"`
+	Flaw           string `protobuf:"bytes,735,opt,name=flaw,proto3" json:"flaw,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -2454,11 +2463,11 @@ func (x *StepBackup_Commit) GetAudit() *Audit {
 	return nil
 }
 
-func (x *StepBackup_Commit) GetMissedShard() uint64 {
+func (x *StepBackup_Commit) GetFlaw() string {
 	if x != nil {
-		return x.MissedShard
+		return x.Flaw
 	}
-	return 0
+	return ""
 }
 
 // Batch has a node store a slice for each of some pieces' tables that has changed. It also folds each table for
@@ -2553,7 +2562,7 @@ const file_internal_pb_backup_proto_rawDesc = "" +
 	"\aCUTTING\x10\x01\x12\v\n" +
 	"\aCOPYING\x10\x02\x12\x0e\n" +
 	"\n" +
-	"COMMITTING\x10\x03\"\xf8\x03\n" +
+	"COMMITTING\x10\x03\"\xe5\x03\n" +
 	"\bStanding\x12\x16\n" +
 	"\x06points\x18\x01 \x01(\x03R\x06points\x126\n" +
 	"\x06newest\x18\x02 \x01(\v2\x1e.longshore.internal.AddedPointR\x06newest\x124\n" +
@@ -2565,9 +2574,9 @@ const file_internal_pb_backup_proto_rawDesc = "" +
 	"\x04full\x18\xc4\x04 \x01(\v2\x1e.longshore.internal.AddedPointR\x04full\x12\x1b\n" +
 	"\bbaseline\x18\xda\x05 \x01(\x06R\bbaseline\x12(\n" +
 	"\x0fshards_compared\x18\xdb\x05 \x01(\x03R\x0eshardsCompared\x120\n" +
-	"\x05audit\x18\xdc\x05 \x01(\v2\x19.longshore.internal.AuditR\x05audit\x12\"\n" +
-	"\fmissed_shard\x18\xdd\x05 \x01(\x04R\vmissedShard\x12\x1c\n" +
-	"\tmissed_ms\x18\xde\x05 \x01(\x03R\bmissedMs\"0\n" +
+	"\x05audit\x18\xdc\x05 \x01(\v2\x19.longshore.internal.AuditR\x05audit\x12\x13\n" +
+	"\x04flaw\x18\xdf\x05 \x01(\tR\x04flaw\x12\x18\n" +
+	"\aflaw_ms\x18\xde\x05 \x01(\x03R\x06flawMs\"0\n" +
 	"\x05Audit\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x15\n" +
 	"\x06due_ms\x18\x02 \x01(\x03R\x05dueMs\"a\n" +
@@ -2592,7 +2601,7 @@ const file_internal_pb_backup_proto_rawDesc = "" +
 	"shardsRead\x12!\n" +
 	"\fheld_seconds\x18\t \x01(\x01R\vheldSeconds\x12\"\n" +
 	"\fcut_revision\x18\xc4\x04 \x01(\x04R\vcutRevision\x12(\n" +
-	"\x0fshards_compared\x18\xda\x05 \x01(\x03R\x0eshardsCompared\"\xa3\v\n" +
+	"\x0fshards_compared\x18\xda\x05 \x01(\x03R\x0eshardsCompared\"\x94\v\n" +
 	"\n" +
 	"StepBackup\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x18\n" +
@@ -2628,7 +2637,7 @@ const file_internal_pb_backup_proto_rawDesc = "" +
 	"\tpositions\x18\xee\x03 \x03(\v23.longshore.internal.StepBackup.Taken.PositionsEntryR\tpositions\x1a^\n" +
 	"\x0ePositionsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x126\n" +
-	"\x05value\x18\x02 \x01(\v2 .longshore.internal.NodePositionR\x05value:\x028\x01\x1a\xfc\x02\n" +
+	"\x05value\x18\x02 \x01(\v2 .longshore.internal.NodePositionR\x05value:\x028\x01\x1a\xed\x02\n" +
 	"\x06Commit\x12\x12\n" +
 	"\x04root\x18\x01 \x01(\fR\x04root\x12\x14\n" +
 	"\x05pages\x18\x02 \x01(\tR\x05pages\x12\x14\n" +
@@ -2640,8 +2649,8 @@ const file_internal_pb_backup_proto_rawDesc = "" +
 	"\vadded_bytes\x18\xeb\x03 \x01(\x03R\n" +
 	"addedBytes\x12(\n" +
 	"\x0fshards_compared\x18\xdb\x05 \x01(\x03R\x0eshardsCompared\x120\n" +
-	"\x05audit\x18\xdc\x05 \x01(\v2\x19.longshore.internal.AuditR\x05audit\x12\"\n" +
-	"\fmissed_shard\x18\xdd\x05 \x01(\x04R\vmissedShardB\x06\n" +
+	"\x05audit\x18\xdc\x05 \x01(\v2\x19.longshore.internal.AuditR\x05audit\x12\x13\n" +
+	"\x04flaw\x18\xdf\x05 \x01(\tR\x04flawB\x06\n" +
 	"\x04step\"\xab\x01\n" +
 	"\x05Piece\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x03R\x06number\x12\x14\n" +
@@ -2725,7 +2734,7 @@ const file_internal_pb_backup_proto_rawDesc = "" +
 	"\x05batch\x18\xda\x05 \x01(\v2#.longshore.internal.CopyOrder.BatchR\x05batch\x1a7\n" +
 	"\x05Batch\x12\x16\n" +
 	"\x06parent\x18\x01 \x01(\x06R\x06parent\x12\x16\n" +
-	"\x06pieces\x18\x02 \x03(\x03R\x06piecesJ\x06\b\xec\x03\x10\xed\x03\"\xc8\x02\n" +
+	"\x06pieces\x18\x02 \x03(\x03R\x06piecesJ\x06\b\xec\x03\x10\xed\x03\"\xe3\x02\n" +
 	"\fCopyResponse\x12/\n" +
 	"\atraffic\x18\x01 \x01(\v2\x15.longshore.v1.TrafficR\atraffic\x12\x18\n" +
 	"\atrouble\x18\x02 \x01(\tR\atrouble\x127\n" +
@@ -2736,7 +2745,8 @@ const file_internal_pb_backup_proto_rawDesc = "" +
 	"kept_bytes\x18\xea\x03 \x01(\x03R\tkeptBytes\x12\x17\n" +
 	"\x06active\x18\xe2\x04 \x01(\bR\x06active\x12$\n" +
 	"\rrefused_bytes\x18\x80\x05 \x01(\x03R\frefusedBytes\x12\x19\n" +
-	"\aunknown\x18\xda\x05 \x03(\x03R\aunknown\"\xeb\x01\n" +
+	"\aunknown\x18\xda\x05 \x03(\x03R\aunknown\x12\x19\n" +
+	"\adamaged\x18\xdb\x05 \x03(\x03R\adamaged\"\xeb\x01\n" +
 	"\vCopiedTable\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x122\n" +
 	"\x06totals\x18\x02 \x01(\v2\x1a.longshore.internal.TotalsR\x06totals\x124\n" +

@@ -56,6 +56,9 @@ A list that passed its limit returned its half-made entry together with the erro
 
 A single backup that waited for the standing job's point still counted as not yet cut, so a second command could join it and get a point that lacked its writes. Reading the code found that. The job now begins an attempt first.
 
+An independent test found that such a backup had also lost its search for every object, that no point looked for old segments, and that a fold replaced damaged slices in silence.
+Listing 36 TB takes minutes, which a frozen cluster cannot wait for. So `freeze` has it done beforehand, and for a large point it stands for five minutes.
+
 ## Results
 
 `TestEveryPointHasWhatClientsWroteUnderFaults` reads every point, and compares it with what the clients had written. [Performance](../../docs/performance.md#recovery-points) has the figures.

@@ -366,7 +366,7 @@ func TestEveryPointHasWhatClientsWroteUnderFaults(t *testing.T) {
 		s.Run("job", "cancel", "standing")
 		e.examineNew()
 		w.Logf("%d points; of %d lists of a table's changes, %d added slices and %d folded some; %d splits, %d merges and %d moves", len(e.seen), e.diffs, e.slices, e.folds, e.splits, e.merges, e.moves)
-		if e.slices == 0 || e.folds == 0 || last.MissedChange != "" {
+		if e.slices == 0 || e.folds == 0 || last.EarlierFlaw != "" {
 			w.Fatalf("%d points added slices and %d folded some; the job is %v", e.slices, e.folds, last)
 		}
 		want := contents{}
@@ -540,8 +540,9 @@ func TestARestoreOfSlicesOutlastsFaults(t *testing.T) {
 	})
 }
 
-func TestALostSegmentFailsOnlyItsTablesUntilTheirFold(t *testing.T) {
-	whole.Run(t, func(w *whole.World) {
+// Odd seeds lose the segment, which the next point notices. Even ones have it rot, which its fold does.
+func TestADamagedSegmentFailsOnlyItsTablesAndIsReplacedAndReported(t *testing.T) {
+	whole.RunSeeds(t, 2, func(w *whole.World) {
 		s := newStanding(w, 3, gen.Config{Tables: 2, Files: 8, Bytes: 400 << 10, Seed: w.Seed, UniformTables: true}, "1s")
 		table, other := s.data.TableName(0), s.data.TableName(1)
 		s.Run("put", table, "key", "value")
@@ -554,24 +555,88 @@ func TestALostSegmentFailsOnlyItsTablesUntilTheirFold(t *testing.T) {
 		segment := index.In(table, nil, nil)[0].Name
 
 		// One that the store will not serve only defers its table.
+		c := w.NewCluster("second", 3)
 		w.Store.SetFaults(emulator.Faults{Match: segment, Errors: 1})
-		s.Run("restore", s.url, "--point", job.Point, "--prefix", "deferred/", "--id", "deferred", "--detach")
-		s.Run("table", "wait", "deferred/"+other)
+		c.Run("restore", s.url, "--point", job.Point, "--prefix", "deferred/", "--id", "deferred", "--detach")
+		c.Run("table", "wait", "deferred/"+other)
 		w.Store.SetFaults(emulator.Faults{})
-		s.Run("job", "wait", "deferred")
-		s.Run("table", "drop", "--tables", "deferred/*", "--yes")
+		c.Run("job", "wait", "deferred")
 
-		w.Must(os.Remove(filepath.Join(s.dir, segment)))
-		refused(s.Start("inspect", s.url, "--point", job.Point, "--check"), w.T, segment)
-		refused(s.Start("restore", s.url, "--point", job.Point, "--prefix", "lost/", "--dry-run"), w.T, segment)
-		refused(s.Start("restore", s.url, "--point", job.Point, "--prefix", "lost/"), w.T, segment)
-		if restored := scanAll(s.Cluster, "lost/"+other); len(restored) != 1 {
+		if path := filepath.Join(s.dir, segment); w.Seed%2 == 1 {
+			w.Must(os.Remove(path))
+			refused(c.Start("restore", s.url, "--point", job.Point, "--prefix", "lost/", "--dry-run"), w.T, segment)
+			time.Sleep(5 * time.Second)
+			c.Run("inspect", s.url, "--check")
+		} else {
+			w.Must(os.WriteFile(path, make([]byte, index.In(table, nil, nil)[0].Size), 0o600))
+		}
+		refused(c.Start("inspect", s.url, "--point", job.Point, "--check"), w.T, segment)
+		refused(c.Start("restore", s.url, "--point", job.Point, "--prefix", "lost/"), w.T, segment)
+		if restored := scanAll(c, "lost/"+other); len(restored) != 1 {
 			w.Errorf("table %s was not restored", other)
 		}
 		time.Sleep(90 * time.Second)
 		s.Run("inspect", s.url, "--check")
-		if got := backuptest.Contents(w.T, s.open(s.job().Point))[table]["key"]; got != "value" {
-			w.Errorf("after the fold, the key has %q", got)
+		if got := backuptest.Contents(w.T, s.open(s.job().Point))[table]["key"]; got != "value" || s.job().EarlierFlaw == "" {
+			w.Errorf("in the end the key has %q, and the job is %v", got, s.job())
+		}
+	})
+}
+
+func TestASingleBackupBesideAStandingOneFindsEveryObject(t *testing.T) {
+	whole.Run(t, func(w *whole.World) {
+		s := newStanding(w, 3, gen.Config{Tables: 200, Files: 200, Bytes: 8 << 20, Seed: w.Seed, UniformTables: true}, "24h")
+		b := s.open(s.job().Point)
+		tables, err := b.Tables(w.Context(), backup.Selection{})
+		w.Must(err)
+		first, last := map[string]int{}, "" // the object that a standing backup's share comes to last
+		w.Must(b.Files(w.Context(), tables, func(table int, f backup.File) error {
+			if _, found := first[f.Name]; !found {
+				first[f.Name], last = table, f.Name
+			}
+			return nil
+		}))
+		if first[last] < 64 {
+			w.Fatalf("the first share of files names every object: %v", first)
+		}
+		w.Must(os.Remove(filepath.Join(s.dir, last)))
+		refused(s.Start("backup", "--repo", s.url), w.T, last)
+	})
+}
+
+func TestAPointShrinksWithItsTables(t *testing.T) {
+	whole.Run(t, func(w *whole.World) {
+		s := newStanding(w, 3, gen.Config{Tables: 1, Files: 1, Bytes: 1 << 10, Seed: w.Seed}, "24h")
+		scribe := s.newScribe(0)
+		defer scribe.client.Close()
+		for i := range 10 {
+			scribe.write(fmt.Sprint(i), 100<<10)
+		}
+		s.Run("backup", "--repo", s.url, "--full")
+		s.Run("backup", "--repo", s.url)
+		for i := range 10 { // none of these points deletes much by itself
+			scribe.write(fmt.Sprint(i), -1)
+			s.Run("backup", "--repo", s.url)
+		}
+		if stored := s.open(s.job().Point).Summary.StoredBytes; stored > 400<<10 {
+			w.Errorf("the point would be planned as %d bytes", stored)
+		}
+	})
+}
+
+func TestAFreezeSaysWhatItWaitsFor(t *testing.T) {
+	whole.Run(t, func(w *whole.World) {
+		s := newStanding(w, 3, gen.Config{Tables: 1, Files: 1, Bytes: 1 << 10, Seed: w.Seed}, "24h")
+		s.Run("job", "limit", "standing", "1kB/s")
+		s.Run("put", s.data.TableName(0), "large", fmt.Sprint(w.Random.Perm(20_000)))
+		waiting := s.Start("freeze")
+		time.Sleep(5 * time.Second)
+		s.Run("put", s.data.TableName(0), "key", "clients still write")
+		waiting.Interrupt()
+		refused(waiting, w.T, "point of job standing")
+		began := time.Now()
+		if s.Run("freeze", "--now"); time.Since(began) > time.Second {
+			w.Errorf("with --now, it took %v", time.Since(began))
 		}
 	})
 }
@@ -614,11 +679,11 @@ func TestTheAuditStoresAndReportsAMissedWrite(t *testing.T) {
 		s.Coordinators().Each((*whole.Machine).Start)
 
 		has := func(job *api.Job) bool { return backuptest.Contents(w.T, s.open(job.Point))[table]["missed"] != "" }
-		if job, _ := s.nextPoint(); has(job) || job.MissedChange != "" {
+		if job, _ := s.nextPoint(); has(job) || job.EarlierFlaw != "" {
 			w.Fatalf("the write was not missed: %v", job)
 		}
 		time.Sleep(10 * time.Minute)
-		if job := s.job(); !has(job) || job.MissedChange == "" {
+		if job := s.job(); !has(job) || job.EarlierFlaw == "" {
 			w.Errorf("the audit has not stored and reported the write: %v", job)
 		}
 		if status, out, _ := s.Start("status").Wait(); status == 0 || !strings.Contains(out, "lack a change") {

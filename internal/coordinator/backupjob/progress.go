@@ -50,8 +50,8 @@ func Progress(job *pb.JobRecord, notes Notes, now time.Time) *api.Job {
 	}
 	if b.Standing != nil {
 		describeStanding(p, b)
-		if at := time.UnixMilli(b.Standing.MissedMs); b.Standing.MissedShard != 0 && job.State == pb.JobRecord_RUNNING && now.Sub(at) < AuditPeriod {
-			p.MissedChange = fmt.Sprintf("shard %d was not as the points before %s had it", b.Standing.MissedShard, at.UTC().Format(time.RFC3339))
+		if at := time.UnixMilli(b.Standing.FlawMs); b.Standing.Flaw != "" && job.State == pb.JobRecord_RUNNING && now.Sub(at) < AuditPeriod {
+			p.EarlierFlaw = fmt.Sprintf("before %s: %s", at.UTC().Format(time.RFC3339), b.Standing.Flaw)
 		}
 	}
 	if job.State != pb.JobRecord_RUNNING {

@@ -30,8 +30,8 @@ func (c *Catalog) BaselineCuts() (cuts []uint64) {
 // noteChecks records what a point has compared, and what it has found thereby.
 func (c *Catalog) noteChecks(s *pb.Standing, commit *pb.StepBackup_Commit) {
 	s.ShardsCompared, s.Audit = commit.ShardsCompared, cmp.Or(commit.Audit, s.Audit)
-	if commit.MissedShard != 0 {
-		s.MissedShard, s.MissedMs = commit.MissedShard, c.now
+	if commit.Flaw != "" {
+		s.Flaw, s.FlawMs = commit.Flaw, c.now
 	}
 }
 

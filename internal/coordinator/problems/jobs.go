@@ -28,16 +28,16 @@ var jobChecks = []check{{
 	next:  "Fix what is named here or by `longshore job show ID`, and the job goes on by itself.",
 	find:  stalledJobs,
 }, {
-	kind:  "point_missed_change",
-	title: "Standing backups whose earlier points lack a change",
-	next:  "Points from then on have it. Run `longshore verify` to see whether replicas differ, and report this as a bug. It is shown for a week, or until the job is cancelled.",
-	find:  missedChanges,
+	kind:  "points_flawed",
+	title: "Standing backups whose earlier points lack a change, or are damaged",
+	next:  "The later points are free of that. For damage, find what alters the store; `longshore inspect URL --point ID --check` tests a point. For a lacking change, run `longshore verify`, and report it as a bug. This is shown for a week, or until the job is cancelled.",
+	find:  flawedPoints,
 }}
 
-func missedChanges(f Facts) (subjects []subject) {
+func flawedPoints(f Facts) (subjects []subject) {
 	for _, job := range f.Jobs {
-		if job.MissedChange != "" {
-			subjects = append(subjects, subject{job.Id, job.MissedChange})
+		if job.EarlierFlaw != "" {
+			subjects = append(subjects, subject{job.Id, job.EarlierFlaw})
 		}
 	}
 	return subjects

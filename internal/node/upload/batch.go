@@ -34,8 +34,7 @@ type keyedPiece struct {
 type batchWriter struct {
 	earlier map[place]entries
 	writer  *increment.Writer
-	tables  []*pb.CopiedTable
-	unknown []int64
+	result  *pb.CopyResponse
 
 	folds  []fold // that have yet to be made
 	weight int64  // of their changes
@@ -48,10 +47,10 @@ type fold struct {
 	result *pb.CopiedTable
 }
 
-// writeBatch stores pieces from their written keys. It returns their tables that have changed or been folded, and
+// writeBatch stores pieces from their written keys. It gives result their tables that have changed or been folded, and
 // the pieces that it cannot store so.
-func (m *fileMaker) writeBatch(ctx context.Context, pieces []keyedPiece, earlier map[place]entries) (_ []*pb.CopiedTable, unknown []int64, _ error) {
-	b := &batchWriter{earlier: earlier}
+func (m *fileMaker) writeBatch(ctx context.Context, pieces []keyedPiece, earlier map[place]entries, result *pb.CopyResponse) error {
+	b := &batchWriter{earlier: earlier, result: result}
 	settling, stop := context.WithTimeout(ctx, markTimeout)
 	defer stop()
 	err := m.write(ctx, func(ctx context.Context, w *increment.Writer) error {
@@ -69,11 +68,12 @@ func (m *fileMaker) writeBatch(ctx context.Context, pieces []keyedPiece, earlier
 		}
 		return w.EndSegment()
 	})
-	slices.Sort(b.unknown)
-	return slices.DeleteFunc(b.tables, func(t *pb.CopiedTable) bool {
-		_, found := slices.BinarySearch(b.unknown, t.Piece)
+	result.Unknown = slices.Sorted(slices.Values(append(result.Unknown, result.Damaged...)))
+	result.Tables = slices.DeleteFunc(result.Tables, func(t *pb.CopiedTable) bool {
+		_, found := slices.BinarySearch(result.Unknown, t.Piece)
 		return found
-	}), b.unknown, err
+	})
+	return err
 }
 
 // lookUp returns a piece's changes by table, or nil if it cannot tell them. A comparison meets any lasting error again.
@@ -104,7 +104,7 @@ func (m *fileMaker) lookUp(ctx, settling context.Context, p keyedPiece) map[uint
 // add stores a piece's changes, unless they are nil, and queues its folds.
 func (b *batchWriter) add(ctx context.Context, p *piece, changes map[uint64][]backup.Change) error {
 	if changes == nil {
-		b.unknown = append(b.unknown, p.Number)
+		b.result.Unknown = append(b.result.Unknown, p.Number)
 		return nil
 	}
 	source := sourceOf(ctx, p.pin.view, p.Piece)
@@ -114,7 +114,7 @@ func (b *batchWriter) add(ctx context.Context, p *piece, changes map[uint64][]ba
 			continue
 		}
 		result := &pb.CopiedTable{Id: t.Id, Piece: p.Number}
-		if b.tables = append(b.tables, result); len(own) > 0 {
+		if b.result.Tables = append(b.result.Tables, result); len(own) > 0 {
 			start, end := keys.Span{Start: p.Start, End: p.End}.Within(t.Id)
 			slice, err := b.writer.AddSlice(start, end, own)
 			if err != nil {
@@ -155,7 +155,7 @@ func (b *batchWriter) fold(ctx context.Context) error {
 	for _, f := range b.folds {
 		earlier, err := reader.ReadSlices(ctx, f.slices)
 		if errors.Is(err, backup.ErrDamaged) {
-			b.unknown = append(b.unknown, f.result.Piece)
+			b.result.Damaged = append(b.result.Damaged, f.result.Piece)
 			continue
 		} else if err != nil {
 			return err

@@ -62,10 +62,7 @@ func (s *Server) Copy(stream copyStream) error {
 	defer c.users.Done()
 	result := new(pb.CopyResponse)
 	if first.Order.Batch != nil {
-		err = s.copy(c, first, stream, func(ctx context.Context, m *fileMaker) (err error) {
-			result.Tables, result.Unknown, err = m.writeBatch(ctx, pieces, earlier)
-			return err
-		})
+		err = s.copy(c, first, stream, func(ctx context.Context, m *fileMaker) error { return m.writeBatch(ctx, pieces, earlier, result) })
 	} else {
 		result.Tables, err = s.copyPiece(c, pieces[0].piece, first, earlier, stream)
 	}
@@ -257,7 +254,7 @@ func sendResult(stream copyStream, result *pb.CopyResponse) error {
 			}
 		}
 	}
-	response.Done, response.Unknown = true, result.Unknown
+	response.Done, response.Unknown, response.Damaged = true, result.Unknown, result.Damaged
 	return stream.Send(response)
 }
 

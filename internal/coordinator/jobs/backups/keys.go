@@ -41,6 +41,8 @@ type keyedWork struct {
 	stored  []bool
 	results *entrySpool
 	ended   bool
+	// damaged has the pieces in which some node has found damaged slices.
+	damaged []int64
 }
 
 func (k *keyedWork) close() error {
@@ -212,10 +214,11 @@ func (b *batchRun) take(n copyNews, now time.Time) (ended bool, _ error) {
 		return false, nil
 	}
 	delete(b.calls, n.call)
+	w.keyed.damaged = append(w.keyed.damaged, n.Damaged...)
 	return true, b.keep(b.batches.Finish(batch, n.Unknown), n.call.tables)
 }
 
-// keep takes the results of some pieces. One whose fold does not have the totals that its changes give is audited.
+// keep takes the results of some pieces. One whose fold does not have the totals that its changes give is audited, and so is one that shrinks.
 func (b *batchRun) keep(pieces []int64, tables []*pb.CopiedTable) error {
 	k, byPiece := b.work.keyed, map[int64][]*pb.CopiedTable{}
 	for _, t := range tables {
@@ -232,6 +235,9 @@ func (b *batchRun) keep(pieces []int64, tables []*pb.CopiedTable) error {
 			}
 		}
 		if results := byPiece[piece]; len(results) > 0 {
+			if h := b.work.held[piece]; b.shrinks(h, results) {
+				b.standing.next.audited[h.Shard] = true
+			}
 			if err := k.results.add(piece, results); err != nil {
 				return err
 			}
@@ -239,6 +245,29 @@ func (b *batchRun) keep(pieces []int64, tables []*pb.CopiedTable) error {
 		k.stored[piece] = true
 	}
 	return nil
+}
+
+// shrinks reports whether new slices leave a piece with much less than its files hold. A restore plans its shards by those.
+func (b *batchRun) shrinks(piece *backupjob.Held, results []*pb.CopiedTable) bool {
+	const lostShare, leastLost = 4, 256 << 10
+	var lost int64
+	for _, t := range results {
+		if len(t.Slices) > 0 && !t.Folded {
+			lost -= int64(t.Slices[0].Delta.GetBytes())
+		}
+	}
+	if lost <= 0 {
+		return false
+	}
+	for _, t := range piece.Tables {
+		if _, folded := b.work.keyed.folded[place{piece.Number, t.Id}]; !folded {
+			start, end := rangeOf(piece, t.Id)
+			for _, s := range b.standing.manifest.Slices(t.Name, start, end) {
+				lost -= int64(s.Delta.Bytes)
+			}
+		}
+	}
+	return lost > max(piece.Bytes/lostShare, leastLost)
 }
 
 // publish is [run.publish] for batches.

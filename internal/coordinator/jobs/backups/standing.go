@@ -30,6 +30,10 @@ type standing struct {
 	manifest *editedManifest
 	// cutFailed says that the last try at a cut has failed, perhaps for the sake of a shard that could have waited.
 	cutFailed bool
+	// foundAll is when the run has last found all of a point's objects in the store.
+	foundAll time.Time
+	// lost, if set, says which older object it has missed since its last point.
+	lost string
 }
 
 // A pointCut is what a run remembers of a cut that it has taken.
@@ -258,7 +262,7 @@ func (r *run) noteChecks(step *pb.StepBackup_Commit) {
 		}
 	}
 	if r.linked() {
-		step.ShardsCompared, step.Audit = int64(len(compared)), cut.audit
+		step.ShardsCompared, step.Audit, step.Flaw = int64(len(compared)), cut.audit, cmp.Or(step.Flaw, r.standing.lost)
 	}
 	if cut.point != nil {
 		cut.point.commit = step
