@@ -8,6 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/longshore-db/longshore/internal/node/shard"
 	"github.com/longshore-db/longshore/internal/version"
 )
 
@@ -67,10 +68,13 @@ func (n *node) noteMigration(revision uint64) {
 
 // The fifth release may have taken a cluster to version 5 and left no sign that it was ever below, so that there is no migration.
 // It has since judged every copy on the disk, but one that it kept may be of another history than the catalog's. So the node
-// also saves the remnants that it inherits from an earlier release, unless it still has the replica that they came from.
+// also saves the remnants and broken replicas that it inherits from an earlier release.
 
-// inheritedKey is where the log database lists the replica ids of those remnants. The first run of this release stores it.
+// inheritedKey is where the log database lists those copies. The first run of this release stores it.
 var inheritedKey = []byte("ninherited")
+
+// An inheritedCopy is stored as it is declared, big-endian. The halves of a split share their replica ids.
+type inheritedCopy struct{ Replica, Gen uint64 }
 
 // recallInherited sets n.inherited, once the remnants have been read.
 func (n *node) recallInherited() error {
@@ -78,31 +82,35 @@ func (n *node) recallInherited() error {
 	value, closer, err := db.Get(inheritedKey)
 	if err == nil {
 		defer closer.Close()
-		n.inherited = make([]uint64, len(value)/8)
+		n.inherited = make([]inheritedCopy, len(value)/binary.Size(inheritedCopy{}))
 		_, err = binary.Decode(value, binary.BigEndian, n.inherited)
 	}
 	if !errors.Is(err, pebble.ErrNotFound) {
 		return err
 	}
-	running := map[uint64]bool{}
+	dataless := map[uint64]bool{} // their remnants are of this history, and on disks with no room to save them
 	for _, s := range n.host.Stored() {
-		running[s.Replica] = true
+		dataless[s.Replica] = dataless[s.Replica] || s.Dataless
+		if state, err := shard.Unmarshal(s.State); s.Broken && err == nil {
+			n.inherited = append(n.inherited, inheritedCopy{s.Replica, state.Gen})
+		}
 	}
 	for _, m := range n.remnants.first(math.MaxInt) {
-		if !running[m.replica] {
-			n.inherited, value = append(n.inherited, m.replica), binary.BigEndian.AppendUint64(value, m.replica)
+		if !dataless[m.replica] {
+			n.inherited = append(n.inherited, inheritedCopy{m.replica, m.state.Gen})
 		}
 	}
 	// If the list is lost, the next run makes a longer one, and only saves more.
-	if err := db.Set(inheritedKey, value, pebble.NoSync); err != nil {
-		n.log.Debug("cannot store which remnants are from an earlier release", "error", err)
+	value, err = binary.Append(nil, binary.BigEndian, n.inherited)
+	if err := errors.Join(err, db.Set(inheritedKey, value, pebble.NoSync)); err != nil {
+		n.log.Debug("cannot store which copies are from an earlier release", "error", err)
 	}
 	return nil
 }
 
 // predatesMigration reports whether a copy that clients may have written to is from before the migration, or inherited.
 func (n *node) predatesMigration(c oldCopy) bool {
-	if slices.Contains(n.inherited, c.replica) {
+	if !c.unpublished && slices.Contains(n.inherited, inheritedCopy{c.replica, c.gen}) {
 		return true
 	}
 	n.mu.RLock()

@@ -113,6 +113,37 @@ func TestACopyThatWasFencedOrMadeAfterTheMigrationIsNotSaved(t *testing.T) {
 	}
 }
 
+// forgetThisRelease makes a stopped node's disk like one that only the fifth release has run on.
+func (c *cluster) forgetThisRelease(name string) {
+	e := must(engine.Open(engine.Config{FS: c.machines[name].disk, Dir: "/data", Log: slog.New(slog.DiscardHandler)}))
+	if err := errors.Join(e.LogDB().Delete([]byte("ninherited"), pebble.Sync), e.Close()); err != nil {
+		c.Fatal(err)
+	}
+}
+
+func TestABrokenReplicaFromAnEarlierReleaseIsSavedWithoutAMigration(t *testing.T) {
+	c := newCluster(t, "a", "b", "c", "d")
+	c.serve(1, 1, 1)
+	c.serve(2, 2, 1)
+	want := c.fill("t1", 5, "v")
+	c.agree(1, 5)
+	unfrozen := c.image("c")
+	c.freeze(1, 2)
+	c.cut("c")
+	c.absorb(1, 2)
+	c.machines["c"].disk = unfrozen
+	c.start("c")
+	c.awaitState(1, pb.ReplicaReport_BROKEN, "c")
+	c.cut("c")
+	c.forgetThisRelease("c")
+	c.move(1, "c", "d")
+	c.start("c")
+	c.move(1, "d", "c")
+	if got := c.unusedPairs("c"); !slices.Equal(got, want) {
+		t.Errorf("it has saved %q, and should have saved %q", got, want)
+	}
+}
+
 func TestOnlyARemnantFromAnEarlierReleaseIsSavedWithoutAMigration(t *testing.T) {
 	for release, inherited := range map[string]bool{"the fifth release": true, "this release": false} {
 		t.Run(release, func(t *testing.T) {
@@ -125,10 +156,7 @@ func TestOnlyARemnantFromAnEarlierReleaseIsSavedWithoutAMigration(t *testing.T) 
 			if !inherited {
 				want = nil
 			} else {
-				e := must(engine.Open(engine.Config{FS: c.machines["c"].disk, Dir: "/data", Log: slog.New(slog.DiscardHandler)}))
-				if err := errors.Join(e.LogDB().Delete([]byte("ninherited"), pebble.Sync), e.Close()); err != nil {
-					t.Fatal(err)
-				}
+				c.forgetThisRelease("c")
 			}
 			if got := c.returnAndFree(); !slices.Equal(got, want) {
 				t.Errorf("it has saved %q, and should have saved %q", got, want)

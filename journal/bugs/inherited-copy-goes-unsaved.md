@@ -4,6 +4,6 @@
 - **How it would show.** The fourth release goes on from old disks, and a node keeps a copy from the history that it left. The fifth upgrades the cluster, and replays a log with no checkpoint. The copy's keys later become spare.
 - **Cause.** Only an old checkpoint marks a catalog for [the migration](../cluster/one-migration.md).
 - **Rejected.** Migrating every cluster whose log began before version 5. The fifth release founds each at version 4 too, and its checkpoints do not say when a table was made, so that means all clusters.
-- **Fix.** A node of such a cluster has had a session with the fifth release, which deleted that copy or made it a remnant. So a node lists the remnants that it finds on this release's first run, and saves those. Most disks have none.
-- **Not covered.** A broken replica, which never becomes a remnant, and a node that was stopped for good before the fifth release had answered its first question.
-- **Test.** `TestOnlyARemnantFromAnEarlierReleaseIsSavedWithoutAMigration`.
+- **Fix.** A node of such a cluster has had a session with the fifth release, which deleted that copy, or kept it as a remnant or a broken replica. So a node lists those that it finds on this release's first run, and saves those. Most disks have none.
+- **Not covered.** A node that took part in the fifth release's `upgrade finish`, and never ran that release for the moment that it takes to judge a copy.
+- **Tests.** `TestOnlyARemnantFromAnEarlierReleaseIsSavedWithoutAMigration`, `TestABrokenReplicaFromAnEarlierReleaseIsSavedWithoutAMigration`.
