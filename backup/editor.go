@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"encoding/base64"
 	"errors"
 	"fmt"
 	"slices"
@@ -123,15 +124,26 @@ func (e *Editor) file(l line) (f File, err error) {
 	return f, err
 }
 
+// lastKey returns a file's last key, far sooner than parsing its entry would. The Editor has encoded that itself.
+func (e *Editor) lastKey(l line) ([]byte, error) {
+	text, err := e.spool.text(l)
+	if err != nil {
+		return nil, err
+	}
+	_, text, _ = bytes.Cut(text, []byte(`"last_key_base64":"`))
+	text, _, _ = bytes.Cut(text, []byte(`"`))
+	return base64.StdEncoding.AppendDecode(nil, text)
+}
+
 // seekFile returns the place of a table's first file that ends at or after start.
 func (e *Editor) seekFile(table string, start []byte) (_ *cursor, err error) {
 	c := e.files.seek(func(l line) bool {
 		if l.table.Name != table || len(start) == 0 || err != nil {
 			return l.table.Name >= table
 		}
-		var f File
-		f, err = e.file(l)
-		return bytes.Compare(f.LastKey, start) >= 0
+		var last []byte
+		last, err = e.lastKey(l)
+		return bytes.Compare(last, start) >= 0
 	})
 	return c, err
 }

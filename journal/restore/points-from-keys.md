@@ -56,11 +56,14 @@ A list that passed its limit returned its half-made entry together with the erro
 
 A single backup that waited for the standing job's point still counted as not yet cut, so a second command could join it and get a point that lacked its writes. Reading the code found that. The job now begins an attempt first.
 
-An independent test found that such a backup had also lost its search for every object, that no point looked for old segments, and that a fold replaced damaged slices in silence.
+An independent test found that a purge, as slices, was restored as a flood of empty shards, since a plan goes by the files. A shard that shrinks by a quarter is now compared. It also found that a single backup had lost its search for every object, that no point looked for old segments, and that a fold replaced damaged slices in silence.
 Listing 36 TB takes minutes, which a frozen cluster cannot wait for. So `freeze` has it done beforehand, and for a large point it stands for five minutes.
 
 ## Results
 
 `TestEveryPointHasWhatClientsWroteUnderFaults` reads every point, and compares it with what the clients had written. [Performance](../../docs/performance.md#recovery-points) has the figures.
+
+The manifest misses its goal at the target: 18 MB a point, against 15. A slice's line takes 69 bytes, 40 of them hashes, and no level of Zstandard did better.
+Folding a 120th would give 14 MB, and double the slices that a restore fetches and its leader holds. Restores matter more, so the share stays.
 
 Not built: keeping a baseline through a split, a drop or a rename, each of which costs its shards one comparison.
