@@ -516,6 +516,8 @@ func TestAStandbyKeepsTheTablesThatABackupLeftOut(t *testing.T) {
 		s, c := follow(w)
 		w.Must(os.RemoveAll(filepath.Join(w.Store.Dir, "repo")))
 		s.Run("backup", "--repo", s.url, "--tables", "a", "--take-over")
+		awaitJob(c, pausedFor("or a copy of its disks"))
+		c.Run("job", "resume", "standby")
 		awaitJob(c, pausedFor("left out the table"))
 		c.Run("job", "promote", "standby", "--now")
 		holds(c, "", s.now)

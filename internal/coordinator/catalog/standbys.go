@@ -275,6 +275,9 @@ func promotionFlags(f *pb.Following) (flags string) {
 func (c *Catalog) steerStandby(job *pb.JobRecord, r *api.ControlJobRequest) error {
 	switch {
 	case r.Action == api.ControlJobRequest_ACTION_RESUME:
+		if job.State == pb.JobRecord_RUNNING && !job.Held { // it has paused by itself, and accepts the present tenure
+			job.Following.Owner = ""
+		}
 		job.State, job.Held, job.EndedMs = pb.JobRecord_RUNNING, false, 0
 	case job.State == pb.JobRecord_CANCELLED:
 		return fmt.Errorf("job %s was cancelled; resume it first", job.Id)

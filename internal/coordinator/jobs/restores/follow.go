@@ -1,6 +1,7 @@
 package restores
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -256,6 +257,9 @@ func (f *follower) look(ctx context.Context) (located, error) {
 		return newest, fmt.Errorf("a take-over has gone on without the standby's point; "+advice, f.job.Id)
 	case newest.point < f.job.Point:
 		return newest, fmt.Errorf("the repository's newest point, %s, is older than the standby's; "+advice, newest.point, f.job.Id)
+	case tenure != "" && tenure != cmp.Or(f.job.Following.Owner, tenure) && f.job.Following.Stage == pb.Following_FOLLOWING:
+		return newest, fmt.Errorf("the source, or a copy of its disks, has taken the repository over; if it has the right data, as after a power cut, "+
+			"run `longshore job resume %s`; otherwise "+advice, f.job.Id, f.job.Id)
 	case tenure != "" && tenure != f.job.Following.Owner:
 		if err := f.advance(&pb.StepStandby{Step: &pb.StepStandby_Owner{Owner: tenure}}); err != nil {
 			return newest, err
