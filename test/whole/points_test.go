@@ -604,6 +604,58 @@ func TestASingleBackupBesideAStandingOneFindsEveryObject(t *testing.T) {
 	})
 }
 
+func TestASegmentThatTheStoreDoesNotServeStopsNoPoints(t *testing.T) {
+	whole.Run(t, func(w *whole.World) {
+		s := newStanding(w, 3, gen.Config{Tables: 1, Files: 4, Bytes: 200 << 10, Seed: w.Seed}, "1s")
+		s.Run("put", s.data.TableName(0), "key", "value")
+		job, _ := s.nextPoint()
+		b := s.open(job.Point)
+		tables, err := b.Tables(w.Context(), backup.Selection{})
+		w.Must(err)
+		index, err := b.Slices(w.Context(), tables)
+		w.Must(err)
+		segment := index.In(tables[0].Name, nil, nil)[0].Name
+		for s.job().Points < job.Points+50 { // the fold is due after 60
+			time.Sleep(time.Second)
+		}
+		w.Store.SetFaults(emulator.Faults{Match: segment, Cuts: 1})
+		time.Sleep(2 * time.Minute)
+		if job := s.job(); time.Since(time.UnixMilli(job.AsOfUnixMs)) > 5*time.Second {
+			w.Fatalf("points have stopped: %v", job)
+		}
+		s.Run("inspect", s.url, "--check")
+	})
+}
+
+func TestAStandingBackupDoesNotKeepADroppedTablesSpace(t *testing.T) {
+	whole.Run(t, func(w *whole.World) {
+		const disk, dropped = 400 << 20, 60 << 20
+		s := newStanding(w, 3, gen.Config{Tables: 1, Files: 8, Bytes: 4 << 20, Seed: w.Seed}, "24h")
+		s.Nodes().Each(func(m *whole.Machine) { m.ResizeDisk(disk, 0) })
+		s.Run("table", "create", "large")
+		large, small := s.newScribe(0), s.newScribe(0)
+		defer large.client.Close()
+		defer small.client.Close()
+		large.name = "large"
+		for i := range dropped >> 18 {
+			large.write(fmt.Sprint(i), 1<<18)
+		}
+		time.Sleep(time.Minute)
+		s.Run("backup", "--repo", s.url)
+		small.write(small.keys[0], 10)
+		free := func() int64 {
+			reply, err := s.Admin.ListNodes(w.Context(), &api.ListNodesRequest{})
+			w.Must(err)
+			return reply.Nodes[len(reply.Nodes)-1].FreeBytes
+		}
+		before := free()
+		s.Run("table", "drop", "large", "--yes")
+		if time.Sleep(5 * time.Minute); free()-before < dropped/2 {
+			w.Errorf("the drop has freed %d bytes", free()-before)
+		}
+	})
+}
+
 func TestAPointShrinksWithItsTables(t *testing.T) {
 	whole.Run(t, func(w *whole.World) {
 		s := newStanding(w, 3, gen.Config{Tables: 1, Files: 1, Bytes: 1 << 10, Seed: w.Seed}, "24h")

@@ -72,7 +72,7 @@ func NewBatches(held []*Held) *Batches {
 // Start returns the batches to start now. With paced, a batch that gets on is never late, since a limit sets its speed.
 //
 // It gives a piece up once no node can store it, or all that can are stuck and some replica is not among them.
-// If all the replicas are stuck, so would a comparison be.
+// If all the replicas are stuck, so would a comparison be, unless a fold is the cause.
 func (b *Batches) Start(now time.Time, paced bool) (started []*Batch) {
 	for _, n := range b.nodes {
 		if batch := n.running; batch != nil && !batch.late && now.Sub(batch.began) >= lateBatch && (!paced || now.Sub(n.moved) >= lateBatch) {

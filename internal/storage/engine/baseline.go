@@ -186,16 +186,17 @@ func (v *View) clone() *View {
 }
 
 // Renew lets go of the files that only an unwritten baseline still keeps, by taking its view again.
-func (b *Baseline) Renew() {
+// It reports whether the baseline is unwritten.
+func (b *Baseline) Renew() (unwritten bool) {
 	n := &b.lease.notes
 	stale := func() bool {
 		return b.view != nil && len(b.written) == 0 && b.tables != b.lease.engine.tables.changes.Load()
 	}
 	n.mu.Lock()
-	due := stale()
+	due, unwritten := stale(), len(b.written) == 0
 	n.mu.Unlock()
 	if !due {
-		return
+		return unwritten
 	}
 	var unused *View
 	_ = b.lease.betweenWrites(func(view *View, tables int64) { // a failure leaves the baseline as it was
@@ -206,21 +207,32 @@ func (b *Baseline) Renew() {
 	if unused != nil {
 		unused.Close()
 	}
+	return unwritten
 }
 
-// shedBaselines closes those that have waited long for a point, if the files that views keep crowd the disk.
+// shedBaselines renews the unwritten ones that have waited long for a point. It closes the others, if the files that
+// views keep take a share of the disk or crowd it.
 func (e *Engine) shedBaselines() {
-	crowded := sync.OnceValue(func() bool {
-		usage, err := e.Usage()
-		return err == nil && int64(e.data.Metrics().Table.ZombieSize) > max(usage.Room(space.Loads), usage.Room(space.Writes)/4)
-	})
-	for key := range e.baselines.Range {
-		b := key.(*Baseline)
-		e.janitor.remind()
+	const diskPerKeptByte = 20
+	stale := func(b *Baseline) bool {
 		b.lease.notes.mu.Lock()
-		old := time.Since(b.taken) > staleView
-		b.lease.notes.mu.Unlock()
-		if old && crowded() {
+		defer b.lease.notes.mu.Unlock()
+		return time.Since(b.taken) > staleView
+	}
+	var old []*Baseline
+	for key := range e.baselines.Range {
+		e.janitor.remind()
+		if b := key.(*Baseline); stale(b) && !b.Renew() {
+			old = append(old, b)
+		}
+	}
+	if len(old) == 0 {
+		return
+	}
+	usage, err := e.Usage()
+	allowed := min(usage.Total/diskPerKeptByte, max(usage.Room(space.Loads), usage.Room(space.Writes)/4))
+	if err == nil && int64(e.data.Metrics().Table.ZombieSize) > allowed {
+		for _, b := range old {
 			b.Close()
 		}
 	}

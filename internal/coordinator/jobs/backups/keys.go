@@ -3,6 +3,7 @@ package backups
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"sync"
 	"time"
@@ -23,8 +24,14 @@ import (
 // A standing backup first has the nodes store each piece from its written keys, if any of them knows those. Package upload
 // says when one does. The other pieces are then compared with the parent, as in any backup, and so are those that are audited.
 
-// silentStore is how long a batch waits for the store before its node's path is tested.
-const silentStore = 3 * time.Second
+const (
+	// silentStore is how long a batch waits for the store before its node's path is tested.
+	silentStore = 3 * time.Second
+	// stuckFolds is how long batches with folds may be in trouble while none ends.
+	stuckFolds = 20 * time.Second
+)
+
+var errStuck = errors.New("no batch ends")
 
 // A place is one table's part of a piece.
 type place struct {
@@ -73,7 +80,13 @@ func (r *run) copyKeys(ctx context.Context, store objstore.RetryingStore) error 
 		return r.spoolFolds(parent, pieces)
 	})
 	if err == nil {
-		err = r.runBatches(ctx, backupjob.NewBatches(pieces))
+		err = r.runBatches(ctx, pieces, len(w.keyed.folded) > 0)
+	}
+	if errors.Is(err, errStuck) { // perhaps on a segment, which a comparison does not need
+		r.Log.Warn("a point compares the shards that it was to fold", "job", r.job.Id, "error", err)
+		err = r.runBatches(ctx, slices.DeleteFunc(pieces, func(h *backupjob.Held) bool {
+			return w.keyed.stored[h.Number] || len(w.keyed.earlier.parts[h.Number]) > 0
+		}), false)
 	}
 	w.keyed.ended = err == nil
 	return err
@@ -131,10 +144,13 @@ type batchRun struct {
 	batches *backupjob.Batches
 	calls   map[*copyCall]*backupjob.Batch
 	moved   time.Time // when a node last got on
+	// troubled is when a node was first in trouble since a batch last ended well, or zero.
+	troubled time.Time
 }
 
-// runBatches returns when each piece is stored or given up.
-func (r *run) runBatches(ctx context.Context, batches *backupjob.Batches) error {
+// runBatches returns when each piece is stored or given up. With folds, it may instead fail with errStuck.
+func (r *run) runBatches(ctx context.Context, pieces []*backupjob.Held, folds bool) error {
+	batches := backupjob.NewBatches(pieces)
 	var calls sync.WaitGroup
 	defer calls.Wait()
 	ctx, cancel := context.WithCancel(ctx)
@@ -158,6 +174,12 @@ func (r *run) runBatches(ctx context.Context, batches *backupjob.Batches) error 
 				return err
 			}
 		case now := <-ticks:
+			if len(r.work.troubles) > 0 && b.troubled.IsZero() {
+				b.troubled = now
+			}
+			if folds && len(r.work.troubles) > 0 && now.Sub(b.troubled) > stuckFolds && !r.pace().Paused {
+				return fmt.Errorf("%w: %s", errStuck, units.FirstTrouble(r.work.troubles))
+			}
 			b.publish(now)
 			due = true
 		case <-ctx.Done():
@@ -214,6 +236,7 @@ func (b *batchRun) take(n copyNews, now time.Time) (ended bool, _ error) {
 		return false, nil
 	}
 	delete(b.calls, n.call)
+	b.troubled = time.Time{}
 	w.keyed.damaged = append(w.keyed.damaged, n.Damaged...)
 	return true, b.keep(b.batches.Finish(batch, n.Unknown), n.call.tables)
 }
