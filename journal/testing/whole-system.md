@@ -28,6 +28,7 @@ We expected only slow disks to need it. But a write to a full disk also waits, a
 - Work takes no time, so a kill at a chosen time only struck between tasks. `CrashAt` ends a process at its nth write. Tests that must strike while a process computes stayed on real processes.
 - Without a lock id, every restart passed for a reboot, and three tests of the catalog waited for a node that real ones do not need.
 - A read that slept for its link's rate outlasted the close of its connection. gRPC retries without a pause until its reader has ended, so the clock stopped (seed 249).
+- The workload lifted only the main restore's rate limit after the faults. The restore of tiny files was paced for 45 s with shared downloads, or 135 s without. Seed 1022 left it under 90 s with a working cluster, and it rightly kept to its limit. Both limits are now lifted, and the deadline is unchanged.
 - One moved test restarted nodes before its backup had taken a snapshot. Real commands had been slow enough.
 
 ## What it costs
@@ -46,9 +47,9 @@ Eleven past fixes were undone. `planted.sh` keeps the five that were found, each
 
 | Bug | Package | Result |
 |---|---|---|
-| A crash in start-up empties a sound disk | `storage/engine` | Seed 1: damage that no fault explains |
+| A crash in start-up empties a sound disk | `storage/engine` | Within 2 seeds: damage that no fault explains |
 | A corrupt log database ends the process | `process` | Seed 1: it exits by itself |
-| A dead connection is kept | `transport/rpc` | Within 12 seeds: a key does not serve for 10 s |
+| A dead connection is kept | `transport/rpc` | Within 16 seeds: a key does not serve for 10 s |
 | One full disk pauses a restore | `plan` | Seed 3, once a full disk was among the lasting faults |
 | One node's path to the store refuses a restore | `coordinator/jobs/restores` | Seed 2, once that had a lasting fault of its own |
 | A link does not tell its address; a leader does not test its unresponsive disk | `replication`, `raftgroup` | Missed in 16 seeds |

@@ -35,13 +35,15 @@ func (w *Workload) Finish(ctx context.Context, trial func(context.Context) error
 	w.record.Add(history.Event{Op: history.Heal})
 	w.healed.Store(true)
 	w.stopChurn()
-	w.Go(ctx, "lifting the rate limit", func(ctx context.Context, _ *rand.Rand) error {
-		select {
-		case <-w.main.submitted:
-		case <-ctx.Done():
-		}
-		return w.control(ctx, w.main, api.ControlJobRequest_ACTION_LIMIT)
-	})
+	for _, j := range slices.DeleteFunc([]*job{w.main, w.tiny}, func(j *job) bool { return j == nil }) {
+		w.Go(ctx, "lifting the rate limit", func(ctx context.Context, _ *rand.Rand) error {
+			select {
+			case <-j.submitted:
+			case <-ctx.Done():
+			}
+			return w.control(ctx, j, api.ControlJobRequest_ACTION_LIMIT)
+		})
+	}
 	if !w.step(ctx, serveTime, "serving every reported table", w.useAll) {
 		return false
 	}
