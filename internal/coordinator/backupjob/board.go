@@ -241,6 +241,8 @@ func (b *Board) Fail(c *Copy, why Failure, now time.Time) {
 		w.silent = time.Time{}
 	} else if w.silent.IsZero() {
 		w.silent = now
+	} else if now.Sub(w.silent) >= pieceTimeout { // any other holder may then try, however slow it has been
+		t.give(nil)
 	}
 }
 

@@ -1,0 +1,32 @@
+package backupjob
+
+import (
+	"testing"
+	"time"
+
+	"github.com/longshore-db/longshore/internal/pb"
+)
+
+// The other node has stored nothing lately, so no estimate says that it would finish sooner.
+func TestADeadNodesPieceGoesToAnIdleNodeWhateverItsSpeed(t *testing.T) {
+	board, now := NewBoard([]*Held{
+		{Piece: &pb.Piece{Number: 0, Bytes: 1 << 20}, Nodes: []string{"dead", "idle"}},
+		{Piece: &pb.Piece{Number: 1, Bytes: 1 << 20}, Nodes: []string{"idle"}},
+	}), time.Now()
+	first := board.Start(now, 1000)
+	for range 300 {
+		now = now.Add(200 * time.Millisecond)
+		board.Start(now, 1000)
+	}
+	board.Finish(first[1])
+	board.Fail(first[0], Silent, now)
+	for end := now.Add(2 * pieceTimeout); now.Before(end); now = now.Add(200 * time.Millisecond) {
+		for _, c := range board.Start(now, 1000) {
+			if c.Node == "idle" {
+				return
+			}
+			board.Fail(c, Silent, now)
+		}
+	}
+	t.Errorf("the piece stays with the dead node, and its cut is given up: %t", board.Orphan(now) != nil)
+}
