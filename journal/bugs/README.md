@@ -217,6 +217,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A node that had been cut off took 10 s longer to notice a lost zone](hung-call-hides-a-lost-zone.md)
 - [A hung write to a folder kept its cut's views open](hung-upload-keeps-views.md)
 - [An id that the fourth release had forgotten replaces tables again](id-forgotten-before-the-upgrade.md)
+- [A backup waited for good for a dead node, beside others that had its piece](idle-node-takes-no-piece.md)
 - [`import` took a cell's CR for a line end](import-drops-a-carriage-return.md)
 - [`import` dropped a CR at the start of a row](import-drops-a-leading-cr.md)
 - [`import` left out a folder named `manifest`](import-drops-a-manifest-folder.md)

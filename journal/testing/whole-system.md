@@ -39,7 +39,7 @@ The profile is flat; measuring shards is the most, at 15%. One core in place of 
 ## What it found
 
 In its first 500 or so seeds and the first runs of the moved tests: [a catalog that waited for a running node](../bugs/admitted-empty-disk-stops-the-catalog.md), [a client that was slow to replace its connections](../bugs/forgotten-connections-found-in-turn.md),
-and [a zone that `status` did not call needed](../bugs/dead-keeper-hides-a-needed-zone.md).
+[a zone that `status` did not call needed](../bugs/dead-keeper-hides-a-needed-zone.md), and [a backup that waited for a dead node](../bugs/idle-node-takes-no-piece.md).
 
 ## Planted bugs
 
