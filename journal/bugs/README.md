@@ -601,7 +601,6 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`table wait` said that a restore had failed, after a rebuild that it outlived](wait-fails-after-a-rebuild.md)
 - [When another program kept two disks full to the last byte, one delete stopped all reads](waiting-delete-stops-reads.md)
 - [The manual's way back from a finished upgrade did not work with a repository](way-back-through-a-repository.md)
-- [A backup waited for ever for a dead node, though another had its piece](backup-waits-for-a-dead-node.md)
 - [A standby discarded the tables that a point left out](standby-discards-tables-for-a-subset.md)
 - [A shard whose disks were all older than its record went on serving](whole-group-misses-an-order.md)
 - [The Go client applied a put twice with some dialers](write-sent-twice.md)
