@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	"github.com/longshore-db/longshore/client"
+	"github.com/longshore-db/longshore/internal/base/knownbug"
 	"github.com/longshore-db/longshore/internal/transport/trust"
 )
 
@@ -74,6 +75,24 @@ func TestAFolderFoundsOnce(t *testing.T) {
 	loseAll()
 	o.fail("bootstrap", "--cluster", released, "--found-again", code).says("no cluster was founded")
 	o.awaitMissingCatalog()
+}
+
+func TestAnUnusedCopyOfTheNewFolderFoundsNoSecondCluster(t *testing.T) {
+	simulate(t, func(o *operator) {
+		all := o.blankCluster(3)
+		founder, unused := filepath.Join(o.work, "founder"), filepath.Join(o.work, "unused")
+		o.run("cert", "issue", "--role", "operator", "--to", founder)
+		o.must(os.CopyFS(unused, os.DirFS(founder)))
+		o.launch(all...)
+		o.run("nodes", "--wait", "3", "--cluster", founder)
+		o.run("bootstrap", "--cluster", founder)
+
+		o.loseDisks(all...)
+		o.launch(all...)
+		o.run("nodes", "--wait", "3")
+		again := o.start("bootstrap", "--cluster", unused)
+		knownbug.Expect(o, "An unused copy of a new cluster's folder can found it a second time", "Founded a new cluster", unless(again.status() == 1, "%s", again))
+	})
 }
 
 func (o *operator) awaitMissingCatalog() {

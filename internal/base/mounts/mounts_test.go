@@ -1,10 +1,13 @@
 package mounts
 
 import (
+	"cmp"
 	"errors"
 	"os"
 	"path/filepath"
 	"testing"
+
+	"github.com/longshore-db/longshore/internal/base/knownbug"
 )
 
 func TestAnUnmountedShareIsRefusedWhereThatShows(t *testing.T) {
@@ -29,4 +32,16 @@ func TestAnUnmountedShareIsRefusedWhereThatShows(t *testing.T) {
 	if err := check("/dev/backup", fstab, false); err != nil {
 		t.Errorf("a mounted entry gave %v", err)
 	}
+}
+
+func TestAnUnmountedShareIsRefusedThoughItsMountPointHasFiles(t *testing.T) {
+	share := t.TempDir()
+	if err := os.Mkdir(filepath.Join(share, "stale"), 0o700); err != nil {
+		t.Fatal(err)
+	}
+	err := check(filepath.Join(share, "main"), "", false)
+	if errors.Is(err, ErrUnmounted) {
+		return
+	}
+	knownbug.Expect(t, "A first backup can go to the disk below an unmounted share", "^accepted$", cmp.Or(err, errors.New("accepted")))
 }
