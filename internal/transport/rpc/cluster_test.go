@@ -2,6 +2,7 @@ package rpc_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net"
 	"strings"
@@ -9,6 +10,7 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/longshore-db/longshore/internal/base/knownbug"
 	"github.com/longshore-db/longshore/internal/transport/rpc"
 	"github.com/longshore-db/longshore/internal/transport/trust"
 	"github.com/longshore-db/longshore/internal/transport/trust/trusttest"
@@ -101,4 +103,10 @@ func TestACopyOfAClusterIsToldApartByItsCoordinators(t *testing.T) {
 	servers.Delete("b:1")
 	servers.Delete("c:1")
 	expect("the copy's node, with the coordinators down", app, "n:1", false)
+
+	t.Run("at the address of the last coordinator", func(t *testing.T) {
+		if _, err := app.Identify(testContext(t), "a:1"); err == nil {
+			knownbug.Expect(t, "A running client can follow a coordinator's address into a copy of its cluster", "passed", errors.New("the copy passed"))
+		}
+	})
 }
