@@ -88,7 +88,7 @@ func testBadParquetRows(t *testing.T, dir string) {
 	bad, o := list(t, dir+"/cases/bad.parquet"), keyedBy("user.id")
 	_, err := importTable(t, bad, o)
 	wantError(t, err, "bad.parquet: row 2: ", "is null")
-	o.BadRows = filepath.Join(t.TempDir(), "bad.jsonl")
+	o.BadRows = filepath.Join(writeFolder(t, map[string]string{".keep": ""}), "bad.jsonl")
 	wantTable(t, bad, o, map[string]string{
 		"00000000000000000001": `{"user":{"id":1},"text":"ok","map":{"a":1}}`,
 		"-9999999999999999995": `{"user":{"id":-5},"text":"ok","map":{"c":4}}`,
