@@ -44,8 +44,13 @@ func failAnInstall(t *testing.T) (c *cluster, old, snapshot []string, mended *at
 	c.start("c")
 	c.await("an install has failed", failed.Load)
 	c.cut("d", "e")
-	c.await("c has started over, and has a remnant", func() bool { return isEmptyWithRemnant(c.reports["c"][1]) })
+	c.awaitStartedOver()
 	return c, old, snapshot, mended
+}
+
+func (c *cluster) awaitStartedOver() {
+	c.Helper()
+	c.await("c has started over, and has a remnant", func() bool { return isEmptyWithRemnant(c.reports["c"][1]) })
 }
 
 // isEmptyWithRemnant accepts a replica that is recovering, as it is if it has heard from its leader since it started over.
@@ -64,7 +69,7 @@ func TestAFailedInstallIsFinishedOnceTheDiskWorks(t *testing.T) {
 			if restart == "after a restart" {
 				c.cut("c")
 				c.start("c")
-				c.awaitRemnant(1, "c", true)
+				c.awaitStartedOver()
 			}
 			mended.Store(true)
 			c.await("c has installed the snapshot", func() bool { return c.reports["c"][1].GetCoversSpan() })
@@ -87,7 +92,7 @@ func TestTheOldCopyOutlastsADamagedSnapshot(t *testing.T) {
 	}
 	mended.Store(true)
 	c.start("c")
-	c.awaitRemnant(1, "c", true)
+	c.awaitStartedOver()
 	c.salvage(1, "c")
 	c.settle(1)
 	c.expect("t1", old)
