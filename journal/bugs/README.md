@@ -71,6 +71,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Clean-up removed a link to a directory](clean-up-removes-link.md)
 - [Clean-up deleted the files of a backup that had a root](clean-up-without-proof.md)
 - [A client followed a reused address into another cluster](client-follows-an-address-into-another-cluster.md)
+- [Clients refused a healthy node that had met a coordinator's clone](node-states-a-clones-coordinators.md)
 - [Clients queue longer at a slow disk](clients-queue-longer-at-a-slow-disk.md)
 - [Coordinators and their clones deposed each other for ever](cloned-coordinators-duel.md)
 - [The original of a cloned witness could prove an old disk](cloned-witness.md)

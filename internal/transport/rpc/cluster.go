@@ -97,10 +97,17 @@ func (p *Pool) checkFoldersCluster(ctx context.Context, addr string, m *rpcpb.We
 			return err
 		}
 	}
-	if m.Coordinator && m.ClusterTag != 0 {
-		p.lastCoordinator.Store(m)
+	// A node also connects to coordinators that it does not follow, such as a clone that has called on it.
+	if p.folder.Role != trust.Node || slices.Contains(listed, addr) {
+		p.noteCoordinator(m)
 	}
 	return nil
+}
+
+func (p *Pool) noteCoordinator(m *rpcpb.Welcome) {
+	if m.GetCoordinator() && m.ClusterTag != 0 {
+		p.lastCoordinator.Store(m)
+	}
 }
 
 // coordinators returns the addresses that the server states. A node's own list may be out of date, so it repeats its coordinator's.

@@ -10,6 +10,8 @@ import (
 	"syscall"
 	"testing"
 
+	"google.golang.org/grpc/health/grpc_health_v1"
+
 	"github.com/longshore-db/longshore/internal/base/knownbug"
 	"github.com/longshore-db/longshore/internal/transport/rpc"
 	"github.com/longshore-db/longshore/internal/transport/trust"
@@ -100,6 +102,14 @@ func TestACopyOfAClusterIsToldApartByItsCoordinators(t *testing.T) {
 	expect("the copy's coordinator, at an old address", app, "a:1", false)
 	expect("a node with an outdated folder reaches its coordinator", place("m:1", false, "b:1", "old:1", "older:1"), "b:1", true)
 	expect("that node", app, "m:1", true)
+	asked := place("k:1", false, "a:1", "b:1", "c:1")
+	place("x:1", true, "x:1", "y:1", "z:1")
+	expect("a node reaches a coordinator's clone", asked, "x:1", true)
+	expect("that node, which does not follow the clone", app, "k:1", true)
+	if _, err := grpc_health_v1.NewHealthClient(rpc.NewLeader(asked, []string{"x:1"})).Check(testContext(t), nil); err != nil {
+		t.Fatal(err)
+	}
+	expect("that node, once it does", app, "k:1", false)
 	servers.Delete("b:1")
 	servers.Delete("c:1")
 	expect("the copy's node, with the coordinators down", app, "n:1", false)

@@ -104,6 +104,7 @@ func (l *Leader) search(ctx context.Context, try func(*attempt) error) (*attempt
 		a.ctx, a.end = l.pool.link(a.addr).watch(ctx, tries == 1)
 		err := try(a)
 		if err == nil {
+			l.pool.noteCoordinator(l.pool.link(a.addr).welcome.Load())
 			return a, nil
 		}
 		if status.Code(err) == codes.Canceled && expired(ctx) {
