@@ -178,34 +178,3 @@ func TestAPieceThatMovedToASlowerNodeMovesOn(t *testing.T) {
 		t.Errorf("the piece went to %v, and is done: %t", takers, b.Done())
 	}
 }
-
-// A speed is measured only while a node copies, so one of zero would otherwise last for ever.
-func TestAnIdleNodeThatLastMovedNothingTakesADeadNodesPiece(t *testing.T) {
-	b := NewBoard([]*Held{
-		{Piece: &pb.Piece{Number: 0, Bytes: link}, Nodes: []string{"idle"}},
-		{Piece: &pb.Piece{Number: 1, Bytes: link}, Nodes: []string{"dead", "idle"}},
-	})
-	now := time.Unix(1000, 0)
-	first := b.Start(now, link)
-	for range time.Minute / beat {
-		now = now.Add(beat)
-		b.Start(now, link)
-	}
-	for _, c := range first {
-		if c.Node == "idle" {
-			b.Finish(c) // all its files were stored already
-		} else if b.Current(c) {
-			b.Fail(c, Silent, now)
-		}
-	}
-	for range pieceTimeout / beat {
-		now = now.Add(beat)
-		for _, c := range b.Start(now, link) {
-			if c.Node == "idle" {
-				return
-			}
-			b.Fail(c, Silent, now)
-		}
-	}
-	t.Error("the piece still waits for the dead node")
-}

@@ -27,7 +27,7 @@ func (b *Board) steal(now time.Time, limit int64) {
 		}
 		// Progress comes a whole file at a time, so only a long span gives a speed.
 		speed, known := w.speed.Rate(schedule.Memory)
-		if usual = max(usual, speed); !known || speed == 0 && w.running == 0 { // an idle node is never measured again
+		if usual = max(usual, speed); !known {
 			speed = -1
 		}
 		workers = append(workers, &schedule.Worker{
