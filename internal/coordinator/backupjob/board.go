@@ -209,6 +209,9 @@ func (b *Board) Waited(c *Copy, silence time.Duration) (stalled bool) {
 func (b *Board) Finish(c *Copy) {
 	t := b.byPiece[c.Piece]
 	t.stop()
+	if speed, _ := t.owner.speed.Rate(schedule.Memory); speed == 0 {
+		t.owner.speed = schedule.Meter{} // or else it would take no work, and so never be measured again
+	}
 	t.give(nil)
 	t.done = true
 	b.left--

@@ -178,3 +178,39 @@ func TestAPieceThatMovedToASlowerNodeMovesOn(t *testing.T) {
 		t.Errorf("the piece went to %v, and is done: %t", takers, b.Done())
 	}
 }
+
+// A speed is measured only while a node copies, so one of zero would otherwise last for ever.
+func TestAnIdleNodeThatLastMovedNothingTakesAFailingNodesPiece(t *testing.T) {
+	t.Run("silent", func(t *testing.T) { testIdleNodeTakesPiece(t, Silent) })
+	t.Run("troubled", func(t *testing.T) { testIdleNodeTakesPiece(t, Troubled) })
+}
+
+func testIdleNodeTakesPiece(t *testing.T, why Failure) {
+	b := NewBoard([]*Held{
+		{Piece: &pb.Piece{Number: 0, Bytes: link}, Nodes: []string{"idle"}},
+		{Piece: &pb.Piece{Number: 1, Bytes: link}, Nodes: []string{"failing", "idle"}},
+	})
+	now := time.Unix(1000, 0)
+	first := b.Start(now, link)
+	for range time.Minute / beat {
+		now = now.Add(beat)
+		b.Start(now, link)
+	}
+	for _, c := range first {
+		if c.Node == "idle" {
+			b.Finish(c) // all its files were stored already
+		} else if b.Current(c) {
+			b.Fail(c, why, now)
+		}
+	}
+	for range pieceTimeout / beat {
+		now = now.Add(beat)
+		for _, c := range b.Start(now, link) {
+			if c.Node == "idle" {
+				return
+			}
+			b.Fail(c, why, now)
+		}
+	}
+	t.Error("the piece still waits for the failing node")
+}
