@@ -225,6 +225,9 @@ func TestExtremeRequestsStayWithinASmallServersMemory(t *testing.T) {
 				value, err := o.client().Get(o.ctx, "other", []byte("k"))
 				return unless(string(value) == "kept", "another table's key has %q, %v", value, err)
 			})
+			if service.Name() == "Admin" { // some of the requests were valid orders to freeze
+				o.retry("unfreeze")
+			}
 			o.retry("table", "create", "later")
 			o.logPeaks()
 		})
