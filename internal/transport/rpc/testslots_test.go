@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -65,6 +66,8 @@ func (c slowConn) Write(data []byte) (int, error) {
 }
 
 func TestTheSlowerTheAnswersTheFewerEchoes(t *testing.T) {
+	// The race detector crashes if two threads run due timers of one bubble at once.
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
 	synctest.Test(t, func(t *testing.T) {
 		const members = 100
 		folder, listener := trusttest.Folders(t).Node, bufconn.Listen(1<<16)
