@@ -220,14 +220,14 @@ func TestExtremeRequestsStayWithinASmallServersMemory(t *testing.T) {
 			methods := described.(protoreflect.ServiceDescriptor).Methods()
 			for i := range methods.Len() {
 				o.sendExtremes(conns, methods.Get(i), random, limit)
+				if methods.Get(i).Name() == "Freeze" { // some of those were valid orders
+					o.retry("unfreeze")
+				}
 			}
 			o.eventually(func() error {
 				value, err := o.client().Get(o.ctx, "other", []byte("k"))
 				return unless(string(value) == "kept", "another table's key has %q, %v", value, err)
 			})
-			if service.Name() == "Admin" { // some of the requests were valid orders to freeze
-				o.retry("unfreeze")
-			}
 			o.retry("table", "create", "later")
 			o.logPeaks()
 		})
