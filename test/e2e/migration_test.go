@@ -118,6 +118,7 @@ func TestAnEmptyCoordinatorOfThisReleaseDoesNotHoldUpAClusterAtVersion4(t *testi
 	fifth.awaitRejoined("coordinator-1")
 	const refusal = "needs one full stop"
 	for i := 0; !o.hasLogged("coordinator-1", refusal); i++ { // until it has been elected
+		o.kill(allCoordinators[1+i%2]) // after clean stops, these two can hand the lead to each other for ever
 		o.restartWith(fifth.program, allCoordinators[1+i%2])
 		o.eventually(func() error {
 			return unless(fifth.start("status").status() == 0 || o.hasLogged("coordinator-1", refusal), "a process is away")
