@@ -46,6 +46,11 @@ func (r DataReader) ReadFile(ctx context.Context, f File, each func(key, value [
 	if err != nil {
 		return err
 	}
+	return f.Scan(ctx, data, each)
+}
+
+// Scan is [ReadFile] for an entry without changes, whose bytes [DataReader.ReadExtent] has returned.
+func (f *File) Scan(ctx context.Context, data []byte, each func(key, value []byte)) error {
 	found, err := ScanFile(ctx, bytes.NewReader(data), f.Size, each)
 	if err != nil {
 		return damaged(f.Name, err)

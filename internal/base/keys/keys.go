@@ -34,6 +34,14 @@ type Span struct{ Start, End []byte }
 // TableSpan returns the span of one table.
 func TableSpan(table uint64) Span { return TablesSpan(table, 1) }
 
+// RangeSpan returns the span of a table's keys from start up to end. An empty bound is the table's edge.
+func RangeSpan(table uint64, start, end []byte) Span {
+	if len(end) == 0 {
+		return Span{Encode(table, start), TableSpan(table).End}
+	}
+	return Span{Encode(table, start), Encode(table, end)}
+}
+
 // TablesSpan returns the span of count tables, from first on.
 func TablesSpan(first, count uint64) Span {
 	return Span{Encode(first, nil), Encode(first+count, nil)}

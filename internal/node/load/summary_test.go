@@ -13,7 +13,7 @@ func TestEveryReplicaKeepsItsFilesSummaries(t *testing.T) {
 		n.load(s)
 		view, err := n.seal(s).View()
 		must(t, err)
-		files, listed := view.UnchangedFiles(t.Context()), w.tables[1][0].Files
+		files, listed := view.UnchangedFiles(t.Context(), view.Span()), w.tables[1][0].Files
 		if len(files) != len(listed) {
 			t.Fatalf("%d files are unchanged", len(files))
 		}

@@ -31,6 +31,13 @@ func (s *Server) baseline(cut, shard uint64) *engine.Baseline {
 	return nil
 }
 
+// Baseline is baseline for other packages.
+func (s *Server) Baseline(cut, shard uint64) *engine.Baseline {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.baseline(cut, shard)
+}
+
 // track begins the baselines under a cut, with those of the shards that it leaves out. The caller holds the lock.
 func (s *Server) track(request *pb.CutRequest) {
 	cut, shard := make([]uint64, len(request.Tracking.ShardGaps)), uint64(0)

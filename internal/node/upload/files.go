@@ -95,10 +95,15 @@ func describe(result *pb.CopiedTable, t *increment.Table) *pb.CopiedTable {
 
 // sourceOf returns a function that gives the source of each of a piece's tables.
 func sourceOf(ctx context.Context, from *engine.View, p *pb.Piece) func(table uint64) increment.Source {
-	unchanged := sync.OnceValue(func() []engine.UnchangedFile { return from.UnchangedFiles(ctx) })
+	unchanged := sync.OnceValue(func() []engine.UnchangedFile { return from.UnchangedFiles(ctx, from.Span()) })
 	return func(table uint64) increment.Source {
 		return tableSource{ctx, from, table, keys.TableSpan(table).Intersect(keys.Span{Start: p.Start, End: p.End}), unchanged}
 	}
+}
+
+// TableSource returns the pairs that a view has in a span of one table.
+func TableSource(ctx context.Context, view *engine.View, table uint64, span keys.Span) increment.Source {
+	return tableSource{ctx, view, table, span, sync.OnceValue(func() []engine.UnchangedFile { return view.UnchangedFiles(ctx, span) })}
 }
 
 // upload starts storing an object, once the window has room.
@@ -136,15 +141,11 @@ type tableSource struct {
 	view      *engine.View
 	table     uint64
 	span      keys.Span
-	unchanged func() []engine.UnchangedFile // of the whole view
+	unchanged func() []engine.UnchangedFile // of at least the span
 }
 
 func (s tableSource) within(start, end []byte) keys.Span {
-	span := keys.TableSpan(s.table)
-	if span.Start = keys.Encode(s.table, start); end != nil {
-		span.End = keys.Encode(s.table, end)
-	}
-	return span.Intersect(s.span)
+	return keys.RangeSpan(s.table, start, end).Intersect(s.span)
 }
 
 func (s tableSource) Each(start, end []byte, visit func(key, value []byte) error) error {

@@ -242,22 +242,10 @@ func (e *Engine) shedBaselines() {
 // the same lease. The keys that it gives lack their table's id, which Old leaves out too. It stops at the first error of
 // visit, and reads within the disk's budget. It fails with [ErrUnknown] or [ErrClosed] if the baseline is closed.
 func (b *Baseline) Changes(ctx context.Context, later *View, span keys.Span, visit func(table uint64, c backup.Change) error) error {
-	if b == nil || later.lease != b.lease {
-		return ErrUnknown
-	}
-	var written []string
-	b.lease.notes.mu.Lock()
-	earlier := b.view
-	for key := range b.written {
-		if key >= string(span.Start) && key < string(span.End) {
-			written = append(written, key)
-		}
-	}
-	b.lease.notes.mu.Unlock()
+	written, earlier := b.writtenIn(later, span)
 	if earlier == nil {
 		return ErrUnknown
 	}
-	slices.Sort(written)
 	for _, text := range written {
 		key := []byte(text)
 		table, own := keys.Decode(key)
@@ -278,6 +266,33 @@ func (b *Baseline) Changes(ctx context.Context, later *View, span keys.Span, vis
 		}
 	}
 	return nil
+}
+
+// Written returns, in order and without their table's id, keys in span that include all those whose pairs differ between the
+// baseline and a later view of the same lease. It reads nothing, and reports false if the baseline is closed.
+func (b *Baseline) Written(later *View, span keys.Span) (own [][]byte, known bool) {
+	written, earlier := b.writtenIn(later, span)
+	for _, key := range written {
+		own = append(own, []byte(key[keys.PrefixLen:]))
+	}
+	return own, earlier != nil
+}
+
+// writtenIn returns the noted keys in span, in order, and the baseline's view. That is nil unless they hold for later.
+func (b *Baseline) writtenIn(later *View, span keys.Span) (written []string, earlier *View) {
+	if b == nil || later.lease != b.lease {
+		return nil, nil
+	}
+	b.lease.notes.mu.Lock()
+	earlier = b.view
+	for key := range b.written {
+		if key >= string(span.Start) && key < string(span.End) {
+			written = append(written, key)
+		}
+	}
+	b.lease.notes.mu.Unlock()
+	slices.Sort(written)
+	return written, earlier
 }
 
 // get calls use with the value of a key in the view's span, unless it fails. use must not keep the value.

@@ -39,7 +39,7 @@ var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
 // Stream writes the view to w, for Stage: unchanged attached files as they are, and the pairs between them as new tables.
 func (v *View) Stream(ctx context.Context, w io.Writer) error {
-	files := slices.DeleteFunc(v.unchangedFiles(ctx), func(file *pebble.ExternalFile) bool { return !v.engine.mayTravel(ctx, file, v.span) })
+	files := slices.DeleteFunc(v.unchangedFiles(ctx, v.span), func(file *pebble.ExternalFile) bool { return !v.engine.mayTravel(ctx, file, v.span) })
 	return v.stream(ctx, w, files)
 }
 

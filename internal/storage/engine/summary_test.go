@@ -29,7 +29,7 @@ func summarized(t *testing.T, fs vfs.FS) (*Lease, []File) {
 }
 
 func summarizedFiles(t *testing.T, lease *Lease) (files []UnchangedFile) {
-	for _, f := range must(lease.View()).UnchangedFiles(t.Context()) {
+	for _, f := range must(lease.View()).UnchangedFiles(t.Context(), lease.Span()) {
 		if f.Summary != nil {
 			files = append(files, f)
 		}

@@ -22,13 +22,13 @@ import (
 	"github.com/longshore-db/longshore/internal/base/keys"
 )
 
-// unchangedFiles returns, in key order, attached files within whose bounds the view holds just what the
+// unchangedFiles returns, in key order, attached files in span within whose bounds the view holds just what the
 // file does. It may leave out any of them, and returns none if it cannot tell.
 //
 // It asks about the database as it is now, which is later than the view. That is sound because a write
 // within a file's bounds stays above the file until a compaction replaces both. So a file with nothing
 // above it now had nothing above it then, provided that the lease's contents have not been replaced.
-func (v *View) unchangedFiles(ctx context.Context) []*pebble.ExternalFile {
+func (v *View) unchangedFiles(ctx context.Context, span keys.Span) []*pebble.ExternalFile {
 	e := v.engine
 	if v.lease == nil || e.enter() != nil {
 		return nil
@@ -37,8 +37,8 @@ func (v *View) unchangedFiles(ctx context.Context) []*pebble.ExternalFile {
 	v.lease.drain()
 	failures := e.readFailures.Load() + e.packs.readFailures.Load()
 	var files, unchanged []*pebble.ExternalFile // files holds those that the scan has yet to pass
-	last, unpaid := slices.Clone(v.span.Start), 0
-	err := e.data.ScanInternal(context.Background(), block.CategoryUnknown, v.span.Start, v.span.End,
+	last, unpaid := slices.Clone(span.Start), 0
+	err := e.data.ScanInternal(context.Background(), block.CategoryUnknown, span.Start, span.End,
 		func(key *pebble.InternalKey, value pebble.LazyValue, _ pebble.IteratorLevel) error {
 			for ; len(files) > 0 && bytes.Compare(files[0].StartKey, key.UserKey) <= 0; files = files[1:] {
 				if bytes.Compare(files[0].EndKey, key.UserKey) < 0 {
@@ -66,7 +66,7 @@ func (v *View) unchangedFiles(ctx context.Context) []*pebble.ExternalFile {
 		})
 	// A read error ends Pebble's scan as if no key were left. One that lasts is met again by an
 	// ordinary iterator at the same place, and one that does not has been counted.
-	ended := err == nil && e.canPass(keys.Span{Start: last, End: v.span.End})
+	ended := err == nil && e.canPass(keys.Span{Start: last, End: span.End})
 	if !ended && !errors.Is(err, errEnough) || failures != e.readFailures.Load()+e.packs.readFailures.Load() || v.lease.changes.Load() != v.changes {
 		return nil
 	}
@@ -156,10 +156,10 @@ type UnchangedFile struct {
 	extent extent
 }
 
-// UnchangedFiles returns some of the view's unchanged files, in key order. They can be read until it is closed.
-func (v *View) UnchangedFiles(ctx context.Context) (files []UnchangedFile) {
-	for _, f := range v.unchangedFiles(ctx) {
-		if v.span.Contains(f.EndKey) { // Pebble does not divide a file whose last key is the span's end
+// UnchangedFiles returns, in key order, some of the unchanged files in a part of the view's span. They can be read until it is closed.
+func (v *View) UnchangedFiles(ctx context.Context, span keys.Span) (files []UnchangedFile) {
+	for _, f := range v.unchangedFiles(ctx, span) {
+		if span.Contains(f.EndKey) { // Pebble does not divide a file whose last key is the span's end
 			files = append(files, UnchangedFile{f.StartKey, f.EndKey, int64(f.Size), summaryOf(f), v.engine, parseExtent(f.ObjName)})
 		}
 	}

@@ -1,0 +1,250 @@
+// Package parts has the leaders of shards work on ranges of tables.
+//
+// Each node gets one stream, down which go its parts in order, well ahead of their turn. It works on many at once, and answers
+// in order. So the coordinator takes all the answers in order just by reading the right stream, and a slow taker holds the nodes back.
+// When a stream fails, what is left of its parts is divided among the shards and their leaders again.
+package parts
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/google/btree"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/longshore-db/longshore/internal/base/keys"
+	"github.com/longshore-db/longshore/internal/base/parallel"
+	"github.com/longshore-db/longshore/internal/coordinator/health"
+	"github.com/longshore-db/longshore/internal/coordinator/jobs"
+	"github.com/longshore-db/longshore/internal/pb"
+	"github.com/longshore-db/longshore/internal/storage/diff"
+)
+
+// mostAhead bounds the pieces that are under way, each counted with its entries and slices. They take about 500 bytes each.
+const mostAhead = 1 << 16
+
+var retryBackoff = parallel.Backoff{First: 20 * time.Millisecond, Most: time.Second}
+
+// ErrTableChanged means that a table has gone, or has passed the version at which it was to be read.
+var ErrTableChanged = errors.New("the table has been dropped, renamed or replaced")
+
+// A Part is a range of a live table, which may be hidden and lie in many shards.
+type Part struct {
+	Table, Version uint64
+	// Pair has the range, and the backups' entries for it. Its Was counts only if Baseline is set: see [pb.TablePart].
+	diff.Pair
+	Baseline uint64
+}
+
+// within returns the part of p from start up to end.
+func (p Part) within(start, end []byte) Part {
+	p.Want, p.Was = p.Want.Within(start, end), p.Was.Within(start, end)
+	return p
+}
+
+// Work says what the nodes are to do. Run calls only Open concurrently.
+type Work[Request, Reply any] struct {
+	// Open begins a call that compare.Serve answers, and sends whatever precedes the parts.
+	Open func(context.Context, grpc.ClientConnInterface) (grpc.BidiStreamingClient[Request, Reply], error)
+	// Request returns the message for a part that lies in one shard. message describes that part.
+	Request func(part *Part, message *pb.TablePart) *Request
+	// Take gets each reply, in order of the parts and of their keys. It returns the key at which the next reply begins, or nil after
+	// a part's last. It gets no key twice. An error ends the run.
+	Take func(part *Part, node string, reply *Reply) (next []byte, _ error)
+	// Failed hears why the first unfinished part has failed, and how long ago its first failure was. An error ends the run.
+	Failed func(part *Part, err error, lasted time.Duration) error
+}
+
+// A piece is a part that lies in one shard.
+type piece[Request, Reply any] struct {
+	Part
+	number int                   // of the part that it comes from
+	call   *call[Request, Reply] // nil if the keys have no shard
+	weight int
+}
+
+func (p *piece[Request, Reply]) before(o *piece[Request, Reply]) bool {
+	return cmp.Or(cmp.Compare(p.number, o.number), bytes.Compare(p.Want.Start, o.Want.Start)) < 0
+}
+
+type run[Request, Reply any] struct {
+	Work[Request, Reply]
+	leader jobs.Leader
+	tasks  sync.WaitGroup
+	pieces *btree.BTreeG[*piece[Request, Reply]]
+	weight int
+	calls  map[string]*call[Request, Reply] // the latest to each node
+}
+
+// Run does some work on parts. It tries each again until Failed gives up, but fails at once with a node's error of the
+// code DataLoss, or with [ErrTableChanged]. A node may do a part's work more than once, and with other bounds each time.
+func Run[Request, Reply any](ctx context.Context, leader jobs.Leader, parts iter.Seq2[Part, error], work Work[Request, Reply]) error {
+	r := &run[Request, Reply]{Work: work, leader: leader, pieces: btree.NewG(16, (*piece[Request, Reply]).before), calls: map[string]*call[Request, Reply]{}}
+	defer r.tasks.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(leader.Context(), cancel)()
+	number := 0
+	for part, err := range parts {
+		if number++; err == nil {
+			err = r.send(ctx, number, part)
+		}
+		for err == nil && r.weight > mostAhead {
+			err = r.finishFirst(ctx)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	for r.pieces.Len() > 0 {
+		if err := r.finishFirst(ctx); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// send divides a part among the shards, and queues each piece for the likeliest leader.
+func (r *run[Request, Reply]) send(ctx context.Context, number int, part Part) error {
+	type place struct {
+		keys.Span
+		node string
+	}
+	var places []place
+	var table *pb.TableRecord
+	var revision uint64
+	rest := keys.RangeSpan(part.Table, part.Want.Start, part.Want.End)
+	r.leader.Read(func(v *health.View) {
+		table, revision = v.Table(part.Table), v.Revision()
+		for s := range v.ShardsIn(rest) {
+			if !s.Span().Contains(rest.Start) {
+				return
+			}
+			leader, _ := v.Leader(s)
+			places = append(places, place{rest.Intersect(s.Span()), cmp.Or(leader, s.Member(s.Leader)).GetNode()})
+			rest.Start = s.End
+		}
+	})
+	if table == nil || table.Version > part.Version || table.State == pb.TableRecord_DROPPING {
+		return &Error{part, ErrTableChanged}
+	}
+	if bytes.Compare(rest.Start, rest.End) < 0 {
+		places = append(places, place{Span: rest})
+	}
+	for _, at := range places {
+		p := &piece[Request, Reply]{Part: part.within(at.Within(part.Table)), number: number}
+		p.weight = 1 + len(p.Want.Files) + len(p.Want.Slices) + len(p.Was.Files) + len(p.Was.Slices)
+		r.pieces.ReplaceOrInsert(p)
+		if r.weight += p.weight; at.node == "" {
+			continue
+		}
+		m := &pb.TablePart{
+			Table: p.Table, Version: p.Version, MinRevision: table.MinRevision, AsOf: revision,
+			Start: p.Want.Start, End: p.Want.End, Want: p.Want.Entries(), Baseline: p.Baseline,
+		}
+		if p.Baseline != 0 {
+			m.Was = p.Was.Entries()
+		}
+		c := r.calls[at.node]
+		if c == nil || p.before(c.pieces[len(c.pieces)-1]) { // it could not be answered in its turn
+			c = r.open(ctx, at.node)
+		}
+		p.call, c.pieces = c, append(c.pieces, p)
+		c.queue(r.Request(&p.Part, m))
+	}
+	return nil
+}
+
+// An Error says which part has ended a run.
+type Error struct {
+	Part
+	Err error
+}
+
+func (e *Error) Error() string { return e.Err.Error() }
+func (e *Error) Unwrap() error { return e.Err }
+
+// finishFirst takes replies until a piece is finished.
+func (r *run[Request, Reply]) finishFirst(ctx context.Context) error {
+	var firstFailure time.Time
+	for tries := 0; ; {
+		p, _ := r.pieces.Min()
+		reply, err := r.receive(p)
+		if err == nil {
+			next, err := r.Take(&p.Part, p.call.node, reply)
+			if err != nil {
+				return err
+			}
+			if len(next) == 0 {
+				r.forget(p)
+				return nil
+			}
+			p.Want.Start, p.Was.Start, tries = next, next, 0 // it stays the first piece
+			continue
+		}
+		if tries == 0 {
+			firstFailure = time.Now()
+		}
+		if err := r.judge(ctx, p, err, time.Since(firstFailure)); err != nil {
+			return err
+		}
+		left := []*piece[Request, Reply]{p}
+		if p.call != nil {
+			left = slices.Clone(p.call.pieces)
+		}
+		for _, p := range left {
+			r.forget(p)
+		}
+		if !parallel.Sleep(ctx, retryBackoff.After(tries)) {
+			return ctx.Err()
+		}
+		for _, p := range left {
+			if len(p.Want.End) > 0 && bytes.Equal(p.Want.Start, p.Want.End) { // its last reply would have covered no key
+				continue
+			}
+			if err := r.send(ctx, p.number, p.Part); err != nil {
+				return err
+			}
+		}
+		if tries++; r.pieces.Len() == 0 {
+			return nil
+		}
+	}
+}
+
+// judge returns nil if a piece that has failed is to be tried again.
+func (r *run[Request, Reply]) judge(ctx context.Context, p *piece[Request, Reply], err error, lasted time.Duration) error {
+	if ctx.Err() != nil {
+		return ctx.Err()
+	}
+	s := status.Convert(err)
+	if err = errors.New(s.Message()); p.call != nil {
+		err = fmt.Errorf("on %s: %w", p.call.node, err)
+	}
+	if s.Code() == codes.DataLoss {
+		return &Error{p.Part, status.Error(codes.DataLoss, err.Error())}
+	}
+	return r.Failed(&p.Part, err, lasted) // a fence shows in the catalog, which send looks at
+}
+
+// forget removes a piece, which is the first of its call, and ends that call if it has no other.
+func (r *run[Request, Reply]) forget(p *piece[Request, Reply]) {
+	r.pieces.Delete(p)
+	r.weight -= p.weight
+	if c := p.call; c != nil {
+		if c.pieces[0], c.pieces = nil, c.pieces[1:]; len(c.pieces) == 0 {
+			if c.end(nil); r.calls[c.node] == c {
+				delete(r.calls, c.node)
+			}
+		}
+	}
+}

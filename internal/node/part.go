@@ -1,0 +1,36 @@
+package node
+
+import (
+	"bytes"
+	"context"
+	"errors"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/longshore-db/longshore/internal/node/shard"
+	"github.com/longshore-db/longshore/internal/pb"
+	"github.com/longshore-db/longshore/internal/storage/engine"
+	"github.com/longshore-db/longshore/internal/transport/names"
+)
+
+// readPart is compare.Server.Read. It makes a client's checks, but goes by the table's id, so it reads hidden tables too.
+func (n *node) readPart(ctx context.Context, part *pb.TablePart, use func(shard uint64, lease *engine.Lease) error) error {
+	span := part.Span()
+	t, err := n.target(ctx, names.Table{ID: part.Table, Version: part.Version, MinRevision: part.MinRevision, AsOf: part.AsOf}, part.Start)
+	if err == nil {
+		err = t.catchUp(ctx, span)
+	}
+	if err == nil {
+		err = t.replica.read(t.key, part.Version, func(state *shard.State, lease *engine.Lease) error {
+			if bytes.Compare(span.End, state.Span.End) > 0 {
+				return shard.ErrOutside
+			}
+			return use(t.replica.shard, lease)
+		})
+	}
+	if errors.Is(err, shard.ErrFenced) {
+		return status.Error(codes.FailedPrecondition, err.Error())
+	}
+	return n.failure(err)
+}

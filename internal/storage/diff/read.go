@@ -1,0 +1,163 @@
+package diff
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/longshore-db/longshore/backup"
+	"github.com/longshore-db/longshore/internal/storage/increment"
+)
+
+// Read calls read with one mirror after another, until it succeeds. It fails with [backup.ErrDamaged] only if each of them does.
+func Read[T any](ctx context.Context, c *Comparer, read func(backup.DataReader) (T, error)) (result T, failure error) {
+	first := int(c.preferred.Load())
+	for n := range c.Mirrors {
+		i := (first + n) % len(c.Mirrors)
+		got, err := read(c.Mirrors[i])
+		if err == nil {
+			c.preferred.Store(int32(i))
+		}
+		if err == nil || ctx.Err() != nil {
+			return got, err
+		}
+		if failure == nil || errors.Is(failure, backup.ErrDamaged) {
+			failure = err
+		}
+	}
+	return result, failure
+}
+
+// A reader reads the parts of one comparison.
+type reader struct {
+	*Comparer
+	// The last data file is kept, since two points often share it.
+	last backup.Extent
+	data []byte
+}
+
+// An openPart is a part whose slices have been read.
+type openPart struct {
+	*Part
+	sliced []backup.Change
+}
+
+func (r *reader) open(ctx context.Context, p *Part) (*openPart, error) {
+	sliced, err := Read(ctx, r.Comparer, func(from backup.DataReader) ([]backup.Change, error) { return from.ReadSlices(ctx, p.Slices) })
+	return &openPart{p, backup.Between(sliced, p.Start, p.End)}, err
+}
+
+// errNoHashes says that a hash list is damaged, which no restore would mind. No record has been visited.
+var errNoHashes = errors.New("the hash list cannot be read")
+
+// records visits, in key order, the records from start up to end of an entry, which may be nil, with its change lists and
+// some changes on top. inFile says that a record is the data file's. If hashed, its value is then the pair's salted hash.
+func (r *reader) records(ctx context.Context, f *backup.File, hashed bool, top []backup.Change, start, end []byte, visit func(_ *backup.Record, inFile bool) error) error {
+	var own backup.Record
+	sliced := backup.Overlay{
+		More: func() (all []backup.Change, _ error) {
+			all, top = top, nil
+			return all, nil
+		},
+		Emit: func(record *backup.Record) error {
+			if bytes.Compare(record.Key, start) < 0 || !before(record.Key, end) {
+				return nil
+			}
+			return visit(record, record == &own)
+		},
+	}
+	if f == nil {
+		return sliced.Add(nil)
+	}
+	lists, err := r.lists(ctx, f.ChangeLists()...)
+	if err != nil {
+		return err
+	}
+	changes, next := backup.Merge(lists...), make([]backup.Change, 1)
+	listed := backup.Overlay{Emit: sliced.Add, More: func() ([]backup.Change, error) {
+		record := changes.Next()
+		if record == nil {
+			return nil, nil
+		}
+		next[0].Record = *record
+		return next, nil
+	}}
+	var failed error
+	add := func(key, value []byte) {
+		if failed == nil {
+			own = backup.Record{Key: key, Value: value}
+			failed = listed.Add(&own)
+		}
+	}
+	if hashed {
+		hashes, err := r.lists(ctx, *f.Hashes)
+		if errors.Is(err, backup.ErrDamaged) {
+			return errNoHashes
+		} else if err != nil {
+			return err
+		}
+		all := backup.Merge(hashes...)
+		for record := all.Next(); record != nil && failed == nil; record = all.Next() {
+			add(record.Key, record.Value)
+		}
+	} else {
+		err = r.scan(ctx, f.Base(), add)
+	}
+	if err := cmp.Or(failed, err); err != nil {
+		return err
+	}
+	if err := listed.Add(nil); err != nil {
+		return err
+	}
+	return sliced.Add(nil)
+}
+
+func (r *reader) lists(ctx context.Context, extents ...backup.Extent) ([]*backup.List, error) {
+	if len(extents) == 0 {
+		return nil, nil
+	}
+	return Read(ctx, r.Comparer, func(from backup.DataReader) ([]*backup.List, error) { return from.ReadLists(ctx, extents...) })
+}
+
+// scan visits the pairs of a data file.
+func (r *reader) scan(ctx context.Context, f backup.File, visit func(key, value []byte)) error {
+	if e := f.Extent(); e != r.last {
+		r.last, r.data = backup.Extent{}, nil
+		data, err := Read(ctx, r.Comparer, func(from backup.DataReader) ([]byte, error) { return from.ReadExtent(ctx, e) })
+		if err != nil {
+			return err
+		}
+		r.last, r.data = e, data
+	}
+	return f.Scan(ctx, r.data, visit)
+}
+
+// storedSource is a part as an [increment.Source].
+type storedSource struct {
+	ctx context.Context
+	*reader
+	part *openPart
+}
+
+func (s storedSource) Each(start, end []byte, visit func(key, value []byte) error) error {
+	each := func(f *backup.File, end []byte) error {
+		return s.records(s.ctx, f, false, backup.Between(s.part.sliced, start, end), start, end, func(r *backup.Record, _ bool) error {
+			if r.Deleted {
+				return nil
+			}
+			return visit(r.Key, r.Value)
+		})
+	}
+	for f := range slices.Values(s.part.filesIn(start, end)) {
+		next := lowerEnd(After(f.LastKey), end)
+		if err := each(&f, next); err != nil {
+			return err
+		}
+		start = next
+	}
+	return each(nil, end)
+}
+
+func (storedSource) Files(_, _ []byte) []increment.LocalFile { return nil }
