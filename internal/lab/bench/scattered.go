@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"strings"
 	"sync"
 	"time"
@@ -68,26 +67,6 @@ func (r *run) cancelJob(id string) error {
 }
 
 func (r *run) setWorst(figure string, value float64) { r.set(figure, max(r.Figures[figure], value)) }
-
-// scatter writes at a steady rate until ctx ends, half to any keys and half by Zipf's law.
-func (r *run) scatter(ctx context.Context) {
-	const tick, stride = 10 * time.Millisecond, 1_000_003 // which spreads the busy keys
-	_, pairs := pairAt(r.backup.Dataset)
-	random := rand.New(rand.NewPCG(r.Seed, 3))
-	busy, next := rand.NewZipf(random, 1.01, 1, uint64(pairs-1)), r.changer(random)
-	var writes sync.WaitGroup
-	defer writes.Wait()
-	for n, began := int64(0), time.Now(); parallel.Sleep(ctx, tick); {
-		for ; n < int64(time.Since(began).Seconds()*float64(scatteredRate*r.Nodes)); n++ {
-			position := random.Int64N(pairs)
-			if n%2 == 0 {
-				position = int64(busy.Uint64()) * stride % pairs
-			}
-			write := next(position)
-			writes.Go(func() { _ = write(ctx) }) // the points must have whichever succeed
-		}
-	}
-}
 
 // addScatteredPoints measures three steady points, one after each kind of restart, and a single backup after a freeze. It then restores that.
 func (r *run) addScatteredPoints(*api.RestoreRequest) error {

@@ -36,6 +36,12 @@ func (r *Rig) ReadBack(ctx context.Context, b Backup, prefix string) error {
 	return err
 }
 
+// ReadBackUnwritten is [Rig.ReadBack] for the keys that clients have not written since.
+func (r *Rig) ReadBackUnwritten(ctx context.Context, d *gen.Dataset, written func(table int, key []byte) bool) error {
+	_, err := readBack(ctx, r.Client, d, "", Part{0, 1}, written)
+	return err
+}
+
 // A Part is one of Count even shares of some work, so that several machines can do it. Index is from 0.
 type Part struct{ Index, Count int64 }
 
@@ -50,6 +56,12 @@ func (p Part) Has(position, total int64) bool {
 // ReadBack is one part of [Rig.ReadBack], on any cluster. It returns the number of pairs that it
 // compared. The first part also checks the list of tables.
 func ReadBack(ctx context.Context, c *client.Client, d *gen.Dataset, prefix string, part Part) (pairs int64, _ error) {
+	return readBack(ctx, c, d, prefix, part, noneWritten)
+}
+
+func noneWritten(int, []byte) bool { return false }
+
+func readBack(ctx context.Context, c *client.Client, d *gen.Dataset, prefix string, part Part, written func(int, []byte) bool) (pairs int64, _ error) {
 	if part.Index == 0 {
 		if err := checkListed(ctx, c, d, prefix); err != nil {
 			return 0, err
@@ -73,7 +85,7 @@ func ReadBack(ctx context.Context, c *client.Client, d *gen.Dataset, prefix stri
 				pairs += end - start
 				scans.Go(func() error {
 					name := prefix + d.TableName(t)
-					if err := compare(c.Scan(scanCtx, name, span(d, t, start, end)), d, t, start, end); err != nil {
+					if err := compare(c.Scan(scanCtx, name, span(d, t, start, end)), d, t, start, end, written); err != nil {
 						return fmt.Errorf("read back %s: %w", name, err)
 					}
 					return nil
@@ -138,11 +150,20 @@ func span(d *gen.Dataset, t int, start, end int64) (keys client.Range) {
 	return keys
 }
 
-// compare checks that a scan yields exactly the pairs of table t that are numbered from start to end-1.
-func compare(scan iter.Seq2[client.Pair, error], d *gen.Dataset, t int, start, end int64) error {
-	next, stop := iter.Pull2(d.PairRange(t, start, end))
+// compare checks that a scan yields exactly the pairs of table t that are numbered from start to end-1. It ignores written keys.
+func compare(scan iter.Seq2[client.Pair, error], d *gen.Dataset, t int, start, end int64, written func(int, []byte) bool) error {
+	next, stop := iter.Pull2(func(yield func(key, value []byte) bool) {
+		for key, value := range d.PairRange(t, start, end) {
+			if !written(t, key) && !yield(key, value) {
+				return
+			}
+		}
+	})
 	defer stop()
 	for got, err := range scan {
+		if err == nil && written(t, got.Key) {
+			continue
+		}
 		switch key, value, more := next(); {
 		case err != nil:
 			return err

@@ -35,7 +35,7 @@ func TestCompareFindsEveryKindOfDifference(t *testing.T) {
 		scan := func(yield func(client.Pair, error) bool) {
 			slices.Values(test.got)(func(p client.Pair) bool { return yield(p, nil) })
 		}
-		if err := compare(scan, d, 0, 0, 3); (err == nil) != (test.want == "") || err != nil && !strings.Contains(err.Error(), test.want) {
+		if err := compare(scan, d, 0, 0, 3, noneWritten); (err == nil) != (test.want == "") || err != nil && !strings.Contains(err.Error(), test.want) {
 			t.Errorf("%d pairs gave %v, want %q", len(test.got), err, test.want)
 		}
 	}

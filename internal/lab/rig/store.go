@@ -44,7 +44,12 @@ func (r *Rig) startStore(context.Context) (err error) {
 	if r.Meter, err = links.Share[emulator.Meter](filepath.Join(r.Dir, meterFile)); err != nil {
 		return err
 	}
-	if err := r.mountThin(filepath.Join(r.Dir, uploadsDir), thinStoreSize, "--all"); err != nil {
+	if uploads := filepath.Join(r.Dir, uploadsDir); c.UploadsOf != nil {
+		err = os.Symlink(filepath.Join(c.UploadsOf.Dir, uploadsDir), uploads)
+	} else {
+		err = r.mountThin(uploads, thinStoreSize, "--all")
+	}
+	if err != nil {
 		return err
 	}
 	var listener net.Listener

@@ -4,6 +4,9 @@ import (
 	"context"
 	"fmt"
 	"path/filepath"
+
+	"github.com/longshore-db/longshore/internal/lab/links"
+	"github.com/longshore-db/longshore/internal/lab/thin"
 )
 
 const (
@@ -22,6 +25,27 @@ func (r *Rig) mountThin(at string, size int64, flags ...string) error {
 		return err
 	}
 	return started()
+}
+
+func (r *Rig) mountNodeDisk(at string) error {
+	if !r.config.Metered {
+		return r.mountThin(at, r.config.ThinDisks)
+	}
+	path := filepath.Join(r.Dir, filepath.Base(at)+"."+meterFile)
+	meter, err := links.Share[thin.Meter](path)
+	if err != nil {
+		return err
+	}
+	r.Disks = append(r.Disks, meter)
+	return r.mountThin(at, r.config.ThinDisks, "--meter", path)
+}
+
+// CapDisks caps each metered disk, in bytes and operations a second. Zero lifts a cap.
+func (r *Rig) CapDisks(rate, operations int64) {
+	for _, disk := range r.Disks {
+		disk.Bytes.SetRate(rate)
+		disk.Operations.SetRate(operations)
+	}
 }
 
 // AddNode starts one more node, in a rig without links or volumes, and waits until it has joined.

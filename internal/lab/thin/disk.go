@@ -35,6 +35,8 @@ type Disk struct {
 	Size int64  // that it claims to have; only thin files count as used
 	// All makes every file thin, as a store needs. Otherwise only a node's packs and tables are.
 	All bool
+	// Meter, if set, caps and counts the disk's traffic.
+	Meter *Meter
 }
 
 // volume is a mounted Disk.
@@ -78,10 +80,19 @@ func Serve(ctx context.Context, d Disk, ready func()) error {
 	if err != nil {
 		return err
 	}
-	server, err := fs.Mount(d.At, &node{root.(*fs.LoopbackNode), v}, &fs.Options{
+	options := &fs.Options{
 		EntryTimeout: new(time.Second), AttrTimeout: new(time.Second),
 		MountOptions: fuse.MountOptions{Name: "thin", DirectMount: true, DisableXAttrs: true, DisableReadDirPlus: true, DisableSplice: true, MaxWrite: 1 << 20},
-	})
+	}
+	system := fs.NewNodeFS(&node{root.(*fs.LoopbackNode), v}, options)
+	if d.Meter != nil { // or the kernel would reach ordinary files by itself
+		system, options.DisabledCapabilities = &metered{RawFileSystem: system, meter: d.Meter}, fuse.CAP_PASSTHROUGH
+	}
+	server, err := fuse.NewServer(system, d.At, &options.MountOptions)
+	if err == nil {
+		go server.Serve()
+		err = server.WaitMount()
+	}
 	if err != nil {
 		return fmt.Errorf("%s: %w: %w", d.At, ErrNoMount, err)
 	}
