@@ -35,6 +35,9 @@ With --commands, operators instead race restores, cancels, drops, renames and ba
 names, while the leading coordinator is paused and killed. Each exit status is checked against what
 then happened.
 
+With --switch, a second cluster follows the first as a standby. Faults strike both and their store,
+and the clients then move: planned, or after the first has been destroyed, by the seed.
+
 With --external, only the clients and the checker run, against the cluster that --cluster names.
 Inject faults yourself, and end them all within --duration. The run leaves its tables behind.`,
 		Example: `  longshore lab chaos --seed 7
@@ -60,6 +63,8 @@ Inject faults yourself, and end them all within --duration. The run leaves its t
 	flags.BoolVar(&external, "external", false, "use a running cluster, and inject no faults")
 	flags.StringVar(&options.Store, "store", "", "with --external, a `URL` for backups that the cluster can reach too")
 	flags.BoolVar(&options.Commands, "commands", false, "race operators' commands, and check their exit statuses")
+	flags.BoolVar(&options.Switch, "switch", false, "move the clients to a standby, under faults in both clusters")
+	excludes(command, "switch", "commands", "external", "large", "scale", "trial", "ready-copies")
 	excludes(command, "commands", "external", "faults", "large", "scale", "trial")
 	excludes(command, "external", "trial", "parallel", "faults", "program")
 	command.RunE = func(command *cobra.Command, _ []string) (err error) {
@@ -136,6 +141,9 @@ func describeChaos(r chaos.Result) string {
 	if c := r.Commands; c != nil {
 		text = fmt.Sprintf("seed %d %s in %.0f s: %d faults, %d commands: %d changes, %d refusals, %d of unknown outcome",
 			r.Seed, verdict, r.Seconds, c.Faults, c.Commands, c.Changed, c.Refused, c.Uncertain)
+	}
+	if r.Move != "" {
+		text = fmt.Sprintf("seed %d %s in %.0f s: %d faults, %d writes amid them, %d of unknown outcome; %s", r.Seed, verdict, r.Seconds, r.Faults, r.Writes, r.Unknown, r.Move)
 	}
 	if r.ReadyCopies > 0 {
 		text += fmt.Sprint("; ready copies: ", r.ReadyCopies)

@@ -52,6 +52,8 @@ type Options struct {
 	ReadyCopies uint32
 	// Commands races operators' commands against each other, instead of the usual workload and faults.
 	Commands bool
+	// Switch moves clients to a standby, with faults in both clusters, instead of the usual workload.
+	Switch bool
 	// Binary is the longshore program to test. The default is this executable.
 	Binary string
 	// Cluster is the folder of a running cluster, whose faults someone else injects. Its backups go
@@ -74,6 +76,7 @@ type Result struct {
 	Passed  bool    `json:"passed"`
 	Seconds float64 `json:"seconds"`
 	Trial   string  `json:"trial,omitempty"`
+	Move    string  `json:"move,omitempty"` // its kind, in a switch
 	// ReadyCopies is zero for the cluster's default.
 	ReadyCopies uint32 `json:"ready_copies,omitempty"`
 	history.Tally
@@ -98,6 +101,9 @@ func Run(ctx context.Context, o Options) (Result, error) {
 	}
 	if o.Commands {
 		return raceCommands(ctx, o, dir)
+	}
+	if o.Switch {
+		return switchClusters(ctx, o, dir)
 	}
 	record := workload.NewRecorder()
 	record.Addf(history.Note, "seed %d, time 0 is %s", o.Seed, record.Began.Format(time.RFC3339Nano))

@@ -37,6 +37,9 @@ type nemesis struct {
 	admin  api.AdminClient
 	record *workload.Recorder
 
+	site      string      // begins what it records, if the run has two clusters
+	storeLost atomic.Bool // for good, so faults leave it alone
+
 	seed        uint64
 	readyCopies uint32 // of the run's restores
 
@@ -97,10 +100,10 @@ func (n *nemesis) inflict(ctx context.Context, f *fault) error {
 		f.store = emulator.Faults{Unservable: float64(1+f.choice%4) / 10}
 	}
 	if f.kind == storeFault || f.kind == unservable {
-		n.store.SetFaults(f.store)
-		n.record.Addf(history.Fault, "store %+v for %v", f.store, f.lasts)
+		n.setStoreFaults(f.store)
+		n.record.Addf(history.Fault, "%sstore %+v for %v", n.site, f.store, f.lasts)
 		parallel.Sleep(ctx, f.lasts)
-		n.store.SetFaults(n.usualFaults())
+		n.setStoreFaults(n.usualFaults())
 		return nil
 	}
 	if f.kind == forget {
@@ -112,7 +115,7 @@ func (n *nemesis) inflict(ctx context.Context, f *fault) error {
 		return n.swapAddresses(ctx, f)
 	}
 	targets := n.choose(ctx, f)
-	began := func() { n.record.Addf(history.Fault, "%s %v (%s) for %v", f.kind, targets, f.aim, f.lasts) }
+	began := func() { n.record.Addf(history.Fault, "%s%s %v (%s) for %v", n.site, f.kind, targets, f.aim, f.lasts) }
 	wait := func() error {
 		began()
 		parallel.Sleep(ctx, f.lasts)
@@ -153,6 +156,15 @@ func (n *nemesis) inflict(ctx context.Context, f *fault) error {
 		began()
 		return n.ambush(ctx, f, targets[0])
 	}
+}
+
+func (n *nemesis) setStoreFaults(faults emulator.Faults) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if n.storeLost.Load() {
+		faults = emulator.Faults{Down: true}
+	}
+	n.store.SetFaults(faults)
 }
 
 func (n *nemesis) ambush(ctx context.Context, f *fault, victim string) error {
@@ -330,7 +342,7 @@ func (n *nemesis) release(names []string) {
 func (n *nemesis) noticeCrashes(names []string) (any bool) {
 	for _, name := range names {
 		if pid, err := n.Pid(name); err == nil && pid == 0 {
-			n.record.Addf(history.Failed, "%s exited by itself: %s", name, lastWords(n.LogFile(name)))
+			n.record.Addf(history.Failed, "%s%s exited by itself: %s", n.site, name, lastWords(n.LogFile(name)))
 			any = true
 		}
 	}

@@ -62,7 +62,7 @@ func (w *Workload) recordBackup(ctx context.Context, store backup.Source, id str
 
 func (w *Workload) submitBackup(ctx context.Context, request *api.BackupRequest) error {
 	request.Token = rand.Uint64()
-	return retryCommand(ctx, &request.Token, func() error {
+	return RetryCommand(ctx, &request.Token, func() error {
 		_, err := w.Admin.Backup(ctx, request)
 		w.record.Addf(history.Note, "submit %s of %d tables: %v", request.Id, len(request.Tables), err)
 		return err

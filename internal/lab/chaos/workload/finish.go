@@ -211,7 +211,7 @@ func (w *Workload) eachVerified(ctx context.Context, visit func(history.Event)) 
 func (w *Workload) DropAll(ctx context.Context) error {
 	for _, t := range slices.Concat(w.tables, w.churned) {
 		request := &api.ChangeTableRequest{Name: t.name, Action: api.ChangeTableRequest_ACTION_DROP, Token: rand.Uint64()}
-		err := retryCommand(ctx, &request.Token, func() error {
+		err := RetryCommand(ctx, &request.Token, func() error {
 			if _, err := w.Admin.ChangeTable(ctx, request); api.ReasonOf(err) != api.Reason_REASON_NO_SUCH_TABLE {
 				return err
 			}

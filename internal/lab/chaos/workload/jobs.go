@@ -137,8 +137,8 @@ func names(tables []*table) (list []string) {
 	return list
 }
 
-// retryCommand repeats a command until it succeeds. A refusal is final for its token, so the next try has a new one.
-func retryCommand(ctx context.Context, token *uint64, try func() error) error {
+// RetryCommand repeats a command until it succeeds. A refusal is final for its token, so the next try has a new one.
+func RetryCommand(ctx context.Context, token *uint64, try func() error) error {
 	return Retry(ctx, func() error {
 		err := try()
 		if api.ReasonOf(err) == api.Reason_REASON_REFUSED {
@@ -151,7 +151,7 @@ func retryCommand(ctx context.Context, token *uint64, try func() error) error {
 // submit repeats a restore until it is accepted. A fault may get it refused, which changes nothing.
 func (w *Workload) submit(ctx context.Context, j *job) error {
 	e := history.Event{Op: history.Submit, Call: w.record.Now(), Job: j.request.Id, Tables: names(j.tables), Diff: j.groups(), Outcome: history.OK}
-	err := retryCommand(ctx, &j.request.Token, func() error {
+	err := RetryCommand(ctx, &j.request.Token, func() error {
 		reply, err := w.Admin.Restore(ctx, j.request)
 		if e.Value = reply.GetJob().GetId(); err != nil {
 			w.record.Addf(history.Note, "submit %s: %v", e.Job, err)
@@ -347,7 +347,7 @@ func (w *Workload) churn(ctx, stop context.Context, random *rand.Rand) error {
 			e.Op, request.Action = history.Drop, api.ChangeTableRequest_ACTION_DROP
 		}
 		exists[i] = !exists[i]
-		err := retryCommand(ctx, &request.Token, func() error {
+		err := RetryCommand(ctx, &request.Token, func() error {
 			_, err := w.Admin.ChangeTable(ctx, request)
 			return err
 		})

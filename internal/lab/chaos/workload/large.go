@@ -80,7 +80,7 @@ func (w *Workload) runLarge(ctx context.Context, j largeJob) error {
 		return err
 	}
 	drop := &api.ChangeTableRequest{Name: t.name, Action: api.ChangeTableRequest_ACTION_DROP, Token: rand.Uint64()}
-	err := retryCommand(ctx, &drop.Token, func() error {
+	err := RetryCommand(ctx, &drop.Token, func() error {
 		_, err := w.Admin.ChangeTable(ctx, drop)
 		return err
 	})
