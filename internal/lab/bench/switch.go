@@ -47,17 +47,17 @@ func (m *move) thereAndBack() (err error) {
 	return leg()
 }
 
-// writeAsUsual returns the writers' p99 in a minute, and so through one point, after they have warmed the caches. They then go on.
+// writeAsUsual returns the writers' p99 in a minute, and so through one point, once their client knows every route. They then go on.
 func (m *move) writeAsUsual() (time.Duration, error) {
-	const warming = 10 * time.Second
 	c, w := m.from.Client, m.writers
-	var seen latencies
-	for _, length := range []time.Duration{warming, time.Minute} {
-		stop, cancel := context.WithTimeout(m.from.ctx, length)
-		seen = w.run(m.from.ctx, stop, c)
-		if cancel(); seen.wrong != nil {
-			return 0, seen.wrong
-		}
+	if err := w.readAll(m.from.ctx, c, w.spread(2*m.result.Files)); err != nil {
+		return 0, err
+	}
+	stop, cancel := context.WithTimeout(m.from.ctx, time.Minute)
+	defer cancel()
+	seen := w.run(m.from.ctx, stop, c)
+	if seen.wrong != nil {
+		return 0, seen.wrong
 	}
 	m.logf("Before the move: %v", seen)
 	m.set("usual_p99_ms", milliseconds(seen.p99()))

@@ -184,12 +184,28 @@ func (w *writers) oneKeyPerTable() (keys []tableKey) {
 	}
 	for t := range w.dataset.Tables {
 		if _, found := latest[t]; !found && w.dataset.Keys(t) > 0 {
-			key, value := w.dataset.Pair(t, 0)
-			latest[t] = tableKey{t, string(key)}
-			w.keys[latest[t]] = &keyRecord{writes: []ledger.Write{{Value: value}}}
+			latest[t] = w.enter(t, 0)
 		}
 	}
 	return slices.Collect(maps.Values(latest))
+}
+
+// spread returns about so many keys, evenly spaced. No writer may run.
+func (w *writers) spread(count int64) (keys []tableKey) {
+	for position := int64(0); position < w.pairs; position += max(1, w.pairs/count) {
+		keys = append(keys, w.enter(w.locate(position)))
+	}
+	return keys
+}
+
+// enter returns the key of a table's nth pair, which the record then has.
+func (w *writers) enter(t int, n int64) tableKey {
+	key, value := w.dataset.Pair(t, n)
+	k := tableKey{t, string(key)}
+	if w.keys[k] == nil {
+		w.keys[k] = &keyRecord{writes: []ledger.Write{{Value: value}}}
+	}
+	return k
 }
 
 // knows reports whether the record has a key. No writer may run.
