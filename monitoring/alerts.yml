@@ -26,7 +26,7 @@ groups:
 
       # Every other kind of problem for which `longshore status` exits with 1.
       - alert: LongshoreNeedsOperator
-        expr: max by (kind) (longshore_cluster_problems{needs_operator="true", kind!~"shard_unavailable|shard_last_copy|shard_no_copy|job_failed"}) > 0
+        expr: max by (kind) (longshore_cluster_problems{needs_operator="true", kind!~"shard_unavailable|shard_last_copy|shard_no_copy|job_failed|standby_behind"}) > 0
         for: 5m
         labels: {severity: warning}
         annotations:

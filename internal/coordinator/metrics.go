@@ -32,6 +32,7 @@ var (
 	jobPointMetric       = metric("job_newest_point_timestamp_seconds", "The moment whose data a standing backup's newest point holds.", "id")
 	standbyPointMetric   = metric("standby_point_timestamp_seconds", "The moment whose data a standby holds.", "id")
 	standbyBehindMetric  = metric("standby_behind_seconds", "How much later the repository's newest point is than the standby's.", "id")
+	standbyLookedMetric  = metric("standby_looked_timestamp_seconds", "When a standby last saw its repository's newest point.", "id")
 	jobEveryMetric       = metric("job_point_interval_seconds", "How often a standing backup is to add a point.", "id")
 	jobPausedMetric      = metric("job_paused", "1 while a job is paused, unless it only waits its turn.", "id")
 )
@@ -71,7 +72,10 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 			gauge(jobPausedMetric, flag[job.State == api.JobPaused && !l.view.OnlyQueued(record)], job.Id)
 			if following := job.Following; following != nil && job.Points > 0 {
 				gauge(standbyPointMetric, job.AsOfUnixMs/1000, job.Id)
-				gauge(standbyBehindMetric, int64(following.BehindSeconds), job.Id)
+				if following.NewestPoint != "" { // a leader that has yet to see the repository cannot tell
+					gauge(standbyBehindMetric, int64(following.BehindSeconds), job.Id)
+					gauge(standbyLookedMetric, following.LookedUnixMs/1000, job.Id)
+				}
 			} else if job.Points > 0 {
 				gauge(jobPointMetric, job.AsOfUnixMs/1000, job.Id)
 				gauge(jobEveryMetric, job.EveryMs/1000, job.Id)

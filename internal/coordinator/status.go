@@ -81,7 +81,7 @@ func (l *leader) watchJobs() {
 // sampleJobs notes how far each running job is. The caller holds the lock.
 func (l *leader) sampleJobs() {
 	var jobs []*api.Job
-	for _, job := range slices.Concat(l.view.Running(), l.view.RunningBackups()) {
+	for _, job := range slices.Concat(l.view.Running(), l.view.RunningBackups(), l.view.RunningStandbys()) {
 		jobs = append(jobs, l.describe(job))
 	}
 	l.progress.Sample(l.view, jobs)

@@ -14,6 +14,12 @@ import (
 // Stuck begins what a job waits for, if the bounds are broken and nothing can be done about that now.
 const Stuck = "the cluster cannot be made compact and even: "
 
+// Breach says how the cluster breaks compactness or the balance bound, or is empty. It leaves out the shards of jobs that still load.
+func Breach(v *health.View) string {
+	c := newCensus(NewRound(v), nil, nil, func() {})
+	return c.breach(int64(c.tally.Small))
+}
+
 // holdToBounds says what the jobs wait for when compactness or the balance bound is breached and the balancer waits for nothing.
 func (c *census) holdToBounds(verdict *Verdict, breach string, settling []*pb.JobRecord) {
 	v := c.View

@@ -28,6 +28,11 @@ var jobChecks = []check{{
 	next:  "Fix what is named here or by `longshore job show ID`, and the job goes on by itself.",
 	find:  stalledJobs,
 }, {
+	kind:  "standby_behind",
+	title: "Standbys that have fallen behind their repositories",
+	next:  "A promotion would first have to catch up, or lose that much more with --now. `longshore job show ID` says what limits it; lift any `job limit`, or add nodes.",
+	find:  laggingStandbys,
+}, {
 	kind:  "points_flawed",
 	title: "Standing backups whose earlier points lack a change, or are damaged",
 	next:  "The later points are free of that. For damage, find what alters the store; `longshore inspect URL --point ID --check` tests a point. For a lacking change, run `longshore verify`, and report it as a bug. This is shown for a week, or until the job is cancelled.",

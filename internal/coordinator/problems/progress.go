@@ -13,10 +13,15 @@ const (
 	SampleEvery = time.Second
 	// stalledAfter is how long a running job may show no progress.
 	stalledAfter = 25 * time.Second
+	// A standby may be over mostBehind behind its repository for no longer than that. One with rare points is while it applies each.
+	mostBehind = 5 * time.Minute
 )
 
 // Progress notices running jobs that stand still, whatever the cause. Its zero value is ready for use.
-type Progress struct{ jobs map[string]standstill }
+type Progress struct {
+	jobs   map[string]standstill
+	behind map[string]time.Duration // how long each standby has been over mostBehind behind
+}
 
 type standstill struct {
 	at     position
@@ -32,10 +37,13 @@ type position struct {
 
 // Sample takes the present state of the jobs that have not ended.
 func (p *Progress) Sample(v *health.View, jobs []*api.Job) {
-	earlier := p.jobs
-	p.jobs = map[string]standstill{}
+	earlier, wasBehind := p.jobs, p.behind
+	p.jobs, p.behind = map[string]standstill{}, map[string]time.Duration{}
 	for _, job := range jobs {
-		if job.State != api.JobRunning || job.Phase == "settle" && copying(v) {
+		if isBehind(job) {
+			p.behind[job.Id] = wasBehind[job.Id] + SampleEvery
+		}
+		if job.State != api.JobRunning || job.Following != nil || job.Phase == "settle" && copying(v) {
 			continue // a pause and a stuck copy are problems of their own
 		}
 		at := position{
@@ -79,4 +87,21 @@ func stalledJobs(f Facts) (subjects []subject) {
 		}
 	}
 	return subjects
+}
+
+func laggingStandbys(f Facts) (subjects []subject) {
+	for _, job := range f.Jobs {
+		if f.Progress.behind[job.Id] >= mostBehind && isBehind(job) && job.State == api.JobRunning {
+			detail := "by " + (time.Duration(job.Following.BehindSeconds) * time.Second).String() + ", in the phase " + job.Phase
+			if job.Bottleneck != "" {
+				detail += ": " + job.Bottleneck
+			}
+			subjects = append(subjects, subject{job.Id, detail})
+		}
+	}
+	return subjects
+}
+
+func isBehind(job *api.Job) bool {
+	return job.Following.GetCaughtUp() && job.Following.BehindSeconds > mostBehind.Seconds()
 }

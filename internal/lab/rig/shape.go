@@ -27,27 +27,36 @@ type Shape struct {
 	Zones  map[string]string // of the nodes; only CheckZones needs them
 }
 
-// Shape asks the cluster for its shards, with their real leaders, and its live nodes.
-func (r *Rig) Shape(ctx context.Context) (Shape, error) {
-	var shape Shape
-	stream, err := r.Admin.ListShards(ctx, &api.ListShardsRequest{})
+// ShapeOf asks a cluster for its shards, with their real leaders. Every node that has not been retired counts as live.
+func ShapeOf(ctx context.Context, admin api.AdminClient) (Shape, error) {
+	shape := Shape{Zones: map[string]string{}}
+	stream, err := admin.ListShards(ctx, &api.ListShardsRequest{})
 	if err == nil {
 		err = rpc.Receive(stream, func(page *api.ListShardsResponse) { shape.Shards = append(shape.Shards, page.Shards...) })
 	}
 	if err != nil {
 		return shape, fmt.Errorf("list the shards: %w", err)
 	}
-	nodes, err := r.Admin.ListNodes(ctx, &api.ListNodesRequest{})
+	nodes, err := admin.ListNodes(ctx, &api.ListNodesRequest{})
 	if err != nil {
 		return shape, fmt.Errorf("list the nodes: %w", err)
 	}
 	for _, node := range nodes.Nodes {
-		// What the cluster believes is not enough: a node is live if its process is.
-		if pid, _ := r.Cluster.Pid(node.Name); node.Role == api.RoleNode && node.State != api.NodeGone && pid != 0 {
-			shape.Live = append(shape.Live, node.Name)
+		if node.Role == api.RoleNode && node.State != api.NodeGone {
+			shape.Live, shape.Zones[node.Name] = append(shape.Live, node.Name), node.Zone
 		}
 	}
 	return shape, nil
+}
+
+// Shape is [ShapeOf] the rig's cluster, in which a node is live only if its process is.
+func (r *Rig) Shape(ctx context.Context) (Shape, error) {
+	shape, err := ShapeOf(ctx, r.Admin)
+	shape.Live = slices.DeleteFunc(shape.Live, func(name string) bool {
+		pid, _ := r.Cluster.Pid(name)
+		return pid == 0
+	})
+	return shape, err
 }
 
 // Small counts the shards with under 1 MiB of stored bytes or of key and value bytes.

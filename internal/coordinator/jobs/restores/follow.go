@@ -371,28 +371,6 @@ func (f *follower) startLoad(ctx context.Context, at located) error {
 	return err
 }
 
-// finish ends a standby whose tables are open, once they all serve.
-func (f *follower) finish(ctx context.Context) error {
-	if err := f.Informed(ctx); err != nil {
-		return err
-	}
-	var unserved string
-	for more := true; more && ctx.Err() == nil; {
-		f.Update(func(v *health.View) {
-			if more = v.Classify(health.PieceShards); !more {
-				unserved = restore.Unserved(v, f.job)
-			}
-		})
-	}
-	if err := ctx.Err(); err != nil {
-		return err
-	}
-	if unserved != "" {
-		return errors.New(unserved)
-	}
-	return f.advance(&pb.StepStandby{Step: &pb.StepStandby_Succeed{Succeed: true}})
-}
-
 func (f *follower) clusterID() string {
 	return fmt.Sprintf("%016x", jobs.Get(f, (*health.View).Cluster))
 }

@@ -163,19 +163,9 @@ func (m *Move) checkReplicas(ctx context.Context) (problem error) {
 
 // checkBounds checks P4 and P5 on the new cluster, all of whose nodes are live.
 func (m *Move) checkBounds(ctx context.Context) error {
-	var shape rig.Shape
-	stream, err := m.new.admin.ListShards(ctx, &api.ListShardsRequest{})
-	if err == nil {
-		err = rpc.Receive(stream, func(page *api.ListShardsResponse) { shape.Shards = append(shape.Shards, page.Shards...) })
-	}
-	nodes, nodesErr := m.new.admin.ListNodes(ctx, &api.ListNodesRequest{})
-	if err := errors.Join(err, nodesErr); err != nil {
+	shape, err := rig.ShapeOf(ctx, m.new.admin)
+	if err != nil {
 		return err
-	}
-	for _, n := range nodes.Nodes {
-		if n.Role == api.RoleNode && n.State != api.NodeGone {
-			shape.Live = append(shape.Live, n.Name)
-		}
 	}
 	return errors.Join(shape.CheckCompact(tablesPerSmallShard), shape.CheckBalanced())
 }

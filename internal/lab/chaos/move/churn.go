@@ -85,7 +85,7 @@ func (m *Move) changeTables(ctx context.Context, random *rand.Rand) error {
 	do := func() error {
 		return workload.RetryCommand(ctx, &r.Token, func() error { _, err := admin.ChangeTable(ctx, r); return err })
 	}
-	what := ""
+	var what string
 	switch kind := random.IntN(10); {
 	case kind == 0 && restorable:
 		what, next[name] = "restore", churnTable{restored: totalsOf(m.data, t)}

@@ -162,27 +162,16 @@ func (w *Workload) noteLayout(ctx context.Context) {
 
 // Layout asks where the shards are. Every node that has not been retired counts as live.
 func (w *Workload) Layout(ctx context.Context) (history.Event, error) {
-	e := history.Event{Op: history.Layout, Shape: &rig.Shape{Zones: map[string]string{}}}
+	e := history.Event{Op: history.Layout, Shape: new(rig.Shape)}
 	for _, err := range w.clients[1].Tables(ctx) {
 		if err != nil {
 			return e, err
 		}
 		e.Count++
 	}
-	nodes, err := w.Admin.ListNodes(ctx, &api.ListNodesRequest{})
-	if err != nil {
-		return e, err
-	}
-	for _, n := range nodes.Nodes {
-		if n.Role == api.RoleNode && n.State != api.NodeGone {
-			e.Shape.Live, e.Shape.Zones[n.Name] = append(e.Shape.Live, n.Name), n.Zone
-		}
-	}
-	stream, err := w.Admin.ListShards(ctx, &api.ListShardsRequest{})
-	if err != nil {
-		return e, err
-	}
-	return e, rpc.Receive(stream, func(page *api.ListShardsResponse) { e.Shape.Shards = append(e.Shape.Shards, page.Shards...) })
+	shape, err := rig.ShapeOf(ctx, w.Admin)
+	*e.Shape = shape
+	return e, err
 }
 
 // verify has every replica sum its data. It is asked again only if the call breaks.

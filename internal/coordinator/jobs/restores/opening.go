@@ -1,0 +1,40 @@
+package restores
+
+import (
+	"context"
+	"time"
+
+	"github.com/longshore-db/longshore/internal/base/parallel"
+	"github.com/longshore-db/longshore/internal/coordinator/health"
+	"github.com/longshore-db/longshore/internal/coordinator/restore"
+	"github.com/longshore-db/longshore/internal/pb"
+)
+
+// openingPoll is how often a promotion whose tables are open looks whether it may end.
+const openingPoll = 50 * time.Millisecond
+
+// finish ends a standby whose tables are open, once they all serve and the cluster has settled. Its wait is part of the outage,
+// so it does not back off as failed steps do.
+func (f *follower) finish(ctx context.Context) error {
+	if err := f.Informed(ctx); err != nil {
+		return err
+	}
+	for ctx.Err() == nil {
+		var more, settling bool
+		var unserved string
+		f.Update(func(v *health.View) {
+			if more = v.Classify(health.PieceShards); !more {
+				unserved = restore.Unserved(v, f.job)
+				settling = unserved == "" && restore.PromotionSettles(v, f.job)
+			}
+		})
+		if more {
+			continue
+		} else if unserved == "" && !settling {
+			return f.advance(&pb.StepStandby{Step: &pb.StepStandby_Succeed{Succeed: true}})
+		}
+		f.note(func(n *restore.StandbyNotes) { n.Trouble = unserved })
+		parallel.Sleep(ctx, openingPoll)
+	}
+	return ctx.Err()
+}
