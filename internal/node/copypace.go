@@ -14,7 +14,7 @@ type incomingCopy struct {
 
 func (c incomingCopy) Read(p []byte) (int, error) {
 	n, err := c.body.Read(p[:c.r.n.repairLimit.Step(len(p))])
-	if err == nil && !c.r.status().OverlongLog {
+	if err == nil && !c.r.status().Hurried {
 		err = c.r.n.repairLimit.Wait(c.ctx, int64(n))
 	}
 	if err == nil {

@@ -44,6 +44,12 @@ func (n *node) lead(r *replica, record *pb.Shard, status replication.Status, rep
 	if report.StuckCopies = r.failedCopies.stuck(time.Now()); report.StuckCopies != nil && (retry <= 0 || retry > time.Second) {
 		retry = time.Second // to withdraw it
 	}
+	for _, node := range status.Outrun {
+		if report.StuckCopies == nil {
+			report.StuckCopies = map[string]string{}
+		}
+		report.StuckCopies[node] = "clients write more during each copy than the leader can keep in its log"
+	}
 	report.Lagging, report.HandoverQueued = status.Lagging, status.HandOverQueued
 	settled := status.Settled >= record.Gen
 	ahead := max(state.Gen, status.Gen) > record.Gen // a newer record is on its way

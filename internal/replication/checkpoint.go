@@ -111,7 +111,7 @@ func (r *replica) recordDurable(index uint64) {
 		index = min(r.log.applied, m.Durable())
 	}
 	wasLong, base := r.log.bytes >= idleLog, r.log.record.BaseIndex
-	r.trim(index, r.host.keptLog, keptLogCatchingUp)
+	r.trim(index, r.host.keptLog, keptLogCatchingUp, keptLogCopying)
 	if wasLong && r.log.record.BaseIndex > base && r.leadership != nil {
 		r.leadership.heartbeat = true // no write may follow to tell the followers that they can trim theirs
 	}
@@ -131,8 +131,8 @@ func (r *replica) setMatchedByAll(index uint64) {
 }
 
 // trim records that the data is durable up to at least index. Of the entries that are durable and that
-// some member lacks, it keeps limit bytes, or catchingUp bytes if that member is live.
-func (r *replica) trim(index uint64, limit, catchingUp int64) {
+// some member lacks, it keeps limit bytes, or catchingUp bytes if that member is live, or copying bytes if it is being filled.
+func (r *replica) trim(index uint64, limit, catchingUp, copying int64) {
 	if !r.active() {
 		return
 	}
@@ -141,7 +141,7 @@ func (r *replica) trim(index uint64, limit, catchingUp int64) {
 	if r.neededByLiveMembers() < durable {
 		limit = catchingUp
 	}
-	base := min(durable, max(r.matchedByAll, record.BaseIndex, min(r.log.overflow(limit), r.spareUpTo())))
+	base := min(durable, max(r.matchedByAll, record.BaseIndex, min(r.log.overflow(limit), r.spareUpTo(), r.neededByCopies(copying))))
 	if durable == record.Applied && base == record.BaseIndex {
 		return
 	}

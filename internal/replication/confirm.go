@@ -159,7 +159,7 @@ func (g *Group) askVoters(c *confirmation, late bool) {
 	peers := make([]*peer, len(voters))
 	for i, s := range voters {
 		peers[i] = g.host.peer(s.Node, nil)
-		late = late || !peers[i].live.Load()
+		late = late || !peers[i].live.Load() || peers[i].slow()
 	}
 	for i, s := range voters {
 		question := &wire.Envelope{

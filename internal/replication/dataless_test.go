@@ -27,7 +27,7 @@ func TestTheLogIsKeptForTheOnlyOtherMemberWithData(t *testing.T) {
 				r := g.replica
 				r.holders = third.heard
 				r.syncData()
-				r.trim(r.log.applied, 0, 0)
+				r.trim(r.log.applied, 0, 0, 0)
 				kept = r.log.record.BaseIndex < r.log.applied
 			})
 			if kept != third.kept {

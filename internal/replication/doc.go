@@ -98,7 +98,7 @@
 //
 // A commit or an election must therefore survive an old disk that is proven. It needs
 // the promises of all three voters, or of two whose hosts have since had a stamp
-// witnessed. While every member is present, no witness is asked.
+// witnessed. While every member is present and keeps up (lateness.go), no witness is asked.
 //
 // The owner calls Host.SetCandidates, from which the host chooses its witnesses, and
 // Host.Repaired once all its replicas have recovered. A host with too few candidates

@@ -112,6 +112,7 @@ func (r *replica) resetGate() {
 // admitAcknowledgement records a follower's answer to an append, and reports whether it may pass now.
 func (r *replica) admitAcknowledgement(e *wire.Envelope, m *raftpb.Message) bool {
 	if m.GetReject() {
+		r.noteRejection(e.From, m)
 		return true
 	}
 	p := r.gate.of(e.From)
@@ -167,6 +168,9 @@ func (r *replica) reviewGate() {
 		self.add(own, r.host.stamps.next())
 	}
 	promised := g.advance(r.roster())
+	if r.leadership != nil {
+		r.timeMembers(max(promised, g.decided, r.log.hard.commit))
+	}
 	for _, s := range r.roster().Seats {
 		p := g.of(s.Id)
 		p.pending = slices.DeleteFunc(p.pending, func(old promise) bool { return old.index <= g.decided })
@@ -188,6 +192,9 @@ func (r *replica) certify(g *gate, promised uint64) {
 		// It waits only for a member that has kept up so far.
 		for _, s := range r.roster().Seats {
 			if p := g.of(s.Id); isVoter(s) && r.live(s.Id) && p.index < promised && p.index >= g.decided {
+				if len(r.requests.logged) > 0 && r.peers[r.nodes[s.Id]].slow() {
+					continue
+				}
 				if r.inTurns && len(r.requests.logged) == 0 && !r.g.requested.Load() {
 					return r.host.span(unhurriedMemberWait)
 				}

@@ -101,7 +101,7 @@ func (h *Host) trimLogs(disk int64) {
 	longest := fairLimit(sizes, share)
 	for i, g := range groups {
 		if sizes[i] > longest {
-			g.post(func() { g.replica.trim(0, longest, share) })
+			g.post(func() { g.replica.trim(0, longest, share, share) })
 		}
 	}
 }

@@ -86,9 +86,8 @@ func (r *replica) describeOffer(to uint64) *wire.Offer {
 	if _, sized := r.machine.(SizedMachine); !sized || !isVoter(r.seat(to)) {
 		return nil
 	}
-	lagging := r.lagging()
 	helps := func(s *wire.Seat) bool {
-		return s.Id != to && r.live(s.Id) && !r.leadership.of(s.Id).absent && !slices.Contains(lagging, s.Node)
+		return s.Id != to && r.live(s.Id) && !r.leadership.of(s.Id).absent && !r.outOfLog(s)
 	}
 	f, needed := r.leadership.of(to), !hasQuorum(r.roster(), raft.None, helps)
 	return &wire.Offer{Needed: needed, Optional: f.skipped && !f.logFull, Dataless: needed && f.Match < r.log.applied && r.heldBesides(to)}

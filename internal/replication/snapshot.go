@@ -46,6 +46,9 @@ func (r *replica) beginSnapshot(to uint64) {
 				l.of(to).cancelSnapshot, l.of(to).wantsSnapshot, l.heartbeat = nil, false, true
 				l.of(to).skipped = l.of(to).skipped && err != nil
 				l.of(to).logFull = l.of(to).logFull && err != nil
+				if err != nil {
+					l.of(to).copying.from = 0
+				}
 				r.node.ReportSnapshot(to, outcome)
 			}
 		})
@@ -166,7 +169,7 @@ func (r *replica) capture(to uint64) (*wire.SnapshotHeader, Image, error) {
 	}
 	return &wire.SnapshotHeader{
 		From: r.host.config.Name, To: r.nodes[to], Envelope: e, Roster: r.roster(), State: r.log.record.State, Offer: r.describeOffer(to),
-		Revision: r.host.basis.heard.Load(), Fills: r.leadership.of(to).logOnly && !checkpoints,
+		Revision: r.host.basis.heard.Load(), Fills: r.leadership.of(to).logOnly && !checkpoints, Hurry: r.noteCapture(to),
 	}, image, err
 }
 

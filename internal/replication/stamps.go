@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/longshore-db/longshore/internal/base/parallel"
 	"github.com/longshore-db/longshore/internal/replication/wire"
@@ -30,6 +31,8 @@ type stamps struct {
 	host *Host
 	// proven is set once the disk is known to hold every promise that any decision has counted on.
 	proven atomic.Bool
+	// took is a sliding mean of how long replicas have waited for a stamp to be witnessed, as a time.Duration.
+	took atomic.Int64
 
 	mu sync.Mutex
 	// The record as it will next be written. Its slices are replaced, never changed.
@@ -53,6 +56,9 @@ type stamps struct {
 
 	// Counts of this run's stamps.
 	wanted, begun, stored, witnessed uint64
+	// timed is the stamp whose wait is being measured, or 0.
+	timed      uint64
+	timedSince time.Time
 
 	zone       string
 	candidates []Candidate // nil until the owner has given them
@@ -153,6 +159,9 @@ func (s *stamps) certify(asker certification, stamp *wire.Stamp) {
 	s.update(func() {
 		if witnessed = s.witnessed; stamp.Count > witnessed {
 			s.wanted, s.waiting[asker] = max(s.wanted, stamp.Count), max(s.waiting[asker], stamp.Count)
+			if s.timed == 0 {
+				s.timed, s.timedSince = stamp.Count, s.host.env.now()
+			}
 		}
 	})
 	if stamp.Count <= witnessed {
@@ -269,6 +278,10 @@ func (s *stamps) advanceLocked() []certification {
 		return nil
 	}
 	s.witnessed = witnessed
+	if s.timed != 0 && s.timed <= witnessed {
+		s.timed = 0
+		s.took.Store((3*s.took.Load() + int64(s.host.env.now().Sub(s.timedSince))) / 4)
+	}
 	askers := slices.SortedFunc(maps.Keys(s.waiting), func(a, b certification) int {
 		return cmp.Or(cmp.Compare(a.group, b.group), cmp.Compare(a.replica, b.replica))
 	})

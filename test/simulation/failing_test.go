@@ -137,6 +137,25 @@ func TestEachChangeOfAVerdictIsReportedOnce(t *testing.T) {
 	}
 }
 
+func TestNodesThatStutterLeadNothingAndAreNamed(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1, 9, 3)
+	w.finish(w.submit("a", []int64{400 << 20}))
+	stuttering := []string{"node-2", "node-3", "node-7"}
+	for _, name := range stuttering {
+		w.nodes[name].stutter = 300 * time.Millisecond
+	}
+	w.pass(4*time.Second, space.Loads)
+	for _, name := range stuttering {
+		if leads := w.catalog.Holding(name).Leaders; leads > 0 || w.view.NodeVerdict(name).Fit(health.ToStandIn) {
+			t.Errorf("%s is to lead %d shards, or is counted on", name, leads)
+		}
+	}
+	if w.pass(10*time.Second, space.Loads); !slices.Equal(w.failing(), stuttering) || !strings.Contains(w.view.Symptom("node-2"), "pausing") {
+		t.Errorf("the notes are %v", w.view.FailingNotes())
+	}
+}
+
 func TestASlowDiskStaysFailingUntilItIsMended(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 1, 6, 3)
@@ -269,6 +288,7 @@ func TestNoNodeIsBlamedForASharedOrPassingCause(t *testing.T) {
 		"every node is too slow to merge": everyNode(func(n *node) { n.flaw = neverFreezes }),
 		"every node crashes":              everyNode(func(n *node) { n.flaw = crashLoops }),
 		"every disk is slow":              everyNode(func(n *node) { n.disk.syncDelay = time.Second }),
+		"every process stutters":          everyNode(func(n *node) { n.stutter = time.Second }),
 		"one sync is slow now and then": func(w *world, step int) {
 			if w.nodes["node-2"].disk.syncDelay = 0; step%20 == 0 {
 				w.nodes["node-2"].disk.syncDelay = 5 * time.Second

@@ -14,6 +14,7 @@ import (
 
 // node is a model of one node: it follows the catalog's records at its own pace.
 type node struct {
+	stutter     time.Duration // only reported
 	record      *pb.NodeRecord
 	up          bool
 	disk        disk
@@ -101,7 +102,7 @@ func (w *world) work(n *node) *pb.Report {
 			Trouble: cmp.Or(n.trouble, w.diskTrouble(n, job)), Limit: n.limit, RateLimited: n.rateLimited,
 		})
 	}
-	report.Disk = w.vitals(n).Disk
+	report.Disk, report.StutterMs = w.vitals(n).Disk, n.stutter.Milliseconds()
 	return report
 }
 

@@ -57,6 +57,14 @@ func (v *View) Lags(s *pb.Shard) bool {
 	return len(leading.GetLagging()) > 0
 }
 
+// LagNote names the members of a shard that its leader says are too far behind to help a commit, or is empty.
+func (v *View) LagNote(s *pb.Shard) string {
+	if _, leading := v.Leader(s); len(leading.GetLagging()) > 0 {
+		return "behind on " + units.Some(leading.Lagging)
+	}
+	return ""
+}
+
 // AllUnreadable reports whether every copy of a shard that is left has damage, so that none can fill a new one.
 func (v *View) AllUnreadable(s *pb.Shard) bool { return v.UnreadableWithout(s, "") }
 

@@ -17,7 +17,7 @@ import (
 // of some kind, and has finished none for much longer than its peers need. It also grows by lapseCost when the
 // node drops its session, or an overdue order is called off. At debtLimit the node is failing, and the cluster
 // works around it until it has behaved for a probation period. If half of the nodes are in debt, the cause is
-// not theirs, and all but those with late disks start afresh.
+// not theirs, and all but those with late disks or processes start afresh.
 //
 // That only steers placement. A failing node still votes and serves, and its reports still count.
 
@@ -45,6 +45,9 @@ const (
 	// it is due even while the node is worked around, so a slow disk stays failing for as long as it is slow.
 	slowSync = 250 * time.Millisecond
 
+	// Likewise, a process may on average be slowBeat late for its timers, plus peerRatio times as late as the median one.
+	slowBeat = 50 * time.Millisecond
+
 	// maxJudgeStep is the most time that one call of Judge charges for, so that a slow or paused leader blames no node.
 	maxJudgeStep = 500 * time.Millisecond
 )
@@ -55,6 +58,7 @@ var orderRules = [orderKinds]struct {
 	symptom string
 }{
 	orderWrite:  {0, "its disk takes too long to write"}, // the node reports only those that have waited
+	orderBeat:   {0, "its process keeps pausing"},
 	orderLoad:   {5 * time.Second, "it does not load its replicas"},
 	orderRun:    {3 * time.Second, "it does not start its replicas"},
 	orderCopy:   {5 * time.Second, "copies to it do not arrive"},
@@ -92,6 +96,7 @@ type account struct {
 	speed  float64 // bytes a second when it last loaded; zero if it never has
 	// syncDelay is how long its last test write took.
 	syncDelay time.Duration
+	stutter   time.Duration // as in pb.Report
 
 	slowness slowness
 
@@ -141,8 +146,8 @@ func (a *account) latency(now time.Time) (longest time.Duration) {
 
 // A yardstick is how slow a node may be, given how quick its peers are.
 type yardstick struct {
-	latency, syncDelay time.Duration
-	rate               float64 // bytes a second
+	latency, syncDelay, stutter time.Duration
+	rate                        float64 // bytes a second
 }
 
 func (y yardstick) timeFor(bytes int64) time.Duration {
@@ -151,10 +156,10 @@ func (y yardstick) timeFor(bytes int64) time.Duration {
 
 func (v *View) yardstickOf(nodes []*Status) yardstick {
 	y := yardstick{rate: slowestRate}
-	var latencies, syncDelays []time.Duration
+	var latencies, syncDelays, stutters []time.Duration
 	var speeds []float64
 	for _, n := range nodes {
-		syncDelays = append(syncDelays, n.account.syncDelay)
+		syncDelays, stutters = append(syncDelays, n.account.syncDelay), append(stutters, n.account.stutter)
 		if latencies = append(latencies, n.account.latency(v.Now)); n.account.speed > 0 {
 			speeds = append(speeds, n.account.speed)
 		}
@@ -162,6 +167,7 @@ func (v *View) yardstickOf(nodes []*Status) yardstick {
 	if len(nodes) > 0 {
 		y.latency = peerRatio*median(latencies) + syncsPerOrder*median(syncDelays)
 		y.syncDelay = slowSync + peerRatio*median(syncDelays)
+		y.stutter = slowBeat + peerRatio*median(stutters)
 	}
 	if len(speeds) > 0 {
 		y.rate = min(y.rate, median(speeds)/slowestShare)
@@ -213,9 +219,9 @@ func (v *View) Judge() {
 	}
 }
 
-// excused reports whether a node's debt may have a cause that it shares. A late write is its disk's alone.
+// excused reports whether a node's debt may have a cause that it shares.
 func (a *account) excused(mostAreSound bool) bool {
-	return !mostAreSound && !a.queues[orderWrite].overdue
+	return !mostAreSound && !a.lateItself()
 }
 
 func (a *account) firstOverdue() int {
@@ -245,6 +251,12 @@ func (v *View) markOverdue(n *Status, step time.Duration, peers yardstick) {
 	if a.syncDelay > peers.syncDelay {
 		a.queues[orderWrite].overdue = true
 	}
+	a.queues[orderBeat].overdue = a.stutter > peers.stutter
+}
+
+// lateItself reports whether the node's own disk or process is late. No other node can be the cause of that.
+func (a *account) lateItself() bool {
+	return a.queues[orderWrite].overdue || a.queues[orderBeat].overdue
 }
 
 // accountable reports whether a node owes orders of a kind, and nothing outside it is holding them back.
@@ -319,6 +331,12 @@ func (v *View) NoteLateHold(node string) {
 
 // failing reports whether the node has lately not got its orders done. It may be present or not.
 func (n *Status) failing() bool { return !n.account.failingSince.IsZero() }
+
+// tooLateToLead reports whether the node's disk or process has been late for more than a moment.
+func (n *Status) tooLateToLead() bool { return n.account.lateItself() && n.account.debt >= debtLimit/4 }
+
+// hinders reports whether the node is to blame if the other members of a shard that it leads get nothing done.
+func (n *Status) hinders() bool { return n.failing() || n.tooLateToLead() }
 
 // FailingFor returns for how long a failing node has held the cluster up, or zero for any other.
 func (v *View) FailingFor(node string) time.Duration {

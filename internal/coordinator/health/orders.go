@@ -14,6 +14,7 @@ type orderKind int
 
 const (
 	orderWrite  orderKind = iota // finish a write to its disk; this one belongs to no shard
+	orderBeat                    // run when its timers are due; nor does this
 	orderLoad                    // load a replica from the backup
 	orderRun                     // run a replica that it has
 	orderCopy                    // receive a snapshot
@@ -107,7 +108,7 @@ func (v *View) owedWhileServing(s *pb.Shard, r *pb.Replica) (kind orderKind, byt
 	report := v.Report(s, r)
 	leader, leading := v.Leader(s)
 	switch {
-	case v.Status(leader.Node).failing() && r != leader:
+	case v.Status(leader.Node).hinders() && r != leader:
 		return 0, 0, false // every order needs the leader's help
 	case v.copyWasGivenUp(s):
 		// Either end can hold a copy up. The first receiver has been blamed, so the sender answers for the second.

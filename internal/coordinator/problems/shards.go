@@ -61,7 +61,7 @@ var shardChecks = []check{{
 	title:     "Shards that serve, but are short of a copy",
 	next:      "Nothing: a missing or damaged copy is replaced, one that is behind catches up, and one on a node that is away is waited for first.",
 	automatic: true,
-	count:     shardsIn(health.IsShortOfCopy, nil),
+	count:     shardsIn(health.IsShortOfCopy, Facts.LagNote),
 }}
 
 func keptData(f Facts) (found []subject) {
