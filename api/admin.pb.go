@@ -293,6 +293,57 @@ func (ChangeNodeRequest_Action) EnumDescriptor() ([]byte, []int) {
 	return file_api_admin_proto_rawDescGZIP(), []int{31, 0}
 }
 
+type TableDiff_Side int32
+
+const (
+	TableDiff_SIDE_BOTH TableDiff_Side = 0
+	// The backup lacks the table. It is not read, and has no writes.
+	TableDiff_SIDE_FROM TableDiff_Side = 1
+	// Only the backup has the table.
+	TableDiff_SIDE_TO TableDiff_Side = 2
+)
+
+// Enum value maps for TableDiff_Side.
+var (
+	TableDiff_Side_name = map[int32]string{
+		0: "SIDE_BOTH",
+		1: "SIDE_FROM",
+		2: "SIDE_TO",
+	}
+	TableDiff_Side_value = map[string]int32{
+		"SIDE_BOTH": 0,
+		"SIDE_FROM": 1,
+		"SIDE_TO":   2,
+	}
+)
+
+func (x TableDiff_Side) Enum() *TableDiff_Side {
+	p := new(TableDiff_Side)
+	*p = x
+	return p
+}
+
+func (x TableDiff_Side) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (TableDiff_Side) Descriptor() protoreflect.EnumDescriptor {
+	return file_api_admin_proto_enumTypes[5].Descriptor()
+}
+
+func (TableDiff_Side) Type() protoreflect.EnumType {
+	return &file_api_admin_proto_enumTypes[5]
+}
+
+func (x TableDiff_Side) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use TableDiff_Side.Descriptor instead.
+func (TableDiff_Side) EnumDescriptor() ([]byte, []int) {
+	return file_api_admin_proto_rawDescGZIP(), []int{62, 0}
+}
+
 type RestoreRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// An s3://, gs:// or azblob:// URL, or an absolute file:// URL.
@@ -5390,11 +5441,382 @@ func (x *Revocation) GetRevokedUnixMs() int64 {
 	return 0
 }
 
+type DiffRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// These are as in RestoreRequest.
+	Url        string   `protobuf:"bytes,1,opt,name=url,proto3" json:"url,omitempty"`
+	Mirrors    []string `protobuf:"bytes,2,rep,name=mirrors,proto3" json:"mirrors,omitempty"`
+	Point      string   `protobuf:"bytes,3,opt,name=point,proto3" json:"point,omitempty"`
+	AsOfUnixMs int64    `protobuf:"varint,4,opt,name=as_of_unix_ms,json=asOfUnixMs,proto3" json:"as_of_unix_ms,omitempty"`
+	Tables     []string `protobuf:"bytes,5,rep,name=tables,proto3" json:"tables,omitempty"`
+	Exclude    []string `protobuf:"bytes,6,rep,name=exclude,proto3" json:"exclude,omitempty"`
+	Prefix     string   `protobuf:"bytes,7,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	Plaintext  bool     `protobuf:"varint,8,opt,name=plaintext,proto3" json:"plaintext,omitempty"`
+	RateLimit  int64    `protobuf:"varint,9,opt,name=rate_limit,json=rateLimit,proto3" json:"rate_limit,omitempty"`
+	// Only each table's keys from start up to end are compared. An empty bound is the table's edge.
+	Start []byte `protobuf:"bytes,10,opt,name=start,proto3" json:"start,omitempty"`
+	End   []byte `protobuf:"bytes,11,opt,name=end,proto3" json:"end,omitempty"`
+	// Send no writes.
+	CountOnly bool `protobuf:"varint,12,opt,name=count_only,json=countOnly,proto3" json:"count_only,omitempty"`
+	// How long a shard may keep failing. Zero is a minute.
+	TimeoutMs int64 `protobuf:"varint,13,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
+	// Random for each command. It names the hold on the point.
+	Token uint64 `protobuf:"fixed64,14,opt,name=token,proto3" json:"token,omitempty"`
+	// To go on after a call has failed, repeat it with the position of its last response.
+	Position      []byte `protobuf:"bytes,15,opt,name=position,proto3" json:"position,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DiffRequest) Reset() {
+	*x = DiffRequest{}
+	mi := &file_api_admin_proto_msgTypes[60]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DiffRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DiffRequest) ProtoMessage() {}
+
+func (x *DiffRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_admin_proto_msgTypes[60]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DiffRequest.ProtoReflect.Descriptor instead.
+func (*DiffRequest) Descriptor() ([]byte, []int) {
+	return file_api_admin_proto_rawDescGZIP(), []int{60}
+}
+
+func (x *DiffRequest) GetUrl() string {
+	if x != nil {
+		return x.Url
+	}
+	return ""
+}
+
+func (x *DiffRequest) GetMirrors() []string {
+	if x != nil {
+		return x.Mirrors
+	}
+	return nil
+}
+
+func (x *DiffRequest) GetPoint() string {
+	if x != nil {
+		return x.Point
+	}
+	return ""
+}
+
+func (x *DiffRequest) GetAsOfUnixMs() int64 {
+	if x != nil {
+		return x.AsOfUnixMs
+	}
+	return 0
+}
+
+func (x *DiffRequest) GetTables() []string {
+	if x != nil {
+		return x.Tables
+	}
+	return nil
+}
+
+func (x *DiffRequest) GetExclude() []string {
+	if x != nil {
+		return x.Exclude
+	}
+	return nil
+}
+
+func (x *DiffRequest) GetPrefix() string {
+	if x != nil {
+		return x.Prefix
+	}
+	return ""
+}
+
+func (x *DiffRequest) GetPlaintext() bool {
+	if x != nil {
+		return x.Plaintext
+	}
+	return false
+}
+
+func (x *DiffRequest) GetRateLimit() int64 {
+	if x != nil {
+		return x.RateLimit
+	}
+	return 0
+}
+
+func (x *DiffRequest) GetStart() []byte {
+	if x != nil {
+		return x.Start
+	}
+	return nil
+}
+
+func (x *DiffRequest) GetEnd() []byte {
+	if x != nil {
+		return x.End
+	}
+	return nil
+}
+
+func (x *DiffRequest) GetCountOnly() bool {
+	if x != nil {
+		return x.CountOnly
+	}
+	return false
+}
+
+func (x *DiffRequest) GetTimeoutMs() int64 {
+	if x != nil {
+		return x.TimeoutMs
+	}
+	return 0
+}
+
+func (x *DiffRequest) GetToken() uint64 {
+	if x != nil {
+		return x.Token
+	}
+	return 0
+}
+
+func (x *DiffRequest) GetPosition() []byte {
+	if x != nil {
+		return x.Position
+	}
+	return nil
+}
+
+type DiffResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// In a call's first response: the recovery point, if the backup is one.
+	Point    string   `protobuf:"bytes,1,opt,name=point,proto3" json:"point,omitempty"`
+	Warnings []string `protobuf:"bytes,2,rep,name=warnings,proto3" json:"warnings,omitempty"`
+	// In order of name. A table may go on in later responses.
+	Tables   []*TableDiff `protobuf:"bytes,3,rep,name=tables,proto3" json:"tables,omitempty"`
+	Position []byte       `protobuf:"bytes,4,opt,name=position,proto3" json:"position,omitempty"`
+	// From the store, since the last response.
+	DownloadedBytes int64 `protobuf:"varint,5,opt,name=downloaded_bytes,json=downloadedBytes,proto3" json:"downloaded_bytes,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *DiffResponse) Reset() {
+	*x = DiffResponse{}
+	mi := &file_api_admin_proto_msgTypes[61]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DiffResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DiffResponse) ProtoMessage() {}
+
+func (x *DiffResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_admin_proto_msgTypes[61]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DiffResponse.ProtoReflect.Descriptor instead.
+func (*DiffResponse) Descriptor() ([]byte, []int) {
+	return file_api_admin_proto_rawDescGZIP(), []int{61}
+}
+
+func (x *DiffResponse) GetPoint() string {
+	if x != nil {
+		return x.Point
+	}
+	return ""
+}
+
+func (x *DiffResponse) GetWarnings() []string {
+	if x != nil {
+		return x.Warnings
+	}
+	return nil
+}
+
+func (x *DiffResponse) GetTables() []*TableDiff {
+	if x != nil {
+		return x.Tables
+	}
+	return nil
+}
+
+func (x *DiffResponse) GetPosition() []byte {
+	if x != nil {
+		return x.Position
+	}
+	return nil
+}
+
+func (x *DiffResponse) GetDownloadedBytes() int64 {
+	if x != nil {
+		return x.DownloadedBytes
+	}
+	return 0
+}
+
+type TableDiff struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// With the request's prefix.
+	Name string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// In key order.
+	Writes []*Write       `protobuf:"bytes,2,rep,name=writes,proto3" json:"writes,omitempty"`
+	OnlyIn TableDiff_Side `protobuf:"varint,3,opt,name=only_in,json=onlyIn,proto3,enum=longshore.v1.TableDiff_Side" json:"only_in,omitempty"`
+	// This is the table's last message. Only that has the fields below.
+	Done bool `protobuf:"varint,4,opt,name=done,proto3" json:"done,omitempty"`
+	// These count puts of keys that the live table lacks, other puts, and deletes.
+	Added   int64 `protobuf:"varint,5,opt,name=added,proto3" json:"added,omitempty"`
+	Changed int64 `protobuf:"varint,6,opt,name=changed,proto3" json:"changed,omitempty"`
+	Deleted int64 `protobuf:"varint,7,opt,name=deleted,proto3" json:"deleted,omitempty"`
+	// Of their keys and values.
+	WriteBytes int64 `protobuf:"varint,8,opt,name=write_bytes,json=writeBytes,proto3" json:"write_bytes,omitempty"`
+	// The live pairs in the range, and the bytes of those that were known to be equal and not read.
+	Keys          uint64 `protobuf:"varint,9,opt,name=keys,proto3" json:"keys,omitempty"`
+	Bytes         uint64 `protobuf:"varint,10,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	SkippedBytes  int64  `protobuf:"varint,11,opt,name=skipped_bytes,json=skippedBytes,proto3" json:"skipped_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TableDiff) Reset() {
+	*x = TableDiff{}
+	mi := &file_api_admin_proto_msgTypes[62]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TableDiff) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TableDiff) ProtoMessage() {}
+
+func (x *TableDiff) ProtoReflect() protoreflect.Message {
+	mi := &file_api_admin_proto_msgTypes[62]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TableDiff.ProtoReflect.Descriptor instead.
+func (*TableDiff) Descriptor() ([]byte, []int) {
+	return file_api_admin_proto_rawDescGZIP(), []int{62}
+}
+
+func (x *TableDiff) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *TableDiff) GetWrites() []*Write {
+	if x != nil {
+		return x.Writes
+	}
+	return nil
+}
+
+func (x *TableDiff) GetOnlyIn() TableDiff_Side {
+	if x != nil {
+		return x.OnlyIn
+	}
+	return TableDiff_SIDE_BOTH
+}
+
+func (x *TableDiff) GetDone() bool {
+	if x != nil {
+		return x.Done
+	}
+	return false
+}
+
+func (x *TableDiff) GetAdded() int64 {
+	if x != nil {
+		return x.Added
+	}
+	return 0
+}
+
+func (x *TableDiff) GetChanged() int64 {
+	if x != nil {
+		return x.Changed
+	}
+	return 0
+}
+
+func (x *TableDiff) GetDeleted() int64 {
+	if x != nil {
+		return x.Deleted
+	}
+	return 0
+}
+
+func (x *TableDiff) GetWriteBytes() int64 {
+	if x != nil {
+		return x.WriteBytes
+	}
+	return 0
+}
+
+func (x *TableDiff) GetKeys() uint64 {
+	if x != nil {
+		return x.Keys
+	}
+	return 0
+}
+
+func (x *TableDiff) GetBytes() uint64 {
+	if x != nil {
+		return x.Bytes
+	}
+	return 0
+}
+
+func (x *TableDiff) GetSkippedBytes() int64 {
+	if x != nil {
+		return x.SkippedBytes
+	}
+	return 0
+}
+
 var File_api_admin_proto protoreflect.FileDescriptor
 
 const file_api_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x0fapi/admin.proto\x12\flongshore.v1\"\xc8\x06\n" +
+	"\x0fapi/admin.proto\x12\flongshore.v1\x1a\fapi/kv.proto\"\xc8\x06\n" +
 	"\x0eRestoreRequest\x12\x10\n" +
 	"\x03url\x18\x01 \x01(\tR\x03url\x12\x19\n" +
 	"\amirrors\x18\x8c\x01 \x03(\tR\amirrors\x12\x0e\n" +
@@ -5869,7 +6291,52 @@ const file_api_admin_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
 	"revoked_by\x18\x02 \x01(\tR\trevokedBy\x12&\n" +
-	"\x0frevoked_unix_ms\x18\x03 \x01(\x03R\rrevokedUnixMs*<\n" +
+	"\x0frevoked_unix_ms\x18\x03 \x01(\x03R\rrevokedUnixMs\"\x91\x03\n" +
+	"\vDiffRequest\x12\x10\n" +
+	"\x03url\x18\x01 \x01(\tR\x03url\x12\x18\n" +
+	"\amirrors\x18\x02 \x03(\tR\amirrors\x12\x14\n" +
+	"\x05point\x18\x03 \x01(\tR\x05point\x12!\n" +
+	"\ras_of_unix_ms\x18\x04 \x01(\x03R\n" +
+	"asOfUnixMs\x12\x16\n" +
+	"\x06tables\x18\x05 \x03(\tR\x06tables\x12\x18\n" +
+	"\aexclude\x18\x06 \x03(\tR\aexclude\x12\x16\n" +
+	"\x06prefix\x18\a \x01(\tR\x06prefix\x12\x1c\n" +
+	"\tplaintext\x18\b \x01(\bR\tplaintext\x12\x1d\n" +
+	"\n" +
+	"rate_limit\x18\t \x01(\x03R\trateLimit\x12\x14\n" +
+	"\x05start\x18\n" +
+	" \x01(\fR\x05start\x12\x10\n" +
+	"\x03end\x18\v \x01(\fR\x03end\x12\x1d\n" +
+	"\n" +
+	"count_only\x18\f \x01(\bR\tcountOnly\x12\x1d\n" +
+	"\n" +
+	"timeout_ms\x18\r \x01(\x03R\ttimeoutMs\x12\x14\n" +
+	"\x05token\x18\x0e \x01(\x06R\x05token\x12\x1a\n" +
+	"\bposition\x18\x0f \x01(\fR\bposition\"\xb8\x01\n" +
+	"\fDiffResponse\x12\x14\n" +
+	"\x05point\x18\x01 \x01(\tR\x05point\x12\x1a\n" +
+	"\bwarnings\x18\x02 \x03(\tR\bwarnings\x12/\n" +
+	"\x06tables\x18\x03 \x03(\v2\x17.longshore.v1.TableDiffR\x06tables\x12\x1a\n" +
+	"\bposition\x18\x04 \x01(\fR\bposition\x12)\n" +
+	"\x10downloaded_bytes\x18\x05 \x01(\x03R\x0fdownloadedBytes\"\x84\x03\n" +
+	"\tTableDiff\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12+\n" +
+	"\x06writes\x18\x02 \x03(\v2\x13.longshore.v1.WriteR\x06writes\x125\n" +
+	"\aonly_in\x18\x03 \x01(\x0e2\x1c.longshore.v1.TableDiff.SideR\x06onlyIn\x12\x12\n" +
+	"\x04done\x18\x04 \x01(\bR\x04done\x12\x14\n" +
+	"\x05added\x18\x05 \x01(\x03R\x05added\x12\x18\n" +
+	"\achanged\x18\x06 \x01(\x03R\achanged\x12\x18\n" +
+	"\adeleted\x18\a \x01(\x03R\adeleted\x12\x1f\n" +
+	"\vwrite_bytes\x18\b \x01(\x03R\n" +
+	"writeBytes\x12\x12\n" +
+	"\x04keys\x18\t \x01(\x04R\x04keys\x12\x14\n" +
+	"\x05bytes\x18\n" +
+	" \x01(\x04R\x05bytes\x12#\n" +
+	"\rskipped_bytes\x18\v \x01(\x03R\fskippedBytes\"1\n" +
+	"\x04Side\x12\r\n" +
+	"\tSIDE_BOTH\x10\x00\x12\r\n" +
+	"\tSIDE_FROM\x10\x01\x12\v\n" +
+	"\aSIDE_TO\x10\x02*<\n" +
 	"\n" +
 	"Preference\x12\x16\n" +
 	"\x12PREFERENCE_CLIENTS\x10\x00\x12\x16\n" +
@@ -5877,7 +6344,7 @@ const file_api_admin_proto_rawDesc = "" +
 	"\x06Source\x12\x0f\n" +
 	"\vSOURCE_AUTO\x10\x00\x12\x10\n" +
 	"\fSOURCE_STORE\x10\x01\x12\x10\n" +
-	"\fSOURCE_PEERS\x10\x022\xd7\f\n" +
+	"\fSOURCE_PEERS\x10\x022\x98\r\n" +
 	"\x05Admin\x12F\n" +
 	"\aRestore\x12\x1c.longshore.v1.RestoreRequest\x1a\x1d.longshore.v1.RestoreResponse\x128\n" +
 	"\x06Backup\x12\x1b.longshore.v1.BackupRequest\x1a\x11.longshore.v1.Job\x128\n" +
@@ -5897,7 +6364,8 @@ const file_api_admin_proto_rawDesc = "" +
 	"\tBootstrap\x12\x1e.longshore.v1.BootstrapRequest\x1a\x1f.longshore.v1.BootstrapResponse\x12F\n" +
 	"\aRecover\x12\x1c.longshore.v1.RecoverRequest\x1a\x1d.longshore.v1.RecoverResponse\x12^\n" +
 	"\x13PlanCatalogRecovery\x12(.longshore.v1.PlanCatalogRecoveryRequest\x1a\x1d.longshore.v1.CatalogRecovery\x12[\n" +
-	"\x0eRecoverCatalog\x12#.longshore.v1.RecoverCatalogRequest\x1a$.longshore.v1.RecoverCatalogResponse\x12E\n" +
+	"\x0eRecoverCatalog\x12#.longshore.v1.RecoverCatalogRequest\x1a$.longshore.v1.RecoverCatalogResponse\x12?\n" +
+	"\x04Diff\x12\x19.longshore.v1.DiffRequest\x1a\x1a.longshore.v1.DiffResponse0\x01\x12E\n" +
 	"\x06Verify\x12\x1b.longshore.v1.VerifyRequest\x1a\x1c.longshore.v1.VerifyResponse0\x01\x12C\n" +
 	"\x06Status\x12\x1b.longshore.v1.StatusRequest\x1a\x1c.longshore.v1.StatusResponse\x12F\n" +
 	"\aUpgrade\x12\x1c.longshore.v1.UpgradeRequest\x1a\x1d.longshore.v1.UpgradeResponse\x12C\n" +
@@ -5916,159 +6384,169 @@ func file_api_admin_proto_rawDescGZIP() []byte {
 	return file_api_admin_proto_rawDescData
 }
 
-var file_api_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_api_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 60)
+var file_api_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 6)
+var file_api_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 63)
 var file_api_admin_proto_goTypes = []any{
 	(Preference)(0),                    // 0: longshore.v1.Preference
 	(Source)(0),                        // 1: longshore.v1.Source
 	(ControlJobRequest_Action)(0),      // 2: longshore.v1.ControlJobRequest.Action
 	(ChangeTableRequest_Action)(0),     // 3: longshore.v1.ChangeTableRequest.Action
 	(ChangeNodeRequest_Action)(0),      // 4: longshore.v1.ChangeNodeRequest.Action
-	(*RestoreRequest)(nil),             // 5: longshore.v1.RestoreRequest
-	(*Policy)(nil),                     // 6: longshore.v1.Policy
-	(*RestoreResponse)(nil),            // 7: longshore.v1.RestoreResponse
-	(*Plan)(nil),                       // 8: longshore.v1.Plan
-	(*Balance)(nil),                    // 9: longshore.v1.Balance
-	(*BackupRequest)(nil),              // 10: longshore.v1.BackupRequest
-	(*MissingTables)(nil),              // 11: longshore.v1.MissingTables
-	(*Job)(nil),                        // 12: longshore.v1.Job
-	(*Following)(nil),                  // 13: longshore.v1.Following
-	(*Reload)(nil),                     // 14: longshore.v1.Reload
-	(*Rank)(nil),                       // 15: longshore.v1.Rank
-	(*Selection)(nil),                  // 16: longshore.v1.Selection
-	(*ListJobTablesRequest)(nil),       // 17: longshore.v1.ListJobTablesRequest
-	(*ListJobTablesResponse)(nil),      // 18: longshore.v1.ListJobTablesResponse
-	(*JobTable)(nil),                   // 19: longshore.v1.JobTable
-	(*Phase)(nil),                      // 20: longshore.v1.Phase
-	(*Moves)(nil),                      // 21: longshore.v1.Moves
-	(*Traffic)(nil),                    // 22: longshore.v1.Traffic
-	(*GetJobRequest)(nil),              // 23: longshore.v1.GetJobRequest
-	(*ListJobsRequest)(nil),            // 24: longshore.v1.ListJobsRequest
-	(*ListJobsResponse)(nil),           // 25: longshore.v1.ListJobsResponse
-	(*ControlJobRequest)(nil),          // 26: longshore.v1.ControlJobRequest
-	(*ListShardsRequest)(nil),          // 27: longshore.v1.ListShardsRequest
-	(*ListShardsResponse)(nil),         // 28: longshore.v1.ListShardsResponse
-	(*Shard)(nil),                      // 29: longshore.v1.Shard
-	(*ListNodesRequest)(nil),           // 30: longshore.v1.ListNodesRequest
-	(*ListNodesResponse)(nil),          // 31: longshore.v1.ListNodesResponse
-	(*Node)(nil),                       // 32: longshore.v1.Node
-	(*ChangeTableRequest)(nil),         // 33: longshore.v1.ChangeTableRequest
-	(*NamedTable)(nil),                 // 34: longshore.v1.NamedTable
-	(*ChangeTableResponse)(nil),        // 35: longshore.v1.ChangeTableResponse
-	(*ChangeNodeRequest)(nil),          // 36: longshore.v1.ChangeNodeRequest
-	(*ChangeNodeResponse)(nil),         // 37: longshore.v1.ChangeNodeResponse
-	(*FreezeRequest)(nil),              // 38: longshore.v1.FreezeRequest
-	(*FreezeResponse)(nil),             // 39: longshore.v1.FreezeResponse
-	(*LimitRepairRequest)(nil),         // 40: longshore.v1.LimitRepairRequest
-	(*LimitRepairResponse)(nil),        // 41: longshore.v1.LimitRepairResponse
-	(*PlanCatalogRecoveryRequest)(nil), // 42: longshore.v1.PlanCatalogRecoveryRequest
-	(*CatalogRecovery)(nil),            // 43: longshore.v1.CatalogRecovery
-	(*RecoverCatalogRequest)(nil),      // 44: longshore.v1.RecoverCatalogRequest
-	(*RecoverCatalogResponse)(nil),     // 45: longshore.v1.RecoverCatalogResponse
-	(*BootstrapRequest)(nil),           // 46: longshore.v1.BootstrapRequest
-	(*BootstrapResponse)(nil),          // 47: longshore.v1.BootstrapResponse
-	(*RecoverRequest)(nil),             // 48: longshore.v1.RecoverRequest
-	(*RecoverResponse)(nil),            // 49: longshore.v1.RecoverResponse
-	(*VerifyRequest)(nil),              // 50: longshore.v1.VerifyRequest
-	(*VerifyResponse)(nil),             // 51: longshore.v1.VerifyResponse
-	(*VerifiedTable)(nil),              // 52: longshore.v1.VerifiedTable
-	(*Versions)(nil),                   // 53: longshore.v1.Versions
-	(*UpgradeRequest)(nil),             // 54: longshore.v1.UpgradeRequest
-	(*UpgradeResponse)(nil),            // 55: longshore.v1.UpgradeResponse
-	(*ProcessVersions)(nil),            // 56: longshore.v1.ProcessVersions
-	(*StatusRequest)(nil),              // 57: longshore.v1.StatusRequest
-	(*StatusResponse)(nil),             // 58: longshore.v1.StatusResponse
-	(*Problem)(nil),                    // 59: longshore.v1.Problem
-	(*RevokeRequest)(nil),              // 60: longshore.v1.RevokeRequest
-	(*RevokeResponse)(nil),             // 61: longshore.v1.RevokeResponse
-	(*ListRevocationsRequest)(nil),     // 62: longshore.v1.ListRevocationsRequest
-	(*ListRevocationsResponse)(nil),    // 63: longshore.v1.ListRevocationsResponse
-	(*Revocation)(nil),                 // 64: longshore.v1.Revocation
+	(TableDiff_Side)(0),                // 5: longshore.v1.TableDiff.Side
+	(*RestoreRequest)(nil),             // 6: longshore.v1.RestoreRequest
+	(*Policy)(nil),                     // 7: longshore.v1.Policy
+	(*RestoreResponse)(nil),            // 8: longshore.v1.RestoreResponse
+	(*Plan)(nil),                       // 9: longshore.v1.Plan
+	(*Balance)(nil),                    // 10: longshore.v1.Balance
+	(*BackupRequest)(nil),              // 11: longshore.v1.BackupRequest
+	(*MissingTables)(nil),              // 12: longshore.v1.MissingTables
+	(*Job)(nil),                        // 13: longshore.v1.Job
+	(*Following)(nil),                  // 14: longshore.v1.Following
+	(*Reload)(nil),                     // 15: longshore.v1.Reload
+	(*Rank)(nil),                       // 16: longshore.v1.Rank
+	(*Selection)(nil),                  // 17: longshore.v1.Selection
+	(*ListJobTablesRequest)(nil),       // 18: longshore.v1.ListJobTablesRequest
+	(*ListJobTablesResponse)(nil),      // 19: longshore.v1.ListJobTablesResponse
+	(*JobTable)(nil),                   // 20: longshore.v1.JobTable
+	(*Phase)(nil),                      // 21: longshore.v1.Phase
+	(*Moves)(nil),                      // 22: longshore.v1.Moves
+	(*Traffic)(nil),                    // 23: longshore.v1.Traffic
+	(*GetJobRequest)(nil),              // 24: longshore.v1.GetJobRequest
+	(*ListJobsRequest)(nil),            // 25: longshore.v1.ListJobsRequest
+	(*ListJobsResponse)(nil),           // 26: longshore.v1.ListJobsResponse
+	(*ControlJobRequest)(nil),          // 27: longshore.v1.ControlJobRequest
+	(*ListShardsRequest)(nil),          // 28: longshore.v1.ListShardsRequest
+	(*ListShardsResponse)(nil),         // 29: longshore.v1.ListShardsResponse
+	(*Shard)(nil),                      // 30: longshore.v1.Shard
+	(*ListNodesRequest)(nil),           // 31: longshore.v1.ListNodesRequest
+	(*ListNodesResponse)(nil),          // 32: longshore.v1.ListNodesResponse
+	(*Node)(nil),                       // 33: longshore.v1.Node
+	(*ChangeTableRequest)(nil),         // 34: longshore.v1.ChangeTableRequest
+	(*NamedTable)(nil),                 // 35: longshore.v1.NamedTable
+	(*ChangeTableResponse)(nil),        // 36: longshore.v1.ChangeTableResponse
+	(*ChangeNodeRequest)(nil),          // 37: longshore.v1.ChangeNodeRequest
+	(*ChangeNodeResponse)(nil),         // 38: longshore.v1.ChangeNodeResponse
+	(*FreezeRequest)(nil),              // 39: longshore.v1.FreezeRequest
+	(*FreezeResponse)(nil),             // 40: longshore.v1.FreezeResponse
+	(*LimitRepairRequest)(nil),         // 41: longshore.v1.LimitRepairRequest
+	(*LimitRepairResponse)(nil),        // 42: longshore.v1.LimitRepairResponse
+	(*PlanCatalogRecoveryRequest)(nil), // 43: longshore.v1.PlanCatalogRecoveryRequest
+	(*CatalogRecovery)(nil),            // 44: longshore.v1.CatalogRecovery
+	(*RecoverCatalogRequest)(nil),      // 45: longshore.v1.RecoverCatalogRequest
+	(*RecoverCatalogResponse)(nil),     // 46: longshore.v1.RecoverCatalogResponse
+	(*BootstrapRequest)(nil),           // 47: longshore.v1.BootstrapRequest
+	(*BootstrapResponse)(nil),          // 48: longshore.v1.BootstrapResponse
+	(*RecoverRequest)(nil),             // 49: longshore.v1.RecoverRequest
+	(*RecoverResponse)(nil),            // 50: longshore.v1.RecoverResponse
+	(*VerifyRequest)(nil),              // 51: longshore.v1.VerifyRequest
+	(*VerifyResponse)(nil),             // 52: longshore.v1.VerifyResponse
+	(*VerifiedTable)(nil),              // 53: longshore.v1.VerifiedTable
+	(*Versions)(nil),                   // 54: longshore.v1.Versions
+	(*UpgradeRequest)(nil),             // 55: longshore.v1.UpgradeRequest
+	(*UpgradeResponse)(nil),            // 56: longshore.v1.UpgradeResponse
+	(*ProcessVersions)(nil),            // 57: longshore.v1.ProcessVersions
+	(*StatusRequest)(nil),              // 58: longshore.v1.StatusRequest
+	(*StatusResponse)(nil),             // 59: longshore.v1.StatusResponse
+	(*Problem)(nil),                    // 60: longshore.v1.Problem
+	(*RevokeRequest)(nil),              // 61: longshore.v1.RevokeRequest
+	(*RevokeResponse)(nil),             // 62: longshore.v1.RevokeResponse
+	(*ListRevocationsRequest)(nil),     // 63: longshore.v1.ListRevocationsRequest
+	(*ListRevocationsResponse)(nil),    // 64: longshore.v1.ListRevocationsResponse
+	(*Revocation)(nil),                 // 65: longshore.v1.Revocation
+	(*DiffRequest)(nil),                // 66: longshore.v1.DiffRequest
+	(*DiffResponse)(nil),               // 67: longshore.v1.DiffResponse
+	(*TableDiff)(nil),                  // 68: longshore.v1.TableDiff
+	(*Write)(nil),                      // 69: longshore.v1.Write
 }
 var file_api_admin_proto_depIdxs = []int32{
 	1,  // 0: longshore.v1.RestoreRequest.source:type_name -> longshore.v1.Source
-	6,  // 1: longshore.v1.RestoreRequest.policy:type_name -> longshore.v1.Policy
+	7,  // 1: longshore.v1.RestoreRequest.policy:type_name -> longshore.v1.Policy
 	0,  // 2: longshore.v1.RestoreRequest.prefer:type_name -> longshore.v1.Preference
-	12, // 3: longshore.v1.RestoreResponse.job:type_name -> longshore.v1.Job
-	8,  // 4: longshore.v1.RestoreResponse.plan:type_name -> longshore.v1.Plan
-	9,  // 5: longshore.v1.Plan.balance:type_name -> longshore.v1.Balance
-	14, // 6: longshore.v1.Plan.reload:type_name -> longshore.v1.Reload
+	13, // 3: longshore.v1.RestoreResponse.job:type_name -> longshore.v1.Job
+	9,  // 4: longshore.v1.RestoreResponse.plan:type_name -> longshore.v1.Plan
+	10, // 5: longshore.v1.Plan.balance:type_name -> longshore.v1.Balance
+	15, // 6: longshore.v1.Plan.reload:type_name -> longshore.v1.Reload
 	0,  // 7: longshore.v1.Job.prefer:type_name -> longshore.v1.Preference
-	20, // 8: longshore.v1.Job.phases:type_name -> longshore.v1.Phase
-	22, // 9: longshore.v1.Job.traffic:type_name -> longshore.v1.Traffic
-	21, // 10: longshore.v1.Job.moves:type_name -> longshore.v1.Moves
-	9,  // 11: longshore.v1.Job.balance:type_name -> longshore.v1.Balance
-	16, // 12: longshore.v1.Job.selection:type_name -> longshore.v1.Selection
-	15, // 13: longshore.v1.Job.ranks:type_name -> longshore.v1.Rank
-	11, // 14: longshore.v1.Job.backup_lacks:type_name -> longshore.v1.MissingTables
-	14, // 15: longshore.v1.Job.reload:type_name -> longshore.v1.Reload
-	13, // 16: longshore.v1.Job.following:type_name -> longshore.v1.Following
-	19, // 17: longshore.v1.ListJobTablesResponse.tables:type_name -> longshore.v1.JobTable
-	12, // 18: longshore.v1.ListJobsResponse.jobs:type_name -> longshore.v1.Job
+	21, // 8: longshore.v1.Job.phases:type_name -> longshore.v1.Phase
+	23, // 9: longshore.v1.Job.traffic:type_name -> longshore.v1.Traffic
+	22, // 10: longshore.v1.Job.moves:type_name -> longshore.v1.Moves
+	10, // 11: longshore.v1.Job.balance:type_name -> longshore.v1.Balance
+	17, // 12: longshore.v1.Job.selection:type_name -> longshore.v1.Selection
+	16, // 13: longshore.v1.Job.ranks:type_name -> longshore.v1.Rank
+	12, // 14: longshore.v1.Job.backup_lacks:type_name -> longshore.v1.MissingTables
+	15, // 15: longshore.v1.Job.reload:type_name -> longshore.v1.Reload
+	14, // 16: longshore.v1.Job.following:type_name -> longshore.v1.Following
+	20, // 17: longshore.v1.ListJobTablesResponse.tables:type_name -> longshore.v1.JobTable
+	13, // 18: longshore.v1.ListJobsResponse.jobs:type_name -> longshore.v1.Job
 	2,  // 19: longshore.v1.ControlJobRequest.action:type_name -> longshore.v1.ControlJobRequest.Action
 	0,  // 20: longshore.v1.ControlJobRequest.prefer:type_name -> longshore.v1.Preference
-	29, // 21: longshore.v1.ListShardsResponse.shards:type_name -> longshore.v1.Shard
-	32, // 22: longshore.v1.ListNodesResponse.nodes:type_name -> longshore.v1.Node
-	53, // 23: longshore.v1.Node.versions:type_name -> longshore.v1.Versions
+	30, // 21: longshore.v1.ListShardsResponse.shards:type_name -> longshore.v1.Shard
+	33, // 22: longshore.v1.ListNodesResponse.nodes:type_name -> longshore.v1.Node
+	54, // 23: longshore.v1.Node.versions:type_name -> longshore.v1.Versions
 	3,  // 24: longshore.v1.ChangeTableRequest.action:type_name -> longshore.v1.ChangeTableRequest.Action
-	34, // 25: longshore.v1.ChangeTableRequest.tables:type_name -> longshore.v1.NamedTable
+	35, // 25: longshore.v1.ChangeTableRequest.tables:type_name -> longshore.v1.NamedTable
 	4,  // 26: longshore.v1.ChangeNodeRequest.action:type_name -> longshore.v1.ChangeNodeRequest.Action
-	43, // 27: longshore.v1.RecoverCatalogRequest.plan:type_name -> longshore.v1.CatalogRecovery
-	52, // 28: longshore.v1.VerifyResponse.tables:type_name -> longshore.v1.VerifiedTable
-	56, // 29: longshore.v1.UpgradeResponse.processes:type_name -> longshore.v1.ProcessVersions
-	53, // 30: longshore.v1.ProcessVersions.versions:type_name -> longshore.v1.Versions
-	59, // 31: longshore.v1.StatusResponse.problems:type_name -> longshore.v1.Problem
-	32, // 32: longshore.v1.StatusResponse.nodes:type_name -> longshore.v1.Node
-	12, // 33: longshore.v1.StatusResponse.jobs:type_name -> longshore.v1.Job
-	12, // 34: longshore.v1.StatusResponse.last_backup:type_name -> longshore.v1.Job
-	64, // 35: longshore.v1.ListRevocationsResponse.revocations:type_name -> longshore.v1.Revocation
-	5,  // 36: longshore.v1.Admin.Restore:input_type -> longshore.v1.RestoreRequest
-	10, // 37: longshore.v1.Admin.Backup:input_type -> longshore.v1.BackupRequest
-	23, // 38: longshore.v1.Admin.GetJob:input_type -> longshore.v1.GetJobRequest
-	17, // 39: longshore.v1.Admin.ListJobTables:input_type -> longshore.v1.ListJobTablesRequest
-	24, // 40: longshore.v1.Admin.ListJobs:input_type -> longshore.v1.ListJobsRequest
-	26, // 41: longshore.v1.Admin.ControlJob:input_type -> longshore.v1.ControlJobRequest
-	27, // 42: longshore.v1.Admin.ListShards:input_type -> longshore.v1.ListShardsRequest
-	30, // 43: longshore.v1.Admin.ListNodes:input_type -> longshore.v1.ListNodesRequest
-	33, // 44: longshore.v1.Admin.ChangeTable:input_type -> longshore.v1.ChangeTableRequest
-	36, // 45: longshore.v1.Admin.ChangeNode:input_type -> longshore.v1.ChangeNodeRequest
-	40, // 46: longshore.v1.Admin.LimitRepair:input_type -> longshore.v1.LimitRepairRequest
-	38, // 47: longshore.v1.Admin.Freeze:input_type -> longshore.v1.FreezeRequest
-	46, // 48: longshore.v1.Admin.Bootstrap:input_type -> longshore.v1.BootstrapRequest
-	48, // 49: longshore.v1.Admin.Recover:input_type -> longshore.v1.RecoverRequest
-	42, // 50: longshore.v1.Admin.PlanCatalogRecovery:input_type -> longshore.v1.PlanCatalogRecoveryRequest
-	44, // 51: longshore.v1.Admin.RecoverCatalog:input_type -> longshore.v1.RecoverCatalogRequest
-	50, // 52: longshore.v1.Admin.Verify:input_type -> longshore.v1.VerifyRequest
-	57, // 53: longshore.v1.Admin.Status:input_type -> longshore.v1.StatusRequest
-	54, // 54: longshore.v1.Admin.Upgrade:input_type -> longshore.v1.UpgradeRequest
-	60, // 55: longshore.v1.Admin.Revoke:input_type -> longshore.v1.RevokeRequest
-	62, // 56: longshore.v1.Admin.ListRevocations:input_type -> longshore.v1.ListRevocationsRequest
-	7,  // 57: longshore.v1.Admin.Restore:output_type -> longshore.v1.RestoreResponse
-	12, // 58: longshore.v1.Admin.Backup:output_type -> longshore.v1.Job
-	12, // 59: longshore.v1.Admin.GetJob:output_type -> longshore.v1.Job
-	18, // 60: longshore.v1.Admin.ListJobTables:output_type -> longshore.v1.ListJobTablesResponse
-	25, // 61: longshore.v1.Admin.ListJobs:output_type -> longshore.v1.ListJobsResponse
-	12, // 62: longshore.v1.Admin.ControlJob:output_type -> longshore.v1.Job
-	28, // 63: longshore.v1.Admin.ListShards:output_type -> longshore.v1.ListShardsResponse
-	31, // 64: longshore.v1.Admin.ListNodes:output_type -> longshore.v1.ListNodesResponse
-	35, // 65: longshore.v1.Admin.ChangeTable:output_type -> longshore.v1.ChangeTableResponse
-	37, // 66: longshore.v1.Admin.ChangeNode:output_type -> longshore.v1.ChangeNodeResponse
-	41, // 67: longshore.v1.Admin.LimitRepair:output_type -> longshore.v1.LimitRepairResponse
-	39, // 68: longshore.v1.Admin.Freeze:output_type -> longshore.v1.FreezeResponse
-	47, // 69: longshore.v1.Admin.Bootstrap:output_type -> longshore.v1.BootstrapResponse
-	49, // 70: longshore.v1.Admin.Recover:output_type -> longshore.v1.RecoverResponse
-	43, // 71: longshore.v1.Admin.PlanCatalogRecovery:output_type -> longshore.v1.CatalogRecovery
-	45, // 72: longshore.v1.Admin.RecoverCatalog:output_type -> longshore.v1.RecoverCatalogResponse
-	51, // 73: longshore.v1.Admin.Verify:output_type -> longshore.v1.VerifyResponse
-	58, // 74: longshore.v1.Admin.Status:output_type -> longshore.v1.StatusResponse
-	55, // 75: longshore.v1.Admin.Upgrade:output_type -> longshore.v1.UpgradeResponse
-	61, // 76: longshore.v1.Admin.Revoke:output_type -> longshore.v1.RevokeResponse
-	63, // 77: longshore.v1.Admin.ListRevocations:output_type -> longshore.v1.ListRevocationsResponse
-	57, // [57:78] is the sub-list for method output_type
-	36, // [36:57] is the sub-list for method input_type
-	36, // [36:36] is the sub-list for extension type_name
-	36, // [36:36] is the sub-list for extension extendee
-	0,  // [0:36] is the sub-list for field type_name
+	44, // 27: longshore.v1.RecoverCatalogRequest.plan:type_name -> longshore.v1.CatalogRecovery
+	53, // 28: longshore.v1.VerifyResponse.tables:type_name -> longshore.v1.VerifiedTable
+	57, // 29: longshore.v1.UpgradeResponse.processes:type_name -> longshore.v1.ProcessVersions
+	54, // 30: longshore.v1.ProcessVersions.versions:type_name -> longshore.v1.Versions
+	60, // 31: longshore.v1.StatusResponse.problems:type_name -> longshore.v1.Problem
+	33, // 32: longshore.v1.StatusResponse.nodes:type_name -> longshore.v1.Node
+	13, // 33: longshore.v1.StatusResponse.jobs:type_name -> longshore.v1.Job
+	13, // 34: longshore.v1.StatusResponse.last_backup:type_name -> longshore.v1.Job
+	65, // 35: longshore.v1.ListRevocationsResponse.revocations:type_name -> longshore.v1.Revocation
+	68, // 36: longshore.v1.DiffResponse.tables:type_name -> longshore.v1.TableDiff
+	69, // 37: longshore.v1.TableDiff.writes:type_name -> longshore.v1.Write
+	5,  // 38: longshore.v1.TableDiff.only_in:type_name -> longshore.v1.TableDiff.Side
+	6,  // 39: longshore.v1.Admin.Restore:input_type -> longshore.v1.RestoreRequest
+	11, // 40: longshore.v1.Admin.Backup:input_type -> longshore.v1.BackupRequest
+	24, // 41: longshore.v1.Admin.GetJob:input_type -> longshore.v1.GetJobRequest
+	18, // 42: longshore.v1.Admin.ListJobTables:input_type -> longshore.v1.ListJobTablesRequest
+	25, // 43: longshore.v1.Admin.ListJobs:input_type -> longshore.v1.ListJobsRequest
+	27, // 44: longshore.v1.Admin.ControlJob:input_type -> longshore.v1.ControlJobRequest
+	28, // 45: longshore.v1.Admin.ListShards:input_type -> longshore.v1.ListShardsRequest
+	31, // 46: longshore.v1.Admin.ListNodes:input_type -> longshore.v1.ListNodesRequest
+	34, // 47: longshore.v1.Admin.ChangeTable:input_type -> longshore.v1.ChangeTableRequest
+	37, // 48: longshore.v1.Admin.ChangeNode:input_type -> longshore.v1.ChangeNodeRequest
+	41, // 49: longshore.v1.Admin.LimitRepair:input_type -> longshore.v1.LimitRepairRequest
+	39, // 50: longshore.v1.Admin.Freeze:input_type -> longshore.v1.FreezeRequest
+	47, // 51: longshore.v1.Admin.Bootstrap:input_type -> longshore.v1.BootstrapRequest
+	49, // 52: longshore.v1.Admin.Recover:input_type -> longshore.v1.RecoverRequest
+	43, // 53: longshore.v1.Admin.PlanCatalogRecovery:input_type -> longshore.v1.PlanCatalogRecoveryRequest
+	45, // 54: longshore.v1.Admin.RecoverCatalog:input_type -> longshore.v1.RecoverCatalogRequest
+	66, // 55: longshore.v1.Admin.Diff:input_type -> longshore.v1.DiffRequest
+	51, // 56: longshore.v1.Admin.Verify:input_type -> longshore.v1.VerifyRequest
+	58, // 57: longshore.v1.Admin.Status:input_type -> longshore.v1.StatusRequest
+	55, // 58: longshore.v1.Admin.Upgrade:input_type -> longshore.v1.UpgradeRequest
+	61, // 59: longshore.v1.Admin.Revoke:input_type -> longshore.v1.RevokeRequest
+	63, // 60: longshore.v1.Admin.ListRevocations:input_type -> longshore.v1.ListRevocationsRequest
+	8,  // 61: longshore.v1.Admin.Restore:output_type -> longshore.v1.RestoreResponse
+	13, // 62: longshore.v1.Admin.Backup:output_type -> longshore.v1.Job
+	13, // 63: longshore.v1.Admin.GetJob:output_type -> longshore.v1.Job
+	19, // 64: longshore.v1.Admin.ListJobTables:output_type -> longshore.v1.ListJobTablesResponse
+	26, // 65: longshore.v1.Admin.ListJobs:output_type -> longshore.v1.ListJobsResponse
+	13, // 66: longshore.v1.Admin.ControlJob:output_type -> longshore.v1.Job
+	29, // 67: longshore.v1.Admin.ListShards:output_type -> longshore.v1.ListShardsResponse
+	32, // 68: longshore.v1.Admin.ListNodes:output_type -> longshore.v1.ListNodesResponse
+	36, // 69: longshore.v1.Admin.ChangeTable:output_type -> longshore.v1.ChangeTableResponse
+	38, // 70: longshore.v1.Admin.ChangeNode:output_type -> longshore.v1.ChangeNodeResponse
+	42, // 71: longshore.v1.Admin.LimitRepair:output_type -> longshore.v1.LimitRepairResponse
+	40, // 72: longshore.v1.Admin.Freeze:output_type -> longshore.v1.FreezeResponse
+	48, // 73: longshore.v1.Admin.Bootstrap:output_type -> longshore.v1.BootstrapResponse
+	50, // 74: longshore.v1.Admin.Recover:output_type -> longshore.v1.RecoverResponse
+	44, // 75: longshore.v1.Admin.PlanCatalogRecovery:output_type -> longshore.v1.CatalogRecovery
+	46, // 76: longshore.v1.Admin.RecoverCatalog:output_type -> longshore.v1.RecoverCatalogResponse
+	67, // 77: longshore.v1.Admin.Diff:output_type -> longshore.v1.DiffResponse
+	52, // 78: longshore.v1.Admin.Verify:output_type -> longshore.v1.VerifyResponse
+	59, // 79: longshore.v1.Admin.Status:output_type -> longshore.v1.StatusResponse
+	56, // 80: longshore.v1.Admin.Upgrade:output_type -> longshore.v1.UpgradeResponse
+	62, // 81: longshore.v1.Admin.Revoke:output_type -> longshore.v1.RevokeResponse
+	64, // 82: longshore.v1.Admin.ListRevocations:output_type -> longshore.v1.ListRevocationsResponse
+	61, // [61:83] is the sub-list for method output_type
+	39, // [39:61] is the sub-list for method input_type
+	39, // [39:39] is the sub-list for extension type_name
+	39, // [39:39] is the sub-list for extension extendee
+	0,  // [0:39] is the sub-list for field type_name
 }
 
 func init() { file_api_admin_proto_init() }
@@ -6076,14 +6554,15 @@ func file_api_admin_proto_init() {
 	if File_api_admin_proto != nil {
 		return
 	}
+	file_api_kv_proto_init()
 	file_api_admin_proto_msgTypes[35].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_admin_proto_rawDesc), len(file_api_admin_proto_rawDesc)),
-			NumEnums:      5,
-			NumMessages:   60,
+			NumEnums:      6,
+			NumMessages:   63,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

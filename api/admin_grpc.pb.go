@@ -35,6 +35,7 @@ const (
 	Admin_Recover_FullMethodName             = "/longshore.v1.Admin/Recover"
 	Admin_PlanCatalogRecovery_FullMethodName = "/longshore.v1.Admin/PlanCatalogRecovery"
 	Admin_RecoverCatalog_FullMethodName      = "/longshore.v1.Admin/RecoverCatalog"
+	Admin_Diff_FullMethodName                = "/longshore.v1.Admin/Diff"
 	Admin_Verify_FullMethodName              = "/longshore.v1.Admin/Verify"
 	Admin_Status_FullMethodName              = "/longshore.v1.Admin/Status"
 	Admin_Upgrade_FullMethodName             = "/longshore.v1.Admin/Upgrade"
@@ -81,6 +82,8 @@ type AdminClient interface {
 	PlanCatalogRecovery(ctx context.Context, in *PlanCatalogRecoveryRequest, opts ...grpc.CallOption) (*CatalogRecovery, error)
 	// RecoverCatalog fails as unavailable until the catalog serves. The caller repeats it.
 	RecoverCatalog(ctx context.Context, in *RecoverCatalogRequest, opts ...grpc.CallOption) (*RecoverCatalogResponse, error)
+	// Diff sends the writes that would turn live tables into a backup's. Each key is taken as it is at some moment during the call.
+	Diff(ctx context.Context, in *DiffRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[DiffResponse], error)
 	Verify(ctx context.Context, in *VerifyRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[VerifyResponse], error)
 	// Status says what is wrong with the cluster, and what to do about it.
 	Status(ctx context.Context, in *StatusRequest, opts ...grpc.CallOption) (*StatusResponse, error)
@@ -277,9 +280,28 @@ func (c *adminClient) RecoverCatalog(ctx context.Context, in *RecoverCatalogRequ
 	return out, nil
 }
 
+func (c *adminClient) Diff(ctx context.Context, in *DiffRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[DiffResponse], error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	stream, err := c.cc.NewStream(ctx, &Admin_ServiceDesc.Streams[2], Admin_Diff_FullMethodName, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	x := &grpc.GenericClientStream[DiffRequest, DiffResponse]{ClientStream: stream}
+	if err := x.ClientStream.SendMsg(in); err != nil {
+		return nil, err
+	}
+	if err := x.ClientStream.CloseSend(); err != nil {
+		return nil, err
+	}
+	return x, nil
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Admin_DiffClient = grpc.ServerStreamingClient[DiffResponse]
+
 func (c *adminClient) Verify(ctx context.Context, in *VerifyRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[VerifyResponse], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	stream, err := c.cc.NewStream(ctx, &Admin_ServiceDesc.Streams[2], Admin_Verify_FullMethodName, cOpts...)
+	stream, err := c.cc.NewStream(ctx, &Admin_ServiceDesc.Streams[3], Admin_Verify_FullMethodName, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -375,6 +397,8 @@ type AdminServer interface {
 	PlanCatalogRecovery(context.Context, *PlanCatalogRecoveryRequest) (*CatalogRecovery, error)
 	// RecoverCatalog fails as unavailable until the catalog serves. The caller repeats it.
 	RecoverCatalog(context.Context, *RecoverCatalogRequest) (*RecoverCatalogResponse, error)
+	// Diff sends the writes that would turn live tables into a backup's. Each key is taken as it is at some moment during the call.
+	Diff(*DiffRequest, grpc.ServerStreamingServer[DiffResponse]) error
 	Verify(*VerifyRequest, grpc.ServerStreamingServer[VerifyResponse]) error
 	// Status says what is wrong with the cluster, and what to do about it.
 	Status(context.Context, *StatusRequest) (*StatusResponse, error)
@@ -440,6 +464,9 @@ func (UnimplementedAdminServer) PlanCatalogRecovery(context.Context, *PlanCatalo
 }
 func (UnimplementedAdminServer) RecoverCatalog(context.Context, *RecoverCatalogRequest) (*RecoverCatalogResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method RecoverCatalog not implemented")
+}
+func (UnimplementedAdminServer) Diff(*DiffRequest, grpc.ServerStreamingServer[DiffResponse]) error {
+	return status.Error(codes.Unimplemented, "method Diff not implemented")
 }
 func (UnimplementedAdminServer) Verify(*VerifyRequest, grpc.ServerStreamingServer[VerifyResponse]) error {
 	return status.Error(codes.Unimplemented, "method Verify not implemented")
@@ -751,6 +778,17 @@ func _Admin_RecoverCatalog_Handler(srv interface{}, ctx context.Context, dec fun
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Admin_Diff_Handler(srv interface{}, stream grpc.ServerStream) error {
+	m := new(DiffRequest)
+	if err := stream.RecvMsg(m); err != nil {
+		return err
+	}
+	return srv.(AdminServer).Diff(m, &grpc.GenericServerStream[DiffRequest, DiffResponse]{ServerStream: stream})
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Admin_DiffServer = grpc.ServerStreamingServer[DiffResponse]
+
 func _Admin_Verify_Handler(srv interface{}, stream grpc.ServerStream) error {
 	m := new(VerifyRequest)
 	if err := stream.RecvMsg(m); err != nil {
@@ -923,6 +961,11 @@ var Admin_ServiceDesc = grpc.ServiceDesc{
 		{
 			StreamName:    "ListShards",
 			Handler:       _Admin_ListShards_Handler,
+			ServerStreams: true,
+		},
+		{
+			StreamName:    "Diff",
+			Handler:       _Admin_Diff_Handler,
 			ServerStreams: true,
 		},
 		{

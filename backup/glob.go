@@ -206,11 +206,17 @@ func (g Globs) CheckMatched(names iter.Seq[string]) error {
 	}
 	for _, pattern := range g.patterns {
 		if unmatched[pattern] {
-			return fmt.Errorf("the pattern %q %w", pattern, ErrNoMatch)
+			return NoMatchError{pattern}
 		}
 	}
 	return nil
 }
+
+// A NoMatchError is an [ErrNoMatch] error about one pattern.
+type NoMatchError struct{ Pattern string }
+
+func (e NoMatchError) Error() string { return fmt.Sprintf("the pattern %q %v", e.Pattern, ErrNoMatch) }
+func (NoMatchError) Unwrap() error   { return ErrNoMatch }
 
 // WildcardUnder reports whether a pattern with a wildcard could match a name that begins with prefix.
 func (g Globs) WildcardUnder(prefix string) bool {

@@ -228,6 +228,33 @@ func (b *Backup) Select(ctx context.Context, selection Selection) (_ []Table, ex
 	return selected, excluded, nil
 }
 
+// MayHaveLeftOut reports whether a table that the backup lacks may have existed all the same: it is partial, or its patterns do not
+// select the table. Only a recovery point records its patterns.
+func (b *Backup) MayHaveLeftOut(table string) bool {
+	if b.Point == nil || slices.Contains(b.Missing.Names, table) || b.Missing.Count > int64(len(b.Missing.Names)) {
+		return true
+	}
+	selected, err := Selection{Include: b.Point.Include, Exclude: b.Point.Exclude}.Matcher()
+	return err != nil || !selected(table)
+}
+
+// TablesBetween returns the tables whose names lie from first to last, in order.
+func (b *Backup) TablesBetween(ctx context.Context, first, last string) ([]Table, error) {
+	tables, err := b.readTables(ctx, func(p *tablePage) bool { return p.LastTable >= first && p.FirstTable <= last })
+	return slices.DeleteFunc(tables, func(t Table) bool { return t.Name < first || t.Name > last }), err
+}
+
+// Matching returns, in order, the tables that match any of some patterns, or all if there are none. Unlike [Backup.Tables], it may find none.
+func (b *Backup) Matching(ctx context.Context, patterns []string) ([]Table, error) {
+	globs, err := CompileGlobs(patterns)
+	if err != nil {
+		return nil, err
+	}
+	all := len(patterns) == 0
+	tables, err := b.readTables(ctx, func(p *tablePage) bool { return all || globs.mayMatchBetween(p.FirstTable, p.LastTable) })
+	return slices.DeleteFunc(tables, func(t Table) bool { return !all && !globs.Match(t.Name) }), err
+}
+
 // readTables returns every table of the wanted pages.
 func (b *Backup) readTables(ctx context.Context, wanted func(*tablePage) bool) ([]Table, error) {
 	var (

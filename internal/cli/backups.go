@@ -27,7 +27,7 @@ func newBackupsCommand(env *environment) *cobra.Command {
 		Example: `  longshore backups list s3://backups/main
   longshore backups prune s3://backups/main --keep-within 2d --keep-daily 30`,
 	}
-	command.AddCommand(newBackupsListCommand(env), newBackupsPruneCommand(env), newBackupsCopyCommand(env))
+	command.AddCommand(newBackupsListCommand(env), newBackupsHistoryCommand(env), newBackupsPruneCommand(env), newBackupsCopyCommand(env))
 	return command
 }
 

@@ -29,6 +29,19 @@ func withBackupStore(ctx context.Context, given string, use func(store objstore.
 	return use(held, objstore.Typed(url))
 }
 
+// normalizeLocations returns the full form of a URL that the user gave, and puts its mirrors in theirs.
+func normalizeLocations(given string, mirrors []string) (url string, err error) {
+	if url, err = objstore.NormalizeTyped(given); err != nil {
+		return "", usageError{err}
+	}
+	for i, mirror := range mirrors {
+		if mirrors[i], err = objstore.NormalizeTyped(mirror); err != nil {
+			return "", usagef("--mirror: %w", err)
+		}
+	}
+	return url, nil
+}
+
 // withDestination is [withBackupStore] for a command that may create a backup at the URL.
 // A relative path may lead into an empty folder, as it does when someone has just made one to work in.
 func withDestination(ctx context.Context, given string, use func(store objstore.RetryingStore, url string) error) error {

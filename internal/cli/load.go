@@ -20,15 +20,17 @@ func newLoadCommand(env *environment) *cobra.Command {
 	l := &loader{env: env}
 	command := &cobra.Command{
 		Use:   "load FILE",
-		Short: "Put many pairs into tables that exist",
-		Long: `Put the pairs of a file, in the form that export prints, into tables that exist.
-"-" is standard input, and .gz and .zst files are decompressed. Of several lines with one key, the last counts.
+		Short: "Put or delete many keys in tables that exist",
+		Long: `Put the pairs of a file, in the form that export or diff prints, into tables that exist. A line with
+"delete": true and no value deletes its key. "-" is standard input, and .gz and .zst files are decompressed.
+Of several lines with one key, the last counts.
 
 A load is not atomic. If it fails, it says how far it read, and prints the pairs
 up to there whose writes failed, in the same form. All the others were written.
 To make new tables, import and restore are faster.`,
 		Example: `  longshore load prices.jsonl > failed.jsonl
-  longshore export --cluster old --tables orders | longshore load -`,
+  longshore export --cluster old --tables orders | longshore load -
+  longshore diff s3://backups/main --as-of 2027-01-08T09:30Z --tables orders | longshore load -`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, args []string) error {
 			inputs, err := importInputs(env, args)
@@ -49,10 +51,10 @@ type loader struct {
 	env           *environment
 	repeatUnknown bool
 
-	writer *client.Writer
-	line   int64 // of the last pair that the writer has taken
-	pairs  int
-	failed []client.FailedWrite
+	writer         *client.Writer
+	line           int64 // of the last pair that the writer has taken
+	pairs, deletes int
+	failed         []client.FailedWrite
 }
 
 func (l *loader) load(ctx context.Context, c *client.Client, in importer.Input) error {
@@ -66,7 +68,11 @@ func (l *loader) load(ctx context.Context, c *client.Client, in importer.Input) 
 		})
 	})
 	if l.flush(ctx); err == nil && len(l.failed) == 0 {
-		l.env.logf("Loaded %s.", counted(l.pairs, "pair"))
+		deleted := ""
+		if l.deletes > 0 {
+			deleted = ", and deleted " + counted(l.deletes, "key")
+		}
+		l.env.logf("Loaded %s%s.", counted(l.pairs, "pair"), deleted)
 		return nil
 	}
 	if len(l.failed) == 0 {
@@ -91,9 +97,13 @@ func checkTableExists(ctx context.Context, c *client.Client, table string) error
 
 func (l *loader) put(ctx context.Context, line int64, record jsonl.Record) error {
 	for {
-		err := l.writer.Put(record.Table, record.Key, record.Value)
+		err := l.writer.Add(client.Write{Table: record.Table, Key: record.Key, Value: record.Value, Delete: record.Delete})
 		if err == nil {
-			l.line, l.pairs = line, l.pairs+1
+			if l.line = line; record.Delete {
+				l.deletes++
+			} else {
+				l.pairs++
+			}
 			return nil
 		}
 		if errors.Is(err, client.ErrInvalid) {
@@ -141,7 +151,7 @@ func (l *loader) flush(ctx context.Context) {
 func (l *loader) printFailed() (err error) {
 	var lines []byte
 	for _, f := range l.failed {
-		if lines, err = jsonl.Append(lines, jsonl.Record{Table: f.Table, Key: f.Key, Value: f.Value}); err != nil {
+		if lines, err = jsonl.Append(lines, jsonl.Record{Table: f.Table, Key: f.Key, Value: f.Value, Delete: f.Delete}); err != nil {
 			return err
 		}
 	}

@@ -45,6 +45,7 @@ func newRootCommand(env *environment) *cobra.Command {
 	group("Restores", []*cobra.Command{
 		newPlanCommand(env),
 		newRestoreCommand(env),
+		newDiffCommand(env),
 		newJobsCommand(env),
 		newJobCommand(env),
 	})

@@ -122,3 +122,18 @@ func (c *coordinator) ControlJob(ctx context.Context, r *api.ControlJobRequest) 
 		return described, nil
 	})
 }
+
+// Diff implements api.AdminServer.
+func (c *coordinator) Diff(r *api.DiffRequest, stream grpc.ServerStreamingServer[api.DiffResponse]) error {
+	if err := restores.CheckDiff(r); err != nil {
+		return invalid(err)
+	}
+	l, err := c.confirmed(stream.Context())
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithCancel(stream.Context())
+	defer cancel()
+	defer context.AfterFunc(l.ctx, cancel)()
+	return l.explain(ctx, l.restores.Diff(ctx, r, stream.Send))
+}

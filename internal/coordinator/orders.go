@@ -70,7 +70,7 @@ func (s *session) peerChanged(name string) {
 
 // collect returns all that has changed for the node, and counts it as sent.
 func (s *session) collect(v *health.View, jobs []*pb.JobOrder) *pb.Orders {
-	orders := &pb.Orders{Revision: v.Revision(), Cluster: v.Cluster(), Probes: s.probes, Cuts: v.Cuts(), Baselines: v.BaselineCuts(), RepairLimit: v.RepairLimitFor(s.node)}
+	orders := &pb.Orders{Revision: v.Revision(), Cluster: v.Cluster(), Probes: s.probes, Cuts: v.Cuts(), Baselines: append(v.BaselineCuts(), v.ComparedCuts...), RepairLimit: v.RepairLimitFor(s.node)}
 	orders.IdFloor, orders.Lineage, orders.Forks = v.IDFloor(), v.Lineage(), v.Forks()
 	orders.Term, orders.Freezes = v.Term(), v.Freezes()
 	orders.Terms, s.terms = v.Terms()[s.terms:], len(v.Terms())

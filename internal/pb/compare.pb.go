@@ -89,7 +89,8 @@ func (x *BackupSource) GetRateLimit() int64 {
 // TablePart is a range of a live table's keys that lies in one shard, and what a backup has there.
 type TablePart struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	Table uint64                 `protobuf:"varint,1,opt,name=table,proto3" json:"table,omitempty"`
+	// Zero stands for a table without pairs, which any node can compare.
+	Table uint64 `protobuf:"varint,1,opt,name=table,proto3" json:"table,omitempty"`
 	// The shard refuses the part once the table has a fence above this.
 	Version uint64 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
 	// As in names.Table.
@@ -479,6 +480,110 @@ func (x *Compared) GetSkippedBytes() int64 {
 	return 0
 }
 
+// DiffPosition is the position of a DiffResponse.
+type DiffPosition struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Point  string                 `protobuf:"bytes,1,opt,name=point,proto3" json:"point,omitempty"`
+	Digest []byte                 `protobuf:"bytes,2,opt,name=digest,proto3" json:"digest,omitempty"`
+	// How many calls there have been.
+	Calls uint64 `protobuf:"varint,3,opt,name=calls,proto3" json:"calls,omitempty"`
+	// The tables whose names in the backup are less are finished.
+	Table string `protobuf:"bytes,4,opt,name=table,proto3" json:"table,omitempty"`
+	// If set, that table is finished up to this key. The other fields describe it.
+	Key           []byte    `protobuf:"bytes,5,opt,name=key,proto3" json:"key,omitempty"`
+	Id            uint64    `protobuf:"varint,6,opt,name=id,proto3" json:"id,omitempty"`
+	Version       uint64    `protobuf:"varint,7,opt,name=version,proto3" json:"version,omitempty"`
+	Result        *Compared `protobuf:"bytes,8,opt,name=result,proto3" json:"result,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DiffPosition) Reset() {
+	*x = DiffPosition{}
+	mi := &file_internal_pb_compare_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DiffPosition) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DiffPosition) ProtoMessage() {}
+
+func (x *DiffPosition) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_pb_compare_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DiffPosition.ProtoReflect.Descriptor instead.
+func (*DiffPosition) Descriptor() ([]byte, []int) {
+	return file_internal_pb_compare_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *DiffPosition) GetPoint() string {
+	if x != nil {
+		return x.Point
+	}
+	return ""
+}
+
+func (x *DiffPosition) GetDigest() []byte {
+	if x != nil {
+		return x.Digest
+	}
+	return nil
+}
+
+func (x *DiffPosition) GetCalls() uint64 {
+	if x != nil {
+		return x.Calls
+	}
+	return 0
+}
+
+func (x *DiffPosition) GetTable() string {
+	if x != nil {
+		return x.Table
+	}
+	return ""
+}
+
+func (x *DiffPosition) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *DiffPosition) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *DiffPosition) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *DiffPosition) GetResult() *Compared {
+	if x != nil {
+		return x.Result
+	}
+	return nil
+}
+
 var File_internal_pb_compare_proto protoreflect.FileDescriptor
 
 const file_internal_pb_compare_proto_rawDesc = "" +
@@ -520,7 +625,16 @@ const file_internal_pb_compare_proto_rawDesc = "" +
 	"\adeleted\x18\x05 \x01(\x03R\adeleted\x12\x1f\n" +
 	"\vwrite_bytes\x18\x06 \x01(\x03R\n" +
 	"writeBytes\x12#\n" +
-	"\rskipped_bytes\x18\a \x01(\x03R\fskippedBytes2e\n" +
+	"\rskipped_bytes\x18\a \x01(\x03R\fskippedBytes\"\xda\x01\n" +
+	"\fDiffPosition\x12\x14\n" +
+	"\x05point\x18\x01 \x01(\tR\x05point\x12\x16\n" +
+	"\x06digest\x18\x02 \x01(\fR\x06digest\x12\x14\n" +
+	"\x05calls\x18\x03 \x01(\x04R\x05calls\x12\x14\n" +
+	"\x05table\x18\x04 \x01(\tR\x05table\x12\x10\n" +
+	"\x03key\x18\x05 \x01(\fR\x03key\x12\x0e\n" +
+	"\x02id\x18\x06 \x01(\x04R\x02id\x12\x18\n" +
+	"\aversion\x18\a \x01(\x04R\aversion\x124\n" +
+	"\x06result\x18\b \x01(\v2\x1c.longshore.internal.ComparedR\x06result2e\n" +
 	"\vComparisons\x12V\n" +
 	"\aCompare\x12\".longshore.internal.CompareRequest\x1a#.longshore.internal.CompareResponse(\x010\x01B/Z-github.com/longshore-db/longshore/internal/pbb\x06proto3"
 
@@ -536,7 +650,7 @@ func file_internal_pb_compare_proto_rawDescGZIP() []byte {
 	return file_internal_pb_compare_proto_rawDescData
 }
 
-var file_internal_pb_compare_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_internal_pb_compare_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_internal_pb_compare_proto_goTypes = []any{
 	(*BackupSource)(nil),    // 0: longshore.internal.BackupSource
 	(*TablePart)(nil),       // 1: longshore.internal.TablePart
@@ -544,29 +658,31 @@ var file_internal_pb_compare_proto_goTypes = []any{
 	(*CompareRequest)(nil),  // 3: longshore.internal.CompareRequest
 	(*CompareResponse)(nil), // 4: longshore.internal.CompareResponse
 	(*Compared)(nil),        // 5: longshore.internal.Compared
-	(*CopiedFile)(nil),      // 6: longshore.internal.CopiedFile
-	(*Slice)(nil),           // 7: longshore.internal.Slice
-	(*api.Write)(nil),       // 8: longshore.v1.Write
-	(*Totals)(nil),          // 9: longshore.internal.Totals
+	(*DiffPosition)(nil),    // 6: longshore.internal.DiffPosition
+	(*CopiedFile)(nil),      // 7: longshore.internal.CopiedFile
+	(*Slice)(nil),           // 8: longshore.internal.Slice
+	(*api.Write)(nil),       // 9: longshore.v1.Write
+	(*Totals)(nil),          // 10: longshore.internal.Totals
 }
 var file_internal_pb_compare_proto_depIdxs = []int32{
 	2,  // 0: longshore.internal.TablePart.want:type_name -> longshore.internal.Entries
 	2,  // 1: longshore.internal.TablePart.was:type_name -> longshore.internal.Entries
-	6,  // 2: longshore.internal.Entries.files:type_name -> longshore.internal.CopiedFile
-	7,  // 3: longshore.internal.Entries.slices:type_name -> longshore.internal.Slice
+	7,  // 2: longshore.internal.Entries.files:type_name -> longshore.internal.CopiedFile
+	8,  // 3: longshore.internal.Entries.slices:type_name -> longshore.internal.Slice
 	0,  // 4: longshore.internal.CompareRequest.source:type_name -> longshore.internal.BackupSource
 	1,  // 5: longshore.internal.CompareRequest.part:type_name -> longshore.internal.TablePart
-	8,  // 6: longshore.internal.CompareResponse.writes:type_name -> longshore.v1.Write
+	9,  // 6: longshore.internal.CompareResponse.writes:type_name -> longshore.v1.Write
 	5,  // 7: longshore.internal.CompareResponse.result:type_name -> longshore.internal.Compared
-	9,  // 8: longshore.internal.Compared.from:type_name -> longshore.internal.Totals
-	9,  // 9: longshore.internal.Compared.to:type_name -> longshore.internal.Totals
-	3,  // 10: longshore.internal.Comparisons.Compare:input_type -> longshore.internal.CompareRequest
-	4,  // 11: longshore.internal.Comparisons.Compare:output_type -> longshore.internal.CompareResponse
-	11, // [11:12] is the sub-list for method output_type
-	10, // [10:11] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	10, // 8: longshore.internal.Compared.from:type_name -> longshore.internal.Totals
+	10, // 9: longshore.internal.Compared.to:type_name -> longshore.internal.Totals
+	5,  // 10: longshore.internal.DiffPosition.result:type_name -> longshore.internal.Compared
+	3,  // 11: longshore.internal.Comparisons.Compare:input_type -> longshore.internal.CompareRequest
+	4,  // 12: longshore.internal.Comparisons.Compare:output_type -> longshore.internal.CompareResponse
+	12, // [12:13] is the sub-list for method output_type
+	11, // [11:12] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_internal_pb_compare_proto_init() }
@@ -583,7 +699,7 @@ func file_internal_pb_compare_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_pb_compare_proto_rawDesc), len(file_internal_pb_compare_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -34,6 +34,7 @@ func TestABlankCatalogServesOnlyTheCallsThatSaySo(t *testing.T) {
 			"Freeze":          &api.FreezeRequest{},
 			"LimitRepair":     &api.LimitRepairRequest{},
 			"Recover":         &api.RecoverRequest{Gone: "node-1"},
+			"Diff":            &api.DiffRequest{Url: "file://" + o.work},
 			"Verify":          &api.VerifyRequest{},
 			"Upgrade":         &api.UpgradeRequest{Finish: true},
 			"Revoke":          &api.RevokeRequest{Name: "app", Force: true},

@@ -4,22 +4,12 @@ import (
 	"context"
 	"errors"
 	"io"
-	"sync"
 
-	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc"
 
-	"github.com/longshore-db/longshore/internal/base/limits"
+	"github.com/longshore-db/longshore/internal/base/parallel"
 	"github.com/longshore-db/longshore/internal/pb"
-)
-
-const (
-	// A call works on up to partsAtOnce parts, or on fewer if their largest files and slices would take over partBytes.
-	partsAtOnce = 32
-	partBytes   = 256 << 20
-	// So many parts may be finished behind one that is not, and each may have so many replies waiting.
-	partsAhead   = 256
-	repliesAhead = 2
+	"github.com/longshore-db/longshore/internal/storage/diff"
 )
 
 // Serve is the node's end of parts.Run. It calls work for the rest of a stream's requests, many at once, and sends their replies
@@ -27,84 +17,14 @@ const (
 func Serve[Request, Reply any](stream grpc.BidiStreamingServer[Request, Reply], partOf func(*Request) *pb.TablePart,
 	work func(ctx context.Context, request *Request, send func(*Reply) error) error,
 ) error {
-	type turn struct {
-		replies chan *Reply
-		err     error // set before replies is closed
-	}
-	var working sync.WaitGroup
-	defer working.Wait()
-	ctx, cancel := context.WithCancel(stream.Context())
-	defer cancel()
-
-	requests, turns := make(chan *Request), make(chan *turn, partsAhead)
-	var broken error // set before requests is closed
-	go func() {      // only the call's end interrupts Recv
-		defer close(requests)
-		for {
-			var request *Request
-			if request, broken = stream.Recv(); broken != nil || put(ctx, requests, request) != nil {
-				return
-			}
-		}
-	}()
-	working.Go(func() {
-		defer close(turns)
-		size := limits.Buffer(partBytes)
-		room := semaphore.NewWeighted(size) // taken in order, so the first unfinished part never waits for a later one
-		for {
-			var request *Request
-			select {
-			case request = <-requests:
-			case <-ctx.Done():
-			}
-			if request == nil {
-				return
-			}
-			t, weight := &turn{replies: make(chan *Reply, repliesAhead)}, min(max(memoryFor(partOf(request)), size/partsAtOnce), size)
-			if room.Acquire(ctx, weight) != nil || put(ctx, turns, t) != nil {
-				return
-			}
-			working.Go(func() {
-				defer room.Release(weight)
-				defer close(t.replies)
-				t.err = work(ctx, request, func(reply *Reply) error { return put(ctx, t.replies, reply) })
-			})
-		}
-	})
-	for t := range turns {
-		for reply := range t.replies {
-			if err := stream.Send(reply); err != nil {
-				return err
-			}
-		}
-		if t.err != nil {
-			return t.err
+	requests := func(yield func(*Request, error) bool) {
+		for request, err := stream.Recv(); !errors.Is(err, io.EOF) && yield(request, err); {
+			request, err = stream.Recv()
 		}
 	}
-	if ctx.Err() != nil || errors.Is(broken, io.EOF) {
-		return ctx.Err()
+	weigh := func(request *Request) int64 {
+		p := partOf(request)
+		return (&diff.Pair{Want: diff.PartOf(nil, nil, p.GetWant()), Was: diff.PartOf(nil, nil, p.GetWas())}).Memory()
 	}
-	return broken
-}
-
-// memoryFor returns about how many bytes it takes to compare a part.
-func memoryFor(part *pb.TablePart) (size int64) {
-	for _, f := range part.GetWant().GetFiles() {
-		size = max(size, f.File.GetSize()+f.File.GetChanges().GetListBytes())
-	}
-	for _, entries := range []*pb.Entries{part.GetWant(), part.GetWas()} {
-		for _, s := range entries.GetSlices() {
-			size += s.Weight
-		}
-	}
-	return size
-}
-
-func put[T any](ctx context.Context, to chan<- T, item T) error {
-	select {
-	case to <- item:
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
-	}
+	return parallel.Streams(stream.Context(), requests, diff.Room(), weigh, work, func(_ *Request, reply *Reply) error { return stream.Send(reply) })
 }

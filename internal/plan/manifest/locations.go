@@ -190,6 +190,21 @@ func readAny(ctx context.Context, stores []objstore.Store, r Request, read func(
 	return failed
 }
 
+// An Opener opens another point of a repository, which must have a digest, at one of the repository's URLs.
+type Opener func(url, id string, digest []byte) (*backup.Backup, error)
+
+// Open calls use with the backup that a request names by its digest. It and the points that open gives can be read until use returns.
+func Open(ctx context.Context, r Request, use func(b *backup.Backup, open Opener) error) error {
+	urls := slices.Concat([]string{r.URL}, r.Mirrors)
+	stores, closeAll := OpenAll(ctx, urls, objstore.Options{Dial: r.Dial})
+	defer closeAll()
+	return readAny(ctx, stores, r, func(b *backup.Backup) error {
+		return use(b, func(url, id string, digest []byte) (*backup.Backup, error) {
+			return openPinned(ctx, stores[max(0, slices.Index(urls, url)):], Request{Digest: digest, Key: r.Key, Point: repository.Choice{ID: id}})
+		})
+	})
+}
+
 // pageError marks a failure to read a manifest's pages.
 type pageError struct{ error }
 

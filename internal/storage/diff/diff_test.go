@@ -299,9 +299,11 @@ func TestTheCostFollowsTheDifference(t *testing.T) {
 	expect("the same, beside a point", &Comparison{Was: &damaged.Part}, first, 15, 20)
 
 	for range 200 {
-		w.put(2 * w.IntN(w.keys))
+		w.put(w.someKey())
 	}
+	sliced := w.addSlices()
 	later := w.addFiles(true)
+	expect("a fold", &Comparison{Was: &later.Part}, sliced, 12, 5)
 	expect("uniform damage", &Comparison{}, first, 101, 110)
 	w.live = maps.Clone(first.pairs)
 	expect("catching up", &Comparison{}, later, 15, 110)

@@ -10,6 +10,7 @@ import (
 	"strings"
 
 	"github.com/longshore-db/longshore/backup"
+	"github.com/longshore-db/longshore/internal/base/limits"
 )
 
 // A Part is a range of one of a backup's tables: the keys from Start up to End. An empty bound is the table's edge.
@@ -94,6 +95,23 @@ type Pair struct {
 	// Range is the position of the range that has the keys.
 	Range     int
 	Want, Was Part
+}
+
+// Room returns how much [Pair.Memory] the pairs that are compared at once may take.
+func Room() int64 { return limits.Buffer(256 << 20) }
+
+// Memory returns about how many bytes it takes to compare a pair. It is at least so many that few are compared at once.
+func (p *Pair) Memory() (size int64) {
+	const mostAtOnce = 32
+	for _, side := range []*Part{&p.Want, &p.Was} {
+		for i := range side.Files {
+			size = max(size, side.Files[i].StoredBytes())
+		}
+	}
+	for _, s := range slices.Concat(p.Want.Slices, p.Was.Slices) {
+		size += s.Weight
+	}
+	return max(size, Room()/mostAtOnce)
 }
 
 // Same reports whether the manifests show that both sides have the same pairs.

@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"slices"
 
 	"github.com/longshore-db/longshore/backup"
 	"github.com/longshore-db/longshore/internal/storage/increment"
@@ -52,9 +51,30 @@ func (r *reader) open(ctx context.Context, p *Part) (*openPart, error) {
 // errNoHashes says that a hash list is damaged, which no restore would mind. No record has been visited.
 var errNoHashes = errors.New("the hash list cannot be read")
 
+// A depth says what to read of an entry's data file.
+type depth int
+
+const (
+	noPairs     depth = iota
+	hashedPairs       // each with its salted hash for a value
+	allPairs
+)
+
+// partRecords is [reader.records] for all of a part's entries and slices.
+func (r *reader) partRecords(ctx context.Context, p *openPart, of depth, start, end []byte, visit func(_ *backup.Record, inFile bool) error) error {
+	for _, f := range p.filesIn(start, end) {
+		next := lowerEnd(After(f.LastKey), end)
+		if err := r.records(ctx, &f, of, backup.Between(p.sliced, start, next), start, next, visit); err != nil {
+			return err
+		}
+		start = next
+	}
+	return r.records(ctx, nil, of, backup.Between(p.sliced, start, end), start, end, visit)
+}
+
 // records visits, in key order, the records from start up to end of an entry, which may be nil, with its change lists and
-// some changes on top. inFile says that a record is the data file's. If hashed, its value is then the pair's salted hash.
-func (r *reader) records(ctx context.Context, f *backup.File, hashed bool, top []backup.Change, start, end []byte, visit func(_ *backup.Record, inFile bool) error) error {
+// some changes on top. inFile says that a record is the data file's.
+func (r *reader) records(ctx context.Context, f *backup.File, of depth, top []backup.Change, start, end []byte, visit func(_ *backup.Record, inFile bool) error) error {
 	var own backup.Record
 	sliced := backup.Overlay{
 		More: func() (all []backup.Change, _ error) {
@@ -91,7 +111,8 @@ func (r *reader) records(ctx context.Context, f *backup.File, hashed bool, top [
 			failed = listed.Add(&own)
 		}
 	}
-	if hashed {
+	switch of {
+	case hashedPairs:
 		hashes, err := r.lists(ctx, *f.Hashes)
 		if errors.Is(err, backup.ErrDamaged) {
 			return errNoHashes
@@ -102,7 +123,7 @@ func (r *reader) records(ctx context.Context, f *backup.File, hashed bool, top [
 		for record := all.Next(); record != nil && failed == nil; record = all.Next() {
 			add(record.Key, record.Value)
 		}
-	} else {
+	case allPairs:
 		err = r.scan(ctx, f.Base(), add)
 	}
 	if err := cmp.Or(failed, err); err != nil {
@@ -142,22 +163,12 @@ type storedSource struct {
 }
 
 func (s storedSource) Each(start, end []byte, visit func(key, value []byte) error) error {
-	each := func(f *backup.File, end []byte) error {
-		return s.records(s.ctx, f, false, backup.Between(s.part.sliced, start, end), start, end, func(r *backup.Record, _ bool) error {
-			if r.Deleted {
-				return nil
-			}
-			return visit(r.Key, r.Value)
-		})
-	}
-	for f := range slices.Values(s.part.filesIn(start, end)) {
-		next := lowerEnd(After(f.LastKey), end)
-		if err := each(&f, next); err != nil {
-			return err
+	return s.partRecords(s.ctx, s.part, allPairs, start, end, func(r *backup.Record, _ bool) error {
+		if r.Deleted {
+			return nil
 		}
-		start = next
-	}
-	return each(nil, end)
+		return visit(r.Key, r.Value)
+	})
 }
 
 func (storedSource) Files(_, _ []byte) []increment.LocalFile { return nil }

@@ -16,7 +16,7 @@ type parsedChunk struct {
 	err     error
 }
 
-// ReadAhead is [Read] with line numbers, and parses on several cores. If it fails, a read of in may still be under way.
+// ReadAhead is [Read] with line numbers and deletions, and parses on several cores. If it fails, a read of in may still be under way.
 func ReadAhead(ctx context.Context, in io.Reader, each func(line int64, record Record) error) error {
 	queue, stop := make(chan chan parsedChunk, chunksAhead), make(chan struct{})
 	defer close(stop)
@@ -65,6 +65,7 @@ func parseChunks(r *Reader, queue chan<- chan parsedChunk, stop <-chan struct{})
 }
 
 func (c Chunk) parse() (parsed parsedChunk) {
+	c.deletes = true
 	kept := make([]byte, 0, c.Size())
 	keep := func(data []byte) []byte {
 		kept = append(kept, data...)

@@ -15,7 +15,9 @@ func Append(dst []byte, record Record) ([]byte, error) {
 	if err != nil {
 		return dst, fmt.Errorf("table name %q: %w", record.Table, err)
 	}
-	if len(record.Key) > 0 {
+	if record.Delete {
+		line = append(appendField(line, `,"key`, record.Key), `,"delete":true`...)
+	} else if len(record.Key) > 0 {
 		line = appendField(line, `,"key`, record.Key)
 		line = appendField(line, `,"value`, record.Value)
 	}

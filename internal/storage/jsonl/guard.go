@@ -85,6 +85,12 @@ func (g *Guard) add(p []byte) {
 // Begun reports whether there is any output to finish.
 func (g *Guard) Begun() bool { return len(g.pending) > 0 }
 
+// FinishNone ends output that has no lines and is whole. It writes a tab, since no bytes at all are what a killed program leaves.
+func (g *Guard) FinishNone() error {
+	_, err := io.WriteString(g.out, "\t")
+	return err
+}
+
 // Finish ends the output, with a line that a Reader refuses if cause is not nil.
 // It returns cause, or else its own error.
 func (g *Guard) Finish(cause error) error {

@@ -3,7 +3,8 @@
 //
 // A pair is {"table": "t", "key": "k", "value": "v"}. Bytes that are not UTF-8
 // go in key_base64 or value_base64 instead. {"table": "t"} alone declares a
-// table, which may be empty. Text is never altered: what cannot be read exactly
+// table, which may be empty. A list of changes, which diff prints and load takes, may also have
+// {"table": "t", "key": "k", "delete": true}. Text is never altered: what cannot be read exactly
 // is refused.
 package jsonl
 
@@ -23,13 +24,15 @@ var (
 	// ErrDeletion refuses a line with "delete": true. Taken as a pair or left out, it would keep a key that should be gone.
 	ErrDeletion = errors.New(`the line has "delete": true, so this is a list of changes, and not the contents of tables`)
 
-	errExportFailed = errors.New("export_failed: the export that wrote this did not finish; export again")
+	errExportFailed = errors.New("export_failed: the export or diff that wrote this did not finish; run it again")
 )
 
 // A Record is one line: a pair or, if Key is empty, the declaration of a table.
 type Record struct {
 	Table      string
 	Key, Value []byte
+	// Delete makes it the deletion of a key, which has no value. Only [ReadAhead] accepts one.
+	Delete bool
 }
 
 // A parser decodes lines, reusing its memory from one to the next.
@@ -37,6 +40,7 @@ type parser struct {
 	line              bytes.Buffer
 	decoder           jsontext.Decoder
 	table, key, value field
+	deletes, deletion bool // whether a line may be a deletion, and whether this one is
 	scratch           []byte
 	lastTable         string // saves an allocation and a check while the table stays the same
 }
@@ -50,7 +54,7 @@ type field struct {
 // parse decodes one line. The record's slices last until the next call.
 func (p *parser) parse(line []byte) (Record, error) {
 	usual := p.readUsual(line)
-	if p.table.present, p.key.present, p.value.present = usual, usual, usual; !usual {
+	if p.table.present, p.key.present, p.value.present, p.deletion = usual, usual, usual, false; !usual {
 		if err := p.readObject(line); err != nil {
 			return Record{}, explain(err)
 		}
@@ -58,6 +62,10 @@ func (p *parser) parse(line []byte) (Record, error) {
 	switch {
 	case !p.table.present:
 		return Record{}, errors.New(`the record has no "table"`)
+	case p.deletion && (!p.key.present || p.value.present):
+		return Record{}, errors.New(`a record with "delete": true has a key and no value`)
+	case p.deletion:
+		p.value.data = p.value.data[:0]
 	case p.key.present && !p.value.present:
 		return Record{}, errors.New(`the record has a key but no "value"; write "value": "" for an empty one`)
 	case p.value.present && !p.key.present:
@@ -72,7 +80,7 @@ func (p *parser) parse(line []byte) (Record, error) {
 	if !p.key.present {
 		return Record{Table: p.lastTable}, nil
 	}
-	return Record{Table: p.lastTable, Key: p.key.data, Value: p.value.data}, backup.CheckPair(p.key.data, p.value.data)
+	return Record{Table: p.lastTable, Key: p.key.data, Value: p.value.data, Delete: p.deletion}, backup.CheckPair(p.key.data, p.value.data)
 }
 
 func (p *parser) readObject(line []byte) error {
@@ -125,8 +133,14 @@ func (p *parser) readField() error {
 	case "export_failed":
 		return errExportFailed
 	case "delete":
-		if p.decoder.PeekKind() == 't' {
+		if kind := p.decoder.PeekKind(); kind == 't' && !p.deletes {
 			return ErrDeletion
+		} else if p.deletes && (kind != 't' || p.deletion) {
+			return errors.New(`"delete" may only be true, and given once`)
+		} else if p.deletes {
+			_, err := p.decoder.ReadValue()
+			p.deletion = true
+			return err
 		}
 		fallthrough
 	default:

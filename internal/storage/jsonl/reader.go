@@ -63,6 +63,7 @@ type Chunk struct {
 	text      []byte
 	firstLine int64
 	encoding  Encoding
+	deletes   bool // it may have deletions
 }
 
 // NewReader returns a Reader of in.
@@ -137,7 +138,7 @@ func (c Chunk) Records(each func(line int64, record Record) error) error {
 
 // GoodRecords is [Chunk.Records], but tries to set bad records aside. A bad last line without its end is a sign of a cut, and never is.
 func (c Chunk) GoodRecords(each func(line int64, record Record) error, setAside SetAside) error {
-	var p parser
+	p := parser{deletes: c.deletes}
 	number := c.firstLine - 1
 	for line := range bytes.Lines(c.text) {
 		if number++; line[len(line)-1] != '\n' {

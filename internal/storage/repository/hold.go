@@ -19,6 +19,7 @@ import (
 const (
 	BackupHold  = "backup"
 	RestoreHold = "restore"
+	DiffHold    = "diff"
 	copyHold    = "copy"
 	commitHold  = "commit"
 	pruneHold   = "prune"

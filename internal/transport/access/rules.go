@@ -41,6 +41,7 @@ var methods = map[string]Right{
 	api.Admin_PlanCatalogRecovery_FullMethodName: Operate,
 	api.Admin_RecoverCatalog_FullMethodName:      Operate,
 	api.Admin_Revoke_FullMethodName:              Operate,
+	api.Admin_Diff_FullMethodName:                Operate,
 	api.Admin_Verify_FullMethodName:              Operate,
 	api.Admin_Upgrade_FullMethodName:             Operate,
 }

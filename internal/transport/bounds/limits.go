@@ -78,6 +78,11 @@ var limits = map[protoreflect.FullName]limit{
 	"longshore.v1.BackupRequest.tables":    patterns,
 	"longshore.v1.BackupRequest.exclude":   patterns,
 	"longshore.v1.ControlJobRequest.first": patterns,
+	"longshore.v1.DiffRequest.tables":      patterns,
+	"longshore.v1.DiffRequest.exclude":     patterns,
+	"longshore.v1.DiffRequest.start":       edge,
+	"longshore.v1.DiffRequest.end":         edge,
+	"longshore.v1.DiffRequest.position":    {length: 2 * backup.MaxKey},
 	"longshore.v1.VerifyRequest.tables":    patterns,
 	"longshore.v1.RecoverRequest.shards":   ids,
 

@@ -83,14 +83,14 @@ func (c *call[Request, Reply]) sendAll() {
 // receive returns a piece's next reply. A node whose disk hangs still answers on the network, but loses the lead of its
 // shards. So the call is given up if the reply is late and another node leads.
 func (r *run[Request, Reply]) receive(p *piece[Request, Reply]) (reply *Reply, err error) {
-	c, key := p.call, keys.Encode(p.Table, p.Want.Start)
+	c, table, key := p.call, p.Table, keys.Encode(p.Table, p.Want.Start)
 	if c == nil {
 		return nil, errNoLeader
 	}
 	received := make(chan struct{})
 	defer close(received)
 	defer time.AfterFunc(lateReply, func() {
-		for ticks := time.Tick(time.Second); !r.ledByAnother(key, c.node); {
+		for ticks := time.Tick(time.Second); table == 0 || !r.ledByAnother(key, c.node); {
 			select {
 			case <-ticks:
 			case <-received:

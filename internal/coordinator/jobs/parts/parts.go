@@ -12,6 +12,7 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -39,6 +40,7 @@ var ErrTableChanged = errors.New("the table has been dropped, renamed or replace
 
 // A Part is a range of a live table, which may be hidden and lie in many shards.
 type Part struct {
+	// Table may be zero, for one that has no pairs. Any node then does the work.
 	Table, Version uint64
 	// Pair has the range, and the backups' entries for it. Its Was counts only if Baseline is set: see [pb.TablePart].
 	diff.Pair
@@ -124,7 +126,12 @@ func (r *run[Request, Reply]) send(ctx context.Context, number int, part Part) e
 	var revision uint64
 	rest := keys.RangeSpan(part.Table, part.Want.Start, part.Want.End)
 	r.leader.Read(func(v *health.View) {
-		table, revision = v.Table(part.Table), v.Revision()
+		if table, revision = v.Table(part.Table), v.Revision(); part.Table == 0 {
+			if nodes := v.Usable(); len(nodes) > 0 {
+				places, rest.Start = []place{{rest, nodes[rand.N(len(nodes))].Name}}, rest.End
+			}
+			return
+		}
 		for s := range v.ShardsIn(rest) {
 			if !s.Span().Contains(rest.Start) {
 				return
@@ -134,7 +141,7 @@ func (r *run[Request, Reply]) send(ctx context.Context, number int, part Part) e
 			rest.Start = s.End
 		}
 	})
-	if table == nil || table.Version > part.Version || table.State == pb.TableRecord_DROPPING {
+	if part.Table != 0 && (table == nil || table.Version > part.Version) {
 		return &Error{part, ErrTableChanged}
 	}
 	if bytes.Compare(rest.Start, rest.End) < 0 {
@@ -148,7 +155,7 @@ func (r *run[Request, Reply]) send(ctx context.Context, number int, part Part) e
 			continue
 		}
 		m := &pb.TablePart{
-			Table: p.Table, Version: p.Version, MinRevision: table.MinRevision, AsOf: revision,
+			Table: p.Table, Version: p.Version, MinRevision: table.GetMinRevision(), AsOf: revision,
 			Start: p.Want.Start, End: p.Want.End, Want: p.Want.Entries(), Baseline: p.Baseline,
 		}
 		if p.Baseline != 0 {
@@ -170,7 +177,7 @@ type Error struct {
 	Err error
 }
 
-func (e *Error) Error() string { return e.Err.Error() }
+func (e *Error) Error() string { return status.Convert(e.Err).Message() }
 func (e *Error) Unwrap() error { return e.Err }
 
 // finishFirst takes replies until a piece is finished.
@@ -208,16 +215,11 @@ func (r *run[Request, Reply]) finishFirst(ctx context.Context) error {
 			return ctx.Err()
 		}
 		for _, p := range left {
-			if len(p.Want.End) > 0 && bytes.Equal(p.Want.Start, p.Want.End) { // its last reply would have covered no key
-				continue
-			}
 			if err := r.send(ctx, p.number, p.Part); err != nil {
 				return err
 			}
 		}
-		if tries++; r.pieces.Len() == 0 {
-			return nil
-		}
+		tries++
 	}
 }
 

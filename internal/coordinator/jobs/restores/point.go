@@ -28,6 +28,8 @@ const (
 	holdTimeout = 5 * time.Second
 	// neededHoldTimeout bounds the try after which a restore is refused.
 	neededHoldTimeout = time.Minute
+	// lastSeenTimeout bounds the search for a point that has a missing table.
+	lastSeenTimeout = 15 * time.Second
 	// lastingTries is how often a release is tried despite an error that takes an operator, such as an unmounted share. It makes about a day.
 	lastingTries = 36
 )
@@ -49,6 +51,10 @@ func (rn *Runner) choosePoint(r *api.RestoreRequest) repository.Choice {
 	if repeated != "" {
 		return repository.Choice{ID: repeated}
 	}
+	return choiceOf(r)
+}
+
+func choiceOf(r *api.RestoreRequest) repository.Choice {
 	choice := repository.Choice{ID: r.Point}
 	if r.AsOfUnixMs != 0 {
 		choice.AsOf = time.UnixMilli(r.AsOfUnixMs)
@@ -82,7 +88,7 @@ func (rn *Runner) holdPoint(ctx context.Context, r *api.RestoreRequest, b *backu
 	if len(urls) == 0 || b.Point == nil {
 		return nil, false, nil
 	}
-	errs := rn.takeHolds(ctx, r, b, urls, holdTimeout)
+	errs := rn.holdAt(ctx, restoreHold(r), b, urls, holdTimeout)
 	if !slices.ContainsFunc(errs, func(err error) bool { return !errors.Is(err, repository.ErrNoPoint) }) {
 		return nil, true, errs[0]
 	}
@@ -91,7 +97,7 @@ func (rn *Runner) holdPoint(ctx context.Context, r *api.RestoreRequest, b *backu
 
 // mustHoldPoint is holdPoint for a job that may not begin without a hold. It waits longer for a slow store.
 func (rn *Runner) mustHoldPoint(ctx context.Context, r *api.RestoreRequest, b *backup.Backup, urls []string) (warnings []string, _ error) {
-	errs := rn.takeHolds(ctx, r, b, urls, neededHoldTimeout)
+	errs := rn.holdAt(ctx, restoreHold(r), b, urls, neededHoldTimeout)
 	if !slices.Contains(errs, nil) {
 		return nil, fmt.Errorf("the restore cannot hold its point, so a prune could delete it; let the coordinators write under holds/, "+
 			"or stop all prunes until the job has ended and pass --without-hold: at %s: %w", objstore.Typed(urls[0]), errs[0])
@@ -113,10 +119,8 @@ func (rn *Runner) holdAtAdded(ctx context.Context, r *api.RestoreRequest, b *bac
 	return warnings, err
 }
 
-func (rn *Runner) takeHolds(ctx context.Context, r *api.RestoreRequest, b *backup.Backup, urls []string, timeout time.Duration) []error {
-	return rn.atEach(ctx, urls, timeout, func(ctx context.Context, store objstore.RetryingStore) error {
-		return restoreHold(r).Take(ctx, store, b)
-	})
+func (rn *Runner) holdAt(ctx context.Context, hold repository.Hold, b *backup.Backup, urls []string, timeout time.Duration) []error {
+	return rn.atEach(ctx, urls, timeout, func(ctx context.Context, store objstore.RetryingStore) error { return hold.Take(ctx, store, b) })
 }
 
 // pointWarnings takes the result of holding a point at each of urls.
@@ -206,4 +210,21 @@ func (rn *Runner) releaseWhenDone(job *pb.JobRecord) {
 
 func cannotGoOn(job *pb.JobRecord) bool {
 	return job.State == pb.JobRecord_SUCCEEDED || job.State == pb.JobRecord_CANCELLED
+}
+
+// explainNoMatch adds to the refusal of a pattern the last earlier point that has a table for it. It returns other errors as they are.
+func (rn *Runner) explainNoMatch(ctx context.Context, r *api.RestoreRequest, at located, refusal error) error {
+	unmatched, found := errors.AsType[backup.NoMatchError](refusal)
+	if !found || at.point == "" || !slices.Contains(r.Tables, unmatched.Pattern) {
+		return refusal
+	}
+	var id string
+	rn.atEach(ctx, at.urls[:1], lastSeenTimeout, func(ctx context.Context, store objstore.RetryingStore) (err error) {
+		id, err = repository.LastSeen(ctx, store, rn.KeyFor(r.Plaintext), unmatched.Pattern, at.point)
+		return err
+	})
+	if id == "" {
+		return refusal
+	}
+	return fmt.Errorf("%w; it was last seen at %s, so pass --point %s for that", refusal, repository.TimeOf(id).Format(repository.TimeLayout), id)
 }

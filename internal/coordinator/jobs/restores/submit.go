@@ -135,7 +135,7 @@ func (s *submission) end() {
 func (s *submission) admit(ctx context.Context) error {
 	m, nodes, err := s.inspect(ctx, s.r, s.found)
 	if err != nil {
-		return err
+		return s.explainNoMatch(ctx, s.r, s.found, err)
 	}
 	s.m, s.nodes = m, nodes
 	if err := s.CheckHasKey(); err != nil && !s.r.Plaintext {
