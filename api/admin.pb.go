@@ -1896,8 +1896,17 @@ type Following struct {
 	// The source was frozen when the applied point was taken, so that point has every write that it had acknowledged.
 	Frozen bool `protobuf:"varint,8,opt,name=frozen,proto3" json:"frozen,omitempty"`
 	// Its promotion is to make this cluster the repository's owner, and has done so. If not yet, the next backup there does.
-	TakesOver     bool `protobuf:"varint,9,opt,name=takes_over,json=takesOver,proto3" json:"takes_over,omitempty"`
-	TookOver      bool `protobuf:"varint,10,opt,name=took_over,json=tookOver,proto3" json:"took_over,omitempty"`
+	TakesOver bool `protobuf:"varint,9,opt,name=takes_over,json=takesOver,proto3" json:"takes_over,omitempty"`
+	TookOver  bool `protobuf:"varint,10,opt,name=took_over,json=tookOver,proto3" json:"took_over,omitempty"`
+	// How often the rolling read-back has gone through all its tables, and how many tables it has found wrong.
+	ReadBacks int64 `protobuf:"varint,30,opt,name=read_backs,json=readBacks,proto3" json:"read_backs,omitempty"`
+	Flaws     int64 `protobuf:"varint,31,opt,name=flaws,proto3" json:"flaws,omitempty"`
+	// Why some of its tables may not be at its point, until it has compared or loaded them again.
+	Doubt string `protobuf:"bytes,32,opt,name=doubt,proto3" json:"doubt,omitempty"`
+	// The bytes that the leading coordinator has had its nodes download for patches.
+	PatchStoreBytes int64 `protobuf:"varint,33,opt,name=patch_store_bytes,json=patchStoreBytes,proto3" json:"patch_store_bytes,omitempty"`
+	// Says which tables the source's backup was told to leave out of the applied point, if any.
+	Scope         string `protobuf:"bytes,34,opt,name=scope,proto3" json:"scope,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2000,6 +2009,41 @@ func (x *Following) GetTookOver() bool {
 		return x.TookOver
 	}
 	return false
+}
+
+func (x *Following) GetReadBacks() int64 {
+	if x != nil {
+		return x.ReadBacks
+	}
+	return 0
+}
+
+func (x *Following) GetFlaws() int64 {
+	if x != nil {
+		return x.Flaws
+	}
+	return 0
+}
+
+func (x *Following) GetDoubt() string {
+	if x != nil {
+		return x.Doubt
+	}
+	return ""
+}
+
+func (x *Following) GetPatchStoreBytes() int64 {
+	if x != nil {
+		return x.PatchStoreBytes
+	}
+	return 0
+}
+
+func (x *Following) GetScope() string {
+	if x != nil {
+		return x.Scope
+	}
+	return ""
 }
 
 // Reload says how long shards with one copy could wait for another to be loaded, if their node or their zone went away.
@@ -5995,7 +6039,7 @@ const file_api_admin_proto_rawDesc = "" +
 	"\x0ftables_replaced\x18\xf4\x03 \x01(\x03R\x0etablesReplaced\x12\x1a\n" +
 	"\bkeep_old\x18\xf5\x03 \x01(\tR\akeepOld\x126\n" +
 	"\tfollowing\x18\xbc\x05 \x01(\v2\x17.longshore.v1.FollowingR\tfollowing\x12\x19\n" +
-	"\astandby\x18\xbd\x05 \x01(\tR\astandby\"\xae\x02\n" +
+	"\astandby\x18\xbd\x05 \x01(\tR\astandby\"\xbb\x03\n" +
 	"\tFollowing\x12!\n" +
 	"\fnewest_point\x18\x01 \x01(\tR\vnewestPoint\x12$\n" +
 	"\x0elooked_unix_ms\x18\x02 \x01(\x03R\flookedUnixMs\x12%\n" +
@@ -6008,7 +6052,13 @@ const file_api_admin_proto_rawDesc = "" +
 	"\n" +
 	"takes_over\x18\t \x01(\bR\ttakesOver\x12\x1b\n" +
 	"\ttook_over\x18\n" +
-	" \x01(\bR\btookOver\"N\n" +
+	" \x01(\bR\btookOver\x12\x1d\n" +
+	"\n" +
+	"read_backs\x18\x1e \x01(\x03R\treadBacks\x12\x14\n" +
+	"\x05flaws\x18\x1f \x01(\x03R\x05flaws\x12\x14\n" +
+	"\x05doubt\x18  \x01(\tR\x05doubt\x12*\n" +
+	"\x11patch_store_bytes\x18! \x01(\x03R\x0fpatchStoreBytes\x12\x14\n" +
+	"\x05scope\x18\" \x01(\tR\x05scope\"N\n" +
 	"\x06Reload\x12!\n" +
 	"\fnode_seconds\x18\x01 \x01(\x01R\vnodeSeconds\x12!\n" +
 	"\fzone_seconds\x18\x02 \x01(\x01R\vzoneSeconds\"A\n" +

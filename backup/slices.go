@@ -323,7 +323,7 @@ type Diff struct {
 // Diff reads the pages that list a point's changes. It needs nothing of the parent. It fails with [ErrUnlisted] for a
 // backup that lists none.
 func (b *Backup) Diff(ctx context.Context) (*Diff, error) {
-	if b.root.Version < slicesVersion {
+	if !b.ListsChanges() {
 		return nil, ErrUnlisted
 	}
 	d := &Diff{b.Data(), newSlices(), map[string][]keyRange{}}
@@ -335,6 +335,24 @@ func (b *Backup) Diff(ctx context.Context) (*Diff, error) {
 		}
 		return err
 	})
+}
+
+// ListsChanges reports whether b has a [Backup.Diff].
+func (b *Backup) ListsChanges() bool { return b.root.Version >= slicesVersion }
+
+// Each visits the point's slices, and the ranges whose changes it does not list. Those come as slices without a name.
+func (d *Diff) Each(visit func(table string, s Slice)) {
+	d.added.ranges.Ascend(func(r *sliceRange) bool {
+		for _, s := range r.appendTo(nil) {
+			visit(r.table, s)
+		}
+		return true
+	})
+	for table, ranges := range d.unlisted {
+		for _, r := range ranges {
+			visit(table, Slice{Start: r.start, End: r.end})
+		}
+	}
 }
 
 // Slices returns those that have all of a table's changes from start up to end, and perhaps others beside them. An empty

@@ -60,10 +60,25 @@ func describeFollowing(job *api.Job, now time.Time) string {
 	return text
 }
 
+// summarizeFollowing says what a standby has, and what its read-back has found.
+func summarizeFollowing(f *facts, job *api.Job) {
+	following := job.Following
+	f.add("Standby", "%s", describeFollowing(job, time.Now()))
+	if following.Scope != "" {
+		f.add("Warning", "%s", following.Scope)
+	}
+	if following.Doubt != "" {
+		f.add("Warning", "it has no whole point until it has compared some tables, as %s", following.Doubt)
+	}
+	if following.ReadBacks+following.Flaws > 0 {
+		f.add("Read back", "every replica %s, which found %s wrong", counted(following.ReadBacks, "time"), counted(following.Flaws, "table"))
+	}
+}
+
 // summarizePromotion says whether writes may have been left behind, and who owns the repository.
 func summarizePromotion(f *facts, following *api.Following) {
 	if following.Frozen {
-		f.add("Source", "frozen at that point, which has every write that it had acknowledged, unless it has been unfrozen since")
+		f.add("Source", "frozen at that point, which has every write that it had acknowledged to these tables, unless it has been unfrozen since")
 	} else {
 		f.add("Source", "not frozen at that point, so any later writes are not here")
 	}

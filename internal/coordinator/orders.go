@@ -72,7 +72,7 @@ func (s *session) peerChanged(name string) {
 func (s *session) collect(v *health.View, jobs []*pb.JobOrder) *pb.Orders {
 	orders := &pb.Orders{Revision: v.Revision(), Cluster: v.Cluster(), Probes: s.probes, Cuts: v.Cuts(), Baselines: append(v.BaselineCuts(), v.ComparedCuts...), RepairLimit: v.RepairLimitFor(s.node)}
 	orders.IdFloor, orders.Lineage, orders.Forks = v.IDFloor(), v.Lineage(), v.Forks()
-	orders.Term, orders.Freezes = v.Term(), v.Freezes()
+	orders.Term, orders.Freezes, orders.Patches = v.Term(), v.Freezes(), v.Patches()
 	orders.Terms, s.terms = v.Terms()[s.terms:], len(v.Terms())
 	orders.TableMark, orders.RecoveredGen = v.TableMark(), v.RecoveredGen()
 	orders.DoneGensFrom, orders.ExactEnds = v.DoneGensFrom(), !v.RebuiltByEarlierRelease()

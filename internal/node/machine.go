@@ -36,9 +36,10 @@ func (r *replica) Apply(index uint64, data []byte) (any, *replication.Effect, er
 
 func (r *replica) applyChange(command *pb.ShardCommand) (any, *replication.Effect, error) {
 	if batch, ok := shard.BatchOf(command); ok {
-		r.n.noteClient() // a write waits for its followers too
-		refusal, err := r.applyBatch(batch)
-		return refusal, nil, err
+		if !batch.Patch {
+			r.n.noteClient() // a write waits for its followers too
+		}
+		return r.applyBatch(batch)
 	}
 	switch c := command.Command.(type) {
 	case *pb.ShardCommand_Order:
@@ -56,14 +57,19 @@ func (r *replica) applyChange(command *pb.ShardCommand) (any, *replication.Effec
 func (*replica) KeysOf(command []byte) (changed [][]byte, only bool) { return shard.KeysOf(command) }
 
 // applyBatch checks the writes again, because an order may have got into the log before them.
-func (r *replica) applyBatch(batch shard.Batch) (refusal, err error) {
+func (r *replica) applyBatch(batch shard.Batch) (refusal any, effect *replication.Effect, err error) {
 	r.mu.RLock()
 	defer r.mu.RUnlock()
-	if refusal := r.state.Load().AdmitBatch(batch); refusal != nil {
-		return refusal, nil
+	state := r.state.Load()
+	if refusal := state.AdmitBatch(batch); refusal != nil {
+		return refusal, nil, nil
 	}
 	if r.lease == nil {
-		return nil, errOutlived
+		return nil, nil, errOutlived
+	}
+	if next := state.After(batch); next != state {
+		r.state.Store(next)
+		effect = &replication.Effect{State: next.Marshal(), Lazy: true}
 	}
 	if !r.written {
 		r.written = true
@@ -74,7 +80,7 @@ func (r *replica) applyBatch(batch shard.Batch) (refusal, err error) {
 	if r.sizes.wrote(batch.Size()) {
 		r.n.work.kick(r.shard)
 	}
-	return nil, err
+	return nil, effect, err
 }
 
 func (r *replica) applyOrder(order *pb.ShardOrder) (_ *replication.Effect, err error) {

@@ -114,8 +114,8 @@ func TestAWriteIsCountedOnlyOnceItCanBeMeasured(t *testing.T) {
 	r.sizes.mu.Lock() // holds the count back
 	defer r.sizes.mu.Unlock()
 	writer.Go(func() {
-		if err := errors.Join(r.applyBatch(shard.Batch{Writes: []keys.Write{{Key: key, Value: key}}})); err != nil {
-			t.Error(err)
+		if refusal, _, err := r.applyBatch(shard.Batch{Writes: []keys.Write{{Key: key, Value: key}}}); refusal != nil || err != nil {
+			t.Error(refusal, err)
 		}
 	})
 	for deadline := time.Now().Add(30 * time.Second); ; time.Sleep(time.Millisecond) {

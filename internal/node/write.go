@@ -17,6 +17,10 @@ import (
 // writeTimeout bounds the wait for a write to commit.
 const writeTimeout = 30 * time.Second
 
+// patchFormat is the format of the data folder from which writes raise fences. No folder has it before all nodes can read such
+// writes, and every folder with a patch has it. The version in use would not do, since a node that restarts has to hear that again.
+const patchFormat = 6
+
 // writeAsLeader is write with no premise, which a follower refuses at once: its own disk does not decide a write.
 func (t target) writeAsLeader(ctx context.Context, writes ...keys.Write) error {
 	if err := t.replica.group.Load().CheckLeader(); err != nil {
@@ -28,7 +32,8 @@ func (t target) writeAsLeader(ctx context.Context, writes ...keys.Write) error {
 // write commits a batch as one entry of the shard's log. premise may be nil.
 func (t target) write(ctx context.Context, batch shard.Batch, premise *replication.Premise) error {
 	r := t.replica
-	if r.n.clusterFrozen() {
+	frozen := func() bool { return !batch.Patch && r.n.clusterFrozen() }
+	if frozen() {
 		return errClusterFrozen
 	}
 	if err := r.n.deletes.wait(ctx, batch.Writes); err != nil {
@@ -46,10 +51,11 @@ func (t target) write(ctx context.Context, batch shard.Batch, premise *replicati
 		end()
 		return err
 	}
+	batch.Fence = r.state.Load().Outranks(batch) && r.n.engine.Format() >= patchFormat
 	outcome := r.enqueue(batch.Command(), premise)
 	known, err := rpc.AwaitOutcome(ctx, writeTimeout, outcome)
 	if known {
-		if end(); err == nil && r.n.clusterFrozen() {
+		if end(); err == nil && frozen() {
 			return errFrozenInWrite
 		}
 		return err

@@ -484,7 +484,11 @@ type ShardBatch struct {
 	// Each write's cluster key and then its value.
 	Data []byte `protobuf:"bytes,2,opt,name=data,proto3" json:"data,omitempty"`
 	// Two for each write: the length of its key, and that of its value plus one, or 0 for a delete.
-	Lengths       []uint32 `protobuf:"varint,3,rep,packed,name=lengths,proto3" json:"lengths,omitempty"`
+	Lengths []uint32 `protobuf:"varint,3,rep,packed,name=lengths,proto3" json:"lengths,omitempty"`
+	// From cluster version 6: the batch raises its table's fence to its version.
+	Fence bool `protobuf:"varint,4,opt,name=fence,proto3" json:"fence,omitempty"`
+	// It is part of a patch, and no client's.
+	Patch         bool `protobuf:"varint,5,opt,name=patch,proto3" json:"patch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -538,6 +542,20 @@ func (x *ShardBatch) GetLengths() []uint32 {
 		return x.Lengths
 	}
 	return nil
+}
+
+func (x *ShardBatch) GetFence() bool {
+	if x != nil {
+		return x.Fence
+	}
+	return false
+}
+
+func (x *ShardBatch) GetPatch() bool {
+	if x != nil {
+		return x.Patch
+	}
+	return false
 }
 
 // ShardOrder is the part of a Shard record that changes the replicas' state.
@@ -788,12 +806,14 @@ const file_internal_pb_machine_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x16\n" +
 	"\x06delete\x18\x03 \x01(\bR\x06delete\x12\x18\n" +
-	"\aversion\x18\x04 \x01(\x04R\aversion\"T\n" +
+	"\aversion\x18\x04 \x01(\x04R\aversion\"\x80\x01\n" +
 	"\n" +
 	"ShardBatch\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x12\n" +
 	"\x04data\x18\x02 \x01(\fR\x04data\x12\x18\n" +
-	"\alengths\x18\x03 \x03(\rR\alengths\"\xa1\x02\n" +
+	"\alengths\x18\x03 \x03(\rR\alengths\x12\x14\n" +
+	"\x05fence\x18\x04 \x01(\bR\x05fence\x12\x14\n" +
+	"\x05patch\x18\x05 \x01(\bR\x05patch\"\xa1\x02\n" +
 	"\n" +
 	"ShardOrder\x12\x10\n" +
 	"\x03gen\x18\x01 \x01(\x04R\x03gen\x121\n" +

@@ -137,7 +137,7 @@ func (r *replica) trim(index uint64, limit, catchingUp, copying int64) {
 		return
 	}
 	record := r.log.record
-	durable := max(record.Applied, index)
+	durable := max(record.Applied, r.log.recordable(index))
 	if r.neededByLiveMembers() < durable {
 		limit = catchingUp
 	}
@@ -145,7 +145,7 @@ func (r *replica) trim(index uint64, limit, catchingUp, copying int64) {
 	if durable == record.Applied && base == record.BaseIndex {
 		return
 	}
-	record.Applied = durable
+	r.log.setApplied(durable)
 	r.write(pebble.NoSync, func(b *pebble.Batch) {
 		r.log.truncate(b, base)
 		r.log.putRecord(b)

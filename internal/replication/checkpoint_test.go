@@ -2,8 +2,10 @@ package replication
 
 import (
 	"context"
+	"encoding/binary"
 	"errors"
 	"io"
+	"math/rand/v2"
 	"sync/atomic"
 	"testing"
 )
@@ -67,4 +69,40 @@ func TestACheckpointerResumesFromItsCheckpoint(t *testing.T) {
 
 	reopen(0, 0)
 	c.eventually("a lost checkpoint breaks it", func() bool { return g.Status().Phase == Broken })
+}
+
+// tally counts its commands in the group's State.
+type tally struct{ counter }
+
+func (m *tally) Apply(uint64, []byte) (any, *Effect, error) {
+	m.count++
+	return m.count, &Effect{State: binary.AppendUvarint(nil, m.count), Lazy: true}, nil
+}
+
+func TestALazyStateIsStoredWithItsOwnIndex(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, manual)
+	type plain struct{ Machine } // which is no Checkpointer
+	members := membersOn("a")
+	g, err := c.process("a").host.Found(Founding{Group: 1, Replica: 1, Members: members, State: []byte{0}, Machine: plain{new(tally)}, Fresh: true})
+	c.check(err)
+	random, want := rand.New(rand.NewPCG(1, 1)), uint64(0)
+	for range 12 {
+		c.eventually("it leads", func() bool { return g.Status().Leading })
+		var indexes []uint64
+		for range 3 {
+			want++
+			if got, err := g.Propose(t.Context(), []byte{1}); got != want {
+				t.Fatalf("the count is %v (%v), want %d", got, err, want)
+			}
+			g.call(func() { indexes = append(indexes, g.replica.log.applied) })
+		}
+		g.call(func() { g.replica.recordDurable(indexes[random.IntN(len(indexes))]) })
+		c.restart("a")
+		m := new(tally)
+		m.count, _ = binary.Uvarint(c.process("a").host.Stored()[0].State)
+		g, err = c.process("a").host.Reopen(1, 1, plain{m})
+		c.check(err)
+		g.Want(Want{Members: members})
+	}
 }

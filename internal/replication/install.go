@@ -62,7 +62,7 @@ func (r *replica) install(snapshot *raftpb.SnapshotMetadata, hard hardState) {
 	durable, isDurable := staged.(DurableStaged)
 	if isDurable && !r.logOnly() && r.log.record.Applied < r.log.applied {
 		r.syncData() // so that Keep gets only the commands that were never applied
-		r.log.record.Applied = r.log.applied
+		r.log.setApplied(r.log.applied)
 	}
 	r.write(pebble.Sync, func(b *pebble.Batch) {
 		if isDurable {
@@ -117,7 +117,7 @@ func (r *replica) storeFilled(staged Staged) {
 // restart has a log without entries start at a snapshot, with the given record. The caller stores that.
 func (l *raftLog) restart(record *wire.Record, hard hardState) {
 	floor := l.floor()
-	l.record, l.hard, l.applied = record, hard, record.Applied
+	l.record, l.hard, l.applied, l.restated = record, hard, record.Applied, restated{}
 	if l.last().before(floor) {
 		record.FloorTerm, record.FloorIndex = floor.term, floor.index
 	}

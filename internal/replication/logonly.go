@@ -58,7 +58,7 @@ func (r *replica) replayFrom(index uint64, state []byte, staged Staged) {
 	r.syncData()
 	record := r.log.record
 	r.replayEnd, record.Dataless = r.log.applied, false
-	record.LogOnly, record.Applied, record.State, r.log.applied = false, index, state, index
+	record.LogOnly, record.Applied, record.State, r.log.applied, r.log.restated = false, index, state, index, restated{}
 	r.g.noteProgress(r.log.hard.commit, index)
 	r.storeFilled(staged)
 	r.host.checkpoints.note(r, 0) // which cuts the log, even if nothing is left to apply

@@ -95,6 +95,8 @@ type Effect struct {
 	// State replaces the group's State: a small value, such as a span and its
 	// fences, that is listed by Host.Stored and travels with snapshots.
 	State []byte
+	// Lazy says that the effect is only a new State, and no barrier. It is stored with a later applied index, at no cost in syncs.
+	Lazy bool
 	// Spawn, if set, starts a new group with this group's members and their ids.
 	Spawn *Spawn
 	// Absorb, if not 0, names a group whose replicas on this host are destroyed.

@@ -168,7 +168,7 @@ func (r *replica) capture(to uint64) (*wire.SnapshotHeader, Image, error) {
 		r.logger().Warn("cannot capture a snapshot", "error", err)
 	}
 	return &wire.SnapshotHeader{
-		From: r.host.config.Name, To: r.nodes[to], Envelope: e, Roster: r.roster(), State: r.log.record.State, Offer: r.describeOffer(to),
+		From: r.host.config.Name, To: r.nodes[to], Envelope: e, Roster: r.roster(), State: r.log.state(), Offer: r.describeOffer(to),
 		Revision: r.host.basis.heard.Load(), Fills: r.leadership.of(to).logOnly && !checkpoints, Hurry: r.noteCapture(to),
 	}, image, err
 }

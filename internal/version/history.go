@@ -27,7 +27,10 @@ var introduced = map[protoreflect.FullName]uint32{
 	"longshore.internal.Command.step_standby":      6,
 	"longshore.internal.JobRecord.standby":         6,
 	"longshore.internal.TableRecord.standby":       6,
-	"longshore.internal.TableRecord.content":       6,
+	"longshore.internal.TableRecord.source_id":     6,
+	"longshore.internal.TableRecord.loaded_point":  6,
+	"longshore.internal.TableRecord.doubt":         6,
+	"longshore.internal.ShardBatch.patch":          6,
 	"longshore.internal.Command.note_locks":        6,
 	"longshore.internal.StepBackup.Taken.previous": 6,
 

@@ -289,7 +289,7 @@ func (w *world) submitRequest(id string, sizes []int64, request *api.RestoreRequ
 	for _, i := range split.Order {
 		ordered = append(ordered, tables[i])
 	}
-	commands = slices.AppendSeq(commands, restore.TableBatches(job, ordered, nil))
+	commands = slices.AppendSeq(commands, restore.TableBatches(job, ordered))
 	commands = slices.AppendSeq(commands, restore.ShardBatches(job, split.Shards, nodes, placement))
 	for _, command := range commands[1:] {
 		w.must(command)

@@ -69,6 +69,8 @@ func TestAPlannedMoveLosesNoWriteUnderFaults(t *testing.T) {
 				w.Fatal(stderr)
 			}
 			old.Run("backup", "--repo", url, "--take-over")
+			awaitJob(next, pausedFor("or a copy of its disks"))
+			next.Run("job", "resume", "standby")
 		}
 		if summary := next.Run("job", "promote", "standby"); !strings.Contains(summary, "every write that it had acknowledged") {
 			w.Errorf("the summary is %s", summary)

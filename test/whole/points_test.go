@@ -22,7 +22,6 @@ import (
 	"github.com/longshore-db/longshore/internal/base/parallel"
 	"github.com/longshore-db/longshore/internal/lab/emulator"
 	"github.com/longshore-db/longshore/internal/lab/gen"
-	"github.com/longshore-db/longshore/internal/plan/manifest"
 	"github.com/longshore-db/longshore/internal/storage/objstore"
 	"github.com/longshore-db/longshore/internal/storage/repository"
 	"github.com/longshore-db/longshore/internal/transport/rpc"
@@ -270,15 +269,15 @@ func (e *examiner) examine(b *backup.Backup) {
 	if len(tables) != len(e.scribes) {
 		e.Fatalf("point %s has the tables %v", id, slices.Collect(maps.Keys(tables)))
 	}
-	described, err := manifest.ReadContents(e.Context(), manifest.Request{URL: e.dir, Point: repository.Choice{ID: id}})
+	described, err := b.Tables(e.Context(), backup.Selection{})
 	e.Must(err)
 	digest := map[string]string{}
-	for _, t := range described.Tables {
-		digest[t.Name] = string(t.Digest)
-		if earlier, found := e.digests[string(t.Digest)]; found && earlier != e.seen[id][t.Name] {
+	for _, t := range slices.DeleteFunc(described, func(t backup.Table) bool { return t.ChangedIn == "" }) {
+		digest[t.Name] = fmt.Sprint(t.SourceID, " as of ", t.ChangedIn)
+		if earlier, found := e.digests[digest[t.Name]]; found && earlier != e.seen[id][t.Name] {
 			e.Fatalf("in point %s, table %s has changed and its digest has not", id, t.Name)
 		}
-		e.digests[string(t.Digest)] = e.seen[id][t.Name]
+		e.digests[digest[t.Name]] = e.seen[id][t.Name]
 	}
 	if b.Point.Parent == e.id {
 		e.examineDiff(b, tables, digest)

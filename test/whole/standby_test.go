@@ -218,29 +218,17 @@ func follow(w *whole.World) (*source, *whole.Cluster) {
 	return s, c
 }
 
-func TestAStandbyLoadsOnlyTheTablesWhosePairsHaveChanged(t *testing.T) {
+func TestAStandbyLoadsNoTableThatItHasHadUnderAnyName(t *testing.T) {
 	whole.Run(t, func(w *whole.World) {
 		s, c := follow(w)
-		ids := func() map[string]uint64 {
-			found := map[string]uint64{}
-			for line := range strings.Lines(c.Run("tables", "--json")) {
-				var table struct {
-					Name string
-					ID   uint64
-				}
-				w.Must(json.Unmarshal([]byte(line), &table))
-				found[table.Name] = table.ID
-			}
-			return found
-		}
-		before := ids()
+		before := tableIDs(c)
 		s.rename("a", "spare")
 		s.rename("b", "a")
 		s.rename("spare", "b")
 		s.put("c", "key", "changed")
 		s.addPoint()
 		awaitJob(c, at(s.newest))
-		if after := ids(); after["a"] != before["b"] || after["b"] != before["a"] || after["c"] == before["c"] {
+		if after := tableIDs(c); after["a"] != before["b"] || after["b"] != before["a"] || after["c"] != before["c"] {
 			w.Errorf("the tables' ids went from %v to %v", before, after)
 		}
 		c.Run("job", "promote", "standby")

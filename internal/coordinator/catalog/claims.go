@@ -28,6 +28,12 @@ func Claims(prefix string, tables []backup.Table) []uint64 {
 	return hashes
 }
 
+// Claimed reports whether a job that has yet to write its tables restores the one that has this name in the backup.
+func Claimed(job *pb.JobRecord, name string) bool {
+	_, found := slices.BinarySearch(job.Claims, xxh3.HashString(job.Request.Prefix+name))
+	return found
+}
+
 // OpenCommands returns the commands that open a job, each for a log entry of its own. Only the last has any effect
 // that others can see. The job keeps only the claims that go with that one.
 func OpenCommands(job *pb.JobRecord, namesRevision uint64) (commands []*pb.Command) {

@@ -48,6 +48,7 @@ func (c *Catalog) beginLineage(cmd *pb.BeginLineage) error {
 			c.markUnknown(keys.TablesSpan(lastTable+1, h.IdFloor-lastTable)) // for Overlooks
 		}
 		c.leaveBackups()
+		c.haltStandbys()
 	}
 	if h.Lineage == 0 {
 		h.BeforeLineages = cmd.CopyRevision

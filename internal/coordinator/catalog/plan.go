@@ -64,6 +64,9 @@ func (c *Catalog) addTables(cmd *pb.AddTables) error {
 	for _, t := range cmd.Tables {
 		t.Id, t.Job = job.FirstTable+uint64(job.TablesWritten), job.Number
 		t.VerifyOnly, t.Standby = Verifies(job), job.Standby
+		if job.Standby != 0 {
+			t.LoadedPoint = job.Point
+		}
 		if t.Staged = t.VerifyOnly || (Replaces(job) || job.Standby != 0) && c.Named(t.Name) != nil; t.Staged && job.Request.KeepOld != "" {
 			t.KeepOldAs = job.Request.KeepOld + t.Name
 		}

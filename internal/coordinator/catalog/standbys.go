@@ -13,14 +13,16 @@ import (
 
 // A standby keeps the tables of one recovery point hidden, and moves from point to point until it is promoted. It has no shards
 // of its own. It starts a restore, a load, of the tables that it lacks, and those stay hidden when that job reports them.
-// One command then makes a point the standby's: it renames tables, and discards those that the point lacks.
+// One command then makes a point the standby's: it renames tables, discards those that the point lacks, and commits a patch
+// for the others (patches.go).
 //
 // These hold between any two commands:
 //
 //  1. No client has been told the id of a standby's table. So such a table needs no fence before it is renamed or discarded.
 //  2. Its tables up to Following.LastTable are exactly those of its point, less any that an operator has dropped. They hold their names.
+//     Each has that point's pairs once the committed patch is written, unless it is in doubt.
 //  3. Its later tables belong to no point yet. One whose name was taken is staged, and has none.
-//  4. No table opens before the stage OPENING, and no point is applied from then on.
+//  4. No table opens before the stage OPENING. From then on no patch is open, and no point is applied.
 
 // Standbys returns the standbys that run or have hidden tables, oldest first.
 func (c *Catalog) Standbys() []*pb.JobRecord { return byNumber(c.standbys) }
@@ -127,8 +129,28 @@ func (c *Catalog) stepStandby(cmd *pb.StepStandby) error {
 	case *pb.StepStandby_Control:
 		return c.controlStandby(job, step.Control)
 	case *pb.StepStandby_Apply:
-		if follows(job) && c.UnfinishedLoad(job) == nil {
+		if c.atRest(job) && step.Apply.Patch == f.Patch && (f.Patch != 0 || f.Doubt == "") {
 			return c.applyPoint(job, step.Apply)
+		}
+	case *pb.StepStandby_BeginPatch:
+		if c.atRest(job) {
+			f.Patch = c.header.Revision
+			return nil
+		}
+	case *pb.StepStandby_ClosePatch:
+		if Patching(job) && step.ClosePatch == f.Patch {
+			c.closePatch(job)
+			return nil
+		}
+	case *pb.StepStandby_LosePatch:
+		if Patching(job) && step.LosePatch == f.Patch {
+			c.losePatch(job)
+			return nil
+		}
+	case *pb.StepStandby_ReadBack:
+		if c.atRest(job) && step.ReadBack.Points == f.Points && f.Doubt == "" {
+			c.noteReadBack(job, step.ReadBack)
+			return nil
 		}
 	case *pb.StepStandby_CaughtUp:
 		f.CaughtUp = true
@@ -138,11 +160,17 @@ func (c *Catalog) stepStandby(cmd *pb.StepStandby) error {
 			f.Owner, f.TookOver = step.Owner, f.TookOver && step.Owner == ""
 			return nil
 		}
+	case *pb.StepStandby_Copies:
+		f.Copies = step.Copies
+		return nil
+	case *pb.StepStandby_Disputed:
+		f.Disputed = step.Disputed
+		return nil
 	case *pb.StepStandby_TookOver:
 		f.TookOver, f.Owner, f.Claimed = true, "", step.TookOver
 		return nil
 	case *pb.StepStandby_Open:
-		if running && f.Stage == pb.Following_CATCHING_UP && step.Open == f.Promotions {
+		if running && f.Stage == pb.Following_CATCHING_UP && step.Open == f.Promotions && !Patching(job) && f.Doubt == "" {
 			c.beginEnd(job, pb.Following_OPENING)
 			return nil
 		}
@@ -166,7 +194,11 @@ func (c *Catalog) applyPoint(job *pb.JobRecord, cmd *pb.ApplyPoint) error {
 	for _, id := range cmd.Leaving {
 		leaves[id] = true
 	}
-	var leaving, named []*pb.TableRecord
+	patches := map[uint64]*pb.PatchedTable{}
+	for _, p := range cmd.Patched {
+		patches[p.Id] = p
+	}
+	var leaving, named, patched []*pb.TableRecord
 	count, stored, sum := int64(0), int64(0), &pb.Totals{}
 	for t := range c.TablesOf(job) {
 		switch {
@@ -175,7 +207,13 @@ func (c *Catalog) applyPoint(job *pb.JobRecord, cmd *pb.ApplyPoint) error {
 		case leaves[t.Id]:
 			leaving = append(leaving, t)
 			continue
-		case t.Staged || cmd.Renamed[t.Id] != "":
+		case t.Doubt != pb.Doubt_DOUBT_NONE && !patches[t.Id].GetCompared():
+			return fmt.Errorf("table %q of job %s is in doubt: %w", t.Name, job.Id, ErrStale)
+		case patches[t.Id] != nil:
+			t = patchedTable(t, patches[t.Id])
+			patched = append(patched, t)
+		}
+		if t.Staged || cmd.Renamed[t.Id] != "" {
 			named = append(named, t)
 		}
 		count, stored = count+1, stored+t.StoredBytes
@@ -196,6 +234,10 @@ func (c *Catalog) applyPoint(job *pb.JobRecord, cmd *pb.ApplyPoint) error {
 	}
 
 	c.discard(leaving)
+	for _, t := range patched {
+		c.putTable(t)
+		c.tableChanged(t)
+	}
 	for _, t := range named {
 		c.releaseNames(t)
 		c.tableChanged(t)
@@ -205,14 +247,17 @@ func (c *Catalog) applyPoint(job *pb.JobRecord, cmd *pb.ApplyPoint) error {
 		t.Staged, t.Name = false, cmp.Or(cmd.Renamed[t.Id], t.Name)
 		c.addTable(t)
 	}
-	c.header.NamesRevision = c.header.Revision
+	if len(named) > 0 {
+		c.header.NamesRevision = c.header.Revision
+	}
 	if len(cmd.Renamed) > 0 {
 		c.header.Renames++
 	}
+	commitPatch(job, cmd)
 	job.Point, job.Digest, job.Selection = cmd.Point, cmd.Digest, cmd.Selection
 	job.Tables, job.TablesWritten, job.Bytes, job.Verified = count, count, stored, sum
 	f := job.Following
-	f.Frozen, job.BackupLacks = cmd.Frozen, cmd.Lacks
+	f.Frozen, f.Scope, job.BackupLacks = cmd.Frozen, cmd.Scope, cmd.Lacks
 	f.Points, f.LastTable, f.CaughtUp = f.Points+1, c.header.LastTable, f.CaughtUp || f.Points > 0
 	return nil
 }
@@ -241,9 +286,11 @@ func (c *Catalog) controlStandby(job *pb.JobRecord, r *api.ControlJobRequest) er
 		return ErrFrozen
 	case promote && r.Now && job.Point == "":
 		return fmt.Errorf("job %s has not loaded a whole point yet, so it has none to open now; promote it without --now", job.Id)
+	case promote && r.Now && f.Doubt != "":
+		return fmt.Errorf("job %s has no whole point to open now, as %s; promote it without --now, which compares its tables with the repository's", job.Id, f.Doubt)
 	case promote:
 		job.State, job.Held, job.EndedMs = pb.JobRecord_RUNNING, false, 0
-		if f.Stage, f.Now, f.Rehearsal, f.Promotions = pb.Following_CATCHING_UP, r.Now, r.Rehearsal, f.Promotions+1; r.Now {
+		if f.Stage, f.Now, f.Rehearsal, f.Promotions = pb.Following_CATCHING_UP, r.Now, r.Rehearsal, f.Promotions+1; r.Now && !Patching(job) {
 			c.beginEnd(job, pb.Following_OPENING)
 		}
 		c.controlLoads(job, &pb.ControlJob{Action: api.ControlJobRequest_ACTION_RESUME})
@@ -275,8 +322,8 @@ func promotionFlags(f *pb.Following) (flags string) {
 func (c *Catalog) steerStandby(job *pb.JobRecord, r *api.ControlJobRequest) error {
 	switch {
 	case r.Action == api.ControlJobRequest_ACTION_RESUME:
-		if job.State == pb.JobRecord_RUNNING && !job.Held { // it has paused by itself, and accepts the present tenure
-			job.Following.Owner = ""
+		if f := job.Following; job.State == pb.JobRecord_RUNNING && !job.Held && f.Disputed != "" { // it has paused by itself
+			f.Owner, f.Disputed = f.Disputed, ""
 		}
 		job.State, job.Held, job.EndedMs = pb.JobRecord_RUNNING, false, 0
 	case job.State == pb.JobRecord_CANCELLED:
@@ -318,7 +365,8 @@ func (c *Catalog) Removing(standby *pb.JobRecord) bool {
 
 func (c *Catalog) beginEnd(job *pb.JobRecord, stage pb.Following_Stage) {
 	c.cancelLoads(job)
-	job.Following.Stage, job.Following.NextTable = stage, job.FirstTable
+	f := job.Following
+	f.Stage, f.NextTable, f.Patch, f.Files = stage, job.FirstTable, 0, nil
 	job.Verified = &pb.Totals{} // of the tables that open
 }
 
@@ -335,7 +383,10 @@ func (c *Catalog) nextPiece(job *pb.JobRecord) {
 		case t.Id > f.LastTable:
 			discarded = append(discarded, t)
 		default:
-			c.editTable(t, func(t *pb.TableRecord) { t.Job, t.Standby, t.Content, t.OpenedMs = job.Number, 0, nil, c.now })
+			c.editTable(t, func(t *pb.TableRecord) {
+				t.Job, t.Standby, t.SourceId, t.LoadedPoint, t.OpenedMs = job.Number, 0, 0, "", c.now
+				raiseVersion(t, c.header.Revision) // above that of every patch
+			})
 			job.TablesDone++
 			job.Verified.Add(t.Totals())
 		}

@@ -108,7 +108,7 @@ func Cancel(v *health.View) (commands []*pb.Command) {
 
 // TableBatches yields the commands that write the rest of a job's tables.
 // For a standby, contents has the digest of each, by its name in the backup.
-func TableBatches(job *pb.JobRecord, tables []backup.Table, contents map[string][]byte) iter.Seq[*pb.Command] {
+func TableBatches(job *pb.JobRecord, tables []backup.Table) iter.Seq[*pb.Command] {
 	return func(yield func(*pb.Command) bool) {
 		position := job.TablesWritten
 		for chunk := range slices.Chunk(tables[position:], batchRecords) {
@@ -116,8 +116,11 @@ func TableBatches(job *pb.JobRecord, tables []backup.Table, contents map[string]
 			for _, t := range chunk {
 				add.Tables = append(add.Tables, &pb.TableRecord{
 					Name: job.Request.Prefix + t.Name, Keys: t.Keys, Bytes: t.Bytes, Checksum: t.Checksum,
-					StoredBytes: t.StoredBytes, FirstFile: t.FirstFile, Files: t.Files, Content: contents[t.Name],
+					StoredBytes: t.StoredBytes, FirstFile: t.FirstFile, Files: t.Files,
 				})
+				if job.Standby != 0 {
+					add.Tables[len(add.Tables)-1].SourceId = t.SourceID
+				}
 				if t.Slices.Count > 0 {
 					add.Tables[len(add.Tables)-1].SlicedAs = t.Name
 				}

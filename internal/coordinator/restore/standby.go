@@ -7,69 +7,13 @@ import (
 	"time"
 
 	"github.com/longshore-db/longshore/api"
-	"github.com/longshore-db/longshore/internal/base/keys"
 	"github.com/longshore-db/longshore/internal/coordinator/catalog"
 	"github.com/longshore-db/longshore/internal/coordinator/health"
 	"github.com/longshore-db/longshore/internal/pb"
-	"github.com/longshore-db/longshore/internal/plan"
 )
 
-// renameBytes bounds the new names in one [pb.ApplyPoint], which must fit a log entry. Further tables are loaded again under their new names.
-const renameBytes = 4 << 20
-
-// A Difference is what it takes to turn a standby's tables into those of a point.
-type Difference struct {
-	// Lacking has the digests of the tables that must be loaded, by their names in the point.
-	Lacking map[string][]byte
-	// Apply does the rest, once none is lacking. Its point, digest and selection are left to the caller.
-	Apply *pb.ApplyPoint
-}
-
-// Compare matches the tables of a point with those of a standby that have ids below end. A table matches one with the same
-// digest, and by preference with the same name. The result depends on nothing else, so a new leader gets the same.
-func Compare(layout *catalog.Catalog, standby, end uint64, prefix string, point []plan.Content) Difference {
-	type identity struct{ name, digest string }
-	var held []*pb.TableRecord
-	same := map[identity]uint64{}
-	for t := range layout.TablesIn(keys.TablesSpan(0, end)) {
-		if t.Standby == standby && t.State == pb.TableRecord_READY {
-			held, same[identity{t.Name, string(t.Content)}] = append(held, t), t.Id
-		}
-	}
-
-	d := Difference{map[string][]byte{}, &pb.ApplyPoint{Tables: int64(len(point)), Totals: &pb.Totals{}, Renamed: map[uint64]string{}}}
-	kept := map[uint64]bool{}
-	var changed []plan.Content
-	for _, t := range point {
-		d.Apply.Totals.Add(pb.TotalsOf(t.Totals))
-		if id, found := same[identity{prefix + t.Name, string(t.Digest)}]; found {
-			kept[id] = true
-		} else {
-			changed = append(changed, t)
-		}
-	}
-
-	spare := map[string][]uint64{} // by digest
-	for _, t := range held {
-		if !kept[t.Id] {
-			spare[string(t.Content)] = append(spare[string(t.Content)], t.Id)
-		}
-	}
-	room := renameBytes
-	for _, t := range changed {
-		if ids, name := spare[string(t.Digest)], prefix+t.Name; len(ids) > 0 && len(name) <= room {
-			spare[string(t.Digest)], kept[ids[0]], d.Apply.Renamed[ids[0]], room = ids[1:], true, name, room-len(name)
-		} else {
-			d.Lacking[t.Name] = t.Digest
-		}
-	}
-	for _, t := range held {
-		if !kept[t.Id] {
-			d.Apply.Leaving = append(d.Apply.Leaving, t.Id)
-		}
-	}
-	return d
-}
+// hinderedFor is how long a patch may make no progress before its obstacle is reported.
+const hinderedFor = 15 * time.Second
 
 // StandbyNotes is what the leader knows of a standby beyond the view.
 type StandbyNotes struct {
@@ -81,6 +25,18 @@ type StandbyNotes struct {
 	Trouble string
 	// Load describes its unfinished load, or is nil.
 	Load *api.Job
+	// Phase is that of the patch that it is at, if any. Moved is when that last got on, and Obstacle what has been in its way since.
+	Phase, Obstacle string
+	Moved           time.Time
+	StoreBytes      int64
+}
+
+// ShownPoint returns the last point that a standby has applied whole.
+func ShownPoint(job *pb.JobRecord) string {
+	if catalog.Patching(job) {
+		return job.Following.Before
+	}
+	return job.Point
 }
 
 // StandbyProgress describes a standby. While it loads tables, its bytes, shards and pace are those of the load.
@@ -93,6 +49,7 @@ func StandbyProgress(v *health.View, job *pb.JobRecord, notes StandbyNotes) *api
 		Following: &api.Following{
 			NewestPoint: notes.Newest, BehindSeconds: max(0, notes.Behind.Seconds()), CaughtUp: f.CaughtUp, Load: notes.Load.GetId(), Now: f.Now,
 			Promoted: f.Stage == pb.Following_CATCHING_UP || catalog.Promoted(job), Frozen: f.Frozen, TakesOver: catalog.TakesOver(job), TookOver: f.TookOver,
+			ReadBacks: f.ReadBack.GetPasses(), Flaws: f.ReadBack.GetFlaws(), Doubt: f.Doubt, PatchStoreBytes: notes.StoreBytes, Scope: f.Scope,
 		},
 	}
 	if notes.Newest != "" {
@@ -121,6 +78,10 @@ func StandbyProgress(v *health.View, job *pb.JobRecord, notes StandbyNotes) *api
 		return p
 	case f.Stage == pb.Following_DISCARDING:
 		p.Phase = "discard"
+	case notes.Phase != "":
+		if p.Phase = notes.Phase; v.Now.Sub(notes.Moved) > hinderedFor {
+			notes.Trouble = cmp.Or(notes.Obstacle, notes.Trouble)
+		}
 	case p.Following.Promoted && notes.Load == nil:
 		p.Phase = "promote"
 	case notes.Load == nil && (job.Point == "" || notes.Behind > 0):

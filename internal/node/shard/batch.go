@@ -14,6 +14,11 @@ type Batch struct {
 	Writes []keys.Write
 	// Version is that of the table when its name was looked up.
 	Version uint64
+	// Fence says that the shard refuses the table's lower versions from this batch on. So a patch that arrives late cannot undo
+	// the next patch or a client's write, which both have higher versions, and nobody has to visit the shard to prevent that.
+	Fence bool
+	// Patch says that the writes bring a hidden table to a recovery point, and are no client's.
+	Patch bool
 }
 
 // NewBatch returns the batch that does what writes would do in turn. It reorders and keeps the slice.
@@ -28,7 +33,7 @@ func NewBatch(writes []keys.Write, version uint64) Batch {
 			last = append(last, w)
 		}
 	}
-	return Batch{last, version}
+	return Batch{Writes: last, Version: version}
 }
 
 // AdmitBatch is Admit for all the keys of a batch.
@@ -37,6 +42,24 @@ func (s *State) AdmitBatch(b Batch) error {
 		return err
 	}
 	return s.Admit(b.Writes[len(b.Writes)-1].Key, b.Version)
+}
+
+// Outranks reports whether a batch has a higher version than its table's fence.
+func (s *State) Outranks(b Batch) bool { return b.Version > s.fences.at(b.table()) }
+
+// After returns the state that follows a batch which s admits. That is s itself, unless the batch raises a fence.
+func (s *State) After(b Batch) *State {
+	if !b.Fence || !s.Outranks(b) {
+		return s
+	}
+	next := *s
+	next.fences = s.fences.raiseOne(b.table(), b.Version)
+	return &next
+}
+
+func (b Batch) table() uint64 {
+	table, _ := keys.Decode(b.Writes[0].Key)
+	return table
 }
 
 // Size returns the bytes of the keys and values.
@@ -49,17 +72,22 @@ func (b Batch) Size() (size int) {
 
 // Command returns the log's form of b.
 func (b Batch) Command() *pb.ShardCommand {
-	if w := b.Writes[0]; len(b.Writes) == 1 {
+	if w := b.Writes[0]; len(b.Writes) == 1 && !b.Fence && !b.Patch {
 		return &pb.ShardCommand{Command: &pb.ShardCommand_Write{Write: b.message(w)}}
 	}
-	packed := &pb.ShardBatch{Version: b.Version, Data: make([]byte, 0, b.Size()), Lengths: make([]uint32, 2*len(b.Writes))}
+	return &pb.ShardCommand{Command: &pb.ShardCommand_Batch{Batch: b.Pack()}}
+}
+
+// Pack returns b as one message.
+func (b Batch) Pack() *pb.ShardBatch {
+	packed := &pb.ShardBatch{Version: b.Version, Fence: b.Fence, Patch: b.Patch, Data: make([]byte, 0, b.Size()), Lengths: make([]uint32, 2*len(b.Writes))}
 	for i, w := range b.Writes {
 		packed.Data, packed.Lengths[2*i] = append(packed.Data, w.Key...), uint32(len(w.Key))
 		if !w.Delete {
 			packed.Data, packed.Lengths[2*i+1] = append(packed.Data, w.Value...), uint32(len(w.Value))+1
 		}
 	}
-	return &pb.ShardCommand{Command: &pb.ShardCommand_Batch{Batch: packed}}
+	return packed
 }
 
 func (b Batch) message(w keys.Write) *pb.ShardWrite {
@@ -70,23 +98,35 @@ func (b Batch) message(w keys.Write) *pb.ShardWrite {
 func BatchOf(command *pb.ShardCommand) (Batch, bool) {
 	switch c := command.GetCommand().(type) {
 	case *pb.ShardCommand_Write:
-		return Batch{[]keys.Write{{Key: c.Write.Key, Value: c.Write.Value, Delete: c.Write.Delete}}, c.Write.Version}, true
+		return Batch{Writes: []keys.Write{{Key: c.Write.Key, Value: c.Write.Value, Delete: c.Write.Delete}}, Version: c.Write.Version}, true
 	case *pb.ShardCommand_Batch:
-		data, lengths := c.Batch.Data, c.Batch.Lengths
-		take := func(n uint32) (taken []byte) {
-			taken, data = data[:n:n], data[n:]
-			return taken
-		}
-		writes := make([]keys.Write, len(lengths)/2)
-		for i := range writes {
-			w := &writes[i]
-			if w.Key, w.Delete = take(lengths[2*i]), lengths[2*i+1] == 0; !w.Delete {
-				w.Value = take(lengths[2*i+1] - 1)
-			}
-		}
-		return Batch{writes, c.Batch.Version}, true
+		return unpackBatch(c.Batch), true
 	}
 	return Batch{}, false
+}
+
+// Unpack undoes [Batch.Pack]. The writes share the message's memory.
+func Unpack(packed *pb.ShardBatch) (Batch, error) {
+	if err := checkBatch(packed); err != nil {
+		return Batch{}, err
+	}
+	return unpackBatch(packed), nil
+}
+
+func unpackBatch(packed *pb.ShardBatch) Batch {
+	data, lengths := packed.Data, packed.Lengths
+	take := func(n uint32) (taken []byte) {
+		taken, data = data[:n:n], data[n:]
+		return taken
+	}
+	writes := make([]keys.Write, len(lengths)/2)
+	for i := range writes {
+		w := &writes[i]
+		if w.Key, w.Delete = take(lengths[2*i]), lengths[2*i+1] == 0; !w.Delete {
+			w.Value = take(lengths[2*i+1] - 1)
+		}
+	}
+	return Batch{writes, packed.Version, packed.Fence, packed.Patch}
 }
 
 var errMalformedBatch = errors.New("a batch's lengths do not fit its data")

@@ -48,6 +48,13 @@ func (f fences) raise(more []run) fences {
 	return higher(f, fences{}.raise(more[:half]).raise(more[half:]))
 }
 
+// raiseOne is raise for one table. It looks only at the runs beside that, since a shard may have thousands.
+func (f fences) raiseOne(table, version uint64) fences {
+	i := sort.Search(len(f), func(i int) bool { return f[i].end > table })
+	from, to := max(i-1, 0), min(i+2, len(f))
+	return slices.Concat(f[:from], higher(f[from:to], fences{{table, table + 1, version}}), f[to:])
+}
+
 func higher(a, b fences) fences {
 	var edges []uint64
 	for _, r := range slices.Concat(a, b) {

@@ -40,6 +40,7 @@ func (s *State) Replay(id uint64, commands iter.Seq[[]byte], use func(w *pb.Shar
 			if !ok || s.AdmitBatch(batch) != nil {
 				continue
 			}
+			s = s.After(batch)
 			for _, w := range batch.Writes {
 				i := slices.IndexFunc(parts, func(part *State) bool { return part.Span.Contains(w.Key) })
 				if err := use(batch.message(w), parts[i].Gen); err != nil {

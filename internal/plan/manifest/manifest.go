@@ -28,8 +28,8 @@ type Request struct {
 	// Mirrors are other locations of the same backup. They need Digest.
 	Mirrors   []string
 	Selection backup.Selection
-	// Only, unless it is nil, narrows the selection to the tables that it names. Its values are their [plan.Content.Digest].
-	Only map[string][]byte
+	// Only, unless it is nil, narrows the selection.
+	Only func(name string) bool
 	// First holds the globs of the tables to restore before the others, the most urgent first.
 	First []string
 	// GroupBy, if set, is the separator that ends the name of a table's group.
@@ -68,9 +68,6 @@ type Manifest struct {
 	// Sample is for a probe of the store. It alone is random.
 	Sample probe.Sampler
 
-	// Only is the request's.
-	Only map[string][]byte
-
 	spool  *spool
 	slices *backup.Slices
 	key    *backup.Key
@@ -102,14 +99,14 @@ func load(ctx context.Context, b *backup.Backup, r Request, first plan.Ranking) 
 		return nil, err
 	}
 	if r.Only != nil {
-		tables = slices.DeleteFunc(tables, func(t backup.Table) bool { return r.Only[t.Name] == nil })
+		tables = slices.DeleteFunc(tables, func(t backup.Table) bool { return !r.Only(t.Name) })
 	}
 	sizes, err := describe(tables, first, r.GroupBy)
 	if err != nil {
 		return nil, err
 	}
 
-	m := &Manifest{Missing: b.Missing, Digest: b.Digest, BackupTables: b.Summary.Tables, Excluded: excluded, Only: r.Only, key: r.Key}
+	m := &Manifest{Missing: b.Missing, Digest: b.Digest, BackupTables: b.Summary.Tables, Excluded: excluded, key: r.Key}
 	if b.Point != nil {
 		m.Point, m.Scope = b.Point.ID, b.Point.Scope()
 	}

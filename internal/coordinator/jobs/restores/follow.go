@@ -5,9 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
@@ -15,15 +13,12 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/longshore-db/longshore/api"
-	"github.com/longshore-db/longshore/backup"
-	"github.com/longshore-db/longshore/internal/base/keys"
 	"github.com/longshore-db/longshore/internal/base/parallel"
 	"github.com/longshore-db/longshore/internal/coordinator/catalog"
 	"github.com/longshore-db/longshore/internal/coordinator/health"
 	"github.com/longshore-db/longshore/internal/coordinator/jobs"
 	"github.com/longshore-db/longshore/internal/coordinator/restore"
 	"github.com/longshore-db/longshore/internal/pb"
-	"github.com/longshore-db/longshore/internal/plan"
 	"github.com/longshore-db/longshore/internal/plan/manifest"
 	"github.com/longshore-db/longshore/internal/storage/repository"
 )
@@ -46,13 +41,20 @@ type follower struct {
 	notes  restore.StandbyNotes // guarded by mu
 
 	job *pb.JobRecord // a copy, from the start of the step
-	// next is the point that the last load was for, until it is applied. Without it, a standby whose loads take longer than
-	// its source's interval would always lack the newest point, and never apply one.
-	next *readPoint
 	// whole is the point that this follower has found the standby to have. An operator may have dropped tables before it began.
 	whole string
 	// goal is the first point that it has found newest since a promotion.
 	goal goal
+
+	// failed says that the last round did, and unlisted that the next should not rely on any point but the newest.
+	failed, unlisted bool
+	// parents has those of the points that it has read, if they list their changes.
+	parents map[string]string
+	// suspects are the tables whose changes have not led to a point's totals.
+	suspects map[uint64]bool
+	// shunned has when nodes last failed to stage a file. It is guarded by mu.
+	shunned       map[string]time.Time
+	readBackAfter time.Time
 }
 
 // A goal is what one promotion has to reach. Only a take-over stops the source's points, so none must wait for the very newest before that.
@@ -63,19 +65,15 @@ type goal struct {
 	unclaimed bool
 }
 
-// A readPoint is a recovery point whose manifest has been read.
-type readPoint struct {
-	located
-	*manifest.Contents
-}
-
 // startFollowers gives a follower to each standby that runs and has none.
 func (rn *Runner) startFollowers(v *health.View) {
 	rn.mu.Lock()
 	defer rn.mu.Unlock()
 	for _, job := range v.RunningStandbys() {
 		if rn.followers[job.Number] == nil && rn.Context().Err() == nil {
-			f := &follower{Runner: rn, record: job}
+			f := &follower{
+				Runner: rn, record: job, parents: map[string]string{}, suspects: map[uint64]bool{}, shunned: map[string]time.Time{}, readBackAfter: time.Now().Add(readBackEvery),
+			}
 			rn.followers[job.Number] = f
 			rn.Go(f.run)
 		}
@@ -84,7 +82,7 @@ func (rn *Runner) startFollowers(v *health.View) {
 
 func (f *follower) run() {
 	for failures := 0; f.refresh(); {
-		ctx, end := f.untilOverruled()
+		ctx, end := f.untilOverruled(true)
 		rest, err := f.step(ctx)
 		trouble := ""
 		if err != nil && ctx.Err() == nil {
@@ -102,7 +100,7 @@ func (f *follower) run() {
 // refresh copies the record and reports whether the job runs, or else ends the follower.
 func (f *follower) refresh() (runs bool) {
 	f.Read(func(*health.View) {
-		if f.job.GetEndedRevision() != f.record.EndedRevision { // it has been cancelled and resumed
+		if f.job.GetEndedRevision() != f.record.EndedRevision || f.record.Following.Doubt != "" { // the first shows that it has been cancelled and resumed
 			f.whole = ""
 		}
 		f.job = proto.CloneOf(f.record)
@@ -115,8 +113,9 @@ func (f *follower) refresh() (runs bool) {
 	return runs
 }
 
-// untilOverruled returns a context that ends once an operator has paused, resumed, promoted or cancelled the job.
-func (f *follower) untilOverruled() (_ context.Context, end func()) {
+// untilOverruled returns a context that ends once the step that the job needs has changed, as by an operator's command.
+// Unless it is brief, the step goes on through a promotion that has to catch up, since it does just that.
+func (f *follower) untilOverruled(brief bool) (_ context.Context, end func()) {
 	ctx, cancel := context.WithCancel(f.Context())
 	var watching sync.WaitGroup
 	was := f.job
@@ -124,7 +123,8 @@ func (f *follower) untilOverruled() (_ context.Context, end func()) {
 		defer cancel()
 		_ = f.Await(ctx, func(*health.View) bool {
 			now := f.record
-			return now.State != was.State || now.Held != was.Held || now.Following.Stage != was.Following.Stage || now.Following.Promotions != was.Following.Promotions
+			return now.State != was.State || now.Held != was.Held || now.RateLimit != was.RateLimit || now.Following.Doubt != was.Following.Doubt && now.Following.Doubt != "" ||
+				now.Following.Stage != was.Following.Stage && now.Following.Stage != pb.Following_CATCHING_UP || brief && now.Following.Promotions != was.Following.Promotions
 		})
 	})
 	return ctx, func() {
@@ -139,6 +139,33 @@ func (f *follower) note(change func(*restore.StandbyNotes)) {
 	change(&f.notes)
 }
 
+// enter notes which phase of a patch the follower is in, or none.
+func (f *follower) enter(phase string) {
+	f.note(func(n *restore.StandbyNotes) { n.Phase, n.Moved, n.Obstacle = phase, time.Now(), "" })
+}
+
+// moved notes progress, and a change of phase unless that is empty.
+func (f *follower) moved(phase string, storeBytes int64) {
+	f.note(func(n *restore.StandbyNotes) {
+		n.Phase, n.Moved, n.Obstacle, n.Trouble, n.StoreBytes = cmp.Or(phase, n.Phase), time.Now(), "", "", n.StoreBytes+storeBytes
+	})
+}
+
+// hindered notes what is to blame if there is no more progress.
+func (f *follower) hindered(obstacle string) {
+	f.note(func(n *restore.StandbyNotes) { n.Obstacle = obstacle })
+}
+
+// lasting runs a step that a promotion need not interrupt.
+func (f *follower) lasting(step func(context.Context) error) error {
+	ctx, end := f.untilOverruled(false)
+	defer end()
+	if err := step(ctx); ctx.Err() == nil {
+		return err
+	}
+	return nil
+}
+
 func (f *follower) advance(step *pb.StepStandby) error { return f.Propose(stepOf(f.job, step)) }
 
 // step does what comes next, and returns how long to rest afterwards.
@@ -151,6 +178,8 @@ func (f *follower) step(ctx context.Context) (rest time.Duration, _ error) {
 			return 0, err
 		}
 		return 0, f.advance(&pb.StepStandby{Step: &pb.StepStandby_NextPiece{NextPiece: true}})
+	case catalog.Patching(f.job):
+		return 0, f.lasting(f.writePatch)
 	case f.job.Held:
 		return time.Hour, nil
 	}
@@ -171,7 +200,7 @@ func (f *follower) promote(ctx context.Context, newest located) error {
 	case claims && newest.home.Tenure(state.Source) != "" && state.Source != f.clusterID():
 		return fmt.Errorf("the source has taken the repository back since the promotion; "+advice, f.job.Id, "")
 	case claims && newest.point != f.whole:
-		return f.fetch(ctx, newest)
+		return f.fetch(newest)
 	}
 	return f.advance(&pb.StepStandby{Step: &pb.StepStandby_Open{Open: state.Promotions}})
 }
@@ -194,12 +223,8 @@ func (f *follower) takeOver(ctx context.Context, url string) error {
 // follow moves the standby one step towards the repository's newest point.
 func (f *follower) follow(ctx context.Context) (rest time.Duration, _ error) {
 	load := jobs.Get(f, func(v *health.View) *pb.JobRecord { return proto.CloneOf(v.UnfinishedLoad(f.record)) })
-	if load == nil && f.next != nil { // this needs no store
-		next := f.next
-		f.next = nil
-		if lacking, err := f.apply(next); lacking == nil {
-			return 0, err
-		}
+	if load == nil && f.readBackDue() {
+		return 0, f.readBack(ctx)
 	}
 	newest, err := f.look(ctx)
 	promoted := f.job.Following.Stage == pb.Following_CATCHING_UP
@@ -223,7 +248,7 @@ func (f *follower) follow(ctx context.Context) (rest time.Duration, _ error) {
 	case newest.point == f.whole:
 		return lookEvery, nil
 	}
-	return 0, f.fetch(ctx, newest)
+	return 0, f.fetch(newest)
 }
 
 // look returns the repository's newest point, or why the standby may not apply that.
@@ -232,12 +257,10 @@ func (f *follower) look(ctx context.Context) (located, error) {
 	defer cancel()
 	began := time.Now()
 	found := f.identify(ctx, f.job.Request, repository.Choice{})
-	// No copy is ahead of its original, and until a promotion any later point is better than none. So a silent location need not count.
-	if slices.ContainsFunc(found, func(at manifest.Identity) bool {
-		return at.Err == nil && (!at.IsCopy() || f.job.Following.Stage == pb.Following_FOLLOWING)
-	}) {
-		found = slices.DeleteFunc(found, func(at manifest.Identity) bool { return at.Silent() && !at.ShowedHistory() })
+	if err := f.noteCopies(found); err != nil {
+		return located{}, err
 	}
+	found = f.withoutSilent(found)
 	newest, err := f.locateAmong(ctx, f.job.Request, repository.Choice{}, found, true)
 	if errors.Is(err, context.DeadlineExceeded) {
 		err = fmt.Errorf("the store has not answered within %v", lookTimeout)
@@ -257,7 +280,12 @@ func (f *follower) look(ctx context.Context) (located, error) {
 		return newest, fmt.Errorf("a take-over has gone on without the standby's point; "+advice, f.job.Id)
 	case newest.point < f.job.Point:
 		return newest, fmt.Errorf("the repository's newest point, %s, is older than the standby's; "+advice, newest.point, f.job.Id)
-	case tenure != "" && tenure != cmp.Or(f.job.Following.Owner, tenure) && f.job.Following.Stage == pb.Following_FOLLOWING:
+	case tenure != "" && tenure != cmp.Or(f.job.Following.Owner, tenure):
+		if tenure != f.job.Following.Disputed {
+			if err := f.advance(&pb.StepStandby{Step: &pb.StepStandby_Disputed{Disputed: tenure}}); err != nil {
+				return newest, err
+			}
+		}
 		return newest, fmt.Errorf("the source, or a copy of its disks, has taken the repository over; if it has the right data, as after a power cut, "+
 			"run `longshore job resume %s`; otherwise "+advice, f.job.Id, f.job.Id)
 	case tenure != "" && tenure != f.job.Following.Owner:
@@ -268,109 +296,32 @@ func (f *follower) look(ctx context.Context) (located, error) {
 	return newest, checkFollowable(newest)
 }
 
-// fetch reads a point, and applies it or starts a load of the tables that the standby lacks.
-func (f *follower) fetch(ctx context.Context, at located) error {
-	contents, err := f.readPoint(ctx, f.job.Request, at)
-	if err != nil {
-		return fmt.Errorf("cannot read point %s: %w", at.point, err)
+// noteCopies records which locations are copies, for when they fall silent.
+func (f *follower) noteCopies(found []manifest.Identity) error {
+	known, copies := f.job.Following.Copies.GetUrls(), &pb.Urls{}
+	for _, at := range found {
+		if at.IsCopy() || !at.ShowedHistory() && slices.Contains(known, at.URL) {
+			copies.Urls = append(copies.Urls, at.URL)
+		}
 	}
-	if _, err := f.adoptRevocationsAt(ctx, f.job.Request, at, f.job.Request.AllowMissingRevocations); err != nil {
-		return err
+	if slices.Equal(known, copies.Urls) {
+		return nil
 	}
-	point := &readPoint{at, contents}
-	if at.only, err = f.apply(point); at.only == nil {
-		return err
-	}
-	if err := f.startLoad(ctx, at); err != nil {
-		return fmt.Errorf("cannot load point %s: %w", at.point, err)
-	}
-	f.next = point
-	return nil
+	return f.advance(&pb.StepStandby{Step: &pb.StepStandby_Copies{Copies: copies}})
 }
 
-// apply makes a point the standby's, or returns the tables that it lacks for that.
-func (f *follower) apply(p *readPoint) (lacking map[string][]byte, _ error) {
-	r := f.job.Request
-	layout := f.Layout()
-	if err := checkCovers(layout, f.job, p); err != nil {
-		return nil, err
+// withoutSilent leaves out the silent locations that need not count. Until a promotion, any later point is better than none.
+// Then only a copy may be passed over, as it is never ahead of its original. A location that another program fills looks like an original.
+func (f *follower) withoutSilent(found []manifest.Identity) []manifest.Identity {
+	following := f.job.Following.Stage == pb.Following_FOLLOWING
+	if !slices.ContainsFunc(found, func(at manifest.Identity) bool { return at.Err == nil && (following || !at.IsCopy()) }) {
+		return found
 	}
-	d := restore.Compare(layout, f.job.Number, math.MaxInt64, r.Prefix, p.Tables)
-	if len(d.Lacking) > 0 {
-		return d.Lacking, nil
-	}
-	for _, name := range d.Apply.Renamed {
-		if err := backup.CheckTableName(name); err != nil {
-			return nil, fmt.Errorf("with --prefix: %w", err)
-		}
-	}
-	if p.point != f.job.Point || len(d.Apply.Leaving)+len(d.Apply.Renamed) > 0 || f.hasLoaded() {
-		d.Apply.Point, d.Apply.Digest, d.Apply.Selection = p.point, p.digest, describeSelection(r, int64(len(p.Tables)), p.BackupTables, p.Excluded)
-		if d.Apply.Frozen = p.root.Point.Frozen; p.root.Missing.Count > 0 {
-			d.Apply.Lacks = &api.MissingTables{Count: p.root.Missing.Count, Names: p.root.Missing.Names}
-		}
-		if err := f.advance(&pb.StepStandby{Step: &pb.StepStandby_Apply{Apply: d.Apply}}); err != nil {
-			return nil, err
-		}
-		f.Log.Info("a standby has applied a point", "job", f.job.Id, "point", p.point, "discarded_tables", len(d.Apply.Leaving))
-	}
-	f.whole = p.point
-	return nil, nil
+	return slices.DeleteFunc(found, func(at manifest.Identity) bool {
+		return at.Silent() && !at.ShowedHistory() && (following || slices.Contains(f.job.Following.Copies.GetUrls(), at.URL))
+	})
 }
 
-// checkCovers refuses a point that may have left out a table which the standby has. Only a backup that would have taken a table shows that it was dropped.
-func checkCovers(layout *catalog.Catalog, standby *pb.JobRecord, p *readPoint) error {
-	point, missing := p.root.Point, p.root.Missing
-	selected, err := backup.Selection{Include: point.Include, Exclude: point.Exclude}.Matcher()
-	if err != nil || point.Scope() == "" && missing.Count == 0 {
-		return err
-	}
-	for t := range layout.TablesIn(keys.TablesSpan(0, math.MaxInt64)) {
-		if t.Standby != standby.Number {
-			continue
-		}
-		name := strings.TrimPrefix(t.Name, standby.Request.Prefix)
-		_, present := slices.BinarySearchFunc(p.Tables, name, func(t plan.Content, name string) int { return strings.Compare(t.Name, name) })
-		if !present && (!selected(name) || slices.Contains(missing.Names, name) || missing.Count > int64(len(missing.Names))) {
-			return fmt.Errorf("the backup of point %s may have left out the table %q, which the standby has, so it waits for a point with all its tables", point.ID, name)
-		}
-	}
-	return nil
-}
-
-// hasLoaded reports whether the standby has tables that belong to no point.
-func (f *follower) hasLoaded() bool {
-	first := f.job.Following.LastTable + 1
-	for t := range f.Layout().TablesIn(keys.TablesSpan(first, math.MaxInt64-first)) {
-		if t.Standby == f.job.Number {
-			return true
-		}
-	}
-	return false
-}
-
-// startLoad opens a restore of some of a point's tables for the standby.
-func (f *follower) startLoad(ctx context.Context, at located) error {
-	r := proto.CloneOf(f.job.Request)
-	r.Id, r.Token, r.Since, r.Follow, r.Point = "", jobs.TokenOrNew(0), 0, false, at.point
-	s := &submission{Runner: f.Runner, r: r, submitted: time.Now(), found: at, standby: f.job.Number}
-	defer s.end()
-	if err := s.admit(ctx); err != nil {
-		return err
-	}
-	err := s.hold(ctx)
-	if err == nil {
-		err = f.planInTurn(func() error {
-			_, err := s.open(s.plan())
-			return err
-		})
-	}
-	if err != nil { // a proposal whose outcome is unknown has ended the leadership, and then this does nothing
-		f.releaseHolds(r, at.urls, 0)
-	}
-	return err
-}
-
-func (f *follower) clusterID() string {
-	return fmt.Sprintf("%016x", jobs.Get(f, (*health.View).Cluster))
+func (rn *Runner) clusterID() string {
+	return fmt.Sprintf("%016x", jobs.Get(rn, (*health.View).Cluster))
 }

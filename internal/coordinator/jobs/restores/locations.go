@@ -43,9 +43,9 @@ func normalizeLocations(r *api.RestoreRequest) (err error) {
 type located struct {
 	urls   []string
 	digest []byte
-	point  string            // its id, if it is a recovery point
-	root   *backup.Backup    // as in manifest.Identity
-	only   map[string][]byte // as in manifest.Request
+	point  string                 // its id, if it is a recovery point
+	root   *backup.Backup         // as in manifest.Identity
+	only   func(name string) bool // as in manifest.Request
 	// followed says that a standby has begun with an earlier point, so its patterns need no longer all match.
 	followed bool
 	// home is the first of urls that is no copy, or else the first of all.

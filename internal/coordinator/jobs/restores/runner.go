@@ -10,7 +10,13 @@
 //	files.go   give each node its shards' file entries
 //	defer.go   set aside the tables whose files the store does not serve
 //
-// A standby (standby.go) is a job that starts one such restore after another (follow.go).
+// A standby (standby.go) is a job that moves hidden tables from one recovery point to the next:
+//
+//	follow.go           look for a new point, and carry out a promotion
+//	follow_point.go     match the point's tables, and start such a restore of those that are lacking
+//	follow_stage.go     find the others' changes, and check that they add up
+//	follow_files.go     have nodes stage those in files, and then write them to the shards
+//	follow_readback.go  check the replicas, a few at a time
 package restores
 
 import (

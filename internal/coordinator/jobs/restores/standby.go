@@ -75,10 +75,15 @@ func (rn *Runner) ControlStandby(ctx context.Context, job *pb.JobRecord, r *api.
 	}
 	control := &api.ControlJobRequest{Action: r.Action, RateLimit: r.RateLimit, Prefer: r.Prefer, Now: r.Now, Rehearsal: r.Rehearsal, Discard: r.Discard}
 	err := rn.ChangeOnce(r, func() ([]*pb.Command, error) {
-		if promote && !r.Rehearsal && !jobs.Get(rn, func(*health.View) bool { return catalog.Promoted(job) }) {
-			if err := rn.owner.NoteOriginal(); err != nil {
-				return nil, err
-			}
+		var err error
+		switch _, was := rn.Snapshot(job); {
+		case promote && !r.Now && was.State == pb.JobRecord_SUCCEEDED && !was.Following.Now && was.Following.Rehearsal == r.Rehearsal: // the catalog refuses other flags
+			err = rn.checkStillNewest(ctx, was)
+		case promote && !r.Rehearsal && !catalog.Promoted(was):
+			err = rn.owner.NoteOriginal()
+		}
+		if err != nil {
+			return nil, err
 		}
 		return []*pb.Command{stepOf(job, &pb.StepStandby{Step: &pb.StepStandby_Control{Control: control}})}, nil
 	})
@@ -86,6 +91,21 @@ func (rn *Runner) ControlStandby(ctx context.Context, job *pb.JobRecord, r *api.
 		return err
 	}
 	return rn.Await(ctx, func(v *health.View) bool { return !v.Removing(job) && job.Following.Stage != pb.Following_DISCARDING })
+}
+
+// checkStillNewest refuses to repeat a promotion that has ended, unless that opened the last point which another cluster has added.
+func (rn *Runner) checkStillNewest(ctx context.Context, job *pb.JobRecord) error {
+	ctx, cancel := context.WithTimeout(ctx, lookTimeout)
+	defer cancel()
+	done := fmt.Sprintf("job %s was promoted earlier, at point %s, and nothing was done now", job.Id, job.Point)
+	newest, err := rn.locateAmong(ctx, job.Request, repository.Choice{}, rn.identify(ctx, job.Request, repository.Choice{}), true)
+	if err != nil {
+		return fmt.Errorf("%s; whether that is still the newest cannot be told: %w", done, err)
+	}
+	if newest.point != job.Point && newest.point != "" && newest.root.Point.Cluster != rn.clusterID() {
+		return fmt.Errorf("%s; the repository has the later point %s, which this cluster lacks, so follow it anew", done, newest.point)
+	}
+	return nil
 }
 
 func stepOf(job *pb.JobRecord, step *pb.StepStandby) *pb.Command {
@@ -103,10 +123,14 @@ func (rn *Runner) describeStandby(v *health.View, job *pb.JobRecord) *api.Job {
 	if load := v.UnfinishedLoad(job); load != nil {
 		notes.Load = rn.Describe(v, load)
 	}
-	if notes.Newest != "" && job.Point != "" {
-		notes.Behind = repository.TimeOf(notes.Newest).Sub(repository.TimeOf(job.Point))
+	point := restore.ShownPoint(job)
+	if notes.Newest != "" && point != "" {
+		notes.Behind = repository.TimeOf(notes.Newest).Sub(repository.TimeOf(point))
 	}
 	status := restore.StandbyProgress(v, job, notes)
 	status.Locations = describeLocations(job)
-	return jobs.Complete(status, job)
+	if jobs.Complete(status, job); point != job.Point {
+		status.Point, status.AsOfUnixMs, status.Following.Frozen = point, repository.TimeOf(point).UnixMilli(), false
+	}
+	return status
 }

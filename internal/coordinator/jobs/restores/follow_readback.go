@@ -1,0 +1,85 @@
+package restores
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/longshore-db/longshore/internal/coordinator/catalog"
+	"github.com/longshore-db/longshore/internal/coordinator/health"
+	"github.com/longshore-db/longshore/internal/coordinator/jobs"
+	"github.com/longshore-db/longshore/internal/coordinator/restore"
+	"github.com/longshore-db/longshore/internal/pb"
+)
+
+const (
+	// A step of the rolling read-back gives each node about one replica to read, and then rests for readBackRest times as long as
+	// that took, and at least readBackEvery. So it takes 2% of the disks' time at most. No point is applied during a step.
+	readBackRest    = 50
+	readBackEvery   = time.Minute
+	readBackTimeout = 2 * time.Minute
+)
+
+// readBackDue reports whether the rolling read-back is to take a step. It leaves a promotion alone.
+func (f *follower) readBackDue() bool {
+	state, now := f.job.Following, time.Now()
+	return state.Stage == pb.Following_FOLLOWING && f.job.Point != "" && state.Doubt == "" && now.UnixMilli() >= state.ReadBack.GetDueMs() && now.After(f.readBackAfter)
+}
+
+// readBack takes one step of the rolling read-back. A step that fails only waits for its next turn, since `status` names what is wrong with the shard.
+func (f *follower) readBack(ctx context.Context) error {
+	began, layout := time.Now(), f.Layout()
+	readings := restore.NextReadings(layout, f.job, max(4, jobs.Get(f, func(v *health.View) int { return len(v.Usable()) })/catalog.Copies))
+	limited, cancel := context.WithTimeout(ctx, readBackTimeout)
+	defer cancel()
+	group, limited := errgroup.WithContext(limited)
+	for _, reading := range readings {
+		group.Go(func() error { return f.read(limited, reading) })
+	}
+	err := group.Wait()
+	f.readBackAfter = time.Now().Add(max(readBackEvery, readBackRest*time.Since(began)))
+	if err != nil {
+		f.Log.Info("a standby's read-back will be tried again", "job", f.job.Id, "error", err)
+		return nil
+	}
+	note := restore.Judge(f.job.Following.ReadBack, readings)
+	note.Points, note.State.DueMs = f.job.Following.Points, f.readBackAfter.UnixMilli()
+	for id := range note.Wrong {
+		f.Log.Error("a standby's table differs from its point", "job", f.job.Id, "table", layout.Table(id).Name, "point", f.job.Point)
+	}
+	return f.advance(&pb.StepStandby{Step: &pb.StepStandby_ReadBack{ReadBack: note}})
+}
+
+func (f *follower) read(ctx context.Context, r *restore.Reading) error {
+	var leader *pb.Replica
+	var away string
+	f.Read(func(v *health.View) {
+		for _, member := range r.Shard.Members() {
+			if v.Away(member.Node) > 0 {
+				away = member.Node
+			}
+		}
+		if leader, _ = v.Leader(r.Shard); leader == nil {
+			leader = r.Shard.Member(r.Shard.Leader)
+		}
+	})
+	if away != "" {
+		return fmt.Errorf("%s is away", away)
+	}
+	ctx, conn, end := f.Reach(ctx, leader.Node)
+	defer end()
+	response, err := pb.NewReplicasClient(conn).Checksum(ctx, &pb.ChecksumRequest{Shard: r.Shard.Id, Start: r.Span.Start, End: r.Span.End})
+	r.Replicas = response.GetReplicas()
+	for _, sums := range r.Replicas {
+		if sums.Error != "" {
+			err = errors.New(sums.Error)
+		}
+	}
+	if err == nil && len(r.Replicas) < catalog.Copies {
+		err = fmt.Errorf("shard %d has only %d replicas with its data", r.Shard.Id, len(r.Replicas))
+	}
+	return err
+}

@@ -1,0 +1,170 @@
+package patch
+
+import (
+	"bufio"
+	"bytes"
+	"cmp"
+	"context"
+	"slices"
+	"sort"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/status"
+
+	"github.com/longshore-db/longshore/api"
+	"github.com/longshore-db/longshore/internal/base/keys"
+	"github.com/longshore-db/longshore/internal/base/parallel"
+	"github.com/longshore-db/longshore/internal/node/shard"
+	"github.com/longshore-db/longshore/internal/pb"
+)
+
+// A file is applied in windows, one after another, of at most so many bytes or batches. A larger batch has one to itself.
+// A node applies one file at a time, so that is also about what each has in its logs' queues.
+const (
+	windowBytes   = 4 << 20
+	windowBatches = 4096
+)
+
+var retryBackoff = parallel.Backoff{First: 10 * time.Millisecond, Most: time.Second}
+
+type applyStream = grpc.BidiStreamingServer[pb.ApplyRequest, pb.ApplyResponse]
+
+// A pending batch has yet to be written and read back.
+type pending struct {
+	shard.Batch
+	// leader is the address that its last refusal named, if any.
+	leader string
+}
+
+func (p pending) span() keys.Span { return keys.Around(p.Writes[0].Key, p.Writes[len(p.Writes)-1].Key) }
+
+// Apply implements pb.PatchesServer.
+func (s *Server) Apply(stream applyStream) error {
+	first, err := stream.Recv()
+	if err != nil {
+		return err
+	}
+	return s.read(first.Patch, first.File, func(file *bufio.Reader) error {
+		var window []pending
+		size := 0
+		for batch, err := range batches(file) {
+			if err == nil && len(window) > 0 && (size+batch.Size() > windowBytes || len(window) == windowBatches) {
+				err, window, size = s.applyWindow(stream, window), nil, 0
+			}
+			if err != nil {
+				return err
+			}
+			batch.Version, batch.Patch = first.Patch, true
+			window, size = append(window, pending{Batch: batch}), size+batch.Size()
+		}
+		return s.applyWindow(stream, window)
+	})
+}
+
+// applyWindow returns once all of some batches have been read back, or their tables have gone.
+func (s *Server) applyWindow(stream applyStream, left []pending) error {
+	ctx, trouble := stream.Context(), ""
+	for tries := 0; len(left) > 0; tries++ {
+		if tries > 0 && !parallel.Sleep(ctx, retryBackoff.After(tries-1)) {
+			return ctx.Err()
+		}
+		slices.SortFunc(left, func(a, b pending) int { return bytes.Compare(a.Writes[0].Key, b.Writes[0].Key) })
+		question := &pb.ApplyResponse{Trouble: trouble}
+		for _, p := range left {
+			span := p.span()
+			question.Spans = append(question.Spans, &pb.KeySpan{Start: span.Start, End: span.End})
+		}
+		if err := stream.Send(question); err != nil {
+			return err
+		}
+		answer, err := stream.Recv()
+		if err != nil {
+			return err
+		}
+		var byAddress map[string][]pending
+		byAddress, left = address(left, answer, tries)
+		trouble = "some of its keys have no shard"
+		var mu sync.Mutex
+		var calls sync.WaitGroup
+		for to, sent := range byAddress {
+			calls.Go(func() {
+				failed, why := s.write(ctx, to, sent)
+				mu.Lock()
+				defer mu.Unlock()
+				left, trouble = append(left, failed...), cmp.Or(why, trouble)
+			})
+		}
+		calls.Wait()
+	}
+	return nil
+}
+
+// address divides batches at the edges of their shards, and chooses a node for each part. It leaves out the tables that have gone.
+func address(batches []pending, answer *pb.ApplyRequest, tries int) (byAddress map[string][]pending, unrouted []pending) {
+	byAddress = map[string][]pending{}
+	routes := answer.Routes
+	for _, rest := range batches {
+		for len(rest.Writes) > 0 {
+			key := rest.Writes[0].Key
+			i := sort.Search(len(routes), func(i int) bool { return bytes.Compare(routes[i].End, key) > 0 })
+			if i == len(routes) || bytes.Compare(routes[i].Start, key) > 0 {
+				unrouted = append(unrouted, rest)
+				break
+			}
+			route, part := routes[i], rest
+			n := sort.Search(len(rest.Writes), func(j int) bool { return bytes.Compare(rest.Writes[j].Key, route.End) >= 0 })
+			if part.Writes, rest.Writes = rest.Writes[:n], rest.Writes[n:]; len(route.Members) == 0 {
+				continue
+			}
+			to := part.leader
+			if !slices.ContainsFunc(route.Members, func(m uint32) bool { return answer.Addresses[m] == to }) {
+				to = answer.Addresses[route.Members[tries%len(route.Members)]]
+			}
+			byAddress[to] = append(byAddress[to], part)
+		}
+	}
+	return byAddress, unrouted
+}
+
+// write sends batches to one node, and returns those that have failed and why one has.
+func (s *Server) write(ctx context.Context, address string, sent []pending) (failed []pending, why string) {
+	ctx, cancel := s.config.Pool.Watch(ctx, address)
+	defer cancel()
+	request := new(pb.PatchWrites)
+	for _, p := range sent {
+		request.Batches = append(request.Batches, p.Pack())
+	}
+	response, err := pb.NewPatchesClient(s.config.Pool.Conn(address)).Write(ctx, request)
+	for i, p := range sent {
+		if refusal := response.GetFailed()[uint32(i)]; refusal != nil {
+			failed, why = append(failed, pending{p.Batch, refusal.Leader}), refusal.Reason
+		} else if err != nil {
+			failed, why = append(failed, pending{Batch: p.Batch}), address+": "+status.Convert(err).Message()
+		}
+	}
+	return failed, why
+}
+
+// Write implements pb.PatchesServer.
+func (s *Server) Write(ctx context.Context, r *pb.PatchWrites) (*pb.PatchWritten, error) {
+	response := &pb.PatchWritten{Failed: map[uint32]*pb.PatchRefusal{}}
+	var mu sync.Mutex
+	var commits sync.WaitGroup
+	for i, packed := range r.Batches {
+		commits.Go(func() {
+			batch, err := shard.Unpack(packed)
+			if err == nil {
+				err = s.config.Commit(ctx, batch)
+			}
+			if err != nil {
+				mu.Lock()
+				defer mu.Unlock()
+				response.Failed[uint32(i)] = &pb.PatchRefusal{Reason: pb.Sendable(status.Convert(err).Message()), Leader: api.FailureOf(err).GetLeader()}
+			}
+		})
+	}
+	commits.Wait()
+	return response, nil
+}
