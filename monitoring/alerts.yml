@@ -67,6 +67,20 @@ groups:
         annotations:
           summary: "The standby {{ $labels.id }} is over five minutes behind its repository. Run `longshore job show {{ $labels.id }}`."
 
+      - alert: LongshoreStandbyHasNoPoint
+        expr: max(longshore_cluster_problems{kind="standby_in_doubt"}) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: A standby could not be promoted without its store. Run `longshore status`.
+
+      # The count moves to another instance with the leadership, and never falls.
+      - alert: LongshoreStandbyWasWrong
+        expr: max by (id) (longshore_standby_wrong_tables) > min by (id) (min_over_time(longshore_standby_wrong_tables[1d]))
+        labels: {severity: warning}
+        annotations:
+          summary: "The standby {{ $labels.id }} has had wrong data, which it mends. Check its disks, and the leading coordinator's log."
+
       - alert: LongshoreCertificateExpires
         expr: longshore_certificate_expiry_timestamp_seconds - time() < 30 * 86400
         labels: {severity: warning}

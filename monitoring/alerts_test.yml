@@ -56,6 +56,8 @@ tests:
       - {series: 'longshore_job_newest_point_timestamp_seconds{instance="c1",id="b"}', values: 0+0x130}
       - {series: 'longshore_job_point_interval_seconds{instance="c1",id="b"}', values: 60+0x130}
       - {series: 'longshore_standby_behind_seconds{instance="c1",id="s"}', values: 600+0x130}
+      - {series: 'longshore_standby_wrong_tables{instance="c1",id="s"}', values: 0+0x60 1+0x69}
+      - {series: 'longshore_cluster_problems{instance="c1",kind="standby_in_doubt",needs_operator="false"}', values: 0+0x60 1+0x69}
       - {series: 'longshore_certificate_expiry_timestamp_seconds{instance="c1"}', values: 86400+0x130}
     promql_expr_test:
       - expr: count by (alertname, kind) (ALERTS{alertstate="firing"})
@@ -68,4 +70,6 @@ tests:
           - {labels: '{alertname="LongshoreBackupIsOld"}', value: 1}
           - {labels: '{alertname="LongshoreRecoveryPointIsLate"}', value: 1}
           - {labels: '{alertname="LongshoreStandbyIsBehind"}', value: 1}
+          - {labels: '{alertname="LongshoreStandbyHasNoPoint"}', value: 1}
+          - {labels: '{alertname="LongshoreStandbyWasWrong"}', value: 1}
           - {labels: '{alertname="LongshoreCertificateExpires"}', value: 1}

@@ -33,6 +33,7 @@ var (
 	standbyPointMetric   = metric("standby_point_timestamp_seconds", "The moment whose data a standby holds.", "id")
 	standbyBehindMetric  = metric("standby_behind_seconds", "How much later the repository's newest point is than the standby's.", "id")
 	standbyLookedMetric  = metric("standby_looked_timestamp_seconds", "When a standby last saw its repository's newest point.", "id")
+	standbyFlawsMetric   = metric("standby_wrong_tables", "Tables that a standby's rolling read-back has found wrong so far.", "id")
 	jobEveryMetric       = metric("job_point_interval_seconds", "How often a standing backup is to add a point.", "id")
 	jobPausedMetric      = metric("job_paused", "1 while a job is paused, unless it only waits its turn.", "id")
 )
@@ -72,6 +73,7 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 			gauge(jobPausedMetric, flag[job.State == api.JobPaused && !l.view.OnlyQueued(record)], job.Id)
 			if following := job.Following; following != nil && job.Points > 0 {
 				gauge(standbyPointMetric, job.AsOfUnixMs/1000, job.Id)
+				gauge(standbyFlawsMetric, following.Flaws, job.Id)
 				if following.NewestPoint != "" { // a leader that has yet to see the repository cannot tell
 					gauge(standbyBehindMetric, int64(following.BehindSeconds), job.Id)
 					gauge(standbyLookedMetric, following.LookedUnixMs/1000, job.Id)

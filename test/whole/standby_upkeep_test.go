@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/longshore-db/longshore/internal/lab/emulator"
 	"github.com/longshore-db/longshore/internal/lab/gen"
 	"github.com/longshore-db/longshore/internal/lab/rig"
 	"github.com/longshore-db/longshore/test/whole"
@@ -103,4 +104,33 @@ func TestStatusSaysThatAStandbyHasFallenBehind(t *testing.T) {
 			w.Errorf("a standby that has caught up counts as behind")
 		}
 	})
+}
+
+func TestAStandbyThatIsHeldUpSaysWhy(t *testing.T) {
+	for name, hurt := range map[string]func(*whole.Cluster){
+		"manifest": func(c *whole.Cluster) {
+			c.Store.SetFaults(emulator.Faults{Match: "pages/", Stalls: 1, StallFor: time.Hour})
+		},
+		"data": func(c *whole.Cluster) {
+			c.Store.SetFaults(emulator.Faults{Match: "data/", Stalls: 1, StallFor: time.Hour})
+		},
+		"nodes": func(c *whole.Cluster) { c.Nodes()[1:].Each((*whole.Machine).Pause) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			whole.Run(t, func(w *whole.World) {
+				s, c := follow(w)
+				c.Run("job", "pause", "standby")
+				s.put("a", "key", "changed")
+				s.addPoint()
+				hurt(c)
+				c.Run("job", "resume", "standby")
+				time.Sleep(30 * time.Second)
+				_, status, _ := c.Start("status").Wait()
+				w.Logf("%s\n%s", status, c.Run("job", "show", "standby"))
+				if _, problems, _ := strings.Cut(status, "PROBLEM"); !strings.Contains(problems, "standby (") {
+					w.Errorf("status names no problem of the standby: %s", status)
+				}
+			})
+		})
+	}
 }

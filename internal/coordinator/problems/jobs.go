@@ -33,6 +33,13 @@ var jobChecks = []check{{
 	next:  "A promotion would first have to catch up, or lose that much more with --now. `longshore job show ID` says what limits it; lift any `job limit`, or add nodes.",
 	find:  laggingStandbys,
 }, {
+	kind:  "standby_in_doubt",
+	title: "Standbys that have no whole point",
+	next:  "Each compares or loads the tables in doubt again, and needs its store for that. Until then `job promote --now` is refused.",
+	find:  standbysInDoubt,
+
+	automatic: true,
+}, {
 	kind:  "points_flawed",
 	title: "Standing backups whose earlier points lack a change, or are damaged",
 	next:  "The later points are free of that. For damage, find what alters the store; `longshore inspect URL --point ID --check` tests a point. For a lacking change, run `longshore verify`, and report it as a bug. This is shown for a week, or until the job is cancelled.",
@@ -43,6 +50,15 @@ func flawedPoints(f Facts) (subjects []subject) {
 	for _, job := range f.Jobs {
 		if job.EarlierFlaw != "" {
 			subjects = append(subjects, subject{job.Id, job.EarlierFlaw})
+		}
+	}
+	return subjects
+}
+
+func standbysInDoubt(f Facts) (subjects []subject) {
+	for _, job := range f.Jobs {
+		if doubt := job.Following.GetDoubt(); doubt != "" && !job.Ended() {
+			subjects = append(subjects, subject{job.Id, doubt})
 		}
 	}
 	return subjects

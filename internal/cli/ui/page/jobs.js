@@ -15,7 +15,19 @@ import { byId, count, counted, date, el, figure, fill, named, pill, printable, r
  * @typedef {{tables?: string[], exclude?: string[], prefix?: string}
  *   & Partial<Record<"backup_tables" | "not_selected" | "excluded" | "omitted_patterns", number>>} Selection
  */
-/** @typedef {{newest_point?: string, looked_unix_ms?: number, behind_seconds?: number, promoted?: boolean, now?: boolean, frozen?: boolean}} Following */
+/**
+ * @typedef {Partial<Record<"newest_point" | "doubt" | "scope", string>>
+ *   & Partial<Record<"looked_unix_ms" | "behind_seconds" | "flaws", number>>
+ *   & Partial<Record<"promoted" | "now" | "frozen", boolean>>} Following
+ */
+
+/** @type {Record<string, string>} What a standby does in each phase of a point. */
+const STEPS = {
+  plan: "reading the point's manifest",
+  stage: "downloading the point's changes",
+  compare: "comparing its tables with the point",
+  patch: "writing the point's changes",
+};
 
 /** How many names or patterns a list shows. */
 const FEW = 5;
@@ -74,14 +86,15 @@ export function headline(job) {
  * @param {number} now
  */
 export function describeLag(job, now) {
-  const { newest_point: newest, looked_unix_ms: looked, behind_seconds: behind, promoted } = job.following ?? {};
+  const { newest_point: newest, looked_unix_ms: looked, behind_seconds: behind, promoted, doubt } = job.following ?? {};
   const words = [promoted ? "being promoted" : "its tables are hidden"];
+  if (doubt) words.push(`it has no whole point, as ${doubt}`);
   if (!newest) words.push("it has yet to see the repository");
   else if (newest === job.point) words.push(`the repository had no later point ${since(looked, now)} ago`);
   else if (job.points) words.push(`${span(behind)} behind point ${newest}`);
   if (job.state === "paused") words.push(`paused: ${job.reason}`);
-  else if (job.phase === "plan") words.push("reading the point's manifest");
   else if (job.phase === "load") words.push(`${size(job.bytes_done)} of ${size(job.bytes)} loaded, at ${rate(job.rate)}`, job.bottleneck ?? "");
+  else words.push(STEPS[job.phase ?? ""] ?? "");
   return printable(words.filter(Boolean).join("; "));
 }
 
@@ -151,7 +164,7 @@ const busy = (job) => job.phase === "load" || job.phase === "copy";
 const pointFigures = (job, now) => [
   job.points ? figure(`${since(job.as_of_unix_ms, now)} old`, `point ${job.point}`) : figure("None", "no whole point yet"),
   figure(count(job.points), job.every_ms ? `points added, one every ${span(job.every_ms / 1000)}` : "points applied"),
-  job.following ? figure(count(job.tables_done), `of ${counted(job.tables ?? 0, "table")} open`) : figure(count(job.tables), "tables"),
+  job.following ? figure(count(job.tables_done), `of ${counted(job.tables ?? 0, "table")} open`) : figure(count(job.tables), job.tables === 1 ? "table" : "tables"),
   ...(busy(job) ? [figure(`${percent(job)}%`, `of the next point's ${size(job.bytes)}`), ...pace(job)] : []),
 ];
 
@@ -165,6 +178,8 @@ function notices(job, now) {
   const texts = [
     [job.state, following && unfinished(job) ? `Standby: ${describeLag(job, now)}` : job.reason || (job.bottleneck && `Bottleneck: ${job.bottleneck}`)],
     ["partial", lacks && `The backup lacks ${counted(lacks.count, "table")} that had not been restored when it was taken: ${someOf(lacks.names ?? [], lacks.count)}`],
+    ["partial", following?.scope],
+    ["paused", following?.flaws ? `Its read-back has found ${counted(following.flaws, "table")} wrong so far.` : ""],
     ["paused", job.past_bounds && `It ended past the bounds, for lack of disk space: ${job.past_bounds}`],
     ...(job.warnings ?? []).map((warning) => ["paused", `Warning: ${warning}`]),
   ];

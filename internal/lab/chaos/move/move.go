@@ -78,6 +78,7 @@ type Move struct {
 	random   *rand.Rand // for the goroutine that calls the exported methods
 
 	promoting atomic.Bool
+	tookOver  atomic.Bool  // the source has used --take-over
 	frozenAt  atomic.Int64 // when the freeze returned, in Unix nanoseconds
 	values    atomic.Int64
 
@@ -213,6 +214,7 @@ func (m *Move) addPoint(ctx context.Context, full bool) error {
 	takeOver := false
 	return workload.Retry(ctx, func() error {
 		r := &api.BackupRequest{Url: under(m.Old.Store, repoName), Repository: true, Full: full, TakeOver: takeOver, Token: rand.Uint64()}
+		m.tookOver.CompareAndSwap(false, takeOver)
 		job, err := m.old.admin.Backup(ctx, r)
 		if err == nil {
 			job, err = m.old.await(ctx, job.Id, func(job *api.Job) bool { return succeeded(job) || mayBeClone(job.Reason) })
@@ -225,6 +227,13 @@ func (m *Move) addPoint(ctx context.Context, full bool) error {
 		m.Record.Addf(history.Note, "backup, full %v, take-over %v: point %q, %v", full, r.TakeOver, job.GetPoint(), err)
 		return err
 	})
+}
+
+// resumeIfAsked tells a standby that the source's take-over was right.
+func (m *Move) resumeIfAsked(ctx context.Context, job *api.Job) {
+	if m.tookOver.Load() && job.State == api.JobPaused && strings.Contains(job.Reason, "job resume") {
+		_, _ = m.new.admin.ControlJob(ctx, &api.ControlJobRequest{Id: job.Id, Action: api.ControlJobRequest_ACTION_RESUME}) // it asks again
+	}
 }
 
 func mayBeClone(reason string) bool {
@@ -308,7 +317,10 @@ func (m *Move) promote(ctx context.Context, now, calm bool) error {
 	if err := workload.RetryCommand(step, &r.Token, func() error { _, err := m.new.admin.ControlJob(step, r); return err }); err != nil {
 		return fmt.Errorf("promote: %w", err)
 	}
-	job, err := m.new.await(step, standbyID, succeeded)
+	job, err := m.new.await(step, standbyID, func(job *api.Job) bool {
+		m.resumeIfAsked(step, job)
+		return succeeded(job)
+	})
 	if err != nil {
 		return fmt.Errorf("promote: %w", err)
 	}
