@@ -61,11 +61,10 @@ groups:
           summary: "The standing backup {{ $labels.id }} has fallen behind. Run `longshore job show {{ $labels.id }}`."
 
       - alert: LongshoreStandbyIsBehind
-        expr: max by (id) (longshore_standby_behind_seconds) > 300
-        for: 5m
+        expr: max(longshore_cluster_problems{kind="standby_behind"}) > 0
         labels: {severity: warning}
         annotations:
-          summary: "The standby {{ $labels.id }} is over five minutes behind its repository. Run `longshore job show {{ $labels.id }}`."
+          summary: A standby has lacked a point for over five minutes. Run `longshore status`.
 
       - alert: LongshoreStandbyHasNoPoint
         expr: max(longshore_cluster_problems{kind="standby_in_doubt"}) > 0

@@ -55,7 +55,7 @@ tests:
       - {series: 'longshore_cluster_last_backup_timestamp_seconds{instance="c1"}', values: -200000+0x130}
       - {series: 'longshore_job_newest_point_timestamp_seconds{instance="c1",id="b"}', values: 0+0x130}
       - {series: 'longshore_job_point_interval_seconds{instance="c1",id="b"}', values: 60+0x130}
-      - {series: 'longshore_standby_behind_seconds{instance="c1",id="s"}', values: 600+0x130}
+      - {series: 'longshore_cluster_problems{instance="c1",kind="standby_behind",needs_operator="true"}', values: 1+0x130}
       - {series: 'longshore_standby_wrong_tables{instance="c1",id="s"}', values: 0+0x60 1+0x69}
       - {series: 'longshore_cluster_problems{instance="c1",kind="standby_in_doubt",needs_operator="false"}', values: 0+0x60 1+0x69}
       - {series: 'longshore_certificate_expiry_timestamp_seconds{instance="c1"}', values: 86400+0x130}

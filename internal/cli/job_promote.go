@@ -41,6 +41,12 @@ If the store is lost too, --now opens the last point that the standby has applie
 	return command
 }
 
+// standbySteps words the phases in which a standby has no count of bytes.
+var standbySteps = map[string]string{
+	"plan": "reads the point's manifest", "stage": "downloads the point's changes", "compare": "compares its tables with the point",
+	"patch": "writes the point's changes", "promote": "opens its tables",
+}
+
 // describeFollowing says how old a standby's data is, and how far the repository is ahead.
 func describeFollowing(job *api.Job, now time.Time) string {
 	f := job.Following
@@ -55,7 +61,7 @@ func describeFollowing(job *api.Job, now time.Time) string {
 	case f.NewestPoint == job.Point:
 		text += fmt.Sprintf(", and the repository had no later point %s ago", looked)
 	default:
-		text += fmt.Sprintf(", and %s behind point %s", span(f.BehindSeconds), f.NewestPoint)
+		text += fmt.Sprintf(", and %s behind point %s, the newest %s ago", span(f.BehindSeconds), f.NewestPoint, looked)
 	}
 	return text
 }
@@ -64,6 +70,9 @@ func describeFollowing(job *api.Job, now time.Time) string {
 func summarizeFollowing(f *facts, job *api.Job) {
 	following := job.Following
 	f.add("Standby", "%s", describeFollowing(job, time.Now()))
+	if step := standbySteps[job.Phase]; step != "" {
+		f.add("", "it %s", step)
+	}
 	if following.Scope != "" {
 		f.add("Warning", "%s", following.Scope)
 	}

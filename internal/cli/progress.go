@@ -75,6 +75,9 @@ func describeActivity(job *api.Job, outage error) string {
 	if job.Phase == "wait" {
 		return "waits for its next point"
 	}
+	if step := standbySteps[job.Phase]; step != "" && job.Following != nil {
+		return step
+	}
 	text := printable(cmp.Or(job.Phase, job.State)) + ": " + describePace(job)
 	if job.Bottleneck != "" {
 		text += "; " + printable(job.Bottleneck)

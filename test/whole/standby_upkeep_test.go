@@ -82,7 +82,6 @@ func TestStatusSaysThatAStandbyHasFallenBehind(t *testing.T) {
 	whole.Run(t, func(w *whole.World) {
 		s, c := follow(w)
 		c.Run("job", "limit", "standby", "10B/s")
-		time.Sleep(6 * time.Minute)
 		value := make([]byte, 30_000)
 		for i := range value {
 			value[i] = byte('a' + w.Random.IntN(26))
@@ -109,12 +108,12 @@ func TestStatusSaysThatAStandbyHasFallenBehind(t *testing.T) {
 func TestAStandbyThatIsHeldUpSaysWhy(t *testing.T) {
 	for name, hurt := range map[string]func(*whole.Cluster){
 		"manifest": func(c *whole.Cluster) {
-			c.Store.SetFaults(emulator.Faults{Match: "pages/", Stalls: 1, StallFor: time.Hour})
+			c.Store.SetFaults(emulator.Faults{Match: "pages/", Down: true})
 		},
 		"data": func(c *whole.Cluster) {
-			c.Store.SetFaults(emulator.Faults{Match: "data/", Stalls: 1, StallFor: time.Hour})
+			c.Store.SetFaults(emulator.Faults{Match: "data/", Down: true})
 		},
-		"nodes": func(c *whole.Cluster) { c.Nodes()[1:].Each((*whole.Machine).Pause) },
+		"disks": func(c *whole.Cluster) { c.Nodes().Each(func(m *whole.Machine) { m.FillDisk(99) }) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			whole.Run(t, func(w *whole.World) {
@@ -126,7 +125,6 @@ func TestAStandbyThatIsHeldUpSaysWhy(t *testing.T) {
 				c.Run("job", "resume", "standby")
 				time.Sleep(30 * time.Second)
 				_, status, _ := c.Start("status").Wait()
-				w.Logf("%s\n%s", status, c.Run("job", "show", "standby"))
 				if _, problems, _ := strings.Cut(status, "PROBLEM"); !strings.Contains(problems, "standby (") {
 					w.Errorf("status names no problem of the standby: %s", status)
 				}

@@ -13,14 +13,20 @@ const (
 	SampleEvery = time.Second
 	// stalledAfter is how long a running job may show no progress.
 	stalledAfter = 25 * time.Second
-	// A standby may be over mostBehind behind its repository for no longer than that. One with rare points is while it applies each.
+	// mostBehind is how long a standby may go on lacking points without reaching the one that was newest when that began.
 	mostBehind = 5 * time.Minute
 )
 
 // Progress notices running jobs that stand still, whatever the cause. Its zero value is ready for use.
 type Progress struct {
 	jobs   map[string]standstill
-	behind map[string]time.Duration // how long each standby has been over mostBehind behind
+	behind map[string]chase
+}
+
+// A chase is a standby's way to a point that it lacks.
+type chase struct {
+	point  string
+	length time.Duration
 }
 
 type standstill struct {
@@ -38,10 +44,12 @@ type position struct {
 // Sample takes the present state of the jobs that have not ended.
 func (p *Progress) Sample(v *health.View, jobs []*api.Job) {
 	earlier, wasBehind := p.jobs, p.behind
-	p.jobs, p.behind = map[string]standstill{}, map[string]time.Duration{}
+	p.jobs, p.behind = map[string]standstill{}, map[string]chase{}
 	for _, job := range jobs {
-		if isBehind(job) {
-			p.behind[job.Id] = wasBehind[job.Id] + SampleEvery
+		if was := wasBehind[job.Id]; was.point > job.Point {
+			p.behind[job.Id] = chase{was.point, was.length + SampleEvery}
+		} else if f := job.Following; f.GetCaughtUp() {
+			p.behind[job.Id] = chase{point: f.NewestPoint}
 		}
 		if job.State != api.JobRunning || job.Following != nil || job.Phase == "settle" && copying(v) {
 			continue // a pause and a stuck copy are problems of their own
@@ -91,8 +99,8 @@ func stalledJobs(f Facts) (subjects []subject) {
 
 func laggingStandbys(f Facts) (subjects []subject) {
 	for _, job := range f.Jobs {
-		if f.Progress.behind[job.Id] >= mostBehind && isBehind(job) && job.State == api.JobRunning {
-			detail := "by " + (time.Duration(job.Following.BehindSeconds) * time.Second).String() + ", in the phase " + job.Phase
+		if c := f.Progress.behind[job.Id]; c.length >= mostBehind && c.point > job.Point && job.State == api.JobRunning {
+			detail := "it has lacked point " + c.point + " for " + c.length.String() + ", and is in the phase " + job.Phase
 			if job.Bottleneck != "" {
 				detail += ": " + job.Bottleneck
 			}
@@ -100,8 +108,4 @@ func laggingStandbys(f Facts) (subjects []subject) {
 		}
 	}
 	return subjects
-}
-
-func isBehind(job *api.Job) bool {
-	return job.Following.GetCaughtUp() && job.Following.BehindSeconds > mostBehind.Seconds()
 }

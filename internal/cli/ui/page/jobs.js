@@ -91,7 +91,7 @@ export function describeLag(job, now) {
   if (doubt) words.push(`it has no whole point, as ${doubt}`);
   if (!newest) words.push("it has yet to see the repository");
   else if (newest === job.point) words.push(`the repository had no later point ${since(looked, now)} ago`);
-  else if (job.points) words.push(`${span(behind)} behind point ${newest}`);
+  else if (job.points) words.push(`${span(behind)} behind point ${newest}, the newest ${since(looked, now)} ago`);
   if (job.state === "paused") words.push(`paused: ${job.reason}`);
   else if (job.phase === "load") words.push(`${size(job.bytes_done)} of ${size(job.bytes)} loaded, at ${rate(job.rate)}`, job.bottleneck ?? "");
   else words.push(STEPS[job.phase ?? ""] ?? "");

@@ -37,8 +37,9 @@ var followBackoff = parallel.Backoff{First: 250 * time.Millisecond, Most: 10 * t
 // repository, so a new leader just carries on.
 type follower struct {
 	*Runner
-	record *pb.JobRecord        // the catalog's own
-	notes  restore.StandbyNotes // guarded by mu
+	record    *pb.JobRecord        // the catalog's own
+	notes     restore.StandbyNotes // guarded by mu, like the next
+	stepEnded time.Time
 
 	job *pb.JobRecord // a copy, from the start of the step
 	// whole is the point that this follower has found the standby to have. An operator may have dropped tables before it began.
@@ -91,7 +92,7 @@ func (f *follower) run() {
 		} else {
 			failures = 0
 		}
-		f.note(func(n *restore.StandbyNotes) { n.Trouble = trouble })
+		f.note(func(n *restore.StandbyNotes) { n.Trouble, f.stepEnded = trouble, time.Now() })
 		parallel.Sleep(ctx, rest)
 		end()
 	}
@@ -147,7 +148,10 @@ func (f *follower) enter(phase string) {
 // moved notes progress, and a change of phase unless that is empty.
 func (f *follower) moved(phase string, storeBytes int64) {
 	f.note(func(n *restore.StandbyNotes) {
-		n.Phase, n.Moved, n.Obstacle, n.Trouble, n.StoreBytes = cmp.Or(phase, n.Phase), time.Now(), "", "", n.StoreBytes+storeBytes
+		n.Phase, n.Moved, n.Obstacle, n.StoreBytes = cmp.Or(phase, n.Phase), time.Now(), "", n.StoreBytes+storeBytes
+		if time.Since(f.stepEnded) > 2*followBackoff.Most { // a try may get on at first, and yet fail as the last did
+			n.Trouble = ""
+		}
 	})
 }
 
