@@ -86,7 +86,7 @@ func (x *PatchFile) GetNodes() []string {
 
 type StageRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The catalog's revision at which the patch was begun. It is the version of the patch's writes.
+	// The catalog's revision at which the patch was begun.
 	Patch uint64 `protobuf:"varint,1,opt,name=patch,proto3" json:"patch,omitempty"`
 	// The changes to download, and where they are.
 	Listed []*ListedChanges `protobuf:"bytes,2,rep,name=listed,proto3" json:"listed,omitempty"`
@@ -507,6 +507,8 @@ type ApplyRequest struct {
 	// Only in the first message.
 	Patch uint64     `protobuf:"varint,1,opt,name=patch,proto3" json:"patch,omitempty"`
 	File  *PatchFile `protobuf:"bytes,2,opt,name=file,proto3" json:"file,omitempty"`
+	// Of the writes: a revision of the catalog, from that of the patch on.
+	Version uint64 `protobuf:"varint,5,opt,name=version,proto3" json:"version,omitempty"`
 	// In key order, the shards with any keys of the last response's spans. They leave out the tables that have gone.
 	Routes []*PatchRoute `protobuf:"bytes,3,rep,name=routes,proto3" json:"routes,omitempty"`
 	// The addresses that the routes refer to.
@@ -557,6 +559,13 @@ func (x *ApplyRequest) GetFile() *PatchFile {
 		return x.File
 	}
 	return nil
+}
+
+func (x *ApplyRequest) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
 }
 
 func (x *ApplyRequest) GetRoutes() []*PatchRoute {
@@ -638,8 +647,6 @@ type ApplyResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The node asks for the routes to these.
 	Spans []*KeySpan `protobuf:"bytes,1,rep,name=spans,proto3" json:"spans,omitempty"`
-	// Since the last message: how many bytes of keys and values have been read back.
-	Bytes int64 `protobuf:"varint,2,opt,name=bytes,proto3" json:"bytes,omitempty"`
 	// Why some of the last writes failed.
 	Trouble       string `protobuf:"bytes,3,opt,name=trouble,proto3" json:"trouble,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -681,13 +688,6 @@ func (x *ApplyResponse) GetSpans() []*KeySpan {
 		return x.Spans
 	}
 	return nil
-}
-
-func (x *ApplyResponse) GetBytes() int64 {
-	if x != nil {
-		return x.Bytes
-	}
-	return 0
 }
 
 func (x *ApplyResponse) GetTrouble() string {
@@ -878,20 +878,20 @@ const file_internal_pb_patch_proto_rawDesc = "" +
 	"\x05patch\x18\x01 \x01(\x04R\x05patch\x121\n" +
 	"\x04file\x18\x02 \x01(\v2\x1d.longshore.internal.PatchFileR\x04file\x12\x12\n" +
 	"\x04data\x18\x03 \x01(\fR\x04data\"\x0e\n" +
-	"\fKeepResponse\"\xad\x01\n" +
+	"\fKeepResponse\"\xc7\x01\n" +
 	"\fApplyRequest\x12\x14\n" +
 	"\x05patch\x18\x01 \x01(\x04R\x05patch\x121\n" +
-	"\x04file\x18\x02 \x01(\v2\x1d.longshore.internal.PatchFileR\x04file\x126\n" +
+	"\x04file\x18\x02 \x01(\v2\x1d.longshore.internal.PatchFileR\x04file\x12\x18\n" +
+	"\aversion\x18\x05 \x01(\x04R\aversion\x126\n" +
 	"\x06routes\x18\x03 \x03(\v2\x1e.longshore.internal.PatchRouteR\x06routes\x12\x1c\n" +
 	"\taddresses\x18\x04 \x03(\tR\taddresses\"N\n" +
 	"\n" +
 	"PatchRoute\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x12\x18\n" +
-	"\amembers\x18\x03 \x03(\rR\amembers\"r\n" +
+	"\amembers\x18\x03 \x03(\rR\amembers\"\\\n" +
 	"\rApplyResponse\x121\n" +
-	"\x05spans\x18\x01 \x03(\v2\x1b.longshore.internal.KeySpanR\x05spans\x12\x14\n" +
-	"\x05bytes\x18\x02 \x01(\x03R\x05bytes\x12\x18\n" +
+	"\x05spans\x18\x01 \x03(\v2\x1b.longshore.internal.KeySpanR\x05spans\x12\x18\n" +
 	"\atrouble\x18\x03 \x01(\tR\atrouble\"G\n" +
 	"\vPatchWrites\x128\n" +
 	"\abatches\x18\x01 \x03(\v2\x1e.longshore.internal.ShardBatchR\abatches\"\xb1\x01\n" +

@@ -9,8 +9,8 @@ import (
 	"github.com/longshore-db/longshore/internal/pb"
 )
 
-// Routes says where a standby's patch is to be written. The spans are in order of their starts, and each lies in one table.
-func Routes(v *health.View, standby uint64, spans []*pb.KeySpan) *pb.ApplyRequest {
+// Routes says where a patch is to be written, which is nowhere for a table that writes refuses. The spans are in order of their starts, and each lies in one table.
+func Routes(v *health.View, writes func(*pb.TableRecord) bool, spans []*pb.KeySpan) *pb.ApplyRequest {
 	answer, positions := new(pb.ApplyRequest), map[string]uint32{}
 	var covered []byte // the end of the last route
 	for _, asked := range spans {
@@ -19,7 +19,7 @@ func Routes(v *health.View, standby uint64, spans []*pb.KeySpan) *pb.ApplyReques
 		}
 		id, _ := keys.Decode(asked.Start)
 		table := keys.TableSpan(id)
-		if t := v.Table(id); t.GetStandby() != standby || t.State != pb.TableRecord_READY { // an operator has dropped it
+		if !writes(v.Table(id)) {
 			answer.Routes, covered = append(answer.Routes, &pb.PatchRoute{Start: table.Start, End: table.End}), table.End
 			continue
 		}

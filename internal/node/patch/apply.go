@@ -56,7 +56,7 @@ func (s *Server) Apply(stream applyStream) error {
 			if err != nil {
 				return err
 			}
-			batch.Version, batch.Patch = first.Patch, true
+			batch.Version, batch.Patch = first.Version, true
 			window, size = append(window, pending{Batch: batch}), size+batch.Size()
 		}
 		return s.applyWindow(stream, window)

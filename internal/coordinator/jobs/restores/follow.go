@@ -52,9 +52,7 @@ type follower struct {
 	// parents has those of the points that it has read, if they list their changes.
 	parents map[string]string
 	// suspects are the tables whose changes have not led to a point's totals.
-	suspects map[uint64]bool
-	// shunned has when nodes last failed to stage a file. It is guarded by mu.
-	shunned       map[string]time.Time
+	suspects      map[uint64]bool
 	readBackAfter time.Time
 }
 
@@ -73,7 +71,7 @@ func (rn *Runner) startFollowers(v *health.View) {
 	for _, job := range v.RunningStandbys() {
 		if rn.followers[job.Number] == nil && rn.Context().Err() == nil {
 			f := &follower{
-				Runner: rn, record: job, parents: map[string]string{}, suspects: map[uint64]bool{}, shunned: map[string]time.Time{}, readBackAfter: time.Now().Add(readBackEvery),
+				Runner: rn, record: job, parents: map[string]string{}, suspects: map[uint64]bool{}, readBackAfter: time.Now().Add(readBackEvery),
 			}
 			rn.followers[job.Number] = f
 			rn.Go(f.run)
