@@ -390,7 +390,10 @@ type RestoreRequest struct {
 	// Go ahead even if the recovery point cannot be held against prunes, as in a store that denies writes.
 	WithoutHold bool `protobuf:"varint,610,opt,name=without_hold,json=withoutHold,proto3" json:"without_hold,omitempty"`
 	// Keep the tables hidden, and go on applying the repository's new points until the job is promoted. Its kind is then standby.
+	// With `replace`, it takes the live tables that it selects, and moves only what differs.
 	Follow bool `protobuf:"varint,700,opt,name=follow,proto3" json:"follow,omitempty"`
+	// With `follow` and `replace`: go ahead even if those tables have writes that no backup has.
+	DiscardWrites bool `protobuf:"varint,705,opt,name=discard_writes,json=discardWrites,proto3" json:"discard_writes,omitempty"`
 	// Go ahead even if a location's list of revoked credentials cannot be read.
 	AllowMissingRevocations bool `protobuf:"varint,770,opt,name=allow_missing_revocations,json=allowMissingRevocations,proto3" json:"allow_missing_revocations,omitempty"`
 	unknownFields           protoimpl.UnknownFields
@@ -605,6 +608,13 @@ func (x *RestoreRequest) GetWithoutHold() bool {
 func (x *RestoreRequest) GetFollow() bool {
 	if x != nil {
 		return x.Follow
+	}
+	return false
+}
+
+func (x *RestoreRequest) GetDiscardWrites() bool {
+	if x != nil {
+		return x.DiscardWrites
 	}
 	return false
 }
@@ -5860,7 +5870,7 @@ var File_api_admin_proto protoreflect.FileDescriptor
 
 const file_api_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x0fapi/admin.proto\x12\flongshore.v1\x1a\fapi/kv.proto\"\xc8\x06\n" +
+	"\x0fapi/admin.proto\x12\flongshore.v1\x1a\fapi/kv.proto\"\xf0\x06\n" +
 	"\x0eRestoreRequest\x12\x10\n" +
 	"\x03url\x18\x01 \x01(\tR\x03url\x12\x19\n" +
 	"\amirrors\x18\x8c\x01 \x03(\tR\amirrors\x12\x0e\n" +
@@ -5892,7 +5902,8 @@ const file_api_admin_proto_rawDesc = "" +
 	"\vverify_only\x18\xf6\x03 \x01(\bR\n" +
 	"verifyOnly\x12\"\n" +
 	"\fwithout_hold\x18\xe2\x04 \x01(\bR\vwithoutHold\x12\x17\n" +
-	"\x06follow\x18\xbc\x05 \x01(\bR\x06follow\x12;\n" +
+	"\x06follow\x18\xbc\x05 \x01(\bR\x06follow\x12&\n" +
+	"\x0ediscard_writes\x18\xc1\x05 \x01(\bR\rdiscardWrites\x12;\n" +
 	"\x19allow_missing_revocations\x18\x82\x06 \x01(\bR\x17allowMissingRevocations\"\xd0\x02\n" +
 	"\x06Policy\x12!\n" +
 	"\ffixed_tokens\x18\x01 \x01(\rR\vfixedTokens\x12(\n" +

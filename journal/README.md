@@ -25,6 +25,7 @@ Before you change an area, read its page. Each rule links to the [bug reports](b
 - [A recovery point every minute](restore/a-point-every-minute.md)
 - [Recovery points from changed keys](restore/points-from-keys.md)
 - [A standby as a series of hidden restores](restore/standby.md)
+- [Patches through the shards' logs](restore/patches.md)
 - [Prunes that race](restore/prunes-that-race.md)
 - [Split keys](restore/split-keys.md)
 - [Two-phase splitting](restore/two-phase-split.md)

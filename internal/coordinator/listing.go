@@ -186,7 +186,7 @@ func (ls *lister) describe(layout *catalog.Catalog, jobs map[uint64]string, name
 	if t == nil || t.Name != name || t.State == pb.TableRecord_CREATING {
 		return &pb.ListedTable{Table: &api.Table{Name: name}}
 	}
-	row := &api.Table{Id: t.Id, Name: t.Name, State: api.TableReady, Keys: t.Keys, Bytes: t.Bytes, Checksum: t.Checksum, Created: t.Job == 0}
+	row := &api.Table{Id: t.Id, Name: t.Name, State: api.TableReady, Keys: t.Keys, Bytes: t.Bytes, Checksum: t.Checksum, Created: t.HiddenBy() == 0}
 	row.Version = t.NamedVersion()
 	listed := &pb.ListedTable{Table: row, FirstId: t.FirstId}
 	switch t.Shown() {

@@ -138,6 +138,9 @@ func (c *Catalog) stepBackup(cmd *pb.StepBackup) error {
 	case *pb.StepBackup_Succeed:
 		digest := sha256.Sum256(b.Root)
 		job.Digest, b.Phase, b.Root = digest[:], pb.BackupRecord_IDLE, nil
+		if selectedAll(job) && b.NotRestored == 0 {
+			c.noteWholeBackup(b)
+		}
 		c.end(job, pb.JobRecord_SUCCEEDED)
 	case *pb.StepBackup_NextFolder:
 		c.addPoint(job, step.NextFolder)

@@ -37,10 +37,14 @@ func (c *Catalog) setFrozen(cmd *pb.SetFrozen) error {
 	if frozen := count%2 == 1; frozen != cmd.Frozen {
 		count++
 	}
-	if count != c.header.Freezes {
-		c.header.Freezes, c.header.FrozenMs = count, 0
-	}
+	c.countFreezes(count)
 	return nil
+}
+
+func (c *Catalog) countFreezes(count uint64) {
+	if h := c.header; count != h.Freezes {
+		h.Freezes, h.FrozenMs, h.FreezeRevision, h.FreezeSaved = count, 0, h.Revision, false
+	}
 }
 
 // opensTables reports whether a restore or standby would still open a table if it ran.

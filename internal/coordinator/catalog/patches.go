@@ -35,7 +35,7 @@ func Patching(standby *pb.JobRecord) bool { return len(standby.Following.Files) 
 
 // atRest reports whether a standby follows, and nothing is changing its tables.
 func (c *Catalog) atRest(standby *pb.JobRecord) bool {
-	return follows(standby) && !Patching(standby) && c.UnfinishedLoad(standby) == nil
+	return follows(standby) && !standby.Following.Adopting && !Patching(standby) && c.UnfinishedLoad(standby) == nil
 }
 
 // patchedTable returns a table's record as of the point that a patch leads to.
@@ -88,13 +88,10 @@ func (c *Catalog) doubt(t *pb.TableRecord, doubt pb.Doubt, why string) {
 	}
 }
 
-// doubtPatched doubts the standbys' tables in a span, if they can have taken a patch.
-func (c *Catalog) doubtPatched(span keys.Span, why string) {
-	if len(c.standbys) == 0 {
-		return
-	}
-	for _, t := range slices.Collect(c.TablesIn(span)) {
-		if standby := c.standbys[t.Standby]; standby != nil && t.Id <= standby.Following.LastTable {
+// doubtIn doubts the standbys' tables in a span.
+func (c *Catalog) doubtIn(span keys.Span, why string) {
+	if len(c.standbys) > 0 {
+		for _, t := range slices.Collect(c.TablesIn(span)) {
 			c.doubt(t, pb.Doubt_DOUBT_COMPARE, why)
 		}
 	}
@@ -107,9 +104,7 @@ func (c *Catalog) haltStandbys() {
 			standby.Held, f.Patch, f.Files = standby.State == pb.JobRecord_RUNNING, 0, nil
 		}
 	}
-	for _, t := range slices.Collect(c.TablesIn(keys.TablesSpan(0, math.MaxInt64))) {
-		c.doubt(t, pb.Doubt_DOUBT_COMPARE, "a forced recovery of the catalog may have lost track of later points, or of a promotion")
-	}
+	c.doubtIn(keys.TablesSpan(0, math.MaxInt64), "a forced recovery of the catalog may have lost track of later points, or of a promotion")
 }
 
 // readBackTable returns the table at which a standby's rolling read-back is, or zero.

@@ -103,7 +103,7 @@ func (c *Catalog) goOnFrom(s *pb.Shard, survivor *pb.Replica, fence bool) {
 // noteRecovery records that s goes on from one copy at its present gen, so that nodes save every other one.
 func (c *Catalog) noteRecovery(s *pb.Shard) {
 	s.RecoveredGen, c.header.RecoveredGen = s.Gen, s.Gen
-	c.doubtPatched(s.Span(), fmt.Sprintf("shard %d was recovered from a copy that may lack changes", s.Id))
+	c.doubtIn(s.Span(), fmt.Sprintf("shard %d was recovered from a copy that may lack changes", s.Id))
 }
 
 // RecoveredGen returns the last gen at which any shard may have been recovered, or zero.

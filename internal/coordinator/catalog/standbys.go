@@ -18,7 +18,8 @@ import (
 //
 // These hold between any two commands:
 //
-//  1. No client has been told the id of a standby's table. So such a table needs no fence before it is renamed or discarded.
+//  1. No client can use a standby's table, once it is ready: none has been told its id, or it has been fenced (adopt.go).
+//     So it needs no fence before it is renamed or discarded.
 //  2. Its tables up to Following.LastTable are exactly those of its point, less any that an operator has dropped. They hold their names.
 //     Each has that point's pairs once the committed patch is written, unless it is in doubt.
 //  3. Its later tables belong to no point yet. One whose name was taken is staged, and has none.
@@ -82,11 +83,20 @@ func (c *Catalog) indexStandby(job *pb.JobRecord) {
 	}
 }
 
+// Refused reports whether a job is a standby that has ended without a change, for the sake of unsaved writes. Its id is free again. job may be nil.
+func Refused(job *pb.JobRecord) bool {
+	return job.GetFollowing().GetRefusal() != "" && job.State != pb.JobRecord_RUNNING
+}
+
 func (c *Catalog) openStandby(job *pb.JobRecord) error {
-	if c.jobByID[job.Id] != nil {
+	if earlier := c.jobByID[job.Id]; Refused(earlier) {
+		c.forget(earlier)
+	} else if earlier != nil {
 		return fmt.Errorf("opening a standby: %w", ErrStale)
 	}
-	c.number(job)
+	if c.number(job); Replaces(job) {
+		job.FirstTable, job.Following.Adopting = 0, true
+	}
 	c.putJob(job)
 	return nil
 }
@@ -158,6 +168,20 @@ func (c *Catalog) stepStandby(cmd *pb.StepStandby) error {
 	case *pb.StepStandby_Owner:
 		if follows(job) || step.Owner == "" {
 			f.Owner, f.TookOver = step.Owner, f.TookOver && step.Owner == ""
+			return nil
+		}
+	case *pb.StepStandby_Adopt:
+		if follows(job) && f.Adopting {
+			c.adoptTables(job, step.Adopt.Ids)
+			return nil
+		}
+	case *pb.StepStandby_Adopted:
+		f.Adopting = false
+		return nil
+	case *pb.StepStandby_Refuse:
+		if follows(job) && f.Adopting {
+			f.Refusal = step.Refuse
+			c.beginEnd(job, pb.Following_DISCARDING)
 			return nil
 		}
 	case *pb.StepStandby_Copies:
@@ -281,8 +305,8 @@ func (c *Catalog) controlStandby(job *pb.JobRecord, r *api.ControlJobRequest) er
 	case opened:
 		return fmt.Errorf("job %s has been promoted, by `job promote%s`, which cannot be changed or undone", job.Id, promotionFlags(f))
 	case f.Stage > pb.Following_OPENING:
-		return fmt.Errorf("job %s was cancelled with --discard; start a new one", job.Id)
-	case promote && c.Frozen():
+		return fmt.Errorf("job %s was cancelled with --discard, or has given its tables back; start a new one", job.Id)
+	case promote && c.Frozen() && !Replaces(job):
 		return ErrFrozen
 	case promote && r.Now && job.Point == "":
 		return fmt.Errorf("job %s has not loaded a whole point yet, so it has none to open now; promote it without --now", job.Id)
@@ -294,7 +318,7 @@ func (c *Catalog) controlStandby(job *pb.JobRecord, r *api.ControlJobRequest) er
 			c.beginEnd(job, pb.Following_OPENING)
 		}
 		c.controlLoads(job, &pb.ControlJob{Action: api.ControlJobRequest_ACTION_RESUME})
-	case cancel && r.Discard:
+	case cancel && (r.Discard || Replaces(job) && f.Points == 0):
 		job.State, job.Held, job.EndedMs, f.LastTable = pb.JobRecord_RUNNING, false, 0, 0
 		c.beginEnd(job, pb.Following_DISCARDING)
 	case cancel:
@@ -367,7 +391,10 @@ func (c *Catalog) beginEnd(job *pb.JobRecord, stage pb.Following_Stage) {
 	c.cancelLoads(job)
 	f := job.Following
 	f.Stage, f.NextTable, f.Patch, f.Files = stage, job.FirstTable, 0, nil
-	job.Verified = &pb.Totals{} // of the tables that open
+	job.Verified = &pb.Totals{}                      // of the tables that open
+	if stage == pb.Following_OPENING && c.Frozen() { // which only a standby that replaces tables can be
+		c.countFreezes(c.header.Freezes + 1)
+	}
 }
 
 // nextPiece opens the next of a standby's tables that belong to its point, and discards the next that do not.
@@ -378,8 +405,8 @@ func (c *Catalog) nextPiece(job *pb.JobRecord) {
 	for _, t := range tables {
 		switch f.NextTable = t.Id + 1; {
 		case t.Standby != job.Number:
-		case t.State == pb.TableRecord_DROPPING:
-			c.editTable(t, func(t *pb.TableRecord) { t.Standby = 0 })
+		case t.State == pb.TableRecord_DROPPING || adopted(job, t):
+			c.editTable(t, func(t *pb.TableRecord) { t.Standby, t.Doubt = 0, pb.Doubt_DOUBT_NONE })
 		case t.Id > f.LastTable:
 			discarded = append(discarded, t)
 		default:

@@ -74,7 +74,7 @@ func StandbyProgress(v *health.View, job *pb.JobRecord, notes StandbyNotes) *api
 		}
 		return p
 	case job.State != pb.JobRecord_RUNNING:
-		p.Phase = "done"
+		p.Phase, p.Reason = "done", f.Refusal
 		return p
 	case f.Stage == pb.Following_DISCARDING:
 		p.Phase = "discard"

@@ -143,7 +143,7 @@ func (rn *Runner) findJob(r *api.RestoreRequest, digest []byte) (*pb.JobRecord, 
 }
 
 func findJob(v *health.View, r *api.RestoreRequest, digest []byte) (*pb.JobRecord, error) {
-	if job := v.JobNamed(r.Id); job != nil {
+	if job := v.JobNamed(r.Id); job != nil && (!catalog.Refused(job) || job.Request.Token == r.Token) {
 		if !sameSelection(job, r) {
 			return nil, fmt.Errorf("job %s exists with another selection, grouping or replacement, or is no restore; choose another --id%s", r.Id, replaceWarning(r))
 		}

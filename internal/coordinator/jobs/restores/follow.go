@@ -184,6 +184,8 @@ func (f *follower) step(ctx context.Context) (rest time.Duration, _ error) {
 		return 0, f.lasting(f.writePatch)
 	case f.job.Held:
 		return time.Hour, nil
+	case f.job.Following.Adopting:
+		return f.adopt(ctx)
 	}
 	return f.follow(ctx)
 }

@@ -211,7 +211,8 @@ func (r *round) checkCovers(tables []backup.Table) error {
 // startLoad opens a restore of the tables that the standby lacks.
 func (r *round) startLoad(ctx context.Context) error {
 	request, at := proto.CloneOf(r.job.Request), r.at
-	request.Id, request.Token, request.Since, request.Follow, request.Point = "", jobs.TokenOrNew(0), 0, false, at.point
+	request.Id, request.Token, request.Since, request.Point = "", jobs.TokenOrNew(0), 0, at.point
+	request.Follow, request.Replace, request.DiscardWrites = false, false, false
 	at.only = func(name string) bool { return r.Lacking[name] }
 	s := &submission{Runner: r.Runner, r: request, submitted: time.Now(), found: at, standby: r.job.Number}
 	defer s.end()

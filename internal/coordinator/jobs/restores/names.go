@@ -33,8 +33,8 @@ func (rn *Runner) CheckNames(job *pb.JobRecord, tables []backup.Table) (revision
 	taken, err := rn.takenNames(names, "--prefix", r.Replace, job.Standby)
 	switch {
 	case err != nil:
-	case len(taken) > 0 && (r.Follow || job.Standby != 0):
-		err = fmt.Errorf("the standby needs these table names, which are taken: %s; rename those tables, or follow with --prefix or --exclude", someNames(taken))
+	case len(taken) > 0 && (r.Follow && !r.Replace || job.Standby != 0):
+		err = fmt.Errorf("the standby needs these table names, which are taken: %s; rename those tables, or follow with --prefix, --exclude or --replace", someNames(taken))
 	case len(taken) > 0 && !r.Replace:
 		err = fmt.Errorf("these table names are already taken: %s; use --prefix, --exclude, or --replace with --keep-old", someNames(taken))
 	case r.KeepOld != "":

@@ -25,7 +25,7 @@ func (f *follower) finish(ctx context.Context) error {
 		f.Update(func(v *health.View) {
 			if more = v.Classify(health.PieceShards); !more {
 				unserved = restore.Unserved(v, f.job)
-				settling = unserved == "" && restore.PromotionSettles(v, f.job)
+				settling = unserved == "" && (restore.PromotionSettles(v, f.job) || f.job.Request.Replace && len(v.Unaware()) > 0) // of the end of a freeze
 			}
 		})
 		if more {

@@ -13,6 +13,7 @@
 // A standby (standby.go) is a job that moves hidden tables from one recovery point to the next:
 //
 //	follow.go           look for a new point, and carry out a promotion
+//	follow_adopt.go     with --replace, first take the live tables from their clients
 //	follow_point.go     match the point's tables, and start such a restore of those that are lacking
 //	follow_stage.go     find the others' changes, and check that they add up
 //	follow_files.go     have nodes stage those in files, and then write them to the shards

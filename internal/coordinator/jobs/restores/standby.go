@@ -39,7 +39,11 @@ func (s *submission) openStandby(ctx context.Context) (*pb.JobRecord, *api.Resto
 		if _, _, err := s.CheckNames(job, s.m.Tables); err != nil {
 			return err
 		}
-		if _, err := s.scatterAll(s.r, s.m.Split.Shards); err != nil {
+		if s.r.Replace { // it needs no room for the tables that the cluster has
+			if job.Following.Source == s.clusterID() {
+				return errors.New("the repository's newest point is this cluster's own, so there is nothing to follow; first run `longshore backup --repo` on the cluster that serves now")
+			}
+		} else if _, err := s.scatterAll(s.r, s.m.Split.Shards); err != nil {
 			return err
 		}
 		if err := s.ProposeOnce(s.r, &pb.Command{Kind: &pb.Command_OpenStandby{OpenStandby: job}}); err != nil {

@@ -39,8 +39,11 @@ func Check(r *api.RestoreRequest) error {
 	if r.Point != "" && r.AsOfUnixMs != 0 {
 		return errors.New("a recovery point is chosen by its id or by a time, not both")
 	}
-	if r.Follow && (r.Point != "" || r.AsOfUnixMs != 0 || r.Replace || r.VerifyOnly || r.GroupBy != "" || len(r.First) > 0) {
-		return errors.New("a standby follows the newest point and opens all its tables at once, so it takes no point, time, order or groups, and neither replaces nor only verifies")
+	if r.Follow && (r.Point != "" || r.AsOfUnixMs != 0 || r.KeepOld != "" || r.VerifyOnly || r.GroupBy != "" || len(r.First) > 0) {
+		return errors.New("a standby follows the newest point and opens all its tables at once, so it takes no point, time, order or groups, and neither keeps old tables nor only verifies")
+	}
+	if r.DiscardWrites && (!r.Follow || !r.Replace) {
+		return errors.New("only a standby that replaces tables has writes to discard")
 	}
 	if r.VerifyOnly {
 		if r.Replace || r.DryRun {
@@ -144,7 +147,9 @@ func (s *submission) admit(ctx context.Context) error {
 	if s.revocations, s.warnings, err = s.backupRevocations(ctx, s.r, s.found); err != nil {
 		return err
 	}
-	s.awaitRoom(ctx, s.r, m.Split.Shards)
+	if !s.r.Follow || !s.r.Replace {
+		s.awaitRoom(ctx, s.r, m.Split.Shards)
+	}
 	return nil
 }
 

@@ -1,0 +1,49 @@
+package catalog
+
+import (
+	"fmt"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/longshore-db/longshore/internal/pb"
+)
+
+// A standby that replaces tables begins by adopting the live ones: it fences each, as a rename does, and keeps it hidden. Nothing is
+// known of their pairs, so the first point compares them whole. Until that point is committed they are untouched, and a cancel opens them again.
+
+// adopted reports whether a standby's table is still as its clients left it.
+func adopted(standby *pb.JobRecord, t *pb.TableRecord) bool {
+	return standby.Following.Points == 0 && t.LoadedPoint == ""
+}
+
+// CheckAdoptable says why a standby cannot adopt a table now, or is nil.
+func (c *Catalog) CheckAdoptable(t *pb.TableRecord) error {
+	if job := c.reserver(t.Name); job != nil {
+		return fmt.Errorf("job %s is replacing table %q; wait for the job or cancel it", job.Id, t.Name)
+	}
+	return c.checkChangeable(t, false)
+}
+
+// adoptTables passes over a table that is not ready for it.
+func (c *Catalog) adoptTables(standby *pb.JobRecord, ids []uint64) {
+	var fenced []*pb.TableRecord
+	for _, id := range ids {
+		if t := c.Table(id); t != nil && c.CheckAdoptable(t) == nil {
+			t = proto.CloneOf(t)
+			t.State, t.Standby = pb.TableRecord_RENAMING, standby.Number
+			raiseVersion(t, t.Version+1)
+			fenced = append(fenced, t)
+		}
+	}
+	c.beginChanges(fenced)
+}
+
+// noteWholeBackup records whether a backup of every table, which has just succeeded, has all that the cluster has acknowledged.
+func (c *Catalog) noteWholeBackup(b *pb.BackupRecord) {
+	if b.Frozen && c.Frozen() && b.CutRevision > c.header.FreezeRevision {
+		c.header.FreezeSaved = true
+	}
+}
+
+// AllSaved reports whether the cluster is frozen, and has stored a backup of every table since.
+func (c *Catalog) AllSaved() bool { return c.header.FreezeSaved }

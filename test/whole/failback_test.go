@@ -1,0 +1,165 @@
+package whole_test
+
+import (
+	"fmt"
+	"maps"
+	"testing"
+	"time"
+
+	"github.com/longshore-db/longshore/internal/lab/gen"
+	"github.com/longshore-db/longshore/test/whole"
+)
+
+var failBack = []string{"--follow", "--replace", "--id", "standby"}
+
+func (all contents) clone() contents {
+	cloned := contents{}
+	for table, pairs := range all {
+		cloned[table] = maps.Clone(pairs)
+	}
+	return cloned
+}
+
+// promoted opens a standby, and returns it as the source from now on.
+func promoted(old *source, c *whole.Cluster, id string, flags ...string) *source {
+	point := jobOf(c.World, c.Run(append([]string{"job", "promote", id, "--json"}, flags...)...)).Point
+	return &source{Cluster: c, url: old.url, now: old.points[point].clone(), points: old.points}
+}
+
+func TestClustersTakeTurnsUnderFaults(t *testing.T) {
+	whole.RunSeeds(t, 4, func(w *whole.World) {
+		seeds := w.Random.Perm(1000)
+		random := func(n int) int { // the faults have w.Random to themselves
+			seeds = append(seeds[1:], seeds[0])
+			return seeds[0] % n
+		}
+		serving, c := follow(w)
+		for turn, id := 0, "standby"; turn < 3; turn++ {
+			serving.Run("freeze")
+			serving.addPoint()
+			old := serving
+			serving, c, id = promoted(old, c, id), old.Cluster, fmt.Sprint("turn-", turn)
+			holds(serving.Cluster, "", old.now)
+			for range 5 {
+				serving.change(random)
+			}
+			serving.addPoint()
+			if turn == 2 {
+				break
+			}
+			faulted := make(chan struct{})
+			go func() {
+				defer close(faulted)
+				c.Inflict(40*time.Second, whole.Named("kill", "pause", "partition", "crash in mid-work", "empty disk", "old disk", "store")...)
+			}()
+			time.Sleep(time.Duration(random(10)) * time.Second)
+			w.Within(10*time.Minute, func() error { return c.Start("restore", serving.url, "--follow", "--replace", "--id", id).Err() })
+			for range 5 {
+				serving.change(random)
+				serving.addPoint()
+			}
+			<-faulted
+		}
+	})
+}
+
+func TestAFailbackLoadsNothingThatTheClusterHas(t *testing.T) {
+	whole.Run(t, func(w *whole.World) {
+		url, data := w.Store.Generate("b", gen.Config{Tables: 3, Files: 12, Bytes: 12 << 20, Seed: 1})
+		s, c := newSource(w, "old"), w.NewCluster("new", 3)
+		s.Run("restore", url, "--prefix", "big/")
+		s.addPoint()
+		c.Run("restore", s.url, "--follow", "--id", "standby")
+		s.Run("freeze")
+		s.addPoint()
+		next := promoted(s, c, "standby")
+		refused(s.Start(append([]string{"restore", s.url}, failBack...)...), w, "this cluster's own")
+		next.put("a", "key", "later")
+		c.Run("table", "drop", "b", "--yes")
+		next.addPoint()
+
+		ids, read := tableIDs(s.Cluster), w.Store.Stats().Bytes
+		s.Run(append([]string{"restore", s.url}, failBack...)...)
+		refused(s.Start("get", "a", "key"), w, "being restored")
+		if delete(ids, "b"); !maps.Equal(ids, tableIDs(s.Cluster)) || w.Store.Stats().Bytes-read > 1<<20 {
+			w.Errorf("it has read %d bytes, and the ids went from %v to %v", w.Store.Stats().Bytes-read, ids, tableIDs(s.Cluster))
+		}
+		s.Run("job", "promote", "standby")
+		s.Run("put", "c", "key", "no longer frozen")
+		if got := s.Run("get", "a", "key"); got != "later\n" && got != "later" {
+			w.Errorf("a has %q", got)
+		}
+		s.Holds(data, "big/")
+		s.Run("backup", "--repo", s.url)
+	})
+}
+
+func TestAFailbackDiscardsNoWriteThatReachedNoPoint(t *testing.T) {
+	for _, way := range []string{"none is left", "saved", "given up"} {
+		t.Run(way, func(t *testing.T) {
+			whole.Run(t, func(w *whole.World) {
+				s, c := follow(w)
+				next, args := promoted(s, c, "standby", "--now"), append([]string{"restore", s.url}, failBack...)
+				next.put("b", "key", "later")
+				next.addPoint()
+				try := func() {
+					t.Helper()
+					refused(s.Start(args...), w, "--discard-writes")
+					holds(s.Cluster, "", s.now)
+				}
+				s.put("a", "key", "unsaved")
+				try()
+				switch way {
+				case "none is left":
+					s.put("a", "key", "a")
+					s.put("d", "key", "unsaved")
+					try()
+					s.Run("table", "drop", "d", "--yes")
+				case "saved":
+					s.Run("freeze")
+					s.Run("backup", "--to", w.Store.URL("part"), "--tables", "b")
+					try()
+					s.Run("backup", "--to", w.Store.URL("early"))
+					s.Run("unfreeze")
+					s.put("a", "key", "later still")
+					s.Run("freeze")
+					try()
+					s.Run("backup", "--to", w.Store.URL("last"))
+				default:
+					args = append(args, "--discard-writes")
+				}
+				s.Run(args...)
+				s.Run("job", "promote", "standby")
+				holds(s.Cluster, "", next.now)
+			})
+		})
+	}
+}
+
+func TestACancelBeforeTheFirstPointGivesTheTablesBack(t *testing.T) {
+	whole.Run(t, func(w *whole.World) {
+		s, c := follow(w)
+		next := promoted(s, c, "standby")
+		next.put("new", "key", "later")
+		next.addPoint()
+		s.put("a", "key", "unsaved")
+		s.Run(append([]string{"restore", s.url, "--discard-writes", "--rate-limit", "1B/s", "--detach"}, failBack...)...)
+		time.Sleep(20 * time.Second)
+		refused(s.Start("get", "a", "key"), w, "being restored")
+		s.Run("job", "cancel", "standby", "--discard")
+		s.put("b", "key", "serves again")
+		holds(s.Cluster, "", s.now)
+	})
+}
+
+func TestADrillBecomesAStandbyAgain(t *testing.T) {
+	whole.Run(t, func(w *whole.World) {
+		s, c := follow(w)
+		c.Run("job", "promote", "standby", "--rehearsal")
+		s.put("a", "key", "later")
+		s.addPoint()
+		c.Run("restore", s.url, "--follow", "--replace", "--id", "again")
+		c.Run("job", "promote", "again")
+		holds(c, "", s.now)
+	})
+}
