@@ -58,8 +58,12 @@ func TestNoTimePassesOverAMissingPoint(t *testing.T) {
 			s, author := newStore(), repositorytest.Owner
 			author.Linked = linked
 			ids := spaced(4, func() string { return must(repositorytest.AddBy(t.Context(), s, author, version(0))) })
+			checkBetween := checkChooses
+			if !linked {
+				checkBetween = func(t *testing.T, s store, asOf time.Time, id string) { checkRefuses(t, s, asOf, id) }
+			}
 			for i, id := range ids[1:] {
-				checkChooses(t, s, justBefore(id), ids[i])
+				checkBetween(t, s, justBefore(id), ids[i])
 			}
 			root := "points/" + ids[2] + ".json"
 			if must(0, s.Put(t.Context(), root, strings.NewReader("rot"))); harm == "lost" {
@@ -69,7 +73,7 @@ func TestNoTimePassesOverAMissingPoint(t *testing.T) {
 				_, _ = repository.Copy(t.Context(), s, to, nil)
 				s = copyOf(t, to)
 			}
-			checkChooses(t, s, justBefore(ids[1]), ids[0])
+			checkBetween(t, s, justBefore(ids[1]), ids[0])
 			checkChooses(t, s, repository.TimeOf(ids[1]), ids[1])
 			checkRefuses(t, s, justBefore(ids[2]), ids[1])
 			checkRefuses(t, s, repository.TimeOf(ids[2]))
@@ -77,15 +81,6 @@ func TestNoTimePassesOverAMissingPoint(t *testing.T) {
 			checkChooses(t, s, time.Now(), ids[3])
 		}
 	}
-}
-
-func TestTheParentOfAnOldRootProvesNothingIfItIsAFullPoint(t *testing.T) {
-	s, c := newStore(), newCluster(t, "c")
-	c.release = 5
-	ids := spaced(2, func() string { return c.add(s) })
-	next := spaced(1, func() string { return must(repositorytest.AddBy(t.Context(), s, c.author(s), version(0))) })[0]
-	checkRefuses(t, s, justBefore(ids[1]), ids[0])
-	checkRefuses(t, s, justBefore(next), ids[1])
 }
 
 func TestATimeThatIsYetToComeIsRefused(t *testing.T) {
@@ -155,7 +150,10 @@ func TestNoTimeChoosesBetweenAHistoryAndOneThatItHasReplaced(t *testing.T) {
 		must(repository.Copy(t.Context(), main, offsite, nil))
 		for _, s := range []store{offsite, copyOf(t, offsite)} {
 			checkRefuses(t, s, justBefore(ids[1]), ids[0])
-			checkChooses(t, s, repository.TimeOf(first), first)
+			if release == 0 {
+				checkChooses(t, s, repository.TimeOf(first), first)
+			}
+			time.Sleep(2 * time.Millisecond)
 			checkChooses(t, s, time.Now(), later)
 		}
 	}

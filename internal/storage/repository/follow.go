@@ -44,6 +44,7 @@ func follow(from, to *State, takeOver bool, arriving []string) (*history, error)
 	var removed history
 	if !behind {
 		removed = to.beyond(shared, h.Aside)
+		removed.Format = max(from.Format, to.Format)
 	}
 	h.remember(from.history, to.history, removed)
 	return h, nil

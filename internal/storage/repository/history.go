@@ -151,22 +151,33 @@ func (h history) sharedUntil(other history) string {
 	return ""
 }
 
-// overlaps returns the times in which the cluster of a replaced history may have served. Format 3 does not record their end.
-func (h history) overlaps() []period {
-	if h.Format < linkedFormat && len(h.Replaced) > 0 && len(h.Aside) > 0 {
-		return []period{{TimeOf(h.Aside[0]), TimeOf(max(h.Newest, last(h.Aside)))}}
-	}
-	return h.Overlaps
+// overlaps reports whether the cluster of a replaced history may have served at a time. Format 3 records no times, so any is possible.
+func (h history) overlaps(at time.Time) bool {
+	return h.Format < linkedFormat && len(h.Replaced) > 0 ||
+		slices.ContainsFunc(h.Overlaps, func(p period) bool { return !at.Before(p.From) && !at.After(p.Until) })
 }
 
-// remember adds to h what take-overs have removed from other histories.
+// hasDated reports whether h's overlaps cover a replaced term.
+func (h history) hasDated(t term) bool {
+	return h.Format >= linkedFormat && slices.ContainsFunc(h.Replaced, func(r term) bool {
+		return r.Term == t.Term && cmp.Or(cmp.Compare(r.Entries, t.Entries), cmp.Compare(r.Newest, t.Newest)) >= 0
+	})
+}
+
+// remember adds to h what take-overs have removed from other histories. One of format 3 overlaps all time until it is first heard of.
 func (h *history) remember(others ...history) {
 	var terms []term
 	var times []period
-	for _, other := range append(others, *h) {
-		h.Format, terms, times = max(h.Format, other.Format), append(terms, other.Replaced...), append(times, other.overlaps()...)
+	others = append(others, *h)
+	for _, other := range others {
+		h.Format, terms, times = max(h.Format, other.Format), append(terms, other.Replaced...), append(times, other.Overlaps...)
 	}
 	terms = slices.DeleteFunc(terms, h.reaches)
+	for _, t := range terms {
+		if !slices.ContainsFunc(others, func(other history) bool { return other.hasDated(t) }) {
+			times = append(times, period{Until: time.Now().UTC().Truncate(time.Millisecond)})
+		}
+	}
 	slices.SortFunc(terms, func(a, b term) int {
 		return cmp.Or(cmp.Compare(a.Term, b.Term), cmp.Compare(b.Entries, a.Entries), cmp.Compare(b.Newest, a.Newest))
 	})

@@ -60,9 +60,7 @@ const TimeLayout = "2006-01-02T15:04:05.000Z07:00"
 
 const idLayout = "20060102-150405.000"
 
-const idForm = `\d{8}-\d{6}\.\d{3}-[0-9a-f]{8}`
-
-var idPattern = regexp.MustCompile("^" + idForm + "$")
+var idPattern = regexp.MustCompile(`^\d{8}-\d{6}\.\d{3}-[0-9a-f]{8}$`)
 
 // PointID returns the id of the point that the backup with the given folder takes at a time. Ids sort by time.
 func PointID(at time.Time, folder string) string { return at.UTC().Format(idLayout) + idSuffix(folder) }
