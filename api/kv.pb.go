@@ -2159,7 +2159,10 @@ type ListServersResponse struct {
 	// In random order.
 	Addresses []string `protobuf:"bytes,1,rep,name=addresses,proto3" json:"addresses,omitempty"`
 	// Nodes of another catalog are running, and may have tables that this one's lists lack.
-	OtherCatalog  bool `protobuf:"varint,560,opt,name=other_catalog,json=otherCatalog,proto3" json:"other_catalog,omitempty"`
+	OtherCatalog bool `protobuf:"varint,560,opt,name=other_catalog,json=otherCatalog,proto3" json:"other_catalog,omitempty"`
+	// Together they name the catalog's history so far, which a rollback of all disks may abandon. Zero from the fifth release.
+	Term          uint64 `protobuf:"fixed64,800,opt,name=term,proto3" json:"term,omitempty"`
+	Revision      uint64 `protobuf:"varint,801,opt,name=revision,proto3" json:"revision,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2206,6 +2209,20 @@ func (x *ListServersResponse) GetOtherCatalog() bool {
 		return x.OtherCatalog
 	}
 	return false
+}
+
+func (x *ListServersResponse) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *ListServersResponse) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
 }
 
 var File_api_kv_proto protoreflect.FileDescriptor
@@ -2353,10 +2370,12 @@ const file_api_kv_proto_rawDesc = "" +
 	"\aawaited\x18\x02 \x01(\v2\x16.longshore.v1.TableSetR\aawaited\"(\n" +
 	"\bTableSet\x12\x16\n" +
 	"\x06bounds\x18\x01 \x03(\x04R\x06boundsJ\x04\b\x02\x10\x03\"\x14\n" +
-	"\x12ListServersRequest\"Y\n" +
+	"\x12ListServersRequest\"\x8b\x01\n" +
 	"\x13ListServersResponse\x12\x1c\n" +
 	"\taddresses\x18\x01 \x03(\tR\taddresses\x12$\n" +
-	"\rother_catalog\x18\xb0\x04 \x01(\bR\fotherCatalog*\x8e\x03\n" +
+	"\rother_catalog\x18\xb0\x04 \x01(\bR\fotherCatalog\x12\x13\n" +
+	"\x04term\x18\xa0\x06 \x01(\x06R\x04term\x12\x1b\n" +
+	"\brevision\x18\xa1\x06 \x01(\x04R\brevision*\x8e\x03\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\x16\n" +
 	"\x12REASON_NO_SUCH_KEY\x10\x01\x12\x18\n" +

@@ -14,6 +14,10 @@ const client = new grpc.Client(address, grpc.credentials.createSsl(ca, key, cert
   "grpc.max_receive_message_length": 20 << 20,
 });
 
+// Any other cluster that is given this address, and trusts the same authority, refuses a request that names our coordinators.
+const headers = new grpc.Metadata();
+headers.set("longshore-coordinators", JSON.parse(readFileSync(join(folder, "cluster.json"), "utf8")).coordinators.join());
+
 /**
  * @param {"Get" | "Put" | "Delete" | "Scan"} name
  * @param {object} request
@@ -23,7 +27,7 @@ function call(name, request) {
   const { path, requestSerialize, responseDeserialize } = methods[name];
   return new Promise((resolve, reject) => {
     const options = { deadline: Date.now() + 15_000 };
-    client.makeUnaryRequest(path, requestSerialize, responseDeserialize, request, options, (error, reply) => (error ? reject(error) : resolve(reply)));
+    client.makeUnaryRequest(path, requestSerialize, responseDeserialize, request, headers, options, (error, reply) => (error ? reject(error) : resolve(reply)));
   });
 }
 

@@ -116,6 +116,7 @@ Before you change an area, read its page. Each rule links to the [bug reports](b
 - [What a recovery did not use is left to the operator](cluster/unused-copies.md)
 - [Waits and assumptions that safety needs](cluster/waits-that-safety-needs.md)
 - [Recovering a shard whose parts are on different nodes](cluster/recovering-in-parts.md)
+- [Two worlds that look alike](cluster/worlds-that-look-alike.md)
 - [One verdict for each disk, node and shard](cluster/verdicts.md)
 
 ## Scale

@@ -243,7 +243,7 @@ TO can then be a --mirror of FROM.`,
 	command.Flags().BoolVar(&o.TakeOver, "take-over", false, "replace TO's history or owner with FROM's if they differ, so that restores choose FROM's points")
 	command.Flags().BoolVar(&o.SkipExisting, "skip-existing", false, "do not read the data of the backups that TO already has, and so miss damage to it")
 	runWithRepository(command, func(ctx context.Context, from objstore.RetryingStore, key *backup.Key, args []string) error {
-		return withDestination(ctx, args[1], func(to objstore.RetryingStore, url string) error {
+		return env.withDestination(ctx, args[1], func(to objstore.RetryingStore, url string) error {
 			caveat := ""
 			if o.SkipExisting {
 				caveat = " What it already had was not checked."

@@ -9,6 +9,7 @@ import (
 	"io"
 	"os"
 	"slices"
+	"strconv"
 	"sync"
 
 	"github.com/longshore-db/longshore/backup"
@@ -38,12 +39,13 @@ func (e diskExport) run(ctx context.Context, env *environment, out io.Writer) (e
 		return err
 	}
 	defer func() { err = errors.Join(err, folders.Close()) }()
-	names, err := env.readTableNames(e.namesFile, tagText(rpc.TagOf(folders.Cluster)))
+	kept := env.keptCatalog(ctx, folders)
+	names, err := env.readTableNames(e.namesFile, folders, kept)
 	if err != nil {
 		return err
 	}
 	env.noteLaterCatalogs(ctx, folders)
-	tables := diskTables(folders, env.keptCatalog(ctx, folders), names)
+	tables := diskTables(folders, kept, names)
 	if err := globs.CheckMatched(slices.Values(namesWhere(tables, func(fromdisk.Table) bool { return true }))); err != nil {
 		return fmt.Errorf("%w; --list shows what the folders hold", err)
 	}
@@ -160,9 +162,10 @@ func printDiskTables(ctx context.Context, to io.Writer, folders *fromdisk.Folder
 	return out.Flush()
 }
 
-// readTableNames reads the output of `tables --json`, unless path is empty. It refuses that of another cluster than the one with the given tag.
-func (env *environment) readTableNames(path, cluster string) (map[uint64]fromdisk.Record, error) {
-	names := map[uint64]fromdisk.Record{}
+// readTableNames reads the output of `tables --json`, unless path is empty. It refuses one that names another cluster than the folders',
+// or a history that they do not know. A row that names neither is taken on the operator's word.
+func (env *environment) readTableNames(path string, folders *fromdisk.Folders, kept *catalog.Catalog) (map[uint64]fromdisk.Record, error) {
+	names, cluster := map[uint64]fromdisk.Record{}, tagText(rpc.TagOf(folders.Cluster))
 	if path == "" {
 		return names, nil
 	}
@@ -172,7 +175,7 @@ func (env *environment) readTableNames(path, cluster string) (map[uint64]fromdis
 	}
 	defer file.Close()
 	warn := sync.OnceFunc(func() {
-		env.logf("Warning: nothing shows that %s is of these folders' cluster. Another's would give their tables the wrong names.", printable(path))
+		env.logf("Warning: nothing shows that %s is of these folders' cluster and history. Another's would give their tables the wrong names.", printable(path))
 	})
 	for decoder := json.NewDecoder(file); ; {
 		var row tableRow
@@ -181,10 +184,14 @@ func (env *environment) readTableNames(path, cluster string) (map[uint64]fromdis
 		} else if err != nil || row.ID == 0 || row.Name == "" {
 			return nil, fmt.Errorf("%s: object %d is not a table with an id and a name, as `longshore tables --json` prints it", path, len(names)+1)
 		}
-		if row.Cluster == "" || cluster == "" {
-			warn()
-		} else if row.Cluster != cluster {
+		switch term, _ := strconv.ParseUint(row.Term, 16, 64); {
+		case row.Cluster != "" && cluster != "" && row.Cluster != cluster:
 			return nil, fmt.Errorf("%s lists the tables of another cluster than these folders', where the same ids mean other tables; give this cluster's list, or leave --names out", path)
+		case row.Term == "":
+			warn()
+		case !folders.Includes(kept.Terms(), term, row.Revision):
+			return nil, fmt.Errorf("%s is from after these nodes stopped, or from a history that a rollback has undone, where the same ids mean other tables; "+
+				"add a later folder, or if all the disks have not gone back to snapshots since, pass it through `jq -c 'del(.term)'`", path)
 		}
 		names[row.ID] = fromdisk.Record{Name: row.Name, Version: row.Version, Opened: row.State == "ready"}
 	}

@@ -109,7 +109,7 @@ func (c *importCommand) run(command *cobra.Command, args []string) (err error) {
 	if c.options.Key, err = c.keys.load(); err != nil {
 		return err
 	}
-	return withDestination(ctx, c.to, func(store objstore.RetryingStore, url string) error {
+	return c.env.withDestination(ctx, c.to, func(store objstore.RetryingStore, url string) error {
 		if c.part != "" {
 			return c.importPart(ctx, listing.Inputs, store, url, part)
 		}

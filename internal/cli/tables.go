@@ -30,8 +30,18 @@ type tableRow struct {
 	SecondsLeft float64 `json:"seconds_left,omitempty"`
 	// Copies is set while a ready table has fewer than three.
 	Copies int `json:"copies,omitempty"`
-	// Cluster says whose ids these are, if a coordinator has said. See tagText.
-	Cluster string `json:"cluster,omitempty"`
+	idSource
+}
+
+// An idSource says whose table ids a listing has, if a coordinator has said. Ids recur in other clusters, and after a rollback of all disks.
+type idSource struct {
+	Cluster  string `json:"cluster,omitempty"` // see tagText
+	Term     string `json:"term,omitempty"`
+	Revision uint64 `json:"revision,omitempty"`
+}
+
+func sourceOf(cluster string, servers *api.ListServersResponse) idSource {
+	return idSource{cluster, tagText(servers.GetTerm()), servers.GetRevision()}
 }
 
 func newTablesCommand(env *environment) *cobra.Command {
@@ -48,7 +58,7 @@ table that began empty shows none. "longshore verify" counts what a table holds 
 		RunE: func(command *cobra.Command, _ []string) error {
 			return flags.withClient(env, func(c *client.Client) error {
 				list := env.list("NAME", "STATE", "BACKUP KEYS", "BACKUP BYTES", "BACKUP CHECKSUM")
-				onlyCatalog := sync.OnceValues(func() (string, error) { return env.checkOnlyCatalog(command.Context()) })
+				onlyCatalog := sync.OnceValues(func() (idSource, error) { return env.checkOnlyCatalog(command.Context()) })
 				listed := false
 				for t, err := range c.Tables(command.Context(), globs...) {
 					if err != nil && !listed {
@@ -57,8 +67,8 @@ table that began empty shows none. "longshore verify" counts what a table holds 
 						return err
 					}
 					listed = true
-					cluster, _ := onlyCatalog()
-					if err := addTable(list, t, cluster); err != nil {
+					source, _ := onlyCatalog()
+					if err := addTable(list, t, source); err != nil {
 						return err
 					}
 				}
@@ -90,7 +100,7 @@ func (env *environment) withDirectory(use func(api.DirectoryClient) error) (clus
 	return tagText(pool.ClusterTag()), err
 }
 
-// tagText writes a result of [rpc.TagOf]. It is empty for zero.
+// tagText writes a result of [rpc.TagOf], or a term. It is empty for zero.
 func tagText(tag uint64) string {
 	if tag == 0 {
 		return ""
@@ -101,23 +111,27 @@ func tagText(tag uint64) string {
 var errOtherCatalog = errors.New("running nodes belong to another catalog, whose tables are left out; `longshore status` names them")
 
 // checkOnlyCatalog returns errOtherCatalog if the coordinators know of one. Their silence fails no listing that they have given.
-// It also returns their cluster's tag, if known.
-func (env *environment) checkOnlyCatalog(ctx context.Context) (cluster string, _ error) {
+func (env *environment) checkOnlyCatalog(ctx context.Context) (idSource, error) {
 	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
 	defer cancel()
-	return env.withDirectory(func(leader api.DirectoryClient) error {
-		if servers, _ := leader.ListServers(ctx, &api.ListServersRequest{}); servers.GetOtherCatalog() {
+	var servers *api.ListServersResponse
+	cluster, err := env.withDirectory(func(leader api.DirectoryClient) error {
+		if servers, _ = leader.ListServers(ctx, &api.ListServersRequest{}); servers.GetOtherCatalog() {
 			return errOtherCatalog
 		}
 		return nil
 	})
+	return sourceOf(cluster, servers), err
 }
 
 // printUnconfirmedTables asks the leading coordinator directly, since the client takes no list that may be out of date.
 func (env *environment) printUnconfirmedTables(ctx context.Context, list *listing, globs []string) error {
 	var pages []*api.ListTablesResponse
+	var servers *api.ListServersResponse
 	cluster, err := env.withDirectory(func(leader api.DirectoryClient) (err error) {
-		pages, err = receiveAll(ctx, leader.ListTables, &api.ListTablesRequest{Patterns: globs, AcceptUnconfirmed: true})
+		if pages, err = receiveAll(ctx, leader.ListTables, &api.ListTablesRequest{Patterns: globs, AcceptUnconfirmed: true}); err == nil {
+			servers, _ = leader.ListServers(ctx, &api.ListServersRequest{})
+		}
 		return err
 	})
 	if err != nil {
@@ -129,7 +143,7 @@ func (env *environment) printUnconfirmedTables(ctx context.Context, list *listin
 				Name: t.Name, ID: t.Id, Version: t.Version, State: t.State, Reason: t.Reason, Copies: int(t.Copies),
 				Keys: t.Keys, Bytes: t.Bytes, Checksum: t.Checksum, Created: t.Created,
 			}
-			if err := addTable(list, table, cluster); err != nil {
+			if err := addTable(list, table, sourceOf(cluster, servers)); err != nil {
 				return err
 			}
 		}
@@ -137,9 +151,9 @@ func (env *environment) printUnconfirmedTables(ctx context.Context, list *listin
 	return list.flush()
 }
 
-func addTable(list *listing, t client.Table, cluster string) error {
+func addTable(list *listing, t client.Table, source idSource) error {
 	row := tableRow{Name: t.Name, ID: t.ID, State: t.State, Reason: t.Reason, SecondsLeft: t.OpensIn.Round(time.Millisecond).Seconds()}
-	row.Version, row.Copies, row.Cluster = t.Version, t.Copies, cluster
+	row.Version, row.Copies, row.idSource = t.Version, t.Copies, source
 	if !t.Created {
 		row.Keys, row.Bytes, row.Checksum = &t.Keys, &t.Bytes, new(fmt.Sprintf("%016x", t.Checksum))
 	}

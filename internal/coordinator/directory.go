@@ -132,7 +132,7 @@ func (c *coordinator) ListServers(ctx context.Context, _ *api.ListServersRequest
 		return nil, err
 	}
 	defer unlock()
-	response := &api.ListServersResponse{OtherCatalog: l.dispute() != ""}
+	response := &api.ListServersResponse{OtherCatalog: l.dispute() != "", Term: l.view.Term(), Revision: l.view.Revision()}
 	for _, n := range l.view.Nodes() {
 		if l.view.Status(n.Name).Live && len(response.Addresses) < maxServers {
 			response.Addresses = append(response.Addresses, n.Address)

@@ -105,7 +105,9 @@ func (n *node) askForLoans(addresses map[string]string, request *pb.LoanRequest)
 	for _, address := range addresses {
 		calls.Go(func() {
 			if loan, err := pb.NewLoansClient(n.pool.Conn(address)).Borrow(ctx, request); err == nil {
-				n.revocations.Add(loan.Revocations)
+				if n.revocations.Add(loan.Revocations); loan.RefusesShared {
+					n.revocations.ConfirmShared(0)
+				}
 				mu.Lock()
 				defer mu.Unlock()
 				loans = append(loans, loan)
@@ -212,7 +214,7 @@ func (l lender) Borrow(ctx context.Context, request *pb.LoanRequest) (*pb.Loan, 
 	n, o := l.n, &l.n.orders
 	n.mu.RLock()
 	defer n.mu.RUnlock()
-	loan, size := &pb.Loan{Revision: o.revision, Borrower: o.peers[request.Node], Peers: slices.Collect(maps.Values(o.peers))}, 0
+	loan, size := &pb.Loan{RefusesShared: n.revocations.RefusesShared(), Revision: o.revision, Borrower: o.peers[request.Node], Peers: slices.Collect(maps.Values(o.peers))}, 0
 	loan.DoneGensFrom, loan.ExactEnds = o.doneGensFrom, o.exactEnds
 	loan.Terms = o.terms
 	loan.Revocations = n.server.Revoked().Unless(request.RevocationsDigest)

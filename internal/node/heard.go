@@ -4,6 +4,9 @@ import (
 	"context"
 	"errors"
 
+	"github.com/cockroachdb/pebble/v2"
+	"google.golang.org/protobuf/proto"
+
 	"github.com/longshore-db/longshore/internal/keeper"
 	"github.com/longshore-db/longshore/internal/keeper/keeperpb"
 	"github.com/longshore-db/longshore/internal/pb"
@@ -70,12 +73,35 @@ func (n *node) storeHeard() {
 			return
 		}
 		n.mu.RLock()
-		t := n.trail
+		t, terms := n.trail, n.orders.terms
 		n.mu.RUnlock()
-		if err := errors.Join(n.storeFreezes(), storeFixed(n.engine.LogDB(), fixed{heardKey, t.heard}, fixed{actedKey, t.acted})); err != nil {
+		if err := errors.Join(n.storeFreezes(), storeTerms(n.engine.LogDB(), terms), storeFixed(n.engine.LogDB(), fixed{heardKey, t.heard}, fixed{actedKey, t.acted})); err != nil {
 			n.log.Warn("cannot store the catalog's latest term or freeze", "error", err)
 		}
 	}
+}
+
+// termsKey is where the log database holds a pb.Orders with only the catalog's terms, for [ReadContents].
+var termsKey = []byte("nhistory")
+
+func storeTerms(db *pebble.DB, terms []*pb.Term) error {
+	value, err := proto.Marshal(&pb.Orders{Terms: terms})
+	if err != nil || len(terms) == 0 {
+		return err
+	}
+	return db.Set(termsKey, value, pebble.NoSync)
+}
+
+func readTerms(db *pebble.DB) ([]*pb.Term, error) {
+	value, closer, err := db.Get(termsKey)
+	if errors.Is(err, pebble.ErrNotFound) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	var stored pb.Orders
+	err = errors.Join(proto.Unmarshal(value, &stored), closer.Close())
+	return stored.Terms, err
 }
 
 // withHistory adds what the disk knows of its lineage's history to a hello. The caller holds mu.

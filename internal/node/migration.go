@@ -68,13 +68,17 @@ func (n *node) noteMigration(revision uint64) {
 
 // The fifth release may have taken a cluster to version 5 and left no sign that it was ever below, so that there is no migration.
 // It has since judged every copy on the disk, but one that it kept may be of another history than the catalog's. So the node
-// also saves the remnants and broken replicas that it inherits from an earlier release.
+// also saves the remnants and broken replicas that it inherits from an earlier release. A node that stopped as the catalog's
+// first term began may have judged nothing, so it also saves the replicas that its first orders do not name.
 
-// inheritedKey is where the log database lists those copies. The first run of this release stores it.
+// inheritedKey is where the log database lists those copies. This release stores it at its first orders.
 var inheritedKey = []byte("ninherited")
 
 // An inheritedCopy is stored as it is declared, big-endian. The halves of a split share their replica ids.
 type inheritedCopy struct{ Replica, Gen uint64 }
+
+// anyGen is the Gen of a replica that may yet apply more of its log.
+const anyGen = math.MaxUint64
 
 // recallInherited sets n.inherited, once the remnants have been read.
 func (n *node) recallInherited() error {
@@ -100,21 +104,40 @@ func (n *node) recallInherited() error {
 			n.inherited = append(n.inherited, inheritedCopy{m.replica, m.state.Gen})
 		}
 	}
-	// If the list is lost, the next run makes a longer one, and only saves more.
-	value, err = binary.Append(nil, binary.BigEndian, n.inherited)
-	if err := errors.Join(err, db.Set(inheritedKey, value, pebble.NoSync)); err != nil {
-		n.log.Debug("cannot store which copies are from an earlier release", "error", err)
-	}
+	n.inheritedIn = new(n.trail.heard.Term)
 	return nil
+}
+
+// inheritUnjudged completes n.inherited with the first orders, and has it stored. The caller holds mu.
+func (n *node) inheritUnjudged() {
+	if n.inheritedIn == nil {
+		return
+	}
+	if terms := n.orders.terms; *n.inheritedIn == 0 || len(terms) > 0 && *n.inheritedIn == terms[0].Id {
+		for _, replicas := range n.replicas {
+			for _, r := range replicas {
+				if n.recordOf(r) == nil {
+					n.inherited = append(n.inherited, inheritedCopy{r.id, anyGen})
+				}
+			}
+		}
+	}
+	n.inheritedIn = nil
+	value, err := binary.Append(nil, binary.BigEndian, n.inherited)
+	n.tasks.Go(func() { // if the list is lost, the next run makes one of all remnants
+		if err := errors.Join(err, n.engine.LogDB().Set(inheritedKey, value, pebble.NoSync)); err != nil {
+			n.log.Debug("cannot store which copies are from an earlier release", "error", err)
+		}
+	})
 }
 
 // predatesMigration reports whether a copy that clients may have written to is from before the migration, or inherited.
 func (n *node) predatesMigration(c oldCopy) bool {
-	if !c.unpublished && slices.Contains(n.inherited, inheritedCopy{c.replica, c.gen}) {
-		return true
-	}
 	n.mu.RLock()
 	defer n.mu.RUnlock()
+	if !c.unpublished && (slices.Contains(n.inherited, inheritedCopy{c.replica, c.gen}) || slices.Contains(n.inherited, inheritedCopy{c.replica, anyGen})) {
+		return true
+	}
 	revision := n.orders.doneGensFrom
 	return !c.unpublished && c.gen < revision && (c.replica <= n.migration.LastReplica || n.migration.Revision < revision)
 }

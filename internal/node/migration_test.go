@@ -207,3 +207,12 @@ func TestANodeWithBorrowedRecordsDoubtsANameFromBeforeTheUpgrade(t *testing.T) {
 		t.Errorf("a read with that name gives %v", err)
 	}
 }
+
+func TestAReplicaThatTheFifthReleaseNeverJudgedIsSaved(t *testing.T) {
+	c, want := withTwoShards(t)
+	c.mergeWithoutC()
+	c.forgetThisRelease("c")
+	if got := c.returnAndFree(); !slices.Equal(got, want) {
+		t.Errorf("it has saved %q, and should have saved %q", got, want)
+	}
+}

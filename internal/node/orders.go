@@ -196,6 +196,9 @@ func (n *node) Follow(batch *pb.Orders, first bool) error {
 		touched = append(touched, o.set(record.Id, record)...)
 		n.outbox.Forget(record.Id)
 	}
+	if first && batch.Cluster != 0 {
+		n.inheritUnjudged()
+	}
 	if o.meet(batch.Peers) || first {
 		touched = slices.AppendSeq(touched, maps.Keys(n.replicas))
 	}
@@ -238,6 +241,9 @@ func (n *node) Follow(batch *pb.Orders, first bool) error {
 
 // followTerms says which of the catalog's signed answers the node may believe. n.mu is held.
 func (n *node) followTerms(terms []*pb.Term, clusterVersion uint32) {
+	if len(terms) > len(n.orders.terms) {
+		n.heardChanged.Send()
+	}
 	n.orders.terms = terms
 	n.names.FollowHistory(names.History{Terms: terms, Required: clusterVersion >= names.TermsVersion})
 }

@@ -19,6 +19,8 @@ import (
 // that goes on alone: a follower stores an acknowledged write before it learns that the write is committed.
 type Contents struct {
 	Cluster, Lineage uint64
+	// Terms are those of the catalog that the node has heard of. Earlier releases stored none.
+	Terms []*pb.Term
 	// Copies may overlap, where one shard's log has taken over another's keys.
 	Copies []Copy
 	// Writes has, in order of key, the last write to each key that the stored pairs may lack.
@@ -79,6 +81,9 @@ func ReadContents(db *pebble.DB) (*Contents, error) {
 	}
 	b, err := readBinding(db)
 	if err != nil {
+		return nil, err
+	}
+	if r.Terms, err = readTerms(db); err != nil {
 		return nil, err
 	}
 	var claimed keys.Set

@@ -1,6 +1,7 @@
 package process
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -43,12 +44,14 @@ type Revocations struct {
 	cluster uint64
 	own     access.Revoked
 	others  map[uint64]access.Revoked // by cluster, while it has none
+	// confirmed has the clusters of which a process has said that it refuses the shared credentials.
+	confirmed map[uint64]bool
 }
 
 // NewRevocations returns an empty list for a server that does not serve yet.
 func NewRevocations(server *rpc.Server, pool *rpc.Pool) *Revocations {
 	r := &Revocations{asked: server.AwaitRevocations(), informed: func() {}, server: server, pool: pool, changed: parallel.NewSignal()}
-	r.others = map[uint64]access.Revoked{}
+	r.others, r.confirmed = map[uint64]access.Revoked{}, map[uint64]bool{}
 	pb.RegisterRevocationsServer(server, r)
 	return r
 }
@@ -101,12 +104,24 @@ func (r *Revocations) Hear(cluster uint64, heard []*api.Revocation) {
 const ProcessRevocationsVersion = 6
 
 // inForce leaves out a revocation of the shared credentials while the folder is below that version. The fifth release records
-// one and goes on using them, so it would shut out each process as that is upgraded.
+// one and goes on using them, so it would shut out each process as that is upgraded. An empty or old folder does not
+// show the version, so another process's word counts too. The caller holds mu.
 func (r *Revocations) inForce(all []*api.Revocation) []*api.Revocation {
-	if r.server.Versions().Oldest >= ProcessRevocationsVersion {
+	if r.server.Versions().Oldest >= ProcessRevocationsVersion || r.confirmed[r.cluster] || r.cluster == 0 && len(r.confirmed) > 0 {
 		return all
 	}
 	return slices.DeleteFunc(slices.Clone(all), func(one *api.Revocation) bool { return one.Name == trust.SharedName })
+}
+
+// RefusesShared reports whether a revocation of the shared credentials is in force.
+func (r *Revocations) RefusesShared() bool { return r.server.Revoked().Has(trust.SharedName) }
+
+// ConfirmShared notes that a process of a cluster, whose list has been heard, refuses the shared credentials. Zero stands for this process's own.
+func (r *Revocations) ConfirmShared(cluster uint64) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.confirmed[cmp.Or(cluster, r.cluster)] = true
+	r.server.Revoke(r.inForce(slices.Concat(r.own.List(), r.others[cluster].List())))
 }
 
 func (r *Revocations) keepLocked(heard []*api.Revocation) {
@@ -156,8 +171,8 @@ func (r *Revocations) Poll(ctx context.Context, sources func() []string, hearsCa
 	r.ask(ctx, sources())
 	r.asked()
 	for parallel.Sleep(ctx, revocationsPause) {
-		if own := r.Own(); own.Has(trust.SharedName) && !r.server.Revoked().Has(trust.SharedName) {
-			r.server.Revoke(r.inForce(own.List())) // the upgrade may have finished
+		if r.Own().Has(trust.SharedName) && !r.RefusesShared() {
+			r.Add(r.Own().List()) // the upgrade may have finished
 		}
 		if !hearsCatalog() {
 			r.ask(ctx, sources())
@@ -174,6 +189,9 @@ func (r *Revocations) ask(ctx context.Context, addresses []string) {
 		calls.Go(func() {
 			if known, err := pb.NewRevocationsClient(r.pool.Conn(address)).Known(ctx, request); err == nil {
 				r.Hear(known.Cluster, known.Revocations)
+				if known.RefusesShared {
+					r.ConfirmShared(known.Cluster)
+				}
 			}
 		})
 	}
@@ -188,7 +206,7 @@ func (r *Revocations) Known(_ context.Context, request *pb.KnownRevocationsReque
 	if request.Name != "" {
 		known = slices.DeleteFunc(slices.Clone(known), func(one *api.Revocation) bool { return one.Name != request.Name })
 	}
-	return &pb.RevocationList{Revocations: known, Cluster: cluster}, nil
+	return &pb.RevocationList{Revocations: known, Cluster: cluster, RefusesShared: cluster != 0 && r.RefusesShared()}, nil
 }
 
 // Seen implements pb.RevocationsServer.

@@ -7,5 +7,5 @@
 - **Rejected.** Storing the cluster's id in the folder, or keeping to the first cluster met: applications' folders are read-only copies, and their clients must follow when a lost cluster is founded again.
 - **A flaw in that fix.** With two of three proxies down, the third coordinator was called another cluster's. It is still refused, since nothing shows whose it is, but the error now says that, and which addresses are silent.
 - **A gap in that fix,** found by another independent test. A drill that was started from copies of production's disks has its id, and a known id passed. An application wrote to the drill through a reused address, and the drill's command overwrote production through an address in its catalog. A server must now also state mostly the same coordinators as the last one that passed, and a node states those of its coordinator (`TestACopyOfAClusterIsToldApartByItsCoordinators`).
-- **Still open.** A cluster that is given two of the three addresses cannot be told from such a replacement. Nor can a copy that has one of them be told from coordinators that have moved, while the other two are down.
+- **Still open.** A cluster that is given two of the three addresses cannot be told from such a replacement. A copy that has one of them [is now refused](../cluster/worlds-that-look-alike.md).
 - **Tests.** `TestAClientDoesNotFollowANodesAddressIntoAnotherCluster`, `TestNoCommandFollowsACoordinatorsAddressIntoAnotherCluster` and `TestAClientFollowsAClusterThatIsFoundedAgainInItsPlace` in `test/whole`; `TestAFolderMeansTheClusterAtMostOfItsAddresses`.

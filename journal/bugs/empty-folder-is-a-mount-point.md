@@ -12,4 +12,4 @@ A failed or cancelled backup leaves its empty `data/`, so that it can be repeate
 | A mark on every destination | It is surer, but breaks every script |
 | The same rule for relative paths | It refuses the quick start, and `mkdir backups` followed by `--to backups/monday` |
 
-**What is left.** Only `/etc/fstab` shows a share that is named by a relative path, or whose mount point has files or has gone.
+[Other mount points](../cluster/worlds-that-look-alike.md) show only by their place, or in `/etc/fstab`.

@@ -5,5 +5,5 @@
 - **Cause.** A node stated the coordinators of whichever one it had connected to last. A clone has its cluster's id and other addresses, so new clients took that node for [a drill's](client-follows-an-address-into-another-cluster.md).
   The logs do not show successful connections, so the match is by symptom; the unit test shows the fault.
 - **Fix.** A node repeats only a coordinator that its folder lists, or that it calls as the leader.
-- **Left.** The client's error said "it does not answer", and hid why it had refused the node.
+- **Also.** The client's error said "it does not answer". It now gives the reason for the refusal.
 - **Test.** `TestACopyOfAClusterIsToldApartByItsCoordinators`.

@@ -14,4 +14,4 @@ with a random code, and `--found-again CODE` permits one more founding. So the f
 
 So the permit now moves to the first operator's folder that is issued. A deployment that then founds from the authority's folder, or from a second operator's, is refused and told which to use.
 
-**What is left.** A copy of the new folder that has not been used since the founding is still new.
+A copy of the new folder never heard of the founding, so [only the original counts](../cluster/worlds-that-look-alike.md).

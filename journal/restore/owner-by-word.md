@@ -38,8 +38,7 @@ The list needs cluster version 6, so a copy of disks from before `upgrade finish
 A root names the last point that was cut before it. That is not always the history's newest: a slow `--full` point is dated at its cut, and stored after later ones. So the leader takes it from its jobs' records, while it holds the lock under which cuts are taken.
 
 An older root has only its parent, which is the newest point that its job saw. It is wrong as a proof in one common case, where a standing backup has gone back to a slow full point, so a full point's child proves nothing.
-It is also wrong if a root was lost before the next backup began, or was cut by a job that ran beside that one. So `traces.go` looks for the missing id in the entries, holds and later roots, and mirrors may overrule the answer.
-A point that has left no such trace is a known issue. To refuse every inexact time among old roots would close it, and would take `--as-of` from every repository that exists.
+It is also wrong if a root was lost before the next backup began, or was cut by a job that ran beside that one. A search for the missing id in entries, holds and later roots narrowed that. It has given way to [refusing every inexact time among old roots](../cluster/worlds-that-look-alike.md).
 
 ## Costs
 

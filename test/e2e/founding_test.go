@@ -11,7 +11,6 @@ import (
 	"testing"
 
 	"github.com/longshore-db/longshore/client"
-	"github.com/longshore-db/longshore/internal/base/knownbug"
 	"github.com/longshore-db/longshore/internal/transport/trust"
 )
 
@@ -25,7 +24,7 @@ func (o *operator) blankCluster(nodes int) []string {
 	return all
 }
 
-// forgetCluster makes the operator's folder like one that was copied before the founding, and not used since.
+// forgetCluster makes the operator's folder like a new one.
 func (o *operator) forgetCluster() {
 	o.Helper()
 	o.must(trust.MarkNew(o.dir))
@@ -90,8 +89,7 @@ func TestAnUnusedCopyOfTheNewFolderFoundsNoSecondCluster(t *testing.T) {
 		o.loseDisks(all...)
 		o.launch(all...)
 		o.run("nodes", "--wait", "3")
-		again := o.start("bootstrap", "--cluster", unused)
-		knownbug.Expect(o, "An unused copy of a new cluster's folder can found it a second time", "Founded a new cluster", unless(again.status() == 1, "%s", again))
+		o.foundAgain("bootstrap", "--cluster", unused)
 	})
 }
 

@@ -39,10 +39,16 @@ func TestSavedTakeOversKeepEachOwnersLastPointAndGiveNoWrongOne(t *testing.T) {
 		dir, archive := t.TempDir(), value(zip.OpenReader("testdata/taken-over/"+set))
 		value(0, errors.Join(os.CopyFS(dir, archive), archive.Close()))
 		for name, want := range map[string]struct{ chosen, kept []int }{"main": {[]int{1, 4, 5}, []int{1, 3, 5}}, "west": {[]int{5}, []int{2, 5}}} {
+			after := time.Millisecond
+			if set == "owners-3.zip" { // it settles only exact times, and none after a copy's take-over
+				if after = 0; name == "west" {
+					want.chosen = nil
+				}
+			}
 			store, _ := openRepository(t, dir, name)
 			ids := value(repository.IDs(t.Context(), store))
 			for i := 1; i < len(ids); i++ { // the formats differ on the time just after the last shared point
-				found, err := repository.Find(t.Context(), store, nil, repository.Choice{AsOf: repository.TimeOf(ids[i]).Add(time.Millisecond)})
+				found, err := repository.Find(t.Context(), store, nil, repository.Choice{AsOf: repository.TimeOf(ids[i]).Add(after)})
 				if (err == nil) != slices.Contains(want.chosen, i) || err == nil && found.ID != ids[i] {
 					t.Errorf("in %s of %s, the time of point %d gave %s and %v", name, set, i, found.ID, err)
 				}

@@ -248,3 +248,34 @@ func TestANamesFileOfAnotherClusterIsRefused(t *testing.T) {
 		}
 	})
 }
+
+func TestANamesFileOfAnAbandonedHistoryIsRefused(t *testing.T) {
+	whole.Run(t, func(w *whole.World) {
+		c := w.NewCluster("main", 6)
+		save := func(file string) string {
+			w.Must(os.WriteFile(filepath.Join(c.Dir, file), []byte(c.Run("tables", "--json")), 0o600))
+			return filepath.Join(c.Dir, file)
+		}
+		createWith(c, "base", "v")
+		early, rollBack := save("early.json"), snapshot(c)
+		createWith(c, "orders", "open")
+		abandoned := save("abandoned.json")
+		rollBack()
+		createWith(c, "salaries", "secret")
+		c.Machines().Each((*whole.Machine).Stop)
+		read := 0
+		for _, m := range c.Nodes() { // some are no keepers
+			if c.Start("export", "--from-disk", m.Data, "--list").Err() != nil {
+				continue // it has no replica
+			}
+			read++
+			c.Run("export", "--from-disk", m.Data, "--list", "--names", early)
+			if err := c.Start("export", "--from-disk", m.Data, "--list", "--names", abandoned).Err(); !strings.Contains(fmt.Sprint(err), "rollback") {
+				w.Errorf("the abandoned names give %v", err)
+			}
+		}
+		if read < 3 {
+			w.Errorf("only %d folders have data", read)
+		}
+	})
+}

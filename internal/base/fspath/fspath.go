@@ -1,4 +1,4 @@
-// Package fspath reads a path that a user typed as the operating system does.
+// Package fspath reads a path that a user typed as the operating system does, and tells a file from its copies.
 package fspath
 
 import (

@@ -20,8 +20,14 @@ var ErrUnmounted = errors.New("its file system seems not to be mounted")
 // Table is the file that lists the file systems to mount.
 const Table = "/etc/fstab"
 
-// CheckMounted fails with [ErrUnmounted] if an absolute path is under an entry of /etc/fstab that is not mounted, or is in or
-// below an empty folder with nothing mounted on it, which is how a bare mount point looks. The path itself need not exist.
+// mountFolders are where mount points are made by convention.
+var mountFolders = []string{"/mnt", "/media", "/run/media", "/net", "/nfs", "/Volumes"}
+
+// localMark is a file by which an operator says that a folder in one of those is meant to be on the machine's own disk.
+const localMark = ".longshore-local"
+
+// CheckMounted fails with [ErrUnmounted] if an absolute path is under an entry of /etc/fstab that is not mounted, is under
+// a folder such as /mnt with nothing mounted on the way, or is in or below an empty folder with nothing mounted on it, which is how a bare mount point looks. The path itself need not exist.
 // With inEmptyFolder, the path or its parent may be such a folder.
 func CheckMounted(path string, inEmptyFolder bool) error {
 	table, _ := os.ReadFile(Table) // a machine need not have one
@@ -35,10 +41,26 @@ func check(path, fstab string, inEmptyFolder bool) error {
 		return err
 	}
 	existing := Deepest(path)
+	if err := checkInMountFolder(existing); err != nil {
+		return err
+	}
 	if inEmptyFolder && len(existing) >= len(filepath.Dir(path)) || !empty(existing) || mounted(existing) || bindSource(existing) {
 		return nil
 	}
 	return fmt.Errorf("%w: %s is empty, as a bare mount point is; mount it, or if it is the right place, create any file in it, such as .keep", ErrUnmounted, existing)
+}
+
+func checkInMountFolder(existing string) error {
+	existing, err := filepath.EvalSymlinks(existing)
+	for dir := existing; err == nil && dir != filepath.Dir(dir); dir = filepath.Dir(dir) {
+		if _, absent := os.Stat(filepath.Join(dir, localMark)); absent == nil || mounted(dir) {
+			break
+		} else if slices.Contains(mountFolders, dir) {
+			return fmt.Errorf("%w: %s holds mount points, and nothing is mounted on the way to this path; mount it, or if this machine's own disk is meant, create the file %s",
+				ErrUnmounted, dir, filepath.Join(existing, localMark))
+		}
+	}
+	return err
 }
 
 // CheckListed is CheckMounted for the entries of fstab alone, which is the text of [Table].

@@ -1,13 +1,10 @@
 package mounts
 
 import (
-	"cmp"
 	"errors"
 	"os"
 	"path/filepath"
 	"testing"
-
-	"github.com/longshore-db/longshore/internal/base/knownbug"
 )
 
 func TestAnUnmountedShareIsRefusedWhereThatShows(t *testing.T) {
@@ -34,14 +31,21 @@ func TestAnUnmountedShareIsRefusedWhereThatShows(t *testing.T) {
 	}
 }
 
-func TestAnUnmountedShareIsRefusedThoughItsMountPointHasFiles(t *testing.T) {
-	share := t.TempDir()
-	if err := os.Mkdir(filepath.Join(share, "stale"), 0o700); err != nil {
+func TestAnUnmountedShareIsRefusedThoughItsMountPointHasFilesOrHasGone(t *testing.T) {
+	dir, usual := t.TempDir(), mountFolders
+	mountFolders = []string{dir + "/mnt"}
+	defer func() { mountFolders = usual }()
+	if err := errors.Join(os.MkdirAll(dir+"/mnt/share/stale", 0o700), os.Mkdir(dir+"/mnt/bare", 0o700), os.Symlink("mnt/share", dir+"/link"),
+		os.MkdirAll(dir+"/mnt/own/deep", 0o700), os.WriteFile(dir+"/mnt/own/"+localMark, nil, 0o600)); err != nil {
 		t.Fatal(err)
 	}
-	err := check(filepath.Join(share, "main"), "", false)
-	if errors.Is(err, ErrUnmounted) {
-		return
+	for path, refused := range map[string]bool{"mnt/share/main": true, "mnt/gone/main": true, "mnt/bare/main": true, "link/main": true, "mnt/own/deep/main": false, "mnt2": false} {
+		if err := check(filepath.Join(dir, path), "", true); errors.Is(err, ErrUnmounted) != refused || !refused && err != nil {
+			t.Errorf("%s gave %v", path, err)
+		}
 	}
-	knownbug.Expect(t, "A first backup can go to the disk below an unmounted share", "^accepted$", cmp.Or(err, errors.New("accepted")))
+	mountFolders = []string{"/dev"}
+	if err := check("/dev/backup", "", false); err != nil {
+		t.Errorf("a mounted folder gave %v", err)
+	}
 }

@@ -86,6 +86,16 @@ func (f *Folders) Unread() (notes []string) {
 	return notes
 }
 
+// Includes reports whether the latest history that the folders know, which may be that of a catalog among them, has a term up to a revision.
+func (f *Folders) Includes(kept []*pb.Term, term, revision uint64) bool {
+	for _, d := range f.disks {
+		if len(d.Terms) > 0 && (len(kept) == 0 || d.Terms[len(d.Terms)-1].First > kept[len(kept)-1].First) {
+			kept = d.Terms
+		}
+	}
+	return term != 0 && pb.IncludesTerm(kept, math.MaxUint64, term, revision)
+}
+
 // Disks yields each folder's path and storage.
 func (f *Folders) Disks(yield func(string, *engine.Stopped) bool) {
 	for _, d := range f.disks {

@@ -133,3 +133,10 @@ func (p RetryingStore) CheckShare(ctx context.Context, inEmptyFolder bool) error
 		return fileError("write", d.root, err)
 	})
 }
+
+// OnRootFileSystem reports whether the store is a directory, held by [RetryingStore.HoldShare], on the file system of /.
+func (p RetryingStore) OnRootFileSystem() bool {
+	var root unix.Stat_t
+	d, ok := p.store.(dirStore)
+	return ok && d.held != nil && unix.Stat("/", &root) == nil && root.Dev == d.held.info.Dev
+}

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/longshore-db/longshore/backup"
 	"github.com/longshore-db/longshore/internal/storage/objstore"
@@ -20,13 +21,19 @@ const (
 	BackupHold  = "backup"
 	RestoreHold = "restore"
 	DiffHold    = "diff"
-	copyHold    = "copy"
-	commitHold  = "commit"
-	pruneHold   = "prune"
-	scanHold    = "scan"
+	// A FollowHold is a RestoreHold that also asks prunes to keep the points of the next followSpan, which a standby applies in turn.
+	// A prune that began before it was taken may still delete those.
+	FollowHold = "follow"
+	copyHold   = "copy"
+	commitHold = "commit"
+	pruneHold  = "prune"
+	scanHold   = "scan"
 	// A releaseMark stands for the deletion of its owner's holds, if the owner may not delete.
 	releaseMark = "released"
 )
+
+// followSpan bounds what a standby that has gone keeps from prunes.
+const followSpan = 24 * time.Hour
 
 // A Hold is an object that tells others what a job or command needs. It never expires: its owner releases it,
 // or an operator who knows that the owner has gone.
@@ -76,6 +83,22 @@ func (h Hold) Take(ctx context.Context, store Store, point *backup.Backup) error
 		return fmt.Errorf("%w: %s has just been pruned", ErrNoPoint, h.Point)
 	}
 	return err
+}
+
+// MoveTo takes the hold for another point, and then deletes it for h.Point, if that is set. It lists nothing.
+// After a failure it may stand for both, and [Hold.Release] deletes all.
+func (h Hold) MoveTo(ctx context.Context, store Store, point *backup.Backup) (Hold, error) {
+	if err := h.Take(ctx, store, point); err != nil {
+		return h, err
+	}
+	old := h
+	if h.Point = point.Point.ID; old.Point == "" || old == h {
+		return h, nil
+	}
+	if err := store.Delete(ctx, old.object()); !errors.Is(err, objstore.ErrDenied) { // a mark would end the new one too
+		return h, err
+	}
+	return h, nil
 }
 
 // Stands reports whether the hold is in the store, and has not been marked as released.
@@ -136,6 +159,11 @@ func (h Hold) covers(other Hold) bool {
 
 // keeps reports whether the hold's owner needs a point's root: to read the point, or to read back the one that it adds.
 func (h Hold) keeps(id string) bool { return h.Point == id || h.adds(id) }
+
+// follows reports whether the hold's owner would like to read a point that comes after its own.
+func (h Hold) follows(id string) bool {
+	return h.Kind == FollowHold && h.Point < id && TimeOf(id).Sub(TimeOf(h.Point)) <= followSpan
+}
 
 func (h Hold) adds(id string) bool {
 	return h.Kind == BackupHold && strings.HasSuffix(id, idSuffix(h.Owner))

@@ -183,7 +183,7 @@ func (p *pruner) chooseHolds(ctx context.Context, named []string) (err error) {
 }
 
 func (p *pruner) held(id string) bool {
-	return slices.ContainsFunc(p.result.Holds, func(h Hold) bool { return h.keeps(id) })
+	return slices.ContainsFunc(p.result.Holds, func(h Hold) bool { return h.keeps(id) || h.follows(id) })
 }
 
 // refuseCopies fails if a copy into the repository has a hold, unless that counts as deleted.

@@ -188,7 +188,7 @@ func (c *call) tryReplicas(ctx context.Context) error {
 		}
 		tried = append(tried, address)
 		if !c.router.suspects.cleared(ctx, address) {
-			c.blame(address, rpc.ErrSilent)
+			c.blame(address, c.router.pool.WhySuspect(address))
 			continue
 		}
 		var sent bool

@@ -194,7 +194,7 @@ func (s *Server) answerOpening(ctx context.Context, conn *tls.Conn, refusal erro
 	}
 	welcome := &rpcpb.Welcome{
 		Name: s.self.Name, Address: s.self.Address, Coordinator: s.self.Coordinator, Incarnation: s.self.Incarnation, Padding: opening.Padding,
-		BackupKey: s.self.BackupKey, Coordinators: s.coordinators(), ClusterTag: TagOf(s.cluster.Load()),
+		BackupKey: s.self.BackupKey, Coordinators: s.coordinators(), ClusterTag: TagOf(s.cluster.Load()), Run: s.run,
 		Versions: statedBy(s.gate), Revoked: s.tellRevoked(opening),
 	}
 	if refusal != nil {

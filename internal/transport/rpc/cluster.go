@@ -5,11 +5,13 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"time"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/metadata"
 
 	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/internal/transport/access"
@@ -52,8 +54,10 @@ func (s *Server) noteCluster(conn *accepted, opening *rpcpb.Opening) {
 // The calls are unavailable, not refused, so that a caller goes on to the members of its own cluster.
 func (s *Server) checkCluster(ctx context.Context, right access.Right) error {
 	from, own := callerOf(ctx), s.cluster.Load()
-	if from.cluster == 0 || from.cluster == own || right == access.Connect {
+	if right == access.Connect || from.cluster != 0 && from.cluster == own {
 		return nil
+	} else if from.cluster == 0 {
+		return s.checkNamedCluster(ctx)
 	}
 	switch method, _ := grpc.Method(ctx); {
 	case own != 0 && !crossesClusters(method):
@@ -81,6 +85,7 @@ func TagOf(cluster uint64) uint64 {
 //
 // The coordinators may have moved since the folder was read, so the pool also goes by the one that passed last. Its tag is
 // not enough, since a cluster that was started from copies of the disks has that too. That one has other coordinators.
+// If most of them are new, they count only on the word of a process that has run ever since it passed.
 func (p *Pool) checkFoldersCluster(ctx context.Context, addr string, m *rpcpb.Welcome) error {
 	listed, last := p.folder.Coordinators, p.lastCoordinator.Load()
 	sameTag := m.GetClusterTag() != 0 && m.ClusterTag == last.GetClusterTag()
@@ -91,9 +96,9 @@ func (p *Pool) checkFoldersCluster(ctx context.Context, addr string, m *rpcpb.We
 	case p.folder.Role == trust.Node && !slices.Contains(listed, addr):
 		return nil
 	case mostlyIn(listed, m.Coordinators), sameTag && mostlyIn(last.Coordinators, m.Coordinators):
+	case sameTag && slices.ContainsFunc(last.Coordinators, func(a string) bool { return slices.Contains(m.Coordinators, a) }) && p.hearsOfMove(ctx, m):
 	default:
-		mayHaveMoved := sameTag && slices.ContainsFunc(last.Coordinators, func(a string) bool { return slices.Contains(m.Coordinators, a) })
-		if err := p.checkMostlyLeadsTo(ctx, m, mayHaveMoved); err != nil {
+		if err := p.checkMostlyLeadsTo(ctx, m); err != nil {
 			return err
 		}
 	}
@@ -126,16 +131,47 @@ func mostlyIn(addresses, list []string) bool {
 	return 2*len(others) < len(addresses)
 }
 
-const movedWait = time.Second
+const (
+	movedWait = time.Second
+	// mostAsked is how many processes a pool asks whether the coordinators have moved.
+	mostAsked = 16
+)
+
+// hearsOfMove reports whether a run that has passed before is m's, or now states the same coordinators.
+func (p *Pool) hearsOfMove(ctx context.Context, m *rpcpb.Welcome) bool {
+	p.mu.RLock()
+	links := slices.Collect(maps.Values(p.links))
+	p.mu.RUnlock()
+	links = slices.DeleteFunc(links, func(l *link) bool {
+		passed := l.welcome.Load()
+		return passed.GetRun() == 0 || passed.ClusterTag != m.ClusterTag || p.folder.Role == trust.Node && !slices.Contains(p.folder.Coordinators, l.addr)
+	})
+	if slices.ContainsFunc(links, func(l *link) bool { return l.welcome.Load().Run == m.Run }) {
+		return true
+	}
+	ctx, cancel := context.WithTimeout(ctx, movedWait)
+	defer cancel()
+	links = links[:min(len(links), mostAsked)]
+	agrees := make(chan bool, len(links))
+	for _, l := range links {
+		go func() {
+			now := p.welcomeAt(ctx, l.addr)
+			agrees <- now != nil && now.Run == l.welcome.Load().Run &&
+				slices.Equal(slices.Sorted(slices.Values(m.Coordinators)), slices.Sorted(slices.Values(now.Coordinators)))
+		}()
+	}
+	for range links {
+		if <-agrees {
+			return true
+		}
+	}
+	return false
+}
 
 // checkMostlyLeadsTo fails unless over half of the folder's addresses lead into m's cluster, as those of its proxies do.
-// If its coordinators may have moved, it is enough that no half of them shows another within movedWait.
-func (p *Pool) checkMostlyLeadsTo(ctx context.Context, m *rpcpb.Welcome, mayHaveMoved bool) error {
+func (p *Pool) checkMostlyLeadsTo(ctx context.Context, m *rpcpb.Welcome) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	if mayHaveMoved {
-		defer time.AfterFunc(movedWait, cancel).Stop()
-	}
 	type vote struct {
 		addr           string
 		same, answered bool
@@ -165,9 +201,6 @@ func (p *Pool) checkMostlyLeadsTo(ctx context.Context, m *rpcpb.Welcome, mayHave
 			return fmt.Errorf("that address leads to %s of another cluster, whose coordinators are %s; if this cluster's have moved, correct %s", m.Name, own, trust.ConfigFile)
 		}
 	}
-	if mayHaveMoved {
-		return nil
-	}
 	slices.Sort(silent)
 	return fmt.Errorf("%s answers, but may not be this cluster's: its coordinators are %s, and nothing answers at %s, which %s lists; "+
 		"start the coordinators there, or list this cluster's own addresses in that file", m.Name, own, strings.Join(silent, ", "), trust.ConfigFile)
@@ -175,14 +208,33 @@ func (p *Pool) checkMostlyLeadsTo(ctx context.Context, m *rpcpb.Welcome, mayHave
 
 // leadsToPeerOf reports whether the server at addr has most of m's coordinators, and its cluster if both have one.
 func (p *Pool) leadsToPeerOf(ctx context.Context, addr string, m *rpcpb.Welcome) (same, answered bool) {
+	found := p.welcomeAt(ctx, addr)
+	if tag := found.GetClusterTag(); tag != 0 && m.ClusterTag != 0 && tag != m.ClusterTag {
+		return false, true
+	}
+	return mostlyIn(m.Coordinators, found.GetCoordinators()), found != nil
+}
+
+// welcomeAt returns what the server at addr says of itself, unchecked, or nil.
+func (p *Pool) welcomeAt(ctx context.Context, addr string) *rpcpb.Welcome {
 	raw, err := p.dialRaw(ctx, addr, "")
 	if err != nil {
-		return false, false
+		return nil
 	}
 	defer raw.Close()
 	_, found, _ := p.open(ctx, addr, raw, &rpcpb.Opening{Use: rpcpb.Opening_CHECK})
-	if tag := found.welcome.GetClusterTag(); tag != 0 && m.ClusterTag != 0 && tag != m.ClusterTag {
-		return false, true
+	return found.welcome
+}
+
+// CoordinatorsHeader lets a plain gRPC client name its cluster as a cluster folder does: by the coordinators' addresses, with commas between them.
+const CoordinatorsHeader = "longshore-coordinators"
+
+// checkNamedCluster refuses a call whose CoordinatorsHeader means another cluster.
+func (s *Server) checkNamedCluster(ctx context.Context) error {
+	for _, named := range metadata.ValueFromIncomingContext(ctx, CoordinatorsHeader) {
+		if own := s.coordinators(); !mostlyIn(strings.Split(named, ","), own) {
+			return api.Errorf(api.Reason_REASON_UNAVAILABLE, "unavailable: %s is of another cluster than the request names; its coordinators are %s", s.self.Name, strings.Join(own, ","))
+		}
 	}
-	return mostlyIn(m.Coordinators, found.welcome.GetCoordinators()), found.welcome != nil
+	return nil
 }

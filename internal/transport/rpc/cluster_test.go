@@ -2,7 +2,6 @@ package rpc_test
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"net"
 	"strings"
@@ -10,9 +9,12 @@ import (
 	"syscall"
 	"testing"
 
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/health/grpc_health_v1"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
 
-	"github.com/longshore-db/longshore/internal/base/knownbug"
+	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/internal/transport/rpc"
 	"github.com/longshore-db/longshore/internal/transport/trust"
 	"github.com/longshore-db/longshore/internal/transport/trust/trusttest"
@@ -47,8 +49,6 @@ func TestAFolderMeansTheClusterAtMostOfItsAddresses(t *testing.T) {
 	running := fresh()
 	place("a:1", "a:1", 1, "a:1", "b:1", "c:1")
 	expect("its own cluster, with two coordinators down", running, "a:1", true)
-	place("a:1", "a:1", 1, "a:1", "d:1", "e:1")
-	expect("that cluster, once two have moved", running, "a:1", true)
 	place("a:1", "a:1", 2, "a:1", "d:1", "e:1")
 	expect("another cluster with one address", running, "a:1", false)
 	expect("the same, for a new client", fresh(), "a:1", false)
@@ -114,9 +114,30 @@ func TestACopyOfAClusterIsToldApartByItsCoordinators(t *testing.T) {
 	servers.Delete("c:1")
 	expect("the copy's node, with the coordinators down", app, "n:1", false)
 
-	t.Run("at the address of the last coordinator", func(t *testing.T) {
-		if _, err := app.Identify(testContext(t), "a:1"); err == nil {
-			knownbug.Expect(t, "A running client can follow a coordinator's address into a copy of its cluster", "passed", errors.New("the copy passed"))
+	expect("the copy's coordinator at an old address, with the others down", app, "a:1", false)
+	if why := app.WhySuspect("a:1").Error(); !strings.Contains(why, "may not be this cluster's") {
+		t.Errorf("the client says %q", why)
+	}
+
+	// Two coordinators move, and the third restarts.
+	place("a:1", true, "a:1", "d:1", "e:1")
+	place("m:1", false, "a:1", "d:1", "e:1")
+	expect("moved coordinators, for which only a restarted node speaks", app, "a:1", false)
+	place("d:1", true, "a:1", "d:1", "e:1")
+	if _, err := grpc_health_v1.NewHealthClient(rpc.NewLeader(asked, []string{"d:1"})).Check(testContext(t), nil); err != nil {
+		t.Fatal(err)
+	}
+	expect("moved coordinators, which a node that has kept running follows", app, "a:1", true)
+}
+
+func TestAPlainClientThatNamesItsCoordinatorsReachesNoOtherCluster(t *testing.T) {
+	folders := trusttest.Folders(t, "a:1", "b:1", "c:1")
+	_, address := serve(t, folders.Node, func(s *rpc.Server) { api.RegisterKVServer(s, api.UnimplementedKVServer{}) })
+	kv := api.NewKVClient(newPool(t, folders.Client, nil).Conn(address))
+	for named, want := range map[string]codes.Code{"a:1,b:1,c:1": codes.Unimplemented, "a:1,b:1,x:1": codes.Unimplemented, "a:1,x:1,y:1": codes.Unavailable} {
+		ctx := metadata.AppendToOutgoingContext(testContext(t), rpc.CoordinatorsHeader, named)
+		if _, err := kv.Get(ctx, &api.GetRequest{Table: "t", Key: []byte("k")}); status.Code(err) != want {
+			t.Errorf("%s gave %v", named, err)
 		}
-	})
+	}
 }

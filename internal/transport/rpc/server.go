@@ -10,6 +10,7 @@ import (
 	"errors"
 	"io"
 	"log/slog"
+	"math/rand/v2"
 	"net"
 	"net/http"
 	"net/http/pprof"
@@ -115,7 +116,7 @@ type Server struct {
 func NewServer(folder *trust.Folder, log *slog.Logger) *Server {
 	s := &Server{folder: folder, tls: folder.ServerTLS(), expires: folder.Expires, log: log, mux: http.NewServeMux(), registry: prometheus.NewRegistry()}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
-	s.hearLimit = hearLimit
+	s.hearLimit, s.run = hearLimit, rand.Uint64()|1
 	s.passes.open, s.passes.seen, s.logDenied.Interval = map[*pass]struct{}{}, map[string][]string{}, 10*time.Second
 	s.slots.descriptors, s.slots.memory = limits.Descriptors, limits.Memory()
 	s.fromClients, s.fromNodes = newBudget(s.slots.memory), newBudget(s.slots.memory)

@@ -2,7 +2,6 @@ package rpc
 
 import (
 	"context"
-	"math/rand/v2"
 	"strings"
 	"time"
 
@@ -26,7 +25,6 @@ const publicPrefix = "/longshore.v1."
 // other processes. Call it before the server serves and the pool is used.
 func (s *Server) CheckVersions(gate *version.Gate, pool *Pool) {
 	s.gate, pool.gate = gate, gate
-	s.run = rand.Uint64() | 1
 	pool.run = s.run
 	s.logMismatch.Interval = time.Minute
 	s.registry.MustRegister(gate)

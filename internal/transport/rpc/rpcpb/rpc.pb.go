@@ -338,7 +338,9 @@ type Welcome struct {
 	// The coordinators that its cluster folder lists. Empty before the sixth release.
 	Coordinators []string `protobuf:"bytes,780,rep,name=coordinators,proto3" json:"coordinators,omitempty"`
 	// A hash of its cluster's id, which clients must not learn; zero if it has joined none.
-	ClusterTag    uint64 `protobuf:"fixed64,781,opt,name=cluster_tag,json=clusterTag,proto3" json:"cluster_tag,omitempty"`
+	ClusterTag uint64 `protobuf:"fixed64,781,opt,name=cluster_tag,json=clusterTag,proto3" json:"cluster_tag,omitempty"`
+	// Random for each run, so that a copy of the process's disk cannot pass for it. Zero before the sixth release.
+	Run           uint64 `protobuf:"fixed64,782,opt,name=run,proto3" json:"run,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -450,6 +452,13 @@ func (x *Welcome) GetClusterTag() uint64 {
 	return 0
 }
 
+func (x *Welcome) GetRun() uint64 {
+	if x != nil {
+		return x.Run
+	}
+	return 0
+}
+
 var File_internal_transport_rpc_rpcpb_rpc_proto protoreflect.FileDescriptor
 
 const file_internal_transport_rpc_rpcpb_rpc_proto_rawDesc = "" +
@@ -476,7 +485,7 @@ const file_internal_transport_rpc_rpcpb_rpc_proto_rawDesc = "" +
 	"\x04HTTP\x10\x02\x12\t\n" +
 	"\x05RELAY\x10\x03B\t\n" +
 	"\a_branchB\x11\n" +
-	"\x0f_revoked_digestJ\x04\b\r\x10\x0e\"\xeb\x02\n" +
+	"\x0f_revoked_digestJ\x04\b\r\x10\x0e\"\xfe\x02\n" +
 	"\aWelcome\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12 \n" +
@@ -490,7 +499,8 @@ const file_internal_transport_rpc_rpcpb_rpc_proto_rawDesc = "" +
 	"\arevoked\x18\x82\x06 \x03(\x06R\arevoked\x12#\n" +
 	"\fcoordinators\x18\x8c\x06 \x03(\tR\fcoordinators\x12 \n" +
 	"\vcluster_tag\x18\x8d\x06 \x01(\x06R\n" +
-	"clusterTagJ\x04\b\b\x10\t2\xe2\x01\n" +
+	"clusterTag\x12\x11\n" +
+	"\x03run\x18\x8e\x06 \x01(\x06R\x03runJ\x04\b\b\x10\t2\xe2\x01\n" +
 	"\x05Paths\x12N\n" +
 	"\x05Reach\x12!.longshore.transport.ReachRequest\x1a\".longshore.transport.ReachResponse\x12B\n" +
 	"\x04Echo\x12\x1c.longshore.transport.Padding\x1a\x1c.longshore.transport.Padding\x12E\n" +

@@ -1,0 +1,97 @@
+package formats
+
+import (
+	"archive/zip"
+	"errors"
+	"flag"
+	"fmt"
+	"maps"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/longshore-db/longshore/backup/backuptest"
+	"github.com/longshore-db/longshore/internal/cli/importer"
+	"github.com/longshore-db/longshore/internal/storage/objstore"
+	"github.com/longshore-db/longshore/internal/storage/repository"
+	"github.com/longshore-db/longshore/internal/storage/repository/repositorytest"
+)
+
+var saveSmallSets = flag.String("save-small-sets", "", "keep the import receipts and lost histories that the tests write as testdata/KIND/`NAME`.zip, which must not exist")
+
+// checkNewAndSaved checks the set that write makes, and then each saved one of its kind.
+func checkNewAndSaved(t *testing.T, kind string, write, check func(dir string)) {
+	dir := t.TempDir()
+	if write(dir); *saveSmallSets != "" {
+		file := value(os.OpenFile(filepath.Join("testdata", kind, *saveSmallSets+".zip"), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o644))
+		archive := zip.NewWriter(file)
+		value(0, errors.Join(archive.AddFS(os.DirFS(dir)), archive.Close(), file.Close()))
+	}
+	check(dir)
+	sets := value(filepath.Glob(filepath.Join("testdata", kind, "*.zip")))
+	if len(sets) == 0 {
+		t.Fatalf("testdata has no %s", kind)
+	}
+	for _, path := range sets {
+		dir, archive := t.TempDir(), value(zip.OpenReader(path))
+		value(0, errors.Join(os.CopyFS(dir, archive), archive.Close()))
+		check(dir)
+	}
+}
+
+// Each set has two of three parts of a plain import, and of an encrypted one.
+func TestSavedPartsOfAnImportJoinWithANewOne(t *testing.T) {
+	storePart := func(dir, name string, number int) (importer.Store, importer.Options) {
+		store, key := openRepository(t, dir, name)
+		file := filepath.Join(t.TempDir(), "rows.csv")
+		value(0, os.WriteFile(file, fmt.Appendf(nil, "id,city\nb%d,Oslo\n", number), 0o600))
+		listing := value(importer.List(t.Context(), []string{file}, nil))
+		defer listing.Close()
+		o := importer.Options{Table: "ports", Key: key}
+		o.Columns.Key, o.Columns.Value = []string{"id"}, "city"
+		value(importer.ImportPart(t.Context(), listing.Inputs, store.(objstore.RetryingStore), importer.Part{Number: number, Of: 3, OwnInput: true}, o))
+		return store.(objstore.RetryingStore), o
+	}
+	checkNewAndSaved(t, "receipts", func(dir string) {
+		for name := range savedKeys {
+			storePart(dir, name, 1)
+			storePart(dir, name, 3)
+		}
+	}, func(dir string) {
+		for name := range savedKeys {
+			store, o := storePart(dir, name, 2)
+			got := backuptest.Contents(t, value(importer.Join(t.Context(), store, o)).Backup)
+			if want := map[string]string{"b1": "Oslo", "b2": "Oslo", "b3": "Oslo"}; len(got) != 1 || !maps.Equal(got["ports"], want) {
+				t.Errorf("the %s import has %v", name, got)
+			}
+		}
+	})
+}
+
+// "ahead" is a copy of a repository with two points, which then lost its history and was taken over from "vault", a copy with one.
+// Only an entry that came back from there tells "vault" that the second point was given up.
+func TestASavedTakeOverOfALostHistoryStillRejectsItsPoints(t *testing.T) {
+	open := func(dir, name string) repository.Store {
+		store, _ := openRepository(t, dir, name)
+		return store
+	}
+	checkNewAndSaved(t, "lost-history", func(dir string) {
+		other := t.TempDir()
+		main, vault := open(other, "main"), open(dir, "vault")
+		for i, to := range []repository.Store{vault, open(dir, "ahead")} {
+			value(repositorytest.AddBy(t.Context(), main, repositorytest.Owner, repositorytest.Tables{"t": {"k": fmt.Sprint(i)}}))
+			value(repository.Copy(t.Context(), main, to, nil))
+		}
+		value(0, os.RemoveAll(filepath.Join(other, "main", "history")))
+		value(repository.CopyWith(t.Context(), vault, main, nil, repository.CopyOptions{TakeOver: true}))
+		value(repository.Copy(t.Context(), main, vault, nil))
+	}, func(dir string) {
+		vault := open(dir, "vault")
+		if _, err := repository.Copy(t.Context(), open(dir, "ahead"), vault, nil); !errors.Is(err, repository.ErrDiverged) {
+			t.Errorf("a copy of the lost history gave %v", err)
+		}
+		if got := backuptest.Contents(t, value(repository.Choose(t.Context(), vault, nil, repository.Choice{}))); got["t"]["k"] != "0" {
+			t.Errorf("the newest point has %v", got)
+		}
+	})
+}
