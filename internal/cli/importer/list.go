@@ -244,6 +244,9 @@ func (l *Listing) addFolder(ctx context.Context, f folder, input func(objstore.E
 	if err == nil && len(f.entries) == 0 {
 		err = errors.New("the folder has no data files")
 	}
+	if err == nil {
+		err = checkCommitted(ctx, entries, f.entries, input)
+	}
 	if err != nil {
 		return fmt.Errorf("%s: %w", f.name, err)
 	}

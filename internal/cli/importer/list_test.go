@@ -111,6 +111,22 @@ func TestAFolderThatMayNotBeAWholeTableIsRefused(t *testing.T) {
 	wantError(t, err, "no data files")
 }
 
+func TestAFileThatNoCommitKeepsIsRefused(t *testing.T) {
+	for second, want := range map[string]string{
+		`{"added":["2.csv"],"removed":[]}`: "", `{"added":["2.csv"],"removed":["1.csv"]}`: "1.csv is not part", `{"added":[]}`: "2.csv is not part", `{"add`: "cannot tell",
+	} {
+		_, places := inBothPlaces(t, map[string]string{"t/1.csv": "id\n1\n", "t/2.csv": "id\n2\n", "t/_committed_1": `{"added":["1.csv"]}`, "t/_committed_2": second})
+		for _, place := range places {
+			if want == "" {
+				list(t, place("t"))
+			} else {
+				_, err := List(t.Context(), []string{place("t")}, nil)
+				wantError(t, err, want)
+			}
+		}
+	}
+}
+
 func TestAFolderThatChangesFailsTheImport(t *testing.T) {
 	dir := writeFolder(t, map[string]string{"1.csv": "id\n1\n"})
 	listing, err := List(t.Context(), []string{dir}, nil)

@@ -63,7 +63,7 @@ type history struct {
 	// Previous is the last point that ought to be there while a backup is still storing the root of Newest.
 	Previous string `json:"previous,omitempty"`
 	// Replaced has the terms that copies' take-overs have removed or shortened, as far as they had run. Overlaps has the
-	// times in which those terms' clusters may have served. Every later entry keeps both, and every copy passes them on.
+	// times in which those terms' clusters, or the next owner, may have served. Every later entry keeps both, and every copy passes them on.
 	Replaced []term   `json:"rejected,omitempty"`
 	Overlaps []period `json:"overlaps,omitempty"`
 	// Aside has, in order, points in this store that are not part of the history. Copies do not pass them on.

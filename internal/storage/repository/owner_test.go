@@ -47,6 +47,16 @@ func (c *cluster) Recorded(p repository.Position) bool {
 	return c.lapsed[p.Term] < p.Entries && p.Entries <= c.positions[p.Term]
 }
 
+func (c *cluster) Surrender(lost []repository.Position) error {
+	lapsed := map[string]uint64{}
+	maps.Copy(lapsed, c.lapsed)
+	for _, p := range lost {
+		lapsed[p.Term] = c.positions[p.Term]
+	}
+	c.lapsed = lapsed
+	return nil
+}
+
 func (c *cluster) Began(term string) bool { return c.positions[term] > 0 }
 
 func (c *cluster) Original() bool { return !c.doubtful }
@@ -330,4 +340,26 @@ func TestAPruneThatIsOvertakenByATakeOverDeletesNothing(t *testing.T) {
 		t.Error("the prune succeeded")
 	}
 	checkNewest(t, s, right)
+}
+
+func TestAFormerOwnerDoesNotReturnWithAnOldCopyOfTheObjects(t *testing.T) {
+	for _, release := range []int{5, 0} {
+		s, old, next := newStore(), newCluster(t, "old"), newCluster(t, "next")
+		old.release, next.release = release, release
+		old.add(s)
+		before, rehearsed := s.memory.Objects(), copyOf(t, s)
+		next.takeOver(rehearsed)
+		old.isRefused(rehearsed)
+		old.add(s) // what it has seen at another URL does not count
+
+		next.takeOver(s)
+		old.isRefused(s)
+		remove(t, s, slices.Collect(maps.Keys(s.memory.Objects()))...)
+		for name, data := range before {
+			must(0, s.Put(t.Context(), name, bytes.NewReader(data)))
+		}
+		old.isRefused(s)
+		old.takeOver(s)
+		old.add(s)
+	}
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/longshore-db/longshore/api"
+	"github.com/longshore-db/longshore/internal/coordinator/catalog"
 	"github.com/longshore-db/longshore/internal/coordinator/health"
 	"github.com/longshore-db/longshore/internal/coordinator/jobs"
 	"github.com/longshore-db/longshore/internal/pb"
@@ -23,6 +24,21 @@ func (rn *Runner) linked() bool { return rn.Versions.InUse() >= linkedVersion }
 // Author describes the cluster to the repository at a normalized URL. Its TakeOver is an operator's word for that URL.
 func (rn *Runner) Author(url string) repository.Author {
 	return repository.Author{Cluster: rn.clusterID(), URL: url, Ledger: historyLedger{rn}, Terms: &rn.historyTerms, Linked: rn.linked()}
+}
+
+// heir is [Runner.Author] for a take-over, which must know since when the cluster may have served the repository's data.
+func (rn *Runner) heir(url string) repository.Author {
+	author := rn.Author(url)
+	here := func(other string) bool { return objstore.SamePlace(other, url) }
+	rn.Read(func(v *health.View) {
+		for _, job := range v.Jobs() {
+			hidden := job.Request.GetVerifyOnly() || job.Standby != 0 || job.Following != nil && !catalog.Promoted(job)
+			if job.Request != nil && job.Point != "" && !hidden && job.State != pb.JobRecord_CANCELLED && slices.ContainsFunc(job.URLs(), here) {
+				author.ServesSince = time.UnixMilli(max(job.SubmittedMs, repository.TimeOf(job.Point).UnixMilli()))
+			}
+		}
+	})
+	return author
 }
 
 // checkStillOwner refuses to answer a new take-over with a running job, if the cluster has lost the repository since that began.
@@ -86,6 +102,15 @@ func (l historyLedger) Record(p repository.Position) error {
 func (l historyLedger) Recorded(p repository.Position) bool {
 	known := l.term(p.Term)
 	return known.GetSurrendered() < p.Entries && p.Entries <= known.GetEntries()
+}
+
+func (l historyLedger) Surrender(lost []repository.Position) error {
+	var commands []*pb.Command
+	for _, p := range lost {
+		entries := l.term(p.Term).GetEntries()
+		commands = append(commands, &pb.Command{Kind: &pb.Command_RecordHistory{RecordHistory: &pb.HistoryPosition{Term: p.Term, Entries: entries, Surrendered: entries}}})
+	}
+	return l.Propose(commands...)
 }
 
 func (l historyLedger) Began(term string) bool { return l.term(term) != nil }

@@ -35,7 +35,7 @@ func (rn *Runner) TakeOverFrom(ctx context.Context, url string, key *backup.Key,
 }
 
 func (rn *Runner) follower(url string) repository.Author {
-	author := rn.Author(url)
+	author := rn.heir(url)
 	author.Follows = true
 	return author
 }

@@ -91,7 +91,7 @@ func (rn *Runner) Submit(ctx context.Context, r *api.BackupRequest) (*pb.JobReco
 		} else if !r.TakeOver {
 			return rn.usePromotion(ctx, store, r.Url, key)
 		}
-		return rn.Author(r.Url).TakeOver(ctx, store, key, "")
+		return rn.heir(r.Url).TakeOver(ctx, store, key, "")
 	})
 	if err != nil {
 		return nil, err

@@ -40,11 +40,12 @@ var Owner = repository.Author{Ledger: fullLedger{}, Terms: new(repository.Terms)
 
 type fullLedger struct{}
 
-func (fullLedger) Record(repository.Position) error  { return nil }
-func (fullLedger) Recorded(repository.Position) bool { return true }
-func (fullLedger) Began(string) bool                 { return true }
-func (fullLedger) Original() bool                    { return true }
-func (fullLedger) Added(_, _ string) bool            { return true }
+func (fullLedger) Record(repository.Position) error      { return nil }
+func (fullLedger) Recorded(repository.Position) bool     { return true }
+func (fullLedger) Surrender([]repository.Position) error { return nil }
+func (fullLedger) Began(string) bool                     { return true }
+func (fullLedger) Original() bool                        { return true }
+func (fullLedger) Added(_, _ string) bool                { return true }
 
 // AddEdited is [Add] as a standing backup does it, with edits to the pages of a parent that has the same tables.
 func AddEdited(ctx context.Context, store repository.Store, key *backup.Key, tables Tables, fileSize int64, parent *backup.Editor) (string, error) {
