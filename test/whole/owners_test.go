@@ -1,6 +1,7 @@
 package whole_test
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -40,4 +41,31 @@ func TestNoTimeGivesThePointOfAClusterThatHadBeenReplaced(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestARecoveryFromAStaleReplicaCostsNeitherTheLastPointNorTheStandby(t *testing.T) {
+	whole.Run(t, func(w *whole.World) {
+		c, spare, url := w.NewCluster("main", 3), w.NewCluster("spare", 3), w.Store.URL("repo")
+		createWith(c, "t", "old")
+		c.Run("verify")
+		c.Run("backup", "--repo", url, "--every", "2s")
+		spare.Run("restore", url, "--follow", "--id", "standby")
+		c.Nodes()[2].Kill()
+		c.Run("put", "t", string(theKey), "new")
+		c.Run("backup", "--repo", url)
+		time.Sleep(30 * time.Second)
+		c.Nodes()[:2].Each(func(m *whole.Machine) { m.ReplaceDisk("") })
+		c.Nodes().Each((*whole.Machine).Start)
+		c.Within(5*time.Minute, func() error { return c.Start("recover", "--shard", "all", "--yes").Err() })
+		c.Within(5*time.Minute, func() error { return c.Start("backup", "--repo", url).Err() })
+		reads(w, c.Client(), "t", "old")
+		time.Sleep(30 * time.Second)
+
+		_, rest, _ := strings.Cut(c.Run("backups", "prune", url, "--keep-last", "1"), "Left 2")
+		id, _, _ := strings.Cut("2"+rest, ",")
+		c.Run("restore", url, "--point", id, "--prefix", "back/")
+		reads(w, c.Client(), "back/t", "new")
+		spare.Run("job", "promote", "standby", "--now")
+		reads(w, spare.Client(), "t", "new")
+	})
 }

@@ -109,6 +109,14 @@ func (c *Catalog) noteRecovery(s *pb.Shard) {
 // RecoveredGen returns the last gen at which any shard may have been recovered, or zero.
 func (c *Catalog) RecoveredGen() uint64 { return c.header.RecoveredGen }
 
+// LastRecovery is [Catalog.RecoveredGen], or zero if only the migration has set that.
+func (c *Catalog) LastRecovery() uint64 {
+	if c.header.RecoveredGen == c.header.DoneGensFrom {
+		return 0
+	}
+	return c.header.RecoveredGen
+}
+
 // vacantReplica returns a replica that only keeps a place in a record until repair fills it.
 func (c *Catalog) vacantReplica(node string) *pb.Replica {
 	r := c.newJoiner(node)

@@ -37,8 +37,10 @@ type term struct {
 	// After is the history's newest point before the term, and Newest that at its end.
 	After  string `json:"after,omitempty"`
 	Newest string `json:"newest,omitempty"`
-	// TakeOver means that an operator's take-over has begun the term.
+	// TakeOver means that an operator's take-over has begun the term, or a recovery that may have lost writes.
 	TakeOver bool `json:"take_over,omitzero"`
+	// Recovered is the [Author.Recovered] that the tenure has accounted for. Format 3 does not have it.
+	Recovered uint64 `json:"recovered,omitzero"`
 	// Disputed means that an earlier owner has taken the repository back since, so that both may have served at the time.
 	Disputed bool `json:"disputed,omitzero"`
 }

@@ -363,3 +363,17 @@ func TestAFormerOwnerDoesNotReturnWithAnOldCopyOfTheObjects(t *testing.T) {
 		old.add(s)
 	}
 }
+
+func TestTheLastPointBeforeARecoveryStays(t *testing.T) {
+	s, c := newStore(), newCluster(t, "c")
+	var ids []string
+	for _, recovered := range []uint64{5, 5, 0, 9, 9, 0} { // zero is for a cut from before the last recovery
+		author := c.author(s)
+		author.Recovered = recovered
+		ids = append(ids, must(repositorytest.AddBy(t.Context(), s, author, version(0))))
+	}
+	checkTimes(t, s)
+	if pruned := must(repository.Prune(t.Context(), s, nil, keepLast(1))); pruned.Kept != 2 || !slices.Equal(pruned.Former, ids[2:3]) {
+		t.Errorf("of %v, the prune gave %+v", ids, pruned)
+	}
+}

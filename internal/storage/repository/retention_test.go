@@ -41,3 +41,11 @@ func TestOnlyAWholePointOfItsSeriesReplacesAWholeOne(t *testing.T) {
 		t.Errorf("the points replace %s", got)
 	}
 }
+
+func TestAFormerOwnersLastWholePointStaysBesideItsPartialOne(t *testing.T) {
+	s := &State{history: history{Terms: []term{{Cluster: "a"}, {Cluster: "b", After: "2"}}}}
+	points := []*backup.Point{{ID: "0", Cluster: "a"}, {ID: "1", Cluster: "a"}, {ID: "2", Cluster: "a"}, {ID: "3", Cluster: "b"}}
+	if got := fmt.Sprint(s.lastOfEachOwner(points, map[string]bool{"2": true})); got != "map[1:true 2:true 3:true]" {
+		t.Errorf("these stay: %s", got)
+	}
+}

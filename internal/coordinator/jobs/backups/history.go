@@ -23,7 +23,18 @@ func (rn *Runner) linked() bool { return rn.Versions.InUse() >= linkedVersion }
 
 // Author describes the cluster to the repository at a normalized URL. Its TakeOver is an operator's word for that URL.
 func (rn *Runner) Author(url string) repository.Author {
-	return repository.Author{Cluster: rn.clusterID(), URL: url, Ledger: historyLedger{rn}, Terms: &rn.historyTerms, Linked: rn.linked()}
+	return repository.Author{
+		Cluster: rn.clusterID(), URL: url, Ledger: historyLedger{rn}, Terms: &rn.historyTerms, Linked: rn.linked(), Recovered: jobs.Get(rn, (*health.View).LastRecovery),
+	}
+}
+
+// author is [Runner.Author] for the job's present point. A recovery since its cut counts for the next.
+func (r *run) author() repository.Author {
+	author := r.Author(r.job.Backup.Request.Url)
+	if author.Recovered > r.job.Backup.CutRevision {
+		author.Recovered = 0
+	}
+	return author
 }
 
 // heir is [Runner.Author] for a take-over, which must know since when the cluster may have served the repository's data.

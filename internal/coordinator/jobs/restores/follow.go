@@ -290,7 +290,7 @@ func (f *follower) look(ctx context.Context) (located, error) {
 				return newest, err
 			}
 		}
-		return newest, fmt.Errorf("the source, or a copy of its disks, has taken the repository over; if it has the right data, as after a power cut, "+
+		return newest, fmt.Errorf("the source, or a copy of its disks, has taken the repository over, or has recovered a shard and may have lost writes; if it has the right data, as after a power cut, "+
 			"run `longshore job resume %s`; otherwise "+advice, f.job.Id, f.job.Id)
 	case tenure != "" && tenure != f.job.Following.Owner:
 		if err := f.advance(&pb.StepStandby{Step: &pb.StepStandby_Owner{Owner: tenure}}); err != nil {
