@@ -354,3 +354,37 @@ func TestAStandbySaysThatItsSourceLeavesTablesOut(t *testing.T) {
 		}
 	})
 }
+
+func TestAPruneLeavesAStandbyThePointsThatItHasYetToApply(t *testing.T) {
+	whole.Run(t, func(w *whole.World) {
+		s, c := follow(w)
+		left := func() int {
+			time.Sleep(time.Minute)
+			s.Run("backups", "prune", s.url, "--keep-last", "1")
+			roots, err := filepath.Glob(filepath.Join(w.Store.Dir, "repo/points/*"))
+			w.Must(err)
+			return len(roots)
+		}
+		c.Run("job", "pause", "standby")
+		time.Sleep(time.Minute)
+		for i := range 3 {
+			s.put("a", "key", fmt.Sprint(i))
+			s.addPoint()
+		}
+		if points := left(); points != 4 {
+			w.Errorf("a prune leaves a paused standby %d of 4 points", points)
+		}
+		leader := c.Leader()
+		leader.Kill()
+		leader.Start()
+		c.Run("job", "resume", "standby")
+		if points := left(); points != 1 {
+			w.Errorf("a prune leaves %d points that the standby has applied", points)
+		}
+		c.Run("job", "cancel", "standby")
+		s.addPoint()
+		if points := left(); points != 1 {
+			w.Errorf("a prune leaves a cancelled standby %d points", points)
+		}
+	})
+}

@@ -257,3 +257,17 @@ func TestOnlyAnEndThatNoOrderExplainsShowsAMissedReshaping(t *testing.T) {
 		}
 	}
 }
+
+func TestRaisingOneFenceIsAsRaisingMany(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 1))
+	for range 200 {
+		var f fences
+		for range 30 {
+			table, version := random.Uint64N(12), random.Uint64N(4)
+			want := f.raise([]run{{table, table + 1, version}})
+			if f = f.raiseOne(table, version); !slices.Equal(f, want) {
+				t.Fatalf("got %v, want %v", f, want)
+			}
+		}
+	}
+}

@@ -54,6 +54,8 @@ type follower struct {
 	// suspects are the tables whose changes have not led to a point's totals.
 	suspects      map[uint64]bool
 	readBackAfter time.Time
+	// needed is the point to hold. It is guarded by mu.
+	needed string
 }
 
 // A goal is what one promotion has to reach. Only a take-over stops the source's points, so none must wait for the very newest before that.
@@ -80,6 +82,11 @@ func (rn *Runner) startFollowers(v *health.View) {
 }
 
 func (f *follower) run() {
+	layout, job := f.Snapshot(f.record)
+	holding, stop := context.WithCancel(f.Context())
+	f.keepHold(holding, job, layout.Revision())
+	defer f.releaseFollowHold(job, layout.Revision())
+	defer stop()
 	for failures := 0; f.refresh(); {
 		ctx, end := f.untilOverruled(true)
 		rest, err := f.step(ctx)

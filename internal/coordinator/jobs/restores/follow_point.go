@@ -80,6 +80,7 @@ func (r *round) choose(ctx context.Context) (err error) {
 			id = h.Point // the last table's
 		}
 	}
+	r.needs(oldest)
 	line, err := r.ancestry(ctx, id, oldest)
 	if err != nil {
 		return err
@@ -185,6 +186,7 @@ func (r *round) reach(ctx context.Context) error {
 		r.Log.Info("a standby has committed a point", "job", r.job.Id, "point", r.at.point, "files", len(apply.Files), "discarded_tables", len(apply.Leaving))
 	}
 	r.whole = r.at.point
+	r.needs(r.whole)
 	clear(r.suspects)
 	return nil
 }

@@ -171,8 +171,12 @@ func (rn *Runner) holdWhileNeeded(job *pb.JobRecord) (urls []string, _ error) {
 
 // releaseHolds reports whether another try could release more.
 func (rn *Runner) releaseHolds(r *api.RestoreRequest, urls []string, tries int) (again bool) {
+	return rn.release(restoreHold(r), urls, tries)
+}
+
+func (rn *Runner) release(hold repository.Hold, urls []string, tries int) (again bool) {
 	for _, err := range rn.atEach(rn.Context(), urls, holdTimeout, func(ctx context.Context, store objstore.RetryingStore) error {
-		return restoreHold(r).Release(ctx, store)
+		return hold.Release(ctx, store)
 	}) {
 		again = again || err != nil && (tries < lastingTries || !objstore.Lasting(err))
 	}

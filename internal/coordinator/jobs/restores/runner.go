@@ -17,6 +17,7 @@
 //	follow_point.go     match the point's tables, and start such a restore of those that are lacking
 //	follow_stage.go     find the others' changes, and check that they add up
 //	follow_files.go     have nodes stage those in files, and then write them to the shards
+//	follow_hold.go      hold the points that it has yet to apply
 //	follow_readback.go  check the replicas, a few at a time
 package restores
 
@@ -27,6 +28,7 @@ import (
 	"github.com/longshore-db/longshore/backup"
 	"github.com/longshore-db/longshore/internal/coordinator/health"
 	"github.com/longshore-db/longshore/internal/coordinator/jobs"
+	"github.com/longshore-db/longshore/internal/pb"
 )
 
 // A Runner runs the restores of one leadership. It is safe for concurrent use.
@@ -59,7 +61,9 @@ func (rn *Runner) Inherit(v *health.View) {
 		rn.startRun(v, job.Number, nil)
 	}
 	for _, job := range v.Jobs() {
-		rn.releaseWhenDone(job)
+		if rn.releaseWhenDone(job); job.Following != nil && job.State != pb.JobRecord_RUNNING {
+			rn.releaseFollowHold(job, job.EndedRevision)
+		}
 	}
 	rn.startFollowers(v)
 }
