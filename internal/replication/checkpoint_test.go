@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"math/rand/v2"
+	"slices"
 	"sync/atomic"
 	"testing"
 )
@@ -87,9 +88,9 @@ func TestALazyStateIsStoredWithItsOwnIndex(t *testing.T) {
 	g, err := c.process("a").host.Found(Founding{Group: 1, Replica: 1, Members: members, State: []byte{0}, Machine: plain{new(tally)}, Fresh: true})
 	c.check(err)
 	random, want := rand.New(rand.NewPCG(1, 1)), uint64(0)
+	var indexes []uint64
 	for range 12 {
 		c.eventually("it leads", func() bool { return g.Status().Leading })
-		var indexes []uint64
 		for range 3 {
 			want++
 			if got, err := g.Propose(t.Context(), []byte{1}); got != want {
@@ -97,7 +98,14 @@ func TestALazyStateIsStoredWithItsOwnIndex(t *testing.T) {
 			}
 			g.call(func() { indexes = append(indexes, g.replica.log.applied) })
 		}
-		g.call(func() { g.replica.recordDurable(indexes[random.IntN(len(indexes))]) })
+		g.call(func() {
+			g.replica.recordDurable(indexes[len(indexes)-1-random.IntN(3)])
+			record := g.replica.log.record
+			stored, _ := binary.Uvarint(record.State)
+			if covered, _ := slices.BinarySearch(indexes, record.Applied+1); stored != uint64(covered) {
+				t.Errorf("the record has the state after %d commands, and covers %d", stored, covered)
+			}
+		})
 		c.restart("a")
 		m := new(tally)
 		m.count, _ = binary.Uvarint(c.process("a").host.Stored()[0].State)

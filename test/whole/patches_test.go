@@ -13,12 +13,14 @@ import (
 	"time"
 
 	"github.com/longshore-db/longshore/api"
+	"github.com/longshore-db/longshore/backup"
 	"github.com/longshore-db/longshore/client"
 	"github.com/longshore-db/longshore/internal/base/keys"
 	"github.com/longshore-db/longshore/internal/lab/emulator"
 	"github.com/longshore-db/longshore/internal/lab/gen"
 	"github.com/longshore-db/longshore/internal/node/shard"
 	"github.com/longshore-db/longshore/internal/pb"
+	"github.com/longshore-db/longshore/internal/process"
 	"github.com/longshore-db/longshore/internal/transport/rpc"
 	"github.com/longshore-db/longshore/internal/transport/trust"
 	"github.com/longshore-db/longshore/test/whole"
@@ -386,5 +388,36 @@ func TestAPruneLeavesAStandbyThePointsThatItHasYetToApply(t *testing.T) {
 		if points := left(); points != 1 {
 			w.Errorf("a prune leaves a cancelled standby %d points", points)
 		}
+	})
+}
+
+func TestAStandbyFollowsEncryptedPointsThroughAMirror(t *testing.T) {
+	whole.Run(t, func(w *whole.World) {
+		s, c, vault, key := newSource(w, "old"), w.NewCluster("new", 3), w.NewStore("vault", emulator.Config{}), backup.NewKey()
+		append(s.Coordinators(), c.Coordinators()...).Each(func(m *whole.Machine) {
+			m.Stop()
+			m.Configure = func(config *process.Config) { config.BackupKey = key }
+			m.Start()
+		})
+		s.Run("backup", "--repo", s.url, "--every", "5s")
+		copyAll := func() {
+			time.Sleep(20 * time.Second)
+			w.Must(os.RemoveAll(filepath.Join(vault.Dir, "repo")))
+			w.Must(os.CopyFS(filepath.Join(vault.Dir, "repo"), os.DirFS(filepath.Join(w.Store.Dir, "repo"))))
+		}
+		copyAll()
+		c.Run("restore", s.url, "--mirror", vault.URL("repo"), "--follow", "--id", "standby")
+		ids := tableIDs(c)
+		defer w.Network.Partition(c.Machines().Hosts(), []*whole.Host{w.Store.Host})()
+		s.put("a", "key", "listed")
+		s.rename("b", "compared")
+		s.put("compared", "other", "new")
+		copyAll()
+		time.Sleep(time.Minute)
+		if after := tableIDs(c); after["a"] != ids["a"] || after["compared"] != ids["b"] {
+			w.Errorf("the tables' ids went from %v to %v", ids, after)
+		}
+		c.Run("job", "promote", "standby", "--now")
+		holds(c, "", s.now)
 	})
 }
