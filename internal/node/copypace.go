@@ -18,7 +18,7 @@ func (c incomingCopy) Read(p []byte) (int, error) {
 		err = c.r.n.repairLimit.Wait(c.ctx, int64(n))
 	}
 	if err == nil {
-		err = c.r.n.link.Wait(c.ctx, int64(n))
+		err = c.r.n.link.In.Wait(c.ctx, int64(n))
 	}
 	return n, err
 }
@@ -33,7 +33,7 @@ type outgoingCopy struct {
 func (c outgoingCopy) Write(p []byte) (int, error) {
 	n, err := c.w.Write(p)
 	if err == nil {
-		err = c.n.link.Wait(c.ctx, int64(n))
+		err = c.n.link.Out.Wait(c.ctx, int64(n))
 	}
 	return n, err
 }

@@ -33,37 +33,44 @@ func (t target) writeAsLeader(ctx context.Context, writes ...keys.Write) error {
 func (t target) write(ctx context.Context, batch shard.Batch, premise *replication.Premise) error {
 	r := t.replica
 	frozen := func() bool { return !batch.Patch && r.n.clusterFrozen() }
-	if frozen() {
-		return errClusterFrozen
-	}
 	if err := r.n.deletes.wait(ctx, batch.Writes); err != nil {
 		return err
 	}
 	r.n.awaitMemory(ctx, batch.Writes)
-	release, err := r.n.holdRoom(batch.Writes)
+	leave, err := t.enterLog(ctx, batch.Size())
 	if err != nil {
 		return err
 	}
+	if frozen() {
+		leave(false)
+		return errClusterFrozen
+	}
+	release, err := r.n.holdRoom(batch.Writes)
+	if err != nil {
+		leave(false)
+		return err
+	}
 	defer release()
-	end := r.n.gate.Pass(r.shard, spanOf(batch.Writes), r.noteWrite)
+	passed := r.n.gate.Pass(r.shard, spanOf(batch.Writes), r.noteWrite)
+	end := func(err error) {
+		passed()
+		leave(err == nil)
+	}
 	// The log would refuse the write too, but the merge may remove the replica before it has said so.
 	if err := r.state.Load().AdmitBatch(batch); errors.Is(err, shard.ErrFrozen) {
-		end()
+		end(err)
 		return err
 	}
 	batch.Fence = r.state.Load().Outranks(batch) && r.n.engine.Format() >= patchFormat
 	outcome := r.enqueue(batch.Command(), premise)
 	known, err := rpc.AwaitOutcome(ctx, writeTimeout, outcome)
 	if known {
-		if end(); err == nil && frozen() {
+		if end(err); err == nil && frozen() {
 			return errFrozenInWrite
 		}
 		return err
 	}
-	go func() { // the write may commit although its sender has left
-		defer end()
-		_ = outcome(context.WithoutCancel(ctx))
-	}()
+	go func() { end(outcome(context.WithoutCancel(ctx))) }() // the write may commit although its sender has left
 	return err
 }
 

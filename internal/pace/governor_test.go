@@ -25,7 +25,7 @@ func govern(g Governor, capacity, lost float64, length time.Duration) (used floa
 	return used
 }
 
-func TestGovernorsLimitOnlyWorkThatSaturatesTheResource(t *testing.T) {
+func TestDiskGovernorLimitsOnlyWorkThatSaturatesTheDisk(t *testing.T) {
 	for name, change := range map[string]func(*Load){
 		"":                   func(*Load) {},
 		"a trickle":          func(s *Load) { s.Bytes = 1e4 },
@@ -34,32 +34,25 @@ func TestGovernorsLimitOnlyWorkThatSaturatesTheResource(t *testing.T) {
 	} {
 		s := Load{Time: GovernorStep, Bytes: 7e6, Congested: GovernorStep, Backlog: true}
 		change(&s)
-		for _, g := range []Governor{new(DiskGovernor), new(LinkGovernor)} {
-			for range shortHold / GovernorStep {
-				g.Tick(s)
-			}
-			if g.Rate() > 0 != (name == "") {
-				t.Errorf("with %q, the limit of a %T is %.0f B/s", name, g, g.Rate())
-			}
+		var g DiskGovernor
+		for range shortHold / GovernorStep {
+			g.Tick(s)
+		}
+		if g.Rate() > 0 != (name == "") {
+			t.Errorf("with %q, the limit is %.0f B/s", name, g.Rate())
 		}
 	}
 }
 
-// governors gives a new one of each kind, with the share of the capacity that it should let work use.
-func governors() map[Governor]float64 {
-	return map[Governor]float64{new(DiskGovernor): 1, new(LinkGovernor): LinkShare}
-}
-
-func TestGovernorsDoNotTakeATrickleForTheCapacity(t *testing.T) {
+func TestDiskGovernorDoesNotTakeATrickleForTheCapacity(t *testing.T) {
 	for name, rates := range map[string][]float64{"tiny": {5e4, 5e4, 5e4, 5e4}, "uneven": {9e6, 3e6, 8e6, 5e6}} {
-		for g, share := range governors() {
-			for _, rate := range rates {
-				g.Tick(Load{Time: GovernorStep, Bytes: int64(rate * GovernorStep.Seconds()), Congested: GovernorStep, Backlog: true})
-			}
-			govern(g, 100e6, 0, 10*time.Second)
-			if used := govern(g, 100e6, 0, 10*time.Second); used < 0.99*share {
-				t.Errorf("10 s after a %s trickle, a %T used %.2f of the capacity", name, g, used)
-			}
+		g := new(DiskGovernor)
+		for _, rate := range rates {
+			g.Tick(Load{Time: GovernorStep, Bytes: int64(rate * GovernorStep.Seconds()), Congested: GovernorStep, Backlog: true})
+		}
+		govern(g, 100e6, 0, 10*time.Second)
+		if used := govern(g, 100e6, 0, 10*time.Second); used < 0.99 {
+			t.Errorf("10 s after a %s trickle, work used %.2f of the capacity", name, used)
 		}
 	}
 }

@@ -4,6 +4,8 @@
 //   - [Window]: how much may be in flight, how large a request should be, and when one has stalled
 //   - [Throttle]: how many requests a second a store will bear
 //   - [DiskGovernor] and [LinkGovernor]: the rate at which the queue of a disk or a link can be kept short
+//   - [WriteWindow]: how many writes a shard's log may have yet to commit
+//   - [Delay]: how long another process's messages have queued
 //   - [Chooser]: whether replicas should share one download
 //   - [Lists]: how many shards' file entries to ask the coordinator for at once
 //

@@ -69,6 +69,9 @@ type Window struct {
 // Rate returns the bytes a second that arrive when there is enough to fetch.
 func (w *Window) Rate() float64 { return w.rate }
 
+// Rising reports whether the work has only just begun, so that its rate may not have met any limit yet.
+func (w *Window) Rising() bool { return w.age < shortTrial }
+
 // Streams returns the number of large requests between Take and Give.
 func (w *Window) Streams() int { return w.large }
 
@@ -167,7 +170,7 @@ func (w *Window) Tick(dt time.Duration, bytes int64, full bool) {
 
 // NextTick returns how long the next tick should be.
 func (w *Window) NextTick() time.Duration {
-	if w.age < shortTrial {
+	if w.Rising() {
 		return ShortestTick
 	}
 	return clamp(time.Duration(tickBytes/max(w.rate, 1)*float64(time.Second)), ShortestTick, longestTick)

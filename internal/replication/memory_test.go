@@ -3,7 +3,6 @@ package replication
 import (
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -12,7 +11,6 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/longshore-db/longshore/internal/base/knownbug"
 	"github.com/longshore-db/longshore/internal/base/parallel"
 	"github.com/longshore-db/longshore/internal/replication/wire"
 )
@@ -133,11 +131,9 @@ func TestTwoStuckGroupsLeaveRoomForOthersProposals(t *testing.T) {
 			}
 		}
 	}
-	var err error
 	if first, second, third := fill(), fill(), fill(); third == 0 {
-		err = fmt.Errorf("after %d and %d proposals, a third group got no room", first, second)
+		t.Errorf("after %d and %d proposals, a third group got no room", first, second)
 	}
-	knownbug.Expect(t, "Two stalled shards can take all of a node's room for writes", "no room", err)
 }
 
 func TestASmallHostSendsFewerSnapshotsAtOnce(t *testing.T) {

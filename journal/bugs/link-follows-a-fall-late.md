@@ -1,4 +1,4 @@
-# A link's limit follows a fall in capacity late (open)
+# A link's limit follows a fall in capacity late
 
 - **Found by** a test that [the pacer's rewrite had lost](../testing/restored-demands.md).
 - **How it shows.** After a fall from 100 to 40 MB/s, the link is congested for 6.6 s. The test allows 2.
@@ -15,4 +15,4 @@
 
   So it misses the 2 s, and each passing stall costs the restore another second. It also fails the marked test's other bound, of 88.1% of the link, since each measurement is followed by a drain.
 - **Left to try.** Each lift of the limit fills the queue again. A measurement just above the limit would not.
-- **Test.** `TestLinkGovernorKeepsItsLimitForLaterWorkUnlessTheCapacityHasFallen`, which stays marked.
+- **Test.** `TestLinkGovernorKeepsItsLimitForLaterWorkUnlessTheCapacityHasFallen`, which passes with [the later governor](../restore/clients-first-on-links.md).

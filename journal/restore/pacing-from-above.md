@@ -1,6 +1,6 @@
 # Pacing from just above the capacity
 
-**Adopted for disks. Links keep [the earlier governor](weak-machines.md),** for [a reason](#why-it-fails-on-links) that the simulation of one node could not show.
+**Adopted for disks. Links kept [the earlier governor](weak-machines.md), until [another](clients-first-on-links.md) replaced it,** for [a reason](#why-it-fails-on-links) that the simulation of one node could not show.
 [The first version](pacing-from-above.patch) paced both. The last section is about two other changes.
 
 ## The problem

@@ -110,6 +110,21 @@ var nodeChecks = []check{{
 		return f.Slowness(name), f.Slowness(name) != ""
 	}),
 }, {
+	kind:      "shard_overloaded",
+	title:     "Shards that are sent more writes than they can take",
+	next:      "Their writes wait or are refused, while reads and other tables go on. Write more slowly, or check the disks and links of their nodes.",
+	automatic: true,
+	find: func(f Facts) (subjects []subject) {
+		for _, n := range f.Nodes() {
+			if status := f.Status(n.Name); status.Live {
+				for _, shard := range status.OverloadedShards {
+					subjects = append(subjects, subject{fmt.Sprint(shard), "led by " + n.Name})
+				}
+			}
+		}
+		return subjects
+	},
+}, {
 	kind:  "node_stalled",
 	title: "Nodes that cannot do their part of a job",
 	next:  "Fix what is named. The job goes on by itself.",

@@ -2,6 +2,7 @@ package bench
 
 import (
 	"context"
+	"math/rand/v2"
 	"net/http"
 	"os"
 	"regexp"
@@ -45,6 +46,10 @@ func (r *run) timeJobBesideClients(work task) error {
 	}
 	s := r.scenario
 	clients := workload{client: r.Client, dataset: r.Backups[1].Dataset, prefix: livePrefix, rate: s.Clients, writes: s.WriteShare, coldGets: s.ColdGets}
+	if s.HotShare > 0 {
+		clients.hotValue = make([]byte, int(s.HotShare*float64(s.NodeRate)/(s.WriteShare*float64(s.Clients))))
+		_, _ = rand.NewChaCha8([32]byte{}).Read(clients.hotValue) // it cannot fail
+	}
 	r.note(clients.runFor(r.ctx, warmUpTime).wrong)
 	var idle latencies
 	if err := r.contested(0, func() error { idle = clients.runFor(r.ctx, referenceTime); return nil }); err != nil {
@@ -62,6 +67,9 @@ func (r *run) timeJobBesideClients(work task) error {
 	r.recordClients(busy)
 	r.set(peersSuspected, float64(r.countSuspicions()-suspected))
 	r.set(clientP99OverIdle, milliseconds(busy.p99()-idle.p99()))
+	if s.HotShare > 0 {
+		r.set(restShare, *r.FloorSeconds/(1-s.HotShare)/r.Seconds)
+	}
 	r.set("client_idle_p99_ms", milliseconds(idle.p99()))
 	r.set("client_idle_p50_ms", milliseconds(idle.percentile(50)))
 	r.set(clientP50Ratio, float64(busy.percentile(50))/float64(idle.percentile(50)))

@@ -34,6 +34,7 @@ const (
 	receivedCopies         = "received_copies"
 	namedNodes             = "named_nodes"
 	clientP99OverIdle      = "client_p99_over_idle_ms"
+	restShare              = "rest_share"
 	clientP50Ratio         = "client_p50_ratio"
 	putP99Ratio            = "put_p99_ratio"
 	peersSuspected         = "peers_suspected"

@@ -181,7 +181,7 @@ func (l *Loader) write(d *download, p piece, h *fileHash, body io.Reader) (int64
 	ctx := budget.WithClass(d.ctx, d.class())
 	received := readerFunc(func(b []byte) (int, error) {
 		n, err := body.Read(b[:min(len(b), budget.Slice)])
-		l.Link.Compute(ctx, int64(n))
+		l.Link.In.Compute(ctx, int64(n))
 		return n, err
 	})
 	digest := func(b []byte) {
@@ -190,7 +190,7 @@ func (l *Loader) write(d *download, p piece, h *fileHash, body io.Reader) (int64
 		}
 		for slice := range slices.Chunk(b, budget.Slice) {
 			if h.sha != nil {
-				l.Link.Compute(ctx, int64(len(slice)))
+				l.Link.In.Compute(ctx, int64(len(slice)))
 			}
 			_, _ = h.Write(slice) // hashing cannot fail
 		}

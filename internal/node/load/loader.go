@@ -37,7 +37,7 @@ type Config struct {
 	Engine  *engine.Engine
 	Control pb.ControlClient
 	// Link is the budget of the node's network link, or nil for one that no client shares. The disk's is the engine's.
-	Link *budget.Budget
+	Link *budget.Link
 	// Dial opens connections to stores.
 	Dial func(ctx context.Context, network, addr string) (net.Conn, error)
 	// Peers reaches other nodes, at the address that Address gives ("" if unknown).
@@ -89,7 +89,7 @@ type Loader struct {
 // New starts a Loader with the replicas that were loaded before a restart. Call it after the node's
 // groups have claimed their leases, and before the engine's sweep.
 func New(config Config) (*Loader, error) {
-	config.Link = cmp.Or(config.Link, new(budget.Budget))
+	config.Link = cmp.Or(config.Link, new(budget.Link))
 	config.grace = cmp.Or(config.grace, peerGrace)
 	if config.open == nil {
 		config.open = objstore.Open

@@ -13,6 +13,8 @@ import (
 	"strconv"
 	"sync"
 	"time"
+
+	"github.com/longshore-db/longshore/internal/pace/budget"
 )
 
 // A shard's replicas make four kinds of request to each other. All name the shard, its epoch and its
@@ -126,7 +128,7 @@ func (l *Loader) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 			http.Error(w, refusal.Error(), http.StatusConflict)
 			return
 		}
-		err = sendPieces(w, d, pieces)
+		err = l.sendPieces(ctx, w, d, pieces)
 	case recheckPath:
 		var key []byte
 		if key, err = io.ReadAll(http.MaxBytesReader(w, r.Body, maxReadBody)); err == nil {
@@ -256,7 +258,7 @@ func (l *Loader) parseRead(q peerQuery, body io.Reader) (d *download, pieces []p
 var sendBuffers = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, bufferSize) }}
 
 // sendPieces writes pieces of checked files, filling a buffer for each write.
-func sendPieces(w http.ResponseWriter, d *download, pieces []piece) error {
+func (l *Loader) sendPieces(ctx context.Context, w http.ResponseWriter, d *download, pieces []piece) error {
 	w.Header().Set("Content-Length", strconv.FormatInt(lengthOf(pieces), 10))
 	out := sendBuffers.Get().(*bufio.Writer)
 	defer sendBuffers.Put(out)
@@ -264,6 +266,9 @@ func sendPieces(w http.ResponseWriter, d *download, pieces []piece) error {
 	defer out.Reset(nil)
 	for _, p := range pieces {
 		if _, err := out.ReadFrom(io.NewSectionReader(d.pack.file, p.file.offset+p.from, p.to-p.from)); err != nil {
+			return err
+		}
+		if err := l.Link.Out.Wait(budget.WithClass(ctx, d.class()), p.to-p.from); err != nil {
 			return err
 		}
 	}

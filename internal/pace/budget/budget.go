@@ -3,8 +3,8 @@
 //
 //   - A window, always. At most queueTime of bulk writes is at the disk at once, which keeps the disk
 //     busy and bounds the wait of a log's sync.
-//   - A rate, while clients are using the node. A [pace.Governor] holds it just under what a link delivers. At
-//     a disk it is just over that, and the work stands back for as long as an [Operation] shows a queue.
+//   - A rate, while clients are using the node. What they use comes out of it first. A [pace.Governor] holds it just under what a [Link]
+//     delivers. At a disk it is just over that, and the work stands back for as long as an [Operation] shows a queue.
 //   - Turns on the processors, likewise. The work goes on in short slices, and only when nothing else is ready to run.
 //
 // A rate that is given, and not found, is a [Limit].
@@ -28,8 +28,7 @@ const (
 	// At a link, nothing would stop the burst.
 	catchUpTime = 2 * queueTime
 
-	// However busy clients keep a resource, background work gets one part in leastShare, so that no load can stop a repair.
-	leastShare = 4
+	leastShare = pace.BackgroundShare
 
 	// Clients count as present for clientMemory after a request.
 	clientMemory = 30 * time.Second
@@ -61,7 +60,7 @@ func classOf(ctx context.Context) Class {
 	return class
 }
 
-// Budget paces the background work at one resource. The zero Budget is a link's. It is safe for concurrent use.
+// Budget paces the background work at one resource. The zero Budget is for one direction of a link. It is safe for concurrent use.
 type Budget struct {
 	// DeviceReads makes this a disk's budget, if it is set before the first use. It returns how many bytes have ever been read from
 	// the device itself. Wait pays for those, since a reader's own count says little: it is of cached and decompressed bytes too.
@@ -71,8 +70,9 @@ type Budget struct {
 	afterFunc func(time.Duration, func()) *time.Timer
 
 	clientAt, workedAt moment       // of the last client request, and of the last work that was not Idle
-	prompt, late       atomic.Int64 // the step's counts of operations
-	quickest           atomic.Int64 // the shortest time that a disk's bulk write, or a link's round trip, has taken
+	clientBytes        atomic.Int64 // that have ever crossed a link
+	delays             delays       // of those, in the step
+	quickest           atomic.Int64 // the shortest time that a disk's bulk write has taken
 
 	mu                sync.Mutex
 	disk              pace.DiskGovernor
@@ -93,7 +93,9 @@ type Budget struct {
 
 	step      pace.Load
 	stepBegan time.Time
-	paidReads int64 // of DeviceReads
+	paid      int64 // of DeviceReads, or of clientBytes
+
+	countedClients int64 // of clientBytes, in earlier steps
 }
 
 // A moment is a time that is read and set without a lock.
@@ -153,9 +155,9 @@ func (b *Budget) cost(n int64) int64 {
 		return n
 	}
 	total, window := b.DeviceReads(), b.window()
-	owed := min(total-b.paidReads, leastShare*window)
+	owed := min(total-b.paid, leastShare*window)
 	cost := owed * min(n, window) / window // were it paid at once, the readers behind would start together
-	b.paidReads = total - owed + cost
+	b.paid = total - owed + cost
 	return cost
 }
 
@@ -224,10 +226,12 @@ func (b *Budget) Busy() bool {
 func (b *Budget) Holding() bool {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	return time.Since(b.heldAt) <= idleGap && b.limit() > 0
+	return b.holding()
 }
 
-// Limit returns the bytes a second to which Normal work is held, or zero if there is no limit.
+func (b *Budget) holding() bool { return time.Since(b.heldAt) <= idleGap && b.limit() > 0 }
+
+// Limit returns the bytes a second to which Normal work and what goes ahead of it are held, or zero if there is no limit.
 func (b *Budget) Limit() float64 {
 	b.mu.Lock()
 	defer b.mu.Unlock()
@@ -256,7 +260,10 @@ func (b *Budget) window() int64 {
 // which at a token bucket is when it is refilled, so they measure whole periods of it.
 func (b *Budget) count(now time.Time, n int64) {
 	b.countCongestion(now)
-	if b.step.Time = now.Sub(b.stepBegan); b.step.Time >= pace.GovernorStep {
+	if b.step.Time = now.Sub(b.stepBegan); b.step.Time >= b.stepTime() {
+		if !b.isDisk() {
+			b.endLinkStep()
+		}
 		if b.step.Time < idleGap+b.step.Congested { // or else there was no work
 			b.endStep()
 		}
@@ -265,9 +272,16 @@ func (b *Budget) count(now time.Time, n int64) {
 	b.step.Bytes += n
 }
 
+func (b *Budget) stepTime() time.Duration {
+	if b.isDisk() {
+		return pace.GovernorStep
+	}
+	return b.link.Step()
+}
+
 func (b *Budget) endStep() {
 	b.rate = pace.Smooth(b.rate, float64(b.step.Bytes)/b.step.Time.Seconds(), b.step.Time, pace.GovernorStep)
-	b.step.Prompt, b.step.Late, b.step.Held = b.prompt.Swap(0), b.late.Swap(0), b.heldAt.After(b.stepBegan)
+	b.step.Held = b.heldAt.After(b.stepBegan)
 	b.governor().Tick(b.step)
 }
 

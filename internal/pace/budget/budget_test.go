@@ -97,12 +97,26 @@ func TestALinksQueueIsShortOnceItHasBeenMeasured(t *testing.T) {
 
 func TestALinksQueueIsShortWhileItIsFirstMeasured(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		used, wait := slowLink().run(t.Context(), download, 30*time.Second, true)
-		var err error
-		if wait > 60*ms {
-			err = fmt.Errorf("the clients' p99 is %v, with %.2f of the link used", wait.Round(ms), used)
-		}
-		knownbug.Expect(t, "As a restore begins, clients queue at a link for hundreds of milliseconds", `p99 is \d+ms`, err)
+		slowLink().expect(t, download, 30*time.Second, 0.85, 60*ms)
+	})
+}
+
+func TestClientsGetWhatTheyUseOfALinkAndWorkGetsTheRest(t *testing.T) {
+	for _, share := range []float64{0.1, 0.3, 0.5} {
+		simulate(t, fmt.Sprint(share), func(t *testing.T) {
+			m := slowLink()
+			m.clientShare, m.warmUp = share, 2*time.Second
+			m.expect(t, download, 30*time.Second, 0.8*(1-share), 100*ms)
+		})
+	}
+}
+
+func TestALinksQueueIsShortSoonAfterItsCapacityFalls(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m := slowLink()
+		time.AfterFunc(10*time.Second, func() { m.setCapacity(2e6) })
+		m.warmUp = 12 * time.Second
+		m.expect(t, download, 20*time.Second, 0.85*(5+2)/2/2, 100*ms)
 	})
 }
 
@@ -199,7 +213,7 @@ func TestOnlyAQueueAtTheResourceCountsAsCongestion(t *testing.T) {
 		"the process is not running":  {nil, false},
 	} {
 		simulate(t, name, func(t *testing.T) {
-			m := slowLink()
+			m := plainDisk()
 			if c.meanwhile == nil {
 				m.bursts = []burst{{time.Now(), time.Now().Add(98 * ms)}}
 			}
@@ -247,4 +261,23 @@ func TestWorkIsSaidToBeHeldOnlyBesideClients(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestALinkHasAQueueOnlyIfNearlyAllOfTheClientsBytesAreLate(t *testing.T) {
+	for prompt, want := range map[int64]time.Duration{50: 20 * ms, 250: 0} {
+		var b Budget
+		b.NoteDelay(prompt, 0)
+		b.NoteDelay(1000-prompt, 20*ms)
+		if got, next := b.delays.take(), b.delays.take(); got != want || next != 0 {
+			t.Errorf("with %d of 1000 bytes prompt, the delay is %v, and then %v", prompt, got, next)
+		}
+	}
+}
+
+func TestWorkKeepsItsLeastShareOfALinkThatClientsFill(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m := slowLink()
+		m.clientShare = 0.9
+		m.expect(t, download, 30*time.Second, 0.1, time.Minute)
+	})
 }

@@ -58,8 +58,10 @@ type machine struct {
 	read   atomic.Int64 // from the disk
 	done   atomic.Int64 // bytes of background work
 	bursts []burst      // of the rival, in order
-	// peerDelay is the mean time that busy peers add to a round trip, and peerQueue what their full links add to every one.
+	// peerDelay is the mean time that busy peers add to a message, and peerQueue what their full links add to every one.
 	peerDelay, peerQueue time.Duration
+	// clientShare is how much of a link clients use.
+	clientShare float64
 	// warmUp is the start of a run, whose waits do not count.
 	warmUp time.Duration
 	// p90 is the 90th percentile of the last run's waits.
@@ -146,9 +148,10 @@ func (m *machine) scanWith(ctx context.Context, readers int) {
 }
 
 // download fetches small files as a restore does, from a store whose latency has a median of 30 ms and a p99 of 200.
-// Meanwhile clients' gets make 45 round trips a second.
+// Meanwhile 90 messages a second arrive for clients.
 func (m *machine) download(ctx context.Context) {
-	piece := int64(m.capacity / 300)
+	capacity := m.capacity
+	piece, message := int64(capacity/300), max(int64(m.clientShare*capacity/90), 200)
 	var all sync.WaitGroup
 	defer all.Wait()
 	all.Go(func() {
@@ -163,11 +166,13 @@ func (m *machine) download(ctx context.Context) {
 			m.budget.Count(piece, true)
 		})
 	})
-	for ; ctx.Err() == nil; m.sleep(seconds(m.draw((*rand.Rand).ExpFloat64) / 45)) {
+	for ; ctx.Err() == nil; m.sleep(seconds(m.draw((*rand.Rand).ExpFloat64) / 90)) {
 		all.Go(func() {
-			defer m.budget.Watch().End()
+			sent := time.Now()
 			time.Sleep(m.peerQueue + seconds(m.peerDelay.Seconds()*m.draw((*rand.Rand).ExpFloat64)))
-			m.do(200)
+			m.do(message)
+			m.budget.CountClients(int(message))
+			m.budget.NoteDelay(message, time.Since(sent)-m.latency-seconds(float64(message)/capacity))
 		})
 	}
 }

@@ -90,14 +90,14 @@ func (b *Budget) next() *queue {
 	return nil
 }
 
-// turn returns when the rate lets more work start, for a caller that will wait until then. Work that stands back
+// turn returns when the rate lets more work start, for a caller that will wait until then. At a congested disk, work
 // gets just its least share.
 func (b *Budget) turn(now time.Time) time.Time {
 	if b.limit() == 0 {
 		return time.Time{}
 	}
 	due := b.meter.Due()
-	if b.standsBack() && b.trickleDue.After(due) {
+	if b.congested() && b.trickleDue.After(due) {
 		due = b.trickleDue
 	}
 	if due.After(now) {
@@ -112,7 +112,7 @@ func (b *Budget) spend(now time.Time, n int64) {
 	if b.isDisk() {
 		b.meter.CatchUp(now, float64(n), rate, catchUpTime)
 	} else {
-		b.meter.Spend(now, float64(n), rate)
+		b.meter.Spend(now, float64(n+b.clientsPart(n, rate)), rate)
 	}
 	if rate > 0 && n > 0 {
 		b.trickleDue = now.Add(time.Duration(leastShare * float64(n) / rate * float64(time.Second)))

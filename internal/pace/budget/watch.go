@@ -11,7 +11,7 @@ const (
 	overduePolls = 2
 )
 
-// An Operation is a read, a write or a round trip whose delay tells a Budget that its resource has a queue.
+// An Operation is a read or a write whose delay tells a Budget that its disk has a queue.
 //
 // Its age is the number of times that a timer has found it unfinished, not the time on the clock. A timer is late
 // whenever the process gets no processor, so waiting for one is not taken for waiting for the resource.
@@ -32,9 +32,6 @@ func (b *Budget) Watch() *Operation {
 	}
 	quickest := min(time.Duration(b.quickest.Load()), queueTime) // if clients came late, even that has queued
 	o := &Operation{budget: b, began: time.Now(), polls: overduePolls + int(quickest/pollTime)}
-	if !b.isDisk() {
-		o.polls += overduePolls // a round trip has two ends, and a peer's busy processor does count
-	}
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	o.timer = b.after(pollTime, o.poll)
@@ -57,11 +54,7 @@ func (o *Operation) poll() {
 // End notes that the operation has passed through the resource.
 func (o *Operation) End() {
 	if o != nil {
-		if o.stop() {
-			o.budget.late.Add(1)
-		} else {
-			o.budget.prompt.Add(1)
-		}
+		o.stop()
 		o.budget.noteTime(o.began)
 		o.budget.advance(&o.budget.lastPassed, o.began)
 	}
@@ -93,15 +86,11 @@ func (b *Budget) noteTime(began time.Time) {
 // waiting for something other than the resource's queue. The caller holds b.mu.
 func (b *Budget) congested() bool { return b.lastOverdue.After(b.lastPassed) }
 
-// standsBack reports whether more work would only queue ahead of the clients'. A link's congestion may be a peer's.
-// The caller holds b.mu.
-func (b *Budget) standsBack() bool { return b.isDisk() && b.congested() }
-
 // advance moves lastOverdue or lastPassed up to an operation.
 func (b *Budget) advance(last *time.Time, began time.Time) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	now, was := time.Now(), b.standsBack()
+	now, was := time.Now(), b.congested()
 	if b.countCongestion(now); began.After(*last) {
 		*last = began
 	}

@@ -9,6 +9,7 @@ import (
 	"sync"
 
 	"github.com/longshore-db/longshore/api"
+	shared "github.com/longshore-db/longshore/internal/pace/budget"
 	"github.com/longshore-db/longshore/internal/transport/rpc/rpcpb"
 	"github.com/longshore-db/longshore/internal/transport/trust"
 )
@@ -50,6 +51,7 @@ type accepted struct {
 	run      uint64        // likewise
 	cluster  uint64        // likewise
 	ofNode   bool          // likewise
+	link     *shared.Link  // that its bytes count against; set only for gRPC in a node
 	pass     *pass         // set once it has shown a certificate
 
 	// Guarded by the slots' lock. At most one is set.
@@ -101,13 +103,17 @@ func (c *accepted) promote(role trust.Role) error {
 
 func (c *accepted) Read(buffer []byte) (int, error) {
 	n, err := c.Conn.Read(buffer)
-	c.traffic.received.Add(int64(n))
+	if c.traffic.received.Add(int64(n)); c.link != nil {
+		c.link.In.CountClients(n)
+	}
 	return n, err
 }
 
 func (c *accepted) Write(buffer []byte) (int, error) {
 	n, err := c.Conn.Write(buffer)
-	c.traffic.sent.Add(int64(n))
+	if c.traffic.sent.Add(int64(n)); c.link != nil {
+		c.link.Out.CountClients(n)
+	}
 	return n, err
 }
 
@@ -162,7 +168,7 @@ func (s *Server) welcome(raw *accepted, to queues) {
 		s.crowded.Inc()
 	case err != nil:
 	case use == rpcpb.Opening_GRPC && stop():
-		if raw.pass.grant.Role == trust.Node {
+		if raw.link = s.link; raw.pass.grant.Role == trust.Node {
 			to.memberGRPC.put(handedOver{conn})
 		} else {
 			to.grpc.put(handedOver{conn})

@@ -109,6 +109,7 @@ func (m *admittedMethod) serve(impl any, ctx context.Context, decode func(any) e
 		return nil, m.refuse(err)
 	}
 	if m.kv {
+		m.server.noteArrival(ctx, from.traffic)
 		m.server.serving.Add(1)
 		defer m.server.serving.Add(-1)
 	}

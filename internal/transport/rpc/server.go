@@ -29,6 +29,7 @@ import (
 
 	"github.com/longshore-db/longshore/internal/base/limits"
 	"github.com/longshore-db/longshore/internal/base/parallel"
+	shared "github.com/longshore-db/longshore/internal/pace/budget"
 	"github.com/longshore-db/longshore/internal/transport/access"
 	"github.com/longshore-db/longshore/internal/transport/rpc/rpcpb"
 	"github.com/longshore-db/longshore/internal/transport/trust"
@@ -98,6 +99,7 @@ type Server struct {
 
 	self Member // zero, and pool nil, until Introduce
 	pool *Pool
+	link *shared.Link // nil until ShareLink
 
 	gate        *version.Gate // nil until CheckVersions
 	run         uint64        // that of the process's own pool

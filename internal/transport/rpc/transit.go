@@ -46,6 +46,7 @@ type message struct {
 type traffic struct {
 	received, sent atomic.Int64 // bytes
 	smallReplies   atomic.Int64
+	arrivals       arrivals
 	evict          func() // closes the connection, and logs why
 }
 
