@@ -64,6 +64,7 @@ func addPoints(add adder, even, storeBound Scenario) {
 		atMost(addedOverChanged, 1.2), atMost(storeCopies, 0.1), atMost(fullPointCPUPerGB, 3))
 	addStanding(add)
 	addScattered(add)
+	addPointShards(add)
 	s = with(uncapped, (*run).restoreEncrypted)
 	s.Encrypted = true
 	add("encrypted", "large files with no caps, encrypted and plain in turn", s, atMost(secondsOverPlain, 1.05), atMost(cpuOverPlain, 1.05))

@@ -10,10 +10,12 @@ import (
 	"time"
 
 	"github.com/longshore-db/longshore/api"
+	"github.com/longshore-db/longshore/backup"
 	"github.com/longshore-db/longshore/internal/base/parallel"
 	"github.com/longshore-db/longshore/internal/lab/gen"
 	"github.com/longshore-db/longshore/internal/process/local"
 	"github.com/longshore-db/longshore/internal/storage/objstore"
+	"github.com/longshore-db/longshore/internal/transport/rpc"
 )
 
 const (
@@ -32,9 +34,9 @@ const (
 )
 
 func addScattered(add adder) {
-	s := capped(6, 0, gen.FixedFiles(12, 24*gb, 32*mb, 0))
-	s.Zones, s.Work, s.script = 3, Backup, (*run).addScatteredPoints
-	add("points/scattered", "a point a minute beside 200 scattered writes a second for each node, through restarts, and a last one after a freeze", s,
+	s := capped(6, 0, gen.Config{Bytes: 1440 * gb, Tables: 2560, Files: 44_000, Thin: true})
+	s.Zones, s.Memory, s.Metered, s.Work, s.script = 3, denseMemory, true, Backup, (*run).addScatteredPoints
+	add("points/scattered", "a point a minute of 720 GB on each node, beside 200 scattered writes a second for each node, through restarts, and a last one after a freeze", s,
 		atMost(pointSeconds, 15), atMost(pointDiskShare, 0.15), atMost(pointAge, 90), atMost(shardsCompared, 0), atMost(lastPointSeconds, 8))
 }
 
@@ -68,14 +70,15 @@ func (r *run) cancelJob(id string) error {
 
 func (r *run) setWorst(figure string, value float64) { r.set(figure, max(r.Figures[figure], value)) }
 
-// addScatteredPoints measures three steady points, one after each kind of restart, and a single backup after a freeze. It then restores that.
-func (r *run) addScatteredPoints(*api.RestoreRequest) error {
-	const steadyPoints = 3
+// addScatteredPoints measures three steady points, one after each kind of restart, and a single backup after a freeze. It then checks that.
+func (r *run) addScatteredPoints(request *api.RestoreRequest) error {
+	const steadyPoints, readAheadTime = 3, 25 * time.Second // nodes begin their reads before a point is due
 	r.options.Logf("Restoring the tables, and taking a full point, untimed.")
-	if err := r.restoreUntimed(&api.RestoreRequest{Url: r.backup.URL}); err != nil {
+	if err := r.await(r.submitRestore(request)); err != nil {
 		return err
 	}
 	job, err := r.standBy(time.Minute)
+	r.CapDisks(targetDiskRate, targetIOPS)
 	writing, stop := context.WithCancel(r.ctx)
 	var writer sync.WaitGroup
 	defer writer.Wait()
@@ -94,10 +97,11 @@ func (r *run) addScatteredPoints(*api.RestoreRequest) error {
 	next("the first")
 	r.set(pointAge, 0) // the first point's age includes its own copying
 	for range steadyPoints {
-		parallel.Sleep(r.ctx, time.Until(time.Now().Truncate(time.Minute).Add(time.Minute-pollInterval)))
-		before := r.readUsage()
+		idle := r.sample()
+		parallel.Sleep(r.ctx, time.Until(time.Now().Truncate(time.Minute).Add(time.Minute-readAheadTime)))
+		before := r.sample()
 		next("steady writes")
-		r.notePointCosts(before, r.readUsage())
+		r.notePointCosts(idle, before, r.sample())
 	}
 	err = cmp.Or(err, r.noteManifest(job))
 	zone := r.Cluster.Nodes()[0].Zone
@@ -122,16 +126,26 @@ func (r *run) addScatteredPoints(*api.RestoreRequest) error {
 	return r.addLastPoint(job, stop)
 }
 
-// notePointCosts records the most that a node has read from just before a point until its end.
-func (r *run) notePointCosts(before, after reading) {
-	for _, p := range r.Cluster.Nodes() {
-		from, to := before.costs[p.Name], after.costs[p.Name]
-		calls, bytes := float64(to.readCalls-from.readCalls), float64(to.readBytes-from.readBytes)
-		r.setWorst("point_reads", calls)
-		r.setWorst("point_read_mb", bytes/mb)
-		r.setWorst("point_node_cpu_seconds", to.cpu-from.cpu)
-		r.setWorst(pointDiskShare, max(calls/targetIOPS, bytes/targetDiskRate)/time.Minute.Seconds())
+// A nodeSample is what the nodes and their disks have done by some time.
+type nodeSample struct {
+	at    time.Time
+	disks []diskWork
+	usage reading
+}
+
+func (r *run) sample() nodeSample { return nodeSample{time.Now(), r.diskTraffic(), r.readUsage()} }
+
+// notePointCosts records the most that a point has cost a node, beyond what clients did at the rate from idle to before.
+func (r *run) notePointCosts(idle, before, after nodeSample) {
+	share := after.at.Sub(before.at).Seconds() / before.at.Sub(idle.at).Seconds()
+	for i := range after.disks {
+		usual, work := before.disks[i].since(idle.disks[i]), after.disks[i].since(before.disks[i])
+		work = work.since(diskWork{int64(share * float64(usual.bytes)), int64(share * float64(usual.operations))})
+		r.setWorst("point_disk_operations", float64(work.operations))
+		r.setWorst("point_disk_mb", float64(work.bytes)/mb)
+		r.setWorst(pointDiskShare, work.seconds()/time.Minute.Seconds())
 	}
+	r.setWorst("point_node_cpu_seconds", between(before.usage, after.usage, r.Cluster.Nodes()).mostCPU)
 }
 
 // noteManifest records the size of the pages that a job's newest point has added.
@@ -166,8 +180,30 @@ func (r *run) addLastPoint(standing *api.Job, stopWriting func()) error {
 	if err = cmp.Or(err, r.cancelJob(standing.Id)); err == nil {
 		_, err = r.Admin.Freeze(r.ctx, &api.FreezeRequest{Unfreeze: true})
 	}
+	if r.CapDisks(0, 0); err == nil {
+		r.note(r.checkPointIsLive())
+	}
+	return err
+}
+
+// checkPointIsLive has the nodes read the newest point back, and fails unless its totals are those of the live tables.
+func (r *run) checkPointIsLive() error {
+	r.options.Logf("Reading the last point and the live tables back.")
+	job, err := r.follow(r.ctx, r.submitRestore(&api.RestoreRequest{Url: r.UploadURL(repositoryName), VerifyOnly: true}), func(*api.Job) {})
+	if err != nil {
+		return err
+	}
+	var live backup.Totals
+	stream, err := r.Admin.Verify(r.ctx, &api.VerifyRequest{})
 	if err == nil {
-		r.note(cmp.Or(r.restoreUntimed(&api.RestoreRequest{Url: r.UploadURL(repositoryName), Prefix: copyPrefix}), r.compareCopy()))
+		err = rpc.Receive(stream, func(page *api.VerifyResponse) {
+			for _, t := range page.Tables {
+				live.Add(backup.Totals{Keys: t.Keys, Bytes: t.Bytes, Checksum: t.Checksum})
+			}
+		})
+	}
+	if err == nil && (live.Keys != job.KeysVerified || live.Checksum != job.Checksum) {
+		return errors.New("the last point differs from the live tables")
 	}
 	return err
 }
