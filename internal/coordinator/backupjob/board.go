@@ -181,7 +181,10 @@ func (w *worker) next() *task {
 }
 
 // Current reports whether a copy is still wanted. The methods below take no other.
-func (b *Board) Current(c *Copy) bool { return b.byPiece[c.Piece].copy == c }
+func (b *Board) Current(c *Copy) bool {
+	t := b.byPiece[c.Piece]
+	return t != nil && t.copy == c
+}
 
 // Sent notes that a copy has stored more bytes, or just that its node answers.
 func (b *Board) Sent(c *Copy, bytes int64) {
@@ -209,9 +212,6 @@ func (b *Board) Waited(c *Copy, silence time.Duration) (stalled bool) {
 func (b *Board) Finish(c *Copy) {
 	t := b.byPiece[c.Piece]
 	t.stop()
-	if speed, _ := t.owner.speed.Rate(schedule.Memory); speed == 0 {
-		t.owner.speed = schedule.Meter{} // or else it would take no work, and so never be measured again
-	}
 	t.give(nil)
 	t.done = true
 	b.left--
@@ -229,7 +229,7 @@ const (
 	Lost
 )
 
-// Fail frees a copy's piece for another try.
+// Fail frees a copy's piece for another try. Any holder may then take the pieces that waited for its node, however slow it has been.
 func (b *Board) Fail(c *Copy, why Failure, now time.Time) {
 	t, w := b.byPiece[c.Piece], b.workers[c.Node]
 	t.stop()
@@ -244,8 +244,11 @@ func (b *Board) Fail(c *Copy, why Failure, now time.Time) {
 		w.silent = time.Time{}
 	} else if w.silent.IsZero() {
 		w.silent = now
-	} else if now.Sub(w.silent) >= pieceTimeout { // any other holder may then try, however slow it has been
-		t.give(nil)
+	}
+	for _, t := range w.tasks {
+		if t.owner == w && t.copy == nil {
+			t.give(nil)
+		}
 	}
 }
 
@@ -263,6 +266,16 @@ func (b *Board) Needed() (count int) {
 		}
 	}
 	return count
+}
+
+// Left returns the pieces that are not copied yet.
+func (b *Board) Left() (left []*Held) {
+	for _, t := range b.tasks {
+		if !t.done {
+			left = append(left, t.Held)
+		}
+	}
+	return left
 }
 
 // Done reports whether every piece is copied.

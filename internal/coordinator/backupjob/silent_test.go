@@ -30,3 +30,28 @@ func TestADeadNodesPieceGoesToAnIdleNodeWhateverItsSpeed(t *testing.T) {
 	}
 	t.Errorf("the piece stays with the dead node, and its cut is given up: %t", board.Orphan(now) != nil)
 }
+
+// The other node has finished nothing either, since its only copy has failed too.
+func TestAFailingNodesPieceGoesToANodeThatHasStoredNothing(t *testing.T) {
+	board, now := NewBoard([]*Held{
+		{Piece: &pb.Piece{Number: 0, Bytes: 1 << 20}, Nodes: []string{"failing", "idle"}},
+		{Piece: &pb.Piece{Number: 1, Bytes: 1 << 20}, Nodes: []string{"idle", "other"}},
+	}), time.Now()
+	first := board.Start(now, 0)
+	for range 300 {
+		now = now.Add(200 * time.Millisecond)
+		board.Start(now, 0)
+	}
+	board.Fail(first[1], Lost, now)
+	board.Fail(first[0], Troubled, now)
+	for end := now.Add(pieceTimeout); now.Before(end); now = now.Add(200 * time.Millisecond) {
+		for _, c := range board.Start(now, 0) {
+			if c.Node == "idle" {
+				return
+			} else if c.Node == "failing" {
+				board.Fail(c, Troubled, now)
+			}
+		}
+	}
+	t.Error("the piece stays with the failing node")
+}

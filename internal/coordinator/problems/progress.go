@@ -62,7 +62,8 @@ func (p *Progress) Sample(v *health.View, jobs []*api.Job) {
 			at.revision = v.Revision()
 		}
 		now := standstill{at: at}
-		if was, ok := earlier[job.Id]; ok && was.at == at {
+		was, ok := earlier[job.Id]
+		if was.at.bytes = min(was.at.bytes, at.bytes); ok && was.at == at { // work that begins again is no progress
 			now.length = was.length + SampleEvery
 		}
 		p.jobs[job.Id] = now
