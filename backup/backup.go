@@ -101,6 +101,8 @@ type File struct {
 	Changes *Changes // if set, the bounds cover the changed keys too, and the totals are those of the result
 	// PairsSHA256 is the digest of the entry's pairs, after any changes. It is zero after a fold, and in the points of the fourth release.
 	PairsSHA256 [32]byte
+
+	text []byte // only from [parseForEditing]
 }
 
 // CheckTableName reports why name cannot name a table.

@@ -10,12 +10,16 @@ import (
 	"slices"
 	"sort"
 	"strings"
+
+	"golang.org/x/sync/errgroup"
 )
 
 // Each point has its caller find 1/auditShare of the earlier files in the store, and at least auditFiles.
 const (
 	auditShare = 1440
 	auditFiles = 64
+	// filesPerObject bounds the entries that are read for the sake of [Editor.Find].
+	filesPerObject = 10
 )
 
 // An Editor writes one recovery point after another, each as changes to the last. Its work follows the entries that
@@ -26,6 +30,10 @@ type Editor struct {
 	Revoked Revoked
 	// Listed has points list their changes, which allows slices and takes version 4. Set it ahead of a point's edits.
 	Listed bool
+	// Folder, if set, is another writer's, whose objects count as new in the next point.
+	Folder string
+	// Find is how many of the earlier files' objects, and of the segments, the next point has its caller find at least.
+	Find int
 
 	last          *Backup
 	key           *Key
@@ -62,20 +70,33 @@ func Edit(ctx context.Context, b *Backup, key *Key, spool Spool) (*Editor, error
 	for _, p := range b.root.SlicePages {
 		e.slices.pages = append(e.slices.pages, keptPage{p, make([]*sliceRange, p.Entries)})
 	}
-	e.slices.Slices, err = b.readSlices(ctx, tables, func(page, line int, r *sliceRange) {
-		e.slices.pages[page].ranges[line] = r
-		e.slices.loaded(r)
-	})
-	if err != nil {
-		return nil, err
-	}
-	err = b.BaseFiles(ctx, tables, func(table int, f File) error {
-		l, err := e.spool.add(&tables[table], textOf(f.line()), f.SHA256[:])
-		addFile(l)
+	reading, ctx := errgroup.WithContext(ctx)
+	reading.Go(func() (err error) {
+		e.slices.Slices, err = b.readSlices(ctx, tables, func(page, line int, r *sliceRange) {
+			e.slices.pages[page].ranges[line] = r
+			e.slices.loaded(r)
+		})
 		return err
 	})
+	reading.Go(func() error {
+		return b.walkFiles(ctx, tables, parseForEditing, func(table int, f File) error {
+			l, err := e.spool.add(&tables[table], f.text, f.SHA256[:])
+			addFile(l)
+			return err
+		})
+	})
+	err = reading.Wait()
 	e.loaded = e.spool.written
 	return e, err
+}
+
+// parseForEditing also encodes the entry as an Editor would, since pages are parsed side by side.
+func parseForEditing(line []byte, f *File) error {
+	err := parseFile(line, f)
+	if err == nil {
+		f.text = textOf(f.line())
+	}
+	return err
 }
 
 func (e *Editor) beginPoint() {
@@ -263,7 +284,7 @@ func (e *Editor) replaceFiles(t *Table, keys keyRange, files []File) (reach keyR
 			continue
 		}
 		reach = reach.join(around(old.FirstKey, old.LastKey))
-		if len(files) > 0 && bytes.Equal(textOf(old.line()), textOf(files[0].line())) {
+		if len(files) > 0 && old.Totals == files[0].Totals && bytes.Equal(textOf(old.line()), textOf(files[0].line())) {
 			c.index, files = c.index+1, files[1:]
 		} else {
 			c.remove()
@@ -336,21 +357,28 @@ func (e *Editor) count(t *Table, totals Totals, stored, sign int64) {
 // Commit stores the pages of the next point under id, as a [Writer] would, and returns the point without storing its root.
 // It also returns what the caller should first find in the store: all that is new, and some of the rest in turn.
 func (e *Editor) Commit(ctx context.Context, store Store, id string, point Point, missing Missing) (_ *Backup, find []Extent, _ error) {
-	if err := cmp.Or(e.checkReplaced(), e.writeTouched(point.ID)); err != nil {
+	if err := e.checkReplaced(); err != nil {
 		return nil, nil, err
 	}
 	uploads := newPageUploads(ctx, store, Options{Key: e.key, Parent: e.last})
 	defer uploads.stop()
-	tableEdits, err := e.tables.store(&e.spool, uploads, "pages/"+id+"/tables")
-	if err != nil {
-		return nil, nil, err
-	}
-	slicePages, err := e.slices.store(uploads, "pages/"+id+"/slices")
-	if err != nil {
-		return nil, nil, err
-	}
-	fileEdits, err := e.files.store(&e.spool, uploads, "pages/"+id+"/files")
+	var (
+		sliced                errgroup.Group // which needs neither the spool nor the tables
+		slicePages            func() []slicePage
+		tableEdits, fileEdits []*page
+	)
+	sliced.Go(func() (err error) {
+		slicePages, err = e.slices.store(uploads, "pages/"+id+"/slices")
+		return err
+	})
+	err := e.writeTouched(point.ID)
 	if err == nil {
+		tableEdits, err = e.tables.store(&e.spool, uploads, "pages/"+id+"/tables")
+	}
+	if err == nil {
+		fileEdits, err = e.files.store(&e.spool, uploads, "pages/"+id+"/files")
+	}
+	if err = cmp.Or(err, sliced.Wait()); err == nil {
 		err = uploads.wait()
 	}
 	if err != nil {
@@ -370,7 +398,9 @@ func (e *Editor) Commit(ctx context.Context, store Store, id string, point Point
 			find = append(find, p.extent())
 		}
 	}
-	find = append(find, slices.DeleteFunc(e.added, func(x Extent) bool { return !strings.HasPrefix(x.Name, "data/"+folder+"/") })...)
+	find = append(find, slices.DeleteFunc(e.added, func(x Extent) bool {
+		return !strings.HasPrefix(x.Name, "data/"+folder+"/") && !strings.HasPrefix(x.Name, "data/"+e.Folder+"/")
+	})...)
 	for _, x := range find {
 		point.AddedBytes += x.Size
 	}
@@ -381,7 +411,7 @@ func (e *Editor) Commit(ctx context.Context, store Store, id string, point Point
 	e.last = r.opened(store, data, e.key)
 	e.beginPoint()
 	old, err := e.audit()
-	return e.last, slices.Concat(find, old, e.slices.audit(), []Extent{r.pages()[0].extent()}), err
+	return e.last, slices.Concat(find, old, e.slices.audit(e.Find), []Extent{r.pages()[0].extent()}), err
 }
 
 // writeTouched gives new lines to the tables whose totals have changed.
@@ -430,7 +460,8 @@ func (f *leaf) ownedFiles() (files int64) {
 // audit returns the extents of the next few files, with their pages and those of their tables.
 func (e *Editor) audit() (extents []Extent, _ error) {
 	c := &cursor{editList: &e.files, leaf: e.audited.leaf, index: e.audited.index}
-	for range min(e.sum.Files, max(auditFiles, e.sum.Files/auditShare+1)) {
+	share, objects := max(auditFiles, e.sum.Files/auditShare+1), map[string]bool{}
+	for n := int64(0); n < e.sum.Files && (n < share || len(objects) < e.Find && n < filesPerObject*int64(e.Find)); n++ {
 		if c.line() == nil {
 			c.leaf, c.index = 0, 0
 		}
@@ -441,6 +472,9 @@ func (e *Editor) audit() (extents []Extent, _ error) {
 		}
 		_, table := e.table(l.table.Name)
 		extents = append(append(extents, f.Extents()...), c.leaves[c.leaf].stored.extent(), table.leaves[table.leaf].stored.extent())
+		for _, x := range f.Extents() {
+			objects[x.Name] = true
+		}
 		c.index++
 	}
 	e.audited.leaf, e.audited.index = c.leaf, c.index

@@ -40,6 +40,8 @@ type keptPage struct {
 type addedSlice struct {
 	listedSlice
 	to *sliceRange
+	// inherited says that an earlier point stored it.
+	inherited bool
 }
 
 func (r *sliceRange) applies() bool { return r != nil && r.slices != nil }
@@ -98,11 +100,18 @@ func (e *Editor) Fits(table string, start, end []byte) bool {
 // If that range is [Editor.Due], the same point must also fold or replace it.
 func (e *Editor) AddSlice(table string, sourceID uint64, s Slice) error {
 	t, err := e.tableFrom(table, sourceID)
-	added := addedSlice{listedSlice: listedSlice{table, s}}
-	if err := cmp.Or(err, added.check()); err != nil {
+	if err != nil {
+		return err
+	}
+	return e.addSlice(t, addedSlice{listedSlice: listedSlice{table, s}})
+}
+
+func (e *Editor) addSlice(t *Table, added addedSlice) (err error) {
+	s := added.Slice
+	if err := added.check(); err != nil {
 		return err
 	} else if s.Name == "" || !e.Listed {
-		return fmt.Errorf("table %q cannot have this slice", table)
+		return fmt.Errorf("table %q cannot have this slice", t.Name)
 	}
 	if added.to, err = e.slices.add(&added.listedSlice); err != nil {
 		return err
@@ -127,6 +136,7 @@ func (e *Editor) dropSlices(t *Table, keys keyRange) (reach keyRange, dropped bo
 			e.countSlice(t, int64(s.size), s.delta, -1)
 		}
 		e.slices.ranges.Delete(r)
+		delete(e.slices.starts, rangeStart{r.table, string(r.start)})
 		reach, dropped, r.slices = reach.join(r.keyRange), true, nil
 		e.slices.owed = max(0, e.slices.owed-foldShare)
 	}
@@ -149,7 +159,8 @@ func (s *editedSlices) store(uploads *pageUploads, prefix string) (finish func()
 	s.pages = slices.DeleteFunc(s.pages, func(p keptPage) bool { return !slices.ContainsFunc(p.ranges, (*sliceRange).applies) })
 	s.full = slices.DeleteFunc(s.full, func(r *sliceRange) bool { return !r.applies() })
 	s.owed = min(s.owed+s.ranges.Len(), 2*max(s.ranges.Len(), foldShare))
-	slices.SortFunc(s.added, func(a, b addedSlice) int {
+	s.added = slices.DeleteFunc(s.added, func(a addedSlice) bool { return a.inherited && !a.to.applies() })
+	slices.SortStableFunc(s.added, func(a, b addedSlice) int {
 		return cmp.Or(cmp.Compare(a.table, b.table), bytes.Compare(a.Start, b.Start))
 	})
 	w, earlier := &pageWriter{prefix: prefix}, len(s.pages)
@@ -195,7 +206,7 @@ func (p *keptPage) reference() slicePage {
 }
 
 // audit returns the next few of the pages and segments in use, so that each is looked for twice before it is folded.
-func (s *editedSlices) audit() (extents []Extent) {
+func (s *editedSlices) audit(least int) (extents []Extent) {
 	ends := map[unique.Handle[string]]int32{}
 	s.ranges.Ascend(func(r *sliceRange) bool {
 		for i := range r.slices {
@@ -214,7 +225,7 @@ func (s *editedSlices) audit() (extents []Extent) {
 	}
 	names := slices.Sorted(maps.Keys(objects))
 	next, _ := slices.BinarySearch(names, s.checked+"\x00")
-	for i := range min(len(names), max(auditFiles, 2*len(names)/foldShare+1)) {
+	for i := range min(len(names), max(auditFiles, least, 2*len(names)/foldShare+1)) {
 		s.checked = names[(next+i)%len(names)]
 		extents = append(extents, objects[s.checked])
 	}

@@ -62,7 +62,7 @@ func parseFile(line []byte, f *File) error {
 	if err := json.Unmarshal(line, &l, json.RejectUnknownMembers(true)); err != nil {
 		return err
 	}
-	*f = File{l.Name, l.Size, l.SHA256, l.FirstKey, l.LastKey, Totals{l.Keys, l.Bytes, uint64(l.Checksum)}, l.Offset, l.Hashes.extent(), l.Changes.changes(), l.Pairs}
+	*f = File{l.Name, l.Size, l.SHA256, l.FirstKey, l.LastKey, Totals{l.Keys, l.Bytes, uint64(l.Checksum)}, l.Offset, l.Hashes.extent(), l.Changes.changes(), l.Pairs, nil}
 	return f.check()
 }
 

@@ -53,12 +53,12 @@ func (b *Backup) InUse(ctx context.Context, tables []Table, each func(Extent) er
 // BaseFiles is [Backup.Files] for a caller that knows of slices.
 func (b *Backup) BaseFiles(ctx context.Context, tables []Table, each func(table int, f File) error) error {
 	if b.Point != nil { // its files share bundles, and a table shares files with its restored copy
-		return b.walkFiles(ctx, tables, each)
+		return b.walkFiles(ctx, tables, parseFile, each)
 	}
 	// Repeated names are found by their hashes, at 8 bytes a file.
 	seed := maphash.MakeSeed()
 	var hashes []uint64
-	err := b.walkFiles(ctx, tables, func(table int, f File) error {
+	err := b.walkFiles(ctx, tables, parseFile, func(table int, f File) error {
 		hashes = append(hashes, maphash.String(seed, f.Name))
 		return each(table, f)
 	})
@@ -71,7 +71,7 @@ func (b *Backup) BaseFiles(ctx context.Context, tables []Table, each func(table 
 	}
 	// Hashes can collide, so a second pass compares the names themselves.
 	seen := map[string]bool{}
-	return b.walkFiles(ctx, tables, func(_ int, f File) error {
+	return b.walkFiles(ctx, tables, parseFile, func(_ int, f File) error {
 		if seen[f.Name] {
 			return invalid("file %s is listed twice", f.Name)
 		}
@@ -95,14 +95,14 @@ func repeated(hashes []uint64) map[uint64]bool {
 }
 
 // walkFiles is [Backup.Files] without the check for repeated names.
-func (b *Backup) walkFiles(ctx context.Context, tables []Table, each func(table int, f File) error) error {
+func (b *Backup) walkFiles(ctx context.Context, tables []Table, parse func([]byte, *File) error, each func(table int, f File) error) error {
 	pending, err := b.manifestOrder(tables)
 	if err != nil {
 		return err
 	}
 	pages := b.filePages(tables, pending)
 	var run fileRun // the files seen so far of tables[pending[0]]
-	return readPages(ctx, b, pages, parseFile, func(i int, files []File) error {
+	return readPages(ctx, b, pages, parse, func(i int, files []File) error {
 		for len(pending) > 0 {
 			t := &tables[pending[0]]
 			next := t.FirstFile + run.files - pages[i].firstFile

@@ -24,6 +24,11 @@ type Slice struct {
 	Delta Totals
 }
 
+// Fit reports whether all the slices have just the given bounds.
+func Fit(all []Slice, start, end []byte) bool {
+	return !slices.ContainsFunc(all, func(s Slice) bool { return !bytes.Equal(s.Start, start) || !bytes.Equal(s.End, end) })
+}
+
 // A Change is a put or a deletion, and what it replaces.
 type Change struct {
 	Record

@@ -167,7 +167,13 @@ func (r keyRange) join(o keyRange) keyRange {
 }
 
 // Slices holds some tables' slices by their keys, at about 100 bytes each. Its exported methods are safe for concurrent use.
-type Slices struct{ ranges *btree.BTreeG[*sliceRange] }
+type Slices struct {
+	ranges *btree.BTreeG[*sliceRange]
+	// starts has the same ranges. Nearly every search is for one of them exactly, which this finds far sooner.
+	starts map[rangeStart]*sliceRange
+}
+
+type rangeStart struct{ table, key string }
 
 // A sliceRange has the slices of one range of one table.
 type sliceRange struct {
@@ -195,11 +201,14 @@ func newSlices() *Slices {
 	const degree = 32
 	return &Slices{btree.NewG(degree, func(a, b *sliceRange) bool {
 		return cmp.Or(cmp.Compare(a.table, b.table), bytes.Compare(a.start, b.start)) < 0
-	})}
+	}), map[rangeStart]*sliceRange{}}
 }
 
 // overlapping returns, in key order, the ranges that have any of some keys.
 func (x *Slices) overlapping(table string, keys keyRange) (found []*sliceRange) {
+	if r := x.starts[rangeStart{table, string(keys.start)}]; r != nil && r.equal(keys) {
+		return []*sliceRange{r}
+	}
 	from := &sliceRange{table: table, keyRange: keys}
 	x.ranges.DescendLessOrEqual(from, func(r *sliceRange) bool {
 		if r.table == table && r.reaches(keys.start) {
@@ -219,11 +228,14 @@ func (x *Slices) overlapping(table string, keys keyRange) (found []*sliceRange) 
 
 // add takes a range's newest slice.
 func (x *Slices) add(s *listedSlice) (*sliceRange, error) {
-	r := &sliceRange{table: s.table, keyRange: keyRange{s.Start, s.End}}
-	switch found := x.overlapping(s.table, r.keyRange); {
+	var r *sliceRange
+	keys := keyRange{s.Start, s.End}
+	switch found := x.overlapping(s.table, keys); {
 	case len(found) == 0:
+		r = &sliceRange{table: s.table, keyRange: keys}
 		x.ranges.ReplaceOrInsert(r)
-	case found[0].equal(r.keyRange):
+		x.starts[rangeStart{s.table, string(s.Start)}] = r
+	case found[0].equal(keys):
 		r = found[0]
 	default:
 		return nil, fmt.Errorf("table %q has slices whose ranges overlap and differ", s.table)

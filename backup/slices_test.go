@@ -265,7 +265,7 @@ func BenchmarkASlicedPoint(b *testing.B) {
 	b.ReportMetric(float64(sliced)/float64(b.N)/1e6, "slice-pages-MB/op")
 	b.ReportMetric(float64(len(e.Last().Root())), "root-bytes")
 	began := time.Now()
-	must(e.Last().Slices(b.Context(), e.Tables()))
-	b.ReportMetric(time.Since(began).Seconds(), "s/reading-slices")
+	e.load(e.Last())
+	b.ReportMetric(time.Since(began).Seconds(), "s/reading")
 	b.ReportMetric(float64(e.Tables()[0].Slices.Count), "slices")
 }

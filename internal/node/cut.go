@@ -3,8 +3,10 @@ package node
 import (
 	"context"
 
+	"github.com/longshore-db/longshore/internal/base/keys"
 	"github.com/longshore-db/longshore/internal/node/upload"
 	"github.com/longshore-db/longshore/internal/pb"
+	"github.com/longshore-db/longshore/internal/storage/engine"
 )
 
 // cutReplica is a replica as a backup uses it. It implements upload.Replica.
@@ -60,6 +62,39 @@ func (r cutReplica) Progress() (change, term uint64) {
 		term = status.Term
 	}
 	return r.lastChange.Load(), term
+}
+
+func (r cutReplica) Origin() *upload.Origin { return r.origin.Load() }
+
+// noteLoaded gives a replica its origin, if the lease that it has just taken from the loader has a recovery point's tables.
+func (r *replica) noteLoaded(lease *engine.Lease) {
+	r.n.mu.RLock()
+	job := r.n.orders.records[r.shard].GetJob()
+	fromPoint := r.n.orders.jobs[job]
+	r.n.mu.RUnlock()
+	if fromPoint {
+		r.origin.Store(&upload.Origin{Job: job, Baseline: lease.DeferBaseline()})
+	}
+}
+
+// noteUnwritten is upload.Config.Unwritten.
+func (n *node) noteUnwritten(job uint64, span keys.Span) (end func(keep bool)) {
+	origins := map[*replica]*upload.Origin{}
+	for _, r := range n.overlapping(span) {
+		r.mu.RLock()
+		if r.lease != nil {
+			origins[r] = &upload.Origin{Job: job, Baseline: r.lease.DeferBaseline()}
+		}
+		r.mu.RUnlock()
+	}
+	return func(keep bool) {
+		for r, unused := range origins {
+			if keep {
+				unused = r.origin.Swap(unused)
+			}
+			unused.Close()
+		}
+	}
 }
 
 func (r cutReplica) Confirm(ctx context.Context) error { return r.group.Load().Read(ctx) }

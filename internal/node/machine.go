@@ -76,7 +76,11 @@ func (r *replica) applyBatch(batch shard.Batch) (refusal any, effect *replicatio
 		r.deleteMark()
 	}
 	r.noteWrite()
-	err = r.lease.Write(batch.Writes...) // first, or a measurement could clear its count without seeing it
+	write := r.lease.Write
+	if batch.Patch {
+		write = r.lease.Patch
+	}
+	err = write(batch.Writes...) // first, or a measurement could clear its count without seeing it
 	if r.sizes.wrote(batch.Size()) {
 		r.n.work.kick(r.shard)
 	}

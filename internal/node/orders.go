@@ -33,8 +33,8 @@ type orders struct {
 	records       map[uint64]*pb.Shard
 	halves        map[uint64]*pb.Shard // the records that order a split, by the right half's id
 	peers         map[string]*pb.Peer
-	gone          []string // replaced, never changed
-	jobs          map[uint64]bool
+	gone          []string          // replaced, never changed
+	jobs          map[uint64]bool   // whether each reads a recovery point
 	borrowed      map[uint64]uint64 // while revision is 0: the revision of each record
 }
 
@@ -261,7 +261,7 @@ func (n *node) followJobs(batch *pb.Orders, first bool) {
 		n.loader.EndJob(id)
 	}
 	for _, job := range batch.Jobs {
-		n.orders.jobs[job.Job] = true
+		n.orders.jobs[job.Job] = job.Point != ""
 		n.loader.SetJob(job)
 	}
 }

@@ -138,7 +138,7 @@ func (x CutRequest_Step) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use CutRequest_Step.Descriptor instead.
 func (CutRequest_Step) EnumDescriptor() ([]byte, []int) {
-	return file_internal_pb_backup_proto_rawDescGZIP(), []int{10, 0}
+	return file_internal_pb_backup_proto_rawDescGZIP(), []int{11, 0}
 }
 
 // BackupRecord is the part of a JobRecord that only a backup has.
@@ -401,8 +401,10 @@ type Standing struct {
 	ShardsCompared int64  `protobuf:"varint,731,opt,name=shards_compared,json=shardsCompared,proto3" json:"shards_compared,omitempty"`
 	Audit          *Audit `protobuf:"bytes,732,opt,name=audit,proto3" json:"audit,omitempty"`
 	// What has last been found wrong with the earlier points, and the Unix time of the point that is free of it.
-	Flaw          string `protobuf:"bytes,735,opt,name=flaw,proto3" json:"flaw,omitempty"`
-	FlawMs        int64  `protobuf:"varint,734,opt,name=flaw_ms,json=flawMs,proto3" json:"flaw_ms,omitempty"`
+	Flaw   string `protobuf:"bytes,735,opt,name=flaw,proto3" json:"flaw,omitempty"`
+	FlawMs int64  `protobuf:"varint,734,opt,name=flaw_ms,json=flawMs,proto3" json:"flaw_ms,omitempty"`
+	// Set until its holds are released.
+	Aside         *Aside `protobuf:"bytes,736,opt,name=aside,proto3" json:"aside,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -528,6 +530,74 @@ func (x *Standing) GetFlawMs() int64 {
 	return 0
 }
 
+func (x *Standing) GetAside() *Aside {
+	if x != nil {
+		return x.Aside
+	}
+	return nil
+}
+
+// Aside names the attempt from whose cut new tables are being stored, beside later points.
+type Aside struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Cut           uint64                 `protobuf:"fixed64,1,opt,name=cut,proto3" json:"cut,omitempty"`
+	Folder        string                 `protobuf:"bytes,2,opt,name=folder,proto3" json:"folder,omitempty"`
+	Attempt       uint64                 `protobuf:"varint,3,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Aside) Reset() {
+	*x = Aside{}
+	mi := &file_internal_pb_backup_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Aside) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Aside) ProtoMessage() {}
+
+func (x *Aside) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_pb_backup_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Aside.ProtoReflect.Descriptor instead.
+func (*Aside) Descriptor() ([]byte, []int) {
+	return file_internal_pb_backup_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Aside) GetCut() uint64 {
+	if x != nil {
+		return x.Cut
+	}
+	return 0
+}
+
+func (x *Aside) GetFolder() string {
+	if x != nil {
+		return x.Folder
+	}
+	return ""
+}
+
+func (x *Aside) GetAttempt() uint64 {
+	if x != nil {
+		return x.Attempt
+	}
+	return 0
+}
+
 // Audit says when which shard is next to be compared with the points, whether or not it has been written.
 type Audit struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -540,7 +610,7 @@ type Audit struct {
 
 func (x *Audit) Reset() {
 	*x = Audit{}
-	mi := &file_internal_pb_backup_proto_msgTypes[2]
+	mi := &file_internal_pb_backup_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -552,7 +622,7 @@ func (x *Audit) String() string {
 func (*Audit) ProtoMessage() {}
 
 func (x *Audit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_backup_proto_msgTypes[2]
+	mi := &file_internal_pb_backup_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -565,7 +635,7 @@ func (x *Audit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Audit.ProtoReflect.Descriptor instead.
 func (*Audit) Descriptor() ([]byte, []int) {
-	return file_internal_pb_backup_proto_rawDescGZIP(), []int{2}
+	return file_internal_pb_backup_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Audit) GetKey() []byte {
@@ -596,7 +666,7 @@ type HistoryPosition struct {
 
 func (x *HistoryPosition) Reset() {
 	*x = HistoryPosition{}
-	mi := &file_internal_pb_backup_proto_msgTypes[3]
+	mi := &file_internal_pb_backup_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -608,7 +678,7 @@ func (x *HistoryPosition) String() string {
 func (*HistoryPosition) ProtoMessage() {}
 
 func (x *HistoryPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_backup_proto_msgTypes[3]
+	mi := &file_internal_pb_backup_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -621,7 +691,7 @@ func (x *HistoryPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryPosition.ProtoReflect.Descriptor instead.
 func (*HistoryPosition) Descriptor() ([]byte, []int) {
-	return file_internal_pb_backup_proto_rawDescGZIP(), []int{3}
+	return file_internal_pb_backup_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *HistoryPosition) GetTerm() string {
@@ -657,7 +727,7 @@ type NoteLocks struct {
 
 func (x *NoteLocks) Reset() {
 	*x = NoteLocks{}
-	mi := &file_internal_pb_backup_proto_msgTypes[4]
+	mi := &file_internal_pb_backup_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -669,7 +739,7 @@ func (x *NoteLocks) String() string {
 func (*NoteLocks) ProtoMessage() {}
 
 func (x *NoteLocks) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_backup_proto_msgTypes[4]
+	mi := &file_internal_pb_backup_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -682,7 +752,7 @@ func (x *NoteLocks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NoteLocks.ProtoReflect.Descriptor instead.
 func (*NoteLocks) Descriptor() ([]byte, []int) {
-	return file_internal_pb_backup_proto_rawDescGZIP(), []int{4}
+	return file_internal_pb_backup_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *NoteLocks) GetLocks() []*CoordinatorLock {
@@ -720,7 +790,7 @@ type AddedPoint struct {
 
 func (x *AddedPoint) Reset() {
 	*x = AddedPoint{}
-	mi := &file_internal_pb_backup_proto_msgTypes[5]
+	mi := &file_internal_pb_backup_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -732,7 +802,7 @@ func (x *AddedPoint) String() string {
 func (*AddedPoint) ProtoMessage() {}
 
 func (x *AddedPoint) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_backup_proto_msgTypes[5]
+	mi := &file_internal_pb_backup_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -745,7 +815,7 @@ func (x *AddedPoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddedPoint.ProtoReflect.Descriptor instead.
 func (*AddedPoint) Descriptor() ([]byte, []int) {
-	return file_internal_pb_backup_proto_rawDescGZIP(), []int{5}
+	return file_internal_pb_backup_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *AddedPoint) GetId() string {
@@ -841,6 +911,7 @@ type StepBackup struct {
 	//	*StepBackup_Fail
 	//	*StepBackup_Leave
 	//	*StepBackup_NextFolder
+	//	*StepBackup_EndAside
 	Step          isStepBackup_Step `protobuf_oneof:"step"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -848,7 +919,7 @@ type StepBackup struct {
 
 func (x *StepBackup) Reset() {
 	*x = StepBackup{}
-	mi := &file_internal_pb_backup_proto_msgTypes[6]
+	mi := &file_internal_pb_backup_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -860,7 +931,7 @@ func (x *StepBackup) String() string {
 func (*StepBackup) ProtoMessage() {}
 
 func (x *StepBackup) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_backup_proto_msgTypes[6]
+	mi := &file_internal_pb_backup_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -873,7 +944,7 @@ func (x *StepBackup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StepBackup.ProtoReflect.Descriptor instead.
 func (*StepBackup) Descriptor() ([]byte, []int) {
-	return file_internal_pb_backup_proto_rawDescGZIP(), []int{6}
+	return file_internal_pb_backup_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *StepBackup) GetJob() uint64 {
@@ -978,6 +1049,15 @@ func (x *StepBackup) GetNextFolder() string {
 	return ""
 }
 
+func (x *StepBackup) GetEndAside() bool {
+	if x != nil {
+		if x, ok := x.Step.(*StepBackup_EndAside); ok {
+			return x.EndAside
+		}
+	}
+	return false
+}
+
 type isStepBackup_Step interface {
 	isStepBackup_Step()
 }
@@ -1022,6 +1102,11 @@ type StepBackup_NextFolder struct {
 	NextFolder string `protobuf:"bytes,490,opt,name=next_folder,json=nextFolder,proto3,oneof"`
 }
 
+type StepBackup_EndAside struct {
+	// The holds of the job's Aside are released.
+	EndAside bool `protobuf:"varint,736,opt,name=end_aside,json=endAside,proto3,oneof"`
+}
+
 func (*StepBackup_Begin) isStepBackup_Step() {}
 
 func (*StepBackup_Taken_) isStepBackup_Step() {}
@@ -1039,6 +1124,8 @@ func (*StepBackup_Fail) isStepBackup_Step() {}
 func (*StepBackup_Leave) isStepBackup_Step() {}
 
 func (*StepBackup_NextFolder) isStepBackup_Step() {}
+
+func (*StepBackup_EndAside) isStepBackup_Step() {}
 
 // Piece is the unit of a backup's work: some tables' pairs in one shard.
 type Piece struct {
@@ -1059,7 +1146,7 @@ type Piece struct {
 
 func (x *Piece) Reset() {
 	*x = Piece{}
-	mi := &file_internal_pb_backup_proto_msgTypes[7]
+	mi := &file_internal_pb_backup_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1071,7 +1158,7 @@ func (x *Piece) String() string {
 func (*Piece) ProtoMessage() {}
 
 func (x *Piece) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_backup_proto_msgTypes[7]
+	mi := &file_internal_pb_backup_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1084,7 +1171,7 @@ func (x *Piece) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Piece.ProtoReflect.Descriptor instead.
 func (*Piece) Descriptor() ([]byte, []int) {
-	return file_internal_pb_backup_proto_rawDescGZIP(), []int{7}
+	return file_internal_pb_backup_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Piece) GetNumber() int64 {
@@ -1140,7 +1227,7 @@ type PieceTable struct {
 
 func (x *PieceTable) Reset() {
 	*x = PieceTable{}
-	mi := &file_internal_pb_backup_proto_msgTypes[8]
+	mi := &file_internal_pb_backup_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1152,7 +1239,7 @@ func (x *PieceTable) String() string {
 func (*PieceTable) ProtoMessage() {}
 
 func (x *PieceTable) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_backup_proto_msgTypes[8]
+	mi := &file_internal_pb_backup_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1165,7 +1252,7 @@ func (x *PieceTable) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PieceTable.ProtoReflect.Descriptor instead.
 func (*PieceTable) Descriptor() ([]byte, []int) {
-	return file_internal_pb_backup_proto_rawDescGZIP(), []int{8}
+	return file_internal_pb_backup_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *PieceTable) GetId() uint64 {
@@ -1191,7 +1278,7 @@ type CutName struct {
 
 func (x *CutName) Reset() {
 	*x = CutName{}
-	mi := &file_internal_pb_backup_proto_msgTypes[9]
+	mi := &file_internal_pb_backup_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1203,7 +1290,7 @@ func (x *CutName) String() string {
 func (*CutName) ProtoMessage() {}
 
 func (x *CutName) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_backup_proto_msgTypes[9]
+	mi := &file_internal_pb_backup_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1216,7 +1303,7 @@ func (x *CutName) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CutName.ProtoReflect.Descriptor instead.
 func (*CutName) Descriptor() ([]byte, []int) {
-	return file_internal_pb_backup_proto_rawDescGZIP(), []int{9}
+	return file_internal_pb_backup_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *CutName) GetCut() uint64 {
@@ -1239,14 +1326,16 @@ type CutRequest struct {
 	// With KEEP: the shards whose pins at the mark count.
 	Marked map[uint64]bool `protobuf:"bytes,6,rep,name=marked,proto3" json:"marked,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// With KEEP, `cut` and `revision`: keep the pins as baselines too.
-	Tracking      *Tracking `protobuf:"bytes,730,opt,name=tracking,proto3" json:"tracking,omitempty"`
+	Tracking *Tracking `protobuf:"bytes,730,opt,name=tracking,proto3" json:"tracking,omitempty"`
+	// With ADD: this node will probably store the shard's next slices.
+	Favoured      bool `protobuf:"varint,731,opt,name=favoured,proto3" json:"favoured,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CutRequest) Reset() {
 	*x = CutRequest{}
-	mi := &file_internal_pb_backup_proto_msgTypes[10]
+	mi := &file_internal_pb_backup_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1258,7 +1347,7 @@ func (x *CutRequest) String() string {
 func (*CutRequest) ProtoMessage() {}
 
 func (x *CutRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_backup_proto_msgTypes[10]
+	mi := &file_internal_pb_backup_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1271,7 +1360,7 @@ func (x *CutRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CutRequest.ProtoReflect.Descriptor instead.
 func (*CutRequest) Descriptor() ([]byte, []int) {
-	return file_internal_pb_backup_proto_rawDescGZIP(), []int{10}
+	return file_internal_pb_backup_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *CutRequest) GetStep() CutRequest_Step {
@@ -1323,20 +1412,31 @@ func (x *CutRequest) GetTracking() *Tracking {
 	return nil
 }
 
+func (x *CutRequest) GetFavoured() bool {
+	if x != nil {
+		return x.Favoured
+	}
+	return false
+}
+
 // Tracking has a node note which keys are written after a cut.
 type Tracking struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The cut of the parent point, or zero. The baselines of the shards that this cut leaves out still hold.
 	Parent uint64 `protobuf:"fixed64,1,opt,name=parent,proto3" json:"parent,omitempty"`
 	// All the cut's shards, on any node, in ascending order. Each is given by how far its id is above the one before.
-	ShardGaps     []uint64 `protobuf:"varint,2,rep,packed,name=shard_gaps,json=shardGaps,proto3" json:"shard_gaps,omitempty"`
+	ShardGaps []uint64 `protobuf:"varint,2,rep,packed,name=shard_gaps,json=shardGaps,proto3" json:"shard_gaps,omitempty"`
+	// The cut of the job's Aside, or zero.
+	Aside uint64 `protobuf:"fixed64,3,opt,name=aside,proto3" json:"aside,omitempty"`
+	// How long it is until the next point is due, or zero.
+	NextMs        int64 `protobuf:"varint,4,opt,name=next_ms,json=nextMs,proto3" json:"next_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Tracking) Reset() {
 	*x = Tracking{}
-	mi := &file_internal_pb_backup_proto_msgTypes[11]
+	mi := &file_internal_pb_backup_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1348,7 +1448,7 @@ func (x *Tracking) String() string {
 func (*Tracking) ProtoMessage() {}
 
 func (x *Tracking) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_backup_proto_msgTypes[11]
+	mi := &file_internal_pb_backup_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1361,7 +1461,7 @@ func (x *Tracking) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tracking.ProtoReflect.Descriptor instead.
 func (*Tracking) Descriptor() ([]byte, []int) {
-	return file_internal_pb_backup_proto_rawDescGZIP(), []int{11}
+	return file_internal_pb_backup_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Tracking) GetParent() uint64 {
@@ -1378,6 +1478,81 @@ func (x *Tracking) GetShardGaps() []uint64 {
 	return nil
 }
 
+func (x *Tracking) GetAside() uint64 {
+	if x != nil {
+		return x.Aside
+	}
+	return 0
+}
+
+func (x *Tracking) GetNextMs() int64 {
+	if x != nil {
+		return x.NextMs
+	}
+	return 0
+}
+
+type UnwrittenRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Job   uint64                 `protobuf:"varint,1,opt,name=job,proto3" json:"job,omitempty"`
+	// Cluster keys, which cover the job's tables.
+	Start         []byte `protobuf:"bytes,2,opt,name=start,proto3" json:"start,omitempty"`
+	End           []byte `protobuf:"bytes,3,opt,name=end,proto3" json:"end,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UnwrittenRequest) Reset() {
+	*x = UnwrittenRequest{}
+	mi := &file_internal_pb_backup_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UnwrittenRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UnwrittenRequest) ProtoMessage() {}
+
+func (x *UnwrittenRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_pb_backup_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UnwrittenRequest.ProtoReflect.Descriptor instead.
+func (*UnwrittenRequest) Descriptor() ([]byte, []int) {
+	return file_internal_pb_backup_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *UnwrittenRequest) GetJob() uint64 {
+	if x != nil {
+		return x.Job
+	}
+	return 0
+}
+
+func (x *UnwrittenRequest) GetStart() []byte {
+	if x != nil {
+		return x.Start
+	}
+	return nil
+}
+
+func (x *UnwrittenRequest) GetEnd() []byte {
+	if x != nil {
+		return x.End
+	}
+	return nil
+}
+
 // WritePosition is a place in the list of what one run of a node has written.
 type WritePosition struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1390,7 +1565,7 @@ type WritePosition struct {
 
 func (x *WritePosition) Reset() {
 	*x = WritePosition{}
-	mi := &file_internal_pb_backup_proto_msgTypes[12]
+	mi := &file_internal_pb_backup_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1402,7 +1577,7 @@ func (x *WritePosition) String() string {
 func (*WritePosition) ProtoMessage() {}
 
 func (x *WritePosition) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_backup_proto_msgTypes[12]
+	mi := &file_internal_pb_backup_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1415,7 +1590,7 @@ func (x *WritePosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WritePosition.ProtoReflect.Descriptor instead.
 func (*WritePosition) Descriptor() ([]byte, []int) {
-	return file_internal_pb_backup_proto_rawDescGZIP(), []int{12}
+	return file_internal_pb_backup_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *WritePosition) GetLog() uint64 {
@@ -1443,7 +1618,7 @@ type NodePosition struct {
 
 func (x *NodePosition) Reset() {
 	*x = NodePosition{}
-	mi := &file_internal_pb_backup_proto_msgTypes[13]
+	mi := &file_internal_pb_backup_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1455,7 +1630,7 @@ func (x *NodePosition) String() string {
 func (*NodePosition) ProtoMessage() {}
 
 func (x *NodePosition) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_backup_proto_msgTypes[13]
+	mi := &file_internal_pb_backup_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1468,7 +1643,7 @@ func (x *NodePosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodePosition.ProtoReflect.Descriptor instead.
 func (*NodePosition) Descriptor() ([]byte, []int) {
-	return file_internal_pb_backup_proto_rawDescGZIP(), []int{13}
+	return file_internal_pb_backup_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *NodePosition) GetPosition() *WritePosition {
@@ -1498,7 +1673,7 @@ type WrittenSpans struct {
 
 func (x *WrittenSpans) Reset() {
 	*x = WrittenSpans{}
-	mi := &file_internal_pb_backup_proto_msgTypes[14]
+	mi := &file_internal_pb_backup_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1510,7 +1685,7 @@ func (x *WrittenSpans) String() string {
 func (*WrittenSpans) ProtoMessage() {}
 
 func (x *WrittenSpans) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_backup_proto_msgTypes[14]
+	mi := &file_internal_pb_backup_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1523,7 +1698,7 @@ func (x *WrittenSpans) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WrittenSpans.ProtoReflect.Descriptor instead.
 func (*WrittenSpans) Descriptor() ([]byte, []int) {
-	return file_internal_pb_backup_proto_rawDescGZIP(), []int{14}
+	return file_internal_pb_backup_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *WrittenSpans) GetComplete() bool {
@@ -1562,14 +1737,17 @@ type CutResponse struct {
 	// From CHECK: why neither pin of some shard can be shown to be right.
 	Failure string `protobuf:"bytes,5,opt,name=failure,proto3" json:"failure,omitempty"`
 	// From KEEP with `tracking`: the pinned shards of which the node knows the keys that were written since the parent.
-	Known         []uint64 `protobuf:"varint,730,rep,packed,name=known,proto3" json:"known,omitempty"`
+	Known []uint64 `protobuf:"varint,730,rep,packed,name=known,proto3" json:"known,omitempty"`
+	// From KEEP: by pinned shard, what else the node knows the written keys since. It is the cut of the Aside, or the
+	// number of the restore or standby that made the shard's tables.
+	Bases         map[uint64]uint64 `protobuf:"bytes,731,rep,name=bases,proto3" json:"bases,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CutResponse) Reset() {
 	*x = CutResponse{}
-	mi := &file_internal_pb_backup_proto_msgTypes[15]
+	mi := &file_internal_pb_backup_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1581,7 +1759,7 @@ func (x *CutResponse) String() string {
 func (*CutResponse) ProtoMessage() {}
 
 func (x *CutResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_backup_proto_msgTypes[15]
+	mi := &file_internal_pb_backup_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1594,7 +1772,7 @@ func (x *CutResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CutResponse.ProtoReflect.Descriptor instead.
 func (*CutResponse) Descriptor() ([]byte, []int) {
-	return file_internal_pb_backup_proto_rawDescGZIP(), []int{15}
+	return file_internal_pb_backup_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *CutResponse) GetWriting() bool {
@@ -1646,6 +1824,13 @@ func (x *CutResponse) GetKnown() []uint64 {
 	return nil
 }
 
+func (x *CutResponse) GetBases() map[uint64]uint64 {
+	if x != nil {
+		return x.Bases
+	}
+	return nil
+}
+
 type HeldPiece struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Piece         *Piece                 `protobuf:"bytes,1,opt,name=piece,proto3" json:"piece,omitempty"`
@@ -1656,7 +1841,7 @@ type HeldPiece struct {
 
 func (x *HeldPiece) Reset() {
 	*x = HeldPiece{}
-	mi := &file_internal_pb_backup_proto_msgTypes[16]
+	mi := &file_internal_pb_backup_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1668,7 +1853,7 @@ func (x *HeldPiece) String() string {
 func (*HeldPiece) ProtoMessage() {}
 
 func (x *HeldPiece) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_backup_proto_msgTypes[16]
+	mi := &file_internal_pb_backup_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1681,7 +1866,7 @@ func (x *HeldPiece) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeldPiece.ProtoReflect.Descriptor instead.
 func (*HeldPiece) Descriptor() ([]byte, []int) {
-	return file_internal_pb_backup_proto_rawDescGZIP(), []int{16}
+	return file_internal_pb_backup_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *HeldPiece) GetPiece() *Piece {
@@ -1713,7 +1898,7 @@ type CopyRequest struct {
 
 func (x *CopyRequest) Reset() {
 	*x = CopyRequest{}
-	mi := &file_internal_pb_backup_proto_msgTypes[17]
+	mi := &file_internal_pb_backup_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1725,7 +1910,7 @@ func (x *CopyRequest) String() string {
 func (*CopyRequest) ProtoMessage() {}
 
 func (x *CopyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_backup_proto_msgTypes[17]
+	mi := &file_internal_pb_backup_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1738,7 +1923,7 @@ func (x *CopyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyRequest.ProtoReflect.Descriptor instead.
 func (*CopyRequest) Descriptor() ([]byte, []int) {
-	return file_internal_pb_backup_proto_rawDescGZIP(), []int{17}
+	return file_internal_pb_backup_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *CopyRequest) GetOrder() *CopyOrder {
@@ -1793,7 +1978,7 @@ type CopyOrder struct {
 
 func (x *CopyOrder) Reset() {
 	*x = CopyOrder{}
-	mi := &file_internal_pb_backup_proto_msgTypes[18]
+	mi := &file_internal_pb_backup_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1805,7 +1990,7 @@ func (x *CopyOrder) String() string {
 func (*CopyOrder) ProtoMessage() {}
 
 func (x *CopyOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_backup_proto_msgTypes[18]
+	mi := &file_internal_pb_backup_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1818,7 +2003,7 @@ func (x *CopyOrder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyOrder.ProtoReflect.Descriptor instead.
 func (*CopyOrder) Descriptor() ([]byte, []int) {
-	return file_internal_pb_backup_proto_rawDescGZIP(), []int{18}
+	return file_internal_pb_backup_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *CopyOrder) GetCut() uint64 {
@@ -1919,7 +2104,7 @@ type CopyResponse struct {
 
 func (x *CopyResponse) Reset() {
 	*x = CopyResponse{}
-	mi := &file_internal_pb_backup_proto_msgTypes[19]
+	mi := &file_internal_pb_backup_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1931,7 +2116,7 @@ func (x *CopyResponse) String() string {
 func (*CopyResponse) ProtoMessage() {}
 
 func (x *CopyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_backup_proto_msgTypes[19]
+	mi := &file_internal_pb_backup_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1944,7 +2129,7 @@ func (x *CopyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyResponse.ProtoReflect.Descriptor instead.
 func (*CopyResponse) Descriptor() ([]byte, []int) {
-	return file_internal_pb_backup_proto_rawDescGZIP(), []int{19}
+	return file_internal_pb_backup_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *CopyResponse) GetTraffic() *api.Traffic {
@@ -2027,7 +2212,8 @@ type CopiedTable struct {
 	Piece int64 `protobuf:"varint,730,opt,name=piece,proto3" json:"piece,omitempty"`
 	// In a request, those that are to be folded. In a response, the new one, if any, in one of the table's entries.
 	Slices []*Slice `protobuf:"bytes,731,rep,name=slices,proto3" json:"slices,omitempty"`
-	// The totals and files are those of a fold. Set with `totals`.
+	// The totals and files are those of a fold. Set with `totals`. If any of the slices has other bounds than the
+	// table's part of the piece, the fold takes only the keys within that, and there is no new slice.
 	Folded        bool `protobuf:"varint,732,opt,name=folded,proto3" json:"folded,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2035,7 +2221,7 @@ type CopiedTable struct {
 
 func (x *CopiedTable) Reset() {
 	*x = CopiedTable{}
-	mi := &file_internal_pb_backup_proto_msgTypes[20]
+	mi := &file_internal_pb_backup_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2047,7 +2233,7 @@ func (x *CopiedTable) String() string {
 func (*CopiedTable) ProtoMessage() {}
 
 func (x *CopiedTable) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_backup_proto_msgTypes[20]
+	mi := &file_internal_pb_backup_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2060,7 +2246,7 @@ func (x *CopiedTable) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopiedTable.ProtoReflect.Descriptor instead.
 func (*CopiedTable) Descriptor() ([]byte, []int) {
-	return file_internal_pb_backup_proto_rawDescGZIP(), []int{20}
+	return file_internal_pb_backup_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *CopiedTable) GetId() uint64 {
@@ -2117,7 +2303,7 @@ type CopiedFile struct {
 
 func (x *CopiedFile) Reset() {
 	*x = CopiedFile{}
-	mi := &file_internal_pb_backup_proto_msgTypes[21]
+	mi := &file_internal_pb_backup_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2129,7 +2315,7 @@ func (x *CopiedFile) String() string {
 func (*CopiedFile) ProtoMessage() {}
 
 func (x *CopiedFile) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_backup_proto_msgTypes[21]
+	mi := &file_internal_pb_backup_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2142,7 +2328,7 @@ func (x *CopiedFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopiedFile.ProtoReflect.Descriptor instead.
 func (*CopiedFile) Descriptor() ([]byte, []int) {
-	return file_internal_pb_backup_proto_rawDescGZIP(), []int{21}
+	return file_internal_pb_backup_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *CopiedFile) GetFile() *File {
@@ -2198,7 +2384,7 @@ type StepBackup_Taken struct {
 
 func (x *StepBackup_Taken) Reset() {
 	*x = StepBackup_Taken{}
-	mi := &file_internal_pb_backup_proto_msgTypes[22]
+	mi := &file_internal_pb_backup_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2210,7 +2396,7 @@ func (x *StepBackup_Taken) String() string {
 func (*StepBackup_Taken) ProtoMessage() {}
 
 func (x *StepBackup_Taken) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_backup_proto_msgTypes[22]
+	mi := &file_internal_pb_backup_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2223,7 +2409,7 @@ func (x *StepBackup_Taken) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StepBackup_Taken.ProtoReflect.Descriptor instead.
 func (*StepBackup_Taken) Descriptor() ([]byte, []int) {
-	return file_internal_pb_backup_proto_rawDescGZIP(), []int{6, 0}
+	return file_internal_pb_backup_proto_rawDescGZIP(), []int{7, 0}
 }
 
 func (x *StepBackup_Taken) GetTables() int64 {
@@ -2359,13 +2545,15 @@ type StepBackup_Commit struct {
 	ShardsCompared int64  `protobuf:"varint,731,opt,name=shards_compared,json=shardsCompared,proto3" json:"shards_compared,omitempty"`
 	Audit          *Audit `protobuf:"bytes,732,opt,name=audit,proto3" json:"audit,omitempty"`
 	Flaw           string `protobuf:"bytes,735,opt,name=flaw,proto3" json:"flaw,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Set if the point leaves out new tables that its cut has.
+	LeftOut       *StepBackup_LeftOut `protobuf:"bytes,736,opt,name=left_out,json=leftOut,proto3" json:"left_out,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StepBackup_Commit) Reset() {
 	*x = StepBackup_Commit{}
-	mi := &file_internal_pb_backup_proto_msgTypes[23]
+	mi := &file_internal_pb_backup_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2377,7 +2565,7 @@ func (x *StepBackup_Commit) String() string {
 func (*StepBackup_Commit) ProtoMessage() {}
 
 func (x *StepBackup_Commit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_backup_proto_msgTypes[23]
+	mi := &file_internal_pb_backup_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2390,7 +2578,7 @@ func (x *StepBackup_Commit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StepBackup_Commit.ProtoReflect.Descriptor instead.
 func (*StepBackup_Commit) Descriptor() ([]byte, []int) {
-	return file_internal_pb_backup_proto_rawDescGZIP(), []int{6, 1}
+	return file_internal_pb_backup_proto_rawDescGZIP(), []int{7, 1}
 }
 
 func (x *StepBackup_Commit) GetRoot() []byte {
@@ -2470,20 +2658,99 @@ func (x *StepBackup_Commit) GetFlaw() string {
 	return ""
 }
 
+func (x *StepBackup_Commit) GetLeftOut() *StepBackup_LeftOut {
+	if x != nil {
+		return x.LeftOut
+	}
+	return nil
+}
+
+// LeftOut replaces the counts of Taken.
+type StepBackup_LeftOut struct {
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	Tables           int64                  `protobuf:"varint,1,opt,name=tables,proto3" json:"tables,omitempty"`
+	NotRestored      int64                  `protobuf:"varint,2,opt,name=not_restored,json=notRestored,proto3" json:"not_restored,omitempty"`
+	NotRestoredNames []string               `protobuf:"bytes,3,rep,name=not_restored_names,json=notRestoredNames,proto3" json:"not_restored_names,omitempty"`
+	// The attempt becomes the job's Aside.
+	Aside         bool `protobuf:"varint,4,opt,name=aside,proto3" json:"aside,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StepBackup_LeftOut) Reset() {
+	*x = StepBackup_LeftOut{}
+	mi := &file_internal_pb_backup_proto_msgTypes[26]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StepBackup_LeftOut) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StepBackup_LeftOut) ProtoMessage() {}
+
+func (x *StepBackup_LeftOut) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_pb_backup_proto_msgTypes[26]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StepBackup_LeftOut.ProtoReflect.Descriptor instead.
+func (*StepBackup_LeftOut) Descriptor() ([]byte, []int) {
+	return file_internal_pb_backup_proto_rawDescGZIP(), []int{7, 2}
+}
+
+func (x *StepBackup_LeftOut) GetTables() int64 {
+	if x != nil {
+		return x.Tables
+	}
+	return 0
+}
+
+func (x *StepBackup_LeftOut) GetNotRestored() int64 {
+	if x != nil {
+		return x.NotRestored
+	}
+	return 0
+}
+
+func (x *StepBackup_LeftOut) GetNotRestoredNames() []string {
+	if x != nil {
+		return x.NotRestoredNames
+	}
+	return nil
+}
+
+func (x *StepBackup_LeftOut) GetAside() bool {
+	if x != nil {
+		return x.Aside
+	}
+	return false
+}
+
 // Batch has a node store a slice for each of some pieces' tables that has changed. It also folds each table for
 // which `earlier` has slices. It reads only the written keys, and the files that it stores anew.
 type CopyOrder_Batch struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// As in Tracking.
-	Parent        uint64  `protobuf:"fixed64,1,opt,name=parent,proto3" json:"parent,omitempty"`
-	Pieces        []int64 `protobuf:"varint,2,rep,packed,name=pieces,proto3" json:"pieces,omitempty"`
+	Parent uint64  `protobuf:"fixed64,1,opt,name=parent,proto3" json:"parent,omitempty"`
+	Pieces []int64 `protobuf:"varint,2,rep,packed,name=pieces,proto3" json:"pieces,omitempty"`
+	// By piece, what takes the place of `parent`, as in CutResponse.
+	Bases         map[int64]uint64 `protobuf:"bytes,3,rep,name=bases,proto3" json:"bases,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CopyOrder_Batch) Reset() {
 	*x = CopyOrder_Batch{}
-	mi := &file_internal_pb_backup_proto_msgTypes[28]
+	mi := &file_internal_pb_backup_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2495,7 +2762,7 @@ func (x *CopyOrder_Batch) String() string {
 func (*CopyOrder_Batch) ProtoMessage() {}
 
 func (x *CopyOrder_Batch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_backup_proto_msgTypes[28]
+	mi := &file_internal_pb_backup_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2508,7 +2775,7 @@ func (x *CopyOrder_Batch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyOrder_Batch.ProtoReflect.Descriptor instead.
 func (*CopyOrder_Batch) Descriptor() ([]byte, []int) {
-	return file_internal_pb_backup_proto_rawDescGZIP(), []int{18, 0}
+	return file_internal_pb_backup_proto_rawDescGZIP(), []int{20, 0}
 }
 
 func (x *CopyOrder_Batch) GetParent() uint64 {
@@ -2521,6 +2788,13 @@ func (x *CopyOrder_Batch) GetParent() uint64 {
 func (x *CopyOrder_Batch) GetPieces() []int64 {
 	if x != nil {
 		return x.Pieces
+	}
+	return nil
+}
+
+func (x *CopyOrder_Batch) GetBases() map[int64]uint64 {
+	if x != nil {
+		return x.Bases
 	}
 	return nil
 }
@@ -2562,7 +2836,7 @@ const file_internal_pb_backup_proto_rawDesc = "" +
 	"\aCUTTING\x10\x01\x12\v\n" +
 	"\aCOPYING\x10\x02\x12\x0e\n" +
 	"\n" +
-	"COMMITTING\x10\x03\"\xe5\x03\n" +
+	"COMMITTING\x10\x03\"\x97\x04\n" +
 	"\bStanding\x12\x16\n" +
 	"\x06points\x18\x01 \x01(\x03R\x06points\x126\n" +
 	"\x06newest\x18\x02 \x01(\v2\x1e.longshore.internal.AddedPointR\x06newest\x124\n" +
@@ -2576,7 +2850,12 @@ const file_internal_pb_backup_proto_rawDesc = "" +
 	"\x0fshards_compared\x18\xdb\x05 \x01(\x03R\x0eshardsCompared\x120\n" +
 	"\x05audit\x18\xdc\x05 \x01(\v2\x19.longshore.internal.AuditR\x05audit\x12\x13\n" +
 	"\x04flaw\x18\xdf\x05 \x01(\tR\x04flaw\x12\x18\n" +
-	"\aflaw_ms\x18\xde\x05 \x01(\x03R\x06flawMs\"0\n" +
+	"\aflaw_ms\x18\xde\x05 \x01(\x03R\x06flawMs\x120\n" +
+	"\x05aside\x18\xe0\x05 \x01(\v2\x19.longshore.internal.AsideR\x05aside\"K\n" +
+	"\x05Aside\x12\x10\n" +
+	"\x03cut\x18\x01 \x01(\x06R\x03cut\x12\x16\n" +
+	"\x06folder\x18\x02 \x01(\tR\x06folder\x12\x18\n" +
+	"\aattempt\x18\x03 \x01(\x04R\aattempt\"0\n" +
 	"\x05Audit\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x15\n" +
 	"\x06due_ms\x18\x02 \x01(\x03R\x05dueMs\"a\n" +
@@ -2601,7 +2880,7 @@ const file_internal_pb_backup_proto_rawDesc = "" +
 	"shardsRead\x12!\n" +
 	"\fheld_seconds\x18\t \x01(\x01R\vheldSeconds\x12\"\n" +
 	"\fcut_revision\x18\xc4\x04 \x01(\x04R\vcutRevision\x12(\n" +
-	"\x0fshards_compared\x18\xda\x05 \x01(\x03R\x0eshardsCompared\"\x94\v\n" +
+	"\x0fshards_compared\x18\xda\x05 \x01(\x03R\x0eshardsCompared\"\x83\r\n" +
 	"\n" +
 	"StepBackup\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x18\n" +
@@ -2616,7 +2895,8 @@ const file_internal_pb_backup_proto_rawDesc = "" +
 	"\x05leave\x18\n" +
 	" \x01(\tH\x00R\x05leave\x12\"\n" +
 	"\vnext_folder\x18\xea\x03 \x01(\tH\x00R\n" +
-	"nextFolder\x1a\xa8\x05\n" +
+	"nextFolder\x12\x1e\n" +
+	"\tend_aside\x18\xe0\x05 \x01(\bH\x00R\bendAside\x1a\xa8\x05\n" +
 	"\x05Taken\x12\x16\n" +
 	"\x06tables\x18\x01 \x01(\x03R\x06tables\x12\x16\n" +
 	"\x06shards\x18\x02 \x01(\x03R\x06shards\x12\x16\n" +
@@ -2637,7 +2917,7 @@ const file_internal_pb_backup_proto_rawDesc = "" +
 	"\tpositions\x18\xee\x03 \x03(\v23.longshore.internal.StepBackup.Taken.PositionsEntryR\tpositions\x1a^\n" +
 	"\x0ePositionsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x126\n" +
-	"\x05value\x18\x02 \x01(\v2 .longshore.internal.NodePositionR\x05value:\x028\x01\x1a\xed\x02\n" +
+	"\x05value\x18\x02 \x01(\v2 .longshore.internal.NodePositionR\x05value:\x028\x01\x1a\xb1\x03\n" +
 	"\x06Commit\x12\x12\n" +
 	"\x04root\x18\x01 \x01(\fR\x04root\x12\x14\n" +
 	"\x05pages\x18\x02 \x01(\tR\x05pages\x12\x14\n" +
@@ -2650,7 +2930,13 @@ const file_internal_pb_backup_proto_rawDesc = "" +
 	"addedBytes\x12(\n" +
 	"\x0fshards_compared\x18\xdb\x05 \x01(\x03R\x0eshardsCompared\x120\n" +
 	"\x05audit\x18\xdc\x05 \x01(\v2\x19.longshore.internal.AuditR\x05audit\x12\x13\n" +
-	"\x04flaw\x18\xdf\x05 \x01(\tR\x04flawB\x06\n" +
+	"\x04flaw\x18\xdf\x05 \x01(\tR\x04flaw\x12B\n" +
+	"\bleft_out\x18\xe0\x05 \x01(\v2&.longshore.internal.StepBackup.LeftOutR\aleftOut\x1a\x88\x01\n" +
+	"\aLeftOut\x12\x16\n" +
+	"\x06tables\x18\x01 \x01(\x03R\x06tables\x12!\n" +
+	"\fnot_restored\x18\x02 \x01(\x03R\vnotRestored\x12,\n" +
+	"\x12not_restored_names\x18\x03 \x03(\tR\x10notRestoredNames\x12\x14\n" +
+	"\x05aside\x18\x04 \x01(\bR\x05asideB\x06\n" +
 	"\x04step\"\xab\x01\n" +
 	"\x05Piece\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x03R\x06number\x12\x14\n" +
@@ -2664,7 +2950,7 @@ const file_internal_pb_backup_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\"\x1b\n" +
 	"\aCutName\x12\x10\n" +
-	"\x03cut\x18\x01 \x01(\x06R\x03cut\"\xe4\x03\n" +
+	"\x03cut\x18\x01 \x01(\x06R\x03cut\"\x81\x04\n" +
 	"\n" +
 	"CutRequest\x127\n" +
 	"\x04step\x18\x01 \x01(\x0e2#.longshore.internal.CutRequest.StepR\x04step\x12\x10\n" +
@@ -2673,7 +2959,8 @@ const file_internal_pb_backup_proto_rawDesc = "" +
 	"\x05piece\x18\x04 \x01(\v2\x19.longshore.internal.PieceR\x05piece\x128\n" +
 	"\x05since\x18\xea\x03 \x01(\v2!.longshore.internal.WritePositionR\x05since\x12B\n" +
 	"\x06marked\x18\x06 \x03(\v2*.longshore.internal.CutRequest.MarkedEntryR\x06marked\x129\n" +
-	"\btracking\x18\xda\x05 \x01(\v2\x1c.longshore.internal.TrackingR\btracking\x1a9\n" +
+	"\btracking\x18\xda\x05 \x01(\v2\x1c.longshore.internal.TrackingR\btracking\x12\x1b\n" +
+	"\bfavoured\x18\xdb\x05 \x01(\bR\bfavoured\x1a9\n" +
 	"\vMarkedEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\bR\x05value:\x028\x01\"D\n" +
@@ -2683,11 +2970,17 @@ const file_internal_pb_backup_proto_rawDesc = "" +
 	"\x04HOLD\x10\x02\x12\v\n" +
 	"\aRELEASE\x10\x03\x12\t\n" +
 	"\x05CHECK\x10\x04\x12\b\n" +
-	"\x04KEEP\x10\x05J\x04\b\x05\x10\x06\"A\n" +
+	"\x04KEEP\x10\x05J\x04\b\x05\x10\x06\"p\n" +
 	"\bTracking\x12\x16\n" +
 	"\x06parent\x18\x01 \x01(\x06R\x06parent\x12\x1d\n" +
 	"\n" +
-	"shard_gaps\x18\x02 \x03(\x04R\tshardGaps\";\n" +
+	"shard_gaps\x18\x02 \x03(\x04R\tshardGaps\x12\x14\n" +
+	"\x05aside\x18\x03 \x01(\x06R\x05aside\x12\x17\n" +
+	"\anext_ms\x18\x04 \x01(\x03R\x06nextMs\"L\n" +
+	"\x10UnwrittenRequest\x12\x10\n" +
+	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x14\n" +
+	"\x05start\x18\x02 \x01(\fR\x05start\x12\x10\n" +
+	"\x03end\x18\x03 \x01(\fR\x03end\";\n" +
 	"\rWritePosition\x12\x10\n" +
 	"\x03log\x18\x01 \x01(\x06R\x03log\x12\x18\n" +
 	"\aentries\x18\x02 \x01(\x04R\aentries\"o\n" +
@@ -2697,7 +2990,7 @@ const file_internal_pb_backup_proto_rawDesc = "" +
 	"\fWrittenSpans\x12\x1a\n" +
 	"\bcomplete\x18\x01 \x01(\bR\bcomplete\x12\x16\n" +
 	"\x06bounds\x18\x02 \x03(\fR\x06bounds\x123\n" +
-	"\x03end\x18\x03 \x01(\v2!.longshore.internal.WritePositionR\x03end\"\xbc\x03\n" +
+	"\x03end\x18\x03 \x01(\v2!.longshore.internal.WritePositionR\x03end\"\xb9\x04\n" +
 	"\vCutResponse\x12\x18\n" +
 	"\awriting\x18\x01 \x01(\bR\awriting\x12;\n" +
 	"\awritten\x18\xea\x03 \x01(\v2 .longshore.internal.WrittenSpansR\awritten\x12F\n" +
@@ -2705,13 +2998,18 @@ const file_internal_pb_backup_proto_rawDesc = "" +
 	"\fheld_seconds\x18\x03 \x01(\x01R\vheldSeconds\x12C\n" +
 	"\x06marked\x18\x04 \x03(\v2+.longshore.internal.CutResponse.MarkedEntryR\x06marked\x12\x18\n" +
 	"\afailure\x18\x05 \x01(\tR\afailure\x12\x15\n" +
-	"\x05known\x18\xda\x05 \x03(\x04R\x05known\x1a:\n" +
+	"\x05known\x18\xda\x05 \x03(\x04R\x05known\x12A\n" +
+	"\x05bases\x18\xdb\x05 \x03(\v2*.longshore.internal.CutResponse.BasesEntryR\x05bases\x1a:\n" +
 	"\fIndexesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1a9\n" +
 	"\vMarkedEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\bR\x05value:\x028\x01\"T\n" +
+	"\x05value\x18\x02 \x01(\bR\x05value:\x028\x01\x1a8\n" +
+	"\n" +
+	"BasesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"T\n" +
 	"\tHeldPiece\x12/\n" +
 	"\x05piece\x18\x01 \x01(\v2\x19.longshore.internal.PieceR\x05piece\x12\x16\n" +
 	"\x06copied\x18\x02 \x01(\bR\x06copied\"\xb5\x01\n" +
@@ -2720,7 +3018,7 @@ const file_internal_pb_backup_proto_rawDesc = "" +
 	"\x06paused\x18\x02 \x01(\bR\x06paused\x12\x1d\n" +
 	"\n" +
 	"rate_limit\x18\x03 \x01(\x03R\trateLimit\x12:\n" +
-	"\aearlier\x18\xea\x03 \x03(\v2\x1f.longshore.internal.CopiedTableR\aearlier\"\xd0\x02\n" +
+	"\aearlier\x18\xea\x03 \x03(\v2\x1f.longshore.internal.CopiedTableR\aearlier\"\xd1\x03\n" +
 	"\tCopyOrder\x12\x10\n" +
 	"\x03cut\x18\x01 \x01(\x06R\x03cut\x12\x14\n" +
 	"\x05piece\x18\x02 \x01(\x03R\x05piece\x12\x10\n" +
@@ -2731,10 +3029,15 @@ const file_internal_pb_backup_proto_rawDesc = "" +
 	"\x05point\x18\xea\x03 \x01(\bR\x05point\x12\x11\n" +
 	"\x03key\x18\xeb\x03 \x01(\fR\x03key\x12\x19\n" +
 	"\adigests\x18\xe2\x04 \x01(\bR\adigests\x12:\n" +
-	"\x05batch\x18\xda\x05 \x01(\v2#.longshore.internal.CopyOrder.BatchR\x05batch\x1a7\n" +
+	"\x05batch\x18\xda\x05 \x01(\v2#.longshore.internal.CopyOrder.BatchR\x05batch\x1a\xb7\x01\n" +
 	"\x05Batch\x12\x16\n" +
 	"\x06parent\x18\x01 \x01(\x06R\x06parent\x12\x16\n" +
-	"\x06pieces\x18\x02 \x03(\x03R\x06piecesJ\x06\b\xec\x03\x10\xed\x03\"\xe3\x02\n" +
+	"\x06pieces\x18\x02 \x03(\x03R\x06pieces\x12D\n" +
+	"\x05bases\x18\x03 \x03(\v2..longshore.internal.CopyOrder.Batch.BasesEntryR\x05bases\x1a8\n" +
+	"\n" +
+	"BasesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x03R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01J\x06\b\xec\x03\x10\xed\x03\"\xe3\x02\n" +
 	"\fCopyResponse\x12/\n" +
 	"\atraffic\x18\x01 \x01(\v2\x15.longshore.v1.TrafficR\atraffic\x12\x18\n" +
 	"\atrouble\x18\x02 \x01(\tR\atrouble\x127\n" +
@@ -2758,10 +3061,11 @@ const file_internal_pb_backup_proto_rawDesc = "" +
 	"CopiedFile\x12,\n" +
 	"\x04file\x18\x01 \x01(\v2\x18.longshore.internal.FileR\x04file\x122\n" +
 	"\x06totals\x18\x02 \x01(\v2\x1a.longshore.internal.TotalsR\x06totals\x12\"\n" +
-	"\fpairs_sha256\x18\xe2\x04 \x01(\fR\vpairsSha2562\x85\x03\n" +
+	"\fpairs_sha256\x18\xe2\x04 \x01(\fR\vpairsSha2562\xdd\x03\n" +
 	"\aBackups\x12J\n" +
 	"\x03Cut\x12\x1e.longshore.internal.CutRequest\x1a\x1f.longshore.internal.CutResponse(\x010\x01\x12N\n" +
-	"\aWritten\x12!.longshore.internal.WritePosition\x1a .longshore.internal.WrittenSpans\x12F\n" +
+	"\aWritten\x12!.longshore.internal.WritePosition\x1a .longshore.internal.WrittenSpans\x12V\n" +
+	"\tUnwritten\x12$.longshore.internal.UnwrittenRequest\x1a\x1f.longshore.internal.CutResponse(\x010\x01\x12F\n" +
 	"\x06Pieces\x12\x1b.longshore.internal.CutName\x1a\x1d.longshore.internal.HeldPiece0\x01\x12M\n" +
 	"\x04Copy\x12\x1f.longshore.internal.CopyRequest\x1a .longshore.internal.CopyResponse(\x010\x01\x12G\n" +
 	"\aRelease\x12\x1b.longshore.internal.CutName\x1a\x1f.longshore.internal.CutResponseB/Z-github.com/longshore-db/longshore/internal/pbb\x06proto3"
@@ -2779,99 +3083,110 @@ func file_internal_pb_backup_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_pb_backup_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_pb_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
+var file_internal_pb_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
 var file_internal_pb_backup_proto_goTypes = []any{
-	(BackupRecord_Phase)(0),   // 0: longshore.internal.BackupRecord.Phase
-	(CutRequest_Step)(0),      // 1: longshore.internal.CutRequest.Step
-	(*BackupRecord)(nil),      // 2: longshore.internal.BackupRecord
-	(*Standing)(nil),          // 3: longshore.internal.Standing
-	(*Audit)(nil),             // 4: longshore.internal.Audit
-	(*HistoryPosition)(nil),   // 5: longshore.internal.HistoryPosition
-	(*NoteLocks)(nil),         // 6: longshore.internal.NoteLocks
-	(*AddedPoint)(nil),        // 7: longshore.internal.AddedPoint
-	(*StepBackup)(nil),        // 8: longshore.internal.StepBackup
-	(*Piece)(nil),             // 9: longshore.internal.Piece
-	(*PieceTable)(nil),        // 10: longshore.internal.PieceTable
-	(*CutName)(nil),           // 11: longshore.internal.CutName
-	(*CutRequest)(nil),        // 12: longshore.internal.CutRequest
-	(*Tracking)(nil),          // 13: longshore.internal.Tracking
-	(*WritePosition)(nil),     // 14: longshore.internal.WritePosition
-	(*NodePosition)(nil),      // 15: longshore.internal.NodePosition
-	(*WrittenSpans)(nil),      // 16: longshore.internal.WrittenSpans
-	(*CutResponse)(nil),       // 17: longshore.internal.CutResponse
-	(*HeldPiece)(nil),         // 18: longshore.internal.HeldPiece
-	(*CopyRequest)(nil),       // 19: longshore.internal.CopyRequest
-	(*CopyOrder)(nil),         // 20: longshore.internal.CopyOrder
-	(*CopyResponse)(nil),      // 21: longshore.internal.CopyResponse
-	(*CopiedTable)(nil),       // 22: longshore.internal.CopiedTable
-	(*CopiedFile)(nil),        // 23: longshore.internal.CopiedFile
-	(*StepBackup_Taken)(nil),  // 24: longshore.internal.StepBackup.Taken
-	(*StepBackup_Commit)(nil), // 25: longshore.internal.StepBackup.Commit
-	nil,                       // 26: longshore.internal.StepBackup.Taken.PositionsEntry
-	nil,                       // 27: longshore.internal.CutRequest.MarkedEntry
-	nil,                       // 28: longshore.internal.CutResponse.IndexesEntry
-	nil,                       // 29: longshore.internal.CutResponse.MarkedEntry
-	(*CopyOrder_Batch)(nil),   // 30: longshore.internal.CopyOrder.Batch
-	(*api.BackupRequest)(nil), // 31: longshore.v1.BackupRequest
-	(*CoordinatorLock)(nil),   // 32: longshore.internal.CoordinatorLock
-	(*api.Traffic)(nil),       // 33: longshore.v1.Traffic
-	(*Totals)(nil),            // 34: longshore.internal.Totals
-	(*Slice)(nil),             // 35: longshore.internal.Slice
-	(*File)(nil),              // 36: longshore.internal.File
+	(BackupRecord_Phase)(0),    // 0: longshore.internal.BackupRecord.Phase
+	(CutRequest_Step)(0),       // 1: longshore.internal.CutRequest.Step
+	(*BackupRecord)(nil),       // 2: longshore.internal.BackupRecord
+	(*Standing)(nil),           // 3: longshore.internal.Standing
+	(*Aside)(nil),              // 4: longshore.internal.Aside
+	(*Audit)(nil),              // 5: longshore.internal.Audit
+	(*HistoryPosition)(nil),    // 6: longshore.internal.HistoryPosition
+	(*NoteLocks)(nil),          // 7: longshore.internal.NoteLocks
+	(*AddedPoint)(nil),         // 8: longshore.internal.AddedPoint
+	(*StepBackup)(nil),         // 9: longshore.internal.StepBackup
+	(*Piece)(nil),              // 10: longshore.internal.Piece
+	(*PieceTable)(nil),         // 11: longshore.internal.PieceTable
+	(*CutName)(nil),            // 12: longshore.internal.CutName
+	(*CutRequest)(nil),         // 13: longshore.internal.CutRequest
+	(*Tracking)(nil),           // 14: longshore.internal.Tracking
+	(*UnwrittenRequest)(nil),   // 15: longshore.internal.UnwrittenRequest
+	(*WritePosition)(nil),      // 16: longshore.internal.WritePosition
+	(*NodePosition)(nil),       // 17: longshore.internal.NodePosition
+	(*WrittenSpans)(nil),       // 18: longshore.internal.WrittenSpans
+	(*CutResponse)(nil),        // 19: longshore.internal.CutResponse
+	(*HeldPiece)(nil),          // 20: longshore.internal.HeldPiece
+	(*CopyRequest)(nil),        // 21: longshore.internal.CopyRequest
+	(*CopyOrder)(nil),          // 22: longshore.internal.CopyOrder
+	(*CopyResponse)(nil),       // 23: longshore.internal.CopyResponse
+	(*CopiedTable)(nil),        // 24: longshore.internal.CopiedTable
+	(*CopiedFile)(nil),         // 25: longshore.internal.CopiedFile
+	(*StepBackup_Taken)(nil),   // 26: longshore.internal.StepBackup.Taken
+	(*StepBackup_Commit)(nil),  // 27: longshore.internal.StepBackup.Commit
+	(*StepBackup_LeftOut)(nil), // 28: longshore.internal.StepBackup.LeftOut
+	nil,                        // 29: longshore.internal.StepBackup.Taken.PositionsEntry
+	nil,                        // 30: longshore.internal.CutRequest.MarkedEntry
+	nil,                        // 31: longshore.internal.CutResponse.IndexesEntry
+	nil,                        // 32: longshore.internal.CutResponse.MarkedEntry
+	nil,                        // 33: longshore.internal.CutResponse.BasesEntry
+	(*CopyOrder_Batch)(nil),    // 34: longshore.internal.CopyOrder.Batch
+	nil,                        // 35: longshore.internal.CopyOrder.Batch.BasesEntry
+	(*api.BackupRequest)(nil),  // 36: longshore.v1.BackupRequest
+	(*CoordinatorLock)(nil),    // 37: longshore.internal.CoordinatorLock
+	(*api.Traffic)(nil),        // 38: longshore.v1.Traffic
+	(*Totals)(nil),             // 39: longshore.internal.Totals
+	(*Slice)(nil),              // 40: longshore.internal.Slice
+	(*File)(nil),               // 41: longshore.internal.File
 }
 var file_internal_pb_backup_proto_depIdxs = []int32{
-	31, // 0: longshore.internal.BackupRecord.request:type_name -> longshore.v1.BackupRequest
+	36, // 0: longshore.internal.BackupRecord.request:type_name -> longshore.v1.BackupRequest
 	0,  // 1: longshore.internal.BackupRecord.phase:type_name -> longshore.internal.BackupRecord.Phase
 	3,  // 2: longshore.internal.BackupRecord.standing:type_name -> longshore.internal.Standing
-	7,  // 3: longshore.internal.Standing.newest:type_name -> longshore.internal.AddedPoint
-	7,  // 4: longshore.internal.Standing.whole:type_name -> longshore.internal.AddedPoint
-	7,  // 5: longshore.internal.Standing.full:type_name -> longshore.internal.AddedPoint
-	4,  // 6: longshore.internal.Standing.audit:type_name -> longshore.internal.Audit
-	32, // 7: longshore.internal.NoteLocks.locks:type_name -> longshore.internal.CoordinatorLock
-	24, // 8: longshore.internal.StepBackup.taken:type_name -> longshore.internal.StepBackup.Taken
-	25, // 9: longshore.internal.StepBackup.commit:type_name -> longshore.internal.StepBackup.Commit
-	10, // 10: longshore.internal.Piece.tables:type_name -> longshore.internal.PieceTable
-	1,  // 11: longshore.internal.CutRequest.step:type_name -> longshore.internal.CutRequest.Step
-	9,  // 12: longshore.internal.CutRequest.piece:type_name -> longshore.internal.Piece
-	14, // 13: longshore.internal.CutRequest.since:type_name -> longshore.internal.WritePosition
-	27, // 14: longshore.internal.CutRequest.marked:type_name -> longshore.internal.CutRequest.MarkedEntry
-	13, // 15: longshore.internal.CutRequest.tracking:type_name -> longshore.internal.Tracking
-	14, // 16: longshore.internal.NodePosition.position:type_name -> longshore.internal.WritePosition
-	14, // 17: longshore.internal.WrittenSpans.end:type_name -> longshore.internal.WritePosition
-	16, // 18: longshore.internal.CutResponse.written:type_name -> longshore.internal.WrittenSpans
-	28, // 19: longshore.internal.CutResponse.indexes:type_name -> longshore.internal.CutResponse.IndexesEntry
-	29, // 20: longshore.internal.CutResponse.marked:type_name -> longshore.internal.CutResponse.MarkedEntry
-	9,  // 21: longshore.internal.HeldPiece.piece:type_name -> longshore.internal.Piece
-	20, // 22: longshore.internal.CopyRequest.order:type_name -> longshore.internal.CopyOrder
-	22, // 23: longshore.internal.CopyRequest.earlier:type_name -> longshore.internal.CopiedTable
-	30, // 24: longshore.internal.CopyOrder.batch:type_name -> longshore.internal.CopyOrder.Batch
-	33, // 25: longshore.internal.CopyResponse.traffic:type_name -> longshore.v1.Traffic
-	22, // 26: longshore.internal.CopyResponse.tables:type_name -> longshore.internal.CopiedTable
-	34, // 27: longshore.internal.CopiedTable.totals:type_name -> longshore.internal.Totals
-	23, // 28: longshore.internal.CopiedTable.files:type_name -> longshore.internal.CopiedFile
-	35, // 29: longshore.internal.CopiedTable.slices:type_name -> longshore.internal.Slice
-	36, // 30: longshore.internal.CopiedFile.file:type_name -> longshore.internal.File
-	34, // 31: longshore.internal.CopiedFile.totals:type_name -> longshore.internal.Totals
-	26, // 32: longshore.internal.StepBackup.Taken.positions:type_name -> longshore.internal.StepBackup.Taken.PositionsEntry
-	34, // 33: longshore.internal.StepBackup.Commit.totals:type_name -> longshore.internal.Totals
-	33, // 34: longshore.internal.StepBackup.Commit.traffic:type_name -> longshore.v1.Traffic
-	4,  // 35: longshore.internal.StepBackup.Commit.audit:type_name -> longshore.internal.Audit
-	15, // 36: longshore.internal.StepBackup.Taken.PositionsEntry.value:type_name -> longshore.internal.NodePosition
-	12, // 37: longshore.internal.Backups.Cut:input_type -> longshore.internal.CutRequest
-	14, // 38: longshore.internal.Backups.Written:input_type -> longshore.internal.WritePosition
-	11, // 39: longshore.internal.Backups.Pieces:input_type -> longshore.internal.CutName
-	19, // 40: longshore.internal.Backups.Copy:input_type -> longshore.internal.CopyRequest
-	11, // 41: longshore.internal.Backups.Release:input_type -> longshore.internal.CutName
-	17, // 42: longshore.internal.Backups.Cut:output_type -> longshore.internal.CutResponse
-	16, // 43: longshore.internal.Backups.Written:output_type -> longshore.internal.WrittenSpans
-	18, // 44: longshore.internal.Backups.Pieces:output_type -> longshore.internal.HeldPiece
-	21, // 45: longshore.internal.Backups.Copy:output_type -> longshore.internal.CopyResponse
-	17, // 46: longshore.internal.Backups.Release:output_type -> longshore.internal.CutResponse
-	42, // [42:47] is the sub-list for method output_type
-	37, // [37:42] is the sub-list for method input_type
-	37, // [37:37] is the sub-list for extension type_name
-	37, // [37:37] is the sub-list for extension extendee
-	0,  // [0:37] is the sub-list for field type_name
+	8,  // 3: longshore.internal.Standing.newest:type_name -> longshore.internal.AddedPoint
+	8,  // 4: longshore.internal.Standing.whole:type_name -> longshore.internal.AddedPoint
+	8,  // 5: longshore.internal.Standing.full:type_name -> longshore.internal.AddedPoint
+	5,  // 6: longshore.internal.Standing.audit:type_name -> longshore.internal.Audit
+	4,  // 7: longshore.internal.Standing.aside:type_name -> longshore.internal.Aside
+	37, // 8: longshore.internal.NoteLocks.locks:type_name -> longshore.internal.CoordinatorLock
+	26, // 9: longshore.internal.StepBackup.taken:type_name -> longshore.internal.StepBackup.Taken
+	27, // 10: longshore.internal.StepBackup.commit:type_name -> longshore.internal.StepBackup.Commit
+	11, // 11: longshore.internal.Piece.tables:type_name -> longshore.internal.PieceTable
+	1,  // 12: longshore.internal.CutRequest.step:type_name -> longshore.internal.CutRequest.Step
+	10, // 13: longshore.internal.CutRequest.piece:type_name -> longshore.internal.Piece
+	16, // 14: longshore.internal.CutRequest.since:type_name -> longshore.internal.WritePosition
+	30, // 15: longshore.internal.CutRequest.marked:type_name -> longshore.internal.CutRequest.MarkedEntry
+	14, // 16: longshore.internal.CutRequest.tracking:type_name -> longshore.internal.Tracking
+	16, // 17: longshore.internal.NodePosition.position:type_name -> longshore.internal.WritePosition
+	16, // 18: longshore.internal.WrittenSpans.end:type_name -> longshore.internal.WritePosition
+	18, // 19: longshore.internal.CutResponse.written:type_name -> longshore.internal.WrittenSpans
+	31, // 20: longshore.internal.CutResponse.indexes:type_name -> longshore.internal.CutResponse.IndexesEntry
+	32, // 21: longshore.internal.CutResponse.marked:type_name -> longshore.internal.CutResponse.MarkedEntry
+	33, // 22: longshore.internal.CutResponse.bases:type_name -> longshore.internal.CutResponse.BasesEntry
+	10, // 23: longshore.internal.HeldPiece.piece:type_name -> longshore.internal.Piece
+	22, // 24: longshore.internal.CopyRequest.order:type_name -> longshore.internal.CopyOrder
+	24, // 25: longshore.internal.CopyRequest.earlier:type_name -> longshore.internal.CopiedTable
+	34, // 26: longshore.internal.CopyOrder.batch:type_name -> longshore.internal.CopyOrder.Batch
+	38, // 27: longshore.internal.CopyResponse.traffic:type_name -> longshore.v1.Traffic
+	24, // 28: longshore.internal.CopyResponse.tables:type_name -> longshore.internal.CopiedTable
+	39, // 29: longshore.internal.CopiedTable.totals:type_name -> longshore.internal.Totals
+	25, // 30: longshore.internal.CopiedTable.files:type_name -> longshore.internal.CopiedFile
+	40, // 31: longshore.internal.CopiedTable.slices:type_name -> longshore.internal.Slice
+	41, // 32: longshore.internal.CopiedFile.file:type_name -> longshore.internal.File
+	39, // 33: longshore.internal.CopiedFile.totals:type_name -> longshore.internal.Totals
+	29, // 34: longshore.internal.StepBackup.Taken.positions:type_name -> longshore.internal.StepBackup.Taken.PositionsEntry
+	39, // 35: longshore.internal.StepBackup.Commit.totals:type_name -> longshore.internal.Totals
+	38, // 36: longshore.internal.StepBackup.Commit.traffic:type_name -> longshore.v1.Traffic
+	5,  // 37: longshore.internal.StepBackup.Commit.audit:type_name -> longshore.internal.Audit
+	28, // 38: longshore.internal.StepBackup.Commit.left_out:type_name -> longshore.internal.StepBackup.LeftOut
+	17, // 39: longshore.internal.StepBackup.Taken.PositionsEntry.value:type_name -> longshore.internal.NodePosition
+	35, // 40: longshore.internal.CopyOrder.Batch.bases:type_name -> longshore.internal.CopyOrder.Batch.BasesEntry
+	13, // 41: longshore.internal.Backups.Cut:input_type -> longshore.internal.CutRequest
+	16, // 42: longshore.internal.Backups.Written:input_type -> longshore.internal.WritePosition
+	15, // 43: longshore.internal.Backups.Unwritten:input_type -> longshore.internal.UnwrittenRequest
+	12, // 44: longshore.internal.Backups.Pieces:input_type -> longshore.internal.CutName
+	21, // 45: longshore.internal.Backups.Copy:input_type -> longshore.internal.CopyRequest
+	12, // 46: longshore.internal.Backups.Release:input_type -> longshore.internal.CutName
+	19, // 47: longshore.internal.Backups.Cut:output_type -> longshore.internal.CutResponse
+	18, // 48: longshore.internal.Backups.Written:output_type -> longshore.internal.WrittenSpans
+	19, // 49: longshore.internal.Backups.Unwritten:output_type -> longshore.internal.CutResponse
+	20, // 50: longshore.internal.Backups.Pieces:output_type -> longshore.internal.HeldPiece
+	23, // 51: longshore.internal.Backups.Copy:output_type -> longshore.internal.CopyResponse
+	19, // 52: longshore.internal.Backups.Release:output_type -> longshore.internal.CutResponse
+	47, // [47:53] is the sub-list for method output_type
+	41, // [41:47] is the sub-list for method input_type
+	41, // [41:41] is the sub-list for extension type_name
+	41, // [41:41] is the sub-list for extension extendee
+	0,  // [0:41] is the sub-list for field type_name
 }
 
 func init() { file_internal_pb_backup_proto_init() }
@@ -2881,7 +3196,7 @@ func file_internal_pb_backup_proto_init() {
 	}
 	file_internal_pb_cluster_proto_init()
 	file_internal_pb_shard_proto_init()
-	file_internal_pb_backup_proto_msgTypes[6].OneofWrappers = []any{
+	file_internal_pb_backup_proto_msgTypes[7].OneofWrappers = []any{
 		(*StepBackup_Begin)(nil),
 		(*StepBackup_Taken_)(nil),
 		(*StepBackup_Abandon)(nil),
@@ -2891,6 +3206,7 @@ func file_internal_pb_backup_proto_init() {
 		(*StepBackup_Fail)(nil),
 		(*StepBackup_Leave)(nil),
 		(*StepBackup_NextFolder)(nil),
+		(*StepBackup_EndAside)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -2898,7 +3214,7 @@ func file_internal_pb_backup_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_pb_backup_proto_rawDesc), len(file_internal_pb_backup_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   29,
+			NumMessages:   34,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -19,11 +19,12 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Backups_Cut_FullMethodName     = "/longshore.internal.Backups/Cut"
-	Backups_Written_FullMethodName = "/longshore.internal.Backups/Written"
-	Backups_Pieces_FullMethodName  = "/longshore.internal.Backups/Pieces"
-	Backups_Copy_FullMethodName    = "/longshore.internal.Backups/Copy"
-	Backups_Release_FullMethodName = "/longshore.internal.Backups/Release"
+	Backups_Cut_FullMethodName       = "/longshore.internal.Backups/Cut"
+	Backups_Written_FullMethodName   = "/longshore.internal.Backups/Written"
+	Backups_Unwritten_FullMethodName = "/longshore.internal.Backups/Unwritten"
+	Backups_Pieces_FullMethodName    = "/longshore.internal.Backups/Pieces"
+	Backups_Copy_FullMethodName      = "/longshore.internal.Backups/Copy"
+	Backups_Release_FullMethodName   = "/longshore.internal.Backups/Release"
 )
 
 // BackupsClient is the client API for Backups service.
@@ -38,6 +39,9 @@ type BackupsClient interface {
 	Cut(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[CutRequest, CutResponse], error)
 	// Written lists the keys that may have been written on the node since an earlier call.
 	Written(ctx context.Context, in *WritePosition, opts ...grpc.CallOption) (*WrittenSpans, error)
+	// Unwritten has the node note the keys that clients write to a standby's tables, which are about to open. It answers
+	// the first message once its replicas do so. A second says that the tables were still hidden after that, so the notes count.
+	Unwritten(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[UnwrittenRequest, CutResponse], error)
 	// Pieces lists what the node has of a cut, for a new leader.
 	Pieces(ctx context.Context, in *CutName, opts ...grpc.CallOption) (grpc.ServerStreamingClient[HeldPiece], error)
 	// Copy writes one piece to the store, or repeats the answer if the node has
@@ -79,9 +83,22 @@ func (c *backupsClient) Written(ctx context.Context, in *WritePosition, opts ...
 	return out, nil
 }
 
+func (c *backupsClient) Unwritten(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[UnwrittenRequest, CutResponse], error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	stream, err := c.cc.NewStream(ctx, &Backups_ServiceDesc.Streams[1], Backups_Unwritten_FullMethodName, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	x := &grpc.GenericClientStream[UnwrittenRequest, CutResponse]{ClientStream: stream}
+	return x, nil
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Backups_UnwrittenClient = grpc.BidiStreamingClient[UnwrittenRequest, CutResponse]
+
 func (c *backupsClient) Pieces(ctx context.Context, in *CutName, opts ...grpc.CallOption) (grpc.ServerStreamingClient[HeldPiece], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	stream, err := c.cc.NewStream(ctx, &Backups_ServiceDesc.Streams[1], Backups_Pieces_FullMethodName, cOpts...)
+	stream, err := c.cc.NewStream(ctx, &Backups_ServiceDesc.Streams[2], Backups_Pieces_FullMethodName, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -100,7 +117,7 @@ type Backups_PiecesClient = grpc.ServerStreamingClient[HeldPiece]
 
 func (c *backupsClient) Copy(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[CopyRequest, CopyResponse], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	stream, err := c.cc.NewStream(ctx, &Backups_ServiceDesc.Streams[2], Backups_Copy_FullMethodName, cOpts...)
+	stream, err := c.cc.NewStream(ctx, &Backups_ServiceDesc.Streams[3], Backups_Copy_FullMethodName, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -133,6 +150,9 @@ type BackupsServer interface {
 	Cut(grpc.BidiStreamingServer[CutRequest, CutResponse]) error
 	// Written lists the keys that may have been written on the node since an earlier call.
 	Written(context.Context, *WritePosition) (*WrittenSpans, error)
+	// Unwritten has the node note the keys that clients write to a standby's tables, which are about to open. It answers
+	// the first message once its replicas do so. A second says that the tables were still hidden after that, so the notes count.
+	Unwritten(grpc.BidiStreamingServer[UnwrittenRequest, CutResponse]) error
 	// Pieces lists what the node has of a cut, for a new leader.
 	Pieces(*CutName, grpc.ServerStreamingServer[HeldPiece]) error
 	// Copy writes one piece to the store, or repeats the answer if the node has
@@ -156,6 +176,9 @@ func (UnimplementedBackupsServer) Cut(grpc.BidiStreamingServer[CutRequest, CutRe
 }
 func (UnimplementedBackupsServer) Written(context.Context, *WritePosition) (*WrittenSpans, error) {
 	return nil, status.Error(codes.Unimplemented, "method Written not implemented")
+}
+func (UnimplementedBackupsServer) Unwritten(grpc.BidiStreamingServer[UnwrittenRequest, CutResponse]) error {
+	return status.Error(codes.Unimplemented, "method Unwritten not implemented")
 }
 func (UnimplementedBackupsServer) Pieces(*CutName, grpc.ServerStreamingServer[HeldPiece]) error {
 	return status.Error(codes.Unimplemented, "method Pieces not implemented")
@@ -211,6 +234,13 @@ func _Backups_Written_Handler(srv interface{}, ctx context.Context, dec func(int
 	}
 	return interceptor(ctx, in, info, handler)
 }
+
+func _Backups_Unwritten_Handler(srv interface{}, stream grpc.ServerStream) error {
+	return srv.(BackupsServer).Unwritten(&grpc.GenericServerStream[UnwrittenRequest, CutResponse]{ServerStream: stream})
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Backups_UnwrittenServer = grpc.BidiStreamingServer[UnwrittenRequest, CutResponse]
 
 func _Backups_Pieces_Handler(srv interface{}, stream grpc.ServerStream) error {
 	m := new(CutName)
@@ -268,6 +298,12 @@ var Backups_ServiceDesc = grpc.ServiceDesc{
 		{
 			StreamName:    "Cut",
 			Handler:       _Backups_Cut_Handler,
+			ServerStreams: true,
+			ClientStreams: true,
+		},
+		{
+			StreamName:    "Unwritten",
+			Handler:       _Backups_Unwritten_Handler,
 			ServerStreams: true,
 			ClientStreams: true,
 		},

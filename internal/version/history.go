@@ -22,6 +22,9 @@ var introduced = map[protoreflect.FullName]uint32{
 	"longshore.internal.StepBackup.Commit.shards_compared": 6,
 	"longshore.internal.StepBackup.Commit.audit":           6,
 	"longshore.internal.StepBackup.Commit.flaw":            6,
+	"longshore.internal.StepBackup.Commit.left_out":        6,
+	"longshore.internal.StepBackup.end_aside":              6,
+	"longshore.internal.Standing.aside":                    6,
 
 	"longshore.internal.Command.open_standby":      6,
 	"longshore.internal.Command.step_standby":      6,

@@ -66,4 +66,4 @@ Listing 36 TB takes minutes, which a frozen cluster cannot wait for. So `freeze`
 The manifest misses its goal at the target: 18 MB a point, against 15. A slice's line takes 69 bytes, 40 of them hashes, and no level of Zstandard did better.
 Folding a 120th would give 14 MB, and double the slices that a restore fetches and its leader holds. Restores matter more, so the share stays.
 
-Not built: keeping a baseline through a split, a drop or a rename, each of which costs its shards one comparison.
+Not built: keeping a baseline through a split or a drop, each of which costs its shards one comparison.

@@ -9,6 +9,9 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/longshore-db/longshore/backup"
+	"github.com/longshore-db/longshore/internal/storage/objstore"
+	"github.com/longshore-db/longshore/internal/storage/repository"
 	"github.com/longshore-db/longshore/internal/version"
 )
 
@@ -122,6 +125,13 @@ func TestUpgradeFromTheFifthRelease(t *testing.T) {
 	stop()
 	want.add("", live).add("", loading.contents).add("", replacement.contents)
 
+	// Once a shard has been in a point of the new version, the next are made from its written keys, also after a restart.
+	for _, name := range []string{"node-2", "node-3"} {
+		roll(o, binary, name)
+		o.awaitStandingPoint()
+	}
+	o.checkHasHadSlices(filepath.Join(o.store.dir, "repo"), o.awaitStandingPoint(), "steps")
+
 	// The last point builds on those of both programs, so it lacks any change that one of them missed.
 	o.restore(repo, "--point", o.awaitStandingPoint(), "--prefix", "point/")
 	want.add("point/", live).add("point/", want.only("steps")).add("point/settled/", settled.contents)
@@ -129,4 +139,16 @@ func TestUpgradeFromTheFifthRelease(t *testing.T) {
 	o.restore(lastCopy, "--prefix", "last/")
 	o.awaitWhole()
 	o.checkData(want.add("slow/settled/", settled.contents).add("last/settled/", settled.contents))
+}
+
+func (o *operator) checkHasHadSlices(dir, point, table string) {
+	o.Helper()
+	store, err := objstore.Open(o.ctx, dir, objstore.Options{})
+	o.must(err)
+	defer store.Close()
+	b, err := repository.Open(o.ctx, objstore.Retrying(store), nil, point)
+	o.must(err)
+	tables, err := b.Tables(o.ctx, backup.Selection{Include: []string{table}})
+	o.must(err)
+	o.must(unless(tables[0].ChangedIn != "", "no point has stored table %s from its keys", table))
 }

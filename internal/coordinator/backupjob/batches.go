@@ -2,7 +2,6 @@ package backupjob
 
 import (
 	"cmp"
-	"encoding/binary"
 	"slices"
 	"time"
 
@@ -53,10 +52,7 @@ func NewBatches(held []*Held) *Batches {
 	b := &Batches{open: map[int64]*keyedTask{}, nodes: map[string]*batchNode{}}
 	for _, h := range held {
 		t := &keyedTask{Held: h}
-		favour := func(name string) uint64 {
-			return xxh3.Hash(append(binary.BigEndian.AppendUint64(nil, h.Shard), name...))
-		}
-		for _, name := range slices.SortedFunc(slices.Values(h.Knowing), func(x, y string) int { return cmp.Compare(favour(x), favour(y)) }) {
+		for _, name := range slices.SortedFunc(slices.Values(h.Knowing), h.byFavour) {
 			if b.nodes[name] == nil {
 				b.nodes[name] = &batchNode{name: name}
 			}
@@ -67,6 +63,19 @@ func NewBatches(held []*Held) *Batches {
 		}
 	}
 	return b
+}
+
+// byFavour orders nodes for a piece's shard, alike at every point.
+func (h *Held) byFavour(x, y string) int {
+	return cmp.Compare(xxh3.HashStringSeed(x, h.Shard), xxh3.HashStringSeed(y, h.Shard))
+}
+
+// Favourite returns the node that is to store the shard's next slices, if all of those that pin it stay well.
+func (h *Held) Favourite() string {
+	if len(h.Nodes) == 0 {
+		return ""
+	}
+	return slices.MinFunc(h.Nodes, h.byFavour)
 }
 
 // Start returns the batches to start now. With paced, a batch that gets on is never late, since a limit sets its speed.

@@ -32,24 +32,35 @@ type TableChanges struct {
 }
 
 // Next plans the point after p's, given the tables whose records have changed since p's layout. The plan has
-// only the shards of new and renamed tables. The caller adds all others that may have changed.
-func (p *Plan) Next(layout *catalog.Catalog, b *pb.BackupRecord, changed map[uint64]struct{}) (*Plan, error) {
+// only the shards of new and renamed tables. The caller adds all others that may have changed. With readmit, the
+// tables that p leaves out for being late count as new. It may add to changed.
+func (p *Plan) Next(layout *catalog.Catalog, b *pb.BackupRecord, changed map[uint64]struct{}, readmit bool) (*Plan, error) {
 	next, _, err := emptyPlan(layout, b.Request)
 	if err != nil {
 		return nil, err
 	}
 	next.census, next.Changes = p.census, &TableChanges{}
+	if readmit {
+		for id := range p.late {
+			changed[id] = struct{}{}
+		}
+	}
 	if len(changed) > 0 {
 		next.notRestored, next.excluded = maps.Clone(p.notRestored), maps.Clone(p.excluded)
+	}
+	for id := range changed {
+		next.count(p.layout.Table(id), -1)
+	}
+	if readmit {
+		next.late = nil
 	}
 	for id := range changed {
 		was, now := p.layout.Table(id), layout.Table(id)
 		if err := next.checkNamed(now); err != nil {
 			return nil, err
 		}
-		next.count(was, -1)
 		next.count(now, 1)
-		had, has := next.selects(was), next.selects(now)
+		had, has := p.selects(was), next.selects(now)
 		if had && has && was.Name == now.Name {
 			continue
 		}
@@ -85,7 +96,11 @@ func (p *Plan) AddWritten(written *pb.WrittenSpans) {
 
 // AddSpan adds the shards that have keys of a span.
 func (p *Plan) AddSpan(span keys.Span) {
+	if end, found := p.ends[string(span.Start)]; found && bytes.Equal(end, span.End) { // as each of a shard's replicas lists it
+		return
+	}
 	for s := range p.layout.ShardsIn(span) {
+		p.ends[string(s.Start)] = s.End
 		p.AddShard(s)
 	}
 }
@@ -93,8 +108,8 @@ func (p *Plan) AddSpan(span keys.Span) {
 // Unbased has a plan of all shards count as changes to the last point, of which nothing else is known. Call [Plan.Rebase] once that has been read.
 func (p *Plan) Unbased() { p.Changes, p.unbased = &TableChanges{}, true }
 
-// Rebase fills in the changes of a plan that is [Plan.Unbased], from the tables of the last point, which is this cluster's.
-func (p *Plan) Rebase(parent func() []backup.Table) {
+// Rebase fills in the changes of a plan that is [Plan.Unbased], from the tables of the last point. Those of another cluster are all gone, and have no id.
+func (p *Plan) Rebase(parent func() []backup.Table, sameCluster bool) {
 	if !p.unbased {
 		return
 	}
@@ -105,6 +120,9 @@ func (p *Plan) Rebase(parent func() []backup.Table) {
 		}
 	}
 	for _, t := range parent() {
+		if !sameCluster {
+			t.SourceID = 0
+		}
 		if now[t.SourceID] == t.Name {
 			delete(now, t.SourceID)
 		} else {
@@ -129,18 +147,30 @@ func (p *Plan) ShardGaps() []uint64 {
 	return gaps
 }
 
-// Keyed returns, in key order, the pieces that may be stored from their written keys. The parent has all their tables, by the same names.
-func Keyed(held []*Held, changes *TableChanges) (pieces []*Held) {
-	isNew := map[uint64]bool{}
-	for _, t := range changes.New {
-		isNew[t.Id] = true
+// Keyed returns, in key order, the pieces that may be stored from their written keys. bases has, for each new table, what
+// its keys must be known since, or 0 if nothing will do. For any other table that is parent, which is 0 likewise.
+// It sets the Knowing of each piece that has another base, and returns those bases by piece.
+func Keyed(held []*Held, parent uint64, bases map[uint64]uint64) (pieces []*Held, others map[int64]uint64) {
+	baseOf := func(t *pb.PieceTable) uint64 {
+		if base, isNew := bases[t.Id]; isNew {
+			return base
+		}
+		return parent
 	}
+	others = map[int64]uint64{}
 	for _, h := range held {
-		if len(h.Knowing) > 0 && !slices.ContainsFunc(h.Tables, func(t *pb.PieceTable) bool { return isNew[t.Id] }) {
+		base := baseOf(h.Tables[0])
+		if base == 0 || slices.ContainsFunc(h.Tables, func(t *pb.PieceTable) bool { return baseOf(t) != base }) {
+			continue
+		}
+		if base != parent {
+			h.Knowing, others[h.Number] = h.Since[base], base
+		}
+		if len(h.Knowing) > 0 {
 			pieces = append(pieces, h)
 		}
 	}
-	return InKeyOrder(pieces)
+	return InKeyOrder(pieces), others
 }
 
 // InKeyOrder returns pieces in the order of their keys.

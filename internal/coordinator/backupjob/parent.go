@@ -16,9 +16,10 @@ import (
 //  2. the table with its name, if that also has the totals with which it was restored
 //  3. any table with those totals, which follows a restore under another name
 //  4. the table with its name
+//  5. the table with the name that it was restored from
 //
-// record returns a table's record in the catalog, or nil.
-func Successors(parent []backup.Table, sameCluster bool, tables []*pb.PieceTable, record func(id uint64) *pb.TableRecord) [][]uint64 {
+// record returns a table's record in the catalog, or nil, and that last name if it is known.
+func Successors(parent []backup.Table, sameCluster bool, tables []*pb.PieceTable, record func(id uint64) (*pb.TableRecord, string)) [][]uint64 {
 	byID, byName, byTotals := map[uint64]int{}, map[string]int{}, map[backup.Totals]int{}
 	for i, t := range parent {
 		if byName[t.Name] = i; sameCluster {
@@ -30,9 +31,12 @@ func Successors(parent []backup.Table, sameCluster bool, tables []*pb.PieceTable
 	}
 	successors := make([][]uint64, len(parent))
 	for _, t := range tables {
-		r := record(t.Id)
+		r, former := record(t.Id)
 		restored := backup.Totals{Keys: r.GetKeys(), Bytes: r.GetBytes(), Checksum: r.GetChecksum()}
 		i, found := byName[t.Name]
+		if !found {
+			i, found = byName[former]
+		}
 		if j, ok := byTotals[restored]; ok && (!found || parent[i].Totals != restored) {
 			i, found = j, true
 		}
@@ -44,31 +48,6 @@ func Successors(parent []backup.Table, sameCluster bool, tables []*pb.PieceTable
 		}
 	}
 	return successors
-}
-
-// FormerNames is [Successors] for the tables that are new since the last point of the same job. It gives each one's
-// name in that point, or "". It calls parent for the point's tables only if one of them has been restored.
-func FormerNames(changes *TableChanges, parent func() []backup.Table) map[uint64]string {
-	names, records := map[uint64]string{}, map[uint64]*pb.TableRecord{}
-	gone := map[uint64]string{}
-	for _, t := range changes.Gone {
-		gone[t.Id] = t.Name
-	}
-	var restored []*pb.PieceTable
-	for _, t := range changes.New {
-		if names[t.Id] = gone[t.Id]; names[t.Id] == "" && t.Keys > 0 {
-			restored, records[t.Id] = append(restored, &pb.PieceTable{Id: t.Id, Name: t.Name}), t
-		}
-	}
-	if len(restored) > 0 {
-		tables := parent()
-		for i, ids := range Successors(tables, true, restored, func(id uint64) *pb.TableRecord { return records[id] }) {
-			for _, id := range ids {
-				names[id] = tables[i].Name
-			}
-		}
-	}
-	return names
 }
 
 // PieceWith returns the piece that holds the whole range of a table's file, or nil if a shard ends within it.

@@ -58,9 +58,10 @@ type Plan struct {
 	layout   *catalog.Catalog // that it was made from
 	included func(name string) bool
 	match    func(name string) bool
-	added    map[uint64]bool // shards
-	unbased  bool            // Changes is yet to be filled in
-	shares   []float64       // each piece's part of its shard's size
+	added    map[uint64]bool   // shards
+	ends     map[string][]byte // of those that [Plan.AddSpan] has added, by start
+	unbased  bool              // Changes is yet to be filled in
+	shares   []float64         // each piece's part of its shard's size
 }
 
 // A census sorts a cluster's tables by what a backup does with them.
@@ -73,6 +74,8 @@ type census struct {
 	Excluded backup.Missing
 
 	notRestored, excluded map[uint64]string // all their names, by id
+	// late has the ready tables that count as not restored, since no point has had the time to store them.
+	late map[uint64]bool
 }
 
 // NewPlan plans a backup of the ready tables that match any of the request's patterns,
@@ -116,7 +119,7 @@ func emptyPlan(layout *catalog.Catalog, r *api.BackupRequest) (*Plan, backup.Glo
 	if err != nil {
 		return nil, globs, fmt.Errorf("%w: %w", ErrNothing, err)
 	}
-	p := &Plan{layout: layout, added: map[uint64]bool{}, census: census{notRestored: map[uint64]string{}, excluded: map[uint64]string{}}}
+	p := &Plan{layout: layout, added: map[uint64]bool{}, ends: map[string][]byte{}, census: census{notRestored: map[uint64]string{}, excluded: map[uint64]string{}}}
 	p.included = func(name string) bool { return len(r.Tables) == 0 || globs.Match(name) }
 	p.match = func(name string) bool { return name != "" && p.included(name) && !exclude.Match(name) }
 	return p, globs, layout.CheckListed(globs) // even a partial backup must know what it lacks
@@ -124,7 +127,7 @@ func emptyPlan(layout *catalog.Catalog, r *api.BackupRequest) (*Plan, backup.Glo
 
 // selects reports whether the backup holds a table. t may be nil. For a staged one, it holds the table that is to be replaced.
 func (p *Plan) selects(t *pb.TableRecord) bool {
-	return t != nil && !t.Staged && t.Shown() == pb.TableRecord_READY && p.match(t.Name)
+	return t != nil && !t.Staged && t.Shown() == pb.TableRecord_READY && !p.late[t.Id] && p.match(t.Name)
 }
 
 // checkNamed fails if a table, which may be nil, is between two names.
@@ -146,7 +149,7 @@ func (p *Plan) count(t *pb.TableRecord, sign int64) {
 	case t == nil || t.Staged:
 	case p.selects(t):
 		p.Tables += sign
-	case (t.Shown() == pb.TableRecord_RESTORING || t.State == pb.TableRecord_FAILED) && p.match(t.Name):
+	case (t.Shown() == pb.TableRecord_RESTORING || t.State == pb.TableRecord_FAILED || p.late[t.Id] && t.Shown() == pb.TableRecord_READY) && p.match(t.Name):
 		list(p.notRestored)
 	case t.State == pb.TableRecord_CREATING || t.State == pb.TableRecord_DROPPING:
 	case p.included(t.Name):
@@ -206,9 +209,9 @@ func (p *Plan) AddShard(s *pb.Shard) {
 	}
 	p.added[s.Id] = true
 	var piece *pb.Piece
-	whole := shardWeight(p.layout, s)
+	first, whole := len(p.Pieces), 0.0
 	for t := range p.layout.TablesIn(s.Span()) {
-		if !p.selects(t) || !s.Span().Overlaps(keys.TableSpan(t.Id)) {
+		if whole += weight(t); !p.selects(t) || !s.Span().Overlaps(keys.TableSpan(t.Id)) {
 			continue
 		}
 		span := s.Span().Intersect(keys.TableSpan(t.Id))
@@ -219,23 +222,41 @@ func (p *Plan) AddShard(s *pb.Shard) {
 			piece = &pb.Piece{Number: int64(len(p.Pieces)), Shard: s.Id, Start: span.Start}
 			p.Pieces, p.shares = append(p.Pieces, piece), append(p.shares, 0)
 		}
-		p.shares[piece.Number] += weight(t) / whole
+		p.shares[piece.Number] += weight(t)
 		piece.End, piece.Tables = span.End, append(piece.Tables, &pb.PieceTable{Id: t.Id, Name: t.Name})
 	}
+	for i := first; i < len(p.Pieces); i++ {
+		p.shares[i] /= whole
+	}
+}
+
+// LeaveOut takes some of [TableChanges.New] out of the census. Later plans leave them out too, until they are readmitted.
+func (p *Plan) LeaveOut(tables []*pb.TableRecord) {
+	p.notRestored, p.late = maps.Clone(p.notRestored), maps.Collect(maps.All(p.late))
+	for _, t := range tables {
+		p.count(t, -1)
+		p.late[t.Id] = true
+		p.count(t, 1)
+	}
+	p.listLeftOut()
+}
+
+// LeavesOut reports whether [Plan.LeaveOut] has been given a table.
+func (p *Plan) LeavesOut(table uint64) bool { return p.late[table] }
+
+// Lacks reports whether it has been given any.
+func (p *Plan) Lacks() bool { return len(p.late) > 0 }
+
+// Selected yields the records of the tables in the plan's census.
+func (p *Plan) Selected(yield func(*pb.TableRecord) bool) {
+	p.layout.TablesIn(allTables)(func(t *pb.TableRecord) bool { return !p.selects(t) || yield(t) })
 }
 
 // Forget frees what [Plan.Next] does not need.
-func (p *Plan) Forget() { p.Pieces, p.Changes, p.added, p.shares = nil, nil, nil, nil }
+func (p *Plan) Forget() { p.Pieces, p.Changes, p.added, p.ends, p.shares = nil, nil, nil, nil, nil }
 
 // weight guesses a table's share of a shard from its size when it was restored.
 func weight(t *pb.TableRecord) float64 { return float64(t.StoredBytes + 1) }
-
-func shardWeight(layout *catalog.Catalog, s *pb.Shard) (all float64) {
-	for t := range layout.TablesIn(s.Span()) {
-		all += weight(t)
-	}
-	return all
-}
 
 // Stands fails if a table that matches has been made, opened, dropped or renamed since the plan
 // was. Given a layout from after the cut, it proves that none was at its moment.
@@ -278,6 +299,8 @@ type Held struct {
 	CopiedBy string
 	// Knowing are those of Nodes that know which of its keys have been written since the parent point.
 	Knowing []string
+	// Since has those that know them since something else, by the base that names it: see [pb.CutResponse].
+	Since map[uint64][]string
 }
 
 // Place returns who is to pin each piece from the given one on, or why no cut can be taken now. It calls yield now and then, and

@@ -46,9 +46,10 @@ func TestAFailingNodesPieceGoesToANodeThatHasStoredNothing(t *testing.T) {
 	board.Fail(first[0], Troubled, now)
 	for end := now.Add(pieceTimeout); now.Before(end); now = now.Add(200 * time.Millisecond) {
 		for _, c := range board.Start(now, 0) {
-			if c.Node == "idle" {
+			switch c.Node {
+			case "idle":
 				return
-			} else if c.Node == "failing" {
+			case "failing":
 				board.Fail(c, Troubled, now)
 			}
 		}

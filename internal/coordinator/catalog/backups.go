@@ -50,6 +50,9 @@ func (c *Catalog) Cuts() (cuts []uint64) {
 		if phase := job.Backup.Phase; phase == pb.BackupRecord_CUTTING || phase == pb.BackupRecord_COPYING {
 			cuts = append(cuts, job.Backup.Cut)
 		}
+		if aside := job.Backup.Standing.GetAside(); aside != nil && job.State == pb.JobRecord_RUNNING {
+			cuts = append(cuts, aside.Cut)
+		}
 	}
 	return cuts
 }
@@ -134,7 +137,10 @@ func (c *Catalog) stepBackup(cmd *pb.StepBackup) error {
 		job.Point, b.AddedBytes = commit.Point, commit.AddedBytes
 		if job.Outcome = (&pb.Outcome{Traffic: commit.Traffic}); b.Standing != nil {
 			c.noteChecks(b.Standing, commit)
+			noteLeftOut(job, commit.LeftOut)
 		}
+	case *pb.StepBackup_EndAside:
+		b.Standing.Aside = nil
 	case *pb.StepBackup_Succeed:
 		digest := sha256.Sum256(b.Root)
 		job.Digest, b.Phase, b.Root = digest[:], pb.BackupRecord_IDLE, nil
@@ -175,6 +181,8 @@ func mayStep(job *pb.JobRecord, cmd *pb.StepBackup) bool {
 		return phase == pb.BackupRecord_IDLE
 	case *pb.StepBackup_Leave:
 		return !running
+	case *pb.StepBackup_EndAside:
+		return job.Backup.Standing != nil
 	case *pb.StepBackup_Succeed:
 		return phase == pb.BackupRecord_COMMITTING && job.Backup.Standing == nil
 	case *pb.StepBackup_NextFolder:

@@ -12,12 +12,15 @@ import (
 // baselineVersion is the cluster version from which nodes note the keys that are written after a point.
 const baselineVersion = 6
 
-// BaselineCuts returns the cuts after which nodes must note the written keys: those of standing backups' newest and next points.
+// BaselineCuts returns the cuts after which nodes must note the written keys: those of standing backups' newest and next points, and their asides.
 func (c *Catalog) BaselineCuts() (cuts []uint64) {
 	for _, job := range c.backups {
 		if b := job.Backup; b.Standing != nil && job.State == pb.JobRecord_RUNNING {
 			if b.Standing.Baseline != 0 {
 				cuts = append(cuts, b.Standing.Baseline)
+			}
+			if b.Standing.Aside != nil {
+				cuts = append(cuts, b.Standing.Aside.Cut)
 			}
 			if b.Phase != pb.BackupRecord_IDLE {
 				cuts = append(cuts, b.Cut)
@@ -32,6 +35,17 @@ func (c *Catalog) noteChecks(s *pb.Standing, commit *pb.StepBackup_Commit) {
 	s.ShardsCompared, s.Audit = commit.ShardsCompared, cmp.Or(commit.Audit, s.Audit)
 	if commit.Flaw != "" {
 		s.Flaw, s.FlawMs = commit.Flaw, c.now
+	}
+}
+
+// noteLeftOut records which tables of its cut a point lacks. left may be nil.
+func noteLeftOut(job *pb.JobRecord, left *pb.StepBackup_LeftOut) {
+	if left == nil {
+		return
+	}
+	b := job.Backup
+	if job.Tables, b.NotRestored, b.NotRestoredNames = left.Tables, left.NotRestored, left.NotRestoredNames; left.Aside {
+		b.Standing.Aside = &pb.Aside{Cut: b.Cut, Folder: b.Folder, Attempt: b.Attempt}
 	}
 }
 

@@ -1,8 +1,13 @@
 package upload
 
 import (
+	"context"
 	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
 
+	"github.com/longshore-db/longshore/internal/base/parallel"
 	"github.com/longshore-db/longshore/internal/pb"
 	"github.com/longshore-db/longshore/internal/storage/engine"
 )
@@ -21,6 +26,9 @@ import (
 type baselines struct {
 	revision uint64 // of a catalog that listed the cut
 	byShard  map[uint64]*engine.Baseline
+	// favoured has the shards whose next slices the node expects to store, and stop ends its reading ahead for those.
+	favoured map[uint64]bool
+	stop     context.CancelFunc
 }
 
 // baseline returns a shard's baseline under a cut, or nil. The caller holds the lock.
@@ -45,12 +53,17 @@ func (s *Server) track(request *pb.CutRequest) {
 		shard += gap
 		cut[i] = shard
 	}
-	next := &baselines{revision: request.Revision, byShard: map[uint64]*engine.Baseline{}}
+	next := &baselines{revision: request.Revision, byShard: map[uint64]*engine.Baseline{}, favoured: map[uint64]bool{}}
+	ctx, stop := context.WithTimeout(s.running, time.Duration(request.Tracking.NextMs)*time.Millisecond)
+	next.stop = stop
+	s.ending.Go(func() { s.readAhead(ctx, next) })
 	var carried []*engine.Baseline
 	if parent := s.baselines[request.Tracking.Parent]; parent != nil {
 		for shard, b := range parent.byShard {
 			if _, found := slices.BinarySearch(cut, shard); !found && b.Known() {
-				next.byShard[shard], carried = b, append(carried, b)
+				if next.byShard[shard], carried = b, append(carried, b); parent.favoured[shard] {
+					next.favoured[shard] = true
+				}
 			}
 		}
 	}
@@ -61,6 +74,33 @@ func (s *Server) track(request *pb.CutRequest) {
 				b.Renew()
 			}
 		})
+	}
+}
+
+// readAhead reads the written keys' old values just before the next point, which is due when ctx ends. That takes a busy node's disk
+// about six seconds, by which the point is then stored sooner.
+func (s *Server) readAhead(ctx context.Context, under *baselines) {
+	const ahead, rest, readAheadAtOnce = 20 * time.Second, time.Second, 4
+	due, _ := ctx.Deadline()
+	wait := max(time.Until(due)-ahead, time.Until(due)/2, rest)
+	for read := new(atomic.Int64); parallel.Sleep(ctx, wait); wait = rest {
+		var favoured []*engine.Baseline
+		s.mu.Lock()
+		for shard := range under.favoured {
+			if b := under.byShard[shard]; b != nil {
+				favoured = append(favoured, b)
+			}
+		}
+		s.mu.Unlock()
+		var reading sync.WaitGroup
+		for some := range slices.Chunk(favoured, len(favoured)/readAheadAtOnce+1) {
+			reading.Go(func() {
+				for _, b := range some {
+					b.ReadAhead(ctx, read)
+				}
+			})
+		}
+		reading.Wait()
 	}
 }
 
@@ -83,6 +123,7 @@ func (s *Server) KeepBaselines(revision uint64, needed []uint64) {
 			continue
 		}
 		delete(s.baselines, cut)
+		under.stop()
 		for shard, b := range under.byShard {
 			shared := false
 			for other := range s.baselines {

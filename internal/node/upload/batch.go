@@ -43,8 +43,9 @@ type batchWriter struct {
 // A fold is that of one table's part of a piece.
 type fold struct {
 	increment.Table
-	slices []backup.Slice
-	result *pb.CopiedTable
+	slices     []backup.Slice
+	start, end []byte // of the part, which the slices may reach beyond
+	result     *pb.CopiedTable
 }
 
 // writeBatch stores pieces from their written keys. It gives result their tables that have changed or been folded, and
@@ -114,19 +115,19 @@ func (b *batchWriter) add(ctx context.Context, p *piece, changes map[uint64][]ba
 			continue
 		}
 		result := &pb.CopiedTable{Id: t.Id, Piece: p.Number}
-		if b.result.Tables = append(b.result.Tables, result); len(own) > 0 {
-			start, end := keys.Span{Start: p.Start, End: p.End}.Within(t.Id)
+		start, end := keys.Span{Start: p.Start, End: p.End}.Within(t.Id)
+		if b.result.Tables = append(b.result.Tables, result); len(own) > 0 && backup.Fit(earlier.slices, start, end) {
 			slice, err := b.writer.AddSlice(start, end, own)
 			if err != nil {
 				return err
 			}
 			result.Slices = []*pb.Slice{repository.SliceMessage(&slice)}
-			if len(earlier.slices) > 0 {
-				b.weight += slice.Weight
-			}
 		}
 		if len(earlier.slices) > 0 {
-			b.folds = append(b.folds, fold{increment.Table{Source: source(t.Id), Earlier: earlier.files, Changes: own}, earlier.slices, result})
+			b.folds = append(b.folds, fold{increment.Table{Source: source(t.Id), Earlier: earlier.files, Changes: own}, earlier.slices, start, end, result})
+			for i := range own {
+				b.weight += own[i].Weight()
+			}
 			for _, s := range earlier.slices {
 				b.weight += s.Weight
 			}
@@ -160,7 +161,7 @@ func (b *batchWriter) fold(ctx context.Context) error {
 		} else if err != nil {
 			return err
 		}
-		f.Changes = backup.Net(append(earlier, f.Changes...))
+		f.Changes, f.Fold = backup.Net(append(backup.Between(earlier, f.start, f.end), f.Changes...)), true
 		work, results = append(work, f.Table), append(results, f.result)
 	}
 	b.folds, b.weight = nil, 0

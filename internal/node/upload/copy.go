@@ -87,7 +87,8 @@ func (s *Server) use(order *pb.CopyOrder) (_ *cut, pieces []keyedPiece) {
 		if p == nil {
 			return nil, nil
 		}
-		pieces = append(pieces, keyedPiece{p, s.baseline(order.Batch.GetParent(), p.Shard)})
+		base := cmp.Or(order.Batch.GetBases()[number], order.Batch.GetParent())
+		pieces = append(pieces, keyedPiece{p, cmp.Or(s.baseline(base, p.Shard), p.pin.origin.since(base))})
 	}
 	c.users.Add(1)
 	return c, pieces

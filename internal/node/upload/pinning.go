@@ -26,6 +26,8 @@ type Replica interface {
 	Confirm(ctx context.Context) error
 	// Mark proposes the mark ahead of any later write, without waiting. applied waits for the outcome.
 	Mark(mark uint64) (applied func(context.Context) error)
+	// Origin returns what the replica knows of the writes since its tables opened, or nil.
+	Origin() *Origin
 }
 
 // Pairs is a replica's content at one place in its log.
@@ -50,11 +52,12 @@ func (p *Pairs) Close() {
 // A pinning is a replica's part in a cut that is being taken.
 type pinning struct {
 	Replica
-	mark   uint64
-	span   keys.Span     // of the shard's pieces
-	early  *Pairs        // from before the hold
-	atMark func() *Pairs // waits until the replica has applied the mark, or never will
-	stop   func()        // ends that wait
+	mark     uint64
+	span     keys.Span     // of the shard's pieces
+	favoured bool          // as in the request
+	early    *Pairs        // from before the hold
+	atMark   func() *Pairs // waits until the replica has applied the mark, or never will
+	stop     func()        // ends that wait
 
 	// heldChange and heldTerm are the replica's Progress at the hold. heldTerm is cleared
 	// if the node may have proposed a write after the hold, and ahead of any mark.
@@ -134,7 +137,7 @@ func (p *pinning) dropMark() (early *Pairs) {
 // keep hands c the pairs that the shard's leader has chosen, and lets go of the others. It shows their view to
 // settled under the Server's lock, which the caller holds.
 func (p *pinning) keep(c *cut, marked bool, lock sync.Locker, settled func(*engine.View)) *pin {
-	kept := &pin{settled: make(chan struct{})}
+	kept := &pin{settled: make(chan struct{}), origin: p.Origin()}
 	if !marked {
 		kept.view = p.dropMark().View
 		settled(kept.view)

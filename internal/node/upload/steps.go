@@ -96,7 +96,7 @@ func (t *steps) add(request *pb.CutRequest) error {
 		p, t.indexes[piece.Shard] = t.pin(piece, request.Cut)
 	}
 	if p != nil { // a shard's pieces come together, in order
-		t.pieces, p.span.End = append(t.pieces, piece), piece.End
+		t.pieces, p.span.End, p.favoured = append(t.pieces, piece), piece.End, request.Favoured
 	}
 	return nil
 }
@@ -207,10 +207,24 @@ func (t *steps) keep(request *pb.CutRequest, response *pb.CutResponse) error {
 	if request.Tracking != nil {
 		t.track(request)
 	}
+	response.Bases = map[uint64]uint64{}
 	for shard, p := range t.pins {
-		c.pins[shard] = p.keep(c, request.Marked[shard], &t.mu, func(view *engine.View) { t.noteBaseline(p.mark, shard, view) })
-		if t.baseline(request.Tracking.GetParent(), shard).Known() {
+		kept := p.keep(c, request.Marked[shard], &t.mu, func(view *engine.View) { t.noteBaseline(p.mark, shard, view) })
+		if c.pins[shard] = kept; p.favoured && request.Tracking != nil {
+			t.baselines[request.Cut].favoured[shard] = true
+		}
+		known := t.baseline(request.Tracking.GetParent(), shard).Known()
+		if known {
 			response.Known = append(response.Known, shard)
+		}
+		switch aside := request.Tracking.GetAside(); {
+		case t.baseline(aside, shard).Known():
+			response.Bases[shard] = aside
+		case kept.origin == nil || !kept.origin.Known():
+		case known: // a point has the shard by now
+			t.ending.Go(kept.origin.Close)
+		default:
+			response.Bases[shard] = kept.origin.Job
 		}
 	}
 	for _, p := range t.pieces {

@@ -60,6 +60,8 @@ func (r *fakeReplica) Confirm(context.Context) error {
 	return nil
 }
 
+func (*fakeReplica) Origin() *Origin { return nil }
+
 func (r *fakeReplica) Mark(uint64) func(context.Context) error {
 	if r.term == 0 || r.refuses {
 		return func(context.Context) error { return errors.New("refused") }

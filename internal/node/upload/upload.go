@@ -2,7 +2,7 @@
 // cut (steps.go, gate.go, pinning.go), and writes pieces of them to the store as sorted files
 // (copy.go, files.go) at a pace that the job's limit, the node's budgets
 // for background work and its link (window.go) allow. For a standing backup, it
-// also lists which shards have been written (written.go), knows which of their keys (baselines.go), and stores only those (batch.go).
+// also lists which shards have been written (written.go), knows which of their keys (baselines.go, origin.go), and stores only those (batch.go).
 //
 // Nothing here is durable. A node that restarts has lost its part of every cut,
 // and says so; the other replicas still have theirs.
@@ -19,6 +19,7 @@ import (
 
 	"google.golang.org/grpc"
 
+	"github.com/longshore-db/longshore/internal/base/keys"
 	"github.com/longshore-db/longshore/internal/pace/budget"
 	"github.com/longshore-db/longshore/internal/pb"
 	"github.com/longshore-db/longshore/internal/storage/engine"
@@ -35,6 +36,8 @@ type Config struct {
 	Link *budget.Budget
 	// Replica returns the local replica of a shard, or nil.
 	Replica func(shard uint64) Replica
+	// Unwritten defers a baseline for each replica that has keys of span. keep makes those their origins, or else closes them.
+	Unwritten func(job uint64, span keys.Span) (end func(keep bool))
 	// Writes is told of the node's writes.
 	Writes *WriteLog
 	// Gate admits them.
@@ -47,6 +50,8 @@ type Config struct {
 type Server struct {
 	pb.UnimplementedBackupsServer
 	config     Config
+	running    context.Context // until Close
+	stop       context.CancelFunc
 	ending     sync.WaitGroup // cuts that are not yet closed
 	stuckPins  sync.Map       // the shards whose replicas have yet to return from a Pin that was given up
 	maxSilence int            // reports, before a copy counts as hung
@@ -87,6 +92,7 @@ type cut struct {
 type pin struct {
 	settled chan struct{}
 	view    *engine.View // once settled; nil if the replica missed the mark
+	origin  *Origin      // may be nil
 }
 
 // viewBy returns the view, or nil if the replica has missed the mark or has yet to reach it when ctx ends.
@@ -113,7 +119,8 @@ type piece struct {
 // New returns a Server that holds no cut.
 func New(config Config) *Server {
 	config.Link = cmp.Or(config.Link, new(budget.Budget))
-	return &Server{config: config, maxSilence: hangReports, cuts: map[uint64]*cut{}, baselines: map[uint64]*baselines{}}
+	running, stop := context.WithCancel(context.Background())
+	return &Server{config: config, running: running, stop: stop, maxSilence: hangReports, cuts: map[uint64]*cut{}, baselines: map[uint64]*baselines{}}
 }
 
 // Keep forgets the cuts that the catalog, at the given revision, no longer needs. It does not block.
@@ -129,6 +136,7 @@ func (s *Server) Keep(revision uint64, needed []uint64) {
 
 // Close forgets every cut and baseline, and waits until their views are closed.
 func (s *Server) Close() {
+	s.stop()
 	s.KeepBaselines(math.MaxUint64, nil)
 	s.mu.Lock()
 	for _, c := range s.cuts {

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/longshore-db/longshore/backup"
@@ -29,8 +30,12 @@ const (
 	notedKeyOverhead   = 48
 	// lookUpCost is about how many bytes finding a key's old value reads from the disk.
 	lookUpCost = 16 << 10
+	// readAheadCost is about how many it adds to the block cache.
+	readAheadCost = 40 << 10
 	// A view that is younger than staleView is not closed for the sake of disk space.
 	staleView = 3 * time.Minute
+	// A deferred baseline that has started is closed after deferredLife, since no backup may ever ask for it.
+	deferredLife = time.Hour
 )
 
 // notes holds a lease's open baselines.
@@ -40,17 +45,21 @@ type notes struct {
 
 	mu   sync.Mutex // also guards the baselines' fields
 	open []*Baseline
+	// waiting is set while any of them may have yet to start.
+	waiting atomic.Bool
 }
 
 // A Baseline is a lease's contents at one moment, and the keys that have been written since. Like a view, it keeps
 // files on the disk until it is closed. A nil one is closed.
 type Baseline struct {
 	lease   *Lease
-	written map[string]struct{} // nil once it is closed
+	written map[string]bool // whether each has been read ahead; nil once it is closed
 	bytes   int64
 	view    *View // nil until [View.Baseline]
 	taken   time.Time
 	tables  int64 // the engine's count of changes to its tables, when the view was taken
+	// deferred is set if it is from [Lease.DeferBaseline], and waiting until the first write has started it.
+	deferred, waiting bool
 }
 
 // add notes the keys of some writes.
@@ -59,9 +68,12 @@ func (n *notes) add(writes []keys.Write) {
 	defer n.mu.Unlock()
 	for i := len(n.open) - 1; i >= 0; i-- {
 		b, added := n.open[i], int64(0)
+		if b.waiting {
+			continue
+		}
 		for _, w := range writes {
 			if _, found := b.written[string(w.Key)]; !found {
-				b.written[string(w.Key)] = struct{}{}
+				b.written[string(w.Key)] = false
 				added += int64(len(w.Key) + notedKeyOverhead)
 			}
 		}
@@ -74,9 +86,11 @@ func (n *notes) add(writes []keys.Write) {
 }
 
 // forget closes every baseline.
-func (n *notes) forget() {
+func (n *notes) forget() { n.forgetIf(func(*Baseline) bool { return true }) }
+
+func (n *notes) forgetIf(chosen func(*Baseline) bool) {
 	n.mu.Lock()
-	open := slices.Clone(n.open)
+	open := slices.DeleteFunc(slices.Clone(n.open), func(b *Baseline) bool { return !chosen(b) })
 	n.mu.Unlock()
 	for _, b := range open {
 		b.Close()
@@ -89,7 +103,7 @@ func (b *Baseline) close() (view *View) {
 	n.open = slices.DeleteFunc(n.open, func(other *Baseline) bool { return other == b })
 	e.notedBytes.Add(-b.bytes)
 	e.baselines.Delete(b)
-	view, b.view, b.written, b.bytes = b.view, nil, nil, 0
+	view, b.view, b.written, b.bytes, b.waiting = b.view, nil, nil, 0, false
 	return view
 }
 
@@ -119,11 +133,53 @@ func (b *Baseline) Known() bool {
 // TrackedView is [Lease.View], and also notes the keys that are written from then on, for [View.Baseline].
 func (l *Lease) TrackedView() (view *View, err error) {
 	err = l.betweenWrites(func(v *View, tables int64) {
-		b := &Baseline{lease: l, written: map[string]struct{}{}, taken: time.Now(), tables: tables}
+		b := &Baseline{lease: l, written: map[string]bool{}, taken: time.Now(), tables: tables}
 		view, l.notes.open = v, append(l.notes.open, b)
 		v.tracking.Store(b)
 	})
 	return view, err
+}
+
+// DeferBaseline returns a baseline of what the lease holds just before the next [Lease.Write]. It costs nothing until then.
+func (l *Lease) DeferBaseline() *Baseline {
+	b := &Baseline{lease: l, written: map[string]bool{}, deferred: true, waiting: true}
+	l.notes.mu.Lock()
+	defer l.notes.mu.Unlock()
+	l.notes.open = append(l.notes.open, b)
+	l.notes.waiting.Store(true)
+	return b
+}
+
+// Patch is [Lease.Write] for writes that belong to what deferred baselines begin with. It closes those that have started.
+func (l *Lease) Patch(writes ...keys.Write) error {
+	l.notes.forgetIf(func(b *Baseline) bool { return b.deferred && !b.waiting })
+	return l.write(writes)
+}
+
+// startBaselines gives the deferred baselines their views.
+func (l *Lease) startBaselines() {
+	n := &l.notes
+	for n.waiting.Load() {
+		var unused *View
+		err := l.betweenWrites(func(view *View, tables int64) {
+			i := slices.IndexFunc(n.open, func(b *Baseline) bool { return b.waiting })
+			if i < 0 {
+				unused = view
+				n.waiting.Store(false)
+				return
+			}
+			b := n.open[i]
+			b.view, b.tables, b.taken, b.waiting = view, tables, time.Now(), false
+			l.engine.baselines.Store(b, nil)
+		})
+		if err != nil {
+			n.forget()
+			return
+		} else if unused != nil {
+			unused.Close()
+			l.engine.janitor.remind()
+		}
+	}
 }
 
 // betweenWrites takes a view while no write is under way, and calls use under the notes' lock before another begins.
@@ -211,18 +267,20 @@ func (b *Baseline) Renew() (unwritten bool) {
 }
 
 // shedBaselines renews the unwritten ones that have waited long for a point. It closes the others, if the files that
-// views keep take a share of the disk or crowd it.
+// views keep take a share of the disk or crowd it, or their memtables a share of the memory.
 func (e *Engine) shedBaselines() {
-	const diskPerKeptByte = 20
-	stale := func(b *Baseline) bool {
+	const diskPerKeptByte, memoryPerKeptByte = 20, 8
+	age := func(b *Baseline) time.Duration {
 		b.lease.notes.mu.Lock()
 		defer b.lease.notes.mu.Unlock()
-		return time.Since(b.taken) > staleView
+		return time.Since(b.taken)
 	}
 	var old []*Baseline
 	for key := range e.baselines.Range {
 		e.janitor.remind()
-		if b := key.(*Baseline); stale(b) && !b.Renew() {
+		if b := key.(*Baseline); b.deferred && age(b) > deferredLife {
+			b.Close()
+		} else if age(b) > staleView && !b.Renew() {
 			old = append(old, b)
 		}
 	}
@@ -231,9 +289,32 @@ func (e *Engine) shedBaselines() {
 	}
 	usage, err := e.Usage()
 	allowed := min(usage.Total/diskPerKeptByte, max(usage.Room(space.Loads), usage.Room(space.Writes)/4))
-	if err == nil && int64(e.data.Metrics().Table.ZombieSize) > allowed {
+	kept := e.data.Metrics()
+	if err == nil && int64(kept.Table.ZombieSize) > allowed || int64(kept.MemTable.ZombieSize) > limits.Memory()/memoryPerKeptByte {
 		for _, b := range old {
 			b.Close()
+		}
+	}
+}
+
+// ReadAhead brings into the block cache what [Baseline.Changes] will read for the keys that it has not been called for. read counts the
+// keys so far, of all baselines. It stops at half of the cache, since more would be read twice.
+func (b *Baseline) ReadAhead(ctx context.Context, read *atomic.Int64) {
+	e := b.lease.engine
+	var unread []string
+	most := e.cache.capacity() / 2 / readAheadCost
+	b.lease.notes.mu.Lock()
+	view := b.view
+	for key, done := range b.written {
+		if !done && read.Add(1) <= most {
+			b.written[key], unread = true, append(unread, key)
+		}
+	}
+	b.lease.notes.mu.Unlock()
+	slices.Sort(unread)
+	for _, key := range unread {
+		if view == nil || view.get([]byte(key), func([]byte, bool) {}) != nil || e.budget.Wait(ctx, lookUpCost) != nil || ctx.Err() != nil {
+			break // Changes meets any lasting error again
 		}
 	}
 }
@@ -284,7 +365,9 @@ func (b *Baseline) writtenIn(later *View, span keys.Span) (written []string, ear
 		return nil, nil
 	}
 	b.lease.notes.mu.Lock()
-	earlier = b.view
+	if earlier = b.view; b.waiting {
+		earlier = later
+	}
 	for key := range b.written {
 		if key >= string(span.Start) && key < string(span.End) {
 			written = append(written, key)

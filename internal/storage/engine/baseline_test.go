@@ -6,6 +6,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -100,5 +101,47 @@ func TestABaselineKnowsNothingAfterAnyOtherChange(t *testing.T) {
 		if err := b.Changes(t.Context(), later, later.Span(), nil); !errors.Is(err, ErrUnknown) || b.Known() {
 			t.Errorf("after %s, the baseline gives %v", name, err)
 		}
+	}
+}
+
+func TestADeferredBaselineBeginsAfterPatchesAndBeforeTheFirstWrite(t *testing.T) {
+	e, span := openSwept(t, vfs.NewMem()), keys.TableSpan(1)
+	lease := load(t, e, span, randomTables(1, 1, 1, 300, 50))
+	put := func(n int, value string) keys.Write {
+		return keys.Write{Key: keys.Encode(1, userKey(n)), Value: []byte(value)}
+	}
+	b := lease.DeferBaseline()
+	check(t, lease.Patch(put(1, "patched"), put(2, "patched")))
+	opened := must(lease.View())
+	defer opened.Close()
+	began := viewContents(t, opened)
+	expectChanges(t, b, began, opened)
+
+	check(t, lease.Write(put(2, "written"), put(3, "written")))
+	later := must(lease.View())
+	defer later.Close()
+	expectChanges(t, b, began, later)
+	expectChanges(t, b, began, opened) // a view from before it started
+
+	if check(t, lease.Patch(put(4, "patched"))); b.Known() {
+		t.Error("a patch has passed for a client's write")
+	}
+}
+
+func TestChangesFindsInTheCacheWhatWasReadAhead(t *testing.T) {
+	e, span := openSwept(t, vfs.NewMem()), keys.TableSpan(1)
+	lease := load(t, e, span, randomTables(1, 1, 1, 3000, 500))
+	b := lease.DeferBaseline()
+	defer b.Close()
+	for n := 0; n < 3000; n += 100 {
+		check(t, lease.Put(keys.Encode(1, userKey(n)), []byte("written")))
+	}
+	later := must(lease.View())
+	defer later.Close()
+	b.ReadAhead(t.Context(), new(atomic.Int64))
+	before := e.data.Metrics().BlockCache.Misses
+	check(t, b.Changes(t.Context(), later, span, func(uint64, backup.Change) error { return nil }))
+	if missed := e.data.Metrics().BlockCache.Misses - before; missed > 0 {
+		t.Errorf("%d blocks were not in the cache", missed)
 	}
 }

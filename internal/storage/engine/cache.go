@@ -69,10 +69,15 @@ func (c *blockCache) noteRead() {
 	}
 }
 
+// capacity returns the size that reads can make the cache grow to.
+func (c *blockCache) capacity() int64 {
+	return min(max(c.stored.Load()/dataPerCacheByte, c.least), c.most)
+}
+
 func (c *blockCache) fit() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	size := min(max(c.stored.Load()/dataPerCacheByte, c.least), c.least+c.reads.Load()*cachePerRead)
+	size := min(c.capacity(), c.least+c.reads.Load()*cachePerRead)
 	size = min(size+c.memTables.Load(), c.most)
 	if size == c.size {
 		return

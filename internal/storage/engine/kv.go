@@ -105,6 +105,11 @@ func (l *Lease) Delete(key []byte) error { return l.Write(keys.Write{Key: key, D
 
 // Write makes writes to distinct keys. A reader or a crash sees all of them or none. They are durable after SyncData.
 func (l *Lease) Write(writes ...keys.Write) error {
+	l.startBaselines()
+	return l.write(writes)
+}
+
+func (l *Lease) write(writes []keys.Write) error {
 	limits.ExpectGarbage()
 	batch := writeBatch{lease: l, writes: make([]keys.Write, 0, len(writes))}
 	var removed deletions

@@ -14,15 +14,15 @@ import (
 )
 
 // EditedRoot is [Root] for a recovery point whose parent's objects have been found before. It looks only for
-// the given extents, of which there is at least one.
-func EditedRoot(ctx context.Context, store Store, root []byte, key *backup.Key, folder string, extents []backup.Extent) error {
+// the given extents, of which there is at least one. Most of them should be in folders.
+func EditedRoot(ctx context.Context, store Store, root []byte, key *backup.Key, folders []string, extents []backup.Extent) error {
 	furthest := map[string]backup.Extent{} // by object
 	for _, e := range extents {
 		if other := furthest[e.Name]; e.Offset+e.Size > other.Offset+other.Size {
 			furthest[e.Name] = e
 		}
 	}
-	err := store.PutNewIf(ctx, backup.RootName, bytes.NewReader(root), func() error { return findAll(ctx, store, folder, maps.Clone(furthest)) })
+	err := store.PutNewIf(ctx, backup.RootName, bytes.NewReader(root), func() error { return findAll(ctx, store, folders, maps.Clone(furthest)) })
 	if err != nil && !errors.Is(err, fs.ErrExist) {
 		return err
 	}
@@ -33,15 +33,17 @@ func EditedRoot(ctx context.Context, store Store, root []byte, key *backup.Key, 
 	return readBack(ctx, store, root, key)
 }
 
-// findAll finds objects in a listing of folder, or else one by one. It changes wanted.
-func findAll(ctx context.Context, store Store, folder string, wanted map[string]backup.Extent) error {
-	err := store.List(ctx, folder, func(listed objstore.Entry) {
-		if e, found := wanted[listed.Name]; found && e.Fits(listed.Size) {
-			delete(wanted, listed.Name)
+// findAll finds objects in listings of some folders, or else one by one. It changes wanted.
+func findAll(ctx context.Context, store Store, folders []string, wanted map[string]backup.Extent) error {
+	for _, folder := range folders {
+		err := store.List(ctx, folder, func(listed objstore.Entry) {
+			if e, found := wanted[listed.Name]; found && e.Fits(listed.Size) {
+				delete(wanted, listed.Name)
+			}
+		})
+		if err != nil && !errors.Is(err, objstore.ErrDenied) {
+			return err
 		}
-	})
-	if err != nil && !errors.Is(err, objstore.ErrDenied) {
-		return err
 	}
 	asking, ctx := errgroup.WithContext(ctx)
 	asking.SetLimit(sizesAtOnce)

@@ -30,7 +30,7 @@ import (
 var ErrIncomplete = errors.New("the backup is incomplete")
 
 // sizesAtOnce is how many objects are looked for at once.
-const sizesAtOnce = 32
+const sizesAtOnce = 64
 
 // A Store receives a backup. [objstore.RetryingStore] is one.
 type Store interface {

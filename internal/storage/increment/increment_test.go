@@ -108,6 +108,7 @@ func (w *world) point() {
 		},
 	}
 	tables := []Table{{Source: &w.pairs, Earlier: w.files, Changes: w.changes()}}
+	tables[0].Fold = len(tables[0].Changes) > 0
 	if err := writer.Write(w.Context(), tables); err != nil {
 		w.Fatal(err)
 	}

@@ -92,7 +92,7 @@ func (t *table) large(start, end []byte) (bool, error) {
 
 // count finds the range's totals, and whether it has changed.
 func (s *step) count() (err error) {
-	if len(s.Changes) > 0 {
+	if s.Fold {
 		s.countFolded()
 		return s.Pace(0)
 	}

@@ -83,7 +83,8 @@ type Table struct {
 	Source Source
 	// Earlier holds entries of an earlier point, in key order, that lie within the source's part of the table.
 	Earlier []backup.File
-	// Changes, unless it is empty, has in key order all that the source differs in from Earlier. They are folded into the entries.
+	// With Fold, Changes has in key order all that the source differs in from Earlier. They are folded into the entries.
+	Fold    bool
 	Changes []backup.Change
 
 	// [Writer.Write] sets the table's entries, and the totals of its pairs as they left the source, or as Changes make them.

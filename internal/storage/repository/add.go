@@ -30,6 +30,8 @@ type Addition struct {
 	Origin func(ids []string) string
 	// Find, if set, is all that [Addition.Commit] looks for in the store: see [backup.Editor.Commit].
 	Find []backup.Extent
+	// Aside, if set, is the folder of an earlier attempt, which still has its holds, and many of those objects.
+	Aside string
 }
 
 func (a Addition) hold() Hold { return Hold{Kind: BackupHold, Owner: a.Folder, Attempt: a.Attempt} }
@@ -81,6 +83,11 @@ func (a Addition) openParent(ctx context.Context, ids []string) (id string, b *b
 	return origin, b, err
 }
 
+// Borrow holds another point than the parent, so that the new one may share its objects. It fails with [ErrNoPoint] if a prune came first.
+func (a Addition) Borrow(ctx context.Context, point *backup.Backup) error {
+	return a.hold().Take(ctx, a.Store, point)
+}
+
 // Stamp gives a point its id, from its time.
 func (a Addition) Stamp(p *backup.Point) {
 	p.Time = p.Time.UTC().Truncate(time.Millisecond)
@@ -108,7 +115,8 @@ func (a Addition) Commit(ctx context.Context, id, parent string, root []byte) (f
 	}
 	store := guarded{At(a.Store, id), mayStore}
 	if a.Find != nil {
-		return finalize.Result{}, finalize.EditedRoot(ctx, store, root, a.Key, "data/"+a.Folder, a.Find)
+		folders := slices.Compact([]string{"data/" + a.Folder, "data/" + cmp.Or(a.Aside, a.Folder)})
+		return finalize.Result{}, finalize.EditedRoot(ctx, store, root, a.Key, folders, a.Find)
 	}
 	return finalize.Root(ctx, store, root, a.Key, "data/"+a.Folder)
 }

@@ -55,10 +55,14 @@ func (r *run) writeManifest(ctx context.Context, store objstore.RetryingStore) (
 	if err != nil {
 		return err
 	}
-	if step.Traffic = r.work.tally.Traffic; r.standing.present(r.job.Backup) != nil {
+	if step.Traffic = r.work.tally.Traffic; r.standing != nil && r.present() != nil {
 		r.noteChecks(step)
 	}
-	return r.advance(&pb.StepBackup{Step: &pb.StepBackup_Commit_{Commit: step}})
+	err = r.advance(&pb.StepBackup{Step: &pb.StepBackup_Commit_{Commit: step}})
+	if err == nil && step.LeftOut.GetAside() {
+		r.beginAside()
+	}
+	return err
 }
 
 // writePages stores the manifest without its root.
@@ -98,10 +102,10 @@ func (r *run) commit(ctx context.Context, store objstore.RetryingStore) error {
 	if err := cmp.Or(err, unlisted); err != nil {
 		return err
 	}
-	if record.Request.Repository {
-		err = r.releaseAttempts(ctx, store)
-	} else {
+	if !record.Request.Repository {
 		err = tidy(ctx, store, record, result.Strays)
+	} else if record.Standing.GetAside().GetFolder() != record.Folder {
+		err = r.releaseAttempts(ctx, store)
 	}
 	if objstore.Lasting(err) && !errors.Is(err, objstore.ErrNoBucket) {
 		r.Log.Warn("cannot delete a backup's unused objects", "job", r.job.Id, "error", err)

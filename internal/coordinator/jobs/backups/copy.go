@@ -36,6 +36,13 @@ type copying struct {
 	entries *entrySpool
 	// changes is set if the cut has only the shards that may have changed.
 	changes *backupjob.TableChanges
+	// bases is then by new table, as for [backupjob.Keyed], and late has the names of those that the point goes on without.
+	bases map[uint64]uint64
+	late  map[uint64]string
+	// flaw is what the cut has shown to be wrong with the parent, if anything.
+	flaw string
+	// copied says, by piece, that entries has all of it.
+	copied []bool
 	// earlier has the parent point's file entries, once they have been read. parent is then that point, unless changes is set.
 	parent   *backup.Backup
 	earlier  *entrySpool
@@ -50,6 +57,9 @@ type copying struct {
 	moved  time.Time // when bytes were last stored
 	// stuck is the trouble for which the job was last shown as paused. A new try does not end that until it gets somewhere.
 	stuck string
+	// unheard is the last copy that the store has left without an answer, until that gets one or any copy stores a file.
+	// Copies go on filling their buffers meanwhile, and others begin their pieces again, which is no sign of life.
+	unheard *copyCall
 }
 
 // A copyCall is one Copy call to a node.
@@ -81,7 +91,7 @@ func (r *run) beginWork(held []*backupjob.Held) {
 	r.holders = holders
 	r.mu.Unlock()
 	r.work = &copying{
-		held: held, entries: newEntrySpool(r.FS, r.Spools(), len(held)), tally: backupjob.NewTally(held),
+		held: held, copied: make([]bool, len(held)), entries: newEntrySpool(r.FS, r.Spools(), len(held)), tally: backupjob.NewTally(held),
 		calls: map[*backupjob.Copy]*copyCall{}, troubles: map[string]string{}, futile: map[int64]int64{}, moved: time.Now(),
 	}
 }
@@ -123,8 +133,9 @@ func (r *run) copy(ctx context.Context, store objstore.RetryingStore) error {
 			}
 		}
 	}
+	applied := r.applyEarly()
 	orphan, err := r.copyPieces(ctx)
-	if err != nil {
+	if applied(); err != nil {
 		return err
 	} else if orphan != nil {
 		return r.abandon(fmt.Sprintf("no node has shard %d as it was", orphan.Shard))
@@ -145,7 +156,8 @@ func (r *run) copyPieces(ctx context.Context) (orphan *backupjob.Held, err error
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	w, news, ticks := r.work, make(chan copyNews), time.Tick(decide.Tick)
-	paths := r.StorePaths(r.job.Backup.Request.Url)
+	defer clear(w.calls)
+	paths, patience := r.StorePaths(r.job.Backup.Request.Url), r.patience()
 	for due := true; !w.board.Done(); {
 		if due {
 			for _, call := range r.steer(time.Now()) {
@@ -162,9 +174,18 @@ func (r *run) copyPieces(ctx context.Context) (orphan *backupjob.Held, err error
 			if w.board.Current(n.call.Copy) && w.suspectsStorePath(n) {
 				paths.Suspect(n.call.Node, n.GetRefusedBytes())
 			}
-			if due = w.take(n, time.Now()); n.GetActive() && w.troubles[n.call.Node] == "" {
+			if due = w.take(n, time.Now()); n.GetActive() && w.troubles[n.call.Node] == "" && w.unheard == nil {
 				r.active.Store(true)
 			}
+		case <-patience:
+			if r.leaveLateTables() {
+				for _, call := range w.calls {
+					call.cancel()
+				}
+				clear(w.calls)
+				clear(w.troubles)
+			}
+			due = true
 		case now := <-ticks:
 			w.board.NoteBrokenPaths(paths.Broken(), now)
 			if orphan = w.board.Orphan(now); orphan != nil {
@@ -180,11 +201,15 @@ func (r *run) copyPieces(ctx context.Context) (orphan *backupjob.Held, err error
 	return nil, nil
 }
 
-// pace returns the pause and the rate that the operator has set for the whole job.
+// pace returns the pause and the rate that the operator has set for the whole job. Its points and an aside each get half of that.
 func (r *run) pace() *pb.CopyRequest {
-	return jobs.Get(r, func(*health.View) *pb.CopyRequest {
+	pace := jobs.Get(r, func(*health.View) *pb.CopyRequest {
 		return &pb.CopyRequest{Paused: r.record.Held, RateLimit: r.record.RateLimit}
 	})
+	if r.halved || r.aside != nil && !r.aside.ended() {
+		pace.RateLimit -= pace.RateLimit / 2
+	}
+	return pace
 }
 
 // steer returns the calls to start, ends those no longer wanted, and shares the job's rate among them all.
@@ -304,6 +329,11 @@ func (w *copying) take(n copyNews, now time.Time) (ended bool) {
 		}
 	default:
 		w.board.Sent(c, n.Traffic.GetStoreBytes()+n.KeptBytes)
+		if time.Duration(n.StoreSilentMs)*time.Millisecond >= stalled {
+			w.unheard = n.call
+		} else if w.unheard == n.call || n.Traffic.GetStoreBytes() > 0 || n.Done {
+			w.unheard = nil
+		}
 		w.tally.Keep(c.Piece, n.KeptBytes)
 		w.tally.Count(c.Piece, n.Traffic)
 		n.call.stored += n.Traffic.GetStoreBytes()
@@ -327,6 +357,7 @@ func (w *copying) take(n copyNews, now time.Time) (ended bool) {
 		}
 		err := w.entries.add(c.Piece, n.call.tables)
 		if err == nil {
+			w.copied[c.Piece] = true
 			w.board.Finish(c)
 			w.tally.Finish(c.Piece, n.call.tables)
 			return true

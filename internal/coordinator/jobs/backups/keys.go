@@ -1,6 +1,7 @@
 package backups
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -44,6 +45,10 @@ type keyedWork struct {
 	// earlier has the parent's entries and slices in the places that are to be folded, and folded their totals.
 	earlier *entrySpool
 	folded  map[place]backup.Totals
+	// misfits are the places whose slices have other bounds, as after a restore. Each is folded, and takes just its own keys from them.
+	misfits map[place]bool
+	// bases is as in [pb.CopyOrder_Batch].
+	bases map[int64]uint64
 	// stored says, by piece, that results has all its changes.
 	stored  []bool
 	results *entrySpool
@@ -72,12 +77,16 @@ func (r *run) copyKeys(ctx context.Context, store objstore.RetryingStore) error 
 		return err
 	}
 	spool := func() *entrySpool { return newEntrySpool(r.FS, r.Spools(), len(w.held)) }
-	w.keyed = &keyedWork{earlier: spool(), folded: map[place]backup.Totals{}, stored: make([]bool, len(w.held)), results: spool()}
+	w.keyed = &keyedWork{earlier: spool(), folded: map[place]backup.Totals{}, misfits: map[place]bool{}, stored: make([]bool, len(w.held)), results: spool()}
 	var pieces []*backupjob.Held
-	err := r.editParent(ctx, store, func(parent *backup.Editor) error {
-		r.standing.next.plan.Rebase(parent.Tables)
-		pieces = slices.DeleteFunc(backupjob.Keyed(w.held, w.changes), func(h *backupjob.Held) bool { return !fits(parent, h) })
-		return r.spoolFolds(parent, pieces)
+	err := r.editParent(ctx, store, func(parent *backup.Editor) (err error) {
+		pieces, w.keyed.bases = backupjob.Keyed(w.held, r.next.parent, w.bases)
+		pieces = slices.DeleteFunc(pieces, func(h *backupjob.Held) bool {
+			divides, failed := w.dividesFile(parent, h)
+			err = cmp.Or(err, failed)
+			return divides
+		})
+		return cmp.Or(err, r.spoolFolds(parent, pieces))
 	})
 	if err == nil {
 		err = r.runBatches(ctx, pieces, len(w.keyed.folded) > 0)
@@ -92,12 +101,23 @@ func (r *run) copyKeys(ctx context.Context, store objstore.RetryingStore) error 
 	return err
 }
 
-// fits reports whether a piece has the bounds of the parent's slices. A shard that merged just as the parent was cut has a baseline with others.
-func fits(parent *backup.Editor, piece *backupjob.Held) bool {
-	return !slices.ContainsFunc(piece.Tables, func(t *pb.PieceTable) bool {
+// dividesFile reports whether a piece with an inherited table begins or ends within one of its files, which only a comparison can divide.
+func (w *copying) dividesFile(parent *backup.Editor, piece *backupjob.Held) (bool, error) {
+	for _, t := range piece.Tables {
+		if _, isNew := w.bases[t.Id]; !isNew {
+			continue
+		}
 		start, end := rangeOf(piece, t.Id)
-		return !parent.Fits(t.Name, start, end)
-	})
+		for _, edge := range [][]byte{start, end} {
+			if len(edge) == 0 {
+				continue
+			}
+			if files, err := parent.Files(t.Name, edge, edge); err != nil || len(files) > 0 {
+				return true, err
+			}
+		}
+	}
+	return false, nil
 }
 
 // spoolFolds chooses the places to fold. An audit replaces slices anyway.
@@ -106,14 +126,16 @@ func (r *run) spoolFolds(parent *backup.Editor, pieces []*backupjob.Held) error 
 		table uint64
 		key   string
 	}
-	cut, k, due := r.standing.next, r.work.keyed, map[rangeStart]bool{}
+	cut, k, due := r.next, r.work.keyed, map[rangeStart]bool{}
 	for _, d := range parent.Due(!cut.upkeep) {
 		due[rangeStart{d.SourceID, string(d.Start)}] = true
 	}
 	for _, piece := range pieces {
 		for _, t := range piece.Tables {
 			start, end := rangeOf(piece, t.Id)
-			if !due[rangeStart{t.Id, string(start)}] || cut.audited[piece.Shard] {
+			if !parent.Fits(t.Name, start, end) {
+				k.misfits[place{piece.Number, t.Id}] = true
+			} else if !due[rangeStart{t.Id, string(start)}] || cut.audited[piece.Shard] {
 				continue
 			}
 			parts, totals, err := earlierParts(parent, t.Name, piece, t.Id)
@@ -195,7 +217,12 @@ func (b *batchRun) steer(now time.Time) (started []*copyCall) {
 		for _, batch := range b.batches.Start(now, pace.RateLimit > 0) {
 			call := &copyCall{
 				Copy: &backupjob.Copy{Node: batch.Node}, fileSize: backupjob.FileSize(b.job.Bytes, 0), paces: make(chan *pb.CopyRequest, 1),
-				batch: &pb.CopyOrder_Batch{Parent: b.job.Backup.Standing.Baseline, Pieces: batch.Pieces},
+				batch: &pb.CopyOrder_Batch{Parent: b.next.parent, Pieces: batch.Pieces, Bases: map[int64]uint64{}},
+			}
+			for _, piece := range batch.Pieces {
+				if base := b.work.keyed.bases[piece]; base != 0 {
+					call.batch.Bases[piece] = base
+				}
 			}
 			b.calls[call], started = batch, append(started, call)
 		}
@@ -253,13 +280,13 @@ func (b *batchRun) keep(pieces []int64, tables []*pb.CopiedTable) error {
 			for _, s := range t.Slices {
 				want.Add(s.Delta.Plain())
 			}
-			if t.Folded && t.Totals.Plain() != want {
-				b.standing.next.audited[b.work.held[piece].Shard] = true
+			if t.Folded && t.Totals.Plain() != want && !k.misfits[place{piece, t.Id}] {
+				b.next.audited[b.work.held[piece].Shard] = true
 			}
 		}
 		if results := byPiece[piece]; len(results) > 0 {
 			if h := b.work.held[piece]; b.shrinks(h, results) {
-				b.standing.next.audited[h.Shard] = true
+				b.next.audited[h.Shard] = true
 			}
 			if err := k.results.add(piece, results); err != nil {
 				return err
@@ -285,7 +312,7 @@ func (b *batchRun) shrinks(piece *backupjob.Held, results []*pb.CopiedTable) boo
 	for _, t := range piece.Tables {
 		if _, folded := b.work.keyed.folded[place{piece.Number, t.Id}]; !folded {
 			start, end := rangeOf(piece, t.Id)
-			for _, s := range b.standing.manifest.Slices(t.Name, start, end) {
+			for _, s := range b.manifest.Slices(t.Name, start, end) {
 				lost -= int64(s.Delta.Bytes)
 			}
 		}
@@ -310,5 +337,5 @@ func (r *run) compared() []*backupjob.Held {
 }
 
 func (r *run) compares(h *backupjob.Held) bool {
-	return !r.work.keyed.has(h.Number) || r.standing.next.audited[h.Shard]
+	return !r.work.keyed.has(h.Number) || r.next.audited[h.Shard]
 }

@@ -74,6 +74,7 @@ type cutShard struct {
 	marked bool
 	// knowing are the nodes that know which of its keys have been written since the parent point.
 	knowing []string
+	since   map[uint64][]string // as in [backupjob.Held]
 }
 
 // pin has the replicas pin the cut's pieces as of one moment. Shards that the vouching nodes list meanwhile are added.
@@ -102,13 +103,13 @@ func (r *run) pin(ctx context.Context, cut *takenCut, vouching map[string]*pb.Wr
 func (p *pinning) add(pieces []*backupjob.Held) {
 	for _, h := range pieces {
 		p.shards[h.Shard] = &cutShard{}
-		request := &pb.CutRequest{Cut: p.job.Backup.Cut, Revision: p.revision, Piece: h.Piece}
+		favourite := h.Favourite()
 		for _, node := range h.Nodes {
 			if p.nodes[node] == nil {
 				p.nodes[node] = &cutNode{name: node}
 			}
 			if n := p.nodes[node]; !p.slow[node] || n.last < pb.CutRequest_HOLD { // a slow one is asked to hold only once
-				n.adds = append(n.adds, request)
+				n.adds = append(n.adds, &pb.CutRequest{Cut: p.job.Backup.Cut, Revision: p.revision, Piece: h.Piece, Favoured: node == favourite})
 			}
 		}
 	}
@@ -239,7 +240,8 @@ func (p *pinning) keep(ctx context.Context) error {
 		}
 	}
 	if p.cut.tracking != nil {
-		p.cut.tracking.ShardGaps = p.cut.ShardGaps()
+		every := p.job.Backup.Request.EveryMs
+		p.cut.tracking.ShardGaps, p.cut.tracking.NextMs = p.cut.ShardGaps(), every-time.Now().UnixMilli()%every
 	}
 	if err := p.step(ctx, pb.CutRequest_KEEP, func(n *cutNode) bool { return n.last == pb.CutRequest_CHECK }); err != nil {
 		return err
@@ -253,12 +255,20 @@ func (p *pinning) keep(ctx context.Context) error {
 				s.knowing = append(s.knowing, name)
 			}
 		}
+		for id, base := range n.answer.GetBases() {
+			if s := p.shards[id]; s != nil && slices.Contains(s.nodes, name) {
+				if s.since == nil {
+					s.since = map[uint64][]string{}
+				}
+				s.since[base] = append(s.since[base], name)
+			}
+		}
 	}
 	for _, h := range p.cut.held {
 		h.Nodes = slices.DeleteFunc(h.Nodes, func(node string) bool {
 			return p.nodes[node].err != nil || !slices.Contains(p.shards[h.Shard].nodes, node)
 		})
-		if h.Knowing = p.shards[h.Shard].knowing; len(h.Nodes) == 0 {
+		if h.Knowing, h.Since = p.shards[h.Shard].knowing, p.shards[h.Shard].since; len(h.Nodes) == 0 {
 			return p.blameNodes(fmt.Errorf("no node has pinned shard %d", h.Shard))
 		}
 	}

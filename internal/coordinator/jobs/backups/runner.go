@@ -2,7 +2,7 @@
 //
 // A backup begins in submit.go. Then run.go takes it through cut.go, copy.go and commit.go, or sweep.go if an
 // attempt is given up. point.go has what a repository adds to those steps, and standing.go how one point follows another.
-// keys.go stores such a point from its changed keys, and hurry.go serves those who need one now.
+// keys.go stores such a point from its changed keys, and hurry.go serves those who need one now. inherit.go and aside.go deal with its new tables.
 package backups
 
 import (
@@ -65,7 +65,9 @@ func (rn *Runner) Describe(_ *health.View, job *pb.JobRecord) *api.Job {
 	defer rn.mu.Unlock()
 	var notes backupjob.Notes
 	if r := rn.runs[job.Number]; r != nil {
-		notes = r.notes
+		if notes = r.notes; r.aside != nil && notes.Bottleneck == "" {
+			notes.Bottleneck = r.aside.describe()
+		}
 	}
 	return jobs.Complete(backupjob.Progress(job, notes, time.Now()), job)
 }

@@ -24,14 +24,12 @@ const writtenTimeout = 2 * time.Second
 
 // standing is what a run of a standing backup keeps between points.
 type standing struct {
-	// last is the cut of the newest point that the run has added, and next its latest cut. Either may be nil.
-	last, next *pointCut
-	// manifest, unless it is nil, holds the entries of the point that it has read or written last.
-	manifest *editedManifest
+	// last is the cut of the newest point that the run has added, or nil.
+	last *pointCut
 	// cutFailed says that the last try at a cut has failed, perhaps for the sake of a shard that could have waited.
 	cutFailed bool
-	// foundAll is when the run has last found all of a point's objects in the store.
-	foundAll time.Time
+	// readAhead is the last point that [run.readAhead] has tried.
+	readAhead string
 	// lost, if set, says which older object it has missed since its last point.
 	lost string
 }
@@ -40,6 +38,10 @@ type standing struct {
 type pointCut struct {
 	cut  uint64
 	plan *backupjob.Plan
+	// parent is the parent point's cut, if nodes have been noting the keys that were written since, or else 0.
+	parent uint64
+	// readmits says that the cut has the tables that earlier points left out for being late.
+	readmits bool
 	// upkeep says that the point also does work that can wait: folds that are not urgent, and the audit.
 	upkeep bool
 	// audited has the shards that are compared although their keys are known. audit, if set, is where the audit then stands.
@@ -75,7 +77,7 @@ type standingCut struct {
 
 // beginStandingCut asks the nodes what they have written.
 func (r *run) beginStandingCut(ctx context.Context, parent string) (*standingCut, error) {
-	r.standing.next = nil
+	r.next = nil
 	c := &standingCut{run: r, parent: parent, positions: map[string]*pb.NodePosition{}, vouching: map[string]*pb.WrittenSpans{}}
 	if last, _ := r.baselines(); last != nil && last.Point == parent {
 		c.last = last
@@ -119,12 +121,16 @@ func (c *standingCut) take(ctx context.Context) (_ *takenCut, err error) {
 	if attempt == nil || attempt.Cut != c.job.Backup.Cut {
 		return nil, catalog.ErrStale
 	}
-	if taken.Plan, err = c.plan(attempt.Layout); err != nil {
+	if !c.aside.isNeeded(attempt.Layout) {
+		c.stopAside()
+	}
+	readmits := c.aside == nil || c.aside.ended()
+	if taken.Plan, err = c.plan(attempt.Layout, readmits); err != nil {
 		return nil, err
 	}
-	next := &pointCut{cut: attempt.Cut, plan: taken.Plan, audited: map[uint64]bool{}}
+	next := &pointCut{cut: attempt.Cut, plan: taken.Plan, parent: c.baseline(), readmits: readmits || !taken.Lacks(), audited: map[uint64]bool{}}
 	if c.linked() {
-		taken.tracking = &pb.Tracking{Parent: c.baseline()}
+		taken.tracking = &pb.Tracking{Parent: next.parent, Aside: c.job.Backup.Standing.Aside.GetCut()}
 		c.addUpkeep(next, attempt.Layout)
 	}
 	if _, err := c.place(taken); err != nil {
@@ -135,7 +141,7 @@ func (c *standingCut) take(ctx context.Context) (_ *takenCut, err error) {
 	}
 	c.Update(func(v *health.View) { err = c.accept(v, taken, attempt) })
 	if err == nil {
-		c.standing.next = next
+		c.next = next
 	}
 	return taken, err
 }
@@ -155,7 +161,7 @@ func (c *standingCut) addUpkeep(next *pointCut, layout *catalog.Catalog) {
 	if !next.upkeep {
 		return
 	}
-	if m := c.standing.manifest; next.plan.Changes != nil && m != nil && m.Last().Point.ID == c.parent {
+	if m := c.manifest; next.plan.Changes != nil && m != nil && m.Last().Point.ID == c.parent {
 		for _, due := range m.Due(false) {
 			next.plan.AddSpan(keys.Around(keys.Encode(due.SourceID, due.Start)))
 		}
@@ -179,17 +185,16 @@ func (c *standingCut) accept(v *health.View, taken *takenCut, attempt *catalog.B
 	return taken.StandsAfter(v.Layout(), attempt.Changed, c.vouches)
 }
 
-func (c *standingCut) plan(layout *catalog.Catalog) (*backupjob.Plan, error) {
-	if c.last == nil {
-		plan, err := backupjob.NewPlan(layout, c.job.Backup)
-		if err == nil && c.baseline() != 0 { // only this coordinator has forgotten
-			plan.Unbased()
-		}
-		return plan, err
-	}
+func (c *standingCut) plan(layout *catalog.Catalog, readmit bool) (*backupjob.Plan, error) {
 	last, err := c.lastPlan()
 	if err != nil {
 		return nil, err
+	} else if last == nil {
+		plan, err := backupjob.NewPlan(layout, c.job.Backup)
+		if c.stopAside(); err == nil && (c.baseline() != 0 || c.inherits(plan, c.parent)) { // with a baseline, only this coordinator has forgotten
+			plan.Unbased()
+		}
+		return plan, err
 	}
 	var (
 		tables map[uint64]struct{}
@@ -199,7 +204,7 @@ func (c *standingCut) plan(layout *catalog.Catalog) (*backupjob.Plan, error) {
 	if len(spans) > 0 {
 		c.Log.Info("a point reads shards whose records have changed or whose nodes cannot vouch", "job", c.job.Id, "shards", len(spans), "vouching_nodes", len(c.vouching))
 	}
-	plan, err := last.Next(layout, c.job.Backup, tables)
+	plan, err := last.Next(layout, c.job.Backup, tables, readmit)
 	if err != nil {
 		return nil, err
 	}
@@ -212,12 +217,17 @@ func (c *standingCut) plan(layout *catalog.Catalog) (*backupjob.Plan, error) {
 	return plan, nil
 }
 
-// lastPlan returns a plan with the last point's tables, which a new leader has to make again.
+// lastPlan returns a plan with the last point's tables, which a new leader has to make again, or nil if it cannot.
 func (c *standingCut) lastPlan() (*backupjob.Plan, error) {
+	if c.last == nil {
+		return nil, nil
+	}
 	if s := c.standing; s.last == nil || s.last.cut != c.last.Cut {
 		plan, err := backupjob.NewPlan(c.last.Layout, c.job.Backup)
 		if err != nil {
 			return nil, fatal{err}
+		} else if plan.Tables != c.job.Backup.Standing.Newest.GetTables() { // the point has left late ones out
+			return nil, nil
 		}
 		plan.Forget()
 		s.last = &pointCut{cut: c.last.Cut, plan: plan}
@@ -245,17 +255,17 @@ func (c *standingCut) unvouched(v *health.View) (tables map[uint64]struct{}, spa
 	return maps.Clone(c.last.Changed.Tables), spans
 }
 
-// present returns the job's present cut, or nil if the run has not taken that. s may be nil.
-func (s *standing) present(b *pb.BackupRecord) *pointCut {
-	if s == nil || s.next == nil || s.next.cut != b.Cut {
+// present returns what the run remembers of the job's present cut, or nil.
+func (r *run) present() *pointCut {
+	if r.next == nil || r.next.cut != r.job.Backup.Cut {
 		return nil
 	}
-	return s.next
+	return r.next
 }
 
 // noteChecks completes the step that commits a point of the run's own cut.
 func (r *run) noteChecks(step *pb.StepBackup_Commit) {
-	cut, compared := r.standing.next, map[uint64]bool{}
+	cut, compared := r.next, map[uint64]bool{}
 	for _, h := range r.work.held {
 		if !r.work.keyed.has(h.Number) {
 			compared[h.Shard] = true
@@ -275,13 +285,16 @@ func (r *run) addPoint() error {
 		return err
 	}
 	s := r.standing
-	if s.last = s.present(r.job.Backup); s.last != nil {
+	if s.last = r.present(); s.last != nil {
 		s.last.find = nil
 		s.last.plan.Forget()
 	}
+	if s.last == nil || s.last.readmits && r.aside != nil && r.aside.job.Backup.Cut != s.last.cut {
+		r.stopAside()
+	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.notes = (backupjob.Notes{}); s.last != nil && s.last.point != nil && s.last.point.commit != nil {
+	if r.notes = (backupjob.Notes{}); s.last != nil && s.last.point != nil && s.last.point.commit != nil && !s.last.plan.Lacks() {
 		r.stored = s.last.point
 	}
 	return nil
@@ -289,8 +302,9 @@ func (r *run) addPoint() error {
 
 // forgetPoints has the next point compare and check everything.
 func (r *run) forgetPoints() {
-	if s := r.standing; s != nil {
-		s.last, s.next = nil, nil
-		r.keepManifest(nil)
+	if r.next = nil; r.standing != nil {
+		r.standing.last = nil
 	}
+	r.keepManifest(nil)
+	r.stopAside()
 }

@@ -186,6 +186,9 @@ func (f *follower) step(ctx context.Context) (rest time.Duration, _ error) {
 		if err := f.Await(ctx, func(v *health.View) bool { return !v.Removing(f.record) }); err != nil {
 			return 0, err
 		}
+		if stage == pb.Following_OPENING && f.job.Following.NextTable == f.job.FirstTable && catalog.TakesOver(f.job) {
+			f.owner.NoteUnwritten(ctx, f.job)
+		}
 		return 0, f.advance(&pb.StepStandby{Step: &pb.StepStandby_NextPiece{NextPiece: true}})
 	case catalog.Patching(f.job):
 		return 0, f.lasting(f.writePatch)

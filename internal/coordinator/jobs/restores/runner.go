@@ -48,6 +48,7 @@ type Runner struct {
 type Owner interface {
 	TakeOverFrom(ctx context.Context, url string, key *backup.Key, source string) error
 	NoteOriginal() error
+	NoteUnwritten(ctx context.Context, standby *pb.JobRecord)
 }
 
 // NewRunner returns a Runner that has no jobs yet.
