@@ -2883,6 +2883,8 @@ type ControlJobRequest struct {
 	Now bool `protobuf:"varint,700,opt,name=now,proto3" json:"now,omitempty"`
 	// With ACTION_PROMOTE: this is a drill, so the repository keeps its owner.
 	Rehearsal bool `protobuf:"varint,701,opt,name=rehearsal,proto3" json:"rehearsal,omitempty"`
+	// With `now`: open the tables even if some may not be at that point.
+	Force bool `protobuf:"varint,705,opt,name=force,proto3" json:"force,omitempty"`
 	// With ACTION_CANCEL of a standby: delete its tables. Otherwise they stay, hidden.
 	Discard bool `protobuf:"varint,702,opt,name=discard,proto3" json:"discard,omitempty"`
 	// With `from`, as in RestoreRequest.
@@ -2994,6 +2996,13 @@ func (x *ControlJobRequest) GetNow() bool {
 func (x *ControlJobRequest) GetRehearsal() bool {
 	if x != nil {
 		return x.Rehearsal
+	}
+	return false
+}
+
+func (x *ControlJobRequest) GetForce() bool {
+	if x != nil {
+		return x.Force
 	}
 	return false
 }
@@ -6129,7 +6138,7 @@ const file_api_admin_proto_rawDesc = "" +
 	"\x10ListJobsResponse\x12%\n" +
 	"\x04jobs\x18\x01 \x03(\v2\x11.longshore.v1.JobR\x04jobs\x12\x12\n" +
 	"\x04next\x18\x02 \x01(\x04R\x04next\x12\x1a\n" +
-	"\brevision\x18d \x01(\x04R\brevision\"\xf7\x04\n" +
+	"\brevision\x18d \x01(\x04R\brevision\"\x8e\x05\n" +
 	"\x11ControlJobRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12>\n" +
 	"\x06action\x18\x02 \x01(\x0e2&.longshore.v1.ControlJobRequest.ActionR\x06action\x12\x1d\n" +
@@ -6143,7 +6152,8 @@ const file_api_admin_proto_rawDesc = "" +
 	"\x05since\x18d \x01(\x04R\x05since\x12\"\n" +
 	"\fwithout_hold\x18\x85\x05 \x01(\bR\vwithoutHold\x12\x11\n" +
 	"\x03now\x18\xbc\x05 \x01(\bR\x03now\x12\x1d\n" +
-	"\trehearsal\x18\xbd\x05 \x01(\bR\trehearsal\x12\x19\n" +
+	"\trehearsal\x18\xbd\x05 \x01(\bR\trehearsal\x12\x15\n" +
+	"\x05force\x18\xc1\x05 \x01(\bR\x05force\x12\x19\n" +
 	"\adiscard\x18\xbe\x05 \x01(\bR\adiscard\x12;\n" +
 	"\x19allow_missing_revocations\x18\x82\x06 \x01(\bR\x17allowMissingRevocations\"\xbb\x01\n" +
 	"\x06Action\x12\x16\n" +

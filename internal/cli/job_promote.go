@@ -25,7 +25,12 @@ next backup needs no flag. A rehearsal takes nothing over, and nor does a standb
 If the store is lost too, --now opens the last point that the standby has applied.`,
 		Example: "  longshore job promote standby\n  longshore job promote standby --now\n  longshore job promote drill --rehearsal",
 		Args:    cobra.ExactArgs(1),
-		PreRunE: func(*cobra.Command, []string) error { return follow.check() },
+		PreRunE: func(*cobra.Command, []string) error {
+			if request.Force && !request.Now {
+				return usagef("--force needs --now")
+			}
+			return follow.check()
+		},
 		RunE: env.withAdmin(func(ctx context.Context, a *admin, args []string) error {
 			request.Id, request.Token = args[0], rand.Uint64()
 			job, err := change(ctx, a, a.ControlJob, request, "`"+env.jobCommand("show", &api.Job{Id: args[0]})+"` shows whether the job was promoted")
@@ -36,6 +41,7 @@ If the store is lost too, --now opens the last point that the standby has applie
 		}),
 	}
 	command.Flags().BoolVar(&request.Now, "now", false, "ask no store, and open the last point that the standby has applied")
+	command.Flags().BoolVar(&request.Force, "force", false, "with --now, open the tables even if some may not be at that point")
 	command.Flags().BoolVar(&request.Rehearsal, "rehearsal", false, "this is a drill: leave the repository to its owner")
 	follow.add(command)
 	return command
@@ -76,7 +82,9 @@ func summarizeFollowing(f *facts, job *api.Job) {
 	if following.Scope != "" {
 		f.add("Warning", "%s", following.Scope)
 	}
-	if following.Doubt != "" {
+	if following.Doubt != "" && following.Promoted && following.Now {
+		f.add("Warning", "some tables may not be at that point, as %s; `longshore verify` shows which match it, until they are written", following.Doubt)
+	} else if following.Doubt != "" {
 		f.add("Warning", "it has no whole point until it has compared some tables, as %s", following.Doubt)
 	}
 	if following.ReadBacks+following.Flaws > 0 {

@@ -584,6 +584,94 @@ func (x *DiffPosition) GetResult() *Compared {
 	return nil
 }
 
+type CheckRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Source        *BackupSource          `protobuf:"bytes,1,opt,name=source,proto3" json:"source,omitempty"`
+	Extents       []*File                `protobuf:"bytes,2,rep,name=extents,proto3" json:"extents,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CheckRequest) Reset() {
+	*x = CheckRequest{}
+	mi := &file_internal_pb_compare_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CheckRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CheckRequest) ProtoMessage() {}
+
+func (x *CheckRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_pb_compare_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CheckRequest.ProtoReflect.Descriptor instead.
+func (*CheckRequest) Descriptor() ([]byte, []int) {
+	return file_internal_pb_compare_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *CheckRequest) GetSource() *BackupSource {
+	if x != nil {
+		return x.Source
+	}
+	return nil
+}
+
+func (x *CheckRequest) GetExtents() []*File {
+	if x != nil {
+		return x.Extents
+	}
+	return nil
+}
+
+type CheckResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CheckResponse) Reset() {
+	*x = CheckResponse{}
+	mi := &file_internal_pb_compare_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CheckResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CheckResponse) ProtoMessage() {}
+
+func (x *CheckResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_pb_compare_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CheckResponse.ProtoReflect.Descriptor instead.
+func (*CheckResponse) Descriptor() ([]byte, []int) {
+	return file_internal_pb_compare_proto_rawDescGZIP(), []int{8}
+}
+
 var File_internal_pb_compare_proto protoreflect.FileDescriptor
 
 const file_internal_pb_compare_proto_rawDesc = "" +
@@ -634,9 +722,14 @@ const file_internal_pb_compare_proto_rawDesc = "" +
 	"\x03key\x18\x05 \x01(\fR\x03key\x12\x0e\n" +
 	"\x02id\x18\x06 \x01(\x04R\x02id\x12\x18\n" +
 	"\aversion\x18\a \x01(\x04R\aversion\x124\n" +
-	"\x06result\x18\b \x01(\v2\x1c.longshore.internal.ComparedR\x06result2e\n" +
+	"\x06result\x18\b \x01(\v2\x1c.longshore.internal.ComparedR\x06result\"|\n" +
+	"\fCheckRequest\x128\n" +
+	"\x06source\x18\x01 \x01(\v2 .longshore.internal.BackupSourceR\x06source\x122\n" +
+	"\aextents\x18\x02 \x03(\v2\x18.longshore.internal.FileR\aextents\"\x0f\n" +
+	"\rCheckResponse2\xb3\x01\n" +
 	"\vComparisons\x12V\n" +
-	"\aCompare\x12\".longshore.internal.CompareRequest\x1a#.longshore.internal.CompareResponse(\x010\x01B/Z-github.com/longshore-db/longshore/internal/pbb\x06proto3"
+	"\aCompare\x12\".longshore.internal.CompareRequest\x1a#.longshore.internal.CompareResponse(\x010\x01\x12L\n" +
+	"\x05Check\x12 .longshore.internal.CheckRequest\x1a!.longshore.internal.CheckResponseB/Z-github.com/longshore-db/longshore/internal/pbb\x06proto3"
 
 var (
 	file_internal_pb_compare_proto_rawDescOnce sync.Once
@@ -650,7 +743,7 @@ func file_internal_pb_compare_proto_rawDescGZIP() []byte {
 	return file_internal_pb_compare_proto_rawDescData
 }
 
-var file_internal_pb_compare_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_internal_pb_compare_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_internal_pb_compare_proto_goTypes = []any{
 	(*BackupSource)(nil),    // 0: longshore.internal.BackupSource
 	(*TablePart)(nil),       // 1: longshore.internal.TablePart
@@ -659,30 +752,37 @@ var file_internal_pb_compare_proto_goTypes = []any{
 	(*CompareResponse)(nil), // 4: longshore.internal.CompareResponse
 	(*Compared)(nil),        // 5: longshore.internal.Compared
 	(*DiffPosition)(nil),    // 6: longshore.internal.DiffPosition
-	(*CopiedFile)(nil),      // 7: longshore.internal.CopiedFile
-	(*Slice)(nil),           // 8: longshore.internal.Slice
-	(*api.Write)(nil),       // 9: longshore.v1.Write
-	(*Totals)(nil),          // 10: longshore.internal.Totals
+	(*CheckRequest)(nil),    // 7: longshore.internal.CheckRequest
+	(*CheckResponse)(nil),   // 8: longshore.internal.CheckResponse
+	(*CopiedFile)(nil),      // 9: longshore.internal.CopiedFile
+	(*Slice)(nil),           // 10: longshore.internal.Slice
+	(*api.Write)(nil),       // 11: longshore.v1.Write
+	(*Totals)(nil),          // 12: longshore.internal.Totals
+	(*File)(nil),            // 13: longshore.internal.File
 }
 var file_internal_pb_compare_proto_depIdxs = []int32{
 	2,  // 0: longshore.internal.TablePart.want:type_name -> longshore.internal.Entries
 	2,  // 1: longshore.internal.TablePart.was:type_name -> longshore.internal.Entries
-	7,  // 2: longshore.internal.Entries.files:type_name -> longshore.internal.CopiedFile
-	8,  // 3: longshore.internal.Entries.slices:type_name -> longshore.internal.Slice
+	9,  // 2: longshore.internal.Entries.files:type_name -> longshore.internal.CopiedFile
+	10, // 3: longshore.internal.Entries.slices:type_name -> longshore.internal.Slice
 	0,  // 4: longshore.internal.CompareRequest.source:type_name -> longshore.internal.BackupSource
 	1,  // 5: longshore.internal.CompareRequest.part:type_name -> longshore.internal.TablePart
-	9,  // 6: longshore.internal.CompareResponse.writes:type_name -> longshore.v1.Write
+	11, // 6: longshore.internal.CompareResponse.writes:type_name -> longshore.v1.Write
 	5,  // 7: longshore.internal.CompareResponse.result:type_name -> longshore.internal.Compared
-	10, // 8: longshore.internal.Compared.from:type_name -> longshore.internal.Totals
-	10, // 9: longshore.internal.Compared.to:type_name -> longshore.internal.Totals
+	12, // 8: longshore.internal.Compared.from:type_name -> longshore.internal.Totals
+	12, // 9: longshore.internal.Compared.to:type_name -> longshore.internal.Totals
 	5,  // 10: longshore.internal.DiffPosition.result:type_name -> longshore.internal.Compared
-	3,  // 11: longshore.internal.Comparisons.Compare:input_type -> longshore.internal.CompareRequest
-	4,  // 12: longshore.internal.Comparisons.Compare:output_type -> longshore.internal.CompareResponse
-	12, // [12:13] is the sub-list for method output_type
-	11, // [11:12] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	0,  // 11: longshore.internal.CheckRequest.source:type_name -> longshore.internal.BackupSource
+	13, // 12: longshore.internal.CheckRequest.extents:type_name -> longshore.internal.File
+	3,  // 13: longshore.internal.Comparisons.Compare:input_type -> longshore.internal.CompareRequest
+	7,  // 14: longshore.internal.Comparisons.Check:input_type -> longshore.internal.CheckRequest
+	4,  // 15: longshore.internal.Comparisons.Compare:output_type -> longshore.internal.CompareResponse
+	8,  // 16: longshore.internal.Comparisons.Check:output_type -> longshore.internal.CheckResponse
+	15, // [15:17] is the sub-list for method output_type
+	13, // [13:15] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_internal_pb_compare_proto_init() }
@@ -699,7 +799,7 @@ func file_internal_pb_compare_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_pb_compare_proto_rawDesc), len(file_internal_pb_compare_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -20,6 +20,7 @@ const _ = grpc.SupportPackageIsVersion9
 
 const (
 	Comparisons_Compare_FullMethodName = "/longshore.internal.Comparisons/Compare"
+	Comparisons_Check_FullMethodName   = "/longshore.internal.Comparisons/Check"
 )
 
 // ComparisonsClient is the client API for Comparisons service.
@@ -32,6 +33,8 @@ type ComparisonsClient interface {
 	// in order. The first part that fails ends the call: with DATA_LOSS if the backup is damaged, and FAILED_PRECONDITION if
 	// the table has passed its version.
 	Compare(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[CompareRequest, CompareResponse], error)
+	// Check reads some of a backup's data, and fails with DATA_LOSS if any is missing or wrong.
+	Check(ctx context.Context, in *CheckRequest, opts ...grpc.CallOption) (*CheckResponse, error)
 }
 
 type comparisonsClient struct {
@@ -55,6 +58,16 @@ func (c *comparisonsClient) Compare(ctx context.Context, opts ...grpc.CallOption
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Comparisons_CompareClient = grpc.BidiStreamingClient[CompareRequest, CompareResponse]
 
+func (c *comparisonsClient) Check(ctx context.Context, in *CheckRequest, opts ...grpc.CallOption) (*CheckResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(CheckResponse)
+	err := c.cc.Invoke(ctx, Comparisons_Check_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // ComparisonsServer is the server API for Comparisons service.
 // All implementations must embed UnimplementedComparisonsServer
 // for forward compatibility.
@@ -65,6 +78,8 @@ type ComparisonsServer interface {
 	// in order. The first part that fails ends the call: with DATA_LOSS if the backup is damaged, and FAILED_PRECONDITION if
 	// the table has passed its version.
 	Compare(grpc.BidiStreamingServer[CompareRequest, CompareResponse]) error
+	// Check reads some of a backup's data, and fails with DATA_LOSS if any is missing or wrong.
+	Check(context.Context, *CheckRequest) (*CheckResponse, error)
 	mustEmbedUnimplementedComparisonsServer()
 }
 
@@ -77,6 +92,9 @@ type UnimplementedComparisonsServer struct{}
 
 func (UnimplementedComparisonsServer) Compare(grpc.BidiStreamingServer[CompareRequest, CompareResponse]) error {
 	return status.Error(codes.Unimplemented, "method Compare not implemented")
+}
+func (UnimplementedComparisonsServer) Check(context.Context, *CheckRequest) (*CheckResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method Check not implemented")
 }
 func (UnimplementedComparisonsServer) mustEmbedUnimplementedComparisonsServer() {}
 func (UnimplementedComparisonsServer) testEmbeddedByValue()                     {}
@@ -106,13 +124,36 @@ func _Comparisons_Compare_Handler(srv interface{}, stream grpc.ServerStream) err
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Comparisons_CompareServer = grpc.BidiStreamingServer[CompareRequest, CompareResponse]
 
+func _Comparisons_Check_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(CheckRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ComparisonsServer).Check(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Comparisons_Check_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ComparisonsServer).Check(ctx, req.(*CheckRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Comparisons_ServiceDesc is the grpc.ServiceDesc for Comparisons service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
 var Comparisons_ServiceDesc = grpc.ServiceDesc{
 	ServiceName: "longshore.internal.Comparisons",
 	HandlerType: (*ComparisonsServer)(nil),
-	Methods:     []grpc.MethodDesc{},
+	Methods: []grpc.MethodDesc{
+		{
+			MethodName: "Check",
+			Handler:    _Comparisons_Check_Handler,
+		},
+	},
 	Streams: []grpc.StreamDesc{
 		{
 			StreamName:    "Compare",

@@ -604,6 +604,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [The manual's way back from a finished upgrade did not work with a repository](way-back-through-a-repository.md)
 - [A standby discarded the tables that a point left out](standby-discards-tables-for-a-subset.md)
 - [A promotion succeeded at an old or wrong point](promotion-opens-an-old-point.md)
+- [A failback deleted the only copy of acknowledged writes](failback-trusts-a-lost-backup.md)
 - [A shard whose disks were all older than its record went on serving](whole-group-misses-an-order.md)
 - [The Go client applied a put twice with some dialers](write-sent-twice.md)
 - [One start under a wrong name locked a folder's own node out](wrong-name-sticks.md)

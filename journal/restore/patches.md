@@ -60,4 +60,7 @@ keeps a partial sum in the catalog, to which each patch adds what it changes bel
 The first idea was to take the old cluster's tables to be at its last point, and so apply only the listed changes. That is wrong: a write that was under way at the freeze is never
 acknowledged, but may be applied after the last point. So a failback always compares. That reads one copy while the other cluster serves, and downloads little, because of the hash lists.
 
+The first version took a successful backup under the freeze, or a comparison with the last point's manifest, as proof that the writes were saved. An independent test lost the store, or that point's objects,
+which is just when a standby is promoted with `--now`. The failback then deleted the only copy. Reading all of the backup would download 36 TB, so the nodes read what it does not share with the newest point.
+
 Unsaved writes are looked for after the tables are closed. A check before that would need a freeze of the whole cluster, also for a standby of a few tables.

@@ -3,6 +3,9 @@ package whole_test
 import (
 	"fmt"
 	"maps"
+	"os"
+	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -161,5 +164,51 @@ func TestADrillBecomesAStandbyAgain(t *testing.T) {
 		c.Run("restore", s.url, "--follow", "--replace", "--id", "again")
 		c.Run("job", "promote", "again")
 		holds(c, "", s.now)
+	})
+}
+
+func TestAFailbackTrustsNoBackupThatIsLostOrDamaged(t *testing.T) {
+	for _, way := range []string{"frozen and lost", "frozen and damaged", "damaged"} {
+		t.Run(way, func(t *testing.T) {
+			whole.Run(t, func(w *whole.World) {
+				s, c := follow(w)
+				objects := func() []string {
+					names, err := filepath.Glob(filepath.Join(w.Store.Dir, "repo/data/*/*/*/*/*"))
+					w.Must(err)
+					return names
+				}
+				c.Run("job", "pause", "standby")
+				before := objects()
+				if s.put("d", "key", "only here"); way != "damaged" {
+					s.Run("freeze")
+				}
+				s.addPoint()
+				for _, name := range slices.DeleteFunc(objects(), func(name string) bool { return slices.Contains(before, name) }) {
+					data, err := os.ReadFile(name)
+					w.Must(err)
+					w.Must(os.WriteFile(name, make([]byte, len(data)), 0o600))
+				}
+				next := promoted(s, c, "standby", "--now")
+				if way == "frozen and lost" {
+					w.Must(os.RemoveAll(filepath.Join(w.Store.Dir, "repo")))
+					next.url = w.Store.URL("another")
+				}
+				next.addPoint()
+				refused(s.Start(append([]string{"restore", next.url}, failBack...)...), w, "--discard-writes")
+				holds(s.Cluster, "", s.now)
+			})
+		})
+	}
+}
+
+func TestADrillDoesNotEndAFreeze(t *testing.T) {
+	whole.Run(t, func(w *whole.World) {
+		s, c := follow(w)
+		s.Run("freeze")
+		s.addPoint()
+		promoted(s, c, "standby").addPoint()
+		s.Run(append([]string{"restore", s.url, "--tables", "a"}, failBack...)...)
+		refused(s.Start("job", "promote", "standby"), w, "frozen")
+		refused(s.Start("put", "b", "key", "stale"), w, "frozen")
 	})
 }

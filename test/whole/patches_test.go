@@ -186,7 +186,7 @@ func TestACommittedPointIsFinishedWithoutTheStore(t *testing.T) {
 }
 
 func TestAStandbyThatLosesAPatchHasNoPointUntilItHasCompared(t *testing.T) {
-	whole.Run(t, func(w *whole.World) {
+	whole.RunSeeds(t, 2, func(w *whole.World) {
 		s, c, _ := inMidPatch(w)
 		c.Nodes().Each((*whole.Machine).Kill)
 		mend := w.Store.Silence()
@@ -202,6 +202,13 @@ func TestAStandbyThatLosesAPatchHasNoPointUntilItHasCompared(t *testing.T) {
 			return nil
 		})
 		refused(c.Start("job", "promote", "standby", "--now"), w, "no whole point")
+		if w.Seed == 2 {
+			if summary := c.Run("job", "promote", "standby", "--now", "--force"); !strings.Contains(summary, "may not be at that point") {
+				w.Errorf("the summary is %s", summary)
+			}
+			c.Run("get", "c", "key")
+			return
+		}
 		mend()
 		c.Run("job", "promote", "standby")
 		holds(c, "", s.now)

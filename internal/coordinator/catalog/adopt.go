@@ -1,8 +1,6 @@
 package catalog
 
 import (
-	"fmt"
-
 	"google.golang.org/protobuf/proto"
 
 	"github.com/longshore-db/longshore/internal/pb"
@@ -18,8 +16,8 @@ func adopted(standby *pb.JobRecord, t *pb.TableRecord) bool {
 
 // CheckAdoptable says why a standby cannot adopt a table now, or is nil.
 func (c *Catalog) CheckAdoptable(t *pb.TableRecord) error {
-	if job := c.reserver(t.Name); job != nil {
-		return fmt.Errorf("job %s is replacing table %q; wait for the job or cancel it", job.Id, t.Name)
+	if err := c.CheckUnclaimed(t.Name); err != nil {
+		return err
 	}
 	return c.checkChangeable(t, false)
 }
@@ -38,12 +36,12 @@ func (c *Catalog) adoptTables(standby *pb.JobRecord, ids []uint64) {
 	c.beginChanges(fenced)
 }
 
-// noteWholeBackup records whether a backup of every table, which has just succeeded, has all that the cluster has acknowledged.
-func (c *Catalog) noteWholeBackup(b *pb.BackupRecord) {
-	if b.Frozen && c.Frozen() && b.CutRevision > c.header.FreezeRevision {
-		c.header.FreezeSaved = true
+// noteWholeBackup records a backup of every table that has just succeeded, if it has all that the cluster has acknowledged.
+func (c *Catalog) noteWholeBackup(job *pb.JobRecord, digest []byte) {
+	if b := job.Backup; b.Frozen && c.Frozen() && b.CutRevision > c.header.FreezeRevision {
+		c.header.FrozenBackup = &pb.FrozenBackup{Url: b.Request.Url, Point: job.Point, Digest: digest, Plaintext: b.Request.Plaintext}
 	}
 }
 
-// AllSaved reports whether the cluster is frozen, and has stored a backup of every table since.
-func (c *Catalog) AllSaved() bool { return c.header.FreezeSaved }
+// FrozenBackup returns the last backup of every table, if the cluster has been frozen since before that.
+func (c *Catalog) FrozenBackup() *pb.FrozenBackup { return c.header.FrozenBackup }

@@ -145,7 +145,7 @@ func (c *Catalog) stepBackup(cmd *pb.StepBackup) error {
 		digest := sha256.Sum256(b.Root)
 		job.Digest, b.Phase, b.Root = digest[:], pb.BackupRecord_IDLE, nil
 		if selectedAll(job) && b.NotRestored == 0 {
-			c.noteWholeBackup(b)
+			c.noteWholeBackup(job, job.Digest)
 		}
 		c.end(job, pb.JobRecord_SUCCEEDED)
 	case *pb.StepBackup_NextFolder:

@@ -43,7 +43,7 @@ func (c *Catalog) setFrozen(cmd *pb.SetFrozen) error {
 
 func (c *Catalog) countFreezes(count uint64) {
 	if h := c.header; count != h.Freezes {
-		h.Freezes, h.FrozenMs, h.FreezeRevision, h.FreezeSaved = count, 0, h.Revision, false
+		h.Freezes, h.FrozenMs, h.FreezeRevision, h.FrozenBackup = count, 0, h.Revision, nil
 	}
 }
 

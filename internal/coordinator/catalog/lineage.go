@@ -49,7 +49,7 @@ func (c *Catalog) beginLineage(cmd *pb.BeginLineage) error {
 		}
 		c.leaveBackups()
 		c.haltStandbys()
-		h.FreezeSaved = false // the lost changes may have ended the freeze
+		h.FrozenBackup = nil // the lost changes may have ended the freeze
 	}
 	if h.Lineage == 0 {
 		h.BeforeLineages = cmd.CopyRevision

@@ -58,8 +58,12 @@ func (c *Catalog) UnfinishedLoad(standby *pb.JobRecord) *pb.JobRecord {
 // TakesOver reports whether a standby's promotion makes the cluster the owner of its repository. That takes all the
 // tables under their own names, since the cluster's points are to stand in for the source's.
 func TakesOver(standby *pb.JobRecord) bool {
+	return !standby.Following.Rehearsal && hasAllTables(standby)
+}
+
+func hasAllTables(standby *pb.JobRecord) bool {
 	r := standby.Request
-	return !standby.Following.Rehearsal && len(r.Tables)+len(r.Exclude) == 0 && r.Prefix == ""
+	return len(r.Tables)+len(r.Exclude) == 0 && r.Prefix == ""
 }
 
 // Promoted reports whether a standby has begun to open its tables.
@@ -306,12 +310,13 @@ func (c *Catalog) controlStandby(job *pb.JobRecord, r *api.ControlJobRequest) er
 		return fmt.Errorf("job %s has been promoted, by `job promote%s`, which cannot be changed or undone", job.Id, promotionFlags(f))
 	case f.Stage > pb.Following_OPENING:
 		return fmt.Errorf("job %s was cancelled with --discard, or has given its tables back; start a new one", job.Id)
-	case promote && c.Frozen() && !Replaces(job):
+	case promote && c.Frozen() && (!Replaces(job) || r.Rehearsal || !hasAllTables(job)): // the end of a freeze opens every table to writes
 		return ErrFrozen
 	case promote && r.Now && job.Point == "":
 		return fmt.Errorf("job %s has not loaded a whole point yet, so it has none to open now; promote it without --now", job.Id)
-	case promote && r.Now && f.Doubt != "":
-		return fmt.Errorf("job %s has no whole point to open now, as %s; promote it without --now, which compares its tables with the repository's", job.Id, f.Doubt)
+	case promote && r.Now && f.Doubt != "" && !r.Force:
+		return fmt.Errorf("job %s has no whole point to open now, as %s; promote it without --now, which compares its tables with the repository's, "+
+			"or if that is lost, add --force to open them as they are", job.Id, f.Doubt)
 	case promote:
 		job.State, job.Held, job.EndedMs = pb.JobRecord_RUNNING, false, 0
 		if f.Stage, f.Now, f.Rehearsal, f.Promotions = pb.Following_CATCHING_UP, r.Now, r.Rehearsal, f.Promotions+1; r.Now && !Patching(job) {
@@ -411,7 +416,7 @@ func (c *Catalog) nextPiece(job *pb.JobRecord) {
 			discarded = append(discarded, t)
 		default:
 			c.editTable(t, func(t *pb.TableRecord) {
-				t.Job, t.Standby, t.SourceId, t.LoadedPoint, t.OpenedMs = job.Number, 0, 0, "", c.now
+				t.Job, t.Standby, t.SourceId, t.LoadedPoint, t.Doubt, t.OpenedMs = job.Number, 0, 0, "", pb.Doubt_DOUBT_NONE, c.now
 				raiseVersion(t, c.header.Revision) // above that of every patch
 			})
 			job.TablesDone++

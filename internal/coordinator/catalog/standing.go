@@ -67,7 +67,7 @@ func (c *Catalog) addPoint(job *pb.JobRecord, nextFolder string) {
 	}
 	if selectedAll(job) && b.NotRestored == 0 {
 		s.Whole = s.Newest
-		c.noteWholeBackup(b)
+		c.noteWholeBackup(job, digest[:])
 	}
 	b.Folder, b.Written, b.Failure, b.Restarts = nextFolder, false, "", 0
 	c.awaitNextPoint(job, job.PlannedMs)

@@ -87,7 +87,9 @@ func StandbyProgress(v *health.View, job *pb.JobRecord, notes StandbyNotes) *api
 	case notes.Load == nil && (job.Point == "" || notes.Behind > 0):
 		p.Phase = "plan"
 	}
-	if job.Held {
+	if job.Held && f.Doubt != "" {
+		notes.Trouble = f.Doubt + ", and it applies no points until it is resumed; if it had been promoted, that would undo its clients' writes"
+	} else if job.Held {
 		notes.Trouble = "an operator has paused it"
 	}
 	if notes.Trouble != "" {

@@ -117,6 +117,31 @@ func (p *Pair) Memory() (size int64) {
 // Same reports whether the manifests show that both sides have the same pairs.
 func (p *Pair) Same() bool { return p.Want.same(&p.Was) }
 
+// Unshared returns the data of the wanted side that the other does not have too.
+func (p *Pair) Unshared() (extents []backup.Extent) {
+	shared := map[[32]byte]bool{}
+	for _, e := range p.Was.data(func(backup.File) bool { return true }) {
+		shared[e.SHA256] = true
+	}
+	differs := func(f backup.File) bool {
+		return !slices.ContainsFunc(p.Was.filesIn(f.FirstKey, After(f.FirstKey)), func(o backup.File) bool { return samePairs(f, o) })
+	}
+	return slices.DeleteFunc(p.Want.data(differs), func(e backup.Extent) bool { return shared[e.SHA256] })
+}
+
+// data returns what a restore reads of the part's slices, and of some of its entries.
+func (p *Part) data(chosen func(backup.File) bool) (extents []backup.Extent) {
+	for _, f := range p.Files {
+		if chosen(f) {
+			extents = append(append(extents, f.Extent()), f.ChangeLists()...)
+		}
+	}
+	for _, s := range p.Slices {
+		extents = append(extents, s.Extent)
+	}
+	return extents
+}
+
 // Walk yields, in order, pairs that cover some ranges. Those must not overlap, and be in order of key and of the tables' names
 // in both backups. was may be nil. It holds a few pages of each manifest at a time. A manifest may turn out to be invalid after some pairs.
 func Walk(ctx context.Context, want, was *backup.Backup, ranges []Range) iter.Seq2[Pair, error] {

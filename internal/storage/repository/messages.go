@@ -9,10 +9,10 @@ import (
 
 // Message returns a file entry as processes send it to each other.
 func Message(f *backup.File) *pb.CopiedFile {
-	base, m := f.Base(), extentMessage(f.Extent())
+	base, m := f.Base(), ExtentMessage(f.Extent())
 	m.FirstKey, m.LastKey, m.Changes = base.FirstKey, base.LastKey, ChangesMessage(f)
 	if f.Hashes != nil {
-		m.Hashes = extentMessage(*f.Hashes)
+		m.Hashes = ExtentMessage(*f.Hashes)
 	}
 	copied := &pb.CopiedFile{File: m, Totals: pb.TotalsOf(f.Totals)}
 	if f.HasDigest() {
@@ -28,12 +28,13 @@ func ChangesMessage(f *backup.File) *pb.Changes {
 	}
 	m := &pb.Changes{Base: pb.TotalsOf(f.Changes.BaseTotals), Changed: pb.TotalsOf(f.Totals), FirstKey: f.FirstKey, LastKey: f.LastKey, ListBytes: f.Changes.ListBytes}
 	for _, list := range f.Changes.Lists {
-		m.Lists = append(m.Lists, extentMessage(list))
+		m.Lists = append(m.Lists, ExtentMessage(list))
 	}
 	return m
 }
 
-func extentMessage(e backup.Extent) *pb.File {
+// ExtentMessage returns an extent as processes send it to each other.
+func ExtentMessage(e backup.Extent) *pb.File {
 	return &pb.File{Name: e.Name, Offset: e.Offset, Size: e.Size, Sha256: e.SHA256[:]}
 }
 
@@ -64,7 +65,7 @@ func ExtentOf(m *pb.File) backup.Extent {
 
 // SliceMessage returns a slice's description as processes send it to each other.
 func SliceMessage(s *backup.Slice) *pb.Slice {
-	return &pb.Slice{File: extentMessage(s.Extent), Start: s.Start, End: s.End, Weight: s.Weight, Delta: pb.TotalsOf(s.Delta)}
+	return &pb.Slice{File: ExtentMessage(s.Extent), Start: s.Start, End: s.End, Weight: s.Weight, Delta: pb.TotalsOf(s.Delta)}
 }
 
 // SliceOf undoes [SliceMessage].

@@ -195,7 +195,7 @@ func (f *follower) step(ctx context.Context) (rest time.Duration, _ error) {
 	case f.job.Held:
 		return time.Hour, nil
 	case f.job.Following.Adopting:
-		return f.adopt(ctx)
+		return f.adopt()
 	}
 	return f.follow(ctx)
 }

@@ -48,7 +48,7 @@ func (f *follower) fetch(newest located) error {
 }
 
 func (f *follower) makeRound(ctx context.Context, newest located) (err error) {
-	r := &round{follower: f, points: manifest.OpenPoints(ctx, f.manifestRequest(f.job.Request, newest)), held: restore.HeldBy(f.Layout(), f.job), at: newest}
+	r := &round{follower: f, points: f.openPoints(ctx, newest), held: restore.HeldBy(f.Layout(), f.job), at: newest}
 	defer r.points.Close()
 	if err = r.choose(ctx); err == nil {
 		err = r.reach(ctx)
@@ -60,6 +60,10 @@ func (f *follower) makeRound(ctx context.Context, newest located) (err error) {
 		return fmt.Errorf("cannot apply point %s: %s", r.at.point, status.Convert(err).Message())
 	}
 	return nil
+}
+
+func (f *follower) openPoints(ctx context.Context, at located) *manifest.Points {
+	return manifest.OpenPoints(ctx, f.manifestRequest(f.job.Request, at))
 }
 
 func damagedOrGone(err error) bool {

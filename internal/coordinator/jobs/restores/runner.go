@@ -14,6 +14,7 @@
 //
 //	follow.go           look for a new point, and carry out a promotion
 //	follow_adopt.go     with --replace, first take the live tables from their clients
+//	follow_saved.go     and find their writes saved
 //	follow_point.go     match the point's tables, and start such a restore of those that are lacking
 //	follow_stage.go     find the others' changes, and check that they add up
 //	follow_files.go     have nodes stage those in files, and then write them to the shards

@@ -74,10 +74,10 @@ func checkFollows(job *pb.JobRecord, r *api.RestoreRequest) error {
 // ControlStandby promotes, cancels or steers a standby. It waits for the tables to be gone after a discard, and for nothing else.
 func (rn *Runner) ControlStandby(ctx context.Context, job *pb.JobRecord, r *api.ControlJobRequest) error {
 	promote, cancel := r.Action == api.ControlJobRequest_ACTION_PROMOTE, r.Action == api.ControlJobRequest_ACTION_CANCEL
-	if r.RateLimit < 0 || (r.Now || r.Rehearsal) && !promote || r.Discard && !cancel {
+	if r.RateLimit < 0 || (r.Now || r.Rehearsal) && !promote || r.Force && !r.Now || r.Discard && !cancel {
 		return api.Errorf(api.Reason_REASON_INVALID, "a rate cannot be negative, and each option needs its own action")
 	}
-	control := &api.ControlJobRequest{Action: r.Action, RateLimit: r.RateLimit, Prefer: r.Prefer, Now: r.Now, Rehearsal: r.Rehearsal, Discard: r.Discard}
+	control := &api.ControlJobRequest{Action: r.Action, RateLimit: r.RateLimit, Prefer: r.Prefer, Now: r.Now, Force: r.Force, Rehearsal: r.Rehearsal, Discard: r.Discard}
 	err := rn.ChangeOnce(r, func() ([]*pb.Command, error) {
 		var err error
 		switch _, was := rn.Snapshot(job); {

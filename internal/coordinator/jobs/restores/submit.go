@@ -42,6 +42,9 @@ func Check(r *api.RestoreRequest) error {
 	if r.Follow && (r.Point != "" || r.AsOfUnixMs != 0 || r.KeepOld != "" || r.VerifyOnly || r.GroupBy != "" || len(r.First) > 0) {
 		return errors.New("a standby follows the newest point and opens all its tables at once, so it takes no point, time, order or groups, and neither keeps old tables nor only verifies")
 	}
+	if r.Follow && r.Replace && r.DryRun {
+		return errors.New("a standby that replaces tables has no dry run; `longshore diff` shows what it would change")
+	}
 	if r.DiscardWrites && (!r.Follow || !r.Replace) {
 		return errors.New("only a standby that replaces tables has writes to discard")
 	}
