@@ -3118,12 +3118,14 @@ type Shard struct {
 	StoredBytes  int64    `protobuf:"varint,3,opt,name=stored_bytes,json=storedBytes,proto3" json:"stored_bytes,omitempty"`
 	LogicalBytes int64    `protobuf:"varint,4,opt,name=logical_bytes,json=logicalBytes,proto3" json:"logical_bytes,omitempty"`
 	Replicas     []string `protobuf:"bytes,5,rep,name=replicas,proto3" json:"replicas,omitempty"`
-	// The planned leader while loading, then the real one; empty if there is none.
+	// The planned leader while loading, then the real one, or while asleep the one that would be elected; empty if there is none.
 	Leader string `protobuf:"bytes,6,opt,name=leader,proto3" json:"leader,omitempty"`
 	// What the shard waits for or is busy with.
 	Note string `protobuf:"bytes,7,opt,name=note,proto3" json:"note,omitempty"`
 	// More than one replica is in one zone, so losing that zone would stop the shard.
-	DoubledUp     bool `protobuf:"varint,40,opt,name=doubled_up,json=doubledUp,proto3" json:"doubled_up,omitempty"`
+	DoubledUp bool `protobuf:"varint,40,opt,name=doubled_up,json=doubledUp,proto3" json:"doubled_up,omitempty"`
+	// It serves, and elects a leader when the first request comes.
+	Asleep        bool `protobuf:"varint,41,opt,name=asleep,proto3" json:"asleep,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3210,6 +3212,13 @@ func (x *Shard) GetNote() string {
 func (x *Shard) GetDoubledUp() bool {
 	if x != nil {
 		return x.DoubledUp
+	}
+	return false
+}
+
+func (x *Shard) GetAsleep() bool {
+	if x != nil {
+		return x.Asleep
 	}
 	return false
 }
@@ -5059,6 +5068,8 @@ type StatusResponse struct {
 	Nodes  []*Node `protobuf:"bytes,2,rep,name=nodes,proto3" json:"nodes,omitempty"`
 	Tables int64   `protobuf:"varint,3,opt,name=tables,proto3" json:"tables,omitempty"`
 	Shards int64   `protobuf:"varint,4,opt,name=shards,proto3" json:"shards,omitempty"`
+	// Those of them that are asleep: see Shard.
+	SleepingShards int64 `protobuf:"varint,41,opt,name=sleeping_shards,json=sleepingShards,proto3" json:"sleeping_shards,omitempty"`
 	// Jobs that are running or paused.
 	Jobs []*Job `protobuf:"bytes,5,rep,name=jobs,proto3" json:"jobs,omitempty"`
 	// Of the backups that succeeded and the points of standing backups, the one with the newest data that left none of
@@ -5124,6 +5135,13 @@ func (x *StatusResponse) GetTables() int64 {
 func (x *StatusResponse) GetShards() int64 {
 	if x != nil {
 		return x.Shards
+	}
+	return 0
+}
+
+func (x *StatusResponse) GetSleepingShards() int64 {
+	if x != nil {
+		return x.SleepingShards
 	}
 	return 0
 }
@@ -6170,7 +6188,7 @@ const file_api_admin_proto_rawDesc = "" +
 	"\x11ListShardsRequest\x12.\n" +
 	"\x12accept_unconfirmed\x18\xd3\x04 \x01(\bR\x11acceptUnconfirmed\"A\n" +
 	"\x12ListShardsResponse\x12+\n" +
-	"\x06shards\x18\x01 \x03(\v2\x13.longshore.v1.ShardR\x06shards\"\xdc\x01\n" +
+	"\x06shards\x18\x01 \x03(\v2\x13.longshore.v1.ShardR\x06shards\"\xf4\x01\n" +
 	"\x05Shard\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\tR\x05state\x12!\n" +
@@ -6180,7 +6198,8 @@ const file_api_admin_proto_rawDesc = "" +
 	"\x06leader\x18\x06 \x01(\tR\x06leader\x12\x12\n" +
 	"\x04note\x18\a \x01(\tR\x04note\x12\x1d\n" +
 	"\n" +
-	"doubled_up\x18( \x01(\bR\tdoubledUp\"\x12\n" +
+	"doubled_up\x18( \x01(\bR\tdoubledUp\x12\x16\n" +
+	"\x06asleep\x18) \x01(\bR\x06asleep\"\x12\n" +
 	"\x10ListNodesRequest\"\xa8\x01\n" +
 	"\x11ListNodesResponse\x12(\n" +
 	"\x05nodes\x18\x01 \x03(\v2\x12.longshore.v1.NodeR\x05nodes\x12#\n" +
@@ -6328,12 +6347,13 @@ const file_api_admin_proto_rawDesc = "" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x122\n" +
 	"\bversions\x18\x03 \x01(\v2\x16.longshore.v1.VersionsR\bversions\x12\x14\n" +
 	"\x05error\x18\x04 \x01(\tR\x05error\"\x0f\n" +
-	"\rStatusRequest\"\xa2\x02\n" +
+	"\rStatusRequest\"\xcb\x02\n" +
 	"\x0eStatusResponse\x121\n" +
 	"\bproblems\x18\x01 \x03(\v2\x15.longshore.v1.ProblemR\bproblems\x12(\n" +
 	"\x05nodes\x18\x02 \x03(\v2\x12.longshore.v1.NodeR\x05nodes\x12\x16\n" +
 	"\x06tables\x18\x03 \x01(\x03R\x06tables\x12\x16\n" +
-	"\x06shards\x18\x04 \x01(\x03R\x06shards\x12%\n" +
+	"\x06shards\x18\x04 \x01(\x03R\x06shards\x12'\n" +
+	"\x0fsleeping_shards\x18) \x01(\x03R\x0esleepingShards\x12%\n" +
 	"\x04jobs\x18\x05 \x03(\v2\x11.longshore.v1.JobR\x04jobs\x122\n" +
 	"\vlast_backup\x18\x06 \x01(\v2\x11.longshore.v1.JobR\n" +
 	"lastBackup\x12(\n" +

@@ -66,6 +66,9 @@ func describeStatus(status *api.StatusResponse, now time.Time) string {
 		row("Coordinators", describeMembers(status.Nodes, api.RoleCoordinator))
 		row("Nodes", describeMembers(status.Nodes, api.RoleNode))
 		row("Data", counted(status.Tables, "table")+" in "+counted(status.Shards, "shard"))
+		if status.SleepingShards > 0 {
+			row("Asleep", counted(status.SleepingShards, "shard")+"; each elects a leader at its first request")
+		}
 		if upgrade := describeUnfinishedUpgrade(status); upgrade != "" {
 			row("Upgrade", upgrade)
 		}

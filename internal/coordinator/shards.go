@@ -1,8 +1,9 @@
 package coordinator
 
 import (
-	"google.golang.org/grpc"
 	"slices"
+
+	"google.golang.org/grpc"
 
 	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/internal/pb"
@@ -61,7 +62,8 @@ func (l *leader) describeShard(s *pb.Shard) *api.Shard {
 	case s.State == pb.Shard_DAMAGED:
 		shard.State = "damaged"
 	default:
-		shard.State = v.Availability(s).Word()
+		a := v.Availability(s)
+		shard.State, shard.Asleep = a.Word(), a.Serves() && v.Asleep(s)
 	}
 	return shard
 }

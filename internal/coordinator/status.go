@@ -11,6 +11,7 @@ import (
 	"github.com/longshore-db/longshore/internal/base/parallel"
 	"github.com/longshore-db/longshore/internal/coordinator/backupjob"
 	"github.com/longshore-db/longshore/internal/coordinator/catalog"
+	"github.com/longshore-db/longshore/internal/coordinator/health"
 	"github.com/longshore-db/longshore/internal/coordinator/problems"
 	"github.com/longshore-db/longshore/internal/pb"
 )
@@ -54,6 +55,7 @@ func (l *leader) status(ctx context.Context) (*api.StatusResponse, error) {
 		return nil, errDeposed
 	}
 	status := &api.StatusResponse{Nodes: members.Nodes, Tables: int64(l.view.TableCount()), Shards: int64(l.view.ShardCount()), ClusterVersion: members.ClusterVersion}
+	status.SleepingShards = int64(l.view.Count(health.IsAsleep))
 	facts := problems.Facts{View: l.view, Network: l.networkFacts(), Keepers: l.keeperFacts(), MissingWitnesses: l.missingWitnesses()}
 	facts.Coordinators = slices.DeleteFunc(slices.Clone(members.Nodes), func(n *api.Node) bool { return n.Role != api.RoleCoordinator })
 	facts.ListedCoordinators, facts.Unwitnessed, facts.Progress = len(l.Folder.Coordinators), unwitnessed(l.view, facts.Coordinators), l.progress

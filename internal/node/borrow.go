@@ -180,7 +180,7 @@ func (n *node) reconcileBorrowed(id uint64) (retry time.Duration) {
 		return 0
 	}
 	want := n.want(record)
-	want.Borrowed, want.Damaged = true, r.unreadable.Load() != nil
+	want.Borrowed, want.Damaged, want.MaySleep = true, r.unreadable.Load() != nil, n.maySleep(r, record)
 	r.group.Load().Want(want)
 	return n.endFreeze(r, record)
 }

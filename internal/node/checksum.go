@@ -30,6 +30,9 @@ func (c *checksums) Checksum(ctx context.Context, request *pb.ChecksumRequest) (
 	if r == nil {
 		return nil, api.Errorf(api.Reason_REASON_WRONG_NODE, "unavailable: %s does not hold shard %d", n.cfg.Name, request.Shard)
 	}
+	if r.status().Asleep {
+		_ = r.group.Load().Read(ctx) // which wakes the shard, and waits for its leader's first commit
+	}
 	group := r.status()
 	if !group.Leading {
 		return nil, n.failure(&replication.NotLeaderError{Leader: group.Leader})

@@ -25,7 +25,7 @@ func (n *node) order(r *replica, g *replication.Group, record *pb.Shard) {
 		})
 	}
 	want := n.want(record)
-	want.Damaged, want.Snapshot = r.unreadable.Load() != nil, r.wantsSnapshot
+	want.Damaged, want.Snapshot, want.MaySleep = r.unreadable.Load() != nil, r.wantsSnapshot, n.maySleep(r, record)
 	g.Want(want)
 }
 

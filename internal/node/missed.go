@@ -56,7 +56,7 @@ func (n *node) reportBehind(r *replica, record *pb.Shard, l lack, report *pb.Rep
 		}
 		retry = recheck
 	}
-	if report.Leading = false; r.groupLacks == l {
+	if report.Leading, report.Asleep = false, false; r.groupLacks == l {
 		report.MissedGen, report.MissedReshaping, report.Lagging = l.gen, l.reshaping, r.status().Lagging
 		if end := r.state.Load().Span.End; !bytes.Equal(end, record.End) {
 			report.End = end

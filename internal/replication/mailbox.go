@@ -20,7 +20,7 @@ type mail struct {
 
 type task struct {
 	do    func()
-	quiet bool // it needs no Raft node, and so does not awaken the replica
+	quiet bool // it needs no Raft node, and so does not activate the replica
 }
 
 type letter struct {
@@ -68,7 +68,7 @@ func (g *Group) receive(l letter) bool {
 // post runs a task in the replica's next round. Tasks run even after it has stopped.
 func (g *Group) post(do func()) { g.postTask(task{do: do}) }
 
-// postQuietly is post for a task that leaves a replica asleep.
+// postQuietly is post for a task that needs no Raft node.
 func (g *Group) postQuietly(do func()) { g.postTask(task{do: do, quiet: true}) }
 
 func (g *Group) postTask(t task) {

@@ -69,7 +69,7 @@ var plantedBugs = []plantedBug{
 	{"a snapshot is discarded before its install is stored", "install.go", "r.syncData()\n\tr.log.restart", "staged.Discard(); r.syncData()\n\tr.log.restart"},
 
 	{"any run of an appointed leader leads", "replica.go", "how.fresh && how.appointed != raft.None", "how.appointed != raft.None"},
-	{"a follower sleeps through its leader's death", "asleep.go", " && r.live(r.leader)", ""},
+	{"a follower sleeps through its leader's death", "appointed.go", " && r.live(r.leader)", ""},
 
 	{"a member without data sends snapshots", "log.go", " || l.record.LogOnly {", " {"},
 	{"a member without data never stands", "election.go", "case voter && r.trust == trusted:", "case voter && r.trust == trusted && !r.logOnly():"},

@@ -38,6 +38,8 @@ type recovery struct {
 	// answers holds each node's latest answer to this run's question. A later one is
 	// as good as the first, and lowers the floor if its holder has lost its disk.
 	answers map[string]*wire.Answer
+	// settling are the nodes whose settlements it waits for.
+	settling []string
 	// excused are the nodes that are not live or whose replicas are broken, if the disk is proven.
 	excused []string
 	proven  bool

@@ -284,24 +284,34 @@ func (r *runs) storeSoon() {
 	})
 }
 
-// answer tells a recovering replica what this host knows of its group. That replica will rely on this host to refuse
-// all earlier runs of its own, so the question is put off until that would outlast a crash.
+// answer tells a recovering replica what this host knows of its group.
 func (h *Host) answer(from *peer, question *wire.Envelope) {
-	from.mu.Lock()
-	stored, unaccounted := h.runs.status(from.node)
-	from.putOff = from.putOff || !stored
-	from.mu.Unlock()
-	if !stored {
+	ready, unaccounted := from.mayBeAnswered()
+	if !ready {
 		return
 	}
-	answer := new(wire.Answer)
-	for _, g := range h.replicasOf(question.Group) {
-		answer = mergeAnswers(answer, g.answer())
-		g.prompt()
-	}
+	answer := h.answerAbout(question.Group)
 	answer.Unaccounted = unaccounted
-	answer.Broken = slices.ContainsFunc(h.replicasOf(question.Group), func(g *Group) bool { return g.Status().Phase == Broken })
 	from.send(&wire.Envelope{Kind: wire.Envelope_ANSWER, Group: question.Group, To: question.From, Run: question.Run, Answer: answer})
+}
+
+// mayBeAnswered reports whether a peer's question may be answered now, and Answer.Unaccounted. The asker will rely
+// on this host to refuse all earlier runs of its own, so the question is put off until that would outlast a crash.
+func (p *peer) mayBeAnswered() (ready, unaccounted bool) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	ready, unaccounted = p.host.runs.status(p.node)
+	p.putOff = p.putOff || !ready
+	return ready, unaccounted
+}
+
+func (h *Host) answerAbout(group uint64) *wire.Answer {
+	answer, replicas := new(wire.Answer), h.replicasOf(group)
+	for _, g := range replicas {
+		answer = mergeAnswers(answer, g.answer())
+	}
+	answer.Broken = slices.ContainsFunc(replicas, func(g *Group) bool { return g.Status().Phase == Broken })
+	return answer
 }
 
 // askAgain has the peer repeat the questions that were put off, as it does after any loss of envelopes.

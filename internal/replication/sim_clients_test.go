@@ -45,7 +45,11 @@ type simOperation struct {
 func (c *simClients) issue() {
 	if !c.stopped {
 		c.start(byte(c.w.random.IntN(simKeys)), c.w.chance(0.5))
-		c.w.at(c.w.upTo(defaultBeat/2), c.issue)
+		pause := defaultBeat / 2
+		if c.w.shape.sleeps && c.w.chance(0.02) {
+			pause = 30 * defaultBeat
+		}
+		c.w.at(c.w.upTo(pause), c.issue)
 	}
 }
 

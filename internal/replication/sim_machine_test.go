@@ -34,11 +34,11 @@ const (
 // range, and whether it is frozen for a merge.
 type simMachine struct {
 	name
-	p                 *simProcess
-	handle            *Group
-	given             *Want
-	damaged, snapshot bool         // as they were last given
-	waiting           [simKeys]int // operations, by key
+	p                           *simProcess
+	handle                      *Group
+	given                       *Want
+	damaged, snapshot, maySleep bool         // as they were last given
+	waiting                     [simKeys]int // operations, by key
 
 	keys   keyRange
 	frozen bool

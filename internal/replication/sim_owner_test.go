@@ -155,8 +155,10 @@ func (p *simProcess) tend(m *simMachine, r *simRecord, status Status) {
 	}
 	p.resume(m)
 	snapshot := r.unfilled == m.replica && r.fillsBy() != byAttaching && w.clock >= r.fillAt
-	if m.given != r.want || m.damaged != p.damaged || m.snapshot != snapshot {
+	maySleep := w.shape.sleeps && r.group != catalogGroup && r.settled && !r.busy && r.unfilled == 0
+	if m.given != r.want || m.damaged != p.damaged || m.snapshot != snapshot || m.maySleep != maySleep {
 		want := *r.want
+		m.maySleep, want.MaySleep = maySleep, maySleep
 		m.snapshot, want.Snapshot = snapshot, snapshot
 		m.given, m.damaged, want.Damaged = r.want, p.damaged, p.damaged
 		m.handle.Want(want)

@@ -91,8 +91,9 @@ func (w *world) boot(n *simNode) {
 	if w.cramped {
 		p.host.shortfall.Store(1)
 	}
+	p.host.sleepers.every = 10
 	if w.shape.fewTurns {
-		p.host.turns.limits = [priorities]int{1, 1, 1, 1}
+		p.host.turns.limits = [priorities]int{1, 1, 1}
 		p.host.sweep.batch = 1
 	}
 	n.process = p

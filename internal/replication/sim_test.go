@@ -16,7 +16,8 @@ import (
 var (
 	firstSimSeed = flag.Uint64("sim-seed", 1, "the first seed of TestSimulation")
 	simSeeds     = flag.Uint64("sim-seeds", 200, "how many seeds TestSimulation runs; with 1 it prints every step")
-	simAppoints  = flag.Bool("sim-appoints", false, "groups begin asleep in every seed, and not only in a quarter")
+	simAppoints  = flag.Bool("sim-appoints", false, "groups begin with appointed leaders in every seed, and not only in a quarter")
+	simSleeps    = flag.Bool("sim-sleeps", false, "groups may sleep in every seed, and not only in half")
 )
 
 // simulate runs one seed, and returns why it failed, or "".

@@ -52,8 +52,10 @@ type worldShape struct {
 	replaySlice  uint64
 	// joinEarly makes a host join a split's new group without waiting for its own parent replica.
 	joinEarly bool
-	// appoints has groups begin asleep.
+	// appoints has groups begin with appointed leaders.
 	appoints bool
+	// sleeps lets groups sleep, and has the clients pause so that they do.
+	sleeps bool
 	// fewTurns makes a host's few replicas wait for each other, as thousands do.
 	fewTurns bool
 	// preserves makes snapshots outlast a crash, as they do once a cluster's upgrade is finished.
@@ -86,7 +88,7 @@ func newWorld(seed uint64, trace io.Writer) *world {
 	w.shape = worldShape{
 		nodes: pick(w, 3, 4, 6, 6, 6, 7, 9), zones: 3, latency: pick(w, time.Millisecond, 5*time.Millisecond, 40*time.Millisecond),
 		keptLog: pick[int64](w, 0, 1000, keptLog), joinEarly: w.chance(0.5), appoints: seed%4 == 1 || *simAppoints, fewTurns: seed%3 == 0,
-		replaySlice: []uint64{replaySlice, 1}[seed/4%2], preserves: seed%7 != 0, mixed: seed%5 == 0,
+		replaySlice: []uint64{replaySlice, 1}[seed/4%2], preserves: seed%7 != 0, mixed: seed%5 == 0, sleeps: seed/8%2 == 0 || *simSleeps,
 	}
 	for i := range w.shape.nodes {
 		w.nodes = append(w.nodes, &simNode{name: string(rune('a' + i)), zone: fmt.Sprint(i % w.shape.zones)})

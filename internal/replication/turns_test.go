@@ -11,20 +11,20 @@ func waiter() *Group { return &Group{draining: true} }
 
 func TestTurnsPassByPriorityAndThenInOrder(t *testing.T) {
 	turns := newTurns()
-	turns.limits = [priorities]int{1, 1, 1, 1}
+	turns.limits = [priorities]int{1, 1, 1}
 	holder, first, gone, second, hurried := waiter(), waiter(), waiter(), waiter(), waiter()
 	for _, g := range []*Group{holder, first, gone, second, hurried} {
-		if got := turns.take(g, routine, 0); got != (g == holder) {
+		if got := turns.take(g, routine); got != (g == holder) {
 			t.Fatalf("take = %v, with room for one", got)
 		}
 	}
-	turns.take(hurried, requested, 0)
+	turns.take(hurried, requested)
 	turns.leave(gone)
 	for i, next := range []*Group{hurried, first, second} {
 		if next.mail.any {
 			t.Fatalf("waiter %d was woken before its turn", i)
 		}
-		if turns.leave(holder); !next.mail.any || !turns.take(next, routine, 0) {
+		if turns.leave(holder); !next.mail.any || !turns.take(next, routine) {
 			t.Fatalf("waiter %d did not get its turn", i)
 		}
 		holder = next
@@ -34,28 +34,12 @@ func TestTurnsPassByPriorityAndThenInOrder(t *testing.T) {
 	}
 }
 
-func TestGroupsOnTheSameHostsLeaveTheQueueTogether(t *testing.T) {
-	var q turnQueue
-	a1, b, a2, a3 := waiter(), waiter(), waiter(), waiter()
-	q.push(a1, 'a')
-	q.push(b, 'b')
-	q.push(a2, 'a')
-	for i, want := range []*Group{a1, a2, b, a3, nil} {
-		if q.pop() != want {
-			t.Fatalf("the wrong group left at place %d", i)
-		}
-		if i == 0 {
-			q.push(a3, 'a') // too late to pass b
-		}
-	}
-}
-
 func TestATurnThatLastsTooLongIsPassedOn(t *testing.T) {
 	turns, next := newTurns(), waiter()
 	turns.limits[routine] = 1
-	turns.take(waiter(), routine, 0)
+	turns.take(waiter(), routine)
 	for range turnBeats {
-		if turns.take(next, routine, 0) {
+		if turns.take(next, routine) {
 			t.Fatal("the turn ended early")
 		}
 		turns.beat()
@@ -69,7 +53,7 @@ func TestATurnThatLastsTooLongIsPassedOn(t *testing.T) {
 func (t *turns) takeAll(n int, p priority) (groups []*Group) {
 	for range n {
 		groups = append(groups, waiter())
-		t.take(groups[len(groups)-1], p, 0)
+		t.take(groups[len(groups)-1], p)
 	}
 	return groups
 }

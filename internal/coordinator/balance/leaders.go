@@ -45,7 +45,8 @@ func (c *census) spreadLeaders() {
 // replaceLeader returns the command that plans another leader for s, if the planned one's node may not lead.
 // It prefers the real leader, which then stops trying to hand over.
 func replaceLeader(v *health.View, s *pb.Shard) *pb.Command {
-	if v.NodeVerdict(s.Member(s.Leader).Node).Fit(health.ToLead) {
+	// A shard that sleeps without its planned leader hands nothing over, and that one may be back before it wakes.
+	if planned := s.Member(s.Leader); v.NodeVerdict(planned.Node).Fit(health.ToLead) || v.Asleep(s) && !v.Runs(s, planned) {
 		return nil
 	}
 	able := slices.DeleteFunc(slices.Clone(s.Replicas), func(r *pb.Replica) bool { return !v.NodeVerdict(r.Node).Fit(health.ToLead) || !v.Sound(s, r) })

@@ -81,7 +81,7 @@ func (v *View) Availability(s *pb.Shard) Availability {
 	return Electing
 }
 
-// allRun reports whether all of a shard's replicas run with no fault, and one leads.
+// allRun reports whether all of a shard's replicas run with no fault, and one leads or is asleep.
 func (v *View) allRun(s *pb.Shard) bool {
 	led := false
 	for _, r := range s.Replicas {
@@ -95,7 +95,7 @@ func (v *View) allRun(s *pb.Shard) bool {
 				return false
 			}
 		}
-		led = led || report.Leading
+		led = led || report.Leading || report.Asleep
 	}
 	return led
 }

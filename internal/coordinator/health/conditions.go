@@ -21,6 +21,7 @@ const (
 	AwaitsCatchUp                     // a majority runs, and still cannot commit
 	HasLaggingMember                  // see Lags
 	IsHeldBack                        // see heldBack
+	IsAsleep                          // it serves; see Asleep
 
 	firstPublishedCondition
 )
@@ -72,6 +73,7 @@ func (v *View) classify(s *pb.Shard) ShardVerdict {
 	}
 	serves := a.Serves()
 	set.add(IsNotServing, !serves)
+	set.add(IsAsleep, serves && v.Asleep(s))
 	set.add(HasLaggingMember, v.Lags(s))
 	if !a.Healthy() || set.has(HasLaggingMember) {
 		v.addTrouble(set, s, a)

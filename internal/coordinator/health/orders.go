@@ -82,7 +82,7 @@ func (v *View) retrackOrders(shard uint64) {
 // ordersOf returns what the replicas of s, which may be nil, owe.
 func (v *View) ordersOf(s *pb.Shard) (orders []order) {
 	owes := v.owedWhileLoading
-	if s.GetState() == pb.Shard_SEALED && v.serves(s) && !v.Absorbing(s) {
+	if s.GetState() == pb.Shard_SEALED && v.serves(s) && !v.Asleep(s) && !v.Absorbing(s) {
 		owes = v.owedWhileServing
 	} else if s.GetState() != pb.Shard_LOADING {
 		return nil

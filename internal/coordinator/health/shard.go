@@ -22,11 +22,16 @@ func (v *View) Unrecoverable(s *pb.Shard, r *pb.Replica) bool {
 	return v.DiskGone(r) || displaced || r.Abandoned && s.Settled || v.Report(s, r).GetState() == pb.ReplicaReport_BROKEN
 }
 
-// Leader returns the replica that leads in the latest term known, and its report, or nils.
+// Leader returns the replica that leads in the latest term known, and its report, or nils. If the shard is Asleep, it is the one that would.
 func (v *View) Leader(s *pb.Shard) (leader *pb.Replica, report *pb.ReplicaReport) {
 	for _, r := range s.Members() {
 		if got := v.Report(s, r); got.GetLeading() && got.Term >= report.GetTerm() {
 			leader, report = r, got
+		}
+	}
+	if leader == nil {
+		if leader = v.sleeper(s); leader != nil {
+			report = v.Report(s, leader)
 		}
 	}
 	return leader, report

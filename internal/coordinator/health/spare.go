@@ -33,13 +33,14 @@ func (v *View) Spare(held *pb.HeldKeys) *pb.SpareKeys {
 }
 
 // served returns the keys of a shard that its leader serves from a sound copy. One that has missed a merge has fewer than its record.
+// A shard that is asleep serves none by this test, as only an election shows that it can.
 func (v *View) served(s *pb.Shard, a Availability) (_ keys.Span, ok bool) {
 	span := s.Span()
 	leader, report := v.Leader(s)
 	if end := report.GetEnd(); end != nil {
 		span = span.Intersect(keys.Span{Start: s.Start, End: end})
 	}
-	return span, a.Serves() && v.Sound(s, leader)
+	return span, a.Serves() && v.Sound(s, leader) && report.Leading
 }
 
 // AllServed reports whether all the keys of every published shard are served from a sound copy. The shards must be classified.

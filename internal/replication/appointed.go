@@ -7,15 +7,15 @@ import (
 	"github.com/longshore-db/longshore/internal/replication/wire"
 )
 
-// This file is about a group that begins with an appointed leader. See "Groups that begin asleep" in doc.go.
+// This file is about a group that begins with an appointed leader. See "Appointed leaders" in doc.go.
 //
-// Invariants of a replica that is asleep:
+// Invariants of a replica that goes by the appointment:
 //  1. It is trusted and has no Raft node. Its log ends at the origin, and its term is the origin's.
 //  2. Its leader is the appointed one, and it has sent no message but hellos, and answers to the questions of confirm.go.
 
-// beginAsleep starts a fresh first member of a group with an appointed leader.
-func (r *replica) beginAsleep(leader uint64) {
-	r.asleep, r.term, r.leader = true, origin.term, leader
+// beginAppointed starts a fresh first member of a group with an appointed leader.
+func (r *replica) beginAppointed(leader uint64) {
+	r.appointed, r.term, r.leader = true, origin.term, leader
 }
 
 // hasMetQuorum reports whether this host has heard from enough of the members' hosts. A new peer counts as live at
@@ -27,8 +27,8 @@ func (r *replica) hasMetQuorum() bool {
 	})
 }
 
-// maySleepOn reports whether a replica that is asleep would have nothing to do if it were awake.
-func (r *replica) maySleepOn() bool {
+// needsNoNode reports whether a replica that goes by the appointment would have nothing to do with a Raft node.
+func (r *replica) needsNoNode() bool {
 	preferred := r.preferred()
 	switch {
 	case r.want != nil && r.want.Gen > r.roster().Gen, preferred != raft.None && preferred != r.leader:
@@ -39,13 +39,29 @@ func (r *replica) maySleepOn() bool {
 	return r.live(r.id) && r.live(r.leader) && hasQuorum(r.roster(), raft.None, r.seatLive)
 }
 
-// awaken gives a replica that is asleep its Raft node, in the state that it has stood for.
-func (r *replica) awaken() {
-	if !r.asleep {
+// appointmentHasLapsed reports whether the appointed leader has lost its quorum, or this follower has lost that leader.
+func (r *replica) appointmentHasLapsed() bool {
+	if r.leader == r.id {
+		return !hasQuorum(r.roster(), raft.None, func(s *wire.Seat) bool { return r.connected(s.Id) })
+	}
+	return r.leaderIsLost()
+}
+
+// endAppointment makes the replica a follower without a leader. It writes nothing, so the members' logs stay equal.
+func (r *replica) endAppointment() {
+	if r.appointed = false; r.leader == r.id {
+		r.resign()
+	}
+	r.startNode()
+}
+
+// activate gives a replica that goes by the appointment its Raft node, in the state that it has stood for.
+func (r *replica) activate() {
+	if !r.appointed {
 		return
 	}
 	leader := r.leader
-	if r.asleep = false; leader == r.id {
+	if r.appointed = false; leader == r.id {
 		r.takeOffice()
 		return
 	}

@@ -10,7 +10,7 @@ import (
 func (w *world) sleepers(group uint64) (nodes string) {
 	r := w.catalog.record(group)
 	for _, member := range r.want.Members {
-		if m := w.machineOf(r, member); m != nil && m.handle.replica.asleep {
+		if m := w.machineOf(r, member); m != nil && m.handle.replica.appointed {
 			nodes += member.Node
 		}
 	}
