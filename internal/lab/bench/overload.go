@@ -121,6 +121,7 @@ func (r *run) cutZone() {
 
 // countServed sends requests for any key until a stage ends, and records how many of those after its grace have succeeded.
 func (r *run) countServed(stage string, began time.Time, grace, lasts time.Duration) {
+	defer r.profileStage(stage, lasts/2)()
 	stop, cancel := context.WithDeadline(r.ctx, began.Add(lasts))
 	defer cancel()
 	var mu sync.Mutex

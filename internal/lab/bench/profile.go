@@ -8,11 +8,15 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
+	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/longshore-db/longshore/api"
+	"github.com/longshore-db/longshore/internal/base/parallel"
 	"github.com/longshore-db/longshore/internal/process/local"
 )
 
@@ -32,15 +36,38 @@ func (r *run) profile(nodes *api.ListNodesResponse) (wait func() error) {
 		}
 		base := filepath.Join(r.options.Profiles, strings.ReplaceAll(r.Scenario, "/", "-")+"."+p.Role)
 		group.Go(func() error {
-			return errors.Join(r.saveProfile(p, "profile"+length, base+".cpu.pprof"), r.saveProfile(p, "heap", base+".heap.pprof"))
+			return errors.Join(r.saveProfile(r.ctx, p, "profile"+length, base+".cpu.pprof"), r.saveProfile(r.ctx, p, "heap", base+".heap.pprof"))
 		})
-		group.Go(func() error { return r.saveProfile(p, "trace"+length, base+".trace") })
+		group.Go(func() error { return r.saveProfile(r.ctx, p, "trace"+length, base+".trace") })
 	}
 	return group.Wait
 }
 
-func (r *run) saveProfile(p local.Process, kind, path string) error {
-	data, err := r.debug(r.ctx, http.MethodGet, p, "pprof/"+kind)
+// profileStage starts CPU profiles of the coordinators and a few nodes, each as soon as it answers. wait returns once they are
+// saved. A process that is away leaves none.
+func (r *run) profileStage(stage string, lasts time.Duration) (wait func()) {
+	const nodes = 9
+	var saves sync.WaitGroup
+	if r.options.Profiles == "" {
+		return saves.Wait
+	}
+	for _, p := range slices.Concat(r.Cluster.Coordinators(), r.Cluster.Nodes()[:min(nodes, len(r.Cluster.Nodes()))]) {
+		saves.Go(func() {
+			path := filepath.Join(r.options.Profiles, stage, p.Name+".cpu.pprof")
+			ctx, cancel := context.WithTimeout(r.ctx, lasts+restartWatch)
+			defer cancel()
+			for end := time.Now().Add(lasts); time.Now().Before(end) && parallel.Sleep(ctx, pollInterval); {
+				if r.saveProfile(ctx, p, fmt.Sprintf("profile?seconds=%.0f", lasts.Seconds()), path) == nil {
+					return
+				}
+			}
+		})
+	}
+	return saves.Wait
+}
+
+func (r *run) saveProfile(ctx context.Context, p local.Process, kind, path string) error {
+	data, err := r.debug(ctx, http.MethodGet, p, "pprof/"+kind)
 	if err != nil {
 		return err
 	}
