@@ -14,7 +14,7 @@ import (
 var plantedSeeds = flag.String("planted-seeds", "", "run TestPlantedBugs, with this many seeds for each bug")
 
 // simulations matches the random simulation and the scripted ones.
-const simulations = "^TestSimulation$|^TestLeaderlessReads|^TestConditionalWrites|^TestAnOriginal|^TestANewMemberRefuses|^TestADiskIsNotProvenBy|^TestAStampFrom|^TestAReplacedWitness|^TestAWitnessThatIsRolled|^TestACopyFromJust|^TestTwinsBeside|^TestAWitnessEnds|^TestASlowSnapshot"
+const simulations = "^TestSimulation$|^TestLeaderlessReads|^TestConditionalWrites|^TestAnOriginal|^TestANewMemberRefuses|^TestADiskIsNotProvenBy|^TestAStampFrom|^TestAReplacedWitness|^TestAWitnessThatIsRolled|^TestACopyFromJust|^TestTwinsBeside|^TestAWitnessEnds|^TestASlowSnapshot|Sleep|Settle"
 
 // A plantedBug replaces one piece of a source file.
 type plantedBug struct{ name, file, right, wrong string }
@@ -69,7 +69,11 @@ var plantedBugs = []plantedBug{
 	{"a snapshot is discarded before its install is stored", "install.go", "r.syncData()\n\tr.log.restart", "staged.Discard(); r.syncData()\n\tr.log.restart"},
 
 	{"any run of an appointed leader leads", "replica.go", "how.fresh && how.appointed != raft.None", "how.appointed != raft.None"},
-	{"a follower sleeps through its leader's death", "appointed.go", " && r.live(r.leader)", ""},
+	{"only a request wakes a replica", "sleep.go", "r.host.beats.Load() < r.g.neededUntil.Load()", "false"},
+	{"a settlement stands for any answer", "settle.go", "digestOf(own) == digest", "digestOf(own)|1 != digest&0"},
+	{"a settlement serves any run", "settle.go", "e.Run != p.host.incarnation || ", ""},
+	{"a settlement accounts for no runs", "settle.go", "if s.GetUnaccounted() {", "if false {"},
+	{"a member that lacks entries sleeps", "sleep.go", "hasWork) && r.isLevel()", "hasWork)"},
 
 	{"a member without data sends snapshots", "log.go", " || l.record.LogOnly {", " {"},
 	{"a member without data never stands", "election.go", "case voter && r.trust == trusted:", "case voter && r.trust == trusted && !r.logOnly():"},

@@ -91,7 +91,7 @@ func (w *world) boot(n *simNode) {
 	if w.cramped {
 		p.host.shortfall.Store(1)
 	}
-	p.host.sleepers.every = 10
+	p.host.sleepers.every = cmp.Or(w.sweepEvery, 10)
 	if w.shape.fewTurns {
 		p.host.turns.limits = [priorities]int{1, 1, 1}
 		p.host.sweep.batch = 1

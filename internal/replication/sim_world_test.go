@@ -18,6 +18,9 @@ type world struct {
 	// borrowing has most processes that start find the catalog down.
 	borrowing bool
 
+	// sweepEvery, if set, spaces the slow sweep of the processes that start.
+	sweepEvery int64
+
 	random *rand.Rand
 	shape  worldShape
 	trace  io.Writer // nil unless one seed is replayed

@@ -22,11 +22,6 @@ fails group -DTERMS=3 -DREPEAT_VOTE
 fails group -DNO_PROOF
 fails group -DANY_RUN_CERTIFIES
 fails group -DSERVES -DLOG_ONLY -DLOG_ONLY_NEVER_LEADS
-holds group -DSETTLE
-fails group -DSETTLE -DSETTLES_UNPROVEN
-fails group -DSETTLE -DSETTLED_IS_FIRM
-fails group -DSETTLE -DSETTLES_ANY_LOG
-fails group -DSETTLE -DTERMS=3 -DSLEEPS_UNCOMMITTED
 holds fill
 fails fill -DNO_DATA_SYNC
 fails fill -DNO_RECORD_SYNC
@@ -55,9 +50,9 @@ fails twins -DTERMS=2 -DMEMBERS_TAKE_ANY_RUN
 fails twins -DTERMS=2 -DWITNESSES_TAKE_ANY_RUN
 fails twins -DTERMS=2 -DREADS_NOT_FIRM
 fails twins -DTERMS=2 -DRUNS=2 -DNO_ACCOUNTING
-holds twins -DSETTLE -DTERMS=2
-fails twins -DSETTLE -DTERMS=2 -DSETTLES_WITH_ANY_RUN
-fails twins -DSETTLE -DTERMS=2 -DRUNS=2 -DSETTLES_UNACCOUNTED
+fails twins -DSETTLES_ANY_LOG
+fails twins -DNO_WITNESSES -DTERMS=2 -DSETTLES_UNMET
+fails twins -DTERMS=2 -DRUNS=2 -DSETTLES_UNACCOUNTED
 holds keepers
 holds keepers -DLEADERS=2 -DCHANGE
 fails keepers -DMAJORITY
@@ -114,11 +109,6 @@ holds keepers -DCHANGE
 holds old_catalog -DSTATES=4
 holds old_catalog -DCLONES
 holds twins
-holds twins -DSETTLE
-holds twins -DSETTLE -DTERMS=2 -DRUNS=2
-holds group -DSETTLE -DTERMS=3
-holds group -DSETTLE -DMOVE -DVICTIM=3
-holds group -DSETTLE -DENTRIES=2 -DSERVES -DLOG_ONLY
 holds twins -DRUNS=2 -DNO_WITNESSES
 holds twins -DTERMS=2 -DRUNS=2
 holds witnesses -DSERVES -DRUNS=2

@@ -17,19 +17,17 @@
  *                       uses a new membership once it knows that the entry is committed.
  *   -DLOG_ONLY          Member 2 holds the log and no data. It may lead, but takes no writes and serves no reads.
  *   -DASLEEP            Member 0 is appointed to lead the first term, and serves reads before it has made any entry.
- *   -DSETTLE            Not built yet: see journal/scale/sleeping-shards.md. Two members with equal terms and logs recover and vote
- *                       in one exchange, and a leader whose whole log is known to be committed serves reads with no entry of its own.
  *   -DTERMS, -DENTRIES  The number of terms, and of entries in each.
  *   -DVICTIM            The only member whose disk may be rolled back. By default any one may.
  * Checks, besides those of safety:
  *   -DSERVES            While no disk is old, the group can elect a leader without any one member.
  * Planted bugs: -DNO_GATE, -DNO_VOTE_GATE, -DOWN_PROMISE_IS_FIRM, -DREPEAT_VOTE, -DNO_PROOF,
- * -DANY_RUN_CERTIFIES, -DLOG_ONLY_NEVER_LEADS, -DANY_RUN_IS_APPOINTED, -DASLEEP_READS_ALONE,
- * -DSETTLES_UNPROVEN, -DSETTLED_IS_FIRM, -DSETTLES_ANY_LOG, -DSLEEPS_UNCOMMITTED.
+ * -DANY_RUN_CERTIFIES, -DLOG_ONLY_NEVER_LEADS, -DANY_RUN_IS_APPOINTED, -DASLEEP_READS_ALONE.
  *
  * A request and its answer are one step, and the sender acts on the answers in a later step or never.
  * That covers lost and late answers, and a leader that never learns of its successor covers late requests.
  * A restarted member collects its answers in one step. A leader has one uncommitted entry of its own at a time.
+ * No member has to stand for election, so one that sleeps needs no state of its own. twins.pml has settlements.
  */
 #ifndef TERMS
 #define TERMS 2
@@ -87,7 +85,6 @@ byte victim = N;
 bit copyLacksWitnessed;     /* a promise that the victim made after the copy has been witnessed */
 bit disproved, rolledBack;  /* about the victim's present disk */
 byte witnessTerm, witnessLog;
-byte ledAsleep;             /* the terms whose leader began with no entry */
 
 byte m, o, e;               /* the acting member, another, and an entry; zero between steps */
 
@@ -138,25 +135,9 @@ byte m, o, e;               /* the acting member, another, and an entry; zero be
 #define FREE_TO_VOTE(o, m) (member[o].term < member[m].term)
 #endif
 
-#ifdef SETTLES_UNPROVEN
-#define MAY_SETTLE(m) true
-#else
-#define MAY_SETTLE(m) (member[m].role != ASKING || PROVEN(m))
-#endif
-#ifdef SETTLES_ANY_LOG
-#define UNCHANGED(m, o) (member[m].term == member[o].term)
-#else
-#define UNCHANGED(m, o) (member[m].term == member[o].term && member[m].log == member[o].log)
-#endif
-#ifdef SLEEPS_UNCOMMITTED
-#define ALL_COMMITTED(m) true
-#else
-#define ALL_COMMITTED(m) (member[m].commit == member[m].log)
-#endif
-
 inline elected() {
 	e = FIRST(member[m].term);
-	assert(entries[e] == 0 && !(ledAsleep & BIT(member[m].term)));             /* one leader in a term */
+	assert(entries[e] == 0);                                                   /* one leader in a term */
 	assert(TERM(committed) > member[m].term || HAS(member[m].log, committed)); /* it has every write */
 	member[m].role = LEADER
 }
@@ -216,16 +197,6 @@ inline act() {
 		e = member[m].term + 1; become(m, CANDIDATE, e); member[m].promised = BIT(m)
 	}
 	:: d_step { member[m].role == CANDIDATE && ELECTED(m) -> elected(); append(e, 0) }
-#ifdef SETTLE
-	:: d_step {
-		member[m].role == CANDIDATE && ELECTED(m) && ALL_COMMITTED(m) ->
-		elected(); ledAsleep = ledAsleep | BIT(member[m].term); become(m, LEADER, member[m].term);
-		member[m].commit = member[m].log; committed = MAX(committed, member[m].log)
-	}
-	:: d_step { /* Such a leader wakes. */
-		member[m].role == LEADER && TERM(member[m].log) < member[m].term -> e = FIRST(member[m].term); append(e, 0)
-	}
-#endif
 	:: d_step {
 		member[m].role == LEADER && WAITING(m) && DECIDED(m) ->
 		assert(HAS(member[m].log, committed) || HAS(committed, member[m].log));    /* commits form one log */
@@ -265,16 +236,6 @@ inline exchange() {
 		hear(o); member[m].role = FOLLOWER;
 		member[m].term = MAX(member[m].term, witnessTerm); member[m].floor = MAX(member[m].floor, witnessLog)
 	}
-#ifdef SETTLE
-	:: d_step {
-		m != o && member[m].role != LEADER && MAY_LEAD(m) && VOTES(o) && member[m].term < TERMS &&
-		MAY_SETTLE(m) && MAY_SETTLE(o) && UNCHANGED(m, o) && member[m].floor == 0 && member[o].floor == 0 ->
-		e = member[m].term + 1; become(m, CANDIDATE, e); become(o, FOLLOWER, e); member[m].promised = BIT(m) | BIT(o)
-#ifdef SETTLED_IS_FIRM
-		; member[m].firm = member[m].promised
-#endif
-	}
-#endif
 	:: d_step {
 		member[m].role == CANDIDATE && m != o && member[o].role != ASKING && FREE_TO_VOTE(o, m) &&
 		member[m].log >= member[o].log && member[m].log >= member[o].floor ->
@@ -284,7 +245,7 @@ inline exchange() {
 		member[m].role == LEADER && m != o && member[o].role != ASKING && member[o].term <= member[m].term ->
 		become(o, FOLLOWER, member[m].term);
 		member[o].log = (HAS(member[o].log, member[m].log) -> member[o].log : member[m].log);
-#if defined(MOVE) || defined(SETTLE) /* Nothing else depends on what a follower knows to be committed. */
+#ifdef MOVE /* Nothing else depends on what a follower knows to be committed. */
 		member[o].commit = MAX(member[o].commit, member[m].commit);
 #endif
 		member[m].promised = (WAITING(m) -> member[m].promised | BIT(o) : 0);
@@ -303,9 +264,7 @@ inline exchange() {
 
 /* A leader that a quorum would confirm has every committed entry. */
 #define CONFIRMS(o)  (o < N && member[o % N].role != ASKING && member[o % N].term <= member[m].term -> BIT(o) : 0)
-#if defined(SETTLE)
-#define UP_TO_DATE   (TERM(member[m].commit) == member[m].term || (ledAsleep & BIT(member[m].term)))
-#elif defined(ASLEEP)
+#ifdef ASLEEP
 #define UP_TO_DATE   (TERM(member[m].commit) == member[m].term || member[m].term == 1)
 #else
 #define UP_TO_DATE   (TERM(member[m].commit) == member[m].term)

@@ -7,13 +7,13 @@
  *
  * The rule: a member or a witness that has met a run refuses those with lower epochs. A run recovers by hearing from both
  * other members, or from one if its witnesses prove its disk and it accounts for every run that this member has met.
+ * It may hear from a member by a settlement, which shows only that the member's answer equals its own.
  * A commit, an election or a read needs a majority that is left without any one answer that is not firm.
  *
  *   -DNO_WITNESSES   Every answer is firm, and no disk is proven.
- *   -DSETTLE         As in group.pml.
  *   -DTERMS, -DRUNS  The number of terms, and of runs after the first.
- * Planted bugs: -DMEMBERS_TAKE_ANY_RUN, -DWITNESSES_TAKE_ANY_RUN, -DREADS_NOT_FIRM, -DNO_ACCOUNTING, -DSETTLES_WITH_ANY_RUN,
- * -DSETTLES_UNACCOUNTED.
+ * Planted bugs: -DMEMBERS_TAKE_ANY_RUN, -DWITNESSES_TAKE_ANY_RUN, -DREADS_NOT_FIRM, -DNO_ACCOUNTING, -DSETTLES_ANY_LOG,
+ * -DSETTLES_UNMET, -DSETTLES_UNACCOUNTED.
  *
  * Each term has one entry, which names it. Members 1 and 2 do not restart, and the membership does not change.
  */
@@ -56,7 +56,6 @@ typedef Machine {
 Machine at[4];
 byte entries[TERMS + 1];
 byte committed;
-byte ledAsleep;          /* the terms whose leader made no entry */
 byte used = 1;           /* the epochs that have been chosen */
 byte noted[2];           /* the runs that each service has met */
 byte stamped;            /* those that have had a promise witnessed by the second */
@@ -134,24 +133,15 @@ inline alone() {
 
 inline elected() {
 	e = at[p].term;
-	assert(entries[e] == 0 && !(ledAsleep & BIT(e)));   /* one leader in a term */
+	assert(entries[e] == 0);                            /* one leader in a term */
 	assert(committed > e || HAS(at[p].log, committed))  /* it has every write */
 }
 
-/* Whether p has recovered, or would have with one answer from o. */
-#ifdef SETTLES_UNACCOUNTED
-#define ACCOUNTS(p, o) true
+#ifdef SETTLES_ANY_LOG
+#define UNCHANGED(p, o) (at[p].term == at[o].term)
 #else
-#define ACCOUNTS(p, o) (!at[p].missedRun && (at[o].runs & ~at[p].runs) == 0)
+#define UNCHANGED(p, o) (at[p].term == at[o].term && at[p].log == at[o].log)
 #endif
-#define MAY_SETTLE(p, o) (at[p].floor == 0 && (UP(p) || at[p].role == ASKING && at[p].proven && ACCOUNTS(p, o)))
-#ifdef SETTLES_WITH_ANY_RUN
-#define PAIRED(p, o) (MEMBER(p) != MEMBER(o))
-#else
-#define PAIRED(p, o) LINKED(p, o)
-#endif
-
-inline settled(n, newRole) { become(n, newRole, e); at[n].heard = 0; at[n].proven = 0; at[n].missedRun = 0; promise(n) }
 
 inline act() {
 	if
@@ -161,11 +151,6 @@ inline act() {
 	:: d_step { at[p].role == CANDIDATE && DECIDED(p) ->
 		elected(); entries[e] = entries[at[p].log] | BIT(e); at[p].log = e; become(p, LEADER, e); promise(p)
 	}
-#ifdef SETTLE
-	:: d_step { at[p].role == CANDIDATE && DECIDED(p) && HAS(committed, at[p].log) ->
-		elected(); ledAsleep = ledAsleep | BIT(e); become(p, SERVING, e)
-	}
-#endif
 	:: d_step { at[p].role == LEADER && DECIDED(p) ->
 		assert(HAS(at[p].log, committed) || HAS(committed, at[p].log)); /* commits form one log */
 		committed = MAX(committed, at[p].log); become(p, SERVING, at[p].term)
@@ -183,11 +168,15 @@ inline exchange() {
 #endif
 		at[p].term = MAX(at[p].term, at[o].term); at[p].floor = MAX(at[p].floor, at[o].log); at[p].heard = at[p].heard | BIT(o)
 	}
-#ifdef SETTLE
-	:: d_step { PAIRED(p, o) && MAY_SETTLE(p, o) && MAY_SETTLE(o, p) && at[p].term == at[o].term && at[p].log == at[o].log && at[p].term < TERMS ->
-		meet(); e = at[p].term + 1; settled(p, CANDIDATE); settled(o, FOLLOWER)
-	}
+	:: d_step { at[p].role == ASKING && LINKED(p, o) && UNCHANGED(p, o) -> /* A settlement. */
+#ifndef SETTLES_UNMET
+		meet();
 #endif
+#if !defined(NO_ACCOUNTING) && !defined(SETTLES_UNACCOUNTED)
+		at[p].missedRun = at[p].missedRun || (at[o].runs & ~at[p].runs) != 0;
+#endif
+		at[p].heard = at[p].heard | BIT(o)
+	}
 	:: d_step { at[p].role == CANDIDATE && UP(o) && LINKED(p, o) && at[o].term < at[p].term && at[p].log >= MAX(at[o].log, at[o].floor) ->
 		meet(); become(o, FOLLOWER, at[p].term); promise(o)
 	}
