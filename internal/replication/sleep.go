@@ -130,7 +130,7 @@ func (r *replica) maySleep() bool {
 		return false
 	}
 	// An election leaves an empty entry, and a restart may forget that it was committed.
-	hasWork := func(s slot) bool { return s.config || s.size > entryHeader }
+	hasWork := func(s slot) bool { return !s.blank() }
 	return !slices.ContainsFunc(r.log.slots[r.log.applied-r.log.record.BaseIndex:], hasWork) && r.isLevel()
 }
 
