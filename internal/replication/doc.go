@@ -124,22 +124,27 @@
 // A disk accounts for its own runs, and for all before its last repair. Any other run may have
 // had other witnesses, so a disk is not proven if a member knows of one.
 //
-// # Groups that begin asleep
+// # Appointed leaders
 //
 // A restore founds thousands of groups on each host, so a group may begin with no election and no message. Nobody can
 // be elected in the term that every log starts in, since a candidate stands for a later one. The owner may therefore appoint
 // a founder to lead that term. Only a Fresh one takes it up, so at most one run ever does, and it has every committed entry.
 //
-// Fresh founders of such a group start asleep: they store their records, show the appointed leader, and have no Raft node.
-// Reads are confirmed as always, and wake nobody. Anything else does: a write, a message, a new order, or trouble with
-// the leader or the quorum. A follower that wakes checks on the leader, and a leader tells the followers, so from then on
-// the group is like any other.
+// Fresh founders of such a group store their records, show the appointed leader, and have no Raft node. Reads are
+// confirmed as always, and need none. Anything else does: a write, a message, a new order, or trouble with the leader or
+// the quorum. A follower then checks on the leader, and a leader tells the followers, so from then on the group is like any other.
+//
+// # Sleep
+//
+// If its Want allows that, a group that has lost its leader elects the next only when one is needed, and shows as Status.Asleep
+// meanwhile (sleep.go). Any request wakes it, and Group.Wake also waits for the leader. It does not go back to sleep, since an idle leader costs nothing.
+// After a restart, two hosts answer for all their unchanged groups in one exchange (settle.go).
 //
 // # Idle groups
 //
 // Groups do not tick. Hosts that share a group exchange small frames, and a group
-// wakes only for a request, a lagging member, or a change in a peer's liveness.
-// Thousands never wake at once (sweep.go). They take turns, those that requests wait for go first (turns.go), and the
+// acts only on a request, a lagging member, or a change in a peer's liveness.
+// Thousands never act at once (sweep.go). They take turns, those that requests wait for go first (turns.go), and the
 // rest slow down on a host that is short of CPU (pace.go). No message is repeated while it is unread (receipts.go).
 // Clocks decide when to act, never whether an action is safe.
 package replication

@@ -17,6 +17,7 @@ import (
 // Invariants of a replica that is asleep:
 //  1. It is trusted, has its data, and is in touch with a quorum. So it expects to have a leader once it is woken.
 //  2. A leader would have nothing to do: the members are as ordered, their logs are equal, and no command is unapplied.
+//     So every write has all its copies, and waking changes no data, which a backup would take for a new write.
 
 // In beats.
 const (

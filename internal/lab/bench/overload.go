@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"os/exec"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -143,14 +144,15 @@ func (r *run) countServed(stage string, began time.Time, grace, lasts time.Durat
 		}
 		return err
 	})
-	share, sockets := served/max(counted, 1), r.mostSockets()
+	share, sockets := served/max(counted, 1), r.countSockets()
 	cores := between(before, r.readUsage(), r.Cluster.Nodes()).cpu / time.Since(from).Seconds()
 	r.options.Logf("In the stage %s, the nodes used %.1f cores, and %.1f%% of the requests succeeded from %v on. %v", stage, cores, 100*share, grace, seen)
 	r.set(stage+"_"+servedShare, share)
 	r.set(stage+"_last_failure_seconds", lastFailed.Seconds())
 	r.set(stage+"_median_seconds", seen.percentile(50).Seconds())
 	r.set(stage+"_node_cores", cores)
-	r.set(nodeSockets, max(r.Figures[nodeSockets], float64(sockets)))
+	r.options.Logf("The median node has %d sockets, and the fullest %d.", sockets[len(sockets)/2], slices.Max(sockets))
+	r.setWorst(nodeSockets, float64(slices.Max(sockets)))
 	if least, ok := r.Figures[servedShare]; !ok || share < least {
 		r.set(servedShare, share)
 	}
@@ -169,14 +171,16 @@ func (r *run) putAndGet(ctx context.Context) (wrong, err error) {
 	return w.operate(ctx, t, i, false)
 }
 
-// mostSockets returns the number of sockets of the node that has the most.
-func (r *run) mostSockets() (most int) {
+// countSockets returns the number of sockets of each node, in ascending order.
+func (r *run) countSockets() (counts []int) {
 	for _, node := range r.Cluster.Nodes() {
+		var targets []string
 		pid, _ := r.Cluster.Pid(node.Name)
 		if p, err := procfs.NewProc(pid); err == nil {
-			targets, _ := p.FileDescriptorTargets()
-			most = max(most, strings.Count(strings.Join(targets, "\n"), "socket:["))
+			targets, _ = p.FileDescriptorTargets()
 		}
+		counts = append(counts, strings.Count(strings.Join(targets, "\n"), "socket:["))
 	}
-	return most
+	slices.Sort(counts)
+	return counts
 }
