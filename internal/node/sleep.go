@@ -5,6 +5,7 @@ import (
 	"context"
 
 	"github.com/longshore-db/longshore/internal/pb"
+	"github.com/longshore-db/longshore/internal/plan"
 )
 
 // sleepVersion is the first cluster version whose coordinators tell a sleeping shard from an unavailable one.
@@ -16,8 +17,15 @@ func (n *node) maySleep(r *replica, record *pb.Shard) bool {
 	if state == nil || n.versions.InUse() < sleepVersion {
 		return false
 	}
-	ordered := !record.Published || !record.Settled || record.Lost || record.HasLate() || record.WantsSplit(record.StoredBytes)
-	return !ordered && state.FrozenFor == 0 && state.Due(record) == nil && state.Gen >= record.DoneGen && bytes.Equal(state.Span.End, record.End)
+	switch {
+	case !record.Published || !record.Settled || record.Lost || record.HasLate():
+		return false
+	case state.FrozenFor != 0 || state.Due(record) != nil || state.Gen < record.DoneGen || !bytes.Equal(state.Span.End, record.End):
+		return false
+	}
+	// Only a leader measures a shard, and a split or merge may depend on that.
+	small := plan.Small(record.StoredBytes, record.LogicalBytes) && !record.KeepSmall
+	return !small && !record.WantsSplit(record.StoredBytes) && !r.sizes.shrunk(state)
 }
 
 // wake waits a moment for a leader if the replica's shard is asleep, so that a request need not be sent again.
