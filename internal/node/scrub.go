@@ -13,6 +13,7 @@ import (
 
 	"github.com/longshore-db/longshore/internal/base/parallel"
 	"github.com/longshore-db/longshore/internal/pace/budget"
+	"github.com/longshore-db/longshore/internal/replication"
 	"github.com/longshore-db/longshore/internal/storage/engine"
 )
 
@@ -30,6 +31,10 @@ const (
 	// scrubLeastRest. Time spent yielding to other work does not count, or a restore would put the next pass off.
 	scrubRestFactor = 9
 	scrubLeastRest  = time.Minute
+	// A node that starts needs its processors for its replicas first. So the scrubber waits this long for each, up to scrubLeastRest.
+	scrubStartDelay = 30 * time.Millisecond
+	// Files count up to so many times their cost while the node is short of CPU.
+	scrubMostSlowdown = 8
 )
 
 // scrubKey is where the log database holds the number of the last file that the present pass has
@@ -38,6 +43,7 @@ var scrubKey = []byte("nscrub")
 
 type scrubber struct {
 	engine *engine.Engine
+	host   *replication.Host
 	limit  *budget.Limit
 	paced  int64 // bytes that the present pass has been charged
 	owed   int64 // those of them that it has yet to wait for
@@ -50,7 +56,7 @@ func newScrubber(n *node) *scrubber {
 	limit := new(budget.Limit)
 	limit.Set(scrubRate, false)
 	return &scrubber{
-		engine: n.engine, limit: limit,
+		engine: n.engine, host: n.host, limit: limit,
 		read:   with.NewCounter(prometheus.CounterOpts{Name: "read_bytes_total", Help: "Bytes that the background check has read."}),
 		passes: with.NewCounter(prometheus.CounterOpts{Name: "passes_total", Help: "Completed background checks of all stored files."}),
 	}
@@ -58,7 +64,7 @@ func newScrubber(n *node) *scrubber {
 
 // scrub checks all stored files again and again, until the node closes.
 func (n *node) scrub(s *scrubber) {
-	for rest := time.Duration(0); parallel.Sleep(n.ctx, rest); {
+	for rest := min(time.Duration(len(n.host.Stored()))*scrubStartDelay, scrubLeastRest); parallel.Sleep(n.ctx, rest); {
 		began := time.Now()
 		s.paced = 0
 		if err := s.pass(n.ctx); err != nil && n.ctx.Err() == nil {
@@ -82,6 +88,7 @@ func (s *scrubber) pass(ctx context.Context) error {
 			continue
 		}
 		s.charge(scrubFileCost)
+		s.owed += scrubFileCost * int64(min(s.host.Slowdown(), scrubMostSlowdown)-1)
 		if err := s.engine.CheckFile(ctx, file, s.pace); ctx.Err() != nil {
 			return ctx.Err()
 		} else if err != nil {

@@ -31,6 +31,9 @@ func (p *pace) slowdown() int {
 	return int(min(max(ratio*ratio, 1), mostSlowdown))
 }
 
+// Slowdown returns the factor, from 1 to 64, by which the owner should slow work that can wait, because the process is short of CPU.
+func (h *Host) Slowdown() int { return h.turns.pace.slowdown() }
+
 // after is environment.after, and notes how late f is called.
 func (h *Host) after(d time.Duration, f func()) (stop func() bool) {
 	due := h.env.now().Add(max(d, 0))
