@@ -84,7 +84,7 @@ type merges struct {
 }
 
 // Refuse implements pb.MergesServer.
-func (m *merges) Refuse(_ context.Context, request *pb.RefuseRequest) (*pb.RefuseResponse, error) {
+func (m *merges) Refuse(ctx context.Context, request *pb.RefuseRequest) (*pb.RefuseResponse, error) {
 	n, gen := m.n, request.FrozenGen
 	n.mu.RLock()
 	left, record := n.named(request.Left), n.orders.records[request.Left]
@@ -92,6 +92,7 @@ func (m *merges) Refuse(_ context.Context, request *pb.RefuseRequest) (*pb.Refus
 	if left == nil || left.state.Load() == nil {
 		return &pb.RefuseResponse{}, nil
 	}
+	left.wake(ctx)
 	if left.status().Leading && !left.state.Load().Refuses(gen) && record.GetAbsorb().GetRight() != request.Right {
 		n.log.Warn("calling off a merge that the catalog has not finished", "shard", request.Right, "left", left.shard)
 		n.commitCommand(left, &pb.ShardCommand{Command: &pb.ShardCommand_RefuseMerge{RefuseMerge: gen}})
