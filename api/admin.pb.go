@@ -185,7 +185,7 @@ func (x ControlJobRequest_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ControlJobRequest_Action.Descriptor instead.
 func (ControlJobRequest_Action) EnumDescriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{21, 0}
+	return file_api_admin_proto_rawDescGZIP(), []int{23, 0}
 }
 
 type ChangeTableRequest_Action int32
@@ -237,7 +237,7 @@ func (x ChangeTableRequest_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ChangeTableRequest_Action.Descriptor instead.
 func (ChangeTableRequest_Action) EnumDescriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{28, 0}
+	return file_api_admin_proto_rawDescGZIP(), []int{30, 0}
 }
 
 type ChangeNodeRequest_Action int32
@@ -290,7 +290,7 @@ func (x ChangeNodeRequest_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ChangeNodeRequest_Action.Descriptor instead.
 func (ChangeNodeRequest_Action) EnumDescriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{31, 0}
+	return file_api_admin_proto_rawDescGZIP(), []int{33, 0}
 }
 
 type TableDiff_Side int32
@@ -341,7 +341,7 @@ func (x TableDiff_Side) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use TableDiff_Side.Descriptor instead.
 func (TableDiff_Side) EnumDescriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{62, 0}
+	return file_api_admin_proto_rawDescGZIP(), []int{64, 0}
 }
 
 type RestoreRequest struct {
@@ -1097,6 +1097,8 @@ type BackupRequest struct {
 	EveryMs int64 `protobuf:"varint,494,opt,name=every_ms,json=everyMs,proto3" json:"every_ms,omitempty"`
 	// The folder at url, or its parent, may be empty although nothing is mounted on it.
 	InEmptyFolder bool `protobuf:"varint,495,opt,name=in_empty_folder,json=inEmptyFolder,proto3" json:"in_empty_folder,omitempty"`
+	// With `every_ms`: prune the repository by these rules. It needs cluster version 6.
+	Keep          *Retention `protobuf:"bytes,810,opt,name=keep,proto3" json:"keep,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1229,6 +1231,178 @@ func (x *BackupRequest) GetInEmptyFolder() bool {
 	return false
 }
 
+func (x *BackupRequest) GetKeep() *Retention {
+	if x != nil {
+		return x.Keep
+	}
+	return nil
+}
+
+// Retention keeps the points that any of its rules keeps, as the flags of `backups prune` do. At least one must be positive.
+type Retention struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Last          uint32                 `protobuf:"varint,1,opt,name=last,proto3" json:"last,omitempty"`
+	Daily         uint32                 `protobuf:"varint,2,opt,name=daily,proto3" json:"daily,omitempty"`
+	Monthly       uint32                 `protobuf:"varint,3,opt,name=monthly,proto3" json:"monthly,omitempty"`
+	WithinMs      int64                  `protobuf:"varint,4,opt,name=within_ms,json=withinMs,proto3" json:"within_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Retention) Reset() {
+	*x = Retention{}
+	mi := &file_api_admin_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Retention) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Retention) ProtoMessage() {}
+
+func (x *Retention) ProtoReflect() protoreflect.Message {
+	mi := &file_api_admin_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Retention.ProtoReflect.Descriptor instead.
+func (*Retention) Descriptor() ([]byte, []int) {
+	return file_api_admin_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Retention) GetLast() uint32 {
+	if x != nil {
+		return x.Last
+	}
+	return 0
+}
+
+func (x *Retention) GetDaily() uint32 {
+	if x != nil {
+		return x.Daily
+	}
+	return 0
+}
+
+func (x *Retention) GetMonthly() uint32 {
+	if x != nil {
+		return x.Monthly
+	}
+	return 0
+}
+
+func (x *Retention) GetWithinMs() int64 {
+	if x != nil {
+		return x.WithinMs
+	}
+	return 0
+}
+
+// Prune describes one of a standing backup's prunes.
+type Prune struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	EndedUnixMs int64                  `protobuf:"varint,1,opt,name=ended_unix_ms,json=endedUnixMs,proto3" json:"ended_unix_ms,omitempty"`
+	// Why it did not delete all that had expired. The counts below are then zero.
+	Failure       string `protobuf:"bytes,2,opt,name=failure,proto3" json:"failure,omitempty"`
+	PointsDeleted int64  `protobuf:"varint,3,opt,name=points_deleted,json=pointsDeleted,proto3" json:"points_deleted,omitempty"`
+	BytesDeleted  int64  `protobuf:"varint,4,opt,name=bytes_deleted,json=bytesDeleted,proto3" json:"bytes_deleted,omitempty"`
+	PointsKept    int64  `protobuf:"varint,5,opt,name=points_kept,json=pointsKept,proto3" json:"points_kept,omitempty"`
+	// How many points the job had added when it began.
+	AfterPoints int64 `protobuf:"varint,6,opt,name=after_points,json=afterPoints,proto3" json:"after_points,omitempty"`
+	// How many of the kept points had expired, and stayed only for a hold.
+	PointsHeld    int64 `protobuf:"varint,7,opt,name=points_held,json=pointsHeld,proto3" json:"points_held,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Prune) Reset() {
+	*x = Prune{}
+	mi := &file_api_admin_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Prune) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Prune) ProtoMessage() {}
+
+func (x *Prune) ProtoReflect() protoreflect.Message {
+	mi := &file_api_admin_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Prune.ProtoReflect.Descriptor instead.
+func (*Prune) Descriptor() ([]byte, []int) {
+	return file_api_admin_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Prune) GetEndedUnixMs() int64 {
+	if x != nil {
+		return x.EndedUnixMs
+	}
+	return 0
+}
+
+func (x *Prune) GetFailure() string {
+	if x != nil {
+		return x.Failure
+	}
+	return ""
+}
+
+func (x *Prune) GetPointsDeleted() int64 {
+	if x != nil {
+		return x.PointsDeleted
+	}
+	return 0
+}
+
+func (x *Prune) GetBytesDeleted() int64 {
+	if x != nil {
+		return x.BytesDeleted
+	}
+	return 0
+}
+
+func (x *Prune) GetPointsKept() int64 {
+	if x != nil {
+		return x.PointsKept
+	}
+	return 0
+}
+
+func (x *Prune) GetAfterPoints() int64 {
+	if x != nil {
+		return x.AfterPoints
+	}
+	return 0
+}
+
+func (x *Prune) GetPointsHeld() int64 {
+	if x != nil {
+		return x.PointsHeld
+	}
+	return 0
+}
+
 // MissingTables lists the tables that a partial backup was asked for and does not hold.
 type MissingTables struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1241,7 +1415,7 @@ type MissingTables struct {
 
 func (x *MissingTables) Reset() {
 	*x = MissingTables{}
-	mi := &file_api_admin_proto_msgTypes[6]
+	mi := &file_api_admin_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1253,7 +1427,7 @@ func (x *MissingTables) String() string {
 func (*MissingTables) ProtoMessage() {}
 
 func (x *MissingTables) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[6]
+	mi := &file_api_admin_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1266,7 +1440,7 @@ func (x *MissingTables) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MissingTables.ProtoReflect.Descriptor instead.
 func (*MissingTables) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{6}
+	return file_api_admin_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *MissingTables) GetCount() int64 {
@@ -1379,6 +1553,9 @@ type Job struct {
 	ShardsCompared int64 `protobuf:"varint,730,opt,name=shards_compared,json=shardsCompared,proto3" json:"shards_compared,omitempty"`
 	// Set for a week after the job has found that its earlier points lack a change, or are damaged.
 	EarlierFlaw string `protobuf:"bytes,731,opt,name=earlier_flaw,json=earlierFlaw,proto3" json:"earlier_flaw,omitempty"`
+	// For a standing backup that prunes: its rules, and its last prune.
+	Keep      *Retention `protobuf:"bytes,810,opt,name=keep,proto3" json:"keep,omitempty"`
+	LastPrune *Prune     `protobuf:"bytes,811,opt,name=last_prune,json=lastPrune,proto3" json:"last_prune,omitempty"`
 	// No write waited longer for the point than this.
 	HeldSeconds float64 `protobuf:"fixed64,495,opt,name=held_seconds,json=heldSeconds,proto3" json:"held_seconds,omitempty"`
 	// For a restore: how many replicas hold a table when it opens.
@@ -1405,7 +1582,7 @@ type Job struct {
 
 func (x *Job) Reset() {
 	*x = Job{}
-	mi := &file_api_admin_proto_msgTypes[7]
+	mi := &file_api_admin_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1417,7 +1594,7 @@ func (x *Job) String() string {
 func (*Job) ProtoMessage() {}
 
 func (x *Job) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[7]
+	mi := &file_api_admin_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1430,7 +1607,7 @@ func (x *Job) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Job.ProtoReflect.Descriptor instead.
 func (*Job) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{7}
+	return file_api_admin_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Job) GetId() string {
@@ -1818,6 +1995,20 @@ func (x *Job) GetEarlierFlaw() string {
 	return ""
 }
 
+func (x *Job) GetKeep() *Retention {
+	if x != nil {
+		return x.Keep
+	}
+	return nil
+}
+
+func (x *Job) GetLastPrune() *Prune {
+	if x != nil {
+		return x.LastPrune
+	}
+	return nil
+}
+
 func (x *Job) GetHeldSeconds() float64 {
 	if x != nil {
 		return x.HeldSeconds
@@ -1923,7 +2114,7 @@ type Following struct {
 
 func (x *Following) Reset() {
 	*x = Following{}
-	mi := &file_api_admin_proto_msgTypes[8]
+	mi := &file_api_admin_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1935,7 +2126,7 @@ func (x *Following) String() string {
 func (*Following) ProtoMessage() {}
 
 func (x *Following) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[8]
+	mi := &file_api_admin_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1948,7 +2139,7 @@ func (x *Following) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Following.ProtoReflect.Descriptor instead.
 func (*Following) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{8}
+	return file_api_admin_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Following) GetNewestPoint() string {
@@ -2067,7 +2258,7 @@ type Reload struct {
 
 func (x *Reload) Reset() {
 	*x = Reload{}
-	mi := &file_api_admin_proto_msgTypes[9]
+	mi := &file_api_admin_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2079,7 +2270,7 @@ func (x *Reload) String() string {
 func (*Reload) ProtoMessage() {}
 
 func (x *Reload) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[9]
+	mi := &file_api_admin_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2092,7 +2283,7 @@ func (x *Reload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reload.ProtoReflect.Descriptor instead.
 func (*Reload) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{9}
+	return file_api_admin_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Reload) GetNodeSeconds() float64 {
@@ -2121,7 +2312,7 @@ type Rank struct {
 
 func (x *Rank) Reset() {
 	*x = Rank{}
-	mi := &file_api_admin_proto_msgTypes[10]
+	mi := &file_api_admin_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2133,7 +2324,7 @@ func (x *Rank) String() string {
 func (*Rank) ProtoMessage() {}
 
 func (x *Rank) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[10]
+	mi := &file_api_admin_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2146,7 +2337,7 @@ func (x *Rank) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rank.ProtoReflect.Descriptor instead.
 func (*Rank) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{10}
+	return file_api_admin_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Rank) GetPatterns() []string {
@@ -2187,7 +2378,7 @@ type Selection struct {
 
 func (x *Selection) Reset() {
 	*x = Selection{}
-	mi := &file_api_admin_proto_msgTypes[11]
+	mi := &file_api_admin_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2199,7 +2390,7 @@ func (x *Selection) String() string {
 func (*Selection) ProtoMessage() {}
 
 func (x *Selection) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[11]
+	mi := &file_api_admin_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2212,7 +2403,7 @@ func (x *Selection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Selection.ProtoReflect.Descriptor instead.
 func (*Selection) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{11}
+	return file_api_admin_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Selection) GetTables() []string {
@@ -2287,7 +2478,7 @@ type ListJobTablesRequest struct {
 
 func (x *ListJobTablesRequest) Reset() {
 	*x = ListJobTablesRequest{}
-	mi := &file_api_admin_proto_msgTypes[12]
+	mi := &file_api_admin_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2299,7 +2490,7 @@ func (x *ListJobTablesRequest) String() string {
 func (*ListJobTablesRequest) ProtoMessage() {}
 
 func (x *ListJobTablesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[12]
+	mi := &file_api_admin_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2312,7 +2503,7 @@ func (x *ListJobTablesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListJobTablesRequest.ProtoReflect.Descriptor instead.
 func (*ListJobTablesRequest) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{12}
+	return file_api_admin_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ListJobTablesRequest) GetId() string {
@@ -2331,7 +2522,7 @@ type ListJobTablesResponse struct {
 
 func (x *ListJobTablesResponse) Reset() {
 	*x = ListJobTablesResponse{}
-	mi := &file_api_admin_proto_msgTypes[13]
+	mi := &file_api_admin_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2343,7 +2534,7 @@ func (x *ListJobTablesResponse) String() string {
 func (*ListJobTablesResponse) ProtoMessage() {}
 
 func (x *ListJobTablesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[13]
+	mi := &file_api_admin_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2356,7 +2547,7 @@ func (x *ListJobTablesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListJobTablesResponse.ProtoReflect.Descriptor instead.
 func (*ListJobTablesResponse) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{13}
+	return file_api_admin_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ListJobTablesResponse) GetTables() []*JobTable {
@@ -2390,7 +2581,7 @@ type JobTable struct {
 
 func (x *JobTable) Reset() {
 	*x = JobTable{}
-	mi := &file_api_admin_proto_msgTypes[14]
+	mi := &file_api_admin_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2402,7 +2593,7 @@ func (x *JobTable) String() string {
 func (*JobTable) ProtoMessage() {}
 
 func (x *JobTable) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[14]
+	mi := &file_api_admin_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2415,7 +2606,7 @@ func (x *JobTable) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobTable.ProtoReflect.Descriptor instead.
 func (*JobTable) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{14}
+	return file_api_admin_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *JobTable) GetName() string {
@@ -2484,7 +2675,7 @@ type Phase struct {
 
 func (x *Phase) Reset() {
 	*x = Phase{}
-	mi := &file_api_admin_proto_msgTypes[15]
+	mi := &file_api_admin_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2496,7 +2687,7 @@ func (x *Phase) String() string {
 func (*Phase) ProtoMessage() {}
 
 func (x *Phase) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[15]
+	mi := &file_api_admin_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2509,7 +2700,7 @@ func (x *Phase) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Phase.ProtoReflect.Descriptor instead.
 func (*Phase) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{15}
+	return file_api_admin_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Phase) GetName() string {
@@ -2548,7 +2739,7 @@ type Moves struct {
 
 func (x *Moves) Reset() {
 	*x = Moves{}
-	mi := &file_api_admin_proto_msgTypes[16]
+	mi := &file_api_admin_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2560,7 +2751,7 @@ func (x *Moves) String() string {
 func (*Moves) ProtoMessage() {}
 
 func (x *Moves) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[16]
+	mi := &file_api_admin_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2573,7 +2764,7 @@ func (x *Moves) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Moves.ProtoReflect.Descriptor instead.
 func (*Moves) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{16}
+	return file_api_admin_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Moves) GetCause() string {
@@ -2625,7 +2816,7 @@ type Traffic struct {
 
 func (x *Traffic) Reset() {
 	*x = Traffic{}
-	mi := &file_api_admin_proto_msgTypes[17]
+	mi := &file_api_admin_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2637,7 +2828,7 @@ func (x *Traffic) String() string {
 func (*Traffic) ProtoMessage() {}
 
 func (x *Traffic) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[17]
+	mi := &file_api_admin_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2650,7 +2841,7 @@ func (x *Traffic) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Traffic.ProtoReflect.Descriptor instead.
 func (*Traffic) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{17}
+	return file_api_admin_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Traffic) GetStoreBytes() int64 {
@@ -2705,7 +2896,7 @@ type GetJobRequest struct {
 
 func (x *GetJobRequest) Reset() {
 	*x = GetJobRequest{}
-	mi := &file_api_admin_proto_msgTypes[18]
+	mi := &file_api_admin_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2717,7 +2908,7 @@ func (x *GetJobRequest) String() string {
 func (*GetJobRequest) ProtoMessage() {}
 
 func (x *GetJobRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[18]
+	mi := &file_api_admin_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2730,7 +2921,7 @@ func (x *GetJobRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetJobRequest.ProtoReflect.Descriptor instead.
 func (*GetJobRequest) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{18}
+	return file_api_admin_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *GetJobRequest) GetId() string {
@@ -2761,7 +2952,7 @@ type ListJobsRequest struct {
 
 func (x *ListJobsRequest) Reset() {
 	*x = ListJobsRequest{}
-	mi := &file_api_admin_proto_msgTypes[19]
+	mi := &file_api_admin_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2773,7 +2964,7 @@ func (x *ListJobsRequest) String() string {
 func (*ListJobsRequest) ProtoMessage() {}
 
 func (x *ListJobsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[19]
+	mi := &file_api_admin_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2786,7 +2977,7 @@ func (x *ListJobsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListJobsRequest.ProtoReflect.Descriptor instead.
 func (*ListJobsRequest) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{19}
+	return file_api_admin_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ListJobsRequest) GetFrom() uint64 {
@@ -2816,7 +3007,7 @@ type ListJobsResponse struct {
 
 func (x *ListJobsResponse) Reset() {
 	*x = ListJobsResponse{}
-	mi := &file_api_admin_proto_msgTypes[20]
+	mi := &file_api_admin_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2828,7 +3019,7 @@ func (x *ListJobsResponse) String() string {
 func (*ListJobsResponse) ProtoMessage() {}
 
 func (x *ListJobsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[20]
+	mi := &file_api_admin_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2841,7 +3032,7 @@ func (x *ListJobsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListJobsResponse.ProtoReflect.Descriptor instead.
 func (*ListJobsResponse) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{20}
+	return file_api_admin_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ListJobsResponse) GetJobs() []*Job {
@@ -2895,7 +3086,7 @@ type ControlJobRequest struct {
 
 func (x *ControlJobRequest) Reset() {
 	*x = ControlJobRequest{}
-	mi := &file_api_admin_proto_msgTypes[21]
+	mi := &file_api_admin_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2907,7 +3098,7 @@ func (x *ControlJobRequest) String() string {
 func (*ControlJobRequest) ProtoMessage() {}
 
 func (x *ControlJobRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[21]
+	mi := &file_api_admin_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2920,7 +3111,7 @@ func (x *ControlJobRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControlJobRequest.ProtoReflect.Descriptor instead.
 func (*ControlJobRequest) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{21}
+	return file_api_admin_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ControlJobRequest) GetId() string {
@@ -3031,7 +3222,7 @@ type ListShardsRequest struct {
 
 func (x *ListShardsRequest) Reset() {
 	*x = ListShardsRequest{}
-	mi := &file_api_admin_proto_msgTypes[22]
+	mi := &file_api_admin_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3043,7 +3234,7 @@ func (x *ListShardsRequest) String() string {
 func (*ListShardsRequest) ProtoMessage() {}
 
 func (x *ListShardsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[22]
+	mi := &file_api_admin_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3056,7 +3247,7 @@ func (x *ListShardsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListShardsRequest.ProtoReflect.Descriptor instead.
 func (*ListShardsRequest) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{22}
+	return file_api_admin_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ListShardsRequest) GetAcceptUnconfirmed() bool {
@@ -3075,7 +3266,7 @@ type ListShardsResponse struct {
 
 func (x *ListShardsResponse) Reset() {
 	*x = ListShardsResponse{}
-	mi := &file_api_admin_proto_msgTypes[23]
+	mi := &file_api_admin_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3087,7 +3278,7 @@ func (x *ListShardsResponse) String() string {
 func (*ListShardsResponse) ProtoMessage() {}
 
 func (x *ListShardsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[23]
+	mi := &file_api_admin_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3100,7 +3291,7 @@ func (x *ListShardsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListShardsResponse.ProtoReflect.Descriptor instead.
 func (*ListShardsResponse) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{23}
+	return file_api_admin_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ListShardsResponse) GetShards() []*Shard {
@@ -3132,7 +3323,7 @@ type Shard struct {
 
 func (x *Shard) Reset() {
 	*x = Shard{}
-	mi := &file_api_admin_proto_msgTypes[24]
+	mi := &file_api_admin_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3144,7 +3335,7 @@ func (x *Shard) String() string {
 func (*Shard) ProtoMessage() {}
 
 func (x *Shard) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[24]
+	mi := &file_api_admin_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3157,7 +3348,7 @@ func (x *Shard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shard.ProtoReflect.Descriptor instead.
 func (*Shard) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{24}
+	return file_api_admin_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Shard) GetId() uint64 {
@@ -3231,7 +3422,7 @@ type ListNodesRequest struct {
 
 func (x *ListNodesRequest) Reset() {
 	*x = ListNodesRequest{}
-	mi := &file_api_admin_proto_msgTypes[25]
+	mi := &file_api_admin_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3243,7 +3434,7 @@ func (x *ListNodesRequest) String() string {
 func (*ListNodesRequest) ProtoMessage() {}
 
 func (x *ListNodesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[25]
+	mi := &file_api_admin_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3256,7 +3447,7 @@ func (x *ListNodesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNodesRequest.ProtoReflect.Descriptor instead.
 func (*ListNodesRequest) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{25}
+	return file_api_admin_proto_rawDescGZIP(), []int{27}
 }
 
 type ListNodesResponse struct {
@@ -3274,7 +3465,7 @@ type ListNodesResponse struct {
 
 func (x *ListNodesResponse) Reset() {
 	*x = ListNodesResponse{}
-	mi := &file_api_admin_proto_msgTypes[26]
+	mi := &file_api_admin_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3286,7 +3477,7 @@ func (x *ListNodesResponse) String() string {
 func (*ListNodesResponse) ProtoMessage() {}
 
 func (x *ListNodesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[26]
+	mi := &file_api_admin_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3299,7 +3490,7 @@ func (x *ListNodesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNodesResponse.ProtoReflect.Descriptor instead.
 func (*ListNodesResponse) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{26}
+	return file_api_admin_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ListNodesResponse) GetNodes() []*Node {
@@ -3363,7 +3554,7 @@ type Node struct {
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_api_admin_proto_msgTypes[27]
+	mi := &file_api_admin_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3375,7 +3566,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[27]
+	mi := &file_api_admin_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3388,7 +3579,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{27}
+	return file_api_admin_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Node) GetKeepsCatalog() bool {
@@ -3529,7 +3720,7 @@ type ChangeTableRequest struct {
 
 func (x *ChangeTableRequest) Reset() {
 	*x = ChangeTableRequest{}
-	mi := &file_api_admin_proto_msgTypes[28]
+	mi := &file_api_admin_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3541,7 +3732,7 @@ func (x *ChangeTableRequest) String() string {
 func (*ChangeTableRequest) ProtoMessage() {}
 
 func (x *ChangeTableRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[28]
+	mi := &file_api_admin_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3554,7 +3745,7 @@ func (x *ChangeTableRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeTableRequest.ProtoReflect.Descriptor instead.
 func (*ChangeTableRequest) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{28}
+	return file_api_admin_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ChangeTableRequest) GetAction() ChangeTableRequest_Action {
@@ -3610,7 +3801,7 @@ type NamedTable struct {
 
 func (x *NamedTable) Reset() {
 	*x = NamedTable{}
-	mi := &file_api_admin_proto_msgTypes[29]
+	mi := &file_api_admin_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3622,7 +3813,7 @@ func (x *NamedTable) String() string {
 func (*NamedTable) ProtoMessage() {}
 
 func (x *NamedTable) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[29]
+	mi := &file_api_admin_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3635,7 +3826,7 @@ func (x *NamedTable) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NamedTable.ProtoReflect.Descriptor instead.
 func (*NamedTable) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{29}
+	return file_api_admin_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *NamedTable) GetId() uint64 {
@@ -3660,7 +3851,7 @@ type ChangeTableResponse struct {
 
 func (x *ChangeTableResponse) Reset() {
 	*x = ChangeTableResponse{}
-	mi := &file_api_admin_proto_msgTypes[30]
+	mi := &file_api_admin_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3672,7 +3863,7 @@ func (x *ChangeTableResponse) String() string {
 func (*ChangeTableResponse) ProtoMessage() {}
 
 func (x *ChangeTableResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[30]
+	mi := &file_api_admin_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3685,7 +3876,7 @@ func (x *ChangeTableResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeTableResponse.ProtoReflect.Descriptor instead.
 func (*ChangeTableResponse) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{30}
+	return file_api_admin_proto_rawDescGZIP(), []int{32}
 }
 
 type ChangeNodeRequest struct {
@@ -3704,7 +3895,7 @@ type ChangeNodeRequest struct {
 
 func (x *ChangeNodeRequest) Reset() {
 	*x = ChangeNodeRequest{}
-	mi := &file_api_admin_proto_msgTypes[31]
+	mi := &file_api_admin_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3716,7 +3907,7 @@ func (x *ChangeNodeRequest) String() string {
 func (*ChangeNodeRequest) ProtoMessage() {}
 
 func (x *ChangeNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[31]
+	mi := &file_api_admin_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3729,7 +3920,7 @@ func (x *ChangeNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeNodeRequest.ProtoReflect.Descriptor instead.
 func (*ChangeNodeRequest) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{31}
+	return file_api_admin_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ChangeNodeRequest) GetAction() ChangeNodeRequest_Action {
@@ -3795,7 +3986,7 @@ type ChangeNodeResponse struct {
 
 func (x *ChangeNodeResponse) Reset() {
 	*x = ChangeNodeResponse{}
-	mi := &file_api_admin_proto_msgTypes[32]
+	mi := &file_api_admin_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3807,7 +3998,7 @@ func (x *ChangeNodeResponse) String() string {
 func (*ChangeNodeResponse) ProtoMessage() {}
 
 func (x *ChangeNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[32]
+	mi := &file_api_admin_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3820,7 +4011,7 @@ func (x *ChangeNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeNodeResponse.ProtoReflect.Descriptor instead.
 func (*ChangeNodeResponse) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{32}
+	return file_api_admin_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ChangeNodeResponse) GetReplicasLeft() int64 {
@@ -3880,7 +4071,7 @@ type FreezeRequest struct {
 
 func (x *FreezeRequest) Reset() {
 	*x = FreezeRequest{}
-	mi := &file_api_admin_proto_msgTypes[33]
+	mi := &file_api_admin_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3892,7 +4083,7 @@ func (x *FreezeRequest) String() string {
 func (*FreezeRequest) ProtoMessage() {}
 
 func (x *FreezeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[33]
+	mi := &file_api_admin_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3905,7 +4096,7 @@ func (x *FreezeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FreezeRequest.ProtoReflect.Descriptor instead.
 func (*FreezeRequest) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{33}
+	return file_api_admin_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *FreezeRequest) GetUnfreeze() bool {
@@ -3946,7 +4137,7 @@ type FreezeResponse struct {
 
 func (x *FreezeResponse) Reset() {
 	*x = FreezeResponse{}
-	mi := &file_api_admin_proto_msgTypes[34]
+	mi := &file_api_admin_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3958,7 +4149,7 @@ func (x *FreezeResponse) String() string {
 func (*FreezeResponse) ProtoMessage() {}
 
 func (x *FreezeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[34]
+	mi := &file_api_admin_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3971,7 +4162,7 @@ func (x *FreezeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FreezeResponse.ProtoReflect.Descriptor instead.
 func (*FreezeResponse) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{34}
+	return file_api_admin_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *FreezeResponse) GetFrozenUnixMs() int64 {
@@ -3994,7 +4185,7 @@ type LimitRepairRequest struct {
 
 func (x *LimitRepairRequest) Reset() {
 	*x = LimitRepairRequest{}
-	mi := &file_api_admin_proto_msgTypes[35]
+	mi := &file_api_admin_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4006,7 +4197,7 @@ func (x *LimitRepairRequest) String() string {
 func (*LimitRepairRequest) ProtoMessage() {}
 
 func (x *LimitRepairRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[35]
+	mi := &file_api_admin_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4019,7 +4210,7 @@ func (x *LimitRepairRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LimitRepairRequest.ProtoReflect.Descriptor instead.
 func (*LimitRepairRequest) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{35}
+	return file_api_admin_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *LimitRepairRequest) GetRateLimit() int64 {
@@ -4052,7 +4243,7 @@ type LimitRepairResponse struct {
 
 func (x *LimitRepairResponse) Reset() {
 	*x = LimitRepairResponse{}
-	mi := &file_api_admin_proto_msgTypes[36]
+	mi := &file_api_admin_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4064,7 +4255,7 @@ func (x *LimitRepairResponse) String() string {
 func (*LimitRepairResponse) ProtoMessage() {}
 
 func (x *LimitRepairResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[36]
+	mi := &file_api_admin_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4077,7 +4268,7 @@ func (x *LimitRepairResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LimitRepairResponse.ProtoReflect.Descriptor instead.
 func (*LimitRepairResponse) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{36}
+	return file_api_admin_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *LimitRepairResponse) GetRateLimit() int64 {
@@ -4095,7 +4286,7 @@ type PlanCatalogRecoveryRequest struct {
 
 func (x *PlanCatalogRecoveryRequest) Reset() {
 	*x = PlanCatalogRecoveryRequest{}
-	mi := &file_api_admin_proto_msgTypes[37]
+	mi := &file_api_admin_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4107,7 +4298,7 @@ func (x *PlanCatalogRecoveryRequest) String() string {
 func (*PlanCatalogRecoveryRequest) ProtoMessage() {}
 
 func (x *PlanCatalogRecoveryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[37]
+	mi := &file_api_admin_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4120,7 +4311,7 @@ func (x *PlanCatalogRecoveryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanCatalogRecoveryRequest.ProtoReflect.Descriptor instead.
 func (*PlanCatalogRecoveryRequest) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{37}
+	return file_api_admin_proto_rawDescGZIP(), []int{39}
 }
 
 // CatalogRecovery describes the copy of the catalog that a recovery would go on from.
@@ -4149,7 +4340,7 @@ type CatalogRecovery struct {
 
 func (x *CatalogRecovery) Reset() {
 	*x = CatalogRecovery{}
-	mi := &file_api_admin_proto_msgTypes[38]
+	mi := &file_api_admin_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4161,7 +4352,7 @@ func (x *CatalogRecovery) String() string {
 func (*CatalogRecovery) ProtoMessage() {}
 
 func (x *CatalogRecovery) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[38]
+	mi := &file_api_admin_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4174,7 +4365,7 @@ func (x *CatalogRecovery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatalogRecovery.ProtoReflect.Descriptor instead.
 func (*CatalogRecovery) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{38}
+	return file_api_admin_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *CatalogRecovery) GetServing() bool {
@@ -4260,7 +4451,7 @@ type RecoverCatalogRequest struct {
 
 func (x *RecoverCatalogRequest) Reset() {
 	*x = RecoverCatalogRequest{}
-	mi := &file_api_admin_proto_msgTypes[39]
+	mi := &file_api_admin_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4272,7 +4463,7 @@ func (x *RecoverCatalogRequest) String() string {
 func (*RecoverCatalogRequest) ProtoMessage() {}
 
 func (x *RecoverCatalogRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[39]
+	mi := &file_api_admin_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4285,7 +4476,7 @@ func (x *RecoverCatalogRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverCatalogRequest.ProtoReflect.Descriptor instead.
 func (*RecoverCatalogRequest) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{39}
+	return file_api_admin_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *RecoverCatalogRequest) GetPlan() *CatalogRecovery {
@@ -4310,7 +4501,7 @@ type RecoverCatalogResponse struct {
 
 func (x *RecoverCatalogResponse) Reset() {
 	*x = RecoverCatalogResponse{}
-	mi := &file_api_admin_proto_msgTypes[40]
+	mi := &file_api_admin_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4322,7 +4513,7 @@ func (x *RecoverCatalogResponse) String() string {
 func (*RecoverCatalogResponse) ProtoMessage() {}
 
 func (x *RecoverCatalogResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[40]
+	mi := &file_api_admin_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4335,7 +4526,7 @@ func (x *RecoverCatalogResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverCatalogResponse.ProtoReflect.Descriptor instead.
 func (*RecoverCatalogResponse) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{40}
+	return file_api_admin_proto_rawDescGZIP(), []int{42}
 }
 
 type BootstrapRequest struct {
@@ -4346,7 +4537,7 @@ type BootstrapRequest struct {
 
 func (x *BootstrapRequest) Reset() {
 	*x = BootstrapRequest{}
-	mi := &file_api_admin_proto_msgTypes[41]
+	mi := &file_api_admin_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4358,7 +4549,7 @@ func (x *BootstrapRequest) String() string {
 func (*BootstrapRequest) ProtoMessage() {}
 
 func (x *BootstrapRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[41]
+	mi := &file_api_admin_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4371,7 +4562,7 @@ func (x *BootstrapRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BootstrapRequest.ProtoReflect.Descriptor instead.
 func (*BootstrapRequest) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{41}
+	return file_api_admin_proto_rawDescGZIP(), []int{43}
 }
 
 type BootstrapResponse struct {
@@ -4386,7 +4577,7 @@ type BootstrapResponse struct {
 
 func (x *BootstrapResponse) Reset() {
 	*x = BootstrapResponse{}
-	mi := &file_api_admin_proto_msgTypes[42]
+	mi := &file_api_admin_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4398,7 +4589,7 @@ func (x *BootstrapResponse) String() string {
 func (*BootstrapResponse) ProtoMessage() {}
 
 func (x *BootstrapResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[42]
+	mi := &file_api_admin_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4411,7 +4602,7 @@ func (x *BootstrapResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BootstrapResponse.ProtoReflect.Descriptor instead.
 func (*BootstrapResponse) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{42}
+	return file_api_admin_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *BootstrapResponse) GetFounded() bool {
@@ -4444,7 +4635,7 @@ type RecoverRequest struct {
 
 func (x *RecoverRequest) Reset() {
 	*x = RecoverRequest{}
-	mi := &file_api_admin_proto_msgTypes[43]
+	mi := &file_api_admin_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4456,7 +4647,7 @@ func (x *RecoverRequest) String() string {
 func (*RecoverRequest) ProtoMessage() {}
 
 func (x *RecoverRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[43]
+	mi := &file_api_admin_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4469,7 +4660,7 @@ func (x *RecoverRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverRequest.ProtoReflect.Descriptor instead.
 func (*RecoverRequest) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{43}
+	return file_api_admin_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *RecoverRequest) GetGone() string {
@@ -4514,7 +4705,7 @@ type RecoverResponse struct {
 
 func (x *RecoverResponse) Reset() {
 	*x = RecoverResponse{}
-	mi := &file_api_admin_proto_msgTypes[44]
+	mi := &file_api_admin_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4526,7 +4717,7 @@ func (x *RecoverResponse) String() string {
 func (*RecoverResponse) ProtoMessage() {}
 
 func (x *RecoverResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[44]
+	mi := &file_api_admin_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4539,7 +4730,7 @@ func (x *RecoverResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverResponse.ProtoReflect.Descriptor instead.
 func (*RecoverResponse) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{44}
+	return file_api_admin_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *RecoverResponse) GetRisks() []string {
@@ -4572,7 +4763,7 @@ type VerifyRequest struct {
 
 func (x *VerifyRequest) Reset() {
 	*x = VerifyRequest{}
-	mi := &file_api_admin_proto_msgTypes[45]
+	mi := &file_api_admin_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4584,7 +4775,7 @@ func (x *VerifyRequest) String() string {
 func (*VerifyRequest) ProtoMessage() {}
 
 func (x *VerifyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[45]
+	mi := &file_api_admin_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4597,7 +4788,7 @@ func (x *VerifyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyRequest.ProtoReflect.Descriptor instead.
 func (*VerifyRequest) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{45}
+	return file_api_admin_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *VerifyRequest) GetTables() []string {
@@ -4618,7 +4809,7 @@ type VerifyResponse struct {
 
 func (x *VerifyResponse) Reset() {
 	*x = VerifyResponse{}
-	mi := &file_api_admin_proto_msgTypes[46]
+	mi := &file_api_admin_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4630,7 +4821,7 @@ func (x *VerifyResponse) String() string {
 func (*VerifyResponse) ProtoMessage() {}
 
 func (x *VerifyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[46]
+	mi := &file_api_admin_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4643,7 +4834,7 @@ func (x *VerifyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyResponse.ProtoReflect.Descriptor instead.
 func (*VerifyResponse) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{46}
+	return file_api_admin_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *VerifyResponse) GetTables() []*VerifiedTable {
@@ -4680,7 +4871,7 @@ type VerifiedTable struct {
 
 func (x *VerifiedTable) Reset() {
 	*x = VerifiedTable{}
-	mi := &file_api_admin_proto_msgTypes[47]
+	mi := &file_api_admin_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4692,7 +4883,7 @@ func (x *VerifiedTable) String() string {
 func (*VerifiedTable) ProtoMessage() {}
 
 func (x *VerifiedTable) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[47]
+	mi := &file_api_admin_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4705,7 +4896,7 @@ func (x *VerifiedTable) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifiedTable.ProtoReflect.Descriptor instead.
 func (*VerifiedTable) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{47}
+	return file_api_admin_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *VerifiedTable) GetName() string {
@@ -4777,7 +4968,7 @@ type Versions struct {
 
 func (x *Versions) Reset() {
 	*x = Versions{}
-	mi := &file_api_admin_proto_msgTypes[48]
+	mi := &file_api_admin_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4789,7 +4980,7 @@ func (x *Versions) String() string {
 func (*Versions) ProtoMessage() {}
 
 func (x *Versions) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[48]
+	mi := &file_api_admin_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4802,7 +4993,7 @@ func (x *Versions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Versions.ProtoReflect.Descriptor instead.
 func (*Versions) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{48}
+	return file_api_admin_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *Versions) GetOldest() uint32 {
@@ -4837,7 +5028,7 @@ type UpgradeRequest struct {
 
 func (x *UpgradeRequest) Reset() {
 	*x = UpgradeRequest{}
-	mi := &file_api_admin_proto_msgTypes[49]
+	mi := &file_api_admin_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4849,7 +5040,7 @@ func (x *UpgradeRequest) String() string {
 func (*UpgradeRequest) ProtoMessage() {}
 
 func (x *UpgradeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[49]
+	mi := &file_api_admin_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4862,7 +5053,7 @@ func (x *UpgradeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpgradeRequest.ProtoReflect.Descriptor instead.
 func (*UpgradeRequest) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{49}
+	return file_api_admin_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *UpgradeRequest) GetFinish() bool {
@@ -4890,7 +5081,7 @@ type UpgradeResponse struct {
 
 func (x *UpgradeResponse) Reset() {
 	*x = UpgradeResponse{}
-	mi := &file_api_admin_proto_msgTypes[50]
+	mi := &file_api_admin_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4902,7 +5093,7 @@ func (x *UpgradeResponse) String() string {
 func (*UpgradeResponse) ProtoMessage() {}
 
 func (x *UpgradeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[50]
+	mi := &file_api_admin_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4915,7 +5106,7 @@ func (x *UpgradeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpgradeResponse.ProtoReflect.Descriptor instead.
 func (*UpgradeResponse) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{50}
+	return file_api_admin_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *UpgradeResponse) GetClusterVersion() uint32 {
@@ -4968,7 +5159,7 @@ type ProcessVersions struct {
 
 func (x *ProcessVersions) Reset() {
 	*x = ProcessVersions{}
-	mi := &file_api_admin_proto_msgTypes[51]
+	mi := &file_api_admin_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4980,7 +5171,7 @@ func (x *ProcessVersions) String() string {
 func (*ProcessVersions) ProtoMessage() {}
 
 func (x *ProcessVersions) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[51]
+	mi := &file_api_admin_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4993,7 +5184,7 @@ func (x *ProcessVersions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProcessVersions.ProtoReflect.Descriptor instead.
 func (*ProcessVersions) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{51}
+	return file_api_admin_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *ProcessVersions) GetName() string {
@@ -5032,7 +5223,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_api_admin_proto_msgTypes[52]
+	mi := &file_api_admin_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5044,7 +5235,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[52]
+	mi := &file_api_admin_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5057,7 +5248,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{52}
+	return file_api_admin_proto_rawDescGZIP(), []int{54}
 }
 
 type StatusResponse struct {
@@ -5083,7 +5274,7 @@ type StatusResponse struct {
 
 func (x *StatusResponse) Reset() {
 	*x = StatusResponse{}
-	mi := &file_api_admin_proto_msgTypes[53]
+	mi := &file_api_admin_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5095,7 +5286,7 @@ func (x *StatusResponse) String() string {
 func (*StatusResponse) ProtoMessage() {}
 
 func (x *StatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[53]
+	mi := &file_api_admin_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5108,7 +5299,7 @@ func (x *StatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusResponse.ProtoReflect.Descriptor instead.
 func (*StatusResponse) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{53}
+	return file_api_admin_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *StatusResponse) GetProblems() []*Problem {
@@ -5186,7 +5377,7 @@ type Problem struct {
 
 func (x *Problem) Reset() {
 	*x = Problem{}
-	mi := &file_api_admin_proto_msgTypes[54]
+	mi := &file_api_admin_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5198,7 +5389,7 @@ func (x *Problem) String() string {
 func (*Problem) ProtoMessage() {}
 
 func (x *Problem) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[54]
+	mi := &file_api_admin_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5211,7 +5402,7 @@ func (x *Problem) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Problem.ProtoReflect.Descriptor instead.
 func (*Problem) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{54}
+	return file_api_admin_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *Problem) GetKind() string {
@@ -5270,7 +5461,7 @@ type RevokeRequest struct {
 
 func (x *RevokeRequest) Reset() {
 	*x = RevokeRequest{}
-	mi := &file_api_admin_proto_msgTypes[55]
+	mi := &file_api_admin_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5282,7 +5473,7 @@ func (x *RevokeRequest) String() string {
 func (*RevokeRequest) ProtoMessage() {}
 
 func (x *RevokeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[55]
+	mi := &file_api_admin_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5295,7 +5486,7 @@ func (x *RevokeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeRequest.ProtoReflect.Descriptor instead.
 func (*RevokeRequest) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{55}
+	return file_api_admin_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *RevokeRequest) GetName() string {
@@ -5338,7 +5529,7 @@ type RevokeResponse struct {
 
 func (x *RevokeResponse) Reset() {
 	*x = RevokeResponse{}
-	mi := &file_api_admin_proto_msgTypes[56]
+	mi := &file_api_admin_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5350,7 +5541,7 @@ func (x *RevokeResponse) String() string {
 func (*RevokeResponse) ProtoMessage() {}
 
 func (x *RevokeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[56]
+	mi := &file_api_admin_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5363,7 +5554,7 @@ func (x *RevokeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeResponse.ProtoReflect.Descriptor instead.
 func (*RevokeResponse) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{56}
+	return file_api_admin_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *RevokeResponse) GetWaitingFor() []string {
@@ -5388,7 +5579,7 @@ type ListRevocationsRequest struct {
 
 func (x *ListRevocationsRequest) Reset() {
 	*x = ListRevocationsRequest{}
-	mi := &file_api_admin_proto_msgTypes[57]
+	mi := &file_api_admin_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5400,7 +5591,7 @@ func (x *ListRevocationsRequest) String() string {
 func (*ListRevocationsRequest) ProtoMessage() {}
 
 func (x *ListRevocationsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[57]
+	mi := &file_api_admin_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5413,7 +5604,7 @@ func (x *ListRevocationsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRevocationsRequest.ProtoReflect.Descriptor instead.
 func (*ListRevocationsRequest) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{57}
+	return file_api_admin_proto_rawDescGZIP(), []int{59}
 }
 
 type ListRevocationsResponse struct {
@@ -5426,7 +5617,7 @@ type ListRevocationsResponse struct {
 
 func (x *ListRevocationsResponse) Reset() {
 	*x = ListRevocationsResponse{}
-	mi := &file_api_admin_proto_msgTypes[58]
+	mi := &file_api_admin_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5438,7 +5629,7 @@ func (x *ListRevocationsResponse) String() string {
 func (*ListRevocationsResponse) ProtoMessage() {}
 
 func (x *ListRevocationsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[58]
+	mi := &file_api_admin_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5451,7 +5642,7 @@ func (x *ListRevocationsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRevocationsResponse.ProtoReflect.Descriptor instead.
 func (*ListRevocationsResponse) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{58}
+	return file_api_admin_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *ListRevocationsResponse) GetRevocations() []*Revocation {
@@ -5473,7 +5664,7 @@ type Revocation struct {
 
 func (x *Revocation) Reset() {
 	*x = Revocation{}
-	mi := &file_api_admin_proto_msgTypes[59]
+	mi := &file_api_admin_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5485,7 +5676,7 @@ func (x *Revocation) String() string {
 func (*Revocation) ProtoMessage() {}
 
 func (x *Revocation) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[59]
+	mi := &file_api_admin_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5498,7 +5689,7 @@ func (x *Revocation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Revocation.ProtoReflect.Descriptor instead.
 func (*Revocation) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{59}
+	return file_api_admin_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *Revocation) GetName() string {
@@ -5551,7 +5742,7 @@ type DiffRequest struct {
 
 func (x *DiffRequest) Reset() {
 	*x = DiffRequest{}
-	mi := &file_api_admin_proto_msgTypes[60]
+	mi := &file_api_admin_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5563,7 +5754,7 @@ func (x *DiffRequest) String() string {
 func (*DiffRequest) ProtoMessage() {}
 
 func (x *DiffRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[60]
+	mi := &file_api_admin_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5576,7 +5767,7 @@ func (x *DiffRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiffRequest.ProtoReflect.Descriptor instead.
 func (*DiffRequest) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{60}
+	return file_api_admin_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *DiffRequest) GetUrl() string {
@@ -5700,7 +5891,7 @@ type DiffResponse struct {
 
 func (x *DiffResponse) Reset() {
 	*x = DiffResponse{}
-	mi := &file_api_admin_proto_msgTypes[61]
+	mi := &file_api_admin_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5712,7 +5903,7 @@ func (x *DiffResponse) String() string {
 func (*DiffResponse) ProtoMessage() {}
 
 func (x *DiffResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[61]
+	mi := &file_api_admin_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5725,7 +5916,7 @@ func (x *DiffResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiffResponse.ProtoReflect.Descriptor instead.
 func (*DiffResponse) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{61}
+	return file_api_admin_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *DiffResponse) GetPoint() string {
@@ -5788,7 +5979,7 @@ type TableDiff struct {
 
 func (x *TableDiff) Reset() {
 	*x = TableDiff{}
-	mi := &file_api_admin_proto_msgTypes[62]
+	mi := &file_api_admin_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5800,7 +5991,7 @@ func (x *TableDiff) String() string {
 func (*TableDiff) ProtoMessage() {}
 
 func (x *TableDiff) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[62]
+	mi := &file_api_admin_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5813,7 +6004,7 @@ func (x *TableDiff) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TableDiff.ProtoReflect.Descriptor instead.
 func (*TableDiff) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{62}
+	return file_api_admin_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *TableDiff) GetName() string {
@@ -5977,7 +6168,7 @@ const file_api_admin_proto_rawDesc = "" +
 	"\freplica_skew\x18\x01 \x01(\x01R\vreplicaSkew\x12\x1f\n" +
 	"\vleader_skew\x18\x02 \x01(\x01R\n" +
 	"leaderSkew\x12\x1b\n" +
-	"\tbyte_skew\x18\x03 \x01(\x01R\bbyteSkew\"\x8c\x03\n" +
+	"\tbyte_skew\x18\x03 \x01(\x01R\bbyteSkew\"\xba\x03\n" +
 	"\rBackupRequest\x12\x10\n" +
 	"\x03url\x18\x01 \x01(\tR\x03url\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x16\n" +
@@ -5995,10 +6186,26 @@ const file_api_admin_proto_rawDesc = "" +
 	"\aexclude\x18\xf4\x03 \x03(\tR\aexclude\x12\x1c\n" +
 	"\ttake_over\x18\xed\x03 \x01(\bR\btakeOver\x12\x1a\n" +
 	"\bevery_ms\x18\xee\x03 \x01(\x03R\aeveryMs\x12'\n" +
-	"\x0fin_empty_folder\x18\xef\x03 \x01(\bR\rinEmptyFolder\";\n" +
+	"\x0fin_empty_folder\x18\xef\x03 \x01(\bR\rinEmptyFolder\x12,\n" +
+	"\x04keep\x18\xaa\x06 \x01(\v2\x17.longshore.v1.RetentionR\x04keep\"l\n" +
+	"\tRetention\x12\x12\n" +
+	"\x04last\x18\x01 \x01(\rR\x04last\x12\x14\n" +
+	"\x05daily\x18\x02 \x01(\rR\x05daily\x12\x18\n" +
+	"\amonthly\x18\x03 \x01(\rR\amonthly\x12\x1b\n" +
+	"\twithin_ms\x18\x04 \x01(\x03R\bwithinMs\"\xf6\x01\n" +
+	"\x05Prune\x12\"\n" +
+	"\rended_unix_ms\x18\x01 \x01(\x03R\vendedUnixMs\x12\x18\n" +
+	"\afailure\x18\x02 \x01(\tR\afailure\x12%\n" +
+	"\x0epoints_deleted\x18\x03 \x01(\x03R\rpointsDeleted\x12#\n" +
+	"\rbytes_deleted\x18\x04 \x01(\x03R\fbytesDeleted\x12\x1f\n" +
+	"\vpoints_kept\x18\x05 \x01(\x03R\n" +
+	"pointsKept\x12!\n" +
+	"\fafter_points\x18\x06 \x01(\x03R\vafterPoints\x12\x1f\n" +
+	"\vpoints_held\x18\a \x01(\x03R\n" +
+	"pointsHeld\";\n" +
 	"\rMissingTables\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\x03R\x05count\x12\x14\n" +
-	"\x05names\x18\x02 \x03(\tR\x05names\"\xfa\x10\n" +
+	"\x05names\x18\x02 \x03(\tR\x05names\"\xdd\x11\n" +
 	"\x03Job\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04kind\x18\x02 \x01(\tR\x04kind\x12\x14\n" +
@@ -6067,7 +6274,10 @@ const file_api_admin_proto_rawDesc = "" +
 	"\vshards_read\x18\xee\x03 \x01(\x03R\n" +
 	"shardsRead\x12(\n" +
 	"\x0fshards_compared\x18\xda\x05 \x01(\x03R\x0eshardsCompared\x12\"\n" +
-	"\fearlier_flaw\x18\xdb\x05 \x01(\tR\vearlierFlaw\x12\"\n" +
+	"\fearlier_flaw\x18\xdb\x05 \x01(\tR\vearlierFlaw\x12,\n" +
+	"\x04keep\x18\xaa\x06 \x01(\v2\x17.longshore.v1.RetentionR\x04keep\x123\n" +
+	"\n" +
+	"last_prune\x18\xab\x06 \x01(\v2\x13.longshore.v1.PruneR\tlastPrune\x12\"\n" +
 	"\fheld_seconds\x18\xef\x03 \x01(\x01R\vheldSeconds\x12\"\n" +
 	"\fready_copies\x18\xe0\x03 \x01(\rR\vreadyCopies\x12$\n" +
 	"\rlate_replicas\x18\xe1\x03 \x01(\x03R\flateReplicas\x12$\n" +
@@ -6476,7 +6686,7 @@ func file_api_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_api_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 6)
-var file_api_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 63)
+var file_api_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 65)
 var file_api_admin_proto_goTypes = []any{
 	(Preference)(0),                    // 0: longshore.v1.Preference
 	(Source)(0),                        // 1: longshore.v1.Source
@@ -6490,154 +6700,159 @@ var file_api_admin_proto_goTypes = []any{
 	(*Plan)(nil),                       // 9: longshore.v1.Plan
 	(*Balance)(nil),                    // 10: longshore.v1.Balance
 	(*BackupRequest)(nil),              // 11: longshore.v1.BackupRequest
-	(*MissingTables)(nil),              // 12: longshore.v1.MissingTables
-	(*Job)(nil),                        // 13: longshore.v1.Job
-	(*Following)(nil),                  // 14: longshore.v1.Following
-	(*Reload)(nil),                     // 15: longshore.v1.Reload
-	(*Rank)(nil),                       // 16: longshore.v1.Rank
-	(*Selection)(nil),                  // 17: longshore.v1.Selection
-	(*ListJobTablesRequest)(nil),       // 18: longshore.v1.ListJobTablesRequest
-	(*ListJobTablesResponse)(nil),      // 19: longshore.v1.ListJobTablesResponse
-	(*JobTable)(nil),                   // 20: longshore.v1.JobTable
-	(*Phase)(nil),                      // 21: longshore.v1.Phase
-	(*Moves)(nil),                      // 22: longshore.v1.Moves
-	(*Traffic)(nil),                    // 23: longshore.v1.Traffic
-	(*GetJobRequest)(nil),              // 24: longshore.v1.GetJobRequest
-	(*ListJobsRequest)(nil),            // 25: longshore.v1.ListJobsRequest
-	(*ListJobsResponse)(nil),           // 26: longshore.v1.ListJobsResponse
-	(*ControlJobRequest)(nil),          // 27: longshore.v1.ControlJobRequest
-	(*ListShardsRequest)(nil),          // 28: longshore.v1.ListShardsRequest
-	(*ListShardsResponse)(nil),         // 29: longshore.v1.ListShardsResponse
-	(*Shard)(nil),                      // 30: longshore.v1.Shard
-	(*ListNodesRequest)(nil),           // 31: longshore.v1.ListNodesRequest
-	(*ListNodesResponse)(nil),          // 32: longshore.v1.ListNodesResponse
-	(*Node)(nil),                       // 33: longshore.v1.Node
-	(*ChangeTableRequest)(nil),         // 34: longshore.v1.ChangeTableRequest
-	(*NamedTable)(nil),                 // 35: longshore.v1.NamedTable
-	(*ChangeTableResponse)(nil),        // 36: longshore.v1.ChangeTableResponse
-	(*ChangeNodeRequest)(nil),          // 37: longshore.v1.ChangeNodeRequest
-	(*ChangeNodeResponse)(nil),         // 38: longshore.v1.ChangeNodeResponse
-	(*FreezeRequest)(nil),              // 39: longshore.v1.FreezeRequest
-	(*FreezeResponse)(nil),             // 40: longshore.v1.FreezeResponse
-	(*LimitRepairRequest)(nil),         // 41: longshore.v1.LimitRepairRequest
-	(*LimitRepairResponse)(nil),        // 42: longshore.v1.LimitRepairResponse
-	(*PlanCatalogRecoveryRequest)(nil), // 43: longshore.v1.PlanCatalogRecoveryRequest
-	(*CatalogRecovery)(nil),            // 44: longshore.v1.CatalogRecovery
-	(*RecoverCatalogRequest)(nil),      // 45: longshore.v1.RecoverCatalogRequest
-	(*RecoverCatalogResponse)(nil),     // 46: longshore.v1.RecoverCatalogResponse
-	(*BootstrapRequest)(nil),           // 47: longshore.v1.BootstrapRequest
-	(*BootstrapResponse)(nil),          // 48: longshore.v1.BootstrapResponse
-	(*RecoverRequest)(nil),             // 49: longshore.v1.RecoverRequest
-	(*RecoverResponse)(nil),            // 50: longshore.v1.RecoverResponse
-	(*VerifyRequest)(nil),              // 51: longshore.v1.VerifyRequest
-	(*VerifyResponse)(nil),             // 52: longshore.v1.VerifyResponse
-	(*VerifiedTable)(nil),              // 53: longshore.v1.VerifiedTable
-	(*Versions)(nil),                   // 54: longshore.v1.Versions
-	(*UpgradeRequest)(nil),             // 55: longshore.v1.UpgradeRequest
-	(*UpgradeResponse)(nil),            // 56: longshore.v1.UpgradeResponse
-	(*ProcessVersions)(nil),            // 57: longshore.v1.ProcessVersions
-	(*StatusRequest)(nil),              // 58: longshore.v1.StatusRequest
-	(*StatusResponse)(nil),             // 59: longshore.v1.StatusResponse
-	(*Problem)(nil),                    // 60: longshore.v1.Problem
-	(*RevokeRequest)(nil),              // 61: longshore.v1.RevokeRequest
-	(*RevokeResponse)(nil),             // 62: longshore.v1.RevokeResponse
-	(*ListRevocationsRequest)(nil),     // 63: longshore.v1.ListRevocationsRequest
-	(*ListRevocationsResponse)(nil),    // 64: longshore.v1.ListRevocationsResponse
-	(*Revocation)(nil),                 // 65: longshore.v1.Revocation
-	(*DiffRequest)(nil),                // 66: longshore.v1.DiffRequest
-	(*DiffResponse)(nil),               // 67: longshore.v1.DiffResponse
-	(*TableDiff)(nil),                  // 68: longshore.v1.TableDiff
-	(*Write)(nil),                      // 69: longshore.v1.Write
+	(*Retention)(nil),                  // 12: longshore.v1.Retention
+	(*Prune)(nil),                      // 13: longshore.v1.Prune
+	(*MissingTables)(nil),              // 14: longshore.v1.MissingTables
+	(*Job)(nil),                        // 15: longshore.v1.Job
+	(*Following)(nil),                  // 16: longshore.v1.Following
+	(*Reload)(nil),                     // 17: longshore.v1.Reload
+	(*Rank)(nil),                       // 18: longshore.v1.Rank
+	(*Selection)(nil),                  // 19: longshore.v1.Selection
+	(*ListJobTablesRequest)(nil),       // 20: longshore.v1.ListJobTablesRequest
+	(*ListJobTablesResponse)(nil),      // 21: longshore.v1.ListJobTablesResponse
+	(*JobTable)(nil),                   // 22: longshore.v1.JobTable
+	(*Phase)(nil),                      // 23: longshore.v1.Phase
+	(*Moves)(nil),                      // 24: longshore.v1.Moves
+	(*Traffic)(nil),                    // 25: longshore.v1.Traffic
+	(*GetJobRequest)(nil),              // 26: longshore.v1.GetJobRequest
+	(*ListJobsRequest)(nil),            // 27: longshore.v1.ListJobsRequest
+	(*ListJobsResponse)(nil),           // 28: longshore.v1.ListJobsResponse
+	(*ControlJobRequest)(nil),          // 29: longshore.v1.ControlJobRequest
+	(*ListShardsRequest)(nil),          // 30: longshore.v1.ListShardsRequest
+	(*ListShardsResponse)(nil),         // 31: longshore.v1.ListShardsResponse
+	(*Shard)(nil),                      // 32: longshore.v1.Shard
+	(*ListNodesRequest)(nil),           // 33: longshore.v1.ListNodesRequest
+	(*ListNodesResponse)(nil),          // 34: longshore.v1.ListNodesResponse
+	(*Node)(nil),                       // 35: longshore.v1.Node
+	(*ChangeTableRequest)(nil),         // 36: longshore.v1.ChangeTableRequest
+	(*NamedTable)(nil),                 // 37: longshore.v1.NamedTable
+	(*ChangeTableResponse)(nil),        // 38: longshore.v1.ChangeTableResponse
+	(*ChangeNodeRequest)(nil),          // 39: longshore.v1.ChangeNodeRequest
+	(*ChangeNodeResponse)(nil),         // 40: longshore.v1.ChangeNodeResponse
+	(*FreezeRequest)(nil),              // 41: longshore.v1.FreezeRequest
+	(*FreezeResponse)(nil),             // 42: longshore.v1.FreezeResponse
+	(*LimitRepairRequest)(nil),         // 43: longshore.v1.LimitRepairRequest
+	(*LimitRepairResponse)(nil),        // 44: longshore.v1.LimitRepairResponse
+	(*PlanCatalogRecoveryRequest)(nil), // 45: longshore.v1.PlanCatalogRecoveryRequest
+	(*CatalogRecovery)(nil),            // 46: longshore.v1.CatalogRecovery
+	(*RecoverCatalogRequest)(nil),      // 47: longshore.v1.RecoverCatalogRequest
+	(*RecoverCatalogResponse)(nil),     // 48: longshore.v1.RecoverCatalogResponse
+	(*BootstrapRequest)(nil),           // 49: longshore.v1.BootstrapRequest
+	(*BootstrapResponse)(nil),          // 50: longshore.v1.BootstrapResponse
+	(*RecoverRequest)(nil),             // 51: longshore.v1.RecoverRequest
+	(*RecoverResponse)(nil),            // 52: longshore.v1.RecoverResponse
+	(*VerifyRequest)(nil),              // 53: longshore.v1.VerifyRequest
+	(*VerifyResponse)(nil),             // 54: longshore.v1.VerifyResponse
+	(*VerifiedTable)(nil),              // 55: longshore.v1.VerifiedTable
+	(*Versions)(nil),                   // 56: longshore.v1.Versions
+	(*UpgradeRequest)(nil),             // 57: longshore.v1.UpgradeRequest
+	(*UpgradeResponse)(nil),            // 58: longshore.v1.UpgradeResponse
+	(*ProcessVersions)(nil),            // 59: longshore.v1.ProcessVersions
+	(*StatusRequest)(nil),              // 60: longshore.v1.StatusRequest
+	(*StatusResponse)(nil),             // 61: longshore.v1.StatusResponse
+	(*Problem)(nil),                    // 62: longshore.v1.Problem
+	(*RevokeRequest)(nil),              // 63: longshore.v1.RevokeRequest
+	(*RevokeResponse)(nil),             // 64: longshore.v1.RevokeResponse
+	(*ListRevocationsRequest)(nil),     // 65: longshore.v1.ListRevocationsRequest
+	(*ListRevocationsResponse)(nil),    // 66: longshore.v1.ListRevocationsResponse
+	(*Revocation)(nil),                 // 67: longshore.v1.Revocation
+	(*DiffRequest)(nil),                // 68: longshore.v1.DiffRequest
+	(*DiffResponse)(nil),               // 69: longshore.v1.DiffResponse
+	(*TableDiff)(nil),                  // 70: longshore.v1.TableDiff
+	(*Write)(nil),                      // 71: longshore.v1.Write
 }
 var file_api_admin_proto_depIdxs = []int32{
 	1,  // 0: longshore.v1.RestoreRequest.source:type_name -> longshore.v1.Source
 	7,  // 1: longshore.v1.RestoreRequest.policy:type_name -> longshore.v1.Policy
 	0,  // 2: longshore.v1.RestoreRequest.prefer:type_name -> longshore.v1.Preference
-	13, // 3: longshore.v1.RestoreResponse.job:type_name -> longshore.v1.Job
+	15, // 3: longshore.v1.RestoreResponse.job:type_name -> longshore.v1.Job
 	9,  // 4: longshore.v1.RestoreResponse.plan:type_name -> longshore.v1.Plan
 	10, // 5: longshore.v1.Plan.balance:type_name -> longshore.v1.Balance
-	15, // 6: longshore.v1.Plan.reload:type_name -> longshore.v1.Reload
-	0,  // 7: longshore.v1.Job.prefer:type_name -> longshore.v1.Preference
-	21, // 8: longshore.v1.Job.phases:type_name -> longshore.v1.Phase
-	23, // 9: longshore.v1.Job.traffic:type_name -> longshore.v1.Traffic
-	22, // 10: longshore.v1.Job.moves:type_name -> longshore.v1.Moves
-	10, // 11: longshore.v1.Job.balance:type_name -> longshore.v1.Balance
-	17, // 12: longshore.v1.Job.selection:type_name -> longshore.v1.Selection
-	16, // 13: longshore.v1.Job.ranks:type_name -> longshore.v1.Rank
-	12, // 14: longshore.v1.Job.backup_lacks:type_name -> longshore.v1.MissingTables
-	15, // 15: longshore.v1.Job.reload:type_name -> longshore.v1.Reload
-	14, // 16: longshore.v1.Job.following:type_name -> longshore.v1.Following
-	20, // 17: longshore.v1.ListJobTablesResponse.tables:type_name -> longshore.v1.JobTable
-	13, // 18: longshore.v1.ListJobsResponse.jobs:type_name -> longshore.v1.Job
-	2,  // 19: longshore.v1.ControlJobRequest.action:type_name -> longshore.v1.ControlJobRequest.Action
-	0,  // 20: longshore.v1.ControlJobRequest.prefer:type_name -> longshore.v1.Preference
-	30, // 21: longshore.v1.ListShardsResponse.shards:type_name -> longshore.v1.Shard
-	33, // 22: longshore.v1.ListNodesResponse.nodes:type_name -> longshore.v1.Node
-	54, // 23: longshore.v1.Node.versions:type_name -> longshore.v1.Versions
-	3,  // 24: longshore.v1.ChangeTableRequest.action:type_name -> longshore.v1.ChangeTableRequest.Action
-	35, // 25: longshore.v1.ChangeTableRequest.tables:type_name -> longshore.v1.NamedTable
-	4,  // 26: longshore.v1.ChangeNodeRequest.action:type_name -> longshore.v1.ChangeNodeRequest.Action
-	44, // 27: longshore.v1.RecoverCatalogRequest.plan:type_name -> longshore.v1.CatalogRecovery
-	53, // 28: longshore.v1.VerifyResponse.tables:type_name -> longshore.v1.VerifiedTable
-	57, // 29: longshore.v1.UpgradeResponse.processes:type_name -> longshore.v1.ProcessVersions
-	54, // 30: longshore.v1.ProcessVersions.versions:type_name -> longshore.v1.Versions
-	60, // 31: longshore.v1.StatusResponse.problems:type_name -> longshore.v1.Problem
-	33, // 32: longshore.v1.StatusResponse.nodes:type_name -> longshore.v1.Node
-	13, // 33: longshore.v1.StatusResponse.jobs:type_name -> longshore.v1.Job
-	13, // 34: longshore.v1.StatusResponse.last_backup:type_name -> longshore.v1.Job
-	65, // 35: longshore.v1.ListRevocationsResponse.revocations:type_name -> longshore.v1.Revocation
-	68, // 36: longshore.v1.DiffResponse.tables:type_name -> longshore.v1.TableDiff
-	69, // 37: longshore.v1.TableDiff.writes:type_name -> longshore.v1.Write
-	5,  // 38: longshore.v1.TableDiff.only_in:type_name -> longshore.v1.TableDiff.Side
-	6,  // 39: longshore.v1.Admin.Restore:input_type -> longshore.v1.RestoreRequest
-	11, // 40: longshore.v1.Admin.Backup:input_type -> longshore.v1.BackupRequest
-	24, // 41: longshore.v1.Admin.GetJob:input_type -> longshore.v1.GetJobRequest
-	18, // 42: longshore.v1.Admin.ListJobTables:input_type -> longshore.v1.ListJobTablesRequest
-	25, // 43: longshore.v1.Admin.ListJobs:input_type -> longshore.v1.ListJobsRequest
-	27, // 44: longshore.v1.Admin.ControlJob:input_type -> longshore.v1.ControlJobRequest
-	28, // 45: longshore.v1.Admin.ListShards:input_type -> longshore.v1.ListShardsRequest
-	31, // 46: longshore.v1.Admin.ListNodes:input_type -> longshore.v1.ListNodesRequest
-	34, // 47: longshore.v1.Admin.ChangeTable:input_type -> longshore.v1.ChangeTableRequest
-	37, // 48: longshore.v1.Admin.ChangeNode:input_type -> longshore.v1.ChangeNodeRequest
-	41, // 49: longshore.v1.Admin.LimitRepair:input_type -> longshore.v1.LimitRepairRequest
-	39, // 50: longshore.v1.Admin.Freeze:input_type -> longshore.v1.FreezeRequest
-	47, // 51: longshore.v1.Admin.Bootstrap:input_type -> longshore.v1.BootstrapRequest
-	49, // 52: longshore.v1.Admin.Recover:input_type -> longshore.v1.RecoverRequest
-	43, // 53: longshore.v1.Admin.PlanCatalogRecovery:input_type -> longshore.v1.PlanCatalogRecoveryRequest
-	45, // 54: longshore.v1.Admin.RecoverCatalog:input_type -> longshore.v1.RecoverCatalogRequest
-	66, // 55: longshore.v1.Admin.Diff:input_type -> longshore.v1.DiffRequest
-	51, // 56: longshore.v1.Admin.Verify:input_type -> longshore.v1.VerifyRequest
-	58, // 57: longshore.v1.Admin.Status:input_type -> longshore.v1.StatusRequest
-	55, // 58: longshore.v1.Admin.Upgrade:input_type -> longshore.v1.UpgradeRequest
-	61, // 59: longshore.v1.Admin.Revoke:input_type -> longshore.v1.RevokeRequest
-	63, // 60: longshore.v1.Admin.ListRevocations:input_type -> longshore.v1.ListRevocationsRequest
-	8,  // 61: longshore.v1.Admin.Restore:output_type -> longshore.v1.RestoreResponse
-	13, // 62: longshore.v1.Admin.Backup:output_type -> longshore.v1.Job
-	13, // 63: longshore.v1.Admin.GetJob:output_type -> longshore.v1.Job
-	19, // 64: longshore.v1.Admin.ListJobTables:output_type -> longshore.v1.ListJobTablesResponse
-	26, // 65: longshore.v1.Admin.ListJobs:output_type -> longshore.v1.ListJobsResponse
-	13, // 66: longshore.v1.Admin.ControlJob:output_type -> longshore.v1.Job
-	29, // 67: longshore.v1.Admin.ListShards:output_type -> longshore.v1.ListShardsResponse
-	32, // 68: longshore.v1.Admin.ListNodes:output_type -> longshore.v1.ListNodesResponse
-	36, // 69: longshore.v1.Admin.ChangeTable:output_type -> longshore.v1.ChangeTableResponse
-	38, // 70: longshore.v1.Admin.ChangeNode:output_type -> longshore.v1.ChangeNodeResponse
-	42, // 71: longshore.v1.Admin.LimitRepair:output_type -> longshore.v1.LimitRepairResponse
-	40, // 72: longshore.v1.Admin.Freeze:output_type -> longshore.v1.FreezeResponse
-	48, // 73: longshore.v1.Admin.Bootstrap:output_type -> longshore.v1.BootstrapResponse
-	50, // 74: longshore.v1.Admin.Recover:output_type -> longshore.v1.RecoverResponse
-	44, // 75: longshore.v1.Admin.PlanCatalogRecovery:output_type -> longshore.v1.CatalogRecovery
-	46, // 76: longshore.v1.Admin.RecoverCatalog:output_type -> longshore.v1.RecoverCatalogResponse
-	67, // 77: longshore.v1.Admin.Diff:output_type -> longshore.v1.DiffResponse
-	52, // 78: longshore.v1.Admin.Verify:output_type -> longshore.v1.VerifyResponse
-	59, // 79: longshore.v1.Admin.Status:output_type -> longshore.v1.StatusResponse
-	56, // 80: longshore.v1.Admin.Upgrade:output_type -> longshore.v1.UpgradeResponse
-	62, // 81: longshore.v1.Admin.Revoke:output_type -> longshore.v1.RevokeResponse
-	64, // 82: longshore.v1.Admin.ListRevocations:output_type -> longshore.v1.ListRevocationsResponse
-	61, // [61:83] is the sub-list for method output_type
-	39, // [39:61] is the sub-list for method input_type
-	39, // [39:39] is the sub-list for extension type_name
-	39, // [39:39] is the sub-list for extension extendee
-	0,  // [0:39] is the sub-list for field type_name
+	17, // 6: longshore.v1.Plan.reload:type_name -> longshore.v1.Reload
+	12, // 7: longshore.v1.BackupRequest.keep:type_name -> longshore.v1.Retention
+	0,  // 8: longshore.v1.Job.prefer:type_name -> longshore.v1.Preference
+	23, // 9: longshore.v1.Job.phases:type_name -> longshore.v1.Phase
+	25, // 10: longshore.v1.Job.traffic:type_name -> longshore.v1.Traffic
+	24, // 11: longshore.v1.Job.moves:type_name -> longshore.v1.Moves
+	10, // 12: longshore.v1.Job.balance:type_name -> longshore.v1.Balance
+	19, // 13: longshore.v1.Job.selection:type_name -> longshore.v1.Selection
+	18, // 14: longshore.v1.Job.ranks:type_name -> longshore.v1.Rank
+	14, // 15: longshore.v1.Job.backup_lacks:type_name -> longshore.v1.MissingTables
+	12, // 16: longshore.v1.Job.keep:type_name -> longshore.v1.Retention
+	13, // 17: longshore.v1.Job.last_prune:type_name -> longshore.v1.Prune
+	17, // 18: longshore.v1.Job.reload:type_name -> longshore.v1.Reload
+	16, // 19: longshore.v1.Job.following:type_name -> longshore.v1.Following
+	22, // 20: longshore.v1.ListJobTablesResponse.tables:type_name -> longshore.v1.JobTable
+	15, // 21: longshore.v1.ListJobsResponse.jobs:type_name -> longshore.v1.Job
+	2,  // 22: longshore.v1.ControlJobRequest.action:type_name -> longshore.v1.ControlJobRequest.Action
+	0,  // 23: longshore.v1.ControlJobRequest.prefer:type_name -> longshore.v1.Preference
+	32, // 24: longshore.v1.ListShardsResponse.shards:type_name -> longshore.v1.Shard
+	35, // 25: longshore.v1.ListNodesResponse.nodes:type_name -> longshore.v1.Node
+	56, // 26: longshore.v1.Node.versions:type_name -> longshore.v1.Versions
+	3,  // 27: longshore.v1.ChangeTableRequest.action:type_name -> longshore.v1.ChangeTableRequest.Action
+	37, // 28: longshore.v1.ChangeTableRequest.tables:type_name -> longshore.v1.NamedTable
+	4,  // 29: longshore.v1.ChangeNodeRequest.action:type_name -> longshore.v1.ChangeNodeRequest.Action
+	46, // 30: longshore.v1.RecoverCatalogRequest.plan:type_name -> longshore.v1.CatalogRecovery
+	55, // 31: longshore.v1.VerifyResponse.tables:type_name -> longshore.v1.VerifiedTable
+	59, // 32: longshore.v1.UpgradeResponse.processes:type_name -> longshore.v1.ProcessVersions
+	56, // 33: longshore.v1.ProcessVersions.versions:type_name -> longshore.v1.Versions
+	62, // 34: longshore.v1.StatusResponse.problems:type_name -> longshore.v1.Problem
+	35, // 35: longshore.v1.StatusResponse.nodes:type_name -> longshore.v1.Node
+	15, // 36: longshore.v1.StatusResponse.jobs:type_name -> longshore.v1.Job
+	15, // 37: longshore.v1.StatusResponse.last_backup:type_name -> longshore.v1.Job
+	67, // 38: longshore.v1.ListRevocationsResponse.revocations:type_name -> longshore.v1.Revocation
+	70, // 39: longshore.v1.DiffResponse.tables:type_name -> longshore.v1.TableDiff
+	71, // 40: longshore.v1.TableDiff.writes:type_name -> longshore.v1.Write
+	5,  // 41: longshore.v1.TableDiff.only_in:type_name -> longshore.v1.TableDiff.Side
+	6,  // 42: longshore.v1.Admin.Restore:input_type -> longshore.v1.RestoreRequest
+	11, // 43: longshore.v1.Admin.Backup:input_type -> longshore.v1.BackupRequest
+	26, // 44: longshore.v1.Admin.GetJob:input_type -> longshore.v1.GetJobRequest
+	20, // 45: longshore.v1.Admin.ListJobTables:input_type -> longshore.v1.ListJobTablesRequest
+	27, // 46: longshore.v1.Admin.ListJobs:input_type -> longshore.v1.ListJobsRequest
+	29, // 47: longshore.v1.Admin.ControlJob:input_type -> longshore.v1.ControlJobRequest
+	30, // 48: longshore.v1.Admin.ListShards:input_type -> longshore.v1.ListShardsRequest
+	33, // 49: longshore.v1.Admin.ListNodes:input_type -> longshore.v1.ListNodesRequest
+	36, // 50: longshore.v1.Admin.ChangeTable:input_type -> longshore.v1.ChangeTableRequest
+	39, // 51: longshore.v1.Admin.ChangeNode:input_type -> longshore.v1.ChangeNodeRequest
+	43, // 52: longshore.v1.Admin.LimitRepair:input_type -> longshore.v1.LimitRepairRequest
+	41, // 53: longshore.v1.Admin.Freeze:input_type -> longshore.v1.FreezeRequest
+	49, // 54: longshore.v1.Admin.Bootstrap:input_type -> longshore.v1.BootstrapRequest
+	51, // 55: longshore.v1.Admin.Recover:input_type -> longshore.v1.RecoverRequest
+	45, // 56: longshore.v1.Admin.PlanCatalogRecovery:input_type -> longshore.v1.PlanCatalogRecoveryRequest
+	47, // 57: longshore.v1.Admin.RecoverCatalog:input_type -> longshore.v1.RecoverCatalogRequest
+	68, // 58: longshore.v1.Admin.Diff:input_type -> longshore.v1.DiffRequest
+	53, // 59: longshore.v1.Admin.Verify:input_type -> longshore.v1.VerifyRequest
+	60, // 60: longshore.v1.Admin.Status:input_type -> longshore.v1.StatusRequest
+	57, // 61: longshore.v1.Admin.Upgrade:input_type -> longshore.v1.UpgradeRequest
+	63, // 62: longshore.v1.Admin.Revoke:input_type -> longshore.v1.RevokeRequest
+	65, // 63: longshore.v1.Admin.ListRevocations:input_type -> longshore.v1.ListRevocationsRequest
+	8,  // 64: longshore.v1.Admin.Restore:output_type -> longshore.v1.RestoreResponse
+	15, // 65: longshore.v1.Admin.Backup:output_type -> longshore.v1.Job
+	15, // 66: longshore.v1.Admin.GetJob:output_type -> longshore.v1.Job
+	21, // 67: longshore.v1.Admin.ListJobTables:output_type -> longshore.v1.ListJobTablesResponse
+	28, // 68: longshore.v1.Admin.ListJobs:output_type -> longshore.v1.ListJobsResponse
+	15, // 69: longshore.v1.Admin.ControlJob:output_type -> longshore.v1.Job
+	31, // 70: longshore.v1.Admin.ListShards:output_type -> longshore.v1.ListShardsResponse
+	34, // 71: longshore.v1.Admin.ListNodes:output_type -> longshore.v1.ListNodesResponse
+	38, // 72: longshore.v1.Admin.ChangeTable:output_type -> longshore.v1.ChangeTableResponse
+	40, // 73: longshore.v1.Admin.ChangeNode:output_type -> longshore.v1.ChangeNodeResponse
+	44, // 74: longshore.v1.Admin.LimitRepair:output_type -> longshore.v1.LimitRepairResponse
+	42, // 75: longshore.v1.Admin.Freeze:output_type -> longshore.v1.FreezeResponse
+	50, // 76: longshore.v1.Admin.Bootstrap:output_type -> longshore.v1.BootstrapResponse
+	52, // 77: longshore.v1.Admin.Recover:output_type -> longshore.v1.RecoverResponse
+	46, // 78: longshore.v1.Admin.PlanCatalogRecovery:output_type -> longshore.v1.CatalogRecovery
+	48, // 79: longshore.v1.Admin.RecoverCatalog:output_type -> longshore.v1.RecoverCatalogResponse
+	69, // 80: longshore.v1.Admin.Diff:output_type -> longshore.v1.DiffResponse
+	54, // 81: longshore.v1.Admin.Verify:output_type -> longshore.v1.VerifyResponse
+	61, // 82: longshore.v1.Admin.Status:output_type -> longshore.v1.StatusResponse
+	58, // 83: longshore.v1.Admin.Upgrade:output_type -> longshore.v1.UpgradeResponse
+	64, // 84: longshore.v1.Admin.Revoke:output_type -> longshore.v1.RevokeResponse
+	66, // 85: longshore.v1.Admin.ListRevocations:output_type -> longshore.v1.ListRevocationsResponse
+	64, // [64:86] is the sub-list for method output_type
+	42, // [42:64] is the sub-list for method input_type
+	42, // [42:42] is the sub-list for extension type_name
+	42, // [42:42] is the sub-list for extension extendee
+	0,  // [0:42] is the sub-list for field type_name
 }
 
 func init() { file_api_admin_proto_init() }
@@ -6646,14 +6861,14 @@ func file_api_admin_proto_init() {
 		return
 	}
 	file_api_kv_proto_init()
-	file_api_admin_proto_msgTypes[35].OneofWrappers = []any{}
+	file_api_admin_proto_msgTypes[37].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_admin_proto_rawDesc), len(file_api_admin_proto_rawDesc)),
 			NumEnums:      6,
-			NumMessages:   63,
+			NumMessages:   65,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

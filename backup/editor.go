@@ -36,6 +36,7 @@ type Editor struct {
 	Find int
 
 	last          *Backup
+	addedTable    bool // since last; it may begin with another point's files, so the point is not [Point.Plain]
 	key           *Key
 	spool         lineSpool
 	loaded        int64 // the spool's size at first
@@ -102,6 +103,7 @@ func parseForEditing(line []byte, f *File) error {
 func (e *Editor) beginPoint() {
 	e.touched, e.changed, e.unlisted = map[*Table]bool{}, map[*Table]bool{}, map[*Table]bool{}
 	e.replaced, e.reached, e.added = map[*Table][]keyRange{}, map[*Table][]keyRange{}, nil
+	e.addedTable = false
 }
 
 // Last returns the point that the Editor has read, or written last.
@@ -206,6 +208,7 @@ func (e *Editor) AddTable(name string, sourceID uint64) error {
 	e.touched[t] = true
 	e.noteUnlisted(t, keyRange{})
 	e.sum.Tables++
+	e.addedTable = true
 	return nil
 }
 
@@ -392,6 +395,7 @@ func (e *Editor) Commit(ctx context.Context, store Store, id string, point Point
 		r.Version = slicesVersion
 	}
 	r.Point, r.Missing, point.Origin, point.AddedBytes = &point, missing, e.last.Origin(), 0
+	point.Plain = point.Previous != "" && !e.addedTable && e.Folder == "" && e.last.Point != nil && e.last.Point.ID == point.Parent
 	folder, _, _ := strings.Cut(id, "/")
 	for _, p := range r.pages() {
 		if uploads.parent[p.SHA256] == "" {

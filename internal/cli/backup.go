@@ -3,8 +3,10 @@ package cli
 import (
 	"cmp"
 	"context"
+	"math"
 	"math/rand/v2"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -13,6 +15,7 @@ import (
 	"github.com/longshore-db/longshore/internal/base/mounts"
 	"github.com/longshore-db/longshore/internal/base/units"
 	"github.com/longshore-db/longshore/internal/storage/objstore"
+	"github.com/longshore-db/longshore/internal/storage/repository"
 )
 
 func newBackupCommand(env *environment) *cobra.Command {
@@ -21,6 +24,7 @@ func newBackupCommand(env *environment) *cobra.Command {
 		follow  followFlags
 		repo    string
 		every   time.Duration
+		keep    repository.Retention
 	)
 	command := &cobra.Command{
 		Use:   "backup (--to URL | --repo URL)",
@@ -32,10 +36,11 @@ Every node and coordinator must be able to write to URL. An existing backup is n
 --to writes a backup that stands alone. --repo adds a recovery point to a repository: the first holds
 everything, and later ones store only what has changed. If the coordinators have a backup key, either is encrypted.
 
-With --every, the job keeps adding points until it is cancelled. The command returns once it has the first.`,
+With --every, the job keeps adding points until it is cancelled. The command returns once it has the first.
+With a --keep flag too, it prunes the whole repository by those rules, as "longshore backups prune" would.`,
 		Example: `  longshore backup --to s3://backups/tuesday
   longshore backup --repo s3://backups/main
-  longshore backup --repo s3://backups/main --every 1m
+  longshore backup --repo s3://backups/main --every 1m --keep-within 2d --keep-daily 30 --keep-monthly 12
   longshore backup --to ./orders-backup --tables 'orders*' --rate-limit 100MB/s`,
 		Args: cobra.NoArgs,
 	}
@@ -43,6 +48,7 @@ With --every, the job keeps adding points until it is cancelled. The command ret
 	flags.StringVar(&request.Url, "to", "", "`URL` of the new backup")
 	flags.StringVar(&repo, "repo", "", "`URL` of a repository to add a recovery point to; it is made if need be")
 	flags.DurationVar(&every, "every", 0, "with --repo, keep adding a point at this `interval`, such as 1m")
+	addKeepFlags(command, &keep, "with --every, prune, and ")
 	flags.BoolVar(&request.Full, "full", false, "with --repo, store everything anew and share nothing with earlier points")
 	flags.BoolVar(&request.TakeOver, "take-over", false, "with --repo, make this cluster the repository's owner, as the first backup after a disaster must; never put it in a schedule")
 	flags.BoolVar(&request.Plaintext, "plaintext", false, "do not encrypt, although the coordinators have a backup key")
@@ -60,6 +66,15 @@ With --every, the job keeps adding points until it is cancelled. The command ret
 		}
 		if request.EveryMs = every.Milliseconds(); flags.Changed("every") && every < time.Second {
 			return usagef("--every must be at least 1s")
+		}
+		if slices.ContainsFunc(keepFlags, flags.Changed) {
+			if err := checkKeepFlags(keep, true); err != nil {
+				return err
+			} else if every == 0 {
+				return usagef("the --keep flags need --every; to prune once, run `longshore backups prune`")
+			}
+			count := func(n int) uint32 { return uint32(min(n, math.MaxInt32)) }
+			request.Keep = &api.Retention{Last: count(keep.Last), Daily: count(keep.Daily), Monthly: count(keep.Monthly), WithinMs: keep.Within.Milliseconds()}
 		}
 		follow.firstPoint = true
 		if objstore.IsRelative(request.Url) {

@@ -125,7 +125,7 @@ func newBackupsListCommand(env *environment) *cobra.Command {
 func newBackupsPruneCommand(env *environment) *cobra.Command {
 	var o repository.PruneOptions
 	command := &cobra.Command{
-		Use:   "prune URL [--keep-last N] [--keep-daily N] [--keep-within D]",
+		Use:   "prune URL [--keep-last N] [--keep-daily N] [--keep-monthly N] [--keep-within D]",
 		Short: "Delete old recovery points",
 		Long: `Delete the recovery points that no --keep flag keeps, and every object that no other point needs.
 
@@ -138,19 +138,11 @@ backups, restores, copies and other prunes.`,
   longshore backups prune s3://backups/main --keep-last 10`,
 		Args: cobra.ExactArgs(1),
 		PreRunE: func(*cobra.Command, []string) error {
-			if o.Last < 0 || o.Daily < 0 || o.Retention == (repository.Retention{}) && len(o.Release)+len(o.Delete) == 0 {
-				return usagef("say what to keep, with a positive --keep-last, --keep-daily or --keep-within")
-			}
-			return nil
+			return checkKeepFlags(o.Retention, len(o.Release)+len(o.Delete) == 0)
 		},
 	}
 	flags := command.Flags()
-	flags.IntVar(&o.Last, "keep-last", 0, "keep the newest `N` points")
-	flags.IntVar(&o.Daily, "keep-daily", 0, "keep the newest point of each of the last `N` days (UTC) that have one")
-	flags.Func("keep-within", "keep the points that are at most this `duration` older than the newest, such as 36h or 7d", func(text string) (err error) {
-		o.Within, err = parseRetention(text)
-		return err
-	})
+	addKeepFlags(command, &o.Retention, "")
 	flags.StringArrayVar(&o.Release, "release", nil, "first delete this `hold` of a job or command that has gone for good (repeatable)")
 	flags.StringArrayVar(&o.Delete, "delete", nil, "delete the point with this `id`, whatever keeps it (repeatable)")
 	flags.BoolVar(&o.DryRun, "dry-run", false, "print what would be deleted, changing nothing")
@@ -171,6 +163,27 @@ backups, restores, copies and other prunes.`,
 		return env.printPruned(pruned, o.DryRun)
 	})
 	return command
+}
+
+var keepFlags = []string{"keep-last", "keep-daily", "keep-monthly", "keep-within"}
+
+// addKeepFlags adds keepFlags, whose help begins with when.
+func addKeepFlags(command *cobra.Command, r *repository.Retention, when string) {
+	flags := command.Flags()
+	flags.IntVar(&r.Last, "keep-last", 0, when+"keep the newest `N` points")
+	flags.IntVar(&r.Daily, "keep-daily", 0, when+"keep the newest point of each of the last `N` days (UTC) that have one")
+	flags.IntVar(&r.Monthly, "keep-monthly", 0, when+"keep the newest point of each of the last `N` months (UTC) that have one")
+	flags.Func("keep-within", when+"keep the points that are at most this `duration` older than the newest, such as 36h or 7d", func(text string) (err error) {
+		r.Within, err = parseRetention(text)
+		return err
+	})
+}
+
+func checkKeepFlags(r repository.Retention, needed bool) error {
+	if min(r.Last, r.Daily, r.Monthly) < 0 || needed && r == (repository.Retention{}) {
+		return usagef("say what to keep, with a positive --keep-last, --keep-daily, --keep-monthly or --keep-within")
+	}
+	return nil
 }
 
 // parseRetention is [parseAge], but refuses minutes alone, which other backup tools take for months.

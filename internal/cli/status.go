@@ -80,6 +80,9 @@ func describeStatus(status *api.StatusResponse, now time.Time) string {
 				progress = describeStanding(job, now)
 			}
 			row("Job "+printable(job.Id), job.Kind+", "+progress+"; "+describeActivity(job, nil))
+			if job.Keep != nil {
+				row("Last prune", describeLastPrune(job, now))
+			}
 		}
 		row("Last good backup", describeLastBackup(status.LastBackup, now))
 		_ = columns.Flush() // a Builder cannot fail

@@ -138,7 +138,7 @@ func (x CutRequest_Step) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use CutRequest_Step.Descriptor instead.
 func (CutRequest_Step) EnumDescriptor() ([]byte, []int) {
-	return file_internal_pb_backup_proto_rawDescGZIP(), []int{11, 0}
+	return file_internal_pb_backup_proto_rawDescGZIP(), []int{12, 0}
 }
 
 // BackupRecord is the part of a JobRecord that only a backup has.
@@ -404,7 +404,8 @@ type Standing struct {
 	Flaw   string `protobuf:"bytes,735,opt,name=flaw,proto3" json:"flaw,omitempty"`
 	FlawMs int64  `protobuf:"varint,734,opt,name=flaw_ms,json=flawMs,proto3" json:"flaw_ms,omitempty"`
 	// Set until its holds are released.
-	Aside         *Aside `protobuf:"bytes,736,opt,name=aside,proto3" json:"aside,omitempty"`
+	Aside         *Aside     `protobuf:"bytes,736,opt,name=aside,proto3" json:"aside,omitempty"`
+	LastPrune     *api.Prune `protobuf:"bytes,810,opt,name=last_prune,json=lastPrune,proto3" json:"last_prune,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -537,6 +538,66 @@ func (x *Standing) GetAside() *Aside {
 	return nil
 }
 
+func (x *Standing) GetLastPrune() *api.Prune {
+	if x != nil {
+		return x.LastPrune
+	}
+	return nil
+}
+
+// NotePrune records a standing backup's last prune.
+type NotePrune struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Job           uint64                 `protobuf:"varint,1,opt,name=job,proto3" json:"job,omitempty"`
+	Prune         *api.Prune             `protobuf:"bytes,2,opt,name=prune,proto3" json:"prune,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NotePrune) Reset() {
+	*x = NotePrune{}
+	mi := &file_internal_pb_backup_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NotePrune) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NotePrune) ProtoMessage() {}
+
+func (x *NotePrune) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_pb_backup_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NotePrune.ProtoReflect.Descriptor instead.
+func (*NotePrune) Descriptor() ([]byte, []int) {
+	return file_internal_pb_backup_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *NotePrune) GetJob() uint64 {
+	if x != nil {
+		return x.Job
+	}
+	return 0
+}
+
+func (x *NotePrune) GetPrune() *api.Prune {
+	if x != nil {
+		return x.Prune
+	}
+	return nil
+}
+
 // Aside names the attempt from whose cut new tables are being stored, beside later points.
 type Aside struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -549,7 +610,7 @@ type Aside struct {
 
 func (x *Aside) Reset() {
 	*x = Aside{}
-	mi := &file_internal_pb_backup_proto_msgTypes[2]
+	mi := &file_internal_pb_backup_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -561,7 +622,7 @@ func (x *Aside) String() string {
 func (*Aside) ProtoMessage() {}
 
 func (x *Aside) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_backup_proto_msgTypes[2]
+	mi := &file_internal_pb_backup_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -574,7 +635,7 @@ func (x *Aside) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Aside.ProtoReflect.Descriptor instead.
 func (*Aside) Descriptor() ([]byte, []int) {
-	return file_internal_pb_backup_proto_rawDescGZIP(), []int{2}
+	return file_internal_pb_backup_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Aside) GetCut() uint64 {
@@ -610,7 +671,7 @@ type Audit struct {
 
 func (x *Audit) Reset() {
 	*x = Audit{}
-	mi := &file_internal_pb_backup_proto_msgTypes[3]
+	mi := &file_internal_pb_backup_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -622,7 +683,7 @@ func (x *Audit) String() string {
 func (*Audit) ProtoMessage() {}
 
 func (x *Audit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_backup_proto_msgTypes[3]
+	mi := &file_internal_pb_backup_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -635,7 +696,7 @@ func (x *Audit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Audit.ProtoReflect.Descriptor instead.
 func (*Audit) Descriptor() ([]byte, []int) {
-	return file_internal_pb_backup_proto_rawDescGZIP(), []int{3}
+	return file_internal_pb_backup_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Audit) GetKey() []byte {
@@ -666,7 +727,7 @@ type HistoryPosition struct {
 
 func (x *HistoryPosition) Reset() {
 	*x = HistoryPosition{}
-	mi := &file_internal_pb_backup_proto_msgTypes[4]
+	mi := &file_internal_pb_backup_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -678,7 +739,7 @@ func (x *HistoryPosition) String() string {
 func (*HistoryPosition) ProtoMessage() {}
 
 func (x *HistoryPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_backup_proto_msgTypes[4]
+	mi := &file_internal_pb_backup_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -691,7 +752,7 @@ func (x *HistoryPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryPosition.ProtoReflect.Descriptor instead.
 func (*HistoryPosition) Descriptor() ([]byte, []int) {
-	return file_internal_pb_backup_proto_rawDescGZIP(), []int{4}
+	return file_internal_pb_backup_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *HistoryPosition) GetTerm() string {
@@ -727,7 +788,7 @@ type NoteLocks struct {
 
 func (x *NoteLocks) Reset() {
 	*x = NoteLocks{}
-	mi := &file_internal_pb_backup_proto_msgTypes[5]
+	mi := &file_internal_pb_backup_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -739,7 +800,7 @@ func (x *NoteLocks) String() string {
 func (*NoteLocks) ProtoMessage() {}
 
 func (x *NoteLocks) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_backup_proto_msgTypes[5]
+	mi := &file_internal_pb_backup_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -752,7 +813,7 @@ func (x *NoteLocks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NoteLocks.ProtoReflect.Descriptor instead.
 func (*NoteLocks) Descriptor() ([]byte, []int) {
-	return file_internal_pb_backup_proto_rawDescGZIP(), []int{5}
+	return file_internal_pb_backup_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *NoteLocks) GetLocks() []*CoordinatorLock {
@@ -790,7 +851,7 @@ type AddedPoint struct {
 
 func (x *AddedPoint) Reset() {
 	*x = AddedPoint{}
-	mi := &file_internal_pb_backup_proto_msgTypes[6]
+	mi := &file_internal_pb_backup_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -802,7 +863,7 @@ func (x *AddedPoint) String() string {
 func (*AddedPoint) ProtoMessage() {}
 
 func (x *AddedPoint) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_backup_proto_msgTypes[6]
+	mi := &file_internal_pb_backup_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -815,7 +876,7 @@ func (x *AddedPoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddedPoint.ProtoReflect.Descriptor instead.
 func (*AddedPoint) Descriptor() ([]byte, []int) {
-	return file_internal_pb_backup_proto_rawDescGZIP(), []int{6}
+	return file_internal_pb_backup_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *AddedPoint) GetId() string {
@@ -919,7 +980,7 @@ type StepBackup struct {
 
 func (x *StepBackup) Reset() {
 	*x = StepBackup{}
-	mi := &file_internal_pb_backup_proto_msgTypes[7]
+	mi := &file_internal_pb_backup_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -931,7 +992,7 @@ func (x *StepBackup) String() string {
 func (*StepBackup) ProtoMessage() {}
 
 func (x *StepBackup) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_backup_proto_msgTypes[7]
+	mi := &file_internal_pb_backup_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -944,7 +1005,7 @@ func (x *StepBackup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StepBackup.ProtoReflect.Descriptor instead.
 func (*StepBackup) Descriptor() ([]byte, []int) {
-	return file_internal_pb_backup_proto_rawDescGZIP(), []int{7}
+	return file_internal_pb_backup_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *StepBackup) GetJob() uint64 {
@@ -1146,7 +1207,7 @@ type Piece struct {
 
 func (x *Piece) Reset() {
 	*x = Piece{}
-	mi := &file_internal_pb_backup_proto_msgTypes[8]
+	mi := &file_internal_pb_backup_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1158,7 +1219,7 @@ func (x *Piece) String() string {
 func (*Piece) ProtoMessage() {}
 
 func (x *Piece) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_backup_proto_msgTypes[8]
+	mi := &file_internal_pb_backup_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1171,7 +1232,7 @@ func (x *Piece) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Piece.ProtoReflect.Descriptor instead.
 func (*Piece) Descriptor() ([]byte, []int) {
-	return file_internal_pb_backup_proto_rawDescGZIP(), []int{8}
+	return file_internal_pb_backup_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Piece) GetNumber() int64 {
@@ -1227,7 +1288,7 @@ type PieceTable struct {
 
 func (x *PieceTable) Reset() {
 	*x = PieceTable{}
-	mi := &file_internal_pb_backup_proto_msgTypes[9]
+	mi := &file_internal_pb_backup_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1239,7 +1300,7 @@ func (x *PieceTable) String() string {
 func (*PieceTable) ProtoMessage() {}
 
 func (x *PieceTable) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_backup_proto_msgTypes[9]
+	mi := &file_internal_pb_backup_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1252,7 +1313,7 @@ func (x *PieceTable) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PieceTable.ProtoReflect.Descriptor instead.
 func (*PieceTable) Descriptor() ([]byte, []int) {
-	return file_internal_pb_backup_proto_rawDescGZIP(), []int{9}
+	return file_internal_pb_backup_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *PieceTable) GetId() uint64 {
@@ -1278,7 +1339,7 @@ type CutName struct {
 
 func (x *CutName) Reset() {
 	*x = CutName{}
-	mi := &file_internal_pb_backup_proto_msgTypes[10]
+	mi := &file_internal_pb_backup_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1290,7 +1351,7 @@ func (x *CutName) String() string {
 func (*CutName) ProtoMessage() {}
 
 func (x *CutName) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_backup_proto_msgTypes[10]
+	mi := &file_internal_pb_backup_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1303,7 +1364,7 @@ func (x *CutName) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CutName.ProtoReflect.Descriptor instead.
 func (*CutName) Descriptor() ([]byte, []int) {
-	return file_internal_pb_backup_proto_rawDescGZIP(), []int{10}
+	return file_internal_pb_backup_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *CutName) GetCut() uint64 {
@@ -1335,7 +1396,7 @@ type CutRequest struct {
 
 func (x *CutRequest) Reset() {
 	*x = CutRequest{}
-	mi := &file_internal_pb_backup_proto_msgTypes[11]
+	mi := &file_internal_pb_backup_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1347,7 +1408,7 @@ func (x *CutRequest) String() string {
 func (*CutRequest) ProtoMessage() {}
 
 func (x *CutRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_backup_proto_msgTypes[11]
+	mi := &file_internal_pb_backup_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1360,7 +1421,7 @@ func (x *CutRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CutRequest.ProtoReflect.Descriptor instead.
 func (*CutRequest) Descriptor() ([]byte, []int) {
-	return file_internal_pb_backup_proto_rawDescGZIP(), []int{11}
+	return file_internal_pb_backup_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *CutRequest) GetStep() CutRequest_Step {
@@ -1436,7 +1497,7 @@ type Tracking struct {
 
 func (x *Tracking) Reset() {
 	*x = Tracking{}
-	mi := &file_internal_pb_backup_proto_msgTypes[12]
+	mi := &file_internal_pb_backup_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1448,7 +1509,7 @@ func (x *Tracking) String() string {
 func (*Tracking) ProtoMessage() {}
 
 func (x *Tracking) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_backup_proto_msgTypes[12]
+	mi := &file_internal_pb_backup_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1461,7 +1522,7 @@ func (x *Tracking) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tracking.ProtoReflect.Descriptor instead.
 func (*Tracking) Descriptor() ([]byte, []int) {
-	return file_internal_pb_backup_proto_rawDescGZIP(), []int{12}
+	return file_internal_pb_backup_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Tracking) GetParent() uint64 {
@@ -1504,7 +1565,7 @@ type UnwrittenRequest struct {
 
 func (x *UnwrittenRequest) Reset() {
 	*x = UnwrittenRequest{}
-	mi := &file_internal_pb_backup_proto_msgTypes[13]
+	mi := &file_internal_pb_backup_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1516,7 +1577,7 @@ func (x *UnwrittenRequest) String() string {
 func (*UnwrittenRequest) ProtoMessage() {}
 
 func (x *UnwrittenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_backup_proto_msgTypes[13]
+	mi := &file_internal_pb_backup_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1529,7 +1590,7 @@ func (x *UnwrittenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnwrittenRequest.ProtoReflect.Descriptor instead.
 func (*UnwrittenRequest) Descriptor() ([]byte, []int) {
-	return file_internal_pb_backup_proto_rawDescGZIP(), []int{13}
+	return file_internal_pb_backup_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *UnwrittenRequest) GetJob() uint64 {
@@ -1565,7 +1626,7 @@ type WritePosition struct {
 
 func (x *WritePosition) Reset() {
 	*x = WritePosition{}
-	mi := &file_internal_pb_backup_proto_msgTypes[14]
+	mi := &file_internal_pb_backup_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1577,7 +1638,7 @@ func (x *WritePosition) String() string {
 func (*WritePosition) ProtoMessage() {}
 
 func (x *WritePosition) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_backup_proto_msgTypes[14]
+	mi := &file_internal_pb_backup_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1590,7 +1651,7 @@ func (x *WritePosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WritePosition.ProtoReflect.Descriptor instead.
 func (*WritePosition) Descriptor() ([]byte, []int) {
-	return file_internal_pb_backup_proto_rawDescGZIP(), []int{14}
+	return file_internal_pb_backup_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *WritePosition) GetLog() uint64 {
@@ -1618,7 +1679,7 @@ type NodePosition struct {
 
 func (x *NodePosition) Reset() {
 	*x = NodePosition{}
-	mi := &file_internal_pb_backup_proto_msgTypes[15]
+	mi := &file_internal_pb_backup_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1630,7 +1691,7 @@ func (x *NodePosition) String() string {
 func (*NodePosition) ProtoMessage() {}
 
 func (x *NodePosition) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_backup_proto_msgTypes[15]
+	mi := &file_internal_pb_backup_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1643,7 +1704,7 @@ func (x *NodePosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodePosition.ProtoReflect.Descriptor instead.
 func (*NodePosition) Descriptor() ([]byte, []int) {
-	return file_internal_pb_backup_proto_rawDescGZIP(), []int{15}
+	return file_internal_pb_backup_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *NodePosition) GetPosition() *WritePosition {
@@ -1673,7 +1734,7 @@ type WrittenSpans struct {
 
 func (x *WrittenSpans) Reset() {
 	*x = WrittenSpans{}
-	mi := &file_internal_pb_backup_proto_msgTypes[16]
+	mi := &file_internal_pb_backup_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1685,7 +1746,7 @@ func (x *WrittenSpans) String() string {
 func (*WrittenSpans) ProtoMessage() {}
 
 func (x *WrittenSpans) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_backup_proto_msgTypes[16]
+	mi := &file_internal_pb_backup_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1698,7 +1759,7 @@ func (x *WrittenSpans) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WrittenSpans.ProtoReflect.Descriptor instead.
 func (*WrittenSpans) Descriptor() ([]byte, []int) {
-	return file_internal_pb_backup_proto_rawDescGZIP(), []int{16}
+	return file_internal_pb_backup_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *WrittenSpans) GetComplete() bool {
@@ -1747,7 +1808,7 @@ type CutResponse struct {
 
 func (x *CutResponse) Reset() {
 	*x = CutResponse{}
-	mi := &file_internal_pb_backup_proto_msgTypes[17]
+	mi := &file_internal_pb_backup_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1759,7 +1820,7 @@ func (x *CutResponse) String() string {
 func (*CutResponse) ProtoMessage() {}
 
 func (x *CutResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_backup_proto_msgTypes[17]
+	mi := &file_internal_pb_backup_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1772,7 +1833,7 @@ func (x *CutResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CutResponse.ProtoReflect.Descriptor instead.
 func (*CutResponse) Descriptor() ([]byte, []int) {
-	return file_internal_pb_backup_proto_rawDescGZIP(), []int{17}
+	return file_internal_pb_backup_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *CutResponse) GetWriting() bool {
@@ -1841,7 +1902,7 @@ type HeldPiece struct {
 
 func (x *HeldPiece) Reset() {
 	*x = HeldPiece{}
-	mi := &file_internal_pb_backup_proto_msgTypes[18]
+	mi := &file_internal_pb_backup_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1853,7 +1914,7 @@ func (x *HeldPiece) String() string {
 func (*HeldPiece) ProtoMessage() {}
 
 func (x *HeldPiece) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_backup_proto_msgTypes[18]
+	mi := &file_internal_pb_backup_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1866,7 +1927,7 @@ func (x *HeldPiece) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeldPiece.ProtoReflect.Descriptor instead.
 func (*HeldPiece) Descriptor() ([]byte, []int) {
-	return file_internal_pb_backup_proto_rawDescGZIP(), []int{18}
+	return file_internal_pb_backup_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *HeldPiece) GetPiece() *Piece {
@@ -1898,7 +1959,7 @@ type CopyRequest struct {
 
 func (x *CopyRequest) Reset() {
 	*x = CopyRequest{}
-	mi := &file_internal_pb_backup_proto_msgTypes[19]
+	mi := &file_internal_pb_backup_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1910,7 +1971,7 @@ func (x *CopyRequest) String() string {
 func (*CopyRequest) ProtoMessage() {}
 
 func (x *CopyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_backup_proto_msgTypes[19]
+	mi := &file_internal_pb_backup_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1923,7 +1984,7 @@ func (x *CopyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyRequest.ProtoReflect.Descriptor instead.
 func (*CopyRequest) Descriptor() ([]byte, []int) {
-	return file_internal_pb_backup_proto_rawDescGZIP(), []int{19}
+	return file_internal_pb_backup_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *CopyRequest) GetOrder() *CopyOrder {
@@ -1978,7 +2039,7 @@ type CopyOrder struct {
 
 func (x *CopyOrder) Reset() {
 	*x = CopyOrder{}
-	mi := &file_internal_pb_backup_proto_msgTypes[20]
+	mi := &file_internal_pb_backup_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1990,7 +2051,7 @@ func (x *CopyOrder) String() string {
 func (*CopyOrder) ProtoMessage() {}
 
 func (x *CopyOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_backup_proto_msgTypes[20]
+	mi := &file_internal_pb_backup_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2003,7 +2064,7 @@ func (x *CopyOrder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyOrder.ProtoReflect.Descriptor instead.
 func (*CopyOrder) Descriptor() ([]byte, []int) {
-	return file_internal_pb_backup_proto_rawDescGZIP(), []int{20}
+	return file_internal_pb_backup_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *CopyOrder) GetCut() uint64 {
@@ -2104,7 +2165,7 @@ type CopyResponse struct {
 
 func (x *CopyResponse) Reset() {
 	*x = CopyResponse{}
-	mi := &file_internal_pb_backup_proto_msgTypes[21]
+	mi := &file_internal_pb_backup_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2116,7 +2177,7 @@ func (x *CopyResponse) String() string {
 func (*CopyResponse) ProtoMessage() {}
 
 func (x *CopyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_backup_proto_msgTypes[21]
+	mi := &file_internal_pb_backup_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2129,7 +2190,7 @@ func (x *CopyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyResponse.ProtoReflect.Descriptor instead.
 func (*CopyResponse) Descriptor() ([]byte, []int) {
-	return file_internal_pb_backup_proto_rawDescGZIP(), []int{21}
+	return file_internal_pb_backup_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *CopyResponse) GetTraffic() *api.Traffic {
@@ -2221,7 +2282,7 @@ type CopiedTable struct {
 
 func (x *CopiedTable) Reset() {
 	*x = CopiedTable{}
-	mi := &file_internal_pb_backup_proto_msgTypes[22]
+	mi := &file_internal_pb_backup_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2233,7 +2294,7 @@ func (x *CopiedTable) String() string {
 func (*CopiedTable) ProtoMessage() {}
 
 func (x *CopiedTable) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_backup_proto_msgTypes[22]
+	mi := &file_internal_pb_backup_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2246,7 +2307,7 @@ func (x *CopiedTable) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopiedTable.ProtoReflect.Descriptor instead.
 func (*CopiedTable) Descriptor() ([]byte, []int) {
-	return file_internal_pb_backup_proto_rawDescGZIP(), []int{22}
+	return file_internal_pb_backup_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *CopiedTable) GetId() uint64 {
@@ -2303,7 +2364,7 @@ type CopiedFile struct {
 
 func (x *CopiedFile) Reset() {
 	*x = CopiedFile{}
-	mi := &file_internal_pb_backup_proto_msgTypes[23]
+	mi := &file_internal_pb_backup_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2315,7 +2376,7 @@ func (x *CopiedFile) String() string {
 func (*CopiedFile) ProtoMessage() {}
 
 func (x *CopiedFile) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_backup_proto_msgTypes[23]
+	mi := &file_internal_pb_backup_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2328,7 +2389,7 @@ func (x *CopiedFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopiedFile.ProtoReflect.Descriptor instead.
 func (*CopiedFile) Descriptor() ([]byte, []int) {
-	return file_internal_pb_backup_proto_rawDescGZIP(), []int{23}
+	return file_internal_pb_backup_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *CopiedFile) GetFile() *File {
@@ -2384,7 +2445,7 @@ type StepBackup_Taken struct {
 
 func (x *StepBackup_Taken) Reset() {
 	*x = StepBackup_Taken{}
-	mi := &file_internal_pb_backup_proto_msgTypes[24]
+	mi := &file_internal_pb_backup_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2396,7 +2457,7 @@ func (x *StepBackup_Taken) String() string {
 func (*StepBackup_Taken) ProtoMessage() {}
 
 func (x *StepBackup_Taken) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_backup_proto_msgTypes[24]
+	mi := &file_internal_pb_backup_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2409,7 +2470,7 @@ func (x *StepBackup_Taken) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StepBackup_Taken.ProtoReflect.Descriptor instead.
 func (*StepBackup_Taken) Descriptor() ([]byte, []int) {
-	return file_internal_pb_backup_proto_rawDescGZIP(), []int{7, 0}
+	return file_internal_pb_backup_proto_rawDescGZIP(), []int{8, 0}
 }
 
 func (x *StepBackup_Taken) GetTables() int64 {
@@ -2553,7 +2614,7 @@ type StepBackup_Commit struct {
 
 func (x *StepBackup_Commit) Reset() {
 	*x = StepBackup_Commit{}
-	mi := &file_internal_pb_backup_proto_msgTypes[25]
+	mi := &file_internal_pb_backup_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2565,7 +2626,7 @@ func (x *StepBackup_Commit) String() string {
 func (*StepBackup_Commit) ProtoMessage() {}
 
 func (x *StepBackup_Commit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_backup_proto_msgTypes[25]
+	mi := &file_internal_pb_backup_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2578,7 +2639,7 @@ func (x *StepBackup_Commit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StepBackup_Commit.ProtoReflect.Descriptor instead.
 func (*StepBackup_Commit) Descriptor() ([]byte, []int) {
-	return file_internal_pb_backup_proto_rawDescGZIP(), []int{7, 1}
+	return file_internal_pb_backup_proto_rawDescGZIP(), []int{8, 1}
 }
 
 func (x *StepBackup_Commit) GetRoot() []byte {
@@ -2679,7 +2740,7 @@ type StepBackup_LeftOut struct {
 
 func (x *StepBackup_LeftOut) Reset() {
 	*x = StepBackup_LeftOut{}
-	mi := &file_internal_pb_backup_proto_msgTypes[26]
+	mi := &file_internal_pb_backup_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2691,7 +2752,7 @@ func (x *StepBackup_LeftOut) String() string {
 func (*StepBackup_LeftOut) ProtoMessage() {}
 
 func (x *StepBackup_LeftOut) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_backup_proto_msgTypes[26]
+	mi := &file_internal_pb_backup_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2704,7 +2765,7 @@ func (x *StepBackup_LeftOut) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StepBackup_LeftOut.ProtoReflect.Descriptor instead.
 func (*StepBackup_LeftOut) Descriptor() ([]byte, []int) {
-	return file_internal_pb_backup_proto_rawDescGZIP(), []int{7, 2}
+	return file_internal_pb_backup_proto_rawDescGZIP(), []int{8, 2}
 }
 
 func (x *StepBackup_LeftOut) GetTables() int64 {
@@ -2750,7 +2811,7 @@ type CopyOrder_Batch struct {
 
 func (x *CopyOrder_Batch) Reset() {
 	*x = CopyOrder_Batch{}
-	mi := &file_internal_pb_backup_proto_msgTypes[32]
+	mi := &file_internal_pb_backup_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2762,7 +2823,7 @@ func (x *CopyOrder_Batch) String() string {
 func (*CopyOrder_Batch) ProtoMessage() {}
 
 func (x *CopyOrder_Batch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_backup_proto_msgTypes[32]
+	mi := &file_internal_pb_backup_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2775,7 +2836,7 @@ func (x *CopyOrder_Batch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyOrder_Batch.ProtoReflect.Descriptor instead.
 func (*CopyOrder_Batch) Descriptor() ([]byte, []int) {
-	return file_internal_pb_backup_proto_rawDescGZIP(), []int{20, 0}
+	return file_internal_pb_backup_proto_rawDescGZIP(), []int{21, 0}
 }
 
 func (x *CopyOrder_Batch) GetParent() uint64 {
@@ -2836,7 +2897,7 @@ const file_internal_pb_backup_proto_rawDesc = "" +
 	"\aCUTTING\x10\x01\x12\v\n" +
 	"\aCOPYING\x10\x02\x12\x0e\n" +
 	"\n" +
-	"COMMITTING\x10\x03\"\x97\x04\n" +
+	"COMMITTING\x10\x03\"\xcc\x04\n" +
 	"\bStanding\x12\x16\n" +
 	"\x06points\x18\x01 \x01(\x03R\x06points\x126\n" +
 	"\x06newest\x18\x02 \x01(\v2\x1e.longshore.internal.AddedPointR\x06newest\x124\n" +
@@ -2851,7 +2912,12 @@ const file_internal_pb_backup_proto_rawDesc = "" +
 	"\x05audit\x18\xdc\x05 \x01(\v2\x19.longshore.internal.AuditR\x05audit\x12\x13\n" +
 	"\x04flaw\x18\xdf\x05 \x01(\tR\x04flaw\x12\x18\n" +
 	"\aflaw_ms\x18\xde\x05 \x01(\x03R\x06flawMs\x120\n" +
-	"\x05aside\x18\xe0\x05 \x01(\v2\x19.longshore.internal.AsideR\x05aside\"K\n" +
+	"\x05aside\x18\xe0\x05 \x01(\v2\x19.longshore.internal.AsideR\x05aside\x123\n" +
+	"\n" +
+	"last_prune\x18\xaa\x06 \x01(\v2\x13.longshore.v1.PruneR\tlastPrune\"H\n" +
+	"\tNotePrune\x12\x10\n" +
+	"\x03job\x18\x01 \x01(\x04R\x03job\x12)\n" +
+	"\x05prune\x18\x02 \x01(\v2\x13.longshore.v1.PruneR\x05prune\"K\n" +
 	"\x05Aside\x12\x10\n" +
 	"\x03cut\x18\x01 \x01(\x06R\x03cut\x12\x16\n" +
 	"\x06folder\x18\x02 \x01(\tR\x06folder\x12\x18\n" +
@@ -3083,110 +3149,114 @@ func file_internal_pb_backup_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_pb_backup_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_pb_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
+var file_internal_pb_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
 var file_internal_pb_backup_proto_goTypes = []any{
 	(BackupRecord_Phase)(0),    // 0: longshore.internal.BackupRecord.Phase
 	(CutRequest_Step)(0),       // 1: longshore.internal.CutRequest.Step
 	(*BackupRecord)(nil),       // 2: longshore.internal.BackupRecord
 	(*Standing)(nil),           // 3: longshore.internal.Standing
-	(*Aside)(nil),              // 4: longshore.internal.Aside
-	(*Audit)(nil),              // 5: longshore.internal.Audit
-	(*HistoryPosition)(nil),    // 6: longshore.internal.HistoryPosition
-	(*NoteLocks)(nil),          // 7: longshore.internal.NoteLocks
-	(*AddedPoint)(nil),         // 8: longshore.internal.AddedPoint
-	(*StepBackup)(nil),         // 9: longshore.internal.StepBackup
-	(*Piece)(nil),              // 10: longshore.internal.Piece
-	(*PieceTable)(nil),         // 11: longshore.internal.PieceTable
-	(*CutName)(nil),            // 12: longshore.internal.CutName
-	(*CutRequest)(nil),         // 13: longshore.internal.CutRequest
-	(*Tracking)(nil),           // 14: longshore.internal.Tracking
-	(*UnwrittenRequest)(nil),   // 15: longshore.internal.UnwrittenRequest
-	(*WritePosition)(nil),      // 16: longshore.internal.WritePosition
-	(*NodePosition)(nil),       // 17: longshore.internal.NodePosition
-	(*WrittenSpans)(nil),       // 18: longshore.internal.WrittenSpans
-	(*CutResponse)(nil),        // 19: longshore.internal.CutResponse
-	(*HeldPiece)(nil),          // 20: longshore.internal.HeldPiece
-	(*CopyRequest)(nil),        // 21: longshore.internal.CopyRequest
-	(*CopyOrder)(nil),          // 22: longshore.internal.CopyOrder
-	(*CopyResponse)(nil),       // 23: longshore.internal.CopyResponse
-	(*CopiedTable)(nil),        // 24: longshore.internal.CopiedTable
-	(*CopiedFile)(nil),         // 25: longshore.internal.CopiedFile
-	(*StepBackup_Taken)(nil),   // 26: longshore.internal.StepBackup.Taken
-	(*StepBackup_Commit)(nil),  // 27: longshore.internal.StepBackup.Commit
-	(*StepBackup_LeftOut)(nil), // 28: longshore.internal.StepBackup.LeftOut
-	nil,                        // 29: longshore.internal.StepBackup.Taken.PositionsEntry
-	nil,                        // 30: longshore.internal.CutRequest.MarkedEntry
-	nil,                        // 31: longshore.internal.CutResponse.IndexesEntry
-	nil,                        // 32: longshore.internal.CutResponse.MarkedEntry
-	nil,                        // 33: longshore.internal.CutResponse.BasesEntry
-	(*CopyOrder_Batch)(nil),    // 34: longshore.internal.CopyOrder.Batch
-	nil,                        // 35: longshore.internal.CopyOrder.Batch.BasesEntry
-	(*api.BackupRequest)(nil),  // 36: longshore.v1.BackupRequest
-	(*CoordinatorLock)(nil),    // 37: longshore.internal.CoordinatorLock
-	(*api.Traffic)(nil),        // 38: longshore.v1.Traffic
-	(*Totals)(nil),             // 39: longshore.internal.Totals
-	(*Slice)(nil),              // 40: longshore.internal.Slice
-	(*File)(nil),               // 41: longshore.internal.File
+	(*NotePrune)(nil),          // 4: longshore.internal.NotePrune
+	(*Aside)(nil),              // 5: longshore.internal.Aside
+	(*Audit)(nil),              // 6: longshore.internal.Audit
+	(*HistoryPosition)(nil),    // 7: longshore.internal.HistoryPosition
+	(*NoteLocks)(nil),          // 8: longshore.internal.NoteLocks
+	(*AddedPoint)(nil),         // 9: longshore.internal.AddedPoint
+	(*StepBackup)(nil),         // 10: longshore.internal.StepBackup
+	(*Piece)(nil),              // 11: longshore.internal.Piece
+	(*PieceTable)(nil),         // 12: longshore.internal.PieceTable
+	(*CutName)(nil),            // 13: longshore.internal.CutName
+	(*CutRequest)(nil),         // 14: longshore.internal.CutRequest
+	(*Tracking)(nil),           // 15: longshore.internal.Tracking
+	(*UnwrittenRequest)(nil),   // 16: longshore.internal.UnwrittenRequest
+	(*WritePosition)(nil),      // 17: longshore.internal.WritePosition
+	(*NodePosition)(nil),       // 18: longshore.internal.NodePosition
+	(*WrittenSpans)(nil),       // 19: longshore.internal.WrittenSpans
+	(*CutResponse)(nil),        // 20: longshore.internal.CutResponse
+	(*HeldPiece)(nil),          // 21: longshore.internal.HeldPiece
+	(*CopyRequest)(nil),        // 22: longshore.internal.CopyRequest
+	(*CopyOrder)(nil),          // 23: longshore.internal.CopyOrder
+	(*CopyResponse)(nil),       // 24: longshore.internal.CopyResponse
+	(*CopiedTable)(nil),        // 25: longshore.internal.CopiedTable
+	(*CopiedFile)(nil),         // 26: longshore.internal.CopiedFile
+	(*StepBackup_Taken)(nil),   // 27: longshore.internal.StepBackup.Taken
+	(*StepBackup_Commit)(nil),  // 28: longshore.internal.StepBackup.Commit
+	(*StepBackup_LeftOut)(nil), // 29: longshore.internal.StepBackup.LeftOut
+	nil,                        // 30: longshore.internal.StepBackup.Taken.PositionsEntry
+	nil,                        // 31: longshore.internal.CutRequest.MarkedEntry
+	nil,                        // 32: longshore.internal.CutResponse.IndexesEntry
+	nil,                        // 33: longshore.internal.CutResponse.MarkedEntry
+	nil,                        // 34: longshore.internal.CutResponse.BasesEntry
+	(*CopyOrder_Batch)(nil),    // 35: longshore.internal.CopyOrder.Batch
+	nil,                        // 36: longshore.internal.CopyOrder.Batch.BasesEntry
+	(*api.BackupRequest)(nil),  // 37: longshore.v1.BackupRequest
+	(*api.Prune)(nil),          // 38: longshore.v1.Prune
+	(*CoordinatorLock)(nil),    // 39: longshore.internal.CoordinatorLock
+	(*api.Traffic)(nil),        // 40: longshore.v1.Traffic
+	(*Totals)(nil),             // 41: longshore.internal.Totals
+	(*Slice)(nil),              // 42: longshore.internal.Slice
+	(*File)(nil),               // 43: longshore.internal.File
 }
 var file_internal_pb_backup_proto_depIdxs = []int32{
-	36, // 0: longshore.internal.BackupRecord.request:type_name -> longshore.v1.BackupRequest
+	37, // 0: longshore.internal.BackupRecord.request:type_name -> longshore.v1.BackupRequest
 	0,  // 1: longshore.internal.BackupRecord.phase:type_name -> longshore.internal.BackupRecord.Phase
 	3,  // 2: longshore.internal.BackupRecord.standing:type_name -> longshore.internal.Standing
-	8,  // 3: longshore.internal.Standing.newest:type_name -> longshore.internal.AddedPoint
-	8,  // 4: longshore.internal.Standing.whole:type_name -> longshore.internal.AddedPoint
-	8,  // 5: longshore.internal.Standing.full:type_name -> longshore.internal.AddedPoint
-	5,  // 6: longshore.internal.Standing.audit:type_name -> longshore.internal.Audit
-	4,  // 7: longshore.internal.Standing.aside:type_name -> longshore.internal.Aside
-	37, // 8: longshore.internal.NoteLocks.locks:type_name -> longshore.internal.CoordinatorLock
-	26, // 9: longshore.internal.StepBackup.taken:type_name -> longshore.internal.StepBackup.Taken
-	27, // 10: longshore.internal.StepBackup.commit:type_name -> longshore.internal.StepBackup.Commit
-	11, // 11: longshore.internal.Piece.tables:type_name -> longshore.internal.PieceTable
-	1,  // 12: longshore.internal.CutRequest.step:type_name -> longshore.internal.CutRequest.Step
-	10, // 13: longshore.internal.CutRequest.piece:type_name -> longshore.internal.Piece
-	16, // 14: longshore.internal.CutRequest.since:type_name -> longshore.internal.WritePosition
-	30, // 15: longshore.internal.CutRequest.marked:type_name -> longshore.internal.CutRequest.MarkedEntry
-	14, // 16: longshore.internal.CutRequest.tracking:type_name -> longshore.internal.Tracking
-	16, // 17: longshore.internal.NodePosition.position:type_name -> longshore.internal.WritePosition
-	16, // 18: longshore.internal.WrittenSpans.end:type_name -> longshore.internal.WritePosition
-	18, // 19: longshore.internal.CutResponse.written:type_name -> longshore.internal.WrittenSpans
-	31, // 20: longshore.internal.CutResponse.indexes:type_name -> longshore.internal.CutResponse.IndexesEntry
-	32, // 21: longshore.internal.CutResponse.marked:type_name -> longshore.internal.CutResponse.MarkedEntry
-	33, // 22: longshore.internal.CutResponse.bases:type_name -> longshore.internal.CutResponse.BasesEntry
-	10, // 23: longshore.internal.HeldPiece.piece:type_name -> longshore.internal.Piece
-	22, // 24: longshore.internal.CopyRequest.order:type_name -> longshore.internal.CopyOrder
-	24, // 25: longshore.internal.CopyRequest.earlier:type_name -> longshore.internal.CopiedTable
-	34, // 26: longshore.internal.CopyOrder.batch:type_name -> longshore.internal.CopyOrder.Batch
-	38, // 27: longshore.internal.CopyResponse.traffic:type_name -> longshore.v1.Traffic
-	24, // 28: longshore.internal.CopyResponse.tables:type_name -> longshore.internal.CopiedTable
-	39, // 29: longshore.internal.CopiedTable.totals:type_name -> longshore.internal.Totals
-	25, // 30: longshore.internal.CopiedTable.files:type_name -> longshore.internal.CopiedFile
-	40, // 31: longshore.internal.CopiedTable.slices:type_name -> longshore.internal.Slice
-	41, // 32: longshore.internal.CopiedFile.file:type_name -> longshore.internal.File
-	39, // 33: longshore.internal.CopiedFile.totals:type_name -> longshore.internal.Totals
-	29, // 34: longshore.internal.StepBackup.Taken.positions:type_name -> longshore.internal.StepBackup.Taken.PositionsEntry
-	39, // 35: longshore.internal.StepBackup.Commit.totals:type_name -> longshore.internal.Totals
-	38, // 36: longshore.internal.StepBackup.Commit.traffic:type_name -> longshore.v1.Traffic
-	5,  // 37: longshore.internal.StepBackup.Commit.audit:type_name -> longshore.internal.Audit
-	28, // 38: longshore.internal.StepBackup.Commit.left_out:type_name -> longshore.internal.StepBackup.LeftOut
-	17, // 39: longshore.internal.StepBackup.Taken.PositionsEntry.value:type_name -> longshore.internal.NodePosition
-	35, // 40: longshore.internal.CopyOrder.Batch.bases:type_name -> longshore.internal.CopyOrder.Batch.BasesEntry
-	13, // 41: longshore.internal.Backups.Cut:input_type -> longshore.internal.CutRequest
-	16, // 42: longshore.internal.Backups.Written:input_type -> longshore.internal.WritePosition
-	15, // 43: longshore.internal.Backups.Unwritten:input_type -> longshore.internal.UnwrittenRequest
-	12, // 44: longshore.internal.Backups.Pieces:input_type -> longshore.internal.CutName
-	21, // 45: longshore.internal.Backups.Copy:input_type -> longshore.internal.CopyRequest
-	12, // 46: longshore.internal.Backups.Release:input_type -> longshore.internal.CutName
-	19, // 47: longshore.internal.Backups.Cut:output_type -> longshore.internal.CutResponse
-	18, // 48: longshore.internal.Backups.Written:output_type -> longshore.internal.WrittenSpans
-	19, // 49: longshore.internal.Backups.Unwritten:output_type -> longshore.internal.CutResponse
-	20, // 50: longshore.internal.Backups.Pieces:output_type -> longshore.internal.HeldPiece
-	23, // 51: longshore.internal.Backups.Copy:output_type -> longshore.internal.CopyResponse
-	19, // 52: longshore.internal.Backups.Release:output_type -> longshore.internal.CutResponse
-	47, // [47:53] is the sub-list for method output_type
-	41, // [41:47] is the sub-list for method input_type
-	41, // [41:41] is the sub-list for extension type_name
-	41, // [41:41] is the sub-list for extension extendee
-	0,  // [0:41] is the sub-list for field type_name
+	9,  // 3: longshore.internal.Standing.newest:type_name -> longshore.internal.AddedPoint
+	9,  // 4: longshore.internal.Standing.whole:type_name -> longshore.internal.AddedPoint
+	9,  // 5: longshore.internal.Standing.full:type_name -> longshore.internal.AddedPoint
+	6,  // 6: longshore.internal.Standing.audit:type_name -> longshore.internal.Audit
+	5,  // 7: longshore.internal.Standing.aside:type_name -> longshore.internal.Aside
+	38, // 8: longshore.internal.Standing.last_prune:type_name -> longshore.v1.Prune
+	38, // 9: longshore.internal.NotePrune.prune:type_name -> longshore.v1.Prune
+	39, // 10: longshore.internal.NoteLocks.locks:type_name -> longshore.internal.CoordinatorLock
+	27, // 11: longshore.internal.StepBackup.taken:type_name -> longshore.internal.StepBackup.Taken
+	28, // 12: longshore.internal.StepBackup.commit:type_name -> longshore.internal.StepBackup.Commit
+	12, // 13: longshore.internal.Piece.tables:type_name -> longshore.internal.PieceTable
+	1,  // 14: longshore.internal.CutRequest.step:type_name -> longshore.internal.CutRequest.Step
+	11, // 15: longshore.internal.CutRequest.piece:type_name -> longshore.internal.Piece
+	17, // 16: longshore.internal.CutRequest.since:type_name -> longshore.internal.WritePosition
+	31, // 17: longshore.internal.CutRequest.marked:type_name -> longshore.internal.CutRequest.MarkedEntry
+	15, // 18: longshore.internal.CutRequest.tracking:type_name -> longshore.internal.Tracking
+	17, // 19: longshore.internal.NodePosition.position:type_name -> longshore.internal.WritePosition
+	17, // 20: longshore.internal.WrittenSpans.end:type_name -> longshore.internal.WritePosition
+	19, // 21: longshore.internal.CutResponse.written:type_name -> longshore.internal.WrittenSpans
+	32, // 22: longshore.internal.CutResponse.indexes:type_name -> longshore.internal.CutResponse.IndexesEntry
+	33, // 23: longshore.internal.CutResponse.marked:type_name -> longshore.internal.CutResponse.MarkedEntry
+	34, // 24: longshore.internal.CutResponse.bases:type_name -> longshore.internal.CutResponse.BasesEntry
+	11, // 25: longshore.internal.HeldPiece.piece:type_name -> longshore.internal.Piece
+	23, // 26: longshore.internal.CopyRequest.order:type_name -> longshore.internal.CopyOrder
+	25, // 27: longshore.internal.CopyRequest.earlier:type_name -> longshore.internal.CopiedTable
+	35, // 28: longshore.internal.CopyOrder.batch:type_name -> longshore.internal.CopyOrder.Batch
+	40, // 29: longshore.internal.CopyResponse.traffic:type_name -> longshore.v1.Traffic
+	25, // 30: longshore.internal.CopyResponse.tables:type_name -> longshore.internal.CopiedTable
+	41, // 31: longshore.internal.CopiedTable.totals:type_name -> longshore.internal.Totals
+	26, // 32: longshore.internal.CopiedTable.files:type_name -> longshore.internal.CopiedFile
+	42, // 33: longshore.internal.CopiedTable.slices:type_name -> longshore.internal.Slice
+	43, // 34: longshore.internal.CopiedFile.file:type_name -> longshore.internal.File
+	41, // 35: longshore.internal.CopiedFile.totals:type_name -> longshore.internal.Totals
+	30, // 36: longshore.internal.StepBackup.Taken.positions:type_name -> longshore.internal.StepBackup.Taken.PositionsEntry
+	41, // 37: longshore.internal.StepBackup.Commit.totals:type_name -> longshore.internal.Totals
+	40, // 38: longshore.internal.StepBackup.Commit.traffic:type_name -> longshore.v1.Traffic
+	6,  // 39: longshore.internal.StepBackup.Commit.audit:type_name -> longshore.internal.Audit
+	29, // 40: longshore.internal.StepBackup.Commit.left_out:type_name -> longshore.internal.StepBackup.LeftOut
+	18, // 41: longshore.internal.StepBackup.Taken.PositionsEntry.value:type_name -> longshore.internal.NodePosition
+	36, // 42: longshore.internal.CopyOrder.Batch.bases:type_name -> longshore.internal.CopyOrder.Batch.BasesEntry
+	14, // 43: longshore.internal.Backups.Cut:input_type -> longshore.internal.CutRequest
+	17, // 44: longshore.internal.Backups.Written:input_type -> longshore.internal.WritePosition
+	16, // 45: longshore.internal.Backups.Unwritten:input_type -> longshore.internal.UnwrittenRequest
+	13, // 46: longshore.internal.Backups.Pieces:input_type -> longshore.internal.CutName
+	22, // 47: longshore.internal.Backups.Copy:input_type -> longshore.internal.CopyRequest
+	13, // 48: longshore.internal.Backups.Release:input_type -> longshore.internal.CutName
+	20, // 49: longshore.internal.Backups.Cut:output_type -> longshore.internal.CutResponse
+	19, // 50: longshore.internal.Backups.Written:output_type -> longshore.internal.WrittenSpans
+	20, // 51: longshore.internal.Backups.Unwritten:output_type -> longshore.internal.CutResponse
+	21, // 52: longshore.internal.Backups.Pieces:output_type -> longshore.internal.HeldPiece
+	24, // 53: longshore.internal.Backups.Copy:output_type -> longshore.internal.CopyResponse
+	20, // 54: longshore.internal.Backups.Release:output_type -> longshore.internal.CutResponse
+	49, // [49:55] is the sub-list for method output_type
+	43, // [43:49] is the sub-list for method input_type
+	43, // [43:43] is the sub-list for extension type_name
+	43, // [43:43] is the sub-list for extension extendee
+	0,  // [0:43] is the sub-list for field type_name
 }
 
 func init() { file_internal_pb_backup_proto_init() }
@@ -3196,7 +3266,7 @@ func file_internal_pb_backup_proto_init() {
 	}
 	file_internal_pb_cluster_proto_init()
 	file_internal_pb_shard_proto_init()
-	file_internal_pb_backup_proto_msgTypes[7].OneofWrappers = []any{
+	file_internal_pb_backup_proto_msgTypes[8].OneofWrappers = []any{
 		(*StepBackup_Begin)(nil),
 		(*StepBackup_Taken_)(nil),
 		(*StepBackup_Abandon)(nil),
@@ -3214,7 +3284,7 @@ func file_internal_pb_backup_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_pb_backup_proto_rawDesc), len(file_internal_pb_backup_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   34,
+			NumMessages:   35,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

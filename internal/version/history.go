@@ -37,6 +37,10 @@ var introduced = map[protoreflect.FullName]uint32{
 	"longshore.internal.Command.note_locks":        6,
 	"longshore.internal.StepBackup.Taken.previous": 6,
 
+	"longshore.v1.BackupRequest.keep":        6,
+	"longshore.internal.Command.note_prune":  6,
+	"longshore.internal.Standing.last_prune": 6,
+
 	"longshore.internal.Command.migrate":  6,
 	"longshore.internal.Header.migration": 6,
 }

@@ -40,6 +40,18 @@ A root names the last point that was cut before it. That is not always the histo
 An older root has only its parent, which is the newest point that its job saw. It is wrong as a proof in one common case, where a standing backup has gone back to a slow full point, so a full point's child proves nothing.
 It is also wrong if a root was lost before the next backup began, or was cut by a job that ran beside that one. A search for the missing id in entries, holds and later roots narrowed that. It has given way to [refusing every inexact time among old roots](../cluster/worlds-that-look-alike.md).
 
+## What the first history refused, and this one does not
+
+A second reader found eleven tests of the first history that had no successor as strict.
+
+| Their subject | Outcome |
+|---|---|
+| A former owner returns to an emptied repository, or to an old copy of its objects | [Refused again](../bugs/former-owner-returns-with-plain-objects.md) |
+| A former owner's last whole point stays beside a partial one | It did, and now has a test |
+| A take-over passes over a rehearsal's points (four tests) | Their times are refused again, if the cluster remembers restoring an earlier owner's point. It no longer looks for the oldest data that it has: the last restore counts |
+| An ousted cluster returns through a plain copy (four tests) | Allowed. It must first take the source over, which is an operator's word, and the destination must have no owner. A refusal was built and dropped: a real failback looks the same, so it stopped the hourly copies after one. The points that were set aside stay so |
+| Undoing a take-over brings back points that its source has pruned | Their times are refused, and `--point` chooses them |
+
 ## Costs
 
 - One more command after a disaster or a power cut, and one more point that stays until it is named.

@@ -36,12 +36,12 @@ type standing struct {
 	folder   objstore.RetryingStore // reads the repository past the network and its faults
 }
 
-func newStanding(w *whole.World, nodes int, config gen.Config, every string) *standing {
+func newStanding(w *whole.World, nodes int, config gen.Config, every string, flags ...string) *standing {
 	s := &standing{Cluster: w.NewCluster("main", nodes), url: w.Store.URL("repo"), dir: filepath.Join(w.Store.Dir, "repo")}
 	var url string
 	url, s.data = w.Store.Generate("b", config)
 	s.Run("restore", url, "--shard-size", fmt.Sprint(max(1, config.Bytes>>20/12), "MiB"))
-	s.Run("backup", "--repo", s.url, "--every", every, "--id", "standing")
+	s.Run(append([]string{"backup", "--repo", s.url, "--every", every, "--id", "standing"}, flags...)...)
 	store, err := objstore.Open(w.Context(), s.dir, objstore.Options{})
 	w.Must(err)
 	s.folder = objstore.Retrying(store)

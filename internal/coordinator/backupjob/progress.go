@@ -82,6 +82,7 @@ func Progress(job *pb.JobRecord, notes Notes, now time.Time) *api.Job {
 
 func describeStanding(p *api.Job, b *pb.BackupRecord) {
 	p.EveryMs, p.Points = b.Request.EveryMs, b.Standing.Points
+	p.Keep, p.LastPrune = b.Request.Keep, b.Standing.LastPrune
 	DescribePoint(p, b.Standing.Newest)
 	if newest := b.Standing.Newest; newest != nil && b.Phase == pb.BackupRecord_IDLE {
 		p.Tables, p.Files, p.Bytes, p.Phases = newest.Tables, newest.Files, newest.Bytes, nil

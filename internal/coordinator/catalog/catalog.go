@@ -312,6 +312,8 @@ func (c *Catalog) apply(command *pb.Command) error {
 	case *pb.Command_RecordHistory:
 		c.recordHistory(k.RecordHistory)
 		return nil
+	case *pb.Command_NotePrune:
+		return c.notePrune(k.NotePrune)
 	case *pb.Command_NoteLocks:
 		c.noteLocks(k.NoteLocks)
 		return nil

@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"slices"
+	"strings"
 
 	"github.com/longshore-db/longshore/internal/pb"
 )
@@ -14,6 +15,16 @@ const keptHistoryTerms = 4096
 func (c *Catalog) HistoryTerm(term string) *pb.HistoryPosition {
 	for _, p := range slices.Backward(c.header.Histories) {
 		if p.Term == term {
+			return p
+		}
+	}
+	return nil
+}
+
+// LastHistoryTerm is [Catalog.HistoryTerm] for the last recorded term whose id has an ending.
+func (c *Catalog) LastHistoryTerm(ending string) *pb.HistoryPosition {
+	for _, p := range slices.Backward(c.header.Histories) {
+		if strings.HasSuffix(p.Term, ending) {
 			return p
 		}
 	}

@@ -3,6 +3,7 @@ package catalog
 import (
 	"cmp"
 	"crypto/sha256"
+	"fmt"
 
 	"github.com/longshore-db/longshore/internal/pb"
 )
@@ -47,6 +48,15 @@ func noteLeftOut(job *pb.JobRecord, left *pb.StepBackup_LeftOut) {
 	if job.Tables, b.NotRestored, b.NotRestoredNames = left.Tables, left.NotRestored, left.NotRestoredNames; left.Aside {
 		b.Standing.Aside = &pb.Aside{Cut: b.Cut, Folder: b.Folder, Attempt: b.Attempt}
 	}
+}
+
+func (c *Catalog) notePrune(cmd *pb.NotePrune) error {
+	s := c.backups[cmd.Job].GetBackup().GetStanding()
+	if s == nil {
+		return fmt.Errorf("a prune of job %d: %w", cmd.Job, ErrStale)
+	}
+	s.LastPrune = cmd.Prune
+	return nil
 }
 
 // HasPoints reports whether a standing backup has added its first point. From then on it outlasts every failure.

@@ -44,7 +44,21 @@ var jobChecks = []check{{
 	title: "Standing backups whose earlier points lack a change, or are damaged",
 	next:  "The later points are free of that. For damage, find what alters the store; `longshore inspect URL --point ID --check` tests a point. For a lacking change, run `longshore verify`, and report it as a bug. This is shown for a week, or until the job is cancelled.",
 	find:  flawedPoints,
+}, {
+	kind:  "prune_failed",
+	title: "Standing backups whose last prune failed",
+	next:  "Points go on being added, but the repository grows. Fix what is named, and the job prunes again by itself.",
+	find:  failedPrunes,
 }}
+
+func failedPrunes(f Facts) (subjects []subject) {
+	for _, job := range f.Jobs {
+		if failure := job.LastPrune.GetFailure(); failure != "" && !job.Ended() {
+			subjects = append(subjects, subject{job.Id, failure})
+		}
+	}
+	return subjects
+}
 
 func flawedPoints(f Facts) (subjects []subject) {
 	for _, job := range f.Jobs {

@@ -204,3 +204,29 @@ func TestALostAnswerFromAWriteOnceStore(t *testing.T) {
 		}
 	}
 }
+
+func TestASilentAddressIsNotAskedAgainForEachMissingObject(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	good, _ := emulated(t, emulator.Config{})
+	var asked atomic.Int64
+	s, err := objstore.Open(t.Context(), "s3://"+objstoretest.Bucket+"?endpoint=http://localhost", objstore.Options{
+		LookupHost: func(context.Context, string) ([]string, error) { return []string{"127.0.0.1", "127.0.0.2"}, nil },
+		Dial: func(ctx context.Context, network, address string) (net.Conn, error) {
+			if address == "127.0.0.1:80" {
+				return new(net.Dialer).DialContext(ctx, network, strings.TrimPrefix(good.Endpoint, "http://"))
+			}
+			asked.Add(1)
+			<-ctx.Done()
+			return nil, ctx.Err()
+		},
+	})
+	wantError(t, err, nil)
+	defer s.Close()
+	for range 8 {
+		_, err := s.Read(t.Context(), "nowhere", 0, -1)
+		wantError(t, err, fs.ErrNotExist)
+	}
+	if asked.Load() > 4 { // a dial may try it too
+		t.Errorf("it was dialled %d times", asked.Load())
+	}
+}

@@ -93,7 +93,7 @@ func (s *cloudStore) Read(ctx context.Context, name string, offset, length int64
 		return err
 	})
 	if conn != nil && (errors.Is(err, fs.ErrNotExist) || errors.Is(err, ErrOutOfRange)) {
-		if object, ok := getFromAny(ctx, conn.otherAddresses(ctx), get); ok {
+		if object, ok := getFromAny(ctx, conn, get); ok {
 			return object, nil
 		} else if ctx.Err() != nil {
 			err = ctx.Err()
@@ -102,14 +102,18 @@ func (s *cloudStore) Read(ctx context.Context, name string, offset, length int64
 	return object, s.describe("read", name, err)
 }
 
-// getFromAny asks all the addresses at once, and returns the first object that one of them serves in time.
-func getFromAny(ctx context.Context, addresses []string, get func(context.Context) (Object, error)) (Object, bool) {
+// getFromAny asks all of a connection's other addresses at once, and returns the first object that one of them serves in time.
+func getFromAny(ctx context.Context, conn *storeConn, get func(context.Context) (Object, error)) (Object, bool) {
+	addresses := conn.otherAddresses(ctx)
 	answers, done := make(chan Object), make(chan struct{})
 	defer close(done)
 	for _, address := range addresses {
 		go func() {
 			ctx, cancel := context.WithCancel(withRoute(ctx, route{address: address}))
-			timeout := time.AfterFunc(otherAddressTimeout, cancel)
+			timeout := time.AfterFunc(otherAddressTimeout, func() {
+				conn.dialer.noteSilent(address)
+				cancel()
+			})
 			object, err := get(ctx)
 			if timeout.Stop(); err == nil {
 				object.ReadCloser = cancelOnClose{object.ReadCloser, cancel}

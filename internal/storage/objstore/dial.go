@@ -30,13 +30,27 @@ type spreadingDialer struct {
 
 	firstTurn int // random, so that processes start at different addresses
 
-	mu      sync.Mutex
-	dials   int
-	avoided map[string]time.Time // until when, by address
+	*addressBook
+	dials int // guarded by mu
 }
 
+// An addressBook has what is known of stores' addresses. Each map says until when, by address.
+type addressBook struct {
+	mu      sync.Mutex
+	avoided map[string]time.Time
+	// silent addresses have not said in time whether they have an object, and are not asked again.
+	silent map[string]time.Time
+}
+
+func newAddressBook() *addressBook {
+	return &addressBook{avoided: map[string]time.Time{}, silent: map[string]time.Time{}}
+}
+
+// knownAddresses serves all stores whose names the system resolves, since a job opens its store anew for each step.
+var knownAddresses = newAddressBook()
+
 func newSpreadingDialer(o Options, closeIdle func()) *spreadingDialer {
-	d := &spreadingDialer{dial: o.Dial, lookup: o.LookupHost, closeIdle: closeIdle, firstTurn: rand.N(1 << 16), avoided: map[string]time.Time{}}
+	d := &spreadingDialer{dial: o.Dial, lookup: o.LookupHost, closeIdle: closeIdle, firstTurn: rand.N(1 << 16), addressBook: newAddressBook()}
 	if d.dial == nil {
 		d.dial = new(net.Dialer).DialContext
 	}
@@ -50,7 +64,7 @@ func newSpreadingDialer(o Options, closeIdle func()) *spreadingDialer {
 		return conn, err
 	}
 	if d.lookup == nil {
-		d.lookup = net.DefaultResolver.LookupHost
+		d.lookup, d.addressBook = net.DefaultResolver.LookupHost, knownAddresses
 	}
 	return d
 }
@@ -179,12 +193,22 @@ type storeConn struct {
 	refused atomic.Bool
 }
 
-// otherAddresses looks up the connection's name again. It returns none if that fails.
+// otherAddresses looks up the connection's name again, and leaves out the silent addresses. It returns none if that fails.
 func (c *storeConn) otherAddresses(ctx context.Context) []string {
 	ctx, cancel := context.WithTimeout(ctx, otherAddressTimeout)
 	defer cancel()
 	addresses, _ := c.dialer.resolve(ctx, c.name)
-	return slices.DeleteFunc(addresses, func(address string) bool { return address == c.address })
+	c.dialer.mu.Lock()
+	defer c.dialer.mu.Unlock()
+	maps.DeleteFunc(c.dialer.silent, func(_ string, until time.Time) bool { return time.Now().After(until) })
+	return slices.DeleteFunc(addresses, func(address string) bool { return address == c.address || !c.dialer.silent[address].IsZero() })
+}
+
+func (d *spreadingDialer) noteSilent(address string) {
+	d.avoid(address)
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.silent[address] = time.Now().Add(avoidDuration)
 }
 
 func (c *storeConn) Write(p []byte) (int, error) {

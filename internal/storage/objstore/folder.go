@@ -137,7 +137,7 @@ func (f folder) syncDir(dir string) error {
 }
 
 // walk visits dir and then all that is under it, in order of name. It leaves out what is missing or is deleted meanwhile.
-func (f folder) walk(dir string, visit func(e Entry, isDir bool)) error {
+func (f folder) walk(dir string, wanted func(name string) bool, visit func(e Entry, isDir bool)) error {
 	var names []string
 	file, err := f.open(dir, os.O_RDONLY|unix.O_DIRECTORY)
 	if err == nil {
@@ -148,12 +148,15 @@ func (f folder) walk(dir string, visit func(e Entry, isDir bool)) error {
 		return unlessMissing(err)
 	}
 	visit(Entry{Name: dir}, true)
+	if wanted != nil {
+		names = slices.DeleteFunc(names, func(name string) bool { return !wanted(dir + "/" + name) })
+	}
 	slices.Sort(names)
 	for _, name := range names {
 		name = path.Join(dir, name)
 		info, err := f.stat(name, unix.AT_SYMLINK_NOFOLLOW)
 		if err == nil && info.Mode&unix.S_IFMT == unix.S_IFDIR {
-			err = f.walk(name, visit)
+			err = f.walk(name, wanted, visit)
 		} else if err == nil {
 			visit(Entry{Name: name, Size: info.Size}, false)
 		}

@@ -5,14 +5,20 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"path"
 	"path/filepath"
 	"slices"
+	"strings"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 )
 
-const parallelDeletes = 32
+const (
+	parallelDeletes = 32
+	mostDenials     = 8 * parallelDeletes
+)
 
 var errListingStuck = errors.New("the store's listing is truncated, and gives no way to go on")
 
@@ -62,6 +68,22 @@ func (p RetryingStore) ListRange(ctx context.Context, after, last string, each f
 	})
 }
 
+// ListPart calls each for the objects whose names begin with a prefix, and sort after a name.
+// The prefix includes their folder, which has no others in it.
+func (p RetryingStore) ListPart(ctx context.Context, prefix, after string, each func(Entry)) error {
+	return pages(ctx, func(ctx context.Context, token string) ([]Entry, string, error) {
+		switch s := p.store.(type) {
+		case *cloudStore:
+			return s.listAfter(ctx, prefix, after, token)
+		case dirStore:
+			wanted := func(name string) bool { return strings.HasPrefix(name, prefix) && name > after }
+			page, err := detach(unwatched(ctx), s, func() ([]Entry, error) { return s.walk(path.Dir(prefix), wanted) }, nil)
+			return page, "", err
+		}
+		return nil, "", fmt.Errorf("list %s: %w", prefix, errors.ErrUnsupported)
+	}, func(e Entry) bool { each(e); return true })
+}
+
 // pages calls each for the entries of one page after another, until it returns false.
 func pages(ctx context.Context, list func(ctx context.Context, token string) ([]Entry, string, error), each func(Entry) bool) error {
 	for token := ""; ; {
@@ -104,24 +126,39 @@ func (p RetryingStore) Sweep(ctx context.Context, folder string, keep func(name 
 }
 
 // DeleteAll removes objects, several at once and in order, and begins no more after a failure.
+// A denial may be for one object's sake, so it goes on until mostDenials have come in a row.
 func (p RetryingStore) DeleteAll(ctx context.Context, names []string) error {
+	var denied atomic.Pointer[error]
+	var denials atomic.Int64
 	deletes, live := errgroup.WithContext(ctx)
 	deletes.SetLimit(parallelDeletes)
 	for i := 0; i < len(names) && live.Err() == nil; i++ {
-		deletes.Go(func() error { return p.Delete(ctx, names[i]) })
+		deletes.Go(func() error {
+			err := p.Delete(ctx, names[i])
+			if err == nil {
+				denials.Store(0)
+			} else if errors.Is(err, ErrDenied) && denials.Add(1) < mostDenials {
+				denied.CompareAndSwap(nil, &err)
+				return nil
+			}
+			return err
+		})
 	}
-	return cmp.Or(deletes.Wait(), ctx.Err())
+	if err := cmp.Or(deletes.Wait(), ctx.Err()); err != nil || denied.Load() == nil {
+		return err
+	}
+	return *denied.Load()
 }
 
 // list returns the whole folder as one page, so it may rightly take longer than a stall.
 func (d dirStore) list(ctx context.Context, folder, _ string) ([]Entry, string, error) {
-	page, err := detach(unwatched(ctx), d, func() ([]Entry, error) { return d.walk(folder) }, nil)
+	page, err := detach(unwatched(ctx), d, func() ([]Entry, error) { return d.walk(folder, nil) }, nil)
 	return page, "", err
 }
 
-func (d dirStore) walk(dir string) (page []Entry, _ error) {
+func (d dirStore) walk(dir string, wanted func(name string) bool) (page []Entry, _ error) {
 	err := d.within(false, func(root folder) error {
-		return root.walk(dir, func(e Entry, isDir bool) {
+		return root.walk(dir, wanted, func(e Entry, isDir bool) {
 			if !isDir {
 				page = append(page, e)
 			}
@@ -137,7 +174,7 @@ func (d dirStore) walk(dir string) (page []Entry, _ error) {
 func (d dirStore) prune(ctx context.Context, top string, keep func(name string) bool) error {
 	dirs, err := detach(ctx, d, func() (dirs []string, _ error) {
 		_ = d.within(false, func(root folder) error { // an empty directory that stays does no harm
-			return root.walk(top, func(e Entry, isDir bool) {
+			return root.walk(top, nil, func(e Entry, isDir bool) {
 				if isDir {
 					dirs = append(dirs, e.Name)
 				}

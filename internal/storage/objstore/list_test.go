@@ -2,9 +2,13 @@ package objstore_test
 
 import (
 	"fmt"
+	"net/http"
+	"net/http/httptest"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/longshore-db/longshore/internal/base/slowtest"
 	"github.com/longshore-db/longshore/internal/lab/emulator"
@@ -16,7 +20,7 @@ func TestSweepDeletesOnlyWhatIsUnwantedInItsFolder(t *testing.T) {
 	slowtest.SkipIfShort(t)
 	objstoretest.SetEnv(t)
 	for kind, place := range map[string]func(*testing.T) (url string, objects int){
-		"directory": func(t *testing.T) (string, int) { return t.TempDir(), 5 },
+		"directory": func(t *testing.T) (string, int) { return t.TempDir(), 20 },
 		"emulator":  func(t *testing.T) (string, int) { return objstoretest.Emulator(t, emulator.Config{}).URL, 1005 }, // two pages
 		"seaweedfs": func(t *testing.T) (string, int) {
 			return "s3://" + objstoretest.Bucket + "/x?endpoint=" + objstoretest.SeaweedFS(t), 5
@@ -40,6 +44,12 @@ func TestSweepDeletesOnlyWhatIsUnwantedInItsFolder(t *testing.T) {
 					t.Fatal(err)
 				}
 			}
+			var part []string
+			err = store.ListPart(t.Context(), "data/a/1/1", "data/a/1/1000", func(e objstore.Entry) { part = append(part, e.Name) })
+			want := slices.DeleteFunc(slices.Sorted(slices.Values(names)), func(name string) bool { return !strings.HasPrefix(name, "data/a/1/1") || name <= "data/a/1/1000" })
+			if slices.Sort(part); err != nil || !slices.Equal(part, want) {
+				t.Errorf("a part has %q and %v, want %q", part, err, want)
+			}
 			for _, folder := range []string{"data/a", "data/absent"} {
 				if err := store.Sweep(t.Context(), folder, func(name string) bool { return name == kept[0] }); err != nil {
 					t.Fatal(err)
@@ -55,5 +65,30 @@ func TestSweepDeletesOnlyWhatIsUnwantedInItsFolder(t *testing.T) {
 				t.Errorf("the sweep leaves %v (%v); want %v", left, err, kept)
 			}
 		})
+	}
+}
+
+func TestOneProtectedObjectKeepsNoOther(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	objstoretest.SetEnv(t)
+	var deleted atomic.Int64
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if strings.HasSuffix(r.URL.Path, "/0") {
+			http.Error(w, "<Error><Code>AccessDenied</Code></Error>", http.StatusForbidden)
+			return
+		}
+		time.Sleep(50 * time.Millisecond) // so that the denial's retries end first
+		deleted.Add(1)
+	}))
+	defer server.Close()
+	opened, err := objstore.Open(t.Context(), "s3://bucket/x?endpoint="+server.URL, objstore.Options{})
+	wantError(t, err, nil)
+	defer opened.Close()
+	var names []string
+	for i := range 1000 {
+		names = append(names, fmt.Sprint(i))
+	}
+	if wantError(t, objstore.Retrying(opened).DeleteAll(t.Context(), names), objstore.ErrDenied); deleted.Load() != 999 {
+		t.Errorf("%d objects are deleted", deleted.Load())
 	}
 }

@@ -32,6 +32,8 @@ type Addition struct {
 	Find []backup.Extent
 	// Aside, if set, is the folder of an earlier attempt, which still has its holds, and many of those objects.
 	Aside string
+	// Bookmarks, if set, last from one point to the next. Origin may then be given only the newest points.
+	Bookmarks *Bookmarks
 }
 
 func (a Addition) hold() Hold { return Hold{Kind: BackupHold, Owner: a.Folder, Attempt: a.Attempt} }
@@ -76,8 +78,13 @@ func (a Addition) openParent(ctx context.Context, ids []string) (id string, b *b
 	}
 	if b, err = Open(ctx, a.Store, a.Key, id); err != nil || b.Origin() == origin || originRank(b.Point) >= origin {
 		return id, b, err
-	} else if !slices.Contains(ids, origin) { // it has been pruned
-		return "", nil, nil
+	}
+	found := slices.Contains(ids, origin)
+	if origin < ids[0] && a.Bookmarks.skipped(rootName(origin)) {
+		found, err = hasPoint(ctx, a.Store, origin)
+	}
+	if !found { // it has been pruned
+		return "", nil, err
 	}
 	b, err = Open(ctx, a.Store, a.Key, origin)
 	return origin, b, err
@@ -100,7 +107,7 @@ func (a Addition) Commit(ctx context.Context, id, parent string, root []byte) (f
 	hold := a.hold()
 	hold.Point = parent
 	mayStore := func() error {
-		stands, refusal := hold.Stands(ctx, a.Store)
+		stands, refusal := hold.Stands(ctx, a.Bookmarks.On(a.Store))
 		if refusal != nil {
 			return refusal
 		} else if !stands {
@@ -122,7 +129,9 @@ func (a Addition) Commit(ctx context.Context, id, parent string, root []byte) (f
 }
 
 // Release deletes the holds of this attempt and earlier ones. Call it only once their roots are stored, or never can be.
-func (a Addition) Release(ctx context.Context) error { return a.hold().Release(ctx, a.Store) }
+func (a Addition) Release(ctx context.Context) error {
+	return a.hold().Release(ctx, a.Bookmarks.On(a.Store))
+}
 
 // guarded adds a last check before each try at storing a root.
 type guarded struct {

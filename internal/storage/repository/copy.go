@@ -135,7 +135,7 @@ func (c *copier) copyHeld(ctx context.Context) error {
 		}
 	}
 	if err == nil {
-		c.doomed, err = readNotices(ctx, c.to)
+		c.doomed, err = readNotices(ctx, c.to, true)
 	}
 	for _, step := range []func(context.Context) error{c.tryConditionalWrites, c.openPresent, c.survey, c.copyPoints, c.checkOthers} {
 		if err == nil {

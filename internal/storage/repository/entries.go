@@ -98,6 +98,17 @@ func lastEntry(ctx context.Context, store Store) (uint64, error) {
 
 // ReadState lists a repository's points, and reads its history.
 func ReadState(ctx context.Context, store Store) (*State, error) {
+	if r, ok := store.(recent); ok && r.from[pointsFolder] != "" {
+		from := r.from[pointsFolder]
+		if s, err := readListedState(ctx, store); err != nil || s.settledFrom(from) {
+			return s, err
+		}
+		delete(r.from, pointsFolder)
+	}
+	return readListedState(ctx, store)
+}
+
+func readListedState(ctx context.Context, store Store) (*State, error) {
 	l, err := listPoints(ctx, store)
 	if err != nil {
 		return nil, fmt.Errorf("list the recovery points: %w", err)
@@ -153,10 +164,10 @@ func (s *State) noteLoss(ctx context.Context, store Store) error {
 
 // findNewest is for a newest point that was not listed. Its root may be yet to come or have come since, or the listing may have ended early.
 func (s *State) findNewest(ctx context.Context, store Store) error {
-	holds, err := Holds(ctx, store) // first, since the root is stored before its hold is released
+	holds, err := holdsOf(ctx, store, suffixOf(s.Newest)[1:]) // first, since the root is stored before its hold is released
 	if err != nil {
 		return err
-	} else if slices.ContainsFunc(holds, func(h Hold) bool { return h.adds(s.Newest) && holdList{holds: holds}.stands(h) }) {
+	} else if slices.ContainsFunc(holds, func(h Hold) bool { return h.adds(s.Newest) && listOf(holds, nil).stands(h) }) {
 		s.expected = max(s.Copied, s.Previous)
 	}
 	for _, id := range slices.Compact([]string{s.expected, s.Newest}) { // in this order, since a prune may replace the first by the second

@@ -16,6 +16,8 @@ import (
 	"github.com/longshore-db/longshore/internal/storage/objstore"
 )
 
+const holdsFolder = "holds"
+
 // The kinds of hold.
 const (
 	BackupHold  = "backup"
@@ -52,20 +54,31 @@ func (h Hold) String() string {
 	return strings.TrimSuffix(fmt.Sprintf("%s-%s-%d-of-%s", h.Kind, h.Owner, h.Attempt, h.Point), "-of-")
 }
 
-func (h Hold) object() string { return "holds/" + h.String() }
+func (h Hold) object() string { return holdsFolder + "/" + h.String() }
 
 // Holds lists the repository's holds, in order of name.
-func Holds(ctx context.Context, store Store) ([]Hold, error) { return listHolds(ctx, store, "holds") }
+func Holds(ctx context.Context, store Store) ([]Hold, error) {
+	return listHolds(ctx, store, holdsFolder)
+}
 
 func listHolds(ctx context.Context, store Store, folder string) (holds []Hold, _ error) {
-	err := store.List(ctx, folder, func(e objstore.Entry) {
-		if parts := holdPattern.FindStringSubmatch(e.Name); parts != nil {
-			attempt, _ := strconv.ParseUint(parts[3], 10, 64) // the pattern has checked it
-			holds = append(holds, Hold{parts[1], parts[2], attempt, parts[4]})
-		}
-	})
-	slices.SortFunc(holds, func(a, b Hold) int { return strings.Compare(a.String(), b.String()) })
+	var names []string
+	err := store.List(ctx, folder, func(e objstore.Entry) { names = append(names, e.Name) })
+	slices.Sort(names)
+	for _, name := range names {
+		holds = appendHold(holds, name)
+	}
 	return holds, err
+}
+
+// appendHold adds the hold that an object is, if it is one.
+func appendHold(holds []Hold, object string) []Hold {
+	parts := holdPattern.FindStringSubmatch(object)
+	if parts == nil {
+		return holds
+	}
+	attempt, _ := strconv.ParseUint(parts[3], 10, 64) // the pattern has checked it
+	return append(holds, Hold{parts[1], parts[2], attempt, parts[4]})
 }
 
 // Take stores the hold, for point if that is not nil. If it succeeds, all that the point names stays until the hold
@@ -103,8 +116,8 @@ func (h Hold) MoveTo(ctx context.Context, store Store, point *backup.Backup) (Ho
 
 // Stands reports whether the hold is in the store, and has not been marked as released.
 func (h Hold) Stands(ctx context.Context, store Store) (bool, error) {
-	holds, err := Holds(ctx, store)
-	return slices.Contains(holds, h) && holdList{holds: holds}.stands(h), err
+	holds, err := holdsOf(ctx, store, h.Owner)
+	return slices.Contains(holds, h) && listOf(holds, nil).stands(h), err
 }
 
 // errHoldLost means that another command or an operator has released a command's hold, so that it must start again.
@@ -118,7 +131,7 @@ func (h Hold) check(ctx context.Context, store Store) error {
 		return err
 	case !slices.Contains(holds, h):
 		return checkUnlisted(ctx, store, h.object())
-	case !holdList{holds: holds}.stands(h):
+	case !listOf(holds, nil).stands(h):
 		return errHoldLost
 	}
 	return nil
@@ -133,10 +146,14 @@ func checkUnlisted(ctx context.Context, store Store, name string) error {
 }
 
 // Release deletes the owner's holds of h's attempt and of earlier ones, whatever their points.
+// Without the right to list, it deletes only h itself, if that has a point.
 func (h Hold) Release(ctx context.Context, store Store) error {
-	holds, err := Holds(ctx, store)
+	holds, err := holdsOf(ctx, store, h.Owner)
+	if errors.Is(err, objstore.ErrDenied) && h.Point != "" {
+		return h.drop(ctx, store)
+	}
 	for _, other := range holds {
-		if err == nil && h.covers(other) && (other.Attempt == h.Attempt || holdList{holds: holds}.stands(other)) {
+		if err == nil && h.covers(other) && (other.Attempt == h.Attempt || listOf(holds, nil).stands(other)) {
 			err = other.drop(ctx, store)
 		}
 	}
@@ -157,12 +174,24 @@ func (h Hold) covers(other Hold) bool {
 	return other.Kind != releaseMark && other.Owner == h.Owner && other.Attempt <= h.Attempt
 }
 
-// keeps reports whether the hold's owner needs a point's root: to read the point, or to read back the one that it adds.
-func (h Hold) keeps(id string) bool { return h.Point == id || h.adds(id) }
+// A need is the roots that the owners of some holds need: to read their points, or to read back the ones that they add.
+type need map[string]bool // by a point's id, or its suffix
 
-// follows reports whether the hold's owner would like to read a point that comes after its own.
+func needOf(holds []Hold) need {
+	n := need{}
+	for _, h := range holds {
+		if n[h.Point] = true; h.Kind == BackupHold {
+			n[idSuffix(h.Owner)] = true
+		}
+	}
+	return n
+}
+
+func (n need) has(id string) bool { return n[id] || n[suffixOf(id)] }
+
+// follows reports whether the owner of a [FollowHold] would like to read a point that comes after its own.
 func (h Hold) follows(id string) bool {
-	return h.Kind == FollowHold && h.Point < id && TimeOf(id).Sub(TimeOf(h.Point)) <= followSpan
+	return h.Point < id && TimeOf(id).Sub(TimeOf(h.Point)) <= followSpan
 }
 
 func (h Hold) adds(id string) bool {

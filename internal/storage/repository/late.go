@@ -18,6 +18,7 @@ import (
 //   - A deletion that may yet arrive stays in its prune's notice, so no copy stores that object again.
 
 const (
+	pointsFolder    = "points"
 	lateFolder      = "late"
 	tombstoneSuffix = ".pruned"
 	// releaseTimeout bounds an interrupted command's try at releasing its hold.
@@ -35,19 +36,34 @@ func (h Hold) markLate(ctx context.Context, store Store) error {
 func (a Addition) MarkLate(ctx context.Context) error { return a.hold().markLate(ctx, a.Store) }
 
 // A holdList is what one look at a repository's holds has shown.
-type holdList struct{ holds, late []Hold }
+type holdList struct {
+	holds, late []Hold
+	ended       map[string]uint64 // by owner, the last attempt that a mark covers
+}
 
-func readHolds(ctx context.Context, store Store) (l holdList, err error) {
-	if l.holds, err = Holds(ctx, store); err == nil { // first, since a mark is stored before its holds are deleted
-		l.late, err = listHolds(ctx, store, lateFolder)
+func listOf(holds, late []Hold) holdList {
+	l := holdList{holds, late, map[string]uint64{}}
+	for i, mark := range slices.Concat(late, holds) {
+		if i < len(late) || mark.Kind == releaseMark {
+			l.ended[mark.Owner] = max(l.ended[mark.Owner], mark.Attempt)
+		}
 	}
-	return l, err
+	return l
+}
+
+func readHolds(ctx context.Context, store Store) (holdList, error) {
+	holds, err := Holds(ctx, store) // first, since a mark is stored before its holds are deleted
+	if err != nil {
+		return holdList{}, err
+	}
+	late, err := listHolds(ctx, store, lateFolder)
+	return listOf(holds, late), err
 }
 
 // stands reports whether a listed hold is one that its owner has not released.
 func (l holdList) stands(h Hold) bool {
-	return h.Kind != releaseMark && !slices.ContainsFunc(l.late, func(mark Hold) bool { return mark.covers(h) }) &&
-		!slices.ContainsFunc(l.holds, func(mark Hold) bool { return mark.Kind == releaseMark && mark.covers(h) })
+	attempt, marked := l.ended[h.Owner]
+	return h.Kind != releaseMark && (!marked || h.Attempt > attempt)
 }
 
 // A pointList is one listing of the folder of roots.
@@ -60,7 +76,7 @@ type pointList struct {
 
 func listPoints(ctx context.Context, store Store) (l pointList, _ error) {
 	names := map[string]bool{}
-	err := store.List(ctx, "points", func(e objstore.Entry) { names[e.Name] = true })
+	err := store.List(ctx, pointsFolder, func(e objstore.Entry) { names[e.Name] = true })
 	for name := range names {
 		switch id := strings.TrimSuffix(strings.TrimPrefix(name, "points/"), ".json"); {
 		case strings.HasPrefix(name, "points/"+scanHold+"-"):

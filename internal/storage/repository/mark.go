@@ -28,14 +28,15 @@ var errNoneShows = errors.New("the repository shows no recovery point, so no dat
 type marker struct {
 	store   Store
 	key     *backup.Key
-	ignored map[string]bool  // roots and holds that count as deleted
-	garbage map[string]int64 // the sizes of the objects that are not known to be needed
-	read    map[string]bool  // the roots, holds and pages whose needs have been taken out of garbage
-	own     *Hold            // during a scan
+	ignored map[string]bool          // roots and holds that count as deleted
+	garbage map[string]int64         // the sizes of the objects that are not known to be needed
+	read    map[string]bool          // the roots, holds and pages whose needs have been taken out of garbage
+	spared  map[string]*backup.Point // by the suffix of its id: see standing.go
+	own     *Hold                    // during a scan
 }
 
 func (m *marker) add(e objstore.Entry) {
-	if jobObject.MatchString(e.Name) {
+	if parts := jobObject.FindStringSubmatch(e.Name); parts != nil && m.spared[idSuffix(parts[2])] == nil {
 		m.garbage[e.Name] = e.Size
 	}
 }
@@ -67,11 +68,17 @@ func (m *marker) mark(ctx context.Context, known ...string) error {
 	}
 	ids = slices.Compact(slices.Sorted(slices.Values(append(ids, known...))))
 	ids = slices.DeleteFunc(ids, func(id string) bool { return m.ignored[rootName(id)] || m.read[rootName(id)] })
-	for batch := range slices.Chunk(ids, markedAtOnce) {
+	unspared := slices.DeleteFunc(slices.Clone(ids), func(id string) bool { return m.sparedParent(id) != "" })
+	for batch := range slices.Chunk(unspared, markedAtOnce) {
 		m.markTogether(ctx, batch)
 	}
-	// This reads only the points of a batch that failed, to find the one at fault.
-	return markEach(ctx, m.store, ids, rootName, roots, func(ctx context.Context, id string) error { return m.markRoot(ctx, rootName(id), hidden[id]) })
+	// This reads only the points of a batch that failed, to find the one at fault, and spared ones whose parents have gone.
+	return markEach(ctx, m.store, ids, rootName, roots, func(ctx context.Context, id string) error {
+		if parent := m.sparedParent(id); parent != "" && m.read[rootName(parent)] {
+			m.read[rootName(id)] = true
+		}
+		return m.markRoot(ctx, rootName(id), hidden[id])
+	})
 }
 
 func (m *marker) holds(ctx context.Context) ([]Hold, error) {

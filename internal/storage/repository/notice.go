@@ -10,6 +10,12 @@ import (
 
 // Before a prune deletes any root or object, it names them all in a hold, its notice. Copies count on nothing that a notice names,
 // and no take-over begins while one names a root. The prune then checks that no copy runs, and that no take-over has come first.
+//
+// A standing backup's prunes hold up no cluster's take-over, since their cluster may be the one that has just been lost. They delete only what
+// has expired under the owner's history, and keep each owner's last point, so they do no more than they could have done a moment sooner.
+
+// standingNotice is the Attempt of such a prune's notice.
+const standingNotice = 1
 
 // ErrPruning means that a prune may yet delete something that a copy or take-over would count on.
 var ErrPruning = errors.New("a prune of the destination is deleting")
@@ -17,14 +23,14 @@ var ErrPruning = errors.New("a prune of the destination is deleting")
 // notices has the hold that announces each deletion, by the object's name. "" stands for all.
 type notices map[string]Hold
 
-func readNotices(ctx context.Context, store Store) (notices, error) {
+func readNotices(ctx context.Context, store Store, standingToo bool) (notices, error) {
 	l, err := readHolds(ctx, store)
 	if err != nil {
 		return nil, err
 	}
 	doomed := notices{}
 	for _, h := range l.holds {
-		if h.Kind != pruneHold || !l.stands(h) {
+		if h.Kind != pruneHold || !l.stands(h) || h.Attempt == standingNotice && !standingToo {
 			continue
 		}
 		names, err := readAll(ctx, store, h.object())

@@ -57,6 +57,17 @@ func (c *cluster) Surrender(lost []repository.Position) error {
 	return nil
 }
 
+func (c *cluster) Lost(ending string) (lost bool) {
+	for term, entries := range c.positions {
+		if strings.HasSuffix(term, ending) {
+			if lost = c.lapsed[term] >= entries; !lost {
+				break
+			}
+		}
+	}
+	return lost
+}
+
 func (c *cluster) Began(term string) bool { return c.positions[term] > 0 }
 
 func (c *cluster) Original() bool { return !c.doubtful }
@@ -355,6 +366,8 @@ func TestAFormerOwnerDoesNotReturnWithAnOldCopyOfTheObjects(t *testing.T) {
 		next.takeOver(s)
 		old.isRefused(s)
 		remove(t, s, slices.Collect(maps.Keys(s.memory.Objects()))...)
+		must(0, repository.Create(t.Context(), s, nil))
+		old.isRefused(s)
 		for name, data := range before {
 			must(0, s.Put(t.Context(), name, bytes.NewReader(data)))
 		}

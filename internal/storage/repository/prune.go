@@ -19,6 +19,8 @@ type PruneOptions struct {
 	// Delete names points that go whatever the rules say, such as the last of a former owner.
 	Delete []string
 	DryRun bool
+	// Standing is set if a standing backup prunes. It then checks only the points that replace others.
+	Standing *Standing
 }
 
 // Pruned says what a prune has deleted, or in a dry run would delete.
@@ -26,6 +28,8 @@ type Pruned struct {
 	Points         []string
 	Objects, Bytes int64
 	Kept           int
+	// Held is how many of the kept points have expired, and stay for a hold.
+	Held int
 	// Holds are those that remain. They may keep points that would have expired, and objects.
 	Holds []Hold
 	// Future are the points that are dated after this machine's clock. They stay, and no rule counts them.
@@ -41,9 +45,12 @@ type pruner struct {
 	marker
 	requests *unanswered
 	result   Pruned
+	standing *Standing
 
 	listed   pointList
 	holdList holdList
+	needed   need     // by the holds that remain
+	follow   []Hold   // those of them that are standbys'
 	released []Hold   // the holds to delete
 	hidden   []string // the ids of the roots to delete that have a tombstone
 	state    *State   // on which the choice rests
@@ -57,7 +64,7 @@ func Prune(ctx context.Context, store Store, key *backup.Key, o PruneOptions) (P
 	if err := Check(ctx, store, key); err != nil {
 		return Pruned{}, err
 	}
-	p := &pruner{marker: marker{store: store, key: key, ignored: map[string]bool{}, garbage: map[string]int64{}, read: map[string]bool{}}}
+	p := &pruner{standing: o.Standing, marker: marker{store: store, key: key, ignored: map[string]bool{}, garbage: map[string]int64{}, read: map[string]bool{}}}
 	ctx, p.requests = watchRequests(ctx)
 	err := p.choose(ctx, o)
 	if err == nil && !o.DryRun {
@@ -81,17 +88,16 @@ func Release(ctx context.Context, store Store, key *backup.Key, names []string, 
 
 // choose decides what goes. It changes nothing, so a kept point that cannot be read costs no other.
 func (p *pruner) choose(ctx context.Context, o PruneOptions) error {
-	var points []*backup.Backup
 	state, err := p.readState(ctx)
 	if err != nil {
 		return err
 	}
 	p.state = state
 	others := slices.DeleteFunc(slices.Clone(state.listed), func(id string) bool { return slices.Contains(o.Delete, id) })
-	err = eachOf(ctx, p.store, p.key, others, func(_ string, b *backup.Backup, err error) error {
-		points = append(points, b)
-		return err
-	})
+	points, err := p.readOutlines(ctx, others)
+	if p.standing != nil {
+		p.spareFolders(o.Retention, points)
+	}
 	if err == nil {
 		p.listed, err = p.points(ctx)
 	}
@@ -156,6 +162,11 @@ func (p *pruner) readState(ctx context.Context) (*State, error) {
 	} else if s.lost {
 		return nil, errHistoryLost
 	}
+	if p.standing != nil {
+		if err := p.standing.Author.checkOwns(s); err != nil {
+			return nil, err
+		}
+	}
 	return s, s.InferTerms(ctx, p.store, p.key)
 }
 
@@ -170,20 +181,25 @@ func (p *pruner) chooseHolds(ctx context.Context, named []string) (err error) {
 			return fmt.Errorf("the repository has no hold %q; --dry-run lists those that it has", name)
 		}
 	}
+	byOwner := map[string][]Hold{}
+	for _, h := range all {
+		byOwner[h.Owner] = append(byOwner[h.Owner], h)
+	}
 	for _, h := range all {
 		switch {
-		case h.Kind == releaseMark && slices.ContainsFunc(all, h.covers): // it outlasts its holds by one prune
+		case h.Kind == releaseMark && slices.ContainsFunc(byOwner[h.Owner], h.covers): // it outlasts its holds by one prune
 		case h.Kind == scanHold || !p.holdList.stands(h) || slices.Contains(named, h.String()):
 			p.released, p.ignored[h.object()] = append(p.released, h), true
 		default:
 			p.result.Holds = append(p.result.Holds, h)
 		}
 	}
+	p.needed, p.follow = needOf(p.result.Holds), slices.DeleteFunc(slices.Clone(p.result.Holds), func(h Hold) bool { return h.Kind != FollowHold })
 	return nil
 }
 
 func (p *pruner) held(id string) bool {
-	return slices.ContainsFunc(p.result.Holds, func(h Hold) bool { return h.keeps(id) || h.follows(id) })
+	return p.needed.has(id) || slices.ContainsFunc(p.follow, func(h Hold) bool { return h.follows(id) })
 }
 
 // refuseCopies fails if a copy into the repository has a hold, unless that counts as deleted.
@@ -197,14 +213,14 @@ func (p *pruner) refuseCopies(ctx context.Context) error {
 
 // choosePoints has the roots of the points that go count as deleted. It must come before any marking, while the garbage is
 // still the whole listing.
-func (p *pruner) choosePoints(ctx context.Context, rules Retention, all []*backup.Backup) error {
+func (p *pruner) choosePoints(ctx context.Context, rules Retention, all []outline) error {
 	var points []*backup.Point
-	opened, partial, now := map[string]*backup.Backup{}, map[string]bool{}, time.Now()
-	for _, b := range all {
-		if id := b.Point.ID; b.Point.Time.After(now) {
-			p.result.Future = append(p.result.Future, id)
+	byID, partial, now := map[string]*backup.Point{}, map[string]bool{}, time.Now()
+	for _, o := range all {
+		if o.Time.After(now) {
+			p.result.Future = append(p.result.Future, o.ID)
 		} else {
-			points, opened[id], partial[id] = append(points, b.Point), b, b.Missing.Count > 0
+			points, byID[o.ID], partial[o.ID] = append(points, o.Point), o.Point, o.partial
 		}
 	}
 	pinned := p.state.lastOfEachOwner(points, partial)
@@ -212,14 +228,16 @@ func (p *pruner) choosePoints(ctx context.Context, rules Retention, all []*backu
 	p.result.Former = slices.DeleteFunc(rules.expired(points, partial, nil), func(id string) bool { return !pinned[id] })
 	replaced, newest := rules.replaced(points, partial, pinned), Retention{}.replaced(points, partial, nil)
 	for _, point := range points {
-		var older []*backup.Backup
+		var older []*backup.Point
 		for _, id := range replaced[point.ID] {
 			if !p.held(id) {
-				older = append(older, opened[id])
+				older = append(older, byID[id])
+			} else {
+				p.result.Held++
 			}
 		}
-		if _, isNewest := newest[point.ID]; isNewest || len(older) > 0 {
-			if err := p.replace(ctx, opened[point.ID], older, isNewest); err != nil {
+		if _, isNewest := newest[point.ID]; isNewest && p.standing == nil || len(older) > 0 {
+			if err := p.replace(ctx, point.ID, older, isNewest); err != nil {
 				return err
 			}
 		}
@@ -245,13 +263,12 @@ func (p *pruner) leaveOutside(points []*backup.Point, rules Retention, partial, 
 	})
 }
 
-// replace has the older points count as deleted if kept is as sound. Damage to a point that any rules would keep stops the prune.
-func (p *pruner) replace(ctx context.Context, kept *backup.Backup, older []*backup.Backup, newest bool) error {
-	id := kept.Point.ID
-	err := checkReplaces(ctx, p.store, p.garbage, kept, older)
+// replace has the older points count as deleted if the kept one is as sound. Damage to a point that any rules would keep stops the prune.
+func (p *pruner) replace(ctx context.Context, id string, older []*backup.Point, newest bool) error {
+	err := checkReplaces(ctx, p.store, p.key, p.garbage, id, older)
 	if err == nil {
-		for _, b := range older {
-			p.ignored[rootName(b.Point.ID)] = true
+		for _, point := range older {
+			p.ignored[rootName(point.ID)] = true
 		}
 		return nil
 	}

@@ -67,6 +67,9 @@ func PointID(at time.Time, folder string) string { return at.UTC().Format(idLayo
 
 func idSuffix(folder string) string { return "-" + folder[:8] }
 
+// suffixOf returns the idSuffix in a valid id.
+func suffixOf(id string) string { return id[len(idLayout):] }
+
 // TimeOf returns the time in a valid id.
 func TimeOf(id string) time.Time {
 	at, _ := time.Parse(idLayout, id[:min(len(id), len(idLayout))])

@@ -3,7 +3,6 @@ package repository
 import (
 	"cmp"
 	"fmt"
-	"maps"
 	"slices"
 	"time"
 
@@ -19,6 +18,8 @@ type Retention struct {
 	Last int
 	// Daily keeps the newest point of each of the last so many days, in UTC, that have one.
 	Daily int
+	// Monthly does the same for months.
+	Monthly int
 	// Within keeps the points that are at most so much older than the newest. If backups stop, none expire.
 	Within time.Duration
 }
@@ -96,7 +97,7 @@ func (r Retention) keep(points []*backup.Point, kept map[string]bool) {
 		all[selectionOf(p)] = append(all[selectionOf(p)], p)
 	}
 	for _, series := range all {
-		newest, freshest, lastOfDay := series[len(series)-1], series[0], map[string]string{}
+		newest, freshest := series[len(series)-1], series[0]
 		for i, p := range series {
 			if len(series)-i <= max(r.Last, 1) || r.Within > 0 && newest.Time.Sub(p.Time) <= r.Within {
 				kept[p.ID] = true
@@ -104,12 +105,19 @@ func (r Retention) keep(points []*backup.Point, kept map[string]bool) {
 			if originRank(p) >= originRank(freshest) {
 				freshest = p
 			}
-			lastOfDay[p.Time.UTC().Format(time.DateOnly)] = p.ID
 		}
 		kept[freshest.ID] = true
-		days := slices.Sorted(maps.Keys(lastOfDay))
-		for _, day := range days[max(len(days)-r.Daily, 0):] {
-			kept[lastOfDay[day]] = true
+		keepLastOfEach(series, time.DateOnly, r.Daily, kept)
+		keepLastOfEach(series, "2006-01", r.Monthly, kept)
+	}
+}
+
+// keepLastOfEach keeps the newest point of each of the last so many periods that have one. A layout of times names the periods.
+func keepLastOfEach(series []*backup.Point, layout string, count int, kept map[string]bool) {
+	var later string
+	for i := len(series) - 1; i >= 0 && count > 0; i-- {
+		if period := series[i].Time.UTC().Format(layout); period != later {
+			kept[series[i].ID], later, count = true, period, count-1
 		}
 	}
 }

@@ -26,6 +26,18 @@ func TestRetention(t *testing.T) {
 	}
 }
 
+func TestMonthlyRetention(t *testing.T) {
+	var points []*backup.Point
+	for i, days := range []int{0, 30, 31, 40, 120, 365, 366} { // March and April have none
+		points = append(points, &backup.Point{ID: fmt.Sprint(i), Time: time.Date(2027, 1, 1+days, 23, 59, 0, 0, time.UTC)})
+	}
+	for rules, want := range map[Retention]string{{Monthly: 1}: "012345", {Monthly: 3}: "0125", {Monthly: 99}: "025", {Monthly: 2, Daily: 2}: "0123"} {
+		if got := strings.Join(rules.expired(points, nil, nil), ""); got != want {
+			t.Errorf("with %+v, the points %s expire, want %s", rules, got, want)
+		}
+	}
+}
+
 func TestAFullPointThatWasOvertakenIsKeptUntilOneDescendsFromIt(t *testing.T) {
 	points := []*backup.Point{{ID: "0"}, {ID: "1"}, {ID: "2", Origin: "0"}, {ID: "3", Origin: "0"}, {ID: "4", Origin: "1"}}
 	for n, want := range map[int]string{4: "02", 5: "0123"} {

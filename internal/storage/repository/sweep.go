@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
@@ -19,11 +20,15 @@ import (
 
 const parallelSweeps = 32
 
+// tidyDenials is how many deletions of old holds or entries may be denied before the younger ones are left too.
+const tidyDenials = 64
+
 // A sweep makes the deletions of a prune.
 type sweep struct {
 	*pruner
 	notice    Hold
 	announced bool
+	late      need // the roots that may be stored again
 
 	denial sync.Once
 	denied error // of the first deletion that the store refused
@@ -31,7 +36,10 @@ type sweep struct {
 
 // deleteChosen deletes the holds, only then the roots (see [marker.scan]), and last the objects.
 func (p *pruner) deleteChosen(ctx context.Context) error {
-	s := &sweep{pruner: p, notice: Hold{Kind: pruneHold, Owner: backup.NewID()}}
+	s := &sweep{pruner: p, notice: Hold{Kind: pruneHold, Owner: backup.NewID()}, late: needOf(p.holdList.late)}
+	if p.standing != nil {
+		s.notice.Attempt = standingNotice
+	}
 	roots := slices.Concat(p.hidden, p.result.Points)
 	err := s.deleteHolds(ctx)
 	if err == nil && len(roots)+len(p.garbage) > 0 {
@@ -91,30 +99,43 @@ func inParallel[T any](ctx context.Context, items []T, call func(T) error) error
 
 // deleteHolds also deletes what other scans have left, and the history's old entries.
 func (s *sweep) deleteHolds(ctx context.Context) error {
-	tidy := func(name string) error {
-		if err := s.store.Delete(ctx, name); !errors.Is(err, objstore.ErrDenied) {
-			return err
-		}
-		return nil // it does no harm meanwhile
-	}
-	err := inParallel(ctx, s.released, func(h Hold) error {
+	var standing []Hold
+	spent := slices.Clone(s.listed.scans)
+	for _, h := range slices.SortedStableFunc(slices.Values(s.released), func(a, b Hold) int { return cmp.Compare(a.Point, b.Point) }) {
 		if s.holdList.stands(h) {
-			return h.drop(ctx, s.store)
+			standing = append(standing, h)
+		} else {
+			spent = append(spent, h.object())
 		}
-		return tidy(h.object())
-	})
-	if err != nil {
+	}
+	if err := inParallel(ctx, standing, func(h Hold) error { return h.drop(ctx, s.store) }); err != nil {
+		return err
+	} else if err := s.tidy(ctx, spent); err != nil {
 		return err
 	}
 	entries, err := oldEntries(ctx, s.store)
 	if err != nil {
 		return err
 	}
-	return inParallel(ctx, slices.Concat(entries, s.listed.scans), tidy)
+	return s.tidy(ctx, entries)
+}
+
+// tidy deletes objects that do no harm if they stay, oldest first. A retention policy may deny that for a month's worth.
+func (s *sweep) tidy(ctx context.Context, names []string) error {
+	var denials atomic.Int64
+	return inParallel(ctx, names, func(name string) error {
+		if denials.Load() >= tidyDenials {
+			return nil
+		} else if err := s.store.Delete(ctx, name); !errors.Is(err, objstore.ErrDenied) {
+			return err
+		}
+		denials.Add(1)
+		return nil
+	})
 }
 
 func (s *sweep) deleteRoot(ctx context.Context, id string) error {
-	if slices.ContainsFunc(s.holdList.late, func(mark Hold) bool { return mark.keeps(id) }) {
+	if s.late.has(id) {
 		if err := putOnce(ctx, s.store, tombstoneName(id), nil); err != nil {
 			return err
 		}

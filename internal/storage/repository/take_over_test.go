@@ -3,6 +3,7 @@ package repository_test
 import (
 	"errors"
 	"testing"
+	"time"
 
 	"github.com/longshore-db/longshore/internal/storage/repository"
 )
@@ -81,5 +82,17 @@ func TestAFailbackCanBeCopied(t *testing.T) {
 			checkNewest(t, main, right)
 			first.terms = new(repository.Terms)
 		}
+	}
+}
+
+func TestATakeOverRefusesTheTimesOfTheOwnersThatItPassesOver(t *testing.T) {
+	for restored := range 3 {
+		s, owner := newStore(), newCluster(t, "owner")
+		ids := spaced(2, func() string { return owner.add(s) })
+		ids = append(ids, spaced(1, func() string { return newCluster(t, "rehearsal").takeOver(s) })...)
+		next := newCluster(t, "next").author(s)
+		next.Restored, next.ServesSince = ids[restored], time.Now()
+		must(0, next.TakeOver(t.Context(), s, nil, ""))
+		checkTimes(t, s, ids[max(restored+1, 2):]...)
 	}
 }

@@ -45,7 +45,7 @@ func (rn *Runner) heir(url string) repository.Author {
 		for _, job := range v.Jobs() {
 			hidden := job.Request.GetVerifyOnly() || job.Standby != 0 || job.Following != nil && !catalog.Promoted(job)
 			if job.Request != nil && job.Point != "" && !hidden && job.State != pb.JobRecord_CANCELLED && slices.ContainsFunc(job.URLs(), here) {
-				author.ServesSince = time.UnixMilli(max(job.SubmittedMs, repository.TimeOf(job.Point).UnixMilli()))
+				author.Restored, author.ServesSince = job.Point, time.UnixMilli(job.SubmittedMs)
 			}
 		}
 	})
@@ -94,6 +94,25 @@ func (r *run) previousPoint(newest string, cut time.Time) string {
 	return newest
 }
 
+// listings is what a standing backup remembers of its repository's listings.
+type listings struct {
+	repository.Bookmarks
+	lastFull string // the cluster's, in any repository
+	since    int64  // the job's points when that was first seen
+}
+
+// bookmarks is nil until the job has added a point since the cluster's last full one, which only a whole listing may show to be in this repository.
+func (r *run) bookmarks() *repository.Bookmarks {
+	points := r.job.Backup.Standing.GetPoints()
+	if full := jobs.Get(r, func(v *health.View) string { return v.LastFullPoint(func(_, _ string) bool { return true }) }); full != r.listed.lastFull {
+		r.listed.lastFull, r.listed.since = full, points
+	}
+	if points <= r.listed.since {
+		return nil
+	}
+	return &r.listed.Bookmarks
+}
+
 // historyLedger is the catalog as a [repository.Ledger].
 type historyLedger struct{ *Runner }
 
@@ -122,6 +141,11 @@ func (l historyLedger) Surrender(lost []repository.Position) error {
 		commands = append(commands, &pb.Command{Kind: &pb.Command_RecordHistory{RecordHistory: &pb.HistoryPosition{Term: p.Term, Entries: entries, Surrendered: entries}}})
 	}
 	return l.Propose(commands...)
+}
+
+func (l historyLedger) Lost(ending string) bool {
+	last := jobs.Get(l, func(v *health.View) *pb.HistoryPosition { return v.LastHistoryTerm(ending) })
+	return last != nil && last.Surrendered >= last.Entries
 }
 
 func (l historyLedger) Began(term string) bool { return l.term(term) != nil }

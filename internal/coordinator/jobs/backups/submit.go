@@ -55,7 +55,7 @@ func Check(r *api.BackupRequest) (err error) {
 	r.Token = jobs.TokenOrNew(r.Token)
 	r.Tables = slices.Compact(slices.Sorted(slices.Values(r.Tables)))
 	r.Exclude = slices.Compact(slices.Sorted(slices.Values(r.Exclude)))
-	return jobs.CheckID(r.Id)
+	return cmp.Or(checkRetention(r), jobs.CheckID(r.Id))
 }
 
 // Submit returns the job that a request repeats, or opens one, which [Runner.Start] then starts. It changes
@@ -65,6 +65,9 @@ func (rn *Runner) Submit(ctx context.Context, r *api.BackupRequest) (*pb.JobReco
 		return nil, err
 	} else if job != nil {
 		return job, cmp.Or(rn.checkMayWrite(job), rn.checkKept(ctx, job, r), rn.checkStillOwner(ctx, job, r))
+	}
+	if r.Keep != nil && !rn.linked() {
+		return nil, errors.New("a standing backup can prune only from cluster version 6 on; run `longshore upgrade finish` first")
 	}
 	if !r.Plaintext {
 		if err := cmp.Or(rn.CheckHasKey(), rn.CheckKeysAgree(ctx)); err != nil {
@@ -146,6 +149,11 @@ func tryStore(ctx context.Context, store objstore.RetryingStore, b *pb.BackupRec
 		return err
 	}
 	refused := backup.CheckConditional(ctx, store, folder+"/probe")
+	if errors.Is(refused, objstore.ErrDenied) { // a store that lets nothing be replaced may refuse the second write so
+		if size, err := store.Size(ctx, folder+"/probe"); err == nil && size > 0 {
+			refused = nil
+		}
+	}
 	err := store.Sweep(context.WithoutCancel(ctx), folder, func(string) bool { return false })
 	if refused != nil {
 		return refused
@@ -170,7 +178,8 @@ func findJob(v *health.View, r *api.BackupRequest) (*pb.JobRecord, error) {
 	same := func(job *pb.JobRecord) bool {
 		o := job.Backup.GetRequest()
 		return o.GetUrl() == r.Url && catalog.Selects(job, "", r.Tables, r.Exclude) && o.AllowPartial == r.AllowPartial &&
-			o.Repository == r.Repository && o.Full == r.Full && o.Plaintext == r.Plaintext && o.EveryMs == r.EveryMs && (o.TakeOver || !r.TakeOver)
+			o.Repository == r.Repository && o.Full == r.Full && o.Plaintext == r.Plaintext && o.EveryMs == r.EveryMs && proto.Equal(o.Keep, r.Keep) &&
+			(o.TakeOver || !r.TakeOver)
 	}
 	if job := v.JobNamed(r.Id); job != nil {
 		if !same(job) {

@@ -174,6 +174,7 @@ func (rn *Runner) releaseHolds(r *api.RestoreRequest, urls []string, tries int) 
 	return rn.release(restoreHold(r), urls, tries)
 }
 
+// release is releaseHolds for a hold that may have its point, and then needs no right to list.
 func (rn *Runner) release(hold repository.Hold, urls []string, tries int) (again bool) {
 	for _, err := range rn.atEach(rn.Context(), urls, holdTimeout, func(ctx context.Context, store objstore.RetryingStore) error {
 		return hold.Release(ctx, store)
@@ -206,7 +207,9 @@ func (rn *Runner) releaseWhenDone(job *pb.JobRecord) {
 	}
 	rn.Go(func() {
 		urls, err := rn.holdWhileNeeded(job)
-		for tries := 0; err == nil && rn.releaseHolds(job.Request, urls, tries) && parallel.Sleep(rn.Context(), releaseBackoff.After(tries)); {
+		hold := restoreHold(job.Request)
+		hold.Point = jobs.Get(rn, func(*health.View) string { return job.Point })
+		for tries := 0; err == nil && rn.release(hold, urls, tries) && parallel.Sleep(rn.Context(), releaseBackoff.After(tries)); {
 			tries++
 		}
 	})

@@ -43,6 +43,7 @@ type fullLedger struct{}
 func (fullLedger) Record(repository.Position) error      { return nil }
 func (fullLedger) Recorded(repository.Position) bool     { return true }
 func (fullLedger) Surrender([]repository.Position) error { return nil }
+func (fullLedger) Lost(string) bool                      { return false }
 func (fullLedger) Began(string) bool                     { return true }
 func (fullLedger) Original() bool                        { return true }
 func (fullLedger) Added(_, _ string) bool                { return true }
