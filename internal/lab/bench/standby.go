@@ -74,7 +74,7 @@ func withStandby(script func(*move) error) func(*run, *api.RestoreRequest) error
 	return func(r *run, request *api.RestoreRequest) (err error) {
 		config := r.config
 		config.Backups, config.UploadsOf = nil, r.Rig
-		second := &run{ctx: r.ctx, scenario: r.scenario, options: r.options, victims: r.victims, usage: usage{costs: map[string]cost{}}}
+		second := &run{ctx: r.ctx, scenario: r.scenario, options: r.options, victims: r.victims, usage: usage{costs: map[string]cost{}}, Result: Result{Scenario: r.Scenario}}
 		if second.Rig, err = rig.Start(r.ctx, config); err != nil {
 			return err
 		}

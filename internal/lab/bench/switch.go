@@ -151,15 +151,16 @@ func (m *move) promote(faults []EventKind, check func(*api.Job) error) error {
 	ctx, cancel := context.WithTimeout(standby.ctx, timeoutBase)
 	defer cancel()
 	keys, usage := m.writers.oneKeyPerTable(), standby.readUsage()
-	err := m.timed("promotion", func() error {
+	nodes, err := standby.Admin.ListNodes(ctx, &api.ListNodesRequest{})
+	if err != nil {
+		return err
+	}
+	profiles := standby.profile(nodes)
+	err = m.timed("promotion", func() error {
 		job, err := standby.follow(ctx, func(ctx context.Context) (*api.Job, error) {
-			leader, err := standby.LeadingCoordinator(ctx)
-			if err != nil {
-				return nil, err
-			}
 			job, err := standby.Admin.ControlJob(ctx, &api.ControlJobRequest{Id: m.standbyID(), Action: api.ControlJobRequest_ACTION_PROMOTE, Token: rand.Uint64()})
 			if err == nil && slices.Contains(faults, KillLeader) {
-				err = standby.kill(leader)
+				err = standby.kill(leader(nodes).GetName())
 			}
 			return job, err
 		}, func(*api.Job) {})
@@ -180,7 +181,7 @@ func (m *move) promote(faults []EventKind, check func(*api.Job) error) error {
 	m.set(outageSeconds, outage)
 	m.result.Seconds = cmp.Or(m.result.Seconds, outage)
 	m.from, m.to = m.to, m.from
-	return m.checkShape(ctx)
+	return errors.Join(m.checkShape(ctx), profiles())
 }
 
 // checkShape checks P4 and P5 on the cluster that has just opened. One with a dead node has yet to repair itself.
