@@ -34,8 +34,8 @@ const (
 func addStandbys(add adder) {
 	dense := capped(6, 0, gen.Config{Bytes: 1440 * gb, Tables: 2560, Files: 44_000, Thin: true})
 	dense.Zones, dense.Memory, dense.Metered = 3, denseMemory, true
-	shards := capped(150, 0, gen.TinyTables(148_000, 0))
-	shards.Data.Tables, shards.Zones, shards.TinyShards, shards.Memory = 64_000, 3, true, gb
+	shards := capped(36, 0, gen.TinyTables(148_000, 0))
+	shards.Data.Tables, shards.Zones, shards.TinyShards, shards.Memory, shards.InRAM = 64_000, 3, true, denseMemory, true
 	both := func(name, about string, script func(*move) error, goals ...Goal) {
 		dense.script, shards.script = withStandby(script), withStandby(script)
 		add(name, about, dense, goals...)

@@ -41,8 +41,7 @@ func (m *move) thereAndBack() (err error) {
 	m.set("first_point_seconds", time.Since(began).Seconds())
 	m.set("first_shards_compared", float64(m.standing.ShardsCompared))
 	if err := m.startStandby(restoreRequest(m.result.scenario, m.result.options), true); err != nil {
-		m.logf("The old cluster cannot follow the new one, so the move back has no figures: %v", err)
-		return nil
+		return fmt.Errorf("have the old cluster follow the new one: %w", err)
 	}
 	return leg()
 }
@@ -55,11 +54,13 @@ func (m *move) writeAsUsual() (time.Duration, error) {
 	}
 	stop, cancel := context.WithTimeout(m.from.ctx, time.Minute)
 	defer cancel()
+	before := m.from.readUsage()
 	seen := w.run(m.from.ctx, stop, c)
+	m.set("usual_cores", between(before, m.from.readUsage(), m.from.Cluster.Processes()).cpu/time.Minute.Seconds())
 	if seen.wrong != nil {
 		return 0, seen.wrong
 	}
-	m.logf("Before the move: %v", seen)
+	m.logf("Before the move, p99 was %v. %v", seen.p99().Round(time.Millisecond), seen)
 	m.set("usual_p99_ms", milliseconds(seen.p99()))
 	return seen.p99(), m.startWriting()
 }
@@ -71,7 +72,7 @@ func (m *move) timeNextMinute(usual time.Duration) error {
 	}
 	parallel.Sleep(m.from.ctx, time.Minute)
 	seen := m.stopWriting()
-	m.logf("After the move: %v", seen)
+	m.logf("After the move, p99 was %v. %v", seen.p99().Round(time.Millisecond), seen)
 	m.set("client_p99_ms", milliseconds(seen.p99()))
 	m.result.raise(p99OverUsual, seen.p99().Seconds()/usual.Seconds())
 	m.result.set(clientErrors, m.result.Figures[clientErrors]+float64(seen.errors))
