@@ -13,7 +13,6 @@ import (
 // The clients and checks are those of `lab chaos --switch`. Faults strike both clusters and the store.
 func TestAMoveKeepsItsPromisesUnderFaults(t *testing.T) {
 	whole.RunSeeds(t, 3, func(w *whole.World) {
-		const length = 40 * time.Second
 		kind, old, standby := move.KindOf(w.Seed), w.NewCluster("old", 3+w.Random.IntN(2)), w.NewCluster("new", 3+w.Random.IntN(4))
 		site := func(c *whole.Cluster) move.Site {
 			return move.Site{Cluster: c.Dir, Store: w.Store.URL(""), Dial: c.Operator.NewProgram().Dial}
@@ -21,43 +20,55 @@ func TestAMoveKeepsItsPromisesUnderFaults(t *testing.T) {
 		ctx, cancel := context.WithCancel(w.Context())
 		defer cancel()
 		m, err := move.Prepare(ctx, move.Config{
-			Old: site(old), New: site(standby), LocalStore: "file://" + w.Store.Dir, Seed: w.Seed, Slowdown: 4, Duration: 4 * length, Record: w.Record,
+			Old: site(old), New: site(standby), LocalStore: "file://" + w.Store.Dir, Seed: w.Seed, Slowdown: 4, Duration: 4 * moveFaults, Record: w.Record,
 		})
 		w.Must(err)
 		defer m.Close()
-		m.Start(ctx)
-		old.Inflict(length/2, whole.Faults...)
-		standby.Inflict(length/2, whole.Faults...)
-		if kind.Calm {
-			w.Must(m.AwaitCalm(ctx))
+		moveAmidFaults(ctx, m, kind, old, standby)
+		if kind.Back {
+			w.Must(m.Reverse(ctx, func() error { old.Machines().Each((*whole.Machine).Start); return nil }))
+			moveAmidFaults(ctx, m, move.Kind{Planned: true}, standby, old)
 		}
-		healed := make(chan struct{})
-		go func() {
-			defer close(healed)
-			if !kind.Calm {
-				standby.Inflict(length, whole.Faults...)
-			} else if kind.Planned {
-				old.Inflict(length, whole.Faults...)
-			}
-		}()
-		time.Sleep(time.Duration(w.Seed*7919%10_000) * time.Millisecond)
-		if kind.Planned {
-			err = m.Planned(ctx, kind.Calm)
-		} else {
-			if kind.StoreLost {
-				defer w.Store.Silence()()
-			}
-			old.Machines().Each((*whole.Machine).Kill)
-			err = m.Lost(ctx, kind.StoreLost, kind.Calm)
-		}
-		time.Sleep(5 * time.Second)
-		<-healed
-		w.Must(err)
-		w.Must(m.Finish(ctx))
 		for _, e := range w.Record.Events() {
 			if e.Op == history.Failed {
 				w.Errorf("%v: %v", kind, e)
 			}
 		}
 	})
+}
+
+const moveFaults = 40 * time.Second
+
+func moveAmidFaults(ctx context.Context, m *move.Move, kind move.Kind, source, standby *whole.Cluster) {
+	w := source.World
+	m.Start(ctx)
+	standby.Inflict(moveFaults/2, whole.Faults...)
+	source.Inflict(moveFaults/2, whole.Faults...)
+	if kind.Calm {
+		w.Must(m.AwaitCalm(ctx))
+	}
+	healed := make(chan struct{})
+	go func() {
+		defer close(healed)
+		if !kind.Calm {
+			standby.Inflict(moveFaults, whole.Faults...)
+		} else if kind.Planned {
+			source.Inflict(moveFaults, whole.Faults...)
+		}
+	}()
+	time.Sleep(time.Duration(w.Seed*7919%10_000) * time.Millisecond)
+	var err error
+	if kind.Planned {
+		err = m.Planned(ctx, kind.Calm)
+	} else {
+		if kind.StoreLost {
+			defer w.Store.Silence()()
+		}
+		source.Machines().Each((*whole.Machine).Kill)
+		err = m.Lost(ctx, kind.StoreLost, kind.Calm)
+	}
+	time.Sleep(5 * time.Second)
+	<-healed
+	w.Must(err)
+	w.Must(m.Finish(ctx))
 }

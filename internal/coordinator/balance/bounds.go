@@ -14,10 +14,13 @@ import (
 // Stuck begins what a job waits for, if the bounds are broken and nothing can be done about that now.
 const Stuck = "the cluster cannot be made compact and even: "
 
-// Breach says how the cluster breaks compactness or the balance bound, or is empty. It leaves out the shards of jobs that still load.
-func Breach(v *health.View) string {
+// WithinBounds reports whether the cluster is compact and balanced, and stays so while the leads that are planned change hands.
+// It leaves out the shards of jobs that still load.
+func WithinBounds(v *health.View) bool {
 	c := newCensus(NewRound(v), nil, nil, func() {})
-	return c.breach(int64(c.tally.Small))
+	handovers := len(slices.Collect(c.in(health.IsHandingOver)))
+	mayPass := func(m *member) bool { return max(m.leading+handovers, m.leads) > c.mostLeads }
+	return c.breach(int64(c.tally.Small)) == "" && !slices.ContainsFunc(c.members, mayPass)
 }
 
 // holdToBounds says what the jobs wait for when compactness or the balance bound is breached and the balancer waits for nothing.

@@ -19,5 +19,5 @@ func PromotionSettles(v *health.View, job *pb.JobRecord) bool {
 	if v.Now.Sub(time.UnixMilli(job.LoadedMs)) > settleTime || len(v.Absent()) > 0 {
 		return false
 	}
-	return slices.ContainsFunc(v.Loads(job), func(load *pb.JobRecord) bool { return load.State == pb.JobRecord_RUNNING }) || balance.Breach(v) != ""
+	return slices.ContainsFunc(v.Loads(job), func(load *pb.JobRecord) bool { return load.State == pb.JobRecord_RUNNING }) || !balance.WithinBounds(v)
 }

@@ -255,7 +255,7 @@ func (n *nemesis) choose(ctx context.Context, f *fault) []string {
 	case allNodes, allCoordinators:
 		return ofRole
 	case everything:
-		return n.matching(func(local.Process) bool { return true })
+		return n.all()
 	case oneZone:
 		return n.matching(func(p local.Process) bool { return p.Zone == fmt.Sprint("zone-", f.choice%zones+1) })
 	case several:

@@ -43,7 +43,7 @@ func switchClusters(ctx context.Context, o Options, dir string) (Result, error) 
 	return r, errors.Join(keep(filepath.Join(dir, "old"), nil), keep(filepath.Join(dir, "new"), nil), workload.Save(dir, events))
 }
 
-// runSwitch gives each cluster its own faults and its own server of one store. The move begins in the second half of the faults.
+// runSwitch gives each cluster its own faults and its own server of one store.
 func runSwitch(ctx context.Context, o Options, dir string, k move.Kind, record *workload.Recorder) (err error) {
 	var only []kind
 	for _, name := range o.Faults {
@@ -77,7 +77,20 @@ func runSwitch(ctx context.Context, o Options, dir string, k move.Kind, record *
 	defer m.Close()
 	defer source.noticeDamage()
 	defer standby.noticeDamage()
-	admins := m.Admins()
+	if err := moveAmidFaults(ctx, o, m, k, source, standby); err != nil || !k.Back {
+		return err
+	}
+	standby.storeLost.Store(false)
+	standby.setStoreFaults(emulator.Faults{})
+	if err := m.Reverse(ctx, func() error { return each(source.all(), source.Start) }); err != nil {
+		return err
+	}
+	return moveAmidFaults(ctx, o, m, move.Kind{Planned: true}, standby, source)
+}
+
+// moveAmidFaults begins a move in the second half of the faults.
+func moveAmidFaults(ctx context.Context, o Options, m *move.Move, k move.Kind, source, standby *nemesis) (err error) {
+	admins, record := m.Admins(), m.Record
 	m.Start(ctx)
 	endSource, endStandby := source.strikeUntil(ctx, admins[0]), standby.strikeUntil(ctx, admins[1])
 	defer endSource(0)
@@ -99,7 +112,7 @@ func runSwitch(ctx context.Context, o Options, dir string, k move.Kind, record *
 		}
 		endSource(0)
 		record.Addf(history.Fault, "the source is destroyed")
-		if err := each(source.matching(func(local.Process) bool { return true }), source.Kill); err != nil {
+		if err := each(source.all(), source.Kill); err != nil {
 			return err
 		}
 		err = m.Lost(ctx, k.StoreLost, k.Calm)
@@ -112,6 +125,8 @@ func runSwitch(ctx context.Context, o Options, dir string, k move.Kind, record *
 	parallel.Sleep(ctx, time.Second)
 	return m.Finish(ctx)
 }
+
+func (n *nemesis) all() []string { return n.matching(func(local.Process) bool { return true }) }
 
 // strikeUntil carries out the schedule and watches for crashes. end waits so long, and then mends the faults that are left.
 func (n *nemesis) strikeUntil(ctx context.Context, admin api.AdminClient) (end func(after time.Duration)) {

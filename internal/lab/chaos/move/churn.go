@@ -61,7 +61,7 @@ func (c *churn) text(state churnState) (text []byte) {
 	return text
 }
 
-// check fails unless the tables can be as they were found.
+// check fails unless the tables can be as they were found. Later steps go on from that.
 func (c *churn) check(l *ledger.Ledger, found churnState) error {
 	writes := slices.Clone(c.times)
 	for i := range writes {
@@ -70,6 +70,7 @@ func (c *churn) check(l *ledger.Ledger, found churnState) error {
 	if err := l.Check(writes, c.text(found)); err != nil {
 		return fmt.Errorf("the changing tables are %s and were last %s: %w", c.text(found), writes[len(writes)-1].Value, err)
 	}
+	c.states, c.times = []churnState{found}, []ledger.Write{{}}
 	return nil
 }
 

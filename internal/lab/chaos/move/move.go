@@ -135,18 +135,73 @@ func Prepare(ctx context.Context, c Config) (_ *Move, err error) {
 	if err != nil {
 		return nil, fmt.Errorf("fill the source: %w", err)
 	}
-	standing := &api.BackupRequest{Url: under(c.Old.Store, repoName), Id: standingID, Repository: true, EveryMs: m.slowed(time.Second).Milliseconds()}
-	if _, err = m.old.admin.Backup(ctx, standing); err == nil {
-		_, err = m.old.await(ctx, standingID, func(job *api.Job) bool { return job.Points > 0 })
+	if err := m.standBy(ctx); err != nil {
+		return nil, err
 	}
-	if err != nil {
-		return nil, fmt.Errorf("add a first point: %w", err)
-	}
-	follow := &api.RestoreRequest{Url: under(c.New.Store, repoName), Id: standbyID, Follow: true, ShardSize: shardSize}
-	if _, err = m.new.admin.Restore(ctx, follow); err == nil {
-		_, err = m.new.await(ctx, standbyID, func(job *api.Job) bool { return job.Points > 0 })
+	if err = m.follow(ctx, &api.RestoreRequest{}); err == nil {
+		_, err = m.new.await(ctx, standbyID, hasPoint)
 	}
 	return m, err
+}
+
+func hasPoint(job *api.Job) bool { return job.Points > 0 }
+
+// standBy returns once the source has a standing backup with a point.
+func (m *Move) standBy(ctx context.Context) error {
+	r := &api.BackupRequest{Url: under(m.old.Store, repoName), Id: standingID, Repository: true, EveryMs: m.slowed(time.Second).Milliseconds(), Token: rand.Uint64()}
+	err := m.addPoint(ctx, false)
+	if err == nil {
+		err = workload.RetryCommand(ctx, &r.Token, func() error { _, err := m.old.admin.Backup(ctx, r); return err })
+	}
+	if err == nil {
+		_, err = m.old.await(ctx, standingID, hasPoint)
+	}
+	if err != nil {
+		return fmt.Errorf("start a standing backup: %w", err)
+	}
+	return nil
+}
+
+func (m *Move) follow(ctx context.Context, r *api.RestoreRequest) error {
+	r.Url, r.Id, r.Follow, r.ShardSize, r.Token = under(m.new.Store, repoName), standbyID, true, shardSize, rand.Uint64()
+	if err := workload.RetryCommand(ctx, &r.Token, func() error { _, err := m.new.admin.Restore(ctx, r); return err }); err != nil {
+		return fmt.Errorf("start the standby: %w", err)
+	}
+	return nil
+}
+
+// Reverse follows Finish. It makes the new cluster the source, and the old one its standby, which revive starts again if it was destroyed.
+// The calls from Start on can then be repeated, for a planned move.
+func (m *Move) Reverse(ctx context.Context, revive func() error) error {
+	ctx, cancel := context.WithTimeout(ctx, stepTime)
+	defer cancel()
+	m.stopWatching()
+	m.watching.Wait()
+	m.Record.Addf(history.Note, "the clusters change places")
+	m.old, m.new = m.new, m.old
+	lost := m.frozenAt.Swap(0) == 0
+	m.promoting.Store(false)
+	err := m.standBy(ctx)
+	if err == nil && lost {
+		err = revive()
+	}
+	if err != nil {
+		return err
+	}
+	err = workload.Retry(ctx, func() error { // its jobs would keep the tables busy
+		jobs, err := m.new.admin.ListJobs(ctx, &api.ListJobsRequest{})
+		for _, job := range jobs.GetJobs() {
+			if !job.Ended() {
+				_, refusal := m.new.admin.ControlJob(ctx, &api.ControlJobRequest{Id: job.Id, Action: api.ControlJobRequest_ACTION_CANCEL})
+				err = errors.Join(err, refusal)
+			}
+		}
+		return err
+	})
+	if err != nil {
+		return fmt.Errorf("cancel the old cluster's jobs: %w", err)
+	}
+	return m.follow(ctx, &api.RestoreRequest{Replace: true, DiscardWrites: lost})
 }
 
 // Close stops whatever still runs.
@@ -201,7 +256,7 @@ func succeeded(job *api.Job) bool { return job.State == api.JobSucceeded }
 
 // restore runs a restore of the generated backup on the source.
 func (m *Move) restore(ctx context.Context, r *api.RestoreRequest) error {
-	r.Url, r.ShardSize, r.Token = under(m.Old.Store, seedName), shardSize, rand.Uint64()
+	r.Url, r.ShardSize, r.Token = under(m.old.Store, seedName), shardSize, rand.Uint64()
 	err := workload.RetryCommand(ctx, &r.Token, func() error { _, err := m.old.admin.Restore(ctx, r); return err })
 	if err == nil {
 		_, err = m.old.await(ctx, r.Id, func(job *api.Job) bool { return job.Tables > 0 && job.TablesDone == job.Tables })
@@ -213,7 +268,7 @@ func (m *Move) restore(ctx context.Context, r *api.RestoreRequest) error {
 func (m *Move) addPoint(ctx context.Context, full bool) error {
 	takeOver := false
 	return workload.Retry(ctx, func() error {
-		r := &api.BackupRequest{Url: under(m.Old.Store, repoName), Repository: true, Full: full, TakeOver: takeOver, Token: rand.Uint64()}
+		r := &api.BackupRequest{Url: under(m.old.Store, repoName), Repository: true, Full: full, TakeOver: takeOver, Token: rand.Uint64()}
 		m.tookOver.CompareAndSwap(false, takeOver)
 		job, err := m.old.admin.Backup(ctx, r)
 		if err == nil {
@@ -271,6 +326,9 @@ func (m *Move) loop(ctx, stop context.Context, what string, pause time.Duration,
 
 // watchHidden tries the standby's tables until the promotion is ordered.
 func (m *Move) watchHidden(ctx context.Context) {
+	if _, err := m.new.await(ctx, standbyID, hasPoint); err != nil { // until then it may have tables of its own
+		return
+	}
 	for !m.promoting.Load() && parallel.Sleep(ctx, m.slowed(20*time.Millisecond)) {
 		table := m.data.TableName(rand.N(tables))
 		if _, err := m.new.client.Get(ctx, table, []byte("any")); errors.Is(err, client.ErrNoSuchKey) && !m.promoting.Load() {
@@ -354,15 +412,19 @@ type Kind struct {
 	Planned   bool
 	StoreLost bool // with the source
 	Calm      bool // the standby's own faults end before the move
+	Back      bool // a planned move back follows
 }
 
-// KindOf returns a seed's kind. Any six seeds in a row have all.
-func KindOf(seed uint64) Kind { return Kind{seed%3 == 0, seed%3 == 2, seed%2 == 0} }
+// KindOf returns a seed's kind. Any twelve seeds in a row have all.
+func KindOf(seed uint64) Kind { return Kind{seed%3 == 0, seed%3 == 2, seed%2 == 0, (seed+1)%4 < 2} }
 
 func (k Kind) String() string {
-	text := map[Kind]string{{Planned: true}: "planned", {}: "unplanned", {StoreLost: true}: "unplanned, without the store"}[Kind{k.Planned, k.StoreLost, false}]
+	text := map[Kind]string{{Planned: true}: "planned", {}: "unplanned", {StoreLost: true}: "unplanned, without the store"}[Kind{Planned: k.Planned, StoreLost: k.StoreLost}]
 	if k.Calm {
 		text += ", to a calm standby"
+	}
+	if k.Back {
+		text += ", and back"
 	}
 	return text
 }
