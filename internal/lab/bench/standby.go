@@ -35,7 +35,7 @@ func addStandbys(add adder) {
 	dense := capped(6, 0, gen.Config{Bytes: 1440 * gb, Tables: 2560, Files: 44_000, Thin: true})
 	dense.Zones, dense.Memory, dense.Metered = 3, denseMemory, true
 	shards := capped(36, 0, gen.TinyTables(148_000, 0))
-	shards.Data.Tables, shards.Zones, shards.TinyShards, shards.Memory, shards.InRAM = 64_000, 3, true, denseMemory, true
+	shards.Data.Tables, shards.Zones, shards.TinyShards, shards.Memory, shards.InRAM = 64_000, 3, true, 2*gb, true
 	both := func(name, about string, script func(*move) error, goals ...Goal) {
 		dense.script, shards.script = withStandby(script), withStandby(script)
 		add(name, about, dense, goals...)
@@ -84,6 +84,8 @@ func withStandby(script func(*move) error) func(*run, *api.RestoreRequest) error
 			m.writers.rate, m.writers.evenly = max(1, int(2*r.Files/60)), true
 		}
 		defer func() { m.stopWriting() }()
+		r.Meter.Instant.Store(true)
+		second.Meter.Instant.Store(true)
 		r.options.Logf("Restoring the tables, and taking a full point, untimed.")
 		if err := r.await(r.submitRestore(request)); err != nil {
 			return err
@@ -94,8 +96,10 @@ func withStandby(script func(*move) error) func(*run, *api.RestoreRequest) error
 		if err := m.startStandby(request, false); err != nil {
 			return err
 		}
-		r.CapDisks(targetDiskRate, targetIOPS)
-		second.CapDisks(targetDiskRate, targetIOPS)
+		for _, side := range []*run{r, second} {
+			side.CapDisks(targetDiskRate, targetIOPS)
+			side.Meter.Instant.Store(false)
+		}
 		if r.note(script(m)); len(r.Problems) == 0 {
 			r.note(m.checkEveryKey())
 		}

@@ -55,6 +55,9 @@ func (c Config) Check() error {
 
 // Meter holds the caps and counters of a whole store.
 type Meter struct {
+	// Instant takes the latency away while it is set, for work that is not timed.
+	Instant atomic.Bool
+
 	in, out, admitted                             links.Bucket
 	requests, throttled, faulted, bytes, received atomic.Int64
 }

@@ -61,7 +61,9 @@ func (s *Server) draw(r *request) fate {
 	defer s.mu.Unlock()
 	c, faults := &s.config, &s.faults
 	f := fate{latency: c.Latency}
-	if c.Latency > 0 && c.LatencyP99 > c.Latency {
+	if s.Instant.Load() {
+		f.latency = 0
+	} else if c.Latency > 0 && c.LatencyP99 > c.Latency {
 		tail := float64(c.LatencyP99) / float64(c.Latency)
 		f.latency = time.Duration(float64(c.Latency) * math.Pow(tail, s.random.NormFloat64()/normalP99))
 	}
