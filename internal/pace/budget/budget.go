@@ -79,13 +79,14 @@ type Budget struct {
 	link              pace.LinkGovernor
 	meter, preempting pace.Meter
 
-	writes, reads queue
-	readsAhead    int64       // bytes by which reads have lately been served more than writes
-	inFlight      int64       // bytes of bulk writes
-	rate          float64     // recent bytes a second, which size the window
-	alarm         *time.Timer // calls admit
-	trickleDue    time.Time   // when work may next start however congested the resource is
-	heldAt        time.Time   // when the rate last held work back
+	writes, reads   queue
+	readsAhead      int64       // bytes by which reads have lately been served more than writes
+	inFlight        int64       // bytes of bulk writes
+	rate            float64     // recent bytes a second, which size the window
+	alarm           *time.Timer // calls admit
+	trickleDue      time.Time   // when work may next start however congested the resource is
+	endedAt, nextAt time.Time   // when the last bulk write ended, and when the next may start: see spaceWrites
+	heldAt          time.Time   // when the rate last held work back
 
 	// When the latest operation began that has become overdue, and the latest that has passed through the resource.
 	lastOverdue, lastPassed time.Time
@@ -121,7 +122,7 @@ func (b *Budget) HasClients() bool { return b.clientAt.within(clientMemory) }
 // Begin waits until a bulk write of n bytes may start. The caller calls end once the disk has the bytes.
 func (b *Budget) Begin(ctx context.Context, n int64) (end func()) {
 	b.await(ctx, &b.writes, n)
-	began, op := time.Now(), b.Watch()
+	began, op := time.Now(), b.watch(writePoll)
 	return func() {
 		b.noteTime(began)
 		op.End()
@@ -129,7 +130,9 @@ func (b *Budget) Begin(ctx context.Context, n int64) (end func()) {
 		defer b.mu.Unlock()
 		b.step.Backlog = b.step.Backlog || len(b.writes.waiting) > 0
 		b.inFlight -= n
-		b.count(time.Now(), n)
+		now := time.Now()
+		b.count(now, n)
+		b.spaceWrites(now, n)
 		b.admit()
 	}
 }

@@ -7,8 +7,6 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
-
-	"github.com/longshore-db/longshore/internal/base/knownbug"
 )
 
 const ms = time.Millisecond
@@ -60,22 +58,16 @@ func TestTheResourceStaysBusyAndItsQueueShort(t *testing.T) {
 	}
 }
 
-// Only today's waits are excused, so longer ones fail.
 func TestMostClientsWaitForAboutOneOperationAtAPlainDisk(t *testing.T) {
 	for name, c := range map[string]struct {
-		work       work
-		want, most time.Duration
-	}{"writing": {write, 15 * ms, 28 * ms}, "reading": {scan, 10 * ms, 14 * ms}} {
+		work work
+		want time.Duration
+	}{"writing": {write, 15 * ms}, "reading": {scan, 10 * ms}} {
 		simulate(t, name, func(t *testing.T) {
 			m := plainDisk()
-			var err error
 			if m.run(t.Context(), c.work, time.Minute, true); m.p90 > c.want {
-				err = fmt.Errorf("a tenth of the clients waited for %v or more", m.p90)
+				t.Errorf("a tenth of the clients waited for %v or more", m.p90)
 			}
-			if m.p90 > c.most {
-				t.Fatal(err)
-			}
-			knownbug.Expect(t, "Beside a restore, clients queue at a slow disk for about 25 ms", "a tenth of the clients", err)
 		})
 	}
 }

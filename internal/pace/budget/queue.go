@@ -100,10 +100,29 @@ func (b *Budget) turn(now time.Time) time.Time {
 	if b.congested() && b.trickleDue.After(due) {
 		due = b.trickleDue
 	}
+	if b.nextAt.After(due) {
+		due = b.nextAt
+	}
 	if due.After(now) {
 		b.heldAt = now
 	}
 	return due
+}
+
+// spaceWrites follows the end of a write of n bytes. On a slow disk that serves them one after another, each takes about as long as
+// clients should wait, so an Operation would be overdue too late. The next one therefore starts just before those in flight end.
+func (b *Budget) spaceWrites(now time.Time, n int64) {
+	const shortQueue, leastLead = 14 * time.Millisecond, 3 * time.Millisecond
+	took := now.Sub(b.endedAt)
+	if b.endedAt, b.nextAt = now, now; b.limit() == 0 {
+		return
+	}
+	usual := time.Duration(float64(n) / b.rate * float64(time.Second))
+	lead := max(shortQueue-took, leastLead) + max(time.Duration(b.quickest.Load())-took, 0)
+	if wait := min(took*time.Duration(b.inFlight)/time.Duration(max(n, 1))-lead, took); wait > 0 && (took-usual).Abs() < usual/8 {
+		b.nextAt, b.step.Congested = now.Add(wait), b.step.Congested+wait
+		b.meter.CatchUp(b.nextAt, 0, b.limit(), 0)
+	}
 }
 
 // spend pays for n bytes of work, or refunds them if negative.

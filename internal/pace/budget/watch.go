@@ -5,10 +5,10 @@ import (
 	"time"
 )
 
-// An operation is overdue once it has taken overduePolls times pollTime longer than the quickest.
+// An operation is overdue once it has taken overduePolls polls longer than the quickest. Reads are smaller than writes.
 const (
-	pollTime     = 5 * time.Millisecond
-	overduePolls = 2
+	readPoll, writePoll = 3500 * time.Microsecond, 5 * time.Millisecond
+	overduePolls        = 2
 )
 
 // An Operation is a read or a write whose delay tells a Budget that its disk has a queue.
@@ -16,22 +16,25 @@ const (
 // Its age is the number of times that a timer has found it unfinished, not the time on the clock. A timer is late
 // whenever the process gets no processor, so waiting for one is not taken for waiting for the resource.
 type Operation struct {
-	budget *Budget
-	began  time.Time
+	budget   *Budget
+	began    time.Time
+	pollTime time.Duration
 
 	mu    sync.Mutex  // taken before the Budget's
 	timer *time.Timer // nil once the operation has ended
 	polls int         // left until it is overdue
 }
 
-// Watch starts an Operation, which the caller ends or abandons. Unless clients and background work are sharing the
+// Watch starts an Operation for a read, which the caller ends or abandons. Unless clients and background work are sharing the
 // resource it returns nil, which may be used likewise.
-func (b *Budget) Watch() *Operation {
+func (b *Budget) Watch() *Operation { return b.watch(readPoll) }
+
+func (b *Budget) watch(pollTime time.Duration) *Operation {
 	if !b.workedAt.within(idleGap) || !b.HasClients() {
 		return nil
 	}
 	quickest := min(time.Duration(b.quickest.Load()), queueTime) // if clients came late, even that has queued
-	o := &Operation{budget: b, began: time.Now(), polls: overduePolls + int(quickest/pollTime)}
+	o := &Operation{budget: b, began: time.Now(), pollTime: pollTime, polls: overduePolls + int(quickest/pollTime)}
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	o.timer = b.after(pollTime, o.poll)
@@ -45,7 +48,7 @@ func (o *Operation) poll() {
 		return
 	}
 	if o.polls--; o.polls > 0 {
-		o.timer.Reset(pollTime)
+		o.timer.Reset(o.pollTime)
 	} else {
 		o.budget.advance(&o.budget.lastOverdue, o.began)
 	}
