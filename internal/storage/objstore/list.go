@@ -68,9 +68,9 @@ func (p RetryingStore) ListRange(ctx context.Context, after, last string, each f
 	})
 }
 
-// ListPart calls each for the objects whose names begin with a prefix, and sort after a name.
+// ListPart calls each, in order and until that returns false, for the objects whose names begin with a prefix, and sort after a name.
 // The prefix includes their folder, which has no others in it.
-func (p RetryingStore) ListPart(ctx context.Context, prefix, after string, each func(Entry)) error {
+func (p RetryingStore) ListPart(ctx context.Context, prefix, after string, each func(Entry) (more bool)) error {
 	return pages(ctx, func(ctx context.Context, token string) ([]Entry, string, error) {
 		switch s := p.store.(type) {
 		case *cloudStore:
@@ -81,7 +81,7 @@ func (p RetryingStore) ListPart(ctx context.Context, prefix, after string, each 
 			return page, "", err
 		}
 		return nil, "", fmt.Errorf("list %s: %w", prefix, errors.ErrUnsupported)
-	}, func(e Entry) bool { each(e); return true })
+	}, each)
 }
 
 // pages calls each for the entries of one page after another, until it returns false.

@@ -45,7 +45,7 @@ func TestSweepDeletesOnlyWhatIsUnwantedInItsFolder(t *testing.T) {
 				}
 			}
 			var part []string
-			err = store.ListPart(t.Context(), "data/a/1/1", "data/a/1/1000", func(e objstore.Entry) { part = append(part, e.Name) })
+			err = store.ListPart(t.Context(), "data/a/1/1", "data/a/1/1000", func(e objstore.Entry) bool { part = append(part, e.Name); return true })
 			want := slices.DeleteFunc(slices.Sorted(slices.Values(names)), func(name string) bool { return !strings.HasPrefix(name, "data/a/1/1") || name <= "data/a/1/1000" })
 			if slices.Sort(part); err != nil || !slices.Equal(part, want) {
 				t.Errorf("a part has %q and %v, want %q", part, err, want)

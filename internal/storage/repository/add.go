@@ -32,7 +32,9 @@ type Addition struct {
 	Find []backup.Extent
 	// Aside, if set, is the folder of an earlier attempt, which still has its holds, and many of those objects.
 	Aside string
-	// Bookmarks, if set, last from one point to the next. Origin may then be given only the newest points.
+	// Full has all that Origin may return, since in a long history it is given only the newest points and those.
+	Full []string
+	// Bookmarks, if set, last from one point to the next.
 	Bookmarks *Bookmarks
 }
 
@@ -60,7 +62,7 @@ func (a Addition) Begin(ctx context.Context, now func() time.Time, full bool) (s
 	}
 	var b *backup.Backup
 	if ids := s.points(); !full && len(ids) > 0 {
-		start.Parent, b, err = a.openParent(ctx, ids)
+		start.Parent, b, err = a.openParent(ctx, ids, s.unlistedUntil)
 	}
 	if start.Newest = s.Newest; err == nil {
 		err = a.hold().Take(ctx, a.Store, b)
@@ -71,20 +73,27 @@ func (a Addition) Begin(ctx context.Context, now func() time.Time, full bool) (s
 	return start, err
 }
 
-func (a Addition) openParent(ctx context.Context, ids []string) (id string, b *backup.Backup, err error) {
+func (a Addition) openParent(ctx context.Context, ids []string, unlistedUntil string) (id string, b *backup.Backup, err error) {
 	id, origin := ids[len(ids)-1], ""
+	if b, err = Open(ctx, a.Store, a.Key, id); err != nil {
+		return id, nil, err
+	}
+	for _, full := range a.Full {
+		if rootName(full) <= unlistedUntil && full >= originRank(b.Point) {
+			if found, err := hasPoint(ctx, a.Store, full); err != nil {
+				return "", nil, err
+			} else if found {
+				ids = append(ids, full)
+			}
+		}
+	}
 	if a.Origin != nil {
 		origin = a.Origin(ids)
 	}
-	if b, err = Open(ctx, a.Store, a.Key, id); err != nil || b.Origin() == origin || originRank(b.Point) >= origin {
-		return id, b, err
-	}
-	found := slices.Contains(ids, origin)
-	if origin < ids[0] && a.Bookmarks.skipped(rootName(origin)) {
-		found, err = hasPoint(ctx, a.Store, origin)
-	}
-	if !found { // it has been pruned
-		return "", nil, err
+	if b.Origin() == origin || originRank(b.Point) >= origin {
+		return id, b, nil
+	} else if !slices.Contains(ids, origin) { // it has been pruned
+		return "", nil, nil
 	}
 	b, err = Open(ctx, a.Store, a.Key, origin)
 	return origin, b, err

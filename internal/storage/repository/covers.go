@@ -33,6 +33,11 @@ func (s *State) CheckCovers(ctx context.Context, store Store, key *backup.Key, b
 	if err != nil {
 		return err
 	}
+	if s.unlistedUntil != "" {
+		if s, err = readWholeState(ctx, store); err != nil {
+			return err
+		}
+	}
 	kindOf := func(b *backup.Backup) string { return fmt.Sprint(selectionOf(b.Point), b.Missing) }
 	others, unlike := map[string]*backup.Backup{}, 0
 	earlier := slices.DeleteFunc(s.points(), func(id string) bool { return id >= b.Point.ID })

@@ -68,11 +68,19 @@ func decodeEntry(stored []byte) (h history, valid bool) {
 	return read.history, err == nil
 }
 
+// entryNumber returns the number of an entry or its spare, or zero for any other object.
+func entryNumber(name string) uint64 {
+	digits, _, _ := strings.Cut(strings.TrimPrefix(name, historyFolder+"/"), ".")
+	if n, _ := strconv.ParseUint(digits, 10, 63); name == entryName(n) || name == spareName(n) {
+		return n
+	}
+	return 0
+}
+
 // listEntries returns the entries' numbers, in order.
 func listEntries(ctx context.Context, store Store) (numbers []uint64, _ error) {
 	err := store.List(ctx, historyFolder, func(e objstore.Entry) {
-		digits, _, _ := strings.Cut(strings.TrimPrefix(e.Name, historyFolder+"/"), ".")
-		if n, _ := strconv.ParseUint(digits, 10, 63); n > 0 && (e.Name == entryName(n) || e.Name == spareName(n)) {
+		if n := entryNumber(e.Name); n > 0 {
 			numbers = append(numbers, n)
 		}
 	})
@@ -97,32 +105,11 @@ func lastEntry(ctx context.Context, store Store) (uint64, error) {
 }
 
 // ReadState lists a repository's points, and reads its history.
-func ReadState(ctx context.Context, store Store) (*State, error) {
-	if r, ok := store.(recent); ok && r.from[pointsFolder] != "" {
-		from := r.from[pointsFolder]
-		if s, err := readListedState(ctx, store); err != nil || s.settledFrom(from) {
-			return s, err
-		}
-		delete(r.from, pointsFolder)
-	}
-	return readListedState(ctx, store)
-}
-
-func readListedState(ctx context.Context, store Store) (*State, error) {
-	l, err := listPoints(ctx, store)
-	if err != nil {
-		return nil, fmt.Errorf("list the recovery points: %w", err)
-	}
-	return readHistory(ctx, store, l.ids)
-}
+func ReadState(ctx context.Context, store Store) (*State, error) { return readState(ctx, store, IDs) }
 
 // readWholeState is [ReadState] for a caller that must pass over no point.
 func readWholeState(ctx context.Context, store Store) (*State, error) {
-	ids, err := confirmedIDs(ctx, store)
-	if err != nil {
-		return nil, fmt.Errorf("list the recovery points: %w", err)
-	}
-	return readHistory(ctx, store, ids)
+	return readState(ctx, store, confirmedIDs)
 }
 
 // readHistory returns the state of a repository whose points have just been listed.

@@ -198,6 +198,8 @@ type State struct {
 	// lost says that there is none although the marker tells of a history.
 	lost   bool
 	listed []string
+	// unlistedUntil, if set, is a name up to which roots may have been left out: see bookmarks.go.
+	unlistedUntil string
 	// expected is the last point that ought to be listed. It is not the newest while a backup may still be storing that.
 	expected string
 }

@@ -61,24 +61,24 @@ func Holds(ctx context.Context, store Store) ([]Hold, error) {
 	return listHolds(ctx, store, holdsFolder)
 }
 
-func listHolds(ctx context.Context, store Store, folder string) (holds []Hold, _ error) {
-	var names []string
-	err := store.List(ctx, folder, func(e objstore.Entry) { names = append(names, e.Name) })
-	slices.Sort(names)
-	for _, name := range names {
-		holds = appendHold(holds, name)
-	}
-	return holds, err
+func listHolds(ctx context.Context, store Store, folder string) ([]Hold, error) {
+	var objects []objstore.Entry
+	err := store.List(ctx, folder, func(e objstore.Entry) { objects = append(objects, e) })
+	slices.SortFunc(objects, byName)
+	return holdsIn(objects), err
 }
 
-// appendHold adds the hold that an object is, if it is one.
-func appendHold(holds []Hold, object string) []Hold {
-	parts := holdPattern.FindStringSubmatch(object)
-	if parts == nil {
-		return holds
+func byName(a, b objstore.Entry) int { return strings.Compare(a.Name, b.Name) }
+
+// holdsIn returns the holds among some objects.
+func holdsIn(objects []objstore.Entry) (holds []Hold) {
+	for _, e := range objects {
+		if parts := holdPattern.FindStringSubmatch(e.Name); parts != nil {
+			attempt, _ := strconv.ParseUint(parts[3], 10, 64) // the pattern has checked it
+			holds = append(holds, Hold{parts[1], parts[2], attempt, parts[4]})
+		}
 	}
-	attempt, _ := strconv.ParseUint(parts[3], 10, 64) // the pattern has checked it
-	return append(holds, Hold{parts[1], parts[2], attempt, parts[4]})
+	return holds
 }
 
 // Take stores the hold, for point if that is not nil. If it succeeds, all that the point names stays until the hold

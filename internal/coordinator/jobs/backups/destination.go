@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"slices"
 
 	"google.golang.org/protobuf/proto"
 
@@ -45,18 +44,21 @@ func (rn *Runner) checkRepository(ctx context.Context, store objstore.RetryingSt
 	} else if err != nil {
 		return err
 	}
-	holds, err := repository.Holds(ctx, store)
-	if err != nil {
-		return err
+	others, here := map[uint64]*pb.BackupRecord{}, map[uint64]bool{}
+	rn.Read(func(v *health.View) {
+		for _, job := range v.RunningBackups() {
+			if job.Backup.Request.Url != r.Url {
+				others[job.Number] = proto.CloneOf(job.Backup)
+			}
+		}
+	})
+	for number, b := range others {
+		var err error
+		if here[number], err = repository.ShowsJob(ctx, store, b.Folder, b.Standing.GetNewest().GetId()); err != nil {
+			return err
+		}
 	}
-	ids, err := repository.IDs(ctx, store)
-	if err != nil {
-		return err
-	}
-	found := func(job *pb.JobRecord) bool {
-		return slices.Contains(ids, job.Backup.Standing.GetNewest().GetId()) ||
-			slices.ContainsFunc(holds, func(h repository.Hold) bool { return h.Owner == job.Backup.Folder })
-	}
+	found := func(job *pb.JobRecord) bool { return here[job.Number] }
 	return jobs.Get(rn, func(v *health.View) error { return admitRespelled(v, r, found) })
 }
 

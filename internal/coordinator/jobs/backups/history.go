@@ -94,25 +94,6 @@ func (r *run) previousPoint(newest string, cut time.Time) string {
 	return newest
 }
 
-// listings is what a standing backup remembers of its repository's listings.
-type listings struct {
-	repository.Bookmarks
-	lastFull string // the cluster's, in any repository
-	since    int64  // the job's points when that was first seen
-}
-
-// bookmarks is nil until the job has added a point since the cluster's last full one, which only a whole listing may show to be in this repository.
-func (r *run) bookmarks() *repository.Bookmarks {
-	points := r.job.Backup.Standing.GetPoints()
-	if full := jobs.Get(r, func(v *health.View) string { return v.LastFullPoint(func(_, _ string) bool { return true }) }); full != r.listed.lastFull {
-		r.listed.lastFull, r.listed.since = full, points
-	}
-	if points <= r.listed.since {
-		return nil
-	}
-	return &r.listed.Bookmarks
-}
-
 // historyLedger is the catalog as a [repository.Ledger].
 type historyLedger struct{ *Runner }
 

@@ -19,12 +19,9 @@ import (
 
 // TakeOverFrom makes the cluster the owner of a repository. It fails with [repository.ErrNotOwner] if a third cluster owns it.
 func (rn *Runner) TakeOverFrom(ctx context.Context, url string, key *backup.Key, source string) error {
-	return jobs.UseStore(ctx, url, objstore.Options{Dial: rn.Dial, Existing: "."}, func(whole objstore.RetryingStore) error {
-		author, store := rn.follower(url), repository.Store(whole)
-		if author.Restored == "" { // no older point matters
-			store = new(repository.Bookmarks).On(whole)
-		}
-		s, err := repository.ReadState(ctx, store)
+	return jobs.UseStore(ctx, url, objstore.Options{Dial: rn.Dial, Existing: "."}, func(store objstore.RetryingStore) error {
+		author := rn.follower(url)
+		s, err := repository.ReadState(ctx, repository.Recent(store))
 		if err == nil {
 			err = s.InferTerms(ctx, store, key)
 		}
