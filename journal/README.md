@@ -24,6 +24,7 @@ Before you change an area, read its page. Each rule links to the [bug reports](b
 - [Recovery points: files with changes on top](restore/recovery-points.md)
 - [A recovery point every minute](restore/a-point-every-minute.md)
 - [Recovery points from changed keys](restore/points-from-keys.md)
+- [A standing backup keeps its own retention](restore/standing-retention.md)
 - [New tables in a standing backup's points](restore/new-tables-in-points.md)
 - [A standby as a series of hidden restores](restore/standby.md)
 - [Patches through the shards' logs](restore/patches.md)

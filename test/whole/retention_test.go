@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -60,7 +61,13 @@ func (s *standing) settle() {
 		}
 		return s.Start("job", "pause", "standing").Err()
 	})
+	time.Sleep(time.Second)
+	before, err := repository.IDs(s.Context(), s.folder)
 	time.Sleep(time.Minute)
+	after, err2 := repository.IDs(s.Context(), s.folder)
+	if s.Must(errors.Join(err, err2)); slices.ContainsFunc(before, func(id string) bool { return !slices.Contains(after, id) }) {
+		s.Errorf("while the job was paused, %v became %v", before, after)
+	}
 }
 
 func TestAStandingBackupPrunesOnlyWhatHasExpiredUnderFaults(t *testing.T) {
@@ -135,6 +142,19 @@ func TestAStandingBackupsPrunesReadNoKeptPointAndSayHowTheyEnd(t *testing.T) {
 		w.Must(os.Remove(copying))
 		s.settle()
 		s.checkKept(scribe)
+	})
+}
+
+// To the job, a clock that jumps ahead looks the same.
+func TestALongGapExpiresNoPointsAtOnce(t *testing.T) {
+	whole.Run(t, func(w *whole.World) {
+		s := newStanding(w, 3, gen.Config{Tables: 1, Files: 1, Bytes: 1 << 10}, "2s", "--keep-within", "40s")
+		time.Sleep(20 * time.Second)
+		s.settle() // which lasts a minute
+		s.Run("job", "resume", "standing")
+		if s.settle(); s.job().LastPrune.PointsKept < 12 {
+			w.Errorf("the job is %v", s.job())
+		}
 	})
 }
 

@@ -3,6 +3,7 @@ package repository
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -22,6 +23,9 @@ type Retention struct {
 	Monthly int
 	// Within keeps the points that are at most so much older than the newest. If backups stop, none expire.
 	Within time.Duration
+	// LongestGap, unless it is zero, is the most that the time between two points counts towards Within.
+	// It is for a prune whose clock has dated the points, and so cannot tell a jump of that from an outage.
+	LongestGap time.Duration
 }
 
 // expired returns the ids of the points that are neither kept nor pinned. Both lists go from the oldest.
@@ -97,11 +101,15 @@ func (r Retention) keep(points []*backup.Point, kept map[string]bool) {
 		all[selectionOf(p)] = append(all[selectionOf(p)], p)
 	}
 	for _, series := range all {
-		newest, freshest := series[len(series)-1], series[0]
-		for i, p := range series {
-			if len(series)-i <= max(r.Last, 1) || r.Within > 0 && newest.Time.Sub(p.Time) <= r.Within {
-				kept[p.ID] = true
+		var age time.Duration
+		for i := len(series) - 1; i >= 0 && (len(series)-i <= max(r.Last, 1) || r.Within > 0 && age <= r.Within); i-- {
+			if kept[series[i].ID] = true; i > 0 {
+				gap := series[i].Time.Sub(series[i-1].Time)
+				age += min(gap, cmp.Or(r.LongestGap, gap), math.MaxInt64-age)
 			}
+		}
+		freshest := series[0]
+		for _, p := range series {
 			if originRank(p) >= originRank(freshest) {
 				freshest = p
 			}

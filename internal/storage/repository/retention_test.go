@@ -16,6 +16,7 @@ func TestRetention(t *testing.T) {
 	}
 	for rules, want := range map[Retention]string{
 		{}: "0123456", {Last: 3}: "01234", {Last: 99}: "", {Daily: 2}: "012346", {Within: 16 * time.Hour}: "01234", {Last: 2, Daily: 9}: "0134",
+		{Within: 16 * time.Hour, LongestGap: 4 * time.Hour}: "012",
 	} {
 		if got := strings.Join(rules.expired(points, nil, nil), ""); got != want {
 			t.Errorf("with %+v, the points %s expire, want %s", rules, got, want)

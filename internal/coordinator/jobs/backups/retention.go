@@ -80,13 +80,14 @@ func (r *run) startPrunes() (stop func()) {
 	}
 }
 
-// keepPruning prunes only after a point of this run, which shows that the cluster still owns the repository and has its key.
+// keepPruning stops while the job is paused. It prunes only after a point of this run, which shows that the cluster still owns the repository and has its key.
 func (r *run) keepPruning(ctx context.Context, job *pb.JobRecord) {
 	request, points := job.Backup.Request, job.Backup.Standing.Points
 	options := repository.PruneOptions{Retention: rulesOf(request.Keep), Standing: &repository.Standing{}}
+	options.LongestGap = max(time.Duration(request.EveryMs)*time.Millisecond, options.Within/pruneGrowth)
 	due := func(v *health.View) bool {
 		s := r.record.Backup.Standing
-		if r.record.State != pb.JobRecord_RUNNING || s.Points <= points || !pruneDue(s, v.Frozen(), time.Now()) {
+		if r.record.State != pb.JobRecord_RUNNING || r.record.Held || s.Points <= points || !pruneDue(s, v.Frozen(), time.Now()) {
 			return false
 		}
 		points = s.Points
@@ -95,14 +96,23 @@ func (r *run) keepPruning(ctx context.Context, job *pb.JobRecord) {
 	for r.Await(ctx, due) == nil && ctx.Err() == nil {
 		began, report := time.Now(), &api.Prune{AfterPoints: points}
 		options.Standing.Author = r.Author(request.Url)
-		err := jobs.UseStore(ctx, request.Url, objstore.Options{Dial: r.Dial, Existing: backupjob.MountProof(job.Backup)}, func(store objstore.RetryingStore) error {
-			pruned, err := repository.Prune(ctx, store, r.KeyFor(job.Backup.KeyId == ""), options)
+		unpaused, cancel := context.WithCancel(ctx)
+		go func() {
+			_ = r.Await(unpaused, func(*health.View) bool { return r.record.Held })
+			cancel()
+		}()
+		err := jobs.UseStore(unpaused, request.Url, objstore.Options{Dial: r.Dial, Existing: backupjob.MountProof(job.Backup)}, func(store objstore.RetryingStore) error {
+			pruned, err := repository.Prune(unpaused, store, r.KeyFor(job.Backup.KeyId == ""), options)
 			if err == nil {
 				report.PointsDeleted, report.BytesDeleted = int64(len(pruned.Points)), pruned.Bytes
 				report.PointsKept, report.PointsHeld = int64(pruned.Kept), int64(pruned.Held)
 			}
 			return err
 		})
+		stopped := err != nil && unpaused.Err() != nil
+		if cancel(); stopped {
+			continue
+		}
 		rest := pruneRest * time.Since(began)
 		if err != nil {
 			report.Failure, rest = pb.Sendable(err.Error()), max(rest, failedPruneRest)
