@@ -29,6 +29,7 @@ A full prune reads every kept point's pages, which at the target's size is 18 MB
 - **A root says if it is plain:** it names only what its parent names, and objects of its own folder. If the parent is kept, the folder is kept whole and no page is read. That was true of every point until new tables began with other points' files, so it is a flag that the editor sets, and any other point is read.
   Remembering which objects each point needs was rejected: it is as large as the manifests, and a new leader would read them all again.
 
+The first prune of the made-up month, which read every root and deleted 1,451 points and 86,000 old entries, took under four minutes, while points kept their interval.
 `backups prune` still reads everything, and so finds more damage.
 
 ## Take-overs
