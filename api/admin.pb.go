@@ -237,7 +237,7 @@ func (x ChangeTableRequest_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ChangeTableRequest_Action.Descriptor instead.
 func (ChangeTableRequest_Action) EnumDescriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{30, 0}
+	return file_api_admin_proto_rawDescGZIP(), []int{31, 0}
 }
 
 type ChangeNodeRequest_Action int32
@@ -290,7 +290,7 @@ func (x ChangeNodeRequest_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ChangeNodeRequest_Action.Descriptor instead.
 func (ChangeNodeRequest_Action) EnumDescriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{33, 0}
+	return file_api_admin_proto_rawDescGZIP(), []int{34, 0}
 }
 
 type TableDiff_Side int32
@@ -341,7 +341,7 @@ func (x TableDiff_Side) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use TableDiff_Side.Descriptor instead.
 func (TableDiff_Side) EnumDescriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{64, 0}
+	return file_api_admin_proto_rawDescGZIP(), []int{65, 0}
 }
 
 type RestoreRequest struct {
@@ -3316,9 +3316,12 @@ type Shard struct {
 	// More than one replica is in one zone, so losing that zone would stop the shard.
 	DoubledUp bool `protobuf:"varint,40,opt,name=doubled_up,json=doubledUp,proto3" json:"doubled_up,omitempty"`
 	// It serves, and elects a leader when the first request comes.
-	Asleep        bool `protobuf:"varint,41,opt,name=asleep,proto3" json:"asleep,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Asleep bool `protobuf:"varint,41,opt,name=asleep,proto3" json:"asleep,omitempty"`
+	// What clients have read and written in the last few seconds. Both are zero unless the shard is among the 16 busiest of its leader.
+	RequestsPerSecond int64 `protobuf:"varint,810,opt,name=requests_per_second,json=requestsPerSecond,proto3" json:"requests_per_second,omitempty"`
+	BytesPerSecond    int64 `protobuf:"varint,811,opt,name=bytes_per_second,json=bytesPerSecond,proto3" json:"bytes_per_second,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Shard) Reset() {
@@ -3414,6 +3417,89 @@ func (x *Shard) GetAsleep() bool {
 	return false
 }
 
+func (x *Shard) GetRequestsPerSecond() int64 {
+	if x != nil {
+		return x.RequestsPerSecond
+	}
+	return 0
+}
+
+func (x *Shard) GetBytesPerSecond() int64 {
+	if x != nil {
+		return x.BytesPerSecond
+	}
+	return 0
+}
+
+// BusyTable is what clients have read from and written to a table in the last few seconds, on the nodes where it is among the 16 busiest.
+type BusyTable struct {
+	state             protoimpl.MessageState `protogen:"open.v1"`
+	Name              string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Id                uint64                 `protobuf:"varint,2,opt,name=id,proto3" json:"id,omitempty"`
+	RequestsPerSecond int64                  `protobuf:"varint,3,opt,name=requests_per_second,json=requestsPerSecond,proto3" json:"requests_per_second,omitempty"`
+	BytesPerSecond    int64                  `protobuf:"varint,4,opt,name=bytes_per_second,json=bytesPerSecond,proto3" json:"bytes_per_second,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *BusyTable) Reset() {
+	*x = BusyTable{}
+	mi := &file_api_admin_proto_msgTypes[27]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BusyTable) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BusyTable) ProtoMessage() {}
+
+func (x *BusyTable) ProtoReflect() protoreflect.Message {
+	mi := &file_api_admin_proto_msgTypes[27]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BusyTable.ProtoReflect.Descriptor instead.
+func (*BusyTable) Descriptor() ([]byte, []int) {
+	return file_api_admin_proto_rawDescGZIP(), []int{27}
+}
+
+func (x *BusyTable) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *BusyTable) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *BusyTable) GetRequestsPerSecond() int64 {
+	if x != nil {
+		return x.RequestsPerSecond
+	}
+	return 0
+}
+
+func (x *BusyTable) GetBytesPerSecond() int64 {
+	if x != nil {
+		return x.BytesPerSecond
+	}
+	return 0
+}
+
 type ListNodesRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -3422,7 +3508,7 @@ type ListNodesRequest struct {
 
 func (x *ListNodesRequest) Reset() {
 	*x = ListNodesRequest{}
-	mi := &file_api_admin_proto_msgTypes[27]
+	mi := &file_api_admin_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3434,7 +3520,7 @@ func (x *ListNodesRequest) String() string {
 func (*ListNodesRequest) ProtoMessage() {}
 
 func (x *ListNodesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[27]
+	mi := &file_api_admin_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3447,7 +3533,7 @@ func (x *ListNodesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNodesRequest.ProtoReflect.Descriptor instead.
 func (*ListNodesRequest) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{27}
+	return file_api_admin_proto_rawDescGZIP(), []int{28}
 }
 
 type ListNodesResponse struct {
@@ -3465,7 +3551,7 @@ type ListNodesResponse struct {
 
 func (x *ListNodesResponse) Reset() {
 	*x = ListNodesResponse{}
-	mi := &file_api_admin_proto_msgTypes[28]
+	mi := &file_api_admin_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3477,7 +3563,7 @@ func (x *ListNodesResponse) String() string {
 func (*ListNodesResponse) ProtoMessage() {}
 
 func (x *ListNodesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[28]
+	mi := &file_api_admin_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3490,7 +3576,7 @@ func (x *ListNodesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNodesResponse.ProtoReflect.Descriptor instead.
 func (*ListNodesResponse) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{28}
+	return file_api_admin_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ListNodesResponse) GetNodes() []*Node {
@@ -3554,7 +3640,7 @@ type Node struct {
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_api_admin_proto_msgTypes[29]
+	mi := &file_api_admin_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3566,7 +3652,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[29]
+	mi := &file_api_admin_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3579,7 +3665,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{29}
+	return file_api_admin_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Node) GetKeepsCatalog() bool {
@@ -3720,7 +3806,7 @@ type ChangeTableRequest struct {
 
 func (x *ChangeTableRequest) Reset() {
 	*x = ChangeTableRequest{}
-	mi := &file_api_admin_proto_msgTypes[30]
+	mi := &file_api_admin_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3732,7 +3818,7 @@ func (x *ChangeTableRequest) String() string {
 func (*ChangeTableRequest) ProtoMessage() {}
 
 func (x *ChangeTableRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[30]
+	mi := &file_api_admin_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3745,7 +3831,7 @@ func (x *ChangeTableRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeTableRequest.ProtoReflect.Descriptor instead.
 func (*ChangeTableRequest) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{30}
+	return file_api_admin_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ChangeTableRequest) GetAction() ChangeTableRequest_Action {
@@ -3801,7 +3887,7 @@ type NamedTable struct {
 
 func (x *NamedTable) Reset() {
 	*x = NamedTable{}
-	mi := &file_api_admin_proto_msgTypes[31]
+	mi := &file_api_admin_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3813,7 +3899,7 @@ func (x *NamedTable) String() string {
 func (*NamedTable) ProtoMessage() {}
 
 func (x *NamedTable) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[31]
+	mi := &file_api_admin_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3826,7 +3912,7 @@ func (x *NamedTable) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NamedTable.ProtoReflect.Descriptor instead.
 func (*NamedTable) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{31}
+	return file_api_admin_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *NamedTable) GetId() uint64 {
@@ -3851,7 +3937,7 @@ type ChangeTableResponse struct {
 
 func (x *ChangeTableResponse) Reset() {
 	*x = ChangeTableResponse{}
-	mi := &file_api_admin_proto_msgTypes[32]
+	mi := &file_api_admin_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3863,7 +3949,7 @@ func (x *ChangeTableResponse) String() string {
 func (*ChangeTableResponse) ProtoMessage() {}
 
 func (x *ChangeTableResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[32]
+	mi := &file_api_admin_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3876,7 +3962,7 @@ func (x *ChangeTableResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeTableResponse.ProtoReflect.Descriptor instead.
 func (*ChangeTableResponse) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{32}
+	return file_api_admin_proto_rawDescGZIP(), []int{33}
 }
 
 type ChangeNodeRequest struct {
@@ -3895,7 +3981,7 @@ type ChangeNodeRequest struct {
 
 func (x *ChangeNodeRequest) Reset() {
 	*x = ChangeNodeRequest{}
-	mi := &file_api_admin_proto_msgTypes[33]
+	mi := &file_api_admin_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3907,7 +3993,7 @@ func (x *ChangeNodeRequest) String() string {
 func (*ChangeNodeRequest) ProtoMessage() {}
 
 func (x *ChangeNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[33]
+	mi := &file_api_admin_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3920,7 +4006,7 @@ func (x *ChangeNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeNodeRequest.ProtoReflect.Descriptor instead.
 func (*ChangeNodeRequest) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{33}
+	return file_api_admin_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ChangeNodeRequest) GetAction() ChangeNodeRequest_Action {
@@ -3986,7 +4072,7 @@ type ChangeNodeResponse struct {
 
 func (x *ChangeNodeResponse) Reset() {
 	*x = ChangeNodeResponse{}
-	mi := &file_api_admin_proto_msgTypes[34]
+	mi := &file_api_admin_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3998,7 +4084,7 @@ func (x *ChangeNodeResponse) String() string {
 func (*ChangeNodeResponse) ProtoMessage() {}
 
 func (x *ChangeNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[34]
+	mi := &file_api_admin_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4011,7 +4097,7 @@ func (x *ChangeNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeNodeResponse.ProtoReflect.Descriptor instead.
 func (*ChangeNodeResponse) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{34}
+	return file_api_admin_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ChangeNodeResponse) GetReplicasLeft() int64 {
@@ -4071,7 +4157,7 @@ type FreezeRequest struct {
 
 func (x *FreezeRequest) Reset() {
 	*x = FreezeRequest{}
-	mi := &file_api_admin_proto_msgTypes[35]
+	mi := &file_api_admin_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4083,7 +4169,7 @@ func (x *FreezeRequest) String() string {
 func (*FreezeRequest) ProtoMessage() {}
 
 func (x *FreezeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[35]
+	mi := &file_api_admin_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4096,7 +4182,7 @@ func (x *FreezeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FreezeRequest.ProtoReflect.Descriptor instead.
 func (*FreezeRequest) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{35}
+	return file_api_admin_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *FreezeRequest) GetUnfreeze() bool {
@@ -4137,7 +4223,7 @@ type FreezeResponse struct {
 
 func (x *FreezeResponse) Reset() {
 	*x = FreezeResponse{}
-	mi := &file_api_admin_proto_msgTypes[36]
+	mi := &file_api_admin_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4149,7 +4235,7 @@ func (x *FreezeResponse) String() string {
 func (*FreezeResponse) ProtoMessage() {}
 
 func (x *FreezeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[36]
+	mi := &file_api_admin_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4162,7 +4248,7 @@ func (x *FreezeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FreezeResponse.ProtoReflect.Descriptor instead.
 func (*FreezeResponse) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{36}
+	return file_api_admin_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *FreezeResponse) GetFrozenUnixMs() int64 {
@@ -4185,7 +4271,7 @@ type LimitRepairRequest struct {
 
 func (x *LimitRepairRequest) Reset() {
 	*x = LimitRepairRequest{}
-	mi := &file_api_admin_proto_msgTypes[37]
+	mi := &file_api_admin_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4197,7 +4283,7 @@ func (x *LimitRepairRequest) String() string {
 func (*LimitRepairRequest) ProtoMessage() {}
 
 func (x *LimitRepairRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[37]
+	mi := &file_api_admin_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4210,7 +4296,7 @@ func (x *LimitRepairRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LimitRepairRequest.ProtoReflect.Descriptor instead.
 func (*LimitRepairRequest) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{37}
+	return file_api_admin_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *LimitRepairRequest) GetRateLimit() int64 {
@@ -4243,7 +4329,7 @@ type LimitRepairResponse struct {
 
 func (x *LimitRepairResponse) Reset() {
 	*x = LimitRepairResponse{}
-	mi := &file_api_admin_proto_msgTypes[38]
+	mi := &file_api_admin_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4255,7 +4341,7 @@ func (x *LimitRepairResponse) String() string {
 func (*LimitRepairResponse) ProtoMessage() {}
 
 func (x *LimitRepairResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[38]
+	mi := &file_api_admin_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4268,7 +4354,7 @@ func (x *LimitRepairResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LimitRepairResponse.ProtoReflect.Descriptor instead.
 func (*LimitRepairResponse) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{38}
+	return file_api_admin_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *LimitRepairResponse) GetRateLimit() int64 {
@@ -4286,7 +4372,7 @@ type PlanCatalogRecoveryRequest struct {
 
 func (x *PlanCatalogRecoveryRequest) Reset() {
 	*x = PlanCatalogRecoveryRequest{}
-	mi := &file_api_admin_proto_msgTypes[39]
+	mi := &file_api_admin_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4298,7 +4384,7 @@ func (x *PlanCatalogRecoveryRequest) String() string {
 func (*PlanCatalogRecoveryRequest) ProtoMessage() {}
 
 func (x *PlanCatalogRecoveryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[39]
+	mi := &file_api_admin_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4311,7 +4397,7 @@ func (x *PlanCatalogRecoveryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanCatalogRecoveryRequest.ProtoReflect.Descriptor instead.
 func (*PlanCatalogRecoveryRequest) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{39}
+	return file_api_admin_proto_rawDescGZIP(), []int{40}
 }
 
 // CatalogRecovery describes the copy of the catalog that a recovery would go on from.
@@ -4340,7 +4426,7 @@ type CatalogRecovery struct {
 
 func (x *CatalogRecovery) Reset() {
 	*x = CatalogRecovery{}
-	mi := &file_api_admin_proto_msgTypes[40]
+	mi := &file_api_admin_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4352,7 +4438,7 @@ func (x *CatalogRecovery) String() string {
 func (*CatalogRecovery) ProtoMessage() {}
 
 func (x *CatalogRecovery) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[40]
+	mi := &file_api_admin_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4365,7 +4451,7 @@ func (x *CatalogRecovery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatalogRecovery.ProtoReflect.Descriptor instead.
 func (*CatalogRecovery) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{40}
+	return file_api_admin_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *CatalogRecovery) GetServing() bool {
@@ -4451,7 +4537,7 @@ type RecoverCatalogRequest struct {
 
 func (x *RecoverCatalogRequest) Reset() {
 	*x = RecoverCatalogRequest{}
-	mi := &file_api_admin_proto_msgTypes[41]
+	mi := &file_api_admin_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4463,7 +4549,7 @@ func (x *RecoverCatalogRequest) String() string {
 func (*RecoverCatalogRequest) ProtoMessage() {}
 
 func (x *RecoverCatalogRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[41]
+	mi := &file_api_admin_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4476,7 +4562,7 @@ func (x *RecoverCatalogRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverCatalogRequest.ProtoReflect.Descriptor instead.
 func (*RecoverCatalogRequest) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{41}
+	return file_api_admin_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *RecoverCatalogRequest) GetPlan() *CatalogRecovery {
@@ -4501,7 +4587,7 @@ type RecoverCatalogResponse struct {
 
 func (x *RecoverCatalogResponse) Reset() {
 	*x = RecoverCatalogResponse{}
-	mi := &file_api_admin_proto_msgTypes[42]
+	mi := &file_api_admin_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4513,7 +4599,7 @@ func (x *RecoverCatalogResponse) String() string {
 func (*RecoverCatalogResponse) ProtoMessage() {}
 
 func (x *RecoverCatalogResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[42]
+	mi := &file_api_admin_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4526,7 +4612,7 @@ func (x *RecoverCatalogResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverCatalogResponse.ProtoReflect.Descriptor instead.
 func (*RecoverCatalogResponse) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{42}
+	return file_api_admin_proto_rawDescGZIP(), []int{43}
 }
 
 type BootstrapRequest struct {
@@ -4537,7 +4623,7 @@ type BootstrapRequest struct {
 
 func (x *BootstrapRequest) Reset() {
 	*x = BootstrapRequest{}
-	mi := &file_api_admin_proto_msgTypes[43]
+	mi := &file_api_admin_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4549,7 +4635,7 @@ func (x *BootstrapRequest) String() string {
 func (*BootstrapRequest) ProtoMessage() {}
 
 func (x *BootstrapRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[43]
+	mi := &file_api_admin_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4562,7 +4648,7 @@ func (x *BootstrapRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BootstrapRequest.ProtoReflect.Descriptor instead.
 func (*BootstrapRequest) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{43}
+	return file_api_admin_proto_rawDescGZIP(), []int{44}
 }
 
 type BootstrapResponse struct {
@@ -4577,7 +4663,7 @@ type BootstrapResponse struct {
 
 func (x *BootstrapResponse) Reset() {
 	*x = BootstrapResponse{}
-	mi := &file_api_admin_proto_msgTypes[44]
+	mi := &file_api_admin_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4589,7 +4675,7 @@ func (x *BootstrapResponse) String() string {
 func (*BootstrapResponse) ProtoMessage() {}
 
 func (x *BootstrapResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[44]
+	mi := &file_api_admin_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4602,7 +4688,7 @@ func (x *BootstrapResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BootstrapResponse.ProtoReflect.Descriptor instead.
 func (*BootstrapResponse) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{44}
+	return file_api_admin_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *BootstrapResponse) GetFounded() bool {
@@ -4635,7 +4721,7 @@ type RecoverRequest struct {
 
 func (x *RecoverRequest) Reset() {
 	*x = RecoverRequest{}
-	mi := &file_api_admin_proto_msgTypes[45]
+	mi := &file_api_admin_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4647,7 +4733,7 @@ func (x *RecoverRequest) String() string {
 func (*RecoverRequest) ProtoMessage() {}
 
 func (x *RecoverRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[45]
+	mi := &file_api_admin_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4660,7 +4746,7 @@ func (x *RecoverRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverRequest.ProtoReflect.Descriptor instead.
 func (*RecoverRequest) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{45}
+	return file_api_admin_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *RecoverRequest) GetGone() string {
@@ -4705,7 +4791,7 @@ type RecoverResponse struct {
 
 func (x *RecoverResponse) Reset() {
 	*x = RecoverResponse{}
-	mi := &file_api_admin_proto_msgTypes[46]
+	mi := &file_api_admin_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4717,7 +4803,7 @@ func (x *RecoverResponse) String() string {
 func (*RecoverResponse) ProtoMessage() {}
 
 func (x *RecoverResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[46]
+	mi := &file_api_admin_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4730,7 +4816,7 @@ func (x *RecoverResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverResponse.ProtoReflect.Descriptor instead.
 func (*RecoverResponse) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{46}
+	return file_api_admin_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *RecoverResponse) GetRisks() []string {
@@ -4763,7 +4849,7 @@ type VerifyRequest struct {
 
 func (x *VerifyRequest) Reset() {
 	*x = VerifyRequest{}
-	mi := &file_api_admin_proto_msgTypes[47]
+	mi := &file_api_admin_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4775,7 +4861,7 @@ func (x *VerifyRequest) String() string {
 func (*VerifyRequest) ProtoMessage() {}
 
 func (x *VerifyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[47]
+	mi := &file_api_admin_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4788,7 +4874,7 @@ func (x *VerifyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyRequest.ProtoReflect.Descriptor instead.
 func (*VerifyRequest) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{47}
+	return file_api_admin_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *VerifyRequest) GetTables() []string {
@@ -4809,7 +4895,7 @@ type VerifyResponse struct {
 
 func (x *VerifyResponse) Reset() {
 	*x = VerifyResponse{}
-	mi := &file_api_admin_proto_msgTypes[48]
+	mi := &file_api_admin_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4821,7 +4907,7 @@ func (x *VerifyResponse) String() string {
 func (*VerifyResponse) ProtoMessage() {}
 
 func (x *VerifyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[48]
+	mi := &file_api_admin_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4834,7 +4920,7 @@ func (x *VerifyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyResponse.ProtoReflect.Descriptor instead.
 func (*VerifyResponse) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{48}
+	return file_api_admin_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *VerifyResponse) GetTables() []*VerifiedTable {
@@ -4871,7 +4957,7 @@ type VerifiedTable struct {
 
 func (x *VerifiedTable) Reset() {
 	*x = VerifiedTable{}
-	mi := &file_api_admin_proto_msgTypes[49]
+	mi := &file_api_admin_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4883,7 +4969,7 @@ func (x *VerifiedTable) String() string {
 func (*VerifiedTable) ProtoMessage() {}
 
 func (x *VerifiedTable) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[49]
+	mi := &file_api_admin_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4896,7 +4982,7 @@ func (x *VerifiedTable) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifiedTable.ProtoReflect.Descriptor instead.
 func (*VerifiedTable) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{49}
+	return file_api_admin_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *VerifiedTable) GetName() string {
@@ -4968,7 +5054,7 @@ type Versions struct {
 
 func (x *Versions) Reset() {
 	*x = Versions{}
-	mi := &file_api_admin_proto_msgTypes[50]
+	mi := &file_api_admin_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4980,7 +5066,7 @@ func (x *Versions) String() string {
 func (*Versions) ProtoMessage() {}
 
 func (x *Versions) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[50]
+	mi := &file_api_admin_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4993,7 +5079,7 @@ func (x *Versions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Versions.ProtoReflect.Descriptor instead.
 func (*Versions) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{50}
+	return file_api_admin_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *Versions) GetOldest() uint32 {
@@ -5028,7 +5114,7 @@ type UpgradeRequest struct {
 
 func (x *UpgradeRequest) Reset() {
 	*x = UpgradeRequest{}
-	mi := &file_api_admin_proto_msgTypes[51]
+	mi := &file_api_admin_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5040,7 +5126,7 @@ func (x *UpgradeRequest) String() string {
 func (*UpgradeRequest) ProtoMessage() {}
 
 func (x *UpgradeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[51]
+	mi := &file_api_admin_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5053,7 +5139,7 @@ func (x *UpgradeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpgradeRequest.ProtoReflect.Descriptor instead.
 func (*UpgradeRequest) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{51}
+	return file_api_admin_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *UpgradeRequest) GetFinish() bool {
@@ -5081,7 +5167,7 @@ type UpgradeResponse struct {
 
 func (x *UpgradeResponse) Reset() {
 	*x = UpgradeResponse{}
-	mi := &file_api_admin_proto_msgTypes[52]
+	mi := &file_api_admin_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5093,7 +5179,7 @@ func (x *UpgradeResponse) String() string {
 func (*UpgradeResponse) ProtoMessage() {}
 
 func (x *UpgradeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[52]
+	mi := &file_api_admin_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5106,7 +5192,7 @@ func (x *UpgradeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpgradeResponse.ProtoReflect.Descriptor instead.
 func (*UpgradeResponse) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{52}
+	return file_api_admin_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *UpgradeResponse) GetClusterVersion() uint32 {
@@ -5159,7 +5245,7 @@ type ProcessVersions struct {
 
 func (x *ProcessVersions) Reset() {
 	*x = ProcessVersions{}
-	mi := &file_api_admin_proto_msgTypes[53]
+	mi := &file_api_admin_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5171,7 +5257,7 @@ func (x *ProcessVersions) String() string {
 func (*ProcessVersions) ProtoMessage() {}
 
 func (x *ProcessVersions) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[53]
+	mi := &file_api_admin_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5184,7 +5270,7 @@ func (x *ProcessVersions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProcessVersions.ProtoReflect.Descriptor instead.
 func (*ProcessVersions) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{53}
+	return file_api_admin_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *ProcessVersions) GetName() string {
@@ -5223,7 +5309,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_api_admin_proto_msgTypes[54]
+	mi := &file_api_admin_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5235,7 +5321,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[54]
+	mi := &file_api_admin_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5248,7 +5334,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{54}
+	return file_api_admin_proto_rawDescGZIP(), []int{55}
 }
 
 type StatusResponse struct {
@@ -5268,13 +5354,16 @@ type StatusResponse struct {
 	LastBackup *Job `protobuf:"bytes,6,opt,name=last_backup,json=lastBackup,proto3" json:"last_backup,omitempty"`
 	// The version whose commands and formats the cluster uses. An upgrade is unfinished while a process supports a later one.
 	ClusterVersion uint32 `protobuf:"varint,150,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Up to 20 of each, busiest first.
+	BusiestShards []*Shard     `protobuf:"bytes,810,rep,name=busiest_shards,json=busiestShards,proto3" json:"busiest_shards,omitempty"`
+	BusiestTables []*BusyTable `protobuf:"bytes,811,rep,name=busiest_tables,json=busiestTables,proto3" json:"busiest_tables,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StatusResponse) Reset() {
 	*x = StatusResponse{}
-	mi := &file_api_admin_proto_msgTypes[55]
+	mi := &file_api_admin_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5286,7 +5375,7 @@ func (x *StatusResponse) String() string {
 func (*StatusResponse) ProtoMessage() {}
 
 func (x *StatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[55]
+	mi := &file_api_admin_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5299,7 +5388,7 @@ func (x *StatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusResponse.ProtoReflect.Descriptor instead.
 func (*StatusResponse) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{55}
+	return file_api_admin_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *StatusResponse) GetProblems() []*Problem {
@@ -5358,6 +5447,20 @@ func (x *StatusResponse) GetClusterVersion() uint32 {
 	return 0
 }
 
+func (x *StatusResponse) GetBusiestShards() []*Shard {
+	if x != nil {
+		return x.BusiestShards
+	}
+	return nil
+}
+
+func (x *StatusResponse) GetBusiestTables() []*BusyTable {
+	if x != nil {
+		return x.BusiestTables
+	}
+	return nil
+}
+
 // Problem is one kind of trouble, with everything that has it.
 type Problem struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -5377,7 +5480,7 @@ type Problem struct {
 
 func (x *Problem) Reset() {
 	*x = Problem{}
-	mi := &file_api_admin_proto_msgTypes[56]
+	mi := &file_api_admin_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5389,7 +5492,7 @@ func (x *Problem) String() string {
 func (*Problem) ProtoMessage() {}
 
 func (x *Problem) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[56]
+	mi := &file_api_admin_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5402,7 +5505,7 @@ func (x *Problem) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Problem.ProtoReflect.Descriptor instead.
 func (*Problem) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{56}
+	return file_api_admin_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *Problem) GetKind() string {
@@ -5461,7 +5564,7 @@ type RevokeRequest struct {
 
 func (x *RevokeRequest) Reset() {
 	*x = RevokeRequest{}
-	mi := &file_api_admin_proto_msgTypes[57]
+	mi := &file_api_admin_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5473,7 +5576,7 @@ func (x *RevokeRequest) String() string {
 func (*RevokeRequest) ProtoMessage() {}
 
 func (x *RevokeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[57]
+	mi := &file_api_admin_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5486,7 +5589,7 @@ func (x *RevokeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeRequest.ProtoReflect.Descriptor instead.
 func (*RevokeRequest) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{57}
+	return file_api_admin_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *RevokeRequest) GetName() string {
@@ -5529,7 +5632,7 @@ type RevokeResponse struct {
 
 func (x *RevokeResponse) Reset() {
 	*x = RevokeResponse{}
-	mi := &file_api_admin_proto_msgTypes[58]
+	mi := &file_api_admin_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5541,7 +5644,7 @@ func (x *RevokeResponse) String() string {
 func (*RevokeResponse) ProtoMessage() {}
 
 func (x *RevokeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[58]
+	mi := &file_api_admin_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5554,7 +5657,7 @@ func (x *RevokeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeResponse.ProtoReflect.Descriptor instead.
 func (*RevokeResponse) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{58}
+	return file_api_admin_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *RevokeResponse) GetWaitingFor() []string {
@@ -5579,7 +5682,7 @@ type ListRevocationsRequest struct {
 
 func (x *ListRevocationsRequest) Reset() {
 	*x = ListRevocationsRequest{}
-	mi := &file_api_admin_proto_msgTypes[59]
+	mi := &file_api_admin_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5591,7 +5694,7 @@ func (x *ListRevocationsRequest) String() string {
 func (*ListRevocationsRequest) ProtoMessage() {}
 
 func (x *ListRevocationsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[59]
+	mi := &file_api_admin_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5604,7 +5707,7 @@ func (x *ListRevocationsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRevocationsRequest.ProtoReflect.Descriptor instead.
 func (*ListRevocationsRequest) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{59}
+	return file_api_admin_proto_rawDescGZIP(), []int{60}
 }
 
 type ListRevocationsResponse struct {
@@ -5617,7 +5720,7 @@ type ListRevocationsResponse struct {
 
 func (x *ListRevocationsResponse) Reset() {
 	*x = ListRevocationsResponse{}
-	mi := &file_api_admin_proto_msgTypes[60]
+	mi := &file_api_admin_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5629,7 +5732,7 @@ func (x *ListRevocationsResponse) String() string {
 func (*ListRevocationsResponse) ProtoMessage() {}
 
 func (x *ListRevocationsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[60]
+	mi := &file_api_admin_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5642,7 +5745,7 @@ func (x *ListRevocationsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRevocationsResponse.ProtoReflect.Descriptor instead.
 func (*ListRevocationsResponse) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{60}
+	return file_api_admin_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *ListRevocationsResponse) GetRevocations() []*Revocation {
@@ -5664,7 +5767,7 @@ type Revocation struct {
 
 func (x *Revocation) Reset() {
 	*x = Revocation{}
-	mi := &file_api_admin_proto_msgTypes[61]
+	mi := &file_api_admin_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5676,7 +5779,7 @@ func (x *Revocation) String() string {
 func (*Revocation) ProtoMessage() {}
 
 func (x *Revocation) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[61]
+	mi := &file_api_admin_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5689,7 +5792,7 @@ func (x *Revocation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Revocation.ProtoReflect.Descriptor instead.
 func (*Revocation) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{61}
+	return file_api_admin_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *Revocation) GetName() string {
@@ -5742,7 +5845,7 @@ type DiffRequest struct {
 
 func (x *DiffRequest) Reset() {
 	*x = DiffRequest{}
-	mi := &file_api_admin_proto_msgTypes[62]
+	mi := &file_api_admin_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5754,7 +5857,7 @@ func (x *DiffRequest) String() string {
 func (*DiffRequest) ProtoMessage() {}
 
 func (x *DiffRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[62]
+	mi := &file_api_admin_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5767,7 +5870,7 @@ func (x *DiffRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiffRequest.ProtoReflect.Descriptor instead.
 func (*DiffRequest) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{62}
+	return file_api_admin_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *DiffRequest) GetUrl() string {
@@ -5891,7 +5994,7 @@ type DiffResponse struct {
 
 func (x *DiffResponse) Reset() {
 	*x = DiffResponse{}
-	mi := &file_api_admin_proto_msgTypes[63]
+	mi := &file_api_admin_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5903,7 +6006,7 @@ func (x *DiffResponse) String() string {
 func (*DiffResponse) ProtoMessage() {}
 
 func (x *DiffResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[63]
+	mi := &file_api_admin_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5916,7 +6019,7 @@ func (x *DiffResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiffResponse.ProtoReflect.Descriptor instead.
 func (*DiffResponse) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{63}
+	return file_api_admin_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *DiffResponse) GetPoint() string {
@@ -5979,7 +6082,7 @@ type TableDiff struct {
 
 func (x *TableDiff) Reset() {
 	*x = TableDiff{}
-	mi := &file_api_admin_proto_msgTypes[64]
+	mi := &file_api_admin_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5991,7 +6094,7 @@ func (x *TableDiff) String() string {
 func (*TableDiff) ProtoMessage() {}
 
 func (x *TableDiff) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[64]
+	mi := &file_api_admin_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6004,7 +6107,7 @@ func (x *TableDiff) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TableDiff.ProtoReflect.Descriptor instead.
 func (*TableDiff) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{64}
+	return file_api_admin_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *TableDiff) GetName() string {
@@ -6398,7 +6501,7 @@ const file_api_admin_proto_rawDesc = "" +
 	"\x11ListShardsRequest\x12.\n" +
 	"\x12accept_unconfirmed\x18\xd3\x04 \x01(\bR\x11acceptUnconfirmed\"A\n" +
 	"\x12ListShardsResponse\x12+\n" +
-	"\x06shards\x18\x01 \x03(\v2\x13.longshore.v1.ShardR\x06shards\"\xf4\x01\n" +
+	"\x06shards\x18\x01 \x03(\v2\x13.longshore.v1.ShardR\x06shards\"\xd0\x02\n" +
 	"\x05Shard\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\tR\x05state\x12!\n" +
@@ -6409,7 +6512,14 @@ const file_api_admin_proto_rawDesc = "" +
 	"\x04note\x18\a \x01(\tR\x04note\x12\x1d\n" +
 	"\n" +
 	"doubled_up\x18( \x01(\bR\tdoubledUp\x12\x16\n" +
-	"\x06asleep\x18) \x01(\bR\x06asleep\"\x12\n" +
+	"\x06asleep\x18) \x01(\bR\x06asleep\x12/\n" +
+	"\x13requests_per_second\x18\xaa\x06 \x01(\x03R\x11requestsPerSecond\x12)\n" +
+	"\x10bytes_per_second\x18\xab\x06 \x01(\x03R\x0ebytesPerSecond\"\x89\x01\n" +
+	"\tBusyTable\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
+	"\x02id\x18\x02 \x01(\x04R\x02id\x12.\n" +
+	"\x13requests_per_second\x18\x03 \x01(\x03R\x11requestsPerSecond\x12(\n" +
+	"\x10bytes_per_second\x18\x04 \x01(\x03R\x0ebytesPerSecond\"\x12\n" +
 	"\x10ListNodesRequest\"\xa8\x01\n" +
 	"\x11ListNodesResponse\x12(\n" +
 	"\x05nodes\x18\x01 \x03(\v2\x12.longshore.v1.NodeR\x05nodes\x12#\n" +
@@ -6557,7 +6667,7 @@ const file_api_admin_proto_rawDesc = "" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x122\n" +
 	"\bversions\x18\x03 \x01(\v2\x16.longshore.v1.VersionsR\bversions\x12\x14\n" +
 	"\x05error\x18\x04 \x01(\tR\x05error\"\x0f\n" +
-	"\rStatusRequest\"\xcb\x02\n" +
+	"\rStatusRequest\"\xc9\x03\n" +
 	"\x0eStatusResponse\x121\n" +
 	"\bproblems\x18\x01 \x03(\v2\x15.longshore.v1.ProblemR\bproblems\x12(\n" +
 	"\x05nodes\x18\x02 \x03(\v2\x12.longshore.v1.NodeR\x05nodes\x12\x16\n" +
@@ -6567,7 +6677,9 @@ const file_api_admin_proto_rawDesc = "" +
 	"\x04jobs\x18\x05 \x03(\v2\x11.longshore.v1.JobR\x04jobs\x122\n" +
 	"\vlast_backup\x18\x06 \x01(\v2\x11.longshore.v1.JobR\n" +
 	"lastBackup\x12(\n" +
-	"\x0fcluster_version\x18\x96\x01 \x01(\rR\x0eclusterVersion\"\xad\x01\n" +
+	"\x0fcluster_version\x18\x96\x01 \x01(\rR\x0eclusterVersion\x12;\n" +
+	"\x0ebusiest_shards\x18\xaa\x06 \x03(\v2\x13.longshore.v1.ShardR\rbusiestShards\x12?\n" +
+	"\x0ebusiest_tables\x18\xab\x06 \x03(\v2\x17.longshore.v1.BusyTableR\rbusiestTables\"\xad\x01\n" +
 	"\aProblem\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\x03R\x05count\x12\x1a\n" +
@@ -6686,7 +6798,7 @@ func file_api_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_api_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 6)
-var file_api_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 65)
+var file_api_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 66)
 var file_api_admin_proto_goTypes = []any{
 	(Preference)(0),                    // 0: longshore.v1.Preference
 	(Source)(0),                        // 1: longshore.v1.Source
@@ -6721,45 +6833,46 @@ var file_api_admin_proto_goTypes = []any{
 	(*ListShardsRequest)(nil),          // 30: longshore.v1.ListShardsRequest
 	(*ListShardsResponse)(nil),         // 31: longshore.v1.ListShardsResponse
 	(*Shard)(nil),                      // 32: longshore.v1.Shard
-	(*ListNodesRequest)(nil),           // 33: longshore.v1.ListNodesRequest
-	(*ListNodesResponse)(nil),          // 34: longshore.v1.ListNodesResponse
-	(*Node)(nil),                       // 35: longshore.v1.Node
-	(*ChangeTableRequest)(nil),         // 36: longshore.v1.ChangeTableRequest
-	(*NamedTable)(nil),                 // 37: longshore.v1.NamedTable
-	(*ChangeTableResponse)(nil),        // 38: longshore.v1.ChangeTableResponse
-	(*ChangeNodeRequest)(nil),          // 39: longshore.v1.ChangeNodeRequest
-	(*ChangeNodeResponse)(nil),         // 40: longshore.v1.ChangeNodeResponse
-	(*FreezeRequest)(nil),              // 41: longshore.v1.FreezeRequest
-	(*FreezeResponse)(nil),             // 42: longshore.v1.FreezeResponse
-	(*LimitRepairRequest)(nil),         // 43: longshore.v1.LimitRepairRequest
-	(*LimitRepairResponse)(nil),        // 44: longshore.v1.LimitRepairResponse
-	(*PlanCatalogRecoveryRequest)(nil), // 45: longshore.v1.PlanCatalogRecoveryRequest
-	(*CatalogRecovery)(nil),            // 46: longshore.v1.CatalogRecovery
-	(*RecoverCatalogRequest)(nil),      // 47: longshore.v1.RecoverCatalogRequest
-	(*RecoverCatalogResponse)(nil),     // 48: longshore.v1.RecoverCatalogResponse
-	(*BootstrapRequest)(nil),           // 49: longshore.v1.BootstrapRequest
-	(*BootstrapResponse)(nil),          // 50: longshore.v1.BootstrapResponse
-	(*RecoverRequest)(nil),             // 51: longshore.v1.RecoverRequest
-	(*RecoverResponse)(nil),            // 52: longshore.v1.RecoverResponse
-	(*VerifyRequest)(nil),              // 53: longshore.v1.VerifyRequest
-	(*VerifyResponse)(nil),             // 54: longshore.v1.VerifyResponse
-	(*VerifiedTable)(nil),              // 55: longshore.v1.VerifiedTable
-	(*Versions)(nil),                   // 56: longshore.v1.Versions
-	(*UpgradeRequest)(nil),             // 57: longshore.v1.UpgradeRequest
-	(*UpgradeResponse)(nil),            // 58: longshore.v1.UpgradeResponse
-	(*ProcessVersions)(nil),            // 59: longshore.v1.ProcessVersions
-	(*StatusRequest)(nil),              // 60: longshore.v1.StatusRequest
-	(*StatusResponse)(nil),             // 61: longshore.v1.StatusResponse
-	(*Problem)(nil),                    // 62: longshore.v1.Problem
-	(*RevokeRequest)(nil),              // 63: longshore.v1.RevokeRequest
-	(*RevokeResponse)(nil),             // 64: longshore.v1.RevokeResponse
-	(*ListRevocationsRequest)(nil),     // 65: longshore.v1.ListRevocationsRequest
-	(*ListRevocationsResponse)(nil),    // 66: longshore.v1.ListRevocationsResponse
-	(*Revocation)(nil),                 // 67: longshore.v1.Revocation
-	(*DiffRequest)(nil),                // 68: longshore.v1.DiffRequest
-	(*DiffResponse)(nil),               // 69: longshore.v1.DiffResponse
-	(*TableDiff)(nil),                  // 70: longshore.v1.TableDiff
-	(*Write)(nil),                      // 71: longshore.v1.Write
+	(*BusyTable)(nil),                  // 33: longshore.v1.BusyTable
+	(*ListNodesRequest)(nil),           // 34: longshore.v1.ListNodesRequest
+	(*ListNodesResponse)(nil),          // 35: longshore.v1.ListNodesResponse
+	(*Node)(nil),                       // 36: longshore.v1.Node
+	(*ChangeTableRequest)(nil),         // 37: longshore.v1.ChangeTableRequest
+	(*NamedTable)(nil),                 // 38: longshore.v1.NamedTable
+	(*ChangeTableResponse)(nil),        // 39: longshore.v1.ChangeTableResponse
+	(*ChangeNodeRequest)(nil),          // 40: longshore.v1.ChangeNodeRequest
+	(*ChangeNodeResponse)(nil),         // 41: longshore.v1.ChangeNodeResponse
+	(*FreezeRequest)(nil),              // 42: longshore.v1.FreezeRequest
+	(*FreezeResponse)(nil),             // 43: longshore.v1.FreezeResponse
+	(*LimitRepairRequest)(nil),         // 44: longshore.v1.LimitRepairRequest
+	(*LimitRepairResponse)(nil),        // 45: longshore.v1.LimitRepairResponse
+	(*PlanCatalogRecoveryRequest)(nil), // 46: longshore.v1.PlanCatalogRecoveryRequest
+	(*CatalogRecovery)(nil),            // 47: longshore.v1.CatalogRecovery
+	(*RecoverCatalogRequest)(nil),      // 48: longshore.v1.RecoverCatalogRequest
+	(*RecoverCatalogResponse)(nil),     // 49: longshore.v1.RecoverCatalogResponse
+	(*BootstrapRequest)(nil),           // 50: longshore.v1.BootstrapRequest
+	(*BootstrapResponse)(nil),          // 51: longshore.v1.BootstrapResponse
+	(*RecoverRequest)(nil),             // 52: longshore.v1.RecoverRequest
+	(*RecoverResponse)(nil),            // 53: longshore.v1.RecoverResponse
+	(*VerifyRequest)(nil),              // 54: longshore.v1.VerifyRequest
+	(*VerifyResponse)(nil),             // 55: longshore.v1.VerifyResponse
+	(*VerifiedTable)(nil),              // 56: longshore.v1.VerifiedTable
+	(*Versions)(nil),                   // 57: longshore.v1.Versions
+	(*UpgradeRequest)(nil),             // 58: longshore.v1.UpgradeRequest
+	(*UpgradeResponse)(nil),            // 59: longshore.v1.UpgradeResponse
+	(*ProcessVersions)(nil),            // 60: longshore.v1.ProcessVersions
+	(*StatusRequest)(nil),              // 61: longshore.v1.StatusRequest
+	(*StatusResponse)(nil),             // 62: longshore.v1.StatusResponse
+	(*Problem)(nil),                    // 63: longshore.v1.Problem
+	(*RevokeRequest)(nil),              // 64: longshore.v1.RevokeRequest
+	(*RevokeResponse)(nil),             // 65: longshore.v1.RevokeResponse
+	(*ListRevocationsRequest)(nil),     // 66: longshore.v1.ListRevocationsRequest
+	(*ListRevocationsResponse)(nil),    // 67: longshore.v1.ListRevocationsResponse
+	(*Revocation)(nil),                 // 68: longshore.v1.Revocation
+	(*DiffRequest)(nil),                // 69: longshore.v1.DiffRequest
+	(*DiffResponse)(nil),               // 70: longshore.v1.DiffResponse
+	(*TableDiff)(nil),                  // 71: longshore.v1.TableDiff
+	(*Write)(nil),                      // 72: longshore.v1.Write
 }
 var file_api_admin_proto_depIdxs = []int32{
 	1,  // 0: longshore.v1.RestoreRequest.source:type_name -> longshore.v1.Source
@@ -6787,72 +6900,74 @@ var file_api_admin_proto_depIdxs = []int32{
 	2,  // 22: longshore.v1.ControlJobRequest.action:type_name -> longshore.v1.ControlJobRequest.Action
 	0,  // 23: longshore.v1.ControlJobRequest.prefer:type_name -> longshore.v1.Preference
 	32, // 24: longshore.v1.ListShardsResponse.shards:type_name -> longshore.v1.Shard
-	35, // 25: longshore.v1.ListNodesResponse.nodes:type_name -> longshore.v1.Node
-	56, // 26: longshore.v1.Node.versions:type_name -> longshore.v1.Versions
+	36, // 25: longshore.v1.ListNodesResponse.nodes:type_name -> longshore.v1.Node
+	57, // 26: longshore.v1.Node.versions:type_name -> longshore.v1.Versions
 	3,  // 27: longshore.v1.ChangeTableRequest.action:type_name -> longshore.v1.ChangeTableRequest.Action
-	37, // 28: longshore.v1.ChangeTableRequest.tables:type_name -> longshore.v1.NamedTable
+	38, // 28: longshore.v1.ChangeTableRequest.tables:type_name -> longshore.v1.NamedTable
 	4,  // 29: longshore.v1.ChangeNodeRequest.action:type_name -> longshore.v1.ChangeNodeRequest.Action
-	46, // 30: longshore.v1.RecoverCatalogRequest.plan:type_name -> longshore.v1.CatalogRecovery
-	55, // 31: longshore.v1.VerifyResponse.tables:type_name -> longshore.v1.VerifiedTable
-	59, // 32: longshore.v1.UpgradeResponse.processes:type_name -> longshore.v1.ProcessVersions
-	56, // 33: longshore.v1.ProcessVersions.versions:type_name -> longshore.v1.Versions
-	62, // 34: longshore.v1.StatusResponse.problems:type_name -> longshore.v1.Problem
-	35, // 35: longshore.v1.StatusResponse.nodes:type_name -> longshore.v1.Node
+	47, // 30: longshore.v1.RecoverCatalogRequest.plan:type_name -> longshore.v1.CatalogRecovery
+	56, // 31: longshore.v1.VerifyResponse.tables:type_name -> longshore.v1.VerifiedTable
+	60, // 32: longshore.v1.UpgradeResponse.processes:type_name -> longshore.v1.ProcessVersions
+	57, // 33: longshore.v1.ProcessVersions.versions:type_name -> longshore.v1.Versions
+	63, // 34: longshore.v1.StatusResponse.problems:type_name -> longshore.v1.Problem
+	36, // 35: longshore.v1.StatusResponse.nodes:type_name -> longshore.v1.Node
 	15, // 36: longshore.v1.StatusResponse.jobs:type_name -> longshore.v1.Job
 	15, // 37: longshore.v1.StatusResponse.last_backup:type_name -> longshore.v1.Job
-	67, // 38: longshore.v1.ListRevocationsResponse.revocations:type_name -> longshore.v1.Revocation
-	70, // 39: longshore.v1.DiffResponse.tables:type_name -> longshore.v1.TableDiff
-	71, // 40: longshore.v1.TableDiff.writes:type_name -> longshore.v1.Write
-	5,  // 41: longshore.v1.TableDiff.only_in:type_name -> longshore.v1.TableDiff.Side
-	6,  // 42: longshore.v1.Admin.Restore:input_type -> longshore.v1.RestoreRequest
-	11, // 43: longshore.v1.Admin.Backup:input_type -> longshore.v1.BackupRequest
-	26, // 44: longshore.v1.Admin.GetJob:input_type -> longshore.v1.GetJobRequest
-	20, // 45: longshore.v1.Admin.ListJobTables:input_type -> longshore.v1.ListJobTablesRequest
-	27, // 46: longshore.v1.Admin.ListJobs:input_type -> longshore.v1.ListJobsRequest
-	29, // 47: longshore.v1.Admin.ControlJob:input_type -> longshore.v1.ControlJobRequest
-	30, // 48: longshore.v1.Admin.ListShards:input_type -> longshore.v1.ListShardsRequest
-	33, // 49: longshore.v1.Admin.ListNodes:input_type -> longshore.v1.ListNodesRequest
-	36, // 50: longshore.v1.Admin.ChangeTable:input_type -> longshore.v1.ChangeTableRequest
-	39, // 51: longshore.v1.Admin.ChangeNode:input_type -> longshore.v1.ChangeNodeRequest
-	43, // 52: longshore.v1.Admin.LimitRepair:input_type -> longshore.v1.LimitRepairRequest
-	41, // 53: longshore.v1.Admin.Freeze:input_type -> longshore.v1.FreezeRequest
-	49, // 54: longshore.v1.Admin.Bootstrap:input_type -> longshore.v1.BootstrapRequest
-	51, // 55: longshore.v1.Admin.Recover:input_type -> longshore.v1.RecoverRequest
-	45, // 56: longshore.v1.Admin.PlanCatalogRecovery:input_type -> longshore.v1.PlanCatalogRecoveryRequest
-	47, // 57: longshore.v1.Admin.RecoverCatalog:input_type -> longshore.v1.RecoverCatalogRequest
-	68, // 58: longshore.v1.Admin.Diff:input_type -> longshore.v1.DiffRequest
-	53, // 59: longshore.v1.Admin.Verify:input_type -> longshore.v1.VerifyRequest
-	60, // 60: longshore.v1.Admin.Status:input_type -> longshore.v1.StatusRequest
-	57, // 61: longshore.v1.Admin.Upgrade:input_type -> longshore.v1.UpgradeRequest
-	63, // 62: longshore.v1.Admin.Revoke:input_type -> longshore.v1.RevokeRequest
-	65, // 63: longshore.v1.Admin.ListRevocations:input_type -> longshore.v1.ListRevocationsRequest
-	8,  // 64: longshore.v1.Admin.Restore:output_type -> longshore.v1.RestoreResponse
-	15, // 65: longshore.v1.Admin.Backup:output_type -> longshore.v1.Job
-	15, // 66: longshore.v1.Admin.GetJob:output_type -> longshore.v1.Job
-	21, // 67: longshore.v1.Admin.ListJobTables:output_type -> longshore.v1.ListJobTablesResponse
-	28, // 68: longshore.v1.Admin.ListJobs:output_type -> longshore.v1.ListJobsResponse
-	15, // 69: longshore.v1.Admin.ControlJob:output_type -> longshore.v1.Job
-	31, // 70: longshore.v1.Admin.ListShards:output_type -> longshore.v1.ListShardsResponse
-	34, // 71: longshore.v1.Admin.ListNodes:output_type -> longshore.v1.ListNodesResponse
-	38, // 72: longshore.v1.Admin.ChangeTable:output_type -> longshore.v1.ChangeTableResponse
-	40, // 73: longshore.v1.Admin.ChangeNode:output_type -> longshore.v1.ChangeNodeResponse
-	44, // 74: longshore.v1.Admin.LimitRepair:output_type -> longshore.v1.LimitRepairResponse
-	42, // 75: longshore.v1.Admin.Freeze:output_type -> longshore.v1.FreezeResponse
-	50, // 76: longshore.v1.Admin.Bootstrap:output_type -> longshore.v1.BootstrapResponse
-	52, // 77: longshore.v1.Admin.Recover:output_type -> longshore.v1.RecoverResponse
-	46, // 78: longshore.v1.Admin.PlanCatalogRecovery:output_type -> longshore.v1.CatalogRecovery
-	48, // 79: longshore.v1.Admin.RecoverCatalog:output_type -> longshore.v1.RecoverCatalogResponse
-	69, // 80: longshore.v1.Admin.Diff:output_type -> longshore.v1.DiffResponse
-	54, // 81: longshore.v1.Admin.Verify:output_type -> longshore.v1.VerifyResponse
-	61, // 82: longshore.v1.Admin.Status:output_type -> longshore.v1.StatusResponse
-	58, // 83: longshore.v1.Admin.Upgrade:output_type -> longshore.v1.UpgradeResponse
-	64, // 84: longshore.v1.Admin.Revoke:output_type -> longshore.v1.RevokeResponse
-	66, // 85: longshore.v1.Admin.ListRevocations:output_type -> longshore.v1.ListRevocationsResponse
-	64, // [64:86] is the sub-list for method output_type
-	42, // [42:64] is the sub-list for method input_type
-	42, // [42:42] is the sub-list for extension type_name
-	42, // [42:42] is the sub-list for extension extendee
-	0,  // [0:42] is the sub-list for field type_name
+	32, // 38: longshore.v1.StatusResponse.busiest_shards:type_name -> longshore.v1.Shard
+	33, // 39: longshore.v1.StatusResponse.busiest_tables:type_name -> longshore.v1.BusyTable
+	68, // 40: longshore.v1.ListRevocationsResponse.revocations:type_name -> longshore.v1.Revocation
+	71, // 41: longshore.v1.DiffResponse.tables:type_name -> longshore.v1.TableDiff
+	72, // 42: longshore.v1.TableDiff.writes:type_name -> longshore.v1.Write
+	5,  // 43: longshore.v1.TableDiff.only_in:type_name -> longshore.v1.TableDiff.Side
+	6,  // 44: longshore.v1.Admin.Restore:input_type -> longshore.v1.RestoreRequest
+	11, // 45: longshore.v1.Admin.Backup:input_type -> longshore.v1.BackupRequest
+	26, // 46: longshore.v1.Admin.GetJob:input_type -> longshore.v1.GetJobRequest
+	20, // 47: longshore.v1.Admin.ListJobTables:input_type -> longshore.v1.ListJobTablesRequest
+	27, // 48: longshore.v1.Admin.ListJobs:input_type -> longshore.v1.ListJobsRequest
+	29, // 49: longshore.v1.Admin.ControlJob:input_type -> longshore.v1.ControlJobRequest
+	30, // 50: longshore.v1.Admin.ListShards:input_type -> longshore.v1.ListShardsRequest
+	34, // 51: longshore.v1.Admin.ListNodes:input_type -> longshore.v1.ListNodesRequest
+	37, // 52: longshore.v1.Admin.ChangeTable:input_type -> longshore.v1.ChangeTableRequest
+	40, // 53: longshore.v1.Admin.ChangeNode:input_type -> longshore.v1.ChangeNodeRequest
+	44, // 54: longshore.v1.Admin.LimitRepair:input_type -> longshore.v1.LimitRepairRequest
+	42, // 55: longshore.v1.Admin.Freeze:input_type -> longshore.v1.FreezeRequest
+	50, // 56: longshore.v1.Admin.Bootstrap:input_type -> longshore.v1.BootstrapRequest
+	52, // 57: longshore.v1.Admin.Recover:input_type -> longshore.v1.RecoverRequest
+	46, // 58: longshore.v1.Admin.PlanCatalogRecovery:input_type -> longshore.v1.PlanCatalogRecoveryRequest
+	48, // 59: longshore.v1.Admin.RecoverCatalog:input_type -> longshore.v1.RecoverCatalogRequest
+	69, // 60: longshore.v1.Admin.Diff:input_type -> longshore.v1.DiffRequest
+	54, // 61: longshore.v1.Admin.Verify:input_type -> longshore.v1.VerifyRequest
+	61, // 62: longshore.v1.Admin.Status:input_type -> longshore.v1.StatusRequest
+	58, // 63: longshore.v1.Admin.Upgrade:input_type -> longshore.v1.UpgradeRequest
+	64, // 64: longshore.v1.Admin.Revoke:input_type -> longshore.v1.RevokeRequest
+	66, // 65: longshore.v1.Admin.ListRevocations:input_type -> longshore.v1.ListRevocationsRequest
+	8,  // 66: longshore.v1.Admin.Restore:output_type -> longshore.v1.RestoreResponse
+	15, // 67: longshore.v1.Admin.Backup:output_type -> longshore.v1.Job
+	15, // 68: longshore.v1.Admin.GetJob:output_type -> longshore.v1.Job
+	21, // 69: longshore.v1.Admin.ListJobTables:output_type -> longshore.v1.ListJobTablesResponse
+	28, // 70: longshore.v1.Admin.ListJobs:output_type -> longshore.v1.ListJobsResponse
+	15, // 71: longshore.v1.Admin.ControlJob:output_type -> longshore.v1.Job
+	31, // 72: longshore.v1.Admin.ListShards:output_type -> longshore.v1.ListShardsResponse
+	35, // 73: longshore.v1.Admin.ListNodes:output_type -> longshore.v1.ListNodesResponse
+	39, // 74: longshore.v1.Admin.ChangeTable:output_type -> longshore.v1.ChangeTableResponse
+	41, // 75: longshore.v1.Admin.ChangeNode:output_type -> longshore.v1.ChangeNodeResponse
+	45, // 76: longshore.v1.Admin.LimitRepair:output_type -> longshore.v1.LimitRepairResponse
+	43, // 77: longshore.v1.Admin.Freeze:output_type -> longshore.v1.FreezeResponse
+	51, // 78: longshore.v1.Admin.Bootstrap:output_type -> longshore.v1.BootstrapResponse
+	53, // 79: longshore.v1.Admin.Recover:output_type -> longshore.v1.RecoverResponse
+	47, // 80: longshore.v1.Admin.PlanCatalogRecovery:output_type -> longshore.v1.CatalogRecovery
+	49, // 81: longshore.v1.Admin.RecoverCatalog:output_type -> longshore.v1.RecoverCatalogResponse
+	70, // 82: longshore.v1.Admin.Diff:output_type -> longshore.v1.DiffResponse
+	55, // 83: longshore.v1.Admin.Verify:output_type -> longshore.v1.VerifyResponse
+	62, // 84: longshore.v1.Admin.Status:output_type -> longshore.v1.StatusResponse
+	59, // 85: longshore.v1.Admin.Upgrade:output_type -> longshore.v1.UpgradeResponse
+	65, // 86: longshore.v1.Admin.Revoke:output_type -> longshore.v1.RevokeResponse
+	67, // 87: longshore.v1.Admin.ListRevocations:output_type -> longshore.v1.ListRevocationsResponse
+	66, // [66:88] is the sub-list for method output_type
+	44, // [44:66] is the sub-list for method input_type
+	44, // [44:44] is the sub-list for extension type_name
+	44, // [44:44] is the sub-list for extension extendee
+	0,  // [0:44] is the sub-list for field type_name
 }
 
 func init() { file_api_admin_proto_init() }
@@ -6861,14 +6976,14 @@ func file_api_admin_proto_init() {
 		return
 	}
 	file_api_kv_proto_init()
-	file_api_admin_proto_msgTypes[37].OneofWrappers = []any{}
+	file_api_admin_proto_msgTypes[38].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_admin_proto_rawDesc), len(file_api_admin_proto_rawDesc)),
 			NumEnums:      6,
-			NumMessages:   65,
+			NumMessages:   66,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

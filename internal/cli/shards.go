@@ -12,12 +12,16 @@ import (
 )
 
 func newShardsCommand(env *environment) *cobra.Command {
-	return &cobra.Command{
+	var busiest bool
+	command := &cobra.Command{
 		Use:     "shards",
 		Short:   "List shards, with their sizes, replicas and leaders",
-		Example: "  longshore shards\n  longshore shards --json | jq -r .leader | sort | uniq -c",
+		Example: "  longshore shards\n  longshore shards --busiest\n  longshore shards --json | jq -r .leader | sort | uniq -c",
 		Args:    cobra.NoArgs,
-		RunE: env.withAdmin(func(ctx context.Context, a *admin, _ []string) error {
+		RunE: env.withAdmin(func(ctx context.Context, a *admin, args []string) error {
+			if busiest {
+				return env.printBusiestShards(ctx, a, args)
+			}
 			pages, err := collect(ctx, a, a.ListShards, &api.ListShardsRequest{})
 			if err != nil {
 				return listUnconfirmed(ctx, err, func(ctx context.Context) error {
@@ -31,6 +35,8 @@ func newShardsCommand(env *environment) *cobra.Command {
 			return env.printShards(pages)
 		}),
 	}
+	command.Flags().BoolVar(&busiest, "busiest", false, busiestUsage)
+	return command
 }
 
 func (env *environment) printShards(pages []*api.ListShardsResponse) error {

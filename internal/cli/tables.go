@@ -47,6 +47,7 @@ func sourceOf(cluster string, servers *api.ListServersResponse) idSource {
 func newTablesCommand(env *environment) *cobra.Command {
 	var flags dataFlags
 	var globs []string
+	var busiest bool
 	command := &cobra.Command{
 		Use:   "tables",
 		Short: "List tables, with their state and their size in the backup",
@@ -55,7 +56,10 @@ table that began empty shows none. "longshore verify" counts what a table holds 
 		Example: `  longshore tables
   longshore tables --tables 'billing/*' --json`,
 		Args: cobra.NoArgs,
-		RunE: func(command *cobra.Command, _ []string) error {
+		RunE: func(command *cobra.Command, args []string) error {
+			if busiest {
+				return env.withAdmin(env.printBusiestTables)(command, args)
+			}
 			return flags.withClient(env, func(c *client.Client) error {
 				list := env.list("NAME", "STATE", "BACKUP KEYS", "BACKUP BYTES", "BACKUP CHECKSUM")
 				onlyCatalog := sync.OnceValues(func() (idSource, error) { return env.checkOnlyCatalog(command.Context()) })
@@ -84,6 +88,9 @@ table that began empty shows none. "longshore verify" counts what a table holds 
 	}
 	flags.addTimeout(command, client.DefaultTimeout)
 	addTablesFlags(command, &globs, "only tables")
+	command.Flags().BoolVar(&busiest, "busiest", false, busiestUsage)
+	command.MarkFlagsMutuallyExclusive("busiest", "tables")
+	command.MarkFlagsMutuallyExclusive("busiest", "timeout")
 	return command
 }
 

@@ -22,6 +22,10 @@ var (
 	shardsMetric         = metric("cluster_shards", "Shards in any state.")
 	problemsMetric       = metric("cluster_problems", "How many coordinators, nodes, shards or jobs have each kind of problem that the status command lists.", "kind", "needs_operator")
 	lastBackupMetric     = metric("cluster_last_backup_timestamp_seconds", "The moment whose data the last backup of every table holds, or 0 if there are tables and no such backup.")
+	shardRequestsMetric  = metric("busiest_shard_requests_per_second", "Clients' requests to one of the 20 busiest shards.", "shard")
+	shardBytesMetric     = metric("busiest_shard_bytes_per_second", "What clients read from and write to it.", "shard")
+	tableRequestsMetric  = metric("busiest_table_requests_per_second", "Clients' requests to one of the 20 busiest tables.", "table")
+	tableBytesMetric     = metric("busiest_table_bytes_per_second", "What clients read from and write to it.", "table")
 	jobBytesMetric       = metric("job_bytes", "Stored bytes of a running job.", "id")
 	jobBytesDoneMetric   = metric("job_done_bytes", "Stored bytes that a running job has done.", "id")
 	jobTablesMetric      = metric("job_tables", "Tables of a running job.", "id")
@@ -92,6 +96,14 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 		if status, err := l.status(ctx); observed == l && informed && err == nil {
 			for _, p := range status.Problems {
 				gauge(problemsMetric, p.Count, p.Kind, strconv.FormatBool(p.NeedsOperator))
+			}
+			for _, s := range status.BusiestShards {
+				gauge(shardRequestsMetric, s.RequestsPerSecond, strconv.FormatUint(s.Id, 10))
+				gauge(shardBytesMetric, s.BytesPerSecond, strconv.FormatUint(s.Id, 10))
+			}
+			for _, t := range status.BusiestTables {
+				gauge(tableRequestsMetric, t.RequestsPerSecond, t.Name)
+				gauge(tableBytesMetric, t.BytesPerSecond, t.Name)
 			}
 			if status.LastBackup != nil || status.Tables > 0 {
 				gauge(lastBackupMetric, status.LastBackup.GetAsOfUnixMs()/1000)

@@ -53,6 +53,9 @@ func (l *leader) describeShard(s *pb.Shard) *api.Shard {
 	leader, _ := v.Leader(s)
 	shard := &api.Shard{Id: s.Id, Leader: leader.GetNode(), Note: v.Note(s), DoubledUp: v.DoubledUp(s)}
 	shard.StoredBytes, shard.LogicalBytes = v.Sizes(s)
+	if load := v.Load(s.Id); load != nil {
+		shard.RequestsPerSecond, shard.BytesPerSecond = rounded(load.Rates)
+	}
 	for _, r := range v.Holders(s) {
 		shard.Replicas = append(shard.Replicas, r.Node)
 	}

@@ -66,6 +66,7 @@ func (l *leader) status(ctx context.Context) (*api.StatusResponse, error) {
 	status.Jobs, facts.Jobs, status.LastBackup = l.notableJobs()
 	facts.Jobs = append(facts.Jobs, status.Jobs...)
 	status.Problems = problems.List(facts)
+	status.BusiestShards, status.BusiestTables = l.busiest()
 	return status, nil
 }
 

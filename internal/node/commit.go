@@ -29,7 +29,8 @@ func (s *kv) Commit(ctx context.Context, request *api.CommitRequest) (_ *api.Com
 	}
 	defer s.observe("commit", time.Now(), &err)
 	return &api.CommitResponse{}, s.n.serve(ctx, request.Table, request.Writes[0].Key, 0, func(t target) error {
-		return t.commit(ctx, newConditions(t.table.ID, request.Conditions), shard.NewBatch(t.clusterWrites(request.Writes), t.table.Version))
+		writes := t.clusterWrites(request.Writes)
+		return t.served(useOfWrites(writes...), t.commit(ctx, newConditions(t.table.ID, request.Conditions), shard.NewBatch(writes, t.table.Version)))
 	})
 }
 

@@ -7,6 +7,7 @@ import (
 
 	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/internal/base/keys"
+	"github.com/longshore-db/longshore/internal/node/meter"
 	"github.com/longshore-db/longshore/internal/node/shard"
 	"github.com/longshore-db/longshore/internal/storage/engine"
 	"github.com/longshore-db/longshore/internal/transport/route"
@@ -42,7 +43,7 @@ func (s *kv) Get(ctx context.Context, request *api.GetRequest) (_ *api.GetRespon
 	err = s.n.serve(ctx, request.Table, request.Key, 0, func(t target) error {
 		return t.read(ctx, keys.Around(t.key), func(_ *shard.State, lease *engine.Lease) (err error) {
 			value, found, err = lease.Get(t.key)
-			return err
+			return t.served(meter.Use{Keys: 1, Bytes: len(value)}, err)
 		})
 	})
 	if err != nil {
@@ -63,7 +64,8 @@ func (s *kv) Put(ctx context.Context, request *api.PutRequest) (_ *api.PutRespon
 	}
 	defer s.observe("put", time.Now(), &err)
 	return &api.PutResponse{}, s.n.serve(ctx, request.Table, request.Key, 0, func(t target) error {
-		return t.writeAsLeader(ctx, keys.Write{Key: t.key, Value: request.Value})
+		write := keys.Write{Key: t.key, Value: request.Value}
+		return t.served(useOfWrites(write), t.writeAsLeader(ctx, write))
 	})
 }
 
@@ -76,7 +78,8 @@ func (s *kv) Delete(ctx context.Context, request *api.DeleteRequest) (_ *api.Del
 	}
 	defer s.observe("delete", time.Now(), &err)
 	return &api.DeleteResponse{}, s.n.serve(ctx, request.Table, request.Key, 0, func(t target) error {
-		return t.writeAsLeader(ctx, keys.Write{Key: t.key, Delete: true})
+		write := keys.Write{Key: t.key, Delete: true}
+		return t.served(useOfWrites(write), t.writeAsLeader(ctx, write))
 	})
 }
 
@@ -96,7 +99,7 @@ func (s *kv) Scan(ctx context.Context, request *api.ScanRequest) (page *api.Scan
 			if page, err = scanPage(ctx, lease, state.Span, t.table.ID, request); err == nil {
 				page.History = t.table.History()
 			}
-			return err
+			return t.served(useOfScan(request, page), err)
 		})
 	})
 	return page, err

@@ -36,7 +36,9 @@ func (s *kv) WriteMany(ctx context.Context, request *api.WriteManyRequest) (_ *a
 			return shard.ErrOutside
 		}
 		response.Left = uint32(len(request.Writes) - len(writes))
-		return t.writeAsLeader(ctx, writes...)
+		use := useOfWrites(writes...)
+		use.Bulk = true
+		return t.served(use, t.writeAsLeader(ctx, writes...))
 	})
 }
 
@@ -60,7 +62,7 @@ func (s *kv) GetMany(ctx context.Context, request *api.GetManyRequest) (_ *api.G
 			held := within(state.Span, wanted, func(key []byte) []byte { return key })
 			response.Left = uint32(len(wanted) - len(held))
 			response.Results, err = t.replica.lookUp(ctx, held, request, time.Now())
-			return err
+			return t.served(useOfLookups(response.Results), err)
 		})
 	})
 }

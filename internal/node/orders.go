@@ -119,6 +119,7 @@ func (n *node) Vitals() *pb.Report {
 		Cluster: cluster, FreeBytes: usage.Room(space.Loads), Disk: n.diskReport(usage), Jobs: n.loader.JobReports(),
 		MissingWitnesses: n.host.MissingWitnesses(), Witnesses: n.host.Witnesses(), WritesStuck: n.host.WritesStuck(), Freezes: n.storedFreezes.Load(),
 		OverloadedShards: n.overloads.shards(),
+		Load:             n.meter.Report(time.Now(), n.loadEdge),
 	}
 }
 

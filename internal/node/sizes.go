@@ -30,12 +30,13 @@ type scales struct {
 	awaited chan struct{} // a restore may wait to hear whether the shard can be split
 	routine chan struct{} // nothing waits; while clients write, this queue may never be empty
 	copies  chan struct{}
+	edges   chan struct{} // searches for where to split a busy shard
 }
 
 func newScales() scales {
 	return scales{
 		urgent: make(chan struct{}, 2), awaited: make(chan struct{}, 1), routine: make(chan struct{}, 1),
-		copies: make(chan struct{}, maxCopyChecks),
+		copies: make(chan struct{}, maxCopyChecks), edges: make(chan struct{}, 4),
 	}
 }
 

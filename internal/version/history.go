@@ -41,6 +41,11 @@ var introduced = map[protoreflect.FullName]uint32{
 	"longshore.internal.Command.note_prune":  6,
 	"longshore.internal.Standing.last_prune": 6,
 
+	"longshore.internal.BeginSplit.for_load": 6,
+	"longshore.internal.Split.for_load":      6,
+	"longshore.internal.Shard.load_edge":     6,
+	"longshore.internal.Move.leads":          6,
+
 	"longshore.internal.Command.migrate":  6,
 	"longshore.internal.Header.migration": 6,
 }

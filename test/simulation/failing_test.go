@@ -141,17 +141,22 @@ func TestNodesThatStutterLeadNothingAndAreNamed(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 1, 9, 3)
 	w.finish(w.submit("a", []int64{400 << 20}))
-	stuttering := []string{"node-2", "node-3", "node-7"}
+	stuttering := []string{"node-2", "node-5", "node-7"} // not all three of any shard
 	for _, name := range stuttering {
 		w.nodes[name].stutter = 300 * time.Millisecond
 	}
-	w.pass(4*time.Second, space.Loads)
+	run := func(span time.Duration) {
+		for range span / stepTime {
+			w.step()
+		}
+	}
+	run(4 * time.Second)
 	for _, name := range stuttering {
 		if leads := w.catalog.Holding(name).Leaders; leads > 0 || w.view.NodeVerdict(name).Fit(health.ToStandIn) {
 			t.Errorf("%s is to lead %d shards, or is counted on", name, leads)
 		}
 	}
-	if w.pass(10*time.Second, space.Loads); !slices.Equal(w.failing(), stuttering) || !strings.Contains(w.view.Symptom("node-2"), "pausing") {
+	if run(10 * time.Second); !slices.Equal(w.failing(), stuttering) || !strings.Contains(w.view.Symptom("node-2"), "pausing") {
 		t.Errorf("the notes are %v", w.view.FailingNotes())
 	}
 }

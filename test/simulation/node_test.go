@@ -103,6 +103,7 @@ func (w *world) work(n *node) *pb.Report {
 		})
 	}
 	report.Disk, report.StutterMs = w.vitals(n).Disk, n.stutter.Milliseconds()
+	report.Load = w.loadReport(n)
 	return report
 }
 

@@ -61,7 +61,8 @@ type world struct {
 	deaf       uint64            // a shard that serves, but carries out no order
 	slowCopies bool              // a snapshot arrives at its node's speed
 
-	backupGone uint64 // the job whose backup late replicas cannot read
+	backupGone uint64               // the job whose backup late replicas cannot read
+	loads      map[uint64]*pb.Rates // of clients, by shard
 }
 
 func newWorld(t testing.TB, seed uint64, nodes, zones int) *world {

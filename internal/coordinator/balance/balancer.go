@@ -1,6 +1,6 @@
 // Package balance keeps a cluster whole, compact and even. It replaces lost
 // replicas, splits large shards, merges small ones, and spreads replicas,
-// leaders and bytes. It is pure: it reads a health.View and returns catalog
+// leaders, bytes and load. It is pure: it reads a health.View and returns catalog
 // commands. It keeps no plans, so a new leader carries on where another stopped.
 //
 // Only repair touches the shards of a job that is still loading.
@@ -10,6 +10,7 @@ package balance
 
 import (
 	"cmp"
+	"maps"
 	"time"
 
 	"github.com/longshore-db/longshore/internal/coordinator/catalog"
@@ -48,6 +49,9 @@ type Balancer struct {
 	cutWanted time.Time           // since when a backup has waited for its cut, or zero
 	postponed map[uint64]struct{} // shards whose splits wait for that
 
+	spreadLoadUntil time.Time            // see load.go
+	overruled       map[uint64]time.Time // until when a shard is not to be moved for its load
+
 	quietUntil time.Time // no spreading before then, unless a job needs it
 	evenSince  time.Time // when a settling job first found the balance bound to hold
 }
@@ -56,7 +60,7 @@ type Balancer struct {
 func New() *Balancer {
 	return &Balancer{
 		Yield: func() {}, needsRepair: map[uint64]struct{}{}, postponed: map[uint64]struct{}{},
-		frozen: map[uint64]time.Time{}, resting: map[uint64]time.Time{},
+		frozen: map[uint64]time.Time{}, resting: map[uint64]time.Time{}, overruled: map[uint64]time.Time{},
 		shedding: map[string]shedding{}, shortSince: map[string]time.Time{}, awaitedZones: map[string]time.Time{},
 	}
 }
@@ -115,6 +119,7 @@ func (b *Balancer) Step(v *health.View, s *pb.Shard) *pb.Command {
 // Tick marks the shards whose time may be up, for Step to see again.
 func (b *Balancer) Tick(v *health.View) {
 	b.tickHold(v)
+	maps.DeleteFunc(b.overruled, func(_ uint64, until time.Time) bool { return v.Now.After(until) })
 	if v.Now.After(b.raisedUntil) {
 		b.freezeLimit = 0
 	}

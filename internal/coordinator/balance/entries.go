@@ -25,6 +25,9 @@ type entry struct {
 	splitDue  bool
 	merging   bool    // it is small, and is to follow a neighbour onto that one's nodes
 	lead      *member // the planned leader if it runs and may lead, or else the real one; may be nil
+
+	// load is what a warm shard puts on its leader, and following on each other replica, as multiples of a node's mean.
+	load, following float64
 }
 
 // entry returns a shard's entry, which is the same throughout a census, or nil if it is not part of the census.

@@ -132,7 +132,7 @@ func (c *census) passLead(from *member, b bounds, dead map[*member]bool, changed
 			if _, seen := via[to]; seen || dead[to] {
 				continue
 			}
-			for len(h.shards) > 0 && h.shards[0].lead != queue[i] {
+			for len(h.shards) > 0 && (h.shards[0].lead != queue[i] || c.overloads(queue[i], to, h.shards[0].leading())) {
 				h.shards = h.shards[1:]
 			}
 			if len(h.shards) == 0 {
@@ -147,7 +147,9 @@ func (c *census) passLead(from *member, b bounds, dead map[*member]bool, changed
 			to.leads++
 			for to != from {
 				e := via[to]
-				to, e.lead = e.lead, to
+				next := e.lead
+				e.leadFrom(to)
+				to = next
 				changed[e] = true
 				c.offer(e)
 			}

@@ -137,7 +137,7 @@ func (c *census) choose(from, to *member, size int64, allowed resort, except ...
 		candidates = slices.Values(c.doubledOn(from))
 	}
 	for e := range candidates {
-		if !e.healthy || c.Busy(e.Shard) || c.pinned(e, from) || slices.Contains(except, e) {
+		if !e.healthy || c.Busy(e.Shard) || c.pinned(e, from) || allowed == freely && c.keptForLoad(e, from, to) || slices.Contains(except, e) {
 			continue
 		}
 		r := replicaOn(e, from)
@@ -222,12 +222,9 @@ func (c *census) transfer(e *entry, from, to *member) {
 	if next := c.nextLead(e); e.lead == from && next != nil && !c.settling {
 		from.leads--
 		next.leads++
-		e.lead = next
+		e.leadFrom(next)
 	}
-	from.count--
-	to.count++
-	from.bytes -= e.stored
-	to.bytes += e.stored
+	from.passReplica(e, to)
 }
 
 func abs(n int64) int64 { return max(n, -n) }

@@ -36,7 +36,7 @@ func (c *Catalog) beginSplit(cmd *pb.BeginSplit) error {
 		return fmt.Errorf("split key outside shard %d: %w", s.Id, ErrStale)
 	}
 	c.header.LastShard++
-	s.Split = &pb.Split{Key: cmd.Key, Right: c.header.LastShard}
+	s.Split = &pb.Split{Key: cmd.Key, Right: c.header.LastShard, ForLoad: cmd.ForLoad}
 	s.StoredBytes, s.LogicalBytes = cmd.StoredBytes, cmd.LogicalBytes
 	c.order(s)
 	c.putShard(s)
@@ -48,6 +48,7 @@ func (c *Catalog) finishSplit(left *pb.Shard, cmd *pb.Settle) {
 	left.Split = nil
 	right := proto.CloneOf(left)
 	right.Id, right.Start, left.End = split.Right, split.Key, split.Key
+	right.LoadEdge = split.ForLoad
 	right.DoneGen = 0 // no replica of it is older than the split, which may have been made at an earlier gen
 	for _, r := range right.Replicas {
 		r.Incarnation, r.Joiner = 0, false

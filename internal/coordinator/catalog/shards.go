@@ -188,7 +188,9 @@ func (c *Catalog) move(cmd *pb.Move) error {
 		replica.Late = old.Late
 		c.spreadFirstPass(s)
 	}
-	if s.Leader == old.Id {
+	if cmd.Leads && !replica.Late {
+		s.Leader = replica.Id
+	} else if s.Leader == old.Id {
 		// Others may be copying from the leader, so one with a head start is preferred.
 		survivors := slices.DeleteFunc(slices.Clone(s.Replicas), func(r *pb.Replica) bool { return r == replica || r.Late })
 		if len(survivors) == 0 {

@@ -46,6 +46,7 @@ const (
 	IsMergeDue                                        // it is small, and is not to stay so
 	IsSplitDue                                        // it serves; see splitDue
 	HasOtherEnd                                       // see OtherEnd
+	HasLoadEdge                                       // it began as the right half of a split for load
 
 	conditionCount
 )
@@ -105,6 +106,7 @@ func (v *View) classify(s *pb.Shard) ShardVerdict {
 	set.add(IsSmall, plan.Small(stored, logical))
 	set.add(IsMergeDue, set.has(IsSmall) && !s.KeepSmall)
 	set.add(IsSplitDue, serves && splitDue(s, leading, stored))
+	set.add(HasLoadEdge, s.LoadEdge)
 	set.add(HasOtherEnd, v.OtherEnd(s) != nil)
 	return verdict
 }

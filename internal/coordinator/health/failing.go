@@ -188,6 +188,7 @@ func (v *View) Judge() {
 	step := min(elapsed, maxJudgeStep)
 	v.judged = v.Now
 	v.review()
+	v.weighNodes()
 	var present []*Status
 	for _, record := range v.Nodes() {
 		if n := v.Status(record.Name); n.present() {

@@ -117,6 +117,9 @@ func (v *View) owedWhileServing(s *pb.Shard, r *pb.Replica) (kind orderKind, byt
 		if _, stuck := leading.StuckCopies[r.Node]; !stuck {
 			bytes = s.StoredBytes
 		}
+		if v.Status(leader.Node).servesMuch() || v.Status(r.Node).servesMuch() {
+			bytes *= parallelOrders // the copy gets what clients leave
+		}
 		noRoom := r.Late && v.Status(r.Node).Disk.Room(DiskLimit(v.Job(s.Job))) < s.StoredBytes // the balancer moves it, or says why not
 		return orderCopy, bytes, !noRoom && !report.GetAwaitsNeighbours() && v.NodeVerdict(r.Node).Fit(ToStorePuts) && !v.Unreadable(s, leader)
 	case report.GetState() != pb.ReplicaReport_RUNNING:

@@ -125,6 +125,14 @@ var nodeChecks = []check{{
 		return subjects
 	},
 }, {
+	kind:      "node_hot",
+	title:     "Nodes that serve far more than their share of requests",
+	next:      "Their busy shards are split and moved, unless a restore is running. If this lasts, `longshore tables --busiest` shows the cause: one key, key group or MiB of data cannot be spread.",
+	automatic: true,
+	find: eachNode(func(f Facts, name string) (string, bool) {
+		return fmt.Sprintf("%.1f times the mean", f.Heat(name)), f.Heat(name) > 0
+	}),
+}, {
 	kind:  "node_stalled",
 	title: "Nodes that cannot do their part of a job",
 	next:  "Fix what is named. The job goes on by itself.",
