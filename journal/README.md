@@ -78,6 +78,8 @@ Before you change an area, read its page. Each rule links to the [bug reports](b
 - [Freezing a cluster by the node](cluster/freezing-a-cluster.md)
 - [How the coordinator drives nodes](cluster/orders-and-reports.md)
 - [The balancer](cluster/balancer.md)
+- [Spreading load](cluster/spreading-load.md)
+- [Slow members, and copies of busy shards](cluster/slow-members.md)
 - [Zones before evenness, and room as a share of the disk](cluster/zones.md)
 - [Repair at the speed of the links](cluster/repair-speed.md)
 - [Stopping a process without a failover](cluster/clean-stop.md)

@@ -1,0 +1,45 @@
+# Spreading load
+
+## The problem
+
+The balancer spread replicas, leaders and bytes. With the busiest tenants in two shards of 67, two nodes' links were full, four were nearly idle, and nothing moved or said so.
+
+## What is measured
+
+Each node counts the requests that it serves as a leader, and reports its 16 busiest shards and tables once a second, with one sum for the rest. An idle node sends nothing.
+A figure in each replica's report would have cost a report for every shard that is used, and broken the sharing of equal reports.
+
+Load is counted in requests and bytes, and not in processor time or queues. Those would show which node is at its limit, but not which shard to move, and a restore would show in them too.
+
+## What must not cause moves
+
+| Traffic | Why it does not |
+|---|---|
+| A restore, a standby's patches | They are no client's requests |
+| Bulk writes and long scans | They are shown, but add no load. So an application that writes only in bulk is not spread |
+| Uniform requests | With few shards they load nodes unevenly too. So spreading also needs a shard with 1.5 times its share by bytes and by count, or a few of a shard's many tables with a third of its load. A cluster of one shard and one table is therefore never split for load |
+| Appends | A split at the median would leave a cold half, again and again. A key must divide two samples in a row |
+
+## The steps
+
+In order: split a shard that has more than a node's mean load; move a lead; copy a replica, with the lead; split a smaller one. Cold shards then make up the counts.
+
+Wrong guesses, in the order in which they showed:
+
+- **That a copy is just a costlier move.** The first version took the step that gained most, and counted it as done. The hot node then sent two copies through its full link, and was given another lead meanwhile.
+  Throughput fell from 3,400 requests a second to 1,500 for 25 s. With leads first, one copy for each sender, and the load counted at both ends, it fell to 2,600 for 10 s.
+- **That a shard with no known split key has none.** One with 2.3 times the mean was copied whole, which took 35 s and kept it from splitting. Such a shard now waits 15 s for its key.
+- **That a move should gain a share of the node's load.** A node that follows thirty shards, each of them small, then shed nothing: in the simulation it stayed at 3.0 times the mean.
+  The margin is now on the other side: the target must end up below what the source had. That is also what rules out the reverse move.
+- **That the counts can always be made up with cold shards.** A node whose shards were all hot gave its leads away, fell under P5's minimum, and got them back every five minutes.
+- **That merges can wait for even counts.** Bringing two shards onto the same nodes breaks the bound for a moment, and the balancer moved the replica back. They now go first, as small shards' merges do.
+
+In 72 simulated clusters of 6 to 12 nodes, all of one node's shards turned hot, with noise of 10%. The busiest node went from 2 to 4 times the mean to under 1.5 in all of them. After three minutes, one cluster made one more move, and the others none.
+
+## Small shards
+
+P4 allows one small shard for every 50 tables, which could have gone to hot tenants. But it also promises that every small shard is merged, and at real sizes a MiB is a tiny part of a shard. So no split leaves one.
+
+## What is stored
+
+Only that a shard's start was chosen for load. Without that mark, merging cool neighbours would undo the even shards of a restore's plan. A new leading coordinator hears the load within seconds, and waits five minutes before it calls anything cool.
