@@ -380,7 +380,7 @@ type RestoreRequest struct {
 	ReadyCopies uint32 `protobuf:"varint,480,opt,name=ready_copies,json=readyCopies,proto3" json:"ready_copies,omitempty"`
 	// Accept a backup that is not encrypted, although the coordinators have a backup key.
 	Plaintext bool `protobuf:"varint,492,opt,name=plaintext,proto3" json:"plaintext,omitempty"`
-	// Restore beside live tables of the same names, and swap each table or group in at one moment.
+	// Replace live tables of the same names, each table or group at one moment.
 	Replace bool `protobuf:"varint,500,opt,name=replace,proto3" json:"replace,omitempty"`
 	// With `replace`: keep each old table, with this before its name. If empty, old tables are deleted.
 	KeepOld string `protobuf:"bytes,501,opt,name=keep_old,json=keepOld,proto3" json:"keep_old,omitempty"`
@@ -396,8 +396,14 @@ type RestoreRequest struct {
 	DiscardWrites bool `protobuf:"varint,705,opt,name=discard_writes,json=discardWrites,proto3" json:"discard_writes,omitempty"`
 	// Go ahead even if a location's list of revoked credentials cannot be read.
 	AllowMissingRevocations bool `protobuf:"varint,770,opt,name=allow_missing_revocations,json=allowMissingRevocations,proto3" json:"allow_missing_revocations,omitempty"`
-	unknownFields           protoimpl.UnknownFields
-	sizeCache               protoimpl.SizeCache
+	// With `replace`: a table or group is changed in place, if that should close it for no longer than this, and is otherwise
+	// loaded beside the old one. Zero is 30 s, and a negative value changes nothing in place.
+	MaxPauseMs int64 `protobuf:"varint,740,opt,name=max_pause_ms,json=maxPauseMs,proto3" json:"max_pause_ms,omitempty"`
+	// With `replace`: change only each table's keys from start up to end. An empty bound is the table's edge.
+	Start         []byte `protobuf:"bytes,741,opt,name=start,proto3" json:"start,omitempty"`
+	End           []byte `protobuf:"bytes,742,opt,name=end,proto3" json:"end,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RestoreRequest) Reset() {
@@ -626,6 +632,27 @@ func (x *RestoreRequest) GetAllowMissingRevocations() bool {
 	return false
 }
 
+func (x *RestoreRequest) GetMaxPauseMs() int64 {
+	if x != nil {
+		return x.MaxPauseMs
+	}
+	return 0
+}
+
+func (x *RestoreRequest) GetStart() []byte {
+	if x != nil {
+		return x.Start
+	}
+	return nil
+}
+
+func (x *RestoreRequest) GetEnd() []byte {
+	if x != nil {
+		return x.End
+	}
+	return nil
+}
+
 // Policy selects alternative designs for benchmarks. The zero value is the product.
 type Policy struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -843,7 +870,11 @@ type Plan struct {
 	// Set if tables open with one copy.
 	Reload *Reload `protobuf:"bytes,482,opt,name=reload,proto3" json:"reload,omitempty"`
 	// The id of the recovery point, if the backup is one.
-	Point         string `protobuf:"bytes,490,opt,name=point,proto3" json:"point,omitempty"`
+	Point string `protobuf:"bytes,490,opt,name=point,proto3" json:"point,omitempty"`
+	// Set if the restore would begin by changing live tables in place. The shards and the time are then those of the other tables.
+	InPlace *InPlace `protobuf:"bytes,740,opt,name=in_place,json=inPlace,proto3" json:"in_place,omitempty"`
+	// With `in_place`: the tables or groups that differ or would be loaded, up to 1,000 and those that differ most first.
+	Groups        []*PlannedGroup `protobuf:"bytes,741,rep,name=groups,proto3" json:"groups,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1009,6 +1040,20 @@ func (x *Plan) GetPoint() string {
 		return x.Point
 	}
 	return ""
+}
+
+func (x *Plan) GetInPlace() *InPlace {
+	if x != nil {
+		return x.InPlace
+	}
+	return nil
+}
+
+func (x *Plan) GetGroups() []*PlannedGroup {
+	if x != nil {
+		return x.Groups
+	}
+	return nil
 }
 
 // Balance gives max / mean per node.
@@ -1575,7 +1620,9 @@ type Job struct {
 	// `points` counts those, and its phase is wait, plan, load, promote, discard or done.
 	Following *Following `protobuf:"bytes,700,opt,name=following,proto3" json:"following,omitempty"`
 	// For a restore that a standby has started: that job's id. The tables stay hidden until it is promoted.
-	Standby       string `protobuf:"bytes,701,opt,name=standby,proto3" json:"standby,omitempty"`
+	Standby string `protobuf:"bytes,701,opt,name=standby,proto3" json:"standby,omitempty"`
+	// Set for a restore that changes live tables in place. Its phase is compare or switch until it loads the others.
+	InPlace       *InPlace `protobuf:"bytes,740,opt,name=in_place,json=inPlace,proto3" json:"in_place,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2077,6 +2124,13 @@ func (x *Job) GetStandby() string {
 		return x.Standby
 	}
 	return ""
+}
+
+func (x *Job) GetInPlace() *InPlace {
+	if x != nil {
+		return x.InPlace
+	}
+	return nil
 }
 
 // Following says how far a standby is.
@@ -6187,11 +6241,212 @@ func (x *TableDiff) GetSkippedBytes() int64 {
 	return 0
 }
 
+// InPlace is what a restore with `replace` has changed in the live tables themselves.
+type InPlace struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Tables int64                  `protobuf:"varint,1,opt,name=tables,proto3" json:"tables,omitempty"`
+	// Puts and deletes, and the size of their keys and values.
+	Writes     int64 `protobuf:"varint,2,opt,name=writes,proto3" json:"writes,omitempty"`
+	WriteBytes int64 `protobuf:"varint,3,opt,name=write_bytes,json=writeBytes,proto3" json:"write_bytes,omitempty"`
+	// The longest that a table was closed.
+	LongestPauseSeconds float64 `protobuf:"fixed64,4,opt,name=longest_pause_seconds,json=longestPauseSeconds,proto3" json:"longest_pause_seconds,omitempty"`
+	// As in RestoreRequest.
+	Start []byte `protobuf:"bytes,5,opt,name=start,proto3" json:"start,omitempty"`
+	End   []byte `protobuf:"bytes,6,opt,name=end,proto3" json:"end,omitempty"`
+	// While it runs: a count that rises whenever it gets further.
+	Steps         int64 `protobuf:"varint,7,opt,name=steps,proto3" json:"steps,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *InPlace) Reset() {
+	*x = InPlace{}
+	mi := &file_api_admin_proto_msgTypes[66]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *InPlace) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*InPlace) ProtoMessage() {}
+
+func (x *InPlace) ProtoReflect() protoreflect.Message {
+	mi := &file_api_admin_proto_msgTypes[66]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use InPlace.ProtoReflect.Descriptor instead.
+func (*InPlace) Descriptor() ([]byte, []int) {
+	return file_api_admin_proto_rawDescGZIP(), []int{66}
+}
+
+func (x *InPlace) GetTables() int64 {
+	if x != nil {
+		return x.Tables
+	}
+	return 0
+}
+
+func (x *InPlace) GetWrites() int64 {
+	if x != nil {
+		return x.Writes
+	}
+	return 0
+}
+
+func (x *InPlace) GetWriteBytes() int64 {
+	if x != nil {
+		return x.WriteBytes
+	}
+	return 0
+}
+
+func (x *InPlace) GetLongestPauseSeconds() float64 {
+	if x != nil {
+		return x.LongestPauseSeconds
+	}
+	return 0
+}
+
+func (x *InPlace) GetStart() []byte {
+	if x != nil {
+		return x.Start
+	}
+	return nil
+}
+
+func (x *InPlace) GetEnd() []byte {
+	if x != nil {
+		return x.End
+	}
+	return nil
+}
+
+func (x *InPlace) GetSteps() int64 {
+	if x != nil {
+		return x.Steps
+	}
+	return 0
+}
+
+// PlannedGroup says how a restore with `replace` would treat a table, or a group of them.
+type PlannedGroup struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// As in TableDiff.
+	Added      int64 `protobuf:"varint,2,opt,name=added,proto3" json:"added,omitempty"`
+	Changed    int64 `protobuf:"varint,3,opt,name=changed,proto3" json:"changed,omitempty"`
+	Deleted    int64 `protobuf:"varint,4,opt,name=deleted,proto3" json:"deleted,omitempty"`
+	WriteBytes int64 `protobuf:"varint,5,opt,name=write_bytes,json=writeBytes,proto3" json:"write_bytes,omitempty"`
+	// About how long changing it in place would close it. Zero if that cannot be done.
+	PauseSeconds float64 `protobuf:"fixed64,6,opt,name=pause_seconds,json=pauseSeconds,proto3" json:"pause_seconds,omitempty"`
+	InPlace      bool    `protobuf:"varint,7,opt,name=in_place,json=inPlace,proto3" json:"in_place,omitempty"`
+	// Why not.
+	Reason        string `protobuf:"bytes,8,opt,name=reason,proto3" json:"reason,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PlannedGroup) Reset() {
+	*x = PlannedGroup{}
+	mi := &file_api_admin_proto_msgTypes[67]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PlannedGroup) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PlannedGroup) ProtoMessage() {}
+
+func (x *PlannedGroup) ProtoReflect() protoreflect.Message {
+	mi := &file_api_admin_proto_msgTypes[67]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PlannedGroup.ProtoReflect.Descriptor instead.
+func (*PlannedGroup) Descriptor() ([]byte, []int) {
+	return file_api_admin_proto_rawDescGZIP(), []int{67}
+}
+
+func (x *PlannedGroup) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *PlannedGroup) GetAdded() int64 {
+	if x != nil {
+		return x.Added
+	}
+	return 0
+}
+
+func (x *PlannedGroup) GetChanged() int64 {
+	if x != nil {
+		return x.Changed
+	}
+	return 0
+}
+
+func (x *PlannedGroup) GetDeleted() int64 {
+	if x != nil {
+		return x.Deleted
+	}
+	return 0
+}
+
+func (x *PlannedGroup) GetWriteBytes() int64 {
+	if x != nil {
+		return x.WriteBytes
+	}
+	return 0
+}
+
+func (x *PlannedGroup) GetPauseSeconds() float64 {
+	if x != nil {
+		return x.PauseSeconds
+	}
+	return 0
+}
+
+func (x *PlannedGroup) GetInPlace() bool {
+	if x != nil {
+		return x.InPlace
+	}
+	return false
+}
+
+func (x *PlannedGroup) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
 var File_api_admin_proto protoreflect.FileDescriptor
 
 const file_api_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x0fapi/admin.proto\x12\flongshore.v1\x1a\fapi/kv.proto\"\xf0\x06\n" +
+	"\x0fapi/admin.proto\x12\flongshore.v1\x1a\fapi/kv.proto\"\xbd\a\n" +
 	"\x0eRestoreRequest\x12\x10\n" +
 	"\x03url\x18\x01 \x01(\tR\x03url\x12\x19\n" +
 	"\amirrors\x18\x8c\x01 \x03(\tR\amirrors\x12\x0e\n" +
@@ -6225,7 +6480,11 @@ const file_api_admin_proto_rawDesc = "" +
 	"\fwithout_hold\x18\xe2\x04 \x01(\bR\vwithoutHold\x12\x17\n" +
 	"\x06follow\x18\xbc\x05 \x01(\bR\x06follow\x12&\n" +
 	"\x0ediscard_writes\x18\xc1\x05 \x01(\bR\rdiscardWrites\x12;\n" +
-	"\x19allow_missing_revocations\x18\x82\x06 \x01(\bR\x17allowMissingRevocations\"\xd0\x02\n" +
+	"\x19allow_missing_revocations\x18\x82\x06 \x01(\bR\x17allowMissingRevocations\x12!\n" +
+	"\fmax_pause_ms\x18\xe4\x05 \x01(\x03R\n" +
+	"maxPauseMs\x12\x15\n" +
+	"\x05start\x18\xe5\x05 \x01(\fR\x05start\x12\x11\n" +
+	"\x03end\x18\xe6\x05 \x01(\fR\x03end\"\xd0\x02\n" +
 	"\x06Policy\x12!\n" +
 	"\ffixed_tokens\x18\x01 \x01(\rR\vfixedTokens\x12(\n" +
 	"\x10scatter_by_count\x18\x02 \x01(\bR\x0escatterByCount\x12\x19\n" +
@@ -6242,7 +6501,7 @@ const file_api_admin_proto_rawDesc = "" +
 	"\n" +
 	"unreadable\x18\x8c\x01 \x03(\tR\n" +
 	"unreadable\x12\x1b\n" +
-	"\bwarnings\x18\xea\x03 \x03(\tR\bwarnings\"\xed\x04\n" +
+	"\bwarnings\x18\xea\x03 \x03(\tR\bwarnings\"\xd5\x05\n" +
 	"\x04Plan\x12\x16\n" +
 	"\x06tables\x18\x01 \x01(\x03R\x06tables\x12\x14\n" +
 	"\x05files\x18\x02 \x01(\x03R\x05files\x12\x14\n" +
@@ -6266,7 +6525,9 @@ const file_api_admin_proto_rawDesc = "" +
 	"\fready_copies\x18\xe0\x03 \x01(\rR\vreadyCopies\x125\n" +
 	"\x16expected_ready_seconds\x18\xe1\x03 \x01(\x01R\x14expectedReadySeconds\x12-\n" +
 	"\x06reload\x18\xe2\x03 \x01(\v2\x14.longshore.v1.ReloadR\x06reload\x12\x15\n" +
-	"\x05point\x18\xea\x03 \x01(\tR\x05point\"j\n" +
+	"\x05point\x18\xea\x03 \x01(\tR\x05point\x121\n" +
+	"\bin_place\x18\xe4\x05 \x01(\v2\x15.longshore.v1.InPlaceR\ainPlace\x123\n" +
+	"\x06groups\x18\xe5\x05 \x03(\v2\x1a.longshore.v1.PlannedGroupR\x06groups\"j\n" +
 	"\aBalance\x12!\n" +
 	"\freplica_skew\x18\x01 \x01(\x01R\vreplicaSkew\x12\x1f\n" +
 	"\vleader_skew\x18\x02 \x01(\x01R\n" +
@@ -6308,7 +6569,7 @@ const file_api_admin_proto_rawDesc = "" +
 	"pointsHeld\";\n" +
 	"\rMissingTables\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\x03R\x05count\x12\x14\n" +
-	"\x05names\x18\x02 \x03(\tR\x05names\"\xdd\x11\n" +
+	"\x05names\x18\x02 \x03(\tR\x05names\"\x90\x12\n" +
 	"\x03Job\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04kind\x18\x02 \x01(\tR\x04kind\x12\x14\n" +
@@ -6390,7 +6651,8 @@ const file_api_admin_proto_rawDesc = "" +
 	"\x0ftables_replaced\x18\xf4\x03 \x01(\x03R\x0etablesReplaced\x12\x1a\n" +
 	"\bkeep_old\x18\xf5\x03 \x01(\tR\akeepOld\x126\n" +
 	"\tfollowing\x18\xbc\x05 \x01(\v2\x17.longshore.v1.FollowingR\tfollowing\x12\x19\n" +
-	"\astandby\x18\xbd\x05 \x01(\tR\astandby\"\xbb\x03\n" +
+	"\astandby\x18\xbd\x05 \x01(\tR\astandby\x121\n" +
+	"\bin_place\x18\xe4\x05 \x01(\v2\x15.longshore.v1.InPlaceR\ainPlace\"\xbb\x03\n" +
 	"\tFollowing\x12!\n" +
 	"\fnewest_point\x18\x01 \x01(\tR\vnewestPoint\x12$\n" +
 	"\x0elooked_unix_ms\x18\x02 \x01(\x03R\flookedUnixMs\x12%\n" +
@@ -6749,7 +7011,26 @@ const file_api_admin_proto_rawDesc = "" +
 	"\x04Side\x12\r\n" +
 	"\tSIDE_BOTH\x10\x00\x12\r\n" +
 	"\tSIDE_FROM\x10\x01\x12\v\n" +
-	"\aSIDE_TO\x10\x02*<\n" +
+	"\aSIDE_TO\x10\x02\"\xcc\x01\n" +
+	"\aInPlace\x12\x16\n" +
+	"\x06tables\x18\x01 \x01(\x03R\x06tables\x12\x16\n" +
+	"\x06writes\x18\x02 \x01(\x03R\x06writes\x12\x1f\n" +
+	"\vwrite_bytes\x18\x03 \x01(\x03R\n" +
+	"writeBytes\x122\n" +
+	"\x15longest_pause_seconds\x18\x04 \x01(\x01R\x13longestPauseSeconds\x12\x14\n" +
+	"\x05start\x18\x05 \x01(\fR\x05start\x12\x10\n" +
+	"\x03end\x18\x06 \x01(\fR\x03end\x12\x14\n" +
+	"\x05steps\x18\a \x01(\x03R\x05steps\"\xe5\x01\n" +
+	"\fPlannedGroup\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
+	"\x05added\x18\x02 \x01(\x03R\x05added\x12\x18\n" +
+	"\achanged\x18\x03 \x01(\x03R\achanged\x12\x18\n" +
+	"\adeleted\x18\x04 \x01(\x03R\adeleted\x12\x1f\n" +
+	"\vwrite_bytes\x18\x05 \x01(\x03R\n" +
+	"writeBytes\x12#\n" +
+	"\rpause_seconds\x18\x06 \x01(\x01R\fpauseSeconds\x12\x19\n" +
+	"\bin_place\x18\a \x01(\bR\ainPlace\x12\x16\n" +
+	"\x06reason\x18\b \x01(\tR\x06reason*<\n" +
 	"\n" +
 	"Preference\x12\x16\n" +
 	"\x12PREFERENCE_CLIENTS\x10\x00\x12\x16\n" +
@@ -6798,7 +7079,7 @@ func file_api_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_api_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 6)
-var file_api_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 66)
+var file_api_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 68)
 var file_api_admin_proto_goTypes = []any{
 	(Preference)(0),                    // 0: longshore.v1.Preference
 	(Source)(0),                        // 1: longshore.v1.Source
@@ -6872,7 +7153,9 @@ var file_api_admin_proto_goTypes = []any{
 	(*DiffRequest)(nil),                // 69: longshore.v1.DiffRequest
 	(*DiffResponse)(nil),               // 70: longshore.v1.DiffResponse
 	(*TableDiff)(nil),                  // 71: longshore.v1.TableDiff
-	(*Write)(nil),                      // 72: longshore.v1.Write
+	(*InPlace)(nil),                    // 72: longshore.v1.InPlace
+	(*PlannedGroup)(nil),               // 73: longshore.v1.PlannedGroup
+	(*Write)(nil),                      // 74: longshore.v1.Write
 }
 var file_api_admin_proto_depIdxs = []int32{
 	1,  // 0: longshore.v1.RestoreRequest.source:type_name -> longshore.v1.Source
@@ -6882,92 +7165,95 @@ var file_api_admin_proto_depIdxs = []int32{
 	9,  // 4: longshore.v1.RestoreResponse.plan:type_name -> longshore.v1.Plan
 	10, // 5: longshore.v1.Plan.balance:type_name -> longshore.v1.Balance
 	17, // 6: longshore.v1.Plan.reload:type_name -> longshore.v1.Reload
-	12, // 7: longshore.v1.BackupRequest.keep:type_name -> longshore.v1.Retention
-	0,  // 8: longshore.v1.Job.prefer:type_name -> longshore.v1.Preference
-	23, // 9: longshore.v1.Job.phases:type_name -> longshore.v1.Phase
-	25, // 10: longshore.v1.Job.traffic:type_name -> longshore.v1.Traffic
-	24, // 11: longshore.v1.Job.moves:type_name -> longshore.v1.Moves
-	10, // 12: longshore.v1.Job.balance:type_name -> longshore.v1.Balance
-	19, // 13: longshore.v1.Job.selection:type_name -> longshore.v1.Selection
-	18, // 14: longshore.v1.Job.ranks:type_name -> longshore.v1.Rank
-	14, // 15: longshore.v1.Job.backup_lacks:type_name -> longshore.v1.MissingTables
-	12, // 16: longshore.v1.Job.keep:type_name -> longshore.v1.Retention
-	13, // 17: longshore.v1.Job.last_prune:type_name -> longshore.v1.Prune
-	17, // 18: longshore.v1.Job.reload:type_name -> longshore.v1.Reload
-	16, // 19: longshore.v1.Job.following:type_name -> longshore.v1.Following
-	22, // 20: longshore.v1.ListJobTablesResponse.tables:type_name -> longshore.v1.JobTable
-	15, // 21: longshore.v1.ListJobsResponse.jobs:type_name -> longshore.v1.Job
-	2,  // 22: longshore.v1.ControlJobRequest.action:type_name -> longshore.v1.ControlJobRequest.Action
-	0,  // 23: longshore.v1.ControlJobRequest.prefer:type_name -> longshore.v1.Preference
-	32, // 24: longshore.v1.ListShardsResponse.shards:type_name -> longshore.v1.Shard
-	36, // 25: longshore.v1.ListNodesResponse.nodes:type_name -> longshore.v1.Node
-	57, // 26: longshore.v1.Node.versions:type_name -> longshore.v1.Versions
-	3,  // 27: longshore.v1.ChangeTableRequest.action:type_name -> longshore.v1.ChangeTableRequest.Action
-	38, // 28: longshore.v1.ChangeTableRequest.tables:type_name -> longshore.v1.NamedTable
-	4,  // 29: longshore.v1.ChangeNodeRequest.action:type_name -> longshore.v1.ChangeNodeRequest.Action
-	47, // 30: longshore.v1.RecoverCatalogRequest.plan:type_name -> longshore.v1.CatalogRecovery
-	56, // 31: longshore.v1.VerifyResponse.tables:type_name -> longshore.v1.VerifiedTable
-	60, // 32: longshore.v1.UpgradeResponse.processes:type_name -> longshore.v1.ProcessVersions
-	57, // 33: longshore.v1.ProcessVersions.versions:type_name -> longshore.v1.Versions
-	63, // 34: longshore.v1.StatusResponse.problems:type_name -> longshore.v1.Problem
-	36, // 35: longshore.v1.StatusResponse.nodes:type_name -> longshore.v1.Node
-	15, // 36: longshore.v1.StatusResponse.jobs:type_name -> longshore.v1.Job
-	15, // 37: longshore.v1.StatusResponse.last_backup:type_name -> longshore.v1.Job
-	32, // 38: longshore.v1.StatusResponse.busiest_shards:type_name -> longshore.v1.Shard
-	33, // 39: longshore.v1.StatusResponse.busiest_tables:type_name -> longshore.v1.BusyTable
-	68, // 40: longshore.v1.ListRevocationsResponse.revocations:type_name -> longshore.v1.Revocation
-	71, // 41: longshore.v1.DiffResponse.tables:type_name -> longshore.v1.TableDiff
-	72, // 42: longshore.v1.TableDiff.writes:type_name -> longshore.v1.Write
-	5,  // 43: longshore.v1.TableDiff.only_in:type_name -> longshore.v1.TableDiff.Side
-	6,  // 44: longshore.v1.Admin.Restore:input_type -> longshore.v1.RestoreRequest
-	11, // 45: longshore.v1.Admin.Backup:input_type -> longshore.v1.BackupRequest
-	26, // 46: longshore.v1.Admin.GetJob:input_type -> longshore.v1.GetJobRequest
-	20, // 47: longshore.v1.Admin.ListJobTables:input_type -> longshore.v1.ListJobTablesRequest
-	27, // 48: longshore.v1.Admin.ListJobs:input_type -> longshore.v1.ListJobsRequest
-	29, // 49: longshore.v1.Admin.ControlJob:input_type -> longshore.v1.ControlJobRequest
-	30, // 50: longshore.v1.Admin.ListShards:input_type -> longshore.v1.ListShardsRequest
-	34, // 51: longshore.v1.Admin.ListNodes:input_type -> longshore.v1.ListNodesRequest
-	37, // 52: longshore.v1.Admin.ChangeTable:input_type -> longshore.v1.ChangeTableRequest
-	40, // 53: longshore.v1.Admin.ChangeNode:input_type -> longshore.v1.ChangeNodeRequest
-	44, // 54: longshore.v1.Admin.LimitRepair:input_type -> longshore.v1.LimitRepairRequest
-	42, // 55: longshore.v1.Admin.Freeze:input_type -> longshore.v1.FreezeRequest
-	50, // 56: longshore.v1.Admin.Bootstrap:input_type -> longshore.v1.BootstrapRequest
-	52, // 57: longshore.v1.Admin.Recover:input_type -> longshore.v1.RecoverRequest
-	46, // 58: longshore.v1.Admin.PlanCatalogRecovery:input_type -> longshore.v1.PlanCatalogRecoveryRequest
-	48, // 59: longshore.v1.Admin.RecoverCatalog:input_type -> longshore.v1.RecoverCatalogRequest
-	69, // 60: longshore.v1.Admin.Diff:input_type -> longshore.v1.DiffRequest
-	54, // 61: longshore.v1.Admin.Verify:input_type -> longshore.v1.VerifyRequest
-	61, // 62: longshore.v1.Admin.Status:input_type -> longshore.v1.StatusRequest
-	58, // 63: longshore.v1.Admin.Upgrade:input_type -> longshore.v1.UpgradeRequest
-	64, // 64: longshore.v1.Admin.Revoke:input_type -> longshore.v1.RevokeRequest
-	66, // 65: longshore.v1.Admin.ListRevocations:input_type -> longshore.v1.ListRevocationsRequest
-	8,  // 66: longshore.v1.Admin.Restore:output_type -> longshore.v1.RestoreResponse
-	15, // 67: longshore.v1.Admin.Backup:output_type -> longshore.v1.Job
-	15, // 68: longshore.v1.Admin.GetJob:output_type -> longshore.v1.Job
-	21, // 69: longshore.v1.Admin.ListJobTables:output_type -> longshore.v1.ListJobTablesResponse
-	28, // 70: longshore.v1.Admin.ListJobs:output_type -> longshore.v1.ListJobsResponse
-	15, // 71: longshore.v1.Admin.ControlJob:output_type -> longshore.v1.Job
-	31, // 72: longshore.v1.Admin.ListShards:output_type -> longshore.v1.ListShardsResponse
-	35, // 73: longshore.v1.Admin.ListNodes:output_type -> longshore.v1.ListNodesResponse
-	39, // 74: longshore.v1.Admin.ChangeTable:output_type -> longshore.v1.ChangeTableResponse
-	41, // 75: longshore.v1.Admin.ChangeNode:output_type -> longshore.v1.ChangeNodeResponse
-	45, // 76: longshore.v1.Admin.LimitRepair:output_type -> longshore.v1.LimitRepairResponse
-	43, // 77: longshore.v1.Admin.Freeze:output_type -> longshore.v1.FreezeResponse
-	51, // 78: longshore.v1.Admin.Bootstrap:output_type -> longshore.v1.BootstrapResponse
-	53, // 79: longshore.v1.Admin.Recover:output_type -> longshore.v1.RecoverResponse
-	47, // 80: longshore.v1.Admin.PlanCatalogRecovery:output_type -> longshore.v1.CatalogRecovery
-	49, // 81: longshore.v1.Admin.RecoverCatalog:output_type -> longshore.v1.RecoverCatalogResponse
-	70, // 82: longshore.v1.Admin.Diff:output_type -> longshore.v1.DiffResponse
-	55, // 83: longshore.v1.Admin.Verify:output_type -> longshore.v1.VerifyResponse
-	62, // 84: longshore.v1.Admin.Status:output_type -> longshore.v1.StatusResponse
-	59, // 85: longshore.v1.Admin.Upgrade:output_type -> longshore.v1.UpgradeResponse
-	65, // 86: longshore.v1.Admin.Revoke:output_type -> longshore.v1.RevokeResponse
-	67, // 87: longshore.v1.Admin.ListRevocations:output_type -> longshore.v1.ListRevocationsResponse
-	66, // [66:88] is the sub-list for method output_type
-	44, // [44:66] is the sub-list for method input_type
-	44, // [44:44] is the sub-list for extension type_name
-	44, // [44:44] is the sub-list for extension extendee
-	0,  // [0:44] is the sub-list for field type_name
+	72, // 7: longshore.v1.Plan.in_place:type_name -> longshore.v1.InPlace
+	73, // 8: longshore.v1.Plan.groups:type_name -> longshore.v1.PlannedGroup
+	12, // 9: longshore.v1.BackupRequest.keep:type_name -> longshore.v1.Retention
+	0,  // 10: longshore.v1.Job.prefer:type_name -> longshore.v1.Preference
+	23, // 11: longshore.v1.Job.phases:type_name -> longshore.v1.Phase
+	25, // 12: longshore.v1.Job.traffic:type_name -> longshore.v1.Traffic
+	24, // 13: longshore.v1.Job.moves:type_name -> longshore.v1.Moves
+	10, // 14: longshore.v1.Job.balance:type_name -> longshore.v1.Balance
+	19, // 15: longshore.v1.Job.selection:type_name -> longshore.v1.Selection
+	18, // 16: longshore.v1.Job.ranks:type_name -> longshore.v1.Rank
+	14, // 17: longshore.v1.Job.backup_lacks:type_name -> longshore.v1.MissingTables
+	12, // 18: longshore.v1.Job.keep:type_name -> longshore.v1.Retention
+	13, // 19: longshore.v1.Job.last_prune:type_name -> longshore.v1.Prune
+	17, // 20: longshore.v1.Job.reload:type_name -> longshore.v1.Reload
+	16, // 21: longshore.v1.Job.following:type_name -> longshore.v1.Following
+	72, // 22: longshore.v1.Job.in_place:type_name -> longshore.v1.InPlace
+	22, // 23: longshore.v1.ListJobTablesResponse.tables:type_name -> longshore.v1.JobTable
+	15, // 24: longshore.v1.ListJobsResponse.jobs:type_name -> longshore.v1.Job
+	2,  // 25: longshore.v1.ControlJobRequest.action:type_name -> longshore.v1.ControlJobRequest.Action
+	0,  // 26: longshore.v1.ControlJobRequest.prefer:type_name -> longshore.v1.Preference
+	32, // 27: longshore.v1.ListShardsResponse.shards:type_name -> longshore.v1.Shard
+	36, // 28: longshore.v1.ListNodesResponse.nodes:type_name -> longshore.v1.Node
+	57, // 29: longshore.v1.Node.versions:type_name -> longshore.v1.Versions
+	3,  // 30: longshore.v1.ChangeTableRequest.action:type_name -> longshore.v1.ChangeTableRequest.Action
+	38, // 31: longshore.v1.ChangeTableRequest.tables:type_name -> longshore.v1.NamedTable
+	4,  // 32: longshore.v1.ChangeNodeRequest.action:type_name -> longshore.v1.ChangeNodeRequest.Action
+	47, // 33: longshore.v1.RecoverCatalogRequest.plan:type_name -> longshore.v1.CatalogRecovery
+	56, // 34: longshore.v1.VerifyResponse.tables:type_name -> longshore.v1.VerifiedTable
+	60, // 35: longshore.v1.UpgradeResponse.processes:type_name -> longshore.v1.ProcessVersions
+	57, // 36: longshore.v1.ProcessVersions.versions:type_name -> longshore.v1.Versions
+	63, // 37: longshore.v1.StatusResponse.problems:type_name -> longshore.v1.Problem
+	36, // 38: longshore.v1.StatusResponse.nodes:type_name -> longshore.v1.Node
+	15, // 39: longshore.v1.StatusResponse.jobs:type_name -> longshore.v1.Job
+	15, // 40: longshore.v1.StatusResponse.last_backup:type_name -> longshore.v1.Job
+	32, // 41: longshore.v1.StatusResponse.busiest_shards:type_name -> longshore.v1.Shard
+	33, // 42: longshore.v1.StatusResponse.busiest_tables:type_name -> longshore.v1.BusyTable
+	68, // 43: longshore.v1.ListRevocationsResponse.revocations:type_name -> longshore.v1.Revocation
+	71, // 44: longshore.v1.DiffResponse.tables:type_name -> longshore.v1.TableDiff
+	74, // 45: longshore.v1.TableDiff.writes:type_name -> longshore.v1.Write
+	5,  // 46: longshore.v1.TableDiff.only_in:type_name -> longshore.v1.TableDiff.Side
+	6,  // 47: longshore.v1.Admin.Restore:input_type -> longshore.v1.RestoreRequest
+	11, // 48: longshore.v1.Admin.Backup:input_type -> longshore.v1.BackupRequest
+	26, // 49: longshore.v1.Admin.GetJob:input_type -> longshore.v1.GetJobRequest
+	20, // 50: longshore.v1.Admin.ListJobTables:input_type -> longshore.v1.ListJobTablesRequest
+	27, // 51: longshore.v1.Admin.ListJobs:input_type -> longshore.v1.ListJobsRequest
+	29, // 52: longshore.v1.Admin.ControlJob:input_type -> longshore.v1.ControlJobRequest
+	30, // 53: longshore.v1.Admin.ListShards:input_type -> longshore.v1.ListShardsRequest
+	34, // 54: longshore.v1.Admin.ListNodes:input_type -> longshore.v1.ListNodesRequest
+	37, // 55: longshore.v1.Admin.ChangeTable:input_type -> longshore.v1.ChangeTableRequest
+	40, // 56: longshore.v1.Admin.ChangeNode:input_type -> longshore.v1.ChangeNodeRequest
+	44, // 57: longshore.v1.Admin.LimitRepair:input_type -> longshore.v1.LimitRepairRequest
+	42, // 58: longshore.v1.Admin.Freeze:input_type -> longshore.v1.FreezeRequest
+	50, // 59: longshore.v1.Admin.Bootstrap:input_type -> longshore.v1.BootstrapRequest
+	52, // 60: longshore.v1.Admin.Recover:input_type -> longshore.v1.RecoverRequest
+	46, // 61: longshore.v1.Admin.PlanCatalogRecovery:input_type -> longshore.v1.PlanCatalogRecoveryRequest
+	48, // 62: longshore.v1.Admin.RecoverCatalog:input_type -> longshore.v1.RecoverCatalogRequest
+	69, // 63: longshore.v1.Admin.Diff:input_type -> longshore.v1.DiffRequest
+	54, // 64: longshore.v1.Admin.Verify:input_type -> longshore.v1.VerifyRequest
+	61, // 65: longshore.v1.Admin.Status:input_type -> longshore.v1.StatusRequest
+	58, // 66: longshore.v1.Admin.Upgrade:input_type -> longshore.v1.UpgradeRequest
+	64, // 67: longshore.v1.Admin.Revoke:input_type -> longshore.v1.RevokeRequest
+	66, // 68: longshore.v1.Admin.ListRevocations:input_type -> longshore.v1.ListRevocationsRequest
+	8,  // 69: longshore.v1.Admin.Restore:output_type -> longshore.v1.RestoreResponse
+	15, // 70: longshore.v1.Admin.Backup:output_type -> longshore.v1.Job
+	15, // 71: longshore.v1.Admin.GetJob:output_type -> longshore.v1.Job
+	21, // 72: longshore.v1.Admin.ListJobTables:output_type -> longshore.v1.ListJobTablesResponse
+	28, // 73: longshore.v1.Admin.ListJobs:output_type -> longshore.v1.ListJobsResponse
+	15, // 74: longshore.v1.Admin.ControlJob:output_type -> longshore.v1.Job
+	31, // 75: longshore.v1.Admin.ListShards:output_type -> longshore.v1.ListShardsResponse
+	35, // 76: longshore.v1.Admin.ListNodes:output_type -> longshore.v1.ListNodesResponse
+	39, // 77: longshore.v1.Admin.ChangeTable:output_type -> longshore.v1.ChangeTableResponse
+	41, // 78: longshore.v1.Admin.ChangeNode:output_type -> longshore.v1.ChangeNodeResponse
+	45, // 79: longshore.v1.Admin.LimitRepair:output_type -> longshore.v1.LimitRepairResponse
+	43, // 80: longshore.v1.Admin.Freeze:output_type -> longshore.v1.FreezeResponse
+	51, // 81: longshore.v1.Admin.Bootstrap:output_type -> longshore.v1.BootstrapResponse
+	53, // 82: longshore.v1.Admin.Recover:output_type -> longshore.v1.RecoverResponse
+	47, // 83: longshore.v1.Admin.PlanCatalogRecovery:output_type -> longshore.v1.CatalogRecovery
+	49, // 84: longshore.v1.Admin.RecoverCatalog:output_type -> longshore.v1.RecoverCatalogResponse
+	70, // 85: longshore.v1.Admin.Diff:output_type -> longshore.v1.DiffResponse
+	55, // 86: longshore.v1.Admin.Verify:output_type -> longshore.v1.VerifyResponse
+	62, // 87: longshore.v1.Admin.Status:output_type -> longshore.v1.StatusResponse
+	59, // 88: longshore.v1.Admin.Upgrade:output_type -> longshore.v1.UpgradeResponse
+	65, // 89: longshore.v1.Admin.Revoke:output_type -> longshore.v1.RevokeResponse
+	67, // 90: longshore.v1.Admin.ListRevocations:output_type -> longshore.v1.ListRevocationsResponse
+	69, // [69:91] is the sub-list for method output_type
+	47, // [47:69] is the sub-list for method input_type
+	47, // [47:47] is the sub-list for extension type_name
+	47, // [47:47] is the sub-list for extension extendee
+	0,  // [0:47] is the sub-list for field type_name
 }
 
 func init() { file_api_admin_proto_init() }
@@ -6983,7 +7269,7 @@ func file_api_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_admin_proto_rawDesc), len(file_api_admin_proto_rawDesc)),
 			NumEnums:      6,
-			NumMessages:   66,
+			NumMessages:   68,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

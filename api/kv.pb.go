@@ -1849,7 +1849,9 @@ type Table struct {
 	// 1 or 2 while a restore has yet to give some of an open table its three copies: how many all of it has. Otherwise zero.
 	Copies uint32 `protobuf:"varint,480,opt,name=copies,proto3" json:"copies,omitempty"`
 	// As in LocateResponse, for this name. Zero from the fifth release.
-	Version       uint64 `protobuf:"varint,780,opt,name=version,proto3" json:"version,omitempty"`
+	Version uint64 `protobuf:"varint,780,opt,name=version,proto3" json:"version,omitempty"`
+	// Set once a restore has changed the table in place, which gives it a new `id`: the id that its keys have on the nodes' disks.
+	StoredId      uint64 `protobuf:"varint,740,opt,name=stored_id,json=storedId,proto3" json:"stored_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1957,6 +1959,13 @@ func (x *Table) GetCopies() uint32 {
 func (x *Table) GetVersion() uint64 {
 	if x != nil {
 		return x.Version
+	}
+	return 0
+}
+
+func (x *Table) GetStoredId() uint64 {
+	if x != nil {
+		return x.StoredId
 	}
 	return 0
 }
@@ -2348,7 +2357,7 @@ const file_api_kv_proto_rawDesc = "" +
 	"\x12accept_unconfirmed\x18\xd3\x04 \x01(\bR\x11acceptUnconfirmed\"Y\n" +
 	"\x12ListTablesResponse\x12+\n" +
 	"\x06tables\x18\x01 \x03(\v2\x13.longshore.v1.TableR\x06tables\x12\x16\n" +
-	"\x06naming\x18\x02 \x01(\x04R\x06naming\"\x90\x02\n" +
+	"\x06naming\x18\x02 \x01(\x04R\x06naming\"\xae\x02\n" +
 	"\x05Table\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\tR\x05state\x12\x12\n" +
@@ -2361,7 +2370,8 @@ const file_api_kv_proto_rawDesc = "" +
 	"\fseconds_left\x18\n" +
 	" \x01(\x01R\vsecondsLeft\x12\x17\n" +
 	"\x06copies\x18\xe0\x03 \x01(\rR\x06copies\x12\x19\n" +
-	"\aversion\x18\x8c\x06 \x01(\x04R\aversion\"a\n" +
+	"\aversion\x18\x8c\x06 \x01(\x04R\aversion\x12\x1c\n" +
+	"\tstored_id\x18\xe4\x05 \x01(\x04R\bstoredId\"a\n" +
 	"\x11WaitTablesRequest\x12\x1a\n" +
 	"\bpatterns\x18\x01 \x03(\tR\bpatterns\x120\n" +
 	"\aawaited\x18\x02 \x01(\v2\x16.longshore.v1.TableSetR\aawaited\"^\n" +

@@ -28,8 +28,10 @@ const relistPause = 100 * time.Millisecond
 // Table describes a table.
 type Table struct {
 	Name string
-	// ID is never reused: a table that is dropped and restored again has a new one.
+	// ID is never reused: a table that is dropped and restored again has a new one, and so has one that is replaced.
 	ID uint64
+	// StoredID is zero, or the id that its keys have on the nodes' disks, if it has been replaced in place.
+	StoredID uint64
 	// Version begins at zero, and rises when the table is renamed or about to be replaced.
 	Version uint64
 	State   string
@@ -66,7 +68,7 @@ func (c *Client) Tables(ctx context.Context, globs ...string) iter.Seq2[Table, e
 			for _, t := range tables {
 				l.request.After = t.Name
 				table := Table{Name: t.Name, ID: t.Id, State: t.State, Keys: t.Keys, Bytes: t.Bytes, Checksum: t.Checksum, Created: t.Created, Reason: t.Reason}
-				table.OpensIn, table.Copies, table.Version = duration(t.SecondsLeft), int(t.Copies), t.Version
+				table.OpensIn, table.Copies, table.Version, table.StoredID = duration(t.SecondsLeft), int(t.Copies), t.Version, t.StoredId
 				if !yield(table, nil) {
 					return
 				}

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -193,7 +194,7 @@ func (env *environment) readTableNames(path string, folders *fromdisk.Folders, k
 			return nil, fmt.Errorf("%s is from after these nodes stopped, or from a history that a rollback has undone, where the same ids mean other tables; "+
 				"add a later folder, or if all the disks have not gone back to snapshots since, pass it through `jq -c 'del(.term)'`", path)
 		}
-		names[row.ID] = fromdisk.Record{Name: row.Name, Version: row.Version, Opened: row.State == "ready"}
+		names[cmp.Or(row.StoredID, row.ID)] = fromdisk.Record{Name: row.Name, Version: row.Version, Opened: row.State == "ready"}
 	}
 }
 

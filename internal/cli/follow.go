@@ -132,7 +132,7 @@ func (env *environment) outcome(job *api.Job) error {
 		}
 		return fmt.Errorf("job %s failed: %s; once that is put right, run `%s`", job.Id, printable(job.Reason), resume)
 	}
-	if job.Following != nil && job.Reason != "" {
+	if (job.Following != nil || job.InPlace != nil) && job.Reason != "" {
 		return fmt.Errorf("job %s was %s: %s", job.Id, job.State, printable(job.Reason))
 	}
 	return fmt.Errorf("job %s was %s", job.Id, job.State)

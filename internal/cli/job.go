@@ -108,7 +108,7 @@ A standby may be the last copy of its data, so its tables stay hidden. It can st
 		Example: "  longshore job cancel monday\n  longshore job cancel standby --discard",
 		Args:    cobra.ExactArgs(1),
 	})
-	command.Flags().BoolVar(&request.Discard, "discard", false, "delete a standby's tables")
+	command.Flags().BoolVar(&request.Discard, "discard", false, "delete a standby's tables; open those that a restore has half changed")
 	return command
 }
 

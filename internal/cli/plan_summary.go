@@ -26,9 +26,26 @@ func summarizePlan(plan *api.Plan) facts {
 	if plan.Point != "" {
 		f.add("Point", "%s", describePoint(plan.Point))
 	}
-	f.add("Shards", "%s of about %s on %s; %s small",
-		units.Count(plan.Shards), units.BinarySize(plan.ShardSize), counted(plan.Nodes, "node"), units.Count(plan.SmallShards))
-	f.add("Balance", "%s", describeBalance(plan.Balance))
+	summarizeInPlace(&f, plan.InPlace)
+	const shownGroups = 20
+	for _, g := range plan.Groups[:min(shownGroups, len(plan.Groups))] {
+		way := "in place, closed for about " + span(g.PauseSeconds)
+		if !g.InPlace {
+			way = "not in place, since " + g.Reason
+		}
+		if g.Added+g.Changed+g.Deleted > 0 {
+			way = fmt.Sprintf("%s to add, %s to change and %s to delete; %s", counted(g.Added, "key"), units.Count(g.Changed), units.Count(g.Deleted), way)
+		}
+		f.add("Differs", "%s: %s", g.Name, way)
+	}
+	if more := len(plan.Groups) - shownGroups; more > 0 {
+		f.add("Differs", "%s more, which --json lists", units.Count(more))
+	}
+	if plan.InPlace == nil || plan.Shards > 0 {
+		f.add("Shards", "%s of about %s on %s; %s small",
+			units.Count(plan.Shards), units.BinarySize(plan.ShardSize), counted(plan.Nodes, "node"), units.Count(plan.SmallShards))
+		f.add("Balance", "%s", describeBalance(plan.Balance))
+	}
 	if plan.DoubledUp > 0 {
 		f.add("Zones", "%s with two replicas in one zone", counted(plan.DoubledUp, "shard"))
 	}

@@ -20,6 +20,7 @@ import (
 type tableRow struct {
 	Name     string  `json:"name"`
 	ID       uint64  `json:"id"`
+	StoredID uint64  `json:"stored_id,omitempty"`
 	Version  uint64  `json:"version"`
 	State    string  `json:"state"`
 	Keys     *uint64 `json:"keys"`
@@ -147,7 +148,7 @@ func (env *environment) printUnconfirmedTables(ctx context.Context, list *listin
 	for _, page := range pages {
 		for _, t := range page.Tables {
 			table := client.Table{
-				Name: t.Name, ID: t.Id, Version: t.Version, State: t.State, Reason: t.Reason, Copies: int(t.Copies),
+				Name: t.Name, ID: t.Id, StoredID: t.StoredId, Version: t.Version, State: t.State, Reason: t.Reason, Copies: int(t.Copies),
 				Keys: t.Keys, Bytes: t.Bytes, Checksum: t.Checksum, Created: t.Created,
 			}
 			if err := addTable(list, table, sourceOf(cluster, servers)); err != nil {
@@ -159,7 +160,7 @@ func (env *environment) printUnconfirmedTables(ctx context.Context, list *listin
 }
 
 func addTable(list *listing, t client.Table, source idSource) error {
-	row := tableRow{Name: t.Name, ID: t.ID, State: t.State, Reason: t.Reason, SecondsLeft: t.OpensIn.Round(time.Millisecond).Seconds()}
+	row := tableRow{Name: t.Name, ID: t.ID, StoredID: t.StoredID, State: t.State, Reason: t.Reason, SecondsLeft: t.OpensIn.Round(time.Millisecond).Seconds()}
 	row.Version, row.Copies, row.idSource = t.Version, t.Copies, source
 	if !t.Created {
 		row.Keys, row.Bytes, row.Checksum = &t.Keys, &t.Bytes, new(fmt.Sprintf("%016x", t.Checksum))

@@ -74,8 +74,8 @@ func (l *leader) locate(r *api.LocateRequest) (*api.LocateResponse, error) {
 		// Some shards have the fence and some do not, so no answer is final yet.
 		return nil, api.Errorf(api.Reason_REASON_UNAVAILABLE, "unavailable: table %q is being replaced, dropped or renamed", r.Table)
 	}
-	response := &api.LocateResponse{TableId: t.Id, Version: version, MinRevision: t.MinRevision}
-	table := names.Table{ID: t.Id, Version: version, MinRevision: t.MinRevision, AsOf: l.view.Revision()}
+	response := &api.LocateResponse{TableId: t.ClientID(), Version: version, MinRevision: t.MinRevision}
+	table := names.Table{ID: t.Id, ShownID: t.ShownId, Version: version, MinRevision: t.MinRevision, AsOf: l.view.Revision()}
 	if l.view.Version() >= names.TermsVersion {
 		table.SetTerms(l.view.Terms())
 	}

@@ -106,7 +106,7 @@ func (c *coordinator) ControlJob(ctx context.Context, r *api.ControlJobRequest) 
 			err = invalid(fmt.Errorf("--from is only for resuming a restore; job %s is unchanged", job.Id))
 		case job.Following != nil:
 			err = l.restores.ControlStandby(ctx, job, r)
-		case r.Action == api.ControlJobRequest_ACTION_PROMOTE || r.Now || r.Force || r.Rehearsal || r.Discard:
+		case r.Action == api.ControlJobRequest_ACTION_PROMOTE || r.Now || r.Force || r.Rehearsal || r.Discard && (job.Rewind == nil || r.Action != api.ControlJobRequest_ACTION_CANCEL):
 			err = fmt.Errorf("job %s is no standby, so it has nothing to promote or discard", job.Id)
 		case job.Backup != nil:
 			err = l.backups.Control(ctx, job, r)

@@ -186,9 +186,12 @@ func (ls *lister) describe(layout *catalog.Catalog, jobs map[uint64]string, name
 	if t == nil || t.Name != name || t.State == pb.TableRecord_CREATING {
 		return &pb.ListedTable{Table: &api.Table{Name: name}}
 	}
-	row := &api.Table{Id: t.Id, Name: t.Name, State: api.TableReady, Keys: t.Keys, Bytes: t.Bytes, Checksum: t.Checksum, Created: t.HiddenBy() == 0}
+	row := &api.Table{Id: t.ClientID(), Name: t.Name, State: api.TableReady, Keys: t.Keys, Bytes: t.Bytes, Checksum: t.Checksum, Created: t.HiddenBy() == 0}
 	row.Version = t.NamedVersion()
 	listed := &pb.ListedTable{Table: row, FirstId: t.FirstId}
+	if t.ShownId != 0 {
+		row.StoredId, listed.FirstId = t.Id, cmp.Or(t.FirstId, t.Id)
+	}
 	switch t.Shown() {
 	case pb.TableRecord_RESTORING:
 		row.State, row.Reason, listed.Job = api.TableRestoring, t.Reason, jobs[t.HiddenBy()]

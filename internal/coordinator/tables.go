@@ -36,9 +36,27 @@ func (c *coordinator) ChangeTable(ctx context.Context, r *api.ChangeTableRequest
 	if err := l.informed(ctx); err != nil {
 		return nil, err
 	}
+	l.findShown(r.Tables)
 	return once(ctx, l, r, func() (*api.ChangeTableResponse, error) {
 		return &api.ChangeTableResponse{}, l.changeTable(ctx, r)
 	})
+}
+
+// findShown turns the ids that a client has been shown into those under which the tables are stored.
+func (l *leader) findShown(tables []*api.NamedTable) {
+	defer l.rlock()()
+	var stored map[uint64]uint64
+	for _, t := range tables {
+		if l.view.Table(t.Id) != nil {
+			continue
+		} else if stored == nil {
+			stored = map[uint64]uint64{}
+			for record := range l.view.TablesIn(keys.TablesSpan(0, l.view.TableMark())) {
+				stored[record.ShownId] = record.Id
+			}
+		}
+		t.Id = cmp.Or(stored[t.Id], t.Id)
+	}
 }
 
 // changeTable begins a change unless an earlier try has, and waits until it is complete.

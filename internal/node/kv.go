@@ -97,7 +97,7 @@ func (s *kv) Scan(ctx context.Context, request *api.ScanRequest) (page *api.Scan
 	err = s.n.serve(ctx, request.Table, request.Start, request.TableId, func(t target) error {
 		return t.read(ctx, scanSpan(t.table.ID, request), func(state *shard.State, lease *engine.Lease) (err error) {
 			if page, err = scanPage(ctx, lease, state.Span, t.table.ID, request); err == nil {
-				page.History = t.table.History()
+				page.TableId, page.History = t.table.ClientID(), t.table.History()
 			}
 			return t.served(useOfScan(request, page), err)
 		})
@@ -116,7 +116,7 @@ func scanSpan(table uint64, request *api.ScanRequest) keys.Span {
 // scanPage reads from the request's start, which lies in held, to the end of
 // the page, the request or the shard.
 func scanPage(ctx context.Context, lease *engine.Lease, held keys.Span, table uint64, request *api.ScanRequest) (*api.ScanResponse, error) {
-	page := &api.ScanResponse{TableId: table}
+	page := new(api.ScanResponse)
 	span := scanSpan(table, request)
 	if bytes.Compare(span.Start, span.End) >= 0 {
 		return page, nil

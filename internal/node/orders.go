@@ -229,6 +229,7 @@ func (n *node) Follow(batch *pb.Orders, first bool) error {
 	n.followWitnesses(batch.Witnesses)
 	n.repairLimit.Set(batch.RepairLimit, false)
 	n.patches.Follow(batch.Revision, batch.Patches)
+	n.comparisons.Follow(batch.Revision, batch.Patches)
 	n.uploads.Keep(batch.Revision, batch.Cuts)
 	n.uploads.KeepBaselines(batch.Revision, batch.Baselines)
 	if len(touched) > 0 {

@@ -34,3 +34,18 @@ func (n *node) readPart(ctx context.Context, part *pb.TablePart, use func(shard 
 	}
 	return n.failure(err)
 }
+
+// holdsPart is compare.Server.Holds. A follower will do: it applies a fence after every write that the fence lets through.
+func (n *node) holdsPart(part *pb.TablePart, lease *engine.Lease, fenced bool) (holds bool) {
+	span := part.Span()
+	n.mu.RLock()
+	r := n.holders.of(span.Start)
+	if n.mu.RUnlock(); r == nil || r.fault.Load() != nil {
+		return false
+	}
+	_ = r.read(span.Start, part.Version, func(state *shard.State, own *engine.Lease) error {
+		holds = own == lease && bytes.Compare(span.End, state.Span.End) <= 0 && (!fenced || errors.Is(state.Admit(span.Start, part.Version-1), shard.ErrFenced))
+		return nil
+	})
+	return holds
+}

@@ -260,7 +260,9 @@ type CompareRequest struct {
 	Source *BackupSource `protobuf:"bytes,1,opt,name=source,proto3" json:"source,omitempty"`
 	Part   *TablePart    `protobuf:"bytes,2,opt,name=part,proto3" json:"part,omitempty"`
 	// With `source`: send no writes.
-	CountOnly     bool `protobuf:"varint,3,opt,name=count_only,json=countOnly,proto3" json:"count_only,omitempty"`
+	CountOnly bool `protobuf:"varint,3,opt,name=count_only,json=countOnly,proto3" json:"count_only,omitempty"`
+	// With `source`: hold the parts for CatchUp, while this patch is open.
+	Patch         uint64 `protobuf:"varint,4,opt,name=patch,proto3" json:"patch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -316,6 +318,13 @@ func (x *CompareRequest) GetCountOnly() bool {
 	return false
 }
 
+func (x *CompareRequest) GetPatch() uint64 {
+	if x != nil {
+		return x.Patch
+	}
+	return 0
+}
+
 // CompareResponse covers a part's keys from the last response on.
 type CompareResponse struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -325,8 +334,10 @@ type CompareResponse struct {
 	Result *Compared `protobuf:"bytes,3,opt,name=result,proto3" json:"result,omitempty"`
 	// By the call, since its last response.
 	DownloadedBytes int64 `protobuf:"varint,4,opt,name=downloaded_bytes,json=downloadedBytes,proto3" json:"downloaded_bytes,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Names the part, if it is held.
+	Held          uint64 `protobuf:"fixed64,5,opt,name=held,proto3" json:"held,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CompareResponse) Reset() {
@@ -383,6 +394,13 @@ func (x *CompareResponse) GetResult() *Compared {
 func (x *CompareResponse) GetDownloadedBytes() int64 {
 	if x != nil {
 		return x.DownloadedBytes
+	}
+	return 0
+}
+
+func (x *CompareResponse) GetHeld() uint64 {
+	if x != nil {
+		return x.Held
 	}
 	return 0
 }
@@ -672,6 +690,183 @@ func (*CheckResponse) Descriptor() ([]byte, []int) {
 	return file_internal_pb_compare_proto_rawDescGZIP(), []int{8}
 }
 
+type CatchUpRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Patch uint64                 `protobuf:"varint,1,opt,name=patch,proto3" json:"patch,omitempty"`
+	Parts []*HeldPart            `protobuf:"bytes,2,rep,name=parts,proto3" json:"parts,omitempty"`
+	// Each part's version is a fence, and the answer is to have all the writes before that.
+	Fenced        bool `protobuf:"varint,3,opt,name=fenced,proto3" json:"fenced,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CatchUpRequest) Reset() {
+	*x = CatchUpRequest{}
+	mi := &file_internal_pb_compare_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CatchUpRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CatchUpRequest) ProtoMessage() {}
+
+func (x *CatchUpRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_pb_compare_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CatchUpRequest.ProtoReflect.Descriptor instead.
+func (*CatchUpRequest) Descriptor() ([]byte, []int) {
+	return file_internal_pb_compare_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *CatchUpRequest) GetPatch() uint64 {
+	if x != nil {
+		return x.Patch
+	}
+	return 0
+}
+
+func (x *CatchUpRequest) GetParts() []*HeldPart {
+	if x != nil {
+		return x.Parts
+	}
+	return nil
+}
+
+func (x *CatchUpRequest) GetFenced() bool {
+	if x != nil {
+		return x.Fenced
+	}
+	return false
+}
+
+type HeldPart struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As in CompareResponse.
+	Held uint64 `protobuf:"fixed64,1,opt,name=held,proto3" json:"held,omitempty"`
+	// Some of its keys, with no entries.
+	Part          *TablePart `protobuf:"bytes,2,opt,name=part,proto3" json:"part,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HeldPart) Reset() {
+	*x = HeldPart{}
+	mi := &file_internal_pb_compare_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HeldPart) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HeldPart) ProtoMessage() {}
+
+func (x *HeldPart) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_pb_compare_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HeldPart.ProtoReflect.Descriptor instead.
+func (*HeldPart) Descriptor() ([]byte, []int) {
+	return file_internal_pb_compare_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *HeldPart) GetHeld() uint64 {
+	if x != nil {
+		return x.Held
+	}
+	return 0
+}
+
+func (x *HeldPart) GetPart() *TablePart {
+	if x != nil {
+		return x.Part
+	}
+	return nil
+}
+
+type CatchUpResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A position in the request's parts.
+	Part   int32        `protobuf:"varint,1,opt,name=part,proto3" json:"part,omitempty"`
+	Writes []*api.Write `protobuf:"bytes,2,rep,name=writes,proto3" json:"writes,omitempty"`
+	// The node cannot tell which of its keys have been written, so it must be compared again.
+	Lost          bool `protobuf:"varint,3,opt,name=lost,proto3" json:"lost,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CatchUpResponse) Reset() {
+	*x = CatchUpResponse{}
+	mi := &file_internal_pb_compare_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CatchUpResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CatchUpResponse) ProtoMessage() {}
+
+func (x *CatchUpResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_pb_compare_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CatchUpResponse.ProtoReflect.Descriptor instead.
+func (*CatchUpResponse) Descriptor() ([]byte, []int) {
+	return file_internal_pb_compare_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *CatchUpResponse) GetPart() int32 {
+	if x != nil {
+		return x.Part
+	}
+	return 0
+}
+
+func (x *CatchUpResponse) GetWrites() []*api.Write {
+	if x != nil {
+		return x.Writes
+	}
+	return nil
+}
+
+func (x *CatchUpResponse) GetLost() bool {
+	if x != nil {
+		return x.Lost
+	}
+	return false
+}
+
 var File_internal_pb_compare_proto protoreflect.FileDescriptor
 
 const file_internal_pb_compare_proto_rawDesc = "" +
@@ -694,17 +889,19 @@ const file_internal_pb_compare_proto_rawDesc = "" +
 	"\x03was\x18\t \x01(\v2\x1b.longshore.internal.EntriesR\x03was\"r\n" +
 	"\aEntries\x124\n" +
 	"\x05files\x18\x01 \x03(\v2\x1e.longshore.internal.CopiedFileR\x05files\x121\n" +
-	"\x06slices\x18\x02 \x03(\v2\x19.longshore.internal.SliceR\x06slices\"\x9c\x01\n" +
+	"\x06slices\x18\x02 \x03(\v2\x19.longshore.internal.SliceR\x06slices\"\xb2\x01\n" +
 	"\x0eCompareRequest\x128\n" +
 	"\x06source\x18\x01 \x01(\v2 .longshore.internal.BackupSourceR\x06source\x121\n" +
 	"\x04part\x18\x02 \x01(\v2\x1d.longshore.internal.TablePartR\x04part\x12\x1d\n" +
 	"\n" +
-	"count_only\x18\x03 \x01(\bR\tcountOnly\"\xb3\x01\n" +
+	"count_only\x18\x03 \x01(\bR\tcountOnly\x12\x14\n" +
+	"\x05patch\x18\x04 \x01(\x04R\x05patch\"\xc7\x01\n" +
 	"\x0fCompareResponse\x12+\n" +
 	"\x06writes\x18\x01 \x03(\v2\x13.longshore.v1.WriteR\x06writes\x12\x12\n" +
 	"\x04next\x18\x02 \x01(\fR\x04next\x124\n" +
 	"\x06result\x18\x03 \x01(\v2\x1c.longshore.internal.ComparedR\x06result\x12)\n" +
-	"\x10downloaded_bytes\x18\x04 \x01(\x03R\x0fdownloadedBytes\"\xf6\x01\n" +
+	"\x10downloaded_bytes\x18\x04 \x01(\x03R\x0fdownloadedBytes\x12\x12\n" +
+	"\x04held\x18\x05 \x01(\x06R\x04held\"\xf6\x01\n" +
 	"\bCompared\x12.\n" +
 	"\x04from\x18\x01 \x01(\v2\x1a.longshore.internal.TotalsR\x04from\x12*\n" +
 	"\x02to\x18\x02 \x01(\v2\x1a.longshore.internal.TotalsR\x02to\x12\x14\n" +
@@ -726,10 +923,22 @@ const file_internal_pb_compare_proto_rawDesc = "" +
 	"\fCheckRequest\x128\n" +
 	"\x06source\x18\x01 \x01(\v2 .longshore.internal.BackupSourceR\x06source\x122\n" +
 	"\aextents\x18\x02 \x03(\v2\x18.longshore.internal.FileR\aextents\"\x0f\n" +
-	"\rCheckResponse2\xb3\x01\n" +
+	"\rCheckResponse\"r\n" +
+	"\x0eCatchUpRequest\x12\x14\n" +
+	"\x05patch\x18\x01 \x01(\x04R\x05patch\x122\n" +
+	"\x05parts\x18\x02 \x03(\v2\x1c.longshore.internal.HeldPartR\x05parts\x12\x16\n" +
+	"\x06fenced\x18\x03 \x01(\bR\x06fenced\"Q\n" +
+	"\bHeldPart\x12\x12\n" +
+	"\x04held\x18\x01 \x01(\x06R\x04held\x121\n" +
+	"\x04part\x18\x02 \x01(\v2\x1d.longshore.internal.TablePartR\x04part\"f\n" +
+	"\x0fCatchUpResponse\x12\x12\n" +
+	"\x04part\x18\x01 \x01(\x05R\x04part\x12+\n" +
+	"\x06writes\x18\x02 \x03(\v2\x13.longshore.v1.WriteR\x06writes\x12\x12\n" +
+	"\x04lost\x18\x03 \x01(\bR\x04lost2\x89\x02\n" +
 	"\vComparisons\x12V\n" +
 	"\aCompare\x12\".longshore.internal.CompareRequest\x1a#.longshore.internal.CompareResponse(\x010\x01\x12L\n" +
-	"\x05Check\x12 .longshore.internal.CheckRequest\x1a!.longshore.internal.CheckResponseB/Z-github.com/longshore-db/longshore/internal/pbb\x06proto3"
+	"\x05Check\x12 .longshore.internal.CheckRequest\x1a!.longshore.internal.CheckResponse\x12T\n" +
+	"\aCatchUp\x12\".longshore.internal.CatchUpRequest\x1a#.longshore.internal.CatchUpResponse0\x01B/Z-github.com/longshore-db/longshore/internal/pbb\x06proto3"
 
 var (
 	file_internal_pb_compare_proto_rawDescOnce sync.Once
@@ -743,7 +952,7 @@ func file_internal_pb_compare_proto_rawDescGZIP() []byte {
 	return file_internal_pb_compare_proto_rawDescData
 }
 
-var file_internal_pb_compare_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_internal_pb_compare_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_internal_pb_compare_proto_goTypes = []any{
 	(*BackupSource)(nil),    // 0: longshore.internal.BackupSource
 	(*TablePart)(nil),       // 1: longshore.internal.TablePart
@@ -754,35 +963,43 @@ var file_internal_pb_compare_proto_goTypes = []any{
 	(*DiffPosition)(nil),    // 6: longshore.internal.DiffPosition
 	(*CheckRequest)(nil),    // 7: longshore.internal.CheckRequest
 	(*CheckResponse)(nil),   // 8: longshore.internal.CheckResponse
-	(*CopiedFile)(nil),      // 9: longshore.internal.CopiedFile
-	(*Slice)(nil),           // 10: longshore.internal.Slice
-	(*api.Write)(nil),       // 11: longshore.v1.Write
-	(*Totals)(nil),          // 12: longshore.internal.Totals
-	(*File)(nil),            // 13: longshore.internal.File
+	(*CatchUpRequest)(nil),  // 9: longshore.internal.CatchUpRequest
+	(*HeldPart)(nil),        // 10: longshore.internal.HeldPart
+	(*CatchUpResponse)(nil), // 11: longshore.internal.CatchUpResponse
+	(*CopiedFile)(nil),      // 12: longshore.internal.CopiedFile
+	(*Slice)(nil),           // 13: longshore.internal.Slice
+	(*api.Write)(nil),       // 14: longshore.v1.Write
+	(*Totals)(nil),          // 15: longshore.internal.Totals
+	(*File)(nil),            // 16: longshore.internal.File
 }
 var file_internal_pb_compare_proto_depIdxs = []int32{
 	2,  // 0: longshore.internal.TablePart.want:type_name -> longshore.internal.Entries
 	2,  // 1: longshore.internal.TablePart.was:type_name -> longshore.internal.Entries
-	9,  // 2: longshore.internal.Entries.files:type_name -> longshore.internal.CopiedFile
-	10, // 3: longshore.internal.Entries.slices:type_name -> longshore.internal.Slice
+	12, // 2: longshore.internal.Entries.files:type_name -> longshore.internal.CopiedFile
+	13, // 3: longshore.internal.Entries.slices:type_name -> longshore.internal.Slice
 	0,  // 4: longshore.internal.CompareRequest.source:type_name -> longshore.internal.BackupSource
 	1,  // 5: longshore.internal.CompareRequest.part:type_name -> longshore.internal.TablePart
-	11, // 6: longshore.internal.CompareResponse.writes:type_name -> longshore.v1.Write
+	14, // 6: longshore.internal.CompareResponse.writes:type_name -> longshore.v1.Write
 	5,  // 7: longshore.internal.CompareResponse.result:type_name -> longshore.internal.Compared
-	12, // 8: longshore.internal.Compared.from:type_name -> longshore.internal.Totals
-	12, // 9: longshore.internal.Compared.to:type_name -> longshore.internal.Totals
+	15, // 8: longshore.internal.Compared.from:type_name -> longshore.internal.Totals
+	15, // 9: longshore.internal.Compared.to:type_name -> longshore.internal.Totals
 	5,  // 10: longshore.internal.DiffPosition.result:type_name -> longshore.internal.Compared
 	0,  // 11: longshore.internal.CheckRequest.source:type_name -> longshore.internal.BackupSource
-	13, // 12: longshore.internal.CheckRequest.extents:type_name -> longshore.internal.File
-	3,  // 13: longshore.internal.Comparisons.Compare:input_type -> longshore.internal.CompareRequest
-	7,  // 14: longshore.internal.Comparisons.Check:input_type -> longshore.internal.CheckRequest
-	4,  // 15: longshore.internal.Comparisons.Compare:output_type -> longshore.internal.CompareResponse
-	8,  // 16: longshore.internal.Comparisons.Check:output_type -> longshore.internal.CheckResponse
-	15, // [15:17] is the sub-list for method output_type
-	13, // [13:15] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	16, // 12: longshore.internal.CheckRequest.extents:type_name -> longshore.internal.File
+	10, // 13: longshore.internal.CatchUpRequest.parts:type_name -> longshore.internal.HeldPart
+	1,  // 14: longshore.internal.HeldPart.part:type_name -> longshore.internal.TablePart
+	14, // 15: longshore.internal.CatchUpResponse.writes:type_name -> longshore.v1.Write
+	3,  // 16: longshore.internal.Comparisons.Compare:input_type -> longshore.internal.CompareRequest
+	7,  // 17: longshore.internal.Comparisons.Check:input_type -> longshore.internal.CheckRequest
+	9,  // 18: longshore.internal.Comparisons.CatchUp:input_type -> longshore.internal.CatchUpRequest
+	4,  // 19: longshore.internal.Comparisons.Compare:output_type -> longshore.internal.CompareResponse
+	8,  // 20: longshore.internal.Comparisons.Check:output_type -> longshore.internal.CheckResponse
+	11, // 21: longshore.internal.Comparisons.CatchUp:output_type -> longshore.internal.CatchUpResponse
+	19, // [19:22] is the sub-list for method output_type
+	16, // [16:19] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_internal_pb_compare_proto_init() }
@@ -799,7 +1016,7 @@ func file_internal_pb_compare_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_pb_compare_proto_rawDesc), len(file_internal_pb_compare_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

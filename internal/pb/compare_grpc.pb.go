@@ -21,6 +21,7 @@ const _ = grpc.SupportPackageIsVersion9
 const (
 	Comparisons_Compare_FullMethodName = "/longshore.internal.Comparisons/Compare"
 	Comparisons_Check_FullMethodName   = "/longshore.internal.Comparisons/Check"
+	Comparisons_CatchUp_FullMethodName = "/longshore.internal.Comparisons/CatchUp"
 )
 
 // ComparisonsClient is the client API for Comparisons service.
@@ -35,6 +36,9 @@ type ComparisonsClient interface {
 	Compare(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[CompareRequest, CompareResponse], error)
 	// Check reads some of a backup's data, and fails with DATA_LOSS if any is missing or wrong.
 	Check(ctx context.Context, in *CheckRequest, opts ...grpc.CallOption) (*CheckResponse, error)
+	// CatchUp sends the writes that undo all later ones to parts that were compared for a patch. It sends none twice, so the
+	// parts of a call that fails are lost.
+	CatchUp(ctx context.Context, in *CatchUpRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[CatchUpResponse], error)
 }
 
 type comparisonsClient struct {
@@ -68,6 +72,25 @@ func (c *comparisonsClient) Check(ctx context.Context, in *CheckRequest, opts ..
 	return out, nil
 }
 
+func (c *comparisonsClient) CatchUp(ctx context.Context, in *CatchUpRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[CatchUpResponse], error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	stream, err := c.cc.NewStream(ctx, &Comparisons_ServiceDesc.Streams[1], Comparisons_CatchUp_FullMethodName, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	x := &grpc.GenericClientStream[CatchUpRequest, CatchUpResponse]{ClientStream: stream}
+	if err := x.ClientStream.SendMsg(in); err != nil {
+		return nil, err
+	}
+	if err := x.ClientStream.CloseSend(); err != nil {
+		return nil, err
+	}
+	return x, nil
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Comparisons_CatchUpClient = grpc.ServerStreamingClient[CatchUpResponse]
+
 // ComparisonsServer is the server API for Comparisons service.
 // All implementations must embed UnimplementedComparisonsServer
 // for forward compatibility.
@@ -80,6 +103,9 @@ type ComparisonsServer interface {
 	Compare(grpc.BidiStreamingServer[CompareRequest, CompareResponse]) error
 	// Check reads some of a backup's data, and fails with DATA_LOSS if any is missing or wrong.
 	Check(context.Context, *CheckRequest) (*CheckResponse, error)
+	// CatchUp sends the writes that undo all later ones to parts that were compared for a patch. It sends none twice, so the
+	// parts of a call that fails are lost.
+	CatchUp(*CatchUpRequest, grpc.ServerStreamingServer[CatchUpResponse]) error
 	mustEmbedUnimplementedComparisonsServer()
 }
 
@@ -95,6 +121,9 @@ func (UnimplementedComparisonsServer) Compare(grpc.BidiStreamingServer[CompareRe
 }
 func (UnimplementedComparisonsServer) Check(context.Context, *CheckRequest) (*CheckResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Check not implemented")
+}
+func (UnimplementedComparisonsServer) CatchUp(*CatchUpRequest, grpc.ServerStreamingServer[CatchUpResponse]) error {
+	return status.Error(codes.Unimplemented, "method CatchUp not implemented")
 }
 func (UnimplementedComparisonsServer) mustEmbedUnimplementedComparisonsServer() {}
 func (UnimplementedComparisonsServer) testEmbeddedByValue()                     {}
@@ -142,6 +171,17 @@ func _Comparisons_Check_Handler(srv interface{}, ctx context.Context, dec func(i
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Comparisons_CatchUp_Handler(srv interface{}, stream grpc.ServerStream) error {
+	m := new(CatchUpRequest)
+	if err := stream.RecvMsg(m); err != nil {
+		return err
+	}
+	return srv.(ComparisonsServer).CatchUp(m, &grpc.GenericServerStream[CatchUpRequest, CatchUpResponse]{ServerStream: stream})
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Comparisons_CatchUpServer = grpc.ServerStreamingServer[CatchUpResponse]
+
 // Comparisons_ServiceDesc is the grpc.ServiceDesc for Comparisons service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -160,6 +200,11 @@ var Comparisons_ServiceDesc = grpc.ServiceDesc{
 			Handler:       _Comparisons_Compare_Handler,
 			ServerStreams: true,
 			ClientStreams: true,
+		},
+		{
+			StreamName:    "CatchUp",
+			Handler:       _Comparisons_CatchUp_Handler,
+			ServerStreams: true,
 		},
 	},
 	Metadata: "internal/pb/compare.proto",

@@ -656,6 +656,8 @@ type ShardState struct {
 	// Triples for runs of fenced tables: the ids skipped since the last run, the
 	// run's length, and its version plus one, which wraps to zero for a tombstone.
 	Fences []uint64 `protobuf:"varint,4,rep,packed,name=fences,proto3" json:"fences,omitempty"`
+	// Likewise, those that were ordered with `switching`.
+	Switching []uint64 `protobuf:"varint,740,rep,packed,name=switching,proto3" json:"switching,omitempty"`
 	// The shard that is to absorb this one, if it is frozen.
 	FrozenFor uint64 `protobuf:"varint,5,opt,name=frozen_for,json=frozenFor,proto3" json:"frozen_for,omitempty"`
 	// The highest gen in any refuse_merge.
@@ -736,6 +738,13 @@ func (x *ShardState) GetGen() uint64 {
 func (x *ShardState) GetFences() []uint64 {
 	if x != nil {
 		return x.Fences
+	}
+	return nil
+}
+
+func (x *ShardState) GetSwitching() []uint64 {
+	if x != nil {
+		return x.Switching
 	}
 	return nil
 }
@@ -821,7 +830,7 @@ const file_internal_pb_machine_proto_rawDesc = "" +
 	"\x05split\x18\x03 \x01(\v2\x19.longshore.internal.SplitR\x05split\x122\n" +
 	"\x06freeze\x18\x04 \x01(\v2\x1a.longshore.internal.FreezeR\x06freeze\x122\n" +
 	"\x06absorb\x18\x05 \x01(\v2\x1a.longshore.internal.AbsorbR\x06absorb\x125\n" +
-	"\aunknown\x18\x06 \x03(\v2\x1b.longshore.internal.KeySpanR\aunknown\"\xb4\x02\n" +
+	"\aunknown\x18\x06 \x03(\v2\x1b.longshore.internal.KeySpanR\aunknown\"\xd3\x02\n" +
 	"\n" +
 	"ShardState\x12\x1a\n" +
 	"\blog_term\x18\xb0\x04 \x01(\x04R\alogTerm\x12\x1c\n" +
@@ -830,6 +839,7 @@ const file_internal_pb_machine_proto_rawDesc = "" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x12\x10\n" +
 	"\x03gen\x18\x03 \x01(\x04R\x03gen\x12\x16\n" +
 	"\x06fences\x18\x04 \x03(\x04R\x06fences\x12\x1d\n" +
+	"\tswitching\x18\xe4\x05 \x03(\x04R\tswitching\x12\x1d\n" +
 	"\n" +
 	"frozen_for\x18\x05 \x01(\x04R\tfrozenFor\x12\x1f\n" +
 	"\vrefused_gen\x18\x06 \x01(\x04R\n" +

@@ -15,8 +15,11 @@ func (t *TableRecord) HiddenBy() uint64 { return cmp.Or(t.GetStandby(), t.GetJob
 
 // NamedVersion returns the version that the table has under its Name. In mid-rename, the record has that of the next name.
 func (t *TableRecord) NamedVersion() uint64 {
-	if t.GetState() == TableRecord_RENAMING {
+	if t.GetState() == TableRecord_RENAMING && t.Rewinding == 0 {
 		return t.Version - 1
 	}
 	return t.GetVersion()
 }
+
+// ClientID returns the id by which clients know the table.
+func (t *TableRecord) ClientID() uint64 { return cmp.Or(t.GetShownId(), t.GetId()) }

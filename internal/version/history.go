@@ -46,6 +46,13 @@ var introduced = map[protoreflect.FullName]uint32{
 	"longshore.internal.Shard.load_edge":     6,
 	"longshore.internal.Move.leads":          6,
 
+	"longshore.internal.Command.step_rewind":   6,
+	"longshore.internal.JobRecord.rewind":      6,
+	"longshore.internal.Fence.switching":       6,
+	"longshore.v1.RestoreRequest.max_pause_ms": 6,
+	"longshore.v1.RestoreRequest.start":        6,
+	"longshore.v1.RestoreRequest.end":          6,
+
 	"longshore.internal.Command.migrate":  6,
 	"longshore.internal.Header.migration": 6,
 }

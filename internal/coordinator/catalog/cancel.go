@@ -19,6 +19,9 @@ const cancelRecords = 4096
 
 // cancel removes the next piece of a restore, or with inPieces false all that is left. It ends the job after the last.
 func (c *Catalog) cancel(job *pb.JobRecord, inPieces bool) {
+	if Rewinding(job) && !c.cancelRewind(job) {
+		return
+	}
 	if job.Cancelling == nil {
 		job.Held, job.Cancelling = true, &pb.Cancelling{NextKey: JobSpan(job).Start, NextTable: job.FirstTable}
 	}

@@ -307,6 +307,8 @@ func (c *Catalog) apply(command *pb.Command) error {
 	case *pb.Command_StepStandby:
 		return c.stepStandby(k.StepStandby)
 
+	case *pb.Command_StepRewind:
+		return c.stepRewind(k.StepRewind)
 	case *pb.Command_OpenBackup:
 		return c.openBackup(k.OpenBackup)
 	case *pb.Command_RecordHistory:

@@ -135,7 +135,9 @@ func (c *Catalog) CheckUnclaimed(text string) error {
 // reserver returns the job that needs a name for a staged table or for an old one that it keeps, or nil.
 func (c *Catalog) reserver(text string) *pb.JobRecord {
 	for _, job := range c.unfinished {
-		if old, kept := strings.CutPrefix(text, job.Request.GetKeepOld()); kept && old != text && c.claimant(old) == job {
+		if Awaits(job, text) {
+			return job
+		} else if old, kept := strings.CutPrefix(text, job.Request.GetKeepOld()); kept && old != text && c.claimant(old) == job {
 			return job
 		}
 	}

@@ -52,7 +52,7 @@ func (c *Catalog) opensTables(job *pb.JobRecord) bool {
 	if f := job.Following; f != nil {
 		return f.Stage == pb.Following_CATCHING_UP || f.Stage == pb.Following_OPENING
 	}
-	return job.Request != nil && !Verifies(job) && job.Standby == 0 && (job.TablesDone < job.Tables || c.Reporting(job))
+	return job.Request != nil && !Verifies(job) && job.Standby == 0 && (job.TablesDone < job.Tables || c.Reporting(job) || Rewinding(job))
 }
 
 func (c *Catalog) confirmFreeze(count uint64) error {

@@ -30,7 +30,7 @@ func byNumber(jobs map[uint64]*pb.JobRecord) []*pb.JobRecord {
 
 // Planned reports whether all of a job's tables and shards are in the catalog.
 func Planned(job *pb.JobRecord) bool {
-	return job.TablesWritten == job.Tables && job.ShardsWritten == job.Shards
+	return job.TablesWritten == job.Tables && job.ShardsWritten == job.Shards && !Rewinding(job)
 }
 
 // Loaded reports whether each of a job's tables is published or has failed.
@@ -52,7 +52,7 @@ func (c *Catalog) laterSpan(job *pb.JobRecord) keys.Span {
 // TablesOf yields the tables that a job restores or has restored, in id order.
 func (c *Catalog) TablesOf(job *pb.JobRecord) iter.Seq[*pb.TableRecord] {
 	return func(yield func(*pb.TableRecord) bool) {
-		c.tablesFrom(job.FirstTable)(func(t *pb.TableRecord) bool { return t.Job != job.Number && t.Standby != job.Number || yield(t) })
+		c.tablesFrom(cmp.Or(job.Rewind.GetFirstTable(), job.FirstTable))(func(t *pb.TableRecord) bool { return t.Job != job.Number && t.Standby != job.Number || yield(t) })
 	}
 }
 
@@ -72,7 +72,7 @@ func (c *Catalog) SetAside(job *pb.JobRecord) iter.Seq[*pb.TableRecord] {
 
 // DroppedOrRenamed counts the tables that a job has restored and that no longer have the name that it gave them.
 func (c *Catalog) DroppedOrRenamed(job *pb.JobRecord) int64 {
-	gone := job.TablesDone
+	gone := job.TablesDone + job.Rewind.GetTablesDone()
 	for t := range c.TablesOf(job) {
 		if t.State == pb.TableRecord_READY && (t.Version == 0 || t.Name == t.RestoredName) {
 			gone--
@@ -212,7 +212,9 @@ func (c *Catalog) controlJob(cmd *pb.ControlJob) error {
 				return err
 			}
 		}
-		job.State, job.Held, job.EndedMs = pb.JobRecord_RUNNING, false, 0
+		if job.State, job.Held, job.EndedMs = pb.JobRecord_RUNNING, false, 0; Rewinding(job) {
+			job.Rewind.Halted = false
+		}
 		c.putJob(job)
 	case api.ControlJobRequest_ACTION_PREFER:
 		if job.Backup != nil {
@@ -224,6 +226,9 @@ func (c *Catalog) controlJob(cmd *pb.ControlJob) error {
 	case api.ControlJobRequest_ACTION_CANCEL:
 		if job.Backup != nil {
 			c.cancelBackup(job)
+		} else if job.Rewind.GetSwitch().GetStage() == pb.Switch_DOUBTFUL {
+			return fmt.Errorf("job %s may have half changed some tables, which stay closed until it has compared them again; "+
+				"`longshore job show %[1]s` says what that waits for, and --discard opens them as they are", job.Id)
 		} else {
 			c.cancel(job, cmd.InPieces)
 		}

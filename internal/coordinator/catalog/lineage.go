@@ -50,6 +50,7 @@ func (c *Catalog) beginLineage(cmd *pb.BeginLineage) error {
 		c.leaveBackups()
 		c.haltStandbys()
 		h.FrozenBackup = nil // the lost changes may have ended the freeze
+		c.haltRewinds()
 	}
 	if h.Lineage == 0 {
 		h.BeforeLineages = cmd.CopyRevision

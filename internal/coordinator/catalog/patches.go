@@ -27,6 +27,11 @@ func (c *Catalog) Patches() (open []uint64) {
 			open = append(open, job.Following.Patch)
 		}
 	}
+	for _, job := range c.restores.unplanned {
+		if job.Rewind.GetPatch() != 0 {
+			open = append(open, job.Rewind.Patch)
+		}
+	}
 	return open
 }
 

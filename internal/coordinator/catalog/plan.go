@@ -19,7 +19,8 @@ func (c *Catalog) openJob(cmd *pb.OpenJob) error {
 		return err
 	}
 	job, h := cmd.Job, c.header
-	if cmd.NamesRevision != h.NamesRevision || c.jobByID[job.Id] != nil {
+	namesake := c.jobByID[job.Id]
+	if cmd.NamesRevision != h.NamesRevision || namesake != nil && !Refused(namesake) {
 		return fmt.Errorf("opening a job: %w", ErrStale)
 	}
 	if c.Frozen() && c.opensTables(job) {
@@ -32,6 +33,9 @@ func (c *Catalog) openJob(cmd *pb.OpenJob) error {
 		if err := c.admitLoad(job); err != nil {
 			return err
 		}
+	}
+	if namesake != nil {
+		c.forget(namesake)
 	}
 	c.number(job)
 	h.LastTable += uint64(job.Tables)

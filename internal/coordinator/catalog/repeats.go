@@ -47,7 +47,10 @@ func shareAMark(some, others []uint64) bool {
 	return slices.ContainsFunc(some, func(one uint64) bool { return slices.Contains(others, one) })
 }
 
-func hasReplaced(job *pb.JobRecord) bool { return job.Request.GetReplace() && job.TablesDone > 0 }
+func hasReplaced(job *pb.JobRecord) bool {
+	r := job.Rewind // after a forced recovery, nothing shows what it had done
+	return job.Request.GetReplace() && (job.TablesDone+r.GetTablesDone()+r.GetUnfinished() > 0 || r.GetHalted())
+}
 
 // keepMarks is called for a job that is about to be forgotten.
 func (c *Catalog) keepMarks(job *pb.JobRecord) {

@@ -103,6 +103,7 @@ func (c *Catalog) goOnFrom(s *pb.Shard, survivor *pb.Replica, fence bool) {
 // noteRecovery records that s goes on from one copy at its present gen, so that nodes save every other one.
 func (c *Catalog) noteRecovery(s *pb.Shard) {
 	s.RecoveredGen, c.header.RecoveredGen = s.Gen, s.Gen
+	c.doubtSwitches(s.Span())
 	c.doubtIn(s.Span(), fmt.Sprintf("shard %d was recovered from a copy that may lack changes", s.Id))
 }
 
@@ -210,11 +211,11 @@ func (c *Catalog) impliedFences(span keys.Span) (fences []*pb.Fence) {
 
 // withFenceOf adds the waived fence of t's version to those of the tables before it.
 func withFenceOf(fences []*pb.Fence, t *pb.TableRecord) []*pb.Fence {
-	if n := len(fences); n > 0 && fences[n-1].Version == t.Version && fences[n-1].Table+fences[n-1].More+1 == t.Id {
+	if n := len(fences); n > 0 && fences[n-1].Version == t.Version && fences[n-1].Switching == (t.Rewinding != 0) && fences[n-1].Table+fences[n-1].More+1 == t.Id {
 		fences[n-1].More++
 		return fences
 	}
-	return append(fences, &pb.Fence{Table: t.Id, Version: t.Version, Waived: true})
+	return append(fences, &pb.Fence{Table: t.Id, Version: t.Version, Waived: true, Switching: t.Rewinding != 0})
 }
 
 // reach returns the keys that s has once it has absorbed the neighbour in its order, if any.

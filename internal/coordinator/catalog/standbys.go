@@ -87,9 +87,11 @@ func (c *Catalog) indexStandby(job *pb.JobRecord) {
 	}
 }
 
-// Refused reports whether a job is a standby that has ended without a change, for the sake of unsaved writes. Its id is free again. job may be nil.
+// Refused reports whether a job has ended without a change: a standby for the sake of unsaved writes, or a replacement for lack of room.
+// Its id is free again. job may be nil.
 func Refused(job *pb.JobRecord) bool {
-	return job.GetFollowing().GetRefusal() != "" && job.State != pb.JobRecord_RUNNING
+	refused := job.GetFollowing().GetRefusal() != "" || job.GetRewind().GetRefusal() != "" && !hasReplaced(job)
+	return refused && job.State != pb.JobRecord_RUNNING
 }
 
 func (c *Catalog) openStandby(job *pb.JobRecord) error {

@@ -299,7 +299,7 @@ func (c *Catalog) beginChanges(tables []*pb.TableRecord) {
 	for s, held := range c.byShard(tables) {
 		fences := make([]*pb.Fence, len(held))
 		for i, t := range held {
-			if fences[i] = (&pb.Fence{Table: t.Id, Version: t.Version, Waived: s.Lost}); !s.Lost {
+			if fences[i] = (&pb.Fence{Table: t.Id, Version: t.Version, Waived: s.Lost, Switching: t.Rewinding != 0}); !s.Lost {
 				t.Fences++
 			}
 		}
@@ -356,7 +356,7 @@ func (c *Catalog) countFences(fences []*pb.Fence) {
 			continue
 		}
 		switch t := c.Table(f.Table); {
-		case t.Fences > 1:
+		case t.Fences > 1 || t.Rewinding != 0:
 			c.editTable(t, func(t *pb.TableRecord) { t.Fences-- })
 		case t.Swap == nil:
 			c.finishChange(t)

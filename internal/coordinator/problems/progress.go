@@ -56,7 +56,7 @@ func (p *Progress) Sample(v *health.View, jobs []*api.Job) {
 		}
 		at := position{
 			phase: job.Phase, tables: job.TablesDone + job.TablesFailed, shards: job.ShardsDone, files: job.Files, bytes: job.BytesDone,
-			received: job.Traffic.GetStoreBytes() + job.Traffic.GetPeerBytes(),
+			received: job.Traffic.GetStoreBytes() + job.Traffic.GetPeerBytes() + job.InPlace.GetSteps(),
 		}
 		if job.Phase == "split" || job.Phase == "settle" {
 			at.revision = v.Revision()

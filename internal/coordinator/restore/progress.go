@@ -23,10 +23,20 @@ type Notes struct {
 	Trouble  string // why the leader itself cannot go on
 	WaitsFor string // what a settling job waits for
 	Refused  string // why one of the deferred tables still is
+	Rewind   RewindNotes
 }
 
 // Progress describes a job. It costs time in nodes and in reports under way, never in all the shards or tables.
 func Progress(v *health.View, job *pb.JobRecord, notes Notes) *api.Job {
+	p := planProgress(v, job, notes)
+	if job.Rewind != nil {
+		addRewind(p, job, notes.Rewind, v.Now)
+	}
+	return p
+}
+
+// planProgress is Progress for the tables that the job loads.
+func planProgress(v *health.View, job *pb.JobRecord, notes Notes) *api.Job {
 	flow := v.Flow(job.Number)
 	end := cmp.Or(job.EndedMs, v.Now.UnixMilli())
 	var loadedMs int64

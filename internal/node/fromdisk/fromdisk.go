@@ -277,6 +277,7 @@ const (
 	LacksKeys  = "no folder has some of its keys"
 	Unfinished = "its restore had not finished"
 	Staged     = "it had yet to replace another table"
+	Switching  = "a restore was changing it in place"
 	NoMajority = "too few replicas to be sure of every write"
 	NotStored  = "its shards show no sign that it was restored or created"
 )
@@ -291,11 +292,15 @@ type Record struct {
 
 // renamedSince reports whether a table's shards show that it has been renamed or dropped since it had the given version.
 func (f *Folders) renamedSince(table, version uint64) bool {
-	span := keys.TableSpan(table)
-	from, to := f.held.Meeting(span)
-	return slices.ContainsFunc(f.held[from:to], func(held keys.Span) bool {
-		return errors.Is(f.sources[string(held.Start)].State.Admit(span.Start, version), shard.ErrFenced)
+	return f.anyState(table, func(s *shard.State) bool {
+		return errors.Is(s.Admit(keys.TableSpan(table).Start, version), shard.ErrFenced)
 	})
+}
+
+// anyState reports whether the state of any chosen copy of a table's keys passes a test.
+func (f *Folders) anyState(table uint64, test func(*shard.State) bool) bool {
+	from, to := f.held.Meeting(keys.TableSpan(table))
+	return slices.ContainsFunc(f.held[from:to], func(held keys.Span) bool { return test(f.sources[string(held.Start)].State) })
 }
 
 // A Table is one that the folders hold, or whose name is known.
@@ -341,6 +346,8 @@ func (f *Folders) Tables(sources ...map[uint64]Record) (tables []Table) {
 			t.Held = Absent
 		case f.unpublished.Overlaps(span):
 			t.Reason = Unfinished
+		case f.anyState(id, func(s *shard.State) bool { return s.Switching(id) }):
+			t.Reason = Switching
 		case len(t.Missing) > 0:
 			t.Reason = LacksKeys
 		case f.unsure.Overlaps(span):

@@ -78,6 +78,19 @@ func higher(a, b fences) fences {
 	return out
 }
 
+// unpassed returns the runs of f of which any table has no higher fence in all.
+func (f fences) unpassed(all fences) (left fences) {
+	for _, r := range f {
+		for table := r.first; table < r.end; table++ {
+			if all.at(table) == r.version {
+				left = append(left, r)
+				break
+			}
+		}
+	}
+	return left
+}
+
 // within returns the fences of the tables that span touches.
 func (f fences) within(span keys.Span) fences {
 	first, last := span.Tables()

@@ -93,14 +93,14 @@ func (s *State) Apply(id uint64, order *pb.ShardOrder, right *State) (*Change, e
 	next.UnmergedGens += order.Gen - s.Gen
 	change := &Change{State: &next, Absorbed: s.Absorbs(order)}
 
-	var raised []run
+	var raised, switching []run
 	var dead []run // tables that may be dropped and still have pairs
 	if change.Absorbed {
 		if !s.canAbsorb(id, order.Absorb, right) {
 			return nil, fmt.Errorf("shard %d is to be absorbed, but this node has no replica of it frozen at gen %d", order.Absorb.Right, order.Absorb.FrozenGen)
 		}
 		next.Span.End, next.UnmergedGens = right.Span.End, 0
-		raised = slices.Clone(right.fences)
+		raised, switching = slices.Clone(right.fences), slices.Clone(right.switching)
 		// The tables in a gap are gone, and a node with a stale name must not find them empty.
 		_, last := s.Span.Tables()
 		first, _ := right.Span.Tables()
@@ -111,11 +111,15 @@ func (s *State) Apply(id uint64, order *pb.ShardOrder, right *State) (*Change, e
 	}
 	for _, f := range order.Fences {
 		r := runFor(f)
+		if f.Switching {
+			switching = append(switching, r)
+		}
 		if raised = append(raised, r); f.Version == pb.Tombstone && (change.Absorbed || !s.fences.allTombstoned(r)) {
 			dead = append(dead, r)
 		}
 	}
 	next.fences = s.fences.raise(raised)
+	next.switching = s.switching.raise(switching).unpassed(next.fences)
 	dead = slices.DeleteFunc(dead, func(r run) bool { return !next.fences.allTombstoned(r) })
 	for _, r := range (fences{}).raise(dead).within(next.Span) {
 		change.Drop = append(change.Drop, keys.TablesSpan(r.first, r.end-r.first))
@@ -123,9 +127,9 @@ func (s *State) Apply(id uint64, order *pb.ShardOrder, right *State) (*Change, e
 
 	if key := order.Split.GetKey(); next.Span.Contains(key) && !bytes.Equal(key, next.Span.Start) {
 		span := keys.Span{Start: key, End: next.Span.End}
-		change.Right = &State{Span: span, Gen: order.Gen, fences: next.fences.within(span)}
+		change.Right = &State{Span: span, Gen: order.Gen, fences: next.fences.within(span), switching: next.switching.within(span)}
 		next.Span.End = key
-		next.fences = next.fences.within(next.Span)
+		next.fences, next.switching = next.fences.within(next.Span), next.switching.within(next.Span)
 	}
 	return change, nil
 }

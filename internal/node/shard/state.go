@@ -37,6 +37,8 @@ type State struct {
 	// UnmergedGens says that the shard has absorbed none at the last so many gens, up to Gen. So 0 claims nothing.
 	UnmergedGens uint64
 	fences       fences
+	// switching has the fences that were ordered for a switch, and are still their tables' highest.
+	switching fences
 }
 
 // First returns the state with which a shard's group begins.
@@ -104,6 +106,12 @@ func (s *State) Buries(key []byte) bool {
 	return s.fences.at(table) == pb.Tombstone
 }
 
+// Switching reports whether a table may be half changed, in this shard or in another.
+func (s *State) Switching(table uint64) bool {
+	version := s.switching.at(table)
+	return version != 0 && version == s.fences.at(table)
+}
+
 // HasTombstones reports whether any table in the span has been dropped.
 func (s *State) HasTombstones() bool {
 	return slices.ContainsFunc(s.fences, func(r run) bool { return r.version == pb.Tombstone })
@@ -116,14 +124,14 @@ func (s *State) Outlived(o *State) bool { return s.Gen > o.Gen && s.Span.Contain
 
 // Part returns the state of the keys of span, which are among those of s, once they have no log. It is not frozen.
 func (s *State) Part(span keys.Span) *State {
-	return &State{Span: span, Gen: s.Gen, fences: s.fences.within(span)}
+	return &State{Span: span, Gen: s.Gen, fences: s.fences.within(span), switching: s.switching.within(span)}
 }
 
 // Joined returns the Part that is made of s and the one that begins where s ends.
 func (s *State) Joined(right *State) *State {
 	return &State{
 		Span: keys.Span{Start: s.Span.Start, End: right.Span.End}, Gen: max(s.Gen, right.Gen),
-		fences: higher(s.fences, right.fences),
+		fences: higher(s.fences, right.fences), switching: higher(s.switching, right.switching),
 	}
 }
 
@@ -131,7 +139,7 @@ func (s *State) Joined(right *State) *State {
 func (s *State) Marshal() []byte {
 	data, err := proto.Marshal(&pb.ShardState{
 		Start: s.Span.Start, End: s.Span.End, Gen: s.Gen, FrozenFor: s.FrozenFor, RefusedGen: s.RefusedGen,
-		UnmergedGens: s.UnmergedGens, Fences: s.fences.pack(),
+		UnmergedGens: s.UnmergedGens, Fences: s.fences.pack(), Switching: s.switching.pack(),
 	})
 	if err != nil {
 		panic(err) // the message has no field that can fail
@@ -145,11 +153,11 @@ func Unmarshal(data []byte) (*State, error) {
 	if err := proto.Unmarshal(data, &m); err != nil {
 		return nil, fmt.Errorf("read a shard's state: %w", err)
 	}
-	if len(m.Start) < keys.PrefixLen || len(m.End) < keys.PrefixLen || bytes.Compare(m.Start, m.End) >= 0 || len(m.Fences)%3 != 0 {
+	if len(m.Start) < keys.PrefixLen || len(m.End) < keys.PrefixLen || bytes.Compare(m.Start, m.End) >= 0 || len(m.Fences)%3 != 0 || len(m.Switching)%3 != 0 {
 		return nil, errors.New("read a shard's state: its span or fences are malformed")
 	}
 	return &State{
 		Span: keys.Span{Start: m.Start, End: m.End}, Gen: m.Gen, FrozenFor: m.FrozenFor, RefusedGen: m.RefusedGen,
-		UnmergedGens: m.UnmergedGens, fences: unpack(m.Fences),
+		UnmergedGens: m.UnmergedGens, fences: unpack(m.Fences), switching: unpack(m.Switching),
 	}, nil
 }

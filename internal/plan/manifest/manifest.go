@@ -98,13 +98,13 @@ func load(ctx context.Context, b *backup.Backup, r Request, first plan.Ranking) 
 	if err != nil {
 		return nil, err
 	}
+	if err := checkRanked(tables, first); err != nil {
+		return nil, err
+	}
 	if r.Only != nil {
 		tables = slices.DeleteFunc(tables, func(t backup.Table) bool { return !r.Only(t.Name) })
 	}
-	sizes, err := describe(tables, first, r.GroupBy)
-	if err != nil {
-		return nil, err
-	}
+	sizes := describe(tables, first, r.GroupBy)
 
 	m := &Manifest{Missing: b.Missing, Digest: b.Digest, BackupTables: b.Summary.Tables, Excluded: excluded, key: r.Key}
 	if b.Point != nil {
@@ -136,8 +136,7 @@ func selectTables(ctx context.Context, b *backup.Backup, s backup.Selection) (ta
 	return tables, excluded, err
 }
 
-// describe returns what the splitter needs to know about tables.
-func describe(tables []backup.Table, first plan.Ranking, separator string) ([]plan.Table, error) {
+func checkRanked(tables []backup.Table, first plan.Ranking) error {
 	err := first.CheckMatched(func(yield func(string) bool) {
 		for _, t := range tables {
 			if !yield(t.Name) {
@@ -146,8 +145,13 @@ func describe(tables []backup.Table, first plan.Ranking, separator string) ([]pl
 		}
 	})
 	if err != nil {
-		return nil, fmt.Errorf("--first: %w", err)
+		return fmt.Errorf("--first: %w", err)
 	}
+	return nil
+}
+
+// describe returns what the splitter needs to know about tables.
+func describe(tables []backup.Table, first plan.Ranking, separator string) []plan.Table {
 	sizes := make([]plan.Table, len(tables))
 	for i, t := range tables {
 		sizes[i] = plan.Table{
@@ -155,7 +159,7 @@ func describe(tables []backup.Table, first plan.Ranking, separator string) ([]pl
 			Rank: first.Rank(t.Name), Grouped: separator != "", Group: plan.GroupName(t.Name, separator),
 		}
 	}
-	return sizes, nil
+	return sizes
 }
 
 // split streams the tables' file entries into the splitter and the spool.

@@ -13,8 +13,8 @@ import (
 	"github.com/longshore-db/longshore/internal/pb"
 )
 
-// responseBytes is the weight of the writes at which a response ends.
-const responseBytes = 256 << 10
+// ResponseBytes is the weight of the writes at which a response ends.
+const ResponseBytes = 256 << 10
 
 // Respond has compare run a comparison, and sends its writes and its result in messages of bounded size.
 func Respond(countOnly bool, send func(*pb.CompareResponse) error, compare func(*Comparison) error) error {
@@ -30,7 +30,7 @@ func Respond(countOnly bool, send func(*pb.CompareResponse) error, compare func(
 			return nil
 		}
 		response.Writes = append(response.Writes, &api.Write{Key: bytes.Clone(c.Key), Value: bytes.Clone(c.Value), Delete: c.Deleted})
-		if weight += c.Weight(); weight < responseBytes {
+		if weight += c.Weight(); weight < ResponseBytes {
 			return nil
 		}
 		if next := After(c.Key); before(next, work.Want.End) { // the last response too must cover some key

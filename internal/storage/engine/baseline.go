@@ -359,6 +359,52 @@ func (b *Baseline) Written(later *View, span keys.Span) (own [][]byte, known boo
 	return own, earlier != nil
 }
 
+// View returns another view of the baseline's contents, or nil if it is closed.
+func (b *Baseline) View() (view *View) {
+	if b == nil {
+		return nil
+	}
+	_ = b.lease.shared(func() error { // a released lease has no baseline
+		b.lease.notes.mu.Lock()
+		own := b.view
+		if b.lease.notes.mu.Unlock(); own != nil {
+			view = own.clone()
+		}
+		if view != nil {
+			view.lease, view.changes = b.lease, b.lease.changes.Load()
+		}
+		return nil
+	})
+	return view
+}
+
+// Earlier calls visit, in key order, with what the baseline has for each key in span that has been written since and that wanted accepts.
+// The keys lack their table's id, and visit may keep all. It reads within the disk's budget, and fails if the baseline is closed.
+func (b *Baseline) Earlier(ctx context.Context, span keys.Span, wanted func(key []byte) bool, visit func(*backup.Change) error) error {
+	if b == nil {
+		return ErrUnknown
+	}
+	written, earlier := b.writtenIn(&View{lease: b.lease}, span)
+	if earlier == nil {
+		return ErrUnknown
+	}
+	for _, text := range written {
+		key := []byte(text)
+		c := &backup.Change{Record: backup.Record{Key: key[keys.PrefixLen:]}}
+		if !wanted(c.Key) {
+			continue
+		}
+		err := earlier.get(key, func(value []byte, found bool) { c.Value, c.Deleted = bytes.Clone(value), !found })
+		if err = cmp.Or(err, b.lease.engine.budget.Wait(ctx, lookUpCost), ctx.Err()); err == nil {
+			err = visit(c)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // writtenIn returns the noted keys in span, in order, and the baseline's view. That is nil unless they hold for later.
 func (b *Baseline) writtenIn(later *View, span keys.Span) (written []string, earlier *View) {
 	if b == nil || later.lease != b.lease {

@@ -78,6 +78,8 @@ var limits = map[protoreflect.FullName]limit{
 	"longshore.v1.BackupRequest.tables":    patterns,
 	"longshore.v1.BackupRequest.exclude":   patterns,
 	"longshore.v1.ControlJobRequest.first": patterns,
+	"longshore.v1.RestoreRequest.start":    edge,
+	"longshore.v1.RestoreRequest.end":      edge,
 	"longshore.v1.DiffRequest.tables":      patterns,
 	"longshore.v1.DiffRequest.exclude":     patterns,
 	"longshore.v1.DiffRequest.start":       edge,

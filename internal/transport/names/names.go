@@ -12,6 +12,7 @@
 package names
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"sync"
@@ -43,7 +44,11 @@ type Table struct {
 	ID, Version, MinRevision uint64
 	AsOf                     uint64 // the catalog's revision when it said so
 	Term, PriorTerm          uint64 // of that revision, and the one before; zero before TermsVersion
+	ShownID                  uint64 // zero unless clients know the table by another id
 }
+
+// ClientID returns the id by which clients know the table.
+func (t Table) ClientID() uint64 { return cmp.Or(t.ShownID, t.ID) }
 
 // An answer is a table together with the catalog's signature of it.
 type answer struct {

@@ -16,8 +16,11 @@ type Key struct{ Cluster, Lineage uint64 }
 // Sign returns api.LocateResponse's signed_table: the table, and a code that ties it to the name and the key.
 func (k Key) Sign(name string, t Table) []byte {
 	signed := numbers(t.ID, t.Version, t.MinRevision, t.AsOf)
-	if t.Term != 0 {
+	if t.Term != 0 || t.ShownID != 0 {
 		signed = append(signed, numbers(t.Term, t.PriorTerm)...)
+	}
+	if t.ShownID != 0 {
+		signed = append(signed, numbers(t.ShownID)...)
 	}
 	code := hmac.New(sha256.New, numbers(k.Cluster, k.Lineage))
 	code.Write(signed)
@@ -39,6 +42,9 @@ func readSigned(signed []byte) Table {
 	t := Table{ID: at(0), Version: at(1), MinRevision: at(2), AsOf: at(3)}
 	if len(signed) >= 6*8+signatureSize {
 		t.Term, t.PriorTerm = at(4), at(5)
+	}
+	if len(signed) >= 7*8+signatureSize {
+		t.ShownID = at(6)
 	}
 	return t
 }

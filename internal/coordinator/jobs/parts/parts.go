@@ -62,8 +62,12 @@ type Work[Request, Reply any] struct {
 	// Take gets each reply, in order of the parts and of their keys. It returns the key at which the next reply begins, or nil after
 	// a part's last. It gets no key twice. An error ends the run.
 	Take func(part *Part, node string, reply *Reply) (next []byte, _ error)
-	// Failed hears why the first unfinished part has failed, and how long ago its first failure was. An error ends the run.
+	// Failed hears why the first unfinished part has failed, and for how long there have only been failures. An error ends the run.
 	Failed func(part *Part, err error, lasted time.Duration) error
+	// Unwanted, if set, reports whether a part is no longer needed, which it must then stay.
+	Unwanted func(*Part) bool
+	// Fatal, if set, gets each error that would end the run at once. It may make the part unwanted and return nil.
+	Fatal func(*Error) error
 }
 
 // A piece is a part that lies in one shard.
@@ -80,11 +84,12 @@ func (p *piece[Request, Reply]) before(o *piece[Request, Reply]) bool {
 
 type run[Request, Reply any] struct {
 	Work[Request, Reply]
-	leader jobs.Leader
-	tasks  sync.WaitGroup
-	pieces *btree.BTreeG[*piece[Request, Reply]]
-	weight int
-	calls  map[string]*call[Request, Reply] // the latest to each node
+	leader  jobs.Leader
+	tasks   sync.WaitGroup
+	pieces  *btree.BTreeG[*piece[Request, Reply]]
+	weight  int
+	failing time.Time                        // of the first failure since the last reply
+	calls   map[string]*call[Request, Reply] // the latest to each node
 }
 
 // Run does some work on parts. It tries each again until Failed gives up, but fails at once with a node's error of the
@@ -121,6 +126,9 @@ func (r *run[Request, Reply]) send(ctx context.Context, number int, part Part) e
 		keys.Span
 		node string
 	}
+	if r.unwanted(&part) {
+		return nil
+	}
 	var places []place
 	var table *pb.TableRecord
 	var revision uint64
@@ -142,7 +150,7 @@ func (r *run[Request, Reply]) send(ctx context.Context, number int, part Part) e
 		}
 	})
 	if part.Table != 0 && (table == nil || table.Version > part.Version) {
-		return &Error{part, ErrTableChanged}
+		return r.fatal(&Error{part, ErrTableChanged})
 	}
 	if bytes.Compare(rest.Start, rest.End) < 0 {
 		places = append(places, place{Span: rest})
@@ -180,47 +188,65 @@ type Error struct {
 func (e *Error) Error() string { return status.Convert(e.Err).Message() }
 func (e *Error) Unwrap() error { return e.Err }
 
-// finishFirst takes replies until a piece is finished.
+func (r *run[Request, Reply]) unwanted(p *Part) bool { return r.Unwanted != nil && r.Unwanted(p) }
+
+func (r *run[Request, Reply]) fatal(err *Error) error {
+	if r.Fatal == nil {
+		return err
+	}
+	return r.Fatal(err)
+}
+
+// finishFirst takes replies until a piece is finished or unwanted.
 func (r *run[Request, Reply]) finishFirst(ctx context.Context) error {
-	var firstFailure time.Time
-	for tries := 0; ; {
+	for tries := 0; r.pieces.Len() > 0; {
 		p, _ := r.pieces.Min()
+		if r.unwanted(&p.Part) {
+			return r.resend(ctx, p)
+		}
 		reply, err := r.receive(p)
 		if err == nil {
+			r.failing, tries = time.Time{}, 0
 			next, err := r.Take(&p.Part, p.call.node, reply)
 			if err != nil {
 				return err
-			}
-			if len(next) == 0 {
+			} else if len(next) == 0 {
 				r.forget(p)
 				return nil
 			}
-			p.Want.Start, p.Was.Start, tries = next, next, 0 // it stays the first piece
+			p.Want.Start, p.Was.Start = next, next // it stays the first piece
 			continue
 		}
-		if tries == 0 {
-			firstFailure = time.Now()
+		if r.failing.IsZero() {
+			r.failing = time.Now()
 		}
-		if err := r.judge(ctx, p, err, time.Since(firstFailure)); err != nil {
+		if err := r.judge(ctx, p, err, time.Since(r.failing)); err != nil {
 			return err
-		}
-		left := []*piece[Request, Reply]{p}
-		if p.call != nil {
-			left = slices.Clone(p.call.pieces)
-		}
-		for _, p := range left {
-			r.forget(p)
-		}
-		if !parallel.Sleep(ctx, retryBackoff.After(tries)) {
+		} else if !r.unwanted(&p.Part) && !parallel.Sleep(ctx, retryBackoff.After(tries)) {
 			return ctx.Err()
-		}
-		for _, p := range left {
-			if err := r.send(ctx, p.number, p.Part); err != nil {
-				return err
-			}
+		} else if err := r.resend(ctx, p); err != nil {
+			return err
 		}
 		tries++
 	}
+	return nil
+}
+
+// resend ends the call of the first piece, and sends what is left of it anew.
+func (r *run[Request, Reply]) resend(ctx context.Context, first *piece[Request, Reply]) error {
+	left := []*piece[Request, Reply]{first}
+	if first.call != nil {
+		left = slices.Clone(first.call.pieces)
+	}
+	for _, p := range left {
+		r.forget(p)
+	}
+	for _, p := range left {
+		if err := r.send(ctx, p.number, p.Part); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // judge returns nil if a piece that has failed is to be tried again.
@@ -233,7 +259,7 @@ func (r *run[Request, Reply]) judge(ctx context.Context, p *piece[Request, Reply
 		err = fmt.Errorf("on %s: %w", p.call.node, err)
 	}
 	if s.Code() == codes.DataLoss {
-		return &Error{p.Part, status.Error(codes.DataLoss, err.Error())}
+		return r.fatal(&Error{p.Part, status.Error(codes.DataLoss, err.Error())})
 	}
 	return r.Failed(&p.Part, err, lasted) // a fence shows in the catalog, which send looks at
 }

@@ -122,7 +122,7 @@ func (rn *Runner) checkStillRestored(job *pb.JobRecord) error {
 	if gone := layout.DroppedOrRenamed(job); gone > 0 {
 		return fmt.Errorf("%d of the %d tables of job %s have been dropped or renamed since it restored them; "+
 			"follow the job with `longshore job wait %[3]s`, or name just those tables with --tables and choose another --id%[4]s",
-			gone, job.Tables, job.Id, replaceWarning(job.Request))
+			gone, max(job.Tables, job.Rewind.GetTables()), job.Id, replaceWarning(job.Request))
 	}
 	return nil
 }
@@ -178,5 +178,5 @@ func sameSet(a, b []string) bool {
 func sameSelection(job *pb.JobRecord, b *api.RestoreRequest) bool {
 	a := job.Request
 	return a != nil && job.Standby == 0 && a.Follow == b.Follow && a.GroupBy == b.GroupBy && a.Replace == b.Replace && a.KeepOld == b.KeepOld && a.VerifyOnly == b.VerifyOnly &&
-		catalog.Selects(job, b.Prefix, b.Tables, b.Exclude)
+		bytes.Equal(a.Start, b.Start) && bytes.Equal(a.End, b.End) && catalog.Selects(job, b.Prefix, b.Tables, b.Exclude)
 }

@@ -27,7 +27,7 @@ type comparison struct {
 	cut    uint64
 }
 
-// openComparison calls use with the backup that a request has found. It may take hold for another point, and the caller releases that.
+// openComparison calls use with the backup that a request has found. Unless hold is zero, it may take that for another point, and the caller releases it.
 func (rn *Runner) openComparison(ctx context.Context, r *api.RestoreRequest, found located, hold repository.Hold, use func(*comparison) error) error {
 	request, c := rn.manifestRequest(r, found), &comparison{found: found}
 	var url string
@@ -51,7 +51,7 @@ func (rn *Runner) openComparison(ctx context.Context, r *api.RestoreRequest, fou
 			return use(c)
 		}
 		newest, err := open(url, point.Id, point.Digest)
-		if err == nil && point.Id != found.point {
+		if err == nil && point.Id != found.point && hold.Kind != "" {
 			err = rn.holdAt(ctx, hold, newest, []string{url}, holdTimeout)[0]
 		}
 		if err == nil {

@@ -36,7 +36,7 @@ func (rn *Runner) Control(ctx context.Context, job *pb.JobRecord, r *api.Control
 		err = rn.ChangeOnce(r, func() ([]*pb.Command, error) { return rn.control(job, r) })
 	}
 	if err == nil && r.Action == api.ControlJobRequest_ACTION_CANCEL {
-		err = rn.Await(ctx, func(*health.View) bool { return job.State == pb.JobRecord_CANCELLED })
+		err = rn.Await(ctx, func(*health.View) bool { return cannotGoOn(job) }) // its last switch may end it first
 		rn.awaitReports(ctx, job)
 	}
 	rn.Read(func(v *health.View) {
@@ -66,6 +66,9 @@ func (rn *Runner) awaitPlan(ctx context.Context, job *pb.JobRecord) error {
 }
 
 func (rn *Runner) control(job *pb.JobRecord, r *api.ControlJobRequest) ([]*pb.Command, error) {
+	if r.Discard && jobs.Get(rn, func(*health.View) bool { return catalog.Rewinding(job) }) {
+		return []*pb.Command{{Kind: &pb.Command_StepRewind{StepRewind: &pb.StepRewind{Job: job.Number, Step: &pb.StepRewind_Discard{Discard: true}}}}}, nil
+	}
 	switch r.Action {
 	case api.ControlJobRequest_ACTION_RESUME:
 		return jobs.Try(rn, func(v *health.View) ([]*pb.Command, error) { return resume(v, job, r.From) })

@@ -45,8 +45,8 @@ func CheckDiff(r *api.DiffRequest) error {
 		return err
 	}
 	r.Url, r.Mirrors, r.Token = source.Url, source.Mirrors, source.Token
-	if len(r.End) > 0 && bytes.Compare(r.Start, r.End) >= 0 {
-		return errors.New("the range of keys is empty: its end must come after its start")
+	if err := checkRange(r.Start, r.End); err != nil {
+		return err
 	} else if r.TimeoutMs < 0 {
 		return errors.New("a timeout cannot be negative")
 	}

@@ -1,10 +1,12 @@
 package restores
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"sync"
 	"time"
 
@@ -36,6 +38,9 @@ func Check(r *api.RestoreRequest) error {
 	if r.KeepOld != "" && !r.Replace {
 		return errors.New("only a restore that replaces tables has old ones to keep")
 	}
+	if err := checkInPlace(r); err != nil {
+		return err
+	}
 	if r.Point != "" && r.AsOfUnixMs != 0 {
 		return errors.New("a recovery point is chosen by its id or by a time, not both")
 	}
@@ -64,6 +69,26 @@ func Check(r *api.RestoreRequest) error {
 	return jobs.CheckID(r.Id)
 }
 
+// checkInPlace is Check for the options of changing tables in place.
+func checkInPlace(r *api.RestoreRequest) error {
+	switch ranged := restore.Ranged(r); {
+	case (ranged || r.MaxPauseMs != 0) && (!r.Replace || r.Follow || r.KeepOld != ""):
+		return errors.New("a range of keys and a longest pause are only for a restore that replaces tables, and neither follows nor keeps the old ones")
+	case ranged && r.MaxPauseMs < 0:
+		return errors.New("a range of keys can only be changed in place, which needs a pause")
+	case r.MaxPauseMs > math.MaxInt64/int64(time.Millisecond) || r.MaxPauseMs < -1:
+		return errors.New("the longest pause is out of range")
+	}
+	return checkRange(r.Start, r.End)
+}
+
+func checkRange(start, end []byte) error {
+	if len(end) > 0 && bytes.Compare(start, end) >= 0 {
+		return errors.New("the range of keys is empty: its end must come after its start")
+	}
+	return nil
+}
+
 // A submission is a request that repeats no job, on its way to becoming one.
 type submission struct {
 	*Runner
@@ -76,6 +101,7 @@ type submission struct {
 	revocations []*api.Revocation // of the backup, which the catalog lacks
 	warnings    []string
 	standby     uint64 // the job for which it loads tables, or zero
+	rewinds     bool   // the job is to begin by changing tables in place
 	unheld      bool   // the backup is a recovery point, and could be held nowhere
 }
 
@@ -104,7 +130,12 @@ func (rn *Runner) Submit(ctx context.Context, r *api.RestoreRequest, submitted t
 		}
 	}
 	if r.DryRun {
-		if response, err = rn.dryRun(ctx, r, s.m, s.found); err == nil {
+		if s.rewinds {
+			response, err = s.dryRunInPlace(ctx)
+		} else {
+			response, err = rn.dryRun(ctx, r, s.m, s.found)
+		}
+		if err == nil {
 			response.Warnings = s.warnings
 		}
 		return nil, response, err
@@ -150,10 +181,10 @@ func (s *submission) admit(ctx context.Context) error {
 	if s.revocations, s.warnings, err = s.backupRevocations(ctx, s.r, s.found); err != nil {
 		return err
 	}
-	if !s.r.Follow || !s.r.Replace {
+	if s.rewinds, err = s.inPlace(); err == nil && !s.rewinds && !(s.r.Follow && s.r.Replace) {
 		s.awaitRoom(ctx, s.r, m.Split.Shards)
 	}
-	return nil
+	return err
 }
 
 // hold holds a recovery point against prunes. It fails if it cannot, unless the request can do without.
@@ -185,7 +216,11 @@ func (s *submission) plan() *pb.JobRecord {
 	if m.Missing.Count > 0 {
 		job.BackupLacks = &api.MissingTables{Count: m.Missing.Count, Names: m.Missing.Names}
 	}
-	s.r = r
+	if s.r = r; s.rewinds {
+		withoutPlan(job)
+	} else {
+		r.MaxPauseMs = 0 // which earlier releases do not know
+	}
 	return job
 }
 
@@ -199,15 +234,19 @@ func (s *submission) open(job *pb.JobRecord) (*pb.JobRecord, error) {
 	if err != nil {
 		return nil, err
 	}
-	m := s.m
-	s.m = nil
+	var m *manifest.Manifest
+	if !s.rewinds {
+		m, s.m = s.m, nil
+	}
 	s.Read(func(v *health.View) {
 		job, _ = findJob(v, s.r, nil)
 		s.Log.Info("a restore has begun", "job", job.Id, "tables", job.Tables, "shards", job.Shards, "bytes", job.Bytes)
 		s.startRun(v, job.Number, m)
 		s.releaseWhenDone(job)
 	})
-	if err := s.writePlan(job.Number, m, p); err != nil { // the run will finish it
+	if s.rewinds {
+		return job, nil
+	} else if err := s.writePlan(job.Number, m, p); err != nil { // the run will finish it
 		s.Log.Warn("a plan was interrupted", "job", job.Id, "error", err)
 	}
 	return job, nil
@@ -230,9 +269,11 @@ func (rn *Runner) openJob(r *api.RestoreRequest, job *pb.JobRecord, m *manifest.
 	if err != nil {
 		return nil, err
 	}
-	p, err := rn.scatterAll(r, m.Split.Shards)
-	if err != nil {
-		return nil, err
+	p := new(scattered)
+	if job.Rewind == nil {
+		if p, err = rn.scatterAll(r, m.Split.Shards); err != nil {
+			return nil, err
+		}
 	}
 	if len(revocations) > 0 {
 		if err := rn.Propose(catalog.Revoke(revocations)); err != nil {

@@ -1,0 +1,399 @@
+package whole_test
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/longshore-db/longshore/api"
+	"github.com/longshore-db/longshore/backup"
+	"github.com/longshore-db/longshore/client"
+	"github.com/longshore-db/longshore/internal/base/parallel"
+	"github.com/longshore-db/longshore/internal/lab/gen"
+	"github.com/longshore-db/longshore/test/whole"
+)
+
+func jobNamed(c *whole.Cluster, id string) (job *api.Job) {
+	c.Helper()
+	c.Within(10*time.Minute, func() (err error) {
+		job, err = c.Admin.GetJob(c.Context(), &api.GetJobRequest{Id: id})
+		return err
+	})
+	return job
+}
+
+func expectInPlace(c *whole.Cluster, id string, tables, writes int64) {
+	c.Helper()
+	if job := jobNamed(c, id); job.State != api.JobSucceeded || job.InPlace.GetTables() != tables || job.InPlace.GetWrites() != writes {
+		c.Fatalf("%d tables should have changed in place, by %d writes: %v", tables, writes, job)
+	}
+}
+
+func TestARollbackWritesOnlyWhatDiffers(t *testing.T) {
+	whole.Run(t, func(w *whole.World) {
+		s := newSource(w, "main")
+		s.put("a", "t1/x", "old")
+		s.put("a", "t2/x", "old")
+		s.addPoint()
+		point := s.points[s.newest]
+		damage := func() {
+			s.put("a", "t1/x", "new")
+			s.put("a", "t1/y", "new")
+			s.put("a", "t2/x", "new")
+			s.Run("delete", "b", "key")
+			delete(s.now["b"], "key")
+		}
+		damage()
+		if plan := s.Run("restore", s.url, "--replace", "--dry-run"); !strings.Contains(plan, "4 writes") {
+			w.Fatalf("the plan is %s", plan)
+		}
+		holds(s.Cluster, "", s.now)
+
+		s.Run("restore", s.url, "--replace", "--id", "range", "--tables", "a", "--key-prefix", "t1/")
+		expectInPlace(s.Cluster, "range", 1, 2)
+		s.now["a"]["t1/x"] = "old"
+		delete(s.now["a"], "t1/y")
+		holds(s.Cluster, "", s.now)
+		fails(s.Cluster, 1, "range", "restore", s.url, "--replace", "--id", "range", "--tables", "a")
+		fails(s.Cluster, 1, "to take a range of keys", "restore", s.url, "--replace", "--prefix", "x/", "--key-prefix", "t1/")
+		fails(s.Cluster, 2, "without --replace", "restore", s.url, "--key-prefix", "t1/")
+		fails(s.Cluster, 1, "--max-pause is 1ms", "restore", s.url, "--replace", "--id", "all", "--key-prefix", "t", "--max-pause", "1ms")
+		holds(s.Cluster, "", s.now)
+
+		s.Run("table", "drop", "c", "--yes")
+		s.Run("restore", s.url, "--replace", "--id", "all") // the refusal has not taken the id
+		expectInPlace(s.Cluster, "all", 2, 2)
+		holds(s.Cluster, "", point)
+
+		s.now["b"]["key"], s.now["a"]["t2/x"] = "b", "old"
+		damage()
+		s.Run("restore", s.url, "--replace", "--id", "all") // a repeat discards nothing
+		holds(s.Cluster, "", s.now)
+		s.Run("restore", s.url, "--replace", "--id", "beside", "--max-pause", "1ms")
+		expectInPlace(s.Cluster, "beside", 0, 0)
+		holds(s.Cluster, "", point)
+
+		damage()
+		s.Run("restore", s.url, "--replace", "--id", "last")
+		s.Machines().Each((*whole.Machine).CutPower)
+		s.Machines().Each((*whole.Machine).Start)
+		w.Must(s.AwaitLive(w.Context()))
+		holds(s.Cluster, "", point)
+		s.Run("table", "rename", "a", "z")
+		s.Run("table", "drop", "--tables", "[bz]", "--yes")
+		holds(s.Cluster, "", contents{"c": point["c"]})
+	})
+}
+
+// A tenant is two tables of many shards, which are damaged and rolled back together.
+type tenant struct {
+	*standing
+	id      string // of the point
+	point   contents
+	scribes []*scribe
+	marks   [][2]string // tables and keys, all over the shards, in the order in which damage writes them
+}
+
+const (
+	mark    = "marked"
+	written = "written "
+)
+
+func newTenant(w *whole.World, nodes int, every string) *tenant {
+	config := gen.Config{Tables: 4, TenantTables: 2, Files: 40, Bytes: 4 << 20, Seed: w.Seed}
+	t := &tenant{standing: newStanding(w, nodes, config, every), point: contents{}}
+	for table := range 2 {
+		scribe := t.newScribe(table)
+		t.scribes, t.point[scribe.name] = append(t.scribes, scribe), maps.Clone(scribe.pairs)
+		for i := range 6 {
+			t.marks = append(t.marks, [2]string{scribe.name, scribe.keys[i*(len(scribe.keys)-2)/5] + mark})
+		}
+	}
+	w.Random.Shuffle(len(t.marks), func(i, j int) { t.marks[i], t.marks[j] = t.marks[j], t.marks[i] })
+	t.id = t.job().Point
+	return t
+}
+
+func (t *tenant) close() {
+	for _, s := range t.scribes {
+		s.client.Close()
+	}
+}
+
+// damage writes the marks, and deletes a stretch of each table.
+func (t *tenant) damage() {
+	c := t.scribes[0].client
+	for _, m := range t.marks {
+		t.Within(30*time.Minute, func() error { return c.Put(t.Context(), m[0], []byte(m[1]), []byte(mark)) })
+	}
+	for _, s := range t.scribes {
+		from := s.random.IntN(len(s.keys) * 2 / 3)
+		t.Within(30*time.Minute, func() error {
+			writer := c.NewWriter(t.Context())
+			for _, key := range s.keys[from : from+len(s.keys)/3] {
+				_ = writer.Delete(s.name, []byte(key)) // Flush tells
+			}
+			return writer.Flush()
+		})
+	}
+}
+
+func (t *tenant) rollback(id string, more ...string) []string {
+	return append([]string{"restore", t.url, "--point", t.id, "--replace", "--id", id, "--tables", "table-0*", "--group-by", gen.TenantSeparator}, more...)
+}
+
+// scan returns a table's pairs, or nil if the scan fails.
+func (t *tenant) scan(ctx context.Context, table string, pause time.Duration) map[string]string {
+	pairs := map[string]string{}
+	for page, err := range t.scribes[0].client.ScanPages(ctx, table, client.Range{}) {
+		if err != nil {
+			return nil
+		}
+		for _, pair := range page {
+			pairs[string(pair.Key)] = string(pair.Value)
+		}
+		time.Sleep(pause)
+	}
+	return pairs
+}
+
+func (t *tenant) now() contents {
+	now := contents{}
+	for table := range t.point {
+		t.Within(30*time.Minute, func() error {
+			if now[table] = t.scan(t.Context(), table, 0); now[table] == nil {
+				return errors.New("the scan has failed")
+			}
+			return nil
+		})
+	}
+	return now
+}
+
+// watch checks, until ctx ends, that the marks all go at one moment, and that no scan has only some.
+func (t *tenant) watch(ctx context.Context, work *sync.WaitGroup) {
+	work.Go(func() {
+		for i, gone := 0, false; parallel.Sleep(ctx, 10*time.Millisecond); i++ {
+			m := t.marks[i%len(t.marks)]
+			if _, err := t.scribes[1].client.Get(ctx, m[0], []byte(m[1])); err == nil && gone {
+				t.Errorf("the mark %q is there after another has gone", m)
+				return
+			} else if errors.Is(err, client.ErrNoSuchKey) {
+				gone = true
+			} else if errors.Is(err, client.ErrNoSuchTable) {
+				t.Errorf("a read has failed with %v", err)
+			}
+		}
+	})
+	work.Go(func() {
+		for i := 0; parallel.Sleep(ctx, 200*time.Millisecond); i++ {
+			marks := 0
+			for _, value := range t.scan(ctx, t.scribes[i%2].name, 300*time.Millisecond) {
+				if value == mark {
+					marks++
+				}
+			}
+			if marks%(len(t.marks)/2) != 0 {
+				t.Errorf("a scan has %d marks", marks)
+			}
+		}
+	})
+}
+
+// A lateWrite was sent while its table was being rolled back.
+type lateWrite struct {
+	table, key string
+	confirmed  bool
+}
+
+// writeOn writes new keys and old ones, each once, until ctx ends.
+func (t *tenant) writeOn(ctx context.Context, round int) (writes []lateWrite) {
+	for i := 0; parallel.Sleep(ctx, 15*time.Millisecond); i++ {
+		s := t.scribes[i%2]
+		key := s.keys[(i/2*7919+round)%(len(s.keys)-1)]
+		if i%3 == 0 || i/2 >= len(s.keys)-1 {
+			key += fmt.Sprint("+", i)
+		}
+		writes = append(writes, lateWrite{s.name, key, s.client.Put(t.Context(), s.name, []byte(key), fmt.Append(nil, written, round)) == nil})
+	}
+	return writes
+}
+
+// expectPoint checks that the tenant is the point, with exactly the writes that came after some moment.
+func (t *tenant) expectPoint(round int, writes []lateWrite) {
+	t.Helper()
+	now, kept := t.now(), 0
+	for _, w := range writes {
+		if now[w.table][w.key] != fmt.Sprint(written, round) {
+			if kept > 0 && w.confirmed {
+				t.Fatalf("%+v is lost, though %d earlier writes are kept", w, kept)
+			}
+			continue
+		} else if w.confirmed {
+			kept++
+		}
+		if old, had := t.point[w.table][w.key]; had {
+			now[w.table][w.key] = old
+		} else {
+			delete(now[w.table], w.key)
+		}
+	}
+	expectWrites(t.World, writesBetween(now, t.point), nil)
+}
+
+// checkPoints checks that no recovery point has caught a switch half done. Damage writes the marks in order.
+func (t *tenant) checkPoints() {
+	for line := range strings.Lines(t.Run("backups", "list", t.url, "--json")) {
+		var point struct{ ID string }
+		t.Must(json.Unmarshal([]byte(line), &point))
+		missing, writes := false, parseWrites(t.World, t.Run("diff", t.url, "--from", t.id, "--point", point.ID, "--tables", "table-0*"))
+		for _, m := range t.marks {
+			if has := slices.Contains(writes, write{m[0], m[1], mark, false}); has && missing {
+				t.Fatalf("point %s has only some marks", point.ID)
+			} else if !has {
+				missing = true
+			}
+		}
+	}
+}
+
+func TestARollbackIsOneMomentUnderFaults(t *testing.T) {
+	whole.RunSeeds(t, 1, func(w *whole.World) {
+		t := newTenant(w, 3+w.Random.IntN(3), "8s")
+		defer t.close()
+		faults, calm := context.WithCancel(w.Context())
+		defer calm()
+		var work sync.WaitGroup
+		work.Go(func() {
+			defer calm()
+			t.AddNode().Start()
+			t.Inflict(40*time.Second, whole.Faults...)
+		})
+		var inPlace, round int
+		for ; faults.Err() == nil; round++ {
+			t.damage()
+			ctx, stop := context.WithCancel(w.Context())
+			var clients sync.WaitGroup
+			var writes []lateWrite
+			t.watch(ctx, &clients)
+			clients.Go(func() { writes = t.writeOn(ctx, round) })
+			id := fmt.Sprint("back-", round)
+			w.Within(30*time.Minute, func() error { return t.Start(t.rollback(id)...).Err() })
+			time.Sleep(200 * time.Millisecond)
+			stop()
+			clients.Wait()
+			t.expectPoint(round, writes)
+			if jobNamed(t.Cluster, id).InPlace.GetTables() > 0 {
+				inPlace++
+			}
+		}
+		work.Wait()
+		w.Logf("%d of %d rollbacks were in place", inPlace, round)
+		w.Within(10*time.Minute, func() error { return t.Start("verify").Err() })
+		t.checkPoints()
+	})
+}
+
+// stall submits a rollback, and returns once its switch is committed and half written. It stays so until the disks are mended.
+func (t *tenant) stall(id string) (mend func()) {
+	t.Helper()
+	t.damage()
+	t.Run(t.rollback(id, "--detach", "--rate-limit", "1MiB")...)
+	for t.Nodes().Each(func(m *whole.Machine) { m.SetRate(300 << 10) }); ; time.Sleep(20 * time.Millisecond) {
+		if job := jobNamed(t.Cluster, id); job.Phase == "switch" {
+			break
+		} else if job.State != api.JobRunning {
+			t.Fatalf("the job is %v", job)
+		}
+	}
+	time.Sleep(300 * time.Millisecond)
+	if job := jobNamed(t.Cluster, id); job.Phase != "switch" {
+		t.Fatalf("the job is %v", job)
+	}
+	return func() { t.Nodes().Each(func(m *whole.Machine) { m.SetRate(0) }) }
+}
+
+func TestASwitchThatHasBegunIsFinished(t *testing.T) {
+	whole.Run(t, func(w *whole.World) {
+		t := newTenant(w, 3, "1h")
+		defer t.close()
+		for id, meanwhile := range map[string]func(id string){
+			"cancel": func(id string) { _ = t.Start("job", "cancel", id).Err() },
+			"power": func(string) {
+				away := filepath.Join(w.Dir, "away") // it needs no store
+				w.Must(os.Rename(t.dir, away))
+				t.Machines().Each((*whole.Machine).CutPower)
+				t.Machines().Each((*whole.Machine).Start)
+				t.now()
+				w.Must(os.Rename(away, t.dir))
+			},
+			"files": func(string) {
+				t.Nodes().Each((*whole.Machine).Kill)
+				for _, m := range t.Nodes() {
+					w.Must(m.Disk().RemoveAll(filepath.Join(m.Data, "patches")))
+				}
+				t.Nodes().Each((*whole.Machine).Start)
+			},
+		} {
+			mend := t.stall(id)
+			ctx, stop := context.WithCancel(w.Context())
+			var clients sync.WaitGroup
+			t.watch(ctx, &clients)
+			meanwhile(id)
+			mend()
+			t.Run("job", "wait", id)
+			stop()
+			clients.Wait()
+			t.expectPoint(0, nil)
+			w.Within(10*time.Minute, func() error { return t.Start("verify").Err() })
+		}
+	})
+}
+
+func TestARollbackThatIsCancelledOrCannotReadItsPointChangesNothing(t *testing.T) {
+	whole.Run(t, func(w *whole.World) {
+		t := newTenant(w, 3, "1h")
+		defer t.close()
+		t.damage()
+		before := t.now()
+		t.Run(t.rollback("slow", "--detach", "--rate-limit", "100KiB")...)
+		time.Sleep(2 * time.Second)
+		fails(t.Cluster, 1, "job slow", t.rollback("other", "--max-pause", "0s")...)
+		t.Run("job", "pause", "slow")
+		time.Sleep(time.Minute)
+		t.Run("job", "cancel", "slow")
+		expectWrites(w, writesBetween(t.now(), before), nil)
+
+		b := t.open(t.id)
+		tables, err := b.Matching(w.Context(), []string{t.scribes[1].name})
+		w.Must(err)
+		w.Must(b.Files(w.Context(), tables, func(_ int, f backup.File) error { return os.Truncate(filepath.Join(t.dir, f.Name), 10) }))
+		fails(t.Cluster, 1, "damaged", t.rollback("damaged")...)
+		expectWrites(w, writesBetween(t.now(), before), nil)
+	})
+}
+
+func TestARollbackNeedsNoRoomForASecondCopy(t *testing.T) {
+	whole.Run(t, func(w *whole.World) {
+		t := newTenant(w, 3, "1h")
+		defer t.close()
+		t.damage()
+		before := t.now()
+		t.Nodes().Each(func(m *whole.Machine) { m.FillDisk(92) })
+		time.Sleep(10 * time.Second)
+		fails(t.Cluster, 1, "too small", t.rollback("back", "--max-pause", "0s")...)
+		fails(t.Cluster, 1, "does not fit", t.rollback("back", "--max-pause", "1ms")...)
+		expectWrites(w, writesBetween(t.now(), before), nil)
+		t.Run(t.rollback("back")...)
+		t.expectPoint(0, nil)
+	})
+}
