@@ -14,7 +14,10 @@ const operationBytes = 256 << 10
 // A Meter caps and counts a disk's traffic. Another process can set and read it through [links.Share].
 //
 // An operation is a sync, a read that does not go on from the last one of its open file, or operationBytes of other reads and of writes.
-type Meter struct{ Bytes, Operations links.Bucket }
+type Meter struct {
+	Bytes, Operations links.Bucket
+	Written links.Bucket // the part of Bytes that is not read
+}
 
 // metered makes a file system's reads, writes and syncs pass a Meter.
 type metered struct {
@@ -40,6 +43,7 @@ func (m *metered) Read(cancel <-chan struct{}, in *fuse.ReadIn, out []byte) (fus
 
 func (m *metered) Write(cancel <-chan struct{}, in *fuse.WriteIn, data []byte) (uint32, fuse.Status) {
 	m.carry(in.Offset, in.Size, false)
+	links.Path{&m.meter.Written}.Carry(int(in.Size))
 	return m.RawFileSystem.Write(cancel, in, data)
 }
 
