@@ -18,7 +18,7 @@ import (
 )
 
 var errGroupDivided = api.Errorf(api.Reason_REASON_INVALID,
-	"an earlier release divided this key group between shards, so nothing was changed; to join it, back the table up and restore it with --replace")
+	"an earlier release divided this key group between shards, so nothing was changed; to join it, back the table up and restore it with --replace --max-pause 0s")
 
 func (s *kv) Commit(ctx context.Context, request *api.CommitRequest) (_ *api.CommitResponse, err error) {
 	if !request.Direct {

@@ -16,7 +16,7 @@ const operationBytes = 256 << 10
 // An operation is a sync, a read that does not go on from the last one of its open file, or operationBytes of other reads and of writes.
 type Meter struct {
 	Bytes, Operations links.Bucket
-	Written links.Bucket // the part of Bytes that is not read
+	Written           links.Bucket // the part of Bytes that is not read
 }
 
 // metered makes a file system's reads, writes and syncs pass a Meter.
