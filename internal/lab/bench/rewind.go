@@ -162,6 +162,7 @@ func (r *run) timeRewind(request *api.RestoreRequest, damaged func(table int) bo
 			room = max(room, r.diskUsed()-first)
 		}
 	})
+	profiled := r.profile(nil)
 	began, written, downloaded, usage := time.Now(), r.diskWrites(), r.Meter.Stats().Bytes, r.readUsage()
 	job, err := r.follow(r.ctx, r.submitRestore(request), func(*api.Job) {})
 	r.Seconds = time.Since(began).Seconds()
@@ -181,7 +182,7 @@ func (r *run) timeRewind(request *api.RestoreRequest, damaged func(table int) bo
 		r.set("usual_p99_ms", milliseconds(usual.p99()))
 		r.set(clientErrors, float64(seen.errors))
 	}
-	return errors.Join(err, seen.wrong)
+	return errors.Join(err, seen.wrong, profiled())
 }
 
 // longestWait reads a key of one of some tables again and again until ctx ends, and returns the longest time between two answers.
@@ -201,7 +202,7 @@ func (r *run) longestWait(ctx context.Context, chosen func(table int) bool) (lon
 
 func (r *run) diskWrites() (bytes int64) {
 	for _, disk := range r.Disks {
-		bytes += disk.Written.Passed()
+		bytes += disk.Written.Load()
 	}
 	return bytes
 }

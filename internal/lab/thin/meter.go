@@ -2,6 +2,7 @@ package thin
 
 import (
 	"sync"
+	"sync/atomic"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
@@ -16,7 +17,7 @@ const operationBytes = 256 << 10
 // An operation is a sync, a read that does not go on from the last one of its open file, or operationBytes of other reads and of writes.
 type Meter struct {
 	Bytes, Operations links.Bucket
-	Written           links.Bucket // the part of Bytes that is not read
+	Written           atomic.Int64 // the part of Bytes that is not read
 }
 
 // metered makes a file system's reads, writes and syncs pass a Meter.
@@ -43,7 +44,7 @@ func (m *metered) Read(cancel <-chan struct{}, in *fuse.ReadIn, out []byte) (fus
 
 func (m *metered) Write(cancel <-chan struct{}, in *fuse.WriteIn, data []byte) (uint32, fuse.Status) {
 	m.carry(in.Offset, in.Size, false)
-	links.Path{&m.meter.Written}.Carry(int(in.Size))
+	m.meter.Written.Add(int64(in.Size))
 	return m.RawFileSystem.Write(cancel, in, data)
 }
 
