@@ -162,7 +162,7 @@ func (r *run) timeRewind(request *api.RestoreRequest, damaged func(table int) bo
 			room = max(room, r.diskUsed()-first)
 		}
 	})
-	profiled := r.profile(nil)
+	profiled := r.profile(new(api.ListNodesResponse))
 	began, written, downloaded, usage := time.Now(), r.diskWrites(), r.Meter.Stats().Bytes, r.readUsage()
 	job, err := r.follow(r.ctx, r.submitRestore(request), func(*api.Job) {})
 	r.Seconds = time.Since(began).Seconds()
