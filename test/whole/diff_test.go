@@ -291,3 +291,27 @@ func TestBesideAStandingBackupOnlyTheDamageIsRead(t *testing.T) {
 		}
 	})
 }
+
+func TestAHistoryShowsATableThatWasDroppedAndRestored(t *testing.T) {
+	whole.Run(t, func(w *whole.World) {
+		s := newSource(w, "main")
+		s.addPoint()
+		first := s.newest
+		for _, undo := range [][]string{{"--replace"}, nil} {
+			if undo == nil {
+				s.Run("table", "drop", "a", "--yes")
+			} else {
+				s.put("a", "key", "bad")
+			}
+			s.addPoint()
+			bad := s.newest
+			s.Run(append([]string{"restore", s.url, "--point", first, "--tables", "a", "--id", fmt.Sprint("undo-", len(undo))}, undo...)...)
+			for range 70 {
+				s.addPoint()
+			}
+			if history := s.Run("backups", "history", s.url, "a"); !strings.Contains(history, bad) {
+				w.Fatalf("point %s is not in the history %s", bad, history)
+			}
+		}
+	})
+}

@@ -14,10 +14,13 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/backup"
 	"github.com/longshore-db/longshore/client"
 	"github.com/longshore-db/longshore/internal/base/parallel"
+	"github.com/longshore-db/longshore/internal/lab/chaos/damage"
 	"github.com/longshore-db/longshore/internal/lab/gen"
 	"github.com/longshore-db/longshore/test/whole"
 )
@@ -395,5 +398,35 @@ func TestARollbackNeedsNoRoomForASecondCopy(t *testing.T) {
 		expectWrites(w, writesBetween(t.now(), before), nil)
 		t.Run(t.rollback("back")...)
 		t.expectPoint(0, nil)
+	})
+}
+
+func TestATableWithNoWholeCopyIsLoadedAnew(t *testing.T) {
+	whole.Run(t, func(w *whole.World) {
+		c := w.NewCluster("main", 3)
+		url, data := w.Store.Generate("b", gen.Config{Tables: 1, Files: 2, Bytes: 2 << 20, Seed: w.Seed})
+		c.Run("restore", url, "--ready-copies", "3")
+		c.Nodes().Each((*whole.Machine).Stop)
+		for _, m := range c.Nodes() {
+			names, err := m.Disk().List(filepath.Join(m.Data, "packs"))
+			w.Must(err)
+			for _, name := range names {
+				f, err := m.Disk().OpenReadWrite(filepath.Join(m.Data, "packs", name), vfs.WriteCategoryUnspecified)
+				w.Must(err)
+				_, err = f.WriteAt(make([]byte, 5000), 100_000)
+				w.Must(errors.Join(err, f.Sync(), f.Close()))
+			}
+			m.Excuse(damage.DamagedFile)
+		}
+		c.Nodes().Each((*whole.Machine).Start)
+		w.Within(10*time.Minute, func() error {
+			if _ = c.Start("export", "--timeout", "3s").Err(); !strings.Contains(c.Run("tables"), "unavailable") {
+				return errors.New("the damage has not been found")
+			}
+			return nil
+		})
+		fails(c, 1, "damaged", "diff", url, "--timeout", "5s")
+		c.Run("restore", url, "--replace", "--id", "anew")
+		c.Holds(data, "")
 	})
 }

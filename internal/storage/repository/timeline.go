@@ -11,8 +11,9 @@ import (
 	"github.com/longshore-db/longshore/internal/base/parallel"
 )
 
-// A point names only its own objects and its parent's. So if two points name the same ones for a table, or the same point as the last
-// that changed it, no point between them has changed it, and none need be read. Nothing shows that for a table that is absent or empty.
+// Only a table that is new to the source takes objects that the point before lacks. So if two points name the same ones for one of the source's tables,
+// or the same point as the last that changed it, no point between them has changed it, and none need be read.
+// Nothing shows that for a table that is absent or empty.
 
 const (
 	// Between two points that may differ, all are read if there are at most probesAtOnce. Otherwise up to so many divide them.
@@ -49,7 +50,7 @@ type sighting struct {
 
 func (s *sighting) same(o *sighting) bool {
 	a, b := &s.table, &o.table
-	return s.telling && o.telling && a.Name == b.Name && a.Totals == b.Totals && a.ChangedIn == b.ChangedIn && s.objects == o.objects
+	return s.telling && o.telling && a.Name == b.Name && a.SourceID == b.SourceID && a.Totals == b.Totals && a.ChangedIn == b.ChangedIn && s.objects == o.objects
 }
 
 // A timeline follows one table from the newest point to the oldest.

@@ -181,7 +181,7 @@ func (s *submission) admit(ctx context.Context) error {
 	if s.revocations, s.warnings, err = s.backupRevocations(ctx, s.r, s.found); err != nil {
 		return err
 	}
-	if s.rewinds, err = s.inPlace(); err == nil && !s.rewinds && !(s.r.Follow && s.r.Replace) {
+	if s.rewinds, err = s.inPlace(); err == nil && !s.rewinds && (!s.r.Follow || !s.r.Replace) {
 		s.awaitRoom(ctx, s.r, m.Split.Shards)
 	}
 	return err
