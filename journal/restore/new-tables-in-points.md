@@ -51,8 +51,14 @@ A new leader begins such a copy again, as it would have begun the point again.
 
 A first draft left out any new table that was late. A small or renamed one is late only because of a fault, and leaving it out makes `restore` refuse the newest point. So it takes 8 MiB still to copy, and a renamed table is waited for.
 
+## What an independent test found
+
+- A restore failed on rotten files and was finished from a copy. The next point then named those same files, since the two roots had one digest. A point is now borrowed only if the job read it from this URL alone.
+- `backups history` skipped the points between two that named the same objects for a table, and so missed a change that a restore had undone. It now needs the same table at both ends.
+- A late table shared its only shard with an old one, so the point copied it all the same. New and old tables now have separate pieces.
+
 ## Results
 
 In the runbook's case, points are at most 1 s apart and add under 1 MB, where they added 54. `test/whole/newtables_test.go` has the rest: no shard is compared after a promotion, a take-over, a restore under a prefix or a rename.
 
-Not built: a baseline that outlasts a split or merge. A shard that shares a new table with older ones is compared, and the point waits for that.
+Not built: a baseline that outlasts a split or merge.

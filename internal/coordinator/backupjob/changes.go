@@ -39,7 +39,7 @@ func (p *Plan) Next(layout *catalog.Catalog, b *pb.BackupRecord, changed map[uin
 	if err != nil {
 		return nil, err
 	}
-	next.census, next.Changes = p.census, &TableChanges{}
+	next.census, next.Changes, next.isNew = p.census, &TableChanges{}, map[uint64]bool{}
 	if readmit {
 		for id := range p.late {
 			changed[id] = struct{}{}
@@ -68,7 +68,7 @@ func (p *Plan) Next(layout *catalog.Catalog, b *pb.BackupRecord, changed map[uin
 			next.Changes.Gone = append(next.Changes.Gone, was)
 		}
 		if has {
-			next.Changes.New = append(next.Changes.New, now)
+			next.Changes.New, next.isNew[id] = append(next.Changes.New, now), true
 		}
 	}
 	slices.SortFunc(next.Changes.Gone, byName)

@@ -60,6 +60,7 @@ type Plan struct {
 	match    func(name string) bool
 	added    map[uint64]bool   // shards
 	ends     map[string][]byte // of those that [Plan.AddSpan] has added, by start
+	isNew    map[uint64]bool   // by table: a piece has only new ones or none, since they are stored in other ways
 	unbased  bool              // Changes is yet to be filled in
 	shares   []float64         // each piece's part of its shard's size
 }
@@ -218,7 +219,7 @@ func (p *Plan) AddShard(s *pb.Shard) {
 		if piece == nil {
 			p.Shards++
 		}
-		if piece == nil || len(piece.Tables) == pieceTables {
+		if piece == nil || len(piece.Tables) == pieceTables || p.isNew[t.Id] != p.isNew[piece.Tables[0].Id] {
 			piece = &pb.Piece{Number: int64(len(p.Pieces)), Shard: s.Id, Start: span.Start}
 			p.Pieces, p.shares = append(p.Pieces, piece), append(p.shares, 0)
 		}
