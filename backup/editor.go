@@ -7,11 +7,14 @@ import (
 	"encoding/base64"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"sort"
 	"strings"
 
 	"golang.org/x/sync/errgroup"
+
+	"github.com/longshore-db/longshore/internal/base/parallel"
 )
 
 // Each point has its caller find 1/auditShare of the earlier files in the store, and at least auditFiles.
@@ -374,7 +377,7 @@ func (e *Editor) Commit(ctx context.Context, store Store, id string, point Point
 		slicePages, err = e.slices.store(uploads, "pages/"+id+"/slices")
 		return err
 	})
-	err := e.writeTouched(point.ID)
+	err := e.writeTouched(ctx, point.ID)
 	if err == nil {
 		tableEdits, err = e.tables.store(&e.spool, uploads, "pages/"+id+"/tables")
 	}
@@ -419,19 +422,29 @@ func (e *Editor) Commit(ctx context.Context, store Store, id string, point Point
 }
 
 // writeTouched gives new lines to the tables whose totals have changed.
-func (e *Editor) writeTouched(point string) error {
-	for t := range e.touched {
-		if e.changed[t] {
-			t.ChangedIn = point
+func (e *Editor) writeTouched(ctx context.Context, point string) error {
+	const tablesAtOnce, encoders = 1024, 4
+	touched := slices.SortedFunc(maps.Keys(e.touched), func(a, b *Table) int { return strings.Compare(a.Name, b.Name) })
+	parts := slices.Collect(slices.Chunk(touched, tablesAtOnce))
+	return parallel.Ordered(ctx, len(parts), encoders, func(_ context.Context, i int) (texts [][]byte, err error) {
+		for _, t := range parts[i] {
+			if e.changed[t] {
+				t.ChangedIn = point
+			}
+			texts, err = append(texts, textOf(t.line())), cmp.Or(err, t.check())
 		}
-		l, err := e.spool.add(t, textOf(t.line()), []byte(t.Name))
-		if err := errors.Join(err, t.check()); err != nil {
-			return err
+		return texts, err
+	}, func(i int, texts [][]byte) error {
+		for n, t := range parts[i] {
+			l, err := e.spool.add(t, texts[n], []byte(t.Name))
+			if err != nil {
+				return err
+			}
+			_, c := e.table(t.Name)
+			*c.line(), c.leaves[c.leaf].edited = l, true
 		}
-		_, c := e.table(t.Name)
-		*c.line(), c.leaves[c.leaf].edited = l, true
-	}
-	return nil
+		return nil
+	})
 }
 
 func (e *Editor) root(tableEdits, fileEdits []*page) *root {

@@ -1388,8 +1388,10 @@ type CutRequest struct {
 	Marked map[uint64]bool `protobuf:"bytes,6,rep,name=marked,proto3" json:"marked,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// With KEEP, `cut` and `revision`: keep the pins as baselines too.
 	Tracking *Tracking `protobuf:"bytes,730,opt,name=tracking,proto3" json:"tracking,omitempty"`
-	// With ADD: this node will probably store the shard's next slices.
-	Favoured      bool `protobuf:"varint,731,opt,name=favoured,proto3" json:"favoured,omitempty"`
+	// With ADD, from cluster version 6 on: these take the place of `piece`.
+	Pieces []*Piece `protobuf:"bytes,731,rep,name=pieces,proto3" json:"pieces,omitempty"`
+	// Those of their shards whose next slices this node will probably store.
+	Favoured      []uint64 `protobuf:"varint,732,rep,packed,name=favoured,proto3" json:"favoured,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1473,11 +1475,18 @@ func (x *CutRequest) GetTracking() *Tracking {
 	return nil
 }
 
-func (x *CutRequest) GetFavoured() bool {
+func (x *CutRequest) GetPieces() []*Piece {
+	if x != nil {
+		return x.Pieces
+	}
+	return nil
+}
+
+func (x *CutRequest) GetFavoured() []uint64 {
 	if x != nil {
 		return x.Favoured
 	}
-	return false
+	return nil
 }
 
 // Tracking has a node note which keys are written after a cut.
@@ -3016,7 +3025,7 @@ const file_internal_pb_backup_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\"\x1b\n" +
 	"\aCutName\x12\x10\n" +
-	"\x03cut\x18\x01 \x01(\x06R\x03cut\"\x81\x04\n" +
+	"\x03cut\x18\x01 \x01(\x06R\x03cut\"\xb5\x04\n" +
 	"\n" +
 	"CutRequest\x127\n" +
 	"\x04step\x18\x01 \x01(\x0e2#.longshore.internal.CutRequest.StepR\x04step\x12\x10\n" +
@@ -3025,8 +3034,9 @@ const file_internal_pb_backup_proto_rawDesc = "" +
 	"\x05piece\x18\x04 \x01(\v2\x19.longshore.internal.PieceR\x05piece\x128\n" +
 	"\x05since\x18\xea\x03 \x01(\v2!.longshore.internal.WritePositionR\x05since\x12B\n" +
 	"\x06marked\x18\x06 \x03(\v2*.longshore.internal.CutRequest.MarkedEntryR\x06marked\x129\n" +
-	"\btracking\x18\xda\x05 \x01(\v2\x1c.longshore.internal.TrackingR\btracking\x12\x1b\n" +
-	"\bfavoured\x18\xdb\x05 \x01(\bR\bfavoured\x1a9\n" +
+	"\btracking\x18\xda\x05 \x01(\v2\x1c.longshore.internal.TrackingR\btracking\x122\n" +
+	"\x06pieces\x18\xdb\x05 \x03(\v2\x19.longshore.internal.PieceR\x06pieces\x12\x1b\n" +
+	"\bfavoured\x18\xdc\x05 \x03(\x04R\bfavoured\x1a9\n" +
 	"\vMarkedEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\bR\x05value:\x028\x01\"D\n" +
@@ -3216,47 +3226,48 @@ var file_internal_pb_backup_proto_depIdxs = []int32{
 	17, // 16: longshore.internal.CutRequest.since:type_name -> longshore.internal.WritePosition
 	31, // 17: longshore.internal.CutRequest.marked:type_name -> longshore.internal.CutRequest.MarkedEntry
 	15, // 18: longshore.internal.CutRequest.tracking:type_name -> longshore.internal.Tracking
-	17, // 19: longshore.internal.NodePosition.position:type_name -> longshore.internal.WritePosition
-	17, // 20: longshore.internal.WrittenSpans.end:type_name -> longshore.internal.WritePosition
-	19, // 21: longshore.internal.CutResponse.written:type_name -> longshore.internal.WrittenSpans
-	32, // 22: longshore.internal.CutResponse.indexes:type_name -> longshore.internal.CutResponse.IndexesEntry
-	33, // 23: longshore.internal.CutResponse.marked:type_name -> longshore.internal.CutResponse.MarkedEntry
-	34, // 24: longshore.internal.CutResponse.bases:type_name -> longshore.internal.CutResponse.BasesEntry
-	11, // 25: longshore.internal.HeldPiece.piece:type_name -> longshore.internal.Piece
-	23, // 26: longshore.internal.CopyRequest.order:type_name -> longshore.internal.CopyOrder
-	25, // 27: longshore.internal.CopyRequest.earlier:type_name -> longshore.internal.CopiedTable
-	35, // 28: longshore.internal.CopyOrder.batch:type_name -> longshore.internal.CopyOrder.Batch
-	40, // 29: longshore.internal.CopyResponse.traffic:type_name -> longshore.v1.Traffic
-	25, // 30: longshore.internal.CopyResponse.tables:type_name -> longshore.internal.CopiedTable
-	41, // 31: longshore.internal.CopiedTable.totals:type_name -> longshore.internal.Totals
-	26, // 32: longshore.internal.CopiedTable.files:type_name -> longshore.internal.CopiedFile
-	42, // 33: longshore.internal.CopiedTable.slices:type_name -> longshore.internal.Slice
-	43, // 34: longshore.internal.CopiedFile.file:type_name -> longshore.internal.File
-	41, // 35: longshore.internal.CopiedFile.totals:type_name -> longshore.internal.Totals
-	30, // 36: longshore.internal.StepBackup.Taken.positions:type_name -> longshore.internal.StepBackup.Taken.PositionsEntry
-	41, // 37: longshore.internal.StepBackup.Commit.totals:type_name -> longshore.internal.Totals
-	40, // 38: longshore.internal.StepBackup.Commit.traffic:type_name -> longshore.v1.Traffic
-	6,  // 39: longshore.internal.StepBackup.Commit.audit:type_name -> longshore.internal.Audit
-	29, // 40: longshore.internal.StepBackup.Commit.left_out:type_name -> longshore.internal.StepBackup.LeftOut
-	18, // 41: longshore.internal.StepBackup.Taken.PositionsEntry.value:type_name -> longshore.internal.NodePosition
-	36, // 42: longshore.internal.CopyOrder.Batch.bases:type_name -> longshore.internal.CopyOrder.Batch.BasesEntry
-	14, // 43: longshore.internal.Backups.Cut:input_type -> longshore.internal.CutRequest
-	17, // 44: longshore.internal.Backups.Written:input_type -> longshore.internal.WritePosition
-	16, // 45: longshore.internal.Backups.Unwritten:input_type -> longshore.internal.UnwrittenRequest
-	13, // 46: longshore.internal.Backups.Pieces:input_type -> longshore.internal.CutName
-	22, // 47: longshore.internal.Backups.Copy:input_type -> longshore.internal.CopyRequest
-	13, // 48: longshore.internal.Backups.Release:input_type -> longshore.internal.CutName
-	20, // 49: longshore.internal.Backups.Cut:output_type -> longshore.internal.CutResponse
-	19, // 50: longshore.internal.Backups.Written:output_type -> longshore.internal.WrittenSpans
-	20, // 51: longshore.internal.Backups.Unwritten:output_type -> longshore.internal.CutResponse
-	21, // 52: longshore.internal.Backups.Pieces:output_type -> longshore.internal.HeldPiece
-	24, // 53: longshore.internal.Backups.Copy:output_type -> longshore.internal.CopyResponse
-	20, // 54: longshore.internal.Backups.Release:output_type -> longshore.internal.CutResponse
-	49, // [49:55] is the sub-list for method output_type
-	43, // [43:49] is the sub-list for method input_type
-	43, // [43:43] is the sub-list for extension type_name
-	43, // [43:43] is the sub-list for extension extendee
-	0,  // [0:43] is the sub-list for field type_name
+	11, // 19: longshore.internal.CutRequest.pieces:type_name -> longshore.internal.Piece
+	17, // 20: longshore.internal.NodePosition.position:type_name -> longshore.internal.WritePosition
+	17, // 21: longshore.internal.WrittenSpans.end:type_name -> longshore.internal.WritePosition
+	19, // 22: longshore.internal.CutResponse.written:type_name -> longshore.internal.WrittenSpans
+	32, // 23: longshore.internal.CutResponse.indexes:type_name -> longshore.internal.CutResponse.IndexesEntry
+	33, // 24: longshore.internal.CutResponse.marked:type_name -> longshore.internal.CutResponse.MarkedEntry
+	34, // 25: longshore.internal.CutResponse.bases:type_name -> longshore.internal.CutResponse.BasesEntry
+	11, // 26: longshore.internal.HeldPiece.piece:type_name -> longshore.internal.Piece
+	23, // 27: longshore.internal.CopyRequest.order:type_name -> longshore.internal.CopyOrder
+	25, // 28: longshore.internal.CopyRequest.earlier:type_name -> longshore.internal.CopiedTable
+	35, // 29: longshore.internal.CopyOrder.batch:type_name -> longshore.internal.CopyOrder.Batch
+	40, // 30: longshore.internal.CopyResponse.traffic:type_name -> longshore.v1.Traffic
+	25, // 31: longshore.internal.CopyResponse.tables:type_name -> longshore.internal.CopiedTable
+	41, // 32: longshore.internal.CopiedTable.totals:type_name -> longshore.internal.Totals
+	26, // 33: longshore.internal.CopiedTable.files:type_name -> longshore.internal.CopiedFile
+	42, // 34: longshore.internal.CopiedTable.slices:type_name -> longshore.internal.Slice
+	43, // 35: longshore.internal.CopiedFile.file:type_name -> longshore.internal.File
+	41, // 36: longshore.internal.CopiedFile.totals:type_name -> longshore.internal.Totals
+	30, // 37: longshore.internal.StepBackup.Taken.positions:type_name -> longshore.internal.StepBackup.Taken.PositionsEntry
+	41, // 38: longshore.internal.StepBackup.Commit.totals:type_name -> longshore.internal.Totals
+	40, // 39: longshore.internal.StepBackup.Commit.traffic:type_name -> longshore.v1.Traffic
+	6,  // 40: longshore.internal.StepBackup.Commit.audit:type_name -> longshore.internal.Audit
+	29, // 41: longshore.internal.StepBackup.Commit.left_out:type_name -> longshore.internal.StepBackup.LeftOut
+	18, // 42: longshore.internal.StepBackup.Taken.PositionsEntry.value:type_name -> longshore.internal.NodePosition
+	36, // 43: longshore.internal.CopyOrder.Batch.bases:type_name -> longshore.internal.CopyOrder.Batch.BasesEntry
+	14, // 44: longshore.internal.Backups.Cut:input_type -> longshore.internal.CutRequest
+	17, // 45: longshore.internal.Backups.Written:input_type -> longshore.internal.WritePosition
+	16, // 46: longshore.internal.Backups.Unwritten:input_type -> longshore.internal.UnwrittenRequest
+	13, // 47: longshore.internal.Backups.Pieces:input_type -> longshore.internal.CutName
+	22, // 48: longshore.internal.Backups.Copy:input_type -> longshore.internal.CopyRequest
+	13, // 49: longshore.internal.Backups.Release:input_type -> longshore.internal.CutName
+	20, // 50: longshore.internal.Backups.Cut:output_type -> longshore.internal.CutResponse
+	19, // 51: longshore.internal.Backups.Written:output_type -> longshore.internal.WrittenSpans
+	20, // 52: longshore.internal.Backups.Unwritten:output_type -> longshore.internal.CutResponse
+	21, // 53: longshore.internal.Backups.Pieces:output_type -> longshore.internal.HeldPiece
+	24, // 54: longshore.internal.Backups.Copy:output_type -> longshore.internal.CopyResponse
+	20, // 55: longshore.internal.Backups.Release:output_type -> longshore.internal.CutResponse
+	50, // [50:56] is the sub-list for method output_type
+	44, // [44:50] is the sub-list for method input_type
+	44, // [44:44] is the sub-list for extension type_name
+	44, // [44:44] is the sub-list for extension extendee
+	0,  // [0:44] is the sub-list for field type_name
 }
 
 func init() { file_internal_pb_backup_proto_init() }

@@ -87,20 +87,29 @@ func (p *Plan) Next(layout *catalog.Catalog, b *pb.BackupRecord, changed map[uin
 	return next, nil
 }
 
-// AddWritten adds the shards that have keys of the spans that a node has listed.
-func (p *Plan) AddWritten(written *pb.WrittenSpans) {
-	for bounds := range slices.Chunk(written.Bounds, 2) {
-		p.AddSpan(keys.Span{Start: bounds[0], End: bounds[len(bounds)-1]})
+// AddWritten adds the shards that have keys of the spans that some nodes have listed. It takes them in key
+// order, in which this and every later pass over the pieces is far quicker.
+func (p *Plan) AddWritten(lists ...*pb.WrittenSpans) {
+	var spans []keys.Span
+	listed := map[string]int{} // by start, a position in spans, from 1
+	for _, written := range lists {
+		for bounds := range slices.Chunk(written.Bounds, 2) {
+			span := keys.Span{Start: bounds[0], End: bounds[len(bounds)-1]}
+			if n := listed[string(span.Start)]; n == 0 || !bytes.Equal(spans[n-1].End, span.End) { // each of a shard's replicas lists it
+				spans = append(spans, span)
+				listed[string(span.Start)] = len(spans)
+			}
+		}
+	}
+	slices.SortFunc(spans, func(a, b keys.Span) int { return bytes.Compare(a.Start, b.Start) })
+	for _, span := range spans {
+		p.AddSpan(span)
 	}
 }
 
 // AddSpan adds the shards that have keys of a span.
 func (p *Plan) AddSpan(span keys.Span) {
-	if end, found := p.ends[string(span.Start)]; found && bytes.Equal(end, span.End) { // as each of a shard's replicas lists it
-		return
-	}
 	for s := range p.layout.ShardsIn(span) {
-		p.ends[string(s.Start)] = s.End
 		p.AddShard(s)
 	}
 }

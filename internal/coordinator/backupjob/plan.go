@@ -58,11 +58,10 @@ type Plan struct {
 	layout   *catalog.Catalog // that it was made from
 	included func(name string) bool
 	match    func(name string) bool
-	added    map[uint64]bool   // shards
-	ends     map[string][]byte // of those that [Plan.AddSpan] has added, by start
-	isNew    map[uint64]bool   // by table: a piece has only new ones or none, since they are stored in other ways
-	unbased  bool              // Changes is yet to be filled in
-	shares   []float64         // each piece's part of its shard's size
+	added    map[uint64]bool // shards
+	isNew    map[uint64]bool // by table: a piece has only new ones or none, since they are stored in other ways
+	unbased  bool            // Changes is yet to be filled in
+	shares   []float64       // each piece's part of its shard's size
 }
 
 // A census sorts a cluster's tables by what a backup does with them.
@@ -82,18 +81,31 @@ type census struct {
 // NewPlan plans a backup of the ready tables that match any of the request's patterns,
 // or of all if there is none. Unless the error is Refused, it is worth trying again.
 func NewPlan(layout *catalog.Catalog, b *pb.BackupRecord) (*Plan, error) {
+	p, err := Survey(layout, b)
+	if err != nil {
+		return nil, err
+	}
+	for t := range p.Selected {
+		if err := p.addTable(t); err != nil {
+			return nil, err
+		}
+	}
+	return p, nil
+}
+
+// Survey is [NewPlan] without the pieces.
+func Survey(layout *catalog.Catalog, b *pb.BackupRecord) (*Plan, error) {
 	p, globs, err := emptyPlan(layout, b.Request)
 	if err != nil {
 		return nil, err
 	}
-	var tables []*pb.TableRecord
 	var names []string
 	for t := range layout.TablesIn(allTables) {
 		if err := p.checkNamed(t); err != nil {
 			return nil, err
 		}
 		if p.count(t, 1); p.selects(t) {
-			tables, names = append(tables, t), append(names, t.Name)
+			names = append(names, t.Name)
 		}
 	}
 	if err := globs.CheckMatched(slices.Values(slices.AppendSeq(names, maps.Values(p.excluded)))); err != nil && !catalog.HasPoints(b) {
@@ -102,11 +114,6 @@ func NewPlan(layout *catalog.Catalog, b *pb.BackupRecord) (*Plan, error) {
 	p.listLeftOut()
 	if err := p.checkSelection(b); err != nil {
 		return nil, err
-	}
-	for _, t := range tables {
-		if err := p.addTable(t); err != nil {
-			return nil, err
-		}
 	}
 	return p, nil
 }
@@ -120,7 +127,7 @@ func emptyPlan(layout *catalog.Catalog, r *api.BackupRequest) (*Plan, backup.Glo
 	if err != nil {
 		return nil, globs, fmt.Errorf("%w: %w", ErrNothing, err)
 	}
-	p := &Plan{layout: layout, added: map[uint64]bool{}, ends: map[string][]byte{}, census: census{notRestored: map[uint64]string{}, excluded: map[uint64]string{}}}
+	p := &Plan{layout: layout, added: map[uint64]bool{}, census: census{notRestored: map[uint64]string{}, excluded: map[uint64]string{}}}
 	p.included = func(name string) bool { return len(r.Tables) == 0 || globs.Match(name) }
 	p.match = func(name string) bool { return name != "" && p.included(name) && !exclude.Match(name) }
 	return p, globs, layout.CheckListed(globs) // even a partial backup must know what it lacks
@@ -254,7 +261,7 @@ func (p *Plan) Selected(yield func(*pb.TableRecord) bool) {
 }
 
 // Forget frees what [Plan.Next] does not need.
-func (p *Plan) Forget() { p.Pieces, p.Changes, p.added, p.ends, p.shares = nil, nil, nil, nil, nil }
+func (p *Plan) Forget() { p.Pieces, p.Changes, p.added, p.shares = nil, nil, nil, nil }
 
 // weight guesses a table's share of a shard from its size when it was restored.
 func weight(t *pb.TableRecord) float64 { return float64(t.StoredBytes + 1) }

@@ -79,10 +79,12 @@ func (t *steps) end() {
 	}
 }
 
-// add pins a piece's shard. It watches for the mark before that can be proposed, so it is never one that is replayed over newer data.
+// add pins pieces' shards. It watches for the mark before that can be proposed, so it is never one that is replayed over newer data.
 func (t *steps) add(request *pb.CutRequest) error {
-	piece := request.Piece
-	if piece == nil {
+	pieces := request.Pieces
+	if request.Piece != nil {
+		pieces = append(pieces, request.Piece)
+	} else if len(pieces) == 0 {
 		return errors.New("the request names no piece")
 	}
 	t.mu.Lock()
@@ -91,12 +93,19 @@ func (t *steps) add(request *pb.CutRequest) error {
 	if t.cut.ctx.Err() != nil {
 		return errGivenUp
 	}
-	p := t.pins[piece.Shard]
-	if _, tried := t.indexes[piece.Shard]; p == nil && !tried { // only at the first piece, or the node would lack some
-		p, t.indexes[piece.Shard] = t.pin(piece, request.Cut)
+	for _, piece := range pieces {
+		p := t.pins[piece.Shard]
+		if _, tried := t.indexes[piece.Shard]; p == nil && !tried { // only at the first piece, or the node would lack some
+			p, t.indexes[piece.Shard] = t.pin(piece, request.Cut)
+		}
+		if p != nil { // a shard's pieces come together, in order
+			t.pieces, p.span.End = append(t.pieces, piece), piece.End
+		}
 	}
-	if p != nil { // a shard's pieces come together, in order
-		t.pieces, p.span.End, p.favoured = append(t.pieces, piece), piece.End, request.Favoured
+	for _, shard := range request.Favoured {
+		if p := t.pins[shard]; p != nil {
+			p.favoured = true
+		}
 	}
 	return nil
 }

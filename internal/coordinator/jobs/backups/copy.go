@@ -119,9 +119,11 @@ func (r *run) copy(ctx context.Context, store objstore.RetryingStore) error {
 		}
 		r.beginWork(held)
 	}
+	began := time.Now()
 	if err := r.copyKeys(ctx, store); err != nil {
 		return err
 	}
+	keyed := time.Now()
 	if err := r.readParent(ctx, store); err != nil {
 		return err
 	}
@@ -140,7 +142,11 @@ func (r *run) copy(ctx context.Context, store objstore.RetryingStore) error {
 	} else if orphan != nil {
 		return r.abandon(fmt.Sprintf("no node has shard %d as it was", orphan.Shard))
 	}
-	return r.writeManifest(ctx, store)
+	copied := time.Now()
+	if err = r.writeManifest(ctx, store); err == nil {
+		r.Log.Info("stored a cut", "job", r.job.Id, "keys_seconds", keyed.Sub(began).Seconds(), "copy_seconds", copied.Sub(keyed).Seconds(), "manifest_seconds", time.Since(copied).Seconds())
+	}
+	return err
 }
 
 func (r *run) abandon(why string) error {

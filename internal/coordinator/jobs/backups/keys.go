@@ -49,8 +49,9 @@ type keyedWork struct {
 	misfits map[place]bool
 	// bases is as in [pb.CopyOrder_Batch].
 	bases map[int64]uint64
-	// stored says, by piece, that results has all its changes.
+	// stored says, by piece, that all its changes are in sliced or, if it has been folded, in results.
 	stored  []bool
+	sliced  [][]*pb.CopiedTable
 	results *entrySpool
 	ended   bool
 	// damaged has the pieces in which some node has found damaged slices.
@@ -77,7 +78,7 @@ func (r *run) copyKeys(ctx context.Context, store objstore.RetryingStore) error 
 		return err
 	}
 	spool := func() *entrySpool { return newEntrySpool(r.FS, r.Spools(), len(w.held)) }
-	w.keyed = &keyedWork{earlier: spool(), folded: map[place]backup.Totals{}, misfits: map[place]bool{}, stored: make([]bool, len(w.held)), results: spool()}
+	w.keyed = &keyedWork{earlier: spool(), folded: map[place]backup.Totals{}, misfits: map[place]bool{}, stored: make([]bool, len(w.held)), sliced: make([][]*pb.CopiedTable, len(w.held)), results: spool()}
 	var pieces []*backupjob.Held
 	err := r.editParent(ctx, store, func(parent *backup.Editor) (err error) {
 		pieces, w.keyed.bases = backupjob.Keyed(w.held, r.next.parent, w.bases)
@@ -288,7 +289,9 @@ func (b *batchRun) keep(pieces []int64, tables []*pb.CopiedTable) error {
 			if h := b.work.held[piece]; b.shrinks(h, results) {
 				b.next.audited[h.Shard] = true
 			}
-			if err := k.results.add(piece, results); err != nil {
+			if !slices.ContainsFunc(results, func(t *pb.CopiedTable) bool { return t.Folded }) {
+				k.sliced[piece] = results
+			} else if err := k.results.add(piece, results); err != nil {
 				return err
 			}
 		}

@@ -12,6 +12,7 @@ import (
 
 	"google.golang.org/grpc"
 
+	"github.com/longshore-db/longshore/backup"
 	"github.com/longshore-db/longshore/internal/base/parallel"
 	"github.com/longshore-db/longshore/internal/coordinator/backupjob"
 	"github.com/longshore-db/longshore/internal/coordinator/decide"
@@ -49,6 +50,7 @@ type cutNode struct {
 	// written, if the node vouches for shards that the cut leaves out, is its latest list of writes.
 	written    *pb.WrittenSpans
 	adds       []*pb.CutRequest // to send before the next step
+	tables     int              // in the last of those, with long keys counted as more
 	marked     map[uint64]bool  // to send with it
 	stream     grpc.BidiStreamingClient[pb.CutRequest, pb.CutResponse]
 	answer     *pb.CutResponse    // to the last step, or nil
@@ -101,6 +103,7 @@ func (r *run) pin(ctx context.Context, cut *takenCut, vouching map[string]*pb.Wr
 
 // add has pieces pinned before the next step.
 func (p *pinning) add(pieces []*backupjob.Held) {
+	many := p.linked()
 	for _, h := range pieces {
 		p.shards[h.Shard] = &cutShard{}
 		favourite := h.Favourite()
@@ -109,9 +112,26 @@ func (p *pinning) add(pieces []*backupjob.Held) {
 				p.nodes[node] = &cutNode{name: node}
 			}
 			if n := p.nodes[node]; !p.slow[node] || n.last < pb.CutRequest_HOLD { // a slow one is asked to hold only once
-				n.adds = append(n.adds, &pb.CutRequest{Cut: p.job.Backup.Cut, Revision: p.revision, Piece: h.Piece, Favoured: node == favourite})
+				p.addTo(n, h.Piece, many, node == favourite)
 			}
 		}
+	}
+}
+
+// addTo gives a node a piece. With many, that may share a message with others.
+func (p *pinning) addTo(n *cutNode, piece *pb.Piece, many, favoured bool) {
+	const tablesPerMessage = 1024
+	if !many || len(n.adds) == 0 || n.tables >= tablesPerMessage {
+		n.adds, n.tables = append(n.adds, &pb.CutRequest{Cut: p.job.Backup.Cut, Revision: p.revision}), 0
+	}
+	last := n.adds[len(n.adds)-1]
+	if !many {
+		last.Piece = piece
+		return
+	}
+	last.Pieces, n.tables = append(last.Pieces, piece), n.tables+len(piece.Tables)+(len(piece.Start)+len(piece.End))/backup.MaxTableName
+	if favoured {
+		last.Favoured = append(last.Favoured, piece.Shard)
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"slices"
 	"sync"
 	"time"
 
@@ -211,9 +212,7 @@ func (c *standingCut) plan(layout *catalog.Catalog, readmit bool) (*backupjob.Pl
 	for _, span := range spans {
 		plan.AddSpan(span)
 	}
-	for _, written := range c.vouching {
-		plan.AddWritten(written)
-	}
+	plan.AddWritten(slices.Collect(maps.Values(c.vouching))...)
 	return plan, nil
 }
 
@@ -223,13 +222,12 @@ func (c *standingCut) lastPlan() (*backupjob.Plan, error) {
 		return nil, nil
 	}
 	if s := c.standing; s.last == nil || s.last.cut != c.last.Cut {
-		plan, err := backupjob.NewPlan(c.last.Layout, c.job.Backup)
+		plan, err := backupjob.Survey(c.last.Layout, c.job.Backup)
 		if err != nil {
 			return nil, fatal{err}
 		} else if plan.Tables != c.job.Backup.Standing.Newest.GetTables() { // the point has left late ones out
 			return nil, nil
 		}
-		plan.Forget()
 		s.last = &pointCut{cut: c.last.Cut, plan: plan}
 	}
 	return c.standing.last.plan, nil

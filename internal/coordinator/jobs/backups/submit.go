@@ -82,11 +82,11 @@ func (rn *Runner) Submit(ctx context.Context, r *api.BackupRequest) (*pb.JobReco
 	if r.EveryMs > 0 {
 		job.Backup.Standing = &pb.Standing{}
 	}
-	plan, err := backupjob.NewPlan(rn.Layout(), job.Backup)
+	plan, err := backupjob.Survey(rn.Layout(), job.Backup)
 	if backupjob.Refused(err) {
 		return nil, err
 	} else if err == nil {
-		job.Tables, job.Shards = plan.Tables, plan.Shards
+		job.Tables = plan.Tables
 	}
 	err = rn.withDestination(ctx, r, func(store objstore.RetryingStore) error {
 		if err := tryStore(ctx, store, job.Backup, key); err != nil || !r.Repository {
