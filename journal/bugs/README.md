@@ -219,6 +219,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A hung write to a folder kept its cut's views open](hung-upload-keeps-views.md)
 - [An id that the fourth release had forgotten replaces tables again](id-forgotten-before-the-upgrade.md)
 - [A backup waited for good for a dead node, beside others that had its piece](idle-node-takes-no-piece.md)
+- [The first point after a forced promotion had the old point's values](first-point-trusts-a-forced-promotion.md)
 - [`import` took a cell's CR for a line end](import-drops-a-carriage-return.md)
 - [`import` dropped a CR at the start of a row](import-drops-a-leading-cr.md)
 - [`import` left out a folder named `manifest`](import-drops-a-manifest-folder.md)

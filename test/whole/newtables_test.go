@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -244,4 +246,66 @@ func (s *standing) writeUnderFaults(scribes []*scribe) {
 	if flaw := s.job().EarlierFlaw; flaw != "" {
 		s.Errorf("the points had a flaw %s", flaw)
 	}
+}
+
+// The standby loses a patch that it has half written, and is opened all the same.
+func TestTheFirstPointAfterAForcedPromotionHasWhatTheTablesHave(t *testing.T) {
+	whole.Run(t, func(w *whole.World) {
+		s, c, _ := inMidPatch(w)
+		slices.Concat(s.Machines(), c.Nodes()).Each((*whole.Machine).Kill)
+		mend := w.Store.Silence()
+		c.Nodes().Each(func(m *whole.Machine) {
+			w.Must(os.RemoveAll(filepath.Join(m.Data, "patches")))
+			m.SetRate(0)
+			m.Start()
+		})
+		for standbyOf(c).Following.Doubt == "" {
+			time.Sleep(time.Second)
+		}
+		c.Run("job", "promote", "standby", "--now", "--force")
+		mend()
+		live := scanAll(c, "")
+		if maps.EqualFunc(live, s.now, maps.Equal) {
+			w.Fatal("the tables are at the point")
+		}
+		c.Run("backup", "--repo", s.url)
+		c.Run("restore", s.url, "--prefix", "saved/")
+		if !maps.EqualFunc(scanAll(c, "saved/"), live, maps.Equal) {
+			w.Error("the point differs from the tables")
+		}
+	})
+}
+
+// The repository's own files of the table have rotted.
+func TestATableFromACopyIsStoredAnew(t *testing.T) {
+	whole.Run(t, func(w *whole.World) {
+		s := newStanding(w, 3, gen.Config{Tables: 2, Files: 2, Bytes: 3 << 20, Seed: w.Seed, UniformTables: true}, "24h")
+		good, lost, copied := s.open(s.job().Point), s.data.TableName(0), w.Store.URL("copy")
+		s.Run("backups", "copy", s.url, copied)
+		s.Run("table", "drop", lost, "--yes")
+		s.Run("backup", "--repo", s.url)
+		tables, err := good.Tables(w.Context(), backup.Selection{Include: []string{lost}})
+		w.Must(err)
+		w.Must(good.Files(w.Context(), tables, func(_ int, f backup.File) error {
+			return os.WriteFile(filepath.Join(s.dir, f.Name), make([]byte, f.Size), 0o600)
+		}))
+		s.Run("restore", copied, "--tables", lost)
+		s.Run("backup", "--repo", s.url)
+		s.Run("inspect", s.url, "--check")
+	})
+}
+
+func TestTheHistoryOfATableShowsAChangeThatARestoreHasUndone(t *testing.T) {
+	whole.Run(t, func(w *whole.World) {
+		s := newStanding(w, 3, gen.Config{Tables: 1, Files: 1, Bytes: 1 << 10, Seed: w.Seed}, "1s")
+		good, table := s.job().Point, s.data.TableName(0)
+		time.Sleep(20 * time.Second)
+		s.Run("put", table, "key", "bad")
+		s.nextPoint()
+		s.Run("restore", s.url, "--point", good, "--replace", "--keep-old", "bad/")
+		time.Sleep(90 * time.Second)
+		if history := s.Run("backups", "history", s.url, table); !strings.Contains(history, "changed") {
+			w.Errorf("the history is %s", history)
+		}
+	})
 }

@@ -309,6 +309,8 @@ type Held struct {
 	Knowing []string
 	// Since has those that know them since something else, by the base that names it: see [pb.CutResponse].
 	Since map[uint64][]string
+	// Recovered says that its shard has been recovered from one copy, which may have lacked a standby's last patches. Since is then empty.
+	Recovered bool
 }
 
 // Place returns who is to pin each piece from the given one on, or why no cut can be taken now. It calls yield now and then, and
@@ -329,7 +331,7 @@ func (p *Plan) Place(v *health.View, from int, yield func() error) ([]*Held, err
 			return nil, fmt.Errorf("shard %d, which holds table %q, is unavailable: %s", s.Id, piece.Tables[0].Name, cmp.Or(v.Note(s), "it has no leader"))
 		}
 		leader, _ := v.Leader(s)
-		held[i] = &Held{Piece: piece}
+		held[i] = &Held{Piece: piece, Recovered: s.RecoveredGen != 0}
 		for _, r := range s.Members() {
 			if (r == leader || v.Runs(s, r) && !r.Late) && !slices.Contains(held[i].Nodes, r.Node) {
 				held[i].Nodes = append(held[i].Nodes, r.Node)

@@ -107,6 +107,8 @@ func (c *Catalog) haltStandbys() {
 	for _, standby := range c.Standbys() {
 		if f := standby.Following; f.Stage <= pb.Following_CATCHING_UP {
 			standby.Held, f.Patch, f.Files = standby.State == pb.JobRecord_RUNNING, 0, nil
+		} else {
+			f.MaybeWritten = true
 		}
 	}
 	c.doubtIn(keys.TablesSpan(0, math.MaxInt64), "a forced recovery of the catalog may have lost track of later points, or of a promotion")

@@ -103,10 +103,9 @@ func (r *run) pin(ctx context.Context, cut *takenCut, vouching map[string]*pb.Wr
 
 // add has pieces pinned before the next step.
 func (p *pinning) add(pieces []*backupjob.Held) {
-	many := p.linked()
 	for _, h := range pieces {
 		p.shards[h.Shard] = &cutShard{}
-		favourite := h.Favourite()
+		favourite, many := h.Favourite(), p.linked()
 		for _, node := range h.Nodes {
 			if p.nodes[node] == nil {
 				p.nodes[node] = &cutNode{name: node}
@@ -288,7 +287,10 @@ func (p *pinning) keep(ctx context.Context) error {
 		h.Nodes = slices.DeleteFunc(h.Nodes, func(node string) bool {
 			return p.nodes[node].err != nil || !slices.Contains(p.shards[h.Shard].nodes, node)
 		})
-		if h.Knowing, h.Since = p.shards[h.Shard].knowing, p.shards[h.Shard].since; len(h.Nodes) == 0 {
+		if !h.Recovered {
+			h.Since = p.shards[h.Shard].since
+		}
+		if h.Knowing = p.shards[h.Shard].knowing; len(h.Nodes) == 0 {
 			return p.blameNodes(fmt.Errorf("no node has pinned shard %d", h.Shard))
 		}
 	}
