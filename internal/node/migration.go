@@ -104,7 +104,10 @@ func (n *node) recallInherited() error {
 			n.inherited = append(n.inherited, inheritedCopy{m.replica, m.state.Gen})
 		}
 	}
-	n.inheritedIn = new(n.trail.heard.Term)
+	if n.inheritedIn = new(n.trail.heard.Term); n.binding.cluster == 0 { // the folder's binding will sync this too
+		n.inheritedIn = nil
+		n.storeInherited()
+	}
 	return nil
 }
 
@@ -123,12 +126,18 @@ func (n *node) inheritUnjudged() {
 		}
 	}
 	n.inheritedIn = nil
-	value, err := binary.Append(nil, binary.BigEndian, n.inherited)
-	n.tasks.Go(func() { // if the list is lost, the next run makes one of all remnants
-		if err := errors.Join(err, n.engine.LogDB().Set(inheritedKey, value, pebble.NoSync)); err != nil {
-			n.log.Debug("cannot store which copies are from an earlier release", "error", err)
-		}
+	n.tasks.Go(func() {
+		n.storeInherited()
+		n.heardChanged.Send() // which syncs it
 	})
+}
+
+// storeInherited is called once the list is complete. If it is lost, the next run makes a longer one, and only saves more.
+func (n *node) storeInherited() {
+	value, err := binary.Append(nil, binary.BigEndian, n.inherited)
+	if err := errors.Join(err, n.engine.LogDB().Set(inheritedKey, value, pebble.NoSync)); err != nil {
+		n.log.Debug("cannot store which copies are from an earlier release", "error", err)
+	}
 }
 
 // predatesMigration reports whether a copy that clients may have written to is from before the migration, or inherited.
