@@ -42,3 +42,6 @@ A scan resumes by table id, so the table gets a new shown id. Old clients then f
 Small groups switch in waves of up to 1.5 s, since each switch costs three catalog records and two fences for each shard.
 
 No group changes before all have been compared. Otherwise a job could roll half of the tenants back, and then find that the largest fits neither way.
+
+The first version let a job have tables that were not live, or were dropped during the comparison. Until its plan, nothing showed that they were coming, so `table wait` and `export` passed without them.
+Treating the job as still listing its tables would have stopped recovery points for the whole comparison. So such a job loads everything, and a drop is refused.

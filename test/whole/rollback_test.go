@@ -47,7 +47,7 @@ func TestARollbackWritesOnlyWhatDiffers(t *testing.T) {
 		s.put("a", "t1/x", "old")
 		s.put("a", "t2/x", "old")
 		s.addPoint()
-		point := s.points[s.newest]
+		first, point := s.newest, s.points[s.newest]
 		damage := func() {
 			s.put("a", "t1/x", "new")
 			s.put("a", "t1/y", "new")
@@ -72,9 +72,8 @@ func TestARollbackWritesOnlyWhatDiffers(t *testing.T) {
 		fails(s.Cluster, 1, "--max-pause is 1ms", "restore", s.url, "--replace", "--id", "all", "--key-prefix", "t", "--max-pause", "1ms")
 		holds(s.Cluster, "", s.now)
 
-		s.Run("table", "drop", "c", "--yes")
 		s.Run("restore", s.url, "--replace", "--id", "all") // the refusal has not taken the id
-		expectInPlace(s.Cluster, "all", 2, 2)
+		expectInPlace(s.Cluster, "all", 3, 2)
 		holds(s.Cluster, "", point)
 
 		s.now["b"]["key"], s.now["a"]["t2/x"] = "b", "old"
@@ -86,7 +85,21 @@ func TestARollbackWritesOnlyWhatDiffers(t *testing.T) {
 		holds(s.Cluster, "", point)
 
 		damage()
-		s.Run("restore", s.url, "--replace", "--id", "last")
+		s.Run("table", "drop", "c", "--yes")
+		s.Run("restore", s.url, "--replace", "--id", "dropped")
+		expectInPlace(s.Cluster, "dropped", 0, 0)
+		holds(s.Cluster, "", point)
+
+		damage()
+		s.put("c", "large", strings.Repeat("x", 2<<20/3))
+		s.addPoint()
+		s.Run("delete", "c", "large")
+		s.put("a", "t1/x", "newer")
+		s.Run("restore", s.url, "--replace", "--id", "mixed", "--max-pause", "550ms")
+		expectInPlace(s.Cluster, "mixed", 2, 1)
+		holds(s.Cluster, "", s.points[s.newest])
+
+		s.Run("restore", s.url, "--replace", "--id", "last", "--point", first)
 		s.Machines().Each((*whole.Machine).CutPower)
 		s.Machines().Each((*whole.Machine).Start)
 		w.Must(s.AwaitLive(w.Context()))
@@ -371,6 +384,9 @@ func TestARollbackThatIsCancelledOrCannotReadItsPointChangesNothing(t *testing.T
 		t.Run(t.rollback("slow", "--detach", "--rate-limit", "100KiB")...)
 		time.Sleep(2 * time.Second)
 		fails(t.Cluster, 1, "job slow", t.rollback("other", "--max-pause", "0s")...)
+		fails(t.Cluster, 1, "job slow", "table", "drop", t.scribes[0].name, "--yes")
+		fails(t.Cluster, 1, "job slow", "table", "drop", "--tables", "table-0*", "--yes")
+		fails(t.Cluster, 1, "job slow", "table", "rename", t.scribes[0].name, "aside")
 		t.Run("job", "pause", "slow")
 		time.Sleep(time.Minute)
 		t.Run("job", "cancel", "slow")

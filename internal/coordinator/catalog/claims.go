@@ -95,7 +95,9 @@ func (c *Catalog) claimant(text string) *pb.JobRecord {
 }
 
 // MayClaim reports whether a job exists that has yet to write its tables, and may have one of this name.
-func (c *Catalog) MayClaim(text string) bool { return c.claimant(text) != nil }
+func (c *Catalog) MayClaim(text string) bool {
+	return c.claimant(text) != nil || c.rewinder(text) != nil
+}
 
 // ClaimedPrefixes returns the prefix and number of each job that has yet to write its tables, oldest first.
 func (c *Catalog) ClaimedPrefixes() (prefixes []string, jobs []uint64) {
@@ -134,10 +136,11 @@ func (c *Catalog) CheckUnclaimed(text string) error {
 
 // reserver returns the job that needs a name for a staged table or for an old one that it keeps, or nil.
 func (c *Catalog) reserver(text string) *pb.JobRecord {
+	if job := c.rewinder(text); job != nil {
+		return job
+	}
 	for _, job := range c.unfinished {
-		if Awaits(job, text) {
-			return job
-		} else if old, kept := strings.CutPrefix(text, job.Request.GetKeepOld()); kept && old != text && c.claimant(old) == job {
+		if old, kept := strings.CutPrefix(text, job.Request.GetKeepOld()); kept && old != text && c.claimant(old) == job {
 			return job
 		}
 	}

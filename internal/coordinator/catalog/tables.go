@@ -258,6 +258,14 @@ func (c *Catalog) dropping(t *pb.TableRecord) *pb.TableRecord {
 
 // checkChangeable says why no drop or rename of t can begin now, or is nil.
 func (c *Catalog) checkChangeable(t *pb.TableRecord, dropUnreported bool) error {
+	if job := c.rewinder(t.Name); job != nil { // nothing would show that it is to come back
+		return fmt.Errorf("job %s is replacing table %q; wait for the job or cancel it", job.Id, t.Name)
+	}
+	return c.checkSettled(t, dropUnreported)
+}
+
+// checkSettled fails while t or one of its shards is in the middle of something.
+func (c *Catalog) checkSettled(t *pb.TableRecord, dropUnreported bool) error {
 	switch state := t.Shown(); {
 	case t.Standby != 0:
 		if job := c.jobs[t.Standby]; job.State != pb.JobRecord_CANCELLED || t.State != pb.TableRecord_READY || !dropUnreported {
