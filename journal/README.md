@@ -138,6 +138,7 @@ Before you change an area, read its page. Each rule links to the [bug reports](b
 - [When every group wakes at once](scale/taking-turns.md)
 - [An overload that outlasts its cause](scale/overload.md)
 - [Sleep as a shard's normal state: a design](scale/sleeping-shards.md)
+- [Planning shards by their rewritten size](scale/shards-by-rewritten-size.md)
 - [Queues that look like failing nodes](scale/queues-and-blame.md)
 - [A thousand nodes on one machine](scale/thousand-nodes.md)
 - [Measuring on many machines](scale/many-machines.md)

@@ -224,3 +224,16 @@ func TestNoShardBeginsInsideAKeyGroup(t *testing.T) {
 		t.Errorf("got %+v", shards)
 	}
 }
+
+func TestAShardOfTinyFilesIsNotSmallOnceRewritten(t *testing.T) {
+	const size, overhead = 2000, 760
+	m := new(model)
+	for range 20_000 {
+		m.add(false, 2, size)
+	}
+	for _, shard := range m.split(Options{Nodes: 1000}).Shards {
+		if Small(shard.Stored-shard.Files*overhead, shard.Logical) {
+			t.Fatalf("shard %+v would have to be merged", shard)
+		}
+	}
+}

@@ -134,3 +134,16 @@ func TestAClientRefusesOnlyAServerThatStatesNoVersion(t *testing.T) {
 		t.Errorf("a later server gave %v, and one without versions %v", stated, unstated)
 	}
 }
+
+func TestOnlyALargeEntryOfALaterVersionIsCompressed(t *testing.T) {
+	g, batch := NewGate(&testFolder{}), registering(&pb.NodeRecord{Name: strings.Repeat("node", 1000)})
+	for _, version := range []uint32{Oldest, compressesVersion} {
+		var got pb.Batch
+		err := g.Follow(version, version)
+		entry, failed := g.Encode(batch)
+		short, refused := g.Compress(entry)
+		if err := errors.Join(err, failed, refused, Decode(short, &got)); err != nil || !proto.Equal(&got, batch) || len(short) < len(entry) != (version == compressesVersion) {
+			t.Errorf("at version %d, %d bytes became %d: %v", version, len(entry), len(short), err)
+		}
+	}
+}

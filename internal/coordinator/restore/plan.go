@@ -107,7 +107,6 @@ func Cancel(v *health.View) (commands []*pb.Command) {
 }
 
 // TableBatches yields the commands that write the rest of a job's tables.
-// For a standby, contents has the digest of each, by its name in the backup.
 func TableBatches(job *pb.JobRecord, tables []backup.Table) iter.Seq[*pb.Command] {
 	return func(yield func(*pb.Command) bool) {
 		position := job.TablesWritten

@@ -17,6 +17,7 @@ import (
 	"github.com/longshore-db/longshore/internal/base/keys"
 	"github.com/longshore-db/longshore/internal/base/slowtest"
 	"github.com/longshore-db/longshore/internal/pb"
+	"github.com/longshore-db/longshore/internal/plan"
 )
 
 // A foreignWriter makes a data file of pairs, whose keys are given in order.
@@ -119,7 +120,7 @@ func TestAPairBeyondTheLimitsIsDamage(t *testing.T) {
 	for name, c := range map[string]struct{ files, key, value int }{
 		"long value":          {1, 0, backup.MaxValue + 1},
 		"long key":            {1, backup.MaxKey, 1},
-		"long key, rewritten": {manyFiles, backup.MaxKey, 1},
+		"long key, rewritten": {plan.ManyFiles, backup.MaxKey, 1},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

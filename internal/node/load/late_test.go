@@ -12,6 +12,7 @@ import (
 	"github.com/longshore-db/longshore/internal/pace"
 	"github.com/longshore-db/longshore/internal/pace/budget"
 	"github.com/longshore-db/longshore/internal/pb"
+	"github.com/longshore-db/longshore/internal/plan"
 )
 
 // idleLoader returns a Loader whose scheduler does not run, and its job number 1.
@@ -176,7 +177,7 @@ func TestALateReplicaStopsWaitingForADroppedTablesFile(t *testing.T) {
 
 func TestARewrittenShardReportsItsRealSize(t *testing.T) {
 	w := newWorld(t)
-	s, n := w.shard(1, 2*manyFiles, 1, 1), w.node(1)
+	s, n := w.shard(1, 2*plan.ManyFiles, 1, 1), w.node(1)
 	n.load(s)
 	report := n.outcome(s)
 	size, err := n.seal(s).Size(t.Context())

@@ -14,6 +14,7 @@ import (
 	"github.com/longshore-db/longshore/backup/backuptest"
 	"github.com/longshore-db/longshore/internal/base/keys"
 	"github.com/longshore-db/longshore/internal/pb"
+	"github.com/longshore-db/longshore/internal/plan"
 )
 
 func TestReplicasAgreeAndOnlyTheLeaderReadsBack(t *testing.T) {
@@ -266,7 +267,7 @@ func TestPolicies(t *testing.T) {
 func TestManyTinyFilesAreRewrittenAndReadBackEverywhere(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t)
-	s := w.shard(1, 4, manyFiles/4, 3)
+	s := w.shard(1, 4, plan.ManyFiles/4, 3)
 
 	attaching := w.node(2)
 	attaching.loadAs(&pb.JobOrder{Job: testJob, Policy: &api.Policy{AttachTinyFiles: true}}, s)
@@ -276,7 +277,7 @@ func TestManyTinyFilesAreRewrittenAndReadBackEverywhere(t *testing.T) {
 
 	follower := w.node(3)
 	follower.loadAs(&pb.JobOrder{Job: testJob}, s)
-	if got := follower.outcome(s).ReadBack; got.GetKeys() != 3*manyFiles {
+	if got := follower.outcome(s).ReadBack; got.GetKeys() != 3*plan.ManyFiles {
 		t.Errorf("a follower read back %v", got)
 	}
 	follower.seal(s)

@@ -13,6 +13,7 @@ import (
 	"github.com/longshore-db/longshore/backup"
 	"github.com/longshore-db/longshore/internal/base/parallel"
 	"github.com/longshore-db/longshore/internal/pb"
+	"github.com/longshore-db/longshore/internal/plan"
 	"github.com/longshore-db/longshore/internal/storage/engine"
 )
 
@@ -20,11 +21,7 @@ const (
 	firstBackoff = 50 * time.Millisecond
 	maxBackoff   = 2 * time.Second
 
-	// Under a mean of tinyFile, rewriting a shard's files into one costs less than attaching each,
-	// once there are manyFiles to share the cost of a new file.
-	tinyFile  = 16 << 10
-	manyFiles = 32
-	// smallFile takes tinyFile's place under the rewrite_small_files policy.
+	// Under the rewrite_small_files policy, files are rewritten if their mean is under smallFile.
 	smallFile = 256 << 10
 
 	// Pebble keeps several copies of each file's first and last key, in memory and in its MANIFEST. So files
@@ -49,7 +46,7 @@ func (o order) rewrites(c *content) bool {
 	if o.policy.GetRewriteSmallFiles() {
 		return files > 1 && c.size < files*smallFile
 	}
-	return !o.policy.GetAttachTinyFiles() && files >= manyFiles && c.size < files*tinyFile
+	return !o.policy.GetAttachTinyFiles() && plan.Rewrites(files, c.size)
 }
 
 // start has a worker load a pending replica once it is listed, and returns the worker's context.
