@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/longshore-db/longshore/internal/storage/engine"
 	"github.com/longshore-db/longshore/internal/version"
@@ -117,12 +118,25 @@ func TestAnEmptyCoordinatorOfThisReleaseDoesNotHoldUpAClusterAtVersion4(t *testi
 	o.launch("coordinator-1")
 	fifth.awaitRejoined("coordinator-1")
 	const refusal = "needs one full stop"
-	for i := 0; !o.hasLogged("coordinator-1", refusal); i++ { // until it has been elected
-		o.kill(allCoordinators[1+i%2]) // after clean stops, these two can hand the lead to each other for ever
-		o.restartWith(fifth.program, allCoordinators[1+i%2])
+	// Voters stand in the order of their ids, and an emptied one gets the highest. So another is emptied, and the leader then stopped.
+	leader, follower := "coordinator-2", "coordinator-3"
+	if fifth.leadingCoordinator() == follower {
+		leader, follower = follower, leader
+	}
+	o.loseDisks(follower)
+	o.restartWith(fifth.program, follower)
+	fifth.awaitRejoined(follower)
+	for tries := 0; !o.hasLogged("coordinator-1", refusal); tries++ {
+		if tries == 20 {
+			t.Fatal("coordinator-1 is never elected")
+		}
+		o.kill(leader)
+		_ = o.poll(10*time.Second, func() error { return unless(o.hasLogged("coordinator-1", refusal), "it has not been elected") })
+		o.restartWith(fifth.program, leader)
 		o.eventually(func() error {
-			return unless(fifth.start("status").status() == 0 || o.hasLogged("coordinator-1", refusal), "a process is away")
+			return unless(o.hasLogged("coordinator-1", refusal) || fifth.start("status").status() == 0, "a process is away")
 		})
+		leader, follower = follower, leader
 	}
 	o.restartWith(fifth.program, "coordinator-1")
 	fifth.retry("table", "create", "afterwards")
