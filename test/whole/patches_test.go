@@ -3,6 +3,7 @@ package whole_test
 import (
 	"bytes"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io/fs"
 	"maps"
@@ -16,6 +17,7 @@ import (
 	"github.com/longshore-db/longshore/backup"
 	"github.com/longshore-db/longshore/client"
 	"github.com/longshore-db/longshore/internal/base/keys"
+	"github.com/longshore-db/longshore/internal/lab/chaos/damage"
 	"github.com/longshore-db/longshore/internal/lab/emulator"
 	"github.com/longshore-db/longshore/internal/lab/gen"
 	"github.com/longshore-db/longshore/internal/node/shard"
@@ -206,7 +208,11 @@ func TestAStandbyThatLosesAPatchHasNoPointUntilItHasCompared(t *testing.T) {
 			if summary := c.Run("job", "promote", "standby", "--now", "--force"); !strings.Contains(summary, "may not be at that point") {
 				w.Errorf("the summary is %s", summary)
 			}
-			c.Run("get", "c", "key")
+			mend()
+			c.Run("backup", "--repo", s.url)
+			if differences := c.Run("diff", s.url); strings.TrimSpace(differences) != "" {
+				w.Errorf("the next point differs from the tables: %.200q", differences)
+			}
 			return
 		}
 		mend()
@@ -426,5 +432,30 @@ func TestAStandbyFollowsEncryptedPointsThroughAMirror(t *testing.T) {
 		}
 		c.Run("job", "promote", "standby", "--now")
 		holds(c, "", s.now)
+	})
+}
+
+func TestAStandbyLoadsAgainWhatHasNoWholeCopy(t *testing.T) {
+	whole.Run(t, func(w *whole.World) {
+		url, data := w.Store.Generate("b", gen.Config{Tables: 1, Files: 2, Bytes: 2 << 20, Seed: 1})
+		s, c := w.NewCluster("old", 3), w.NewCluster("new", 3)
+		s.Run("restore", url)
+		s.Run("backup", "--repo", w.Store.URL("repo"))
+		c.Run("restore", w.Store.URL("repo"), "--follow", "--id", "standby", "--ready-copies", "3")
+		c.Nodes().Each(func(m *whole.Machine) {
+			m.Stop()
+			m.Excuse(damage.DamagedFile)
+			packs, _ := filepath.Glob(filepath.Join(m.Data, "packs/*"))
+			for _, pack := range packs {
+				file, err := os.OpenFile(pack, os.O_WRONLY, 0)
+				w.Must(err)
+				_, err = file.WriteAt(make([]byte, 5000), 100_000)
+				w.Must(errors.Join(err, file.Close()))
+			}
+		})
+		c.Nodes().Each((*whole.Machine).Start)
+		time.Sleep(5 * time.Minute)
+		c.Run("job", "promote", "standby")
+		c.Holds(data, "")
 	})
 }

@@ -190,6 +190,11 @@ func (c *Catalog) stepStandby(cmd *pb.StepStandby) error {
 			c.beginEnd(job, pb.Following_DISCARDING)
 			return nil
 		}
+	case *pb.StepStandby_Ruined:
+		for _, id := range step.Ruined.Ids {
+			c.doubt(c.Table(id), pb.Doubt_DOUBT_RELOAD, "one of its shards has no whole copy")
+		}
+		return nil
 	case *pb.StepStandby_Copies:
 		f.Copies = step.Copies
 		return nil

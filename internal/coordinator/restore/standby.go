@@ -100,12 +100,29 @@ func StandbyProgress(v *health.View, job *pb.JobRecord, notes StandbyNotes) *api
 
 // Unserved says why one of a promoted standby's tables cannot serve, or is empty.
 func Unserved(v *health.View, job *pb.JobRecord) string {
-	for s := range v.In(health.IsNotServing) {
-		for t := range v.TablesIn(s.Span()) {
-			if t.Job == job.Number {
-				return fmt.Sprintf("its tables are open, but table %q cannot serve: shard %d %s", t.Name, s.Id, v.Note(s))
+	for _, condition := range []health.Condition{health.IsNotServing, health.HasNoWholeCopy} {
+		for s := range v.In(condition) {
+			for t := range v.TablesIn(s.Span()) {
+				if t.Job == job.Number {
+					return fmt.Sprintf("its tables are open, but table %q cannot serve: shard %d %s", t.Name, s.Id, v.Note(s))
+				}
 			}
 		}
 	}
 	return ""
+}
+
+// Ruined returns those of a standby's tables that have a shard with no whole copy, and are not yet known to need loading again.
+func Ruined(v *health.View, job *pb.JobRecord) (tables []uint64) {
+	if job.Following.Stage > pb.Following_CATCHING_UP {
+		return nil
+	}
+	for s := range v.In(health.HasNoWholeCopy) {
+		for t := range v.TablesIn(s.Span()) {
+			if t.Standby == job.Number && t.State == pb.TableRecord_READY && !t.Unreported && t.Doubt != pb.Doubt_DOUBT_RELOAD {
+				tables = append(tables, t.Id)
+			}
+		}
+	}
+	return tables
 }

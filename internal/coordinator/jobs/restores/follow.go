@@ -83,8 +83,9 @@ func (rn *Runner) startFollowers(v *health.View) {
 
 func (f *follower) run() {
 	layout, job := f.Snapshot(f.record)
-	holding, stop := context.WithCancel(f.Context())
-	f.keepHold(holding, job, layout.Revision())
+	running, stop := context.WithCancel(f.Context())
+	f.keepHold(running, job, layout.Revision())
+	f.Go(func() { f.watchRuin(running, job) })
 	defer f.releaseFollowHold(job, layout.Revision())
 	defer stop()
 	for failures := 0; f.refresh(); {
@@ -186,7 +187,8 @@ func (f *follower) step(ctx context.Context) (rest time.Duration, _ error) {
 		if err := f.Await(ctx, func(v *health.View) bool { return !v.Removing(f.record) }); err != nil {
 			return 0, err
 		}
-		if stage == pb.Following_OPENING && f.job.Following.NextTable == f.job.FirstTable && catalog.TakesOver(f.job) {
+		// Tables that are in doubt may differ from the point before anything is written.
+		if state := f.job.Following; stage == pb.Following_OPENING && state.NextTable == f.job.FirstTable && catalog.TakesOver(f.job) && state.Doubt == "" {
 			f.owner.NoteUnwritten(ctx, f.job)
 		}
 		return 0, f.advance(&pb.StepStandby{Step: &pb.StepStandby_NextPiece{NextPiece: true}})

@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/longshore-db/longshore/internal/base/parallel"
 	"github.com/longshore-db/longshore/internal/coordinator/catalog"
 	"github.com/longshore-db/longshore/internal/coordinator/health"
 	"github.com/longshore-db/longshore/internal/coordinator/jobs"
@@ -82,4 +83,13 @@ func (f *follower) read(ctx context.Context, r *restore.Reading) error {
 		err = fmt.Errorf("shard %d has only %d replicas with its data", r.Shard.Id, len(r.Replicas))
 	}
 	return err
+}
+
+// watchRuin has the standby load again the tables of any shard that has no whole copy, until ctx ends.
+func (f *follower) watchRuin(ctx context.Context, job *pb.JobRecord) {
+	for parallel.Sleep(ctx, lookEvery) {
+		if ruined := jobs.Get(f, func(v *health.View) []uint64 { return restore.Ruined(v, f.record) }); len(ruined) > 0 {
+			_ = f.Propose(stepOf(job, &pb.StepStandby{Step: &pb.StepStandby_Ruined{Ruined: &pb.TableIds{Ids: ruined}}})) // or else the next look does it
+		}
+	}
 }
