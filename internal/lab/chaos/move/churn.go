@@ -102,7 +102,7 @@ func (m *Move) changeTables(ctx context.Context, random *rand.Rand) error {
 		what, r.Action, r.NewName, next[other] = "rename to "+other, api.ChangeTableRequest_ACTION_RENAME, other, table
 		delete(next, name)
 	default:
-		note := fmt.Sprintf("%s%06d", notePrefix, len(c.states))
+		note := fmt.Sprintf("%s%06d", notePrefix, m.values.Add(1))
 		what, next[name] = "add "+note+" to", churnTable{table.restored, append(slices.Clip(table.notes), note)}
 		do = func() error {
 			return workload.Retry(ctx, func() error {
