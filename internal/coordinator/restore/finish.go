@@ -28,7 +28,7 @@ func NeedsCensus(v *health.View, changed bool) bool {
 		}
 		changed = changed && job.Held
 	}
-	return changed && v.Informed()
+	return (changed || len(settlingPromotions(v)) > 0) && v.Informed()
 }
 
 // Census evens the cluster out and ends the jobs that wait for nothing more.
@@ -36,7 +36,7 @@ func NeedsCensus(v *health.View, changed bool) bool {
 func Census(v *health.View, b *balance.Balancer) ([]*pb.Command, map[uint64]string) {
 	settling := slices.DeleteFunc(v.Running(), func(job *pb.JobRecord) bool { return !Settling(v, job) })
 	r := balance.NewRound(v)
-	verdict := b.Even(r, slices.DeleteFunc(slices.Clone(settling), catalog.Verifies))
+	verdict := b.Even(r, append(slices.DeleteFunc(slices.Clone(settling), catalog.Verifies), settlingPromotions(v)...))
 	v.ClassifyAll(b.Yield)
 	waits, unready := map[uint64]string{}, unreadyShards(v, settling)
 	for _, job := range settling {
