@@ -84,8 +84,7 @@ func withStandby(script func(*move) error) func(*run, *api.RestoreRequest) error
 			m.writers.rate, m.writers.evenly = max(1, int(2*r.Files/60)), true
 		}
 		defer func() { m.stopWriting() }()
-		r.Meter.Instant.Store(true)
-		second.Meter.Instant.Store(true)
+		r.limit(false)
 		r.options.Logf("Restoring the tables, and taking a full point, untimed.")
 		if err := r.await(r.submitRestore(request)); err != nil {
 			return err
@@ -96,14 +95,20 @@ func withStandby(script func(*move) error) func(*run, *api.RestoreRequest) error
 		if err := m.startStandby(request, false); err != nil {
 			return err
 		}
-		for _, side := range []*run{r, second} {
-			side.CapDisks(targetDiskRate, targetIOPS)
-			side.Meter.Instant.Store(false)
-		}
+		r.limit(true)
 		if r.note(script(m)); len(r.Problems) == 0 {
 			r.note(m.checkEveryKey())
 		}
 		return nil
+	}
+}
+
+// limit gives a cluster the target's disks and its store's latency, or takes both away.
+func (r *run) limit(on bool) {
+	if r.Meter.Instant.Store(!on); on {
+		r.CapDisks(targetDiskRate, targetIOPS)
+	} else {
+		r.CapDisks(0, 0)
 	}
 }
 
@@ -115,7 +120,9 @@ func (m *move) standbyID() string { return m.leg + "standby" }
 
 // startStandby returns once the other cluster has the newest point.
 func (m *move) startStandby(like *api.RestoreRequest, replace bool) error {
-	m.logf("Starting the standby.")
+	m.logf("Starting the standby, with no caps until it has caught up.")
+	m.to.limit(false)
+	defer m.to.limit(true)
 	request, began := proto.CloneOf(like), time.Now()
 	request.Id, request.Url, request.Follow, request.Replace = m.standbyID(), m.to.UploadURL(repositoryName), true, replace
 	if _, err := m.to.Admin.Restore(m.to.ctx, request); err != nil {
@@ -236,7 +243,7 @@ func (m *move) checkEveryKey() error {
 	m.logf("Reading every key back.")
 	m.stopWriting()
 	r, w := m.from, m.writers
-	r.CapDisks(0, 0)
+	r.limit(false)
 	if err := cmp.Or(w.readAll(r.ctx, r.Client, slices.Collect(maps.Keys(w.keys))), r.ReadBackUnwritten(r.ctx, w.dataset, w.knows)); err != nil || r.degraded {
 		return err
 	}
