@@ -106,7 +106,7 @@ func describeBench(r bench.Result) string {
 		fmt.Fprintf(&text, "Named as slow or absent: %s\n", strings.Join(r.Named, ", "))
 	}
 	for _, name := range slices.Sorted(maps.Keys(r.Figures)) {
-		fmt.Fprintf(&text, "\n  %-35s%s", name, figure(r.Figures[name]))
+		fmt.Fprintf(&text, "\n  %-34s %s", name, figure(r.Figures[name]))
 	}
 	text.WriteString("\n")
 	for _, goal := range r.Goals {

@@ -2,12 +2,16 @@ package e2e
 
 import (
 	"bufio"
+	"context"
 	"encoding/json"
 	"os"
 	"os/exec"
 	"strings"
+	"sync"
 	"testing"
+	"time"
 
+	"github.com/longshore-db/longshore/internal/base/parallel"
 	"github.com/longshore-db/longshore/internal/base/tooltest"
 )
 
@@ -69,6 +73,19 @@ func TestThePageTellsTheTruthAboutARealCluster(t *testing.T) {
 	o.wait("monday")
 	shows("#job h2", "^spare$")
 	o.run("job", "cancel", "spare", "--discard")
+
+	reading, stop := context.WithCancel(o.ctx)
+	var readers sync.WaitGroup
+	reader := o.client()
+	readers.Go(func() {
+		for parallel.Sleep(reading, 10*time.Millisecond) {
+			_, _ = reader.Get(reading, "orders", []byte("1")) // only their count matters
+		}
+	})
+	defer readers.Wait()
+	defer stop()
+	shows("#busiest", `^orders\d+`)
+	stop()
 
 	o.retry("freeze")
 	shows("#verdict", "frozen")

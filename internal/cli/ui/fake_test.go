@@ -82,8 +82,8 @@ func (f *fakeCluster) Status(context.Context) (*api.StatusResponse, error) {
 	if f.down.Load() {
 		return nil, errors.New("no coordinator leads")
 	}
-	jobs := standingJobs()
-	return &api.StatusResponse{Nodes: f.members(), Jobs: jobs, LastBackup: jobs[3], Problems: []*api.Problem{
+	jobs, busiest := standingJobs(), []*api.BusyTable{{Name: "<b>orders</b>", RequestsPerSecond: 41_000, BytesPerSecond: 8e6}, {Name: "stock", RequestsPerSecond: 3}}
+	return &api.StatusResponse{Nodes: f.members(), Jobs: jobs, LastBackup: jobs[3], BusiestTables: busiest, Problems: []*api.Problem{
 		{Kind: "job_failed", Subjects: []string{"<i>drill</i>"}, Summary: "Jobs that have failed: <i>drill</i>", NextStep: "Run `longshore job resume ID`.", NeedsOperator: true},
 		{Kind: "job_paused", Subjects: []string{"hourly"}, Summary: "Jobs that are paused: hourly", NextStep: "Fix what is named.", NeedsOperator: true},
 		{Kind: "node_away", Subjects: []string{"node-404"}, Summary: "Nodes that are away: node-404", NextStep: "Start it."},

@@ -6,7 +6,8 @@ import { describeCoordinators } from "./nodes.js";
 /** @typedef {{kind: string, summary: string, next_step: string, subjects?: string[], needs_operator?: boolean}} Problem */
 /**
  * An api.StatusResponse. Fields that are zero are absent.
- * @typedef {{problems?: Problem[], nodes?: import("./nodes.js").Member[], jobs?: import("./jobs.js").Job[], last_backup?: import("./jobs.js").Job}} Status
+ * @typedef {{problems?: Problem[], nodes?: import("./nodes.js").Member[], jobs?: import("./jobs.js").Job[], last_backup?: import("./jobs.js").Job,
+ *   busiest_tables?: import("./tables.js").BusyTable[]}} Status
  */
 
 /**

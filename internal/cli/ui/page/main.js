@@ -4,7 +4,7 @@ import { byId, field, printable, span } from "./dom.js";
 import { showPoints, showProblems, verdict } from "./health.js";
 import { foremost, headline, listJobs, showJob } from "./jobs.js";
 import { showNode, showNodes } from "./nodes.js";
-import { showTables } from "./tables.js";
+import { showBusiest, showTables } from "./tables.js";
 
 /**
  * @template T
@@ -84,6 +84,7 @@ function showStatus(answer) {
   document.title = [...titles, "Longshore"].filter(Boolean).join(" · ");
   if (status.value) {
     showPoints(status.value, now);
+    showBusiest(status.value.busiest_tables ?? []);
     members = status.value.nodes ?? [];
     showNodes(members, pointed);
   }

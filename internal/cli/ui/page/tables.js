@@ -1,5 +1,5 @@
-// The table search's results.
-import { byId, count, counted, el, fill, named, pill, printable, size, tally } from "./dom.js";
+// The table search's results, and the busiest tables.
+import { byId, count, counted, el, fill, named, pill, printable, rate, size, tally } from "./dom.js";
 
 /** @typedef {{name: string, state: string, reason: string, keys: number, bytes: number, checksum: string}} Table */
 /** @typedef {{count: number, states: Record<string, number>, rows: Table[]}} Matches */
@@ -23,4 +23,16 @@ export function showTables(found) {
   fill(byId("tables"), ...rows);
   const shown = rows.length < found.count ? `The first ${rows.length} of ` : "";
   fill(byId("found"), shown + counted(found.count, "table"));
+}
+
+/** @typedef {{name: string, requests_per_second?: number, bytes_per_second?: number}} BusyTable */
+
+/** @param {BusyTable[]} tables busiest first */
+export function showBusiest(tables) {
+  byId("busiest-table").hidden = !tables.length;
+  fill(byId("busiest-note"), tables.length ? "in the last few seconds, on the nodes where each is among the busiest" : "No live node reports any requests.");
+  const rows = tables.map((table) =>
+    el("tr", "", el("td", "", named(table.name)), el("td", "number", count(table.requests_per_second)), el("td", "number", rate(table.bytes_per_second))),
+  );
+  fill(byId("busiest"), ...rows);
 }

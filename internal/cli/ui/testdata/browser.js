@@ -36,6 +36,7 @@ try {
   await shows("#points", /^2h0\dm oldLast good backup/);
   await shows("#points", /3h0\dm oldStandby spare.*2h00m behind point p14.*held to the job's rate limit/);
   await page.waitForFunction(() => document.title === "2 problems · 47% running · Longshore");
+  await shows("#busiest", "<b>orders</b>41,0008 MB/sstock30 B/s");
   await shows("#jobs", "and 1 finished load of standbys");
   await shows("[data-key=early]", /partial.*2023-11-14T22:13:20Z.*added 7 MB.*--tables depot-\*/);
 
