@@ -1,11 +1,14 @@
 package client
 
 import (
+	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"hash/maphash"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -17,7 +20,8 @@ import (
 )
 
 // A Writer deals keys to lanes by their hash. A lane sends one chunk while it fills the next, so writes
-// to one key stay in order although many chunks are in flight.
+// to one key stay in order although many chunks are in flight. While keys ascend none can repeat, so the lanes
+// take whole chunks in turn, which a node stores with much less work.
 const (
 	lanes      = 8
 	chunkBytes = 1 << 20 // or less, on a slow link; see window
@@ -38,6 +42,11 @@ type Writer struct {
 	ctx    context.Context
 	seed   maphash.Seed
 	lanes  [lanes]lane
+	// Until unordered is set, each write since the last Flush has come after the one before, and turn is the lane that fills.
+	unordered bool
+	lastTable string
+	lastKey   []byte
+	turn      uint64
 	// failure is the error of the first write that has failed since the last Flush.
 	failure atomic.Pointer[error]
 }
@@ -80,18 +89,47 @@ func (w *Writer) Add(write Write) error {
 	if err := route.CheckPair(write.Table, write.Key, write.Value); err != nil {
 		return translate(w.ctx, err)
 	}
+	if !w.unordered && cmp.Or(strings.Compare(write.Table, w.lastTable), bytes.Compare(write.Key, w.lastKey)) <= 0 {
+		w.dealByHash()
+	}
 	if err := w.failure.Load(); err != nil {
 		return fmt.Errorf("an earlier write has failed: %w", *err)
 	}
-	l := &w.lanes[(maphash.Bytes(w.seed, write.Key)+maphash.String(w.seed, write.Table))%lanes]
-	most := min(chunkBytes, w.client.sending.size(lanes))
+	if !w.unordered {
+		w.lastTable, w.lastKey = write.Table, append(w.lastKey[:0], write.Key...)
+	}
+	l, most := w.laneOf(write), min(chunkBytes, w.client.sending.size(lanes))
 	if l.open.writes == api.MaxItems || l.open.bytes+len(write.Key)+len(write.Value) > most {
 		w.sendOpen(l)
+		l = w.laneOf(write)
 	}
 	if l.open.add(write); l.open.bytes >= most {
 		w.sendOpen(l)
 	}
 	return nil
+}
+
+func (w *Writer) laneOf(write Write) *lane {
+	if w.unordered {
+		return &w.lanes[(maphash.Bytes(w.seed, write.Key)+maphash.String(w.seed, write.Table))%lanes]
+	}
+	return &w.lanes[w.turn%lanes]
+}
+
+// dealByHash ends the turns. Any lane may be sending the key that comes next, so it waits for them all.
+func (w *Writer) dealByHash() {
+	for i := range w.lanes {
+		w.lanes[i].sending.Wait()
+	}
+	filling := w.laneOf(Write{})
+	open := filling.open
+	filling.open, w.unordered = chunk{}, true
+	for _, in := range open.requests {
+		for _, sent := range in.Writes {
+			write := Write{Table: in.Table, Key: sent.Key, Value: sent.Value, Delete: sent.Delete}
+			w.laneOf(write).open.add(write)
+		}
+	}
 }
 
 // Flush sends what is left and waits for every write. It returns nil if all that were taken since the last
@@ -100,6 +138,7 @@ func (w *Writer) Flush() error {
 	for i := range w.lanes {
 		w.sendOpen(&w.lanes[i])
 	}
+	w.unordered, w.lastTable = false, ""
 	var failed []FailedWrite
 	for i := range w.lanes {
 		l := &w.lanes[i]
@@ -118,8 +157,8 @@ func (w *Writer) sendOpen(l *lane) {
 	if l.open.writes == 0 {
 		return
 	}
-	requests, bytes := l.open.requests, l.open.bytes
-	l.open = chunk{}
+	requests, size := l.open.requests, l.open.bytes
+	l.open, w.turn = chunk{}, w.turn+1
 	l.sending.Wait()
 	if l.failed != nil {
 		for _, in := range requests {
@@ -130,7 +169,7 @@ func (w *Writer) sendOpen(l *lane) {
 		return
 	}
 	l.sending.Go(func() {
-		defer func(began time.Time) { w.client.sending.note(lanes, bytes, time.Since(began), w.client.timeout) }(time.Now())
+		defer func(began time.Time) { w.client.sending.note(lanes, size, time.Since(began), w.client.timeout) }(time.Now())
 		var mu sync.Mutex
 		var tables errgroup.Group
 		tables.SetLimit(chunkTables)

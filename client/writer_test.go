@@ -1,11 +1,14 @@
 package client_test
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"strconv"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/longshore-db/longshore/api"
@@ -55,6 +58,42 @@ func TestRepeatingAWritersFailedWritesGivesTheLastValues(t *testing.T) {
 	cluster.With(func(s *routetest.State) {
 		if !maps.Equal(s.Tables["letters"].Pairs, want) || s.Writes != 3000 {
 			t.Errorf("the table is wrong, or its %d writes are not each one once", s.Writes)
+		}
+	})
+}
+
+func TestAWriterSendsAscendingKeysTogetherAndKeepsARepeatedKeyInOrder(t *testing.T) {
+	const count = 2000
+	cluster, c := start(t)
+	key := func(i int) []byte { return fmt.Appendf(nil, "a%05d", i) }
+	var scattered atomic.Bool
+	cluster.With(func(s *routetest.State) {
+		s.Before = func(_ int, request any) error {
+			if r, ok := request.(*api.WriteManyRequest); ok && len(r.Writes[0].Value) > 100 {
+				first, _ := strconv.Atoi(string(r.Writes[0].Key[1:]))
+				if !bytes.Equal(r.Writes[len(r.Writes)-1].Key, key(first+len(r.Writes)-1)) && first < count/2 {
+					scattered.Store(true)
+				}
+			}
+			return nil
+		}
+	})
+	w := c.NewWriter(t.Context())
+	var err error
+	for i := range count {
+		err = errors.Join(err, w.Put("letters", key(i), make([]byte, 5000)))
+	}
+	for i := count - 1; i >= 0; i-- {
+		err = errors.Join(err, w.Put("letters", key(i), []byte("last")))
+	}
+	if err = errors.Join(err, w.Flush()); err != nil || scattered.Load() {
+		t.Errorf("it ended with %v; a request had keys that were far apart: %v", err, scattered.Load())
+	}
+	cluster.With(func(s *routetest.State) {
+		for i := range count {
+			if got := s.Tables["letters"].Pairs[string(key(i))]; got != "last" {
+				t.Fatalf("%s has an earlier value, of %d bytes", key(i), len(got))
+			}
 		}
 	})
 }
