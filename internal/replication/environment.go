@@ -114,7 +114,9 @@ func (d pebbleDisk) checked(err error) error {
 	return failedRead{err}
 }
 
-func (d pebbleDisk) newBatch() *pebble.Batch { return d.db.NewBatch() }
+func (d pebbleDisk) newBatch() *pebble.Batch {
+	return d.db.NewBatch(pebble.WithMaxRetainedSizeBytes(reusedBatch))
+}
 
 func (pebbleDisk) commit(b *pebble.Batch, options *pebble.WriteOptions) error {
 	return b.Commit(options)

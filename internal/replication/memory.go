@@ -24,6 +24,9 @@ const (
 	// memoryPerSend is the memory for each snapshot that is being sent. Measuring or encoding one holds about four copies of its largest value.
 	memoryPerSend = 160 << 20
 
+	// A batch of up to reusedBatch bytes is used again. A few bulk writes fit.
+	reusedBatch = 4 << 20
+
 	// itemOverhead is charged to a budget for each item, beside its data.
 	itemOverhead = 128
 )

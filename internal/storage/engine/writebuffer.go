@@ -126,8 +126,8 @@ func (b *writeBuffer) commit(g *writeGroup) {
 // newBatch returns a batch with room for size bytes. One that grows rounds up to a power of two, which would double
 // the largest value. So does the first write to one from NewBatchWithSize.
 func (e *Engine) newBatch(size int) *pebble.Batch {
-	batch := e.data.NewBatch()
-	_ = batch.SetRepr(slices.Grow(batch.Repr(), size)) // an empty batch is valid
+	batch := e.data.NewBatch(pebble.WithMaxRetainedSizeBytes(2 << 20)) // a bulk write is just over the default
+	_ = batch.SetRepr(slices.Grow(batch.Repr(), size))                 // an empty batch is valid
 	return batch
 }
 
