@@ -94,11 +94,11 @@ func TestALinksQueueIsShortWhileItIsFirstMeasured(t *testing.T) {
 }
 
 func TestClientsGetWhatTheyUseOfALinkAndWorkGetsTheRest(t *testing.T) {
-	for _, share := range []float64{0.1, 0.3, 0.5} {
+	for _, share := range []float64{0.1, 0.3, 0.6} {
 		simulate(t, fmt.Sprint(share), func(t *testing.T) {
 			m := slowLink()
 			m.clientShare, m.warmUp = share, 2*time.Second
-			m.expect(t, download, 30*time.Second, 0.8*(1-share), 100*ms)
+			m.expect(t, download, 30*time.Second, 0.8*(1-share), 80*ms)
 		})
 	}
 }
