@@ -70,8 +70,6 @@ With a --keep flag too, it prunes the whole repository by those rules, as "longs
 		if slices.ContainsFunc(keepFlags, flags.Changed) {
 			if err := checkKeepFlags(keep, true); err != nil {
 				return err
-			} else if every == 0 {
-				return usagef("the --keep flags need --every; to prune once, run `longshore backups prune`")
 			}
 			count := func(n int) uint32 { return uint32(min(n, math.MaxInt32)) }
 			request.Keep = &api.Retention{Last: count(keep.Last), Daily: count(keep.Daily), Monthly: count(keep.Monthly), WithinMs: keep.Within.Milliseconds()}

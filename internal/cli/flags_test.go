@@ -80,6 +80,10 @@ func TestNoFlagOfAnyCommandIsDropped(t *testing.T) {
 					expect("no effect without --"+other, a, off)
 				}
 				beside = []string{on}
+				if third := needed(command.Flag(other)); third != "" {
+					on, _ = twoValues(t, command.Flag(third))
+					beside = append(beside, on)
+				}
 			}
 			expect("", a, "argument", a)
 			if _, list := flag.Value.(pflag.SliceValue); list || repeatable(flag) {
