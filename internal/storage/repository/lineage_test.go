@@ -381,7 +381,7 @@ func (l *lineage) checkChoice(p *place, counted []*change, asOf time.Time) {
 	}
 	may := slices.Contains(counted, right) && !p.disputes(right) && !within(func(r rivalry) time.Time { return r.first })
 	shown := may && (asOf.Equal(repository.TimeOf(right.point)) || !rootless && (next == nil || next.linked && slices.Contains(counted, next)))
-	if shown && !asOf.IsZero() && !right.linked {
+	if shown && !asOf.IsZero() { // an untimed one covers all points until a history of format 4 hears of it
 		shown = !slices.ContainsFunc(p.rivalries, func(r rivalry) bool { return r.untimed })
 	}
 	found, err := repository.Find(l.Context(), p, nil, repository.Choice{AsOf: asOf})
