@@ -42,6 +42,8 @@ type addedSlice struct {
 	to *sliceRange
 	// inherited says that an earlier point stored it.
 	inherited bool
+	// age is its place among its range's slices.
+	age int
 }
 
 func (r *sliceRange) applies() bool { return r != nil && r.slices != nil }
@@ -116,6 +118,7 @@ func (e *Editor) addSlice(t *Table, added addedSlice) (err error) {
 	if added.to, err = e.slices.add(&added.listedSlice); err != nil {
 		return err
 	}
+	added.age = len(added.to.slices)
 	e.slices.loaded(added.to)
 	e.slices.added, e.added = append(e.slices.added, added), append(e.added, s.Extent)
 	e.countSlice(t, s.Size, s.Delta, 1)
@@ -160,8 +163,8 @@ func (s *editedSlices) store(uploads *pageUploads, prefix string) (finish func()
 	s.full = slices.DeleteFunc(s.full, func(r *sliceRange) bool { return !r.applies() })
 	s.owed = min(s.owed+s.ranges.Len(), 2*max(s.ranges.Len(), foldShare))
 	s.added = slices.DeleteFunc(s.added, func(a addedSlice) bool { return a.inherited && !a.to.applies() })
-	slices.SortStableFunc(s.added, func(a, b addedSlice) int {
-		return cmp.Or(cmp.Compare(a.table, b.table), bytes.Compare(a.Start, b.Start))
+	slices.SortFunc(s.added, func(a, b addedSlice) int {
+		return cmp.Or(cmp.Compare(a.table, b.table), bytes.Compare(a.Start, b.Start), cmp.Compare(a.age, b.age))
 	})
 	w, earlier := &pageWriter{prefix: prefix}, len(s.pages)
 	var open keptPage

@@ -57,7 +57,24 @@ A list that passed its limit returned its half-made entry together with the erro
 A single backup that waited for the standing job's point still counted as not yet cut, so a second command could join it and get a point that lacked its writes. Reading the code found that. The job now begins an attempt first.
 
 An independent test found that a purge, as slices, was restored as a flood of empty shards, since a plan goes by the files. A shard that shrinks by a quarter is now compared. It also found that a single backup had lost its search for every object, that no point looked for old segments, and that a fold replaced damaged slices in silence.
-Listing 36 TB takes minutes, which a frozen cluster cannot wait for. So `freeze` has it done beforehand, and for a large point it stands for five minutes.
+Listing 36 TB takes minutes, which a frozen cluster cannot wait for. At first `freeze` had it done beforehand. Now a point that somebody waits for finds a thousand of its older objects, which is all of a small one's, and the rolling share finds the rest.
+
+## At the target's density and count of shards
+
+These are single runs, on a machine with a load average over 100 unless it says otherwise. With capped disks, a node's lookups took 312 MB, as each key costs a block of 32 KiB. That is 5.4 s of the disk, and a steady point took 8 to 9 s.
+An audit adds 4.5 s at the target, and the leader about 6.
+
+| Change | Gain |
+|---|---|
+| The node that will store a shard reads its old values into the cache in the 20 s before the point is due | A steady point took 2.3 s, from 8.5, with the same share of the disk. After a restart it takes 6 to 10 s, since other nodes stand in |
+| The leader applies slices while an audit runs | Not measured alone |
+| A waiting job reads its manifest, files and slices side by side. It had done that within a point, after each new leader and about every 100 points | Not measured alone |
+| Written shards in key order, many pieces in a message, slices' descriptions in memory, tables encoded side by side, and no pieces planned at submission | With 22,200 shards, the leader's CPU fell from 3.5 to 2.7 s, and that of the job's own goroutine from 1.06 to 0.67 |
+
+Keeping the old pair's totals with each noted key would not save the read. An iterator reads a block from every level, so the new value's lookup reads the same block.
+
+Before the last of these, 148,000 written shards took 14 to 16.5 s on 32 quiet cores, which also ran the 150 nodes' 150 CPU-seconds.
+The leader still handles every written shard: it pins, checks and lists each. Only a cut that nodes plan themselves, and slice pages that they write, would make that cost by the node.
 
 ## Results
 
