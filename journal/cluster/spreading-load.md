@@ -22,7 +22,7 @@ Load is counted in requests and bytes, and not in processor time or queues. Thos
 
 ## The steps
 
-In order: split a shard that has more than a node's mean load; move a lead; copy a replica, with the lead; split a smaller one. Cold shards then make up the counts.
+In order: split a shard that has more than a node's mean load; move a lead; split a smaller one; and only when none of those has been possible for 5 s, copy a replica, with the lead. Cold shards then make up the counts.
 
 Wrong guesses, in the order in which they showed:
 

@@ -50,6 +50,7 @@ type Balancer struct {
 	postponed map[uint64]struct{} // shards whose splits wait for that
 
 	spreadLoadUntil time.Time            // see load.go
+	copyLoadFrom    time.Time            // likewise
 	overruled       map[uint64]time.Time // until when a shard is not to be moved for its load
 
 	quietUntil time.Time // no spreading before then, unless a job needs it

@@ -15,7 +15,8 @@ import (
 // This file spreads clients' load. It begins when a node is hot, and goes on while it finds something to do for any node
 // with over evenLoad times the mean. Each step takes load from such a node: it splits a shard whose load is too large
 // to place, or moves the lead of a warm shard, or else a replica. A move must lower the larger of the two nodes' loads.
-// A copy takes from its sender's clients, so each node sends one at a time.
+// A copy takes from its sender's clients, and its shard can neither split nor change its leader meanwhile. So copies come last,
+// and each node sends one at a time.
 //
 // The counts of replicas and leaders are then evened out with other shards. Only if those cannot meet the balance bound
 // does a warm shard move against its load, and it is then left alone for a while. So the two do not undo each other's moves.
@@ -23,9 +24,11 @@ import (
 // Loads are given as multiples of a node's mean.
 const (
 	evenLoad = 1.2
+	// A node must have over copyLoad for a copy to be worth its cost.
+	copyLoad = 1.3
 	// After a move, its target must have this much less load than its source had before, so that noise cannot call for the reverse.
 	margin = 0.15
-	// A shard with over coarseLoad is split before anything else is tried, and one with over fineLoad if nothing else helps.
+	// A shard with over coarseLoad is split before anything else is tried, and one with over fineLoad if no change of leader helps.
 	coarseLoad = 1.0
 	fineLoad   = 0.25
 )
@@ -39,6 +42,8 @@ const (
 	loadPatience = 20 * time.Second
 	// edgeWait is how long a leader may need to find where a shard's load divides.
 	edgeWait = 15 * time.Second
+	// copyWait follows each split or change of leader, so that its outcome is measured and the next is tried before any copy.
+	copyWait = 5 * time.Second
 	// overruledRest is how long a shard that the balance bound has moved is left there.
 	overruledRest = 5 * time.Minute
 	// coolMerges bounds the merges of cooled shards that are under way.
@@ -104,9 +109,12 @@ func (b *Balancer) spreadLoad(c *census) {
 		free := slices.DeleteFunc(slices.Clone(from.warm), func(e *entry) bool {
 			return !e.healthy || !e.keepsUp || e.lead == nil || c.Busy(e.Shard) || c.View.Now.Before(b.overruled[e.Id])
 		})
-		if c.splitForLoad(from, free, coarseLoad) || c.moveForLoad(from, free, c.leadMoves) || c.moveForLoad(from, free, c.copyMoves) || c.splitForLoad(from, free, fineLoad) {
-			b.spreadLoadUntil = c.View.Now.Add(loadPatience)
-		} else {
+		switch now := c.View.Now; {
+		case c.splitForLoad(from, free, coarseLoad) || c.moveForLoad(from, free, c.leadMoves) || c.splitForLoad(from, free, fineLoad):
+			b.spreadLoadUntil, b.copyLoadFrom = now.Add(loadPatience), now.Add(copyWait)
+		case from.load > copyLoad && now.After(b.copyLoadFrom) && c.moveForLoad(from, free, c.copyMoves):
+			b.spreadLoadUntil = now.Add(loadPatience)
+		default:
 			left = slices.DeleteFunc(left, func(m *member) bool { return m == from })
 		}
 	}
@@ -198,6 +206,9 @@ func (c *census) copyMoves(from *member, e *entry) (moves []loadMove) {
 	l := c.View.Load(e.Id)
 	if c.View.Version() < loadVersion || l == nil || e.lead.sends {
 		return nil
+	}
+	if e.lead != from && e.lead.load > from.load-2*margin {
+		return nil // the copy would make its sender the busiest
 	}
 	if e.load > coarseLoad && (l.Since.IsZero() || c.View.Now.Sub(l.Since) < edgeWait) {
 		return nil // it may be about to split, which the copy would hold up
