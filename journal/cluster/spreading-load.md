@@ -32,6 +32,7 @@ Wrong guesses, in the order in which they showed:
 - **That a move should gain a share of the node's load.** A node that follows thirty shards, each of them small, then shed nothing: in the simulation it stayed at 3.0 times the mean.
   The margin is now on the other side: the target must end up below what the source had. That is also what rules out the reverse move.
 - **That the counts can always be made up with cold shards.** A node whose shards were all hot gave its leads away, fell under P5's minimum, and got them back every five minutes.
+- **That uneven use stays visible.** After a fault had interrupted the first splits, two equal halves with few tables each looked uniform, and spreading never went on. A warm shard that was split for load now counts as uneven use.
 - **That merges can wait for even counts.** Bringing two shards onto the same nodes breaks the bound for a moment, and the balancer moved the replica back. They now go first, as small shards' merges do.
 
 In 72 simulated clusters of 6 to 12 nodes, all of one node's shards turned hot, with noise of 10%. The busiest node went from 2 to 4 times the mean to under 1.5 in all of them. After three minutes, one cluster made one more move, and the others none.

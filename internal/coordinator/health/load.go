@@ -189,6 +189,7 @@ func (v *View) NodeLoads(leaderOf func(*pb.Shard) *pb.Replica) map[string]float6
 }
 
 // hasFavourites reports whether clients prefer some warm shard to other data, or a few of its tables to the rest.
+// Splitting such a shard can hide both, so one that came of that counts too.
 func (v *View) hasFavourites() bool {
 	var stored int64
 	for _, share := range v.index.total.shares {
@@ -202,7 +203,7 @@ func (v *View) hasFavourites() bool {
 			}
 			byBytes := float64(v.ShardVerdict(s).Stored*int64(len(s.Replicas))) / float64(max(1, stored))
 			uniform := v.demand.total * max(byBytes, 1/float64(max(1, v.index.total.Shards)))
-			if v.Load(s.Id).Load > hotRatio*uniform || v.hasFavouriteTables(s, r, n.demand.report.Tables) {
+			if s.LoadEdge || v.Load(s.Id).Load > hotRatio*uniform || v.hasFavouriteTables(s, r, n.demand.report.Tables) {
 				return true
 			}
 		}
