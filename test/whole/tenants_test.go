@@ -146,8 +146,10 @@ func TestHotTenantsAreSpreadThroughFaults(t *testing.T) {
 		c.Inflict(20*time.Second, whole.Faults...)
 		w.Within(10*time.Minute, func() error {
 			time.Sleep(5 * time.Second)
-			if err := c.Start("status").Err(); err != nil {
-				return err
+			// A disk that is rolled back to before a split may save its copy, which only an operator deletes.
+			status, err := c.Admin.Status(w.Context(), new(api.StatusRequest))
+			if err != nil || slices.ContainsFunc(status.Problems, func(p *api.Problem) bool { return p.NeedsOperator && p.Kind != "data_kept" }) {
+				return errors.Join(err, fmt.Errorf("the problems are %v", status.GetProblems()))
 			}
 			return c.checkSpread()
 		})
