@@ -10,6 +10,7 @@ import (
 
 	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/internal/coordinator/catalog"
+	"github.com/longshore-db/longshore/internal/coordinator/restore"
 	"github.com/longshore-db/longshore/internal/pb"
 )
 
@@ -60,6 +61,9 @@ func describeJobTable(job *pb.JobRecord, t *pb.TableRecord, clusterName string) 
 	}
 	if t.Unreported {
 		table.OpenedUnixMs, table.Reason = 0, catalog.UnreportedNote
+	}
+	if restore.Ranged(job.Request) {
+		table.Reason = "only a range of its keys was restored, and is counted here"
 	}
 	if t.Standby != 0 {
 		table.OpenedUnixMs = 0

@@ -63,6 +63,9 @@ func TestARollbackWritesOnlyWhatDiffers(t *testing.T) {
 
 		s.Run("restore", s.url, "--replace", "--id", "range", "--tables", "a", "--key-prefix", "t1/")
 		expectInPlace(s.Cluster, "range", 1, 2)
+		if got := s.Run("job", "tables", "range", "--json"); !strings.Contains(got, `"keys":1,`) || !strings.Contains(got, "only a range") {
+			w.Fatalf("the job's tables are %s", got)
+		}
 		s.now["a"]["t1/x"] = "old"
 		delete(s.now["a"], "t1/y")
 		holds(s.Cluster, "", s.now)

@@ -172,7 +172,10 @@ func (r *run) timeRewind(request *api.RestoreRequest, damaged func(table int) bo
 	stop()
 	beside.Wait()
 	r.set(timeOverReload, r.Seconds/(replicas*stored/float64(r.Nodes)/targetDiskRate))
-	r.set(writesOverReload, float64(r.diskWrites()-written)/(replicas*stored))
+	if written = r.diskWrites() - written; written < job.GetInPlace().GetWriteBytes() {
+		err = errors.Join(err, errors.New("the disks' meters have missed writes"))
+	}
+	r.set(writesOverReload, float64(written)/(replicas*stored))
 	r.set(roomOverReload, float64(room)/(replicas*stored))
 	r.set(pauseSeconds, longest.Seconds())
 	r.set("closed_seconds", job.GetInPlace().GetLongestPauseSeconds())

@@ -42,6 +42,11 @@ func (m *metered) Read(cancel <-chan struct{}, in *fuse.ReadIn, out []byte) (fus
 	return m.RawFileSystem.Read(cancel, in, out)
 }
 
+// Writev sends every write to Write. The server tries it first.
+func (m *metered) Writev(<-chan struct{}, *fuse.WriteIn, [][]byte) (uint32, fuse.Status) {
+	return 0, fuse.ENOSYS
+}
+
 func (m *metered) Write(cancel <-chan struct{}, in *fuse.WriteIn, data []byte) (uint32, fuse.Status) {
 	m.carry(in.Offset, in.Size, false)
 	m.meter.Written.Add(int64(in.Size))
