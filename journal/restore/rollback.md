@@ -45,3 +45,18 @@ No group changes before all have been compared. Otherwise a job could roll half 
 
 The first version let a job have tables that were not live, or were dropped during the comparison. Until its plan, nothing showed that they were coming, so `table wait` and `export` passed without them.
 Treating the job as still listing its tables would have stopped recovery points for the whole comparison. So such a job loads everything, and a drop is refused.
+
+## Measured
+
+One run each, on six nodes, far below the rows' full scale. In the first three, the meter capped reads and syncs but missed writes: the FUSE library tries `Writev` first. A figure of 0 bytes written gave that away.
+
+| Row | Data | Patch | Pause | Time | Of a reload's downloads, room and writes | Bystanders' p99 |
+|---|---|---|---|---|---|---|
+| `tenant`, idle machine | 1.7 of 22 GB | 16 MB | 0.8 s | 18 s | 0.33, 0.034, unknown | 1.15 times the usual |
+| `uniform`, idle machine | 9 GB | 82 MB | 5.0 s | 41 s | 0.33, 0.022, unknown | |
+| `clustered`, idle machine | 14 GB | 131 MB | 9.7 s | 19 s, 0.16 of a reload | 0.005, 0.017, unknown | |
+| `tenant`, writes capped, overloaded machine | 1.2 of 5.8 GB | 11 MB | 1.3 s | 8 s | 0.33, 0.029, 0.069 | 3.9 times |
+| `uniform`, likewise | 2.9 GB | 26 MB | 2.3 s | 13 s | 0.33, 0.018, 0.056 | |
+
+A node stores 8 to 15 MB of a patch a second, and the expected pause assumes 6. The clustered damage lay in one or two shards, and each shard is compared and written by one leader in order.
+A whole uniform rollback takes the nodes 8 to 10 CPU-s/GB. In a short profile of the comparison, the engine's read had 25%, decoding the file 21%, SHA-256 19% and the download 16%, so no single step is worth tuning.
