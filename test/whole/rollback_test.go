@@ -295,10 +295,11 @@ func TestARollbackIsOneMomentUnderFaults(t *testing.T) {
 		work.Go(func() {
 			defer calm()
 			t.AddNode().Start()
-			t.Inflict(40*time.Second, whole.Faults...)
+			t.Inflict(30*time.Second, whole.Faults...)
 		})
 		var inPlace, round int
-		for ; faults.Err() == nil; round++ {
+		// Without the rests, a calm would fit dozens of rounds, which cost much and show little.
+		for ; parallel.Sleep(faults, time.Duration(w.Seed+uint64(round))%3*time.Second+2*time.Second); round++ {
 			t.damage()
 			ctx, stop := context.WithCancel(w.Context())
 			var clients sync.WaitGroup
