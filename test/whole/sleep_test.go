@@ -2,6 +2,7 @@ package whole_test
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -36,7 +37,9 @@ func (s *site) shards() (shards []*api.Shard) {
 // sleepers returns how many shards are asleep, and fails unless all serve.
 func (s *site) sleepers() (count int) {
 	for _, shard := range s.shards() {
-		if shard.State != "serving" || shard.Leader == "" {
+		if strings.Contains(shard.Note, "copying to") {
+			continue // a move wakes it, and it may then be electing
+		} else if shard.State != "serving" || shard.Leader == "" {
 			s.Fatalf("at %v: %v", s.Record.Now(), shard)
 		} else if shard.Asleep {
 			count++
