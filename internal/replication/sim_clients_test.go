@@ -20,6 +20,7 @@ type simClients struct {
 	open    []*simOperation
 	step    int64 // orders calls and returns, of which several may share an instant
 	stopped bool
+	only    *simNode // if set, no other is asked
 	// anywhere sends reads to followers too, as if no leader could be elected.
 	anywhere        bool
 	leaderlessReads int // that succeeded
@@ -57,7 +58,7 @@ func (c *simClients) start(key byte, write bool) {
 	w := c.w
 	var leaders []*simMachine
 	for _, n := range w.machines() {
-		if n.process != nil {
+		if n.process != nil && (c.only == nil || c.only == n) {
 			for _, m := range n.process.machines {
 				if m.serves(key) && (c.anywhere && !write || m.handle.CheckLeader() == nil) {
 					leaders = append(leaders, m)

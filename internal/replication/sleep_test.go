@@ -108,12 +108,19 @@ func TestAnOrderWakesASleepingGroup(t *testing.T) {
 	})
 }
 
+// writeWithout cuts a follower off, and has the leader commit a write. No request reaches the followers, which would wake them.
+func (w *world) writeWithout(r *simRecord, leader, follower *simNode) {
+	w.isolate(follower)
+	w.runFor(5 * time.Second)
+	w.clients.only = leader
+	w.mustServe(r.keys.lo)
+	w.clients.only = nil
+}
+
 // The write would otherwise have one copy for as long as the group slept.
 func TestAGroupDoesNotSleepWhileAMemberLacksAWrite(t *testing.T) {
 	playSleep(t, func(w *world, r *simRecord, nodes []*simNode) {
-		w.isolate(nodes[2])
-		w.runFor(5 * time.Second)
-		w.mustServe(r.keys.lo)
+		w.writeWithout(r, nodes[0], nodes[2])
 		w.runFor(5 * time.Second)
 		w.crash(nodes[0])
 		w.runFor(5 * time.Second)
@@ -125,9 +132,7 @@ func TestAGroupDoesNotSleepWhileAMemberLacksAWrite(t *testing.T) {
 // The two others restart meanwhile, and so forget that it lags.
 func TestASleepingGroupWakesWhenAMemberReturnsThatLacksAWrite(t *testing.T) {
 	playSleep(t, func(w *world, r *simRecord, nodes []*simNode) {
-		w.isolate(nodes[2])
-		w.runFor(5 * time.Second)
-		w.mustServe(r.keys.lo)
+		w.writeWithout(r, nodes[0], nodes[2])
 		w.runFor(2 * checkpointBeats * defaultBeat)
 		term := w.replicaOn(r, nodes[0]).Status().Term
 		w.restartSynced(nodes[:2]...)
@@ -175,6 +180,23 @@ func TestAnUnchangedGroupIsSettledWithNoMessageOfItsOwn(t *testing.T) {
 			}
 		}
 		w.mustServe(r.keys.lo)
+	})
+}
+
+// That run may have had other witnesses, so those that the disk names prove nothing.
+func TestASettlementTellsOfARunThatTheDiskDoesNotAccountFor(t *testing.T) {
+	playSleep(t, func(w *world, r *simRecord, nodes []*simNode) {
+		victim, present, absent := nodes[1], nodes[0], nodes[2]
+		epoch := victim.process.host.Lineage().Epoch
+		victim.process.execute(func() { victim.process.host.store([]byte("x"), new(wire.Basis)) })
+		w.crash(victim)
+		w.crash(absent)
+		w.runFor(5 * time.Second)
+		present.process.host.runs.meet(victim.name, &Lineage{Epoch: epoch + 1})
+		w.boot(victim)
+		if w.runFor(20 * time.Second); w.replicaOn(r, victim).Status().Phase != Recovering {
+			w.failf("%s has recovered without %s%s", victim.name, absent.name, w.describe())
+		}
 	})
 }
 
