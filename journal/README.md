@@ -137,8 +137,8 @@ Before you change an area, read its page. Each rule links to the [bug reports](b
 - [What a replica costs to start](scale/cheap-replicas.md)
 - [When every group wakes at once](scale/taking-turns.md)
 - [An overload that outlasts its cause](scale/overload.md)
-- [Sleep as a shard's normal state: a design](scale/sleeping-shards.md)
 - [Planning shards by their rewritten size](scale/shards-by-rewritten-size.md)
+- [Sleep as a shard's normal state](scale/sleeping-shards.md)
 - [Queues that look like failing nodes](scale/queues-and-blame.md)
 - [A thousand nodes on one machine](scale/thousand-nodes.md)
 - [Measuring on many machines](scale/many-machines.md)

@@ -99,5 +99,5 @@ func TestEveryShardOfAVeryLargeClusterServesAfterARestart(t *testing.T) {
 	if seconds := run.objects()[0]["figures"].(map[string]any)["all_serve_seconds"].(float64); seconds > 15 {
 		err = fmt.Errorf("all shards served after %.0f s", seconds)
 	}
-	knownbug.Expect(t, "After every process of a very large cluster restarts, some shards are listed as unavailable for about half a minute", "all shards served after", err)
+	knownbug.Expect(t, "After every process of a very large cluster restarts, some shards are not listed as serving for over 15 s", "all shards served after", err)
 }

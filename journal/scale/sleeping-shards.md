@@ -1,74 +1,87 @@
 # Sleep as a shard's normal state
 
-**This is a design. Only its model exists.**
-
 ## The problem
 
-A restart or a zone's loss makes every group recover and elect: some 30 messages, and 1.6 to 1.9 ms of CPU for each replica. [A budget](overload.md) keeps that from feeding on itself, but the work is still done.
-On ninety crowded nodes, half of the shards were still listed as unavailable a minute after a restart. An experiment that woke only requested groups served every request for a third of the CPU, but `status` called 29,600 shards unavailable.
+A restart or a zone's loss made every group recover and elect: some 30 messages, and 1.6 to 1.9 ms of CPU for each replica. [A budget](overload.md) kept that from feeding on itself, but the work was still done.
+On ninety crowded nodes, half of the shards were listed as unavailable a minute after a restart. An experiment that woke only requested groups served every request for a third of the CPU, but `status` called 29,600 shards unavailable.
 
-## Step 1: elect nobody until somebody asks
+## What was built
 
-This changes when replicas act and never what they may do, so it needs no model.
+| Part | Rule | Code |
+|---|---|---|
+| Sleep | A voter without a leader stands for no election until a request, a member or an order needs one. The request waits on the node, for a second at most | `replication/sleep.go`, `node/sleep.go` |
+| The slow sweep | Each host wakes four sleepers a second, and fewer while its timers are late | Likewise |
+| Settlements | A restarted host asks each peer once for a digest of its answer about every shared group. A replica whose own answer has that digest needs no message | `replication/settle.go` |
+| The coordinator | The replica that would lead stands for the leader, so jobs that call a leader wake the shard with no code of their own | `health/sleep.go` |
 
-- A running voter without a leader, whose log is applied to its end, is **asleep**. It has no Raft node and no alarm. `asleep.go` generalises from the origin to any such log.
-- A follower whose leader is lost falls asleep, where today it queues for a turn. A replica that has recovered does the same.
-- It wakes for a request, a message, a changed order, or its owner's `Group.Wake`. Backups, `verify`, moves, splits, merges and drops call that, so they go through turns as requests do.
-- A group does not sleep while it has an unapplied entry, an unsettled roster, a member that lacks entries or data, or a damaged or full member. Those have work that only a leader can do.
-- Recovery is never put off. `Host.Repaired` needs every replica, and until then a second fault finds the disk unrepaired.
-- The routine turns remain as a slow sweep, at about ten groups a second for each host, so that an error in these rules delays a shard and does not strand it.
+Sleep changes when a replica acts, and never what it may do. A sleeping replica keeps its Raft node, and only lacks an alarm. A shard does not go back to sleep: an idle leader costs nothing, so a shard that is written once a minute pays for one election in all.
 
-## Step 2: two nodes settle their groups in one exchange
+A settlement is only a shorter way to send the answers of recovery, under the same conditions. `twins.pml` has it as a step, and fails if it compares only terms, skips the meeting of runs, or skips their accounting.
+The receiver compares the digest with its own answer when it uses it. So nothing is kept between question and reply, and a replica that changes meanwhile is no special case.
 
-After step 1, recovery is the cost that is left: four messages for each replica. A first request also pays for an election and a commit, about 25 steps while a zone is away.
+Recovery no longer takes turns, and the queue of turns no longer sorts groups by their hosts. Turns remain for orders, for handovers, and below cluster version 6.
 
-1. Host A sends B a `SETTLE` envelope for up to 256 groups that they share, in order of id. For each it gives the term, the log's end, the roster's generation, and whether A would lead it. It goes over the ordinary link, so B has met A's run, and refuses A's earlier runs.
-2. B puts it off until its record of runs is stored, as it does a question. It then finds each group **unchanged** or not: the same term, end and generation, with no roster pending, and neither replica below a floor.
-3. The reply is a bitmap, with B's `Unaccounted` flag and stamp. For both hosts, an unchanged group counts as one answer in recovery. Any other group takes today's path.
-4. If A would lead and each host has recovered, or has a proven disk and accounts for the runs that the other knows, the exchange is also a vote in the next term. Each host stores all its votes with one sync before it sends them, or acts on them.
-5. The votes pass the gate as always: all three members, or two whose stamps have been witnessed. One stamp of each host serves the whole batch. The third member gets the same envelope, now with A's vote.
-6. A leader whose commit index is its log's end makes no entry. It sleeps as an appointed leader does today, and confirms reads as always. Its first write takes the term's first entry.
+## What keeps a shard awake
 
-A host whose disk is not proven settles with both others before it votes, and never takes one member's word for another's answer. That direct meeting is what shuts its twin out.
-The envelope and the leader without an entry need a cluster version, since older followers expect an entry from each leader.
-
-## The model
-
-`-DSETTLE` adds items 4 to 6 to `group.pml`, which has an old disk, and to `twins.pml`, which has a clone. They check that a term has one leader, that it has every write, and that reads are not stale.
-
-All of that holds with an old disk over three terms (19 million states), during a move, and beside a member without data. It holds with a clone over three terms, and with two later runs over two (14 million). `check.sh` has each case.
-
-| Planted bug | What breaks |
+| Case | Why |
 |---|---|
-| `SETTLES_UNPROVEN`: equal logs are taken as proof of a disk | Two leaders in a term |
-| `SETTLED_IS_FIRM`: two settled votes need no witnesses | Likewise |
-| `SETTLES_ANY_LOG`: only terms are compared | A leader lacks a write |
-| `SLEEPS_UNCOMMITTED`: a log that both hold counts as committed | A leader lacks a write. It takes three terms: with two, the bug passes |
-| `SETTLES_WITH_ANY_RUN`: the exchange skips the check of runs | Two leaders in a term |
-| `SETTLES_UNACCOUNTED`: a proven disk need not account for the runs that its partner knows | Likewise |
+| A member may lack an entry | The write would have one copy for as long as the shard slept. A member that was away during recovery is compared when it returns |
+| A command is unapplied, as after a crash within seconds of a write | Waking would change the data, and a backup's cut would fail on each such shard in turn |
+| An order, a late replica, damage or a full disk | Only a leader can deal with it |
+| Its record says that it is small or too large, or it has had a drop since it was measured | Only a leader measures |
 
-The models take an exchange as one step, and have one group. So they do not cover a replica that changes between its offer and the reply: A must drop that group's bit unless its term and log are still as offered.
-They also take the commit index as stored. Today a follower's may lag on disk, which only costs that group an ordinary election.
+Two things wait for real leaders. No copy is called spare on a sleeper's word. Nor are bytes evened out while any shard sleeps: the simulation moved a replica for a skew that was only a mix of old and new sizes.
 
 ## How `status` tells sleep from an outage
 
-The coordinator already has the test: `View.MayServe`, which is that enough voters run on live nodes. That is too weak by itself, since running replicas may be unable to elect. So each replica's report gains `asleep`, which it sets only while all of these hold:
+A replica says that it is asleep only while it reaches a quorum's nodes. It goes on saying so for 3 s after it is woken, or until it has a leader. So a shard that cannot elect shows at its first request, or when the sweep reaches it.
 
-- It has recovered, is not below a floor, has its data, and has applied its whole log.
-- It is connected to a quorum of the voters, whose disks are not stalled.
-- All three voters are live, or its host has enough witnesses.
+| Option | Verdict |
+|---|---|
+| Infer sleep from enough running replicas, so that a zone's loss changes no report | It would call a shard asleep whose leader is only cut off from the coordinators, or whose followers have yet to notice its death |
+| Require a quorum of sleepers | Followers report their new leader before it reports itself, so the sweep would always keep some shards `electing` |
+| **One sleeper, if all present members run; or else a quorum** | Chosen |
 
-The last two are facts about a pair of hosts, or one. So a node reports its lost peers and missing witnesses once, the coordinator applies them, and a zone's loss changes no replica's report.
+## Results
 
-| State | When | `status` |
+Each figure is one run on a 32-vCPU machine with the data in RAM. The earlier ones come from [other](overload.md) [runs](taking-turns.md), and were not repeated beside these.
+
+`many-shards/uneven` ran before the changes to handshakes and the background check below, and was stopped before its keys were read back.
+
+| Stage | Look-ups' p99, ms (goal 100) | Slowest `status`, ms (goal 200) |
 |---|---|---|
-| Serving | A leader reports | Healthy |
-| Asleep | No leader reports, but a quorum of voters on live nodes is asleep, and passes those tests | Healthy, and counted apart |
-| Unavailable | Any other; and a shard that was woken and has had no leader for 10 s | A problem, with today's notes |
+| Quiet | 42 | 72 |
+| A zone away | 22; earlier 280 to 1,200 | 91 |
+| Its return | **153**; earlier 500 to 900 | 88 |
+| A new leader | 78 | **1,151**. The first call waits for the nodes to find that leader, as far as we can tell from the code |
+| After the restart | 17 | 27 |
 
-The last rule makes a wrong guess show: the slow sweep wakes every shard sooner or later. A sleeping shard counts towards its planned leader in the balance, as one that has yet to elect does today. Look-ups name that member first.
-A node is safe to stop only if each of its sleeping shards keeps a sleeping quorum without it.
+After the restart, a put and a get of any key took under a second from 9.8 s on, where it had been 27 s. All shards were listed as serving after 17.5 s, against 54. The nodes used 428 CPU-seconds in the first 30 s; a whole restart had taken about 780.
 
-## Order of work
+`overload` ran three times side by side, with ten cores for each cluster, and every key was read back. It cuts through the lab's proxies, where one earlier run on two cores served 86, 75 and 91%.
 
-Build step 1 with its states, and measure a restart of `many-shards/uneven` and `overload/2-cores`. Then items 1 to 3, which only batch messages. Add items 4 to 6 last, if first requests are still slow. Each needs episodes in the simulation, with the planted bugs above.
+| Cores | Cut | Heal | Restart | Sockets of the median and the fullest node: at rest; at the cut's end |
+|---|---|---|---|---|
+| 3 | 100% | 100% | 100% | 100 and 200; 130 and 249 |
+| 2 | **97.5%** | **96.7%** | 100% | 70 and 109; 97 and 134 |
+| 2 | **94.0%** | 99.3% | 100% | 69 and 97; 95 and 139 |
+
+On two cores the last failure came 10 to 17 s after a cut or a heal, and the goal allows 10. The nodes used 1.7 cores even before the cut. We take that to be the background check, whose pass began just then, but did not profile it.
+A first try had five clusters of six cores each, and is no measure of outages: two never ended their restores, and the others were still short of CPU when the faults began. Those served from 0 to 100% in a stage.
+
+An ordinary failover was timed on the simulated clock, with six nodes and 2,400 shards, until a put to every third table had succeeded.
+
+| Seconds | The process is killed | The machine loses power |
+|---|---|---|
+| No sleep and no sweep, as in the fifth release | 3.37 | 3.41 |
+| Sleep | 3.39 | 3.51 |
+| And a peer whose links end and whose port refuses connections is dead at the next beat | **0.80** | 3.52 |
+
+After a power cut the list of shards names the dead leader for 3.8 s, against 3.1. No election replaces its report, so that waits for its session to end.
+
+## What failed, or was not built
+
+- **Votes in the settlement,** and leaders that make no entry, were designed and [modelled](votes-in-a-settlement.patch). They hold, with an old disk over three terms and with a clone. They would still elect every group, and a first request was quick enough without them.
+- **An appointed leader that lost its quorum first took office,** and so wrote an entry that nobody else had. A third of the groups would have been unequal, and awake, when a zone returned. It now just resigns.
+- **We expected elections to be what was left on two cores.** With sleep, replicas took 5 to 15% of the CPU in each stage. Handshakes took 12% in the cut, 32% after it and 17% after the restart, and the background check 9% after the restart.
+  Servers read about three times as many hellos as there were handshakes that ended, so tests of a path no longer overlap beside a dial. The check now waits for a node's start, and slows with its timers. Neither change was measured by itself.
