@@ -212,3 +212,22 @@ func TestADrillDoesNotEndAFreeze(t *testing.T) {
 		refused(s.Start("put", "b", "key", "stale"), w, "frozen")
 	})
 }
+
+func TestAFailbackOntoATableWithNoWholeCopyIsRefusedUnlessItsWritesAreGivenUp(t *testing.T) {
+	whole.Run(t, func(w *whole.World) {
+		url, data := w.Store.Generate("b", gen.Config{Tables: 1, Files: 2, Bytes: 2 << 20, Seed: 1})
+		s, c, args := w.NewCluster("old", 3), w.NewCluster("new", 3), append([]string{"restore", w.Store.URL("repo")}, failBack...)
+		s.Run("restore", url)
+		s.Run("backup", "--repo", w.Store.URL("repo"))
+		c.Run("restore", w.Store.URL("repo"), "--ready-copies", "3")
+		rotEveryCopy(c)
+		time.Sleep(5 * time.Minute)
+		began := time.Now()
+		if refused(c.Start(args...), w, "no whole copy"); time.Since(began) > 30*time.Second {
+			w.Errorf("the refusal took %v", time.Since(began))
+		}
+		c.Run(append(args, "--discard-writes")...)
+		c.Run("job", "promote", "standby")
+		c.Holds(data, "")
+	})
+}

@@ -435,6 +435,22 @@ func TestAStandbyFollowsEncryptedPointsThroughAMirror(t *testing.T) {
 	})
 }
 
+// rotEveryCopy damages the restored files on all nodes.
+func rotEveryCopy(c *whole.Cluster) {
+	c.Nodes().Each(func(m *whole.Machine) {
+		m.Stop()
+		m.Excuse(damage.DamagedFile)
+		packs, _ := filepath.Glob(filepath.Join(m.Data, "packs/*"))
+		for _, pack := range packs {
+			file, err := os.OpenFile(pack, os.O_WRONLY, 0)
+			c.Must(err)
+			_, err = file.WriteAt(make([]byte, 5000), 100_000)
+			c.Must(errors.Join(err, file.Close()))
+		}
+	})
+	c.Nodes().Each((*whole.Machine).Start)
+}
+
 func TestAStandbyLoadsAgainWhatHasNoWholeCopy(t *testing.T) {
 	whole.Run(t, func(w *whole.World) {
 		url, data := w.Store.Generate("b", gen.Config{Tables: 1, Files: 2, Bytes: 2 << 20, Seed: 1})
@@ -442,18 +458,7 @@ func TestAStandbyLoadsAgainWhatHasNoWholeCopy(t *testing.T) {
 		s.Run("restore", url)
 		s.Run("backup", "--repo", w.Store.URL("repo"))
 		c.Run("restore", w.Store.URL("repo"), "--follow", "--id", "standby", "--ready-copies", "3")
-		c.Nodes().Each(func(m *whole.Machine) {
-			m.Stop()
-			m.Excuse(damage.DamagedFile)
-			packs, _ := filepath.Glob(filepath.Join(m.Data, "packs/*"))
-			for _, pack := range packs {
-				file, err := os.OpenFile(pack, os.O_WRONLY, 0)
-				w.Must(err)
-				_, err = file.WriteAt(make([]byte, 5000), 100_000)
-				w.Must(errors.Join(err, file.Close()))
-			}
-		})
-		c.Nodes().Each((*whole.Machine).Start)
+		rotEveryCopy(c)
 		time.Sleep(5 * time.Minute)
 		c.Run("job", "promote", "standby")
 		c.Holds(data, "")

@@ -116,7 +116,9 @@ func tablesByName(ctx context.Context, b *backup.Backup, prefix string) (map[str
 func (f *follower) checkSame(ctx context.Context, c *comparison, ranges []diff.Range, live []*pb.TableRecord) error {
 	names := map[uint64]string{}
 	for _, t := range live {
-		names[t.Id] = t.Name
+		if names[t.Id] = t.Name; t.Doubt == pb.Doubt_DOUBT_RELOAD {
+			return fmt.Errorf("table %q has a shard with no whole copy, so it cannot be compared with the last point that this cluster had", t.Name)
+		}
 	}
 	work := compareWork(&pb.CompareRequest{Source: c.source, CountOnly: true})
 	work.Take = func(part *parts.Part, _ string, reply *pb.CompareResponse) ([]byte, error) {
