@@ -63,7 +63,7 @@ var plants = []struct {
 	}}, []string{"ambush"}, []string{"P7", "P2", "P3"}},
 	{"testing conditions without the writes in flight", []edit{{"replication/requests.go", "if p.premise != nil {", "if false {"}}, nil, []string{"P7"}},
 	{"applying a batch key by key", []edit{{
-		"node/machine.go", "err = r.lease.Write(batch.Writes...)", "for _, w := range batch.Writes { err = r.lease.Write(w); time.Sleep(time.Millisecond) }",
+		"node/machine.go", "err = write(batch.Writes...)", "for _, w := range batch.Writes { err = write(w); time.Sleep(time.Millisecond) }",
 	}}, nil, []string{"batches"}},
 	{"skipping a sync", []edit{{
 		"replication/ready.go", "case ready.MustSync:\n\t\tr.write(pebble.Sync,", "case ready.MustSync:\n\t\tr.write(pebble.NoSync,",
