@@ -54,6 +54,13 @@ func (m *Meter) CatchUp(now time.Time, units, rate float64, slack time.Duration)
 	m.due = m.due.Add(time.Duration(units / rate * float64(time.Second)))
 }
 
+// Forgive lets the next work start at latest at the given time.
+func (m *Meter) Forgive(latest time.Time) {
+	if m.due.After(latest) {
+		m.due = latest
+	}
+}
+
 // Rescale has what is owed paid at a new rate.
 func (m *Meter) Rescale(now time.Time, from, to float64) {
 	if owed := m.due.Sub(now).Seconds() * from; owed > 0 {

@@ -42,7 +42,10 @@ Not built: taking the delay from the downloads themselves, whose time depends on
 
 In the simulation of one queue at 5 MB/s, work gets 0.90 of the link. The p99 of a 30 s run is 33 ms, start included, and it is 40 ms from 2 s after the capacity falls to two fifths.
 
+One fault came later. **Debts without a bound.** Beside puts of 16 MiB, a link seemed full at its least rate, and one large piece of a backup then slept for minutes, in which the governor saw no step. Work now waits half a second at most.
+
 ## What remains
 
+- `busy` takes 1% longer than before. The short requests of the first 2 s are the suspect; that was not tested.
 - On a link with one queue, answers from the store arrive with 13 ms of jitter, so a queue of about that is the price of using 90%. A put crosses three such links. `busy/fifo` therefore misses its goal, and `busy/hot/fifo` one of its two. Shorter requests would help by their square root, and cost the store as many more.
 - On a link that shares fairly, a client that is not the Go client gives its leader no signal, and nor do large replies. Its bytes are still counted once there is a limit.

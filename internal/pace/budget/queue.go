@@ -7,6 +7,9 @@ import (
 	"github.com/longshore-db/longshore/internal/base/parallel"
 )
 
+// Work waits at most longestDebt for a link. A governor learns only from work that goes on, so a rate that is far too low would stay.
+const longestDebt = idleGap / 2
+
 // A queue holds the work of one kind that waits for its turn, oldest first.
 type queue struct {
 	waiting []waiter
@@ -62,10 +65,12 @@ func (b *Budget) admit() {
 		w, now := q.waiting[0], time.Now()
 		if b.writes.urgent+b.reads.urgent == 0 && w.ctx.Err() == nil {
 			if due := b.turn(now); due.After(now) {
-				b.admitAfter(due.Sub(now))
+				b.admitAfter(min(due.Sub(now), longestDebt)) // the limit may end meanwhile
 				return
 			}
-			b.spend(now, w.bytes)
+			if b.spend(now, w.bytes); !b.isDisk() {
+				b.meter.Forgive(now.Add(longestDebt))
+			}
 		}
 		if q == &b.writes {
 			b.inFlight += w.bytes
