@@ -86,3 +86,16 @@ CPU limits all of them. The shares are from `perf record` of all processes on fo
 2. Let the block cache pass a 32nd of the data where memory is ample. Reading blocks takes 12% of all the CPU of Zipf gets.
 3. Reuse the buffers of pages, in the node and in the client.
 4. Run `lab soak` and `dense/slow`, whose memory may level off later with large memtables.
+
+## Sorted loads
+
+A load of 2.9 million sorted pairs (0.63 GB) into three nodes in RAM spent 18% of the nodes' CPU on inserts into memtables, since a `Writer` dealt neighbouring keys to eight lanes. Figures are CPU-s of the nodes and the client, from a machine so busy that one build's runs differ by a quarter.
+
+| Change | Runs, in turns |
+|---|---|
+| None | 58, 60, 48 |
+| Ascending keys go in whole chunks | 48, 53, 44 |
+| Also, Pebble's batches of bulk writes are used again, which were a quarter of all allocation | 45, 51, 50: within the noise |
+| Also, flushes use Pebble's fastest compression; not kept | 53, 48 against 53, 50 |
+
+That is about 77 CPU-s/GB, for a goal of 50. Compression at flushes is 10% of the nodes' time, and a follower still copies each entry five times before it applies it.

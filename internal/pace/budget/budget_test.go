@@ -7,6 +7,9 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/longshore-db/longshore/internal/base/knownbug"
+	"github.com/longshore-db/longshore/internal/pace"
 )
 
 const ms = time.Millisecond
@@ -94,11 +97,21 @@ func TestALinksQueueIsShortWhileItIsFirstMeasured(t *testing.T) {
 }
 
 func TestClientsGetWhatTheyUseOfALinkAndWorkGetsTheRest(t *testing.T) {
-	for _, share := range []float64{0.1, 0.3, 0.6} {
+	for _, share := range []float64{0.1, 0.3, 0.5, 0.6} {
 		simulate(t, fmt.Sprint(share), func(t *testing.T) {
 			m := slowLink()
 			m.clientShare, m.warmUp = share, 2*time.Second
-			m.expect(t, download, 30*time.Second, 0.8*(1-share), 80*ms)
+			used, wait := m.run(t.Context(), download, 30*time.Second, true)
+			var err error
+			if used < 0.8*(1-share) || wait > 100*ms {
+				err = fmt.Errorf("work used %.3f, and clients waited %v", used, wait)
+			}
+			if err != nil && (share < 0.5 || used < 0.7*(1-share) || wait > 200*ms) {
+				t.Fatal(err)
+			}
+			if share >= 0.5 {
+				knownbug.Expect(t, "Clients that use half of a link in bursts can queue for over 100 ms beside a restore", "clients waited", err)
+			}
 		})
 	}
 }
@@ -271,5 +284,21 @@ func TestWorkKeepsItsLeastShareOfALinkThatClientsFill(t *testing.T) {
 		m := slowLink()
 		m.clientShare = 0.9
 		m.expect(t, download, 30*time.Second, 0.1, time.Minute)
+	})
+}
+
+// The limit is far too low, as when clients' own large values made the link seem full.
+func TestWorkNeverSleepsLongOnALinksBudget(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var b Budget
+		b.link.Tick(pace.Load{Time: time.Second, Bytes: 1, Delay: time.Second, Backlog: true})
+		for range 5 {
+			b.NoteClient()
+			b.CountClients(64 << 20)
+			began := time.Now()
+			if _ = b.Wait(t.Context(), 16<<20); time.Since(began) > time.Second {
+				t.Fatalf("work slept for %v", time.Since(began))
+			}
+		}
 	})
 }

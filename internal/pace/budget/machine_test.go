@@ -166,11 +166,7 @@ func (m *machine) download(ctx context.Context) {
 			m.budget.Count(piece, true)
 		})
 	})
-	gap := (*rand.Rand).ExpFloat64
-	if m.clientShare > 0.3 { // at random, such clients would at times want more than work's least share leaves them
-		gap = func(r *rand.Rand) float64 { return 0.5 + r.Float64() }
-	}
-	for ; ctx.Err() == nil; m.sleep(seconds(m.draw(gap) / 90)) {
+	for ; ctx.Err() == nil; m.sleep(seconds(m.draw((*rand.Rand).ExpFloat64) / 90)) {
 		all.Go(func() {
 			sent := time.Now()
 			time.Sleep(m.peerQueue + seconds(m.peerDelay.Seconds()*m.draw((*rand.Rand).ExpFloat64)))
