@@ -179,10 +179,12 @@ func (m *move) followSteadily() error {
 	if m.standing, err = m.from.nextPoint(m.standing, err); err != nil {
 		return err
 	}
-	began, traffic, usage, downloaded := time.Now(), m.to.diskTraffic(), m.to.readUsage(), m.to.Meter.Stats().Bytes
 	stored := m.from.Meter.Stats().Received
+	if err := m.awaitStandby(timeoutBase, func(job *api.Job) bool { return job.Point >= m.standing.Point }); err != nil {
+		return err
+	}
+	began, traffic, usage, downloaded := time.Now(), m.to.diskTraffic(), m.to.readUsage(), m.to.Meter.Stats().Bytes
 	known := []*api.Job{m.standing}
-	var downloadsEnd int64
 	err = m.awaitStandby(timeoutBase, func(job *api.Job) bool {
 		if len(known) <= points {
 			if latest, err := m.from.Admin.GetJob(m.from.ctx, &api.GetJobRequest{Id: m.standing.Id}); err == nil && latest.Points > m.standing.Points {
@@ -195,10 +197,6 @@ func (m *move) followSteadily() error {
 		if len(behind) > 0 {
 			m.result.raise("applied_age_seconds", time.Since(time.UnixMilli(behind[0].AsOfUnixMs)).Seconds())
 		}
-		if job.Point <= known[0].Point { // that point was stored before the count began
-			began, traffic, downloaded = time.Now(), m.to.diskTraffic(), m.to.Meter.Stats().Bytes
-		}
-		downloadsEnd = m.to.Meter.Stats().Bytes
 		return len(known) > points && len(behind) == 0
 	})
 	if err != nil {
@@ -207,9 +205,13 @@ func (m *move) followSteadily() error {
 	m.result.Seconds = time.Since(began).Seconds()
 	period, after := max(m.result.Seconds, points*time.Minute.Seconds()), m.to.readUsage()
 	for i, now := range m.to.diskTraffic() {
-		m.result.raise(standbyDiskShare, now.since(traffic[i]).seconds()/period)
+		work := now.since(traffic[i])
+		m.result.raise(standbyDiskShare, work.seconds()/period)
+		m.result.raise("standby_point_disk_mb", float64(work.bytes)/mb/points)
+		m.result.raise("standby_point_disk_operations", float64(work.operations)/points)
 	}
-	m.set(downloadedRatio, float64(downloadsEnd-downloaded)/float64(m.from.Meter.Stats().Received-stored))
+	m.set(downloadedRatio, float64(m.to.Meter.Stats().Bytes-downloaded)/float64(m.from.Meter.Stats().Received-stored))
+	m.set("standby_point_written_mb", between(usage, after, m.to.Cluster.Nodes()).written/mb/points/float64(m.result.Nodes))
 	m.set("standby_node_cores", between(usage, after, m.to.Cluster.Nodes()).mostCPU/period)
 	m.set("standby_coordinator_cores", between(usage, after, m.to.Cluster.Coordinators()).mostCPU/period)
 	return m.planned()
