@@ -154,6 +154,7 @@ Before you change an area, read its page. Each rule links to the [bug reports](b
 - [Test tiers, and CI in stages](testing/tiers.md)
 - [The whole system on a simulated clock](testing/whole-system.md)
 - [Fault tests](testing/chaos.md)
+- [Timing and testing a switch](testing/timing-a-switch.md)
 - [Fault tests for trouble that lasts](testing/lasting-faults.md)
 - [Kills and real power cuts during start-up and loads](testing/kills-and-power-cuts.md)
 - [Importing CSV, TSV and JSON records](testing/importing-records.md)

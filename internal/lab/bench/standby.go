@@ -118,7 +118,7 @@ func (m *move) set(figure string, value float64) { m.result.set(m.leg+figure, va
 
 func (m *move) standbyID() string { return m.leg + "standby" }
 
-// startStandby returns once the other cluster has the newest point.
+// startStandby returns once the other cluster has caught up, and has all three copies.
 func (m *move) startStandby(like *api.RestoreRequest, replace bool) error {
 	m.logf("Starting the standby, with no caps until it has caught up.")
 	m.to.limit(false)
@@ -128,7 +128,13 @@ func (m *move) startStandby(like *api.RestoreRequest, replace bool) error {
 	if _, err := m.to.Admin.Restore(m.to.ctx, request); err != nil {
 		return err
 	}
-	err := m.awaitStandby(timeoutFloors*timeoutBase, func(job *api.Job) bool { return job.Following.GetCaughtUp() })
+	err := m.awaitStandby(timeoutFloors*timeoutBase, func(job *api.Job) bool {
+		if !job.Following.GetCaughtUp() {
+			return false
+		}
+		all, err := m.to.Admin.ListJobs(m.to.ctx, &api.ListJobsRequest{})
+		return err == nil && !slices.ContainsFunc(all.Jobs, func(load *api.Job) bool { return load.Standby != "" && !load.Ended() })
+	})
 	m.set("catch_up_seconds", time.Since(began).Seconds())
 	return err
 }
