@@ -37,6 +37,17 @@ Wrong guesses, in the order in which they showed:
 
 In 72 simulated clusters of 6 to 12 nodes, all of one node's shards turned hot, with noise of 10%. The busiest node went from 2 to 4 times the mean to under 1.5 in all of them. After three minutes, one cluster made one more move, and the others none.
 
+## The benchmark
+
+| `after/hot`, three runs on an idle machine | First 5 s, requests a second | Last 5 s | Gain |
+|---|---|---|---|
+| Copies ordered as soon as no lead could move | 3,100 to 3,400 | 3,700 to 4,400 | 1.13, 1.19, 1.29 |
+| Copies last, and none that makes its sender the busiest | 2,200 to 3,200 | 4,300 to 4,700 | 1.32, 1.77, 2.05 |
+
+The goal of 2 is missed, and the second row's first periods were lower too. A copy gets a quarter of a full link of 1 MB/s, so it takes 15 to 25 s, and costs its sender's clients as much.
+No run on that machine passed about 5,000 requests a second, with over ten cores in use, while runs on another reached 7,200 to 9,600 with such layouts. So the lab itself may be the limit there; that was not checked.
+The load also leaves out what followers spend on confirming reads, which matters on a link this thin. YCSB A and C on three nodes were within the noise of the commit before.
+
 ## Small shards
 
 P4 allows one small shard for every 50 tables, which could have gone to hot tenants. But it also promises that every small shard is merged, and at real sizes a MiB is a tiny part of a shard. So no split leaves one.
