@@ -66,7 +66,7 @@ An audit adds 4.5 s at the target, and the leader about 6.
 
 | Change | Gain |
 |---|---|
-| The node that will store a shard reads its old values into the cache in the 20 s before the point is due | A steady point took 2.3 s, from 8.5, with the same share of the disk. After a restart it takes 6 to 10 s, since other nodes stand in |
+| The node that will store a shard reads its old values into the cache in the 20 s before the point is due | A steady point took 2.3 s, from 8.5, with the same share of the disk. After a restart it takes 6 to 10 s, since other nodes stand in. Those runs had 14 and 36 GB a node, and did not cap writes. With that cap and 14 GB, at a load average near 300, it took 7 s; the smaller cache may also limit what is read ahead |
 | The leader applies slices while an audit runs | Not measured alone |
 | A waiting job reads its manifest, files and slices side by side. It had done that within a point, after each new leader and about every 100 points | Not measured alone |
 | Written shards in key order, many pieces in a message, slices' descriptions in memory, tables encoded side by side, and no pieces planned at submission | With 22,200 shards, the leader's CPU fell from 3.5 to 2.7 s, and that of the job's own goroutine from 1.06 to 0.67 |
