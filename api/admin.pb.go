@@ -6116,8 +6116,8 @@ type TableDiff struct {
 	// With the request's prefix.
 	Name string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	// In key order.
-	Writes []*Write       `protobuf:"bytes,2,rep,name=writes,proto3" json:"writes,omitempty"`
-	OnlyIn TableDiff_Side `protobuf:"varint,3,opt,name=only_in,json=onlyIn,proto3,enum=longshore.v1.TableDiff_Side" json:"only_in,omitempty"`
+	Writes []*TableDiff_Write `protobuf:"bytes,2,rep,name=writes,proto3" json:"writes,omitempty"`
+	OnlyIn TableDiff_Side     `protobuf:"varint,3,opt,name=only_in,json=onlyIn,proto3,enum=longshore.v1.TableDiff_Side" json:"only_in,omitempty"`
 	// This is the table's last message. Only that has the fields below.
 	Done bool `protobuf:"varint,4,opt,name=done,proto3" json:"done,omitempty"`
 	// These count puts of keys that the live table lacks, other puts, and deletes.
@@ -6171,7 +6171,7 @@ func (x *TableDiff) GetName() string {
 	return ""
 }
 
-func (x *TableDiff) GetWrites() []*Write {
+func (x *TableDiff) GetWrites() []*TableDiff_Write {
 	if x != nil {
 		return x.Writes
 	}
@@ -6442,11 +6442,72 @@ func (x *PlannedGroup) GetReason() string {
 	return ""
 }
 
+// As in kv.proto. This file imports none, so that a program can load it alone.
+type TableDiff_Write struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Key           []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Value         []byte                 `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"`
+	Delete        bool                   `protobuf:"varint,3,opt,name=delete,proto3" json:"delete,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TableDiff_Write) Reset() {
+	*x = TableDiff_Write{}
+	mi := &file_api_admin_proto_msgTypes[68]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TableDiff_Write) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TableDiff_Write) ProtoMessage() {}
+
+func (x *TableDiff_Write) ProtoReflect() protoreflect.Message {
+	mi := &file_api_admin_proto_msgTypes[68]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TableDiff_Write.ProtoReflect.Descriptor instead.
+func (*TableDiff_Write) Descriptor() ([]byte, []int) {
+	return file_api_admin_proto_rawDescGZIP(), []int{65, 0}
+}
+
+func (x *TableDiff_Write) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *TableDiff_Write) GetValue() []byte {
+	if x != nil {
+		return x.Value
+	}
+	return nil
+}
+
+func (x *TableDiff_Write) GetDelete() bool {
+	if x != nil {
+		return x.Delete
+	}
+	return false
+}
+
 var File_api_admin_proto protoreflect.FileDescriptor
 
 const file_api_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x0fapi/admin.proto\x12\flongshore.v1\x1a\fapi/kv.proto\"\xbd\a\n" +
+	"\x0fapi/admin.proto\x12\flongshore.v1\"\xbd\a\n" +
 	"\x0eRestoreRequest\x12\x10\n" +
 	"\x03url\x18\x01 \x01(\tR\x03url\x12\x19\n" +
 	"\amirrors\x18\x8c\x01 \x03(\tR\amirrors\x12\x0e\n" +
@@ -6993,10 +7054,10 @@ const file_api_admin_proto_rawDesc = "" +
 	"\bwarnings\x18\x02 \x03(\tR\bwarnings\x12/\n" +
 	"\x06tables\x18\x03 \x03(\v2\x17.longshore.v1.TableDiffR\x06tables\x12\x1a\n" +
 	"\bposition\x18\x04 \x01(\fR\bposition\x12)\n" +
-	"\x10downloaded_bytes\x18\x05 \x01(\x03R\x0fdownloadedBytes\"\x84\x03\n" +
+	"\x10downloaded_bytes\x18\x05 \x01(\x03R\x0fdownloadedBytes\"\xd7\x03\n" +
 	"\tTableDiff\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\x12+\n" +
-	"\x06writes\x18\x02 \x03(\v2\x13.longshore.v1.WriteR\x06writes\x125\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x125\n" +
+	"\x06writes\x18\x02 \x03(\v2\x1d.longshore.v1.TableDiff.WriteR\x06writes\x125\n" +
 	"\aonly_in\x18\x03 \x01(\x0e2\x1c.longshore.v1.TableDiff.SideR\x06onlyIn\x12\x12\n" +
 	"\x04done\x18\x04 \x01(\bR\x04done\x12\x14\n" +
 	"\x05added\x18\x05 \x01(\x03R\x05added\x12\x18\n" +
@@ -7007,7 +7068,11 @@ const file_api_admin_proto_rawDesc = "" +
 	"\x04keys\x18\t \x01(\x04R\x04keys\x12\x14\n" +
 	"\x05bytes\x18\n" +
 	" \x01(\x04R\x05bytes\x12#\n" +
-	"\rskipped_bytes\x18\v \x01(\x03R\fskippedBytes\"1\n" +
+	"\rskipped_bytes\x18\v \x01(\x03R\fskippedBytes\x1aG\n" +
+	"\x05Write\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value\x12\x16\n" +
+	"\x06delete\x18\x03 \x01(\bR\x06delete\"1\n" +
 	"\x04Side\x12\r\n" +
 	"\tSIDE_BOTH\x10\x00\x12\r\n" +
 	"\tSIDE_FROM\x10\x01\x12\v\n" +
@@ -7079,7 +7144,7 @@ func file_api_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_api_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 6)
-var file_api_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 68)
+var file_api_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 69)
 var file_api_admin_proto_goTypes = []any{
 	(Preference)(0),                    // 0: longshore.v1.Preference
 	(Source)(0),                        // 1: longshore.v1.Source
@@ -7155,7 +7220,7 @@ var file_api_admin_proto_goTypes = []any{
 	(*TableDiff)(nil),                  // 71: longshore.v1.TableDiff
 	(*InPlace)(nil),                    // 72: longshore.v1.InPlace
 	(*PlannedGroup)(nil),               // 73: longshore.v1.PlannedGroup
-	(*Write)(nil),                      // 74: longshore.v1.Write
+	(*TableDiff_Write)(nil),            // 74: longshore.v1.TableDiff.Write
 }
 var file_api_admin_proto_depIdxs = []int32{
 	1,  // 0: longshore.v1.RestoreRequest.source:type_name -> longshore.v1.Source
@@ -7203,7 +7268,7 @@ var file_api_admin_proto_depIdxs = []int32{
 	33, // 42: longshore.v1.StatusResponse.busiest_tables:type_name -> longshore.v1.BusyTable
 	68, // 43: longshore.v1.ListRevocationsResponse.revocations:type_name -> longshore.v1.Revocation
 	71, // 44: longshore.v1.DiffResponse.tables:type_name -> longshore.v1.TableDiff
-	74, // 45: longshore.v1.TableDiff.writes:type_name -> longshore.v1.Write
+	74, // 45: longshore.v1.TableDiff.writes:type_name -> longshore.v1.TableDiff.Write
 	5,  // 46: longshore.v1.TableDiff.only_in:type_name -> longshore.v1.TableDiff.Side
 	6,  // 47: longshore.v1.Admin.Restore:input_type -> longshore.v1.RestoreRequest
 	11, // 48: longshore.v1.Admin.Backup:input_type -> longshore.v1.BackupRequest
@@ -7261,7 +7326,6 @@ func file_api_admin_proto_init() {
 	if File_api_admin_proto != nil {
 		return
 	}
-	file_api_kv_proto_init()
 	file_api_admin_proto_msgTypes[38].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -7269,7 +7333,7 @@ func file_api_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_admin_proto_rawDesc), len(file_api_admin_proto_rawDesc)),
 			NumEnums:      6,
-			NumMessages:   68,
+			NumMessages:   69,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

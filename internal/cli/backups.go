@@ -263,7 +263,7 @@ TO can then be a --mirror of FROM.`,
 			}
 			c, err := repository.CopyWith(ctx, from, to, key, o)
 			if c.SetAside > 0 {
-				env.logf("The take-over has set aside %s of TO's own. `longshore backups list` marks them, and only --point chooses them.", counted(c.SetAside, "point"))
+				env.logf("The take-over has set aside %s in %s. `longshore backups list` marks them, and only --point chooses them.", counted(c.SetAside, "point"), printable(url))
 			}
 			if err != nil {
 				return fmt.Errorf("copy to %s: %w", url, err)

@@ -105,7 +105,7 @@ func endReason(job *pb.JobRecord, notes Notes) string {
 		reasons = append(reasons, job.Backup.Failure)
 	}
 	if catalog.NeedsCleanup(job) {
-		reasons = append(reasons, strings.TrimSuffix("its objects are still being deleted: "+notes.Trouble, ": "))
+		reasons = append(reasons, strings.TrimSuffix("whatever this job wrote is still being deleted: "+notes.Trouble, ": "))
 	}
 	if b := job.Backup; b.Left != "" {
 		reasons = append(reasons, fmt.Sprintf("its objects are left under %s and %s: %s", DataFolder(b), PageFolder(b), b.Left))

@@ -119,7 +119,7 @@ func (r *Report) Take(part *Pair, response *pb.CompareResponse) (rows []*api.Tab
 	r.Result.Add(ResultOf(response.Result))
 	if len(response.Next) > 0 || !bytes.Equal(part.Want.End, r.request.End) {
 		if len(response.Writes) > 0 {
-			rows = append(rows, &api.TableDiff{Name: row.Name, Writes: response.Writes, OnlyIn: row.OnlyIn})
+			rows = append(rows, &api.TableDiff{Name: row.Name, Writes: reported(response.Writes), OnlyIn: row.OnlyIn})
 		}
 		return rows, false, nil
 	}
@@ -127,7 +127,7 @@ func (r *Report) Take(part *Pair, response *pb.CompareResponse) (rows []*api.Tab
 		return nil, false, fmt.Errorf("%w: the pairs of table %q do not add up to what the manifest gives", backup.ErrDamaged, table.Name)
 	}
 	sum := r.Result
-	row.Writes, row.Done, row.Added, row.Changed, row.Deleted, row.WriteBytes = response.Writes, true, sum.Added, sum.Changed, sum.Deleted, sum.WriteBytes
+	row.Writes, row.Done, row.Added, row.Changed, row.Deleted, row.WriteBytes = reported(response.Writes), true, sum.Added, sum.Changed, sum.Deleted, sum.WriteBytes
 	row.Keys, row.Bytes, row.SkippedBytes = sum.From.Keys, sum.From.Bytes, sum.SkippedBytes
 	r.rows[0], r.rows, r.Result = nil, r.rows[1:], Result{}
 	return append(rows, row), true, nil
@@ -170,4 +170,12 @@ func Points(ctx context.Context, r *api.DiffRequest, from, to *backup.Backup, ea
 		return err
 	}
 	return each(report.Rest())
+}
+
+// reported returns the writes as the admin API gives them.
+func reported(writes []*api.Write) (out []*api.TableDiff_Write) {
+	for _, w := range writes {
+		out = append(out, &api.TableDiff_Write{Key: w.Key, Value: w.Value, Delete: w.Delete})
+	}
+	return out
 }
