@@ -116,19 +116,27 @@ func TestHotTenantsAreSpreadAndMergedOnceTheyCool(t *testing.T) {
 		}
 		time.Sleep(40 * time.Second)
 		w.Within(3*time.Second, c.checkSpread)
+		// Noise may cause one more split, but no edge may go until the load has been gone for long.
+		spread := len(listShards(c.Cluster))
+		noMerge := func() {
+			now := len(listShards(c.Cluster))
+			if now < spread {
+				w.Errorf("too soon, %d shards were merged into\n%s", spread, c.layout())
+			}
+			spread = now
+		}
 		c.Leader().Kill() // the next has heard of no load, and must undo nothing
 		time.Sleep(10 * time.Second)
 		for range 10 {
+			noMerge()
 			w.Within(2*time.Second, c.checkSpread)
 			time.Sleep(2 * time.Second)
 		}
 		w.Must(requests.end())
 		c.Coordinators().Each((*whole.Machine).Start)
 
-		spread := len(listShards(c.Cluster))
-		if time.Sleep(4 * time.Minute); len(listShards(c.Cluster)) < spread {
-			w.Errorf("too soon, %d shards were merged into\n%s", spread, c.layout())
-		}
+		time.Sleep(4 * time.Minute)
+		noMerge()
 		time.Sleep(time.Minute)
 		w.Within(time.Minute, func() error {
 			if len(listShards(c.Cluster)) > 1 {
