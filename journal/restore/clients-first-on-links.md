@@ -40,7 +40,7 @@ A one-way delay does not include the other node's incoming queue, which is what 
 
 Not built: taking the delay from the downloads themselves, whose time depends on their size and on the store; and a window in place of a rate, which needs the store's latency without a queue.
 
-In the simulation of one queue at 5 MB/s, work gets 0.90 of the link. The p99 of a 30 s run is 33 ms, start included, and it is 40 ms from 2 s after the capacity falls to two fifths.
+In the simulation of one queue at 5 MB/s, work gets 0.90 of the link. The p99 of a 30 s run is 33 ms, start included, and it is 40 ms from 2 s after the capacity falls to two fifths. Those figures come from one order of simultaneous events, and [other orders are worse](../bugs/link-stays-at-a-low-capacity.md).
 
 One fault came later. **Debts without a bound.** Beside puts of 16 MiB, a link seemed full at its least rate, and one large piece of a backup then slept for minutes, in which the governor saw no step. Work now waits half a second at most.
 
