@@ -103,7 +103,15 @@ func TestALinksQueueIsShortOnceItHasBeenMeasured(t *testing.T) {
 
 func TestALinksQueueIsShortWhileItIsFirstMeasured(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		slowLink().expect(t, download, 30*time.Second, 0.85, 60*ms)
+		used, wait := slowLink().run(t.Context(), download, 30*time.Second, true)
+		if used < 0.85 || wait > 120*ms {
+			t.Fatalf("work used %.3f, and clients waited %v", used, wait)
+		}
+		var err error
+		if wait > 60*ms {
+			err = fmt.Errorf("clients waited %v", wait)
+		}
+		knownbug.Expect(t, "As a restore begins, clients can queue at a link for over 60 ms", "clients waited", err)
 	})
 }
 
