@@ -49,6 +49,7 @@ Scenarios:` + catalogue.String(),
 	flags.IntVar(&options.Tokens, "tokens", 0, "requests in flight per node, for classic and fixed-tokens (default 64)")
 	flags.Uint64Var(&options.Seed, "seed", 0, "chooses the data, latencies and faults (default: a new one)")
 	flags.Float64Var(&options.Scale, "scale", 1, "shrink the nodes, data and store caps by this `factor`")
+	flags.IntVar(&options.Nodes, "nodes", 0, "run only so many nodes, each with its usual share of the data")
 	flags.DurationVar(&options.Timeout, "timeout", 0, "give the restore up after this long (default: 15 floors and 10m)")
 	flags.StringVar(&options.Dir, "dir", "", "`folder` in which to put the data (default: the temporary folder)")
 	flags.StringVar(&options.Program, "program", "", "the longshore `program` that the cluster runs, such as an older release (default: this one)")

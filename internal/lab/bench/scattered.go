@@ -48,7 +48,11 @@ func (r *run) standBy(every time.Duration) (job *api.Job, err error) {
 
 // nextPoint returns a standing job once it has one more point, unless err is set.
 func (r *run) nextPoint(last *api.Job, err error) (*api.Job, error) {
-	ctx, cancel := context.WithTimeout(r.ctx, timeoutBase+time.Minute)
+	limit := timeoutBase + time.Minute
+	if last.GetPoints() == 0 { // the first stores everything
+		limit = timeoutFloors * timeoutBase
+	}
+	ctx, cancel := context.WithTimeout(r.ctx, limit)
 	defer cancel()
 	job := last
 	for err == nil && job.Points == last.Points {
