@@ -3,6 +3,9 @@
 
 cores=$(nproc)
 
+race_flags=$(test/whole/race.sh)
+read -ra race <<<"$race_flags"
+
 # pure lists the packages whose tests start no goroutines, so that the race detector would only
 # slow them down. Every other package is tested with it.
 pure=(./test/simulation ./internal/plan ./internal/pace ./internal/cli/importer/records)
@@ -41,7 +44,7 @@ go_test() {
   go tool -modfile=tools/test/go.mod gotestsum --format standard-quiet --no-color --jsonfile "$(mktemp "${logs:?}/events.XXXXXX")" -- "$@"
 }
 
-test_with_race() { go_test -race -parallel $((cores < 8 ? cores : 8)) -timeout 30m "$@"; }
+test_with_race() { go_test "${race[@]}" -parallel $((cores < 8 ? cores : 8)) -timeout 30m "$@"; }
 
 check_generated() {
   sums() { find . -name '*.pb.go' -not -path '*/node_modules/*' -exec cksum {} + | sort; }
@@ -96,7 +99,7 @@ check_raced_seeds() { test_with_slow_disks -race ./test/whole -run 'Faults$/^1$'
 
 # check_compile fills Go's build cache, so that the compiler does not compete with later tests.
 check_compile() {
-  go list -export -test -deps -race ./... >/dev/null
+  go list -export -test -deps "${race[@]}" ./... >/dev/null
   go list -export -test -deps ./... >/dev/null
   go test ./test/e2e -count 1 -run '^TestEarlierReleasesBuild$'
 }
@@ -125,7 +128,7 @@ check_concurrent() {
 }
 
 # check_servers passes -race on to the tests' build of the program. A race in any server's log fails its test.
-check_servers() { GOFLAGS="$(go env GOFLAGS) -race" go_test -timeout 30m ./test/e2e -run "$faults_e2e" -parallel $(((cores + 7) / 8)); }
+check_servers() { GOFLAGS="$(go env GOFLAGS) $race_flags" go_test -timeout 30m ./test/e2e -run "$faults_e2e" -parallel $(((cores + 7) / 8)); }
 
 # check_large is a fault test with large files. The race detector would make it several times as long.
 # It also runs the tests that measure memory, and two of the engine, which cannot run under the race detector.

@@ -219,3 +219,15 @@ In `TestTrials/broken_path` a key did not serve for 10 s, while all reads took 1
 About two thirds of `test/e2e` now run [on a simulated clock](../testing/whole-system.md), where load cannot fail them. Among them are `TestOneFullDiskDoesNotHoldUpAJob`, `TestOpenTablesOutliveANodeAndItsDisk`,
 the two tests of refusals and `TestWithoutAZoneNodesRestartInTurnWithOrWithoutTheCatalog`. The simulation's lasting faults replace `TestTrials/broken_path` and `TestTrials/frozen_disk` in CI.
 The tests of `replication`, `node`, `engine` and `backupjob` on this page still use real time.
+
+## The race detector crashed on a simulated clock
+
+CI failed a simulation with `ThreadSanitizer: CHECK failed`, as two other tests had before. Each of those had been mended alone, by running it on one thread or dropping it.
+The cause is in Go 1.26. A goroutine that meets a due timer of a `synctest` bubble runs it at once, and all of a bubble's timers share one context of the race detector, which two threads then use together.
+Four goroutines that wait for `time.After(0)` in a loop crashed in six runs of six.
+
+| Option | Verdict |
+|---|---|
+| One thread for every raced bubble | It needs an edit in each test, none could be parallel, and the product sizes its work by the count of cores |
+| Repeat a test that crashed so | It hides real crashes |
+| Overlay two lines of the runtime, so that a bubble's timers use their thread's context | Chosen, for every raced check. The loop passed six runs of six, and a planted race between a timer and a goroutine was still reported |
