@@ -27,8 +27,8 @@ const (
 	scrubFileCost = 128 << 10
 	// It waits only once it owes scrubStep bytes, since waking up costs more than checking a small file.
 	scrubStep = 1 << 20
-	// After a pass, the scrubber rests scrubRestFactor times as long as its reads take at scrubRate, and at least
-	// scrubLeastRest. Time spent yielding to other work does not count, or a restore would put the next pass off.
+	// The scrubber rests scrubRestFactor times as long as its reads take at scrubRate: between two files once that comes to
+	// scrubLeastRest, and at least that long after a pass. Time spent yielding to other work does not count, or a restore would put checks off.
 	scrubRestFactor = 9
 	scrubLeastRest  = time.Minute
 	// A node that starts needs its processors for its replicas first. So the scrubber waits this long for each, up to scrubLeastRest.
@@ -38,14 +38,14 @@ const (
 )
 
 // scrubKey is where the log database holds the number of the last file that the present pass has
-// checked. A pass over a full disk takes most of a day, so it must outlast a restart.
+// checked. A pass over a full disk takes days, so it must outlast a restart.
 var scrubKey = []byte("nscrub")
 
 type scrubber struct {
 	engine *engine.Engine
 	host   *replication.Host
 	limit  *budget.Limit
-	paced  int64 // bytes that the present pass has been charged
+	paced  int64 // bytes that it has been charged since its last rest
 	owed   int64 // those of them that it has yet to wait for
 	read   prometheus.Counter
 	passes prometheus.Counter
@@ -66,42 +66,59 @@ func newScrubber(n *node) *scrubber {
 func (n *node) scrub(s *scrubber) {
 	for rest := min(time.Duration(len(n.host.Stored()))*scrubStartDelay, scrubLeastRest); parallel.Sleep(n.ctx, rest); {
 		began := time.Now()
-		s.paced = 0
 		if err := s.pass(n.ctx); err != nil && n.ctx.Err() == nil {
 			n.log.Warn("the background check could not read some files", "error", err)
 		}
-		rest = max(scrubLeastRest, scrubRestFactor*time.Duration(float64(s.paced)/scrubRate*float64(time.Second)))
+		rest = max(scrubLeastRest, s.restDue())
+		s.paced = 0
 		n.log.Debug("a background check has ended", "seconds", time.Since(began).Seconds(), "rest_seconds", rest.Seconds())
 	}
 }
 
-// pass checks the files that exist now, from where the last pass was cut short. A file that cannot
-// be read for a reason other than damage does not keep the others from being checked.
+func (s *scrubber) restDue() time.Duration {
+	return scrubRestFactor * time.Duration(float64(s.paced)/scrubRate*float64(time.Second))
+}
+
+// pass checks the files that exist now, from where the last pass was cut short, and then those that have come meanwhile.
+// A file that cannot be read for a reason other than damage does not keep the others from being checked.
 func (s *scrubber) pass(ctx context.Context) error {
-	files, err := s.engine.StoredFiles()
-	if err != nil {
-		return err
-	}
 	failure, last := s.engine.CheckLog(ctx, s.pace), s.position()
-	for _, file := range files {
-		if file.Number <= last {
-			continue
-		}
-		s.charge(scrubFileCost)
-		s.owed += scrubFileCost * int64(min(s.host.Slowdown(), scrubMostSlowdown)-1)
-		if err := s.engine.CheckFile(ctx, file, s.pace); ctx.Err() != nil {
-			return ctx.Err()
-		} else if err != nil {
-			failure = fmt.Errorf("file %d: %w", file.Number, err)
-		}
-		if err := s.setPosition(file.Number); err != nil {
+	for range 2 {
+		files, err := s.engine.StoredFiles()
+		if err != nil {
 			return err
+		}
+		for _, file := range files {
+			if file.Number <= last {
+				continue
+			}
+			if err := s.check(ctx, file); ctx.Err() != nil {
+				return ctx.Err()
+			} else if err != nil {
+				failure = fmt.Errorf("file %d: %w", file.Number, err)
+			}
+			if err := s.setPosition(file.Number); err != nil {
+				return err
+			}
+			last = file.Number
 		}
 	}
 	if failure == nil {
 		s.passes.Inc()
 	}
 	return errors.Join(failure, s.setPosition(0))
+}
+
+// check reads one file, after any rest that is due.
+func (s *scrubber) check(ctx context.Context, file engine.StoredFile) error {
+	if rest := s.restDue(); rest >= scrubLeastRest {
+		if s.paced = 0; !parallel.Sleep(ctx, rest) {
+			return ctx.Err()
+		}
+	}
+	s.charge(scrubFileCost)
+	s.owed += scrubFileCost * int64(min(s.host.Slowdown(), scrubMostSlowdown)-1)
+	return s.engine.CheckFile(ctx, file, s.pace)
 }
 
 func (s *scrubber) pace(ctx context.Context, bytes int) error {

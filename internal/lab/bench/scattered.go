@@ -192,7 +192,7 @@ func (r *run) addLastPoint(standing *api.Job, stopWriting func()) error {
 
 // checkPointIsLive has the nodes read the newest point back, and fails unless its totals are those of the live tables.
 func (r *run) checkPointIsLive() error {
-	r.options.Logf("Reading the last point and the live tables back.")
+	r.options.Logf("Reading the last point and the live tables back. The figures so far: %v", r.Figures)
 	job, err := r.follow(r.ctx, r.submitRestore(&api.RestoreRequest{Url: r.UploadURL(repositoryName), VerifyOnly: true}), func(*api.Job) {})
 	if err != nil {
 		return err

@@ -248,7 +248,7 @@ func (m *move) followForLong() error {
 
 // checkEveryKey reads all that the serving cluster has, and compares its replicas.
 func (m *move) checkEveryKey() error {
-	m.logf("Reading every key back.")
+	m.logf("Reading every key back. The figures so far: %v", m.result.Figures)
 	m.stopWriting()
 	r, w := m.from, m.writers
 	r.limit(false)

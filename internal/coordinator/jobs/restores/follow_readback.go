@@ -33,7 +33,7 @@ func (f *follower) readBackDue() bool {
 // readBack takes one step of the rolling read-back. A step that fails only waits for its next turn, since `status` names what is wrong with the shard.
 func (f *follower) readBack(ctx context.Context) error {
 	began, layout := time.Now(), f.Layout()
-	readings := restore.NextReadings(layout, f.job, max(4, jobs.Get(f, func(v *health.View) int { return len(v.Usable()) })/catalog.Copies))
+	readings := restore.NextReadings(layout, f.job, jobs.Get(f, func(v *health.View) int { return len(v.Usable()) }))
 	limited, cancel := context.WithTimeout(ctx, readBackTimeout)
 	defer cancel()
 	group, limited := errgroup.WithContext(limited)
