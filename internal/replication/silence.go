@@ -26,6 +26,9 @@ func (s *silence) beat() {
 	}
 }
 
+// skip has the next beat find the peer unheard.
+func (s *silence) skip() { s.beats = max(s.beats, deadAfter+s.extra) }
+
 // end notes a frame, which may be the first of a new run of the peer.
 func (s *silence) end(restarted bool) {
 	switch {

@@ -107,9 +107,12 @@ func (in *incoming) end() {
 	p := in.peer
 	p.receiving.Lock()
 	defer p.receiving.Unlock()
-	if in.number == p.link && p.stopping.Load() {
-		p.mu.Lock()
-		defer p.mu.Unlock()
+	if in.number != p.link {
+		return
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.hungUp = true; p.stopping.Load() {
 		p.stalled = true // until a frame says otherwise
 		p.judgeLocked(false, false)
 	}

@@ -75,9 +75,9 @@ An ordinary failover was timed on the simulated clock, with six nodes and 2,400 
 |---|---|---|
 | No sleep and no sweep, as in the fifth release | 3.37 | 3.41 |
 | **Sleep, as built** | 3.39 | 3.51 |
-| With [a patch](refused-means-dead.patch): a peer whose links end and whose port refuses connections is dead at the next beat | 0.80 | 3.52 |
+| **And** a peer whose links end and whose port refuses connections is dead at the next beat | 0.80 | 3.52 |
 
-That patch was in the runs of `overload`, where it can act only in the restart. It passes the simulations, and has had only a few tests on real processes, so it is not in the product yet.
+That rule was in the runs of `overload`, where it can act only in the restart. It decides only when a replica acts. A firewall that resets connections looks the same, and then costs what any false alarm does.
 
 After a power cut the list of shards names the dead leader for 3.8 s, against 3.1. No election replaces its report, so that waits for its session to end.
 

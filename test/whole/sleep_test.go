@@ -90,6 +90,19 @@ func TestShardsSleepThroughARestartUntilSomethingNeedsThem(t *testing.T) {
 	})
 }
 
+// Its machine refuses connections, so nobody needs to wait for silence.
+func TestAKilledNodesShardsServeAgainWithinASecond(t *testing.T) {
+	whole.Run(t, func(w *whole.World) {
+		s := newCrowdedSite(w, 60)
+		s.write(1)
+		began := time.Now()
+		s.Nodes()[0].Kill()
+		if s.write(1); time.Since(began) > time.Second {
+			w.Fatalf("the writes took %v", time.Since(began))
+		}
+	})
+}
+
 func TestASleepingShardThatLosesItsQuorumIsUnavailable(t *testing.T) {
 	whole.Run(t, func(w *whole.World) {
 		s := newCrowdedSite(w, 360)
