@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"google.golang.org/protobuf/encoding/protodelim"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/internal/base/keys"
@@ -41,6 +42,7 @@ type instantCluster struct {
 	speeds    map[string]int64 // by node: bytes a step, if not loadsPerStep shards
 	down      map[string]bool
 	changed   map[string]map[uint64]struct{} // by node: the shards that it has yet to report on
+	log       [][]byte                       // the batches so far, unless it is nil
 	// work, if set, replaces the model of a node's step.
 	work func(*pb.NodeRecord) *pb.Report
 }
@@ -189,7 +191,12 @@ func (c *instantCluster) step() {
 	for next := (decide.Decision{}); next.Wait == 0; {
 		c.hold("deciding", func() { next = c.decider.Next() })
 		if len(next.Commands) > 0 {
-			c.hold("applying", func() { c.Apply(c.Revision()+1, &pb.Batch{UnixMs: c.now.UnixMilli(), Commands: next.Commands}) })
+			batch := &pb.Batch{UnixMs: c.now.UnixMilli(), Commands: next.Commands}
+			if c.log != nil {
+				entry, _ := proto.Marshal(batch)
+				c.log = append(c.log, entry)
+			}
+			c.hold("applying", func() { c.Apply(c.Revision()+1, batch) })
 		}
 	}
 }

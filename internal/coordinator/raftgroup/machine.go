@@ -25,6 +25,8 @@ const (
 	// it, so it gets none. A command also weighs what it rewrites, since a restart must do that again.
 	// However low the State's estimate, checkpoints cost at most twice that weight.
 	minLogWeight = 1 << 20
+	// rewriteWeight is how many times as long it takes to rewrite a part of the State as to read it from a checkpoint.
+	rewriteWeight = 4
 	// entryWeight is roughly what the log spends on an entry besides its command.
 	entryWeight = 64
 )
@@ -99,7 +101,7 @@ func (m *machine) Apply(index uint64, command []byte) (result any, _ *replicatio
 	case stateCommand:
 		before := m.state.Rewritten()
 		result, err = m.state.Apply(index, body)
-		m.logWeight += max(0, m.state.Rewritten()-before) // a command may load a new state, which counts from 0
+		m.logWeight += rewriteWeight * max(0, m.state.Rewritten()-before) // a command may load a new state, which counts from 0
 	case rosterCommand:
 		roster := &quorumpb.Roster{}
 		if err = version.Decode(body, roster); err == nil {

@@ -205,7 +205,7 @@ func TestSmallCommandsThatRewriteTheStateGetACheckpoint(t *testing.T) {
 	c := startedCluster(t)
 	for _, co := range c.all {
 		co.history.size.Store(2_000_000)
-		co.history.rewrites.Store(1_000_000)
+		co.history.rewrites.Store(250_000)
 	}
 	c.write(5, 100)
 	for _, co := range c.all {
