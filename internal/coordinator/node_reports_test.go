@@ -79,7 +79,7 @@ func TestAFormerLeaderTurnsAwayANodeThatRegisteredAsItResigned(t *testing.T) {
 	if _, err := l.checkHello(&pb.Hello{Name: "late", Address: "b:1", Disk: 9}); err == nil {
 		t.Error("its hello was accepted")
 	}
-	if l.connect(&pb.Hello{Name: "late", Address: "a:1", Disk: 9}, func() {}) != nil {
+	if l.connect(&pb.Report{Hello: &pb.Hello{Name: "late", Address: "a:1", Disk: 9}}, func() {}) != nil {
 		t.Error("it got a session")
 	}
 }

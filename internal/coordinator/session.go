@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
+	"sync"
 	"time"
 
 	"google.golang.org/grpc"
@@ -21,6 +23,8 @@ const (
 	beat = 500 * time.Millisecond
 	// silence is how long a node may send nothing before its session ends.
 	silence = 4 * time.Second
+	// firstTurn ends a turn at sending first orders, so that nodes behind slow links hold up no others.
+	firstTurn = 200 * time.Millisecond
 )
 
 type sessionStream = grpc.BidiStreamingServer[pb.Report, pb.Orders]
@@ -58,14 +62,13 @@ func (c *coordinator) Session(stream sessionStream) error {
 	}
 	ctx, end := context.WithCancel(l.ctx)
 	defer end()
-	s := l.connect(first.Hello, end)
+	s := l.connect(first, end)
 	if s == nil && l.ctx.Err() != nil {
 		return l.notLeader()
 	} else if s == nil {
 		return api.Errorf(api.Reason_REASON_UNAVAILABLE, "unavailable: another run of %s has joined", first.Hello.Name)
 	}
 	defer l.disconnect(s)
-	l.take(s, first)
 
 	// Both block on the stream, and end when this handler returns.
 	go l.receive(s, stream)
@@ -185,11 +188,18 @@ func nameTaken(h *pb.Hello, address string) error {
 		"Stop whichever of the two should not run", h.Name, address, h.Address)
 }
 
-// connect starts a session in place of any other, or returns nil if the node has since restarted or the leadership has ended.
-func (l *leader) connect(h *pb.Hello, end func()) *session {
-	l.hearing.Lock()
-	defer l.hearing.Unlock()
-	defer l.lock()()
+// connect starts a session with its first report, in place of any other. It returns nil if the node has since restarted or the leadership has ended.
+// A new leader meets every node at once, so sessions that wait together share a turn at the lock, as reports do.
+func (l *leader) connect(first *pb.Report, end func()) *session {
+	unlock := l.rlock()
+	shards := len(l.view.Holding(first.Hello.Name).Shards)
+	unlock()
+	opening := &queuedReport{report: first, open: func() *session { return l.connectLocked(first.Hello, end) }, shards: shards}
+	l.awaitTaken(opening)
+	return opening.session
+}
+
+func (l *leader) connectLocked(h *pb.Hello, end func()) *session {
 	if n := l.view.Node(h.Name); l.ctx.Err() != nil || n.Incarnation != h.Incarnation || n.State == pb.NodeRecord_GONE {
 		return nil
 	}
@@ -234,32 +244,57 @@ func (l *leader) receive(s *session, stream sessionStream) {
 
 func (l *leader) send(ctx context.Context, s *session, stream sessionStream) {
 	defer s.end()
-	timer := time.NewTimer(0)
+	endTurn := l.awaitFirstTurn(ctx, stream)
+	if endTurn == nil {
+		return
+	}
+	sent := l.sendOrders(s, stream)
+	endTurn()
+	timer := time.NewTimer(beat)
 	defer timer.Stop()
-	for {
+	for ; sent; timer.Reset(beat) {
 		select {
 		case <-s.wake:
 		case <-timer.C:
 		case <-ctx.Done():
 			return
 		}
-		unlock := l.rlock()
-		var orders *pb.Orders
-		// Once the leadership ends the session hears of no changes, and must claim no revision.
-		if l.ctx.Err() == nil && l.sessions[s.node] == s {
-			orders = s.collect(l.view, l.orders)
-			orders.Witnesses = s.collectWitnesses(l.view.Catalog, l.absentCandidates)
-			orders.SuspectedStores = l.storePaths.of(s.node)
-		}
-		unlock()
-		if orders == nil {
-			return
-		}
-		for _, part := range divide(orders) {
-			if stream.Send(part) != nil {
-				return
-			}
-		}
-		timer.Reset(beat)
+		sent = l.sendOrders(s, stream)
 	}
+}
+
+// awaitFirstTurn waits for a turn to send a session's first orders, and returns what ends it, or nil if the session has ended.
+//
+// Those hold every record of the node's shards. If a new leader made them for all nodes at once, its messages to the other coordinators and
+// the keepers would wait behind them for seconds, and it would lose the lead. Meanwhile the node gets empty messages, so that it keeps its place.
+func (l *leader) awaitFirstTurn(ctx context.Context, stream sessionStream) (end func()) {
+	granted := make(chan error, 1)
+	go func() { granted <- l.firstOrders.Acquire(ctx, 1) }()
+	for {
+		select {
+		case err := <-granted:
+			if err != nil {
+				return nil
+			}
+			end = sync.OnceFunc(func() { l.firstOrders.Release(1) })
+			time.AfterFunc(firstTurn, end)
+			return end
+		case <-time.After(silence):
+			_ = stream.Send(&pb.Orders{}) // a failure ends ctx
+		}
+	}
+}
+
+// sendOrders sends all that has changed for a node, and reports whether the session goes on.
+func (l *leader) sendOrders(s *session, stream sessionStream) bool {
+	unlock := l.rlock()
+	var orders *pb.Orders
+	// Once the leadership ends the session hears of no changes, and must claim no revision.
+	if l.ctx.Err() == nil && l.sessions[s.node] == s {
+		orders = s.collect(l.view, l.orders)
+		orders.Witnesses = s.collectWitnesses(l.view.Catalog, l.absentCandidates)
+		orders.SuspectedStores = l.storePaths.of(s.node)
+	}
+	unlock()
+	return orders != nil && !slices.ContainsFunc(divide(orders), func(part *pb.Orders) bool { return stream.Send(part) != nil })
 }
