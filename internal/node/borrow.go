@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -26,6 +27,8 @@ import (
 const (
 	// borrowPause is how long a node waits for the catalog before each round of asking, and for the answers.
 	borrowPause = time.Second
+	// lendersPerRound is how many peers a round asks while none has anything to lend, as after everything has restarted.
+	lendersPerRound = 8
 	// loanBytes bounds the records in one answer. The borrower asks again for the rest.
 	loanBytes = rpc.MaxMessage / 4
 )
@@ -67,10 +70,8 @@ func (n *node) readPeers() *pb.Orders {
 
 // borrow asks for the records that the replicas lack, until the catalog answers.
 func (n *node) borrow() {
-	addresses := map[string]string{}
-	for _, p := range n.readPeers().Peers {
-		addresses[p.Name] = p.Address
-	}
+	peers := n.readPeers().Peers
+	rand.Shuffle(len(peers), func(i, j int) { peers[i], peers[j] = peers[j], peers[i] })
 	for parallel.Sleep(n.ctx, borrowPause) && !n.unwelcome.Load() && !n.versions.OldFolder() {
 		request := &pb.LoanRequest{Node: n.cfg.Name, Disk: n.engine.DiskID(), RevocationsDigest: n.server.Revoked().Digest()}
 		n.mu.RLock()
@@ -80,31 +81,46 @@ func (n *node) borrow() {
 				request.Shards = append(request.Shards, id)
 			}
 		}
-		for name, p := range n.orders.peers {
-			addresses[name] = p.Address
+		for _, p := range peers {
+			p.Address = cmp.Or(n.orders.peers[p.Name].GetAddress(), p.Address)
 		}
 		n.mu.RUnlock()
 		if following {
 			return
 		}
-		if delete(addresses, n.cfg.Name); len(request.Shards) == 0 {
+		if len(request.Shards) == 0 {
 			continue
 		}
-		if loans := n.askForLoans(addresses, request); n.mayBorrow(loans) {
+		loans := seekLoans(peers, func(some []*pb.Peer) []*pb.Loan { return n.askForLoans(some, request) })
+		if len(loans) > 0 && n.mayBorrow(loans) {
 			n.takeLoans(loans)
 		}
 	}
 }
 
-// askForLoans returns the answers that come in time, those with the latest records last.
-func (n *node) askForLoans(addresses map[string]string, request *pb.LoanRequest) (loans []*pb.Loan) {
+// seekLoans asks the first few peers, and moves them to the end of the list. Only if one offers a record does it ask
+// the others, and return all the answers, with the latest records last. So a fruitless round makes few calls in any cluster.
+func seekLoans(peers []*pb.Peer, ask func([]*pb.Peer) []*pb.Loan) []*pb.Loan {
+	few := min(lendersPerRound, len(peers))
+	defer copy(peers, slices.Concat(peers[few:], peers[:few]))
+	loans := ask(peers[:few])
+	if !slices.ContainsFunc(loans, func(l *pb.Loan) bool { return l.Borrower != nil && len(l.Shards) > 0 }) {
+		return nil
+	}
+	loans = append(loans, ask(peers[few:])...)
+	slices.SortFunc(loans, func(a, b *pb.Loan) int { return cmp.Compare(a.Revision, b.Revision) })
+	return loans
+}
+
+// askForLoans returns the answers that come in time.
+func (n *node) askForLoans(peers []*pb.Peer, request *pb.LoanRequest) (loans []*pb.Loan) {
 	ctx, cancel := context.WithTimeout(n.ctx, borrowPause)
 	defer cancel()
 	var mu sync.Mutex
 	var calls sync.WaitGroup
-	for _, address := range addresses {
+	for _, p := range peers {
 		calls.Go(func() {
-			if loan, err := pb.NewLoansClient(n.pool.Conn(address)).Borrow(ctx, request); err == nil {
+			if loan, err := pb.NewLoansClient(n.pool.Conn(p.Address)).Borrow(ctx, request); err == nil {
 				if n.revocations.Add(loan.Revocations); loan.RefusesShared {
 					n.revocations.ConfirmShared(0)
 				}
@@ -115,25 +131,19 @@ func (n *node) askForLoans(addresses map[string]string, request *pb.LoanRequest)
 		})
 	}
 	calls.Wait()
-	slices.SortFunc(loans, func(a, b *pb.Loan) int { return cmp.Compare(a.Revision, b.Revision) })
 	return loans
 }
 
 // mayBorrow reports whether the catalog would admit this run, for all that any lender knows: it follows the last
 // run that was admitted under its name, on the same disk and at the same address, and answers there.
 func (n *node) mayBorrow(loans []*pb.Loan) bool {
-	offered := false
 	for _, loan := range loans {
 		if known := loan.Borrower; known != nil {
 			epochs, latest := replication.Meet(known.Epochs, n.host.Lineage())
 			if !latest || len(epochs) > 1 || known.Gone || known.Disk != n.engine.DiskID() || known.Address != n.cfg.Advertise {
 				return false
 			}
-			offered = offered || len(loan.Shards) > 0
 		}
-	}
-	if !offered {
-		return false
 	}
 	found, err := n.pool.Identify(n.ctx, n.cfg.Advertise)
 	return err == nil && found.Incarnation == n.host.Incarnation()
@@ -219,8 +229,11 @@ func (l lender) Borrow(ctx context.Context, request *pb.LoanRequest) (*pb.Loan, 
 	loan.Terms = o.terms
 	loan.Revocations = n.server.Revoked().Unless(request.RevocationsDigest)
 	for _, id := range request.Shards {
-		r, record := n.named(id), o.records[id]
-		if size < loanBytes && r != nil && r.status().Phase == replication.Running && record.ReplicaOn(request.Node, request.Disk) != nil {
+		record := o.records[id]
+		if size >= loanBytes || record.ReplicaOn(request.Node, request.Disk) == nil {
+			continue
+		}
+		if r := n.named(id); r != nil && r.status().Phase == replication.Running {
 			loan.Shards = append(loan.Shards, &pb.LentShard{Record: record, Revision: o.recordRevision(id)})
 			size += proto.Size(record)
 		}

@@ -39,6 +39,9 @@ func (n *node) awaitRepair() {
 func (n *node) repaired() bool {
 	n.mu.RLock()
 	defer n.mu.RUnlock()
+	if n.orders.revision == 0 {
+		return false
+	}
 	for _, record := range n.orders.records {
 		me := n.mine(record)
 		if me == nil || record.State != pb.Shard_SEALED || me.Incarnation == n.host.Incarnation() {
@@ -49,5 +52,5 @@ func (n *node) repaired() bool {
 			return false
 		}
 	}
-	return n.orders.revision > 0
+	return true
 }

@@ -39,3 +39,15 @@ The condition on a later roster in a log is needed by argument, and has only a u
 - If no member of a shard is running, as after a power cut, the shard waits for the catalog. Agreement of all three would be enough for Raft.
   But three nodes that were given up, and whose table was dropped, would then serve it again.
 - A node on an empty disk, or at a new address, waits for the catalog.
+
+## Asking everybody kept a thousand nodes down
+
+Each second, a node without orders asked every peer for every record that it lacked. After [1,008 nodes restarted](../scale/where-the-time-goes.md), that was about 100 calls with 3,270 shards each, a node and a second,
+and nobody had anything to lend. It took over half of the nodes' CPU, and they could no longer keep a session with the leader when one appeared. Ninety nodes had not shown it: their catalog returns within seconds.
+
+| Option | Verdict |
+|---|---|
+| Pause longer after each fruitless round | Each round still costs peers times shards, and a lender that comes late waits for the pause |
+| Ask each peer only for the shards that the disk says they share | A thirty-fifth of the look-ups, but as many calls, and an old disk names the wrong members |
+| Let a lender hold the call until it has records | Its answer also carries revocations, which must not wait |
+| **Ask eight peers a second in turn, and all only once one offers a record** | Kept. In the same cluster, the machines went from 10% idle to 60% while they waited for the catalog. A cluster of up to nine nodes asks as before |
