@@ -71,7 +71,8 @@ func (p RetryingStore) Stat(ctx context.Context, name string) (e Entry, err erro
 		object, err := p.store.Read(w.ctx, name, 0, 1)
 		if err == nil {
 			e = Entry{Name: name, Size: object.Size, ETag: object.ETag}
-			_ = object.Close() // nothing more is wanted from it
+			_, _ = io.CopyN(io.Discard, object, 2) // a connection is used again only if its answer was read to the end
+			_ = object.Close()                     // nothing more is wanted from it
 		}
 		return err
 	})
