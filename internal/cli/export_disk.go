@@ -115,7 +115,11 @@ func diskTables(folders *fromdisk.Folders, kept *catalog.Catalog, given map[uint
 	records := map[uint64]fromdisk.Record{}
 	for name, id := range kept.NamesFrom("") {
 		t := kept.Table(id)
-		records[id] = fromdisk.Record{Name: name, Version: t.NamedVersion(), Opened: !unfinished(t)}
+		record := fromdisk.Record{Name: name, Version: t.NamedVersion(), Opened: !unfinished(t), Ended: kept.PatchesEnded(t)}
+		if t.Standby != 0 { // its patches raise fences, and its renames do not
+			record.Version = kept.Revision()
+		}
+		records[id] = record
 	}
 	folders.NoteFormerMembers(kept.HasLeft)
 	tables := folders.Tables(records, given)
@@ -127,6 +131,10 @@ func diskTables(folders *fromdisk.Folders, kept *catalog.Catalog, given map[uint
 			t.Held, t.Reason = fromdisk.Partial, fromdisk.Staged
 		case unfinished(record):
 			t.Held, t.Reason = fromdisk.Partial, fromdisk.Unfinished
+		case record.GetDoubt() != pb.Doubt_DOUBT_NONE && record.Standby != 0:
+			t.Held, t.Reason = fromdisk.Partial, fromdisk.Doubted
+		case record.GetStandby() != 0 && catalog.Patching(kept.Job(record.Standby)):
+			t.Held, t.Reason = fromdisk.Partial, fromdisk.Switching
 		}
 	}
 	return tables
@@ -194,7 +202,11 @@ func (env *environment) readTableNames(path string, folders *fromdisk.Folders, k
 			return nil, fmt.Errorf("%s is from after these nodes stopped, or from a history that a rollback has undone, where the same ids mean other tables; "+
 				"add a later folder, or if all the disks have not gone back to snapshots since, pass it through `jq -c 'del(.term)'`", path)
 		}
-		names[cmp.Or(row.StoredID, row.ID)] = fromdisk.Record{Name: row.Name, Version: row.Version, Opened: row.State == "ready"}
+		record := fromdisk.Record{Name: row.Name, Version: row.Version, Opened: row.State == "ready"}
+		if record.Opened {
+			record.Ended = max(row.Version, 1) - 1
+		}
+		names[cmp.Or(row.StoredID, row.ID)] = record
 	}
 }
 

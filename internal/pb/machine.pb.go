@@ -665,7 +665,9 @@ type ShardState struct {
 	// Only in data folder format 3, and ignored.
 	Unknown []*KeySpan `protobuf:"bytes,7,rep,name=unknown,proto3" json:"unknown,omitempty"`
 	// The shard has absorbed none at the last so many gens, up to gen.
-	UnmergedGens  uint64 `protobuf:"varint,8,opt,name=unmerged_gens,json=unmergedGens,proto3" json:"unmerged_gens,omitempty"`
+	UnmergedGens uint64 `protobuf:"varint,8,opt,name=unmerged_gens,json=unmergedGens,proto3" json:"unmerged_gens,omitempty"`
+	// The highest fence that a patch's write has raised.
+	Patched       uint64 `protobuf:"varint,720,opt,name=patched,proto3" json:"patched,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -777,6 +779,13 @@ func (x *ShardState) GetUnmergedGens() uint64 {
 	return 0
 }
 
+func (x *ShardState) GetPatched() uint64 {
+	if x != nil {
+		return x.Patched
+	}
+	return 0
+}
+
 var File_internal_pb_machine_proto protoreflect.FileDescriptor
 
 const file_internal_pb_machine_proto_rawDesc = "" +
@@ -830,7 +839,7 @@ const file_internal_pb_machine_proto_rawDesc = "" +
 	"\x05split\x18\x03 \x01(\v2\x19.longshore.internal.SplitR\x05split\x122\n" +
 	"\x06freeze\x18\x04 \x01(\v2\x1a.longshore.internal.FreezeR\x06freeze\x122\n" +
 	"\x06absorb\x18\x05 \x01(\v2\x1a.longshore.internal.AbsorbR\x06absorb\x125\n" +
-	"\aunknown\x18\x06 \x03(\v2\x1b.longshore.internal.KeySpanR\aunknown\"\xd3\x02\n" +
+	"\aunknown\x18\x06 \x03(\v2\x1b.longshore.internal.KeySpanR\aunknown\"\xee\x02\n" +
 	"\n" +
 	"ShardState\x12\x1a\n" +
 	"\blog_term\x18\xb0\x04 \x01(\x04R\alogTerm\x12\x1c\n" +
@@ -845,7 +854,8 @@ const file_internal_pb_machine_proto_rawDesc = "" +
 	"\vrefused_gen\x18\x06 \x01(\x04R\n" +
 	"refusedGen\x125\n" +
 	"\aunknown\x18\a \x03(\v2\x1b.longshore.internal.KeySpanR\aunknown\x12#\n" +
-	"\runmerged_gens\x18\b \x01(\x04R\funmergedGens2Q\n" +
+	"\runmerged_gens\x18\b \x01(\x04R\funmergedGens\x12\x19\n" +
+	"\apatched\x18\xd0\x05 \x01(\x04R\apatched2Q\n" +
 	"\x05Marks\x12H\n" +
 	"\x03Sum\x12\x1e.longshore.internal.SumRequest\x1a\x1f.longshore.internal.SumResponse0\x012Y\n" +
 	"\x06Merges\x12O\n" +

@@ -38,6 +38,19 @@ func (c *Catalog) Patches() (open []uint64) {
 // Patching reports whether a standby has a patch that is committed and not closed. Its tables are then at no point.
 func Patching(standby *pb.JobRecord) bool { return len(standby.Following.Files) > 0 }
 
+// PatchesEnded returns the version up to which all of a table's patches have ended.
+func (c *Catalog) PatchesEnded(t *pb.TableRecord) uint64 {
+	switch {
+	case t.Standby != 0 && c.Job(t.Standby).Following.Patch != 0:
+		return c.Job(t.Standby).Following.Patch - 1
+	case t.Standby != 0:
+		return c.Revision()
+	case t.Rewinding != 0 || t.Version == 0:
+		return 0
+	}
+	return t.Version - 1
+}
+
 // atRest reports whether a standby follows, and nothing is changing its tables.
 func (c *Catalog) atRest(standby *pb.JobRecord) bool {
 	return follows(standby) && !standby.Following.Adopting && !Patching(standby) && c.UnfinishedLoad(standby) == nil

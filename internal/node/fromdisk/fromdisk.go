@@ -277,7 +277,8 @@ const (
 	LacksKeys  = "no folder has some of its keys"
 	Unfinished = "its restore had not finished"
 	Staged     = "it had yet to replace another table"
-	Switching  = "a restore was changing it in place"
+	Switching  = "a restore or a standby was changing it in place"
+	Doubted    = "its standby had found that it may be at no point"
 	NoMajority = "too few replicas to be sure of every write"
 	NotStored  = "its shards show no sign that it was restored or created"
 )
@@ -288,6 +289,8 @@ type Record struct {
 	Version uint64 // that the table had under that name
 	// Opened says that the table had become ready. Shards of earlier releases store nothing about an empty table.
 	Opened bool
+	// Ended is the version up to which all its patches had ended.
+	Ended uint64
 }
 
 // renamedSince reports whether a table's shards show that it has been renamed or dropped since it had the given version.
@@ -341,12 +344,16 @@ func (f *Folders) Tables(sources ...map[uint64]Record) (tables []Table) {
 		for name := fmt.Sprint(node.UnnamedPrefix, id); known[id] == ""; name += "_" {
 			claim(id, name)
 		}
+		var ended uint64
+		for _, records := range sources {
+			ended = max(ended, records[id].Ended)
+		}
 		switch t.Name = known[id]; {
 		case !f.held.Overlaps(span):
 			t.Held = Absent
 		case f.unpublished.Overlaps(span):
 			t.Reason = Unfinished
-		case f.anyState(id, func(s *shard.State) bool { return s.Switching(id) }):
+		case f.anyState(id, func(s *shard.State) bool { return s.Switching(id) || s.Patched(id, ended) }):
 			t.Reason = Switching
 		case len(t.Missing) > 0:
 			t.Reason = LacksKeys

@@ -53,7 +53,9 @@ func (s *State) After(b Batch) *State {
 		return s
 	}
 	next := *s
-	next.fences = s.fences.raiseOne(b.table(), b.Version)
+	if next.fences = s.fences.raiseOne(b.table(), b.Version); b.Patch {
+		next.patched = max(s.patched, b.Version)
+	}
 	return &next
 }
 

@@ -99,7 +99,7 @@ func (s *State) Apply(id uint64, order *pb.ShardOrder, right *State) (*Change, e
 		if !s.canAbsorb(id, order.Absorb, right) {
 			return nil, fmt.Errorf("shard %d is to be absorbed, but this node has no replica of it frozen at gen %d", order.Absorb.Right, order.Absorb.FrozenGen)
 		}
-		next.Span.End, next.UnmergedGens = right.Span.End, 0
+		next.Span.End, next.UnmergedGens, next.patched = right.Span.End, 0, max(s.patched, right.patched)
 		raised, switching = slices.Clone(right.fences), slices.Clone(right.switching)
 		// The tables in a gap are gone, and a node with a stale name must not find them empty.
 		_, last := s.Span.Tables()
@@ -127,7 +127,7 @@ func (s *State) Apply(id uint64, order *pb.ShardOrder, right *State) (*Change, e
 
 	if key := order.Split.GetKey(); next.Span.Contains(key) && !bytes.Equal(key, next.Span.Start) {
 		span := keys.Span{Start: key, End: next.Span.End}
-		change.Right = &State{Span: span, Gen: order.Gen, fences: next.fences.within(span), switching: next.switching.within(span)}
+		change.Right = &State{Span: span, Gen: order.Gen, fences: next.fences.within(span), switching: next.switching.within(span), patched: next.patched}
 		next.Span.End = key
 		next.fences, next.switching = next.fences.within(next.Span), next.switching.within(next.Span)
 	}

@@ -39,6 +39,8 @@ type State struct {
 	fences       fences
 	// switching has the fences that were ordered for a switch, and are still their tables' highest.
 	switching fences
+	// patched is the highest fence that a patch's write has raised.
+	patched uint64
 }
 
 // First returns the state with which a shard's group begins.
@@ -112,6 +114,11 @@ func (s *State) Switching(table uint64) bool {
 	return version != 0 && version == s.fences.at(table)
 }
 
+// Patched reports whether a table's last write was of the shard's last patch, and that has a version above ended.
+func (s *State) Patched(table, ended uint64) bool {
+	return s.patched > ended && s.patched == s.fences.at(table)
+}
+
 // HasTombstones reports whether any table in the span has been dropped.
 func (s *State) HasTombstones() bool {
 	return slices.ContainsFunc(s.fences, func(r run) bool { return r.version == pb.Tombstone })
@@ -124,14 +131,14 @@ func (s *State) Outlived(o *State) bool { return s.Gen > o.Gen && s.Span.Contain
 
 // Part returns the state of the keys of span, which are among those of s, once they have no log. It is not frozen.
 func (s *State) Part(span keys.Span) *State {
-	return &State{Span: span, Gen: s.Gen, fences: s.fences.within(span), switching: s.switching.within(span)}
+	return &State{Span: span, Gen: s.Gen, fences: s.fences.within(span), switching: s.switching.within(span), patched: s.patched}
 }
 
 // Joined returns the Part that is made of s and the one that begins where s ends.
 func (s *State) Joined(right *State) *State {
 	return &State{
 		Span: keys.Span{Start: s.Span.Start, End: right.Span.End}, Gen: max(s.Gen, right.Gen),
-		fences: higher(s.fences, right.fences), switching: higher(s.switching, right.switching),
+		fences: higher(s.fences, right.fences), switching: higher(s.switching, right.switching), patched: max(s.patched, right.patched),
 	}
 }
 
@@ -139,7 +146,7 @@ func (s *State) Joined(right *State) *State {
 func (s *State) Marshal() []byte {
 	data, err := proto.Marshal(&pb.ShardState{
 		Start: s.Span.Start, End: s.Span.End, Gen: s.Gen, FrozenFor: s.FrozenFor, RefusedGen: s.RefusedGen,
-		UnmergedGens: s.UnmergedGens, Fences: s.fences.pack(), Switching: s.switching.pack(),
+		UnmergedGens: s.UnmergedGens, Fences: s.fences.pack(), Switching: s.switching.pack(), Patched: s.patched,
 	})
 	if err != nil {
 		panic(err) // the message has no field that can fail
@@ -158,6 +165,6 @@ func Unmarshal(data []byte) (*State, error) {
 	}
 	return &State{
 		Span: keys.Span{Start: m.Start, End: m.End}, Gen: m.Gen, FrozenFor: m.FrozenFor, RefusedGen: m.RefusedGen,
-		UnmergedGens: m.UnmergedGens, fences: unpack(m.Fences), switching: unpack(m.Switching),
+		UnmergedGens: m.UnmergedGens, fences: unpack(m.Fences), switching: unpack(m.Switching), patched: m.Patched,
 	}, nil
 }
