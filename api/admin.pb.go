@@ -1582,7 +1582,7 @@ type Job struct {
 	BackupLacks *MissingTables `protobuf:"bytes,60,opt,name=backup_lacks,json=backupLacks,proto3" json:"backup_lacks,omitempty"`
 	// For a restore that has ended: the cluster's shards that had more than one replica in a zone.
 	DoubledUp int64 `protobuf:"varint,80,opt,name=doubled_up,json=doubledUp,proto3" json:"doubled_up,omitempty"`
-	// For an emergency restore that succeeded although small disks kept the cluster from being compact and even: what was amiss.
+	// For an emergency restore or a promotion that succeeded although the cluster could not be made compact and even: what was amiss.
 	PastBounds string `protobuf:"bytes,131,opt,name=past_bounds,json=pastBounds,proto3" json:"past_bounds,omitempty"`
 	// The id of the recovery point that the job restores, or has added.
 	Point string `protobuf:"bytes,490,opt,name=point,proto3" json:"point,omitempty"`

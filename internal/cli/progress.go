@@ -76,7 +76,7 @@ func describeActivity(job *api.Job, outage error) string {
 		return "waits for its next point"
 	}
 	if step := standbySteps[job.Phase]; step != "" && job.Following != nil {
-		return step
+		return cmp.Or(printable(job.Bottleneck), step)
 	}
 	text := printable(cmp.Or(job.Phase, job.State)) + ": " + describePace(job)
 	if job.Bottleneck != "" {

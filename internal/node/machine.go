@@ -81,7 +81,7 @@ func (r *replica) applyBatch(batch shard.Batch) (refusal any, effect *replicatio
 		write = r.lease.Patch
 	}
 	err = write(batch.Writes...) // first, or a measurement could clear its count without seeing it
-	if r.sizes.wrote(batch.Size()) {
+	if purged := batch.Patch && r.sizes.purged(r.lease.TakeFreed()); r.sizes.wrote(batch.Size()) || purged {
 		r.n.work.kick(r.shard)
 	}
 	return nil, effect, err

@@ -53,6 +53,7 @@ type sizes struct {
 	written       int64     // bytes written since the last measurement began
 	since         time.Time // when the first of them was
 	quarter       int64     // the value of written that brings the measurement forward
+	freed         int64     // bytes that patches have deleted since they last counted as a drop
 	running       map[chan struct{}]bool
 }
 
@@ -74,6 +75,17 @@ func (s *sizes) drop() {
 	defer s.mu.Unlock()
 	s.drops++
 	s.reshaped = true
+}
+
+// purged notes what a patch has deleted, and reports whether that now counts as a drop. A promotion may follow at once, and must know the small shards.
+func (s *sizes) purged(bytes int64) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.freed += bytes; s.freed < max(s.quarter, leastHalf/4) {
+		return false
+	}
+	s.drops, s.reshaped, s.freed = s.drops+1, true, 0
+	return true
 }
 
 // shrunk reports whether the last measurement may have counted a table that has been dropped.

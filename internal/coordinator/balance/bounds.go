@@ -14,13 +14,33 @@ import (
 // Stuck begins what a job waits for, if the bounds are broken and nothing can be done about that now.
 const Stuck = "the cluster cannot be made compact and even: "
 
-// WithinBounds reports whether the cluster is compact and balanced, and stays so while the leads that are planned change hands.
-// It leaves out the shards of jobs that still load.
-func WithinBounds(v *health.View) bool {
+const awaitingDrain = "waiting for a drain: "
+
+// Mends reports whether what a job waits for is the balancer's own work.
+func Mends(waitsFor string) bool {
+	return waitsFor != "" && !strings.HasPrefix(waitsFor, Stuck) && !strings.HasPrefix(waitsFor, awaitingDrain)
+}
+
+// Breach says how the cluster is past compactness or the balance bound, or may be while the planned leads change hands. It is empty
+// if neither. copied is the most bytes that one node has to give or take for the bound. It leaves out the shards of jobs that still load.
+func Breach(v *health.View) (breach string, copied int64) {
 	c := newCensus(NewRound(v), nil, nil, func() {})
-	handovers := len(slices.Collect(c.in(health.IsHandingOver)))
-	mayPass := func(m *member) bool { return max(m.leading+handovers, m.leads) > c.mostLeads }
-	return c.breach(int64(c.tally.Small)) == "" && !slices.ContainsFunc(c.members, mayPass)
+	if breach = c.breach(int64(c.tally.Small)); breach == "" && first(c.in(health.IsUnmeasured)) != nil && !c.compactAtWorst() {
+		breach = "shards that have shrunk have yet to be measured"
+	}
+	handovers, held, led := len(slices.Collect(c.in(health.IsHandingOver))), c.required(holding), c.required(leading)
+	size := int64(storedBytes.sum(c.members) / max(1, holding.sum(c.members)))
+	for _, m := range c.members {
+		copied = max(copied, size*int64(max(m.holding-held.most, held.least-m.holding)))
+		switch {
+		case breach != "":
+		case max(m.leading+handovers, m.leads) > c.mostLeads:
+			breach = fmt.Sprintf("%s may come to lead over %d shards", m.Name, c.mostLeads)
+		case m.holding < held.least || m.leading < led.least && slices.Contains(c.leaders, m):
+			breach = fmt.Sprintf("%s holds %d replicas and leads %d shards, and the least is %d and %d", m.Name, m.holding, m.leading, held.least, led.least)
+		}
+	}
+	return breach, copied
 }
 
 // holdToBounds says what the jobs wait for when compactness or the balance bound is breached and the balancer waits for nothing.
@@ -40,7 +60,7 @@ func (c *census) holdToBounds(verdict *Verdict, breach string, settling []*pb.Jo
 	case len(v.Unplaced) == 0 && len(v.FailingNotes()) > 0:
 		verdict.pending = Stuck + breach + ", and no other node can take the place of a failing one; repair that, or add a node"
 	case len(v.Unplaced) == 0 && needsRepair == nil && len(c.draining) > 0: // its next copies are about to be ordered, or it waits for absent nodes
-		verdict.pending = "waiting for a drain: " + breach
+		verdict.pending = awaitingDrain + breach
 	case len(v.Unplaced) > 0 || needsRepair == nil:
 		verdict.pending = Stuck + breach + ", and other disks lack room; free space or add nodes, or repeat the restore with --emergency to accept that"
 		verdict.NoRoom = breach

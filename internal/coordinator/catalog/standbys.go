@@ -72,7 +72,8 @@ func Promoted(standby *pb.JobRecord) bool {
 	return stage == pb.Following_OPENING || stage == pb.Following_DONE && standby.State != pb.JobRecord_CANCELLED
 }
 
-// forgetPromotions takes from promoted standbys the right to take their repositories over, which a copy of the cluster's disks must not inherit.
+// forgetPromotions takes from promoted standbys the right to take their repositories over. That is for the tables which they opened,
+// on the disks that they had then.
 func (c *Catalog) forgetPromotions() {
 	for _, job := range c.jobs {
 		if job.Following != nil && Promoted(job) {
@@ -216,7 +217,9 @@ func (c *Catalog) stepStandby(cmd *pb.StepStandby) error {
 		}
 	case *pb.StepStandby_Succeed:
 		if running && f.Stage == pb.Following_DONE {
-			c.end(job, pb.JobRecord_SUCCEEDED)
+			if c.end(job, pb.JobRecord_SUCCEEDED); cmd.PastBounds != "" {
+				job.Outcome = &pb.Outcome{PastBounds: cmd.PastBounds}
+			}
 			return nil
 		}
 	}
@@ -287,6 +290,9 @@ func (c *Catalog) applyPoint(job *pb.JobRecord, cmd *pb.ApplyPoint) error {
 	}
 	if len(cmd.Renamed) > 0 {
 		c.header.Renames++
+	}
+	if job.Following.Points == 0 && job.Request.Prefix == "" { // its tables may stand in for those of an earlier promotion
+		c.forgetPromotions()
 	}
 	commitPatch(job, cmd)
 	job.Point, job.Digest, job.Selection = cmd.Point, cmd.Digest, cmd.Selection

@@ -35,8 +35,8 @@ func NeedsCensus(v *health.View, changed bool) bool {
 // It also says, by job, what the others wait for.
 func Census(v *health.View, b *balance.Balancer) ([]*pb.Command, map[uint64]string) {
 	settling := slices.DeleteFunc(v.Running(), func(job *pb.JobRecord) bool { return !Settling(v, job) })
-	r := balance.NewRound(v)
-	verdict := b.Even(r, append(slices.DeleteFunc(slices.Clone(settling), catalog.Verifies), settlingPromotions(v)...))
+	r, promotions := balance.NewRound(v), settlingPromotions(v)
+	verdict := b.Even(r, append(slices.DeleteFunc(slices.Clone(settling), catalog.Verifies), promotions...))
 	v.ClassifyAll(b.Yield)
 	waits, unready := map[uint64]string{}, unreadyShards(v, settling)
 	for _, job := range settling {
@@ -45,6 +45,9 @@ func Census(v *health.View, b *balance.Balancer) ([]*pb.Command, map[uint64]stri
 			nameIdleNodes(r, job)
 			r.Add(command)
 		}
+	}
+	for _, job := range promotions {
+		waits[job.Number] = verdict.WaitsFor(job)
 	}
 	return r.Commands, waits
 }

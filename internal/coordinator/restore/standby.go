@@ -23,6 +23,8 @@ type StandbyNotes struct {
 	Behind time.Duration
 	// Trouble says why the standby cannot go on.
 	Trouble string
+	// Breach says how the cluster is past the bounds, while a promotion waits for that.
+	Breach string
 	// Load describes its unfinished load, or is nil.
 	Load *api.Job
 	// Phase is that of the patch that it is at, if any. Moved is when that last got on, and Obstacle what has been in its way since.
@@ -46,6 +48,7 @@ func StandbyProgress(v *health.View, job *pb.JobRecord, notes StandbyNotes) *api
 		Id: job.Id, Kind: catalog.KindOf(job), State: strings.ToLower(job.State.String()), Url: job.Request.Url, Phase: "wait",
 		Tables: job.Tables, TablesDone: job.TablesDone, Bytes: job.Bytes, BytesDone: job.Bytes, Points: f.Points, RateLimit: job.RateLimit,
 		Seconds: pb.Seconds(job.SubmittedMs, cmp.Or(job.EndedMs, v.Now.UnixMilli())), StartedUnixMs: job.SubmittedMs, SecondsLeft: -1,
+		PastBounds: job.Outcome.GetPastBounds(),
 		Following: &api.Following{
 			NewestPoint: notes.Newest, BehindSeconds: max(0, notes.Behind.Seconds()), CaughtUp: f.CaughtUp, Load: notes.Load.GetId(), Now: f.Now,
 			Promoted: f.Stage == pb.Following_CATCHING_UP || catalog.Promoted(job), Frozen: f.Frozen, TakesOver: catalog.TakesOver(job), TookOver: f.TookOver,
@@ -83,7 +86,9 @@ func StandbyProgress(v *health.View, job *pb.JobRecord, notes StandbyNotes) *api
 			notes.Trouble = cmp.Or(notes.Obstacle, notes.Trouble)
 		}
 	case p.Following.Promoted && notes.Load == nil:
-		p.Phase = "promote"
+		if p.Phase = "promote"; notes.Breach != "" {
+			p.Bottleneck = "every table serves, and it waits for the balancer: " + notes.Breach
+		}
 	case notes.Load == nil && (job.Point == "" || notes.Behind > 0):
 		p.Phase = "plan"
 	}

@@ -154,9 +154,13 @@ func (l *Lease) write(writes []keys.Write) error {
 	l.written.Add(int64(batch.size))
 	if gone := removed.take(); err == nil && gone.bytes > 0 {
 		l.noteDeleted(gone)
+		l.freed.Add(gone.bytes)
 	}
 	return err
 }
+
+// TakeFreed returns the key and value bytes of the pairs that writes have deleted since the last call.
+func (l *Lease) TakeFreed() int64 { return l.freed.Swap(0) }
 
 // Scan returns one page of the pairs that lie in both span and the lease, as of one moment. The
 // page ends at maxPairs, or before the pair that would pass maxBytes, but holds at least one pair

@@ -38,6 +38,7 @@ type Lease struct {
 	deletions deletions
 	// written counts the bytes of writes since the disk was last full. Each may have replaced a pair.
 	written atomic.Int64
+	freed   atomic.Int64 // see TakeFreed
 	live    liveSize
 	notes   notes
 

@@ -180,7 +180,7 @@ function notices(job, now) {
     ["partial", lacks && `The backup lacks ${counted(lacks.count, "table")} that had not been restored when it was taken: ${someOf(lacks.names ?? [], lacks.count)}`],
     ["partial", following?.scope],
     ["paused", following?.flaws ? `Its read-back has found ${counted(following.flaws, "table")} wrong so far.` : ""],
-    ["paused", job.past_bounds && `It ended past the bounds, for lack of disk space: ${job.past_bounds}`],
+    ["paused", job.past_bounds && `It ended past the bounds of balance or compactness: ${job.past_bounds}`],
     ...(job.warnings ?? []).map((warning) => ["paused", `Warning: ${warning}`]),
   ];
   if (following && job.state === "succeeded") {

@@ -38,8 +38,9 @@ var followBackoff = parallel.Backoff{First: 250 * time.Millisecond, Most: 10 * t
 type follower struct {
 	*Runner
 	record    *pb.JobRecord        // the catalog's own
-	notes     restore.StandbyNotes // guarded by mu, like the next
+	notes     restore.StandbyNotes // guarded by mu, like the next two
 	stepEnded time.Time
+	stuck     bool // as for [restore.PromotionWaits]
 
 	job *pb.JobRecord // a copy, from the start of the step
 	// whole is the point that this follower has found the standby to have. An operator may have dropped tables before it began.

@@ -20,20 +20,23 @@ func (f *follower) finish(ctx context.Context) error {
 		return err
 	}
 	for ctx.Err() == nil {
-		var more, settling bool
-		var unserved string
+		var more, settling, stuck bool
+		var unserved, breach string
+		f.note(func(*restore.StandbyNotes) { stuck = f.stuck })
 		f.Update(func(v *health.View) {
 			if more = v.Classify(health.PieceShards); !more {
-				unserved = restore.Unserved(v, f.job)
-				settling = unserved == "" && (restore.PromotionSettles(v, f.job) || f.job.Request.Replace && len(v.Unaware()) > 0) // of the end of a freeze
+				if unserved = restore.Unserved(v, f.job); unserved == "" {
+					breach, settling = restore.PromotionWaits(v, f.job, stuck)
+				}
+				settling = settling || f.job.Request.Replace && len(v.Unaware()) > 0 // of the end of a freeze
 			}
 		})
 		if more {
 			continue
 		} else if unserved == "" && !settling {
-			return f.advance(&pb.StepStandby{Step: &pb.StepStandby_Succeed{Succeed: true}})
+			return f.advance(&pb.StepStandby{Step: &pb.StepStandby_Succeed{Succeed: true}, PastBounds: breach})
 		}
-		f.note(func(n *restore.StandbyNotes) { n.Trouble = unserved })
+		f.note(func(n *restore.StandbyNotes) { n.Trouble, n.Breach = unserved, breach })
 		parallel.Sleep(ctx, openingPoll)
 	}
 	return ctx.Err()

@@ -27,6 +27,7 @@ import (
 	"sync"
 
 	"github.com/longshore-db/longshore/backup"
+	"github.com/longshore-db/longshore/internal/coordinator/balance"
 	"github.com/longshore-db/longshore/internal/coordinator/health"
 	"github.com/longshore-db/longshore/internal/coordinator/jobs"
 	"github.com/longshore-db/longshore/internal/pb"
@@ -76,6 +77,10 @@ func (rn *Runner) NoteWaits(waits map[uint64]string) {
 	defer rn.mu.Unlock()
 	for job, r := range rn.runs {
 		r.notes.WaitsFor = waits[job]
+	}
+	for job, f := range rn.followers {
+		waitsFor, judged := waits[job]
+		f.stuck = judged && !balance.Mends(waitsFor)
 	}
 }
 
