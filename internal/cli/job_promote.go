@@ -82,7 +82,7 @@ func summarizeFollowing(f *facts, job *api.Job) {
 	if following.Scope != "" {
 		f.add("Warning", "%s", following.Scope)
 	}
-	if following.Doubt != "" && following.Promoted && following.Now {
+	if following.Doubt != "" && following.Promoted && (following.Now || job.Ended()) {
 		f.add("Warning", "some tables may not be at that point, as %s; `longshore verify` shows which match it, until they are written", following.Doubt)
 	} else if following.Doubt != "" {
 		f.add("Warning", "it has no whole point until it has compared some tables, as %s", following.Doubt)

@@ -53,7 +53,9 @@ func describeJobTable(job *pb.JobRecord, t *pb.TableRecord, clusterName string) 
 		Name: strings.TrimPrefix(cmp.Or(t.RestoredName, t.Name), job.Request.Prefix), State: "restored", ClusterName: clusterName,
 		Keys: t.Keys, Bytes: t.Bytes, Checksum: t.Checksum, OpenedUnixMs: t.OpenedMs, Reason: t.Reason,
 	}
-	if t.Version > 0 && t.RestoredName == "" { // renamed by the first release
+	if t.Standby != 0 {
+		table.Name = strings.TrimPrefix(t.Name, job.Request.Prefix)
+	} else if t.Version > 0 && t.RestoredName == "" { // renamed by the first release
 		table.Name, table.Reason = "", "renamed to "+t.Name+"; its name in the backup was not recorded"
 	}
 	if state := t.Shown(); state == pb.TableRecord_RESTORING || state == pb.TableRecord_FAILED {

@@ -609,3 +609,6 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A shard whose disks were all older than its record went on serving](whole-group-misses-an-order.md)
 - [The Go client applied a put twice with some dialers](write-sent-twice.md)
 - [One start under a wrong name locked a folder's own node out](wrong-name-sticks.md)
+- [A standby's disks were exported as whole in mid-point](standby-exported-in-mid-point.md)
+- [A drill took the repository over](drill-used-an-old-promotion.md)
+- [A promotion reported a recovered shard's old pairs as its point](promotion-after-a-recovery.md)

@@ -130,8 +130,31 @@ func TestADrillDoesNotUseAnEarlierPromotion(t *testing.T) {
 		s, c := follow(w)
 		c.Run("job", "promote", "standby", "--now")
 		c.Run("restore", s.url, "--follow", "--replace", "--id", "drill")
+		refused(c.Start("job", "promote", "standby", "--now"), w, "drill")
 		c.Run("job", "promote", "drill", "--rehearsal")
 		refused(c.Start("backup", "--repo", s.url), w, "--take-over")
 		s.addPoint()
+	})
+}
+
+// The last copy of each shard has missed the last point. Only a promotion with --now opens the tables before the recovery.
+func TestAPromotionMakesUpForARecoveryOrSaysThatItCouldNot(t *testing.T) {
+	whole.RunSeeds(t, 2, func(w *whole.World) {
+		s, c := follow(w)
+		c.Nodes()[2].Kill()
+		s.put("a", "key", "later")
+		s.addPoint()
+		awaitJob(c, at(s.newest))
+		c.Nodes()[:2].Each(func(m *whole.Machine) { m.ReplaceDisk("") })
+		c.Nodes().Each((*whole.Machine).Start)
+		command := []string{"job", "promote", "standby", "--now"}[:2+w.Seed]
+		promotion := c.Start(command...)
+		awaitJob(c, pausedFor("cannot serve"))
+		c.Within(5*time.Minute, func() error { return c.Start("recover", "--shard", "all", "--yes").Err() })
+		if summary := promotion.Succeeds(); w.Seed == 1 {
+			holds(c, "", s.now)
+		} else if !strings.Contains(summary, "may not be at that point") {
+			w.Errorf("the summary is %s", summary)
+		}
 	})
 }

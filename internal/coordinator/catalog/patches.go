@@ -106,10 +106,13 @@ func (c *Catalog) doubt(t *pb.TableRecord, doubt pb.Doubt, why string) {
 	}
 }
 
-// doubtIn doubts the standbys' tables in a span.
+// doubtIn doubts the standbys' tables in a span. It is too late to mend those of a promotion that has begun to open them, but that says so when it ends.
 func (c *Catalog) doubtIn(span keys.Span, why string) {
 	if len(c.standbys) > 0 {
 		for _, t := range slices.Collect(c.TablesIn(span)) {
+			if standby := c.standbys[t.HiddenBy()]; standby != nil && Promoted(standby) {
+				standby.Following.Doubt = why
+			}
 			c.doubt(t, pb.Doubt_DOUBT_COMPARE, why)
 		}
 	}

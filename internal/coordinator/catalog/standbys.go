@@ -316,7 +316,9 @@ func (c *Catalog) controlStandby(job *pb.JobRecord, r *api.ControlJobRequest) er
 	f := job.Following
 	promote, cancel := r.Action == api.ControlJobRequest_ACTION_PROMOTE, r.Action == api.ControlJobRequest_ACTION_CANCEL
 	opened := Promoted(job)
-	switch {
+	switch later := c.laterStandby(job); {
+	case opened && promote && job.State == pb.JobRecord_SUCCEEDED && later != nil:
+		return fmt.Errorf("job %s was promoted earlier, and nothing was done now; the cluster has since had the standby %s, so promote that", job.Id, later.Id)
 	case opened && promote && r.Rehearsal == f.Rehearsal && (r.Now || !f.Now), !opened && f.Stage > pb.Following_OPENING && cancel:
 		return nil
 	case opened:
@@ -348,6 +350,16 @@ func (c *Catalog) controlStandby(job *pb.JobRecord, r *api.ControlJobRequest) er
 		return c.steerStandby(job, r)
 	}
 	return nil
+}
+
+// laterStandby returns the last standby, if that began after a job and may have taken the place of its tables.
+func (c *Catalog) laterStandby(job *pb.JobRecord) (last *pb.JobRecord) {
+	for _, other := range c.jobs {
+		if other.Following != nil && other.Request.Prefix == job.Request.Prefix && !Refused(other) && other.Number > max(job.Number, last.GetNumber()) {
+			last = other
+		}
+	}
+	return last
 }
 
 func promotionFlags(f *pb.Following) (flags string) {
@@ -431,6 +443,7 @@ func (c *Catalog) nextPiece(job *pb.JobRecord) {
 			c.editTable(t, func(t *pb.TableRecord) {
 				t.Job, t.Standby, t.SourceId, t.LoadedPoint, t.Doubt, t.OpenedMs = job.Number, 0, 0, "", pb.Doubt_DOUBT_NONE, c.now
 				raiseVersion(t, c.header.Revision) // above that of every patch
+				t.RestoredName = t.Name
 			})
 			job.TablesDone++
 			job.Verified.Add(t.Totals())

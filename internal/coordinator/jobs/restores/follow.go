@@ -207,6 +207,9 @@ func (f *follower) step(ctx context.Context) (rest time.Duration, _ error) {
 // which cannot end does the source no harm. Then it applies any point that came first, and opens the tables.
 func (f *follower) promote(ctx context.Context, newest located) error {
 	const advice = "to open the tables all the same, run `longshore job promote %s%s`"
+	if err := f.awaitServing(ctx); err != nil {
+		return err
+	}
 	state := f.job.Following
 	switch claims := catalog.TakesOver(f.job) && !f.goal.unclaimed; {
 	case claims && state.Claimed < state.Promotions:

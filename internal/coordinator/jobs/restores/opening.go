@@ -10,34 +10,60 @@ import (
 	"github.com/longshore-db/longshore/internal/pb"
 )
 
-// openingPoll is how often a promotion whose tables are open looks whether it may end.
+// openingPoll is how often a promotion looks whether it may go on.
 const openingPoll = 50 * time.Millisecond
+
+// inspect calls look once every shard has been classified, with the view's lock held.
+func (f *follower) inspect(ctx context.Context, look func(*health.View)) error {
+	if err := f.Informed(ctx); err != nil {
+		return err
+	}
+	for more := true; more && ctx.Err() == nil; {
+		f.Update(func(v *health.View) {
+			if more = v.Classify(health.PieceShards); !more {
+				look(v)
+			}
+		})
+	}
+	return ctx.Err()
+}
+
+// awaitServing returns once all of a standby's shards can serve. A shard that cannot may have to be recovered from an
+// old copy, which only a table that is still hidden can make up for.
+func (f *follower) awaitServing(ctx context.Context) error {
+	for {
+		var unserved string
+		if err := f.inspect(ctx, func(v *health.View) { unserved = restore.Unserved(v, f.job) }); err != nil || unserved == "" {
+			return err
+		}
+		f.note(func(n *restore.StandbyNotes) {
+			n.Trouble = unserved + "; its tables stay hidden until that is mended, unless it is promoted with --now"
+		})
+		parallel.Sleep(ctx, openingPoll)
+	}
+}
 
 // finish ends a standby whose tables are open, once they all serve and the cluster has settled. Its wait is part of the outage,
 // so it does not back off as failed steps do.
 func (f *follower) finish(ctx context.Context) error {
-	if err := f.Informed(ctx); err != nil {
-		return err
-	}
-	for ctx.Err() == nil {
-		var more, settling, stuck bool
+	for {
+		var settling, stuck bool
 		var unserved, breach string
 		f.note(func(*restore.StandbyNotes) { stuck = f.stuck })
-		f.Update(func(v *health.View) {
-			if more = v.Classify(health.PieceShards); !more {
-				if unserved = restore.Unserved(v, f.job); unserved == "" {
-					breach, settling = restore.PromotionWaits(v, f.job, stuck)
-				}
-				settling = settling || f.job.Request.Replace && len(v.Unaware()) > 0 // of the end of a freeze
+		err := f.inspect(ctx, func(v *health.View) {
+			if unserved = restore.Unserved(v, f.job); unserved != "" {
+				unserved = "its tables are open, but " + unserved
+			} else {
+				breach, settling = restore.PromotionWaits(v, f.job, stuck)
 			}
+			settling = settling || f.job.Request.Replace && len(v.Unaware()) > 0 // of the end of a freeze
 		})
-		if more {
-			continue
+		if err != nil {
+			return err
 		} else if unserved == "" && !settling {
 			return f.advance(&pb.StepStandby{Step: &pb.StepStandby_Succeed{Succeed: true}, PastBounds: breach})
 		}
 		f.note(func(n *restore.StandbyNotes) { n.Trouble, n.Breach = unserved, breach })
 		parallel.Sleep(ctx, openingPoll)
 	}
-	return ctx.Err()
 }

@@ -1,0 +1,9 @@
+# A promotion reported a recovered shard's old pairs as its point
+
+In an independent test, one node of a standby missed a point, and the other two then lost their disks. `job promote` opened the tables, and advised `recover --shard`. After that it succeeded, with the old values.
+
+A recovery makes a standby compare its tables, but only while they are hidden. The promotion looked whether its shards serve only after it had opened them.
+
+It now looks first, ahead of the take-over too. With `--now` the tables open regardless, and a recovery before the job's end then puts a warning in the summary (`TestAPromotionMakesUpForARecoveryOrSaysThatItCouldNot`).
+
+The same test found that the id of an earlier promotion still answered with success, while a later standby had hidden its tables. That is now refused.
