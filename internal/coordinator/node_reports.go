@@ -8,7 +8,11 @@ import (
 	"github.com/longshore-db/longshore/internal/pb"
 )
 
-// reportQueue holds the nodes' reports that wait for the leader's lock: at most one for each session, oldest first.
+// maxQueuedWork bounds the work of one session's reports that wait for the lock.
+const maxQueuedWork = 4096
+
+// reportQueue holds the nodes' reports that wait for the leader's lock, oldest first. A report waits here and not in its
+// stream, so that a decision can come after all that the nodes have said. It is then made once for a shard, and on fresh news.
 type reportQueue struct {
 	mu      sync.Mutex
 	waiting []*queuedReport
@@ -16,7 +20,7 @@ type reportQueue struct {
 
 type queuedReport struct {
 	session *session
-	report  *pb.Report
+	report  health.Received
 	taken   bool // guarded by leader.hearing
 
 	// A session's first report has no session yet. open starts that under the lock, which marks so many shards.
@@ -27,7 +31,13 @@ type queuedReport struct {
 // marksPerReport is how many shards are marked in the time that one replica's report takes.
 const marksPerReport = 8
 
+// work is the time that taking the report needs, in reports on replicas.
+func (r *queuedReport) work() int { return 4 + len(r.report.Replicas) + r.shards/marksPerReport }
+
 func (q *reportQueue) push(r *queuedReport) {
+	if r.open == nil {
+		r.session.queued.Add(int64(r.work()))
+	}
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	q.waiting = append(q.waiting, r)
@@ -39,17 +49,40 @@ func (q *reportQueue) popPiece() []*queuedReport {
 	defer q.mu.Unlock()
 	n := 0
 	for work := 0; n < len(q.waiting) && work < health.PieceShards; n++ {
-		work += 1 + len(q.waiting[n].report.Replicas) + q.waiting[n].shards/marksPerReport
+		work += q.waiting[n].work()
 	}
 	piece := slices.Clone(q.waiting[:n])
-	q.waiting = slices.Delete(q.waiting, 0, n)
+	clear(q.waiting[:n])
+	q.waiting = q.waiting[n:]
 	return piece
+}
+
+// enqueue passes a report on to the view. It waits only if many of the session's reports do.
+func (l *leader) enqueue(s *session, report *pb.Report) {
+	if s.queued.Load() > maxQueuedWork {
+		l.take(s, report)
+		return
+	}
+	l.reports.push(&queuedReport{session: s, report: l.view.Receive(report)})
+	l.reported.Send()
+}
+
+// takeReports takes what enqueue has queued, until the leadership ends.
+func (l *leader) takeReports() {
+	for {
+		select {
+		case <-l.reported:
+			l.takeWaiting()
+		case <-l.ctx.Done():
+			return
+		}
+	}
 }
 
 // take returns once the view has a report. Reports that wait together share a turn at the lock: a busy leader
 // gives out fewer turns a second than many nodes send reports.
 func (l *leader) take(s *session, report *pb.Report) {
-	l.awaitTaken(&queuedReport{session: s, report: report})
+	l.awaitTaken(&queuedReport{session: s, report: l.view.Receive(report)})
 }
 
 func (l *leader) awaitTaken(own *queuedReport) {
@@ -61,6 +94,8 @@ func (l *leader) awaitTaken(own *queuedReport) {
 		for _, r := range l.reports.popPiece() {
 			if r.open != nil {
 				r.session = r.open()
+			} else {
+				r.session.queued.Add(-int64(r.work()))
 			}
 			l.takeLocked(r.session, r.report)
 			r.taken = true
@@ -72,11 +107,11 @@ func (l *leader) awaitTaken(own *queuedReport) {
 // takeWaiting returns once the view has the reports that wait now.
 func (l *leader) takeWaiting() { l.take(&session{}, &pb.Report{}) }
 
-func (l *leader) takeLocked(s *session, report *pb.Report) {
+func (l *leader) takeLocked(s *session, report health.Received) {
 	if s == nil || l.sessions[s.node] != s || l.ctx.Err() != nil {
 		return
 	}
-	l.view.Take(s.node, report)
+	l.view.TakeReceived(s.node, report)
 	s.cluster = report.Cluster
 	if report.Connectivity != nil {
 		s.connectivity = report.Connectivity

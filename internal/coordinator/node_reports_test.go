@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/longshore-db/longshore/internal/base/parallel"
 	"github.com/longshore-db/longshore/internal/coordinator/balance"
 	"github.com/longshore-db/longshore/internal/coordinator/decide"
 	"github.com/longshore-db/longshore/internal/coordinator/health"
@@ -60,7 +61,7 @@ func TestADecisionComesAfterEveryReportThatWaits(t *testing.T) {
 	report := &pb.Report{FreeBytes: 7, Replicas: slices.Repeat([]*pb.ReplicaReport{{}}, health.PieceShards)}
 	for _, n := range l.view.Nodes() {
 		l.sessions[n.Name] = &session{node: n.Name}
-		l.reports.push(&queuedReport{session: l.sessions[n.Name], report: report})
+		l.reports.push(&queuedReport{session: l.sessions[n.Name], report: l.view.Receive(report)})
 	}
 	l.decide(&decide.Decider{View: l.view, Balancer: balance.New(), Clock: time.Now})
 	for _, n := range l.view.Nodes() {
@@ -91,5 +92,26 @@ func TestAFormerLeaderTakesALaterNodeForAbsent(t *testing.T) {
 	l.apply(&pb.Command{Kind: &pb.Command_Register{Register: &pb.NodeRecord{Name: "late", Address: "a:1", Disk: 9}}})
 	if absent := l.view.Absent(); l.view.Status("late").Live || l.view.NodeVerdict("late").Fit(health.ToStayUp) || len(absent) != 1 || absent[0] != "late" {
 		t.Errorf("the absent nodes are %v", absent)
+	}
+}
+
+// Reports that waited in their streams would be decided on one by one, long after they were sent.
+func TestANodesReportsQueueAtTheLockUpToABound(t *testing.T) {
+	l := newTestLeader(t)
+	l.reported = parallel.NewSignal()
+	name := l.view.Nodes()[0].Name
+	s := &session{node: name}
+	l.sessions = map[string]*session{name: s}
+	var sent int64
+	for s.queued.Load() <= maxQueuedWork {
+		sent++
+		l.enqueue(s, &pb.Report{FreeBytes: sent})
+	}
+	if free := l.view.Status(name).Free; free != 0 || len(l.reports.waiting) != int(sent) {
+		t.Fatalf("of %d reports, %d wait and the view has number %d", sent, len(l.reports.waiting), free)
+	}
+	l.enqueue(s, &pb.Report{FreeBytes: sent + 1})
+	if free := l.view.Status(name).Free; free != sent+1 || s.queued.Load() != 0 {
+		t.Errorf("past the bound, the view has report %d of %d", free, sent+1)
 	}
 }

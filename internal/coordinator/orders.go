@@ -1,8 +1,10 @@
 package coordinator
 
 import (
+	"cmp"
 	"maps"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -24,12 +26,15 @@ type session struct {
 	end  func()
 	wake parallel.Signal
 
+	queued atomic.Int64 // the work of its reports that wait for the lock
+
 	hello        *pb.Hello
 	began        time.Time
 	connectivity *pb.Connectivity // as the node last reported it
 	cluster      uint64           // likewise
 
-	shards map[uint64]struct{}     // changed since the last orders
+	shards map[uint64]struct{}     // that have changed their members since the last orders
+	edits  map[uint64]*pb.Shard    // the latest records of those that have changed otherwise
 	lost   map[uint64]struct{}     // the shards that list a replica on an earlier disk of its name
 	peers  map[string]bool         // those it needs, and whether it has their present record
 	stale  bool                    // some peer's record has changed
@@ -47,7 +52,7 @@ type session struct {
 func newSession(v *health.View, h *pb.Hello, end func()) *session {
 	s := &session{
 		node: h.Name, disk: h.Disk, end: end, wake: parallel.NewSignal(), hello: h, began: v.Now,
-		shards: map[uint64]struct{}{}, lost: map[uint64]struct{}{}, peers: map[string]bool{}, jobs: map[uint64]*pb.JobOrder{},
+		shards: map[uint64]struct{}{}, edits: map[uint64]*pb.Shard{}, lost: map[uint64]struct{}{}, peers: map[string]bool{}, jobs: map[uint64]*pb.JobOrder{},
 	}
 	maps.Copy(s.shards, v.Holding(h.Name).Shards)
 	return s
@@ -56,6 +61,14 @@ func newSession(v *health.View, h *pb.Hello, end func()) *session {
 func (s *session) changed(shard uint64) {
 	s.shards[shard] = struct{}{}
 	s.wake.Send()
+}
+
+// edited is changed for a record that has the same members as before. Collecting it then takes no look at the catalog.
+func (s *session) edited(shard *pb.Shard) {
+	if shard.ReplicaOn(s.node, s.disk) != nil {
+		s.edits[shard.Id] = shard
+		s.wake.Send()
+	}
 }
 
 func (s *session) peerChanged(name string) {
@@ -90,6 +103,7 @@ func (s *session) collect(v *health.View, jobs []*pb.JobOrder) *pb.Orders {
 	}
 	for _, id := range slices.Sorted(maps.Keys(s.shards)) {
 		shard := v.Shard(id)
+		delete(s.edits, id)
 		if delete(s.lost, id); slices.ContainsFunc(shard.Members(), func(r *pb.Replica) bool { return r.Node == s.node && r.Disk != s.disk }) {
 			s.lost[id] = struct{}{}
 		}
@@ -110,6 +124,9 @@ func (s *session) collect(v *health.View, jobs []*pb.JobOrder) *pb.Orders {
 	}
 	if len(s.shards) > 0 {
 		s.shards = map[uint64]struct{}{}
+	}
+	if len(s.edits) > 0 {
+		orders.Shards, s.edits = slices.AppendSeq(orders.Shards, maps.Values(s.edits)), map[uint64]*pb.Shard{}
 	}
 	s.stale, s.probes = false, nil
 	s.collectJobs(v, jobs, orders)
@@ -139,9 +156,10 @@ func (s *session) collectJobs(v *health.View, jobs []*pb.JobOrder, orders *pb.Or
 	}
 }
 
-// divide spreads a batch of orders over messages of bounded size. Peers go in the
+// divide spreads a batch of orders over messages of bounded size, with the shards by id. Peers go in the
 // first, and all else but shards in the last.
 func divide(orders *pb.Orders) (parts []*pb.Orders) {
+	slices.SortFunc(orders.Shards, func(a, b *pb.Shard) int { return cmp.Compare(a.Id, b.Id) })
 	for size, i := 0, 0; i < len(orders.Shards); i++ {
 		if size += proto.Size(orders.Shards[i]); size > messageBytes {
 			parts = append(parts, &pb.Orders{Cluster: orders.Cluster, Peers: orders.Peers, Shards: orders.Shards[:i+1]})

@@ -194,7 +194,7 @@ func (l *leader) connect(first *pb.Report, end func()) *session {
 	unlock := l.rlock()
 	shards := len(l.view.Holding(first.Hello.Name).Shards)
 	unlock()
-	opening := &queuedReport{report: first, open: func() *session { return l.connectLocked(first.Hello, end) }, shards: shards}
+	opening := &queuedReport{report: l.view.Receive(first), open: func() *session { return l.connectLocked(first.Hello, end) }, shards: shards}
 	l.awaitTaken(opening)
 	return opening.session
 }
@@ -237,7 +237,7 @@ func (l *leader) receive(s *session, stream sessionStream) {
 			return
 		}
 		watchdog.disarm() // waiting for the lock is not the node's fault
-		l.take(s, report)
+		l.enqueue(s, report)
 		watchdog.arm()
 	}
 }

@@ -15,6 +15,9 @@ type Lists struct{ waiting, extra int }
 // Open reports whether another list may be asked for.
 func (l *Lists) Open() bool { return l.waiting < fewestLists+l.extra }
 
+// Waiting reports whether a list has been asked for and has not come.
+func (l *Lists) Waiting() bool { return l.waiting > 0 }
+
 // Take notes that a list has been asked for.
 func (l *Lists) Take() { l.waiting++ }
 

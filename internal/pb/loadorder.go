@@ -49,7 +49,13 @@ func (a LoadOrder) SecondPass() bool { return a.Priority >= secondPass }
 
 // Compare returns a negative number if a loads before b, a positive one if after, and otherwise zero.
 func (a LoadOrder) Compare(b LoadOrder) int {
-	return cmp.Or(a.CompareUrgency(b), cmp.Compare(a.Table, b.Table), cmp.Compare(a.Shard, b.Shard))
+	switch {
+	case a.Rank != b.Rank || a.Priority != b.Priority:
+		return a.CompareUrgency(b)
+	case a.Table != b.Table:
+		return cmp.Compare(a.Table, b.Table)
+	}
+	return cmp.Compare(a.Shard, b.Shard)
 }
 
 // CompareUrgency is Compare without the order of tables.

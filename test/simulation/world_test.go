@@ -239,6 +239,17 @@ func (w *world) submit(id string, sizes []int64) *pb.JobRecord {
 // submitRequest is submit with a request of the caller's. The tables' names begin with id.
 func (w *world) submitRequest(id string, sizes []int64, request *api.RestoreRequest) *pb.JobRecord {
 	w.t.Helper()
+	job, commands := w.openUnplanned(id, sizes, request)
+	for _, command := range commands {
+		w.must(command)
+	}
+	w.history = append(w.history, commands...)
+	return job
+}
+
+// openUnplanned opens a job, and returns the commands that write its plan.
+func (w *world) openUnplanned(id string, sizes []int64, request *api.RestoreRequest) (_ *pb.JobRecord, commands []*pb.Command) {
+	w.t.Helper()
 	fileSize := w.fileSize
 	var tables []backup.Table
 	var described []plan.Table
@@ -283,20 +294,17 @@ func (w *world) submitRequest(id string, sizes []int64, request *api.RestoreRequ
 	}
 	open := &pb.OpenJob{Job: restore.NewJob(request, nil, len(nodes), split), NamesRevision: w.catalog.NamesRevision()}
 	open.Job.ExemptNodes = w.view.Absent()
-	commands := []*pb.Command{{Kind: &pb.Command_OpenJob{OpenJob: open}}}
-	w.must(commands...)
+	w.history = append(w.history, &pb.Command{Kind: &pb.Command_OpenJob{OpenJob: open}})
+	w.must(w.history[len(w.history)-1])
 	job := w.catalog.JobNamed(request.Id)
 	var ordered []backup.Table
 	for _, i := range split.Order {
 		ordered = append(ordered, tables[i])
 	}
-	commands = slices.AppendSeq(commands, restore.TableBatches(job, ordered))
-	commands = slices.AppendSeq(commands, restore.ShardBatches(job, split.Shards, nodes, placement))
-	for _, command := range commands[1:] {
-		w.must(command)
+	for batch := range restore.PlanBatches(job, ordered, split.Shards, nodes, placement, w.catalog.OverlapsPlans()) {
+		commands = append(commands, batch...)
 	}
-	w.history = append(w.history, commands...)
-	return job
+	return job, commands
 }
 
 // heavyTail returns table sizes: many tiny, some empty, a few of up to most bytes.

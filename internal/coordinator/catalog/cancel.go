@@ -55,7 +55,7 @@ func (c *Catalog) cancelPiece(job *pb.JobRecord) (last bool) {
 	if room == 0 {
 		return false
 	}
-	tables := firstOf(c.tablesFrom(at.NextTable), room)
+	tables := firstOf(c.tables.from(at.NextTable), room)
 	for _, t := range tables {
 		if at.NextTable = t.Id + 1; t.Job == job.Number && unpublished(t) {
 			c.deleteTable(t)

@@ -17,7 +17,6 @@
 package catalog
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"strings"
@@ -25,6 +24,7 @@ import (
 
 	"github.com/google/btree"
 
+	"github.com/longshore-db/longshore/internal/base/idmap"
 	"github.com/longshore-db/longshore/internal/pb"
 	"github.com/longshore-db/longshore/internal/plan"
 )
@@ -53,19 +53,19 @@ type Catalog struct {
 	header *pb.Header
 	nodes  map[string]*pb.NodeRecord
 	jobs   map[uint64]*pb.JobRecord
-	tables *btree.BTreeG[*pb.TableRecord] // by id
-	shards *btree.BTreeG[*pb.Shard]       // by start key
+	tables idTree[pb.TableRecord]
+	shards shardTree
 	// abandoned holds, by job, the tables that had failed when it was cancelled.
 	abandoned map[uint64][]*pb.TableRecord
 	// unreported is by last table. Its units do not overlap, and its records never change.
-	unreported *btree.BTreeG[*pb.Unreported]
+	unreported idTree[pb.Unreported]
 
 	// Indexes, rebuilt from the records above.
 	nodeList    []*pb.NodeRecord // by name
 	names       *btree.BTreeG[name]
 	setAside    *btree.BTreeG[uint64] // the ids of the tables that have failed or are deferred
 	reserved    map[string]uint64     // the id of the staged table that reserves each name
-	shardByID   map[uint64]*pb.Shard
+	shardByID   idmap.Map[pb.Shard]
 	jobByID     map[string]*pb.JobRecord
 	holdings    map[string]*Holding
 	late        lateIndex
@@ -101,18 +101,16 @@ type name struct {
 
 // New returns an empty catalog.
 func New() *Catalog {
-	const degree = 32
 	return &Catalog{
 		header:      &pb.Header{},
 		nodes:       map[string]*pb.NodeRecord{},
 		jobs:        map[uint64]*pb.JobRecord{},
-		tables:      btree.NewG(degree, func(a, b *pb.TableRecord) bool { return a.Id < b.Id }),
-		shards:      btree.NewG(degree, func(a, b *pb.Shard) bool { return bytes.Compare(a.Start, b.Start) < 0 }),
-		names:       btree.NewG(degree, func(a, b name) bool { return strings.Compare(a.text, b.text) < 0 }),
-		setAside:    btree.NewOrderedG[uint64](degree),
+		tables:      newIDTree[pb.TableRecord](),
+		shards:      newShardTree(),
+		names:       btree.NewG(treeDegree, func(a, b name) bool { return strings.Compare(a.text, b.text) < 0 }),
+		setAside:    btree.NewOrderedG[uint64](treeDegree),
 		abandoned:   map[uint64][]*pb.TableRecord{},
 		reserved:    map[string]uint64{},
-		shardByID:   map[uint64]*pb.Shard{},
 		jobByID:     map[string]*pb.JobRecord{},
 		holdings:    map[string]*Holding{},
 		late:        newLateIndex(),
@@ -124,7 +122,7 @@ func New() *Catalog {
 		standbys:    map[uint64]*pb.JobRecord{},
 		followed:    map[uint64]*followedCommand{},
 
-		unreported:     btree.NewG(degree, func(a, b *pb.Unreported) bool { return a.LastTable < b.LastTable }),
+		unreported:     newIDTree[pb.Unreported](),
 		unreportedSums: map[uint64]UnreportedSum{},
 	}
 }

@@ -54,8 +54,8 @@ func (c *Catalog) Capture() func(io.Writer) error {
 	for _, job := range c.Jobs() {
 		records = append(records, &pb.Record{Kind: &pb.Record_Job{Job: proto.CloneOf(job)}})
 	}
-	abandoned, unreported := maps.Clone(c.abandoned), c.unreported.Clone()
-	tables, shards := c.tables.Clone(), c.shards.Clone()
+	abandoned, unreported := maps.Clone(c.abandoned), c.unreported.clone()
+	tables, shards := c.tables.clone(), c.shards.clone()
 
 	return func(to io.Writer) (err error) {
 		w := bufio.NewWriter(to)
@@ -73,9 +73,9 @@ func (c *Catalog) Capture() func(io.Writer) error {
 				write(&pb.Record{Kind: &pb.Record_AbandonedTable{AbandonedTable: t}})
 			}
 		}
-		unreported.Ascend(func(u *pb.Unreported) bool { return write(&pb.Record{Kind: &pb.Record_Unreported{Unreported: u}}) })
-		tables.Ascend(func(t *pb.TableRecord) bool { return write(&pb.Record{Kind: &pb.Record_Table{Table: t}}) })
-		shards.Ascend(func(s *pb.Shard) bool { return write(&pb.Record{Kind: &pb.Record_Shard{Shard: s}}) })
+		unreported.from(0)(func(u *pb.Unreported) bool { return write(&pb.Record{Kind: &pb.Record_Unreported{Unreported: u}}) })
+		tables.from(0)(func(t *pb.TableRecord) bool { return write(&pb.Record{Kind: &pb.Record_Table{Table: t}}) })
+		shards.from(nil)(func(s *pb.Shard) bool { return write(&pb.Record{Kind: &pb.Record_Shard{Shard: s}}) })
 		if !write(&pb.Record{Kind: &pb.Record_End{End: true}}) {
 			return err
 		}

@@ -33,6 +33,9 @@ func Planned(job *pb.JobRecord) bool {
 	return job.TablesWritten == job.Tables && job.ShardsWritten == job.Shards && !Rewinding(job)
 }
 
+// Begun reports whether a job has shards for the nodes to load. The rest of its plan may have yet to be written.
+func Begun(job *pb.JobRecord) bool { return Planned(job) || job.ShardsWritten > 0 && !Rewinding(job) }
+
 // Loaded reports whether each of a job's tables is published or has failed.
 func Loaded(job *pb.JobRecord) bool {
 	return Planned(job) && job.TablesDone+job.TablesFailed == job.Tables
@@ -52,12 +55,8 @@ func (c *Catalog) laterSpan(job *pb.JobRecord) keys.Span {
 // TablesOf yields the tables that a job restores or has restored, in id order.
 func (c *Catalog) TablesOf(job *pb.JobRecord) iter.Seq[*pb.TableRecord] {
 	return func(yield func(*pb.TableRecord) bool) {
-		c.tablesFrom(cmp.Or(job.Rewind.GetFirstTable(), job.FirstTable))(func(t *pb.TableRecord) bool { return t.Job != job.Number && t.Standby != job.Number || yield(t) })
+		c.tables.from(cmp.Or(job.Rewind.GetFirstTable(), job.FirstTable))(func(t *pb.TableRecord) bool { return t.Job != job.Number && t.Standby != job.Number || yield(t) })
 	}
-}
-
-func (c *Catalog) tablesFrom(id uint64) iter.Seq[*pb.TableRecord] {
-	return func(yield func(*pb.TableRecord) bool) { c.tables.AscendGreaterOrEqual(&pb.TableRecord{Id: id}, yield) }
 }
 
 // SetAside yields a job's tables that have failed or are deferred, in id order. It costs no time in the others.

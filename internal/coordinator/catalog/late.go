@@ -6,8 +6,6 @@ import (
 	"fmt"
 	"slices"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/google/btree"
 
 	"github.com/longshore-db/longshore/internal/base/keys"
@@ -20,7 +18,7 @@ import (
 //  3. A shard with a late member keeps its Content, and neither splits nor merges.
 
 func (c *Catalog) updateLate(cmd *pb.UpdateLate) error {
-	s := proto.CloneOf(c.shardByID[cmd.Shard])
+	s := c.shardByID.Get(cmd.Shard).Clone()
 	r := s.Member(cmd.Replica)
 	if !r.GetLate() || s.State != pb.Shard_SEALED {
 		return fmt.Errorf("replica %d of shard %d is not late: %w", cmd.Replica, cmd.Shard, ErrStale)

@@ -82,7 +82,7 @@ func (c *Catalog) beginSurvey(cmd *pb.BeginSurvey) {
 	for _, s := range slices.Collect(c.ShardsFrom(nil)) {
 		if s.Published {
 			c.markUnconfirmed(s)
-		} else if s.Id < c.header.IdFloor && c.shardByID[s.Id] != nil {
+		} else if s.Id < c.header.IdFloor && c.shardByID.Get(s.Id) != nil {
 			c.renumber(s.UnitSpan())
 		}
 	}
@@ -175,7 +175,7 @@ func (c *Catalog) adopt(from *pb.Copy) error {
 	if a == (adoption{}) {
 		return fmt.Errorf("adopting shard %d: %w", from.Shard, ErrStale)
 	}
-	s := proto.CloneOf(c.shardByID[from.Shard])
+	s := proto.CloneOf(c.shardByID.Get(from.Shard))
 	if a.bounds {
 		displaced := cmp.Or(c.vacate(from.Span()), &pb.Shard{SplitSize: splitSizeFor(nil)})
 		if s == nil {
@@ -207,7 +207,7 @@ func (c *Catalog) adopt(from *pb.Copy) error {
 }
 
 func (c *Catalog) adoptionOf(from *pb.Copy) (a adoption) {
-	own, members := c.shardByID[from.Shard], c.knownMembers(from)
+	own, members := c.shardByID.Get(from.Shard), c.knownMembers(from)
 	if own != nil && own.Unconfirmed == nil || from.MembersGen < own.GetSurvivor().GetGen() || len(members) == 0 {
 		return a
 	}
@@ -307,8 +307,8 @@ func (c *Catalog) setMembers(s *pb.Shard, members []*pb.Replica) {
 func (c *Catalog) followDisk(n *pb.NodeRecord) {
 	learnt := func(r *pb.Replica) bool { return r.Node == n.Name && r.Joiner && r.Incarnation == noRun }
 	for _, id := range slices.Sorted(maps.Keys(c.Holding(n.Name).Shards)) {
-		if i := slices.IndexFunc(c.shardByID[id].Members(), learnt); i >= 0 {
-			s := proto.CloneOf(c.shardByID[id])
+		if i := slices.IndexFunc(c.shardByID.Get(id).Members(), learnt); i >= 0 {
+			s := proto.CloneOf(c.shardByID.Get(id))
 			s.Members()[i].Disk = n.Disk
 			c.putShard(s)
 		}
@@ -381,7 +381,7 @@ func (c *Catalog) unknownIn(span keys.Span) bool {
 
 // lacks reports whether a copy may hold unknown tables, and neither has a record nor can take the place of one.
 func (c *Catalog) lacks(from *pb.Copy) bool {
-	if !c.wasPublished(from) || c.shardByID[from.Shard] != nil || !c.unknownIn(from.Span()) || c.isDismissed(from) {
+	if !c.wasPublished(from) || c.shardByID.Get(from.Shard) != nil || !c.unknownIn(from.Span()) || c.isDismissed(from) {
 		return false
 	}
 	unrecorded, mergedAcross := true, false
@@ -399,7 +399,7 @@ func (c *Catalog) lacks(from *pb.Copy) bool {
 
 // reaching returns the shards that have keys of span, or have been ordered to merge across some.
 func (c *Catalog) reaching(span keys.Span) (shards []*pb.Shard) {
-	c.shards.DescendLessOrEqual(&pb.Shard{Start: span.Start}, func(s *pb.Shard) bool {
+	c.shards.backFrom(span.Start)(func(s *pb.Shard) bool {
 		if !s.Span().Overlaps(span) && reach(s).Overlaps(span) {
 			shards = append(shards, s)
 		}

@@ -4,8 +4,6 @@ import (
 	"fmt"
 	"slices"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/longshore-db/longshore/internal/pb"
 )
 
@@ -15,11 +13,11 @@ const wrongSum = "the data read back does not add up to the table's checksum"
 
 // editLoading returns a copy of a shard that is loading at the given epoch.
 func (c *Catalog) editLoading(id, epoch uint64) (*pb.Shard, error) {
-	s := c.shardByID[id]
+	s := c.shardByID.Get(id)
 	if s == nil || s.State != pb.Shard_LOADING || s.Content.Epoch != epoch || c.jobs[s.Job].GetCancelling() != nil {
 		return nil, fmt.Errorf("shard %d is not loading at epoch %d: %w", id, epoch, ErrStale)
 	}
-	return proto.CloneOf(s), nil
+	return s.Clone(), nil
 }
 
 // Pending returns the tables whose data s is to hold.
@@ -109,15 +107,15 @@ func (c *Catalog) unitTables(s *pb.Shard) []*pb.TableRecord {
 
 // publish makes a unit's tables ready. report.go has the step that tells clients.
 func (c *Catalog) publish(cmd *pb.Publish) error {
-	first, err := c.editAt(cmd.Shards[0])
-	if err != nil {
-		return err
+	first := c.shardByID.Get(cmd.Shards[0].GetShard())
+	if first == nil {
+		return fmt.Errorf("publishing shard %d: %w", cmd.Shards[0].GetShard(), ErrStale)
 	}
 	job, unit := c.jobs[first.Job], c.Unit(first)
 	ready := slices.EqualFunc(unit, cmd.Shards, func(s *pb.Shard, at *pb.ShardAt) bool {
 		return s.Id == at.Shard && s.Gen == at.Gen && s.State == pb.Shard_SEALED && s.Settled && !s.Published
 	})
-	if !ready || job != nil && (!Planned(job) || job.Cancelling != nil) {
+	if !ready || !c.MayPublish(first) || job.GetCancelling() != nil {
 		return fmt.Errorf("publishing shard %d: %w", first.Id, ErrStale)
 	}
 	tables, readBack := c.unitTables(first), &pb.Totals{}
@@ -131,7 +129,7 @@ func (c *Catalog) publish(cmd *pb.Publish) error {
 		}
 		c.failGroups(job, tables, reasons)
 		for _, s := range unit {
-			c.markDamaged(proto.CloneOf(s))
+			c.markDamaged(s.Clone())
 		}
 		return nil
 	}
@@ -147,7 +145,7 @@ func (c *Catalog) publish(cmd *pb.Publish) error {
 	}
 	group := groupShards(unit)
 	for _, s := range unit {
-		s = proto.CloneOf(s)
+		s = s.Clone()
 		s.Published, s.Content.PublishedWith = true, group
 		c.putShard(s)
 	}

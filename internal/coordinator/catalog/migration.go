@@ -43,7 +43,7 @@ func (c *Catalog) migrate() {
 		}
 	}
 	for _, id := range ids {
-		if s := c.shardByID[id]; s.Published {
+		if s := c.shardByID.Get(id); s.Published {
 			c.fence(s, c.versionFences(s)...)
 		}
 	}

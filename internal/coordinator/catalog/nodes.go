@@ -157,10 +157,14 @@ func (c *Catalog) checkNodes(job *pb.JobRecord, nodes []string) error {
 	return nil
 }
 
-func (c *Catalog) newReplica(node string) *pb.Replica {
+func (c *Catalog) newReplica(node string) *pb.Replica { return c.place(&pb.Replica{}, node) }
+
+// place gives a blank replica the next id and a node's disk, and returns it.
+func (c *Catalog) place(r *pb.Replica, node string) *pb.Replica {
 	c.header.LastReplica++
 	n := c.nodes[node]
-	return &pb.Replica{Id: c.header.LastReplica, Node: n.Name, Disk: n.Disk}
+	r.Id, r.Node, r.Disk = c.header.LastReplica, n.Name, n.Disk
+	return r
 }
 
 // list adds a shard to the sets in its nodes' holdings, or with sign -1 takes it away.

@@ -6,13 +6,52 @@ import (
 	"fmt"
 	"slices"
 
-	"google.golang.org/protobuf/proto"
-
+	"github.com/longshore-db/longshore/internal/base/keys"
 	"github.com/longshore-db/longshore/internal/pb"
 )
 
 // A job's plan is written in two phases: openJob reserves its ids and names in one
-// write, then addTables and addShards fill them in, batch by batch, in order.
+// write, then addTables and addShards fill them in, batch by batch, in order. A shard comes after its tables.
+//
+// Shards load while later ones are written. addShards checks each against the end of the one before, so until the job
+// is planned none of its shards is deleted, and the last is not published: see MaySeal and MayPublish.
+
+// overlapsVersion is the cluster version from which a plan's shards need not wait for all its tables, nor its tables for all its shards.
+const overlapsVersion = 6
+
+// OverlapsPlans reports whether a job's shards may be written before its later tables.
+func (c *Catalog) OverlapsPlans() bool { return c.Version() >= overlapsVersion }
+
+// MaySeal reports whether a job's plan lets its shards be sealed. The job may be nil.
+func MaySeal(job *pb.JobRecord) bool { return job == nil || Planned(job) || !Verifies(job) }
+
+// MayPublish reports whether the plan of its job lets the unit of s be published. A job that takes the place of other
+// tables must be planned. For any other it is enough that a shard beyond the unit has been written.
+func (c *Catalog) MayPublish(s *pb.Shard) bool {
+	job := c.jobs[s.Job]
+	if job == nil || Planned(job) {
+		return true
+	}
+	end := s.End
+	if s.PartOfUnit() {
+		end = s.UnitSpan().End
+	}
+	return c.OverlapsPlans() && !Replaces(job) && job.Standby == 0 && bytes.Compare(end, c.plannedEnd(job)) < 0
+}
+
+// plannedEnd returns the key at which a job's next shard is to start.
+func (c *Catalog) plannedEnd(job *pb.JobRecord) []byte {
+	span := JobSpan(job)
+	for s := range c.shards.backFrom(span.End) {
+		if bytes.Equal(s.Start, span.End) {
+			continue // the next job's first shard
+		} else if s.Job == job.Number {
+			return s.End
+		}
+		break
+	}
+	return span.Start
+}
 
 func (c *Catalog) openJob(cmd *pb.OpenJob) error {
 	if err := c.checkNoJobClaimsAll(); err != nil {
@@ -90,17 +129,10 @@ func (c *Catalog) addShards(cmd *pb.AddShards) error {
 		return err
 	}
 	stale := fmt.Errorf("shards from %d of job %s: %w", cmd.Position, job.Id, ErrStale)
-	if job.TablesWritten != job.Tables || cmd.Position != job.ShardsWritten {
+	if job.TablesWritten != job.Tables && !c.OverlapsPlans() || cmd.Position != job.ShardsWritten {
 		return stale
 	}
-	span := JobSpan(job)
-	next := span.Start
-	c.shards.DescendRange(&pb.Shard{Start: span.End}, &pb.Shard{}, func(s *pb.Shard) bool {
-		if s.Job == job.Number {
-			next = s.End
-		}
-		return bytes.Equal(s.Start, span.End) // the next job's first shard
-	})
+	span, next := JobSpan(job), c.plannedEnd(job)
 	for _, s := range cmd.Shards {
 		if !bytes.Equal(s.Start, next) || bytes.Compare(s.Start, s.End) >= 0 {
 			return stale
@@ -115,6 +147,9 @@ func (c *Catalog) addShards(cmd *pb.AddShards) error {
 	if cmp.Compare(written, job.Shards) != bytes.Compare(next, span.End) || written > job.Shards {
 		return stale
 	}
+	if bytes.Compare(next, keys.Encode(job.FirstTable+uint64(job.TablesWritten), nil)) > 0 {
+		return stale
+	}
 	for _, s := range cmd.Shards {
 		c.newShard(job, s)
 	}
@@ -126,17 +161,15 @@ func (c *Catalog) addShards(cmd *pb.AddShards) error {
 // newShard places an empty shard, for a job or, with none, for created tables.
 func (c *Catalog) newShard(job *pb.JobRecord, spec *pb.NewShard) *pb.Shard {
 	c.header.LastShard++
-	s := &pb.Shard{
-		Id: c.header.LastShard, Start: spec.Start, End: spec.End, Gen: c.header.Revision,
-		Content: spec.Content, StoredBytes: spec.StoredBytes, LogicalBytes: spec.LogicalBytes,
-		Job: job.GetNumber(), KeepSmall: job.GetRequest().GetPolicy().GetAllowSmallShards(),
-		SplitSize: splitSizeFor(job),
-	}
+	s := pb.BlankShard(len(spec.Nodes))
+	s.Id, s.Start, s.End, s.Gen = c.header.LastShard, spec.Start, spec.End, c.header.Revision
+	s.Content, s.StoredBytes, s.LogicalBytes = spec.Content, spec.StoredBytes, spec.LogicalBytes
+	s.Job, s.KeepSmall, s.SplitSize = job.GetNumber(), job.GetRequest().GetPolicy().GetAllowSmallShards(), splitSizeFor(job)
 	if s.KeepSmall {
 		s.SplitSize = 0 // it is never split, so its leader need not measure it
 	}
-	for _, node := range spec.Nodes {
-		s.Replicas = append(s.Replicas, c.newReplica(node))
+	for i, node := range spec.Nodes {
+		c.place(s.Replicas[i], node)
 	}
 	for _, i := range spec.Late {
 		s.Replicas[i].Late = true
@@ -157,8 +190,8 @@ func (c *Catalog) prioritize(cmd *pb.Prioritize) error {
 		job.Ranks, job.Rerankings = cmd.Ranks, job.Rerankings+1
 	}
 	for i, id := range cmd.Shards {
-		if s := c.shardByID[id]; s != nil && s.State == pb.Shard_LOADING {
-			s = proto.CloneOf(s)
+		if s := c.shardByID.Get(id); s != nil && s.State == pb.Shard_LOADING {
+			s = s.Clone()
 			s.Content.SetRank(ranks[i])
 			c.putShard(s)
 		}

@@ -215,7 +215,7 @@ func (c *Catalog) cancelSwaps(job *pb.JobRecord) {
 // stopAwaitingFences waives the fences of a table that keeps its name after all, so that any shard may go on serving it.
 func (c *Catalog) stopAwaitingFences(t *pb.TableRecord) {
 	for s := range c.byShard([]*pb.TableRecord{t}) {
-		s = proto.CloneOf(s)
+		s = s.Clone()
 		for _, f := range s.Fences {
 			f.Waived = f.Waived || f.Table == t.Id
 		}

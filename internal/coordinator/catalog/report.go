@@ -20,17 +20,13 @@ const UnreportedNote = "its nodes have yet to store that it is restored"
 // UnreportedIn yields, in table order, the units in span that are published and not yet reported.
 func (c *Catalog) UnreportedIn(span keys.Span) iter.Seq[*pb.Unreported] {
 	return func(yield func(*pb.Unreported) bool) {
-		first, _ := span.Tables()
-		c.unreported.AscendGreaterOrEqual(&pb.Unreported{LastTable: first}, func(u *pb.Unreported) bool {
-			return UnreportedSpan(u).Overlaps(span) && yield(u)
-		})
+		first, last := span.Tables()
+		c.unreported.from(first)(func(u *pb.Unreported) bool { return u.FirstTable <= last && yield(u) })
 	}
 }
 
 // Unreported yields, in table order, all units that are published and not yet reported.
-func (c *Catalog) Unreported() iter.Seq[*pb.Unreported] {
-	return func(yield func(*pb.Unreported) bool) { c.unreported.Ascend(yield) }
-}
+func (c *Catalog) Unreported() iter.Seq[*pb.Unreported] { return c.unreported.from(0) }
 
 // UnreportedWith returns the unreported unit that has a table, or nil.
 func (c *Catalog) UnreportedWith(table uint64) *pb.Unreported {
@@ -50,12 +46,12 @@ type UnreportedSum struct {
 func (c *Catalog) UnreportedOf(job *pb.JobRecord) UnreportedSum { return c.unreportedSums[job.Number] }
 
 func (c *Catalog) addUnreported(u *pb.Unreported) {
-	c.unreported.ReplaceOrInsert(u)
+	c.unreported.put(u.LastTable, u)
 	c.sumUnreported(u, 1)
 }
 
 func (c *Catalog) deleteUnreported(u *pb.Unreported) {
-	c.unreported.Delete(u)
+	c.unreported.delete(u.LastTable)
 	c.sumUnreported(u, -1)
 }
 

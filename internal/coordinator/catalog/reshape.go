@@ -5,8 +5,6 @@ import (
 	"fmt"
 	"slices"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/longshore-db/longshore/internal/base/keys"
 	"github.com/longshore-db/longshore/internal/pb"
 )
@@ -46,7 +44,7 @@ func (c *Catalog) beginSplit(cmd *pb.BeginSplit) error {
 func (c *Catalog) finishSplit(left *pb.Shard, cmd *pb.Settle) {
 	split := left.Split
 	left.Split = nil
-	right := proto.CloneOf(left)
+	right := left.Clone()
 	right.Id, right.Start, left.End = split.Right, split.Key, split.Key
 	right.LoadEdge = split.ForLoad
 	right.DoneGen = 0 // no replica of it is older than the split, which may have been made at an earlier gen
@@ -123,12 +121,12 @@ func (c *Catalog) editFrozen(at *pb.ShardAt) (*pb.Shard, error) {
 
 // Absorbing reports whether right's merge is past the point of no return.
 func (c *Catalog) Absorbing(right *pb.Shard) bool {
-	return c.shardByID[right.Freeze.GetLeft()].GetAbsorb().GetRight() == right.Id
+	return c.shardByID.Get(right.Freeze.GetLeft()).GetAbsorb().GetRight() == right.Id
 }
 
 // CanAbsorb reports whether the left shard of right's merge is still as the merge needs it.
 func (c *Catalog) CanAbsorb(right *pb.Shard) bool {
-	left := c.shardByID[right.Freeze.GetLeft()]
+	left := c.shardByID.Get(right.Freeze.GetLeft())
 	return left.GetSettled() && c.Adjacent(left, right) && SharedNodes(left, right) == Copies
 }
 
@@ -140,7 +138,7 @@ func (c *Catalog) commitMerge(at *pb.ShardAt) error {
 	if !c.CanAbsorb(right) {
 		return fmt.Errorf("merging shard %d: %w", right.Id, ErrStale)
 	}
-	left := proto.CloneOf(c.shardByID[right.Freeze.Left])
+	left := c.shardByID.Get(right.Freeze.Left).Clone()
 	left.Absorb = &pb.Absorb{Right: right.Id, FrozenGen: right.Gen, End: right.End}
 	left.Fences = slices.Clone(right.Fences) // any are waived, and may be in no log yet
 	c.order(left)
@@ -165,7 +163,7 @@ func (c *Catalog) revokeMerge(at *pb.ShardAt) error {
 	if err != nil {
 		return err
 	}
-	right := c.shardByID[left.Absorb.GetRight()]
+	right := c.shardByID.Get(left.Absorb.GetRight())
 	if left.Absorb == nil {
 		return fmt.Errorf("shard %d is not merging: %w", left.Id, ErrStale)
 	}
@@ -179,7 +177,7 @@ func (c *Catalog) revokeMerge(at *pb.ShardAt) error {
 }
 
 func (c *Catalog) finishMerge(left *pb.Shard, cmd *pb.Settle) {
-	right := c.shardByID[left.Absorb.Right]
+	right := c.shardByID.Get(left.Absorb.Right)
 	if right != nil {
 		left.SplitSize = max(left.SplitSize, right.SplitSize)
 		left.RecoveredGen = max(left.RecoveredGen, right.RecoveredGen)

@@ -12,7 +12,7 @@ import (
 type restoreIndex struct {
 	all       []*pb.JobRecord
 	unplanned []*pb.JobRecord
-	loading   []*pb.JobRecord // planned, and neither loaded nor paused by an operator
+	loading   []*pb.JobRecord // begun, and neither loaded nor paused by an operator
 }
 
 func compareNumbers(a, b *pb.JobRecord) int { return cmp.Compare(a.Number, b.Number) }
@@ -37,7 +37,8 @@ func (x *restoreIndex) classify() {
 	for _, job := range x.all {
 		if !Planned(job) {
 			x.unplanned = append(x.unplanned, job)
-		} else if !job.Held && !Loaded(job) {
+		}
+		if Begun(job) && !job.Held && !Loaded(job) {
 			x.loading = append(x.loading, job)
 		}
 	}
@@ -49,7 +50,7 @@ func (c *Catalog) Running() []*pb.JobRecord { return slices.Clone(c.restores.all
 // RunningCount returns the number of restores that have not ended.
 func (c *Catalog) RunningCount() int { return len(c.restores.all) }
 
-// LoadingBefore counts the restores older than job that are planned, have tables to load, and are not paused by an operator.
+// LoadingBefore counts the restores older than job that have begun, have tables to load, and are not paused by an operator.
 func (c *Catalog) LoadingBefore(job *pb.JobRecord) int {
 	count, _ := slices.BinarySearchFunc(c.restores.loading, job, compareNumbers)
 	return count

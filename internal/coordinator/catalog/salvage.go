@@ -5,8 +5,6 @@ import (
 	"fmt"
 	"slices"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/longshore-db/longshore/internal/base/keys"
 	"github.com/longshore-db/longshore/internal/pb"
 )
@@ -69,10 +67,10 @@ func (c *Catalog) divide(s *pb.Shard, cmd *pb.Salvage) {
 	}
 	parts := int64(len(cmd.Rest) + 1)
 	s.End, s.StoredBytes, s.LogicalBytes = cmd.End, s.StoredBytes/parts, s.LogicalBytes/parts
-	c.putShard(proto.CloneOf(s)) // so that no two records ever overlap
+	c.putShard(s.Clone()) // so that no two records ever overlap
 	for _, kept := range cmd.Rest {
 		c.header.LastShard++
-		part := proto.CloneOf(s)
+		part := s.Clone()
 		part.Id, part.Start, part.End, part.Fences = c.header.LastShard, kept.Keys.Start, kept.Keys.End, nil
 		c.goOnFrom(part, c.newJoiner(kept.Node), true)
 	}

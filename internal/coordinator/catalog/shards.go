@@ -7,8 +7,6 @@ import (
 	"slices"
 	"strings"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/internal/base/keys"
 	"github.com/longshore-db/longshore/internal/pb"
@@ -17,26 +15,29 @@ import (
 // Shard returns a shard's record, or nil.
 func (c *Catalog) Shard(id uint64) *pb.Shard {
 	c.shardReads.Add(1)
-	return c.shardByID[id]
+	return c.shardByID.Get(id)
 }
+
+// PeekShard is Shard, and does not count as a read. Counting keeps the processor from overlapping look-ups.
+func (c *Catalog) PeekShard(id uint64) *pb.Shard { return c.shardByID.Get(id) }
 
 // ShardReads counts the shard records that have been looked up or yielded. It measures a leader's work in steps.
 func (c *Catalog) ShardReads() int64 { return c.shardReads.Load() }
 
 // ShardCount returns the number of shards.
-func (c *Catalog) ShardCount() int { return len(c.shardByID) }
+func (c *Catalog) ShardCount() int { return c.shardByID.Len() }
 
 // ShardsFrom yields, in key order, the shards that end after key. A nil key gives all.
 func (c *Catalog) ShardsFrom(key []byte) iter.Seq[*pb.Shard] {
 	return func(yield func(*pb.Shard) bool) {
-		from := &pb.Shard{Start: key}
-		c.shards.DescendLessOrEqual(from, func(s *pb.Shard) bool {
+		from := key
+		c.shards.backFrom(key)(func(s *pb.Shard) bool {
 			if bytes.Compare(s.End, key) > 0 {
-				from = s
+				from = s.Start
 			}
 			return false
 		})
-		c.shards.AscendGreaterOrEqual(from, func(s *pb.Shard) bool {
+		c.shards.from(from)(func(s *pb.Shard) bool {
 			c.shardReads.Add(1)
 			return yield(s)
 		})
@@ -74,7 +75,7 @@ func (c *Catalog) ShardsIn(span keys.Span) iter.Seq[*pb.Shard] {
 
 // ShardBefore returns the last shard that starts before s, or nil.
 func (c *Catalog) ShardBefore(s *pb.Shard) (before *pb.Shard) {
-	c.shards.DescendLessOrEqual(s, func(o *pb.Shard) bool {
+	c.shards.backFrom(s.Start)(func(o *pb.Shard) bool {
 		if !bytes.Equal(o.Start, s.Start) {
 			before = o
 		}
@@ -96,11 +97,11 @@ func At(s *pb.Shard) *pb.ShardAt { return &pb.ShardAt{Shard: s.Id, Gen: s.Gen} }
 
 // editAt returns a copy of the shard, to change and put back.
 func (c *Catalog) editAt(at *pb.ShardAt) (*pb.Shard, error) {
-	s := c.shardByID[at.GetShard()]
+	s := c.shardByID.Get(at.GetShard())
 	if s == nil || s.Gen != at.Gen {
 		return nil, fmt.Errorf("shard %d at gen %d: %w", at.GetShard(), at.GetGen(), ErrStale)
 	}
-	return proto.CloneOf(s), nil
+	return s.Clone(), nil
 }
 
 // order marks s as having new work for its Raft group.
@@ -111,15 +112,15 @@ func (c *Catalog) order(s *pb.Shard) {
 // putShard stores s, whose start key must not have changed.
 func (c *Catalog) putShard(s *pb.Shard) {
 	forgetContent(s)
-	old, _ := c.shards.ReplaceOrInsert(s)
-	c.shardByID[s.Id] = s
+	old := c.shards.put(s)
+	c.shardByID.Set(s.Id, s)
 	c.shardChanged(old, s)
 }
 
 func (c *Catalog) deleteShard(id uint64) {
-	old := c.shardByID[id]
-	c.shards.Delete(old)
-	delete(c.shardByID, id)
+	old := c.shardByID.Get(id)
+	c.shards.delete(old)
+	c.shardByID.Set(id, nil)
 	c.shardChanged(old, nil)
 }
 
@@ -252,11 +253,11 @@ func (c *Catalog) abandon(cmd *pb.Abandon) error {
 }
 
 func (c *Catalog) lead(cmd *pb.Lead) error {
-	s := c.shardByID[cmd.Shard]
+	s := c.shardByID.Get(cmd.Shard)
 	if !slices.ContainsFunc(s.GetReplicas(), func(r *pb.Replica) bool { return r.Id == cmd.Replica && !r.Late }) {
 		return fmt.Errorf("leader %d of shard %d: %w", cmd.Replica, cmd.Shard, ErrStale)
 	}
-	s = proto.CloneOf(s)
+	s = s.Clone()
 	s.Leader = cmd.Replica
 	c.putShard(s)
 	return nil
@@ -329,7 +330,7 @@ func (c *Catalog) settleFences(at *pb.ShardAt) error {
 
 // waive stops drops from waiting for a shard that can never commit again.
 func (c *Catalog) waive(at *pb.ShardAt) error {
-	old := c.shardByID[at.Shard]
+	old := c.shardByID.Get(at.Shard)
 	s, err := c.editAt(at)
 	if err != nil {
 		return err

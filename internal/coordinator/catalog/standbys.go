@@ -430,7 +430,7 @@ func (c *Catalog) beginEnd(job *pb.JobRecord, stage pb.Following_Stage) {
 // nextPiece opens the next of a standby's tables that belong to its point, and discards the next that do not.
 func (c *Catalog) nextPiece(job *pb.JobRecord) {
 	f := job.Following
-	tables := firstOf(c.tablesFrom(f.NextTable), cancelRecords)
+	tables := firstOf(c.tables.from(f.NextTable), cancelRecords)
 	var discarded []*pb.TableRecord
 	for _, t := range tables {
 		switch f.NextTable = t.Id + 1; {

@@ -20,10 +20,7 @@ const (
 )
 
 // Table returns a table's record, or nil.
-func (c *Catalog) Table(id uint64) *pb.TableRecord {
-	t, _ := c.tables.Get(&pb.TableRecord{Id: id})
-	return t
-}
+func (c *Catalog) Table(id uint64) *pb.TableRecord { return c.tables.get(id) }
 
 // TableCount returns the number of tables, in any state.
 func (c *Catalog) TableCount() int { return c.tables.Len() }
@@ -51,7 +48,7 @@ func (c *Catalog) NamesFrom(from string) iter.Seq2[string, uint64] {
 func (c *Catalog) TablesIn(span keys.Span) iter.Seq[*pb.TableRecord] {
 	first, last := span.Tables()
 	return func(yield func(*pb.TableRecord) bool) {
-		c.tables.AscendRange(&pb.TableRecord{Id: first}, &pb.TableRecord{Id: last + 1}, yield)
+		c.tables.from(first)(func(t *pb.TableRecord) bool { return t.Id <= last && yield(t) })
 	}
 }
 
@@ -82,7 +79,7 @@ func (c *Catalog) tableChanged(t *pb.TableRecord) {
 }
 
 func (c *Catalog) putTable(t *pb.TableRecord) {
-	if c.tables.ReplaceOrInsert(t); setAside(t) {
+	if c.tables.put(t.Id, t); setAside(t) {
 		c.setAside.ReplaceOrInsert(t.Id)
 	} else {
 		c.setAside.Delete(t.Id)
@@ -116,7 +113,7 @@ func (c *Catalog) deleteTable(t *pb.TableRecord) {
 	if t.State != pb.TableRecord_RENAMING {
 		c.header.DiscardedMs = c.now
 	}
-	c.tables.Delete(t)
+	c.tables.delete(t.Id)
 	c.setAside.Delete(t.Id)
 	c.tableChanged(t)
 	c.releaseNames(t)
@@ -328,7 +325,7 @@ func (c *Catalog) byShard(tables []*pb.TableRecord) iter.Seq2[*pb.Shard, []*pb.T
 	}
 	return func(yield func(*pb.Shard, []*pb.TableRecord) bool) {
 		for _, id := range slices.Sorted(maps.Keys(held)) {
-			if !yield(c.shardByID[id], held[id]) {
+			if !yield(c.shardByID.Get(id), held[id]) {
 				return
 			}
 		}
@@ -346,13 +343,13 @@ func raiseVersion(t *pb.TableRecord, version uint64) {
 // fence adds f to a shard's order. The shard can be reshaping only if f is waived. Its order, which
 // may have been carried out, keeps its gen, and settle orders f afresh in what comes of it.
 func (c *Catalog) fence(s *pb.Shard, fences ...*pb.Fence) {
-	s = proto.CloneOf(s)
+	s = s.Clone()
 	if s.Fences = append(s.Fences, fences...); !s.Reshaping() {
 		c.order(s)
 	}
 	c.putShard(s)
 	if c.Absorbing(s) {
-		c.fence(c.shardByID[s.Freeze.Left], fences...) // it may have the keys already
+		c.fence(c.shardByID.Get(s.Freeze.Left), fences...) // it may have the keys already
 	}
 }
 

@@ -18,5 +18,5 @@ func (v *View) OnlyQueued(job *pb.JobRecord) bool {
 
 // Active reports whether nodes should be loading a job now.
 func (v *View) Active(job *pb.JobRecord) bool {
-	return job != nil && job.State == pb.JobRecord_RUNNING && catalog.Planned(job) && !job.Held && !v.Queued(job)
+	return job != nil && job.State == pb.JobRecord_RUNNING && catalog.Begun(job) && !job.Held && !v.Queued(job)
 }

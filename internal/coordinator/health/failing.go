@@ -189,6 +189,7 @@ func (v *View) Judge() {
 	v.judged = v.Now
 	v.review()
 	v.weighNodes()
+	v.measureSteps(elapsed)
 	var present []*Status
 	for _, record := range v.Nodes() {
 		if n := v.Status(record.Name); n.present() {
@@ -278,12 +279,12 @@ func (v *View) accountable(n *Status, kind orderKind) bool {
 	return true
 }
 
-// loadHeldBack reports whether the store, other nodes, clients or an operator keep a node from loading a job.
+// loadHeldBack reports whether the store, other nodes, clients, this leader or an operator keep a node from loading a job.
 func (v *View) loadHeldBack(n *Status, job uint64) bool {
 	report := n.Jobs[job]
 	limit := float64(v.Job(job).GetRateLimit())
 	limited := limit > 0 && limit*float64(n.Left[job]) < slowestRate*float64(v.Flow(job).Left)
-	outside := []pb.JobReport_Limit{pb.JobReport_STORE, pb.JobReport_PEERS, pb.JobReport_CLIENTS}
+	outside := []pb.JobReport_Limit{pb.JobReport_STORE, pb.JobReport_PEERS, pb.JobReport_CLIENTS, pb.JobReport_COORDINATOR}
 	// A disk that refuses files causes trouble and retries too.
 	storeFails := (report.GetTrouble() != "" || v.Now.Sub(v.Flow(job).Retried) < schedule.Memory) && report.GetLimit() != pb.JobReport_DISK
 	return !v.Active(v.Job(job)) || limited || v.FirstPending(job) || storeFails || slices.Contains(outside, report.GetLimit())

@@ -33,6 +33,9 @@ type Flow struct {
 	jobsChanged  time.Time      // when that last changed
 	first        first
 
+	steps     schedule.Meter // of the leader: see stepsOf
+	stepsDone int64
+
 	findings map[uint64]*Findings // by shard
 }
 
@@ -161,7 +164,7 @@ func (v *View) replacePart(was, now loadPart) {
 	if was.left > 0 && !was.leaving && (now.left == 0 || was.node != now.node || was.job != now.job || was.task.Order != now.task.Order) {
 		was.node.load(was.job).queue.Delete(was.task)
 	}
-	if now.left > 0 && !now.leaving {
+	if now.left > 0 && !now.leaving && (was.leaving || was.node != now.node || was.job != now.job || was.task != now.task) {
 		now.node.load(now.job).queue.ReplaceOrInsert(now.task)
 	}
 	v.countPart(now, 1)

@@ -7,6 +7,7 @@ import (
 
 	"github.com/google/btree"
 
+	"github.com/longshore-db/longshore/internal/coordinator/catalog"
 	"github.com/longshore-db/longshore/internal/pb"
 )
 
@@ -144,7 +145,7 @@ type election struct {
 }
 
 func newIndex() index {
-	x := index{shards: shardTable{pages: map[uint64]*page{}}, total: newTally(), byJob: map[uint64]*Tally{}}
+	x := index{total: newTally(), byJob: map[uint64]*Tally{}}
 	for c := range x.in {
 		x.in[c] = btree.NewOrderedG[uint64](64)
 	}
@@ -191,21 +192,47 @@ func (x *index) delete(id uint64) {
 // Touch marks a shard to be classified, and to be returned by Touched.
 func (v *View) Touch(shard uint64) { v.index.shards.mark(shard, unclassified, touched) }
 
+// TouchOncePlanned has a shard marked when the plan of its job has been written.
+func (v *View) TouchOncePlanned(s *pb.Shard) {
+	if v.awaitPlans[s.Job] == nil {
+		v.awaitPlans[s.Job] = map[uint64]struct{}{}
+	}
+	v.awaitPlans[s.Job][s.Id] = struct{}{}
+}
+
+func (v *View) touchPlanned() {
+	for number, shards := range v.awaitPlans {
+		if job := v.Job(number); job.GetState() != pb.JobRecord_RUNNING || job == nil || catalog.Planned(job) {
+			for id := range shards {
+				v.Touch(id)
+			}
+			delete(v.awaitPlans, number)
+		}
+	}
+}
+
 func (v *View) touchAll(node string) {
 	for shard := range v.Holding(node).Shards {
 		v.Touch(shard)
 	}
 }
 
-// Touched removes and returns up to limit of the marked shards, and whether more remain. It classifies as many.
+// Touched removes, classifies and returns up to limit of the marked shards, and reports whether more remain.
 func (v *View) Touched(limit int) (shards []*pb.Shard, more bool) {
 	x := &v.index
-	more = v.Classify(limit)
-	for _, id := range x.shards.take(touched, limit) {
-		v.trackOrders(id)
-		shards = append(shards, v.Shard(id))
+	v.touchPlanned()
+	for ids := range slices.Chunk(x.shards.takeTouched(limit), warmShards) {
+		v.warm(ids)
+		for _, id := range ids {
+			s := v.Shard(id)
+			if x.shards.unmark(id, unclassified) {
+				v.reclassify(s)
+			}
+			v.trackOrders(id)
+			shards = append(shards, s)
+		}
 	}
-	more = more || x.shards.waiting(touched)
+	more = x.shards.waiting(touched) || x.shards.waiting(touchedSealed) || v.Classify(limit)
 	v.lag.note(v.Now, more)
 	return shards, more
 }
@@ -215,11 +242,15 @@ func (v *View) Classify(limit int) (more bool) {
 	x := &v.index
 	for _, id := range x.shards.take(unclassified, limit) {
 		if s := v.Shard(id); s != nil { // a former leader's view still has the marks of shards that were deleted since
-			x.put(id, x.shards.get(id), v.classify(s))
-			v.touchUnits(s)
+			v.reclassify(s)
 		}
 	}
 	return x.shards.waiting(unclassified)
+}
+
+func (v *View) reclassify(s *pb.Shard) {
+	v.index.put(s.Id, v.index.shards.get(s.Id), v.classify(s))
+	v.touchUnits(s)
 }
 
 // ClassifyAll brings every verdict up to date. It calls yield between pieces, and the view may change during that call.

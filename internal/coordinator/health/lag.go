@@ -4,13 +4,15 @@ import (
 	"time"
 
 	"github.com/longshore-db/longshore/internal/coordinator/schedule"
+	"github.com/longshore-db/longshore/internal/pb"
 )
 
 // lag measures how far the leader itself is behind.
 type lag struct {
-	caughtUp time.Time     // when it last had no changed shard left to look at
-	longest  time.Duration // between two such times, of late
-	until    time.Time     // when that is forgotten
+	caughtUp    time.Time     // when it last had no changed shard left to look at
+	longest     time.Duration // between two such times, of late
+	until       time.Time     // when that is forgotten
+	behindSince time.Time     // when it last began to leave changed shards for its next turn; zero if it left none
 }
 
 // note is called in each of the leader's turns.
@@ -19,8 +21,41 @@ func (l *lag) note(now time.Time, behind bool) {
 		l.longest, l.until = since, now.Add(schedule.Recent)
 	}
 	if !behind {
-		l.caughtUp = now
+		l.caughtUp, l.behindSince = now, time.Time{}
+	} else if l.behindSince.IsZero() {
+		l.behindSince = now
 	}
+}
+
+// Overloaded reports whether shards have lately been changing faster than this leader can see to them.
+func (v *View) Overloaded() bool {
+	return !v.lag.behindSince.IsZero() && v.Now.Sub(v.lag.behindSince) > time.Second
+}
+
+// stepsOf counts the leader's work for a job: done, and in all. Writing a shard into the plan costs about as much as sealing and publishing it.
+func (v *View) stepsOf(job *pb.JobRecord) (done, all int64) {
+	return 3*job.ShardsWritten + job.ShardsSealed - int64(v.OpenShards(job.Number)), 4 * job.Shards
+}
+
+func (v *View) measureSteps(elapsed time.Duration) {
+	for _, job := range v.Running() {
+		f := v.flow(job.Number)
+		done, _ := v.stepsOf(job)
+		if f.stepsDone > 0 {
+			f.steps.Add(elapsed, done-f.stepsDone)
+		}
+		f.stepsDone = done
+	}
+}
+
+// SecondsOfSteps returns how long the leader's own work for a job will take at its recent rate, or -1 if it has no rate.
+func (v *View) SecondsOfSteps(job *pb.JobRecord) float64 {
+	f := v.Flow(job.Number)
+	if rate, _ := f.steps.Rate(schedule.Memory / 2); rate > 0 {
+		done, all := v.stepsOf(job)
+		return max(0, float64(all-done)/rate)
+	}
+	return -1
 }
 
 // Lag returns how much longer than usual a change has lately waited for this leader, whether that was busy, paused or writing

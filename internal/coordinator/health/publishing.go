@@ -33,14 +33,15 @@ func (v *View) touchUnits(s *pb.Shard) {
 // Reportable returns, in rising order, the first tables of the unreported units that wait for no shard.
 // A unit that does wait is not looked at again until one of its shards has changed.
 func (v *View) Reportable() []uint64 {
-	ready := map[uint64]struct{}{}
-	for first := range v.touchedUnits {
-		if u := v.UnreportedWith(first); u != nil && v.AwaitedBy(u) == nil {
-			ready[first] = struct{}{}
-		}
+	ready := slices.DeleteFunc(slices.Sorted(maps.Keys(v.touchedUnits)), func(first uint64) bool { // in order, they share what the cache holds
+		u := v.UnreportedWith(first)
+		return u == nil || v.AwaitedBy(u) != nil
+	})
+	v.touchedUnits = make(map[uint64]struct{}, len(ready))
+	for _, first := range ready {
+		v.touchedUnits[first] = struct{}{}
 	}
-	v.touchedUnits = ready
-	return slices.Sorted(maps.Keys(ready))
+	return ready
 }
 
 // AwaitedBy returns a shard of the unit that is lost, or whose replicas have yet to store its publishing; or nil.

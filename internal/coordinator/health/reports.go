@@ -2,11 +2,11 @@ package health
 
 import (
 	"slices"
+	"sync"
 
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/longshore-db/longshore/internal/coordinator/catalog"
 	"github.com/longshore-db/longshore/internal/pb"
 )
 
@@ -26,9 +26,7 @@ func (v *View) lastReport(s *pb.Shard, r *pb.Replica) *pb.ReplicaReport {
 // setReport replaces a node's report on a shard.
 func (v *View) setReport(s *pb.Shard, node string, replica uint64, report *pb.ReplicaReport) {
 	t, n, was := v.index.shards.get(s.Id), v.Status(node), v.loadPartOn(s, node)
-	if t.forgetReport(n); t.reports == nil {
-		t.reports = make([]heldReport, 0, catalog.Copies)
-	}
+	t.forgetReport(n)
 	t.reports = append(t.reports, heldReport{n, replica, report})
 	v.replacePart(was, v.loadPartOn(s, node))
 }
@@ -58,12 +56,35 @@ const (
 
 // A reportPool lets reports that differ only in their ids share one copy. Nearly all do, and they would take half the leader's memory.
 type reportPool struct {
+	mu      sync.Mutex
 	reports map[string]*pb.ReplicaReport
 	encoded []byte
 }
 
+// A Received is a node's report, made ready for [View.TakeReceived].
+type Received struct {
+	*pb.Report
+	shards, replicas []uint64            // of each of Replicas
+	shared           []*pb.ReplicaReport // likewise: see reportPool
+}
+
+// Receive does the part of Take that does not need the view. It may run at any time, also while the view changes.
+func (v *View) Receive(report *pb.Report) Received {
+	count := len(report.Replicas)
+	received := Received{report, make([]uint64, count), make([]uint64, count), make([]*pb.ReplicaReport, count)}
+	v.pool.mu.Lock()
+	defer v.pool.mu.Unlock()
+	for i, r := range report.Replicas {
+		received.shards[i], received.replicas[i], received.shared[i] = r.Shard, r.Replica, v.pool.share(r)
+	}
+	return received
+}
+
 // share returns a report that says the same as r, apart from its ids.
 func (p *reportPool) share(r *pb.ReplicaReport) *pb.ReplicaReport {
+	if len(r.Digest) > pooledBytes {
+		return r
+	}
 	var err error
 	if p.encoded, err = (proto.MarshalOptions{}).MarshalAppend(p.encoded[:0], r); err != nil {
 		return r

@@ -38,8 +38,7 @@ func (n *Status) load(job uint64) *load {
 
 // noteProgress counts the difference between two reports on a replica. A first report holds
 // work of unknown age, so it counts only from a node that this leader was already measuring.
-func (v *View) noteProgress(n *Status, s *pb.Shard, was, now *pb.ReplicaReport) {
-	member := s.Member(now.Replica)
+func (v *View) noteProgress(n *Status, s *pb.Shard, member *pb.Replica, was, now *pb.ReplicaReport) {
 	if member.Late && s.State == pb.Shard_LOADING {
 		n.load(s.Job).onePass = now.OnePass
 	}

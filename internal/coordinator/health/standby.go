@@ -23,7 +23,7 @@ type Standby struct {
 func NewStandby(c *catalog.Catalog) *Standby {
 	v := &View{
 		Catalog: c, Unplaced: map[uint64]string{}, nodes: map[string]*Status{}, jobs: map[uint64]*Flow{}, index: newIndex(),
-		inherited: map[uint64]*api.Traffic{}, touchedUnits: map[uint64]struct{}{},
+		inherited: map[uint64]*api.Traffic{}, touchedUnits: map[uint64]struct{}{}, awaitPlans: map[uint64]map[uint64]struct{}{},
 	}
 	for _, n := range c.Nodes() {
 		v.addNode(n.Name)

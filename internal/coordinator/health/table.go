@@ -4,6 +4,8 @@ import (
 	"math/bits"
 	"time"
 
+	"github.com/longshore-db/longshore/internal/base/idmap"
+	"github.com/longshore-db/longshore/internal/coordinator/catalog"
 	"github.com/longshore-db/longshore/internal/pb"
 )
 
@@ -16,17 +18,19 @@ const pageShards = 64
 // tracked is what the view knows of one shard.
 type tracked struct {
 	ShardVerdict
-	reports  []heldReport // at most one for each node
-	owed     []order      // see trackOrders
-	unserved time.Time    // since when it has been sealed, and had no leader with a majority; or zero
+	reports  []heldReport               // at most one for each node
+	room     [catalog.Copies]heldReport // holds reports, unless they are more
+	owed     []order                    // see trackOrders
+	unserved time.Time                  // since when it has been sealed, and had no leader with a majority; or zero
 }
 
 // A mark says that a shard waits for some work.
 type mark int
 
 const (
-	unclassified mark = iota // for Classify
-	touched                  // for Touched
+	unclassified  mark = iota // for Classify
+	touched                   // for Touched
+	touchedSealed             // likewise; a shard has at most one of the two
 	markCount
 )
 
@@ -34,64 +38,80 @@ type page struct {
 	shards [pageShards]*tracked
 	marked [markCount]uint64
 	queued [markCount]bool
+	sealed uint64
 }
 
 // shardTable holds a tracked for each shard, and a queue for each mark.
 type shardTable struct {
-	pages  map[uint64]*page
+	pages  idmap.Map[page]
 	queues [markCount][]uint64 // of pages, oldest first. One may have been deleted since
 }
 
 // get returns a shard's entry, or nil.
 func (t *shardTable) get(id uint64) *tracked {
-	if p := t.pages[id/pageShards]; p != nil {
+	if p := t.pages.Get(id / pageShards); p != nil {
 		return p.shards[id%pageShards]
 	}
 	return nil
 }
 
-// add gives a shard an entry, unless it has one.
-func (t *shardTable) add(id uint64) {
-	p := t.pages[id/pageShards]
+// add gives a shard an entry, unless it has one, and notes whether it is sealed.
+func (t *shardTable) add(id uint64, sealed bool) {
+	p := t.pages.Get(id / pageShards)
 	if p == nil {
 		p = &page{}
-		t.pages[id/pageShards] = p
+		t.pages.Set(id/pageShards, p)
 	}
 	if p.shards[id%pageShards] == nil {
-		p.shards[id%pageShards] = &tracked{}
+		entry := &tracked{}
+		entry.reports, p.shards[id%pageShards] = entry.room[:0], entry
+	}
+	if bit := uint64(1) << (id % pageShards); sealed != (p.sealed&bit != 0) {
+		p.sealed, p.marked[touched], p.marked[touchedSealed] = p.sealed^bit, p.marked[touched]&^bit, p.marked[touchedSealed]&^bit
 	}
 }
 
 // delete removes the entry of a shard that has one, with its marks.
 func (t *shardTable) delete(id uint64) {
-	p := t.pages[id/pageShards]
+	p := t.pages.Get(id / pageShards)
 	p.shards[id%pageShards] = nil
 	for m := range markCount {
 		p.marked[m] &^= 1 << (id % pageShards)
 	}
 	if p.shards == [pageShards]*tracked{} {
-		delete(t.pages, id/pageShards)
+		t.pages.Set(id/pageShards, nil)
 	}
 }
 
 // mark marks a shard, if it has an entry.
 func (t *shardTable) mark(id uint64, marks ...mark) {
-	p := t.pages[id/pageShards]
+	p := t.pages.Get(id / pageShards)
 	if p == nil || p.shards[id%pageShards] == nil {
 		return
 	}
 	for _, m := range marks {
+		if m == touched && p.sealed&(1<<(id%pageShards)) != 0 {
+			m = touchedSealed
+		}
 		if p.marked[m] |= 1 << (id % pageShards); !p.queued[m] {
 			p.queued[m], t.queues[m] = true, append(t.queues[m], id/pageShards)
 		}
 	}
 }
 
+// unmark removes a mark from a shard that has an entry, and reports whether it was there.
+func (t *shardTable) unmark(id uint64, m mark) bool {
+	p, bit := t.pages.Get(id/pageShards), uint64(1)<<(id%pageShards)
+	was := p.marked[m]&bit != 0
+	p.marked[m] &^= bit
+	return was
+}
+
 // take removes a mark from up to limit shards, and returns their ids.
 func (t *shardTable) take(m mark, limit int) (ids []uint64) {
 	queue := t.queues[m]
 	for ; len(queue) > 0; queue = queue[1:] {
-		p := t.pages[queue[0]]
+		p := t.pages.Get(queue[0])
 		if p == nil {
 			continue
 		}
@@ -109,8 +129,44 @@ func (t *shardTable) take(m mark, limit int) (ids []uint64) {
 	return ids
 }
 
+// takeTouched is take for both marks of Touched. Sealed shards get most of the places, so that a leader which
+// is behind opens the tables that have loaded before it seals more.
+func (t *shardTable) takeTouched(limit int) []uint64 {
+	ids := t.take(touched, limit/8)
+	ids = append(ids, t.take(touchedSealed, limit-len(ids))...)
+	return append(ids, t.take(touched, limit-len(ids))...)
+}
+
 // waiting reports whether some shard may have a mark. It is exact just after take.
 func (t *shardTable) waiting(m mark) bool { return len(t.queues[m]) > 0 }
+
+// warmShards is how many shards' records fit the processor's nearer caches.
+const warmShards = 256
+
+// warm reads the memory that a look at some shards will need. It is scattered, and the processor fetches it several
+// times faster in short loops, where one read does not wait for the last.
+func (v *View) warm(ids []uint64) {
+	var (
+		shards  [warmShards]*pb.Shard
+		entries [warmShards]*tracked
+		count   int
+	)
+	for _, id := range ids[:min(len(ids), warmShards)] {
+		if shards[count], entries[count] = v.PeekShard(id), v.index.shards.get(id); shards[count] != nil && entries[count] != nil {
+			count++
+		}
+	}
+	for i, s := range shards[:count] {
+		t := entries[i]
+		v.warmed += s.Id + s.Job + uint64(len(s.Replicas)+len(t.reports)+len(t.owed)+int(t.conditions)) + t.room[catalog.Copies-1].replica
+	}
+	for _, s := range shards[:count] {
+		v.warmed += uint64(s.Start[0]) + uint64(s.Content.GetPriority())
+		for _, r := range s.Replicas {
+			v.warmed += r.Id + uint64(r.Urgency)
+		}
+	}
+}
 
 // heldReport is the latest report of a node on one shard. The report itself may be shared: see reportPool.
 type heldReport struct {

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/longshore-db/longshore/internal/base/units"
+	"github.com/longshore-db/longshore/internal/coordinator/catalog"
 	"github.com/longshore-db/longshore/internal/coordinator/health"
 	"github.com/longshore-db/longshore/internal/coordinator/schedule"
 	"github.com/longshore-db/longshore/internal/pb"
@@ -16,11 +17,25 @@ import (
 const behindRatio = 0.25
 
 var limitWords = map[pb.JobReport_Limit]string{
-	pb.JobReport_STORE:     "the nodes are waiting for the store",
-	pb.JobReport_PEERS:     "the nodes are waiting for the store",
-	pb.JobReport_LINK:      "the nodes' links are the limit",
-	pb.JobReport_DISK:      "the nodes' disks are the limit",
-	pb.JobReport_PROCESSOR: "the nodes' processors are the limit",
+	pb.JobReport_STORE:       "the nodes are waiting for the store",
+	pb.JobReport_PEERS:       "the nodes are waiting for the store",
+	pb.JobReport_LINK:        "the nodes' links are the limit",
+	pb.JobReport_DISK:        "the nodes' disks are the limit",
+	pb.JobReport_COORDINATOR: "the leading coordinator is the limit",
+	pb.JobReport_PROCESSOR:   "the nodes' processors are the limit",
+}
+
+// leaderLimits reports whether the leading coordinator is what a job waits for: it is behind with the shards that have changed,
+// most nodes wait for it to list their files, or most have run out of work because the plan is not all written.
+func leaderLimits(v *health.View, job *pb.JobRecord) bool {
+	usable, waiting := v.Usable(), 0
+	for _, n := range usable {
+		status := v.Status(n.Name)
+		if status.Jobs[job.Number].GetLimit() == pb.JobReport_COORDINATOR || status.Left[job.Number] == 0 && !catalog.Planned(job) {
+			waiting++
+		}
+	}
+	return v.Overloaded() || 2*waiting > len(usable)
 }
 
 // working returns the usable nodes that have replicas of a job left to load.
@@ -68,13 +83,15 @@ func bottleneck(v *health.View, job *pb.JobRecord) string {
 		return "the store is throttling"
 	case job.RateLimit > 0 && rateLimited && (usual == pb.JobReport_NONE || waits(usual)):
 		return "held to the job's rate limit"
+	case leaderLimits(v, job):
+		return limitWords[pb.JobReport_COORDINATOR]
 	case len(stalled) > 0 && !v.FirstPending(job.Number):
 		return "no progress on " + units.Some(stalled) + "; other nodes take the work where they can"
 	case usual == pb.JobReport_CLIENTS && flow.Left == flow.SecondPassLeft: // which yields whatever the job prefers
 		return fmt.Sprintf("yielding %.0f%% of its speed to clients", 100*yielded(v, job))
 	case usual == pb.JobReport_CLIENTS:
 		return fmt.Sprintf("yielding %.0f%% of its speed to clients; `longshore job prefer %s restore` takes that back", 100*yielded(v, job), job.Id)
-	case last != "":
+	case last != "" && catalog.Planned(job):
 		return last
 	case v.Now.Sub(flow.Retried) < schedule.Recent:
 		return "the store is failing some requests; retrying"

@@ -8,10 +8,10 @@ import (
 )
 
 // Orders returns what every node should know of the jobs that need their backups. A job has
-// no order until its plan is complete, so no data moves before then.
+// no order until it has shards.
 func Orders(v *health.View) (orders []*pb.JobOrder) {
 	for _, job := range append(v.Running(), v.CancelledWithLate()...) {
-		if !catalog.Planned(job) {
+		if !catalog.Begun(job) {
 			continue
 		}
 		r, urls := job.Request, job.URLs()
@@ -22,7 +22,7 @@ func Orders(v *health.View) (orders []*pb.JobOrder) {
 		orders = append(orders, &pb.JobOrder{
 			Job: job.Number, Url: urls[0], Mirrors: urls[1:], Digest: job.Digest, Point: job.Point, Source: source, Policy: r.Policy,
 			Paused: !v.Active(job), RateLimit: job.RateLimit, Emergency: r.Emergency, Prefer: job.Prefer,
-			ReadBack: r.Policy.GetVerifyAtEnd() && (v.Flow(job.Number).Left == 0 || job.BytesSealed > 0),
+			ReadBack: r.Policy.GetVerifyAtEnd() && catalog.Planned(job) && (v.Flow(job.Number).Left == 0 || job.BytesSealed > 0),
 			// Under a rate limit, a node that waited would waste its part.
 			FirstPending: job.RateLimit == 0 && v.FirstPending(job.Number),
 		})

@@ -90,7 +90,7 @@ func CheckSplit(job *pb.JobRecord, split plan.Split) error {
 }
 
 // Outdated reports whether an earlier planner began a job, and did not write all its tables. [CheckSplit] will never let it
-// go on, and it has no shards. Until it ends it holds names that it will never restore: every name, if it has no hashes.
+// go on. Until it ends it holds names that it will never restore: every name, if it has no hashes.
 func Outdated(job *pb.JobRecord) bool {
 	return job.Planner < plan.Version && job.TablesWritten < job.Tables
 }
@@ -106,52 +106,57 @@ func Cancel(v *health.View) (commands []*pb.Command) {
 	return commands
 }
 
-// TableBatches yields the commands that write the rest of a job's tables.
-func TableBatches(job *pb.JobRecord, tables []backup.Table) iter.Seq[*pb.Command] {
-	return func(yield func(*pb.Command) bool) {
-		position := job.TablesWritten
-		for chunk := range slices.Chunk(tables[position:], batchRecords) {
-			add := &pb.AddTables{Job: job.Number, Position: position}
-			for _, t := range chunk {
-				add.Tables = append(add.Tables, &pb.TableRecord{
-					Name: job.Request.Prefix + t.Name, Keys: t.Keys, Bytes: t.Bytes, Checksum: t.Checksum,
-					StoredBytes: t.StoredBytes, FirstFile: t.FirstFile, Files: t.Files,
-				})
-				if job.Standby != 0 {
-					add.Tables[len(add.Tables)-1].SourceId = t.SourceID
-				}
-				if t.Slices.Count > 0 {
-					add.Tables[len(add.Tables)-1].SlicedAs = t.Name
-				}
+// PlanBatches yields the log entries that write the rest of a job's plan: its tables, and the shards in rest as placed on nodes.
+// With overlap, each shard comes as soon as its tables have, so that nodes can begin. Otherwise all tables come first.
+func PlanBatches(job *pb.JobRecord, tables []backup.Table, rest []plan.Shard, nodes []plan.Node, placement plan.Placement, overlap bool) iter.Seq[[]*pb.Command] {
+	return func(yield func([]*pb.Command) bool) {
+		late, written := plan.ChooseLate(rest, nodes, placement, job.ReadyCopies()), int(job.TablesWritten)
+		next := 0
+		due := func() bool {
+			return next < len(rest) && rest[next].FirstTable+rest[next].Tables <= written && (overlap || written == len(tables))
+		}
+		for written < len(tables) || next < len(rest) {
+			var batch []*pb.Command
+			if !due() {
+				chunk := tables[written:min(written+batchRecords, len(tables))]
+				batch, written = append(batch, addTables(job, written, chunk)), written+len(chunk)
 			}
-			position += int64(len(chunk))
-			if !yield(&pb.Command{Kind: &pb.Command_AddTables{AddTables: add}}) {
+			add := &pb.AddShards{Job: job.Number, Position: job.ShardsWritten + int64(next)}
+			for size := 0; due() && len(add.Shards) < batchRecords && size < batchBytes; next++ {
+				s := newShard(job, rest[next])
+				s.Late = late[next]
+				for _, node := range placement.Replicas[next][:catalog.CopiesOf(job)] {
+					s.Nodes = append(s.Nodes, nodes[node].Name)
+				}
+				add.Shards = append(add.Shards, s)
+				size += len(s.Start) + len(s.End)
+			}
+			if len(add.Shards) > 0 {
+				batch = append(batch, &pb.Command{Kind: &pb.Command_AddShards{AddShards: add}})
+			}
+			if !yield(batch) {
 				return
 			}
 		}
 	}
 }
 
-// ShardBatches yields the commands that write the rest of a job's shards, as placed on nodes.
-func ShardBatches(job *pb.JobRecord, rest []plan.Shard, nodes []plan.Node, placement plan.Placement) iter.Seq[*pb.Command] {
-	return func(yield func(*pb.Command) bool) {
-		late := plan.ChooseLate(rest, nodes, placement, job.ReadyCopies())
-		for i := 0; i < len(rest); {
-			add := &pb.AddShards{Job: job.Number, Position: job.ShardsWritten + int64(i)}
-			for size := 0; i < len(rest) && len(add.Shards) < batchRecords && size < batchBytes; i++ {
-				s := newShard(job, rest[i])
-				s.Late = late[i]
-				for _, node := range placement.Replicas[i][:catalog.CopiesOf(job)] {
-					s.Nodes = append(s.Nodes, nodes[node].Name)
-				}
-				add.Shards = append(add.Shards, s)
-				size += len(s.Start) + len(s.End)
-			}
-			if !yield(&pb.Command{Kind: &pb.Command_AddShards{AddShards: add}}) {
-				return
-			}
+func addTables(job *pb.JobRecord, position int, tables []backup.Table) *pb.Command {
+	add := &pb.AddTables{Job: job.Number, Position: int64(position)}
+	for _, t := range tables {
+		record := &pb.TableRecord{
+			Name: job.Request.Prefix + t.Name, Keys: t.Keys, Bytes: t.Bytes, Checksum: t.Checksum,
+			StoredBytes: t.StoredBytes, FirstFile: t.FirstFile, Files: t.Files,
 		}
+		if job.Standby != 0 {
+			record.SourceId = t.SourceID
+		}
+		if t.Slices.Count > 0 {
+			record.SlicedAs = t.Name
+		}
+		add.Tables = append(add.Tables, record)
 	}
+	return &pb.Command{Kind: &pb.Command_AddTables{AddTables: add}}
 }
 
 func newShard(job *pb.JobRecord, s plan.Shard) *pb.NewShard {

@@ -86,7 +86,7 @@ func planProgress(v *health.View, job *pb.JobRecord, notes Notes) *api.Job {
 		p.ReadySecondsLeft = -1
 	}
 	switch {
-	case !catalog.Planned(job):
+	case !catalog.Begun(job):
 		p.Phase = "split"
 	case Settling(v, job):
 		p.Phase, p.Bottleneck = "settle", notes.WaitsFor

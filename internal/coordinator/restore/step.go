@@ -22,6 +22,8 @@ func Step(v *health.View, shards []*pb.Shard) (commands []*pb.Command) {
 		commands = append(commands, stepLate(v, s)...)
 		var command *pb.Command
 		switch damage := soleDamage(v, s); {
+		case !s.Published && waitsForPlan(v, s):
+			v.TouchOncePlanned(s)
 		case len(damage) > 0:
 			command = confirm(round(), s, damage)
 		case s.State == pb.Shard_LOADING:
@@ -38,6 +40,18 @@ func Step(v *health.View, shards []*pb.Shard) (commands []*pb.Command) {
 		}
 	}
 	return commands
+}
+
+// waitsForPlan reports whether the next step of an unpublished shard needs more of its job's plan than has been written.
+func waitsForPlan(v *health.View, s *pb.Shard) bool {
+	job := v.Job(s.Job)
+	if job == nil || catalog.Planned(job) {
+		return false
+	} else if s.State != pb.Shard_LOADING {
+		return v.Availability(s).Healthy() && !v.MayPublish(s)
+	}
+	// Leaving damaged tables out may delete the shard.
+	return !catalog.MaySeal(job) || slices.ContainsFunc(s.Replicas, func(r *pb.Replica) bool { return len(v.Report(s, r).GetDamage()) > 0 })
 }
 
 // seal seals a shard once every replica of the first pass holds the same files and one has read

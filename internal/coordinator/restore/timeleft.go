@@ -18,9 +18,22 @@ const (
 	endDelay = 0.3
 )
 
-// timeLeft returns the seconds that a loading job has left, or -1 if that is not known. An estimate rests on
-// single nodes' speeds, so it counts only if the whole job's rate, over as long as it looks ahead, bears it out.
+// timeLeft returns the seconds that a loading job has left, or -1 if that is not known.
 func timeLeft(v *health.View, job *pb.JobRecord) float64 {
+	left := -1.0
+	if catalog.Planned(job) {
+		left = timeLeftOfNodes(v, job)
+	}
+	// The leader's steps come at an even rate only while it has more than it can take.
+	if v.Overloaded() {
+		left = max(left, v.SecondsOfSteps(job))
+	}
+	return left
+}
+
+// timeLeftOfNodes is timeLeft for the loading alone. An estimate rests on single nodes' speeds, so it
+// counts only if the whole job's rate, over as long as it looks ahead, bears it out.
+func timeLeftOfNodes(v *health.View, job *pb.JobRecord) float64 {
 	flow := v.Flow(job.Number)
 	longest := min(max(schedule.Recent, flow.MeasuredAlike()), longestSpan)
 	left, share := timeLeftAtPresentSpeeds(v, job, longest), sharingFactor(v, job)

@@ -98,10 +98,10 @@ func (w *unservedWatch) repeat(ctx context.Context, find func(*health.View) []*l
 	}
 }
 
-// ready returns the job's prober, or nil unless the job is running and its manifest is at hand.
+// ready returns the job's prober, or nil unless the job is running and planned, and its manifest is at hand.
 func (w *unservedWatch) ready() *manifest.Prober {
 	job, m := w.run.job, w.manifestOf(w.run)
-	if m == nil || jobs.Get(w, func(*health.View) bool { return job.Held || job.State != pb.JobRecord_RUNNING }) {
+	if m == nil || jobs.Get(w, func(*health.View) bool { return job.Held || job.State != pb.JobRecord_RUNNING || !catalog.Planned(job) }) {
 		return nil
 	}
 	w.probing.Lock()

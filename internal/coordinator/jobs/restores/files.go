@@ -54,22 +54,32 @@ type fileList struct {
 
 // fileLists returns the lists of those shards that load at the given epochs, once their manifests have been read.
 func (rn *Runner) fileLists(v *health.View, epochs map[uint64]uint64) (lists []fileList, ready bool) {
-	rn.mu.Lock()
-	defer rn.mu.Unlock()
+	manifests := rn.manifests()
 	for id, epoch := range epochs {
 		s := v.Shard(id)
 		if s == nil || !slices.ContainsFunc(s.Members(), s.Loads) || s.Content.Epoch != epoch {
 			continue
 		}
 		list := fileList{shard: s}
-		if run := rn.runs[s.Job]; run != nil && run.manifest != nil {
-			list.manifest, list.tables = run.manifest, v.Pending(s)
+		if m := manifests[s.Job]; m != nil {
+			list.manifest, list.tables = m, v.Pending(s)
 		} else if s.Job != 0 {
 			return nil, false
 		}
 		lists = append(lists, list)
 	}
 	return lists, true
+}
+
+// manifests returns the runs' manifests, by job. Thousands of calls may want them at once, and all hold up the view's writers meanwhile.
+func (rn *Runner) manifests() map[uint64]*manifest.Manifest {
+	rn.mu.Lock()
+	defer rn.mu.Unlock()
+	all := make(map[uint64]*manifest.Manifest, len(rn.runs))
+	for number, run := range rn.runs {
+		all[number] = run.manifest
+	}
+	return all
 }
 
 func (rn *Runner) sendList(list fileList, stream grpc.ServerStreamingServer[pb.ManifestPart]) error {

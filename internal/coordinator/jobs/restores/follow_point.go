@@ -228,7 +228,10 @@ func (r *round) startLoad(ctx context.Context) error {
 	err := s.hold(ctx)
 	if err == nil {
 		err = r.planInTurn(func() error {
-			_, err := s.open(s.plan())
+			_, writePlan, err := s.open(s.plan())
+			if err == nil {
+				writePlan()
+			}
 			return err
 		})
 	}

@@ -27,6 +27,9 @@ import (
 // defaultReadyCopies is how many replicas hold a table when it opens, unless the request says.
 const defaultReadyCopies = 2
 
+// planWait is how long Submit waits for a new job's plan to be written. The caller would otherwise see no progress while a long one loads.
+const planWait = 10 * time.Second
+
 // Check refuses a request that is wrong in itself, and normalizes any other.
 func Check(r *api.RestoreRequest) error {
 	if err := normalizeLocations(r); err != nil {
@@ -148,16 +151,25 @@ func (rn *Runner) Submit(ctx context.Context, r *api.RestoreRequest, submitted t
 	if err := s.hold(ctx); err != nil {
 		return nil, nil, err
 	}
-	err = rn.planInTurn(func() (err error) {
-		if job, response, err = rn.attach(ctx, r, locate); job != nil || err != nil { // another command may have come first
-			return err
-		} else if err := ctx.Err(); err != nil {
-			return err
-		}
-		job, err = s.open(s.plan())
-		response = &api.RestoreResponse{Unreadable: s.found.unreadable, Warnings: s.warnings}
-		return err
-	})
+	ended := make(chan error, 2)
+	go func() {
+		ended <- rn.planInTurn(func() (err error) {
+			if job, response, err = rn.attach(ctx, r, locate); job != nil || err != nil { // another command may have come first
+				return err
+			} else if err := ctx.Err(); err != nil {
+				return err
+			}
+			var writePlan func()
+			if job, writePlan, err = s.open(s.plan()); err != nil {
+				return err
+			}
+			response = &api.RestoreResponse{Unreadable: s.found.unreadable, Warnings: s.warnings}
+			defer time.AfterFunc(planWait, func() { ended <- nil }).Stop()
+			writePlan()
+			return nil
+		})
+	}()
+	err = <-ended
 	return job, response, err
 }
 
@@ -224,15 +236,15 @@ func (s *submission) plan() *pb.JobRecord {
 	return job
 }
 
-// open records a job, starts its run and writes its plan. It is called inside Plan, and returns the catalog's record.
-func (s *submission) open(job *pb.JobRecord) (*pb.JobRecord, error) {
+// open records a job and starts its run. It returns the catalog's record, and the function that writes the plan. Both are called inside Plan.
+func (s *submission) open(job *pb.JobRecord) (_ *pb.JobRecord, writePlan func(), _ error) {
 	var p *scattered
 	err := s.KeepNames(func() (err error) {
 		p, err = s.openJob(s.r, job, s.m, s.revocations)
 		return err
 	})
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	var m *manifest.Manifest
 	if !s.rewinds {
@@ -245,11 +257,13 @@ func (s *submission) open(job *pb.JobRecord) (*pb.JobRecord, error) {
 		s.releaseWhenDone(job)
 	})
 	if s.rewinds {
-		return job, nil
-	} else if err := s.writePlan(job.Number, m, p); err != nil { // the run will finish it
-		s.Log.Warn("a plan was interrupted", "job", job.Id, "error", err)
+		return job, func() {}, nil
 	}
-	return job, nil
+	return job, func() {
+		if err := s.writePlan(job.Number, m, p); err != nil { // the run will finish it
+			s.Log.Warn("a plan was interrupted", "job", job.Id, "error", err)
+		}
+	}, nil
 }
 
 // describeSelection records for the job's report which of the backup's tables it leaves out.
