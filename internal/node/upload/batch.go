@@ -54,7 +54,7 @@ func (m *fileMaker) writeBatch(ctx context.Context, pieces []keyedPiece, earlier
 	b := &batchWriter{earlier: earlier, result: result}
 	settling, stop := context.WithTimeout(ctx, markTimeout)
 	defer stop()
-	err := m.write(ctx, func(ctx context.Context, w *increment.Writer) error {
+	err := m.write(ctx, 1, func(ctx context.Context, _ int, w *increment.Writer) error {
 		b.writer = w
 		err := parallel.Ordered(ctx, len(pieces), lookUpsAtOnce,
 			func(ctx context.Context, i int) (map[uint64][]backup.Change, error) {
@@ -108,7 +108,7 @@ func (b *batchWriter) add(ctx context.Context, p *piece, changes map[uint64][]ba
 		b.result.Unknown = append(b.result.Unknown, p.Number)
 		return nil
 	}
-	source := sourceOf(ctx, p.pin.view, p.Piece)
+	source := sourceOf(ctx, p.pin.view, keys.Span{Start: p.Start, End: p.End})
 	for _, t := range p.Tables {
 		earlier, own := b.earlier[place{p.Number, t.Id}], changes[t.Id]
 		if len(own)+len(earlier.slices) == 0 {

@@ -15,6 +15,7 @@ import (
 
 	"github.com/longshore-db/longshore/backup"
 	"github.com/longshore-db/longshore/internal/base/keys"
+	"github.com/longshore-db/longshore/internal/base/limits"
 	"github.com/longshore-db/longshore/internal/base/parallel"
 	"github.com/longshore-db/longshore/internal/pb"
 	"github.com/longshore-db/longshore/internal/storage/engine"
@@ -43,40 +44,55 @@ type fileMaker struct {
 
 // writeFiles stores a piece, and returns the entries of its tables that have pairs.
 func (m *fileMaker) writeFiles(ctx context.Context, from *engine.View, p *pb.Piece, earlier map[place]entries) (tables []*pb.CopiedTable, err error) {
-	work := make([]increment.Table, len(p.Tables))
-	err = m.write(ctx, func(ctx context.Context, w *increment.Writer) error {
-		source := sourceOf(ctx, from, p)
-		for i, t := range p.Tables {
-			work[i] = increment.Table{Source: source(t.Id), Earlier: earlier[place{table: t.Id}].files}
+	parts := []keys.Span{{Start: p.Start, End: p.End}}
+	if len(earlier) == 0 { // an earlier entry must lie within one part
+		parts = partsOf(ctx, from, p, m.order.FileSize, limits.Cores())
+	}
+	work := make([][]increment.Table, len(parts))
+	err = m.write(ctx, len(parts), func(ctx context.Context, part int, w *increment.Writer) error {
+		source := sourceOf(ctx, from, parts[part])
+		for _, t := range p.Tables {
+			work[part] = append(work[part], increment.Table{Source: source(t.Id), Earlier: earlier[place{table: t.Id}].files})
 		}
-		return w.Write(ctx, work)
+		return w.Write(ctx, work[part])
 	})
-	for i := range work {
-		if work[i].Totals.Keys > 0 {
-			tables = append(tables, describe(&pb.CopiedTable{Id: p.Tables[i].Id}, &work[i]))
+	for i, t := range p.Tables {
+		var whole increment.Table
+		for _, part := range work {
+			whole.Files = append(whole.Files, part[i].Files...)
+			whole.Totals.Add(part[i].Totals)
+		}
+		if whole.Totals.Keys > 0 {
+			tables = append(tables, describe(&pb.CopiedTable{Id: t.Id}, &whole))
 		}
 	}
 	return tables, err
 }
 
-// write calls use with a writer, and returns once all that it has made is stored. It fails with the code
+// write calls use with each of so many writers at once, and returns when all that they have made is stored. It fails with the code
 // OutOfRange at a pair that no backup can hold.
-func (m *fileMaker) write(ctx context.Context, use func(context.Context, *increment.Writer) error) error {
+func (m *fileMaker) write(ctx context.Context, writers int, use func(_ context.Context, number int, _ *increment.Writer) error) error {
 	uploads, ctx := errgroup.WithContext(ctx)
-	w := &increment.Writer{
-		ID: m.order.Id, FileSize: m.order.FileSize, Point: m.order.Point,
-		Reader: backup.DataReader{Source: m.store, Key: m.order.Key},
-		Kept:   m.kept,
-		Pace:   func(n int) error { return m.pace(ctx, n) },
-		Store:  func(name string, data, sha256 []byte) error { return m.upload(ctx, uploads, name, data, sha256) },
+	var names increment.Names
+	var reading sync.WaitGroup
+	reading.Add(writers)
+	for number := range writers {
+		uploads.Go(func() error {
+			defer reading.Done()
+			return use(ctx, number, &increment.Writer{
+				ID: m.order.Id, Names: &names, FileSize: m.order.FileSize, Point: m.order.Point,
+				Reader: backup.DataReader{Source: m.store, Key: m.order.Key},
+				Kept:   m.kept,
+				Pace:   func(n int) error { return m.pace(ctx, n) },
+				Store:  func(name string, data, sha256 []byte) error { return m.upload(ctx, uploads, name, data, sha256) },
+			})
+		})
 	}
-	uploads.Go(func() error {
-		defer m.read()
-		return use(ctx, w)
-	})
+	reading.Wait()
+	m.read()
 	err := uploads.Wait()
 	if err != nil {
-		m.undo(ctx, w.Names)
+		m.undo(ctx, names.Begun)
 	}
 	if errors.Is(err, increment.ErrPair) {
 		return status.Error(codes.OutOfRange, err.Error())
@@ -93,11 +109,11 @@ func describe(result *pb.CopiedTable, t *increment.Table) *pb.CopiedTable {
 	return result
 }
 
-// sourceOf returns a function that gives the source of each of a piece's tables.
-func sourceOf(ctx context.Context, from *engine.View, p *pb.Piece) func(table uint64) increment.Source {
+// sourceOf returns a function that gives the source of each table's pairs in span.
+func sourceOf(ctx context.Context, from *engine.View, span keys.Span) func(table uint64) increment.Source {
 	unchanged := sync.OnceValue(func() []engine.UnchangedFile { return from.UnchangedFiles(ctx, from.Span()) })
 	return func(table uint64) increment.Source {
-		return tableSource{ctx, from, table, keys.TableSpan(table).Intersect(keys.Span{Start: p.Start, End: p.End}), unchanged}
+		return tableSource{ctx, from, table, keys.TableSpan(table).Intersect(span), unchanged}
 	}
 }
 

@@ -20,10 +20,12 @@ const (
 	quickUpload, slowUpload = time.Second, 3 * time.Second
 )
 
-// A window bounds a copy's uploads, in number and in bytes. Only one goroutine enters it.
+// A window bounds a copy's uploads, in number and in bytes.
 type window struct {
 	room int64
 	left parallel.Signal // sent when an upload ends
+	// entering is held by the one writer that waits for left. All of a copy's writers have the same context.
+	entering sync.Mutex
 
 	mu           sync.Mutex
 	width, count int
@@ -38,6 +40,8 @@ func newWindow(fileSize int64, width int) *window {
 
 // enter waits until an upload may start. A file of any size may go alone.
 func (w *window) enter(ctx context.Context, size int64) error {
+	w.entering.Lock()
+	defer w.entering.Unlock()
 	for !w.admit(size) {
 		select {
 		case <-w.left:

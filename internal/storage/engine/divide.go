@@ -20,17 +20,22 @@ type keySample struct {
 	bytes int64
 }
 
-// Divide returns ascending keys that divide the start of span into up to count parts, of about size logical bytes each.
-// They lie strictly inside both span and the lease, and need not be keys of pairs. Divide reads only the indexes of tables,
-// and overlooks memtables and any table that it cannot read, so a part may have any size. Once ctx ends, it returns what it has found.
+// Divide is [View.Divide] for the lease as it is now.
 func (l *Lease) Divide(ctx context.Context, span keys.Span, count int, size int64) (edges [][]byte) {
 	view, err := l.View() // keeps most of the tables on disk
 	if err != nil {
 		return nil
 	}
 	defer view.Close()
-	e := l.engine
-	if span = span.Intersect(view.Span()); isEmpty(span) || e.enter() != nil {
+	return view.Divide(ctx, span, count, size)
+}
+
+// Divide returns ascending keys that divide the start of span into up to count parts, of about size logical bytes each.
+// They lie strictly inside both span and the view, and need not be keys of pairs. Divide reads only the indexes of the present tables,
+// and overlooks memtables and any table that it cannot read, so a part may have any size. Once ctx ends, it returns what it has found.
+func (v *View) Divide(ctx context.Context, span keys.Span, count int, size int64) (edges [][]byte) {
+	e := v.engine
+	if span = span.Intersect(v.span); isEmpty(span) || e.enter() != nil {
 		return nil
 	}
 	defer e.leave()

@@ -19,6 +19,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 
 	"github.com/longshore-db/longshore/backup"
 	"github.com/longshore-db/longshore/internal/base/keys"
@@ -68,14 +69,21 @@ type Writer struct {
 	// Store takes a finished object, and may keep or change data. Its SHA-256 is nil if it is not known.
 	Store func(name string, data, sha256 []byte) error
 
-	// Names lists the objects that have been begun.
-	Names []string
+	// Names, if set, numbers the objects. Writers with one ID share it.
+	Names *Names
+
 	// Change lists are soon merged or dropped, and slices sooner, so they do not share a bundle with files.
 	files, changes, segment bundle
 	// These describe the file that is being stored.
 	hashes backup.List
 	pairs  backup.Digester
 	hash   func(key, value []byte) uint64 // for new hash lists
+}
+
+// Names lists the objects that some writers have begun. Read it once they have returned.
+type Names struct {
+	mu    sync.Mutex
+	Begun []string
 }
 
 // A Table is the work on one table, or on part of one.
@@ -121,8 +129,14 @@ type bundle struct {
 }
 
 func (w *Writer) nextName(name func(id string, n int64) string) string {
-	w.Names = append(w.Names, name(w.ID, int64(len(w.Names))))
-	return w.Names[len(w.Names)-1]
+	if w.Names == nil {
+		w.Names = new(Names)
+	}
+	w.Names.mu.Lock()
+	defer w.Names.mu.Unlock()
+	next := name(w.ID, int64(len(w.Names.Begun)))
+	w.Names.Begun = append(w.Names.Begun, next)
+	return next
 }
 
 // add puts data in a bundle.
