@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/longshore-db/longshore/api"
+	"github.com/longshore-db/longshore/internal/base/slab"
 	"github.com/longshore-db/longshore/internal/transport/route"
 )
 
@@ -27,8 +28,6 @@ const (
 	chunkBytes = 1 << 20 // or less, on a slow link; see window
 	// chunkTables is how many of a chunk's tables are written at once.
 	chunkTables = 16
-	// A chunk copies keys and values into blocks, which double in size up to maxBlock.
-	maxBlock = 128 << 10
 )
 
 var errNotSent = fmt.Errorf("%w: the write was not sent, because an earlier one failed", ErrUnavailable)
@@ -208,7 +207,8 @@ func (w *Writer) send(in *api.WriteManyRequest) (failed []FailedWrite) {
 type chunk struct {
 	requests      map[string]*api.WriteManyRequest // by table
 	writes, bytes int
-	block         []byte // its spare capacity takes the next key and value
+	data          slab.Bytes
+	messages      slab.Values[api.Write]
 }
 
 func (c *chunk) add(write Write) {
@@ -221,17 +221,9 @@ func (c *chunk) add(write Write) {
 		c.requests[write.Table] = in
 	}
 	c.writes, c.bytes = c.writes+1, c.bytes+len(write.Key)+len(write.Value)
-	in.Writes = append(in.Writes, &api.Write{Key: c.keep(write.Key), Value: c.keep(write.Value), Delete: write.Delete})
-}
-
-// keep returns a copy of data.
-func (c *chunk) keep(data []byte) []byte {
-	if len(data) > cap(c.block)-len(c.block) {
-		c.block = make([]byte, 0, max(len(data), min(c.bytes, maxBlock)))
-	}
-	start := len(c.block)
-	c.block = append(c.block, data...)
-	return c.block[start:len(c.block):len(c.block)]
+	w := c.messages.New()
+	w.Key, w.Value, w.Delete = c.data.Concat(write.Key), c.data.Concat(write.Value), write.Delete
+	in.Writes = append(in.Writes, w)
 }
 
 // FailedWrite is a write with the error that it would have had by itself. It has not taken effect, unless that is [ErrOutcomeUnknown].

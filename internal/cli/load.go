@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/longshore-db/longshore/client"
+	"github.com/longshore-db/longshore/internal/base/limits"
 	"github.com/longshore-db/longshore/internal/cli/importer"
 	"github.com/longshore-db/longshore/internal/storage/jsonl"
 )
@@ -96,6 +97,7 @@ func checkTableExists(ctx context.Context, c *client.Client, table string) error
 }
 
 func (l *loader) put(ctx context.Context, line int64, record jsonl.Record) error {
+	limits.ExpectGarbage()
 	for {
 		err := l.writer.Add(client.Write{Table: record.Table, Key: record.Key, Value: record.Value, Delete: record.Delete})
 		if err == nil {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/longshore-db/longshore/internal/node/shard"
 	"github.com/longshore-db/longshore/internal/pb"
 	"github.com/longshore-db/longshore/internal/replication"
 )
@@ -101,6 +102,9 @@ func (r *replica) enqueue(command *pb.ShardCommand, premise *replication.Premise
 	data, err := r.n.versions.Encode(command)
 	var await func(context.Context) (any, error)
 	if err == nil {
+		if shard.IsBulk(command) {
+			data = r.n.versions.Squeeze(data)
+		}
 		await, err = r.group.Load().Enqueue(data, premise)
 	}
 	return func(ctx context.Context) error {

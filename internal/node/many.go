@@ -1,7 +1,6 @@
 package node
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -12,6 +11,7 @@ import (
 	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/internal/base/keys"
 	"github.com/longshore-db/longshore/internal/base/parallel"
+	"github.com/longshore-db/longshore/internal/base/slab"
 	"github.com/longshore-db/longshore/internal/node/shard"
 	"github.com/longshore-db/longshore/internal/storage/engine"
 	"github.com/longshore-db/longshore/internal/transport/route"
@@ -55,8 +55,9 @@ func (s *kv) GetMany(ctx context.Context, request *api.GetManyRequest) (_ *api.G
 	defer s.observe("get_many", time.Now(), &err)
 	return response, s.n.serve(ctx, request.Table, request.Keys[0], 0, func(t target) error {
 		wanted := make([][]byte, len(request.Keys))
+		var memory slab.Bytes
 		for i, key := range request.Keys {
-			wanted[i] = keys.Encode(t.table.ID, key)
+			wanted[i] = memory.Concat(t.key[:keys.PrefixLen], key)
 		}
 		return t.read(ctx, keys.Around(wanted...), func(state *shard.State, _ *engine.Lease) (err error) {
 			held := within(state.Span, wanted, func(key []byte) []byte { return key })
@@ -84,12 +85,13 @@ func (r *replica) lookUp(ctx context.Context, wanted [][]byte, request *api.GetM
 	results := route.NewLookups(len(wanted), api.Lookup_OUTCOME_OMITTED)
 	room := route.MaxValueBytes(request)
 	var gaveUp error
+	var values slab.Bytes
 	err := r.lease.GetMany(wanted, func(i int, value []byte, found bool) bool {
 		switch room -= len(value); {
 		case room < 0 && (i > 0 || request.Small):
 			return false
 		case found:
-			results[i].Outcome, results[i].Value = api.Lookup_OUTCOME_FOUND, bytes.Clone(value)
+			results[i].Outcome, results[i].Value = api.Lookup_OUTCOME_FOUND, values.Concat(value)
 		default:
 			results[i].Outcome = api.Lookup_OUTCOME_ABSENT
 		}

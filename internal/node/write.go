@@ -1,7 +1,6 @@
 package node
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"slices"
@@ -9,6 +8,7 @@ import (
 
 	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/internal/base/keys"
+	"github.com/longshore-db/longshore/internal/base/slab"
 	"github.com/longshore-db/longshore/internal/node/shard"
 	"github.com/longshore-db/longshore/internal/replication"
 	"github.com/longshore-db/longshore/internal/transport/rpc"
@@ -51,7 +51,7 @@ func (t target) write(ctx context.Context, batch shard.Batch, premise *replicati
 		return err
 	}
 	defer release()
-	passed := r.n.gate.Pass(r.shard, spanOf(batch.Writes), r.noteWrite)
+	passed := r.n.gate.Pass(r.shard, keys.Around(batch.Writes[0].Key, batch.Writes[len(batch.Writes)-1].Key), r.noteWrite)
 	end := func(err error) {
 		passed()
 		leave(err == nil)
@@ -86,22 +86,15 @@ func (n *node) awaitMemory(ctx context.Context, writes []keys.Write) {
 	n.engine.AwaitFlushes(ctx)
 }
 
-func spanOf(writes []keys.Write) keys.Span {
-	byKey := func(a, b keys.Write) int { return bytes.Compare(a.Key, b.Key) }
-	return keys.Around(slices.MinFunc(writes, byKey).Key, slices.MaxFunc(writes, byKey).Key)
-}
-
 // clusterWrites returns a request's writes with cluster keys.
 func (t target) clusterWrites(requested []*api.Write) []keys.Write {
 	size := 0
 	for _, w := range requested {
 		size += keys.PrefixLen + len(w.Key)
 	}
-	all, writes := make([]byte, 0, size), make([]keys.Write, len(requested))
+	memory, writes := slab.Of(size), make([]keys.Write, len(requested))
 	for i, w := range requested {
-		start := len(all)
-		all = append(append(all, t.key[:keys.PrefixLen]...), w.Key...)
-		writes[i] = keys.Write{Key: all[start:len(all):len(all)], Value: w.Value, Delete: w.Delete}
+		writes[i] = keys.Write{Key: memory.Concat(t.key[:keys.PrefixLen], w.Key), Value: w.Value, Delete: w.Delete}
 	}
 	return writes
 }

@@ -37,8 +37,8 @@ type checkpoints struct {
 }
 
 // note is called by a replica that has applied a command.
-func (c *checkpoints) note(r *replica, size int) {
-	if c.bytes.Add(int64(size)+itemOverhead) > min(cmp.Or(c.share.Load(), checkpointBytes), checkpointBytes) {
+func (c *checkpoints) note(r *replica, size int64) {
+	if c.bytes.Add(size+itemOverhead) > min(cmp.Or(c.share.Load(), checkpointBytes), checkpointBytes) {
 		c.hurry.Send()
 	}
 	if !r.unrecorded {

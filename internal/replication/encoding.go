@@ -1,6 +1,8 @@
 package replication
 
 import (
+	"slices"
+
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
@@ -25,6 +27,22 @@ func (p parts) size() (size int) {
 		size += len(part)
 	}
 	return size
+}
+
+// cut returns the first size bytes, which it copies only if they are in several slices, and the rest. It changes p.
+func (p parts) cut(size int) (first []byte, rest parts) {
+	for len(first) < size {
+		taken := p[0][:min(size-len(first), len(p[0]))]
+		if len(taken) == size {
+			first = taken
+		} else {
+			first = append(slices.Grow(first, size-len(first)), taken...)
+		}
+		if p[0] = p[0][len(taken):]; len(p[0]) == 0 {
+			p[0], p = nil, p[1:]
+		}
+	}
+	return first, p
 }
 
 // encodeEntries returns what to append to an encoded raftpb.Message for it to have entries.

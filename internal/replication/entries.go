@@ -122,7 +122,11 @@ func (l *raftLog) loadPiece(key, value []byte) bool {
 		return false
 	}
 	l.unloaded--
-	l.slot(index).size += int32(len(value))
-	l.bytes += int64(len(value))
+	size := int64(len(value))
+	if piece == 0 {
+		size = entryHeader + weigh(value[entryHeader:])
+	}
+	l.slot(index).size += int32(size)
+	l.bytes += size
 	return true
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/longshore-db/longshore/internal/base/squeeze"
 	"github.com/longshore-db/longshore/internal/replication/wire"
 )
 
@@ -97,6 +98,21 @@ func TestAMissingPieceBreaksItsLog(t *testing.T) {
 		commit(s.disk, pebble.NoSync, func(b *pebble.Batch) { must(b.Delete(s.pieceKey(2+uint64(lost/pieces), lost%pieces, pieces), nil)) })
 		if s.reload(); s.record.Broken == "" {
 			t.Errorf("the log passes for whole without piece %d", lost)
+		}
+	}
+}
+
+func TestACompressedEntryCountsInFullBeforeAndAfterARestart(t *testing.T) {
+	for _, noise := range []int{0, 2 * pieceBytes} {
+		s, full := newStoredLog(t), make([]byte, 8*pieceBytes)
+		_, _ = rand.Read(full[:noise]) // it never fails
+		index := origin.index + 1
+		s.want[index] = squeeze.Compress(full)
+		entry := &raftpb.Entry{Index: new(index), Term: new(uint64(2)), Data: s.want[index]}
+		config := &Config{Format: func() uint32 { return piecesFormat }}
+		commit(s.disk, pebble.NoSync, func(b *pebble.Batch) { s.append(b, []*raftpb.Entry{entry}, config.piecesOf) })
+		if s.check(); len(entry.Data) > len(full)/2 || s.bytes != int64(entryHeader+len(full)) {
+			t.Errorf("%d bytes, stored as %d, count as %d", len(full), len(entry.Data), s.bytes)
 		}
 	}
 }

@@ -55,8 +55,8 @@ func (h *Host) judgeRoom() {
 
 func (h *Host) noteAppended(entries []*raftpb.Entry) {
 	for _, entry := range entries {
-		h.uncompacted.Add(int64(len(entry.Data)))
-		if h.appended.Add(int64(len(entry.Data))) >= fullCheckBytes {
+		h.uncompacted.Add(weigh(entry.Data))
+		if h.appended.Add(weigh(entry.Data)) >= fullCheckBytes {
 			h.appended.Store(0)
 			h.judgeRoom()
 		}

@@ -1,6 +1,10 @@
 package replication
 
-import "sync/atomic"
+import (
+	"sync/atomic"
+
+	"github.com/longshore-db/longshore/internal/base/squeeze"
+)
 
 // Every queue between replicas, peers and the log is limited in bytes for the whole host, so
 // memory does not grow with the number of groups or with the length of a stall. The limits
@@ -30,6 +34,9 @@ const (
 	// itemOverhead is charged to a budget for each item, beside its data.
 	itemOverhead = 128
 )
+
+// weigh returns what a command counts for in limits on memory, logs and disks. That is its size before any compression.
+func weigh(command []byte) int64 { return int64(len(command) + squeeze.Saved(command)) }
 
 // scaled returns a limit in proportion to the host's memory. It always has room for the largest command and others beside it.
 func (c *Config) scaled(limit int64) int64 {

@@ -45,11 +45,11 @@ func (h *Host) room() int64 {
 
 // checkFit returns the error with which a leader refuses a command that too few members have room for, or nil.
 func (r *replica) checkFit(command []byte) error {
-	waiting := max(r.host.proposals.used.Load(), int64(len(command)))
+	waiting := max(r.host.proposals.used.Load(), weigh(command))
 	if r.lackRoom(waiting) == nil && !r.host.awaitsCompaction() || !r.host.config.Grows(command) {
 		return nil
 	}
-	if nodes := r.lackRoom(int64(len(command))); nodes != nil {
+	if nodes := r.lackRoom(weigh(command)); nodes != nil {
 		return &DiskFullError{Nodes: nodes}
 	}
 	return ErrBusy
@@ -85,10 +85,10 @@ func (r *replica) takeRoom(m *raftpb.Message) bool {
 			overflows, firstFresh = true, e.GetIndex()
 		case e.GetIndex() > m.GetCommit():
 			if !ample && r.grows(e) {
-				fresh, firstFresh, inherited = fresh+int64(len(e.Data)), e.GetIndex(), e.GetTerm() < m.GetTerm()
+				fresh, firstFresh, inherited = fresh+weigh(e.Data), e.GetIndex(), e.GetTerm() < m.GetTerm()
 			}
 		case !full || r.grows(e):
-			missed += int64(len(e.Data))
+			missed += weigh(e.Data)
 		}
 	}
 	if missed <= smallBacklog {

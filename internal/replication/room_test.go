@@ -9,7 +9,10 @@ import (
 	"testing"
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/longshore-db/longshore/internal/base/knownbug"
+	"github.com/longshore-db/longshore/internal/base/squeeze"
 	"github.com/longshore-db/longshore/internal/replication/wire"
 )
 
@@ -164,4 +167,28 @@ func TestARestartedLeaderLetsAFullMemberGoOnWithoutItsData(t *testing.T) {
 	if !offer.Dataless {
 		knownbug.Expect(t, "A full disk can stall a shard if one other member is down and the third has restarted", "may not", errors.New("c may not go on without its data"))
 	}
+}
+
+func TestACompressedPutNeedsRoomForItsFullSize(t *testing.T) {
+	c := three(t, 3, realBeat)
+	full := putCommand(2, growing+strings.Repeat("x", 100_000))
+	short := squeeze.Compress(full)
+	for _, node := range []string{"b", "c"} {
+		c.process(node).lacks.Store(ampleRoom - int64(10*len(short)))
+		c.eventually("a knows of the room on "+node, func() bool { return c.process("a").host.findPeer(node).shortfall.Load() > 0 })
+	}
+	a, b := c.replica("a", 1).handle, c.replica("b", 1).handle
+	a.call(func() {
+		if _, refused := errors.AsType[*DiskFullError](a.replica.checkFit(short)); !refused {
+			t.Error("the leader accepts the put")
+		}
+	})
+	b.call(func() {
+		r := b.replica
+		last, before := r.log.last(), r.roomTaken
+		entry := &raftpb.Entry{Index: new(last.index + 1), Term: new(r.term), Data: short}
+		if r.takeRoom(&raftpb.Message{Index: new(last.index), Term: new(r.term), Entries: []*raftpb.Entry{entry}}); r.roomTaken-before != int64(len(full)) {
+			t.Errorf("a follower sets %d bytes aside for %d", r.roomTaken-before, len(full))
+		}
+	})
 }

@@ -147,3 +147,23 @@ func TestOnlyALargeEntryOfALaterVersionIsCompressed(t *testing.T) {
 		}
 	}
 }
+
+func TestAShardsEntryIsSqueezedOnlyFromALaterVersion(t *testing.T) {
+	g, batch := NewGate(&testFolder{}), &pb.ShardBatch{Data: []byte(strings.Repeat("pair", 10_000))}
+	for _, version := range []uint32{Oldest, compressesVersion} {
+		var got pb.ShardBatch
+		err := g.Follow(version, version)
+		entry, failed := g.Encode(batch)
+		short := g.Squeeze(entry)
+		if err := errors.Join(err, failed, DecodeShared(short, &got)); err != nil || !proto.Equal(&got, batch) || len(short) < len(entry) != (version == compressesVersion) {
+			t.Errorf("at version %d, %d bytes became %d: %v", version, len(entry), len(short), err)
+		}
+	}
+}
+
+func TestARequestIsRefusedForAnUnknownFieldOfOneOfItsWrites(t *testing.T) {
+	request := &api.WriteManyRequest{Writes: []*api.Write{{Key: []byte("a")}, withField(&api.Write{}, 77)}}
+	if err := CheckRequest(request); err == nil || !strings.Contains(err.Error(), "field 77 of Write") {
+		t.Errorf("the check gave %v", err)
+	}
+}

@@ -80,6 +80,13 @@ func (b Batch) Command() *pb.ShardCommand {
 	return &pb.ShardCommand{Command: &pb.ShardCommand_Batch{Batch: b.Pack()}}
 }
 
+// IsBulk reports whether a command is a large batch of many writes. Pairs of one table have much in common, even where each value is compressed.
+func IsBulk(command *pb.ShardCommand) bool {
+	const leastWrites, leastBytes = 32, 16 << 10
+	batch := command.GetBatch()
+	return len(batch.GetLengths()) >= 2*leastWrites && len(batch.GetData()) >= leastBytes
+}
+
 // Pack returns b as one message.
 func (b Batch) Pack() *pb.ShardBatch {
 	packed := &pb.ShardBatch{Version: b.Version, Fence: b.Fence, Patch: b.Patch, Data: make([]byte, 0, b.Size()), Lengths: make([]uint32, 2*len(b.Writes))}

@@ -11,11 +11,11 @@ import (
 	"github.com/longshore-db/longshore/internal/version"
 )
 
-// DecodeCommand reads an entry of a shard's log. Nothing else may. It fails with
+// DecodeCommand reads an entry of a shard's log, and may keep parts of it. Nothing else may read one. It fails with
 // version.ErrTooOld if the entry holds a command or field of a later release.
 func DecodeCommand(entry []byte) (*pb.ShardCommand, error) {
 	command := new(pb.ShardCommand)
-	err := version.Decode(entry, command)
+	err := version.DecodeShared(entry, command)
 	if batch := command.GetBatch(); err == nil && batch != nil {
 		err = checkBatch(batch)
 	}

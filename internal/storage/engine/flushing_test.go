@@ -15,9 +15,8 @@ import (
 )
 
 func TestTheLargestValueDoesNotDoubleItsBatch(t *testing.T) {
-	var one writeBatch
-	one.add(keys.Write{Key: keys.Encode(1, []byte("k")), Value: make([]byte, backup.MaxValue)})
-	batch := openSwept(t, vfs.NewMem()).newBatch(one.size)
+	one := newWriteBatch(nil, []keys.Write{{Key: keys.Encode(1, []byte("k")), Value: make([]byte, backup.MaxValue)}})
+	batch := openSwept(t, vfs.NewMem()).newBatch([]writeBatch{one})
 	check(t, addWrite(batch, one.writes[0]))
 	if size := cap(batch.Repr()); size > one.size*9/8 {
 		t.Errorf("the batch takes %d bytes", size)

@@ -44,7 +44,7 @@ func (f databaseFS) Create(name string, category vfs.DiskWriteCategory) (vfs.Fil
 		if file = (upkeepFile{file, &f.disk.budget}); category == compactionWrites {
 			file = &yieldingFile{File: file, disk: f.disk, volume: f.volume, delay: compactionRetry}
 		}
-		return file, nil
+		return newBufferedFile(file), nil
 	}
 	if err := f.disk.unseal(name); err != nil {
 		return nil, err

@@ -82,15 +82,16 @@ func (l *Lease) GetMany(wanted [][]byte, visit func(i int, value []byte, found b
 		if err != nil {
 			return err
 		}
+		stored := seeker{moment: moment}
 		for i, more := 0, true; i < len(wanted) && more && err == nil; i++ {
 			l.engine.cache.noteRead()
 			if w := buffered.get(wanted[i]); w != nil {
 				more = visit(i, w.Value, !w.Delete)
 			} else {
-				err = lookUpAt(moment, wanted[i], func(value []byte, found bool) { more = visit(i, value, found) })
+				err = stored.lookUp(wanted[i], func(value []byte, found bool) { more = visit(i, value, found) })
 			}
 		}
-		if err := cmp.Or(err, moment.Close()); err != nil {
+		if err := cmp.Or(err, stored.close(), moment.Close()); err != nil {
 			return l.engine.readError(span, err)
 		}
 		return nil
@@ -111,25 +112,10 @@ func (l *Lease) Write(writes ...keys.Write) error {
 
 func (l *Lease) write(writes []keys.Write) error {
 	limits.ExpectGarbage()
-	batch := writeBatch{lease: l, writes: make([]keys.Write, 0, len(writes))}
 	var removed deletions
-	known := l.oldValues(writes)
-	for _, w := range writes {
-		if !w.Delete {
-			l.engine.written.add(w.Key)
-			batch.add(w)
-			continue
-		}
-		old, err := l.oldValue(w.Key, known) // a pair that cannot be read is deleted all the same
-		if !old.found && err == nil {
-			continue // a tombstone would take space, even on a full disk, and free none
-		}
-		l.engine.written.remove(w.Key) // Pebble's Get goes on past a deletion
-		batch.add(keys.Write{Key: w.Key, Delete: true})
-		if end := successor(w.Key); old.found {
-			removed.add(deleted{bytes: int64(len(w.Key) + old.size), span: keys.Span{Start: end[:len(w.Key)], End: end}, recent: true})
-		}
-	}
+	effective := l.withoutIdleDeletes(writes, &removed)
+	batch := newWriteBatch(l, effective)
+	l.engine.written.note(effective)
 	if len(batch.writes) == 0 {
 		return nil
 	}
@@ -145,7 +131,7 @@ func (l *Lease) write(writes []keys.Write) error {
 		l.untouched.Store(false)
 		if batch.size > largestBuffered {
 			l.drain()
-			return l.engine.commit([]writeBatch{batch}, batch.size)
+			return l.engine.commit([]writeBatch{batch})
 		}
 		l.engine.buffer.add(batch)
 		return nil
@@ -161,6 +147,30 @@ func (l *Lease) write(writes []keys.Write) error {
 
 // TakeFreed returns the key and value bytes of the pairs that writes have deleted since the last call.
 func (l *Lease) TakeFreed() int64 { return l.freed.Swap(0) }
+
+// withoutIdleDeletes leaves out the deletes of absent keys, whose tombstones would take space, even on a full disk, and free none.
+// It adds to removed what the others remove.
+func (l *Lease) withoutIdleDeletes(writes []keys.Write, removed *deletions) []keys.Write {
+	if !slices.ContainsFunc(writes, func(w keys.Write) bool { return w.Delete }) {
+		return writes
+	}
+	known := l.oldValues(writes)
+	effective := make([]keys.Write, 0, len(writes))
+	for _, w := range writes {
+		if !w.Delete {
+			effective = append(effective, w)
+			continue
+		}
+		old, err := l.oldValue(w.Key, known)
+		if old.found || err != nil { // a pair that cannot be read is deleted all the same
+			effective = append(effective, keys.Write{Key: w.Key, Delete: true})
+		}
+		if end := successor(w.Key); old.found {
+			removed.add(deleted{bytes: int64(len(w.Key) + old.size), span: keys.Span{Start: end[:len(w.Key)], End: end}, recent: true})
+		}
+	}
+	return effective
+}
 
 // Scan returns one page of the pairs that lie in both span and the lease, as of one moment. The
 // page ends at maxPairs, or before the pair that would pass maxBytes, but holds at least one pair

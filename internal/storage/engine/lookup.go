@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"hash/maphash"
@@ -12,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable"
 
 	"github.com/longshore-db/longshore/backup"
+	"github.com/longshore-db/longshore/internal/base/keys"
 )
 
 // Pebble takes attached files for objects in a distant store, where requests cost more than bytes.
@@ -25,8 +27,23 @@ import (
 
 type lookupKey struct{}
 
+// A lookupMark is the value of a marked context.
+type lookupMark struct {
+	void atomic.Bool // the iterator has gone on to further keys
+	read atomic.Bool // it has read an attached file
+}
+
 // lookupContext marks the reads of a point lookup.
-var lookupContext = context.WithValue(context.Background(), lookupKey{}, true)
+var lookupContext = context.WithValue(context.Background(), lookupKey{}, new(lookupMark))
+
+// noteRead notes a read of an attached file, and reports whether it is marked.
+func noteRead(ctx context.Context) (marked bool) {
+	mark, _ := ctx.Value(lookupKey{}).(*lookupMark)
+	if mark != nil && !mark.read.Load() {
+		mark.read.Store(true)
+	}
+	return mark != nil && !mark.void.Load()
+}
 
 // lookUp reads a key with marked reads. That takes an iterator, since Pebble's Get takes no context, and an
 // iterator reads a block from every level even when a newer level has the key.
@@ -43,30 +60,72 @@ func lookUp(db *pebble.DB, key []byte) (value []byte, found bool, err error) {
 	return value, found, err
 }
 
-// lookUpAt is lookUp as of the moment that an iterator shows. use must not keep the value.
-func lookUpAt(moment *pebble.Iterator, key []byte, use func(value []byte, found bool)) error {
-	iter, err := moment.CloneWithContext(lookupContext, pebble.CloneOptions{IterOptions: onlyKey(key)})
-	if err != nil {
+// A seeker looks keys up as of the moment that an iterator shows. Each key gets a clone with marked reads, which costs
+// more than a seek in cached blocks. So once cachedRun keys in a row have read no attached file, the last clone
+// goes on without its mark, until a key does read one.
+type seeker struct {
+	moment *pebble.Iterator
+	iter   *pebble.Iterator // the last clone, or nil
+	mark   lookupMark
+	marked context.Context
+	cached int // keys in a row
+	end    []byte
+}
+
+const cachedRun = 16
+
+// lookUp calls use with a key's value, unless it fails. use must not keep the value.
+func (s *seeker) lookUp(key []byte, use func(value []byte, found bool)) (err error) {
+	if s.mark.read.Load() {
+		s.mark.read.Store(false)
+		s.cached = 0
+	}
+	if s.cached++; s.cached > cachedRun {
+		s.mark.void.Store(true)
+		s.end = append(append(s.end[:0], key...), 0)
+		s.iter.SetBounds(key, s.end)
+		return seek(s.iter, key, use)
+	}
+	if err := s.close(); err != nil {
 		return err
 	}
-	return seekOnce(iter, key, use)
+	if s.mark.void.Store(false); s.marked == nil {
+		s.marked = context.WithValue(context.Background(), lookupKey{}, &s.mark)
+	}
+	if s.iter, err = s.moment.CloneWithContext(s.marked, pebble.CloneOptions{IterOptions: onlyKey(key)}); err != nil {
+		return err
+	}
+	return seek(s.iter, key, use)
+}
+
+func (s *seeker) close() error {
+	iter := s.iter
+	if s.iter = nil; iter == nil {
+		return nil
+	}
+	return iter.Close()
 }
 
 func onlyKey(key []byte) *pebble.IterOptions {
 	return &pebble.IterOptions{LowerBound: key, UpperBound: successor(key)}
 }
 
-// seekOnce reads a key, calls use unless that fails, and closes iter.
+// seekOnce is seek, and closes iter.
 func seekOnce(iter *pebble.Iterator, key []byte, use func(value []byte, found bool)) error {
+	return cmp.Or(seek(iter, key, use), iter.Close())
+}
+
+// seek reads a key, and calls use unless that fails.
+func seek(iter *pebble.Iterator, key []byte, use func(value []byte, found bool)) (err error) {
 	var value []byte
 	found := iter.SeekPrefixGE(key)
 	if found {
-		value, _ = iter.ValueAndErr() // Close returns the error
+		value, err = iter.ValueAndErr()
 	}
-	if iter.Error() == nil {
+	if err = cmp.Or(err, iter.Error()); err == nil {
 		use(value, found)
 	}
-	return iter.Close()
+	return err
 }
 
 // getNewest is lookUp for a key that has been put. It stops at the newest level that has the key,
@@ -93,14 +152,18 @@ func (w *writtenKeys) slot(key []byte) (*atomic.Uint32, uint32) {
 	return &w[hash%uint64(len(w))], uint32(hash >> 32)
 }
 
-func (w *writtenKeys) add(key []byte) {
-	slot, hash := w.slot(key)
-	slot.Store(hash)
-}
-
-func (w *writtenKeys) remove(key []byte) {
-	slot, hash := w.slot(key)
-	slot.CompareAndSwap(hash, 0)
+// note takes in a batch of writes. It passes over the puts of a bulk load, which would only push out the keys that clients are using.
+func (w *writtenKeys) note(writes []keys.Write) {
+	const bulk = 256
+	for _, write := range writes {
+		if write.Delete { // Pebble's Get goes on past a deletion
+			slot, hash := w.slot(write.Key)
+			slot.CompareAndSwap(hash, 0)
+		} else if len(writes) < bulk {
+			slot, hash := w.slot(write.Key)
+			slot.Store(hash)
+		}
+	}
 }
 
 func (w *writtenKeys) has(key []byte) bool {
@@ -120,8 +183,9 @@ func (s *packStore) attached(x extent) *attachedReader {
 }
 
 func (r *attachedReader) ReadAt(ctx context.Context, p []byte, offset int64) error {
+	marked := noteRead(ctx)
 	mayReadBefore := len(p) == objstorage.ReadBeforeForIndexAndFilter || offset == 0 && len(p) > objstorage.ReadBeforeForNewReader
-	if mayReadBefore && ctx.Value(lookupKey{}) != nil {
+	if mayReadBefore && marked {
 		if unused := r.findDataEnd(ctx) - offset; unused > 0 && unused < int64(len(p)) {
 			clear(p[:unused]) // should Pebble ever use these bytes, they fail their checksums
 			p, offset = p[unused:], offset+unused
@@ -130,7 +194,7 @@ func (r *attachedReader) ReadAt(ctx context.Context, p []byte, offset int64) err
 	err := r.extentReader.ReadAt(ctx, p, offset)
 	if err == nil {
 		end := offset + int64(len(p))
-		oneBlock := ctx.Value(lookupKey{}) != nil && end < r.size
+		oneBlock := marked && end < r.size
 		rotten := oneBlock && !isSoundBlock(p) && (offset > 0 && !mayReadBefore || end <= r.findDataEnd(ctx))
 		r.large.failQuickly(r.section, p, offset, rotten)
 	}

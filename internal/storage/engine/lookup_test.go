@@ -56,3 +56,56 @@ func TestAGetOfManyNeighbouringKeysMeetsNoDamage(t *testing.T) {
 		}
 	}
 }
+
+// An iterator that has gone on through cached keys reads ahead once it meets cold ones, so its reads must not be marked.
+func TestAGetOfManyKeysGoesOnFromCachedOnesToColdOnes(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	const pairs, stride, cold = 30000, 130, 200
+	data := randomTables(1, 1, 1, pairs, 250)
+	e := openSwept(t, vfs.NewMem())
+	lease := must(e.Claim(keys.TableSpan(1)))
+	pack, files := newPack(e, data, pairs)
+	check(t, errors.Join(lease.Attach(pack, files), pack.Close()))
+	var wanted [][]byte
+	for i := range cold {
+		for j := range 2 * cachedRun * (i % 2) {
+			wanted = append(wanted, keys.Encode(1, userKey(i*stride+j%3)))
+		}
+		wanted = append(wanted, keys.Encode(1, userKey(i*stride)), append(keys.Encode(1, userKey(i*stride)), '!'))
+	}
+	for range 2 {
+		answers := 0
+		check(t, lease.GetMany(wanted, func(i int, value []byte, found bool) bool {
+			if want, there := data[string(wanted[i])]; string(value) != want || found != there {
+				t.Errorf("%q has %.20q", wanted[i], value)
+			}
+			answers++
+			return true
+		}))
+		if answers != len(wanted) {
+			t.Errorf("%d of %d keys were answered", answers, len(wanted))
+		}
+	}
+}
+
+func TestASeekerDropsItsMarkForAsLongAsItKeepsItsIterator(t *testing.T) {
+	data := randomTables(1, 1, 1, 3000, 250)
+	e := openSwept(t, vfs.NewMem())
+	lease := must(e.Claim(keys.TableSpan(1)))
+	pack, files := newPack(e, data, 3000)
+	check(t, errors.Join(lease.Attach(pack, files), pack.Close()))
+	s := seeker{moment: must(e.data.NewIter(nil))}
+	defer func() { check(t, errors.Join(s.close(), s.moment.Close())) }()
+	isMarked := func(key int) bool {
+		check(t, s.lookUp(keys.Encode(1, userKey(key)), func([]byte, bool) {}))
+		return !s.mark.void.Load()
+	}
+	for i := range cachedRun + 1 { // the first reads the file
+		if !isMarked(0) {
+			t.Fatalf("key %d is not marked", i)
+		}
+	}
+	if isMarked(0) || isMarked(1000) || !isMarked(2000) {
+		t.Error("the iterator was not kept, or was kept after it had read the file")
+	}
+}

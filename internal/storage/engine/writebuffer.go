@@ -1,7 +1,6 @@
 package engine
 
 import (
-	"bytes"
 	"cmp"
 	"slices"
 	"sync"
@@ -9,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/longshore-db/longshore/internal/base/keys"
+	"github.com/longshore-db/longshore/internal/base/slab"
 )
 
 // Pebble publishes commits in order. So even a write without a sync waits for the syncs of any ingest or excise
@@ -38,9 +38,25 @@ type writeBatch struct {
 	size   int
 }
 
-func (b *writeBatch) add(w keys.Write) {
-	b.writes = append(b.writes, w)
-	b.size += len(w.Key) + len(w.Value) + writeOverhead
+func newWriteBatch(l *Lease, writes []keys.Write) writeBatch {
+	b := writeBatch{lease: l, writes: writes}
+	for _, w := range writes {
+		b.size += len(w.Key) + len(w.Value) + writeOverhead
+	}
+	return b
+}
+
+// bytes returns the size of the keys and values.
+func (b writeBatch) bytes() int { return b.size - len(b.writes)*writeOverhead }
+
+// clone returns a batch that shares no memory with b.
+func (b writeBatch) clone() writeBatch {
+	memory := slab.Of(b.bytes())
+	b.writes = slices.Clone(b.writes)
+	for i, w := range b.writes {
+		b.writes[i].Key, b.writes[i].Value = memory.Concat(w.Key), memory.Concat(w.Value)
+	}
+	return b
 }
 
 func addWrite(b *pebble.Batch, w keys.Write) error {
@@ -68,9 +84,7 @@ type writeBuffer struct {
 
 // add buffers a batch, with copies of its keys and values. It waits only if the buffer is full.
 func (b *writeBuffer) add(batch writeBatch) {
-	for i, w := range batch.writes {
-		batch.writes[i].Key, batch.writes[i].Value = bytes.Clone(w.Key), bytes.Clone(w.Value)
-	}
+	batch = batch.clone()
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	for b.open != nil && b.open.size >= bufferSize {
@@ -105,7 +119,7 @@ func (b *writeBuffer) commit(g *writeGroup) {
 	from, size := 0, 0
 	for i, batch := range g.batches {
 		if size += batch.size; size >= commitSize || i == len(g.batches)-1 {
-			if err := b.engine.commit(g.batches[from:i+1], size); err != nil {
+			if err := b.engine.commit(g.batches[from : i+1]); err != nil {
 				// The writers have gone on. Pebble itself ends the process for any error but misuse.
 				pebbleLogger{b.engine.log}.Fatalf("commit buffered writes: %v", err)
 			}
@@ -123,17 +137,22 @@ func (b *writeBuffer) commit(g *writeGroup) {
 	}
 }
 
-// newBatch returns a batch with room for size bytes. One that grows rounds up to a power of two, which would double
+// newBatch returns a batch with room for some writes. One that grows rounds up to a power of two, which would double
 // the largest value. So does the first write to one from NewBatchWithSize.
-func (e *Engine) newBatch(size int) *pebble.Batch {
+func (e *Engine) newBatch(batches []writeBatch) *pebble.Batch {
+	const framing = 16 // a write's kind and lengths
+	size := 0
+	for _, b := range batches {
+		size += b.bytes() + framing*len(b.writes)
+	}
 	batch := e.data.NewBatch(pebble.WithMaxRetainedSizeBytes(2 << 20)) // a bulk write is just over the default
 	_ = batch.SetRepr(slices.Grow(batch.Repr(), size))                 // an empty batch is valid
 	return batch
 }
 
-// commit gives batches of so many bytes to the database, as one and without a sync.
-func (e *Engine) commit(batches []writeBatch, size int) error {
-	all := e.newBatch(size)
+// commit gives batches to the database, as one and without a sync.
+func (e *Engine) commit(batches []writeBatch) error {
+	all := e.newBatch(batches)
 	for _, batch := range batches {
 		for _, w := range batch.writes {
 			_ = addWrite(all, w) // only an indexed batch can fail

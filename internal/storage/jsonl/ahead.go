@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"io"
+	"slices"
+	"sync"
 )
 
 // chunksAhead is how many chunks ReadAhead parses at once.
@@ -13,16 +15,21 @@ const chunksAhead = 4
 type parsedChunk struct {
 	records []Record
 	lines   []int64
+	data    []byte // their keys and values
 	err     error
 }
 
-// ReadAhead is [Read] with line numbers and deletions, and parses on several cores. If it fails, a read of in may still be under way.
+// spareChunks holds parsed chunks whose records have been used.
+var spareChunks = sync.Pool{New: func() any { return new(parsedChunk) }}
+
+// ReadAhead is [Read] with line numbers and deletions, and parses on several cores. A record's slices last only for the call.
+// If it fails, a read of in may still be under way.
 func ReadAhead(ctx context.Context, in io.Reader, each func(line int64, record Record) error) error {
-	queue, stop := make(chan chan parsedChunk, chunksAhead), make(chan struct{})
+	queue, stop := make(chan chan *parsedChunk, chunksAhead), make(chan struct{})
 	defer close(stop)
 	go parseChunks(NewReader(in), queue, stop)
 	for {
-		var parsed parsedChunk
+		var parsed *parsedChunk
 		select {
 		case <-ctx.Done():
 			return ctx.Err()
@@ -40,36 +47,39 @@ func ReadAhead(ctx context.Context, in io.Reader, each func(line int64, record R
 		if parsed.err != nil {
 			return parsed.err
 		}
+		spareChunks.Put(parsed)
 	}
 }
 
-func parseChunks(r *Reader, queue chan<- chan parsedChunk, stop <-chan struct{}) {
+func parseChunks(r *Reader, queue chan<- chan *parsedChunk, stop <-chan struct{}) {
 	defer close(queue)
 	for {
 		chunk, err := r.Next(256 << 10)
 		if errors.Is(err, io.EOF) {
 			return
 		}
-		result := make(chan parsedChunk, 1)
+		result := make(chan *parsedChunk, 1)
 		select {
 		case queue <- result:
 		case <-stop:
 			return
 		}
 		if err != nil {
-			result <- parsedChunk{err: err}
+			result <- &parsedChunk{err: err}
 			return
 		}
 		go func() { result <- chunk.parse() }()
 	}
 }
 
-func (c Chunk) parse() (parsed parsedChunk) {
+func (c Chunk) parse() *parsedChunk {
+	defer c.Free()
 	c.deletes = true
-	kept := make([]byte, 0, c.Size())
+	parsed := spareChunks.Get().(*parsedChunk)
+	parsed.records, parsed.lines, parsed.data = parsed.records[:0], parsed.lines[:0], slices.Grow(parsed.data[:0], c.Size())
 	keep := func(data []byte) []byte {
-		kept = append(kept, data...)
-		return kept[len(kept)-len(data):]
+		parsed.data = append(parsed.data, data...)
+		return parsed.data[len(parsed.data)-len(data):]
 	}
 	parsed.err = c.Records(func(line int64, r Record) error {
 		r.Key, r.Value = keep(r.Key), keep(r.Value)

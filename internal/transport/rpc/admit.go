@@ -170,7 +170,7 @@ func (m *admittedMethod) receive(ctx context.Context, t *ticket, into any) error
 		return err
 	}
 	t.arrived()
-	return proto.Unmarshal(data, request)
+	return decodeRequest(data, request)
 }
 
 func busyUnless(admitted bool) error {
