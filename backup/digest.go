@@ -11,23 +11,33 @@ import (
 
 // A Digester works out [File.PairsSHA256]. The zero value has seen no pair.
 type Digester struct {
-	hash hash.Hash
-	head []byte
+	hash    hash.Hash
+	pending []byte // SHA-256 is quicker over many pairs at once
 }
 
 // Add takes the next pair, in key order.
 func (d *Digester) Add(key, value []byte) {
+	const gathered = 4 << 10
 	if d.hash == nil {
 		d.hash = sha256.New()
 	}
-	d.head = appendHead(d.head[:0], key, value)
-	d.hash.Write(d.head)
+	if d.pending = appendHead(d.pending, key, value); len(d.pending)+len(value) < gathered {
+		d.pending = append(d.pending, value...)
+		return
+	}
+	d.flush()
 	d.hash.Write(value)
+}
+
+func (d *Digester) flush() {
+	d.hash.Write(d.pending)
+	d.pending = d.pending[:0]
 }
 
 // Sum returns the digest of the pairs, which is zero if there were none.
 func (d *Digester) Sum() (sum [32]byte) {
 	if d.hash != nil {
+		d.flush()
 		d.hash.Sum(sum[:0])
 	}
 	return sum

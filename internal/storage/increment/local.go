@@ -42,6 +42,7 @@ func (t *table) readLocal(ctx context.Context, local LocalFile, data []byte) (f 
 		return f, false
 	}
 	if local.Keys > 0 {
+		t.unlisted = !t.mayListHashes(local.Keys, local.Size)
 		// A restore verifies the pairs, but not that their bounds are exact.
 		first, last, err := backup.ScanEnds(ctx, bytes.NewReader(data), local.Size)
 		sound = err == nil && bytes.Equal(first, local.FirstKey) && bytes.Equal(last, local.LastKey)

@@ -75,9 +75,10 @@ type Writer struct {
 	// Change lists are soon merged or dropped, and slices sooner, so they do not share a bundle with files.
 	files, changes, segment bundle
 	// These describe the file that is being stored.
-	hashes backup.List
-	pairs  backup.Digester
-	hash   func(key, value []byte) uint64 // for new hash lists
+	hashes   backup.List
+	unlisted bool // it is known to get no hash list, so hashes is incomplete
+	pairs    backup.Digester
+	hash     func(key, value []byte) uint64 // for new hash lists
 }
 
 // Names lists the objects that some writers have begun. Read it once they have returned.
@@ -197,12 +198,12 @@ func (t *table) write(ctx context.Context, start, end []byte, fileSize int64) er
 }
 
 // mayListHashes reports whether a file could get a hash list, in which each pair takes over eight bytes.
-func (w *Writer) mayListHashes(f *backup.File) bool {
-	return w.Point && f.Size >= hashedFile && 8*int64(f.Keys) <= min(f.Size/hashShare, backup.MaxListBytes)
+func (w *Writer) mayListHashes(pairs uint64, size int64) bool {
+	return w.Point && size >= hashedFile && 8*int64(pairs) <= min(size/hashShare, backup.MaxListBytes)
 }
 
 func (t *table) noteHash(key, value []byte) {
-	if t.Point && t.hashes.Size() <= backup.MaxListBytes {
+	if t.Point && !t.unlisted && t.hashes.Size() <= backup.MaxListBytes {
 		t.hashes.PutHash(key, t.hash(key, value))
 	}
 	if t.Point {
@@ -212,7 +213,7 @@ func (t *table) noteHash(key, value []byte) {
 
 func (t *table) forgetHashes() {
 	t.hashes.Reset()
-	t.pairs = backup.Digester{}
+	t.pairs, t.unlisted = backup.Digester{}, false
 }
 
 func (t *table) writePairs(start, end []byte, fileSize int64) error {
@@ -283,7 +284,7 @@ func (t *table) storeFile(f backup.File, data []byte) (err error) {
 		f.Name = t.nextName(backup.DataName)
 		err = t.Store(f.Name, data, slices.Clone(f.SHA256[:]))
 	}
-	if err == nil && t.mayListHashes(&f) && t.hashes.Size() <= backup.MaxListBytes {
+	if err == nil && !t.unlisted && t.mayListHashes(f.Keys, f.Size) && t.hashes.Size() <= backup.MaxListBytes {
 		if stored := t.hashes.Encode(); int64(len(stored)) <= f.Size/hashShare {
 			f.Hashes = new(backup.Extent)
 			*f.Hashes, err = t.addList(&t.files, stored)
