@@ -28,6 +28,7 @@ func (e *Editor) Import(ctx context.Context, b *Backup, tables []Table) ([]*Inhe
 	if err != nil {
 		return nil, err
 	}
+	e.imported = true
 	all := make([]*Inheritance, len(tables))
 	for i := range tables {
 		all[i] = &Inheritance{slices: index.In(tables[i].Name, nil, nil)}

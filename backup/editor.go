@@ -40,6 +40,7 @@ type Editor struct {
 
 	last          *Backup
 	addedTable    bool // since last; it may begin with another point's files, so the point is not [Point.Plain]
+	imported      bool // since last: see [Point.Borrows]
 	key           *Key
 	spool         lineSpool
 	loaded        int64 // the spool's size at first
@@ -106,7 +107,7 @@ func parseForEditing(line []byte, f *File) error {
 func (e *Editor) beginPoint() {
 	e.touched, e.changed, e.unlisted = map[*Table]bool{}, map[*Table]bool{}, map[*Table]bool{}
 	e.replaced, e.reached, e.added = map[*Table][]keyRange{}, map[*Table][]keyRange{}, nil
-	e.addedTable = false
+	e.addedTable, e.imported = false, false
 }
 
 // Last returns the point that the Editor has read, or written last.
@@ -398,6 +399,7 @@ func (e *Editor) Commit(ctx context.Context, store Store, id string, point Point
 		r.Version = slicesVersion
 	}
 	r.Point, r.Missing, point.Origin, point.AddedBytes = &point, missing, e.last.Origin(), 0
+	point.Borrows = e.imported
 	point.Plain = point.Previous != "" && !e.addedTable && e.Folder == "" && e.last.Point != nil && e.last.Point.ID == point.Parent
 	folder, _, _ := strings.Cut(id, "/")
 	for _, p := range r.pages() {

@@ -30,6 +30,8 @@ type Point struct {
 	Frozen bool `json:"frozen,omitzero"`
 	// Plain says that it names only what its parent names, and objects in its own job's folders. An [Editor] sets it, from format 4 on.
 	Plain bool `json:"plain,omitzero"`
+	// Borrows says that it may name objects of an earlier point which its parent does not name. An [Editor] sets it.
+	Borrows bool `json:"borrows,omitzero"`
 	// Origin is the point without a parent that it descends from, unless it has none itself. A [Writer] sets it.
 	Origin string `json:"origin,omitempty"`
 	// AddedBytes is the size of the pages and data that were stored for it. A [Writer] sets it.
