@@ -2,7 +2,9 @@ package whole_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"io/fs"
 	"maps"
 	"os"
 	"path/filepath"
@@ -307,5 +309,62 @@ func TestTheHistoryOfATableShowsAChangeThatARestoreHasUndone(t *testing.T) {
 		if history := s.Run("backups", "history", s.url, table); !strings.Contains(history, "changed") {
 			w.Errorf("the history is %s", history)
 		}
+	})
+}
+
+func TestTheHistoryOfATableShowsARenameAndItsReturn(t *testing.T) {
+	whole.Run(t, func(w *whole.World) {
+		s := newStanding(w, 3, gen.Config{Tables: 3, Files: 3, Bytes: 3 << 10, Seed: w.Seed}, "1s")
+		unwritten, written, unmoved := s.data.TableName(0), s.data.TableName(1), s.data.TableName(2)
+		s.Run("put", written, "key", "new")
+		s.Run("put", unmoved, "key", "new")
+		time.Sleep(100 * time.Second)
+		for _, table := range []string{unwritten, written} {
+			s.Run("table", "rename", table, "away")
+			s.nextPoint()
+			s.Run("table", "rename", "away", table)
+		}
+		time.Sleep(200 * time.Second)
+		s.Run("job", "pause", "standing")
+		for _, table := range []string{unwritten, written} {
+			if history := s.Run("backups", "history", s.url, table); !strings.Contains(history, "went") || !strings.Contains(history, "appeared") {
+				w.Errorf("the history of %s is %s", table, history)
+			}
+		}
+		before := w.Store.Stats().Requests
+		if s.Run("backups", "history", s.url, unmoved); w.Store.Stats().Requests-before > s.job().Points {
+			w.Errorf("%d points have taken %d requests", s.job().Points, w.Store.Stats().Requests-before)
+		}
+	})
+}
+
+func TestNoPruneDeletesSoundPointsForOneThatBorrowsRottenFiles(t *testing.T) {
+	whole.Run(t, func(w *whole.World) {
+		s := newSource(w, "main")
+		s.addPoint()
+		first := s.newest
+		var own []string
+		w.Must(filepath.WalkDir(filepath.Join(w.Store.Dir, "repo", "data"), func(path string, entry fs.DirEntry, err error) error {
+			if err == nil && !entry.IsDir() {
+				own = append(own, path)
+			}
+			return err
+		}))
+		for round := range 2 {
+			for table := range s.now {
+				s.put(table, "key", fmt.Sprint(round))
+			}
+			s.addPoint()
+		}
+		sound := s.newest
+		s.Run("restore", s.url, "--point", first, "--replace", "--max-pause", "0s")
+		s.addPoint()
+		for _, path := range own {
+			data, err := os.ReadFile(path)
+			w.Must(errors.Join(err, os.WriteFile(path, make([]byte, len(data)), 0o600)))
+		}
+		fails(s.Cluster, 1, "damaged", "inspect", s.url, "--check")
+		fails(s.Cluster, 1, "damaged", "backups", "prune", s.url, "--keep-last", "1")
+		s.Run("inspect", s.url, "--point", sound, "--check")
 	})
 }

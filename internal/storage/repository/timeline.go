@@ -11,9 +11,8 @@ import (
 	"github.com/longshore-db/longshore/internal/base/parallel"
 )
 
-// Only a table that is new to the source takes objects that the point before lacks. So if two points name the same ones for one of the source's tables,
-// or the same point as the last that changed it, no point between them has changed it, and none need be read.
-// Nothing shows that for a table that is absent or empty.
+// A table's ChangedIn names the last point that changed it or gave it its name. So if two points have the same one, none between them need be read.
+// Nothing else shows that: a table may be renamed and renamed back, or go and be restored, and then have the same objects.
 
 const (
 	// Between two points that may differ, all are read if there are at most probesAtOnce. Otherwise up to so many divide them.
@@ -95,7 +94,7 @@ func historyIDs(ctx context.Context, store Store, key *backup.Key) ([]string, er
 
 // walk visits the points that matter among some, which go from the newest and lie between two others. Those may be nil.
 func (t *timeline) walk(ctx context.Context, newer *sighting, ids []string, older *sighting) error {
-	if len(ids) == 0 || newer != nil && older != nil && newer.same(older) && (newer.table.Files > 0 || newer.table.ChangedIn != "") {
+	if len(ids) == 0 || newer != nil && older != nil && newer.same(older) && newer.table.ChangedIn != "" {
 		return nil
 	}
 	count := len(ids)
@@ -177,40 +176,33 @@ func (t *timeline) visit(s *sighting) error {
 	return err
 }
 
-// LastSeen returns a point, before the given one, that has a table for a pattern when the next has none. It returns "" if it finds none.
-// In a long history it looks only at some points, the more the more recent, and so may miss a table that did not last.
+// LastSeen returns the last point before the given one that has a table for a pattern, or "". It reads every later one.
 func LastSeen(ctx context.Context, store Store, key *backup.Key, pattern, before string) (id string, _ error) {
 	ids, err := historyIDs(ctx, store, key)
+	if err != nil {
+		return "", err
+	}
 	ids = slices.DeleteFunc(ids, func(id string) bool { return id >= before })
 	slices.Reverse(ids)
-	for err == nil && len(ids) > 0 {
-		var positions []int
-		for at := 0; at < len(ids)-1; at += max(1, at/probesAtOnce) {
-			positions = append(positions, at)
+	err = parallel.Ordered(ctx, len(ids), probesAtOnce, func(ctx context.Context, i int) (bool, error) {
+		b, err := Open(ctx, store, key, ids[i])
+		var tables []backup.Table
+		if err == nil {
+			tables, err = b.Matching(ctx, []string{pattern})
 		}
-		positions = append(positions, len(ids)-1)
-		var unread []string // between the last point that lacks the table and the first that has it
-		err = parallel.Ordered(ctx, len(positions), probesAtOnce, func(ctx context.Context, i int) (bool, error) {
-			b, err := Open(ctx, store, key, ids[positions[i]])
-			var tables []backup.Table
-			if err == nil {
-				tables, err = b.Matching(ctx, []string{pattern})
-			}
-			if errors.Is(err, ErrNoPoint) || isDamage(err) {
-				return false, nil
-			}
-			return len(tables) > 0, err
-		}, func(i int, found bool) error {
-			if !found {
-				return nil
-			} else if id = ids[positions[i]]; i > 0 {
-				unread = ids[positions[i-1]+1 : positions[i]]
-			}
-			return errEnough
-		})
-		if ids = unread; errors.Is(err, errEnough) {
-			err = nil
+		if errors.Is(err, ErrNoPoint) || isDamage(err) {
+			return false, nil
 		}
+		return len(tables) > 0, err
+	}, func(i int, found bool) error {
+		if !found {
+			return nil
+		}
+		id = ids[i]
+		return errEnough
+	})
+	if errors.Is(err, errEnough) {
+		err = nil
 	}
 	return id, err
 }

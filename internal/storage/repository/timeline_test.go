@@ -10,7 +10,6 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -18,19 +17,6 @@ import (
 	"github.com/longshore-db/longshore/internal/storage/objstore"
 	"github.com/longshore-db/longshore/internal/storage/repository"
 )
-
-// rootCounter counts the reads of points' roots, of which each opening makes two.
-type rootCounter struct {
-	objstore.RetryingStore
-	reads atomic.Int64
-}
-
-func (c *rootCounter) Get(ctx context.Context, name string) (io.ReadCloser, error) {
-	if strings.HasPrefix(name, "points/") {
-		c.reads.Add(1)
-	}
-	return c.RetryingStore.Get(ctx, name)
-}
 
 // unsynced writes objects into a folder quickly.
 type unsynced struct {
@@ -51,7 +37,7 @@ func (u unsynced) PutNew(ctx context.Context, name string, body io.ReadSeeker) e
 	return u.Put(ctx, name, body)
 }
 
-func TestATablesEventsAreFoundInFewOfManyPoints(t *testing.T) {
+func TestATablesEventsAreAllFoundAmongManyPoints(t *testing.T) {
 	const points = 1500
 	must := func(err error) {
 		if t.Helper(); err != nil {
@@ -61,18 +47,25 @@ func TestATablesEventsAreFoundInFewOfManyPoints(t *testing.T) {
 	dir, random := t.TempDir(), rand.New(rand.NewPCG(1, 1))
 	folder, err := objstore.Open(t.Context(), dir, objstore.Options{})
 	must(err)
-	store := &rootCounter{RetryingStore: objstore.Retrying(folder)}
+	store := objstore.Retrying(folder)
 	must(repository.Create(t.Context(), store, nil))
-	// A table is one entry. "quiet" goes back to its first value, and "brief" lasts for one point.
-	script := map[int]string{0: "quiet 1", 300: "quiet 2", 301: "quiet 1", 700: "brief 1", 701: "brief -", 900: "quiet 1", 20: "gone 1", 600: "gone -"}
+	// A table is one entry. "quiet" goes back to its first value, "brief" lasts for one point, and "moved" is away for one.
+	script := map[int]string{
+		0: "quiet 1", 300: "quiet 2", 301: "quiet 1", 700: "brief 1", 701: "brief -", 900: "quiet 1", 20: "gone 1", 600: "gone -",
+		30: "moved 1", 1000: "moved -", 1001: "moved 1",
+	}
 	tables, want := map[string]backup.File{}, map[string][]string{}
 	var ids []string
+	moved := backup.DataName(backup.NewID(), 0)
 	for i := range points {
 		folder := backup.NewID()
 		point := &backup.Point{ID: repository.PointID(time.Unix(1e9+60*int64(i), 0), folder)}
 		if name, value, found := strings.Cut(script[i], " "); found {
 			f := backup.File{Name: backup.DataName(folder, 0), Size: 100, SHA256: [32]byte{1}, FirstKey: []byte("k"), LastKey: []byte("k")}
 			f.AddPair(f.FirstKey, []byte(value))
+			if name == "moved" {
+				f.Name = moved
+			}
 			old, had := tables[name]
 			kind := map[bool]string{true: repository.Rewritten, false: repository.Changed}[old.Totals == f.Totals]
 			if tables[name] = f; value == "-" {
@@ -99,19 +92,17 @@ func TestATablesEventsAreFoundInFewOfManyPoints(t *testing.T) {
 	}
 	for name, events := range want {
 		var got []string
-		store.reads.Store(0)
 		must(repository.TableEvents(t.Context(), store, nil, "t/"+name, "", func(e repository.TableEvent) (bool, error) {
 			got = append(got, fmt.Sprint(e.Kind, " ", e.Point))
 			return false, nil
 		}))
-		if read := store.reads.Load() / 2; !slices.Equal(got, events) || name == "quiet" && read > points/4 {
-			t.Errorf("%d points show for %s the events %q, not %q", read, name, got, events)
+		if !slices.Equal(got, events) {
+			t.Errorf("%s has the events %q, not %q", name, got, events)
 		}
 	}
-	for pattern, want := range map[string]string{"t/gon?": ids[599], "typo": ""} {
-		store.reads.Store(0)
-		if got, err := repository.LastSeen(t.Context(), store, nil, pattern, ids[points-1]); got != want || err != nil || store.reads.Load()/2 > points/4 {
-			t.Errorf("%s was last seen at %q, not %q, after %d reads: %v", pattern, got, want, store.reads.Load(), err)
+	for pattern, want := range map[string]string{"t/gon?": ids[599], "t/brief": ids[700], "typo": ""} {
+		if got, err := repository.LastSeen(t.Context(), store, nil, pattern, ids[points-1]); got != want || err != nil {
+			t.Errorf("%s was last seen at %q, not %q: %v", pattern, got, want, err)
 		}
 	}
 }
