@@ -49,7 +49,7 @@ A second reader found eleven tests of the first history that had no successor as
 | A former owner returns to an emptied repository, or to an old copy of its objects | [Refused again](../bugs/former-owner-returns-with-plain-objects.md) |
 | A former owner's last whole point stays beside a partial one | It did, and now has a test |
 | A take-over passes over a rehearsal's points (four tests) | Their times are refused again, if the cluster remembers restoring an earlier owner's point. It no longer looks for the oldest data that it has: the last restore counts |
-| An ousted cluster returns through a plain copy (four tests) | Allowed. It must first take the source over, which is an operator's word, and the destination must have no owner. A refusal was built and dropped: a real failback looks the same, so it stopped the hourly copies after one. The points that were set aside stay so |
+| An ousted cluster returns through a plain copy (four tests) | Allowed at first, since a real failback looks the same. [Refused since](../bugs/ousted-cluster-returns-after-a-take-over.md) |
 | Undoing a take-over brings back points that its source has pruned | Their times are refused, and `--point` chooses them |
 
 ## Costs

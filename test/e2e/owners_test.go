@@ -33,6 +33,7 @@ type site struct {
 // An event is the addition of a point.
 type event struct {
 	point, value string
+	cluster      string
 	claim        *event // the first of its owner's tenure
 }
 
@@ -207,6 +208,13 @@ func (v *vault) continues(earlier *vault) bool {
 		!slices.ContainsFunc(v.events[n:], func(e *event) bool { return slices.Contains(earlier.rejected, e) })
 }
 
+// bringsBack reports whether v, which continues earlier, has a new claim by a cluster of which that has rejected an event.
+func (v *vault) bringsBack(earlier *vault) bool {
+	return slices.ContainsFunc(v.events[len(earlier.events):], func(e *event) bool {
+		return e.claim == e && slices.ContainsFunc(earlier.rejected, func(r *event) bool { return r.cluster == e.cluster })
+	})
+}
+
 func (s *site) isOwner(v *vault) bool {
 	return !v.copied && len(v.events) > 0 && s.owns[v] == v.newest().claim
 }
@@ -263,7 +271,7 @@ func (r *rivalry) noteAdded(s *site, v *vault, id string, c *command) {
 	if !s.isOwner(v) {
 		s.owns[v] = e
 	}
-	e.claim = s.owns[v]
+	e.claim, e.cluster = s.owns[v], s.name
 	r.events, v.events, v.copied = append(r.events, e), append(slices.Clone(v.events), e), false
 }
 
@@ -275,7 +283,7 @@ func (r *rivalry) misdate(s *site, v, other *vault) {
 	r.must(repository.Create(r.ctx, r.open(v), nil))
 	r.must(author.TakeOver(r.ctx, r.open(v), nil, ""))
 	e := &event{value: r.newName("misdated")}
-	e.claim, v.copied = e, false
+	e.claim, e.cluster, v.copied = e, author.Cluster, false
 	var err error
 	e.point, err = repositorytest.AddAs(r.ctx, r.open(v), author, 30*24*time.Hour, repositorytest.Tables{"orders": {"key": e.value}})
 	r.must(err)
@@ -346,7 +354,7 @@ func (r *rivalry) copy(from, to *vault, takeOver bool) {
 	}
 	switch {
 	case to.continues(from) && (!takeOver || from.continues(to)):
-	case takeOver || from.continues(to) && (to.copied || len(to.events) == 0 || from.newest().claim == to.newest().claim):
+	case takeOver || from.continues(to) && !from.bringsBack(to) && (to.copied || len(to.events) == 0 || from.newest().claim == to.newest().claim):
 		to.events, to.copied = from.events, true
 	default:
 		c.exits(1).says("different histories", "--take-over")

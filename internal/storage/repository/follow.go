@@ -29,6 +29,9 @@ func follow(from, to *State, takeOver bool, arriving []string) (*history, error)
 	case to.Copied == "" && len(to.Terms) > 0 && !from.hasOwnerOf(to.history):
 		return nil, fmt.Errorf("%w: the destination %s, whose backups there would stop, since the source has been taken over by cluster %s; "+
 			"if the source has the right data, pass --take-over", ErrDiverged, to.Describe(), last(from.Terms).Cluster)
+	case from.returnee(to.history) != "":
+		return nil, fmt.Errorf("%w: an earlier copy has ousted cluster %s from the destination, and that cluster has since taken the source over; "+
+			"if the source has the right data, as after a failback, pass --take-over once", ErrDiverged, from.returnee(to.history))
 	}
 	h := &history{
 		Terms: from.termsWithDisputesOf(to.history), Newest: from.Newest, Highest: max(from.Highest, from.Newest), Copied: max(from.expected, last(wanted)),
@@ -91,6 +94,16 @@ func (h history) hasOwnerOf(earlier history) bool {
 		return h.tenureOf(len(h.Terms)-1) <= i
 	}
 	return last(h.Terms).Cluster == end.Cluster
+}
+
+// returnee returns a cluster that has taken h over since earlier, although a copy has replaced a term of it there, or "".
+func (h history) returnee(earlier history) string {
+	for _, t := range h.Terms {
+		if t.TakeOver && earlier.index(t.Term) < 0 && slices.ContainsFunc(earlier.Replaced, func(r term) bool { return r.Cluster == t.Cluster }) {
+			return t.Cluster
+		}
+	}
+	return ""
 }
 
 // Describe says where the history ends, as the predicate of a sentence.

@@ -93,6 +93,16 @@ func (p *place) continues(earlier *place) bool {
 		!slices.ContainsFunc(p.changes[n:], func(c *change) bool { return earlier.rejected[c] })
 }
 
+// bringsBack reports whether p, which continues earlier, has a new claim by a cluster of which that has rejected a change.
+func (p *place) bringsBack(earlier *place) bool {
+	for rejected := range earlier.rejected {
+		if slices.ContainsFunc(p.changes[len(earlier.changes):], func(c *change) bool { return c.claim == c && c.by == rejected.by }) {
+			return true
+		}
+	}
+	return false
+}
+
 func (p *place) disputes(c *change) bool {
 	return slices.ContainsFunc(p.changes, func(later *change) bool { return slices.Contains(later.passes, c.claim) })
 }
@@ -281,7 +291,7 @@ func (l *lineage) copy(from, to *place, takeOver bool) {
 	l.Logf("copy from %s to %s, taking over %v: %.60v", from.name, to.name, takeOver, err)
 	ahead, behind := to.continues(from), from.continues(to)
 	ousts := !to.copied && len(to.changes) > 0 && from.claim() != to.claim()
-	if allowed := takeOver || ahead || behind && !ousts; errors.Is(err, repository.ErrDiverged) == allowed || allowed && err != nil && !errors.Is(err, errKilled) && !damaged {
+	if allowed := takeOver || ahead || behind && !ousts && !from.bringsBack(to); errors.Is(err, repository.ErrDiverged) == allowed || allowed && err != nil && !errors.Is(err, errKilled) && !damaged {
 		l.Fatalf("the copy gave %v, and the model allows it: %v", err, allowed)
 	} else if !allowed {
 		return

@@ -65,6 +65,24 @@ func TestAnOwnerGoesOnAfterItsTwinIsOusted(t *testing.T) {
 	}
 }
 
+func TestAnOustedClusterReturnsThroughNoPlainCopy(t *testing.T) {
+	for _, twin := range []bool{false, true} {
+		main, owner, wrong := newStore(), newCluster(t, "owner"), newCluster(t, "rehearsal")
+		right := owner.add(main)
+		if twin {
+			wrong = owner.copyDisks()
+		}
+		offsite, scratch := copyOf(t, main), copyOf(t, main)
+		wrong.takeOver(offsite)
+		replaceHistory(t, main, offsite)
+		wrong.takeOver(scratch)
+		if _, err := repository.Copy(t.Context(), scratch, offsite, nil); !errors.Is(err, repository.ErrDiverged) {
+			t.Fatalf("the copy gave %v", err)
+		}
+		checkNewest(t, offsite, right)
+	}
+}
+
 // A standby goes on from a vault that lags, whose history then replaces that of the main repository.
 func TestAFailbackCanBeCopied(t *testing.T) {
 	for _, release := range []int{4, 5, 0} {
@@ -76,9 +94,9 @@ func TestAFailbackCanBeCopied(t *testing.T) {
 		newCluster(t, "standby").takeOver(vault)
 		replaceHistory(t, vault, main)
 		first.release = 0
-		for _, add := range []func(store) string{first.takeOver, first.add} {
+		for i, add := range []func(store) string{first.takeOver, first.add} {
 			right := add(vault)
-			must(repository.Copy(t.Context(), vault, main, nil))
+			must(repository.CopyWith(t.Context(), vault, main, nil, repository.CopyOptions{TakeOver: i == 0}))
 			checkNewest(t, main, right)
 			first.terms = new(repository.Terms)
 		}
