@@ -40,5 +40,5 @@ A dead leader's hold is never released by itself, since its deletions may still 
 
 ## What an independent test found
 
-- **A leader's clock that was 40 days ahead for 8 s deleted the last two days.** The guard against points from the future needs the pruner's clock to differ from theirs. A jump looks like an outage, so a gap now counts for at most a sixteenth of `--keep-within`. A wrong date still takes the place of the oldest daily and monthly point, and wrong points count for `--keep-last`.
+- **A leader's clock that was 40 days ahead for 8 s deleted the last two days.** The guard against points from the future needs the pruner's clock to differ from theirs. A jump looks like an outage, so a gap now counts for at most a sixteenth of `--keep-within`. A wrong date also [took the place](../bugs/wrong-clock-displaces-old-points.md) of the oldest daily and monthly point.
 - **`job pause` did not stop a prune.** It does now.

@@ -23,8 +23,9 @@ type Retention struct {
 	Monthly int
 	// Within keeps the points that are at most so much older than the newest. If backups stop, none expire.
 	Within time.Duration
-	// LongestGap, unless it is zero, is the most that the time between two points counts towards Within.
-	// It is for a prune whose clock has dated the points, and so cannot tell a jump of that from an outage.
+	// LongestGap is for a prune whose clock has dated the points, and so cannot tell a jump of that from an outage. Unless it is zero,
+	// it is the most that the time between two points counts towards Within. Daily and Monthly then count neither the newest period,
+	// nor one whose last point follows the period before by more than its length and that time.
 	LongestGap time.Duration
 }
 
@@ -115,18 +116,31 @@ func (r Retention) keep(points []*backup.Point, kept map[string]bool) {
 			}
 		}
 		kept[freshest.ID] = true
-		keepLastOfEach(series, time.DateOnly, r.Daily, kept)
-		keepLastOfEach(series, "2006-01", r.Monthly, kept)
+		r.keepLastOfEach(series, days, r.Daily, kept)
+		r.keepLastOfEach(series, months, r.Monthly, kept)
 	}
 }
 
-// keepLastOfEach keeps the newest point of each of the last so many periods that have one. A layout of times names the periods.
-func keepLastOfEach(series []*backup.Point, layout string, count int, kept map[string]bool) {
-	var later string
+// A calendar divides time into periods.
+type calendar struct {
+	layout  string // names a time's period
+	longest time.Duration
+}
+
+var days, months = calendar{time.DateOnly, 24 * time.Hour}, calendar{"2006-01", 31 * 24 * time.Hour}
+
+// keepLastOfEach keeps the newest point of each of the last so many periods that have one.
+func (r Retention) keepLastOfEach(series []*backup.Point, c calendar, count int, kept map[string]bool) {
+	var later time.Time // of the last that was kept
 	for i := len(series) - 1; i >= 0 && count > 0; i-- {
-		if period := series[i].Time.UTC().Format(layout); period != later {
-			kept[series[i].ID], later, count = true, period, count-1
+		at := series[i].Time.UTC()
+		if !later.IsZero() && at.Format(c.layout) == later.Format(c.layout) {
+			continue
 		}
+		if r.LongestGap == 0 || !later.IsZero() && later.Sub(at)-c.longest <= r.LongestGap {
+			count--
+		}
+		kept[series[i].ID], later = true, at
 	}
 }
 

@@ -2,6 +2,7 @@ package repository
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -60,5 +61,36 @@ func TestAFormerOwnersLastWholePointStaysBesideItsPartialOne(t *testing.T) {
 	points := []*backup.Point{{ID: "0", Cluster: "a"}, {ID: "1", Cluster: "a"}, {ID: "2", Cluster: "a"}, {ID: "3", Cluster: "b"}}
 	if got := fmt.Sprint(s.lastOfEachOwner(points, map[string]bool{"2": true})); got != "map[1:true 2:true 3:true]" {
 		t.Errorf("these stay: %s", got)
+	}
+}
+
+func TestNoJumpOfAStandingBackupsClockCostsADailyOrMonthlyPoint(t *testing.T) {
+	const day = 24 * time.Hour
+	rules, promised := Retention{Daily: 7, Monthly: 3, LongestGap: time.Hour}, Retention{Daily: 7, Monthly: 3}
+	for _, jumps := range [][]time.Duration{nil, {15 * time.Hour}, {20 * day}, {40 * day}, {400 * day}, {3 * day, 3 * day, 90 * day}} {
+		var points []*backup.Point
+		now := time.Date(2027, 1, 15, 12, 0, 0, 0, time.UTC)
+		add := func(after time.Duration) {
+			now = now.Add(after)
+			points = append(points, &backup.Point{ID: now.Format(time.RFC3339), Time: now})
+			expired := rules.expired(points, nil, nil)
+			points = slices.DeleteFunc(points, func(p *backup.Point) bool { return slices.Contains(expired, p.ID) })
+		}
+		for range 24 * 150 {
+			add(time.Hour)
+		}
+		before, spare := slices.Clone(points), promised.expired(points, nil, nil)
+		if len(spare) > 2 {
+			t.Fatalf("with a right clock, %v are kept beyond the rules", spare)
+		}
+		for _, jump := range jumps {
+			add(jump)
+			add(time.Minute)
+		}
+		for _, p := range before {
+			if !slices.Contains(spare, p.ID) && !slices.Contains(points, p) {
+				t.Errorf("jumps of %v have cost the point %s", jumps, p.ID)
+			}
+		}
 	}
 }
