@@ -77,7 +77,7 @@ func (r *replica) applyBatch(batch shard.Batch) (refusal any, effect *replicatio
 	}
 	r.noteWrite()
 	write := r.lease.Write
-	if batch.Patch {
+	if batch.Patch && !state.Switching(batch.Table()) { // a switch takes an open table away from the point that it came from
 		write = r.lease.Patch
 	}
 	err = write(batch.Writes...) // first, or a measurement could clear its count without seeing it
@@ -137,6 +137,7 @@ func (r *replica) applyOrder(order *pb.ShardOrder) (_ *replication.Effect, err e
 		}
 	}
 	r.state.Store(change.State)
+	r.n.switched.add(change.Switched)
 	if change.Reshapes() {
 		r.n.rechecks.add(r) // its damage may have gone with the keys, and a drop may be unfinished
 	}

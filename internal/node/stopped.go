@@ -240,7 +240,7 @@ func (r *contentsReader) replay(log replication.StoppedLog, stored *shard.State)
 	for _, c := range copies {
 		for _, held := range append([]*shard.State{stored}, frozen...) {
 			if held.Span.Overlaps(c.State.Span) {
-				r.Copies = append(r.Copies, Copy{c.State.Part(held.Span.Intersect(c.State.Span)), log.Group, c.Term, c.Index, log.Broken, source})
+				r.Copies = append(r.Copies, Copy{c.State.PartWith(held), log.Group, c.Term, c.Index, log.Broken, source})
 			}
 		}
 	}

@@ -121,6 +121,8 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Deletes of large values took a node past its memory](deletes-read-outside-the-budget.md)
 - [Without the right to list, a denied file failed its table](denial-without-the-right-to-list.md)
 - [Coordinators that their clones had deposed listed the old tables](deposed-coordinators-list-tables.md)
+- [A key could change by itself after a rollback was discarded](discarded-switch-goes-on-writing.md)
+- [After a discarded rollback, points and comparisons missed what it had written](discarded-switch-spoils-the-next-point.md)
 - [A disk from before a merge counted as no copy](disk-from-before-a-merge.md)
 - [`recover --shard` never ended for a disk from before a split and a merge](disk-from-before-a-split-and-a-merge.md)
 - [`..` named another backup](dotdot-names-another-folder.md)
@@ -152,6 +154,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [An export from disk printed a failed table as whole and empty](export-from-disk-calls-a-failed-table-whole.md)
 - [An export from disk called a table whole that lacked acknowledged writes](export-from-disk-lacks-writes.md)
 - [`export --from-disk` ignored a catalog that had been recovered by force](export-ignores-a-recovered-catalog.md)
+- [`export --from-disk` could call a half-changed table whole](export-misses-a-switch-in-a-merge.md)
 - [Export read far past its budget when values were control characters](export-of-control-characters.md)
 - [An export of tables with long names read too far ahead](export-of-long-names.md)
 - [Export read far past its budget when values of up to 1 MiB were control characters](export-of-smaller-control-values.md)
@@ -212,6 +215,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [An unfinished copy gave an old point](half-a-copy-gives-an-old-point.md)
 - [Half a copy of an earlier release's repository gave its oldest point](half-a-copy-without-a-history.md)
 - [Half-finished copies of fourth-release repositories lost track of missing points](half-copies-without-a-history.md)
+- [`backups history` missed a change that had been undone](history-misses-an-undone-change.md)
 - [A stuck restore of over 1.5 million tables held every name (partly a stated limit)](huge-stuck-job-holds-all-names.md)
 - [A hung backup folder stopped coordinators, restores and shutdowns](hung-backup-folder.md)
 - [A backup whose uploads hung was called healthy whenever its piece moved](hung-backup-looks-healthy.md)
@@ -344,6 +348,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A node that led none of a cut's shards lost its pins](only-leaders-kept-their-pins.md)
 - [An operator's patterns could occupy the leading coordinator for minutes](operators-patterns-take-minutes.md)
 - [Other patterns let a lost cluster add points](other-patterns-pass-the-owner.md)
+- [An ousted cluster returned through a plain copy, after taking another copy over](ousted-cluster-returns-after-a-take-over.md)
 - [An ousted cluster still returns through another copy](ousted-cluster-returns-through-another-copy.md)
 - [A disk with no inodes left lost its reads](out-of-inodes.md)
 - [One outage of a disk made the next take longer to notice](outage-hid-next-freeze.md)
@@ -372,6 +377,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A prune freed nothing on a full share](prune-cannot-free-a-full-share.md)
 - [A prune replaced a sound point by a damaged one](prune-keeps-a-damaged-point.md)
 - [A prune stopped standing and paused backups to a folder](prune-removes-a-jobs-proof.md)
+- [A prune deleted every sound point for one that had borrowed rotten files](prune-trusts-a-borrowed-file.md)
 - [A listing that ended early cost kept points their files](prune-trusts-a-short-listing.md)
 - [Under a retention policy, a prune deleted points but never their objects](prune-under-retention.md)
 - [A pruned point was listed again, without its files](pruned-point-is-listed-again.md)
@@ -472,6 +478,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Revoking two coordinators stopped the catalog, and nothing said why](revoked-coordinators-look-absent.md)
 - [A revoked operator forced a recovery of the catalog](revoked-operator-forces-a-recovery.md)
 - [Rot in a large value stalled its readers for minutes](rot-in-a-large-value.md)
+- [Rot on followers outlasted a rollback in place](rot-outlasts-a-rollback.md)
 - [A rotten root gave a repository with no history to any cluster](rotten-root-hands-a-repository-over.md)
 - [`node maintain` and `node drain` let a needed witness stop](safe-to-stop-ignored-witnesses.md)
 - [`node maintain` called nodes safe to stop that were not](safe-to-stop-was-not.md)
@@ -608,6 +615,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A failback deleted the only copy of acknowledged writes](failback-trusts-a-lost-backup.md)
 - [A shard whose disks were all older than its record went on serving](whole-group-misses-an-order.md)
 - [The Go client applied a put twice with some dialers](write-sent-twice.md)
+- [A jump of the leader's clock cost the oldest daily and monthly point](wrong-clock-displaces-old-points.md)
 - [One start under a wrong name locked a folder's own node out](wrong-name-sticks.md)
 - [A standby's disks were exported as whole in mid-point](standby-exported-in-mid-point.md)
 - [A drill took the repository over](drill-used-an-old-promotion.md)

@@ -323,10 +323,15 @@ func TestARollbackIsOneMomentUnderFaults(t *testing.T) {
 	})
 }
 
-// stall submits a rollback, and returns once its switch is committed and half written. It stays so until the disks are mended.
+// stall submits a rollback, and returns once its switch is committed. Its writes then take several seconds, unless the links are mended.
 func (t *tenant) stall(id string) (mend func()) {
 	t.Helper()
 	t.damage()
+	return t.stallUndamaged(id)
+}
+
+func (t *tenant) stallUndamaged(id string) (mend func()) {
+	t.Helper()
 	t.Run(t.rollback(id, "--detach", "--rate-limit", "1MiB")...)
 	for t.Nodes().Each(func(m *whole.Machine) { m.SetRate(300 << 10) }); ; time.Sleep(20 * time.Millisecond) {
 		if job := jobNamed(t.Cluster, id); job.Phase == "switch" {
@@ -427,17 +432,7 @@ func TestATableWithNoWholeCopyIsLoadedAnew(t *testing.T) {
 		url, data := w.Store.Generate("b", gen.Config{Tables: 1, Files: 2, Bytes: 2 << 20, Seed: w.Seed})
 		c.Run("restore", url, "--ready-copies", "3")
 		c.Nodes().Each((*whole.Machine).Stop)
-		for _, m := range c.Nodes() {
-			names, err := m.Disk().List(filepath.Join(m.Data, "packs"))
-			w.Must(err)
-			for _, name := range names {
-				f, err := m.Disk().OpenReadWrite(filepath.Join(m.Data, "packs", name), vfs.WriteCategoryUnspecified)
-				w.Must(err)
-				_, err = f.WriteAt(make([]byte, 5000), 100_000)
-				w.Must(errors.Join(err, f.Sync(), f.Close()))
-			}
-			m.Excuse(damage.DamagedFile)
-		}
+		c.Nodes().Each(func(m *whole.Machine) { rotPacks(m, w) })
 		c.Nodes().Each((*whole.Machine).Start)
 		w.Within(10*time.Minute, func() error {
 			if _ = c.Start("export", "--timeout", "3s").Err(); !strings.Contains(c.Run("tables"), "unavailable") {
@@ -447,6 +442,152 @@ func TestATableWithNoWholeCopyIsLoadedAnew(t *testing.T) {
 		})
 		fails(c, 1, "damaged", "diff", url, "--timeout", "5s")
 		c.Run("restore", url, "--replace", "--id", "anew")
+		c.Holds(data, "")
+	})
+}
+
+// No client has written the tables since their restore, so their replicas take them to equal that point.
+func TestPointsAndRollbacksSeeWhatADiscardedSwitchHasWritten(t *testing.T) {
+	whole.Run(t, func(w *whole.World) {
+		t := newTenant(w, 3, "1s")
+		defer t.close()
+		t.damage()
+		later, _ := t.nextPoint()
+		want := t.now()
+		t.Run("job", "cancel", "standing")
+		t.Run("restore", t.url, "--replace", "--max-pause", "0s", "--id", "anew", "--ready-copies", "3", "--shard-size", "1MiB")
+		live := want
+		for round := 2; len(writesBetween(live, want)) == 0; round++ { // each gives the switch longer
+			id := fmt.Sprint("back-", round)
+			mend := t.stallUndamaged(id)
+			time.Sleep(time.Duration(round) * time.Second)
+			t.Run("job", "cancel", id, "--discard")
+			if reason := jobNamed(t.Cluster, id).Reason; !strings.Contains(reason, t.scribes[0].name) {
+				w.Errorf("the job says %q", reason)
+			}
+			mend()
+			live = t.now()
+		}
+		t.Run("backup", "--repo", t.url, "--every", "1s", "--id", "second")
+		t.Run("restore", t.url, "--prefix", "saved/")
+		saved := scanAll(t.Cluster, "saved/")
+		maps.DeleteFunc(saved, func(table string, _ map[string]string) bool { return live[table] == nil })
+		expectWrites(w, writesBetween(saved, live), nil)
+		t.Run("restore", t.url, "--point", later.Point, "--replace", "--id", "again")
+		expectWrites(w, writesBetween(t.now(), want), nil)
+	})
+}
+
+func TestAForcedRecoveryInMidSwitchKeepsTheTablesClosed(t *testing.T) {
+	whole.Run(t, func(w *whole.World) {
+		t := newTenant(w, 3, "1h")
+		defer t.close()
+		for _, id := range []string{"resumed", "discarded"} {
+			mend := t.stall(id)
+			time.Sleep(2 * time.Second)
+			t.Coordinators().Each(func(m *whole.Machine) { m.ReplaceDisk("") })
+			mend()
+			t.Coordinators().Each((*whole.Machine).Start)
+			w.Within(10*time.Minute, func() error { return t.Start("recover", "--catalog", "--force", "--yes").Err() })
+			time.Sleep(30 * time.Second)
+			if job := jobNamed(t.Cluster, id); job.State != api.JobPaused || t.scan(w.Context(), t.scribes[0].name, 0) != nil {
+				w.Fatalf("a table is open, or the job is not paused: %v", job)
+			}
+			fails(t.Cluster, 1, "--discard", "job", "cancel", id)
+			if id == "resumed" {
+				t.Run("job", "resume", id)
+				t.Run("job", "wait", id)
+			} else {
+				t.Run("job", "cancel", id, "--discard")
+				t.now()
+				t.Run(t.rollback("again")...)
+			}
+			t.expectPoint(0, nil)
+			w.Within(10*time.Minute, func() error { return t.Start("verify").Err() })
+		}
+		live := scanAll(t.Cluster, "")
+		t.Run("backup", "--repo", t.url, "--take-over")
+		t.Run("restore", t.url, "--prefix", "saved/")
+		expectWrites(w, writesBetween(scanAll(t.Cluster, "saved/"), live), nil)
+	})
+}
+
+func TestNoExportFromDisksHasAHalfChangedTable(t *testing.T) {
+	whole.Run(t, func(w *whole.World) {
+		t := newTenant(w, 3, "1h")
+		defer t.close()
+		export := []string{"export", "--tables", t.scribes[0].name}
+		for _, m := range t.Nodes() {
+			export = append(export, "--from-disk", m.Data)
+		}
+		mend := t.stall("back")
+		time.Sleep(2 * time.Second)
+		t.Nodes().Each((*whole.Machine).Kill)
+		if printed := fails(t.Cluster, 1, "--allow-partial", export...); strings.Contains(printed, `"key"`) {
+			w.Errorf("the export has printed %.200s", printed)
+		} else if list := t.Run(append(export, "--list")...); !strings.Contains(list, "changing it in place") {
+			w.Errorf("the list is %s", list)
+		}
+		mend()
+		t.Nodes().Each((*whole.Machine).Start)
+		t.Run("job", "wait", "back")
+		want := t.Run("export", "--tables", t.scribes[0].name)
+		t.Nodes().Each((*whole.Machine).Kill)
+		if t.Run(export...) != want {
+			w.Error("after the switch, the export differs from the table")
+		}
+		t.Nodes().Each((*whole.Machine).Start)
+	})
+}
+
+// rotten restores a table of one shard, and changes a key. The followers then have rot in a file that no rollback reads.
+func rotten(w *whole.World) (c *whole.Cluster, url string, data *gen.Dataset, leader *whole.Machine) {
+	c = w.NewCluster("main", 3)
+	url, data = w.Store.Generate("b", gen.Config{Tables: 1, Files: 2, Bytes: 2 << 20, Seed: w.Seed})
+	c.Run("restore", url, "--ready-copies", "3")
+	c.Run("put", data.TableName(0), "\x7f", "damage")
+	time.Sleep(5 * time.Second) // the background check rests
+	leader = c.Machine(listShards(c)[0].Leader)
+	for _, m := range c.Nodes().Without(whole.Machines{leader}) {
+		rotPacks(m, w)
+	}
+	return c, url, data, leader
+}
+
+func rotPacks(m *whole.Machine, w *whole.World) {
+	names, err := m.Disk().List(filepath.Join(m.Data, "packs"))
+	w.Must(err)
+	for _, name := range names {
+		f, err := m.Disk().OpenReadWrite(filepath.Join(m.Data, "packs", name), vfs.WriteCategoryUnspecified)
+		w.Must(err)
+		_, err = f.WriteAt(make([]byte, 5000), 100_000)
+		w.Must(errors.Join(err, f.Sync(), f.Close()))
+	}
+	m.Excuse(damage.DamagedFile)
+}
+
+func TestRotOnFollowersDoesNotOutlastARollback(t *testing.T) {
+	whole.Run(t, func(w *whole.World) {
+		c, url, data, leader := rotten(w)
+		c.Run("restore", url, "--replace", "--id", "back")
+		expectInPlace(c, "back", 1, 1)
+		time.Sleep(20 * time.Second)
+		leader.ReplaceDisk("")
+		leader.Start()
+		c.Holds(data, "")
+	})
+}
+
+func TestAFollowerWithRotGivesNoWrongAnswerAfterARollback(t *testing.T) {
+	whole.Run(t, func(w *whole.World) {
+		c, url, data, leader := rotten(w)
+		want := c.Run("export")
+		c.Run("restore", url, "--replace", "--id", "back")
+		leader.Kill()
+		if _, printed, _ := c.Start("export", "--timeout", "10s").Wait(); !strings.HasPrefix(want, printed[:strings.LastIndex(strings.TrimRight(printed, "\n"), "\n")+1]) {
+			w.Errorf("the export has other pairs: %.300s", printed)
+		}
+		leader.Start()
 		c.Holds(data, "")
 	})
 }

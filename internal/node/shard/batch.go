@@ -17,7 +17,7 @@ type Batch struct {
 	// Fence says that the shard refuses the table's lower versions from this batch on. So a patch that arrives late cannot undo
 	// the next patch or a client's write, which both have higher versions, and nobody has to visit the shard to prevent that.
 	Fence bool
-	// Patch says that the writes bring a hidden table to a recovery point, and are no client's.
+	// Patch says that the writes bring a hidden or closed table to a recovery point, and are no client's.
 	Patch bool
 }
 
@@ -45,7 +45,7 @@ func (s *State) AdmitBatch(b Batch) error {
 }
 
 // Outranks reports whether a batch has a higher version than its table's fence.
-func (s *State) Outranks(b Batch) bool { return b.Version > s.fences.at(b.table()) }
+func (s *State) Outranks(b Batch) bool { return b.Version > s.fences.at(b.Table()) }
 
 // After returns the state that follows a batch which s admits. That is s itself, unless the batch raises a fence.
 func (s *State) After(b Batch) *State {
@@ -53,13 +53,14 @@ func (s *State) After(b Batch) *State {
 		return s
 	}
 	next := *s
-	if next.fences = s.fences.raiseOne(b.table(), b.Version); b.Patch {
+	if next.fences = s.fences.raiseOne(b.Table(), b.Version); b.Patch {
 		next.patched = max(s.patched, b.Version)
 	}
 	return &next
 }
 
-func (b Batch) table() uint64 {
+// Table returns the id of the batch's table.
+func (b Batch) Table() uint64 {
 	table, _ := keys.Decode(b.Writes[0].Key)
 	return table
 }

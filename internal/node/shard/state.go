@@ -20,6 +20,8 @@ var (
 	ErrOutside = errors.New("the key is in another shard")
 	ErrFenced  = errors.New("the table was dropped or renamed")
 	ErrFrozen  = errors.New("the shard is being merged")
+	// ErrSwitching is only for reads.
+	ErrSwitching = errors.New("the shard has yet to hear that the table's rollback has ended")
 )
 
 // State is the same on every replica at the same log position. It is never
@@ -62,6 +64,18 @@ func (s *State) Admit(key []byte, version uint64) error {
 		return ErrOutside
 	case s.FrozenFor != 0:
 		return ErrFrozen
+	}
+	return nil
+}
+
+// AdmitRead is Admit for a read. Until a shard has passed the fence of a switch, a late write of that may still change a pair.
+// A write at a later version needs no such care, since it raises the fence itself.
+func (s *State) AdmitRead(key []byte, version uint64) error {
+	if err := s.Admit(key, version); err != nil || len(s.switching) == 0 {
+		return err
+	}
+	if table, _ := keys.Decode(key); s.Switching(table) && version > s.fences.at(table) {
+		return ErrSwitching
 	}
 	return nil
 }
@@ -132,6 +146,14 @@ func (s *State) Outlived(o *State) bool { return s.Gen > o.Gen && s.Span.Contain
 // Part returns the state of the keys of span, which are among those of s, once they have no log. It is not frozen.
 func (s *State) Part(span keys.Span) *State {
 	return &State{Span: span, Gen: s.Gen, fences: s.fences.within(span), switching: s.switching.within(span), patched: s.patched}
+}
+
+// PartWith is Part for keys that s has from an earlier state, with all the fences of both.
+func (s *State) PartWith(earlier *State) *State {
+	part := s.Part(earlier.Span.Intersect(s.Span))
+	part.fences, part.switching = higher(part.fences, earlier.fences.within(part.Span)), higher(part.switching, earlier.switching.within(part.Span))
+	part.patched = max(part.patched, earlier.patched)
+	return part
 }
 
 // Joined returns the Part that is made of s and the one that begins where s ends.
