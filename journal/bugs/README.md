@@ -260,6 +260,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Late replicas' logs grew without bound](late-logs-without-bound.md)
 - [A rebuilt catalog deleted tables on nodes that started late](late-nodes-tables-lost.md)
 - [A start before a separate data volume was mounted set a sound disk aside](late-volume.md)
+- [`--as-of` gave a replaced cluster's point, after a second restore or one from a copy](later-restore-hides-an-overlap.md)
 - [A leader called a keeper without pause if its copy took nothing](leader-floods-a-keeper.md)
 - [Just after a restore succeeded, a node led more shards than the bound allows](leaders-uneven-just-after-success.md)
 - [Two waits of the second pass never ended](leaving-replica-gets-no-share.md)

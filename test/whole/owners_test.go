@@ -10,7 +10,7 @@ import (
 
 func TestNoTimeGivesThePointOfAClusterThatHadBeenReplaced(t *testing.T) {
 	t.Parallel()
-	for name, promoted := range map[string]bool{"promoted": true, "restored": false} {
+	for _, name := range []string{"promoted", "restored", "from a copy", "and restored again"} {
 		t.Run(name, func(t *testing.T) {
 			whole.Run(t, func(w *whole.World) {
 				old, next, url := w.NewCluster("old", 3), w.NewCluster("next", 3), w.Store.URL("repo")
@@ -23,15 +23,23 @@ func TestNoTimeGivesThePointOfAClusterThatHadBeenReplaced(t *testing.T) {
 				}
 				before := now()
 				takeOver := []string{"backup", "--repo", url}
-				if promoted {
+				switch name {
+				case "promoted":
 					next.Run("restore", url, "--follow", "--id", "standby")
 					next.Run("job", "promote", "standby", "--now")
-				} else {
+				case "from a copy":
+					next.Run("backups", "copy", url, w.Store.URL("copy"))
+					next.Run("restore", w.Store.URL("copy"))
+					takeOver = append(takeOver, "--take-over")
+				default:
 					next.Run("restore", url)
 					takeOver = append(takeOver, "--take-over")
 				}
 				next.Run("put", "t", string(theKey), "new")
 				served := now()
+				if name == "and restored again" {
+					next.Run("restore", url, "--prefix", "lost/")
+				}
 				next.Run(takeOver...)
 				if next.Start("inspect", url, "--as-of", served).Err() == nil {
 					w.Error("a time at which the next cluster served chose a point")

@@ -109,7 +109,7 @@ func TestATakeOverRefusesTheTimesOfTheOwnersThatItPassesOver(t *testing.T) {
 		ids := spaced(2, func() string { return owner.add(s) })
 		ids = append(ids, spaced(1, func() string { return newCluster(t, "rehearsal").takeOver(s) })...)
 		next := newCluster(t, "next").author(s)
-		next.Restored, next.ServesSince = ids[restored], time.Now()
+		next.Restored = []repository.Restored{{Point: ids[restored], Since: time.Now(), Here: true}}
 		must(0, next.TakeOver(t.Context(), s, nil, ""))
 		checkTimes(t, s, ids[max(restored+1, 2):]...)
 	}

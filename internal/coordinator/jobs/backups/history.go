@@ -4,10 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
 	"github.com/longshore-db/longshore/api"
+	"github.com/longshore-db/longshore/internal/base/keys"
 	"github.com/longshore-db/longshore/internal/coordinator/catalog"
 	"github.com/longshore-db/longshore/internal/coordinator/health"
 	"github.com/longshore-db/longshore/internal/coordinator/jobs"
@@ -38,15 +40,26 @@ func (r *run) author() repository.Author {
 }
 
 // heir is [Runner.Author] for a take-over, which must know since when the cluster may have served the repository's data.
+// The last restore counts, and each earlier one whose tables may still hold some of what it brought.
 func (rn *Runner) heir(url string) repository.Author {
 	author := rn.Author(url)
 	here := func(other string) bool { return objstore.SamePlace(other, url) }
+	layout, hasTables := rn.Layout(), map[uint64]bool{}
+	for t := range layout.TablesIn(keys.TablesSpan(0, math.MaxInt64)) {
+		hasTables[t.Job] = true
+	}
 	rn.Read(func(v *health.View) {
-		for _, job := range v.Jobs() {
+		last, ranged := true, false // a rollback of a range takes tables from the job that has brought their other keys
+		for _, job := range slices.Backward(v.Jobs()) {
 			hidden := job.Request.GetVerifyOnly() || job.Standby != 0 || job.Following != nil && !catalog.Promoted(job)
-			if job.Request != nil && job.Point != "" && !hidden && job.State != pb.JobRecord_CANCELLED && slices.ContainsFunc(job.URLs(), here) {
-				author.Restored, author.ServesSince = job.Point, time.UnixMilli(job.SubmittedMs)
+			if job.Request == nil || job.Point == "" || hidden || job.State == pb.JobRecord_CANCELLED && !hasTables[job.Number] {
+				continue
 			}
+			restored := repository.Restored{Point: job.Point, Since: time.UnixMilli(job.SubmittedMs), Here: slices.ContainsFunc(job.URLs(), here)}
+			if hasTables[job.Number] || ranged || last && restored.Here {
+				author.Restored = append(author.Restored, restored)
+			}
+			last, ranged = last && !restored.Here, ranged || len(job.Request.Start)+len(job.Request.End) > 0
 		}
 	})
 	return author
