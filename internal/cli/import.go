@@ -21,11 +21,11 @@ import (
 
 // An importCommand is one run of import.
 type importCommand struct {
-	env                   *environment
-	options               importer.Options
-	to, onDuplicate, part string
-	ownInput, join        bool
-	keys                  keyFlags
+	env                            *environment
+	options                        importer.Options
+	to, onDuplicate, part          string
+	ownInput, join, assumeFinished bool
+	keys                           keyFlags
 }
 
 func newImportCommand(env *environment) *cobra.Command {
@@ -80,13 +80,14 @@ An existing backup is never overwritten. Once it has succeeded, it deletes what 
 	flags.StringVar(&c.onDuplicate, "on-duplicate", "fail", "`rule` for a repeated key: fail, or keep the first or last")
 	flags.StringVar(&options.BadRows, "bad-rows", "", "new `file` or URL in which to set bad rows aside, instead of failing")
 	flags.IntVar(&options.MaxBadRows, "max-bad-rows", importer.DefaultBadRows, "with --bad-rows, fail if there are more than this `number`")
+	flags.BoolVar(&c.assumeFinished, "assume-finished", false, "read a folder although no _SUCCESS file shows that it is whole")
 	flags.StringVar(&c.part, "part", "", "store only share `I/N` of the input, such as 3/8, for --join")
 	flags.BoolVar(&c.ownInput, "own-input", false, "with --part, store all of the input, since each part is given its own")
 	flags.BoolVar(&c.join, "join", false, "make the backup from the parts that are at --to")
 	flags.Var((*units.SizeFlag)(&options.FileSize), "file-size", "most key and value bytes in a data file")
 	flags.StringVar(&options.TempDir, "temp-dir", "", "`folder` for sorting, with room for the compressed input unless that is sorted (default $TMPDIR)")
 	cobra.CheckErr(command.MarkFlagRequired("to"))
-	excludes(command, "join", "table", "key", "value", "quoting", "on-duplicate", "bad-rows", "part", "file-size", "temp-dir")
+	excludes(command, "join", "table", "key", "value", "quoting", "on-duplicate", "bad-rows", "assume-finished", "part", "file-size", "temp-dir")
 	c.keys.add(command)
 	return command
 }
@@ -105,6 +106,9 @@ func (c *importCommand) run(command *cobra.Command, args []string) (err error) {
 		return err
 	}
 	defer listing.Close()
+	if err := listing.CheckFinished(); err != nil && !c.assumeFinished {
+		return err
+	}
 	c.options.Recheck = listing.CheckUnchanged
 	if c.options.Key, err = c.keys.load(); err != nil {
 		return err

@@ -77,3 +77,9 @@ func TestImportOfRecords(t *testing.T) {
 	run(array, "--table", "fruit", "--key", "name", "--value", "colour", "--on-duplicate", "last", "--json").want(0).
 		wantFields(map[string]any{"keys": 3.0, "checksum": "4b4f0be1de342b52"})
 }
+
+func TestImportReadsAFolderWithNoMarkerOnlyOnAnOperatorsWord(t *testing.T) {
+	args := []string{"import", filepath.Dir(saveInput(t, "data_0.json", []byte(fruit))), "--to", destination(t)}
+	transcribe(t.Context(), t, args...).want(exitFailure, "--assume-finished")
+	transcribe(t.Context(), t, append(args, "--assume-finished")...).want(0)
+}

@@ -5,6 +5,8 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+
+	"github.com/longshore-db/longshore/internal/base/knownbug"
 )
 
 func TestAnUnmountedShareIsRefusedWhereThatShows(t *testing.T) {
@@ -47,5 +49,15 @@ func TestAnUnmountedShareIsRefusedThoughItsMountPointHasFilesOrHasGone(t *testin
 	mountFolders = []string{"/dev"}
 	if err := check("/dev/backup", "", false); err != nil {
 		t.Errorf("a mounted folder gave %v", err)
+	}
+}
+
+func TestAnUnmountedShareIsRefusedAnywhere(t *testing.T) {
+	share := t.TempDir() + "/share"
+	if err := os.MkdirAll(share+"/stale", 0o700); err != nil {
+		t.Fatal(err)
+	}
+	if !errors.Is(check(share+"/main", "", false), ErrUnmounted) {
+		knownbug.Expect(t, "A first backup can go to the local disk under an unmounted share", "passes", errors.New("a bare mount point with a file passes"))
 	}
 }

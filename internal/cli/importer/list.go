@@ -26,6 +26,8 @@ type Listing struct {
 	folders []folder
 	buckets map[string]objstore.Store // by URL
 	outside map[string]bool           // the folders, by path or URL, that checkEnclosing has passed
+	// unmarked is the first of the folders' files that no marker covers, if any.
+	unmarked string
 }
 
 // A folder is a directory or a prefix, as it was when it was listed.
@@ -65,6 +67,15 @@ func (l *Listing) Close() {
 	for _, store := range l.buckets {
 		_ = store.Close() // it only drops idle connections
 	}
+}
+
+// CheckFinished fails unless the job that wrote each folder has marked it. The whole files of a job that was killed look like a smaller table.
+func (l *Listing) CheckFinished() error {
+	if l.unmarked == "" {
+		return nil
+	}
+	return fmt.Errorf("no _SUCCESS file shows that the job which wrote %s has finished, so its folder may lack rows; "+
+		"if you know that it is whole, pass --assume-finished", l.unmarked)
 }
 
 // CheckUnchanged fails if a folder has gained or lost a file since it was listed, or one has changed.
@@ -252,15 +263,19 @@ func (l *Listing) addFolder(ctx context.Context, f folder, input func(objstore.E
 	}
 	finished := map[string]bool{}
 	for _, e := range entries {
-		if path.Base(e.Name) == "_SUCCESS" {
+		if name := path.Base(e.Name); name == "_SUCCESS" || name == redshiftManifest {
 			finished[path.Dir(e.Name)] = true
 		}
 	}
 	for _, e := range f.entries {
 		in := input(e)
 		in.listed = true
-		for name := e.Name; name != "." && !in.finished; name = path.Dir(name) {
-			in.finished = finished[path.Dir(name)]
+		name := path.Dir(e.Name)
+		for name != "." && !finished[name] {
+			name = path.Dir(name)
+		}
+		if !finished[name] && l.unmarked == "" {
+			l.unmarked = in.Name
 		}
 		l.Inputs = append(l.Inputs, in)
 	}

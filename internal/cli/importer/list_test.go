@@ -68,13 +68,6 @@ func TestAFolderIsReadAsAJobLeavesIt(t *testing.T) {
 	wantTable(t, list(t, dir+"/n=10/part-1.csv"), o, map[string]string{"1": `{"id":"1","v":"last"}`})
 	_, err := importTable(t, list(t, dir+"/n=9/part-2.csv"), o)
 	wantError(t, err, "may have failed")
-
-	var warning error
-	o.Warn = func(err error) { warning = err }
-	_, err = importTable(t, list(t, dir+"/n=9"), o)
-	if wantError(t, warning, "part-2.csv is empty"); err != nil {
-		t.Error(err)
-	}
 }
 
 func TestAFolderNamedManifestIsRead(t *testing.T) {
@@ -84,14 +77,18 @@ func TestAFolderNamedManifestIsRead(t *testing.T) {
 	}
 }
 
-func TestSparksOutputWithoutItsMarkerGetsAWarning(t *testing.T) {
-	const name = "/n=1/part-00000-7dc44680-878d-41c9-aa79-74827783426f.c000.csv"
-	var warning error
-	o := keyedBy("id")
-	o.Warn = func(err error) { warning = err }
-	_, err := importTable(t, list(t, writeFolder(t, map[string]string{"a/_SUCCESS": "", "a" + name: "id\n1\n", "b" + name: "id\n2\n"})), o)
-	if wantError(t, warning, "b"+name, "no _SUCCESS"); err != nil {
-		t.Error(err)
+func TestAFolderCountsAsFinishedOnlyWithAMarker(t *testing.T) {
+	for marker, unmarked := range map[string]string{"_SUCCESS": "", "manifest": "", "b/_SUCCESS": "", "c/_SUCCESS": "b/n=1/data_0.csv", "b/n=1/_SUCCESS": "b/n=2/data_0.csv"} {
+		dir := writeFolder(t, map[string]string{"a/_SUCCESS": "", "a/1.csv": "id\n1\n", "b/n=1/data_0.csv": "id\n2\n", "b/n=2/data_0.csv": "", marker: ""})
+		listing, err := List(t.Context(), []string{dir + "/b/n=1/data_0.csv", dir}, nil)
+		if err == nil {
+			err = listing.CheckFinished()
+		}
+		if unmarked != "" {
+			wantError(t, err, unmarked, "--assume-finished")
+		} else if err != nil {
+			t.Errorf("with %s: %v", marker, err)
+		}
 	}
 }
 

@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"io"
 	"path/filepath"
-	"regexp"
 	"slices"
 	"strings"
 
@@ -33,7 +32,6 @@ type Input struct {
 	partitions []records.Partition
 	alone      bool // it was named by itself, so unless it is Parquet it takes no partitions
 	listed     bool // found in a folder, where a job may leave empty parts
-	finished   bool // that job has marked the folder so
 
 	share   parquet.Share // if several parts read it
 	ending  parquet.Ending
@@ -85,13 +83,6 @@ func (in Input) read(ctx context.Context, use func(*bufio.Reader) error) error {
 }
 
 func (in Input) namedParquet() bool { return strings.EqualFold(filepath.Ext(in.Name), ".parquet") }
-
-var sparkName = regexp.MustCompile(`/part-\d+-[-0-9a-f]{36}[-.]c\d+[^/]*$`)
-
-// lacksItsMarker reports whether Spark wrote the file, and has not marked its folder as finished.
-func (in Input) lacksItsMarker() bool {
-	return in.listed && !in.finished && sparkName.MatchString(in.Name)
-}
 
 // extension returns the name's extension, before that of any compression and in lower case.
 func (in Input) extension() string {

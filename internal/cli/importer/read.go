@@ -40,9 +40,6 @@ type examined struct {
 
 // startAll starts the lanes of every input, in order.
 func (r *reader) startAll(ctx context.Context, lanes *lanes) error {
-	if i := slices.IndexFunc(r.inputs, Input.lacksItsMarker); i >= 0 {
-		r.warn(fmt.Errorf("Spark wrote %s, and no _SUCCESS file shows that its job finished", r.inputs[i].Name)) //nolint:staticcheck // a name
-	}
 	var ahead []chan examined
 	for i := range r.inputs {
 		for next := i + len(ahead); len(ahead) < footersAhead && next < len(r.inputs); next++ {
@@ -134,11 +131,6 @@ func (r *reader) readStream(ctx context.Context, i int, use func(*bufio.Reader) 
 	err := in.read(ctx, use)
 	if !in.listed || !errors.Is(err, errEmpty) {
 		return err
-	}
-	if !in.finished {
-		r.mu.Lock()
-		defer r.mu.Unlock()
-		r.warn(fmt.Errorf("%s is empty, and no _SUCCESS file shows that the job which wrote it finished", in.Name))
 	}
 	return nil
 }

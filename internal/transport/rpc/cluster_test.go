@@ -15,6 +15,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/longshore-db/longshore/api"
+	"github.com/longshore-db/longshore/internal/base/knownbug"
 	"github.com/longshore-db/longshore/internal/transport/rpc"
 	"github.com/longshore-db/longshore/internal/transport/trust"
 	"github.com/longshore-db/longshore/internal/transport/trust/trusttest"
@@ -139,5 +140,14 @@ func TestAPlainClientThatNamesItsCoordinatorsReachesNoOtherCluster(t *testing.T)
 		if _, err := kv.Get(ctx, &api.GetRequest{Table: "t", Key: []byte("k")}); status.Code(err) != want {
 			t.Errorf("%s gave %v", named, err)
 		}
+	}
+}
+
+func TestAPlainClientThatNamesNoCoordinatorsReachesNoOtherCluster(t *testing.T) {
+	folders := trusttest.Folders(t, "a:1", "b:1", "c:1")
+	_, address := serve(t, folders.Node, func(s *rpc.Server) { api.RegisterKVServer(s, api.UnimplementedKVServer{}) })
+	_, err := api.NewKVClient(newPool(t, folders.Client, nil).Conn(address)).Get(testContext(t), &api.GetRequest{Table: "t", Key: []byte("k")})
+	if status.Code(err) != codes.Unavailable {
+		knownbug.Expect(t, "A plain gRPC client that names no coordinators can reach another cluster", "Unimplemented", err)
 	}
 }
