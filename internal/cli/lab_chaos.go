@@ -38,6 +38,9 @@ then happened.
 With --switch, a second cluster follows the first as a standby. Faults strike both and their store,
 and the clients then move: planned, or after the first has been destroyed, by the seed.
 
+With --rollback, a tenant is damaged and rolled back in place again and again, beside writers. Most
+switches are also struck by the death of the leading coordinator or of a node.
+
 With --external, only the clients and the checker run, against the cluster that --cluster names.
 Inject faults yourself, and end them all within --duration. The run leaves its tables behind.`,
 		Example: `  longshore lab chaos --seed 7
@@ -64,6 +67,8 @@ Inject faults yourself, and end them all within --duration. The run leaves its t
 	flags.StringVar(&options.Store, "store", "", "with --external, a `URL` for backups that the cluster can reach too")
 	flags.BoolVar(&options.Commands, "commands", false, "race operators' commands, and check their exit statuses")
 	flags.BoolVar(&options.Switch, "switch", false, "move the clients to a standby, under faults in both clusters")
+	flags.BoolVar(&options.Rollback, "rollback", false, "roll tables back in place, beside writers")
+	excludes(command, "rollback", "switch", "commands", "external", "large", "scale", "trial", "ready-copies")
 	excludes(command, "switch", "commands", "external", "large", "scale", "trial", "ready-copies")
 	excludes(command, "commands", "external", "faults", "large", "scale", "trial")
 	excludes(command, "external", "trial", "parallel", "faults", "program")
@@ -144,6 +149,10 @@ func describeChaos(r chaos.Result) string {
 	}
 	if r.Move != "" {
 		text = fmt.Sprintf("seed %d %s in %.0f s: %d faults, %d writes amid them, %d of unknown outcome; %s", r.Seed, verdict, r.Seconds, r.Faults, r.Writes, r.Unknown, r.Move)
+	}
+	if b := r.Rollbacks; b != nil {
+		text = fmt.Sprintf("seed %d %s in %.0f s: %d faults, %d writes amid them; %d rollbacks, %d in place, %d struck in mid-switch; %d splits and %d merges, %d in mid-switch",
+			r.Seed, verdict, r.Seconds, r.Faults, r.Writes, b.Rollbacks, b.InPlace, b.Struck, b.Splits, b.Merges, b.Closed)
 	}
 	if r.ReadyCopies > 0 {
 		text += fmt.Sprint("; ready copies: ", r.ReadyCopies)

@@ -22,6 +22,7 @@ import (
 	"github.com/longshore-db/longshore/internal/base/parallel"
 	"github.com/longshore-db/longshore/internal/lab/chaos/history"
 	"github.com/longshore-db/longshore/internal/lab/chaos/races"
+	"github.com/longshore-db/longshore/internal/lab/chaos/undo"
 	"github.com/longshore-db/longshore/internal/lab/chaos/workload"
 )
 
@@ -54,6 +55,8 @@ type Options struct {
 	Commands bool
 	// Switch moves clients to a standby, with faults in both clusters, instead of the usual workload.
 	Switch bool
+	// Rollback rolls a tenant back in place again and again, instead of the usual workload.
+	Rollback bool
 	// Binary is the longshore program to test. The default is this executable.
 	Binary string
 	// Cluster is the folder of a running cluster, whose faults someone else injects. Its backups go
@@ -84,6 +87,7 @@ type Result struct {
 	workload.Paths
 	LargePaths
 	Commands   *races.Tally        `json:"commands,omitempty"`
+	Rollbacks  *undo.Tally         `json:"rollbacks,omitempty"`
 	Violations []history.Violation `json:"violations"`
 	// Dir holds the history and the logs, if they were kept.
 	Dir string `json:"dir,omitempty"`
@@ -104,6 +108,9 @@ func Run(ctx context.Context, o Options) (Result, error) {
 	}
 	if o.Switch {
 		return switchClusters(ctx, o, dir)
+	}
+	if o.Rollback {
+		return rollBackAmidFaults(ctx, o, dir)
 	}
 	record := workload.NewRecorder()
 	record.Addf(history.Note, "seed %d, time 0 is %s", o.Seed, record.Began.Format(time.RFC3339Nano))

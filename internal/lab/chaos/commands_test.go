@@ -10,3 +10,8 @@ func TestRacingCommandsTellTheTruth(t *testing.T) {
 	t.Parallel()
 	mustPass(t, chaos.Options{Seed: 1, Commands: true})
 }
+
+func TestRollbacksBesideWriters(t *testing.T) {
+	t.Parallel()
+	mustPass(t, chaos.Options{Seed: 1, Rollback: true})
+}

@@ -24,38 +24,53 @@ func switchClusters(ctx context.Context, o Options, dir string) (Result, error) 
 	record := workload.NewRecorder()
 	kind := move.KindOf(o.Seed)
 	record.Addf(history.Note, "seed %d, %v, time 0 is %s", o.Seed, kind, record.Began.Format(time.RFC3339Nano))
-	if err := runSwitch(ctx, o, dir, kind, record); ctx.Err() != nil {
+	err := runSwitch(ctx, o, dir, kind, record)
+	return conclude(ctx, o, Result{Move: kind.String()}, dir, "switch", record, err, filepath.Join(dir, "old"), filepath.Join(dir, "new"))
+}
+
+// conclude completes the result of a run whose clients do their own checks, and which has ended with failure. sites are its clusters' folders.
+func conclude(ctx context.Context, o Options, r Result, dir, promise string, record *workload.Recorder, failure error, sites ...string) (_ Result, err error) {
+	if ctx.Err() != nil {
 		return Result{}, errors.Join(ctx.Err(), os.RemoveAll(dir))
-	} else if err != nil {
-		record.Addf(history.Failed, "%v", err)
+	} else if failure != nil {
+		record.Addf(history.Failed, "%v", failure)
 	}
 	events := record.Events()
-	r := Result{Seed: o.Seed, Seconds: record.Now().Seconds(), Move: kind.String(), Tally: history.Count(events), Violations: []history.Violation{}}
+	r.Seed, r.Seconds, r.Tally, r.Violations = o.Seed, record.Now().Seconds(), history.Count(events), []history.Violation{}
 	for _, e := range events {
 		if e.Op == history.Failed {
-			r.Violations = append(r.Violations, history.Violation{Promise: "switch", Text: e.String()})
+			r.Violations = append(r.Violations, history.Violation{Promise: promise, Text: e.String()})
 		}
 	}
 	if r.Passed = len(r.Violations) == 0; r.Passed && !o.Keep {
 		return r, os.RemoveAll(dir)
 	}
+	for _, site := range sites {
+		err = errors.Join(err, keep(site, nil))
+	}
 	r.Dir = dir
-	return r, errors.Join(keep(filepath.Join(dir, "old"), nil), keep(filepath.Join(dir, "new"), nil), workload.Save(dir, events))
+	return r, errors.Join(err, workload.Save(dir, events))
 }
 
-// runSwitch gives each cluster its own faults and its own server of one store.
-func runSwitch(ctx context.Context, o Options, dir string, k move.Kind, record *workload.Recorder) (err error) {
+// newNemesis returns one with a seed's faults, and as yet no cluster.
+func newNemesis(o Options, seed uint64, record *workload.Recorder) *nemesis {
 	var only []kind
 	for _, name := range o.Faults {
 		only = append(only, kind(name))
 	}
+	n := &nemesis{schedule: newSchedule(seed, o.Duration, only), record: record, seed: seed, gone: map[string]bool{}, held: map[string]bool{}, cuts: map[*fault][]link{}}
+	if len(only) == 0 && !o.Plain {
+		n.schedule = withExtraFaults(n.schedule, seed)
+	}
+	return n
+}
+
+// runSwitch gives each cluster its own faults and its own server of one store.
+func runSwitch(ctx context.Context, o Options, dir string, k move.Kind, record *workload.Recorder) (err error) {
 	var sides []*nemesis
 	for i, name := range []string{"old", "new"} {
 		seed, folder := 2*o.Seed+uint64(i), filepath.Join(dir, name)
-		n := &nemesis{schedule: newSchedule(seed, o.Duration, only), record: record, seed: seed, gone: map[string]bool{}, held: map[string]bool{}, cuts: map[*fault][]link{}}
-		if len(only) == 0 && !o.Plain {
-			n.schedule = withExtraFaults(n.schedule, seed)
-		}
+		n := newNemesis(o, seed, record)
 		n.site = name + ": "
 		if err := errors.Join(os.MkdirAll(filepath.Join(dir, "store"), 0o700), os.Mkdir(folder, 0o700), os.Symlink("../store", filepath.Join(folder, "store"))); err != nil {
 			return err

@@ -17,7 +17,6 @@ import (
 	"github.com/longshore-db/longshore/internal/lab/rig"
 	"github.com/longshore-db/longshore/internal/storage/objstore"
 	"github.com/longshore-db/longshore/internal/storage/repository"
-	"github.com/longshore-db/longshore/internal/transport/rpc"
 )
 
 // checkOpened compares what a promotion has opened with what it says, with the clients' record, and with the point's manifest.
@@ -143,22 +142,6 @@ func (m *Move) checkSteady(t int, pairs map[string][]byte) error {
 		return fmt.Errorf("nobody wrote its key %q", key)
 	}
 	return nil
-}
-
-// checkReplicas fails unless all replicas of the new cluster agree.
-func (m *Move) checkReplicas(ctx context.Context) (problem error) {
-	stream, err := m.new.admin.Verify(ctx, &api.VerifyRequest{})
-	if err != nil {
-		return err
-	}
-	err = rpc.Receive(stream, func(page *api.VerifyResponse) {
-		for _, t := range page.Tables {
-			if t.Problem != "" {
-				problem = fmt.Errorf("verify %s: %s", t.Name, t.Problem)
-			}
-		}
-	})
-	return errors.Join(err, problem)
 }
 
 // checkBounds checks P4 and P5 on the new cluster, all of whose nodes are live.

@@ -404,7 +404,7 @@ func (m *Move) Finish(ctx context.Context) error {
 	if _, err := m.checkTables(ctx); err != nil {
 		return fmt.Errorf("at the end: %w", err)
 	}
-	return errors.Join(workload.Retry(ctx, func() error { return m.checkReplicas(ctx) }), workload.Retry(ctx, func() error { return m.checkBounds(ctx) }))
+	return errors.Join(workload.Retry(ctx, func() error { return workload.CheckReplicas(ctx, m.new.admin) }), workload.Retry(ctx, func() error { return m.checkBounds(ctx) }))
 }
 
 // A Kind says how a move is made.

@@ -212,3 +212,19 @@ func (w *Workload) DropAll(ctx context.Context) error {
 	}
 	return nil
 }
+
+// CheckReplicas fails unless all the replicas of every table agree.
+func CheckReplicas(ctx context.Context, admin api.AdminClient) (problem error) {
+	stream, err := admin.Verify(ctx, &api.VerifyRequest{})
+	if err != nil {
+		return err
+	}
+	err = rpc.Receive(stream, func(page *api.VerifyResponse) {
+		for _, t := range page.Tables {
+			if t.Problem != "" {
+				problem = fmt.Errorf("verify %s: %s", t.Name, t.Problem)
+			}
+		}
+	})
+	return errors.Join(err, problem)
+}
