@@ -82,6 +82,7 @@ func TestARollbackWritesOnlyWhatDiffers(t *testing.T) {
 		s.now["b"]["key"], s.now["a"]["t2/x"] = "b", "old"
 		damage()
 		s.Run("restore", s.url, "--replace", "--id", "all") // a repeat discards nothing
+		fails(s.Cluster, 1, "to load them anew", "restore", s.url, "--replace", "--id", "all", "--max-pause", "0s")
 		holds(s.Cluster, "", s.now)
 		s.Run("restore", s.url, "--replace", "--id", "beside", "--max-pause", "1ms")
 		expectInPlace(s.Cluster, "beside", 0, 0)
@@ -393,6 +394,7 @@ func TestARollbackThatIsCancelledOrCannotReadItsPointChangesNothing(t *testing.T
 		t.Run(t.rollback("slow", "--detach", "--rate-limit", "100KiB")...)
 		time.Sleep(2 * time.Second)
 		fails(t.Cluster, 1, "job slow", t.rollback("other", "--max-pause", "0s")...)
+		fails(t.Cluster, 1, "a longer --max-pause", t.rollback("slow", "--max-pause", "0s")...)
 		fails(t.Cluster, 1, "job slow", "table", "drop", t.scribes[0].name, "--yes")
 		fails(t.Cluster, 1, "job slow", "table", "drop", "--tables", "table-0*", "--yes")
 		fails(t.Cluster, 1, "job slow", "table", "rename", t.scribes[0].name, "aside")

@@ -12,6 +12,7 @@ import (
 	"github.com/longshore-db/longshore/internal/coordinator/catalog"
 	"github.com/longshore-db/longshore/internal/coordinator/health"
 	"github.com/longshore-db/longshore/internal/coordinator/jobs"
+	"github.com/longshore-db/longshore/internal/coordinator/restore"
 	"github.com/longshore-db/longshore/internal/pb"
 )
 
@@ -109,6 +110,10 @@ func checkStandsFor(job *pb.JobRecord, r *api.RestoreRequest) error {
 		return fmt.Errorf("job %s already restores this, with --ready-copies %d; "+advice, job.Id, job.ReadyCopies())
 	case r.ShardSize != 0 && r.ShardSize != job.Request.ShardSize && r.ShardSize != job.ShardSize:
 		return fmt.Errorf("job %s already restores this, with another --shard-size; "+advice, job.Id)
+	case r.MaxPauseMs != 0 && restore.MaxPause(r) < restore.MaxPause(job.Request) && catalog.Rewinding(job):
+		return fmt.Errorf("job %s already restores this, with a longer --max-pause; "+advice, job.Id)
+	case r.MaxPauseMs < 0 && job.Rewind.GetTablesDone() > 0:
+		return fmt.Errorf("job %s has changed tables in place; to load them anew, choose another --id%s", job.Id, replaceWarning(r))
 	}
 	return nil
 }
