@@ -77,7 +77,9 @@ func (r *replica) applyBatch(batch shard.Batch) (refusal any, effect *replicatio
 	}
 	r.noteWrite()
 	write := r.lease.Write
-	if batch.Patch && !state.Switching(batch.Table()) { // a switch takes an open table away from the point that it came from
+	if batch.Patch && state.Switching(batch.Table()) { // that takes an open table away from the point that it came from
+		write = r.lease.Undo
+	} else if batch.Patch {
 		write = r.lease.Patch
 	}
 	err = write(batch.Writes...) // first, or a measurement could clear its count without seeing it

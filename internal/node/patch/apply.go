@@ -1,7 +1,6 @@
 package patch
 
 import (
-	"bufio"
 	"bytes"
 	"cmp"
 	"context"
@@ -46,21 +45,23 @@ func (s *Server) Apply(stream applyStream) error {
 	if err != nil {
 		return err
 	}
-	return s.read(first.Patch, first.File, func(file *bufio.Reader) error {
-		var window []pending
-		size := 0
-		for batch, err := range batches(file) {
-			if err == nil && len(window) > 0 && (size+batch.Size() > windowBytes || len(window) == windowBatches) {
-				err, window, size = s.applyWindow(stream, window), nil, 0
-			}
-			if err != nil {
-				return err
-			}
-			batch.Version, batch.Patch = first.Version, true
-			window, size = append(window, pending{Batch: batch}), size+batch.Size()
+	data, err := s.read(first.Patch, first.File)
+	if err != nil {
+		return err
+	}
+	var window []pending
+	size := 0
+	for batch, err := range batches(data) {
+		if err == nil && len(window) > 0 && (size+batch.Size() > windowBytes || len(window) == windowBatches) {
+			err, window, size = s.applyWindow(stream, window), nil, 0
 		}
-		return s.applyWindow(stream, window)
-	})
+		if err != nil {
+			return err
+		}
+		batch.Version, batch.Patch = first.Version, true
+		window, size = append(window, pending{Batch: batch}), size+batch.Size()
+	}
+	return s.applyWindow(stream, window)
 }
 
 // applyWindow returns once all of some batches have been read back, or their tables have gone.

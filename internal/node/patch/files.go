@@ -74,29 +74,29 @@ func syncFolder(fsys vfs.FS, path string) error {
 	return errors.Join(folder.Sync(), folder.Close())
 }
 
-// read calls use with a file's bytes, once it has checked them.
-func (s *Server) read(patch uint64, want *pb.PatchFile, use func(*bufio.Reader) error) error {
+// read returns a file's bytes, once it has checked them.
+func (s *Server) read(patch uint64, want *pb.PatchFile) ([]byte, error) {
 	file, err := s.config.FS.Open(s.path(patch, want.GetSha256()))
 	if errors.Is(err, fs.ErrNotExist) {
-		return status.Error(codes.NotFound, "the node does not have the patch's file")
+		return nil, status.Error(codes.NotFound, "the node does not have the patch's file")
 	} else if err != nil {
-		return err
+		return nil, err
 	}
 	defer file.Close()
-	sum := sha256.New()
-	if _, err := io.Copy(sum, io.NewSectionReader(file, 0, want.Size)); err != nil {
-		return err
+	data := make([]byte, want.Size)
+	if _, err := io.ReadFull(file, data); err != nil && !errors.Is(err, io.EOF) && !errors.Is(err, io.ErrUnexpectedEOF) {
+		return nil, err
 	}
-	if !bytes.Equal(sum.Sum(nil), want.Sha256) {
-		return status.Error(codes.NotFound, "the node's copy of the patch's file is damaged")
+	if sum := sha256.Sum256(data); !bytes.Equal(sum[:], want.Sha256) {
+		return nil, status.Error(codes.NotFound, "the node's copy of the patch's file is damaged")
 	}
-	return use(bufio.NewReaderSize(io.NewSectionReader(file, 0, want.Size), 256<<10))
+	return data, nil
 }
 
 // batches yields those of a file.
-func batches(file *bufio.Reader) iter.Seq2[shard.Batch, error] {
+func batches(data []byte) iter.Seq2[shard.Batch, error] {
 	return func(yield func(shard.Batch, error) bool) {
-		for {
+		for file := bytes.NewReader(data); ; {
 			var batch shard.Batch
 			packed := new(pb.ShardBatch)
 			err := protodelim.UnmarshalOptions{MaxSize: rpc.MaxMessage}.UnmarshalFrom(file, packed)

@@ -1,7 +1,6 @@
 package patch
 
 import (
-	"bufio"
 	"bytes"
 	"context"
 	"errors"
@@ -54,9 +53,9 @@ func (s *Server) Stage(r *pb.StageRequest, stream grpc.ServerStreamingServer[pb.
 			}
 		}
 	})
-	result, err := s.stage(staging, session, r)
+	result, data, err := s.stage(staging, session, r)
 	if err == nil {
-		err = s.send(staging, r, result.File, &copied)
+		err = s.send(staging, r, result.File, data, &copied)
 	}
 	staged()
 	if reporting.Wait(); errors.Is(err, backup.ErrDamaged) {
@@ -69,11 +68,11 @@ func (s *Server) Stage(r *pb.StageRequest, stream grpc.ServerStreamingServer[pb.
 	return stream.Send(last)
 }
 
-// stage downloads a request's changes, and stores the file.
-func (s *Server) stage(ctx context.Context, session *compare.Session, r *pb.StageRequest) (*pb.Staged, error) {
+// stage downloads a request's changes, and stores the file. It also returns its bytes.
+func (s *Server) stage(ctx context.Context, session *compare.Session, r *pb.StageRequest) (*pb.Staged, []byte, error) {
 	listed, err := diff.Read(ctx, session.Comparer, func(reader backup.DataReader) ([][]backup.Change, error) { return download(ctx, reader, r.Listed) })
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	staged := &pb.Staged{Deltas: map[uint64]*pb.Totals{}, ReadBack: &pb.Totals{}}
 	readBack := keys.Span{Start: r.ReadBack.GetStart(), End: r.ReadBack.GetEnd()}
@@ -103,15 +102,17 @@ func (s *Server) stage(ctx context.Context, session *compare.Session, r *pb.Stag
 			}
 		}
 	}
-	staged.File, err = s.store(r.Patch, func(w io.Writer) error {
-		for _, batch := range packed {
-			if _, err := protodelim.MarshalTo(w, batch); err != nil {
-				return err
-			}
+	var data bytes.Buffer
+	for _, batch := range packed {
+		if _, err := protodelim.MarshalTo(&data, batch); err != nil {
+			return nil, nil, err
 		}
-		return nil
+	}
+	staged.File, err = s.store(r.Patch, func(w io.Writer) error {
+		_, err := io.Copy(w, io.LimitReader(bytes.NewReader(data.Bytes()), int64(data.Len()))) // in pieces, since a file may change what it is given
+		return err
 	})
-	return staged, err
+	return staged, data.Bytes(), err
 }
 
 // download returns the net changes of each list. It asks once for slices that lie side by side.
@@ -133,29 +134,21 @@ func download(ctx context.Context, reader backup.DataReader, listed []*pb.Listed
 }
 
 // send has the request's partner keep a copy of a file.
-func (s *Server) send(ctx context.Context, r *pb.StageRequest, file *pb.PatchFile, sent *atomic.Int64) error {
+func (s *Server) send(ctx context.Context, r *pb.StageRequest, file *pb.PatchFile, data []byte, sent *atomic.Int64) error {
 	ctx, cancel := s.config.Pool.Watch(ctx, r.Partner)
 	defer cancel()
 	stream, err := pb.NewPatchesClient(s.config.Pool.Conn(r.Partner)).Keep(ctx)
 	if err != nil {
 		return err
 	}
-	err = s.read(r.Patch, file, func(data *bufio.Reader) error {
-		for message, left := (&pb.KeepRequest{Patch: r.Patch, File: file}), file.Size; ; message = new(pb.KeepRequest) {
-			message.Data = make([]byte, min(left, batchBytes))
-			if _, err := io.ReadFull(data, message.Data); err != nil {
-				return err
-			}
-			sent.Add(int64(len(message.Data)))
-			if left -= int64(len(message.Data)); stream.Send(message) != nil || left == 0 {
-				return nil // the answer has any error
-			}
+	for message := (&pb.KeepRequest{Patch: r.Patch, File: file}); ; message = new(pb.KeepRequest) {
+		n := min(len(data), batchBytes)
+		message.Data, data = data[:n], data[n:]
+		if sent.Add(int64(n)); stream.Send(message) != nil || len(data) == 0 { // the answer has any error
+			_, err = stream.CloseAndRecv()
+			return err
 		}
-	})
-	if err == nil {
-		_, err = stream.CloseAndRecv()
 	}
-	return err
 }
 
 // Keep implements pb.PatchesServer.

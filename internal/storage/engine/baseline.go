@@ -153,7 +153,7 @@ func (l *Lease) DeferBaseline() *Baseline {
 // Patch is [Lease.Write] for writes that belong to what deferred baselines begin with. It closes those that have started.
 func (l *Lease) Patch(writes ...keys.Write) error {
 	l.notes.forgetIf(func(b *Baseline) bool { return b.deferred && !b.waiting })
-	return l.write(writes)
+	return l.write(writes, l.oldValues(writes))
 }
 
 // startBaselines gives the deferred baselines their views.

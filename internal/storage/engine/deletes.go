@@ -81,6 +81,6 @@ func (l *Lease) oldValue(key []byte, known map[string]oldValue) (oldValue, error
 		l.engine.cache.noteRead()
 		return old, nil
 	}
-	value, found, err := l.get(key, l.engine.deleteTurns)
+	value, found, err := l.get(key, l.engine.written.has(key), l.engine.deleteTurns)
 	return oldValue{size: len(value), found: found}, err
 }

@@ -25,7 +25,14 @@ func (l *Lease) withKey(key []byte, use func() error) error {
 }
 
 // Get returns a copy of key's value.
-func (l *Lease) Get(key []byte) (value []byte, found bool, err error) { return l.get(key, nil) }
+func (l *Lease) Get(key []byte) (value []byte, found bool, err error) {
+	return l.get(key, l.engine.written.has(key), nil)
+}
+
+// GetWritten is Get for a key that has just been put. It then reads no attached file.
+func (l *Lease) GetWritten(key []byte) (value []byte, found bool, err error) {
+	return l.get(key, true, nil)
+}
 
 // A delete reads its key's value to learn how much space it frees. No budget for requests covers that, least of
 // all on a follower, so such reads take turns. Each may hold a few copies of the largest value.
@@ -35,7 +42,8 @@ const (
 )
 
 // get is Get that holds one of turns, if that is not nil, while it reads the database. It waits for no lock meanwhile.
-func (l *Lease) get(key []byte, turns chan struct{}) (value []byte, found bool, err error) {
+// written says that the key has probably been put.
+func (l *Lease) get(key []byte, written bool, turns chan struct{}) (value []byte, found bool, err error) {
 	limits.ExpectGarbage()
 	l.engine.cache.noteRead()
 	err = l.withKey(key, func() error {
@@ -46,7 +54,7 @@ func (l *Lease) get(key []byte, turns chan struct{}) (value []byte, found bool, 
 				value = append([]byte{}, w.Value...)
 			}
 		} else {
-			value, found, err = l.engine.getStored(key, turns)
+			value, found, err = l.engine.getStored(key, written, turns)
 		}
 		if err != nil {
 			value, found = nil, false
@@ -57,12 +65,12 @@ func (l *Lease) get(key []byte, turns chan struct{}) (value []byte, found bool, 
 	return value, found, err
 }
 
-func (e *Engine) getStored(key []byte, turns chan struct{}) (value []byte, found bool, err error) {
+func (e *Engine) getStored(key []byte, written bool, turns chan struct{}) (value []byte, found bool, err error) {
 	if turns != nil {
 		turns <- struct{}{}
 		defer func() { <-turns }()
 	}
-	if e.written.has(key) {
+	if written {
 		return getNewest(e.data, key)
 	}
 	return lookUp(e.data, key)
@@ -107,13 +115,28 @@ func (l *Lease) Delete(key []byte) error { return l.Write(keys.Write{Key: key, D
 // Write makes writes to distinct keys. A reader or a crash sees all of them or none. They are durable after SyncData.
 func (l *Lease) Write(writes ...keys.Write) error {
 	l.startBaselines()
-	return l.write(writes)
+	return l.write(writes, l.oldValues(writes))
 }
 
-func (l *Lease) write(writes []keys.Write) error {
+// Undo is Write for keys that have mostly been written before, so that what its deletes remove is found above the attached files.
+func (l *Lease) Undo(writes ...keys.Write) error {
+	l.startBaselines()
+	known := map[string]oldValue{}
+	for _, w := range writes {
+		if !w.Delete {
+			continue
+		} else if value, found, err := l.get(w.Key, true, l.engine.deleteTurns); err == nil {
+			known[string(w.Key)] = oldValue{len(value), found}
+		}
+	}
+	return l.write(writes, known)
+}
+
+// write takes what is known of the keys that it deletes, and looks the others up.
+func (l *Lease) write(writes []keys.Write, known map[string]oldValue) error {
 	limits.ExpectGarbage()
 	var removed deletions
-	effective := l.withoutIdleDeletes(writes, &removed)
+	effective := l.withoutIdleDeletes(writes, known, &removed)
 	batch := newWriteBatch(l, effective)
 	l.engine.written.note(effective)
 	if len(batch.writes) == 0 {
@@ -150,11 +173,10 @@ func (l *Lease) TakeFreed() int64 { return l.freed.Swap(0) }
 
 // withoutIdleDeletes leaves out the deletes of absent keys, whose tombstones would take space, even on a full disk, and free none.
 // It adds to removed what the others remove.
-func (l *Lease) withoutIdleDeletes(writes []keys.Write, removed *deletions) []keys.Write {
+func (l *Lease) withoutIdleDeletes(writes []keys.Write, known map[string]oldValue, removed *deletions) []keys.Write {
 	if !slices.ContainsFunc(writes, func(w keys.Write) bool { return w.Delete }) {
 		return writes
 	}
-	known := l.oldValues(writes)
 	effective := make([]keys.Write, 0, len(writes))
 	for _, w := range writes {
 		if !w.Delete {

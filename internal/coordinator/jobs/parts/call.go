@@ -30,9 +30,9 @@ type call[Request, Reply any] struct {
 	ctx    context.Context
 	end    context.CancelCauseFunc
 
-	opened chan struct{} // closed once the next two are set
-	stream grpc.BidiStreamingClient[Request, Reply]
-	err    error
+	// replies has the next one. It is closed once err is set.
+	replies chan *Reply
+	err     error
 
 	mu     sync.Mutex
 	unsent []*Request
@@ -43,16 +43,35 @@ type call[Request, Reply any] struct {
 func (r *run[Request, Reply]) open(ctx context.Context, node string) *call[Request, Reply] {
 	ctx, end := context.WithCancelCause(ctx)
 	ctx, conn, release := r.leader.Reach(ctx, node)
-	c := &call[Request, Reply]{node: node, ctx: ctx, end: end, opened: make(chan struct{}), queued: parallel.NewSignal()}
+	c := &call[Request, Reply]{node: node, ctx: ctx, end: end, replies: make(chan *Reply, 1), queued: parallel.NewSignal()}
 	r.calls[node] = c
 	r.tasks.Go(func() {
 		defer release()
-		c.stream, c.err = r.Open(ctx, conn)
-		close(c.opened)
-		c.sendAll()
+		stream, err := r.Open(ctx, conn)
+		if err == nil {
+			r.tasks.Go(func() { c.sendAll(stream) })
+			err = c.receiveAll(stream, r.answered)
+		}
+		c.err = cmp.Or(context.Cause(ctx), err)
+		close(c.replies)
 		<-ctx.Done()
 	})
 	return c
+}
+
+func (c *call[Request, Reply]) receiveAll(stream grpc.BidiStreamingClient[Request, Reply], answered parallel.Signal) error {
+	for {
+		reply, err := stream.Recv()
+		if err != nil {
+			return err
+		}
+		select {
+		case c.replies <- reply:
+			answered.Send()
+		case <-c.ctx.Done():
+			return c.ctx.Err()
+		}
+	}
 }
 
 func (c *call[Request, Reply]) queue(request *Request) {
@@ -63,8 +82,8 @@ func (c *call[Request, Reply]) queue(request *Request) {
 }
 
 // sendAll sends requests until the call ends. receive has the cause of any failure.
-func (c *call[Request, Reply]) sendAll() {
-	for err := c.err; err == nil; {
+func (c *call[Request, Reply]) sendAll(stream grpc.BidiStreamingClient[Request, Reply]) {
+	for err := error(nil); err == nil; {
 		select {
 		case <-c.queued:
 		case <-c.ctx.Done():
@@ -75,38 +94,43 @@ func (c *call[Request, Reply]) sendAll() {
 		c.unsent = nil
 		c.mu.Unlock()
 		for i := 0; i < len(requests) && err == nil; i++ {
-			err = c.stream.Send(requests[i])
+			err = stream.Send(requests[i])
 		}
 	}
 }
 
-// receive returns a piece's next reply. A node whose disk hangs still answers on the network, but loses the lead of its
-// shards. So the call is given up if the reply is late and another node leads.
-func (r *run[Request, Reply]) receive(p *piece[Request, Reply]) (reply *Reply, err error) {
-	c, table, key := p.call, p.Table, keys.Encode(p.Table, p.Want.Start)
+// receive returns the first piece's next reply or failure. If the work is in any order, that of another call may come instead.
+//
+// A node whose disk hangs still answers on the network, but loses the lead of its shards. So the call is given up if the reply
+// is late and another node leads.
+func (r *run[Request, Reply]) receive(first *piece[Request, Reply]) (*piece[Request, Reply], *Reply, error) {
+	c, key := first.call, keys.Encode(first.Table, first.Want.Start)
 	if c == nil {
-		return nil, errNoLeader
+		return first, nil, errNoLeader
 	}
-	received := make(chan struct{})
-	defer close(received)
-	defer time.AfterFunc(lateReply, func() {
-		for ticks := time.Tick(time.Second); table == 0 || !r.ledByAnother(key, c.node); {
-			select {
-			case <-ticks:
-			case <-received:
-				return
+	for late := time.After(lateReply); ; {
+		var answered parallel.Signal
+		if r.AnyOrder {
+			for _, other := range r.calls { // in a random order, so that none starves
+				if len(other.replies) > 0 {
+					return other.pieces[0], <-other.replies, nil
+				}
+			}
+			answered = r.answered
+		}
+		select {
+		case reply, ok := <-c.replies:
+			if !ok {
+				return first, nil, c.err
+			}
+			return first, reply, nil
+		case <-answered:
+		case <-late:
+			if late = time.After(time.Second); first.Table != 0 && r.ledByAnother(key, c.node) {
+				c.end(errDeposed)
 			}
 		}
-		c.end(errDeposed)
-	}).Stop()
-	<-c.opened
-	if err = c.err; err == nil {
-		reply, err = c.stream.Recv()
 	}
-	if err != nil {
-		err = cmp.Or(context.Cause(c.ctx), err)
-	}
-	return reply, err
 }
 
 func (r *run[Request, Reply]) ledByAnother(key []byte, node string) bool {

@@ -62,6 +62,8 @@ type Work[Request, Reply any] struct {
 	// Take gets each reply, in order of the parts and of their keys. It returns the key at which the next reply begins, or nil after
 	// a part's last. It gets no key twice. An error ends the run.
 	Take func(part *Part, node string, reply *Reply) (next []byte, _ error)
+	// AnyOrder lets Take get the replies of one node ahead of another's, so that a part with many does not hold the other nodes up.
+	AnyOrder bool
 	// Failed hears why the first unfinished part has failed, and for how long there have only been failures. An error ends the run.
 	Failed func(part *Part, err error, lasted time.Duration) error
 	// Unwanted, if set, reports whether a part is no longer needed, which it must then stay.
@@ -84,18 +86,19 @@ func (p *piece[Request, Reply]) before(o *piece[Request, Reply]) bool {
 
 type run[Request, Reply any] struct {
 	Work[Request, Reply]
-	leader  jobs.Leader
-	tasks   sync.WaitGroup
-	pieces  *btree.BTreeG[*piece[Request, Reply]]
-	weight  int
-	failing time.Time                        // of the first failure since the last reply
-	calls   map[string]*call[Request, Reply] // the latest to each node
+	leader   jobs.Leader
+	tasks    sync.WaitGroup
+	pieces   *btree.BTreeG[*piece[Request, Reply]]
+	weight   int
+	failing  time.Time                        // of the first failure since the last reply
+	calls    map[string]*call[Request, Reply] // the latest to each node
+	answered parallel.Signal                  // some call has a reply
 }
 
 // Run does some work on parts. It tries each again until Failed gives up, but fails at once with a node's error of the
 // code DataLoss, or with [ErrTableChanged]. A node may do a part's work more than once, and with other bounds each time.
 func Run[Request, Reply any](ctx context.Context, leader jobs.Leader, parts iter.Seq2[Part, error], work Work[Request, Reply]) error {
-	r := &run[Request, Reply]{Work: work, leader: leader, pieces: btree.NewG(16, (*piece[Request, Reply]).before), calls: map[string]*call[Request, Reply]{}}
+	r := &run[Request, Reply]{Work: work, leader: leader, pieces: btree.NewG(16, (*piece[Request, Reply]).before), calls: map[string]*call[Request, Reply]{}, answered: parallel.NewSignal()}
 	defer r.tasks.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -204,8 +207,10 @@ func (r *run[Request, Reply]) finishFirst(ctx context.Context) error {
 		if r.unwanted(&p.Part) {
 			return r.resend(ctx, p)
 		}
-		reply, err := r.receive(p)
-		if err == nil {
+		p, reply, err := r.receive(p)
+		if err == nil && r.unwanted(&p.Part) {
+			return r.resend(ctx, p)
+		} else if err == nil {
 			r.failing, tries = time.Time{}, 0
 			next, err := r.Take(&p.Part, p.call.node, reply)
 			if err != nil {
@@ -214,7 +219,7 @@ func (r *run[Request, Reply]) finishFirst(ctx context.Context) error {
 				r.forget(p)
 				return nil
 			}
-			p.Want.Start, p.Was.Start = next, next // it stays the first piece
+			p.Want.Start, p.Was.Start = next, next // it keeps its place
 			continue
 		}
 		if r.failing.IsZero() {
@@ -232,7 +237,7 @@ func (r *run[Request, Reply]) finishFirst(ctx context.Context) error {
 	return nil
 }
 
-// resend ends the call of the first piece, and sends what is left of it anew.
+// resend ends the call of which a piece is the first, and sends what is left of it anew.
 func (r *run[Request, Reply]) resend(ctx context.Context, first *piece[Request, Reply]) error {
 	left := []*piece[Request, Reply]{first}
 	if first.call != nil {
