@@ -57,8 +57,12 @@ func (env *environment) printTableEvents(ctx context.Context, store repository.S
 		if listed++; listed == limit {
 			more = e.Previous
 		}
-		report := object{{"id", e.Point}, {"time", at}, {"event", e.Kind}, {"keys", e.After.Keys}, {"keys_added", added}, {"bytes", e.After.Bytes}, {"previous", e.Previous}}
-		return listed == limit, list.row(report, e.Point, at, e.Kind, units.Count(e.After.Keys), fmt.Sprintf("%+d", added), units.Size(int64(e.After.Bytes)), e.Previous)
+		report := object{{"id", e.Point}, {"time", at}, {"event", e.Kind}, {"keys", e.After.Keys}, {"keys_added", added}, {"bytes", e.After.Bytes}, {"previous", e.Previous}, {"previous_contested", e.Contested}}
+		previous := e.Previous
+		if e.Contested {
+			previous += " (another cluster may have served then)"
+		}
+		return listed == limit, list.row(report, e.Point, at, e.Kind, units.Count(e.After.Keys), fmt.Sprintf("%+d", added), units.Size(int64(e.After.Bytes)), previous)
 	})
 	if err == nil && listed == 0 {
 		return errors.New("no point has that table; name one exactly, as `longshore inspect URL --list` shows it")

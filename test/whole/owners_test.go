@@ -44,6 +44,9 @@ func TestNoTimeGivesThePointOfAClusterThatHadBeenReplaced(t *testing.T) {
 				if next.Start("inspect", url, "--as-of", served).Err() == nil {
 					w.Error("a time at which the next cluster served chose a point")
 				}
+				if history := next.Run("backups", "history", url, "t"); !strings.Contains(history, "another cluster may have served") {
+					w.Errorf("the history is %s", history)
+				}
 				next.Run("inspect", url, "--as-of", before)
 				next.Run("inspect", url, "--as-of", now())
 			})

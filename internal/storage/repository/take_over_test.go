@@ -114,3 +114,13 @@ func TestATakeOverRefusesTheTimesOfTheOwnersThatItPassesOver(t *testing.T) {
 		checkTimes(t, s, ids[max(restored+1, 2):]...)
 	}
 }
+
+func TestNoAdviceNamesADisputedPoint(t *testing.T) {
+	s, owner := newStore(), newCluster(t, "owner")
+	right := owner.add(s)
+	drill := newCluster(t, "rehearsal").takeOver(s)
+	newest := owner.takeOver(s)
+	if seen := must(repository.LastSeen(t.Context(), s, nil, "*", newest)); seen != right {
+		t.Errorf("the tables were last seen at %s, and the rehearsal's point is %s", seen, drill)
+	}
+}

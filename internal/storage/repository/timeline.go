@@ -36,6 +36,8 @@ type TableEvent struct {
 	// Point has the table as After, and Previous as Before. A table that is absent has no name.
 	Point, Previous string
 	Before, After   backup.Table
+	// Contested says that another cluster may have served at the time of Previous.
+	Contested bool
 }
 
 // A sighting is what one point has of a table.
@@ -56,6 +58,7 @@ func (s *sighting) same(o *sighting) bool {
 type timeline struct {
 	store   Store
 	key     *backup.Key
+	state   *State
 	name    string
 	each    func(TableEvent) (enough bool, _ error)
 	later   *sighting // the last that was telling
@@ -65,11 +68,11 @@ type timeline struct {
 // TableEvents calls each, from the newest to the oldest, for the events of a table up to a point, or with no id in all of the history.
 // It goes on past damaged points, and then fails.
 func TableEvents(ctx context.Context, store Store, key *backup.Key, table, upTo string, each func(TableEvent) (enough bool, _ error)) error {
-	ids, err := historyIDs(ctx, store, key)
+	s, ids, err := historyIDs(ctx, store, key)
 	if ids = slices.DeleteFunc(ids, func(id string) bool { return upTo != "" && id > upTo }); err != nil || len(ids) == 0 {
 		return err
 	}
-	t := &timeline{store: store, key: key, name: table, each: each}
+	t := &timeline{store: store, key: key, name: table, each: each, state: s}
 	slices.Reverse(ids)
 	err = t.walk(ctx, nil, ids, nil)
 	if err == nil && t.later != nil && t.later.table.Name != "" {
@@ -80,16 +83,16 @@ func TableEvents(ctx context.Context, store Store, key *backup.Key, table, upTo 
 	return errors.Join(append(t.damaged, err)...)
 }
 
-// historyIDs returns the points that are not set aside, oldest first.
-func historyIDs(ctx context.Context, store Store, key *backup.Key) ([]string, error) {
+// historyIDs returns the points that are neither set aside nor disputed, oldest first.
+func historyIDs(ctx context.Context, store Store, key *backup.Key) (*State, []string, error) {
 	if err := Check(ctx, store, key); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	s, err := ReadState(ctx, store)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	return s.points(), nil
+	return s, slices.DeleteFunc(s.points(), s.Disputed), nil
 }
 
 // walk visits the points that matter among some, which go from the newest and lie between two others. Those may be nil.
@@ -160,7 +163,7 @@ func (t *timeline) visit(s *sighting) error {
 	} else if t.later = s; later == nil || later.same(s) {
 		return nil
 	}
-	e := TableEvent{Rewritten, later.id, s.id, s.table, later.table}
+	e := TableEvent{Rewritten, later.id, s.id, s.table, later.table, t.state.overlaps(TimeOf(s.id))}
 	switch {
 	case e.Before.Name == "":
 		e.Kind = Appeared
@@ -176,13 +179,14 @@ func (t *timeline) visit(s *sighting) error {
 	return err
 }
 
-// LastSeen returns the last point before the given one that has a table for a pattern, or "". It reads every later one.
+// LastSeen returns the last point before the given one that has a table for a pattern, or "". It reads every later one,
+// and passes over those of a time at which another cluster may have served.
 func LastSeen(ctx context.Context, store Store, key *backup.Key, pattern, before string) (id string, _ error) {
-	ids, err := historyIDs(ctx, store, key)
+	s, ids, err := historyIDs(ctx, store, key)
 	if err != nil {
 		return "", err
 	}
-	ids = slices.DeleteFunc(ids, func(id string) bool { return id >= before })
+	ids = slices.DeleteFunc(ids, func(id string) bool { return id >= before || s.overlaps(TimeOf(id)) })
 	slices.Reverse(ids)
 	err = parallel.Ordered(ctx, len(ids), probesAtOnce, func(ctx context.Context, i int) (bool, error) {
 		b, err := Open(ctx, store, key, ids[i])
