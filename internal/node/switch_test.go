@@ -24,7 +24,7 @@ func (c *cluster) fenceForSwitch(id, table uint64) {
 func (c *cluster) patch(table uint64, key, value string, nodes ...string) {
 	c.Helper()
 	batch := shard.Batch{Writes: []keys.Write{{Key: keys.Encode(table, []byte(key)), Value: []byte(value)}}, Version: 1, Patch: true}
-	for tries := 0; tries < 1000; tries++ {
+	for tries := range 1000 {
 		conn := c.pool.Conn(c.machines[nodes[tries%len(nodes)]].address)
 		if response, err := pb.NewPatchesClient(conn).Write(c.Context(), &pb.PatchWrites{Batches: []*pb.ShardBatch{batch.Pack()}}); err == nil && len(response.Failed) == 0 {
 			return
