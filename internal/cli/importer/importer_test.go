@@ -112,6 +112,10 @@ type memory struct{ backuptest.Memory }
 
 func (m *memory) Size(context.Context, string) (int64, error) { return 0, errors.ErrUnsupported }
 
+func (*memory) ListRange(context.Context, string, string, func(objstore.Entry)) error {
+	return errors.ErrUnsupported
+}
+
 func (m *memory) List(_ context.Context, folder string, each func(objstore.Entry)) error {
 	for name, data := range m.Objects() {
 		if strings.HasPrefix(name, folder+"/") {

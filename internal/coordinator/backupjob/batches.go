@@ -49,10 +49,13 @@ type Batch struct {
 
 // NewBatches plans the work on some pieces, in key order. Those that no node knows are given up at once.
 func NewBatches(held []*Held) *Batches {
-	b := &Batches{open: map[int64]*keyedTask{}, nodes: map[string]*batchNode{}}
+	b := &Batches{open: make(map[int64]*keyedTask, len(held)), nodes: map[string]*batchNode{}}
+	var names []string
 	for _, h := range held {
-		t := &keyedTask{Held: h}
-		for _, name := range slices.SortedFunc(slices.Values(h.Knowing), h.byFavour) {
+		t := &keyedTask{Held: h, able: make([]*batchNode, 0, len(h.Knowing))}
+		names = append(names[:0], h.Knowing...)
+		slices.SortFunc(names, h.byFavour)
+		for _, name := range names {
 			if b.nodes[name] == nil {
 				b.nodes[name] = &batchNode{name: name}
 			}

@@ -102,8 +102,12 @@ func (p *Plan) AddWritten(lists ...*pb.WrittenSpans) {
 		}
 	}
 	slices.SortFunc(spans, func(a, b keys.Span) int { return bytes.Compare(a.Start, b.Start) })
-	for _, span := range spans {
-		p.AddSpan(span)
+	for len(spans) > 0 {
+		run := spans[0] // of neighbours, which take one search
+		for spans = spans[1:]; len(spans) > 0 && bytes.Equal(spans[0].Start, run.End); spans = spans[1:] {
+			run.End = spans[0].End
+		}
+		p.AddSpan(run)
 	}
 }
 

@@ -1,9 +1,6 @@
 package backupjob
 
-import (
-	"slices"
-	"strings"
-)
+import "slices"
 
 // Holders knows which runs of which nodes hold a backup's snapshot. A node that restarts loses its part, and the
 // backup starts again once some piece has no holder. That includes pieces which are already copied, because a new
@@ -18,10 +15,17 @@ type Holders struct {
 func NewHolders(held []*Held, run func(node string) uint64) *Holders {
 	h := &Holders{runs: map[string]uint64{}, sets: map[string][][]string{}}
 	seen := map[string]bool{}
+	var sorted []string
+	var key []byte
 	for _, piece := range held {
-		set := slices.Sorted(slices.Values(piece.Nodes))
-		if key := strings.Join(set, "\x00"); !seen[key] {
-			seen[key] = true
+		sorted, key = append(sorted[:0], piece.Nodes...), key[:0]
+		slices.Sort(sorted)
+		for _, node := range sorted {
+			key = append(append(key, node...), 0)
+		}
+		if !seen[string(key)] {
+			set := slices.Clone(sorted)
+			seen[string(key)] = true
 			for _, node := range set {
 				h.runs[node], h.sets[node] = run(node), append(h.sets[node], set)
 			}

@@ -65,6 +65,26 @@ func (s *fileSet) Listed(name string) bool {
 	return size != nil && *size < 0
 }
 
+// Divide returns, in order, names that divide the expected objects in a folder into at most so many parts, of at least so many objects each.
+func (s *fileSet) Divide(folder string, most, least int) (between []string) {
+	var writers []string
+	total := 0
+	for writer, sizes := range s.sizes {
+		if name := "data/" + writer + "/"; strings.HasPrefix(name, folder+"/") {
+			writers, total = append(writers, name), total+len(sizes)
+		}
+	}
+	slices.Sort(writers)
+	part, count := max(least, total/most+1), 0
+	for _, name := range writers {
+		if count >= part {
+			between, count = append(between, name), 0
+		}
+		count += len(s.sizes[name[len("data/"):len(name)-1]])
+	}
+	return between
+}
+
 // Missing returns the name of an expected file that was not found with its size, or "".
 func (s *fileSet) Missing() string {
 	for writer, sizes := range s.sizes {

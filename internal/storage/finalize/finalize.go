@@ -19,6 +19,7 @@ import (
 	"path"
 	"slices"
 	"strings"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 
@@ -29,13 +30,18 @@ import (
 // ErrIncomplete means that the store says it lacks an object that the root names. Trying again will not help.
 var ErrIncomplete = errors.New("the backup is incomplete")
 
-// sizesAtOnce is how many objects are looked for at once.
-const sizesAtOnce = 64
+const (
+	// sizesAtOnce is how many objects are looked for at once.
+	sizesAtOnce = 128
+	// A listing is divided into as many as mostListings, which run at once, if each then has leastListed of the backup's objects.
+	mostListings, leastListed = 32, 4000
+)
 
 // A Store receives a backup. [objstore.RetryingStore] is one.
 type Store interface {
 	backup.Store
 	List(ctx context.Context, folder string, each func(objstore.Entry)) error
+	ListRange(ctx context.Context, after, last string, each func(objstore.Entry)) error
 	Size(ctx context.Context, name string) (int64, error)
 	PutNewIf(ctx context.Context, name string, body io.ReadSeeker, check func() error) error
 }
@@ -104,11 +110,18 @@ func Check(ctx context.Context, store Store, b *backup.Backup, folder string) (s
 	if b.Point != nil && b.Point.Parent != "" { // it names files of earlier points too
 		listed = path.Dir(folder)
 	}
-	err = store.List(ctx, listed, func(e objstore.Entry) {
+	var mu sync.Mutex
+	each := func(e objstore.Entry) {
+		mu.Lock()
+		defer mu.Unlock()
 		if files.Found(e.Name, e.Size); !files.Names(e.Name) && strings.HasPrefix(e.Name, folder+"/") {
 			strays = append(strays, e.Name)
 		}
-	})
+	}
+	if err = listParts(ctx, store, listed, files.Divide(listed, mostListings, leastListed), each); err != nil {
+		strays = nil
+		err = store.List(ctx, listed, each)
+	}
 	if errors.Is(err, objstore.ErrDenied) || err == nil && files.Missing() != "" {
 		err = findUnlisted(ctx, store, b, tables, &files)
 	}
@@ -116,6 +129,19 @@ func Check(ctx context.Context, store Store, b *backup.Backup, folder string) (s
 		return nil, err
 	}
 	return strays, nil
+}
+
+// listParts lists the parts of a folder between some names, all at once. It fails if there are none, or the store cannot do that.
+func listParts(ctx context.Context, store Store, folder string, between []string, each func(objstore.Entry)) error {
+	if len(between) == 0 {
+		return errors.ErrUnsupported
+	}
+	bounds := slices.Concat([]string{folder + "/"}, between, []string{folder + "/\xff"}) // UTF-8 has no such byte
+	parts, ctx := errgroup.WithContext(ctx)
+	for i := range len(bounds) - 1 {
+		parts.Go(func() error { return store.ListRange(ctx, bounds[i], bounds[i+1], each) })
+	}
+	return parts.Wait()
 }
 
 // findUnlisted asks the store for the size of each of the tables' files that the listing did not show.

@@ -95,6 +95,10 @@ func (s store) DeleteAll(ctx context.Context, names []string) error {
 	return nil
 }
 
+func (store) ListRange(context.Context, string, string, func(objstore.Entry)) error {
+	return errors.ErrUnsupported
+}
+
 func (s store) List(_ context.Context, folder string, each func(objstore.Entry)) error {
 	if err := s.before("list", folder); err != nil {
 		return err

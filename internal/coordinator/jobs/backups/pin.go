@@ -15,6 +15,7 @@ import (
 	"github.com/longshore-db/longshore/backup"
 	"github.com/longshore-db/longshore/internal/base/parallel"
 	"github.com/longshore-db/longshore/internal/coordinator/backupjob"
+	"github.com/longshore-db/longshore/internal/coordinator/catalog"
 	"github.com/longshore-db/longshore/internal/coordinator/decide"
 	"github.com/longshore-db/longshore/internal/coordinator/health"
 	"github.com/longshore-db/longshore/internal/coordinator/jobs"
@@ -85,7 +86,7 @@ func (r *run) pin(ctx context.Context, cut *takenCut, vouching map[string]*pb.Wr
 	ctx, cancel := context.WithTimeout(ctx, cutTimeout)
 	defer cancel()
 	began, revision := time.Now(), jobs.Get(r, (*health.View).Revision)
-	p := &pinning{run: r, cut: cut, revision: revision, abort: cancel, nodes: map[string]*cutNode{}, shards: map[uint64]*cutShard{}}
+	p := &pinning{run: r, cut: cut, revision: revision, abort: cancel, nodes: map[string]*cutNode{}, shards: make(map[uint64]*cutShard, len(cut.held))}
 	for node, written := range vouching {
 		p.nodes[node] = &cutNode{name: node, written: written}
 	}
@@ -104,7 +105,8 @@ func (r *run) pin(ctx context.Context, cut *takenCut, vouching map[string]*pb.Wr
 // add has pieces pinned before the next step.
 func (p *pinning) add(pieces []*backupjob.Held) {
 	for _, h := range pieces {
-		p.shards[h.Shard] = &cutShard{}
+		room := make([]string, 2*catalog.Copies)
+		p.shards[h.Shard] = &cutShard{nodes: room[:0:catalog.Copies], knowing: room[catalog.Copies:catalog.Copies]}
 		favourite, many := h.Favourite(), p.linked()
 		for _, node := range h.Nodes {
 			if p.nodes[node] == nil {
@@ -119,7 +121,7 @@ func (p *pinning) add(pieces []*backupjob.Held) {
 
 // addTo gives a node a piece. With many, that may share a message with others.
 func (p *pinning) addTo(n *cutNode, piece *pb.Piece, many, favoured bool) {
-	const tablesPerMessage = 1024
+	const tablesPerMessage = 512 // gRPC clears a buffer of 1 MiB for each message of over 32 KiB
 	if !many || len(n.adds) == 0 || n.tables >= tablesPerMessage {
 		n.adds, n.tables = append(n.adds, &pb.CutRequest{Cut: p.job.Backup.Cut, Revision: p.revision}), 0
 	}
@@ -230,7 +232,11 @@ func (p *pinning) check(ctx context.Context) error {
 // askLeaders has the next step name each shard to its leader.
 func (p *pinning) askLeaders(v *health.View, pause func() error, shards map[uint64]*cutShard) error {
 	count := 0
-	for id, s := range shards {
+	for _, h := range p.cut.held { // in key order, which is far quicker than a map's
+		id, s := h.Shard, shards[h.Shard]
+		if s == nil {
+			continue
+		}
 		if count++; count%health.PieceShards == 0 {
 			if err := pause(); err != nil {
 				return err
@@ -284,13 +290,12 @@ func (p *pinning) keep(ctx context.Context) error {
 		}
 	}
 	for _, h := range p.cut.held {
-		h.Nodes = slices.DeleteFunc(h.Nodes, func(node string) bool {
-			return p.nodes[node].err != nil || !slices.Contains(p.shards[h.Shard].nodes, node)
-		})
+		s := p.shards[h.Shard]
+		h.Nodes = slices.DeleteFunc(h.Nodes, func(node string) bool { return p.nodes[node].err != nil || !slices.Contains(s.nodes, node) })
 		if !h.Recovered {
-			h.Since = p.shards[h.Shard].since
+			h.Since = s.since
 		}
-		if h.Knowing = p.shards[h.Shard].knowing; len(h.Nodes) == 0 {
+		if h.Knowing = s.knowing; len(h.Nodes) == 0 {
 			return p.blameNodes(fmt.Errorf("no node has pinned shard %d", h.Shard))
 		}
 	}
