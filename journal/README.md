@@ -46,6 +46,7 @@ Before you change an area, read its page. Each rule links to the [bug reports](b
 - [Pacing on weak machines](restore/weak-machines.md)
 - [Pacing from just above the capacity](restore/pacing-from-above.md)
 - [Counting what clients use of a link](restore/clients-first-on-links.md)
+- [Telling a link's queue from delay elsewhere](restore/foreign-delay.md)
 - [One shard's queue of writes](cluster/write-queues.md)
 - [One SHA-256 for three replicas](restore/one-sha-256.md)
 - [The CPU of backups, points and encryption](restore/cpu-of-backups-and-points.md)

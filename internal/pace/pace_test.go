@@ -256,6 +256,7 @@ func TestChooserMakesNoUselessTrial(t *testing.T) {
 		"with a second's work left":   {Time: tick, Store: 50e3, Hungry: true, Reading: true, Left: 1e6},
 		"whose connections cost much": {Time: tick, Store: 50e3, Hungry: true, Reading: true, Left: 1e7, TrialCost: 1e6},
 		"with its disk behind":        {Time: tick, Store: 50e3, Hungry: true, Reading: true, Left: 1e12, Local: 0.8},
+		"that is held for clients":    {Time: tick, Store: 50e3, Hungry: true, Reading: true, Left: 1e12, Held: true},
 	} {
 		var c Chooser
 		for range 200 {

@@ -268,6 +268,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A leftover folder revoked names in a cluster that was founded later](leftover-folder-revokes-names.md)
 - [A leftover coordinator's folder blocked a new cluster, even after it was emptied](leftover-roster-blocks-founding.md)
 - [A link's limit follows a fall in capacity late](link-follows-a-fall-late.md)
+- [A link's governor could stay at a low capacity](link-stays-at-a-low-capacity.md)
 - [A truncated listing was taken for a whole one](listing-without-token.md)
 - [After a pause, a live coordinator could be declared gone](live-coordinator-declared-gone.md)
 - [`load` said that nothing was changed of writes that were applied](load-hides-unknown-outcomes.md)

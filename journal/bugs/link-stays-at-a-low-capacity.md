@@ -1,4 +1,4 @@
-# A link's governor can stay at a low capacity
+# A link's governor could stay at a low capacity
 
 - **Found by** package `budget`'s tests under the race detector, which shuffles simultaneous events and so deals the seeded random numbers differently. Without it, every run is nearly the same sample.
 - **How it shows.** With 100 ms of delay that has another cause, work got under 0.85 of the link in about one of twenty runs (of 430), and 0.11 at worst.
@@ -6,4 +6,5 @@
   At a restore's start, it passed 60 ms in 2 of 67 runs, and reached 65.
 - **Likely cause of the first, not traced.** Such delay makes every step look queued, so one slow step ends a trial. The next trial then comes four times later.
 - **[An attempt](link-stays-at-a-low-capacity.patch), not kept.** A trial ends only once the queue has grown. The worst of 155 runs got 0.69, but one in ten missed 0.85, and the median fell from 0.90 to 0.87. It was not run on real links.
-- **Tests.** `TestALinksQueueIsShortOnceItHasBeenMeasured`, `TestALinksQueueIsShortWhileItIsFirstMeasured` and `TestALinksQueueIsShortSoonAfterItsCapacityFalls` are marked. Run them with `-race -count 100`.
+- **Fixed** [later](../restore/foreign-delay.md). The fault after a fall was the model's.
+- **Tests.** `TestALinksQueueIsShortOnceItHasBeenMeasured` and `TestALinksQueueIsShortWhileItIsFirstMeasured`, with the seeds that failed.

@@ -1,5 +1,7 @@
 # Counting what clients use of a link
 
+The rules for trials, drains and the start were [changed later](foreign-delay.md).
+
 ## The problem
 
 Clients wrote 3 MB/s to one shard over links of 10 MB/s. Once a restore began they got 1.1 MB/s, puts took 4 s, and gets timed out. In `busy/hot`, 4,070 requests failed.

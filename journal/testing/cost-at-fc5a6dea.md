@@ -18,3 +18,4 @@ The restores' times are level, or a little better with many shards. The release'
 The two versions report the clients' tail differently. With an idle p99 of about 5 ms they are level, and both miss their goal when `even` runs beside them.
 
 Three figures are worse, and their causes were not looked for: failover by about 0.3 s, the store's requests under `busy` by 32%, and the forecast of the time left with many shards.
+The requests were [traced later](../restore/foreign-delay.md#requests-at-the-start).

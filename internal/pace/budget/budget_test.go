@@ -2,14 +2,10 @@ package budget
 
 import (
 	"context"
-	"fmt"
 	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
-
-	"github.com/longshore-db/longshore/internal/base/knownbug"
-	"github.com/longshore-db/longshore/internal/pace"
 )
 
 const ms = time.Millisecond
@@ -22,8 +18,6 @@ func cloudVolume() *machine {
 }
 
 func plainDisk() *machine { return withDisk(&resource{capacity: 50e6}) }
-
-func slowLink() *machine { return withLink(&resource{capacity: 5e6, latency: ms}) }
 
 // simulate runs a subtest in fake time.
 func simulate(t *testing.T, name string, f func(*testing.T)) {
@@ -73,84 +67,6 @@ func TestMostClientsWaitForAboutOneOperationAtAPlainDisk(t *testing.T) {
 			}
 		})
 	}
-}
-
-func TestALinksQueueIsShortOnceItHasBeenMeasured(t *testing.T) {
-	for name, change := range map[string]func(*machine){
-		"near peers":                 func(*machine) {},
-		"distant peers":              func(m *machine) { m.latency = 30 * ms },
-		"peers whose links are full": func(m *machine) { m.peerQueue = 100 * ms },
-	} {
-		simulate(t, name, func(t *testing.T) {
-			m := slowLink()
-			change(m)
-			if m.warmUp = 5 * time.Second; m.peerQueue == 0 {
-				m.expect(t, download, 30*time.Second, 0.85, 60*ms)
-				return
-			}
-			used, wait := m.run(t.Context(), download, 30*time.Second, true)
-			if wait > 60*ms {
-				t.Fatalf("clients waited %v", wait)
-			}
-			var err error
-			if used < 0.85 {
-				err = fmt.Errorf("work used %.3f", used)
-			}
-			knownbug.Expect(t, "A restore can use too little of a link whose clients are delayed elsewhere", "work used", err)
-		})
-	}
-}
-
-func TestALinksQueueIsShortWhileItIsFirstMeasured(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		used, wait := slowLink().run(t.Context(), download, 30*time.Second, true)
-		if used < 0.85 || wait > 120*ms {
-			t.Fatalf("work used %.3f, and clients waited %v", used, wait)
-		}
-		var err error
-		if wait > 60*ms {
-			err = fmt.Errorf("clients waited %v", wait)
-		}
-		knownbug.Expect(t, "As a restore begins, clients can queue at a link for over 60 ms", "clients waited", err)
-	})
-}
-
-func TestClientsGetWhatTheyUseOfALinkAndWorkGetsTheRest(t *testing.T) {
-	for _, share := range []float64{0.1, 0.3, 0.5, 0.6} {
-		simulate(t, fmt.Sprint(share), func(t *testing.T) {
-			m := slowLink()
-			m.clientShare, m.warmUp = share, 2*time.Second
-			used, wait := m.run(t.Context(), download, 30*time.Second, true)
-			var err error
-			if used < 0.8*(1-share) || wait > 100*ms {
-				err = fmt.Errorf("work used %.3f, and clients waited %v", used, wait)
-			}
-			if err != nil && (share < 0.5 || used < 0.7*(1-share) || wait > 200*ms) {
-				t.Fatal(err)
-			}
-			if share >= 0.5 {
-				knownbug.Expect(t, "Clients that use half of a link in bursts can queue for over 100 ms beside a restore", "clients waited", err)
-			}
-		})
-	}
-}
-
-func TestALinksQueueIsShortSoonAfterItsCapacityFalls(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		m := slowLink()
-		time.AfterFunc(10*time.Second, func() { m.setCapacity(2e6) })
-		m.warmUp = 12 * time.Second
-		used, wait := m.run(t.Context(), download, 20*time.Second, true)
-		const whole = (5 + 2) / 2.0 / 2
-		var err error
-		if used < 0.85*whole || wait > 100*ms {
-			err = fmt.Errorf("work used %.3f, and clients waited %v", used, wait)
-		}
-		if used < 0.7*whole || wait > 300*ms {
-			t.Fatal(err)
-		}
-		knownbug.Expect(t, "After a link's capacity falls, clients can queue for over 100 ms beside a restore", "clients waited", err)
-	})
 }
 
 func TestDelayWithAnotherCauseCostsLittle(t *testing.T) {
@@ -294,39 +210,4 @@ func TestWorkIsSaidToBeHeldOnlyBesideClients(t *testing.T) {
 			}
 		})
 	}
-}
-
-func TestALinkHasAQueueOnlyIfNearlyAllOfTheClientsBytesAreLate(t *testing.T) {
-	for prompt, want := range map[int64]time.Duration{50: 20 * ms, 250: 0} {
-		var b Budget
-		b.NoteDelay(prompt, 0)
-		b.NoteDelay(1000-prompt, 20*ms)
-		if got, next := b.delays.take(), b.delays.take(); got != want || next != 0 {
-			t.Errorf("with %d of 1000 bytes prompt, the delay is %v, and then %v", prompt, got, next)
-		}
-	}
-}
-
-func TestWorkKeepsItsLeastShareOfALinkThatClientsFill(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		m := slowLink()
-		m.clientShare = 0.9
-		m.expect(t, download, 30*time.Second, 0.1, time.Minute)
-	})
-}
-
-// The limit is far too low, as when clients' own large values made the link seem full.
-func TestWorkNeverSleepsLongOnALinksBudget(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		var b Budget
-		b.link.Tick(pace.Load{Time: time.Second, Bytes: 1, Delay: time.Second, Backlog: true})
-		for range 5 {
-			b.NoteClient()
-			b.CountClients(64 << 20)
-			began := time.Now()
-			if _ = b.Wait(t.Context(), 16<<20); time.Since(began) > time.Second {
-				t.Fatalf("work slept for %v", time.Since(began))
-			}
-		}
-	})
 }

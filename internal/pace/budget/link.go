@@ -25,7 +25,7 @@ const (
 )
 
 // delays counts a step's bytes by how many delayGrains they queued.
-type delays [64]atomic.Int64
+type delays [512]atomic.Int64
 
 // take returns the step's delay, and starts the next.
 func (d *delays) take() time.Duration {

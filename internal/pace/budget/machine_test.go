@@ -60,21 +60,24 @@ type machine struct {
 	bursts []burst      // of the rival, in order
 	// peerDelay is the mean time that busy peers add to a message, and peerQueue what their full links add to every one.
 	peerDelay, peerQueue time.Duration
+	// peerWave, if set, is the period in which that delay rises from nothing and falls again.
+	peerWave time.Duration
+	// storeDelay adds to the store's latency, and to the requests that are needed to cover it.
+	storeDelay time.Duration
 	// clientShare is how much of a link clients use.
 	clientShare float64
 	// warmUp is the start of a run, whose waits do not count.
 	warmUp time.Duration
 	// p90 is the 90th percentile of the last run's waits.
 	p90 time.Duration
-
-	mu     sync.Mutex
-	random *rand.Rand
+	// seed chooses the latencies and messages of a download.
+	seed uint64
 }
 
 type burst struct{ from, to time.Time }
 
 func withLink(link *resource) *machine {
-	m := &machine{resource: link, random: rand.New(rand.NewPCG(1, 2))}
+	m := &machine{resource: link}
 	m.budget.afterFunc = func(d time.Duration, f func()) *time.Timer {
 		return time.AfterFunc(d, func() { m.sleep(0); f() })
 	}
@@ -89,8 +92,9 @@ func withDisk(disk *resource) *machine {
 
 // contested has a rival take two thirds of the processor for ten minutes, as in the lab's weak rows.
 func (m *machine) contested() *machine {
+	random := rand.New(rand.NewPCG(1, 2))
 	for at := time.Now(); time.Until(at) < 10*time.Minute; {
-		length := min(seconds(m.random.ExpFloat64()*0.03), 150*time.Millisecond)
+		length := min(seconds(random.ExpFloat64()*0.03), 150*time.Millisecond)
 		m.bursts = append(m.bursts, burst{at, at.Add(length)})
 		at = at.Add(length * 3 / 2)
 	}
@@ -147,40 +151,45 @@ func (m *machine) scanWith(ctx context.Context, readers int) {
 	})
 }
 
-// download fetches small files as a restore does, from a store whose latency has a median of 30 ms and a p99 of 200.
-// Meanwhile 90 messages a second arrive for clients.
+// download fetches small files as a restore does, 48 at once, from a store whose latency has a median of 30 ms and a p99 of 200.
+// Meanwhile 90 messages a second arrive for clients. One goroutine draws each series of random numbers, so a seed fixes the run.
 func (m *machine) download(ctx context.Context) {
 	capacity := m.capacity
 	piece, message := int64(capacity/300), max(int64(m.clientShare*capacity/90), 200)
+	store, clients := rand.New(rand.NewPCG(m.seed, 3)), rand.New(rand.NewPCG(m.seed, 4))
 	var all sync.WaitGroup
 	defer all.Wait()
 	all.Go(func() {
-		inParallel(ctx, 48, func() {
+		inFlight := make(chan struct{}, 48+int(600*m.storeDelay.Seconds()))
+		for ctx.Err() == nil {
+			inFlight <- struct{}{}
 			for wait := time.Until(m.budget.Due(Normal)); wait > 0; wait = time.Until(m.budget.Due(Normal)) {
 				m.sleep(wait)
 			}
 			m.budget.Reserve(Normal, piece)
-			time.Sleep(seconds(0.03 * math.Exp(0.81*m.draw((*rand.Rand).NormFloat64))))
-			m.do(piece)
-			m.done.Add(piece)
-			m.budget.Count(piece, true)
-		})
+			latency := m.storeDelay + seconds(0.03*math.Exp(0.81*store.NormFloat64()))
+			all.Go(func() {
+				time.Sleep(latency)
+				m.do(piece)
+				m.done.Add(piece)
+				m.budget.Count(piece, true)
+				<-inFlight
+			})
+		}
 	})
-	for ; ctx.Err() == nil; m.sleep(seconds(m.draw((*rand.Rand).ExpFloat64) / 90)) {
+	for ; ctx.Err() == nil; m.sleep(seconds(clients.ExpFloat64() / 90)) {
+		sent := time.Now()
+		elsewhere := m.peerQueue + seconds(m.peerDelay.Seconds()*clients.ExpFloat64())
+		if m.peerWave > 0 {
+			elsewhere = seconds(elsewhere.Seconds() * math.Abs(math.Sin(math.Pi*float64(sent.UnixNano()%int64(m.peerWave))/float64(m.peerWave))))
+		}
 		all.Go(func() {
-			sent := time.Now()
-			time.Sleep(m.peerQueue + seconds(m.peerDelay.Seconds()*m.draw((*rand.Rand).ExpFloat64)))
+			time.Sleep(elsewhere)
 			m.do(message)
 			m.budget.CountClients(int(message))
 			m.budget.NoteDelay(message, time.Since(sent)-m.latency-seconds(float64(message)/capacity))
 		})
 	}
-}
-
-func (m *machine) draw(from func(*rand.Rand) float64) float64 {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	return from(m.random)
 }
 
 // run does the work for a time. It returns the share of the capacity that the work got, and the 99th percentile of the

@@ -68,9 +68,7 @@ func (b *Budget) admit() {
 				b.admitAfter(min(due.Sub(now), longestDebt)) // the limit may end meanwhile
 				return
 			}
-			if b.spend(now, w.bytes); !b.isDisk() {
-				b.meter.Forgive(now.Add(longestDebt))
-			}
+			b.spend(now, w.bytes)
 		}
 		if q == &b.writes {
 			b.inFlight += w.bytes
@@ -137,6 +135,7 @@ func (b *Budget) spend(now time.Time, n int64) {
 		b.meter.CatchUp(now, float64(n), rate, catchUpTime)
 	} else {
 		b.meter.Spend(now, float64(n+b.clientsPart(n, rate)), rate)
+		b.meter.Forgive(now.Add(longestDebt))
 	}
 	if rate > 0 && n > 0 {
 		b.trickleDue = now.Add(time.Duration(leastShare * float64(n) / rate * float64(time.Second)))
