@@ -3,9 +3,12 @@ package bench
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/internal/base/parallel"
@@ -35,6 +38,52 @@ func addDense(add adder) {
 	add("dense/slow", "that restore on disks of 125 MiB/s, with steady writes to the tables that are ready", slow,
 		atMost(floorRatio, 1.12), atMost("all_tables_ratio", 0.78), atMost(clientErrors, 0),
 		atMost(nodePeakMB, denseMemory/mb), atMost(memoryGrowth, flatGrowth), atMost(logGrowth, flatGrowth))
+
+	long := slow
+	long.Data.Bytes, long.Data.Tables, long.Data.Files = 210*gb, 374, 6400
+	long.DiskRate, long.steer = targetDiskRate, backUpReadyTables
+	add("dense/long", "half an hour of restoring onto disks of 55 MiB/s, beside those writes and a point a minute", long,
+		atMost(floorRatio, 1.10), atMost(clientErrors, 0), atMost(pointAge, 90))
+}
+
+// backUpReadyTables is writeToReadyTables beside a standing backup.
+func backUpReadyTables(r *run, request *api.RestoreRequest) func(context.Context) (map[string]float64, error) {
+	write := writeToReadyTables(r, request)
+	return func(ctx context.Context) (map[string]float64, error) {
+		var standing errgroup.Group
+		var oldest time.Duration
+		standing.Go(func() (err error) {
+			oldest, err = r.keepPoints(ctx)
+			return err
+		})
+		figures, err := write(ctx)
+		r.note(errors.Join(err, standing.Wait()))
+		figures[pointAge] = oldest.Seconds()
+		return figures, nil
+	}
+}
+
+// keepPoints runs a standing backup from when the restore has opened a table until ctx ends, and returns the greatest age of its newest point.
+func (r *run) keepPoints(ctx context.Context) (oldest time.Duration, err error) {
+	for restore := new(api.Job); restore.GetTablesDone() == 0 && parallel.Sleep(ctx, time.Second); {
+		restore, _ = r.Admin.GetJob(ctx, &api.GetJobRequest{Id: jobID}) // it may not exist yet
+	}
+	job, err := r.Admin.Backup(r.ctx, &api.BackupRequest{Url: r.UploadURL(repositoryName), Repository: true, AllowPartial: true, EveryMs: time.Minute.Milliseconds()})
+	for newest := time.Now(); err == nil && !job.Ended() && parallel.Sleep(ctx, time.Second); {
+		job, err = r.Admin.GetJob(r.ctx, &api.GetJobRequest{Id: job.Id})
+		oldest = max(oldest, time.Since(newest))
+		if job.GetPoints() > 0 {
+			newest = time.UnixMilli(job.AsOfUnixMs)
+		}
+	}
+	if err != nil {
+		return oldest, err
+	}
+	if job.Ended() {
+		return oldest, fmt.Errorf("the standing backup has ended: %s", describe(job))
+	}
+	r.options.Logf("The standing backup made %d points.", job.Points)
+	return oldest, r.cancelJob(job.Id)
 }
 
 // thinDiskSize returns the size of a disk that a node's share of thin data fills to 72%, or zero for other data.
