@@ -3,5 +3,5 @@
 - **Found by** an independent test, before any release had it.
 - **How it showed.** A new cluster served while the old one still added points. It then restored the old one's last point under a prefix, and took the repository over. A rollback to a time in between gave it the old cluster's data. So did one in a cluster that had been restored from a copy.
 - **Cause.** The take-over dated the overlap from the last restore of that URL alone.
-- **Fix.** Each restore counts that still has a table, if it read that URL or the repository has its point. Counting all would refuse a year's times in a cluster that had rehearsed a year ago.
+- **Fix.** Each restore counts that still has a table, if it read that URL or the repository has its point. If there is none, all count, since the point may have been pruned. Counting all would refuse a year's times in a cluster that had rehearsed a year ago.
 - **Test.** `TestNoTimeGivesThePointOfAClusterThatHadBeenReplaced`.

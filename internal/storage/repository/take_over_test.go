@@ -115,6 +115,18 @@ func TestATakeOverRefusesTheTimesOfTheOwnersThatItPassesOver(t *testing.T) {
 	}
 }
 
+func TestATakeOverCountsARestoreFromACopyWhosePointHasBeenPruned(t *testing.T) {
+	s, owner := newStore(), newCluster(t, "owner")
+	ids := spaced(3, func() string { return owner.add(s) })
+	s.memory.Remove("points/" + ids[0] + ".json")
+	next := newCluster(t, "next").author(s)
+	next.Restored = []repository.Restored{{Point: ids[0], Since: repository.TimeOf(ids[1])}}
+	must(0, next.TakeOver(t.Context(), s, nil, ""))
+	if found, err := repository.Find(t.Context(), s, nil, repository.Choice{AsOf: repository.TimeOf(ids[2])}); err == nil {
+		t.Errorf("a time at which the next cluster served gave %s", found.ID)
+	}
+}
+
 func TestNoAdviceNamesADisputedPoint(t *testing.T) {
 	s, owner := newStore(), newCluster(t, "owner")
 	right := owner.add(s)
