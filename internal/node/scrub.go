@@ -130,6 +130,7 @@ func (s *scrubber) pace(ctx context.Context, bytes int) error {
 			return err
 		}
 	}
+	s.engine.AwaitUndo(ctx)
 	return s.engine.Budget().Wait(budget.WithClass(ctx, budget.Idle), int64(bytes))
 }
 

@@ -48,6 +48,7 @@ func (n *node) checkSwitched() {
 			return
 		}
 		for _, span := range n.switched.take() {
+			n.engine.AwaitUndo(ctx)
 			if err := n.engine.Reread(ctx, span); err != nil && !errors.Is(err, engine.ErrDamaged) && ctx.Err() == nil {
 				n.log.Warn("cannot check a table that has been rolled back", "error", err)
 			}

@@ -65,6 +65,7 @@ type Disk struct {
 	damage    recentDamage
 	logFlush  flushWatch
 	dataFlush flushWatch
+	undo      undoRun
 
 	folders    []string  // that hold its files; the log folder comes last
 	mounted    []string  // those of them that are on other volumes

@@ -43,6 +43,9 @@ func (f databaseFS) Create(name string, category vfs.DiskWriteCategory) (vfs.Fil
 		}
 		if file = (upkeepFile{file, &f.disk.budget}); category == compactionWrites {
 			file = &yieldingFile{File: file, disk: f.disk, volume: f.volume, delay: compactionRetry}
+			if f.noted { // it is the data's
+				file = deferredFile{file, f.disk}
+			}
 		}
 		return newBufferedFile(file), nil
 	}

@@ -118,20 +118,6 @@ func (l *Lease) Write(writes ...keys.Write) error {
 	return l.write(writes, l.oldValues(writes))
 }
 
-// Undo is Write for keys that have mostly been written before, so that what its deletes remove is found above the attached files.
-func (l *Lease) Undo(writes ...keys.Write) error {
-	l.startBaselines()
-	known := map[string]oldValue{}
-	for _, w := range writes {
-		if !w.Delete {
-			continue
-		} else if value, found, err := l.get(w.Key, true, l.engine.deleteTurns); err == nil {
-			known[string(w.Key)] = oldValue{len(value), found}
-		}
-	}
-	return l.write(writes, known)
-}
-
 // write takes what is known of the keys that it deletes, and looks the others up.
 func (l *Lease) write(writes []keys.Write, known map[string]oldValue) error {
 	limits.ExpectGarbage()

@@ -91,6 +91,7 @@ func (e *Engine) dataOptions(packs *packStore) *pebble.Options {
 	options.EventListener.FlushEnd = func(info pebble.FlushInfo) {
 		if e.tables.outdate(); info.Err == nil {
 			e.flushes.Add(1)
+			e.undo.noteFlush()
 		}
 	}
 	options.EventListener.TableDeleted = e.janitor.tableDeleted
