@@ -7,6 +7,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/internal/base/parallel"
 	"github.com/longshore-db/longshore/internal/base/units"
@@ -20,6 +22,8 @@ const (
 	watchNetworkEvery = time.Second
 	// retestAfter is the pause between two tests of a node that another cannot reach.
 	retestAfter = 10 * time.Second
+	// testsAtOnce bounds those tests. Busy nodes look just like broken paths, and each test makes them busier.
+	testsAtOnce = 64
 	// settleTime is how long a node must have been live before a failure to reach it counts. The
 	// others first have to notice that it is back.
 	settleTime = 4 * time.Second
@@ -59,26 +63,28 @@ func (c *coordinator) GetConnectivity(context.Context, *pb.ConnectivityRequest) 
 // watchNetwork keeps the other coordinators' reports current, and tests the nodes at the ends of any path that
 // not even a relay can bridge.
 func (l *leader) watchNetwork() {
-	tested := map[*session]time.Time{}
+	var tested sync.Map // the set of sessions that are being tested, or rest from that
+	slots := semaphore.NewWeighted(testsAtOnce)
 	for ; l.ctx.Err() == nil; parallel.Sleep(l.ctx, watchNetworkEvery) {
 		l.hearCoordinators()
 		unlock := l.rlock()
 		reporters := l.reporters()
 		unlock()
-		for s, when := range tested {
-			if time.Since(when) > retestAfter {
-				delete(tested, s)
-			}
-		}
 		for _, p := range brokenPaths(reporters, time.Now()) {
 			if p.via != "" || p.from.session == nil || p.to.session == nil {
 				continue
 			}
 			for _, s := range []*session{p.from.session, p.to.session} {
-				if _, lately := tested[s]; !lately {
-					tested[s] = time.Now()
-					l.tasks.Go(func() { l.expelIfCutOff(s) })
+				if _, lately := tested.Load(s); lately || !slots.TryAcquire(1) {
+					continue
 				}
+				tested.Store(s, nil)
+				l.tasks.Go(func() {
+					defer tested.Delete(s)
+					l.expelIfCutOff(s)
+					slots.Release(1)
+					parallel.Sleep(l.ctx, retestAfter)
+				})
 			}
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"io"
 	"log/slog"
 	"math/rand/v2"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -62,6 +63,30 @@ func BenchmarkLeaderOfModelNodes(b *testing.B) {
 	}
 }
 
+// BenchmarkRestartOfModelNodes times how a new leader meets those nodes when all have started again.
+func BenchmarkRestartOfModelNodes(b *testing.B) {
+	c := startModelCluster(b, *modelNodes, 100**modelSpeed, *modelWrite)
+	shards := c.restore(*modelShards, func(*api.Job) {}).Shards
+	for run := uint64(2); b.Loop(); run++ {
+		c.resign()
+		c.tasks.Wait()
+		c.records.Store(0)
+		began := time.Now()
+		timeUntil := func(what string, done func() bool) {
+			c.must(c.await(c.ctx, done))
+			b.ReportMetric(time.Since(began).Seconds(), what+"-s")
+		}
+		c.lead(c.coordinator)
+		timeUntil("standby", func() bool { return true })
+		began = time.Now()
+		c.startNodes(*modelNodes, 0, run)
+		timeUntil("sessions", func() bool { return len(c.sessions) == *modelNodes })
+		timeUntil("orders", func() bool { return c.records.Load() >= catalog.Copies*shards })
+		timeUntil("heard", func() bool { return c.view.Tally(nil).Shards == int(shards) && c.view.Count(health.IsUnhealthy) == 0 })
+		b.ReportMetric(float64(c.records.Load())/float64(shards), "records/shard")
+	}
+}
+
 // A modelCluster is a leader with model nodes, and a log that takes a fixed time for each write.
 type modelCluster struct {
 	*leader
@@ -83,37 +108,49 @@ func startModelCluster(tb testing.TB, nodes, speed int, writeTime time.Duration)
 		versions: version.NewGate(newestFolder{}), shutOut: func([]*api.Revocation) {},
 	}
 	co.Log = slog.New(slog.DiscardHandler)
-	l := &leader{coordinator: co, wake: parallel.NewSignal(), balancer: balance.New(), sessions: map[string]*session{}, reported: parallel.NewSignal()}
-	c := &modelCluster{leader: l, tb: tb, state: keptlog.NewState(co), writeTime: writeTime}
-	l.firstOrders = semaphore.NewWeighted(1)
-	l.prepareJobs()
-	l.ctx, l.resign = context.WithCancel(tb.Context())
-	tb.Cleanup(func() { l.resign(); l.tasks.Wait() })
+	c := &modelCluster{tb: tb, state: keptlog.NewState(co), writeTime: writeTime}
 	co.kept = &keptlog.Log{State: c.state, Raft: c}
-	l.writer, _ = co.kept.Open(l.ctx, false) // which fails only with keepers
-	l.view, l.balancer.Yield = health.New(co.catalog, time.Now()), l.yield
-	l.decider = &decide.Decider{View: l.view, Balancer: l.balancer, Clock: time.Now}
-	co.catalog.Watch(l)
-	commands := []*pb.Command{{Kind: &pb.Command_RequireVersion{RequireVersion: version.Newest}}, {Kind: &pb.Command_UseVersion{UseVersion: version.Newest}}}
-	var hellos []*pb.Hello
-	for i := range nodes {
-		h := &pb.Hello{Name: fmt.Sprint("node-", i), Zone: fmt.Sprint("zone-", i%3), Disk: uint64(i + 1), Incarnation: 1}
-		record := &pb.NodeRecord{Name: h.Name, Zone: h.Zone, Disk: h.Disk, Incarnation: 1, Versions: version.Supported()}
-		hellos, commands = append(hellos, h), append(commands, &pb.Command{Kind: &pb.Command_Register{Register: record}})
-	}
-	c.must(l.propose(commands...))
-	l.tasks.Go(l.loop)
-	l.tasks.Go(l.takeReports)
-	for _, h := range hellos {
-		n := &modelNode{cluster: c, hello: h, outbox: nodesession.NewOutbox(), records: map[uint64]*pb.Shard{}, loaded: map[uint64]bool{}}
-		client := &nodesession.Client{Control: n, Node: n, Outbox: n.outbox, Log: co.Log, Connectivity: func() *pb.Connectivity { return nil }}
-		l.tasks.Go(func() { client.Run(l.ctx) })
-		l.tasks.Go(func() { n.load(speed) })
-	}
-	c.must(l.await(l.ctx, func() bool {
-		return !slices.ContainsFunc(hellos, func(h *pb.Hello) bool { return l.view.Status(h.Name).Free == 0 })
+	c.lead(co)
+	c.must(c.propose(&pb.Command{Kind: &pb.Command_RequireVersion{RequireVersion: version.Newest}}, &pb.Command{Kind: &pb.Command_UseVersion{UseVersion: version.Newest}}))
+	c.startNodes(nodes, speed, 1)
+	c.must(c.await(c.ctx, func() bool {
+		return len(c.view.Nodes()) == nodes && !slices.ContainsFunc(c.view.Nodes(), func(n *pb.NodeRecord) bool { return c.view.Status(n.Name).Free == 0 })
 	}))
 	return c
+}
+
+// lead starts a leader that knows only the catalog.
+func (c *modelCluster) lead(co *coordinator) {
+	l := &leader{coordinator: co, wake: parallel.NewSignal(), balancer: balance.New(), sessions: map[string]*session{}, reported: parallel.NewSignal()}
+	c.leader, l.firstOrders = l, semaphore.NewWeighted(int64(runtime.GOMAXPROCS(0)))
+	l.prepareJobs()
+	l.ctx, l.resign = context.WithCancel(c.tb.Context())
+	c.tb.Cleanup(func() { l.resign(); l.tasks.Wait() })
+	l.writer, _ = co.kept.Open(l.ctx, false) // which fails only with keepers
+	standby := health.NewStandby(co.catalog)
+	for standby.Scan() {
+	}
+	l.view, l.balancer.Yield = standby.Lead(time.Now(), nil), l.yield
+	l.decider = &decide.Decider{View: l.view, Balancer: l.balancer, Clock: time.Now}
+	co.catalog.Watch(l)
+	l.tasks.Go(l.loop)
+	l.tasks.Go(l.takeReports)
+}
+
+// startNodes starts the given run of each node. Any but the first finds its replicas loaded.
+func (c *modelCluster) startNodes(nodes, speed int, run uint64) {
+	l := c.leader
+	for i := range nodes {
+		h := &pb.Hello{Name: fmt.Sprint("node-", i), Zone: fmt.Sprint("zone-", i%3), Disk: uint64(i + 1), Incarnation: run}
+		n := &modelNode{cluster: c, hello: h, outbox: nodesession.NewOutbox(), records: map[uint64]*pb.Shard{}, loaded: map[uint64]bool{}}
+		client := &nodesession.Client{Control: n, Node: n, Outbox: n.outbox, Log: c.Log, Connectivity: func() *pb.Connectivity { return nil }}
+		l.tasks.Go(func() {
+			record := &pb.NodeRecord{Name: h.Name, Zone: h.Zone, Disk: h.Disk, Incarnation: run, Versions: version.Supported()}
+			c.must(l.registrations.register(record, l.proposeEach))
+			client.Run(l.ctx)
+		})
+		l.tasks.Go(func() { n.load(speed) })
+	}
 }
 
 func (c *modelCluster) must(err error) {
@@ -217,7 +254,7 @@ func (n *modelNode) Follow(orders *pb.Orders, _ bool) error {
 func (n *modelNode) report(s *pb.Shard) {
 	me := s.ReplicaOn(n.hello.Name, n.hello.Disk)
 	r := &pb.ReplicaReport{Shard: s.Id, Replica: me.Id}
-	switch loaded := n.loaded[s.Id]; {
+	switch loaded := n.loaded[s.Id] || n.hello.Incarnation > 1; {
 	case s.State == pb.Shard_SEALED:
 		r.State, r.Term, r.Leading, r.Unpublished = pb.ReplicaReport_RUNNING, 2, me.Id == s.Leader, !s.Published
 		if r.CoversSpan, r.Filled = loaded, loaded && me.Late; r.Filled {

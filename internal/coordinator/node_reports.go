@@ -16,6 +16,7 @@ const maxQueuedWork = 4096
 type reportQueue struct {
 	mu      sync.Mutex
 	waiting []*queuedReport
+	opening int // so many at its front are sessions' first reports
 }
 
 type queuedReport struct {
@@ -35,11 +36,14 @@ const marksPerReport = 8
 func (r *queuedReport) work() int { return 4 + len(r.report.Replicas) + r.shards/marksPerReport }
 
 func (q *reportQueue) push(r *queuedReport) {
-	if r.open == nil {
-		r.session.queued.Add(int64(r.work()))
-	}
 	q.mu.Lock()
 	defer q.mu.Unlock()
+	if r.open != nil { // its node waits for orders, and perhaps serves nothing until then
+		q.waiting = slices.Insert(q.waiting, q.opening, r)
+		q.opening++
+		return
+	}
+	r.session.queued.Add(int64(r.work()))
 	q.waiting = append(q.waiting, r)
 }
 
@@ -53,7 +57,7 @@ func (q *reportQueue) popPiece() []*queuedReport {
 	}
 	piece := slices.Clone(q.waiting[:n])
 	clear(q.waiting[:n])
-	q.waiting = q.waiting[n:]
+	q.waiting, q.opening = q.waiting[n:], max(q.opening-n, 0)
 	return piece
 }
 

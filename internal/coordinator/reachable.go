@@ -27,6 +27,8 @@ import (
 const (
 	// testers is how many other nodes are asked whether a node can be reached.
 	testers = 6
+	// testerGap is how long each has before the next is asked too. A test costs both nodes a handshake, and the first mostly passes.
+	testerGap = 500 * time.Millisecond
 	// busyFactor is how many times as long as the leader's own connection to a node the testers' may take.
 	busyFactor = 8
 	// refusalMemory is how long after its last hello a refused node is still listed.
@@ -163,17 +165,23 @@ func (l *leader) reachesAny(ctx context.Context, others []*pb.Hello, words strin
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	results := make(chan error, len(others))
-	for _, other := range others {
-		from, to := path(other.Address)
-		go func() { results <- l.pool.Reach(ctx, from, to) }()
-	}
 	cause := "no answer"
-	for range others {
-		switch err := <-results; status.Code(err) {
-		case codes.OK, codes.Unimplemented:
-			return nil
-		case codes.FailedPrecondition:
-			cause = status.Convert(err).Message()
+	for begun, ended := 0, 0; ended < len(others); {
+		var next <-chan time.Time
+		if begun < len(others) {
+			from, to := path(others[begun].Address)
+			go func() { results <- l.pool.Reach(ctx, from, to) }()
+			begun, next = begun+1, time.After(testerGap)
+		}
+		select {
+		case <-next:
+		case err := <-results:
+			switch ended++; status.Code(err) {
+			case codes.OK, codes.Unimplemented:
+				return nil
+			case codes.FailedPrecondition:
+				cause = status.Convert(err).Message()
+			}
 		}
 	}
 	// Between two nodes alone, nothing shows which is at fault.

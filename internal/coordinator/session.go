@@ -11,6 +11,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/longshore-db/longshore/api"
+	"github.com/longshore-db/longshore/internal/base/parallel"
 	"github.com/longshore-db/longshore/internal/coordinator/catalog"
 	"github.com/longshore-db/longshore/internal/pb"
 	"github.com/longshore-db/longshore/internal/replication"
@@ -54,7 +55,10 @@ func (c *coordinator) Session(stream sessionStream) error {
 	if err := l.adoptRevocations(first.Hello); err != nil {
 		return refusal(err)
 	}
+	stopBeats := beatWhileWaiting(stream)
+	defer stopBeats()
 	if err := l.admit(stream.Context(), first.Hello); err != nil {
+		stopBeats()
 		if d := new(dismissal); errors.As(err, &d) {
 			_ = stream.Send(&pb.Orders{Dismissal: d.why}) // a node that misses it asks again
 		}
@@ -63,7 +67,7 @@ func (c *coordinator) Session(stream sessionStream) error {
 	ctx, end := context.WithCancel(l.ctx)
 	defer end()
 	s := l.connect(first, end)
-	if s == nil && l.ctx.Err() != nil {
+	if stopBeats(); s == nil && l.ctx.Err() != nil {
 		return l.notLeader()
 	} else if s == nil {
 		return api.Errorf(api.Reason_REASON_UNAVAILABLE, "unavailable: another run of %s has joined", first.Hello.Name)
@@ -78,6 +82,22 @@ func (c *coordinator) Session(stream sessionStream) error {
 		return l.notLeader()
 	}
 	return api.Errorf(api.Reason_REASON_UNAVAILABLE, "unavailable: the session has ended")
+}
+
+// beatWhileWaiting sends a node empty messages until stop returns. They show that the leader is at work on its
+// hello, so that the node neither starts again nor borrows its records.
+func beatWhileWaiting(stream sessionStream) (stop func()) {
+	ctx, cancel := context.WithCancel(context.Background())
+	ended := make(chan struct{})
+	go func() {
+		defer close(ended)
+		for parallel.Sleep(ctx, beat) && stream.Send(&pb.Orders{}) == nil {
+		}
+	}()
+	return func() {
+		cancel()
+		<-ended
+	}
 }
 
 // admit registers a new run of a node, once it has been reached at its address.
@@ -106,7 +126,7 @@ func (l *leader) admit(ctx context.Context, h *pb.Hello) error {
 		return err
 	}
 	l.Log.Info("a node has started", "node", h.Name, "address", h.Address)
-	return l.propose(&pb.Command{Kind: &pb.Command_Register{Register: record}})
+	return l.registrations.register(record, l.proposeEach)
 }
 
 // A dismissal refuses a run for good.
@@ -266,23 +286,15 @@ func (l *leader) send(ctx context.Context, s *session, stream sessionStream) {
 // awaitFirstTurn waits for a turn to send a session's first orders, and returns what ends it, or nil if the session has ended.
 //
 // Those hold every record of the node's shards. If a new leader made them for all nodes at once, its messages to the other coordinators and
-// the keepers would wait behind them for seconds, and it would lose the lead. Meanwhile the node gets empty messages, so that it keeps its place.
+// the keepers would wait behind them for seconds, and it would lose the lead.
 func (l *leader) awaitFirstTurn(ctx context.Context, stream sessionStream) (end func()) {
-	granted := make(chan error, 1)
-	go func() { granted <- l.firstOrders.Acquire(ctx, 1) }()
-	for {
-		select {
-		case err := <-granted:
-			if err != nil {
-				return nil
-			}
-			end = sync.OnceFunc(func() { l.firstOrders.Release(1) })
-			time.AfterFunc(firstTurn, end)
-			return end
-		case <-time.After(silence):
-			_ = stream.Send(&pb.Orders{}) // a failure ends ctx
-		}
+	defer beatWhileWaiting(stream)()
+	if l.firstOrders.Acquire(ctx, 1) != nil {
+		return nil
 	}
+	end = sync.OnceFunc(func() { l.firstOrders.Release(1) })
+	time.AfterFunc(firstTurn, end)
+	return end
 }
 
 // sendOrders sends all that has changed for a node, and reports whether the session goes on.

@@ -71,7 +71,7 @@ func TestFirstOrdersAreSentInTurnsToNodesThatAreKeptWaiting(t *testing.T) {
 		for _, n := range l.view.Nodes() {
 			go l.send(l.ctx, l.connect(l.firstReport(n), func() {}), stuckStream{done: l.ctx.Done(), empty: &empty, batches: &batches})
 		}
-		time.Sleep(silence + time.Millisecond)
+		time.Sleep(beat + time.Millisecond)
 		if empty.Load() != 3 || batches.Load() != 0 {
 			t.Fatalf("three nodes without a turn got %d empty messages and %d batches", empty.Load(), batches.Load())
 		}

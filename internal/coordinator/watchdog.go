@@ -3,6 +3,8 @@ package coordinator
 import (
 	"sync"
 	"time"
+
+	"github.com/longshore-db/longshore/internal/base/parallel"
 )
 
 // watchdogStep is the most that one pause of this process counts towards a node's silence.
@@ -37,6 +39,7 @@ func (w *watchdog) disarm() {
 }
 
 func (w *watchdog) step() {
+	parallel.Yield()
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if w.left <= 0 {

@@ -27,6 +27,9 @@ import (
 const (
 	// borrowPause is how long a node waits for the catalog before each round of asking, and for the answers.
 	borrowPause = time.Second
+	// ordersWait is how long it waits instead for a leader that has begun to answer. After a restart of everything
+	// the orders come in turns, and borrowing meanwhile would only do their work twice.
+	ordersWait = 30 * time.Second
 	// lendersPerRound is how many peers a round asks while none has anything to lend, as after everything has restarted.
 	lendersPerRound = 8
 	// loanBytes bounds the records in one answer. The borrower asks again for the rest.
@@ -68,8 +71,9 @@ func (n *node) readPeers() *pb.Orders {
 	return stored
 }
 
-// borrow asks for the records that the replicas lack, until the catalog answers.
-func (n *node) borrow() {
+// borrow asks for the records that the replicas lack, until the catalog's orders come.
+// answered says when the catalog's leader first did.
+func (n *node) borrow(answered func() time.Time) {
 	peers := n.readPeers().Peers
 	rand.Shuffle(len(peers), func(i, j int) { peers[i], peers[j] = peers[j], peers[i] })
 	for parallel.Sleep(n.ctx, borrowPause) && !n.unwelcome.Load() && !n.versions.OldFolder() {
@@ -88,7 +92,7 @@ func (n *node) borrow() {
 		if following {
 			return
 		}
-		if len(request.Shards) == 0 {
+		if len(request.Shards) == 0 || time.Since(answered()) < ordersWait {
 			continue
 		}
 		loans := seekLoans(peers, func(some []*pb.Peer) []*pb.Loan { return n.askForLoans(some, request) })

@@ -201,7 +201,8 @@ func (n *node) Follow(batch *pb.Orders, first bool) error {
 	if first && batch.Cluster != 0 {
 		n.inheritUnjudged()
 	}
-	if o.meet(batch.Peers) || first {
+	all := o.meet(batch.Peers) || first
+	if all {
 		touched = slices.AppendSeq(touched, maps.Keys(n.replicas))
 	}
 	o.tableMark, o.lacksReplicas = max(o.tableMark, batch.TableMark), batch.LacksReplicas
@@ -236,7 +237,11 @@ func (n *node) Follow(batch *pb.Orders, first bool) error {
 		n.work.kick(remnantsWork)
 	}
 	slices.Sort(touched)
-	for _, id := range slices.Compact(touched) {
+	if touched = slices.Compact(touched); all {
+		n.work.kickAll(touched)
+		return nil
+	}
+	for _, id := range touched {
 		n.work.kick(id)
 	}
 	return nil

@@ -9,12 +9,13 @@ import (
 )
 
 // sleepVersion is the first cluster version whose coordinators tell a sleeping shard from an unavailable one.
+// A node goes by its folder's mark, which it has even if it must borrow its records. No process that lacks the version runs once any folder has that.
 const sleepVersion = 6
 
 // maySleep reports whether a replica's shard has no work for a leader until a request comes.
 func (n *node) maySleep(r *replica, record *pb.Shard) bool {
 	state := r.state.Load()
-	if state == nil || n.versions.InUse() < sleepVersion {
+	if state == nil || n.engine.Format() < sleepVersion {
 		return false
 	}
 	switch {

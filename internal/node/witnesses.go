@@ -12,6 +12,9 @@ import (
 // repairCheck is how often a node that has started looks whether its replicas have recovered.
 const repairCheck = 200 * time.Millisecond
 
+// repairRest is how many times as long as a look took it rests at least, since that may go through all its replicas.
+const repairRest = 100
+
 // followWitnesses passes the coordinator's candidates, if it sent any, to the replication host.
 func (n *node) followWitnesses(witnesses *pb.Witnesses) {
 	if witnesses == nil {
@@ -26,11 +29,13 @@ func (n *node) followWitnesses(witnesses *pb.Witnesses) {
 
 // awaitRepair tells the replication host once the disk has made up for whatever it may have lost.
 func (n *node) awaitRepair() {
-	for parallel.Sleep(n.ctx, repairCheck) {
+	for pause := repairCheck; parallel.Sleep(n.ctx, pause); {
+		began := time.Now()
 		if n.repaired() {
 			n.host.Repaired()
 			return
 		}
+		pause = min(max(repairCheck, repairRest*time.Since(began)), 25*repairCheck)
 	}
 }
 

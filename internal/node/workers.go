@@ -1,6 +1,7 @@
 package node
 
 import (
+	"slices"
 	"sync"
 	"time"
 
@@ -58,6 +59,24 @@ func (w *workers) kick(shard uint64) {
 		w.goroutines++
 		w.running.Go(w.work)
 	}
+}
+
+// kickAll kicks the shards in the background, a few at a time, so that the node's other work never waits for more than those.
+func (w *workers) kickAll(shards []uint64) {
+	const atOnce = 16
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.stopped {
+		return
+	}
+	w.running.Go(func() {
+		for few := range slices.Chunk(shards, atOnce) {
+			for _, shard := range few {
+				w.kick(shard)
+			}
+			parallel.Yield()
+		}
+	})
 }
 
 func (w *workers) work() {

@@ -27,6 +27,7 @@ func (v *View) lastReport(s *pb.Shard, r *pb.Replica) *pb.ReplicaReport {
 func (v *View) setReport(s *pb.Shard, node string, replica uint64, report *pb.ReplicaReport) {
 	t, n, was := v.index.shards.get(s.Id), v.Status(node), v.loadPartOn(s, node)
 	t.forgetReport(n)
+	n.hasReports = true
 	t.reports = append(t.reports, heldReport{n, replica, report})
 	v.replacePart(was, v.loadPartOn(s, node))
 }
