@@ -131,7 +131,7 @@ func (e *Engine) sumOverlaid(ctx context.Context, span keys.Span) (tableSums, er
 		return nil, errNeedsMerging
 	}
 	for _, file := range files {
-		if err := e.sumFile(ctx, file, span, hidden, &below); err != nil {
+		if err := e.sumFile(ctx, file, span, hidden, &below, e.computing(ctx)); err != nil {
 			return nil, err
 		}
 	}

@@ -15,8 +15,8 @@ import (
 	"github.com/longshore-db/longshore/internal/storage/space"
 )
 
-// readBackAgrees checks that a read-back of each span sums what the database's iterator shows, and
-// reports whether all of them did without that iterator.
+// readBackAgrees checks that a read-back and a verification of each span sum what the database's iterator shows, and
+// reports whether all the read-backs did without that iterator.
 func readBackAgrees(t testing.TB, lease *Lease, spans ...keys.Span) (direct bool) {
 	t.Helper()
 	r := must(lease.ReadBack(worthAsking))
@@ -26,6 +26,11 @@ func readBackAgrees(t testing.TB, lease *Lease, spans ...keys.Span) (direct bool
 		if got, want := must(r.Totals(t.Context(), span)), must(r.view.Totals(t.Context(), span)); !slices.Equal(got, want) {
 			t.Fatalf("%x of %x reads back as %v, and a view shows %v", span, lease.Span(), got, want)
 		}
+		view := must(lease.View())
+		if got, want := must(view.verify(t.Context(), span, view.unchangedFiles(t.Context(), span.Intersect(view.span)))), must(view.Totals(t.Context(), span)); !slices.Equal(got, want) {
+			t.Fatalf("%x of %x is verified as %v, and a view shows %v", span, lease.Span(), got, want)
+		}
+		view.Close()
 		_, err := r.sumFiles(t.Context(), span)
 		direct = direct && err == nil
 	}
