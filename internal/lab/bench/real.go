@@ -3,6 +3,7 @@ package bench
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"os"
@@ -56,6 +57,9 @@ func addRealData(add adder) {
 
 	s = Scenario{Input: Imported, Nodes: 3, Data: s.Data, Cores: 8, ShareCores: true}
 	add("real/uncapped", "those pairs with no caps, on eight cores in all", s)
+	commands := s
+	commands.InRAM, commands.after = true, (*run).timeCommands
+	add("real/commands", "the same in RAM; then verify and export", commands)
 	s.Input, s.rival = InFolder, (*run).raceRocksDB
 	add("real/rocksdb", "the same from a folder, beside RocksDB's backup engine", s, atMost(rocksDBRatio, 1))
 
@@ -131,6 +135,30 @@ func (r *run) makeRealBackup() (b rig.Backup, err error) {
 	b.Summary = opened.Summary
 	r.set("stored_over_logical", float64(b.StoredBytes)/float64(b.Bytes))
 	return b, nil
+}
+
+// timeCommands measures the commands that read every pair, with the cluster's work for them. Their output goes to a file.
+func (r *run) timeCommands() error {
+	for _, name := range []string{"verify", "export"} {
+		out, err := os.Create(filepath.Join(r.Dir, name+".out"))
+		if err != nil {
+			return err
+		}
+		command := r.program(name)
+		r.pin(0, command)
+		command.Stdout, command.Stderr = out, os.Stderr
+		before, began := r.readUsage(), time.Now()
+		if err := errors.Join(command.Run(), out.Close()); err != nil {
+			return fmt.Errorf("%s: %w", name, err)
+		}
+		r.set(name+"_seconds", time.Since(began).Seconds())
+		cpu := between(before, r.readUsage(), r.Cluster.Processes()).cpu + (command.ProcessState.UserTime() + command.ProcessState.SystemTime()).Seconds()
+		r.set(name+"_"+cpuPerLogicalGB, cpu*gb/float64(r.backup.Bytes))
+		if err := os.Remove(out.Name()); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // program returns a command of the program under test.

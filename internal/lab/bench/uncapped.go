@@ -17,10 +17,21 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/longshore-db/longshore/internal/lab/emulator"
+	"github.com/longshore-db/longshore/internal/lab/gen"
 	"github.com/longshore-db/longshore/internal/process/local"
 )
 
 const taskset = "taskset"
+
+// addHTTPS adds the scenarios in which the processors are the limit, and the store costs what a real one does to read.
+func addHTTPS(add adder) {
+	s := Scenario{Nodes: 3, Cores: 8, HTTPS: true, StoreInRAM: true, Data: gen.FixedFiles(12, 6*gb, 32*mb, 0)}
+	add("https/large", "no caps, 32 MB files over HTTPS", s, atMost(cpuPerGB, 2.4))
+	s.Cores, s.InRAM = 0, true
+	add("https/all-cores", "the same in RAM, and each node may use every core", s)
+	s.Cores, s.InRAM, s.Data = 8, false, gen.FixedFiles(12, 6*gb, 400_000, 0)
+	add("https/small", "no caps, 400 kB files over HTTPS", s, atMost(cpuPerGB, 3.3))
+}
 
 // allowedCores lists the cores that the benchmark was started on, so that several can run apart under taskset.
 var allowedCores = sync.OnceValues(func() ([]uint64, error) {
