@@ -6,7 +6,7 @@
 //
 //  1. list: get the shard's file entries from the coordinator (list.go, content.go)
 //  2. fetch: stream the files into one pack, checking size and SHA-256 (download.go, fetch.go),
-//     or the fingerprint that the leader took while it did so (fingerprint.go)
+//     or the fingerprint that another replica took while it did so (fingerprint.go)
 //  3. attach the pack to the engine, and apply a recovery point's changes on top (changes.go)
 //  4. read back, on the planned leader, and compare with the backup's totals (verify.go)
 //  5. write a durable record (record.go), then report

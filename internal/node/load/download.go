@@ -10,8 +10,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
-
-	"github.com/longshore-db/longshore/internal/storage/engine"
 )
 
 // download is the fetching of one content into one pack.
@@ -23,13 +21,15 @@ type download struct {
 	cancel  context.CancelFunc
 	pack    *pack
 	files   []file // one for each entry
-	// cold says that this node is not expected to read the pack back, or to send it to peers.
-	cold      atomic.Bool
+	// unread says that this node is not expected to read the pack back. Watches counts those of the download by peers, and
+	// of peers by it: while there is one, it may be asked for its files.
+	unread    bool
+	watches   atomic.Int32
 	lastClass atomic.Int32 // a budget.Class
 	// foreign says that some file is not plain, so that the files are converted if there is room.
 	foreign bool
 
-	// A download has made fingerprints so far, or was given the leader's, or lacks them and may have asked, or does without.
+	// A download may make fingerprints. It was given another replica's, or lacks them and may have asked, or does without.
 	made, given              fingerprints
 	lacksFingerprints, asked bool
 	putOffUntil              int64 // the job has been served so much
@@ -67,13 +67,12 @@ type file struct {
 	entry
 	index   int
 	offset  int64 // in the pack
+	inPart  int64 // the offset in its part of the pack
 	next    int64
 	written int64
 	// hash covers the first hashed bytes. Only the piece that starts there may use it.
 	hash   *fileHash
 	hashed int64
-
-	beginsPart bool // no earlier file is in the same part of the pack
 
 	checked bool   // the pack holds the right bytes, which never change again
 	xxh3    uint64 // of those bytes, for finding damage to the local copy later
@@ -112,7 +111,7 @@ func (l *Loader) fetch(ctx context.Context, r *replica, o order, c *content) (*d
 	}
 	l.locked(func() {
 		r.download = d
-		d.cold.Store(r.active() && !r.readsBack() && !r.leads())
+		d.unread = r.active() && !r.readsBack() && !r.leads()
 		if d.left == 0 {
 			close(d.ended)
 			return
@@ -143,7 +142,7 @@ func (l *Loader) fetch(ctx context.Context, r *replica, o order, c *content) (*d
 	}
 	d.writers.Wait()
 	if ctx.Err() == nil {
-		l.Log.Debug("downloaded a shard", "shard", r.shardID, "bytes", c.size, "parts", len(d.pack.parts))
+		l.Log.Debug("downloaded a shard", "shard", r.shardID, "bytes", c.size, "parts", len(d.pack.parts.Sizes))
 	}
 	return d, ctx.Err()
 }
@@ -152,10 +151,10 @@ func newDownload(c *content) *download {
 	d := &download{content: c, pack: &pack{}, files: make([]file, len(c.entries)), left: len(c.entries), ended: make(chan struct{})}
 	var offset int64
 	for i, e := range c.entries {
-		if i == len(c.dataFiles()) && e.Size < engine.PartSize {
-			d.pack.parts = append(d.pack.parts, 0) // so that the lists' room is freed with the pack
+		if i == len(c.dataFiles()) {
+			d.pack.parts.Break() // so that the lists' room is freed with the pack
 		}
-		d.files[i] = file{entry: e, index: i, offset: offset, beginsPart: d.pack.parts.Add(e.Size)}
+		d.files[i] = file{entry: e, index: i, offset: offset, inPart: d.pack.parts.Add(e.Size)}
 		offset += e.Size
 	}
 	return d
@@ -178,7 +177,7 @@ func (d *download) inherit(old *download) bool {
 	d.pack = old.pack
 	for i, was := range places {
 		f := &d.files[i]
-		f.offset, f.beginsPart = was.offset, was.beginsPart
+		f.offset, f.inPart = was.offset, was.inPart
 		if was.checked {
 			f.checked, f.xxh3, f.next = true, was.xxh3, f.Size
 			d.fetched.Add(f.Size)
@@ -222,7 +221,7 @@ func (d *download) wants() bool {
 func (d *download) resumes() bool { return d.nextAgain() >= 0 || d.current().next > 0 }
 
 // opensPart reports whether the next piece, of a download that wants one, is the first in its part of the pack.
-func (d *download) opensPart() bool { return !d.resumes() && d.current().beginsPart }
+func (d *download) opensPart() bool { return !d.resumes() && d.current().inPart == 0 }
 
 // turn sets the direction in which files are read from the store.
 func (d *download) turn(backward bool) {

@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/longshore-db/longshore/internal/base/parallel"
 	"github.com/longshore-db/longshore/internal/pace"
 	"github.com/longshore-db/longshore/internal/pace/budget"
 	"github.com/longshore-db/longshore/internal/pb"
@@ -89,6 +90,7 @@ func (l *Loader) send(d *download, p piece, now time.Time) {
 	d.requests++
 	d.writers.Go(func() {
 		defer cancel(nil)
+		parallel.GrowStack()
 		n, err := l.read(ctx, q)
 		if err != nil && ctx.Err() != nil {
 			err = context.Cause(ctx)
@@ -196,7 +198,7 @@ func (l *Loader) write(d *download, p piece, h *fileHash, body io.Reader) (int64
 		}
 	}
 	// Such a file has a part of the pack to itself, and is hashed as it comes, so nothing else touches it.
-	if d.cold.Load() && p.to-p.from == p.file.Size && p.file.Size >= engine.PartSize {
+	if d.unread && d.watches.Load() == 0 && p.to-p.from == p.file.Size && p.file.Size >= engine.LargeFile {
 		l.Log.Debug("writing a file past the page cache", "shard", d.replica.shardID, "file", p.file.Name)
 		buffer, err := engine.NewColdBuffer()
 		if err != nil {
@@ -219,7 +221,9 @@ func (d *download) stream(p piece, digest func([]byte), body io.Reader, buffer [
 	})
 	at := p.from
 	for at < p.to {
-		n, readErr := io.ReadFull(counted, buffer[:min(int64(len(buffer)), p.to-at)])
+		// The page cache takes aligned writes in larger pages, for two thirds of the cost.
+		length := int64(len(buffer)) - (p.file.inPart+at)%int64(len(buffer))
+		n, readErr := io.ReadFull(counted, buffer[:min(length, p.to-at)])
 		if _, err := write(buffer[:n], p.file.offset+at); err != nil {
 			d.fetched.Add(-int64(n))
 			return at - p.from, d.pack.failed(err)

@@ -15,12 +15,16 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/longshore-db/longshore/internal/base/limits"
+	"github.com/longshore-db/longshore/internal/pb"
 )
 
-// SHA-256 is the largest cost of a download, and one replica can pay it for all. While the planned leader checks
+// SHA-256 is the largest cost of a download, and one replica can pay it for all. While it checks
 // a file, it takes a fingerprint of the same bytes: their HighwayHash, under a random key that never leaves the
 // cluster. That costs an eighth as much, and without the key not even the store can make other bytes match. A replica
 // that has the fingerprint when it begins the file compares only that.
+//
+// Followers ask the planned leader for fingerprints. Nodes drift apart in a long job, and the leader is behind as often
+// as not. So one follower, its partner, takes fingerprints too, and the leader asks for those.
 //
 // Nothing depends on it. A replica without fingerprints does not wait for them, and one whose bytes do not match
 // computes their SHA-256 after all. So a fingerprint can accept a file, but never reject one.
@@ -30,9 +34,10 @@ const (
 	// worthFingerprints is the fewest bytes of a shard that repay the request, and perhaps a new connection.
 	worthFingerprints = 4 << 20
 	// From noticeableRate bytes a second for each core, at which SHA-256 takes 2% of it, a shard is put off for its
-	// fingerprints. However slow its leader is, only mostPassing times its bytes then go before it, or a second's worth.
+	// fingerprints. However slow its leader is, only mostPassing times its bytes then go before it, or those of passingTime.
 	noticeableRate = 20e6
 	mostPassing    = 4
+	passingTime    = 2 * time.Second
 )
 
 // fingerprints are a key, and then one for each of a download's files. Those of files that were not hashed are zero.
@@ -89,41 +94,68 @@ func (d *download) newHash(f *file) *fileHash {
 	return &fileHash{sha: sha256.New()}
 }
 
-// planFingerprints decides whether a new download has fingerprints, makes them or wants them.
+// planFingerprints decides whether a new download takes fingerprints, and whether it wants another replica's.
 func (d *download) planFingerprints(o order) {
-	switch {
-	case d.size < worthFingerprints || o.rewrites(d.content): // for tiny files they would take too much of the link
-	case d.replica.leads():
+	if d.size < worthFingerprints || o.rewrites(d.content) { // for tiny files they would take too much of the link
+		return
+	}
+	if r := d.replica; r.leads() || r.id == partnerOf(r.shard).GetId() {
 		d.made = emptyFingerprints(len(d.files))
 		_, _ = rand.Read(d.made[:highwayhash.Size]) // it never fails
-	default:
-		d.lacksFingerprints = true
 	}
+	d.lacksFingerprints = true
 }
 
-// noteFingerprint keeps the fingerprint of a file that has just proved to have the right SHA-256.
+// partnerOf returns the first follower that loads a shard at the same time as its leader, or nil.
+func partnerOf(shard *pb.Shard) *pb.Replica {
+	for _, r := range shard.Replicas {
+		if r.Id != shard.Leader && !r.Late && !r.Abandoned {
+			return r
+		}
+	}
+	return nil
+}
+
+// noteFingerprint keeps the fingerprint of a file that has just proved to have the right SHA-256, if one was taken beside that.
 func (d *download) noteFingerprint(f *file) {
-	if d.made != nil {
+	if f.hash.sha != nil && f.hash.keyed != nil {
 		copy(d.made.of(f), f.hash.keyed.Sum(nil))
 	}
 }
 
 // offerFingerprints answers the requests, present and future, for the fingerprints of a download whose files have all ended.
 func (d *download) offerFingerprints() {
-	if d.made != nil {
+	switch {
+	case d.made == nil:
+	case d.given != nil: // so it has taken few of its own
+		d.job.offers[d.replica.shardID] = offer{d.digest, d.given}
+	default:
 		d.job.offers[d.replica.shardID] = offer{d.digest, d.made}
 	}
 }
 
-// askForFingerprints asks the leaders of a job's next shards for their fingerprints.
+// askForFingerprints asks for those of the shards that a job has started, or will start next.
 func (l *Loader) askForFingerprints(j *job) {
-	for _, d := range j.fetching[:min(len(j.fetching), sharedShards)] {
+	next := 0 // downloads that have yet to start
+	for _, d := range j.fetching {
+		if !d.started {
+			next++
+		}
+		if next > sharedShards {
+			return
+		}
 		if !d.lacksFingerprints || d.asked {
 			continue
 		}
-		d.asked = true
 		shard := d.replica.shard
-		url := d.peerURL(l.Address(shard.Member(shard.Leader).GetNode()), fingerprintsPath)
+		from := shard.Member(shard.Leader)
+		if d.replica.leads() {
+			if from = partnerOf(shard); from == nil || !processorCounts(l.window.Rate()) {
+				continue
+			}
+		}
+		d.asked = true
+		url := d.peerURL(l.Address(from.GetNode()), fingerprintsPath)
 		l.spawn(func() {
 			given := l.receiveFingerprints(d, url)
 			l.locked(func() { d.given, d.lacksFingerprints = given, false; l.poke() })
@@ -186,13 +218,16 @@ func (l *Loader) findFingerprints(q peerQuery, early bool) (_ fingerprints, ende
 	return nil, nil, r.epoch() == q.epoch && r.pending() && !r.loaded()
 }
 
+// processorCounts reports whether loading so many bytes a second takes a noticeable share of the cores.
+func processorCounts(rate float64) bool { return rate >= noticeableRate*float64(limits.Cores()) }
+
 // putOff reports whether other downloads should pass d until its fingerprints have come. Among those are the node's own
 // shards, so that each leader gets a little ahead of its followers.
 func (l *Loader) putOff(d *download) bool {
 	j := d.job
-	if !d.lacksFingerprints || j.tokens() > 0 || l.window.Rate() < noticeableRate*float64(limits.Cores()) {
+	if !d.lacksFingerprints || j.tokens() > 0 || !processorCounts(l.window.Rate()) {
 		return false
 	}
-	d.putOffUntil = cmp.Or(d.putOffUntil, j.served+max(mostPassing*d.size, int64(l.window.Rate())))
+	d.putOffUntil = cmp.Or(d.putOffUntil, j.served+max(mostPassing*d.size, int64(passingTime.Seconds()*l.window.Rate())))
 	return j.served < d.putOffUntil
 }

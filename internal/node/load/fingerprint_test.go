@@ -62,6 +62,56 @@ func TestAFollowerWithFingerprintsComputesNoSHA256(t *testing.T) {
 	follower.seal(s)
 }
 
+func TestALeaderThatIsBehindUsesItsPartnersFingerprintsAndPassesThemOn(t *testing.T) {
+	w := newWorld(t)
+	s := w.shard(1, 1, 12, worthFingerprints/11/1000)
+	leader, partner, third := w.nodeOnRealDisk(1), w.nodeOnRealDisk(2), w.nodeOnRealDisk(3)
+	partner.load(s)
+	partner.outcome(s)
+	var made fingerprints
+	partner.locked(func() { made = partner.replicas[s.Id].download.made })
+	for _, n := range []*node{leader, third} {
+		w.setFault(func(context.Context, string, int, []byte) (io.Reader, error) { return nil, io.ErrUnexpectedEOF })
+		n.load(s)
+		var d *download
+		eventually(t, "the partner's fingerprints", func() (given bool) {
+			n.locked(func() {
+				n.window.Tick(time.Second, 1e12, false)
+				n.askForFingerprints(n.replicas[s.Id].job)
+				d = n.replicas[s.Id].download
+				given = d != nil && d.given != nil
+			})
+			return given
+		})
+		w.setFault(nil)
+		n.outcome(s)
+		for i := range d.files {
+			if !bytes.Equal(d.given, made) || d.newHash(&d.files[i]).sha != nil {
+				t.Fatalf("%s computes the SHA-256 of file %d", n.Node, i)
+			}
+		}
+	}
+	leader.seal(s)
+}
+
+func TestFingerprintsAreAskedForHoweverManyShardsHaveStarted(t *testing.T) {
+	w := newWorld(t)
+	n := w.node(2)
+	s := w.shard(1, 1, 1, 1)
+	j := &job{}
+	for i := range 3 * sharedShards {
+		j.fetching = append(j.fetching, &download{
+			content: &content{}, replica: &replica{shard: s, id: n.id}, watching: t.Context(), lacksFingerprints: true, started: i < sharedShards+1,
+		})
+	}
+	n.locked(func() { n.askForFingerprints(j) })
+	for i, d := range j.fetching {
+		if d.asked != (i <= 2*sharedShards) {
+			t.Errorf("download %d has asked: %v", i, d.asked)
+		}
+	}
+}
+
 func TestAFingerprintCatchesAFlippedBit(t *testing.T) {
 	flipped := map[string]bool{}
 	var w *world
@@ -115,7 +165,7 @@ func TestAFollowerDoesWithoutUsefulFingerprints(t *testing.T) {
 }
 
 func TestAShardIsPutOffForItsFingerprintsOnlyAtSpeedAndNotForLong(t *testing.T) {
-	const size = 1e12 // a second's worth
+	const size = 1e12 // a second's worth, so that its own size is the bound
 	var l Loader
 	j := &job{order: &pb.JobOrder{Source: api.Source_SOURCE_STORE}}
 	d := &download{content: &content{size: size}, job: j, lacksFingerprints: true}

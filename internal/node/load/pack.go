@@ -24,7 +24,7 @@ func (l *Loader) openPack(d *download) (err error) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if p.file == nil {
-		p.file, err = l.Engine.CreatePack(l.DiskLimit(d.job.id), p.parts...)
+		p.file, err = l.Engine.CreatePack(l.DiskLimit(d.job.id), p.parts.Sizes...)
 		p.troubled.Store(err != nil)
 	}
 	if err == nil {

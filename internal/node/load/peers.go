@@ -232,13 +232,14 @@ func (l *Loader) watchPeer(d *download, node string) {
 	}
 	p.ctx, p.cancel = context.WithCancelCause(d.watching)
 	d.peers = append(d.peers, p)
-	d.cold.Store(false)
+	d.watches.Add(1)
 	url := d.peerURL(l.Address(node), watchPath)
 	if d.job.failing(p.began) {
 		url += "&failing"
 	}
 	l.spawn(func() {
 		err := l.receiveEvents(d, p, url)
+		d.watches.Add(-1)
 		p.since.Store(0)
 		l.locked(func() {
 			if p.ended = time.Now(); err != nil {

@@ -154,7 +154,13 @@ type watcher struct {
 
 func (l *Loader) serveWatch(ctx context.Context, w http.ResponseWriter, q peerQuery) error {
 	var spoke time.Time
-	for watcher := (&watcher{peerQuery: q, began: time.Now()}); ctx.Err() == nil; {
+	watcher := &watcher{peerQuery: q, began: time.Now()}
+	defer func() {
+		if watcher.download != nil {
+			watcher.download.watches.Add(-1)
+		}
+	}()
+	for ctx.Err() == nil {
 		events, more := l.collect(watcher)
 		if wait := statusEvery - time.Since(spoke); more && len(events) == 1 && wait > 0 {
 			if watcher.changed == nil {
@@ -207,8 +213,10 @@ func (l *Loader) collect(w *watcher) (events []event, more bool) {
 	if d == nil || w.download != nil && w.download != d {
 		return []event{status}, w.download == nil && r.epoch() == w.epoch && r.pending() && (!r.loaded() || r.needed)
 	}
+	if w.download == nil {
+		d.watches.Add(1)
+	}
 	w.download = d
-	d.cold.Store(false)
 	events = append(append(events, d.events[w.seen:]...), status)
 	w.seen = len(d.events)
 	w.changed, w.hurry = d.changed.next(), d.hurry.next()

@@ -241,6 +241,13 @@ func (b *Budget) Limit() float64 {
 	return b.limit()
 }
 
+// Window returns how many bytes of bulk writes may be at the disk at once.
+func (b *Budget) Window() int64 {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.window()
+}
+
 func (b *Budget) governor() pace.Governor {
 	if b.isDisk() {
 		return &b.disk

@@ -8,6 +8,11 @@ import (
 // bypassCache has a descriptor's writes go straight to the disk, where the file system can do that.
 func bypassCache(fd uintptr) { _, _ = unix.FcntlInt(fd, unix.F_SETFL, unix.O_DIRECT) }
 
+// allocateBlocks gives a file blocks for size bytes, and leaves its length as it is. It reports whether it could.
+func allocateBlocks(fd uintptr, size int64) bool {
+	return fd != vfs.InvalidFd && unix.Fallocate(int(fd), unix.FALLOC_FL_KEEP_SIZE, 0, size) == nil
+}
+
 // dropCached takes a range of a file out of the page cache, but for pages that are not yet written. A length of 0 means the rest.
 func dropCached(fd uintptr, offset, length int64) {
 	_ = unix.Fadvise(int(fd), offset, length, unix.FADV_DONTNEED)

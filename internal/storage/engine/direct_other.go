@@ -6,6 +6,8 @@ import "github.com/cockroachdb/pebble/v2/vfs"
 
 func bypassCache(uintptr) {}
 
+func allocateBlocks(uintptr, int64) bool { return false }
+
 func dropCached(uintptr, int64, int64) {}
 
 func preferHugePages([]byte) {}

@@ -40,6 +40,8 @@ type packPart struct {
 	file       *packFile
 	base       int64 // the part's place in file
 	chunks     *chunks
+	// allocated gives the part its blocks at the first call, and reports whether it has them. The file system then counts them.
+	allocated func() bool
 }
 
 // CreatePack starts a pack with parts of the given sizes, and sets room aside for it. It fails with
@@ -65,7 +67,9 @@ func (e *Engine) CreatePack(limit space.Limit, parts ...int64) (*Pack, error) {
 	}
 	p.unwritten.Store(p.size)
 	for i, size := range parts {
-		p.parts[i].file, p.parts[i].base = e.packs.allocate(size)
+		part := &p.parts[i]
+		part.file, part.base = e.packs.allocate(size)
+		part.allocated = sync.OnceValue(func() bool { return p.allocate(part) })
 	}
 	return p, nil
 }
@@ -107,37 +111,60 @@ func (p *Pack) WriteAt(b []byte, offset int64) (n int, err error) {
 		return 0, err
 	}
 	err = p.whileOpen(func() error {
-		n, err = file.writer.WriteAt(b, at)
-		p.account(int64(n))
-		p.writeBack(p.partAt(offset), offset, int64(n))
+		part := p.partAt(offset)
+		allocated := part.allocated()
+		if n, err = file.writer.WriteAt(b, at); !allocated {
+			p.account(int64(n))
+		}
+		p.writeBack(part, offset, int64(n))
 		return err
 	})
 	return n, err
 }
 
-// WriteCold is WriteAt for bytes that will not be read soon. If they are aligned it bypasses the page
+// allocate gives a large part all its blocks, and reports whether it could. Otherwise the file system
+// would set each block aside as it is written to the page cache, which adds a third to that write's cost.
+func (p *Pack) allocate(part *packPart) bool {
+	size := part.end - part.start
+	if size < LargeFile || !part.file.writer.allocate(size) {
+		return false
+	}
+	p.account(size)
+	return true
+}
+
+// WriteCold is WriteAt for bytes that will not be read soon. Where they are aligned it bypasses the page
 // cache, which saves a copy and evicts nothing. The kernel keeps that coherent with its cache only
 // while nothing else reads or writes the same part.
 func (p *Pack) WriteCold(b []byte, offset int64) (n int, err error) {
 	const block, sector = 64 << 10, 4 << 10 // no file system's or disk's is larger
 	file, at, err := p.locate(offset, int64(len(b)))
-	if err != nil || len(b) == 0 || (at|int64(len(b)))%block != 0 || uintptr(unsafe.Pointer(&b[0]))%sector != 0 {
+	whole := len(b) - len(b)%block
+	if err != nil || whole == 0 || at%block != 0 || uintptr(unsafe.Pointer(&b[0]))%sector != 0 {
 		return p.WriteAt(b, offset)
 	}
 	err = p.whileOpen(func() error {
-		for n < len(b) && err == nil {
+		part := p.partAt(offset)
+		allocated := part.allocated()
+		for n < whole && err == nil {
 			var written int
-			chunk := b[n:min(n+chunkSize, len(b))]
+			chunk := b[n:min(n+int(part.chunks.size), whole)]
 			p.engine.budget.Compute(p.context(), int64(len(chunk)))
 			end := p.engine.budget.Begin(p.context(), int64(len(chunk)))
 			written, err = file.writer.writeDirect(chunk, at+int64(n))
 			end()
 			n += written
 		}
-		p.account(int64(n))
+		if !allocated {
+			p.account(int64(n))
+		}
 		return err
 	})
-	return n, err
+	if err != nil || n == len(b) {
+		return n, err
+	}
+	rest, err := p.WriteAt(b[n:], offset+int64(n))
+	return n + rest, err
 }
 
 // ReadAt reads what has been written to one part, before or after it is attached. It is for background work.

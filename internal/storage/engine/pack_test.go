@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"math/rand/v2"
 	"runtime"
+	"syscall"
 	"testing"
 	"unsafe"
 
@@ -36,6 +37,28 @@ func TestColdWritesReadBackWhateverTheirAlignment(t *testing.T) {
 			t.Errorf("on %s, a write past the end succeeded", name)
 		}
 		check(t, pack.Close())
+	}
+}
+
+func TestAPacksBytesAreCountedOnceByThePromiseOrByTheFileSystem(t *testing.T) {
+	for name, fs := range map[string]vfs.FS{"disk": vfs.Default, "memory": vfs.NewMem()} {
+		cfg := testConfig(fs)
+		cfg.Dir = t.TempDir()
+		e := open(t, cfg)
+		pack := must(e.CreatePack(space.Loads, 2*LargeFile, 3*LargeFile))
+		for at := int64(0); at < 2*LargeFile; at += chunkSize {
+			must(pack.WriteAt(make([]byte, chunkSize), at))
+			held := at + chunkSize
+			if stat, ok := must(fs.Stat(e.packs.path(pack.parts[0].file.id))).Sys().(*syscall.Stat_t); ok {
+				held = min(stat.Blocks*512, 2*LargeFile)
+			}
+			if promised := e.promised.Load(); promised+held != 5*LargeFile {
+				t.Fatalf("on %s, after the write at %d, %d bytes are promised and the file has %d", name, at, promised, held)
+			}
+		}
+		if check(t, pack.Close()); e.promised.Load() != 0 {
+			t.Errorf("on %s, %d bytes are promised to no pack", name, e.promised.Load())
+		}
 	}
 }
 

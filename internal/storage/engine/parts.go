@@ -1,17 +1,28 @@
 package engine
 
-// PartSize is the size at which a part of a pack takes no further file, and at which a file gets a
-// part to itself. Large files can thus be written side by side, and small ones share their syncs.
-const PartSize = 16 << 20
+const (
+	// PartSize is the size at which a part of a pack takes no further file. Small files thus share their syncs.
+	PartSize = 16 << 20
+	// LargeFile is the size from which a file gets a part to itself, so that it can be written beside others, and past the page cache.
+	LargeFile = 2 << 20
+)
 
-// Parts are the sizes of a pack's parts, for CreatePack.
-type Parts []int64
-
-// Add makes room for the next file, and reports whether that begins a part.
-func (p *Parts) Add(size int64) (begins bool) {
-	if begins = len(*p) == 0 || max(size, (*p)[len(*p)-1]) >= PartSize; begins {
-		*p = append(*p, 0)
-	}
-	(*p)[len(*p)-1] += size
-	return begins
+// Parts lays files out in a pack's parts.
+type Parts struct {
+	Sizes []int64 // for CreatePack
+	open  bool    // the last part takes another small file
 }
+
+// Add makes room for the next file, and returns its offset in its part.
+func (p *Parts) Add(size int64) (offset int64) {
+	if !p.open || size >= LargeFile {
+		p.Sizes = append(p.Sizes, 0)
+	}
+	last := &p.Sizes[len(p.Sizes)-1]
+	*last += size
+	p.open = size < LargeFile && *last < PartSize
+	return *last - size
+}
+
+// Break has the next file begin a part.
+func (p *Parts) Break() { p.open = false }

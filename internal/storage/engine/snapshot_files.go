@@ -116,7 +116,7 @@ func (s *stagedFiles) summarize(payload []byte) error {
 // write takes a frameFileBytes. The first sets room aside for all the files.
 func (s *stagedFiles) write(e *Engine, payload []byte, limit space.Limit) (err error) {
 	if s.pack == nil {
-		if s.pack, err = e.CreatePack(limit, s.parts...); err != nil {
+		if s.pack, err = e.CreatePack(limit, s.parts.Sizes...); err != nil {
 			return err
 		}
 	}

@@ -35,12 +35,18 @@ type chunks struct {
 	partial map[int64]int64 // bytes written, by offset
 }
 
-// newChunks returns the chunks of a new part. With no client to hold up they are twice as large, which halves the operations.
+// newChunks returns the chunks of a new part. With no client to hold up they are twice as large, which halves the
+// operations. At a fast disk they are larger still, since each costs a thread's sleep.
 func (d *Disk) newChunks() *chunks {
+	const most, fewestInWindow = 8 * chunkSize, 3
 	if d.budget.HasClients() {
 		return &chunks{size: chunkSize}
 	}
-	return &chunks{size: 2 * chunkSize}
+	size := int64(2 * chunkSize)
+	for size < most && 2*size*fewestInWindow <= d.budget.Window() {
+		size *= 2
+	}
+	return &chunks{size: size}
 }
 
 // add notes a write to a part of the given size, and returns the offsets of the chunks that it completes.

@@ -11,6 +11,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/longshore-db/longshore/internal/base/readahead"
 )
 
 const (
@@ -191,6 +193,8 @@ type storeConn struct {
 	retired atomic.Bool
 	// refused is set by such a write. Failed reads then give its error, as the pool reports whichever comes first.
 	refused atomic.Bool
+
+	ahead readahead.Buffer
 }
 
 // otherAddresses looks up the connection's name again, and leaves out the silent addresses. It returns none if that fails.
@@ -223,7 +227,7 @@ func (c *storeConn) Write(p []byte) (int, error) {
 }
 
 func (c *storeConn) Read(p []byte) (int, error) {
-	n, err := c.Conn.Read(p)
+	n, err := c.ahead.Read(c.Conn, p)
 	if n > 0 {
 		c.asked.Store(nil)
 	}
