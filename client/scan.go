@@ -1,12 +1,15 @@
 package client
 
 import (
+	"bytes"
 	"context"
 	"iter"
 	"math"
 	"slices"
 
 	"github.com/longshore-db/longshore/api"
+	"github.com/longshore-db/longshore/internal/transport/route"
+	"github.com/longshore-db/longshore/internal/transport/scanpage"
 )
 
 // Pair is a key and its value. The caller may keep both.
@@ -69,20 +72,30 @@ func (c *Client) ScanPages(ctx context.Context, table string, r Range) iter.Seq2
 		if r.ReadAhead && r.Limit <= 0 {
 			responses = c.pagesAhead(ctx, whole)
 		}
+		expected := 0
 		for response, err := range responses {
 			if err != nil {
 				yield(nil, err)
 				return
 			}
-			page := make([]Pair, len(response.Pairs))
-			for i, pair := range response.Pairs {
-				page[i] = Pair{Key: pair.Key, Value: pair.Value}
-			}
-			if !yield(page, nil) {
+			page := pairsOf(response, route.SharesPairs(ctx), expected)
+			if expected = len(page) + len(page)/8; !yield(page, nil) {
 				return
 			}
 		}
 	}
+}
+
+// pairsOf returns a page's pairs. Unless they are shared they are copies, so that a caller who keeps one does not keep the page.
+func pairsOf(page *api.ScanResponse, shared bool, expected int) []Pair {
+	pairs := make([]Pair, 0, expected)
+	for key, value := range scanpage.Pairs(page) {
+		if !shared {
+			key, value = bytes.Clone(key), bytes.Clone(value)
+		}
+		pairs = append(pairs, Pair{Key: key, Value: value})
+	}
+	return pairs
 }
 
 // pages sends a request again and again, moving its start past each page. It ends after
@@ -92,7 +105,9 @@ func (c *Client) pages(ctx context.Context, next *api.ScanRequest, limit int) it
 		for left := limit; ; {
 			next.Limit = uint32(min(max(left, 0), math.MaxInt32))
 			page, err := request(ctx, c, c.router.Scan, next)
-			left -= len(page.GetPairs())
+			if limit > 0 {
+				left -= scanpage.Len(page)
+			}
 			if !yield(page, err) || err != nil || page.Large || len(page.Next) == 0 || limit > 0 && left <= 0 {
 				return
 			}

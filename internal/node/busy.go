@@ -12,6 +12,7 @@ import (
 	"github.com/longshore-db/longshore/internal/node/meter"
 	"github.com/longshore-db/longshore/internal/pb"
 	"github.com/longshore-db/longshore/internal/storage/engine"
+	"github.com/longshore-db/longshore/internal/transport/scanpage"
 )
 
 // This file tells the coordinator which shards are busy, and where each could be split to divide its load.
@@ -51,11 +52,7 @@ func useOfWrites(writes ...keys.Write) meter.Use {
 // useOfScan describes a page of a scan, which may be nil. Only a scan with a low limit is no bulk request.
 func useOfScan(request *api.ScanRequest, page *api.ScanResponse) meter.Use {
 	const few = 1000
-	use := meter.Use{Keys: 1, Bulk: request.Limit == 0 || request.Limit > few}
-	for _, pair := range page.GetPairs() {
-		use.Bytes += len(pair.Key) + len(pair.Value)
-	}
-	return use
+	return meter.Use{Keys: 1, Bytes: scanpage.Size(page), Bulk: request.Limit == 0 || request.Limit > few}
 }
 
 // useOfLookups describes a multi-get.

@@ -25,6 +25,7 @@ import (
 	"github.com/longshore-db/longshore/internal/storage/memdisk"
 	"github.com/longshore-db/longshore/internal/transport/route"
 	"github.com/longshore-db/longshore/internal/transport/rpc"
+	"github.com/longshore-db/longshore/internal/transport/scanpage"
 	"github.com/longshore-db/longshore/internal/transport/trust/trusttest"
 )
 
@@ -348,8 +349,8 @@ func (c *cluster) scan(table string) (pairs []string, err error) {
 		if err != nil {
 			return nil, err
 		}
-		for _, pair := range page.Pairs {
-			pairs = append(pairs, fmt.Sprintf("%s=%s", pair.Key, pair.Value))
+		for key, value := range scanpage.Pairs(page) {
+			pairs = append(pairs, fmt.Sprintf("%s=%s", key, value))
 		}
 		if request.Start, request.TableId = page.Next, page.TableId; len(page.Next) == 0 {
 			return pairs, nil

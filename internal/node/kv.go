@@ -11,6 +11,7 @@ import (
 	"github.com/longshore-db/longshore/internal/node/shard"
 	"github.com/longshore-db/longshore/internal/storage/engine"
 	"github.com/longshore-db/longshore/internal/transport/route"
+	"github.com/longshore-db/longshore/internal/transport/scanpage"
 )
 
 // A page of a scan stops before it passes either limit, but holds at least one pair.
@@ -116,22 +117,28 @@ func scanSpan(table uint64, request *api.ScanRequest) keys.Span {
 // scanPage reads from the request's start, which lies in held, to the end of
 // the page, the request or the shard.
 func scanPage(ctx context.Context, lease *engine.Lease, held keys.Span, table uint64, request *api.ScanRequest) (*api.ScanResponse, error) {
-	page := new(api.ScanResponse)
 	span := scanSpan(table, request)
 	if bytes.Compare(span.Start, span.End) >= 0 {
-		return page, nil
+		return new(api.ScanResponse), nil
 	}
 	limit := pagePairs
 	if request.Limit > 0 {
 		limit = int(min(request.Limit, pagePairs))
 	}
-	pairs, next, err := lease.Scan(span, limit, pageBytes)
+	pairs, large := scanpage.NewBuilder(), []byte(nil)
+	next, err := lease.ScanPage(span, limit, pageBytes, func(key, value []byte) {
+		if request.Small && len(key)+len(value) > pageBytes { // such a pair is alone on its page
+			large = bytes.Clone(key[keys.PrefixLen:])
+		} else {
+			pairs.Add(key[keys.PrefixLen:], value)
+		}
+	})
+	page := pairs.Page()
 	if err != nil {
 		return nil, err
 	}
-	// Only a page's first pair can pass its size.
-	if request.Small && len(pairs) == 1 && len(pairs[0].Key)+len(pairs[0].Value) > pageBytes {
-		page.Next, page.Large = pairs[0].Key[keys.PrefixLen:], true
+	if large != nil {
+		page.Next, page.Large = large, true
 		return page, nil
 	}
 	if next != nil && request.Divide {
@@ -142,12 +149,6 @@ func scanPage(ctx context.Context, lease *engine.Lease, held keys.Span, table ui
 	}
 	if next != nil {
 		_, page.Next = keys.Decode(next)
-	}
-	messages := make([]api.Pair, len(pairs))
-	page.Pairs = make([]*api.Pair, len(pairs))
-	for i, pair := range pairs {
-		messages[i].Key, messages[i].Value = pair.Key[keys.PrefixLen:], pair.Value
-		page.Pairs[i] = &messages[i]
 	}
 	return page, nil
 }

@@ -2,6 +2,7 @@ package export
 
 import (
 	"io"
+	"sync"
 
 	"github.com/longshore-db/longshore/client"
 	"github.com/longshore-db/longshore/internal/base/parallel"
@@ -15,6 +16,8 @@ const (
 	pairFrame = 48
 	// largeValue is the size past which a value fills a page alone.
 	largeValue = 1 << 20
+	// largestReused is more than the lines of an ordinary page take.
+	largestReused = 4 << 20
 )
 
 // A batch is one page that awaits printing. Its reader turns it into lines, unless it is one large pair
@@ -68,7 +71,7 @@ func escapeBytes(pair client.Pair) int {
 // encodeIfRoom is encode, but returns nil if escapes would take the lines past b.printed.
 func (b batch) encodeIfRoom(table string, frame int) (lines []byte, err error) {
 	const longestEscape = len(`\u0000`)
-	lines = make([]byte, 0, b.printed)
+	lines = newLines(b.printed)
 	for _, pair := range b.pairs {
 		size, room := len(pair.Key)+len(pair.Value), b.printed-len(lines)-frame
 		if size*longestEscape > room && size+escapeBytes(pair) > room {
@@ -92,8 +95,21 @@ func (b batch) writeTo(out io.Writer, table string) (err error) {
 			return err
 		}
 	}
-	_, err = out.Write(b.lines)
+	if _, err = out.Write(b.lines); cap(b.lines) <= largestReused {
+		printedLines.Put(&b.lines)
+	}
 	return err
+}
+
+// printedLines holds the buffers of lines that have been printed. Fresh memory costs as much as filling it.
+var printedLines sync.Pool
+
+// newLines returns an empty buffer of at least size bytes, and not much more.
+func newLines(size int) []byte {
+	if old, ok := printedLines.Get().(*[]byte); ok && size <= cap(*old) && cap(*old) <= size+size/2 {
+		return (*old)[:0]
+	}
+	return make([]byte, 0, size+size/16) // so that it can take a slightly larger page next
 }
 
 func (b batch) encode(table string) (lines []byte, err error) {

@@ -78,7 +78,7 @@ type exporter struct {
 // Write prints the selected tables to out. It returns nil only if every one of
 // them was read to its end. Otherwise out has received a prefix of the export.
 func Write(ctx context.Context, c *client.Client, out io.Writer, o Options) error {
-	group, ctx := errgroup.WithContext(ctx)
+	group, ctx := errgroup.WithContext(route.SharedPairs(ctx))
 	e := &exporter{client: c, group: group, gate: newGate(), budget: semaphore.NewWeighted(limits.Buffer(readAhead)), parts: make(chan *part, readAhead/partLeast)}
 	group.Go(func() error {
 		defer close(e.parts)

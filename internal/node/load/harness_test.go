@@ -361,7 +361,10 @@ func (n *node) seal(s *pb.Shard) *engine.Lease {
 	}
 	lease, err := n.Take(s.Id, n.id, s.GetContent().GetEpoch())
 	must(t, err)
-	pairs, _, err := lease.Scan(s.Span(), 1<<30, 1<<30)
+	var pairs []struct{ Key, Value []byte }
+	_, err = lease.ScanPage(s.Span(), 1<<30, 1<<30, func(key, value []byte) {
+		pairs = append(pairs, struct{ Key, Value []byte }{bytes.Clone(key), bytes.Clone(value)})
+	})
 	must(t, err)
 	n.w.mu.Lock()
 	defer n.w.mu.Unlock()

@@ -141,6 +141,17 @@ func load(t testing.TB, e *Engine, span keys.Span, data contents) *Lease {
 // Clear removes all of the lease's data and keeps the lease.
 func (l *Lease) Clear() error { return l.exclusively(l.clear) }
 
+// Pair is an engine key and its value.
+type Pair struct{ Key, Value []byte }
+
+// Scan returns the pairs that ScanPage visits.
+func (l *Lease) Scan(span keys.Span, maxPairs, maxBytes int) (pairs []Pair, next []byte, err error) {
+	next, err = l.ScanPage(span, maxPairs, maxBytes, func(key, value []byte) {
+		pairs = append(pairs, Pair{bytes.Clone(key), bytes.Clone(value)})
+	})
+	return pairs, next, err
+}
+
 // scanAll reads a lease in small pages.
 func scanAll(lease *Lease) (contents, error) {
 	data := contents{}

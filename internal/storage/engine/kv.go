@@ -11,9 +11,6 @@ import (
 	"github.com/longshore-db/longshore/internal/base/limits"
 )
 
-// Pair is an engine key and its value.
-type Pair struct{ Key, Value []byte }
-
 // withKey runs use while the lease is held and covers key.
 func (l *Lease) withKey(key []byte, use func() error) error {
 	return l.shared(func() error {
@@ -180,31 +177,31 @@ func (l *Lease) withoutIdleDeletes(writes []keys.Write, known map[string]oldValu
 	return effective
 }
 
-// Scan returns one page of the pairs that lie in both span and the lease, as of one moment. The
+// ScanPage visits one page of the pairs that lie in both span and the lease, as of one moment. The
 // page ends at maxPairs, or before the pair that would pass maxBytes, but holds at least one pair
-// if there is any. next is the first key left out, or nil if there is none.
-func (l *Lease) Scan(span keys.Span, maxPairs, maxBytes int) (pairs []Pair, next []byte, err error) {
+// if there is any. next is the first key left out, or nil if there is none. visit must not keep its arguments.
+func (l *Lease) ScanPage(span keys.Span, maxPairs, maxBytes int, visit func(key, value []byte)) (next []byte, err error) {
 	limits.ExpectGarbage()
 	l.engine.cache.noteRead()
 	err = l.shared(func() error {
 		l.swapping.RLock()
 		defer l.swapping.RUnlock()
-		size := 0
+		pairs, size := 0, 0
 		return l.read(span.Intersect(l.Span()), func(key, value []byte) error {
 			size += len(key) + len(value)
-			if len(pairs) > 0 && (len(pairs) >= maxPairs || size > maxBytes) {
+			if pairs > 0 && (pairs >= maxPairs || size > maxBytes) {
 				next = bytes.Clone(key)
 				return errEnough
 			}
-			both := append(append(make([]byte, 0, len(key)+len(value)), key...), value...)
-			pairs = append(pairs, Pair{Key: both[:len(key):len(key)], Value: both[len(key):]})
+			pairs++
+			visit(key, value)
 			return nil
 		})
 	})
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
-	return pairs, next, nil
+	return next, nil
 }
 
 // read walks the current pairs in span.

@@ -3,17 +3,14 @@ package jsonl
 import (
 	"encoding/base64"
 	"fmt"
-	"unicode/utf8"
-
-	"github.com/go-json-experiment/json/jsontext"
 )
 
 // Append appends a record's line, newline included. It fails only for a table
 // name that is not UTF-8.
 func Append(dst []byte, record Record) ([]byte, error) {
-	line, err := jsontext.AppendQuote(append(dst, `{"table":`...), record.Table)
-	if err != nil {
-		return dst, fmt.Errorf("table name %q: %w", record.Table, err)
+	line, isText := appendText(append(dst, `{"table":"`...), []byte(record.Table))
+	if line = append(line, '"'); !isText {
+		return dst, fmt.Errorf("table name %q is not UTF-8", record.Table)
 	}
 	if record.Delete {
 		line = append(appendField(line, `,"key`, record.Key), `,"delete":true`...)
@@ -26,8 +23,8 @@ func Append(dst []byte, record Record) ([]byte, error) {
 
 func appendField(dst []byte, opening string, data []byte) []byte {
 	dst = append(dst, opening...)
-	if utf8.Valid(data) {
-		return append(appendEscaped(append(dst, `":"`...), data), '"')
+	if line, isText := appendText(append(dst, `":"`...), data); isText {
+		return append(line, '"')
 	}
 	dst = base64.StdEncoding.AppendEncode(append(dst, `_base64":"`...), data)
 	return append(dst, '"')

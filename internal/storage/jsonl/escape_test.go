@@ -18,8 +18,15 @@ func TestTextIsEscapedAndCountedAsTheJSONLibraryPrintsIt(t *testing.T) {
 		}
 		quoted, _ := jsontext.AppendQuote(nil, text)
 		want := string(quoted[1 : len(quoted)-1])
-		if got := string(appendEscaped(nil, text)); got != want || len(text)+EscapeBytes(text) != len(want) {
+		got, isText := appendText(make([]byte, 0, random.IntN(200)), text)
+		if string(got) != want || !isText || len(text)+EscapeBytes(text) != len(want) {
 			t.Fatalf("%q gave %s and counts %d more bytes, want %s", text, got, EscapeBytes(text), want)
+		}
+		if len(text) > 0 {
+			text[random.IntN(len(text))] |= 0x80
+			if _, isText := appendText(make([]byte, 0, random.IntN(200)), text); isText != utf8.Valid(text) {
+				t.Fatalf("%q is taken for text: %v", text, isText)
+			}
 		}
 	}
 }

@@ -3,12 +3,15 @@ package jsonl
 import (
 	"bytes"
 	"io"
+	"os"
 	"slices"
 )
 
 const (
 	// atomicWrite is the most that Linux puts into a pipe whole or not at all.
 	atomicWrite = 4096
+	// A kill can cut a write to a file at the edge of any page, however small the write is. Small ones cost three times as much.
+	fileWrite = 1 << 20
 	// held is the end of a line: a closing brace and a newline.
 	held = 2
 	// The marks stand before the closing brace of the first and the last line. To JSON they are
@@ -45,17 +48,26 @@ type Guard struct {
 	out     io.Writer
 	pending []byte
 	opened  bool
+	most    int // bytes in one write
 }
 
 // NewGuard returns a Guard of out.
-func NewGuard(out io.Writer) *Guard { return &Guard{out: out} }
+func NewGuard(out io.Writer) *Guard {
+	g := &Guard{out: out, most: atomicWrite}
+	if file, ok := out.(*os.File); ok {
+		if info, err := file.Stat(); err == nil && info.Mode().IsRegular() {
+			g.most = fileWrite
+		}
+	}
+	return g
+}
 
 // Write takes any part of the lines.
 func (g *Guard) Write(p []byte) (int, error) {
 	g.add(p)
 	rest := g.pending
 	for {
-		n := min(atomicWrite, len(rest)-held)
+		n := min(g.most, len(rest)-held)
 		for n > 0 && (rest[n-1] == '\n' || rest[n] == '\n') {
 			n--
 		}

@@ -21,6 +21,7 @@ import (
 	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/backup"
 	"github.com/longshore-db/longshore/internal/transport/rpc"
+	"github.com/longshore-db/longshore/internal/transport/scanpage"
 )
 
 // Timeout bounds a call whose context has no deadline.
@@ -99,7 +100,17 @@ func SmallPairs(ctx context.Context) context.Context {
 	return context.WithValue(ctx, smallPairsKey{}, true)
 }
 
-// Scan reads one page.
+type sharedPairsKey struct{}
+
+// SharedPairs returns a context under which the pairs of a client's page share their memory, for a caller that keeps all or none.
+func SharedPairs(ctx context.Context) context.Context {
+	return context.WithValue(ctx, sharedPairsKey{}, true)
+}
+
+// SharesPairs reports whether ctx comes from [SharedPairs].
+func SharesPairs(ctx context.Context) bool { return ctx.Value(sharedPairsKey{}) != nil }
+
+// Scan reads one page, whose pairs only package scanpage can show.
 func (r *Router) Scan(ctx context.Context, request *api.ScanRequest) (*api.ScanResponse, error) {
 	if err := CheckScan(request); err != nil {
 		return nil, err
@@ -109,7 +120,10 @@ func (r *Router) Scan(ctx context.Context, request *api.ScanRequest) (*api.ScanR
 		Table: request.Table, Start: request.Start, End: request.End, Limit: request.Limit, TableId: request.TableId, Direct: true,
 		Small: request.Small || onlySmall, Divide: request.Divide, History: request.History,
 	}
-	page, err := send(ctx, call{router: r, table: request.Table, key: request.Start}, api.KVClient.Scan, direct)
+	scan := func(kv api.KVClient, ctx context.Context, request *api.ScanRequest, options ...grpc.CallOption) (*api.ScanResponse, error) {
+		return kv.Scan(ctx, request, append(options, scanpage.Encoded)...)
+	}
+	page, err := send(ctx, call{router: r, table: request.Table, key: request.Start}, scan, direct)
 	if RestoringAnother(err, request.TableId) {
 		return nil, ScannedTableGone(request.Table)
 	}

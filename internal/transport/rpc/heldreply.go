@@ -9,6 +9,8 @@ import (
 	protocodec "google.golang.org/grpc/encoding/proto"
 	"google.golang.org/grpc/mem"
 	"google.golang.org/protobuf/proto"
+
+	"github.com/longshore-db/longshore/api"
 )
 
 const (
@@ -78,9 +80,21 @@ func (c replyCodec) Marshal(value any) (mem.BufferSlice, error) {
 	if !ok {
 		return c.CodecV2.Marshal(value)
 	}
-	data := held.Get(proto.Size(held.message))
-	_, err := proto.MarshalOptions{UseCachedSize: true}.MarshalAppend((*data)[:0], held.message)
-	if held.message = nil; err != nil {
+	reply := held.message
+	held.message = nil
+	// The pairs of a scan's page are encoded already, and follow its other fields as they are.
+	if page, ok := reply.(*api.ScanResponse); ok && len(page.ProtoReflect().GetUnknown()) > smallReply {
+		encoded := []byte(page.ProtoReflect().GetUnknown())
+		page.ProtoReflect().SetUnknown(nil)
+		others, err := proto.Marshal(page)
+		if err != nil {
+			held.release()
+			return nil, err
+		}
+		return mem.BufferSlice{mem.SliceBuffer(others), mem.NewBuffer(&encoded, held)}, nil
+	}
+	data := held.Get(proto.Size(reply))
+	if _, err := (proto.MarshalOptions{UseCachedSize: true}).MarshalAppend((*data)[:0], reply); err != nil {
 		held.Put(data)
 		return nil, err
 	}
