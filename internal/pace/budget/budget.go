@@ -28,6 +28,9 @@ const (
 	// At a link, nothing would stop the burst.
 	catchUpTime = 2 * queueTime
 
+	// headStart covers a late timer.
+	headStart = 10 * time.Millisecond
+
 	leastShare = pace.BackgroundShare
 
 	// Clients count as present for clientMemory after a request.
@@ -80,7 +83,7 @@ type Budget struct {
 	meter, preempting pace.Meter
 
 	writes, reads   queue
-	readsAhead      int64       // bytes by which reads have lately been served more than writes
+	readsAhead      int64       // bytes by which reads have lately been served more than writes, or than a link's downloads
 	inFlight        int64       // bytes of bulk writes
 	rate            float64     // recent bytes a second, which size the window
 	alarm           *time.Timer // calls admit
@@ -187,17 +190,25 @@ func (b *Budget) Reserve(class Class, n int64) {
 	defer b.mu.Unlock()
 	if class != Urgent {
 		b.spend(time.Now(), n)
+		if !b.isDisk() {
+			b.noteReadsAhead(-n)
+		}
 	}
 }
 
-// Due returns when work that pays with Reserve may next start.
+// Due returns when work that pays with Reserve may next start. Work in Wait would take each turn before that could,
+// so it is a little earlier while that work has had more.
 func (b *Budget) Due(class Class) time.Time {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if class == Urgent {
 		return time.Time{}
 	}
-	return b.turn(time.Now())
+	due := b.turn(time.Now())
+	if !due.IsZero() && len(b.reads.waiting) > 0 && b.readsAhead > 0 {
+		return due.Add(-headStart)
+	}
+	return due
 }
 
 // Count notes that n bytes have arrived for work that pays with Reserve. Backlog says that the work would

@@ -1,8 +1,11 @@
 package budget
 
 import (
+	"context"
 	"flag"
 	"fmt"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -140,4 +143,32 @@ func TestWorkNeverSleepsLongOnALinksBudget(t *testing.T) {
 			}
 		})
 	}
+}
+
+// A download looks for its turn itself, and so is always a moment later than copies that are waiting for theirs.
+func TestDownloadsAndCopiesShareALinksRate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const piece = 32 << 10
+		var b Budget
+		b.link.Tick(pace.Load{Time: time.Second, Bytes: 50e6, Delay: time.Second, Backlog: true})
+		b.NoteClient()
+		ctx, stop := context.WithTimeout(t.Context(), 450*ms) // which is before the first trial
+		defer stop()
+		var copied, downloaded atomic.Int64
+		var copies sync.WaitGroup
+		copies.Go(func() { inParallel(ctx, 4, func() { _ = b.Wait(ctx, piece); copied.Add(piece) }) })
+		inParallel(ctx, 1, func() {
+			if wait := time.Until(b.Due(Normal)); wait > 0 {
+				time.Sleep(wait + ms/10)
+			} else {
+				b.Reserve(Normal, piece)
+				b.Count(piece, true)
+				downloaded.Add(piece)
+			}
+		})
+		copies.Wait()
+		if share := float64(downloaded.Load()) / float64(downloaded.Load()+copied.Load()); share < 0.4 || share > 0.6 {
+			t.Errorf("downloads got %.2f of the bytes", share)
+		}
+	})
 }

@@ -72,13 +72,16 @@ func (b *Budget) admit() {
 		}
 		if q == &b.writes {
 			b.inFlight += w.bytes
-			b.readsAhead -= w.bytes
+			b.noteReadsAhead(-w.bytes)
 		} else {
-			b.readsAhead += w.bytes
+			b.noteReadsAhead(w.bytes)
 		}
-		b.readsAhead = min(max(b.readsAhead, -minWindow), minWindow)
 		q.pop()
 	}
+}
+
+func (b *Budget) noteReadsAhead(n int64) {
+	b.readsAhead = min(max(b.readsAhead+n, -minWindow), minWindow)
 }
 
 // next returns the queue whose turn it is, or nil. Reads and writes get equal bytes while both wait.
