@@ -48,6 +48,23 @@ The goal of 2 is missed, and the second row's first periods were lower too. A co
 No run on that machine passed about 5,000 requests a second, with over ten cores in use, while runs on another reached 7,200 to 9,600 with such layouts. So the lab itself may be the limit there; that was not checked.
 The load also leaves out what followers spend on confirming reads, which matters on a link this thin. YCSB A and C on three nodes were within the noise of the commit before.
 
+### On the simulated clock
+
+The same scenario in `test/whole` takes processors out of the question. It listed the shards every 5 s.
+
+| Hot shards' leaders at first | First 5 s | Best period, after splits and changes of leader | While copies run | Last 5 s |
+|---|---|---|---|---|
+| One node | 1,690 | 4,410 | 2,550 to 3,370 | 2,650 |
+| Two | 2,550 | 4,010 | 2,840 to 3,200 | 3,620 |
+| Two | 2,950 | 4,360 | 2,890 to 2,990 | 2,930 |
+
+- **From two leaders, twice the throughput is about what six links can carry.** A node that only leads serves 1,450 requests a second. One that also follows the other hot shards serves at most 1,130, and one that follows both ranges about 600.
+- **A copy costs 30% of all throughput, for 10 s or more.** Its sender's link is full, and clients that wait for answers all end up waiting there. Here the copies go on past the minute, and win back little within it.
+- **Copying only for nodes with 1.5 times the mean, not 1.3,** gave gains of 1.38 and 1.36, against 1.42 and 0.99. It also failed one simulated cluster of twelve, and was not kept.
+  Most of those copies relieve the node that follows both ranges, at the cost of leaders that are as full. Moving the sender's other leads away first was not tried.
+
+One more run on real processes, on a busy machine, gained 2.34. It had reached 2.6 after 25 s, and lost a third of that during a copy.
+
 ## Small shards
 
 P4 allows one small shard for every 50 tables, which could have gone to hot tenants. But it also promises that every small shard is merged, and at real sizes a MiB is a tiny part of a shard. So no split leaves one.

@@ -69,6 +69,12 @@ A node now makes no trial of sharing while its requests wait for the link's rate
 On the simulated clock, with 900 files on three nodes, that gave 4.08 a file, and 3.00 without the rule. With 40 ms it gives 3.07, and the p99 on either kind of link is no worse.
 The rule stays for large files, of which a node would otherwise have asked for 2 s before the first late message.
 
+## Copies beside downloads
+
+In a restore of 36 TB on real machines, two nodes read almost nothing from the store for nine minutes, while copies from peers arrived at 70 MB/s. That was not traced, but one fault fits it.
+Copies wait in the budget's queue, and downloads ask when their turn is due. The queue's timer always came first, so under a limit downloads got 1% of the bytes in a test. A node that downloads nothing for 5 s gives late replicas up, which brings more copies.
+Downloads now start 10 ms early while copies have had more, and each kind gets half.
+
 ## What remains
 
 - **`busy/fifo`.** With 87% of the links in use, a request's median is 26 ms and the slowest of each second 50 to 80, with no trial under way. It crosses three links, each with the queue that the store's uneven answers make.
