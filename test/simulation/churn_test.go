@@ -11,6 +11,7 @@ import (
 
 	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/internal/base/slowtest"
+	"github.com/longshore-db/longshore/internal/coordinator/balance"
 	"github.com/longshore-db/longshore/internal/coordinator/catalog"
 	"github.com/longshore-db/longshore/internal/pb"
 )
@@ -122,5 +123,49 @@ func TestAJobCountsItsMovesByCauseAndCost(t *testing.T) {
 	}
 	if !slices.ContainsFunc(p.Moves, func(m *api.Moves) bool { return proto.Equal(m, want) }) || sum != p.Moved || want.Abandoned == 0 {
 		t.Errorf("%d moves are counted as %v; want %v among them", p.Moved, p.Moves, want)
+	}
+}
+
+// With 15 replicas of 6 s each, a node that begins a second late seems at first to have half the speed.
+func TestNodesThatStartASecondApartKeepTheirWork(t *testing.T) {
+	t.Parallel()
+	const nodes, stepsPerReplica = 60, 12
+	c := newInstantCluster(t, nodes, 5*nodes)
+	c.elect()
+	c.connect(c.Nodes())
+	for step := 0; c.Job(1).State == pb.JobRecord_RUNNING; step++ {
+		for i := range nodes {
+			if c.speeds[instantNode(i)] = instantShardSize / stepsPerReplica; step < 2+i%4 {
+				c.speeds[instantNode(i)] = 1
+			}
+		}
+		c.step()
+	}
+	if job := c.Job(1); job.Moved > 0 {
+		t.Errorf("%d of %d replicas moved: %v", job.Moved, 15*nodes, job.Moves)
+	}
+}
+
+func TestAFewIdleNodesDoNotBecomeEveryonesPartners(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	t.Parallel()
+	const nodes = 300
+	c := newInstantCluster(t, nodes, 100*nodes)
+	c.elect()
+	c.connect(c.Nodes())
+	for i := range nodes {
+		if c.speeds[instantNode(i)] = 4 * instantShardSize; i%50 == 0 {
+			c.speeds[instantNode(i)] *= 100
+		}
+	}
+	for job := c.Job(1); job.ShardsSealed < job.Shards; {
+		c.step()
+	}
+	most := 0
+	for _, n := range c.Nodes() {
+		most = max(most, c.view.PartnerCount(n.Name))
+	}
+	if moved := c.Job(1).Moved; moved == 0 || most > 2*balance.MaxPartners+1 {
+		t.Errorf("after %d moves, a node has %d partners", moved, most)
 	}
 }

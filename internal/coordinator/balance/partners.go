@@ -20,8 +20,18 @@ func (r *Round) excessPartners(s *pb.Shard, from *pb.Replica, t *Target) (count 
 	return count
 }
 
-func (r *Round) hasEnoughPartners(node string) bool {
-	return r.View.PartnerCount(node)+len(r.gained[node]) >= MaxPartners
+func (r *Round) hasEnoughPartners(node string) bool { return r.partnerCount(node) >= MaxPartners }
+
+func (r *Round) partnerCount(node string) int { return r.View.PartnerCount(node) + len(r.gained[node]) }
+
+// Stretched reports whether a node has so many partners that no gain in speed is worth another.
+func (r *Round) Stretched(node string) bool { return r.partnerCount(node) >= 2*MaxPartners }
+
+// Overstretches reports whether a move of a replica to t would give a partner to a node that is Stretched.
+func (r *Round) Overstretches(s *pb.Shard, from *pb.Replica, t *Target) bool {
+	return slices.ContainsFunc(s.Replicas, func(o *pb.Replica) bool {
+		return o != from && (r.Stretched(t.Name) || r.Stretched(o.Node)) && !r.partners(o.Node, t.Name)
+	})
 }
 
 // partners reports whether two nodes share a shard, or will after the round's moves.

@@ -19,7 +19,7 @@ type reach struct {
 }
 
 func (r *reach) includes(to *schedule.Worker) bool {
-	return (to.Idle() || r.isNear(to)) && r.suitsZone(to)
+	return (to.Idle() && !r.Stretched(to.Name) || r.isNear(to)) && r.suitsZone(to)
 }
 
 func (r *reach) isNear(to *schedule.Worker) bool {

@@ -36,6 +36,7 @@ func (s *stealing) spreadSecondPass() {
 	}
 	// The speeds go back as far as the forecast looks ahead.
 	speeds, _ := s.View.Speeds(s.job.Number, max(schedule.Memory, schedule.Span(float64(flow.Left)/rate)))
+	ignoreLateStarts(s.View, s.job, speeds)
 	var shares []*secondPassShare
 	for _, w := range s.workers {
 		// A node that loads in one pass would hold tables up with a late replica, and so lose it again.
@@ -99,7 +100,7 @@ func (s *stealing) lateTaker(shard *pb.Shard, from *secondPassShare, pool []*sec
 			continue
 		}
 		target := s.targets[to.Name]
-		if s.Harm(shard, replica, target) <= 0 && s.Fits(shard, replica, target) {
+		if s.Harm(shard, replica, target) <= 0 && s.Fits(shard, replica, target) && !s.Overstretches(shard, replica, target) {
 			if tried++; best == nil || to.delay(size) < best.delay(size) {
 				best = to
 			}
