@@ -47,6 +47,14 @@ func (c *Catalog) countFreezes(count uint64) {
 	}
 }
 
+// CheckMayRun returns ErrFrozen if the cluster is frozen, and a restore or standby would open a table.
+func (c *Catalog) CheckMayRun(job *pb.JobRecord) error {
+	if c.Frozen() && c.opensTables(job) {
+		return ErrFrozen
+	}
+	return nil
+}
+
 // opensTables reports whether a restore or standby would still open a table if it ran.
 func (c *Catalog) opensTables(job *pb.JobRecord) bool {
 	if f := job.Following; f != nil {

@@ -203,8 +203,8 @@ func (c *Catalog) controlJob(cmd *pb.ControlJob) error {
 		}
 		job.Held = true
 	case api.ControlJobRequest_ACTION_RESUME:
-		if c.Frozen() && c.opensTables(job) {
-			return ErrFrozen
+		if err := c.CheckMayRun(job); err != nil {
+			return err
 		}
 		if job.Backup != nil && job.State == pb.JobRecord_FAILED {
 			if err := cmp.Or(CheckResumable(job), c.AdmitBackup(job.Backup.Request)); err != nil {

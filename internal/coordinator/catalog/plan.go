@@ -62,8 +62,8 @@ func (c *Catalog) openJob(cmd *pb.OpenJob) error {
 	if cmd.NamesRevision != h.NamesRevision || namesake != nil && !Refused(namesake) {
 		return fmt.Errorf("opening a job: %w", ErrStale)
 	}
-	if c.Frozen() && c.opensTables(job) {
-		return ErrFrozen
+	if err := c.CheckMayRun(job); err != nil {
+		return err
 	}
 	if err := c.takeStagedClaims(cmd); err != nil {
 		return err

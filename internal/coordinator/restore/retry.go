@@ -51,6 +51,8 @@ func Resume(v *health.View, job *pb.JobRecord) ([]*pb.Command, error) {
 	r.Add(&pb.Command{Kind: &pb.Command_ControlJob{ControlJob: &pb.ControlJob{Job: job.Number, Action: api.ControlJobRequest_ACTION_RESUME}}})
 	if job.TablesFailed+job.TablesDeferred == 0 || job.State == pb.JobRecord_CANCELLED {
 		return r.Commands, nil
+	} else if err := v.CheckMayRun(job); err != nil { // the later commands would be refused as stale, which asks for another try
+		return nil, err
 	}
 	return tryAgain(r, job, func(*pb.TableRecord) bool { return true })
 }
