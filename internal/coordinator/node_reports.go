@@ -8,6 +8,9 @@ import (
 	"github.com/longshore-db/longshore/internal/pb"
 )
 
+// pieceWork bounds the work of one hold of the lock. Each hold also waits for all the readers, which takes milliseconds when they are a thousand.
+const pieceWork = 4 * health.PieceShards
+
 // maxQueuedWork bounds the work of one session's reports that wait for the lock.
 const maxQueuedWork = 4096
 
@@ -33,7 +36,7 @@ type queuedReport struct {
 const marksPerReport = 8
 
 // work is the time that taking the report needs, in reports on replicas.
-func (r *queuedReport) work() int { return 4 + len(r.report.Replicas) + r.shards/marksPerReport }
+func (r *queuedReport) work() int { return 4 + r.report.Count() + r.shards/marksPerReport }
 
 func (q *reportQueue) push(r *queuedReport) {
 	q.mu.Lock()
@@ -52,7 +55,7 @@ func (q *reportQueue) popPiece() []*queuedReport {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	n := 0
-	for work := 0; n < len(q.waiting) && work < health.PieceShards; n++ {
+	for work := 0; n < len(q.waiting) && work < pieceWork; n++ {
 		work += q.waiting[n].work()
 	}
 	piece := slices.Clone(q.waiting[:n])
@@ -123,7 +126,7 @@ func (l *leader) takeLocked(s *session, report health.Received) {
 	for _, result := range report.Probes {
 		l.probes[result.Id].answer(s.node, result)
 	}
-	if len(report.Replicas) > 0 {
+	if report.Count() > 0 {
 		l.wake.Send()
 	}
 }

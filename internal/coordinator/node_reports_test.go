@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/longshore-db/longshore/internal/base/parallel"
 	"github.com/longshore-db/longshore/internal/coordinator/balance"
 	"github.com/longshore-db/longshore/internal/coordinator/decide"
@@ -15,7 +17,7 @@ import (
 )
 
 func TestReportsThatWaitTogetherShareATurnAtTheLock(t *testing.T) {
-	for replicas, want := range map[int]int{1: 3, health.PieceShards: 1} {
+	for replicas, want := range map[int]int{1: 3, pieceWork: 1} {
 		l := newTestLeader(t)
 		l.sessions = map[string]*session{}
 		nodes := l.view.Nodes()
@@ -37,7 +39,7 @@ func TestReportsThatWaitTogetherShareATurnAtTheLock(t *testing.T) {
 		l.hearing.Lock()
 		var takes sync.WaitGroup
 		for _, s := range l.sessions {
-			takes.Go(func() { l.take(s, report) })
+			takes.Go(func() { l.take(s, proto.CloneOf(report)) })
 		}
 		for waiting := 0; waiting < len(nodes); runtime.Gosched() {
 			l.reports.mu.Lock()
@@ -58,10 +60,10 @@ func TestReportsThatWaitTogetherShareATurnAtTheLock(t *testing.T) {
 func TestADecisionComesAfterEveryReportThatWaits(t *testing.T) {
 	l := newTestLeader(t)
 	l.sessions = map[string]*session{}
-	report := &pb.Report{FreeBytes: 7, Replicas: slices.Repeat([]*pb.ReplicaReport{{}}, health.PieceShards)}
+	report := &pb.Report{FreeBytes: 7, Replicas: slices.Repeat([]*pb.ReplicaReport{{}}, pieceWork)}
 	for _, n := range l.view.Nodes() {
 		l.sessions[n.Name] = &session{node: n.Name}
-		l.reports.push(&queuedReport{session: l.sessions[n.Name], report: l.view.Receive(report)})
+		l.reports.push(&queuedReport{session: l.sessions[n.Name], report: l.view.Receive(proto.CloneOf(report))})
 	}
 	l.decide(&decide.Decider{View: l.view, Balancer: balance.New(), Clock: time.Now})
 	for _, n := range l.view.Nodes() {

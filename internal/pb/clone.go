@@ -56,8 +56,15 @@ func (c *Content) clone() *Content {
 	return &Content{
 		Epoch: c.Epoch, Piece: c.Piece, FirstFile: c.FirstFile, Files: c.Files, Priority: c.Priority, Rank: c.Rank,
 		FirstGen: c.FirstGen, FirstLeader: c.FirstLeader, RewrittenBytes: c.RewrittenBytes, unknownFields: slices.Clone(c.unknownFields),
-		ReadBack: clone(c.ReadBack), Group: clone(c.Group), Tables: cloneAll(c.Tables), PublishedWith: clone(c.PublishedWith),
+		ReadBack: c.ReadBack.clone(), Group: clone(c.Group), Tables: cloneAll(c.Tables), PublishedWith: clone(c.PublishedWith),
 	}
+}
+
+func (t *Totals) clone() *Totals {
+	if t == nil {
+		return nil
+	}
+	return &Totals{Keys: t.Keys, Bytes: t.Bytes, Checksum: t.Checksum, unknownFields: slices.Clone(t.unknownFields)}
 }
 
 // clone is proto.CloneOf, but costs nothing for nil.

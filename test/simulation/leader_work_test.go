@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"flag"
+	"fmt"
 	"runtime"
 	"slices"
 	"testing"
@@ -9,8 +10,10 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/internal/base/slowtest"
 	"github.com/longshore-db/longshore/internal/coordinator/balance"
+	"github.com/longshore-db/longshore/internal/coordinator/restore"
 	"github.com/longshore-db/longshore/internal/pb"
 )
 
@@ -128,6 +131,45 @@ func TestTheLeadersWorkFollowsWhatChanged(t *testing.T) {
 		if s.mostReads > many/2 {
 			t.Errorf("%s: one hold of the lock reads too many shards", s.name)
 		}
+	}
+}
+
+// All shards load at once, and in each of the leader's turns it hears from only one zone.
+func TestALeaderThatIsBehindOpensTablesEarlyAndSaysSo(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	t.Parallel()
+	const shards = 120_000
+	c := newInstantCluster(t, 30, shards)
+	c.elect()
+	c.connect(c.Nodes())
+	for _, n := range c.Nodes() {
+		c.speeds[n.Name] = shards * instantShardSize
+		c.report(n)
+	}
+	job, looks, turns := c.Job(1), 0, 0
+	var during *api.Job
+	for ; job.State == pb.JobRecord_RUNNING; turns++ {
+		c.now = c.now.Add(stepTime)
+		c.view.Now = c.now
+		for _, n := range c.Nodes() {
+			if n.Zone == fmt.Sprint("zone-", turns%3) {
+				c.report(n)
+			}
+		}
+		next := c.decider.Next()
+		c.Apply(c.Revision()+1, &pb.Batch{UnixMs: c.now.UnixMilli(), Commands: next.Commands})
+		if looks += next.Shards; during == nil && job.ShardsSealed > 3*shards/4 {
+			during = restore.Progress(c.view, job, restore.Notes{})
+			during.Seconds = float64(turns) * stepTime.Seconds()
+		}
+	}
+	left := float64(turns)*stepTime.Seconds() - during.Seconds
+	t.Logf("%.1f looks at each shard; with %.1f s left, the job was %v", float64(looks)/shards, left, during)
+	if during.TablesDone < job.Tables/4 || looks > 4*shards {
+		t.Error("tables opened late, or the leader looked at a shard for each report")
+	}
+	if during.Bottleneck != "the leading coordinator is the limit" || during.SecondsLeft < left/3 || during.SecondsLeft > 2*left {
+		t.Error("the job's bottleneck or time left was wrong")
 	}
 }
 

@@ -11,7 +11,7 @@ import (
 
 // plantReport gives a replica a report of its own, which the test may change. The catalog need not have the shard.
 func (v *View) plantReport(s *pb.Shard, r *pb.Replica, state pb.ReplicaReport_State) {
-	v.index.shards.add(s.Id, true)
+	v.index.shards.add(s.Id)
 	v.setReport(s, r.Node, r.Id, &pb.ReplicaReport{State: state})
 }
 
@@ -57,7 +57,7 @@ func TestAShardIsAvailableWhileTheOneThatAbsorbedItServes(t *testing.T) {
 		v.plantReport(left, r, pb.ReplicaReport_RUNNING)
 	}
 	leader := v.Report(left, left.Replicas[0])
-	v.index.shards.add(right.Id, true)
+	v.index.shards.add(right.Id)
 	leader.Leading = true
 	v.noteService(right, v.Availability(right))
 	v.Now = v.Now.Add(2 * electionTime)

@@ -162,10 +162,10 @@ func (v *View) replacePart(was, now loadPart) {
 		return
 	}
 	if was.left > 0 && !was.leaving && (now.left == 0 || was.node != now.node || was.job != now.job || was.task.Order != now.task.Order) {
-		was.node.load(was.job).queue.Delete(was.task)
+		was.node.load(was.job).queue.delete(was.task)
 	}
 	if now.left > 0 && !now.leaving && (was.leaving || was.node != now.node || was.job != now.job || was.task != now.task) {
-		now.node.load(now.job).queue.ReplaceOrInsert(now.task)
+		now.node.load(now.job).queue.put(now.task)
 	}
 	v.countPart(now, 1)
 	v.countPart(was, -1)
@@ -197,16 +197,20 @@ func (v *View) countPart(p loadPart, sign int64) {
 	if !p.reported {
 		n.unreported += int(sign)
 	}
-	v.countReads(n, p.job, -1)
+	had, copied := n.Left[p.job], n.Jobs[p.job].GetCopyLeft()
+	if n.Live { // as countReads would before and after
+		if f.StoreLeft += max(0, had+left-copied) - max(0, had-copied); p.rescues {
+			f.RescueLeft += left
+		}
+	}
 	if p.rescues {
 		n.load(p.job).rescueLeft += left
 	}
-	if n.Left[p.job] += left; n.Left[p.job] == 0 {
+	if n.Left[p.job] = had + left; had+left == 0 {
 		if delete(n.Left, p.job); !n.met {
 			delete(n.loads, p.job) // no report may ever come to do this
 		}
 	}
-	v.countReads(n, p.job, 1)
 }
 
 // countShard adds a shard that loads to its job's totals, or with sign -1 takes it away. Its replicas are counted apart.

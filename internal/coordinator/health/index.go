@@ -190,7 +190,7 @@ func (x *index) delete(id uint64) {
 }
 
 // Touch marks a shard to be classified, and to be returned by Touched.
-func (v *View) Touch(shard uint64) { v.index.shards.mark(shard, unclassified, touched) }
+func (v *View) Touch(shard uint64) { v.index.shards.mark(shard, touched) }
 
 // TouchOncePlanned has a shard marked when the plan of its job has been written.
 func (v *View) TouchOncePlanned(s *pb.Shard) {
@@ -232,8 +232,9 @@ func (v *View) Touched(limit int) (shards []*pb.Shard, more bool) {
 			shards = append(shards, s)
 		}
 	}
-	more = x.shards.waiting(touched) || x.shards.waiting(touchedSealed) || v.Classify(limit)
-	v.lag.note(v.Now, more)
+	overloaded := x.shards.waiting(touched) || x.shards.waiting(touchedFirst)
+	more = overloaded || x.shards.waiting(touchedLast) || v.Classify(limit)
+	v.lag.note(v.Now, more, overloaded)
 	return shards, more
 }
 

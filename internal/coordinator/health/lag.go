@@ -9,27 +9,30 @@ import (
 
 // lag measures how far the leader itself is behind.
 type lag struct {
-	caughtUp    time.Time     // when it last had no changed shard left to look at
-	longest     time.Duration // between two such times, of late
-	until       time.Time     // when that is forgotten
-	behindSince time.Time     // when it last began to leave changed shards for its next turn; zero if it left none
+	caughtUp        time.Time     // when it last had no changed shard left to look at
+	longest         time.Duration // between two such times, of late
+	until           time.Time     // when that is forgotten
+	overloadedSince time.Time     // since when it has had to leave shards that await only itself; zero if it left none
 }
 
 // note is called in each of the leader's turns.
-func (l *lag) note(now time.Time, behind bool) {
+func (l *lag) note(now time.Time, behind, overloaded bool) {
 	if since := min(now.Sub(l.caughtUp), schedule.Memory); since >= l.longest || now.After(l.until) {
 		l.longest, l.until = since, now.Add(schedule.Recent)
 	}
 	if !behind {
-		l.caughtUp, l.behindSince = now, time.Time{}
-	} else if l.behindSince.IsZero() {
-		l.behindSince = now
+		l.caughtUp = now
+	}
+	if !overloaded {
+		l.overloadedSince = time.Time{}
+	} else if l.overloadedSince.IsZero() {
+		l.overloadedSince = now
 	}
 }
 
 // Overloaded reports whether shards have lately been changing faster than this leader can see to them.
 func (v *View) Overloaded() bool {
-	return !v.lag.behindSince.IsZero() && v.Now.Sub(v.lag.behindSince) > time.Second
+	return !v.lag.overloadedSince.IsZero() && v.Now.Sub(v.lag.overloadedSince) > time.Second
 }
 
 // stepsOf counts the leader's work for a job: done, and in all. Writing a shard into the plan costs about as much as sealing and publishing it.

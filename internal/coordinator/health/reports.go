@@ -28,7 +28,7 @@ func (v *View) setReport(s *pb.Shard, node string, replica uint64, report *pb.Re
 	t, n, was := v.index.shards.get(s.Id), v.Status(node), v.loadPartOn(s, node)
 	t.forgetReport(n)
 	n.hasReports = true
-	t.reports = append(t.reports, heldReport{n, replica, report})
+	t.reports = append(t.reports, heldReport{n, replica, report, true})
 	v.replacePart(was, v.loadPartOn(s, node))
 }
 
@@ -64,12 +64,12 @@ type reportPool struct {
 
 // A Received is a node's report, made ready for [View.TakeReceived].
 type Received struct {
-	*pb.Report
+	*pb.Report                           // without its Replicas
 	shards, replicas []uint64            // of each of Replicas
 	shared           []*pb.ReplicaReport // likewise: see reportPool
 }
 
-// Receive does the part of Take that does not need the view. It may run at any time, also while the view changes.
+// Receive does the part of Take that does not need the view, and keeps the report. It may run at any time, also while the view changes.
 func (v *View) Receive(report *pb.Report) Received {
 	count := len(report.Replicas)
 	received := Received{report, make([]uint64, count), make([]uint64, count), make([]*pb.ReplicaReport, count)}
@@ -78,8 +78,12 @@ func (v *View) Receive(report *pb.Report) Received {
 	for i, r := range report.Replicas {
 		received.shards[i], received.replicas[i], received.shared[i] = r.Shard, r.Replica, v.pool.share(r)
 	}
+	report.Replicas = nil // a million may wait
 	return received
 }
+
+// Count returns the number of replicas that were reported on.
+func (r Received) Count() int { return len(r.shards) }
 
 // share returns a report that says the same as r, apart from its ids.
 func (p *reportPool) share(r *pb.ReplicaReport) *pb.ReplicaReport {

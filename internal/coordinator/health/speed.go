@@ -2,23 +2,21 @@ package health
 
 import (
 	"iter"
-	"maps"
 	"slices"
 	"time"
 
-	"github.com/google/btree"
-
+	"github.com/longshore-db/longshore/internal/coordinator/catalog"
 	"github.com/longshore-db/longshore/internal/coordinator/schedule"
 	"github.com/longshore-db/longshore/internal/pb"
 )
 
 // load is one node's part in one job. Its progress is the growth of what its replicas say that they have fetched.
 type load struct {
-	queue              *btree.BTreeG[schedule.Task] // its unfinished replicas
-	secondPassLeft     int64                        // the bytes that those of the second pass still need
-	secondPassUnsealed int64                        // those of them in loading shards
-	rescueLeft         int64                        // see RescueLeft
-	onePass            bool                         // as in its last report on a late replica of such a shard
+	queue              taskQueue // its unfinished replicas
+	secondPassLeft     int64     // the bytes that those of the second pass still need
+	secondPassUnsealed int64     // those of them in loading shards
+	rescueLeft         int64     // see RescueLeft
+	onePass            bool      // as in its last report on a late replica of such a shard
 	speed              schedule.Meter
 
 	// Since the node's last report: the bytes and files that it has gained, and whether it has finished a replica.
@@ -31,7 +29,7 @@ type load struct {
 
 func (n *Status) load(job uint64) *load {
 	if n.loads[job] == nil {
-		n.loads[job] = &load{queue: btree.NewG(16, func(a, b schedule.Task) bool { return a.Order.Compare(b.Order) < 0 })}
+		n.loads[job] = &load{queue: newTaskQueue()}
 	}
 	return n.loads[job]
 }
@@ -124,11 +122,11 @@ func (n *Status) Rate() (rate float64) {
 	return rate
 }
 
-// Queue yields a node's unfinished replicas of a job, in the order in which it loads them.
+// Queue yields a node's unfinished replicas of a job, in the order in which it loads them. It counts as a change to the view.
 func (n *Status) Queue(job uint64) iter.Seq[schedule.Task] {
 	return func(yield func(schedule.Task) bool) {
 		if l := n.loads[job]; l != nil {
-			l.queue.Ascend(yield)
+			l.queue.current().Ascend(yield)
 		}
 	}
 }
@@ -159,14 +157,14 @@ func (n *Status) Reported() bool { return n.measuring }
 func (n *Status) QueueBackward(job uint64) iter.Seq[schedule.Task] {
 	return func(yield func(schedule.Task) bool) {
 		if l := n.loads[job]; l != nil {
-			l.queue.Descend(yield)
+			l.queue.current().Descend(yield)
 		}
 	}
 }
 
-// QueueSnapshot is Queue as it is now, and may be read while the view changes. It copies nothing, but counts as a change.
+// QueueSnapshot is Queue as it is now, and may be read while the view changes. It copies nothing.
 func (n *Status) QueueSnapshot(job uint64) iter.Seq[schedule.Task] {
-	queue := n.load(job).queue.Clone()
+	queue := n.load(job).queue.current().Clone()
 	return func(yield func(schedule.Task) bool) { queue.Ascend(yield) }
 }
 
@@ -205,24 +203,35 @@ func (v *View) speeds(job uint64, span time.Duration, rate func(*schedule.Meter,
 
 // countPartners adds the pairs of nodes that share a shard, or with sign -1 takes them away.
 func (v *View) countPartners(s *pb.Shard, sign int) {
+	nodes := make([]*Status, 0, catalog.Copies)
 	for _, r := range s.GetReplicas() {
-		partners := v.Status(r.Node).partners
-		for _, o := range s.Replicas {
-			if o == r {
+		nodes = append(nodes, v.Status(r.Node))
+	}
+	for i, n := range nodes {
+		for j, o := range nodes {
+			if i == j {
 				continue
 			}
-			if partners[o.Node] += sign; partners[o.Node] == 0 {
-				delete(partners, o.Node)
+			if n.partners[o] += sign; sign < 0 && n.partners[o] == 0 {
+				delete(n.partners, o)
 			}
 		}
 	}
 }
 
 // Partners reports whether two nodes share a shard, and so already keep a connection and exchange heartbeats.
-func (v *View) Partners(a, b string) bool { return v.Status(a).partners[b] > 0 }
+func (v *View) Partners(a, b string) bool { return v.Status(a).partners[v.Status(b)] > 0 }
 
 // Partners yields the nodes that share a shard with this one.
-func (n *Status) Partners() iter.Seq[string] { return maps.Keys(n.partners) }
+func (n *Status) Partners() iter.Seq[string] {
+	return func(yield func(string) bool) {
+		for o := range n.partners {
+			if !yield(o.name) {
+				return
+			}
+		}
+	}
+}
 
 // PartnerCount returns the number of nodes that share a shard with a node.
 func (v *View) PartnerCount(node string) int { return len(v.Status(node).partners) }

@@ -28,9 +28,11 @@ type tracked struct {
 type mark int
 
 const (
-	unclassified  mark = iota // for Classify
-	touched                   // for Touched
-	touchedSealed             // likewise; a shard has at most one of the two
+	unclassified mark = iota // for Classify
+	// The rest are for Touched, and a shard has at most one. They matter only to a leader that is behind: see takeTouched.
+	touchedLast // it awaits more reports, which will mark it again
+	touched
+	touchedFirst // it is sealed, and awaits no report
 	markCount
 )
 
@@ -38,7 +40,6 @@ type page struct {
 	shards [pageShards]*tracked
 	marked [markCount]uint64
 	queued [markCount]bool
-	sealed uint64
 }
 
 // shardTable holds a tracked for each shard, and a queue for each mark.
@@ -55,8 +56,8 @@ func (t *shardTable) get(id uint64) *tracked {
 	return nil
 }
 
-// add gives a shard an entry, unless it has one, and notes whether it is sealed.
-func (t *shardTable) add(id uint64, sealed bool) {
+// add gives a shard an entry, unless it has one.
+func (t *shardTable) add(id uint64) {
 	p := t.pages.Get(id / pageShards)
 	if p == nil {
 		p = &page{}
@@ -65,9 +66,6 @@ func (t *shardTable) add(id uint64, sealed bool) {
 	if p.shards[id%pageShards] == nil {
 		entry := &tracked{}
 		entry.reports, p.shards[id%pageShards] = entry.room[:0], entry
-	}
-	if bit := uint64(1) << (id % pageShards); sealed != (p.sealed&bit != 0) {
-		p.sealed, p.marked[touched], p.marked[touchedSealed] = p.sealed^bit, p.marked[touched]&^bit, p.marked[touchedSealed]&^bit
 	}
 }
 
@@ -83,17 +81,19 @@ func (t *shardTable) delete(id uint64) {
 	}
 }
 
-// mark marks a shard, if it has an entry.
-func (t *shardTable) mark(id uint64, marks ...mark) {
-	p := t.pages.Get(id / pageShards)
+// mark marks a shard as unclassified, if it has an entry. It also gives it the mark m, in place of a less urgent one.
+func (t *shardTable) mark(id uint64, m mark) {
+	p, bit := t.pages.Get(id/pageShards), uint64(1)<<(id%pageShards)
 	if p == nil || p.shards[id%pageShards] == nil {
 		return
 	}
-	for _, m := range marks {
-		if m == touched && p.sealed&(1<<(id%pageShards)) != 0 {
-			m = touchedSealed
+	for other := touchedLast; other < markCount && m != unclassified; other++ {
+		if p.marked[other]&bit != 0 {
+			p.marked[other], m = p.marked[other]&^bit, max(m, other)
 		}
-		if p.marked[m] |= 1 << (id % pageShards); !p.queued[m] {
+	}
+	for _, m := range [...]mark{unclassified, m} {
+		if p.marked[m] |= bit; !p.queued[m] {
 			p.queued[m], t.queues[m] = true, append(t.queues[m], id/pageShards)
 		}
 	}
@@ -129,12 +129,14 @@ func (t *shardTable) take(m mark, limit int) (ids []uint64) {
 	return ids
 }
 
-// takeTouched is take for both marks of Touched. Sealed shards get most of the places, so that a leader which
-// is behind opens the tables that have loaded before it seals more.
+// takeTouched is take for all the marks of Touched. A leader that is behind thus opens the tables that have loaded before it
+// seals more shards, and looks at a shard once for all its replicas' reports. Each mark gets a few places in any case.
 func (t *shardTable) takeTouched(limit int) []uint64 {
-	ids := t.take(touched, limit/8)
-	ids = append(ids, t.take(touchedSealed, limit-len(ids))...)
-	return append(ids, t.take(touched, limit-len(ids))...)
+	ids := append(t.take(touchedLast, limit/32), t.take(touched, limit/8)...)
+	for m := touchedFirst; m >= touchedLast; m-- {
+		ids = append(ids, t.take(m, limit-len(ids))...)
+	}
+	return ids
 }
 
 // waiting reports whether some shard may have a mark. It is exact just after take.
@@ -173,6 +175,7 @@ type heldReport struct {
 	node    *Status
 	replica uint64
 	report  *pb.ReplicaReport
+	fresh   bool // it came after the last change of the shard's record, which a node always answers
 }
 
 // reportOf returns the report of the replica with an id. It is the zero value if there is none, or t is nil.
@@ -185,4 +188,19 @@ func (t *tracked) reportOf(replica uint64) heldReport {
 		}
 	}
 	return heldReport{}
+}
+
+// markAfterReport returns the mark that a shard gets when one of its replicas has reported.
+func (t *tracked) markAfterReport(s *pb.Shard) mark {
+	for _, r := range s.Replicas {
+		held := t.reportOf(r.Id)
+		awaited := !held.fresh || s.State == pb.Shard_LOADING && !r.Late && downloading(held.report)
+		if awaited && (held.node == nil || held.node.present()) {
+			return touchedLast
+		}
+	}
+	if s.State == pb.Shard_SEALED {
+		return touchedFirst
+	}
+	return touched
 }
