@@ -7,7 +7,6 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"github.com/longshore-db/longshore/internal/base/parallel"
 	"github.com/longshore-db/longshore/internal/lab/chaos/history"
 	"github.com/longshore-db/longshore/internal/lab/chaos/undo"
 	"github.com/longshore-db/longshore/internal/lab/chaos/workload"
@@ -51,11 +50,10 @@ func runRollbacks(ctx context.Context, o Options, dir string, record *workload.R
 	return t.Finish(ctx)
 }
 
-// strikeSwitch kills the leading coordinator, or a node and so the leader of some shards, at once or a moment later.
+// strikeSwitch kills the leading coordinator, or a node and so the leader of some shards.
 func (n *nemesis) strikeSwitch(ctx context.Context, random *rand.Rand) {
 	f := drawFault([]kind{kill, powerCut}[random.IntN(2)], random)
 	f.aim = []aim{leader, leader, oneNode}[random.IntN(3)]
-	parallel.Sleep(ctx, upTo(random, 60*time.Millisecond)*time.Duration(random.IntN(2)))
 	if err := n.inflict(ctx, &f); err != nil {
 		n.record.Addf(history.Failed, "the lab could not %s %s: %v", f.kind, f.aim, err)
 	}

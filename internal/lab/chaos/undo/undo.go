@@ -13,6 +13,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/url"
+	"regexp"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -71,6 +72,8 @@ type Test struct {
 	random *rand.Rand
 	source *api.RestoreRequest // names the point
 	values atomic.Int64
+	// shortestSwitch is about how long one takes with no fault.
+	shortestSwitch time.Duration
 
 	mu     sync.Mutex
 	writes map[tableKey]*write // of the bystander, and of the tenant in this round
@@ -89,7 +92,10 @@ func Prepare(ctx context.Context, c Config) (_ *Test, err error) {
 	if err != nil {
 		return nil, err
 	}
-	t := &Test{Config: c, pool: rpc.NewPool(folder, nil), random: rand.New(rand.NewPCG(c.Seed, 40)), writes: map[tableKey]*write{}, doubtful: map[tableKey]bool{}}
+	t := &Test{
+		Config: c, pool: rpc.NewPool(folder, nil), random: rand.New(rand.NewPCG(c.Seed, 40)), shortestSwitch: 200 * time.Millisecond,
+		writes: map[tableKey]*write{}, doubtful: map[tableKey]bool{},
+	}
 	t.Admin, t.source = api.NewAdminClient(rpc.NewLeader(t.pool, folder.Coordinators)), &api.RestoreRequest{Url: under(c.Store, "seed")}
 	defer func() {
 		if err != nil {
@@ -161,6 +167,9 @@ func (t *Test) restore(ctx context.Context, r *api.RestoreRequest, watch func(*a
 
 var errUnfinished = errors.New("it has not opened its tables")
 
+// lacksRoom matches the one refusal that a fault excuses. The checks then show whether it has changed nothing.
+var lacksRoom = regexp.MustCompile(`has room for 0 B.*nothing was changed`)
+
 // Round damages the tenant, rolls it back and checks it. faults is how long those may yet last.
 func (t *Test) Round(ctx context.Context, faults time.Duration) error {
 	ctx, cancel := context.WithTimeout(ctx, faults+stepTime)
@@ -178,25 +187,35 @@ func (t *Test) Round(ctx context.Context, faults time.Duration) error {
 	clients.Go(func() { t.countReshaping(busy, &closed, &seen) })
 	parallel.Sleep(ctx, time.Duration(t.random.Int64N(int64(2*time.Second)))) // the shards may be splitting by then
 
-	strike, submitted := t.random.IntN(4) > 0, time.Now()
-	tenant := plan.GroupName(t.data.TableName(0), gen.TenantSeparator)
+	var job *api.Job
+	var submitted, closedAt time.Time
+	delay := time.Duration(t.random.Float64() * float64(t.shortestSwitch)) // so that some strikes come after the commit
+	strike, tenant := t.random.IntN(4) > 0, plan.GroupName(t.data.TableName(0), gen.TenantSeparator)
 	r := &api.RestoreRequest{Id: fmt.Sprint("back-", t.Rollbacks), Replace: true, Tables: []string{tenant + "*"}, GroupBy: gen.TenantSeparator}
-	t.Record.Addf(history.Note, "submit %s", r.Id)
-	job, err := t.restore(ctx, r, func(job *api.Job) {
-		if closed.Store(job.Phase == "switch"); strike && closed.Load() {
-			random := rand.New(rand.NewPCG(t.random.Uint64(), 0))
-			clients.Go(func() { t.Strike(ctx, random) })
-			strike, t.Struck = false, t.Struck+1
+	for job == nil {
+		t.Record.Addf(history.Note, "submit %s", r.Id)
+		var err error
+		submitted = time.Now()
+		job, err = t.restore(ctx, r, func(job *api.Job) {
+			if closed.Store(job.Phase == "switch"); !closed.Load() {
+				closedAt = time.Now()
+			} else if strike && time.Since(closedAt) >= delay {
+				random := rand.New(rand.NewPCG(t.random.Uint64(), 0))
+				clients.Go(func() { t.Strike(ctx, random) })
+				strike, t.Struck = false, t.Struck+1
+			}
+		})
+		if err != nil && (!lacksRoom.MatchString(err.Error()) || !parallel.Sleep(ctx, time.Second)) {
+			return err
 		}
-	})
-	if err != nil {
-		return err
 	}
 	opened := time.Now()
 	t.Record.Addf(history.Note, "%s has opened its tables: %v", r.Id, job.InPlace)
 	parallel.Sleep(ctx, 300*time.Millisecond)
 	stop()
 	if clients.Wait(); job.InPlace.GetTables() > 0 {
+		took := time.Duration(job.InPlace.LongestPauseSeconds * float64(time.Second))
+		t.shortestSwitch = min(t.shortestSwitch, took)
 		t.InPlace, t.Splits, t.Merges, t.Closed = t.InPlace+1, t.Splits+seen.Splits, t.Merges+seen.Merges, t.Closed+seen.Closed
 	}
 	if err := t.check(ctx, submitted, opened); err != nil {
