@@ -1,13 +1,12 @@
 package node
 
 import (
-	"errors"
+	"cmp"
 	"sync"
+	"time"
 
 	"github.com/longshore-db/longshore/internal/base/keys"
 	"github.com/longshore-db/longshore/internal/base/parallel"
-	"github.com/longshore-db/longshore/internal/pace/budget"
-	"github.com/longshore-db/longshore/internal/storage/engine"
 )
 
 // A rollback in place keeps a table's files, and reads at most the leader's. Its operator counts on sound copies, as after any restore.
@@ -38,20 +37,25 @@ func (s *switchedSpans) take() (spans keys.Set) {
 	return spans
 }
 
-// checkSwitched reads those keys until the node closes. The engine reports any damage.
-func (n *node) checkSwitched() {
-	ctx := budget.WithClass(n.ctx, budget.Idle)
+// checkSwitched reads the files of those keys at the scrubber's pace, but with no rests, until the node closes. The engine reports any damage.
+func (n *node) checkSwitched(s scrubber) {
 	for {
 		select {
 		case <-n.switched.added:
-		case <-ctx.Done():
+		case <-n.ctx.Done():
 			return
 		}
-		for _, span := range n.switched.take() {
-			n.engine.AwaitUndo(ctx)
-			if err := n.engine.Reread(ctx, span); err != nil && !errors.Is(err, engine.ErrDamaged) && ctx.Err() == nil {
-				n.log.Warn("cannot check a table that has been rolled back", "error", err)
+		spans := n.switched.take()
+		files, err := n.engine.StoredFiles()
+		for _, file := range files {
+			if file.Overlaps(spans) && n.ctx.Err() == nil {
+				s.charge(scrubFileCost)
+				err = cmp.Or(err, n.engine.CheckFile(n.ctx, file, s.pace))
 			}
 		}
+		if err != nil && n.ctx.Err() == nil {
+			n.log.Warn("cannot check a table that has been rolled back", "error", err)
+		}
+		parallel.Sleep(n.ctx, time.Second) // each round lists all files
 	}
 }

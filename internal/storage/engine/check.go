@@ -32,6 +32,9 @@ type StoredFile struct {
 	span   keys.Span // covers every part of the file that is in use
 }
 
+// Overlaps reports whether the file may hold any of some keys.
+func (f StoredFile) Overlaps(spans keys.Set) bool { return spans.Overlaps(f.span) }
+
 // StoredFiles lists the files that hold table data, by number.
 func (e *Engine) StoredFiles() ([]StoredFile, error) {
 	if err := e.enter(); err != nil {
