@@ -2,6 +2,7 @@ package increment
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -33,7 +34,8 @@ type step struct {
 	// old is nil for a range that gets new files. Otherwise the range covers it and no other entry, and has the totals now.
 	old       *backup.File
 	now       backup.Totals
-	unchanged bool // the range has just old's pairs
+	unchanged bool     // the range has just old's pairs
+	digest    [32]byte // of its pairs, or zero if that has not been needed
 	// folded, unless it is empty, is all that has changed in the range.
 	folded []backup.Change
 }
@@ -119,7 +121,10 @@ func (s *step) readAll() (err error) {
 		pairs = new(backup.Digester)
 	}
 	s.now, err = s.sum(s.start, s.end, nil, pairs)
-	s.unchanged = s.now == s.old.Totals && pairs != nil && pairs.Sum() == s.old.PairsSHA256 // a client can make checksums equal
+	if pairs != nil {
+		s.digest = pairs.Sum()
+	}
+	s.unchanged = s.now == s.old.Totals && pairs != nil && s.digest == s.old.PairsSHA256 // a client can make checksums equal
 	return err
 }
 
@@ -176,9 +181,11 @@ func (s *step) take(ctx context.Context, e *earlier) error {
 // patch returns the step's entry with its digest, and one more change list if it has changed. It fails with errEnough if new files would be better.
 func (s *step) patch(e *earlier) (*backup.File, error) {
 	old := *s.old
-	d, pairs := newDiffer(e, &old), backup.Digester{}
+	d, pairs, digested := newDiffer(e, &old), backup.Digester{}, s.digest != [32]byte{}
 	err := s.Source.Each(s.start, s.end, func(key, value []byte) error {
-		pairs.Add(key, value)
+		if !digested {
+			pairs.Add(key, value)
+		}
 		return d.add(key, value)
 	})
 	if err != nil {
@@ -188,7 +195,7 @@ func (s *step) patch(e *earlier) (*backup.File, error) {
 		return nil, backup.ErrDamaged // the lists do not describe the pairs that the entry counts
 	}
 	f := s.withLists(old.ChangeLists())
-	if f.FirstKey, f.LastKey, f.PairsSHA256 = d.first, d.last, pairs.Sum(); d.changes.Empty() {
+	if f.FirstKey, f.LastKey, f.PairsSHA256 = d.first, d.last, cmp.Or(s.digest, pairs.Sum()); d.changes.Empty() {
 		return f, nil
 	}
 	stored := d.changes.Encode()
