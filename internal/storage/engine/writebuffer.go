@@ -68,8 +68,11 @@ func addWrite(b *pebble.Batch, w keys.Write) error {
 
 // A writeGroup holds writes that leave the buffer together.
 type writeGroup struct {
-	batches   []writeBatch
-	newest    *writeTree
+	batches []writeBatch
+	// newest has the writes of the first so many batches. Readers add the rest, since most groups of a follower or a load have none.
+	newest  *writeTree
+	indexed int
+
 	size      int
 	due       bool // it is committed as soon as the group before it has been
 	committed chan struct{}
@@ -94,12 +97,9 @@ func (b *writeBuffer) add(batch writeBatch) {
 		b.mu.Lock()
 	}
 	if b.open == nil {
-		b.open = &writeGroup{newest: newWriteTree(), committed: make(chan struct{})}
+		b.open = &writeGroup{committed: make(chan struct{})}
 	}
 	g := b.open
-	for i := range batch.writes {
-		g.newest.ReplaceOrInsert(&batch.writes[i])
-	}
 	g.batches = append(g.batches, batch)
 	batch.lease.buffered.Store(g)
 	if g.size += batch.size; g.size >= commitSize {
@@ -194,15 +194,29 @@ func (b *writeBuffer) drain() {
 // drain returns once the lease's writes so far are in the database, and out of the buffer.
 func (l *Lease) drain() { l.engine.buffer.await(l.buffered.Load()) }
 
-// trees returns the writes in the buffer. It needs mu for as long as they are used.
+// trees returns the writes in the buffer. It needs mu for as long as they are used, and for writing unless both groups are indexed.
 func (b *writeBuffer) trees() bufferedWrites {
 	trees := make(bufferedWrites, 0, 2)
 	for _, g := range [...]*writeGroup{b.committing, b.open} {
 		if g != nil {
-			trees = append(trees, g.newest)
+			trees = append(trees, g.tree())
 		}
 	}
 	return trees
+}
+
+func (g *writeGroup) isIndexed() bool { return g == nil || g.indexed == len(g.batches) }
+
+func (g *writeGroup) tree() *writeTree {
+	if g.newest == nil {
+		g.newest = newWriteTree()
+	}
+	for ; g.indexed < len(g.batches); g.indexed++ {
+		for writes, i := g.batches[g.indexed].writes, 0; i < len(writes); i++ {
+			g.newest.ReplaceOrInsert(&writes[i])
+		}
+	}
+	return g.newest
 }
 
 // lastBuffered returns the newest write to a key, or nil if that is not in the buffer. The caller must not change it.
@@ -212,6 +226,12 @@ func (l *Lease) lastBuffered(key []byte) *keys.Write {
 	}
 	b := &l.engine.buffer
 	b.mu.RLock()
-	defer b.mu.RUnlock()
+	if b.committing.isIndexed() && b.open.isIndexed() {
+		defer b.mu.RUnlock()
+		return b.trees().get(key)
+	}
+	b.mu.RUnlock()
+	b.mu.Lock()
+	defer b.mu.Unlock()
 	return b.trees().get(key)
 }
