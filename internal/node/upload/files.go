@@ -69,16 +69,18 @@ func (m *fileMaker) writeFiles(ctx context.Context, from *engine.View, p *pb.Pie
 	return tables, err
 }
 
-// write calls use with each of so many writers at once, and returns when all that they have made is stored. It fails with the code
+// write calls use with each of so many writers, as many at once as there are cores, and returns when all that they have made is stored. It fails with the code
 // OutOfRange at a pair that no backup can hold.
 func (m *fileMaker) write(ctx context.Context, writers int, use func(_ context.Context, number int, _ *increment.Writer) error) error {
 	uploads, ctx := errgroup.WithContext(ctx)
 	var names increment.Names
 	var reading sync.WaitGroup
-	reading.Add(writers)
+	cores := make(chan struct{}, limits.Cores())
 	for number := range writers {
+		cores <- struct{}{}
+		reading.Add(1)
 		uploads.Go(func() error {
-			defer reading.Done()
+			defer func() { <-cores; reading.Done() }()
 			return use(ctx, number, &increment.Writer{
 				ID: m.order.Id, Names: &names, FileSize: m.order.FileSize, Point: m.order.Point,
 				Reader: backup.DataReader{Source: m.store, Key: m.order.Key},

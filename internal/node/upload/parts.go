@@ -11,11 +11,12 @@ import (
 )
 
 // One core rewrites about 120 MB of pairs a second, and a small backup has fewer pieces than the cluster has cores.
-// So a piece that has to be rewritten is divided into parts, which are written at once.
+// So a piece that has to be rewritten is divided into parts, which are written on all cores.
 
 const (
-	// A piece has at most one part for each core. Reading a view gives way to clients.
-	mostParts = 16
+	// Parts take unequal times, so there are several for each core, and they take turns. Reading a view gives way to clients.
+	partsPerCore = 4
+	mostParts    = 64
 	// Each part ends in a short file, so it has at least leastPartFiles full ones, and leastPartBytes stored bytes.
 	leastPartFiles = 16
 	leastPartBytes = 8 << 20
@@ -28,7 +29,7 @@ const (
 func partsOf(ctx context.Context, view *engine.View, p *pb.Piece, fileSize int64, cores int) (parts []keys.Span) {
 	rest := keys.Span{Start: p.Start, End: p.End}
 	most := func(bytes int64) int {
-		return min(int(bytes/max(leastPartFiles*fileSize, leastPartBytes)), cores, mostParts)
+		return min(int(bytes/max(leastPartFiles*fileSize, leastPartBytes)), partsPerCore*cores, mostParts)
 	}
 	rewritten := p.Bytes
 	if most(rewritten) > 1 {

@@ -35,7 +35,7 @@ func TestAPieceThatIsWrittenInPartsHasEveryPairOnce(t *testing.T) {
 	span := keys.TablesSpan(1, tables)
 	lease, err := e.Claim(span)
 	check(err)
-	piece := &pb.Piece{Start: span.Start, End: span.End, Bytes: 4 * leastPartBytes}
+	piece := &pb.Piece{Start: span.Start, End: span.End, Bytes: 6 * leastPartBytes}
 	want, noise, value := make([]backup.Totals, tables), rand.NewChaCha8([32]byte{}), make([]byte, 800)
 	for table := range uint64(tables) {
 		piece.Tables = append(piece.Tables, &pb.PieceTable{Id: 1 + table})
@@ -51,8 +51,8 @@ func TestAPieceThatIsWrittenInPartsHasEveryPairOnce(t *testing.T) {
 	view, err := lease.View()
 	check(err)
 	defer view.Close()
-	if few, many := partsOf(ctx, view, piece, fileSize, 2), partsOf(ctx, view, piece, fileSize, 64); len(few) != 2 || len(many) != 4 {
-		t.Errorf("two cores get %d parts, and many get %d", len(few), len(many))
+	if few, many := partsOf(ctx, view, piece, fileSize, 1), partsOf(ctx, view, piece, fileSize, 64); len(few) != partsPerCore || len(many) != 6 {
+		t.Errorf("one core gets %d parts, and many get %d", len(few), len(many))
 	}
 
 	store, err := objstore.Open(ctx, t.TempDir(), objstore.Options{})
