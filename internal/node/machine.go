@@ -8,6 +8,7 @@ import (
 
 	"github.com/longshore-db/longshore/internal/base/keys"
 	"github.com/longshore-db/longshore/internal/base/parallel"
+	"github.com/longshore-db/longshore/internal/base/squeeze"
 	"github.com/longshore-db/longshore/internal/node/shard"
 	"github.com/longshore-db/longshore/internal/pb"
 	"github.com/longshore-db/longshore/internal/replication"
@@ -18,7 +19,16 @@ import (
 const gapTimeout = time.Minute
 
 // Apply implements replication.Machine. Its result is nil, or the error that refuses a write.
-func (r *replica) Apply(index uint64, data []byte) (any, *replication.Effect, error) {
+func (r *replica) Apply(index uint64, data []byte) (result any, effect *replication.Effect, err error) {
+	// Only batches are compressed, and the engine copies what it keeps of them.
+	err = squeeze.WithExpanded(data, func(expanded []byte) error {
+		result, effect, err = r.apply(index, expanded)
+		return err
+	})
+	return result, effect, err
+}
+
+func (r *replica) apply(index uint64, data []byte) (any, *replication.Effect, error) {
 	command, err := shard.DecodeCommand(data)
 	if err != nil {
 		return nil, nil, err

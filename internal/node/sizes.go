@@ -236,7 +236,7 @@ func (r *replica) confirmSmall(estimate int64) (int64, error) {
 		return 0, err
 	}
 	defer view.Close()
-	size, err := view.Measure(r.n.ctx, view.Span())
+	size, err := view.MeasureStart(r.n.ctx, view.Span())
 	if size.Stored >= leastHalf {
 		return leastHalf, err
 	}
@@ -253,7 +253,7 @@ func (r *replica) fairMiddle() ([]byte, error) {
 	}
 	defer view.Close()
 	small := func(start, end []byte) (bool, error) {
-		part, err := view.Measure(r.n.ctx, keys.Span{Start: start, End: end})
+		part, err := view.MeasureStart(r.n.ctx, keys.Span{Start: start, End: end})
 		return min(part.Stored, part.Logical) < leastHalf, err
 	}
 	candidates := view.Span()

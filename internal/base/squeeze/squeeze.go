@@ -40,7 +40,22 @@ func Compress(entry []byte) []byte {
 var scratches = sync.Pool{New: func() any { return new([]byte) }}
 
 // Expand undoes [Compress].
-func Expand(entry []byte) ([]byte, error) {
+func Expand(entry []byte) ([]byte, error) { return expand(nil, entry) }
+
+// WithExpanded calls use with what [Expand] would return. use must keep no part of that.
+func WithExpanded(entry []byte, use func(expanded []byte) error) (err error) {
+	if !bytes.HasPrefix(entry, tag) {
+		return use(entry)
+	}
+	scratch := scratches.Get().(*[]byte)
+	defer scratches.Put(scratch)
+	if *scratch, err = expand(*scratch, entry); err != nil {
+		return err
+	}
+	return use(*scratch)
+}
+
+func expand(scratch, entry []byte) ([]byte, error) {
 	field, found := bytes.CutPrefix(entry, tag)
 	if !found {
 		return entry, nil
@@ -49,7 +64,7 @@ func Expand(entry []byte) ([]byte, error) {
 	if full, err := s2.DecodedLen(block); size != len(field) || err != nil || full > largest {
 		return nil, errMalformed
 	}
-	return s2.Decode(nil, block)
+	return s2.Decode(scratch, block)
 }
 
 // Saved returns how much shorter [Compress] has made an entry. It needs only the entry's first 16 bytes.

@@ -7,6 +7,7 @@ import (
 	"io"
 	"io/fs"
 	"maps"
+	"math/rand/v2"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -333,6 +334,23 @@ func TestUseAfterClose(t *testing.T) {
 	for _, err := range []error{getErr, totalsErr, lease.Release(), e.SyncData()} {
 		if !errors.Is(err, ErrClosed) {
 			t.Errorf("got %v, want ErrClosed", err)
+		}
+	}
+}
+
+func TestMeasuringTheStartOfASpanStopsOnlyIfItIsLarge(t *testing.T) {
+	for _, pairs := range []int{1000, 12_000} {
+		lease := must(openSwept(t, vfs.NewMem()).Claim(keys.TableSpan(1)))
+		noise, value := rand.NewChaCha8([32]byte{}), make([]byte, 1000)
+		for i := range pairs {
+			_, _ = noise.Read(value) // never fails
+			check(t, lease.Put(keys.Encode(1, userKey(i)), value))
+		}
+		view := must(lease.View())
+		whole, start := must(view.Measure(t.Context(), view.Span())).Size, must(view.MeasureStart(t.Context(), view.Span()))
+		view.Close()
+		if whole.Stored < exactLength && start != whole || whole.Stored > exactLength && (min(start.Stored, start.Logical) < exactLength || start.Logical > whole.Logical/2) {
+			t.Errorf("the start of %+v is measured as %+v", whole, start)
 		}
 	}
 }

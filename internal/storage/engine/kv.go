@@ -110,6 +110,7 @@ func (l *Lease) Put(key, value []byte) error { return l.Write(keys.Write{Key: ke
 func (l *Lease) Delete(key []byte) error { return l.Write(keys.Write{Key: key, Delete: true}) }
 
 // Write makes writes to distinct keys. A reader or a crash sees all of them or none. They are durable after SyncData.
+// It keeps none of their memory.
 func (l *Lease) Write(writes ...keys.Write) error {
 	l.startBaselines()
 	return l.write(writes, l.oldValues(writes))

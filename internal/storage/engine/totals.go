@@ -73,7 +73,20 @@ type Measurement struct {
 
 // Measure reads all of span, which is needed only to choose where to split it.
 func (v *View) Measure(ctx context.Context, span keys.Span) (Measurement, error) {
-	const exactLength, sampleLength, samplePeriod = 4 << 20, 4 << 20, 32 << 20
+	return v.measure(ctx, span, false)
+}
+
+// exactLength is the stored size up to which a measurement encodes every pair.
+const exactLength = 4 << 20
+
+// MeasureStart returns the size that Measure would, but stops reading once both figures have passed 4 MiB.
+func (v *View) MeasureStart(ctx context.Context, span keys.Span) (Size, error) {
+	size, err := v.measure(ctx, span, true)
+	return size.Size, err
+}
+
+func (v *View) measure(ctx context.Context, span keys.Span, onlyStart bool) (Measurement, error) {
+	const sampleLength, samplePeriod = 4 << 20, 32 << 20
 	var size Measurement
 	var middle middleFinder
 	var exact Size    // of the first pairs, which are all encoded
@@ -86,6 +99,9 @@ func (v *View) Measure(ctx context.Context, span keys.Span) (Measurement, error)
 		size.Logical += length
 		middle.add(key, before)
 		if sampled > 0 {
+			if onlyStart && before >= exactLength {
+				return errEnough
+			}
 			if (before-exact.Logical)%samplePeriod >= sampleLength {
 				return nil
 			}
