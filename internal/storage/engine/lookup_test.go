@@ -98,7 +98,8 @@ func TestASeekerDropsItsMarkForAsLongAsItKeepsItsIterator(t *testing.T) {
 	defer func() { check(t, errors.Join(s.close(), s.moment.Close())) }()
 	isMarked := func(key int) bool {
 		check(t, s.lookUp(keys.Encode(1, userKey(key)), func([]byte, bool) {}))
-		return !s.mark.void.Load()
+		defer s.mark.read.Store(s.mark.read.Load())
+		return noteRead(s.marked)
 	}
 	for i := range cachedRun + 1 { // the first reads the file
 		if !isMarked(0) {
