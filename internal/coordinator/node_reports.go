@@ -27,16 +27,13 @@ type queuedReport struct {
 	report  health.Received
 	taken   bool // guarded by leader.hearing
 
-	// A session's first report has no session yet. open starts that under the lock, which marks so many shards.
-	open   func() *session
-	shards int
+	// A session's first report has no session yet. open starts that under the lock, which takes openWork.
+	open     func() *session
+	openWork int
 }
 
-// marksPerReport is how many shards are marked in the time that one replica's report takes.
-const marksPerReport = 8
-
 // work is the time that taking the report needs, in reports on replicas.
-func (r *queuedReport) work() int { return 4 + r.report.Count() + r.shards/marksPerReport }
+func (r *queuedReport) work() int { return 4 + r.report.Count() + r.openWork }
 
 func (q *reportQueue) push(r *queuedReport) {
 	q.mu.Lock()

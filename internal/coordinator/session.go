@@ -212,9 +212,9 @@ func nameTaken(h *pb.Hello, address string) error {
 // A new leader meets every node at once, so sessions that wait together share a turn at the lock, as reports do.
 func (l *leader) connect(first *pb.Report, end func()) *session {
 	unlock := l.rlock()
-	shards := len(l.view.Holding(first.Hello.Name).Shards)
+	work := l.view.ConnectWork(first.Hello.Name)
 	unlock()
-	opening := &queuedReport{report: l.view.Receive(first), open: func() *session { return l.connectLocked(first.Hello, end) }, shards: shards}
+	opening := &queuedReport{report: l.view.Receive(first), open: func() *session { return l.connectLocked(first.Hello, end) }, openWork: work}
 	l.awaitTaken(opening)
 	return opening.session
 }

@@ -46,10 +46,11 @@ func mergeToEvenCount(shards []Shard, nodes int, bound int64) []Shard {
 
 // joinSmall gives a small shard to a neighbour of whole tables, if it has one.
 // That happens when merging has made a table whole again.
+// It works in place: nothing can interrupt one copy of a million shards into new memory, so that could stop the process for seconds.
 func joinSmall(shards []Shard) (_ []Shard, ok bool) {
 	for i := range len(shards) - 1 {
 		if a, b := shards[i], shards[i+1]; (a.Small() || b.Small()) && wholeTables(a, b) {
-			return slices.Concat(shards[:i], []Shard{join(a, b)}, shards[i+2:]), true
+			return slices.Replace(shards, i, i+2, join(a, b)), true
 		}
 	}
 	return shards, false

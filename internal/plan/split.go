@@ -175,7 +175,10 @@ func (s *Splitter) Finish() Split {
 	}
 	s.appendDivided(&split, class[laterDivided])
 	split.Shards = mergeToEvenCount(split.Shards, s.nodes, s.bound)
-	if joined, ok := joinSmall(split.Shards); ok && !s.allowSmall {
+	if s.allowSmall {
+		return split
+	}
+	if joined, ok := joinSmall(split.Shards); ok {
 		split.Shards = mergeToEvenCount(joined, s.nodes, s.bound)
 	}
 	return split

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -187,12 +188,12 @@ func (c *cluster) logOf(node string, group uint64) (base, last uint64) {
 
 func TestLogsAreTrimmedAndALateMemberGetsASnapshot(t *testing.T) {
 	c := three(t, 3, realDisk, func(c *cluster) { c.beat *= 4 })
-	// Only a write leads to a checkpoint, so an election after the last one calls for another.
-	written := uint64(2) // the founding leader's term
+	// Only a write leads to a checkpoint of a short log. One that an election follows, or that a member gets too late, calls for another.
+	written := time.Now()
 	c.eventually("the log empties", func() bool {
-		if term := c.replica("a", 1).handle.Status().Term; term > written {
+		if time.Since(written) > 3*checkpointBeats*c.beat {
 			c.put(1, "first")
-			written = term
+			written = time.Now()
 		}
 		base, last := c.logOf("a", 1)
 		return base == last

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -65,6 +66,11 @@ func TestAPromotionWaitsBrieflyForLeadersWhileANodeIsAway(t *testing.T) {
 	w.stop(restarted)
 	w.stop(w.nodes[w.names[3]])
 	w.steps(10)
+	for _, s := range slices.Collect(w.catalog.ShardsFrom(nil)) { // as after a long absence, nothing is planned to be led there
+		if leader, _ := w.view.Leader(s); s.Member(s.Leader).Node == w.names[0] {
+			w.must(&pb.Command{Kind: &pb.Command_Lead{Lead: &pb.Lead{Shard: s.Id, Replica: leader.Id}}})
+		}
+	}
 	w.start(restarted)
 	w.hear()
 	if _, wait := w.promotionWaits(); !wait {

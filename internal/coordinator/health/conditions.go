@@ -30,7 +30,8 @@ const (
 const (
 	IsUnhealthy      = firstPublishedCondition + iota // see Availability.Healthy
 	IsUnheard                                         // it is unhealthy; see Heard
-	IsStopped                                         // it is Unavailable, and not lost
+	IsStopped                                         // it is Unavailable, and neither lost nor unreported
+	IsUnreported                                      // it is Leaderless, perhaps only because reports are on their way: see awaitsReport
 	IsUnreadable                                      // it is Unavailable or AllUnreadable
 	HasOneCopy                                        // it is lost, and can be recovered from its LastCopy, or is Reloading
 	HasNoWholeCopy                                    // it is lost for good, or AllUnreadable
@@ -128,7 +129,8 @@ func (v *View) addTrouble(set *conditions, s *pb.Shard, a Availability) {
 	damaged := v.AllUnreadable(s)
 	set.add(IsUnhealthy, !a.Healthy())
 	set.add(IsUnheard, set.has(IsUnhealthy) && !v.Heard(s))
-	set.add(IsStopped, unavailable && !lost)
+	set.add(IsUnreported, a == Leaderless && !lost && v.awaitsReport(s))
+	set.add(IsStopped, unavailable && !lost && !set.has(IsUnreported))
 	set.add(IsUnreadable, unavailable || damaged)
 	set.add(HasOneCopy, lost && (v.LastCopy(s) != nil || v.Reloading(s) || v.KeptCopy(s) != "" || v.Parts(s) != nil))
 	set.add(HasNoWholeCopy, lost && !set.has(HasOneCopy) || damaged && !v.keepsOldCopy(s))

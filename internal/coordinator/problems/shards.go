@@ -51,6 +51,12 @@ var shardChecks = []check{{
 	next:  "Fix what is named. If that is one node's trouble, `longshore node drain NAME` sends the copy elsewhere.",
 	count: shardsIn(health.HasStuckCopy, func(f Facts, s *pb.Shard) string { return cmp.Or(f.StuckCopies(s)...) }),
 }, {
+	kind:      "shard_unreported",
+	title:     "Shards of which the leading coordinator has yet to hear whether they serve",
+	next:      "Nothing: their nodes have just connected to it, and are reporting.",
+	automatic: true,
+	count:     shardsIn(health.IsUnreported, nil),
+}, {
 	kind:      "shard_doubled_up",
 	title:     "Shards with two replicas in one zone, whose loss would stop them",
 	next:      "They move apart as soon as the other zones can take them. If this lasts, make the zones equal in nodes and disk space.",

@@ -122,6 +122,7 @@ type replica struct {
 
 	missed    atomic.Pointer[quorumpb.Progress] // the leader's, as of the last time that the State fell short of it
 	preserved uint64                            // the applied index at which its State was last preserved; used only by reconcile
+	announced bool                              // the log says that it votes; likewise
 }
 
 // Open loads the last checkpoint into state, which must be empty, and starts looking for the

@@ -202,6 +202,10 @@ func (q *Quorum) follow(r *replica, roster *quorumpb.Roster) error {
 	status := r.Status()
 	if status.Phase == replication.Running {
 		q.host.Repaired()
+		if !r.announced && status.Leader.ID != 0 && !status.LogOnly {
+			r.announced = true
+			q.log.Info("this coordinator has the catalog, and votes")
+		}
 	}
 	if len(status.WaitingFor) > 0 {
 		return waitingFor(status.WaitingFor)
