@@ -3,9 +3,12 @@ package whole_test
 import (
 	"context"
 	"fmt"
+	"math"
 	"os"
 	"runtime"
+	"slices"
 	"strconv"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -34,12 +37,9 @@ func TestAStandbysCostsStayFlat(t *testing.T) {
 				}
 				cost["most seconds behind"] = max(cost["most seconds behind"], time.Since(time.UnixMilli(standbyOf(c).AsOfUnixMs)).Seconds())
 			}
-			var memory runtime.MemStats
-			runtime.GC()
-			runtime.ReadMemStats(&memory)
 			cost["messages"], cost["store requests"] = float64(w.Network.Traffic().Messages-traffic.Messages), float64(w.Store.Stats().Requests-store.Requests)
 			cost["network bytes"], cost["store bytes"] = float64(w.Network.Traffic().Bytes-traffic.Bytes), float64(w.Store.Stats().Bytes-store.Bytes)
-			cost["goroutines"], cost["heap bytes"] = float64(runtime.NumGoroutine()), float64(memory.HeapAlloc)
+			cost["goroutines"], cost["heap bytes"] = float64(runtime.NumGoroutine()), heapBesideDisks()
 			fifths = append(fifths, cost)
 			w.Logf("%v", cost)
 		}
@@ -57,6 +57,21 @@ func TestAStandbysCostsStayFlat(t *testing.T) {
 		c.Run("job", "promote", "standby")
 		holds(c, "", want)
 	})
+}
+
+// heapBesideDisks estimates the live heap, without the machines' disks.
+func heapBesideDisks() (bytes float64) {
+	runtime.GC()
+	runtime.GC()
+	records := make([]runtime.MemProfileRecord, 1<<16)
+	count, _ := runtime.MemProfile(records, false)
+	for _, r := range records[:count] {
+		if !slices.ContainsFunc(r.Stack(), func(pc uintptr) bool { return strings.Contains(runtime.FuncForPC(pc).Name(), "memdisk") }) {
+			size := float64(r.InUseBytes()) / float64(r.InUseObjects())
+			bytes += float64(r.InUseBytes()) / -math.Expm1(-size/float64(runtime.MemProfileRate))
+		}
+	}
+	return bytes
 }
 
 // The standby's shards split and merge, and points keep changing them, while faults strike it. The read-back must raise no false

@@ -92,9 +92,9 @@ func (at Identity) IsCopy() bool { return at.state != nil && at.state.Copied != 
 func (at Identity) Silent() bool { return at.Err != nil && !at.Lags() && !at.empty }
 
 // Identify reads the backup's root at each of urls, all at once. In copies of a repository, the choice
-// is made among the points of all, so a copy that lags gives an error and not an older point.
-func Identify(ctx context.Context, urls []string, options objstore.Options, key *backup.Key, choice repository.Choice) []Identity {
-	found := identify(ctx, urls, options, key, choice)
+// is made among the points of all, so a copy that lags gives an error and not an older point. Any bookmarks are by URL.
+func Identify(ctx context.Context, urls []string, options objstore.Options, key *backup.Key, choice repository.Choice, bookmarks ...*repository.Bookmarks) []Identity {
+	found := identify(ctx, urls, options, key, choice, bookmarks)
 	id := chosenPoint(found)
 	for i, at := range found {
 		if at.Err == nil && at.Backup.Point != nil && at.Backup.Point.ID != id {
@@ -104,7 +104,7 @@ func Identify(ctx context.Context, urls []string, options objstore.Options, key 
 	return found
 }
 
-func identify(ctx context.Context, urls []string, options objstore.Options, key *backup.Key, choice repository.Choice) []Identity {
+func identify(ctx context.Context, urls []string, options objstore.Options, key *backup.Key, choice repository.Choice, bookmarks []*repository.Bookmarks) []Identity {
 	stores, closeAll := OpenAll(ctx, urls, options)
 	defer closeAll()
 	ctx, cancel := context.WithCancelCause(ctx)
@@ -113,7 +113,11 @@ func identify(ctx context.Context, urls []string, options objstore.Options, key 
 	var reads sync.WaitGroup
 	for i, store := range stores {
 		reads.Go(func() {
-			chosen, err := repository.Find(ctx, objstore.Retrying(store), key, choice)
+			own := choice
+			if len(bookmarks) > 0 {
+				own.Bookmarks = bookmarks[i]
+			}
+			chosen, err := repository.Find(ctx, objstore.Retrying(store), key, own)
 			if chosen.State != nil && len(urls) > 1 {
 				if failed := chosen.State.InferTerms(ctx, objstore.Retrying(store), key); failed != nil {
 					chosen, err = repository.Chosen{}, failed

@@ -19,12 +19,15 @@ const (
 	longListing = 1000
 	// recentNames is about how many of a long folder's last objects are listed.
 	recentNames = 32
+	// Bookmarks that last are set in a folder of markedListing objects, which is quick to list once but not every few seconds.
+	markedListing = 4 * recentNames
 )
 
 // Bookmarks remember where the long folders of one repository end. The zero value is ready. It is not safe for concurrent use.
 type Bookmarks struct {
 	from      map[string]string // by folder, the name after which to list
 	manyHolds bool
+	once      bool
 }
 
 type partLister interface {
@@ -44,7 +47,7 @@ func (b *Bookmarks) On(store Store) Store {
 	if !able {
 		return store
 	} else if b == nil {
-		b = new(Bookmarks)
+		b = &Bookmarks{once: true}
 	}
 	if b.from == nil {
 		b.from = map[string]string{}
@@ -53,7 +56,7 @@ func (b *Bookmarks) On(store Store) Store {
 }
 
 // Recent is [Bookmarks.On] for one use.
-func Recent(store Store) Store { return new(Bookmarks).On(store) }
+func Recent(store Store) Store { return (*Bookmarks)(nil).On(store) }
 
 // list returns the objects with a prefix that sort after a name: at most so many, unless that is negative.
 func (r recent) list(ctx context.Context, prefix, after string, most int) (found []objstore.Entry, err error) {
@@ -81,7 +84,7 @@ func (r recent) List(ctx context.Context, folder string, each func(objstore.Entr
 	}
 	if err != nil {
 		return err
-	} else if r.from[folder] != "" && len(found) > recentNames {
+	} else if r.from[folder] != "" && len(found) > recentNames || !r.once && len(found) >= markedListing {
 		r.from[folder] = found[len(found)-recentNames-1].Name
 	}
 	for _, e := range found {

@@ -44,7 +44,8 @@ type follower struct {
 
 	job *pb.JobRecord // a copy, from the start of the step
 	// whole is the point that this follower has found the standby to have. An operator may have dropped tables before it began.
-	whole string
+	whole     string
+	bookmarks []*repository.Bookmarks // by URL
 	// goal is the first point that it has found newest since a promotion.
 	goal goal
 
@@ -276,7 +277,10 @@ func (f *follower) look(ctx context.Context) (located, error) {
 	ctx, cancel := context.WithTimeout(ctx, lookTimeout)
 	defer cancel()
 	began := time.Now()
-	found := f.identify(ctx, f.job.Request, repository.Choice{})
+	for len(f.bookmarks) < len(requestURLs(f.job.Request)) {
+		f.bookmarks = append(f.bookmarks, new(repository.Bookmarks))
+	}
+	found := f.identify(ctx, f.job.Request, repository.Choice{}, f.bookmarks...)
 	if err := f.noteCopies(found); err != nil {
 		return located{}, err
 	}

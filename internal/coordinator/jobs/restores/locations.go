@@ -80,8 +80,8 @@ func (rn *Runner) locateChoice(ctx context.Context, r *api.RestoreRequest, choic
 	return rn.locateAmong(ctx, r, choice, rn.identify(ctx, r, choice), false)
 }
 
-func (rn *Runner) identify(ctx context.Context, r *api.RestoreRequest, choice repository.Choice) []manifest.Identity {
-	return manifest.Identify(ctx, requestURLs(r), objstore.Options{Dial: rn.Dial}, rn.KeyFor(r.Plaintext), choice)
+func (rn *Runner) identify(ctx context.Context, r *api.RestoreRequest, choice repository.Choice, bookmarks ...*repository.Bookmarks) []manifest.Identity {
+	return manifest.Identify(ctx, requestURLs(r), objstore.Options{Dial: rn.Dial}, rn.KeyFor(r.Plaintext), choice, bookmarks...)
 }
 
 func (rn *Runner) locateAmong(ctx context.Context, r *api.RestoreRequest, choice repository.Choice, identities []manifest.Identity, followed bool) (found located, _ error) {
