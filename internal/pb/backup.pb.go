@@ -1497,9 +1497,7 @@ type Tracking struct {
 	// All the cut's shards, on any node, in ascending order. Each is given by how far its id is above the one before.
 	ShardGaps []uint64 `protobuf:"varint,2,rep,packed,name=shard_gaps,json=shardGaps,proto3" json:"shard_gaps,omitempty"`
 	// The cut of the job's Aside, or zero.
-	Aside uint64 `protobuf:"fixed64,3,opt,name=aside,proto3" json:"aside,omitempty"`
-	// How long it is until the next point is due, or zero.
-	NextMs        int64 `protobuf:"varint,4,opt,name=next_ms,json=nextMs,proto3" json:"next_ms,omitempty"`
+	Aside         uint64 `protobuf:"fixed64,3,opt,name=aside,proto3" json:"aside,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1551,13 +1549,6 @@ func (x *Tracking) GetShardGaps() []uint64 {
 func (x *Tracking) GetAside() uint64 {
 	if x != nil {
 		return x.Aside
-	}
-	return 0
-}
-
-func (x *Tracking) GetNextMs() int64 {
-	if x != nil {
-		return x.NextMs
 	}
 	return 0
 }
@@ -3046,13 +3037,12 @@ const file_internal_pb_backup_proto_rawDesc = "" +
 	"\x04HOLD\x10\x02\x12\v\n" +
 	"\aRELEASE\x10\x03\x12\t\n" +
 	"\x05CHECK\x10\x04\x12\b\n" +
-	"\x04KEEP\x10\x05J\x04\b\x05\x10\x06\"p\n" +
+	"\x04KEEP\x10\x05J\x04\b\x05\x10\x06\"]\n" +
 	"\bTracking\x12\x16\n" +
 	"\x06parent\x18\x01 \x01(\x06R\x06parent\x12\x1d\n" +
 	"\n" +
 	"shard_gaps\x18\x02 \x03(\x04R\tshardGaps\x12\x14\n" +
-	"\x05aside\x18\x03 \x01(\x06R\x05aside\x12\x17\n" +
-	"\anext_ms\x18\x04 \x01(\x03R\x06nextMs\"L\n" +
+	"\x05aside\x18\x03 \x01(\x06R\x05asideJ\x04\b\x04\x10\x05\"L\n" +
 	"\x10UnwrittenRequest\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\fR\x05start\x12\x10\n" +

@@ -36,9 +36,14 @@ func (c *Catalog) adoptTables(standby *pb.JobRecord, ids []uint64) {
 	c.beginChanges(fenced)
 }
 
+// CutInFreeze reports whether a backup has a cut, and the cluster has been frozen since before that.
+func (c *Catalog) CutInFreeze(b *pb.BackupRecord) bool {
+	return b.Frozen && c.Frozen() && b.CutRevision > c.header.FreezeRevision
+}
+
 // noteWholeBackup records a backup of every table that has just succeeded, if it has all that the cluster has acknowledged.
 func (c *Catalog) noteWholeBackup(job *pb.JobRecord, digest []byte) {
-	if b := job.Backup; b.Frozen && c.Frozen() && b.CutRevision > c.header.FreezeRevision {
+	if b := job.Backup; c.CutInFreeze(b) {
 		c.header.FrozenBackup = &pb.FrozenBackup{Url: b.Request.Url, Point: job.Point, Digest: digest, Plaintext: b.Request.Plaintext}
 	}
 }

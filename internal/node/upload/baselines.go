@@ -4,7 +4,6 @@ import (
 	"context"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/longshore-db/longshore/internal/base/parallel"
@@ -54,7 +53,7 @@ func (s *Server) track(request *pb.CutRequest) {
 		cut[i] = shard
 	}
 	next := &baselines{revision: request.Revision, byShard: map[uint64]*engine.Baseline{}, favoured: map[uint64]bool{}}
-	ctx, stop := context.WithTimeout(s.running, time.Duration(request.Tracking.NextMs)*time.Millisecond)
+	ctx, stop := context.WithCancel(s.running)
 	next.stop = stop
 	s.ending.Go(func() { s.readAhead(ctx, next) })
 	var carried []*engine.Baseline
@@ -77,13 +76,11 @@ func (s *Server) track(request *pb.CutRequest) {
 	}
 }
 
-// readAhead reads the written keys' old values just before the next point, which is due when ctx ends. That takes a busy node's disk
-// about six seconds, by which the point is then stored sooner.
+// readAhead reads the written keys' old values as they come, until ctx ends. That takes a tenth of a busy node's disk, and far longer beside clients
+// than a point may. So a point, whenever it is asked for, finds only the last second's left.
 func (s *Server) readAhead(ctx context.Context, under *baselines) {
-	const ahead, rest, readAheadAtOnce = 20 * time.Second, time.Second, 4
-	due, _ := ctx.Deadline()
-	wait := max(time.Until(due)-ahead, time.Until(due)/2, rest)
-	for read := new(atomic.Int64); parallel.Sleep(ctx, wait); wait = rest {
+	const rest, readAheadAtOnce = time.Second, 2
+	for parallel.Sleep(ctx, rest) {
 		var favoured []*engine.Baseline
 		s.mu.Lock()
 		for shard := range under.favoured {
@@ -96,7 +93,7 @@ func (s *Server) readAhead(ctx context.Context, under *baselines) {
 		for some := range slices.Chunk(favoured, len(favoured)/readAheadAtOnce+1) {
 			reading.Go(func() {
 				for _, b := range some {
-					b.ReadAhead(ctx, read)
+					b.ReadAhead(ctx)
 				}
 			})
 		}

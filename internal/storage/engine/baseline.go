@@ -27,11 +27,13 @@ const (
 	// A baseline is closed once it has mostNotedKeys, or if all of them take over 1/memoryPerNotedByte of the memory.
 	mostNotedKeys      = 1 << 18
 	memoryPerNotedByte = 16
-	notedKeyOverhead   = 48
+	notedKeyOverhead   = 64
 	// lookUpCost is about how many bytes finding a key's old value reads from the disk.
 	lookUpCost = 16 << 10
-	// readAheadCost is about how many it adds to the block cache.
-	readAheadCost = 40 << 10
+	// A baseline with over mostReadAhead keys is not read ahead, since a point will probably compare its shard.
+	mostReadAhead = 1 << 14
+	// Keys that were read ahead seldom need the disk again, so they wait for its budget quickKeys at a time.
+	quickKeys = 16
 	// A view that is younger than staleView is not closed for the sake of disk space.
 	staleView = 3 * time.Minute
 	// A deferred baseline that has started is closed after deferredLife, since no backup may ever ask for it.
@@ -49,11 +51,26 @@ type notes struct {
 	waiting atomic.Bool
 }
 
+// A noted key is one that has been written since its baseline was taken.
+type noted struct {
+	// size and checksum are those of the baseline's pair, if read is set. The size of no pair is zero.
+	checksum    uint64
+	size        uint32
+	tried, read bool
+	// deleted says that the last write was a delete, and cannot have failed.
+	deleted bool
+}
+
+func (n noted) old() backup.Totals {
+	return backup.Totals{Keys: uint64(min(n.size, 1)), Bytes: uint64(n.size), Checksum: n.checksum}
+}
+
 // A Baseline is a lease's contents at one moment, and the keys that have been written since. Like a view, it keeps
 // files on the disk until it is closed. A nil one is closed.
 type Baseline struct {
 	lease   *Lease
-	written map[string]bool // whether each has been read ahead; nil once it is closed
+	written map[string]noted // nil once it is closed
+	untried int // of those, for [Baseline.ReadAhead]
 	bytes   int64
 	view    *View // nil until [View.Baseline]
 	taken   time.Time
@@ -62,8 +79,8 @@ type Baseline struct {
 	deferred, waiting bool
 }
 
-// add notes the keys of some writes.
-func (n *notes) add(writes []keys.Write) {
+// add notes the keys of some writes. sure says that those cannot fail.
+func (n *notes) add(writes []keys.Write, sure bool) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	for i := len(n.open) - 1; i >= 0; i-- {
@@ -72,9 +89,13 @@ func (n *notes) add(writes []keys.Write) {
 			continue
 		}
 		for _, w := range writes {
-			if _, found := b.written[string(w.Key)]; !found {
-				b.written[string(w.Key)] = false
-				added += int64(len(w.Key) + notedKeyOverhead)
+			note, found := b.written[string(w.Key)]
+			if !found {
+				added, b.untried = added+int64(len(w.Key)+notedKeyOverhead), b.untried+1
+			}
+			if deleted := w.Delete && sure; !found || note.deleted != deleted {
+				note.deleted = deleted
+				b.written[string(w.Key)] = note
 			}
 		}
 		if b.bytes += added; b.lease.engine.notedBytes.Add(added) > limits.Memory()/memoryPerNotedByte || len(b.written) > mostNotedKeys {
@@ -133,8 +154,9 @@ func (b *Baseline) Known() bool {
 // TrackedView is [Lease.View], and also notes the keys that are written from then on, for [View.Baseline].
 func (l *Lease) TrackedView() (view *View, err error) {
 	err = l.betweenWrites(func(v *View, tables int64) {
-		b := &Baseline{lease: l, written: map[string]bool{}, taken: time.Now(), tables: tables}
+		b := &Baseline{lease: l, written: map[string]noted{}, taken: time.Now(), tables: tables}
 		view, l.notes.open = v, append(l.notes.open, b)
+		v.since = b
 		v.tracking.Store(b)
 	})
 	return view, err
@@ -142,7 +164,7 @@ func (l *Lease) TrackedView() (view *View, err error) {
 
 // DeferBaseline returns a baseline of what the lease holds just before the next [Lease.Write]. It costs nothing until then.
 func (l *Lease) DeferBaseline() *Baseline {
-	b := &Baseline{lease: l, written: map[string]bool{}, deferred: true, waiting: true}
+	b := &Baseline{lease: l, written: map[string]noted{}, deferred: true, waiting: true}
 	l.notes.mu.Lock()
 	defer l.notes.mu.Unlock()
 	l.notes.open = append(l.notes.open, b)
@@ -297,26 +319,69 @@ func (e *Engine) shedBaselines() {
 	}
 }
 
-// ReadAhead brings into the block cache what [Baseline.Changes] will read for the keys that it has not been called for. read counts the
-// keys so far, of all baselines. It stops at half of the cache, since more would be read twice.
-func (b *Baseline) ReadAhead(ctx context.Context, read *atomic.Int64) {
-	e := b.lease.engine
-	var unread []string
-	most := e.cache.capacity() / 2 / readAheadCost
-	b.lease.notes.mu.Lock()
+// ReadAhead notes the size and checksum of what the baseline has for each key that has been written since the last call.
+// That is nearly all that [Baseline.Changes] needs from the disk.
+func (b *Baseline) ReadAhead(ctx context.Context) {
+	n := &b.lease.notes
+	var untried []string
+	n.mu.Lock()
 	view := b.view
-	for key, done := range b.written {
-		if !done && read.Add(1) <= most {
-			b.written[key], unread = true, append(unread, key)
+	if view != nil && b.untried > 0 && len(b.written) <= mostReadAhead {
+		for key, note := range b.written {
+			if !note.tried {
+				note.tried = true
+				b.written[key], untried = note, append(untried, key)
+			}
 		}
+		b.untried = 0
 	}
-	b.lease.notes.mu.Unlock()
-	slices.Sort(unread)
-	for _, key := range unread {
-		if view == nil || view.get([]byte(key), func([]byte, bool) {}) != nil || e.budget.Wait(ctx, lookUpCost) != nil || ctx.Err() != nil {
-			break // Changes meets any lasting error again
+	n.mu.Unlock()
+	slices.Sort(untried)
+	for _, key := range untried {
+		var old backup.Totals
+		err := view.get([]byte(key), func(value []byte, found bool) {
+			if found {
+				old.AddPair([]byte(key[keys.PrefixLen:]), value)
+			}
+		})
+		if cmp.Or(err, view.engine.budget.Wait(ctx, lookUpCost)) != nil {
+			return // Changes meets any lasting error again
 		}
+		n.mu.Lock()
+		if note, open := b.written[key]; open {
+			note.checksum, note.size, note.read = old.Checksum, uint32(old.Bytes), true
+			b.written[key] = note
+		}
+		n.mu.Unlock()
 	}
+}
+
+// quickChange returns a key's change without a read of either view, which would take a block from every level.
+// That needs the key to have been read ahead, and to be still as the later view has it. It reports false otherwise, and if the pair may be unchanged.
+func (b *Baseline) quickChange(key []byte, later *View) (c backup.Change, ok bool) {
+	look := func() (_ noted, usable bool) {
+		b.lease.notes.mu.Lock()
+		defer b.lease.notes.mu.Unlock()
+		note := b.written[string(key)]
+		if !note.read || later.since == nil || later.since.written == nil {
+			return note, false
+		}
+		_, again := later.since.written[string(key)]
+		return note, !again
+	}
+	note, ok := look()
+	if !ok {
+		return c, false
+	}
+	c = backup.Change{Record: backup.Record{Key: key[keys.PrefixLen:], Deleted: true}, Old: note.old()}
+	if !note.deleted {
+		value, found, err := b.lease.GetWritten(key)
+		if _, ok := look(); !ok || err != nil { // a write is noted before it can be read
+			return c, false
+		}
+		c.Value, c.Deleted = value, !found
+	}
+	return c, backup.Delta([]backup.Change{c}) != backup.Totals{}
 }
 
 // Changes calls visit, in key order, for each key in span whose pair differs between the baseline and a later view of
@@ -327,19 +392,17 @@ func (b *Baseline) Changes(ctx context.Context, later *View, span keys.Span, vis
 	if earlier == nil {
 		return ErrUnknown
 	}
-	for _, text := range written {
+	for i, text := range written {
 		key := []byte(text)
-		table, own := keys.Decode(key)
-		c, same := backup.Change{Record: backup.Record{Key: own}}, false
-		err := later.get(key, func(value []byte, found bool) { c.Value, c.Deleted = bytes.Clone(value), !found })
-		if err == nil {
-			err = earlier.get(key, func(value []byte, found bool) {
-				if same = found != c.Deleted && bytes.Equal(value, c.Value); found && !same {
-					c.Old.AddPair(own, value)
-				}
-			})
+		c, quick := b.quickChange(key, later)
+		differs, err := true, ctx.Err()
+		if !quick && err == nil {
+			c, differs, err = readChange(key, earlier, later)
 		}
-		if err = cmp.Or(err, later.engine.budget.Wait(ctx, lookUpCost), ctx.Err()); err == nil && !same {
+		if !quick || i%quickKeys == 0 {
+			err = cmp.Or(err, later.engine.budget.Wait(ctx, lookUpCost))
+		}
+		if table, _ := keys.Decode(key); err == nil && differs {
 			err = visit(table, c)
 		}
 		if err != nil {
@@ -347,6 +410,19 @@ func (b *Baseline) Changes(ctx context.Context, later *View, span keys.Span, vis
 		}
 	}
 	return nil
+}
+
+func readChange(key []byte, earlier, later *View) (c backup.Change, differs bool, err error) {
+	c.Key = key[keys.PrefixLen:]
+	err = later.get(key, func(value []byte, found bool) { c.Value, c.Deleted = bytes.Clone(value), !found })
+	if err == nil {
+		err = earlier.get(key, func(value []byte, found bool) {
+			if differs = found == c.Deleted || !bytes.Equal(value, c.Value); found && differs {
+				c.Old.AddPair(c.Key, value)
+			}
+		})
+	}
+	return c, differs, err
 }
 
 // Written returns, in order and without their table's id, keys in span that include all those whose pairs differ between the

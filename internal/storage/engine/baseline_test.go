@@ -6,7 +6,6 @@ import (
 	"maps"
 	"math/rand/v2"
 	"sync"
-	"sync/atomic"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -60,6 +59,9 @@ func TestABaselineHasEveryChangeBesideAWriterThatNeverStops(t *testing.T) {
 	var b *Baseline
 	var began contents
 	for round := range 60 {
+		if b != nil && round%2 == 0 {
+			b.ReadAhead(t.Context())
+		}
 		view := must(lease.TrackedView())
 		if b != nil {
 			expectChanges(t, b, began, view)
@@ -128,20 +130,47 @@ func TestADeferredBaselineBeginsAfterPatchesAndBeforeTheFirstWrite(t *testing.T)
 	}
 }
 
-func TestChangesFindsInTheCacheWhatWasReadAhead(t *testing.T) {
+func TestChangesReadsNoBlockOfWhatWasReadAhead(t *testing.T) {
 	e, span := openSwept(t, vfs.NewMem()), keys.TableSpan(1)
 	lease := load(t, e, span, randomTables(1, 1, 1, 3000, 500))
 	b := lease.DeferBaseline()
 	defer b.Close()
 	for n := 0; n < 3000; n += 100 {
-		check(t, lease.Put(keys.Encode(1, userKey(n)), []byte("written")))
+		check(t, lease.Write(keys.Write{Key: keys.Encode(1, userKey(n)), Value: []byte("written"), Delete: n%500 == 0}))
 	}
-	later := must(lease.View())
+	b.ReadAhead(t.Context())
+	later := must(lease.TrackedView())
 	defer later.Close()
-	b.ReadAhead(t.Context(), new(atomic.Int64))
-	before := e.data.Metrics().BlockCache.Misses
-	check(t, b.Changes(t.Context(), later, span, func(uint64, backup.Change) error { return nil }))
-	if missed := e.data.Metrics().BlockCache.Misses - before; missed > 0 {
-		t.Errorf("%d blocks were not in the cache", missed)
+	eventually(t, "the changes are found with no block", func() bool { // Pebble also reads new files in the background, for a short while
+		before, count := blocksRead(e), 0
+		check(t, b.Changes(t.Context(), later, span, func(uint64, backup.Change) error { count++; return nil }))
+		return blocksRead(e) == before && count == 30
+	})
+}
+
+func TestWhatWasReadAheadGivesTheChangesUpToTheLaterView(t *testing.T) {
+	e, span := openSwept(t, vfs.NewMem()), keys.TableSpan(1)
+	lease, random := load(t, e, span, randomTables(1, 1, 1, 30, 50)), rand.New(rand.NewPCG(1, 2))
+	write := func(count int) {
+		for range count {
+			check(t, lease.Write(keys.Write{Key: keys.Encode(1, userKey(random.IntN(40))), Value: fmt.Append(nil, random.IntN(2)), Delete: random.IntN(3) == 0}))
+		}
 	}
+	first := must(lease.TrackedView())
+	b, began := first.Baseline(), viewContents(t, first)
+	first.Close()
+	for round := range 40 {
+		write(30)
+		b.ReadAhead(t.Context())
+		write(5)
+		view := must(lease.TrackedView())
+		if write(10); round%4 == 0 {
+			check(t, e.flush())
+		}
+		expectChanges(t, b, began, view)
+		b.Close()
+		b, began = view.Baseline(), viewContents(t, view)
+		view.Close()
+	}
+	b.Close()
 }

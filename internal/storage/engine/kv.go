@@ -134,7 +134,7 @@ func (l *Lease) write(writes []keys.Write, known map[string]oldValue) error {
 		defer l.writing.RUnlock()
 		l.notes.writing.RLock()
 		defer l.notes.writing.RUnlock()
-		l.notes.add(batch.writes)
+		l.notes.add(batch.writes, batch.size <= largestBuffered)
 		l.untouched.Store(false)
 		if batch.size > largestBuffered {
 			l.drain()

@@ -28,6 +28,8 @@ type View struct {
 	keepsPacks atomic.Bool
 	// tracking, unless it is nil, notes the keys that have been written since.
 	tracking atomic.Pointer[Baseline]
+	// since is what tracking was at first. It goes on noting keys under its new owner, until it is closed.
+	since *Baseline
 
 	mu     sync.Mutex
 	origin *pebble.Iterator // only ever cloned; nil once closed

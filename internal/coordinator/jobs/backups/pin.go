@@ -265,8 +265,7 @@ func (p *pinning) keep(ctx context.Context) error {
 		}
 	}
 	if p.cut.tracking != nil {
-		every := p.job.Backup.Request.EveryMs
-		p.cut.tracking.ShardGaps, p.cut.tracking.NextMs = p.cut.ShardGaps(), every-time.Now().UnixMilli()%every
+		p.cut.tracking.ShardGaps = p.cut.ShardGaps()
 	}
 	if err := p.step(ctx, pb.CutRequest_KEEP, func(n *cutNode) bool { return n.last == pb.CutRequest_CHECK }); err != nil {
 		return err
