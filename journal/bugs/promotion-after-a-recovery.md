@@ -4,6 +4,6 @@ In an independent test, one node of a standby missed a point, and the other two 
 
 A recovery makes a standby compare its tables, but only while they are hidden. The promotion looked whether its shards serve only after it had opened them.
 
-It now looks first, ahead of the take-over too. With `--now` the tables open regardless, and a recovery before the job's end then puts a warning in the summary (`TestAPromotionMakesUpForARecoveryOrSaysThatItCouldNot`).
+It now looks first, ahead of the take-over too. The first fix left `--now` out, and the same test broke that too. Only with `--force` do the tables open regardless. A recovery before the job's end then puts a warning in the summary, in place of the sums (`TestAPromotionMakesUpForARecoveryOrSaysThatItCouldNot`).
 
 The same test found that the id of an earlier promotion still answered with success, while a later standby had hidden its tables. That is now refused.

@@ -137,9 +137,9 @@ func TestADrillDoesNotUseAnEarlierPromotion(t *testing.T) {
 	})
 }
 
-// The last copy of each shard has missed the last point. Only a promotion with --now opens the tables before the recovery.
+// The last copy of each shard has missed the last point. Only a promotion with --force opens the tables before the recovery.
 func TestAPromotionMakesUpForARecoveryOrSaysThatItCouldNot(t *testing.T) {
-	whole.RunSeeds(t, 2, func(w *whole.World) {
+	whole.RunSeeds(t, 3, func(w *whole.World) {
 		s, c := follow(w)
 		c.Nodes()[2].Kill()
 		s.put("a", "key", "later")
@@ -147,13 +147,13 @@ func TestAPromotionMakesUpForARecoveryOrSaysThatItCouldNot(t *testing.T) {
 		awaitJob(c, at(s.newest))
 		c.Nodes()[:2].Each(func(m *whole.Machine) { m.ReplaceDisk("") })
 		c.Nodes().Each((*whole.Machine).Start)
-		command := []string{"job", "promote", "standby", "--now"}[:2+w.Seed]
+		command := []string{"job", "promote", "standby", "--now", "--force"}[:2+min(w.Seed, 3)]
 		promotion := c.Start(command...)
 		awaitJob(c, pausedFor("cannot serve"))
 		c.Within(5*time.Minute, func() error { return c.Start("recover", "--shard", "all", "--yes").Err() })
-		if summary := promotion.Succeeds(); w.Seed == 1 {
+		if summary := promotion.Succeeds(); w.Seed < 3 {
 			holds(c, "", s.now)
-		} else if !strings.Contains(summary, "may not be at that point") {
+		} else if !strings.Contains(summary, "may not be at that point") || strings.Contains(summary, "equal the backup") {
 			w.Errorf("the summary is %s", summary)
 		}
 	})

@@ -75,14 +75,6 @@ func commitPatch(standby *pb.JobRecord, cmd *pb.ApplyPoint) {
 	}
 }
 
-func (c *Catalog) closePatch(standby *pb.JobRecord) {
-	f := standby.Following
-	f.Patch, f.Files = 0, nil
-	if follows(standby) && f.Stage == pb.Following_CATCHING_UP && f.Now {
-		c.beginEnd(standby, pb.Following_OPENING)
-	}
-}
-
 func (c *Catalog) losePatch(standby *pb.JobRecord) {
 	standby.Following.Files = nil
 	for _, t := range slices.Collect(c.TablesOf(standby)) {

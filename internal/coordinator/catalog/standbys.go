@@ -156,7 +156,7 @@ func (c *Catalog) stepStandby(cmd *pb.StepStandby) error {
 		}
 	case *pb.StepStandby_ClosePatch:
 		if Patching(job) && step.ClosePatch == f.Patch {
-			c.closePatch(job)
+			f.Patch, f.Files = 0, nil
 			return nil
 		}
 	case *pb.StepStandby_LosePatch:
@@ -334,7 +334,7 @@ func (c *Catalog) controlStandby(job *pb.JobRecord, r *api.ControlJobRequest) er
 			"or if that is lost, add --force to open them as they are", job.Id, f.Doubt)
 	case promote:
 		job.State, job.Held, job.EndedMs = pb.JobRecord_RUNNING, false, 0
-		if f.Stage, f.Now, f.Rehearsal, f.Promotions = pb.Following_CATCHING_UP, r.Now, r.Rehearsal, f.Promotions+1; r.Now && !Patching(job) {
+		if f.Stage, f.Now, f.Rehearsal, f.Promotions = pb.Following_CATCHING_UP, r.Now, r.Rehearsal, f.Promotions+1; r.Force && !Patching(job) {
 			c.beginEnd(job, pb.Following_OPENING)
 		}
 		c.controlLoads(job, &pb.ControlJob{Action: api.ControlJobRequest_ACTION_RESUME})

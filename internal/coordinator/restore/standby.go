@@ -103,12 +103,12 @@ func StandbyProgress(v *health.View, job *pb.JobRecord, notes StandbyNotes) *api
 	return p
 }
 
-// Unserved says why one of a standby's tables cannot serve, or is empty.
+// Unserved says why one of the tables of a standby's point cannot serve, or is empty.
 func Unserved(v *health.View, job *pb.JobRecord) string {
 	for _, condition := range []health.Condition{health.IsNotServing, health.HasNoWholeCopy} {
 		for s := range v.In(condition) {
 			for t := range v.TablesIn(s.Span()) {
-				if t.HiddenBy() == job.Number {
+				if t.HiddenBy() == job.Number && t.Id <= job.Following.LastTable {
 					return fmt.Sprintf("table %q cannot serve: shard %d %s", t.Name, s.Id, v.Note(s))
 				}
 			}

@@ -132,7 +132,8 @@ func (f *follower) untilOverruled(brief bool) (_ context.Context, end func()) {
 		defer cancel()
 		_ = f.Await(ctx, func(*health.View) bool {
 			now := f.record
-			return now.State != was.State || now.Held != was.Held || now.RateLimit != was.RateLimit || now.Following.Doubt != was.Following.Doubt && now.Following.Doubt != "" ||
+			return now.State != was.State || now.Held != was.Held || now.RateLimit != was.RateLimit || now.Following.Now != was.Following.Now && !catalog.Patching(now) ||
+				now.Following.Doubt != was.Following.Doubt && now.Following.Doubt != "" ||
 				now.Following.Stage != was.Following.Stage && now.Following.Stage != pb.Following_CATCHING_UP || brief && now.Following.Promotions != was.Following.Promotions
 		})
 	})
@@ -198,6 +199,11 @@ func (f *follower) step(ctx context.Context) (rest time.Duration, _ error) {
 		return 0, f.lasting(f.writePatch)
 	case f.job.Held:
 		return time.Hour, nil
+	case f.job.Following.Now && stage == pb.Following_CATCHING_UP:
+		if err := f.awaitServing(ctx); err != nil {
+			return 0, err
+		}
+		return 0, f.advance(&pb.StepStandby{Step: &pb.StepStandby_Open{Open: f.job.Following.Promotions}})
 	case f.job.Following.Adopting:
 		return f.adopt()
 	}

@@ -37,7 +37,7 @@ func (f *follower) awaitServing(ctx context.Context) error {
 			return err
 		}
 		f.note(func(n *restore.StandbyNotes) {
-			n.Trouble = unserved + "; its tables stay hidden until that is mended, unless it is promoted with --now"
+			n.Trouble = unserved + "; its tables stay hidden until that is mended, unless it is promoted with --now --force"
 		})
 		parallel.Sleep(ctx, openingPoll)
 	}
