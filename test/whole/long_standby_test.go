@@ -15,6 +15,7 @@ import (
 
 	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/internal/lab/gen"
+	"github.com/longshore-db/longshore/internal/lab/rig"
 	"github.com/longshore-db/longshore/test/whole"
 )
 
@@ -129,6 +130,18 @@ func TestTheNewestPointStaysFreshThroughRestarts(t *testing.T) {
 		s := newStanding(w, 6, gen.Config{Tables: 4, Files: 24, Bytes: 12 << 20, Seed: 1, UniformTables: true}, "1m")
 		scribes := []*scribe{s.newScribe(0), s.newScribe(1), s.newScribe(2), s.newScribe(3)}
 		end := []func(*whole.Machine){(*whole.Machine).Kill, (*whole.Machine).CutPower}[w.Seed%2]
+		shardIDs := func() (ids []uint64) {
+			s.Within(time.Minute, func() error {
+				shape, err := rig.ShapeOf(w.Context(), s.Admin)
+				ids = nil
+				for _, shard := range shape.Shards {
+					ids = append(ids, shard.Id)
+				}
+				return err
+			})
+			return ids
+		}
+		shards := shardIDs()
 		for i := range 12 {
 			for n := range 40 {
 				scribes[n%4].scatter()
@@ -144,9 +157,14 @@ func TestTheNewestPointStaysFreshThroughRestarts(t *testing.T) {
 			defer back.Stop()
 			for last, until := before, time.Now().Add(100*time.Second); time.Now().Before(until); time.Sleep(time.Second) {
 				job := s.job()
-				if age := time.Since(time.UnixMilli(last.AsOfUnixMs)); age > 90*time.Second || job.ShardsCompared > 0 && job.Points > 1 {
-					w.Errorf("after %v has failed in the phase %s, the newest point is %v old, and has compared %d shards", machines, phase, age, job.ShardsCompared)
-					break
+				if age := time.Since(time.UnixMilli(last.AsOfUnixMs)); age > 90*time.Second {
+					w.Fatalf("after %v has failed in the phase %s, the newest point is %v old", machines, phase, age)
+				}
+				if job.Points > last.Points && job.ShardsCompared > 0 {
+					was := shards
+					if shards = shardIDs(); slices.Equal(was, shards) { // a shard that has split or merged is rightly compared
+						w.Fatalf("after %v has failed in the phase %s, a point has compared %d shards", machines, phase, job.ShardsCompared)
+					}
 				}
 				last = job
 			}

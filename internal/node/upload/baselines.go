@@ -55,7 +55,7 @@ func (s *Server) track(request *pb.CutRequest) {
 	next := &baselines{revision: request.Revision, byShard: map[uint64]*engine.Baseline{}, favoured: map[uint64]bool{}}
 	ctx, stop := context.WithCancel(s.running)
 	next.stop = stop
-	s.ending.Go(func() { s.readAhead(ctx, next) })
+	s.readers.Go(func() { s.readAhead(ctx, next) })
 	var carried []*engine.Baseline
 	if parent := s.baselines[request.Tracking.Parent]; parent != nil {
 		for shard, b := range parent.byShard {

@@ -60,6 +60,7 @@ type Server struct {
 	cuts      map[uint64]*cut
 	baselines map[uint64]*baselines // by cut
 	renewing  atomic.Bool
+	readers   sync.WaitGroup // that read ahead
 }
 
 // A cut is what the node has of one attempt at a backup.
@@ -143,6 +144,7 @@ func (s *Server) Close() {
 		c.end()
 	}
 	s.mu.Unlock()
+	s.readers.Wait()
 	s.ending.Wait()
 }
 

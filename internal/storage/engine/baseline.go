@@ -70,7 +70,7 @@ func (n noted) old() backup.Totals {
 type Baseline struct {
 	lease   *Lease
 	written map[string]noted // nil once it is closed
-	untried int // of those, for [Baseline.ReadAhead]
+	untried int              // of those, for [Baseline.ReadAhead]
 	bytes   int64
 	view    *View // nil until [View.Baseline]
 	taken   time.Time
