@@ -139,6 +139,7 @@ Before you change an area, read its page. Each rule links to the [bug reports](b
 - [When every group wakes at once](scale/taking-turns.md)
 - [An overload that outlasts its cause](scale/overload.md)
 - [Planning shards by their rewritten size](scale/shards-by-rewritten-size.md)
+- [Not waiting for the leader](scale/not-waiting-for-the-leader.md)
 - [Sleep as a shard's normal state](scale/sleeping-shards.md)
 - [Queues that look like failing nodes](scale/queues-and-blame.md)
 - [A thousand nodes on one machine](scale/thousand-nodes.md)

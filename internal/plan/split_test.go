@@ -232,7 +232,7 @@ func TestAShardOfTinyFilesIsNotSmallOnceRewritten(t *testing.T) {
 		m.add(false, 2, size)
 	}
 	for _, shard := range m.split(Options{Nodes: 1000}).Shards {
-		if Small(shard.Stored-shard.Files*overhead, shard.Logical) {
+		if Small((shard.Stored-shard.Files*overhead)/2, shard.Logical) { // real tables have much in common
 			t.Fatalf("shard %+v would have to be merged", shard)
 		}
 	}
