@@ -231,6 +231,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`import` took one partition of a Delta table, with its deleted rows](import-of-a-partition.md)
 - [`import` still misread databases' files](import-still-misreads-databases.md)
 - [An import deleted an earlier backup](import-sweeps-earlier-backup.md)
+- [`import` took Redshift's manifest as proof, and never read it](import-trusts-an-unread-manifest.md)
 - [An import succeeded onto the local disk if its share went away while it read](import-under-an-unmounted-share.md)
 - [An import needed the right to list, and found out after its upload](import-without-listing.md)
 - [A copy from a second history of the fourth release could go unsaved](inherited-copy-goes-unsaved.md)

@@ -258,19 +258,22 @@ func (l *Listing) addFolder(ctx context.Context, f folder, input func(objstore.E
 	if err == nil {
 		err = checkCommitted(ctx, entries, f.entries, input)
 	}
+	var finished map[string]bool // the files and folders that a marker covers
+	if err == nil {
+		finished, err = checkManifests(ctx, entries, f.entries, input)
+	}
 	if err != nil {
 		return fmt.Errorf("%s: %w", f.name, err)
 	}
-	finished := map[string]bool{}
 	for _, e := range entries {
-		if name := path.Base(e.Name); name == "_SUCCESS" || name == redshiftManifest {
+		if path.Base(e.Name) == "_SUCCESS" {
 			finished[path.Dir(e.Name)] = true
 		}
 	}
 	for _, e := range f.entries {
 		in := input(e)
 		in.listed = true
-		name := path.Dir(e.Name)
+		name := e.Name
 		for name != "." && !finished[name] {
 			name = path.Dir(name)
 		}
@@ -298,9 +301,6 @@ func tableLogError(log string) error {
 	return fmt.Errorf("%s is a table's log, which says which of these files count, and is not read; write the table out as plain Parquet", log)
 }
 
-// redshiftManifest is a file that lists the others.
-const redshiftManifest = "manifest"
-
 // isHidden follows Hadoop and Spark, whose markers and checksums have such names.
 func isHidden(name string) bool {
 	return name[0] == '.' || name[0] == '_' && !strings.Contains(name, "=") || strings.HasSuffix(name, "_$folder$")
@@ -325,7 +325,7 @@ func dataFiles(entries []objstore.Entry) (files []objstore.Entry, _ error) {
 		if slices.ContainsFunc(parts, tableLogName.MatchString) {
 			return nil, tableLogError(e.Name)
 		}
-		if !slices.ContainsFunc(parts, isHidden) && base != redshiftManifest && (e.Size > 0 || !names[e.Name+"/"]) {
+		if !slices.ContainsFunc(parts, isHidden) && !isManifest(e.Name) && (e.Size > 0 || !names[e.Name+"/"]) {
 			files = append(files, e)
 		}
 	}

@@ -52,7 +52,7 @@ func wantBadRows(t *testing.T, path string, patterns ...string) {
 
 func TestAFolderIsReadAsAJobLeavesIt(t *testing.T) {
 	dir := writeFolder(t, map[string]string{
-		"_SUCCESS": "", "._SUCCESS.crc": "x", "_started_1": "", "_committed_1": "{}", "manifest": "{}", "_logs/a.csv": "x", "n=1_$folder$": "",
+		"_SUCCESS": "", "._SUCCESS.crc": "x", "_started_1": "", "_committed_1": "{}", "_logs/a.csv": "x", "n=1_$folder$": "",
 		"n=9/part-1.csv":  "id,v\n1,first\n2,b\n",
 		"n=9/part-2.csv":  "",
 		"n=9/part-3.csv":  "id,v\n",
@@ -77,8 +77,42 @@ func TestAFolderNamedManifestIsRead(t *testing.T) {
 	}
 }
 
+func TestAFolderMustHaveTheFilesThatItsManifestLists(t *testing.T) {
+	for _, start := range []string{"", "orders_"} {
+		first, second := start+"0000_part_00", "day=1/"+start+"0001_part_00"
+		if start != "" {
+			second = start + "0001_part_00"
+		}
+		listOf := func(names ...string) string {
+			return `{"entries": [{"url": "s3://elsewhere/out/` + strings.Join(names, `"}, {"url": "s3://elsewhere/out/`) + `", "meta": {"content_length": 5}}]}`
+		}
+		for manifest, want := range map[string]string{
+			listOf(first, second):                       "",
+			listOf(first, second, start+"0002_part_00"): "0002_part_00, which the folder lacks",
+			listOf(first):                               "does not list " + second,
+			`{"entries": [`:                             "cannot read",
+			`{"id": 3}`:                                 "cannot read",
+			"":                                          "--assume-finished",
+		} {
+			_, places := inBothPlaces(t, map[string]string{"t/" + first: "id,v\n1,a\n", "t/" + second: "id,v\n2,b\n", "t/" + start + "manifest": manifest})
+			for _, place := range places {
+				listing, err := List(t.Context(), []string{place("t")}, nil)
+				if err == nil {
+					defer listing.Close()
+					err = listing.CheckFinished()
+				}
+				if want != "" {
+					wantError(t, err, want)
+				} else if err != nil || len(listing.Inputs) != 2 {
+					t.Errorf("with the manifest %s, got %v and %v", manifest, listing, err)
+				}
+			}
+		}
+	}
+}
+
 func TestAFolderCountsAsFinishedOnlyWithAMarker(t *testing.T) {
-	for marker, unmarked := range map[string]string{"_SUCCESS": "", "manifest": "", "b/_SUCCESS": "", "c/_SUCCESS": "b/n=1/data_0.csv", "b/n=1/_SUCCESS": "b/n=2/data_0.csv"} {
+	for marker, unmarked := range map[string]string{"_SUCCESS": "", "b/_SUCCESS": "", "c/_SUCCESS": "b/n=1/data_0.csv", "b/n=1/_SUCCESS": "b/n=2/data_0.csv"} {
 		dir := writeFolder(t, map[string]string{"a/_SUCCESS": "", "a/1.csv": "id\n1\n", "b/n=1/data_0.csv": "id\n2\n", "b/n=2/data_0.csv": "", marker: ""})
 		listing, err := List(t.Context(), []string{dir + "/b/n=1/data_0.csv", dir}, nil)
 		if err == nil {
