@@ -63,11 +63,14 @@ type cluster struct {
 	folders             trusttest.Set
 	ports               sync.Map    // by stored address, the real one
 	cutOff              atomic.Bool // cutOffNode cannot reach the store
+	stuck               atomic.Bool // see stuckDisk
+	stuckPatches        sync.Map
 	key                 *backup.Key // the coordinators', from their next start
 	migrated            bool        // the set is from before version.Oldest
 	admin               api.AdminClient
 	client              *client.Client
 	stop                func()
+	stopOne             map[string]func() // by process
 }
 
 // newCluster starts only the store.
@@ -110,13 +113,13 @@ func (c *cluster) dial(ctx context.Context, network, address string) (net.Conn, 
 
 type runner = func(context.Context, process.Config) error
 
-func (c *cluster) configure(name string) process.Config {
+func (c *cluster) configure(running context.Context, name string) process.Config {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	c.must(err)
 	c.ports.Store(addressOf(name), listener.Addr().String())
 	return process.Config{
 		Name: name, Data: filepath.Join(c.dir, name), Advertise: addressOf(name), Zone: "zone" + name[len(name)-2:],
-		Listener: listener, Folder: c.folders.Node, Dial: c.dialAs(name), FS: vfs.Default, BackupKey: c.key,
+		Listener: listener, Folder: c.folders.Node, Dial: c.dialAs(name), FS: stuckDisk{vfs.Default, c, running}, BackupKey: c.key,
 		Log: slog.New(slog.NewTextHandler(c.Output(), &slog.HandlerOptions{Level: slog.LevelWarn})).With("process", name),
 	}
 }
@@ -142,10 +145,17 @@ func (c *cluster) start(absent ...string) {
 func (c *cluster) launch(nodes []string) context.Context {
 	ctx, cancel := context.WithCancel(c.ctx)
 	var running sync.WaitGroup
+	c.stopOne = map[string]func(){}
 	serve := func(names []string, run runner) {
 		for _, name := range names {
-			config := c.configure(name)
+			ctx, stop := context.WithCancel(ctx)
+			config, stopped := c.configure(ctx, name), make(chan struct{})
+			c.stopOne[name] = func() {
+				stop()
+				<-stopped
+			}
 			running.Go(func() {
+				defer close(stopped)
 				if err := run(ctx, config); err != nil && ctx.Err() == nil {
 					c.Errorf("%s: %v", name, err)
 					cancel()
@@ -160,8 +170,14 @@ func (c *cluster) launch(nodes []string) context.Context {
 	c.admin = api.NewAdminClient(rpc.NewLeader(pool, c.folders.Authority.Coordinators))
 	data, err := client.Open(c.folders.ClientDir, client.WithDialer(c.dial), client.WithTimeout(testTimeout))
 	c.client, c.stop = data, sync.OnceFunc(func() {
+		var first sync.WaitGroup // so that the catalog learns nothing from the nodes' last moments
+		for _, name := range c.coordinators {
+			first.Go(c.stopOne[name])
+		}
+		first.Wait()
 		cancel()
 		running.Wait()
+		c.stuck.Store(false)
 		pool.Close()
 		_ = data.Close()
 	})

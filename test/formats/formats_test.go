@@ -27,14 +27,15 @@ var fewCoordinators = map[string]int{"format-3-one-coordinator.zip": 1, "format-
 
 // contents comes from what was put in, never from reading it back. Its fields are never renamed.
 type contents struct {
-	Backups  map[string]tables
-	Cluster  tables
-	Jobs     map[string]string // by id, the state
-	Records  *records          // nil in format 1
-	Held     *pausedJob        // nil in format-3 and before
-	JobSets  []jobSet          // nil before format 4
-	Late     tables            // what lateJob has yet to open, if the set has it
-	Standbys map[string]tables // by id, what each holds; nil before format 6
+	Backups   map[string]tables
+	Cluster   tables
+	Jobs      map[string]string // by id, the state
+	Records   *records          // nil in format 1
+	Held      *pausedJob        // nil in format-3 and before
+	JobSets   []jobSet          // nil before format 4
+	Late      tables            // what lateJob has yet to open, if the set has it
+	Standbys  map[string]tables // by id, what each holds; nil before format 6
+	Rollbacks []rollback        // likewise
 }
 
 func TestEverySavedSetOpens(t *testing.T) {
@@ -56,6 +57,11 @@ func checkSet(t *testing.T, path string) {
 	}
 
 	stopped, stored := c.readFolders(), clone(want.Cluster)
+	for _, r := range want.Rollbacks {
+		if r.Switching {
+			stored[r.Table] = map[string]string{} // the folders must not pass it as whole
+		}
+	}
 	if want.Held != nil {
 		c.checkMarks()
 	}
@@ -79,6 +85,9 @@ func checkSet(t *testing.T, path string) {
 	}
 	for _, jobs := range want.JobSets {
 		c.checkJobs(want.Cluster, jobs)
+	}
+	for _, r := range want.Rollbacks {
+		c.checkRollback(r)
 	}
 	for id, held := range want.Standbys {
 		c.promote(want.Cluster, id, held)

@@ -1,6 +1,7 @@
 package formats
 
 import (
+	"cmp"
 	"maps"
 	"path/filepath"
 
@@ -30,8 +31,8 @@ func (c *cluster) readFolders() map[uint64]map[string]string {
 // checkFolders compares what readFolders returned, before the cluster started, with what was stored.
 func (c *cluster) checkFolders(read map[uint64]map[string]string, want tables) {
 	for t, err := range c.client.Tables(c.ctx) {
-		if c.must(err); want[t.Name] != nil && !maps.Equal(read[t.ID], want[t.Name]) {
-			c.Errorf("the folders had other pairs in table %q: %d, and %d were stored", t.Name, len(read[t.ID]), len(want[t.Name]))
+		if c.must(err); want[t.Name] != nil && !maps.Equal(read[cmp.Or(t.StoredID, t.ID)], want[t.Name]) {
+			c.Errorf("the folders had other pairs in table %q: %d, and %d were stored", t.Name, len(read[cmp.Or(t.StoredID, t.ID)]), len(want[t.Name]))
 		}
 	}
 }

@@ -20,15 +20,17 @@ import (
 const (
 	encryptedRepository = "encrypted" // also the id of its job
 	lateJob             = "two-passes"
+	keptPoints          = 4
 )
 
 // jobSet is a part of contents: jobs whose ids begin with its Name. Its fields are never renamed.
 type jobSet struct {
 	Name      string
 	Replacing tables // what the paused replacement is to swap in
-	Point     tables // what each recovery point of the paused standing backup holds
+	Point     tables // what the newest recovery point of the paused standing backup holds
 	// Locked says that the catalog lists its coordinators' locks, as it does since format 6. An unpacked set is then a clone.
 	Locked bool
+	Keeps  uint32 // how many points the standing backup keeps, if it prunes
 }
 
 // addJobs leaves a finished and a paused job of each kind, a cancelled restore, and a drop of several tables.
@@ -59,16 +61,31 @@ func (c *cluster) addJobs(model tables, name string) jobSet {
 	standing := name + "-standing"
 	_, err = c.admin.Backup(c.ctx, &api.BackupRequest{
 		Url: urlOf(standing), Id: standing, Plaintext: true, Repository: true, EveryMs: 1000, Tables: []string{prefix + "*"}, Exclude: []string{prefix + "c"},
+		Keep: &api.Retention{Last: keptPoints},
 	})
 	c.must(err)
-	c.until("there are two points", func() bool { return c.job(standing).Points >= 2 })
+	morePoints := func() { // the first may have been cut already
+		points := c.job(standing).Points
+		c.until("there are two more points", func() bool { return c.job(standing).Points >= points+2 })
+	}
+	morePoints()
+	c.write(prefix+"a", "in a slice", name)
+	model[prefix+"a"]["in a slice"] = name
+	morePoints()
+	// The next point borrows this table's files and slice from the one that it is restored from.
+	again := prefix + prefix + "a"
+	c.restore(&api.RestoreRequest{Url: urlOf(standing), Id: name + "-again", Prefix: prefix, Tables: []string{prefix + "a"}, Plaintext: true})
+	model[again] = maps.Clone(model[prefix+"a"])
+	morePoints()
+	c.until("a prune has ended", func() bool { return c.job(standing).LastPrune != nil })
 	c.control(&api.ControlJobRequest{Id: standing, Action: api.ControlJobRequest_ACTION_PAUSE})
 
 	c.hold(&api.RestoreRequest{Url: url, Id: name + "-cancelled", Prefix: "cancelled/" + prefix, Plaintext: true})
 	c.control(&api.ControlJobRequest{Id: name + "-cancelled", Action: api.ControlJobRequest_ACTION_CANCEL})
 	c.hold(&api.RestoreRequest{Url: url, Id: name + "-verifying", VerifyOnly: true, Plaintext: true})
 	c.hold(&api.RestoreRequest{Url: url, Id: name + "-replacing", Prefix: prefix, Tables: []string{"c"}, Replace: true, KeepOld: "old/", Plaintext: true})
-	return jobSet{Name: name, Locked: true, Replacing: tables{prefix + "c": source["c"]}, Point: tables{prefix + "a": source["a"], prefix + "b": source["b"]}}
+	point := clone(tables{prefix + "a": model[prefix+"a"], prefix + "b": source["b"], again: model[again]})
+	return jobSet{Name: name, Locked: true, Keeps: keptPoints, Replacing: tables{prefix + "c": source["c"]}, Point: point}
 }
 
 // checkJobs finishes the paused jobs of a set, and applies them to the model.
@@ -85,6 +102,9 @@ func (c *cluster) checkJobs(model tables, s jobSet) {
 	points := c.job(standing).Points
 	if points < 2 {
 		c.Errorf("job %s has added %d points, want two or more", standing, points)
+	}
+	if job := c.job(standing); job.Keep.GetLast() != s.Keeps || (job.LastPrune.GetPointsKept() > 0) != (s.Keeps > 0) {
+		c.Errorf("job %v should keep %d points, and have pruned unless that is 0", job, s.Keeps)
 	}
 	resume := &api.ControlJobRequest{Id: standing, Action: api.ControlJobRequest_ACTION_RESUME}
 	if c.migrated { // the job is from before the cluster's key, and could not ask for plain text

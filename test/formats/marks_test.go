@@ -88,8 +88,13 @@ func (c *cluster) checkStoredRevocations(revoked string) {
 	}
 }
 
-// ownRecords returns what a process keeps in its log database besides the logs. It opens only a copy of the disk.
+// ownRecords returns what a process keeps in its log database besides the logs.
 func (c *cluster) ownRecords(name string) map[string]string {
+	return c.logRecords(name, &pebble.IterOptions{LowerBound: []byte("n"), UpperBound: []byte("o")})
+}
+
+// logRecords returns part of a process's log database. It opens only a copy of the disk.
+func (c *cluster) logRecords(name string, part *pebble.IterOptions) map[string]string {
 	dir := c.TempDir()
 	c.must(os.CopyFS(dir, os.DirFS(filepath.Join(c.dir, name))))
 	var disk interface {
@@ -103,7 +108,7 @@ func (c *cluster) ownRecords(name string) map[string]string {
 		disk, err = engine.OpenDisk(config)
 	}
 	c.must(err)
-	records, err := disk.LogDB().NewIter(&pebble.IterOptions{LowerBound: []byte("n"), UpperBound: []byte("o")})
+	records, err := disk.LogDB().NewIter(part)
 	c.must(err)
 	held := map[string]string{}
 	for records.First(); records.Valid(); records.Next() {

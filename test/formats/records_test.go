@@ -57,9 +57,10 @@ func (c *cluster) addRecords(r *records, id string) {
 	c.control(&api.ControlJobRequest{Id: id, Action: api.ControlJobRequest_ACTION_FIRST, First: []string{"c/*"}})
 }
 
-// addSettings leaves a limit on repair, a revocation, and a node under maintenance.
+// addSettings leaves a limit on repair, a revocation, and a node of the first shard under maintenance.
 func (c *cluster) addSettings(r *records) {
-	r.RepairLimit, r.Absent = 123<<20, c.nodes[0]
+	first := value(value(c.admin.ListShards(c.ctx, &api.ListShardsRequest{})).Recv()).Shards[0]
+	r.RepairLimit, r.Absent = 123<<20, slices.Min(first.Replicas)
 	_, err := c.admin.LimitRepair(c.ctx, &api.LimitRepairRequest{RateLimit: proto.Int64(r.RepairLimit)})
 	c.must(err)
 	c.revoke(r, "former-app")

@@ -91,6 +91,17 @@ func TestNewRepositories(t *testing.T) {
 			delete(many["orders"], fmt.Sprint("key020", round))
 			saved[name][value(repositorytest.AddSliced(t.Context(), store, key, before, many, editor, fold))] = many
 		}
+		// A table comes back from the first point under a new name, and borrows its files.
+		first := value(repository.Open(t.Context(), store, key, value(repository.IDs(t.Context(), store))[0]))
+		borrowed := value(editor.Import(t.Context(), first, value(first.Tables(t.Context(), backup.Selection{Include: []string{"orders"}}))))
+		value(0, editor.Inherit("orders again", 0, borrowed[0]))
+		many = maps.Clone(many)
+		many["orders again"] = saved[name][first.Point.ID]["orders"]
+		id = value(repositorytest.AddSliced(t.Context(), store, key, many, many, editor, ""))
+		saved[name][id] = many
+		if last := editor.Last().Point; !last.Borrows || !value(repository.Open(t.Context(), store, key, last.Parent)).Point.Plain {
+			t.Errorf("the last point of %s is %+v; it should borrow, and its parent be plain", name, last)
+		}
 		value(0, spool.Close())
 	}
 	var encoded bytes.Buffer

@@ -17,7 +17,7 @@ import (
 	"github.com/longshore-db/longshore/internal/storage/repository/repositorytest"
 )
 
-var saveSmallSets = flag.String("save-small-sets", "", "keep the import receipts and lost histories that the tests write as testdata/KIND/`NAME`.zip, which must not exist")
+var saveSmallSets = flag.String("save-small-sets", "", "keep what the tests of this file write as testdata/KIND/`NAME`.zip, which must not exist")
 
 // checkNewAndSaved checks the set that write makes, and then each saved one of its kind.
 func checkNewAndSaved(t *testing.T, kind string, write, check func(dir string)) {
@@ -92,6 +92,30 @@ func TestASavedTakeOverOfALostHistoryStillRejectsItsPoints(t *testing.T) {
 		}
 		if got := backuptest.Contents(t, value(repository.Choose(t.Context(), vault, nil, repository.Choice{}))); got["t"]["k"] != "0" {
 			t.Errorf("the newest point has %v", got)
+		}
+	})
+}
+
+// The set's cluster added a point, went on from a recovered shard, and added another.
+func TestASavedRecoveryIsNotCountedAgain(t *testing.T) {
+	add := func(store repository.Store, recovered uint64) {
+		author := repositorytest.Owner
+		author.Recovered = recovered
+		value(repositorytest.AddBy(t.Context(), store, author, repositorytest.Tables{"t": {"k": fmt.Sprint(recovered)}}))
+	}
+	checkNewAndSaved(t, "recovered", func(dir string) {
+		store, _ := openRepository(t, dir, "main")
+		add(store, 0)
+		add(store, 7)
+	}, func(dir string) {
+		store, _ := openRepository(t, dir, "main")
+		ids := value(repository.IDs(t.Context(), store))
+		add(store, 7)
+		for range 2 {
+			value(repository.Prune(t.Context(), store, nil, repository.PruneOptions{}))
+		}
+		if kept := value(repository.IDs(t.Context(), store)); len(kept) != 2 || kept[0] != ids[0] || kept[1] == ids[1] {
+			t.Errorf("a prune of %q and a new point kept %q; want the last before the recovery, and the newest", ids, kept)
 		}
 	})
 }

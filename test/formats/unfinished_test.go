@@ -34,7 +34,7 @@ func TestAnUnfinishedRebuildIsLeftToTheReleaseThatBeganIt(t *testing.T) {
 			var running sync.WaitGroup
 			serve := func(names []string, run runner) {
 				for _, name := range names {
-					config := c.configure(name)
+					config := c.configure(c.ctx, name)
 					config.Log = slog.New(slog.NewTextHandler(hear, nil))
 					running.Go(func() {
 						if err := run(ctx, config); err != nil {

@@ -37,6 +37,9 @@ func TestANewSet(t *testing.T) {
 	c := newCluster(t)
 	want := c.fill(*save != "")
 	c.checkForms()
+	if c.checkFields(everyFields); *save != "" {
+		c.checkFields(fullFields)
+	}
 	path := filepath.Join(t.TempDir(), "set.zip")
 	archive := c.pack(want)
 	c.must(os.WriteFile(path, archive, 0o600))
@@ -99,25 +102,38 @@ func (c *cluster) fill(full bool) contents {
 	c.change(now, api.ChangeTableRequest_ACTION_CREATE, "créée", "")
 	c.change(now, api.ChangeTableRequest_ACTION_RENAME, "créée", "created")
 	edit(flushedValue, 3)
+	if c.freezeBriefly(); full {
+		c.splitForLoad()
+	}
 	want.Standbys = map[string]tables{"early-standby": c.addStandby(now, "early-standby", "created")}
 	if full {
 		want.JobSets = append(want.JobSets, c.addJobs(now, "early"))
 	}
 	c.addRecords(want.Records, "checkpointed")
+	edit("patched", 6)
+	want.Standbys["early-standby"] = c.addPatch(now, "early-standby", "created")
+	early := c.addRollback(now, "early-rollback")
 	c.forceCheckpoint()
 
 	// And this in their logs.
 	c.stop()
 	c.start()
+	c.checkRollback(early)
+	early.Switching = false
+	c.until("the patch is closed", func() bool { return len(c.each(c.dir, "*", "patches", "*")) == 0 })
+	c.control(&api.ControlJobRequest{Id: "early-standby", Action: api.ControlJobRequest_ACTION_PAUSE})
 	c.restore(&api.RestoreRequest{Url: urlOf("large"), Id: "logged", Prefix: "logged/", Plaintext: true})
 	now["logged/attached"] = maps.Clone(large["attached"])
 	c.change(now, api.ChangeTableRequest_ACTION_DROP, "dropped", "")
 	c.change(now, api.ChangeTableRequest_ACTION_CREATE, "never written", "")
 	want.Standbys["late-standby"] = c.addStandby(now, "late-standby", "attached")
 	if full {
+		c.change(now, api.ChangeTableRequest_ACTION_DROP, busyTable, "")
+		c.addAside(now)
 		want.JobSets = append(want.JobSets, c.addJobs(now, "late"))
 	}
 	c.addRecords(want.Records, "uncheckpointed")
+	c.addLongEntry()
 	c.backUp(&api.BackupRequest{Url: urlOf("live"), Id: "live", Tables: slices.Sorted(maps.Keys(now)), Plaintext: true})
 	c.backUp(&api.BackupRequest{Url: urlOf(partialBackup), Id: partialBackup, AllowPartial: true, Plaintext: true})
 	want.Backups["live"], want.Backups[partialBackup] = clone(now), clone(now)
@@ -126,11 +142,15 @@ func (c *cluster) fill(full bool) contents {
 	c.write("created", "in pieces", now["created"]["in pieces"])
 	c.change(now, api.ChangeTableRequest_ACTION_RENAME, "rewritten", "rewritten, renamed")
 	c.wantTables("the cluster", c.scan(), now)
+	want.Standbys["late-standby"] = c.addPatch(now, "late-standby", "attached")
+	want.Rollbacks = []rollback{early, c.addRollback(now, "late-rollback")}
 	if full {
 		want.Late = c.addLateJob(now)
 	}
 	want.Held = c.addHeldJob()
 	c.addSettings(want.Records)
+	c.stopOne[want.Records.Absent]() // a log keeps only what a member lacks
+	c.writeInBulk(now, "attached")
 	if full && c.job(lateJob).LateReplicas == 0 {
 		c.Error("no replica has stayed late; save the set again")
 	}
@@ -143,6 +163,24 @@ func (c *cluster) backUp(r *api.BackupRequest) {
 	_, err := c.admin.Backup(c.ctx, r)
 	c.must(err)
 	c.succeeds(r.Id)
+}
+
+// writeInBulk makes a write to the first shard of a table, whose log holds it compressed.
+func (c *cluster) writeInBulk(model tables, table string) {
+	w := c.client.NewWriter(c.ctx)
+	for n := range 200 {
+		key := "\x00 in bulk " + keyOf(n)
+		model[table][key] = strings.Repeat(key, 20)
+		c.must(w.Put(table, []byte(key), []byte(model[table][key])))
+	}
+	c.must(w.Flush())
+}
+
+func (c *cluster) freezeBriefly() {
+	for _, unfreeze := range []bool{false, true} {
+		_, err := c.admin.Freeze(c.ctx, &api.FreezeRequest{Unfreeze: unfreeze, Now: true, Token: rand.Uint64()})
+		c.must(err)
+	}
 }
 
 func keyOf(n int) string { return fmt.Sprintf("key-%04d", n) }
@@ -196,18 +234,23 @@ func (c *cluster) change(model tables, action api.ChangeTableRequest_Action, nam
 	}
 }
 
-// forceCheckpoint lengthens the catalog's log with changes that are refused, and compress well.
+// forceCheckpoint lengthens the catalog's log until it is replaced.
 func (c *cluster) forceCheckpoint() {
-	name := strings.Repeat("x", backup.MaxTableName)
-	request := &api.ChangeTableRequest{Action: api.ChangeTableRequest_ACTION_RENAME, Name: name, NewName: name}
 	c.until("every coordinator has a checkpoint", func() bool {
 		for range 100 {
-			if _, err := c.admin.ChangeTable(c.ctx, request); api.ReasonOf(err) != api.Reason_REASON_NO_SUCH_TABLE {
-				c.Fatalf("renaming no table gave %v", err)
-			}
+			c.addLongEntry()
 		}
 		return !slices.ContainsFunc(coordinators, func(name string) bool { return len(c.files(c.dir, name, engine.CheckpointDir, "*")) == 0 })
 	})
+}
+
+// addLongEntry logs a change that is refused, and is stored compressed.
+func (c *cluster) addLongEntry() {
+	name := strings.Repeat("x", backup.MaxTableName)
+	request := &api.ChangeTableRequest{Action: api.ChangeTableRequest_ACTION_RENAME, Name: name, NewName: name}
+	if _, err := c.admin.ChangeTable(c.ctx, request); api.ReasonOf(err) != api.Reason_REASON_NO_SUCH_TABLE {
+		c.Fatalf("renaming no table gave %v", err)
+	}
 }
 
 // files returns the bytes of all the files that a pattern matches.
@@ -253,6 +296,10 @@ func (c *cluster) checkForms() {
 	for _, name := range slices.Concat(coordinators, c.nodes) {
 		_, err := os.Stat(filepath.Join(c.dir, name, fmt.Sprint("FORMAT-", version.Newest)))
 		want(name, "format file", err == nil)
+	}
+	want(nodes, "staged patch", len(c.files(c.dir, nodes, "patches", "*")) > 0)
+	for _, name := range c.nodes {
+		want(name, "terms of the catalog", c.ownRecords(name)["nhistory"] != "")
 	}
 	for _, name := range coordinators {
 		want(name, "checkpoint", len(c.files(c.dir, name, engine.CheckpointDir, "*")) > 0)
