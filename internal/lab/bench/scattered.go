@@ -76,7 +76,7 @@ func (r *run) setWorst(figure string, value float64) { r.set(figure, max(r.Figur
 
 // addScatteredPoints measures three steady points, one after each kind of restart, and a single backup after a freeze. It then checks that.
 func (r *run) addScatteredPoints(request *api.RestoreRequest) error {
-	const steadyPoints, readAheadTime = 3, 25 * time.Second // nodes begin their reads before a point is due
+	const steadyPoints = 3
 	r.options.Logf("Restoring the tables, and taking a full point, untimed.")
 	if err := r.await(r.submitRestore(request)); err != nil {
 		return err
@@ -100,13 +100,12 @@ func (r *run) addScatteredPoints(request *api.RestoreRequest) error {
 	}
 	next("the first")
 	r.set(pointAge, 0) // the first point's age includes its own copying
+	samples := []nodeSample{r.sample()}
 	for range steadyPoints {
-		idle := r.sample()
-		parallel.Sleep(r.ctx, time.Until(time.Now().Truncate(time.Minute).Add(time.Minute-readAheadTime)))
-		before := r.sample()
 		next("steady writes")
-		r.notePointCosts(idle, before, r.sample())
+		samples = append(samples, r.sample())
 	}
+	r.notePointCosts("all_", samples, nodeSample{}, nodeSample{})
 	err = cmp.Or(err, r.noteManifest(job))
 	zone := r.Cluster.Nodes()[0].Zone
 	for _, restart := range []struct {
@@ -127,7 +126,17 @@ func (r *run) addScatteredPoints(request *api.RestoreRequest) error {
 	if next("the leader's restart"); err != nil {
 		return err
 	}
-	return r.addLastPoint(job, stop)
+	if err := r.addLastPoint(job, stop); err != nil {
+		return err
+	}
+	// Nodes read for the next point all the time, so the clients' own traffic shows only once there is no standing backup.
+	r.CapDisks(targetDiskRate, targetIOPS)
+	alone, cancel := context.WithTimeout(r.ctx, time.Minute)
+	defer cancel()
+	before := r.sample()
+	r.scatter(alone)
+	r.notePointCosts("point_", samples, before, r.sample())
+	return nil
 }
 
 // A nodeSample is what the nodes and their disks have done by some time.
@@ -139,17 +148,22 @@ type nodeSample struct {
 
 func (r *run) sample() nodeSample { return nodeSample{time.Now(), r.diskTraffic(), r.readUsage()} }
 
-// notePointCosts records the most that a point has cost a node, beyond what clients did at the rate from idle to before.
-func (r *run) notePointCosts(idle, before, after nodeSample) {
-	share := after.at.Sub(before.at).Seconds() / before.at.Sub(idle.at).Seconds()
-	for i := range after.disks {
-		usual, work := before.disks[i].since(idle.disks[i]), after.disks[i].since(before.disks[i])
-		work = work.since(diskWork{int64(share * float64(usual.bytes)), int64(share * float64(usual.operations))})
-		r.setWorst("point_disk_operations", float64(work.operations))
-		r.setWorst("point_disk_mb", float64(work.bytes)/mb)
-		r.setWorst(pointDiskShare, work.seconds()/time.Minute.Seconds())
+// notePointCosts records the most that a node has done between two samples, beyond what it did at the rate from one idle sample to another, if any.
+func (r *run) notePointCosts(prefix string, samples []nodeSample, idleFrom, idleTo nodeSample) {
+	for n, after := range samples[1:] {
+		before := samples[n]
+		for i := range after.disks {
+			work := after.disks[i].since(before.disks[i])
+			if idleTo.disks != nil {
+				usual, share := idleTo.disks[i].since(idleFrom.disks[i]), after.at.Sub(before.at).Seconds()/idleTo.at.Sub(idleFrom.at).Seconds()
+				work = work.since(diskWork{int64(share * float64(usual.bytes)), int64(share * float64(usual.operations))})
+			}
+			r.setWorst(prefix+"disk_operations", float64(work.operations))
+			r.setWorst(prefix+"disk_mb", float64(work.bytes)/mb)
+			r.setWorst(prefix+"disk_share", work.seconds()/time.Minute.Seconds())
+		}
+		r.setWorst("point_node_cpu_seconds", between(before.usage, after.usage, r.Cluster.Nodes()).mostCPU)
 	}
-	r.setWorst("point_node_cpu_seconds", between(before.usage, after.usage, r.Cluster.Nodes()).mostCPU)
 }
 
 // noteManifest records the size of the pages that a job's newest point has added.
