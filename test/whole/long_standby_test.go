@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"os"
+	"path/filepath"
 	"runtime"
 	"slices"
 	"strconv"
@@ -14,8 +15,10 @@ import (
 	"time"
 
 	"github.com/longshore-db/longshore/api"
+	"github.com/longshore-db/longshore/internal/lab/emulator"
 	"github.com/longshore-db/longshore/internal/lab/gen"
 	"github.com/longshore-db/longshore/internal/lab/rig"
+	"github.com/longshore-db/longshore/internal/storage/repository"
 	"github.com/longshore-db/longshore/test/whole"
 )
 
@@ -171,6 +174,29 @@ func TestTheNewestPointStaysFreshThroughRestarts(t *testing.T) {
 		}
 		for _, scribe := range scribes {
 			scribe.client.Close()
+		}
+	})
+}
+
+// A hold that is left would keep its point from every prune.
+func TestAStandingBackupReleasesItsHoldOnceTheStoreAllowsThat(t *testing.T) {
+	whole.Run(t, func(w *whole.World) {
+		s := newStanding(w, 3, gen.Config{Tables: 1, Files: 1, Bytes: 1 << 10, Seed: 1}, "10s")
+		roots := func() int {
+			names, err := os.ReadDir(filepath.Join(s.dir, "points"))
+			w.Must(err)
+			return len(names)
+		}
+		for before := roots(); roots() == before; {
+			time.Sleep(200 * time.Microsecond)
+		}
+		w.Store.SetFaults(emulator.Faults{Match: "holds", Denied: true})
+		time.Sleep(5 * time.Second)
+		w.Store.SetFaults(emulator.Faults{})
+		s.nextPoint()
+		time.Sleep(time.Second)
+		if holds, err := repository.Holds(w.Context(), s.folder); err != nil || len(holds) > 0 {
+			w.Errorf("between points, the holds are %v: %v", holds, err)
 		}
 	})
 }

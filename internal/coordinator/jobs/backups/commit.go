@@ -107,7 +107,8 @@ func (r *run) commit(ctx context.Context, store objstore.RetryingStore) error {
 	} else if record.Standing.GetAside().GetFolder() != record.Folder {
 		err = r.releaseAttempts(ctx, store)
 	}
-	if objstore.Lasting(err) && !errors.Is(err, objstore.ErrNoBucket) {
+	// A standing backup goes on under another folder's name, and would never release this hold.
+	if objstore.Lasting(err) && !errors.Is(err, objstore.ErrNoBucket) && r.standing == nil {
 		r.Log.Warn("cannot delete a backup's unused objects", "job", r.job.Id, "error", err)
 	} else if err != nil {
 		return err
