@@ -58,6 +58,9 @@ Twenty-one machines of eight cores ran 48 nodes each, so a node had a sixth of a
 | Why the last were last | The leader's view lagged, so it moved 103,000 replicas to about 30 nodes that seemed idle. Those got 660 partners, and held up nearly every table | Their turn at the leader came last. No replica moved |
 | Sockets of a node: median, most | 130; 1,374 | 69; 82 |
 
+A third run, at d06adebf, took **286 s** on other machines, and so shows no gain: 15 s to plan, 143 to write the plan, 89 more to load and 39 to settle. Its leader needed nearly twice as long to read the same manifest,
+the hosts took 10 to 23% of the nodes' cores, and one machine stalled, so 10,388 replicas left it. The leader was still the limit, at 2.6 to 4.1 cores.
+
 ### Faults
 
 Clients sent 300 pairs a second, two thirds to Zipf-chosen tables and the rest to any. No answer was wrong.
@@ -65,11 +68,13 @@ Clients sent 300 pairs a second, two thirds to Zipf-chosen tables and the rest t
 | Fault | Code | Result |
 |---|---|---|
 | A zone is cut off for 55 s, and returns | 3ad7c259 | 211 requests failed in the first 5 s, and none in the rest of the cut; 10 of 18,000 in the minute after it. The p99 was 1 to 4 s |
+| | d06adebf, on the slower machines | 1 to 2% failed from 10 to 30 s into the cut, and almost none later; the median was 2 s for the first 20 s. A node had up to **671 sockets** |
 | The leading coordinator is killed | 3ad7c259 | One request failed. Others waited up to 5 s, and `status` 23 s |
 | | 4e12bfbb | None failed. The p99 was 1.3 s, and `status` took 5.8 s |
 | Everything restarts | 3ad7c259 | **Nothing served for 3.5 minutes,** the last without clients. Over half of the nodes' CPU went to [asking each other for records](../cluster/restart-without-catalog.md#asking-everybody-kept-a-thousand-nodes-down) |
 | | With that fixed, and a quicker start of coordinators | A quarter served from 60 s on, and no more. The machines were half idle: the leader sent few orders before the nodes gave their sessions up |
 | | With sessions fixed too (af6c8d59) | 99% after 105 s |
 | | 4e12bfbb, on its own restore, so with no node of 660 partners | A leader after 13 s; 90% after 45 s, 98% after 50 and 99.6% after 55. At most 136 sockets |
+| | d06adebf, in which nodes wait for their orders and do not borrow | 98.5% from 40 to 45 s, and no failure later. `status` found nothing wrong at 85 s |
 
 **Wrong guess:** that ninety nodes on three cores, which recover, had shown the restart's loops. Both causes above need a catalog that stays down for tens of seconds, and a leader with a thousand sessions.
