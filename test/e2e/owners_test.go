@@ -292,7 +292,7 @@ func (r *rivalry) misdate(s *site, v, other *vault) {
 	r.copy(v, other, true)
 	r.must(os.Remove(v.root(e.point)))
 	r.backUp(s, v, true)
-	r.copy(v, other, false)
+	r.copy(v, other, v.bringsBack(other))
 }
 
 func (r *rivalry) rot(v *vault) {
