@@ -141,6 +141,7 @@ Before you change an area, read its page. Each rule links to the [bug reports](b
 - [Planning shards by their rewritten size](scale/shards-by-rewritten-size.md)
 - [Not waiting for the leader](scale/not-waiting-for-the-leader.md)
 - [Sleep as a shard's normal state](scale/sleeping-shards.md)
+- [A restart of a thousand nodes, and who goes first](scale/meeting-a-thousand-nodes.md)
 - [Queues that look like failing nodes](scale/queues-and-blame.md)
 - [A thousand nodes on one machine](scale/thousand-nodes.md)
 - [Measuring on many machines](scale/many-machines.md)
