@@ -63,10 +63,15 @@ A node now makes no trial of sharing while its requests wait for the link's rate
 | And no such trial, eight | 85 to 98 | 0.85 to 0.89 |
 | And twice the allowance for clients' own bursts, eight | 93 to 120 | 0.85 to 0.92 |
 
+## On overloaded processors
+
+`busy/fifo` at a fifth of its size ran with both governors side by side, twice, on four cores that were too few. The old one took 2.05 and 1.98 floors, and the new one 1.34 and 1.41.
+Clients paid for that, probably in processor time: their median was 175 and 242 ms against 50 and 103, and their p99 644 and 891 against 593 and 692. The two were not compared on an idle machine.
+
 ## Requests at the start
 
 `busy` made 3.75 to 4.03 requests for each file, against 2.98. Beside clients, a node asked for 5 ms of its rate at a time for the first 2 s, which is 400 requests whatever the backup's size.
-On the simulated clock, with 900 files on three nodes, that gave 4.08 a file, and 3.00 without the rule. With 40 ms it gives 3.07, and the p99 on either kind of link is no worse.
+On the simulated clock, with 900 files on three nodes, that gave 4.08 a file, and 3.00 without the rule. With 40 ms it gives 3.07, and the p99 on either kind of link is no worse. `busy` itself then made 3.00.
 The rule stays for large files, of which a node would otherwise have asked for 2 s before the first late message.
 
 ## Copies beside downloads
@@ -80,3 +85,4 @@ Downloads now start 10 ms early while copies have had more, and each kind gets h
 - **`busy/fifo`.** With 87% of the links in use, a request's median is 26 ms and the slowest of each second 50 to 80, with no trial under way. It crosses three links, each with the queue that the store's uneven answers make.
   Halving that takes four times the requests, or leaves more of the link idle than the row's other goal allows.
 - Delay that varies by 100 ms costs a fifth of the link, and in one run of 300 three fifths, for some tens of seconds.
+- Without clients, `even` at a fifth took 0.26 s longer than at 92139d9, side by side once: 0.11 s in planning, 0.07 s for 2 MB more on the links, and the rest at the end. In both, the fullest node's 1.4% more bytes cost 0.6 s.
