@@ -46,17 +46,43 @@ No group changes before all have been compared. Otherwise a job could roll half 
 The first version let a job have tables that were not live, or were dropped during the comparison. Until its plan, nothing showed that they were coming, so `table wait` and `export` passed without them.
 Treating the job as still listing its tables would have stopped recovery points for the whole comparison. So such a job loads everything, and a drop is refused.
 
-## Measured
+## Where the time goes
 
-One run each, on six nodes, far below the rows' full scale. In the first three, the meter capped reads and syncs but missed writes: the FUSE library tries `Writev` first. A figure of 0 bytes written gave that away.
+The disks carry 57.7 MB/s, reads and writes together. Counting their traffic by kind of file showed what a switch pays for each byte that a replica must store:
 
-| Row | Data | Patch | Pause | Time | Of a reload's downloads, room and writes | Bystanders' p99 |
-|---|---|---|---|---|---|---|
-| `tenant`, idle machine | 1.7 of 22 GB | 16 MB | 0.8 s | 18 s | 0.33, 0.034, unknown | 1.15 times the usual |
-| `uniform`, idle machine | 9 GB | 82 MB | 5.0 s | 41 s | 0.33, 0.022, unknown | |
-| `clustered`, idle machine | 14 GB | 131 MB | 9.7 s | 19 s, 0.16 of a reload | 0.005, 0.017, unknown | |
-| `tenant`, writes capped, overloaded machine | 1.2 of 5.8 GB | 11 MB | 1.3 s | 8 s | 0.33, 0.029, 0.069 | 3.9 times |
-| `uniform`, likewise | 2.9 GB | 26 MB | 2.3 s | 13 s | 0.33, 0.018, 0.056 | |
+| Traffic, over the patch's bytes | At first, uniform, small memtables | Clustered, memtables of 32 MB | With compactions held | The least through a log |
+|---|---|---|---|---|
+| The Raft log and the data's own log | 2.0 | 2.0 | 2.0 | 2 |
+| Flushes and compactions of the log | 2.6 | 0.6 | 0.4 | 0 |
+| The data's tables, written | 2.2 | 1.6 | 1.0 | 1 |
+| The same, read: compactions, and deletes' old values | 1.8 | 1.8 | 1.1 | 0 |
+| Restored files, read: the read-back, deletes' old values, and the scrubber | 5.3 | 0.4 | 0.2 | 0 |
+| The patch's files | 0.6 | 0.4 | 0.3 | 0.3 |
+| In all | 14.5 | 6.8 | 5.1 | 3.3 |
 
-A node stores 8 to 15 MB of a patch a second, and the expected pause assumes 6. The clustered damage lay in one or two shards, and each shard is compared and written by one leader in order.
-A whole uniform rollback takes the nodes 8 to 10 CPU-s/GB. In a short profile of the comparison, the engine's read had 25%, decoding the file 21%, SHA-256 19% and the download 16%, so no single step is worth tuning.
+So 1% of 360 GB on six nodes needs a pause of at least 95 s. A clustered rollback also reads the range and stores the patch twice, which makes 135 s, or 0.043 of a reload. The goal of 0.05 is within a sixth of that.
+A uniform one reads a whole copy first: 1,040 s, or a third of a reload.
+
+Disks under 32 GB have small memtables, so runs below an eighth of the scale overstate the cost. The second and third columns changed 15% of a small table on large disks instead. All are single runs, on four busy cores.
+
+| Change | Gain |
+|---|---|
+| The read-back, and a delete's look-up of its old value, stop at the newest level that has the key. A patch's file is read once, and sent from memory | Uniform, 65 MB: a pause of 6.6 s, from 8.3. Reads of restored files fell from 1,035 to 296 MB |
+| Nodes' answers are taken in any order, and the files are written in a random one | Not measured apart. With the row above, and other work on writes, 45 GB on three quiet nodes took 345 s, from 528, and paused for 44 s, from 70 |
+| Compactions of the data and the scrubber wait while a switch is written, for up to 48 flushes | Clustered, 736 MB: a pause of 44 s, from 68. The compactions come after the table has opened |
+| One part at a time on each node | Bystanders' p99 in the comparison's seconds was about 19 ms, from 29, in the same time. Not kept: it would stop downloads from overlapping reads, which costs much with a real store |
+
+The first guess was that too few nodes worked on a clustered patch. But three nodes that had every shard still took 0.077 of a reload, before any of these changes. Without the last that was kept, six took 0.10 at a quarter of the scale and 0.14 at half, so the random order shows no gain there.
+
+## What stands in the way
+
+- **The log.** Only tables that each replica stages beforehand, and ingests at the switch, would make the pause independent of the patch. Every reader of logs would need a rule for a replica that lacks its table: replay, snapshots, remnants, late replicas and `export --from-disk`.
+- **Deletes read their old values,** to count the space that they free. That is a fifth of what is left. The comparison knows those sizes, but they would have to travel in the log.
+- **A part that is compared twice is written twice.** One clustered run had a patch of 639 MB in place of 409, and took 109 s. The cause was not traced; a split of the damaged shard would do that.
+- **Bystanders.** The comparison fills the disks, as all background work does. On the lab's thin disks the budget cannot even see its reads, since the kernel counts none for FUSE. A p99 within 1.5 times the usual needs a disk with no queue at all.
+
+[Performance](../../docs/performance.md#rollbacks) has the rows' figures. A whole uniform rollback takes the nodes 8 to 11 CPU-s/GB. In a short profile of the comparison, the engine's read had 25%, decoding the file 21%, SHA-256 19% and the download 16%.
+
+## Under faults
+
+`lab chaos --rollback` at first struck each switch as it began, and a planted bug in which a new leader skips the patch passed two seeds. It now strikes at any stage, and found that bug in one seed of six.
