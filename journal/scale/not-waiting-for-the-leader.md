@@ -16,12 +16,17 @@ It was about 340 µs. Five records built, 15 reports and three looks at the shar
 
 These are the real leader's profiles, in CPU seconds over the whole job.
 
-| Work | Before | After the first five changes |
-|---|---|---|
-| Deciding, under the lock | About 200 | 50, and 9 at the end |
-| Taking reports, under the lock | About 85 | 31 |
-| Applying commands, under the lock | About 65 | 55 |
-| The job | 412 s | 230 s |
+| Work | Before | After changes 1 to 5 | After all seven, on slower machines |
+|---|---|---|---|
+| Deciding, under the lock | About 200 | 50 | 50, of which 3 repair |
+| Taking reports, under the lock | About 85 | 31 | 38 |
+| Applying commands, under the lock | About 65 | 55 | 59 |
+| Evening out leaders at the end | None | 9 | 21 |
+| Encoding, decoding and listing, which did not change | | 84 | 97 |
+| The job | 412 s | 230 s | 286 s |
+
+Each column is one run. In the last, the hosts took up to a quarter of the nodes' CPU, and one machine of 48 nodes kept stalling, so that 10,388 replicas were repaired.
+By the unchanged work its leader was about a sixth slower. Allowing for that, changes 6 and 7 saved about 7% of the lock's time, which one run cannot show for certain.
 
 Three causes did not show in `BenchmarkLeaderAlone`, which has no lock and no streams.
 
@@ -45,9 +50,9 @@ The model's figures are single runs with 1,008 nodes on a busy machine, where th
 | 5. Listing takes no other mutex while it holds the lock | Not timed apart |
 | 6. A shard that awaits more reports goes last | 3.4 looks at a shard, not 6.7, in `TestALeaderThatIsBehindOpensTablesEarlyAndSaysSo` |
 | 7. Changes to a node's queue are made 64 at a time, and four times as many reports share a turn at the lock | With 6, the model's job of 700,000 shards took 108 s, not 122, side by side |
-| 8. Evening out leaders looks at more shards only after a search has failed | By the profile, it had read all shards once 48 nodes had lost their leads: 19 s at the job's end |
 
 Tried and dropped: huge pages for the heap, by `madvise` from outside the runtime. About a quarter of the heap got them, and the job gained 3%, which is within the noise.
+Also dropped: having the search that evens out leaders look at more shards only after it has failed. The third run had that, and its search took longer than the second's.
 
 ### What overlapping the plan needs
 
@@ -72,6 +77,11 @@ While the leader is behind, the time left is at least its own remaining steps ov
 ## What stands in the way
 
 The lock's remaining time is flat: no function has a tenth of it, and most is cache misses on a thousand nodes' maps and queues. The loop does not decide while its last write is under way, which idles the lock for about a tenth of the time.
-Classifying shards on several cores, and dropping the first, empty report of each replica, were not tried.
+Classifying shards on several cores, and dropping the first, empty report of each replica, were not tried. The goal of 150 s needs about a third less than the second run's 135 µs, with the idle time gone too.
+
+In both later runs one machine's nodes were slow near the end and lost their leads. Evening those out then read nearly every shard, for 19 and 39 s of settling. The likely cause, by reading, is that
+`spreadLeaders` searches from every node that leads more than the emptiest, and gives one up only after all the shards that it can reach. Searching from the emptiest nodes should cost only their shards.
+
+A node whose cores are taken by other processes still reports its link as the limit.
 
 A cluster that is starved of CPU still feeds its own overload. With 100 nodes on a core and a half, nodes lose their sessions when the first pass ends and every group starts, their work is moved, and the job does not end.

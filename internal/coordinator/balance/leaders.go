@@ -30,7 +30,7 @@ func (c *census) spreadLeaders() {
 				break // nor for those that lead fewer
 			}
 			for !dead[from] {
-				if c.passLead(from, b, dead, changed, false) || c.passLead(from, b, dead, changed, true) {
+				if c.passLead(from, b, dead, changed) {
 					again = true
 					break
 				}
@@ -118,15 +118,15 @@ func (c *census) offer(e *entry) {
 }
 
 // passLead searches breadth first for a node that should take one leader from
-// `from`, and shifts leadership along the way to it. With widen, it first looks at more shards of each node that it reaches,
-// and if it then finds none, and they have no shards left to look at, it marks them as dead.
-func (c *census) passLead(from *member, b bounds, dead map[*member]bool, changed map[*entry]bool, widen bool) bool {
+// `from`, and shifts leadership along the way to it. If it finds none, either it marks the nodes that it reached as dead,
+// or the next search will have more of their shards to go by.
+func (c *census) passLead(from *member, b bounds, dead map[*member]bool, changed map[*entry]bool) bool {
 	via := map[*member]*entry{from: nil}
 	queue := []*member{from}
-	more := !widen
+	more := false
 	for i := 0; i < len(queue); i++ {
 		c.step()
-		more = widen && c.offerMore(queue[i]) || more
+		more = c.offerMore(queue[i]) || more
 		for _, h := range queue[i].handoffs {
 			to := h.to
 			if _, seen := via[to]; seen || dead[to] {
