@@ -63,14 +63,17 @@ func TestAStandbysCostsStayFlat(t *testing.T) {
 	})
 }
 
-// heapBesideDisks estimates the live heap, without the machines' disks.
+// heapBesideDisks estimates the live heap, without the machines' disks, and the coordinators' caches of log records and reports, which have their own bounds.
 func heapBesideDisks() (bytes float64) {
 	runtime.GC()
 	runtime.GC()
 	records := make([]runtime.MemProfileRecord, 1<<16)
 	count, _ := runtime.MemProfile(records, false)
 	for _, r := range records[:count] {
-		if !slices.ContainsFunc(r.Stack(), func(pc uintptr) bool { return strings.Contains(runtime.FuncForPC(pc).Name(), "memdisk") }) {
+		in := func(name string) bool {
+			return slices.ContainsFunc(r.Stack(), func(pc uintptr) bool { return strings.Contains(runtime.FuncForPC(pc).Name(), name) })
+		}
+		if !in("memdisk") && !in("reportPool") && (!in("keptlog.(*State).Apply") || in("/catalog.")) {
 			size := float64(r.InUseBytes()) / float64(r.InUseObjects())
 			bytes += float64(r.InUseBytes()) / -math.Expm1(-size/float64(runtime.MemProfileRate))
 		}
@@ -165,7 +168,9 @@ func TestTheNewestPointStaysFreshThroughRestarts(t *testing.T) {
 				}
 				if job.Points > last.Points && job.ShardsCompared > 0 {
 					was := shards
-					if shards = shardIDs(); slices.Equal(was, shards) { // a shard that has split or merged is rightly compared
+					shards = shardIDs()
+					// Both halves of a split are rightly compared, and so is a shard that has absorbed another.
+					if job.ShardsCompared > 2*countLacking(shards, was)+countLacking(was, shards) {
 						w.Fatalf("after %v has failed in the phase %s, a point has compared %d shards", machines, phase, job.ShardsCompared)
 					}
 				}
@@ -176,6 +181,11 @@ func TestTheNewestPointStaysFreshThroughRestarts(t *testing.T) {
 			scribe.client.Close()
 		}
 	})
+}
+
+// countLacking returns how many of the ids the others lack.
+func countLacking(ids, others []uint64) int64 {
+	return int64(len(slices.DeleteFunc(slices.Clone(ids), func(id uint64) bool { return slices.Contains(others, id) })))
 }
 
 // A hold that is left would keep its point from every prune.
