@@ -28,6 +28,7 @@ Before you change an area, read its page. Each rule links to the [bug reports](b
 - [New tables in a standing backup's points](restore/new-tables-in-points.md)
 - [A standby as a series of hidden restores](restore/standby.md)
 - [Patches through the shards' logs](restore/patches.md)
+- [Points and standbys at full density](restore/standby-at-density.md)
 - [Comparing live tables with a point, and rolling them back in place](restore/rollback.md)
 - [Prunes that race](restore/prunes-that-race.md)
 - [Split keys](restore/split-keys.md)
