@@ -5,9 +5,11 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/longshore-db/longshore/backup"
@@ -133,6 +135,10 @@ func TestADeferredBaselineBeginsAfterPatchesAndBeforeTheFirstWrite(t *testing.T)
 func TestChangesReadsNoBlockOfWhatWasReadAhead(t *testing.T) {
 	e, span := openSwept(t, vfs.NewMem()), keys.TableSpan(1)
 	lease := load(t, e, span, randomTables(1, 1, 1, 3000, 500))
+	eventually(t, "Pebble has read the new file's properties, which count as misses too", func() bool {
+		levels := must(e.data.SSTables())
+		return !slices.ContainsFunc(slices.Concat(levels...), func(table pebble.SSTableInfo) bool { return table.TableStats.NumEntries == 0 })
+	})
 	b := lease.DeferBaseline()
 	defer b.Close()
 	for n := 0; n < 3000; n += 100 {
