@@ -112,6 +112,7 @@ Before you change an area, read its page. Each rule links to the [bug reports](b
 - [When a client may repeat a write](cluster/client-retries.md)
 - [Conditions and batches](cluster/conditions-and-batches.md)
 - [Loads, gets, puts and exports](cluster/client-throughput.md)
+- [The CPU of bulk writes, backups of written data, and multi-gets](cluster/write-path.md)
 - [Splitting and merging live shards](cluster/split-merge.md)
 - [One cut across many shards, without clocks](cluster/backup-cut.md)
 - [A cut that wakes no idle shard](cluster/a-cut-that-wakes-nobody.md)
