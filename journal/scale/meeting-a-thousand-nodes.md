@@ -39,7 +39,7 @@ With the later changes, the cluster served from 23 s on. In the cut, a thousand 
 
 ## On the real machines
 
-Each row is one restart. Only the last began from a cluster that had been restored without needless moves, and so had 80 connections a node.
+Each row is one restart. Only the last two began from a cluster that had been restored without needless moves, and so had 80 connections a node.
 
 | With | A coordinator leads after | Requests served |
 |---|---|---|
@@ -47,8 +47,17 @@ Each row is one restart. Only the last began from a cluster that had been restor
 | Quicker checkpoints, and fewer calls to borrow | 28 s | 25% |
 | And sessions in turns | 22 s | 99% after 105 s |
 | And the new rule for checkpoints, and a cheaper leader | 12.5 s | 99% after 55 s |
+| All the cures | Not noted | 98.5% after 40 s, and all after 45 s |
 
 `BenchmarkRestartOfModelNodes` has the leader's part with all the cures. With 1,008 nodes and 550,000 shards on four cores, which the model nodes share, all had sessions after 1.4 s and orders after 7.1 s, and every shard was heard of after 9.9 s.
+
+## What is left
+
+- In that last run, on slower machines, a zone's cut failed 1 to 2% of the requests from 10 to 30 s, with a median of 2 s. It was not profiled. The leading coordinator was in the lost zone.
+- Two machines had nodes with up to 671 connections in the cut. They still had over 430 after a restart, so we take them to have been given too many partners by the restore.
+- `status` waited 6.5 s for a new leader to meet every node.
+- `many-shards/uneven` ran only at a fifth of its size, on a busy machine. Look-ups had a p99 of 424 ms as a zone returned, and `status` took 0.6 s under a new leader. At 0.08, the figures before and after these changes were 416 and 468 ms, and 0.72 and 0.56 s.
+- `TestStalledWitnessesStillConfirmReads` fails if its leader is starved for 3 s, since it has made elections impossible. One forced false alarm gives the very state that a loaded machine did.
 
 ## Wrong guesses, and what was not built
 
