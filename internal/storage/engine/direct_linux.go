@@ -8,9 +8,14 @@ import (
 // bypassCache has a descriptor's writes go straight to the disk, where the file system can do that.
 func bypassCache(fd uintptr) { _, _ = unix.FcntlInt(fd, unix.F_SETFL, unix.O_DIRECT) }
 
-// allocateBlocks gives a file blocks for size bytes, and leaves its length as it is. It reports whether it could.
+// allocateBlocks gives a file blocks for size bytes, and leaves its length as it is. It reports whether it has.
+// A file system in memory has no blocks, and would only clear its pages so early that they left the processor's cache.
 func allocateBlocks(fd uintptr, size int64) bool {
-	return fd != vfs.InvalidFd && unix.Fallocate(int(fd), unix.FALLOC_FL_KEEP_SIZE, 0, size) == nil
+	var fs unix.Statfs_t
+	if fd == vfs.InvalidFd || unix.Fstatfs(int(fd), &fs) != nil || fs.Type == unix.TMPFS_MAGIC {
+		return false
+	}
+	return unix.Fallocate(int(fd), unix.FALLOC_FL_KEEP_SIZE, 0, size) == nil
 }
 
 // dropCached takes a range of a file out of the page cache, but for pages that are not yet written. A length of 0 means the rest.
