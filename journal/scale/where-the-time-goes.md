@@ -42,6 +42,25 @@ What that says:
 - Seven nodes with sound machines were named as failing or stalled. Two that we traced had stopped reading their store for nine minutes after they sent snapshots for the repair. The second pass blamed "the nodes' links" at 91% CPU.
 - The [last such run](real-machines-third-time.md#the-whole-36-tb) took 1,192 s on other machines and beside lighter clients. The two cannot be compared.
 
+### Again, after the work on speed
+
+This is eebf8c7c, set up in the same way on new machines, whose bare downloads were 2.5% slower in all. **It took 1,459 s, or 1.51 times the same limit.** One run of each cannot tell how much of those 8% is the code's.
+
+| Phase | Half | 90% | Last | Until the 90%, the machines were |
+|---|---|---|---|---|
+| Plan, and split | | | 11 s | Waiting for the leader for 4 s, and then loading |
+| Two copies, by tables opened | 26 s | 66 s | 1,061 s | Over the whole pass: 37% in the node, 23% in the store, 20% in the disk, 3% sending, 6% taken by the host, 6% idle |
+| The third copy, by machines | 1,417 s | 1,451 s | 1,456 s | 23% in the node, 28% in the store, 16% in the disk, 2% sending, 6% taken by the host, 21% idle |
+| Settle | | | 1,459 s | Mostly idle; 63 GB moved for balance |
+
+The last machines were again the slower ones, at 300 to 610 MB/s against 850 to 1,200. Clients' pairs took 107 ms at the median and 219 at the p99; none of 439,000 failed, and 1.45 million sampled keys were right.
+
+What stands in the way of the limit:
+
+- **The nodes' CPU:** 140,000 s where 80,000 would do. The first pass now costs 1.61 s a GB and the second 0.70, so most of the difference between them, which is SHA-256, remains.
+- **The last four minutes,** in which the machines are 40 to 77% busy. The fastest stop at the bound on balance, from 1,180 s on.
+- **Repair:** the rate again fell from 510 to between 420 and 460 MB/s for eight minutes. Six nodes that had not been killed were again named as behind, so sharing a link between copies and downloads did not cure that.
+
 ## A million tables on 1,008 nodes
 
 Twenty-one machines of eight cores ran 48 nodes each, so a node had a sixth of a core and 600 MB. Coordinators had eight cores. The backup had 2.2 GB in 1.1 million files, each a shard, and each node read a store of its own that answered in 30 ms.
