@@ -135,3 +135,14 @@ func TestReadBackFindsDamage(t *testing.T) {
 		t.Errorf("a damaged pack reads back as %v, %v", tables, err)
 	}
 }
+
+// Pebble panics at such bounds in a build with the race detector.
+func TestAnEmptySpanWithinAFileHasNoUnchangedFiles(t *testing.T) {
+	e := openSwept(t, vfs.NewMem())
+	view := must(load(t, e, keys.TablesSpan(1, 1), randomTables(1, 1, 1, 2500, 1000)).View())
+	defer view.Close()
+	file := view.unchangedFiles(t.Context(), view.span)[0]
+	if files := view.unchangedFiles(t.Context(), keys.Span{Start: file.EndKey, End: append(slices.Clone(file.StartKey), 0)}); files != nil {
+		t.Errorf("it has %d", len(files))
+	}
+}

@@ -30,7 +30,7 @@ import (
 // above it now had nothing above it then, provided that the lease's contents have not been replaced.
 func (v *View) unchangedFiles(ctx context.Context, span keys.Span) []*pebble.ExternalFile {
 	e := v.engine
-	if v.lease == nil || e.enter() != nil {
+	if v.lease == nil || bytes.Compare(span.Start, span.End) >= 0 || e.enter() != nil {
 		return nil
 	}
 	defer e.leave()
