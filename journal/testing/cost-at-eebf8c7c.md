@@ -16,7 +16,7 @@ The three regressions at fc5a6dea are gone, but for 1 to 5% more requests in `bu
 
 Two larger rows ran once, at 8e12f085, with no turn of the release:
 
-- `thousand` had not ended after 400 s, and nodes were reporting that they could not connect. The machine's cores waited 3,300 of 13,800 s for their host. So the run does not tell a regression from the known collapse on starved cores.
+- `thousand` had not ended after 400 s, and nodes were reporting that they could not connect. The machine's cores waited 3,300 of 13,800 s for their host. On another machine, which was quiet, it took 1.51 floors and was verified. So the first run was probably the known collapse on starved cores.
 - The job of `many-shards/1m` took 257 s. The time limit ended the run in its read-back.
 
 ## Half an hour at 55 MiB/s
