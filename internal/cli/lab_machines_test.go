@@ -11,7 +11,7 @@ import (
 	"github.com/longshore-db/longshore/internal/base/slowtest"
 )
 
-// TestPartsOfASharedBackupAddUp follows "Many machines" in docs/lab.md, on one machine.
+// TestPartsOfASharedBackupAddUp follows "Many machines" in internal/lab/README.md, on one machine.
 func TestPartsOfASharedBackupAddUp(t *testing.T) {
 	slowtest.SkipIfShort(t)
 	dataset := []string{"--tables", "40", "--files", "200", "--bytes", "20MB", "--distinct", "2MB", "--seed", "5"}

@@ -78,6 +78,7 @@ func newRootCommand(env *environment) *cobra.Command {
 		newBootstrapCommand(env),
 	})
 	root.AddCommand(newLabCommand(env), newVersionCommand(env))
+	root.AddCommand(helpTopics()...)
 	return root
 }
 

@@ -2,7 +2,7 @@ package bench
 
 import "math"
 
-// The figures that goals name. docs/lab.md defines these and the others.
+// The figures that goals name. internal/lab/README.md defines these and the others.
 const (
 	wallSeconds            = "seconds"
 	floorRatio             = "floor_ratio"
