@@ -4,10 +4,22 @@ import "github.com/spf13/cobra"
 
 // helpTopics are the pages of `longshore help TOPIC`, which hold what applies to many commands.
 func helpTopics() []*cobra.Command {
-	return []*cobra.Command{
-		{Use: "conventions", Short: "Output, exit status, flags, sizes, URLs and globs", Long: conventions},
-		{Use: "json", Short: "The fields that --json prints", Long: jsonFields},
+	topics := []*cobra.Command{
+		{
+			Use: "conventions", Short: "Output, exit status, flags, sizes, URLs and globs", Long: conventions,
+			Example: `  longshore tables --tables 'acme/*' --tables 'sales\[eu\]'
+  longshore restore s3://backups/monday --tables-from urgent.txt --rate-limit 500MB/s`,
+		},
+		{
+			Use: "json", Short: "The fields that --json prints", Long: jsonFields,
+			Example: `  longshore tables --json | jq -r 'select(.state != "ready") | .name'
+  longshore job show monday --json | jq .state`,
+		},
 	}
+	for _, topic := range topics {
+		topic.SetHelpTemplate("{{.Long}}\n\nExamples:\n{{.Example}}\n") // cobra prints no examples for a topic
+	}
+	return topics
 }
 
 const conventions = `These rules hold for every command.
