@@ -14,17 +14,17 @@ const module = "github.com/longshore-db/longshore/"
 
 var quoted = regexp.MustCompile("`([^`]+)`")
 
-// documented returns the packages of the architecture's table in order, and those that it calls pure.
+// documented returns the packages of the architecture's list in order, and those that it calls pure.
 func documented(t *testing.T) (order, pure []string) {
 	text, err := os.ReadFile("../../docs/architecture.md")
 	if err != nil {
 		t.Fatal(err)
 	}
-	_, table, _ := strings.Cut(string(text), "## Packages")
-	for line := range strings.Lines(table) {
-		if cells := strings.Split(line, "|"); len(cells) > 2 {
-			for _, name := range quoted.FindAllStringSubmatch(cells[1], -1) {
-				if order = append(order, strings.TrimSuffix(name[1], "/...")); strings.HasPrefix(cells[2], " Pure:") {
+	_, list, _ := strings.Cut(string(text), "## Packages")
+	for line := range strings.Lines(list) {
+		if names, job, _ := strings.Cut(line, ": "); strings.HasPrefix(line, "- ") {
+			for _, name := range quoted.FindAllStringSubmatch(names, -1) {
+				if order = append(order, strings.TrimSuffix(name[1], "/...")); strings.HasPrefix(job, "pure;") {
 					pure = append(pure, name[1])
 				}
 			}
@@ -52,12 +52,12 @@ func TestImportsAreAsTheArchitectureSays(t *testing.T) {
 			continue
 		}
 		if place(name) < 0 {
-			t.Errorf("%s is not in the table", name)
+			t.Errorf("%s is not in the list", name)
 		}
 		for _, imported := range fields[1:] {
 			switch imported, ours := strings.CutPrefix(imported, module); {
 			case ours && place(imported) < place(name):
-				t.Errorf("%s imports %s, which comes before it in the table", name, imported)
+				t.Errorf("%s imports %s, which comes before it in the list", name, imported)
 			case ours && order[place(imported)] == "internal/lab" && place(name) != place(imported) && name != "internal/cli":
 				t.Errorf("%s imports %s, which only the commands may", name, imported)
 			case ours && name != "internal/cli" && processOf(imported) != "" && processOf(imported) != processOf(name):

@@ -10,6 +10,14 @@
 //  4. Table and shard records are never changed in place, so a reader may keep
 //     one. Node and job records are, and must be read under the owner's lock.
 //
+// An operator's command has a token, under which the catalog records the first try that is applied or refused.
+// Every other try is void.
+//
+// A table is published when its shards serve and their sums equal the backup's (load.go), and is readable only
+// after a second record, once two replicas of each shard have stored that (report.go). A replacement fences the
+// old tables and then moves the names in one record (replace.go), or patches them in place (rewind.go). One record
+// makes a staged point a standby's (patches.go).
+//
 // A Catalog is not safe for concurrent use.
 //
 // Its tests are in package simulation, which runs it together with the packages

@@ -9,6 +9,13 @@
 //
 // Put and Delete are durable after [Engine.SyncData]. Every other change is atomic, and durable
 // when it returns.
+//
+// Pebble holds every commit behind an attach or a drop, so writes first go to a buffer that reads also see
+// (writebuffer.go). Written keys are noted there for the next recovery point (baseline.go). Restored files stay in
+// their packs until a compaction rewrites them.
+//
+// Pebble can open without some synced writes and not say so. So the lengths and checksums of its logs and
+// MANIFESTs are kept too, some as the names of empty SEAL- files, and a disk that fails them starts empty.
 package engine
 
 import (

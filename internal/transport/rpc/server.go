@@ -2,6 +2,13 @@
 //
 // A process has one Server on one port, for gRPC and for plain HTTP, and one Pool of connections to
 // the others. A Leader sends calls to whichever coordinator leads.
+//
+// The pool checks whom each address leads to and whether that is of its cluster, replaces silent connections, and
+// goes through a third member while a direct path is broken. Nothing above it deals with broken paths.
+//
+// The first server that a request reaches checks the caller's certificate against package access, and forwards the
+// request under its own. A process's claim to be a node or coordinator is checked against its certificate too
+// (identity.go).
 package rpc
 
 import (
