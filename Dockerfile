@@ -1,4 +1,4 @@
-# Builds an image that holds only the program. See docs/containers.md.
+# Builds an image that holds only the program. See docs/deploy.md.
 FROM golang:1.26.8 AS build
 WORKDIR /src
 COPY go.mod go.sum ./

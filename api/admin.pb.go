@@ -5518,7 +5518,7 @@ func (x *StatusResponse) GetBusiestTables() []*BusyTable {
 // Problem is one kind of trouble, with everything that has it.
 type Problem struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// A stable name, such as node_away. docs/status.md lists them.
+	// A stable name, such as node_away. docs/monitoring.md lists them.
 	Kind string `protobuf:"bytes,1,opt,name=kind,proto3" json:"kind,omitempty"`
 	// How many coordinators, nodes, shards or jobs have the problem.
 	Count int64 `protobuf:"varint,2,opt,name=count,proto3" json:"count,omitempty"`

@@ -1,5 +1,5 @@
 # Prometheus alert rules for Longshore. They expect the scrape job to be named `longshore`.
-# docs/status.md explains each kind of problem. Test changes with: promtool test rules alerts_test.yml
+# docs/monitoring.md lists each kind of problem. Test changes with: promtool test rules alerts_test.yml
 groups:
   - name: longshore
     rules:

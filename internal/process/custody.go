@@ -12,7 +12,11 @@ import (
 
 // A process deletes stored data only on proof that it is not the last copy. That a record is missing, or no longer names
 // the process, is only a reason to ask. The proof is the leading coordinator's answer that the tables were dropped, or that
-// other replicas serve the keys now, and it counts only if vouches says so. docs/disks.md lists every deletion.
+// other replicas serve the keys now, and it counts only if vouches says so.
+//
+// Three kinds of data need no such answer: a dropped table's pairs, once the drop is committed in the shard's log; a copy
+// that a snapshot replaces, once the snapshot is durably in its place; and whatever holds only a backup's contents, such as
+// downloads and the replicas of tables that have not opened. A copy from before a recovery of its keys is saved in a file first.
 
 const (
 	// askTimeout bounds the wait for an answer.

@@ -123,8 +123,8 @@ func TestWatchingARestore(t *testing.T) {
 		t.Errorf("no process has the job's metrics:\n%s", metrics)
 	}
 	for _, name := range regexp.MustCompile(`(?m)^# TYPE longshore_(\w+)`).FindAllStringSubmatch(metrics, -1) {
-		if !strings.Contains(o.manual("metrics.md"), "`"+name[1]+"`") {
-			t.Errorf("docs/metrics.md lacks %s", name[1])
+		if !strings.Contains(o.manual("monitoring.md"), "`"+name[1]+"`") {
+			t.Errorf("docs/monitoring.md lacks %s", name[1])
 		}
 	}
 

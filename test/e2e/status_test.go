@@ -124,8 +124,8 @@ func TestTheAlertRules(t *testing.T) {
 		}
 	}
 	for _, kind := range regexp.MustCompile(`cluster_problems\{kind="(\w+)"`).FindAllStringSubmatch(metrics, -1) {
-		if !strings.Contains(o.manual("status.md"), "| `"+kind[1]+"` |") {
-			t.Errorf("docs/status.md lacks %s", kind[1])
+		if !strings.Contains(o.manual("monitoring.md"), "`"+kind[1]+"`") {
+			t.Errorf("docs/monitoring.md lacks %s", kind[1])
 		}
 	}
 }

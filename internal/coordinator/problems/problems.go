@@ -1,8 +1,8 @@
 // Package problems says what is wrong with a cluster and what to do about it. It is pure, and is
 // the one source of both `longshore status` and the metrics that alerts are built on.
 //
-// To add a kind of problem, add a check to the list in nodes.go, network.go, shards.go or jobs.go, and a row to
-// docs/status.md.
+// To add a kind of problem, add a check to the list in nodes.go, network.go, shards.go or jobs.go, and its name to
+// docs/monitoring.md.
 package problems
 
 import (

@@ -14,7 +14,7 @@
  *   ONE_NODE_SUFFICES  a catalog is founded on one node's word
  *   HALF_SUFFICES      an upgrade goes on with half of the nodes
  *   ACTS_FIRST         a change is acknowledged before nodes have stored the lineage
- *   NO_ORDER           a group founds a catalog without an order; an order given by mistake does the same, which docs/catalog.md gives as a limit
+ *   NO_ORDER           a group founds a catalog without an order; an order given by mistake does the same, which docs/troubleshooting.md describes
  */
 #define GROUPS 3
 #ifdef UPGRADE
