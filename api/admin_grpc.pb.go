@@ -66,7 +66,8 @@ type AdminClient interface {
 	ControlJob(ctx context.Context, in *ControlJobRequest, opts ...grpc.CallOption) (*Job, error)
 	ListShards(ctx context.Context, in *ListShardsRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ListShardsResponse], error)
 	ListNodes(ctx context.Context, in *ListNodesRequest, opts ...grpc.CallOption) (*ListNodesResponse, error)
-	// ChangeTable returns once the change is complete.
+	// ChangeTable returns once the change is complete. A client whose credentials may manage tables can call it too,
+	// for names in its scope, and takes `since` from Directory.ListServers.
 	ChangeTable(ctx context.Context, in *ChangeTableRequest, opts ...grpc.CallOption) (*ChangeTableResponse, error)
 	ChangeNode(ctx context.Context, in *ChangeNodeRequest, opts ...grpc.CallOption) (*ChangeNodeResponse, error)
 	// LimitRepair sets or reads the limit on copying replicas between nodes.
@@ -381,7 +382,8 @@ type AdminServer interface {
 	ControlJob(context.Context, *ControlJobRequest) (*Job, error)
 	ListShards(*ListShardsRequest, grpc.ServerStreamingServer[ListShardsResponse]) error
 	ListNodes(context.Context, *ListNodesRequest) (*ListNodesResponse, error)
-	// ChangeTable returns once the change is complete.
+	// ChangeTable returns once the change is complete. A client whose credentials may manage tables can call it too,
+	// for names in its scope, and takes `since` from Directory.ListServers.
 	ChangeTable(context.Context, *ChangeTableRequest) (*ChangeTableResponse, error)
 	ChangeNode(context.Context, *ChangeNodeRequest) (*ChangeNodeResponse, error)
 	// LimitRepair sets or reads the limit on copying replicas between nodes.

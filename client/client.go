@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/longshore-db/longshore/api"
+	"github.com/longshore-db/longshore/internal/transport/access"
 	"github.com/longshore-db/longshore/internal/transport/directory"
 	"github.com/longshore-db/longshore/internal/transport/route"
 	"github.com/longshore-db/longshore/internal/transport/rpc"
@@ -28,6 +29,8 @@ type Client struct {
 	pool               *rpc.Pool
 	router             *route.Router
 	leader             api.DirectoryClient
+	admin              api.AdminClient
+	grant              *access.Grant
 	nodes              *directory.Remote
 	timeout            time.Duration
 	sending, receiving window
@@ -67,12 +70,15 @@ func Open(dir string, opts ...Option) (*Client, error) {
 		return nil, err
 	}
 	pool := rpc.NewPool(folder, o.dial)
-	leader := api.NewDirectoryClient(rpc.NewLeader(pool, folder.Coordinators))
+	coordinators := rpc.NewLeader(pool, folder.Coordinators)
+	leader := api.NewDirectoryClient(coordinators)
 	nodes := directory.NewRemote(pool, folder, o.dial)
 	c := &Client{
 		pool:    pool,
 		router:  route.New(pool, directory.NewLocator(leader, nodes.Hidden)),
 		leader:  leader,
+		admin:   api.NewAdminClient(coordinators),
+		grant:   access.GrantTo(folder.Holder),
 		nodes:   nodes,
 		timeout: cmp.Or(o.timeout, DefaultTimeout),
 	}

@@ -20,6 +20,8 @@ var (
 	// ErrNoSuchTable means that the table does not exist, or was replaced, dropped or
 	// renamed in the middle of a scan.
 	ErrNoSuchTable = errors.New("no such table")
+	// ErrTableExists means that [Client.CreateTable] found the name taken.
+	ErrTableExists = errors.New("table already exists")
 	// ErrBeingRestored means that the table is not whole yet. [OpensIn] says how long that may last.
 	ErrBeingRestored = errors.New("table is being restored")
 	// ErrRestoreFailed means that a table that was waited for has failed, or that its

@@ -46,7 +46,7 @@ func (c *Client) WaitTables(ctx context.Context, globs ...string) (tables int, e
 			return int(response.GetTables()), translate(ctx, err)
 		}
 		if status.Code(err) != codes.Unavailable { // the wait itself was cut short
-			err = api.Errorf(api.Reason_REASON_UNAVAILABLE, "unavailable: the tables are not ready yet")
+			err = api.Errorf(api.Reason_REASON_UNAVAILABLE, "unavailable: the tables are not ready yet, or do not exist")
 		} else if final := cmp.Or(trust.CheckOwnExpiry(c.pool.CertificateExpires()), rpc.ReportWait(ctx, err, began)); final != nil {
 			return 0, translate(ctx, api.Errorf(api.Reason_REASON_UNAVAILABLE, "%v", final))
 		}

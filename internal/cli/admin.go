@@ -31,23 +31,28 @@ const (
 // for as long as the cluster is unavailable, which the protocol makes safe.
 type admin struct {
 	api.AdminClient
+	directory    api.DirectoryClient
 	pool         *rpc.Pool
 	coordinators []string
 	folder       *trust.Folder
 }
 
 // connect opens the cluster that the user named. The caller closes the pool.
-func (env *environment) connect() (*admin, error) {
+func (env *environment) connect(needs access.Right) (*admin, error) {
 	folder, err := env.folder()
 	if err != nil {
 		return nil, err
 	}
-	if access.GrantTo(folder.Holder).Require(access.Observe, "this command") != nil {
+	if err := access.GrantTo(folder.Holder).Require(needs, "this command"); err != nil {
+		if needs != access.Observe {
+			return nil, err
+		}
 		return nil, fmt.Errorf("permission denied: this command needs the operator role, and the cluster folder has the %s role; "+
 			"use the folder from `longshore up`, `init` or `cert issue --role operator`", folder.Role)
 	}
 	pool := rpc.NewPool(folder, env.dial)
-	return &admin{api.NewAdminClient(persistent{rpc.NewLeader(pool, folder.Coordinators)}), pool, folder.Coordinators, folder}, nil
+	leader := persistent{rpc.NewLeader(pool, folder.Coordinators)}
+	return &admin{api.NewAdminClient(leader), api.NewDirectoryClient(leader), pool, folder.Coordinators, folder}, nil
 }
 
 // requireOperator refuses a monitor before it asks for a change, so that the outcome is known.
@@ -55,10 +60,23 @@ func (a *admin) requireOperator() error {
 	return access.GrantTo(a.folder.Holder).Require(access.Operate, "this command")
 }
 
+// permit refuses a change that the cluster would, for the same reason.
+func (a *admin) permit(request api.Command) error {
+	if _, ofTables := request.(*api.ChangeTableRequest); ofTables {
+		return access.GrantTo(a.folder.Holder).Check(access.ManageTables, "this command", request)
+	}
+	return a.requireOperator()
+}
+
 // withAdmin makes a command's RunE from a function that uses the cluster.
 func (env *environment) withAdmin(run func(ctx context.Context, a *admin, args []string) error) func(*cobra.Command, []string) error {
+	return env.withRight(access.Observe, run)
+}
+
+// withRight is withAdmin for a command that needs another right than seeing the cluster's state.
+func (env *environment) withRight(needs access.Right, run func(ctx context.Context, a *admin, args []string) error) func(*cobra.Command, []string) error {
 	return func(command *cobra.Command, args []string) error {
-		a, err := env.connect()
+		a, err := env.connect(needs)
 		if err != nil {
 			return err
 		}
@@ -101,6 +119,10 @@ func ask[Request, Reply any](ctx context.Context, timeout time.Duration, call me
 
 // reach returns the catalog's revision, or fails unless a coordinator leads within reachTimeout.
 func (a *admin) reach(ctx context.Context) (revision uint64, _ error) {
+	if a.folder.Role == trust.Client { // it may not list jobs
+		reply, err := ask(ctx, reachTimeout, a.directory.ListServers, &api.ListServersRequest{})
+		return reply.GetRevision(), err
+	}
 	reply, err := ask(ctx, reachTimeout, a.ListJobs, &api.ListJobsRequest{From: math.MaxUint64})
 	return reply.GetRevision(), err
 }
@@ -123,7 +145,7 @@ func change[Request api.Command, Reply any](ctx context.Context, a *admin, call 
 	if _, err := proto.Marshal(request); err != nil {
 		return none, usagef("names, patterns and ids must be valid UTF-8")
 	}
-	if err := a.requireOperator(); err != nil {
+	if err := a.permit(request); err != nil {
 		return none, err
 	}
 	revision, err := a.reach(ctx)

@@ -26,7 +26,7 @@ func newCertIssueCommand(env *environment) *cobra.Command {
 		Short: "Write a cluster folder for a client, a monitor, an operator, a node or a coordinator",
 		Long: `Write a cluster folder with a new certificate, signed by the authority in --cluster.
 
-A client can only read and write tables. A monitor sees status, jobs and metrics, but no keys or
+A client reads and writes tables. A monitor sees status, jobs and metrics, but no keys or
 values. An operator can do both, run jobs and manage the cluster. Repeating the command renews the
 folder's certificate, and keeps its cluster.json.
 
@@ -96,6 +96,7 @@ passes for every node and coordinator.`,
 	command.Flags().StringVar(&holder.Name, "name", "", "the `name` that logs show and that cert revoke takes; for a node or coordinator, that of the process (default for others: the role and a random number, kept at each renewal)")
 	command.Flags().StringArrayVar(&holder.Tables, "tables", nil, "limit a client to the tables that match this `glob` (repeatable)")
 	command.Flags().BoolVar(&holder.ReadOnly, "read-only", false, "let a client read, but not write")
+	command.Flags().BoolVar(&holder.ManageTables, "manage-tables", false, "let a client also create, drop and rename tables, within its --tables")
 	command.Flags().StringVar(&ttl, "ttl", "", "how long the certificate lasts, as a `duration` such as 12h or 30d (default: 5 years)")
 	command.Flags().StringVar(&to, "to", "", "`folder` to write")
 	return command
@@ -123,5 +124,5 @@ func newCertShowCommand(env *environment) *cobra.Command {
 }
 
 func describeFolder(dir string, f *trust.Folder) map[string]any {
-	return map[string]any{"dir": dir, "role": f.Kind(), "name": f.Name, "tables": append([]string{}, f.Tables...), "read_only": f.ReadOnly, "expires": f.Expires}
+	return map[string]any{"dir": dir, "role": f.Kind(), "name": f.Name, "tables": append([]string{}, f.Tables...), "read_only": f.ReadOnly, "manage_tables": f.ManageTables, "expires": f.Expires}
 }

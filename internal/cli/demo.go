@@ -14,6 +14,7 @@ import (
 	"github.com/longshore-db/longshore/internal/lab/emulator"
 	"github.com/longshore-db/longshore/internal/lab/gen"
 	"github.com/longshore-db/longshore/internal/lab/rig"
+	"github.com/longshore-db/longshore/internal/transport/access"
 )
 
 const (
@@ -66,7 +67,7 @@ That needs about twice the room.`,
 
 func (env *environment) demo(ctx context.Context, r *rig.Rig, standby bool) error {
 	env.cluster = r.Cluster.Dir()
-	a, err := env.connect()
+	a, err := env.connect(access.Observe)
 	if err != nil {
 		return err
 	}

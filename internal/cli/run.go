@@ -76,6 +76,9 @@ func (env *environment) execute(ctx context.Context, root *cobra.Command, args [
 	if _, usage := errors.AsType[usageError](err); usage || !started {
 		status = exitUsage
 	}
+	if !started { // cobra indents its suggestions with tabs, which would be shown as escapes
+		err = errors.New(strings.TrimSpace(strings.ReplaceAll(err.Error(), "\n\t", "\n  ")))
+	}
 	// Parsing stops at a bad flag, and so may not have reached --json.
 	if env.json || !started && slices.Contains(args, "--json") {
 		_ = writeJSON(env.stderr, object{{"error", describe(err)}, {"exit_status", status}})

@@ -7,6 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/longshore-db/longshore/api"
+	"github.com/longshore-db/longshore/internal/transport/access"
 )
 
 func newTableCommand(env *environment) *cobra.Command {
@@ -32,7 +33,7 @@ func newTableCommand(env *environment) *cobra.Command {
 }
 
 func (env *environment) changesTable(action api.ChangeTableRequest_Action, done string) func(*cobra.Command, []string) error {
-	return env.withAdmin(func(ctx context.Context, a *admin, args []string) error {
+	return env.withRight(access.ManageTables, func(ctx context.Context, a *admin, args []string) error {
 		request := &api.ChangeTableRequest{Action: action, Name: args[0], Token: rand.Uint64()}
 		result, subject := object{{"name", request.Name}}, request.Name
 		if action == api.ChangeTableRequest_ACTION_RENAME {

@@ -11,6 +11,7 @@ import (
 	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/backup"
 	"github.com/longshore-db/longshore/client"
+	"github.com/longshore-db/longshore/internal/transport/access"
 )
 
 // dropBatch is how many tables one request drops.
@@ -31,7 +32,8 @@ Without one, --tables and --tables-from only say what they would drop, unless --
 			case (len(args) == 0) == (len(patterns) == 0):
 				return usagef("name one table, or else pass --tables or --tables-from")
 			case len(patterns) > 0:
-				return env.withAdmin(func(ctx context.Context, a *admin, _ []string) error { return env.dropMatching(ctx, a, patterns, yes) })(command, args)
+				drop := func(ctx context.Context, a *admin, _ []string) error { return env.dropMatching(ctx, a, patterns, yes) }
+				return env.withRight(access.ManageTables, drop)(command, args)
 			case !yes && isTerminal(env.stdin) && isTerminal(env.stderr):
 				if err := env.agree(command.Context(), "Dropping "+printable(args[0])+" deletes all its data, and cannot be undone.", false); err != nil {
 					return err

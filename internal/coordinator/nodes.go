@@ -112,7 +112,7 @@ func (c *coordinator) ChangeNode(ctx context.Context, r *api.ChangeNodeRequest) 
 	if role == api.RoleCoordinator || role == "" && !l.isNode(r.Name) {
 		return once(ctx, l, r, func() (*api.ChangeNodeResponse, error) {
 			if !remove {
-				return nil, errors.New("only a node can be drained; `longshore nodes` lists them")
+				return nil, fmt.Errorf("there is no node %q; `longshore nodes` lists them, and a coordinator needs no draining", r.Name)
 			}
 			return &api.ChangeNodeResponse{}, l.removeCoordinator(ctx, r)
 		})

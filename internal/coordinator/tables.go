@@ -160,7 +160,9 @@ func (l *leader) changing(r *api.ChangeTableRequest) (tables []*pb.TableRecord) 
 	switch id, begun := l.changed(r); {
 	case len(r.Tables) > 0:
 		for _, listed := range r.Tables {
-			tables = append(tables, l.view.Table(listed.Id))
+			if t := l.view.Table(listed.Id); begun || t.GetName() == listed.Name { // no error may name another table
+				tables = append(tables, t)
+			}
 		}
 	case begun:
 		tables = append(tables, l.view.Table(id))

@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -127,6 +128,66 @@ func TestLimitedCredentialsStayWithinTheirLimits(t *testing.T) {
 		if got := decode[struct{}](o.run("cert", "revocations", "--json")); len(got) != 2 {
 			o.Errorf("the revocations are %v", got)
 		}
+	})
+}
+
+func TestAnApplicationManagesOnlyItsOwnTables(t *testing.T) {
+	simulate(t, func(o *operator) {
+		o.up(3)
+		o.run("table", "create", "b/secret")
+		o.run("put", "b/secret", "k", "v")
+		app, plain := o.issue("client", "app", "--tables", "a/*", "--manage-tables"), o.issue("client", "plain", "--tables", "a/*")
+		o.fail("cert", "issue", "--role", "client", "--name", "plain", "--tables", "a/*", "--manage-tables", "--to", plain.dir).says("renewing keeps")
+		o.start("cert", "issue", "--role", "client", "--read-only", "--manage-tables", "--to", "other").exits(2)
+
+		app.run("table", "create", "a/one")
+		app.run("put", "a/one", "k", "v")
+		app.run("table", "rename", "a/one", "a/two")
+		app.run("get", "a/two", "k").prints("v\n")
+		app.run("table", "drop", "--tables", "*", "--yes")
+		for _, refused := range [][]string{{"create", "b/new"}, {"drop", "b/secret"}, {"rename", "b/secret", "a/mine"}} {
+			app.fail(append([]string{"table"}, refused...)...).says("longshore: permission denied")
+		}
+		plain.fail("table", "create", "a/one").says("--manage-tables")
+		app.fail("freeze").says("permission denied")
+
+		c := app.client()
+		expect := func(err, want error) {
+			o.Helper()
+			if !errors.Is(err, want) {
+				o.Errorf("got %v, want %v", err, want)
+			}
+		}
+		o.kill(o.leadingCoordinator())
+		expect(c.CreateTable(o.ctx, "a/t"), nil)
+		expect(c.Put(o.ctx, "a/t", []byte("k"), nil), nil)
+		expect(c.CreateTable(o.ctx, "a/t"), client.ErrTableExists)
+		expect(plain.client().DropTable(o.ctx, "a/t"), client.ErrPermissionDenied)
+		expect(c.DropTable(o.ctx, "a/t"), nil)
+		expect(c.DropTable(o.ctx, "a/t"), client.ErrNoSuchTable)
+		expect(c.DropTable(o.ctx, "b/secret"), client.ErrPermissionDenied)
+		expect(c.CreateTable(o.ctx, "b/secret"), client.ErrPermissionDenied)
+
+		// Another table's id under a name of its own neither drops that table nor reveals its name.
+		secret := decode[struct {
+			ID uint64 `json:"id"`
+		}](o.run("tables", "--json"))[0].ID
+		drop := &api.ChangeTableRequest{Action: api.ChangeTableRequest_ACTION_DROP, Tables: []*api.NamedTable{{Id: secret, Name: "a/t"}}}
+		_, err := api.NewAdminClient(o.connectAs(app, o.leadingCoordinator())).ChangeTable(o.ctx, drop)
+		if api.ReasonOf(err) != api.Reason_REASON_REFUSED || strings.Contains(err.Error(), "secret") {
+			o.Errorf("a drop by another table's id gave %v", err)
+		}
+		o.checkExport(contents{"b/secret": {"k": "v"}})
+
+		logged := regexp.MustCompile(`"operator action".*"credentials":"app".*ChangeTable.*a/two`)
+		if !slices.ContainsFunc(allCoordinators, func(name string) bool {
+			text, _ := os.ReadFile(o.processes().LogFile(name))
+			return logged.Match(text)
+		}) {
+			o.Error("no coordinator has logged who changed the table")
+		}
+		o.kill()
+		expect(c.CreateTable(o.ctx, "a/late"), client.ErrUnavailable)
 	})
 }
 

@@ -117,7 +117,7 @@ func (e *exporter) list(ctx context.Context, o Options) error {
 		} else if err == nil && o.Skipped != nil {
 			o.Skipped(table)
 		} else if err == nil {
-			err = fmt.Errorf("%w: the restore of table %q has failed or not finished, so the export would be incomplete; "+
+			err = fmt.Errorf("%w: the restore of table %q has failed or not finished, or a standby keeps it hidden, so the export would be incomplete; "+
 				"finish the restore, select other --tables, or pass --allow-partial", client.ErrBeingRestored, table.Name)
 		}
 		if err != nil {

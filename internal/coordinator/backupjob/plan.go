@@ -188,7 +188,7 @@ func (c *census) checkSelection(b *pb.BackupRecord) error {
 	case c.Tables == 0:
 		return fmt.Errorf("%w: the cluster has no table that is ready", ErrNothing)
 	case c.NotRestored.Count > 0 && !b.Request.AllowPartial && !catalog.HasPoints(b):
-		return fmt.Errorf("%w: it would lack %v whose restore has failed or not finished; "+
+		return fmt.Errorf("%w: it would lack %v whose restore has failed or not finished, or that a standby keeps hidden; "+
 			"finish the restore, select other --tables, or pass --allow-partial", ErrPartial, c.NotRestored)
 	}
 	return nil

@@ -16,7 +16,7 @@ func (c *Catalog) dropTables(cmd *pb.ChangeTable) (uint64, error) {
 			continue
 		}
 		if t.Name != listed.Name {
-			return 0, fmt.Errorf("table %q has been renamed to %q", listed.Name, t.Name)
+			return 0, fmt.Errorf("table %q has been renamed", listed.Name) // the caller may not be allowed to hear the new name
 		}
 		if err := c.checkChangeable(t, cmd.DropUnreported); err != nil {
 			return 0, err

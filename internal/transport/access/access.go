@@ -20,24 +20,26 @@ type Right int
 
 // The rights.
 const (
-	Connect    Right = iota + 1 // test a path, and ask what a server is
-	ListTables                  // list tables and wait for them
-	Read                        // keys and values
-	Write                       // keys and values
-	Observe                     // jobs, nodes, shards and metrics
-	Operate                     // change the cluster, or put it to work; each use is logged
-	Internal                    // what the cluster's processes ask of each other
+	Connect      Right = iota + 1 // test a path, and ask what a server is
+	ListTables                    // list tables and wait for them
+	Read                          // keys and values
+	Write                         // keys and values
+	ManageTables                  // create, drop and rename tables; each use is logged
+	Observe                       // jobs, nodes, shards and metrics
+	Operate                       // change the cluster, or put it to work; each use is logged
+	Internal                      // what the cluster's processes ask of each other
 )
 
-// holders gives the roles that have each right, the least powerful first.
+// holders gives the roles that have each right, and first the one that a refusal names.
 var holders = [...][]trust.Role{
-	Connect:    {trust.Client, trust.Monitor, trust.Operator, trust.Node},
-	ListTables: {trust.Client, trust.Monitor, trust.Operator, trust.Node},
-	Read:       {trust.Client, trust.Operator, trust.Node},
-	Write:      {trust.Client, trust.Operator, trust.Node},
-	Observe:    {trust.Monitor, trust.Operator},
-	Operate:    {trust.Operator},
-	Internal:   {trust.Node},
+	Connect:      {trust.Client, trust.Monitor, trust.Operator, trust.Node},
+	ListTables:   {trust.Client, trust.Monitor, trust.Operator, trust.Node},
+	Read:         {trust.Client, trust.Operator, trust.Node},
+	Write:        {trust.Client, trust.Operator, trust.Node},
+	ManageTables: {trust.Operator, trust.Client},
+	Observe:      {trust.Monitor, trust.Operator},
+	Operate:      {trust.Operator},
+	Internal:     {trust.Node},
 }
 
 // A Grant is what one holder may do. It never changes, and the zero value allows nothing.
@@ -66,6 +68,8 @@ func (g *Grant) Require(right Right, what string) error {
 		return Denied("%s needs the %s role, and these credentials have the %s role", what, roles[0], g.Role)
 	case right == Internal && !g.MayCoordinate() && onlyForCoordinators(what):
 		return Denied("only a coordinator may call %s, and these are %s", what, g.Describe())
+	case right == ManageTables && g.Role == trust.Client && !g.ManageTables:
+		return Denied("%s needs the operator role, or client credentials that were issued with --manage-tables", what)
 	case right == Write && g.ReadOnly:
 		return Denied("the credentials %q are read-only", g.Name)
 	}
@@ -88,10 +92,30 @@ func (g *Grant) Check(right Right, method string, request any) error {
 				return g.outside(pattern)
 			}
 		}
+	case *api.ChangeTableRequest: // the catalog changes no table that has another name than the request gives it
+		for _, name := range namesIn(r) {
+			if !g.Scope.Has(name) {
+				return g.outside(name)
+			}
+		}
 	default:
 		return Denied("%s names no table, and the credentials %q are only for some tables", method, g.Name)
 	}
 	return nil
+}
+
+// namesIn returns every name that a change could take or free.
+func namesIn(r *api.ChangeTableRequest) (names []string) {
+	if r.Name != "" || len(r.Tables) == 0 {
+		names = append(names, r.Name)
+	}
+	if r.Action == api.ChangeTableRequest_ACTION_RENAME {
+		names = append(names, r.NewName)
+	}
+	for _, t := range r.Tables {
+		names = append(names, t.Name)
+	}
+	return names
 }
 
 func (g *Grant) outside(name string) error {

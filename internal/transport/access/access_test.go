@@ -86,6 +86,7 @@ func TestWhatEachHolderMayCall(t *testing.T) {
 		{trust.Holder{Role: trust.Client, Tables: scope}, "", "ListServers"},
 		{trust.Holder{Role: trust.Client, Tables: scope}, "*", "ListServers ListTables WaitTables"},
 		{trust.Holder{Role: trust.Client, Tables: []string{""}}, "t", ""},
+		{trust.Holder{Role: trust.Client, ManageTables: true}, "t", reads + writes + " ChangeTable"},
 		{trust.Holder{Role: trust.Monitor}, "t", "ListServers ListTables WaitTables GetJob ListJobTables ListJobs ListShards ListNodes ListRevocations Status LimitRepair Upgrade"},
 	} {
 		var got []string
@@ -102,6 +103,30 @@ func TestWhatEachHolderMayCall(t *testing.T) {
 	if allows(monitor, api.Admin_Upgrade_FullMethodName, &api.UpgradeRequest{Finish: true}) ||
 		allows(monitor, api.Admin_LimitRepair_FullMethodName, &api.LimitRepairRequest{RateLimit: proto.Int64(0)}) {
 		t.Error("a monitor may change a setting")
+	}
+}
+
+func TestAChangeOfTablesNeedsEveryNameInTheScope(t *testing.T) {
+	const create, drop, rename = api.ChangeTableRequest_ACTION_CREATE, api.ChangeTableRequest_ACTION_DROP, api.ChangeTableRequest_ACTION_RENAME
+	in, out := &api.NamedTable{Id: 1, Name: "a/t"}, &api.NamedTable{Id: 2, Name: "b/t"}
+	for request, want := range map[*api.ChangeTableRequest]bool{
+		{Action: create, Name: "a/t"}:                              true,
+		{Action: create, Name: "b/t"}:                              false,
+		{Action: drop}:                                             false,
+		{Action: drop, Tables: []*api.NamedTable{in}}:              true,
+		{Action: drop, Tables: []*api.NamedTable{in, out}}:         false,
+		{Action: drop, Tables: []*api.NamedTable{in}, Name: "b/t"}: false,
+		{Action: rename, Name: "a/t", NewName: "a/u"}:              true,
+		{Action: rename, Name: "a/t", NewName: "b/t"}:              false,
+		{Action: rename, Name: "b/t", NewName: "a/t"}:              false,
+	} {
+		holder := trust.Holder{Role: trust.Client, Tables: []string{"a/*"}}
+		if allows(holder, api.Admin_ChangeTable_FullMethodName, request) {
+			t.Errorf("a plain client may ask for %v", request)
+		}
+		if holder.ManageTables = true; allows(holder, api.Admin_ChangeTable_FullMethodName, request) != want {
+			t.Errorf("%v is allowed: %v", request, !want)
+		}
 	}
 }
 

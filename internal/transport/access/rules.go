@@ -29,10 +29,11 @@ var methods = map[string]Right{
 	api.Admin_ListRevocations_FullMethodName: Observe,
 	api.Admin_Status_FullMethodName:          Observe,
 
+	api.Admin_ChangeTable_FullMethodName: ManageTables,
+
 	api.Admin_Restore_FullMethodName:             Operate,
 	api.Admin_Backup_FullMethodName:              Operate,
 	api.Admin_ControlJob_FullMethodName:          Operate,
-	api.Admin_ChangeTable_FullMethodName:         Operate,
 	api.Admin_ChangeNode_FullMethodName:          Operate,
 	api.Admin_LimitRepair_FullMethodName:         Operate,
 	api.Admin_Freeze_FullMethodName:              Operate,
@@ -79,11 +80,14 @@ func NeedsAtLeast(method string) Right {
 	return Needs(method, nil)
 }
 
-// IsAction reports whether a request that needs this right is an operator's action, which the audit log records.
+// Changes reports whether a call that needs this right may change something.
+func (r Right) Changes() bool { return r == Write || r == ManageTables || r == Operate }
+
+// IsAction reports whether a request that needs this right is an operator's action or a change of tables, which the audit log records.
 // Asking whether a node can be stopped yet is not. It still needs an operator, because repair relies on the last answer given.
 func IsAction(right Right, request any) bool {
 	node, _ := request.(*api.ChangeNodeRequest)
-	return right == Operate && !node.GetCheckOnly()
+	return right == ManageTables || right == Operate && !node.GetCheckOnly()
 }
 
 // onlyAsks reports whether a request reads a setting that its method can also change.

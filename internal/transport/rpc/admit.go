@@ -123,7 +123,7 @@ func (m *admittedMethod) serve(impl any, ctx context.Context, decode func(any) e
 			}
 			reply, err = handler(context.WithValue(ctx, roomKey{}, &room{ticket: t}), request)
 			// A call that may have changed something is answered even so, since ErrBusy says that nothing was done.
-			if size = sizeOf(reply); !t.toAnswer(ctx, size) && right != access.Write && right != access.Operate {
+			if size = sizeOf(reply); !t.toAnswer(ctx, size) && !right.Changes() {
 				return nil, ErrBusy
 			}
 			return reply, err

@@ -30,6 +30,8 @@ type Holder struct {
 	Role        Role
 	Tables      []string // globs; none means every table
 	ReadOnly    bool
+	// ManageTables lets a client create, drop and rename tables, within Tables.
+	ManageTables bool
 	// Coordinator says that a named holder of the node role is a coordinator, and no node.
 	Coordinator bool
 }
@@ -68,6 +70,10 @@ func (h Holder) Check() error {
 		size += len(glob)
 	}
 	switch {
+	case h.ManageTables && h.Role != Client:
+		return fmt.Errorf("--manage-tables is only for the client role, and this is the %s role", h.Role)
+	case h.ManageTables && h.ReadOnly:
+		return errors.New("read-only credentials cannot manage tables")
 	case h.limited() && h.Role != Client:
 		return fmt.Errorf("only the client role can be read-only or limited to some tables, and this is the %s role", h.Role)
 	case len(h.Tables) > maxGlobs || size > maxGlobBytes:
@@ -109,6 +115,9 @@ func (h Holder) Describe() string {
 	if len(h.Tables) > 0 {
 		text += fmt.Sprintf(" for the tables %q", h.Tables)
 	}
+	if h.ManageTables {
+		text += " with --manage-tables"
+	}
 	return text
 }
 
@@ -143,13 +152,16 @@ func (h Holder) MayCoordinate() bool { return h.Coordinator || h.Role == Node &&
 // Names returns every name that revokes the holder's credentials.
 func (h Holder) Names() []string { return append([]string{h.Name}, h.FormerNames...) }
 
-func (h Holder) limited() bool { return h.ReadOnly || len(h.Tables) > 0 }
+func (h Holder) limited() bool { return h.ReadOnly || h.ManageTables || len(h.Tables) > 0 }
 
 // limits returns the same URI for the same limits.
 func (h Holder) limits() *url.URL {
 	query := url.Values{"tables": slices.Compact(slices.Sorted(slices.Values(h.Tables)))}
 	if h.ReadOnly {
 		query.Set("read-only", "true")
+	}
+	if h.ManageTables {
+		query.Set("manage-tables", "true")
 	}
 	return &url.URL{Scheme: "longshore", Opaque: "limits", RawQuery: query.Encode()}
 }
@@ -192,7 +204,8 @@ func issuedTo(cert *x509.Certificate) (h Holder) {
 		h.Role, _ = ParseRole(units[0])
 	case len(cert.URIs) == 1:
 		query := cert.URIs[0].Query()
-		if read := (Holder{Role: Client, Tables: query["tables"], ReadOnly: query.Has("read-only")}); read.limited() && read.limits().String() == cert.URIs[0].String() {
+		read := Holder{Role: Client, Tables: query["tables"], ReadOnly: query.Has("read-only"), ManageTables: query.Has("manage-tables")}
+		if read.limited() && read.limits().String() == cert.URIs[0].String() {
 			h = read
 		}
 	}
