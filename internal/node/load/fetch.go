@@ -198,7 +198,7 @@ func (l *Loader) write(d *download, p piece, h *fileHash, body io.Reader) (int64
 		}
 	}
 	// Such a file has a part of the pack to itself, and is hashed as it comes, so nothing else touches it.
-	if d.unread && d.watches.Load() == 0 && p.to-p.from == p.file.Size && p.file.Size >= engine.LargeFile {
+	if d.unread && d.watches.Load() == 0 && p.to-p.from == p.file.Size && p.file.Size >= engine.PartSize {
 		l.Log.Debug("writing a file past the page cache", "shard", d.replica.shardID, "file", p.file.Name)
 		buffer, err := engine.NewColdBuffer()
 		if err != nil {

@@ -11,7 +11,7 @@ func TestALargeShardIsWrittenAndReadBackInParts(t *testing.T) {
 	slowtest.SkipIfShort(t)
 	t.Parallel()
 	w := newWorld(t)
-	s := w.shard(1, 2, 7, engine.LargeFile*9/10/1000) // nine files fill a part, and five a section
+	s := w.shard(1, 2, 3, engine.PartSize*3/10/1000) // four files fill a part, and two a section
 	leader, follower := w.nodeOnRealDisk(1), w.nodeOnRealDisk(2)
 	leader.share(s)
 	if got := leader.outcome(s).ReadBack.GetKeys(); got != uint64(2*len(w.pairs[100])) {
@@ -32,7 +32,7 @@ func TestAFollowerLoadsALargeFileCold(t *testing.T) {
 	slowtest.SkipIfShort(t)
 	t.Parallel()
 	w := newWorld(t)
-	s := w.shard(1, 1, 1, engine.LargeFile*11/10/1000)
+	s := w.shard(1, 1, 1, engine.PartSize*11/10/1000)
 	leader, follower := w.nodeOnRealDisk(1), w.nodeOnRealDisk(2)
 	leader.share(s)
 	leader.outcome(s)

@@ -122,11 +122,14 @@ func (p *Pack) WriteAt(b []byte, offset int64) (n int, err error) {
 	return n, err
 }
 
+// leastAllocated is the size of the smallest part that is worth a call of allocate.
+const leastAllocated = 2 << 20
+
 // allocate gives a large part all its blocks, and reports whether it could. Otherwise the file system
 // would set each block aside as it is written to the page cache, which adds a third to that write's cost.
 func (p *Pack) allocate(part *packPart) bool {
 	size := part.end - part.start
-	if size < LargeFile || !part.file.writer.allocate(size) {
+	if size < leastAllocated || !part.file.writer.allocate(size) {
 		return false
 	}
 	p.account(size)

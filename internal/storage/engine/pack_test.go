@@ -45,14 +45,14 @@ func TestAPacksBytesAreCountedOnceByThePromiseOrByTheFileSystem(t *testing.T) {
 		cfg := testConfig(fs)
 		cfg.Dir = t.TempDir()
 		e := open(t, cfg)
-		pack := must(e.CreatePack(space.Loads, 2*LargeFile, 3*LargeFile))
-		for at := int64(0); at < 2*LargeFile; at += chunkSize {
+		pack := must(e.CreatePack(space.Loads, 2*leastAllocated, 3*leastAllocated))
+		for at := int64(0); at < 2*leastAllocated; at += chunkSize {
 			must(pack.WriteAt(make([]byte, chunkSize), at))
 			held := at + chunkSize
 			if stat, ok := must(fs.Stat(e.packs.path(pack.parts[0].file.id))).Sys().(*syscall.Stat_t); ok {
-				held = min(stat.Blocks*512, 2*LargeFile)
+				held = min(stat.Blocks*512, 2*leastAllocated)
 			}
-			if promised := e.promised.Load(); promised+held != 5*LargeFile {
+			if promised := e.promised.Load(); promised+held != 5*leastAllocated {
 				t.Fatalf("on %s, after the write at %d, %d bytes are promised and the file has %d", name, at, promised, held)
 			}
 		}

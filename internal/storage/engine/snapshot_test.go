@@ -124,10 +124,10 @@ func TestAFailedReadHidesNoWriteFromACopy(t *testing.T) {
 
 func TestALargeFileHasAPartToItself(t *testing.T) {
 	var parts Parts
-	for _, size := range []int64{1, LargeFile, 1, 2, PartSize + 1, LargeFile - 1, LargeFile - 1} {
+	for _, size := range []int64{1, PartSize, 1, 2, PartSize + 1, 3 << 20, 8 << 20, PartSize - 1, 1} {
 		parts.Add(size)
 	}
-	if want := []int64{1, LargeFile, 3, PartSize + 1, 2*LargeFile - 2}; !slices.Equal(parts.Sizes, want) {
+	if want := []int64{1, PartSize, 3, PartSize + 1, 11<<20 + PartSize - 1, 1}; !slices.Equal(parts.Sizes, want) {
 		t.Errorf("the parts are %v, want %v", parts.Sizes, want)
 	}
 }
