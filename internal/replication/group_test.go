@@ -15,7 +15,9 @@ import (
 
 // three returns a cluster with group 1 on a, b and c, led by a, where key 1 holds "first".
 func three(t *testing.T, nodes int, options ...func(*cluster)) *cluster {
-	t.Parallel()
+	if !*inBubble {
+		t.Parallel()
+	}
 	c := newCluster(t, nodes, options...)
 	c.found(1, allKeys, "abc")
 	c.put(1, "first")

@@ -33,34 +33,38 @@ func (c *cluster) readRangeAt(ctx context.Context, node string, key byte) error 
 }
 
 func TestFollowersServeReadsWhileNoLeaderCanBeElected(t *testing.T) {
-	c := three(t, 3, realBeat)
-	thaw := c.strand()
-	defer thaw()
-	for _, node := range []string{"b", "c"} {
-		c.retry("a read at "+node, func(ctx context.Context) bool { return c.readRangeAt(ctx, node, 1) == nil })
-	}
-	thaw()
-	c.put(1, "second")
+	onSimulatedClock(t, func(t *testing.T) {
+		c := three(t, 3, realBeat)
+		thaw := c.strand()
+		defer thaw()
+		for _, node := range []string{"b", "c"} {
+			c.retry("a read at "+node, func(ctx context.Context) bool { return c.readRangeAt(ctx, node, 1) == nil })
+		}
+		thaw()
+		c.put(1, "second")
+	})
 }
 
 // Only a and b hold an acknowledged write, and b never learns that it was committed.
 func TestNoFollowerServesWhatALostLeaderMayHaveChanged(t *testing.T) {
-	c := three(t, 3, realBeat)
-	write := putCommand(1, "second")
-	c.sendOnlyToB(func() { proposeAside(c.replica("a", 1).handle, write) }, func(e *raftpb.Entry) bool { return bytes.Equal(e.Data, write) })
-	c.awaitValue("a", 1, 1, "second")
-	thaw := c.strand()
-	defer thaw()
+	onSimulatedClock(t, func(t *testing.T) {
+		c := three(t, 3, realBeat)
+		write := putCommand(1, "second")
+		c.sendOnlyToB(func() { proposeAside(c.replica("a", 1).handle, write) }, func(e *raftpb.Entry) bool { return bytes.Equal(e.Data, write) })
+		c.awaitValue("a", 1, 1, "second")
+		thaw := c.strand()
+		defer thaw()
 
-	c.retry("a read of another key", func(ctx context.Context) bool { return c.readRangeAt(ctx, "b", 2) == nil })
-	c.eventually("c knows that no leader can be elected", c.replica("c", 1).handle.cannotElect)
-	for _, node := range []string{"b", "c"} {
-		if c.readRangeAt(t.Context(), node, 1) == nil {
-			t.Errorf("%s served %q", node, c.replica(node, 1).get(1))
+		c.retry("a read of another key", func(ctx context.Context) bool { return c.readRangeAt(ctx, "b", 2) == nil })
+		c.eventually("c knows that no leader can be elected", c.replica("c", 1).handle.cannotElect)
+		for _, node := range []string{"b", "c"} {
+			if c.readRangeAt(t.Context(), node, 1) == nil {
+				t.Errorf("%s served %q", node, c.replica(node, 1).get(1))
+			}
 		}
-	}
-	thaw()
-	c.expect(1, "second")
+		thaw()
+		c.expect(1, "second")
+	})
 }
 
 // sendOnlyToB has the leader make an entry, which b stores and c does not. b never learns whether it was committed.
@@ -78,10 +82,12 @@ func (c *cluster) sendOnlyToB(propose func(), match func(*raftpb.Entry) bool) {
 
 // Full disks make the owner order a move, so its first entries are often the last that they store.
 func TestFollowersServeReadsBesideAMoveThatHasChangedNoVoter(t *testing.T) {
-	c := three(t, 4, realBeat)
-	c.sendOnlyToB(func() { c.replace(1, c.replica("c", 1).handle.Replica(), "d") }, isConfig)
-	defer c.strand()()
-	c.retry("a read at b", func(ctx context.Context) bool { return c.readRangeAt(ctx, "b", 1) == nil })
+	onSimulatedClock(t, func(t *testing.T) {
+		c := three(t, 4, realBeat)
+		c.sendOnlyToB(func() { c.replace(1, c.replica("c", 1).handle.Replica(), "d") }, isConfig)
+		defer c.strand()()
+		c.retry("a read at b", func(ctx context.Context) bool { return c.readRangeAt(ctx, "b", 1) == nil })
+	})
 }
 
 // The followers' logs take writes, but their machines do not. b gets stuck in the round in which its log grows,
@@ -140,31 +146,33 @@ func TestOnlyMovesOfVotersChangeQuorums(t *testing.T) {
 
 // The followers are stuck, so they still name a as their leader. It comes back with an entry that they lack.
 func TestFollowersServeReadsAfterTheirLeaderRestarts(t *testing.T) {
-	c := three(t, 3, realBeat)
-	a := c.replica("a", 1).handle
-	c.put(3, "of this term") // a follower that lacks what a quorum has must serve nothing
-	for _, node := range []string{"b", "c"} {
-		c.awaitValue(node, 1, 3, "of this term")
-	}
-	for _, node := range []string{"b", "c"} {
-		g := c.replica(node, 1).handle
-		g.Wait() // for the round that applied the write
-		defer c.hold(g)()
-	}
-	_, last := c.logOf("a", 1)
-	proposeAside(a, putCommand(2, "unacknowledged"))
-	c.eventually("a stores the write", func() bool { _, now := c.logOf("a", 1); return now > last })
-	for _, node := range []string{"b", "c"} {
-		p := c.process(node)
-		p.stall.Lock()
-		defer p.stall.Unlock()
-		p.host.TestDisk()
-	}
-	c.restart("a")
-	c.eventually("a answers", func() bool { return c.replica("a", 1) != nil && c.process("b").host.findPeer("a").live.Load() })
-	for _, node := range []string{"b", "c"} {
-		c.retry("a read at "+node, func(ctx context.Context) bool { return c.readRangeAt(ctx, node, 1) == nil })
-	}
+	onSimulatedClock(t, func(t *testing.T) {
+		c := three(t, 3, realBeat)
+		a := c.replica("a", 1).handle
+		c.put(3, "of this term") // a follower that lacks what a quorum has must serve nothing
+		for _, node := range []string{"b", "c"} {
+			c.awaitValue(node, 1, 3, "of this term")
+		}
+		for _, node := range []string{"b", "c"} {
+			g := c.replica(node, 1).handle
+			g.Wait() // for the round that applied the write
+			defer c.hold(g)()
+		}
+		_, last := c.logOf("a", 1)
+		proposeAside(a, putCommand(2, "unacknowledged"))
+		c.eventually("a stores the write", func() bool { _, now := c.logOf("a", 1); return now > last })
+		for _, node := range []string{"b", "c"} {
+			p := c.process(node)
+			p.stall.Lock()
+			defer p.stall.Unlock()
+			p.host.TestDisk()
+		}
+		c.restart("a")
+		c.eventually("a answers", func() bool { return c.replica("a", 1) != nil && c.process("b").host.findPeer("a").live.Load() })
+		for _, node := range []string{"b", "c"} {
+			c.retry("a read at "+node, func(ctx context.Context) bool { return c.readRangeAt(ctx, node, 1) == nil })
+		}
+	})
 }
 
 func TestFollowersServeReadsWhenAWriteIsTheFirstToFindTheirDisksFull(t *testing.T) {

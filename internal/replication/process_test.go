@@ -35,6 +35,7 @@ type process struct {
 	cluster        *cluster
 	node           string
 	addr           string
+	connect        func(context.Context) (net.Conn, error) // to addr
 	fs             *vfs.MemFS
 	// stall, while write-locked, blocks syncs.
 	stall sync.RWMutex
@@ -66,7 +67,7 @@ func (p *process) openDB(dir string) *pebble.DB {
 	fs = errorfs.Wrap(fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
 		if op.Kind == errorfs.OpFileSync || op.Kind == errorfs.OpFileSyncData {
 			p.syncs.Add(1)
-			p.stall.RLock()
+			p.awaitDisk()
 			defer p.stall.RUnlock()
 			time.Sleep(p.cluster.syncTime)
 		}
@@ -77,17 +78,27 @@ func (p *process) openDB(dir string) *pebble.DB {
 	return db
 }
 
+// awaitDisk takes stall for reading.
+func (p *process) awaitDisk() {
+	if !*inBubble {
+		p.stall.RLock()
+		return
+	}
+	for !p.stall.TryRLock() { // a wait for the mutex would stop the clock
+		time.Sleep(time.Millisecond)
+	}
+}
+
 // boot starts a machine from a disk.
 func (c *cluster) boot(node string, fs *vfs.MemFS) *process { return c.start(node, fs, rand.Text()) }
 
 func (c *cluster) start(node string, fs *vfs.MemFS, lockID string) *process {
 	p := &process{cluster: c, node: node, fs: fs, machines: map[name]*testMachine{}}
 	p.logs, p.data = p.openDB("logs"), p.openDB("data")
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	c.check(err)
-	p.addr = listener.Addr().String()
+	listener := p.listen()
 	log := c.log.With("node", node)
 	p.server, p.pool = rpc.NewServer(c.folder, slog.New(slog.DiscardHandler)), rpc.NewPool(c.folder, p.dial)
+	var err error
 	p.host, err = Open(Config{
 		Name: node, DB: p.logs, LockID: lockID, Server: p.server, Pool: p.pool, Address: p.addr, Log: log, Beat: c.beat,
 		Resolve: func(other string) string {
@@ -205,14 +216,14 @@ func (p *process) shutDown() {
 	p.cluster.check(errors.Join(p.logs.Close(), p.data.Close()))
 }
 
-func (p *process) dial(ctx context.Context, network, addr string) (net.Conn, error) {
+func (p *process) dial(ctx context.Context, _, addr string) (net.Conn, error) {
 	p.cluster.mu.Lock()
 	to := p.cluster.byAddr[addr]
 	p.cluster.mu.Unlock()
 	if to == nil || to.off.Load() {
 		return nil, errors.New("nobody is there")
 	}
-	conn, err := new(net.Dialer).DialContext(ctx, network, addr)
+	conn, err := to.connect(ctx)
 	if err != nil {
 		return nil, err
 	}

@@ -105,63 +105,69 @@ func TestAnOldDiskIsNotProven(t *testing.T) {
 
 // Beyond a cut, c and three witnesses could be at work with a clone of a or b.
 func TestWithoutWitnessesAWriteOrAReadNeedsEveryMember(t *testing.T) {
-	c := three(t, 6, realBeat) // after a false alarm, the read would rightly wait for an election
-	c.witnessAll()
-	for _, node := range []string{"d", "e", "f"} {
-		c.powerOff(node)
-	}
-	c.put(1, "second")
-	c.expect(1, "second")
-	c.powerOff("c")
-	ctx, cancel := context.WithTimeout(t.Context(), 10*c.beat)
-	defer cancel()
-	if c.tryPropose(ctx, putCommand(2, "unwitnessed"), 2) == nil {
-		t.Fatal("two members committed a write with no witnesses")
-	}
-	reading, cancel := context.WithTimeout(t.Context(), 10*c.beat)
-	defer cancel()
-	if c.replica("a", 1).handle.Read(reading) == nil || c.replica("b", 1).handle.Read(reading) == nil {
-		t.Fatal("two members confirmed a read with no witnesses")
-	}
-	c.eventually("a names them", func() bool { return slices.Equal(c.process("a").host.MissingWitnesses(), []string{"c", "d", "e", "f"}) })
+	onSimulatedClock(t, func(t *testing.T) {
+		c := three(t, 6, realBeat) // after a false alarm, the read would rightly wait for an election
+		c.witnessAll()
+		for _, node := range []string{"d", "e", "f"} {
+			c.powerOff(node)
+		}
+		c.put(1, "second")
+		c.expect(1, "second")
+		c.powerOff("c")
+		ctx, cancel := context.WithTimeout(t.Context(), 10*c.beat)
+		defer cancel()
+		if c.tryPropose(ctx, putCommand(2, "unwitnessed"), 2) == nil {
+			t.Fatal("two members committed a write with no witnesses")
+		}
+		reading, cancel := context.WithTimeout(t.Context(), 10*c.beat)
+		defer cancel()
+		if c.replica("a", 1).handle.Read(reading) == nil || c.replica("b", 1).handle.Read(reading) == nil {
+			t.Fatal("two members confirmed a read with no witnesses")
+		}
+		c.eventually("a names them", func() bool { return slices.Equal(c.process("a").host.MissingWitnesses(), []string{"c", "d", "e", "f"}) })
 
-	c.offerWitnesses("a", "c", "d", "e", "f")
-	c.offerWitnesses("b", "c", "d", "e", "f")
-	c.expect(1, "second")
-	c.put(1, "third")
+		c.offerWitnesses("a", "c", "d", "e", "f")
+		c.offerWitnesses("b", "c", "d", "e", "f")
+		c.expect(1, "second")
+		c.put(1, "third")
+	})
 }
 
 // Each host has lost three of its five witnesses, if the stalled ones count as lost.
 func TestStalledWitnessesStillConfirmReads(t *testing.T) {
-	c := three(t, 6, realBeat)
-	c.witnessAll()
-	for _, node := range []string{"d", "e"} {
-		p := c.process(node)
-		p.stall.Lock()
-		defer p.stall.Unlock()
-		p.frozen.Store(true)
-		c.eventually(node+" is stalled", p.host.stalled.Load)
-	}
-	c.powerOff("c")
-	a := c.replica("a", 1).handle
-	c.retry("a read", func(ctx context.Context) bool { return a.Read(ctx) == nil })
-	ctx, cancel := context.WithTimeout(t.Context(), 4*c.beat)
-	defer cancel()
-	if _, err := a.Propose(ctx, putCommand(2, "unwitnessed")); err == nil {
-		t.Error("a stamp counted as witnessed by disks that have not stored it")
-	}
+	onSimulatedClock(t, func(t *testing.T) {
+		c := three(t, 6, realBeat)
+		c.witnessAll()
+		for _, node := range []string{"d", "e"} {
+			p := c.process(node)
+			p.stall.Lock()
+			defer p.stall.Unlock()
+			p.frozen.Store(true)
+			c.eventually(node+" is stalled", p.host.stalled.Load)
+		}
+		c.powerOff("c")
+		a := c.replica("a", 1).handle
+		c.retry("a read", func(ctx context.Context) bool { return a.Read(ctx) == nil })
+		ctx, cancel := context.WithTimeout(t.Context(), 4*c.beat)
+		defer cancel()
+		if _, err := a.Propose(ctx, putCommand(2, "unwitnessed")); err == nil {
+			t.Error("a stamp counted as witnessed by disks that have not stored it")
+		}
+	})
 }
 
 // b and c vote for each other, which ends a's term, but too few witnesses can store their stamps.
 func TestFollowersServeReadsWhileStalledWitnessesPreventAnElection(t *testing.T) {
-	c := three(t, 6, realBeat)
-	c.witnessAll()
-	for _, node := range []string{"d", "e"} {
-		c.process(node).frozen.Store(true)
-		c.eventually(node+" is stalled", c.process(node).host.stalled.Load)
-	}
-	c.powerOff("a")
-	c.retry("a read", func(ctx context.Context) bool { return c.readRangeAt(ctx, "b", 1) == nil })
+	onSimulatedClock(t, func(t *testing.T) {
+		c := three(t, 6, realBeat)
+		c.witnessAll()
+		for _, node := range []string{"d", "e"} {
+			c.process(node).frozen.Store(true)
+			c.eventually(node+" is stalled", c.process(node).host.stalled.Load)
+		}
+		c.powerOff("a")
+		c.retry("a read", func(ctx context.Context) bool { return c.readRangeAt(ctx, "b", 1) == nil })
+	})
 }
 
 func TestAStalledWitnessConfirmsOnlyTheLatestRun(t *testing.T) {

@@ -117,6 +117,9 @@ And an acknowledgement that was still on its way ended the probing that it had s
 so that `b` lacked an entry that `c` had, and rightly served nothing. They and three like them now use the real beat, with the same demands, and passed 8 runs of 8 on those cores.
 Stopping the whole process for 0.3 s about once a second failed none of the tests with the short beat, in four runs: it takes uneven starvation.
 
+The real beat was not enough: a leader that is starved for 3 s is still deposed, and these tests have made elections impossible. Seven of them, with `TestStalledWitnessesStillConfirmReads`, now run on a simulated clock (`onSimulatedClock`).
+Their steps and demands are unchanged, and the hosts, Pebble and gRPC are real; only the sockets are in memory. Undoing either fix fails them as before. The package's own simulation was not used, since its stalled disk runs no rounds at all.
+
 ## `TestARequestDoesNotWaitForAllBackgroundWork`
 
 It failed once in a full run on a crowded machine, and then 18 runs of 9,307 at a load of 150. It judged the median of 21 requests, which one burst of contention can move. Stopping its process, or pinning it beside busy loops, never failed it.
