@@ -3,10 +3,10 @@
 
 logs=$(mktemp -d -t longshore-ci-XXXXXX)
 failed=()
-declare -A running=() # the name of each running check, by the id of its process group
+declare -A running=() # by the name of each running check, the id of its process group
 
 interrupt() {
-  for group in "${!running[@]}"; do
+  for group in "${running[@]}"; do
     kill -INT -- "-$group" || true
   done
   wait
@@ -14,10 +14,9 @@ interrupt() {
 }
 trap interrupt INT TERM
 
-# stage runs the named checks at once, and prints the output of each in one piece.
-# A failure does not stop other checks, so one run finds every problem.
-stage() {
-  local name group groups=() result began=$SECONDS
+# start begins the named checks.
+start() {
+  local name began=$SECONDS
   printf '\n== Start at %d s: %s\n' "$began" "$*"
   set -m # gives each check a process group, in which it does not ignore interrupts
   for name in "$@"; do
@@ -25,19 +24,38 @@ stage() {
       trap 'echo $((SECONDS - began)) >"$logs/$name.seconds"' EXIT
       "check_$name"
     ) </dev/null >"$logs/$name.log" 2>&1 &
-    groups+=($!)
-    running[$!]=$name
+    running[$name]=$!
   done
   set +m
-  for group in "${groups[@]}"; do
-    name=${running[$group]} result=passed
-    if ! wait "$group"; then
+}
+
+# finish waits for the named checks, and prints the output of each in one piece.
+# A failure does not stop other checks, so one run finds every problem.
+finish() {
+  local name result
+  for name in "$@"; do
+    result=passed
+    if ! wait "${running[$name]}"; then
       result=FAILED
       failed+=("$name")
     fi
-    unset "running[$group]"
+    unset "running[$name]"
     printf '\n== %s %s in %d s\n' "$name" "$result" "$(cat "$logs/$name.seconds")"
     cat "$logs/$name.log"
+  done
+}
+
+# stage runs the named checks at once.
+stage() {
+  start "$@"
+  finish "$@"
+}
+
+# give_way leaves the named checks only the CPU that nothing else wants.
+give_way() {
+  local name
+  for name in "$@"; do
+    renice -n 19 -g "${running[$name]}" >/dev/null 2>&1 || true # it may have ended
   done
 }
 

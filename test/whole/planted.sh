@@ -2,7 +2,7 @@
 # Plants past bugs again, one at a time, and checks that the simulation's random faults find each. It changes no file.
 #   planted.sh [PATTERN]    only the bugs whose names match
 # Each patch in planted/ undoes a fix. Its "Run:" line names a test and, to save time, the kinds of fault that matter.
-# Seeds are tried from 1 on, JOBS at once.
+# Seeds are tried from 1 on, JOBS at once. TEST/3 takes only those that end in 3, where the last digit chooses a fault.
 set -euo pipefail
 cd "$(dirname "$0")/../.."
 only=${1:-.} jobs=${JOBS:-$(nproc)} most=64 status=0
@@ -24,8 +24,10 @@ for patch in test/whole/planted/*.patch; do
   [[ $name =~ $only ]] || continue
   build "$patch"
   read -r test faults <<<"$(sed -n 's/^Run: //p' "$patch")"
-  for ((seed = 1; seed <= most; seed += jobs)); do
-    TMPDIR=$work "$work/whole.test" -test.run "^$test\$" -test.parallel "$jobs" -faults "$faults" -seed $seed -seeds "$jobs" >"$work/report" || break
+  IFS=/ read -r test digit <<<"$test"
+  stride=$((10 ** ${#digit}))
+  for ((seed = 1; seed <= most * stride; seed += jobs * stride)); do
+    TMPDIR=$work "$work/whole.test" -test.run "^$test\$/$digit\$" -test.parallel "$jobs" -faults "$faults" -seed $seed -seeds $((jobs * stride)) >"$work/report" || break
   done
   if found=$(grep -m 1 -A 3 -E -e '--- FAIL: Test[A-Za-z]+/' "$work/report"); then
     printf 'found   %s\n%s\n' "$name" "$(sed -n '1p; 4p' <<<"$found" | cut -c -260)"
