@@ -1621,7 +1621,8 @@ type Job struct {
 	Following *Following `protobuf:"bytes,700,opt,name=following,proto3" json:"following,omitempty"`
 	// For a restore that a standby has started: that job's id. The tables stay hidden until it is promoted.
 	Standby string `protobuf:"bytes,701,opt,name=standby,proto3" json:"standby,omitempty"`
-	// Set for a restore that changes live tables in place. Its phase is compare or switch until it loads the others.
+	// Set for a restore that changes live tables in place. Its phase is compare or switch until it loads the others,
+	// and then check while the tables serve and their replicas are read.
 	InPlace       *InPlace `protobuf:"bytes,740,opt,name=in_place,json=inPlace,proto3" json:"in_place,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -48,7 +48,7 @@ func (c *checksums) Checksum(ctx context.Context, request *pb.ChecksumRequest) (
 	for i, voter := range group.Voters {
 		watching.Add(1)
 		summing.Go(func() {
-			sum := &pb.SumRequest{Shard: r.shard, Replica: voter.ID, Mark: mark, Start: request.Start, End: request.End}
+			sum := &pb.SumRequest{Shard: r.shard, Replica: voter.ID, Mark: mark, Start: request.Start, End: request.End, Uncached: request.Uncached}
 			sums[i], errs[i] = c.ask(ctx, n.address(voter.Node), sum, sync.OnceFunc(watching.Done))
 		})
 	}

@@ -149,7 +149,6 @@ func (r *replica) applyOrder(order *pb.ShardOrder) (_ *replication.Effect, err e
 		}
 	}
 	r.state.Store(change.State)
-	r.n.switched.add(change.Switched)
 	if change.Reshapes() {
 		r.n.rechecks.add(r) // its damage may have gone with the keys, and a drop may be unfinished
 	}

@@ -127,12 +127,14 @@ func (x *RefuseResponse) GetRefused() bool {
 }
 
 type SumRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Shard         uint64                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
-	Replica       uint64                 `protobuf:"varint,2,opt,name=replica,proto3" json:"replica,omitempty"`
-	Mark          uint64                 `protobuf:"fixed64,3,opt,name=mark,proto3" json:"mark,omitempty"`
-	Start         []byte                 `protobuf:"bytes,4,opt,name=start,proto3" json:"start,omitempty"`
-	End           []byte                 `protobuf:"bytes,5,opt,name=end,proto3" json:"end,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Shard   uint64                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	Replica uint64                 `protobuf:"varint,2,opt,name=replica,proto3" json:"replica,omitempty"`
+	Mark    uint64                 `protobuf:"fixed64,3,opt,name=mark,proto3" json:"mark,omitempty"`
+	Start   []byte                 `protobuf:"bytes,4,opt,name=start,proto3" json:"start,omitempty"`
+	End     []byte                 `protobuf:"bytes,5,opt,name=end,proto3" json:"end,omitempty"`
+	// As in ChecksumRequest.
+	Uncached      bool `protobuf:"varint,6,opt,name=uncached,proto3" json:"uncached,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -200,6 +202,13 @@ func (x *SumRequest) GetEnd() []byte {
 		return x.End
 	}
 	return nil
+}
+
+func (x *SumRequest) GetUncached() bool {
+	if x != nil {
+		return x.Uncached
+	}
+	return false
 }
 
 type SumResponse struct {
@@ -797,14 +806,15 @@ const file_internal_pb_machine_proto_rawDesc = "" +
 	"\n" +
 	"frozen_gen\x18\x03 \x01(\x04R\tfrozenGen\"*\n" +
 	"\x0eRefuseResponse\x12\x18\n" +
-	"\arefused\x18\x01 \x01(\bR\arefused\"x\n" +
+	"\arefused\x18\x01 \x01(\bR\arefused\"\x94\x01\n" +
 	"\n" +
 	"SumRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\x04R\x05shard\x12\x18\n" +
 	"\areplica\x18\x02 \x01(\x04R\areplica\x12\x12\n" +
 	"\x04mark\x18\x03 \x01(\x06R\x04mark\x12\x14\n" +
 	"\x05start\x18\x04 \x01(\fR\x05start\x12\x10\n" +
-	"\x03end\x18\x05 \x01(\fR\x03end\"\xbd\x01\n" +
+	"\x03end\x18\x05 \x01(\fR\x03end\x12\x1a\n" +
+	"\buncached\x18\x06 \x01(\bR\buncached\"\xbd\x01\n" +
 	"\vSumResponse\x12C\n" +
 	"\x06tables\x18\x01 \x03(\v2+.longshore.internal.SumResponse.TablesEntryR\x06tables\x12\x12\n" +
 	"\x04late\x18\x02 \x01(\bR\x04late\x1aU\n" +

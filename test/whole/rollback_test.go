@@ -308,7 +308,7 @@ func TestARollbackIsOneMomentUnderFaults(t *testing.T) {
 			t.watch(ctx, &clients)
 			clients.Go(func() { writes = t.writeOn(ctx, round) })
 			id := fmt.Sprint("back-", round)
-			w.Within(30*time.Minute, func() error { return t.Start(t.rollback(id)...).Err() })
+			w.Within(30*time.Minute, func() error { return t.Start(t.rollback(id, "--wait", "tables")...).Err() })
 			time.Sleep(200 * time.Millisecond)
 			stop()
 			clients.Wait()
@@ -318,6 +318,9 @@ func TestARollbackIsOneMomentUnderFaults(t *testing.T) {
 			}
 		}
 		work.Wait()
+		for i := range round {
+			w.Within(30*time.Minute, func() error { return t.Start("job", "wait", fmt.Sprint("back-", i)).Err() })
+		}
 		w.Logf("%d of %d rollbacks were in place", inPlace, round)
 		w.Within(10*time.Minute, func() error { return t.Start("verify").Err() })
 		t.checkPoints()
@@ -375,8 +378,11 @@ func TestASwitchThatHasBegunIsFinished(t *testing.T) {
 			var clients sync.WaitGroup
 			t.watch(ctx, &clients)
 			meanwhile(id)
-			mend()
-			t.Run("job", "wait", id)
+			if mend(); id == "cancel" {
+				fails(t.Cluster, 1, "it has changed 2 of its tables in place", "job", "wait", id)
+			} else {
+				t.Run("job", "wait", id)
+			}
 			stop()
 			clients.Wait()
 			t.expectPoint(0, nil)
@@ -569,13 +575,76 @@ func rotPacks(m *whole.Machine, w *whole.World) {
 }
 
 func TestRotOnFollowersDoesNotOutlastARollback(t *testing.T) {
+	for name, flags := range map[string][]string{"whole": nil, "range": {"--key-start", "\x01"}} {
+		t.Run(name, func(t *testing.T) {
+			whole.Run(t, func(w *whole.World) {
+				c, url, data, leader := rotten(w)
+				c.Run(append([]string{"restore", url, "--replace", "--id", "back"}, flags...)...)
+				leader.ReplaceDisk("")
+				leader.Start()
+				expectInPlace(c, "back", 1, 1)
+				c.Holds(data, "")
+			})
+		})
+	}
+}
+
+// expectPaused waits for a job whose tables are open to say what it waits for.
+func expectPaused(c *whole.Cluster, id, reason string) {
+	c.Helper()
+	c.Within(time.Minute, func() error {
+		if job := jobNamed(c, id); job.State != api.JobPaused || job.TablesDone != job.Tables || !strings.Contains(job.Reason, reason) {
+			return fmt.Errorf("the job is %v", job)
+		}
+		return nil
+	})
+}
+
+func TestARollbackDoesNotSucceedOverRotInEveryCopy(t *testing.T) {
 	whole.Run(t, func(w *whole.World) {
 		c, url, data, leader := rotten(w)
-		c.Run("restore", url, "--replace", "--id", "back")
-		expectInPlace(c, "back", 1, 1)
-		time.Sleep(20 * time.Second)
+		rotPacks(leader, w)
+		c.Run("restore", url, "--replace", "--id", "back", "--wait", "tables")
+		expectPaused(c, "back", "has no whole copy")
+		c.Run("job", "cancel", "back")
+		fails(c, 1, "has not read all their replicas", "job", "wait", "back")
+		c.Run("restore", url, "--replace", "--id", "anew", "--max-pause", "0s")
+		c.Holds(data, "")
+	})
+}
+
+func TestARollbackOpensOnTwoReplicasAndSucceedsOnThree(t *testing.T) {
+	whole.Run(t, func(w *whole.World) {
+		c, url, data, leader := rotten(w)
+		away := c.Nodes().Without(whole.Machines{leader})[0]
+		c.Run("restore", url, "--replace", "--id", "back", "--detach")
+		away.Kill()
+		c.Run("restore", url, "--replace", "--id", "back", "--wait", "tables")
+		c.Coordinators().Each((*whole.Machine).Kill)
+		c.Coordinators().Each((*whole.Machine).Start)
+		time.Sleep(30 * time.Second)
+		expectPaused(c, "back", "")
+		away.Start()
+		c.Run("job", "wait", "back")
 		leader.ReplaceDisk("")
 		leader.Start()
+		c.Holds(data, "")
+	})
+}
+
+func TestARollbackThatLoadsSomeTablesChecksTheOthers(t *testing.T) {
+	whole.Run(t, func(w *whole.World) {
+		c := w.NewCluster("main", 3)
+		url, data := w.Store.Generate("b", gen.Config{Tables: 2, Files: 2, Bytes: 4 << 20, Seed: w.Seed})
+		c.Run("restore", url, "--ready-copies", "3", "--tables", data.TableName(0))
+		time.Sleep(5 * time.Second) // the background check rests
+		leader := c.Machine(listShards(c)[0].Leader)
+		c.Nodes().Without(whole.Machines{leader}).Each(func(m *whole.Machine) { rotPacks(m, w) })
+		c.Run("table", "create", data.TableName(1))
+		c.Run("restore", url, "--replace", "--id", "back", "--max-pause", "510ms")
+		leader.ReplaceDisk("")
+		leader.Start()
+		expectInPlace(c, "back", 1, 0)
 		c.Holds(data, "")
 	})
 }
@@ -584,7 +653,7 @@ func TestAFollowerWithRotGivesNoWrongAnswerAfterARollback(t *testing.T) {
 	whole.Run(t, func(w *whole.World) {
 		c, url, data, leader := rotten(w)
 		want := c.Run("export")
-		c.Run("restore", url, "--replace", "--id", "back")
+		c.Run("restore", url, "--replace", "--id", "back", "--wait", "tables")
 		leader.Kill()
 		if _, printed, _ := c.Start("export", "--timeout", "10s").Wait(); !strings.HasPrefix(want, printed[:strings.LastIndex(strings.TrimRight(printed, "\n"), "\n")+1]) {
 			w.Errorf("the export has other pairs: %.300s", printed)

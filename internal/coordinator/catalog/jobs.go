@@ -166,8 +166,8 @@ func (c *Catalog) finishJob(cmd *pb.FinishJob) error {
 	if err != nil {
 		return err
 	}
-	if !Loaded(job) || c.Reporting(job) {
-		return fmt.Errorf("job %s has tables to load or report: %w", job.Id, ErrStale)
+	if !Loaded(job) || c.Reporting(job) || Unchecked(job) {
+		return fmt.Errorf("job %s has tables to load, check or report: %w", job.Id, ErrStale)
 	}
 	job.Outcome = cmd.Outcome
 	if job.TablesFailed > 0 {

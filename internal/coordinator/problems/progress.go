@@ -51,8 +51,8 @@ func (p *Progress) Sample(v *health.View, jobs []*api.Job) {
 		} else if f := job.Following; f.GetCaughtUp() {
 			p.behind[job.Id] = chase{point: f.NewestPoint}
 		}
-		if job.State != api.JobRunning || job.Following != nil || job.Phase == "settle" && copying(v) {
-			continue // a pause and a stuck copy are problems of their own
+		if job.State != api.JobRunning || job.Following != nil || job.Phase == "check" || job.Phase == "settle" && copying(v) {
+			continue // a pause, a disk that does not answer and a stuck copy are problems of their own
 		}
 		at := position{
 			phase: job.Phase, tables: job.TablesDone + job.TablesFailed, shards: job.ShardsDone, files: job.Files, bytes: job.BytesDone,

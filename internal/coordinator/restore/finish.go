@@ -13,8 +13,13 @@ import (
 	"github.com/longshore-db/longshore/internal/pb"
 )
 
-// Settling reports whether a running job has nothing left to load.
+// Settling reports whether a running job has nothing left to load or check.
 func Settling(v *health.View, job *pb.JobRecord) bool {
+	return Filled(v, job) && !catalog.Unchecked(job)
+}
+
+// Filled reports whether a running job has nothing left to load.
+func Filled(v *health.View, job *pb.JobRecord) bool {
 	return catalog.Loaded(job) && v.Flow(job.Number).Loading == 0 && v.Flow(job.Number).Late == 0
 }
 
@@ -26,7 +31,7 @@ func NeedsCensus(v *health.View, changed bool) bool {
 		if Settling(v, job) {
 			return v.Informed()
 		}
-		changed = changed && job.Held
+		changed = changed && (job.Held || Filled(v, job))
 	}
 	return (changed || len(settlingPromotions(v)) > 0) && v.Informed()
 }

@@ -88,6 +88,8 @@ func planProgress(v *health.View, job *pb.JobRecord, notes Notes) *api.Job {
 	switch {
 	case !catalog.Begun(job):
 		p.Phase = "split"
+	case Filled(v, job) && catalog.Unchecked(job):
+		p.Phase = "check"
 	case Settling(v, job):
 		p.Phase, p.Bottleneck = "settle", notes.WaitsFor
 		if !v.Informed() {

@@ -83,10 +83,12 @@ func (c Cost) Pause(nodes int) time.Duration {
 // Room returns about how much disk it takes on the busiest of so many nodes.
 func (c Cost) Room(nodes int) int64 { return roomPerByte * c.busiest(nodes) }
 
-// RewindNotes is what the leader knows of a job that is [catalog.Rewinding].
+// RewindNotes is what the leader knows of a job that is [catalog.Rewinding] or [catalog.Unchecked].
 type RewindNotes struct {
 	// Compared is about how many of the backup's stored bytes have been compared, or are left to be loaded.
 	Compared, StoreBytes int64
+	// Unread counts the parts of shards whose replicas have yet to be read.
+	Unread int64
 	// Steps counts the signs of progress.
 	Steps int64
 	// Obstacle is what has held the job up since Moved, if anything.
@@ -112,7 +114,11 @@ func addRewind(p *api.Job, job *pb.JobRecord, notes RewindNotes, now time.Time) 
 	p.Traffic.StoreBytes += max(r.StoreBytes, notes.StoreBytes)
 	if job.Tables == 0 {
 		p.ReadyCopies = 0
-		p.Phases = pb.Phases([]string{"plan", "compare"}, []int64{job.SubmittedMs, job.OpenedMs}, cmp.Or(job.EndedMs, now.UnixMilli()))
+		var checkingMs int64
+		if r.TablesDone == r.Tables {
+			checkingMs, p.ReadySeconds = r.EndedMs, pb.Seconds(job.SubmittedMs, r.EndedMs)
+		}
+		p.Phases = pb.Phases([]string{"plan", "compare", "check"}, []int64{job.SubmittedMs, job.OpenedMs, checkingMs}, cmp.Or(job.EndedMs, now.UnixMilli()))
 	}
 	switch {
 	case r.Refusal != "":
@@ -120,6 +126,13 @@ func addRewind(p *api.Job, job *pb.JobRecord, notes RewindNotes, now time.Time) 
 	case r.Unfinished > 0:
 		p.Reason = fmt.Sprintf("these tables were opened in mid-switch, and may be partly changed: %s; replace them again, with a new --id",
 			backup.Missing{Count: r.Unfinished, Names: r.UnfinishedNames})
+	case p.Reason == "" && job.State == pb.JobRecord_CANCELLED && catalog.Unchecked(job):
+		p.Reason = fmt.Sprintf("it has changed %s of its tables in place, and has not read all their replicas; `longshore verify` does that", units.Count(r.TablesDone))
+	case p.Reason == "" && !p.Ended() && notes.Obstacle != "" && now.Sub(notes.Moved) >= obstacleTime && (p.Phase == "check" || catalog.Rewinding(job)):
+		p.State, p.Reason = api.JobPaused, notes.Obstacle
+	}
+	if p.Phase == "check" {
+		p.Bottleneck = "the tables serve; shards whose replicas have yet to be read: " + units.Count(notes.Unread)
 	}
 	if !catalog.Rewinding(job) {
 		return
@@ -131,11 +144,8 @@ func addRewind(p *api.Job, job *pb.JobRecord, notes RewindNotes, now time.Time) 
 	if r.Switch != nil {
 		p.Phase, p.Bottleneck = "switch", "tables that are closed until they have been changed: "+units.Count(int64(len(r.Switch.Tables)))
 	}
-	switch {
-	case r.Halted:
+	if r.Halted {
 		p.Reason = fmt.Sprintf("a forced recovery of the catalog has lost track of it, so it may have replaced its tables already; `longshore job resume %s` replaces them "+
 			"now, which discards any later writes, and `longshore job cancel %[1]s --discard` leaves them as they are", job.Id)
-	case p.Reason == "" && notes.Obstacle != "" && now.Sub(notes.Moved) >= obstacleTime:
-		p.State, p.Reason = api.JobPaused, notes.Obstacle
 	}
 }

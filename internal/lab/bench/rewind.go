@@ -171,7 +171,9 @@ func (r *run) timeRewind(request *api.RestoreRequest, damaged func(table int) bo
 	parallel.Sleep(r.ctx, 2*time.Second) // the writes settle
 	stop()
 	beside.Wait()
-	r.set(timeOverReload, r.Seconds/(replicas*stored/float64(r.Nodes)/targetDiskRate))
+	reload := replicas * stored / float64(r.Nodes) / targetDiskRate
+	r.set(timeOverReload, r.Seconds/reload)
+	r.set("open_over_reload", job.GetReadySeconds()/reload)
 	if written = r.diskWrites() - written; written < job.GetInPlace().GetWriteBytes() {
 		err = errors.Join(err, errors.New("the disks' meters have missed writes"))
 	}

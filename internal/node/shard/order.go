@@ -15,8 +15,6 @@ type Change struct {
 	Absorbed bool
 	// Drop lists the tables whose pairs go, in runs.
 	Drop []keys.Span
-	// Switched lists the tables whose switch has ended, in runs.
-	Switched []keys.Span
 	// Right is the state of the half that is split off, or nil.
 	Right *State
 	// State is the shard's own state afterwards.
@@ -121,13 +119,7 @@ func (s *State) Apply(id uint64, order *pb.ShardOrder, right *State) (*Change, e
 		}
 	}
 	next.fences = s.fences.raise(raised)
-	begun := s.switching.raise(switching)
-	next.switching = begun.unpassed(next.fences)
-	for _, r := range begun {
-		if span := keys.TablesSpan(r.first, r.end-r.first); span.Overlaps(next.Span) && !slices.Contains(next.switching, r) {
-			change.Switched = append(change.Switched, span.Intersect(next.Span))
-		}
-	}
+	next.switching = s.switching.raise(switching).unpassed(next.fences)
 	dead = slices.DeleteFunc(dead, func(r run) bool { return !next.fences.allTombstoned(r) })
 	for _, r := range (fences{}).raise(dead).within(next.Span) {
 		change.Drop = append(change.Drop, keys.TablesSpan(r.first, r.end-r.first))

@@ -32,9 +32,6 @@ type StoredFile struct {
 	span   keys.Span // covers every part of the file that is in use
 }
 
-// Overlaps reports whether the file may hold any of some keys.
-func (f StoredFile) Overlaps(spans keys.Set) bool { return spans.Overlaps(f.span) }
-
 // StoredFiles lists the files that hold table data, by number.
 func (e *Engine) StoredFiles() ([]StoredFile, error) {
 	if err := e.enter(); err != nil {
@@ -83,6 +80,15 @@ func (e *Engine) CheckFile(ctx context.Context, file StoredFile, pace Pace) erro
 	}
 	e.examine(file.span, e.data.ObjProvider().Path(file.object))
 	return nil
+}
+
+// Uncache takes the files that hold span out of the system's cache, so that the next read of them meets any damage on the disk.
+func (e *Engine) Uncache(ctx context.Context, span keys.Span) error {
+	_, err := e.reread(ctx, span, func(_ context.Context, part filePart) error {
+		e.uncache(e.data, StoredFile{object: part.file})
+		return nil
+	})
+	return err
 }
 
 // uncache takes one of db's files out of the system's cache, which would hide damage on the disk for as long as checks kept it there.

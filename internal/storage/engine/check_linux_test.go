@@ -46,5 +46,9 @@ func TestCheckReadsPastTheSystemsCache(t *testing.T) {
 		if checkAll(t, e, func(context.Context, int) error { cached(); return nil }); cached() {
 			t.Errorf("%s was all in the cache when its check began", pattern)
 		}
+		must(os.ReadFile(path))
+		if check(t, e.Uncache(t.Context(), keys.TableSpan(1))); whollyCached(t, file) {
+			t.Errorf("%s is still all in the cache", pattern)
+		}
 	}
 }

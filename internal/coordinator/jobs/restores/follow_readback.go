@@ -2,14 +2,11 @@ package restores
 
 import (
 	"context"
-	"errors"
-	"fmt"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/longshore-db/longshore/internal/base/parallel"
-	"github.com/longshore-db/longshore/internal/coordinator/catalog"
 	"github.com/longshore-db/longshore/internal/coordinator/health"
 	"github.com/longshore-db/longshore/internal/coordinator/jobs"
 	"github.com/longshore-db/longshore/internal/coordinator/restore"
@@ -38,7 +35,7 @@ func (f *follower) readBack(ctx context.Context) error {
 	defer cancel()
 	group, limited := errgroup.WithContext(limited)
 	for _, reading := range readings {
-		group.Go(func() error { return f.read(limited, reading) })
+		group.Go(func() error { return f.readReplicas(limited, reading) })
 	}
 	err := group.Wait()
 	f.readBackAfter = time.Now().Add(max(readBackEvery, readBackRest*time.Since(began)))
@@ -52,37 +49,6 @@ func (f *follower) readBack(ctx context.Context) error {
 		f.Log.Error("a standby's table differs from its point", "job", f.job.Id, "table", layout.Table(id).Name, "point", f.job.Point)
 	}
 	return f.advance(&pb.StepStandby{Step: &pb.StepStandby_ReadBack{ReadBack: note}})
-}
-
-func (f *follower) read(ctx context.Context, r *restore.Reading) error {
-	var leader *pb.Replica
-	var away string
-	f.Read(func(v *health.View) {
-		for _, member := range r.Shard.Members() {
-			if v.Away(member.Node) > 0 {
-				away = member.Node
-			}
-		}
-		if leader, _ = v.Leader(r.Shard); leader == nil {
-			leader = r.Shard.Member(r.Shard.Leader)
-		}
-	})
-	if away != "" {
-		return fmt.Errorf("%s is away", away)
-	}
-	ctx, conn, end := f.Reach(ctx, leader.Node)
-	defer end()
-	response, err := pb.NewReplicasClient(conn).Checksum(ctx, &pb.ChecksumRequest{Shard: r.Shard.Id, Start: r.Span.Start, End: r.Span.End})
-	r.Replicas = response.GetReplicas()
-	for _, sums := range r.Replicas {
-		if sums.Error != "" {
-			err = errors.New(sums.Error)
-		}
-	}
-	if err == nil && len(r.Replicas) < catalog.Copies {
-		err = fmt.Errorf("shard %d has only %d replicas with its data", r.Shard.Id, len(r.Replicas))
-	}
-	return err
 }
 
 // watchRuin has the standby load again the tables of any shard that has no whole copy, until ctx ends.
