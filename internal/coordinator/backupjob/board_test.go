@@ -214,3 +214,26 @@ func testIdleNodeTakesPiece(t *testing.T, why Failure) {
 	}
 	t.Error("the piece still waits for the failing node")
 }
+
+// Equal nodes store fewer bytes a second of pairs that are small or compress well.
+func TestAPieceIsNotBegunAgainForWhatItHolds(t *testing.T) {
+	const piece = 100 << 20
+	nodes := []string{"a", "b", "idle"}
+	b := NewBoard([]*Held{{Piece: &pb.Piece{Bytes: piece}, Nodes: nodes}, {Piece: &pb.Piece{Number: 1, Bytes: piece}, Nodes: nodes}})
+	speeds := []int64{piece / 100, piece / 250} // a beat, by piece
+	var copies []*Copy
+	for now := time.Unix(1, 0); !b.Done() && now.Unix() < 120; now = now.Add(beat) {
+		copies = append(copies, b.Start(now, 0)...)
+		for _, c := range copies {
+			if !b.Current(c) {
+				continue
+			}
+			if b.Sent(c, speeds[c.Piece]); c.sent >= piece {
+				b.Finish(c)
+			}
+		}
+	}
+	if !b.Done() || len(copies) != 2 {
+		t.Errorf("two pieces took %d copies, and are done: %t", len(copies), b.Done())
+	}
+}
