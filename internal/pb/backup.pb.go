@@ -2437,6 +2437,8 @@ type StepBackup_Taken struct {
 	HeldSeconds float64 `protobuf:"fixed64,492,opt,name=held_seconds,json=heldSeconds,proto3" json:"held_seconds,omitempty"`
 	// How long ago the cut's moment was.
 	AgeMs int64 `protobuf:"varint,493,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`
+	// The catalog's revision just after that moment. Without it, this command's counts.
+	Revision uint64 `protobuf:"varint,701,opt,name=revision,proto3" json:"revision,omitempty"`
 	// Of a standing backup, by node, from before the cut.
 	Positions     map[string]*NodePosition `protobuf:"bytes,494,rep,name=positions,proto3" json:"positions,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
@@ -2581,6 +2583,13 @@ func (x *StepBackup_Taken) GetHeldSeconds() float64 {
 func (x *StepBackup_Taken) GetAgeMs() int64 {
 	if x != nil {
 		return x.AgeMs
+	}
+	return 0
+}
+
+func (x *StepBackup_Taken) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
 	}
 	return 0
 }
@@ -2946,7 +2955,7 @@ const file_internal_pb_backup_proto_rawDesc = "" +
 	"shardsRead\x12!\n" +
 	"\fheld_seconds\x18\t \x01(\x01R\vheldSeconds\x12\"\n" +
 	"\fcut_revision\x18\xc4\x04 \x01(\x04R\vcutRevision\x12(\n" +
-	"\x0fshards_compared\x18\xda\x05 \x01(\x03R\x0eshardsCompared\"\x83\r\n" +
+	"\x0fshards_compared\x18\xda\x05 \x01(\x03R\x0eshardsCompared\"\xa0\r\n" +
 	"\n" +
 	"StepBackup\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x18\n" +
@@ -2962,7 +2971,7 @@ const file_internal_pb_backup_proto_rawDesc = "" +
 	" \x01(\tH\x00R\x05leave\x12\"\n" +
 	"\vnext_folder\x18\xea\x03 \x01(\tH\x00R\n" +
 	"nextFolder\x12\x1e\n" +
-	"\tend_aside\x18\xe0\x05 \x01(\bH\x00R\bendAside\x1a\xa8\x05\n" +
+	"\tend_aside\x18\xe0\x05 \x01(\bH\x00R\bendAside\x1a\xc5\x05\n" +
 	"\x05Taken\x12\x16\n" +
 	"\x06tables\x18\x01 \x01(\x03R\x06tables\x12\x16\n" +
 	"\x06shards\x18\x02 \x01(\x03R\x06shards\x12\x16\n" +
@@ -2979,7 +2988,8 @@ const file_internal_pb_backup_proto_rawDesc = "" +
 	"\x06frozen\x18\xbc\x05 \x01(\bR\x06frozen\x12\"\n" +
 	"\fchanges_only\x18\xeb\x03 \x01(\bR\vchangesOnly\x12\"\n" +
 	"\fheld_seconds\x18\xec\x03 \x01(\x01R\vheldSeconds\x12\x16\n" +
-	"\x06age_ms\x18\xed\x03 \x01(\x03R\x05ageMs\x12R\n" +
+	"\x06age_ms\x18\xed\x03 \x01(\x03R\x05ageMs\x12\x1b\n" +
+	"\brevision\x18\xbd\x05 \x01(\x04R\brevision\x12R\n" +
 	"\tpositions\x18\xee\x03 \x03(\v23.longshore.internal.StepBackup.Taken.PositionsEntryR\tpositions\x1a^\n" +
 	"\x0ePositionsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x126\n" +

@@ -8,9 +8,10 @@ const latest uint32 = 6
 // introduced gives the version that added each command, field or enum value of a log entry, such as
 // "longshore.internal.ShardCommand.batch". It needs no entries for [Oldest] and earlier versions.
 var introduced = map[protoreflect.FullName]uint32{
-	"longshore.internal.StepBackup.Taken.frozen": 6,
-	"longshore.internal.Command.set_frozen":      6,
-	"longshore.internal.Command.confirm_freeze":  6,
+	"longshore.internal.StepBackup.Taken.frozen":   6,
+	"longshore.internal.StepBackup.Taken.revision": 6,
+	"longshore.internal.Command.set_frozen":        6,
+	"longshore.internal.Command.confirm_freeze":    6,
 
 	"longshore.internal.TableRecord.sliced_as":             6,
 	"longshore.internal.Standing.baseline":                 6,

@@ -97,6 +97,30 @@ func TestAFailbackLoadsNothingThatTheClusterHas(t *testing.T) {
 	})
 }
 
+func TestAFailbackDoesNotTrustAPointOfAnEarlierFreeze(t *testing.T) {
+	whole.Run(t, func(w *whole.World) {
+		s, c := follow(w)
+		s.Run("backup", "--repo", s.url, "--every", "24h", "--id", "standing")
+		for i := range 8 {
+			s.put("a", fmt.Sprint("large", i), fmt.Sprintf("%x", w.Random.Perm(20_000)))
+		}
+		s.Run("freeze", "--now")
+		s.Run("job", "limit", "standing", "10kB/s")
+		s.Run("backup", "--repo", s.url, "--id", "last", "--detach")
+		time.Sleep(2 * time.Second)
+		s.Run("unfreeze")
+		s.put("a", "between", "acknowledged")
+		s.Run("freeze", "--now")
+		if job := jobNamed(s.Cluster, "last"); job.Ended() {
+			w.Fatalf("the backup was too quick: %v", job)
+		}
+		s.Run("job", "wait", "last")
+		c.Run("job", "promote", "standby")
+		c.Run("backup", "--repo", s.url)
+		refused(s.Start(append([]string{"restore", s.url}, failBack...)...), w, "--discard-writes")
+	})
+}
+
 func TestAFailbackDiscardsNoWriteThatReachedNoPoint(t *testing.T) {
 	for _, way := range []string{"none is left", "saved", "given up"} {
 		t.Run(way, func(t *testing.T) {

@@ -10,7 +10,7 @@ import (
 
 func TestNoTimeGivesThePointOfAClusterThatHadBeenReplaced(t *testing.T) {
 	t.Parallel()
-	for _, name := range []string{"promoted", "restored", "from a copy", "and restored again"} {
+	for _, name := range []string{"promoted", "restored", "from a copy", "and restored again", "from a single backup", "loaded"} {
 		t.Run(name, func(t *testing.T) {
 			whole.Run(t, func(w *whole.World) {
 				old, next, url := w.NewCluster("old", 3), w.NewCluster("next", 3), w.Store.URL("repo")
@@ -30,6 +30,13 @@ func TestNoTimeGivesThePointOfAClusterThatHadBeenReplaced(t *testing.T) {
 				case "from a copy":
 					next.Run("backups", "copy", url, w.Store.URL("copy"))
 					next.Run("restore", w.Store.URL("copy"))
+					takeOver = append(takeOver, "--take-over")
+				case "from a single backup":
+					old.Run("backup", "--to", w.Store.URL("single"))
+					next.Run("restore", w.Store.URL("single"))
+					takeOver = append(takeOver, "--take-over")
+				case "loaded":
+					createWith(next, "t", "old")
 					takeOver = append(takeOver, "--take-over")
 				default:
 					next.Run("restore", url)

@@ -137,6 +137,17 @@ func TestADrillDoesNotUseAnEarlierPromotion(t *testing.T) {
 	})
 }
 
+func TestAPromotionsRightToTakeOverGoesWithItsTables(t *testing.T) {
+	whole.Run(t, func(w *whole.World) {
+		s, c := follow(w)
+		c.Run("job", "promote", "standby", "--now")
+		c.Run("table", "drop", "--tables", "*", "--yes")
+		c.Run("restore", s.url)
+		refused(c.Start("backup", "--repo", s.url), w, "--take-over")
+		s.addPoint()
+	})
+}
+
 // The last copy of each shard has missed the last point. Only a promotion with --force opens the tables before the recovery.
 func TestAPromotionMakesUpForARecoveryOrSaysThatItCouldNot(t *testing.T) {
 	whole.RunSeeds(t, 3, func(w *whole.World) {

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"fmt"
 	"slices"
@@ -114,7 +115,7 @@ func (c *Catalog) stepBackup(cmd *pb.StepBackup) error {
 			b.Standing.ChangesOnly, b.Standing.HeldSeconds = step.Taken.ChangesOnly, step.Taken.HeldSeconds
 		}
 		if c.header.Version >= cutOrderVersion {
-			b.CutRevision = c.header.Revision
+			b.CutRevision = cmp.Or(step.Taken.Revision, c.header.Revision)
 		}
 		b.NotRestored, b.NotRestoredNames = step.Taken.NotRestored, step.Taken.NotRestoredNames
 		job.Selection = &api.Selection{

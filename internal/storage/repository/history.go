@@ -43,6 +43,8 @@ type term struct {
 	Recovered uint64 `json:"recovered,omitzero"`
 	// Disputed means that an earlier owner has taken the repository back since, so that both may have served at the time.
 	Disputed bool `json:"disputed,omitzero"`
+	// Overlaps means that its cluster may have served while After was added, so that no time chooses that point. Format 3 does not have it.
+	Overlaps bool `json:"overlaps,omitzero"`
 }
 
 // A period is a range of times, with both ends.

@@ -127,6 +127,26 @@ func TestATakeOverCountsARestoreFromACopyWhosePointHasBeenPruned(t *testing.T) {
 	}
 }
 
+func TestAnOverlapLastsUntilTheNextOwnersFirstPoint(t *testing.T) {
+	s, owner, heir := newStore(), newCluster(t, "owner"), newCluster(t, "next")
+	ids := spaced(2, func() string { return owner.add(s) })
+	next := heir.author(s)
+	next.Restored = []repository.Restored{{Point: ids[0], Since: repository.TimeOf(ids[0]), Here: true}}
+	must(0, next.TakeOver(t.Context(), s, nil, ""))
+	time.Sleep(2 * time.Millisecond)
+	between := time.Now()
+	for range 2 {
+		if found, err := repository.Find(t.Context(), s, nil, repository.Choice{AsOf: between}); err == nil {
+			t.Errorf("a time after the take-over gave %s", found.ID)
+		}
+		time.Sleep(2 * time.Millisecond)
+		first := heir.add(s)
+		if found := must(repository.Find(t.Context(), s, nil, repository.Choice{AsOf: repository.TimeOf(first)})); found.ID != first {
+			t.Errorf("the time of %s gave %s", first, found.ID)
+		}
+	}
+}
+
 func TestNoAdviceNamesADisputedPoint(t *testing.T) {
 	s, owner := newStore(), newCluster(t, "owner")
 	right := owner.add(s)

@@ -1,6 +1,7 @@
 package backups
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -44,25 +45,42 @@ func (r *run) author() repository.Author {
 func (rn *Runner) heir(url string) repository.Author {
 	author := rn.Author(url)
 	here := func(other string) bool { return objstore.SamePlace(other, url) }
-	layout, hasTables := rn.Layout(), map[uint64]bool{}
-	for t := range layout.TablesIn(keys.TablesSpan(0, math.MaxInt64)) {
-		hasTables[t.Job] = true
-	}
+	opened := rn.firstOpened()
 	rn.Read(func(v *health.View) {
 		last, ranged := true, false // a rollback of a range takes tables from the job that has brought their other keys
 		for _, job := range slices.Backward(v.Jobs()) {
+			_, hasTables := opened[job.Number]
 			hidden := job.Request.GetVerifyOnly() || job.Standby != 0 || job.Following != nil && !catalog.Promoted(job)
-			if job.Request == nil || job.Point == "" || hidden || job.State == pb.JobRecord_CANCELLED && !hasTables[job.Number] {
+			if job.Request == nil || job.Point == "" || hidden || job.State == pb.JobRecord_CANCELLED && !hasTables {
 				continue
 			}
 			restored := repository.Restored{Point: job.Point, Since: time.UnixMilli(job.SubmittedMs), Here: slices.ContainsFunc(job.URLs(), here)}
-			if hasTables[job.Number] || ranged || last && restored.Here {
+			if delete(opened, job.Number); hasTables || ranged || last && restored.Here {
 				author.Restored = append(author.Restored, restored)
 			}
 			last, ranged = last && !restored.Here, ranged || len(job.Request.Start)+len(job.Request.End) > 0
 		}
 	})
+	for _, ms := range opened { // these came from no point, or from a job that is forgotten
+		if ms != 0 {
+			author.Restored = append(author.Restored, repository.Restored{Since: time.UnixMilli(ms)})
+		}
+	}
 	return author
+}
+
+// firstOpened has an entry for each job that still has a table, with zero for tables that were created. That is the Unix time
+// at which the first of them opened, or zero if none serves.
+func (rn *Runner) firstOpened() map[uint64]int64 {
+	opened := map[uint64]int64{}
+	for t := range rn.Layout().TablesIn(keys.TablesSpan(0, math.MaxInt64)) {
+		first := opened[t.Job]
+		if t.Standby == 0 && t.State != pb.TableRecord_DROPPING && t.OpenedMs != 0 {
+			first = min(cmp.Or(first, t.OpenedMs), t.OpenedMs)
+		}
+		opened[t.Job] = first
+	}
+	return opened
 }
 
 // checkStillOwner refuses to answer a new take-over with a running job, if the cluster has lost the repository since that began.

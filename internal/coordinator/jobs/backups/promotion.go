@@ -36,7 +36,7 @@ func (rn *Runner) TakeOverFrom(ctx context.Context, url string, key *backup.Key,
 
 func (rn *Runner) follower(url string) repository.Author {
 	author := rn.heir(url)
-	author.Follows = true
+	author.Follows, author.Restored = true, slices.DeleteFunc(author.Restored, func(r repository.Restored) bool { return r.Point == "" })
 	return author
 }
 
@@ -49,7 +49,7 @@ func (rn *Runner) NoteOriginal() error {
 }
 
 // usePromotion takes a repository over for a standby that could not do so when it was promoted, unless the owner has changed since.
-// That works once, as a copy may bring the source's tenure back.
+// That works once, as a copy may bring the source's tenure back, and only while the cluster has a table that the promotion opened.
 func (rn *Runner) usePromotion(ctx context.Context, store repository.Store, url string, key *backup.Key) error {
 	var (
 		standby uint64
@@ -63,7 +63,7 @@ func (rn *Runner) usePromotion(ctx context.Context, store repository.Store, url 
 			}
 		}
 	})
-	if from == "" || !rn.isOriginal() {
+	if from == "" || !rn.isOriginal() || rn.firstOpened()[standby] == 0 {
 		return nil
 	}
 	if err := rn.follower(url).TakeOver(ctx, store, key, from); err != nil && !errors.Is(err, repository.ErrNotOwner) { // the job will say who owns it
