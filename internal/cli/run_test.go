@@ -11,7 +11,7 @@ func TestBadUsageExitsWithTwo(t *testing.T) {
 	t.Setenv(clusterVariable, "")
 	t.Chdir(t.TempDir())
 	for line, text := range map[string]string{
-		"restor":  "restore",
+		"restor":  "this?\n  restore",
 		"restore": "URL",
 		"restore /b --replace --id --dry-run --cluster c": "--id lacks its value",
 		"backup --to /b --id --cluster=c":                 "--id lacks its value",

@@ -54,7 +54,7 @@ func noLeader(a *admin, cause error) *api.Problem {
 		Kind: "no_leader", Count: 1, Subjects: []string{"cluster"}, NeedsOperator: true,
 		Summary: "No leading coordinator answers: " + describe(cause),
 		NextStep: "If that names a step, take it. Otherwise check that at least two of the coordinators (" + strings.Join(a.coordinators, ", ") +
-			") run, and can reach each other and this machine. Tables that are in use keep serving meanwhile.",
+			") run, and can reach each other and this machine. Tables that are in use keep serving meanwhile, if their nodes run.",
 	}
 }
 
@@ -78,6 +78,9 @@ func describeStatus(status *api.StatusResponse, now time.Time) string {
 				progress = describeFollowing(job, now)
 			} else if job.Points > 0 {
 				progress = describeStanding(job, now)
+			}
+			if lacks := job.BackupLacks.GetCount(); lacks > 0 {
+				progress += "; partial, as it lacks " + counted(lacks, "table")
 			}
 			row("Job "+printable(job.Id), job.Kind+", "+progress+"; "+describeActivity(job, nil))
 			if job.Keep != nil {

@@ -103,6 +103,21 @@ func TestStatusNamesEachProblem(t *testing.T) {
 	})
 }
 
+func TestStatusAndRefusalsNameAStandbysHiddenTables(t *testing.T) {
+	simulate(t, func(o *operator) {
+		o.up(3)
+		o.createWithValue(contents{}, "orders")
+		repo := o.store.url("repo")
+		o.run("backup", "--repo", repo)
+		o.run("restore", repo, "--follow", "--prefix", "spare/")
+		o.fail("export").says("a standby keeps")
+		o.fail("backup", "--to", o.store.url("all")).says("a standby keeps")
+		o.run("backup", "--repo", o.store.url("other"), "--every", "1h", "--allow-partial")
+		o.run("status").shows("partial, as it lacks 1 table")
+		o.fail("node", "drain", "ndoe-1").says(`no node "ndoe-1"`)
+	})
+}
+
 func TestTheAlertRules(t *testing.T) {
 	promtool := tooltest.Find(t, "promtool")
 	o := newOperator(t)

@@ -67,7 +67,8 @@ func standingJobs() []*api.Job {
 		{
 			Id: "spare", Kind: "standby", State: "running", Phase: "load", Url: "s3://backups/east", Points: 12, Point: "p12", AsOfUnixMs: ago(3 * time.Hour),
 			Bytes: 4e9, BytesDone: 1e9, Bottleneck: "held to the job's rate limit", StartedUnixMs: ago(9 * time.Hour),
-			Following: &api.Following{NewestPoint: "p14", LookedUnixMs: ago(0), BehindSeconds: 7200, Load: "spare-13"},
+			BackupLacks: &api.MissingTables{Count: 1},
+			Following:   &api.Following{NewestPoint: "p14", LookedUnixMs: ago(0), BehindSeconds: 7200, Load: "spare-13"},
 		},
 		{Id: "spare-12", Kind: "restore", State: "succeeded", Standby: "spare"},
 		{Id: "spare-13", Kind: "restore", State: "running", Standby: "spare", Bytes: 4e9, BytesDone: 1e9, StartedUnixMs: ago(time.Hour)},

@@ -1,6 +1,6 @@
 // What `longshore status` says: the problems, and how old the backups and standbys are.
 import { byId, counted, el, figure, fill, named, pill, printable, since, span } from "./dom.js";
-import { describeLag, pills } from "./jobs.js";
+import { describeLag, gaps, pills } from "./jobs.js";
 import { describeCoordinators } from "./nodes.js";
 
 /** @typedef {{kind: string, summary: string, next_step: string, subjects?: string[], needs_operator?: boolean}} Problem */
@@ -36,11 +36,13 @@ const notice = (tone, summary, advice) => el("div", `notice ${tone}`, el("p", ""
 /**
  * Draws the header and the problems. Unlike other parts, they show nothing of a stale reading, since they read as a verdict.
  * @param {import("./main.js").Reading<Status> | null} reading null if the page has lost its server
+ * @param {number} silence seconds since the cluster last answered anything, or 0 if it just has. The status may be older, as it is read only while a page is open.
  */
-export function showProblems(reading) {
+export function showProblems(reading, silence) {
   byId("trouble").hidden = reading?.stale === false;
   if (!reading || reading.stale) {
-    fill(byId("trouble"), reading ? `No answer from the cluster for ${span(reading.age)}.` : "This page has lost its server.");
+    const trouble = silence ? `No answer from the cluster for ${span(silence)}.` : "The cluster's status is not current.";
+    fill(byId("trouble"), reading ? trouble : "This page has lost its server.");
     fill(byId("verdict"));
     fill(byId("coordinators"));
     const advice = reading ? reading.error || "Still asking." : "Run `longshore ui` again, and open the new address. Jobs are not affected.";
@@ -68,7 +70,7 @@ export function showPoints({ last_backup: last, jobs = [] }, now) {
     : figure("None", "Last good backup: none has every table");
   const others = jobs.filter((job) => job.following || (job.every_ms && !(job.point && job.point === last?.point))).map((job) => {
     const age = job.points ? `${since(job.as_of_unix_ms, now)} old` : "No point yet";
-    if (job.following) return figure(age, "Standby ", named(job.id), `: ${describeLag(job, now)}`);
+    if (job.following) return figure(age, "Standby ", named(job.id), `: ${describeLag(job, now)} `, el("span", "pills", ...gaps(job)));
     return figure(age, "Standing backup ", named(job.id), " ", el("span", "pills", ...pills(job)));
   });
   fill(byId("points"), backup, ...others);

@@ -123,8 +123,14 @@ function record(job) {
   ].filter(Boolean).join("; ");
 }
 
+/**
+ * Marks a job that lacks tables.
+ * @param {Job} job
+ */
+export const gaps = (job) => [job.backup_lacks ? pill("partial") : "", leftOut(job) ? pill("some tables", "cancelled") : ""];
+
 /** @param {Job} job */
-export const pills = (job) => [pill(job.state, tone(job)), job.backup_lacks ? pill("partial") : "", leftOut(job) ? pill("some tables", "cancelled") : ""];
+export const pills = (job) => [pill(job.state, tone(job)), ...gaps(job)];
 
 /** @param {Job} job */
 function pace(job) {

@@ -74,7 +74,7 @@ function poll(path, query, show) {
 
 /** @param {Answer | null} answer */
 function showStatus(answer) {
-  showProblems(answer && answer.status);
+  showProblems(answer && answer.status, answer?.jobs.stale ? Math.min(answer.status.age, answer.jobs.age) : 0);
   for (const name of /** @type {const} */ (["status", "jobs", "shards"])) showAge(name, answer && answer[name]);
   if (!answer) return void (document.title = "No answer · Longshore");
 

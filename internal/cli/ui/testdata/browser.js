@@ -34,7 +34,7 @@ try {
   await shows("#problems .failed", "Jobs that have failed: <i>drill</i>");
   await shows("#problems .paused", "Note: Nodes that are away: node-404");
   await shows("#points", /^2h0\dm oldLast good backup/);
-  await shows("#points", /3h0\dm oldStandby spare.*2h00m behind point p14.*held to the job's rate limit/);
+  await shows("#points", /3h0\dm oldStandby spare.*2h00m behind point p14.*held to the job's rate limit partial/);
   await page.waitForFunction(() => document.title === "2 problems · 47% running · Longshore");
   await shows("#busiest", "<b>orders</b>41,0008 MB/sstock30 B/s");
   await shows("#jobs", "and 1 finished load of standbys");
@@ -101,6 +101,18 @@ try {
   assert.ok(await page.evaluate(() => scrollY > 0 && (document.getElementById("trouble")?.getBoundingClientRect().top ?? 0) > 0));
   await fetch(new URL("/outage/off", url));
   await page.locator("#trouble").waitFor({ state: "hidden" });
+
+  // The status is read only while a page is open, so its age is not that of an outage.
+  for (const [stale, words] of /** @type {const} */ ([[true, "No answer from the cluster for 20s."], [false, "status is not current"]])) {
+    await page.route("**/api/status*", async (route) => {
+      const json = await (await route.fetch()).json();
+      Object.assign(json.status, { age: 300, stale: true });
+      Object.assign(json.jobs, { age: 20, stale });
+      await route.fulfill({ json });
+    });
+    await shows("#trouble", words);
+  }
+  await page.unrouteAll({ behavior: "ignoreErrors" });
   assert.deepEqual(problems, []);
 } finally {
   await browser.close();
