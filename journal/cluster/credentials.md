@@ -40,3 +40,16 @@ A revocation sets a flag on each of the name's connections, and closes them 2 s 
 - That it was enough to hold back a restarted node's look-ups. A direct request is admitted first, and waits for orders afterwards. Clients' connections now wait, for at most a second.
 - The list was first stored under `nrevocations`, which lies in the remnants' prefix `nr`, so the node did not start again. And the scratch coordinator of a recovery had no server to tell, and crashed. The test of restarts and recoveries found both before the change was merged.
 - That a coordinator needed no list besides the catalog, and that a plain `init` could make the next authority. [An independent test](../testing/credentials.md) disproved both.
+
+## Applications that make their own tables
+
+An application with a table for each tenant needed an operator's credentials to create one, and so could read every table and drop any.
+
+| Option | Why or why not |
+|---|---|
+| Let every client that may write create and drop | Credentials that are already issued would gain the right to delete whole tables |
+| A new role | A scope and a role are separate things in a certificate, and only clients have scopes |
+| **A flag of the client role, `--manage-tables`** | It is stored beside the scope, so a release that does not know it allows the holder nothing. One rule covers create, drop and rename: every name in the request must be in the scope |
+
+A drop may list tables by id and name. The catalog already refused an id whose table has another name, but its error gave that name, which a client could have used to
+list other tables. The error now leaves it out. A client may not list nodes or jobs, so it takes the revision that makes its command safe to repeat from `ListServers`.
