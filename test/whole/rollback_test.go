@@ -637,6 +637,7 @@ func TestARollbackThatLoadsSomeTablesChecksTheOthers(t *testing.T) {
 		c := w.NewCluster("main", 3)
 		url, data := w.Store.Generate("b", gen.Config{Tables: 2, Files: 2, Bytes: 4 << 20, Seed: w.Seed})
 		c.Run("restore", url, "--ready-copies", "3", "--tables", data.TableName(0))
+		c.Run("put", data.TableName(0), "\x7f", "damage")
 		time.Sleep(5 * time.Second) // the background check rests
 		leader := c.Machine(listShards(c)[0].Leader)
 		c.Nodes().Without(whole.Machines{leader}).Each(func(m *whole.Machine) { rotPacks(m, w) })
@@ -644,7 +645,48 @@ func TestARollbackThatLoadsSomeTablesChecksTheOthers(t *testing.T) {
 		c.Run("restore", url, "--replace", "--id", "back", "--max-pause", "510ms")
 		leader.ReplaceDisk("")
 		leader.Start()
+		expectInPlace(c, "back", 1, 1)
+		c.Holds(data, "")
+	})
+}
+
+func TestRotInAShardThatDidNotDifferIsRepairedSoonAfterARollback(t *testing.T) {
+	whole.Run(t, func(w *whole.World) {
+		c := w.NewCluster("main", 3)
+		url, data := w.Store.Generate("b", gen.Config{Tables: 1, Files: 2, Bytes: 2 << 20, Seed: w.Seed})
+		c.Run("restore", url, "--ready-copies", "3")
+		time.Sleep(5 * time.Second) // the background check rests
+		leader := c.Machine(listShards(c)[0].Leader)
+		c.Nodes().Without(whole.Machines{leader}).Each(func(m *whole.Machine) { rotPacks(m, w) })
+		c.Run("restore", url, "--replace", "--id", "back")
 		expectInPlace(c, "back", 1, 0)
+		time.Sleep(20 * time.Second)
+		leader.ReplaceDisk("")
+		leader.Start()
+		c.Holds(data, "")
+	})
+}
+
+func TestARollbackDoesNotWaitForShardsThatDidNotDiffer(t *testing.T) {
+	whole.Run(t, func(w *whole.World) {
+		c := w.NewCluster("main", 4)
+		url, data := w.Store.Generate("b", gen.Config{Tables: 1, Files: 8, Bytes: 16 << 20, Seed: w.Seed})
+		c.Run("restore", url, "--ready-copies", "3", "--shard-size", "2MiB")
+		away := c.Machine(listShards(c)[0].Leader)
+		away.Kill() // most shards can now be read on only two replicas
+		time.Sleep(10 * time.Second)
+		c.Run("restore", url, "--replace", "--id", "same", "--detach")
+		time.Sleep(10 * time.Second)
+		expectInPlace(c, "same", 1, 0)
+
+		c.Run("put", data.TableName(0), "\x00", "damage")
+		c.Run("restore", url, "--replace", "--id", "back", "--wait", "tables")
+		expectPaused(c, "back", "is away")
+		if job := jobNamed(c, "back"); !strings.HasSuffix(job.Bottleneck, "have yet to be read: 1") {
+			w.Errorf("the job waits for more than the changed shard: %v", job)
+		}
+		away.Start()
+		c.Run("job", "wait", "back")
 		c.Holds(data, "")
 	})
 }
