@@ -14,6 +14,12 @@ pure=(./test/simulation ./internal/plan ./internal/pace ./internal/cli/importer/
 # Under the race detector, each package fills about eight cores.
 processes=(./internal/lab/chaos ./internal/coordinator/backupjob)
 
+# computing lists the slow packages whose tests wait for no real time, so that a busy machine cannot fail them.
+computing=(./internal/storage/repository ./internal/coordinator/keptlog ./backup ./internal/cli/importer ./internal/storage/increment)
+
+# longest lists the other packages that take longest under the race detector.
+longest=(./internal/node ./test/formats ./internal/storage/engine ./internal/cli)
+
 # tests_with FOLDER PATTERN prints a pattern for the names of a package's tests whose own text matches PATTERN.
 tests_with() {
   awk -F '[ (]' -v wanted="$2" 'FNR == 1 || /^func / { name = $2 } name ~ /^Test/ && $0 ~ wanted { print "^" name "$" }' "$1"/*_test.go |
@@ -107,12 +113,16 @@ check_compile() {
 # check_quick runs the README's test command.
 check_quick() { go test -short ./...; }
 
-# check_race tests every package that has no other check. The longest start first.
+check_race_computing() { test_with_race "${computing[@]}"; }
+
+check_race_longest() { test_with_race -p $(((cores + 11) / 12)) "${longest[@]}"; }
+
+# check_race tests every package that has no other check. The slowest start first.
 check_race() {
-  longest=(./internal/node ./internal/storage/engine ./test/formats)
-  list=$(go list "${longest[@]}" ./... | grep -vxF "$(go list "${pure[@]}" "${processes[@]}" ./internal/replication ./test/e2e ./test/whole)")
+  others=$(go list "${pure[@]}" "${processes[@]}" "${computing[@]}" "${longest[@]}" ./internal/replication ./test/e2e ./test/whole)
+  list=$(go list ./internal/coordinator{,/raftgroup} ./internal/storage/objstore ./internal/node/load ./internal/transport/rpc ./... | grep -vxF "$others")
   mapfile -t packages <<<"$list"
-  test_with_race -p $(((cores + 11) / 12)) "${packages[@]}"
+  test_with_race -p $(((cores + 7) / 8)) "${packages[@]}"
 }
 
 check_processes() { test_with_race -p 1 "${processes[@]}" -skip '^TestLarge$'; }

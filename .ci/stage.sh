@@ -23,6 +23,7 @@ start() {
     (
       trap 'echo $((SECONDS - began)) >"$logs/$name.seconds"' EXIT
       "check_$name"
+      touch "$logs/$name.passed"
     ) </dev/null >"$logs/$name.log" 2>&1 &
     running[$name]=$!
   done
@@ -35,7 +36,8 @@ finish() {
   local name result
   for name in "$@"; do
     result=passed
-    if ! wait "${running[$name]}"; then
+    wait "${running[$name]}" || true # the shell forgets the status of a process whose id has been used again
+    if [[ ! -e $logs/$name.passed ]]; then
       result=FAILED
       failed+=("$name")
     fi
@@ -55,7 +57,7 @@ stage() {
 give_way() {
   local name
   for name in "$@"; do
-    renice -n 19 -g "${running[$name]}" >/dev/null 2>&1 || true # it may have ended
+    [[ -e $logs/$name.seconds ]] || renice -n 19 -g "${running[$name]}" >/dev/null || true # it may be ending
   done
 }
 
