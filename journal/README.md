@@ -159,6 +159,7 @@ Before you change an area, read its page. Each rule links to the [bug reports](b
 ## Tools and tests
 
 - [Test tiers, and CI in stages](testing/tiers.md)
+- [What sets the length of CI](testing/length-of-ci.md)
 - [The whole system on a simulated clock](testing/whole-system.md)
 - [Fault tests](testing/chaos.md)
 - [Timing and testing a switch](testing/timing-a-switch.md)

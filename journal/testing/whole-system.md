@@ -55,6 +55,8 @@ Eleven past fixes were undone. `planted.sh` keeps the five that were found, each
 | A link does not tell its address; a leader does not test its unresponsive disk | `replication`, `raftgroup` | Missed in 16 seeds |
 | Unmeasured halves; any file may travel whole; claimed names are denied; the choice of passes undoes itself | `node`, `engine`, `coordinator`, `load` | Missed in 8 seeds |
 
+After the standby, rollback and scale work, all five were found again, at seeds 1, 8, 16, 73 and 2. The full disk's had been seed 3: only one seed in ten has that fault, and the layout must suit it too. So `planted.sh` now tries only the seeds with the right lasting fault.
+
 So a few dozen seeds miss most bugs that need a narrow window or a particular layout. The simulation has no check of memory or descriptors, which is how the last one first showed.
 
 ## Holding the work
