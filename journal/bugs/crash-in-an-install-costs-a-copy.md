@@ -8,7 +8,7 @@
 |---|---|---|
 | Held only the log, and the leader's node had been drained meanwhile. The new leader's log began too late, which neither guard prevents | No current copy was left, against P7 | Every key read back |
 | Had rotten blocks | The table stayed unreadable, although the lagging replica had held the restored keys. With the install left to end, all was repaired | Every key read back |
-| Was a restore's late replica with no room, and the backup was gone | The shard was lost, against [the manual](../../docs/ready-copies.md#faults-before-the-job-ends) | Every key read back |
+| Was a restore's late replica with no room, and the backup was gone | The shard was lost, against [the manual](../../docs/restore.md#tables-open-before-their-last-copy) | Every key read back |
 | The same, with the backup | Nothing was lost: it loaded the backup and replayed its whole log | Not run |
 | Was late, and had room | Nothing was lost: it had been copied from the leader while the lagging member was away | Not run |
 | Was sound, and was killed with the others | Nothing was lost. A replica installs only a committed position that it lacks, so both others have that in their logs | Not run |

@@ -4,7 +4,7 @@
 
 **How it showed.** One member was down, and a full one went on with the log alone. The leader cut its log. The absent member returned, and was killed as it installed a snapshot. With the leader's disk lost, no copy of the data was left, against P7. With one rotten block on the leader instead, no snapshot could be made, and the block was never repaired.
 
-**Cause.** [Going on without the data](../../docs/disks.md#how-full-a-disk-gets) counts on the absent member's copy. An install replaces that copy, and a crash in its midst leaves none. That is harmless only while two others have the data.
+**Cause.** [Going on without the data](../../docs/troubleshooting.md#a-disk-is-full) counts on the absent member's copy. An install replaces that copy, and a crash in its midst leaves none. That is harmless only while two others have the data.
 
 **Fix.** While a voter is dataless, or has not been heard from since this process started, no replica cuts entries that no other voter holds with its data. The absent member then catches up from the log. A first fix kept up to 256 MiB, on the leader only. It passed both scripts, but by reading, a longer log, a restart or a lost lead undid it.
 

@@ -1,6 +1,6 @@
 # A cut that wakes no idle shard
 
-This replaces the protocol of [the first cut](backup-cut.md). [Performance](../../docs/performance.md#recovery-points) has the latest figures.
+This replaces the protocol of [the first cut](backup-cut.md). [Performance](../testing/every-row.md#recovery-points) has the latest figures.
 
 **The problem.** The first cut committed a mark in every shard, and each shard had to keep its leader from the plan to that mark. With 140,000 shards on 150 nodes and 32 cores,
 no try succeeded in 9 minutes. At 14,000 shards, the hold and marks took 1.01 s. And each new leading coordinator began with such a cut.

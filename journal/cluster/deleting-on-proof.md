@@ -20,7 +20,7 @@ The leader's word that a shard serves rests on reports that may be 4 s old. No p
 
 ## Every place that deletes or overwrites data in a data folder
 
-Backups have [rules of their own](../../docs/recovery-points.md#pruning).
+Backups have [rules of their own](../../docs/backup.md#pruning).
 
 | Place | What goes | Proof |
 |---|---|---|

@@ -3,7 +3,7 @@
 ## The problem
 
 `load` took about four times the CPU that its steps need, and a standby's patches and rollbacks use its path. A backup of written data used one core for each shard.
-Two fixes had made multi-gets and full points slower. [Performance](../../docs/performance.md#loads-and-backups-of-written-data) has the results.
+Two fixes had made multi-gets and full points slower. [Performance](../testing/every-row.md#loads-and-backups-of-written-data) has the results.
 
 The data is Debian's `Contents`, and its `Packages` 16 times: 8.3 million pairs, 1.44 GB. Some runs used a third of it. The machine was busy, and one build's runs differ by up to a fifth.
 So a gain under a tenth is given as its share of a profile, and was not timed alone.

@@ -1,6 +1,6 @@
 # A recovery point every minute
 
-This continues [the entry on recovery points](recovery-points.md). [Performance](../../docs/performance.md#recovery-points) has the latest figures.
+This continues [the entry on recovery points](recovery-points.md). [Performance](../testing/every-row.md#recovery-points) has the latest figures.
 
 **The problem.** A point cost all shards in five places, which no job can repeat each minute at 140,000 shards.
 

@@ -3,7 +3,7 @@
 ## The problem
 
 A full point of untouched files cost 8.7 CPU-s/GB, or 24 with small files (goal 3). A restore of 100 points cost 1.7 times a plain one (goal 1.3),
-and an encrypted one 1.17 times (goal 1.05). [Performance](../../docs/performance.md#recovery-points) has the results. Figures here are single runs on four cores of a busy Xeon, most under `perf`.
+and an encrypted one 1.17 times (goal 1.05). [Performance](../testing/every-row.md#recovery-points) has the results. Figures here are single runs on four cores of a busy Xeon, most under `perf`.
 
 ## The rooflines
 

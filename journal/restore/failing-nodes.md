@@ -14,7 +14,7 @@ verdicts that looked for a cause: away, frozen, read-only, full, stalled. Times 
 ## The rule
 
 A verdict for each new cause would miss the next one. So the coordinator works out which replica each shard is waiting for, and charges its node for
-being late beside its peers. [The manual](../../docs/failing-nodes.md) has the numbers. Orders are worked out again only for shards whose record or
+being late beside its peers. [The manual](../../docs/troubleshooting.md#a-node-is-slow) has the numbers. Orders are worked out again only for shards whose record or
 reports have changed, and the verdicts cost one pass over the nodes.
 
 It replaced the sum of a node's recent absences, a pass over all shards that took leads off nodes that may not lead, and the balancer's own test for a silent disk.

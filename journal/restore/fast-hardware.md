@@ -3,7 +3,7 @@
 ## The problem
 
 With fast links and disks the processor decides. The goals were shares of the fifth release's CPU: 0.8 for a restore, 0.43 for `verify`, 0.5 for `export`
-and 0.67 for `import`. [Performance](../../docs/performance.md#fast-hardware) has the results. **Only `import`'s is met.**
+and 0.67 for `import`. [Performance](../testing/every-row.md#fast-hardware) has the results. **Only `import`'s is met.**
 
 Figures are CPU-s per GB: of each replica's stored bytes for generated data, and of keys and values for real data. That is Debian's `Packages` and a machine's file paths, repeated to
 7.9 million pairs and 1.47 GB, which store as 0.3 GB. Three nodes and the store shared four vCPUs of an EPYC, at a load average of 60 to 230. **One build's runs differ by up to 40%**,

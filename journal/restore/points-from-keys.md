@@ -78,7 +78,7 @@ The leader still handles every written shard: it pins, checks and lists each. On
 
 ## Results
 
-`TestEveryPointHasWhatClientsWroteUnderFaults` reads every point, and compares it with what the clients had written. [Performance](../../docs/performance.md#recovery-points) has the figures.
+`TestEveryPointHasWhatClientsWroteUnderFaults` reads every point, and compares it with what the clients had written. [Performance](../testing/every-row.md#recovery-points) has the figures.
 
 The manifest misses its goal at the target: 18 MB a point, against 15. A slice's line takes 69 bytes, 40 of them hashes, and no level of Zstandard did better.
 Folding a 120th would give 14 MB, and double the slices that a restore fetches and its leader holds. Restores matter more, so the share stays.

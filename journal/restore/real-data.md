@@ -1,7 +1,7 @@
 # Fewer bytes and less CPU on real data
 
 On healthy machines a restore was within a few percent of its floor, so only a lower floor could make it faster. All earlier figures used synthetic pairs over plain HTTP.
-These use three inputs made from Debian 12, described in [the manual](../../docs/performance.md#real-data): small pairs, JSON rows and source files (blobs).
+These use three inputs made from Debian 12, described in [the manual](../testing/every-row.md#real-data): small pairs, JSON rows and source files (blobs).
 
 ## Level and block size
 

@@ -3,7 +3,7 @@
 **The problem.** A trial in an operator's role rejected Longshore first because every backup was full, so a restore lost a day of
 writes. An increment had to restore near the floor, with the read-back checksum and with nothing through Raft.
 
-All figures are single runs on a shared machine at a load average of 40 to 170, so CPU and latency are rough. [Performance](../../docs/performance.md#recovery-points) has the latest.
+All figures are single runs on a shared machine at a load average of 40 to 170, so CPU and latency are rough. [Performance](../testing/every-row.md#recovery-points) has the latest.
 
 ## What an increment is
 

@@ -81,7 +81,7 @@ The first guess was that too few nodes worked on a clustered patch. But three no
 - **A part that is compared twice is written twice.** One clustered run had a patch of 639 MB in place of 409, and took 109 s. The cause was not traced; a split of the damaged shard would do that.
 - **Bystanders.** The comparison fills the disks, as all background work does. On the lab's thin disks the budget cannot even see its reads, since the kernel counts none for FUSE. A p99 within 1.5 times the usual needs a disk with no queue at all.
 
-[Performance](../../docs/performance.md#rollbacks) has the rows' figures. A whole uniform rollback takes the nodes 8 to 11 CPU-s/GB. In a short profile of the comparison, the engine's read had 25%, decoding the file 21%, SHA-256 19% and the download 16%.
+[Performance](../testing/every-row.md#rollbacks) has the rows' figures. A whole uniform rollback takes the nodes 8 to 11 CPU-s/GB. In a short profile of the comparison, the engine's read had 25%, decoding the file 21%, SHA-256 19% and the download 16%.
 
 ## Under faults
 

@@ -24,3 +24,7 @@ Two larger rows ran once, at 8e12f085, with no turn of the release:
 `dense/long` ran once, with all six nodes, their disks and the store on eight cores. **The rate did not hold, and the run does not say why not.**
 It was 78 to 123 MB/s of backup for 17 minutes, where the disks allow 115, and then 22 to 87 as the standing backup stored the large tables. All eight cores were then full, so the machine was a limit too, and we stopped the run.
 By then 76 GB had gone between nodes, some of it as snapshots, and nodes had several times wrongly been said not to reach the store. At `--scale 0.04` it took 1.095 floors. It needs a larger machine.
+
+At 956021aa it ran again on 32 cores, which other work shared, and **the rate held:** 1,860 s, or 1.021 floors, with 109 to 129 MB/s in every progress line. All tables served at 0.68, and three replicas moved.
+The standing backup made 38 points, and its newest was never over 78 s old. Of 926,357 requests none failed, 981 took over a second, and the longest 2.2 s. Every key was read back. So the first run had been short of cores.
+The progress lines mostly named the processors as the limit, since the machine's other work kept its cores busy, although the disks set the rate.

@@ -57,7 +57,7 @@ At `--scale 0.02` on a busy machine, the release had 0.67 and 0.60%, and 22fed8b
 
 In a node's profile of the second point (22fed8b4, `--scale 0.1 --profile D`), `Digester.Add` had 13% of the CPU and `SaltedHash` 11%. Both came with 353f15b4, and they account for nearly all of the 36%.
 The full point runs the same two on every pair, but was not profiled. Neither hash can go: one shows that a file has changed, and the other which pairs.
-They do not explain the commit's extra half second, which is about two fifths of the added time. The suspect is the requests that [check the repository's owner and history](../../docs/recovery-points.md#who-may-add-a-point), at 30 ms each. That was not shown.
+They do not explain the commit's extra half second, which is about two fifths of the added time. The suspect is the requests that [check the repository's owner and history](../../docs/backup.md#who-may-add-a-point), at 30 ms each. That was not shown.
 
 The p99 of `busy` looked like a third cost, so that row ran again, alone. It did not show there. A worse tail on a machine that is short of CPU is not ruled out.
 

@@ -53,7 +53,7 @@ Parts take whole files where there are enough, because Spark's ranges need not b
 
 Eight parts were first only 2.8 times as fast as one: the emulated store had one cap for all connections. With a cap on each, and 2 GB, they were 4.4 to 6.2 times as fast.
 There the join's 0.6 s and one row group more in some parts count. With 8 GB, one part took 130 to 152 s, and eight were 7.1, 6.9 and 5.0 times as fast.
-[The manual](../../docs/performance.md#import) has later runs, on other rows, in which one part took 86 s. Eight parts add only 4 to 10% of CPU, and the rest of their time was not split between fixed costs and waits for a busy machine's cores.
+[The manual](every-row.md#import) has later runs, on other rows, in which one part took 86 s. Eight parts add only 4 to 10% of CPU, and the rest of their time was not split between fixed costs and waits for a busy machine's cores.
 
 ## CPU
 

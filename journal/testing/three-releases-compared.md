@@ -144,7 +144,7 @@ The journal has [the profile and each change's own gain](../restore/real-data.md
 ## Many machines
 
 Virtual machines of one core and 4 GB in three zones, with coordinators and stores on machines of their own. Traffic went through tunnels
-that use a node's core, and the machines differ in speed by up to a factor of three. Tables share file bodies ([the lab](../../docs/lab.md) explains why that gives nodes
+that use a node's core, and the machines differ in speed by up to a factor of three. Tables share file bodies ([the lab](../../internal/lab/README.md) explains why that gives nodes
 no advantage). Each figure is one run with 256 MiB shards. The first release ran at another time, on other such machines.
 [The journal](../scale/many-machines.md#the-fourth-round-unequal-links-and-capped-disks) has the commit and the causes.
 
