@@ -78,7 +78,7 @@ func bottleneck(v *health.View, job *pb.JobRecord) string {
 	stalled := slices.DeleteFunc(stalledNodes(v, job), func(node string) bool { return !slices.Contains(nodes, node) })
 	switch last := behind(v, job, nodes); {
 	case len(absent) > 0:
-		return units.Some(absent) + " away; moving the work"
+		return units.Some(absent) + " away; other nodes take the work unless that ends soon"
 	case v.Now.Sub(flow.Throttled) < schedule.Recent:
 		return "the store is throttling"
 	case job.RateLimit > 0 && rateLimited && (usual == pb.JobReport_NONE || waits(usual)):
