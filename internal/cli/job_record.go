@@ -26,7 +26,9 @@ func summarizeRecord(f *facts, job *api.Job) {
 	if job.Point != "" {
 		f.add("Point", "%s", job.Point)
 	}
-	if job.Point != "" && job.Kind == "restore" && job.Standby == "" && job.State == api.JobSucceeded {
+	// A rollback, or a restore beside live tables, follows no disaster.
+	besideLive := job.InPlace != nil || job.TablesReplaced > 0 || job.Selection.GetPrefix() != ""
+	if job.Point != "" && job.Kind == "restore" && job.Standby == "" && job.State == api.JobSucceeded && !besideLive {
 		f.add("Backups", "a restore changes no repository's owner: after a disaster, the first `backup --repo` there needs --take-over")
 	} else if job.Following != nil && job.State == api.JobSucceeded {
 		summarizePromotion(f, job.Following)

@@ -121,6 +121,9 @@ func describeMembers(members []*api.Node, role string) string {
 // describeUnfinishedUpgrade is empty unless a process supports a later version than the cluster uses.
 // That is no problem, since each step of an upgrade waits until there are none.
 func describeUnfinishedUpgrade(status *api.StatusResponse) string {
+	if slices.ContainsFunc(status.Problems, func(p *api.Problem) bool { return p.Kind == "catalog_missing" }) {
+		return "" // a cluster has no version until it is founded
+	}
 	for _, m := range status.Nodes {
 		if newest := m.Versions.GetNewest(); m.State != api.NodeGone && 0 < status.ClusterVersion && status.ClusterVersion < newest {
 			return fmt.Sprintf("from version %d to %d, not finished; `longshore upgrade` gives the next step", status.ClusterVersion, newest)
