@@ -269,14 +269,20 @@ func TestTheManualsRollback(t *testing.T) {
 	data["orders"]["2"] = "good"
 
 	history := r.follow("1. Take a point, and find the last good one")
-	previous := regexp.MustCompile(`(?m) changed .* (\S+) *$`).FindStringSubmatch(history)
-	if previous == nil {
+	change := regexp.MustCompile(`(?m)^(\S+) .* changed .* (\S+) *$`).FindStringSubmatch(history)
+	if change == nil {
 		t.Fatalf("the history shows no change:\n%s", history)
 	}
-	r.settings = append(r.settings, "POINT="+previous[1])
+	r.settings = append(r.settings, "BAD="+change[1], "POINT="+change[2])
 	r.follow("Looking at the differences", "2. See what would change")
 	r.run("get", "acme/orders", "1001").prints("damaged\n")
 	r.follow("3. Roll back")
+	r.checkData(data)
+
+	r.run("put", "acme/orders", "1001", "damaged")
+	r.run("put", "acme/orders", "1003", "later")
+	data["acme/orders"]["1003"] = "later"
+	r.follow("Undoing only some writes")
 	r.checkData(data)
 }
 
