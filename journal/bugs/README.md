@@ -481,6 +481,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Revoking two coordinators stopped the catalog, and nothing said why](revoked-coordinators-look-absent.md)
 - [A revoked operator forced a recovery of the catalog](revoked-operator-forces-a-recovery.md)
 - [Rot in a large value stalled its readers for minutes](rot-in-a-large-value.md)
+- [`verify` passed a replica that served a wrong value from its cache](verify-passes-a-bad-cached-block.md)
 - [Rot on followers outlasted a rollback in place](rot-outlasts-a-rollback.md)
 - [A rotten root gave a repository with no history to any cluster](rotten-root-hands-a-repository-over.md)
 - [`node maintain` and `node drain` let a needed witness stop](safe-to-stop-ignored-witnesses.md)

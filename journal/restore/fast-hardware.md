@@ -77,7 +77,7 @@ Their profiles show no lock, and cost more mainly because writing to RAM does. A
 
 It summed a shard through Pebble's iterator, and then decoded it again past the cache. An attached file with nothing above it is now summed once, from the disk: 9.4 to 4.9 in one pair of runs.
 Other files are still summed by the iterator, but their second pass only compares checksums, and decodes a file if one differs. That part was not timed.
-The sum of an unchanged file no longer passes through the block cache, so it does not see a block that has gone bad in memory.
+At first that [missed a block that had gone bad in the cache](../bugs/verify-passes-a-bad-cached-block.md). Now a file that clients have read since the node started is summed through the cache again.
 
 Of what is left, Zstandard takes 2.1 and the walk 1.1. Comparing each file's XXH3 with the one that its restore kept would take a tenth of that, but no replica would then read its pairs, so it was not built.
 

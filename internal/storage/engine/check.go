@@ -180,7 +180,7 @@ func checkBlocks(ctx context.Context, db *pebble.DB, options sstable.ReaderOptio
 			err = nil
 		}
 	}()
-	readable, err := objects.OpenForReading(ctx, kind, number, objstorage.OpenOptions{})
+	readable, err := openPastCache(ctx, db, file.object)
 	if err != nil {
 		return err
 	}

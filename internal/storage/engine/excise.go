@@ -119,7 +119,7 @@ func (e *Engine) openTable(ctx context.Context, file objstorage.ObjectMetadata) 
 
 // openAsPebble is openTable with Pebble's reading ahead and behind, so that it meets every error that Pebble would.
 func (e *Engine) openAsPebble(ctx context.Context, file objstorage.ObjectMetadata) (*sstable.Reader, error) {
-	readable, err := e.data.ObjProvider().OpenForReading(ctx, file.FileType, file.DiskFileNum, objstorage.OpenOptions{})
+	readable, err := openPastCache(ctx, e.data, file)
 	if err != nil {
 		return nil, err
 	}

@@ -128,9 +128,10 @@ func (r *scanReader) Close() error {
 	return r.Readable.Close()
 }
 
-func (s *packStore) ReadObject(_ context.Context, name string) (remote.ObjectReader, int64, error) {
-	x := parseExtent(name)
-	return s.attached(x), x.size, nil
+func (s *packStore) ReadObject(ctx context.Context, name string) (remote.ObjectReader, int64, error) {
+	r := s.attached(parseExtent(name))
+	r.noting.Store(ctx.Value(pastCacheKey{}) == nil)
+	return r, r.size, nil
 }
 
 func (*packStore) Size(name string) (int64, error) { return parseExtent(name).size, nil }

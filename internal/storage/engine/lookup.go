@@ -176,6 +176,7 @@ type attachedReader struct {
 	extentReader
 	dataEnd atomic.Pointer[int64] // where the data blocks end, once that has been looked up; 0 if it is unknown
 	large   largeBlocks
+	noting  atomic.Bool // its reads fill the block cache, and are few enough to be noted
 }
 
 func (s *packStore) attached(x extent) *attachedReader {
@@ -183,6 +184,7 @@ func (s *packStore) attached(x extent) *attachedReader {
 }
 
 func (r *attachedReader) ReadAt(ctx context.Context, p []byte, offset int64) error {
+	r.noteCached(cachedRead{offset, offset + int64(len(p))})
 	marked := noteRead(ctx)
 	mayReadBefore := len(p) == objstorage.ReadBeforeForIndexAndFilter || offset == 0 && len(p) > objstorage.ReadBeforeForNewReader
 	if mayReadBefore && marked {

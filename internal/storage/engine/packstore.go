@@ -55,12 +55,13 @@ type packStore struct {
 // packFile is guarded by its store's lock.
 type packFile struct {
 	id       uint64
-	writer   *packWriter // nil for a file of an earlier run
-	length   int64       // bytes given to packs; for a file of an earlier run, 0 until measure
-	open     int         // packs that are open
-	opened   int         // packs that have ever been
-	attached bool        // Pebble may know of it
-	span     keys.Span   // holds all of its keys that Pebble may have shown in this run
+	writer   *packWriter            // nil for a file of an earlier run
+	length   int64                  // bytes given to packs; for a file of an earlier run, 0 until measure
+	open     int                    // packs that are open
+	opened   int                    // packs that have ever been
+	attached bool                   // Pebble may know of it
+	span     keys.Span              // holds all of its keys that Pebble may have shown in this run
+	cached   map[int64][]cachedRead // by the offset of each file in it
 
 	reader  vfs.File
 	readers int

@@ -15,7 +15,7 @@ import (
 // Verify returns the same as Totals, and fails like [Engine.Reread] if anything that the files hold in span cannot be read.
 //
 // The database's iterator may take its blocks from the cache, so the files that it has summed are read again, and their blocks
-// compared with their checksums. An attached file with nothing above it is read once, past the cache, as a restore reads it back.
+// compared with their checksums. An attached file with nothing above it, and only a few sound blocks in the cache, is read only once, as a restore reads it back.
 func (v *View) Verify(ctx context.Context, span keys.Span) ([]TableTotals, error) {
 	var files []*pebble.ExternalFile
 	if part := span.Intersect(v.span); v.engine.attachedBytes(part) >= worthAsking {
@@ -52,6 +52,9 @@ func (v *View) verify(ctx context.Context, span keys.Span, files []*pebble.Exter
 	}
 	for _, file := range files {
 		part := rest.Intersect(keys.Span{Start: file.StartKey, End: successor(file.EndKey)})
+		if !v.cacheAgrees(ctx, file, part) {
+			continue
+		}
 		own, err := v.engine.sumFromDisk(ctx, file, part)
 		if stopped := v.engine.interrupted(ctx); stopped != nil {
 			return nil, stopped
@@ -97,7 +100,7 @@ func (e *Engine) sumFromDisk(ctx context.Context, file *pebble.ExternalFile, par
 // Unlike Pebble's own check, it does not decompress them.
 func (e *Engine) checkDataBlocks(ctx context.Context, object objstorage.ObjectMetadata) (err error) {
 	defer catchMalformed(&err)
-	file, err := e.data.ObjProvider().OpenForReading(ctx, object.FileType, object.DiskFileNum, objstorage.OpenOptions{})
+	file, err := openPastCache(ctx, e.data, object)
 	if err != nil {
 		return err
 	}
