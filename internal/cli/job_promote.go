@@ -61,7 +61,7 @@ func describeFollowing(job *api.Job, now time.Time) string {
 	}
 	text := fmt.Sprintf("%s applied; its data is %s old", counted(job.Points, "point"), ageOf(job, now))
 	switch looked := span(now.Sub(time.UnixMilli(f.LookedUnixMs)).Seconds()); {
-	case job.Ended() && f.Now:
+	case job.State == api.JobSucceeded && f.Now:
 		return "opened without a look at the repository, which may have later points"
 	case job.Ended() || f.NewestPoint == "":
 	case f.NewestPoint == job.Point:

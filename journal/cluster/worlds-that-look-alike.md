@@ -19,7 +19,7 @@ No rule can then be right in both. The choices are to refuse in both until an op
 | Case | Why no rule can tell | What was done |
 |---|---|---|
 | A first backup below an unmounted share | A mount point with files, and no entry in `/etc/fstab`, is an ordinary folder. An empty working folder is the quick start's. A refusal in that world refuses every local backup | Folders such as `/mnt` are refused unless something is mounted on the way. `import` and `backups copy` say when they write to the root file system. The backup is whole, at the path that was given. Asking for a word before any backup to the root file system would stop every local script, and still miss a mount point on another disk |
-| A plain gRPC client at a reused address | Its request has a certificate that both clusters trust, and nothing else. A client of the second cluster sends the same bytes | A header names the coordinators, and the example sends it. To require it would stop every existing client |
+| A plain gRPC client at a reused address | Its request has a certificate that both clusters trust, and nothing else. A client of the second cluster sends the same bytes | A header names the coordinators, and the example sends it. To require it would stop every existing client. Putting the addresses in its certificate would leave existing ones as they are, and lock new ones out when coordinators move |
 | Copied or rolled-back disks before `upgrade finish` | The disks must still open under the fifth release, so a copy may run that program. With the new one, its first start equals the original's | Nothing. A refusal would stop the backups of every cluster that upgrades. The manual says that those fixes begin with that step |
 
 A saved copy that turns out needless keeps `status` at 1 for the same reason: the node saves it because nothing shows that it is needless. Deleting the file is the operator's word.

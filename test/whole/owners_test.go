@@ -10,7 +10,7 @@ import (
 
 func TestNoTimeGivesThePointOfAClusterThatHadBeenReplaced(t *testing.T) {
 	t.Parallel()
-	for _, name := range []string{"promoted", "restored", "from a copy", "and restored again", "from a single backup", "loaded"} {
+	for _, name := range []string{"promoted", "restored", "from a copy", "and restored again", "from a single backup", "loaded", "loaded and restored again"} {
 		t.Run(name, func(t *testing.T) {
 			whole.Run(t, func(w *whole.World) {
 				old, next, url := w.NewCluster("old", 3), w.NewCluster("next", 3), w.Store.URL("repo")
@@ -35,7 +35,7 @@ func TestNoTimeGivesThePointOfAClusterThatHadBeenReplaced(t *testing.T) {
 					old.Run("backup", "--to", w.Store.URL("single"))
 					next.Run("restore", w.Store.URL("single"))
 					takeOver = append(takeOver, "--take-over")
-				case "loaded":
+				case "loaded", "loaded and restored again":
 					createWith(next, "t", "old")
 					takeOver = append(takeOver, "--take-over")
 				default:
@@ -44,7 +44,7 @@ func TestNoTimeGivesThePointOfAClusterThatHadBeenReplaced(t *testing.T) {
 				}
 				next.Run("put", "t", string(theKey), "new")
 				served := now()
-				if name == "and restored again" {
+				if strings.HasSuffix(name, "and restored again") {
 					next.Run("restore", url, "--prefix", "lost/")
 				}
 				next.Run(takeOver...)

@@ -142,6 +142,7 @@ func TestAPromotionsRightToTakeOverGoesWithItsTables(t *testing.T) {
 		s, c := follow(w)
 		c.Run("job", "promote", "standby", "--now")
 		c.Run("table", "drop", "--tables", "*", "--yes")
+		refused(c.Start("job", "promote", "standby", "--now"), w, "dropped or renamed")
 		c.Run("restore", s.url)
 		refused(c.Start("backup", "--repo", s.url), w, "--take-over")
 		s.addPoint()

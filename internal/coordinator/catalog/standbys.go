@@ -319,6 +319,8 @@ func (c *Catalog) controlStandby(job *pb.JobRecord, r *api.ControlJobRequest) er
 	switch later := c.laterStandby(job); {
 	case opened && promote && job.State == pb.JobRecord_SUCCEEDED && later != nil:
 		return fmt.Errorf("job %s was promoted earlier, and nothing was done now; the cluster has since had the standby %s, so promote that", job.Id, later.Id)
+	case opened && promote && job.State == pb.JobRecord_SUCCEEDED && c.DroppedOrRenamed(job) > 0:
+		return fmt.Errorf("job %s was promoted earlier, and nothing was done now; some of its tables have since been dropped or renamed, or replaced", job.Id)
 	case opened && promote && r.Rehearsal == f.Rehearsal && (r.Now || !f.Now), !opened && f.Stage > pb.Following_OPENING && cancel:
 		return nil
 	case opened:
