@@ -62,3 +62,32 @@ func TestLeadersAreEvenedOutWhileANewNodeFills(t *testing.T) {
 		t.Errorf("the nodes lead %v", leaders)
 	}
 }
+
+func TestLeadsReturnToAFewNodesWithoutALookAtTheOthersShards(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	t.Parallel()
+	const nodes, shards = 300, 60_000
+	c := restoredInstantCluster(t, nodes, shards)
+	emptied := []string{instantNode(0), instantNode(151)} // they are to lead nothing, as after they were slow
+	var commands []*pb.Command
+	for _, node := range emptied {
+		for id := range c.Holding(node).Shards {
+			s := c.Shard(id)
+			others := slices.DeleteFunc(slices.Clone(s.Replicas), func(r *pb.Replica) bool { return slices.Contains(emptied, r.Node) })
+			if s.Member(s.Leader).Node == node {
+				commands = append(commands, &pb.Command{Kind: &pb.Command_Lead{Lead: &pb.Lead{Shard: id, Replica: others[int(id/7)%len(others)].Id}}})
+			}
+		}
+	}
+	c.Apply(c.Revision()+1, &pb.Batch{UnixMs: c.now.UnixMilli(), Commands: commands})
+	c.cost = cost{}
+	c.rest()
+	for _, node := range emptied {
+		if leads := c.Holding(node).Leaders; leads < shards/nodes*9/10 {
+			t.Errorf("%s leads %d shards", node, leads)
+		}
+	}
+	if c.cost.reads > shards/2 {
+		t.Errorf("%d reads of %d shards, to move %d leads", c.cost.reads, shards, len(commands))
+	}
+}

@@ -297,7 +297,6 @@ func (c *census) keptForLoad(e *entry, from, to *member) bool {
 func (b *Balancer) overrule(c *census) {
 	var free []*entry
 	for _, m := range c.members {
-		m.handoffs, m.offered = nil, 0
 		free = append(free, slices.DeleteFunc(slices.Clone(m.warm), func(e *entry) bool { return c.Busy(e.Shard) })...)
 	}
 	if len(free) == 0 {
