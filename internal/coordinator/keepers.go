@@ -35,7 +35,8 @@ func (l *leader) tendKeepers() {
 	unfilled := map[uint64]time.Time{} // by disk
 	for parallel.Sleep(l.ctx, keeperReview) {
 		maps.DeleteFunc(unfilled, func(_ uint64, at time.Time) bool { return time.Since(at) > keeperRetry })
-		late, lacking := l.writer.Overdue(keeperTimeout)
+		timeout := keeperTimeout + l.slack()
+		late, lacking := l.writer.Overdue(timeout)
 		if lacking != nil {
 			continue
 		}
@@ -43,7 +44,7 @@ func (l *leader) tendKeepers() {
 		if wanted == nil {
 			continue
 		}
-		failed, err := l.writer.Appoint(wanted, keeperTimeout)
+		failed, err := l.writer.Appoint(wanted, timeout)
 		l.appointing.Store(nil)
 		for _, k := range failed {
 			unfilled[k.Disk] = time.Now()
@@ -207,7 +208,7 @@ func (c *coordinator) keeps(name string, coordinator bool) bool {
 
 // keepersNote says which keepers the catalog waits for, or returns nil if enough of them answer.
 func (l *leader) keepersNote() *string {
-	if _, lacking := l.writer.Overdue(keeperLate); lacking != nil {
+	if _, lacking := l.writer.Overdue(keeperLate + l.slack()); lacking != nil {
 		return new(advise(lacking).Error())
 	}
 	return nil

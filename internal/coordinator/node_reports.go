@@ -116,6 +116,7 @@ func (l *leader) takeLocked(s *session, report health.Received) {
 		return
 	}
 	l.view.TakeReceived(s.node, report)
+	l.lastSlack.Store(int64(l.view.Slack()))
 	s.cluster = report.Cluster
 	if report.Connectivity != nil {
 		s.connectivity = report.Connectivity

@@ -22,7 +22,7 @@ import (
 const (
 	// beat is the longest that a session goes without a message to its node.
 	beat = 500 * time.Millisecond
-	// silence is how long a node may send nothing before its session ends.
+	// silence is how long a node may send nothing before its session ends, unless most nodes are late.
 	silence = 4 * time.Second
 	// firstTurn ends a turn at sending first orders, so that nodes behind slow links hold up no others.
 	firstTurn = 200 * time.Millisecond
@@ -248,7 +248,7 @@ func (l *leader) disconnect(s *session) {
 
 func (l *leader) receive(s *session, stream sessionStream) {
 	defer s.end()
-	watchdog := &watchdog{expire: s.end}
+	watchdog := &watchdog{expire: s.end, slack: l.slack}
 	watchdog.arm()
 	defer watchdog.disarm()
 	for {
@@ -260,6 +260,11 @@ func (l *leader) receive(s *session, stream sessionStream) {
 		l.enqueue(s, report)
 		watchdog.arm()
 	}
+}
+
+// slack is the view's Slack, for a caller without the lock.
+func (l *leader) slack() time.Duration {
+	return time.Duration(l.lastSlack.Load())
 }
 
 func (l *leader) send(ctx context.Context, s *session, stream sessionStream) {

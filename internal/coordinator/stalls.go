@@ -3,7 +3,6 @@ package coordinator
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"strings"
 	"time"
@@ -18,15 +17,18 @@ import (
 // stallCheck is how often a coordinator looks for a reason why the catalog does not serve.
 const stallCheck = time.Second
 
-// unlessStalled waits for a confirmation. It gives up once that is late and the reason is known.
+// unlessStalled waits for a confirmation. It gives up once that is late and the reason is known. Until then it keeps to
+// the one question, since a new one would take as long again.
 func (c *coordinator) unlessStalled(ctx context.Context, confirm func(context.Context) error) error {
-	for {
-		limited, cancel := context.WithTimeout(ctx, stallCheck)
-		err := confirm(limited)
-		if cancel(); !errors.Is(err, context.DeadlineExceeded) || ctx.Err() != nil || c.stalled.Load() != nil {
-			return err
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	late := time.AfterFunc(stallCheck, func() {
+		for c.stalled.Load() == nil && parallel.Sleep(ctx, stallCheck) {
 		}
-	}
+		cancel()
+	})
+	defer late.Stop()
+	return confirm(ctx)
 }
 
 // notLeader sends a caller on to the leader, if there is one, and says why the catalog does not serve, if that is known.

@@ -276,7 +276,7 @@ func (l *leader) testStorePaths(url string, digest []byte, suspects map[string]s
 			break
 		}
 		if cause == "" {
-			return storeRound{results: try(baseStoreTestTimeout+storeTestTimeoutRatio*time.Since(began), liveSuspects...)}
+			return storeRound{results: try(baseStoreTestTimeout+storeTestTimeoutRatio*time.Since(began)+l.slack(), liveSuspects...)}
 		}
 		if failures++; failures == maxReferenceNodes {
 			return storeRound{down: true}

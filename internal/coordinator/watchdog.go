@@ -10,20 +10,22 @@ import (
 // watchdogStep is the most that one pause of this process counts towards a node's silence.
 const watchdogStep = time.Second
 
-// A watchdog calls expire once it has been armed for silence. It counts its own steps and not the clock's
+// A watchdog calls expire once it has been armed for silence and the slack. It counts its own steps and not the clock's
 // time, so that a leader that was paused or starved does not take every node for dead.
 type watchdog struct {
 	expire func()
+	slack  func() time.Duration
 
 	mu    sync.Mutex
 	timer *time.Timer
-	left  time.Duration // zero unless it is armed
+	armed bool
+	quiet time.Duration // since it was armed
 }
 
 func (w *watchdog) arm() {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if w.left = silence; w.timer == nil {
+	if w.armed, w.quiet = true, 0; w.timer == nil {
 		w.timer = time.AfterFunc(watchdogStep, w.step)
 	} else {
 		w.timer.Reset(watchdogStep)
@@ -34,7 +36,7 @@ func (w *watchdog) arm() {
 func (w *watchdog) disarm() {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.left = 0
+	w.armed = false
 	w.timer.Stop()
 }
 
@@ -42,10 +44,10 @@ func (w *watchdog) step() {
 	parallel.Yield()
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if w.left <= 0 {
+	if !w.armed {
 		return
 	}
-	if w.left -= watchdogStep; w.left > 0 {
+	if w.quiet += watchdogStep; w.quiet < silence+w.slack() {
 		w.timer.Reset(watchdogStep)
 	} else {
 		w.expire()

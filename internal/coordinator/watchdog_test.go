@@ -1,16 +1,19 @@
 package coordinator
 
 import (
+	"context"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/longshore-db/longshore/internal/base/parallel"
 )
 
 func TestALeadersOwnPauseDoesNotEndASession(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var expired atomic.Bool
-		w := &watchdog{expire: func() { expired.Store(true) }}
+		w := &watchdog{expire: func() { expired.Store(true) }, slack: func() time.Duration { return 0 }}
 		after := func(d time.Duration, want bool, when string) {
 			t.Helper()
 			time.Sleep(d)
@@ -29,5 +32,25 @@ func TestALeadersOwnPauseDoesNotEndASession(t *testing.T) {
 		w.arm()
 		after(silence-time.Millisecond, false, "before the silence is over")
 		after(time.Millisecond, true, "once it is")
+	})
+}
+
+func TestAConfirmationThatTakesSecondsIsNotBegunAgain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		c := &coordinator{}
+		slow := func(ctx context.Context) error {
+			parallel.Sleep(ctx, 5*stallCheck)
+			return ctx.Err()
+		}
+		if err := c.unlessStalled(ctx, slow); err != nil {
+			t.Fatal(err)
+		}
+		time.AfterFunc(3*stallCheck/2, func() { c.stalled.Store(new("keepers are away")) })
+		began := time.Now()
+		if err := c.unlessStalled(ctx, slow); err == nil || time.Since(began) != 2*stallCheck {
+			t.Errorf("once the reason was known, it returned %v after %v", err, time.Since(began))
+		}
 	})
 }

@@ -30,7 +30,11 @@ type grace struct {
 }
 
 func (r *Round) newGrace() grace {
-	crowd := time.Duration(max(len(r.View.Absent())-1, 0)) * timeoutPerAbsentNode
+	absent := len(r.View.Absent())
+	crowd := time.Duration(max(absent-1, 0)) * timeoutPerAbsentNode
+	if absent > len(r.Targets) { // the few that are left would get all the work, and be the next to fall silent
+		crowd = AbsenceTimeout
+	}
 	p := grace{least: min(JobAbsenceTimeout+crowd+r.View.Lag(), AbsenceTimeout), spare: map[uint64]time.Duration{}, hidden: map[uint64]time.Duration{}}
 	jobs := slices.DeleteFunc(r.View.Running(), (*pb.JobRecord).GetHeld)
 	p.jobs = NewOwners(jobs)

@@ -248,7 +248,7 @@ func (v *View) markOverdue(n *Status, step time.Duration, peers yardstick) {
 			q.waited, a.loaded = max(0, q.waited-peers.timeFor(max(0, a.loaded))), 0
 		}
 		bytes := q.bytes / int64(max(1, q.count)) * int64(min(q.count, parallelOrders))
-		q.overdue = accountable && q.waited > orderRules[kind].allowed+peers.latency+peers.timeFor(bytes)+n.reportDelay
+		q.overdue = accountable && q.waited > orderRules[kind].allowed+peers.latency+peers.timeFor(bytes)+n.reportDelay+v.Slack()
 	}
 	if a.syncDelay > peers.syncDelay {
 		a.queues[orderWrite].overdue = true

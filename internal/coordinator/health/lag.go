@@ -7,12 +7,16 @@ import (
 	"github.com/longshore-db/longshore/internal/pb"
 )
 
-// lag measures how far the leader itself is behind.
+// lag measures how far the leader itself is behind, and the nodes as a whole.
 type lag struct {
 	caughtUp        time.Time     // when it last had no changed shard left to look at
 	longest         time.Duration // between two such times, of late
 	until           time.Time     // when that is forgotten
 	overloadedSince time.Time     // since when it has had to leave shards that await only itself; zero if it left none
+
+	// These are of the median node, as of nodesMeasured: see slack.go.
+	nodesLate, nodesStutter time.Duration
+	nodesMeasured           time.Time
 }
 
 // note is called in each of the leader's turns.
@@ -63,8 +67,9 @@ func (v *View) SecondsOfSteps(job *pb.JobRecord) float64 {
 
 // Lag returns how much longer than usual a change has lately waited for this leader, whether that was busy, paused or writing
 // its log. Reports may be as much out of date, and nodes may have waited as long for orders, so that is not held against them.
+// It includes the Slack.
 func (v *View) Lag() time.Duration {
-	return max(0, v.lag.longest-time.Duration(schedule.Delay*float64(time.Second)))
+	return max(0, v.lag.longest-time.Duration(schedule.Delay*float64(time.Second))) + v.Slack()
 }
 
 // nextReportDelay returns how long a node's report was queued, given that of the one before, and how far apart the two were

@@ -77,6 +77,10 @@ func bottleneck(v *health.View, job *pb.JobRecord) string {
 	absent := slices.DeleteFunc(v.Absent(), func(node string) bool { return v.Holding(node).Replicas == 0 || v.Away(node) <= 0 })
 	stalled := slices.DeleteFunc(stalledNodes(v, job), func(node string) bool { return !slices.Contains(nodes, node) })
 	switch last := behind(v, job, nodes); {
+	case v.MostAreLate() && v.Starved():
+		return limitWords[pb.JobReport_PROCESSOR]
+	case v.MostAreLate() && !v.Overloaded():
+		return "most nodes are heard late: the processors or the network are overloaded"
 	case len(absent) > 0:
 		return units.Some(absent) + " away; other nodes take the work unless that ends soon"
 	case v.Now.Sub(flow.Throttled) < schedule.Recent:
@@ -99,6 +103,8 @@ func bottleneck(v *health.View, job *pb.JobRecord) string {
 		return heldBack(v, job)
 	case len(nodes) > 0 && 2*len(nodes) < len(v.Usable()):
 		return "the last shards are loading on " + units.Some(nodes)
+	case usual == pb.JobReport_LINK && v.Starved(): // a node cannot tell that from its own rate
+		return limitWords[pb.JobReport_PROCESSOR]
 	}
 	return limitWords[usual]
 }
