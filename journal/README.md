@@ -154,6 +154,7 @@ Before you change an area, read its page. Each rule links to the [bug reports](b
 - [Loading on one core](scale/one-core.md)
 - [What 720 GB on a node broke](scale/full-density.md)
 - [A thousand nodes, three times in a row](scale/a-thousand-nodes.md)
+- [A restore on starved cores](scale/starved-cores.md)
 - [Thin disks, and files made on request](testing/thin-disks.md)
 
 ## Tools and tests

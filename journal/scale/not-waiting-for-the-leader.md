@@ -85,3 +85,5 @@ In both later runs one machine's nodes were slow near the end and lost their lea
 A node whose cores are taken by other processes still reports its link as the limit.
 
 A cluster that is starved of CPU still feeds its own overload. With 100 nodes on a core and a half, nodes lose their sessions when the first pass ends and every group starts, their work is moved, and the job does not end.
+
+[Later work](starved-cores.md) took up these last three.
