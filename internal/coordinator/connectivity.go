@@ -63,8 +63,7 @@ func (c *coordinator) GetConnectivity(context.Context, *pb.ConnectivityRequest) 
 // watchNetwork keeps the other coordinators' reports current, and tests the nodes at the ends of any path that
 // not even a relay can bridge.
 func (l *leader) watchNetwork() {
-	var tested sync.Map // the set of sessions that are being tested, or rest from that
-	slots := semaphore.NewWeighted(testsAtOnce)
+	test := l.limitTests(l.expelIfCutOff)
 	for ; l.ctx.Err() == nil; parallel.Sleep(l.ctx, watchNetworkEvery) {
 		l.hearCoordinators()
 		unlock := l.rlock()
@@ -74,19 +73,27 @@ func (l *leader) watchNetwork() {
 			if p.via != "" || p.from.session == nil || p.to.session == nil {
 				continue
 			}
-			for _, s := range []*session{p.from.session, p.to.session} {
-				if _, lately := tested.Load(s); lately || !slots.TryAcquire(1) {
-					continue
-				}
-				tested.Store(s, nil)
-				l.tasks.Go(func() {
-					defer tested.Delete(s)
-					l.expelIfCutOff(s)
-					slots.Release(1)
-					parallel.Sleep(l.ctx, retestAfter)
-				})
-			}
+			test(p.from.session)
+			test(p.to.session)
 		}
+	}
+}
+
+// limitTests returns a function that starts test in the background, unless too many are running or the session has just had one.
+func (l *leader) limitTests(test func(*session)) func(*session) {
+	var tested sync.Map // the set of sessions that are being tested, or rest from that
+	slots := semaphore.NewWeighted(testsAtOnce)
+	return func(s *session) {
+		if _, lately := tested.Load(s); lately || !slots.TryAcquire(1) {
+			return
+		}
+		tested.Store(s, nil)
+		l.tasks.Go(func() {
+			defer tested.Delete(s)
+			test(s)
+			slots.Release(1)
+			parallel.Sleep(l.ctx, retestAfter)
+		})
 	}
 }
 

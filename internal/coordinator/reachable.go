@@ -162,6 +162,29 @@ func (l *leader) checkAmongNodes(ctx context.Context, h *pb.Hello) error {
 
 // reachesAny tests one path for each of the others, and fails with the given words if all are broken.
 func (l *leader) reachesAny(ctx context.Context, others []*pb.Hello, words string, h *pb.Hello, path func(other string) (from, to string)) error {
+	cause := tryInTurn(ctx, others, func(ctx context.Context, other *pb.Hello) error {
+		from, to := path(other.Address)
+		return l.pool.Reach(ctx, from, to)
+	})
+	if cause == nil {
+		return nil
+	}
+	// Between two nodes alone, nothing shows which is at fault.
+	defer l.rlock()()
+	var tried []string
+	for _, other := range others {
+		if l.sessions[other.Name] != nil {
+			tried = append(tried, other.Name)
+		}
+	}
+	if len(tried) < 2 {
+		return nil
+	}
+	return fmt.Errorf("%s (%w; tried %s); check the firewall and the routes of %s", fmt.Sprintf(words, h.Name), cause, units.Some(tried), h.Address)
+}
+
+// tryInTurn has each of the others test a path, a testerGap apart, until one passes. If none does, it returns why.
+func tryInTurn(ctx context.Context, others []*pb.Hello, reach func(context.Context, *pb.Hello) error) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	results := make(chan error, len(others))
@@ -169,8 +192,8 @@ func (l *leader) reachesAny(ctx context.Context, others []*pb.Hello, words strin
 	for begun, ended := 0, 0; ended < len(others); {
 		var next <-chan time.Time
 		if begun < len(others) {
-			from, to := path(others[begun].Address)
-			go func() { results <- l.pool.Reach(ctx, from, to) }()
+			other := others[begun]
+			go func() { results <- reach(ctx, other) }()
 			begun, next = begun+1, time.After(testerGap)
 		}
 		select {
@@ -184,18 +207,7 @@ func (l *leader) reachesAny(ctx context.Context, others []*pb.Hello, words strin
 			}
 		}
 	}
-	// Between two nodes alone, nothing shows which is at fault.
-	defer l.rlock()()
-	var tried []string
-	for _, other := range others {
-		if l.sessions[other.Name] != nil {
-			tried = append(tried, other.Name)
-		}
-	}
-	if len(tried) < 2 {
-		return nil
-	}
-	return fmt.Errorf("%s (%s; tried %s); check the firewall and the routes of %s", fmt.Sprintf(words, h.Name), cause, units.Some(tried), h.Address)
+	return errors.New(cause)
 }
 
 // liveNodesBut returns the hellos of all the live nodes but one.

@@ -77,6 +77,25 @@ func TestANodeThatRestartsWhileTheCatalogIsDownTakesPart(t *testing.T) {
 	c.agree(2, 2)
 }
 
+func TestANodeThatALeaderHasAnsweredWaitsForItsOrdersAndDoesNotBorrow(t *testing.T) {
+	c := newCluster(t, "a", "b", "c")
+	c.serve(1, 1, 1)
+	c.put("t1", "k", "v")
+	c.change(func() { c.queued = true })
+	c.cut("b")
+	c.start("b")
+	// A hello does not show that the answer has arrived, so a starved node may still borrow in its first round. Each try is a new run.
+	for try := 1; c.lendsWithin(3*time.Second, "b", 1); try++ {
+		if try == 3 {
+			t.Fatal("it has borrowed its record")
+		}
+		c.cut("b")
+		c.start("b")
+	}
+	c.change(func() { c.queued = false })
+	c.awaitState(1, pb.ReplicaReport_RUNNING, "b")
+}
+
 func TestANodeThatMissedATablesCreationServesItWhileTheCatalogIsDown(t *testing.T) {
 	c := newCluster(t, "a", "b", "c")
 	c.serve(1, 1, 2)

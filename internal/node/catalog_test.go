@@ -39,6 +39,7 @@ type fakeCatalog struct {
 	forked    map[string]bool           // so are these
 	cutOff    map[string]bool           // these get no orders
 	down      bool                      // no node gets orders
+	queued    bool                      // sessions get only empty messages, as while they wait for their first orders
 	kept      map[string][]*pb.KeptCopy // as each node last said
 	doubts    bool                      // no keys are spare
 	busy      int                       // so many more calls of CheckDeletion fail
@@ -79,7 +80,7 @@ func (c *fakeCatalog) Session(stream pb.Control_SessionServer) error {
 	for {
 		c.mu.Lock()
 		removed, down, replaced := c.removed[hello.Name], c.down || c.cutOff[hello.Name], c.hellos[hello.Name] != hello
-		forked := c.forked[hello.Name]
+		forked, queued := c.forked[hello.Name], c.queued
 		c.mu.Unlock()
 		if replaced { // perhaps by the late hello of a session that the node has given up, so it must say hello again
 			return api.Errorf(api.Reason_REASON_UNAVAILABLE, "another session has begun")
@@ -91,7 +92,10 @@ func (c *fakeCatalog) Session(stream pb.Control_SessionServer) error {
 			return stream.Send(&pb.Orders{Dismissal: &pb.Dismissal{Removed: removed, Forked: forked}})
 		}
 		// Every batch comes in two messages, as a long one would.
-		orders := c.orders(hello, sent)
+		orders := new(pb.Orders)
+		if !queued {
+			orders = c.orders(hello, sent)
+		}
 		end := &pb.Orders{Revision: orders.Revision}
 		orders.Revision = 0
 		if stream.Send(orders) != nil || stream.Send(end) != nil {
