@@ -3,10 +3,12 @@ package simulation
 import (
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/internal/base/keys"
 	"github.com/longshore-db/longshore/internal/base/knownbug"
 	"github.com/longshore-db/longshore/internal/coordinator/catalog"
@@ -64,4 +66,28 @@ func TestATableOpensBeforeTheReplacementOfALateReplicaHasItsData(t *testing.T) {
 		err = errors.New("the table opened only with three whole copies")
 	}
 	knownbug.Expect(t, "A table that loses a late replica before it opens waits for a whole copy", "three whole", err)
+}
+
+func TestMostNodesHaveWorkOnceHalfOfAPlansTablesAreWritten(t *testing.T) {
+	const nodes, tables = 100, 16_000
+	w := newWorld(t, 1, nodes, 3)
+	sizes := make([]int64, tables)
+	for i := range sizes {
+		sizes[i] = int64(256e6 / math.Pow(float64(i+1), 1.3))
+	}
+	job, commands := w.openUnplanned("a", sizes, &api.RestoreRequest{Id: "a"})
+	for _, command := range commands {
+		if job.TablesWritten > tables/2 && command.GetAddTables() != nil {
+			break
+		}
+		w.must(command)
+	}
+	if job.ShardsWritten == 0 {
+		t.Fatal("no shard is written before the last table")
+	}
+	var err error
+	if idle := slices.DeleteFunc(slices.Clone(w.names), func(node string) bool { return w.catalog.Holding(node).Replicas > 0 }); len(idle) > nodes/2 {
+		err = fmt.Errorf("%d of %d nodes have nothing to load", len(idle), nodes)
+	}
+	knownbug.Expect(t, "With very many small tables, most nodes idle until a restore's plan is written", "nothing to load", err)
 }

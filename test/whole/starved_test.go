@@ -14,12 +14,12 @@ import (
 	"github.com/longshore-db/longshore/test/whole"
 )
 
-// starve has the coordinators hear each node only now and then, as on overloaded machines, until end is called.
+// starve has the coordinators hear each of some machines only now and then, as on overloaded machines, until end is called.
 // Most silences last about two seconds. Once those have gone on for a while, some last far longer.
-func starve(c *whole.Cluster) (end func()) {
+func starve(c *whole.Cluster, machines whole.Machines) (end func()) {
 	ctx, cancel := context.WithCancel(c.Context())
 	var nodes sync.WaitGroup
-	for i, m := range c.Nodes() {
+	for i, m := range machines {
 		random := rand.New(rand.NewPCG(c.Seed, uint64(i)))
 		between := func(least, most time.Duration) time.Duration {
 			return least + time.Duration(random.Int64N(int64(most-least)))
@@ -46,7 +46,7 @@ func TestARestoreOnStarvedNodesEndsAndMovesLittle(t *testing.T) {
 		c.Nodes().Each(func(m *whole.Machine) { m.SetRate(100 << 10) })
 		_, err := c.Admin.Restore(w.Context(), &api.RestoreRequest{Id: "job", Url: url, ShardSize: 1 << 20})
 		w.Must(err)
-		end := starve(c)
+		end := starve(c, c.Nodes())
 		defer end()
 		job := awaitSuccess(c, "job", 6*time.Minute)
 		t.Logf("%.0f s, %d shards, moves %v", job.Seconds, job.Shards, job.Moves)
