@@ -623,5 +623,6 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [One start under a wrong name locked a folder's own node out](wrong-name-sticks.md)
 - [A standby's disks were exported as whole in mid-point](standby-exported-in-mid-point.md)
 - [A failback gave up writes, trusting a point of an earlier freeze](failback-trusts-an-earlier-freeze.md)
+- [Discarding a drill's writes deleted the cluster's own tables](drill-deletes-the-clusters-own-tables.md)
 - [A drill took the repository over](drill-used-an-old-promotion.md)
 - [A promotion reported a recovered shard's old pairs as its point](promotion-after-a-recovery.md)

@@ -121,6 +121,25 @@ func TestAFailbackDoesNotTrustAPointOfAnEarlierFreeze(t *testing.T) {
 	})
 }
 
+func TestDiscardingADrillsWritesDeletesNoTableOfTheClustersOwn(t *testing.T) {
+	whole.Run(t, func(w *whole.World) {
+		s, c := follow(w)
+		createWith(c, "own", "before")
+		c.Run("job", "promote", "standby", "--rehearsal")
+		c.Run("put", "a", "key", "drill")
+		s.Run("table", "drop", "b", "--yes")
+		delete(s.now, "b")
+		s.put("new", "key", "production")
+		createWith(c, "new", "drill")
+		s.addPoint()
+		c.Run("restore", s.url, "--follow", "--replace", "--discard-writes", "--id", "again")
+		c.Run("put", "own", string(theKey), "only here")
+		c.Run("job", "promote", "again", "--rehearsal")
+		s.now["own"] = map[string]string{string(theKey): "only here"}
+		holds(c, "", s.now)
+	})
+}
+
 func TestAFailbackDiscardsNoWriteThatReachedNoPoint(t *testing.T) {
 	for _, way := range []string{"none is left", "saved", "given up"} {
 		t.Run(way, func(t *testing.T) {

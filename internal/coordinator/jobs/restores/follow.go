@@ -13,6 +13,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/longshore-db/longshore/api"
+	"github.com/longshore-db/longshore/backup"
 	"github.com/longshore-db/longshore/internal/base/parallel"
 	"github.com/longshore-db/longshore/internal/coordinator/catalog"
 	"github.com/longshore-db/longshore/internal/coordinator/health"
@@ -56,6 +57,8 @@ type follower struct {
 	// suspects are the tables whose changes have not led to a point's totals.
 	suspects      map[uint64]bool
 	readBackAfter time.Time
+	// listed has the newest point's tables, if that has been needed to tell which live ones to adopt.
+	listed map[string]backup.Table
 	// needed is the point to hold. It is guarded by mu.
 	needed string
 }

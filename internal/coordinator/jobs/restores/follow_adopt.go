@@ -13,8 +13,10 @@ import (
 
 	"github.com/longshore-db/longshore/backup"
 	"github.com/longshore-db/longshore/internal/base/keys"
+	"github.com/longshore-db/longshore/internal/coordinator/catalog"
 	"github.com/longshore-db/longshore/internal/coordinator/health"
 	"github.com/longshore-db/longshore/internal/pb"
+	"github.com/longshore-db/longshore/internal/storage/objstore"
 )
 
 // This file has the first steps of a standby that replaces live tables. It closes them to clients, and only then finds out whether
@@ -40,9 +42,15 @@ func (f *follower) adopt() (rest time.Duration, _ error) {
 			open = append(open, t)
 		}
 	}
+	if r.DiscardWrites {
+		if open, err = f.withoutOwn(open); err != nil {
+			return 0, err
+		}
+	}
 	if len(open) > 0 {
 		return 100 * time.Millisecond, f.close(open)
 	}
+	f.listed = nil
 	defer f.enter("")
 	return 0, f.lasting(func(ctx context.Context) error {
 		step := &pb.StepStandby{Step: &pb.StepStandby_Adopted{Adopted: true}}
@@ -57,6 +65,58 @@ func (f *follower) adopt() (rest time.Duration, _ error) {
 		}
 		return f.advance(step)
 	})
+}
+
+// withoutOwn leaves out the tables that have nothing to do with the repository, since to discard writes is no word to delete those.
+// They were not restored from there, no backup to there has selected them, and its newest point lacks them.
+func (f *follower) withoutOwn(tables []*pb.TableRecord) ([]*pb.TableRecord, error) {
+	here := func(url string) bool {
+		return slices.ContainsFunc(f.job.URLs(), func(followed string) bool { return objstore.SamePlace(url, followed) })
+	}
+	restored, backedUp := map[uint64]bool{}, []func(string) bool{}
+	f.Read(func(v *health.View) {
+		for _, job := range v.Jobs() {
+			if b := job.Backup.GetRequest(); b == nil {
+				restored[job.Number] = slices.ContainsFunc(job.URLs(), here)
+			} else if selects, err := (backup.Selection{Include: b.Tables, Exclude: b.Exclude}).Matcher(); err == nil && here(b.Url) &&
+				(job.State == pb.JobRecord_SUCCEEDED || catalog.HasPoints(job.Backup)) {
+				backedUp = append(backedUp, selects)
+			}
+		}
+	})
+	unrelated := func(t *pb.TableRecord) bool {
+		return t.Standby == 0 && !restored[t.Job] && !slices.ContainsFunc(backedUp, func(selects func(string) bool) bool { return selects(t.Name) })
+	}
+	var err error
+	if f.listed == nil && slices.ContainsFunc(tables, unrelated) {
+		err = f.lasting(func(ctx context.Context) (err error) {
+			f.listed, err = f.newestTables(ctx)
+			return err
+		})
+		if f.listed == nil {
+			return nil, cmp.Or(err, context.Canceled)
+		}
+	}
+	return slices.DeleteFunc(tables, func(t *pb.TableRecord) bool { return unrelated(t) && f.listed[t.Name].Name == "" }), err
+}
+
+// newestTables returns those of the repository's newest point, by their names in the cluster.
+func (f *follower) newestTables(ctx context.Context) (map[string]backup.Table, error) {
+	at, err := f.look(ctx)
+	if err != nil {
+		return nil, err
+	}
+	points := f.openPoints(ctx, at)
+	defer points.Close()
+	newest, err := points.Open(ctx, at.point)
+	if err != nil {
+		return nil, err
+	}
+	tables, err := tablesByName(ctx, newest, f.job.Request.Prefix)
+	if err != nil {
+		return nil, err
+	}
+	return tables, nil
 }
 
 // close fences those of some tables that are ready for that.
