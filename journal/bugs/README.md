@@ -186,6 +186,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Processes acted on messages from another cluster](foreign-cluster-is-obeyed.md)
 - [Another cluster's coordinator volumes were given a seat](foreign-volumes-join-the-coordinators.md)
 - [A client replaced its forgotten connections one at a time](forgotten-connections-found-in-turn.md)
+- [A backup found its forgotten connections to the store one at a time](forgotten-store-connections.md)
 - [A coordinator crashed when a node joined just as its leadership ended](former-leader-starts-a-session.md)
 - [A former owner claimed a copy by an old restore](former-owner-claims-a-copy.md)
 - [A cluster that had once been replaced counted as a former owner for good](former-owner-for-good.md)

@@ -65,7 +65,7 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 			w.Must(b.CheckRestored(ctx, second.Client(), prefix))
 		}
 		w.Logf("%v: %+v", w.Record.Now(), history.Count(w.Record.Events()))
-	}, 102, 249, 1022) // these once failed
+	}, 102, 249, 1022, 100025) // these once failed
 }
 
 // memberChanges add a node, retire one, and give up one that has died.

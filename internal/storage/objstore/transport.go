@@ -127,6 +127,10 @@ func (t *transport) Do(req *http.Request) (*http.Response, error) {
 		resp.Body = watchAnswer(req.Context(), resp.Body)
 		return resp, nil
 	}
+	if errors.Is(context.Cause(req.Context()), errStalled) {
+		// Whatever has silenced this connection may have silenced the idle ones, which would each cost a longer wait.
+		p.shared.CloseIdleConnections()
+	}
 	if _, answered := errors.AsType[proxyAnswer](err); answered || req.Context().Err() != nil {
 		return nil, err
 	}
