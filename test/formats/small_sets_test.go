@@ -8,7 +8,9 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/longshore-db/longshore/backup/backuptest"
 	"github.com/longshore-db/longshore/internal/cli/importer"
@@ -116,6 +118,23 @@ func TestASavedRecoveryIsNotCountedAgain(t *testing.T) {
 		}
 		if kept := value(repository.IDs(t.Context(), store)); len(kept) != 2 || kept[0] != ids[0] || kept[1] == ids[1] {
 			t.Errorf("a prune of %q and a new point kept %q; want the last before the recovery, and the newest", ids, kept)
+		}
+	})
+}
+
+// The set's second cluster had served since before the first one's last point, took the repository over, and has added none.
+func TestASavedOverlapOutlastsItsTakeOver(t *testing.T) {
+	checkNewAndSaved(t, "overlap", func(dir string) {
+		store, _ := openRepository(t, dir, "main")
+		heir := repositorytest.Owner
+		heir.Cluster, heir.Terms, heir.Restored = "heir", new(repository.Terms), []repository.Restored{{Since: time.Now().Add(-time.Second)}}
+		value(repositorytest.AddBy(t.Context(), store, repositorytest.Owner, repositorytest.Tables{"t": {"k": "stray"}}))
+		value(0, heir.TakeOver(t.Context(), store, nil, ""))
+		time.Sleep(2 * time.Millisecond) // a time is only as fine as that
+	}, func(dir string) {
+		store, _ := openRepository(t, dir, "main")
+		if _, err := repository.Find(t.Context(), store, nil, repository.Choice{AsOf: time.Now()}); err == nil || !strings.Contains(err.Error(), "wrong cluster") {
+			t.Errorf("a time after the take-over gave %v", err)
 		}
 	})
 }
