@@ -34,7 +34,7 @@ func TestAMoveKeepsItsPromisesUnderFaults(t *testing.T) {
 				w.Errorf("%v: %v", kind, e)
 			}
 		}
-	})
+	}, 100052) // it once failed
 }
 
 const moveFaults = 40 * time.Second

@@ -150,7 +150,27 @@ func (m *Move) checkBounds(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	return checkShape(shape)
+}
+
+func checkShape(shape rig.Shape) error {
 	return errors.Join(shape.CheckCompact(tablesPerSmallShard), shape.CheckBalanced())
+}
+
+// checkBoundsAtSuccess checks P4 and P5 just after a promotion. They are promised for its moment, and a split or merge that
+// ends between that and the look changes the counts. So if one has ended since the last look before it, the balancer gets a moment.
+func (m *Move) checkBoundsAtSuccess(ctx context.Context, job *api.Job, before rig.Shape) error {
+	after, err := rig.ShapeOf(ctx, m.new.admin)
+	if err != nil {
+		return err
+	}
+	reshaped := len(before.Shards) > 0 && !slices.EqualFunc(before.Shards, after.Shards, func(a, b *api.Shard) bool { return a.Id == b.Id })
+	if err := checkShape(after); err == nil || !reshaped || job.PastBounds != "" {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, 5*time.Second)
+	defer cancel()
+	return workload.Retry(ctx, func() error { return m.checkBounds(ctx) })
 }
 
 // tablesPerSmallShard stands for the count of tables in P4, which allows one small shard however few they are.

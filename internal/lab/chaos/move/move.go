@@ -27,6 +27,7 @@ import (
 	"github.com/longshore-db/longshore/internal/lab/chaos/workload"
 	"github.com/longshore-db/longshore/internal/lab/gen"
 	"github.com/longshore-db/longshore/internal/lab/ledger"
+	"github.com/longshore-db/longshore/internal/lab/rig"
 	"github.com/longshore-db/longshore/internal/storage/objstore"
 	"github.com/longshore-db/longshore/internal/storage/repository"
 	"github.com/longshore-db/longshore/internal/transport/rpc"
@@ -370,13 +371,22 @@ func (m *Move) promote(ctx context.Context, now, calm bool) error {
 	step, cancel := context.WithTimeout(ctx, m.Duration+stepTime)
 	defer cancel()
 	m.promoting.Store(true)
+	var before rig.Shape // the last that was seen before the success
+	look := func() {
+		if calm {
+			before, _ = rig.ShapeOf(step, m.new.admin) // an empty one excuses nothing
+		}
+	}
+	look()
 	r := &api.ControlJobRequest{Id: standbyID, Action: api.ControlJobRequest_ACTION_PROMOTE, Now: now, Token: rand.Uint64()}
 	m.Record.Addf(history.Note, "promote, now %v", now)
 	if err := workload.RetryCommand(step, &r.Token, func() error { _, err := m.new.admin.ControlJob(step, r); return err }); err != nil {
 		return fmt.Errorf("promote: %w", err)
 	}
 	job, err := m.new.await(step, standbyID, func(job *api.Job) bool {
-		m.resumeIfAsked(step, job)
+		if m.resumeIfAsked(step, job); !succeeded(job) {
+			look()
+		}
 		return succeeded(job)
 	})
 	if err != nil {
@@ -384,7 +394,7 @@ func (m *Move) promote(ctx context.Context, now, calm bool) error {
 	}
 	m.Record.Addf(history.Note, "the standby has opened point %s, after %d points", job.Point, job.Points)
 	if calm {
-		if err := m.checkBounds(step); err != nil {
+		if err := m.checkBoundsAtSuccess(step, job, before); err != nil {
 			return fmt.Errorf("at the promotion: %w", err)
 		}
 	}
