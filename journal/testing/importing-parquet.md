@@ -55,6 +55,9 @@ Eight parts were first only 2.8 times as fast as one: the emulated store had one
 There the join's 0.6 s and one row group more in some parts count. With 8 GB, one part took 130 to 152 s, and eight were 7.1, 6.9 and 5.0 times as fast.
 [The manual](every-row.md#import) has later runs, on other rows, in which one part took 86 s. Eight parts add only 4 to 10% of CPU, and the rest of their time was not split between fixed costs and waits for a busy machine's cores.
 
+On a quiet machine (`internal/lab/import.sh`), 7.7 GB gave 5.95, 5.78 and 5.45 times, so the busy cores had not been the cause. A trace of the requests showed the fixed costs: 0.35 s before a part's first row, 0.25 s for its receipt and 0.7 s for the join, nearly all round trips of 30 ms whose order the rules for safe writing fix.
+Eight parts also took 15 to 28% more CPU than one. We left those alone, and doubled the input to see whether the gap was fixed: 15.4 GB gave 6.69, 6.48 and 6.68.
+
 ## CPU
 
 The input is 8.3 million pairs, 1.38 GB, in JSON Lines: Debian's `Packages` 16 times, and one machine's paths 18 times, in the order of their folders.
