@@ -126,6 +126,9 @@ func TestDiscardingADrillsWritesDeletesNoTableOfTheClustersOwn(t *testing.T) {
 		s, c := follow(w)
 		createWith(c, "own", "before")
 		c.Run("job", "promote", "standby", "--rehearsal")
+		c.Run("restore", s.url, "--tables", "a", "--prefix", "staging/")
+		c.Run("table", "rename", "c", "set aside")
+		own := contents{"staging/a": s.now["a"], "set aside": s.now["c"], "own": {string(theKey): "only here"}}
 		c.Run("put", "a", "key", "drill")
 		s.Run("table", "drop", "b", "--yes")
 		delete(s.now, "b")
@@ -135,7 +138,7 @@ func TestDiscardingADrillsWritesDeletesNoTableOfTheClustersOwn(t *testing.T) {
 		c.Run("restore", s.url, "--follow", "--replace", "--discard-writes", "--id", "again")
 		c.Run("put", "own", string(theKey), "only here")
 		c.Run("job", "promote", "again", "--rehearsal")
-		s.now["own"] = map[string]string{string(theKey): "only here"}
+		maps.Copy(s.now, own)
 		holds(c, "", s.now)
 	})
 }

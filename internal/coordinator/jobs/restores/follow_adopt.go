@@ -68,7 +68,7 @@ func (f *follower) adopt() (rest time.Duration, _ error) {
 }
 
 // withoutOwn leaves out the tables that have nothing to do with the repository, since to discard writes is no word to delete those.
-// They were not restored from there, no backup to there has selected them, and its newest point lacks them.
+// They were not restored from there under their names, no backup to there has selected them, and its newest point lacks them.
 func (f *follower) withoutOwn(tables []*pb.TableRecord) ([]*pb.TableRecord, error) {
 	here := func(url string) bool {
 		return slices.ContainsFunc(f.job.URLs(), func(followed string) bool { return objstore.SamePlace(url, followed) })
@@ -77,7 +77,7 @@ func (f *follower) withoutOwn(tables []*pb.TableRecord) ([]*pb.TableRecord, erro
 	f.Read(func(v *health.View) {
 		for _, job := range v.Jobs() {
 			if b := job.Backup.GetRequest(); b == nil {
-				restored[job.Number] = slices.ContainsFunc(job.URLs(), here)
+				restored[job.Number] = job.Request.GetPrefix() == f.job.Request.Prefix && slices.ContainsFunc(job.URLs(), here)
 			} else if selects, err := (backup.Selection{Include: b.Tables, Exclude: b.Exclude}).Matcher(); err == nil && here(b.Url) &&
 				(job.State == pb.JobRecord_SUCCEEDED || catalog.HasPoints(job.Backup)) {
 				backedUp = append(backedUp, selects)
@@ -85,7 +85,7 @@ func (f *follower) withoutOwn(tables []*pb.TableRecord) ([]*pb.TableRecord, erro
 		}
 	})
 	unrelated := func(t *pb.TableRecord) bool {
-		return t.Standby == 0 && !restored[t.Job] && !slices.ContainsFunc(backedUp, func(selects func(string) bool) bool { return selects(t.Name) })
+		return t.Standby == 0 && (!restored[t.Job] || t.Name != cmp.Or(t.RestoredName, t.Name)) && !slices.ContainsFunc(backedUp, func(selects func(string) bool) bool { return selects(t.Name) })
 	}
 	var err error
 	if f.listed == nil && slices.ContainsFunc(tables, unrelated) {
