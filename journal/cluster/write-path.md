@@ -39,11 +39,25 @@ A piece is now divided by the tables' indexes, between key groups, and each part
 With one part for each two cores, a backup on six took 185 to 272 MB/s and left cores idle, since small pairs cost twice as much for each byte. With four parts for each core, taking turns, it filled four cores.
 
 The work is about 9 CPU-s/GB, 40% of it Zstandard, so six cores allow 660 MB/s. With two shards on three nodes, both builds wrote up to 38% more than the backup's size.
-By reading, the idle node takes a piece over and begins it again. That is not mended.
+An idle node takes a piece over and begins it again, up to twice. It takes the stored bytes a second for the node's speed, but they depend as much on the pairs.
+
+A node's only copy now moves only to a node that seems three times as fast. **That mends only part of it.**
+
+| | Before | After |
+|---|---|---|
+| The board's model: two pieces, one 2.5 times slower to store | 4 copies | 2 |
+| The same model with one piece a node, and one node at half speed: time over the links', on 3, 6 and 30 nodes | 1.50, 1.94, 2.11 | 1.78, 2.07, 2.23 |
+| Its other 42 mixes of nodes, pieces and speeds | | Unchanged |
+| Real processes: a shard mostly of random values beside one of file paths. Bytes written beyond the backup's size, three runs | 9, 10, 9% | 13, 11, 11% |
+
+The guess that pieces differ by less than three times was wrong for that last pair, and was tested on real processes only after the change was made. A wider margin would leave pieces on nodes that are really slow.
+A cure needs nodes to report whether a copy waits for its link or computes. The rest is a known issue, with a marked test.
 
 ## Small calls
 
 YCSB A costs about 100 µs a call on the leader, 35 on each follower and 60 in the client. On a disk, about two fifths of the nodes' share is the kernel and the scheduler. **It is no faster than in the fifth release.**
+Nor is it slower. In eight later runs of the two side by side on the same four busy cores, the nodes used 1 to 10% less CPU a call, and the rate was 0.99 to 1.20 times the release's.
+YCSB C cost them 4 to 9% more in the four calmer runs, at 0.96 to 1.00 times the rate, and from 7% less to 19% more in the others. In a profile, finding where to split a busy shard and checking the cluster's name took about 1% each.
 
 | Option | Result |
 |---|---|

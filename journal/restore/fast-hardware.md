@@ -48,7 +48,21 @@ Together that is 5 to 10%, and no one row stands clear of the noise. The larger 
 | Direct, 512 KiB, as they were | 0.26 | 0.23 |
 | Direct, 1 MiB | 0.15 | **0.16** |
 
-In RAM none of that helps, and `fallocate` cost about a seventh more in one profile, so it is left out there. The price of the lower limit for direct writes is a pack file, and its sync, for each backup file from 2 MiB.
+In RAM none of that helps, and `fallocate` cost about a seventh more in one profile, so it is left out there. The price of the lower limit for direct writes was a pack file, and its sync, for each backup file from 2 MiB.
+
+**That limit is 16 MiB again.** No row had files between the two sizes on a disk that limits operations. The new `disk/middle` has, and these are its floors, with the builds side by side on four busy cores:
+
+| `--scale` | The fifth release | From 2 MiB | From 16 MiB |
+|---|---|---|---|
+| 0.4 | 1.049 | 1.139 | |
+| 0.3 | 1.070 | 1.157 | 1.055 |
+| 0.4 | 1.026 | | 1.022 |
+
+By the first table that costs about 0.2 CPU-s/GB on a replica that would have written such files directly. The one run with both builds showed none.
+With that change, one run each at 0.4 gave 1.013 for `disk/large` (the release 1.037), 1.043 for `disk/many` (1.041) and 1.051 for `disk/iops` (1.055).
+
+**A node's peak memory is higher.** `memory/base` gave 105 and 145 MB against the release's 84 and 85, `memory/slow-disk` 100 against 80, and `memory/large` at a quarter of its size 114 against 88. A coordinator has 8 to 26 MB more too, which was not traced.
+The rest is probably the room for garbage that a fast restore allows, which is at most 64 MB and a 64th of the process's memory.
 
 **Either of the first two replicas now pays for the SHA-256.** A node's profile in the run of 36 TB had it at nine times the fingerprints' cost, as if four fifths of the first pass were hashed.
 Our explanation is drift: over minutes nodes get far more than a few shards apart, and a follower that is ahead of its leader has nobody to ask. So the first follower takes fingerprints too, and a fast leader asks it.

@@ -68,6 +68,17 @@ A node now makes no trial of sharing while its requests wait for the link's rate
 `busy/fifo` at a fifth of its size ran with both governors side by side, twice, on four cores that were too few. The old one took 2.05 and 1.98 floors, and the new one 1.34 and 1.41.
 Clients paid for that, probably in processor time: their median was 175 and 242 ms against 50 and 103, and their p99 644 and 891 against 593 and 692. The two were not compared on an idle machine.
 
+Against the fifth release it is no step back for clients. The same row, side by side on four cores:
+
+| | Floors | Median, ms | p99, ms | Failed requests |
+|---|---|---|---|---|
+| Far too few cores: the release | 2.34 | 3,160 | 16,346 | 5,896 |
+| Now | 2.34 | 609 | 2,121 | 0 |
+| Calmer, with an idle median of 4 ms: the release | 1.18 | 203 | 465 | 0 |
+| Now | 1.26 | 128 | 378 | 0 |
+
+The link's model does not show such a median: with a contested processor, nine clients in ten wait under 25 ms. So there is no marked test for it.
+
 ## Requests at the start
 
 `busy` made 3.75 to 4.03 requests for each file, against 2.98. Beside clients, a node asked for 5 ms of its rate at a time for the first 2 s, which is 400 requests whatever the backup's size.

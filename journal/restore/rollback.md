@@ -79,9 +79,27 @@ The first guess was that too few nodes worked on a clustered patch. But three no
 - **The log.** Only tables that each replica stages beforehand, and ingests at the switch, would make the pause independent of the patch. Every reader of logs would need a rule for a replica that lacks its table: replay, snapshots, remnants, late replicas and `export --from-disk`.
 - **Deletes read their old values,** to count the space that they free. That is a fifth of what is left. The comparison knows those sizes, but they would have to travel in the log.
 - **A part that is compared twice is written twice.** One clustered run had a patch of 639 MB in place of 409, and took 109 s. The cause was not traced; a split of the damaged shard would do that.
-- **Bystanders.** The comparison fills the disks, as all background work does. On the lab's thin disks the budget cannot even see its reads, since the kernel counts none for FUSE. A p99 within 1.5 times the usual needs a disk with no queue at all.
+- **Bystanders.** They wait in two places: at the comparison's start, and in the switch. See below.
 
 [Performance](../testing/every-row.md#rollbacks) has the rows' figures. A whole uniform rollback takes the nodes 8 to 11 CPU-s/GB. In a short profile of the comparison, the engine's read had 25%, decoding the file 21%, SHA-256 19% and the download 16%.
+
+## Where bystanders wait
+
+We had blamed the comparison's reads: up to 32 walks each read a megabyte ahead, and the budget cannot see reads of a thin disk. **That guess was wrong.**
+These are `rewind/tenant --scale 0.02 --nodes 3` on four cores, second by second, from the calmest run of each. The usual p99 was 5 to 7 ms.
+
+| ms | Gets' p99 in the first two seconds | In the rest of the comparison | Puts' p95 in the switch's second | p99 over the usual, until 2 s after the tables open |
+|---|---|---|---|---|
+| As it is | 17, 8 | 6 to 20 | 40 | 2.8 |
+| Two reads of 128 KiB at a time | 57, 39 | 7 to 13 | 40 | 4.9 |
+| One read of 64 KiB at a time ([patch](rollback-one-read.patch)) | 38, 33 | 6 to 13 | 43 | 4.7 |
+
+The machine's other work changed more between runs than the builds did: a second run of the first row gave 1.3, over a usual p99 of 15 ms. So no gain was shown, and the patch would slow walks on a disk with a long latency. It was not kept.
+
+- At the start, all parts download and hash their files at once. That probably costs clients processor time, in the lab's store too, but it was not profiled.
+- The switch is one second of about twelve, and fills the disks with synced writes. That second alone keeps the p99 well over 1.5 times the usual. Slowing it would lengthen every pause.
+
+The row times the whole job, which now ends with a check of the replicas. Here that was 44 to 47 s of lighter load, with which the same build gave 1.8. **That lower figure is no gain.**
 
 ## Under faults
 

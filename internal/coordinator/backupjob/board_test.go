@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/longshore-db/longshore/internal/base/knownbug"
 	"github.com/longshore-db/longshore/internal/base/slowtest"
 	"github.com/longshore-db/longshore/internal/pb"
 )
@@ -217,10 +218,18 @@ func testIdleNodeTakesPiece(t *testing.T, why Failure) {
 
 // Equal nodes store fewer bytes a second of pairs that are small or compress well.
 func TestAPieceIsNotBegunAgainForWhatItHolds(t *testing.T) {
+	if err := copyUnlikePieces(2.5); err != nil {
+		t.Fatal(err)
+	}
+	knownbug.Expect(t, "A backup can write a shard of tiny pairs more than once", `took [34] copies, and are done: true`, copyUnlikePieces(7))
+}
+
+// copyUnlikePieces has three equal nodes copy two pieces, one of which is so many times slower to store. It fails unless each is copied once.
+func copyUnlikePieces(slower float64) error {
 	const piece = 100 << 20
 	nodes := []string{"a", "b", "idle"}
 	b := NewBoard([]*Held{{Piece: &pb.Piece{Bytes: piece}, Nodes: nodes}, {Piece: &pb.Piece{Number: 1, Bytes: piece}, Nodes: nodes}})
-	speeds := []int64{piece / 100, piece / 250} // a beat, by piece
+	speeds := []int64{piece / 100, int64(piece / 100 / slower)} // a beat, by piece
 	var copies []*Copy
 	for now := time.Unix(1, 0); !b.Done() && now.Unix() < 120; now = now.Add(beat) {
 		copies = append(copies, b.Start(now, 0)...)
@@ -234,6 +243,7 @@ func TestAPieceIsNotBegunAgainForWhatItHolds(t *testing.T) {
 		}
 	}
 	if !b.Done() || len(copies) != 2 {
-		t.Errorf("two pieces took %d copies, and are done: %t", len(copies), b.Done())
+		return fmt.Errorf("two pieces took %d copies, and are done: %t", len(copies), b.Done())
 	}
+	return nil
 }

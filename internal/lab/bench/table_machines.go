@@ -62,6 +62,8 @@ func addSlowDisks(add adder) {
 	add("disk/many", "the same, with many tables and small files", s, append(nearFloor(1.08), atMost(namedNodes, 0), opensAtFloor)...)
 	s.Volume.Operations = s.Volume.Rate / bytesPerOperation
 	add("disk/iops", "disk/many, at one operation for each 200 kB of bandwidth", s, nearFloor(1.10)...)
+	s.Data = gen.FixedFiles(24, large.Data.Bytes, 2_200_000, 0)
+	add("disk/middle", "those disks, with files of 2.2 MB", s, nearFloor(1.10)...)
 
 	s = large
 	s.Clients, s.ColdGets = clientRate/5, true // as many for each node as in busy

@@ -27,13 +27,14 @@ func simulate(t *testing.T, name string, f func(*testing.T)) {
 	})
 }
 
-// expect runs work beside clients, and checks the share of the capacity that it uses and the clients' p99.
-func (m *machine) expect(t *testing.T, w work, length time.Duration, leastUsed float64, longestWait time.Duration) {
+// expect runs work beside clients, and checks the share of the capacity that it uses and the clients' p99. It returns that share.
+func (m *machine) expect(t *testing.T, w work, length time.Duration, leastUsed float64, longestWait time.Duration) float64 {
 	t.Helper()
 	used, wait := m.run(t.Context(), w, length, true)
 	if t.Logf("used %.3f, and clients waited %v", used, wait); used < leastUsed || wait > longestWait {
 		t.Errorf("want at least %.3f, and at most %v", leastUsed, longestWait)
 	}
+	return used
 }
 
 // Each run includes the first measurement.

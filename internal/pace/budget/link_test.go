@@ -87,7 +87,11 @@ func TestWorkKeepsMuchOfALinkWhileTheDelayFromElsewhereVaries(t *testing.T) {
 		simulateLink(t, name, func(t *testing.T, m *machine) {
 			change(m)
 			m.storeDelay, m.warmUp = 150*ms, 5*time.Second
-			m.expect(t, download, time.Minute, 1.0/3, 100*ms)
+			var err error
+			if used := m.expect(t, download, time.Minute, 1.0/3, 100*ms); used < 0.85 { // what it gets under a steady delay
+				err = fmt.Errorf("work used only %.3f", used)
+			}
+			knownbug.Expect(t, "Varying network delay slows a restore that runs beside clients", "used only", err)
 		}, 10, 100)
 	}
 }
