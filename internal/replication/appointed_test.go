@@ -2,6 +2,7 @@ package replication
 
 import (
 	"errors"
+	"strings"
 	"testing"
 	"time"
 )
@@ -79,6 +80,29 @@ func TestAFollowersDeathWakesNobody(t *testing.T) {
 			w.failf("%q sleep", w.sleepers(r.group))
 		}
 		w.boot(nodes[2])
+	})
+}
+
+// A request for a snapshot goes the same way as this report of damage.
+func TestAnAppointedLeaderHearsOfANeedWhoseFirstMessageWasLost(t *testing.T) {
+	playAsleep(t, func(w *world, r *simRecord, nodes []*simNode) {
+		leader, follower := nodes[0], nodes[2]
+		w.cut(follower, leader)
+		follower.process.damaged = true
+		if !w.runUntil(2*time.Second, func() bool { return len(w.sleepers(r.group)) < 3 }) {
+			w.failf("the damage woke nobody")
+		}
+		w.runFor(defaultBeat / 4)
+		for _, l := range follower.process.links {
+			if l.peer.node == leader.name && l.connection != nil {
+				l.connection.reset()
+			}
+		}
+		clear(w.cuts)
+		if w.runFor(20 * time.Second); strings.Contains(w.sleepers(r.group), leader.name) {
+			w.failf("the leader has heard nothing")
+		}
+		w.heal()
 	})
 }
 
