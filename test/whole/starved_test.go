@@ -40,7 +40,7 @@ func starve(c *whole.Cluster, machines whole.Machines) (end func()) {
 }
 
 func TestARestoreOnStarvedNodesEndsAndMovesLittle(t *testing.T) {
-	whole.RunSeeds(t, 1, func(w *whole.World) {
+	whole.Run(t, func(w *whole.World) {
 		c := w.NewCluster("main", 9)
 		url, data := w.Store.Generate("b", gen.Config{Tables: 18, Files: 72, Bytes: 20 << 20, UniformTables: true, Seed: w.Seed})
 		c.Nodes().Each(func(m *whole.Machine) { m.SetRate(100 << 10) })
