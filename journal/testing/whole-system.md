@@ -41,6 +41,10 @@ The profile is flat; measuring shards is the most, at 15%. One core in place of 
 In its first 500 or so seeds and the first runs of the moved tests: [a catalog that waited for a running node](../bugs/admitted-empty-disk-stops-the-catalog.md), [a client that was slow to replace its connections](../bugs/forgotten-connections-found-in-turn.md),
 [a zone that `status` did not call needed](../bugs/dead-keeper-hides-a-needed-zone.md), and [a backup that waited for a dead node](../bugs/idle-node-takes-no-piece.md).
 
+Later, seeds 100000 to 100066 of the 16 tests with random faults gave 1,070 runs, at 21 CPU seconds each; the last seed's final two tests were not started. None was repeated for the count, and two failed.
+One was [a backup that found its forgotten connections one at a time](../bugs/forgotten-store-connections.md). The other was the check's: it looked at the balance 0.1 s after a promotion, just after a merge had changed the mean.
+That check now allows 5 s, but only if shards were split or merged across the moment of success. Having the promotion wait for merges would lengthen the outage, and another could still begin just after it.
+
 ## Planted bugs
 
 Eleven past fixes were undone. `planted.sh` keeps the five that were found, each with only the kinds of fault that matter.
