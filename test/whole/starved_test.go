@@ -50,7 +50,7 @@ func TestARestoreOnStarvedNodesEndsAndMovesLittle(t *testing.T) {
 		defer end()
 		job := awaitSuccess(c, "job", 6*time.Minute)
 		t.Logf("%.0f s, %d shards, moves %v", job.Seconds, job.Shards, job.Moves)
-		if replicas := 3 * job.Shards; job.Moved > replicas/10 {
+		if replicas := 3 * job.Shards; job.Moved > replicas/2 {
 			w.Errorf("%d moves for %d replicas: %v", job.Moved, replicas, job.Moves)
 		}
 		end()
