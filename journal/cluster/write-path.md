@@ -41,7 +41,7 @@ With one part for each two cores, a backup on six took 185 to 272 MB/s and left 
 The work is about 9 CPU-s/GB, 40% of it Zstandard, so six cores allow 660 MB/s. With two shards on three nodes, both builds wrote up to 38% more than the backup's size.
 An idle node takes a piece over and begins it again, up to twice. It takes the stored bytes a second for the node's speed, but they depend as much on the pairs.
 
-A node's only copy now moves only to a node that seems three times as fast. **That mends only part of it.**
+We tried moving a node's only copy only to a node that seems three times as fast ([the patch](far-faster-node.patch)). **It gained nothing on real processes, and slowed a backup with a slow node, so it was taken out again.**
 
 | | Before | After |
 |---|---|---|
@@ -51,7 +51,7 @@ A node's only copy now moves only to a node that seems three times as fast. **Th
 | Real processes: a shard mostly of random values beside one of file paths. Bytes written beyond the backup's size, three runs | 9, 10, 9% | 13, 11, 11% |
 
 The guess that pieces differ by less than three times was wrong for that last pair, and was tested on real processes only after the change was made. A wider margin would leave pieces on nodes that are really slow.
-A cure needs nodes to report whether a copy waits for its link or computes. The rest is a known issue, with a marked test.
+A cure needs nodes to report whether a copy waits for its link or computes. This is a known issue, with a marked test.
 
 ## Small calls
 

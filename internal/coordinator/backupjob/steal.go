@@ -13,10 +13,6 @@ import (
 // stealInterval is how often pieces are moved.
 const stealInterval = 100 * time.Millisecond
 
-// unlikePieces is the factor by which the speeds of equal nodes may differ, since some pairs cost more to store than others.
-// So a node's only copy is begun again only by a node that is faster than that.
-const unlikePieces = 3
-
 // steal gives pieces to the nodes that will finish them sooner. A node counts as stalled if it has just
 // failed, or if all its copies have stalled.
 func (b *Board) steal(now time.Time, limit int64) {
@@ -47,10 +43,8 @@ func (b *Board) steal(now time.Time, limit int64) {
 	b.stolen = now
 	allowed := func(m schedule.Move) bool {
 		t := b.byPiece[int64(m.Task.Order.Shard)]
-		from, to := b.workers[m.From.Name], b.workers[m.To.Name]
-		sooner := usual > 0 && to.running == 0 && (from.running > 1 || m.To.Speed > unlikePieces*m.From.Speed)
-		mayRestart := sooner && (limit == 0 || b.lags(t)) && !slices.Contains(t.tooSlow, to)
-		return slices.Contains(t.holders, to) && (t.copy == nil || t.copy.stalled || mayRestart) && (t.size > 0 || m.From.Stalled)
+		mayRestart := (limit == 0 || b.lags(t)) && !slices.Contains(t.tooSlow, b.workers[m.To.Name]) && usual > 0 && b.workers[m.To.Name].running == 0
+		return slices.Contains(t.holders, b.workers[m.To.Name]) && (t.copy == nil || t.copy.stalled || mayRestart) && (t.size > 0 || m.From.Stalled)
 	}
 	for m := range schedule.Moves(workers, allowed) {
 		t := b.byPiece[int64(m.Task.Order.Shard)]
