@@ -1,8 +1,9 @@
 package whole_test
 
 import (
-	"flag"
 	"fmt"
+	"os"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -71,16 +72,16 @@ func TestACopyGoesOnAfterEachPauseOfItsPath(t *testing.T) {
 	})
 }
 
-var repairNodes = flag.Int("repair-nodes", 0, "lose two of so many nodes during a long restore; 30 take a few minutes")
-
+// This has been seen only on 150 real machines. LONGSHORE_REPAIR_NODES says how many nodes to simulate; 12 do not show it.
 func TestRepairDuringALongRestoreBlamesNoSoundNode(t *testing.T) {
-	if *repairNodes == 0 {
-		t.Skip("needs -repair-nodes")
+	nodes, _ := strconv.Atoi(os.Getenv("LONGSHORE_REPAIR_NODES"))
+	if nodes == 0 {
+		t.Skip("needs LONGSHORE_REPAIR_NODES")
 	}
 	whole.Run(t, func(w *whole.World) {
-		c := w.NewCluster("main", *repairNodes)
-		size := int64(*repairNodes)
-		url, _ := w.Store.Generate("b", gen.Config{Tables: 4 * *repairNodes, Files: 16 * size, Bytes: size << 23, Seed: w.Seed})
+		c := w.NewCluster("main", nodes)
+		size := int64(nodes)
+		url, _ := w.Store.Generate("b", gen.Config{Tables: 4 * nodes, Files: 16 * size, Bytes: size << 23, Seed: w.Seed})
 		c.Nodes().Each(func(m *whole.Machine) { m.SetRate(200 << 10) })
 		c.Run("restore", url, "--id", "job", "--shard-size", "1MiB", "--detach")
 		time.Sleep(50 * time.Second)
