@@ -47,7 +47,7 @@ It is good only for telling processors from the network. We also looked for one 
 
 `TestARestoreOnStarvedNodesEndsAndMovesLittle` holds up each node's messages to the coordinators. Without the slack, two of its nine nodes are live after six minutes. With it, three runs of about 50 still never ended: one late replica waited for a snapshot.
 A restored shard's leader is appointed and has no Raft node, and a follower that needs it says so in one message. If a full link was replaced just then, the follower sent only a hello, which such a leader ignores. Hellos now carry the need.
-We found that by reading, and a test of replication shows it. Twenty further runs all ended, which is too few to prove that it was the only cause. About one run in 25 still gives a node up and moves up to 8 replicas of 54, which was not traced. The test's bound was a tenth, and after that became a half; the collapse on real processes moved every replica twice.
+We found that by reading, and a test of replication shows it. Twenty further runs all ended, which is too few to prove that it was the only cause. About one run in 25 still gives a node up and moves up to 8 replicas of 54, which was not traced. So the test's bound of a tenth is marked as a known issue, and it fails outright past a half; the collapse on real processes moved every replica twice.
 
 ## What is left
 

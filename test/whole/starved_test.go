@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/longshore-db/longshore/api"
+	"github.com/longshore-db/longshore/internal/base/knownbug"
 	"github.com/longshore-db/longshore/internal/base/parallel"
 	"github.com/longshore-db/longshore/internal/lab/gen"
 	"github.com/longshore-db/longshore/test/whole"
@@ -50,12 +51,14 @@ func TestARestoreOnStarvedNodesEndsAndMovesLittle(t *testing.T) {
 		defer end()
 		job := awaitSuccess(c, "job", 6*time.Minute)
 		t.Logf("%.0f s, %d shards, moves %v", job.Seconds, job.Shards, job.Moves)
-		if replicas := 3 * job.Shards; job.Moved > replicas/2 {
-			w.Errorf("%d moves for %d replicas: %v", job.Moved, replicas, job.Moves)
-		}
 		end()
 		time.Sleep(10 * time.Second)
 		c.Holds(data, "")
+		if replicas := 3 * job.Shards; job.Moved > replicas/2 {
+			w.Errorf("%d moves for %d replicas: %v", job.Moved, replicas, job.Moves)
+		} else if job.Moved > replicas/10 {
+			knownbug.Expect(w, "A restore on overloaded machines can give up a sound node", "moves for", fmt.Errorf("%d moves for %d replicas: %v", job.Moved, replicas, job.Moves))
+		}
 	})
 }
 
