@@ -143,6 +143,29 @@ func TestDiscardingADrillsWritesDeletesNoTableOfTheClustersOwn(t *testing.T) {
 	})
 }
 
+func TestAFormerOwnersBackupsDoNotClaimItsLaterTables(t *testing.T) {
+	for _, backup := range []string{"ended", "still standing"} {
+		t.Run(backup, func(t *testing.T) {
+			whole.Run(t, func(w *whole.World) {
+				s, c := follow(w)
+				if backup == "still standing" {
+					s.Run("backup", "--repo", s.url, "--every", "1h")
+				}
+				c.Run("job", "promote", "standby")
+				c.Run("backup", "--repo", s.url)
+				discard := []string{"restore", s.url, "--follow", "--replace", "--discard-writes", "--id"}
+				if backup == "still standing" {
+					s.Run(append(discard, "drill")...)
+					s.Run("job", "promote", "drill", "--rehearsal")
+				}
+				createWith(s.Cluster, "own", "only here")
+				s.Run(append(discard, "again")...)
+				s.Run("get", "own", string(theKey))
+			})
+		})
+	}
+}
+
 func TestAFailbackDiscardsNoWriteThatReachedNoPoint(t *testing.T) {
 	for _, way := range []string{"none is left", "saved", "given up"} {
 		t.Run(way, func(t *testing.T) {

@@ -36,7 +36,9 @@ func TestNoTimeGivesThePointOfAClusterThatHadBeenReplaced(t *testing.T) {
 					next.Run("restore", w.Store.URL("single"))
 					takeOver = append(takeOver, "--take-over")
 				case "loaded", "loaded and restored again":
+					createWith(next, "scratch", "") // so that the next needs no new shard
 					createWith(next, "t", "old")
+					next.Run("table", "drop", "scratch", "--yes")
 					takeOver = append(takeOver, "--take-over")
 				default:
 					next.Run("restore", url)

@@ -189,6 +189,9 @@ func (c *Catalog) Home() *pb.Shard {
 	return nil
 }
 
+// datesCreations is the cluster version from which every created table has the time at which it opened.
+const datesCreations = 6
+
 // createTable takes the next id of the block, and makes a shard only if none covers it.
 func (c *Catalog) createTable(text string, nodes []string) (uint64, error) {
 	if err := c.checkFree(text); err != nil {
@@ -207,7 +210,9 @@ func (c *Catalog) createTable(text string, nodes []string) (uint64, error) {
 	// Nodes must know of any rebuild of the shard, and have dropped what it replaced.
 	t := &pb.TableRecord{Id: h.CreateNext, Name: text, State: pb.TableRecord_CREATING, MinRevision: home.Gen}
 	if home.Published {
-		t.State = pb.TableRecord_READY
+		if t.State = pb.TableRecord_READY; c.Version() >= datesCreations {
+			t.OpenedMs = c.now
+		}
 	}
 	h.CreateNext++
 	h.NamesRevision = h.Revision

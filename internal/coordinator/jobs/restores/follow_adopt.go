@@ -73,19 +73,23 @@ func (f *follower) withoutOwn(tables []*pb.TableRecord) ([]*pb.TableRecord, erro
 	here := func(url string) bool {
 		return slices.ContainsFunc(f.job.URLs(), func(followed string) bool { return objstore.SamePlace(url, followed) })
 	}
-	restored, backedUp := map[uint64]bool{}, []func(string) bool{}
+	restored, backedUp := map[uint64]bool{}, []func(*pb.TableRecord) bool{}
 	f.Read(func(v *health.View) {
 		for _, job := range v.Jobs() {
 			if b := job.Backup.GetRequest(); b == nil {
 				restored[job.Number] = job.Request.GetPrefix() == f.job.Request.Prefix && slices.ContainsFunc(job.URLs(), here)
+				if restored[job.Number] && job.GetFollowing().GetPoints() > 0 { // that standby has taken what the earlier backups had
+					backedUp = nil
+				}
 			} else if selects, err := (backup.Selection{Include: b.Tables, Exclude: b.Exclude}).Matcher(); err == nil && here(b.Url) &&
 				(job.State == pb.JobRecord_SUCCEEDED || catalog.HasPoints(job.Backup)) {
-				backedUp = append(backedUp, selects)
+				until := cmp.Or(job.EndedMs, math.MaxInt64)
+				backedUp = append(backedUp, func(t *pb.TableRecord) bool { return t.OpenedMs <= until && selects(t.Name) })
 			}
 		}
 	})
 	unrelated := func(t *pb.TableRecord) bool {
-		return t.Standby == 0 && (!restored[t.Job] || t.Name != cmp.Or(t.RestoredName, t.Name)) && !slices.ContainsFunc(backedUp, func(selects func(string) bool) bool { return selects(t.Name) })
+		return t.Standby == 0 && (!restored[t.Job] || t.Name != cmp.Or(t.RestoredName, t.Name)) && !slices.ContainsFunc(backedUp, func(selected func(*pb.TableRecord) bool) bool { return selected(t) })
 	}
 	var err error
 	if f.listed == nil && slices.ContainsFunc(tables, unrelated) {
