@@ -64,7 +64,10 @@ func CheckAbsent(ctx context.Context, src Source) error {
 // a small object twice under a name that is free. The caller deletes the object.
 func CheckConditional(ctx context.Context, sink Sink, name string) error {
 	const needs = "a backup needs conditional writes, or in a directory hard links"
-	if err := sink.PutNew(ctx, name, strings.NewReader("probe")); err != nil {
+	switch err := sink.PutNew(ctx, name, strings.NewReader("probe")); {
+	case errors.Is(err, fs.ErrNotExist): // a missing bucket says nothing of what the store supports
+		return err
+	case err != nil:
 		return fmt.Errorf("%w (%s)", err, needs)
 	}
 	switch err := sink.PutNew(ctx, name, strings.NewReader("again")); {

@@ -48,7 +48,7 @@ func TestRestoreRepeatsItsRequestAndOutlastsTrouble(t *testing.T) {
 
 func TestACommandThatCannotTellItsOutcomeSaysSo(t *testing.T) {
 	broken := status.Error(codes.Internal, "stream terminated")
-	f := newFakeAdmin(t, broken, broken, api.Errorf(api.Reason_REASON_OUTCOME_UNKNOWN, "not finished"))
+	f := newFakeAdmin(t, broken, jobIn("running", ""), broken, api.Errorf(api.Reason_REASON_OUTCOME_UNKNOWN, "not finished"))
 	f.run(t, "restore", "/b").want(1, "outcome unknown", "longshore jobs")
 	f.run(t, "job", "cancel", "monday").want(1, "outcome unknown", "longshore job show monday")
 	f.run(t, "job", "pause", "monday").want(1, "not finished")

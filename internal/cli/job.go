@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 
 	"github.com/spf13/cobra"
+	"google.golang.org/grpc"
 
 	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/internal/base/units"
@@ -147,7 +148,14 @@ func newJobFirstCommand(env *environment) *cobra.Command {
 func (env *environment) controlsJob(request *api.ControlJobRequest, command *cobra.Command) *cobra.Command {
 	command.RunE = env.withAdmin(func(ctx context.Context, a *admin, args []string) error {
 		request.Id, request.Token = args[0], rand.Uint64()
-		job, err := change(ctx, a, a.ControlJob, request, "`"+env.jobCommand("show", &api.Job{Id: args[0]})+"` shows whether the job was changed")
+		var before *api.Job
+		control := func(ctx context.Context, r *api.ControlJobRequest, options ...grpc.CallOption) (*api.Job, error) {
+			if r.Action == api.ControlJobRequest_ACTION_CANCEL && !r.Discard {
+				before, _ = ask(ctx, reachTimeout, a.GetJob, &api.GetJobRequest{Id: r.Id}) // it only chooses the words below
+			}
+			return a.ControlJob(ctx, r, options...)
+		}
+		job, err := change(ctx, a, control, request, "`"+env.jobCommand("show", &api.Job{Id: args[0]})+"` shows whether the job was changed")
 		if err != nil {
 			return err
 		}
@@ -168,6 +176,9 @@ func (env *environment) controlsJob(request *api.ControlJobRequest, command *cob
 		}
 		if request.Action == api.ControlJobRequest_ACTION_RESUME && job.State == api.JobPaused {
 			env.logf("Note: the job is resumed, and goes on by itself as soon as it can. Until then it shows its last trouble: %s.", printable(job.Reason))
+		}
+		if before.GetState() == api.JobCancelled && job.State == api.JobCancelled {
+			return env.result(objectOf(job), "Job %s was already cancelled. `longshore jobs` shows which are running.", printable(job.Id))
 		}
 		return env.result(objectOf(job), "Job %s: %s%s.", printable(job.Id), job.State, limit)
 	})

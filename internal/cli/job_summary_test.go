@@ -19,6 +19,6 @@ func TestTrafficThatFallsShortIsNotGivenAsWhole(t *testing.T) {
 }
 
 func TestCancelSaysWhatIsLeft(t *testing.T) {
-	f := newFakeAdmin(t, &api.Job{Id: "b", State: api.JobCancelled, Reason: "its objects are left"})
+	f := newFakeAdmin(t, &api.Job{Id: "b", State: api.JobRunning}, &api.Job{Id: "b", State: api.JobCancelled, Reason: "its objects are left"})
 	f.run(t, "job", "cancel", "b").want(0, "its objects are left")
 }

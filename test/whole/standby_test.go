@@ -393,6 +393,26 @@ func TestAPromotionTakesTheRepositoryOver(t *testing.T) {
 	}
 }
 
+func TestAfterAMigrationTheOldClusterIsToldToCancelItsBackup(t *testing.T) {
+	whole.Run(t, func(w *whole.World) {
+		s, c := follow(w)
+		s.Run("backup", "--repo", s.url, "--every", "1m", "--id", "points")
+		s.Run("freeze")
+		s.addPoint()
+		c.Run("job", "promote", "standby")
+		time.Sleep(2 * time.Minute)
+		status := fails(s.Cluster, 1, "needs an operator", "status")
+		if before, _, found := strings.Cut(status, "--take-over"); !found || !strings.Contains(before, "job cancel") || !strings.Contains(status, "leave it frozen") {
+			w.Errorf("the status is %s", status)
+		}
+		for _, want := range []string{"Job points: cancelled.", "Job points was already cancelled."} {
+			if got := s.Run("job", "cancel", "points"); !strings.HasPrefix(got, want) {
+				w.Errorf("the cancel said %q, want %q", got, want)
+			}
+		}
+	})
+}
+
 func TestAPromotionTakesNothingFromALaterOwner(t *testing.T) {
 	whole.Run(t, func(w *whole.World) {
 		s, c := follow(w)

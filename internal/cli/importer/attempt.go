@@ -124,7 +124,11 @@ func (a *attempt) fail(ctx context.Context, cause error) error {
 func (a *attempt) discard(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), cleanUpLimit)
 	defer cancel()
-	return sweep(ctx, a.Store, a.id)
+	err := sweep(ctx, a.Store, a.id)
+	if errors.Is(err, objstore.ErrNoBucket) && !objstore.FolderGone(err) { // nothing remains without a bucket, but a share may come back
+		return nil
+	}
+	return err
 }
 
 // sweepUnfinished deletes the objects of every marked attempt but the winners, whose files the root that has landed names.

@@ -266,6 +266,16 @@ func TestAnImportThatMayNotListStillChecksItsFiles(t *testing.T) {
 	}
 }
 
+func TestAnImportIntoAMissingBucketSaysOnlyThat(t *testing.T) {
+	store, _ := openFolder(t)
+	_, text := shuffled(9, 40)
+	missing := unlisted{interrupted{store, func(string, string) error { return objstore.ErrNoBucket }}, objstore.ErrNoBucket}
+	_, err := Import(t.Context(), stream(strings.NewReader(text)), missing, Options{})
+	if !errors.Is(err, objstore.ErrNoBucket) || strings.Contains(err.Error(), "conditional") || strings.Contains(err.Error(), "unused files") {
+		t.Errorf("the import gave %v", err)
+	}
+}
+
 func TestARerunDeletesWhatAFailedCheckLeft(t *testing.T) {
 	store, dir := openFolder(t)
 	_, text := shuffled(9, 40)

@@ -10,7 +10,7 @@ import (
 var jobChecks = []check{{
 	kind:  "cluster_frozen",
 	title: "The cluster is frozen",
-	next:  "It refuses writes and changes to tables until you run `longshore unfreeze`.",
+	next:  "It refuses writes and changes to tables until you run `longshore unfreeze`. After a migration, leave it frozen while any client may still write to it.",
 	find:  freeze,
 }, {
 	kind:  "job_failed",

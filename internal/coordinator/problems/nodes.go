@@ -45,6 +45,8 @@ var nodeChecks = []check{{
 	kind:  "node_away",
 	title: "Nodes that are away",
 	next:  "Start them; meanwhile the cluster replaces their replicas. For one that will never return, run `longshore node remove NAME`.",
+
+	nextIfTooFew: "Start them: too few nodes are left to replace their replicas. For one that will never return, add another node, and run `longshore node remove NAME`.",
 	find: nodesIn(health.NodeDisconnected, func(f Facts, name string, verdict health.NodeVerdict) string {
 		refused := slices.Contains(f.Network.Ahead, name) || slices.Contains(f.Keepers.Emptied, name)
 		if away := f.Away(name); away > 0 && !verdict.Is(health.NodeMaintained) && !refused {

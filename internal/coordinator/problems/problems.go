@@ -10,6 +10,7 @@ import (
 
 	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/internal/base/units"
+	"github.com/longshore-db/longshore/internal/coordinator/catalog"
 	"github.com/longshore-db/longshore/internal/coordinator/health"
 )
 
@@ -50,6 +51,8 @@ type check struct {
 	kind  string // never changes, as alerts name it
 	title string // comes before the list of subjects
 	next  string // what to do
+	// nextIfTooFew, if set, takes the place of next while too few nodes are left for any repair.
+	nextIfTooFew string
 	// automatic says that the cluster deals with the problem, and needs no operator.
 	automatic bool
 	// lacksRoom says that more disk space would end the problem.
@@ -96,6 +99,9 @@ func (c check) run(f Facts) *api.Problem {
 		}
 	}
 	problem.Summary = c.title + ": " + units.SomeOf(described, count)
+	if c.nextIfTooFew != "" && count > 0 && len(f.Usable()) < catalog.Copies {
+		problem.NextStep = c.nextIfTooFew
+	}
 	if c.lacksRoom && len(subjects) > 0 {
 		if held := f.SpaceHeldByBackups(); held != "" {
 			problem.NextStep += " Note that " + held + "."

@@ -53,6 +53,19 @@ func TestDisksAndZones(t *testing.T) {
 	}
 }
 
+func TestRepairIsPromisedOnlyWhileThreeNodesAreLeft(t *testing.T) {
+	v := newView()
+	for i, name := range []string{"a1", "a2", "b1", "c1", "c2", "c3"} {
+		v.Disconnect(name)
+		v.Now = v.Now.Add(time.Minute)
+		all := List(Facts{View: v})
+		next := all[slices.IndexFunc(all, func(p *api.Problem) bool { return p.Kind == "node_away" })].NextStep
+		if left := 7 - i; strings.Contains(next, "the cluster replaces") != (left >= 3) || strings.Contains(next, "too few nodes") != (left < 3) {
+			t.Errorf("with %d nodes left: %s", left, next)
+		}
+	}
+}
+
 func TestAProblemStaysSmallHoweverManyHaveIt(t *testing.T) {
 	f := Facts{View: newView()}
 	for i := range 1000 {

@@ -68,6 +68,8 @@ var shardChecks = []check{{
 	next:      "Nothing: a missing or damaged copy is replaced, one that is behind catches up, and one on a node that is away is waited for first.",
 	automatic: true,
 	count:     shardsIn(health.IsShortOfCopy, Facts.LagNote),
+
+	nextIfTooFew: "A copy that is behind catches up, but a missing one cannot be replaced until three nodes can take replicas.",
 }}
 
 func keptData(f Facts) (found []subject) {
