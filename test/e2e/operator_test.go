@@ -35,6 +35,8 @@ type operator struct {
 	program string
 	// exempt holds the nodes that jobs have named as slow, absent or added since the last checkShape.
 	exempt []string
+	// unevenLoad says that the test's own clients may make a node hot, so that awaitProblems neither wants nor refuses that note.
+	unevenLoad bool
 
 	// These are nil unless the test is simulated.
 	simulated *simulatedCluster

@@ -18,6 +18,7 @@ func TestARollingRestartFailsNoRequest(t *testing.T) {
 	o.up(6, "--zones", "3")
 	o.restore(s.url)
 	tables, client, cluster := s.names(), o.client(), o.processes()
+	o.unevenLoad = true // the tables are used alike, so a shard of many small ones is the busiest
 
 	ctx, stop := context.WithCancel(o.ctx)
 	var running sync.WaitGroup
@@ -57,6 +58,8 @@ func TestARollingRestartFailsNoRequest(t *testing.T) {
 	o.awaitShape()
 	stop()
 	running.Wait()
+	o.unevenLoad = false
+	o.awaitProblems()
 	all := slices.Sorted(slices.Values(slices.Concat(waits...)))
 	t.Logf("%d puts; the median took %s, and the longest %s", len(all), all[len(all)/2], all[len(all)-5:])
 }

@@ -35,7 +35,9 @@ func (o *operator) awaitProblems(kinds ...string) (last *command) {
 		for _, p := range decodeOne[struct {
 			Problems []struct{ Kind string } `json:"problems"`
 		}](last).Problems {
-			got = append(got, p.Kind)
+			if p.Kind != "node_hot" || !o.unevenLoad {
+				got = append(got, p.Kind)
+			}
 		}
 		slices.Sort(got)
 		return unless(slices.Equal(got, kinds), "want the problems %v: %s", kinds, last)
