@@ -56,15 +56,16 @@ func TestSplitsAndMergesUnderLoad(t *testing.T) {
 		}
 	})
 
+	const limit = time.Minute // this catalog cannot follow a merge that the nodes have called off
 	random := rand.New(rand.NewPCG(1, 2))
 	for right := uint64(2); right < 12; right++ {
 		c.split(1, keys.Encode(1, fmt.Appendf(nil, "k%02d", 1+random.IntN(pairs-1))), right)
-		c.freeze(1, right)
+		c.freezeWithLimit(1, right, limit)
 		if right%3 == 0 {
 			c.order(right, func(s *pb.Shard) { s.Freeze = nil })
 			c.settle(right)
 			c.agree(right, uint64(pairs-must(strconv.Atoi(string(c.shards[right].Start[keys.PrefixLen+1:])))))
-			c.freeze(1, right)
+			c.freezeWithLimit(1, right, limit)
 		}
 		c.absorb(1, right)
 	}
