@@ -30,7 +30,7 @@ var compressions = map[protowire.Number]string{9998: "Zstandard", 9997: "S2"}
 var (
 	everyFields = map[string]string{
 		"the catalog's log": "Zstandard Command.note_locks Command.open_standby StepStandby.close_patch ApplyPoint.files StepRewind.open StepRewind.commit " +
-			"RestoreRequest.start Taken.previous",
+			"RestoreRequest.start Taken.previous Taken.revision StepRewind.checked",
 		"the checkpoint": "Header.original_locks Header.freezes Following.files TableRecord.standby TableRecord.rewinding Switch.commit",
 		"a shard's log":  "S2",
 	}
