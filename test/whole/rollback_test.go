@@ -632,6 +632,30 @@ func TestARollbackOpensOnTwoReplicasAndSucceedsOnThree(t *testing.T) {
 	})
 }
 
+func TestARollbackThatARecoveryHasUndoneDoesNotSucceed(t *testing.T) {
+	whole.Run(t, func(w *whole.World) {
+		c := w.NewCluster("main", 4)
+		url, data := w.Store.Generate("b", gen.Config{Tables: 1, Files: 2, Bytes: 1 << 20, Seed: w.Seed})
+		c.Run("restore", url, "--ready-copies", "3")
+		c.Run("put", data.TableName(0), "\x7f", "damage")
+		c.Run("verify")
+		var holders whole.Machines
+		for _, name := range listShards(c)[0].Replicas {
+			holders = append(holders, c.Machine(name))
+		}
+		holders[0].Kill()
+		time.Sleep(5 * time.Second)
+		c.Run("restore", url, "--replace", "--id", "back", "--wait", "tables")
+		holders[1:].Each(func(m *whole.Machine) { m.ReplaceDisk("") })
+		holders.Each((*whole.Machine).Start)
+		c.Within(5*time.Minute, func() error { return c.Start("recover", "--shard", "all", "--yes").Err() })
+		fails(c, 1, "was recovered from a copy", "job", "wait", "back")
+		c.Run("restore", url, "--replace", "--id", "again")
+		expectInPlace(c, "again", 1, 1)
+		c.Holds(data, "")
+	})
+}
+
 func TestARollbackThatLoadsSomeTablesChecksTheOthers(t *testing.T) {
 	whole.Run(t, func(w *whole.World) {
 		c := w.NewCluster("main", 3)
