@@ -209,3 +209,4 @@ Before you change an area, read its page. Each rule links to the [bug reports](b
 - [Limits that no fix removes](testing/limits-that-no-fix-removes.md)
 - [Why the seeded test of repositories missed four bugs](testing/chains-of-copies.md)
 - [What became of the faults that were known at the fourth release](testing/outcomes.md)
+- [Which test guards each of the fifth release's wrong answers](testing/tests-of-the-cures.md)
