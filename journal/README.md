@@ -196,6 +196,7 @@ Before you change an area, read its page. Each rule links to the [bug reports](b
 - [What the fixes after the fourth release cost](testing/cost-of-the-fixes.md)
 - [What the new owner rules, budgets and points cost a restore](testing/cost-at-616ae236.md)
 - [What sleeping shards, counted links and patches cost a restore](testing/cost-at-fc5a6dea.md)
+- [The last comparison with the fifth release](testing/cost-at-670b9049.md)
 - [Every benchmark row, as of 956021aa](testing/every-row.md)
 - [What loading during the plan, and the faster paths, cost a restore](testing/cost-at-eebf8c7c.md)
 - [Tests that had been weakened, and what CI left out](testing/restored-demands.md)
