@@ -10,6 +10,7 @@ Each row ran three times in turn with 47955238, on a 32-vCPU EPYC machine that r
 | `thousand`, floors | 9fe74cf9 | Not ended after 480 s, 2.411, 2.951 | 1.468, 1.491, 1.634 | 482, 6, 33; 24, 5, 1,116 |
 | Its replicas moved | | 18%, 24% | 3.5%, 3.5%, 3.9% | |
 | Its nodes named | | 1, 9 | 0, 0, 0 | |
+| `tallowmere`, floors | afbaaf9b | 1.069, 1.062, 1.064 | 1.057, 1.051, 1.049 | 34, 347, 32; 6, 19, 4 |
 | `many-shards`, s | 670b9049 | 51.7, 31.2, 27.3 | 21.7, 21.5, 20.9 | 349, 71, 6; 9, 14, 8 |
 | Its failover, s | | 4.2, 4.2, 3.3 | 1.3, 1.8, 1.2 | |
 | `even`, floors | 670b9049 | 1.044, 1.029, 1.040 | 1.041, 1.029, 1.040 | The same turns |
