@@ -19,6 +19,7 @@ import (
 	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/backup"
 	"github.com/longshore-db/longshore/client"
+	"github.com/longshore-db/longshore/internal/base/knownbug"
 	"github.com/longshore-db/longshore/internal/base/parallel"
 	"github.com/longshore-db/longshore/internal/lab/chaos/damage"
 	"github.com/longshore-db/longshore/internal/lab/gen"
@@ -688,6 +689,23 @@ func TestRotInAShardThatDidNotDifferIsRepairedSoonAfterARollback(t *testing.T) {
 		leader.ReplaceDisk("")
 		leader.Start()
 		c.Holds(data, "")
+	})
+}
+
+func TestARollbackDoesNotSucceedOverRotInAShardThatDidNotDiffer(t *testing.T) {
+	whole.Run(t, func(w *whole.World) {
+		c := w.NewCluster("main", 3)
+		url, _ := w.Store.Generate("b", gen.Config{Tables: 1, Files: 2, Bytes: 2 << 20, Seed: w.Seed})
+		c.Run("restore", url, "--ready-copies", "3")
+		time.Sleep(5 * time.Second) // the background check rests
+		c.Nodes().Each(func(m *whole.Machine) { rotPacks(m, w) })
+		c.Run("restore", url, "--replace", "--id", "back", "--wait", "tables")
+		time.Sleep(20 * time.Second)
+		var err error
+		if jobNamed(c, "back").State == api.JobSucceeded && c.Start("verify").Err() != nil {
+			err = errors.New("the job has succeeded, and verify fails")
+		}
+		knownbug.Expect(w, "A rollback can succeed although a shard that it did not change is damaged", "has succeeded", err)
 	})
 }
 
