@@ -31,6 +31,7 @@ type Point struct {
 	// Plain says that it names only what its parent names, and objects in its own job's folders. An [Editor] sets it, from format 4 on.
 	Plain bool `json:"plain,omitzero"`
 	// Borrows says that it may name objects of an earlier point which its parent does not name. An [Editor] sets it.
+	// Its absence proves nothing, and only the sixth release's prunes rely on that.
 	Borrows bool `json:"borrows,omitzero"`
 	// Origin is the point without a parent that it descends from, unless it has none itself. A [Writer] sets it.
 	Origin string `json:"origin,omitempty"`

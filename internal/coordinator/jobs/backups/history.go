@@ -26,17 +26,16 @@ func (rn *Runner) linked() bool { return rn.Versions.InUse() >= linkedVersion }
 
 // Author describes the cluster to the repository at a normalized URL. Its TakeOver is an operator's word for that URL.
 func (rn *Runner) Author(url string) repository.Author {
-	return repository.Author{
-		Cluster: rn.clusterID(), URL: url, Ledger: historyLedger{rn}, Terms: &rn.historyTerms, Linked: rn.linked(), Recovered: jobs.Get(rn, (*health.View).LastRecovery),
-	}
-}
-
-// author is [Runner.Author] for the job's present point. A recovery since its cut counts for the next.
-func (r *run) author() repository.Author {
-	author := r.Author(r.job.Backup.Request.Url)
-	if author.Recovered > r.job.Backup.CutRevision {
-		author.Recovered = 0
-	}
+	author := repository.Author{Cluster: rn.clusterID(), URL: url, Ledger: historyLedger{rn}, Terms: &rn.historyTerms, Linked: rn.linked()}
+	rn.Read(func(v *health.View) {
+		author.Recovered = v.LastRecovery()
+		for _, job := range v.RunningBackups() {
+			b := job.Backup
+			if b.Request.Repository && objstore.SamePlace(b.Request.Url, url) && b.Phase >= pb.BackupRecord_COPYING && b.CutRevision < author.Recovered {
+				author.Unstored = max(author.Unstored, repository.PointID(time.UnixMilli(job.PlannedMs), b.Folder))
+			}
+		}
+	})
 	return author
 }
 

@@ -55,10 +55,9 @@ func (rn *Runner) usePromotion(ctx context.Context, store repository.Store, url 
 		standby uint64
 		from    string
 	)
-	here := func(other string) bool { return objstore.SamePlace(other, url) }
 	rn.Read(func(v *health.View) {
 		for _, job := range v.Jobs() {
-			if f := job.Following; f != nil && catalog.Promoted(job) && catalog.TakesOver(job) && slices.ContainsFunc(job.URLs(), here) {
+			if f := job.Following; f != nil && catalog.Promoted(job) && catalog.TakesOver(job) && slices.Contains(job.URLs(), url) {
 				standby, from = job.Number, f.Owner
 			}
 		}

@@ -16,7 +16,6 @@ import (
 	"github.com/longshore-db/longshore/internal/coordinator/catalog"
 	"github.com/longshore-db/longshore/internal/coordinator/health"
 	"github.com/longshore-db/longshore/internal/pb"
-	"github.com/longshore-db/longshore/internal/storage/objstore"
 )
 
 // This file has the first steps of a standby that replaces live tables. It closes them to clients, and only then finds out whether
@@ -70,9 +69,7 @@ func (f *follower) adopt() (rest time.Duration, _ error) {
 // withoutOwn leaves out the tables that have nothing to do with the repository, since to discard writes is no word to delete those.
 // They were not restored from there under their names, no backup to there has selected them, and its newest point lacks them.
 func (f *follower) withoutOwn(tables []*pb.TableRecord) ([]*pb.TableRecord, error) {
-	here := func(url string) bool {
-		return slices.ContainsFunc(f.job.URLs(), func(followed string) bool { return objstore.SamePlace(url, followed) })
-	}
+	here := func(url string) bool { return slices.Contains(f.job.URLs(), url) }
 	restored, backedUp := map[uint64]bool{}, []func(*pb.TableRecord) bool{}
 	f.Read(func(v *health.View) {
 		for _, job := range v.Jobs() {
