@@ -1,11 +1,8 @@
-// Package parallel holds small helpers for concurrent code: work whose results are used in
-// order, a sleep that a context can end, and a signal that wakes a loop.
+// Package parallel holds small helpers for concurrent code: goroutines that hand a panic to their waiter,
+// work whose results are used in order, a sleep that a context can end, and a signal that wakes a loop.
 package parallel
 
-import (
-	"context"
-	"sync"
-)
+import "context"
 
 // Ordered calls produce for 0 to n-1 concurrently, and consume with each result,
 // in order, on the caller's goroutine. At most window results are being produced
@@ -16,7 +13,7 @@ func Ordered[T any](ctx context.Context, n, window int, produce func(ctx context
 		result T
 		err    error
 	}
-	var running sync.WaitGroup
+	var running Tasks
 	defer running.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -25,8 +22,9 @@ func Ordered[T any](ctx context.Context, n, window int, produce func(ctx context
 	slots := make([]chan outcome, min(n, window))
 	start := func(i int) {
 		running.Go(func() {
-			result, err := produce(ctx, i)
-			slots[i%len(slots)] <- outcome{result, err}
+			o := outcome{err: errPanicked}
+			defer func() { slots[i%len(slots)] <- o }()
+			o.result, o.err = produce(ctx, i)
 		})
 	}
 	for i := range slots {

@@ -3,7 +3,6 @@ package parallel
 import (
 	"context"
 	"iter"
-	"sync"
 
 	"golang.org/x/sync/semaphore"
 )
@@ -21,7 +20,7 @@ func Streams[S, T any](ctx context.Context, source iter.Seq2[S, error], room int
 		results chan T
 		err     error // set before results is closed
 	}
-	var working sync.WaitGroup
+	var working Tasks
 	defer working.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -29,11 +28,13 @@ func Streams[S, T any](ctx context.Context, source iter.Seq2[S, error], room int
 	unread, turns := make(chan *turn), make(chan *turn, itemsAhead)
 	go func() {
 		defer close(unread)
-		for item, err := range source {
-			if put(ctx, unread, &turn{item, make(chan T, resultsAhead), err}) != nil || err != nil {
-				return
+		working.relay.run(func() {
+			for item, err := range source {
+				if put(ctx, unread, &turn{item, make(chan T, resultsAhead), err}) != nil || err != nil {
+					return
+				}
 			}
-		}
+		})
 	}()
 	working.Go(func() {
 		defer close(turns)
@@ -58,6 +59,7 @@ func Streams[S, T any](ctx context.Context, source iter.Seq2[S, error], room int
 			working.Go(func() {
 				defer free.Release(weight)
 				defer close(t.results)
+				t.err = errPanicked
 				t.err = work(ctx, t.item, func(result T) error { return put(ctx, t.results, result) })
 			})
 		}
