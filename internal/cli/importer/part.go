@@ -12,6 +12,7 @@ import (
 	"slices"
 
 	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/longshore-db/longshore/backup"
 	"github.com/longshore-db/longshore/internal/cli/importer/parquet"
@@ -172,10 +173,12 @@ func receiptName(number int) string { return fmt.Sprintf("%s/%d", receiptFolder,
 
 // sendReceipt returns the receipt that stands: r, or that of another attempt.
 func (a *attempt) sendReceipt(ctx context.Context, r *receipt) (*receipt, error) {
-	var packed bytes.Buffer
-	zip := gzip.NewWriter(&packed)
-	if err := errors.Join(json.MarshalWrite(zip, r), zip.Close()); err != nil {
-		return nil, err
+	packed, err := r.pack(gzip.DefaultCompression)
+	if err != nil { // long keys may shrink more than a reader allows
+		packed, err = r.pack(gzip.HuffmanOnly)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("part %d has too many files for its receipt; use more parts: %w", r.Number, err)
 	}
 	if err := a.begin(ctx); err != nil {
 		return nil, err
@@ -185,11 +188,55 @@ func (a *attempt) sendReceipt(ctx context.Context, r *receipt) (*receipt, error)
 		return nil, err
 	}
 	name := receiptName(r.Number)
-	err := a.PutNewIf(ctx, name, bytes.NewReader(a.key.Seal(name, packed.Bytes())), func() error { return nil })
+	err = a.PutNewIf(ctx, name, bytes.NewReader(a.key.Seal(name, packed)), func() error { return nil })
 	if err != nil && !errors.Is(err, fs.ErrExist) {
 		return nil, err
 	}
 	return readReceipt(ctx, a, a.key, r.Number)
+}
+
+// A receipt has at most maxReceiptBytes as it is stored, which is room for over two million files. Its text has at most
+// receiptRatio times as much and receiptSlack, and leastEntryBytes for each entry.
+const maxReceiptBytes, receiptRatio, receiptSlack, leastEntryBytes = 128 << 20, 64, 32 << 20, 64
+
+// pack fails unless a reader would take the result.
+func (r *receipt) pack(level int) ([]byte, error) {
+	var packed bytes.Buffer
+	zip, err := gzip.NewWriterLevel(&packed, level)
+	if err == nil {
+		err = errors.Join(json.MarshalWrite(zip, r), zip.Close())
+	}
+	if err == nil {
+		_, err = unpackReceipt(packed.Bytes())
+	}
+	return packed.Bytes(), err
+}
+
+func unpackReceipt(packed []byte) (*receipt, error) {
+	zip, err := gzip.NewReader(bytes.NewReader(packed))
+	if err != nil {
+		return nil, err
+	}
+	limit := receiptSlack + receiptRatio*len(packed)
+	text, err := io.ReadAll(io.LimitReader(zip, int64(limit)+1))
+	if err != nil {
+		return nil, err
+	} else if len(text) > limit || len(packed) > maxReceiptBytes-1024 { // sealing adds a little
+		return nil, errors.New("it is too large")
+	}
+	r, room := new(receipt), len(text)
+	counted := json.UnmarshalFromFunc(func(*jsontext.Decoder, *entry) error {
+		if room -= leastEntryBytes; room < 0 {
+			return errors.New("its entries are empty")
+		}
+		return errors.ErrUnsupported // so it is decoded as usual
+	})
+	if err := json.Unmarshal(text, r, json.RejectUnknownMembers(true), json.WithUnmarshalers(counted)); err != nil {
+		return nil, err
+	} else if slices.Contains(r.Entries, nil) {
+		return nil, errors.New("an entry is null")
+	}
+	return r, nil
 }
 
 func readReceipt(ctx context.Context, store backup.Source, key *backup.Key, number int) (*receipt, error) {
@@ -199,18 +246,14 @@ func readReceipt(ctx context.Context, store backup.Source, key *backup.Key, numb
 		return nil, err
 	}
 	defer body.Close()
-	sealed, err := io.ReadAll(body)
+	sealed, err := io.ReadAll(io.LimitReader(body, maxReceiptBytes))
 	if err != nil {
 		return nil, err
 	}
 	packed, err := key.Unseal(name, sealed)
-	var zip io.Reader
+	var r *receipt
 	if err == nil {
-		zip, err = gzip.NewReader(bytes.NewReader(packed))
-	}
-	r := new(receipt)
-	if err == nil {
-		err = json.UnmarshalRead(zip, r, json.RejectUnknownMembers(true))
+		r, err = unpackReceipt(packed)
 	}
 	if err != nil || r.Version != receiptVersion || r.Number != number {
 		return nil, fmt.Errorf("part %d cannot be read: it was stored with another --backup-key or by another release, or is damaged; give every part and the join the same key, or else %s", number, toRedo(number))

@@ -27,6 +27,8 @@ const (
 	keptEntries = 16
 	// entryReads is how often an entry is read before it counts as damaged or missing.
 	entryReads = 5
+	// maxEntryBytes leaves room for a million points that are set aside. maxEntryItems bounds terms and periods, which take more memory than text.
+	maxEntryBytes, maxEntryItems = 32 << 20, 1 << 16
 )
 
 // ErrHistory means that a repository's history cannot tell which point is the newest.
@@ -57,6 +59,9 @@ func (h history) encode() ([]byte, error) {
 
 func decodeEntry(stored []byte) (h history, valid bool) {
 	var e entry
+	if len(stored) > maxEntryBytes || bytes.Count(stored, []byte("{")) > maxEntryItems {
+		return h, false
+	}
 	if json.Unmarshal(stored, &e) != nil || e.SHA256 != hexDigest(e.History) {
 		return h, false
 	}
@@ -65,7 +70,17 @@ func decodeEntry(stored []byte) (h history, valid bool) {
 		Gaps jsontext.Value `json:"gaps"` // of the fifth release; the roots show the same
 	}
 	err := json.Unmarshal(e.History, &read, json.RejectUnknownMembers(true))
-	return read.history, err == nil
+	return read.history, err == nil && read.wellFormed()
+}
+
+// wellFormed reports whether every id in h could name a point, and Aside is in order.
+func (h history) wellFormed() bool {
+	ids := []string{h.Newest, h.Highest, h.Copied, h.Previous}
+	for _, t := range slices.Concat(h.Terms, h.Replaced) {
+		ids = append(ids, t.After, t.Newest)
+	}
+	odd := func(id string) bool { return id != "" && CheckID(id) != nil }
+	return !slices.ContainsFunc(ids, odd) && !slices.ContainsFunc(h.Aside, odd) && slices.IsSorted(h.Aside)
 }
 
 // entryNumber returns the number of an entry or its spare, or zero for any other object.
@@ -197,7 +212,7 @@ func (s *State) readLastEntry(ctx context.Context, store Store) error {
 // readEntry returns the bytes and the history of an entry or its spare. The bytes are nil if neither is sound.
 func readEntry(ctx context.Context, store Store, number uint64) ([]byte, history, error) {
 	for _, name := range []string{entryName(number), spareName(number)} {
-		stored, err := readAll(ctx, store, name)
+		stored, err := readUpTo(ctx, store, name, maxEntryBytes+1)
 		if err != nil && !absent(err) && !isBadSector(err) && !errors.Is(err, objstore.ErrOutOfRange) { // a prune deletes it once there are later ones
 			return nil, history{}, fmt.Errorf("read the history: %w", err)
 		}
@@ -225,6 +240,8 @@ func extend(ctx context.Context, store Store, key *backup.Key, change func(*Stat
 		stored, err := next.encode()
 		if present, _ := s.encode(); s.number > 0 && bytes.Equal(stored, present) { // it would be stored for ever
 			return nil, fmt.Errorf("internal error: the entry after %s would change nothing", entryName(s.number))
+		} else if _, valid := decodeEntry(stored); err == nil && !valid {
+			return nil, fmt.Errorf("the entry after %s would count as damaged, so it is not stored; prune the points that are set aside", entryName(s.number))
 		}
 		if err == nil && s.number == 0 {
 			err = Check(ctx, store, key)

@@ -13,6 +13,7 @@ import (
 	"sync"
 
 	"github.com/longshore-db/longshore/backup"
+	"github.com/longshore-db/longshore/internal/base/parallel"
 	"github.com/longshore-db/longshore/internal/storage/finalize"
 	"github.com/longshore-db/longshore/internal/storage/objstore"
 )
@@ -99,9 +100,12 @@ func (m *mender) checkTroubled(ctx context.Context, b *backup.Backup, source bac
 // mendObject makes some extents of one object sound, unless they are known to be.
 func (m *mender) mendObject(ctx context.Context, source backup.DataReader, extents []backup.Extent, trusted bool) error {
 	name := extents[0].Name
-	m.mu.Lock()
-	fits, sound, failed := allFit(extents, m.sizes[name]), m.sound[name], m.troubled[name]
-	m.mu.Unlock()
+	var (
+		fits   bool
+		sound  map[int64]bool
+		failed failure
+	)
+	parallel.Locked(&m.mu, func() { fits, sound, failed = allFit(extents, m.sizes[name]), m.sound[name], m.troubled[name] })
 	now := map[int64]bool{}
 	if fits {
 		maps.Copy(now, sound)
@@ -167,10 +171,13 @@ func (m *mender) put(ctx context.Context, name string, stored []byte) error {
 // assemble returns an object in which the extents are sound, and whether that differs from the destination's. Of a bundle, it
 // takes from the source only what the destination lacks or has wrong, since either may have the last sound copy of any part.
 func (m *mender) assemble(ctx context.Context, source backup.DataReader, extents []backup.Extent) (_ []byte, changed bool, _ error) {
-	name := extents[0].Name
-	own, err := m.readAgreed(ctx, name)
+	name, limit := extents[0].Name, extents[0].Size+1 // which shows that it is too long
+	if backup.IsBundle(name) {
+		limit = backup.MaxBundleSize
+	}
+	own, err := m.readAgreed(ctx, name, limit)
 	if changed = isBadSector(err); changed {
-		own, err = m.salvage(ctx, source, name)
+		own, err = m.salvage(ctx, source, name, limit)
 	}
 	if err != nil && !absent(err) {
 		return nil, false, err
@@ -198,8 +205,8 @@ func (m *mender) assemble(ctx context.Context, source backup.DataReader, extents
 }
 
 // salvage returns an object of the destination that has bad sectors, with the source's bytes for the pieces that cannot be read.
-func (m *mender) salvage(ctx context.Context, source backup.DataReader, name string) ([]byte, error) {
-	content, err := readAll(ctx, source.Source, name)
+func (m *mender) salvage(ctx context.Context, source backup.DataReader, name string, limit int64) ([]byte, error) {
+	content, err := readUpTo(ctx, source.Source, name, limit)
 	if absent(err) {
 		return nil, fmt.Errorf("%w %s: the destination's disk cannot read it, and the source lacks it", backup.ErrDamaged, name)
 	} else if err != nil {
@@ -226,10 +233,10 @@ func (m *mender) salvage(ctx context.Context, source backup.DataReader, name str
 }
 
 // readAgreed reads an object of the destination until two readings in a row agree, since no digest covers all of a bundle.
-func (m *mender) readAgreed(ctx context.Context, name string) ([]byte, error) {
+func (m *mender) readAgreed(ctx context.Context, name string, limit int64) ([]byte, error) {
 	var last [sha256.Size]byte
 	for range 16 {
-		content, err := readAll(ctx, m.to, name)
+		content, err := readUpTo(ctx, m.to, name, limit)
 		sum := sha256.Sum256(content)
 		if err != nil || sum == last {
 			return content, err

@@ -1,6 +1,7 @@
 package repository
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -17,6 +18,9 @@ import (
 // standingNotice is the Attempt of such a prune's notice.
 const standingNotice = 1
 
+// maxNoticeBytes bounds the memory for notices, in which a name takes nameOverhead beside its text. Past that, they count as naming everything.
+const maxNoticeBytes, nameOverhead = 128 << 20, 100
+
 // ErrPruning means that a prune may yet delete something that a copy or take-over would count on.
 var ErrPruning = errors.New("a prune of the destination is deleting")
 
@@ -28,16 +32,19 @@ func readNotices(ctx context.Context, store Store, standingToo bool) (notices, e
 	if err != nil {
 		return nil, err
 	}
-	doomed := notices{}
+	doomed, room := notices{}, int64(maxNoticeBytes)
 	for _, h := range l.holds {
 		if h.Kind != pruneHold || !l.stands(h) || h.Attempt == standingNotice && !standingToo {
 			continue
 		}
-		names, err := readAll(ctx, store, h.object())
+		names, err := readUpTo(ctx, store, h.object(), room+1)
 		if absent(err) { // that prune has finished
 			continue
 		} else if err != nil {
 			return nil, err
+		}
+		if room -= int64(len(names) + nameOverhead*bytes.Count(names, []byte("\n"))); room < 0 {
+			return notices{"": h}, nil
 		}
 		for name := range strings.SplitSeq(strings.TrimSpace(string(names)), "\n") {
 			doomed[name] = h

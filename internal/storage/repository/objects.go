@@ -33,11 +33,12 @@ func putOnce(ctx context.Context, store Store, name string, content []byte) erro
 	return err
 }
 
-func readAll(ctx context.Context, store backup.Source, name string) ([]byte, error) {
+// readUpTo returns an object, or its first limit bytes.
+func readUpTo(ctx context.Context, store backup.Source, name string, limit int64) ([]byte, error) {
 	body, err := store.Get(ctx, name)
 	if err != nil {
 		return nil, err
 	}
-	content, err := io.ReadAll(body)
+	content, err := io.ReadAll(io.LimitReader(body, limit))
 	return content, errors.Join(err, body.Close())
 }
