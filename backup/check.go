@@ -7,10 +7,10 @@ import (
 	"fmt"
 	"sync"
 
-	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
 	"github.com/longshore-db/longshore/internal/base/limits"
+	"github.com/longshore-db/longshore/internal/base/parallel"
 )
 
 // Files are checked in memory, as many at once as fit the budget. A larger file
@@ -35,7 +35,7 @@ func (b *Backup) Check(ctx context.Context, tables []Table, report func(table in
 		data: b.Data(), room: limits.Buffer(checkBudget), report: report,
 		begun: map[*sliceRange]bool{}, damaged: map[int]bool{}, unexplained: map[int]Totals{},
 	}
-	c.checks, c.ctx = errgroup.WithContext(ctx)
+	c.checks, c.ctx = parallel.WithContext(ctx)
 	c.budget = semaphore.NewWeighted(c.room)
 	err = b.BaseFiles(ctx, tables, func(table int, f File) error {
 		return c.startFile(table, f, index.overlapping(tables[table].Name, around(f.FirstKey, f.LastKey)))
@@ -66,7 +66,7 @@ func (b *Backup) Check(ctx context.Context, tables []Table, report func(table in
 type checker struct {
 	data   DataReader
 	ctx    context.Context
-	checks *errgroup.Group
+	checks *parallel.Group
 	room   int64
 	budget *semaphore.Weighted
 

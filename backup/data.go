@@ -8,7 +8,7 @@ import (
 	"fmt"
 	"io/fs"
 
-	"golang.org/x/sync/errgroup"
+	"github.com/longshore-db/longshore/internal/base/parallel"
 )
 
 // A DataReader reads what file entries name, into memory, and verifies it. Whatever is missing or wrong
@@ -72,7 +72,7 @@ func (f *File) compare(found File) error {
 // ReadLists reads one file's change lists, all at once, or its hash list.
 func (r DataReader) ReadLists(ctx context.Context, extents ...Extent) ([]*List, error) {
 	stored := make([][]byte, len(extents))
-	reads, ctx := errgroup.WithContext(ctx)
+	reads, ctx := parallel.WithContext(ctx)
 	for i, e := range extents {
 		reads.Go(func() (err error) {
 			stored[i], err = r.ReadExtent(ctx, e)

@@ -12,8 +12,6 @@ import (
 	"sort"
 	"strings"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/longshore-db/longshore/internal/base/parallel"
 )
 
@@ -75,7 +73,7 @@ func Edit(ctx context.Context, b *Backup, key *Key, spool Spool) (*Editor, error
 	for _, p := range b.root.SlicePages {
 		e.slices.pages = append(e.slices.pages, keptPage{p, make([]*sliceRange, p.Entries)})
 	}
-	reading, ctx := errgroup.WithContext(ctx)
+	reading, ctx := parallel.WithContext(ctx)
 	reading.Go(func() (err error) {
 		e.slices.Slices, err = b.readSlices(ctx, tables, func(page, line int, r *sliceRange) {
 			e.slices.pages[page].ranges[line] = r
@@ -370,7 +368,7 @@ func (e *Editor) Commit(ctx context.Context, store Store, id string, point Point
 	uploads := newPageUploads(ctx, store, Options{Key: e.key, Parent: e.last})
 	defer uploads.stop()
 	var (
-		sliced                errgroup.Group // which needs neither the spool nor the tables
+		sliced                parallel.Group // which needs neither the spool nor the tables
 		slicePages            func() []slicePage
 		tableEdits, fileEdits []*page
 	)

@@ -10,7 +10,7 @@ import (
 	"io/fs"
 	"slices"
 
-	"golang.org/x/sync/errgroup"
+	"github.com/longshore-db/longshore/internal/base/parallel"
 )
 
 const (
@@ -79,7 +79,7 @@ func readRoot(ctx context.Context, src Source) ([]byte, error) {
 	for range readAttempts {
 		var (
 			copies [2][]byte
-			reads  errgroup.Group
+			reads  parallel.Group
 		)
 		for i := range copies {
 			reads.Go(func() (err error) {

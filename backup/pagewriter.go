@@ -10,7 +10,8 @@ import (
 	"github.com/go-json-experiment/json"
 	"github.com/klauspost/compress/zstd"
 	"github.com/zeebo/xxh3"
-	"golang.org/x/sync/errgroup"
+
+	"github.com/longshore-db/longshore/internal/base/parallel"
 )
 
 // Pages start small and grow with the manifest. A small backup then has enough
@@ -87,7 +88,7 @@ type pageUploads struct {
 	sink   Sink
 	key    ObjectKey
 	parent map[hexDigest]string // the names of pages that are stored already
-	group  *errgroup.Group
+	group  *parallel.Group
 	ctx    context.Context // ends with the first failure
 	cancel context.CancelFunc
 }
@@ -100,7 +101,7 @@ func newPageUploads(ctx context.Context, sink Sink, o Options) *pageUploads {
 		}
 	}
 	ctx, u.cancel = context.WithCancel(ctx)
-	u.group, u.ctx = errgroup.WithContext(ctx)
+	u.group, u.ctx = parallel.WithContext(ctx)
 	u.group.SetLimit(parallelUploads)
 	return u
 }

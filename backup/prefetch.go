@@ -11,7 +11,7 @@ import (
 	"slices"
 	"sync"
 
-	"golang.org/x/sync/errgroup"
+	"github.com/longshore-db/longshore/internal/base/parallel"
 )
 
 const (
@@ -31,7 +31,7 @@ func (r DataReader) Prefetch(ctx context.Context, extents []Extent) (DataReader,
 	var mu sync.Mutex
 	fetched := map[Extent][]byte{}
 	maps.Copy(fetched, r.prefetched)
-	reads, ctx := errgroup.WithContext(ctx)
+	reads, ctx := parallel.WithContext(ctx)
 	reads.SetLimit(parallelFetches)
 	for len(wanted) > 0 {
 		whole, n := Extent{Name: wanted[0].Name, Offset: wanted[0].Offset}, 0

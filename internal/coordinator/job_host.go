@@ -28,7 +28,9 @@ func (l *leader) prepareJobs() {
 
 func (j jobLeader) Context() context.Context { return j.l.ctx }
 
-func (j jobLeader) Go(task func()) { j.l.tasks.Go(task) }
+func (j jobLeader) Supervise(job uint64, task func()) { j.l.supervise(job, task) }
+
+func (j jobLeader) Go(job uint64, task func()) { j.l.tasks.Go(func() { j.l.supervise(job, task) }) }
 
 func (j jobLeader) Confirm(ctx context.Context) error {
 	if now, err := j.l.confirmed(ctx); now != j.l {
@@ -82,7 +84,7 @@ func (j jobLeader) HoldOpenings(ctx context.Context, use func()) {
 }
 
 func (j jobLeader) Reach(ctx context.Context, node string) (context.Context, grpc.ClientConnInterface, context.CancelFunc) {
-	address := jobs.Get(j, func(v *health.View) string { return v.Node(node).Address })
+	address := jobs.Get(j, func(v *health.View) string { return v.Node(node).GetAddress() })
 	ctx, cancel := j.l.pool.Watch(ctx, address)
 	return ctx, j.l.pool.Conn(address), cancel
 }

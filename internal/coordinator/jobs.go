@@ -24,6 +24,9 @@ func (l *leader) describe(job *pb.JobRecord) *api.Job {
 	status := describe(l.view, job)
 	status.Selection = selectionOf(job)
 	if job.State == pb.JobRecord_RUNNING {
+		if reason := l.panics.reason(job.Number); reason != "" {
+			status.State, status.Reason = api.JobPaused, reason
+		}
 		status.Warnings = append(l.networkWarnings(), l.storeWarnings()...)
 		if held := l.view.SpaceHeldByBackups(); held != "" {
 			status.Warnings = append(status.Warnings, held)

@@ -3,11 +3,13 @@ package jobs
 import (
 	"context"
 	"fmt"
+	"log/slog"
 
 	"google.golang.org/protobuf/proto"
 
 	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/backup"
+	"github.com/longshore-db/longshore/internal/base/parallel"
 	"github.com/longshore-db/longshore/internal/coordinator/catalog"
 	"github.com/longshore-db/longshore/internal/coordinator/health"
 	"github.com/longshore-db/longshore/internal/pb"
@@ -31,6 +33,16 @@ type Host struct {
 
 // Informed waits until a new leader has heard from the nodes that are live.
 func (h Host) Informed(ctx context.Context) error { return h.Await(ctx, (*health.View).Informed) }
+
+// Detach calls task on a goroutine for which nobody waits. A panic ends only the task.
+func (h Host) Detach(task func()) {
+	parallel.Go(task, func(p *parallel.Panic) { LogPanic(h.Log, p) })
+}
+
+// LogPanic logs a panic that the process survives.
+func LogPanic(log *slog.Logger, p *parallel.Panic) {
+	log.Error("recovered from a panic, which is a bug in Longshore", "panic", fmt.Sprint(p.Value), "stack", string(p.Stack))
+}
 
 // Layout returns the tables and shards as they are now, for work that is too long for [Catalog.Read].
 func (h Host) Layout() (layout *catalog.Catalog) {

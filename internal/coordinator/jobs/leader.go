@@ -18,12 +18,18 @@ import (
 	"github.com/longshore-db/longshore/internal/pb"
 )
 
+// NoJob is the number for a task that belongs to no one job.
+const NoJob = 0
+
 // A Leader is one period of leadership. It is safe for concurrent use.
 type Leader interface {
 	// Context ends with the leadership. After that, the view no longer follows the catalog, and every proposal fails.
 	Context() context.Context
-	// Go runs a task that returns once Context has ended. The next leadership waits for it.
-	Go(task func())
+	// Supervise calls a task of the job with the given number. A panic pauses that job, and after a rest the task is called
+	// again, so it must not rely on what its last call has left in memory.
+	Supervise(job uint64, task func())
+	// Go is Supervise on a new goroutine, for a task that returns once Context has ended. The next leadership waits for it.
+	Go(job uint64, task func())
 	// Confirm fails unless this is still the cluster's leader, so that the view was current at some time during the call.
 	Confirm(ctx context.Context) error
 

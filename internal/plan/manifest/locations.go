@@ -8,10 +8,10 @@ import (
 	"fmt"
 	"io"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/longshore-db/longshore/backup"
+	"github.com/longshore-db/longshore/internal/base/parallel"
 	"github.com/longshore-db/longshore/internal/storage/objstore"
 	"github.com/longshore-db/longshore/internal/storage/repository"
 )
@@ -110,7 +110,7 @@ func identify(ctx context.Context, urls []string, options objstore.Options, key 
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	found := make([]Identity, len(urls))
-	var reads sync.WaitGroup
+	var reads parallel.Tasks
 	for i, store := range stores {
 		reads.Go(func() {
 			own := choice
@@ -169,15 +169,16 @@ func readAny(ctx context.Context, stores []objstore.Store, r Request, read func(
 		backup *backup.Backup
 		err    error
 	}
-	var opening sync.WaitGroup
+	var opening parallel.Tasks
 	defer opening.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	results := make(chan opened, len(stores))
 	for i := range stores {
 		opening.Go(func() {
-			b, err := openPinned(ctx, slices.Concat(stores[i:], stores[:i]), r)
-			results <- opened{i, b, err}
+			o := opened{index: i, err: context.Canceled} // if it panics
+			defer func() { results <- o }()
+			o.backup, o.err = openPinned(ctx, slices.Concat(stores[i:], stores[:i]), r)
 		})
 	}
 	failed := make(failure, len(stores))

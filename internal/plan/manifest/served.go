@@ -9,7 +9,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
 	"github.com/longshore-db/longshore/backup"
@@ -154,13 +153,12 @@ func (r *Round) probe(ctx context.Context, q query) error {
 		return err
 	}
 	defer r.slots.Release(1)
-	r.mu.Lock()
-	earlier, known := r.unserved[repository.ExtentOf(q.File)]
-	r.mu.Unlock()
 	needed := proofWeight
-	if known {
-		q, needed = earlier, 1
-	}
+	parallel.Locked(&r.mu, func() {
+		if earlier, known := r.unserved[repository.ExtentOf(q.File)]; known {
+			q, needed = earlier, 1
+		}
+	})
 	err := r.judge(ctx, q, needed)
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -195,33 +193,28 @@ func (r *Round) judge(ctx context.Context, q query, needed int) error {
 }
 
 func (r *Round) controlServed(ctx context.Context) bool {
-	r.mu.Lock()
-	control := r.control
-	r.mu.Unlock()
+	var control *pb.File
+	parallel.Locked(&r.mu, func() { control = r.control })
 	return control != nil && r.attempt(ctx, firstByte(control)) == nil
 }
 
 // attempt sends q to each location until one serves it, starting with the last that served a file.
 func (r *Round) attempt(ctx context.Context, q query) failure {
-	r.mu.Lock()
-	stall := min(max(minStall, stallRatio*r.slowest)*time.Duration(r.stretch), maxStall)
-	r.mu.Unlock()
+	var stall time.Duration
+	parallel.Locked(&r.mu, func() { stall = min(max(minStall, stallRatio*r.slowest)*time.Duration(r.stretch), maxStall) })
 	return r.attemptWithin(ctx, q, stall)
 }
 
 func (r *Round) attemptWithin(ctx context.Context, q query, stall time.Duration) (failed failure) {
-	r.mu.Lock()
-	first := r.location
-	r.mu.Unlock()
+	var first int
+	parallel.Locked(&r.mu, func() { first = r.location })
 	failed = make(failure, len(r.stores))
 	for n := range r.stores {
 		i := (first + n) % len(r.stores)
 		r.Requests.Add(1)
 		silence, err := q.send(ctx, repository.AsObject(r.stores[i], q.File, r.manifest.ObjectKey()), stall)
 		if err == nil {
-			r.mu.Lock()
-			r.control, r.location, r.slowest = q.File, i, max(r.slowest, silence)
-			r.mu.Unlock()
+			parallel.Locked(&r.mu, func() { r.control, r.location, r.slowest = q.File, i, max(r.slowest, silence) })
 			return nil
 		}
 		if errors.Is(err, errStalled) {
@@ -271,11 +264,12 @@ func (r *Round) FindServed(ctx context.Context, urgent func(table string) bool) 
 	if r.controlServed(ctx) {
 		return nil
 	}
-	r.mu.Lock()
-	positions := slices.Concat(r.sweep(&r.nextUrgent, urgent), r.sweep(&r.next, func(string) bool { return true }))
-	r.mu.Unlock()
+	var positions []int64
+	parallel.Locked(&r.mu, func() {
+		positions = slices.Concat(r.sweep(&r.nextUrgent, urgent), r.sweep(&r.next, func(string) bool { return true }))
+	})
 	var failures Failures
-	search, ctx := errgroup.WithContext(ctx)
+	search, ctx := parallel.WithContext(ctx)
 	search.SetLimit(ParallelProbes)
 	for began := time.Now(); len(positions) > 0 && ctx.Err() == nil && time.Since(began) < searchTimeout; positions = positions[1:] {
 		position := positions[0]

@@ -12,9 +12,8 @@ import (
 	"sync"
 	"unicode/utf8"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/longshore-db/longshore/backup"
+	"github.com/longshore-db/longshore/internal/base/parallel"
 	"github.com/longshore-db/longshore/internal/base/units"
 	"github.com/longshore-db/longshore/internal/pb"
 	"github.com/longshore-db/longshore/internal/storage/objstore"
@@ -57,7 +56,7 @@ func (m *Manifest) CheckStore(ctx context.Context, url string, options objstore.
 
 	var mu sync.Mutex
 	var problems []string
-	reads, live := errgroup.WithContext(ctx)
+	reads, live := parallel.WithContext(ctx)
 	reads.SetLimit(parallelReads)
 	for f, err := range m.allFiles() {
 		if err != nil || live.Err() != nil {
@@ -194,7 +193,7 @@ func (m *Manifest) list(ctx context.Context, store objstore.RetryingStore) (*lis
 	}
 	slices.Sort(bounds)
 	var mu sync.Mutex
-	var ranges sync.WaitGroup
+	var ranges parallel.Tasks
 	for i := range len(bounds) - 1 {
 		ranges.Go(func() {
 			// After a failure the rest of the range is read file by file, which reports any lasting cause.

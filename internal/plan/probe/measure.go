@@ -6,7 +6,7 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sync/errgroup"
+	"github.com/longshore-db/longshore/internal/base/parallel"
 )
 
 // Nothing is counted for warmUp, while connections open and bursts pass, and then for measured.
@@ -27,7 +27,7 @@ func measure(ctx context.Context, workers int, most int64, work func(context.Con
 	limited, cancel := context.WithDeadline(ctx, c.until)
 	defer cancel()
 	defer time.AfterFunc(warmUp, func() { c.restart(most) }).Stop()
-	group, limited := errgroup.WithContext(limited)
+	group, limited := parallel.WithContext(limited)
 	for range workers {
 		group.Go(func() error { return work(limited, c) })
 	}

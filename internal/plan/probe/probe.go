@@ -13,6 +13,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/longshore-db/longshore/internal/base/parallel"
 	"github.com/longshore-db/longshore/internal/pb"
 	"github.com/longshore-db/longshore/internal/storage/objstore"
 )
@@ -70,9 +71,7 @@ func (r *reader) work(ctx context.Context, received *counter) error {
 			if objstore.Lasting(err) {
 				return fmt.Errorf("read the data file %s: %w", piece.File, err)
 			}
-			r.mu.Lock()
-			r.trouble = err
-			r.mu.Unlock()
+			parallel.Locked(&r.mu, func() { r.trouble = err })
 			time.Sleep(rand.N(2 * backOff))
 		}
 	}

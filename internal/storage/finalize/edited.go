@@ -7,9 +7,8 @@ import (
 	"io/fs"
 	"maps"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/longshore-db/longshore/backup"
+	"github.com/longshore-db/longshore/internal/base/parallel"
 	"github.com/longshore-db/longshore/internal/storage/objstore"
 )
 
@@ -45,7 +44,7 @@ func findAll(ctx context.Context, store Store, folders []string, wanted map[stri
 			return err
 		}
 	}
-	asking, ctx := errgroup.WithContext(ctx)
+	asking, ctx := parallel.WithContext(ctx)
 	asking.SetLimit(sizesAtOnce)
 	for _, e := range wanted {
 		asking.Go(func() error { return find(ctx, store, e) })

@@ -21,9 +21,8 @@ import (
 	"strings"
 	"sync"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/longshore-db/longshore/backup"
+	"github.com/longshore-db/longshore/internal/base/parallel"
 	"github.com/longshore-db/longshore/internal/storage/objstore"
 )
 
@@ -137,7 +136,7 @@ func listParts(ctx context.Context, store Store, folder string, between []string
 		return errors.ErrUnsupported
 	}
 	bounds := slices.Concat([]string{folder + "/"}, between, []string{folder + "/\xff"}) // UTF-8 has no such byte
-	parts, ctx := errgroup.WithContext(ctx)
+	parts, ctx := parallel.WithContext(ctx)
 	for i := range len(bounds) - 1 {
 		parts.Go(func() error { return store.ListRange(ctx, bounds[i], bounds[i+1], each) })
 	}
@@ -146,7 +145,7 @@ func listParts(ctx context.Context, store Store, folder string, between []string
 
 // findUnlisted asks the store for the size of each of the tables' files that the listing did not show.
 func findUnlisted(ctx context.Context, store Store, b *backup.Backup, tables []backup.Table, files *fileSet) error {
-	asking, ctx := errgroup.WithContext(ctx)
+	asking, ctx := parallel.WithContext(ctx)
 	asking.SetLimit(sizesAtOnce)
 	err := b.InUse(ctx, tables, func(e backup.Extent) error {
 		if !files.Listed(e.Name) {

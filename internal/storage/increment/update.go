@@ -7,9 +7,8 @@ import (
 	"errors"
 	"slices"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/longshore-db/longshore/backup"
+	"github.com/longshore-db/longshore/internal/base/parallel"
 )
 
 const (
@@ -259,7 +258,7 @@ func (s *step) readEarlier(ctx context.Context) (_ *earlier, err error) {
 	if s.old.Hashes != nil {
 		e.hash = backup.SaltedHash(s.old.Hashes.Name)
 	}
-	var reading errgroup.Group
+	var reading parallel.Group
 	reading.Go(func() (err error) {
 		e.changes, err = s.Reader.ReadLists(ctx, s.old.ChangeLists()...)
 		return err

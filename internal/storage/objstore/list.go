@@ -11,8 +11,9 @@ import (
 	"strings"
 	"sync/atomic"
 
-	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
+
+	"github.com/longshore-db/longshore/internal/base/parallel"
 )
 
 const (
@@ -130,7 +131,7 @@ func (p RetryingStore) Sweep(ctx context.Context, folder string, keep func(name 
 func (p RetryingStore) DeleteAll(ctx context.Context, names []string) error {
 	var denied atomic.Pointer[error]
 	var denials atomic.Int64
-	deletes, live := errgroup.WithContext(ctx)
+	deletes, live := parallel.WithContext(ctx)
 	deletes.SetLimit(parallelDeletes)
 	for i := 0; i < len(names) && live.Err() == nil; i++ {
 		deletes.Go(func() error {

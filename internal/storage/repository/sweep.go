@@ -12,9 +12,8 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/longshore-db/longshore/backup"
+	"github.com/longshore-db/longshore/internal/base/parallel"
 	"github.com/longshore-db/longshore/internal/storage/objstore"
 )
 
@@ -89,7 +88,7 @@ func (s *sweep) deleteEach(ctx context.Context, names []string, remove func(cont
 
 // inParallel begins no more calls after a failure, but lets those end that have begun, so that their outcomes are known.
 func inParallel[T any](ctx context.Context, items []T, call func(T) error) error {
-	calls, live := errgroup.WithContext(ctx)
+	calls, live := parallel.WithContext(ctx)
 	calls.SetLimit(parallelSweeps)
 	for i := 0; i < len(items) && live.Err() == nil; i++ {
 		calls.Go(func() error { return call(items[i]) })

@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/longshore-db/longshore/backup"
+	"github.com/longshore-db/longshore/internal/base/parallel"
 	"github.com/longshore-db/longshore/internal/base/units"
 	"github.com/longshore-db/longshore/internal/coordinator/backupjob"
 	"github.com/longshore-db/longshore/internal/coordinator/catalog"
@@ -39,6 +40,7 @@ type aside struct {
 	*run
 	tables map[uint64]string // their names at the cut
 	stop   context.CancelFunc
+	task   parallel.Tasks
 	done   chan struct{}
 	err    error // once done is closed
 }
@@ -138,8 +140,9 @@ func (r *run) beginAside() {
 	ctx, stop := context.WithCancel(r.Context())
 	a := &aside{run: &run{Runner: r.Runner, record: r.record, job: proto.CloneOf(r.job), work: w, halved: true}, tables: w.late, stop: stop, done: make(chan struct{})}
 	r.note(func(*backupjob.Notes) { r.aside = a })
-	r.Go(func() {
+	a.task.Go(func() {
 		defer close(a.done)
+		a.err = context.Canceled // if it panics
 		var orphan *backupjob.Held
 		if orphan, a.err = a.copyPieces(ctx); orphan != nil {
 			a.err = fmt.Errorf("no node has shard %d as it was", orphan.Shard)
@@ -194,6 +197,7 @@ func (r *run) stopAside() {
 		<-a.done
 		a.endWork()
 		r.note(func(*backupjob.Notes) { r.aside = nil })
+		a.task.Wait()
 	}
 }
 

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"sync"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -15,6 +14,7 @@ import (
 
 	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/backup"
+	"github.com/longshore-db/longshore/internal/base/parallel"
 	"github.com/longshore-db/longshore/internal/base/units"
 	"github.com/longshore-db/longshore/internal/coordinator/backupjob"
 	"github.com/longshore-db/longshore/internal/coordinator/decide"
@@ -87,9 +87,7 @@ func (r *run) beginWork(held []*backupjob.Held) {
 	r.endWork()
 	r.StorePaths(r.job.Backup.Request.Url).Try()
 	holders := backupjob.NewHolders(held, r.incarnation)
-	r.mu.Lock()
-	r.holders = holders
-	r.mu.Unlock()
+	parallel.Locked(&r.mu, func() { r.holders = holders })
 	r.work = &copying{
 		held: held, copied: make([]bool, len(held)), entries: newEntrySpool(r.FS, r.Spools(), len(held)), tally: backupjob.NewTally(held),
 		calls: map[*backupjob.Copy]*copyCall{}, troubles: map[string]string{}, futile: map[int64]int64{}, moved: time.Now(),
@@ -135,9 +133,11 @@ func (r *run) copy(ctx context.Context, store objstore.RetryingStore) error {
 			}
 		}
 	}
-	applied := r.applyEarly()
-	orphan, err := r.copyPieces(ctx)
-	if applied(); err != nil {
+	orphan, err := func() (*backupjob.Held, error) {
+		defer r.applyEarly()()
+		return r.copyPieces(ctx)
+	}()
+	if err != nil {
 		return err
 	} else if orphan != nil {
 		return r.abandon(fmt.Sprintf("no node has shard %d as it was", orphan.Shard))
@@ -157,9 +157,9 @@ func (r *run) abandon(why string) error {
 
 // copyPieces returns when every piece is copied, or with one that cannot be.
 func (r *run) copyPieces(ctx context.Context) (orphan *backupjob.Held, err error) {
-	var calls sync.WaitGroup
-	defer calls.Wait()
 	ctx, cancel := context.WithCancel(ctx)
+	calls := parallel.Tasks{Cancel: cancel}
+	defer calls.Wait()
 	defer cancel()
 	w, news, ticks := r.work, make(chan copyNews), time.Tick(decide.Tick)
 	defer clear(w.calls)
@@ -256,6 +256,8 @@ func (call *copyCall) setPace(job *pb.CopyRequest, calls int) {
 // call passes paces to a node and its answers back, until the copy ends.
 func (r *run) call(ctx context.Context, call *copyCall, news chan<- copyNews) {
 	watched, node, cancel := r.reach(ctx, call.Node)
+	sending := parallel.Tasks{Cancel: cancel}
+	defer sending.Wait()
 	defer cancel()
 	b := r.job.Backup
 	order := &pb.CopyOrder{
@@ -273,7 +275,7 @@ func (r *run) call(ctx context.Context, call *copyCall, news chan<- copyNews) {
 		}
 	}
 	if err == nil {
-		go func() {
+		sending.Go(func() {
 			for ; ; order = nil {
 				select {
 				case pace := <-call.paces:
@@ -282,7 +284,7 @@ func (r *run) call(ctx context.Context, call *copyCall, news chan<- copyNews) {
 					return
 				}
 			}
-		}()
+		})
 	}
 	for {
 		n := copyNews{call: call, err: err}

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -14,6 +13,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/longshore-db/longshore/backup"
+	"github.com/longshore-db/longshore/internal/base/parallel"
 	"github.com/longshore-db/longshore/internal/base/units"
 	"github.com/longshore-db/longshore/internal/coordinator/backupjob"
 	"github.com/longshore-db/longshore/internal/coordinator/decide"
@@ -174,9 +174,9 @@ type batchRun struct {
 // runBatches returns when each piece is stored or given up. With folds, it may instead fail with errStuck.
 func (r *run) runBatches(ctx context.Context, pieces []*backupjob.Held, folds bool) error {
 	batches := backupjob.NewBatches(pieces)
-	var calls sync.WaitGroup
-	defer calls.Wait()
 	ctx, cancel := context.WithCancel(ctx)
+	calls := parallel.Tasks{Cancel: cancel}
+	defer calls.Wait()
 	defer cancel()
 	b := &batchRun{run: r, batches: batches, calls: map[*copyCall]*backupjob.Batch{}, moved: time.Now()}
 	defer clear(r.work.troubles)

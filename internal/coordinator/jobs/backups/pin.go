@@ -313,7 +313,7 @@ func (p *pinning) blameNodes(err error) error {
 
 // step has some nodes take a step at once. The cut goes on without one that fails, unless that has yet to vouch.
 func (p *pinning) step(ctx context.Context, step pb.CutRequest_Step, asked func(*cutNode) bool) (first error) {
-	var calls sync.WaitGroup
+	var calls parallel.Tasks
 	var once sync.Once
 	for _, n := range p.nodes {
 		if n.answer = nil; n.err != nil || !asked(n) {

@@ -66,11 +66,11 @@ func (r *run) startPrunes() (stop func()) {
 	}
 	ctx, cancel := context.WithCancel(r.Context())
 	done := make(chan struct{})
-	go func() {
+	r.Detach(func() {
 		defer close(done)
 		defer cancel()
-		r.keepPruning(ctx, job)
-	}()
+		r.Supervise(job.Number, func() { r.keepPruning(ctx, job) })
+	})
 	return func() {
 		cancel()
 		select {
@@ -97,10 +97,10 @@ func (r *run) keepPruning(ctx context.Context, job *pb.JobRecord) {
 		began, report := time.Now(), &api.Prune{AfterPoints: points}
 		options.Standing.Author = r.Author(request.Url)
 		unpaused, cancel := context.WithCancel(ctx)
-		go func() {
+		r.Detach(func() {
+			defer cancel()
 			_ = r.Await(unpaused, func(*health.View) bool { return r.record.Held })
-			cancel()
-		}()
+		})
 		err := jobs.UseStore(unpaused, request.Url, objstore.Options{Dial: r.Dial, Existing: backupjob.MountProof(job.Backup)}, func(store objstore.RetryingStore) error {
 			pruned, err := repository.Prune(unpaused, store, r.KeyFor(job.Backup.KeyId == ""), options)
 			if err == nil {

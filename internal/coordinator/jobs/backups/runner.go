@@ -36,7 +36,7 @@ func NewRunner(host jobs.Host) *Runner { return &Runner{Host: host, runs: map[ui
 // Inherit is Start for a new leader.
 func (rn *Runner) Inherit(v *health.View) {
 	rn.Start(v)
-	rn.Go(rn.keepLocks)
+	rn.Go(jobs.NoJob, rn.keepLocks)
 	rn.mu.Lock()
 	defer rn.mu.Unlock()
 	for _, r := range rn.runs {
@@ -55,7 +55,7 @@ func (rn *Runner) Start(v *health.View) {
 				r.standing = &standing{}
 			}
 			rn.runs[job.Number] = r
-			rn.Go(r.run)
+			rn.Go(job.Number, r.run)
 		}
 	}
 }

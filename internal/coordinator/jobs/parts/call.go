@@ -47,16 +47,22 @@ func (r *run[Request, Reply]) open(ctx context.Context, node string) *call[Reque
 	r.calls[node] = c
 	r.tasks.Go(func() {
 		defer release()
-		stream, err := r.Open(ctx, conn)
-		if err == nil {
-			r.tasks.Go(func() { c.sendAll(stream) })
-			err = c.receiveAll(stream, r.answered)
-		}
-		c.err = cmp.Or(context.Cause(ctx), err)
-		close(c.replies)
+		r.converse(c, conn)
 		<-ctx.Done()
 	})
 	return c
+}
+
+// converse sends a call's requests and receives its replies, until it fails.
+func (r *run[Request, Reply]) converse(c *call[Request, Reply], conn grpc.ClientConnInterface) {
+	defer close(c.replies)
+	c.err = context.Canceled // if it panics
+	stream, err := r.Open(c.ctx, conn)
+	if err == nil {
+		r.tasks.Go(func() { c.sendAll(stream) })
+		err = c.receiveAll(stream, r.answered)
+	}
+	c.err = cmp.Or(context.Cause(c.ctx), err)
 }
 
 func (c *call[Request, Reply]) receiveAll(stream grpc.BidiStreamingClient[Request, Reply], answered parallel.Signal) error {
@@ -89,10 +95,8 @@ func (c *call[Request, Reply]) sendAll(stream grpc.BidiStreamingClient[Request, 
 		case <-c.ctx.Done():
 			return
 		}
-		c.mu.Lock()
-		requests := c.unsent
-		c.unsent = nil
-		c.mu.Unlock()
+		var requests []*Request
+		parallel.Locked(&c.mu, func() { requests, c.unsent = c.unsent, nil })
 		for i := 0; i < len(requests) && err == nil; i++ {
 			err = stream.Send(requests[i])
 		}

@@ -14,7 +14,6 @@ import (
 	"iter"
 	"math/rand/v2"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/google/btree"
@@ -87,7 +86,7 @@ func (p *piece[Request, Reply]) before(o *piece[Request, Reply]) bool {
 type run[Request, Reply any] struct {
 	Work[Request, Reply]
 	leader   jobs.Leader
-	tasks    sync.WaitGroup
+	tasks    parallel.Tasks
 	pieces   *btree.BTreeG[*piece[Request, Reply]]
 	weight   int
 	failing  time.Time                        // of the first failure since the last reply
@@ -100,9 +99,9 @@ type run[Request, Reply any] struct {
 func Run[Request, Reply any](ctx context.Context, leader jobs.Leader, parts iter.Seq2[Part, error], work Work[Request, Reply]) error {
 	r := &run[Request, Reply]{Work: work, leader: leader, pieces: btree.NewG(16, (*piece[Request, Reply]).before), calls: map[string]*call[Request, Reply]{}, answered: parallel.NewSignal()}
 	defer r.tasks.Wait()
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	defer context.AfterFunc(leader.Context(), cancel)()
+	ctx, r.tasks.Cancel = context.WithCancel(ctx)
+	defer r.tasks.Cancel()
+	defer context.AfterFunc(leader.Context(), r.tasks.Cancel)()
 	number := 0
 	for part, err := range parts {
 		if number++; err == nil {

@@ -11,8 +11,6 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/longshore-db/longshore/internal/base/parallel"
 	"github.com/longshore-db/longshore/internal/coordinator/catalog"
 	"github.com/longshore-db/longshore/internal/coordinator/health"
@@ -54,9 +52,9 @@ type unservedWatch struct {
 // watchUnserved starts to defer and readmit a job's tables, until ctx ends.
 func (rn *Runner) watchUnserved(ctx context.Context, run *run) {
 	w := &unservedWatch{Runner: rn, run: run, asked: map[uint64]bool{}}
-	rn.Go(func() { w.repeat(ctx, w.reportedLooks, w.deferTurn, func(uint) int { return 1 }) })
+	rn.Go(run.job.Number, func() { w.repeat(ctx, w.reportedLooks, w.deferTurn, func(uint) int { return 1 }) })
 	// A deferred file may only be slow. So every second turn waits twice as long for it, every fourth four times, and so on.
-	rn.Go(func() {
+	rn.Go(run.job.Number, func() {
 		w.repeat(ctx, w.deferredLooks, w.readmitTurn, func(stalled uint) int { return 1 << bits.TrailingZeros(stalled+1) })
 	})
 }
@@ -227,7 +225,7 @@ func (w *unservedWatch) deferredLooks(v *health.View) (looks []*look) {
 // ask answers the looks as far as it can, and returns the first error that left one open.
 func (w *unservedWatch) ask(ctx context.Context, round *manifest.Round, looks []*look) error {
 	var failures manifest.Failures
-	asking, ctx := errgroup.WithContext(ctx)
+	asking, ctx := parallel.WithContext(ctx)
 	asking.SetLimit(manifest.ParallelProbes)
 	for _, k := range looks {
 		asking.Go(func() error {

@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	"github.com/longshore-db/longshore/api"
+	"github.com/longshore-db/longshore/internal/base/parallel"
 	"github.com/longshore-db/longshore/internal/coordinator/health"
 	"github.com/longshore-db/longshore/internal/coordinator/jobs"
 	"github.com/longshore-db/longshore/internal/coordinator/restore"
@@ -18,11 +19,11 @@ func (rn *Runner) Describe(v *health.View, job *pb.JobRecord) *api.Job {
 		return rn.describeStandby(v, job)
 	}
 	var notes restore.Notes
-	rn.mu.Lock()
-	if r := rn.runs[job.Number]; r != nil {
-		notes = r.notes
-	}
-	rn.mu.Unlock()
+	parallel.Locked(&rn.mu, func() {
+		if r := rn.runs[job.Number]; r != nil {
+			notes = r.notes
+		}
+	})
 	status := restore.Progress(v, job, notes)
 	status.Ranks, status.Locations = restore.Ranks(job), describeLocations(job)
 	status.Standby = v.Job(job.Standby).GetId()

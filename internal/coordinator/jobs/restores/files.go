@@ -162,13 +162,9 @@ func sendFiles(m *manifest.Manifest, s *pb.Shard, tables []*pb.TableRecord, send
 // discardManifest makes a job's run read the manifest again, since its local copy is damaged.
 func (rn *Runner) discardManifest(job uint64, m *manifest.Manifest, cause error) {
 	rn.mu.Lock()
-	run := rn.runs[job]
-	current := run != nil && run.manifest == m
-	if current {
+	defer rn.mu.Unlock()
+	if run := rn.runs[job]; run != nil && run.manifest == m {
 		run.manifest = nil
-	}
-	rn.mu.Unlock()
-	if current {
 		rn.Log.Warn("reading a manifest again", "error", cause)
 		rn.closeManifest(m)
 	}

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync"
 	"time"
 
 	"google.golang.org/grpc/status"
@@ -77,11 +76,14 @@ func (rn *Runner) startFollowers(v *health.View) {
 	defer rn.mu.Unlock()
 	for _, job := range v.RunningStandbys() {
 		if rn.followers[job.Number] == nil && rn.Context().Err() == nil {
-			f := &follower{
-				Runner: rn, record: job, parents: map[string]string{}, suspects: map[uint64]bool{}, readBackAfter: time.Now().Add(readBackEvery),
-			}
-			rn.followers[job.Number] = f
-			rn.Go(f.run)
+			rn.followers[job.Number] = &follower{Runner: rn, record: job} // until the task has begun
+			rn.Go(job.Number, func() {
+				f := &follower{
+					Runner: rn, record: job, parents: map[string]string{}, suspects: map[uint64]bool{}, readBackAfter: time.Now().Add(readBackEvery),
+				}
+				parallel.Locked(&rn.mu, func() { rn.followers[job.Number] = f })
+				f.run()
+			})
 		}
 	}
 }
@@ -89,12 +91,13 @@ func (rn *Runner) startFollowers(v *health.View) {
 func (f *follower) run() {
 	layout, job := f.Snapshot(f.record)
 	running, stop := context.WithCancel(f.Context())
-	f.keepHold(running, job, layout.Revision())
-	f.Go(func() { f.watchRuin(running, job) })
-	defer f.releaseFollowHold(job, layout.Revision())
 	defer stop()
-	for failures := 0; f.refresh(); {
+	f.keepHold(running, job, layout.Revision())
+	f.Go(job.Number, func() { f.watchRuin(running, job) })
+	failures := 0
+	turn := func() {
 		ctx, end := f.untilOverruled(true)
+		defer end()
 		rest, err := f.step(ctx)
 		trouble := ""
 		if err != nil && ctx.Err() == nil {
@@ -105,8 +108,12 @@ func (f *follower) run() {
 		}
 		f.note(func(n *restore.StandbyNotes) { n.Trouble, f.stepEnded = trouble, time.Now() })
 		parallel.Sleep(ctx, rest)
-		end()
 	}
+	for f.refresh() {
+		turn()
+	}
+	stop()
+	f.releaseFollowHold(job, layout.Revision())
 }
 
 // refresh copies the record and reports whether the job runs, or else ends the follower.
@@ -129,7 +136,7 @@ func (f *follower) refresh() (runs bool) {
 // Unless it is brief, the step goes on through a promotion that has to catch up, since it does just that.
 func (f *follower) untilOverruled(brief bool) (_ context.Context, end func()) {
 	ctx, cancel := context.WithCancel(f.Context())
-	var watching sync.WaitGroup
+	var watching parallel.Tasks
 	was := f.job
 	watching.Go(func() {
 		defer cancel()

@@ -34,11 +34,10 @@ func (f *follower) needs(point string) {
 // keepHold moves the standby's hold along, at each of its locations, until ctx ends.
 func (f *follower) keepHold(ctx context.Context, job *pb.JobRecord, attempt uint64) {
 	for _, url := range job.URLs() {
-		f.Go(func() {
+		f.Go(job.Number, func() {
 			for hold := followHold(job, attempt); ; {
-				f.mu.Lock()
-				point := f.needed
-				f.mu.Unlock()
+				var point string
+				parallel.Locked(&f.mu, func() { point = f.needed })
 				if point != hold.Point {
 					_ = f.atEach(ctx, []string{url}, neededHoldTimeout, func(ctx context.Context, store objstore.RetryingStore) error { // a copy may not have the point yet
 						b, err := repository.Open(ctx, store, f.KeyFor(job.Request.Plaintext), point)
@@ -62,7 +61,7 @@ func (f *follower) keepHold(ctx context.Context, job *pb.JobRecord, attempt uint
 
 // releaseFollowHold releases the holds of a standby that has stopped, up to an attempt. The catalog does not record that, so each new leader does it again.
 func (rn *Runner) releaseFollowHold(job *pb.JobRecord, attempt uint64) {
-	rn.Go(func() {
+	rn.Go(job.Number, func() {
 		urls := jobs.Get(rn, func(*health.View) []string { return job.URLs() })
 		for tries := 0; rn.release(followHold(job, attempt), urls, tries) && parallel.Sleep(rn.Context(), releaseBackoff.After(tries)); {
 			tries++

@@ -4,8 +4,6 @@ import (
 	"context"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/longshore-db/longshore/internal/base/parallel"
 	"github.com/longshore-db/longshore/internal/coordinator/health"
 	"github.com/longshore-db/longshore/internal/coordinator/jobs"
@@ -33,7 +31,7 @@ func (f *follower) readBack(ctx context.Context) error {
 	readings := restore.NextReadings(layout, f.job, jobs.Get(f, func(v *health.View) int { return len(v.Usable()) }))
 	limited, cancel := context.WithTimeout(ctx, readBackTimeout)
 	defer cancel()
-	group, limited := errgroup.WithContext(limited)
+	group, limited := parallel.WithContext(limited)
 	for _, reading := range readings {
 		group.Go(func() error { return f.readReplicas(limited, reading) })
 	}

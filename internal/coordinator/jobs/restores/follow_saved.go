@@ -9,12 +9,12 @@ import (
 	"strings"
 	"time"
 
-	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/backup"
+	"github.com/longshore-db/longshore/internal/base/parallel"
 	"github.com/longshore-db/longshore/internal/coordinator/health"
 	"github.com/longshore-db/longshore/internal/coordinator/jobs"
 	"github.com/longshore-db/longshore/internal/coordinator/jobs/parts"
@@ -153,7 +153,7 @@ func (f *follower) checkReadable(ctx context.Context, c *comparison, ranges []di
 	for i := range ranges {
 		ranges[i].Was = shared[ranges[i].Want.Name]
 	}
-	group, ctx := errgroup.WithContext(ctx)
+	group, ctx := parallel.WithContext(ctx)
 	group.SetLimit(max(1, len(jobs.Get(f, (*health.View).Usable))))
 	request, size, turn := &pb.CheckRequest{Source: c.source}, int64(0), 0
 	flush := func() {

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/longshore-db/longshore/api"
@@ -71,7 +70,7 @@ func (rn *Runner) atEach(ctx context.Context, urls []string, timeout time.Durati
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	errs := make([]error, len(urls))
-	var calls sync.WaitGroup
+	var calls parallel.Tasks
 	for i, url := range urls {
 		calls.Go(func() {
 			options := objstore.Options{Dial: rn.Dial, Existing: ".", Waiting: func(error) {}}
@@ -205,7 +204,7 @@ func (rn *Runner) releaseWhenDone(job *pb.JobRecord) {
 	if job.Point == "" || job.Backup != nil || job.Following != nil || rn.Context().Err() != nil {
 		return
 	}
-	rn.Go(func() {
+	rn.Go(job.Number, func() {
 		urls, err := rn.holdWhileNeeded(job)
 		hold := restoreHold(job.Request)
 		hold.Point = jobs.Get(rn, func(*health.View) string { return job.Point })

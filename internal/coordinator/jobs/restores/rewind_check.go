@@ -9,8 +9,6 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/longshore-db/longshore/backup"
 	"github.com/longshore-db/longshore/internal/base/keys"
 	"github.com/longshore-db/longshore/internal/base/parallel"
@@ -71,7 +69,7 @@ func (rn *Runner) checkRewound(r *run) error {
 	if err := w.step(&pb.StepRewind{Step: &pb.StepRewind_Checked{Checked: true}}); err != nil {
 		return err
 	}
-	rn.Go(func() { // a replica that finds damage reports that itself
+	rn.Go(r.job.Number, func() { // a replica that finds damage reports that itself
 		for _, span := range later {
 			if rn.Context().Err() != nil {
 				return
@@ -98,7 +96,7 @@ func (w *rewinder) checkSpans(ctx context.Context, spans []keys.Span, chosen fun
 	w.note(func(n *restore.RewindNotes) { n.Unread = int64(len(readings)) })
 	w.measure()
 	var mu sync.Mutex
-	var group errgroup.Group
+	var group parallel.Group
 	group.SetLimit(w.nodes)
 	for i, reading := range readings {
 		if readings[i] = nil; w.Await(ctx, func(*health.View) bool { return !w.run.job.Held }) != nil || ctx.Err() != nil {

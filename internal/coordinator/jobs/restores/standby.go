@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"github.com/longshore-db/longshore/api"
+	"github.com/longshore-db/longshore/internal/base/parallel"
 	"github.com/longshore-db/longshore/internal/coordinator/catalog"
 	"github.com/longshore-db/longshore/internal/coordinator/health"
 	"github.com/longshore-db/longshore/internal/coordinator/jobs"
@@ -119,11 +120,11 @@ func stepOf(job *pb.JobRecord, step *pb.StepStandby) *pb.Command {
 
 func (rn *Runner) describeStandby(v *health.View, job *pb.JobRecord) *api.Job {
 	var notes restore.StandbyNotes
-	rn.mu.Lock()
-	if f := rn.followers[job.Number]; f != nil {
-		notes = f.notes
-	}
-	rn.mu.Unlock()
+	parallel.Locked(&rn.mu, func() {
+		if f := rn.followers[job.Number]; f != nil {
+			notes = f.notes
+		}
+	})
 	if load := v.UnfinishedLoad(job); load != nil {
 		notes.Load = rn.Describe(v, load)
 	}

@@ -10,10 +10,10 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/longshore-db/longshore/api"
+	"github.com/longshore-db/longshore/internal/base/parallel"
 	"github.com/longshore-db/longshore/internal/base/units"
 	"github.com/longshore-db/longshore/internal/coordinator/catalog"
 	"github.com/longshore-db/longshore/internal/coordinator/health"
@@ -145,14 +145,14 @@ func (rn *Runner) Submit(ctx context.Context, r *api.RestoreRequest, submitted t
 	}
 	defer func() {
 		if s.m != nil && s.m.Point != "" {
-			go rn.releaseUnlessOpened(r, s.found.urls)
+			rn.Detach(func() { rn.releaseUnlessOpened(r, s.found.urls) })
 		}
 	}()
 	if err := s.hold(ctx); err != nil {
 		return nil, nil, err
 	}
 	ended := make(chan error, 2)
-	go func() {
+	parallel.Go(func() {
 		ended <- rn.planInTurn(func() (err error) {
 			if job, response, err = rn.attach(ctx, r, locate); job != nil || err != nil { // another command may have come first
 				return err
@@ -168,8 +168,14 @@ func (rn *Runner) Submit(ctx context.Context, r *api.RestoreRequest, submitted t
 			writePlan()
 			return nil
 		})
-	}()
+	}, func(p *parallel.Panic) { // the job's run, if it has one, goes on with the plan
+		jobs.LogPanic(rn.Log, p)
+		ended <- p
+	})
 	err = <-ended
+	if p, panicked := errors.AsType[*parallel.Panic](err); panicked {
+		panic(p)
+	}
 	return job, response, err
 }
 
@@ -314,7 +320,7 @@ func (rn *Runner) inspect(ctx context.Context, r *api.RestoreRequest, found loca
 		return nil, 0, fmt.Errorf("too few nodes: %d are live and a restore needs %d (away: %s); start or add nodes",
 			nodes, catalog.Copies, units.Some(absent))
 	}
-	group, ctx := errgroup.WithContext(ctx)
+	group, ctx := parallel.WithContext(ctx)
 	group.Go(func() error { return rn.checkAccess(ctx, r, found) })
 	group.Go(func() (err error) {
 		m, err = rn.loadManifest(ctx, r, found, nodes)
