@@ -3,7 +3,7 @@ package version
 import "google.golang.org/protobuf/reflect/protoreflect"
 
 // latest is the version that this source tree adds to. docs/contributing.md says when to raise it.
-const latest uint32 = 6
+const latest uint32 = 7
 
 // introduced gives the version that added each command, field or enum value of a log entry, such as
 // "longshore.internal.ShardCommand.batch". It needs no entries for [Oldest] and earlier versions.

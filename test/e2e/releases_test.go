@@ -20,6 +20,7 @@ const (
 	thirdRelease  = "dc4270b3fae3bd468f7f0e934ba66fa9281604e0"
 	fourthRelease = "c3ae9b1d18e1ca254cf04c725e9d4682f16f3a7b"
 	fifthRelease  = "47955238719c2f24aec3f38dc0e65b2ce1aac99e"
+	sixthRelease  = "f33ba29bd2c1c1c86a7626cdc6bff13b74b37992"
 )
 
 // withRelease builds a release from the repository's history, and returns an operator whose commands run that program.
@@ -48,17 +49,19 @@ func (o *operator) withRelease(commit string) *operator {
 // CI runs this early, so that the compiler does not compete with the tests of clusters.
 func TestEarlierReleasesBuild(t *testing.T) {
 	o := newOperator(t)
-	for _, commit := range []string{thirdRelease, fourthRelease, fifthRelease} {
+	for _, commit := range []string{thirdRelease, fourthRelease, fifthRelease, sixthRelease} {
 		o.withRelease(commit).run("--help").shows("restore")
 	}
 }
 
-// TestUpgradeFromTheFifthRelease follows docs/upgrade.md beside clients, and goes back once on the way. The old program
+func TestUpgradeFromTheFifthRelease(t *testing.T) { newOperator(t).upgradeFrom(fifthRelease, 5) }
+
+func TestUpgradeFromTheSixthRelease(t *testing.T) { newOperator(t).upgradeFrom(sixthRelease, 6) }
+
+// upgradeFrom follows docs/upgrade.md beside clients, and goes back once on the way. The old program
 // has begun a standing backup, a restore, a replacing restore and a backup, and the new one must carry them all on.
-func TestUpgradeFromTheFifthRelease(t *testing.T) {
-	const from = 5
-	o := newOperator(t)
-	old, repo, slowCopy, lastCopy := o.withRelease(fifthRelease), o.store.url("repo"), o.store.url("slow"), o.store.url("last")
+func (o *operator) upgradeFrom(release string, from uint32) {
+	old, repo, slowCopy, lastCopy := o.withRelease(release), o.store.url("repo"), o.store.url("slow"), o.store.url("last")
 	settled, loading := o.generate("settled", small), o.generate("loading", medium)
 	replacement := old.importData("replacement", contents{"replaced": {"key": "new"}})
 	old.up(4)
