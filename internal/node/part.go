@@ -26,7 +26,7 @@ func (n *node) readPart(ctx context.Context, part *pb.TablePart, use func(shard 
 		err = t.replica.read(t.key, part.Version, func(state *shard.State, lease *engine.Lease) error {
 			if bytes.Compare(span.End, state.Span.End) > 0 {
 				return shard.ErrOutside
-			} else if damage := t.replica.unreadable.Load(); damage != nil { // a comparison skips the files that it takes to be equal
+			} else if damage := t.replica.unreadable.Load(); damage != nil { // a comparison may skip the files that it takes to be equal
 				return api.Errorf(api.Reason_REASON_UNAVAILABLE, "shard %d is damaged: %s", t.replica.shard, *damage)
 			}
 			return use(t.replica.shard, lease)

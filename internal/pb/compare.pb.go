@@ -261,8 +261,10 @@ type CompareRequest struct {
 	Part   *TablePart    `protobuf:"bytes,2,opt,name=part,proto3" json:"part,omitempty"`
 	// With `source`: send no writes.
 	CountOnly bool `protobuf:"varint,3,opt,name=count_only,json=countOnly,proto3" json:"count_only,omitempty"`
-	// With `source`: hold the parts for CatchUp, while this patch is open.
-	Patch         uint64 `protobuf:"varint,4,opt,name=patch,proto3" json:"patch,omitempty"`
+	// With `source`: hold the parts for CatchUp, while this patch is open. Each is read back.
+	Patch uint64 `protobuf:"varint,4,opt,name=patch,proto3" json:"patch,omitempty"`
+	// With `part`: read all its pairs from the disk, even those that are known to be equal.
+	ReadBack      bool `protobuf:"varint,5,opt,name=read_back,json=readBack,proto3" json:"read_back,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -323,6 +325,13 @@ func (x *CompareRequest) GetPatch() uint64 {
 		return x.Patch
 	}
 	return 0
+}
+
+func (x *CompareRequest) GetReadBack() bool {
+	if x != nil {
+		return x.ReadBack
+	}
+	return false
 }
 
 // CompareResponse covers a part's keys from the last response on.
@@ -889,13 +898,14 @@ const file_internal_pb_compare_proto_rawDesc = "" +
 	"\x03was\x18\t \x01(\v2\x1b.longshore.internal.EntriesR\x03was\"r\n" +
 	"\aEntries\x124\n" +
 	"\x05files\x18\x01 \x03(\v2\x1e.longshore.internal.CopiedFileR\x05files\x121\n" +
-	"\x06slices\x18\x02 \x03(\v2\x19.longshore.internal.SliceR\x06slices\"\xb2\x01\n" +
+	"\x06slices\x18\x02 \x03(\v2\x19.longshore.internal.SliceR\x06slices\"\xcf\x01\n" +
 	"\x0eCompareRequest\x128\n" +
 	"\x06source\x18\x01 \x01(\v2 .longshore.internal.BackupSourceR\x06source\x121\n" +
 	"\x04part\x18\x02 \x01(\v2\x1d.longshore.internal.TablePartR\x04part\x12\x1d\n" +
 	"\n" +
 	"count_only\x18\x03 \x01(\bR\tcountOnly\x12\x14\n" +
-	"\x05patch\x18\x04 \x01(\x04R\x05patch\"\xc7\x01\n" +
+	"\x05patch\x18\x04 \x01(\x04R\x05patch\x12\x1b\n" +
+	"\tread_back\x18\x05 \x01(\bR\breadBack\"\xc7\x01\n" +
 	"\x0fCompareResponse\x12+\n" +
 	"\x06writes\x18\x01 \x03(\v2\x13.longshore.v1.WriteR\x06writes\x12\x12\n" +
 	"\x04next\x18\x02 \x01(\fR\x04next\x124\n" +

@@ -19,7 +19,6 @@ import (
 	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/backup"
 	"github.com/longshore-db/longshore/client"
-	"github.com/longshore-db/longshore/internal/base/knownbug"
 	"github.com/longshore-db/longshore/internal/base/parallel"
 	"github.com/longshore-db/longshore/internal/lab/chaos/damage"
 	"github.com/longshore-db/longshore/internal/lab/gen"
@@ -549,7 +548,7 @@ func TestNoExportFromDisksHasAHalfChangedTable(t *testing.T) {
 	})
 }
 
-// rotten restores a table of one shard, and changes a key. The followers then have rot in a file that no rollback reads.
+// rotten restores a table of one shard, and changes a key. The followers then have rot in a file that no comparison reads.
 func rotten(w *whole.World) (c *whole.Cluster, url string, data *gen.Dataset, leader *whole.Machine) {
 	c = w.NewCluster("main", 3)
 	url, data = w.Store.Generate("b", gen.Config{Tables: 1, Files: 2, Bytes: 2 << 20, Seed: w.Seed})
@@ -601,11 +600,16 @@ func expectPaused(c *whole.Cluster, id, reason string) {
 	})
 }
 
-func TestARollbackDoesNotSucceedOverRotInEveryCopy(t *testing.T) {
+// Clients may have written since the switch, so the job cannot load the table anew by itself.
+func TestARollbackDoesNotSucceedIfItsLastCopyRotsAfterTheSwitch(t *testing.T) {
 	whole.Run(t, func(w *whole.World) {
 		c, url, data, leader := rotten(w)
-		rotPacks(leader, w)
+		away := c.Nodes().Without(whole.Machines{leader})[0]
+		c.Run("restore", url, "--replace", "--id", "back", "--detach")
+		away.Kill() // which holds the check up
 		c.Run("restore", url, "--replace", "--id", "back", "--wait", "tables")
+		rotPacks(leader, w)
+		away.Start()
 		expectPaused(c, "back", "has no whole copy")
 		c.Run("job", "cancel", "back")
 		fails(c, 1, "has not read all their replicas", "job", "wait", "back")
@@ -662,7 +666,6 @@ func TestARollbackThatLoadsSomeTablesChecksTheOthers(t *testing.T) {
 		c := w.NewCluster("main", 3)
 		url, data := w.Store.Generate("b", gen.Config{Tables: 2, Files: 2, Bytes: 4 << 20, Seed: w.Seed})
 		c.Run("restore", url, "--ready-copies", "3", "--tables", data.TableName(0))
-		c.Run("put", data.TableName(0), "\x7f", "damage")
 		time.Sleep(5 * time.Second) // the background check rests
 		leader := c.Machine(listShards(c)[0].Leader)
 		c.Nodes().Without(whole.Machines{leader}).Each(func(m *whole.Machine) { rotPacks(m, w) })
@@ -670,65 +673,7 @@ func TestARollbackThatLoadsSomeTablesChecksTheOthers(t *testing.T) {
 		c.Run("restore", url, "--replace", "--id", "back", "--max-pause", "510ms")
 		leader.ReplaceDisk("")
 		leader.Start()
-		expectInPlace(c, "back", 1, 1)
-		c.Holds(data, "")
-	})
-}
-
-func TestRotInAShardThatDidNotDifferIsRepairedSoonAfterARollback(t *testing.T) {
-	whole.Run(t, func(w *whole.World) {
-		c := w.NewCluster("main", 3)
-		url, data := w.Store.Generate("b", gen.Config{Tables: 1, Files: 2, Bytes: 2 << 20, Seed: w.Seed})
-		c.Run("restore", url, "--ready-copies", "3")
-		time.Sleep(5 * time.Second) // the background check rests
-		leader := c.Machine(listShards(c)[0].Leader)
-		c.Nodes().Without(whole.Machines{leader}).Each(func(m *whole.Machine) { rotPacks(m, w) })
-		c.Run("restore", url, "--replace", "--id", "back")
 		expectInPlace(c, "back", 1, 0)
-		time.Sleep(20 * time.Second)
-		leader.ReplaceDisk("")
-		leader.Start()
-		c.Holds(data, "")
-	})
-}
-
-func TestARollbackDoesNotSucceedOverRotInAShardThatDidNotDiffer(t *testing.T) {
-	whole.Run(t, func(w *whole.World) {
-		c := w.NewCluster("main", 3)
-		url, _ := w.Store.Generate("b", gen.Config{Tables: 1, Files: 2, Bytes: 2 << 20, Seed: w.Seed})
-		c.Run("restore", url, "--ready-copies", "3")
-		time.Sleep(5 * time.Second) // the background check rests
-		c.Nodes().Each(func(m *whole.Machine) { rotPacks(m, w) })
-		c.Run("restore", url, "--replace", "--id", "back", "--wait", "tables")
-		time.Sleep(20 * time.Second)
-		var err error
-		if jobNamed(c, "back").State == api.JobSucceeded && c.Start("verify").Err() != nil {
-			err = errors.New("the job has succeeded, and verify fails")
-		}
-		knownbug.Expect(w, "A rollback can succeed although a shard that it did not change is damaged", "has succeeded", err)
-	})
-}
-
-func TestARollbackDoesNotWaitForShardsThatDidNotDiffer(t *testing.T) {
-	whole.Run(t, func(w *whole.World) {
-		c := w.NewCluster("main", 4)
-		url, data := w.Store.Generate("b", gen.Config{Tables: 1, Files: 8, Bytes: 16 << 20, Seed: w.Seed})
-		c.Run("restore", url, "--ready-copies", "3", "--shard-size", "2MiB")
-		away := c.Machine(listShards(c)[0].Leader)
-		away.Kill() // most shards can now be read on only two replicas
-		time.Sleep(10 * time.Second)
-		c.Run("restore", url, "--replace", "--id", "same", "--detach")
-		time.Sleep(10 * time.Second)
-		expectInPlace(c, "same", 1, 0)
-
-		c.Run("put", data.TableName(0), "\x00", "damage")
-		c.Run("restore", url, "--replace", "--id", "back", "--wait", "tables")
-		expectPaused(c, "back", "is away")
-		if job := jobNamed(c, "back"); !strings.HasSuffix(job.Bottleneck, "have yet to be read: 1") {
-			w.Errorf("the job waits for more than the changed shard: %v", job)
-		}
-		away.Start()
-		c.Run("job", "wait", "back")
 		c.Holds(data, "")
 	})
 }

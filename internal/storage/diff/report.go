@@ -19,12 +19,18 @@ const ResponseBytes = 256 << 10
 // Respond has compare run a comparison, and sends its writes and its result in messages of bounded size.
 func Respond(countOnly bool, send func(*pb.CompareResponse) error, compare func(*Comparison) error) error {
 	work, response, weight := new(Comparison), new(pb.CompareResponse), int64(0)
+	var sent []byte // the key up to which responses have been sent
 	flush := func(next []byte) error {
+		if next != nil && bytes.Equal(next, sent) { // each response covers some key
+			return nil
+		}
+		sent = next
 		full := response
 		full.Next, full.Result = next, work.Result.Message()
 		work.Result, response, weight = Result{}, new(pb.CompareResponse), 0
 		return send(full)
 	}
+	work.Reached = flush
 	work.Emit = func(c *backup.Change) error {
 		if countOnly {
 			return nil

@@ -91,6 +91,9 @@ func (e *Engine) Uncache(ctx context.Context, span keys.Span) error {
 	return err
 }
 
+// Uncache is [Engine.Uncache] for the view's span.
+func (v *View) Uncache(ctx context.Context) error { return v.engine.Uncache(ctx, v.span) }
+
 // uncache takes one of db's files out of the system's cache, which would hide damage on the disk for as long as checks kept it there.
 // The check reads it in again, and meets any error that this does.
 func (d *Disk) uncache(db *pebble.DB, file StoredFile) {

@@ -19,10 +19,9 @@ import (
 	"github.com/longshore-db/longshore/internal/pb"
 )
 
-// A table that is changed in place keeps its files. So its job succeeds only once every replica of each shard that it has written
-// has read them from its disk, as for `verify`, and all agree. The table serves meanwhile. A replica that finds damage reports it,
-// is repaired as usual, and is read again. The shards that did not differ are read once, after the job has succeeded, so that its time
-// follows the damage. All this is only in memory, so a new leader begins again, and takes every shard for written.
+// A table that is changed in place keeps its files. So its job succeeds only once every replica has read them from its disk, as for
+// `verify`, and all agree. The table serves meanwhile. A replica that finds damage reports it, is repaired as usual, and is read again.
+// What has been read is only in memory, so a new leader begins again.
 
 // recheckBackoff is the least rest before the parts that have failed are read again.
 var recheckBackoff = parallel.Backoff{First: 100 * time.Millisecond, Most: 5 * time.Second}
@@ -59,40 +58,22 @@ func (rn *Runner) checkRewound(r *run) error {
 		}
 	}
 	w.moved("", 0)
-	left, later := restore.PartReadings(w.readings(left, changed), r.unchanged)
 	for tries := 0; len(left) > 0; tries++ {
 		var wasted time.Duration
 		if left, wasted = w.checkSpans(ctx, left, changed); ctx.Err() != nil || len(left) > 0 && !parallel.Sleep(ctx, max(recheckBackoff.After(tries), wasted)) {
 			return nil
 		}
 	}
-	if err := w.step(&pb.StepRewind{Step: &pb.StepRewind_Checked{Checked: true}}); err != nil {
-		return err
-	}
-	rn.Go(r.job.Number, func() { // a replica that finds damage reports that itself
-		for _, span := range later {
-			if rn.Context().Err() != nil {
-				return
-			}
-			for _, reading := range w.readings([]keys.Span{span}, changed) {
-				_ = rn.readReplicas(rn.Context(), reading)
-			}
-		}
-	})
-	return nil
-}
-
-func (w *rewinder) readings(spans []keys.Span, chosen func(*pb.TableRecord) bool) (readings []*restore.Reading) {
-	layout := w.Layout()
-	for _, span := range spans {
-		readings = slices.AppendSeq(readings, restore.Readings(layout, span, chosen))
-	}
-	return readings
+	return w.step(&pb.StepRewind{Step: &pb.StepRewind_Checked{Checked: true}})
 }
 
 // checkSpans has the chosen tables' replicas read some spans. It returns the parts that have failed, and the longest that one of those took.
 func (w *rewinder) checkSpans(ctx context.Context, spans []keys.Span, chosen func(*pb.TableRecord) bool) (failed []keys.Span, wasted time.Duration) {
-	readings := w.readings(spans, chosen)
+	var readings []*restore.Reading
+	layout := w.Layout()
+	for _, span := range spans {
+		readings = slices.AppendSeq(readings, restore.Readings(layout, span, chosen))
+	}
 	w.note(func(n *restore.RewindNotes) { n.Unread = int64(len(readings)) })
 	w.measure()
 	var mu sync.Mutex
