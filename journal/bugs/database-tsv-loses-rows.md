@@ -6,5 +6,5 @@
   A file that ends unsettled, with a row whose readings differ, is refused, and `--quoting` names the form. That option also reads backslash escapes.
 - **Rejected.** Refusing at the first doubtful row: a spreadsheet's file usually settles itself later, with a cell of two lines. Refusing every `\t` or `\n` as a possible escape: that refuses `C:\temp`, which the manual had promised to keep.
 - **What stays a guess.** A doubled quote inside a wholly quoted cell counts as a sign of quoting. A file whose only escapes are `\t` or `\n` keeps them as written. Neither can lose a row.
-- **Tests.** `TestAFileIsReadInTheOnlyFormThatFitsOrRefused` and `TestAnUnquotedFileIsNeverMisread`.
+- **Tests.** `TestARowThatReadsInTwoWaysNeedsItsForm` and `TestAnUnquotedFileIsNeverMisread`.
 - **Cost.** A spreadsheet's TSV whose only quoted cells are like `"Doe, J"` now needs `--quoting csv`. Rows with quotes are parsed three times until the form is settled.

@@ -6,4 +6,4 @@
 - **Fix.** In the two forms without quotes, a header that ends in a bare LF makes CR text. Where no form is stated or settled, such a row has the file refused, like any other that reads in two ways.
 - **Rejected.** The header alone deciding: `INTO OUTFILE` writes none, so users add it with `echo`, and each row of a CRLF file would gain a byte. A file in which every row ends in CR is refused instead.
 - **Cost.** A file with tabs, an LF header and some CRLF rows needs `--quoting csv`. Line numbers in errors still count a lone CR as a line.
-- **Tests.** `TestMySQLsUnescapedCarriageReturnsAreText`, `TestAFileIsReadInTheOnlyFormThatFitsOrRefused`.
+- **Tests.** `TestMySQLsUnescapedCarriageReturnsAreText`, `TestARowThatReadsInTwoWaysNeedsItsForm`.

@@ -10,4 +10,4 @@
 
 **Cost.** A file with tabs whose only backslash is that of `C:\temp` needs `--quoting none`.
 
-**Tests.** `TestADatabasesFileIsNeverMisread`, `TestAFileIsReadInTheOnlyFormThatFitsOrRefused`.
+**Tests.** `TestADatabasesFileIsNeverMisread`, `TestARowThatReadsInTwoWaysNeedsItsForm`.

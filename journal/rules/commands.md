@@ -6,13 +6,17 @@ Each rule is followed by the bugs that taught it.
   - [A mistyped URL was taken for a folder, or for another prefix](../bugs/mistyped-url.md)
   - [`[[:digit:]]` in a glob silently meant something else](../bugs/named-class-in-a-glob.md)
   - [Removing a dead coordinator removed a sound node of the same name](../bugs/namesakes.md)
+- **Every byte of one version of an input is imported, set aside or named as skipped.** [A form is stated, not guessed](../import-without-guessing.md).
+  - [`--bad-rows` set 49,998 rows aside as one](../bugs/many-rows-set-aside-as-one.md)
+  - [`import` left out objects with two slashes in their names](../bugs/import-skips-odd-names.md)
+  - [`import` mixed two versions of a file](../bugs/import-mixes-versions.md)
 - **No flag is dropped in silence.** Declare its rules in its help, as `internal/cli/flags.go` describes.
   - [A second `--key` was ignored, and rows were lost](../bugs/second-flag-is-dropped.md)
 - **Read paths and URLs as other tools do.** Whatever one command prints, another must accept.
   - [`..` named another backup](../bugs/dotdot-names-another-folder.md)
   - [`s3://b/a%20b` named another backup than it does for the AWS tools](../bugs/needless-escapes.md)
   - [A URL that one command printed was refused by another](../bugs/printed-url-is-refused.md)
-- **Truncated output must not look complete.** Mark its start and its end.
+- **Truncated output must not look complete.** Mark its start and its end, and count its lines.
   - [An export that was cut at a line's end imported as a whole](../bugs/cut-export-imports.md)
 - **A dry run makes real checks.** So does a statement of what is at risk. It counts copies of the data, which a late replica is not.
   - [`recover --catalog --dry-run` accepted any folder](../bugs/catalog-dry-run-checks-nothing.md)

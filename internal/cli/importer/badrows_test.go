@@ -28,7 +28,7 @@ func TestBadRowsAreSetAsideWithTheirPlaceAndText(t *testing.T) {
 		text string
 		bad  []string
 	}{
-		{o, "id,v\n1,a\n3\nx,\"c\nd\"\n4,caf\xe9\n2,b", []string{`"line":3.*has 1.*"text":"3\\n"`, `"line":4.*digits.*c\\nd`, `"line":6.*UTF-8.*"text_base64"`}},
+		{o, "id,v\n1,a\n3\nx,\"c,d\"\n\n4,caf\xe9\n2,b", []string{`"line":3.*has 1.*"text":"3\\n"`, `"line":4.*digits.*c,d`, `"line":6.*UTF-8.*"text_base64"`}},
 		{o, "{\"id\":1,\"v\":\"a\"}\n{\"id\":3,\n{\"v\":0}\nnonsense\n\n[7\n{\"id\":2,\"v\":\"b\"}", []string{`"line":2.*bad JSON`, `"line":3.*no field`, `"line":4.*nonsense`, `"line":6`}},
 		{Options{}, `{"table":"t","key":"` + one + `","value":"a"}` + "\n{\n" + `{"table":"t","key":"` + two + `","value":"b"}`, []string{`"file":"input","line":2`}},
 	} {
@@ -51,6 +51,13 @@ func TestWhatShowsAWholeInputToBeWrongIsNotSetAside(t *testing.T) {
 		{few, "id,v\n1,a\n2\n3\n4\n5,b\n", "line 5: "},
 		{few, "id,v\n1,a\n2", "line 3: "},
 		{few, "id,v\n1,a\n2,\"b\n3,c\n", "never closed"},
+		{few, "id,v,w\n1,a,a\n2,\"b,b\n3,c,c\n4,d,27\"\n", "goes on to line 5"},
+		{few, "id,v\n1,a\n,\"b\n3,c\n4,27\"\n", "goes on to line 5"},
+		{few, "{\"id\":1}\n{\"id\":x}{\"id\":3}{\"id\":4}\n", "several records"},
+		{few, "{\"id\":1}\n{\"id\":\"a{\"id\":3} {\"id\":4}\n", "several records"},
+		{few, "{\"id\":1}\nx\n[{\"id\":3},{\"id\":4}]\n", "several records"},
+		{few, "[{\"id\":1},[{\"id\":3},{\"id\":4}]]\n", "several records"},
+		{Options{}, pair + strings.TrimSpace(pair) + pair, "several records"},
 		{few, "id\tv\n\"1\"\ta\tb\n2\t\"c\"\n", "line 2: "},
 		{few, "{\"id\":1}\n{\"id\":", "cut short"},
 		{few, "[{\"id\":1},\n{x},\n{\"id\":2}]\n", "bad JSON"},

@@ -60,7 +60,7 @@ func bucketHolds(store objstore.RetryingStore) holdsFunc {
 	return func(ctx context.Context, folder, suffix string) (found bool, _ error) {
 		ctx, stop := context.WithCancel(ctx)
 		defer stop()
-		err := store.List(ctx, folder[1:], func(e objstore.Entry) {
+		err := store.ListForeign(ctx, folder[1:], func(e objstore.Entry) {
 			if strings.HasSuffix(e.Name, suffix) {
 				found = true
 				stop()

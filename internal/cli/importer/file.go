@@ -3,8 +3,12 @@ package importer
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
+	"io/fs"
 	"os"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/longshore-db/longshore/internal/storage/objstore"
 )
@@ -13,6 +17,8 @@ import (
 type file interface {
 	open(ctx context.Context) (io.ReadCloser, error)
 	readAt(ctx context.Context, p []byte, offset int64) (int, error)
+	// stat returns its present size and ETag.
+	stat(ctx context.Context) (objstore.Entry, error)
 }
 
 // A localFile is a path. It holds no descriptor between reads.
@@ -29,12 +35,43 @@ func (f localFile) readAt(_ context.Context, p []byte, offset int64) (int, error
 	return file.ReadAt(p, offset)
 }
 
+func (f localFile) stat(context.Context) (objstore.Entry, error) { return statLocal(string(f), "") }
+
+// statLocal returns a file's entry under a name. Its ETag is the time of change that programs can set, and then the one that they cannot.
+func statLocal(path, name string) (objstore.Entry, error) {
+	var info unix.Stat_t
+	if err := unix.Stat(path, &info); err != nil {
+		return objstore.Entry{}, &fs.PathError{Op: "stat", Path: path, Err: err}
+	}
+	return objstore.Entry{Name: name, Size: info.Size, ETag: fmt.Sprintf("%d.%d %d", info.Mtim.Sec, info.Mtim.Nsec, info.Ctim.Nano())}, nil
+}
+
+var errChanged = errors.New("the file changed while it was being read; try again once nothing writes to it")
+
+// watchFile returns a check that fails if in is an open file that has been written to since.
+func watchFile(in io.Reader) (check func() error) {
+	if f, ok := in.(*os.File); ok {
+		if before, err := f.Stat(); err == nil && before.Mode().IsRegular() {
+			return func() error {
+				now, err := f.Stat()
+				if err == nil && (now.Size() != before.Size() || !now.ModTime().Equal(before.ModTime())) {
+					return errChanged
+				}
+				return err
+			}
+		}
+	}
+	return func() error { return nil }
+}
+
 type object struct {
 	store objstore.RetryingStore
 	name  string
 }
 
 func (o object) open(ctx context.Context) (io.ReadCloser, error) { return o.store.Get(ctx, o.name) }
+
+func (o object) stat(ctx context.Context) (objstore.Entry, error) { return o.store.Stat(ctx, o.name) }
 
 func (o object) readAt(ctx context.Context, p []byte, offset int64) (int, error) {
 	body, err := o.store.GetRange(ctx, o.name, offset, int64(len(p)))

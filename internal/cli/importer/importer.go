@@ -52,7 +52,7 @@ type Options struct {
 	MaxBadRows int
 	// Recheck, if set, is called once the inputs have been read. Its error fails the import.
 	Recheck func(context.Context) error
-	// Warn, if set, is told of unused objects that an import which succeeds could not delete.
+	// Warn, if set, is told of empty inputs that are skipped, and of unused objects that an import which succeeds could not delete.
 	Warn func(error)
 
 	// Tests shrink these to reach several runs and merge passes with little data.
@@ -127,6 +127,7 @@ func (a *attempt) store(ctx context.Context, inputs []Input, o Options, repeated
 	if err != nil {
 		return nil, nil, a.fail(ctx, err)
 	}
+	r.nameSkipped()
 	return r, entries, nil
 }
 

@@ -24,6 +24,7 @@ import (
 type Listing struct {
 	Inputs  []Input
 	folders []folder
+	named   []Input                   // the files that no folder has added
 	buckets map[string]objstore.Store // by URL
 	outside map[string]bool           // the folders, by path or URL, that checkEnclosing has passed
 	// unmarked is the first of the folders' files that no marker covers, if any.
@@ -78,7 +79,7 @@ func (l *Listing) CheckFinished() error {
 		"if you know that it is whole, pass --assume-finished", l.unmarked)
 }
 
-// CheckUnchanged fails if a folder has gained or lost a file since it was listed, or one has changed.
+// CheckUnchanged fails if a file has changed since it was listed, or a folder has gained or lost one.
 func (l *Listing) CheckUnchanged(ctx context.Context) error {
 	for _, f := range l.folders {
 		entries, err := f.list(ctx)
@@ -92,7 +93,22 @@ func (l *Listing) CheckUnchanged(ctx context.Context) error {
 			return fmt.Errorf("%s: %w", f.name, err)
 		}
 	}
+	for _, in := range l.named {
+		now, err := in.file.stat(ctx)
+		if err == nil && (now.Size != in.size || now.ETag != in.etag) {
+			err = errChanged
+		}
+		if err != nil {
+			return fmt.Errorf("%s: %w", in.Name, err)
+		}
+	}
 	return nil
+}
+
+// addNamed adds a file that an argument names.
+func (l *Listing) addNamed(in Input) {
+	l.Inputs = append(l.Inputs, in)
+	l.named = append(l.named, in)
 }
 
 func (l *Listing) addPath(ctx context.Context, name string) error {
@@ -114,12 +130,19 @@ func (l *Listing) addPath(ctx context.Context, name string) error {
 	case info.IsDir():
 		list := func(context.Context) ([]objstore.Entry, error) { return walk(name, "") }
 		return l.addFolder(ctx, folder{name: name, list: list}, func(e objstore.Entry) Input {
-			file := strings.TrimSuffix(name, "/") + "/" + e.Name
-			return Input{Name: file, file: localFile(file), size: e.Size, place: path.Join(place, e.Name), version: e.ETag, partitions: partitionsOf(file)}
+			return localInput(strings.TrimSuffix(name, "/")+"/"+e.Name, path.Join(place, e.Name), e)
 		})
 	}
-	l.Inputs = append(l.Inputs, Input{Name: name, file: localFile(name), size: info.Size(), place: place, version: versionOf(info), partitions: partitionsOf(name), alone: true})
-	return nil
+	e, err := localFile(name).stat(ctx)
+	if err == nil {
+		l.addNamed(localInput(name, place, e))
+	}
+	return err
+}
+
+func localInput(name, place string, e objstore.Entry) Input {
+	seconds, _, _ := strings.Cut(e.ETag, ".") // of its time of change, which any copy that keeps times has too
+	return Input{Name: name, file: localFile(name), size: e.Size, place: place, etag: e.ETag, version: seconds, partitions: partitionsOf(name)}
 }
 
 // realPath returns the absolute path of a file, with no links. That of /dev/stdin may lead to a deleted file, which keeps its name.
@@ -134,9 +157,6 @@ func realPath(name string) (string, error) {
 	resolved, _ := filepath.EvalSymlinks(name)
 	return cmp.Or(resolved, name), nil
 }
-
-// versionOf stands for a file's ETag. It has whole seconds, which any copy that keeps times has too.
-func versionOf(info fs.FileInfo) string { return fmt.Sprint(info.ModTime().Unix()) }
 
 // walk lists the files under a folder of root, through any links. It lists a hidden folder by its name alone.
 func walk(root, folder string) (entries []objstore.Entry, _ error) {
@@ -157,7 +177,9 @@ func walk(root, folder string) (entries []objstore.Entry, _ error) {
 		case info.IsDir():
 			under, err = walk(root, name)
 		case info.Mode().IsRegular():
-			under = []objstore.Entry{{Name: name, Size: info.Size(), ETag: versionOf(info)}}
+			var e objstore.Entry
+			e, err = statLocal(root+"/"+name, name)
+			under = append(under, e)
 		default:
 			err = fmt.Errorf("%s is neither a file nor a folder", filepath.Join(root, name))
 		}
@@ -201,15 +223,13 @@ func (l *Listing) addURL(ctx context.Context, typed string) error {
 	root := bucket.Scheme + "://" + bucket.Host
 	input := func(name string, e objstore.Entry) Input {
 		place := root + "/" + name
-		return Input{Name: place, file: object{store, name}, size: e.Size, place: place, version: e.ETag, partitions: partitionsOf(name)}
+		return Input{Name: place, file: object{store, name}, size: e.Size, place: place, etag: e.ETag, version: e.ETag, partitions: partitionsOf(name)}
 	}
 	var asObject error
 	if before, _, _ := strings.Cut(typed, "?"); name != "" && !strings.HasSuffix(before, "/") {
 		var e objstore.Entry
 		if e, asObject = store.Stat(ctx, name); asObject == nil {
-			in := input(name, e)
-			in.alone = true
-			l.Inputs = append(l.Inputs, in)
+			l.addNamed(input(name, e))
 			return l.checkEnclosing(ctx, root, "/"+name, true, bucketHolds(store))
 		}
 		// S3 denies a missing object to those who may list only some prefixes. Some stores keep an empty object for a folder.
@@ -235,14 +255,17 @@ func (l *Listing) addURL(ctx context.Context, typed string) error {
 	return l.addFolder(ctx, folder{name: root + "/" + name, list: list}, func(e objstore.Entry) Input { return input(path.Join(name, e.Name), e) })
 }
 
-func listPrefix(ctx context.Context, store objstore.RetryingStore, prefix string) (entries []objstore.Entry, err error) {
-	add := func(e objstore.Entry) {
+// listPrefix refuses a folder with an object that cannot be read by its name.
+func listPrefix(ctx context.Context, store objstore.RetryingStore, prefix string) (entries []objstore.Entry, _ error) {
+	var odd string
+	err := store.ListForeign(ctx, prefix, func(e objstore.Entry) {
+		if !fs.ValidPath(e.Name) || e.Name == "." {
+			odd = cmp.Or(odd, e.Name)
+		}
 		entries = append(entries, objstore.Entry{Name: strings.TrimPrefix(e.Name, prefix+"/"), Size: e.Size, ETag: e.ETag})
-	}
-	if prefix == "" {
-		err = store.ListRange(ctx, "", "\xff", add) // UTF-8 has no such byte
-	} else {
-		err = store.List(ctx, prefix, add)
+	})
+	if err == nil && odd != "" {
+		err = fmt.Errorf(`the object %q cannot be read, since a part of its name is empty, "." or ".."; rename or delete it`, odd)
 	}
 	return entries, err
 }
@@ -272,12 +295,12 @@ func (l *Listing) addFolder(ctx context.Context, f folder, input func(objstore.E
 	}
 	for _, e := range f.entries {
 		in := input(e)
-		in.listed = true
 		name := e.Name
 		for name != "." && !finished[name] {
 			name = path.Dir(name)
 		}
-		if !finished[name] && l.unmarked == "" {
+		in.finished = finished[name]
+		if !in.finished && l.unmarked == "" {
 			l.unmarked = in.Name
 		}
 		l.Inputs = append(l.Inputs, in)

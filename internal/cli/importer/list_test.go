@@ -60,12 +60,15 @@ func TestAFolderIsReadAsAJobLeavesIt(t *testing.T) {
 		"n=__HIVE_DEFAULT_PARTITION__/_a=x%20y/part-1.json": `{"id":3}{"id":4,"n":5}`,
 	})
 	o := keyedBy("id")
-	o.OnDuplicate, o.Warn = KeepLast, func(err error) { t.Error(err) }
+	var warnings []string
+	o.OnDuplicate, o.Warn = KeepLast, func(err error) { warnings = append(warnings, err.Error()) }
 	wantTable(t, list(t, dir), o, map[string]string{
 		"1": `{"id":"1","v":"last","n":"10"}`, "2": `{"id":"2","v":"b","n":"9"}`, "3": `{"id":3,"n":null,"_a":"x y"}`, "4": `{"id":4,"n":5,"_a":"x y"}`,
 	})
-	// A file of text that is named by itself reads as it always has.
-	wantTable(t, list(t, dir+"/n=10/part-1.csv"), o, map[string]string{"1": `{"id":"1","v":"last"}`})
+	if len(warnings) != 1 || !strings.Contains(warnings[0], "n=9/part-2.csv, which is empty") {
+		t.Errorf("the warnings are %q", warnings)
+	}
+	wantTable(t, list(t, dir+"/n=10/part-1.csv"), o, map[string]string{"1": `{"id":"1","v":"last","n":"10"}`})
 	_, err := importTable(t, list(t, dir+"/n=9/part-2.csv"), o)
 	wantError(t, err, "may have failed")
 }

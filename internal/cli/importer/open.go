@@ -2,6 +2,7 @@ package importer
 
 import (
 	"bufio"
+	"cmp"
 	"compress/gzip" // klauspost's takes a cut in a later part's header for the end
 	"context"
 	"errors"
@@ -28,14 +29,15 @@ type Input struct {
 	file       file   // nil for a stream
 	size       int64  // of file; negative if the store does not say
 	place      string // its absolute path or URL
-	version    string // changes whenever it is written to
+	etag       string // changes whenever it is written to
+	version    string // as etag, but the same for each machine's copy
 	partitions []records.Partition
-	alone      bool // it was named by itself, so unless it is Parquet it takes no partitions
-	listed     bool // found in a folder, where a job may leave empty parts
+	finished   bool // a marker in its folder shows that the job which wrote it succeeded
 
 	share   parquet.Share // if several parts read it
 	ending  parquet.Ending
 	hasRows bool // it has turned out to be Parquet, which has no lines
+	skipped bool // it has turned out to be an empty part
 }
 
 // A shell may make a byte-order mark and a line end of no output, in UTF-8 or UTF-16.
@@ -64,6 +66,7 @@ func (in Input) read(ctx context.Context, use func(*bufio.Reader) error) error {
 		defer body.Close()
 		in.Reader = body
 	}
+	checkUnchanged := watchFile(in.Reader)
 	text, err := Decompress(in.Reader, in.Name)
 	if err != nil {
 		return err
@@ -76,7 +79,7 @@ func (in Input) read(ctx context.Context, use func(*bufio.Reader) error) error {
 	} else if err == nil || ended {
 		err = use(buffered)
 	}
-	if err != nil {
+	if err = cmp.Or(checkUnchanged(), err); err != nil {
 		return fmt.Errorf("%s: %w", in.Name, err)
 	}
 	return nil

@@ -121,8 +121,8 @@ func testSchemas(t *testing.T, dir string) {
 		t.Fatal(err)
 	}
 	wantTable(t, stream(bytes.NewReader(file)), o, map[string]string{"7": "7"})
-	folder := writeFolder(t, map[string]string{"day=a%2Fb/ID=8/no-extension": string(file)})
-	wantTable(t, list(t, folder), keyedBy("day", "id"), map[string]string{"a/b\t7": `{"id":"7","day":"a/b"}`})
+	folder := writeFolder(t, map[string]string{"day=a%2Fb/ID=8/id=9/no-extension": string(file)})
+	wantTable(t, list(t, folder), keyedBy("day", "id"), map[string]string{"a/b\t7": `{"id":"7","day":"a/b","ID":"8"}`})
 	_, err = importTable(t, list(t, folder), Options{})
 	wantError(t, err, "needs --table and --key")
 }

@@ -147,11 +147,12 @@ func ImportPart(ctx context.Context, inputs []Input, store Store, part Part, o O
 	return stored, nil
 }
 
-// describe tells lists of inputs apart by their files' places, sizes and versions.
+// describe tells lists of inputs apart by their files' places, sizes and versions. It prints partitions with their
+// fields' names, which releases that dropped some of those columns did not, so that no join mixes the two.
 func describe(inputs []Input) string {
 	digest := sha256.New()
 	for _, in := range inputs {
-		_, _ = fmt.Fprintf(digest, "%q %q %v %d\n", in.place, in.version, in.partitions, in.size) // hashing cannot fail
+		_, _ = fmt.Fprintf(digest, "%q %q %+v %d\n", in.place, in.version, in.partitions, in.size) // hashing cannot fail
 	}
 	return fmt.Sprintf("%d files with digest %.8x", len(inputs), digest.Sum(nil))
 }

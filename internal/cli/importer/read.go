@@ -125,14 +125,24 @@ func (r *reader) checkFooters(ctx context.Context) error {
 	return checks.Wait()
 }
 
-// readStream is [Input.Read], but passes over a folder's empty parts.
+// readStream is [Input.Read], but passes over an empty part of a job that has succeeded. An export is never empty unless it failed.
 func (r *reader) readStream(ctx context.Context, i int, use func(*bufio.Reader) error) error {
-	in := r.inputs[i]
+	in := &r.inputs[i]
 	err := in.read(ctx, use)
-	if !in.listed || !errors.Is(err, errEmpty) {
-		return err
+	if errors.Is(err, errEmpty) && in.finished && r.Table != "" {
+		in.skipped = true
+		return nil
 	}
-	return nil
+	return err
+}
+
+// nameSkipped warns of each input that readStream has passed over.
+func (r *reader) nameSkipped() {
+	for _, in := range r.inputs {
+		if in.skipped {
+			r.warn(fmt.Errorf("skipped %s, which is empty", in.Name))
+		}
+	}
 }
 
 // startPairs gives each chunk of lines, in the form of package jsonl, a lane of its own.
@@ -198,10 +208,11 @@ func (r *reader) readRecords(l *lane, i int, text *bufio.Reader) error {
 func (r *reader) request(l *lane, i int) *records.Request {
 	in := &r.inputs[i]
 	var count int64
-	request := &records.Request{
-		Columns:  r.Columns,
-		SetAside: r.bad.setAside(r.inputs, i),
-		Forms:    func(forms []records.Form) error { return r.agree(in.Name, forms) },
+	return &records.Request{
+		Partitions: in.partitions,
+		Columns:    r.Columns,
+		SetAside:   r.bad.setAside(r.inputs, i),
+		Forms:      func(forms []records.Form) error { return r.agree(in.Name, forms) },
 		Each: func(p records.Pair) error {
 			// JSON records may share a line, so their count orders them. Only Fail reports lines.
 			if count++; r.OnDuplicate != Fail && !in.hasRows {
@@ -210,10 +221,6 @@ func (r *reader) request(l *lane, i int) *records.Request {
 			return l.add(r.OnDuplicate.rank(i, p.Line), r.Table, p.Key, p.Value)
 		},
 	}
-	if !in.alone {
-		request.Partitions = in.partitions
-	}
-	return request
 }
 
 // agree refuses an input whose key has other forms than the rest, since two rows could then get one key, or one row two.

@@ -14,40 +14,19 @@ const (
 	fileWrite = 1 << 20
 	// held is the end of a line: a closing brace and a newline.
 	held = 2
-	// The marks stand before the closing brace of the first and the last line. To JSON they are
-	// white space, and no string can hold them, since it would have to escape the tabs.
-	openingMark = "\t \t"
-	closingMark = " \t\t"
 	// failure ends output that is known to be a part. A Reader refuses it.
 	failure = `{"export_failed":"the lines above are not all of the data"}` + "\n"
 )
 
-// Marks counts opening marks less closing ones, so that exports may be joined or sorted.
-type Marks int
-
-// Add counts the marks in some whole records.
-func (m *Marks) Add(text []byte) {
-	if bytes.IndexByte(text, '\t') >= 0 {
-		*m += Marks(bytes.Count(text, []byte(openingMark+"}")) - bytes.Count(text, []byte(closingMark+"}")))
-	}
-}
-
-// CheckWhole returns [ErrCut] if an export lacks its first or last line.
-func (m *Marks) CheckWhole() error {
-	if *m != 0 {
-		return ErrCut
-	}
-	return nil
-}
-
 // A Guard passes lines on so that a part of them does not read as the whole. Until
 // [Guard.Finish], what it has written ends inside a record, even if the process is killed.
 // Something further on may yet cut the output at a line's end, as a full disk or a broken connection
-// does. So output of several lines has an opening and a closing mark, and a [Reader] refuses the one without the other.
+// does. So output of several lines has [Marks], by which a [Reader] refuses a part of it.
 type Guard struct {
 	out     io.Writer
 	pending []byte
 	opened  bool
+	lines   int64
 	most    int // bytes in one write
 }
 
@@ -86,6 +65,7 @@ func (g *Guard) Write(p []byte) (int, error) {
 
 // add takes more of the lines, and marks the first once a second has begun.
 func (g *Guard) add(p []byte) {
+	g.lines += int64(bytes.Count(p, []byte("\n")))
 	if g.pending = append(g.pending, p...); g.opened {
 		return
 	}
@@ -112,7 +92,7 @@ func (g *Guard) Finish(cause error) error {
 		return cause
 	}
 	if g.opened {
-		g.pending = slices.Insert(g.pending, len(g.pending)-held, []byte(closingMark)...)
+		g.pending = slices.Insert(g.pending, len(g.pending)-held, []byte(closingFor(g.lines))...)
 	}
 	_, err := g.out.Write(g.pending)
 	return err

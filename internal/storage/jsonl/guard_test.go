@@ -19,7 +19,7 @@ func (f writerFunc) Write(p []byte) (int, error) { return f(p) }
 func ignore(Record) error { return nil }
 
 func unmarked(text []byte) []byte {
-	return bytes.Replace(bytes.Replace(text, []byte(openingMark), nil, 1), []byte(closingMark), nil, 1)
+	return bytes.Replace(bytes.Replace(text, []byte(closingFor(int64(bytes.Count(text, []byte("\n"))))), nil, 1), []byte(openingMark), nil, 1)
 }
 
 // An export may be killed between any two writes.
@@ -104,6 +104,29 @@ func TestAnExportWithoutItsBeginningIsRefused(t *testing.T) {
 	_, rest, _ := bytes.Cut(guarded(t, 3, nil), []byte("\n"))
 	if err := Read(bytes.NewReader(rest), ignore); !errors.Is(err, ErrCut) {
 		t.Errorf("got %v", err)
+	}
+}
+
+func TestAnExportWithoutSomeOfItsMiddleIsRefused(t *testing.T) {
+	for records := 3; records < 20; records++ {
+		lines := slices.Collect(bytes.Lines(guarded(t, records, nil)))
+		short := slices.Concat(slices.Delete(slices.Clone(lines), records/2, records/2+1)...)
+		blanked := slices.Concat(slices.Replace(slices.Clone(lines), 1, 2, []byte("\r\n"))...)
+		for _, text := range [][]byte{short, blanked, slices.Concat(guarded(t, 3, nil), short), slices.Concat(short, guarded(t, 1, nil), guarded(t, 1, nil))} {
+			if err := Read(bytes.NewReader(text), ignore); !errors.Is(err, ErrCut) {
+				t.Errorf("%q gave %v", text, err)
+			}
+		}
+	}
+}
+
+func TestExportsWithAndWithoutACountMayBeJoined(t *testing.T) {
+	const earlier = "{\"table\":\"a\"\t \t}\n{\"table\":\"b\"}\n{\"table\":\"c\" \t\t}\n"
+	whole := string(guarded(t, 5, nil))
+	for _, text := range []string{earlier, earlier + whole, whole + "\n" + earlier + string(guarded(t, 1, nil)) + whole} {
+		if err := Read(strings.NewReader(text), ignore); err != nil {
+			t.Errorf("%q: %v", text, err)
+		}
 	}
 }
 

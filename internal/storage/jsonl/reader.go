@@ -22,10 +22,6 @@ const (
 	byteOrderMark = "\ufeff"
 )
 
-// ErrCut means that the input has only one of the first and last lines of a [Guard]'s output.
-var ErrCut = errors.New("it lacks the first or the last line of an export, so it has been cut short; " +
-	"export again, or to import a part on purpose, pass it through `jq -c .`")
-
 // A LineError is a mistake in the input.
 type LineError struct {
 	Line int64 // counted from 1
@@ -46,6 +42,36 @@ func (s SetAside) Try(line int64, text []byte, cause error) error {
 		}
 	}
 	return &LineError{line, cause}
+}
+
+// TryJSON is [SetAside.Try] for bad JSON. It never sets aside text that may be several records, which would count as one.
+func (s SetAside) TryJSON(line int64, text []byte, cause error) error {
+	if s != nil && mayBeSeveral(text) {
+		return &LineError{line, fmt.Errorf("%w; the line may hold several records, so it is not set aside", cause)}
+	}
+	return s.Try(line, text, cause)
+}
+
+// mayBeSeveral reports whether an object begins in text after one has ended. Quotes are ignored, since one may be missing.
+func mayBeSeveral(text []byte) bool {
+	var depth int
+	var last byte // that is not white space
+	var ended bool
+	for _, c := range text {
+		switch {
+		case c == '{' && (ended || last == '}'):
+			return true
+		case c == '{':
+			depth++
+		case c == '}':
+			depth--
+			ended = ended || depth <= 0
+		}
+		if c > ' ' {
+			last = c
+		}
+	}
+	return false
 }
 
 // A Reader cuts its input into chunks of whole lines, which can be parsed in
@@ -117,7 +143,9 @@ func (r *Reader) Next(size int) (Chunk, error) {
 	if err != nil && (len(text) == 0 || !errors.Is(err, io.EOF)) {
 		return Chunk{}, err
 	}
-	r.marks.Add(text)
+	for line := range bytes.Lines(text) {
+		r.marks.Add(line)
+	}
 	chunk.text = text
 	return chunk, nil
 }
@@ -154,7 +182,7 @@ func (c Chunk) GoodRecords(each func(line int64, record Record) error, setAside 
 		}
 		record, err := p.parse(line)
 		if err = cmp.Or(c.encoding.Check(line), err); err != nil {
-			err = setAside.Try(number, line, err)
+			err = setAside.TryJSON(number, line, err)
 		} else {
 			err = each(number, record)
 		}

@@ -8,6 +8,7 @@ import (
 	"io"
 	"io/fs"
 	"path"
+	"slices"
 	"strings"
 	"time"
 )
@@ -188,8 +189,14 @@ func (s *cloudStore) list(ctx context.Context, folder, token string) (page []Ent
 	return s.listAfter(ctx, folder+"/", "", token)
 }
 
-// listAfter returns one page of the objects whose names start with start and sort after after.
+// listAfter returns one page of the objects whose names start with start and sort after after, and are valid.
 func (s *cloudStore) listAfter(ctx context.Context, start, after, token string) (page []Entry, next string, err error) {
+	page, next, err = s.listAny(ctx, start, after, token)
+	return slices.DeleteFunc(page, func(e Entry) bool { return !fs.ValidPath(e.Name) }), next, err
+}
+
+// listAny is listAfter with the names that no Store would write.
+func (s *cloudStore) listAny(ctx context.Context, start, after, token string) (page []Entry, next string, err error) {
 	base := strings.TrimPrefix(s.at.prefix+"/", "/")
 	if after != "" {
 		after = base + after
@@ -205,8 +212,7 @@ func (s *cloudStore) listAfter(ctx context.Context, start, after, token string) 
 		return nil, "", s.describe("list", start, err)
 	}
 	for _, e := range keys {
-		// Some stores list their own folders, with a slash at the end.
-		if name, ok := strings.CutPrefix(e.Name, base); ok && e.Name > after && strings.HasPrefix(name, start) && fs.ValidPath(name) {
+		if name, ok := strings.CutPrefix(e.Name, base); ok && e.Name > after && strings.HasPrefix(name, start) {
 			e.Name = name
 			page = append(page, e)
 		}

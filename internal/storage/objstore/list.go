@@ -52,6 +52,23 @@ func (p RetryingStore) List(ctx context.Context, folder string, each func(Entry)
 		func(e Entry) bool { each(e); return true })
 }
 
+// ListForeign is List for a bucket's folder that other programs write, or with "" for all of it. Its names may be ones that
+// no other call accepts, such as a//b. It leaves out only the empty objects, with a slash at the end, that stand for folders.
+func (p RetryingStore) ListForeign(ctx context.Context, folder string, each func(Entry)) error {
+	s, ok := p.store.(*cloudStore)
+	if !ok {
+		return fmt.Errorf("list %s: %w", folder, errors.ErrUnsupported)
+	}
+	return pages(ctx, func(ctx context.Context, token string) ([]Entry, string, error) {
+		return s.listAny(ctx, strings.TrimPrefix(folder+"/", "/"), "", token)
+	}, func(e Entry) bool {
+		if e.Size > 0 || e.Name != "" && !strings.HasSuffix(e.Name, "/") {
+			each(e)
+		}
+		return true
+	})
+}
+
 // ListRange calls each for the objects whose names sort after the first and up to the last, so that
 // several callers can share a long listing. Only a bucket lists in order: a directory fails with errors.ErrUnsupported.
 func (p RetryingStore) ListRange(ctx context.Context, after, last string, each func(Entry)) error {

@@ -2,6 +2,7 @@ package objstore
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -9,6 +10,7 @@ import (
 	"io"
 	"io/fs"
 	"math/rand/v2"
+	"strings"
 	"time"
 
 	"github.com/longshore-db/longshore/internal/base/parallel"
@@ -277,6 +279,7 @@ type resumingReader struct {
 
 	requests     int
 	offset, size int64
+	etag         string
 	body         io.ReadCloser // nil between requests
 	watchdog     *watchdog
 	failures     backoff
@@ -300,12 +303,18 @@ func (r *resumingReader) open() error {
 		}
 		r.watchdog.timer.Stop()
 		r.body = object
-		if r.offset > 0 && object.Size != r.size && r.size != UnknownSize {
+		if r.offset > 0 && r.replacedBy(object) {
 			return r.drop(fmt.Errorf("read %s: the object was replaced while it was being read", r.name))
 		}
-		r.size = object.Size
+		r.size, r.etag = object.Size, cmp.Or(object.ETag, r.etag)
 		return nil
 	}
+}
+
+// replacedBy reports whether an answer is of another version than the bytes so far. A gateway may drop or weaken an ETag.
+func (r *resumingReader) replacedBy(object Object) bool {
+	bare := func(etag string) string { return strings.Trim(strings.TrimPrefix(etag, "W/"), `"`) }
+	return r.size != UnknownSize && object.Size != r.size || r.etag != "" && object.ETag != "" && bare(object.ETag) != bare(r.etag)
 }
 
 func (r *resumingReader) Read(p []byte) (int, error) {

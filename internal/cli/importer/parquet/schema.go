@@ -69,7 +69,7 @@ func parseSchema(footer *format.FileMetaData, partitions []records.Partition) *n
 	p := &schemaParser{rest: elements[1:], julian: hasJulianDates(footer)}
 	root := p.parseStruct(&elements[0], "", levels{})
 	for _, partition := range partitions {
-		if records.IndexOf(root.names, partition.Name) < 0 {
+		if !slices.Contains(root.names, partition.Name) {
 			root.addField(partition.Name, &node{kind: partitionNode, partition: partition, scalar: textScalar})
 		}
 	}

@@ -54,7 +54,18 @@ func readObjects(in io.Reader, encoding jsonl.Encoding, request *Request) error 
 			}
 			told = true
 		}
-		if err := request.deliver(Pair{Line: line, Key: parser.key, Value: parser.value}, object, err); err != nil {
+		if err == nil {
+			err = request.Check(parser.key, parser.value)
+		}
+		switch {
+		case err == nil:
+			err = request.Each(Pair{Line: line, Key: parser.key, Value: parser.value})
+		case object.Kind() == '[':
+			err = request.SetAside.TryJSON(line, object, err)
+		default:
+			err = request.SetAside.Try(line, object, err)
+		}
+		if err != nil {
 			return err
 		}
 	}
@@ -124,7 +135,7 @@ func (c *lineCounter) setAsideRecord(setAside jsonl.SetAside, cause error) error
 		case line[len(line)-1] != '\n': // the file may be cut short
 			return lineError(c.lines+1, cause)
 		case len(bytes.TrimSpace(line)) > 0:
-			if err := setAside.Try(c.lines+1, line, cause); err != nil {
+			if err := setAside.TryJSON(c.lines+1, line, cause); err != nil {
 				return err
 			}
 		}

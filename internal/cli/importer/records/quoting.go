@@ -2,180 +2,127 @@ package records
 
 import (
 	"bytes"
-	"cmp"
 	"errors"
 	"fmt"
 	"io"
-	"slices"
 )
 
 // Quoting says how a file's cells hold separators and line breaks.
 type Quoting string
 
 const (
-	// Unstated leaves the form to the file. Between commas and semicolons it is CSV.
+	// Unstated reads the rows on which the other forms agree, and refuses the first on which they do not.
 	Unstated Quoting = ""
 	// CSV puts quotes around such a cell, and doubles those inside it, as spreadsheets do.
 	CSV Quoting = "csv"
+	// CSVNull is CSV in which \N without quotes is no value, as ClickHouse writes it.
+	CSVNull Quoting = "csv-null"
+	// Padded is CSV with a space after each separator.
+	Padded Quoting = "padded"
+	// Spark puts quotes around such a cell, and a backslash before each quote and backslash inside them.
+	Spark Quoting = "spark"
+	// Backslash writes \t, \n and \\, and \N for no value, as PostgreSQL, MySQL and ClickHouse do between tabs.
+	Backslash Quoting = "backslash"
 	// None has no such cells, so every character is text.
 	None Quoting = "none"
-	// Backslash writes \t, \n and \\, and \N for no value, as PostgreSQL and MySQL do.
-	Backslash Quoting = "backslash"
 )
 
-// escapes gives the byte that a letter after a backslash stands for.
-var escapes = map[byte]byte{'\\': '\\', 't': '\t', 'n': '\n', 'r': '\r', 'b': '\b', 'f': '\f', 'v': '\v', '0': 0}
+// Quotings lists the forms that can be stated.
+var Quotings = []Quoting{CSV, CSVNull, Padded, Spark, Backslash, None}
+
+// endsEveryRow reports whether all programs that write the form put a line end after the last row too.
+func (q Quoting) endsEveryRow() bool { return q == CSVNull || q == Spark || q == Backslash }
+
+// escapes gives the byte that a character after a backslash stands for.
+var escapes = map[byte]byte{'\\': '\\', '\'': '\'', '"': '"', 't': '\t', 'n': '\n', 'r': '\r', 'b': '\b', 'f': '\f', 'v': '\v', '0': 0}
 
 const nullCell = `\N`
 
-// A formFinder reads rows between tabs or bars, which programs write in all three forms. A row that only one form
-// can explain settles the file's. Until then, rows that read in two ways are noted, and the file is refused if it ends so.
-type formFinder struct {
-	rows    *rowReader
-	columns int
-	settled bool // as rows.quoting
+// These refuse a row whose form is not stated, and that two forms read differently.
+var (
+	errLeadingQuote = errors.New("a cell begins with a quote, which may be text or may enclose the cell; " + whichForm)
+	errBackslash    = errors.New("a backslash may be text, or begin an escape; " + whichForm)
+	errStrayCR      = errors.New("the row has a CR that is not the header's line end; pass --quoting csv if it ends the line, or if it is text, --quoting backslash for MySQL's file and --quoting none for others")
+	errQuotedEscape = errors.New(`a cell in quotes has \\ or \", which may be text or an escape; pass --quoting spark for Spark's file, --quoting csv-null for ClickHouse's, or --quoting csv if backslashes are text`)
+	errBareNull     = errors.New(`a cell is \N, which may be text or no value; pass --quoting csv-null if it is no value, as in ClickHouse's file, --quoting spark for Spark's, or --quoting csv if it is text`)
+	errPadding      = errors.New("a space follows a separator, as in the header, and may be part of either that or the cell; pass --quoting padded to drop such spaces, or --quoting csv to keep them")
+)
 
-	unquoted int64 // the first line of a row that has lost quotes which may be text
-	joined   int64 // the first line of a row that has taken in lines which may be rows
-	doubled  bool  // a quoted cell had a doubled quote, which hardly occurs in text
-	bare     bool  // a cell had a quote and was not quoted, which hardly occurs in CSV
+const whichForm = "pass --quoting csv for a spreadsheet's or DuckDB's file, --quoting spark for Spark's, --quoting csv-null for ClickHouse's CSV, " +
+	"--quoting backslash for its TSV, PostgreSQL's or MySQL's, or --quoting none if every character is text"
 
-	escaped    int64 // the first line with a backslash, and no doubled quote
-	notEscaped bool  // some backslash begins no escape
-
-	headerInLF bool  // the header ends in a bare LF
-	strayCR    int64 // the first line of a row that has a CR at either end nevertheless
+// doubtCell returns the refusal of a cell without quotes that another form would read differently, or nil.
+func (r *rowReader) doubtCell(cell []byte) error {
+	switch {
+	case len(cell) == 0:
+	case cell[0] == ' ' && r.spacedHeader && len(r.ends) > 0:
+		return errPadding
+	case r.quoting == CSV && string(cell) == nullCell:
+		return errBareNull
+	case r.quoting == CSV:
+	case cell[0] == '"':
+		return errLeadingQuote
+	case bytes.IndexByte(cell, '\\') >= 0:
+		return errBackslash
+	}
+	return nil
 }
 
-// next is rowReader.next. In place of io.EOF it fails if the rows may have been misread.
-func (f *formFinder) next() error {
-	err := f.readRow()
-	afterCR := false // the blank row before it may be the start of its first cell
-	for err == nil && f.rows.blank() {
-		afterCR = f.rows.endsInBareCR
-		err = f.readRow()
-	}
-	switch quoted := f.settled && f.rows.quoting == CSV; {
-	case err == nil && f.unquoted > 0 && f.enclosesARow():
-		f.joined = f.rows.line
-		return f.ambiguous()
-	case quoted:
-	case err == nil:
-		f.bare = f.bare || !f.rows.quoted && bytes.IndexByte(f.rows.text, '"') >= 0
-		f.noteBackslashes()
-		if f.headerInLF && (f.rows.endsInCR || afterCR) {
-			f.strayCR = cmp.Or(f.strayCR, f.rows.line)
-		}
-	case !errors.Is(err, io.EOF):
-	case f.joined > 0 || f.unquoted > 0 && (!f.doubled || f.bare):
-		return f.ambiguous()
-	case f.escaped > 0 && !f.notEscaped:
-		return lineError(f.escaped, errors.New(`a backslash may be text, or begin an escape as PostgreSQL and MySQL write them; pass --quoting none for text, or --quoting backslash`))
-	case f.strayCR > 0:
-		return lineError(f.strayCR, errors.New("the row begins or ends in a CR that the header lacks; pass --quoting none if it is text, or --quoting csv if it ends the line"))
-	}
-	return err
+// mayEscape reports whether the text of a quoted cell, up to a quote or a line's end, has a backslash before another or before that quote.
+func mayEscape(part []byte) bool {
+	return bytes.IndexByte(part, '\\') >= 0 && (part[len(part)-1] == '\\' || bytes.Contains(part, []byte(`\\`)))
 }
 
-func (f *formFinder) ambiguous() error {
-	return lineError(cmp.Or(f.joined, f.unquoted), errors.New("a cell begins with a quote, which may be text or may enclose the cell; "+
-		"pass --quoting csv for a spreadsheet's file, --quoting backslash for PostgreSQL's or MySQL's, or --quoting none if every character is text"))
+// readQuoted adds the quoted cell that leads start to the row, and returns what follows it on its last line.
+func (r *rowReader) readQuoted(start []byte) (_ []byte, err error) {
+	opened := r.lines
+	doubting := r.unstated // until a doubled quote, which no form with escapes has
+	for rest := start[1:]; len(r.text) <= maxRow; {
+		end := r.quotedTextEnd(rest)
+		if doubting && mayEscape(rest[:end]) {
+			return nil, lineError(r.lines, errQuotedEscape)
+		}
+		r.text = append(r.text, rest[:end]...)
+		switch rest = rest[end:]; {
+		case len(rest) == 0:
+			if rest, err = r.nextLine(); errors.Is(err, io.EOF) {
+				return nil, lineError(opened, errOpenQuote)
+			} else if err != nil {
+				return nil, err
+			}
+		case rest[0] == '\\':
+			if len(rest) == 1 || rest[1] != '\\' && rest[1] != '"' {
+				return nil, lineError(r.lines, fmt.Errorf("%.2q is no escape of Spark's; if backslashes are text, pass --quoting csv", rest))
+			}
+			r.text, rest = append(r.text, rest[1]), rest[2:]
+		case r.endsCell(rest[1:]):
+			return rest[1:], nil
+		case rest[1] == '"' && r.quoting != Spark:
+			r.text, rest, doubting = append(r.text, '"'), rest[2:], false
+		default:
+			return nil, lineError(opened, fmt.Errorf(`%.20q follows a cell's closing quote, on line %d; a quote inside quotes is "" with --quoting csv and \" with --quoting spark; if quotes are text, pass --quoting none`,
+				bytes.TrimRight(rest[1:], "\r\n"), r.lines))
+		}
+	}
+	return nil, lineError(opened, errTooLong)
 }
 
-func (f *formFinder) readRow() error {
-	r := f.rows
-	if f.settled {
-		return r.readRow()
+// quotedTextEnd returns how many bytes of a quoted cell's line stand for themselves.
+func (r *rowReader) quotedTextEnd(rest []byte) int {
+	var end int
+	if r.quoting == Spark {
+		end = bytes.IndexAny(rest, `"\`)
+	} else {
+		end = bytes.IndexByte(rest, '"')
 	}
-	continued := bytes.HasSuffix(r.text, []byte{'\\'}) // the last row's line break may have been escaped
-	start := r.keep()
-	defer r.stopKeeping()
-	readAs := func(quoting Quoting) error {
-		r.lines, r.quoting = start, quoting
-		return r.readRow()
+	if end < 0 {
+		return len(rest)
 	}
-	fits := func(err error) bool { return err == nil && (len(r.ends) == f.columns || r.blank()) }
-
-	err := readAs(CSV)
-	if !r.quoted {
-		return err
-	}
-	asCSV, end := fits(err), r.lines
-	allFit := func(quoting Quoting) bool {
-		all := fits(readAs(quoting))
-		for asCSV && all && r.lines < end {
-			all = fits(r.readRow())
-		}
-		return all
-	}
-	switch asText := allFit(None); {
-	case !asText && !f.notEscaped && (continued || allFit(Backslash)):
-		if f.joined = cmp.Or(f.joined, start+1); !asCSV {
-			return f.ambiguous()
-		}
-	case !asText:
-		f.settled = true
-	case !asCSV && f.unquoted > 0:
-		return f.ambiguous()
-	case !asCSV:
-		f.settled = true
-		return readAs(None)
-	case end > start+1:
-		f.joined = cmp.Or(f.joined, start+1)
-	}
-	f.unquoted = cmp.Or(f.unquoted, start+1)
-	err = readAs(CSV)
-	f.doubled = f.doubled || r.doubled
-	return err
-}
-
-// enclosesARow reports whether a cell has a whole line that could be a row. A stray quote has then most likely taken
-// in the rows of an unquoted file, even if some ragged line fits no other form.
-func (f *formFinder) enclosesARow() bool {
-	for i := 0; i < len(f.rows.ends) && f.rows.lines > f.rows.line+1; i++ {
-		lines := bytes.Split(f.rows.cell(i), []byte{'\n'})
-		if len(lines) > 2 && slices.ContainsFunc(lines[1:len(lines)-1], func(line []byte) bool {
-			return f.columns > 1 && bytes.Count(line, []byte{f.rows.separator}) == f.columns-1
-		}) {
-			return true
-		}
-	}
-	return false
-}
-
-func (f *formFinder) noteBackslashes() {
-	if f.notEscaped || f.joined > 0 || bytes.IndexByte(f.rows.text, '\\') < 0 {
-		return
-	}
-	for i := range f.rows.ends {
-		cell := f.rows.cell(i)
-		if string(cell) == nullCell || !f.rows.doubled {
-			f.escaped = cmp.Or(f.escaped, f.rows.line)
-		}
-		f.notEscaped = f.notEscaped || string(cell) != nullCell && !onlyEscapes(cell)
-	}
-}
-
-// onlyEscapes reports whether each backslash in a cell begins one of escapes, or comes before the separator or line break that ends it.
-func onlyEscapes(cell []byte) bool {
-	for {
-		_, after, _ := bytes.Cut(cell, []byte{'\\'})
-		if len(after) == 0 {
-			return true
-		}
-		if _, known := escapes[after[0]]; !known {
-			return false
-		}
-		cell = after[1:]
-	}
+	return end
 }
 
 // readEscaped adds the cell that leads rest to the row, and returns what follows it on its last line.
 func (r *rowReader) readEscaped(rest []byte) (_ []byte, err error) {
-	if after, found := bytes.CutPrefix(rest, []byte(nullCell)); found && r.endsCell(after) {
-		r.nulls = append(r.nulls, len(r.ends))
-		return after, nil
-	}
 	for !r.endsCell(rest) {
 		if rest[0] != '\\' {
 			r.text, rest = append(r.text, rest[0]), rest[1:]

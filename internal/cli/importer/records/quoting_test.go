@@ -19,7 +19,7 @@ func readValues(text string, quoting Quoting) (values []string, err error) {
 	return values, err
 }
 
-func TestAFileIsReadInTheOnlyFormThatFitsOrRefused(t *testing.T) {
+func TestARowThatReadsInTwoWaysNeedsItsForm(t *testing.T) {
 	for _, c := range []struct {
 		text    string
 		quoting Quoting
@@ -28,14 +28,19 @@ func TestAFileIsReadInTheOnlyFormThatFitsOrRefused(t *testing.T) {
 		{"id|v\n1|\"Best\n2|fine\n3|27\"\n", Unstated, nil},
 		{"id|v\n0|\"a\"\"b\"\n1|\"Best\n2|27\"\n", Unstated, nil},
 		{"id|v\n1|\"Best\n2|fine\n3|27\"\n", None, []string{`"Best`, "fine", `27"`}},
-		{"id|v\n1|\"Best\n2|fine\n", Unstated, []string{`"Best`, "fine"}},
-		{"id|v\n1|\"Weird Al\" Y\n2|\"Heroes\"\n", Unstated, []string{`"Weird Al" Y`, `"Heroes"`}},
+		{"id|v\n1|\"Best\n2|fine\n", Unstated, nil},
+		{"id|v\n1|\"Best\n2|fine\n", None, []string{`"Best`, "fine"}},
+		{"id|v\n1|\"Weird Al\" Y\n2|\"Heroes\"\n", Unstated, nil},
+		{"id|v\n1|\"Weird Al\" Y\n2|\"Heroes\"\n", None, []string{`"Weird Al" Y`, `"Heroes"`}},
 		{"id|v\n1|\"Heroes\"\n2|\"Weird Al\" Y\n", Unstated, nil},
 		{"id|v\n1|\"Heroes\"\n", Unstated, nil},
 		{"id|v\n1|\"Heroes\"\n", CSV, []string{"Heroes"}},
-		{"\"id\"|\"v\"\n1|\"Heroes\"\n", Unstated, []string{"Heroes"}},
-		{"id|v\n1|\"Doe, J\"\n2|\"two\nlines\"\n", Unstated, []string{"Doe, J", "two\nlines"}},
-		{"id|v\n1|\"27\"\"\"\n", Unstated, []string{`27"`}},
+		{"\"id\"|\"v\"\n1|\"Heroes\"\n", Unstated, nil},
+		{"\"id\"|\"v\"\n1|\"Heroes\"\n", CSV, []string{"Heroes"}},
+		{"id|v\n1|\"Doe, J\"\n2|\"two\nlines\"\n", Unstated, nil},
+		{"id|v\n1|\"Doe, J\"\n2|\"two\nlines\"\n", CSV, []string{"Doe, J", "two\nlines"}},
+		{"id|v\n1|\"27\"\"\"\n", Unstated, nil},
+		{"id|v\n1|\"27\"\"\"\n", CSV, []string{`27"`}},
 		{"id|v\n1|C:\\\\temp\n", Unstated, nil},
 		{"id|v\n1|\\N\n", Unstated, nil},
 		{"id|v\n1|two\\nlines\n", Unstated, nil},
@@ -45,8 +50,10 @@ func TestAFileIsReadInTheOnlyFormThatFitsOrRefused(t *testing.T) {
 		{"id|v\n1|\"Home \\| Shop\"\n", Unstated, nil},
 		{"id|v\n1|\"\"\"Doc\"\"\"\n2|\\N\n", Unstated, nil},
 		{"id|v\n1|\"\"\"Doc\"\"\"\n2|27\"\n", Unstated, nil},
-		{"id|v\n1|\"[\"\"a\\n\"\"]\"\n", Unstated, []string{`["a\n"]`}},
-		{"id|v\n1|C:\\temp\n2|\\\\server\\share\n", Unstated, []string{`C:\temp`, `\\server\share`}},
+		{"id|v\n1|\"[\"\"a\\n\"\"]\"\n", Unstated, nil},
+		{"id|v\n1|\"[\"\"a\\n\"\"]\"\n", CSV, []string{`["a\n"]`}},
+		{"id|v\n1|C:\\temp\n2|\\\\server\\share\n", Unstated, nil},
+		{"id|v\n1|C:\\temp\n2|\\\\server\\share\n", None, []string{`C:\temp`, `\\server\share`}},
 		{"id|v\n1|C:\\\\temp\\n\"\n2|\\N\n3|\\\\N\n4|a\\\nb\n", Backslash, []string{"C:\\temp\n\"", "null", `\N`, "a\nb"}},
 		{"id|v\n1|C:\\dos\n", Backslash, nil},
 		{"id|v\n1|a\r\n2|b\n", Unstated, nil},
@@ -55,6 +62,20 @@ func TestAFileIsReadInTheOnlyFormThatFitsOrRefused(t *testing.T) {
 		{"id|v\n1|a\r\n2|b\n", CSV, []string{"a", "b"}},
 		{"id|v\n1|a\r\n2|b\rc\n", None, []string{"a\r", "b\rc"}},
 		{"id|v\r\n1|a\r\n2|b\n", Backslash, []string{"a", "b"}},
+		{"id|v\n1|it\\'s\n2|\\N\n", Unstated, nil},
+		{"id|v\n1|it\\'s\n2|\\N\n", Backslash, []string{"it's", "null"}},
+		{"id|v\r\n1|a\rb|c\r\n", Unstated, nil},
+		{"id,v\n1,\"C:\\\\dir, x\"\n", Unstated, nil},
+		{"id,v\n1,\"C:\\\\dir, x\"\n2,C:\\\\dir\n3,\"27\\\"\"\n", Spark, []string{`C:\dir, x`, `C:\\dir`, `27"`}},
+		{"id,v\n1,\"C:\\dir, x\"\n", Spark, nil},
+		{"id,v\n1,\"a\"\"b\"\n", Spark, nil},
+		{"id,v\n1,\"C:\\dir, x\"\n2,\\\\host\n3,\"[\"\"\\\"\"\\\\\"\"]\"\n", Unstated, []string{`C:\dir, x`, `\\host`, `["\"\\"]`}},
+		{"id,v\n1,\\N\n", Unstated, nil},
+		{"id,v\n1,\\N\n2,\"\\N\"\n", CSVNull, []string{"null", `\N`}},
+		{"id, v\n1, a\n", Unstated, nil},
+		{"id, v\n1, a\n", CSV, []string{" a"}},
+		{"id, v\n1, \"a, b\"\n2,  c\n", Padded, []string{"a, b", " c"}},
+		{"id, \"v\"\n1,a\n", Unstated, nil},
 		{"id,v\n\" \",\"  \"\n\"\",\"\"\n", Unstated, []string{"  "}},
 	} {
 		for _, separator := range []string{"|", "\t"} {

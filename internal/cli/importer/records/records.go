@@ -32,7 +32,7 @@ type Columns struct {
 }
 
 // A Partition is a column that a folder's name, such as day=monday, gives to every record in a file.
-// A column of that name in the file itself replaces it.
+// A column of exactly that name in the file itself replaces it.
 type Partition struct {
 	Name, Value string
 	Null        bool
@@ -66,17 +66,6 @@ func (r *Request) Check(key, value []byte) error {
 	return backup.CheckPair(key, value)
 }
 
-// deliver passes on the pair that was made of text, unless it is bad or making it failed with err.
-func (r *Request) deliver(p Pair, text []byte, err error) error {
-	if err == nil {
-		err = r.Check(p.Key, p.Value)
-	}
-	if err != nil {
-		return r.SetAside.Try(p.Line, text, err)
-	}
-	return r.Each(p)
-}
-
 // A Pair is the key and value of one record.
 type Pair struct {
 	Line       int64 // on which the record begins, or its row in a file without lines; counted from 1
@@ -103,11 +92,7 @@ func Read(in io.Reader, extension string, request *Request) error {
 	if slices.Contains([]string{".json", ".jsonl", ".ndjson"}, extension) || jsonStart.Match(start) {
 		return readObjects(text, encoding, request)
 	}
-	separators := ",;\t|"
-	if extension == ".tsv" || extension == ".tab" {
-		separators = "\t,;|"
-	}
-	return readTable(newRowReader(text, encoding), separators, request)
+	return readTable(newRowReader(text, encoding), extension, request)
 }
 
 func lineError(line int64, err error) error { return &jsonl.LineError{Line: line, Err: err} }

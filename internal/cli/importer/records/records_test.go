@@ -42,7 +42,7 @@ func TestEveryWayToSaveATableReadsTheSame(t *testing.T) {
 		"id,name\n007,\"Zoë, \"\"Z\"\"\"\n12345678901234567890,",
 		"\n\"id\";\"name\"\n\"007\";\"Zoë, \"\"Z\"\"\"\n\n12345678901234567890;\"\"\n;\n \n",
 		"id\tname\t\t\n007\tZoë, \"Z\"\t\t\n12345678901234567890\t\t\t\n\t\t\t\n",
-		"id, name\n007, \"Zoë, \"\"Z\"\"\"\n12345678901234567890, \n",
+		"id, name\n007,\"Zoë, \"\"Z\"\"\"\n12345678901234567890,\n",
 		"id|name\n007|Zoë, \"Z\"\n12345678901234567890|\n",
 		"sep=:\nid:name\n007:Zoë, \"Z\"\n12345678901234567890:\n",
 		first + "\n\n" + second + "\n",
@@ -67,7 +67,11 @@ func TestTextIsKeptAsWritten(t *testing.T) {
 		{"", ",id\n0,a\n", "", `a={"":"0","id":"a"}`},
 		{"", "id,x,x,,v\n1,2,3,4,5\n", "v", "1=5"},
 		{"", "[a],id\n1,2\n", "[a]", "2=1"},
-		{"", "id\tv\n1\t\"Big\" Joe\n", "v", `1="Big" Joe`},
+		{"", "id\tv\n1\tJoe \"Big\"\n", "v", `1=Joe "Big"`},
+		{"", "id,v\n\u00a0,\n", "v", "\u00a0="},
+		{"", "id,v\n ,\n", "v", " ="},
+		{"", "id\n \n\n", "id", " = "},
+		{".csv", "id\n\"a,b\"\n", "id", "a,b=a,b"},
 		{".tsv", "id\na,b\n", "id", "a,b=a,b"},
 		{"", `{"x": {"id": 1}, "id": 12345678901234567890, "p": [1.10, 1E400, -0, "\u00e9<"]}`, "", `12345678901234567890={"x":{"id":1},"id":12345678901234567890,"p":[1.10,1E400,-0,"\u00e9<"]}`},
 		{"", `{"v": "a\nb", "\u0069d": 1.0}`, "v", "1.0=a\nb"},
@@ -141,7 +145,7 @@ func TestAnEndlessRecordIsRefused(t *testing.T) {
 		t.Skip("reads 300 MB")
 	}
 	text := strings.Repeat("x", 60_000)
-	for start, rest := range map[string]string{"id\n": text, "id\n\"": text + "\n", "\n{\"id\":\"": text} {
+	for start, rest := range map[string]string{"id\n": text, "id,v\n\"": text + "\n", "\n{\"id\":\"": text} {
 		_, err := read(io.MultiReader(strings.NewReader(start), endless(rest)), "", "")
 		if !errors.Is(err, errTooLong) || !strings.HasPrefix(err.Error(), "line 2:") {
 			t.Errorf("%q gave %v", start, err)
@@ -168,7 +172,12 @@ func TestWhatEncodingCSVWritesIsReadBack(t *testing.T) {
 		if err := w.WriteAll(rows); err != nil {
 			t.Fatal(err)
 		}
-		if got, err := read(iotest.OneByteReader(strings.NewReader(text.String())), "", "v"); err != nil || !slices.Equal(got, want) {
+		var got []string
+		err := Read(iotest.OneByteReader(strings.NewReader(text.String())), "", request(Columns{Key: []string{"id"}, Value: "v", Quoting: CSV}, func(p Pair) error {
+			got = append(got, fmt.Sprintf("%s=%s", p.Key, p.Value))
+			return nil
+		}))
+		if err != nil || !slices.Equal(got, want) {
 			t.Errorf("with %q, read %d rows that differ: %v", separator, len(got), err)
 		}
 	}
