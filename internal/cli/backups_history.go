@@ -39,6 +39,7 @@ anew and has the same totals; ` + "`diff --from`" + ` shows whether a pair diffe
 	command.Flags().IntVar(&limit, "limit", 100, "list at most this many points")
 	runWithRepository(command, func(ctx context.Context, store objstore.RetryingStore, key *backup.Key, args []string) error {
 		if upTo != (repository.Choice{}) {
+			upTo.URL, _ = objstore.Normalize(args[0]) // the store has reported a bad one
 			b, err := repository.Choose(ctx, store, key, upTo)
 			if err != nil {
 				return err

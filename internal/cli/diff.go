@@ -127,6 +127,7 @@ func (p *diffPrinter) comparePoints(ctx context.Context, url string, keys keyFla
 		}()
 		var points [2]*backup.Backup
 		for i, choice := range []repository.Choice{from, to} {
+			choice.URL = url
 			if points[i], err = repository.Choose(ctx, store, key, choice); err != nil {
 				return fmt.Errorf("%s: %w", url, err)
 			}

@@ -84,6 +84,7 @@ func (i inspection) run(ctx context.Context, env *environment, store repository.
 	if err != nil {
 		return err
 	}
+	i.point.URL = url
 	b, err := repository.Choose(ctx, store, key, i.point)
 	if err != nil {
 		return err

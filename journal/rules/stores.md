@@ -19,6 +19,12 @@ Each rule is followed by the bugs that taught it.
 - **Infer no owner, and no missing point.** What two situations with opposite answers both show proves nothing. Ask the operator, or refuse.
   - [A rehearsal or a clone became a repository's owner](../bugs/rehearsal-becomes-the-owner.md)
   - [`--as-of` passed over a lost point](../bugs/as-of-passes-over-a-lost-point.md)
+- **A missing date or mark proves nothing.** Only the URL that the history names shows that no later point exists, and only the present owner is known to have served.
+  - [What a repository can prove](../restore/what-a-repository-proves.md)
+  - [`--as-of` passed the end of a copy](../bugs/as-of-passes-the-end-of-a-copy.md)
+  - [`--as-of` gave a replaced cluster's point](../bugs/as-of-infers-who-served.md)
+  - [An early take-over hid the tables that were not restored](../bugs/early-take-over-hides-tables.md)
+  - [An object without the key chose an old point](../bugs/altered-history-chooses-an-old-point.md)
 - **One wrong answer is not damage.** Confirm it from another node, while the store serves the backup's root.
   - [A file that only one node lacked failed its table](../bugs/one-nodes-view-fails-table.md)
   - [`inspect --check` called a sound file damaged](../bugs/check-blames-sound-files.md)

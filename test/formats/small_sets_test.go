@@ -127,7 +127,7 @@ func TestASavedOverlapOutlastsItsTakeOver(t *testing.T) {
 	checkNewAndSaved(t, "overlap", func(dir string) {
 		store, _ := openRepository(t, dir, "main")
 		heir := repositorytest.Owner
-		heir.Cluster, heir.Terms, heir.Restored = "heir", new(repository.Terms), []repository.Restored{{Since: time.Now().Add(-time.Second)}}
+		heir.Cluster, heir.Terms = "heir", new(repository.Terms)
 		value(repositorytest.AddBy(t.Context(), store, repositorytest.Owner, repositorytest.Tables{"t": {"k": "stray"}}))
 		value(0, heir.TakeOver(t.Context(), store, nil, ""))
 		time.Sleep(2 * time.Millisecond) // a time is only as fine as that

@@ -38,7 +38,7 @@ func TestSavedTakeOversKeepEachOwnersLastPointAndGiveNoWrongOne(t *testing.T) {
 	for _, set := range []string{"owners-3.zip", "owners-4.zip"} {
 		dir, archive := t.TempDir(), value(zip.OpenReader("testdata/taken-over/"+set))
 		value(0, errors.Join(os.CopyFS(dir, archive), archive.Close()))
-		for name, want := range map[string]struct{ chosen, kept []int }{"main": {[]int{1, 4, 5}, []int{1, 3, 5}}, "west": {[]int{5}, []int{2, 5}}} {
+		for name, want := range map[string]struct{ chosen, kept []int }{"main": {[]int{4, 5}, []int{1, 3, 5}}, "west": {[]int{5}, []int{2, 5}}} {
 			after := time.Millisecond
 			if set == "owners-3.zip" { // it settles only exact times, and none after a copy's take-over
 				if after = 0; name == "west" {

@@ -10,7 +10,7 @@ import (
 
 func TestNoTimeGivesThePointOfAClusterThatHadBeenReplaced(t *testing.T) {
 	t.Parallel()
-	for _, name := range []string{"promoted", "restored", "from a copy", "and restored again", "from a single backup", "loaded", "loaded and restored again"} {
+	for _, name := range []string{"promoted", "restored", "from a copy", "from a copy and restored again", "with a range rolled back", "and restored again", "from a single backup", "loaded", "loaded and restored again"} {
 		t.Run(name, func(t *testing.T) {
 			whole.Run(t, func(w *whole.World) {
 				old, next, url := w.NewCluster("old", 3), w.NewCluster("next", 3), w.Store.URL("repo")
@@ -27,11 +27,11 @@ func TestNoTimeGivesThePointOfAClusterThatHadBeenReplaced(t *testing.T) {
 				case "promoted":
 					next.Run("restore", url, "--follow", "--id", "standby")
 					next.Run("job", "promote", "standby", "--now")
-				case "from a copy":
+				case "from a copy", "from a copy and restored again":
 					next.Run("backups", "copy", url, w.Store.URL("copy"))
 					next.Run("restore", w.Store.URL("copy"))
 					takeOver = append(takeOver, "--take-over")
-				case "from a single backup":
+				case "from a single backup", "with a range rolled back":
 					old.Run("backup", "--to", w.Store.URL("single"))
 					next.Run("restore", w.Store.URL("single"))
 					takeOver = append(takeOver, "--take-over")
@@ -49,6 +49,9 @@ func TestNoTimeGivesThePointOfAClusterThatHadBeenReplaced(t *testing.T) {
 				if strings.HasSuffix(name, "and restored again") {
 					next.Run("restore", url, "--prefix", "lost/")
 				}
+				if name == "with a range rolled back" {
+					next.Run("restore", w.Store.URL("single"), "--replace", "--key-prefix", "tenant/")
+				}
 				next.Run(takeOver...)
 				if next.Start("inspect", url, "--as-of", served).Err() == nil {
 					w.Error("a time at which the next cluster served chose a point")
@@ -56,7 +59,9 @@ func TestNoTimeGivesThePointOfAClusterThatHadBeenReplaced(t *testing.T) {
 				if history := next.Run("backups", "history", url, "t"); !strings.Contains(history, "another cluster may have served") {
 					w.Errorf("the history is %s", history)
 				}
-				next.Run("inspect", url, "--as-of", before)
+				if err := next.Start("inspect", url, "--as-of", before).Err(); err == nil || !strings.Contains(err.Error(), "pass --point") {
+					w.Errorf("a time of the last owner gave %v", err)
+				}
 				next.Run("inspect", url, "--as-of", now())
 			})
 		})

@@ -36,14 +36,14 @@ func TestAMirrorGivesNoOlderOrUnrelatedPoint(t *testing.T) {
 	}
 	refuses := func(found []Identity, want string) {
 		t.Helper()
-		if err := CheckChoice(t.Context(), found, objstore.Options{}, nil, backup.Selection{}); err == nil || !strings.Contains(err.Error(), want) {
+		if err := CheckChoice(t.Context(), found, objstore.Options{}, nil, backup.Selection{}, false); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("the check gave %v, want %q", err, want)
 		}
 	}
 	objstoretest.SetEnv(t)
 	bucket := objstoretest.Emulator(t, emulator.Config{}).Gateway(t, "b", func(*http.Request) objstoretest.Answer { return nil })
 	found := identify(lagging, main, bucket)
-	if must(t, CheckChoice(t.Context(), found, objstore.Options{}, nil, backup.Selection{})); found[0].Err == nil || found[1].Err != nil {
+	if must(t, CheckChoice(t.Context(), found, objstore.Options{}, nil, backup.Selection{}, false)); found[0].Err == nil || found[1].Err != nil {
 		t.Errorf("the locations are %+v", found)
 	}
 	refuses(identify(empty, lagging), "may have a newer point")
@@ -73,7 +73,7 @@ func TestAMirrorGivesNoPointThatWasGivenUpBeforeItsDate(t *testing.T) {
 	right := add(-3 * time.Hour)
 	add(0)
 	found := Identify(t.Context(), []string{main, lagging}, objstore.Options{}, nil, repository.Choice{AsOf: repository.TimeOf(misdated)})
-	if must(t, CheckChoice(t.Context(), found, objstore.Options{}, nil, backup.Selection{})); found[0].Err != nil || found[0].point != right || found[1].Err == nil {
+	if must(t, CheckChoice(t.Context(), found, objstore.Options{}, nil, backup.Selection{}, false)); found[0].Err != nil || found[0].point != right || found[1].Err == nil {
 		t.Errorf("the locations are %+v", found)
 	}
 }
@@ -89,7 +89,7 @@ func TestAMirrorAnswersForATimeOnlyWhatItsRootsShow(t *testing.T) {
 	must(t, os.Remove(filepath.Join(main, "points", second+".json")))
 	choose := func(asOf time.Time, urls ...string) (string, error) {
 		found := Identify(t.Context(), urls, objstore.Options{}, nil, repository.Choice{AsOf: asOf})
-		return chosenPoint(found), CheckChoice(t.Context(), found, objstore.Options{}, nil, backup.Selection{})
+		return chosenPoint(found), CheckChoice(t.Context(), found, objstore.Options{}, nil, backup.Selection{}, false)
 	}
 	if id, err := choose(repository.TimeOf(second), lagging, main); err == nil {
 		t.Errorf("a copy that lags gave %s", id)

@@ -56,10 +56,13 @@ type Identity struct {
 	Err    error
 
 	// These are set if a repository's history was asked for the point, even if that cannot be opened.
-	state *repository.State
-	point string
-	final bool // as in [repository.Chosen]
-	asOf  time.Time
+	state  *repository.State
+	point  string
+	final  bool // as in [repository.Chosen], like the next three
+	doubt  error
+	home   repository.Home
+	sealed string
+	asOf   time.Time
 	// empty says that the location has shown that it holds no repository.
 	empty bool
 }
@@ -114,6 +117,7 @@ func identify(ctx context.Context, urls []string, options objstore.Options, key 
 	for i, store := range stores {
 		reads.Go(func() {
 			own := choice
+			own.URL = urls[i]
 			if len(bookmarks) > 0 {
 				own.Bookmarks = bookmarks[i]
 			}
@@ -129,7 +133,10 @@ func identify(ctx context.Context, urls []string, options objstore.Options, key 
 				err = context.Cause(ctx)
 			}
 			empty := len(urls) > 1 && err != nil && holdsNoPoints(ctx, urls[i], store, err)
-			found[i] = Identity{urls[i], chosen.Backup, err, chosen.State, chosen.ID, chosen.Final, choice.AsOf, empty}
+			found[i] = Identity{
+				URL: urls[i], Backup: chosen.Backup, Err: err, asOf: choice.AsOf, empty: empty,
+				state: chosen.State, point: chosen.ID, final: chosen.Final, doubt: chosen.Doubt, home: chosen.Home, sealed: chosen.Sealed,
+			}
 		})
 	}
 	reads.Wait()
@@ -147,9 +154,10 @@ func (m *Manifest) checkRoot(ctx context.Context, store objstore.Store) error {
 func openPinned(ctx context.Context, stores []objstore.Store, r Request) (*backup.Backup, error) {
 	if len(r.Digest) == 0 {
 		store := objstore.Retrying(stores[0])
+		r.Point.URL, _ = objstore.Normalize(r.URL) // the store has reported a bad one
 		chosen, err := repository.Find(ctx, store, r.Key, r.Point)
-		if err == nil && chosen.State != nil {
-			err = chosen.State.CheckCovers(ctx, store, r.Key, chosen.Backup, r.Selection)
+		if err = cmp.Or(err, chosen.Doubt); err == nil && chosen.State != nil {
+			err = checkTables(ctx, store, r.Key, chosen.State, chosen.Backup, r.Selection, false)
 		}
 		return chosen.Backup, err
 	}

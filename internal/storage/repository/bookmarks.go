@@ -119,17 +119,17 @@ func (r recent) seek(ctx context.Context, folder, known string) (string, error) 
 }
 
 // readState returns what read finds through the store. Where that leaves out roots which may matter, it reads them all.
-func readState(ctx context.Context, store Store, read func(context.Context, Store) ([]string, error)) (*State, error) {
-	ids, err := read(ctx, store)
+func readState(ctx context.Context, store Store, read func(context.Context, Store) (pointList, error)) (*State, error) {
+	l, err := read(ctx, store)
 	if err != nil {
 		return nil, fmt.Errorf("list the recovery points: %w", err)
 	}
-	s, err := readHistory(ctx, store, ids)
+	s, err := readHistory(ctx, store, l)
 	r, _ := store.(recent)
 	if err != nil || r.Bookmarks == nil || r.from[pointsFolder] == "" {
 		return s, err
 	}
-	if s.unlistedUntil = r.from[pointsFolder]; s.number > 0 && len(s.Aside) == 0 && len(s.points()) > 0 && rootName(s.Newest) > s.unlistedUntil {
+	if s.unlistedUntil = r.from[pointsFolder]; s.number > 0 && len(s.Aside) == 0 && len(s.points()) > 0 && rootName(min(s.Newest, last(s.points()))) > s.unlistedUntil {
 		return s, nil
 	}
 	return readState(ctx, r.Store, read)

@@ -40,14 +40,28 @@ func checkRefuses(t *testing.T, s store, asOf time.Time, offered ...string) {
 	}
 }
 
-// checkTimes checks that each point's time chooses it, or is refused if the point is among the disputed ones.
-func checkTimes(t *testing.T, s store, disputed ...string) {
+// checkTimes checks that each point's time chooses it, or is refused if the point is among the given ones.
+func checkTimes(t *testing.T, s store, refused ...string) {
 	t.Helper()
 	for _, id := range must(repository.IDs(t.Context(), s)) {
-		if slices.Contains(disputed, id) {
+		if slices.Contains(refused, id) {
 			checkRefuses(t, s, repository.TimeOf(id), id)
 		} else {
 			checkChooses(t, s, repository.TimeOf(id), id)
+		}
+	}
+}
+
+// checkDisputed checks which points are disputed, and that their times are refused.
+func checkDisputed(t *testing.T, s store, disputed ...string) {
+	t.Helper()
+	state := must(repository.ReadState(t.Context(), s))
+	must(0, state.InferTerms(t.Context(), s, nil))
+	for _, id := range must(repository.IDs(t.Context(), s)) {
+		if state.Disputed(id) != slices.Contains(disputed, id) {
+			t.Errorf("%s is disputed: %v", id, state.Disputed(id))
+		} else if state.Disputed(id) {
+			checkRefuses(t, s, repository.TimeOf(id), id)
 		}
 	}
 }
@@ -102,10 +116,11 @@ func TestNoTimeChoosesBetweenTwoOwners(t *testing.T) {
 				rehearsal = owner.copyDisks()
 			}
 			rehearsed := []string{rehearsal.takeOver(s), rehearsal.add(s)}
-			checkTimes(t, s)
+			checkTimes(t, s, first)
 			checkNewest(t, s, owner.takeOver(s))
 			for _, s := range []store{s, copyOf(t, s)} {
-				checkTimes(t, s, rehearsed...)
+				checkTimes(t, s, append(rehearsed, first)...)
+				checkDisputed(t, s, rehearsed...)
 				checkRefuses(t, s, repository.TimeOf(rehearsed[1]), first)
 				if pruned := must(repository.Prune(t.Context(), s, nil, keepLast(2))); len(pruned.Points) > 0 {
 					t.Errorf("a prune deleted %v", pruned.Points)
@@ -126,7 +141,7 @@ func TestASuccessionDisputesNoPoint(t *testing.T) {
 		c.takeOver(s)
 		c = c.copyDisks()
 	}
-	checkTimes(t, s)
+	checkDisputed(t, s)
 }
 
 // Clients move to b, while a is idle and goes on adding points. They then move back.
@@ -150,9 +165,7 @@ func TestNoTimeChoosesBetweenAHistoryAndOneThatItHasReplaced(t *testing.T) {
 		must(repository.Copy(t.Context(), main, offsite, nil))
 		for _, s := range []store{offsite, copyOf(t, offsite)} {
 			checkRefuses(t, s, justBefore(ids[1]), ids[0])
-			if release == 0 {
-				checkChooses(t, s, repository.TimeOf(first), first)
-			}
+			checkRefuses(t, s, repository.TimeOf(first), first)
 			time.Sleep(2 * time.Millisecond)
 			checkChooses(t, s, time.Now(), later)
 		}

@@ -198,6 +198,9 @@ func (c *copier) copyHistory(ctx context.Context) (*State, error) {
 	if err == nil && from.lost && !c.takeOver {
 		err = errHistoryLost
 	}
+	if err == nil && !c.takeOver {
+		err = from.checkHidesNone(ctx, c.from, c.key)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("at the source: %w", err)
 	} else if len(from.points()) == 0 {

@@ -120,16 +120,18 @@ func lastEntry(ctx context.Context, store Store) (uint64, error) {
 }
 
 // ReadState lists a repository's points, and reads its history.
-func ReadState(ctx context.Context, store Store) (*State, error) { return readState(ctx, store, IDs) }
+func ReadState(ctx context.Context, store Store) (*State, error) {
+	return readState(ctx, store, listPoints)
+}
 
 // readWholeState is [ReadState] for a caller that must pass over no point.
 func readWholeState(ctx context.Context, store Store) (*State, error) {
-	return readState(ctx, store, confirmedIDs)
+	return readState(ctx, store, confirmedPoints)
 }
 
 // readHistory returns the state of a repository whose points have just been listed.
-func readHistory(ctx context.Context, store Store, listed []string) (_ *State, err error) {
-	s := &State{listed: listed}
+func readHistory(ctx context.Context, store Store, l pointList) (_ *State, err error) {
+	s := &State{listed: l.ids, hidden: l.hidden}
 	if err := s.readLastEntry(ctx, store); err != nil {
 		return nil, err
 	}

@@ -154,9 +154,9 @@ func TestACopyThatWasPrunedBeforeItHadAHistoryForgetsNoDispute(t *testing.T) {
 	owner.add(s)
 	unaware := copyOf(t, s)
 	must(repository.Copy(t.Context(), offsite, s, nil))
-	checkTimes(t, s, rehearsed)
+	checkDisputed(t, s, rehearsed)
 	must(repository.Copy(t.Context(), unaware, offsite, nil))
-	checkTimes(t, offsite, rehearsed)
+	checkDisputed(t, offsite, rehearsed)
 }
 
 // An unconditionalStore replaces an object where it should refuse.

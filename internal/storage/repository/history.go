@@ -43,7 +43,7 @@ type term struct {
 	Recovered uint64 `json:"recovered,omitzero"`
 	// Disputed means that an earlier owner has taken the repository back since, so that both may have served at the time.
 	Disputed bool `json:"disputed,omitzero"`
-	// Overlaps means that its cluster may have served while After was added, so that no time chooses that point. Format 3 does not have it.
+	// Overlaps tells the sixth release that no time chooses After. Format 3 does not have it.
 	Overlaps bool `json:"overlaps,omitzero"`
 }
 
@@ -161,6 +161,11 @@ func (h history) overlaps(at time.Time) bool {
 		slices.ContainsFunc(h.Overlaps, func(p period) bool { return !at.Before(p.From) && !at.After(p.Until) })
 }
 
+// contested reports whether another owner than that of a point may have served at a time from the point's on.
+func (h history) contested(id string, at time.Time) bool {
+	return h.overlaps(at) || h.tenureOf(h.termOf(id)) != h.tenureOf(len(h.Terms)-1)
+}
+
 // hasDated reports whether h's overlaps cover a replaced term.
 func (h history) hasDated(t term) bool {
 	return h.Format >= linkedFormat && slices.ContainsFunc(h.Replaced, func(r term) bool {
@@ -200,6 +205,8 @@ type State struct {
 	// lost says that there is none although the marker tells of a history.
 	lost   bool
 	listed []string
+	// hidden has the roots that a tombstone may keep out of listed.
+	hidden []string
 	// unlistedUntil, if set, is a name up to which roots may have been left out: see bookmarks.go.
 	unlistedUntil string
 	// expected is the last point that ought to be listed. It is not the newest while a backup may still be storing that.

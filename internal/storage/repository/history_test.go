@@ -185,7 +185,9 @@ func TestNoPointOfALosingHistoryReplacesASharedOne(t *testing.T) {
 		}
 		must(repository.CopyWith(t.Context(), offsite, main, nil, repository.CopyOptions{TakeOver: true}))
 		must(repository.Prune(t.Context(), main, nil, keepLast(2)))
-		checkChooses(t, main, repository.TimeOf(shared), shared)
+		if checkRefuses(t, main, repository.TimeOf(shared), shared); must(repository.ReadState(t.Context(), main)).SetAside(shared) {
+			t.Error("the shared point is set aside")
+		}
 		checkRefuses(t, main, repository.TimeOf(stale))
 	}
 }

@@ -28,6 +28,9 @@ type change struct {
 	rootless bool
 	// passes has, for a claim, the tenures since its cluster's last.
 	passes []*change
+	// at is, for a claim, the URL at which it was made. Its cluster has served clients since some time before that, unknown to any repository.
+	at          string
+	since, made time.Time
 }
 
 // A site is a cluster, and what the model knows of it.
@@ -108,12 +111,14 @@ func (p *place) disputes(c *change) bool {
 }
 
 // A lineage runs random commands on several repositories, one at a time. The model has one right outcome for each.
+// Commands are milliseconds apart, and a copy stores one object at a time, so a seed fixes every outcome.
 type lineage struct {
 	*testing.T
 	*rand.Rand
 	places []*place
 	sites  []*site
 	points []*change
+	past   *rand.Rand // draws since when a new owner has served
 }
 
 func TestNoChainOfCopiesGivesAWrongPoint(t *testing.T) {
@@ -121,28 +126,32 @@ func TestNoChainOfCopiesGivesAWrongPoint(t *testing.T) {
 	for seed := range *lineageSeeds {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
-			l := &lineage{T: t, Rand: rand.New(rand.NewPCG(seed, 0))}
-			for _, name := range []string{"a", "b", "c", "d"} {
-				l.places = append(l.places, new(newPlace(name)))
-			}
-			first := l.newSite(newCluster(t, "first"))
-			first.release = []int{0, 4, 5}[seed%3]
-			l.backUp(first, l.places[0], false, "")
-			for range 15 {
-				if first.release == 4 {
-					l.stepWithNoHistory(first)
-				} else {
-					l.step()
-				}
-			}
-			for _, s := range l.sites {
-				s.release = 0
-			}
-			l.backUp(first, l.places[0], false, "")
-			for range 60 {
-				l.step()
-			}
+			runLineage(t, seed)
 		})
+	}
+}
+
+func runLineage(t *testing.T, seed uint64) {
+	l := &lineage{T: t, Rand: rand.New(rand.NewPCG(seed, 0)), past: rand.New(rand.NewPCG(seed, 1))}
+	for _, name := range []string{"a", "b", "c", "d"} {
+		l.places = append(l.places, new(newPlace(name)))
+	}
+	first := l.newSite(newCluster(t, "first"))
+	first.release = []int{0, 4, 5}[seed%3]
+	l.backUp(first, l.places[0], false, "")
+	for range 15 {
+		if first.release == 4 {
+			l.stepWithNoHistory(first)
+		} else {
+			l.step()
+		}
+	}
+	for _, s := range l.sites {
+		s.release = 0
+	}
+	l.backUp(first, l.places[0], false, "")
+	for range 60 {
+		l.step()
 	}
 }
 
@@ -235,6 +244,7 @@ func (l *lineage) forget(p *place) {
 
 func (l *lineage) backUp(s *site, p *place, takeOver bool, fatalObject string) {
 	time.Sleep(2 * time.Millisecond)
+	started := time.Now()
 	view, owns, killed := p.store, !p.copied && s.owns[p.claim()] == p, fatalObject != ""
 	if killed {
 		view = dyingAt(view, fatalObject)
@@ -250,7 +260,10 @@ func (l *lineage) backUp(s *site, p *place, takeOver bool, fatalObject string) {
 		p.changes, s.made[c], c.linked = append(slices.Clone(p.changes), c), true, s.release == 0
 	}
 	if !owns {
-		c := &change{by: s.id, passes: s.passesOver(p)}
+		c := &change{by: s.id, passes: s.passesOver(p), at: p.url(), made: started, since: started}
+		if i := l.past.IntN(len(l.points) + 1); i < len(l.points) {
+			c.since = justBefore(l.points[i].point)
+		}
 		c.claim, s.owns[c], p.copied = c, p, false
 		add(c)
 	}
@@ -363,6 +376,7 @@ func (l *lineage) checkChoices(places ...*place) {
 		}
 		counted, state := p.counted(), must(repository.ReadState(l.Context(), p))
 		l.checkChoice(p, counted, time.Time{})
+		l.checkChoice(p, counted, time.Now())
 		for _, c := range l.points {
 			if aside := state.SetAside(c.point); p.stores(c) && aside == slices.Contains(counted, c) {
 				l.Fatalf("%s has set %s aside: %v, unlike the model", p.name, c.point, aside)
@@ -394,8 +408,40 @@ func (l *lineage) checkChoice(p *place, counted []*change, asOf time.Time) {
 	if shown && !asOf.IsZero() { // an untimed one covers all points until a history of format 4 hears of it
 		shown = !slices.ContainsFunc(p.rivalries, func(r rivalry) bool { return r.untimed })
 	}
-	found, err := repository.Find(l.Context(), p, nil, repository.Choice{AsOf: asOf})
-	if err == nil && (!may || found.ID != right.point) || err != nil && shown && !within(func(r rivalry) time.Time { return r.fork }) {
-		l.Fatalf("%s gives %s and %v for the time %v, where the model has %+v", p.name, found.ID, err, asOf, right)
+	if shown && !asOf.IsZero() { // a time needs the present owner, and after its last point the URL at which it adds
+		shown = right.claim == p.claim() && (next != nil || asOf.Equal(repository.TimeOf(right.point)) || p.isHome()) && !l.mayBeOverlapped(p, asOf)
 	}
+	b, err := repository.Choose(l.Context(), p, nil, repository.Choice{AsOf: asOf, URL: p.url()})
+	if err != nil && shown && !within(func(r rivalry) time.Time { return r.fork }) {
+		l.Fatalf("%s gives %v for the time %v, where the model has %+v", p.name, err, asOf, right)
+	} else if err == nil && (!may || b.Point.ID != right.point || !asOf.IsZero() && b.Point.ID != l.truth(p, asOf)) {
+		l.Fatalf("%s gives %s for the time %v, where the model has %+v, and the truth is %q", p.name, b.Point.ID, asOf, right, l.truth(p, asOf))
+	}
+}
+
+// isHome reports whether p's history shows that its owner adds there.
+func (p *place) isHome() bool {
+	return !p.copied && p.claim().at == p.url() && len(entries(p.store)) > 0
+}
+
+// mayBeOverlapped reports whether a take-over in a history that p has replaced may have ruled a time out. Each rules out all before it.
+func (l *lineage) mayBeOverlapped(p *place, asOf time.Time) bool {
+	return slices.ContainsFunc(p.rivalries, func(r rivalry) bool { return !asOf.After(r.until) }) ||
+		slices.ContainsFunc(slices.Collect(maps.Keys(p.rejected)), func(c *change) bool { return c.claim == c && !asOf.After(c.made) })
+}
+
+// truth returns the last point until a time, wherever that is stored, of the one among p's owners that served then.
+func (l *lineage) truth(p *place, asOf time.Time) (id string) {
+	serving := p.changes[0]
+	for _, c := range p.changes {
+		if c.claim == c && !c.since.After(asOf) {
+			serving = c
+		}
+	}
+	for _, c := range l.points {
+		if c.claim == serving && !repository.TimeOf(c.point).After(asOf) {
+			id = c.point
+		}
+	}
+	return id
 }

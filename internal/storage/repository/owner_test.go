@@ -3,7 +3,6 @@ package repository_test
 import (
 	"bytes"
 	"errors"
-	"fmt"
 	"maps"
 	"slices"
 	"strings"
@@ -84,7 +83,7 @@ func (c *cluster) copyDisks() *cluster {
 }
 
 func (c *cluster) author(s store) repository.Author {
-	return repository.Author{Cluster: c.id, URL: fmt.Sprintf("/%p", s.memory), Ledger: c, Terms: c.terms, Linked: c.release == 0}
+	return repository.Author{Cluster: c.id, URL: s.url(), Ledger: c, Terms: c.terms, Linked: c.release == 0}
 }
 
 func (c *cluster) claim(s store) error {
@@ -385,7 +384,8 @@ func TestTheLastPointBeforeARecoveryStays(t *testing.T) {
 		author.Recovered = recovered
 		ids = append(ids, must(repositorytest.AddBy(t.Context(), s, author, version(0))))
 	}
-	checkTimes(t, s)
+	checkTimes(t, s, ids[:3]...)
+	checkDisputed(t, s)
 	if pruned := must(repository.Prune(t.Context(), s, nil, keepLast(1))); pruned.Kept != 2 || !slices.Equal(pruned.Former, ids[2:3]) {
 		t.Errorf("of %v, the prune gave %+v", ids, pruned)
 	}

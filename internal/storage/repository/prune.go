@@ -124,7 +124,9 @@ func (p *pruner) choose(ctx context.Context, o PruneOptions) error {
 	}
 	p.result.Points = slices.DeleteFunc(slices.Clone(state.listed), func(id string) bool { return !p.ignored[rootName(id)] })
 	p.result.Kept = len(state.listed) - len(p.result.Points)
-	p.hidden = slices.DeleteFunc(p.listed.hidden, p.held)
+	p.hidden = slices.DeleteFunc(p.listed.hidden, func(id string) bool {
+		return p.held(id) || p.key != nil && id > last(state.points()) // a tombstone takes no key, and the root shows that: see choose.go
+	})
 	return p.mark(ctx, state.listed...)
 }
 

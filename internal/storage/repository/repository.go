@@ -178,17 +178,18 @@ func IDs(ctx context.Context, store Store) ([]string, error) {
 	return l.ids, err
 }
 
-// confirmedIDs is [IDs] from two listings, since no checksum covers one. Where they differ, it asks for the root.
-func confirmedIDs(ctx context.Context, store Store) (ids []string, _ error) {
-	first, err := IDs(ctx, store)
+// confirmedPoints is [listPoints] from two listings, since no checksum covers one. Where they differ, it asks for the root.
+func confirmedPoints(ctx context.Context, store Store) (pointList, error) {
+	one, err := listPoints(ctx, store)
 	if err != nil {
-		return nil, err
+		return pointList{}, err
 	}
-	second, err := IDs(ctx, store)
+	other, err := listPoints(ctx, store)
 	if err != nil {
-		return nil, err
+		return pointList{}, err
 	}
-	var doubtful []string
+	first, second := one.ids, other.ids
+	var ids, doubtful []string
 	for _, id := range slices.Concat(first, second) {
 		if has(first, id) && has(second, id) {
 			ids = append(ids, id)
@@ -205,7 +206,7 @@ func confirmedIDs(ctx context.Context, store Store) (ids []string, _ error) {
 			return nil
 		})
 	slices.Sort(ids)
-	return slices.Compact(ids), err
+	return pointList{ids: slices.Compact(ids), hidden: slices.Concat(one.hidden, other.hidden, doubtful)}, err
 }
 
 // hasPoint asks the store for a root that has no tombstone.

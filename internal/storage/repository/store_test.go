@@ -11,6 +11,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/longshore-db/longshore/backup"
@@ -29,6 +30,14 @@ type store struct {
 
 func newStore() store {
 	return store{new(backuptest.Memory), func(_, _ string) error { return nil }}
+}
+
+// named keeps each store that has a URL alive, since a later one could get its address.
+var named sync.Map
+
+func (s store) url() string {
+	named.Store(s.memory, true)
+	return fmt.Sprintf("/%p", s.memory)
 }
 
 func (s store) with(before func(verb, name string) error) store { return store{s.memory, before} }

@@ -41,9 +41,9 @@ func TestTakingARepositoryBackTwiceDisputesBothOwnersPoints(t *testing.T) {
 	old.add(s)
 	right := next.takeOver(s)
 	mistaken := old.takeOver(s)
-	checkTimes(t, s, right)
+	checkDisputed(t, s, right)
 	next.takeOver(s)
-	checkTimes(t, s, right, mistaken)
+	checkDisputed(t, s, right, mistaken)
 }
 
 // Copies run one way, so the owner's repository never hears that its twin has been ousted.
@@ -103,36 +103,25 @@ func TestAFailbackCanBeCopied(t *testing.T) {
 	}
 }
 
-func TestATakeOverRefusesTheTimesOfTheOwnersThatItPassesOver(t *testing.T) {
-	for restored := range 3 {
-		s, owner := newStore(), newCluster(t, "owner")
+func TestATakeOverRefusesTheTimesOfAllEarlierOwners(t *testing.T) {
+	for _, release := range []int{4, 5, 0} {
+		s, owner, rehearsal, next := newStore(), newCluster(t, "owner"), newCluster(t, "rehearsal"), newCluster(t, "next")
+		owner.release, rehearsal.release, next.release = release, release, release
 		ids := spaced(2, func() string { return owner.add(s) })
-		ids = append(ids, spaced(1, func() string { return newCluster(t, "rehearsal").takeOver(s) })...)
-		next := newCluster(t, "next").author(s)
-		next.Restored = []repository.Restored{{Point: ids[restored], Since: time.Now(), Here: true}}
-		must(0, next.TakeOver(t.Context(), s, nil, ""))
-		checkTimes(t, s, ids[max(restored+1, 2):]...)
-	}
-}
-
-func TestATakeOverCountsARestoreFromACopyWhosePointHasBeenPruned(t *testing.T) {
-	s, owner := newStore(), newCluster(t, "owner")
-	ids := spaced(3, func() string { return owner.add(s) })
-	s.memory.Remove("points/" + ids[0] + ".json")
-	next := newCluster(t, "next").author(s)
-	next.Restored = []repository.Restored{{Point: ids[0], Since: repository.TimeOf(ids[1])}}
-	must(0, next.TakeOver(t.Context(), s, nil, ""))
-	if found, err := repository.Find(t.Context(), s, nil, repository.Choice{AsOf: repository.TimeOf(ids[2])}); err == nil {
-		t.Errorf("a time at which the next cluster served gave %s", found.ID)
+		ids = append(ids, spaced(1, func() string { return rehearsal.takeOver(s) })...)
+		if release == 4 {
+			next.takeOver(s)
+		} else {
+			must(0, next.claim(s)) // its backup fails
+		}
+		checkTimes(t, s, ids...)
 	}
 }
 
 func TestAnOverlapLastsUntilTheNextOwnersFirstPoint(t *testing.T) {
 	s, owner, heir := newStore(), newCluster(t, "owner"), newCluster(t, "next")
-	ids := spaced(2, func() string { return owner.add(s) })
-	next := heir.author(s)
-	next.Restored = []repository.Restored{{Point: ids[0], Since: repository.TimeOf(ids[0]), Here: true}}
-	must(0, next.TakeOver(t.Context(), s, nil, ""))
+	spaced(2, func() string { return owner.add(s) })
+	must(0, heir.claim(s))
 	time.Sleep(2 * time.Millisecond)
 	between := time.Now()
 	for range 2 {
@@ -152,7 +141,7 @@ func TestNoAdviceNamesADisputedPoint(t *testing.T) {
 	right := owner.add(s)
 	drill := newCluster(t, "rehearsal").takeOver(s)
 	newest := owner.takeOver(s)
-	if seen := must(repository.LastSeen(t.Context(), s, nil, "*", newest)); seen != right {
+	if seen, contested, err := repository.LastSeen(t.Context(), s, nil, "*", newest); seen != right || !contested || err != nil {
 		t.Errorf("the tables were last seen at %s, and the rehearsal's point is %s", seen, drill)
 	}
 }

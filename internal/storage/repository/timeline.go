@@ -89,6 +89,9 @@ func historyIDs(ctx context.Context, store Store, key *backup.Key) (*State, []st
 		return nil, nil, err
 	}
 	s, err := ReadState(ctx, store)
+	if err == nil {
+		err = s.InferTerms(ctx, store, key)
+	}
 	if err != nil {
 		return nil, nil, err
 	}
@@ -163,7 +166,7 @@ func (t *timeline) visit(s *sighting) error {
 	} else if t.later = s; later == nil || later.same(s) {
 		return nil
 	}
-	e := TableEvent{Rewritten, later.id, s.id, s.table, later.table, t.state.overlaps(TimeOf(s.id))}
+	e := TableEvent{Rewritten, later.id, s.id, s.table, later.table, t.state.contested(s.id, TimeOf(s.id))}
 	switch {
 	case e.Before.Name == "":
 		e.Kind = Appeared
@@ -179,14 +182,14 @@ func (t *timeline) visit(s *sighting) error {
 	return err
 }
 
-// LastSeen returns the last point before the given one that has a table for a pattern, or "". It reads every later one,
-// and passes over those of a time at which another cluster may have served.
-func LastSeen(ctx context.Context, store Store, key *backup.Key, pattern, before string) (id string, _ error) {
+// LastSeen returns the last point before the given one that has a table for a pattern, or "". It reads every later one.
+// It also reports whether another cluster may have served at the time of that point.
+func LastSeen(ctx context.Context, store Store, key *backup.Key, pattern, before string) (id string, contested bool, _ error) {
 	s, ids, err := historyIDs(ctx, store, key)
 	if err != nil {
-		return "", err
+		return "", false, err
 	}
-	ids = slices.DeleteFunc(ids, func(id string) bool { return id >= before || s.overlaps(TimeOf(id)) })
+	ids = slices.DeleteFunc(ids, func(id string) bool { return id >= before })
 	slices.Reverse(ids)
 	err = parallel.Ordered(ctx, len(ids), probesAtOnce, func(ctx context.Context, i int) (bool, error) {
 		b, err := Open(ctx, store, key, ids[i])
@@ -208,7 +211,7 @@ func LastSeen(ctx context.Context, store Store, key *backup.Key, pattern, before
 	if errors.Is(err, errEnough) {
 		err = nil
 	}
-	return id, err
+	return id, id != "" && s.contested(id, TimeOf(id)), err
 }
 
 var errEnough = errors.New("no more points are needed")

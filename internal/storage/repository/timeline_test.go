@@ -101,7 +101,7 @@ func TestATablesEventsAreAllFoundAmongManyPoints(t *testing.T) {
 		}
 	}
 	for pattern, want := range map[string]string{"t/gon?": ids[599], "t/brief": ids[700], "typo": ""} {
-		if got, err := repository.LastSeen(t.Context(), store, nil, pattern, ids[points-1]); got != want || err != nil {
+		if got, _, err := repository.LastSeen(t.Context(), store, nil, pattern, ids[points-1]); got != want || err != nil {
 			t.Errorf("%s was last seen at %q, not %q: %v", pattern, got, want, err)
 		}
 	}

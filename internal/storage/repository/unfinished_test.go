@@ -37,12 +37,12 @@ func TestANewerPointHidesNoUnfinishedCopy(t *testing.T) {
 		}
 		must(repository.Prune(t.Context(), to, nil, prune))
 		for _, s := range []store{to, copyOf(t, to)} {
-			checkTimes(t, s)
+			checkTimes(t, s, ids[0])
 			checkRefuses(t, s, repository.TimeOf(ids[1]), ids[0])
 			checkRefuses(t, s, repository.TimeOf(ids[2]), ids[0])
 		}
 		must(repository.Copy(t.Context(), from, to, nil))
-		checkChooses(t, to, repository.TimeOf(ids[1]), ids[1])
+		checkRefuses(t, to, repository.TimeOf(ids[1]), ids[1])
 	}
 }
 

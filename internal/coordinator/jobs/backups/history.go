@@ -5,13 +5,15 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 	"math"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/longshore-db/longshore/api"
+	"github.com/longshore-db/longshore/backup"
 	"github.com/longshore-db/longshore/internal/base/keys"
-	"github.com/longshore-db/longshore/internal/coordinator/catalog"
 	"github.com/longshore-db/longshore/internal/coordinator/health"
 	"github.com/longshore-db/longshore/internal/coordinator/jobs"
 	"github.com/longshore-db/longshore/internal/pb"
@@ -39,47 +41,36 @@ func (rn *Runner) Author(url string) repository.Author {
 	return author
 }
 
-// heir is [Runner.Author] for a take-over, which must know since when the cluster may have served the repository's data.
-// The last restore counts, and each earlier one whose tables may still hold some of what it brought.
-func (rn *Runner) heir(url string) repository.Author {
-	author := rn.Author(url)
-	here := func(other string) bool { return objstore.SamePlace(other, url) }
-	opened := rn.firstOpened()
+// takeOver makes the cluster the owner of a request's repository, unless it lacks selected tables that the last owner had.
+func (rn *Runner) takeOver(ctx context.Context, store repository.Store, r *api.BackupRequest, key *backup.Key) error {
+	selected, err := backup.Selection{Include: r.Tables, Exclude: r.Exclude}.Matcher()
+	if err != nil {
+		return err
+	}
+	prefixes, names := map[uint64]string{}, map[string]bool{}
 	rn.Read(func(v *health.View) {
-		last, ranged := true, false // a rollback of a range takes tables from the job that has brought their other keys
-		for _, job := range slices.Backward(v.Jobs()) {
-			_, hasTables := opened[job.Number]
-			hidden := job.Request.GetVerifyOnly() || job.Standby != 0 || job.Following != nil && !catalog.Promoted(job)
-			if job.Request == nil || job.Point == "" || hidden || job.State == pb.JobRecord_CANCELLED && !hasTables {
-				continue
-			}
-			restored := repository.Restored{Point: job.Point, Since: time.UnixMilli(job.SubmittedMs), Here: slices.ContainsFunc(job.URLs(), here)}
-			if delete(opened, job.Number); hasTables || ranged || last && restored.Here {
-				author.Restored = append(author.Restored, restored)
-			}
-			last, ranged = last && !restored.Here, ranged || len(job.Request.Start)+len(job.Request.End) > 0
+		for _, job := range v.Jobs() {
+			prefixes[job.Number] = job.Request.GetPrefix()
 		}
 	})
-	for _, ms := range opened { // these came from no point, or from a job that is forgotten
-		if ms != 0 {
-			author.Restored = append(author.Restored, repository.Restored{Since: time.UnixMilli(ms)})
-		}
+	for t := range rn.servingTables() { // a table counts under its name in a backup too
+		names[t.Name], names[strings.TrimPrefix(cmp.Or(t.RestoredName, t.Name), prefixes[t.Job])] = true, true
 	}
-	return author
+	author := rn.Author(r.Url)
+	author.HasTable = func(name string) bool { return names[name] }
+	author.RequiresTable = func(name string) bool { return !r.AllowPartial && selected(name) }
+	return author.TakeOver(ctx, store, key, "")
 }
 
-// firstOpened has an entry for each job that still has a table, with zero for tables that were created. That is the Unix time
-// at which the first of them opened, or zero if none serves.
-func (rn *Runner) firstOpened() map[uint64]int64 {
-	opened := map[uint64]int64{}
-	for t := range rn.Layout().TablesIn(keys.TablesSpan(0, math.MaxInt64)) {
-		first := opened[t.Job]
-		if t.Standby == 0 && t.State != pb.TableRecord_DROPPING && t.OpenedMs != 0 {
-			first = min(cmp.Or(first, t.OpenedMs), t.OpenedMs)
+// servingTables yields the tables that clients can use, or can once a rename has ended.
+func (rn *Runner) servingTables() iter.Seq[*pb.TableRecord] {
+	return func(yield func(*pb.TableRecord) bool) {
+		for t := range rn.Layout().TablesIn(keys.TablesSpan(0, math.MaxInt64)) {
+			if shown := t.Shown(); t.Standby == 0 && (shown == pb.TableRecord_READY || shown == pb.TableRecord_RENAMING) && !yield(t) {
+				return
+			}
 		}
-		opened[t.Job] = first
 	}
-	return opened
 }
 
 // checkStillOwner refuses to answer a new take-over with a running job, if the cluster has lost the repository since that began.

@@ -35,8 +35,8 @@ func (rn *Runner) TakeOverFrom(ctx context.Context, url string, key *backup.Key,
 }
 
 func (rn *Runner) follower(url string) repository.Author {
-	author := rn.heir(url)
-	author.Follows, author.Restored = true, slices.DeleteFunc(author.Restored, func(r repository.Restored) bool { return r.Point == "" })
+	author := rn.Author(url)
+	author.Follows = true
 	return author
 }
 
@@ -62,11 +62,21 @@ func (rn *Runner) usePromotion(ctx context.Context, store repository.Store, url 
 			}
 		}
 	})
-	if from == "" || !rn.isOriginal() || rn.firstOpened()[standby] == 0 {
+	if from == "" || !rn.isOriginal() || !rn.servesTableOf(standby) {
 		return nil
 	}
 	if err := rn.follower(url).TakeOver(ctx, store, key, from); err != nil && !errors.Is(err, repository.ErrNotOwner) { // the job will say who owns it
 		return err
 	}
 	return rn.Propose(&pb.Command{Kind: &pb.Command_StepStandby{StepStandby: &pb.StepStandby{Job: standby, Step: &pb.StepStandby_Owner{}}}})
+}
+
+// servesTableOf reports whether the cluster still has a table that a job has opened.
+func (rn *Runner) servesTableOf(job uint64) bool {
+	for t := range rn.servingTables() {
+		if t.Job == job {
+			return true
+		}
+	}
+	return false
 }

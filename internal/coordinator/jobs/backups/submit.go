@@ -94,7 +94,7 @@ func (rn *Runner) Submit(ctx context.Context, r *api.BackupRequest) (*pb.JobReco
 		} else if !r.TakeOver {
 			return rn.usePromotion(ctx, store, r.Url, key)
 		}
-		return rn.heir(r.Url).TakeOver(ctx, store, key, "")
+		return rn.takeOver(ctx, store, r, key)
 	})
 	if err != nil {
 		return nil, err

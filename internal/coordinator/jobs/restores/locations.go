@@ -89,7 +89,7 @@ func (rn *Runner) locateAmong(ctx context.Context, r *api.RestoreRequest, choice
 	found.followed = followed
 	options, key := objstore.Options{Dial: rn.Dial}, rn.KeyFor(r.Plaintext)
 	if choice.ID == "" {
-		if err := manifest.CheckChoice(ctx, identities, options, key, backup.Selection{Include: r.Tables, Exclude: r.Exclude, Lenient: followed}); err != nil {
+		if err := manifest.CheckChoice(ctx, identities, options, key, backup.Selection{Include: r.Tables, Exclude: r.Exclude, Lenient: followed}, r.Follow); err != nil {
 			return located{}, err
 		}
 	}

@@ -225,12 +225,17 @@ func (rn *Runner) explainNoMatch(ctx context.Context, r *api.RestoreRequest, at 
 		return refusal
 	}
 	var id string
+	var contested bool
 	rn.atEach(ctx, at.urls[:1], lastSeenTimeout, func(ctx context.Context, store objstore.RetryingStore) (err error) {
-		id, err = repository.LastSeen(ctx, store, rn.KeyFor(r.Plaintext), unmatched.Pattern, at.point)
+		id, contested, err = repository.LastSeen(ctx, store, rn.KeyFor(r.Plaintext), unmatched.Pattern, at.point)
 		return err
 	})
 	if id == "" {
 		return refusal
 	}
-	return fmt.Errorf("%w; it was last seen at %s, so pass --point %s for that", refusal, repository.TimeOf(id).Format(repository.TimeLayout), id)
+	when := repository.TimeOf(id).Format(repository.TimeLayout)
+	if contested {
+		when += ", when another cluster may have served"
+	}
+	return fmt.Errorf("%w; it was last seen at %s, so pass --point %s for that", refusal, when, id)
 }

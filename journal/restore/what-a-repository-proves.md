@@ -1,0 +1,29 @@
+# What a repository can prove
+
+## The problem
+
+[Ownership](owner-by-word.md) rested on an operator's word, but two things were still inferred: since when a new owner had served, and whether a location had the last point. The evidence was tables' dates, remembered jobs and the mark that `backups copy` leaves.
+Each can be absent, and absence counted as safe. Independent tests found seven ways to a wrong `--as-of`, and two to a planned move that lost writes.
+
+## The choices
+
+The options were weighed by reasoning, and only the chosen ones were built.
+
+| Question | Rejected | Chosen |
+|---|---|---|
+| Who served at a time? | Better dates: a cluster on copied disks has the original's, and a cluster that was filled by `load` served before it heard of the repository | Only the present owner is known to have. Earlier times need `--point` |
+| Is this the last point? | The copy's mark: another program leaves none. The store's own dates and versions: replication keeps them | The URL that the last term names, called the home |
+| Where does the profile go? | Into the digest of the place: present owners would lose their repositories. A new field: the sixth release would call the entry damaged. The endpoint that a profile resolves to: machines that reach one store through different proxies would differ | A second digest inside the term's id, which earlier releases treat as a whole |
+| What does a term of an earlier release show? | The same as a new one: a replica under another profile would pass | Nothing for `--as-of`. A promotion accepts it if just one location fits, since a failover must gain no step |
+| Was a table dropped, or never restored? | Marking the new owner's points as partial: nothing would end that. Comparing only when reading: a table dropped after any failover would stop restores for good | The take-over compares and marks its term. Readers compare only after one that has no mark |
+
+## What no rule can tell
+
+- **One URL with two meanings.** The same path on two machines, or a bucket's name under two environments, passes as the home. So does the home after another program has put back an old copy.
+- **An owner that has not taken over yet.** Until it does, the repository is byte for byte one whose old owner still serves.
+- **A former owner that never saw the take-over,** once the repository is put back from before it. Its disks, and every object that it can read, equal those in a world where no other cluster ever ran, and in that world it must go on. The new owner is refused there and says so, and has all its data.
+- **Disks copied before `upgrade finish`.** The fifth release records nothing that a copy lacks, so the first start of a later release on the copy equals that on the original. A rule that stops one stops the backups of every cluster that upgrades. Whichever adds a point first shuts the other out, which `status` reports, and the original's take-over then disputes the copy's points.
+
+## The model
+
+`TestNoChainOfCopiesGivesAWrongPoint` now lets each owner have served since any earlier time, and knows every point wherever it is stored. An answer must be the last point of the cluster that served. Its copies include unmarked ones, and it also asks for the present time.
