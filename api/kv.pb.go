@@ -1121,7 +1121,10 @@ type GetManyResponse struct {
 	Results []*Lookup     `protobuf:"bytes,1,rep,name=results,proto3" json:"results,omitempty"`
 	Failed  []*FailedPart `protobuf:"bytes,2,rep,name=failed,proto3" json:"failed,omitempty"`
 	// Only for a direct request, which ends before the first key of another shard: so many keys at its end have no result.
-	Left          uint32 `protobuf:"varint,3,opt,name=left,proto3" json:"left,omitempty"`
+	Left uint32 `protobuf:"varint,3,opt,name=left,proto3" json:"left,omitempty"`
+	// The id of the one table that all the results are from. A rollback or a replacement gives the name another, so join the results
+	// of two responses only if their ids agree. It is zero if no shard has answered.
+	TableId       uint64 `protobuf:"varint,4,opt,name=table_id,json=tableId,proto3" json:"table_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1173,6 +1176,13 @@ func (x *GetManyResponse) GetFailed() []*FailedPart {
 func (x *GetManyResponse) GetLeft() uint32 {
 	if x != nil {
 		return x.Left
+	}
+	return 0
+}
+
+func (x *GetManyResponse) GetTableId() uint64 {
+	if x != nil {
+		return x.TableId
 	}
 	return 0
 }
@@ -2302,11 +2312,12 @@ const file_api_kv_proto_rawDesc = "" +
 	"\x04keys\x18\x02 \x03(\fR\x04keys\x12\x16\n" +
 	"\x06direct\x18\x03 \x01(\bR\x06direct\x12\x1b\n" +
 	"\tmax_bytes\x18\x04 \x01(\rR\bmaxBytes\x12\x14\n" +
-	"\x05small\x18\x05 \x01(\bR\x05small\"\x87\x01\n" +
+	"\x05small\x18\x05 \x01(\bR\x05small\"\xa2\x01\n" +
 	"\x0fGetManyResponse\x12.\n" +
 	"\aresults\x18\x01 \x03(\v2\x14.longshore.v1.LookupR\aresults\x120\n" +
 	"\x06failed\x18\x02 \x03(\v2\x18.longshore.v1.FailedPartR\x06failed\x12\x12\n" +
-	"\x04left\x18\x03 \x01(\rR\x04left\"\xb1\x01\n" +
+	"\x04left\x18\x03 \x01(\rR\x04left\x12\x19\n" +
+	"\btable_id\x18\x04 \x01(\x04R\atableId\"\xb1\x01\n" +
 	"\x06Lookup\x126\n" +
 	"\aoutcome\x18\x01 \x01(\x0e2\x1c.longshore.v1.Lookup.OutcomeR\aoutcome\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\"Y\n" +

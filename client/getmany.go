@@ -32,6 +32,7 @@ type Result struct {
 //
 // Each key's read is linearizable, but they are of one moment only if the keys are
 // all of one key group, there are at most 2,048 with 1 MiB in all, and their values add up to at most 2 MiB.
+// If the table is rolled back or replaced meanwhile, they are all from before that or all from after it.
 func (c *Client) GetMany(ctx context.Context, table string, keys [][]byte) ([]Result, error) {
 	results, valid := make([]Result, len(keys)), make([]int, 0, len(keys))
 	for i, key := range keys {
@@ -39,9 +40,17 @@ func (c *Client) GetMany(ctx context.Context, table string, keys [][]byte) ([]Re
 			valid = append(valid, i)
 		}
 	}
-	// Keys whose shards are down are put off, so that waiting for them takes none of the others' time.
-	g := &multiGet{client: c, table: table, keys: keys, results: results}
-	g.read(ctx, g.read(route.WithoutWaiting(ctx), valid))
+	for {
+		// Keys whose shards are down are put off, so that waiting for them takes none of the others' time.
+		g := &multiGet{client: c, table: table, keys: keys, results: results}
+		g.read(ctx, g.read(route.WithoutWaiting(ctx), valid))
+		if !g.from.Mixed() {
+			break
+		}
+		for _, i := range valid {
+			results[i] = Result{}
+		}
+	}
 	for _, r := range results {
 		if r.Err != nil && !errors.Is(r.Err, ErrNoSuchKey) {
 			return results, r.Err
@@ -50,12 +59,13 @@ func (c *Client) GetMany(ctx context.Context, table string, keys [][]byte) ([]Re
 	return results, nil
 }
 
-// A multiGet is one call of GetMany.
+// A multiGet is one reading of all the keys of a call of GetMany.
 type multiGet struct {
 	client  *Client
 	table   string
 	keys    [][]byte
 	results []Result
+	from    route.TableIDs
 }
 
 // read fills in the results at some positions. It returns those that were unavailable before their time had run out.
@@ -83,6 +93,7 @@ func (g *multiGet) readRun(ctx context.Context, positions []int, runs int) (putO
 			break
 		}
 		took := time.Since(began)
+		g.from.Note(response.TableId)
 		c.sending.note(runs, proto.Size(in), took, c.timeout)
 		c.receiving.note(runs, proto.Size(response), took, c.timeout)
 		for _, part := range response.Failed {

@@ -28,7 +28,8 @@ const (
 	// maxSummed bounds the table ids in one span, whose sums from all replicas come in one message.
 	maxSummed = 50_000
 
-	tableDropped = "the table was dropped"
+	tableDropped  = "the table was dropped"
+	tableReplaced = "the table was being replaced in place, so its shards may have been read on both sides of that"
 )
 
 // verification is the tables being verified, by id, with what is known of each so far.
@@ -117,6 +118,8 @@ func (v *verification) conclude(layout *catalog.Catalog) {
 		got := v.results[i]
 		if now := layout.Table(t.Id); now == nil || now.State == pb.TableRecord_DROPPING {
 			got.Problem = tableDropped
+		} else if now.ShownId != t.ShownId || now.Rewinding != 0 || now.Standby != t.Standby {
+			got.Problem = tableReplaced
 		}
 		sums := &pb.Totals{Keys: got.Keys, Bytes: got.Bytes, Checksum: got.Checksum}
 		got.MatchesBackup = got.Problem == "" && t.Job != 0 && t.Totals().Equal(sums) // a created table has no backup

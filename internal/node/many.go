@@ -61,7 +61,7 @@ func (s *kv) GetMany(ctx context.Context, request *api.GetManyRequest) (_ *api.G
 		}
 		return t.read(ctx, keys.Around(wanted...), func(state *shard.State, _ *engine.Lease) (err error) {
 			held := within(state.Span, wanted, func(key []byte) []byte { return key })
-			response.Left = uint32(len(wanted) - len(held))
+			response.Left, response.TableId = uint32(len(wanted)-len(held)), t.table.ClientID()
 			response.Results, err = t.replica.lookUp(ctx, held, request, time.Now())
 			return t.served(useOfLookups(response.Results), err)
 		})

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sort"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc"
@@ -46,10 +47,40 @@ func (r *Router) WriteMany(ctx context.Context, request *api.WriteManyRequest) (
 }
 
 // GetMany asks each shard for its keys. Each gets a share of the response's room, by its number of keys.
+// If the table is replaced between two answers, it asks them all again.
 func (r *Router) GetMany(ctx context.Context, request *api.GetManyRequest) (*api.GetManyResponse, error) {
 	if err := CheckGetMany(request); err != nil {
 		return nil, err
 	}
+	ctx, cancel := withDefaultTimeout(ctx)
+	defer cancel()
+	for {
+		var from TableIDs
+		response := r.getParts(ctx, request, &from)
+		if !from.Mixed() {
+			response.TableId = from.first.Load()
+			return response, nil
+		}
+	}
+}
+
+// TableIDs notes which tables the answers to one read have come from. The zero value has none. It is safe for concurrent use.
+type TableIDs struct {
+	first atomic.Uint64
+	mixed atomic.Bool
+}
+
+// Note takes an answer's id, or zero if it has none.
+func (t *TableIDs) Note(id uint64) {
+	if t.first.CompareAndSwap(0, id); id != 0 && t.first.Load() != id {
+		t.mixed.Store(true)
+	}
+}
+
+// Mixed reports whether two ids differ. The answers must then not be joined.
+func (t *TableIDs) Mixed() bool { return t.mixed.Load() }
+
+func (r *Router) getParts(ctx context.Context, request *api.GetManyRequest, from *TableIDs) *api.GetManyResponse {
 	items := make([]item, len(request.Keys))
 	for i, key := range request.Keys {
 		items[i] = item{key, uint32(i)}
@@ -62,6 +93,7 @@ func (r *Router) GetMany(ctx context.Context, request *api.GetManyRequest) (*api
 			MaxBytes: uint32(max(1, MaxValueBytes(request)*len(part)/len(items))),
 		}
 		found, err := kv.GetMany(ctx, direct, options...)
+		from.Note(found.GetTableId())
 		size := 0
 		for i, result := range found.GetResults() {
 			into := response.Results[part[i].position]
@@ -71,7 +103,7 @@ func (r *Router) GetMany(ctx context.Context, request *api.GetManyRequest) (*api
 		return found.GetLeft(), err
 	}
 	response.Failed = s.run(ctx, items)
-	return response, nil
+	return response
 }
 
 // MaxValueBytes returns the room for values in the response to a request.

@@ -174,6 +174,7 @@ func (s *server) Get(_ context.Context, r *api.GetRequest) (*api.GetResponse, er
 func (s *server) GetMany(_ context.Context, r *api.GetManyRequest) (*api.GetManyResponse, error) {
 	response := new(api.GetManyResponse)
 	return response, s.serve(r, func(_ *State, t *Table) error {
+		response.TableId = t.ID
 		for _, key := range r.Keys {
 			result := &api.Lookup{Outcome: api.Lookup_OUTCOME_ABSENT}
 			if value, ok := t.Pairs[string(key)]; ok {
