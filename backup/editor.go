@@ -71,12 +71,16 @@ func Edit(ctx context.Context, b *Backup, key *Key, spool Spool) (*Editor, error
 		addTable(l)
 	}
 	for _, p := range b.root.SlicePages {
-		e.slices.pages = append(e.slices.pages, keptPage{p, make([]*sliceRange, p.Entries)})
+		e.slices.pages = append(e.slices.pages, keptPage{slicePage: p})
 	}
 	reading, ctx := parallel.WithContext(ctx)
 	reading.Go(func() (err error) {
 		e.slices.Slices, err = b.readSlices(ctx, tables, func(page, line int, r *sliceRange) {
-			e.slices.pages[page].ranges[line] = r
+			p := &e.slices.pages[page]
+			if p.ranges == nil {
+				p.ranges = make([]*sliceRange, p.Entries)
+			}
+			p.ranges[line] = r
 			e.slices.loaded(r)
 		})
 		return err

@@ -78,6 +78,7 @@ func (l *listEdits) of(ctx context.Context, b *Backup, position int) ([]edit, er
 		return l.byPage[position], nil
 	}
 	byPage, size := map[int][]edit{}, 0
+	var room allowance
 	err := readPages(ctx, b, l.pages, parseEdit, func(i int, edits []edit) error {
 		for _, e := range edits {
 			if size += len(e.Entry) + 1; size > maxEditBytes {
@@ -88,7 +89,7 @@ func (l *listEdits) of(ctx context.Context, b *Backup, position int) ([]edit, er
 			}
 			byPage[e.Page] = append(byPage[e.Page], e)
 		}
-		return nil
+		return room.spend(l.pages[i], keptOfEdit*int64(len(edits)))
 	})
 	if err != nil {
 		return nil, err

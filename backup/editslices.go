@@ -31,7 +31,7 @@ type editedSlices struct {
 	checked string
 }
 
-// A keptPage is a slice page and the range of each line, or nil for one that has never applied.
+// A keptPage is a slice page and the range of each line, or nil for one that has never applied. If none has, it may have no ranges.
 type keptPage struct {
 	slicePage
 	ranges []*sliceRange

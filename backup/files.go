@@ -102,7 +102,11 @@ func (b *Backup) walkFiles(ctx context.Context, tables []Table, parse func([]byt
 	}
 	pages := b.filePages(tables, pending)
 	var run fileRun // the files seen so far of tables[pending[0]]
+	var room allowance
 	return readPages(ctx, b, pages, parse, func(i int, files []File) error {
+		if err := room.spend(pages[i], keptOfFile*int64(len(files))); err != nil {
+			return err
+		}
 		for len(pending) > 0 {
 			t := &tables[pending[0]]
 			next := t.FirstFile + run.files - pages[i].firstFile

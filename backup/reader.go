@@ -269,6 +269,7 @@ func (b *Backup) readTables(ctx context.Context, wanted func(*tablePage) bool) (
 	var (
 		parts [][]Table
 		sum   tally
+		room  allowance
 	)
 	err := readPages(ctx, b, pages, parseTable, func(i int, tables []Table) error {
 		if err := chosen[i].link(tables, &sum); err != nil {
@@ -278,7 +279,11 @@ func (b *Backup) readTables(ctx context.Context, wanted func(*tablePage) bool) (
 			return invalid("page %s: %w", chosen[i].Name, errOnlyInVersion4)
 		}
 		parts = append(parts, tables)
-		return nil
+		var kept int64
+		for n := range tables {
+			kept += keptOfTable + int64(len(tables[n].Name))
+		}
+		return room.spend(pages[i], kept)
 	})
 	if err != nil {
 		return nil, err

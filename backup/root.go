@@ -78,6 +78,9 @@ type tablePage struct {
 }
 
 func parseRoot(data []byte) (*root, error) {
+	if hasMoreObjects(data, maxRootObjects) {
+		return nil, fmt.Errorf("it has over %d objects", maxRootObjects)
+	}
 	r := new(root)
 	if err := json.Unmarshal(data, r, json.RejectUnknownMembers(true)); err != nil {
 		return nil, err

@@ -57,7 +57,7 @@ func (r *root) linkSlices(names map[string]bool) error {
 	}
 	for i := range r.SlicePages {
 		p := &r.SlicePages[i]
-		if err := p.check(names, true); err != nil {
+		if err := p.check(names, false); err != nil {
 			return err
 		}
 		if p.StoredEntries != 0 || len(p.Folded) > 0 && int64(len(p.Folded)) != (p.Entries+7)/8 {
@@ -140,6 +140,10 @@ func (s *listedSlice) check() error {
 	return checkObjectName(s.Name)
 }
 
+func (s *listedSlice) keptOfRange() int64 {
+	return keptOfRange + int64(len(s.table)+len(s.Start)+len(s.End))
+}
+
 // A keyRange has a table's keys from start up to end. An empty bound is the table's edge.
 type keyRange struct{ start, end []byte }
 
@@ -171,6 +175,8 @@ type Slices struct {
 	ranges *btree.BTreeG[*sliceRange]
 	// starts has the same ranges. Nearly every search is for one of them exactly, which this finds far sooner.
 	starts map[rangeStart]*sliceRange
+	// kept is about the memory that has been taken since it was last reset.
+	kept int64
 }
 
 type rangeStart struct{ table, key string }
@@ -199,9 +205,9 @@ func (r *sliceRange) appendTo(all []Slice) []Slice {
 
 func newSlices() *Slices {
 	const degree = 32
-	return &Slices{btree.NewG(degree, func(a, b *sliceRange) bool {
+	return &Slices{ranges: btree.NewG(degree, func(a, b *sliceRange) bool {
 		return cmp.Or(cmp.Compare(a.table, b.table), bytes.Compare(a.start, b.start)) < 0
-	}), map[rangeStart]*sliceRange{}}
+	}), starts: map[rangeStart]*sliceRange{}}
 }
 
 // overlapping returns, in key order, the ranges that have any of some keys.
@@ -235,6 +241,7 @@ func (x *Slices) add(s *listedSlice) (*sliceRange, error) {
 		r = &sliceRange{table: s.table, keyRange: keys}
 		x.ranges.ReplaceOrInsert(r)
 		x.starts[rangeStart{s.table, string(s.Start)}] = r
+		x.kept += s.keptOfRange()
 	case found[0].equal(keys):
 		r = found[0]
 	default:
@@ -243,6 +250,7 @@ func (x *Slices) add(s *listedSlice) (*sliceRange, error) {
 	if r.weight += s.Weight; r.weight > MaxListBytes {
 		return nil, fmt.Errorf("the slices of a range of table %q weigh over %d", s.table, MaxListBytes)
 	}
+	x.kept += keptOfSlice
 	r.slices = append(r.slices, packedSlice{unique.Make(s.Name), s.SHA256, s.Delta, int32(s.Offset), int32(s.Size), int32(s.Weight)})
 	return r, nil
 }
@@ -280,7 +288,7 @@ func (b *Backup) readSlices(ctx context.Context, tables []Table, found func(page
 		i, _ := slices.BinarySearch(names, p.FirstTable)
 		return i < len(names) && names[i] <= p.LastTable
 	}
-	err := b.eachSliceLine(ctx, wanted, func(page, line int, s *listedSlice) error {
+	err := b.eachSliceLine(ctx, &index.kept, wanted, func(page, line int, s *listedSlice) error {
 		sum := sums[s.table]
 		if sum == nil || s.Name == "" || b.root.SlicePages[page].folded(line) {
 			return nil
@@ -298,8 +306,8 @@ func (b *Backup) readSlices(ctx context.Context, tables []Table, found func(page
 	return index, err
 }
 
-// eachSliceLine reads the wanted slice pages. An error of each says that the manifest is invalid.
-func (b *Backup) eachSliceLine(ctx context.Context, wanted func(*slicePage) bool, each func(page, line int, s *listedSlice) error) error {
+// eachSliceLine reads the wanted slice pages. An error of each says that the manifest is invalid. each adds to kept what it keeps of a line.
+func (b *Backup) eachSliceLine(ctx context.Context, kept *int64, wanted func(*slicePage) bool, each func(page, line int, s *listedSlice) error) error {
 	var positions []int
 	var pages []*page
 	for i := range b.root.SlicePages {
@@ -307,7 +315,9 @@ func (b *Backup) eachSliceLine(ctx context.Context, wanted func(*slicePage) bool
 			positions, pages = append(positions, i), append(pages, &p.page)
 		}
 	}
+	var room allowance
 	return readPages(ctx, b, pages, parseSlice, func(i int, lines []listedSlice) error {
+		*kept = keptOfSliceLine * int64(len(lines))
 		p := &b.root.SlicePages[positions[i]]
 		for n := range lines {
 			if table := lines[n].table; table < p.FirstTable || table > p.LastTable {
@@ -317,7 +327,7 @@ func (b *Backup) eachSliceLine(ctx context.Context, wanted func(*slicePage) bool
 				return invalid("page %s: %w", p.Name, err)
 			}
 		}
-		return nil
+		return room.spend(&p.page, *kept)
 	})
 }
 
@@ -339,9 +349,10 @@ func (b *Backup) Diff(ctx context.Context) (*Diff, error) {
 		return nil, ErrUnlisted
 	}
 	d := &Diff{b.Data(), newSlices(), map[string][]keyRange{}}
-	return d, b.eachSliceLine(ctx, func(p *slicePage) bool { return p.Added }, func(_, _ int, s *listedSlice) (err error) {
+	return d, b.eachSliceLine(ctx, &d.added.kept, func(p *slicePage) bool { return p.Added }, func(_, _ int, s *listedSlice) (err error) {
 		if s.Name == "" {
 			d.unlisted[s.table] = append(d.unlisted[s.table], keyRange{s.Start, s.End})
+			d.added.kept += s.keptOfRange()
 		} else {
 			_, err = d.added.add(s)
 		}
