@@ -3,9 +3,11 @@ package coordinator
 import (
 	"context"
 	"slices"
-	"sync"
+	"time"
 
 	"google.golang.org/grpc"
+
+	"github.com/longshore-db/longshore/internal/base/parallel"
 )
 
 // leaderCalls registers services whose calls end as soon as this coordinator stops leading, so that
@@ -16,7 +18,7 @@ import (
 type leaderCalls struct {
 	server   grpc.ServiceRegistrar
 	c        *coordinator
-	handlers sync.WaitGroup // wait for it once the server has closed
+	handlers parallel.Tasks // wait for it once the server has closed
 }
 
 // RegisterService implements grpc.ServiceRegistrar.
@@ -59,12 +61,19 @@ func (lc *leaderCalls) run(handler func() (any, error)) (any, error) {
 	done := make(chan struct{})
 	lc.handlers.Go(func() {
 		defer close(done)
-		reply, err = handler()
+		reply, err = lc.c.contain(handler)
 	})
 	select {
 	case <-done:
 		return reply, err
 	case <-l.ctx.Done():
-		return nil, l.notLeader()
 	}
+	if l.broken.Load() { // perhaps by this call, which must then not be repeated
+		select {
+		case <-done:
+			return reply, err
+		case <-time.After(panicUnwinding):
+		}
+	}
+	return nil, l.notLeader()
 }

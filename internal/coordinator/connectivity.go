@@ -66,9 +66,8 @@ func (l *leader) watchNetwork() {
 	test := l.limitTests(l.expelIfCutOff)
 	for ; l.ctx.Err() == nil; parallel.Sleep(l.ctx, watchNetworkEvery) {
 		l.hearCoordinators()
-		unlock := l.rlock()
-		reporters := l.reporters()
-		unlock()
+		var reporters []reporter
+		l.read(func() { reporters = l.reporters() })
 		for _, p := range brokenPaths(reporters, time.Now()) {
 			if p.via != "" || p.from.session == nil || p.to.session == nil {
 				continue
@@ -88,7 +87,7 @@ func (l *leader) limitTests(test func(*session)) func(*session) {
 			return
 		}
 		tested.Store(s, nil)
-		l.tasks.Go(func() {
+		l.spawn(func() {
 			defer tested.Delete(s)
 			test(s)
 			slots.Release(1)
@@ -101,7 +100,7 @@ func (l *leader) limitTests(test func(*session)) func(*session) {
 func (l *leader) hearCoordinators() {
 	members := l.quorum.Members(l.ctx)
 	heard := make([]reporter, len(members))
-	var calls sync.WaitGroup
+	var calls parallel.Tasks
 	for i, m := range members {
 		calls.Go(func() {
 			heard[i] = reporter{name: m.Name, address: m.Address}
@@ -122,9 +121,8 @@ func (l *leader) hearCoordinators() {
 
 // reporters returns the live members, coordinators first. The caller holds the lock.
 func (l *leader) reporters() []reporter {
-	l.network.mu.Lock()
-	reporters := slices.Clone(l.network.coordinators)
-	l.network.mu.Unlock()
+	var reporters []reporter
+	parallel.Locked(&l.network.mu, func() { reporters = slices.Clone(l.network.coordinators) })
 	for _, n := range l.view.Nodes() {
 		if s := l.sessions[n.Name]; s != nil {
 			reporters = append(reporters, reporter{n.Name, n.Address, s.connectivity, s})

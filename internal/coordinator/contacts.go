@@ -10,6 +10,7 @@ import (
 
 	"google.golang.org/grpc"
 
+	"github.com/longshore-db/longshore/internal/base/parallel"
 	"github.com/longshore-db/longshore/internal/coordinator/keptlog"
 	"github.com/longshore-db/longshore/internal/coordinator/raftgroup/quorumpb"
 	"github.com/longshore-db/longshore/internal/keeper"
@@ -145,9 +146,9 @@ func (c *coordinator) reach(k *keeperpb.Keeper) keeper.Service {
 		return c.copies
 	}
 	return keeper.Client(func(ctx context.Context, call func(context.Context, grpc.ClientConnInterface) error) error {
-		c.contacts.mu.Lock()
-		address, known := c.contacts.keepers[k.Disk]
-		c.contacts.mu.Unlock()
+		var address string
+		var known bool
+		parallel.Locked(&c.contacts.mu, func() { address, known = c.contacts.keepers[k.Disk] })
 		if !known {
 			address = k.Address
 		}
@@ -204,7 +205,7 @@ func (c *coordinator) findHolders(ctx context.Context) []keptlog.Holder {
 		h := hellos[address]
 		holders = append(holders, keptlog.Holder{Keeper: &keeperpb.Keeper{Disk: h.Disk, Name: h.Name, Address: h.Address, Zone: h.Zone}, Follows: h.Lineage})
 	}
-	var calls sync.WaitGroup
+	var calls parallel.Tasks
 	for i := range holders {
 		calls.Go(func() {
 			h := &holders[i]

@@ -66,6 +66,7 @@ type coordinator struct {
 	standby *health.Standby // nil while this process leads
 
 	standbyBegun parallel.Signal
+	panics       jobPanics
 }
 
 // Run serves as a coordinator until ctx ends. If its disk is corrupt, it starts again with an empty
@@ -113,12 +114,13 @@ func serve(ctx context.Context, config process.Config) (err error) {
 	c.kept.Self = &keeperpb.Leader{Name: config.Name, Address: config.Advertise, Run: c.quorum.Self().Incarnation}
 	close(c.opened)
 	c.bind()
-	calls := &leaderCalls{server: server, c: c}
+	contained := containedCalls{server, c}
+	calls := &leaderCalls{server: contained, c: c}
 	defer calls.handlers.Wait()
 	api.RegisterAdminServer(calls, c)
-	api.RegisterDirectoryServer(server, c)
+	api.RegisterDirectoryServer(contained, c)
 	pb.RegisterControlServer(calls, c)
-	pb.RegisterTableFeedServer(server, c.tables.Feed())
+	pb.RegisterTableFeedServer(contained, c.tables.Feed())
 	server.Metrics().MustRegister(collector{c})
 	defer config.Health.Attach(c.quorum.Ready)()
 
@@ -165,7 +167,7 @@ func (c *coordinator) Apply(index uint64, command []byte) (any, error) {
 	if err := version.Decode(command, &batch); err != nil {
 		return nil, fmt.Errorf("read an entry of the catalog's log: %w", err)
 	}
-	c.mu.Lock()
+	c.mu.Lock() // a panic here ends the process, and until then nobody may see half a change
 	revoked := len(c.catalog.Revocations())
 	errs := c.catalog.Apply(index, &batch)
 	c.shutOut(c.catalog.Revocations()[revoked:])

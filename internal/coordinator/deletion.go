@@ -49,9 +49,8 @@ func (c *coordinator) CheckDeletion(ctx context.Context, r *pb.DeletionRequest) 
 // recordKept keeps the catalog's record of what nodes keep up to date, for a new leader that they cannot tell.
 func (l *leader) recordKept() {
 	for parallel.Sleep(l.ctx, beat) {
-		unlock := l.rlock()
-		commands := l.view.ReviewKept()
-		unlock()
+		var commands []*pb.Command
+		l.read(func() { commands = l.view.ReviewKept() })
 		if len(commands) > 0 {
 			_ = l.propose(commands...) // the next beat tries again
 		}

@@ -37,8 +37,10 @@ func (c *coordinator) Locate(ctx context.Context, r *api.LocateRequest) (*api.Lo
 	if err != nil {
 		return nil, err
 	}
-	response, err := l.locate(r)
-	unlock()
+	response, err := func() (*api.LocateResponse, error) {
+		defer unlock()
+		return l.locate(r)
+	}()
 	if api.ReasonOf(err) != api.Reason_REASON_BEING_RESTORED {
 		return response, err
 	}

@@ -33,9 +33,8 @@ func (c *coordinator) callingStrangers() string {
 // noteStrangers keeps the catalog's record of such nodes up to date, for a new leader that they have yet to find.
 func (l *leader) noteStrangers() {
 	for quiet := 0; parallel.Sleep(l.ctx, beat); quiet++ {
-		unlock := l.rlock()
-		calling, noted := l.callingStrangers(), l.catalog.Strangers()
-		unlock()
+		var calling, noted string
+		l.read(func() { calling, noted = l.callingStrangers(), l.catalog.Strangers() })
 		if calling != "" {
 			quiet = 0
 		}

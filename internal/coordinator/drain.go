@@ -24,9 +24,8 @@ func (l *leader) drain(ctx context.Context, r *api.ChangeNodeRequest, remove boo
 	if !draining || left > 0 {
 		return &api.ChangeNodeResponse{ReplicasLeft: left}, nil
 	}
-	unlock := l.rlock()
-	backups := l.backups.Needing(l.view, r.Name)
-	unlock()
+	var backups []string
+	l.read(func() { backups = l.backups.Needing(l.view, r.Name) })
 	if len(backups) > 0 {
 		return &api.ChangeNodeResponse{ReplicasLeft: int64(len(backups)), Backups: backups}, nil
 	}

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/longshore-db/longshore/internal/base/keys"
+	"github.com/longshore-db/longshore/internal/base/parallel"
 	"github.com/longshore-db/longshore/internal/coordinator/restore"
 	"github.com/longshore-db/longshore/internal/pb"
 	"github.com/longshore-db/longshore/internal/transport/directory"
@@ -40,13 +41,14 @@ func (f *forecastCache) latest() []restore.Opening {
 // renewForecast replaces a forecast that has expired, and waits for that until ctx ends. The caller does not hold the lock.
 func (l *leader) renewForecast(ctx context.Context) (renewed bool) {
 	f := &l.forecasts
-	f.mu.Lock()
-	if f.making == nil && time.Now().After(f.expires) {
-		f.making = make(chan struct{})
-		go l.makeForecast()
-	}
-	making := f.making
-	f.mu.Unlock()
+	var making chan struct{}
+	parallel.Locked(&f.mu, func() {
+		if f.making == nil && time.Now().After(f.expires) {
+			f.making = make(chan struct{})
+			l.detach(l.makeForecast)
+		}
+		making = f.making
+	})
 	if making == nil {
 		return false
 	}
@@ -60,15 +62,15 @@ func (l *leader) renewForecast(ctx context.Context) (renewed bool) {
 
 func (l *leader) makeForecast() {
 	var forecasts []*restore.Forecast
-	unlock := l.lock()
-	if l.ctx.Err() == nil {
-		for _, job := range l.view.Running() {
-			if forecast := restore.NewForecast(l.view, job); forecast != nil {
-				forecasts = append(forecasts, forecast)
+	l.change(func() {
+		if l.ctx.Err() == nil {
+			for _, job := range l.view.Running() {
+				if forecast := restore.NewForecast(l.view, job); forecast != nil {
+					forecasts = append(forecasts, forecast)
+				}
 			}
 		}
-	}
-	unlock()
+	})
 	began := time.Now()
 	var openings []restore.Opening
 	for _, forecast := range forecasts {

@@ -191,9 +191,8 @@ func (l *leader) awaitBindings(ctx context.Context, absentToo bool) (unbound []s
 // It is the first command of a new lineage, so the revision is still that of the copy which a forced recovery began from.
 func (l *leader) recordLineage() error {
 	head := l.kept.State.Head()
-	unlock := l.rlock()
-	recorded, revision := l.catalog.Lineage(), l.catalog.Revision()
-	unlock()
+	var recorded, revision uint64
+	l.read(func() { recorded, revision = l.catalog.Lineage(), l.catalog.Revision() })
 	if head == nil || head.Lineage == recorded {
 		return nil
 	}

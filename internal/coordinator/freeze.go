@@ -38,11 +38,11 @@ func (c *coordinator) Freeze(ctx context.Context, r *api.FreezeRequest) (*api.Fr
 // awaitFreeze returns the count of freezes, once enough nodes have stored it for the cluster to be as wanted. It waits for no node
 // that the shards can do without, since a commit needs another member, which passes the count on.
 func (l *leader) awaitFreeze(ctx context.Context, frozen bool) (count uint64, _ error) {
-	unlock := l.rlock()
-	for _, s := range l.sessions {
-		s.wake.Send()
-	}
-	unlock()
+	l.read(func() {
+		for _, s := range l.sessions {
+			s.wake.Send()
+		}
+	})
 	waiting, cancel := context.WithTimeout(ctx, changeTimeout)
 	defer cancel()
 	var obstacle string

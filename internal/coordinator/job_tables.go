@@ -33,9 +33,9 @@ func (c *coordinator) ListJobTables(r *api.ListJobTablesRequest, stream grpc.Ser
 
 // jobTables describes a restore's tables as of one moment, in the order of their names in the backup.
 func (l *leader) jobTables(job *pb.JobRecord) (tables []*api.JobTable) {
-	unlock := l.lock()
-	layout, abandoned := l.view.Layout(), l.view.Abandoned(job)
-	unlock()
+	var layout *catalog.Catalog
+	var abandoned []*pb.TableRecord
+	l.change(func() { layout, abandoned = l.view.Layout(), l.view.Abandoned(job) })
 	for t := range layout.TablesOf(job) {
 		if t.State != pb.TableRecord_DROPPING {
 			tables = append(tables, describeJobTable(job, t, t.Name))

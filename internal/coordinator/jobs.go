@@ -24,7 +24,7 @@ func (l *leader) describe(job *pb.JobRecord) *api.Job {
 	status := describe(l.view, job)
 	status.Selection = selectionOf(job)
 	if job.State == pb.JobRecord_RUNNING {
-		if reason := l.panics.reason(job.Number); reason != "" {
+		if reason := l.panics.recent(job.Number).reason; reason != "" {
 			status.State, status.Reason = api.JobPaused, reason
 		}
 		status.Warnings = append(l.networkWarnings(), l.storeWarnings()...)

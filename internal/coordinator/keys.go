@@ -43,9 +43,8 @@ func markKey(db *pebble.DB, hasKey bool) (bool, error) {
 // noteBackupKey has the catalog remember that the cluster has had a key.
 func (l *leader) noteBackupKey() {
 	for ok := true; ok; ok = parallel.Sleep(l.ctx, beat) {
-		unlock := l.rlock()
-		needed := l.ctx.Err() == nil && l.view.MustNoteBackupKey(l.hadKey)
-		unlock()
+		var needed bool
+		l.read(func() { needed = l.ctx.Err() == nil && l.view.MustNoteBackupKey(l.hadKey) })
 		if needed && l.propose(&pb.Command{Kind: &pb.Command_NoteBackupKey{NoteBackupKey: true}}) == nil {
 			return
 		}
@@ -75,7 +74,7 @@ func (l *leader) unequalKeys(ctx context.Context, addresses []string, timeout ti
 	defer cancel()
 	keys := map[string]string{l.Name: cmp.Or(l.BackupKey.ID(), "missing")}
 	var mu sync.Mutex
-	var asking sync.WaitGroup
+	var asking parallel.Tasks
 	for _, address := range addresses {
 		if address == l.Advertise {
 			continue

@@ -12,6 +12,7 @@ import (
 
 	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/internal/base/keys"
+	"github.com/longshore-db/longshore/internal/base/parallel"
 	"github.com/longshore-db/longshore/internal/coordinator/catalog"
 	"github.com/longshore-db/longshore/internal/coordinator/health"
 	"github.com/longshore-db/longshore/internal/pb"
@@ -92,7 +93,9 @@ func (c *coordinator) fetchListing(ctx context.Context, previous *directory.Snap
 	if err := l.accounted(ctx); err != nil {
 		return nil, err
 	}
-	changes, err := c.lister.changes(l, previous.Feed())
+	var changes *pb.TableChanges
+	err := errDeposed // if it panics
+	l.resignOnPanic(parallel.Catch(func() { changes, err = c.lister.changes(l, previous.Feed()) }))
 	if err != nil {
 		return nil, err
 	}
@@ -108,29 +111,36 @@ func (ls *lister) changes(l *leader, feed uint64) (*pb.TableChanges, error) {
 		ls.outagesAfter = now.Add(10 * time.Since(now))
 	}
 
-	unlock := l.lock()
-	if l.ctx.Err() != nil {
-		ls.leadership = nil // the stale spans are lost
-		unlock()
+	var (
+		changes *pb.TableChanges
+		names   map[string]struct{}
+		layout  *catalog.Catalog
+	)
+	jobs := map[uint64]string{}
+	l.change(func() {
+		if l.ctx.Err() != nil {
+			ls.leadership = nil // the stale spans are lost
+			return
+		}
+		changes = &pb.TableChanges{Naming: l.view.Naming(), AbandonedJobs: l.view.AbandonedJobs(), NowUnixMs: now.UnixMilli()}
+		changes.Dispute = l.dispute()
+		changes.ClaimedPrefixes, changes.ClaimingJobs = l.view.ClaimedPrefixes()
+		if changes.Whole = ls.leadership != l.ctx || ls.changed == nil || feed != ls.feed; changes.Whole {
+			ls.leadership, ls.feed = l.ctx, rand.Uint64()|1
+			ls.watch(l.view.Catalog)
+		}
+		changes.Feed = ls.feed
+		names = ls.changed
+		if changes.Whole || len(names) > 0 || len(stale) > 0 {
+			ls.changed, layout = map[string]struct{}{}, l.view.Layout()
+			for _, job := range l.view.Jobs() {
+				jobs[job.Number] = job.Id
+			}
+		}
+	})
+	if changes == nil {
 		return nil, errDeposed
 	}
-	changes := &pb.TableChanges{Naming: l.view.Naming(), AbandonedJobs: l.view.AbandonedJobs(), NowUnixMs: now.UnixMilli()}
-	changes.Dispute = l.dispute()
-	changes.ClaimedPrefixes, changes.ClaimingJobs = l.view.ClaimedPrefixes()
-	if changes.Whole = ls.leadership != l.ctx || ls.changed == nil || feed != ls.feed; changes.Whole {
-		ls.leadership, ls.feed = l.ctx, rand.Uint64()|1
-		ls.watch(l.view.Catalog)
-	}
-	changes.Feed = ls.feed
-	names, jobs := ls.changed, map[uint64]string{}
-	var layout *catalog.Catalog
-	if changes.Whole || len(names) > 0 || len(stale) > 0 {
-		ls.changed, layout = map[string]struct{}{}, l.view.Layout()
-		for _, job := range l.view.Jobs() {
-			jobs[job.Number] = job.Id
-		}
-	}
-	unlock()
 	if began := time.Now(); changes.Whole || began.After(ls.openingsAfter) {
 		changes.Openings = l.openings(now)
 		ls.openingsAfter = began.Add(max(10*time.Since(began), time.Duration(len(changes.Openings.AfterMs))*openingCost))

@@ -5,9 +5,9 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"sync"
 	"time"
 
+	"github.com/longshore-db/longshore/internal/base/parallel"
 	"github.com/longshore-db/longshore/internal/coordinator/raftgroup/quorumpb"
 	"github.com/longshore-db/longshore/internal/pb"
 )
@@ -23,9 +23,9 @@ func (c *coordinator) ownLock() *pb.CoordinatorLock {
 // GetLock implements pb.ControlServer. A clone may reach the original's coordinators, but those apply none of its changes.
 func (c *coordinator) GetLock(ctx context.Context, r *pb.LockRequest) (*pb.CoordinatorLock, error) {
 	for {
-		c.mu.RLock()
-		follows, applied := c.catalog.Term() == r.Term, c.applied
-		c.mu.RUnlock()
+		var follows bool
+		var applied chan struct{}
+		c.read(func() { follows, applied = c.catalog.Term() == r.Term, c.applied })
 		if follows {
 			return c.ownLock(), nil
 		}
@@ -39,9 +39,8 @@ func (c *coordinator) GetLock(ctx context.Context, r *pb.LockRequest) (*pb.Coord
 
 // locks implements [jobs.Nodes.Locks].
 func (l *leader) locks(ctx context.Context) []*pb.CoordinatorLock {
-	unlock := l.rlock()
-	marked := l.catalog.Term() == l.term
-	unlock()
+	var marked bool
+	l.read(func() { marked = l.catalog.Term() == l.term })
 	if !marked {
 		_, _ = l.commit(nil) // or else the leadership ends
 	}
@@ -49,7 +48,7 @@ func (l *leader) locks(ctx context.Context) []*pb.CoordinatorLock {
 	defer cancel()
 	others := slices.DeleteFunc(slices.Clone(l.quorum.Seated()), func(seat *quorumpb.Seat) bool { return seat.Name == l.Name })
 	locks := make([]*pb.CoordinatorLock, len(others))
-	var calls sync.WaitGroup
+	var calls parallel.Tasks
 	for i, seat := range others {
 		calls.Go(func() {
 			locks[i], _ = pb.NewControlClient(l.pool.Conn(l.quorum.AddressOf(seat.Name))).GetLock(ctx, &pb.LockRequest{Term: l.term})

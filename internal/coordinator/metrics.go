@@ -2,12 +2,14 @@ package coordinator
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"strconv"
 
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/longshore-db/longshore/api"
+	"github.com/longshore-db/longshore/internal/base/parallel"
 )
 
 func metric(name, help string, labels ...string) *prometheus.Desc {
@@ -50,6 +52,12 @@ func (collector) Describe(chan<- *prometheus.Desc) {}
 
 // Collect implements prometheus.Collector.
 func (c collector) Collect(out chan<- prometheus.Metric) {
+	if p := parallel.Catch(func() { c.collect(out) }); p != nil {
+		out <- prometheus.NewInvalidMetric(leadingMetric, errors.New(c.reportPanic(p)))
+	}
+}
+
+func (c collector) collect(out chan<- prometheus.Metric) {
 	var metrics []prometheus.Metric
 	gauge := func(desc *prometheus.Desc, value int64, labels ...string) {
 		metrics = append(metrics, prometheus.MustNewConstMetric(desc, prometheus.GaugeValue, float64(value), labels...))
@@ -58,37 +66,38 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	l := c.leader.Load()
 	gauge(leadingMetric, flag[l != nil])
 	if l != nil {
-		unlock := l.rlock()
-		gauge(nodesMetric, int64(len(l.view.Usable())), "live")
-		gauge(nodesMetric, int64(len(l.view.Absent())), "away")
-		gauge(tablesMetric, int64(l.view.TableCount()))
-		gauge(shardsMetric, int64(l.view.ShardCount()))
-		for _, record := range slices.Concat(l.view.Running(), l.view.RunningBackups(), l.view.RunningStandbys()) {
-			job := l.describe(record)
-			gauge(jobBytesMetric, job.Bytes, job.Id)
-			if l.view.KnowsProgress(record) {
-				gauge(jobBytesDoneMetric, job.BytesDone, job.Id)
-			}
-			gauge(jobTablesMetric, job.Tables, job.Id)
-			gauge(jobTablesDoneMetric, job.TablesDone, job.Id)
-			gauge(jobSecondsLeftMetric, int64(job.SecondsLeft), job.Id)
-			gauge(jobReadyLeftMetric, int64(job.ReadySecondsLeft), job.Id)
-			gauge(jobLateMetric, job.LateReplicas, job.Id)
-			gauge(jobPausedMetric, flag[job.State == api.JobPaused && !l.view.OnlyQueued(record)], job.Id)
-			if following := job.Following; following != nil && job.Points > 0 {
-				gauge(standbyPointMetric, job.AsOfUnixMs/1000, job.Id)
-				gauge(standbyFlawsMetric, following.Flaws, job.Id)
-				if following.NewestPoint != "" { // a leader that has yet to see the repository cannot tell
-					gauge(standbyBehindMetric, int64(following.BehindSeconds), job.Id)
-					gauge(standbyLookedMetric, following.LookedUnixMs/1000, job.Id)
+		var informed bool
+		l.read(func() {
+			gauge(nodesMetric, int64(len(l.view.Usable())), "live")
+			gauge(nodesMetric, int64(len(l.view.Absent())), "away")
+			gauge(tablesMetric, int64(l.view.TableCount()))
+			gauge(shardsMetric, int64(l.view.ShardCount()))
+			for _, record := range slices.Concat(l.view.Running(), l.view.RunningBackups(), l.view.RunningStandbys()) {
+				job := l.describe(record)
+				gauge(jobBytesMetric, job.Bytes, job.Id)
+				if l.view.KnowsProgress(record) {
+					gauge(jobBytesDoneMetric, job.BytesDone, job.Id)
 				}
-			} else if job.Points > 0 {
-				gauge(jobPointMetric, job.AsOfUnixMs/1000, job.Id)
-				gauge(jobEveryMetric, job.EveryMs/1000, job.Id)
+				gauge(jobTablesMetric, job.Tables, job.Id)
+				gauge(jobTablesDoneMetric, job.TablesDone, job.Id)
+				gauge(jobSecondsLeftMetric, int64(job.SecondsLeft), job.Id)
+				gauge(jobReadyLeftMetric, int64(job.ReadySecondsLeft), job.Id)
+				gauge(jobLateMetric, job.LateReplicas, job.Id)
+				gauge(jobPausedMetric, flag[job.State == api.JobPaused && !l.view.OnlyQueued(record)], job.Id)
+				if following := job.Following; following != nil && job.Points > 0 {
+					gauge(standbyPointMetric, job.AsOfUnixMs/1000, job.Id)
+					gauge(standbyFlawsMetric, following.Flaws, job.Id)
+					if following.NewestPoint != "" { // a leader that has yet to see the repository cannot tell
+						gauge(standbyBehindMetric, int64(following.BehindSeconds), job.Id)
+						gauge(standbyLookedMetric, following.LookedUnixMs/1000, job.Id)
+					}
+				} else if job.Points > 0 {
+					gauge(jobPointMetric, job.AsOfUnixMs/1000, job.Id)
+					gauge(jobEveryMetric, job.EveryMs/1000, job.Id)
+				}
 			}
-		}
-		informed := l.view.Informed()
-		unlock()
+			informed = l.view.Informed()
+		})
 		ctx, cancel := context.WithTimeout(l.ctx, silence)
 		defer cancel()
 		observed, _ := c.observing(ctx) // nil if this coordinator no longer leads

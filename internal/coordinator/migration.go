@@ -35,9 +35,8 @@ func (l *leader) migrateInFullStop() {
 			l.versions.Stop(err)
 			return
 		}
-		unlock := l.rlock()
-		waiting := l.awaitedNodes()
-		unlock()
+		var waiting string
+		l.read(func() { waiting = l.awaitedNodes() })
 		if waiting == "" {
 			break
 		}
@@ -76,9 +75,8 @@ func (l *leader) checkFullStop() error {
 // It pauses after each step, since every shard that a step orders has to commit.
 func (l *leader) migrateInService() {
 	for parallel.Sleep(l.ctx, beat) {
-		unlock := l.rlock()
-		due := l.catalog.MigratesInService()
-		unlock()
+		var due bool
+		l.read(func() { due = l.catalog.MigratesInService() })
 		if due {
 			_ = l.host.KeepNames(l.stepMigration) // as a round of table changes does; the next beat tries again
 		}
@@ -102,9 +100,8 @@ func (c *coordinator) awaitsMigration() bool {
 
 // meetForMigration takes a node's hello in place of a session, and returns the error for the node.
 func (l *leader) meetForMigration(stream sessionStream, h *pb.Hello) error {
-	unlock := l.rlock()
-	err := checkLineage(h, l.catalog)
-	unlock()
+	var err error
+	l.read(func() { err = checkLineage(h, l.catalog) })
 	if h.GetVersions().GetNewest() < version.Migrating {
 		err = fmt.Errorf("%s: %s runs an earlier release than the coordinators; start it with theirs", version.Incompatible, h.GetName())
 	}

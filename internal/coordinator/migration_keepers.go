@@ -82,9 +82,8 @@ func needMostNodes(of *catalog.Catalog, holders []keptlog.Holder) error {
 // announceUpgrade has most nodes store a promise for the first lineage of an earlier release's catalog, before that has any entry.
 func (c *coordinator) announceUpgrade(ctx context.Context) error {
 	head := c.kept.State.Head()
-	c.mu.RLock()
-	due := c.catalog.Cluster() != 0 && c.catalog.Lineage() == 0 && len(head.GetAncestors()) == 0
-	c.mu.RUnlock()
+	var due bool
+	c.read(func() { due = c.catalog.Cluster() != 0 && c.catalog.Lineage() == 0 && len(head.GetAncestors()) == 0 })
 	if !due {
 		return nil
 	}

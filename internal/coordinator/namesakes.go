@@ -10,9 +10,8 @@ import (
 // share a name, such as their machine's, and must then be given as node/NAME or coordinator/NAME.
 // The role is "" if nothing has the name.
 func (c *coordinator) identify(given string) (role, name string, _ error) {
-	c.mu.RLock()
-	isNode := c.catalog.Node(given) != nil
-	c.mu.RUnlock()
+	var isNode bool
+	c.read(func() { isNode = c.catalog.Node(given) != nil })
 	switch isCoordinator := c.quorum.Seats(given); {
 	case isNode && isCoordinator:
 		return "", "", api.Errorf(api.Reason_REASON_REFUSED,

@@ -94,17 +94,24 @@ func (l *leader) awaitTaken(own *queuedReport) {
 	l.hearing.Lock()
 	defer l.hearing.Unlock()
 	for !own.taken {
-		unlock := l.lock()
-		for _, r := range l.reports.popPiece() {
-			if r.open != nil {
-				r.session = r.open()
-			} else {
-				r.session.queued.Add(-int64(r.work()))
-			}
-			l.takeLocked(r.session, r.report)
-			r.taken = true
+		l.takePiece()
+	}
+}
+
+// takePiece takes the oldest reports. The caller holds hearing.
+func (l *leader) takePiece() {
+	defer l.lock()()
+	piece := l.reports.popPiece()
+	for _, r := range piece {
+		r.taken = true // even if a panic ends the leadership first
+	}
+	for _, r := range piece {
+		if r.open != nil {
+			r.session = r.open()
+		} else {
+			r.session.queued.Add(-int64(r.work()))
 		}
-		unlock()
+		l.takeLocked(r.session, r.report)
 	}
 }
 

@@ -11,7 +11,6 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -150,7 +149,7 @@ func (l *leader) dialBack(ctx context.Context, h *pb.Hello) error {
 // of them. One that can is enough, as it can relay for the rest.
 func (l *leader) checkAmongNodes(ctx context.Context, h *pb.Hello) error {
 	others := chooseTesters(l.liveNodesBut(h.Name), h.Zone)
-	var checks errgroup.Group
+	var checks parallel.Group
 	checks.Go(func() error {
 		return l.reachesAny(ctx, others, "no other node can connect to %s", h, func(other string) (from, to string) { return other, h.Address })
 	})
@@ -185,6 +184,8 @@ func (l *leader) reachesAny(ctx context.Context, others []*pb.Hello, words strin
 
 // tryInTurn has each of the others test a path, a testerGap apart, until one passes. If none does, it returns why.
 func tryInTurn(ctx context.Context, others []*pb.Hello, reach func(context.Context, *pb.Hello) error) error {
+	var tests parallel.Tasks
+	defer tests.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	results := make(chan error, len(others))
@@ -193,7 +194,11 @@ func tryInTurn(ctx context.Context, others []*pb.Hello, reach func(context.Conte
 		var next <-chan time.Time
 		if begun < len(others) {
 			other := others[begun]
-			go func() { results <- reach(ctx, other) }()
+			tests.Go(func() {
+				err := context.Canceled // if it panics
+				defer func() { results <- err }()
+				err = reach(ctx, other)
+			})
 			begun, next = begun+1, time.After(testerGap)
 		}
 		select {

@@ -5,8 +5,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 
 	"github.com/longshore-db/longshore/api"
+	"github.com/longshore-db/longshore/internal/base/parallel"
 	"github.com/longshore-db/longshore/internal/base/units"
 	"github.com/longshore-db/longshore/internal/coordinator/catalog"
 	"github.com/longshore-db/longshore/internal/coordinator/keptlog"
@@ -159,11 +161,16 @@ func (c *coordinator) preserveApplied(ctx context.Context) (err error) {
 		return err
 	}
 	// A catalog from a release without keepers becomes a log that has none, from which only a forced recovery goes on.
-	c.mu.Lock()
-	cluster, revision, write := c.catalog.Cluster(), c.catalog.Revision(), c.catalog.Capture()
-	head := &keeperpb.Head{Lineage: cluster, Id: cluster, Index: revision, LastEntry: revision - c.catalog.IDFloor()}
-	unfinished := c.catalog.AwaitsSurvey(c.quorum.LastRebuild())
-	c.mu.Unlock()
+	var cluster uint64
+	var revision uint64
+	var write func(io.Writer) error
+	var head *keeperpb.Head
+	var unfinished bool
+	parallel.Locked(&c.mu, func() {
+		cluster, revision, write = c.catalog.Cluster(), c.catalog.Revision(), c.catalog.Capture()
+		head = &keeperpb.Head{Lineage: cluster, Id: cluster, Index: revision, LastEntry: revision - c.catalog.IDFloor()}
+		unfinished = c.catalog.AwaitsSurvey(c.quorum.LastRebuild())
+	})
 	if unfinished {
 		return errUnfinishedRebuild
 	}

@@ -29,22 +29,22 @@ type queuedRun struct {
 // register commits a node's record with propose, together with those of other calls.
 func (q *registrations) register(record *pb.NodeRecord, propose func([]*pb.Command) []error) error {
 	own := &queuedRun{command: &pb.Command{Kind: &pb.Command_Register{Register: record}}}
-	q.mu.Lock()
-	q.waiting = append(q.waiting, own)
-	q.mu.Unlock()
+	parallel.Locked(&q.mu, func() { q.waiting = append(q.waiting, own) })
 	q.writing.Lock()
 	defer q.writing.Unlock()
 	for !own.done {
-		q.mu.Lock()
-		batch := q.waiting[:min(len(q.waiting), registrationsPerEntry)]
-		q.waiting = q.waiting[len(batch):]
-		q.mu.Unlock()
+		var batch []*queuedRun
+		parallel.Locked(&q.mu, func() {
+			batch = q.waiting[:min(len(q.waiting), registrationsPerEntry)]
+			q.waiting = q.waiting[len(batch):]
+		})
 		var commands []*pb.Command
 		for _, r := range batch {
 			commands = append(commands, r.command)
+			r.done, r.err = true, errDeposed // if propose panics
 		}
 		for i, err := range propose(commands) {
-			batch[i].done, batch[i].err = true, err
+			batch[i].err = err
 		}
 	}
 	return own.err

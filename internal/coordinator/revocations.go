@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -183,7 +182,7 @@ func failing(ctx context.Context, members []member, limit time.Duration, check f
 	ctx, cancel := context.WithTimeout(ctx, limit)
 	defer cancel()
 	names := make([]string, len(members))
-	var checks sync.WaitGroup
+	var checks parallel.Tasks
 	for i, m := range members {
 		checks.Go(func() {
 			if !check(ctx, m) {
@@ -208,9 +207,9 @@ func (c *coordinator) ListRevocations(ctx context.Context, _ *api.ListRevocation
 // adoptRevocations commits those that a node has stored and the catalog lacks, as it may after a forced recovery.
 // The node need not be admitted: those that such a recovery shuts out are the likeliest to know more.
 func (l *leader) adoptRevocations(h *pb.Hello) error {
-	unlock := l.rlock()
-	lost, foreign := l.view.NewRevocations(h.GetRevocations()), h.GetCluster() != l.view.Cluster()
-	unlock()
+	var lost []*api.Revocation
+	var foreign bool
+	l.read(func() { lost, foreign = l.view.NewRevocations(h.GetRevocations()), h.GetCluster() != l.view.Cluster() })
 	if len(lost) == 0 || foreign {
 		return nil
 	}

@@ -55,9 +55,7 @@ func (l *leader) runRound(first roundRequest) {
 	l.naming.Lock()
 	defer l.naming.Unlock()
 	commands := l.commitRound(l.withWaiting(first))
-	unlock := l.lock()
-	l.decider.BeginRound(commands)
-	unlock()
+	l.change(func() { l.decider.BeginRound(commands) })
 	l.wake.Send()
 	select {
 	case <-l.roundEnded:

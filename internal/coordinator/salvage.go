@@ -41,9 +41,11 @@ func (c *coordinator) recoverShards(ctx context.Context, r *api.RecoverRequest) 
 			break
 		}
 	}
-	unlock := l.lockClassified()
-	response, commands, err := planSalvage(l.view, r)
-	if unlock(); l.ctx.Err() != nil {
+	response, commands, err := func() (*api.RecoverResponse, []*pb.Command, error) {
+		defer l.lockClassified()()
+		return planSalvage(l.view, r)
+	}()
+	if l.ctx.Err() != nil {
 		return nil, errDeposed
 	}
 	if err != nil || r.DryRun {

@@ -75,8 +75,8 @@ func (c *coordinator) Session(stream sessionStream) error {
 	defer l.disconnect(s)
 
 	// Both block on the stream, and end when this handler returns.
-	go l.receive(s, stream)
-	go l.send(ctx, s, stream)
+	l.detach(func() { l.receive(s, stream) })
+	l.detach(func() { l.send(ctx, s, stream) })
 	<-ctx.Done()
 	if l.ctx.Err() != nil {
 		return l.notLeader()
@@ -88,15 +88,14 @@ func (c *coordinator) Session(stream sessionStream) error {
 // hello, so that the node neither starts again nor borrows its records.
 func beatWhileWaiting(stream sessionStream) (stop func()) {
 	ctx, cancel := context.WithCancel(context.Background())
-	ended := make(chan struct{})
-	go func() {
-		defer close(ended)
+	var beating parallel.Tasks
+	beating.Go(func() {
 		for parallel.Sleep(ctx, beat) && stream.Send(&pb.Orders{}) == nil {
 		}
-	}()
+	})
 	return func() {
 		cancel()
-		<-ended
+		beating.Wait()
 	}
 }
 
@@ -186,9 +185,11 @@ func (l *leader) checkHello(h *pb.Hello) (*pb.NodeRecord, error) {
 // checkNameIsFree fails if h would move a name away from an address where a node of that name still
 // answers. That node may lack a session only because the leader is new, or a connection has just broken.
 func (l *leader) checkNameIsFree(ctx context.Context, h *pb.Hello) error {
-	unlock := l.rlock()
-	address, gone := l.view.Node(h.Name).GetAddress(), l.view.Node(h.Name).GetState() == pb.NodeRecord_GONE
-	unlock()
+	var address string
+	var gone bool
+	l.read(func() {
+		address, gone = l.view.Node(h.Name).GetAddress(), l.view.Node(h.Name).GetState() == pb.NodeRecord_GONE
+	})
 	if address == "" || address == h.Address || gone {
 		return nil
 	}
@@ -211,9 +212,8 @@ func nameTaken(h *pb.Hello, address string) error {
 // connect starts a session with its first report, in place of any other. It returns nil if the node has since restarted or the leadership has ended.
 // A new leader meets every node at once, so sessions that wait together share a turn at the lock, as reports do.
 func (l *leader) connect(first *pb.Report, end func()) *session {
-	unlock := l.rlock()
-	work := l.view.ConnectWork(first.Hello.Name)
-	unlock()
+	var work int
+	l.read(func() { work = l.view.ConnectWork(first.Hello.Name) })
 	opening := &queuedReport{report: l.view.Receive(first), open: func() *session { return l.connectLocked(first.Hello, end) }, openWork: work}
 	l.awaitTaken(opening)
 	return opening.session
@@ -304,14 +304,14 @@ func (l *leader) awaitFirstTurn(ctx context.Context, stream sessionStream) (end 
 
 // sendOrders sends all that has changed for a node, and reports whether the session goes on.
 func (l *leader) sendOrders(s *session, stream sessionStream) bool {
-	unlock := l.rlock()
 	var orders *pb.Orders
-	// Once the leadership ends the session hears of no changes, and must claim no revision.
-	if l.ctx.Err() == nil && l.sessions[s.node] == s {
-		orders = s.collect(l.view, l.orders)
-		orders.Witnesses = s.collectWitnesses(l.view.Catalog, l.absentCandidates)
-		orders.SuspectedStores = l.storePaths.of(s.node)
-	}
-	unlock()
+	l.read(func() {
+		// Once the leadership ends the session hears of no changes, and must claim no revision.
+		if l.ctx.Err() == nil && l.sessions[s.node] == s {
+			orders = s.collect(l.view, l.orders)
+			orders.Witnesses = s.collectWitnesses(l.view.Catalog, l.absentCandidates)
+			orders.SuspectedStores = l.storePaths.of(s.node)
+		}
+	})
 	return orders != nil && !slices.ContainsFunc(divide(orders), func(part *pb.Orders) bool { return stream.Send(part) != nil })
 }

@@ -3,6 +3,7 @@ package coordinator
 import (
 	"context"
 
+	"github.com/longshore-db/longshore/internal/base/parallel"
 	"github.com/longshore-db/longshore/internal/coordinator/health"
 )
 
@@ -28,8 +29,6 @@ func (c *coordinator) completeStandbys(ctx context.Context) {
 // completeStandby has the standby, if there is one, take in the rest of the shards. It takes the lock for each piece.
 func (c *coordinator) completeStandby(ctx context.Context) {
 	for more := true; more && ctx.Err() == nil; {
-		c.mu.Lock()
-		more = c.standby != nil && c.standby.Scan()
-		c.mu.Unlock()
+		parallel.Locked(&c.mu, func() { more = c.standby != nil && c.standby.Scan() })
 	}
 }

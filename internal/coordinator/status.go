@@ -73,11 +73,11 @@ func (l *leader) status(ctx context.Context) (*api.StatusResponse, error) {
 // watchJobs samples the jobs' progress until the leadership ends.
 func (l *leader) watchJobs() {
 	for parallel.Sleep(l.ctx, problems.SampleEvery) {
-		unlock := l.lock()
-		if l.ctx.Err() == nil {
-			l.sampleJobs()
-		}
-		unlock()
+		l.change(func() {
+			if l.ctx.Err() == nil {
+				l.sampleJobs()
+			}
+		})
 	}
 }
 

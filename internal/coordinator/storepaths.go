@@ -176,49 +176,55 @@ func (s *suspectedStore) test(suspects map[string]string, refused map[string]int
 
 // watchStorePaths tests the suspected paths over and over, one round at a time for each store.
 func (l *leader) watchStorePaths() {
-	p := &l.storePaths
 	for tried := time.Now(); parallel.Sleep(l.ctx, watchNetworkEvery); {
 		if time.Since(tried) >= neededStoresEvery {
 			tried = time.Now()
 			l.tryNeededStores()
 		}
 		l.suspectReportedPaths()
-		p.mu.Lock()
-		for url, s := range p.byURL {
-			if s.testing {
-				continue
-			}
-			if len(s.causes) == 0 || time.Since(s.needed) > storePathRetention {
-				delete(p.byURL, url)
-				continue
-			}
-			s.testing = true
-			digest, suspects, refused := s.digest, maps.Clone(s.causes), maps.Clone(s.refused)
-			l.tasks.Go(func() {
-				round := s.test(suspects, refused, func(suspects map[string]string, size int64) storeRound {
-					return l.testStorePaths(url, digest, suspects, size)
-				})
-				p.mu.Lock()
-				defer p.mu.Unlock()
-				maps.DeleteFunc(round.results, func(node, _ string) bool { return s.refused[node] > refused[node] })
-				s.record(round)
-				s.testing = false
-			})
+		l.testSuspectedPaths()
+	}
+}
+
+// testSuspectedPaths begins a round of tests for each store that needs one, and forgets the others.
+func (l *leader) testSuspectedPaths() {
+	p := &l.storePaths
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for url, s := range p.byURL {
+		if s.testing {
+			continue
 		}
-		p.mu.Unlock()
+		if len(s.causes) == 0 || time.Since(s.needed) > storePathRetention {
+			delete(p.byURL, url)
+			continue
+		}
+		s.testing = true
+		digest, suspects, refused := s.digest, maps.Clone(s.causes), maps.Clone(s.refused)
+		l.spawn(func() {
+			round := s.test(suspects, refused, func(suspects map[string]string, size int64) storeRound {
+				return l.testStorePaths(url, digest, suspects, size)
+			})
+			p.mu.Lock()
+			defer p.mu.Unlock()
+			maps.DeleteFunc(round.results, func(node, _ string) bool { return s.refused[node] > refused[node] })
+			s.record(round)
+			s.testing = false
+		})
 	}
 }
 
 // tryNeededStores has every node try the stores of the running jobs, and does not wait.
 func (l *leader) tryNeededStores() {
-	digests, unlock := map[string][]byte{}, l.rlock()
-	for _, job := range l.view.Running() {
-		digests[job.URLs()[0]] = job.Digest
-	}
-	for _, job := range l.view.RunningBackups() {
-		digests[job.Backup.Request.Url] = nil
-	}
-	unlock()
+	digests := map[string][]byte{}
+	l.read(func() {
+		for _, job := range l.view.Running() {
+			digests[job.URLs()[0]] = job.Digest
+		}
+		for _, job := range l.view.RunningBackups() {
+			digests[job.Backup.Request.Url] = nil
+		}
+	})
 	for url, digest := range digests {
 		l.tryStorePaths(url, digest)
 	}
@@ -250,9 +256,8 @@ func (l *leader) testStorePaths(url string, digest []byte, suspects map[string]s
 		}
 		return results
 	}
-	unlock := l.rlock()
-	live := slices.Collect(maps.Keys(l.sessions))
-	unlock()
+	var live []string
+	l.read(func() { live = slices.Collect(maps.Keys(l.sessions)) })
 	rand.Shuffle(len(live), func(i, j int) { live[i], live[j] = live[j], live[i] })
 	var trusted, unproven, liveSuspects []string
 	for _, node := range live {

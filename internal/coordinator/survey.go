@@ -87,12 +87,13 @@ func (l *leader) checkAccess(ctx context.Context, order *pb.Probe, majority bool
 
 // suspectLaggards ends a survey in a moment. A node that has then failed, or not answered, may be cut off from the store.
 func (l *leader) suspectLaggards(p *survey, end func()) {
-	time.AfterFunc(minorityTimeout, func() {
+	suspect := func() {
 		end()
 		for _, node := range slices.AppendSeq(slices.Collect(maps.Keys(p.waiting)), maps.Keys(p.errors)) {
 			l.storePaths.suspect(node, p.order.Url, p.order.Digest)
 		}
-	})
+	}
+	time.AfterFunc(minorityTimeout, func() { l.detach(suspect) })
 }
 
 // tryStorePaths has every node try a store, with no digest for a backup that is being written, and does not wait. Its copies

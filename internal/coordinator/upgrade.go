@@ -5,9 +5,8 @@ import (
 	"fmt"
 	"math"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/longshore-db/longshore/api"
+	"github.com/longshore-db/longshore/internal/base/parallel"
 	"github.com/longshore-db/longshore/internal/base/units"
 	"github.com/longshore-db/longshore/internal/pb"
 	"github.com/longshore-db/longshore/internal/transport/rpc"
@@ -82,14 +81,14 @@ func (l *leader) askForVersions(ctx context.Context) (all []*api.ProcessVersions
 	for _, m := range l.quorum.Members(ctx) {
 		members = append(members, rpc.Member{Name: m.Name, Address: m.Address, Coordinator: true})
 	}
-	unlock := l.rlock()
-	for _, n := range l.view.Nodes() {
-		if n.State != pb.NodeRecord_GONE {
-			members = append(members, rpc.Member{Name: n.Name, Address: n.Address, Incarnation: n.Incarnation})
+	l.read(func() {
+		for _, n := range l.view.Nodes() {
+			if n.State != pb.NodeRecord_GONE {
+				members = append(members, rpc.Member{Name: n.Name, Address: n.Address, Incarnation: n.Incarnation})
+			}
 		}
-	}
-	unlock()
-	var asking errgroup.Group
+	})
+	var asking parallel.Group
 	asking.SetLimit(versionChecks)
 	all = make([]*api.ProcessVersions, len(members))
 	for i, m := range members {

@@ -3,6 +3,7 @@ package coordinator
 import (
 	"context"
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
 	"time"
@@ -61,13 +62,13 @@ func (l *leader) checkMaintenance(ctx context.Context, node string) (*api.Change
 // testDisksBeside asks the other nodes that seem to work for a test write, and names those that do not make it.
 func (l *leader) testDisksBeside(ctx context.Context, node string) []string {
 	asked := map[string]bool{}
-	unlock := l.rlock()
-	for name, s := range l.sessions {
-		if name != node && l.view.NodeVerdict(name).Fit(health.ToVoteInRepair) && s.hello.Versions.GetNewest() >= makesTestWrites {
-			asked[name] = true
+	l.read(func() {
+		for name, s := range l.sessions {
+			if name != node && l.view.NodeVerdict(name).Fit(health.ToVoteInRepair) && s.hello.Versions.GetNewest() >= makesTestWrites {
+				asked[name] = true
+			}
 		}
-	}
-	unlock()
+	})
 	test := newSurvey(&pb.Probe{TestWrite: true}, func(name string) bool { return asked[name] })
 	end := l.beginSurvey(test)
 	ctx, cancel := context.WithTimeout(ctx, testWriteTimeout)
@@ -84,6 +85,9 @@ func (l *leader) judgeStop(node string, coordinators map[string]health.Reliance,
 	defer l.lock()()
 	if l.ctx.Err() != nil {
 		return nil, l.notLeader()
+	}
+	if l.view.Node(node) == nil {
+		return nil, refusal(fmt.Errorf("there is no node %q; `longshore nodes` lists them", node))
 	}
 	if l.view.Maintenance(node) == 0 {
 		return nil, refusal(errors.New("the maintenance is over, and the node was not seen to be safe to stop; announce it again"))

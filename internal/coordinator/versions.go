@@ -19,9 +19,8 @@ func (c *coordinator) UseGate(gate *version.Gate) { c.versions = gate }
 // followVersion passes the catalog's versions to the gate after each change. It fails with version.ErrTooOld
 // if this program lacks them. A catalog that has no version yet is an earlier release's, and leaves the folder unmarked.
 func (c *coordinator) followVersion() error {
-	c.mu.RLock()
-	required, inUse := c.catalog.RequiredVersion(), c.catalog.Version()
-	c.mu.RUnlock()
+	var required, inUse uint32
+	c.read(func() { required, inUse = c.catalog.RequiredVersion(), c.catalog.Version() })
 	if required == 0 {
 		return nil
 	}
@@ -35,9 +34,8 @@ func (c *coordinator) followVersion() error {
 
 // setFirstVersion gives a blank catalog the oldest version. It may only stand in for a lost one, whose version is unknown until that is recovered.
 func (l *leader) setFirstVersion() error {
-	unlock := l.rlock()
-	inUse := l.catalog.Version()
-	unlock()
+	var inUse uint32
+	l.read(func() { inUse = l.catalog.Version() })
 	if err := l.versions.Err(); err != nil || inUse >= version.Oldest || !l.blank() {
 		return err
 	}

@@ -1,7 +1,9 @@
 package parallel
 
 import (
+	"bytes"
 	"fmt"
+	"regexp"
 	"runtime/debug"
 	"sync"
 	"testing"
@@ -19,6 +21,10 @@ func (p *Panic) Error() string { return fmt.Sprintf("%v\n\n%s", p.Value, p.Stack
 // Planted is the value of a panic that a test causes on purpose. In a test, no other is caught, so that no bug passes unseen.
 type Planted string
 
+// durable matches a call, in a stack, of the code that keeps logs and disks or applies the catalog's log. A panic that
+// unwinds one ends the process, since only a restart can bring its memory back in step with its disk.
+var durable = regexp.MustCompile(`(?m)^\S+/internal/(replication|storage/engine|keeper|coordinator/(keptlog|raftgroup))\.`)
+
 // Catch calls f, and returns its panic or nil. The caller must not use what f may have left half changed.
 func Catch(f func()) (caught *Panic) {
 	defer func() { caught = Caught(recover()) }()
@@ -26,13 +32,14 @@ func Catch(f func()) (caught *Panic) {
 	return nil
 }
 
-// Caught converts what recover has returned.
+// Caught converts what recover has returned, unless the process must not survive that.
 func Caught(value any) *Panic {
 	if p, again := value.(*Panic); again || value == nil {
 		return p
 	}
 	p := &Panic{value, debug.Stack()}
-	if _, planted := value.(Planted); testing.Testing() && !planted {
+	unwound, _, _ := bytes.Cut(p.Stack, []byte("/parallel.Catch("))
+	if _, planted := value.(Planted); testing.Testing() && !planted || durable.Match(unwound) {
 		go panic(p) // which nothing further up can recover
 		select {}
 	}

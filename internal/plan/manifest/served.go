@@ -115,14 +115,14 @@ func (r *Round) Served(ctx context.Context, firstFile, n int64) (served int64, _
 // SlicesServed is [Round.Served] for a table's slices. It asks for one in each segment, and for those that have been unserved.
 func (r *Round) SlicesServed(ctx context.Context, table string, start, end []byte) error {
 	all, segments := r.manifest.Slices(table, start, end), map[string]bool{}
-	r.mu.Lock()
-	all = slices.DeleteFunc(all, func(s backup.Slice) bool {
-		_, unserved := r.unserved[s.Extent]
-		asked := segments[s.Name]
-		segments[s.Name] = true
-		return asked && !unserved
+	parallel.Locked(&r.mu, func() {
+		all = slices.DeleteFunc(all, func(s backup.Slice) bool {
+			_, unserved := r.unserved[s.Extent]
+			asked := segments[s.Name]
+			segments[s.Name] = true
+			return asked && !unserved
+		})
 	})
-	r.mu.Unlock()
 	return parallel.Ordered(ctx, len(all), ParallelProbes,
 		func(ctx context.Context, i int) (struct{}, error) {
 			return struct{}{}, r.probe(ctx, firstByte(repository.SliceMessage(&all[i]).File))
