@@ -75,7 +75,7 @@ With a --keep flag too, it prunes the whole repository by those rules, as "longs
 			request.Keep = &api.Retention{Last: count(keep.Last), Daily: count(keep.Daily), Monthly: count(keep.Monthly), WithinMs: keep.Within.Milliseconds()}
 		}
 		follow.firstPoint = true
-		if objstore.IsRelative(request.Url) {
+		if objstore.InWorkingFolder(request.Url) {
 			path, _ := filepath.Abs(request.Url) // an error comes again below
 			request.InEmptyFolder = mounts.CheckMounted(path, false) != nil
 		}

@@ -43,13 +43,12 @@ func normalizeLocations(given string, mirrors []string) (url string, err error) 
 }
 
 // withDestination is [withBackupStore] for a command that may create a backup at the URL.
-// A relative path may lead into an empty folder, as it does when someone has just made one to work in.
 func (env *environment) withDestination(ctx context.Context, given string, use func(store objstore.RetryingStore, url string) error) error {
 	return withBackupStore(ctx, given, func(store objstore.RetryingStore, url string) error {
 		if err := objstore.CheckDestination(url); err != nil {
 			return usageError{err}
 		}
-		if err := store.CheckShare(ctx, objstore.IsRelative(given)); err != nil {
+		if err := store.CheckShare(ctx, objstore.InWorkingFolder(given)); err != nil {
 			return err
 		}
 		if store.OnRootFileSystem() {

@@ -84,7 +84,7 @@ func CheckListed(path, fstab string) error {
 	return nil
 }
 
-// Deepest returns an absolute path if it exists, and otherwise the nearest folder above it that does.
+// Deepest returns a path if it exists, and otherwise the nearest folder above it that does.
 func Deepest(path string) string {
 	if _, err := os.Stat(path); errors.Is(err, fs.ErrNotExist) && filepath.Dir(path) != path {
 		return Deepest(filepath.Dir(path))

@@ -64,7 +64,7 @@ func openBadRows(ctx context.Context, o Options, repeated bool) (*badRows, error
 	if b.store, err = objstore.Open(ctx, folder.String(), objstore.Options{}); err != nil {
 		return nil, err
 	}
-	if err := objstore.Retrying(b.store).CheckShare(ctx, objstore.IsRelative(o.BadRows)); err != nil {
+	if err := objstore.Retrying(b.store).CheckShare(ctx, objstore.InWorkingFolder(o.BadRows)); err != nil {
 		b.close()
 		return nil, fmt.Errorf("--bad-rows: %w", err)
 	}

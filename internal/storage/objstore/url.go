@@ -14,6 +14,7 @@ import (
 	"unicode/utf8"
 
 	"github.com/longshore-db/longshore/internal/base/fspath"
+	"github.com/longshore-db/longshore/internal/base/mounts"
 )
 
 // location is a parsed store URL. Exactly one of dir and bucket is set.
@@ -94,9 +95,10 @@ func CheckDestination(canonical string) error {
 	return nil
 }
 
-// IsRelative reports whether a valid URL, as it was typed, is a path from the working directory.
-func IsRelative(typed string) bool {
-	return !schemePattern.MatchString(typed) && !filepath.IsAbs(typed)
+// InWorkingFolder reports whether a valid URL, as it was typed, is a relative path whose nearest existing folder is the working one.
+// Someone may just have made that to work in, whereas any other empty folder may be a bare mount point.
+func InWorkingFolder(typed string) bool {
+	return !schemePattern.MatchString(typed) && !filepath.IsAbs(typed) && filepath.Clean(mounts.Deepest(typed)) == "."
 }
 
 // typedEscaped reports whether a character of a bucket's prefix is typed as an escape.
