@@ -62,9 +62,12 @@ func CheckAbsent(ctx context.Context, src Source) error {
 
 // CheckConditional makes sure that sink can create a root without replacing another, by writing
 // a small object twice under a name that is free. The caller deletes the object.
+// A store that lets nothing be replaced may deny the second write, with an error that matches
+// fs.ErrPermission. That passes if sink is also a [Source], and still has the first write's bytes.
 func CheckConditional(ctx context.Context, sink Sink, name string) error {
 	const needs = "a backup needs conditional writes, or in a directory hard links"
-	switch err := sink.PutNew(ctx, name, strings.NewReader("probe")); {
+	const probe = "probe"
+	switch err := sink.PutNew(ctx, name, strings.NewReader(probe)); {
 	case errors.Is(err, fs.ErrNotExist): // a missing bucket says nothing of what the store supports
 		return err
 	case err != nil:
@@ -73,10 +76,21 @@ func CheckConditional(ctx context.Context, sink Sink, name string) error {
 	switch err := sink.PutNew(ctx, name, strings.NewReader("again")); {
 	case err == nil:
 		return fmt.Errorf("%w: the store ignores If-None-Match, so one backup could replace another (%s)", fs.ErrInvalid, needs)
+	case errors.Is(err, fs.ErrPermission) && stillHolds(ctx, sink, name, probe):
 	case !errors.Is(err, fs.ErrExist):
 		return err
 	}
 	return nil
+}
+
+// stillHolds reports whether an object can be read back, and is text.
+func stillHolds(ctx context.Context, sink Sink, name, text string) bool {
+	src, ok := sink.(Source)
+	if !ok {
+		return false
+	}
+	data, err := readObject(ctx, src, name, 0, maxRootSize)
+	return err == nil && string(data) == text
 }
 
 // A Writer writes a backup's manifest, in constant memory per page. Give it

@@ -24,8 +24,8 @@ import (
 var (
 	// ErrThrottled means that the store asks for fewer requests.
 	ErrThrottled = errors.New("the store is throttling requests")
-	// ErrDenied means that credentials are missing, wrong, or not allowed to do this.
-	ErrDenied = errors.New("access denied")
+	// ErrDenied means that credentials are missing, wrong, or not allowed to do this. It matches fs.ErrPermission.
+	ErrDenied error = denied{}
 	// ErrExpired means that the credentials have expired. The store reloads them for later calls.
 	ErrExpired = errors.New("the store credentials have expired")
 	// ErrArchived means that the object is in cold storage and has to be thawed first.
@@ -40,6 +40,11 @@ var (
 	// errForeignAnswer is passing trouble, whatever status came with it.
 	errForeignAnswer = errors.New("the answer is not the store's: check the endpoint, and any gateway on the way")
 )
+
+type denied struct{}
+
+func (denied) Error() string        { return "access denied" }
+func (denied) Is(target error) bool { return target == fs.ErrPermission }
 
 // absent is an fs.ErrNotExist that says what is missing.
 type absent string

@@ -119,9 +119,6 @@ func (c *copier) tryConditionalWrites(ctx context.Context) error {
 	folder := "pages/" + c.own.Owner
 	err := backup.CheckConditional(ctx, c.to, folder+"/0/"+c.own.Owner+"/probe")
 	_ = c.to.Sweep(ctx, folder, func(string) bool { return false }) // or else a prune does
-	if errors.Is(err, objstore.ErrDenied) {                         // a store that lets nothing be replaced may refuse the second write so
-		return nil
-	}
 	return err
 }
 

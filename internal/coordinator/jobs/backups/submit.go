@@ -149,11 +149,6 @@ func tryStore(ctx context.Context, store objstore.RetryingStore, b *pb.BackupRec
 		return err
 	}
 	refused := backup.CheckConditional(ctx, store, folder+"/probe")
-	if errors.Is(refused, objstore.ErrDenied) { // a store that lets nothing be replaced may refuse the second write so
-		if size, err := store.Size(ctx, folder+"/probe"); err == nil && size > 0 {
-			refused = nil
-		}
-	}
 	err := store.Sweep(context.WithoutCancel(ctx), folder, func(string) bool { return false })
 	if refused != nil {
 		return refused
