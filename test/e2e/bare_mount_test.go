@@ -17,7 +17,7 @@ func TestNothingIsWrittenBeneathABareMountPoint(t *testing.T) {
 	} {
 		share := filepath.Join(o.work, name)
 		o.must(os.Mkdir(share, 0o700))
-		for _, to := range []string{share, share + "/monday", "file://" + share + "/a/b", name + "/a/b"} {
+		for _, to := range []string{share, share + "/monday", "file://" + share + "/a/b", name, name + "/monday", name + "/a/b"} {
 			o.fail(append(command, to)...).says("seems not to be mounted", share)
 		}
 		for _, to := range []string{"monday\r", o.store.url("a%01b")} {
@@ -33,7 +33,6 @@ func TestNothingIsWrittenBeneathABareMountPoint(t *testing.T) {
 		o.must(os.WriteFile(filepath.Join(share, ".keep"), nil, 0o600))
 		o.run(append(command, share)...)
 		o.run("inspect", share, "--check")
-		o.must(os.Mkdir(share+"-new", 0o700))
 		o.run(append(command, name+"-new/monday")...)
 	}
 }
